@@ -226,7 +226,7 @@ func readBalance(ctx context.Context, w *world) {
 	before := w.summary()
 	got, err := w.client.Balance(ctx)
 	w.must(err)
-	s, err := w.group.SummaryAt(ctx, got.Epoch)
+	s, err := w.group.SummaryAt(ctx, 0, got.Epoch)
 	w.must(err)
 	want := Balance{
 		Balance: int64(s.Balance), Available: int64(s.Available), Pending: int64(s.Pending), Owed: int64(s.Owed), Spendable: int64(s.Spendable),

@@ -8,6 +8,7 @@ import (
 	"cmp"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"quorate/internal/base/invariant"
 	"quorate/internal/core/request"
@@ -23,6 +24,8 @@ type Keys struct {
 	mu         sync.RWMutex
 	listings   map[Key][]Listing // by ascending treasury; none is empty
 	treasuries []entry
+
+	groupVersion atomic.Uint64
 }
 
 // Listing is a key's place in one treasury's policy.
@@ -102,10 +105,17 @@ func (k *Keys) Treasuries() (n uint32) {
 	return n
 }
 
-// RulesVersion returns the version of a treasury's rules, or 0 if there is no such treasury.
+// Has reports whether a number is a treasury's, or [request.All]. Every group has treasury 0.
+func (k *Keys) Has(treasury uint32) bool {
+	return treasury == 0 || treasury == request.All || treasury < k.Treasuries()
+}
+
+// RulesVersion returns the version of the rules of a treasury or of [charter.Group], or 0 if there is no such treasury.
 func (k *Keys) RulesVersion(treasury uint32) (version uint64) {
 	k.read(func() {
-		if int(treasury) < len(k.treasuries) {
+		if treasury == charter.Group {
+			version = k.groupVersion.Load()
+		} else if int(treasury) < len(k.treasuries) {
 			version = k.treasuries[treasury].version
 		}
 	})

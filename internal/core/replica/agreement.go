@@ -19,9 +19,11 @@ type agreement struct {
 	shown uint64 // the cursor up to which events may be shown
 }
 
-// figures are the treasury's after one epoch.
+// figures are the group's after one epoch.
 type figures struct {
-	treasury.Summary
+	treasury.Overview
+	first    treasury.Summary // of treasury 0
+	extent   treasury.Extent
 	requests uint64
 }
 
@@ -49,7 +51,7 @@ func (a *agreement) cursor() uint64 {
 	if agreed >= a.treasury.Vote().Epoch {
 		a.shown = a.treasury.Cursor()
 	} else if l := a.outcomes.At(agreed); l != nil {
-		a.shown = max(a.shown, figuresOf(l).Cursor)
+		a.shown = max(a.shown, figuresOf(l).first.Cursor)
 	}
 	return a.shown
 }

@@ -181,7 +181,7 @@ func (a *answerer) opens(g *gate, position uint64) (open, sure bool) {
 		}
 	}
 	open = covered.Len() >= a.quorum && a.treasury.Committed().Epoch >= g.epoch
-	return open, open && ((covered&g.sure).Len() >= a.quorum || a.treasury.Summary().InFlight == 0)
+	return open, open && ((covered&g.sure).Len() >= a.quorum || a.treasury.Overview().InFlight == 0)
 }
 
 // takeMarks gives g the marks of the signers that have made fresh blocks.

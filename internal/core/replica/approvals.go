@@ -8,8 +8,9 @@ import (
 )
 
 const (
-	maxMemberApprovals = 16  // in one of a member's two queues
-	maxIdleApprovals   = 256 // that could change nothing
+	maxMemberApprovals = 64   // in one of a member's two queues
+	maxIdleApprovals   = 256  // that could change nothing
+	smallApproval      = 1024 // bytes
 )
 
 // approvals queues operators' approvals so that a vote to pause is in the next block or two, whatever
@@ -54,7 +55,7 @@ func (as *approvals) any() bool {
 	return len(as.idle) > 0 || slices.ContainsFunc(as.pauses, waits) || slices.ContainsFunc(as.others, waits)
 }
 
-// take puts pauses in the payload, and then one other approval, since those can be large. It returns
+// take puts pauses in the payload, and then other approvals up to the first large one. It returns
 // the calls that ride on the block.
 func (as *approvals) take(t *treasury.Treasury, payload *treasury.Payload) (controlCalls []*call) {
 	controlCalls, as.idle = as.idle, nil
@@ -63,8 +64,12 @@ func (as *approvals) take(t *treasury.Treasury, payload *treasury.Payload) (cont
 	for i := 0; i < members && len(payload.Approvals) < treasury.MaxApprovals-1; i++ {
 		controlCalls = takeFirst(t, &as.pauses[(as.turn+i)%members], payload, controlCalls)
 	}
-	for i, pauses := 0, len(payload.Approvals); i < members && len(payload.Approvals) == pauses; i++ {
+	for i := 0; i < members*treasury.MaxApprovals && len(payload.Approvals) < treasury.MaxApprovals; i++ {
+		before := len(payload.Approvals)
 		controlCalls = takeFirst(t, &as.others[(as.turn+i)%members], payload, controlCalls)
+		if len(payload.Approvals) > before && len(payload.Approvals[before].Append(nil)) > smallApproval {
+			break
+		}
 	}
 	return controlCalls
 }

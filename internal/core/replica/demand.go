@@ -70,7 +70,7 @@ func (d *demand) endsGathering(now time.Time) bool {
 // awaitsSightings reports whether it is time to fetch the peers' news for a waiter. They have none, and
 // would bring it only after their idle delay.
 func (d *demand) awaitsSightings(now time.Time) bool {
-	return d.waiters.awaitEvents() && d.treasury.Summary().Totals.Committed > 0 && d.Reached(now, d.standing.MovedAt().Add(MinIdleDelay))
+	return d.waiters.awaitEvents() && d.treasury.Overview().Totals.Committed > 0 && d.Reached(now, d.standing.MovedAt().Add(MinIdleDelay))
 }
 
 // hasBackgroundWork reports whether votes, or what the ledger has shown, have yet to be ordered or attested.

@@ -59,14 +59,14 @@ func (r *running) Flush(b *store.Batch) error { return r.treasury.Flush(b) }
 func (r *running) Mark() uint64               { return r.marks.own() }
 
 func (r *running) Figures() any {
-	return &figures{Summary: r.treasury.Summary(), requests: r.treasury.Requests()}
+	return &figures{Overview: r.treasury.Overview(), first: r.treasury.Summary(), extent: r.treasury.Extent(), requests: r.treasury.Requests()}
 }
 
 func (r *running) KeptBy(later store.KV) (bool, error) {
 	extent, err := treasury.ReadExtent(later)
 	outcomes := r.state.Outcomes()
 	own := figuresOf(cmp.Or(outcomes.At(r.agreement.agreed()), outcomes.Links()[0]))
-	return err == nil && extent.Covers(own.Totals.Extent(own.requests)), err
+	return err == nil && extent.Covers(own.extent), err
 }
 
 func (r *running) Accept(b *order.Block, s *receipt.Statement) {
@@ -103,6 +103,7 @@ func (r *running) Apply(now time.Time, e order.Epoch, replayed bool) (group.Resu
 	if r.Err() != nil {
 		return group.Result{}, r.Err()
 	}
+	r.balances.note(now)
 	r.follower.Planned(now, outcome)
 	r.settleProposals(now, e.Round, own, outcome.Answers)
 	r.state.SetPace(r.meter.measure(now, outcome.Planned))

@@ -112,17 +112,25 @@ func (r *Replica) Await(now time.Time, refs []request.Ref, want request.Status, 
 	return func() { ws.remove(w) }
 }
 
-// SummaryAt gives done the treasury's figures after a recent epoch.
-func (r *Replica) SummaryAt(now time.Time, epoch uint64, done func(treasury.Summary, error)) {
+// KeepFigures has a treasury's figures kept for each epoch of the next few seconds.
+func (r *Replica) KeepFigures(now time.Time, n uint32) {
+	if r.running != nil && n != 0 {
+		r.running.balances.watch(now, n)
+	}
+}
+
+// SummaryAt gives done a treasury's figures after a recent epoch. Unless it is treasury 0, the signer has them
+// only after [Replica.KeepFigures].
+func (r *Replica) SummaryAt(now time.Time, n uint32, epoch uint64, done func(treasury.Summary, error)) {
 	var summary treasury.Summary
 	// After a barrier the signer has every epoch that an honest one had when the call began.
-	r.Read(now, func(*treasury.Treasury) error {
-		l := r.running.agreement.outcomes.At(epoch)
-		if l == nil {
-			return errEpochGone
+	r.Read(now, func(*treasury.Treasury) (err error) {
+		if l := r.running.agreement.outcomes.At(epoch); l != nil && n == 0 {
+			summary = figuresOf(l).first
+		} else {
+			summary, err = r.running.balances.at(n, epoch)
 		}
-		summary = figuresOf(l).Summary
-		return nil
+		return err
 	}, func(err error) { done(summary, err) })
 }
 

@@ -74,7 +74,7 @@ func (x *readIndex) own(number Poll) Index {
 // take takes charge of a lookup at a sound signer, unless requests are held. Those may be
 // waiting for the time to pass, which only an epoch shows the plan, so then lookups go through the order.
 func (x *readIndex) take(c *call) bool {
-	if c.view != nil && x.treasury.Summary().HeldRequests > 0 {
+	if c.view != nil && x.treasury.Overview().Held > 0 {
 		return false
 	}
 	x.queued = append(x.queued, c)
@@ -143,7 +143,7 @@ func (x *readIndex) answered(p *poll) bool { return p.fresh.Len() >= x.cfg.Chart
 
 // doubtful reports whether too many signers are unsure of their marks, for statuses to rest on the rest.
 func (x *readIndex) doubtful(p *poll) bool {
-	return x.cfg.Charter.Size()-(p.fresh&^p.sure).Len() < x.cfg.Charter.Quorum() && x.treasury.Summary().InFlight > 0
+	return x.cfg.Charter.Size()-(p.fresh&^p.sure).Len() < x.cfg.Charter.Quorum() && x.treasury.Overview().InFlight > 0
 }
 
 // passed reports whether the signer has got as far as p's answers demand.

@@ -26,6 +26,9 @@ func (r *running) pauseAfterMove(now time.Time) []*charter.Approval {
 		return nil
 	}
 	pause := charter.Change{Action: charter.Pause, Version: r.treasury.RulesVersion()}
+	if r.treasury.Treasuries() > 1 {
+		pause.Treasury, pause.Version = charter.Group, r.treasury.GroupRules().Version
+	}
 	vote, err := r.cfg.Charter.Approve(r.cfg.Identity, pause, now.Add(24*time.Hour))
 	if r.OK(err) && r.treasury.Wants(vote) {
 		return []*charter.Approval{vote}

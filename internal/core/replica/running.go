@@ -23,6 +23,7 @@ type running struct {
 	treasury      *treasury.Treasury
 	keys          *access.Keys
 	events        *eventPages
+	balances      *balances
 	agreement     *agreement
 	roster        *cosign.Roster
 	cosigner      *cosign.Cosigner
@@ -57,7 +58,7 @@ func (r *Replica) assemble(now time.Time, state *group.State, t *treasury.Treasu
 	c := r.cfg.Charter
 	s := &running{
 		env: r.env, state: state, order: state.Rounds(), standing: state.Standing(), treasury: t,
-		keys: keys, events: &eventPages{treasury: t, keys: keys},
+		keys: keys, events: &eventPages{treasury: t, keys: keys}, balances: &balances{treasury: t},
 		roster: cosign.NewRoster(c.Size()), intake: newIntake(c.Size()), traffic: new(traffic),
 		monitor: &r.monitor, notes: r.notes, reproposed: &r.reproposed, drop: r.dropState,
 	}

@@ -113,7 +113,7 @@ func (a *admission) hasRoom(now time.Time, c *call, open int) bool {
 
 // takeBatches returns the batches for the signer's next block.
 func (a *admission) takeBatches(now time.Time) []*call {
-	totals, t := a.treasury.Summary().Totals, &a.intake.throughput
+	totals, t := a.treasury.Overview().Totals, &a.intake.throughput
 	total := totals.Submitted + totals.Confirmed
 	t.Add(now, max(unsubmittedFor, unsubmittedRounds*a.order.RoundTime()), int(total-min(cmp.Or(t.total, total), total)))
 	t.total = total
@@ -128,9 +128,16 @@ func (a *admission) unsubmittedLimit(byCount int) int {
 // shared reports whether, at a round, more than one key or treasury has lately sent requests.
 func (t *traffic) shared(round uint64) bool { return round < t.sharedUntil }
 
-// gain returns about how many times more requests a core serves under the policy than with a
-// transaction for each.
-func gain(t *treasury.Treasury) int { return min(t.ShareUpTo(), 4) }
+// gain returns about how many times more requests a core serves when up to so many share a transaction.
+func gain(shareUpTo int) int { return min(shareUpTo, 4) }
+
+// groupGain is the gain of all the group's requests. Treasuries may differ, so only one alone has any.
+func groupGain(t *treasury.Treasury) int {
+	if t.Treasuries() > 1 {
+		return 1
+	}
+	return gain(t.ShareUpTo())
+}
 
 // spare returns how much more one requester may add to a queue. Nobody may hold more than is left free
 // of twice the limit. So one alone gets the limit, floods settle at equal shares, and there is always
@@ -154,8 +161,8 @@ func (a *admission) takesRequests() bool {
 // It shrinks as the stages after the order fill. So a flood enters in a steady stream, and not in bursts
 // whose blocks and epochs would hold up everyone.
 func (a *admission) allowance() func(access.Share) int {
-	s, limits, cores, feed := a.treasury.Summary(), &a.cfg.Limits, a.cfg.cores()*gain(a.treasury), a.follower.Status()
-	total := max(int(max(s.Totals.Received+s.Totals.Committed-s.HeldRequests, s.Waiting)-s.Waiting), a.cosigner.Unsettled())
+	s, limits, feed := a.treasury.Overview(), &a.cfg.Limits, a.follower.Status()
+	total := max(int(max(s.Totals.Received+s.Totals.Committed-s.Held, s.Waiting)-s.Waiting), a.cosigner.Unsettled())
 	most := int(limits.Parked)
 	events := max(feed.Events-feedBacklog, 0) // short rounds get the first try
 	if a.traffic.shared(a.order.Latest(a.self)) {
@@ -163,11 +170,11 @@ func (a *admission) allowance() func(access.Share) int {
 		most = fillRounds * max(a.perRound(sharedRate), min(a.perRound(a.meter.rate*3/2), sharedRound))
 	}
 	return func(share access.Share) int {
+		parked, lined, cores := a.standingOf(share.Treasury)
 		room := spare(int(limits.Parked), total, total)
 		if feed.Connected {
 			room = a.unsubmittedRoom(share, int(limits.Unsubmitted)*cores, total, room)
 		}
-		parked, lined := a.unplanned(share.Treasury)
 		if room == 0 || parked >= limits.Parked {
 			return 0
 		}
@@ -194,11 +201,18 @@ func (a *admission) unsubmittedRoom(share access.Share, byCount, total, most int
 	return max(spare(limit, total, held), min(most, byCount/leastShare-own, limit-common))
 }
 
-// unplanned returns how many of a treasury's requests have no template, and how many of those stand in its lines.
-// The plan itself bounds those that come in batches that span treasuries.
-func (a *admission) unplanned(treasury uint32) (parked, lined uint64) {
+// standingOf returns how many of a treasury's requests have no template, how many of those stand in its lines, and
+// for how many cores its limits count. The plan itself bounds the requests that come in batches that span treasuries.
+func (a *admission) standingOf(treasury uint32) (parked, lined uint64, cores int) {
 	if treasury == request.All {
-		return 0, 0
+		return 0, 0, a.cfg.cores()
 	}
-	return a.treasury.Summary().Waiting, a.treasury.Waiting()
+	account, err := a.treasury.Account(treasury)
+	if err != nil { // the epoch that orders the batch meets the same damage, and deals with it
+		return 0, 0, a.cfg.cores()
+	}
+	if a.treasury.Overview().Waiting >= a.cfg.Limits.Parked { // otherwise no treasury has so many
+		parked = account.Summary().Waiting
+	}
+	return parked, account.Waiting(), a.cfg.cores() * gain(account.ShareUpTo())
 }

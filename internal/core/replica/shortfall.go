@@ -12,7 +12,9 @@ import (
 // refusalRun is how many refusals in a row show that the funds are too small, and not one amount too large.
 const refusalRun = 10
 
-// shortfall tells from the state alone whether the treasury is out of funds or volume, so all signers agree, also
+const emptyReason = "the treasury can't pay the smallest amount, so new requests are refused for good until it gets a deposit"
+
+// shortfall tells from the state alone whether treasury 0 is out of funds or volume, so all signers agree, also
 // after a restart.
 type shortfall struct {
 	requests, refused uint64         // at the last look
@@ -23,7 +25,7 @@ type shortfall struct {
 
 // judge looks at the treasury after an epoch. It reads records only after a refusal.
 func (f *shortfall) judge(t *treasury.Treasury, s *treasury.Summary, dust bitcoin.Amount) (err error) {
-	if requests := t.Requests(); requests != f.requests {
+	if requests := s.Totals.Received + s.Totals.Committed + s.Totals.Submitted + s.Totals.Confirmed + s.Totals.Refused; requests != f.requests {
 		if f.least = 0; s.Totals.Refused != f.refused {
 			f.least, err = leastRefused(t)
 		}
@@ -33,7 +35,7 @@ func (f *shortfall) judge(t *treasury.Treasury, s *treasury.Summary, dust bitcoi
 	f.barred = 0
 	switch smallest, asked := max(dust, t.Policy().MinAmount), s.Waiting == 0 && f.requests > 0; {
 	case asked && s.Spendable < smallest:
-		f.reason = "the treasury can't pay the smallest amount, so new requests are refused for good until it gets a deposit"
+		f.reason = emptyReason
 	case f.least > s.Spendable:
 		f.reason = fmt.Sprintf("the treasury can pay none of the last %d requests, so others as large are refused for good until it gets a deposit", refusalRun)
 	case asked && s.Admissible < smallest:
@@ -61,7 +63,7 @@ func leastRefused(t *treasury.Treasury) (least bitcoin.Amount, err error) {
 	}
 	for back := range uint64(refusalRun) {
 		r, err := t.Request(t.Requests() - back)
-		if err != nil || r.Refusal != request.CodeInsufficientFunds && r.Refusal != request.CodeVolumeLimit {
+		if err != nil || r.Treasury() != 0 || r.Refusal != request.CodeInsufficientFunds && r.Refusal != request.CodeVolumeLimit {
 			return 0, err
 		}
 		if back == 0 || r.Amount < least {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/cosign"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
@@ -35,6 +36,16 @@ const (
 // Causes lists them all.
 var Causes = []Cause{Halted, Restored, Recovering, NoQuorum, NoLedger, NoLedgerHere, Rejected, TooFewSigners, Paused, Closed, NoCoins, NoFunds, Unresponsive}
 
+// OfTreasury reports whether one treasury can be stalled for this cause while others pay.
+func (c Cause) OfTreasury() bool {
+	return slices.Contains([]Cause{Paused, Closed, NoCoins, NoFunds}, c)
+}
+
+var (
+	treasuryPaused = Stall{Paused, "the operators have paused payouts"}
+	groupPaused    = Stall{Paused, "the operators have paused payouts from every treasury"}
+)
+
 // Stall is a cause, and its particulars in words for a person.
 type Stall struct {
 	Cause  Cause
@@ -58,12 +69,40 @@ func (r *Replica) Ready(now time.Time) bool {
 }
 
 // Stalls returns all that keeps payments from going through, as far as this signer can tell. Requests'
-// statuses, health, the metrics and the log all take their reasons from here.
+// statuses, health, the metrics and the log all take their reasons from here. Causes of
+// one treasury are treasury 0's: [Replica.TreasuryStalls] has the others'.
 func (r *Replica) Stalls(now time.Time) []Stall {
 	if r.running == nil {
 		return stallOfPhase(r.stateless())
 	}
 	return r.running.diagnosis.stalls(now)
+}
+
+// TreasuryStalls returns what a treasury's own state shows to keep it from paying. For [request.All] that is
+// only a pause of the group.
+func (r *Replica) TreasuryStalls(n uint32) (stalls []Stall, err error) {
+	t := r.Treasury()
+	if t != nil && t.Overview().GroupPaused {
+		stalls = append(stalls, groupPaused)
+	}
+	if t == nil || n == request.All {
+		return stalls, nil
+	}
+	a, err := t.Account(n)
+	if err != nil {
+		return nil, r.ReadFailed(err)
+	}
+	rules, s := a.Rules(), a.Summary()
+	if rules.Paused && stalls == nil {
+		stalls = append(stalls, treasuryPaused)
+	}
+	smallest := max(bitcoin.Dust(r.cfg.Charter.Wallet().Script()), rules.Policy.MinAmount)
+	if rules.Closed {
+		stalls = append(stalls, Stall{Closed, "the treasury is retired, and admits no new request"})
+	} else if s.Waiting == 0 && s.Totals.Confirmed+s.Totals.Refused > 0 && s.Spendable < smallest {
+		stalls = append(stalls, Stall{NoFunds, emptyReason})
+	}
+	return stalls, nil
 }
 
 // stateless is the phase of a signer that has no state.
@@ -105,15 +144,22 @@ func (d *diagnosis) stalls(now time.Time) (stalls []Stall) {
 		stalls = append(stalls, s)
 	}
 	switch {
+	case d.treasury.Overview().GroupPaused:
+		stalls = append(stalls, groupPaused)
 	case d.treasury.Rules().Paused:
-		stalls = append(stalls, Stall{Paused, "the operators have paused payouts"})
+		stalls = append(stalls, treasuryPaused)
 	case len(stalls) == 0 && !d.monitor.paying(now) && d.monitor.held.exceeds(now, heldAfter): // coins come back by way of the ledger
 		stalls = append(stalls, Stall{NoCoins, "the next request has to wait: " + d.treasury.Holdup()})
 	}
 	if d.treasury.Rules().Closed { // it then refuses nothing, however little it holds
-		stalls = append(stalls, Stall{Closed, "the group is closed for good, and admits no new request"})
+		stalls = append(stalls, Stall{Closed, "the treasury is closed for good, and admits no new request"})
 	} else if reason := d.monitor.shortfall.explain(now, d.treasury); reason != "" {
 		stalls = append(stalls, Stall{NoFunds, reason})
+	}
+	for i, s := range stalls {
+		if s.Cause.OfTreasury() && s != groupPaused && d.treasury.Treasuries() > 1 {
+			stalls[i].Reason = "in treasury 0, " + s.Reason
+		}
 	}
 	return stalls
 }
@@ -191,7 +237,7 @@ var nextStep = map[request.Status]string{
 
 // explain says in each unfinished record why it waits. The treasury has said so for those without a template.
 func (d *diagnosis) explain(now time.Time, records []request.Record) {
-	stall, paused := d.ledgerStall(now), d.treasury.Rules().Paused
+	stall := d.ledgerStall(now)
 	for i := range records {
 		record := &records[i]
 		holdsUp := stall.Cause == NoLedger ||
@@ -202,16 +248,22 @@ func (d *diagnosis) explain(now time.Time, records []request.Record) {
 			record.Waiting = stall.Reason
 		case record.Waiting == "":
 			record.Waiting = nextStep[record.Status]
-		case holdsUp && !paused:
+		case holdsUp && !d.paused(record.Treasury()):
 			record.Waiting += ", and " + stall.Reason
 		}
 	}
 }
 
+func (d *diagnosis) paused(treasury uint32) bool {
+	a, err := d.treasury.Account(treasury)
+	return d.treasury.Overview().GroupPaused || err == nil && a.Rules().Paused
+}
+
 // overloaded is the error for a call that found no room. Queues also fill because nothing leaves them.
 func (d *diagnosis) overloaded(now time.Time) *request.Error {
 	for _, s := range d.stalls(now) {
-		if s.Cause != NoLedgerHere && s.Cause != NoFunds {
+		anothers := s.Cause.OfTreasury() && d.treasury.Treasuries() > 1
+		if s.Cause != NoLedgerHere && s.Cause != NoFunds && !anothers {
 			return unknownOutcome(request.CodeOverloaded, "the group's queues are full, and payments are stalled: "+s.Reason)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
@@ -85,6 +86,12 @@ func (s status) Connected() (n int) {
 		}
 	}
 	return n
+}
+
+// Funds returns what all the group's treasuries have available or pending.
+func (s status) Funds() bitcoin.Amount {
+	t := s.Overview.Totals
+	return t.Opening + t.Deposited - t.Paid - t.Fees
 }
 
 // Outnumbered reports whether the signer hears fewer than a quorum. It may still be ready, for a moment or

@@ -53,7 +53,7 @@ func (f *fake) Health() signer.Health {
 	h.Peers[5].Neglects = f.neglects
 	h.Peers[6] = signer.PeerHealth{Name: "signer6", Problem: "its charter <differs>", Lag: 1234}
 	_ = f.View(context.Background(), func(t *treasury.Treasury) error {
-		h.Summary = t.Summary()
+		h.Summary, h.Overview = t.Summary(), t.Overview()
 		return nil
 	})
 	return h

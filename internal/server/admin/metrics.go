@@ -57,7 +57,12 @@ var (
 	peerSpeaks    = gauge("peer_plan_version", "The latest rules that the member's program knows.", "peer")
 	peerBytes     = counter("peer_bytes", "Bytes of messages exchanged with the member.", "peer", "direction")
 
-	paused      = gauge("paused", "Whether the operators have paused payouts.")
+	treasuries       = gauge("treasuries", "Treasuries of the group, with the retired ones.")
+	pausedTreasuries = gauge("paused_treasuries", "Treasuries that are paused by their own rules.")
+	groupFunds       = gauge("group_funds_satoshis", "What all treasuries have available or pending.")
+	heldRequests     = gauge("held_requests", "Admitted requests that are held.")
+
+	paused      = gauge("paused", "Whether the operators have paused the group, or treasury 0.")
 	groupTime   = gauge("group_time_seconds", "The group's time at its latest epoch, as a Unix time.")
 	planVersion = gauge("plan_version", "The rules by which the group plans.")
 	position    = gauge("ledger_position", "Ledger entries that the treasury has applied.")
@@ -65,10 +70,10 @@ var (
 	conflicts   = counter("conflicts", "Ids that were used again with other content.")
 	waiting     = gauge("waiting_requests", "Admitted requests that have no template yet.")
 	inFlight    = gauge("templates_in_flight", "Templates that are not yet confirmed.")
-	coins       = gauge("coins", "Confirmed coins that no template spends.")
-	funds       = gauge("funds_satoshis", "The treasury's funds.", "kind")
+	coins       = gauge("coins", "Treasury 0's confirmed coins that no template spends.")
+	funds       = gauge("funds_satoshis", "Treasury 0's funds.", "kind")
 	moved       = counter("moved_satoshis", "Money in and out.", "kind")
-	feeRate     = gauge("fee_rate_satoshis_per_vbyte", "The fee rate for new requests.")
+	feeRate     = gauge("fee_rate_satoshis_per_vbyte", "Treasury 0's fee rate for new requests.")
 )
 
 // LostLines returns the metric of the log's lost lines, which belongs to no group.
@@ -149,7 +154,11 @@ func collectSigner(s status, emit func(metric, float64, ...string)) {
 }
 
 func collectTreasury(s status, emit func(metric, float64, ...string)) {
-	t := s.Summary
+	t, all := s.Summary, s.Overview
+	emit(treasuries, float64(all.Treasuries))
+	emit(pausedTreasuries, float64(all.Paused))
+	emit(groupFunds, float64(s.Funds()))
+	emit(heldRequests, float64(all.Held))
 	emit(paused, truth(s.Paused))
 	emit(groupTime, float64(max(t.Time.UnixMilli(), 0))/1000)
 	emit(planVersion, float64(t.Version))
@@ -157,13 +166,13 @@ func collectTreasury(s status, emit func(metric, float64, ...string)) {
 		emit(peerSpeaks, float64(p.Speaks), p.Name)
 	}
 	emit(position, float64(t.Position))
-	for i, n := range passed(t.Totals) {
+	for i, n := range passed(all.Totals) {
 		emit(requests, float64(n), stages[i].Ends.String())
 	}
-	emit(requests, float64(t.Totals.Refused), "refused")
-	emit(conflicts, float64(t.Totals.Conflicts))
-	emit(waiting, float64(t.Waiting))
-	emit(inFlight, float64(t.InFlight))
+	emit(requests, float64(all.Totals.Refused), "refused")
+	emit(conflicts, float64(all.Totals.Conflicts))
+	emit(waiting, float64(all.Waiting))
+	emit(inFlight, float64(all.InFlight))
 	emit(coins, float64(t.Coins))
 	emit(feeRate, float64(t.FeeRate))
 	for kind, amount := range map[string]bitcoin.Amount{
@@ -171,9 +180,9 @@ func collectTreasury(s status, emit func(metric, float64, ...string)) {
 	} {
 		emit(funds, float64(amount), kind)
 	}
-	emit(moved, float64(t.Totals.Deposited), "deposited")
-	emit(moved, float64(t.Totals.Paid), "paid")
-	emit(moved, float64(t.Totals.Fees), "fees")
+	emit(moved, float64(all.Totals.Deposited), "deposited")
+	emit(moved, float64(all.Totals.Paid), "paid")
+	emit(moved, float64(all.Totals.Fees), "fees")
 }
 
 func truth(b bool) float64 {

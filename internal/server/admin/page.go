@@ -2,6 +2,7 @@ package admin
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"embed"
 	"errors"
@@ -58,6 +59,8 @@ type stageRow struct {
 type groupDetail struct {
 	groupRow
 	Charter    *charter.Charter // nil if the signer is not running
+	Treasury   uint32           // the one that is shown in full
+	Others     treasuryPage
 	Rules      treasury.Rules
 	RulesError error
 	Lookup     lookup
@@ -86,6 +89,11 @@ func (p *page) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	if g := data.Group; g != nil && g.Signer != nil {
+		var ok bool
+		if g.Treasury, ok = request.ParseTreasury(cmp.Or(query.Get("treasury"), "0")); !ok || g.Treasury >= max(g.Overview.Treasuries, 1) {
+			http.Error(w, "This signer knows no treasury with that number.", http.StatusNotFound)
+			return
+		}
 		g.Lookup = lookup{Requester: query.Get("requester"), ID: query.Get("id")}
 		g.ask(r.Context())
 	}
@@ -99,7 +107,7 @@ func (p *page) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 }
 
 func newGroupRow(s status, rates []float64) groupRow {
-	row, t := groupRow{status: s}, s.Summary.Totals
+	row, t := groupRow{status: s}, s.Overview.Totals
 	inside := [len(stages)]uint64{uint64(s.Queued), t.Received, t.Committed, t.Submitted}
 	for i, stage := range stages {
 		if row.Stages[i] = (stageRow{stage.Name, stage.Ends, nil, s.Waits[stage.Name], inside[i]}); rates != nil {
@@ -119,13 +127,16 @@ func (g *groupDetail) ask(ctx context.Context) {
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	rules := make(chan treasury.Rules, 1) // the read may still run after View has given up
+	read := make(chan treasuryPage, 1) // the read may still run after View has given up
 	g.RulesError = g.Signer.View(ctx, func(t *treasury.Treasury) error {
-		rules <- t.Rules()
-		return nil
+		p, err := readTreasuries(t, g.Treasury)
+		read <- p
+		return err
 	})
 	if g.RulesError == nil {
-		g.Rules = <-rules
+		g.Others = <-read
+		shown := g.Others.Rows[g.Treasury%pageRows]
+		g.Rules, g.Summary = shown.Rules, shown.Summary
 	} else {
 		g.Health = g.Signer.Health() // the first reading is older than whatever went wrong
 	}
@@ -141,7 +152,7 @@ func (g *groupDetail) find(ctx context.Context, l *lookup) error {
 	if err := request.CheckID(l.ID); err != nil {
 		return err
 	}
-	records, err := g.Signer.Lookup(ctx, request.Refs(l.Requester, l.ID))
+	records, err := g.Signer.Lookup(ctx, request.Refs(request.Qualify(g.Treasury, l.Requester), l.ID))
 	if err != nil {
 		return err
 	}

@@ -50,7 +50,7 @@ func (m *meter) read(all []status, now time.Time) map[string]reading {
 	next := map[string]reading{}
 	for _, s := range all {
 		if s.Ready {
-			next[s.Name] = m.last[s.Name].advance(now, passed(s.Summary.Totals))
+			next[s.Name] = m.last[s.Name].advance(now, passed(s.Overview.Totals))
 		}
 	}
 	m.last = next

@@ -18,6 +18,7 @@ import (
 	"quorate/internal/core/access"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
+	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -37,9 +38,11 @@ type Group interface {
 	ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error
 	Follow(ctx context.Context, after uint64, f treasury.Filter, s access.Scope, each func(events []treasury.Event, cursor uint64) error) error
 	Confirmations(ctx context.Context, after uint64, s access.Scope, each func(position uint64, records []request.Record, more bool) error) error
-	SummaryAt(ctx context.Context, epoch uint64) (treasury.Summary, error)
+	KeepFigures(ctx context.Context, n uint32) error
+	SummaryAt(ctx context.Context, n uint32, epoch uint64) (treasury.Summary, error)
 	Approve(ctx context.Context, a *charter.Approval) error
 	Health() signer.Health
+	TreasuryStalls(ctx context.Context, n uint32) ([]replica.Stall, error)
 	Silent() order.Set
 	LatestOutage() signer.Outage
 }
@@ -62,6 +65,7 @@ var routes = []route{
 	{http.MethodGet, "events", []string{"requester", "after", "status", "deposits", "numbered"}, streaming(events)},
 	{http.MethodGet, "confirmations", []string{"requester", "after"}, streaming(confirmations)},
 	{http.MethodGet, "requester", []string{"page"}, reading(requesterName)},
+	{http.MethodGet, "treasuries", []string{"from", "limit"}, reading(listTreasuries)},
 	{http.MethodGet, "rules", nil, reading(rules)},
 	{http.MethodGet, "handover", nil, reading(handover)},
 	{http.MethodGet, "unassigned", []string{"page"}, reading(unassigned)},
@@ -72,7 +76,7 @@ var routes = []route{
 }
 
 // spanning lists the routes that can be called for all treasuries at once.
-var spanning = []string{"POST status", "GET balance", "GET requester", "GET events", "GET confirmations", "GET treasuries", "GET health"}
+var spanning = []string{"POST status", "GET balance", "GET requester", "GET events", "GET confirmations", "GET treasuries", "GET rules", "GET health"}
 
 var (
 	errNoRoute     = request.Errorf(request.CodeNotFound, "path", "no such method and path: GET /v1/openapi.yaml lists them")

@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/base/codec"
 	"quorate/internal/base/openfiles"
+	"quorate/internal/core/access"
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
 	"quorate/internal/server/api/wire"
@@ -26,6 +27,9 @@ func approve(c *call) error {
 		return err
 	}
 	if err := c.checkInDate(approval); err != nil {
+		return err
+	}
+	if err := c.checkExists(approval.Change.Treasury); err != nil {
 		return err
 	}
 	openfiles.Trust(c.r.Context())
@@ -68,12 +72,17 @@ func (c *call) checkInDate(a *charter.Approval) error {
 	return request.Errorf(request.CodeInvalidApproval, "approval", "the approval has expired, by the group's time")
 }
 
+// checkExists fails unless a change names the group, or one of its treasuries. The plan would ignore it in silence.
+func (c *call) checkExists(treasury uint32) error {
+	return c.require(func(keys *access.Keys) bool { return keys.Has(treasury) }, errNoTreasury)
+}
+
 // maxQueued is how many different approvals a queue holds, counting the one being ordered.
 const maxQueued = 4
 
 // desk passes approvals to the group, so that no replay can keep a vote from it.
 //
-// Each member has a queue for each action, of which one approval at a time is with the group, whether
+// Each member has a queue for each treasury and action, of which one approval at a time is with the group, whether
 // or not its callers are still there. Copies of an approval share one place. So all that can be in
 // a vote's way is the same member's other votes for the same action. Those that are replayed give up
 // their places to it: see [compareWorth].
@@ -83,8 +92,9 @@ type desk struct {
 }
 
 type queueKey struct {
-	member int
-	action charter.Action
+	member   int
+	treasury uint32
+	action   charter.Action
 }
 
 type delivery struct {
@@ -118,8 +128,8 @@ func (d *desk) deliver(ctx context.Context, g Group, a *charter.Approval) error 
 func (d *desk) place(g Group, a *charter.Approval) *delivery {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	key := queueKey{a.Member, a.Change.Action}
-	queue, stalest, present := d.queues[key], 1, g.Keys().RulesVersion(0)
+	key := queueKey{a.Member, a.Change.Treasury, a.Change.Action}
+	queue, stalest, present := d.queues[key], 1, g.Keys().RulesVersion(key.treasury)
 	for i, v := range queue {
 		if v.approval.Signature == a.Signature {
 			return v
@@ -165,9 +175,10 @@ func (d *desk) advance(key queueKey, err error) *charter.Approval {
 	defer d.mu.Unlock()
 	d.queues[key][0].end(err)
 	rest := slices.Delete(d.queues[key], 0, 1)
-	d.queues[key] = rest
 	if len(rest) == 0 {
+		delete(d.queues, key)
 		return nil
 	}
+	d.queues[key] = rest
 	return rest[0].approval
 }

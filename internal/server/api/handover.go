@@ -29,6 +29,9 @@ func unassigned(c *call, who reader) error {
 	if who.operator == "" {
 		return request.Errorf(request.CodeForbidden, "key", "these payments may be any requester's, so they take an operator's key")
 	}
+	if c.treasury != 0 { // only a group with one treasury is salvaged
+		return c.answer(wire.Unassigned{})
+	}
 	page, err := c.number("page", 0, 0, math.MaxInt64)
 	if err != nil {
 		return err

@@ -60,9 +60,7 @@ paths:
           in: query
           description: The `next` of the page before.
           schema: { type: integer, format: int64, minimum: 0, default: 0 }
-        - name: limit
-          in: query
-          schema: { type: integer, minimum: 1, maximum: 1000, default: 100 }
+        - $ref: "#/components/parameters/limit"
       responses:
         "200":
           description: A page. It may be short or empty while `more` is true.
@@ -112,8 +110,39 @@ paths:
               required: [ids]
               properties:
                 ids: { type: array, minItems: 1, maxItems: 1000, items: { $ref: "#/components/schemas/ID" } }
+                treasuries:
+                  type: array
+                  description: Each id's treasury. ADDRESS.all needs it, and no other path takes it.
+                  items: { $ref: "#/components/schemas/Number" }
       responses:
         "200": { $ref: "#/components/responses/Results" }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/treasuries:
+    parameters:
+      - $ref: "#/components/parameters/treasury"
+    get:
+      operationId: treasuries
+      summary: List treasuries, by ascending number
+      description: An operator gets all. A requester gets those that list its key at ADDRESS.all, and the path's alone elsewhere.
+      parameters:
+        - name: from
+          in: query
+          description: The `next` of the page before.
+          schema: { $ref: "#/components/schemas/Number" }
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [treasuries, next, more]
+                properties:
+                  treasuries: { type: array, items: { $ref: "#/components/schemas/Treasury" } }
+                  next: { type: integer, format: int64 }
+                  more: { type: boolean }
+                  count: { type: integer, format: int64, description: How many the group has. Only operators are told. }
         default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/balance:
     parameters:
@@ -125,7 +154,7 @@ paths:
       parameters:
         - name: epoch
           in: query
-          description: The figures as of this epoch of the last few seconds, which are the same at every signer.
+          description: The figures as of this epoch of the last few seconds, which are the same at every signer. Except in treasury 0, a signer has only epochs since it was asked for the balance.
           schema: { type: integer, format: int64, minimum: 0 }
       responses:
         "200":
@@ -401,10 +430,10 @@ components:
       name: Quorate-Signature
       description: |
         In hex, the Ed25519 signature of `quorate withdrawals v1`, a newline, the audience, a
-        newline, and the exact bytes of the body. The audience is the treasury's address. If the
+        newline, and the exact bytes of the body. The audience is the group's address. If the
         charter's plan_version is 3 or more, add `/` and its fingerprint in hex, so that the
         signature is good under no other charter. Under an earlier charter, end the body with its
-        tag: see docs/upgrading.md.
+        tag: see docs/upgrading.md. At `ADDRESS.N`, with N above 0, the audience ends in `/N`.
     credential:
       type: http
       scheme: bearer
@@ -412,14 +441,22 @@ components:
         `KEY.EXPIRES.SIGNATURE`. KEY is a requester's key or an operator's identity key, in hex.
         EXPIRES is in Unix seconds, at most 24 hours ahead. SIGNATURE is, in hex, the Ed25519
         signature of `quorate read v1`, a newline, `ADDRESS/FINGERPRINT`, a newline, and EXPIRES.
+        For treasury N above 0, add `/N` to the fingerprint. With `/all`, it is good for every treasury.
         The header `Quorate-Credential`, in the same form, takes this one's place: see docs/upgrading.md.
   parameters:
     treasury:
       name: treasury
       in: path
       required: true
-      description: The treasury's address.
+      description: |
+        The group's address for treasury 0, and `ADDRESS.N` for treasury N. `ADDRESS.all` is every treasury that
+        lists the key, or all for an operator. It takes POST status, and GET events, confirmations, treasuries,
+        balance, requester and health. An operator can also read the group's own rules there.
       schema: { type: string }
+    limit:
+      name: limit
+      in: query
+      schema: { type: integer, minimum: 1, maximum: 1000, default: 100 }
     requester:
       name: requester
       in: query
@@ -486,6 +523,26 @@ components:
             properties:
               error: { $ref: "#/components/schemas/Error" }
   schemas:
+    Number: { type: integer, format: int64, minimum: 0, maximum: 4294967294, description: "A treasury's number. In answers it may be absent if it is 0." }
+    Treasury:
+      type: object
+      required: [treasury, version, paused, closed, addresses, balance]
+      properties:
+        treasury: { $ref: "#/components/schemas/Number" }
+        requester: { type: string, description: The name that the reader's key has there. }
+        version: { type: integer, format: int64, description: Of its rules. }
+        paused: { type: boolean }
+        closed: { type: boolean }
+        addresses: { type: integer, format: int64 }
+        balance: { type: integer, format: int64 }
+    Created:
+      type: object
+      description: Treasuries that one vote creates.
+      required: [first, count, digest]
+      properties:
+        first: { $ref: "#/components/schemas/Number" }
+        count: { type: integer }
+        digest: { type: string, description: Of their policies. }
     ID:
       type: string
       pattern: "^[ -~]{1,128}$"
@@ -503,6 +560,7 @@ components:
           minimum: 1
           maximum: 2100000000000000
           description: Digits only, and not below the address's dust limit.
+        treasury: { type: integer, format: int64, minimum: 0, maximum: 4294967294, description: The treasury that pays it. The default is the path's. }
     Result:
       type: object
       required: [id, status]
@@ -510,12 +568,13 @@ components:
       properties:
         id: { type: string, description: Empty if the item had no valid id. }
         status: { type: string, enum: [unknown, received, committed, submitted, confirmed, refused] }
+        treasury: { $ref: "#/components/schemas/Number" }
         address: { type: string, description: In lower case if it is bech32. }
         amount: { type: integer, format: int64 }
         txid: { type: string, pattern: "^[0-9a-f]{64}$", description: From `committed` on. It never changes. }
         vout: { type: integer, minimum: 0, description: "With `txid`, which of its outputs pays the request. It never changes. Release 0.1.0 leaves it out, and it is then 0." }
-        requester: { type: string }
-        number: { type: integer, format: int64, description: Its place among the treasury's requests. }
+        requester: { type: string, description: "Its receipt has `N/` before this name, in treasury N above 0." }
+        number: { type: integer, format: int64, description: Its place among the group's requests. }
         waiting: { type: string, description: "Why it hasn't moved on, for people." }
         retry: { type: boolean, description: The id was known before this submission. }
         error: { $ref: "#/components/schemas/Error" }
@@ -558,6 +617,7 @@ components:
         field: { type: string, description: "The field, parameter or header at fault." }
         final: { type: boolean, description: "If false, the outcome is unknown: retry the same id." }
         retry_after_ms: { type: integer }
+        treasury: { type: integer, format: int64, description: "With `overloaded` and the field `treasury`, the one that is over its share. Absent if it is 0." }
     Balance:
       type: object
       required: [balance, available, pending, owed, spendable, admissible, fee_rate, coins, waiting, in_flight, epoch, ledger_position, cursor]
@@ -599,8 +659,11 @@ components:
       properties:
         version: { type: integer, format: int64, description: A change must name this version to take effect. }
         paused: { type: boolean }
-        closed: { type: boolean, description: The group admits no request ever again. }
-        successor: { type: string, description: The address that a closed group's funds go to. }
+        group_paused: { type: boolean, description: "The whole group is paused, whatever the treasury's own rules say." }
+        treasuries: { type: integer, format: int64, description: "At ADDRESS.all, how many the group has." }
+        created: { type: array, description: "At ADDRESS.all, the latest creations.", items: { $ref: "#/components/schemas/Created" } }
+        closed: { type: boolean, description: The treasury admits no request ever again. }
+        successor: { type: string, description: The address that a closed treasury's funds go to. }
         policy: { $ref: "#/components/schemas/Policy" }
         pending: { type: array, description: Changes of the rules that wait for approvals., items: { $ref: "#/components/schemas/PendingChange" } }
         pending_decisions: { type: array, description: Cancels and assigns that wait for approvals., items: { $ref: "#/components/schemas/PendingChange" } }
@@ -610,6 +673,8 @@ components:
       properties:
         action: { type: string }
         digest: { type: string }
+        treasury: { type: integer, format: int64, description: 4294967295 stands for the whole group. }
+        creates: { $ref: "#/components/schemas/Created" }
         policy: { $ref: "#/components/schemas/Policy" }
         successor: { type: string }
         releases: { $ref: "#/components/schemas/Sum" }

@@ -27,6 +27,9 @@ func preview(c *call, who reader) error {
 	if err != nil {
 		return request.Errorf(request.CodeMalformed, "change", "%.200v", err)
 	}
+	if err := c.checkExists(change.Treasury); err != nil {
+		return err
+	}
 	p, err := view(c, func(t *treasury.Treasury) (treasury.Preview, error) { return t.Preview(change) })
 	if err != nil {
 		return err
@@ -38,7 +41,8 @@ func preview(c *call, who reader) error {
 func (c *call) outline(records []request.Record) []wire.Result {
 	results := make([]wire.Result, len(records))
 	for i, r := range records {
-		results[i] = wire.Result{ID: r.ID, Status: r.Status, Requester: r.Requester, Number: r.Number, Amount: int64(r.Amount)}
+		results[i] = wire.Result{ID: r.ID, Status: r.Status, Number: r.Number, Amount: int64(r.Amount)}
+		results[i].Treasury, results[i].Requester = request.SplitRequester(r.Requester)
 		if r.Status != request.Unknown {
 			results[i].Address = bitcoin.FormatAddress(c.charter.Network, r.Script)
 		}
@@ -59,8 +63,8 @@ func estimate(c *call, _ reader) error {
 	if err := c.expect(len(items)); err != nil {
 		return err
 	}
-	list, err := view(c, func(t *treasury.Treasury) ([]treasury.Estimate, error) {
-		return t.Estimate(items, body.After.Requests, bitcoin.Amount(body.After.Amount)), nil
+	list, err := viewAccount(c, func(a treasury.Account) ([]treasury.Estimate, error) {
+		return a.Estimate(items, body.After.Requests, bitcoin.Amount(body.After.Amount)), nil
 	})
 	if err != nil {
 		return err

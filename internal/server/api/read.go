@@ -4,7 +4,9 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 
+	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/server/api/wire"
@@ -13,6 +15,21 @@ import (
 // view reads the treasury as it is after everything that was answered before the call.
 func view[T any](c *call, read func(*treasury.Treasury) (T, error)) (T, error) {
 	return viewBy(c, c.group.View, read)
+}
+
+// viewAccount is view for the call's own treasury.
+func viewAccount[T any](c *call, read func(treasury.Account) (T, error)) (T, error) {
+	return view(c, inAccount(c.treasury, read))
+}
+
+func inAccount[T any](n uint32, read func(treasury.Account) (T, error)) func(*treasury.Treasury) (T, error) {
+	return func(t *treasury.Treasury) (none T, _ error) {
+		a, err := t.Account(n)
+		if err != nil {
+			return none, err
+		}
+		return read(a)
+	}
 }
 
 func viewBy[T any](c *call, by func(context.Context, func(*treasury.Treasury) error) error, read func(*treasury.Treasury) (T, error)) (T, error) {
@@ -46,16 +63,19 @@ func balance(c *call, _ reader) error {
 
 // summary returns the figures at the epoch that the call gives, or else the present ones.
 func (c *call) summary() (treasury.Summary, error) {
+	ctx, cancel := c.ordering()
+	defer cancel()
+	if err := c.group.KeepFigures(ctx, c.treasury); err != nil { // the caller may ask for a later epoch's next
+		return treasury.Summary{}, err
+	}
 	if !c.query.Has("epoch") {
-		return view(c, func(t *treasury.Treasury) (treasury.Summary, error) { return t.Summary(), nil })
+		return viewAccount(c, func(a treasury.Account) (treasury.Summary, error) { return a.Summary(), nil })
 	}
 	epoch, err := c.number("epoch", 0, 0, math.MaxInt64)
 	if err != nil {
 		return treasury.Summary{}, err
 	}
-	ctx, cancel := c.ordering()
-	defer cancel()
-	return c.group.SummaryAt(ctx, epoch)
+	return c.group.SummaryAt(ctx, c.treasury, epoch)
 }
 
 // requesterName needs no quorum, because a key never changes its name.
@@ -66,6 +86,10 @@ func requesterName(c *call, who reader) error {
 	_, name := request.SplitRequester(who.requester)
 	return c.answerAlone(wire.Name{Name: name})
 }
+
+// listWeight is how many results a list counts as. A short page may take as long to find as a full one, and its
+// ids may take as much room as the rest.
+const listWeight = 2 * wire.MaxPage
 
 func listRequests(c *call, who reader) error {
 	scope, err := c.scope(who)
@@ -84,8 +108,7 @@ func listRequests(c *call, who reader) error {
 	if err != nil {
 		return err
 	}
-	// A short page may take as long to find as a full one, and its ids may take as much room as the rest.
-	if err := c.expect(2 * wire.MaxPage); err != nil {
+	if err := c.expect(listWeight); err != nil {
 		return err
 	}
 	type page struct {
@@ -93,10 +116,10 @@ func listRequests(c *call, who reader) error {
 		next    uint64
 		more    bool
 	}
-	p, err := viewBy(c, c.group.ViewStatuses, func(t *treasury.Treasury) (p page, err error) {
-		p.records, p.next, p.more, err = t.List(scope.Requester, status, after, int(limit))
+	p, err := viewBy(c, c.group.ViewStatuses, inAccount(c.treasury, func(a treasury.Account) (p page, err error) {
+		p.records, p.next, p.more, err = a.List(scope.Requester, status, after, int(limit))
 		return p, err
-	})
+	}))
 	if err != nil {
 		return err
 	}
@@ -106,6 +129,11 @@ func listRequests(c *call, who reader) error {
 
 func health(c *call, _ reader) error {
 	h := c.group.Health()
+	if c.treasury != 0 {
+		own, _ := c.group.TreasuryStalls(c.r.Context(), c.treasury) // if the signer can't say, its phase shows that
+		h.Stalls = append(slices.DeleteFunc(slices.Clone(h.Stalls), func(s replica.Stall) bool { return s.Cause.OfTreasury() }), own...)
+		h.Paused = slices.ContainsFunc(own, func(s replica.Stall) bool { return s.Cause == replica.Paused })
+	}
 	out := wire.Health{
 		Member: h.Member, Phase: h.Phase, Detail: c.discreet(h.Detail), Ready: h.Ready, Signing: h.Signing,
 		LedgerConnected: h.LedgerConnected, Paused: h.Paused, Round: h.Round, Epoch: h.Epoch, Position: h.Summary.Position,

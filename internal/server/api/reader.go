@@ -120,7 +120,7 @@ func (c *call) identify(key access.Key) (who reader, err error) {
 	allowed, err := c.holds(func(keys *access.Keys) bool {
 		who.requester = keys.Requester(key, c.treasury)
 		who.listed = who.requester != "" || c.treasury == request.All && keys.Listed(key)
-		exists = c.treasury == request.All || c.treasury < max(keys.Treasuries(), 1)
+		exists = keys.Has(c.treasury)
 		return who.listed || who.operator != "" && exists // an operator must be served without a quorum too
 	})
 	switch {

@@ -3,17 +3,55 @@ package api
 import (
 	"encoding/hex"
 
+	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 	"quorate/internal/server/api/wire"
 )
 
 func rules(c *call, who reader) error {
-	r, err := view(c, func(t *treasury.Treasury) (treasury.Rules, error) { return t.Rules(), nil })
+	if c.treasury == request.All {
+		return groupRules(c, who)
+	}
+	var groupPaused bool
+	r, err := view(c, func(t *treasury.Treasury) (treasury.Rules, error) {
+		groupPaused = t.Overview().GroupPaused
+		return inAccount(c.treasury, func(a treasury.Account) (treasury.Rules, error) { return a.Rules(), nil })(t)
+	})
 	if err != nil {
 		return err
 	}
-	out := wire.Rules{Version: r.Version, Paused: r.Paused, Closed: r.Closed, Successor: r.Successor, Policy: *policyOf(r.Policy)}
+	out := wire.Rules{Version: r.Version, Paused: r.Paused, GroupPaused: groupPaused, Closed: r.Closed, Successor: r.Successor, Policy: *policyOf(r.Policy)}
+	c.addPending(&out, r, who)
+	return c.answer(out)
+}
+
+func groupRules(c *call, who reader) error {
+	if who.operator == "" {
+		return request.Errorf(request.CodeForbidden, "key", "the group's own rules cover every treasury, so they take an operator's key")
+	}
+	var out wire.Rules
+	r, err := view(c, func(t *treasury.Treasury) (treasury.Rules, error) {
+		out.Treasuries = t.Treasuries()
+		for _, created := range t.Created() {
+			out.Created = append(out.Created, *createdOf(created))
+		}
+		return t.GroupRules(), nil
+	})
+	if err != nil {
+		return err
+	}
+	out.Version, out.Paused, out.GroupPaused = r.Version, r.Paused, r.Paused
+	c.addPending(&out, r, who)
+	return c.answer(out)
+}
+
+func createdOf(c charter.Created) *wire.Created {
+	return &wire.Created{First: c.First, Count: c.Count, Digest: hex.EncodeToString(c.Digest[:])}
+}
+
+// addPending adds the changes that wait for approvals, as far as the reader may see them.
+func (c *call) addPending(out *wire.Rules, r treasury.Rules, who reader) {
 	for _, p := range r.Pending {
 		if s := p.Change.Cancels; s != nil && len(s.IDs) > 0 && who.operator == "" && who.requester != s.Requester {
 			continue // another requester's ids
@@ -21,7 +59,10 @@ func rules(c *call, who reader) error {
 		digest := p.Change.Digest()
 		change := wire.PendingChange{
 			Action: p.Change.Action.String(), Digest: hex.EncodeToString(digest[:]), Policy: policyOf(p.Change.Policy), Successor: p.Change.Successor,
-			Releases: sumOf(p.Change.Releases), Cancels: (*wire.Selection)(p.Change.Cancels),
+			Releases: sumOf(p.Change.Releases), Cancels: (*wire.Selection)(p.Change.Cancels), Treasury: p.Change.Treasury,
+		}
+		if p.Change.Creates != nil {
+			change.Creates = createdOf(p.Change.Creates.Created())
 		}
 		if p.Change.Assigns != nil {
 			change.Assigns = p.Change.Append(nil)
@@ -35,7 +76,6 @@ func rules(c *call, who reader) error {
 			out.Pending = append(out.Pending, change)
 		}
 	}
-	return c.answer(out)
 }
 
 func sumOf(s charter.Sum) wire.Sum { return wire.Sum{Requests: s.Requests, Amount: int64(s.Amount)} }
@@ -48,7 +88,7 @@ func policyOf(p *charter.Policy) *wire.Policy {
 		MaxAmount: int64(p.MaxAmount), MinAmount: int64(p.MinAmount),
 		VolumeLimit: int64(p.VolumeLimit), VolumeWindowMS: p.VolumeWindow.Milliseconds(),
 		Allow: p.Allow, Deny: p.Deny, MinFeeRate: int64(p.MinFeeRate), MaxFeeRate: int64(p.MaxFeeRate),
-		MaxFeePercent: p.FeeBound().Percent(), ShareUpTo: p.ShareUpTo, ShareWaitMS: p.ShareWait.Milliseconds(),
+		MaxFeePercent: p.FeeBound().Percent(), ShareUpTo: p.ShareUpTo, ShareWaitMS: p.ShareWait.Milliseconds(), Addresses: p.Addresses,
 	}
 	for _, r := range p.Requesters {
 		out.Requesters = append(out.Requesters, wire.Requester{Name: r.Name, Key: hex.EncodeToString(r.Key)})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quorate/internal/core/access"
+	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -129,9 +130,27 @@ func (s *Signer) Await(ctx context.Context, refs []request.Ref, want request.Sta
 	return records, err
 }
 
-// SummaryAt returns the treasury's figures after an epoch of the last few seconds.
-func (s *Signer) SummaryAt(ctx context.Context, epoch uint64) (treasury.Summary, error) {
+// KeepFigures is [replica.Replica.KeepFigures].
+func (s *Signer) KeepFigures(ctx context.Context, n uint32) error {
+	_, err := ask(ctx, s, func(l *loop, now time.Time, answer func(struct{}, error)) {
+		l.replica.KeepFigures(now, n)
+		answer(struct{}{}, nil)
+	})
+	return err
+}
+
+// TreasuryStalls is [replica.Replica.TreasuryStalls]. It needs no quorum.
+func (s *Signer) TreasuryStalls(ctx context.Context, n uint32) ([]replica.Stall, error) {
+	ctx, cancel := context.WithTimeout(ctx, longestTurn)
+	defer cancel()
+	return ask(ctx, s, func(l *loop, _ time.Time, answer func([]replica.Stall, error)) {
+		answer(l.replica.TreasuryStalls(n))
+	})
+}
+
+// SummaryAt is [replica.Replica.SummaryAt].
+func (s *Signer) SummaryAt(ctx context.Context, n uint32, epoch uint64) (treasury.Summary, error) {
 	return ask(ctx, s, func(l *loop, now time.Time, answer func(treasury.Summary, error)) {
-		l.replica.SummaryAt(now, epoch, answer)
+		l.replica.SummaryAt(now, n, epoch, answer)
 	})
 }

@@ -27,12 +27,13 @@ type Health struct {
 	SigningAlarm     string // why a check of its own signatures failed, if one ever has
 
 	Round, Epoch uint64
-	Peers        []PeerHealth // all members, itself included, in the charter's order
-	Summary      treasury.Summary
-	Queued       int    // requests waiting for a block
-	Unsigned     int    // planned templates that the ledger has not shown yet
-	Signatures   uint64 // inputs signed in this run
-	Widened      uint64 // signing timeouts in this run
+	Peers        []PeerHealth      // all members, itself included, in the charter's order
+	Summary      treasury.Summary  // of treasury 0
+	Overview     treasury.Overview // of all treasuries
+	Queued       int               // requests waiting for a block
+	Unsigned     int               // planned templates that the ledger has not shown yet
+	Signatures   uint64            // inputs signed in this run
+	Widened      uint64            // signing timeouts in this run
 	Disk         group.Upkeep
 	// Waits holds the recent wait of each stage: order, vote, sign and confirm.
 	Waits map[string]time.Duration
@@ -121,7 +122,8 @@ func (l *loop) describe(now time.Time) Health {
 		})
 	}
 	if t := l.replica.Treasury(); t != nil {
-		h.Summary, h.Paused = t.Summary(), t.Rules().Paused
+		h.Summary, h.Overview = t.Summary(), t.Overview()
+		h.Paused = t.Rules().Paused || h.Overview.GroupPaused
 		for i := range h.Peers {
 			h.Peers[i].Speaks = t.Speaks(i)
 		}

@@ -13,6 +13,7 @@ import (
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/access"
 	"quorate/internal/core/order"
+	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -35,7 +36,8 @@ type Group struct {
 	held      bool
 	expired   uint64
 	proofs    proofs
-	summaries map[uint64]treasury.Summary // by epoch
+	summaries map[moment]treasury.Summary
+	read      map[uint32]bool // the treasuries whose figures are kept
 }
 
 // New returns a 5-of-7 group with one coin for each withdrawal that it is to pay. It confirms
@@ -58,7 +60,7 @@ func limit(c *charter.Charter) { c.Policy.MaxAmount = MaxAmount }
 func serve(secrets *chartertest.Group, t *treasury.Treasury) *Group {
 	keys, err := access.Load(t)
 	must(err)
-	g := &Group{Secrets: secrets, treasury: t, keys: keys, epoch: t.Summary().Epoch, changed: make(chan struct{}), summaries: map[uint64]treasury.Summary{}}
+	g := &Group{Secrets: secrets, treasury: t, keys: keys, epoch: t.Summary().Epoch, changed: make(chan struct{}), summaries: map[moment]treasury.Summary{}, read: map[uint32]bool{0: true}}
 	g.Forget()
 	g.apply(treasury.Payload{})
 	return g
@@ -95,7 +97,9 @@ func (g *Group) apply(own treasury.Payload, reports ...treasury.Report) (answers
 		must(err)
 		must(g.keys.Follow(g.treasury, &out))
 		g.proveOutcomes(recorded, in[0].Payload.Batches)
-		g.summaries[g.epoch] = g.treasury.Summary()
+		for n := range g.read {
+			g.keep(n)
+		}
 		answers, reports = append(answers, out.Answers...), nil
 	}
 	close(g.changed)
@@ -155,7 +159,7 @@ func (g *Group) Expire() {
 func (g *Group) Change(change charter.Change) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	change.Version = g.treasury.Rules().Version
+	change.Version = g.keys.RulesVersion(change.Treasury)
 	for _, keys := range g.Secrets.Keys[:g.Charter().Needs(change.Action)] {
 		a, err := g.Charter().Approve(keys.Identity, change, time.Now().Add(time.Hour))
 		must(err)
@@ -218,11 +222,34 @@ func (g *Group) ViewStatuses(ctx context.Context, read func(*treasury.Treasury) 
 	return g.View(ctx, read)
 }
 
-// SummaryAt returns the figures at any epoch so far.
-func (g *Group) SummaryAt(_ context.Context, epoch uint64) (treasury.Summary, error) {
+type moment struct {
+	treasury uint32
+	epoch    uint64
+}
+
+// keep files a treasury's present figures, and has those of later epochs filed too.
+func (g *Group) keep(n uint32) {
+	a, err := g.treasury.Account(n)
+	must(err)
+	g.read[n], g.summaries[moment{n, g.epoch}] = true, a.Summary()
+}
+
+// KeepFigures has a treasury's figures filed from now on.
+func (g *Group) KeepFigures(_ context.Context, n uint32) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	s, ok := g.summaries[epoch]
+	g.keep(n)
+	return nil
+}
+
+// TreasuryStalls finds none.
+func (g *Group) TreasuryStalls(context.Context, uint32) ([]replica.Stall, error) { return nil, nil }
+
+// SummaryAt returns a treasury's figures at any epoch since they were kept.
+func (g *Group) SummaryAt(_ context.Context, n uint32, epoch uint64) (treasury.Summary, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	s, ok := g.summaries[moment{n, epoch}]
 	if !ok {
 		return s, request.Errorf(request.CodeUnavailable, "epoch", "this signer has no figures for that epoch")
 	}
@@ -309,6 +336,12 @@ func (g *Group) Health() signer.Health {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return signer.Health{
-		Phase: "ready", Ready: true, Epoch: g.epoch, Summary: g.treasury.Summary(), Peers: []signer.PeerHealth{{Name: "signer1", Connected: true}},
+		Phase: "ready", Ready: true, Epoch: g.epoch, Summary: g.treasury.Summary(), Overview: g.treasury.Overview(),
+		Peers: []signer.PeerHealth{{Name: "signer1", Connected: true}},
 	}
+}
+
+// Create adds a treasury for each policy.
+func (g *Group) Create(policies ...*charter.Policy) {
+	g.Change(charter.Change{Action: charter.Create, Treasury: charter.Group, Creates: charter.NewCreation(g.keys.Treasuries(), policies)})
 }

@@ -14,6 +14,17 @@ type Rules struct {
 
 	Closed    bool   `json:"closed,omitzero"`     // the group admits no request ever again
 	Successor string `json:"successor,omitempty"` // the address that its funds then go to
+
+	// The group's own rules, at [request.All], have these and an empty policy.
+	Treasuries uint32    `json:"treasuries,omitzero"`
+	Created    []Created `json:"created,omitempty"` // the latest
+}
+
+// Created names the treasuries that one vote creates.
+type Created struct {
+	First  uint32 `json:"first"`
+	Count  uint32 `json:"count"`
+	Digest string `json:"digest"` // of their policies, in hex
 }
 
 // Policy is what every signer enforces. Amounts are satoshis, and a limit of 0 means none.
@@ -46,6 +57,8 @@ type PendingChange struct {
 	Policy     *Policy  `json:"policy,omitempty"`
 	Successor  string   `json:"successor,omitempty"` // of a sweep
 	ApprovedBy []string `json:"approved_by"`         // members' names
+	Treasury   uint32   `json:"treasury,omitzero"`
+	Creates    *Created `json:"creates,omitempty"`
 
 	Releases Sum        `json:"releases,omitzero"` // the held requests that a policy lets be paid
 	Cancels  *Selection `json:"cancels,omitzero"`

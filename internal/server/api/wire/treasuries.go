@@ -52,7 +52,7 @@ type Deposits struct {
 
 // Where a deposit's money came from.
 const (
-	OriginExternal    = "external"
-	OriginTreasury    = "treasury" // the treasury paid one of its own deposit addresses
+	OriginExternal    = "outside"
+	OriginTreasury    = "itself" // the treasury paid one of its own deposit addresses
 	OriginPredecessor = "predecessor"
 )

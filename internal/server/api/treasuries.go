@@ -1,0 +1,77 @@
+package api
+
+import (
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/server/api/wire"
+)
+
+// listTreasuries answers with a page of the treasuries that the reader may read.
+func listTreasuries(c *call, who reader) error {
+	from, err := c.number("from", 0, 0, uint64(request.All-1))
+	if err != nil {
+		return err
+	}
+	limit, err := c.number("limit", wire.DefaultPage, 1, wire.MaxPage)
+	if err != nil {
+		return err
+	}
+	if err := c.expect(listWeight); err != nil {
+		return err
+	}
+	out := wire.Treasuries{Next: uint32(from), More: true}
+	for out.More && len(out.Treasuries) < int(limit) {
+		page := out // the read may outlast a view that has given up
+		out, err = view(c, func(t *treasury.Treasury) (wire.Treasuries, error) {
+			return c.extend(t, page, who, min(int(limit)-len(page.Treasuries), treasuriesInTurn))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return c.answer(out)
+}
+
+// treasuriesInTurn is how many are read in one turn of the signer's loop. Each may be on the disk.
+const treasuriesInTurn = 128
+
+// extend adds up to n treasuries to a page.
+func (c *call) extend(t *treasury.Treasury, page wire.Treasuries, who reader, n int) (wire.Treasuries, error) {
+	numbers := c.readable(who, page.Next, t.Treasuries(), n+1)
+	page.More = len(numbers) > n
+	if who.operator != "" {
+		page.Count = t.Treasuries()
+	}
+	for _, number := range numbers[:min(n, len(numbers))] {
+		a, err := t.Account(number)
+		if err != nil {
+			return page, err
+		}
+		rules := a.Rules()
+		if name, listed := rules.Policy.Requester(c.credential.Key[:]); listed || who.operator != "" {
+			page.Treasuries = append(page.Treasuries, wire.Treasury{
+				Treasury: number, Requester: name, Version: rules.Version, Paused: rules.Paused, Closed: rules.Closed,
+				Addresses: rules.Policy.Addresses, Balance: int64(a.Summary().Balance),
+			})
+		}
+		page.Next = number + 1
+	}
+	return page, nil
+}
+
+// readable returns up to limit of the numbers from one on that the reader may read, of a group with count treasuries.
+func (c *call) readable(who reader, from, count uint32, limit int) (numbers []uint32) {
+	switch {
+	case who.operator != "":
+		for n := from; n < count && len(numbers) < limit; n++ {
+			numbers = append(numbers, n)
+		}
+	case c.treasury == request.All:
+		for _, l := range c.group.Keys().Listings(c.credential.Key, from, limit) {
+			numbers = append(numbers, l.Treasury)
+		}
+	case from <= c.treasury: // its credential may be good for no other
+		numbers = append(numbers, c.treasury)
+	}
+	return numbers
+}
