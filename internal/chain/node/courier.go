@@ -29,6 +29,7 @@ type courier struct {
 	script string
 	from   uint64 // transfers below this are delivered
 	wake   bell
+	brief  bool // it serves a claim. If it stayed, it would take the next payment to a stray account.
 
 	// The outbox's lock guards the rest.
 	queued, delivered int
@@ -64,7 +65,7 @@ func (c *courier) run() {
 
 // awaitWork returns the sequence below which transfers may be sent, or false if the courier is done.
 func (c *courier) awaitWork() (upTo uint64, ok bool) {
-	for idle := false; c.node.ctx.Err() == nil; {
+	for idle := c.brief; c.node.ctx.Err() == nil; {
 		c.mu.Lock()
 		upTo, ok = c.durable, c.delivered < c.queued
 		if idle && !ok {

@@ -3,13 +3,15 @@ package node
 import (
 	"sync"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/base/store"
 )
 
 // An address's holder is the fingerprint of the charter whose group spends its coins. The node only keeps the note,
-// so that set-up can tell a live treasury that has yet to spend from coins that wait to be imported. Anyone may
-// write it, so nothing that moves money depends on it.
+// so that set-up can tell a live treasury that has yet to spend from coins that wait to be imported. Founding takes
+// no keys, so anyone may write it, and nothing that moves money depends on it. But once the members have vouched for
+// further addresses, only their charter can hold the address: no other could spend the coins that its feed shows.
 
 // maxHolders bounds the notes on addresses that have no history here, and that the directory lacks.
 const maxHolders = 100_000
@@ -55,6 +57,11 @@ func (n *Node) swapHolder(a *account, from, to [32]byte) ([32]byte, error) {
 	n.holders.mu.Lock()
 	defer n.holders.mu.Unlock()
 	holder, err := n.holder(a.script)
+	if w, addresses := n.addresses.watcherOf(a.script); addresses > 0 && bitcoin.MarkerChainCode(to) != w.chainCode {
+		return holder, errOtherChainCode
+	} else if addresses > 0 {
+		from = holder
+	}
 	if err != nil || holder != from || from == to {
 		return holder, err
 	}

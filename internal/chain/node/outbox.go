@@ -142,6 +142,7 @@ func (o *outbox) hire(script string) {
 		return true
 	})
 	if n.fatal(err) == nil && c.queued > 0 && n.ctx.Err() == nil {
+		_, c.brief = n.claims.Load(script)
 		o.couriers[script] = c
 		n.workers.Go(c.run)
 	}

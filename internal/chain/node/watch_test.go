@@ -2,11 +2,12 @@ package node
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
+	"reflect"
 	"slices"
 	"strings"
 	"sync"
@@ -20,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
 	"quorate/internal/chain/protocol"
 	"quorate/internal/core/ledger"
 	"quorate/internal/identity/directory"
@@ -30,10 +32,18 @@ type group struct {
 	*treasury
 	deriver   *bitcoin.Deriver
 	chainCode [32]byte
+	signers   []*btcec.PrivateKey // in the script's order
 }
 
 func newGroup(t testing.TB, seed byte) *group {
-	g := &group{treasury: newTreasury(t, seed), chainCode: [32]byte{seed}}
+	g := &group{treasury: newTreasury(t, seed), chainCode: bitcoin.MarkerChainCode([32]byte{seed})}
+	for _, key := range g.keys[:5] {
+		secret, _ := btcec.PrivKeyFromBytes(key[:])
+		g.signers = append(g.signers, secret)
+	}
+	slices.SortFunc(g.signers, func(a, b *btcec.PrivateKey) int {
+		return bytes.Compare(a.PubKey().SerializeCompressed(), b.PubKey().SerializeCompressed())
+	})
 	var err error
 	g.deriver, err = bitcoin.NewDeriver(g.WitnessScript(), g.chainCode)
 	must(t, err)
@@ -118,12 +128,10 @@ func (g *group) spend(outputs []bitcoin.Output, coins ...arrival) []byte {
 		rest -= out.Amount
 	}
 	tx.AddTxOut(wire.NewTxOut(int64(rest), g.at(places[0].Treasury, 0)))
-	keys := slices.SortedFunc(slices.Values(g.keys[:5]), func(a, b bitcoin.PrivateKey) int { return cmp.Compare(a.Public().String(), b.Public().String()) })
 	hashes := txscript.NewTxSigHashes(tx, txscript.NewCannedPrevOutputFetcher(g.Script(), 0))
 	for i, script := range g.deriver.WitnessScripts(places) {
 		witness := wire.TxWitness{nil}
-		for _, key := range keys {
-			secret, _ := btcec.PrivKeyFromBytes(key[:])
+		for _, secret := range g.signers {
 			signature, _ := txscript.RawTxInWitnessSignature(tx, hashes, i, int64(coins[i].Amount), script, txscript.SigHashAll, secret)
 			witness = append(witness, signature)
 		}
@@ -182,6 +190,39 @@ func TestARangeNeedsThreeMembersWhoAgree(t *testing.T) {
 	g.chainCode[1]++
 	if err := r.vouch(t.Context(), g, g.keys, honest); err == nil || !strings.Contains(err.Error(), "another charter") {
 		t.Errorf("another charter on the same keys: %v", err)
+	}
+}
+
+func TestOnlyTheCharterThatWatchesCanHoldTheAddress(t *testing.T) {
+	t.Parallel()
+	r, g := run(t, Config{}), newGroup(t, 1)
+	none, own, other := [32]byte{}, [32]byte{1}, [32]byte{2}
+	_, err := r.client.SwapHolder(t.Context(), g.Script(), none, other)
+	must(t, err)
+	r.widen(t, g, ledger.Range{Addresses: 1})
+	if holder, err := r.client.SwapHolder(t.Context(), g.Script(), none, own); holder != own {
+		t.Errorf("a stranger's note stands: %x, %v", holder, err)
+	}
+	if _, err := r.client.SwapHolder(t.Context(), g.Script(), own, other); err == nil {
+		t.Error("a stranger took the address")
+	}
+}
+
+func TestAFollowerThatAsksForNoLabelsGetsPlainEntries(t *testing.T) {
+	t.Parallel()
+	r, payer, paid := run(t, Config{}), newTreasury(t, 1), newTreasury(t, 2)
+	r.send(t, payer, r.fund(t, payer, 1)[0], paid.Script())
+	want := r.now(t, paid).entries[0]
+	call, err := http.NewRequestWithContext(t.Context(), http.MethodGet, fmt.Sprintf("http://%s/v1/%x/feed?after=0", r.addr, paid.Script()), nil)
+	must(t, err)
+	answer, err := http.DefaultClient.Do(call)
+	must(t, err)
+	defer func() { _ = answer.Body.Close() }()
+	frame, err := protocol.ReadFrame(answer.Body, nil)
+	must(t, err)
+	got := protocol.ReadUpdate(codec.NewReader(frame)).Entries[0]
+	if got.Link([32]byte{}); !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, want %+v", got, want)
 	}
 }
 

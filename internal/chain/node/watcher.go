@@ -15,7 +15,7 @@ type watcher struct {
 	witness   []byte // likewise
 	chainCode [32]byte
 	deriver   *bitcoin.Deriver
-	homes     sync.Map // the scripts of those that were paid, by treasury: nearly every spend has change
+	homes     sync.Map // their scripts, by the first treasury of each [homesAtOnce]: nearly every spend has change
 
 	// The address book's lock guards these.
 	extents map[uint32]uint32 // by treasury: the first index that is not watched
@@ -30,15 +30,26 @@ func decodeWatcher(stored []byte) (w *watcher, err error) {
 	return w, err
 }
 
+// homesAtOnce is how many homes are derived together, which takes a tenth of the time for each.
+const homesAtOnce = 64
+
 func (w *watcher) scriptAt(at protocol.Place) []byte {
 	if at.Index > 0 {
 		return w.deriver.Script(at)
 	}
-	home, known := w.homes.Load(at.Treasury)
+	first := at.Treasury - at.Treasury%homesAtOnce
+	homes, known := w.homes.Load(first)
 	if !known {
-		home, _ = w.homes.LoadOrStore(at.Treasury, w.deriver.Script(at))
+		places, scripts := make([]protocol.Place, homesAtOnce), new([homesAtOnce][protocol.ScriptSize]byte)
+		for i := range places {
+			places[i].Treasury = first + uint32(i)
+		}
+		for i, witness := range w.deriver.WitnessScripts(places) {
+			copy(scripts[i][:], bitcoin.P2WSH(witness))
+		}
+		homes, _ = w.homes.LoadOrStore(first, scripts)
 	}
-	return home.([]byte)
+	return homes.(*[homesAtOnce][protocol.ScriptSize]byte)[at.Treasury-first][:]
 }
 
 func (w *watcher) tags(spans []span) (tags []protocol.Tag) {
