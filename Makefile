@@ -69,7 +69,7 @@ test-python: build
 
 # Needs SeaweedFS: see the script.
 test-s3:
-	GOFLAGS='$(GOFLAGS) -trimpath' scripts/with-s3 go test -count=1 -run S3 ./internal/base/objects/s3
+	GOFLAGS='$(GOFLAGS) -trimpath' scripts/with-s3 go test -count=1 -run S3 ./internal/base/objects/s3 ./test/backup
 
 test-release: release
 	packaging/check dist/$(RELEASE).tar.gz

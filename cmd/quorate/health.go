@@ -16,6 +16,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/client"
+	"quorate/internal/core/replica"
 )
 
 func init() { root.AddCommand(healthCommand()) }
@@ -162,7 +163,7 @@ func healthVerdict(c *client.Charter, reports []healthReport) error {
 			votes[cause]++
 		}
 	}
-	maps.DeleteFunc(votes, func(_ string, n int) bool { return n < c.WeakQuorum() })
+	maps.DeleteFunc(votes, func(cause string, n int) bool { return n < c.WeakQuorum() || cause == string(replica.Unbacked) })
 	switch idle := neglectful(c, reports); {
 	case len(votes) > 0:
 		return fmt.Errorf("payments are stalled: %s", strings.Join(slices.Sorted(maps.Keys(votes)), ", "))

@@ -35,7 +35,7 @@ func (g *Group) StartLoad(r *Release) *Load {
 	alive, kill := context.WithCancel(g.Ctx)
 	sending, finish := context.WithCancel(alive)
 	l := &Load{g: g, open: make(chan struct{}, maxOpen), finish: finish, kill: kill}
-	cmd := exec.CommandContext(alive, r.Source(g.T)+"/bin/requester", g.Dir)
+	cmd := exec.CommandContext(alive, r.requester(g.T), g.Dir)
 	in, err := cmd.StdinPipe()
 	g.Must(err)
 	l.running.Go(listen(alive, g, cmd, l.answered))

@@ -52,6 +52,18 @@ func (r *Release) Program(t *testing.T) string {
 	return filepath.Join(r.Source(t), "bin", "quorate")
 }
 
+// requester returns the path of the program in ./requester, as built on the release's Go client.
+func (r *Release) requester(t *testing.T) string {
+	if r != Present {
+		return filepath.Join(r.Source(t), "bin", "requester")
+	}
+	path := filepath.Join(t.TempDir(), "requester")
+	if out, err := exec.Command("go", "build", "-o", path, "quorate/test/rig/requester").CombinedOutput(); err != nil {
+		t.Fatalf("building the requester: %v\n%s", err, out)
+	}
+	return path
+}
+
 // Source returns a folder with an earlier release's files. Its bin has quorate, and the program in
 // ./requester as built on that release's Go client.
 func (r *Release) Source(t *testing.T) string {

@@ -18,6 +18,7 @@ type attester struct {
 	horizon   uint64            // see trim
 	replayed  catchup.Certified // of the last history that was adopted; its statements may be of later epochs
 	statement *receipt.Statement
+	unsent    held[receipt.Statement]
 	statedAt  time.Time
 }
 
@@ -57,11 +58,11 @@ func (a *attester) proven() (uint64, bool) {
 // stands for all that came before being on the disk, so it costs a sync, and is seldom renewed.
 func (a *attester) attestation(now time.Time) *receipt.Statement {
 	head := a.outcomes.Head()
-	if a.statement != nil && (a.statement.Heads[receipt.Outcomes] == head || now.Sub(a.statedAt) < probeInterval/2) {
-		return a.statement
+	recent := a.statement != nil && (a.statement.Heads[receipt.Outcomes] == head || now.Sub(a.statedAt) < probeInterval/2)
+	if !recent && a.unsent.signed == nil && a.storage.syncLogs() {
+		a.unsent = held[receipt.Statement]{a.parser.Verifier.Sign(a.self, a.cfg.Identity, receipt.Heads{receipt.Outcomes: head}), a.backing.ask()}
 	}
-	if a.storage.syncLogs() {
-		s := a.parser.Verifier.Sign(a.self, a.cfg.Identity, receipt.Heads{receipt.Outcomes: head})
+	if s := a.unsent.release(a.backing); s != nil {
 		a.statement, a.statedAt = s, now
 		a.outcomes.Hear(s)
 	}

@@ -18,6 +18,7 @@ type Config struct {
 	Incarnation uint64
 	Parser      *Parser
 	Limits      Limits
+	Backup      Backup
 	Log         *slog.Logger
 	LiftsHalt   func(cause [32]byte) bool // whether to drop a stored halt; nil for never
 }
@@ -39,15 +40,16 @@ type Limits struct {
 	CheckpointEpochs, CheckpointBytes int
 	EpochBytes                        int // of payloads in one epoch; the rest is proposed again
 
-	SyncEvery    time.Duration // how often checkpoints are made durable, which bounds the work at a restart
-	HistoryBytes int64         // ordered epochs kept for peers to replay
-	ChunkSize    int           // of history and of copies of the state; a peer's smaller chunk of a state is refused
+	SyncEvery      time.Duration // how often checkpoints are made durable, which bounds the work at a restart
+	HistoryBytes   int64         // ordered epochs kept for peers to replay
+	BackupLogBytes int           // of a backup's log between two of its checkpoints
+	ChunkSize      int           // of history and of copies of the state; a peer's smaller chunk of a state is refused
 }
 
 // DefaultLimits returns the limits of a real signer.
 func DefaultLimits() Limits {
 	return Limits{
 		CheckpointEpochs: 512, CheckpointBytes: 1 << 20, EpochBytes: 6 << 20,
-		SyncEvery: 3 * time.Second, HistoryBytes: 768 << 20, ChunkSize: 2 << 20,
+		SyncEvery: 3 * time.Second, HistoryBytes: 768 << 20, BackupLogBytes: 32 << 20, ChunkSize: 2 << 20,
 	}
 }

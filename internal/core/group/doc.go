@@ -11,13 +11,14 @@
 //	attester  links each epoch into the chain of outcomes, and holds the certificates
 //	storage   keeps the two logs and the checkpoints on the disk
 //
-// Five parts keep a member level with its group, and its disk whole:
+// Six parts keep a member level with its group, and its disk whole:
 //
 //	prober    exchanges peer statuses
 //	recovery  compares the member with its intact peers, at every start; [Standing] shows the result
 //	fetcher   gets and serves single blocks
 //	transfer  gets and serves history and copies of the state, as catchUp chooses
 //	repairer  mends what the disk has damaged, which the scrubber looks for
+//	backing   has the member wait for its backup, or lapse; claim.go judges a disk that was restored from one
 //
 // The package reads no clock and starts no goroutine. It does call its [store.Disk], and syncs whatever a
 // message rests on before it lets that out.

@@ -20,6 +20,7 @@ type env struct {
 	unlinked   order.Set // who can't be heard directly
 	strangers  order.Set // whose last status was from another era
 	quarantine quarantine
+	backing    *backing
 }
 
 func (e *env) get(key []byte) []byte {

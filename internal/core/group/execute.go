@@ -14,17 +14,21 @@ import (
 // storeAccepted appends the newly accepted blocks to the log. The signer's next block syncs them.
 func (s *State) storeAccepted() {
 	for _, b := range s.order.Accepted() {
-		if b.Author == s.self {
-			s.disk.Blocks.Note(b.Round)
-		}
 		b, ok := s.stowed.whole(b)
-		if ok && s.storage.addBlock(b) {
+		if ok && (b.Ref == s.made || s.storeBlock(b)) {
 			s.note(b)
 		}
 	}
 	if s.order.Excused() { // a peer may need the history, to accept whatever builds on that block
 		s.attester.storeCertificate()
 	}
+}
+
+func (s *State) storeBlock(b *order.Block) bool {
+	if b.Author == s.self {
+		s.disk.Blocks.Note(b.Round)
+	}
+	return s.storage.addBlock(b)
 }
 
 // Execute applies every epoch that can be decided, and stores the checkpoints that are certified.

@@ -48,7 +48,8 @@ type Member struct {
 }
 
 // Counts says how often a member has caught up in this run, by epochs of history and by copies of a state.
-type Counts struct{ Replayed, Snapshots uint64 }
+// Upheld is 1 once the backup from which it was restored has proved current.
+type Counts struct{ Replayed, Snapshots, Upheld uint64 }
 
 // State returns the state that is loaded, or nil while the disk holds no whole one. It changes only in
 // [Member.Decide] and [Member.Finish].
@@ -87,6 +88,7 @@ func (m *Member) mode() mode {
 func (m *Member) dropState() {
 	if m.state != nil {
 		m.state.machine.Close()
+		m.backing.reload()
 	}
 	m.state, m.recovery.stage, m.transfer.fetched = nil, Empty, catchup.History{}
 }
@@ -137,10 +139,11 @@ func (m *Member) Synced(err error) {
 // Decide applies the epochs that the blocks so far decide, and those that peers have certified. It may replace the state.
 func (m *Member) Decide(now time.Time) {
 	invariant.Assert((m.state == nil) == (m.recovery.stage == Empty), "a signer recovers only with a state")
+	m.Run(now, m.backing.weigh)
 	if m.state != nil {
-		m.state.Execute(now)
+		m.Run(now, m.state.releaseBlock, m.state.Execute)
 	}
-	m.Run(now, m.weighWords, m.catchUp)
+	m.Run(now, m.weighClaim, m.weighWords, m.catchUp)
 }
 
 // Finish ends a turn. An error is final: the caller closes the member, and sends nothing more.
@@ -150,13 +153,14 @@ func (m *Member) Finish(now time.Time) (Effects, error) {
 	}
 	m.Run(now, m.probe)
 	m.repair(now) // last, since any step of the turn may meet a bad page
+	m.Run(now, m.backUp)
 	again, err := m.transfer.server.Expire(now)
 	m.Wake(again)
 	if !m.OK(err) {
 		return Effects{}, m.err
 	}
 	out := m.out
-	out.Send = slices.DeleteFunc(out.Send, m.quarantine.stops)
+	out.Send = slices.DeleteFunc(out.Send, func(o Outgoing) bool { return m.quarantine.stops(o) || m.backing.stops(o) })
 	m.out = Effects{}
 	return out, nil
 }

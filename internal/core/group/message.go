@@ -44,6 +44,7 @@ type PeerStatus struct {
 	Integrity   Integrity
 	Copied      bool // its disk is a copy: see [copying]
 	Vouches     bool // its operator says that the copies were only moved
+	Backup      BackupStatus
 	Trouble     Trouble
 	Frontier    order.Frontier
 	Yours       uint64 // the round of the peer's latest block that the sender holds
@@ -89,7 +90,7 @@ func Encode(m Message) []byte {
 		for _, n := range []uint64{m.Question, m.Incarnation, m.Yours, m.Offers, uint64(m.Trouble)} {
 			out = binary.AppendUvarint(out, n)
 		}
-		out = append(codec.AppendBool(codec.AppendBool(out, m.Copied), m.Vouches), m.Era[:]...)
+		out = append(m.Backup.append(codec.AppendBool(codec.AppendBool(out, m.Copied), m.Vouches)), m.Era[:]...)
 		if m.Statement != nil {
 			out = m.Statement.Append(out)
 		}
@@ -227,7 +228,7 @@ func (p *Parser) readPeerStatus(r *codec.Reader) PeerStatus {
 	s := PeerStatus{
 		Ask: r.Bool(), Integrity: Integrity(r.Int(int(Provisional))), Frontier: p.Group.ReadFrontier(r),
 		Question: r.Uvarint(), Incarnation: r.Uvarint(), Yours: order.ReadRound(r), Offers: order.ReadRound(r), Trouble: Trouble(r.Int(math.MaxUint8)),
-		Copied: r.Bool(), Vouches: r.Bool(),
+		Copied: r.Bool(), Vouches: r.Bool(), Backup: readBackupStatus(r, len(p.Group.Keys)),
 	}
 	if r.Fill(s.Era[:]); r.Len() > 0 {
 		s.Statement = p.ReadStatement(r)

@@ -75,6 +75,7 @@ func Open(now time.Time, cfg Config, disk store.Disk, app Application, out *Outb
 	size := cfg.Charter.Size()
 	e := &env{Outbox: out, cfg: &cfg, self: self, peers: order.Everyone(size).Without(self), parser: cfg.Parser, disk: disk}
 	m := &Member{env: e, app: app, fetches: make([]rate.Limiter, size)}
+	e.backing = newBacking(e, &m.recovery)
 	m.stateless = stateless{recovery: &m.recovery, transfer: &m.transfer, repairer: &m.repairer}
 	m.ending = ending{env: e, endorsements: make([]*receipt.Statement, size)}
 	m.prober = prober{env: e, recovery: &m.recovery, transfer: &m.transfer}
@@ -86,7 +87,7 @@ func Open(now time.Time, cfg Config, disk store.Disk, app Application, out *Outb
 	m.OK(e.reviewDamage())
 	e.quarantine = e.readQuarantine()
 	m.recovery = newRecovery(cfg.Charter, self, disk.Facts.Get(factIntegrity), cfg.Incarnation)
-	m.recovery.copied = disk.Facts.Get(store.Copied) != nil
+	m.recovery.copying = readCopying(now, disk.Facts.Get(store.Copied))
 	m.repairer = repairer{
 		env: e, recovery: &m.recovery, damaged: map[string]checkpoint.Harm{},
 		mender: catchup.NewMender(catching, disk.State, cfg.Incarnation+1<<61),

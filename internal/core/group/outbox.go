@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/base/store"
+	"quorate/internal/core/backup"
 	"quorate/internal/core/catchup"
 	"quorate/internal/core/order"
 )
@@ -20,10 +21,11 @@ type Outgoing struct {
 // Effects is what the caller of [Member.Finish] must do. Any of it may fail or be delayed, but
 // every task must be handed back in the end.
 type Effects struct {
-	Send  []Outgoing
-	Serve []*catchup.Task // hand back to [Member.Served]
-	Sync  *Sync           // disk work that would hold up a round; hand its result to [Member.Synced]
-	Wake  time.Time       // take another turn by then
+	Send   []Outgoing
+	Serve  []*catchup.Task // hand back to [Member.Served]
+	Sync   *Sync           // disk work that would hold up a round; hand its result to [Member.Synced]
+	Backup []*backup.Job   // hand back to [Member.BackedUp]
+	Wake   time.Time       // take another turn by then
 }
 
 // Outbox is how all parts of a member reach the caller. The owner shares it, so that an error on either side

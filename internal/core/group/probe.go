@@ -39,7 +39,7 @@ func (p *prober) query(now time.Time, m mode, peer int) {
 func (p *prober) tell(now time.Time, m mode, peer int, ask bool, question uint64) {
 	s := PeerStatus{Era: p.parser.eraName(), Ask: ask, Question: question, Incarnation: p.cfg.Incarnation, Trouble: p.trouble}
 	if !p.shuns(peer) {
-		s.Copied, s.Vouches = p.recovery.copied, p.recovery.vouches
+		s.Copied, s.Vouches, s.Backup = p.recovery.copied, p.recovery.vouches, p.backing.describe(peer)
 		m.describe(now, peer, &s)
 	}
 	p.send(peer, s)
@@ -54,6 +54,7 @@ func (p *prober) hear(now time.Time, m mode, from int, s PeerStatus) {
 		}
 		return
 	}
+	p.backing.lapses.hear(s.Backup.Lapses)
 	m.notePeerStatus(from, s)
 	if s.Ask {
 		p.tell(now, m, from, false, s.Question)
@@ -112,7 +113,7 @@ func (s *State) nextProbe(now time.Time) time.Time {
 	switch rc := s.recovery; {
 	case s.quarantine.cause != nil && s.quarantine.company == 0:
 		return rc.probedAt.Add(idleInterval)
-	case rc.stage < Settling || !s.chained() || rc.outrun || s.transfer.active || s.awaitsCertificate:
+	case rc.stage < Settling || !s.chained() || rc.outrun || s.transfer.active || s.awaitsCertificate || s.backing.slow:
 		return rc.probedAt.Add(probeInterval)
 	case s.isolated() && s.standing.StalledFor(now) >= NoQuorumAfter:
 		return OnSecond(rc.probedAt.Add(time.Second)) // what it waits for is a link

@@ -20,14 +20,14 @@ type Proposal struct {
 // them while the member is [Settling], and while its [Rounds] are active.
 func (s *State) Due(now time.Time, wanted bool) bool {
 	wanted = wanted && s.recovery.stage >= Settling
-	if s.standing.want(now, wanted); !wanted || s.err != nil {
+	if s.standing.want(now, wanted); !wanted || s.err != nil || s.unsent.signed != nil {
 		return false
 	}
 	due, ok := s.order.Due(now)
 	return ok && s.Reached(now, due)
 }
 
-// Propose signs, stores and sends the block that is due. It reports false if the member has failed.
+// Propose signs and stores the block that is due, and sends it once any backup has it. It reports false if the member has failed.
 func (s *State) Propose(now time.Time, p Proposal) (order.Ref, bool) {
 	if s.err != nil {
 		return order.Ref{}, false
@@ -35,12 +35,14 @@ func (s *State) Propose(now time.Time, p Proposal) (order.Ref, bool) {
 	rc := s.recovery
 	invariant.Assert(rc.stage >= Settling && rc.gaps == nil && rc.integrity != NotIntact, "a signer makes no block until it has made up for what it lost")
 	heads := receipt.Heads{receipt.Outcomes: s.outcomes.Head(), receipt.Confirmations: p.Confirmed}
-	b := s.order.Propose(now, heads.Append(nil), p.Payload, p.Content, p.Urgent)
+	b := s.order.Sign(now, heads.Append(nil), p.Payload, p.Content, p.Urgent)
 	s.storeAccepted()
+	s.storeBlock(b)
 	// A block stands for its whole history being on this disk.
 	if !s.storage.syncLogs() {
 		return b.Ref, false
 	}
-	s.Broadcast(s.peers, b.Bytes)
+	s.made, s.unsent = b.Ref, held[order.Block]{b, s.backing.ask()}
+	s.releaseBlock(now)
 	return b.Ref, true
 }

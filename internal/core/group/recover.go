@@ -21,7 +21,7 @@ func (s *State) Recover(now time.Time) {
 		s.cfg.Log.Info("made up for the gaps in its logs")
 	}
 	switch {
-	case rc.stage == Levelling && rc.level(s.order) && !s.standing.Behind():
+	case rc.stage == Levelling && rc.level(s.order) && !s.standing.Behind() && s.backing.covers():
 		if rc.integrity == NotIntact {
 			s.storeIntegrity(Provisional)
 		}

@@ -15,9 +15,10 @@ import (
 // said that the folders were only moved, copies count as originals. Each gives its word to its own member. The word
 // lasts for that run alone and is never stored, so no backup can bring it back.
 type copying struct {
-	copied  bool // this member's disk: see [store.Copied]
-	vouches bool // its operator has given the word
-	excused bool // a quorum has
+	copied  bool   // this member's disk: see [store.Copied]
+	claim   *claim // if that came from a backup which may be current
+	vouches bool   // its operator has given the word
+	excused bool   // a quorum has
 }
 
 // factMoved is set from an operator's or a quorum's word until the owner has acted on it: see [State.Moved].
@@ -29,6 +30,7 @@ type Copies struct {
 	Vouched order.Set // whose operators have said that those were only moved
 	// Restored says that too few originals are there for the copies to get level with.
 	Restored bool
+	Hearing  *Hearing // nil unless the member's own copy came from a backup which may be current
 }
 
 // witnesses returns with how many intact peers the signer must be level. A lone member's copy needs its operator.
@@ -62,6 +64,7 @@ func (rc *recovery) survey(e *env) (c Copies) {
 			originals++
 		}
 	}
+	c.Hearing = rc.hearing(e)
 	hopeless := rc.charter.Size()-c.Members.Len() < needed
 	c.Restored = c.Members != 0 && !rc.excused && originals < needed && (hopeless || heard >= rc.charter.Quorum())
 	return c

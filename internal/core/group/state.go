@@ -26,6 +26,8 @@ type State struct {
 	catchUp   *catchUp
 	standing  *Standing
 
+	made              order.Ref // the last block that it has made, which was stored before the order had it
+	unsent            held[order.Block]
 	awaitsCertificate bool // see [State.AwaitCertificate]
 
 	// These outlive it.

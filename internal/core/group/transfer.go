@@ -119,6 +119,7 @@ func (m *Member) copyState(now time.Time, next uint64, wanted bool) {
 		m.put(factMark, binary.AppendUvarint(nil, s.machine.Mark()))
 	}
 	m.dropState()
+	m.backing.rebase()
 	if m.err == nil && m.OK(m.transfer.copier.Install(now)) {
 		m.cfg.Log.Info("copied a peer's state", "epoch", epoch, "bytes", received)
 		m.counts.Snapshots++

@@ -20,6 +20,7 @@ type Config struct {
 	Incarnation uint64
 	Workers     int // signing jobs that the caller can run at once
 	Limits      Limits
+	Backup      group.Backup
 	Filters     *ids.Cache // nil keeps the id index's filters in memory only
 	Log         *slog.Logger
 	LiftHalt    string // the id of a transaction: a stored halt on it is dropped

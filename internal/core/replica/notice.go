@@ -32,6 +32,9 @@ func (pr *proposer) notify(now time.Time) {
 	if !pr.follower.Status().Vetted { // the point on the disk must not be replaced before the ledger has shown it
 		return
 	}
+	if pr.standing.Bound() { // a notice would have to wait for the backup, as the next block does
+		return
+	}
 	transit, mark := pr.order.TransitTime(), pr.marks.own()
 	if transit < noticeFrom || pr.standing.Stage() < group.Sound || pr.follower.Status().Events > follow.BlockEvents || !pr.follower.HasReports() ||
 		!pr.confirmations.owesProofs(mark) || !pr.Reached(now, pr.confirmations.noticedAt.Add(transit/noticesInRound)) {

@@ -34,7 +34,8 @@ func Open(now time.Time, cfg Config, disk store.Disk) (*Replica, error) {
 		return nil, err
 	}
 	parser, member := NewParser(cfg.Charter).In(era), cfg.Member()
-	member.Parser = parser.Parser
+	member.Parser, member.Backup = parser.Parser, cfg.Backup
+	member.Backup.Facts = []store.Fact{factNoticed}
 	self, err := member.Self()
 	if err := errors.Join(err, treasury.CheckCharter(cfg.Charter)); err != nil {
 		return nil, err

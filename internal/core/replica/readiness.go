@@ -81,7 +81,7 @@ func (r *readiness) unavailable(now time.Time) *request.Error {
 		return unknownOutcome(request.CodeHalted, r.halted(now))
 	case r.standing.Stage() < group.Settling && r.standing.Copies().Restored:
 		return errRestored
-	case r.standing.Stage() < group.Settling || r.standing.Behind():
+	case r.standing.Stage() < group.Settling || r.standing.Behind() || r.standing.AwaitsBackup(now):
 		return errRecovering
 	case r.standing.StalledFor(now) >= noQuorumAfter:
 		return errNoQuorum

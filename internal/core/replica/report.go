@@ -54,11 +54,13 @@ func (d *diagnosis) phase(now time.Time) (phase, detail string) {
 	case d.readiness.halted(now) != "":
 		return "halted", d.readiness.halted(now)
 	case s.Copies().Restored && !d.readiness.ready(now):
-		return string(Restored), ExplainRestored(d.cfg.Charter, s.Copies())
+		return string(Restored), ExplainRestored(d.cfg.Charter, s.Copies()) + explainHearing(d.cfg.Charter, s.Copies().Hearing)
 	case s.Copying() != "" && d.readiness.unavailable(now) != nil:
 		return "snapshot", s.Copying()
 	case s.Behind():
 		return "catching-up", fmt.Sprintf("at epoch %d of %d", d.order.Next()-1, s.Ahead()-1)
+	case s.AwaitsBackup(now):
+		return "recovering", "waiting for its backup"
 	case s.Gaps() != "":
 		return "recovering", s.Gaps() + d.absentees(d.monitor.unlinked)
 	case s.Stage() == group.Levelling:

@@ -42,8 +42,8 @@ func (r *running) pauseAfterMove(now time.Time) []*charter.Approval {
 // ExplainRestored says what a restored group waits for.
 func ExplainRestored(ch *charter.Charter, c group.Copies) string {
 	text := fmt.Sprintf("the data folders of %s are copies, and too few signers on originals are here to bring them up to date. "+
-		"Start any that still have theirs. If the copies were only moved, %d operators run 'quorate moved'. "+
-		"If they are backups, salvage the group", namesIn(ch, c.Members), ch.Quorum())
+		"Start any that still have theirs, or a current backup. If the copies were only moved, %d operators run 'quorate moved'. "+
+		"If they may be behind, salvage the group", namesIn(ch, c.Members), ch.Quorum())
 	if c.Vouched != 0 {
 		text += "; these have said that they were moved: " + namesIn(ch, c.Vouched)
 	}

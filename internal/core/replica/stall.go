@@ -30,11 +30,12 @@ const (
 	Closed        Cause = "closed"
 	NoCoins       Cause = "no-coins"
 	NoFunds       Cause = "no-funds"
+	Unbacked      Cause = "unbacked"     // the signer may be paying all the same
 	Unresponsive  Cause = "unresponsive" // only the replica's caller can tell
 )
 
 // Causes lists them all.
-var Causes = []Cause{Halted, Restored, Recovering, NoQuorum, NoLedger, NoLedgerHere, Rejected, TooFewSigners, Paused, Closed, NoCoins, NoFunds, Unresponsive}
+var Causes = []Cause{Halted, Restored, Recovering, NoQuorum, NoLedger, NoLedgerHere, Rejected, TooFewSigners, Paused, Closed, NoCoins, NoFunds, Unbacked, Unresponsive}
 
 // OfTreasury reports whether one treasury can be stalled for this cause while others pay.
 func (c Cause) OfTreasury() bool {
@@ -75,7 +76,7 @@ func (r *Replica) Stalls(now time.Time) []Stall {
 	if r.running == nil {
 		return stallOfPhase(r.stateless())
 	}
-	return r.running.diagnosis.stalls(now)
+	return append(r.running.diagnosis.stalls(now), r.backupStalls()...)
 }
 
 // TreasuryStalls returns what a treasury's own state shows to keep it from paying. For [request.All] that is

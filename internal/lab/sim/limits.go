@@ -35,6 +35,9 @@ func (w *world) drawLimits() {
 	w.limits.ChunkSize = pick(w, 2<<10, 16<<10, w.scaled(standard.ChunkSize))
 	w.limits.HistoryBytes = pick(w, 1, 20<<10, standard.HistoryBytes>>w.shrink)
 	w.limits.SyncEvery = w.between(20*time.Millisecond, standard.SyncEvery)
+	if w.backed() {
+		w.limits.BackupLogBytes = pick(w, 32<<10, w.scaled(standard.BackupLogBytes))
+	}
 	if w.Seed >= 5_000_000 && w.Seed < firstRestored && w.Seed%5 == 0 { // other seeds are on record
 		w.limits.FeedEntries = 2
 	}

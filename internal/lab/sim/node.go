@@ -36,6 +36,7 @@ type node struct {
 	w             *world
 	index, member int
 	disk, backup  *memstore.Disk
+	vault         *vault         // nil without a backup
 	process       *process       // nil while it is down
 	cutter        *cutter        // runs in place of a process until the cut
 	draft         *memstore.Disk // of an old release's disk
@@ -110,7 +111,7 @@ func (n *node) start() {
 		var err error
 		p.replica, err = replica.Open(now, replica.Config{
 			Charter: w.group.Charter, Identity: w.group.Keys[n.member].Identity, Incarnation: p.life,
-			Workers: 1, Limits: w.limits, Log: slog.New(slog.DiscardHandler),
+			Workers: 1, Limits: w.limits, Backup: n.backupConfig(), Log: slog.New(slog.DiscardHandler),
 		}, disk)
 		if err != nil {
 			p.stopped(err)
@@ -335,6 +336,9 @@ func (p *process) work(out replica.Effects) {
 	}
 	if out.Sync != nil {
 		p.after(w.upTo(20*time.Millisecond), func(time.Time) { r.Synced(out.Sync.Run()) })
+	}
+	for _, job := range out.Backup {
+		p.backUp(job)
 	}
 	if out.AskHead != 0 {
 		w.ledger.head(p, out.AskHead)

@@ -90,10 +90,13 @@ func Run(seed uint64, trace io.Writer) (result Result) {
 		w.restoreAndUndo()
 		return
 	}
+	if w.backed() && !w.loseEveryDisk() {
+		return
+	}
 	if w.upgrades() {
 		w.upgrade.past.live()
 		w.startUpgrades()
-	} else if w.oneIn(10) && !w.closes() {
+	} else if w.oneIn(10) && !w.closes() && !w.backed() {
 		pick(w, w.restoreWholeGroup, w.restoreLedger)()
 		return
 	}

@@ -34,6 +34,9 @@ func (w *world) storm(epochs int) {
 	if w.hasOwnNodes() {
 		menu, w.ledger.terms.MayLag = append(menu, nodeFaults...), true
 	}
+	if w.backed() {
+		menu = append(menu, pick(w, vaultFaults...))
+	}
 	w.duringStorm(pick(w, 8, 20, 50), func() {
 		w.outbreaks = slices.DeleteFunc(w.outbreaks, (*outbreak).over)
 		if len(w.outbreaks) < maxAtOnce && !w.holding() {

@@ -73,6 +73,7 @@ func (p *Plan) layOut(dir string, s survey, via func(Host) map[string]string) er
 			continue
 		}
 		f := p.configuration(dir, h)
+		f.KeepBackup(ConfigFile(dir, h.Name)) // or the next start would switch it off
 		if !p.Test || !p.OpenAdmin {
 			f.Admin.TokenFile = filepath.Base(TokenFile(dir, h.Name))
 			if err := ensureToken(TokenFile(dir, h.Name)); err != nil {

@@ -37,6 +37,15 @@ type File struct {
 	MemoryMiB      int64  `toml:"memory_mib,omitempty"`
 	LogLevel       string `toml:"log_level,omitempty"`
 	LogFormat      string `toml:"log_format,omitempty"`
+
+	Backup                string `toml:"backup,omitempty"`
+	BackupEndpoint        string `toml:"backup_endpoint,omitempty"`
+	BackupCredentialsFile string `toml:"backup_credentials_file,omitempty"`
+	// BackupRequired is true unless it is set. False keeps the group paying while most backups are out of reach, but
+	// the backups can then never bring it back by themselves. Set it only if an outage costs more than a salvage. See
+	// journal/backup-never-behind.md.
+	BackupRequired *bool `toml:"backup_required,omitempty"`
+
 	// VectorSigning makes a signature cost about a sixth as much, on processors with AVX-512 IFMA. It
 	// is off by default because nobody outside the project has audited its arithmetic. Turn it on when
 	// signing limits the group, at fewer operators than can spend. See journal/vector-signing.md.
@@ -89,6 +98,7 @@ func (f File) Save(path string) error {
 // and public files read. Keys stay locked until Unlock.
 type Config struct {
 	Data        string
+	Backup      Backup
 	CacheBytes  int64
 	MemoryBytes int64
 	LogLevel    slog.Level

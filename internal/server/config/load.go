@@ -39,6 +39,7 @@ func Load(path, data string) (*Config, error) {
 	}
 	l := loader{f: f, c: c}
 	l.process(raw)
+	l.backup(raw)
 	l.listeners(raw)
 	l.groups(raw)
 	l.bitcoin(raw)

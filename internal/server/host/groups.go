@@ -72,6 +72,7 @@ func (h *host) start(groups []group, found bool) {
 			Keys:      g.keys,
 			Dir:       folder,
 			Accept:    noteMoves(folder, g.seat, member),
+			Backup:    backupOf(h.config, g.seat, member),
 			Network:   h.network,
 			Endpoints: g.seat.Endpoints,
 			Ledger:    chain.Watch(node, g.seat.Charter),
@@ -170,6 +171,9 @@ func (h *host) reload(configFile, data string) error {
 	}
 	if c.Data != h.config.Data {
 		return errors.New("the data folder changes only with a restart")
+	}
+	if c.Backup.Settings != h.config.Backup.Settings {
+		return errors.New("the backup's settings and its key change only with a restart")
 	}
 	files, err := divideFiles(c)
 	if err != nil {

@@ -101,7 +101,7 @@ func (s *Signer) lifeOn(d *disk) (life, error) {
 
 func (s *Signer) replicaConfig(d *disk) replica.Config {
 	return replica.Config{
-		Charter: s.cfg.Charter, Identity: s.cfg.Keys.Identity, Incarnation: rand.Uint64(),
+		Charter: s.cfg.Charter, Identity: s.cfg.Keys.Identity, Incarnation: rand.Uint64(), Backup: s.cfg.Backup,
 		Workers: runtime.NumCPU(), Limits: replica.DefaultLimits(), Filters: d.filters, Log: s.cfg.Log, LiftHalt: d.lifted,
 	}
 }

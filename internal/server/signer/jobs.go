@@ -46,6 +46,12 @@ func (l *loop) startJobs(out replica.Effects) {
 			l.postBack(func(time.Time) { l.replica.Synced(err) })
 		})
 	}
+	for _, job := range out.Backup {
+		l.work.Go(func() {
+			err := job.Run(l.ctx, background.Begin(background.Upkeep, l.ctx.Done()).Rest)
+			l.postBack(func(now time.Time) { l.replica.BackedUp(now, job, err) })
+		})
+	}
 	if out.AskHead != 0 {
 		l.work.Go(func() {
 			head, err := l.head(l.cfg.Ledger.Settle)

@@ -36,6 +36,7 @@ type Config struct {
 	Keys      *keys.Signer
 	Dir       string                 // the data folder; a missing one is an empty disk
 	Accept    func(store.Disk) error // optional: see [store.Options]
+	Backup    group.Backup
 	Network   *peer.Network
 	Endpoints []string // the members' peer addresses, in the charter's order
 	Ledger    ledger.Ledger

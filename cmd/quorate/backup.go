@@ -1,0 +1,108 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"quorate/internal/base/store"
+	"quorate/internal/core/backup"
+	"quorate/internal/server/config"
+	"quorate/internal/server/host"
+)
+
+func init() {
+	cmd := &cobra.Command{Use: "backup", Short: "Check a signer's backup, or restore its data folder from that"}
+	cmd.AddCommand(backupCommand(verifyBackup, &cobra.Command{
+		Use:   "verify --config FILE",
+		Short: "Read a signer's whole backup, and check it",
+		Long: `Read all that a restore would, and check every hash and signature. It changes nothing, and the signer
+may be running. It shows that the backup is whole. 'quorate health' shows whether it is current.`,
+	}), backupCommand(restoreBackup, &cobra.Command{
+		Use:   "restore --config FILE",
+		Short: "Fill a stopped signer's empty data folder from its backup",
+		Long: `Fill a stopped signer's empty data folder from its backup. If that fails, the folder stays empty.
+
+Then start the signer. It asks its peers whether the backup was current. Once a quorum is up, each on its own disk
+or a current backup, the group goes on with nothing lost. Until then 'quorate health' says what it waits for.`,
+	}))
+	root.AddCommand(cmd)
+}
+
+type backupAction func(ctx context.Context, c *config.Config, seat config.Seat, at backup.Place) error
+
+// backupCommand has cmd act on each group of a signer. One group's failure doesn't hold up the others.
+func backupCommand(act backupAction, cmd *cobra.Command) *cobra.Command {
+	var file, data, only, passphraseFile string
+	cmd.Args = cobra.NoArgs
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		c, err := config.Load(file, data)
+		if err != nil {
+			return err
+		} else if c.Backup.Open == nil {
+			return fmt.Errorf("%s names no backup; the setting goes at the top, before any [table]", file)
+		}
+		seats := c.Seats
+		if only != "" || len(seats) == 0 {
+			seat, err := chooseSeat(c, file, only)
+			if seats = []config.Seat{seat}; err != nil {
+				return err
+			}
+		}
+		lock := c.Lock()
+		lock.File = cmp.Or(passphraseFile, lock.File)
+		var failures []error
+		for _, seat := range seats {
+			keys, err := c.Unlock(seat, lock) // they say which member this is
+			if err == nil {
+				member, _ := keys.Place(seat.Charter)
+				err = act(cmd.Context(), c, seat, host.BackupPlace(c, seat, member))
+			}
+			failures = append(failures, err)
+		}
+		return errors.Join(failures...)
+	}
+	cmd.Flags().StringVar(&file, "config", "", "the signer's configuration `file`")
+	cmd.Flags().StringVar(&data, "data", "", "use this data `folder` instead of the file's")
+	cmd.Flags().StringVar(&only, "treasury", "", "`name` of one group, in place of all that the signer serves")
+	cmd.Flags().StringVar(&passphraseFile, "passphrase-file", "", "use this `file` instead of the configuration's passphrase_file")
+	cobra.CheckErr(cmd.MarkFlagRequired("config"))
+	return cmd
+}
+
+func describeBackup(c backup.Contents) string {
+	return fmt.Sprintf("up to round %d, in %d segments and %d entries (%.1f MiB)", c.Round, c.Segments, c.Entries, float64(c.Bytes)/(1<<20))
+}
+
+func verifyBackup(ctx context.Context, _ *config.Config, seat config.Seat, at backup.Place) error {
+	contents, err := backup.Verify(ctx, at)
+	if errors.Is(err, backup.ErrDamaged) || errors.Is(err, backup.ErrCut) {
+		err = fmt.Errorf("%w. If the signer still has its disk, delete any damaged object and restart the signer, which writes what is missing", err)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %s: %w", seat.Name, at.Store, err)
+	}
+	fmt.Fprintf(stdout, "%s: the backup at %s is whole, %s.\n", seat.Name, at.Store, describeBackup(contents))
+	return nil
+}
+
+func restoreBackup(ctx context.Context, c *config.Config, seat config.Seat, from backup.Place) error {
+	folder, contents, err := host.Restore(ctx, c, seat, from)
+	switch {
+	case errors.Is(err, store.ErrLocked):
+		return fmt.Errorf("%s: %w; stop it first", seat.Name, err)
+	case errors.Is(err, host.ErrFounded):
+		return fmt.Errorf("%s: the data folder %s is not empty; to replace it, move it out of %s first", seat.Name, folder, c.Data)
+	case err != nil:
+		return fmt.Errorf("%s: nothing was restored from %s: %w", seat.Name, from.Store, err)
+	}
+	fmt.Fprintf(stdout, "Restored %s in %s, %s.\n", seat.Name, folder, describeBackup(contents))
+	if c.Backup.Optional {
+		fmt.Fprintln(stdout, "With backup_required = false it may be behind, so it counts as a copy of a folder.")
+	}
+	fmt.Fprintln(stdout, "Next: start the signer, and see 'quorate health'.")
+	return nil
+}

@@ -1,0 +1,301 @@
+package group
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"quorate/internal/base/objects"
+	"quorate/internal/base/store"
+	"quorate/internal/core/backup"
+)
+
+const (
+	// backupSlow is the wait for its backup after which a member asks who could record a lapse. After backupOverdue
+	// it signs one. With [Backup.Optional] it goes on after backupGivenUp in any case.
+	backupSlow, backupOverdue, backupGivenUp = 600 * time.Millisecond, 1200 * time.Millisecond, 1700 * time.Millisecond
+
+	// factBacked is absent if the member has never had a backup. Otherwise it says whether that may pass for current.
+	factBacked store.Fact = "group/backed"
+)
+
+// The values of factBacked.
+var backedBound, backedLapsed = []byte{1}, []byte{0}
+
+// backedFacts are those that a restored disk needs. The floor and the proofs are about the disk's own state, which is later than the backup's.
+var backedFacts = []store.Fact{store.Era, factIntegrity, factGaps, factHalt, factMark, factMoved, factLapses, factBacked}
+
+var errBackupSlow = errors.New("it doesn't answer in time")
+
+// Backup says how a member is backed up.
+type Backup struct {
+	Store objects.Store // nil for none; see [backup.Path]
+	// Optional lets the member go on without its backup even if too few peers can record that. The backup then never
+	// passes for current, so it is off by default. See journal/backup-never-behind.md.
+	Optional bool
+	Facts    []store.Fact // the owner's own
+}
+
+// backing decides whether the member waits for its backup.
+//
+// Invariant: if the backup could pass for current, it has all that the member's messages rest on. While the member is
+// bound, it sends nothing before the backup has that. To get free, it has enough peers record a [Lapse] that any
+// quorum which comes back knows of it. It is bound again before its backup claims that lapse's number.
+type backing struct {
+	*env
+	recovery *recovery
+	stream   *backup.Stream // nil without a backup
+	lapses   lapses
+	records  []record // by member
+	atStart  []Lapse  // likewise
+
+	bound    bool
+	pleading bool   // it has signed a lapse, and waits for that to be recorded
+	claim    uint64 // the number of the last lapse that the backup has made up for
+
+	first     uint64    // the ask with which the loaded state reaches the backup
+	awaited   uint64    // an ask of the stream
+	awaitedAt time.Time // since when the member has waited for that; zero if it waits for none
+	slow      bool
+}
+
+// record is a stored lapse, and the ask with which it reaches the backup.
+type record struct{ number, ask uint64 }
+
+// newBacking must come before any other part takes the disk, since it taps the logs.
+func newBacking(e *env, rc *recovery) *backing {
+	b := &backing{env: e, recovery: rc, lapses: newLapses(e), records: make([]record, e.cfg.Charter.Size())}
+	if to := e.cfg.Backup.Store; to != nil {
+		b.stream, e.disk = backup.NewStream(backup.Place{Store: to, Charter: e.cfg.Charter, Member: e.self}, e.cfg.Identity, e.disk, e.cfg.Limits.BackupLogBytes)
+	}
+	// A copy's lapse may be over: its original may have been bound again.
+	stored := e.disk.Facts.Get(factBacked)
+	if lapsed := bytes.Equal(stored, backedLapsed) && e.disk.Facts.Get(store.Copied) == nil; !lapsed && !b.never() {
+		b.bind()
+	}
+	b.atStart = slices.Clone(b.lapses.latest)
+	b.noteRecords()
+	b.reload()
+	return b
+}
+
+// reload must come before the member reads its logs again. They may hold blocks that the backup lacks.
+func (b *backing) reload() { b.first = b.ask() }
+
+// rebase must come before the member installs a peer's state. Its logs don't lead there, so the backup must save that.
+func (b *backing) rebase() {
+	if b.stream != nil {
+		b.stream.Break()
+	}
+}
+
+// never reports whether the member has never had a backup.
+func (b *backing) never() bool { return b.stream == nil && b.disk.Facts.Get(factBacked) == nil }
+
+func (b *backing) bind() {
+	b.bound = true
+	b.put(factBacked, backedBound)
+}
+
+// ask is [backup.Stream.Ask].
+func (b *backing) ask() uint64 {
+	if b.stream == nil {
+		return 1
+	}
+	return b.stream.Ask()
+}
+
+func (b *backing) has(ask uint64) bool { return b.stream != nil && ask <= b.stream.Has() }
+
+// allows reports whether what rests on an ask may be sent and counted.
+func (b *backing) allows(ask uint64) bool { return !b.bound || b.has(ask) }
+
+// spares reports whether the member leaves its backup alone, because that may know more than its disk. It makes
+// no block then, so it has no need to write or to lapse.
+func (b *backing) spares() bool {
+	rc, integrity := b.recovery, b.recovery.integrity
+	if rc.gaps != nil {
+		integrity = rc.gaps.integrity
+	}
+	return rc.stage == Empty || integrity == NotIntact || rc.copied && !rc.excused
+}
+
+// noteRecords asks the backup for the lapses that were stored since the last call.
+func (b *backing) noteRecords() {
+	for member, l := range b.lapses.latest {
+		if l.Number > b.records[member].number {
+			b.records[member] = record{l.Number, b.ask()}
+		}
+	}
+}
+
+func (b *backing) describe(peer int) BackupStatus {
+	rc, never := b.recovery, b.never()
+	s := BackupStatus{
+		Lapses:  b.lapses.list(),
+		Knew:    b.lapses.latest[peer].Number,
+		Records: never || b.stream != nil && b.stream.Whole() && !b.slow,
+		Witness: rc.integrity != NotIntact && (!rc.copied || rc.claim != nil),
+	}
+	if rc.claim != nil {
+		s.Knew = b.atStart[peer].Number
+	}
+	if r := b.records[peer]; never || b.has(r.ask) {
+		s.Recorded = r.number
+	}
+	return s
+}
+
+// recorders returns how many peers must record a lapse. Any quorum that includes the member includes one of them,
+// and with 5 of 7, two.
+func (b *backing) recorders() int {
+	c := b.cfg.Charter
+	return max(c.Quorum()-1, c.Size()-c.Quorum()+1)
+}
+
+// enoughPeers reports whether as many peers say a thing as must record a lapse.
+func (b *backing) enoughPeers(say func(peer int, s *BackupStatus) bool) bool {
+	n := 0
+	for peer := range b.peers.All() {
+		if say(peer, &b.recovery.peerStatuses[peer].Backup) {
+			n++
+		}
+	}
+	return n >= b.recorders()
+}
+
+// weigh stores the peers' lapses, and frees the member from a backup that is overdue, if it may.
+func (b *backing) weigh(now time.Time) {
+	if b.lapses.store(now) {
+		b.noteRecords()
+	}
+	b.watch(now)
+	if !b.slow || !b.Reached(now, b.awaitedAt.Add(backupOverdue)) {
+		return
+	}
+	// A lapse that too few can record would free nobody, and would still void a backup that is current.
+	able := func(peer int, s *BackupStatus) bool { return s.Records && !b.unlinked.Has(peer) }
+	if !b.pleading && (b.cfg.Backup.Optional || b.enoughPeers(able)) {
+		b.lapses.sign(now)
+		b.pleading = true
+	}
+	recorded := b.pleading && b.enoughPeers(func(_ int, s *BackupStatus) bool { return s.Recorded == b.lapses.own() })
+	if recorded || b.cfg.Backup.Optional && b.Reached(now, b.awaitedAt.Add(backupGivenUp)) {
+		b.free(now, recorded)
+	}
+}
+
+// watch times the member's wait for its backup. A plea ends when the backup answers after all.
+func (b *backing) watch(now time.Time) {
+	waits := b.bound && !b.spares()
+	if !waits || b.has(b.awaited) {
+		if b.awaitedAt = (time.Time{}); b.pleading {
+			b.pleading = false
+			b.ask() // for the claim
+		}
+	}
+	if waits && b.awaitedAt.IsZero() && !b.has(b.asked()) {
+		b.awaited, b.awaitedAt = b.asked(), now
+	}
+	b.slow = !b.awaitedAt.IsZero() && b.Reached(now, b.awaitedAt.Add(backupSlow))
+}
+
+func (b *backing) asked() uint64 {
+	if b.stream == nil {
+		return 1
+	}
+	return b.stream.Asked()
+}
+
+// free lets the member go on without its backup. That outlasts a restart only if the lapse is recorded, or the backup
+// was switched off: the next run may not have chosen progress.
+func (b *backing) free(now time.Time, recorded bool) {
+	if (recorded || b.stream == nil) && !b.put(factBacked, backedLapsed) {
+		return
+	}
+	if b.stream != nil && b.stream.Whole() {
+		b.stream.Abandon(now, errBackupSlow)
+	}
+	b.bound, b.pleading, b.slow = false, false, false
+	b.ask() // a later entry must bind the member again
+	b.cfg.Log.Warn("going on without the backup", "recorded_by_peers", recorded)
+}
+
+// Unbacked says what is wrong with the member's backup, or returns "".
+func (m *Member) Unbacked() string {
+	b, problem := m.backing, "the setting 'backup' was removed"
+	switch s, at := b.stream, b.cfg.Backup.Store; {
+	case b.spares() || s == nil && !b.bound:
+		return ""
+	case s == nil:
+	case s.Problem() != nil:
+		problem = fmt.Sprintf("its backup at %s fails: %v", at, s.Problem())
+	case b.bound && !b.slow:
+		return ""
+	case !s.Whole():
+		problem = fmt.Sprintf("it is saving its state to %s", at)
+	default:
+		problem = fmt.Sprintf("its backup at %s fails: %v", at, errBackupSlow)
+	}
+	switch {
+	case !b.bound:
+		return problem + "; it goes on without a backup"
+	case b.slow:
+		return fmt.Sprintf("%s; it waits until %d peers can record that in their backups, or for backup_required = false", problem, b.recorders())
+	}
+	return problem
+}
+
+// backUp starts the stream's jobs. It comes last in a turn, so that one entry meets all the turn's asks.
+func (m *Member) backUp(now time.Time) {
+	b := m.backing
+	if b.watch(now); b.stream == nil || b.spares() {
+		return
+	}
+	jobs, err := b.stream.Advance(now, backupSource{m.State(), b})
+	m.out.Backup = append(m.out.Backup, jobs...)
+	m.OK(err)
+}
+
+// BackedUp takes the result of [backup.Job.Run].
+func (m *Member) BackedUp(now time.Time, j *backup.Job, err error) {
+	m.backing.stream.Done(now, j, err)
+}
+
+// backupSource is the [backup.Source].
+type backupSource struct {
+	*State
+	b *backing
+}
+
+func (s backupSource) Needs() (round, epoch uint64) {
+	return s.storage.stored.oldest, s.storage.stored.Epoch
+}
+
+// Reach allows for blocks that went to the backup just before a power loss, and not to the disk.
+func (s backupSource) Reach() uint64 {
+	return max(s.order.Last(), s.order.Frontier().Level()) + settlingRounds
+}
+
+func (s backupSource) Describe() (store.Changes, uint64) {
+	b := s.b
+	if !b.bound {
+		b.bind()
+		b.cfg.Log.Info("waiting for the backup again")
+	}
+	if !b.pleading { // or this entry could land after the member got free, and pass for current
+		b.claim = b.lapses.own()
+	}
+	facts := store.Changes{store.Copied: {}}
+	if !b.cfg.Backup.Optional {
+		facts[store.Copied] = claim{lapse: b.claim, round: s.order.Last()}.encode()
+	}
+	for _, fact := range slices.Concat(backedFacts, b.cfg.Backup.Facts) {
+		if value := b.disk.Facts.Get(fact); value != nil {
+			facts[fact] = value
+		}
+	}
+	return facts, s.order.Last()
+}

@@ -1,0 +1,267 @@
+package group
+
+import (
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	"quorate/internal/base/objects/objectstest"
+	"quorate/internal/base/store"
+	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/backup"
+	"quorate/internal/core/order"
+)
+
+var errUnplugged = errors.New("unplugged")
+
+// backed is a member with a backup, whose peers the test plays.
+type backed struct {
+	*Member
+	t       *testing.T
+	bare    *memstore.Disk
+	objects *objectstest.Memory
+	now     time.Time
+	stalled bool
+	jobs    []*backup.Job
+}
+
+func foundedBacked(t *testing.T, member int) *backed {
+	b := &backed{t: t, bare: memstore.New(), objects: objectstest.NewMemory(), now: start}
+	must(t, found(b.bare.Disk))
+	return b.open(member, Backup{Store: b.objects})
+}
+
+func (b *backed) open(member int, to Backup) *backed {
+	app := new(adder)
+	m, err := Open(b.now, Config{
+		Charter: seven.Charter, Identity: seven.Keys[member].Identity, Incarnation: 1, Parser: NewParser(seven.Charter, app),
+		Limits: DefaultLimits(), Backup: to, Log: slog.New(slog.DiscardHandler),
+	}, b.bare.Disk, app, new(Outbox))
+	must(b.t, err)
+	b.Member, b.jobs = m, nil
+	b.play(probeInterval)
+	return b
+}
+
+// restored returns a member on a disk from b's backup.
+func (b *backed) restored() *backed {
+	r := &backed{t: b.t, bare: memstore.New(), objects: b.objects, now: b.now}
+	b.objects.Err = nil
+	_, err := backup.Restore(b.t.Context(), backup.Place{Store: b.objects, Charter: seven.Charter, Member: b.self}, r.bare.Disk)
+	must(b.t, err)
+	return r.open(b.self, Backup{Store: b.objects})
+}
+
+func (b *backed) play(d time.Duration) {
+	for end := b.now.Add(d); b.now.Before(end); b.now = b.now.Add(10 * time.Millisecond) {
+		b.Decide(b.now)
+		out, err := b.Finish(b.now)
+		must(b.t, err)
+		for b.jobs = append(b.jobs, out.Backup...); len(b.jobs) > 0 && !b.stalled; b.jobs = b.jobs[1:] {
+			b.BackedUp(b.now, b.jobs[0], b.jobs[0].Run(b.t.Context(), func() {}))
+		}
+	}
+}
+
+// hear has some peers send a status.
+func (b *backed) hear(s PeerStatus, peers ...int) {
+	s.Ask, s.Incarnation = true, 1
+	for _, peer := range peers {
+		b.Receive(b.now, peer, s)
+	}
+	b.play(2 * probeInterval)
+}
+
+// needsBackup asks for the backup, and returns a test of whether the member may go on.
+func (b *backed) needsBackup() (allowed func() bool) {
+	ask := b.backing.ask()
+	b.play(backupOverdue + probeInterval)
+	return func() bool { return b.backing.allows(ask) }
+}
+
+var witness = PeerStatus{Integrity: Intact, Backup: BackupStatus{Witness: true, Records: true}}
+
+func (b *backed) recorded() PeerStatus {
+	s := witness
+	s.Backup.Lapses, s.Backup.Recorded = b.backing.lapses.list(), b.backing.lapses.own()
+	return s
+}
+
+func (b *backed) lapse() {
+	b.objects.Err = errUnplugged
+	allowed := b.needsBackup()
+	b.hear(witness, 1, 2, 3, 4)
+	if b.hear(b.recorded(), 1, 2, 3, 4); !allowed() {
+		b.t.Fatal("four peers have recorded the lapse, and the member still waits")
+	}
+}
+
+func TestAMemberGoesOnUnbackedOnlyOnceFourPeersHaveRecordedThat(t *testing.T) {
+	b := foundedBacked(t, 0)
+	b.objects.Err = errUnplugged
+	allowed := b.needsBackup()
+	if b.hear(witness, 1, 2, 3); allowed() || b.backing.lapses.own() != 0 {
+		t.Fatal("it lapses though only three peers could record that")
+	}
+	b.hear(witness, 4)
+	b.hear(b.recorded(), 1, 2, 3)
+	if b.play(time.Minute); allowed() {
+		t.Fatal("it goes on after three records")
+	}
+	if b.hear(b.recorded(), 4); !allowed() || b.Unbacked() == "" {
+		t.Fatalf("after four records it says %q", b.Unbacked())
+	}
+	if b.open(0, Backup{Store: b.objects}); !b.needsBackup()() {
+		t.Fatal("a restart has ended the lapse")
+	}
+	b.objects.Err = nil
+	b.play(5 * time.Second)
+	if b.stalled = true; b.Unbacked() != "" || b.needsBackup()() {
+		t.Fatalf("it isn't bound again, and says %q", b.Unbacked())
+	}
+}
+
+func TestAPeerCallsALapseRecordedOnlyIfItWouldSurviveARestore(t *testing.T) {
+	lapsed := foundedBacked(t, 0)
+	lapsed.lapse()
+	b := foundedBacked(t, 1)
+	records := func() bool {
+		b.hear(lapsed.recorded(), 0)
+		return b.backing.describe(0).Recorded == lapsed.backing.lapses.own()
+	}
+	if b.stalled = true; records() {
+		t.Error("it does before its backup has it")
+	}
+	if b.stalled = false; !records() || len(b.restored().backing.lapses.list()) != 1 {
+		t.Error("its backup doesn't get it")
+	}
+	if b.open(1, Backup{}); records() {
+		t.Error("it does though a backup that it switched off could still be restored")
+	}
+	b.bare = memstore.New()
+	if b.open(1, Backup{}); !records() {
+		t.Error("it doesn't though it has never had a backup")
+	}
+}
+
+func TestNoPeerCanForgeALapse(t *testing.T) {
+	b := foundedBacked(t, 0)
+	if b.hear(PeerStatus{Backup: BackupStatus{Lapses: []Lapse{{Member: 0, Number: 1}}}}, 1); b.backing.lapses.own() != 0 {
+		t.Error("an unsigned lapse was taken")
+	}
+}
+
+func TestARestoredDiskIsACopyUntilItsBackupProvesCurrent(t *testing.T) {
+	later := witness
+	later.Yours = 1
+	for name, c := range map[string]struct {
+		before   func(*backed)
+		fifth    func(original *backed) PeerStatus // beside three witnesses that know nothing
+		original bool
+	}{
+		"four witnesses":      {fifth: (*backed).recorded, original: true},
+		"three and a copy":    {fifth: func(*backed) PeerStatus { return PeerStatus{Integrity: Intact, Copied: true} }},
+		"a later block":       {fifth: func(*backed) PeerStatus { return later }},
+		"a lapse":             {before: (*backed).lapse, fifth: (*backed).recorded},
+		"progress was chosen": {before: func(b *backed) { b.open(0, Backup{Store: b.objects, Optional: true}) }, fifth: (*backed).recorded},
+		"a lapse that is over": {fifth: (*backed).recorded, original: true, before: func(b *backed) {
+			b.lapse()
+			b.objects.Err = nil
+			b.play(5 * time.Second)
+		}},
+		"a write that lands after the lapse": {fifth: (*backed).recorded, before: func(b *backed) {
+			b.objects.Err = errUnplugged
+			b.needsBackup()
+			b.hear(witness, 1, 2, 3, 4)
+			b.objects.Err, b.stalled = nil, true
+			for range 2 { // the survey, and the save
+				b.play(5 * time.Second)
+				b.BackedUp(b.now, b.jobs[0], b.jobs[0].Run(t.Context(), func() {}))
+				b.jobs = nil
+			}
+			b.play(probeInterval)
+			b.hear(b.recorded(), 1, 2, 3, 4)
+			must(t, b.jobs[0].Run(t.Context(), func() {}))
+		}},
+	} {
+		b := foundedBacked(t, 0)
+		if c.before != nil {
+			c.before(b)
+		}
+		r := b.restored()
+		r.hear(witness, 4, 5, 6)
+		r.hear(c.fifth(b), 3)
+		if r.play(objectWithin); (r.bare.Facts.Get(store.Copied) == nil) != c.original {
+			t.Errorf("%s: it has heard %+v, and the copies are %b", name, r.Copies().Hearing, r.Copies().Members)
+		}
+	}
+}
+
+func TestALapseThatTooFewRecordedDoesNotCount(t *testing.T) {
+	for recorders, upheld := range map[int]uint64{3: 1, 4: 0} {
+		b := foundedBacked(t, 0)
+		b.lapse()
+		r, aware, peers := b.restored(), b.recorded(), []int{1, 2, 3, 4, 5, 6}
+		aware.Backup.Knew = aware.Backup.Recorded
+		r.hear(aware, peers[:recorders]...)
+		r.hear(witness, peers[recorders:5]...)
+		if r.play(objectWithin); r.Counts().Upheld != 0 {
+			t.Error("the lapse was dismissed before all had answered")
+		}
+		if r.hear(witness, 6); r.Counts().Upheld != upheld {
+			t.Errorf("after %d records: %+v", recorders, r.Counts())
+		}
+	}
+}
+
+func TestALatePeerCanStillObjectToABackup(t *testing.T) {
+	r, later := foundedBacked(t, 0).restored(), witness
+	later.Yours = 1
+	r.hear(witness, 1, 2, 3, 4)
+	r.hear(later, 5)
+	if r.play(objectWithin); r.Counts().Upheld != 0 {
+		t.Fatal("four witnesses have outvoted a peer that holds a later block")
+	}
+	r.Unlinked(order.Set(0).With(5))
+	if r.play(probeInterval); r.Counts().Upheld != 1 {
+		t.Fatal("a peer that was stopped still holds the member up")
+	}
+}
+
+func TestOnlyOriginalsAndRestoredBackupsAreWitnesses(t *testing.T) {
+	b := foundedBacked(t, 0)
+	r := b.restored()
+	if !b.backing.describe(1).Witness || !r.backing.describe(1).Witness {
+		t.Error("one of them isn't")
+	}
+	for _, disk := range []*memstore.Disk{b.bare.Copy(), r.bare.Copy(), memstore.New()} {
+		b.bare, b.stalled = disk, true
+		if b.open(0, Backup{Store: b.objects}); b.backing.describe(1).Witness || b.jobs != nil {
+			t.Errorf("a copied or empty disk is a witness, or touches its backup in %d jobs", len(b.jobs))
+		}
+	}
+}
+
+func TestSwitchingABackupOffIsALapse(t *testing.T) {
+	b := foundedBacked(t, 0)
+	if b.open(0, Backup{}); b.needsBackup()() || b.Unbacked() == "" {
+		t.Fatal("it goes on, or doesn't say why not")
+	}
+	b.lapse()
+	if b.open(0, Backup{}); !b.needsBackup()() || b.Unbacked() != "" {
+		t.Fatalf("after the lapse it says %q", b.Unbacked())
+	}
+}
+
+func TestAnUnrecordedLapseEndsWithTheChoiceOfProgress(t *testing.T) {
+	b := foundedBacked(t, 0)
+	b.objects.Err = errUnplugged
+	allowed := b.open(0, Backup{Store: b.objects, Optional: true}).needsBackup()
+	if b.play(backupGivenUp - backupOverdue); !allowed() {
+		t.Fatal("it waits though it has chosen progress")
+	}
+	if b.open(0, Backup{Store: b.objects}).needsBackup()() {
+		t.Fatal("it still goes on")
+	}
+}

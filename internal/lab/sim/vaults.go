@@ -1,0 +1,241 @@
+package sim
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"quorate/internal/base/objects/objectstest"
+	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/backup"
+	"quorate/internal/core/group"
+	"quorate/internal/core/replica"
+	"quorate/internal/core/request"
+)
+
+// In the seeds from firstBacked up to firstUpgraded, every signer has a backup.
+const firstBacked = 700_000_000_000
+
+var errVault = errors.New("simulated failure of the backup")
+
+// vault is the store of a signer's backup.
+type vault struct {
+	*objectstest.Memory
+	stalls, failures int
+	stalled          []func()          // the jobs that wait for the end of a stall
+	earlier          map[string][]byte // its objects at some earlier time
+	harmed           bool              // objects were lost or changed
+	sent             uint64            // the round of the last block that its signer has sent
+}
+
+func (w *world) backed() bool { return w.Seed >= firstBacked && w.Seed < firstUpgraded }
+
+// choosesProgress reports whether the operators have set backup_required = false.
+func (w *world) choosesProgress() bool { return w.backed() && w.Seed%7 == 6 }
+
+func (v *vault) reachable() bool { return v == nil || v.stalls+v.failures == 0 }
+
+func (n *node) backupConfig() group.Backup {
+	if n.vault == nil && n.w.backed() {
+		n.vault = &vault{Memory: objectstest.NewMemory()}
+	}
+	if n.vault == nil {
+		return group.Backup{}
+	}
+	return group.Backup{Store: n.vault, Optional: n.w.choosesProgress()}
+}
+
+// backUp runs a job after a delay. A write may outlive its process, and land long after the next has started.
+func (p *process) backUp(job *backup.Job) {
+	w, v, r := p.w, p.vault, p.replica
+	var run func()
+	run = func() {
+		switch {
+		case v.stalls > 0:
+			v.stalled = append(v.stalled, run)
+		case p.alive():
+			p.run(func(time.Time) {
+				err := job.Run(context.Background(), func() {})
+				p.after(w.upTo(w.net.hop/4), func(now time.Time) { r.BackedUp(now, job, err) })
+			})
+		case job.Appends() && w.oneIn(2):
+			w.count("backup: write landed after its process had ended")
+			_ = job.Run(context.Background(), func() {})
+		}
+	}
+	w.after(w.upTo(w.net.hop/4), run)
+}
+
+var vaultFaults = []fault{
+	{"backups stall", (*world).stallVaults},
+	{"backups fail", (*world).failVaults},
+	{"a backup loses or corrupts objects", (*world).harmVault},
+}
+
+func (w *world) stallVaults() func() {
+	victims := w.victims()
+	for _, n := range victims {
+		w.logf("the backup of %v stalls", n)
+		n.vault.stalls++
+	}
+	return func() {
+		for _, n := range victims {
+			n.vault.stalls--
+			for _, run := range n.vault.stalled {
+				w.after(w.upTo(w.net.hop), run)
+			}
+			n.vault.stalled = nil
+		}
+	}
+}
+
+func (w *world) failVaults() func() {
+	victims := w.victims()
+	for _, n := range victims {
+		w.logf("the backup of %v fails", n)
+		n.vault.failures, n.vault.Err = n.vault.failures+1, errVault
+	}
+	return func() {
+		for _, n := range victims {
+			if n.vault.failures--; n.vault.failures == 0 {
+				n.vault.Err = nil
+			}
+		}
+	}
+}
+
+// harmVault leaves a quorum's backups alone.
+func (w *world) harmVault() func() {
+	n := w.anyMember()
+	v, names := n.vault, n.vault.Names()
+	if len(names) == 0 || !v.harmed && len(w.harmedVaults()) >= w.size-w.quorum {
+		return nil
+	}
+	w.logf("the backup of %v is harmed", n)
+	switch v.harmed = true; w.rng.IntN(4) {
+	case 0:
+		v.Flip(pick(w, names...), w.rng.IntN(1<<20))
+	case 1:
+		delete(v.Objects, pick(w, names...))
+	case 2: // the newest entries, which sort just before the head
+		head := slices.Index(names, "log/head") + w.rng.IntN(2)
+		for _, name := range names[max(head-1-w.rng.IntN(4), 0):max(head, 0)] {
+			delete(v.Objects, name)
+		}
+	default:
+		clear(v.Objects)
+		maps.Copy(v.Objects, v.earlier)
+	}
+	return nil
+}
+
+func (w *world) harmedVaults() []*node {
+	return w.nodesWhere(func(n *node) bool { return n.vault.harmed })
+}
+
+// loseEveryDisk wipes the whole group under load, while its backups are in trouble, and restores it. No check is
+// relaxed: the group must have forgotten nothing. It reports whether the group came back, which it must unless
+// backups were harmed, or the operators chose progress.
+func (w *world) loseEveryDisk() bool {
+	w.awaitVaults()
+	w.troubleVaults()
+	w.logf("every disk is lost")
+	w.count("fault: every disk lost")
+	for _, n := range w.nodes {
+		n.losePower()
+		n.keptDown = true
+	}
+	for _, o := range w.outbreaks {
+		w.end(o)
+	}
+	w.play(w.rounds(2))
+	behind := w.nodesWhere(func(n *node) bool { return !n.restoreVault() })
+	for _, n := range w.nodes {
+		n.keptDown = false
+		n.restartSoon()
+	}
+	back := w.playUntil(haltLimit+w.rounds(100), func() bool {
+		return !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.process == nil || !n.process.replica.Ready(n.clock()) })
+	})
+	switch {
+	case w.Err != nil:
+	case back && w.choosesProgress():
+		w.fail("promise 3: a group that chose progress came back without its operators' word")
+	case !back && !w.choosesProgress() && len(w.harmedVaults()) == 0:
+		w.fail("promise 5: the group doesn't come back from its backups\n%s", w.describe())
+	case back:
+		w.count("backup: group came back")
+		w.checkRestored(behind)
+	}
+	return back && w.Err == nil
+}
+
+// troubleVaults has bursts of load and faults, with lulls that are long enough for backups to lapse. It ends in a burst.
+func (w *world) troubleVaults() {
+	menu := slices.Concat(vaultFaults, faults[:9]) // those that leave the disks sound
+	for range 2 + w.rng.IntN(5) {
+		w.play(pick(w, 0, w.upTo(2500*time.Millisecond)))
+		if v := w.anyMember().vault; !v.harmed {
+			v.earlier = maps.Clone(v.Objects)
+		}
+		w.stormy = true
+		w.startClients()
+		w.play(w.between(w.rounds(4), w.rounds(30)))
+		if w.strike(pick(w, menu...)); w.oneIn(3) { // this one lasts
+			f := pick(w, vaultFaults[:2]...)
+			w.outbreaks = append(w.outbreaks, &outbreak{f.name, f.strike(w)})
+		}
+		w.play(w.between(w.rounds(1), w.rounds(30)))
+		w.stormy = false
+	}
+}
+
+// restoreVault gives the node a disk from its backup, or an empty one. It reports whether that has all the blocks which the signer sent.
+func (n *node) restoreVault() (current bool) {
+	w, disk := n.w, n.w.newDisk()
+	contents, err := n.readVault(disk)
+	if err != nil {
+		if w.count("backup: refused"); !n.vault.harmed {
+			w.fail("backup: %v can't be restored: %v", n, err)
+		}
+		n.wipe()
+		return false
+	}
+	replacedAt := n.replacedAt
+	if n.replaceDisk(disk); contents.Round < n.vault.sent {
+		w.count("backup: restored though behind")
+		return false
+	}
+	n.replacedAt = replacedAt // it has no excuse for signing a round again
+	return true
+}
+
+func (n *node) readVault(into *memstore.Disk) (backup.Contents, error) {
+	return backup.Restore(context.Background(), backup.Place{Store: n.vault, Charter: n.w.group.Charter, Member: n.member}, into.Disk)
+}
+
+func (w *world) checkRestored(behind []*node) {
+	for _, n := range behind {
+		if n.process.replica.Report(n.clock()).Upheld > 0 {
+			w.fail("promise 3: the backup of %v passed for current, though it lacked blocks that the signer had sent", n)
+		}
+	}
+	for _, n := range w.nodes {
+		w.read(n, slices.DeleteFunc(slices.Clone(w.clients.requests), func(r *withdrawal) bool { return r.status == request.Unknown })...)
+	}
+	w.awaitVaults()
+}
+
+// awaitVaults checks that every backup becomes current.
+func (w *world) awaitVaults() {
+	unbacked := func(n *node) bool {
+		return n.process != nil && n.liar == nil && slices.ContainsFunc(n.process.replica.Report(n.clock()).Stalls, func(s replica.Stall) bool {
+			return s.Cause == replica.Unbacked || s.Cause == replica.Recovering
+		})
+	}
+	if !w.playUntil(haltLimit+w.rounds(100), func() bool { return !slices.ContainsFunc(w.nodes, unbacked) }) {
+		w.fail("backup: %v stay unbacked\n%s", w.nodesWhere(unbacked), w.describe())
+	}
+}

@@ -1,0 +1,33 @@
+package host
+
+import (
+	"context"
+
+	"quorate/internal/base/store"
+	"quorate/internal/core/backup"
+	"quorate/internal/server/config"
+	"quorate/internal/server/signer"
+)
+
+// BackupPlace returns where a member's backup lies. Its store is nil if the configuration has none.
+func BackupPlace(c *config.Config, seat config.Seat, member int) backup.Place {
+	p := backup.Place{Charter: seat.Charter, Member: member}
+	if c.Backup.Open != nil {
+		p.Store = c.Backup.Open(backup.Path(seat.Charter, member))
+	}
+	return p
+}
+
+func backupOf(c *config.Config, seat config.Seat, member int) signer.Backup {
+	return signer.Backup{Store: BackupPlace(c, seat, member).Store, Optional: c.Backup.Optional}
+}
+
+// Restore is [signer.Restore] for a seat. It also returns the data folder.
+func Restore(ctx context.Context, c *config.Config, seat config.Seat, from backup.Place) (string, backup.Contents, error) {
+	folder, err := Folder(c, seat)
+	if err != nil {
+		return "", backup.Contents{}, err
+	}
+	contents, err := signer.Restore(ctx, folder, from, c.Backup.Optional, store.Changes{factMoves: encodeMoves(seat.Moves())})
+	return folder, contents, err
+}

@@ -1,0 +1,255 @@
+// Package backup wipes real signers, and restores them as their operators would.
+package backup
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+	"time"
+
+	"quorate/client"
+	"quorate/internal/base/objects/s3/s3test"
+	"quorate/internal/identity/keys"
+	"quorate/test/rig"
+)
+
+func TestMain(m *testing.M) { rig.Main(m) }
+
+var present = rig.Present
+
+type group struct{ *rig.Group }
+
+// found returns a running group that has been restarted with some settings.
+func found(t *testing.T, settings string) group {
+	t.Parallel()
+	g := group{rig.Found(t, present)}
+	g.configure(settings, g.All...)
+	g.AwaitReady(g.All...)
+	return g
+}
+
+func (g group) path(member int, name string) string {
+	return filepath.Join(filepath.Dir(g.Data(member)), name)
+}
+
+var backupSettings = regexp.MustCompile(`(?m)^backup.*\n`)
+
+func (g group) configure(settings string, members ...int) {
+	for _, member := range members {
+		file := g.path(member, "signer.toml")
+		g.Must(os.WriteFile(file, []byte(settings+"\n"+backupSettings.ReplaceAllString(g.Read(file), "")), 0o600))
+	}
+	g.Replace(present, members...)
+}
+
+func (g group) backup(command string, member int) error {
+	_, err := g.Run(present, "backup", command, "--config", g.path(member, "signer.toml"))
+	return err
+}
+
+func (g group) wantRefusal(command string, member int, words string) {
+	g.T.Helper()
+	if err := g.backup(command, member); err == nil || !strings.Contains(err.Error(), words) {
+		g.T.Errorf("%s at signer %d gives %v, want %q", command, member, err, words)
+	}
+}
+
+func (g group) wipe(members ...int) {
+	g.Kill(members...)
+	for _, member := range members {
+		g.Must(os.RemoveAll(g.Data(member)))
+	}
+}
+
+func (g group) restore(members ...int) {
+	for _, member := range members {
+		g.Must(g.backup("restore", member))
+	}
+	g.Start(present, members...)
+}
+
+// unplug puts some backup folders out of reach, also for a signer that restarts.
+func (g group) unplug(members ...int) (undo func()) {
+	for _, member := range members {
+		g.Must(os.Rename(g.path(member, "backup"), g.path(member, "away")))
+		g.Must(os.WriteFile(g.path(member, "backup"), nil, 0o600))
+	}
+	return func() {
+		for _, member := range members {
+			g.Must(os.Remove(g.path(member, "backup")))
+			g.Must(os.Rename(g.path(member, "away"), g.path(member, "backup")))
+		}
+	}
+}
+
+func (g group) healthy() bool {
+	_, err := g.Run(present, "health", "--key", g.Key(0))
+	return err == nil
+}
+
+func (g group) awaitHealth(words string, signers int) {
+	g.T.Helper()
+	g.Await(fmt.Sprintf("%q from %d signers", words, signers), func() bool { return strings.Count(g.Health(present), words) == signers })
+}
+
+const inFolder = `backup = "backup"`
+
+func TestAWipedGroupComesBackFromFolders(t *testing.T) { wipeUnderLoad(found(t, inFolder)) }
+
+func TestAWipedGroupComesBackFromS3(t *testing.T) {
+	endpoint, location := s3test.Place(t)
+	key := filepath.Join(t.TempDir(), "s3.key")
+	if err := os.WriteFile(key, []byte(s3test.Key.ID+"\n"+s3test.Key.Secret+"\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	wipeUnderLoad(found(t, fmt.Sprintf("backup = %q\nbackup_endpoint = %q\nbackup_credentials_file = %q", location, endpoint, key)))
+}
+
+// wipeUnderLoad loses every disk twice. The second time only five are restored, just after a pause.
+func wipeUnderLoad(g group) {
+	g.MakeHistory(present)
+	load := g.StartLoad(present)
+	load.AwaitPayments()
+	g.Must(g.backup("verify", 0))
+	g.wipe(g.All...)
+	g.restore(g.All...)
+	load.AwaitPayments()
+
+	g.Await("health", g.healthy)
+	g.Withdraw(present, "refused-last", 2000e8, client.Refused)
+	g.Pause(present)
+	g.wipe(g.All...)
+	load.Kill()
+	g.restore(2, 3, 4, 5, 6)
+	g.AwaitReady(2, 3, 4, 5, 6)
+	g.Start(present, 0, 1)
+	g.AwaitReady(g.All...)
+	g.Finish()
+	g.WantNothingSetAside(g.All...)
+}
+
+func TestBackupsThatLapsedNeverPassForCurrent(t *testing.T) {
+	g := found(t, inFolder)
+	g.Kill(5, 6)
+	plugIn := g.unplug(0)
+	began := time.Now()
+	g.Withdraw(present, "needs-the-unbacked", 50_000, client.Confirmed)
+	t.Log("a bare quorum paid after", time.Since(began))
+	g.Start(present, 5, 6)
+	g.AwaitReady(g.All...)
+	if g.awaitHealth("unbacked", 1); g.healthy() {
+		t.Error("health passes while a backup is out of reach")
+	}
+	plugInMore := g.unplug(1, 2)
+	g.Withdraw(present, "refused-unbacked", 2000e8, client.Refused)
+	g.awaitHealth("it goes on without a backup", 3)
+	g.Pause(present)
+
+	g.wipe(g.All...)
+	plugIn()
+	plugInMore()
+	g.restore(rig.Five...)
+	g.awaitHealth("went on without that backup", 3)
+	for _, member := range rig.Five {
+		if g.Ready(member) {
+			t.Errorf("signer %d is ready among three old backups", member)
+		}
+	}
+	g.restore(5, 6)
+	g.AwaitReady(g.All...)
+	g.Finish()
+	g.Await("health", g.healthy)
+}
+
+func TestAGroupWithoutItsBackupsWaitsUnlessItChoosesProgress(t *testing.T) {
+	g := found(t, inFolder)
+	plugIn := g.unplug(g.All...)
+	if out, err := g.Run(present, g.Withdrawal("waits", 50_000, "--timeout", "4s")...); err == nil {
+		t.Fatalf("a request that no backup has was acknowledged: %s", out)
+	}
+	g.awaitHealth("it waits until 4 peers", 7)
+	plugIn()
+	g.Withdraw(present, "waits", 50_000, client.Confirmed)
+	g.Await("health", g.healthy)
+
+	plugIn = g.unplug(g.All...)
+	g.configure(inFolder+"\nbackup_required = false", g.All...)
+	g.AwaitReady(g.All...)
+	g.Withdraw(present, "refused-unbacked", 2000e8, client.Refused)
+	g.wipe(g.All...)
+	plugIn()
+	g.restore(g.All...)
+	g.awaitHealth("are copies", 7)
+}
+
+func TestOldFoldersAndEmptyOnesLeaveTheBackupsAlone(t *testing.T) {
+	g := found(t, inFolder)
+	g.Kill(g.All...)
+	for _, member := range g.All {
+		g.Must(os.CopyFS(g.path(member, "old"), os.DirFS(g.Data(member))))
+	}
+	g.Start(present, g.All...)
+	g.Await("health", g.healthy)
+	g.Withdraw(present, "refused", 2000e8, client.Refused)
+	g.wipe(g.All...)
+	for _, member := range rig.Five {
+		g.Must(os.Rename(g.path(member, "old"), g.Data(member)))
+	}
+	g.Start(present, g.All...)
+	g.awaitHealth("are copies", 7)
+	time.Sleep(2 * time.Second) // long enough for a lapse
+	g.wipe(g.All...)
+	g.restore(g.All...)
+	g.AwaitReady(g.All...)
+	g.Finish()
+}
+
+func TestBadBackupsAreRefusedClearly(t *testing.T) {
+	g := found(t, inFolder)
+	g.Withdraw(present, "paid", 50_000, client.Confirmed)
+	g.wantRefusal("restore", 0, "stop it first")
+	g.Kill(g.All...)
+	g.wantRefusal("restore", 0, "is not empty")
+	g.wantNoKeyIn(6)
+	g.wipe(g.All...)
+
+	objects := func(member int, kind string) []string {
+		files, err := filepath.Glob(g.path(member, "backup/*/*/"+kind+"/*"))
+		g.Must(err)
+		return files
+	}
+	g.Must(os.WriteFile(objects(0, "segments")[0], []byte("\x01changed"), 0o600))
+	log := objects(1, "log") // the head is last
+	g.Must(os.Remove(log[len(log)-2]))
+	g.Must(os.Remove(log[len(log)-3]))
+	own, other := filepath.Dir(objects(2, "log")[0]), filepath.Dir(objects(3, "log")[0])
+	g.Must(os.RemoveAll(own))
+	g.Must(os.Rename(other, own))
+	for member, words := range []string{"damaged, or was tampered with", "has lost objects", "belongs to member 4", "there is no backup"} {
+		g.wantRefusal("verify", member, words)
+		g.wantRefusal("restore", member, words)
+	}
+	g.Must(os.Rename(own, other))
+	g.Must(g.backup("restore", 3)) // a failure has left the folder empty
+}
+
+func (g group) wantNoKeyIn(member int) {
+	secret, err := keys.Load(g.Key(member), keys.Plain())
+	g.Must(err)
+	g.Must(filepath.WalkDir(g.path(member, "backup"), func(path string, file fs.DirEntry, err error) error {
+		if err != nil || file.IsDir() {
+			return err
+		}
+		for _, key := range [][]byte{secret.Identity.Seed(), secret.Wallet[:]} {
+			if bytes.Contains([]byte(g.Read(path)), key) {
+				g.T.Errorf("%s holds a key", path)
+			}
+		}
+		return nil
+	}))
+}
