@@ -168,7 +168,7 @@ func ReadUpdate(r *codec.Reader) Update {
 
 // AppendTransaction appends a transaction of the audit stream. The node stores this form too.
 func AppendTransaction(dst []byte, tx ledger.Transaction) []byte {
-	if dst = binary.AppendUvarint(dst, tx.Position); tx.Treasury > 0 || tx.Mixed {
+	if dst = binary.AppendUvarint(dst, tx.Position); tx.Treasury > 0 || tx.Mixed || tx.Fee == 0 {
 		dst = codec.AppendBool(binary.AppendUvarint(append(dst, labelledSpend...), uint64(tx.Treasury)), tx.Mixed)
 	}
 	return codec.AppendBytes(binary.AppendUvarint(dst, uint64(tx.Fee)), tx.Raw)
