@@ -29,13 +29,16 @@ go_test = $(if $2,GOFLAGS='$(GOFLAGS) -trimpath' $3 go test -vet=off $1 $2)
 # test leaves out the tests that this file lists, and test-long runs just those.
 LONG = '$(shell sed -e '/^\#/d' -e '/^$$/d' -e 's,/,$$/^,g' -e 's/.*/^&$$/' test/long.txt | paste -sd '|' -)'
 
-.PHONY: build demo test test-long test-bitcoin test-race test-portable test-python test-s3 test-release models lint release clean
+.PHONY: build demo demo-bitcoin test test-long test-bitcoin test-race test-portable test-python test-s3 test-release models lint release clean
 
 build:
 	$(GO_BUILD) -o bin/quorate ./cmd/quorate
 
 demo: build
 	bin/quorate demo
+
+demo-bitcoin: build
+	GOFLAGS='$(GOFLAGS) -trimpath' go run ./cmd/demo-bitcoin bin/quorate
 
 # Collecting garbage less often saves time. Real processes keep their own setting.
 test: WHICH = -skip $(LONG)

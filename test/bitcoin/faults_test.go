@@ -1,8 +1,12 @@
 package bitcoin
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
+	"strings"
 	"testing"
 )
 
@@ -17,8 +21,31 @@ func TestAShallowReorganisationChangesNoStatus(t *testing.T) {
 	}
 	w.pay("a")
 	w.must(w.miner.CheckPaidOnce(w.ctx, first))
-	w.as(3, "audit")
+}
+
+func TestCommandsAndThePageWork(t *testing.T) {
+	w := start(t)
+	txid := w.submit("a")[0].TxID
+	has := func(text string, words ...string) {
+		t.Helper()
+		for _, word := range words {
+			if !strings.Contains(text, word) {
+				t.Errorf("%q is not in:\n%s", word, text)
+			}
+		}
+	}
+	has(w.run("ledger", "transaction", txid, "--node", w.File(0, "signer.toml")), "in the mempool")
+	w.pay("a")
+	has(w.run("ledger", "transaction", txid, "--node", w.File(0, "signer.toml")), "confirmed at")
+	has(w.run("ledger", "deposits", "--node", w.File(0, "signer.toml")), fmt.Sprint(coin, " satoshis"))
+	has(w.run("status", "a-0"), "confirmed", txid)
+	has(w.as(3, "audit"), "15 confirmed", "The audit passed")
 	w.run("health")
+	answer, err := http.Get(w.Pages[0])
+	w.must(err)
+	page, err := io.ReadAll(answer.Body)
+	w.must(errors.Join(err, answer.Body.Close()))
+	has(string(page), w.Charter.Address())
 }
 
 func TestADeepReorganisationHaltsWithBothHashes(t *testing.T) {

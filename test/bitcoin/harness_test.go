@@ -23,7 +23,7 @@ var program string
 
 func TestMain(m *testing.M) { testbin.Main(m, &program) }
 
-// world is a group with ten coins. Signers 0 to 2 follow the miner, 3 and 4 the second node, and 5 and 6 the third.
+// world is a group with ten coins, and three nodes.
 type world struct {
 	testing.TB
 	*regtest.Group
@@ -32,10 +32,13 @@ type world struct {
 	miner *regtest.Node
 }
 
-func start(t testing.TB) *world {
-	if test, ok := t.(*testing.T); ok {
-		test.Parallel()
-	}
+// start has signers 0 to 2 follow the miner, 3 and 4 the second node, and 5 and 6 the third.
+func start(t *testing.T) *world {
+	t.Parallel()
+	return startOn(t, [7]int{0, 0, 0, 1, 1, 2, 2})
+}
+
+func startOn(t testing.TB, nodes [7]int) *world {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	w := &world{TB: t, ctx: ctx}
@@ -43,10 +46,10 @@ func start(t testing.TB) *world {
 	w.chain, err = regtest.Start(ctx, t.TempDir(), 3)
 	w.must(err)
 	t.Cleanup(func() { w.must(w.chain.Stop()) })
-	w.miner, w.Group = w.chain.Nodes[0], w.found(regtest.Options{Name: "main"})
+	w.miner, w.Group = w.chain.Nodes[0], w.found(regtest.Options{Name: "main", Nodes: nodes})
 	var coins []*wire.TxOut
 	for range 10 {
-		coins = append(coins, wire.NewTxOut(coin, w.Charter.Wallet().Script()))
+		coins = append(coins, wire.NewTxOut(coin, w.Script(0, 0)))
 	}
 	w.deposit(coins...)
 	w.must(w.AwaitBalance(ctx, 10*coin))
@@ -54,7 +57,7 @@ func start(t testing.TB) *world {
 }
 
 func (w *world) found(o regtest.Options) *regtest.Group {
-	o.Program, o.Nodes, o.Confirmations = program, [7]int{0, 0, 0, 1, 1, 2, 2}, depth
+	o.Program, o.Confirmations, o.Addresses = program, depth, 100
 	g, err := w.chain.Found(w.ctx, o)
 	w.must(err)
 	w.Cleanup(func() {
@@ -134,6 +137,13 @@ func (w *world) as(operator int, args ...string) string {
 	return w.run(append(args, "--key", w.File(operator, "signer.key"), "--node", w.File(operator, "signer.toml"))...)
 }
 
+func (w *world) vote(args ...string) {
+	w.Helper()
+	for operator := range 5 {
+		w.as(operator, args...)
+	}
+}
+
 // awaitStall returns once a signer's health has all the words.
 func (w *world) awaitStall(signer int, words ...string) {
 	w.Helper()
@@ -192,7 +202,7 @@ func (w *world) blocks() (all []*wire.MsgBlock) {
 // forgeDeposit has a node at the miner's tip mine a large deposit, which no mempool has seen.
 func (w *world) forgeDeposit(node *regtest.Node) {
 	// The second output is not standard, so no node relays the transaction once its block is gone.
-	tx, err := w.chain.Sign(w.ctx, wire.NewTxOut(100*coin, w.Charter.Wallet().Script()), wire.NewTxOut(1, []byte{0x51}))
+	tx, err := w.chain.Sign(w.ctx, wire.NewTxOut(100*coin, w.Script(0, 0)), wire.NewTxOut(1, []byte{0x51}))
 	w.must(err)
 	_, err = node.Forge(w.ctx, w.tip(), wire.NewTxOut(0, nil), tx)
 	w.must(err)

@@ -88,22 +88,23 @@ func Open(cfg Config) (*Node, error) {
 	n := &Node{cfg: cfg, rpc: client, wake: make(chan struct{}, 1), view: &view{outdated: make(chan struct{}), err: errNotPolled}}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.wishes.order.Unpaced = !cfg.Paced
-	n.wishes.order.Add(ledger.Range{})
+	n.wishes.order.Add(ledger.Range{Addresses: cfg.Charter.Policy.Addresses})
 	return n, nil
 }
 
-func (n *Node) openIndex() (err error) {
-	wallet, start := n.cfg.Charter.Wallet(), int64(n.cfg.Charter.Chain.StartHeight)
+func (n *Node) openIndex(order index.Order) (err error) {
 	if n.cfg.Dir != "" {
-		n.index, err = index.Open(n.cfg.Dir, wallet, start)
+		n.index, err = index.Open(n.cfg.Dir, n.cfg.Charter)
 	}
 	switch {
 	case n.cfg.Paced:
+	case n.index != nil && n.index.Head().Guessed && order.Len() > 1: // an earlier command knew only the charter's range
+		err = n.index.Reset()
 	case n.index != nil:
 		n.index.ForgetOrder()
 	default:
 		if n.temporary, err = os.MkdirTemp("", "quorate-index-"); err == nil {
-			n.index, err = index.Open(n.temporary, wallet, start)
+			n.index, err = index.Open(n.temporary, n.cfg.Charter)
 		}
 	}
 	return err

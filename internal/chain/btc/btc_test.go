@@ -24,7 +24,7 @@ const depth = 2
 
 var errEnough = errors.New("enough")
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

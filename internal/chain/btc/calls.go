@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/btcsuite/btcd/wire/v2"
 
@@ -63,13 +65,7 @@ func (n *Node) Coins(ctx context.Context, upTo uint64, each func([]bitcoin.Coin)
 	if err != nil {
 		return err
 	}
-	return n.mend(v, n.index.Coins(upTo, func(found []index.Coin) error {
-		coins := make([]bitcoin.Coin, len(found))
-		for i, c := range found {
-			coins[i] = bitcoin.Coin{Outpoint: c.Outpoint, Amount: c.Amount}
-		}
-		return each(coins)
-	}))
+	return n.mend(v, n.index.Coins(index.Owner{}, upTo, each))
 }
 
 // Holder implements [ledger.Node]. Bitcoin has no place for the note, so each charter passes for the holder.
@@ -82,54 +78,65 @@ func (n *Node) SwapHolder(ctx context.Context, script []byte, _, _ [32]byte) ([3
 	return n.Holder(ctx, script)
 }
 
-// treasuryOf brings the index up to date, and returns the treasury that has a home.
-func (n *Node) treasuryOf(ctx context.Context, home []byte) (*view, uint32, error) {
-	v, err := n.fresh(ctx, isLevel)
+// history brings the index up to date, if script is the group's.
+func (n *Node) history(ctx context.Context, script []byte) (*view, error) {
+	if c := n.cfg.Charter; !bytes.Equal(script, c.Wallet().Script()) {
+		return nil, fmt.Errorf("finding the history of %s on Bitcoin takes its charter: list that treasury in the directory", bitcoin.FormatAddress(c.Network, script))
+	}
+	return n.fresh(ctx, isLevel)
+}
+
+// Books implements [ledger.Books].
+func (n *Node) Books(ctx context.Context, script []byte, each func(treasury uint32, t ledger.Totals) error) error {
+	v, err := n.history(ctx, script)
 	if err != nil {
-		return nil, 0, err
+		return err
 	}
-	owner, found, err := n.index.OwnerOf(home)
-	if err == nil && (!found || owner.Address != 0) {
-		err = fmt.Errorf("finding the history of %s on Bitcoin takes its charter: list that treasury in the directory",
-			bitcoin.FormatAddress(n.cfg.Charter.Network, home))
+	waiting := map[uint32]int{}
+	for _, s := range v.pending {
+		waiting[s.Treasury]++
 	}
-	return v, owner.Treasury, n.mend(v, err)
+	books, err := n.index.Books()
+	for _, treasury := range slices.Sorted(maps.Keys(books)) {
+		if t := books[treasury]; err == nil {
+			t.Mempool = waiting[treasury]
+			err = each(treasury, t)
+		}
+	}
+	return n.mend(v, err)
 }
 
 // Totals implements [ledger.History].
-func (n *Node) Totals(ctx context.Context, script []byte) (ledger.Totals, error) {
-	v, treasury, err := n.treasuryOf(ctx, script)
-	if err != nil {
-		return ledger.Totals{}, err
-	}
-	totals, err := n.index.Totals(treasury)
-	for _, s := range v.pending {
-		if s.inputs[treasury] > 0 {
-			totals.Mempool++
+func (n *Node) Totals(ctx context.Context, script []byte) (sum ledger.Totals, err error) {
+	err = n.Books(ctx, script, func(_ uint32, t ledger.Totals) error {
+		sum = ledger.Totals{
+			Head: t.Head, Received: sum.Received + t.Received, Unspent: sum.Unspent + t.Unspent, Paid: sum.Paid + t.Paid,
+			Fees: sum.Fees + t.Fees, Coins: sum.Coins + t.Coins, Spends: sum.Spends + t.Spends, Mempool: sum.Mempool + t.Mempool,
 		}
-	}
-	return totals, n.mend(v, err)
+		return nil
+	})
+	return sum, err
 }
 
 // Transactions implements [ledger.History].
 func (n *Node) Transactions(ctx context.Context, script []byte, after, upTo uint64, each func(ledger.Transaction) error) error {
-	v, treasury, err := n.treasuryOf(ctx, script)
+	v, err := n.history(ctx, script)
 	if err != nil {
 		return err
 	}
-	return n.mend(v, n.index.Spends(treasury, after, upTo, each))
+	return n.mend(v, n.index.Spends(after, upTo, each))
 }
 
 // Transaction implements [ledger.Node].
 func (n *Node) Transaction(ctx context.Context, script []byte, id bitcoin.TxID) (ledger.Transaction, error) {
-	v, treasury, err := n.treasuryOf(ctx, script)
+	v, err := n.history(ctx, script)
 	if err != nil {
 		return ledger.Transaction{}, err
 	}
-	if s := v.pending[id]; s != nil && s.inputs[treasury] > 0 {
-		return ledger.Transaction{Fee: max(s.inputs[treasury]-index.Paid(s.tx), 0), Raw: index.Serialize(s.tx)}, nil
+	if s := v.pending[id]; s != nil {
+		return s.Transaction(s.tx), nil
 	}
-	t, found, err := n.index.Spend(treasury, id)
+	t, found, err := n.index.Spend(id)
 	if err == nil && !found {
 		err = fmt.Errorf("transaction %s: %w", id, ledger.ErrNotFound)
 	}

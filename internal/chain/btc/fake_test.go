@@ -34,7 +34,7 @@ type fake struct {
 	nonce    uint32
 }
 
-func newFake(t *testing.T) *fake {
+func newFake(t testing.TB) *fake {
 	f := &fake{chain: "regtest", password: "first", blocks: []*wire.MsgBlock{{}}}
 	server := httptest.NewServer(f)
 	t.Cleanup(server.Close)

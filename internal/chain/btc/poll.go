@@ -104,7 +104,7 @@ func (p *poller) poll(w wishes, v *view) (more bool, err error) {
 
 func (p *poller) prepare(w wishes) error {
 	if p.index == nil {
-		if err := p.openIndex(); err != nil {
+		if err := p.openIndex(w.order); err != nil {
 			return fmt.Errorf("%w: %v", ledger.ErrUnfit, err)
 		}
 		p.unburied = newUnburied(p.rpc, p.index, p.cfg.Charter.Members[0].Wallet)

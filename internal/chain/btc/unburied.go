@@ -62,8 +62,8 @@ type candidate struct {
 
 // spend is one of the group's. It never changes.
 type spend struct {
-	tx     *wire.MsgTx
-	inputs map[uint32]bitcoin.Amount // by treasury
+	tx *wire.MsgTx
+	index.Spent
 }
 
 func newUnburied(client *rpc.Client, ix *index.Index, key bitcoin.PublicKey) *unburied {
@@ -224,10 +224,10 @@ func (u *unburied) judge(c *candidate) error {
 	if c.judged {
 		return nil
 	}
-	inputs := map[uint32]bitcoin.Amount{}
+	var spent index.Spent
 	for _, in := range c.tx.TxIn {
 		at := index.OutpointOf(in)
-		coin, ours, err := u.index.Coin(at)
+		coin, ours, err := u.index.Coin(in)
 		if parent := u.candidates[at.TxID]; parent != nil && !ours && err == nil {
 			coin, ours, err = u.outputOf(parent, at.Index)
 			c.depth = max(c.depth, parent.depth+1)
@@ -236,11 +236,11 @@ func (u *unburied) judge(c *candidate) error {
 			return err
 		}
 		if ours {
-			inputs[coin.Treasury] += coin.Amount
+			spent.Add(coin)
 		}
 	}
-	if c.judged, c.spend = true, nil; len(inputs) > 0 {
-		c.spend = &spend{c.tx, inputs}
+	if c.judged, c.spend = true, nil; spent.Amount > 0 {
+		c.spend = &spend{c.tx, spent}
 	}
 	return nil
 }

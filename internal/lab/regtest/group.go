@@ -1,6 +1,7 @@
 package regtest
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -18,6 +19,7 @@ import (
 	"quorate/internal/identity/directory"
 	"quorate/internal/identity/keys"
 	"quorate/internal/lab/local"
+	"quorate/internal/ops/succession"
 	"quorate/internal/server/config"
 )
 
@@ -27,8 +29,8 @@ type Options struct {
 	Name          string
 	Nodes         [7]int // that each signer follows
 	Confirmations uint32
-	Edit          func(*charter.Charter) // may be nil
-	InitFlags     []string
+	Addresses     uint32 // that the first policy watches
+	Handover      string // the predecessor's file, if there is one
 }
 
 // Group is seven signer processes. Its folder has what a client needs, and a folder for each operator.
@@ -38,6 +40,7 @@ type Group struct {
 	Charter *charter.Charter
 	Keys    []*keys.Signer
 	Signers []*local.Process
+	Pages   []string       // the URLs of their status pages
 	Client  *client.Client // the requester's
 
 	listing directory.Treasury
@@ -62,7 +65,7 @@ func (n *Network) Found(ctx context.Context, o Options) (*Group, error) {
 	}
 	err = errors.Join(g.Charter.Save(g.listing.CharterFile), g.List(), keys.SaveKey(filepath.Join(g.Dir, directory.RequesterFile), requester, keys.Plain()))
 	for i := 0; i < len(g.Signers) && err == nil; i++ {
-		_, err = g.Run(ctx, append([]string{"init", "--config", g.File(i, "signer.toml")}, o.InitFlags...)...)
+		err = g.initSigner(ctx, i)
 	}
 	for i := 0; i < len(g.Signers) && err == nil; i++ {
 		err = g.Signers[i].Restart()
@@ -76,13 +79,22 @@ func (n *Network) Found(ctx context.Context, o Options) (*Group, error) {
 	return g, g.AwaitSigning(ctx, 0, 1, 2, 3, 4, 5, 6)
 }
 
+func (g *Group) initSigner(ctx context.Context, i int) error {
+	args := []string{"init", "--config", g.File(i, "signer.toml")}
+	if g.Handover != "" {
+		args = append(args, "--handover", g.Handover)
+	}
+	_, err := g.Run(ctx, args...)
+	return err
+}
+
 func (g *Group) makeCharter(start rpc.Block) (ed25519.PrivateKey, error) {
 	public, requester, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, err
 	}
 	c := charter.Charter{Network: bitcoin.Regtest, Threshold: 5, PlanVersion: treasury.Version}
-	c.Policy.Requesters = []charter.Requester{{Name: "exchange", Key: public}}
+	c.Policy = charter.Policy{Addresses: g.Addresses, Requesters: []charter.Requester{{Name: "exchange", Key: public}}}
 	for i := range g.Nodes {
 		k, err := keys.NewSigner()
 		if err != nil {
@@ -93,10 +105,13 @@ func (g *Group) makeCharter(start rpc.Block) (ed25519.PrivateKey, error) {
 	if c.Chain, err = charter.ParseChain(fmt.Sprintf("%d:%s", start.Height, start.Hash), g.Confirmations); err != nil {
 		return nil, err
 	}
-	if g.Edit != nil {
-		g.Edit(&c)
+	if g.Charter, err = charter.New(c); err != nil || g.Handover == "" {
+		return requester, err
 	}
-	g.Charter, err = charter.New(c)
+	handover, err := os.ReadFile(g.Handover)
+	if err == nil {
+		g.Charter, err = succession.Charter(g.Charter, bytes.NewReader(handover))
+	}
 	return requester, err
 }
 
@@ -112,6 +127,7 @@ func (g *Group) configure(n *Network, i int) error {
 		Bitcoin: n.Nodes[g.Nodes[i]].Endpoint, Groups: []config.Group{{Treasury: g.Name, Keys: "signer.key"}},
 	}
 	g.listing.Signers = append(g.listing.Signers, directory.Signer{Peer: at[0], API: "http://" + at[1]})
+	g.Pages = append(g.Pages, "http://"+at[2])
 	p := local.NewProcess(g.Charter.Members[i].Name, g.File(i, "log"), g.Program, "signer", "--config", g.File(i, "signer.toml"))
 	g.Signers, n.processes = append(g.Signers, p), append(n.processes, p)
 	return errors.Join(os.MkdirAll(g.File(i, ""), 0o700), file.Save(g.File(i, "signer.toml")), g.Keys[i].Save(g.File(i, "signer.key"), keys.Plain()))
@@ -124,6 +140,11 @@ func (g *Group) List(others ...*Group) error {
 		all.Treasuries = append(all.Treasuries, &other.listing)
 	}
 	return all.Save(filepath.Join(g.Dir, directory.FileName))
+}
+
+// Script returns the script of a treasury's deposit address, or with index 0 of its home.
+func (g *Group) Script(treasury, index uint32) []byte {
+	return g.Charter.Deriver().Script(bitcoin.Place{Treasury: treasury, Index: index})
 }
 
 // File returns the path of an operator's signer.toml, signer.key, log or data.

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -19,15 +20,14 @@ const format = 1
 // A key is one of these, and then what its comment has before the colon. The value follows the colon.
 const (
 	spaceHead      byte = iota + 1 // nothing: Head
+	spaceAccount                   // treasury: account. They follow the head, so that one iterator reads both.
 	spaceBlock                     // height: hash
 	spaceEntry                     // position: height, hash, Basis, events
-	spaceAccount                   // treasury: account
 	spaceCoinbase                  // the height at which it matures: transaction
 	spaceCoin                      // outpoint: heldCoin
-	spaceStranger                  // outpoint of an unclaimed output: scriptID
-	spaceUnclaimed                 // scriptID, outpoint: amount
-	spaceSpend                     // treasury, position, place in the entry: position, fee, transaction
-	spaceTxID                      // treasury, txid: position, place in the entry
+	spaceUnclaimed                 // scriptID, outpoint: Coin, with no Owner yet
+	spaceSpend                     // position, place in the entry: ledger.Transaction
+	spaceTxID                      // txid: position, place in the entry
 	spaceScript                    // scriptID: Owner
 )
 
@@ -48,20 +48,17 @@ func accountKey(treasury uint32) []byte  { return be.AppendUint32([]byte{spaceAc
 func scriptKey(id scriptID) []byte       { return append([]byte{spaceScript}, id[:]...) }
 func unclaimedPrefix(id scriptID) []byte { return append([]byte{spaceUnclaimed}, id[:]...) }
 
-func coinKey(at bitcoin.Outpoint) []byte     { return appendOutpoint([]byte{spaceCoin}, at) }
-func strangerKey(at bitcoin.Outpoint) []byte { return appendOutpoint([]byte{spaceStranger}, at) }
+func coinKey(at bitcoin.Outpoint) []byte { return appendOutpoint([]byte{spaceCoin}, at) }
 
 func unclaimedKey(id scriptID, at bitcoin.Outpoint) []byte {
 	return appendOutpoint(unclaimedPrefix(id), at)
 }
 
-func spendKey(treasury uint32, position uint64, place int) []byte {
-	return be.AppendUint16(be.AppendUint64(be.AppendUint32([]byte{spaceSpend}, treasury), position), uint16(place))
+func spendKey(position uint64, place int) []byte {
+	return be.AppendUint16(be.AppendUint64([]byte{spaceSpend}, position), uint16(place))
 }
 
-func txidKey(treasury uint32, id bitcoin.TxID) []byte {
-	return append(be.AppendUint32([]byte{spaceTxID}, treasury), id[:]...)
-}
+func txidKey(id bitcoin.TxID) []byte { return append([]byte{spaceTxID}, id[:]...) }
 
 const outpointBytes = 36
 
@@ -108,6 +105,7 @@ func decode(value []byte, read func(*codec.Reader)) error {
 
 func (h *Head) encode() []byte {
 	dst := codec.AppendBool(numbers(format, h.Position, uint64(h.Height+1), uint64(h.ranges)), h.ticked)
+	dst = codec.AppendBool(dst, h.Guessed)
 	return h.basis.append(append(append(dst, h.Hash[:]...), h.Block[:]...))
 }
 
@@ -116,6 +114,7 @@ func (h *Head) read(r *codec.Reader) {
 		r.Fail("the format is %d", found)
 	}
 	h.Position, h.Height, h.ranges, h.ticked = r.Uvarint(), int64(r.Uvarint())-1, r.Int(math.MaxInt32), r.Bool()
+	h.Guessed = r.Bool()
 	r.Fill(h.Hash[:])
 	r.Fill(h.Block[:])
 	h.basis.read(r)
@@ -161,15 +160,19 @@ type Coin struct {
 	bitcoin.Outpoint
 	Owner
 	Amount bitcoin.Amount
+	payer  payer
 }
 
+// Plain returns the coin as the plan has it.
+func (c *Coin) Plain() bitcoin.Coin { return bitcoin.Coin{Outpoint: c.Outpoint, Amount: c.Amount} }
+
 func (c *Coin) appendValue(dst []byte) []byte {
-	return codec.AppendUvarint(c.append(dst), uint64(c.Amount))
+	return codec.AppendUvarint(codec.AppendUvarint(c.append(dst), uint64(c.Amount)), uint64(c.payer))
 }
 
 func (c *Coin) readValue(r *codec.Reader) {
 	c.read(r)
-	c.Amount = bitcoin.ReadAmount(r)
+	c.Amount, c.payer = bitcoin.ReadAmount(r), payer(r.Uvarint())
 }
 
 // heldCoin is an unspent coin, and the position that made it.
@@ -181,6 +184,16 @@ type heldCoin struct {
 func (c *heldCoin) read(r *codec.Reader) {
 	c.position = r.Uvarint()
 	c.readValue(r)
+}
+
+func encodeSpend(t ledger.Transaction) []byte {
+	return append(codec.AppendBool(numbers(t.Position, uint64(t.Fee), uint64(t.Treasury)), t.Mixed), t.Raw...)
+}
+
+func readSpend(r *codec.Reader) ledger.Transaction {
+	return ledger.Transaction{
+		Position: r.Uvarint(), Fee: bitcoin.ReadAmount(r), Treasury: uint32(r.Uvarint()), Mixed: r.Bool(), Raw: bytes.Clone(r.Take(r.Len())),
+	}
 }
 
 func appendEvents(dst []byte, spends []bitcoin.TxID, deposits []Coin) []byte {
@@ -207,7 +220,7 @@ func readEntry(r *codec.Reader, position uint64) (e ledger.Entry, basis Basis) {
 		r.Fill(at[:])
 		c := Coin{Outpoint: outpointIn(at[:])}
 		c.readValue(r)
-		e.Deposits = append(e.Deposits, ledger.Deposit{Treasury: c.Treasury, Index: c.Address, Coins: []bitcoin.Coin{{Outpoint: c.Outpoint, Amount: c.Amount}}})
+		e.Deposits = append(e.Deposits, ledger.Deposit{Treasury: c.Treasury, Index: c.Address, From: c.origin(), Coins: []bitcoin.Coin{c.Plain()}})
 	}
 	return e, basis
 }

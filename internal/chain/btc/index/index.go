@@ -13,6 +13,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
+	"quorate/internal/identity/charter"
 )
 
 const cacheBytes, memtableBytes = 48 << 20, 8 << 20
@@ -21,13 +22,20 @@ var errClosed = errors.New("the index is closed")
 
 // Index is one group's. One goroutine may change it, while any others read it.
 type Index struct {
-	dir    string
-	wallet *bitcoin.Wallet
-	start  int64
+	dir string
+	group
 
 	mu   sync.RWMutex // held to read db, and exclusively to replace it
 	db   *pebble.DB
 	head Head
+}
+
+// group is what the index needs of a charter.
+type group struct {
+	deriver     *bitcoin.Deriver
+	script      []byte // of the charter's address
+	predecessor []byte // its script, if there is one
+	start       int64
 }
 
 // Head is how far an index has got.
@@ -35,15 +43,18 @@ type Head struct {
 	ledger.Point
 	Height int64          // of the last block scanned; at first, of the one before the start
 	Block  chainhash.Hash // zero until one is scanned
+	// Guessed says that the group's keys have spent from an address that was not watched, which counted as treasury 0's.
+	Guessed bool
 
 	ticked bool  // the last entry is a tick, whose round is not complete
 	basis  Basis // of the last round that has gone past its tick
 	ranges int   // those whose addresses are all watched
 }
 
-// Open opens or makes the index in dir, for blocks from a starting height on.
-func Open(dir string, wallet *bitcoin.Wallet, start int64) (*Index, error) {
-	ix := &Index{dir: dir, wallet: wallet, start: start}
+// Open opens or makes a group's index in dir.
+func Open(dir string, c *charter.Charter) (*Index, error) {
+	before, _ := bitcoin.ParseAddress(c.Network, c.Predecessor.Address) // it fails only if there is none
+	ix := &Index{dir: dir, group: group{c.Deriver(), c.Wallet().Script(), before, int64(c.Chain.StartHeight)}}
 	err := ix.open()
 	if IsDamage(err) {
 		err = ix.Reset()

@@ -3,8 +3,10 @@ package index
 import (
 	"bytes"
 	"cmp"
+	"math"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
+	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/cockroachdb/pebble/v2"
 
 	"quorate/internal/base/bitcoin"
@@ -64,11 +66,10 @@ func (ix *Index) Entries(o Order, after, upTo uint64) (entries []ledger.Entry, e
 	return entries, nil
 }
 
-// Coin looks up an unspent coin.
-func (ix *Index) Coin(at bitcoin.Outpoint) (Coin, bool, error) {
-	c := heldCoin{Coin: Coin{Outpoint: at}}
-	found, err := ix.get(coinKey(at), c.read)
-	return c.Coin, found, err
+// Coin looks up the unspent coin of the group's that an input spends.
+func (ix *Index) Coin(in *wire.TxIn) (Coin, bool, error) {
+	c, kind, err := ix.lookUp(ix.db, in) // only the goroutine that changes the index calls it
+	return c, kind >= unwatchedCoin, err
 }
 
 // OwnerOf looks up a watched script.
@@ -79,15 +80,15 @@ func (ix *Index) OwnerOf(script []byte) (owner Owner, found bool, err error) {
 	return owner, found, err
 }
 
-// Coins passes each the unspent coins that were made at positions up to upTo, in chunks, by outpoint.
-func (ix *Index) Coins(upTo uint64, each func([]Coin) error) error {
+// Coins passes each the unspent coins of one address that were made at positions up to upTo, in chunks, by outpoint.
+func (ix *Index) Coins(of Owner, upTo uint64, each func([]bitcoin.Coin) error) error {
 	for span := within([]byte{spaceCoin}, []byte{spaceCoin + 1}); ; {
-		var coins []Coin
+		var coins []bitcoin.Coin
 		more := false
 		err := ix.page(span, ledger.MaxEntryEvents, func(key []byte, r *codec.Reader) {
 			c := heldCoin{Coin: Coin{Outpoint: outpointIn(key)}}
-			if c.read(r); c.position <= upTo {
-				coins = append(coins, c.Coin)
+			if c.read(r); c.Owner == of && c.position <= upTo {
+				coins = append(coins, c.Plain())
 			}
 			more = true
 		})
@@ -100,40 +101,35 @@ func (ix *Index) Coins(upTo uint64, each func([]Coin) error) error {
 	}
 }
 
-// Totals returns a treasury's confirmed figures.
-func (ix *Index) Totals(treasury uint32) (ledger.Totals, error) {
-	ix.mu.RLock()
-	defer ix.mu.RUnlock()
-	if ix.db == nil {
-		return ledger.Totals{}, errClosed
-	}
-	moment := ix.db.NewSnapshot()
+// Books returns the confirmed figures, as of one position, of treasury 0 and of each other that has had a coin.
+func (ix *Index) Books() (map[uint32]ledger.Totals, error) {
 	var head Head
-	var a account
-	_, headErr := get(moment, headKey, head.read)
-	_, err := get(moment, accountKey(treasury), a.read)
-	a.Head = head.Position
-	return a.Totals, cmp.Or(headErr, err, moment.Close())
+	books := map[uint32]ledger.Totals{0: {}}
+	err := ix.page(within(headKey, []byte{spaceAccount + 1}), math.MaxInt, func(key []byte, r *codec.Reader) {
+		a := account{Totals: ledger.Totals{Head: head.Position}}
+		if key[0] == spaceHead {
+			head.read(r)
+		} else if a.read(r); a.Received > 0 || be.Uint32(key[1:]) == 0 {
+			books[be.Uint32(key[1:])] = a.Totals
+		}
+	})
+	return books, err
 }
 
-func readSpend(r *codec.Reader) ledger.Transaction {
-	return ledger.Transaction{Position: r.Uvarint(), Fee: bitcoin.ReadAmount(r), Raw: bytes.Clone(r.Take(r.Len()))}
-}
-
-// Spend looks up a treasury's confirmed spend.
-func (ix *Index) Spend(treasury uint32, id bitcoin.TxID) (t ledger.Transaction, found bool, err error) {
+// Spend looks up a confirmed spend.
+func (ix *Index) Spend(id bitcoin.TxID) (t ledger.Transaction, found bool, err error) {
 	var key []byte
-	found, err = ix.get(txidKey(treasury, id), func(r *codec.Reader) { key = spendKey(treasury, r.Uvarint(), r.Int(ledger.MaxEntryEvents)) })
+	found, err = ix.get(txidKey(id), func(r *codec.Reader) { key = spendKey(r.Uvarint(), r.Int(ledger.MaxEntryEvents)) })
 	if found && err == nil {
 		found, err = ix.get(key, func(r *codec.Reader) { t = readSpend(r) })
 	}
 	return t, found, err
 }
 
-// Spends passes each a treasury's spends at positions in (after, upTo], in the order of the feed.
-func (ix *Index) Spends(treasury uint32, after, upTo uint64, each func(ledger.Transaction) error) error {
+// Spends passes each the spends at positions in (after, upTo], in the order of the feed.
+func (ix *Index) Spends(after, upTo uint64, each func(ledger.Transaction) error) error {
 	const atOnce, pastLast = 64, ledger.MaxEntryEvents + 1
-	for span := within(spendKey(treasury, min(after, upTo), pastLast), spendKey(treasury, upTo, pastLast)); ; {
+	for span := within(spendKey(min(after, upTo), pastLast), spendKey(upTo, pastLast)); ; {
 		var spends []ledger.Transaction
 		err := ix.page(span, atOnce, func(_ []byte, r *codec.Reader) { spends = append(spends, readSpend(r)) })
 		for i := 0; i < len(spends) && err == nil; i++ {

@@ -5,10 +5,12 @@ import (
 	"slices"
 
 	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/cockroachdb/pebble/v2"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/base/invariant"
+	"quorate/internal/core/ledger"
 )
 
 // maturesAfter blocks on top of its own, a coinbase's outputs may be spent in the next.
@@ -19,68 +21,107 @@ func (s *step) scan(block *wire.MsgBlock) {
 	invariant.Assert(s.Block == [32]byte{} || block.Header.PrevBlock == s.Block, "blocks are scanned in a chain")
 	s.Height, s.Block = s.Height+1, block.BlockHash()
 	s.set(blockKey(s.Height), s.Block[:])
+	var err error
+	s.scripts, err = s.batch.NewIter(&pebble.IterOptions{LowerBound: []byte{spaceScript}, UseL6Filters: true})
+	if s.note(err); err != nil {
+		return
+	}
+	defer func() { s.note(s.scripts.Close()) }()
 
 	coinbase, mature := block.Transactions[0], new(wire.MsgTx)
 	if slices.ContainsFunc(coinbase.TxOut, mayBeOurs) {
 		s.set(coinbaseKey(s.Height+maturesAfter), Serialize(coinbase))
 	}
 	if s.take(coinbaseKey(s.Height), func(r *codec.Reader) { s.note(mature.Deserialize(bytes.NewReader(r.Take(r.Len())))) }) {
-		s.receive(mature, nil)
+		s.receive(mature, stranger)
 	}
 	for _, tx := range block.Transactions[1:] {
-		spent := s.spend(tx)
-		if spent != nil {
+		switch spent := s.spend(tx); {
+		case spent.Amount > 0:
 			s.record(tx, spent)
+			s.receive(tx, treasuryAsPayer(spent.Treasury))
+		case s.predecessor != nil && slices.ContainsFunc(tx.TxIn, s.unlocksPredecessor):
+			s.receive(tx, predecessor)
+		default:
+			s.receive(tx, stranger)
 		}
-		s.receive(tx, spent)
 	}
 	printed := s.Block
 	slices.Reverse(printed[:])
 	s.endEntry(printed)
 }
 
+// findOwner doesn't use Get, which skips the filters of the lowest level, and so reads from a file for each stranger's script.
+func (s *step) findOwner(script scriptID, owner *Owner) bool {
+	found := s.scripts.SeekPrefixGE(scriptKey(script))
+	if s.note(s.scripts.Error()); found {
+		s.note(decode(s.scripts.Value(), owner.read))
+	}
+	return found
+}
+
 func mayBeOurs(out *wire.TxOut) bool { return out.Value > 0 && bitcoin.IsP2WSH(out.PkScript) }
 
-// spend removes a transaction's inputs, and returns what they held for each treasury. It goes by outpoints,
-// since anybody can imitate a witness.
-func (s *step) spend(tx *wire.MsgTx) (spent map[uint32]bitcoin.Amount) {
+// Spent sums up a transaction's inputs that are the group's coins.
+type Spent struct {
+	Amount   bitcoin.Amount // zero if there are none
+	Treasury uint32         // of the first, which the transaction then belongs to
+	Mixed    bool           // another is another treasury's
+}
+
+// Add takes the next input.
+func (s *Spent) Add(c Coin) {
+	if s.Amount == 0 {
+		s.Treasury = c.Treasury
+	}
+	s.Amount, s.Mixed = s.Amount+c.Amount, s.Mixed || c.Treasury != s.Treasury
+}
+
+// Transaction describes the spend. Only one that was made elsewhere has strangers' inputs too, which add nothing to its fee.
+func (s Spent) Transaction(tx *wire.MsgTx) ledger.Transaction {
+	return ledger.Transaction{Fee: max(s.Amount-paid(tx), 0), Treasury: s.Treasury, Mixed: s.Mixed, Raw: Serialize(tx)}
+}
+
+// spend removes a transaction's inputs. It goes by outpoints, since anybody can imitate a witness.
+func (s *step) spend(tx *wire.MsgTx) (spent Spent) {
 	for _, in := range tx.TxIn {
-		var c heldCoin
-		var script scriptID
-		switch at := OutpointOf(in); {
-		case len(in.Witness) == 0: // it can't unlock a P2WSH output
-		case s.take(coinKey(at), c.read):
-			if spent == nil {
-				spent = map[uint32]bitcoin.Amount{}
-			}
-			spent[c.Treasury] += c.Amount
+		c, kind, err := s.lookUp(s.batch, in)
+		if s.note(err); kind == watchedCoin {
+			s.delete(coinKey(c.Outpoint))
 			s.book(c.Treasury, func(a *account) { a.Unspent, a.Coins = a.Unspent-c.Amount, a.Coins-1 })
-		case s.take(strangerKey(at), func(r *codec.Reader) { r.Fill(script[:]) }):
-			s.delete(unclaimedKey(script, at))
+		} else if kind != unknown {
+			s.delete(unclaimedKey(scriptIn(in), c.Outpoint))
+		}
+		if kind == unwatchedCoin {
+			s.Guessed = true
+			s.book(c.Treasury, func(a *account) { a.Received += c.Amount })
+		}
+		if kind < unwatchedCoin {
+			continue
+		}
+		if spent.Add(c); c.Treasury != spent.Treasury { // so that each one's books still add up
+			s.book(c.Treasury, func(a *account) { a.Paid += c.Amount })
+			s.book(spent.Treasury, func(a *account) { a.Received += c.Amount })
 		}
 	}
 	return spent
 }
 
-// record enters a spend in the feed, and in the history of each treasury that it spends from. All its outputs count
-// as paid, until receive finds the change. Only a transaction made elsewhere has others' inputs too. What those
-// add to the outputs counts as received.
-func (s *step) record(tx *wire.MsgTx, spent map[uint32]bitcoin.Amount) {
-	id, position, raw := bitcoin.TxID(tx.TxHash()), s.room(), Serialize(tx)
+// record enters a spend in the feed and the history. All its outputs count as paid, until receive finds the change.
+// What strangers' inputs add to them counts as received.
+func (s *step) record(tx *wire.MsgTx, spent Spent) {
+	id, t, out := bitcoin.TxID(tx.TxHash()), spent.Transaction(tx), paid(tx)
+	t.Position = s.room()
 	s.spends = append(s.spends, id)
-	paid := Paid(tx)
-	for treasury, held := range spent {
-		fee := max(held-paid, 0)
-		s.set(spendKey(treasury, position, len(s.spends)), append(numbers(position, uint64(fee)), raw...))
-		s.set(txidKey(treasury, id), numbers(position, uint64(len(s.spends))))
-		s.book(treasury, func(a *account) {
-			a.Spends, a.Fees, a.Paid, a.Received = a.Spends+1, a.Fees+fee, a.Paid+paid, a.Received+max(paid-held, 0)
-		})
-	}
+	s.set(spendKey(t.Position, len(s.spends)), encodeSpend(t))
+	s.set(txidKey(id), numbers(t.Position, uint64(len(s.spends))))
+	s.book(spent.Treasury, func(a *account) {
+		a.Spends, a.Fees, a.Paid, a.Received = a.Spends+1, a.Fees+t.Fee, a.Paid+out, a.Received+max(out-spent.Amount, 0)
+	})
 }
 
-// receive takes a transaction's outputs. One to the home of a treasury that it spends from is change.
-func (s *step) receive(tx *wire.MsgTx, spent map[uint32]bitcoin.Amount) {
+// receive takes a transaction's outputs. One to the home of the treasury that pays it is change.
+func (s *step) receive(tx *wire.MsgTx, from payer) {
 	if !slices.ContainsFunc(tx.TxOut, mayBeOurs) {
 		return
 	}
@@ -89,12 +130,11 @@ func (s *step) receive(tx *wire.MsgTx, spent map[uint32]bitcoin.Amount) {
 		if !mayBeOurs(out) {
 			continue
 		}
-		c := Coin{Outpoint: bitcoin.Outpoint{TxID: id, Index: uint32(i)}, Amount: bitcoin.Amount(out.Value)}
+		c := Coin{Outpoint: bitcoin.Outpoint{TxID: id, Index: uint32(i)}, Amount: bitcoin.Amount(out.Value), payer: from}
 		switch script := idOf(out.PkScript); {
-		case !s.get(scriptKey(script), c.read):
-			s.set(strangerKey(c.Outpoint), script[:])
-			s.set(unclaimedKey(script, c.Outpoint), numbers(uint64(c.Amount)))
-		case c.Address == 0 && spent[c.Treasury] > 0:
+		case !s.findOwner(script, &c.Owner):
+			s.set(unclaimedKey(script, c.Outpoint), c.appendValue(nil))
+		case c.Address == 0 && c.origin() == ledger.Itself:
 			s.keep(c, position)
 			s.book(c.Treasury, func(a *account) { a.Paid -= c.Amount })
 		default:
@@ -108,8 +148,7 @@ func OutpointOf(in *wire.TxIn) bitcoin.Outpoint {
 	return bitcoin.Outpoint{TxID: bitcoin.TxID(in.PreviousOutPoint.Hash), Index: in.PreviousOutPoint.Index}
 }
 
-// Paid returns the sum of a transaction's outputs.
-func Paid(tx *wire.MsgTx) (sum bitcoin.Amount) {
+func paid(tx *wire.MsgTx) (sum bitcoin.Amount) {
 	for _, out := range tx.TxOut {
 		sum += bitcoin.Amount(out.Value)
 	}

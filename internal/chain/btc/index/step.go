@@ -15,16 +15,18 @@ import (
 // step is one atomic change of the index. It reads its own writes, and keeps the first error until the end.
 type step struct {
 	Head
-	wallet *bitcoin.Wallet
-	batch  *pebble.Batch
-	err    error
+	group
+	batch *pebble.Batch
+	err   error
+
+	scripts *pebble.Iterator // the watched ones, during a scan
 
 	spends   []bitcoin.TxID // of the entry that is being filled
 	deposits []Coin
 }
 
 func (ix *Index) write(basis Basis, fill func(*step)) error {
-	s := &step{Head: ix.head, wallet: ix.wallet, batch: ix.db.NewIndexedBatch()}
+	s := &step{Head: ix.head, group: ix.group, batch: ix.db.NewIndexedBatch()}
 	s.basis, s.ticked = basis, false
 	fill(s)
 	if s.set(headKey, s.encode()); s.err == nil {

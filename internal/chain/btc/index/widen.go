@@ -5,8 +5,6 @@ import (
 	"slices"
 
 	"quorate/internal/base/bitcoin"
-	"quorate/internal/base/codec"
-	"quorate/internal/base/invariant"
 	"quorate/internal/core/ledger"
 )
 
@@ -20,7 +18,7 @@ type watched struct {
 
 // widen watches more of the addresses of the round's ranges, and deposits what they were paid before.
 func (s *step) widen(ranges []ledger.Range) {
-	fresh := s.derive(ranges)
+	fresh := s.derive(s.nextPlaces(ranges))
 	slices.SortFunc(fresh, func(a, b watched) int { return bytes.Compare(a.script[:], b.script[:]) })
 	unclaimed, err := s.batch.NewIter(within([]byte{spaceUnclaimed}, []byte{spaceUnclaimed + 1}))
 	if s.note(err); err != nil {
@@ -30,9 +28,9 @@ func (s *step) widen(ranges []ledger.Range) {
 		s.set(scriptKey(w.script), w.owner.append(nil))
 		prefix := unclaimedPrefix(w.script)
 		for ok := unclaimed.SeekGE(prefix); ok && bytes.HasPrefix(unclaimed.Key(), prefix); ok = unclaimed.Next() {
-			c := Coin{Outpoint: outpointIn(unclaimed.Key()), Owner: w.owner}
-			s.take(unclaimed.Key(), func(r *codec.Reader) { c.Amount = bitcoin.ReadAmount(r) })
-			s.delete(strangerKey(c.Outpoint))
+			c := Coin{Outpoint: outpointIn(unclaimed.Key())}
+			s.take(unclaimed.Key(), c.readValue)
+			c.Owner = w.owner
 			s.deposit(c)
 		}
 		s.note(unclaimed.Error()) // the next seek would clear it
@@ -42,25 +40,29 @@ func (s *step) widen(ranges []ledger.Range) {
 	}
 }
 
-func scriptHashes(w *bitcoin.Wallet, treasury, from uint32, count int) [][32]byte {
-	invariant.Assert(treasury == 0 && int(from)+count <= 1, "a wallet has one address")
-	return [][32]byte{[32]byte(w.Script()[2:])}[:count]
-}
-
-// derive returns the next addresses that are not watched yet, and counts them as watched.
-func (s *step) derive(ranges []ledger.Range) (fresh []watched) {
-	for s.ranges < s.basis.Ranges && len(fresh) < addressesInStep {
+// nextPlaces returns the next addresses that are not watched yet, and counts them as watched.
+func (s *step) nextPlaces(ranges []ledger.Range) (places []bitcoin.Place) {
+	for s.ranges < s.basis.Ranges && len(places) < addressesInStep {
 		r := ranges[s.ranges]
 		s.book(r.Treasury, func(a *account) {
-			end := max(a.watched, uint64(r.Addresses)+1) // the home too
-			count := min(end-a.watched, uint64(addressesInStep-len(fresh)))
-			for i, hash := range scriptHashes(s.wallet, r.Treasury, uint32(a.watched), int(count)) {
-				fresh = append(fresh, watched{scriptID(hash[:]), Owner{r.Treasury, uint32(a.watched) + uint32(i)}})
+			for ; a.watched <= uint64(r.Addresses) && len(places) < addressesInStep; a.watched++ {
+				places = append(places, bitcoin.Place{Treasury: r.Treasury, Index: uint32(a.watched)})
 			}
-			if a.watched += count; a.watched == end {
+			if a.watched > uint64(r.Addresses) {
 				s.ranges++
 			}
 		})
 	}
-	return fresh
+	return places
+}
+
+func (g group) derive(places []bitcoin.Place) []watched {
+	if g.deriver == nil { // the group is too large to have more than one address
+		return []watched{{script: idOf(g.script)}}[:min(len(places), 1)]
+	}
+	all := make([]watched, len(places))
+	for i, script := range g.deriver.WitnessScripts(places) {
+		all[i] = watched{idOf(bitcoin.P2WSH(script)), Owner{places[i].Treasury, places[i].Index}}
+	}
+	return all
 }
