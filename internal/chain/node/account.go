@@ -10,6 +10,8 @@ import (
 	"quorate/internal/base/fading"
 	"quorate/internal/chain/verify"
 	"quorate/internal/core/ledger"
+
+	"golang.org/x/time/rate"
 )
 
 // account is all that the node holds for one address, and for those that its group watches.
@@ -24,7 +26,8 @@ type account struct {
 	unreadable error
 	claimed    atomic.Bool // what the outbox had for it when it came into memory has arrived
 
-	depositing sync.Mutex // held from asking whether a deposit is new until it is queued
+	admitting  *rate.Limiter // deposited coins
+	depositing sync.Mutex    // held from asking whether a deposit is new until it is queued
 
 	mu       sync.Mutex
 	totals   ledger.Totals // as of the last block shown
@@ -41,13 +44,14 @@ type account struct {
 
 func newAccount(number uint32, script []byte) *account {
 	return &account{
-		number:   number,
-		name:     string(script),
-		script:   slices.Clone(script),
-		books:    map[uint32]*book{},
-		pending:  map[bitcoin.TxID]*spend{},
-		judging:  map[bitcoin.TxID]chan struct{}{},
-		audience: audience{followers: map[*follower]bool{}},
+		number:    number,
+		name:      string(script),
+		script:    slices.Clone(script),
+		admitting: rate.NewLimiter(sharedDepositRate, depositPart),
+		books:     map[uint32]*book{},
+		pending:   map[bitcoin.TxID]*spend{},
+		judging:   map[bitcoin.TxID]chan struct{}{},
+		audience:  audience{followers: map[*follower]bool{}},
 	}
 }
 

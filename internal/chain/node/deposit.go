@@ -16,6 +16,11 @@ import (
 // maxMinted keeps an account's totals far from overflow.
 const maxMinted = 1000 * bitcoin.MaxAmount
 
+// A group's signers apply its feed in order, and far more slowly than the faucet can fill it. So one treasury's flood of
+// deposits would hold up all the others' confirmations. A real chain's blocks bound that. Here a group of several
+// treasuries gets sharedDepositRate coins a second, and its callers take turns of depositPart.
+const sharedDepositRate, depositPart = 50_000, 250
+
 // deposit is coins that wait for a block.
 type deposit struct {
 	due       time.Time
@@ -67,22 +72,52 @@ func (n *Node) depositAs(ctx context.Context, d *deposit) error {
 	if err := n.awaitWatched(ctx, a.script, d.labels); err != nil {
 		return err
 	}
-	if d.due, d.confirmed = time.Now(), make(chan struct{}); d.source == protocol.Faucet {
+	if d.due = time.Now(); d.source == protocol.Faucet {
 		d.due = d.due.Add(n.Delay)
 		if !sleep.For(ctx, n.Delay-n.lead()) {
 			return context.Cause(ctx)
 		}
 	}
-	if err := n.queue(a, d); err != nil {
-		return err
+	return n.admitDeposit(ctx, a, d)
+}
+
+// admitDeposit queues d, in parts if it must take turns, and waits until it is confirmed.
+func (n *Node) admitDeposit(ctx context.Context, a *account, d *deposit) error {
+	shared := d.source != protocol.Opening && n.addresses.extent(a.script, 1) > 0
+	var part *deposit
+	for len(d.coins) > 0 {
+		count := len(d.coins)
+		if shared {
+			count = min(count, depositPart)
+			if err := a.admitting.WaitN(ctx, count); err != nil {
+				return err
+			}
+		}
+		part = d.cut(count)
+		if err := n.queue(a, part); err != nil {
+			return err
+		}
+		n.schedule(a)
 	}
-	n.schedule(a)
 	select {
-	case <-d.confirmed:
+	case <-part.confirmed:
 		return nil
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
+}
+
+// cut takes the binding and the first coins from d: count of them, and the rest of the last one's lot.
+func (d *deposit) cut(count int) *deposit {
+	for !d.single && count < len(d.coins) && d.coins[count].TxID == d.coins[count-1].TxID {
+		count++
+	}
+	part := *d
+	part.coins, d.coins, part.confirmed, d.binding = d.coins[:count], d.coins[count:], make(chan struct{}), protocol.Binding{}
+	if d.labels != nil {
+		part.labels, d.labels = d.labels[:count], d.labels[count:]
+	}
+	return &part
 }
 
 // divide returns all of the deposit's lots.

@@ -32,7 +32,7 @@ func (r refusal) Error() string { return string(r) }
 
 var errForbidden = errors.New("beyond loopback, only a ledger node's key or a faucet key may create coins")
 
-var errUnlisted error = refusal("beyond loopback, a node watches addresses only for a group that has had a coin, or that its directory lists")
+var errUnlisted error = refusal("beyond loopback, a node watches addresses only for a group that its directory lists, or that the faucet has paid")
 
 // Serve answers calls on listener, which it closes, until ctx ends or the node closes. It returns
 // an error if the node or the listener failed.
@@ -113,7 +113,7 @@ func (n *Node) handler(loopback bool) http.Handler {
 	route(http.MethodPost, protocol.Claim, n.forNodes(loopback, n.serveClaim))
 	route(http.MethodPost, protocol.Watch, func(c *call) error {
 		// Anyone has the keys of some address, and could fill the node with its ranges.
-		if totals, err := n.totalsOf(c.script); !loopback && totals.Head == 0 && !n.routes.Load().lists(string(c.script)) {
+		if totals, err := n.totalsOf(c.script); !loopback && totals.Minted == 0 && !n.routes.Load().lists(string(c.script)) {
 			return cmp.Or(err, errUnlisted)
 		}
 		return n.serveWatch(c)

@@ -90,8 +90,13 @@ func (t *treasury) widen(ctx context.Context) error {
 	case <-ctx.Done():
 		return t.client.wrap(context.Cause(ctx))
 	}
-	if w.stale.Swap(false) {
-		w.watched, w.link = 0, protocol.Link{}
+	if w.stale.Swap(false) && w.watched > 0 {
+		if _, known, err := t.ask(ctx, w.link, nil); err != nil {
+			w.stale.Store(true)
+			return err
+		} else if !known {
+			w.watched, w.link = 0, protocol.Link{}
+		}
 	}
 	ranges := w.list()
 	for back := 1; w.watched < len(ranges); {
