@@ -4,7 +4,7 @@
 
 Losing most disks meant a salvage and a new address. A copy of a folder can't prevent that. It lacks whatever came
 after it, and a refusal or a pause leaves no trace on the ledger, so copies [wait for their operators](explicit-restoring.md).
-The aim is a copy that can prove that it lacks nothing. This argument was written before the code.
+The aim is a copy that can prove that it lacks nothing. This argument was written before the code, and needed one addition.
 
 ## The rules
 
@@ -36,8 +36,12 @@ that lost its disk has them again before it is level, and so before it is a witn
 ## Why the group comes back
 
 Each lapse leaves four backups that work, so at most three signers are unbacked. After a total loss those four clear
-themselves, and the others get level with them. A signer signs a lapse only if four peers say that they could record it.
-Otherwise four backups that fail together would void themselves at the other three, and nobody would have gone on.
+themselves, and the others get level with them.
+
+Four backups that fail together could void themselves at the other three, though nobody went on. So a signer signs a
+lapse only if four peers say that they could record it. I took that for enough, and the simulation showed that it isn't:
+two of the four were also mute, so their last word was out of date. A restored signer now also dismisses a lapse that
+fewer than four peers' backups know. One liar could feign that, so all six must be witnesses, and none may hold a later block.
 
 ## The cases
 
@@ -45,6 +49,7 @@ Otherwise four backups that fail together would void themselves at the other thr
 |---|---|
 | The newest objects are lost | Each entry is also written as `log/head`. If only the last entry is lost, the head has it. If more are, or the head is, restoring fails. |
 | The whole backup is put back to an earlier time | It is whole, and can't tell. Any peer that holds a later block of the signer keeps it a copy. A restored signer gives all peers two seconds to say so. |
+| The backup's host loses power | The entry that was being written may be torn. It never became the head, so nothing rests on it, and it is left out. |
 | Two processes write one backup | Entries are create-only, and chained by hash, so no restore mixes the two. Whoever loses a number begins again, and its health fails. They share a key, so they are one of the two faults anyway. |
 | The signer restarts | Its disk and its backup may each have a block that the other lacks. It sends nothing of its own until it has saved its state and logs anew. Only changed segments are written. The old backup is in force until then, and still true. |
 | It installs a peer's state | The same. No mark of a gap is needed, since nothing rests on the new state before it is saved. |
@@ -52,7 +57,7 @@ Otherwise four backups that fail together would void themselves at the other thr
 | A backup is switched off | The disk remembers that it had one, so the signer lapses. It records no lapse for others, since its old backup could be restored as a witness. |
 | A signer starts on an empty or copied folder | It leaves the backup alone until it is level. A supervisor that restarts seven wiped signers destroys nothing. |
 | It starts on an old image of its disk | It refuses to replace a backup that is ahead of it. Seven such signers wait, where without backups they would go on. |
-| The operators chose progress | With `backup_required = false` a signer goes on after two seconds, recorded or not. Its backup can't know whether that happened, so it never claims anything, and restores as a plain copy. |
+| The operators chose progress | With `backup_required = false` a signer goes on within two seconds, recorded or not. Its backup can't know whether that happened, so it never claims anything, and restores as a plain copy. |
 
 ## What it can't do
 

@@ -16,12 +16,15 @@ import (
 
 func init() {
 	cmd := &cobra.Command{Use: "backup", Short: "Check a signer's backup, or restore its data folder from that"}
-	cmd.AddCommand(backupCommand(verifyBackup, &cobra.Command{
+	var check backupCheck
+	verify := backupCommand(check.verify, &cobra.Command{
 		Use:   "verify --config FILE",
 		Short: "Read a signer's whole backup, and check it",
 		Long: `Read all that a restore would, and check every hash and signature. It changes nothing, and the signer
 may be running. It shows that the backup is whole. 'quorate health' shows whether it is current.`,
-	}), backupCommand(restoreBackup, &cobra.Command{
+	})
+	verify.Flags().BoolVar(&check.all, "all", true, "read the state's segments; with --all=false, only see that they exist")
+	cmd.AddCommand(verify, backupCommand(restoreBackup, &cobra.Command{
 		Use:   "restore --config FILE",
 		Short: "Fill a stopped signer's empty data folder from its backup",
 		Long: `Fill a stopped signer's empty data folder from its backup. If that fails, the folder stays empty.
@@ -77,8 +80,10 @@ func describeBackup(c backup.Contents) string {
 	return fmt.Sprintf("up to round %d, in %d segments and %d entries (%.1f MiB)", c.Round, c.Segments, c.Entries, float64(c.Bytes)/(1<<20))
 }
 
-func verifyBackup(ctx context.Context, _ *config.Config, seat config.Seat, at backup.Place) error {
-	contents, err := backup.Verify(ctx, at)
+type backupCheck struct{ all bool }
+
+func (check *backupCheck) verify(ctx context.Context, _ *config.Config, seat config.Seat, at backup.Place) error {
+	contents, err := backup.Verify(ctx, at, check.all)
 	if errors.Is(err, backup.ErrDamaged) || errors.Is(err, backup.ErrCut) {
 		err = fmt.Errorf("%w. If the signer still has its disk, delete any damaged object and restart the signer, which writes what is missing", err)
 	}

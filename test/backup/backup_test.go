@@ -209,6 +209,19 @@ func TestOldFoldersAndEmptyOnesLeaveTheBackupsAlone(t *testing.T) {
 	g.Finish()
 }
 
+func TestAGroupThatGetsItsBackupsWithAnUpgradeComesBack(t *testing.T) {
+	t.Parallel()
+	g := group{rig.Unpack(t, "../stored/testdata/v0.4.0.zip.zst")}
+	g.StartLedger(present, rig.Delay)
+	g.configure(inFolder, g.All...)
+	g.AwaitReady(g.All...)
+	g.awaitHealth("unbacked", 0)
+	g.wipe(g.All...)
+	g.restore(g.All...)
+	g.AwaitReady(g.All...)
+	g.Finish()
+}
+
 func TestBadBackupsAreRefusedClearly(t *testing.T) {
 	g := found(t, inFolder)
 	g.Withdraw(present, "paid", 50_000, client.Confirmed)

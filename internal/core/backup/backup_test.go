@@ -202,7 +202,7 @@ func TestABackupStaysBounded(t *testing.T) {
 
 func (s *signer) wantError(what string, want ...error) {
 	s.t.Helper()
-	_, verifyErr := Verify(s.t.Context(), s.place)
+	_, verifyErr := Verify(s.t.Context(), s.place, true)
 	_, restoreErr := Restore(s.t.Context(), s.place, memstore.New().Disk)
 	for _, err := range []error{verifyErr, restoreErr} {
 		if !slices.ContainsFunc(want, func(target error) bool { return errors.Is(err, target) }) {
@@ -250,6 +250,17 @@ func TestAHeadThatLandsLateHidesNothing(t *testing.T) {
 	s.play(30)
 	s.store.Objects[headName] = old
 	s.checkRestores()
+}
+
+func TestAQuickCheckFindsOnlyMissingSegments(t *testing.T) {
+	s := backedUp(t, chartertest.New(5, 7), 0)
+	segments, _ := s.store.List(t.Context(), segmentKind)
+	s.store.Flip(segments[0], 9)
+	_, damaged := Verify(t.Context(), s.place, false)
+	delete(s.store.Objects, segments[0])
+	if _, missing := Verify(t.Context(), s.place, false); damaged != nil || !errors.Is(missing, ErrCut) {
+		t.Errorf("a damaged segment gives %v, and a missing one %v", damaged, missing)
+	}
 }
 
 func TestATornEntryIsLeftOut(t *testing.T) {
@@ -346,7 +357,7 @@ func TestABackupIsVerifiedWhileItIsReplaced(t *testing.T) {
 	s := backedUp(t, chartertest.New(5, 7), 0)
 	place := s.place
 	place.Store = &busyStore{s.store, func() { s.play(50) }}
-	if contents, err := Verify(t.Context(), place); err != nil || contents.Round != s.round {
+	if contents, err := Verify(t.Context(), place, true); err != nil || contents.Round != s.round {
 		t.Errorf("got %+v, %v", contents, err)
 	}
 }

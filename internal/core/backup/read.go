@@ -46,13 +46,14 @@ func Restore(ctx context.Context, p Place, disk store.Disk) (Contents, error) {
 	return r.contents, cmp.Or(disk.Blocks.Sync(), disk.History.Sync(), disk.Facts.Put(last.facts))
 }
 
-// Verify reads and checks all that [Restore] would. The signer may be running.
-func Verify(ctx context.Context, p Place) (Contents, error) {
+// Verify reads and checks all that [Restore] would. The signer may be running. Without all, it only
+// sees that the segments exist.
+func Verify(ctx context.Context, p Place, all bool) (Contents, error) {
 	sound := map[[32]byte]bool{}
 	last, err := p.newest(ctx)
 	for try := 1; err == nil; try++ {
 		r := reader{Place: p, last: last}
-		found := r.verify(ctx, sound)
+		found := r.verify(ctx, sound, all)
 		if !errors.Is(found, ErrCut) {
 			return r.contents, found
 		}
@@ -139,14 +140,21 @@ type reader struct {
 }
 
 // verify leaves out the segments that are known to be sound, and adds to those.
-func (r *reader) verify(ctx context.Context, sound map[[32]byte]bool) error {
+func (r *reader) verify(ctx context.Context, sound map[[32]byte]bool, all bool) error {
 	if err := r.readManifest(ctx); err != nil {
 		return err
 	}
 	if err := r.readLog(ctx, func(int, uint64, []byte) error { return nil }); err != nil {
 		return err
 	}
-	r.segments = slices.DeleteFunc(r.segments, func(s checkpoint.Segment) bool { return sound[s.Hash] })
+	listed, err := r.Store.List(ctx, segmentKind)
+	if err != nil {
+		return err
+	}
+	r.segments = slices.DeleteFunc(r.segments, func(s checkpoint.Segment) bool {
+		_, exists := slices.BinarySearch(listed, hashName(segmentKind, s.Hash))
+		return sound[s.Hash] || exists && !all
+	})
 	return r.readSegments(ctx, func(s checkpoint.Segment, _ []byte) error {
 		sound[s.Hash] = true
 		return nil

@@ -3,6 +3,7 @@ package group
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,6 +25,8 @@ type backed struct {
 	now     time.Time
 	stalled bool
 	jobs    []*backup.Job
+
+	sentBlock bool
 }
 
 func foundedBacked(t *testing.T, member int) *backed {
@@ -58,6 +61,7 @@ func (b *backed) play(d time.Duration) {
 		b.Decide(b.now)
 		out, err := b.Finish(b.now)
 		must(b.t, err)
+		b.sentBlock = b.sentBlock || slices.ContainsFunc(out.Send, func(o Outgoing) bool { return order.IsBlock(o.Data) })
 		for b.jobs = append(b.jobs, out.Backup...); len(b.jobs) > 0 && !b.stalled; b.jobs = b.jobs[1:] {
 			b.BackedUp(b.now, b.jobs[0], b.jobs[0].Run(b.t.Context(), func() {}))
 		}
@@ -142,6 +146,27 @@ func TestAPeerCallsALapseRecordedOnlyIfItWouldSurviveARestore(t *testing.T) {
 	b.bare = memstore.New()
 	if b.open(1, Backup{}); !records() {
 		t.Error("it doesn't though it has never had a backup")
+	}
+}
+
+func TestABlockThatTheBackupLacksIsNotServedAfterARestart(t *testing.T) {
+	b := foundedBacked(t, 0)
+	b.stalled, b.recovery.stage = true, Settling
+	ref, _ := b.State().Propose(b.now, Proposal{Payload: []byte{1}, Content: addend(1)})
+	serves := func() bool {
+		b.Receive(b.now, 1, Fetch{ref})
+		b.play(probeInterval)
+		return b.sentBlock
+	}
+	if serves() {
+		t.Fatal("it is sent at once")
+	}
+	if b.open(0, Backup{Store: b.objects}); serves() {
+		t.Fatal("it is served")
+	}
+	b.stalled = false
+	if b.play(probeInterval); !serves() {
+		t.Fatal("it isn't served once the backup has it")
 	}
 }
 
