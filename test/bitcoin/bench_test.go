@@ -12,10 +12,15 @@ import (
 	"quorate/internal/lab/regtest"
 )
 
-// BenchmarkUntilANodeHoldsIt sends 50 withdrawals a second, mines a block every five seconds, and times each from
-// when it was due until it is seen in some node's mempool. The mempools are listed every 10 ms or so, which the times include.
+// BenchmarkUntilANodeHoldsIt sends 50 withdrawals a second, and times each from when it was due until it is seen in
+// some node's mempool. The mempools are listed every 10 ms or so, which the times include. Run it with -benchtime 1500x.
 func BenchmarkUntilANodeHoldsIt(b *testing.B) {
-	const gap, inBlock, coins = 20 * time.Millisecond, 250, 400
+	b.Run("between blocks", func(b *testing.B) { timePayments(b, b.N) })
+	b.Run("a block every 5 s", func(b *testing.B) { timePayments(b, 250) })
+}
+
+func timePayments(b *testing.B, inBlock int) {
+	const gap, coins = 20 * time.Millisecond, 400
 	w := startOn(b, [7]int{1, 1, 1, 1, 2, 2, 2}) // the miner takes no transaction while it builds a block
 	w.deposit(slices.Repeat([]*wire.TxOut{wire.NewTxOut(coin, w.Charter.Wallet().Script())}, coins)...)
 	w.must(w.AwaitBalance(w.ctx, (10+coins)*coin))
