@@ -142,6 +142,16 @@ func TestTwoSignersOnAnotherForkHaltAloneAndComeBack(t *testing.T) {
 	w.as(6, "audit")
 }
 
+func TestAWipedSignerDerivesTheFeedAgain(t *testing.T) {
+	w := start(t)
+	w.pay("a")
+	w.submit("b")
+	w.wipe(4)
+	w.leaveFive()
+	w.pay("b")
+	w.pay("c")
+}
+
 func TestWrongCredentialsAreNamedAndLoseNothing(t *testing.T) {
 	w := start(t)
 	cookie := w.chain.Nodes[2].Endpoint.CookieFile

@@ -207,3 +207,11 @@ func (w *world) forgeDeposit(node *regtest.Node) {
 	_, err = node.Forge(w.ctx, w.tip(), wire.NewTxOut(0, nil), tx)
 	w.must(err)
 }
+
+// wipe restarts a signer with no data and no index.
+func (w *world) wipe(signer int) {
+	w.Helper()
+	w.must(w.Signers[signer].Kill())
+	w.must(os.RemoveAll(w.File(signer, "data")))
+	w.must(w.Signers[signer].Restart())
+}
