@@ -92,13 +92,17 @@ func checkCancel(held client.Preview) error {
 }
 
 // checkCancelled fails unless the requests that an operator was shown are refused. That none is held any more
-// doesn't prove it: a deposit may have released them.
-func checkCancelled(change charter.Change, shown []client.Result, preview func(charter.Change) (client.Preview, error)) error {
+// doesn't prove it: a deposit may have released them. Only the largest have names, so the rest are counted.
+func checkCancelled(change charter.Change, shown, after client.Preview, preview func(charter.Change) (client.Preview, error)) error {
 	ids := map[string][]string{}
-	for _, r := range shown {
+	for _, r := range shown.Largest {
 		ids[r.Requester] = append(ids[r.Requester], r.ID)
 	}
 	var problems []error
+	if taken := after.Cancelled - shown.Cancelled; taken != shown.Touches.Requests {
+		problems = append(problems, fmt.Errorf("%d requests were cancelled, and not the %d that were shown: "+
+			"some may have been released and paid during the vote; see 'quorate list'", taken, shown.Touches.Requests))
+	}
 	for _, requester := range slices.Sorted(maps.Keys(ids)) {
 		change.Cancels = &charter.Selection{Requester: requester, IDs: slices.Sorted(slices.Values(ids[requester]))}
 		held, err := preview(change)

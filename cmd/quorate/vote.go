@@ -140,8 +140,9 @@ func (v *vote) cast(ctx context.Context, expires time.Time) error {
 		return err
 	}
 	if v.done = v.now.Satisfies(v.change); v.change.Action == charter.Cancel && v.now.Version > v.change.Version {
-		if _, v.done, err = v.previewCancel(ctx); err == nil && v.done {
-			err = checkCancelled(v.change, v.held.Largest, func(c charter.Change) (client.Preview, error) { return readPreview(ctx, v.session, c) })
+		var after client.Preview
+		if after, v.done, err = v.previewCancel(ctx); err == nil && v.done {
+			err = checkCancelled(v.change, v.held, after, func(c charter.Change) (client.Preview, error) { return readPreview(ctx, v.session, c) })
 		}
 	}
 	if v.change.Action == charter.Assign && v.now.Version > v.change.Version {

@@ -10,6 +10,8 @@ type Preview struct {
 	Touches Sum      `json:"touches"` // those that it releases or cancels
 	Largest []Result `json:"largest"` // up to 20 of them
 	Missed  []Result `json:"missed"`  // the ids that a cancel names, and would leave as they are
+
+	Cancelled uint64 `json:"cancelled"` // how many requests of the treasury have been so far
 }
 
 // Outlays asks what withdrawals would cost, if they were sent in this order.
