@@ -85,6 +85,9 @@ func (r healthReport) notes() (notes []string) {
 	if r.DamagedSegments > 0 {
 		notes = append(notes, fmt.Sprint("damaged segments on its disk: ", r.DamagedSegments))
 	}
+	if r.DiskWarning != "" {
+		notes = append(notes, r.DiskWarning)
+	}
 	if r.VectorSigning {
 		notes = append(notes, "vector signing")
 	}

@@ -108,6 +108,9 @@ func (s status) Reasons() (reasons []string) {
 	if s.Outnumbered() && s.Phase != string(replica.NoQuorum) {
 		reasons = append(reasons, fmt.Sprintf("this signer hears only %d members, itself included, and a quorum is %d", s.Connected(), s.Signer.Charter().Quorum()))
 	}
+	if s.DiskWarning != "" {
+		reasons = append(reasons, s.DiskWarning)
+	}
 	if s.SigningAlarm != "" {
 		reasons = append(reasons, "signing alarm: "+s.SigningAlarm)
 	}

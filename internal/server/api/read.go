@@ -139,7 +139,7 @@ func health(c *call, _ reader) error {
 		LedgerConnected: h.LedgerConnected, Paused: h.Paused, Round: h.Round, Epoch: h.Epoch, Position: h.Summary.Position,
 		TimeMS: max(0, h.Summary.Time.UnixMilli()), PlanVersion: h.Summary.Version,
 		DamagedSegments: h.Disk.Damaged, ScrubbedMS: max(0, h.Disk.ScrubbedAt.UnixMilli()),
-		VectorSigning: h.VectorSigning, SigningAlarm: h.SigningAlarm,
+		VectorSigning: h.VectorSigning, SigningAlarm: h.SigningAlarm, DiskWarning: h.DiskWarning,
 	}
 	for _, p := range h.Peers {
 		peer := wire.PeerHealth{Name: p.Name, Connected: p.Connected, Lag: p.Lag, Problem: p.Problem, PlanVersion: p.Speaks}

@@ -35,6 +35,7 @@ type File struct {
 	PlainKeys      bool   `toml:"plain_keys,omitempty"`
 	CacheMiB       int64  `toml:"cache_mib,omitempty"`
 	MemoryMiB      int64  `toml:"memory_mib,omitempty"`
+	MinFreeMiB     int64  `toml:"min_free_mib,omitempty"`
 	LogLevel       string `toml:"log_level,omitempty"`
 	LogFormat      string `toml:"log_format,omitempty"`
 
@@ -97,17 +98,18 @@ func (f File) Save(path string) error {
 // Config is a checked configuration, with defaults filled in, paths resolved
 // and public files read. Keys stay locked until Unlock.
 type Config struct {
-	Data        string
-	Backup      Backup
-	CacheBytes  int64
-	MemoryBytes int64
-	LogLevel    slog.Level
-	LogJSON     bool
-	PeerListen  string
-	API, Admin  Listener
-	AdminToken  string
-	Seats       []Seat
-	Directory   *directory.Directory
+	Data         string
+	Backup       Backup
+	CacheBytes   int64
+	MinFreeBytes int64 // 0 for the default, which follows the size of the data
+	MemoryBytes  int64
+	LogLevel     slog.Level
+	LogJSON      bool
+	PeerListen   string
+	API, Admin   Listener
+	AdminToken   string
+	Seats        []Seat
+	Directory    *directory.Directory
 
 	VectorSigning bool
 

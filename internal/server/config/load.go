@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"quorate/internal/base/infile"
+	"quorate/internal/base/room"
 	"quorate/internal/base/tomlfile"
 	"quorate/internal/identity/directory"
 	"quorate/internal/identity/tlsid"
@@ -71,7 +72,10 @@ func (l *loader) process(raw File) {
 	} else if cache < 1 || cache > memory/3 {
 		l.fail("cache_mib", "want 1 to %d, which is a third of memory_mib", memory/3)
 	}
-	l.c.CacheBytes, l.c.MemoryBytes = cache<<20, memory<<20
+	if raw.MinFreeMiB < 0 || raw.MinFreeMiB > room.MaxMinFreeMiB {
+		l.fail("min_free_mib", "want 1 to %d", room.MaxMinFreeMiB)
+	}
+	l.c.CacheBytes, l.c.MemoryBytes, l.c.MinFreeBytes = cache<<20, memory<<20, raw.MinFreeMiB<<20
 	if l.c.LogLevel.UnmarshalText([]byte(cmp.Or(raw.LogLevel, "info"))) != nil {
 		l.fail("log_level", "want debug, info, warn or error, not %q", raw.LogLevel)
 	}

@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"quorate/internal/base/openfiles"
+	"quorate/internal/base/room"
 	"quorate/internal/base/store"
 	"quorate/internal/chain"
 	"quorate/internal/core/ledger"
@@ -47,6 +48,7 @@ type host struct {
 	cache      *store.Cache
 	filters    *ids.Budget
 	alarm      *ecdsa.Alarm
+	room       *room.Gauge
 	ledgers    map[string]ledger.Node
 	groups     table
 	identities tlsid.Keyring
@@ -98,6 +100,8 @@ func run(ctx context.Context, configFile, data string, sink *logsink.Sink, found
 		h.web.close()
 		return fmt.Errorf("peer.listen: %w", err)
 	}
+	h.room = room.Watch(c.Data, c.MinFreeBytes, h.log) // before any folder opens
+	defer h.room.Close()
 	h.cache = store.NewCache(c.CacheBytes, max(1, len(first)))
 	h.filters = ids.NewBudget(filterBytes(c))
 	defer func() {

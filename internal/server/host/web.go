@@ -13,6 +13,7 @@ import (
 
 	"quorate/internal/base/cork"
 	"quorate/internal/base/openfiles"
+	"quorate/internal/base/room"
 	"quorate/internal/server/admin"
 	"quorate/internal/server/api"
 	"quorate/internal/server/api/wire"
@@ -37,7 +38,8 @@ func (h *host) listen() (*web, error) {
 		return nil, fmt.Errorf("api.listen: %w", err)
 	}
 	if h.config.Admin.Address != "" {
-		handler := admin.Handler(h.adminGroups, h.config.AdminToken, admin.LostLines(h.sink.Lost), admin.CertificateEnds(h.certificateEnds))
+		handler := admin.Handler(h.adminGroups, h.config.AdminToken,
+			admin.LostLines(h.sink.Lost), admin.CertificateEnds(h.certificateEnds), admin.Room(func() room.Reading { return h.room.Reading() }))
 		// The timeout keeps readers that have stopped from holding every place for metrics. Profiles extend it.
 		server := &http.Server{Handler: handler, MaxHeaderBytes: 64 << 10, WriteTimeout: 30 * time.Second}
 		if _, err := h.addServer(w, "admin", h.config.Admin, h.files.Admin, server); err != nil {

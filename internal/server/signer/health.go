@@ -26,6 +26,8 @@ type Health struct {
 	VectorSignatures uint64 // inputs signed by it in this run
 	SigningAlarm     string // why a check of its own signatures failed, if one ever has
 
+	DiskWarning string // it is running out of room, or has none
+
 	Round, Epoch uint64
 	Peers        []PeerHealth      // all members, itself included, in the charter's order
 	Summary      treasury.Summary  // of treasury 0
@@ -110,6 +112,7 @@ func (l *loop) describe(now time.Time) Health {
 			"order": r.Waits.Order, "vote": r.Waits.Vote, "sign": r.Waits.Sign, "confirm": r.Waits.Confirm,
 		},
 	}
+	h.DiskWarning = l.cfg.Room.Reading().Warning()
 	h.VectorSigning, h.VectorSignatures = l.wallet.Vector(), l.wallet.VectorSignatures()
 	if cause := l.cfg.SigningAlarm.Cause(); cause != nil {
 		h.SigningAlarm = cause.Error()

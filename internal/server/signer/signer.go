@@ -16,6 +16,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"quorate/internal/base/room"
 	"quorate/internal/base/store"
 	"quorate/internal/core/access"
 	"quorate/internal/core/group"
@@ -42,6 +43,7 @@ type Config struct {
 	Ledger    ledger.Ledger
 	Cache     *store.Cache
 	Filters   *ids.Budget // the process's; nil gives the signer its own
+	Room      *room.Gauge // of the data folder; nil if it always has room
 	Log       *slog.Logger
 
 	VectorSigning bool         // see config.File
