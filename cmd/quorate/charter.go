@@ -23,7 +23,7 @@ const charterFile = "charter.toml"
 
 func init() {
 	cmd := &cobra.Command{Use: "charter", Short: "Assemble and check a group's charter"}
-	cmd.AddCommand(charterCreateCommand(), charterShowCommand(), revealKeyCommand())
+	cmd.AddCommand(charterCreateCommand(), charterShowCommand(), descriptorsCommand(), revealKeyCommand())
 	root.AddCommand(cmd)
 }
 
@@ -200,15 +200,20 @@ func charterShowCommand() *cobra.Command {
 func revealKeyCommand() *cobra.Command {
 	var keyFile string
 	var lock keys.Lock
+	var span treasurySpan
 	cmd := &cobra.Command{
 		Use:   "reveal-key [FILE] --key KEYS",
 		Short: "Print your SECRET wallet key as WIF, to recover the funds with another wallet",
 		Long: `Print your SECRET wallet key as WIF, to recover the funds with another wallet.
-It also prints the charter's descriptor with that key in it, for that wallet to import.
+It also prints the treasuries' descriptors with that key in them, for that wallet to import.
 A spend made elsewhere halts the group.`,
 		Args: cobra.MaximumNArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
 			c, err := charter.Load(append(args, charterFile)[0])
+			if err != nil {
+				return err
+			}
+			descriptors, err := span.descriptors(c)
 			if err != nil {
 				return err
 			}
@@ -217,11 +222,15 @@ A spend made elsewhere halts the group.`,
 				return err
 			}
 			public, wif := secrets.Wallet.Public(), secrets.WIF(c.Network)
-			_, err = fmt.Fprintf(stdout, "public  %x\nsecret  %s\nimport  %s\n", public[:], wif, c.Wallet().SecretDescriptor(public, wif))
+			_, err = fmt.Fprintf(stdout, "public  %x\nsecret  %s\n", public[:], wif)
+			for i := 0; i < len(descriptors) && err == nil; i++ {
+				_, err = fmt.Fprintf(stdout, "import  %s\n", bitcoin.WithSecret(descriptors[i].Descriptor, public, wif))
+			}
 			return err
 		},
 	}
 	cmd.Flags().StringVar(&keyFile, "key", "", "the operator's key `file`")
+	span.bind(cmd)
 	passphraseFlag(cmd, &lock)
 	cobra.CheckErr(cmd.MarkFlagRequired("key"))
 	return cmd

@@ -2,12 +2,14 @@
 
 from .charter import Charter
 from .client import AsyncClient, Client
+from .derive import Addresses
 from .keys import load_key
 from .model import Balance, Error, Rejected, Result, Status, UnknownOutcome, Withdrawal
 from .receipt import ConflictingReceipt, UnboundReceipt, Verifier
 from .signer import Signer
 
 __all__ = [
+    "Addresses",
     "AsyncClient",
     "Balance",
     "Charter",

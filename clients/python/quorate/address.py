@@ -63,6 +63,17 @@ def script_of(address: str, treasury: str) -> bytes:
     return ends[0] + data[1:] + ends[1]
 
 
+def p2wsh_address(prefix: str, script_hash: bytes) -> str:
+    """Returns the address of the witness script with this hash."""
+    values = bytes(1) + _groups(int.from_bytes(script_hash) << 4, 52)
+    checksum = _remainder(_expanded(prefix) + values + bytes(_CHECKSUM)) ^ _BECH32
+    return prefix + "1" + "".join(chr(_ALPHABET[v]) for v in values + _groups(checksum, _CHECKSUM))
+
+
+def _groups(number: int, count: int) -> bytes:
+    return bytes(number >> 5 * i & 31 for i in reversed(range(count)))
+
+
 def _witness_script(prefix: str, text: str) -> bytes:
     data = text.encode()
     if not _DATA.fullmatch(data):

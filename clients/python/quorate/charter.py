@@ -33,18 +33,19 @@ class Charter:
 
 def load_group(directory: str | Path, name: str | None) -> tuple[list[Signer], int, Charter]:
     """Returns a treasury's signers, in the charter's order, its threshold and its charter."""
-    listed = tables(_load(Path(directory))["treasury"])
+    listed = tables(load_file(Path(directory))["treasury"])
     entries = [t for t in listed if name in (None, t["name"])]
     if len(entries) != 1:
         raise ValueError(f"{directory}: {len(entries)} treasuries match the name {name!r}")
-    charter = _load(Path(directory).parent / entries[0]["charter"])
+    charter = load_file(Path(directory).parent / entries[0]["charter"])
     urls = {s["member"]: s["api"] for s in entries[0]["signers"]}
     signers = [Signer(urls[m["name"]], bytes.fromhex(m["identity"])) for m in charter["member"]]
     identity = Charter(fingerprint_of(charter), charter.get("plan_version", 1))
     return signers, charter["threshold"], identity
 
 
-def _load(path: Path) -> dict[str, Any]:
+def load_file(path: Path) -> dict[str, Any]:
+    """Returns a directory or a charter, parsed."""
     v: dict[str, Any] = _folded(tomllib.loads(path.read_text("utf-8-sig")), path)
     if v.get("version") != 1:
         raise ValueError(f"{path}: this client reads only version 1")

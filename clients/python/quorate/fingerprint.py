@@ -8,7 +8,7 @@ from typing import Any
 
 _DEFAULT_DEPTH, _DEFAULT_MIN_FEE_RATE, _DEFAULT_MAX_FEE_RATE = 256, 1, 500
 _DEFAULT_MAX_FEE_PERCENT = 10
-_TAG_MIN_AMOUNT, _TAG_SHARE, _TAG_MAX_FEE = 257, 258, 259
+_TAG_MIN_AMOUNT, _TAG_SHARE, _TAG_MAX_FEE, _TAG_ADDRESSES = 257, 258, 259, 260
 _NANOSECONDS = {"ns": 1, "us": 10**3, "\u00b5s": 10**3, "\u03bcs": 10**3, "ms": 10**6, "s": 10**9}
 _NANOSECONDS |= {"m": 60 * 10**9, "h": 3600 * 10**9}
 
@@ -29,6 +29,9 @@ def fingerprint_of(charter: dict[str, Any]) -> bytes:
     if before := charter.get("predecessor"):
         parts += [_text("predecessor"), _text(before["address"])]
         parts += [_uvarint(before.get("requests", 0)), bytes.fromhex(before["digest"])]
+    if chain := charter.get("bitcoin"):
+        parts += [_text("bitcoin"), _uvarint(chain["start_height"])]
+        parts += [bytes.fromhex(chain["start_hash"]), _uvarint(chain["confirmations"])]
     return hashlib.sha256(b"".join(parts)).digest()
 
 
@@ -46,6 +49,8 @@ def _policy(p: dict[str, Any]) -> bytes:
         parts += [_uvarint(_TAG_SHARE), _sized(sharing)]
     if (percent := p.get("max_fee_percent", _DEFAULT_MAX_FEE_PERCENT)) != _DEFAULT_MAX_FEE_PERCENT:
         parts += [_uvarint(_TAG_MAX_FEE), _sized(_uvarint(round(percent * 100)))]
+    if p.get("addresses"):
+        parts += [_uvarint(_TAG_ADDRESSES), _sized(_uvarint(p["addresses"]))]
     least = p.get("min_fee_rate") or _DEFAULT_MIN_FEE_RATE
     most = p.get("max_fee_rate") or max(_DEFAULT_MAX_FEE_RATE, least)
     requesters = tables(p.get("requester", []))

@@ -30,6 +30,7 @@ min_fee_rate = 2
 max_fee_rate = 900
 max_fee_percent = 0.29
 share_up_to = 200
+addresses = 10_000_000
 share_wait = '1.25s'
 allow = ['{PAYEE}']
 deny = ['mipcBbFg9gMiCh81Kj8tqqdgoZub1ZJRfn']
@@ -39,6 +40,12 @@ PREDECESSOR = f"""
 address = '{PAYEE}'
 requests = 300
 digest = '{"ab" * 32}'
+"""
+BITCOIN = f"""
+[bitcoin]
+start_height = 800_000
+start_hash = '{bytes(range(32)).hex()}'
+confirmations = 3
 """
 
 
@@ -52,7 +59,8 @@ class CharterTest(ClusterCase):
         whole = charter.read_text()
         full, successor = head + FULL_POLICY + requesters, whole + PREDECESSOR
         lone = head + "[policy.requester]" + requesters.split("[[policy.requester]]")[1]
-        for text in whole, full, f"{terse}\n{requesters}", successor, lone:
+        on_bitcoin = whole.partition("[opening]")[0] + BITCOIN
+        for text in whole, full, f"{terse}\n{requesters}", successor, lone, on_bitcoin:
             path = self.folder / "other.toml"
             path.write_text(text)
             command = [os.environ["QUORATE"], "charter", "show", str(path), "--json"]

@@ -2,7 +2,10 @@ package bitcoin
 
 import (
 	"fmt"
+	"slices"
 	"strings"
+
+	"github.com/btcsuite/btcd/address/v2/base58"
 )
 
 // Descriptor returns the wallet's output descriptor (BIP 383) with its checksum. With it and m
@@ -15,9 +18,25 @@ func (w *Wallet) Descriptor() string {
 	return withChecksum(fmt.Sprintf("wsh(sortedmulti(%d,%s))", w.threshold, strings.Join(keys, ",")))
 }
 
-// SecretDescriptor returns the descriptor with one secret key, as WIF, in place of its public key.
-func (w *Wallet) SecretDescriptor(public PublicKey, wif string) string {
-	descriptor, _, _ := strings.Cut(w.Descriptor(), "#")
+// Descriptor returns the ranged descriptor of a treasury's addresses. It lacks only the zero [Place], which is the wallet's.
+func (d *Deriver) Descriptor(n Network, treasury uint32) string {
+	version := "\x04\x35\x87\xcf"
+	if n == Mainnet {
+		version = "\x04\x88\xb2\x1e"
+	}
+	const asMaster = "\x00\x00\x00\x00\x00\x00\x00\x00\x00" // no depth, parent or index
+	marker := base58.CheckEncode(slices.Concat([]byte(version[1:]+asMaster), d.chainCode[:], markerRoot[:]), version[0])
+	m, keys, _ := ParseMultisig(d.witness)
+	text := fmt.Appendf(nil, "wsh(multi(%d,%s/%d/*", m, marker, treasury)
+	for _, key := range keys {
+		text = fmt.Appendf(text, ",%v", key)
+	}
+	return withChecksum(string(text) + "))")
+}
+
+// WithSecret returns a descriptor with one secret key, as WIF, in place of its public key.
+func WithSecret(descriptor string, public PublicKey, wif string) string {
+	descriptor, _, _ = strings.Cut(descriptor, "#")
 	return withChecksum(strings.Replace(descriptor, public.String(), wif, 1))
 }
 

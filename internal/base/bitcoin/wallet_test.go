@@ -158,7 +158,7 @@ func TestAddressDoesNotDependOnMemberOrder(t *testing.T) {
 	if reversed.Address() != w.Address() || reversed.Descriptor() != w.Descriptor() || !strings.HasPrefix(w.Descriptor(), "wsh(sortedmulti(5,0") {
 		t.Errorf("%s and %s", w.Descriptor(), reversed.Descriptor())
 	}
-	secret := w.SecretDescriptor(keys[0], "cWIF")
+	secret := WithSecret(w.Descriptor(), keys[0], "cWIF")
 	if body, _, _ := strings.Cut(secret, "#"); secret != withChecksum(body) || !strings.Contains(body, ",cWIF") || strings.Contains(body, keys[0].String()) {
 		t.Errorf("with a secret key: %s", secret)
 	}

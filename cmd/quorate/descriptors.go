@@ -1,0 +1,72 @@
+package main
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"quorate/internal/identity/charter"
+)
+
+func descriptorsCommand() *cobra.Command {
+	var span treasurySpan
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "descriptors [FILE]",
+		Short: "Print the descriptors that cover all of a treasury's addresses, for another wallet",
+		Args:  cobra.MaximumNArgs(1),
+		RunE: func(_ *cobra.Command, args []string) error {
+			c, err := charter.Load(append(args, charterFile)[0])
+			if err != nil {
+				return err
+			}
+			descriptors, err := span.descriptors(c)
+			for i := 0; i < len(descriptors) && err == nil; i++ {
+				if asJSON {
+					err = printJSON(descriptors[i])
+				} else {
+					_, err = fmt.Fprintln(stdout, descriptors[i].Descriptor)
+				}
+			}
+			return err
+		},
+	}
+	span.bind(cmd)
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	return cmd
+}
+
+// treasurySpan is the flags that name some of a charter's treasuries, without a directory.
+type treasurySpan struct {
+	first string
+	count uint32
+}
+
+func (s *treasurySpan) bind(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&s.first, "treasury", "0", "the treasury's `number`, or NAME.N")
+	cmd.Flags().Uint32Var(&s.count, "count", 1, "how many treasuries, from that one on")
+}
+
+type treasuryDescriptor struct {
+	Treasury   uint32 `json:"treasury"`
+	Descriptor string `json:"descriptor"`
+}
+
+func (s *treasurySpan) descriptors(c *charter.Charter) (all []treasuryDescriptor, err error) {
+	first, err := strconv.ParseUint(s.first[strings.LastIndexByte(s.first, '.')+1:], 10, 32)
+	deriver, end := c.Deriver(), first+uint64(s.count)
+	switch {
+	case err != nil || s.count == 0 || end > charter.MaxTreasuries:
+		return nil, usageError("--treasury and --count must name some of the treasuries from 0 to %d", charter.MaxTreasuries-1)
+	case deriver == nil && end > 1:
+		return nil, usageError("a group of %d members has only treasury 0", c.Size())
+	case first == 0:
+		all = append(all, treasuryDescriptor{0, c.Wallet().Descriptor()})
+	}
+	for treasury := uint32(first); treasury < uint32(end) && deriver != nil; treasury++ {
+		all = append(all, treasuryDescriptor{treasury, deriver.Descriptor(c.Network, treasury)})
+	}
+	return all, nil
+}
