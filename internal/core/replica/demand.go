@@ -73,9 +73,10 @@ func (d *demand) awaitsSightings(now time.Time) bool {
 	return d.waiters.awaitEvents() && d.treasury.Overview().Totals.Committed > 0 && d.Reached(now, d.standing.MovedAt().Add(MinIdleDelay))
 }
 
-// hasBackgroundWork reports whether votes, or what the ledger has shown, have yet to be ordered or attested.
+// hasBackgroundWork reports whether votes, what the ledger has shown, or a change of room, have yet to be ordered or attested.
 func (d *demand) hasBackgroundWork() bool {
-	return d.treasury.Busy() || d.follower.HasNews() || d.order.Unordered(carriesNews) || d.confirmations.unattested()
+	return d.treasury.Busy() || d.follower.HasNews() || d.order.Unordered(carriesNews) || d.confirmations.unattested() ||
+		d.treasury.Full(d.self) != d.full
 }
 
 func carriesNews(b *order.Block) bool {

@@ -13,6 +13,7 @@ type env struct {
 	cfg   *Config
 	self  int
 	peers order.Set
+	full  bool // see [Replica.SetFull]
 }
 
 func (e *env) broadcast(m Message) { e.Broadcast(e.peers, Encode(m)) }

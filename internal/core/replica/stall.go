@@ -30,12 +30,13 @@ const (
 	Closed        Cause = "closed"
 	NoCoins       Cause = "no-coins"
 	NoFunds       Cause = "no-funds"
+	NoRoom        Cause = "no-room"
 	Unbacked      Cause = "unbacked"     // the signer may be paying all the same
 	Unresponsive  Cause = "unresponsive" // only the replica's caller can tell
 )
 
 // Causes lists them all.
-var Causes = []Cause{Halted, Restored, Recovering, NoQuorum, NoLedger, NoLedgerHere, Rejected, TooFewSigners, Paused, Closed, NoCoins, NoFunds, Unbacked, Unresponsive}
+var Causes = []Cause{Halted, Restored, Recovering, NoQuorum, NoLedger, NoLedgerHere, Rejected, TooFewSigners, Paused, Closed, NoCoins, NoFunds, NoRoom, Unbacked, Unresponsive}
 
 // OfTreasury reports whether one treasury can be stalled for this cause while others pay.
 func (c Cause) OfTreasury() bool {
@@ -143,6 +144,9 @@ func (d *diagnosis) stalls(now time.Time) (stalls []Stall) {
 			s.Reason += d.turnedAway()
 		}
 		stalls = append(stalls, s)
+	}
+	if d.treasury.LacksRoom() {
+		stalls = append(stalls, d.noRoom())
 	}
 	switch {
 	case d.treasury.Overview().GroupPaused:

@@ -116,6 +116,8 @@ func (a *account) answer(reply *request.Answer, l *look, hash uint64, requester 
 		reply.Err = a.errClosed()
 	case a.rules.Paused():
 		reply.Err = errPaused
+	case a.agreed.lacksRoom():
+		reply.Err = errNoRoom
 	default:
 		reply.Err = a.decide(l, hash, requester, w)
 		if reply.Err == nil && l.Answer {

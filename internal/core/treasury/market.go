@@ -17,17 +17,20 @@ const rateLife = time.Minute
 // A member is silent once none of its blocks was ordered for this many epochs.
 const silentEpochs = 64
 
-// market is what the signers say of the world outside: the time, and the fee rate.
+// market is what the signers say of the world outside: the time, the fee rate, and whether they have room.
 type market struct {
 	heard  []uint64         // the epoch of each author's latest block
 	clocks []int64          // each author's latest
 	rates  []bitcoin.Amount // each author's latest, or 0
+	full   []bool           // likewise; see room.go
 	now    int64            // the treasury's time, in Unix milliseconds
 	advice bitcoin.Amount   // the median rate, or 0 until enough have given one
 }
 
 func newMarket(members int) market {
-	return market{heard: make([]uint64, members), clocks: make([]int64, members), rates: make([]bitcoin.Amount, members)}
+	return market{
+		heard: make([]uint64, members), clocks: make([]int64, members), rates: make([]bitcoin.Amount, members), full: make([]bool, members),
+	}
 }
 
 func (m *market) silent(member int, epoch uint64) bool { return epoch-m.heard[member] >= silentEpochs }
@@ -47,7 +50,7 @@ func (g *agreement) observe(in []Input, moved clockWatcher) {
 		}
 		moved(m.clocks, block.Author, block.Payload.Clock)
 		votes[block.Author], m.clocks[block.Author] = block.Payload.Vote.Epoch, block.Payload.Clock
-		m.rates[block.Author] = max(block.Payload.FeeRate, 0)
+		m.rates[block.Author], m.full[block.Author] = max(block.Payload.FeeRate, 0), block.Payload.Full
 	}
 	clocks := make([]int64, 0, charter.MaxSize)
 	for member, clock := range m.clocks {
@@ -137,14 +140,14 @@ func (t *Treasury) Time() time.Time { return time.UnixMilli(t.group().market.now
 
 func (m *market) append(dst []byte) []byte {
 	for i := range m.clocks {
-		dst = appendNumbers(dst, m.heard[i], uint64(m.clocks[i]), uint64(m.rates[i]))
+		dst = codec.AppendBool(appendNumbers(dst, m.heard[i], uint64(m.clocks[i]), uint64(m.rates[i])), m.full[i])
 	}
 	return appendNumbers(dst, uint64(m.now), uint64(m.advice))
 }
 
 func (m *market) read(r *codec.Reader) {
 	for i := range m.clocks {
-		m.heard[i], m.clocks[i], m.rates[i] = r.Uvarint(), int64(r.Uvarint()), bitcoin.Amount(r.Uvarint())
+		m.heard[i], m.clocks[i], m.rates[i], m.full[i] = r.Uvarint(), int64(r.Uvarint()), bitcoin.Amount(r.Uvarint()), r.Bool()
 	}
 	m.now, m.advice = int64(r.Uvarint()), bitcoin.Amount(r.Uvarint())
 }

@@ -46,6 +46,7 @@ type Payload struct {
 	Speaks      int            // the latest plan that the author's program knows
 	Clock       int64          // the author's time, in Unix milliseconds
 	FeeRate     bitcoin.Amount // the ledger's advice, for each vbyte; 0 if unknown
+	Full        bool           // the author has no room for new requests
 	Vote        Vote
 	Batches     []*request.Batch
 	SecondLooks []SecondLook
@@ -58,7 +59,7 @@ type Payload struct {
 // Append encodes the payload.
 func (p *Payload) Append(dst []byte) []byte {
 	dst = appendNumbers(dst, uint64(p.Speaks), uint64(p.Clock), uint64(p.FeeRate))
-	dst = p.View.append(p.Vote.append(dst))
+	dst = codec.AppendBool(p.View.append(p.Vote.append(dst)), p.Full)
 	dst = codec.AppendInt(dst, len(p.Batches))
 	for _, b := range p.Batches {
 		dst = b.Append(dst)
@@ -82,6 +83,7 @@ func (p *Payload) Append(dst []byte) []byte {
 // ReadPayload decodes what [Payload.Append] wrote. It checks no signature.
 func ReadPayload(r *codec.Reader, c *charter.Charter) *Payload {
 	p := &Payload{Speaks: r.Int(maxVersion), Clock: int64(r.Uvarint()), FeeRate: bitcoin.Amount(r.Uvarint()), Vote: readVote(r), View: readView(r)}
+	p.Full = r.Bool()
 	requests, events := 0, 0
 	p.Batches = readList(r, MaxBatches, 1, func(r *codec.Reader) *request.Batch {
 		b := request.ReadBatch(r, c.Network)

@@ -44,6 +44,7 @@ type node struct {
 	skew          time.Duration
 	feedLag       time.Duration // what the ledger's feed takes to reach it, on top of the usual
 	feedStuck     bool          // its streams show no entry
+	full          bool          // its disk has no room for new requests
 	keptDown      bool
 	starts        int
 
@@ -117,6 +118,7 @@ func (n *node) start() {
 			p.stopped(err)
 			return
 		}
+		p.replica.SetFull(n.full)
 		p.replica.SetIdleDelay(w.idleDelay)
 		if w.speedsUp() {
 			p.replica.SetSpeedup(float64(1 + p.life%replica.MaxSpeedup))

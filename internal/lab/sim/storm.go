@@ -37,6 +37,9 @@ func (w *world) storm(epochs int) {
 	if w.backed() {
 		menu = append(menu, pick(w, vaultFaults...))
 	}
+	if w.fillsDisks() {
+		menu = append(menu, fullDisks)
+	}
 	w.duringStorm(pick(w, 8, 20, 50), func() {
 		w.outbreaks = slices.DeleteFunc(w.outbreaks, (*outbreak).over)
 		if len(w.outbreaks) < maxAtOnce && !w.holding() {

@@ -24,6 +24,10 @@ func (p *process) checkLeftOpen(b *request.Batch, answers []request.Answer, firs
 		return
 	}
 	for _, a := range answers {
+		if a.Err != nil && a.Err.Code == request.CodeUnavailable && p.w.fillsDisks() {
+			p.w.count("no room")
+			continue
+		}
 		if a.Err != nil && !a.Err.Final() && !warrants(first, b, a.Err) && !warrants(last, b, a.Err) {
 			p.w.fail("%v leaves %s open for no good reason: %v", p.node, a.ID, a.Err)
 		}

@@ -55,7 +55,7 @@ func head(f *plan.Final, c *charter.Charter) []byte {
 	b := append(numbers(nil, format), fingerprint[:]...)
 	b = numbers(b, f.Requests, flights.Uvarint(), f.Totals.Confirmed, f.Epoch)
 	for member := range c.Size() {
-		b = numbers(b, f.Heard[member], uint64(f.Clocks[member]), uint64(f.Rates[member]))
+		b = codec.AppendBool(numbers(b, f.Heard[member], uint64(f.Clocks[member]), uint64(f.Rates[member])), false) // it has room
 	}
 	b = numbers(numbers(b, f.Now), f.Advice)
 	b = numbers(numbers(b, f.Votes...), len(f.Marks))

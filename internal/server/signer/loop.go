@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/base/room"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
@@ -82,6 +83,7 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 			l.freezes = freezes
 			l.replica.Thawed()
 		}
+		l.replica.SetFull(l.cfg.Room.Reading().Level == room.Full)
 		l.replica.SetBacklog(l.links.Backlog(now))
 		for _, e := range events {
 			e(l, now)
