@@ -7,7 +7,7 @@ import (
 )
 
 // SetFull says whether the signer's disk lacks room for new requests. Its next block tells the group.
-func (r *Replica) SetFull(full bool) { r.env.full = full }
+func (r *Replica) SetFull(full bool) { r.full = full }
 
 func (d *diagnosis) noRoom() Stall {
 	var full order.Set
