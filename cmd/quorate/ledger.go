@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"quorate/internal/base/room"
 	"quorate/internal/chain/node"
 	"quorate/internal/identity/keys"
 )
@@ -16,6 +17,7 @@ const defaultLedgerAddress = "127.0.0.1:7400"
 
 type ledgerFlags struct {
 	node.Config
+	minFreeMiB                          int64
 	listen, keyFile, directory, address string
 	faucetKeys                          []string
 }
@@ -41,8 +43,9 @@ that file again.`,
 	flags.StringVar(&f.Dir, "data", "", "the node's data `folder`, created if need be")
 	flags.StringVar(&f.listen, "listen", defaultLedgerAddress, "`host:port` to listen on")
 	flags.DurationVar(&f.Delay, "delay", 0, "how long a transaction or deposit waits before it confirms")
-	flags.DurationVar(&f.BlockInterval, "block-interval", node.DefaultBlockInterval, "the least time between two blocks of one address")
+	flags.DurationVar(&f.BlockInterval, "block-interval", node.DefaultBlockInterval, "the least time between two blocks of one group")
 	flags.Int64Var((*int64)(&f.FeeRate), "fee-rate", node.DefaultFeeRate, "the fee rate to advise, in satoshis a vbyte")
+	flags.Int64Var(&f.minFreeMiB, "min-free-mib", 0, "with less free space, the disk counts as full (default: follows the size of the data)")
 	flags.BoolVar(&f.KeepWitnesses, "keep-witnesses", false, "store whole transactions, not only their inputs and outputs")
 	flags.StringVar(&f.keyFile, "key", "", "Ed25519 key `file` for TLS; needed beyond loopback")
 	flags.StringArrayVar(&f.faucetKeys, "faucet-key", nil, "a public key, in `hex`, that may mint beyond loopback; repeatable")
@@ -63,7 +66,10 @@ func (f *ledgerFlags) complete() (err error) {
 		return usageError("--block-interval must be positive")
 	case f.FeeRate < node.MinFeeRate || f.FeeRate > maxFeeRate:
 		return usageError("--fee-rate must be %d to %d", node.MinFeeRate, maxFeeRate)
+	case f.minFreeMiB < 0 || f.minFreeMiB > room.MaxMinFreeMiB:
+		return usageError("--min-free-mib must be 1 to %d", room.MaxMinFreeMiB)
 	}
+	f.MinFree = f.minFreeMiB << 20
 	for _, text := range f.faucetKeys {
 		key, err := publicKeyFlag("--faucet-key", text)
 		if err != nil {

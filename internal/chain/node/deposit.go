@@ -59,6 +59,9 @@ func (n *Node) depositAs(ctx context.Context, d *deposit) error {
 	if err := checkDeposit(d.coins, a.state().Minted); err != nil {
 		return err
 	}
+	if err := n.checkSpace(); err != nil && d.source != protocol.Transfer {
+		return err
+	}
 	if d.source == protocol.Transfer && a.state().Head < n.routes.Load().openings[a.name] {
 		return errors.New("the treasury's opening coins, which must come first, are not on this node yet")
 	}

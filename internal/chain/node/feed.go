@@ -155,10 +155,13 @@ func (n *Node) relay(ctx context.Context, a *account, f *follower, send func([]b
 
 // appendUpdates appends one frame, or more if the mempool's list is too long for one.
 func (n *Node) appendUpdates(dst []byte, current bool, mempool []bitcoin.TxID, entries []byte) []byte {
+	u := protocol.Update{Current: current, Room: n.space().Level, FeeRate: n.FeeRate}
 	for ; len(mempool) > maxBlockEvents; mempool = mempool[maxBlockEvents:] {
-		dst = protocol.AppendUpdate(dst, current, n.FeeRate, mempool[:maxBlockEvents], nil)
+		u.Mempool = mempool[:maxBlockEvents]
+		dst = protocol.AppendUpdate(dst, u, nil)
 	}
-	return protocol.AppendUpdate(dst, current, n.FeeRate, mempool, entries)
+	u.Mempool = mempool
+	return protocol.AppendUpdate(dst, u, entries)
 }
 
 func txIDs(spends []*spend) []bitcoin.TxID {

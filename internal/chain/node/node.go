@@ -37,6 +37,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/room"
 	"quorate/internal/base/store"
 	"quorate/internal/chain/verify"
 )
@@ -62,6 +63,9 @@ type Config struct {
 	Delay         time.Duration  // how long a transaction or deposit waits before it can confirm
 	FeeRate       bitcoin.Amount // what the feed advises
 	KeepWitnesses bool           // store whole transactions, at about five times the size
+
+	MinFree int64               // bytes; with less, the disk is full. 0 stands for the default.
+	room    func() room.Reading // nil if there always is
 
 	Key        ed25519.PrivateKey  // turns on TLS, which listening beyond loopback needs
 	FaucetKeys []ed25519.PublicKey // who, besides ledger nodes, may mint beyond loopback
@@ -212,6 +216,22 @@ func (n *Node) Close() error {
 	n.workers.Wait()
 	n.routes.Load().close()
 	return errors.Join(n.archive.closeFilters(), n.closeDisk())
+}
+
+// checkSpace fails while the disk is full. The node then mints and watches nothing new. It still takes
+// transactions and transfers, so that what signers have acknowledged is paid with the space that is left.
+func (n *Node) checkSpace() error {
+	if r := n.space(); r.Level == room.Full {
+		return errors.New("the ledger node has no room: " + r.Warning())
+	}
+	return nil
+}
+
+func (n *Node) space() (r room.Reading) {
+	if n.room != nil {
+		r = n.room()
+	}
+	return r
 }
 
 // fatal stops the node if err, which comes from the disk, is not nil. It returns err.

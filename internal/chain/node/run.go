@@ -1,14 +1,17 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"os"
 	"os/signal"
 	"syscall"
 
+	"quorate/internal/base/room"
 	"quorate/internal/identity/directory"
 )
 
@@ -19,6 +22,9 @@ func Run(ctx context.Context, c Config, listen, directoryFile, address string) (
 	signal.Notify(hangups, syscall.SIGHUP)
 	defer signal.Stop(hangups)
 
+	gauge := room.Watch(c.Dir, c.MinFree, cmp.Or(c.Log, slog.New(slog.DiscardHandler))) // first, since opening may need its reserve
+	defer gauge.Close()
+	c.room = gauge.Reading
 	n, err := Open(c)
 	if err != nil {
 		return err

@@ -202,7 +202,7 @@ func (n *Node) serveFeed(c *call) error {
 	c.writer.Header().Set("Transfer-Encoding", "identity")
 	send := c.send
 	if !c.URL.Query().Has(protocol.Labelled) {
-		send = func(frames []byte) error { return c.send(protocol.WithoutPayers(frames)) }
+		send = func(frames []byte) error { return c.send(protocol.Plain(frames)) }
 	}
 	return n.follow(c.Context(), c.account, after, c.memory, send)
 }

@@ -104,6 +104,9 @@ func (n *Node) vote(ctx context.Context, w *protocol.Widening, v *protocol.Vouch
 		if taken > 0 || len(links) == 0 {
 			return taken, nil
 		}
+		if err := n.checkSpace(); err != nil {
+			return 0, err
+		}
 		if carried := n.watching.carry(string(group), links, enough); carried > 0 {
 			n.spawn(func() {
 				_ = n.fatal(n.take(v.Witness, w.ChainCode, w.Ranges[:carried], links[:carried]))

@@ -8,6 +8,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/base/invariant"
+	"quorate/internal/base/room"
 	"quorate/internal/base/scratch"
 	"quorate/internal/core/ledger"
 )
@@ -24,6 +25,7 @@ type Entry struct {
 // Update is one frame of a feed.
 type Update struct {
 	Current bool
+	Room    room.Level
 	FeeRate bitcoin.Amount
 	Mempool []bitcoin.TxID
 	Entries []Entry
@@ -61,9 +63,9 @@ func (e *Entry) Of(scripts ...[]byte) ledger.Entry {
 	return entry
 }
 
-// WithoutPayers returns a feed's frames for a follower that has not asked for labels. An entry keeps
+// Plain returns a feed's frames for a follower that has not asked for labels. An entry keeps
 // them if a coin lies at another address than the charter's, so that such a follower stops there.
-func WithoutPayers(frames []byte) (plain []byte) {
+func Plain(frames []byte) (plain []byte) {
 	for in := bytes.NewReader(frames); in.Len() > 0; {
 		frame, err := ReadFrame(in, nil)
 		invariant.Assert(err == nil, "a node sends whole frames")
@@ -75,7 +77,7 @@ func WithoutPayers(frames []byte) (plain []byte) {
 			}
 			entries = AppendEntry(entries, &e)
 		}
-		plain = AppendUpdate(plain, u.Current, u.FeeRate, u.Mempool, entries)
+		plain = AppendUpdate(plain, Update{Current: u.Current, FeeRate: u.FeeRate, Mempool: u.Mempool}, entries)
 	}
 	return plain
 }

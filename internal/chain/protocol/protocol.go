@@ -14,6 +14,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
+	"quorate/internal/base/room"
 	"quorate/internal/core/ledger"
 )
 
@@ -149,17 +150,19 @@ func ReadEntry(r *codec.Reader) Entry {
 	return e
 }
 
-// AppendUpdate appends a whole frame of the feed. entries is a series of AppendEntry's results.
-func AppendUpdate(dst []byte, current bool, feeRate bitcoin.Amount, mempool []bitcoin.TxID, entries []byte) []byte {
+// AppendUpdate appends a whole frame of the feed. entries, a series of AppendEntry's results, stands for u's own.
+func AppendUpdate(dst []byte, u Update, entries []byte) []byte {
 	return AppendFrame(dst, func(b []byte) []byte {
-		b = binary.AppendUvarint(codec.AppendBool(b, current), uint64(feeRate))
-		return append(appendIDs(b, mempool), entries...)
+		b = codec.AppendBool(b, u.Current)
+		b[len(b)-1] |= byte(u.Room) << 1
+		return append(appendIDs(binary.AppendUvarint(b, uint64(u.FeeRate)), u.Mempool), entries...)
 	})
 }
 
 // ReadUpdate reads the content of a frame that AppendUpdate wrote.
 func ReadUpdate(r *codec.Reader) Update {
-	u := Update{Current: r.Bool(), FeeRate: bitcoin.ReadAmount(r), Mempool: readIDs(r, MaxList)}
+	bits := r.Int(int(room.Full)<<1 | 1)
+	u := Update{Current: bits&1 == 1, Room: room.Level(bits >> 1), FeeRate: bitcoin.ReadAmount(r), Mempool: readIDs(r, MaxList)}
 	for r.Len() > 0 && len(u.Entries) < MaxList {
 		u.Entries = append(u.Entries, ReadEntry(r))
 	}

@@ -8,11 +8,12 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
+	"quorate/internal/base/room"
 	"quorate/internal/core/ledger"
 )
 
 var sample = Update{
-	Current: true, FeeRate: 2, Mempool: []bitcoin.TxID{{1}, {2}},
+	Current: true, Room: room.Full, FeeRate: 2, Mempool: []bitcoin.TxID{{1}, {2}},
 	Entries: []Entry{{Position: 7, Spends: []bitcoin.TxID{{3}}}, {Position: 8, Deposits: ledger.Minted(nil, "k", []bitcoin.Amount{5, 6})}, {
 		Position: 9, Deposits: ledger.Minted(nil, "k", []bitcoin.Amount{5, 6, 7, 8}),
 		Labels: Labels{{}, {Place{Treasury: 1, Index: 2}, Payer{"group", 3}}, {Place{Treasury: 1, Index: 2}, Payer{"group", 3}}, {Place: Place{Treasury: 4}}},
@@ -24,7 +25,7 @@ func frameOf(u Update) []byte {
 	for i := range u.Entries {
 		entries = AppendEntry(entries, &u.Entries[i])
 	}
-	return AppendUpdate(nil, u.Current, u.FeeRate, u.Mempool, entries)
+	return AppendUpdate(nil, u, entries)
 }
 
 func TestACutFrameIsNeverAnOrderlyEnd(t *testing.T) {

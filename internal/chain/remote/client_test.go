@@ -20,9 +20,9 @@ import (
 
 // The tests of package node run this client against a real node. These are for a faulty one.
 func TestFollowGivesUpOnAFaultyNode(t *testing.T) {
-	skipping := protocol.AppendUpdate(nil, true, 2, nil, protocol.AppendEntry(nil, &protocol.Entry{Position: 2, Spends: []bitcoin.TxID{{1}}}))
+	skipping := protocol.AppendUpdate(nil, protocol.Update{Current: true, FeeRate: 2}, protocol.AppendEntry(nil, &protocol.Entry{Position: 2, Spends: []bitcoin.TxID{{1}}}))
 	for want, frames := range map[string][]byte{
-		"silent":          protocol.AppendUpdate(nil, true, 2, nil, nil),
+		"silent":          protocol.AppendUpdate(nil, protocol.Update{Current: true, FeeRate: 2}, nil),
 		"in place of 1":   skipping,
 		"above the limit": {0xff, 0xff, 0xff, 0xff},
 	} {

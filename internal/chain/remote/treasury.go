@@ -71,7 +71,7 @@ func (t *treasury) Follow(ctx context.Context, after ledger.Point, each func(led
 	defer t.keepWatching(ctx)()
 	err := t.client.stream(ctx, t.script, call, protocol.Silence, accept, func(r *codec.Reader) error {
 		frame := protocol.ReadUpdate(r)
-		update := ledger.Update{Mempool: frame.Mempool, Current: frame.Current, FeeRate: frame.FeeRate, Terms: terms}
+		update := ledger.Update{Mempool: frame.Mempool, Current: frame.Current, Room: frame.Room, FeeRate: frame.FeeRate, Terms: terms}
 		for _, entry := range frame.Entries {
 			if entry.Position != at.Position+1 {
 				r.Fail("entry %d came in place of %d", entry.Position, at.Position+1)

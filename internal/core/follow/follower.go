@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/invariant"
+	"quorate/internal/base/room"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/treasury"
 )
@@ -40,6 +41,7 @@ type Follower struct {
 	terms   ledger.Terms
 	state   feedState
 	feeRate bitcoin.Amount
+	room    room.Level        // on the ledger node, when it was last heard
 	point   ledger.Point      // of the last entry kept
 	seen    ledger.Point      // of the last that the stream has shown
 	reports []treasury.Report // entries whose spends are all known
@@ -135,6 +137,7 @@ func (f *Follower) Observe(now time.Time, u ledger.Update) bool {
 	if f.feeRate = u.FeeRate; f.stuck() && len(u.Entries) == 0 {
 		f.feeRate = 0 // peers judge a feed by it
 	}
+	f.room = u.Room
 	f.sightAll(u.Mempool)
 	for _, e := range u.Entries {
 		f.read(e)

@@ -4,17 +4,19 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/room"
 )
 
 // Status is all that the signer's other parts know of the follower.
 type Status struct {
-	Connected  bool // a stream is delivering
-	Vetted     bool // and all that it had shown when it caught up is accounted for
-	CaughtUp   bool // some stream has
-	Cleared    bool // some stream was vetted
-	LeftBehind bool // none was, or the order has applied entries that only the signer's peers have read
-	Stuck      bool // the ledger answers, but withholds entries that it admits to having
-	Full       bool // too many spends are unknown, so it wants no stream
+	Connected             bool // a stream is delivering
+	Vetted                bool // and all that it had shown when it caught up is accounted for
+	CaughtUp              bool // some stream has
+	Cleared               bool // some stream was vetted
+	LeftBehind            bool // none was, or the order has applied entries that only the signer's peers have read
+	Stuck                 bool // the ledger answers, but withholds entries that it admits to having
+	Full                  bool // too many spends are unknown, so it wants no stream
+	LedgerLow, LedgerFull bool // the ledger node's disk was, when it was last heard
 
 	Halt        string       // why the ledger contradicts the group's records, if it does
 	Unexplained *Unexplained // if that is why
@@ -35,7 +37,8 @@ func (f *Follower) Status() Status {
 	return Status{
 		Connected: f.connected(), Vetted: f.state == vetted, CaughtUp: f.caughtUp, Cleared: f.cleared,
 		LeftBehind: !f.cleared || f.point.Position < f.cfg.Plan.Position(),
-		Stuck:      f.stuck(), Full: len(f.unknownSpends) >= maxUnknownSpends,
+		Stuck:      f.stuck(), LedgerLow: f.room >= room.Low, LedgerFull: f.room == room.Full,
+		Full: len(f.unknownSpends) >= maxUnknownSpends,
 		Halt: f.reason, Unexplained: f.unexplained, Behind: f.behind, Unreached: f.unreached, Suspicious: f.suspicious,
 		Seen: f.seen.Position, Reported: f.reported, Events: f.events, FeeRate: f.feeRate, Delay: f.terms.Delay,
 	}

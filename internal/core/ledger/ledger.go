@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/room"
 )
 
 // MaxEntryEvents is the most spends and deposits, together, in one [Entry].
@@ -141,6 +142,8 @@ type Update struct {
 	Entries []Entry
 	// Current says that the follower has now heard of all that the node knew when it connected.
 	Current bool
+	// Room is that on the node's disk. A full one can only finish the payments that are under way.
+	Room room.Level
 	// FeeRate is the ledger's advice, in satoshis for each vbyte.
 	FeeRate bitcoin.Amount
 	Terms
