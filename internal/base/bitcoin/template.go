@@ -29,6 +29,8 @@ type Template struct {
 	// Sequence is that of the first input, or 0 if that is final like the others.
 	Sequence uint32
 	LockTime uint32
+	// Treasury is the one whose coins it spends.
+	Treasury uint32
 }
 
 // body spells out the fields that a template leaves unsaid.

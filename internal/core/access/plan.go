@@ -5,16 +5,30 @@ import "quorate/internal/core/treasury"
 // Load indexes every treasury of a plan.
 func Load(t *treasury.Treasury) (*Keys, error) {
 	k := new(Keys)
-	k.Set(0, t.RulesVersion(), t.Policy())
+	for n := range t.Treasuries() {
+		if err := k.index(t, n); err != nil {
+			return nil, err
+		}
+	}
 	return k, nil
 }
 
 // Follow takes an epoch that the plan has just applied.
-func (k *Keys) Follow(t *treasury.Treasury, _ *treasury.Outcome) error {
-	if k.RulesVersion(0) != t.RulesVersion() {
-		k.Set(0, t.RulesVersion(), t.Policy())
+func (k *Keys) Follow(t *treasury.Treasury, out *treasury.Outcome) error {
+	for _, n := range out.Amended {
+		if err := k.index(t, n); err != nil {
+			return err
+		}
 	}
 	return nil
+}
+
+func (k *Keys) index(t *treasury.Treasury, n uint32) error {
+	policy, version, err := t.PolicyOf(n)
+	if err == nil {
+		k.Set(n, version, policy)
+	}
+	return err
 }
 
 // TreasuryOf returns the treasury that an event belongs to.

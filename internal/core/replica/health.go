@@ -111,7 +111,7 @@ func (h *healthCheck) watchPlan(now time.Time) {
 	if !l.unconfirmed.since.IsZero() {
 		h.Reached(now, l.unconfirmed.since.Add(l.confirmLimit))
 	}
-	l.held.note(now, h.treasury.Holdup() != "")
+	l.held.note(now, h.treasury.First().Holdup() != "")
 	if !l.held.since.IsZero() {
 		h.Reached(now, l.held.since.Add(heldAfter))
 	}

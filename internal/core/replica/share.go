@@ -136,7 +136,7 @@ func groupGain(t *treasury.Treasury) int {
 	if t.Treasuries() > 1 {
 		return 1
 	}
-	return gain(t.ShareUpTo())
+	return gain(t.First().ShareUpTo())
 }
 
 // spare returns how much more one requester may add to a queue. Nobody may hold more than is left free

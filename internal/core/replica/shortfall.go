@@ -51,7 +51,7 @@ func (f *shortfall) judge(t *treasury.Treasury, s *treasury.Summary, dust bitcoi
 // explain returns "" while new requests can be paid. The volume window moves on while the group is idle, so
 // that goes by the signer's own clock.
 func (f *shortfall) explain(now time.Time, t *treasury.Treasury) string {
-	if f.barred > 0 && t.LacksVolume(f.barred, now) {
+	if f.barred > 0 && t.First().LacksVolume(f.barred, now) {
 		return fmt.Sprintf("the volume limit has no room for %d satoshis, so new requests as large are refused for good until it has", f.barred)
 	}
 	return f.reason

@@ -154,7 +154,7 @@ func (d *diagnosis) stalls(now time.Time) (stalls []Stall) {
 	case d.treasury.Rules().Paused:
 		stalls = append(stalls, treasuryPaused)
 	case len(stalls) == 0 && !d.monitor.paying(now) && d.monitor.held.exceeds(now, heldAfter): // coins come back by way of the ledger
-		stalls = append(stalls, Stall{NoCoins, "the next request has to wait: " + d.treasury.Holdup()})
+		stalls = append(stalls, Stall{NoCoins, "the next request has to wait: " + d.treasury.First().Holdup()})
 	}
 	if d.treasury.Rules().Closed { // it then refuses nothing, however little it holds
 		stalls = append(stalls, Stall{Closed, "the treasury is closed for good, and admits no new request"})

@@ -15,12 +15,20 @@ import (
 
 // An account is the state of one treasury: what its operators have decided, what it has, and what it owes.
 type account struct {
+	number     uint32
 	rules      rules.Book
 	rate       bitcoin.Amount // what templates pay for each vbyte
 	pool       pool.Pool
 	backlog    backlog
 	unassigned unassigned
 	totals     Totals
+	statement  paged.Queue[uint64] // see list.go
+	flying     flying
+
+	woken  uint64 // the last epoch that woke it
+	dated  uint64 // the commit point that last dated some of its volume
+	ready  bool   // that epoch has prepared it
+	listed [workLists]bool
 
 	charter *charter.Charter `state:"shared"`
 	wallet  *wallet.Wallet   `state:"shared"`
@@ -31,17 +39,32 @@ type account struct {
 	records *records   `state:"shared"`
 	flights *flights   `state:"shared"`
 	events  *eventLog  `state:"shared"`
+	roster  *roster    `state:"shared"`
 }
 
-func newAccount(s *paged.Store, g *group, w *wallet.Wallet) account {
-	a := account{
-		rules: *rules.New(s, spaceRules, g.charter), pool: *pool.New(s, spacePool, &g.flights),
-		backlog: newBacklog(s), unassigned: newUnassigned(s),
-		charter: g.charter, wallet: w,
-		agreed: &g.agreement, doubts: &g.doubts, records: &g.records, flights: &g.flights, events: &g.events,
+// flying counts a treasury's templates in flight, and the requests that they pay.
+type flying struct{ templates, requests uint64 }
+
+func (c *flying) add(f *flight, sign int) {
+	c.templates += uint64(sign)
+	c.requests += uint64(sign * len(f.payees))
+}
+
+// begin sets up a treasury with these rules, before any coin or request.
+func (a *account) begin(s *paged.Store, g *group, n uint32, book *rules.Book) {
+	*a = account{
+		number: n, rules: *book, pool: *pool.New(s, ownKey(spacePool, 0, n), &g.flights),
+		backlog: newBacklog(s, n), unassigned: newUnassigned(s),
+		statement: paged.NewInlineQueue(s, ownKey(spaceStatements, 0, n), &stepFormat),
+		charter:   g.charter, wallet: wallet.New(g.charter.Wallet()),
+		agreed: &g.agreement, doubts: &g.doubts, records: &g.records, flights: &g.flights, events: &g.events, roster: &g.roster,
 	}
 	a.useRate(a.wantedRate())
-	return a
+}
+
+// ownKey returns the first key of a treasury's queue. Treasury 0's are where earlier releases have them.
+func ownKey(space byte, part uint16, n uint32) paged.Key {
+	return paged.Key{Space: space, Part: part, Page: uint64(n) << 44}
 }
 
 // busy is the account's part of [Treasury.Busy].
@@ -77,6 +100,8 @@ func (a *account) confirm(n uint64, f *flight) {
 	a.advance(f, request.Submitted, request.Confirmed)
 	spent := a.flights.spent(n)
 	a.flights.remove(n)
+	a.flying.add(f, -1)
+	a.rules.CountInFlight(n, -1)
 	for i := range a.unspentOutputs(f, spent) {
 		a.pool.Confirm(f.coin(i), was)
 	}
@@ -98,8 +123,10 @@ func (a *account) advance(f *flight, from, to request.Status) {
 	}
 }
 
-// resume takes note of a template that was in flight when the state was saved.
+// resume takes note of a template that was in flight when the account was saved.
 func (a *account) resume(n uint64, f *flight) {
+	a.flying.add(f, +1)
+	a.rules.CountInFlight(n, +1)
 	submitted := a.flights.isSubmitted(n)
 	if f.kind.merges() && !submitted {
 		a.backlog.merging++
@@ -135,15 +162,26 @@ func (a *account) scriptFor(k kind) []byte {
 func (a *account) save(page []byte) []byte {
 	page = a.totals.append(appendNumbers(page, uint64(a.rate)))
 	page = a.pool.Save(a.rules.Save(page))
-	return a.backlog.save(page, a.charter.Size())
+	page = appendNumbers(a.statement.Save(a.backlog.save(page)), a.woken, a.dated)
+	for _, listed := range a.listed {
+		page = codec.AppendBool(page, listed)
+	}
+	return page
 }
 
-func (a *account) load(page *codec.Reader) {
-	rate := bitcoin.ReadAmount(page)
-	a.totals.read(page)
-	a.rules.Load(page)
+func (a *account) load(s *paged.Store, g *group, n uint32, page *codec.Reader) {
+	rate, totals := bitcoin.ReadAmount(page), Totals{}
+	totals.read(page)
+	a.begin(s, g, n, rules.Load(s, spaceRules, g.charter, n, page))
 	a.pool.Load(page)
 	a.useRate(rate)
-	a.backlog.load(page, a.charter.Size())
-	a.unassigned.load()
+	a.backlog.load(page)
+	a.statement.Load(page)
+	a.totals, a.woken, a.dated = totals, page.Uvarint(), page.Uvarint()
+	for list := range a.listed {
+		a.listed[list] = page.Bool()
+	}
+	if n == 0 { // only the charter's treasury can have a predecessor
+		a.unassigned.load()
+	}
 }

@@ -7,7 +7,6 @@ import (
 
 	"quorate/internal/base/codec"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury/rules"
 )
 
 // admitGroup is how many ids are looked up together.
@@ -24,13 +23,17 @@ var (
 type look struct {
 	Input
 	batch *request.Batch
-	place int // among its block's
-	past  rules.Past
-	open  map[string]*request.Error // the ids that it has left open so far
+	place int                       // among its block's
+	open  map[openID]*request.Error // the ids that it has left open so far
 
 	taken          bool // see [account.doubt]; the next two are set
 	ledger, clocks bool // the treasury knows these as of after the batch was first seen
 	noted          bool // it is in the transcript
+}
+
+type openID struct {
+	requester int
+	id        string
 }
 
 // admitAll goes through an epoch's batches, and returns the answers that are wanted.
@@ -39,7 +42,7 @@ func (t *Treasury) admitAll(in []Input) (wanted [][]request.Answer) {
 	t.group().doubts.observe(in, t.group().epoch, t.group().feed.position)
 	for _, block := range in {
 		for place, batch := range block.Payload.Batches {
-			answers := t.account().admitBatch(&look{Input: block, batch: batch, place: place})
+			answers := t.admitBatch(&look{Input: block, batch: batch, place: place})
 			if block.Answer {
 				wanted = append(wanted, answers)
 			}
@@ -50,26 +53,19 @@ func (t *Treasury) admitAll(in []Input) (wanted [][]request.Answer) {
 }
 
 // admitBatch records a batch's new requests, and returns its answers if they are wanted.
-func (a *account) admitBatch(l *look) (answers []request.Answer) {
+func (t *Treasury) admitBatch(l *look) (answers []request.Answer) {
 	if l.Answer {
 		answers = make([]request.Answer, 0, len(l.batch.Items))
 	}
-	name, err := a.sender(l.batch)
-	if err != nil {
-		for i := range cap(answers) {
-			answers = append(answers, request.Answer{Record: request.Record{ID: l.batch.Items[i].ID}, Err: err})
-		}
-		return answers
-	}
-	requester, _ := a.rules.Number(name)
-	l.past = a.rules.Past(requester)
+	var senders senders
 	for items := range slices.Chunk(l.batch.Items, admitGroup) {
-		hashes := hashIDs(requester, items)
-		a.records.ids.Prefetch(hashes[:len(items)])
-		for i := range items {
-			reply := request.Answer{Record: request.Record{ID: items[i].ID}, Err: items[i].Invalid}
+		t.findSenders(&senders, l.batch, items, func(n uint32) *account { return t.prepare(t.wake(n), false) })
+		hashes := hashIDs(&senders, items)
+		t.group().records.ids.Prefetch(hashes[:len(items)])
+		for i, from := range senders[:len(items)] {
+			reply := request.Answer{Record: request.Record{ID: items[i].ID}, Err: cmp.Or(from.err, items[i].Invalid)}
 			if reply.Err == nil {
-				a.answer(&reply, l, hashes[i], requester, &items[i])
+				from.account.answer(&reply, l, hashes[i], from.requester, &items[i])
 			}
 			if l.Answer {
 				answers = append(answers, reply)
@@ -79,27 +75,56 @@ func (a *account) admitBatch(l *look) (answers []request.Answer) {
 	return answers
 }
 
-// sender returns the requester whose batch it is, or why the batch is passed over. Signers turn away one
-// that is not for this charter when it arrives, but a faulty one may put it in a block.
-func (a *account) sender(b *request.Batch) (string, *request.Error) {
-	if b.NamesAnother(a.charter.Fingerprint()) {
-		return "", request.ErrOtherCharter
+// A sender is the requester whose withdrawal it is, or why the withdrawal is passed over.
+type sender struct {
+	account   *account
+	requester int
+	err       *request.Error
+}
+
+type senders [admitGroup]sender
+
+// findSenders gets an account once for each run of withdrawals from it.
+func (t *Treasury) findSenders(found *senders, b *request.Batch, items []request.Withdrawal, get func(uint32) *account) {
+	foreign := t.errForeign(b)
+	for i := range items {
+		switch n := items[i].Treasury; {
+		case i > 0 && n == items[i-1].Treasury:
+			found[i] = found[i-1]
+		case foreign != nil || n >= t.Treasuries():
+			found[i] = sender{err: cmp.Or(foreign, request.ErrUnknownTreasury)}
+		default:
+			found[i] = get(n).sender(b.Key[:])
+		}
 	}
-	if a.charter.NeedsTag() && !b.Names(a.charter.Fingerprint()) {
-		return "", request.ErrNoTag
+}
+
+// errForeign returns an error for a batch that is not for this charter. Signers turn it away when it arrives,
+// but a faulty one may put it in a block.
+func (t *Treasury) errForeign(b *request.Batch) *request.Error {
+	if b.NamesAnother(t.charter.Fingerprint()) {
+		return request.ErrOtherCharter
 	}
-	name, known := a.rules.Policy().Requester(b.Key[:])
+	if t.charter.NeedsTag() && !b.Names(t.charter.Fingerprint()) {
+		return request.ErrNoTag
+	}
+	return nil
+}
+
+func (a *account) sender(key []byte) sender {
+	name, known := a.rules.Policy().Requester(key)
 	if !known {
-		return "", ErrKeyNotListed
+		return sender{err: ErrKeyNotListed}
 	}
-	return name, nil
+	requester, _ := a.rules.Number(name)
+	return sender{account: a, requester: requester}
 }
 
 // answer fills in what becomes of a valid withdrawal.
 func (a *account) answer(reply *request.Answer, l *look, hash uint64, requester int, w *request.Withdrawal) {
 	r, found := a.records.find(hash, requester, w.ID)
 	if !found {
-		r, found = a.findRenamed(&l.past, w)
+		r, found = a.findRenamed(new(a.rules.Past(requester)), w)
 	}
 	switch {
 	case found && a.inDoubt(r):
@@ -114,7 +139,7 @@ func (a *account) answer(reply *request.Answer, l *look, hash uint64, requester 
 		reply.Conflict = true
 	case a.rules.Closed():
 		reply.Err = a.errClosed()
-	case a.rules.Paused():
+	case a.paused():
 		reply.Err = errPaused
 	case a.agreed.lacksRoom():
 		reply.Err = errNoRoom
@@ -131,7 +156,7 @@ func (a *account) answer(reply *request.Answer, l *look, hash uint64, requester 
 
 // decide records a new id, or returns why it is left open.
 func (a *account) decide(l *look, hash uint64, requester int, w *request.Withdrawal) *request.Error {
-	if why := l.open[w.ID]; why != nil { // of one id twice in a batch, the first stands
+	if why := l.open[openID{requester, w.ID}]; why != nil { // of one id twice in a batch, the first stands
 		return why
 	}
 	var refusal request.Code
@@ -143,9 +168,9 @@ func (a *account) decide(l *look, hash uint64, requester int, w *request.Withdra
 	case why == nil:
 		a.record(hash, requester, l.batch.Key, w, refusal)
 	case l.open == nil:
-		l.open = map[string]*request.Error{w.ID: why}
+		l.open = map[openID]*request.Error{{requester, w.ID}: why}
 	default:
-		l.open[w.ID] = why
+		l.open[openID{requester, w.ID}] = why
 	}
 	return why
 }
@@ -168,7 +193,7 @@ func (a *account) judge(l *look, w *request.Withdrawal) (request.Code, *request.
 	}
 	g, fits := a.guardWith(b, a.rate, a.records.count+1)
 	if !fits {
-		a.backlog.timer.expire(a.charter) // or it would be left open for as long as the others gather
+		a.endGather() // or it would be left open for as long as the others gather
 		return "", errAwaitsCoins
 	}
 	a.backlog.guard = g
@@ -179,6 +204,9 @@ func (a *account) judge(l *look, w *request.Withdrawal) (request.Code, *request.
 func (a *account) record(hash uint64, requester int, key [32]byte, w *request.Withdrawal, refusal request.Code) {
 	content := a.records.add(hash, requester, key, w, refusal)
 	a.agreed.noteBytes(noteRequest, content)
+	if a.roster.count > 1 {
+		a.statement.Push(a.records.count)
+	}
 	if refusal != "" {
 		a.totals.Refused++
 		return

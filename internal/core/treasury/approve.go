@@ -1,51 +1,168 @@
 package treasury
 
-import "quorate/internal/identity/charter"
+import (
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/paged"
+	"quorate/internal/core/treasury/rules"
+	"quorate/internal/identity/charter"
+)
 
 // An epoch's time may be that of before an idle spell, and liars could then complete a change whose other
 // approvals have long expired. So a change that has its approvals is only due. It takes effect
 // once that epoch is committed, if they still count by the clocks of the votes. A pause doesn't wait.
+//
+// Each treasury has its own book of approvals and its own version, and so has the whole group.
+
+var errManyTreasuries = request.Errorf(request.CodeInvalidApproval, "change",
+	"a group with several treasuries can't hand over to a successor; retire each treasury to an address instead")
 
 // takeApprovals counts a block's approvals.
-func (a *account) takeApprovals(approvals []*charter.Approval) {
+func (t *Treasury) takeApprovals(approvals []*charter.Approval, out *Outcome) {
+	g := t.group()
 	for _, approval := range approvals {
+		change := approval.Change
+		if !t.has(change.Treasury) {
+			continue
+		}
+		book, a := t.bookOf(change.Treasury, t.wake)
 		switch {
-		case !a.rules.Approve(approval, a.agreed.market.now):
-		case approval.Change.Action == charter.Pause:
-			a.enact(approval.Change)
-		case a.rules.MakeDue(approval.Change, a.agreed.epoch, a.agreed.latest()):
-			a.agreed.note(noteDue)
+		case t.objection(change, a) != nil, !book.Approve(approval, g.market.now):
+		case change.Action == charter.Pause:
+			t.enact(change, out)
+		case book.MakeDue(change, g.epoch, g.latest()):
+			g.note(noteDue)
 		}
 	}
 }
 
+// has reports whether a number is that of a treasury, or stands for the whole group.
+func (t *Treasury) has(n uint32) bool { return n == charter.Group || n < t.Treasuries() }
+
+// bookOf returns the rules of the whole group and no account, or else those of the account that get returns.
+func (t *Treasury) bookOf(n uint32, get func(uint32) *account) (*rules.Book, *account) {
+	if n == charter.Group {
+		return t.group().roster.rules.Get(), nil
+	}
+	a := get(n)
+	return &a.rules, a
+}
+
+// objection returns why the group can't take a change, which its own book can't know. Other books may change
+// while it is due, so it is asked again then.
+func (t *Treasury) objection(change charter.Change, a *account) *request.Error {
+	if (change.Action == charter.Close || change.Action == charter.Sweep) && t.Treasuries() > 1 {
+		return errManyTreasuries
+	}
+	switch change.Action {
+	case charter.Create:
+		return t.objectionToCreate(change.Creates)
+	case charter.SetPolicy:
+		return t.objectionToWatch(int64(change.Policy.Addresses) - int64(a.rules.Policy().Addresses))
+	case charter.Sweep, charter.Retire:
+		if script, err := bitcoin.ParseAddress(t.charter.Network, change.Successor); err != nil || a.wallet.Owns(script) {
+			return request.Errorf(request.CodeInvalidApproval, "change", "a treasury can't be swept to its own address")
+		}
+	}
+	return nil
+}
+
 // enactDue follows the epoch's votes.
-func (a *account) enactDue() {
-	if a.rules.DueSince() == 0 || a.rules.DueSince() > a.agreed.committed().Epoch {
+func (t *Treasury) enactDue(book *rules.Book, out *Outcome) {
+	g := t.group()
+	if book.DueSince() == 0 || book.DueSince() > g.committed().Epoch {
 		return
 	}
-	switch change, carried := a.rules.TakeDue(a.agreed.latest()); {
-	case !carried:
-	case a.understates(change): // were its approvals left, replays of them would keep other changes from being due
-		a.rules.VoidApprovals()
-		a.agreed.note(noteVoided)
-	default:
-		a.enact(change)
+	change, carried := book.TakeDue(g.latest())
+	if !carried {
+		return
+	}
+	// Were the approvals of a change that fails left, replays of them would keep other changes from being due.
+	if _, a := t.bookOf(change.Treasury, t.wake); t.objection(change, a) != nil || a != nil && a.understates(change) {
+		book.VoidApprovals()
+		g.note(noteVoided)
+		out.amend(change.Treasury)
+		return
+	}
+	t.enact(change, out)
+}
+
+func (t *Treasury) enact(change charter.Change, out *Outcome) {
+	digest := change.Digest()
+	t.group().noteBytes(noteChange, digest[:])
+	out.amend(change.Treasury)
+	book, a := t.bookOf(change.Treasury, t.wake)
+	if a != nil {
+		watched := book.Policy().Addresses
+		if a.enact(change); book.Policy().Addresses > watched {
+			t.watch(a.number, watched, book.Policy().Addresses)
+		}
+		return
+	}
+	switch book.Enact(change); change.Action {
+	case charter.Create:
+		t.create(change.Creates, out)
+	default: // a pause or a resume concerns every treasury whose requests wait, and those are all listed
+		t.wakeFrom(soon, charter.MaxTreasuries)
+		t.wakeFrom(later, charter.MaxTreasuries)
+		for _, a := range t.awake {
+			a.holdUnlisted()
+		}
 	}
 }
 
 func (a *account) enact(change charter.Change) {
+	action := change.Action
+	if action == charter.Retire && !a.rules.Closed() {
+		action = charter.Close
+	}
 	a.watchingLimit(func() { a.rules.Enact(change) })
-	digest := change.Digest()
-	a.agreed.noteBytes(noteChange, digest[:])
-	if change.Action == charter.Cancel {
+	if action == charter.Cancel {
 		a.sift(held[:], cancelled, a.touchedBy(change))
 	}
-	if change.Action == charter.Assign {
+	if action == charter.Assign {
 		a.assign(*change.Assigns)
 	}
-	a.followChange(change.Action)
+	a.followChange(action)
 }
 
-// ChangeIsDue reports whether a change has its approvals, and awaits only the signers' votes.
-func (t *Treasury) ChangeIsDue() bool { return t.account().rules.DueSince() != 0 }
+func (out *Outcome) amend(n uint32) {
+	if n != charter.Group {
+		out.Amended = append(out.Amended, n)
+	}
+}
+
+// paused reports whether the treasury or its whole group is.
+func (a *account) paused() bool { return a.rules.Paused() || a.roster.rules.Peek().Paused() }
+
+// ChangeIsDue reports whether any change has its approvals, and awaits only the signers' votes.
+func (t *Treasury) ChangeIsDue() bool {
+	r := &t.group().roster
+	return r.sums.due > 0 || r.rules.Peek().DueSince() != 0
+}
+
+// Wants reports whether ordering an approval could change anything. It could not if the approval is for an earlier
+// version or an unknown treasury, has expired, is pointless, meets an objection or is counted already.
+func (t *Treasury) Wants(approval *charter.Approval) bool {
+	if !t.has(approval.Change.Treasury) {
+		return false
+	}
+	defer paged.Catch(&t.failed)
+	book, a := t.bookOf(approval.Change.Treasury, t.peek)
+	ahead := approval.Change.Version > book.Version()
+	return ahead || t.objection(approval.Change, a) == nil && book.Wants(approval, t.group().market.now)
+}
+
+// Objection returns why the group would ignore every approval of a change that has passed
+// [charter.Charter.CheckChange], as a [request.Error], or else nil or the disk's error.
+func (t *Treasury) Objection(change charter.Change) (err error) {
+	if !t.has(change.Treasury) {
+		return request.ErrUnknownTreasury
+	}
+	defer paged.Catch(&err)
+	_, a := t.bookOf(change.Treasury, t.peek)
+	if why := t.objection(change, a); why != nil {
+		return why
+	}
+	return nil
+}

@@ -27,10 +27,14 @@ type Preview struct {
 // Preview judges a change that has passed [charter.Charter.CheckChange]. It reads every held request.
 func (t *Treasury) Preview(change charter.Change) (p Preview, err error) {
 	defer paged.Catch(&err)
-	p.Cancelled = t.account().totals.Cancelled
+	if err := t.Objection(change); err != nil || change.Treasury == charter.Group {
+		return p, err
+	}
+	a := t.peek(change.Treasury)
+	p.Cancelled = a.totals.Cancelled
 	var largest []record
 	touched := map[string]bool{}
-	p.Sum = t.account().sumHeld(t.account().touchedBy(change), func(r record) {
+	p.Sum = a.sumHeld(a.touchedBy(change), func(r record) {
 		at, _ := slices.BinarySearchFunc(largest, r, func(a, b record) int {
 			return cmp.Or(cmp.Compare(b.amount, a.amount), cmp.Compare(a.number, b.number))
 		})
@@ -40,7 +44,7 @@ func (t *Treasury) Preview(change charter.Change) (p Preview, err error) {
 		}
 	})
 	for _, r := range largest {
-		p.Largest = append(p.Largest, t.account().describe(r, string(r.id)))
+		p.Largest = append(p.Largest, a.describe(r, string(r.id)))
 	}
 	if change.Cancels == nil {
 		return p, nil
@@ -49,7 +53,7 @@ func (t *Treasury) Preview(change charter.Change) (p Preview, err error) {
 		if touched[id] {
 			continue
 		}
-		missed, err := t.Lookup(change.Cancels.Requester, id)
+		missed, err := t.Lookup(request.Qualify(a.number, change.Cancels.Requester), id)
 		if err != nil {
 			return p, err
 		}

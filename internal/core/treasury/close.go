@@ -11,12 +11,17 @@ import (
 // A group ends in two steps, each approved by a quorum. Once it is closed it records no new id, and
 // pays what it has admitted. Its records then never change again, so a successor can begin with them
 // (inherit.go). Once that successor is named, the sweep sends it every coin, now and later.
+//
+// One treasury is retired by both steps at once, with any address in the successor's place.
 
 // maxSweeping is how many sweeps may be on their way to the ledger.
 const maxSweeping = 8
 
 // errClosed is the answer to a new id. It is not final: the successor may pay the same id.
 func (a *account) errClosed() *request.Error {
+	if a.roster.count > 1 {
+		return request.Errorf(request.CodeClosed, "", "this treasury is retired, and has not recorded the id")
+	}
 	where := "its successor, once the operators name one"
 	if address, _ := a.rules.Successor(); address != "" {
 		where = "its successor, the treasury " + address
@@ -25,10 +30,11 @@ func (a *account) errClosed() *request.Error {
 }
 
 // Handover returns the header of the group's handover file, without [Treasury.Unassigned], and how many admitted requests have yet
-// to be confirmed. The list of requests is final once the group is closed and there are none.
+// to be confirmed. The list of requests is final once the group is closed and there are none. A file holds
+// one treasury, so each further one counts as unsettled for ever.
 func (t *Treasury) Handover() (h handover.Header, unsettled uint64) {
-	h = handover.Header{Fingerprint: t.charter.Fingerprint(), Address: t.charter.Address(), Requests: t.group().records.count, Names: t.account().rules.Names()}
-	return h, t.account().backlog.waiting + t.group().flights.requests + t.account().backlog.held
+	h = handover.Header{Fingerprint: t.charter.Fingerprint(), Address: t.charter.Address(), Requests: t.group().records.count, Names: t.first().rules.Names()}
+	return h, t.first().backlog.waiting + t.group().flights.requests + t.first().backlog.held + uint64(t.Treasuries()-1)
 }
 
 // sweep sends the confirmed coins to the successor, largest first, once no request needs them. No limit
@@ -42,7 +48,7 @@ func (a *account) sweep() {
 	overhead := a.rate * (a.wallet.Frame + wallet.OutputSize(len(script)))
 	least := overhead + bitcoin.Dust(script)
 	tiny := wallet.TooSmall(1, wallet.OutputSize(len(script))) // no treasury's address is, but five may approve any
-	for !tiny && a.backlog.merging < maxSweeping && !a.flights.full() && a.pool.Inputs(least, pool.Confirmed) <= wallet.MaxInputs {
+	for !tiny && a.backlog.merging < maxSweeping && !a.full() && a.pool.Inputs(least, pool.Confirmed) <= wallet.MaxInputs {
 		inputs := make([]bitcoin.Coin, a.pool.Count(price.MinCoin(), pool.Confirmed, a.mostSwept()))
 		for i := range inputs {
 			inputs[i] = a.pool.TakeLargest(pool.Confirmed)
@@ -50,6 +56,13 @@ func (a *account) sweep() {
 		a.addTemplate(kindSweep, a.rate, nil, inputs, []bitcoin.Amount{netValue(inputs, price) - overhead})
 		a.backlog.merging++
 	}
+}
+
+// maySweepLater reports whether a closed treasury has coins that the lowest rate of its policy would let it sweep.
+func (a *account) maySweepLater() bool {
+	_, script := a.rules.Successor()
+	rate := a.rules.Policy().MinFeeRate
+	return script != nil && a.pool.WorthAt(a.wallet.Price(rate)) > rate*a.wallet.Frame
 }
 
 // mostSwept returns how many coins one transaction may sweep. None may pay more than all bitcoin, but

@@ -186,7 +186,7 @@ func (a *account) restsOnCoins(refusal request.Code, amount bitcoin.Amount) bool
 func identify(b *request.Batch) batchID {
 	text := slices.Clone(b.Key[:])
 	for _, w := range b.Items {
-		text = appendNumbers(codec.AppendBytes(codec.AppendBytes(text, w.ID), w.Script), uint64(w.Amount))
+		text = appendNumbers(codec.AppendBytes(codec.AppendBytes(text, w.ID), w.Script), uint64(w.Amount), uint64(w.Treasury))
 	}
 	sum := sha256.Sum256(text)
 	return batchID(sum[:])

@@ -112,7 +112,7 @@ func (t *Treasury) event(page eventPage, kind eventKind, number uint64) Event {
 		return Event{Deposit: new(page.deposits[number])}
 	}
 	r := t.group().records.get(number)
-	return Event{Record: t.account().describeAt(r, string(r.id), request.Status(kind))}
+	return Event{Record: t.ownerOf(r.requester).describeAt(r, string(r.id), request.Status(kind))}
 }
 
 func (f Filter) mayWant(kind eventKind) bool {

@@ -22,10 +22,10 @@ var shortOf = [reasons]request.Code{
 }
 
 // Holdup says why the next request to be planned has to wait, or returns "" if none does.
-func (t *Treasury) Holdup() string {
+func (a Account) Holdup() string {
 	for _, why := range served {
-		if t.account().backlog.lines[why].Len() > 0 {
-			return t.account().explainLine(why)
+		if a.backlog.lines[why].Len() > 0 {
+			return a.explainLine(why)
 		}
 	}
 	return ""
@@ -51,9 +51,9 @@ func (a *account) explain(r *record) string {
 
 func (a *account) explainLine(why reason) string {
 	switch {
-	case a.rules.Paused():
+	case a.paused():
 		return "the operators have paused payouts"
-	case a.flights.full():
+	case a.full():
 		return "too many transactions are unconfirmed"
 	case why == forRelease:
 		return "it waits for coins, with requests that were released from a hold"

@@ -4,14 +4,32 @@ import (
 	"fmt"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/treasury/rules"
 )
 
 // CheckLines compares the lines with what the records say, the naive way.
 func (t *Treasury) CheckLines() error {
-	a := t.account()
+	for n := range t.Treasuries() {
+		if err := t.peek(n).checkLines(); err != nil {
+			return fmt.Errorf("treasury %d: %w", n, err)
+		}
+	}
+	return nil
+}
+
+// CacheAccounts sets how many stay in memory.
+func (t *Treasury) CacheAccounts(limit int) { t.accounts.limit = limit }
+
+// CachedAccounts returns how many are in memory.
+func (t *Treasury) CachedAccounts() int { return len(t.accounts.cached) }
+
+// Woken returns how many accounts the last epoch woke, unless it was foreseen.
+func (t *Treasury) Woken() int { return len(t.awake) }
+
+func (a *account) checkLines() error {
 	waiting := map[uint64]record{}
 	for number := range a.records.count {
-		if r := a.records.get(number + 1); r.refusal == "" && r.reason() != planned && r.reason() != cancelled {
+		if r := a.records.get(number + 1); rules.TreasuryOf(r.requester) == a.number && r.refusal == "" && r.reason() != planned && r.reason() != cancelled {
 			waiting[r.number] = r
 		}
 	}

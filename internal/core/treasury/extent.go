@@ -12,6 +12,9 @@ type Extent struct{ Requests, Templates, Confirmed uint64 }
 // Extent returns that of a treasury with these totals, and so many requests.
 func (s *Totals) Extent(requests uint64) Extent { return Extent{requests, s.Templates, s.Confirmed} }
 
+// Extent returns the whole group's.
+func (t *Treasury) Extent() Extent { return t.group().roster.sums.totals.Extent(t.Requests()) }
+
 // Covers reports whether a state with this extent can come after one with the other.
 func (e Extent) Covers(earlier Extent) bool {
 	return e.Requests >= earlier.Requests && e.Templates >= earlier.Templates && e.Confirmed >= earlier.Confirmed

@@ -202,19 +202,19 @@ type Estimate struct {
 }
 
 // Estimate judges valid withdrawals as if they were sent in order, after so many requests for so much in all.
-func (t *Treasury) Estimate(items []request.Withdrawal, requests uint64, amount bitcoin.Amount) []Estimate {
-	rate, list := t.account().wantedRate(), make([]Estimate, len(items))
-	reserve := t.account().wallet.Reserve(rate)
-	ahead := t.account().backlog.claim(reserve) + amount + bitcoin.Amount(requests)*reserve
+func (a Account) Estimate(items []request.Withdrawal, requests uint64, amount bitcoin.Amount) []Estimate {
+	rate, list := a.wantedRate(), make([]Estimate, len(items))
+	reserve := a.wallet.Reserve(rate)
+	ahead := a.backlog.claim(reserve) + amount + bitcoin.Amount(requests)*reserve
 	for i := range items {
-		b := t.account().newBill(&items[i])
-		inputs := max(t.account().expectedInputs(b, ahead, rate), 1)
-		list[i] = Estimate{fees(t.account().wallet, b, rate, inputs), b.allowance, mostFees(t.account().wallet, b, rate, inputs) <= b.allowance}
+		b := a.newBill(&items[i])
+		inputs := max(a.expectedInputs(b, ahead, rate), 1)
+		list[i] = Estimate{fees(a.wallet, b, rate, inputs), b.allowance, mostFees(a.wallet, b, rate, inputs) <= b.allowance}
 		if !list[i].Allowed {
 			continue
 		}
-		if joins := requests%uint64(t.ShareUpTo()) != 0; joins { // it spends the change of the one before
-			list[i].Fee -= rate * (t.account().wallet.Frame + t.account().wallet.Own + t.account().wallet.Input)
+		if joins := requests%uint64(a.shareUpTo()) != 0; joins { // it spends the change of the one before
+			list[i].Fee -= rate * (a.wallet.Frame + a.wallet.Own + a.wallet.Input)
 		}
 		requests, ahead = requests+1, ahead+b.amount+reserve
 	}

@@ -26,7 +26,7 @@ func TestRequestsAtTheEdgeOfTheirBound(t *testing.T) {
 			}
 			for s := e.Summary(); s.Waiting+s.InFlight > 0; s = e.Summary() {
 				if e.step(); e.Epoch > 5000 {
-					t.Fatalf("it has stalled, since %s: %+v", e.Holdup(), s)
+					t.Fatalf("it has stalled, since %s: %+v", e.First().Holdup(), s)
 				}
 			}
 			if s, limit := e.Summary().Totals, e.Policy().VolumeLimit; limit > 0 && s.Paid+s.Fees > limit {
@@ -83,7 +83,7 @@ func (e *edge) act() {
 
 // withdrawUpTo sends as much of an amount as the bound allows, after so many requests for so much.
 func (e *edge) withdrawUpTo(amount bitcoin.Amount, requests uint64, sum bitcoin.Amount) bitcoin.Amount {
-	for amount > 500 && !e.Estimate([]request.Withdrawal{{Script: treasurytest.Payee, Amount: amount}}, requests, sum)[0].Allowed {
+	for amount > 500 && !e.First().Estimate([]request.Withdrawal{{Script: treasurytest.Payee, Amount: amount}}, requests, sum)[0].Allowed {
 		amount -= amount / 100
 	}
 	e.Withdraw(fmt.Sprint(e.Epoch, "-", requests), amount)

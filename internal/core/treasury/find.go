@@ -8,6 +8,7 @@ import (
 	"quorate/internal/base/codec"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/ids"
+	"quorate/internal/core/treasury/paged"
 	"quorate/internal/crypto/shalanes"
 )
 
@@ -23,16 +24,18 @@ func (t *Treasury) Expect(p *Payload) {
 	if !t.group().records.ids.OnDisk() {
 		return
 	}
+	defer paged.Catch(new(error)) // the epoch will meet it too
 	var all []uint64
+	var senders senders
 	for _, batch := range p.Batches {
-		name, known := t.account().rules.Policy().Requester(batch.Key[:])
-		requester, _ := t.account().rules.Number(name)
-		if !known {
-			continue
-		}
 		for items := range slices.Chunk(batch.Items, admitGroup) {
-			hashes := hashIDs(requester, items)
-			all = append(all, hashes[:len(items)]...)
+			t.findSenders(&senders, batch, items, t.peek)
+			hashes := hashIDs(&senders, items)
+			for i := range items {
+				if senders[i].err == nil {
+					all = append(all, hashes[i])
+				}
+			}
 		}
 	}
 	t.group().records.ids.Expect(all...)
@@ -62,9 +65,9 @@ func hashID(requester int, id string) uint64 {
 }
 
 // hashIDs is [hashID] for a group of withdrawals.
-func hashIDs(requester int, items []request.Withdrawal) (hashes [admitGroup]uint64) {
+func hashIDs(from *senders, items []request.Withdrawal) (hashes [admitGroup]uint64) {
 	var sums [admitGroup]shalanes.Hash
-	shalanes.Sum(sums[:len(items)], func(b []byte, i int) []byte { return appendID(b, requester, items[i].ID) })
+	shalanes.Sum(sums[:len(items)], func(b []byte, i int) []byte { return appendID(b, from[i].requester, items[i].ID) })
 	for i := range items {
 		hashes[i] = shortHash(sums[i])
 	}

@@ -40,8 +40,8 @@ type flight struct {
 	payee  [1]payee
 
 	kind             kind
-	requester        int
-	bitcoin.Template // never changed, since other goroutines read it
+	payer            string // the requester's qualified name
+	bitcoin.Template        // never changed, since other goroutines read it
 
 	// Room for what the usual template points to, like payee. That saves four allocations.
 	outputs [2]bitcoin.Output
@@ -156,8 +156,6 @@ func (fs *flights) get(n uint64) *flight {
 	return &p.flights[n%flightsInPage]
 }
 
-func (fs *flights) full() bool { return max(fs.count, fs.requests) >= MaxInFlight }
-
 // spent returns [flightPage.spent] for a template in flight.
 func (fs *flights) spent(n uint64) uint64 { return fs.page(n).spent[n%flightsInPage] }
 
@@ -199,7 +197,7 @@ func (f *flight) addPayees(requests []record, ids *strings.Builder) {
 		ids.Grow(max(idBytes, 1024))
 	}
 	scripts := slices.Grow(f.script[:0], scriptBytes)
-	f.requester, f.payees = requests[0].requester, slices.Grow(f.payee[:0], len(requests))
+	f.payees = slices.Grow(f.payee[:0], len(requests))
 	for i := range requests {
 		r := &requests[i]
 		ids.Write(r.id)
@@ -266,16 +264,6 @@ func (fs *flights) pagesOf(s Span) iter.Seq2[*flightPage, uint64] {
 			}
 		}
 	}
-}
-
-// allConfirmed reports whether no template from one number up to another is in flight.
-func (fs *flights) allConfirmed(from, to uint64) bool {
-	for p, members := range fs.pagesOf(Span{from, to}) {
-		if members&^p.confirmed != 0 {
-			return false
-		}
-	}
-	return true
 }
 
 // firstOwn returns the first output that can be the treasury's. That of a request can, if it is alone.

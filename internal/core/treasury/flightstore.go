@@ -3,6 +3,7 @@ package treasury
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
@@ -51,13 +52,16 @@ func (fs *flights) save(dst []byte, members int) []byte {
 	return appendSpans(dst, pages)
 }
 
-// A template is stored as its kind, sequence, lock time and requests, its inputs, and the amounts of its other outputs.
-// Only one that an earlier plan made has a lock time.
+// A template is stored as its treasury, kind, sequence, lock time and requests, its inputs, and the amounts of its other outputs.
+// Only one that an earlier plan made has a lock time. A sweep also has its script, since a later vote can name another.
 func appendTemplates(dst []byte, held []flight) []byte {
 	for i := range held {
 		f := &held[i]
-		dst = f.appendRequests(appendNumbers(dst, uint64(f.kind), uint64(f.Sequence), uint64(f.LockTime)))
+		dst = f.appendRequests(appendNumbers(dst, uint64(f.Treasury), uint64(f.kind), uint64(f.Sequence), uint64(f.LockTime)))
 		own := f.Outputs[len(f.payees):]
+		if f.kind == kindSweep {
+			dst = codec.AppendBytes(dst, own[0].Script)
+		}
 		dst = codec.AppendInt(bitcoin.AppendCoins(dst, f.Inputs), len(own))
 		for _, o := range own {
 			dst = appendNumbers(dst, uint64(o.Amount))
@@ -91,7 +95,7 @@ func (t *Treasury) loadFlights(head *codec.Reader) {
 	}
 	for n := range t.InFlight() {
 		fs.enter(fs.get(n))
-		t.account().resume(n, fs.get(n))
+		t.boxOf(fs.get(n).Treasury).Get().resume(n, fs.get(n))
 	}
 }
 
@@ -114,6 +118,7 @@ func (t *Treasury) loadFlightPage(s Span) {
 }
 
 func (t *Treasury) readTemplate(r *codec.Reader, n uint64) {
+	a := t.boxOf(uint32(r.Int(int(t.Treasuries()) - 1))).Peek()
 	k, sequence, lockTime := kind(r.Int(int(kindSweep))), uint32(r.Int(math.MaxUint32)), uint32(r.Int(math.MaxUint32))
 	var requests []record
 	var last uint64
@@ -126,8 +131,14 @@ func (t *Treasury) readTemplate(r *codec.Reader, n uint64) {
 		last += step
 		requests = append(requests, t.group().records.get(last))
 	}
-	f := t.group().flights.build(n, k, requests, bitcoin.ReadCoins(r, wallet.MaxInputs), t.account().scriptFor(k), readList(r, maxOutputs, 1, bitcoin.ReadSum))
-	f.Sequence, f.LockTime = sequence, lockTime
+	script := a.wallet.Script()
+	if k == kindSweep {
+		script = slices.Clone(r.Bytes(bitcoin.MaxScript))
+	}
+	f := t.group().flights.build(n, k, requests, bitcoin.ReadCoins(r, wallet.MaxInputs), script, readList(r, maxOutputs, 1, bitcoin.ReadSum))
+	if f.Treasury, f.Sequence, f.LockTime = a.number, sequence, lockTime; len(requests) > 0 {
+		f.payer = a.rules.Qualified(requests[0].requester)
+	}
 	t.group().flights.page(n).setTxID(int(n%flightsInPage), f.ID())
 	for vout, paid := range requests {
 		if paid.refusal != "" || paid.txid() != f.txid || paid.vout() != uint32(vout) {

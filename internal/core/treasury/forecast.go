@@ -31,8 +31,8 @@ func (a *account) admissible() bitcoin.Amount {
 }
 
 // LacksVolume reports whether the volume limit would refuse a new request at a time, or at the group's if that is later.
-func (t *Treasury) LacksVolume(amount bitcoin.Amount, at time.Time) bool {
-	return t.account().lacksForNew(amount, t.account().rules.Room(max(at.UnixMilli(), t.group().market.now))) == request.CodeVolumeLimit
+func (a Account) LacksVolume(amount bitcoin.Amount, at time.Time) bool {
+	return a.lacksForNew(amount, a.rules.Room(max(at.UnixMilli(), a.agreed.market.now))) == request.CodeVolumeLimit
 }
 
 // Overhead returns what n new requests need besides their amounts, of which least is the smallest.

@@ -63,6 +63,7 @@ func FoundFrom(kv store.KV, c *charter.Charter, coins Coins, handover io.Reader)
 			return err
 		}
 	}
+	t.enrolFirst()
 	t.dirty = true
 	if err := t.Flush(&b); err != nil {
 		return err
@@ -75,8 +76,8 @@ func (t *Treasury) importCoins(coins Coins, b *store.Batch) error {
 	digest, err := Digest(func(hash func([]bitcoin.Coin) error) error {
 		return coins(func(chunk []bitcoin.Coin) error {
 			for _, c := range chunk {
-				t.account().pool.Deposit(c)
-				t.account().totals.Opening += c.Amount
+				t.first().pool.Deposit(c)
+				t.first().totals.Opening += c.Amount
 			}
 			if count += len(chunk); t.store.Size() >= importBatch {
 				if err := t.store.Flush(b); err != nil {

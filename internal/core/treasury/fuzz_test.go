@@ -145,7 +145,7 @@ func FuzzPages(f *testing.F) {
 		check(kv.Write(&b))
 		if tr, err := treasury.Open(kv, w.Group.Charter); err == nil {
 			_, _ = tr.Lookup(requester, "1")
-			_, _, _, _ = tr.List("", request.Submitted, 0, 100)
+			_, _, _, _ = tr.First().List("", request.Submitted, 0, 100)
 			_, _, _ = tr.Events(0, tr.Cursor(), treasury.Filter{Statuses: 0xff, Deposits: true}, 1000)
 		}
 	})

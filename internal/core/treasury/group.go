@@ -7,7 +7,7 @@ import (
 )
 
 // group is the state that belongs to the signers' order, however many treasuries it serves. Requests, templates
-// and events are numbered across it. It knows nothing of an [account].
+// and events are numbered across it. It points to no [account].
 type group struct {
 	agreement
 	gate    gate
@@ -16,6 +16,7 @@ type group struct {
 	records records
 	flights flights
 	events  eventLog
+	roster  roster
 }
 
 // agreement is how far the signers have come together: the epoch, the time, and the outcomes that they have voted for.
@@ -39,15 +40,16 @@ func newGroup(s *paged.Store, c *charter.Charter) group {
 		records: newRecords(s),
 		flights: flights{store: s},
 		events:  eventLog{store: s},
+		roster:  newRoster(s, c),
 	}
 }
 
 // begin starts an epoch, and returns the templates that its votes commit.
-func (g *group) begin(epoch uint64, in []Input, moved clockWatcher) Span {
+func (g *group) begin(epoch uint64, in []Input) Span {
 	g.epoch = epoch
 	g.adoptPlan()
 	g.gate.observe(in)
-	g.observe(in, moved)
+	g.observe(in)
 	return g.countVotes(in)
 }
 

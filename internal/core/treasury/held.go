@@ -21,9 +21,7 @@ import (
 // which a quorum has seen what it gives up. One that then needs only time stays.
 func (a *account) followChange(action charter.Action) {
 	all := func(*record) bool { return true }
-	if a.rules.Paused() {
-		a.sift(served[:], forKey, func(r *record) bool { return !a.rules.Lists(r.requester, r.key()) })
-	}
+	a.holdUnlisted()
 	for _, why := range held {
 		a.backlog.lines[why].reviewAll()
 	}
@@ -36,6 +34,12 @@ func (a *account) followChange(action charter.Action) {
 	}
 }
 
+func (a *account) holdUnlisted() {
+	if a.paused() {
+		a.sift(served[:], forKey, func(r *record) bool { return !a.rules.Lists(r.requester, r.key()) })
+	}
+}
+
 func (l *line) reviewAll() { l.unseen, l.least, l.most = l.Len(), 0, 0 }
 
 // reviewing reports whether some held requests have yet to be looked at.
@@ -44,11 +48,11 @@ func (b *backlog) reviewing() bool {
 }
 
 // reviewHeld releases the held requests that can now be paid, ahead of the epoch's new ones. None holds up another.
-func (a *account) reviewHeld(coinsChanged bool) {
+func (a *account) reviewHeld(coinsChanged bool, budget uint64) {
 	if l := &a.backlog.lines[forFees]; coinsChanged && l.unseen == 0 {
 		l.reviewAll()
 	}
-	a.review(planBudget)
+	a.review(budget)
 }
 
 // review looks at up to so many held requests, in the lines whose reason may have ceased to be true. One

@@ -86,7 +86,7 @@ func TestTheRunbookDoesNotPayTheThief(t *testing.T) {
 			listKeys(w, spare)
 			decide(w, charter.Resume)
 			wantHeld(t, w, "loot", "removed its key")
-			if s := w.Summary(); merges == 0 || s.Totals.Templates != merges || s.Totals.Paid != 0 || s.Owed != 0 || w.Holdup() != "" {
+			if s := w.Summary(); merges == 0 || s.Totals.Templates != merges || s.Totals.Paid != 0 || s.Owed != 0 || w.First().Holdup() != "" {
 				t.Fatalf("after %d consolidations: %+v", merges, s)
 			}
 			if a := ask(w, "loot", loot); !a.Retry {

@@ -41,12 +41,12 @@ func (t *Treasury) inherit(file io.Reader, b *store.Batch) error {
 	if err != nil {
 		return err
 	}
-	if err := t.account().rules.Inherit(in.Names); err != nil {
+	if err := t.first().rules.Inherit(in.Names); err != nil {
 		return err
 	}
-	t.account().unassigned.inherit(in.Unassigned)
+	t.first().unassigned.inherit(in.Unassigned)
 	got, err := in.Each(func(r *request.Record) error {
-		if err := t.account().inheritRecord(r); err != nil || r.Number%inheritBatch != 0 {
+		if err := t.first().inheritRecord(r); err != nil || r.Number%inheritBatch != 0 {
 			return err
 		}
 		t.group().records.save()

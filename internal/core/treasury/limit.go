@@ -53,8 +53,8 @@ func (a *account) addedExposure(amount bitcoin.Amount) bitcoin.Amount {
 // followOutflow ends an epoch's planning. What it spent counts for a window from when the ledger confirms it. A mempool
 // can be lost, and its payments then leave later.
 func (a *account) followOutflow() {
-	a.rules.AwaitLedger(a.agreed.epoch, a.flights.next)
-	if a.rules.InLedger(a.agreed.epoch, a.flights.allConfirmed) {
+	a.rules.AwaitLedger(a.agreed.epoch, a.flights.next, a.flying.templates)
+	if a.rules.InLedger(a.agreed.epoch) {
 		a.agreed.note(noteOutflow)
 	}
 }

@@ -25,6 +25,8 @@ type market struct {
 	full   []bool           // likewise; see room.go
 	now    int64            // the treasury's time, in Unix milliseconds
 	advice bitcoin.Amount   // the median rate, or 0 until enough have given one
+
+	setBacks []setBack `state:"shared"` // oldest first
 }
 
 func newMarket(members int) market {
@@ -35,11 +37,42 @@ func newMarket(members int) market {
 
 func (m *market) silent(member int, epoch uint64) bool { return epoch-m.heard[member] >= silentEpochs }
 
-// A clockWatcher is shown every member's last reading, and one member's next.
-type clockWatcher = func(clocks rules.Clocks, member int, to int64)
+// A setBack is a member's clock going back. Were every treasury told at once, a liar's clock could wake them all in
+// each epoch. So the group keeps each member's last few, and a treasury reads them when it is next woken.
+type setBack struct {
+	epoch  uint64
+	member int
+	to     int64
+	clocks rules.Clocks // every member's reading until then
+}
+
+const keptSetBacks = 4
+
+func (m *market) noteSetBack(epoch uint64, member int, to int64) {
+	list, later := append(slices.Clone(m.setBacks), setBack{epoch, member, to, slices.Clone(m.clocks)}), 0
+	for i, s := range slices.Backward(list) {
+		if s.member != member {
+			continue
+		}
+		if later++; later > keptSetBacks {
+			list = slices.Delete(list, i, i+1)
+			break
+		}
+	}
+	m.setBacks = list
+}
+
+// followSetBacks tells the rules of those since the account was last woken.
+func (a *account) followSetBacks() {
+	for _, s := range a.agreed.market.setBacks {
+		if s.epoch > a.woken && a.rules.CountsVolume() {
+			a.rules.SetBack(s.clocks, s.member, s.to)
+		}
+	}
+}
 
 // observe takes in an epoch's clocks and rates.
-func (g *agreement) observe(in []Input, moved clockWatcher) {
+func (g *agreement) observe(in []Input) {
 	m, c := &g.market, g.charter
 	votes := append(make([]uint64, 0, charter.MaxSize), g.chain.votes...)
 	for _, block := range in {
@@ -48,7 +81,9 @@ func (g *agreement) observe(in []Input, moved clockWatcher) {
 		if block.Payload.Vote.Epoch < votes[block.Author] {
 			continue
 		}
-		moved(m.clocks, block.Author, block.Payload.Clock)
+		if rules.IsSetBack(m.clocks[block.Author], block.Payload.Clock) {
+			m.noteSetBack(g.epoch, block.Author, block.Payload.Clock)
+		}
 		votes[block.Author], m.clocks[block.Author] = block.Payload.Vote.Epoch, block.Payload.Clock
 		m.rates[block.Author], m.full[block.Author] = max(block.Payload.FeeRate, 0), block.Payload.Full
 	}
@@ -119,10 +154,19 @@ func (g *agreement) voted(member int) bool { return g.chain.votes[member] >= g.c
 // advanceRules tells the rules of the epoch's time.
 func (a *account) advanceRules() {
 	a.rules.LimitGrace(a.agreed.market.now)
+	if a.rules.AwaitsVotes() {
+		a.dated = a.agreed.committed().Epoch
+	}
 	if a.rules.CountsVolume() {
 		heard := func(member int) bool { return !a.agreed.market.silent(member, a.agreed.epoch) }
 		a.rules.AdvanceBy(a.agreed.votersTime(), a.agreed.committed().Epoch, a.agreed.clocksOf(a.agreed.voted), a.agreed.clocksOf(heard))
 	}
+}
+
+// awaitsClock reports whether a member has yet to vote since some volume was dated. Its clock may turn out to be slow,
+// and must then count from its return.
+func (a *account) awaitsClock() bool {
+	return a.rules.CountsVolume() && slices.Min(a.agreed.chain.votes) < a.dated
 }
 
 func (g *agreement) clocksOf(counts func(member int) bool) rules.Clocks {
@@ -142,7 +186,14 @@ func (m *market) append(dst []byte) []byte {
 	for i := range m.clocks {
 		dst = codec.AppendBool(appendNumbers(dst, m.heard[i], uint64(m.clocks[i]), uint64(m.rates[i])), m.full[i])
 	}
-	return appendNumbers(dst, uint64(m.now), uint64(m.advice))
+	dst = codec.AppendInt(appendNumbers(dst, uint64(m.now), uint64(m.advice)), len(m.setBacks))
+	for _, s := range m.setBacks {
+		dst = appendNumbers(dst, s.epoch, uint64(s.member), uint64(s.to))
+		for _, clock := range s.clocks {
+			dst = appendNumbers(dst, uint64(clock))
+		}
+	}
+	return dst
 }
 
 func (m *market) read(r *codec.Reader) {
@@ -150,6 +201,13 @@ func (m *market) read(r *codec.Reader) {
 		m.heard[i], m.clocks[i], m.rates[i], m.full[i] = r.Uvarint(), int64(r.Uvarint()), bitcoin.Amount(r.Uvarint()), r.Bool()
 	}
 	m.now, m.advice = int64(r.Uvarint()), bitcoin.Amount(r.Uvarint())
+	m.setBacks = readList(r, keptSetBacks*len(m.clocks), 1, func(r *codec.Reader) setBack {
+		s := setBack{epoch: r.Uvarint(), member: r.Int(len(m.clocks) - 1), to: int64(r.Uvarint())}
+		for range m.clocks {
+			s.clocks = append(s.clocks, int64(r.Uvarint()))
+		}
+		return s
+	})
 }
 
 func appendNumbers(dst []byte, numbers ...uint64) []byte {

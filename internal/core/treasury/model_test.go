@@ -319,7 +319,7 @@ func list(t *testing.T, tr *treasury.Treasury, status request.Status) (ids []str
 	for after, more := uint64(0), true; more; {
 		var page []request.Record
 		var err error
-		if page, after, more, err = tr.List("", status, after, 100); err != nil {
+		if page, after, more, err = tr.First().List("", status, after, 100); err != nil {
 			t.Fatal(err)
 		}
 		for _, r := range page {

@@ -26,7 +26,7 @@ func (a *account) letOvertake(first *record, rate bitcoin.Amount, p *pass) {
 	q.Push(q.Pop())
 	for range q.Len() - 1 {
 		r := a.records.get(q.Pop())
-		if p.budget > 0 && !a.flights.full() && a.mayOvertake(&r, first, rate) && a.offer(&r, 1, p) == payNow {
+		if p.budget > 0 && !a.full() && a.mayOvertake(&r, first, rate) && a.offer(&r, 1, p) == payNow {
 			b.overtaken += r.amount
 			p.budget--
 		} else {

@@ -60,8 +60,10 @@ func netValue(coins []bitcoin.Coin, price pool.Price) (net bitcoin.Amount) {
 // A template is for ever, so one that the ledger could reject stops the program instead.
 func (a *account) addTemplate(k kind, rate bitcoin.Amount, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) {
 	f, n := a.flights.add(k, requests, inputs, a.scriptFor(k), own)
-	if k == kindPayment {
-		f.Sequence = a.tagOf(requests)
+	f.Treasury = a.number
+	if a.flying.add(f, +1); k == kindPayment {
+		f.payer = a.rules.Qualified(requests[0].requester)
+		f.Sequence = a.tagOf(f.payer, requests)
 	}
 	spent, kept := netValue(inputs, pool.Price{}), bitcoin.Amount(0)
 	for _, amount := range a.unspentOutputs(f, 0) {
@@ -89,9 +91,9 @@ func (a *account) addTemplate(k kind, rate bitcoin.Amount, requests []record, in
 }
 
 // tagOf returns the sequence that ties a payment's transaction to its ids.
-func (a *account) tagOf(requests []record) uint32 {
+func (a *account) tagOf(payer string, requests []record) uint32 {
 	var room [256]byte
-	subject := tag.Of(room[:], a.rules.Name(requests[0].requester))
+	subject := tag.Of(room[:], payer)
 	for i := range requests {
 		subject = subject.Add(requests[i].id)
 	}

@@ -13,7 +13,7 @@ import (
 const (
 	// planBudget is about how many requests and inputs one epoch handles.
 	planBudget = 4096
-	// MaxInFlight is how many templates, and how many requests in them, may be unconfirmed. Beyond it, requests wait on disk.
+	// MaxInFlight is how many of a treasury's templates, and how many requests in them, may be unconfirmed. Beyond it, requests wait on disk.
 	MaxInFlight = 1 << 20
 	// patience is for how many epochs others may take the coins that a request is waiting for.
 	patience = 64
@@ -23,13 +23,23 @@ const (
 	manyInputs = 8
 )
 
-// A pass is one epoch's planning. The next reuses its memory.
+// A pass is one epoch's planning for one treasury. The next reuses its memory.
 type pass struct {
-	budget  int
-	open    payment
-	awaited bitcoin.Amount // the most that a line's first request is waiting for
-	ceiling bitcoin.Amount // keeps payments off the coins that a consolidation is gathering
-	taken   []record       // new requests that are out of their queue
+	share, budget int // what it began with, and what is left
+	open          payment
+	awaited       bitcoin.Amount // the most that a line's first request is waiting for
+	ceiling       bitcoin.Amount // keeps payments off the coins that a consolidation is gathering
+	taken         []record       // new requests that are out of their queue
+}
+
+func (p *pass) begin(share int) {
+	*p = pass{share: share, budget: share, ceiling: pool.NoCeiling, open: payment{requests: p.open.requests[:0]}, taken: p.taken}
+}
+
+// full reports whether the treasury has as much in flight as it may. That is as much as the group still has room for, out of twice
+// [MaxInFlight]. So however many treasuries flood, they leave room for one that has less in flight.
+func (a *account) full() bool {
+	return max(a.flying.templates+a.flights.count, a.flying.requests+a.flights.requests) >= 2*MaxInFlight
 }
 
 // plan serves the lines, those that have waited longest first.
@@ -40,10 +50,9 @@ type pass struct {
 func (a *account) plan(p *pass) {
 	b := &a.backlog
 	defer a.setTimer()
-	if b.more = false; a.rules.Paused() {
+	if b.more = false; a.paused() {
 		return
 	}
-	*p = pass{budget: planBudget, ceiling: pool.NoCeiling, open: payment{requests: p.open.requests[:0]}, taken: p.taken}
 	for _, l := range served {
 		switch {
 		case l != forTurn:
@@ -110,7 +119,7 @@ func (a *account) serveNew(p *pass) {
 
 // mayGoOn reports whether a pass may try one more request, and charges it for that.
 func (a *account) mayGoOn(p *pass) bool {
-	if a.flights.full() {
+	if a.full() {
 		return false
 	}
 	p.budget--

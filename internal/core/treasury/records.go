@@ -3,7 +3,6 @@ package treasury
 import (
 	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
 
 	"quorate/internal/base/bitcoin"
@@ -11,6 +10,7 @@ import (
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/ids"
 	"quorate/internal/core/treasury/paged"
+	"quorate/internal/core/treasury/rules"
 )
 
 const (
@@ -137,7 +137,7 @@ func (rs *records) get(number uint64) record {
 
 // checkRecord reads past a record from the disk, and fails unless [records.get] can read it.
 func checkRecord(r *codec.Reader) {
-	r.Int(math.MaxInt32)
+	r.Int(rules.MaxRequester)
 	r.Bytes(request.MaxID)
 	r.Bytes(bitcoin.MaxScript)
 	bitcoin.ReadAmount(r)

@@ -71,7 +71,7 @@ func readAround(t *testing.T, w *treasury.Treasury, turn int) []any {
 	}
 	events, _, err := w.Events(w.Cursor()-w.Cursor()/uint64(1+turn%40), w.Cursor(), treasury.Filter{Statuses: 0xff, Deposits: true}, 50)
 	check(err)
-	listed, _, _, err := w.List("", request.Status(turn%3), w.Requests()/uint64(1+turn%5), 20)
+	listed, _, _, err := w.First().List("", request.Status(turn%3), w.Requests()/uint64(1+turn%5), 20)
 	check(err)
 	return []any{events, listed, w.Summary()}
 }

@@ -80,7 +80,7 @@ func (a *account) lookUpRenamed(requester int, id string) request.Record {
 	if found {
 		return a.describe(own, id)
 	}
-	unknown := request.Record{Requester: a.rules.Name(requester), ID: id}
+	unknown := request.Record{Requester: a.rules.Qualified(requester), ID: id}
 	if len(possible) > 0 {
 		unknown.Ambiguous = errAmbiguous
 	}

@@ -148,12 +148,12 @@ func (t *Treasury) applyEntry(entry *Report, out *Outcome) (events int) {
 				continue
 			}
 			events += max(len(f.payees)-1, 0)
-			t.account().confirm(n, f)
+			t.wake(f.Treasury).confirm(n, f)
 			out.Confirmed = AddToSpans(out.Confirmed, n)
 		}
 	}
 	for c := range entry.Deposits.All() {
-		t.account().deposit(c)
+		t.wake(0).deposit(c)
 	}
 	out.Entries = append(out.Entries, applied)
 	return events + entry.Deposits.Len()
@@ -183,7 +183,8 @@ func (t *Treasury) noteSubmitted(author int, spans []Span) {
 // followVotes makes known that templates are committed, and acts on the reports that were waiting for that.
 func (t *Treasury) followVotes(s Span) {
 	for n := s.From; n < s.To; n++ {
-		t.account().commit(t.group().flights.get(n))
+		f := t.group().flights.get(n)
+		t.wake(f.Treasury).commit(f)
 	}
 	for p, members := range t.group().flights.pagesOf(s) {
 		t.submitVouched(p, members)
@@ -195,9 +196,10 @@ func (t *Treasury) submitVouched(p *flightPage, members uint64) {
 	members &= p.members(Span{0, t.Committed().Templates}) & p.seenBy(t.charter.WeakQuorum())
 	for ; members != 0; members &= members - 1 {
 		i := bits.TrailingZeros64(members)
+		a := t.wake(p.flights[i].Treasury) // first: see [accounts.parked]
 		t.group().flights.change(p)
 		p.submitted |= 1 << i
-		t.account().submit(p.first+uint64(i), &p.flights[i])
+		a.submit(p.first+uint64(i), &p.flights[i])
 	}
 }
 

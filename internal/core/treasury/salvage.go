@@ -23,7 +23,7 @@ func (t *Treasury) Remains() Remains { return Remains{t} }
 // NoRemains stands for a signer that has lost its state. The store must be empty.
 func NoRemains(empty store.KV, c *charter.Charter) Remains {
 	t := newTreasury(empty, c)
-	t.account().rules.TraceAncestors()
+	t.first().rules.TraceAncestors()
 	return t.Remains()
 }
 
@@ -31,28 +31,31 @@ func NoRemains(empty store.KV, c *charter.Charter) Remains {
 func (r Remains) Charter() *charter.Charter { return r.t.charter }
 
 // Policy returns the last one that the signer knew of. The group may have changed it since.
-func (r Remains) Policy() *charter.Policy { return r.t.account().rules.Policy() }
+func (r Remains) Policy() *charter.Policy { return r.t.first().rules.Policy() }
 
 // Requests returns how many requests are recorded. They are numbered from 1.
 func (r Remains) Requests() uint64 { return r.t.group().records.count }
 
 // Knows reports whether a policy has ever listed the requester.
 func (r Remains) Knows(requester string) bool {
-	_, known := r.t.account().rules.Number(requester)
+	_, known := r.t.first().rules.Number(requester)
 	return known
 }
 
 // Requesters returns the names that it knows.
-func (r Remains) Requesters() []string { return r.t.account().rules.Requesters() }
+func (r Remains) Requesters() []string { return r.t.first().rules.Requesters() }
 
 // AddRequester makes known one that the group listed after this state.
-func (r Remains) AddRequester(name string) { r.t.account().rules.AddName(name) }
+func (r Remains) AddRequester(name string) { r.t.first().rules.AddName(name) }
 
 // Header returns that of a handover with so many requests: the recorded ones, and then the forgotten.
 func (r Remains) Header(requests uint64) (h handover.Header, err error) {
 	defer paged.Catch(&err)
+	if r.t.Treasuries() > 1 {
+		return h, errors.New("the ids of a group with several treasuries can't be salvaged")
+	}
 	h, _ = r.t.Handover()
-	h.Requests, h.Names, h.Unassigned = requests, r.t.account().rules.AppendNames(nil), r.t.account().unassigned.all()
+	h.Requests, h.Names, h.Unassigned = requests, r.t.first().rules.AppendNames(nil), r.t.first().unassigned.all()
 	return h, nil
 }
 
@@ -88,12 +91,13 @@ func (r Remains) CheckNames(h handover.Header) error {
 func (r Remains) Request(number uint64) (found request.Record, err error) {
 	defer paged.Catch(&err)
 	stored := r.t.group().records.get(number)
-	if r.t.account().status(stored) == request.Refused {
-		return r.t.account().describe(stored, string(stored.id)), nil
+	a := r.t.ownerOf(stored.requester)
+	if a.status(stored) == request.Refused {
+		return a.describe(stored, string(stored.id)), nil
 	}
-	found = r.t.account().describeAt(stored, string(stored.id), request.Received)
+	found = a.describeAt(stored, string(stored.id), request.Received)
 	if stored.reason() == planned {
-		if found.TxID, found.Vout = stored.txid(), stored.vout(); r.t.account().inherited(stored) {
+		if found.TxID, found.Vout = stored.txid(), stored.vout(); a.inherited(stored) {
 			found.Status = request.Confirmed
 		}
 	}
@@ -106,17 +110,17 @@ func (r Remains) Position() uint64 { return r.t.Position() }
 // Confirmed reports whether the signer had seen a recorded request's payment on the ledger.
 func (r Remains) Confirmed(number uint64) (_ bool, err error) {
 	defer paged.Catch(&err)
-	return r.t.account().status(r.t.group().records.get(number)) == request.Confirmed, nil
+	return r.t.first().status(r.t.group().records.get(number)) == request.Confirmed, nil
 }
 
 // Number returns that of the request which a retry of sent would find, or 0. Its requester must be known.
 func (r Remains) Number(sent *request.Record) (number uint64, err error) {
 	defer paged.Catch(&err)
-	requester, _ := r.t.account().rules.Number(sent.Requester)
+	requester, _ := r.t.first().rules.Number(sent.Requester)
 	if own, found := r.t.group().records.find(hashID(requester, sent.ID), requester, sent.ID); found {
 		return own.number, nil
 	}
-	own, _, possible := r.t.account().searchPast(new(r.t.account().rules.Past(requester)), sent.ID)
+	own, _, possible := r.t.first().searchPast(new(r.t.first().rules.Past(requester)), sent.ID)
 	for _, old := range possible {
 		if old.asks(&request.Withdrawal{Script: sent.Script, Amount: sent.Amount}) {
 			return old.number, nil

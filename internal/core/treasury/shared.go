@@ -2,13 +2,11 @@ package treasury
 
 import (
 	"cmp"
-	"math/bits"
 	"slices"
 	"time"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
-	"quorate/internal/identity/charter"
 )
 
 // Under a policy that shares transactions, new requests gather until there are enough for one, or
@@ -18,11 +16,11 @@ import (
 // A transaction pays for one requester only. So signers can go on sharing their work among
 // requesters, and no requester's payment hangs on another's.
 
-// sharedBudget is about how many new requests one epoch puts in shared transactions.
-const sharedBudget = 4 * planBudget
+// sharedGain is how many times its budget of new requests a pass puts in shared transactions.
+const sharedGain = 4
 
 // ShareUpTo returns the most requests that a template may pay.
-func (t *Treasury) ShareUpTo() int { return t.account().shareUpTo() }
+func (a Account) ShareUpTo() int { return a.shareUpTo() }
 
 func (a *account) shareUpTo() int { return max(a.rules.Policy().ShareUpTo, 1) }
 
@@ -58,21 +56,21 @@ func (a *account) serveGathered(p *pass) {
 	b, most := &a.backlog, uint64(a.shareUpTo())
 	q := &b.lines[forTurn]
 	due := q.Len()
-	if a.rules.Policy().ShareWait > 0 && !b.timer.expired(a.charter) {
+	if a.rules.Policy().ShareWait > 0 && !b.gather.over {
 		due -= due % most
 	}
-	if a.flights.full() || due == 0 {
+	if a.full() || due == 0 {
 		return
 	}
 	if p.budget <= 0 {
 		b.more = true
 		return
 	}
-	requests := a.takeNew(min(due, sharedBudget-sharedBudget%most), p)
+	requests := a.takeNew(min(due, max(uint64(sharedGain*p.share)/most, 1)*most), p)
 	b.more = b.more || uint64(len(requests)) < due
 	unpaid := requests[:0]
 	for i := range requests {
-		if p.budget <= 0 || a.flights.full() || a.offer(&requests[i], int(most), p) != payNow {
+		if p.budget <= 0 || a.full() || a.offer(&requests[i], int(most), p) != payNow {
 			unpaid = append(unpaid, requests[i])
 		}
 		if len(p.open.requests) < 2 { // to join a payment costs next to nothing
@@ -108,95 +106,46 @@ func (a *account) takeNew(n uint64, p *pass) []record {
 	return requests
 }
 
-// A timer tells when the oldest new request has waited long enough. The group's time won't do: it
-// stands still while the group is idle, and wrong clocks can hold it. So each member times the wait by
-// its own clock, however that is set, and makes a block when it is over. See [Treasury.GatherEnds].
-type timer struct {
-	last          uint64 // the newest request when it was set, or 0 if it is not set
-	started, over uint32 // sets of members
-	since         [charter.MaxSize]int64
+// gather is an account's side of its [timer]. The zero value is none.
+type gather struct {
+	last uint64 // the newest request when it was set
+	wait time.Duration
+	over bool
 }
 
-func (w *timer) expired(c *charter.Charter) bool { return bits.OnesCount32(w.over) >= c.WeakQuorum() }
-
-func (w *timer) expire(c *charter.Charter) {
-	if w.last != 0 {
-		w.over = 1<<c.Size() - 1
-	}
-}
-
-// waited reports whether a member's wait is over at a reading of its clock. Setting that back ends it.
-func (w *timer) waited(member int, clock int64, wait time.Duration) bool {
-	return uint64(clock-w.since[member]) >= uint64(wait.Milliseconds())
-}
-
-// runTimer takes in an epoch's clocks. Those of the epoch that set the timer don't count, since they
-// may be from before an idle spell.
-func (a *account) runTimer(in []Input) {
-	w := &a.backlog.timer
-	if w.last == 0 {
-		return
-	}
-	for _, block := range in {
-		member, clock := block.Author, block.Payload.Clock
-		if w.started>>member&1 == 0 {
-			w.started, w.since[member] = w.started|1<<member, clock
-		} else if w.waited(member, clock, a.rules.Policy().ShareWait) {
-			w.over |= 1 << member
-		}
-	}
-}
-
-// setTimer starts the timer afresh once all the requests that it was set for have been served.
+// setTimer starts the timer afresh once all the requests that it was set for have been served, or if the policy
+// has another wait.
 func (a *account) setTimer() {
-	w, q := &a.backlog.timer, &a.backlog.lines[forTurn]
-	if q.Len() == 0 || a.shareUpTo() == 1 || a.rules.Policy().ShareWait == 0 {
-		*w = timer{}
-	} else if q.Peek() > w.last {
-		*w = timer{last: a.records.count}
+	g, q, wait := &a.backlog.gather, &a.backlog.lines[forTurn], a.rules.Policy().ShareWait
+	if q.Len() == 0 || a.shareUpTo() == 1 || wait == 0 {
+		a.endGather()
+		*g = gather{}
+	} else if q.Peek() > g.last || wait != g.wait && !g.over {
+		*g = gather{last: a.records.count, wait: wait}
+		a.roster.timers.set(setting{a.number, a.agreed.epoch}, wait)
+	}
+}
+
+func (a *account) endGather() {
+	if g := &a.backlog.gather; g.last != 0 && !g.over {
+		g.over = true
+		a.roster.timers.stop(a.number)
 	}
 }
 
 // gathering returns how many new requests wait only for others to share their transaction.
 func (a *account) gathering() uint64 {
-	w, n := &a.backlog.timer, a.backlog.lines[forTurn].Len()
-	if w.last == 0 || w.expired(a.charter) || n >= uint64(a.shareUpTo()) {
+	g, n := &a.backlog.gather, a.backlog.lines[forTurn].Len()
+	if g.last == 0 || g.over || n >= uint64(a.shareUpTo()) {
 		return 0
 	}
 	return n
 }
 
-// GatherEnds reports whether requests are waiting for a block from a member, to say that they have
-// gathered for long enough. It returns when that block is due, by the member's clock, which reads now.
-func (t *Treasury) GatherEnds(member int, now time.Time) (time.Time, bool) {
-	w, wait := &t.account().backlog.timer, t.account().rules.Policy().ShareWait
-	switch {
-	case t.account().gathering() == 0 || w.over>>member&1 == 1:
-		return now, false
-	case w.started>>member&1 == 0 || w.waited(member, now.UnixMilli(), wait):
-		return now, true
-	}
-	return time.UnixMilli(w.since[member]).Add(wait), true
+func (g *gather) append(dst []byte) []byte {
+	return codec.AppendBool(appendNumbers(dst, g.last, uint64(g.wait)), g.over)
 }
 
-func (w *timer) append(dst []byte, members int) []byte {
-	if w.last == 0 {
-		return appendNumbers(dst, 0)
-	}
-	dst = appendNumbers(dst, w.last, uint64(w.started), uint64(w.over))
-	for _, clock := range w.since[:members] {
-		dst = appendNumbers(dst, uint64(clock))
-	}
-	return dst
-}
-
-func (w *timer) read(r *codec.Reader, members int) {
-	w.last = r.Uvarint()
-	if w.last == 0 {
-		return
-	}
-	w.started, w.over = uint32(r.Int(1<<members-1)), uint32(r.Int(1<<members-1))
-	for member := range members {
-		w.since[member] = int64(r.Uvarint())
-	}
+func (g *gather) read(r *codec.Reader) {
+	*g = gather{r.Uvarint(), time.Duration(r.Uvarint()), r.Bool()}
 }

@@ -113,8 +113,8 @@ func TestRequestsGatherUntilTheCountOrTheWait(t *testing.T) {
 	w := newWorld(sharing(3, wait*treasurytest.EpochMillis*time.Millisecond))
 	withdrawMany(w, 2, 5000)
 	wantPlanned(t, w, w.Step(), "[]")
-	if r := must(w.Request(1)); r.Waiting == "" || w.Holdup() != "" || w.Waiting() != 0 {
-		t.Errorf("%+v, held up by %q", r, w.Holdup())
+	if r := must(w.Request(1)); r.Waiting == "" || w.First().Holdup() != "" || w.Waiting() != 0 {
+		t.Errorf("%+v, held up by %q", r, w.First().Holdup())
 	}
 	withdrawMany(w, 3, 5000)
 	wantPlanned(t, w, w.Step(), "[[1 2 3]]")

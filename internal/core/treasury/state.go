@@ -7,7 +7,7 @@ import (
 	"quorate/internal/base/codec"
 	"quorate/internal/base/store"
 	"quorate/internal/core/treasury/paged"
-	"quorate/internal/core/treasury/wallet"
+	"quorate/internal/core/treasury/rules"
 	"quorate/internal/identity/charter"
 )
 
@@ -28,13 +28,12 @@ const (
 	spaceIDs
 	spaceRecords
 	spaceAccounts // a page of small state for each
+	spaceRoster
+	spaceStatements
 	spaceEnd
 )
 
-var (
-	headKey    = paged.Key{Space: spaceHead}
-	accountKey = paged.Key{Space: spaceAccounts}
-)
+var headKey = paged.Key{Space: spaceHead}
 
 // Errors of [Open] and [Found].
 var (
@@ -45,18 +44,24 @@ var (
 
 // newTreasury returns the state before any coin or epoch.
 func newTreasury(kv store.KV, c *charter.Charter) *Treasury {
-	s := paged.New(kv)
-	t := &Treasury{charter: c, store: s, groupBox: paged.NewBox[group](s), accountBox: paged.NewBox[account](s)}
-	*t.group() = newGroup(s, c)
-	*t.account() = newAccount(s, t.group(), wallet.New(c.Wallet()))
+	t := withoutAccounts(kv, c)
+	t.accounts.cached[0] = &cachedAccount{Box: paged.NewBox[account](t.store)}
+	t.first().begin(t.store, t.group(), 0, rules.New(t.store, spaceRules, c))
 	return t
 }
 
-// Open resumes the treasury that kv holds. It reads the templates in flight, and nothing that grows
-// with the number of coins or of past requests.
+func withoutAccounts(kv store.KV, c *charter.Charter) *Treasury {
+	s := paged.New(kv)
+	t := &Treasury{charter: c, store: s, groupBox: paged.NewBox[group](s), accounts: newAccounts()}
+	*t.group() = newGroup(s, c)
+	return t
+}
+
+// Open resumes the treasury that kv holds. It reads the templates in flight and their treasuries, and nothing that
+// grows with the number of other treasuries, of coins or of past requests.
 func Open(kv store.KV, c *charter.Charter) (_ *Treasury, err error) {
 	defer paged.Catch(&err)
-	t := newTreasury(kv, c)
+	t := withoutAccounts(kv, c)
 	head := t.store.Find(headKey)
 	if head == nil {
 		return nil, ErrNotFounded
@@ -69,7 +74,13 @@ func Open(kv store.KV, c *charter.Charter) (_ *Treasury, err error) {
 		return nil, err
 	}
 	t.group().load(r)
-	t.store.Read(accountKey, t.account().load)
+	t.accounts.flushed = t.group().epoch
+	t.boxOf(0)
+	if page := t.store.Find(rosterKey); page != nil {
+		paged.Decode(rosterKey, page, func(r *codec.Reader) { t.group().roster.load(t.store, c, r) })
+	} else {
+		t.enrolFirst()
+	}
 	t.loadFlights(r)
 	if err := r.Close(); err != nil {
 		paged.Corrupt("the head page: %v", err)
@@ -105,6 +116,7 @@ func (t *Treasury) Flush(extra *store.Batch) error {
 		extra = new(store.Batch)
 	}
 	t.failed = t.store.Flush(extra)
+	t.trimAccounts()
 	return t.failed
 }
 
@@ -112,8 +124,9 @@ func (t *Treasury) save() {
 	fingerprint := t.charter.Fingerprint()
 	head := append(appendNumbers(make([]byte, 0, 1024), formatVersion), fingerprint[:]...)
 	t.store.Set(headKey, t.group().save(head))
-	t.store.Set(accountKey, t.account().save(nil))
-	if t.dirty = false; t.group().flights.count == 0 && t.account().backlog.waiting == 0 {
+	t.store.Set(rosterKey, t.group().roster.save(nil, t.charter.Size()))
+	t.saveAccounts()
+	if t.dirty = false; t.group().flights.count == 0 && t.group().roster.sums.waiting == 0 {
 		t.shrink()
 	}
 }
@@ -121,6 +134,6 @@ func (t *Treasury) save() {
 // shrink frees what only a busy treasury needs, since a process may hold hundreds of quiet ones.
 func (t *Treasury) shrink() {
 	t.group().records.keepNewest()
-	t.pass = pass{}
+	t.pass, t.awake = pass{}, nil
 	t.byID, t.group().transcript, t.foreseen = txidIndex{}, nil, foreseen{}
 }

@@ -170,7 +170,7 @@ func TestHeldRequestsAreHandedOverUnpaid(t *testing.T) {
 	enact(w, charter.Change{Action: charter.SetPolicy, Policy: &w.Group.Charter.Policy})
 	for _, g := range []*treasurytest.World{w, next} {
 		g.Settle(1000)
-		listed, _, _, err := g.List("", request.Received, 0, 10)
+		listed, _, _, err := g.First().List("", request.Received, 0, 10)
 		if a := answer(g, "stolen", 5000); err != nil || len(listed) != 1 || !a.Retry || a.Status != request.Received || !strings.Contains(a.Waiting, "never be paid") {
 			t.Fatalf("with the key listed again: %+v, in the list %+v, %v", a, listed, err)
 		}

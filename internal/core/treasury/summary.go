@@ -83,19 +83,19 @@ type Summary struct {
 }
 
 // Summary returns the treasury's figures, without reading the disk.
-func (t *Treasury) Summary() Summary {
-	coins, available := t.account().pool.Total(pool.Confirmed)
-	_, all := t.account().pool.Total(pool.Planned)
-	b := &t.account().backlog
+func (a Account) Summary() Summary {
+	coins, available := a.pool.Total(pool.Confirmed)
+	_, all := a.pool.Total(pool.Planned)
+	b := &a.backlog
 	unowed := b.lines[givenUp].amount
 	for _, why := range held {
 		unowed += b.lines[why].amount
 	}
 	return Summary{
-		Epoch: t.group().epoch, Position: t.group().feed.position, Cursor: t.group().events.count, Time: t.Time(), Version: t.group().gate.version,
+		Epoch: a.agreed.epoch, Position: a.group.feed.position, Cursor: a.events.count, Time: time.UnixMilli(a.agreed.market.now), Version: a.group.gate.version,
 		Available: available, Pending: all - available, Owed: b.owed, Balance: all - b.owed,
-		Uneconomic: t.account().pool.Uneconomic(), Spendable: t.account().spendable(), Admissible: t.account().admissible(), FeeRate: t.account().rate, Volume: t.account().volume(),
-		Coins: coins, Waiting: b.waiting, InFlight: t.group().flights.count, Totals: t.account().totals,
-		Held: unowed, HeldRequests: b.held + b.lines[givenUp].Len(),
+		Uneconomic: a.pool.Uneconomic(), Spendable: a.spendable(), Admissible: a.admissible(), FeeRate: a.rate, Volume: a.volume(),
+		Coins: coins, Waiting: b.waiting, InFlight: a.flying.templates, Totals: a.totals,
+		Held: unowed, HeldRequests: b.unowed(),
 	}
 }

@@ -6,7 +6,8 @@
 //	version.go   the plan that the last epoch agreed on takes effect
 //	market.go    the authors' clocks and fee rates set the time and the fee rate
 //	votes.go     matching votes commit earlier epochs
-//	approve.go   the operators' approvals change the rules
+//	wake.go      the treasuries that have work are woken, and later those that the input names
+//	approve.go   the operators' approvals change the rules, or create treasuries (create.go)
 //	reports.go   what enough signers saw in the ledger confirms templates and adds deposits
 //	held.go      a removed key's requests are held in a pause, and released when it is listed again
 //	cancel.go    a change cancels held requests, or says how many it releases
@@ -25,7 +26,8 @@
 //	group.go    what all treasuries on one order share: the gate, time, votes, feed, doubts, records, flights and events
 //	account.go  one treasury's rules, fee rate, coins, waiting requests and totals
 //
-// state.go puts it on disk, and query.go reads it. foresee.go plans an epoch on trial.
+// state.go puts it on disk, and accounts.go loads a treasury when it is used. query.go and view.go read it.
+// foresee.go plans an epoch on trial.
 //
 // Nothing that is stored or hashed depends on a clock, map order, floating point, a local setting,
 // or when the state was flushed or opened. A payload may come from a liar: it can hold anything
@@ -57,6 +59,7 @@ type Outcome struct {
 	Planned   Span
 	Confirmed []Span // ascending
 	Entries   []Applied
+	Amended   []uint32 // the treasuries that it created, or whose rules got a new version
 }
 
 // Applied is an entry of the ledger's feed that has taken effect.
@@ -67,24 +70,24 @@ type Applied struct {
 }
 
 // Treasury is one signer's copy of a group's requests, coins and templates. It takes an epoch through the
-// [group] and the [account], and tells the account what the group learns of its templates and deposits.
+// [group] and the accounts, and tells each [account] what the group learns of its templates and deposits.
 type Treasury struct {
 	charter *charter.Charter
 	store   *paged.Store
 
 	// All that an epoch derives is in these.
-	groupBox   *paged.Box[group]
-	accountBox *paged.Box[account]
+	groupBox *paged.Box[group]
+	accounts accounts
 
 	byID     txidIndex
+	awake    []*account // those that the present epoch has woken
 	pass     pass
 	foreseen foreseen
 	dirty    bool  // an epoch was applied since the last flush
 	failed   error // a disk error left an epoch half applied
 }
 
-func (t *Treasury) group() *group     { return t.groupBox.Get() }
-func (t *Treasury) account() *account { return t.accountBox.Get() }
+func (t *Treasury) group() *group { return t.groupBox.Get() }
 
 // Apply runs an epoch. Epochs rise from 1, and every signer must apply the same ones.
 //
@@ -111,34 +114,36 @@ func (t *Treasury) Apply(epoch uint64, in []Input) (out Outcome, err error) {
 }
 
 func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
-	t.followVotes(t.group().begin(epoch, in, t.account().rules.ClockMoved))
-	t.account().runTimer(in)
-	t.account().enactDue()
+	t.awake = t.awake[:0]
+	t.followVotes(t.group().begin(epoch, in))
+	t.wakeListed(in, &out)
 	for _, block := range in {
 		t.noteSubmitted(block.Author, block.Payload.Submitted)
 		for i := range block.Payload.Reports {
 			t.group().feed.note(block.Author, &block.Payload.Reports[i])
 		}
-		t.account().takeApprovals(block.Payload.Approvals)
+		t.takeApprovals(block.Payload.Approvals, &out)
 	}
-	t.account().advanceRules()
 	t.followFeed(&out)
-	t.account().setRate()
-	t.account().checkOutlimited()
-	t.account().reviewHeld(len(out.Entries) > 0)
+	for _, a := range t.awake {
+		t.prepare(a, len(out.Entries) > 0)
+	}
 	out.Answers = t.admitAll(in)
 	out.Planned.From = t.group().flights.next
-	t.account().plan(&t.pass)
+	t.planAll()
 	out.Planned.To = t.group().flights.next
 	t.group().nameTemplates(out.Planned)
-	t.account().followOutflow()
+	t.rest()
 	t.group().end()
 	return out
 }
 
 // Busy reports whether the treasury needs more epochs, even if they hold nothing new but votes:
 // an outcome lacks a quorum of ordered votes, work was left over, or a later plan is due.
-func (t *Treasury) Busy() bool { return t.group().busy() || t.account().busy() }
+func (t *Treasury) Busy() bool { return t.group().busy() || t.group().roster.sums.busy > 0 }
 
 // Waiting returns how many admitted requests have no template yet, besides those that are gathering or held.
-func (t *Treasury) Waiting() uint64 { return t.account().backlog.waiting - t.account().gathering() }
+func (t *Treasury) Waiting() uint64 {
+	sums := &t.group().roster.sums
+	return sums.waiting - sums.gathering
+}

@@ -100,10 +100,10 @@ func (u *unassigned) remove(settle func(handover.Payment) bool) {
 // Unassigned returns a page of the inherited payments that have no id. Pages are numbered from 0, and may be empty.
 func (t *Treasury) Unassigned(page uint64) (payments []handover.Payment, more bool, err error) {
 	defer paged.Catch(&err)
-	if page >= t.account().unassigned.pages {
+	if page >= t.first().unassigned.pages {
 		return nil, false, nil
 	}
-	return t.account().unassigned.page(page), page+1 < t.account().unassigned.pages, nil
+	return t.first().unassigned.page(page), page+1 < t.first().unassigned.pages, nil
 }
 
 // inDoubt reports whether r was inherited with no payment, and fits an unassigned one.

@@ -110,7 +110,7 @@ func (a *account) piecesWanted(largest, value, awaited bitcoin.Amount) bitcoin.A
 	if pieces < minPieces {
 		return 0
 	}
-	demand := min(a.totals.Received+a.totals.Committed+a.totals.Submitted, waiting+a.flights.count, maxStock)
+	demand := min(a.totals.Received+a.totals.Committed+a.totals.Submitted, waiting+a.flying.templates, maxStock)
 	enough := min(demand+demand/2, maxStock)
 	stock := a.pool.Count(value, pool.Planned, enough)
 	if stock == enough {
@@ -140,7 +140,7 @@ func (a *account) consolidate(number uint64, terms terms) bool {
 	if !a.merge(number, terms) {
 		return false
 	}
-	for a.mayMerge() && !a.flights.full() && a.pool.Inputs(terms.need, pool.Planned) > wallet.MaxInputs && a.merge(number, terms) {
+	for a.mayMerge() && !a.full() && a.pool.Inputs(terms.need, pool.Planned) > wallet.MaxInputs && a.merge(number, terms) {
 	}
 	return true
 }

@@ -88,16 +88,16 @@ type backlog struct {
 	held    uint64         // in the held lines
 
 	more       bool           // the last epoch left work that the next can do
-	timer      timer          // of the new requests, while they gather
+	gather     gather         // of the new requests
 	guard      guard          // of the served requests' fees
 	merging    int            // consolidations and sweeps that the ledger doesn't hold yet
 	overtaken  bitcoin.Amount // paid ahead of the first that waits for a merge; see overtake.go
 	outlimited bool           // a change of the volume limit left it less room than it may need
 }
 
-func newBacklog(s *paged.Store) (b backlog) {
+func newBacklog(s *paged.Store, treasury uint32) (b backlog) {
 	for why := range reasons {
-		b.lines[why].Queue = paged.NewQueue(s, paged.Key{Space: spaceBacklog, Part: uint16(why)}, &numberFormat)
+		b.lines[why].Queue = paged.NewInlineQueue(s, ownKey(spaceBacklog, uint16(why), treasury), &numberFormat)
 	}
 	return b
 }
@@ -106,6 +106,9 @@ func newBacklog(s *paged.Store) (b backlog) {
 func (b *backlog) claim(reserve bitcoin.Amount) bitcoin.Amount {
 	return b.owed + bitcoin.Amount(b.waiting)*reserve
 }
+
+// unowed counts the requests that are held or given up.
+func (b *backlog) unowed() uint64 { return b.held + b.lines[givenUp].Len() }
 
 // claim is [backlog.claim] for one line.
 func (l *line) claim(reserve bitcoin.Amount) bitcoin.Amount {
@@ -199,19 +202,19 @@ func (l *line) lowest() uint64 {
 	return l.Peek()
 }
 
-// save stores only the lines that were ever used, each behind its reason plus one. So a new reason changes no page.
-func (b *backlog) save(dst []byte, members int) []byte {
+// save stores only the lines that have requests, each behind its reason plus one. So a new reason changes no page.
+func (b *backlog) save(dst []byte) []byte {
 	for why := range reasons {
-		if l := &b.lines[why]; l.Used() {
+		if l := &b.lines[why]; l.Len() > 0 {
 			dst = l.Save(append(dst, byte(why+1)))
 			dst = appendNumbers(dst, uint64(l.amount), uint64(l.least), uint64(l.most), l.floor, l.last, l.stuck, l.unseen)
 		}
 	}
-	dst = b.guard.append(b.timer.append(append(dst, 0), members))
+	dst = b.guard.append(b.gather.append(append(dst, 0)))
 	return codec.AppendBool(codec.AppendBool(appendNumbers(dst, uint64(b.overtaken)), b.outlimited), b.more)
 }
 
-func (b *backlog) load(r *codec.Reader, members int) {
+func (b *backlog) load(r *codec.Reader) {
 	for next := r.Int(int(reasons)); next > 0; next = r.Int(int(reasons)) {
 		why, l := reason(next-1), &b.lines[next-1]
 		l.Load(r)
@@ -223,7 +226,7 @@ func (b *backlog) load(r *codec.Reader, members int) {
 			b.held += l.Len()
 		}
 	}
-	b.timer.read(r, members)
+	b.gather.read(r)
 	b.guard.read(r)
 	b.overtaken, b.outlimited, b.more = bitcoin.ReadAmount(r), r.Bool(), r.Bool()
 }

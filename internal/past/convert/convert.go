@@ -21,6 +21,9 @@ import (
 // The converted state's format and plan.
 const format, version = 4, 5
 
+// kindSweep is the same in both plans.
+const kindSweep = 3
+
 var (
 	headKey    = paged.Key{Space: 0x10}
 	accountKey = paged.Key{Space: 0x19}
@@ -57,7 +60,7 @@ func head(f *plan.Final, c *charter.Charter) []byte {
 	for member := range c.Size() {
 		b = codec.AppendBool(numbers(b, f.Heard[member], uint64(f.Clocks[member]), uint64(f.Rates[member])), false) // it has room
 	}
-	b = numbers(numbers(b, f.Now), f.Advice)
+	b = numbers(numbers(b, f.Now), f.Advice, 0) // no clock was set back since the treasury last saw them
 	b = numbers(numbers(b, f.Votes...), len(f.Marks))
 	for _, m := range f.Marks {
 		b = numbers(append(numbers(b, m.Epoch), m.Hash[:]...), m.Templates)
@@ -75,21 +78,23 @@ func account(f *plan.Final) []byte {
 	b := numbers(numbers(nil, f.Rate), t.Received, t.Committed, t.Submitted, t.Confirmed, t.Refused, t.Conflicts, t.Templates, t.Inputs, t.Deposits)
 	b = numbers(b, 0) // none is cancelled
 	b = numbers(b, t.Opening, t.Deposited, t.Paid, t.Fees)
-	b = slices.Concat(b, f.Stored.Rules, f.Stored.Pool)
+	b = slices.Concat(b, f.Stored.Rules, []byte{1}, f.Stored.Pool) // the rules may have any of their pages
 	for _, l := range f.Lines {
-		b = appendLine(b, l)
+		b = appendLine(b, l, f.Store)
 	}
-	b = append(append(b, 0), f.Stored.Timer...)
-	b = numbers(b, 0, 0, 0, 0, 0) // no request has a bound on its fees yet, so no coins are guarded
+	b = numbers(append(b, 0), 0, 0, 0) // requests that gather begin their wait again
+	b = numbers(b, 0, 0, 0, 0, 0)      // no request has a bound on its fees yet, so no coins are guarded
 	b = codec.AppendBool(numbers(b, f.Overtaken), f.Outlimited)
-	return codec.AppendBool(b, true) // the first epoch sees what work is left
+	b = codec.AppendBool(b, true)                            // the first epoch sees what work is left
+	return numbers(b, 0, 0, f.Epoch, f.Marks[0].Epoch, 0, 0) // it has no statement, was woken by the last epoch, and is on no list of work
 }
 
-func appendLine(dst []byte, l plan.FinalLine) []byte {
-	dst = append(append(dst, l.Mark+1), l.Queue...)
+func appendLine(dst []byte, l plan.FinalLine, s *paged.Store) []byte {
+	queue := paged.Inline(s, paged.Key{Space: 0x13, Part: uint16(l.Mark)}, codec.NewReader(l.Queue))
 	if len(l.Requests) == 0 {
-		return numbers(dst, 0, 0, 0, 0, 0, 0, 0)
+		return dst
 	}
+	dst = append(append(dst, l.Mark+1), queue...)
 	var sum bitcoin.Amount
 	for _, amount := range l.Amounts {
 		sum = min(sum+amount, math.MaxInt64/2) // as both plans cap what they inherit
@@ -108,12 +113,15 @@ func appendLine(dst []byte, l plan.FinalLine) []byte {
 // appendTemplates stores templates anew. The transactions that they stand for don't change.
 func appendTemplates(dst []byte, templates []plan.FinalTemplate) []byte {
 	for _, t := range templates {
-		dst = numbers(dst, int(t.Kind), int(t.Sequence), int(t.LockTime), len(t.Requests))
+		dst = numbers(dst, 0, int(t.Kind), int(t.Sequence), int(t.LockTime), len(t.Requests))
 		var last uint64
 		for _, request := range t.Requests {
 			dst, last = numbers(dst, request-last), request
 		}
 		own := t.Outputs[len(t.Requests):]
+		if t.Kind == kindSweep {
+			dst = codec.AppendBytes(dst, own[0].Script)
+		}
 		dst = numbers(bitcoin.AppendCoins(dst, t.Inputs), len(own))
 		for _, o := range own {
 			dst = numbers(dst, o.Amount)

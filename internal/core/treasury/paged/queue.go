@@ -188,6 +188,17 @@ func (q *Queue[T]) Load(r *codec.Reader) {
 	}
 }
 
+// Inline reads what an ordinary queue saved, and returns what an inline one would have. It deletes the last page.
+func Inline(s *Store, key Key, saved *codec.Reader) []byte {
+	q := NewQueue[struct{}](s, key, nil)
+	q.Load(saved)
+	if q.inline = true; q.tail%PageItems != 0 {
+		q.back = s.Get(q.keyOf(q.tail))
+		s.Delete(q.keyOf(q.tail))
+	}
+	return q.Save(nil)
+}
+
 func (q *Queue[T]) loadFront() {
 	if len(q.ahead) == 0 {
 		q.reads = min(max(2*q.reads, 1), maxReadAhead)

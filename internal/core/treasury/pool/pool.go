@@ -58,7 +58,7 @@ func (p Price) MinCoin() bitcoin.Amount { return floor(p.lowestShelf()) }
 // Pool is a treasury's coins.
 type Pool struct {
 	store   *paged.Store
-	space   byte
+	key     paged.Key                  // of its first shelf
 	outputs Outputs                    `state:"shared"`
 	shelves [shelves]*paged.Box[shelf] // nil if never used
 	stocked [stages]shelfSet
@@ -76,10 +76,10 @@ var coinFormat = paged.Format[bitcoin.Coin]{
 	},
 }
 
-// New returns an empty pool whose pages are in the given key space. Call [Pool.SetPrice] before
+// New returns an empty pool whose pages start at the given key, with a part for each shelf. Call [Pool.SetPrice] before
 // the first pick.
-func New(s *paged.Store, space byte, outputs Outputs) *Pool {
-	return &Pool{store: s, space: space, outputs: outputs}
+func New(s *paged.Store, key paged.Key, outputs Outputs) *Pool {
+	return &Pool{store: s, key: key, outputs: outputs}
 }
 
 // SetPrice sets the price for picks and for [Pool.Worth].
@@ -167,7 +167,7 @@ func (p *Pool) count(value bitcoin.Amount, from, to Stage, sign int) *shelf {
 func (p *Pool) shelf(i int) *shelf {
 	if p.shelves[i] == nil {
 		p.shelves[i] = paged.NewBox[shelf](p.store)
-		p.shelves[i].Get().confirmed = paged.NewQueue(p.store, paged.Key{Space: p.space, Part: uint16(i)}, &coinFormat)
+		p.shelves[i].Get().confirmed = paged.NewQueue(p.store, paged.Key{Space: p.key.Space, Part: uint16(i), Page: p.key.Page}, &coinFormat)
 	}
 	return p.shelves[i].Get()
 }

@@ -23,7 +23,7 @@ func (e EarlierGroup) Error() string {
 	return string(e) + " is the address of an earlier group, which sweeps on whatever it is paid; the successor needs new keys"
 }
 
-func (b *Book) ancestorsKey() paged.Key { return paged.Key{Space: b.space, Part: 16} }
+func (b *Book) ancestorsKey() paged.Key { return b.key(16) }
 
 // TraceAncestors adds the charter's predecessor to the addresses that the group hands on.
 func (b *Book) TraceAncestors() {

@@ -58,7 +58,7 @@ func (b *Book) Enact(change charter.Change) {
 	switch change.Action {
 	case charter.SetPolicy:
 		b.setPolicy(change.Policy)
-	case charter.Close, charter.Sweep:
+	case charter.Close, charter.Sweep, charter.Retire:
 		b.advanceClosure(change)
 	case charter.Pause, charter.Resume:
 		b.paused = change.Action == charter.Pause
@@ -88,17 +88,17 @@ func (b *Book) Wants(a *charter.Approval, now int64) bool {
 func (b *Book) applies(a *charter.Approval, now int64) bool {
 	expired := a.Expires.UnixMilli() <= now
 	switch change := a.Change; {
-	case change.Version != b.version, change.Treasury != 0, change.Action == charter.Retire:
+	case change.Version != b.version:
 		return false
 	case change.Action == charter.Pause:
 		return !b.paused
 	case change.Action == charter.Resume:
 		return b.paused && !expired
-	case change.Action == charter.Cancel:
+	case change.Action == charter.Cancel, change.Action == charter.Create:
 		return !expired
 	case change.Action == charter.Assign: // a closed group's handover is final
 		return !expired && !b.Closed()
-	case change.Action == charter.Close, change.Action == charter.Sweep:
+	case change.Action == charter.Close, change.Action == charter.Sweep, change.Action == charter.Retire:
 		return !expired && b.closureApplies(change)
 	default:
 		return !expired && !b.keys.renames(change.Policy, b.names) && change.Policy.CheckGrowth(b.policy) == nil

@@ -38,12 +38,13 @@ func (c Clocks) ifAnyOff(time int64) Clocks {
 // passed reports whether to is at least span after from. A liar's clock can be any number.
 func passed(from, to, span int64) bool { return to >= from && uint64(to-from) >= uint64(span) }
 
-// ClockMoved takes every member's last reading, and one member's next. If that clock was set back, the time that
+// IsSetBack reports whether a clock's next reading is so far behind its last that [Book.SetBack] must know.
+func IsSetBack(from, to int64) bool { return passed(to, from, steadyWithin) }
+
+// SetBack takes every member's last reading, and the one that a member's clock was set back to. The time that
 // it has seen pass still counts, as far as a quorum has seen it too. The rest was a leap, which is now undone.
-func (b *Book) ClockMoved(clocks Clocks, member int, to int64) {
-	if !passed(to, clocks[member], steadyWithin) {
-		return
-	}
+// A book that is not told only keeps its amounts in the window for longer.
+func (b *Book) SetBack(clocks Clocks, member int, to int64) {
 	seen := make([]uint64, len(clocks))
 	for i := range b.volume.slices {
 		s := &b.volume.slices[i]
@@ -163,4 +164,4 @@ func (b *Book) loadClocks() {
 	})
 }
 
-func (b *Book) clocksKey() paged.Key { return paged.Key{Space: b.space, Part: 4} }
+func (b *Book) clocksKey() paged.Key { return b.key(4) }

@@ -56,4 +56,4 @@ func (b *Book) loadDue() {
 	}
 }
 
-func (b *Book) dueKey() paged.Key { return paged.Key{Space: b.space, Part: 5} }
+func (b *Book) dueKey() paged.Key { return b.key(5) }

@@ -44,6 +44,9 @@ func (b *Book) WidestPast(requester int) Past { return b.keys.past(requester, tr
 // the last request from before that. Plan 1 allowed such a move. So does every succession: the new charter may list
 // a key that the handover doesn't know, under any name.
 func (b *Book) OldNames() (names int, last uint64) {
+	if b.treasury != 0 {
+		return 0, 0
+	}
 	if inherited := b.charter.Predecessor.Requests; inherited > 0 {
 		return len(b.names), inherited
 	}

@@ -5,22 +5,21 @@
 package rules
 
 import (
-	"encoding/binary"
 	"maps"
-	"math"
+	"slices"
 
 	"quorate/internal/base/bitcoin"
-	"quorate/internal/base/codec"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/paged"
 	"quorate/internal/identity/charter"
 )
 
-// Book is the rules of one treasury.
+// Book is the rules of one treasury. The whole group has one too, with an empty policy, for its own votes.
 type Book struct {
-	store   *paged.Store
-	space   byte
-	charter *charter.Charter `state:"shared"`
+	store    *paged.Store
+	space    byte
+	treasury uint32           // or [charter.Group]
+	charter  *charter.Charter `state:"shared"`
 
 	version uint64
 	paused  bool
@@ -34,6 +33,7 @@ type Book struct {
 
 	oldNames int // how many names there were when plan 3 began, or at a later founding
 
+	qualified   []string          `state:"shared"` // names, across the group
 	numbers     map[string]int    `state:"shared"` // names, inverted
 	allow, deny map[string]bool   `state:"shared"` // by script
 	listed      map[[32]byte]bool `state:"shared"` // the policy's keys
@@ -42,19 +42,25 @@ type Book struct {
 	volume      volume
 }
 
-// New returns the rules that a treasury is founded with, stored in the given key space.
+// New returns the rules that a charter founds treasury 0 with, stored in the given key space.
 func New(s *paged.Store, space byte, c *charter.Charter) *Book {
-	b := &Book{store: s, space: space, charter: c, numbers: map[string]int{}, members: make([]member, c.Size())}
+	return Create(s, space, c, 0, &c.Policy)
+}
+
+// Create returns the first rules of any treasury.
+func Create(s *paged.Store, space byte, c *charter.Charter, treasury uint32, p *charter.Policy) *Book {
+	b := blank(s, space, c, treasury)
 	b.keys.bound = map[[32]byte]binding{}
-	b.setPolicy(&c.Policy)
+	b.setPolicy(p)
 	for key, bound := range b.keys.bound {
 		b.keys.bound[key] = binding{bound.name, true}
 	}
 	b.oldNames, b.dirty = len(b.names), true
-	for i := range b.members {
-		b.members[i].dirty = true
-	}
 	return b
+}
+
+func blank(s *paged.Store, space byte, c *charter.Charter, treasury uint32) *Book {
+	return &Book{store: s, space: space, treasury: treasury, charter: c, numbers: map[string]int{}, members: make([]member, c.Size())}
 }
 
 // Version returns how many changes have taken effect.
@@ -66,18 +72,34 @@ func (b *Book) Paused() bool { return b.paused }
 // Policy returns the policy in force. It is never changed, only replaced.
 func (b *Book) Policy() *charter.Policy { return b.policy }
 
-// Number returns the number of a past or present requester.
-func (b *Book) Number(requester string) (int, bool) {
-	n, ok := b.numbers[requester]
-	return n, ok
+// A requester's number across the group has its treasury's above this many bits. So a record names its
+// treasury with no table, and equal ids in two treasuries differ in the id index.
+const nameBits = 32
+
+// MaxRequester bounds those numbers.
+const MaxRequester = charter.MaxTreasuries<<nameBits - 1
+
+// TreasuryOf returns the treasury that a requester belongs to.
+func TreasuryOf(requester int) uint32 { return uint32(requester >> nameBits) }
+
+// Number returns the number, across the group, of a past or present requester.
+func (b *Book) Number(name string) (int, bool) {
+	n, ok := b.numbers[name]
+	return int(b.treasury)<<nameBits | n, ok
 }
 
 // Name undoes Number.
-func (b *Book) Name(requester int) string {
-	if requester >= len(b.names) {
-		paged.Corrupt("a record names requester %d of %d", requester, len(b.names))
+func (b *Book) Name(requester int) string { return b.names[b.place(requester)] }
+
+// Qualified is [Book.Name] as [request.Qualify] writes it.
+func (b *Book) Qualified(requester int) string { return b.qualified[b.place(requester)] }
+
+func (b *Book) place(requester int) int {
+	n := requester & (1<<nameBits - 1)
+	if n >= len(b.names) || TreasuryOf(requester) != b.treasury {
+		paged.Corrupt("a record names requester %#x, and treasury %d has %d", requester, b.treasury, len(b.names))
 	}
-	return b.names[requester]
+	return n
 }
 
 // Forbids returns why the policy never allows a withdrawal, or "" if only its volume limit could object.
@@ -102,6 +124,11 @@ func (b *Book) LimitGrace(now int64) {
 	}
 }
 
+// InGrace reports whether a vote to pause counts only by its grace, which [Book.LimitGrace] must then watch.
+func (b *Book) InGrace(now int64) bool {
+	return slices.ContainsFunc(b.members, func(m member) bool { return m.grace > now })
+}
+
 // setPolicy replaces the maps that it adds to. They can be large, so trials share them.
 func (b *Book) setPolicy(p *charter.Policy) {
 	b.numbers, b.keys.bound = maps.Clone(b.numbers), maps.Clone(b.keys.bound)
@@ -116,7 +143,7 @@ func (b *Book) setPolicy(p *charter.Policy) {
 func (b *Book) addName(name string) {
 	if _, known := b.numbers[name]; !known {
 		b.numbers[name] = len(b.names)
-		b.names = append(b.names, name)
+		b.names, b.qualified = append(b.names, name), append(b.qualified, request.Qualify(b.treasury, name))
 	}
 }
 
@@ -131,55 +158,3 @@ func (b *Book) scripts(addresses []string) map[string]bool {
 	}
 	return set
 }
-
-// Save writes the pages that have changed, and appends what [Book.Load] needs to dst.
-// A policy can be large, so the one in force and each member's approvals have their own page.
-func (b *Book) Save(dst []byte) []byte {
-	if b.dirty {
-		page := codec.AppendInt(codec.AppendBool(binary.AppendUvarint(nil, b.version), b.paused), len(b.names))
-		for _, name := range b.names {
-			page = codec.AppendBytes(page, name)
-		}
-		page = b.policy.Append(page)
-		page = b.keys.append(page, len(b.names))
-		b.store.Set(paged.Key{Space: b.space}, page)
-		b.store.Set(b.oldNamesKey(), codec.AppendInt(nil, b.oldNames))
-		b.dirty = false
-	}
-	for i := range b.members {
-		if m := &b.members[i]; m.dirty {
-			b.store.Set(b.memberKey(i), m.append(nil))
-			m.dirty = false
-		}
-	}
-	b.saveClocks()
-	dst = b.volume.append(dst)
-	dst = b.volume.appendUndated(dst)
-	return dst
-}
-
-// Load resumes a new Book from what Save wrote.
-func (b *Book) Load(r *codec.Reader) {
-	var policy *charter.Policy
-	b.store.Read(paged.Key{Space: b.space}, func(r *codec.Reader) {
-		b.version, b.paused, b.dirty = r.Uvarint(), r.Bool(), false
-		b.names, b.numbers = nil, map[string]int{} // a successor's don't begin with its charter's
-		for range r.Count(math.MaxInt, 1) {
-			b.addName(string(r.Bytes(charter.MaxName)))
-		}
-		policy = charter.ReadPolicy(r)
-		b.keys.read(r, len(b.names))
-	})
-	b.setPolicy(policy)
-	b.loadOldNames()
-	b.loadClosure()
-	b.loadDue()
-	for i := range b.members {
-		b.store.Read(b.memberKey(i), b.members[i].read)
-	}
-	b.volume.read(r)
-	b.loadClocks()
-	b.volume.readUndated(r)
-}
-
-func (b *Book) memberKey(i int) paged.Key { return paged.Key{Space: b.space, Part: 1, Page: uint64(i)} }

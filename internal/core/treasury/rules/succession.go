@@ -14,7 +14,7 @@ import (
 	"quorate/internal/identity/charter"
 )
 
-// closure is what the operators have decided about the group's end. Neither step can be undone.
+// closure is what the operators have decided about a treasury's end. It never opens again, but Retire can name another address.
 type closure struct {
 	names     []byte // the requesters and their keys when the group closed; nil while it is open
 	successor string // the address that the funds go to, once that is approved
@@ -33,20 +33,23 @@ func (b *Book) Successor() (address string, script []byte) {
 // keys and their pasts. It is fixed at the close, since no later key can have a request.
 func (b *Book) Names() []byte { return b.closure.names }
 
-// closureApplies is [Book.applies] for Close and Sweep.
+// closureApplies is [Book.applies] for Close, Sweep and Retire.
 func (b *Book) closureApplies(change charter.Change) bool {
 	if change.Action == charter.Close {
 		return !b.Closed()
 	}
-	script, err := bitcoin.ParseAddress(b.charter.Network, change.Successor)
-	return b.Closed() && b.closure.successor == "" && err == nil && !bytes.Equal(script, b.charter.Wallet().Script())
+	if change.Action == charter.Sweep {
+		return b.Closed() && b.closure.successor == ""
+	}
+	return change.Successor != b.closure.successor
 }
 
-// advanceClosure carries out Close or Sweep.
+// advanceClosure carries out Close or Sweep, or Retire, which is both.
 func (b *Book) advanceClosure(change charter.Change) {
-	if change.Action == charter.Close {
+	if !b.Closed() {
 		b.closure.names = b.AppendNames(nil)
-	} else {
+	}
+	if change.Action != charter.Close {
 		b.setSuccessor(change.Successor)
 	}
 	b.store.Set(b.closureKey(), codec.AppendBytes(codec.AppendBytes(nil, b.closure.names), b.closure.successor))
@@ -73,7 +76,7 @@ func (b *Book) loadClosure() {
 	})
 }
 
-func (b *Book) closureKey() paged.Key { return paged.Key{Space: b.space, Part: math.MaxUint16} }
+func (b *Book) closureKey() paged.Key { return b.key(math.MaxUint16) }
 
 // Requesters returns every name that a policy has listed.
 func (b *Book) Requesters() []string { return append([]string(nil), b.names...) }
@@ -87,7 +90,11 @@ func (b *Book) AppendNames(dst []byte) []byte {
 	for _, name := range b.names {
 		dst = codec.AppendBytes(dst, name)
 	}
-	dst = codec.AppendInt(b.keys.append(dst, len(b.names)), b.oldNames)
+	dst = b.keys.append(dst, len(b.names))
+	if b.treasury != 0 { // only the charter's treasury can be older than plan 5
+		return codec.AppendInt(dst, 0)
+	}
+	dst = codec.AppendInt(dst, b.oldNames)
 	for _, request := range b.store.Part(b.claimKey(0)) {
 		dst = appendNames(binary.AppendUvarint(dst, request), b.claimants(request))
 	}
@@ -117,7 +124,7 @@ func (b *Book) Inherit(names []byte) error {
 	if err := b.inheritAncestors(readAncestors(r)); err != nil {
 		return err
 	}
-	b.names, b.numbers = nil, map[string]int{}
+	b.names, b.qualified, b.numbers = nil, nil, map[string]int{}
 	for range r.Count(math.MaxInt, 1) {
 		b.addName(string(r.Bytes(charter.MaxName)))
 	}

@@ -14,7 +14,7 @@ func (b *Book) Permits(requester int, key [32]byte, w *request.Withdrawal) bool 
 
 // Under returns a book that answers [Book.Permits] as this one would under another policy.
 func (b *Book) Under(p *charter.Policy) *Book {
-	next := &Book{charter: b.charter, names: slices.Clone(b.names), numbers: b.numbers, keys: b.keys}
+	next := &Book{treasury: b.treasury, charter: b.charter, names: slices.Clone(b.names), numbers: b.numbers, keys: b.keys}
 	next.setPolicy(p)
 	return next
 }

@@ -41,6 +41,7 @@ type slice struct {
 type undated struct {
 	epoch  uint64 // or awaitsLedger, and the number after that of its last template
 	amount bitcoin.Amount
+	open   uint64 // awaiting the ledger: the templates in flight below that number, which no earlier amount counts
 }
 
 func (b *Book) window() int64 { return b.policy.VolumeWindow.Milliseconds() }
@@ -64,7 +65,7 @@ func (b *Book) Spend(amount bitcoin.Amount, epoch uint64) {
 		v.undated = append(v.undated, undated{})
 	}
 	u := &v.undated[len(v.undated)-1]
-	u.epoch, u.amount, v.sum = epoch, u.amount+amount, v.sum+amount
+	*u, v.sum = undated{epoch: epoch, amount: u.amount + amount}, v.sum+amount
 }
 
 // joinSmallest makes a place, from the two smallest neighbours that await the ledger. Were the last to take in
@@ -79,33 +80,53 @@ func (v *volume) joinSmallest() {
 	}
 	if best >= 0 {
 		u[best+1].amount += u[best].amount
+		u[best+1].open += u[best].open
 		v.undated = slices.Delete(u, best, best+1)
 	}
 }
 
-// AwaitLedger keeps what this epoch spent from being dated, until the ledger has so many templates.
-func (b *Book) AwaitLedger(epoch, templates uint64) {
-	if u := b.volume.undated; len(u) > 0 && u[len(u)-1].epoch == epoch {
-		u[len(u)-1].epoch = awaitsLedger | templates
+// AwaitLedger keeps what this epoch spent from being dated, until the ledger has the treasury's templates below a
+// number. So many of them are in flight.
+func (b *Book) AwaitLedger(epoch, below, inFlight uint64) {
+	list := b.volume.undated
+	if len(list) == 0 || list[len(list)-1].epoch != epoch {
+		return
+	}
+	for _, u := range list {
+		inFlight -= u.open
+	}
+	list[len(list)-1].epoch, list[len(list)-1].open = awaitsLedger|below, inFlight
+}
+
+// CountInFlight adds a template that was in flight when the book was saved, or with -1 takes off one that is confirmed.
+func (b *Book) CountInFlight(template uint64, sign int) {
+	for i := range b.volume.undated {
+		if u := &b.volume.undated[i]; u.epoch > awaitsLedger|template {
+			u.open += uint64(sign)
+			return
+		}
 	}
 }
 
-// InLedger takes a test of whether the templates from one number up to another are confirmed by this epoch. It
-// reports whether an amount now needs the epoch's votes. One that never leaves holds up no later one.
-func (b *Book) InLedger(epoch uint64, confirmed func(from, to uint64) bool) (needsVotes bool) {
-	from := uint64(0)
+// InLedger follows an epoch's confirmations, and reports whether an amount now needs its votes. One that never
+// leaves holds up no later one.
+func (b *Book) InLedger(epoch uint64) (needsVotes bool) {
 	for i := range b.volume.undated {
-		u := &b.volume.undated[i]
-		if u.epoch < awaitsLedger {
-			continue
-		}
-		to := u.epoch - awaitsLedger
-		if confirmed(from, to) {
+		if u := &b.volume.undated[i]; u.epoch >= awaitsLedger && u.open == 0 {
 			u.epoch, needsVotes = epoch, true
 		}
-		from = to
 	}
 	return needsVotes
+}
+
+// AwaitsVotes reports whether a change or an amount waits for the commit point to move.
+func (b *Book) AwaitsVotes() bool {
+	return b.due.since != 0 || slices.ContainsFunc(b.volume.undated, func(u undated) bool { return u.epoch < awaitsLedger })
+}
+
+// Detach makes a copy of a book safe to advance: the original keeps its volume and its graces.
+func (b *Book) Detach() {
+	b.volume.slices, b.volume.undated, b.members = slices.Clone(b.volume.slices), slices.Clone(b.volume.undated), slices.Clone(b.members)
 }
 
 // expired returns how many slices have left the window that ends at a time, and their sum.
@@ -163,7 +184,7 @@ func (v *volume) appendUndated(dst []byte) []byte {
 
 func (v *volume) readUndated(r *codec.Reader) {
 	for range r.Count(maxUndated, 2) {
-		u := undated{r.Uvarint(), bitcoin.ReadSum(r)}
+		u := undated{epoch: r.Uvarint(), amount: bitcoin.ReadSum(r)}
 		v.undated, v.sum = append(v.undated, u), v.sum+u.amount
 	}
 }

@@ -1,0 +1,118 @@
+package treasury
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"quorate/internal/base/codec"
+	"quorate/internal/base/invariant"
+	"quorate/internal/core/treasury/paged"
+	"quorate/internal/core/treasury/rules"
+)
+
+// cachedAccounts is how many accounts stay in memory, besides those that have changed since the last flush.
+const cachedAccounts = 1 << 14
+
+// accounts is the cache of the treasuries' heads. What it holds changes nothing that an epoch derives.
+type accounts struct {
+	cached  map[uint32]*cachedAccount
+	limit   int
+	trimAt  int    // a trim costs a pass over the cache and the flights, so it waits for this size
+	flushed uint64 // the epoch of the stored heads; an account that a later one woke must stay
+
+	// The templates in flight of the accounts that are not cached. An account counts those when it is loaded, so it
+	// must be loaded before any of their marks change.
+	parked map[uint32][]uint64
+}
+
+type cachedAccount struct {
+	*paged.Box[account]
+	number uint32
+	used   uint64 // the epoch after which it was last read
+}
+
+func (a *cachedAccount) lastUse() uint64 { return max(a.used, a.Peek().woken) }
+
+func newAccounts() accounts {
+	return accounts{cached: map[uint32]*cachedAccount{}, limit: cachedAccounts, parked: map[uint32][]uint64{}}
+}
+
+func accountKey(n uint32) paged.Key { return paged.Key{Space: spaceAccounts, Page: uint64(n)} }
+
+// first returns the charter's own treasury, for reading. It is always in memory.
+func (t *Treasury) first() *account { return t.accounts.cached[0].Peek() }
+
+// peek returns an account for a read between epochs. An epoch must use [Treasury.wake].
+func (t *Treasury) peek(n uint32) *account {
+	t.trimAccounts()
+	box := t.boxOf(n)
+	box.used = t.group().epoch
+	return box.Peek()
+}
+
+// ownerOf is [Treasury.peek] for a requester's treasury.
+func (t *Treasury) ownerOf(requester int) *account { return t.peek(rules.TreasuryOf(requester)) }
+
+func (t *Treasury) boxOf(n uint32) *cachedAccount {
+	c := &t.accounts
+	found := c.cached[n]
+	if found == nil {
+		found = &cachedAccount{Box: t.loadAccount(n), number: n}
+		c.cached[n] = found
+	}
+	return found
+}
+
+func (t *Treasury) loadAccount(n uint32) *paged.Box[account] {
+	invariant.Assert(n < t.Treasuries(), "only a treasury that exists is loaded")
+	box := paged.NewBox[account](t.store)
+	t.store.Aside(func() {
+		a := box.Get()
+		t.store.Read(accountKey(n), func(page *codec.Reader) { a.load(t.store, t.group(), n, page) })
+		for _, template := range t.accounts.parked[n] {
+			a.resume(template, a.flights.get(template))
+		}
+		delete(t.accounts.parked, n)
+	})
+	return box
+}
+
+// saveAccounts writes the heads that have changed.
+func (t *Treasury) saveAccounts() {
+	c := &t.accounts
+	for n, box := range c.cached {
+		if a := box.Peek(); a.woken > c.flushed || n == 0 { // founding changes the first without an epoch
+			t.store.Set(accountKey(n), a.save(nil))
+		}
+	}
+	c.flushed, c.trimAt = t.group().epoch, 0
+}
+
+// trimAccounts drops the unchanged accounts that were used longest ago, if there are too many.
+func (t *Treasury) trimAccounts() {
+	c := &t.accounts
+	if len(c.cached) <= max(c.limit, c.trimAt) {
+		return
+	}
+	t.store.Spoil() // redoing the last trial could change an account that is gone
+	unchanged := slices.DeleteFunc(slices.Collect(maps.Values(c.cached)), func(a *cachedAccount) bool {
+		return a.number == 0 || a.Peek().woken > c.flushed
+	})
+	slices.SortFunc(unchanged, func(a, b *cachedAccount) int { return cmp.Compare(b.lastUse(), a.lastUse()) })
+	for _, a := range unchanged[min(c.limit-c.limit/4, len(unchanged)):] {
+		delete(c.cached, a.number)
+	}
+	c.trimAt = len(c.cached) + c.limit/4
+	t.parkFlights()
+}
+
+func (t *Treasury) parkFlights() {
+	c := &t.accounts
+	clear(c.parked)
+	for n := range t.InFlight() {
+		if owner := t.group().flights.get(n).Treasury; c.cached[owner] == nil {
+			c.parked[owner] = append(c.parked[owner], n)
+		}
+	}
+}

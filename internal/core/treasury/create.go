@@ -1,0 +1,87 @@
+package treasury
+
+import (
+	"slices"
+
+	"quorate/internal/base/codec"
+	"quorate/internal/core/ledger"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/paged"
+	"quorate/internal/core/treasury/rules"
+	"quorate/internal/identity/charter"
+)
+
+// keptCreations is how many of the latest creations a group remembers.
+const keptCreations = 100
+
+func (t *Treasury) objectionToCreate(c *charter.Creation) *request.Error {
+	if t.Treasuries() == 1 && t.first().rules.Closed() { // its handover must stay final
+		return request.Errorf(request.CodeInvalidApproval, "change", "the group has closed, so it creates no treasury")
+	}
+	if c.First != t.Treasuries() {
+		return request.Errorf(request.CodeInvalidApproval, "change", "the next treasury is number %d, not %d", t.Treasuries(), c.First)
+	}
+	var addresses int64
+	for i := range c.Len() {
+		addresses += int64(c.Policy(i).Addresses)
+	}
+	return t.objectionToWatch(addresses)
+}
+
+func (t *Treasury) objectionToWatch(more int64) *request.Error {
+	if all := int64(t.group().roster.addresses) + more; all > charter.MaxAddresses {
+		return request.Errorf(request.CodeInvalidApproval, "change",
+			"the group's treasuries would have %d deposit addresses in all, and may have %d", all, charter.MaxAddresses)
+	}
+	return nil
+}
+
+// create writes the first pages of new treasuries. Each is loaded only when it is first used.
+func (t *Treasury) create(c *charter.Creation, out *Outcome) {
+	t.store.Abandon() // the cache would keep an account that a trial had created and loaded
+	r := &t.group().roster
+	if r.count == 1 {
+		r.alone = t.group().records.count
+	}
+	for i := range c.Len() {
+		n := r.count
+		var a account
+		a.begin(t.store, t.group(), n, rules.Create(t.store, spaceRules, t.charter, n, c.Policy(i)))
+		t.store.Set(accountKey(n), a.save(nil))
+		t.watch(n, 0, c.Policy(i).Addresses)
+		out.amend(n)
+		r.count++
+	}
+	r.created = append(r.created[max(len(r.created)+1-keptCreations, 0):], c.Created())
+}
+
+// Created returns the latest creations of treasuries, oldest first.
+func (t *Treasury) Created() []charter.Created { return slices.Clone(t.group().roster.created) }
+
+// watch notes that a treasury's count of deposit addresses goes from one number to another.
+func (t *Treasury) watch(n, from, to uint32) {
+	r := &t.group().roster
+	r.addresses += uint64(to - from)
+	r.ranges.Push(ledger.Range{Treasury: n, Addresses: to, After: t.Position()})
+}
+
+// Ranges returns what the ledger must watch beside the charter's address, from the nth range on. The list
+// only grows: by one for each new treasury, and for each policy that has more addresses than the last.
+func (t *Treasury) Ranges(from int) (_ []ledger.Range, err error) {
+	defer paged.Catch(&err)
+	return slices.Collect(t.group().roster.ranges.From(uint64(from))), nil
+}
+
+var rangeFormat = paged.Format[ledger.Range]{
+	Append: func(dst []byte, r ledger.Range, _ *ledger.Range) []byte {
+		return appendNumbers(dst, uint64(r.Treasury), uint64(r.Addresses), r.After)
+	},
+	Read: func(data []byte, item *ledger.Range, _ bool) int {
+		r := codec.NewReader(data)
+		*item = ledger.Range{Treasury: uint32(r.Int(charter.MaxTreasuries)), Addresses: uint32(r.Int(charter.MaxAddresses)), After: r.Uvarint()}
+		if r.Err() != nil {
+			return 0
+		}
+		return len(data) - r.Len()
+	},
+}

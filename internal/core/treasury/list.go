@@ -1,0 +1,88 @@
+package treasury
+
+import (
+	"iter"
+
+	"quorate/internal/base/codec"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/paged"
+)
+
+// Requests are numbered across the group, so a quiet treasury's lie far apart. Its statement lists their numbers for
+// ever. While treasury 0 is alone it needs none, since all requests are its own.
+
+// stepFormat stores ascending numbers.
+var stepFormat = paged.Format[uint64]{
+	Append: func(dst []byte, n uint64, previous *uint64) []byte {
+		if previous != nil {
+			n -= *previous
+		}
+		return codec.AppendUvarint(dst, n)
+	},
+	Read: func(data []byte, n *uint64, first bool) int {
+		step, size := codec.Uvarint(data)
+		if first {
+			*n = 0
+		}
+		*n += step
+		return size
+	},
+}
+
+// requestsFrom yields the numbers of the treasury's requests, from one on.
+func (a *account) requestsFrom(from uint64) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for n := from; a.number == 0 && n <= a.records.count && (a.roster.count == 1 || n <= a.roster.alone); n++ {
+			if !yield(n) {
+				return
+			}
+		}
+		a.statement.From(a.statement.Search(func(n uint64) bool { return n >= from }))(yield)
+	}
+}
+
+// List returns up to limit of the treasury's requests with numbers above after, in order. The requester is qualified.
+// "" and the status Unknown stand for any. A call does bounded work, so a page may be short or empty though
+// there are more: go on from next.
+func (a Account) List(requester string, status request.Status, after uint64, limit int) (page []request.Record, next uint64, more bool, err error) {
+	defer paged.Catch(&err)
+	candidate, budget := a.candidates(status), scanBudget
+	for next, more = after, after < a.records.count; more; {
+		more = false
+		for number := range a.requestsFrom(candidate(next + 1)) {
+			if budget--; budget < 0 || len(page) >= limit {
+				return page, next, true, nil
+			}
+			if next = number; candidate(number) > number {
+				more = true // from the next candidate
+				break
+			}
+			r := a.records.get(number)
+			if (requester == "" || requester == a.rules.Qualified(r.requester)) && (status == request.Unknown || status == a.status(r)) {
+				page = append(page, a.describe(r, string(r.id)))
+			}
+		}
+	}
+	return page, max(after, a.records.count), false, nil
+}
+
+// candidates returns a function that gives the first number, from one on, whose request may have a status.
+// Requests can wait for ever, so it skips the settled ones after those too.
+func (a *account) candidates(status request.Status) func(from uint64) uint64 {
+	if status == request.Unknown || status.Final() {
+		return func(from uint64) uint64 { return from }
+	}
+	inFlight := a.records.count + 1
+	for _, p := range a.flights.pages {
+		inFlight = min(inFlight, p.oldest)
+	}
+	return func(from uint64) uint64 {
+		first := inFlight
+		for why := range reasons {
+			if l := &a.backlog.lines[why]; status == request.Received && l.Len() > 0 && from <= l.last {
+				first = min(first, l.lowest())
+			}
+		}
+		return max(from, first)
+	}
+}

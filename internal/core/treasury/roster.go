@@ -1,0 +1,139 @@
+package treasury
+
+import (
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/core/ledger"
+	"quorate/internal/core/treasury/paged"
+	"quorate/internal/core/treasury/rules"
+	"quorate/internal/identity/charter"
+)
+
+// roster is what a group knows of its treasuries without loading any.
+type roster struct {
+	count     uint32
+	alone     uint64                 // how many requests there were when treasury 0 ceased to be the only one
+	addresses uint64                 // deposit addresses, in all policies
+	created   []charter.Created      `state:"shared"` // the latest
+	rules     *paged.Box[rules.Book] // the whole group's pause and votes
+	ranges    paged.Queue[ledger.Range]
+	work      [workLists]paged.Queue[uint64]
+	timers    timers
+	sums      sums
+}
+
+// The parts of spaceRoster.
+const (
+	partRoster uint16 = iota
+	partRanges
+	partWork // and one more for each further list
+)
+
+var rosterKey = paged.Key{Space: spaceRoster, Part: partRoster}
+
+func newRoster(s *paged.Store, c *charter.Charter) roster {
+	r := roster{count: 1, rules: paged.NewBox[rules.Book](s), timers: newTimers(s)}
+	*r.rules.Get() = *rules.Create(s, spaceRules, c, charter.Group, &charter.Policy{})
+	r.ranges = paged.NewInlineQueue(s, paged.Key{Space: spaceRoster, Part: partRanges}, &rangeFormat)
+	for list := range workLists {
+		r.work[list] = paged.NewInlineQueue(s, paged.Key{Space: spaceRoster, Part: partWork + uint16(list)}, &numberFormat)
+	}
+	return r
+}
+
+// enrolFirst begins the roster of a group that was just founded, or converted from an earlier release.
+func (t *Treasury) enrolFirst() {
+	a, r := t.first(), &t.group().roster
+	r.sums.add(a, +1)
+	r.list(a, soon)
+	if addresses := a.rules.Policy().Addresses; addresses > 0 {
+		t.watch(0, 0, addresses)
+	}
+}
+
+func (r *roster) save(dst []byte, members int) []byte {
+	dst = codec.AppendInt(appendNumbers(dst, uint64(r.count), r.alone, r.addresses), len(r.created))
+	for _, c := range r.created {
+		dst = append(appendNumbers(dst, uint64(c.First), uint64(c.Count)), c.Digest[:]...)
+	}
+	dst = r.ranges.Save(r.rules.Get().Save(dst))
+	for list := range workLists {
+		dst = r.work[list].Save(dst)
+	}
+	for _, sum := range r.sums.counts() {
+		dst = appendNumbers(dst, *sum)
+	}
+	return r.timers.append(r.sums.totals.append(dst), members)
+}
+
+func (r *roster) load(s *paged.Store, c *charter.Charter, page *codec.Reader) {
+	r.count, r.alone, r.addresses = uint32(page.Int(charter.MaxTreasuries)), page.Uvarint(), page.Uvarint()
+	r.created = readList(page, keptCreations, 1, func(r *codec.Reader) charter.Created {
+		c := charter.Created{First: uint32(r.Int(charter.MaxTreasuries)), Count: uint32(r.Int(charter.MaxCreated))}
+		r.Fill(c.Digest[:])
+		return c
+	})
+	*r.rules.Get() = *rules.Load(s, spaceRules, c, charter.Group, page)
+	r.ranges.Load(page)
+	for list := range workLists {
+		r.work[list].Load(page)
+	}
+	for _, sum := range r.sums.counts() {
+		*sum = page.Uvarint()
+	}
+	r.sums.totals.read(page)
+	r.timers.read(page, c.Size())
+}
+
+// sums adds up all accounts. An epoch takes an account out when it wakes it, and puts it back at its end.
+type sums struct {
+	totals                   Totals
+	waiting, gathering, held uint64 // requests
+	paused, due, busy        uint64 // treasuries
+}
+
+func (s *sums) counts() [6]*uint64 {
+	return [...]*uint64{&s.waiting, &s.gathering, &s.held, &s.paused, &s.due, &s.busy}
+}
+
+func (s *sums) add(a *account, sign int) {
+	one := func(counts bool) uint64 {
+		if counts {
+			return 1
+		}
+		return 0
+	}
+	own := [...]uint64{a.backlog.waiting, a.gathering(), a.backlog.unowed(), one(a.rules.Paused()), one(a.rules.DueSince() != 0), one(a.busy())}
+	for i, sum := range s.counts() {
+		*sum += uint64(sign) * own[i]
+	}
+	counts, amounts := s.totals.fields()
+	ownCounts, ownAmounts := a.totals.fields()
+	for i := range counts {
+		*counts[i] += uint64(sign) * *ownCounts[i]
+	}
+	for i := range amounts {
+		*amounts[i] += bitcoin.Amount(sign) * *ownAmounts[i]
+	}
+}
+
+// Overview sums up a group's treasuries.
+type Overview struct {
+	Treasuries, Paused uint32
+	GroupPaused        bool
+	Totals             Totals
+	Waiting, Held      uint64 // requests, as in [Summary]
+	InFlight           uint64 // templates
+}
+
+// Treasuries returns how many the group has ever had. They are numbered from 0.
+func (t *Treasury) Treasuries() uint32 { return t.group().roster.count }
+
+// Overview returns the group's sums. It takes the same time however many treasuries there are.
+func (t *Treasury) Overview() Overview {
+	r := &t.group().roster
+	return Overview{
+		Treasuries: r.count, Paused: uint32(r.sums.paused), GroupPaused: r.rules.Peek().Paused(),
+		Totals: r.sums.totals, Waiting: r.sums.waiting, Held: r.sums.held, InFlight: t.group().flights.count,
+	}
+}

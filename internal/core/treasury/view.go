@@ -1,0 +1,102 @@
+package treasury
+
+import (
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/paged"
+	"quorate/internal/core/treasury/rules"
+	"quorate/internal/identity/charter"
+)
+
+// Account is a view of one treasury. It is valid until the next epoch.
+type Account struct {
+	*account
+	group *group
+}
+
+// Account returns a treasury by its number, or [request.ErrUnknownTreasury], or the disk's error.
+func (t *Treasury) Account(n uint32) (_ Account, err error) {
+	if n >= t.Treasuries() {
+		return Account{}, request.ErrUnknownTreasury
+	}
+	defer paged.Catch(&err)
+	return Account{t.peek(n).current(), t.group()}, nil
+}
+
+// First returns treasury 0, which the charter founds.
+func (t *Treasury) First() Account { return Account{t.first().current(), t.group()} }
+
+// current returns a sleeping account with the fee rate and the volume that it would have if it were woken. Reads
+// differ between signers, so they must not change it.
+func (a *account) current() *account {
+	if a.woken == a.agreed.epoch || a.rate == a.wantedRate() && !a.rules.CountsVolume() {
+		return a
+	}
+	current := *a
+	current.rules.Detach()
+	current.followSetBacks()
+	current.advanceRules()
+	current.setRate()
+	return &current
+}
+
+// PendingChange is a change that some members have approved, but too few.
+type PendingChange = rules.Pending
+
+// Rules is what the operators have decided.
+type Rules struct {
+	Version uint64          // how many changes have taken effect; an approval must name it
+	Paused  bool            // by itself; see also [Treasury.GroupRules]
+	Policy  *charter.Policy // never changed, so any goroutine may read it
+	Pending []PendingChange
+
+	Closed    bool   // the treasury admits no request ever again
+	Successor string // the address that its funds then go to, once that is approved
+}
+
+func rulesOf(b *rules.Book, now int64) Rules {
+	successor, _ := b.Successor()
+	return Rules{b.Version(), b.Paused(), b.Policy(), b.Pending(now), b.Closed(), successor}
+}
+
+// GroupRules returns the whole group's version, pause and pending changes. Its policy is empty.
+func (t *Treasury) GroupRules() Rules {
+	return rulesOf(t.group().roster.rules.Peek(), t.group().market.now)
+}
+
+// Rules returns the rules in force.
+func (a Account) Rules() Rules { return rulesOf(&a.rules, a.agreed.market.now) }
+
+// Policy returns the policy in force, for less work than [Account.Rules].
+func (a Account) Policy() *charter.Policy { return a.rules.Policy() }
+
+// RulesVersion likewise returns [Rules.Version].
+func (a Account) RulesVersion() uint64 { return a.rules.Version() }
+
+// Waiting is [Treasury.Waiting] for one treasury.
+func (a Account) Waiting() uint64 { return a.backlog.waiting - a.gathering() }
+
+// PolicyOf returns a treasury's policy and the version of its rules. It leaves the cache alone, so it suits a
+// pass over all treasuries.
+func (t *Treasury) PolicyOf(n uint32) (p *charter.Policy, version uint64, err error) {
+	if n >= t.Treasuries() {
+		return nil, 0, request.ErrUnknownTreasury
+	}
+	if cached := t.accounts.cached[n]; cached != nil {
+		return cached.Peek().rules.Policy(), cached.Peek().rules.Version(), nil
+	}
+	defer paged.Catch(&err)
+	p, version = rules.Saved(t.store, spaceRules, t.charter, n)
+	return p, version, nil
+}
+
+// Rules is [Account.Rules] for treasury 0.
+func (t *Treasury) Rules() Rules { return rulesOf(&t.first().rules, t.group().market.now) }
+
+// Policy is [Account.Policy] for treasury 0.
+func (t *Treasury) Policy() *charter.Policy { return t.first().rules.Policy() }
+
+// RulesVersion is [Account.RulesVersion] for treasury 0.
+func (t *Treasury) RulesVersion() uint64 { return t.first().rules.Version() }
+
+// Summary is [Account.Summary] for treasury 0.
+func (t *Treasury) Summary() Summary { return t.First().Summary() }

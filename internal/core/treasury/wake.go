@@ -1,0 +1,114 @@
+package treasury
+
+import (
+	"cmp"
+	"slices"
+)
+
+// An epoch touches only the accounts that it wakes: those that its input names, those whose templates move on or
+// whose timer ends, and those that a list of work holds. So an idle treasury costs nothing. Whatever it has missed of
+// the time and the fee rate, it makes up when it is next woken.
+
+// A workList holds the treasuries that need an epoch even if no input names them.
+type workList int
+
+const (
+	soon  workList = iota // it has work left over, or awaits the votes of the next few epochs
+	later                 // time, the fee rate or its neighbours could let it go on, so it is looked at in its turn
+	workLists
+)
+
+// turns is how many treasuries an epoch takes from each list.
+var turns = [workLists]uint64{soon: 1 << 14, later: 16}
+
+// leastShare is the budget that a woken account has, however many others share the epoch. So any number of
+// treasuries that each pay a few requests are all planned at once.
+const leastShare = 16
+
+// wake returns an account for the present epoch to change.
+func (t *Treasury) wake(n uint32) *account {
+	a := t.boxOf(n).Get()
+	if a.woken != a.agreed.epoch {
+		t.group().roster.sums.add(a, -1)
+		a.followSetBacks()
+		a.woken, a.ready = a.agreed.epoch, false
+		t.awake = append(t.awake, a)
+	}
+	return a
+}
+
+// wakeListed wakes the accounts whose turn has come, and enacts the changes that are due.
+func (t *Treasury) wakeListed(in []Input, out *Outcome) {
+	r := &t.group().roster
+	for _, n := range r.timers.run(in, t.charter) {
+		t.wake(n).backlog.gather.over = true
+	}
+	for list := range workLists {
+		t.wakeFrom(list, turns[list])
+	}
+	t.enactDue(r.rules.Get(), out)
+	for _, a := range t.awake {
+		t.enactDue(&a.rules, out)
+	}
+}
+
+func (t *Treasury) wakeFrom(list workList, most uint64) {
+	q := &t.group().roster.work[list]
+	for range min(q.Len(), most) {
+		t.wake(uint32(q.Pop())).listed[list] = false
+	}
+}
+
+// prepare brings a woken account up to the epoch's time and fee rate, once the feed is applied.
+func (t *Treasury) prepare(a *account, coinsChanged bool) *account {
+	if !a.ready {
+		a.ready = true
+		a.advanceRules()
+		a.setRate()
+		a.checkOutlimited()
+		a.reviewHeld(coinsChanged, max(planBudget/uint64(len(t.awake)), leastShare))
+	}
+	return a
+}
+
+// planAll shares the epoch's budget evenly. Those with the least to do go first, and leave the rest of their share
+// to the others. Their templates then have the lowest numbers too.
+func (t *Treasury) planAll() {
+	slices.SortStableFunc(t.awake, func(a, b *account) int { return cmp.Compare(a.backlog.waiting, b.backlog.waiting) })
+	left := planBudget
+	for i, a := range t.awake {
+		share := max(left/(len(t.awake)-i), leastShare)
+		t.pass.begin(share)
+		a.plan(&t.pass)
+		left -= share - t.pass.budget
+	}
+}
+
+// rest ends the epoch for the woken accounts, and lists those that need another.
+func (t *Treasury) rest() {
+	r := &t.group().roster
+	for _, a := range t.awake {
+		a.followOutflow()
+		r.sums.add(a, +1)
+		switch {
+		case a.busy() || a.rules.AwaitsVotes():
+			r.list(a, soon)
+		case a.mayGoOnLater():
+			r.list(a, later)
+		}
+	}
+	clear(t.awake)
+}
+
+// mayGoOnLater reports whether anything but the account's own input could change what it does.
+func (a *account) mayGoOnLater() bool {
+	wouldPlan := !a.rules.Paused() && (a.backlog.waiting > 0 || a.maySweepLater())
+	return wouldPlan || a.backlog.held > 0 || a.rules.InGrace(a.agreed.market.now) || a.awaitsClock()
+}
+
+func (r *roster) list(a *account, list workList) {
+	if !a.listed[list] {
+		a.listed[list] = true
+		r.work[list].Push(uint64(a.number))
+	}
+}
