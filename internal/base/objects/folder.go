@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 
 	"quorate/internal/base/durable"
+	"quorate/internal/base/sched"
 )
 
 // draftPrefix begins the name of a file that is not an object yet.
@@ -64,13 +65,13 @@ func prepare(dir string) error {
 
 func (f *Folder) Put(ctx context.Context, name string, data []byte) error {
 	return f.write(ctx, name, data, func(dir, draft *os.File) error {
-		if err := draft.Sync(); err != nil {
+		if err := syncAside(draft); err != nil {
 			return err
 		}
 		if err := os.Rename(draft.Name(), f.path(name)); err != nil {
 			return err
 		}
-		return dir.Sync()
+		return syncAside(dir)
 	})
 }
 
@@ -83,7 +84,7 @@ func (f *Folder) Create(ctx context.Context, name, alias string, data []byte) er
 		} else if err != nil {
 			return err
 		}
-		if err := errors.Join(draft.Sync(), dir.Sync()); err != nil {
+		if err := errors.Join(syncAside(draft), syncAside(dir)); err != nil {
 			return err
 		} else if alias == "" {
 			return os.Remove(draft.Name())
@@ -156,6 +157,13 @@ func (f *Folder) Delete(ctx context.Context, names ...string) error {
 		return nil
 	})
 }
+
+// syncAside lets the signer's loop run meanwhile, even on one core.
+func syncAside(f *os.File) error { return new(sched.Syncer).SyncData(syncable{f}) }
+
+type syncable struct{ *os.File }
+
+func (f syncable) SyncData() error { return f.Sync() }
 
 func remove(path string) error {
 	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
