@@ -270,7 +270,8 @@ func (f *Follower) translate(now time.Time, e *ledger.Entry) bool {
 		templates[i] = n
 	}
 	slices.Sort(templates)
-	report := treasury.Report{Position: e.Position, Deposits: bitcoin.PackCoins(e.PaidTo(0, 0)...), Hash: e.Hash}
+	report := treasury.Report{Position: e.Position, Hash: e.Hash}
+	report.SetDeposits(slices.DeleteFunc(slices.Clone(e.Deposits), func(d ledger.Deposit) bool { return d.Index != 0 }))
 	report.Facts = f.cfg.Attest(now, e.Position, templates)
 	for _, n := range templates {
 		report.Confirmed = treasury.AddToSpans(report.Confirmed, n)

@@ -56,10 +56,17 @@ func (a *account) begin(s *paged.Store, g *group, n uint32, book *rules.Book) {
 		number: n, rules: *book, pool: *pool.New(s, ownKey(spacePool, 0, n), &g.flights),
 		backlog: newBacklog(s, n), unassigned: newUnassigned(s),
 		statement: paged.NewInlineQueue(s, ownKey(spaceStatements, 0, n), &stepFormat),
-		charter:   g.charter, wallet: wallet.New(g.charter.Wallet()),
+		charter:   g.charter, wallet: g.walletOf(n),
 		agreed: &g.agreement, doubts: &g.doubts, records: &g.records, flights: &g.flights, events: &g.events, roster: &g.roster,
 	}
 	a.useRate(a.wantedRate())
+}
+
+func (g *group) walletOf(n uint32) *wallet.Wallet {
+	if n == 0 {
+		return wallet.New(g.charter.Wallet())
+	}
+	return wallet.Marked(g.charter.Wallet(), g.deriver(), n)
 }
 
 // ownKey returns the first key of a treasury's queue. Treasury 0's are where earlier releases have them.

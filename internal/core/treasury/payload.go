@@ -37,8 +37,9 @@ type Report struct {
 	Position  uint64
 	Confirmed []Span // ascending
 	Deposits  bitcoin.PackedCoins
-	Hash      [32]byte // the ledger's hash of its feed up to this entry
-	Facts     [32]byte // what receipts say of the entry; the treasury only chains it
+	Runs      []DepositRun // any deposits past them are treasury 0's, from outside
+	Hash      [32]byte     // the ledger's hash of its feed up to this entry
+	Facts     [32]byte     // what receipts say of the entry; the treasury only chains it
 }
 
 // Payload is what one block tells the treasury.
@@ -119,7 +120,7 @@ func (p *Payload) Footprint() int {
 		n += perRequest * (1 + len(b.Items))
 	}
 	for _, r := range p.Reports {
-		n += perSpan*(3+len(r.Confirmed)) + perDeposit*r.Deposits.Len()
+		n += perSpan*(3+len(r.Confirmed)) + perDeposit*(r.Deposits.Len()+len(r.Runs))
 	}
 	for _, a := range p.Approvals {
 		if policy := a.Change.Policy; policy != nil {
@@ -157,12 +158,12 @@ func readVote(r *codec.Reader) Vote {
 
 // Size returns at most how many bytes the report adds to a payload.
 func (p *Report) Size() int {
-	return binary.MaxVarintLen64*(3+2*len(p.Confirmed)) + p.Deposits.Size() + len(p.Hash) + len(p.Facts)
+	return binary.MaxVarintLen64*(4+2*len(p.Confirmed)) + p.Deposits.Size() + maxRunSize*len(p.Runs) + len(p.Hash) + len(p.Facts)
 }
 
 func (p *Report) append(dst []byte) []byte {
 	dst = binary.AppendUvarint(dst, p.Position)
-	dst = p.Deposits.Append(appendSpans(dst, p.Confirmed))
+	dst = appendRuns(p.Deposits.Append(appendSpans(dst, p.Confirmed)), p.Runs)
 	return append(append(dst, p.Hash[:]...), p.Facts[:]...)
 }
 
@@ -170,6 +171,7 @@ func readReport(r *codec.Reader) Report {
 	p := Report{
 		Position: r.Uvarint(), Confirmed: readSpans(r, ledger.MaxEntryEvents), Deposits: bitcoin.ReadPackedCoins(r, ledger.MaxEntryEvents),
 	}
+	p.Runs = readRuns(r, p.Deposits.Len())
 	r.Fill(p.Hash[:])
 	r.Fill(p.Facts[:])
 	return p

@@ -117,6 +117,10 @@ func (t *Treasury) followFeed(out *Outcome) {
 		if n := len(entry.Confirmed); n > 0 && entry.Confirmed[n-1].To > t.Committed().Templates {
 			return
 		}
+		// A group that was restored from before a creation waits until that is voted again, and so loses no coin.
+		if slices.ContainsFunc(entry.Runs, func(run DepositRun) bool { return run.Treasury >= t.Treasuries() }) {
+			return
+		}
 		budget -= t.applyEntry(&entry, out)
 		t.store.Delete(entryKey(next))
 		f.changed.Get(next)
@@ -152,8 +156,12 @@ func (t *Treasury) applyEntry(entry *Report, out *Outcome) (events int) {
 			out.Confirmed = AddToSpans(out.Confirmed, n)
 		}
 	}
-	for c := range entry.Deposits.All() {
-		t.wake(0).deposit(c)
+	var a *account
+	for run, c := range entry.AllDeposits() {
+		if a == nil || a.number != run.Treasury {
+			a = t.wake(run.Treasury)
+		}
+		a.deposit(c)
 	}
 	out.Entries = append(out.Entries, applied)
 	return events + entry.Deposits.Len()

@@ -1,4 +1,4 @@
-// Package treasurytest drives one treasury with honest signers and a punctual ledger, for tests,
+// Package treasurytest drives one group's plan with honest signers and a punctual ledger, for tests,
 // benchmarks and studies. Time is counted in epochs, and nothing is signed.
 package treasurytest
 
@@ -10,6 +10,7 @@ import (
 	"io"
 	"iter"
 	"slices"
+	"time"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
@@ -44,7 +45,7 @@ type World struct {
 	Planned func(n uint64, t *bitcoin.Template)
 
 	items     []request.Withdrawal
-	deposits  []bitcoin.Coin
+	deposits  []ledger.Deposit // of one coin each
 	approvals []*charter.Approval
 	committed []uint64 // the number of committed templates after each epoch
 	position  uint64
@@ -142,7 +143,39 @@ func (w *World) Withdraw(id string, amount bitcoin.Amount) {
 func (w *World) Send(item request.Withdrawal) { w.items = append(w.items, item) }
 
 // Deposit confirms a coin in the next epoch.
-func (w *World) Deposit(amount bitcoin.Amount) { w.deposits = append(w.deposits, w.mint(amount)) }
+func (w *World) Deposit(amount bitcoin.Amount) { w.DepositTo(0, amount) }
+
+// DepositTo is [World.Deposit] for any treasury.
+func (w *World) DepositTo(n uint32, amount bitcoin.Amount) bitcoin.Coin {
+	c := w.mint(amount)
+	w.deposits = append(w.deposits, ledger.Deposit{Treasury: n, Coins: []bitcoin.Coin{c}})
+	return c
+}
+
+// Carry puts a quorum's approvals of a change in the next epoch, for the version in force.
+func (w *World) Carry(change charter.Change) {
+	if change.Version = w.GroupRules().Version; change.Treasury != charter.Group {
+		_, change.Version, _ = w.PolicyOf(change.Treasury)
+	}
+	for member := range w.Group.Charter.Quorum() {
+		w.Approve(&charter.Approval{Member: member, Change: change, Expires: w.Time().Add(time.Hour)})
+	}
+}
+
+// Creation returns the change that adds n treasuries with one policy.
+func (w *World) Creation(n int, p *charter.Policy) charter.Change {
+	creates := charter.NewCreation(w.Treasuries(), slices.Repeat([]*charter.Policy{p}, n))
+	return charter.Change{Action: charter.Create, Treasury: charter.Group, Creates: creates}
+}
+
+// Create steps until it has added n treasuries with one policy.
+func (w *World) Create(n int, p *charter.Policy) {
+	for ; n > 0; n -= charter.MaxCreated {
+		w.Carry(w.Creation(min(n, charter.MaxCreated), p))
+		w.Step()
+		w.Step()
+	}
+}
 
 // Approve puts an approval in the next epoch.
 func (w *World) Approve(a *charter.Approval) { w.approvals = append(w.approvals, a) }
@@ -221,7 +254,7 @@ func (w *World) noteLook(b *request.Batch, answers []request.Answer) {
 func (w *World) Settle(limit int) bool {
 	for range limit {
 		w.Step()
-		if s := w.Summary(); s.Waiting == 0 && s.InFlight == 0 && s.Position == w.position && !w.Busy() {
+		if s := w.Overview(); s.Waiting == 0 && s.InFlight == 0 && w.Position() == w.position && !w.Busy() {
 			return true
 		}
 	}
@@ -247,7 +280,8 @@ func (w *World) reports() (list []treasury.Report) {
 	}
 	for chunk := range slices.Chunk(w.deposits, ledger.MaxEntryEvents) {
 		w.position++
-		list = append(list, treasury.Report{Position: w.position, Deposits: bitcoin.PackCoins(chunk...)})
+		list = append(list, treasury.Report{Position: w.position})
+		list[len(list)-1].SetDeposits(chunk)
 	}
 	w.deposits = nil
 	return list

@@ -1,0 +1,67 @@
+package treasury
+
+import (
+	"iter"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/core/ledger"
+	"quorate/internal/identity/charter"
+)
+
+// DepositRun says whose the next so many of a report's deposits are, and where they came from.
+type DepositRun struct {
+	Coins    uint16
+	From     ledger.Origin
+	Treasury uint32
+}
+
+// SetDeposits gives a report those of the ledger's entry.
+func (p *Report) SetDeposits(deposits []ledger.Deposit) {
+	var coins []bitcoin.Coin
+	p.Runs = nil
+	for _, d := range deposits {
+		if last := len(p.Runs) - 1; last < 0 || p.Runs[last].Treasury != d.Treasury || p.Runs[last].From != d.From {
+			p.Runs = append(p.Runs, DepositRun{From: d.From, Treasury: d.Treasury})
+		}
+		p.Runs[len(p.Runs)-1].Coins += uint16(len(d.Coins))
+		coins = append(coins, d.Coins...)
+	}
+	p.Deposits = bitcoin.PackCoins(coins...)
+}
+
+// AllDeposits yields each of the report's deposits, with its run.
+func (p *Report) AllDeposits() iter.Seq2[DepositRun, bitcoin.Coin] {
+	return func(yield func(DepositRun, bitcoin.Coin) bool) {
+		runs, taken := p.Runs, uint16(0)
+		for c := range p.Deposits.All() {
+			for len(runs) > 0 && taken == runs[0].Coins {
+				runs, taken = runs[1:], 0
+			}
+			var run DepositRun
+			if taken++; len(runs) > 0 {
+				run = runs[0]
+			}
+			if !yield(run, c) {
+				return
+			}
+		}
+	}
+}
+
+// maxRunSize is the most bytes of an encoded run.
+const maxRunSize = 3 + 1 + 5
+
+func appendRuns(dst []byte, runs []DepositRun) []byte {
+	dst = codec.AppendInt(dst, len(runs))
+	for _, run := range runs {
+		dst = appendNumbers(dst, uint64(run.Coins), uint64(run.From), uint64(run.Treasury))
+	}
+	return dst
+}
+
+func readRuns(r *codec.Reader, coins int) []DepositRun {
+	return readList(r, coins, 3, func(r *codec.Reader) DepositRun {
+		return DepositRun{uint16(r.Int(coins)), ledger.Origin(r.Int(int(ledger.Predecessor))), uint32(r.Int(charter.MaxTreasuries))}
+	})
+}
