@@ -84,7 +84,8 @@ func (o Outpoint) Text() string { return fmt.Sprintf("%v:%d", o.TxID, o.Index) }
 // Coin is an output that can be spent.
 type Coin struct {
 	Outpoint
-	Amount Amount
+	Address uint32 // the index of the one of its treasury's addresses that it lies at
+	Amount  Amount
 }
 
 // Output pays an amount to a script.

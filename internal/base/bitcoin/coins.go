@@ -20,11 +20,11 @@ func AppendCoins(dst []byte, coins []Coin) []byte {
 
 // AppendAfter appends c as it stands in a list after previous, which is nil for the first.
 func (c *Coin) AppendAfter(dst []byte, previous *Coin) []byte {
-	// The index's low bit says whether a txid follows.
+	head := (uint64(c.Address)<<32 | uint64(c.Index)) << 1 // its low bit says whether a txid follows
 	if previous != nil && c.TxID.equal(&previous.TxID) {
-		dst = codec.AppendUvarint(dst, uint64(c.Index)<<1)
+		dst = codec.AppendUvarint(dst, head)
 	} else {
-		dst = append(codec.AppendUvarint(dst, uint64(c.Index)<<1|1), c.TxID[:]...)
+		dst = append(codec.AppendUvarint(dst, head|1), c.TxID[:]...)
 	}
 	return codec.AppendUvarint(dst, uint64(c.Amount))
 }
@@ -55,7 +55,7 @@ func readCoins(r *codec.Reader, n int, dst []Coin) (shortest bool) {
 	for i := range n {
 		size, short := c.ReadNext(data[at:], i == 0)
 		if size == 0 {
-			r.Fail("coin %d of a list is cut short, lacks a txid, or has too large an index or amount", i)
+			r.Fail("coin %d of a list is cut short, lacks a txid, or has too large an amount", i)
 			return false
 		}
 		at, shortest = at+size, shortest && short
@@ -72,11 +72,11 @@ func readCoins(r *codec.Reader, n int, dst []Coin) (shortest bool) {
 func (c *Coin) ReadNext(data []byte, first bool) (size int, shortest bool) {
 	// Most coins of a run fit one word. Their amount then has seven bytes at most, and can't be too large.
 	if head, amount, size := codec.UvarintPair(data); size > 0 && head&1 == 0 && head>>1 <= math.MaxUint32 && !first {
-		c.Index, c.Amount = uint32(head>>1), Amount(amount)
+		c.Index, c.Address, c.Amount = uint32(head>>1), 0, Amount(amount)
 		return size, size == codec.UvarintSize(head)+codec.UvarintSize(amount)
 	}
 	head, at := codec.Uvarint(data)
-	if at == 0 || head>>1 > math.MaxUint32 {
+	if at == 0 {
 		return 0, false
 	}
 	shortest = at == codec.UvarintSize(head)
@@ -91,7 +91,7 @@ func (c *Coin) ReadNext(data []byte, first bool) (size int, shortest bool) {
 	if n == 0 || amount > uint64(MaxAmount) {
 		return 0, false
 	}
-	c.Index, c.Amount = uint32(head>>1), Amount(amount)
+	c.Index, c.Address, c.Amount = uint32(head>>1), uint32(head>>33), Amount(amount)
 	return at + n, shortest && n == codec.UvarintSize(amount)
 }
 
@@ -122,6 +122,18 @@ func ReadPackedCoins(r *codec.Reader, limit int) PackedCoins {
 	p.coins = start.Take(start.Len() - r.Len())
 	if !shortest { // equal lists must have equal bytes
 		return PackCoins(slices.Collect(p.All())...)
+	}
+	return p
+}
+
+// ReadPlainCoins is [ReadPackedCoins] for a list in which no coin may name an address.
+func ReadPlainCoins(r *codec.Reader, limit int) PackedCoins {
+	p := ReadPackedCoins(r, limit)
+	for c := range p.All() {
+		if c.Address > 0 {
+			r.Fail("a coin has too large an index")
+			return PackedCoins{}
+		}
 	}
 	return p
 }

@@ -1,7 +1,6 @@
 package bitcoin
 
 import (
-	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/sha512"
@@ -38,9 +37,56 @@ func NewDeriver(witnessScript []byte, chainCode [32]byte) (*Deriver, error) {
 	if !ok || len(keys) == MaxKeys {
 		return nil, fmt.Errorf("further addresses need a multisig of at most %d keys", MaxKeys-1)
 	}
+	return newDeriver(m, keys, chainCode), nil
+}
+
+func newDeriver(m int, keys []PublicKey, chainCode [32]byte) *Deriver {
 	before := append(appendScriptNumber(nil, m), byte(len(PublicKey{})))
-	marked := multisig(m, slices.Insert(keys, 0, PublicKey{}))
-	return &Deriver{bytes.Clone(witnessScript), before, marked[len(before)+len(PublicKey{}):], chainCode}, nil
+	marked := multisig(m, slices.Concat([]PublicKey{{}}, keys))
+	return &Deriver{multisig(m, keys), before, marked[len(before)+len(PublicKey{}):], chainCode}
+}
+
+// WithChainCode returns the wallet that also spends from all of its group's further addresses, if it can have any.
+func (w *Wallet) WithChainCode(chainCode [32]byte) *Wallet {
+	wider := *w
+	if len(w.keys) < MaxKeys {
+		wider.deriver = newDeriver(w.threshold, w.sortedKeys(), chainCode)
+	}
+	return &wider
+}
+
+// Deriver returns that of the wallet's further addresses, or nil if it has none.
+func (w *Wallet) Deriver() *Deriver { return w.deriver }
+
+// Of returns the wallet as one treasury has it: with its home as the address, and with sizes that allow for its largest
+// input. Only treasury 0, while it has no deposit addresses, has none with a marker.
+func (w *Wallet) Of(treasury uint32, addresses bool) *Wallet {
+	own := *w
+	if own.marked = treasury > 0 || addresses; treasury > 0 {
+		own.script = w.deriver.Script(Place{Treasury: treasury})
+		own.address = FormatAddress(w.network, own.script)
+	}
+	return &own
+}
+
+// inputScripts returns a function from the number of an input, counted through all the templates, to its witness script.
+func (w *Wallet) inputScripts(templates ...*Template) func(input int) []byte {
+	if !slices.ContainsFunc(templates, (*Template).marked) {
+		return func(int) []byte { return w.witnessScript }
+	}
+	places := make([]Place, 0, len(templates))
+	for _, t := range templates {
+		for _, in := range t.Inputs {
+			places = append(places, Place{t.Treasury, in.Address})
+		}
+	}
+	scripts := w.deriver.WitnessScripts(places)
+	return func(input int) []byte { return scripts[input] }
+}
+
+// marked reports whether any input lies at another address than the charter's.
+func (t *Template) marked() bool {
+	return t.Treasury > 0 || slices.ContainsFunc(t.Inputs, func(in Coin) bool { return in.Address > 0 })
 }
 
 func multisig(m int, keys []PublicKey) []byte {

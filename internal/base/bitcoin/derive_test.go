@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"math/rand/v2"
+	"quorate/internal/base/codec"
 	"slices"
 	"strconv"
 	"testing"
 
 	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/btcsuite/btcd/btcutil/v2/hdkeychain"
+	"github.com/btcsuite/btcd/wire/v2"
 )
 
 func testDeriver(t testing.TB) (*Wallet, *Deriver) {
@@ -62,5 +64,51 @@ func BenchmarkDerive(b *testing.B) {
 			}
 			b.ReportMetric(float64(b.Elapsed())/float64(b.N*size), "ns/address")
 		})
+	}
+}
+
+func TestBtcdAcceptsSpendsFromAnyAddress(t *testing.T) {
+	w, d := testDeriver(t)
+	w = w.WithChainCode(d.chainCode)
+	var templates []*Template
+	var hashes [][32]byte
+	for treasury := range uint32(3) {
+		template := &Template{Treasury: treasury, Outputs: []Output{{w.Of(treasury, true).Script(), 5000}}}
+		for i, address := range []uint32{5, 0, 100_000_000} {
+			template.Inputs = append(template.Inputs, Coin{Outpoint{TxID{1}, uint32(i)}, address, 9000})
+		}
+		templates, hashes = append(templates, template), w.SigHashes(hashes, template)
+	}
+	if !slices.Equal(w.SigHashesOfAll(templates), hashes) {
+		t.Error("a batch has other hashes")
+	}
+	signed := w.AssembleAll(templates, func(i int) (byMember [][]Signature) {
+		for member := range byte(5) {
+			byMember = append(byMember, w.Sign(PrivateKey{member + 1}, templates[i]))
+		}
+		return byMember
+	})
+	for i, template := range templates {
+		var tx wire.MsgTx
+		must(t, tx.Deserialize(bytes.NewReader(signed[i])))
+		for j, in := range template.Inputs {
+			must(t, execute(&Wallet{script: d.Script(Place{template.Treasury, in.Address})}, &tx, j, in.Amount))
+		}
+		size, most := (3*tx.SerializeSizeStripped()+tx.SerializeSize()+3)/4, w.Of(template.Treasury, true).VSize(3, template.Outputs)
+		if size > most || size < most-15 {
+			t.Errorf("treasury %d: %d vbytes, and %d were expected", i, size, most)
+		}
+	}
+}
+
+func TestACoinKeepsItsAddress(t *testing.T) {
+	coins := []Coin{{Outpoint{TxID{1}, 1<<32 - 1}, 100_000_000, 5}, {Outpoint{TxID{1}, 1}, 0, 6}, {Outpoint{TxID{1}, 2}, 1, MaxAmount}}
+	list := AppendCoins(nil, coins)
+	if got := ReadCoins(codec.NewReader(list), 3); !slices.Equal(got, coins) {
+		t.Errorf("got %v", got)
+	}
+	r := codec.NewReader(list)
+	if ReadPlainCoins(r, 3); r.Err() == nil {
+		t.Error("a plain list took an address")
 	}
 }

@@ -5,24 +5,28 @@ import "quorate/internal/crypto/shalanes"
 // SigHashes appends what the signers of each input sign (BIP 143, SIGHASH_ALL), when all inputs
 // are locked by witnessScript.
 func (t *Template) SigHashes(dst [][32]byte, witnessScript []byte) [][32]byte {
+	return t.sigHashesUnder(dst, func(int) []byte { return witnessScript })
+}
+
+func (t *Template) sigHashesUnder(dst [][32]byte, witnessScript func(input int) []byte) [][32]byte {
 	var buf [2 * scratchSize]byte
 	b := t.body()
 	outpoints, outputs := hash256(b.appendOutpoints(buf[:0])), hash256(appendOutputs(buf[:0], b.Outputs))
 	sequences := b.hashSequences()
 	for i := range b.Inputs {
-		dst = append(dst, hash256(b.appendPreimage(buf[:0], i, witnessScript, &outpoints, &sequences, &outputs)))
+		dst = append(dst, hash256(b.appendPreimage(buf[:0], i, witnessScript(i), &outpoints, &sequences, &outputs)))
 	}
 	return dst
 }
 
 // SigHashes is [Template.SigHashes] for a template that spends from w.
 func (w *Wallet) SigHashes(dst [][32]byte, t *Template) [][32]byte {
-	return t.SigHashes(dst, w.witnessScript)
+	return t.sigHashesUnder(dst, w.inputScripts(t))
 }
 
 // SigHashesOfAll is the function [SigHashesOfAll] for templates that spend from w.
 func (w *Wallet) SigHashesOfAll(templates []*Template) [][32]byte {
-	return SigHashesOfAll(templates, w.witnessScript)
+	return SigHashesUnder(templates, w.inputScripts(templates...))
 }
 
 // SigHashesOfAll returns the [Template.SigHashes] of each [Template] or [Tx], one after the other, in as

@@ -20,6 +20,8 @@ type Wallet struct {
 	witnessScript []byte
 	script        []byte
 	address       string
+	deriver       *Deriver // nil if it has no further addresses
+	marked        bool     // its sizes allow for a marker
 }
 
 // NewWallet returns the wallet that m of keys can spend from. A key's index is its member number.
@@ -42,14 +44,17 @@ func NewWallet(n Network, m int, keys []PublicKey) (*Wallet, error) {
 	}
 	slices.SortFunc(w.order, func(a, b int) int { return bytes.Compare(keys[a][:], keys[b][:]) })
 
-	var sorted []PublicKey
-	for _, member := range w.order {
-		sorted = append(sorted, keys[member])
-	}
-	w.witnessScript = multisig(m, sorted)
+	w.witnessScript = multisig(m, w.sortedKeys())
 	w.script = P2WSH(w.witnessScript)
 	w.address = FormatAddress(n, w.script)
 	return w, nil
+}
+
+func (w *Wallet) sortedKeys() (sorted []PublicKey) {
+	for _, member := range w.order {
+		sorted = append(sorted, w.keys[member])
+	}
+	return sorted
 }
 
 // P2WSH returns the output script that locks a coin with witnessScript.
@@ -67,7 +72,11 @@ func (w *Wallet) Script() []byte { return w.script }
 // witnessSize returns the largest size of one input's witness: the count of items, the empty item
 // that CHECKMULTISIG discards, the signatures and the script.
 func (w *Wallet) witnessSize() int {
-	return 2 + w.threshold*(1+maxWitnessSignature) + CompactSize(len(w.witnessScript)) + len(w.witnessScript)
+	script := len(w.witnessScript)
+	if w.marked {
+		script = len(w.deriver.before) + len(PublicKey{}) + len(w.deriver.after)
+	}
+	return 2 + w.threshold*(1+maxWitnessSignature) + CompactSize(script) + script
 }
 
 // VSize returns the largest size that such a transaction can have once it is signed, in vbytes.
@@ -81,7 +90,7 @@ func (w *Wallet) InputVSize() int { return vsize(inputSize, w.witnessSize()) }
 
 // Sign returns k's signature of each input of t. Package ecdsa makes the same ones more quickly, in batches.
 func (w *Wallet) Sign(k PrivateKey, t *Template) []Signature {
-	hashes := t.SigHashes(make([][32]byte, 0, len(t.Inputs)), w.witnessScript)
+	hashes := w.SigHashes(make([][32]byte, 0, len(t.Inputs)), t)
 	sigs := make([]Signature, len(hashes))
 	for i := range hashes {
 		sigs[i] = k.sign(&hashes[i])
@@ -94,7 +103,7 @@ func (w *Wallet) Verify(member int, t *Template, sigs []Signature) bool {
 	if member < 0 || member >= len(w.keys) || len(sigs) != len(t.Inputs) {
 		return false
 	}
-	hashes := t.SigHashes(nil, w.witnessScript)
+	hashes := w.SigHashes(nil, t)
 	for i := range hashes {
 		if !w.keys[member].Verify(&hashes[i], &sigs[i]) {
 			return false
@@ -106,6 +115,20 @@ func (w *Wallet) Verify(member int, t *Template, sigs []Signature) bool {
 // Assemble returns the signed transaction in wire format. byMember is indexed by member, and
 // exactly m of its entries must be set, each to one signature for each input. It does not check them.
 func (w *Wallet) Assemble(t *Template, byMember [][]Signature) []byte {
+	return w.assemble(t, byMember, w.inputScripts(t))
+}
+
+// AssembleAll is [Wallet.Assemble] for each template. It derives all their addresses at once, which is far quicker.
+func (w *Wallet) AssembleAll(templates []*Template, byMember func(template int) [][]Signature) [][]byte {
+	txs, scripts, first := make([][]byte, len(templates)), w.inputScripts(templates...), 0
+	for i, t := range templates {
+		txs[i] = w.assemble(t, byMember(i), func(input int) []byte { return scripts(first + input) })
+		first += len(t.Inputs)
+	}
+	return txs
+}
+
+func (w *Wallet) assemble(t *Template, byMember [][]Signature, script func(input int) []byte) []byte {
 	signed := make([][]Signature, 0, MaxKeys)
 	for _, member := range w.order {
 		if member < len(byMember) && byMember[member] != nil {
@@ -123,7 +146,7 @@ func (w *Wallet) Assemble(t *Template, byMember [][]Signature) []byte {
 		for _, sigs := range signed {
 			tx = sigs[i].appendWitness(tx)
 		}
-		tx = appendPrefixed(tx, w.witnessScript)
+		tx = appendPrefixed(tx, script(i))
 	}
 	return le.AppendUint32(tx, b.LockTime)
 }

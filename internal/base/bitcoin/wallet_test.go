@@ -34,7 +34,7 @@ func testWallet(t testing.TB, m, n int) (*Wallet, []PrivateKey) {
 func randomTemplate(rng *rand.Rand, inputs, outputs int) *Template {
 	t := &Template{LockTime: rng.Uint32(), Sequence: rng.Uint32() * rng.Uint32N(2)}
 	for range inputs {
-		t.Inputs = append(t.Inputs, Coin{Outpoint{TxID(randomBytes(rng, 32)), rng.Uint32()}, Amount(rng.Int64N(int64(MaxAmount)))})
+		t.Inputs = append(t.Inputs, Coin{Outpoint{TxID(randomBytes(rng, 32)), rng.Uint32()}, 0, Amount(rng.Int64N(int64(MaxAmount)))})
 	}
 	for range outputs {
 		t.Outputs = append(t.Outputs, Output{randomScript(rng), Amount(rng.Int64N(int64(MaxAmount)))})
@@ -204,7 +204,7 @@ func TestTxIDText(t *testing.T) {
 }
 
 func FuzzReadCoins(f *testing.F) {
-	coins := []Coin{{Outpoint{TxID{1}, 0}, 5}, {Outpoint{TxID{1}, 1 << 31}, MaxAmount}, {Outpoint{TxID{2}, 7}, 0}}
+	coins := []Coin{{Outpoint{TxID{1}, 0}, 0, 5}, {Outpoint{TxID{1}, 1 << 31}, 0, MaxAmount}, {Outpoint{TxID{2}, 7}, 0, 0}}
 	data := AppendCoins(nil, coins)
 	if got := ReadCoins(codec.NewReader(data), 3); !slices.Equal(got, coins) || ReadCoins(codec.NewReader(data), 2) != nil {
 		f.Fatalf("read back as %v", got)

@@ -105,6 +105,7 @@ func New(c Charter) (*Charter, error) {
 	}
 	c.address = c.wallet.Address()
 	c.fingerprint = sha256.Sum256(c.canonical())
+	c.wallet = c.wallet.WithChainCode(c.ChainCode())
 	c.tagKey = sha256.Sum256(append(codec.AppendBytes(nil, "quorate tag key 1"), c.canonical()...))
 	c.audience = c.makeAudience()
 	return &c, nil

@@ -177,7 +177,7 @@ func (p *Report) append(dst []byte) []byte {
 
 func readReport(r *codec.Reader) Report {
 	return Report{
-		Position: r.Uvarint(), Confirmed: readSpans(r, ledger.MaxEntryEvents), Deposits: bitcoin.ReadPackedCoins(r, ledger.MaxEntryEvents),
+		Position: r.Uvarint(), Confirmed: readSpans(r, ledger.MaxEntryEvents), Deposits: bitcoin.ReadPlainCoins(r, ledger.MaxEntryEvents),
 	}
 }
 
