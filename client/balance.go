@@ -7,14 +7,16 @@ import (
 	"time"
 )
 
+var askBalance = message{path: "balance"}
+
 // Balance returns the treasury's money, as of an epoch that is no older than the call.
 func (c *Client) Balance(ctx context.Context) (Balance, error) {
 	for {
-		epoch, said, err := c.present(ctx, func(b Balance) uint64 { return b.Epoch })
+		epoch, said, err := present(ctx, c, askBalance, func(b Balance) uint64 { return b.Epoch })
 		if err != nil {
 			return Balance{}, err
 		}
-		b, n := said.most()
+		b, n := tally[Balance](said).most()
 		if n >= c.charter.WeakQuorum() {
 			return b, nil
 		}
@@ -31,18 +33,19 @@ func (c *Client) Balance(ctx context.Context) (Balance, error) {
 
 // position returns the ledger position that the group has reached.
 func (c *Client) position(ctx context.Context) (uint64, error) {
-	position, _, err := c.present(ctx, func(b Balance) uint64 { return b.Position })
+	position, _, err := present(ctx, c, askBalance, func(b Balance) uint64 { return b.Position })
 	return position, err
 }
 
-// present returns a value of a figure that only rises, and the balances that it was found from.
+// present returns a value of a figure that only rises, and each signer's latest answer.
 // During the call, one honest signer showed no more than that, and one no less.
-func (c *Client) present(ctx context.Context, figure func(Balance) uint64) (value uint64, said tally[Balance], err error) {
+func present[T any](ctx context.Context, c *Client, m message, figure func(T) uint64) (value uint64, said map[int]T, err error) {
+	said = map[int]T{}
 	weakQuorum := c.charter.WeakQuorum()
 	seen, found := spans{}, false
-	q := asking[Balance](message{path: "balance"})
-	q.heard = func(signer int, b Balance) {
-		said.add(signer, b)
+	q := asking[T](m)
+	q.heard = func(signer int, b T) {
+		said[signer] = b
 		seen.add(signer, figure(b))
 		value, found = seen.middle(weakQuorum)
 	}

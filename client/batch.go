@@ -23,14 +23,16 @@ type batch struct {
 	anchors int     // book.anchors before the first try
 	place   place
 	ticket  ticket
+	kind    *kind
 
-	settled, postponed int // how many calls went each way
+	evictions int // guarded by the book's lock
 }
 
 // signed is a batch as it is sent.
 type signed struct {
 	message
 	signature [64]byte
+	treasury  uint32 // that it is signed for
 }
 
 // answers is one signer's words on the calls that it was sent.
@@ -47,11 +49,13 @@ func (b *batch) add(c *call) {
 func (b *batch) holds(c *call) bool { return c.batch == b }
 
 func (b *batch) deliver(signer int) {
-	b.c.learnName()
+	for _, c := range b.calls {
+		b.c.learnName(c.treasury)
+	}
 	var err error
 	if signer == anySigner {
 		err = consult(b.c.ctx, b.c, question[answers]{
-			kind:   submitting,
+			kind:   b.kind,
 			weight: len(b.calls),
 			try:    b.try,
 			need:   b.need,
@@ -125,18 +129,22 @@ func (b *batch) try() try[answers] {
 		now := time.Now()
 		return slices.ContainsFunc(calls, func(c *call) bool { return c.withdrawn(now) })
 	}
-	m.answered = func(header http.Header) { c.hearOutage(calls[0].batcher, header) }
+	m.answered = func(header http.Header) { c.hearOutage(calls[0], header) }
 	return func(ctx context.Context, e *endpoint) (answers, error) {
 		var got wire.Results
 		defer borrowResults(&got)()
-		err := fetchInto(ctx, e, m.message, &got)
+		err := fetchInto(ctx, e.at(m.treasury), m.message, &got)
+		if treasury, over := overShare(err); over && b.evict(treasury) {
+			return answers{}, errWithdrawn
+		}
 		if err == nil {
 			err = fit(got.Results, calls)
 		}
 		if err != nil {
 			return answers{}, err
 		}
-		t, err := c.examine(&got, c.name(ctx), &m.signature)
+		c.awaitNames(ctx, got.Results)
+		t, err := c.examine(&got, &m.signature)
 		if err != nil || t.lacksProof(calls) {
 			c.router.shun(e.signer)
 		}
@@ -144,12 +152,20 @@ func (b *batch) try() try[answers] {
 	}
 }
 
-func (c *Client) hearOutage(l *batcher, header http.Header) {
+// overShare returns the treasury for whose sake a signer turned a batch away, if it names one.
+func overShare(err error) (treasury uint32, named bool) {
+	if e, ok := errors.AsType[*Error](err); ok && e.Code == CodeOverloaded && e.Field == "treasury" {
+		return e.Treasury, true
+	}
+	return 0, false
+}
+
+func (c *Client) hearOutage(of *call, header http.Header) {
 	if began, ended := wire.ParseOutage(header.Get(wire.HeaderOutage)); began > ended {
 		now := time.Now()
 		c.book.mu.Lock()
 		defer c.book.mu.Unlock()
-		l.gauge.skip(now.Add(-began), now.Add(-ended))
+		of.batcher.gauge.skip(now.Add(-began), now.Add(-ended))
 	}
 }
 
@@ -162,18 +178,31 @@ func (b *batch) sign() *signed {
 		size += len(c.ID) + len(c.Address)
 	}
 	text.Grow(len(b.calls), size)
+	treasury := b.calls[0].treasury
+	if spanning(b.calls) {
+		treasury = 0
+	}
 	for _, c := range b.calls {
-		text.Add(c.ID, c.Address, bitcoin.Amount(c.Amount))
+		if c.treasury == treasury {
+			text.Add(c.ID, c.Address, bitcoin.Amount(c.Amount))
+		} else {
+			text.AddTo(c.treasury, c.ID, c.Address, bitcoin.Amount(c.Amount))
+		}
 	}
 	body := text.Salted()
 	if !b.c.charter.Bound() {
 		body = request.AppendTag(body, b.c.charter.Fingerprint())
 	}
-	signature := request.Sign(b.c.key, b.c.charter.Audience(), body)
+	signature := request.Sign(b.c.key, request.Audience(b.c.charter.Audience(), treasury), body)
 	return &signed{message{path: "withdrawals", query: withReceipts, body: body, header: http.Header{
 		wire.HeaderKey:       {hex.EncodeToString(b.c.key.Public().(ed25519.PublicKey))},
 		wire.HeaderSignature: {hex.EncodeToString(signature[:])},
-	}}, signature}
+	}}, signature, treasury}
+}
+
+// spanning reports whether calls are to several treasuries.
+func spanning(calls []*call) bool {
+	return slices.ContainsFunc(calls, func(c *call) bool { return c.treasury != calls[0].treasury })
 }
 
 var errMisfit = broken(errors.New("the answer doesn't fit the question"))
@@ -185,13 +214,21 @@ func fit(results []Result, calls []*call) error {
 	}
 	for i, c := range calls {
 		switch r := &results[i]; {
-		case r.ID != c.ID, r.Status == Unknown && r.Error == nil:
+		case !about(r, c.ref()), r.Status == Unknown && r.Error == nil:
 			return errMisfit
-		case r.Status == Unknown && (r.Error.Code == CodeKeyNotListed || r.Error.Code == CodeUnknownRequester):
+		case r.Status == Unknown && (r.Error.Code == CodeKeyNotListed && !spanning(calls) || r.Error.Code == CodeUnknownRequester):
 			return tame(r.Error) // it is about the whole batch
 		}
 	}
 	return nil
+}
+
+// about reports whether r is a result for the request. One with no record needn't name the treasury.
+func about(r *Result, asked ref) bool {
+	if r.Status == Unknown {
+		r.Treasury = asked.treasury
+	}
+	return ref{r.Treasury, r.ID} == asked
 }
 
 // lacksProof reports whether a signer claims to have just recorded a request, and gave no receipt.
@@ -237,17 +274,18 @@ func (b *batch) hear(signer int, a answers, weakQuorum int) {
 	}
 }
 
+// needPerson lists the answers that are not final, and that waiting won't change.
+var needPerson = []Code{CodeClosed, CodeAmbiguous, CodeFeeLimit, CodeKeyNotListed, CodeUnknownTreasury}
+
 // act acts on a word that is believed. The caller holds the book's lock.
 func (b *batch) act(c *call, w *word, now time.Time) {
 	book := b.c.book
 	c.batch, c.ballot = nil, nil
-	needsPerson := w.reason() == CodeClosed || w.reason() == CodeAmbiguous || w.reason() == CodeFeeLimit
-	if w.objection != nil && !w.objection.Final() && !needsPerson && c.batcher == b.c.anyBatcher {
-		b.postponed++
+	if w.objection != nil && !w.objection.Final() && !slices.Contains(needPerson, w.reason()) && c.batcher.signer == anySigner {
 		book.postpone(c, w.objection)
 		return
 	}
-	b.settled++
+	c.settled = true
 	c.batcher.answered(now)
 	book.settle(c, w.answer(c.Withdrawal), now)
 	// The stream is sure to bring the confirmation only of a request that is younger than both the

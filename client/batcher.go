@@ -1,10 +1,13 @@
 package client
 
 import (
+	"context"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/semaphore"
+
+	"quorate/internal/base/sleep"
 )
 
 const (
@@ -22,22 +25,30 @@ const (
 
 // batcher gathers the calls for one destination into batches.
 type batcher struct {
-	signer int // or anySigner
+	signer int  // or anySigner
+	shared bool // its batches span treasuries
+	lane   bool // it serves one treasury that was taken out of those
+	stop   context.CancelFunc
 	filled chan struct{}
 	queue  []*call // guarded by the book's lock
 	pushed int     // likewise; since the pace was last worked out
 	gauge  gauge   // likewise
 	line   line
+	kind   kind
+
+	unanswered int // calls in its queue and its batches; guarded by the book's lock
 }
 
-func (c *Client) startBatcher(signer, size int) *batcher {
-	l := &batcher{signer: signer, filled: make(chan struct{}, 1), line: line{emptied: make(chan struct{}, 1)}}
-	c.workers.Go(func() { c.runBatcher(l, size) })
+func (c *Client) startBatcher(l *batcher, size int) *batcher {
+	ctx, stop := context.WithCancel(c.ctx)
+	l.stop, l.filled, l.line.emptied = stop, make(chan struct{}, 1), make(chan struct{}, 1)
+	c.workers.Go(func() { c.runBatcher(ctx, l, size) })
 	return l
 }
 
 func (l *batcher) push(now time.Time, c *call) {
 	c.queuedAt = now
+	c.await(true)
 	l.pushed++
 	if l.queue = append(l.queue, c); len(l.queue) == 1 {
 		wake(l.filled)
@@ -54,6 +65,7 @@ func (l *batcher) pushFront(now time.Time, calls []*call) {
 	}
 	for _, c := range calls {
 		c.queuedAt = now
+		c.await(true)
 	}
 	l.pushed += len(calls)
 	l.queue = slices.Insert(l.queue, 0, calls...)
@@ -61,7 +73,7 @@ func (l *batcher) pushFront(now time.Time, calls []*call) {
 }
 
 // runBatcher sends what is queued at once, and then lets the next batch gather for a moment.
-func (c *Client) runBatcher(l *batcher, size int) {
+func (c *Client) runBatcher(ctx context.Context, l *batcher, size int) {
 	floor := batchedFloor
 	if size == 1 {
 		floor = unbatchedFloor
@@ -71,10 +83,10 @@ func (c *Client) runBatcher(l *batcher, size int) {
 	for {
 		// Room for a full batch comes first, so that calls gather while the window is shut.
 		reserved := int64(max(size, floor))
-		if room.Acquire(c.ctx, reserved) != nil || !l.line.awaitEmpty(c.ctx, func() time.Duration { return c.headStart(l, size) }) {
+		if room.Acquire(ctx, reserved) != nil || !l.line.awaitEmpty(ctx, func() time.Duration { return c.headStart(l, size) }) {
 			return
 		}
-		b, arrivals := c.take(l, size)
+		b, arrivals := c.take(ctx, l, size)
 		if b == nil {
 			return
 		}
@@ -89,8 +101,13 @@ func (c *Client) runBatcher(l *batcher, size int) {
 			defer b.ticket.wait(false)
 			b.deliver(l.signer)
 		}()
-		if linger := p.linger(arrivals, time.Now(), c.router.usualDelay()); n < size {
-			time.Sleep(linger)
+		answerTime := c.router.usualDelay()
+		linger := p.linger(arrivals, time.Now(), answerTime)
+		if l.lane { // in a slow group many treasuries have lanes, and small batches would slow it further
+			linger = max(linger, min(answerTime/4, laneFor/4))
+		}
+		if n < size {
+			sleep.For(ctx, linger)
 		}
 	}
 }
@@ -98,7 +115,7 @@ func (c *Client) runBatcher(l *batcher, size int) {
 // headStart is how long the last batch to leave is given to come back, while signers turn batches away. Beside a
 // new one it could lose the race for their room again and again. Batches still leave at twice the group's rate.
 func (c *Client) headStart(l *batcher, size int) time.Duration {
-	if !c.router.wasFull(gaugeSpan) {
+	if !c.router.wasFull(&l.kind, gaugeSpan) {
 		return 0
 	}
 	c.book.mu.Lock()
@@ -127,9 +144,9 @@ func (p *place) keep(n int64) {
 }
 
 // take waits for calls, and returns the oldest as a batch, with the number that arrived since the
-// last one. The batch is nil once the client is closed.
-func (c *Client) take(l *batcher, size int) (*batch, int) {
-	b := &batch{c: c}
+// last one. The batch is nil once ctx ends.
+func (c *Client) take(ctx context.Context, l *batcher, size int) (*batch, int) {
+	b := &batch{c: c, kind: &l.kind}
 	for {
 		now := time.Now()
 		c.book.mu.Lock()
@@ -147,7 +164,7 @@ func (c *Client) take(l *batcher, size int) (*batch, int) {
 		}
 		select {
 		case <-l.filled:
-		case <-c.ctx.Done():
+		case <-ctx.Done():
 			return nil, 0
 		}
 	}

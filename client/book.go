@@ -14,7 +14,8 @@ import (
 // answer that fits its own content.
 type call struct {
 	Withdrawal
-	batcher  *batcher
+	treasury uint32
+	batcher  *batcher  // guarded by the book's lock
 	until    Status    // Received or Confirmed
 	quiet    bool      // the caller doesn't see the acknowledgement
 	deadline time.Time // zero if it has none
@@ -24,6 +25,9 @@ type call struct {
 	// book.acked until it is done.
 	status   Status // the furthest reported
 	done     bool
+	settled  bool // the group has answered it with more than "not now"
+	awaited  bool // it counts as unanswered
+	flow     *flow
 	doubted  bool
 	rumoured bool // the stream has called it confirmed, without proof
 	scope    *scope
@@ -38,6 +42,8 @@ type call struct {
 	ackedAt  time.Time // the latest, if an earlier one was retracted
 	checked  time.Time // the acknowledgement, or the last look-up
 }
+
+func (c *call) ref() ref { return ref{c.treasury, c.ID} }
 
 func (c *call) open() bool { return !c.done && c.place == nil }
 
@@ -57,6 +63,7 @@ type notice struct {
 // queues. Progress functions run outside that lock, in the order of their notices.
 type book struct {
 	maxPending   int
+	startLane    func() *batcher
 	noticed      chan struct{} // wakes notify
 	doubt        chan struct{} // wakes the sweep
 	postponement chan struct{} // wakes retryPostponed
@@ -64,14 +71,15 @@ type book struct {
 	ended        chan *scope   // for the reaper
 	shut         chan struct{} // closed with the book
 
-	mu        sync.Mutex
-	closed    bool
-	pending   int // calls whose last notice is still to be delivered
-	polling   int // and those that wait in [polls]
-	byID      map[string][]*call
-	scopes    map[<-chan struct{}]*scope
-	notices   []notice
-	postponed []*call
+	mu         sync.Mutex
+	closed     bool
+	pending    int            // calls whose last notice is still to be delivered
+	polling    map[uint32]int // and those that wait in [polls], by treasury
+	flows      map[uint32]*flow
+	byID       map[ref][]*call
+	scopes     map[<-chan struct{}]*scope
+	notices    []notice
+	postponing map[*flow]struct{} // those with postponed calls
 
 	// For confirm.go.
 	acked   list.List // of *call, by checked
@@ -94,7 +102,10 @@ func newBook(maxPending int) *book {
 		anchored:     make(chan struct{}),
 		ended:        make(chan *scope, endedRoom),
 		shut:         make(chan struct{}),
-		byID:         make(map[string][]*call),
+		byID:         make(map[ref][]*call),
+		polling:      make(map[uint32]int),
+		flows:        make(map[uint32]*flow),
+		postponing:   make(map[*flow]struct{}),
 		scopes:       make(map[<-chan struct{}]*scope),
 	}
 }
@@ -115,15 +126,16 @@ func (b *book) add(ctx context.Context, c *call) error {
 	if b.closed {
 		return errClosed
 	}
+	b.route(c, now)
 	// Cancelled calls stay in the queue until the batcher reaches them, so it is bounded too.
-	if b.pending+b.polling >= b.maxPending || len(c.batcher.queue) >= b.maxPending {
+	if b.full(c.treasury) || len(c.batcher.queue) >= b.maxPending {
 		return request.Errorf(CodeOverloaded, "", "the client already has %d withdrawals pending, and didn't send this one", b.maxPending)
 	}
 	if b.tooLateToJoin(now, c) {
 		return errNoTime
 	}
-	b.pending++
-	b.byID[c.ID] = append(b.byID[c.ID], c)
+	c.flow = b.enter(c.treasury)
+	b.byID[c.ref()] = append(b.byID[c.ref()], c)
 	if ctx.Done() != nil {
 		b.join(ctx, c)
 	}
@@ -133,6 +145,7 @@ func (b *book) add(ctx context.Context, c *call) error {
 
 // settle acts on an answer that is believed. The caller holds the lock, as for the methods below.
 func (b *book) settle(c *call, r Result, now time.Time) {
+	c.await(false)
 	switch {
 	case r.Error != nil:
 		b.finish(c, r, r.Error.Err())
@@ -150,7 +163,7 @@ func (b *book) settle(c *call, r Result, now time.Time) {
 
 // abandon ends a call without a signer's answer to it.
 func (b *book) abandon(c *call, err error) {
-	b.finish(c, Result{ID: c.ID, Status: c.status, Address: c.Address, Amount: c.Amount}, err)
+	b.finish(c, Result{Treasury: c.treasury, ID: c.ID, Status: c.status, Address: c.Address, Amount: c.Amount}, err)
 }
 
 func (b *book) finish(c *call, r Result, err error) {
@@ -158,11 +171,12 @@ func (b *book) finish(c *call, r Result, err error) {
 		return
 	}
 	c.done, c.batch = true, nil
+	c.await(false)
 	b.unlist(c)
-	if rest := slices.DeleteFunc(b.byID[c.ID], func(other *call) bool { return other == c }); len(rest) > 0 {
-		b.byID[c.ID] = rest
+	if rest := slices.DeleteFunc(b.byID[c.ref()], func(other *call) bool { return other == c }); len(rest) > 0 {
+		b.byID[c.ref()] = rest
 	} else {
-		delete(b.byID, c.ID)
+		delete(b.byID, c.ref())
 	}
 	b.leave(c)
 	b.post(notice{call: c, result: r, err: err, last: true})
@@ -191,7 +205,7 @@ func (b *book) notify() {
 		due, b.notices, closed = b.notices, due[:0], b.closed
 		for i := range due {
 			if due[i].last {
-				b.pending-- // before the call, so that it may send the next withdrawal
+				b.exit(due[i].call) // before the call, so that it may send the next withdrawal
 			}
 		}
 		b.mu.Unlock()

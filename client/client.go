@@ -2,6 +2,7 @@
 // them under the same id, and steers around signers that are dead, frozen, slow or lying.
 //
 // Start with [Open] and [Client.Withdraw], or [Client.Send] for many withdrawals at once.
+// [Client.Treasury] reaches the other treasuries of the group.
 //
 // It believes nothing on the word of fewer signers than include an honest one: an answer has a receipt,
 // or several signers gave it. Only Health, and the methods that end in Via, ask a single signer.
@@ -15,7 +16,7 @@
 // (router.go), in turn if none has room (line.go). Under overload, calls that can't meet their deadlines
 // are shed (shed.go). What a signer says is a word (word.go), which a receipt proves (proof.go) or a ballot
 // bears out (ballot.go). An acknowledgement must also be fresh (freshness.go). One stream brings every
-// confirmation (feed.go, confirm.go).
+// confirmation (feed.go, confirm.go). A treasury that could hold up others gets a batcher of its own (flow.go).
 package client
 
 import (
@@ -39,6 +40,8 @@ const DefaultMaxPending = 1_000_000
 // Config says which group a client talks to, and as whom.
 type Config struct {
 	Charter *Charter
+	// Treasury is the number of one of the group's treasuries. The charter's own is 0.
+	Treasury uint32
 	// URLs are the signers' base URLs, in the order of the charter's members. Plain http is
 	// allowed only on loopback.
 	URLs []string
@@ -53,23 +56,23 @@ type Config struct {
 	// KeepReceipts fills in Result.Receipt, for [CheckReceipt]. Signers can prove that a request is
 	// received, confirmed or refused, at any age. If too few are in touch for that, Status gives it later.
 	KeepReceipts bool
-	// MaxPending bounds the withdrawals that haven't had their last answer. Zero means
-	// DefaultMaxPending.
+	// MaxPending bounds a treasury's withdrawals that haven't had their last answer. All treasuries
+	// together may have twice as many. Zero means DefaultMaxPending.
 	MaxPending int
 }
 
-// Load reads one treasury's charter and URLs from a directory file. The treasury is a name or an
-// address, or "" if the file has only one. The caller adds the Key.
+// Load reads one treasury's charter and URLs from a directory file. The treasury is a group's name or
+// address, with ".N" for its treasury N, or "" if the file has only one group. The caller adds the Key.
 func Load(directoryFile, treasury string) (Config, error) {
 	d, err := directory.Load(directoryFile)
 	if err != nil {
 		return Config{}, err
 	}
-	t, err := d.Find(treasury)
+	t, number, err := d.Resolve(treasury)
 	if err != nil {
 		return Config{}, err
 	}
-	cfg := Config{Charter: t.Charter}
+	cfg := Config{Charter: t.Charter, Treasury: number}
 	for _, s := range t.Signers {
 		cfg.URLs = append(cfg.URLs, s.API)
 	}
@@ -90,22 +93,33 @@ func Open(directoryFile, treasury string, key ed25519.PrivateKey) (*Client, erro
 	return New(cfg)
 }
 
-// Client talks to one group. It is safe for concurrent use, and the more withdrawals share one,
+// Client talks to one treasury of a group. It is safe for concurrent use, and the more withdrawals share one,
 // the less each costs.
 type Client struct {
+	*group
+	treasury uint32
+}
+
+// group is what the clients of a group's treasuries share.
+type group struct {
 	charter      *Charter
 	key          ed25519.PrivateKey
 	identity     identity
 	checker      checker
 	keepReceipts bool
 
-	signers    []*endpoint
-	router     *router
-	opening    opening
-	book       *book
-	polls      polls
-	anyBatcher *batcher   // for Send
-	viaBatcher []*batcher // for SendVia, by signer
+	signers       []*endpoint
+	router        *router
+	opening       opening
+	book          *book
+	polls         polls
+	anyBatcher    *batcher   // for Send, while there is one treasury
+	sharedBatcher *batcher   // and once there are several
+	viaBatcher    []*batcher // for SendVia, by signer
+
+	home   uint32          // Config.Treasury
+	single context.Context // ends once another treasury is used
+	span   context.CancelFunc
 
 	ctx        context.Context // ends at Close
 	cancel     context.CancelFunc
@@ -123,20 +137,26 @@ func New(cfg Config) (*Client, error) {
 	if cfg.MaxPending == 0 {
 		cfg.MaxPending = DefaultMaxPending
 	}
-	c := &Client{
+	g := &group{
+		home: cfg.Treasury, identity: identity{names: map[uint32]string{}, attempts: map[uint32]chan struct{}{}},
 		charter: cfg.Charter, key: cfg.Key, book: newBook(cfg.MaxPending),
 		checker: checker{cfg.Charter.NewVerifier(), cfg.Charter.Network}, keepReceipts: cfg.KeepReceipts,
 	}
-	credential := &credential{key: cfg.Key, charter: cfg.Charter}
+	c := g.at(cfg.Treasury)
+	credentials := credentials{
+		home: &credential{key: cfg.Key, charter: cfg.Charter, treasury: cfg.Treasury},
+		all:  &credential{key: cfg.Key, charter: cfg.Charter, treasury: All},
+	}
 	c.router = newRouter(c.charter, c.probe)
 	for i, member := range cfg.Charter.Members {
-		e, err := newEndpoint(i, cfg.URLs[i], member, cfg.RootCAs, credential, c.router)
+		e, err := newEndpoint(i, cfg.URLs[i], member, cfg.RootCAs, credentials, c.router)
 		if err != nil {
 			return nil, err
 		}
 		c.signers = append(c.signers, e)
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.single, c.span = context.WithCancel(context.Background())
 	for _, e := range c.signers {
 		e.pinger = &pinger{ctx: c.ctx, router: c.router, endpoint: e}
 	}
@@ -144,9 +164,11 @@ func New(cfg Config) (*Client, error) {
 	if cfg.Unbatched {
 		size = 1
 	}
-	c.anyBatcher = c.startBatcher(anySigner, size)
+	c.anyBatcher = c.startBatcher(&batcher{signer: anySigner}, size)
+	c.sharedBatcher = c.startBatcher(&batcher{signer: anySigner, shared: true}, size)
+	c.book.startLane = func() *batcher { return c.startBatcher(&batcher{signer: anySigner, lane: true}, size) }
 	for i := range c.signers {
-		c.viaBatcher = append(c.viaBatcher, c.startBatcher(i, size))
+		c.viaBatcher = append(c.viaBatcher, c.startBatcher(&batcher{signer: i}, size))
 	}
 	c.workers.Go(c.book.notify)
 	c.workers.Go(func() { c.book.reap(c.router.lastProblem) })
@@ -189,9 +211,11 @@ func (c *Client) Warm(ctx context.Context) error {
 	for signer := range c.signers {
 		c.router.probeNow(signer)
 	}
-	told, err := agreed[wire.Name](ctx, c, askName)
-	if err != nil || told.Name == "" { // an operator has no withdrawals to follow
-		return err
+	if c.treasury != All {
+		told, err := agreed[wire.Name](ctx, c, askName)
+		if err != nil || told.Name == "" { // an operator has no withdrawals to follow
+			return err
+		}
 	}
 	c.startConfirming()
 	select {

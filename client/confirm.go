@@ -28,7 +28,7 @@ const (
 
 // miss is a confirmation that a look-up found before the stream brought it.
 type miss struct {
-	id string
+	ref
 	at time.Time
 }
 
@@ -74,11 +74,11 @@ func (b *book) confirm(words []word) {
 	for i := range words {
 		w := &words[i]
 		w.retry = false
-		if w.id == b.missed.id {
+		if w.ref() == b.missed.ref {
 			b.missed = miss{}
 		}
 		// Backwards, because finish takes the call out of the list.
-		for _, c := range slices.Backward(b.byID[w.id]) {
+		for _, c := range slices.Backward(b.byID[w.ref()]) {
 			if !w.proved {
 				c.rumoured = true
 				b.addDoubt(c)
@@ -172,9 +172,9 @@ func (c *Client) check(calls []*call, overdue bool) (surprised bool) {
 	if len(calls) == 0 {
 		return false
 	}
-	ids := make([]string, len(calls))
+	ids := make([]ref, len(calls))
 	for i, call := range calls {
-		ids[i] = call.ID
+		ids[i] = call.ref()
 	}
 	words, err := c.lookUp(c.ctx, ids, Unknown)
 	b := c.book
@@ -187,6 +187,8 @@ func (c *Client) check(calls []*call, overdue bool) (surprised bool) {
 			continue
 		case err != nil:
 			b.abandon(call, cannotFollow(err))
+		case words[i].unreadable():
+			b.abandon(call, cannotFollow(words[i].objection))
 		case words[i].cancelled() && !words[i].conflicts(call.Withdrawal):
 			b.settle(call, words[i].result(), time.Now())
 		case !words[i].accepts(call.Withdrawal):
@@ -194,7 +196,7 @@ func (c *Client) check(calls []*call, overdue bool) (surprised bool) {
 			contradicted = append(contradicted, call)
 		case words[i].status == Confirmed:
 			if overdue && b.missed.id == "" {
-				b.missed = miss{call.ID, time.Now()}
+				b.missed = miss{call.ref(), time.Now()}
 			}
 			b.finish(call, words[i].result(), nil)
 		default:
@@ -210,13 +212,15 @@ func (c *Client) check(calls []*call, overdue bool) (surprised bool) {
 // might not have time for another, so they go first. The caller holds the lock.
 func (c *Client) retract(calls []*call) {
 	c.resent.Add(uint64(len(calls)))
-	var again []*call
+	again := map[*batcher][]*call{}
 	for _, call := range calls {
-		if call.batcher == c.anyBatcher {
-			again = append(again, call)
+		if call.batcher.signer == anySigner {
+			again[call.batcher] = append(again[call.batcher], call)
 			continue
 		}
 		c.book.abandon(call, request.Errorf(CodeUnavailable, "", "signer %s acknowledged the withdrawal, and others contradict it", c.signers[call.batcher.signer].name))
 	}
-	c.anyBatcher.pushFront(time.Now(), again)
+	for l, calls := range again {
+		l.pushFront(time.Now(), calls)
+	}
 }

@@ -15,9 +15,6 @@ const (
 	askAgain    = time.Second           // when all who can answer have, and too few agree
 )
 
-// again is askAgain for each kind of call. A read is cheap, and honest signers soon converge.
-var again = [kinds]time.Duration{reading: askAgain / 10, submitting: askAgain}
-
 var errClosed = request.Errorf(CodeUnavailable, "", "the client is closed")
 
 // interrupted is the error when the caller's context ends. It is both an [*Error] and the
@@ -36,7 +33,7 @@ type try[T any] func(context.Context, *endpoint) (T, error)
 // question is something that any signer can answer, and that is safe to ask many times. Its
 // functions run on the goroutine of consult.
 type question[T any] struct {
-	kind    kind
+	kind    *kind         // nil for a read
 	avoid   signerSet     // not asked while others can be
 	weight  int           // the cost of a hedge, in withdrawals
 	hold    time.Duration // how long a signer may keep the call on purpose
@@ -58,6 +55,7 @@ type consultation[T any] struct {
 	question[T]
 	c       *Client
 	replies chan reply[T]
+	again   time.Duration // between passes
 
 	busy     signerSet // with a call in progress
 	hopeful  signerSet // those of busy that are not yet late
@@ -74,7 +72,10 @@ type consultation[T any] struct {
 // ends, or enough signers make the same objection.
 func consult[T any](ctx context.Context, c *Client, q question[T]) error {
 	s := consultation[T]{question: q, c: c, replies: make(chan reply[T], len(c.signers)), answered: q.avoid, asked: time.Now()}
-	s.pass = s.asked
+	s.pass, s.again = s.asked, askAgain
+	if s.kind == nil { // a read is cheap, and honest signers soon converge
+		s.kind, s.again = &c.router.reads, askAgain/10
+	}
 	timer := time.NewTimer(time.Hour)
 	defer timer.Stop()
 	var first <-chan struct{}
@@ -124,7 +125,7 @@ func (s *consultation[T]) ask(need int, frozen signerSet) time.Duration {
 	}
 	for bits.OnesCount32(uint32(s.hopeful)) < need {
 		signer, ok := s.pick(prefer)
-		if nobodyNew := !ok || s.failed.has(signer); nobodyNew && time.Since(s.pass) > again[s.kind] {
+		if nobodyNew := !ok || s.failed.has(signer); nobodyNew && time.Since(s.pass) > s.again {
 			s.answered, s.failed, s.pass = 0, 0, time.Now()
 		}
 		if !ok {
@@ -167,7 +168,7 @@ func (s *consultation[T]) start(signer int) {
 	go func() {
 		ctx, cancel := context.WithTimeout(s.c.ctx, callTimeout+s.hold)
 		defer cancel()
-		answer, err := try(ctx, s.c.signers[signer])
+		answer, err := try(ctx, s.c.endpoint(signer))
 		end(err)
 		s.replies <- reply[T]{signer, answer, err}
 	}()

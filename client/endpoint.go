@@ -18,6 +18,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 
+	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/tlsid"
 	"quorate/internal/server/api/wire"
@@ -32,12 +33,13 @@ const (
 
 // endpoint makes single HTTP calls to one signer. Its errors are all [*Error].
 type endpoint struct {
-	signer     int
-	name       string
-	root, base string // of its server, and of the treasury there
-	pinger     *pinger
-	suspects   *suspects
-	credential *credential
+	signer      int
+	name        string
+	root        string // of its server
+	treasury    uint32 // whose path it calls
+	pinger      *pinger
+	suspects    *suspects
+	credentials credentials
 	// HTTP/1.1 with a connection for each call in progress: it costs a signer less than HTTP/2,
 	// and one lost packet holds up one call.
 	transport transport
@@ -48,7 +50,7 @@ type transport interface {
 	CloseIdleConnections()
 }
 
-func newEndpoint(signer int, rawURL string, member charter.Member, roots *x509.CertPool, cred *credential, r *router) (*endpoint, error) {
+func newEndpoint(signer int, rawURL string, member charter.Member, roots *x509.CertPool, cred credentials, r *router) (*endpoint, error) {
 	u, err := url.Parse(rawURL)
 	if err != nil || u.Host == "" || u.Scheme != "https" && u.Scheme != "http" {
 		return nil, fmt.Errorf("client: signer %s: %q is not an http or https URL", member.Name, rawURL)
@@ -57,14 +59,22 @@ func newEndpoint(signer int, rawURL string, member charter.Member, roots *x509.C
 		return nil, fmt.Errorf("client: signer %s: %q is beyond loopback, so it must use https", member.Name, rawURL)
 	}
 	return &endpoint{
-		signer:     signer,
-		name:       member.Name,
-		root:       strings.TrimSuffix(rawURL, "/"),
-		base:       strings.TrimSuffix(rawURL, "/") + wire.Prefix + cred.charter.Address() + "/",
-		suspects:   r.suspects,
-		credential: cred,
-		transport:  newTransport(timedDial(signer, r), member.Identity, roots, u.Hostname()),
+		signer:      signer,
+		name:        member.Name,
+		root:        strings.TrimSuffix(rawURL, "/"),
+		suspects:    r.suspects,
+		credentials: cred,
+		transport:   newTransport(timedDial(signer, r), member.Identity, roots, u.Hostname()),
 	}, nil
+}
+
+// endpoint returns a signer's endpoint for the client's treasury.
+func (c *Client) endpoint(signer int) *endpoint { return c.signers[signer].at(c.treasury) }
+
+func (e *endpoint) at(treasury uint32) *endpoint {
+	moved := *e
+	moved.treasury = treasury
+	return &moved
 }
 
 // message is an HTTP call that any signer can be sent.
@@ -83,7 +93,7 @@ type message struct {
 
 // open returns the body of a successful answer.
 func (e *endpoint) open(ctx context.Context, m message) (io.ReadCloser, error) {
-	method, target := http.MethodGet, e.base+m.path
+	method, target := http.MethodGet, e.root+wire.Prefix+wire.Place(e.credentials.home.charter.Address(), e.treasury)+"/"+m.path
 	if m.body != nil {
 		method = http.MethodPost
 	}
@@ -97,7 +107,7 @@ func (e *endpoint) open(ctx context.Context, m message) (io.ReadCloser, error) {
 	if m.header != nil {
 		r.Header = m.header.Clone()
 	} else {
-		e.credential.addTo(r.Header)
+		e.credentials.of(e.treasury).addTo(r.Header)
 		r.Header.Set(wire.HeaderItemErrors, wire.WithItemErrors)
 	}
 	r.Header.Set("Content-Type", "application/json")
@@ -140,7 +150,7 @@ func tame(e *wire.Error) *Error {
 		return nil
 	}
 	return &Error{
-		Code: Code(printable(string(e.Code))), Message: printable(e.Message), Field: printable(e.Field),
+		Code: Code(printable(string(e.Code))), Message: printable(e.Message), Field: printable(e.Field), Treasury: e.Treasury,
 		RetryAfter: time.Duration(min(max(e.RetryAfterMS, 0), maxRest.Milliseconds())) * time.Millisecond,
 	}
 }
@@ -205,11 +215,22 @@ func unmarshal(text []byte, into any) error {
 	return json.Unmarshal(text, into)
 }
 
+// credentials are a client's two: one for its first treasury, and one for every other.
+type credentials struct{ home, all *credential }
+
+func (c credentials) of(treasury uint32) *credential {
+	if treasury == c.home.treasury {
+		return c.home
+	}
+	return c.all
+}
+
 // credential keeps a read credential good. It stays between a quarter and a half of the longest
 // lifetime from expiry, so clocks may differ by hours.
 type credential struct {
-	key     ed25519.PrivateKey
-	charter *charter.Charter
+	key      ed25519.PrivateKey
+	charter  *charter.Charter
+	treasury uint32
 
 	mu    sync.Mutex
 	value string
@@ -221,9 +242,9 @@ func (c *credential) addTo(h http.Header) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if now := time.Now().Round(0); now.Sub(c.made).Abs() > wire.MaxLifetime/4 { // by the wall clock, which signers use
-		c.value = wire.NewCredential(c.key, c.charter.Audience(), now.Add(wire.MaxLifetime/2)).Header()
+		c.value = wire.NewCredential(c.key, request.Audience(c.charter.Audience(), c.treasury), now.Add(wire.MaxLifetime/2)).Header()
 		if !c.charter.Bound() {
-			c.named = wire.NewCredential(c.key, c.charter.ReadAudience(), now.Add(wire.MaxLifetime/2)).Header()
+			c.named = wire.NewCredential(c.key, request.Audience(c.charter.ReadAudience(), c.treasury), now.Add(wire.MaxLifetime/2)).Header()
 		}
 		c.made = now
 	}

@@ -78,7 +78,7 @@ func (m *matcher) connect() {
 		for _, s := range m.sources {
 			skip = skip.with(s.signer)
 		}
-		signer, ok := m.c.router.pick(reading, skip, lastHeard)
+		signer, ok := m.c.router.pick(&m.c.router.reads, skip, lastHeard)
 		if !ok {
 			return
 		}

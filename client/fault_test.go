@@ -220,6 +220,7 @@ func TestEventsOutlastTwoBadStreams(t *testing.T) {
 }
 
 func TestTheRouterKeepsToANearSignerWhileItIsQuick(t *testing.T) {
+	submitting := new(kind)
 	r := newRouter(chartertest.New(5, 7).Charter, func(int) error { return nil })
 	for i, ms := range []int{80, 80, 1, 80, 80, 80, 80} {
 		r.dialled(i, time.Duration(ms)*time.Millisecond)
@@ -238,6 +239,7 @@ func TestTheRouterKeepsToANearSignerWhileItIsQuick(t *testing.T) {
 }
 
 func TestRouter(t *testing.T) {
+	submitting := new(kind)
 	r := newRouter(chartertest.New(5, 7).Charter, func(int) error { return nil })
 	never := time.Now().Add(time.Hour)
 	for i, ms := range []int{10, 11, 12, 200, 10, 10, 10} {
@@ -259,7 +261,7 @@ func TestRouter(t *testing.T) {
 	if got := order(0b111, 1); got[0] != 3 {
 		t.Errorf("the least slow of the rest is not %d", got[0])
 	}
-	if got, ok := r.pick(reading, 0b111, leastBusy); !ok || got != 5 {
+	if got, ok := r.pick(&r.reads, 0b111, leastBusy); !ok || got != 5 {
 		t.Error("a signer with no room for batches is not asked for reads")
 	}
 	if !r.slow(3) || !r.slow(4) || r.slow(2) {
@@ -287,6 +289,7 @@ func TestRouter(t *testing.T) {
 }
 
 func TestRouterChoosesAmongQuickSigners(t *testing.T) {
+	submitting := new(kind)
 	r := newRouter(chartertest.New(5, 7).Charter, func(int) error {
 		<-t.Context().Done()
 		return nil
@@ -330,7 +333,7 @@ func TestAQuietClientSeldomProbesASlowSigner(t *testing.T) {
 		r.mu.Lock()
 		r.signers[1].latency, r.signers[1].nextProbe, r.signers[1].probing = time.Second, time.Time{}, time.Time{}
 		r.mu.Unlock()
-		r.pick(reading, 0, leastBusy)
+		r.pick(&r.reads, 0, leastBusy)
 		r.mu.Lock()
 		if !r.signers[1].probing.IsZero() {
 			probes++
@@ -398,10 +401,10 @@ func TestSignersThatDisagreedAreAskedAgainBesideDeadOnes(t *testing.T) {
 			ctx, cancel := context.WithTimeout(h.ctx, 10*time.Second)
 			defer cancel()
 			err := consult(ctx, h.Client, question[int64]{
-				kind: reading, instant: true,
+				instant: true,
 				try: func() try[int64] {
 					return func(_ context.Context, e *endpoint) (int64, error) {
-						if signer := slices.Index(h.signers, e); signer >= 2 {
+						if signer := e.signer; signer >= 2 {
 							return asked[signer].Add(1), nil
 						}
 						time.Sleep(slowly)
@@ -434,10 +437,10 @@ func TestTwoNearSignersThatAreAlwaysFullHoldUpNoRead(t *testing.T) {
 	defer cancel()
 	need := 1
 	err := consult(ctx, h.Client, question[struct{}]{
-		kind: reading, instant: true,
+		instant: true,
 		try: func() try[struct{}] {
 			return func(_ context.Context, e *endpoint) (none struct{}, _ error) {
-				if slices.Index(h.signers, e) >= 2 {
+				if e.signer >= 2 {
 					return none, nil
 				}
 				time.Sleep(20 * time.Millisecond)

@@ -28,8 +28,7 @@ var (
 // feed follows confirmations at one signer at a time. Each comes with a receipt, so a liar can only
 // keep some back, and confirm.go says how those are found.
 type feed struct {
-	c    *Client
-	name string
+	c *Client // of the treasury that it follows, or of all
 	// resume is where the next signer takes over: the anchor, or a position under a receipt. So it is
 	// never one that the ledger has yet to reach.
 	resume  uint64
@@ -39,18 +38,31 @@ type feed struct {
 // followConfirmations keeps a feed going, and anchors it afresh when its position is no good.
 func (c *Client) followConfirmations() {
 	for ok := true; ok; ok = sleep.For(c.ctx, defaultRest) {
-		c.learnName()
-		position, err := c.position(c.ctx)
-		if err != nil {
-			sleep.For(c.ctx, askAgain) // the key is refused, which the batches report
-			continue
-		}
-		f := &feed{c: c, name: c.name(c.ctx), resume: position}
-		if f.name != "" {
-			c.book.anchor()
+		f := &feed{c: c.at(c.reach())}
+		if f.anchor() {
 			f.follow()
 		}
 	}
+}
+
+// anchor starts the feed at the present position, and reports whether it could.
+func (f *feed) anchor() bool {
+	c := f.c
+	if c.treasury != All {
+		c.learnName(c.treasury)
+	}
+	var err error
+	if f.resume, err = c.position(c.ctx); err != nil {
+		sleep.For(c.ctx, askAgain) // the key is refused, which the batches report
+		return false
+	}
+	if c.treasury != All {
+		if c.awaitNames(c.ctx, []Result{{Treasury: c.treasury, Status: Confirmed}}); c.identity.in(c.treasury) == "" {
+			return false
+		}
+	}
+	c.book.anchor()
+	return true
 }
 
 // follow returns when the feed needs a new anchor.
@@ -58,8 +70,8 @@ func (f *feed) follow() {
 	c := f.c
 	var tried signerSet // and given up on, since the feed last ran well
 	var noes objections
-	for c.ctx.Err() == nil {
-		signer, ok := c.router.pick(reading, tried, lastHeard)
+	for c.ctx.Err() == nil && c.treasury == c.reach() {
+		signer, ok := c.router.pick(&c.router.reads, tried, lastHeard)
 		if !ok {
 			tried = 0
 			sleep.For(c.ctx, pollEvery)
@@ -81,6 +93,9 @@ func (f *feed) follow() {
 func (f *feed) connect(signer int) error {
 	ctx, cancel := context.WithCancelCause(f.c.ctx)
 	defer cancel(nil)
+	if f.c.treasury != All {
+		defer context.AfterFunc(f.c.single, func() { cancel(nil) })()
+	}
 	f.claimed.Store(f.resume)
 	go func() { cancel(f.guard(ctx, signer)) }()
 	m := message{path: "confirmations", query: url.Values{"after": {strconv.FormatUint(f.resume, 10)}}}
@@ -105,7 +120,7 @@ func (f *feed) connect(signer int) error {
 
 func (f *feed) take(line *wire.Confirmations) error {
 	if len(line.Results.Results) > 0 {
-		t, err := f.c.examine(&line.Results, f.name, nil)
+		t, err := f.c.examine(&line.Results, nil)
 		switch {
 		case err != nil:
 			return err

@@ -17,16 +17,16 @@ type acknowledgement struct {
 
 // mayBeOld reports whether w is such an acknowledgement of c, and is not known to be fresh.
 func (b *batch) mayBeOld(c *call, w *word) bool {
-	return w.proved && !w.fresh && w.status == Received && c.batcher == b.c.anyBatcher && (!c.quiet || w.conflicts(c.Withdrawal))
+	return w.proved && !w.fresh && w.status == Received && c.batcher.signer == anySigner && (!c.quiet || w.conflicts(c.Withdrawal))
 }
 
 // actOnPresent reads the statuses of acknowledged requests, and acts on those. If they can't be read,
 // only a conflict has its answer.
 func (b *batch) actOnPresent(acks []acknowledgement) {
 	b.c.reread.Add(uint64(len(acks)))
-	ids := make([]string, len(acks))
+	ids := make([]ref, len(acks))
 	for i, a := range acks {
-		ids[i] = a.call.ID
+		ids[i] = a.call.ref()
 	}
 	present, err := b.c.lookUp(b.c.ctx, ids, Unknown)
 	book, now := b.c.book, time.Now()

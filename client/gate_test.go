@@ -69,7 +69,7 @@ func TestWhatIsWithdrawnWhileConnectingIsNotSent(t *testing.T) {
 				progress := func(r Result, err error) { ended <- notice{result: r, err: err} }
 				h.send(ctx, &call{Withdrawal: withdrawal(id, 1000), batcher: l, until: Received, progress: progress})
 			}
-			b, _ := h.take(l, maxBatch)
+			b, _ := h.take(h.ctx, l, maxBatch)
 			go b.deliver(signer)
 			h.eventually("the batch was tried", func() bool { return sent.begun.Load() > 0 })
 			cancel()

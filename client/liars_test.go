@@ -155,7 +155,7 @@ func (w *world) sendTogether(ctx context.Context, ws ...Withdrawal) [][]notice {
 			}
 		})
 	}
-	c.workers.Go(func() { c.runBatcher(c.anyBatcher, maxBatch) })
+	c.workers.Go(func() { c.runBatcher(c.ctx, c.anyBatcher, maxBatch) })
 	done.Wait()
 	return heard
 }

@@ -22,8 +22,8 @@ func gaugedBatcher() *batcher {
 func TestAWaitingBatchIsGivenUpOnlyForOlderOnes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var batches [8]batch
-		l, c := gaugedBatcher(), &Client{book: newBook(len(batches) * maxBatch)}
-		c.book.pending = len(batches) * maxBatch
+		l, c := gaugedBatcher(), (&group{book: newBook(len(batches) * maxBatch)}).at(0)
+		l.unanswered = len(batches) * maxBatch
 		for i := range batches {
 			batches[i].c = c
 			batches[i].add(&call{batcher: l, deadline: time.Now().Add(time.Second)})
@@ -42,8 +42,8 @@ func TestABatcherGivesAHeadStartWhileSignersAreFull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
-		l, c := gaugedBatcher(), &Client{ctx: ctx, book: newBook(maxBatch), router: &router{}}
-		c.router.note(&standing{}, submitting, time.Now(), &Error{Code: CodeOverloaded})
+		l, c := gaugedBatcher(), (&group{ctx: ctx, book: newBook(maxBatch), router: &router{signers: make([]standing, 1)}}).at(0)
+		c.router.note(0, &l.kind, time.Now(), &Error{Code: CodeOverloaded})
 		var old ticket
 		l.line.issue(&old, maxBatch)
 		l.queue = []*call{{done: true}} // it leaves the queue in its turn, and needs no signer
@@ -54,7 +54,7 @@ func TestABatcherGivesAHeadStartWhileSignersAreFull(t *testing.T) {
 			defer c.book.mu.Unlock()
 			return len(l.queue) == 0
 		}
-		go c.runBatcher(l, maxBatch)
+		go c.runBatcher(ctx, l, maxBatch)
 		for i, ms := range []int{10, 5, 85} { // it leaves, comes back, and leaves for good
 			time.Sleep(time.Duration(ms) * time.Millisecond)
 			old.wait(i == 1)

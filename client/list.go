@@ -25,7 +25,7 @@ func (c *Client) List(ctx context.Context, q Query) (Page, error) {
 		try: func() try[Page] {
 			return func(ctx context.Context, e *endpoint) (Page, error) {
 				p, err := fetch[Page](ctx, e, m)
-				if err == nil && !q.fits(p) {
+				if err == nil && (!q.fits(p) || slices.ContainsFunc(p.Results, func(r Result) bool { return r.Treasury != c.treasury })) {
 					err = errMisfit
 				}
 				return p, err

@@ -2,52 +2,95 @@ package client
 
 import (
 	"context"
+	"net/url"
+	"strconv"
 	"sync"
 	"time"
-
-	"quorate/internal/server/api/wire"
 )
+
+const namesPage = 1024
 
 var askName = message{path: "requester", instant: true}
 
-// identity is the requester that the client's key belongs to. That never changes, so it is learnt once.
+// identity is the requester that the client's key belongs to in each treasury. That never changes, so it is
+// learnt once.
 type identity struct {
-	mu      sync.Mutex
-	name    string
-	attempt chan struct{} // closed when the attempt to learn it ends; nil if there is none
+	mu       sync.RWMutex
+	names    map[uint32]string
+	attempts map[uint32]chan struct{} // by page of treasuries; closed when the attempt to learn it ends
 }
 
-// learnName returns the name, or else an attempt to learn it. The question takes no round of the
-// group, so if it goes out beside a batch, its answer is back first.
-func (c *Client) learnName() (name string, attempt <-chan struct{}) {
-	id := &c.identity
+// in returns the client's name in a treasury, or "" if that is not known.
+func (id *identity) in(treasury uint32) string {
+	id.mu.RLock()
+	defer id.mu.RUnlock()
+	return id.names[treasury]
+}
+
+// learnName returns an attempt to learn the name in a treasury, or nil if it is known. The question takes no
+// round of the group, so if it goes out beside a batch, its answer is back first.
+func (c *Client) learnName(treasury uint32) (attempt <-chan struct{}) {
+	id, page := &c.identity, treasury/namesPage
+	if id.in(treasury) != "" {
+		return nil
+	}
 	id.mu.Lock()
 	defer id.mu.Unlock()
-	if id.name == "" && id.attempt == nil {
-		id.attempt = make(chan struct{})
+	if id.attempts[page] == nil {
+		id.attempts[page] = make(chan struct{})
 		go func() {
-			told, _ := agreed[wire.Name](c.ctx, c, askName) // other calls report why
+			first, names := c.askNames(treasury)
 			id.mu.Lock()
 			defer id.mu.Unlock()
-			close(id.attempt)
-			id.name, id.attempt = told.Name, nil
+			for i, name := range names {
+				if name != "" {
+					id.names[first+uint32(i)] = name
+				}
+			}
+			close(id.attempts[page])
+			delete(id.attempts, page)
 		}()
 	}
-	return id.name, id.attempt
+	return id.attempts[page]
 }
 
-// name returns the client's name, or "" if that can't be learnt in about the time of a call.
-func (c *Client) name(ctx context.Context) string {
-	name, attempt := c.learnName()
-	if name != "" {
-		return name
+// askNames returns the name in a treasury, and those on its page if the client serves several. If it fails,
+// other calls report why.
+func (c *Client) askNames(treasury uint32) (first uint32, names []string) {
+	type answer struct {
+		Name  string   `json:"name"`
+		Names []string `json:"names"`
 	}
-	select {
-	case <-attempt:
-	case <-time.After(2 * c.router.patience()):
-	case <-ctx.Done():
+	if c.reach() != All {
+		told, _ := agreed[answer](c.ctx, c.at(treasury), askName)
+		return treasury, []string{told.Name}
 	}
-	c.identity.mu.Lock()
-	defer c.identity.mu.Unlock()
-	return c.identity.name
+	m, page := askName, treasury/namesPage
+	m.query = url.Values{"page": {strconv.Itoa(int(page))}}
+	told, _ := agreed[answer](c.ctx, c.at(All), m)
+	return page * namesPage, told.Names
+}
+
+// awaitNames waits, for about the time of a call, until the names are known that results must bear.
+func (c *Client) awaitNames(ctx context.Context, results []Result) {
+	var late <-chan time.Time
+	for i := range results {
+		if results[i].Status == Unknown {
+			continue
+		}
+		attempt := c.learnName(results[i].Treasury)
+		if attempt == nil {
+			continue
+		}
+		if late == nil {
+			late = time.After(2 * c.router.patience())
+		}
+		select {
+		case <-attempt:
+		case <-late:
+			return
+		case <-ctx.Done():
+			return
+		}
+	}
 }

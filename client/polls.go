@@ -19,31 +19,36 @@ type polls struct {
 
 type poll struct {
 	ctx  context.Context
-	id   string
+	id   ref
 	word word
 	done chan error
 }
 
 // poll returns a believed word on a request, once it has reached a status or signers have held the call briefly.
 func (c *Client) poll(ctx context.Context, id string, until Status) (word, error) {
-	c.book.countPolling(1)
-	defer c.book.countPolling(-1)
-	p := &poll{ctx: ctx, id: id, done: make(chan error, 1)}
+	c.book.countPolling(c.treasury, 1)
+	defer c.book.countPolling(c.treasury, -1)
+	p := &poll{ctx: ctx, id: ref{c.treasury, id}, done: make(chan error, 1)}
 	if c.polls.push(until, p) {
 		go c.runPolls(until)
 	}
 	select {
 	case err := <-p.done:
+		if err == nil && p.word.unreadable() {
+			err = p.word.objection
+		}
 		return p.word, err
 	case <-ctx.Done():
 		return word{}, interrupted(ctx.Err(), c.router.lastProblem())
 	}
 }
 
-func (b *book) countPolling(n int) {
+func (b *book) countPolling(treasury uint32, n int) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.polling += n
+	if b.polling[treasury] += n; b.polling[treasury] == 0 {
+		delete(b.polling, treasury)
+	}
 }
 
 // push reports whether the caller is to start another runner.
@@ -76,7 +81,7 @@ func (ps *polls) take(until Status, taken []*poll) []*poll {
 
 func (c *Client) runPolls(until Status) {
 	for taken := c.polls.take(until, nil); len(taken) > 0; taken = c.polls.take(until, taken) {
-		ids := make([]string, len(taken))
+		ids := make([]ref, len(taken))
 		for i, p := range taken {
 			ids[i] = p.id
 		}

@@ -10,8 +10,8 @@ import (
 )
 
 // The group may answer a withdrawal with "not now": payouts are paused, or a refusal awaits news of
-// the ledger. Such calls leave their batch, so that they hold up no others. However many there are,
-// one batch of them is tried at a time, and the rest follow once all of that one gets through.
+// the ledger. Such calls leave their batch, so that they hold up no others. However many a treasury has,
+// one sample of them is tried at a time, and the rest follow once all of that gets through.
 const (
 	firstRetry = 50 * time.Millisecond
 	lastRetry  = time.Second
@@ -21,7 +21,12 @@ const (
 // postpone sets a call aside, for a reason that enough signers gave. The caller holds the lock.
 func (b *book) postpone(c *call, reason *Error) {
 	c.reason, c.resentAt = reason, time.Time{}
-	b.postponed = append(b.postponed, c)
+	c.await(false)
+	f := c.flow
+	if _, already := b.postponing[f]; !already {
+		b.postponing[f], f.backoff, f.retryAt = struct{}{}, firstRetry, time.Time{}
+	}
+	f.postponed = append(f.postponed, c)
 	wake(b.postponement)
 }
 
@@ -44,47 +49,90 @@ func (c *Client) retryPostponed(size int) {
 		case <-c.ctx.Done():
 			return
 		}
-		for wait := firstRetry; sleep.For(c.ctx, wait); wait = min(2*wait, lastRetry) {
-			b := c.takePostponed(size)
-			if b == nil {
-				break
-			}
-			b.deliver(anySigner)
-			if b.settled > 0 && b.postponed == 0 {
-				c.book.resume()
+		for more := true; more && sleep.For(c.ctx, firstRetry); {
+			var due []*batch
+			due, more = c.takePostponed(size)
+			for _, b := range due {
+				c.workers.Go(func() {
+					sample := b.calls
+					b.deliver(anySigner)
+					c.book.endRetry(sample)
+				})
 			}
 		}
 	}
 }
 
-// takePostponed returns a batch of postponed calls, or nil if there are none. It takes them from
-// anywhere, because the oldest may be about to give up, or stuck for a reason of their own.
-func (c *Client) takePostponed(size int) *batch {
-	book := c.book
+// takePostponed returns batches with a sample from each treasury that is due, and whether any calls are postponed.
+func (c *Client) takePostponed(size int) (batches []*batch, more bool) {
+	book, now := c.book, time.Now()
 	book.mu.Lock()
 	defer book.mu.Unlock()
-	book.postponed = slices.DeleteFunc(book.postponed, func(call *call) bool { return call.done })
-	if len(book.postponed) == 0 {
-		return nil
+	due := book.dueFlows(now)
+	for _, f := range due {
+		sample := f.sample(max(size/len(due), 1))
+		if len(batches) == 0 || len(batches[len(batches)-1].calls)+len(sample) > size {
+			batches = append(batches, &batch{c: c, kind: &c.anyBatcher.kind, anchors: book.anchors})
+		}
+		for _, call := range sample {
+			batches[len(batches)-1].add(call)
+			call.resentAt = now
+		}
+		f.retrying = true
 	}
-	b := &batch{c: c, anchors: book.anchors}
-	size = min(size, len(book.postponed))
-	first := rand.IntN(len(book.postponed) - size + 1)
-	for _, call := range book.postponed[first : first+size] {
-		b.add(call)
-		call.resentAt = time.Now()
-	}
-	book.postponed = slices.Delete(book.postponed, first, first+size)
-	return b
+	return batches, len(book.postponing) > 0
 }
 
-func (b *book) resume() {
+func (b *book) dueFlows(now time.Time) (due []*flow) {
+	for f := range b.postponing {
+		if f.retrying || now.Before(f.retryAt) {
+			continue
+		}
+		if f.postponed = slices.DeleteFunc(f.postponed, func(c *call) bool { return c.done }); len(f.postponed) == 0 {
+			delete(b.postponing, f)
+		} else {
+			due = append(due, f)
+		}
+	}
+	return due
+}
+
+// sample takes postponed calls from anywhere, because the oldest may be about to give up, or stuck for a
+// reason of their own.
+func (f *flow) sample(size int) []*call {
+	size = min(size, len(f.postponed))
+	first := rand.IntN(len(f.postponed) - size + 1)
+	sample := slices.Clone(f.postponed[first : first+size])
+	f.postponed = slices.Delete(f.postponed, first, first+size)
+	return sample
+}
+
+// endRetry resumes each treasury whose sample got through, and has the others wait longer.
+func (b *book) endRetry(sample []*call) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	now := time.Now()
-	for _, c := range b.postponed {
-		c.reason = nil // others have got through
-		c.batcher.push(now, c)
+	now, again := time.Now(), map[*flow]bool{}
+	for _, c := range sample {
+		again[c.flow] = again[c.flow] || c.resentAt.IsZero()
 	}
-	b.postponed = nil
+	for f := range again {
+		f.retrying, f.backoff = false, min(2*f.backoff, lastRetry)
+		f.retryAt = now.Add(f.backoff - firstRetry) // the next look comes up to firstRetry after that
+	}
+	for _, c := range sample {
+		if c.settled && !again[c.flow] {
+			b.resume(c.flow, now)
+		}
+	}
+}
+
+func (b *book) resume(f *flow, now time.Time) {
+	for _, c := range f.postponed {
+		if c.reason = nil; !c.done { // others have got through
+			b.route(c, now)
+			c.batcher.push(now, c)
+		}
+	}
+	f.postponed = nil
+	delete(b.postponing, f)
 }

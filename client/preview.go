@@ -24,7 +24,7 @@ func (c *Client) Preview(ctx context.Context, change charter.Change) (Preview, e
 	if err != nil {
 		return Preview{}, err
 	}
-	return agreed[Preview](ctx, c, message{path: "preview", body: body})
+	return agreed[Preview](ctx, c.at(0), message{path: "preview", body: body})
 }
 
 // Estimate returns what each withdrawal would cost if they were sent now, in this order. It sends none,

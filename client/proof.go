@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/receipt"
+	"quorate/internal/core/request"
 	"quorate/internal/server/api/wire"
 )
 
@@ -25,7 +26,7 @@ var ErrConflictingReceipt = errors.New("the receipt is of an earlier request wit
 
 var errUnproved = errors.New("it gave no receipt where it must have one")
 
-// CheckReceipt returns nil if r.Receipt proves r's requester, id, number, address, amount and status,
+// CheckReceipt returns nil if r.Receipt proves r's treasury, requester, id, number, address, amount and status,
 // with its txid and vout or its reason for refusal. It needs no network. See [Config.KeepReceipts].
 func CheckReceipt(group *Charter, r Result) error {
 	if r.Receipt == "" {
@@ -74,8 +75,10 @@ func (k checker) check(sent wire.Receipt, words []word) (*receipt.Receipt, []rec
 // fact returns what a receipt of the chain must hold to bear out w. No two words give the same fact:
 // one that is spelt another way than an honest signer's is refused.
 func (k checker) fact(w *word, chain receipt.Chain) (f receipt.Fact, err error) {
-	f = receipt.Fact{Number: w.number, Amount: w.amount, Requester: w.requester, ID: w.id, Refusal: string(w.refusal), Vout: w.vout}
+	f = receipt.Fact{Number: w.number, Amount: w.amount, Requester: request.Qualify(w.treasury, w.requester), ID: w.id, Refusal: string(w.refusal), Vout: w.vout}
 	switch {
+	case strings.Contains(w.requester, "/"): // or one treasury's receipt would pass for treasury 0's
+		err = errors.New("a requester's name has no slash")
 	case chain == receipt.Confirmations && w.status == Confirmed:
 		f.TxID, err = bitcoin.ParseTxID(w.txid)
 	case chain == receipt.Outcomes && (w.status == Received || w.status == Refused && w.refusal != ""):
@@ -119,7 +122,7 @@ type testimony struct {
 //
 // A receipt proves a word only under the client's name. Another requester may have used the same id.
 // batch is the signature of the batch that a answers, or nil.
-func (c *Client) examine(a *wire.Results, name string, batch *[64]byte) (testimony, error) {
+func (c *Client) examine(a *wire.Results, batch *[64]byte) (testimony, error) {
 	t := testimony{words: make([]word, len(a.Results)), covered: make([]bool, len(a.Results))}
 	for i := range a.Results {
 		t.words[i] = wordOf(&a.Results[i])
@@ -146,7 +149,7 @@ func (c *Client) examine(a *wire.Results, name string, batch *[64]byte) (testimo
 			singles = r.Split(facts)
 		}
 		fresh := batch != nil && c.checker.verifier.CheckBatch(r, *batch, sent.Batch) == nil
-		t.cover(sent.Results, singles, name, fresh)
+		t.cover(sent.Results, singles, &c.identity, fresh)
 	}
 	if left > 0 && len(a.Receipts) > 0 {
 		t.coverRepeats()
@@ -154,11 +157,11 @@ func (c *Client) examine(a *wire.Results, name string, batch *[64]byte) (testimo
 	return t, nil
 }
 
-func (t *testimony) cover(indexes []int, singles []*receipt.Receipt, name string, fresh bool) {
+func (t *testimony) cover(indexes []int, singles []*receipt.Receipt, names *identity, fresh bool) {
 	for i, index := range indexes {
 		w := &t.words[index]
 		t.covered[index] = true
-		if w.requester != name {
+		if name := names.in(w.treasury); name == "" || w.requester != name {
 			continue
 		}
 		w.proved, w.waiting, w.fresh = true, "", fresh
@@ -170,15 +173,15 @@ func (t *testimony) cover(indexes []int, singles []*receipt.Receipt, name string
 
 // coverRepeats extends each proof to the other results under its id, which no receipt lists.
 func (t *testimony) coverRepeats() {
-	proved := make(map[string]*word)
+	proved := make(map[ref]*word)
 	for i := range t.words {
 		if t.words[i].proved {
-			proved[t.words[i].id] = &t.words[i]
+			proved[t.words[i].ref()] = &t.words[i]
 		}
 	}
 	for i := range t.words {
 		w := &t.words[i]
-		first := proved[w.id]
+		first := proved[w.ref()]
 		if !w.proved && first != nil {
 			retry := w.retry
 			*w = *first

@@ -50,7 +50,7 @@ func readVia[T any](ctx context.Context, c *Client, signer int, t try[T]) (answe
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	answer, err = t(ctx, c.signers[signer])
+	answer, err = t(ctx, c.endpoint(signer))
 	if err != nil {
 		err = fmt.Errorf("signer %s: %w", c.signers[signer].name, err)
 	}
@@ -60,7 +60,7 @@ func readVia[T any](ctx context.Context, c *Client, signer int, t try[T]) (answe
 func (c *Client) probe(signer int) error {
 	ctx, cancel := context.WithTimeout(c.ctx, probeTimeout)
 	defer cancel()
-	_, err := fetch[Balance](ctx, c.signers[signer], message{path: "balance"})
+	_, err := fetch[Balance](ctx, c.at(c.reach()).endpoint(signer), message{path: "balance"})
 	return err
 }
 
@@ -92,6 +92,6 @@ func (c *Client) Approve(ctx context.Context, a *Approval) error {
 		return err
 	}
 	withdrawn := func() bool { return expired(ctx, time.Now()) }
-	_, err = agreed[struct{}](ctx, c, message{path: "approvals", body: body, header: http.Header{}, withdrawn: withdrawn})
+	_, err = agreed[struct{}](ctx, c.at(0), message{path: "approvals", body: body, header: http.Header{}, withdrawn: withdrawn})
 	return err
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"quorate/internal/identity/charter"
 )
 
 const (
@@ -15,7 +17,7 @@ const (
 	// nearEnough is how much longer than to the nearest signer a round trip may be, and not count.
 	nearEnough = 20 * time.Millisecond
 	unmeasured = time.Hour // a signer's distance, until it is dialled
-	maxCalls   = 512       // in progress at one signer
+	maxCalls   = 512       // of one kind, in progress at one signer
 
 	probeEvery  = 500 * time.Millisecond // for a signer that is being passed over
 	defaultRest = 100 * time.Millisecond // after a failure that names no time
@@ -41,15 +43,12 @@ type signerSet uint32
 func (s signerSet) has(i int) bool       { return s&(1<<i) != 0 }
 func (s signerSet) with(i int) signerSet { return s | 1<<i }
 
-// kind is a kind of call. A signer that has no room for batches still serves reads, and the
-// event stream must not wait for it to have room again.
-type kind int
-
-const (
-	reading kind = iota
-	submitting
-	kinds
-)
+// kind is a kind of call: reads, or one batcher's batches. A signer that has no room for one kind may still
+// serve the others, and they must not wait for it. The router's lock guards it.
+type kind struct {
+	rooms  [charter.MaxSize]room
+	fullAt time.Time // when a signer last turned a call away
+}
 
 // router decides which signer to ask, from how quickly each has answered lately.
 //
@@ -64,8 +63,8 @@ type router struct {
 	signers []standing
 	turn    int
 	budget  float64
-	earned  time.Time        // when time was last added to the budget
-	fullAt  [kinds]time.Time // when a signer last turned a call away
+	earned  time.Time // when time was last added to the budget
+	reads   kind
 	problem error
 }
 
@@ -77,9 +76,8 @@ type standing struct {
 	ahead     float64       // how many calls were in progress when those began that latency is of
 	calls     []time.Time   // when each call in progress began, oldest first
 	answered  time.Time     // when the latest call that succeeded began
-	room      [kinds]room
-	down      bool      // until a probe succeeds
-	probing   time.Time // when the probe in progress began; zero if there is none
+	down      bool          // until a probe succeeds
+	probing   time.Time     // when the probe in progress began; zero if there is none
 	shunUntil time.Time
 	nextProbe time.Time
 	picksLeft int // of any signer, before being slow gets this one another probe
@@ -87,8 +85,13 @@ type standing struct {
 
 // room is what a signer will take of one kind of call.
 type room struct {
-	limit     int // on calls in progress; halved by "overloaded", and raised by each success
+	calls     int // in progress
+	withheld  int // of maxCalls; "overloaded" halves what is left, and each success gives one back
 	restUntil time.Time
+}
+
+func (r *room) open(now time.Time) bool {
+	return !now.Before(r.restUntil) && r.calls+r.withheld < maxCalls
 }
 
 func newRouter(group *Charter, probe func(int) error) *router {
@@ -97,7 +100,6 @@ func newRouter(group *Charter, probe func(int) error) *router {
 	for _, member := range group.Members {
 		// A client that asks one thing and closes shouldn't probe at all.
 		s := standing{name: member.Name, latency: firstGuess, distance: unmeasured, nextProbe: now.Add(2 * firstGuess)}
-		s.room[reading].limit, s.room[submitting].limit = maxCalls, maxCalls
 		r.signers = append(r.signers, s)
 	}
 	return r
@@ -157,7 +159,7 @@ func lastHeard(a, b *standing) bool { return a.answered.After(b.answered) }
 
 // pick returns a signer outside skip, if any can be asked now: the preferred of those about as quick as
 // usual, near ones first, with equals taking turns. Failing those, it is the least slow.
-func (r *router) pick(k kind, skip signerSet, prefer preference) (int, bool) {
+func (r *router) pick(k *kind, skip signerSet, prefer preference) (int, bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	now := time.Now()
@@ -173,7 +175,7 @@ func (r *router) pick(k kind, skip signerSet, prefer preference) (int, bool) {
 		if (s.down || slow || s.distance == unmeasured && s.distance > near) && now.After(s.nextProbe) {
 			r.startProbe(i, now)
 		}
-		if skip.has(i) || s.down && k != reading || now.Before(s.room[k].restUntil) || len(s.calls) >= s.room[k].limit {
+		if skip.has(i) || s.down && k != &r.reads || !k.rooms[i].open(now) {
 			continue
 		}
 		delay := max(s.prospect(now), quick)
@@ -198,10 +200,10 @@ func (r *router) pick(k kind, skip signerSet, prefer preference) (int, bool) {
 }
 
 // wasFull reports whether a signer has turned a batch away so recently.
-func (r *router) wasFull(within time.Duration) bool {
+func (r *router) wasFull(k *kind, within time.Duration) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	return time.Since(r.fullAt[submitting]) < within
+	return time.Since(k.fullAt) < within
 }
 
 // dialled notes how long it took to connect to a signer, which is about one round trip.
@@ -220,26 +222,29 @@ func (r *router) distance(signer int) time.Duration {
 
 // begin notes a call, and returns the function that notes its end. The weight is what the call
 // would cost as a hedge.
-func (r *router) begin(signer int, k kind, weight int) (end func(error)) {
+func (r *router) begin(signer int, k *kind, weight int) (end func(error)) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s, began := &r.signers[signer], time.Now()
 	ahead := float64(len(s.calls))
 	s.calls = append(s.calls, began)
+	room := &k.rooms[signer]
+	room.calls++
 	return func(err error) {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		i := slices.Index(s.calls, began)
 		s.calls = slices.Delete(s.calls, i, i+1)
+		room.calls--
 		now := time.Now()
 		if err != nil {
-			r.note(s, k, now, err)
+			r.note(signer, k, now, err)
 			return
 		}
 		s.latency += (now.Sub(began) - s.latency) / 4
 		s.ahead += (ahead - s.ahead) / 4
 		s.answered = began
-		s.room[k].limit = min(s.room[k].limit+1, maxCalls)
+		room.withheld = max(room.withheld-1, 0)
 		s.nextProbe = now.Add(probeEvery)
 		r.budget = min(r.budget+hedgeShare*float64(weight), hedgeBudget)
 	}
@@ -249,10 +254,11 @@ func (r *router) begin(signer int, k kind, weight int) (end func(error)) {
 func (r *router) failed(signer int, err error) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.note(&r.signers[signer], reading, time.Now(), err)
+	r.note(signer, &r.reads, time.Now(), err)
 }
 
-func (r *router) note(s *standing, k kind, now time.Time, err error) {
+func (r *router) note(signer int, k *kind, now time.Time, err error) {
+	s, room := &r.signers[signer], &k.rooms[signer]
 	if errors.Is(err, errWithdrawn) {
 		return
 	}
@@ -268,9 +274,9 @@ func (r *router) note(s *standing, k kind, now time.Time, err error) {
 	if e.RetryAfter > 0 {
 		rest = min(max(e.RetryAfter, minRest), maxRest)
 	}
-	s.room[k].restUntil = now.Add(rest)
+	room.restUntil = now.Add(rest)
 	if e.Code == CodeOverloaded {
-		s.room[k].limit, r.fullAt[k] = max(1, len(s.calls)/2), now
+		room.withheld, k.fullAt = maxCalls-max(1, room.calls/2), now
 	} else {
 		s.down, s.nextProbe = true, now.Add(rest)
 	}
@@ -285,7 +291,7 @@ func (r *router) probeNow(signer int) {
 
 func (r *router) startProbe(signer int, began time.Time) {
 	s := &r.signers[signer]
-	if !s.probing.IsZero() || began.Before(s.room[reading].restUntil) || len(s.calls) > 0 && !s.down {
+	if !s.probing.IsZero() || began.Before(r.reads.rooms[signer].restUntil) || len(s.calls) > 0 && !s.down {
 		return
 	}
 	s.probing, s.picksLeft = began, picksPerProbe
@@ -296,7 +302,7 @@ func (r *router) startProbe(signer int, began time.Time) {
 		now := time.Now()
 		s.probing, s.down, s.nextProbe = time.Time{}, false, now.Add(probeEvery)
 		if err != nil {
-			r.note(s, reading, now, err)
+			r.note(signer, &r.reads, now, err)
 			return
 		}
 		s.latency, s.ahead = now.Sub(began)*4/3, 0 // a read takes three rounds, and an acknowledgement four

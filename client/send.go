@@ -8,6 +8,8 @@ import (
 	"quorate/internal/server/api/wire"
 )
 
+var errWhichTreasury = request.Errorf(CodeMalformed, "treasury", "a request belongs to one treasury: name its number")
+
 // Check returns the error that a signer would give a badly written withdrawal, or nil.
 func (c *Client) Check(w Withdrawal) error {
 	_, err := c.canonical(w)
@@ -16,6 +18,9 @@ func (c *Client) Check(w Withdrawal) error {
 
 // canonical returns w with its address as signers write it, so that answers compare as text.
 func (c *Client) canonical(w Withdrawal) (Withdrawal, error) {
+	if c.treasury == All {
+		return w, errWhichTreasury
+	}
 	item := request.NewWithdrawal(c.charter.Network, w.ID, w.Address, bitcoin.Amount(w.Amount))
 	if item.Invalid != nil {
 		return w, item.Invalid
@@ -38,14 +43,21 @@ func (c *Client) canonical(w Withdrawal) (Withdrawal, error) {
 // withdrawal that is invalid, or finds the client full (CodeOverloaded) or closed, gets its one
 // call before Send returns. So does one that an overloaded group could not finish by ctx's deadline.
 func (c *Client) Send(ctx context.Context, w Withdrawal, progress func(Result, error)) {
-	c.send(ctx, &call{Withdrawal: w, batcher: c.anyBatcher, until: Confirmed, progress: progress})
+	c.send(ctx, &call{Withdrawal: w, batcher: c.batcher(), until: Confirmed, progress: progress})
+}
+
+func (c *Client) batcher() *batcher {
+	if c.reach() == All {
+		return c.sharedBatcher
+	}
+	return c.anyBatcher
 }
 
 // SendVia is Send with one try at one signer, whose answer it believes. The confirmation may come
 // from any signer. It is meant for testing a group.
 func (c *Client) SendVia(ctx context.Context, signer int, w Withdrawal, progress func(Result, error)) {
 	if err := c.checkSigner(signer); err != nil {
-		progress(unsent(w, err), err)
+		progress(c.unsent(w, err), err)
 		return
 	}
 	c.send(ctx, &call{Withdrawal: w, batcher: c.viaBatcher[signer], until: Confirmed, progress: progress})
@@ -61,7 +73,7 @@ func (c *Client) checkSigner(signer int) error {
 // send follows a withdrawal until Received or Confirmed.
 func (c *Client) send(ctx context.Context, call *call) {
 	w, err := c.canonical(call.Withdrawal)
-	call.Withdrawal = w
+	call.Withdrawal, call.treasury = w, c.treasury
 	if err == nil && ctx.Err() != nil {
 		err = interrupted(ctx.Err(), nil)
 	}
@@ -72,14 +84,14 @@ func (c *Client) send(ctx context.Context, call *call) {
 		err = c.book.add(ctx, call)
 	}
 	if err != nil {
-		call.progress(unsent(w, err), err)
+		call.progress(c.unsent(w, err), err)
 	}
 }
 
 // unsent is the result of a withdrawal that never left the client. A definite no is part of it, so
 // that it is still one after being stored.
-func unsent(w Withdrawal, err error) Result {
-	r := Result{ID: w.ID}
+func (c *Client) unsent(w Withdrawal, err error) Result {
+	r := Result{Treasury: c.treasury, ID: w.ID}
 	if no := finalError(err); no != nil {
 		r.Error = wire.NewError(no)
 	}
@@ -97,7 +109,7 @@ func (c *Client) Withdraw(ctx context.Context, w Withdrawal, until Status) (Resu
 		return c.sendAndPoll(ctx, w, until)
 	}
 	err := request.Errorf(CodeMalformed, "until", "wait for Received, Committed, Submitted or Confirmed")
-	return unsent(w, err), err
+	return c.unsent(w, err), err
 }
 
 func (c *Client) sendAndWait(ctx context.Context, w Withdrawal, until Status) (Result, error) {
@@ -107,7 +119,7 @@ func (c *Client) sendAndWait(ctx context.Context, w Withdrawal, until Status) (R
 			last <- notice{result: r, err: err}
 		}
 	}
-	c.send(ctx, &call{Withdrawal: w, batcher: c.anyBatcher, until: until, quiet: until == Confirmed, progress: progress})
+	c.send(ctx, &call{Withdrawal: w, batcher: c.batcher(), until: until, quiet: until == Confirmed, progress: progress})
 	n := <-last
 	return n.result, n.err
 }

@@ -100,18 +100,16 @@ func (b *book) foresee(now time.Time, c *call, ahead int) (wait time.Duration, o
 // plenty reports whether the group has so much work that it won't run out for a call that is turned away. A
 // slow group can have seconds of it in the batches that are out, with none in its queue.
 func (b *book) plenty(l *batcher) bool {
-	takes, _ := l.gauge.timeFor(b.unanswered())
-	return len(l.queue) >= maxBatch || b.unanswered() >= 2*maxBatch && takes >= gaugeSpan
+	takes, _ := l.gauge.timeFor(l.unanswered)
+	return len(l.queue) >= maxBatch || l.unanswered >= 2*maxBatch && takes >= gaugeSpan
 }
-
-func (b *book) unanswered() int { return b.pending - b.acked.Len() - len(b.postponed) }
 
 // tooLateToJoin reports whether a new call is to be turned away. It must have half its time to spare, since
 // the rate wavers, and one that is found late only when its turn comes has waited for nothing.
 func (b *book) tooLateToJoin(now time.Time, c *call) bool {
 	c.batcher.watch(now)
-	wait, overloaded := b.foresee(now, c, b.unanswered())
-	wait = max(wait, slices.Max(c.batcher.gauge.slowest[:])*time.Duration(b.unanswered())/gaugeUnit)
+	wait, overloaded := b.foresee(now, c, c.batcher.unanswered)
+	wait = max(wait, slices.Max(c.batcher.gauge.slowest[:])*time.Duration(c.batcher.unanswered)/gaugeUnit)
 	if !overloaded || wait <= c.deadline.Sub(now)/2 {
 		return false
 	}
@@ -125,7 +123,7 @@ func (b *book) worthSending(now time.Time, c *call, after int) bool {
 	if c.withdrawn(now) {
 		return false
 	}
-	if wait, overloaded := b.foresee(now, c, max(b.unanswered()-len(c.batcher.queue)-after, 0)); overloaded && wait > c.deadline.Sub(now) {
+	if wait, overloaded := b.foresee(now, c, max(c.batcher.unanswered-len(c.batcher.queue)-after, 0)); overloaded && wait > c.deadline.Sub(now) {
 		b.abandon(c, errNoTime)
 		return false
 	}

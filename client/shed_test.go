@@ -29,7 +29,7 @@ func shedsAfter(silence time.Duration, told bool) bool {
 		}
 	}
 	b := newBook(2 * backlog)
-	b.pending = backlog
+	l.unanswered = backlog
 	return b.tooLateToJoin(now, &call{batcher: l, deadline: now.Add(40 * time.Second)})
 }
 
@@ -59,7 +59,7 @@ func TestYoungerBatchesInTheLineDoNotMakeTheOldestLate(t *testing.T) {
 		l.answered(now)
 	}
 	b := newBook(batches * maxBatch)
-	b.pending, l.queue = batches*maxBatch, nil
+	l.unanswered, l.queue = batches*maxBatch, nil
 	var tickets [batches]ticket
 	for i := range tickets {
 		l.line.issue(&tickets[i], maxBatch)

@@ -23,12 +23,12 @@ const (
 // If the group can't tell whether an id is this requester's, that result's Error has CodeAmbiguous. Status
 // then returns the first such error together with all the results.
 func (c *Client) Status(ctx context.Context, ids ...string) ([]Result, error) {
-	return inParts(ids, func(part []string) ([]word, error) { return c.lookUpWithReceipts(ctx, part) })
+	return c.inParts(ids, func(part []ref) ([]word, error) { return c.lookUpWithReceipts(ctx, part) })
 }
 
 // lookUpWithReceipts asks every signer once if a receipt that is to be kept is missing, since those that
 // were believed may be liars, or of release 0.2.0.
-func (c *Client) lookUpWithReceipts(ctx context.Context, ids []string) ([]word, error) {
+func (c *Client) lookUpWithReceipts(ctx context.Context, ids []ref) ([]word, error) {
 	words, err := c.lookUp(ctx, ids, Unknown)
 	if err != nil || !c.keepReceipts || !slices.ContainsFunc(words, lacksReceipt) {
 		return words, err
@@ -59,18 +59,23 @@ func lacksReceipt(w word) bool {
 
 // StatusVia is Status with one try at one signer, whose answer it believes.
 func (c *Client) StatusVia(ctx context.Context, signer int, ids ...string) ([]Result, error) {
-	return inParts(ids, func(part []string) ([]word, error) { return readVia(ctx, c, signer, c.tryLookUp(part, Unknown)) })
+	return c.inParts(ids, func(part []ref) ([]word, error) { return readVia(ctx, c, signer, c.tryLookUp(part, Unknown)) })
 }
 
-func inParts(ids []string, lookUp func([]string) ([]word, error)) ([]Result, error) {
-	for _, id := range ids {
+func (c *Client) inParts(ids []string, lookUp func([]ref) ([]word, error)) ([]Result, error) {
+	if c.treasury == All {
+		return nil, errWhichTreasury
+	}
+	refs := make([]ref, len(ids))
+	for i, id := range ids {
+		refs[i] = ref{c.treasury, id}
 		if bad := request.CheckID(id); bad != nil {
 			return nil, bad
 		}
 	}
 	var ambiguous error
 	results := make([]Result, 0, len(ids))
-	for part := range slices.Chunk(ids, maxBatch) {
+	for part := range slices.Chunk(refs, maxBatch) {
 		words, err := lookUp(part)
 		if err != nil {
 			return nil, err
@@ -87,7 +92,7 @@ func inParts(ids []string, lookUp func([]string) ([]word, error)) ([]Result, err
 
 // lookUp returns a believed word for each id. Unless wait is Unknown, signers hold the call briefly
 // for that status.
-func (c *Client) lookUp(ctx context.Context, ids []string, wait Status) ([]word, error) {
+func (c *Client) lookUp(ctx context.Context, ids []ref, wait Status) ([]word, error) {
 	weakQuorum := c.charter.WeakQuorum()
 	believed, ballots, need := make([]word, len(ids)), make([]ballot, len(ids)), weakQuorum
 	t := c.tryLookUp(ids, wait)
@@ -117,48 +122,73 @@ func (c *Client) lookUp(ctx context.Context, ids []string, wait Status) ([]word,
 
 // tryLookUp asks for receipts only if they are to be kept. Each result may need one of its own, and
 // checking those costs more than asking several signers does.
-func (c *Client) tryLookUp(ids []string, wait Status) try[[]word] {
-	body := []byte(`{"ids":[`)
-	for _, id := range ids {
-		body = append(request.AppendID(body, id), ',')
-	}
-	m := message{path: "status", query: url.Values{}, body: append(body[:len(body)-1], "]}"...)}
+func (c *Client) tryLookUp(ids []ref, wait Status) try[[]word] {
+	treasury, body := statusBody(ids)
+	m := message{path: "status", query: url.Values{}, body: body}
 	if wait != Unknown {
 		m.query = url.Values{"wait": {wait.String()}, "timeout_ms": {strconv.FormatInt(pollHold.Milliseconds(), 10)}}
 	}
 	if c.keepReceipts {
 		m.query.Set("receipts", "true")
-		c.learnName()
+		c.learnName(ids[0].treasury)
 	}
 	return func(ctx context.Context, e *endpoint) ([]word, error) {
-		got, err := fetch[wire.Results](ctx, e, m)
+		got, err := fetch[wire.Results](ctx, e.at(treasury), m)
 		if err != nil {
 			return nil, err
 		}
-		if !slices.EqualFunc(got.Results, ids, fitsRead) {
+		if !fitsRead(got.Results, ids) {
 			return nil, errMisfit
 		}
 		return c.statuses(ctx, e, &got), nil
 	}
 }
 
-// fitsRead reports whether an honest signer could answer a read of the id with r.
-func fitsRead(r Result, id string) bool {
-	if r.Status == Unknown && r.Error != nil {
-		return r.ID == id && r.Error.Code == CodeAmbiguous
+// statusBody returns a question about requests, and the treasury at whose path to ask it.
+func statusBody(ids []ref) (treasury uint32, body []byte) {
+	treasury, body = ids[0].treasury, []byte(`{"ids":[`)
+	for _, r := range ids {
+		if body = append(request.AppendID(body, r.id), ','); r.treasury != treasury {
+			treasury = All
+		}
 	}
-	return r.ID == id && (r.Status == Refused) == (r.Error != nil)
+	if treasury == All {
+		body = append(body[:len(body)-1], `],"treasuries":[`...)
+		for _, r := range ids {
+			body = append(strconv.AppendUint(body, uint64(r.treasury), 10), ',')
+		}
+	}
+	return treasury, append(body[:len(body)-1], "]}"...)
+}
+
+// fitsRead reports whether an honest signer could answer a read of the ids so.
+func fitsRead(results []Result, ids []ref) bool {
+	if len(results) != len(ids) {
+		return false
+	}
+	for i, id := range ids {
+		r := &results[i]
+		sound := (r.Status == Refused) == (r.Error != nil)
+		if r.Status == Unknown && r.Error != nil {
+			w := wordOf(r)
+			sound = w.reason() == CodeAmbiguous || w.unreadable()
+		}
+		if !sound || !about(r, id) {
+			return false
+		}
+	}
+	return true
 }
 
 func (c *Client) statuses(ctx context.Context, from *endpoint, got *wire.Results) []word {
-	name := ""
 	if c.keepReceipts {
-		name = c.name(ctx)
+		c.awaitNames(ctx, got.Results)
 	} else {
 		got.Receipts = nil
 	}
-	t, err := c.examine(got, name, nil)
-	if err != nil || name != "" && slices.ContainsFunc(t.words, lacksReceipt) {
+	t, err := c.examine(got, nil)
+	owed := func(w word) bool { return lacksReceipt(w) && c.identity.in(w.treasury) != "" }
+	if err != nil || c.keepReceipts && slices.ContainsFunc(t.words, owed) {
 		c.router.shun(from.signer)
 	}
 	for i := range t.words {

@@ -19,7 +19,7 @@ func listen(ctx context.Context, c *Client, signer int, m message, maxLine int, 
 	defer context.AfterFunc(c.ctx, func() { cancel(errClosed) })()
 	p := startPulse(c.router, &c.opening, signer, func() { cancel(errQuiet) })
 	defer p.stop()
-	body, err := c.signers[signer].open(ctx, m)
+	body, err := c.endpoint(signer).open(ctx, m)
 	if err == nil {
 		err = readLines(body, maxLine, func(line []byte) error { return each(line, p) })
 		_ = body.Close()

@@ -211,8 +211,8 @@ func TestBatchesThatWaitedOutAnOutageLeaveTogether(t *testing.T) {
 
 func TestAFewAnswersAroundAShortOutageAreNoRate(t *testing.T) {
 	b, l, now := newBook(DefaultMaxPending), new(batcher), time.Now()
-	for b.pending = 0; b.pending < 2000; b.pending++ {
-		l.push(now, new(call))
+	for range 2000 {
+		l.push(now, &call{flow: new(flow), batcher: l})
 	}
 	for _, gap := range []time.Duration{100 * time.Millisecond, 900 * time.Millisecond} {
 		now = now.Add(gap)

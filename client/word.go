@@ -7,6 +7,7 @@ import (
 
 // content is the part of a request that never changes, unless it is cancelled.
 type content struct {
+	treasury               uint32
 	id, requester, address string
 	amount                 int64
 	number                 uint64
@@ -33,9 +34,9 @@ type word struct {
 // wordOf keeps only the fields that r's status gives a meaning to.
 func wordOf(r *Result) word {
 	if r.Status == Unknown {
-		return word{content: content{id: r.ID}, objection: tame(r.Error)}
+		return word{content: content{treasury: r.Treasury, id: r.ID}, objection: tame(r.Error)}
 	}
-	w := word{content: content{r.ID, r.Requester, r.Address, r.Amount, r.Number, ""}, status: r.Status, retry: r.Retry}
+	w := word{content: content{r.Treasury, r.ID, r.Requester, r.Address, r.Amount, r.Number, ""}, status: r.Status, retry: r.Retry}
 	switch {
 	case r.Status == Refused && r.Refusal == "" && r.Error != nil:
 		w.refusal = r.Error.Code
@@ -50,10 +51,17 @@ func wordOf(r *Result) word {
 	return w
 }
 
+func (w *word) ref() ref { return ref{w.treasury, w.id} }
+
+// unreadable reports whether w says, in a read of several treasuries, that the key can't read this one.
+func (w *word) unreadable() bool {
+	return w.reason() == CodeUnknownRequester || w.reason() == CodeNotFound
+}
+
 func (w *word) result() Result {
 	r := Result{
 		ID: w.id, Status: w.status, Address: w.address, Amount: w.amount, TxID: w.txid, Vout: w.vout, Requester: w.requester,
-		Number: w.number, Waiting: w.waiting, Retry: w.retry, Receipt: w.receipt,
+		Treasury: w.treasury, Number: w.number, Waiting: w.waiting, Retry: w.retry, Receipt: w.receipt,
 	}
 	switch {
 	case w.objection != nil:

@@ -28,13 +28,14 @@ type treasuryFlags struct {
 	dir, directory, treasury string
 	node                     string
 	json                     bool
+	number                   uint32 // of the treasury in its group, once the directory is loaded
 }
 
 func (f *treasuryFlags) bind(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.dir, "dir", ".", "`folder` with "+directory.FileName+", and the key if one is needed")
 	flags.StringVar(&f.directory, "directory", "", "directory `file`, if it is not in the folder")
-	flags.StringVar(&f.treasury, "treasury", "", "`name` or address of the treasury, if the directory lists several")
+	flags.StringVar(&f.treasury, "treasury", "", "`name` or address of the group, if the directory lists several; NAME.N for its treasury N")
 	flags.StringVar(&f.node, "node", "", "`file` whose [bitcoin] table names your Bitcoin node, if one is needed (default: the folder's signer.toml)")
 	flags.BoolVar(&f.json, "json", false, "print JSON")
 }
@@ -53,7 +54,9 @@ func (f *treasuryFlags) load() (client.Config, error) {
 	if err != nil {
 		return client.Config{}, err
 	}
-	return client.Load(path, f.treasury)
+	config, err := client.Load(path, f.treasury)
+	f.number = config.Treasury
+	return config, err
 }
 
 // loadDirectory returns the directory, and the treasury's part of it.
@@ -66,7 +69,8 @@ func (f *treasuryFlags) loadDirectory() (*directory.Directory, *directory.Treasu
 	if err != nil {
 		return nil, nil, err
 	}
-	t, err := all.Find(f.treasury)
+	t, number, err := all.Resolve(f.treasury)
+	f.number = number
 	return all, t, err
 }
 

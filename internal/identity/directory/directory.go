@@ -16,6 +16,7 @@ import (
 	"strconv"
 	"strings"
 
+	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
 )
 
@@ -66,6 +67,25 @@ func (d *Directory) Find(nameOrAddress string) (*Treasury, error) {
 		return nil, fmt.Errorf("name a treasury: the directory has %s", d.names())
 	}
 	return nil, fmt.Errorf("no treasury %q: the directory has %s", nameOrAddress, d.names())
+}
+
+// Resolve is [Directory.Find] for a name that may end in ".N", which means treasury N of that group, or in ".all".
+// A group's own name may end so too, and comes first.
+func (d *Directory) Resolve(name string) (*Treasury, uint32, error) {
+	t, err := d.Find(name)
+	dot := strings.LastIndexByte(name, '.')
+	if err == nil || dot < 0 {
+		return t, 0, err
+	}
+	t, noGroup := d.Find(name[:dot])
+	if noGroup != nil {
+		return nil, 0, err
+	}
+	number, ok := request.ParseTreasury(name[dot+1:])
+	if !ok || number >= charter.MaxTreasuries && number != request.All {
+		return nil, 0, fmt.Errorf("no treasury %q: those of %s are numbered from 0 to at most %d", name, t.Name, charter.MaxTreasuries-1)
+	}
+	return t, number, nil
 }
 
 func (d *Directory) names() string {

@@ -1,0 +1,114 @@
+package client
+
+import "time"
+
+// Treasuries share batches, since each batch costs every signer a signature check. But a signer queues or turns
+// away a whole batch, and a batcher is first come, first served. So a treasury that could hold up others gets a
+// lane: a batcher of its own, with its own queue, window and room at each signer. That is one with a batch's worth
+// of calls unanswered, or one that a signer has lately said is over its share.
+const (
+	laneFor = time.Second // after a signer said so
+	// maxEvictions bounds the treasuries that one batch sends to their lanes. A signer that is full for everyone
+	// names one after another.
+	maxEvictions = 2
+)
+
+// ref names one of the client's requests in its group.
+type ref struct {
+	treasury uint32
+	id       string
+}
+
+// flow is one treasury's part of the book. It exists only while the treasury has calls pending.
+type flow struct {
+	pending    int
+	unanswered int
+	lane       *batcher // nil if it has not needed one
+	evictedAt  time.Time
+
+	// For postpone.go.
+	postponed []*call
+	retryAt   time.Time
+	backoff   time.Duration
+	retrying  bool
+}
+
+// enter returns a treasury's flow, with one more call pending. The caller holds the lock, as for all below.
+func (b *book) enter(treasury uint32) *flow {
+	f := b.flows[treasury]
+	if f == nil {
+		f = new(flow)
+		b.flows[treasury] = f
+	}
+	b.pending++
+	f.pending++
+	return f
+}
+
+// exit undoes enter.
+func (b *book) exit(c *call) {
+	b.pending--
+	if c.flow.pending--; c.flow.pending > 0 {
+		return
+	}
+	delete(b.flows, c.treasury)
+	delete(b.postponing, c.flow)
+	if c.flow.lane != nil {
+		c.flow.lane.stop()
+	}
+}
+
+// full reports whether a treasury may have no more calls pending. None may hold more than is left free of twice
+// the limit, so floods leave room for the others.
+func (b *book) full(treasury uint32) bool {
+	own := 0
+	if f := b.flows[treasury]; f != nil {
+		own = f.pending
+	}
+	return own+b.polling[treasury] >= b.maxPending || (own+b.pending)/2 >= b.maxPending
+}
+
+// route moves a call that is bound for shared batches to its treasury's lane, if that needs one now.
+func (b *book) route(c *call, now time.Time) {
+	f := b.flows[c.treasury]
+	if f == nil || !c.batcher.shared || f.unanswered < maxBatch && now.Sub(f.evictedAt) > laneFor {
+		return
+	}
+	if f.lane == nil {
+		f.lane = b.startLane()
+	}
+	c.batcher = f.lane
+}
+
+// await counts a call among the unanswered ones of its batcher and its treasury, or ends that.
+func (c *call) await(awaited bool) {
+	if c.awaited == awaited {
+		return
+	}
+	step := -1
+	if c.awaited = awaited; awaited {
+		step = 1
+	}
+	c.batcher.unanswered += step
+	c.flow.unanswered += step
+}
+
+// evict takes the calls of a treasury that is over its share out of a shared batch, and reports whether there
+// were any. The rest can then be sent again at once. It takes the lock itself.
+func (b *batch) evict(treasury uint32) (evicted bool) {
+	book, now := b.c.book, time.Now()
+	book.mu.Lock()
+	defer book.mu.Unlock()
+	if b.evictions++; b.evictions > maxEvictions {
+		return false
+	}
+	for _, c := range b.calls {
+		if c.treasury == treasury && b.holds(c) && c.batcher.shared {
+			c.await(false)
+			c.batch, c.ballot, c.flow.evictedAt, evicted = nil, nil, now, true
+			book.route(c, now)
+			c.batcher.push(now, c)
+		}
+	}
+	return evicted
+}

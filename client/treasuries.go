@@ -1,0 +1,113 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"net/url"
+	"slices"
+	"strconv"
+
+	"quorate/internal/core/request"
+	"quorate/internal/server/api/wire"
+)
+
+// All is the number, for [Client.Treasury], of every treasury that the key may read. Events then brings the events
+// of them all, Balance gives only the cursor, and Rules gives the group's own.
+const All = request.All
+
+// CodeUnknownTreasury answers a withdrawal from a treasury that the group doesn't have. It is not final,
+// since the treasury may yet be created.
+const CodeUnknownTreasury = request.CodeUnknownTreasury
+
+type (
+	// Treasuries is part of a list of treasuries.
+	Treasuries = wire.Treasuries
+	// Deposits is part of a list of deposits.
+	Deposits = wire.Deposits
+)
+
+// Treasury returns a client of another treasury of the same group. It costs nothing to make or to keep: all
+// share their connections, batches and stream of confirmations, and closing one closes all.
+func (c *Client) Treasury(number uint32) *Client {
+	if number != c.home {
+		c.span()
+	}
+	return c.at(number)
+}
+
+// Number returns the number of the client's treasury in its group.
+func (c *Client) Number() uint32 { return c.treasury }
+
+func (g *group) at(treasury uint32) *Client { return &Client{g, treasury} }
+
+// reach returns the treasury whose path serves all that the client is used for. One that keeps to its first
+// treasury gets no other's confirmations.
+func (g *group) reach() uint32 {
+	if g.single.Err() != nil {
+		return All
+	}
+	return g.home
+}
+
+// Treasuries returns a page of the treasuries that the key may read, from a number on. The limit is at most
+// 1,000, and 0 means 100. Each balance lies between two that honest signers gave during the call.
+func (c *Client) Treasuries(ctx context.Context, from uint32, limit int) (Treasuries, error) {
+	q := asking[Treasuries](message{path: "treasuries", query: pageQuery("from", uint64(from), limit)})
+	var page Treasuries
+	var shapes tally[string]
+	weakQuorum, balances, found := c.charter.WeakQuorum(), map[string][]spans{}, false
+	q.heard = func(signer int, told Treasuries) {
+		if len(told.Treasuries) > cmp.Or(limit, wire.DefaultPage) {
+			return
+		}
+		shape := withoutBalances(told)
+		page, found = told, shapes.add(signer, shape) >= weakQuorum
+		for i := range told.Treasuries {
+			if i == len(balances[shape]) {
+				balances[shape] = append(balances[shape], spans{})
+			}
+			balances[shape][i].add(signer, uint64(told.Treasuries[i].Balance))
+			balance, ok := balances[shape][i].middle(weakQuorum)
+			page.Treasuries[i].Balance, found = int64(balance), found && ok
+		}
+	}
+	q.need = func() int {
+		if found {
+			return 0
+		}
+		return max(1, weakQuorum-len(shapes))
+	}
+	if err := consult(ctx, c.Treasury(All), q); err != nil {
+		return Treasuries{}, err
+	}
+	return page, nil
+}
+
+func withoutBalances(page Treasuries) string {
+	page.Treasuries = slices.Clone(page.Treasuries)
+	for i := range page.Treasuries {
+		page.Treasuries[i].Balance = 0
+	}
+	return fmt.Sprintf("%#v", page)
+}
+
+// Deposits returns a page of the treasury's deposits, oldest first. after is the Next of the page before, or 0.
+// The limit is at most 1,000, and 0 means 100. The end of the list is no older than the call.
+func (c *Client) Deposits(ctx context.Context, after uint64, limit int) (Deposits, error) {
+	page := func(limit int) message { return message{path: "deposits", query: pageQuery("after", after, limit)} }
+	length, _, err := present(ctx, c, page(limit), func(d Deposits) uint64 { return uint64(len(d.Deposits)) })
+	if err != nil || length == 0 {
+		return Deposits{Deposits: []Deposit{}, Next: after}, err
+	}
+	// While deposits arrive, honest pages differ in length. Up to one length they are the same.
+	full := int(length) == cmp.Or(limit, wire.DefaultPage)
+	return agreedPart(ctx, c, page(int(length)), func(d Deposits) Deposits {
+		d.More = d.More && full
+		return d
+	})
+}
+
+func pageQuery(start string, at uint64, limit int) url.Values {
+	return url.Values{start: {strconv.FormatUint(at, 10)}, "limit": {strconv.Itoa(cmp.Or(limit, wire.DefaultPage))}}
+}
