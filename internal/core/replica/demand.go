@@ -76,7 +76,7 @@ func (d *demand) awaitsSightings(now time.Time) bool {
 // hasBackgroundWork reports whether votes, what the ledger has shown, or a change of room, have yet to be ordered or attested.
 func (d *demand) hasBackgroundWork() bool {
 	return d.treasury.Busy() || d.follower.HasNews() || d.order.Unordered(carriesNews) || d.confirmations.unattested() ||
-		d.treasury.Full(d.self) != d.full
+		d.treasury.Full(d.self) != d.isFull(d.follower)
 }
 
 func carriesNews(b *order.Block) bool {

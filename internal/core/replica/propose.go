@@ -60,7 +60,7 @@ func (r *running) propose(now time.Time) bool {
 func (pr *proposer) fill(now time.Time, own []*charter.Approval) (*proposal, *Content) {
 	p := &proposal{at: now}
 	payload := &treasury.Payload{Speaks: treasury.Version, Clock: max(now.UnixMilli(), 0), Vote: pr.treasury.Vote(), Approvals: own}
-	payload.Full = pr.full
+	payload.Full = pr.isFull(pr.follower)
 	p.batches = pr.admission.takeBatches(now)
 	for _, c := range p.batches {
 		payload.Batches = append(payload.Batches, c.batch)

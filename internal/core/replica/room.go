@@ -9,7 +9,16 @@ import (
 // SetFull says whether the signer's disk lacks room for new requests. Its next block tells the group.
 func (r *Replica) SetFull(full bool) { r.full = full }
 
+// isFull counts the ledger node's disk too, since it has to store each payment that is admitted.
+func (e *env) isFull(feed feedStatus) bool { return e.full || feed.Status().LedgerFull }
+
+// LedgerLow reports whether the ledger node's disk is running out of room.
+func (r *Replica) LedgerLow() bool { return r.running != nil && r.running.follower.Status().LedgerLow }
+
 func (d *diagnosis) noRoom() Stall {
+	if d.follower.Status().LedgerFull {
+		return Stall{NoRoom, "the ledger node's disk is full, so the group takes no new requests"}
+	}
 	var full order.Set
 	for member := range d.cfg.Charter.Size() {
 		if d.treasury.Full(member) {

@@ -6,7 +6,7 @@ import "quorate/internal/core/request"
 // the space to pay those that it has admitted. The plan decides that, so one signer with a large disk can't fill the others.
 
 var errNoRoom = request.Errorf(request.CodeUnavailable, "",
-	"too few signers have room on their disks for new requests; nothing was recorded, so send the same id again later")
+	"too few signers have room for new requests, on their disks or the ledger's; nothing was recorded, so send the same id again later")
 
 // Full reports whether a member has no room for new requests, by its latest ordered block.
 func (t *Treasury) Full(member int) bool { return t.group().market.full[member] }
