@@ -72,7 +72,7 @@ func reopensAt(minFree int64) int64 { return minFree + minFree/4 }
 // A judge turns one file system's figures into readings.
 type judge struct {
 	minFree int64 // or 0 for the default
-	full    bool
+	level   Level
 	samples []sample // oldest first
 }
 
@@ -87,13 +87,16 @@ func (j *judge) read(now time.Time, s Space) Reading {
 		r.MinFree = min(leastKept, s.Size/8) + s.Own/8
 	}
 	r.Lasts = j.lasts(now, s.Free, r.MinFree)
-	j.full = s.Free < r.MinFree || j.full && s.Free < reopensAt(r.MinFree)
+	below := func(level Level, have, limit int64) bool {
+		return have < limit || j.level >= level && have < reopensAt(limit)
+	}
 	switch {
-	case j.full:
+	case below(Full, s.Free, r.MinFree):
 		r.Level, r.Lasts = Full, 0
-	case s.Free < 2*r.MinFree || r.Lasts < Notice:
+	case below(Low, s.Free, 2*r.MinFree) || below(Low, int64(r.Lasts), int64(Notice)):
 		r.Level = Low
 	}
+	j.level = r.Level
 	return r
 }
 

@@ -1,9 +1,7 @@
 package room
 
 import (
-	"crypto/rand"
 	"errors"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -15,29 +13,19 @@ import (
 // ReserveFile is its name in the folder. Anyone may delete it.
 const ReserveFile = "_reserve"
 
-const (
-	mostReserved, leastReserved = 64 << 20, 2 << 20
-	reserveStep                 = 1 << 20
-)
-
-// reserveFor returns the size of a whole reserve. What a start writes grows with the data, up to a few write buffers.
-func reserveFor(s Space) int64 {
-	return min(leastReserved+s.Own/4, mostReserved, s.Size/16) / reserveStep * reserveStep
-}
+// leastReserved is for a start under load, which writes several log segments however little data there is.
+const leastReserved = 32 << 20
 
 // nextReserve returns how large a reserve of this size should now be.
 func nextReserve(has int64, r Reading, starting bool) int64 {
-	whole := reserveFor(r.Space)
-	lack := max(whole/2-r.Free, 0)
-	switch {
-	case r.Level != Full:
-		return max(has, min(whole, has+r.Free-reopensAt(r.MinFree)))
-	case starting:
+	whole := leastReserved + r.Own/(64<<20)<<20 // and a MiB for each 64 of data
+	if lack := whole/2 - r.Free; lack > 0 && starting {
 		return max(has-lack, 0)
-	case lack > 0:
+	} else if lack > 0 && r.Level == Full {
 		return max(has-lack, min(has, whole/2))
 	}
-	return max(has, min(whole, has+r.Free-whole))
+	spare := r.Free - max(whole, 2*r.MinFree) // filling it must not be what makes a disk low
+	return max(has, min(whole, r.Size/8, has+spare))
 }
 
 func adjustReserve(dir string, r Reading, starting bool) error {
@@ -51,12 +39,11 @@ func adjustReserve(dir string, r Reading, starting bool) error {
 	case want < has:
 		return os.Truncate(path, want)
 	case want > has:
-		f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+		f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, 0o600)
 		if err != nil {
 			return err
 		}
-		_, err = io.CopyN(f, rand.Reader, want-has) // zeros would take no space on a disk that compresses
-		return errors.Join(err, f.Close())
+		return errors.Join(allocate(f, want), f.Close())
 	}
 	return nil
 }

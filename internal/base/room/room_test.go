@@ -38,7 +38,7 @@ func TestRoomReturnsOnlyPastAGap(t *testing.T) {
 	for i, step := range []struct {
 		free int64
 		want Level
-	}{{110, Low}, {99, Full}, {124, Full}, {125, Low}, {110, Low}, {200, Ample}} {
+	}{{110, Low}, {99, Full}, {124, Full}, {125, Low}, {110, Low}, {249, Low}, {250, Ample}, {200, Ample}} {
 		if got := j.read(start, Space{Size: gib, Free: step.free * mib}).Level; got != step.want {
 			t.Errorf("step %d: level %d", i, got)
 		}
@@ -69,7 +69,7 @@ func TestTheWarningComesAWeekAhead(t *testing.T) {
 
 func TestARunLeavesHalfOfTheReserveForAStart(t *testing.T) {
 	next := func(has, free int64, starting bool) int64 {
-		return nextReserve(has*mib, new(judge).read(start, Space{Size: 32 * gib, Free: free * mib, Own: gib}), starting) / mib
+		return nextReserve(has*mib, new(judge).read(start, Space{Size: 32 * gib, Free: free * mib, Own: 2 * gib}), starting) / mib
 	}
 	for name, c := range map[string][2]int64{
 		"it is made":                    {next(0, 1000, false), 64},
@@ -78,7 +78,7 @@ func TestARunLeavesHalfOfTheReserveForAStart(t *testing.T) {
 		"but no more than half":         {next(40, 0, false), 32},
 		"a start takes the rest":        {next(32, 0, true), 0},
 		"and doesn't have to return it": {next(0, 32, false), 0},
-		"it is refilled before room is": {next(0, 200, false), 64},
+		"nor while the disk is low":     {next(0, 700, false), 0},
 	} {
 		if c[0] != c[1] {
 			t.Errorf("%s: %d MiB, want %d", name, c[0], c[1])
@@ -88,7 +88,7 @@ func TestARunLeavesHalfOfTheReserveForAStart(t *testing.T) {
 
 func TestAGaugeCountsLinkedPartsOnce(t *testing.T) {
 	root, part := t.TempDir(), t.TempDir()
-	if err := adjustReserve(part, new(judge).read(start, Space{Size: gib, Free: gib, Own: 24 * mib}), false); err != nil {
+	if err := adjustReserve(part, new(judge).read(start, Space{Size: 64 * mib, Free: 64 * mib}), false); err != nil {
 		t.Fatal(err)
 	}
 	for name, target := range map[string]string{"blocks": part, "again": part, "loop": root} {
