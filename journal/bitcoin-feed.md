@@ -47,4 +47,4 @@ I had assumed that a Bloom filter answers for strangers' scripts. `Get` skips th
 
 The first benchmark of payments showed a p99 of 2.4 s. That was its own fault: it mined in the loop that watched the mempools. Then it showed 811 ms, in spikes at each block. I blamed the mining node, but with no signer on that it was still 583 to 858. With no blocks it is 185 to 225, and the adapter takes about a sixth of a signer's CPU. What is left is probably three btcd nodes checking each block on the signers' four cores. I did not prove that.
 
-The seeded simulation has evictions, reorganisations and lagging nodes from seed 700,000,000,000 on. It models the feed, and does not run the adapter. Five of its first 200 seeds failed, all through my own set-up: I had marked the ledger as one that may lag also in the scenario that restores it from a backup, where signers must halt. The mark is now set only in storms.
+The seeded simulation has evictions, reorganisations and lagging nodes from seed 700,000,000,000 on. It models the feed, and does not run the adapter. Five of its first 200 seeds failed, all through my own set-up: I had marked the ledger as one that may lag also in the scenario that restores it from a backup, where signers must halt. The mark is now set only in storms, and all 200 pass.
