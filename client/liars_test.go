@@ -270,7 +270,10 @@ func readEvents(ctx context.Context, w *world) {
 			return nil
 		case e.Request != nil:
 			w.expect(*e.Request, resultOf(due[0].Record))
-		case due[0].Deposit == nil || *e.Deposit != Deposit{TxID: due[0].Deposit.TxID.String(), Index: due[0].Deposit.Index, Amount: int64(due[0].Deposit.Amount)}:
+		case due[0].Deposit == nil || *e.Deposit != Deposit{
+			TxID: due[0].Deposit.TxID.String(), Index: due[0].Deposit.Index, Amount: int64(due[0].Deposit.Amount),
+			Address: w.group.Charter().Address(), Origin: "outside",
+		}:
 			return fmt.Errorf("got %+v, want %+v", e.Deposit, due[0])
 		}
 		passed, due = due[0].Cursor, due[1:]

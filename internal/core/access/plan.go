@@ -5,6 +5,7 @@ import "quorate/internal/core/treasury"
 // Load indexes every treasury of a plan.
 func Load(t *treasury.Treasury) (*Keys, error) {
 	k := new(Keys)
+	k.groupVersion.Store(t.GroupRules().Version)
 	for n := range t.Treasuries() {
 		if err := k.index(t, n); err != nil {
 			return nil, err
@@ -15,6 +16,7 @@ func Load(t *treasury.Treasury) (*Keys, error) {
 
 // Follow takes an epoch that the plan has just applied.
 func (k *Keys) Follow(t *treasury.Treasury, out *treasury.Outcome) error {
+	k.groupVersion.Store(t.GroupRules().Version)
 	for _, n := range out.Amended {
 		if err := k.index(t, n); err != nil {
 			return err
@@ -32,7 +34,12 @@ func (k *Keys) index(t *treasury.Treasury, n uint32) error {
 }
 
 // TreasuryOf returns the treasury that an event belongs to.
-func TreasuryOf(e *treasury.Event) uint32 { return e.Record.Treasury() }
+func TreasuryOf(e *treasury.Event) uint32 {
+	if e.Deposit != nil {
+		return e.Deposit.Treasury
+	}
+	return e.Record.Treasury()
+}
 
 // ShowsEvent reports whether the scope has an event.
 func (s Scope) ShowsEvent(keys *Keys, e *treasury.Event) bool {

@@ -5,6 +5,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
+	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/paged"
 	"quorate/internal/core/treasury/pool"
@@ -23,6 +24,7 @@ type account struct {
 	unassigned unassigned
 	totals     Totals
 	statement  paged.Queue[uint64] // see list.go
+	deposits   paged.Queue[uint64] // see deposits.go
 	flying     flying
 
 	woken  uint64 // the last epoch that woke it
@@ -56,6 +58,7 @@ func (a *account) begin(s *paged.Store, g *group, n uint32, book *rules.Book) {
 		number: n, rules: *book, pool: *pool.New(s, ownKey(spacePool, 0, n), &g.flights),
 		backlog: newBacklog(s, n), unassigned: newUnassigned(s),
 		statement: paged.NewInlineQueue(s, ownKey(spaceStatements, 0, n), &stepFormat),
+		deposits:  paged.NewInlineQueue(s, ownKey(spaceStatements, 1, n), &stepFormat),
 		charter:   g.charter, wallet: g.walletOf(n),
 		agreed: &g.agreement, doubts: &g.doubts, records: &g.records, flights: &g.flights, events: &g.events, roster: &g.roster,
 	}
@@ -78,9 +81,9 @@ func ownKey(space byte, part uint16, n uint32) paged.Key {
 func (a *account) busy() bool { return a.backlog.more || a.backlog.reviewing() }
 
 // deposit adds a coin that the ledger has confirmed.
-func (a *account) deposit(c bitcoin.Coin) {
+func (a *account) deposit(c bitcoin.Coin, from ledger.Origin) {
 	a.pool.Deposit(c)
-	a.events.addDeposit(c)
+	a.noteDeposit(c, from)
 	a.totals.Deposits++
 	a.totals.Deposited += c.Amount
 }
@@ -169,7 +172,7 @@ func (a *account) scriptFor(k kind) []byte {
 func (a *account) save(page []byte) []byte {
 	page = a.totals.append(appendNumbers(page, uint64(a.rate)))
 	page = a.pool.Save(a.rules.Save(page))
-	page = appendNumbers(a.statement.Save(a.backlog.save(page)), a.woken, a.dated)
+	page = appendNumbers(a.deposits.Save(a.statement.Save(a.backlog.save(page))), a.woken, a.dated)
 	for _, listed := range a.listed {
 		page = codec.AppendBool(page, listed)
 	}
@@ -184,6 +187,7 @@ func (a *account) load(s *paged.Store, g *group, n uint32, page *codec.Reader) {
 	a.useRate(rate)
 	a.backlog.load(page)
 	a.statement.Load(page)
+	a.deposits.Load(page)
 	a.totals, a.woken, a.dated = totals, page.Uvarint(), page.Uvarint()
 	for list := range a.listed {
 		a.listed[list] = page.Bool()

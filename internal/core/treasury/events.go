@@ -16,8 +16,8 @@ const (
 // Event is a request's new status, or a deposit.
 type Event struct {
 	Record  request.Record
-	Deposit *bitcoin.Coin // if set, Record is empty
-	Cursor  uint64        // the one just after this event
+	Deposit *Deposit // if set, Record is empty
+	Cursor  uint64   // the one just after this event
 }
 
 // Filter selects events.
@@ -45,12 +45,12 @@ type eventRun struct {
 
 type eventPage struct {
 	runs     []eventRun
-	deposits []bitcoin.Coin `state:"shared"`
+	deposits []Deposit `state:"shared"`
 }
 
 // alike returns an empty page with room for as much as p has.
 func (p eventPage) alike() eventPage {
-	return eventPage{make([]eventRun, 0, len(p.runs)*5/4), make([]bitcoin.Coin, 0, len(p.deposits)*5/4)}
+	return eventPage{make([]eventRun, 0, len(p.runs)*5/4), make([]Deposit, 0, len(p.deposits)*5/4)}
 }
 
 // eventLog numbers events from 0. A cursor is the number of events before it.
@@ -141,11 +141,6 @@ func (l *eventLog) add(kind eventKind, first, count uint64) {
 	}
 }
 
-func (l *eventLog) addDeposit(c bitcoin.Coin) {
-	l.last.deposits = append(l.last.deposits, c)
-	l.add(deposit, uint64(len(l.last.deposits)-1), 1)
-}
-
 // grow counts n events that were put in the last page, and turns the page if it is full.
 func (l *eventLog) grow(n uint64) {
 	number := l.count / eventsInPage
@@ -176,8 +171,9 @@ func (l *eventLog) write(number uint64) {
 		for _, run := range l.last.runs {
 			dst = appendNumbers(dst, uint64(run.kind), run.first, run.count)
 		}
-		return bitcoin.AppendCoins(dst, l.last.deposits)
+		return bitcoin.AppendCoins(dst, nil)
 	})
+	l.writeDeposits(number)
 	l.dirty = false
 }
 
@@ -191,7 +187,12 @@ func (l *eventLog) read(number uint64) (page eventPage) {
 			}
 			return run
 		})
-		page.deposits = bitcoin.ReadCoins(r, eventsInPage)
+		for _, c := range bitcoin.ReadCoins(r, eventsInPage) { // plans 1 to 4 stored them here
+			page.deposits = append(page.deposits, Deposit{Coin: c})
+		}
+		if deposits > 0 && page.deposits == nil && r.Err() == nil {
+			page.deposits = l.readDeposits(number)
+		}
 		if events != min(l.count-number*eventsInPage, eventsInPage) || deposits != uint64(len(page.deposits)) {
 			r.Fail("%d events, of which %d are deposits", events, deposits)
 		}

@@ -144,7 +144,7 @@ func (a *account) describe(r record, id string) request.Record {
 // describeAt returns a record as it was at a status that it has reached.
 func (a *account) describeAt(r record, id string, status request.Status) request.Record {
 	d := request.Record{
-		Number: r.number, Requester: a.rules.Name(r.requester), ID: id,
+		Number: r.number, Requester: a.rules.Qualified(r.requester), ID: id,
 		Script: r.script, Amount: r.amount, Status: status, Refusal: r.refusal,
 	}
 	switch {

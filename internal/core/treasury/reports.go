@@ -161,7 +161,7 @@ func (t *Treasury) applyEntry(entry *Report, out *Outcome) (events int) {
 		if a == nil || a.number != run.Treasury {
 			a = t.wake(run.Treasury)
 		}
-		a.deposit(c)
+		a.deposit(c, run.From)
 	}
 	out.Entries = append(out.Entries, applied)
 	return events + entry.Deposits.Len()

@@ -85,8 +85,9 @@ func account(f *plan.Final) []byte {
 	b = numbers(append(b, 0), 0, 0, 0) // requests that gather begin their wait again
 	b = numbers(b, 0, 0, 0, 0, 0)      // no request has a bound on its fees yet, so no coins are guarded
 	b = codec.AppendBool(numbers(b, f.Overtaken), f.Outlimited)
-	b = codec.AppendBool(b, true)                            // the first epoch sees what work is left
-	return numbers(b, 0, 0, f.Epoch, f.Marks[0].Epoch, 0, 0) // it has no statement, was woken by the last epoch, and is on no list of work
+	b = codec.AppendBool(b, true)                      // the first epoch sees what work is left
+	b = numbers(b, 0, 0, 0, 0)                         // it lists no requests or deposits
+	return numbers(b, f.Epoch, f.Marks[0].Epoch, 0, 0) // it was woken by the last epoch, and is on no list of work
 }
 
 func appendLine(dst []byte, l plan.FinalLine, s *paged.Store) []byte {

@@ -65,6 +65,7 @@ var routes = []route{
 	{http.MethodGet, "events", []string{"requester", "after", "status", "deposits", "numbered"}, streaming(events)},
 	{http.MethodGet, "confirmations", []string{"requester", "after"}, streaming(confirmations)},
 	{http.MethodGet, "requester", []string{"page"}, reading(requesterName)},
+	{http.MethodGet, "deposits", []string{"after", "limit"}, reading(listDeposits)},
 	{http.MethodGet, "treasuries", []string{"from", "limit"}, reading(listTreasuries)},
 	{http.MethodGet, "rules", nil, reading(rules)},
 	{http.MethodGet, "handover", nil, reading(handover)},

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/base/openfiles"
 	"quorate/internal/core/access"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 	"quorate/internal/server/api/wire"
 )
@@ -164,9 +165,29 @@ func compareWorth(a, b *charter.Approval, present uint64) int {
 func (d *desk) serve(g Group, key queueKey, a *charter.Approval) {
 	for a != nil {
 		ctx, cancel := context.WithTimeout(context.Background(), orderTimeout)
-		a = d.advance(key, g.Approve(ctx, a))
+		err := g.Approve(ctx, a)
+		if err == nil && a.Change.Action != charter.Pause && a.Change.Action != charter.Resume {
+			err = whyIgnored(ctx, g, a.Change)
+		}
+		a = d.advance(key, err)
 		cancel()
 	}
+}
+
+// whyIgnored returns why the group ignores a change, such as one past a limit. It says nothing of one whose version
+// has passed: that may be the very change that took effect.
+func whyIgnored(ctx context.Context, g Group, change charter.Change) error {
+	var why error
+	err := g.View(ctx, func(t *treasury.Treasury) error {
+		if g.Keys().RulesVersion(change.Treasury) == change.Version {
+			why = t.Objection(change)
+		}
+		return nil
+	})
+	if err != nil {
+		return nil //nolint:nilerr // the approval is ordered, which is all that the answer promises
+	}
+	return why
 }
 
 // advance ends a queue's first delivery, and returns the next approval, or nil.

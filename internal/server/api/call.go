@@ -13,6 +13,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/cork"
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
@@ -29,6 +30,7 @@ type call struct {
 	group    Group
 	treasury uint32 // the path's, or [request.All]
 	charter  *charter.Charter
+	deriver  *bitcoin.Deriver // nil until it is needed
 	gate     *gate
 	room     *room // where its weight was taken, for holder
 	holder   holder

@@ -5,7 +5,6 @@ import (
 	"strconv"
 	"strings"
 
-	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 )
@@ -32,9 +31,13 @@ func events(s *stream) error {
 		return err
 	}
 	return s.group.Follow(s.ctx, after, filter, scope, func(events []treasury.Event, cursor uint64) error {
-		out := s.lines
+		out, addresses := s.lines, s.addressesOf(depositsAmong(events))
 		for i := range events {
-			out = appendEvent(out, s.charter.Network, &events[i])
+			if e := &events[i]; e.Deposit == nil {
+				out = appendResult(append(out, `{"request":`...), s.charter.Network, &request.Answer{Record: e.Record})
+			} else {
+				out, addresses = appendDeposit(append(out, `{"deposit":`...), e.Deposit, addresses[0]), addresses[1:]
+			}
 			if numbered {
 				out = strconv.AppendUint(append(out, `,"sequence":`...), events[i].Cursor, 10)
 			}
@@ -68,14 +71,11 @@ func (c *call) filter() (f treasury.Filter, err error) {
 	return f, nil
 }
 
-// appendEvent appends an event's object, and leaves it open.
-func appendEvent(dst []byte, n bitcoin.Network, e *treasury.Event) []byte {
-	d := e.Deposit
-	if d == nil {
-		return appendResult(append(dst, `{"request":`...), n, &request.Answer{Record: e.Record})
+func depositsAmong(events []treasury.Event) (deposits []treasury.Deposit) {
+	for i := range events {
+		if d := events[i].Deposit; d != nil {
+			deposits = append(deposits, *d)
+		}
 	}
-	dst = appendPlain(dst, `{"deposit":{"txid":`, d.TxID.String())
-	dst = strconv.AppendUint(append(dst, `,"index":`...), uint64(d.Index), 10)
-	dst = strconv.AppendInt(append(dst, `,"amount":`...), int64(d.Amount), 10)
-	return append(dst, '}')
+	return deposits
 }

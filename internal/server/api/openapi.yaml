@@ -144,6 +144,32 @@ paths:
                   more: { type: boolean }
                   count: { type: integer, format: int64, description: How many the group has. Only operators are told. }
         default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/deposits:
+    parameters:
+      - $ref: "#/components/parameters/treasury"
+    get:
+      operationId: deposits
+      summary: List the treasury's deposits, oldest first
+      description: They are kept for ever. Opening coins are not listed, nor are deposits under release 0.4.0 or earlier.
+      parameters:
+        - name: after
+          in: query
+          description: How many to skip, which is the `next` of the page before.
+          schema: { type: integer, format: int64, minimum: 0, default: 0 }
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page. It may be short while `more` is true.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [deposits, next, more]
+                properties:
+                  deposits: { type: array, items: { $ref: "#/components/schemas/Deposit" } }
+                  next: { type: integer, format: int64 }
+                  more: { type: boolean }
+        default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/balance:
     parameters:
       - $ref: "#/components/parameters/treasury"
@@ -638,19 +664,24 @@ components:
         epoch: { type: integer, format: int64 }
         ledger_position: { type: integer, format: int64, description: Ledger entries applied. }
         cursor: { type: integer, format: int64, description: The figures count exactly the events up to here. }
+    Deposit:
+      type: object
+      required: [txid, index, amount, address, address_index, origin]
+      properties:
+        txid: { type: string, pattern: "^[0-9a-f]{64}$" }
+        index: { type: integer, format: int64, description: Which output of the transaction it is. }
+        amount: { type: integer, format: int64 }
+        treasury: { $ref: "#/components/schemas/Number" }
+        address: { type: string }
+        address_index: { type: integer, format: int64, description: 0 is the treasury's home. }
+        origin: { type: string, enum: [outside, itself, predecessor], description: Whose coins paid it. Another treasury of the group is outside. }
     Event:
       type: object
       minProperties: 1
       description: It has one field, apart from `sequence`.
       properties:
         request: { $ref: "#/components/schemas/Result" }
-        deposit:
-          type: object
-          required: [txid, index, amount]
-          properties:
-            txid: { type: string, pattern: "^[0-9a-f]{64}$" }
-            index: { type: integer, format: int64 }
-            amount: { type: integer, format: int64 }
+        deposit: { $ref: "#/components/schemas/Deposit" }
         sequence: { type: integer, format: int64, description: The cursor just after this request or deposit. }
         cursor: { type: integer, format: int64, description: Every event up to here has been sent. }
         error: { $ref: "#/components/schemas/Error" }

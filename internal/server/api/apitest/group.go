@@ -12,6 +12,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/access"
+	"quorate/internal/core/ledger"
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
@@ -107,8 +108,11 @@ func (g *Group) apply(own treasury.Payload, reports ...treasury.Report) (answers
 	return answers
 }
 
-// Deposit pays the treasury at most 1,000 coins of one amount.
-func (g *Group) Deposit(coins int, amount bitcoin.Amount) {
+// Deposit pays treasury 0 at most 1,000 coins of one amount.
+func (g *Group) Deposit(coins int, amount bitcoin.Amount) { g.DepositTo(0, 0, coins, amount) }
+
+// DepositTo is Deposit for any address of any treasury.
+func (g *Group) DepositTo(n, index uint32, coins int, amount bitcoin.Amount) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	r := treasury.Report{Position: g.treasury.Position() + 1}
@@ -118,7 +122,9 @@ func (g *Group) Deposit(coins int, amount bitcoin.Amount) {
 	for i := range deposits {
 		deposits[i] = bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: txid, Index: uint32(i)}, Amount: amount}
 	}
-	r.Deposits = bitcoin.PackCoins(deposits...)
+	if coins > 0 {
+		r.SetDeposits([]ledger.Deposit{{Treasury: n, Index: index, Coins: deposits}})
+	}
 	g.apply(treasury.Payload{}, r)
 }
 

@@ -1,0 +1,99 @@
+package treasury
+
+import (
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/core/ledger"
+	"quorate/internal/core/treasury/paged"
+	"quorate/internal/identity/charter"
+)
+
+// The deposits of each page of events have a page of their own, which outlives it. Each treasury lists where its
+// own are, for a byte or two each, so they can be read for ever.
+
+// Deposit is a coin that was paid to one of a treasury's addresses.
+type Deposit struct {
+	bitcoin.Coin
+	Treasury uint32
+	From     ledger.Origin
+}
+
+// depositPages is how many pages one call of [Account.Deposits] reads. A quiet treasury has one deposit in each.
+const depositPages = 32
+
+// noteDeposit logs a deposit at one of the treasury's addresses.
+func (a *account) noteDeposit(c bitcoin.Coin, from ledger.Origin) {
+	a.deposits.Push(a.events.addDeposit(Deposit{c, a.number, from}))
+}
+
+// Deposits returns up to limit of the treasury's deposits, oldest first, after so many. A call does bounded work, so
+// a page may be short though there are more. Opening coins, and deposits under plans 1 to 4, are not listed.
+func (a Account) Deposits(after uint64, limit int) (page []Deposit, more bool, err error) {
+	defer paged.Catch(&err)
+	var read []Deposit
+	number, budget := uint64(0), depositPages
+	for place := range a.deposits.From(after) {
+		turns := read == nil || place/eventsInPage != number
+		if len(page) == limit || turns && budget == 0 {
+			return page, true, nil
+		}
+		if turns {
+			number, budget = place/eventsInPage, budget-1
+			read = a.events.depositsOf(number)
+		}
+		at := int(place % eventsInPage)
+		if at >= len(read) || read[at].Treasury != a.number {
+			paged.Corrupt("deposit %d of page %d is not treasury %d's", at, number, a.number)
+		}
+		page = append(page, read[at])
+	}
+	return page, false, nil
+}
+
+// addDeposit returns the deposit's place: its page, and its index among that page's deposits.
+func (l *eventLog) addDeposit(d Deposit) (place uint64) {
+	index := uint64(len(l.last.deposits))
+	place, l.last.deposits = l.count-l.count%eventsInPage+index, append(l.last.deposits, d)
+	l.add(deposit, index, 1)
+	return place
+}
+
+func (l *eventLog) depositsOf(number uint64) []Deposit {
+	if number == l.count/eventsInPage {
+		return l.last.deposits
+	}
+	return l.readDeposits(number)
+}
+
+func (l *eventLog) writeDeposits(number uint64) {
+	if len(l.last.deposits) == 0 {
+		return
+	}
+	l.store.Write(depositsKey(number), func(dst []byte) []byte {
+		dst = codec.AppendInt(dst, len(l.last.deposits))
+		var previous *bitcoin.Coin
+		for i := range l.last.deposits {
+			d := &l.last.deposits[i]
+			dst, previous = append(codec.AppendUvarint(d.AppendAfter(dst, previous), uint64(d.Treasury)), byte(d.From)), &d.Coin
+		}
+		return dst
+	})
+}
+
+func (l *eventLog) readDeposits(number uint64) (deposits []Deposit) {
+	l.store.Read(depositsKey(number), func(r *codec.Reader) {
+		var c bitcoin.Coin
+		first := true
+		deposits = readList(r, eventsInPage, 4, func(r *codec.Reader) Deposit {
+			size, _ := c.ReadNext(r.Peek(), first)
+			if first = false; size == 0 {
+				r.Fail("a deposit's coin is malformed")
+			}
+			r.Take(size)
+			return Deposit{c, uint32(r.Int(charter.MaxTreasuries)), ledger.Origin(r.Int(int(ledger.Predecessor)))}
+		})
+	})
+	return deposits
+}
+
+func depositsKey(page uint64) paged.Key { return paged.Key{Space: spaceEvents, Part: 1, Page: page} }

@@ -1,0 +1,80 @@
+package api
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/treasury"
+	"quorate/internal/server/api/wire"
+)
+
+func listDeposits(c *call, _ reader) error {
+	after, err := c.number("after", 0, 0, math.MaxInt64)
+	if err != nil {
+		return err
+	}
+	limit, err := c.number("limit", wire.DefaultPage, 1, wire.MaxPage)
+	if err != nil {
+		return err
+	}
+	if err := c.expect(listWeight); err != nil {
+		return err
+	}
+	var more bool
+	deposits, err := viewAccount(c, func(a treasury.Account) (page []treasury.Deposit, err error) {
+		page, more, err = a.Deposits(after, int(limit))
+		return page, err
+	})
+	if err != nil {
+		return err
+	}
+	out := []byte(`{"deposits":[`)
+	for i, address := range c.addressesOf(deposits) {
+		if i > 0 {
+			out = append(out, ',')
+		}
+		out = appendDeposit(out, &deposits[i], address)
+	}
+	return c.succeed(fmt.Appendf(out, `],"next":%d,"more":%t}`+"\n", after+uint64(len(deposits)), more))
+}
+
+// addressesOf derives the address that each deposit paid. That is dear, so it is done off the signer's loop.
+func (c *call) addressesOf(deposits []treasury.Deposit) []string {
+	addresses := make([]string, len(deposits))
+	var places []bitcoin.Place
+	for _, d := range deposits {
+		places = append(places, bitcoin.Place{Treasury: d.Treasury, Index: d.Address})
+	}
+	distinct := slices.Compact(slices.Clone(places))
+	scripts := [][]byte{c.charter.Wallet().WitnessScript()}
+	if len(distinct) > 1 || len(distinct) == 1 && distinct[0] != (bitcoin.Place{}) { // the largest groups have no deriver
+		if c.deriver == nil {
+			c.deriver = c.charter.Deriver()
+		}
+		scripts = c.deriver.WitnessScripts(distinct)
+	}
+	for i, place := range places {
+		if i > 0 && place == places[i-1] {
+			addresses[i] = addresses[i-1]
+		} else {
+			addresses[i], scripts = bitcoin.FormatAddress(c.charter.Network, bitcoin.P2WSH(scripts[0])), scripts[1:]
+		}
+	}
+	return addresses
+}
+
+// appendDeposit appends a [wire.Deposit], by hand like [appendResult].
+func appendDeposit(dst []byte, d *treasury.Deposit, address string) []byte {
+	dst, _ = d.TxID.AppendText(append(dst, `{"txid":"`...)) // it can't fail
+	dst = strconv.AppendUint(append(dst, `","index":`...), uint64(d.Index), 10)
+	dst = strconv.AppendInt(append(dst, `,"amount":`...), int64(d.Amount), 10)
+	if d.Treasury != 0 {
+		dst = strconv.AppendUint(append(dst, `,"treasury":`...), uint64(d.Treasury), 10)
+	}
+	dst = appendPlain(dst, `,"address":`, address)
+	dst = strconv.AppendUint(append(dst, `,"address_index":`...), uint64(d.Address), 10)
+	return append(appendPlain(dst, `,"origin":`, d.From.String()), '}')
+}
