@@ -36,6 +36,12 @@ func Decode(r io.Reader) io.Reader {
 	return transform.NewReader(r, unicode.BOMOverride(unicode.UTF8.NewDecoder()))
 }
 
+// Text is [Decode] for a whole file.
+func Text(data []byte) (string, error) {
+	text, err := io.ReadAll(Decode(bytes.NewReader(data)))
+	return string(text), err
+}
+
 // UnifyLineEnds turns CRLF and CR into LF, in place.
 func UnifyLineEnds(data []byte) []byte {
 	out := data[:0]

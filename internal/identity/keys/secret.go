@@ -35,8 +35,8 @@ type secret struct {
 }
 
 func secretInFile(data []byte) (secret, error) {
-	decoded, err := io.ReadAll(infile.Decode(bytes.NewReader(data)))
-	s := secret{text: strings.TrimRight(string(decoded), "\r\n")}
+	decoded, err := infile.Text(data)
+	s := secret{text: strings.TrimRight(decoded, "\r\n")}
 	if raw := strings.TrimRight(string(data), "\r\n"); raw != s.text {
 		s.raw = raw
 	}

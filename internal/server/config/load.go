@@ -1,12 +1,10 @@
 package config
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -131,11 +129,12 @@ func (l *loader) adminToken(a Admin) {
 		}
 		return
 	}
-	text, err := infile.Read(l.f.Resolve(a.TokenFile))
+	var text string
+	data, err := infile.Read(l.f.Resolve(a.TokenFile))
 	if err == nil {
-		text, err = io.ReadAll(infile.Decode(bytes.NewReader(text)))
+		text, err = infile.Text(data)
 	}
-	if l.c.AdminToken = strings.TrimSpace(string(text)); err != nil {
+	if l.c.AdminToken = strings.TrimSpace(text); err != nil {
 		l.fail("admin.token_file", "%w", err)
 	} else if len(l.c.AdminToken) < minToken {
 		l.fail("admin.token_file", "the token must have at least %d characters", minToken)
