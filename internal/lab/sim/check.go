@@ -310,9 +310,6 @@ func (p *process) checkState() {
 // madeBlock checks that a signer signs one block a round, unless a replaced disk made it forget,
 // and that it derives what the others do.
 func (w *world) madeBlock(n *node, b *order.Block) {
-	if n.vault != nil {
-		n.vault.sent = max(n.vault.sent, b.Round)
-	}
 	at := place{b.Round, b.Author}
 	earlier, again := w.check.blocks[at]
 	if earlier.hash == b.Hash || w.check.restored {

@@ -89,6 +89,7 @@ func (w *world) post(from *node, out group.Outgoing) replica.Message {
 	}
 	w.postToCutters(from, out.Peer, out.Data)
 	sent := w.parse(from, out.Data)
+	from.checkBacked(out.Peer, sent)
 	m := sent
 	if m != nil && w.net.script != nil {
 		m = w.net.script(from, out.Peer, m)

@@ -1,8 +1,10 @@
 package sim
 
 import (
+	"bytes"
 	"context"
 	"errors"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -11,6 +13,7 @@ import (
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/backup"
 	"quorate/internal/core/group"
+	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
 )
@@ -68,6 +71,58 @@ func (p *process) backUp(job *backup.Job) {
 	w.after(w.upTo(w.net.hop/4), run)
 }
 
+// checkBacked holds what an honest signer sends against what its backup has at that moment.
+func (n *node) checkBacked(peer int, sent replica.Message) {
+	v := n.vault
+	if v == nil || n.liar != nil {
+		return
+	}
+	switch m := sent.(type) {
+	case *order.Block:
+		if m.Author == n.member && m.Round > v.sent {
+			if v.sent = m.Round; !v.harmed && n.replacedAt == 0 && !n.w.rotten && !n.diverged && n.w.oneIn(8) {
+				n.checkRestorable(m.Round)
+			}
+		}
+	case group.PeerStatus:
+		for _, l := range m.Backup.Lapses {
+			if l.Member == peer && l.Number == m.Backup.Recorded && !v.harmed && !v.holds(l.Signature[:]) {
+				n.w.fail("backup: %v calls a lapse recorded that its backup lacks", n)
+			}
+		}
+	}
+}
+
+func (v *vault) holds(text []byte) bool {
+	has := func(name string) bool { return bytes.Contains(v.Objects[name], text) }
+	return has("log/head") || slices.ContainsFunc(v.Names(), has)
+}
+
+// checkRestorable checks that a signer which says that it is backed could be restored as far as its block of a round.
+func (n *node) checkRestorable(round uint64) {
+	w, disk := n.w, n.w.newDisk()
+	if n.process == nil || n.unbacked() || n.vault.Err != nil {
+		return
+	}
+	w.count("backup: tried as a block was sent")
+	var r *replica.Replica
+	_, err := n.readVault(disk)
+	if err == nil {
+		r, err = replica.Open(n.clock(), replica.Config{
+			Charter: w.group.Charter, Identity: w.group.Keys[n.member].Identity, Workers: 1, Limits: w.limits, Log: slog.New(slog.DiscardHandler),
+		}, disk.Disk)
+	}
+	if err != nil {
+		w.fail("backup: %v can't be restored: %v", n, err)
+	} else if report := r.Report(n.clock()); max(report.Latest[n.member], report.Epoch) < round {
+		w.fail("backup: %v sends a block of round %d, and its backup leads only to round %d", n, round, report.Latest[n.member])
+	}
+}
+
+func (n *node) unbacked() bool {
+	return slices.ContainsFunc(n.process.replica.Stalls(n.clock()), func(s replica.Stall) bool { return s.Cause == replica.Unbacked })
+}
+
 var vaultFaults = []fault{
 	{"backups stall", (*world).stallVaults},
 	{"backups fail", (*world).failVaults},
@@ -114,7 +169,7 @@ func (w *world) harmVault() func() {
 		return nil
 	}
 	w.logf("the backup of %v is harmed", n)
-	switch v.harmed = true; w.rng.IntN(4) {
+	switch v.harmed = true; w.rng.IntN(5) {
 	case 0:
 		v.Flip(pick(w, names...), w.rng.IntN(1<<20))
 	case 1:
@@ -151,6 +206,9 @@ func (w *world) loseEveryDisk() bool {
 		w.end(o)
 	}
 	w.play(w.rounds(2))
+	if w.oneIn(3) {
+		w.harmVault()
+	}
 	behind := w.nodesWhere(func(n *node) bool { return !n.restoreVault() })
 	for _, n := range w.nodes {
 		n.keptDown = false
@@ -177,8 +235,8 @@ func (w *world) troubleVaults() {
 	menu := slices.Concat(vaultFaults, faults[:9]) // those that leave the disks sound
 	for range 2 + w.rng.IntN(5) {
 		w.play(pick(w, 0, w.upTo(2500*time.Millisecond)))
-		if v := w.anyMember().vault; !v.harmed {
-			v.earlier = maps.Clone(v.Objects)
+		for _, n := range w.nodesWhere(func(n *node) bool { return !n.vault.harmed && w.oneIn(2) }) {
+			n.vault.earlier = maps.Clone(n.vault.Objects)
 		}
 		w.stormy = true
 		w.startClients()
@@ -231,9 +289,7 @@ func (w *world) checkRestored(behind []*node) {
 // awaitVaults checks that every backup becomes current.
 func (w *world) awaitVaults() {
 	unbacked := func(n *node) bool {
-		return n.process != nil && n.liar == nil && slices.ContainsFunc(n.process.replica.Report(n.clock()).Stalls, func(s replica.Stall) bool {
-			return s.Cause == replica.Unbacked || s.Cause == replica.Recovering
-		})
+		return n.process != nil && n.liar == nil && (n.unbacked() || !n.process.replica.Ready(n.clock()))
 	}
 	if !w.playUntil(haltLimit+w.rounds(100), func() bool { return !slices.ContainsFunc(w.nodes, unbacked) }) {
 		w.fail("backup: %v stay unbacked\n%s", w.nodesWhere(unbacked), w.describe())
