@@ -3,7 +3,6 @@ package bitcoin
 import (
 	"bytes"
 	"encoding/binary"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -78,14 +77,14 @@ func plainCoins(r *codec.Reader) []Coin {
 	for i := range coins {
 		head := r.Uvarint()
 		switch {
-		case head>>1 > math.MaxUint32, i == 0 && head&1 == 0:
+		case i == 0 && head&1 == 0:
 			r.Fail("bad head")
 		case head&1 == 1:
 			r.Fill(coins[i].TxID[:])
 		default:
 			coins[i].TxID = coins[i-1].TxID
 		}
-		coins[i].Index, coins[i].Amount = uint32(head>>1), ReadAmount(r)
+		coins[i].Index, coins[i].Address, coins[i].Amount = uint32(head>>1), uint32(head>>33), ReadAmount(r)
 	}
 	return coins
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/ledger"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/treasury"
 )
@@ -43,6 +44,7 @@ type Plan interface {
 	Template(number uint64) (*bitcoin.Template, bool)
 	TemplateByID(bitcoin.TxID) (uint64, bool)
 	Confirmed(number uint64) bool
+	Ranges(from int) ([]ledger.Range, error)
 	AwaitsViews() bool
 	WantsView() uint64
 }
@@ -66,7 +68,7 @@ func New(cfg Config) *Follower { return &Follower{cfg: cfg, noticed: cfg.Noticed
 
 // Advance matches what the feed has shown with what the order has planned. wanted says whether the signer wants a stream.
 func (f *Follower) Advance(now time.Time, wanted bool) {
-	if !wanted || f.connected() && f.behind == nil {
+	if !wanted || f.connected() && f.behind == nil && f.watched.stray == nil {
 		f.unreached = time.Time{}
 	} else if f.unreached.IsZero() {
 		f.unreached = now

@@ -53,6 +53,7 @@ type Follower struct {
 	noticed  Noticed // attested before the start, perhaps in no block; or applied without its hash
 	unstored bool    // noticed has yet to go to the disk
 
+	watched watched
 	news
 	vetter
 }
@@ -149,14 +150,9 @@ func (f *Follower) Observe(now time.Time, u ledger.Update) bool {
 	return !slices.ContainsFunc(u.Evicted, f.isTemplate)
 }
 
-// followsOn reports whether an update's entries come next, and pay only the group. A report of a deposit to
-// another script would put a coin in the pool that no signer can spend.
+// followsOn reports whether an update's entries come next.
 func (f *Follower) followsOn(u ledger.Update) bool {
-	return len(u.Entries) == 0 || u.Entries[0].Position == f.seen.Position+1 && !slices.ContainsFunc(u.Entries, f.paysOthers)
-}
-
-func (f *Follower) paysOthers(e ledger.Entry) bool {
-	return len(e.Spends)+len(e.PaidTo(0, 0)) < e.Events()
+	return len(u.Entries) == 0 || u.Entries[0].Position == f.seen.Position+1
 }
 
 func (f *Follower) isTemplate(id bitcoin.TxID) bool {
@@ -259,8 +255,11 @@ func (f *Follower) match(now time.Time) {
 	}
 }
 
-// translate turns an entry into a report. It reports false if one of its spends is unknown.
+// translate turns an entry into a report. It reports false if one of its spends or addresses is unknown.
 func (f *Follower) translate(now time.Time, e *ledger.Entry) bool {
+	if slices.ContainsFunc(e.Deposits, f.unwatched) {
+		return false
+	}
 	templates := make([]uint64, len(e.Spends))
 	for i, id := range e.Spends {
 		n, known := f.cfg.Plan.TemplateByID(id)
@@ -271,7 +270,7 @@ func (f *Follower) translate(now time.Time, e *ledger.Entry) bool {
 	}
 	slices.Sort(templates)
 	report := treasury.Report{Position: e.Position, Hash: e.Hash}
-	report.SetDeposits(slices.DeleteFunc(slices.Clone(e.Deposits), func(d ledger.Deposit) bool { return d.Index != 0 }))
+	report.SetDeposits(e.Deposits)
 	report.Facts = f.cfg.Attest(now, e.Position, templates)
 	for _, n := range templates {
 		report.Confirmed = treasury.AddToSpans(report.Confirmed, n)

@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"time"
 
 	"quorate/internal/base/bitcoin"
@@ -20,7 +21,7 @@ type Status struct {
 
 	Halt        string       // why the ledger contradicts the group's records, if it does
 	Unexplained *Unexplained // if that is why
-	Behind      error        // if the signer's node lags
+	Behind      error        // if the signer's node lags, or shows addresses that the plan lacks
 
 	// Each of these is since when something has been so without a break, or zero.
 	Unreached  time.Time // a stream is wanted, and none is of use
@@ -39,7 +40,7 @@ func (f *Follower) Status() Status {
 		LeftBehind: !f.cleared || f.point.Position < f.cfg.Plan.Position(),
 		Stuck:      f.stuck(), LedgerLow: f.room >= room.Low, LedgerFull: f.room == room.Full,
 		Full: len(f.unknownSpends) >= maxUnknownSpends,
-		Halt: f.reason, Unexplained: f.unexplained, Behind: f.behind, Unreached: f.unreached, Suspicious: f.suspicious,
+		Halt: f.reason, Unexplained: f.unexplained, Behind: cmp.Or(f.behind, f.watched.stray), Unreached: f.unreached, Suspicious: f.suspicious,
 		Seen: f.seen.Position, Reported: f.reported, Events: f.events, FeeRate: f.feeRate, Delay: f.terms.Delay,
 	}
 }

@@ -135,7 +135,7 @@ func (f *Follower) Vet(now time.Time) bool {
 
 func (f *Follower) clear() {
 	if f.state == vetting {
-		f.state, f.cleared = vetted, true
+		f.state, f.cleared, f.watched.stray = vetted, true, nil
 	}
 }
 
@@ -149,7 +149,7 @@ func (f *Follower) BarrierPassed(now time.Time) {
 			unknown = append(unknown, e.Spends...)
 		}
 	}
-	if f.accountFor(unknown) {
+	if f.accountFor(unknown) && !f.rejectStrays(f.barrier.position) {
 		f.passed, f.barrier.applied = f.barrier, f.cfg.Plan.Position()
 		f.judgeMempool()
 	}

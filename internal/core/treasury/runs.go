@@ -25,7 +25,10 @@ func (p *Report) SetDeposits(deposits []ledger.Deposit) {
 			p.Runs = append(p.Runs, DepositRun{From: d.From, Treasury: d.Treasury})
 		}
 		p.Runs[len(p.Runs)-1].Coins += uint16(len(d.Coins))
-		coins = append(coins, d.Coins...)
+		for _, c := range d.Coins {
+			c.Address = d.Index
+			coins = append(coins, c)
+		}
 	}
 	p.Deposits = bitcoin.PackCoins(coins...)
 }
