@@ -39,10 +39,11 @@ func verify(item cosign.Item) (good, bad order.Set) {
 	return good, bad
 }
 
-// chain models the ledger for one address. It shares no logic with the ledger that the product ships.
+// chain models the ledger for one group. It shares no logic with the ledger that the product ships.
 type chain struct {
 	keptBack int // of the newest transactions in the mempool, while there are older ones
 
+	watch
 	w         *world
 	unspent   map[bitcoin.Outpoint]bitcoin.Amount // as of the mempool
 	mempool   []*bitcoin.Template
@@ -80,7 +81,8 @@ func newChain(w *world, opening []bitcoin.Coin) *chain {
 		w: w, unspent: map[bitcoin.Outpoint]bitcoin.Amount{}, feeRate: 2, interval: w.between(time.Millisecond, time.Second),
 		held: map[bitcoin.TxID]bool{}, seen: map[bitcoin.TxID]bool{}, confirmed: map[bitcoin.TxID]bool{},
 	}
-	c.deposits = opening
+	c.vouched, c.watched, c.places = map[int]int{}, map[string]bitcoin.Place{}, map[bitcoin.Outpoint]bitcoin.Place{}
+	c.deposits, c.sent = opening, map[*process]int{}
 	c.mine()
 	return c
 }
@@ -171,6 +173,9 @@ func (c *chain) accept(item cosign.Item) ledger.Verdict {
 		if c.unspent[in.Outpoint] != in.Amount {
 			c.w.fail("ledger: %v spends %v twice, or at the wrong amount", id, in.Outpoint)
 		}
+		if at := c.places[in.Outpoint]; at != (bitcoin.Place{Treasury: t.Treasury, Index: in.Address}) {
+			c.w.fail("ledger: %v spends %v from address %d of treasury %d, but it lies at %+v", id, in.Outpoint, in.Address, t.Treasury, at)
+		}
 		delete(c.unspent, in.Outpoint)
 		fee += in.Amount
 	}
@@ -187,7 +192,9 @@ func (c *chain) accept(item cosign.Item) ledger.Verdict {
 	}
 	c.w.checkFee(t)
 	for _, change := range c.change(t) {
-		c.unspent[change.Outpoint] = change.Amount
+		if c.unspent[change.Outpoint] = change.Amount; t.Treasury > 0 {
+			c.places[change.Outpoint] = bitcoin.Place{Treasury: t.Treasury}
+		}
 	}
 	c.mempool, c.held[id], c.seen[id] = append(c.mempool, t), true, true
 	c.accepted = append(c.accepted, t)
@@ -198,9 +205,9 @@ func (c *chain) accept(item cosign.Item) ledger.Verdict {
 }
 
 func (c *chain) change(t *bitcoin.Template) (coins []bitcoin.Coin) {
-	id := t.ID()
+	id, home := t.ID(), c.scriptAt(bitcoin.Place{Treasury: t.Treasury})
 	for i, out := range t.Outputs {
-		if slices.Equal(out.Script, c.w.group.Charter.Wallet().Script()) {
+		if out.Pays(home) {
 			coins = append(coins, bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: id, Index: uint32(i)}, Amount: out.Amount})
 		}
 	}
@@ -212,7 +219,7 @@ func (c *chain) deposit(coins []bitcoin.Coin) {
 	c.mineSoon()
 }
 
-func (c *chain) idle() bool { return len(c.mempool)+len(c.deposits) == 0 }
+func (c *chain) idle() bool { return len(c.mempool)+len(c.deposits)+len(c.due) == 0 }
 
 func (c *chain) mineSoon() {
 	if !c.mining && !c.idle() {
@@ -233,11 +240,19 @@ func (c *chain) mine() {
 	var ids []bitcoin.TxID
 	for _, t := range c.mempool[:spends] {
 		ids, c.confirmed[t.ID()] = append(ids, t.ID()), true
+		c.receiveFrom(t)
 	}
 	for _, coin := range c.deposits[:deposits] {
 		c.unspent[coin.Outpoint], c.deposited = coin.Amount, c.deposited+coin.Amount
 	}
-	e := c.entryAfter(c.pointAt(uint64(len(c.feed))), ids, c.deposits[:deposits:deposits])
+	placed := c.due[:min(len(c.due), ledger.MaxEntryEvents-spends-deposits)]
+	for _, d := range placed {
+		coin := d.Coins[0]
+		c.unspent[coin.Outpoint], c.deposited = coin.Amount, c.deposited+coin.Amount
+		c.places[coin.Outpoint] = bitcoin.Place{Treasury: d.Treasury, Index: d.Index}
+	}
+	c.due = c.due[len(placed):]
+	e := c.entryAfter(c.pointAt(uint64(len(c.feed))), ids, c.deposits[:deposits:deposits], placed...)
 	c.feed, c.mempool, c.deposits = append(c.feed, e), c.mempool[spends:], c.deposits[deposits:]
 	c.publish(ledger.Update{Entries: []ledger.Entry{e}})
 }
@@ -245,8 +260,15 @@ func (c *chain) mine() {
 func (c *chain) script() []byte { return c.w.group.Charter.Wallet().Script() }
 
 // entryAfter makes an entry. Most blocks have nothing of the group's, so heights run ahead of positions.
-func (c *chain) entryAfter(at ledger.Point, spends []bitcoin.TxID, deposits []bitcoin.Coin) ledger.Entry {
+func (c *chain) entryAfter(at ledger.Point, spends []bitcoin.TxID, deposits []bitcoin.Coin, placed ...ledger.Deposit) ledger.Entry {
 	linked := protocol.Entry{Position: at.Position + 1, Spends: spends, Deposits: deposits}
+	for _, d := range placed {
+		label := protocol.Label{Place: bitcoin.Place{Treasury: d.Treasury, Index: d.Index}}
+		if d.From == ledger.Itself {
+			label.Payer = protocol.Payer{Group: string(c.script()), Treasury: d.Treasury}
+		}
+		linked.Labels, linked.Deposits = linked.Labels.With(len(linked.Deposits), label), append(linked.Deposits, d.Coins...)
+	}
 	linked.Link(at.Hash)
 	e := linked.Of(c.script())
 	e.Height = 10 * e.Position
@@ -276,9 +298,10 @@ func (c *chain) feedOf(p *process) []ledger.Entry {
 
 // head carries a signer's question for the end of the feed, and its answer.
 func (c *chain) head(p *process, asked uint64) {
+	c.vouch(p)
 	c.w.after(c.delay(), func() {
 		head, err := uint64(len(c.feedOf(p))), error(nil)
-		if c.outages > 0 || c.flaky && c.w.oneIn(3) {
+		if c.outages > 0 || c.flaky && c.w.oneIn(3) || !c.settled(p) {
 			head, err = 0, errLedger
 		}
 		p.after(c.delay(), func(time.Time) { p.replica.LedgerHead(asked, head, err) })
@@ -318,9 +341,9 @@ func (c *chain) evictFrom(kept int) {
 	c.publish(ledger.Update{Evicted: evicted})
 }
 
-// follow opens a stream for p, if it has none and wants one.
+// follow sends on p's new ranges. It opens a stream for p, if it has none and wants one.
 func (c *chain) follow(p *process) {
-	if p.stream != nil {
+	if c.vouch(p); p.stream != nil {
 		return
 	}
 	after, ok := p.replica.FollowFrom()

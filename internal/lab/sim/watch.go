@@ -1,0 +1,110 @@
+package sim
+
+import (
+	"maps"
+	"slices"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/ledger"
+)
+
+// watch is the ledger's knowledge of the group's addresses.
+type watch struct {
+	deriver *bitcoin.Deriver
+	ranges  []ledger.Range   // the longest list that a signer has had
+	vouched map[int]int      // by member: for how many of those
+	sent    map[*process]int // and how many each has sent
+	taken   int              // how many are watched
+	watched map[string]bitcoin.Place
+	early   []payment                          // to scripts that are not watched
+	due     []ledger.Deposit                   // to those that are, and in no entry yet; each has one coin
+	places  map[bitcoin.Outpoint]bitcoin.Place // of the coins that don't lie at the charter's address
+}
+
+// payment is a confirmed output, and the treasury that made it, if any did.
+type payment struct {
+	script []byte
+	coin   bitcoin.Coin
+	payer  *uint32
+}
+
+func (c *chain) scriptAt(at bitcoin.Place) []byte {
+	if at == (bitcoin.Place{}) {
+		return c.script()
+	} else if c.deriver == nil {
+		c.deriver = c.w.group.Charter.Deriver()
+	}
+	return c.deriver.Script(at)
+}
+
+// depositAt has somebody outside pay any address of the group, watched or not.
+func (c *chain) depositAt(at bitcoin.Place, coins []bitcoin.Coin) {
+	for _, coin := range coins {
+		c.receive(payment{script: c.scriptAt(at), coin: coin})
+	}
+	c.mineSoon()
+}
+
+// receiveFrom takes the outputs of a transaction that has confirmed, except its change.
+func (c *chain) receiveFrom(t *bitcoin.Template) {
+	home := c.scriptAt(bitcoin.Place{Treasury: t.Treasury})
+	for i, out := range t.Outputs {
+		if bitcoin.IsP2WSH(out.Script) && !out.Pays(home) {
+			c.receive(payment{out.Script, bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: t.ID(), Index: uint32(i)}, Amount: out.Amount}, &t.Treasury})
+		}
+	}
+}
+
+func (c *chain) receive(p payment) {
+	at, watched := c.watched[string(p.script)]
+	if !watched && !slices.Equal(p.script, c.script()) {
+		c.early = append(c.early, p)
+		return
+	}
+	d := ledger.Deposit{Treasury: at.Treasury, Index: at.Index, Coins: []bitcoin.Coin{p.coin}}
+	if p.payer != nil && *p.payer == at.Treasury {
+		d.From = ledger.Itself
+	}
+	c.due = append(c.due, d)
+}
+
+// vouch carries a signer's new ranges to the ledger. Liars send none.
+func (c *chain) vouch(p *process) {
+	plan := p.replica.Treasury()
+	if plan == nil || p.liar != nil {
+		return
+	}
+	fresh, _ := plan.Ranges(c.sent[p]) // the signer meets a disk's error itself
+	for _, r := range fresh {
+		if c.sent[p]++; c.sent[p] > len(c.ranges) {
+			c.ranges = append(c.ranges, r)
+		} else if r != c.ranges[c.sent[p]-1] && !c.w.check.restored {
+			c.w.fail("ledger: member %d has the range %+v, where another has %+v", p.member, r, c.ranges[c.sent[p]-1])
+		}
+	}
+	if count := c.sent[p]; len(fresh) > 0 {
+		c.w.after(c.delay(), func() { c.widen(p.member, count) })
+	}
+}
+
+// widen counts a member's word, and watches the ranges that enough have given theirs for.
+func (c *chain) widen(member, count int) {
+	c.vouched[member] = max(c.vouched[member], count)
+	counts, enough := slices.Sorted(maps.Values(c.vouched)), c.w.group.Charter.Size()-c.w.threshold+1
+	for ; len(counts) >= enough && c.taken < counts[len(counts)-enough]; c.taken++ {
+		r := c.ranges[c.taken]
+		for index := range r.Addresses + 1 {
+			at := bitcoin.Place{Treasury: r.Treasury, Index: index}
+			c.watched[string(c.scriptAt(at))] = at
+		}
+	}
+	early := c.early
+	c.early = nil
+	for _, p := range early {
+		c.receive(p)
+	}
+	c.mineSoon()
+}
+
+// settled reports whether the feed has all that was paid to the addresses that a signer knows.
+func (c *chain) settled(p *process) bool { return c.sent[p] <= c.taken && len(c.due) == 0 }
