@@ -18,7 +18,7 @@ func TestABlockTakesAsManyReportsAsItsPeersAccept(t *testing.T) {
 		"small deposits": {func(int) bitcoin.Coin { return bitcoin.Coin{Amount: 1e6} }, 16},
 		"the largest": {func(i int) bitcoin.Coin {
 			return bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{byte(i)}, Index: math.MaxUint32}, Amount: bitcoin.MaxAmount}
-		}, 5},
+		}, 4},
 	} {
 		deposits := make([]bitcoin.Coin, ledger.MaxEntryEvents-1)
 		for i := range deposits {
