@@ -59,17 +59,21 @@ func (a *account) begin(s *paged.Store, g *group, n uint32, book *rules.Book) {
 		backlog: newBacklog(s, n), unassigned: newUnassigned(s),
 		statement: paged.NewInlineQueue(s, ownKey(spaceStatements, 0, n), &stepFormat),
 		deposits:  paged.NewInlineQueue(s, ownKey(spaceStatements, 1, n), &stepFormat),
-		charter:   g.charter, wallet: g.walletOf(n),
+		charter:   g.charter, wallet: walletOf(g.charter, n, book.Policy()),
 		agreed: &g.agreement, doubts: &g.doubts, records: &g.records, flights: &g.flights, events: &g.events, roster: &g.roster,
 	}
 	a.useRate(a.wantedRate())
 }
 
-func (g *group) walletOf(n uint32) *wallet.Wallet {
-	if n == 0 {
-		return wallet.New(g.charter.Wallet())
-	}
-	return wallet.Marked(g.charter.Wallet(), g.deriver(), n)
+// walletOf prices all inputs alike. Treasury 0's are cheaper, until it has deposit addresses.
+func walletOf(c *charter.Charter, n uint32, p *charter.Policy) *wallet.Wallet {
+	return wallet.New(c.Wallet().Of(n, p.Addresses > 0))
+}
+
+// bearsPricesUnder reports whether [account.slack] would hold at the prices that go with another policy.
+func (a *account) bearsPricesUnder(p *charter.Policy) bool {
+	w := walletOf(a.charter, a.number, p)
+	return a.pool.WorthAt(w.Price(a.rate)) >= a.backlog.claim(w.Reserve(a.rate))
 }
 
 // ownKey returns the first key of a treasury's queue. Treasury 0's are where earlier releases have them.

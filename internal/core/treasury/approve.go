@@ -58,6 +58,10 @@ func (t *Treasury) objection(change charter.Change, a *account) *request.Error {
 	case charter.Create:
 		return t.objectionToCreate(change.Creates)
 	case charter.SetPolicy:
+		if !a.bearsPricesUnder(change.Policy) {
+			return request.Errorf(request.CodeInvalidApproval, "change",
+				"deposit addresses make each input dearer, and the funds would no longer cover the waiting requests; vote again once they are paid")
+		}
 		return t.objectionToWatch(int64(change.Policy.Addresses) - int64(a.rules.Policy().Addresses))
 	case charter.Sweep, charter.Retire:
 		if script, err := bitcoin.ParseAddress(t.charter.Network, change.Successor); err != nil || a.wallet.Owns(script) {
@@ -102,9 +106,12 @@ func (t *Treasury) enact(change charter.Change, out *Outcome) {
 	switch book.Enact(change); change.Action {
 	case charter.Create:
 		t.create(change.Creates, out)
-	default: // a pause or a resume concerns every treasury whose requests wait, and those are all listed
+	default: // a pause or a resume concerns every treasury whose requests wait, and each is listed or has a timer
 		t.wakeFrom(soon, charter.MaxTreasuries)
 		t.wakeFrom(later, charter.MaxTreasuries)
+		for n := range t.group().roster.timers.running.Numbers() {
+			t.wake(uint32(n))
+		}
 		for _, a := range t.awake {
 			a.holdUnlisted()
 		}
@@ -116,7 +123,11 @@ func (a *account) enact(change charter.Change) {
 	if action == charter.Retire && !a.rules.Closed() {
 		action = charter.Close
 	}
-	a.watchingLimit(func() { a.rules.Enact(change) })
+	a.watchingLimit(func() {
+		a.rules.Enact(change)
+		a.wallet = walletOf(a.charter, a.number, a.rules.Policy())
+		a.useRate(a.rate)
+	})
 	if action == charter.Cancel {
 		a.sift(held[:], cancelled, a.touchedBy(change))
 	}

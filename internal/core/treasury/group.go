@@ -1,9 +1,6 @@
 package treasury
 
 import (
-	"sync"
-
-	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/core/treasury/paged"
 	"quorate/internal/identity/charter"
@@ -20,8 +17,6 @@ type group struct {
 	flights flights
 	events  eventLog
 	roster  roster
-
-	deriver func() *bitcoin.Deriver `state:"shared"`
 }
 
 // agreement is how far the signers have come together: the epoch, the time, and the outcomes that they have voted for.
@@ -46,7 +41,6 @@ func newGroup(s *paged.Store, c *charter.Charter) group {
 		flights: flights{store: s},
 		events:  eventLog{store: s},
 		roster:  newRoster(s, c),
-		deriver: sync.OnceValue(c.Deriver),
 	}
 }
 

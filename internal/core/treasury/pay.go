@@ -120,14 +120,17 @@ func (g *group) nameTemplates(planned Span) {
 	}
 }
 
-// noteTemplate puts a template in the transcript. Signatures cover what it spends, and the txid doesn't.
+// noteTemplate puts a template in the transcript. Signatures cover what it spends and from where, and the txid doesn't.
 func (g *group) noteTemplate(f *flight) {
 	spent := netValue(f.Inputs, pool.Price{})
 	var first uint64
 	if len(f.payees) > 0 {
 		first = f.payees[0].request
 	}
-	g.transcript = appendNumbers(append(append(g.transcript, noteTemplate), f.txid[:]...), first, uint64(spent))
+	g.transcript = appendNumbers(append(append(g.transcript, noteTemplate), f.txid[:]...), first, uint64(spent), uint64(f.Treasury))
+	for i := range f.Inputs {
+		g.transcript = appendNumbers(g.transcript, uint64(f.Inputs[i].Address))
+	}
 	if len(f.payees) > 1 {
 		g.transcript = f.appendRequests(append(g.transcript, noteShared))
 	}

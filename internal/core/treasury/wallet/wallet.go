@@ -6,7 +6,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"sync"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/treasury/pool"
@@ -29,36 +28,19 @@ type Wallet struct {
 	Merging bitcoin.Amount // an input's share of a consolidation's overhead, and of spending its output
 	Dust    bitcoin.Amount // not a size: the least amount in an output to the wallet
 
-	keys   *bitcoin.Wallet
-	marker int // the vbytes that the key which tells addresses apart adds to an input
-	home   func() []byte
+	keys *bitcoin.Wallet
 }
 
-// New returns the wallet of a charter's own address.
-func New(keys *bitcoin.Wallet) *Wallet { return newWallet(keys, 0, keys.Script) }
-
-// Marked returns the wallet of a treasury whose coins may lie on derived addresses. All its inputs are priced as
-// those are. Deriving its home takes far longer than loading the treasury, so that waits until it is needed.
-func Marked(keys *bitcoin.Wallet, d *bitcoin.Deriver, treasury uint32) *Wallet {
-	const push, longerLength, longerCount = 34, 2, 1 // bytes of witness
-	size, more := len(keys.WitnessScript()), push
-	if bitcoin.CompactSize(size+push) > bitcoin.CompactSize(size) {
-		more += longerLength
-	} else {
-		more += longerCount
-	}
-	return newWallet(keys, (more+3)/4, sync.OnceValue(func() []byte { return d.Script(bitcoin.Place{Treasury: treasury}) }))
-}
-
-func newWallet(keys *bitcoin.Wallet, marker int, home func() []byte) *Wallet {
-	w := &Wallet{Own: OutputSize(len(keys.Script())), Dust: bitcoin.Dust(keys.Script()), keys: keys, marker: marker, home: home}
-	w.Input, w.Frame = bitcoin.Amount(keys.InputVSize()+marker), bitcoin.Amount(keys.VSize(1, nil)-keys.InputVSize())
+// New returns the wallet of these keys.
+func New(keys *bitcoin.Wallet) *Wallet {
+	w := &Wallet{Input: bitcoin.Amount(keys.InputVSize()), Own: OutputSize(len(keys.Script())), Dust: bitcoin.Dust(keys.Script()), keys: keys}
+	w.Frame = bitcoin.Amount(keys.VSize(1, nil)) - w.Input
 	w.Merging = (w.Frame+w.Own+w.Input)/(MergeInputs-1) + 1
 	return w
 }
 
 // Script returns the script that takes change.
-func (w *Wallet) Script() []byte { return w.home() }
+func (w *Wallet) Script() []byte { return w.keys.Script() }
 
 // Owns reports whether an output with this script is the wallet's.
 func (w *Wallet) Owns(script []byte) bool { return bytes.Equal(script, w.Script()) }
@@ -89,7 +71,7 @@ func (w *Wallet) Check(t *bitcoin.Template, fee, rate bitcoin.Amount) error {
 			return errors.New("an output is dust")
 		}
 	}
-	switch size := w.keys.VSize(len(t.Inputs), t.Outputs) + len(t.Inputs)*w.marker; {
+	switch size := w.keys.VSize(len(t.Inputs), t.Outputs); {
 	case TooSmall(len(t.Inputs), outputs) || size > bitcoin.MaxVSize || len(t.Inputs) > MaxInputs:
 		return fmt.Errorf("it has %d vbytes and %d inputs", size, len(t.Inputs))
 	case fee < rate*bitcoin.Amount(size):
