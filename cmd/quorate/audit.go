@@ -9,9 +9,11 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"quorate/client"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
 	"quorate/internal/ops/audit/live"
+	"quorate/internal/server/api/wire"
 )
 
 func init() {
@@ -22,7 +24,9 @@ func init() {
 
 Every transaction must be the one payment of one request, or pay only the treasury. Every confirmed
 request must have its transaction, what was sent to another treasury must have arrived, and the money
-must add up. The exit code is 1 if not.`,
+must add up. The exit code is 1 if not.
+
+With --treasury NAME.all and an operator's key, it audits every treasury of the group.`,
 		Args: cobra.NoArgs,
 	}
 	export := cmd.Flags().String("export", "", "write every request to this CSV `file`")
@@ -30,8 +34,10 @@ must add up. The exit code is 1 if not.`,
 		if err := checkSeesAll(ctx, s); err != nil {
 			return err
 		}
-		s, err := s.forEveryone(ctx)
-		if err != nil {
+		var err error
+		if s.number == client.All {
+			s.whose = wire.Everyone
+		} else if s, err = s.forEveryone(ctx); err != nil {
 			return err
 		}
 		var report live.Report
@@ -56,13 +62,18 @@ func checkSeesAll(ctx context.Context, s session) error {
 	key := s.config.Key.Public().(ed25519.PublicKey)
 	if _, operator := s.Charter().Member(key); operator {
 		return nil
+	} else if s.number == client.All {
+		return usageError("an audit of all treasuries needs an operator's key")
 	}
 	_, now, err := readRules(ctx, s, s.Rules)
 	if err != nil {
 		return err
 	}
 	own, _ := now.Policy.Requester(key)
-	everyone := slices.Concat(now.Policy.Requesters, s.Charter().Policy.Requesters)
+	everyone := now.Policy.Requesters
+	if s.number == 0 {
+		everyone = slices.Concat(everyone, s.Charter().Policy.Requesters)
+	}
 	if slices.ContainsFunc(everyone, func(r charter.Requester) bool { return r.Name != own }) {
 		return live.ErrPartial
 	}
@@ -75,16 +86,44 @@ func reconcileLive(ctx context.Context, s session, export io.Writer) (live.Repor
 		return live.Report{}, err
 	}
 	defer nodes.close()
-	sources := live.Sources{Charter: s.Charter(), List: s.List, Ledger: nodes.own, Others: nodes.others}
-	sources.Successor = func(ctx context.Context) (string, error) {
-		_, rules, err := readRules(ctx, s, s.RulesInForce)
-		return rules.Successor, err
+	sources := live.Sources{Charter: s.Charter(), Ledger: nodes.own, Others: nodes.others, Treasuries: s.audited}
+	_, sources.SeesAll = s.Charter().Member(s.config.Key.Public().(ed25519.PublicKey))
+	sources.List = func(ctx context.Context, treasury uint32, q client.Query) (client.Page, error) {
+		one := s
+		one.Client = s.Treasury(treasury)
+		return one.List(ctx, q)
 	}
 	ctx, alive, stop := s.patient(ctx)
 	defer stop()
 	show, finish := newProgress("transactions and requests read", -1)
 	defer finish()
 	return live.Run(ctx, sources, export, func(read int64) { alive(); show(read) })
+}
+
+// audited returns the session's treasuries, each with the address that its funds were sent to, if any.
+func (s session) audited(ctx context.Context) (map[uint32]string, error) {
+	if s.number != client.All {
+		_, rules, err := readRules(ctx, s, s.RulesInForce)
+		return map[uint32]string{s.number: rules.Successor}, err
+	}
+	all := map[uint32]string{}
+	for page := (client.Treasuries{More: true}); page.More; {
+		var err error
+		if page, err = s.Treasuries(ctx, page.Next, wire.MaxPage); err != nil {
+			return nil, err
+		}
+		for _, t := range page.Treasuries {
+			if all[t.Treasury] = ""; !t.Closed {
+				continue
+			}
+			_, rules, err := readRules(ctx, s, s.Treasury(t.Treasury).RulesInForce)
+			if err != nil {
+				return nil, err
+			}
+			all[t.Treasury] = rules.Successor
+		}
+	}
+	return all, nil
 }
 
 func printReconciliation(s session, r live.Report) error {
@@ -96,6 +135,9 @@ func printReconciliation(s session, r live.Report) error {
 			return err
 		}
 	} else {
+		if r.Treasuries > 1 {
+			fmt.Fprintf(stdout, "treasuries    %d\n", r.Treasuries)
+		}
 		fmt.Fprintf(stdout, `requests      %d: %d confirmed, %d open, %d refused
 transactions  %d payments in %d, and %d internal, up to ledger position %d
 paid          %d satoshis, and %d in fees

@@ -9,7 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"quorate/client"
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/chain"
 	"quorate/internal/core/ledger"
 )
 
@@ -43,6 +45,7 @@ func transactionCommand() *cobra.Command {
 
 type shownTransaction struct {
 	TxID      bitcoin.TxID   `json:"txid"`
+	Treasury  uint32         `json:"treasury,omitzero"`
 	Confirmed bool           `json:"confirmed"`
 	Position  uint64         `json:"position,omitempty"`
 	Fee       bitcoin.Amount `json:"fee"`
@@ -64,7 +67,7 @@ func findTransaction(ctx context.Context, f *treasuryFlags, id bitcoin.TxID) (*s
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	found, err := node.Transaction(ctx, c.Wallet().Script(), id)
-	if errors.Is(err, ledger.ErrNotFound) {
+	if errors.Is(err, ledger.ErrNotFound) || err == nil && !found.Mixed && !f.covers(found.Treasury) {
 		return nil, fmt.Errorf("the ledger has no transaction %s that spends this treasury's coins", id)
 	} else if err != nil {
 		return nil, exitError{err, exitUnknown}
@@ -73,7 +76,7 @@ func findTransaction(ctx context.Context, f *treasuryFlags, id bitcoin.TxID) (*s
 	if err != nil {
 		return nil, err
 	}
-	shown := &shownTransaction{TxID: tx.TxID, Confirmed: found.Position > 0, Position: found.Position, Fee: found.Fee}
+	shown := &shownTransaction{TxID: tx.TxID, Treasury: found.Treasury, Confirmed: found.Position > 0, Position: found.Position, Fee: found.Fee}
 	for _, in := range tx.Inputs {
 		shown.Inputs = append(shown.Inputs, in.Text())
 	}
@@ -83,11 +86,19 @@ func findTransaction(ctx context.Context, f *treasuryFlags, id bitcoin.TxID) (*s
 	return shown, nil
 }
 
+// covers reports whether --treasury names one of its group's.
+func (f *treasuryFlags) covers(treasury uint32) bool {
+	return f.number == treasury || f.number == client.All
+}
+
 func (tx *shownTransaction) print() {
 	if tx.Confirmed {
 		fmt.Fprintf(stdout, "%s: confirmed at position %d\n", tx.TxID, tx.Position)
 	} else {
 		fmt.Fprintf(stdout, "%s: in the mempool\n", tx.TxID)
+	}
+	if tx.Treasury > 0 {
+		fmt.Fprintf(stdout, "  from    treasury %d\n", tx.Treasury)
 	}
 	for _, in := range tx.Inputs {
 		fmt.Fprintf(stdout, "  spends  %s\n", in)
@@ -111,7 +122,17 @@ func depositsCommand() *cobra.Command {
 				return err
 			}
 			defer node.Close()
-			return classify(printDeposits(cmd.Context(), node.Watch(c.Wallet().Script()), after, f.json))
+			deriver := c.Deriver()
+			return classify(eachDeposit(cmd.Context(), chain.Watch(node, c), after, func(position uint64, d ledger.Deposit) error {
+				if !f.covers(d.Treasury) {
+					return nil
+				}
+				address := c.Address()
+				if at := (bitcoin.Place{Treasury: d.Treasury, Index: d.Index}); at != (bitcoin.Place{}) && f.json {
+					address = bitcoin.FormatAddress(c.Network, deriver.Script(at))
+				}
+				return printDeposit(position, d, address, f.json)
+			}))
 		},
 	}
 	f.bind(cmd)
@@ -119,13 +140,13 @@ func depositsCommand() *cobra.Command {
 	return cmd
 }
 
-// printDeposits reads the feed until it has caught up.
-func printDeposits(ctx context.Context, l ledger.Ledger, after uint64, asJSON bool) error {
+// eachDeposit reads the feed until it has caught up.
+func eachDeposit(ctx context.Context, l ledger.Ledger, after uint64, each func(position uint64, d ledger.Deposit) error) error {
 	caughtUp := errors.New("caught up")
 	err := l.Follow(ctx, ledger.Point{Position: after}, func(u ledger.Update) error {
 		for _, e := range u.Entries {
 			for _, d := range e.Deposits {
-				if err := printDeposit(e.Position, d, asJSON); err != nil {
+				if err := each(e.Position, d); err != nil {
 					return err
 				}
 			}
@@ -141,12 +162,22 @@ func printDeposits(ctx context.Context, l ledger.Ledger, after uint64, asJSON bo
 	return err
 }
 
-func printDeposit(position uint64, d ledger.Deposit, asJSON bool) (err error) {
+func printDeposit(position uint64, d ledger.Deposit, address string, asJSON bool) (err error) {
+	var more string
+	if d.Treasury > 0 || d.Index > 0 {
+		more = fmt.Sprintf(", at address %d of treasury %d", d.Index, d.Treasury)
+	}
+	if d.From != ledger.Outside {
+		more += ", from " + d.From.String()
+	}
 	for _, coin := range d.Coins {
 		if asJSON {
-			err = printJSON(map[string]any{"position": position, "txid": coin.TxID, "index": coin.Index, "amount": coin.Amount})
+			err = printJSON(map[string]any{
+				"position": position, "txid": coin.TxID, "index": coin.Index, "amount": coin.Amount,
+				"treasury": d.Treasury, "address": address, "address_index": d.Index, "origin": d.From.String(),
+			})
 		} else {
-			_, err = fmt.Fprintf(stdout, "position %d: %d satoshis in %s\n", position, coin.Amount, coin.Text())
+			_, err = fmt.Fprintf(stdout, "position %d: %d satoshis in %s%s\n", position, coin.Amount, coin.Text(), more)
 		}
 		if err != nil {
 			return err

@@ -106,6 +106,11 @@ func (a *Audit) ReadGroup(
 
 // read takes a transaction whose first input is out's.
 func (a *auditor) read(t ledger.Transaction, out *tally) error {
+	if out.Keep != nil {
+		if err := out.Keep(t); err != nil {
+			return err
+		}
+	}
 	if !out.covered && !t.Mixed {
 		return nil
 	}
@@ -124,9 +129,6 @@ func (a *auditor) read(t ledger.Transaction, out *tally) error {
 		if a.spend(out.Account, tx, t.Fee); out.Seen != nil {
 			out.Seen(tx)
 		}
-	}
-	if out.Keep != nil {
-		return out.Keep(t)
 	}
 	return nil
 }

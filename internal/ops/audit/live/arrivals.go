@@ -20,9 +20,9 @@ type arrivals struct {
 }
 
 // note takes one of the payer's confirmed transactions.
-func (a *arrivals) note(tx *bitcoin.Tx) {
+func (a *arrivals) note(tx *bitcoin.Tx, home []byte) {
 	for i, out := range tx.Outputs {
-		if _, known := a.nodes[string(out.Script)]; !known {
+		if _, known := a.nodes[string(out.Script)]; !known || out.Pays(home) {
 			continue
 		}
 		if a.sent[string(out.Script)] == nil {
@@ -70,8 +70,10 @@ func (a *arrivals) tickOff(ctx context.Context, script []byte, alive func()) (er
 	done := errors.New("done")
 	err = node.Watch(script).Follow(ctx, ledger.Point{}, func(u ledger.Update) error {
 		for _, entry := range u.Entries {
-			for _, coin := range entry.PaidTo(0, 0) {
-				delete(missing, coin)
+			for _, d := range entry.Deposits {
+				for _, coin := range d.Coins {
+					delete(missing, coin)
+				}
 			}
 		}
 		if alive(); u.Current || len(missing) == 0 {

@@ -1,5 +1,5 @@
-// Package live is "quorate audit": it holds a running treasury's list of requests against the
-// ledger, and exports it.
+// Package live is "quorate audit": it holds running treasuries' lists of requests against the
+// ledger, and exports them.
 //
 // Package audit does the comparing. What is added here is a consistent cut through two records that
 // both keep growing. The ledger is read first, so the request behind each of its transactions is
@@ -13,7 +13,9 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 	"strconv"
+	"sync"
 
 	"quorate/client"
 	"quorate/internal/base/bitcoin"
@@ -23,20 +25,24 @@ import (
 	"quorate/internal/ops/audit"
 	"quorate/internal/ops/listing"
 	"quorate/internal/ops/payouts"
+
+	"golang.org/x/sync/errgroup"
 )
 
-// Sources are the two records of one treasury.
+// Sources are the two records of some of a group's treasuries.
 type Sources struct {
 	Charter *charter.Charter
 	// List must cover every requester, or the others' payments will look like strays.
 	// It is called from several goroutines at once.
-	List   func(context.Context, client.Query) (client.Page, error)
-	Ledger ledger.Node
+	List func(ctx context.Context, treasury uint32, q client.Query) (client.Page, error)
+	// SeesAll says that List is sure to.
+	SeesAll bool
+	Ledger  ledger.Node
 	// Others has the ledger node of each other treasury that the auditor knows, by its script.
 	Others map[string]ledger.Node
-	// Successor returns the address that the operators have sent a closed treasury's funds to, or "".
+	// Treasuries returns those to audit, each with the address that the operators have sent its funds to, or "".
 	// It must be a fresh read.
-	Successor func(context.Context) (string, error)
+	Treasuries func(context.Context) (map[uint32]string, error)
 }
 
 // ErrPartial means that the list leaves out requests, as it does other requesters' for a requester's key.
@@ -45,15 +51,16 @@ var ErrPartial = errors.New("this treasury has had several requesters, so the au
 // Report is the outcome of a reconciliation, as of one ledger position.
 type Report struct {
 	audit.Report
-	Position  uint64         `json:"ledger_position"`
-	Unspent   bitcoin.Amount `json:"unspent"`
-	Confirmed uint64         `json:"confirmed"`
-	Open      uint64         `json:"open"` // acknowledged, and not known to be paid by then
-	Refused   uint64         `json:"refused"`
-	Inherited uint64         `json:"inherited,omitzero"` // a predecessor's requests, which are in no other figure
+	Treasuries int            `json:"treasuries"`
+	Position   uint64         `json:"ledger_position"`
+	Unspent    bitcoin.Amount `json:"unspent"`
+	Confirmed  uint64         `json:"confirmed"`
+	Open       uint64         `json:"open"` // acknowledged, and not known to be paid by then
+	Refused    uint64         `json:"refused"`
+	Inherited  uint64         `json:"inherited,omitzero"` // a predecessor's requests, which are in no other figure
 }
 
-var exportColumns = []string{"number", "requester", "id", "address", "amount", "status", "txid", "error", "vout"}
+var exportColumns = []string{"number", "requester", "id", "address", "amount", "status", "txid", "error", "vout", "treasury"}
 
 // ExportFile is the kind of file that Run exports.
 var ExportFile = outfile.CSV("an audit's export", exportColumns[:8], exportColumns[8:]...)
@@ -70,34 +77,26 @@ func Run(ctx context.Context, from Sources, export io.Writer, progress func(read
 		return Report{}, err
 	}
 
-	var listed uint64
-	rows := payouts.NewSheet(cmp.Or(export, io.Discard), exportColumns)
-	for page, err := range listing.Pages(ctx, from.List) {
-		if err != nil {
-			return Report{}, fmt.Errorf("listing requests: %w", err)
-		}
-		if listed += uint64(len(page.Results)); listed < page.Next { // requests are numbered without gaps
-			return Report{}, ErrPartial
-		}
-		if err := r.readLate(ctx); err != nil {
-			return Report{}, fmt.Errorf("reading the ledger: %w", err)
-		}
-		for _, request := range page.Results {
-			if err := r.claim(request); err != nil {
-				return Report{}, fmt.Errorf("the signer's record of %q: %w", request.ID, err)
-			}
-			if export != nil { // a row costs several times as much as its audit
-				rows.Row(row(request)...)
-			}
-		}
-		read += int64(len(page.Results))
-		progress(read)
+	columns := len(exportColumns)
+	if len(r.successors) == 1 {
+		columns--
 	}
-	if err := rows.Flush(); err != nil {
+	rows := payouts.NewSheet(cmp.Or(export, io.Discard), exportColumns[:columns])
+	err = r.readLists(ctx, func(treasury uint32, requests []client.Result) {
+		for i := 0; export != nil && i < len(requests); i++ { // a row costs several times as much as its audit
+			rows.Row(row(treasury, requests[i])[:columns]...)
+		}
+		read += int64(len(requests))
+		progress(read)
+	})
+	if err := cmp.Or(err, rows.Flush()); err != nil {
 		return Report{}, err
 	}
 	if r.report.Report, err = r.audit.Finish(); err != nil {
 		return Report{}, err
+	}
+	if r.gaps && !r.SeesAll && r.report.Violations[audit.StrayPayment] > 0 {
+		return Report{}, ErrPartial
 	}
 	err = sent.check(ctx, from.Charter.Network, &r.report.Report, func() { progress(read) })
 	return r.report, err
@@ -105,43 +104,105 @@ func Run(ctx context.Context, from Sources, export io.Writer, progress func(read
 
 type run struct {
 	Sources
-	audit  *audit.Audit
-	report Report
+	audit      *audit.Audit
+	report     Report
+	successors map[uint32][]byte // of each treasury that is audited
+	gaps       bool              // some list skips a number
 	// late holds the transactions that confirmed during the run, up to the position lateUpTo.
 	late     map[bitcoin.TxID]bool
 	lateUpTo uint64
 }
 
-// readLedger reads the treasury's transactions, and returns what they send to other treasuries.
+// readLedger reads the treasuries' transactions, and returns what they send to other groups.
 func (r *run) readLedger(ctx context.Context, each func()) (*arrivals, error) {
-	sent := &arrivals{from: r.Ledger, nodes: map[string]ledger.Node{}, sent: map[string]map[bitcoin.Coin]bool{}}
-	account := audit.Account{
-		Script:    r.Charter.Wallet().Script(),
-		Opening:   r.Charter.Opening.Position,
-		ShareUpTo: charter.MaxShare, // past policies are not kept
-		Seen:      sent.note,
-		Keep:      func(ledger.Transaction) error { each(); return nil },
-	}
-	totals, err := r.Ledger.Totals(ctx, account.Script)
+	script, deriver := r.Charter.Wallet().Script(), r.Charter.Deriver()
+	books, err := audit.Books(ctx, r.Ledger, script)
 	if err != nil {
 		return nil, fmt.Errorf("reading the ledger: %w", err)
 	}
-	r.report.Position, r.report.Unspent, r.lateUpTo = totals.Head, totals.Unspent, totals.Head
-	successor, err := r.Successor(ctx) // only now, since a sweep follows its approval
-	if err != nil {
+	if err := r.readSuccessors(ctx); err != nil { // only now, since a sweep follows its approval
 		return nil, err
 	}
-	if successor != "" {
-		if account.Successor, err = bitcoin.ParseAddress(r.Charter.Network, successor); err != nil {
-			return nil, fmt.Errorf("the successor's address: %w", err)
+	r.report.Treasuries, r.report.Position, r.lateUpTo = len(r.successors), books.Head(), books.Head()
+	sent := &arrivals{from: r.Ledger, nodes: map[string]ledger.Node{}, sent: map[string]map[bitcoin.Coin]bool{}}
+	for treasury, successor := range r.successors {
+		if r.report.Unspent += books[treasury].Unspent; treasury == 0 && bitcoin.IsP2WSH(successor) {
+			sent.nodes[string(successor)] = nil
 		}
-		sent.nodes[string(account.Successor)] = nil
 	}
 	maps.Copy(sent.nodes, r.Others)
-	if err := r.audit.ReadLedgerUpTo(ctx, r.Ledger, account, totals); err != nil {
+	keep := func(ledger.Transaction) error { each(); return nil }
+	err = r.audit.ReadGroup(ctx, r.Ledger, script, nil, books, func(treasury uint32) (audit.Account, bool) {
+		successor, covered := r.successors[treasury]
+		home := script
+		if covered && treasury > 0 {
+			home = deriver.Script(bitcoin.Place{Treasury: treasury})
+		}
+		return audit.Account{
+			Treasury: int(treasury), Script: home, Opening: r.Charter.Opening.Position, Successor: successor,
+			ShareUpTo: charter.MaxShare, // past policies are not kept
+			Seen:      func(tx *bitcoin.Tx) { sent.note(tx, home) }, Keep: keep,
+		}, covered
+	})
+	if err != nil {
 		return nil, fmt.Errorf("reading the ledger: %w", err)
 	}
 	return sent, nil
+}
+
+func (r *run) readSuccessors(ctx context.Context) error {
+	addresses, err := r.Treasuries(ctx)
+	r.successors = make(map[uint32][]byte, len(addresses))
+	for treasury, address := range addresses {
+		if r.successors[treasury] = nil; address == "" || err != nil {
+			continue
+		}
+		if r.successors[treasury], err = bitcoin.ParseAddress(r.Charter.Network, address); err != nil {
+			return fmt.Errorf("the successor's address: %w", err)
+		}
+	}
+	return err
+}
+
+// listsAtOnce is how many treasuries are listed side by side. Most lists are short, and each read waits for the group.
+const listsAtOnce = 32
+
+// readLists claims every request, and passes them on a page at a time.
+func (r *run) readLists(ctx context.Context, each func(uint32, []client.Result)) error {
+	var mu sync.Mutex
+	reading, ctx := errgroup.WithContext(ctx)
+	reading.SetLimit(listsAtOnce)
+	take := func(treasury uint32, page client.Page, listed uint64) error {
+		mu.Lock()
+		defer mu.Unlock()
+		r.gaps = r.gaps || listed < page.Next
+		if err := r.readLate(ctx); err != nil {
+			return fmt.Errorf("reading the ledger: %w", err)
+		}
+		for _, request := range page.Results {
+			if err := r.claim(treasury, request); err != nil {
+				return fmt.Errorf("the signer's record of %q: %w", request.ID, err)
+			}
+		}
+		each(treasury, page.Results)
+		return nil
+	}
+	for _, treasury := range slices.Sorted(maps.Keys(r.successors)) {
+		reading.Go(func() error {
+			var listed uint64
+			for page, err := range listing.Pages(ctx, func(ctx context.Context, q client.Query) (client.Page, error) { return r.List(ctx, treasury, q) }) {
+				if err != nil {
+					return fmt.Errorf("listing requests: %w", err)
+				}
+				listed += uint64(len(page.Results))
+				if err := take(treasury, page, listed); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	return reading.Wait()
 }
 
 func (r *run) readLate(ctx context.Context) error {
@@ -161,12 +222,12 @@ func (r *run) readLate(ctx context.Context) error {
 	})
 }
 
-func (r *run) claim(request client.Result) (err error) {
+func (r *run) claim(treasury uint32, request client.Result) (err error) {
 	if r.Charter.IsSuccessor() && request.Number <= r.Charter.Predecessor.Requests { // so a payment of it here is a stray
 		r.report.Inherited++
 		return nil
 	}
-	claim := audit.Claim{Requester: request.Requester, ID: request.ID, Amount: bitcoin.Amount(request.Amount)}
+	claim := audit.Claim{Treasury: int(treasury), Requester: request.Requester, ID: request.ID, Amount: bitcoin.Amount(request.Amount)}
 	if claim.Script, err = bitcoin.ParseAddress(r.Charter.Network, request.Address); err != nil {
 		return err
 	}
@@ -190,7 +251,7 @@ func (r *run) claim(request client.Result) (err error) {
 	return nil
 }
 
-func row(request client.Result) []string {
+func row(treasury uint32, request client.Result) []string {
 	code := ""
 	if request.Error != nil {
 		code = string(request.Error.Code)
@@ -198,5 +259,6 @@ func row(request client.Result) []string {
 	return []string{
 		strconv.FormatUint(request.Number, 10), payouts.TextCell(request.Requester), payouts.TextCell(request.ID),
 		request.Address, strconv.FormatInt(request.Amount, 10), request.Status.String(), request.TxID, code, payouts.VoutCell(request),
+		strconv.FormatUint(uint64(treasury), 10),
 	}
 }

@@ -81,7 +81,7 @@ func (w *world) sources() Sources {
 	c.Opening.Position = w.opening
 	return Sources{
 		Charter: &c, Ledger: w,
-		List: func(_ context.Context, q client.Query) (client.Page, error) {
+		List: func(_ context.Context, _ uint32, q client.Query) (client.Page, error) {
 			if q.After >= wire.MaxPage { // the search for the end, far beyond these few requests
 				return client.Page{Next: q.After}, nil
 			}
@@ -95,11 +95,11 @@ func (w *world) sources() Sources {
 			}
 			return page, nil
 		},
-		Successor: func(context.Context) (string, error) {
+		Treasuries: func(context.Context) (map[uint32]string, error) {
 			if w.successor == nil {
-				return "", nil
+				return map[uint32]string{0: ""}, nil
 			}
-			return w.successor(), nil
+			return map[uint32]string{0: w.successor()}, nil
 		},
 	}
 }
@@ -201,6 +201,45 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 		plant(w)
 		if report, _ := w.reconcile(t); report.Violations[kind] != 1 || len(report.Violations) != 1 {
 			t.Errorf("planted %s, found %v", kind, report.Violations)
+		}
+	}
+}
+
+// trio is a world whose nth transaction and request are treasury n's.
+type trio struct {
+	*world
+	short bitcoin.Amount // what treasury 1 lacks, and treasury 2 has too much
+}
+
+func (w trio) Books(_ context.Context, _ []byte, each func(uint32, ledger.Totals) error) (err error) {
+	for treasury, off := range []bitcoin.Amount{0, -w.short, w.short} {
+		err = errors.Join(err, each(uint32(treasury), ledger.Totals{Head: 3, Minted: funds, Unspent: funds - amount - fee + off}))
+	}
+	return err
+}
+
+func TestEachTreasuryIsHeldToItsOwnRequests(t *testing.T) {
+	for kind, plant := range map[audit.Kind]func(*trio){
+		"":                  func(*trio) {},
+		audit.MixedCoins:    func(w *trio) { w.paid[0].Mixed = true },
+		audit.MoneyMismatch: func(w *trio) { w.short = 1 },
+		audit.WrongPayment:  func(w *trio) { w.paid[1].Treasury, w.paid[2].Treasury = 2, 1 },
+	} {
+		w := trio{world: new(world)}
+		for treasury := range uint32(3) {
+			w.list(client.Confirmed, w.pay())
+			w.paid[treasury].Treasury, w.requests[treasury].ID = treasury, "the same"
+		}
+		plant(&w)
+		report, err := Run(t.Context(), Sources{
+			Charter: group, Ledger: w,
+			Treasuries: func(context.Context) (map[uint32]string, error) { return map[uint32]string{1: "", 2: ""}, nil },
+			List: func(_ context.Context, treasury uint32, _ client.Query) (client.Page, error) {
+				return client.Page{Results: w.requests[treasury:][:1], Next: 3}, nil
+			},
+		}, nil, func(int64) {})
+		if err != nil || report.Confirmed != 2 || report.Passed() != (kind == "") || kind != "" && report.Violations[kind] == 0 {
+			t.Errorf("planted %q: %+v, %v", kind, report, err)
 		}
 	}
 }
