@@ -48,6 +48,12 @@ The cost: a node that watches addresses reads 34 bytes for each unlisted P2WSH p
 | Live heap | 858 MiB |
 | Restart | 1.2 and 1.8 s |
 
+On one core (`-cpu 1`, once), watching took 31 s, funding 18 s and a restart 2.3 s. A one-input spend cost 28.1 µs from the deposit addresses of 10,000 treasuries, and 24.5 µs from the charter's address.
+
+## A flood of deposits
+
+Signers apply the feed in order, and the faucet fills it at millions of coins a second. The design accepted that a flood delays every treasury's confirmations. A real chain can't flood like that, since its blocks are bounded. So a group of several treasuries now gets 50,000 deposits a second, in turns of 250 for each caller. Opening coins are exempt. Waiting for each turn to confirm would have been simpler, but with a delay the writer runs 200 ms ahead, which leaves 1,250 a second (computed).
+
 ## The holder's note
 
 I meant to have it signed like a range. But `quorate init` takes no keys, and it writes the note. So it stays open to anyone until the group watches an address. From then on only that charter can hold it.
