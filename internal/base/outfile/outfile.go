@@ -13,6 +13,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -38,10 +39,13 @@ func StartingWith(name, pattern string) Kind {
 }
 
 // CSV returns the kind of the files that have exactly this header. The later columns may follow it,
-// or be missing as in a file from an earlier release.
+// or the last of them be missing, as in a file from an earlier release.
 func CSV(name string, header []string, later ...string) Kind {
-	rest := regexp.QuoteMeta(strings.Join(append([]string{""}, later...), ","))
-	return StartingWith(name, regexp.QuoteMeta(strings.Join(header, ","))+`(?:`+rest+`)?\n`)
+	var rest string
+	for _, column := range slices.Backward(later) {
+		rest = `(?:,` + regexp.QuoteMeta(column) + rest + `)?`
+	}
+	return StartingWith(name, regexp.QuoteMeta(strings.Join(header, ","))+rest+`\n`)
 }
 
 // Check returns an error unless an output of this kind may take the place of what is at path.
