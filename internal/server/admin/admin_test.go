@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil/promlint"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/room"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
@@ -166,11 +167,12 @@ func TestMetricsAreSoundAndDocumented(t *testing.T) {
 	f.withdraw(t, "paid", 5000)
 	f.withdraw(t, "too large", apitest.MaxAmount+1)
 	groups := only(Group{Name: "a", Signer: f}, Group{Name: "b"})
-	text := expect(t, Handler(groups, "", LostLines(func() uint64 { return 0 }), CertificateEnds(func() map[string]time.Time { return map[string]time.Time{"api": time.Now()} })), "/metrics", 200,
+	low := Room(func() room.Reading { return room.Reading{Level: room.Low, Lasts: time.Hour} })
+	text := expect(t, Handler(groups, "", low, LostLines(func() uint64 { return 0 }), CertificateEnds(func() map[string]time.Time { return map[string]time.Time{"api": time.Now()} })), "/metrics", 200,
 		`quorate_requests_total{group="a",status="received"} 1`, `quorate_requests_total{group="a",status="confirmed"} 1`,
 		`quorate_requests_total{group="a",status="refused"} 1`, `quorate_moved_satoshis_total{group="a",kind="paid"} 5000`,
 		`quorate_peer_lag_rounds{group="a",peer="signer6"} 1234`, `quorate_stage_wait_seconds{group="a",stage="order"} 0.012`,
-		`quorate_ready{group="b"} 0`, "process_cpu_seconds_total")
+		`quorate_ready{group="b"} 0`, "process_cpu_seconds_total", "quorate_disk_low 1", "quorate_disk_full_in_seconds 3600")
 	if strings.Contains(text, `quorate_coins{group="b"}`) {
 		t.Error("an unknown figure is shown as zero")
 	}
