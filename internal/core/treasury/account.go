@@ -44,6 +44,9 @@ type account struct {
 	roster  *roster    `state:"shared"`
 }
 
+// Every treasury's number is one that a pool can have.
+const _ uint = pool.MaxPools - charter.MaxTreasuries
+
 // flying counts a treasury's templates in flight, and the requests that they pay.
 type flying struct{ templates, requests uint64 }
 
@@ -55,7 +58,7 @@ func (c *flying) add(f *flight, sign int) {
 // begin sets up a treasury with these rules, before any coin or request.
 func (a *account) begin(s *paged.Store, g *group, n uint32, book *rules.Book) {
 	*a = account{
-		number: n, rules: *book, pool: *pool.New(s, ownKey(spacePool, 0, n), &g.flights),
+		number: n, rules: *book, pool: *pool.New(s, spacePool, n, &g.flights),
 		backlog: newBacklog(s, n), unassigned: newUnassigned(s),
 		statement: paged.NewInlineQueue(s, ownKey(spaceStatements, 0, n), &stepFormat),
 		deposits:  paged.NewInlineQueue(s, ownKey(spaceStatements, 1, n), &stepFormat),
@@ -76,9 +79,9 @@ func (a *account) bearsPricesUnder(p *charter.Policy) bool {
 	return a.pool.WorthAt(w.Price(a.rate)) >= a.backlog.claim(w.Reserve(a.rate))
 }
 
-// ownKey returns the first key of a treasury's queue. Treasury 0's are where earlier releases have them.
+// ownKey returns the key of a treasury's inline queue.
 func ownKey(space byte, part uint16, n uint32) paged.Key {
-	return paged.Key{Space: space, Part: part, Page: uint64(n) << 44}
+	return paged.Key{Space: space, Part: part, Page: uint64(n)}
 }
 
 // busy is the account's part of [Treasury.Busy].

@@ -71,7 +71,7 @@ func newTreasury(kv store.KV, c *charter.Charter) *Treasury {
 	for l := range lines {
 		t.backlog.lines[l] = paged.NewQueue(s, paged.Key{Space: spaceBacklog, Part: uint16(l)}, &numberFormat)
 	}
-	t.pool = pool.New(s, paged.Key{Space: spacePool}, &t.flights)
+	t.pool = pool.New(s, spacePool, 0, &t.flights)
 	t.useRate(t.wantedRate())
 	return t
 }

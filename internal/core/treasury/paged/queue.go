@@ -48,7 +48,8 @@ type Queue[T any] struct {
 	first T      // the last that was read
 
 	key    Key
-	inline bool     // see [NewInlineQueue]
+	inline bool     // see inline.go
+	apart  bool     // it is inline, and its end was last saved in a page of its own
 	ahead  [][]byte `state:"shared"` // the full pages after front
 	reads  uint64   // how many pages the last read took; it doubles, so a quiet queue stays small
 }
@@ -56,12 +57,6 @@ type Queue[T any] struct {
 // NewQueue returns an empty queue whose pages start at the given key.
 func NewQueue[T any](s *Store, key Key, f *Format[T]) Queue[T] {
 	return Queue[T]{store: s, format: f, key: key}
-}
-
-// NewInlineQueue returns a queue whose last page, until it is full, is part of what [Queue.Save] appends. It starts
-// afresh whenever it is empty. So a queue that stays short never has a page of its own.
-func NewInlineQueue[T any](s *Store, key Key, f *Format[T]) Queue[T] {
-	return Queue[T]{store: s, format: f, key: key, inline: true}
 }
 
 // Len returns the number of items.
@@ -127,8 +122,8 @@ func (q *Queue[T]) Pop() T {
 		q.store.Delete(q.keyOf(q.head))
 		q.front = nil
 	}
-	if q.head++; q.inline && q.Len() == 0 {
-		*q = NewInlineQueue(q.store, q.key, q.format)
+	if q.head++; q.inline {
+		q.renumber()
 	}
 	return item
 }
@@ -167,42 +162,33 @@ func (q *Queue[T]) without(skip uint64) Queue[T] {
 
 // Save writes the last page if it has changed, and appends what [Queue.Load] needs to dst.
 func (q *Queue[T]) Save(dst []byte) []byte {
-	dst = binary.AppendUvarint(binary.AppendUvarint(dst, q.head), q.Len())
-	switch {
-	case q.inline && q.tail%PageItems != 0:
-		dst = codec.AppendBytes(dst, q.back[1:])
-	case q.dirty:
-		page := slices.Clone(q.back)
-		page[0], q.dirty = byte(q.tail%PageItems), false
-		q.store.Set(q.keyOf(q.tail), page)
+	if q.inline {
+		return q.SaveWith(dst, len(q.back) > 0 && len(q.back) <= maxInline) // an end that isn't loaded was too large
 	}
-	return dst
+	if q.dirty {
+		q.writeEnd()
+	}
+	return binary.AppendUvarint(binary.AppendUvarint(dst, q.head), q.Len())
+}
+
+func (q *Queue[T]) writeEnd() {
+	page := slices.Clone(q.back)
+	page[0], q.dirty = byte(q.tail%PageItems), false
+	q.store.Set(q.endKey(), page)
 }
 
 // Load resumes a new queue from what Save appended. It reads no page.
 func (q *Queue[T]) Load(r *codec.Reader) {
 	q.head = r.Uvarint()
 	q.tail = q.head + r.Uvarint()
-	if q.inline && q.tail%PageItems != 0 {
-		q.setBack(append([]byte{byte(q.tail % PageItems)}, r.Bytes(r.Len())...))
-	}
-}
-
-// Inline reads what an ordinary queue saved, and returns what an inline one would have. It deletes the last page.
-func Inline(s *Store, key Key, saved *codec.Reader) []byte {
-	q := NewQueue[struct{}](s, key, nil)
-	q.Load(saved)
-	if q.inline = true; q.tail%PageItems != 0 {
-		q.back = s.Get(q.keyOf(q.tail))
-		s.Delete(q.keyOf(q.tail))
-	}
-	return q.Save(nil)
+	q.loadEnd(r)
 }
 
 func (q *Queue[T]) loadFront() {
 	if len(q.ahead) == 0 {
 		q.reads = min(max(2*q.reads, 1), maxReadAhead)
-		q.ahead = q.store.GetRange(q.keyOf(q.head), min(q.reads, q.tail/PageItems-q.head/PageItems))
+		key, run := q.place(q.head / PageItems)
+		q.ahead = q.store.GetRange(key, min(q.reads, run, q.tail/PageItems-q.head/PageItems))
 	}
 	q.checkCount(q.ahead[0], q.head, PageItems)
 	q.ahead = Writable(q.store, q.ahead)
@@ -212,7 +198,7 @@ func (q *Queue[T]) loadFront() {
 // loadBack needs the last page to have an item.
 func (q *Queue[T]) loadBack() {
 	if len(q.back) == 0 {
-		q.setBack(slices.Clone(q.store.Get(q.keyOf(q.tail))))
+		q.setBack(slices.Clone(q.store.Get(q.endKey())))
 	}
 }
 
@@ -243,4 +229,7 @@ func (q *Queue[T]) read(page []byte, at int, n uint64, item *T) int {
 	return at + size
 }
 
-func (q *Queue[T]) keyOf(item uint64) Key { return q.key.Plus(item / PageItems) }
+func (q *Queue[T]) keyOf(item uint64) Key {
+	key, _ := q.place(item / PageItems)
+	return key
+}

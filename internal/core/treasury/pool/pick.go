@@ -89,7 +89,7 @@ func (p *Pool) Take(dst []bitcoin.Coin, need bitcoin.Amount, upTo Stage, ceiling
 // closest returns, of the shelves before end, the lowest whose next coin has this value, or else
 // the highest.
 func (p *Pool) closest(value bitcoin.Amount, upTo Stage, end int) int {
-	if i := shelfOf(value); i >= p.lowest && i < end && p.stocked[Confirmed].has(i) && p.shelf(i).confirmed.Peek().Amount >= value {
+	if i := shelfOf(value); i >= p.lowest && i < end && p.stocked[Confirmed].has(i) && p.confirmed(i).Peek().Amount >= value {
 		return i
 	}
 	if i := p.stocked[upTo].from(max(shelfFor(value), p.lowest)); i >= 0 && i < end {
@@ -101,8 +101,8 @@ func (p *Pool) closest(value bitcoin.Amount, upTo Stage, end int) int {
 // pop removes a shelf's oldest confirmed coin, or else its oldest submitted one.
 func (p *Pool) pop(i int) bitcoin.Coin {
 	s := p.shelf(i)
-	if s.confirmed.Len() > 0 {
-		c := s.confirmed.Pop()
+	if s.stock[Confirmed].count > 0 {
+		c := p.confirmed(i).Pop()
 		p.count(c.Amount, Confirmed, stages, -1)
 		return c
 	}

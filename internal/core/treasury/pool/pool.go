@@ -9,11 +9,9 @@
 package pool
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"quorate/internal/base/bitcoin"
-	"quorate/internal/base/codec"
 	"quorate/internal/core/treasury/paged"
 )
 
@@ -58,7 +56,9 @@ func (p Price) MinCoin() bitcoin.Amount { return floor(p.lowestShelf()) }
 // Pool is a treasury's coins.
 type Pool struct {
 	store   *paged.Store
-	key     paged.Key                  // of its first shelf
+	space   byte
+	number  uint32
+	small   bool                       // when it was last saved
 	outputs Outputs                    `state:"shared"`
 	shelves [shelves]*paged.Box[shelf] // nil if never used
 	stocked [stages]shelfSet
@@ -76,10 +76,10 @@ var coinFormat = paged.Format[bitcoin.Coin]{
 	},
 }
 
-// New returns an empty pool whose pages start at the given key, with a part for each shelf. Call [Pool.SetPrice] before
+// New returns an empty pool whose pages are in the given key space, under its number. Call [Pool.SetPrice] before
 // the first pick.
-func New(s *paged.Store, key paged.Key, outputs Outputs) *Pool {
-	return &Pool{store: s, key: key, outputs: outputs}
+func New(s *paged.Store, space byte, number uint32, outputs Outputs) *Pool {
+	return &Pool{store: s, space: space, number: number, outputs: outputs}
 }
 
 // SetPrice sets the price for picks and for [Pool.Worth].
@@ -116,7 +116,8 @@ func (p *Pool) Uneconomic() (value bitcoin.Amount) {
 
 // Deposit adds a confirmed coin.
 func (p *Pool) Deposit(c bitcoin.Coin) {
-	p.count(c.Amount, Confirmed, stages, +1).confirmed.Push(c)
+	p.count(c.Amount, Confirmed, stages, +1)
+	p.confirmed(shelfOf(c.Amount)).Push(c)
 }
 
 // Plan counts a new output of a template.
@@ -136,7 +137,7 @@ func (p *Pool) Submit(ref Ref, value bitcoin.Amount) {
 // Confirm shelves an output that has been at an earlier stage, once [Outputs.Unspent] denies it.
 func (p *Pool) Confirm(c bitcoin.Coin, was Stage) {
 	s := p.count(c.Amount, Confirmed, was, +1)
-	s.confirmed.Push(c)
+	p.confirmed(shelfOf(c.Amount)).Push(c)
 	// Sweeping only when half are stale keeps the cost for each output constant. Outputs mostly confirm in
 	// order, so it is seldom necessary to ask about each.
 	live := s.stock[Submitted].count - s.stock[Confirmed].count
@@ -167,38 +168,6 @@ func (p *Pool) count(value bitcoin.Amount, from, to Stage, sign int) *shelf {
 func (p *Pool) shelf(i int) *shelf {
 	if p.shelves[i] == nil {
 		p.shelves[i] = paged.NewBox[shelf](p.store)
-		p.shelves[i].Get().confirmed = paged.NewQueue(p.store, paged.Key{Space: p.key.Space, Part: uint16(i), Page: p.key.Page}, &coinFormat)
 	}
 	return p.shelves[i].Get()
-}
-
-// Save writes the pages that have changed, and appends what [Pool.Load] needs to dst.
-func (p *Pool) Save(dst []byte) []byte {
-	for i, box := range p.shelves {
-		if box == nil {
-			continue
-		}
-		// A shelf that has only held unconfirmed outputs leaves no trace, as a restart forgets it.
-		if s := box.Get(); s.confirmed.Used() {
-			dst = s.confirmed.Save(codec.AppendInt(dst, i+1))
-			dst = binary.AppendUvarint(dst, uint64(s.stock[Confirmed].value))
-		}
-	}
-	return codec.AppendInt(dst, 0)
-}
-
-// Load resumes a new pool's confirmed coins from what Save appended. It reads no page.
-// The caller then tells the pool of the unconfirmed outputs again.
-func (p *Pool) Load(r *codec.Reader) {
-	for i := r.Int(shelves) - 1; i >= 0; i = r.Int(shelves) - 1 {
-		s := p.shelf(i)
-		s.confirmed.Load(r)
-		held := stock{s.confirmed.Len(), bitcoin.Amount(r.Uvarint())}
-		for stage := range stages {
-			s.stock[stage] = held
-			p.total[stage].count += held.count
-			p.total[stage].value += held.value
-			p.stocked[stage].put(i, held.count > 0)
-		}
-	}
 }

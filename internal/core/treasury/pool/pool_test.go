@@ -26,7 +26,7 @@ func TestShelvesCoverEveryValueOnce(t *testing.T) {
 func TestPicksAgainstSortedList(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 1))
 	price := Price{Fee: 380, Cost: 384, Dust: 330}
-	p := New(paged.New(memstore.New().State), paged.Key{Space: 1}, nil)
+	p := New(paged.New(memstore.New().State), 1, 0, nil)
 	p.SetPrice(price)
 	var coins []bitcoin.Amount // the economic ones
 	for range 3000 {

@@ -49,7 +49,10 @@ func (s stock) net(cost bitcoin.Amount) bitcoin.Amount {
 type shelf struct {
 	stock     [stages]stock // the coins at each stage or an earlier one in the list of stages
 	submitted []Ref         `state:"shared"` // ascending, so that a restart picks the same coins; may hold confirmed ones
-	confirmed paged.Queue[bitcoin.Coin]
+
+	queue *paged.Box[coinQueue] // see [Pool.confirmed]
+	saved []byte                `state:"shared"` // the queue, while that is nil
+	used  bool                  // since it was last saved
 }
 
 // shelfSet is a set of shelves.

@@ -1,0 +1,88 @@
+package treasury_test
+
+import (
+	"flag"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"strconv"
+	"testing"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/store"
+	"quorate/internal/chain/amounts"
+	"quorate/internal/core/checkpoint"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/treasurytest"
+)
+
+var benchTreasuries = flag.Int("treasuries", 10_000, "how many share the benchmark's coins and requests")
+
+// BenchmarkTreasuries gives the nth treasury about 1/n of the first's coins and requests. An epoch has 20 requests, and a
+// checkpoint 2,000. Times are the whole process's CPU. Run it on one core, with a fixed count:
+//
+//	taskset -c 0 go test ./internal/core/treasury -run - -bench Treasuries -benchtime 100000x -coins 3000000
+func BenchmarkTreasuries(b *testing.B) {
+	const perEpoch, perCheckpoint = 20, 2000
+	cache := store.NewCache(64<<20, 1)
+	defer cache.Close()
+	folder := must(store.Open(b.TempDir(), store.Options{Cache: cache}))
+	defer func() { check(folder.Close()) }()
+	w, load, rng := fundedTreasuries(folder.State), treasurytest.NewLoad(1), rand.New(rand.NewPCG(1, 1))
+	check(checkpoint.Index(folder.State))
+	states := must(checkpoint.Open(folder.State))
+	w.KV = states
+	w.Reopen()
+	var sealing time.Duration
+	cpu, written, confirmed := processTime(), bytesWritten(), w.Overview().Totals.Confirmed
+	for i := 1; b.Loop(); i++ {
+		n := uint32(math.Pow(float64(*benchTreasuries+1), rng.Float64())) - 1
+		amount := load.Next(func(amount bitcoin.Amount) { w.DepositTo(n, amount) })
+		if w.Send(request.Withdrawal{Treasury: n, ID: strconv.Itoa(i), Script: treasurytest.Payee, Amount: amount}); i%perEpoch == 0 {
+			in := w.Next()
+			if *benchTrial {
+				w.Foresee(w.Epoch, in)
+			}
+			w.Run(in)
+		}
+		if i%perCheckpoint == 0 {
+			sealing -= processTime()
+			check(w.Flush(nil))
+			states.Seal()
+			check(states.Commit(1, []byte("a certificate"), new(store.Batch)))
+			sealing += processTime()
+		}
+	}
+	b.ReportMetric(float64((processTime()-cpu-sealing).Microseconds())/float64(b.N), "plan-µs/op")
+	b.ReportMetric(sealing.Seconds()*1000*perCheckpoint/float64(b.N), "checkpoint-ms")
+	b.ReportMetric(float64(bytesWritten()-written)/float64(b.N), "written-B/op")
+	b.ReportMetric(float64(w.Overview().Totals.Confirmed-confirmed)/float64(b.N), "confirmed/op")
+	b.ReportMetric(float64(states.Summary().ManifestSize>>10), "manifest-KiB")
+	b.ReportMetric(float64(liveSize(folder.State)>>20), "live-MiB")
+	var memory runtime.MemStats
+	runtime.GC()
+	runtime.ReadMemStats(&memory)
+	b.ReportMetric(float64(memory.HeapAlloc>>20), "heap-MiB")
+	cpu = processTime()
+	w.Reopen()
+	b.ReportMetric((processTime()-cpu).Seconds()*1000, "open-ms")
+}
+
+func fundedTreasuries(kv store.KV) *treasurytest.World {
+	w, next, coins := treasurytest.New(kv, treasurytest.Coins(0, 0)), amounts.Opening(1, 0), 0
+	w.Create(*benchTreasuries-1, w.Policy())
+	for n := range w.Treasuries() {
+		share := math.Log(float64(n+2)/float64(n+1)) / math.Log(float64(*benchTreasuries+1))
+		for range int(share*float64(*benchCoins)) + 1 {
+			w.DepositTo(n, next())
+			if coins++; coins%16_000 == 0 {
+				w.Step()
+				check(w.Flush(nil))
+			}
+		}
+	}
+	w.Settle(10)
+	check(w.Flush(nil))
+	return w
+}
