@@ -54,3 +54,5 @@ With five signers up and one backup gone, a payment took 1.7 s.
   now also restores a backup as a block is sent, and looks for each recorded lapse. The first 30 seeds from
   700,000,000,000 catch eight of the twelve `backup-*` bugs. Directed tests catch `claims-early`, `lapse-ignored`,
   `entry-unchecked` and `replaced-by-a-copy`.
+- First writes to a new SeaweedFS sometimes timed out. Probing until a write succeeded didn't help. Its log showed why: for
+  15 s after its election it makes no second volume, and only some writes get through. The script now waits that out.
