@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"quorate/internal/base/bitcoin"
@@ -30,8 +31,9 @@ func policyFor(name string, key ed25519.PrivateKey, base charter.Policy) *charte
 }
 
 // many starts a group in which the back end has treasuries 1 and 2, under two names, and the shop has 3 as well as 0.
-func many(t *testing.T) *harness {
-	h := start(t)
+func many(t *testing.T) *harness { return withTreasuries(start(t)) }
+
+func withTreasuries(h *harness) *harness {
 	base := h.Charter().Policy
 	h.Create(policyFor("one", backEnd, base), policyFor("two", backEnd, base), policyFor("shop", shop, base))
 	for n := uint32(1); n <= 3; n++ {
@@ -111,18 +113,22 @@ func TestNothingThatIsSignedForOneTreasuryWorksAtAnother(t *testing.T) {
 }
 
 func TestNoReadShowsATreasuryThatDoesNotListTheKey(t *testing.T) {
-	h := many(t)
-	for _, rt := range routes {
-		if rt.path == "approvals" || rt.method+rt.path == "POSTwithdrawals" {
-			continue
+	synctest.Test(t, func(t *testing.T) { // each refusal waits for a barrier
+		h := withTreasuries(unserved(t))
+		for _, rt := range routes {
+			if rt.path == "approvals" || rt.method+rt.path == "POSTwithdrawals" {
+				continue
+			}
+			for n, code := range map[uint32]string{0: `"unknown_requester"`, 3: `"unknown_requester"`, 4: `"not_found"`} {
+				read := h.readAt(request.All, backEnd, rt.path, map[string]string{http.MethodPost: "{}"}[rt.method])
+				h.answered(barrierGap, code, h.post(h.at(n, read), 1, false))
+			}
 		}
-		read := h.readAt(request.All, backEnd, rt.path, map[string]string{http.MethodPost: "{}"}[rt.method])
-		h.refused(h.at(0, read), http.StatusForbidden, request.CodeUnknownRequester, "key")
-		read.Body, _ = read.GetBody()
-		h.refused(h.at(3, read), http.StatusForbidden, request.CodeUnknownRequester, "key")
-		read.Body, _ = read.GetBody()
-		h.refused(h.at(4, read), http.StatusNotFound, request.CodeNotFound, "treasury")
-	}
+	})
+}
+
+func TestNoParameterWidensARequestersView(t *testing.T) {
+	h := many(t)
 	for _, call := range []string{"withdrawals?requester=3/shop", "status?id=a&requester=3/shop", "events?requester=*"} {
 		h.refused(h.read(exchange, call, ""), http.StatusForbidden, request.CodeForbidden, "requester")
 	}
@@ -287,5 +293,15 @@ func TestDepositsAreListedInPagesAmongANeighboursFlood(t *testing.T) {
 		if !slices.Equal(got, want) {
 			t.Errorf("in pages of %d: %v", limit, got)
 		}
+	}
+}
+
+func TestAVotePastALimitGetsTheReason(t *testing.T) {
+	h := many(t)
+	policy, expires := h.Charter().Policy, time.Now().Add(time.Hour)
+	policy.Addresses = charter.MaxAddresses
+	for _, creation := range []*charter.Creation{charter.NewCreation(9, []*charter.Policy{&policy}), charter.NewCreation(4, []*charter.Policy{&policy, &policy})} {
+		change := charter.Change{Action: charter.Create, Treasury: charter.Group, Version: 1, Creates: creation}
+		h.refused(h.approval(0, change, expires), http.StatusBadRequest, request.CodeInvalidApproval, "change")
 	}
 }

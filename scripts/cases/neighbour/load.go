@@ -21,7 +21,6 @@ import (
 )
 
 const (
-	quietRate = 50
 	// The quiet requester's waits count from the flood's first moment. The flood's rate leaves out
 	// the time in which queues fill.
 	filling = 3 * time.Second
@@ -36,7 +35,11 @@ func flood(ctx context.Context, c *client.Client, finished *atomic.Int64) {
 		if *unfunded {
 			w.Amount = int64(bitcoin.MaxAmount)
 		}
-		c.Send(context.WithoutCancel(ctx), w, func(r client.Result, _ error) {
+		from := c
+		if *spread {
+			from = inTurn(c, n)
+		}
+		from.Send(context.WithoutCancel(ctx), w, func(r client.Result, _ error) {
 			answered()
 			if r.Status == client.Confirmed || *unfunded && r.Status == client.Refused {
 				finished.Add(1)
@@ -55,9 +58,9 @@ func trickle(ctx, flooding context.Context, c *client.Client) (*report.Histogram
 	var mu sync.Mutex
 	var waits report.Histogram
 	var sending errgroup.Group
-	rig.AtRate(flooding, quietRate, func(n int, due time.Time) {
+	rig.AtRate(flooding, *quietRate, func(n int, due time.Time) {
 		sending.Go(func() error {
-			_, err := c.Withdraw(ctx, rig.Withdrawal("quiet", n), client.Confirmed)
+			_, err := inTurn(c, n).Withdraw(ctx, rig.Withdrawal("quiet", n), client.Confirmed)
 			mu.Lock()
 			defer mu.Unlock()
 			waits.Add(time.Since(due))

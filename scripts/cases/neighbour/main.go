@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"time"
 
+	"quorate/client"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
 	"quorate/internal/identity/keys"
@@ -20,14 +21,17 @@ import (
 )
 
 var (
-	binary   = flag.String("quorate", "bin/quorate", "the `program` to measure")
-	duration = flag.Duration("duration", 20*time.Second, "how long the flood lasts")
-	rate     = flag.Int("rate", 0, "the flood's withdrawals a second; with 0 it is a payout file, which keeps 4,000 unacknowledged")
-	apart    = flag.Bool("groups", false, "the flood goes to another group of the same processes, which has its own ledger node")
-	alone    = flag.Bool("alone", false, "the quiet requester sends nothing, which gives the capacity")
-	unfunded = flag.Bool("unfunded", false, "the flood asks for more than the wallet holds")
-	deposits = flag.Int("deposits", 0, "deposits a second to the flooded treasury")
-	coins    = flag.Int("coins", 1_000_000, "the flooded treasury's opening coins")
+	binary    = flag.String("quorate", "bin/quorate", "the `program` to measure")
+	duration  = flag.Duration("duration", 20*time.Second, "how long the flood lasts")
+	rate      = flag.Int("rate", 0, "the flood's withdrawals a second; with 0 it is a payout file, which keeps 4,000 unacknowledged")
+	apart     = flag.Bool("groups", false, "the flood goes to another group of the same processes, which has its own ledger node")
+	alone     = flag.Bool("alone", false, "the quiet requester sends nothing, which gives the capacity")
+	unfunded  = flag.Bool("unfunded", false, "the flood asks for more than the wallet holds")
+	deposits  = flag.Int("deposits", 0, "deposits a second to the flooded treasury")
+	coins     = flag.Int("coins", 1_000_000, "the flooded treasury's opening coins")
+	others    = flag.Int("treasuries", 0, "the quiet load goes to this many further treasuries, under the flood's key and through its client")
+	spread    = flag.Bool("spread", false, "the flood goes to those treasuries too")
+	quietRate = flag.Int("quiet-rate", 50, "the quiet load's withdrawals a second")
 )
 
 func main() {
@@ -58,6 +62,12 @@ func run(ctx context.Context, cluster rig.Rig) error {
 	defer quiet.Close()
 	faucet := cluster.Ledger(flooded)
 	defer faucet.Close()
+	if *others > 0 {
+		if err := addTreasuries(ctx, cluster, flooded, loud, faucet); err != nil {
+			return err
+		}
+		quiet = loud
+	}
 	return measure(ctx, loud, quiet, faucet)
 }
 
@@ -74,18 +84,23 @@ func addRequester(ctx context.Context, cluster rig.Rig, t *directory.Treasury) (
 	defer c.Close()
 	policy := t.Charter.Policy
 	policy.Requesters = append([]charter.Requester{{Name: "quiet", Key: public}}, policy.Requesters...)
+	return key, enact(ctx, cluster, t, c, charter.Change{Action: charter.SetPolicy, Policy: &policy})
+}
+
+// enact has all operators approve a change.
+func enact(ctx context.Context, cluster rig.Rig, t *directory.Treasury, c *client.Client, change charter.Change) error {
 	for _, member := range t.Charter.Members {
 		secrets, err := keys.Load(fleet.KeyFile(cluster.Dir, member.Name, t.Name), keys.Plain())
 		if err != nil {
-			return nil, err
+			return err
 		}
-		approval, err := t.Charter.Approve(secrets.Identity, charter.Change{Action: charter.SetPolicy, Policy: &policy}, time.Now().Add(time.Hour))
+		approval, err := t.Charter.Approve(secrets.Identity, change, time.Now().Add(time.Hour))
 		if err != nil {
-			return nil, err
+			return err
 		}
 		if err := c.Approve(ctx, approval); err != nil {
-			return nil, fmt.Errorf("adding a requester: %w", err)
+			return fmt.Errorf("%v: %w", change.Action, err)
 		}
 	}
-	return key, nil
+	return nil
 }

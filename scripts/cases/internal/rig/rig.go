@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -64,6 +65,10 @@ func run(ctx context.Context, o local.Options, coins []int, measure func(context
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
 	o.Treasuries, o.TLS, o.SignerCores = len(coins), true, 1
+	if cores := runtime.NumCPU(); cores < 8 {
+		o.SignerCores = 0
+		log.Printf("all processes share %d cores", cores)
+	}
 	o.Fund = func(treasury int, node *remote.Client, script []byte) error {
 		n := coins[treasury]
 		_, err := node.Fund(ctx, script, slices.Values(slices.Repeat([]bitcoin.Amount{funds / bitcoin.Amount(n)}, n)))
