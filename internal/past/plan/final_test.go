@@ -137,7 +137,9 @@ func compareHistory(same func(string, any, any), w *treasurytest.World, old *pla
 		check(err)
 		for i := range want {
 			sameRecord(got[i].Record, want[i].Record)
-			same("a deposit", got[i].Deposit, want[i].Deposit)
+			if same("an event's kind", got[i].Deposit == nil, want[i].Deposit == nil); want[i].Deposit != nil {
+				same("a deposit", *got[i].Deposit, treasury.Deposit{Coin: *want[i].Deposit})
+			}
 		}
 		cursor = next
 	}
