@@ -54,6 +54,20 @@ func (l *layer) drops(key string) bool {
 	return slices.ContainsFunc(l.dropped, func(r keyRange) bool { return r.holds(key) })
 }
 
+// over applies the layer's changes to a segment's pages. It asks for each key, since a layer can have thousands.
+func (l *layer) over(id string, ps pages) pages {
+	key := []byte(id)
+	for slot := range byte(segmentKeys) {
+		if value, changed := l.values[string(key)]; value != nil {
+			ps = ps.with(newPage(slot, value))
+		} else if changed || l.drops(string(key)) {
+			ps = slices.DeleteFunc(ps, func(p page) bool { return p.slot == slot })
+		}
+		key[len(key)-1]++
+	}
+	return ps
+}
+
 // collect adds the layer's values in a range to found.
 func (l *layer) collect(r keyRange, found map[string][]byte) {
 	for key, value := range l.values {

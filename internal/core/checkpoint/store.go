@@ -9,7 +9,8 @@ import (
 )
 
 // hotSegments is about how many segments' pages are remembered. A change to any other reads it first.
-const hotSegments = 2048
+// Ten thousand treasuries keep changing about 25,000, of up to 2.5 KB each.
+const hotSegments = 1 << 15
 
 // Store is the replicated state: the disk's, and on top of it what is not committed yet. Sync and
 // Snapshot are the disk's own. A Store is for one goroutine.
@@ -63,8 +64,11 @@ func (s *Store) Seal() {
 		s.manifest.change(segment, &l.index)
 		if segment.Size == 0 || l.values[string(keyOf(id, segmentKeys-1))] != nil {
 			storeHint(&l.index, id, l.segments[id])
+			delete(s.hot, id) // most of these never change again
+			delete(s.warm, id)
+		} else {
+			s.remember(id, l.segments[id])
 		}
-		s.remember(id, l.segments[id])
 	}
 	s.summary = s.manifest.seal()
 	l.segments, s.layers = nil, append(s.layers, newLayer())
@@ -125,7 +129,10 @@ func (s *Store) pagesOf(id string, changed map[string]pages) (pages, error) {
 	if ps != nil || err != nil {
 		return ps, err
 	}
-	err = scanSegment(s, id, func(slot byte, value []byte) { ps = append(ps, newPage(slot, value)) })
+	err = scanSegment(s.KV, id, func(slot byte, value []byte) { ps = append(ps, newPage(slot, value)) })
+	for _, l := range s.layers {
+		ps = l.over(id, ps)
+	}
 	if err == nil && ps.segment(id) != listed {
 		err = &store.BadValue{Key: []byte(id), Cause: ErrMismatch}
 	}

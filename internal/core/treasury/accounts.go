@@ -81,9 +81,11 @@ func (t *Treasury) loadAccount(n uint32) *paged.Box[account] {
 // saveAccounts writes the heads that have changed.
 func (t *Treasury) saveAccounts() {
 	c := &t.accounts
+	var page []byte
 	for n, box := range c.cached {
 		if a := box.Peek(); a.woken > c.flushed || n == 0 { // founding changes the first without an epoch
-			t.store.Set(accountKey(n), a.save(nil))
+			page = a.save(page[:0])
+			t.store.Set(accountKey(n), slices.Clone(page))
 		}
 	}
 	c.flushed, c.trimAt = t.group().epoch, 0

@@ -20,11 +20,12 @@ import (
 var benchTreasuries = flag.Int("treasuries", 10_000, "how many share the benchmark's coins and requests")
 
 // BenchmarkTreasuries gives the nth treasury about 1/n of the first's coins and requests. An epoch has 20 requests, and a
-// checkpoint 2,000. Times are the whole process's CPU. Run it on one core, with a fixed count:
+// checkpoint 2,000. Times are the whole process's CPU. The first 100,000 after a start are timed apart.
+// Run it on one core, with a fixed count:
 //
 //	taskset -c 0 go test ./internal/core/treasury -run - -bench Treasuries -benchtime 100000x -coins 3000000
 func BenchmarkTreasuries(b *testing.B) {
-	const perEpoch, perCheckpoint = 20, 2000
+	const perEpoch, perCheckpoint, cold = 20, 2000, 100_000
 	cache := store.NewCache(64<<20, 1)
 	defer cache.Close()
 	folder := must(store.Open(b.TempDir(), store.Options{Cache: cache}))
@@ -35,12 +36,14 @@ func BenchmarkTreasuries(b *testing.B) {
 	w.KV = states
 	w.Reopen()
 	var sealing time.Duration
-	cpu, written, confirmed := processTime(), bytesWritten(), w.Overview().Totals.Confirmed
-	for i := 1; b.Loop(); i++ {
+	i := 0
+	pay := func() {
+		i++
 		n := uint32(math.Pow(float64(*benchTreasuries+1), rng.Float64())) - 1
 		amount := load.Next(func(amount bitcoin.Amount) { w.DepositTo(n, amount) })
 		if w.Send(request.Withdrawal{Treasury: n, ID: strconv.Itoa(i), Script: treasurytest.Payee, Amount: amount}); i%perEpoch == 0 {
 			in := w.Next()
+			in[0].Answer = false // the world is slow to follow an undecided call
 			if *benchTrial {
 				w.Foresee(w.Epoch, in)
 			}
@@ -54,6 +57,16 @@ func BenchmarkTreasuries(b *testing.B) {
 			sealing += processTime()
 		}
 	}
+	cpu := processTime()
+	for range cold {
+		pay()
+	}
+	coldCPU := processTime() - cpu
+	cpu, written, confirmed := processTime(), bytesWritten(), w.Overview().Totals.Confirmed
+	for sealing = 0; b.Loop(); {
+		pay()
+	}
+	b.ReportMetric(float64(coldCPU.Microseconds())/cold, "cold-µs/op")
 	b.ReportMetric(float64((processTime()-cpu-sealing).Microseconds())/float64(b.N), "plan-µs/op")
 	b.ReportMetric(sealing.Seconds()*1000*perCheckpoint/float64(b.N), "checkpoint-ms")
 	b.ReportMetric(float64(bytesWritten()-written)/float64(b.N), "written-B/op")

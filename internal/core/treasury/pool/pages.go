@@ -15,6 +15,9 @@ import (
 // smallPool is up to how many coins lie in what [Pool.Save] appends, and so need no page.
 const smallPool = 64
 
+// keptOpen is for how many saves of its pool a queue stays decoded after its last use, with the pages that it has read.
+const keptOpen = 12
+
 // MaxPools bounds the pools' numbers.
 const MaxPools = paged.MaxQueues / queuesInPool
 
@@ -26,7 +29,7 @@ type coinQueue = paged.Queue[bitcoin.Coin]
 // confirmed returns the queue of a shelf's confirmed coins.
 func (p *Pool) confirmed(i int) *coinQueue {
 	s := p.shelf(i)
-	if s.used = true; s.queue != nil {
+	if s.unused = 0; s.queue != nil {
 		return s.queue.Get()
 	}
 	s.queue = paged.NewBox[coinQueue](p.store)
@@ -73,12 +76,11 @@ func (p *Pool) saveQueue(dst []byte, s *shelf) (_ []byte, used bool) {
 		return q.Save(dst), q.Used()
 	}
 	dst = q.SaveWith(dst, p.small)
-	if !s.used || q.Len() < paged.PageItems { // only a long queue in use has pages that are worth keeping in memory
+	if s.unused++; s.unused > keptOpen || p.small {
 		if s.queue, s.saved = nil, nil; q.Used() {
 			s.saved = slices.Clone(dst[start:])
 		}
 	}
-	s.used = false
 	return dst, q.Used()
 }
 

@@ -50,9 +50,9 @@ type shelf struct {
 	stock     [stages]stock // the coins at each stage or an earlier one in the list of stages
 	submitted []Ref         `state:"shared"` // ascending, so that a restart picks the same coins; may hold confirmed ones
 
-	queue *paged.Box[coinQueue] // see [Pool.confirmed]
-	saved []byte                `state:"shared"` // the queue, while that is nil
-	used  bool                  // since it was last saved
+	queue  *paged.Box[coinQueue] // see [Pool.confirmed]
+	saved  []byte                `state:"shared"` // the queue, while that is nil
+	unused uint8                 // how often the queue was saved since its last use
 }
 
 // shelfSet is a set of shelves.
