@@ -19,7 +19,7 @@ import (
 	"quorate/internal/lab/regtest"
 )
 
-const depth, payments, depositIndex, funds = 3, 20, 0, 100_000_000
+const depth, payments, depositIndex, funds = 3, 20, 7, 100_000_000
 
 func main() {
 	if err := run(); err != nil {
@@ -91,7 +91,7 @@ func deposit(ctx context.Context, chain *regtest.Network, g *regtest.Group) erro
 	if err != nil {
 		return err
 	}
-	fmt.Printf("\nAn ordinary wallet pays %d satoshis to address %d, %s,\nin %s.\n", funds, depositIndex, bitcoin.FormatAddress(bitcoin.Regtest, script), tx.TxHash())
+	fmt.Printf("\nAn ordinary wallet pays %d satoshis to deposit address %d, %s,\nin %s.\n", funds, depositIndex, bitcoin.FormatAddress(bitcoin.Regtest, script), tx.TxHash())
 	if err := chain.Mine(ctx, depth); err != nil {
 		return err
 	}

@@ -95,6 +95,9 @@ func reconcileLive(ctx context.Context, s session, export io.Writer) (live.Repor
 	}
 	ctx, alive, stop := s.patient(ctx)
 	defer stop()
+	if err := s.watchAll(ctx, nodes.own); err != nil {
+		return live.Report{}, err
+	}
 	show, finish := newProgress("transactions and requests read", -1)
 	defer finish()
 	return live.Run(ctx, sources, export, func(read int64) { alive(); show(read) })

@@ -48,8 +48,8 @@ func startOn(t testing.TB, nodes [7]int) *world {
 	t.Cleanup(func() { w.must(w.chain.Stop()) })
 	w.miner, w.Group = w.chain.Nodes[0], w.found(regtest.Options{Name: "main", Nodes: nodes})
 	var coins []*wire.TxOut
-	for range 10 {
-		coins = append(coins, wire.NewTxOut(coin, w.Script(0, 0)))
+	for i := range uint32(10) {
+		coins = append(coins, wire.NewTxOut(coin, w.Script(0, i)))
 	}
 	w.deposit(coins...)
 	w.must(w.AwaitBalance(ctx, 10*coin))
