@@ -149,11 +149,7 @@ func eventsCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if filter.Requester = cmp.Or(filter.Requester, s.whose); filter.Requester == wire.Everyone {
-			if _, err := ask(parent, s, func(ctx context.Context) (any, error) { return nil, checkListsEveryone(ctx, s.Client.List) }); err != nil {
-				return err
-			}
-		}
+		filter.Requester = cmp.Or(filter.Requester, s.whose)
 		now, err := ask(parent, s, s.Balance)
 		if err != nil {
 			return err

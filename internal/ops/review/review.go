@@ -24,7 +24,7 @@ func decodePolicy(network bitcoin.Network, told client.Policy) (*charter.Policy,
 		MaxAmount: bitcoin.Amount(told.MaxAmount), MinAmount: bitcoin.Amount(told.MinAmount), VolumeLimit: bitcoin.Amount(told.VolumeLimit),
 		VolumeWindow: time.Duration(told.VolumeWindowMS) * time.Millisecond, Allow: told.Allow, Deny: told.Deny,
 		MinFeeRate: bitcoin.Amount(told.MinFeeRate), MaxFeeRate: bitcoin.Amount(told.MaxFeeRate),
-		ShareUpTo: told.ShareUpTo, ShareWait: time.Duration(told.ShareWaitMS) * time.Millisecond,
+		ShareUpTo: told.ShareUpTo, ShareWait: time.Duration(told.ShareWaitMS) * time.Millisecond, Addresses: told.Addresses,
 	}
 	if told.MaxFeePercent != 0 {
 		p.MaxFee = charter.MaxFeeOf(told.MaxFeePercent)
@@ -139,6 +139,9 @@ func Describe(p *charter.Policy) []string {
 	lines = append(lines, fmt.Sprintf("a request's fees up to %v of its amount, or those of a payment with four inputs", p.FeeBound()))
 	if p.MinAmount > 0 {
 		lines = append(lines, fmt.Sprintf("smallest withdrawal %d satoshis", p.MinAmount))
+	}
+	if p.Addresses > 0 {
+		lines = append(lines, fmt.Sprintf("%d deposit addresses are watched", p.Addresses))
 	}
 	if p.ShareUpTo > 0 {
 		lines = append(lines, fmt.Sprintf("up to %d requests share a transaction, and wait up to %v for it to fill", p.ShareUpTo, p.ShareWait))
