@@ -164,8 +164,9 @@ func eachDeposit(ctx context.Context, l ledger.Ledger, after uint64, each func(p
 
 func printDeposit(position uint64, d ledger.Deposit, address string, asJSON bool) (err error) {
 	var more string
+	index := bitcoin.Place{Treasury: d.Treasury, Index: d.Index}.Child()
 	if d.Treasury > 0 || d.Index > 0 {
-		more = fmt.Sprintf(", at address %d of treasury %d", d.Index, d.Treasury)
+		more = fmt.Sprintf(", at address %d of treasury %d", index, d.Treasury)
 	}
 	if d.From != ledger.Outside {
 		more += ", from " + d.From.String()
@@ -174,7 +175,7 @@ func printDeposit(position uint64, d ledger.Deposit, address string, asJSON bool
 		if asJSON {
 			err = printJSON(map[string]any{
 				"position": position, "txid": coin.TxID, "index": coin.Index, "amount": coin.Amount,
-				"treasury": d.Treasury, "address": address, "address_index": d.Index, "origin": d.From.String(),
+				"treasury": d.Treasury, "address": address, "address_index": index, "origin": d.From.String(),
 			})
 		} else {
 			_, err = fmt.Fprintf(stdout, "position %d: %d satoshis in %s%s\n", position, coin.Amount, coin.Text(), more)

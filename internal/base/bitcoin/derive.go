@@ -15,6 +15,26 @@ import (
 // Place is one of a group's addresses. Index 0 is a treasury's home, and the zero Place is the charter's own address.
 type Place struct{ Treasury, Index uint32 }
 
+// ChildZero is the index of the first address of treasury 0's ranged descriptor, since index 0 is the charter's own address
+// there. Other wallets hand it out first, so it is a deposit address, which is watched along with index 1.
+const ChildZero = 1<<31 - 1
+
+// Child returns the address's number in its descriptor, which is also the index that users see.
+func (p Place) Child() uint32 {
+	if p == (Place{Index: ChildZero}) {
+		return 0
+	}
+	return p.Index
+}
+
+// Needs returns the least count of addresses in its treasury's policy under which the place is watched.
+func (p Place) Needs() uint32 {
+	if p == (Place{Index: ChildZero}) {
+		return 1
+	}
+	return p.Index
+}
+
 // Deriver works out a group's addresses: wsh(multi(m,MARKER/TREASURY/INDEX,keys...)). The keys are always the same, and
 // nobody has the secret of the marker, or so of any key that BIP 32 derives from it. It is safe for concurrent use.
 type Deriver struct {
@@ -143,7 +163,7 @@ func (d *Deriver) markers(places []Place) []PublicKey {
 			parent++
 			mac = hmac.New(sha512.New, chainCodes[parent][:])
 		}
-		tweaks[i], _ = childOf(mac, &keys[parent], at.Index)
+		tweaks[i], _ = childOf(mac, &keys[parent], at.Child())
 		tweaks[i].Add(&tweaks[i], &parents[parent])
 	}
 	return tweakRoot(tweaks)

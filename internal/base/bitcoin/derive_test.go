@@ -33,14 +33,14 @@ func TestMarkersAreThoseOfBIP32(t *testing.T) {
 	}
 	w, d := testDeriver(t)
 	_, own, _ := ParseMultisig(w.WitnessScript())
-	rng, places := rand.New(rand.NewPCG(1, 1)), []Place{{Index: 1}, {Treasury: 1}, {}}
+	rng, places := rand.New(rand.NewPCG(1, 1)), []Place{{Index: 1}, {Treasury: 1}, {}, {Index: ChildZero}}
 	for range 200 {
 		places = append(places, Place{rng.Uint32N(3) << 18, rng.Uint32N(1 << 31)})
 	}
 	root := hdkeychain.NewExtendedKey(make([]byte, 4), markerRoot[:], d.chainCode[:], make([]byte, 4), 0, 0, false)
 	for i, script := range d.WitnessScripts(places) {
 		treasury, _ := root.Derive(places[i].Treasury)
-		child, _ := treasury.Derive(places[i].Index)
+		child, _ := treasury.Derive(places[i].Index % ChildZero)
 		marker, _ := child.ECPubKey()
 		want := slices.Concat([]PublicKey{PublicKey(marker.SerializeCompressed())}, own)
 		if places[i] == (Place{}) {

@@ -77,7 +77,7 @@ func (b *addressBook) add(s *shipment) {
 	w, first := b.watchers[s.group], b.count
 	for _, sp := range s.spans {
 		b.spans = append(b.spans, span{w, sp.place, first, sp.count})
-		w.extents[sp.place.Treasury], first = sp.place.Index+sp.count, first+sp.count
+		w.extents[sp.place.Treasury], first = sp.place.Child()+sp.count, first+sp.count
 	}
 	w.count += uint64(len(s.tags))
 	if int(first) > len(b.slots)/4*3 {

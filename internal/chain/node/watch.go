@@ -166,6 +166,9 @@ func (n *Node) unwatched(group []byte, ranges []ledger.Range) (spans []span, cou
 	reached := map[uint32]uint64{}
 	for _, r := range ranges {
 		from, to := max(reached[r.Treasury], uint64(n.addresses.extent(group, r.Treasury))), uint64(r.Addresses)+1
+		if r.Treasury == 0 && from == 1 && to > 1 {
+			spans, count = append(spans, span{place: protocol.Place{Index: bitcoin.ChildZero}, count: 1}), count+1
+		}
 		if from < to {
 			spans = append(spans, span{place: protocol.Place{Treasury: r.Treasury, Index: uint32(from)}, count: uint32(to - from)})
 			reached[r.Treasury], count = to, count+to-from
@@ -259,7 +262,7 @@ func pack(group string, spans []span) (shipments []shipment) {
 func (n *Node) awaitWatched(ctx context.Context, group []byte, labels protocol.Labels) error {
 	for {
 		widened := n.watching.widened.next()
-		for len(labels) > 0 && labels[0].Place.Index < n.addresses.extent(group, labels[0].Place.Treasury) {
+		for len(labels) > 0 && labels[0].Place.Needs() < n.addresses.extent(group, labels[0].Place.Treasury) {
 			labels = labels[1:]
 		}
 		if len(labels) == 0 {

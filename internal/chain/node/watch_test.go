@@ -335,3 +335,13 @@ func TestAScriptWithAWatchedTagIsNotWatched(t *testing.T) {
 		}
 	}
 }
+
+func TestTheDescriptorsFirstAddressIsWatched(t *testing.T) {
+	t.Parallel()
+	r, g := run(t, Config{}), newGroup(t, 1)
+	must(t, r.client.Mint(t.Context(), g.at(0, bitcoin.ChildZero), "", []bitcoin.Amount{testCoin}))
+	r.widen(t, g, ledger.Range{Addresses: 1}, ledger.Range{Addresses: 2})
+	coins := r.arrivals(t, g.Script())
+	wantArrivals(t, coins, fmt.Sprintf("%d at 0/%d from outside", testCoin, bitcoin.ChildZero))
+	r.expect(t, g.treasury, ledger.Accepted, g.spend(nil, coins...))
+}

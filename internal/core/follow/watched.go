@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
 )
 
@@ -18,7 +19,7 @@ type watched struct {
 }
 
 func (w *watched) has(d ledger.Deposit) bool {
-	return d.Treasury == 0 && d.Index == 0 || int(d.Treasury) < len(w.extents) && d.Index < w.extents[d.Treasury]
+	return d.Treasury == 0 && d.Index == 0 || int(d.Treasury) < len(w.extents) && (bitcoin.Place{Treasury: d.Treasury, Index: d.Index}).Needs() < w.extents[d.Treasury]
 }
 
 // unwatched reports whether the plan lacks a deposit's address. It reads the plan's newer ranges only when it must.

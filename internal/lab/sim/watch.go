@@ -93,6 +93,9 @@ func (c *chain) widen(member, count int) {
 	counts, enough := slices.Sorted(maps.Values(c.vouched)), c.w.group.Charter.Size()-c.w.threshold+1
 	for ; len(counts) >= enough && c.taken < counts[len(counts)-enough]; c.taken++ {
 		r := c.ranges[c.taken]
+		if zero := (bitcoin.Place{Index: bitcoin.ChildZero}); r.Treasury == 0 && r.Addresses > 0 {
+			c.watched[string(c.scriptAt(zero))] = zero
+		}
 		for index := range r.Addresses + 1 {
 			at := bitcoin.Place{Treasury: r.Treasury, Index: index}
 			c.watched[string(c.scriptAt(at))] = at

@@ -75,6 +75,6 @@ func appendDeposit(dst []byte, d *treasury.Deposit, address string) []byte {
 		dst = strconv.AppendUint(append(dst, `,"treasury":`...), uint64(d.Treasury), 10)
 	}
 	dst = appendPlain(dst, `,"address":`, address)
-	dst = strconv.AppendUint(append(dst, `,"address_index":`...), uint64(d.Address), 10)
+	dst = strconv.AppendUint(append(dst, `,"address_index":`...), uint64(bitcoin.Place{Treasury: d.Treasury, Index: d.Address}.Child()), 10)
 	return append(appendPlain(dst, `,"origin":`, d.From.String()), '}')
 }

@@ -47,6 +47,9 @@ func (s *step) nextPlaces(ranges []ledger.Range) (places []bitcoin.Place) {
 		s.book(r.Treasury, func(a *account) {
 			for ; a.watched <= uint64(r.Addresses) && len(places) < addressesInStep; a.watched++ {
 				places = append(places, bitcoin.Place{Treasury: r.Treasury, Index: uint32(a.watched)})
+				if r.Treasury == 0 && a.watched == 1 {
+					places = append(places, bitcoin.Place{Index: bitcoin.ChildZero})
+				}
 			}
 			if a.watched > uint64(r.Addresses) {
 				s.ranges++
