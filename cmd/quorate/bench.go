@@ -13,10 +13,12 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"quorate/internal/identity/charter"
 	"quorate/internal/lab/bench"
 	"quorate/internal/lab/bench/faults"
 	"quorate/internal/lab/bench/report"
 	"quorate/internal/lab/bench/workload"
+	"quorate/internal/server/config"
 )
 
 type benchFlags struct {
@@ -27,6 +29,8 @@ type benchFlags struct {
 
 	workloadDir, faultsFile, writeTo string
 	spec                             workload.Spec
+	flood, coinSkew                  float64
+	totalCoins                       int64
 	rate, skew                       float64
 	treasuries                       int
 	randomFaults                     time.Duration
@@ -37,10 +41,11 @@ func init() {
 	cmd := &cobra.Command{
 		Use:   "bench",
 		Short: "Play a workload against real signers, audit it and measure it",
-		Long: `Starts a 5-of-7 group for each treasury and a ledger, as real processes. Plays a workload
+		Long: `Starts a 5-of-7 group for the treasuries, and a ledger, as real processes. Plays a workload
 through the public client, with its faults, and audits the clients' record against the ledger's.
 Exits non-zero if a promise was broken. With --dir it drives a cluster that is already running.`,
 		Example: `  quorate bench --rate 2000 --duration 30s --coins 1000000
+  quorate bench --treasuries 10000 --skew 10000 --total-coins 3000000 --addresses 1000000
   quorate bench --workload my-workload --out results --keep-transactions
   quorate bench --random-faults 3s --duration 2m --seed 7
   quorate bench --dir fleet --shard 0/8 --start 1800000000 --duration 2m --out results`,
@@ -48,13 +53,15 @@ Exits non-zero if a promise was broken. With --dir it drives a cluster that is a
 		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd.Context()) },
 	}
 	f.declare(cmd.Flags())
-	for _, name := range []string{"rate", "duration", "coins", "treasuries", "skew", "seed", "burst", "burst-at", "faults", "random-faults"} {
+	for _, name := range []string{"rate", "duration", "coins", "treasuries", "skew", "seed", "burst", "burst-at", "total-coins", "coin-skew", "flood", "all-pay-at", "faults", "random-faults"} {
 		cmd.MarkFlagsMutuallyExclusive("workload", name)
 	}
-	for _, name := range []string{"treasuries", "faults", "random-faults", "signer-cores", "ledger-nodes", "keep-cluster", "past-ids", "past-dir", "share-up-to", "share-wait", "vector-signing"} {
+	for _, name := range []string{"treasuries", "groups", "addresses", "total-coins", "coin-skew", "flood", "faults", "random-faults", "signer-cores", "ledger-nodes", "keep-cluster", "past-ids", "past-dir", "share-up-to", "share-wait", "vector-signing"} {
 		cmd.MarkFlagsMutuallyExclusive("dir", name)
 	}
 	cmd.MarkFlagsMutuallyExclusive("faults", "random-faults")
+	cmd.MarkFlagsMutuallyExclusive("coins", "total-coins")
+	cmd.MarkFlagsMutuallyExclusive("coins", "coin-skew")
 	cmd.MarkFlagsMutuallyExclusive("shard", "only")
 	cmd.AddCommand(benchReadyCommand(), benchUsageCommand(), benchMergeCommand())
 	root.AddCommand(cmd)
@@ -66,7 +73,9 @@ func (f *benchFlags) declare(s *pflag.FlagSet) {
 	s.StringVar(&f.options.Out, "out", "", "`folder` for the results (default: a new temporary one)")
 	s.DurationVar(&f.options.LedgerDelay, "ledger-delay", time.Second, "the ledger's confirmation delay, which is taken off every wait; with --dir the default is 0")
 	s.IntVar(&f.cluster.SignerCores, "signer-cores", 0, "pin each signer to this many cores of its own")
-	s.IntVar(&f.cluster.LedgerNodes, "ledger-nodes", 1, "ledger processes, which divide the treasuries among them")
+	s.IntVar(&f.cluster.Groups, "groups", 1, "groups, which divide the treasuries among them")
+	s.Int64Var(&f.cluster.Addresses, "addresses", 0, "spread the coins over this many deposit addresses in all")
+	s.IntVar(&f.cluster.LedgerNodes, "ledger-nodes", 1, "ledger processes, which divide the groups among them")
 	declareSharing(s, &f.cluster.ShareUpTo, &f.cluster.ShareWait)
 	declareVectorSigning(s, &f.cluster.VectorSigning)
 	s.Uint64Var(&f.cluster.PastIDs, "past-ids", 0, "start each group as if it had taken this many requests; they take about 27 bytes of disk each, and 2 more at each signer")
@@ -80,11 +89,15 @@ func (f *benchFlags) declare(s *pflag.FlagSet) {
 	s.Float64Var(&f.rate, "rate", 2000, "new withdrawals a second, for all treasuries together; with --dir the default is the fleet's expected load")
 	s.DurationVar(&f.spec.Duration, "duration", 30*time.Second, "how long they keep coming")
 	s.Int64Var(&f.spec.Coins, "coins", 300_000, "opening coins of each treasury; with --dir the default is 0")
-	s.IntVar(&f.treasuries, "treasuries", 1, "how many groups")
+	s.IntVar(&f.treasuries, "treasuries", 1, "how many treasuries")
+	s.Int64Var(&f.totalCoins, "total-coins", 3_000_000, "opening coins of all treasuries together; past 10 treasuries this default replaces that of --coins")
+	s.Float64Var(&f.coinSkew, "coin-skew", 0, "the largest of those pools over the smallest (default: --skew)")
 	s.Float64Var(&f.skew, "skew", 4, "the busiest treasury's load over the quietest one's")
 	s.Uint64Var(&f.spec.Seed, "seed", 1, "chooses the load and random faults; with --dir the default is random, so that ids are new")
 	s.IntVar(&f.spec.Burst, "burst", 0, "send this many more withdrawals at once")
 	s.DurationVar(&f.spec.BurstAt, "burst-at", 0, "when to send the burst")
+	s.Float64Var(&f.flood, "flood", 0, "treasury 0 sends this many withdrawals a second on top of --rate")
+	s.DurationVar(&f.spec.AllPayAt, "all-pay-at", 0, "every treasury pays once more, within one second from this time")
 	s.StringVar(&f.faultsFile, "faults", "", "`file` like faults.csv, for a generated load")
 	s.DurationVar(&f.randomFaults, "random-faults", 0, "draw a schedule of faults that each last about this long")
 	s.StringVar(&f.writeTo, "write-workload", "", "write the workload into this `folder`, and do not run it")
@@ -100,6 +113,16 @@ func (f *benchFlags) check() error {
 	switch {
 	case f.treasuries < 1 || f.treasuries > workload.MaxTreasuries:
 		return usageError("--treasuries: want 1 to %d", workload.MaxTreasuries)
+	case f.cluster.Groups < 1 || f.cluster.Groups > config.MaxGroups:
+		return usageError("--groups: want 1 to %d", config.MaxGroups)
+	case f.cluster.Addresses < 0 || f.cluster.Addresses > charter.MaxAddresses:
+		return usageError("--addresses: want 0 to %d", charter.MaxAddresses)
+	case f.totalCoins < int64(f.treasuries) || f.totalCoins > 1e9:
+		return usageError("--total-coins: want from one for each treasury to a billion")
+	case !(f.flood >= 0):
+		return usageError("--flood: want 0 or more")
+	case f.set.Changed("coin-skew") && !(f.coinSkew >= 1):
+		return usageError("--coin-skew: want 1 (even pools) or more")
 	case !(f.skew >= 1):
 		return usageError("--skew: want 1 (even load) or more")
 	case f.options.LedgerDelay < 0 || f.cluster.SignerCores < 0:
@@ -118,6 +141,11 @@ func (f *benchFlags) run(ctx context.Context) error {
 	}
 	play := func(o bench.Options) (*report.Report, error) { return bench.Run(ctx, o, f.cluster) }
 	f.spec.Rates = workload.Divide(f.rate, workload.Skewed(f.treasuries, f.skew))
+	f.spec.Rates[0] += f.flood
+	f.spec.AllPay = f.set.Changed("all-pay-at")
+	if f.set.Changed("total-coins") || f.set.Changed("coin-skew") || f.treasuries > 10 && !f.set.Changed("coins") {
+		f.spec.Pools = workload.Pools(f.totalCoins, workload.Skewed(f.treasuries, cmp.Or(f.coinSkew, f.skew)))
+	}
 	if f.running.dir != "" {
 		cluster, err := f.openRunning()
 		if err != nil {

@@ -47,6 +47,8 @@ type Options struct {
 type Cluster struct {
 	Binary        string // the quorate program
 	SignerCores   int    // 0: not pinned
+	Groups        int    // that divide the treasuries; at least 1, and no more than those
+	Addresses     int64  // deposit addresses that the coins are spread over
 	LedgerNodes   int
 	ShareUpTo     int // with ShareWait, as in a policy
 	ShareWait     time.Duration
@@ -69,9 +71,10 @@ func Run(ctx context.Context, o Options, c Cluster) (_ *report.Report, err error
 	if !c.Keep {
 		defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
 	}
+	c.Groups = min(max(c.Groups, 1), o.Workload.Treasuries)
 	network := faults.NewNetwork()
 	defer network.Close()
-	o.Log.Info("starting the cluster", "treasuries", o.Workload.Treasuries, "results", o.Out)
+	o.Log.Info("starting the cluster", "treasuries", o.Workload.Treasuries, "groups", c.Groups, "results", o.Out)
 	cluster, err := startCluster(ctx, dir, o, c, network)
 	if err != nil {
 		return nil, err
@@ -85,6 +88,9 @@ func Run(ctx context.Context, o Options, c Cluster) (_ *report.Report, err error
 		return nil, err
 	}
 	defer r.close()
+	if err := r.furnish(ctx, cluster, c); err != nil {
+		return nil, fmt.Errorf("before the start: %w", err)
+	}
 	r.injector = faults.NewInjector(cluster, network, filepath.Join(dir, "backups"))
 	r.processes = func() []usage.Target { return processes(cluster) }
 	r.report.SignerCores = c.SignerCores
@@ -94,15 +100,40 @@ func Run(ctx context.Context, o Options, c Cluster) (_ *report.Report, err error
 	return r.run(ctx, time.Time{})
 }
 
+// founded returns how many treasuries get their opening coins at the founding: each group's first, unless
+// coins go to deposit addresses.
+func (c Cluster) founded() int {
+	if c.Addresses > 0 {
+		return 0
+	}
+	return c.Groups
+}
+
+// furnish gives new groups the treasuries, addresses and coins that a charter can't.
+func (r *run) furnish(ctx context.Context, cluster *local.Cluster, c Cluster) (err error) {
+	if c.founded() == r.Workload.Treasuries {
+		return nil
+	}
+	if r.spread, err = newSpread(r.Workload, c.Addresses); err != nil {
+		return err
+	}
+	r.Log.Info("creating treasuries", "addresses", c.Addresses)
+	if err := r.createTreasuries(ctx, cluster.Operators); err != nil {
+		return err
+	}
+	r.Log.Info("depositing the opening coins")
+	return r.depositOpening(ctx, c.founded())
+}
+
 func startCluster(ctx context.Context, dir string, o Options, c Cluster, network *faults.Network) (*local.Cluster, error) {
 	options := local.Options{
-		Binary: c.Binary, Treasuries: o.Workload.Treasuries, Size: workload.Signers, Threshold: workload.Threshold,
+		Binary: c.Binary, Treasuries: c.Groups, Size: workload.Signers, Threshold: workload.Threshold,
 		LedgerDelay: o.LedgerDelay, LedgerNodes: c.LedgerNodes, KeepWitnesses: o.KeepTransactions,
 		ShareUpTo: c.ShareUpTo, ShareWait: c.ShareWait, TLS: true, SignerCores: c.SignerCores, VectorSigning: c.VectorSigning, Log: o.Log,
 		Fund: func(treasury int, ledger *remote.Client, script []byte) error {
 			var readErr error
 			_, err := ledger.Fund(ctx, script, func(yield func(bitcoin.Amount) bool) {
-				readErr = eachAmount(o.Workload.Opening(treasury), func(_ workload.Coins, a bitcoin.Amount) bool { return yield(a) })
+				readErr = eachAmount(o.Workload.Opening(treasury, min(treasury+1, c.founded())), func(_ workload.Coins, a bitcoin.Amount) bool { return yield(a) })
 			})
 			return errors.Join(readErr, err)
 		},

@@ -12,15 +12,15 @@ const (
 )
 
 // dealer prepares the rows well before their time, and divides them among the
-// players, one for each treasury. A single player would wait for each client's
-// lock in turn, so every treasury would hold up all the others' sends.
+// players, one for each group. A single player would wait for each client's
+// lock in turn, so every group would hold up all the others' sends.
 type dealer struct {
-	hands []chan []*flight // by treasury; closed after the last row, or an error
+	hands []chan []*flight // by group; closed after the last row, or an error
 	ahead chan struct{}    // closed once the dealer has had to wait, or has finished
 }
 
-func newDealer(treasuries int) *dealer {
-	d := &dealer{hands: make([]chan []*flight, treasuries), ahead: make(chan struct{})}
+func newDealer(groups int) *dealer {
+	d := &dealer{hands: make([]chan []*flight, groups), ahead: make(chan struct{})}
 	for i := range d.hands {
 		d.hands[i] = make(chan []*flight, handsAhead)
 	}
@@ -41,7 +41,8 @@ func (d *dealer) deal(ctx context.Context, r *run) error {
 		if err != nil {
 			return err
 		}
-		next[row.Treasury] = append(next[row.Treasury], r.newFlight(row))
+		player := row.Treasury % len(next)
+		next[player] = append(next[player], r.newFlight(row))
 		if r.record.rows%dealRows == 0 {
 			if err := d.handOut(ctx, next, ahead); err != nil {
 				return err
@@ -53,16 +54,16 @@ func (d *dealer) deal(ctx context.Context, r *run) error {
 
 // handOut empties next. It waits only for a player that has older rows to send.
 func (d *dealer) handOut(ctx context.Context, next [][]*flight, waiting func()) error {
-	for treasury, hand := range next {
+	for player, hand := range next {
 		if len(hand) == 0 {
 			continue
 		}
-		if len(d.hands[treasury]) == handsAhead {
+		if len(d.hands[player]) == handsAhead {
 			waiting()
 		}
 		select {
-		case d.hands[treasury] <- hand:
-			next[treasury] = make([]*flight, 0, len(hand))
+		case d.hands[player] <- hand:
+			next[player] = make([]*flight, 0, len(hand))
 		case <-ctx.Done():
 			return ctx.Err()
 		}

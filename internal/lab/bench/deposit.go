@@ -38,13 +38,13 @@ func eachAmount(rows iter.Seq2[workload.Coins, error], yield func(workload.Coins
 // calls under way few however long the delay is.
 func (r *run) playDeposits(playing, live context.Context) error {
 	var first, last time.Duration
-	pending, coins := map[*group][]bitcoin.Amount{}, 0
+	pending, coins := map[*group][]ledger.Grant{}, 0
 	slots := make(chan struct{}, maxMints)
 	flush := func() bool {
 		if !faults.SleepUntil(playing, r.start.Add(last)) {
 			return false
 		}
-		for g, amounts := range pending {
+		for g, grants := range pending {
 			select {
 			case slots <- struct{}{}:
 			case <-playing.Done():
@@ -52,7 +52,7 @@ func (r *run) playDeposits(playing, live context.Context) error {
 			}
 			r.minting.Add(1)
 			r.tasks.Go(func() {
-				if g.mint(live, amounts) == nil { // only the end of the run stops it
+				if g.mint(live, grants) == nil { // only the end of the run stops it
 					r.minting.Add(-1)
 				}
 				<-slots
@@ -69,22 +69,40 @@ func (r *run) playDeposits(playing, live context.Context) error {
 		if coins++; coins == 1 {
 			first = row.At
 		}
-		g := r.groups[row.Treasury]
-		pending[g], last = append(pending[g], amount), row.At
+		g, grant := r.grant(row, amount)
+		pending[g], last = append(pending[g], grant), row.At
 		return true
 	})
 	flush()
 	return errors.Join(err, playing.Err())
 }
 
+// grant chooses the address of one of a row's coins. Only one goroutine at a time may call it.
+func (r *run) grant(row workload.Coins, amount bitcoin.Amount) (*group, ledger.Grant) {
+	g, number := r.locate(row.Treasury)
+	return g, ledger.Grant{Treasury: number, Index: r.spread.next(row.Treasury), Amount: amount}
+}
+
+// ask calls the faucet once. Coins for the charter's address alone wait for the ledger's delay, and others don't.
+func (g *group) ask(ctx context.Context, key string, grants []ledger.Grant) error {
+	var amounts []bitcoin.Amount
+	for _, grant := range grants {
+		if grant.Treasury != 0 || grant.Index != 0 {
+			return g.ledger.MintAt(ctx, g.script, key, grants)
+		}
+		amounts = append(amounts, grant.Amount)
+	}
+	return g.ledger.Mint(ctx, g.script, key, amounts)
+}
+
 // mint deposits the coins exactly once, through any trouble at the ledger. It
 // returns when they are confirmed, or with the last error when ctx ends.
-func (g *group) mint(ctx context.Context, amounts []bitcoin.Amount) error {
+func (g *group) mint(ctx context.Context, grants []ledger.Grant) error {
 	for key := rand.Text(); ; {
-		err := g.ledger.Mint(ctx, g.script, key, amounts)
+		err := g.ask(ctx, key, grants)
 		if err == nil {
-			for _, amount := range amounts {
-				g.minted.Add(int64(amount))
+			for _, grant := range grants {
+				g.minted.Add(int64(grant.Amount))
 			}
 			return nil
 		}
@@ -94,28 +112,45 @@ func (g *group) mint(ctx context.Context, amounts []bitcoin.Amount) error {
 	}
 }
 
-// depositOpening gives running groups the workload's opening coins as
-// deposits, and waits until their signers have them.
-func (r *run) depositOpening(ctx context.Context) error {
-	return r.eachGroup(ctx, func(ctx context.Context, treasury int, g *group) (err error) {
-		var amounts []bitcoin.Amount
-		flush := func() bool {
-			if err == nil && len(amounts) > 0 {
-				err = r.retry(ctx, func(ctx context.Context) error { return g.mint(ctx, amounts) })
-			}
-			amounts = amounts[:0]
-			return err == nil
+// depositOpening gives running groups the opening coins of the treasuries from
+// a number on, as deposits, and waits until their signers have them.
+func (r *run) depositOpening(ctx context.Context, from int) (err error) {
+	pending := map[*group][]ledger.Grant{}
+	flush := func(g *group) bool {
+		if err == nil && len(pending[g]) > 0 {
+			err = r.retry(ctx, func(ctx context.Context) error { return g.mint(ctx, pending[g]) })
 		}
-		readErr := eachAmount(r.Workload.Opening(treasury), func(_ workload.Coins, amount bitcoin.Amount) bool {
-			amounts = append(amounts, amount)
-			return len(amounts) < ledger.MaxDeposit || flush()
-		})
-		if !flush() || readErr != nil {
-			return errors.Join(readErr, err)
-		}
-		g.minted.Store(0)
-		return r.retry(ctx, g.caughtUp)
+		pending[g] = pending[g][:0]
+		return err == nil
+	}
+	readErr := eachAmount(r.Workload.Opening(from, r.Workload.Treasuries), func(row workload.Coins, amount bitcoin.Amount) bool {
+		g, grant := r.grant(row, amount)
+		pending[g] = append(pending[g], grant)
+		return len(pending[g]) < ledger.MaxDeposit || flush(g)
 	})
+	for _, g := range r.groups {
+		flush(g)
+		g.minted.Store(0)
+	}
+	if err := errors.Join(readErr, err); err != nil {
+		return err
+	}
+	return r.eachGroup(ctx, r.catchUp)
+}
+
+// catchUp waits until the group is caught up, for as long as it gets further.
+func (r *run) catchUp(ctx context.Context, _ int, g *group) error {
+	for reached := uint64(0); ; {
+		before := reached
+		err := r.retry(ctx, func(ctx context.Context) error {
+			balance, _ := g.client.Balance(ctx) // caughtUp reports a failure
+			reached = max(reached, balance.Position)
+			return g.caughtUp(ctx)
+		})
+		if err == nil || reached == before {
+			return err
+		}
+	}
 }
 
 // caughtUp returns an error unless the group has applied all that its ledger

@@ -14,7 +14,7 @@ import (
 	"quorate/internal/ops/audit"
 )
 
-// playWithdrawals sends each of a treasury's rows at its time, whatever became of
+// playWithdrawals sends each of a group's rows at its time, whatever became of
 // the rows before it. The requests outlive the playing: they end with live.
 func (r *run) playWithdrawals(playing, live context.Context, hands <-chan []*flight) error {
 	var lag report.Histogram
@@ -48,29 +48,30 @@ type flight struct {
 // newFlight gives the workload's next row its slot in the record.
 func (r *run) newFlight(row workload.Withdrawal) *flight {
 	f := &flight{run: r, row: row, tries: 1}
-	f.answer = answer{at: row.At, treasury: uint16(row.Treasury), oneTry: row.Via != workload.ViaClient}
+	f.answer = answer{at: row.At, treasury: uint32(row.Treasury), oneTry: row.Via != workload.ViaClient}
 	f.slot = r.record.add(&f.answer)
 	return f
 }
 
 func (f *flight) send(ctx context.Context) {
 	r, row := f.run, &f.row
-	g := r.groups[row.Treasury]
+	g, number := r.locate(row.Treasury)
+	c := g.client.Treasury(number)
 	r.sent.Add(1)
 	w := client.Withdrawal{ID: row.ID, Address: row.Address, Amount: row.Amount}
-	if r.wanted.Load() && g.client.Check(w) == nil && r.wanted.Swap(false) {
-		f.watched = g.watch(row.ID)
+	if r.wanted.Load() && c.Check(w) == nil && r.wanted.Swap(false) {
+		f.watched = g.watch(number, row.ID)
 	}
 	switch row.Via {
 	case workload.ViaClient:
-		g.client.Send(ctx, w, f.hear)
+		c.Send(ctx, w, f.hear)
 	case workload.ViaAll:
 		f.tries = len(g.Signers)
 		for signer := range g.Signers {
-			g.client.SendVia(ctx, signer, w, f.hear)
+			c.SendVia(ctx, signer, w, f.hear)
 		}
 	default:
-		g.client.SendVia(ctx, int(row.Via), w, f.hear)
+		c.SendVia(ctx, int(row.Via), w, f.hear)
 	}
 }
 

@@ -19,18 +19,19 @@ const (
 	probeTimeout = 2 * time.Second // with probeEvery, this bounds the reads under way
 	probeNewest  = 8
 	probeOlder   = 4
-	maxWatched   = 4096 // for each treasury
+	maxWatched   = 4096 // for each group
 )
 
 // watched is a request whose status is read again and again.
 type watched struct {
-	id    string
-	trail audit.Trail
+	treasury uint32
+	id       string
+	trail    audit.Trail
 }
 
 // watch adds a request to those that the prober reads.
-func (g *group) watch(id string) *watched {
-	w := &watched{id: id, trail: audit.Trail{Name: fmt.Sprintf("request %q to %s", id, g.Name)}}
+func (g *group) watch(treasury uint32, id string) *watched {
+	w := &watched{treasury: treasury, id: id, trail: audit.Trail{Name: fmt.Sprintf("request %q to %s.%d", id, g.Name, treasury)}}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if len(g.watched) == maxWatched {
@@ -41,7 +42,7 @@ func (g *group) watch(id string) *watched {
 	return w
 }
 
-// sample returns the requests to read next.
+// sample returns the requests to read next, all of one treasury.
 func (g *group) sample() []*watched {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -50,7 +51,11 @@ func (g *group) sample() []*watched {
 	for range min(probeOlder, older) {
 		sample = append(sample, g.watched[rand.IntN(older)])
 	}
-	return sample
+	if len(sample) == 0 {
+		return nil
+	}
+	treasury := sample[rand.IntN(len(sample))].treasury
+	return slices.DeleteFunc(sample, func(w *watched) bool { return w.treasury != treasury })
 }
 
 // probe reads statuses from random signers until ctx ends. A read that fails
@@ -71,7 +76,7 @@ func (r *run) read(ctx context.Context, g *group, signer int, sample []*watched)
 	for i, w := range sample {
 		ids[i], floors[i] = w.id, r.watch.Begin(&w.trail)
 	}
-	results, err := g.client.StatusVia(ctx, signer, ids...)
+	results, err := g.client.Treasury(sample[0].treasury).StatusVia(ctx, signer, ids...)
 	if err != nil {
 		return
 	}

@@ -20,20 +20,20 @@ import (
 type answer struct {
 	at, saved, done time.Duration
 	paid            bitcoin.Outpoint
-	treasury        uint16
+	treasury        uint32
 	outcome         audit.Outcome
 	invalid         bool // refused without being recorded
 	oneTry          bool
 }
 
-const answerSize = 3*8 + len(bitcoin.TxID{}) + 4 + 2 + 3
+const answerSize = 3*8 + len(bitcoin.TxID{}) + 4 + 4 + 3
 
 func (a *answer) append(dst []byte) []byte {
 	for _, d := range [...]time.Duration{a.at, a.saved, a.done} {
 		dst = binary.LittleEndian.AppendUint64(dst, uint64(d))
 	}
 	dst = binary.LittleEndian.AppendUint32(append(dst, a.paid.TxID[:]...), a.paid.Index)
-	dst = binary.LittleEndian.AppendUint16(dst, a.treasury)
+	dst = binary.LittleEndian.AppendUint32(dst, a.treasury)
 	return codec.AppendBool(codec.AppendBool(append(dst, byte(a.outcome)), a.invalid), a.oneTry)
 }
 
@@ -42,7 +42,7 @@ func readAnswer(b *[answerSize]byte) answer {
 	return answer{
 		at: duration(0), saved: duration(1), done: duration(2),
 		paid:     bitcoin.Outpoint{TxID: bitcoin.TxID(b[24:56]), Index: binary.LittleEndian.Uint32(b[56:])},
-		treasury: binary.LittleEndian.Uint16(b[60:]), outcome: audit.Outcome(b[62]), invalid: b[63] == 1, oneTry: b[64] == 1,
+		treasury: binary.LittleEndian.Uint32(b[60:]), outcome: audit.Outcome(b[64]), invalid: b[65] == 1, oneTry: b[66] == 1,
 	}
 }
 

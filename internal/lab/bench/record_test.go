@@ -19,7 +19,7 @@ func TestRecordKeepsOrderAndFreesFinishedPages(t *testing.T) {
 	const rows, stuck = 3*pageRows + 10, pageRows + 5
 	answers, slots := make([]answer, rows), make([]slot, rows)
 	for i := range answers {
-		answers[i] = answer{at: time.Duration(i), treasury: uint16(i), oneTry: i%2 == 0}
+		answers[i] = answer{at: time.Duration(i), treasury: uint32(i), oneTry: i%2 == 0}
 		slots[i] = r.add(&answers[i])
 	}
 	for _, i := range rand.New(rand.NewPCG(1, 1)).Perm(rows) {

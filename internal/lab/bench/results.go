@@ -91,20 +91,10 @@ func (r *run) judge(ctx context.Context, readLedger func(context.Context, *audit
 	return r.tally(&repeats)
 }
 
-func (r *run) writeTreasuries() error {
-	return workload.WriteCSV(filepath.Join(r.Out, TreasuriesFile), treasuryColumns, func(out *csv.Writer) error {
-		for i, g := range r.groups {
-			if err := out.Write([]string{strconv.Itoa(i), g.Charter.Address()}); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
 // readAnswers reads the workload again beside the record. That gives the
 // audit its claims, and answers.csv its rows.
 func (r *run) readAnswers(ctx context.Context, a *audit.Audit) error {
+	r.rows = make([]uint64, r.Workload.Treasuries)
 	read := func(out *csv.Writer) error {
 		next, number := r.record.reader(), uint64(0)
 		var fields []string
@@ -113,8 +103,10 @@ func (r *run) readAnswers(ctx context.Context, a *audit.Audit) error {
 			if err := cmp.Or(err, readErr); err != nil {
 				return err
 			}
+			r.rows[row.Treasury]++
 			if !x.invalid {
-				script, _ := bitcoin.ParseAddress(r.groups[row.Treasury].Charter.Network, row.Address) // nil matches no payment
+				g, _ := r.locate(row.Treasury)
+				script, _ := bitcoin.ParseAddress(g.Charter.Network, row.Address) // nil matches no payment
 				a.Claim(audit.Claim{
 					Treasury: row.Treasury, ID: row.ID, Script: script, Amount: bitcoin.Amount(row.Amount),
 					Outcome: x.outcome, Acknowledged: x.saved != 0, Paid: x.paid, Row: number,
@@ -177,11 +169,24 @@ func (r *run) auditLedger(ctx context.Context, a *audit.Audit, keep func(ledger.
 		return err
 	}
 	err := r.eachGroup(ctx, func(ctx context.Context, i int, g *group) error {
-		now, err := a.ReadLedger(ctx, g.ledger, audit.Account{Treasury: i, Script: g.script, Since: g.since, ShareUpTo: g.Charter.Policy.ShareUpTo, Keep: keep})
+		deriver := g.Charter.Deriver()
+		now, err := audit.Books(ctx, g.ledger, g.script)
+		if err == nil {
+			err = a.ReadGroup(ctx, g.ledger, g.script, g.since, now, func(number uint32) (audit.Account, bool) {
+				treasury, home := int(number)*len(r.groups)+i, deriver.Script(bitcoin.Place{Treasury: number})
+				return audit.Account{Treasury: treasury, Script: home, ShareUpTo: g.Charter.Policy.ShareUpTo, Keep: keep}, treasury < r.Workload.Treasuries
+			})
+		}
 		if err != nil {
 			return fmt.Errorf("read the ledger's record: %w", err)
 		}
-		if got := int64(now.Minted - g.since.Minted); got != g.minted.Load() {
+		var got int64
+		for number, totals := range now {
+			if int(number)*len(r.groups)+i < r.Workload.Treasuries {
+				got += int64(totals.Minted - g.since[number].Minted)
+			}
+		}
+		if got != g.minted.Load() {
 			r.fail(audit.MoneyMismatch, "%s received %d satoshis from the faucet, but %d were deposited", g.Name, got, g.minted.Load())
 		}
 		return nil
@@ -213,6 +218,11 @@ func (r *run) tally(repeats *bitset.BitSet) error {
 		names[i] = g.Name
 	}
 	t, next := report.NewTally(names, r.marks), r.record.reader()
+	t.Rank(r.rows)
+	add := func(a *answer, wait time.Duration) {
+		t.Add(int(a.treasury)%len(r.groups), a.at, wait)
+		t.AddToClass(int(a.treasury), a.at, wait)
+	}
 	r.report.Outcomes = map[string]uint64{}
 	for row := range r.record.rows {
 		a, err := next()
@@ -222,9 +232,9 @@ func (r *run) tally(repeats *bitset.BitSet) error {
 		r.report.Outcomes[a.outcome.String()]++
 		switch {
 		case a.outcome == audit.Confirmed && !repeats.Test(uint(row)):
-			t.Add(int(a.treasury), a.at, a.done-a.at-r.LedgerDelay)
+			add(&a, a.done-a.at-r.LedgerDelay)
 		case a.outcome == audit.Unknown && (!a.oneTry || a.saved != 0):
-			t.Add(int(a.treasury), a.at, report.Never)
+			add(&a, report.Never)
 		}
 	}
 	t.Fill(&r.report)

@@ -14,7 +14,6 @@ import (
 
 	"quorate/client"
 	"quorate/internal/chain/remote"
-	"quorate/internal/core/ledger"
 	"quorate/internal/identity/directory"
 	"quorate/internal/lab/bench/faults"
 	"quorate/internal/lab/bench/report"
@@ -30,9 +29,11 @@ type run struct {
 	injector  *faults.Injector // nil unless the cluster is the run's own
 	processes func() []usage.Target
 	marks     []report.Mark
+	spread    spread
 
 	start    time.Time
 	record   *record
+	rows     []uint64 // of each treasury, once the answers are read
 	watch    audit.Watch
 	wanted   atomic.Bool    // the prober wants one more request to watch
 	sent     atomic.Uint64  // rows
@@ -44,27 +45,25 @@ type run struct {
 	report report.Report
 }
 
-// group is the run's view of one treasury.
+// group is the run's view of one group.
 type group struct {
 	*directory.Treasury
 	client *client.Client
 	ledger *remote.Client
 	script []byte
-	since  ledger.Totals // at the start
-	minted atomic.Int64  // satoshis deposited since then
+	since  audit.Balances // at the start
+	minted atomic.Int64   // satoshis deposited since then
 
 	mu      sync.Mutex
 	watched []*watched // see probe
 }
 
-// connect opens a client and a ledger connection for each treasury.
+// connect opens a client and a ledger connection for each group.
 func connect(ctx context.Context, o Options, treasuries []*directory.Treasury, key ed25519.PrivateKey) (*run, error) {
 	r := &run{Options: o, processes: func() []usage.Target { return []usage.Target{usage.Self()} }}
 	for _, t := range treasuries {
-		config := client.Config{Charter: t.Charter, Key: key, Unbatched: o.Unbatched}
-		for _, s := range t.Signers {
-			config.URLs = append(config.URLs, s.API)
-		}
+		config := configOf(t, key)
+		config.Unbatched = o.Unbatched
 		c, err := client.New(config)
 		if err != nil {
 			r.close()
@@ -76,6 +75,9 @@ func connect(ctx context.Context, o Options, treasuries []*directory.Treasury, k
 		})
 	}
 	err := r.eachGroup(ctx, func(ctx context.Context, _ int, g *group) error {
+		if o.Workload != nil && o.Workload.Treasuries > len(treasuries) {
+			return r.retry(ctx, g.client.Treasury(client.All).Warm)
+		}
 		return r.retry(ctx, g.client.Warm)
 	})
 	if err != nil {
@@ -83,6 +85,14 @@ func connect(ctx context.Context, o Options, treasuries []*directory.Treasury, k
 		return nil, err
 	}
 	return r, nil
+}
+
+func configOf(t *directory.Treasury, key ed25519.PrivateKey) client.Config {
+	config := client.Config{Charter: t.Charter, Key: key}
+	for _, s := range t.Signers {
+		config.URLs = append(config.URLs, s.API)
+	}
+	return config
 }
 
 func (r *run) close() {
@@ -129,7 +139,7 @@ func (r *run) run(ctx context.Context, start time.Time) (_ *report.Report, err e
 	defer r.record.close()
 	err = r.eachGroup(ctx, func(ctx context.Context, _ int, g *group) error {
 		return r.retry(ctx, func(ctx context.Context) (err error) {
-			g.since, err = g.ledger.Totals(ctx, g.script)
+			g.since, err = audit.Books(ctx, g.ledger, g.script)
 			return err
 		})
 	})

@@ -42,6 +42,7 @@ type Report struct {
 	Whole      Stretch    `json:"whole"`
 	Stretches  []Stretch  `json:"stretches"`
 	Treasuries []Treasury `json:"treasuries"`
+	Classes    []Class    `json:"classes,omitempty"` // not in a merged report
 	Timeline   Timeline   `json:"timeline"`
 
 	Processes []usage.Process `json:"processes"`

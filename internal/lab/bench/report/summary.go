@@ -17,6 +17,9 @@ func (r *Report) Summary() string {
 	if len(r.Stretches) > 0 {
 		out.WriteString(table(r.stretchRows()))
 	}
+	if len(r.Classes) > 1 {
+		out.WriteString(table(r.classRows()))
+	}
 	out.WriteString(table(r.roleRows()))
 	if len(r.Stretches) == 0 {
 		return out.String()

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"slices"
 	"sort"
 	"time"
 
@@ -20,6 +21,8 @@ type Mark struct {
 type Tally struct {
 	marks      []Mark
 	treasuries []treasuryTally
+	ranks      []int
+	classes    []Class
 	seconds    []secondTally
 	confirmed  []uint64 // by stretch
 	lastSend   time.Duration
@@ -147,6 +150,7 @@ func (t *Tally) Fill(r *Report) {
 		r.Stretches = append(r.Stretches, s)
 	}
 	r.Whole.setRate()
+	r.Classes = slices.DeleteFunc(slices.Clone(t.classes), func(c Class) bool { return c.Treasuries <= 0 })
 	r.Offered = ratio(float64(r.Whole.Wait.total), t.lastSend.Seconds())
 	for _, s := range t.seconds {
 		line := &r.Timeline

@@ -23,6 +23,12 @@ type Spec struct {
 	Burst    int           // more withdrawals, all sent at BurstAt
 	BurstAt  time.Duration
 	Seed     uint64
+
+	// Pools, unless nil, replaces Coins with a count for each treasury.
+	Pools []int64
+	// With AllPay, every treasury pays once more within the second from AllPayAt.
+	AllPay   bool
+	AllPayAt time.Duration
 }
 
 // The unevenness of generated load.
@@ -39,6 +45,9 @@ const (
 	depositEvery = 50 * time.Millisecond
 	// typicalFee is what a payment of two inputs costs the treasury.
 	typicalFee = 1000
+	// One of Pools that is smaller begins with a large coin, or it would refuse most withdrawals.
+	smallPool = 1000
+	largeCoin = 100 * 100_000_000
 )
 
 // Each stream has a random source of its own, so that changing one flag
@@ -64,6 +73,8 @@ func Generate(s Spec) (*Workload, error) {
 		return nil, errors.New("burst: want 0 or more")
 	case s.Burst > 0 && (s.BurstAt < 0 || s.BurstAt >= s.Duration):
 		return nil, errors.New("burst-at: want a time within the duration")
+	case s.AllPay && (s.AllPayAt < 0 || s.AllPayAt >= s.Duration):
+		return nil, errors.New("all-pay-at: want a time within the duration")
 	}
 	s.BurstAt = s.BurstAt.Truncate(time.Millisecond)
 	return &Workload{Treasuries: len(s.Rates), Opening: s.opening, Deposits: s.deposits, Withdrawals: s.withdrawals}, nil
@@ -98,12 +109,32 @@ func sum(numbers []float64) (total float64) {
 
 func (s Spec) rate() float64 { return sum(s.Rates) }
 
-func (s Spec) opening(treasury int) iter.Seq2[Coins, error] {
+// Pools divides coins in proportion to weights, after giving each one.
+func Pools(coins int64, weights []float64) []int64 {
+	pools, left := make([]int64, len(weights)), coins
+	for i, share := range Divide(float64(coins-int64(len(weights))), weights) {
+		pools[i] = 1 + int64(share)
+		left -= pools[i]
+	}
+	pools[0] += left
+	return pools
+}
+
+func (s Spec) opening(from, to int) iter.Seq2[Coins, error] {
 	return func(yield func(Coins, error) bool) {
-		amount := amounts.Opening(s.Seed, treasury)
-		for range s.Coins {
-			if !yield(Coins{Treasury: treasury, Amount: int64(amount()), Count: 1}, nil) {
-				return
+		for treasury := from; treasury < to; treasury++ {
+			amount, count := amounts.Opening(s.Seed, treasury), s.Coins
+			if s.Pools != nil {
+				count = s.Pools[treasury]
+			}
+			for i := range count {
+				c := Coins{Treasury: treasury, Amount: int64(amount()), Count: 1}
+				if i == 0 && s.Pools != nil && count < smallPool {
+					c.Amount = min(largeCoin, int64(bitcoin.MaxAmount)/int64(2*len(s.Rates)))
+				}
+				if !yield(c, nil) {
+					return
+				}
 			}
 		}
 	}
@@ -114,6 +145,11 @@ func (s Spec) deposits(yield func(Coins, error) bool) {
 	r := rand.New(rand.NewPCG(s.Seed, depositStream))
 	cost := amounts.Withdrawals.Mean() + typicalFee
 	owed := make([]float64, len(s.Rates))
+	for t, rate := range s.Rates {
+		if t > 0 && rate*depositEvery.Seconds() < 1 { // or all the quiet ones' first deposits would come together
+			owed[t] = -r.Float64() * cost
+		}
+	}
 	for at := depositEvery; at < s.Duration; at += depositEvery {
 		for t, rate := range s.Rates {
 			for owed[t] += rate * depositEvery.Seconds() * cost; owed[t] > 0; {
@@ -131,13 +167,13 @@ func (s Spec) withdrawals(yield func(Withdrawal, error) bool) {
 	g, rate := newRequests(s, yield), s.rate()
 	largestClump := max(2, int(rate*clumpSpan.Seconds()))
 	singles, clumps := rate*(1-clumpShare), rate*clumpShare/(float64(largestClump+1)/2)
-	burst := s.Burst
+	burst, round := s.Burst, s.newRound(g)
 	for now := 0.0; ; {
 		now = min(now+g.ExpFloat64()/(singles+clumps), s.Duration.Seconds())
 		at := time.Duration(now*1000) * time.Millisecond
 		over := now == s.Duration.Seconds()
 		if burst > 0 && (over || at >= s.BurstAt) {
-			if !g.send(s.BurstAt, burst) {
+			if !round(s.BurstAt) || !g.send(s.BurstAt, burst) {
 				return
 			}
 			burst = 0
@@ -146,9 +182,30 @@ func (s Spec) withdrawals(yield func(Withdrawal, error) bool) {
 		if g.Float64()*(singles+clumps) < clumps {
 			count += g.IntN(largestClump)
 		}
-		if over || !g.send(at, count) {
+		if over {
+			round(math.MaxInt64)
+		}
+		if over || !round(at) || !g.send(at, count) {
 			return
 		}
+	}
+}
+
+// newRound returns a function that yields the withdrawals of AllPay that are due by a time.
+func (s Spec) newRound(g *requests) func(time.Duration) bool {
+	next := 0
+	return func(until time.Duration) bool {
+		for ; s.AllPay && next < len(s.Rates); next++ {
+			at := (s.AllPayAt + time.Second*time.Duration(next)/time.Duration(len(s.Rates))).Truncate(time.Millisecond)
+			if at > until {
+				break
+			}
+			w := g.draw(at)
+			if w.Treasury = next; !g.yield(w, nil) {
+				return false
+			}
+		}
+		return true
 	}
 }
 
@@ -176,13 +233,7 @@ func newRequests(s Spec, yield func(Withdrawal, error) bool) *requests {
 // send yields count new withdrawals, and the repeats that follow them.
 func (g *requests) send(at time.Duration, count int) bool {
 	for range count {
-		var id [16]byte
-		g.fill(id[:])
-		treasury, _ := slices.BinarySearch(g.upTo, g.Float64()*g.upTo[len(g.upTo)-1])
-		w := Withdrawal{
-			At: at, Treasury: treasury, ID: hex.EncodeToString(id[:]),
-			Address: g.address(), Amount: amounts.Withdrawals.Draw(g.Rand), Via: ViaClient,
-		}
+		w := g.draw(at)
 		g.recent[g.made%recentRows] = w
 		if g.made++; !g.yield(w, nil) {
 			return false
@@ -198,6 +249,16 @@ func (g *requests) send(at time.Duration, count int) bool {
 		}
 	}
 	return true
+}
+
+func (g *requests) draw(at time.Duration) Withdrawal {
+	var id [16]byte
+	g.fill(id[:])
+	treasury, _ := slices.BinarySearch(g.upTo, g.Float64()*g.upTo[len(g.upTo)-1])
+	return Withdrawal{
+		At: at, Treasury: treasury, ID: hex.EncodeToString(id[:]),
+		Address: g.address(), Amount: amounts.Withdrawals.Draw(g.Rand), Via: ViaClient,
+	}
 }
 
 func (g *requests) address() string {

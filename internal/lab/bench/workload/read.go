@@ -46,10 +46,10 @@ func Open(dir string) (*Workload, error) {
 	w := &Workload{
 		Treasuries:  1,
 		Withdrawals: readTable(filepath.Join(dir, withdrawalsTable.file), withdrawalsTable, parseWithdrawal),
-		Opening: func(treasury int) iter.Seq2[Coins, error] {
+		Opening: func(from, to int) iter.Seq2[Coins, error] {
 			return func(yield func(Coins, error) bool) {
 				coins(func(c Coins, err error) bool {
-					return c.At == 0 && (c.Treasury != treasury && err == nil || yield(c, err))
+					return c.At == 0 && ((c.Treasury < from || c.Treasury >= to) && err == nil || yield(c, err))
 				})
 			}
 		},

@@ -18,17 +18,26 @@ const (
 	Threshold = 5
 )
 
-// MaxTreasuries bounds the treasury numbers, so that a mistyped one cannot
-// start a million groups.
-const MaxTreasuries = 4096
+// MaxTreasuries bounds the treasury numbers.
+const MaxTreasuries = 1_000_000
 
 // Workload is one benchmark's input. A stream ends after its first error.
 type Workload struct {
 	Treasuries  int
-	Opening     func(treasury int) iter.Seq2[Coins, error] // the coins at time zero
+	Opening     func(from, to int) iter.Seq2[Coins, error] // the coins of treasuries from..to-1 at time zero
 	Deposits    iter.Seq2[Coins, error]                    // the later ones
 	Withdrawals iter.Seq2[Withdrawal, error]
 	Faults      []Fault
+}
+
+// AllCoins yields the opening coins, and then the deposits.
+func (w *Workload) AllCoins(yield func(Coins, error) bool) {
+	for c, err := range w.Opening(0, w.Treasuries) {
+		if !yield(c, err) {
+			return
+		}
+	}
+	w.Deposits(yield)
 }
 
 // Coins is Count coins of Amount satoshis. At time zero they exist before the

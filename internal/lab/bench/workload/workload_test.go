@@ -113,7 +113,7 @@ func TestFilesRoundTrip(t *testing.T) {
 		t.Fatal(err)
 	}
 	rows := func(w *Workload) []any {
-		return []any{w.Treasuries, w.Faults, collect(t, w.Opening(0)), collect(t, w.Opening(1)), collect(t, w.Deposits), collect(t, w.Withdrawals)}
+		return []any{w.Treasuries, w.Faults, collect(t, w.Opening(0, 1)), collect(t, w.Opening(1, 2)), collect(t, w.Deposits), collect(t, w.Withdrawals)}
 	}
 	if !reflect.DeepEqual(rows(w), rows(back)) {
 		t.Fatal("the workload changed on its way through the files")

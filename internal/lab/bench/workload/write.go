@@ -18,16 +18,6 @@ func (w *Workload) Write(dir string) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
-	coins := func(yield func(Coins, error) bool) {
-		for treasury := range w.Treasuries {
-			for c, err := range w.Opening(treasury) {
-				if !yield(c, err) {
-					return
-				}
-			}
-		}
-		w.Deposits(yield)
-	}
 	faults := func(yield func(Fault, error) bool) {
 		for _, f := range w.Faults {
 			if !yield(f, nil) {
@@ -36,7 +26,7 @@ func (w *Workload) Write(dir string) error {
 		}
 	}
 	return errors.Join(
-		writeTable(dir, coinsTable, coins),
+		writeTable(dir, coinsTable, w.AllCoins),
 		writeTable(dir, withdrawalsTable, w.Withdrawals),
 		writeTable(dir, faultsTable, faults),
 	)
