@@ -64,7 +64,7 @@ func (g *group) step(t *testing.T, self int) {
 			}
 			signatures = append(signatures, Signatures{signature})
 		}
-		c.Signed(job, signatures)
+		c.Signed(g.now, job, signatures)
 	}
 	for _, p := range out.Send {
 		g.signers[p.Peer].Receive(g.now, self, p.Shares)

@@ -23,7 +23,7 @@ func TestAQuietOwnerPassesAFloodThatFillsTheWindow(t *testing.T) {
 			if signed > leastStock+3*leastJob {
 				t.Fatalf("signer %d signs over %d others first", self, signed)
 			}
-			c.Signed(jobs[0], slices.Repeat([]Signatures{{{1}}}, len(jobs[0].Items)))
+			c.Signed(g.now, jobs[0], slices.Repeat([]Signatures{{{1}}}, len(jobs[0].Items)))
 			out, _ = c.Advance(g.now, flood+1, time.Millisecond)
 			jobs = append(jobs[1:], out.Sign...)
 		}
@@ -59,7 +59,7 @@ func TestThousandsOfQuietTreasuriesAreSignedInFullJobsBesideFloods(t *testing.T)
 			if signed += len(job.Items); job.Items[0].Number >= floods*each {
 				jobs, before = jobs+1, signed
 			}
-			c.Signed(job, slices.Repeat([]Signatures{{{1}}}, len(job.Items)))
+			c.Signed(g.now, job, slices.Repeat([]Signatures{{{1}}}, len(job.Items)))
 		}
 	}
 	if jobs == 0 || jobs > 2*quiet/leastJob || before > 3*quiet {

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// Jobs for a round's time, and at most stockTime, are handed out: the caller's longest turn is about that.
+	// Jobs for a round's time, and at most stockTime, are handed out, and more if the workers have run dry.
 	// The rest wait here, where queues take turns and finished ones are dropped. An input is about 20 µs of work.
 	stockTime             = 20 * time.Millisecond
 	leastStock, mostStock = 2 * leastJob, 2048 // inputs, for each worker
@@ -26,7 +26,9 @@ type workload struct {
 	atWork    int           // their inputs
 	inputTime time.Duration // from one signature to the next while there is work, whatever else takes the cores
 	timedAt   time.Time     // when the work began, or last showed progress
-	untimed   int           // inputs signed since
+	signedAt  time.Time     // when a worker last finished a job
+	dry       time.Duration // how long the workers have lately had nothing to do, while they waited for the caller's turn
+	untimed   int           // inputs signed since timedAt
 	timed     int           // how many inputTime is the mean of
 }
 
@@ -42,10 +44,16 @@ func (c *Cosigner) Backlog(now time.Time) time.Duration {
 	return min(max(c.inputTime*time.Duration(inputs), now.Sub(c.timedAt)), MaxReported)
 }
 
-// clock takes account of the time that the jobs finished since the last call took.
+// clock takes account of the time that the jobs finished since the last call took. A wait for the caller is no
+// part of that. If it were, a long turn would shrink the stock, and the workers would run dry even sooner in the next.
 func (w *workload) clock(now time.Time) {
 	if w.untimed > 0 {
-		took := min(max(now.Sub(w.timedAt), 0), maxInputTime*time.Duration(w.untimed))
+		var dry time.Duration
+		if w.atWork == 0 {
+			dry = max(now.Sub(w.signedAt), 0)
+		}
+		w.dry = max(min(dry, MaxReported), w.dry*3/4)
+		took := min(max(now.Sub(w.timedAt)-dry, 0), maxInputTime*time.Duration(w.untimed))
 		w.timed = min(w.timed, timedInputs) + w.untimed
 		w.inputTime += (took - w.inputTime*time.Duration(w.untimed)) / time.Duration(w.timed)
 	}
@@ -59,7 +67,7 @@ func (c *Cosigner) stock(roundTime time.Duration) int {
 	if c.inputTime == 0 {
 		return leastStock
 	}
-	return min(max(int(min(roundTime, stockTime)/c.inputTime)/c.Workers, leastStock), mostStock)
+	return min(max(int((min(roundTime, stockTime)+c.dry)/c.inputTime)/c.Workers, leastStock), mostStock)
 }
 
 // startSigning gives each queue a job in turn.
@@ -95,14 +103,15 @@ func (q *ownerQueue) takeJob(inputs int) *Job {
 	return job
 }
 
-// Signed takes the signer's own signatures for a job, in the order of its items.
-func (c *Cosigner) Signed(job *Job, signatures []Signatures) {
+// Signed takes the signer's own signatures for a job, in the order of its items, and when the worker finished them.
+func (c *Cosigner) Signed(signedAt time.Time, job *Job, signatures []Signatures) {
 	at := slices.Index(c.jobs, job)
 	if at < 0 {
 		return // another Cosigner's
 	}
 	c.jobs, c.atWork, c.untimed = slices.Delete(c.jobs, at, at+1), c.atWork-job.inputs, c.untimed+job.inputs
 	invariant.Assert(c.atWork >= 0 && len(signatures) == len(job.Items), "a job comes back once, with signatures for each item")
+	c.signedAt = signedAt
 	c.Signatures += uint64(job.inputs)
 	for i, item := range job.Items {
 		if e := c.entries.get(item.Number); e != nil && e.signing {

@@ -20,10 +20,11 @@ type attester struct {
 	statement *receipt.Statement
 	unsent    held[receipt.Statement]
 	statedAt  time.Time
+	owed      []*PeerStatus // by peer: the last that went out while a statement was held
 }
 
 func newAttester(e *env, o *order.Orderer, outcomes *Outcomes, st *storage) *attester {
-	a := &attester{env: e, order: o, outcomes: outcomes, storage: st, horizon: o.Next()}
+	a := &attester{env: e, order: o, outcomes: outcomes, storage: st, horizon: o.Next(), owed: make([]*PeerStatus, e.cfg.Charter.Size())}
 	o.Keep(a.horizon)
 	a.hearAll(&st.stored.Certificate)
 	return a
@@ -59,12 +60,8 @@ func (a *attester) proven() (uint64, bool) {
 func (a *attester) attestation(now time.Time) *receipt.Statement {
 	head := a.outcomes.Head()
 	recent := a.statement != nil && (a.statement.Heads[receipt.Outcomes] == head || now.Sub(a.statedAt) < probeInterval/2)
-	if !recent && a.unsent.signed == nil && a.storage.syncLogs() {
-		a.unsent = held[receipt.Statement]{a.parser.Verifier.Sign(a.self, a.cfg.Identity, receipt.Heads{receipt.Outcomes: head}), a.backing.ask()}
-	}
-	if s := a.unsent.release(a.backing); s != nil {
-		a.statement, a.statedAt = s, now
-		a.outcomes.Hear(s)
+	if !recent && a.unsent.signed == nil && a.err == nil {
+		a.unsent = hold(a.parser.Verifier.Sign(a.self, a.cfg.Identity, receipt.Heads{receipt.Outcomes: head}), a.storage)
 	}
 	return a.statement
 }
@@ -95,6 +92,7 @@ func (a *attester) certified() (c catchup.Certified) {
 // storeCertificate adds the latest certificate to the history. The signer's next block syncs it.
 func (a *attester) storeCertificate() {
 	if c := a.certified(); len(c.Statements) > 0 && a.err == nil {
-		a.storage.adopted = a.OK(c.Store(a.disk.History))
+		a.OK(c.Store(a.disk.History))
+		a.storage.adoptions++
 	}
 }

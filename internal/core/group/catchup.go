@@ -68,7 +68,7 @@ func (c *catchUp) fetchHistory(now time.Time) {
 	} else if t.gapFrom.IsZero() {
 		t.gapFrom = now
 	}
-	t.active = ahead && (t.replayer.Ahead(next+c.recovery.nearGap()) || t.active && c.storage.adopted ||
+	t.active = ahead && (t.replayer.Ahead(next+c.recovery.nearGap()) || t.active && c.storage.adopted() ||
 		c.Reached(now, latest(t.gapFrom, c.gainedAt()).Add(replayAfter)))
 	var asks []catchup.Ask
 	t.fetched, asks = t.replayer.Advance(now, c.outcomes.Head(), t.active)
@@ -116,7 +116,7 @@ func (s *State) replay(now time.Time) {
 		if s.err != nil {
 			return
 		}
-		s.storage.adopted = true
+		s.storage.adoptions++
 		s.counts.Replayed++
 	}
 	s.attester.hearCertified(catchup.Certified{Epoch: history.Records[len(history.Records)-1].Round, Certificate: history.Certificate})

@@ -20,6 +20,6 @@
 //	repairer  mends what the disk has damaged, which the scrubber looks for
 //	backing   has the member wait for its backup, or lapse; claim.go judges a disk that was restored from one
 //
-// The package reads no clock and starts no goroutine. It does call its [store.Disk], and syncs whatever a
-// message rests on before it lets that out.
+// The package reads no clock and starts no goroutine. It reads and writes its [store.Disk], and has the
+// caller run the syncs: durable.go says what waits for those.
 package group

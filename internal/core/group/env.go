@@ -15,6 +15,8 @@ type env struct {
 	peers  order.Set
 	parser *Parser
 	disk   store.Disk
+	facts  *stagedFacts // the disk's
+	lanes  lanes
 	counts Counts
 
 	unlinked   order.Set // who can't be heard directly

@@ -29,6 +29,7 @@ func (p *plot) step() {
 	sent := make([][]Outgoing, len(p.members))
 	for from, m := range p.members {
 		m.Decide(p.now) // as if its next block came due a turn later
+		m.state.storage.awaitWrite()
 		m.state.tidy(p.now)
 		sent[from] = p.turn(from, m).Send
 	}

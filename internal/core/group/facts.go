@@ -30,14 +30,12 @@ func NeededHistory(facts store.Facts) uint64 {
 	return epoch
 }
 
-// relyOn makes the state durable, and then raises the floor to its checkpoint's epoch.
-//
-// A [Sync] may run beside the member. If that takes the floor back for a moment, it is still as high as all that was pruned.
-func relyOn(disk store.Disk, epoch uint64) error {
-	if err := disk.State.Sync(); err != nil {
+// relyOn makes the state durable, and then raises the floor to its checkpoint's epoch. It may run in any goroutine.
+func (e *env) relyOn(epoch uint64) error {
+	if err := e.disk.State.Sync(); err != nil {
 		return err
 	}
-	return disk.Facts.Put(store.Changes{factFloor: binary.AppendUvarint(nil, max(epoch, NeededHistory(disk.Facts)))})
+	return e.facts.raiseFloor(epoch)
 }
 
 // put stores a fact durably, and reports whether it could.

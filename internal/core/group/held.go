@@ -3,27 +3,52 @@ package group
 import (
 	"time"
 
+	"quorate/internal/base/invariant"
 	"quorate/internal/core/order"
 )
 
-// held is something that the member has signed, and may neither send nor count until its backup has met an ask.
+// held is something that the member has signed, and may neither send nor count until both its disk and its backup
+// have all that was in the logs by then.
 type held[T any] struct {
 	signed *T // nil for nothing
+	logs   Ticket
 	ask    uint64
+}
+
+func hold[T any](signed *T, s *storage) held[T] {
+	return held[T]{signed, s.logTicket(), s.backing.ask()}
 }
 
 // release returns what is held, once it may go out.
 func (h *held[T]) release(b *backing) (signed *T) {
-	if b.allows(h.ask) {
+	if h.signed != nil && h.logs.Durable() && b.allows(h.ask) {
 		signed, h.signed = h.signed, nil
 	}
 	return signed
+}
+
+// releaseStatement counts the member's own statement, if it may. The statuses that went out without it go again.
+func (m *Member) releaseStatement(now time.Time) {
+	a := m.state.attester
+	s := a.unsent.release(m.backing)
+	if s == nil {
+		return
+	}
+	a.statement, a.statedAt = s, now
+	a.outcomes.Hear(s)
+	for peer, status := range a.owed {
+		if status != nil {
+			m.prober.tell(now, m.state, peer, status.Ask, status.Question)
+		}
+	}
+	clear(a.owed)
 }
 
 // releaseBlock gives the member's own block to the order and the peers, if it may. Until then the block decides
 // nothing, and no fetch can find it.
 func (s *State) releaseBlock(now time.Time) {
 	if b := s.unsent.release(s.backing); b != nil {
+		invariant.Assert(s.order.Block(b.Ref) == nil, "a block is in no order before it is durable")
 		s.order.Admit(now, b)
 		s.storeAccepted()
 		s.Broadcast(s.peers, b.Bytes)

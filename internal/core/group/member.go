@@ -22,9 +22,8 @@ var ErrDiverged = errors.New("this signer derives another state than the quorum"
 //
 //	m.Decide(now)
 //	if s := m.State(); s != nil {
-//		for s.Due(now, wanted) {
+//		if s.Due(now, wanted) {
 //			s.Propose(now, proposal)
-//			s.Execute(now)
 //		}
 //		s.Recover(now)
 //	}
@@ -44,7 +43,6 @@ type Member struct {
 	scrubber scrubber
 	ending   ending
 	fetches  []rate.Limiter // by peer
-	syncing  bool           // the caller is running a Sync
 }
 
 // Counts says how often a member has caught up in this run, by epochs of history and by copies of a state.
@@ -95,8 +93,11 @@ func (m *Member) dropState() {
 
 // Close syncs the disk, so that the next start has little to redo.
 func (m *Member) Close() error {
+	if m.state != nil {
+		m.state.storage.awaitWrite()
+	}
 	if m.state != nil && m.err == nil {
-		m.OK(m.state.storage.newSync(time.Time{}, m.transfer.historyBytes()).Run())
+		m.OK(m.state.storage.newStateSync(time.Time{}, m.transfer.historyBytes()).Run())
 	}
 	return errors.Join(m.err, m.transfer.server.Close())
 }
@@ -130,30 +131,26 @@ func (m *Member) Receive(now time.Time, from int, message Message) {
 // Unlinked takes the peers whose links are down or silent, whenever that changes.
 func (m *Member) Unlinked(peers order.Set) { m.unlinked = peers & m.peers }
 
-// Synced takes the result of [Sync.Run].
-func (m *Member) Synced(err error) {
-	m.syncing = false
-	m.OK(err)
-}
-
 // Decide applies the epochs that the blocks so far decide, and those that peers have certified. It may replace the state.
 func (m *Member) Decide(now time.Time) {
 	invariant.Assert((m.state == nil) == (m.recovery.stage == Empty), "a signer recovers only with a state")
 	m.Run(now, m.backing.weigh)
 	if m.state != nil {
-		m.Run(now, m.state.releaseBlock, m.state.Execute)
+		m.Run(now, m.state.releaseBlock, m.releaseStatement, m.state.Execute)
 	}
-	m.Run(now, m.weighClaim, m.weighWords, m.catchUp)
+	m.Run(now, m.weighClaim)
+	m.weighWords()
+	m.Run(now, m.catchUp)
 }
 
 // Finish ends a turn. An error is final: the caller closes the member, and sends nothing more.
 func (m *Member) Finish(now time.Time) (Effects, error) {
 	if s := m.state; s != nil {
-		m.Run(now, s.fetcher.fetch, s.tidy, m.beginSync)
+		m.Run(now, s.fetcher.fetch, s.tidy)
 	}
 	m.Run(now, m.probe)
 	m.repair(now) // last, since any step of the turn may meet a bad page
-	m.Run(now, m.backUp)
+	m.Run(now, m.beginSyncs, m.backUp)
 	again, err := m.transfer.server.Expire(now)
 	m.Wake(again)
 	if !m.OK(err) {
@@ -163,10 +160,4 @@ func (m *Member) Finish(now time.Time) (Effects, error) {
 	out.Send = slices.DeleteFunc(out.Send, func(o Outgoing) bool { return m.quarantine.stops(o) || m.backing.stops(o) })
 	m.out = Effects{}
 	return out, nil
-}
-
-func (m *Member) beginSync(now time.Time) {
-	if s := m.state.storage; !m.syncing && s.syncDue(now, m.cfg.Limits.SyncEvery) {
-		m.out.Sync, m.syncing = s.newSync(now, m.transfer.historyBytes()), true
-	}
 }

@@ -132,8 +132,12 @@ func (g *adders) turn(self int, m *Member) Effects {
 		reply, err := task.Run()
 		m.Served(g.now, task, reply, err)
 	}
-	if out.Sync != nil {
-		m.Synced(out.Sync.Run())
+	for _, sync := range out.Sync {
+		m.Synced(g.now, sync, sync.Run())
+	}
+	if len(out.Sync) > 0 { // the disk takes no time
+		more := g.turn(self, m)
+		out.Send, out.Backup = append(out.Send, more.Send...), append(out.Backup, more.Backup...)
 	}
 	return out
 }

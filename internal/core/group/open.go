@@ -73,7 +73,9 @@ func Open(now time.Time, cfg Config, disk store.Disk, app Application, out *Outb
 		return nil, err
 	}
 	size := cfg.Charter.Size()
-	e := &env{Outbox: out, cfg: &cfg, self: self, peers: order.Everyone(size).Without(self), parser: cfg.Parser, disk: disk}
+	facts := &stagedFacts{disk: disk.Facts}
+	disk.Facts = facts
+	e := &env{Outbox: out, facts: facts, cfg: &cfg, self: self, peers: order.Everyone(size).Without(self), parser: cfg.Parser, disk: disk}
 	m := &Member{env: e, app: app, fetches: make([]rate.Limiter, size)}
 	e.backing = newBacking(e, &m.recovery)
 	m.stateless = stateless{recovery: &m.recovery, transfer: &m.transfer, repairer: &m.repairer}
@@ -139,7 +141,7 @@ func (m *Member) openState(now time.Time) (*State, error) {
 		return nil, corrupt("the order's progress", err)
 	}
 	o := order.New(m.parser.Group, m.self, m.cfg.Identity, progress)
-	st, err := openStorage(now, m.Outbox, m.disk, pages, o, m.self)
+	st, err := openStorage(now, m.env, pages, o)
 	if err != nil {
 		return nil, err
 	}
@@ -198,6 +200,7 @@ func (s *State) restoreBlocks(now time.Time) {
 			s.order.Restore(now, b)
 			s.note(b)
 			s.Execute(now)
+			s.storage.awaitWrite()
 			s.stowed.tidy()
 		}
 		return s.err == nil

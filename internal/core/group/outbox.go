@@ -23,7 +23,7 @@ type Outgoing struct {
 type Effects struct {
 	Send   []Outgoing
 	Serve  []*catchup.Task // hand back to [Member.Served]
-	Sync   *Sync           // disk work that would hold up a round; hand its result to [Member.Synced]
+	Sync   []*Sync         // hand back to [Member.Synced]
 	Backup []*backup.Job   // hand back to [Member.BackedUp]
 	Wake   time.Time       // take another turn by then
 }

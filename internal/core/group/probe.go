@@ -89,7 +89,9 @@ func (p *prober) advance(now time.Time, m mode) {
 
 func (s *State) describe(now time.Time, peer int, status *PeerStatus) {
 	status.Integrity, status.Frontier, status.Yours = s.recovery.integrity, s.order.Frontier(), s.order.Latest(peer)
-	status.Statement = s.attester.attestation(now)
+	if status.Statement = s.attester.attestation(now); s.attester.unsent.signed != nil {
+		s.attester.owed[peer] = status
+	}
 	if epoch, ok := s.attester.proven(); ok {
 		status.Offers = epoch + 1
 	}

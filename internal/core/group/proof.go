@@ -77,11 +77,11 @@ func storedProof(disk store.Reader) (*catchup.StateProof, error) {
 }
 
 // repeatProof brings the superblock up to the proof of the disk's state, as at a start or after a copy.
-func repeatProof(disk store.Disk, proof catchup.StateProof) error {
-	if err := relyOn(disk, proof.Epoch); err != nil {
+func (e *env) repeatProof(proof catchup.StateProof) error {
+	if err := e.relyOn(proof.Epoch); err != nil {
 		return err
 	}
-	return disk.Facts.Put(store.Changes{factProofs: withProof(disk.Facts, proof)})
+	return e.disk.Facts.Put(store.Changes{factProofs: withProof(e.disk.Facts, proof)})
 }
 
 // restoreProof replaces a lost proof by its repetition, and returns that, or nil if there is none of the disk's state.
@@ -125,6 +125,9 @@ func (c *certifier) receive(peer int, reply catchup.Reply) {
 
 // store writes any checkpoint for which a certificate has come, with the signer's own mark.
 func (c *certifier) store(p *Parser, st *storage, mark uint64) {
+	if st.writing != nil {
+		return
+	}
 	for _, body := range c.replies {
 		if body == nil || st.err != nil {
 			continue

@@ -34,7 +34,7 @@ func TestAStateThatWentBackBelowTheFloorIsAGap(t *testing.T) {
 	disk := memstore.New()
 	must(t, found(disk.Disk))
 	opened(t, disk.Disk)
-	must(t, relyOn(disk.Disk, 40), disk.Facts.Put(store.Changes{store.Suspect: {}}))
+	must(t, (&stagedFacts{disk: disk.Facts}).raiseFloor(40), disk.Facts.Put(store.Changes{store.Suspect: {}}))
 	if m := opened(t, disk.Disk); m.State() == nil || m.Integrity() != NotIntact || m.recovery.gaps == nil || m.recovery.gaps.Key != 41 {
 		t.Errorf("its integrity is %d, and its gaps are %v", m.Integrity(), m.recovery.gaps)
 	}
@@ -45,7 +45,7 @@ func TestTheSuperblockKeepsEachProofThatACrashCouldNeed(t *testing.T) {
 	for epoch := range uint64(1000) {
 		must(t, disk.Facts.Put(store.Changes{factProofs: withProof(disk.Facts, catchup.StateProof{Epoch: epoch})}))
 		if epoch == 5 {
-			must(t, relyOn(disk.Disk, 3))
+			must(t, (&stagedFacts{disk: disk.Facts}).raiseFloor(3))
 		}
 		kept := repeatedProofs(disk.Facts)
 		if kept[0].Epoch != epoch || epoch == 9 && len(kept) != 7 || len(disk.Facts.Get(factProofs)) > maxProofBytes+2 {

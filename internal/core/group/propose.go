@@ -20,14 +20,19 @@ type Proposal struct {
 // them while the member is [Settling], and while its [Rounds] are active.
 func (s *State) Due(now time.Time, wanted bool) bool {
 	wanted = wanted && s.recovery.stage >= Settling
-	if s.standing.want(now, wanted); !wanted || s.err != nil || s.unsent.signed != nil {
+	if s.standing.want(now, wanted); !wanted || s.err != nil {
+		return false
+	}
+	// A block that is made during a sync would leave no sooner. And that sync could store its round in the log's
+	// mark without the block: after damage the member would then wait for a block that nobody has.
+	if s.unsent.signed != nil || s.lanes.logs.running != nil {
 		return false
 	}
 	due, ok := s.order.Due(now)
 	return ok && s.Reached(now, due)
 }
 
-// Propose signs and stores the block that is due, and sends it once any backup has it. It reports false if the member has failed.
+// Propose signs and stores the block that is due, which goes out once it is durable. It reports false if the member has failed.
 func (s *State) Propose(now time.Time, p Proposal) (order.Ref, bool) {
 	if s.err != nil {
 		return order.Ref{}, false
@@ -39,10 +44,6 @@ func (s *State) Propose(now time.Time, p Proposal) (order.Ref, bool) {
 	s.storeAccepted()
 	s.storeBlock(b)
 	// A block stands for its whole history being on this disk.
-	if !s.storage.syncLogs() {
-		return b.Ref, false
-	}
-	s.made, s.unsent = b.Ref, held[order.Block]{b, s.backing.ask()}
-	s.releaseBlock(now)
-	return b.Ref, true
+	s.made, s.unsent = b.Ref, hold(b, s.storage)
+	return b.Ref, s.err == nil
 }

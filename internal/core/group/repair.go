@@ -237,7 +237,7 @@ func (m *Member) resume(now time.Time) {
 	whole := m.prepareState()
 	if whole { // before the load, which damage may stop
 		if proof, err := storedProof(m.disk.State); m.OK(err) && proof != nil {
-			m.OK(repeatProof(m.disk, *proof))
+			m.OK(m.repeatProof(*proof))
 		}
 	}
 	p.refresh()
@@ -253,7 +253,7 @@ func (m *Member) resume(now time.Time) {
 			p.suspendedAt = time.Time{}
 		}
 		if m.err == nil && m.disk.Facts.Get(factProofs) == nil { // a state that was just founded has no stored proof
-			m.OK(repeatProof(m.disk, m.state.storage.stored.StateProof))
+			m.OK(m.repeatProof(m.state.storage.stored.StateProof))
 		}
 	}
 }

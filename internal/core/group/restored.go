@@ -33,13 +33,16 @@ type Copies struct {
 	Hearing  *Hearing // nil unless the member's own copy came from a backup which may be current
 }
 
-// witnesses returns with how many intact peers the signer must be level. A lone member's copy needs its operator.
+// witnesses returns with how many intact peers the signer must be level.
 func (rc *recovery) witnesses() int {
 	if rc.copied && !rc.excused {
-		return max(rc.charter.Quorum()-1, 1)
+		return rc.originalsNeeded()
 	}
 	return rc.charter.Quorum() - 1
 }
+
+// originalsNeeded is the number of witnesses for a copy. A lone member's copy needs its operator.
+func (rc *recovery) originalsNeeded() int { return max(rc.charter.Quorum()-1, 1) }
 
 // Copies surveys the latest statuses.
 func (m *Member) Copies() Copies { return m.recovery.survey(m.env) }
@@ -48,7 +51,7 @@ func (m *Member) Copies() Copies { return m.recovery.survey(m.env) }
 func (s *Standing) Copies() Copies { return s.recovery.survey(s.transfer.env) }
 
 func (rc *recovery) survey(e *env) (c Copies) {
-	heard, originals, needed := 0, 0, max(rc.charter.Quorum()-1, 1)
+	heard, originals, needed := 0, 0, rc.originalsNeeded()
 	for member, s := range rc.peerStatuses {
 		if member == e.self {
 			s = PeerStatus{Integrity: rc.integrity, Copied: rc.copied, Vouches: rc.vouches}
@@ -78,8 +81,9 @@ func (m *Member) Vouch(now time.Time) {
 
 // weighWords excuses the copies on a quorum's word. It forgets all words once they have served, so that none
 // counts for a later restore.
-func (m *Member) weighWords(time.Time) {
+func (m *Member) weighWords() {
 	switch rc, c := &m.recovery, m.Copies(); {
+	case m.err != nil:
 	case c.Members == 0 && rc.stage == Sound:
 		rc.copying = copying{}
 	case !rc.excused && c.Members != 0 && c.Vouched.Len() >= rc.charter.Quorum():

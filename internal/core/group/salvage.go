@@ -80,7 +80,7 @@ func (e *env) floorFromProgress() error {
 	if err != nil || stored == nil || damaged[id] != checkpoint.Unharmed || e.disk.Facts.Get(factFloor) != nil {
 		return err
 	}
-	return relyOn(e.disk, e.parser.Group.ReadProgress(codec.NewReader(stored)).Next-1)
+	return e.relyOn(e.parser.Group.ReadProgress(codec.NewReader(stored)).Next - 1)
 }
 
 // boundSetback treats a state that has gone back below the floor as a gap, since the logs may no longer lead on from it.

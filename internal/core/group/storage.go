@@ -27,19 +27,20 @@ const (
 // to this signer and the others, it can give a peer a state that the peer can check. Only damage takes
 // the certificate away, until commit has another.
 type storage struct {
-	*Outbox
-	disk    store.Disk
+	*env
 	states  *checkpoint.Store
 	pending []stop // only in memory, oldest first
 	stored  stop   // on the disk
+	writing *write // nil unless some of pending wait for the superblock
 
 	epochs, bytes int // ordered since the last checkpoint
 
 	synced   uint64 // the epoch of the last checkpoint that a Sync began with
 	syncedAt time.Time
-	adopted  bool   // since history was synced it has got epochs or a certificate, which the log of blocks lacks
 	spared   uint64 // the last checkpoint up to which history was left unwritten
 	gap      bool   // history may have a gap before a checkpoint that is not durable yet
+
+	adoptions, syncedAdoptions uint64 // how often history has got epochs or a certificate, which the log of blocks lacks
 
 	appendedAt time.Time // when the log of blocks last grew, unless it has been synced since
 	appended   bool      // it has since that was last noted
@@ -66,9 +67,9 @@ func (s *stop) certified() bool { return len(s.Statements) > 0 }
 // alone reports whether the checkpoint is in no chain: see firstChained.
 func (s *stop) alone() bool { return s.Order == [32]byte{} }
 
-func openStorage(now time.Time, o *Outbox, disk store.Disk, states *checkpoint.Store, at *order.Orderer, self int) (*storage, error) {
+func openStorage(now time.Time, e *env, states *checkpoint.Store, at *order.Orderer) (*storage, error) {
 	proof := &catchup.StateProof{Epoch: at.Next() - 1, Step: catchup.Step{State: states.Summary()}}
-	_, stored, err := checkpoint.ReadStatus(disk.State)
+	_, stored, err := checkpoint.ReadStatus(e.disk.State)
 	if err == nil && len(stored) > 0 {
 		proof, err = catchup.DecodeStateProof(stored)
 		if err == nil && (proof.Epoch != at.Next()-1 || proof.State != states.Summary()) {
@@ -77,8 +78,8 @@ func openStorage(now time.Time, o *Outbox, disk store.Disk, states *checkpoint.S
 		err = corrupt("the state's certificate", err)
 	}
 	return &storage{
-		Outbox: o, disk: disk, states: states, stored: stop{*proof, at.Oldest(), now},
-		syncedAt: now, turn: time.Duration(self) * turnLength, flushed: proof.Epoch, flushedAt: now, gap: true,
+		env: e, states: states, stored: stop{*proof, at.Oldest(), now},
+		syncedAt: now, turn: time.Duration(e.self) * turnLength, flushed: proof.Epoch, flushedAt: now, gap: true,
 	}, err
 }
 
@@ -130,7 +131,12 @@ func (s *storage) oldestPending() uint64 {
 // commit writes the checkpoints that have a certificate by now, with the signer's own mark. The
 // latest waits for the signer's turn, so that a quorum is never writing at once.
 func (s *storage) commit(now time.Time, chain *Outcomes, mark uint64) {
-	s.spareHistory(s.absences.needed(chain))
+	if s.writing != nil && s.writing.facts.Durable() {
+		s.finishWrite()
+	}
+	if s.spareHistory(s.absences.needed(chain)); s.writing != nil {
+		return
+	}
 	n := 0
 	for n < len(s.pending) && (s.pending[n].alone() || s.pending[n].Epoch <= chain.Vouched()) {
 		if n == len(s.pending)-1 && !s.pending[n].alone() && !s.Reached(now, s.pending[n].madeAt.Add(s.turn)) {
@@ -150,7 +156,15 @@ func (s *storage) commit(now time.Time, chain *Outcomes, mark uint64) {
 	s.write(n, last, mark)
 }
 
-// write stores the oldest n pending checkpoints, of which last is the last. With none, it stores last's certificate.
+// write is the oldest n pending checkpoints on their way to the disk.
+type write struct {
+	n     int
+	last  stop
+	proof []byte
+	facts Ticket
+}
+
+// write begins to store the oldest n pending checkpoints, of which last is the last. With none, it stores last's certificate.
 func (s *storage) write(n int, last stop, mark uint64) {
 	var proof []byte
 	if last.certified() {
@@ -159,12 +173,24 @@ func (s *storage) write(n int, last stop, mark uint64) {
 	} else if n == 0 {
 		return
 	}
-	if !s.OK(s.disk.Facts.Put(store.Changes{factMark: binary.AppendUvarint(nil, mark), factProofs: withProof(s.disk.Facts, last.StateProof)})) {
-		return
-	}
+	facts := store.Changes{factMark: binary.AppendUvarint(nil, mark), factProofs: withProof(s.disk.Facts, last.StateProof)}
+	s.writing = &write{n, last, proof, s.stage(facts)}
+}
+
+// finishWrite needs the write's facts to be durable. The pages may reach the disk at any moment from now on, and
+// damage to their proof would make them worthless if the superblock had no second one.
+func (s *storage) finishWrite() {
+	w := s.writing
 	s.batch.Reset()
-	s.OK(s.states.Commit(n, proof, &s.batch))
-	s.stored, s.pending = last, slices.Delete(s.pending, 0, n)
+	s.OK(s.states.Commit(w.n, w.proof, &s.batch))
+	s.stored, s.pending, s.writing = w.last, slices.Delete(s.pending, 0, w.n), nil
+}
+
+// awaitWrite finishes any write in place, where no turn follows soon.
+func (s *storage) awaitWrite() {
+	if s.writing != nil && s.err == nil && s.OK(s.facts.sync()) {
+		s.finishWrite()
+	}
 }
 
 // uncertified returns the checkpoint at an epoch if it lacks a certificate, and how many pending ones lead to it.
@@ -185,23 +211,53 @@ func (s *storage) addRecord(r *catchup.Record) {
 // has attested them: each then has them on its own disk. So history grows only while a member lags or is
 // briefly away. One whose disk goes back in time copies the state instead.
 func (s *storage) spareHistory(attested uint64, gone bool) {
-	if s.spared < s.stored.Epoch && s.stored.Epoch <= attested && !s.adopted {
+	if s.spared < s.stored.Epoch && s.stored.Epoch <= attested && !s.adopted() {
 		s.disk.History.Forget(s.stored.Epoch + 1)
 		s.spared, s.gap, s.deserted = s.stored.Epoch, true, gone
 	}
 }
 
-// syncLogs makes every epoch that the signer has planned, and every block that it holds, durable.
-func (s *storage) syncLogs() bool {
-	// A restart reaches adopted epochs only if history runs unbroken from its state up to them.
-	if s.adopted && s.gap && s.err == nil {
-		s.gap = !s.OK(relyOn(s.disk, s.stored.Epoch))
-	}
-	if s.adopted && s.err == nil {
-		s.adopted = !s.OK(s.disk.History.Sync())
-	}
+// adopted reports whether history holds something that is not durable, and that the log of blocks lacks.
+func (s *storage) adopted() bool { return s.adoptions > s.syncedAdoptions }
+
+// logTicket stands for every epoch that the signer has planned, and every block that it has stored.
+func (s *storage) logTicket() Ticket {
 	s.appendedAt, s.appended = time.Time{}, false
-	return s.err == nil && s.OK(s.disk.Blocks.Sync())
+	return s.lanes.logs.ticket()
+}
+
+// newLogSync returns the work that makes those durable.
+func (s *storage) newLogSync() *Sync {
+	e, epoch, spared, adoptions, history := s.env, s.stored.Epoch, s.spared, s.adoptions, s.adopted()
+	// A restart reaches adopted epochs only if history runs unbroken from its state up to them.
+	state := history && s.gap
+	run := func() (err error) {
+		if state {
+			err = e.relyOn(epoch)
+		}
+		if history && err == nil {
+			err = e.disk.History.Sync()
+		}
+		if err != nil {
+			return err
+		}
+		return e.disk.Blocks.Sync()
+	}
+	return &Sync{Of: OfLogs, run: run, then: func() {
+		s.syncedAdoptions = max(s.syncedAdoptions, adoptions)
+		if state && s.spared == spared {
+			s.gap = false
+		}
+	}}
+}
+
+// syncLogs does that work in place.
+func (s *storage) syncLogs() bool {
+	s.appendedAt, s.appended = time.Time{}, false
+	if sync := s.newLogSync(); s.err == nil && s.OK(sync.Run()) {
+		sync.then()
+	}
+	return s.err == nil
 }
 
 func (s *storage) addBlock(b *order.Block) bool {
@@ -216,41 +272,33 @@ func (s *storage) syncAtRest(now time.Time, round time.Duration) {
 		s.appendedAt, s.appended = now, false
 	}
 	if !s.appendedAt.IsZero() && s.Reached(now, s.appendedAt.Add(max(restAfter, 4*round))) {
-		s.syncLogs()
+		s.logTicket()
 	}
-}
-
-// Sync makes the stored checkpoint durable, and only then drops what led to it.
-type Sync struct {
-	disk          store.Disk
-	epoch, oldest uint64
-	historyBytes  int64
-	spared        bool // no member needs the history up to epoch
 }
 
 func (s *storage) syncDue(now time.Time, every time.Duration) bool {
 	return s.stored.Epoch != s.synced && s.Reached(now, s.syncedAt.Add(every))
 }
 
-func (s *storage) newSync(now time.Time, historyBytes int64) *Sync {
-	s.synced, s.syncedAt = s.stored.Epoch, now
-	if s.deserted && s.spared == s.stored.Epoch { // the part before the gap would only delay its copy
+// newStateSync returns the work that makes the stored checkpoint durable, and only then drops what led to it.
+func (s *storage) newStateSync(now time.Time, historyBytes int64) *Sync {
+	e, epoch, oldest := s.env, s.stored.Epoch, s.stored.oldest
+	spared := s.spared == epoch // no member needs the history up to it
+	s.synced, s.syncedAt = epoch, now
+	if s.deserted && spared { // the part before the gap would only delay its copy
 		historyBytes = 0
 	}
-	return &Sync{s.disk, s.stored.Epoch, s.stored.oldest, historyBytes, s.spared == s.stored.Epoch}
-}
-
-// Run does the disk work. It may run in any goroutine.
-func (s *Sync) Run() error {
-	// History goes first, so that a power loss seldom leaves a gap in it. A gap costs only time: a
-	// peer that needs those epochs gets them elsewhere, or copies the state.
-	if !s.spared {
-		if err := s.disk.History.Sync(); err != nil {
+	return &Sync{Of: OfState, run: func() error {
+		// History goes first, so that a power loss seldom leaves a gap in it. A gap costs only time: a
+		// peer that needs those epochs gets them elsewhere, or copies the state.
+		if !spared {
+			if err := e.disk.History.Sync(); err != nil {
+				return err
+			}
+		}
+		if err := e.relyOn(epoch); err != nil {
 			return err
 		}
-	}
-	if err := relyOn(s.disk, s.epoch); err != nil {
-		return err
-	}
-	return errors.Join(s.disk.Blocks.Prune(s.oldest, 0), s.disk.History.Prune(s.epoch+1, s.historyBytes))
+		return errors.Join(e.disk.Blocks.Prune(oldest, 0), e.disk.History.Prune(epoch+1, historyBytes))
+	}}
 }

@@ -24,35 +24,52 @@ const (
 // goes to the disk, for the check of the ledger after a restart.
 type Notice receipt.Statement
 
-// notify attests the payments that the signer has read since its last block, if the next can report them.
-func (pr *proposer) notify(now time.Time) {
+// heldNotice is a [Notice] that is neither sent nor counted until its point is durable.
+type heldNotice struct {
+	signed *receipt.Statement // nil for none
+	point  group.Ticket
+}
+
+// notify releases the last notice if it may, and then makes the next if one is due.
+func (r *running) notify(now time.Time) {
+	if s := r.notice.signed; s != nil {
+		if !r.notice.point.Durable() {
+			return
+		}
+		r.confirmations.chain.Hear(s)
+		r.broadcast(Notice(*s))
+	}
+	r.notice.signed = r.proposer.signNotice(now)
+}
+
+// signNotice attests the payments that the signer has read since its last block, if the next can report them.
+func (pr *proposer) signNotice(now time.Time) *receipt.Statement {
 	if pr.meter.backlog >= noticeFrom { // then messages are slow for want of CPU, and more would only take it
-		return
+		return nil
 	}
 	if !pr.follower.Status().Vetted { // the point on the disk must not be replaced before the ledger has shown it
-		return
+		return nil
 	}
 	if pr.standing.Bound() { // a notice would have to wait for the backup, as the next block does
-		return
+		return nil
 	}
 	transit, mark := pr.order.TransitTime(), pr.marks.own()
 	if transit < noticeFrom || pr.standing.Stage() < group.Sound || pr.follower.Status().Events > follow.BlockEvents || !pr.follower.HasReports() ||
 		!pr.confirmations.owesProofs(mark) || !pr.Reached(now, pr.confirmations.noticedAt.Add(transit/noticesInRound)) {
-		return
+		return nil
 	}
 	// Signers that are all near the ledger are near each other. Then a quorum is slow because one of them is short of CPU.
 	if pr.roster.Reach(pr.cfg.Charter.Quorum()) < 2*noticeFrom {
-		return
+		return nil
 	}
 	position, ok := pr.follower.Notice()
 	if !ok {
-		return
+		return nil
 	}
 	s := pr.verifier.Sign(pr.self, pr.cfg.Identity, receipt.Heads{receipt.Confirmations: pr.confirmations.chain.At(position).Head})
 	pr.marks.raise(pr.self, s.Heads[receipt.Confirmations].Height)
-	pr.confirmations.chain.Hear(s)
 	pr.confirmations.noticedAt = now
-	pr.broadcast(Notice(*s))
+	return s
 }
 
 // maxNoticedSpans keeps the fact small, since it is written several times a round.
@@ -67,7 +84,12 @@ type notes struct {
 // factNoticed holds the ledger's point at the last [Notice], and the templates that it attested.
 const factNoticed store.Fact = "replica/noticed"
 
-func (n notes) storeNoticed(p follow.Noticed) bool {
+func (r *running) stageNoticed(p follow.Noticed) bool {
+	r.notice.point = r.state.Stage(noticedFact(p))
+	return r.Err() == nil
+}
+
+func noticedFact(p follow.Noticed) store.Changes {
 	stored := append(binary.BigEndian.AppendUint64(nil, p.Position), p.Hash[:]...)
 	for i, s := range p.Paid[:min(len(p.Paid), maxNoticedSpans)] {
 		if i == maxNoticedSpans-1 { // it covers the rest, and so the point gives way no sooner
@@ -75,7 +97,7 @@ func (n notes) storeNoticed(p follow.Noticed) bool {
 		}
 		stored = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(stored, s.From), s.To)
 	}
-	return n.Err() == nil && n.OK(n.facts.Put(store.Changes{factNoticed: stored}))
+	return store.Changes{factNoticed: stored}
 }
 
 func (n notes) readNoticed() (p follow.Noticed) {

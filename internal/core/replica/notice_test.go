@@ -16,9 +16,7 @@ func TestAStoredNoticeStaysSmallAndKeepsAllItsPayments(t *testing.T) {
 	for n := range uint64(40) {
 		p.Paid = treasury.AddToSpans(p.Paid, 3*n)
 		e := notes{new(outbox), memstore.New().Facts}
-		if !e.storeNoticed(p) {
-			t.Fatal("it is not stored")
-		}
+		must(t, e.facts.Put(noticedFact(p)))
 		if stored := e.facts.Get(factNoticed); len(stored) > 255 {
 			t.Fatalf("%d spans take %d bytes", len(p.Paid), len(stored))
 		}

@@ -93,5 +93,5 @@ func (r *readiness) unavailable(now time.Time) *request.Error {
 
 // ready reports whether the signer takes clients' calls, and is level with its group.
 func (r *readiness) ready(now time.Time) bool {
-	return r.unavailable(now) == nil && !r.monitor.lag.trailing && !r.cutOff(now)
+	return r.unavailable(now) == nil && !r.monitor.lag.trailing && !r.cutOff(now) && !r.standing.SyncTimes(now).Hung()
 }

@@ -49,10 +49,10 @@ func (r *Replica) Receive(now time.Time, from int, m Message) {
 // Connected is [group.Member.Connected].
 func (r *Replica) Connected(now time.Time, peer int) { r.member.Connected(now, peer) }
 
-// Signed takes the signer's signatures for each item of a job.
-func (r *Replica) Signed(job *cosign.Job, signatures []cosign.Signatures) {
+// Signed takes the signer's signatures for each item of a job, and when the worker finished them.
+func (r *Replica) Signed(at time.Time, job *cosign.Job, signatures []cosign.Signatures) {
 	if r.running != nil {
-		r.running.cosigner.Signed(job, signatures)
+		r.running.cosigner.Signed(at, job, signatures)
 	}
 }
 
@@ -71,7 +71,7 @@ func (r *Replica) Checked(now time.Time, job *cosign.Job, bad []order.Set) {
 }
 
 // Synced is [group.Member.Synced].
-func (r *Replica) Synced(err error) { r.member.Synced(err) }
+func (r *Replica) Synced(now time.Time, s *group.Sync, err error) { r.member.Synced(now, s, err) }
 
 // Served is [group.Member.Served].
 func (r *Replica) Served(now time.Time, t *catchup.Task, reply catchup.Reply, err error) {
@@ -95,7 +95,7 @@ func (r *Replica) Advance(now time.Time) (Effects, error) {
 	r.member.Decide(now)
 	invariant.Assert((r.running == nil) == (r.member.State() == nil), "a signer runs exactly while its member has a state")
 	if s := r.running; s != nil {
-		r.Run(now, s.follow, s.answerer.lookAgain, s.makeRounds, s.proposer.notify, s.state.Recover)
+		r.Run(now, s.follow, s.answerer.lookAgain, s.makeRound, s.notify, s.state.Recover)
 		r.Run(now, s.release, s.storeHalt, s.cosign, s.confirmations.trim, s.calls.expire)
 	}
 	r.Run(now, r.checkHealth)

@@ -42,6 +42,9 @@ func recovered(t *testing.T, g *chartertest.Group) *Replica {
 		for from, r := range signers {
 			out, err := r.Advance(now)
 			must(t, err)
+			for _, sync := range out.Sync {
+				r.Synced(now, sync, sync.Run())
+			}
 			for _, sent := range out.Send {
 				m, err := r.parser.Decode(sent.Data)
 				must(t, err)

@@ -21,6 +21,7 @@ type Report struct {
 	Absent, Twins            order.Set // who is not keeping up; who signed two blocks in one round
 	Queued, Unsigned         int
 	Waits                    Waits
+	Syncs                    group.SyncTimes
 	Counts
 	cosign.Stats
 }
@@ -46,13 +47,15 @@ func (r *running) report(now time.Time, report *Report) {
 	for signer := range report.Latest {
 		report.Latest[signer] = r.order.Latest(signer)
 	}
-	report.Twins = r.readiness.twinned()
+	report.Twins, report.Syncs = r.readiness.twinned(), r.standing.SyncTimes(now)
 }
 
 func (d *diagnosis) phase(now time.Time) (phase, detail string) {
 	switch s := d.standing; {
 	case d.readiness.halted(now) != "":
 		return "halted", d.readiness.halted(now)
+	case s.SyncTimes(now).Hung():
+		return string(Unresponsive), s.SyncTimes(now).Warning()
 	case s.Copies().Restored && !d.readiness.ready(now):
 		return string(Restored), ExplainRestored(d.cfg.Charter, s.Copies()) + explainHearing(d.cfg.Charter, s.Copies().Hearing)
 	case s.Copying() != "" && d.readiness.unavailable(now) != nil:

@@ -39,6 +39,7 @@ type running struct {
 	index     *readIndex
 	waiters   *waiters
 	marks     *marks
+	notice    heldNotice
 
 	meter     *meter
 	traffic   *traffic
@@ -93,7 +94,7 @@ func (r *running) assemblePayments(v *receipt.Verifier) {
 	r.confirmations = newConfirmations(r.outbox, v, r.treasury, r.keys)
 	r.follower = follow.New(follow.Config{
 		MaxEntries: r.cfg.Limits.FeedEntries, Plan: r.treasury, Signing: r.cosigner, Turn: r.outbox,
-		Attest: r.confirmations.read, EndStream: func() { r.out.EndStream = true }, Store: r.notes.storeNoticed, Noticed: r.notes.readNoticed(),
+		Attest: r.confirmations.read, EndStream: func() { r.out.EndStream = true }, Store: r.stageNoticed, Noticed: r.notes.readNoticed(),
 	})
 	if spend, ok := r.state.Halted(); ok {
 		r.follower.HaltOn(spend)
@@ -156,12 +157,7 @@ func (r *running) receive(now time.Time, from int, m Message) {
 	}
 }
 
-// makeRounds proposes each block that is due, and plans what it decides.
-func (r *running) makeRounds(now time.Time) {
-	for r.Err() == nil && r.propose(now) {
-		r.state.Execute(now)
-	}
-}
+func (r *running) makeRound(now time.Time) { r.propose(now) }
 
 func (r *running) cosign(now time.Time) {
 	r.cosigner.SetCutOff(r.order.CutOff())

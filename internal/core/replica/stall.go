@@ -32,7 +32,7 @@ const (
 	NoFunds       Cause = "no-funds"
 	NoRoom        Cause = "no-room"
 	Unbacked      Cause = "unbacked"     // the signer may be paying all the same
-	Unresponsive  Cause = "unresponsive" // only the replica's caller can tell
+	Unresponsive  Cause = "unresponsive" // its disk hangs, or its caller does
 )
 
 // Causes lists them all.
@@ -117,7 +117,7 @@ func (r *Replica) stateless() (phase, detail string) {
 
 // stallOfPhase is for a signer that is not ready.
 func stallOfPhase(phase, detail string) []Stall {
-	if cause := Cause(phase); cause == Halted || cause == Restored || cause == NoQuorum {
+	if cause := Cause(phase); cause == Halted || cause == Restored || cause == NoQuorum || cause == Unresponsive {
 		return []Stall{{cause, detail}}
 	}
 	return []Stall{{Recovering, detail}}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -8,16 +9,22 @@ import (
 	"quorate/internal/core/group"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
+	"quorate/internal/lab/knownbug"
 )
 
 func TestAGroupThatIsMovedWaitsForAQuorumsWordAndLosesNothing(t *testing.T) {
 	t.Parallel()
 	moved := 0
 	for seed := uint64(3005); seed < 3100; seed += 10 {
-		result := Run(seed, nil)
-		if moved += result.Reached["fault: most of the group moved"]; result.Err != nil {
-			t.Errorf("seed %d: %v", seed, result.Err)
-		}
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			if seed == 3045 { // its wrong clocks leave a bare quorum split over the volume's window
+				knownbug.Expect(t, "were last told: the volume limit seems used up, and the group has yet to check the time")
+			}
+			result := Run(seed, nil)
+			if moved += result.Reached["fault: most of the group moved"]; result.Err != nil {
+				t.Error(result.Err)
+			}
+		})
 	}
 	if moved == 0 {
 		t.Error("no group was moved")

@@ -59,7 +59,7 @@ func TestTheCertificateThatExcusedAParentSurvivesARestart(t *testing.T) {
 	c.play(100 * time.Millisecond)
 	var heads receipt.Heads
 	c.setScript(func(from *node, _ int, m replica.Message) replica.Message {
-		if s, ok := m.(group.PeerStatus); ok && from.member == 0 {
+		if s, ok := m.(group.PeerStatus); ok && from.member == 0 && s.Statement != nil {
 			heads = s.Statement.Heads
 		}
 		return m

@@ -45,6 +45,7 @@ type node struct {
 	feedLag       time.Duration // what the ledger's feed takes to reach it, on top of the usual
 	feedStuck     bool          // its streams show no entry
 	full          bool          // its disk has no room for new requests
+	syncing       syncing
 	keptDown      bool
 	starts        int
 
@@ -77,6 +78,7 @@ type process struct {
 	twins        map[place]int      // see watchedBlocks
 	serving      order.Set          // the peers for which it is reading its disk
 	queued       [maxNodes][2]int   // by sender and lane: bytes on their way to it
+	stated       uint64             // the last epoch whose statement was checked against the disk
 	signingUntil time.Duration      // when it will have done the signing jobs that it has
 }
 
@@ -110,10 +112,7 @@ func (n *node) start() {
 	disk.History, disk.Blocks = watchedHistory{disk.History, n}, watchedBlocks{disk.Blocks, p}
 	p.handle(func(now time.Time) {
 		var err error
-		p.replica, err = replica.Open(now, replica.Config{
-			Charter: w.group.Charter, Identity: w.group.Keys[n.member].Identity, Incarnation: p.life,
-			Workers: 1, Limits: w.limits, Backup: n.backupConfig(), Log: slog.New(slog.DiscardHandler),
-		}, disk)
+		p.replica, err = replica.Open(now, p.config(), disk)
 		if err != nil {
 			p.stopped(err)
 			return
@@ -126,6 +125,14 @@ func (n *node) start() {
 	})
 	for _, peer := range w.nodes {
 		w.connect(n, peer)
+	}
+}
+
+func (p *process) config() replica.Config {
+	w, n := p.w, p.node
+	return replica.Config{
+		Charter: w.group.Charter, Identity: w.group.Keys[n.member].Identity, Incarnation: p.life,
+		Workers: 1, Limits: w.limits, Backup: n.backupConfig(), Log: slog.New(slog.DiscardHandler),
 	}
 }
 
@@ -238,6 +245,7 @@ func (p *process) advance(now time.Time) {
 	}
 	if p.liar == nil {
 		p.checkTurn(out)
+		p.checkDurable(out)
 		p.checkState()
 	}
 	if t := p.replica.Treasury(); t != nil && !p.diverged && p.liar == nil {
@@ -246,6 +254,7 @@ func (p *process) advance(now time.Time) {
 	}
 	p.sendAll(out.Send)
 	p.work(out)
+	synced := p.sync(out.Sync)
 	if p.liar == nil {
 		p.announce(now)
 	}
@@ -255,6 +264,10 @@ func (p *process) advance(now time.Time) {
 	}
 	p.w.ledger.follow(p)
 	p.w.ledger.refill(p)
+	if synced {
+		p.advance(now)
+		return
+	}
 
 	if at := p.w.now + out.Wake.Sub(now); !out.Wake.IsZero() && (p.wake <= p.w.now || at < p.wake) {
 		p.wake = at
@@ -324,7 +337,7 @@ func (p *process) work(out replica.Effects) {
 			}
 		}
 		p.signingUntil = max(p.signingUntil, w.now) + time.Duration(len(job.Items))*w.signTime
-		p.after(p.signingUntil-w.now+w.upTo(2*time.Millisecond), func(time.Time) { r.Signed(job, signatures) })
+		p.after(p.signingUntil-w.now+w.upTo(2*time.Millisecond), func(now time.Time) { r.Signed(now, job, signatures) })
 	}
 	for _, job := range out.Submit {
 		w.ledger.submit(p, job)
@@ -335,9 +348,6 @@ func (p *process) work(out replica.Effects) {
 			_, bad[i] = verify(item)
 		}
 		p.after(w.upTo(2*time.Millisecond), func(now time.Time) { r.Checked(now, job, bad) })
-	}
-	if out.Sync != nil {
-		p.after(w.upTo(20*time.Millisecond), func(time.Time) { r.Synced(out.Sync.Run()) })
 	}
 	for _, job := range out.Backup {
 		p.backUp(job)

@@ -112,9 +112,13 @@ func (s *oldSigner) take(blocks ...*order.Block) {
 		must(err)
 		s.Receive(s.n.clock(), b.Author, m)
 	}
-	out, err := s.Advance(s.n.clock())
-	if must(err); out.Sync != nil {
-		s.Synced(out.Sync.Run())
+	for again := true; again; {
+		out, err := s.Advance(s.n.clock())
+		must(err)
+		for _, sync := range out.Sync {
+			s.Synced(s.n.clock(), sync, sync.Run())
+		}
+		again = len(out.Sync) > 0
 	}
 }
 

@@ -34,6 +34,9 @@ func (w *world) storm(epochs int) {
 	if w.hasOwnNodes() {
 		menu, w.ledger.terms.MayLag = append(menu, nodeFaults...), true
 	}
+	if w.hasSlowDisks() {
+		menu = append(menu, syncFaults...)
+	}
 	if w.backed() {
 		menu = append(menu, pick(w, vaultFaults...))
 	}

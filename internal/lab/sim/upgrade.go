@@ -142,8 +142,8 @@ func (c *cutter) advance(now time.Time) {
 	for _, m := range out.Send {
 		c.send(m)
 	}
-	if out.Sync != nil {
-		c.after(w.upTo(20*time.Millisecond), func(time.Time) { s.Synced(out.Sync.Run()) })
+	for _, sync := range out.Sync {
+		c.after(c.syncTime(sync), func(now time.Time) { s.Synced(now, sync, sync.Run()) })
 	}
 	for _, task := range out.Serve {
 		c.after(w.upTo(serveTime), func(now time.Time) {

@@ -76,10 +76,9 @@ func (s *Signer) Advance(now time.Time) (group.Effects, error) {
 	s.Decide(now)
 	s.tellDoubt()
 	if state := s.State(); state != nil {
-		for state.Due(now, s.wantsRound()) {
+		if state.Due(now, s.wantsRound()) {
 			c := &Content{Incarnation: s.incarnation}
 			state.Propose(now, group.Proposal{Payload: c.Append(nil), Content: c})
-			state.Execute(now)
 		}
 		if state.Recover(now); !s.draft && s.Plan() == nil {
 			s.Endorse()

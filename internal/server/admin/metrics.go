@@ -44,6 +44,8 @@ var (
 	signingAlarm     = gauge("signing_alarm", "Whether a check of the signer's own signatures has failed.")
 	widened          = counter("signing_timeouts", "Times that signing was widened to more signers.")
 
+	syncTime   = gauge("disk_sync_seconds", "How long a round has lately waited for the disk, or waits now if that is longer.")
+	diskSlow   = gauge("disk_slow", "Whether the disk is slow, or hangs.")
 	damaged    = gauge("damaged_segments", "Segments of the state that are damaged on the disk, and wait for a peer's copy.")
 	mended     = counter("repaired_segments", "Damaged segments that are whole again.")
 	scrubbed   = counter("scrubbed_bytes", "Bytes of the state that the scrub has checked.")
@@ -133,6 +135,8 @@ func collectSigner(s status, emit func(metric, float64, ...string)) {
 	emit(vectorSignatures, float64(s.VectorSignatures))
 	emit(signingAlarm, truth(s.SigningAlarm != ""))
 	emit(widened, float64(s.Widened))
+	emit(syncTime, max(s.Syncs.Usual, s.Syncs.Present).Seconds())
+	emit(diskSlow, truth(s.Syncs.Warning() != ""))
 	emit(damaged, float64(s.Disk.Damaged))
 	emit(mended, float64(s.Disk.Mended))
 	emit(scrubbed, float64(s.Disk.Scrubbed))

@@ -36,7 +36,7 @@ func (d *diary) notePhase(now time.Time, phase, detail string) {
 	switch replica.Cause(phase) {
 	case replica.Halted, replica.Restored:
 		d.log.Error(phase, "detail", detail)
-	case replica.NoQuorum:
+	case replica.NoQuorum, replica.Unresponsive:
 		d.log.Warn(phase, "detail", detail)
 	default:
 		d.log.Info(phase, "detail", detail)

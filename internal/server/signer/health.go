@@ -2,6 +2,7 @@ package signer
 
 import (
 	"context"
+	"strings"
 	"time"
 
 	"quorate/internal/core/group"
@@ -26,7 +27,8 @@ type Health struct {
 	VectorSignatures uint64 // inputs signed by it in this run
 	SigningAlarm     string // why a check of its own signatures failed, if one ever has
 
-	DiskWarning string // it is running out of room, or has none
+	DiskWarning string // it is slow, or running out of room
+	Syncs       group.SyncTimes
 
 	Round, Epoch uint64
 	Peers        []PeerHealth      // all members, itself included, in the charter's order
@@ -112,7 +114,7 @@ func (l *loop) describe(now time.Time) Health {
 			"order": r.Waits.Order, "vote": r.Waits.Vote, "sign": r.Waits.Sign, "confirm": r.Waits.Confirm,
 		},
 	}
-	h.DiskWarning = l.cfg.Room.Reading().Warning()
+	h.Syncs, h.DiskWarning = r.Syncs, strings.Trim(l.cfg.Room.Reading().Warning()+"; "+r.Syncs.Warning(), "; ")
 	h.VectorSigning, h.VectorSignatures = l.wallet.Vector(), l.wallet.VectorSignatures()
 	if cause := l.cfg.SigningAlarm.Cause(); cause != nil {
 		h.SigningAlarm = cause.Error()

@@ -40,10 +40,10 @@ func (l *loop) startJobs(out replica.Effects) {
 	for _, task := range out.Serve {
 		l.inTurn(l.pools.serving, func() { l.serve(task) })
 	}
-	if out.Sync != nil {
+	for _, sync := range out.Sync {
 		l.work.Go(func() {
-			err := out.Sync.Run()
-			l.postBack(func(time.Time) { l.replica.Synced(err) })
+			err := sync.Run()
+			l.postBack(func(now time.Time) { l.replica.Synced(now, sync, err) })
 		})
 	}
 	for _, job := range out.Backup {
@@ -80,7 +80,8 @@ func (l *loop) sign(job *cosign.Job) {
 		n := len(item.Template.Inputs)
 		signatures[i], rest = rest[:n:n], rest[n:]
 	}
-	l.postBack(func(time.Time) { l.replica.Signed(job, signatures) })
+	at := time.Now()
+	l.postBack(func(time.Time) { l.replica.Signed(at, job, signatures) })
 }
 
 func (l *loop) check(job *cosign.Job) {

@@ -119,10 +119,10 @@ func (u *upgrade) startJobs(ctx context.Context, work *sync.WaitGroup, out group
 			handBack(func(now time.Time) { u.cut.Served(now, task, reply, err) })
 		})
 	}
-	if out.Sync != nil {
+	for _, sync := range out.Sync {
 		work.Go(func() {
-			err := out.Sync.Run()
-			handBack(func(time.Time) { u.cut.Synced(err) })
+			err := sync.Run()
+			handBack(func(now time.Time) { u.cut.Synced(now, sync, err) })
 		})
 	}
 }
