@@ -2,7 +2,11 @@ package main
 
 import (
 	"cmp"
+	"context"
+	"fmt"
+	"os"
 	"path/filepath"
+	"slices"
 
 	"quorate/internal/chain"
 	"quorate/internal/chain/btc/rpc"
@@ -16,6 +20,9 @@ import (
 type ledgerNodes struct {
 	own    ledger.Node
 	others map[string]ledger.Node // by script
+
+	listed  []*directory.Treasury // own's first
+	bitcoin rpc.Endpoint
 }
 
 // bitcoinNode returns the caller's own node, if the charter needs one.
@@ -49,19 +56,41 @@ func ledgersOf(all *directory.Directory, own *directory.Treasury, node rpc.Endpo
 		others = append(others, &directory.Treasury{Charter: c, Ledger: own.Ledger})
 	}
 	first, err := chain.ForCommand(own, node)
-	nodes := ledgerNodes{first, map[string]ledger.Node{}}
+	nodes := ledgerNodes{first, map[string]ledger.Node{}, []*directory.Treasury{own}, node}
 	for _, t := range append(others, all.Treasuries...) {
 		if err == nil && t != own && t.Charter.OnBitcoin() == own.Charter.OnBitcoin() {
 			nodes.others[string(t.Charter.Wallet().Script())], err = chain.ForCommand(t, node)
+			nodes.listed = append(nodes.listed, t)
 		}
 	}
 	return nodes, err // none has connected yet
 }
 
-// of returns the node of a script. For one that the directory lacks, that is the treasury's own.
-func (n ledgerNodes) of(script []byte) ledger.Node { return cmp.Or(n.others[string(script)], n.own) }
+// search has the node of a stopped group find that group's addresses. It does nothing if the directory lacks the group.
+func (n *ledgerNodes) search(ctx context.Context, address string, known chain.Known) error {
+	i := slices.IndexFunc(n.listed, func(t *directory.Treasury) bool { return t.Charter.Address() == address })
+	if i < 0 {
+		return nil
+	}
+	node, last, err := chain.Search(ctx, n.listed[i], n.bitcoin, known)
+	if err != nil {
+		return err
+	} else if last > 0 {
+		fmt.Fprintf(os.Stderr, "Searched the deposit addresses of %s up to index %d. Coins beyond that are not seen.\n", address, last)
+	}
+	if script := string(n.listed[i].Charter.Wallet().Script()); i == 0 {
+		n.own, node = node, n.own
+	} else {
+		n.others[script], node = node, n.others[script]
+	}
+	node.Close()
+	return nil
+}
 
-func (n ledgerNodes) close() {
+// of returns the node of a script. For one that the directory lacks, that is the treasury's own.
+func (n *ledgerNodes) of(script []byte) ledger.Node { return cmp.Or(n.others[string(script)], n.own) }
+
+func (n *ledgerNodes) close() {
 	n.own.Close()
 	for _, node := range n.others {
 		node.Close()

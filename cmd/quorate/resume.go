@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/client"
+	"quorate/internal/chain"
 	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/review"
@@ -28,7 +29,7 @@ func withUnpaidFinal(cmd *cobra.Command) *cobra.Command {
 
 // checkInherited keeps a new successor from paying, and from passing its handover on, while that may lack a payment.
 func checkInherited(ctx context.Context, cmd *cobra.Command, s session, command string) error {
-	if final, _ := cmd.Flags().GetBool(unpaidFinalFlag); final || !s.Charter().IsSuccessor() {
+	if final, _ := cmd.Flags().GetBool(unpaidFinalFlag); final || !s.Charter().IsSuccessor() || s.Number() != 0 { // only treasury 0 inherits
 		return nil
 	}
 	s, err := s.forEveryone(ctx)
@@ -40,9 +41,21 @@ func checkInherited(ctx context.Context, cmd *cobra.Command, s session, command 
 		return err
 	}
 	defer nodes.close()
-	err = readingRequests(ctx, s, func(ctx context.Context, progress func(int64)) error {
-		return succession.CheckInherited(ctx, s, func(script []byte) ledger.History { return nodes.of(script) }, progress)
+	begun := false
+	err = readingRequests(ctx, s, func(ctx context.Context, progress func(int64)) (err error) {
+		begun, err = succession.HasPaid(ctx, s, progress)
+		return err
 	})
+	if begun {
+		return nil
+	} else if c := s.Charter(); err == nil { // its first policy is the predecessor's last
+		err = nodes.search(ctx, c.Predecessor.Address, chain.Known{Addresses: c.Policy.Addresses})
+	}
+	if err == nil {
+		err = readingRequests(ctx, s, func(ctx context.Context, progress func(int64)) error {
+			return succession.CheckInherited(ctx, s, func(script []byte) ledger.History { return nodes.of(script) }, progress)
+		})
+	}
 	if err != nil {
 		return fmt.Errorf("an id of the old group could be paid twice: %w\nIf that group was closed by a vote, and not salvaged, "+
 			"or if 'quorate succession check' has exited with 0, run 'quorate %s --%s'", err, command, unpaidFinalFlag)

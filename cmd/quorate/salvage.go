@@ -12,6 +12,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store/memstore"
+	"quorate/internal/chain"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -98,6 +99,7 @@ type stoppedSigner struct {
 	// withoutData lets an operator who has no folder take part. It is off because its check then vouches for no
 	// id that the ledger has not paid. Turn it on only if the folder is lost. See journal/salvage.md.
 	withoutData bool
+	known       chain.Known
 }
 
 func (f *stoppedSigner) bind(cmd *cobra.Command) {
@@ -106,6 +108,8 @@ func (f *stoppedSigner) bind(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.treasury, "treasury", "", "`name` of the group, if the signer serves several")
 	cmd.Flags().BoolVar(&f.withoutData, withoutDataFlag, false, "read no data folder, since it is lost")
 	cmd.Flags().StringVar(&f.passphraseFile, "passphrase-file", "", "use this `file` instead of the configuration's passphrase_file")
+	cmd.Flags().Uint32Var(&f.known.Addresses, "addresses", 0, "on Bitcoin: the `count` of deposit addresses in the group's last policy, if the data folder may have missed that")
+	cmd.Flags().BoolVar(&f.known.OneTreasury, "one-treasury", false, "on Bitcoin: no further treasury was ever created, though someone has paid the address that it would have")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 }
 
@@ -124,7 +128,8 @@ func (f *stoppedSigner) unlock(c *config.Config, seat config.Seat) (*keys.Signer
 	return c.Unlock(seat, lock)
 }
 
-func readFolder(c *config.Config, seat config.Seat, secrets *keys.Signer, read func(treasury.Remains) error) error {
+// readFolder also notes how many addresses the folder knew of.
+func (f *stoppedSigner) readFolder(c *config.Config, seat config.Seat, secrets *keys.Signer, read func(treasury.Remains) error) error {
 	folder, err := host.Folder(c, seat)
 	if err != nil {
 		return err
@@ -132,7 +137,13 @@ func readFolder(c *config.Config, seat config.Seat, secrets *keys.Signer, read f
 	if _, err := os.Stat(folder); errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("%w; check that path, or if the folder is lost and its signer is stopped, give --%s", err, withoutDataFlag)
 	}
-	return signer.ReadRemains(folder, seat.Charter, secrets, read)
+	return signer.ReadRemains(folder, seat.Charter, secrets, func(disk treasury.Remains) error {
+		if n := disk.Treasuries(); n > 1 {
+			return fmt.Errorf("%w: the data folder has %d", succession.ErrSeveral, n)
+		}
+		f.known.Addresses = max(f.known.Addresses, disk.Policy().Addresses)
+		return read(disk)
+	})
 }
 
 // remainsFlags are those of the commands that write and check a salvaged handover.
@@ -148,7 +159,9 @@ type remainsWork func(path string, disk treasury.Remains, paid *salvage.Payments
 func withRemains(cmd *cobra.Command, work remainsWork) *cobra.Command {
 	var f remainsFlags
 	cmd.Args = cobra.ExactArgs(1)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error { return f.run(cmd.Context(), args[0], work) }
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		return adviseOnSeveral(f.run(cmd.Context(), args[0], work))
+	}
 	f.bind(cmd)
 	cmd.Flags().StringSliceVar(&f.foreign, "foreign", nil, "`addresses` whose payments were for no request: a thief's, or the successor's")
 	cmd.Flags().StringSliceVar(&f.requesters, newRequesterFlag, nil, "`names` of requesters that were first listed after the data folder's last epoch")
@@ -176,18 +189,9 @@ func (f *remainsFlags) run(ctx context.Context, path string, work remainsWork) e
 		for _, name := range f.requesters {
 			disk.AddRequester(name)
 		}
-		nodes, err := ledgersOf(c.Directory, seat.Treasury, seat.Bitcoin)
+		paid, err := f.readPayments(ctx, c, seat, disk)
 		if err != nil {
-			return err
-		}
-		defer nodes.close()
-		show, finish := newProgress("transactions read", -1)
-		paid, err := salvage.ReadPayments(ctx, nodes.own, seat.Charter, f.foreign, show)
-		if err == nil {
-			err = paid.ReadLate(ctx, func(script []byte) ledger.History { return nodes.of(script) }, disk)
-		}
-		if finish(); err != nil {
-			return err
+			return listObstacles(err, seat.Charter.Network)
 		}
 		paid.Trusted = f.ledgerLost
 		fmt.Fprintf(stdout, "recorded  %d requests\n", disk.Requests())
@@ -206,6 +210,24 @@ func (f *remainsFlags) run(ctx context.Context, path string, work remainsWork) e
 	})
 }
 
+func (f *remainsFlags) readPayments(ctx context.Context, c *config.Config, seat config.Seat, disk treasury.Remains) (*salvage.Payments, error) {
+	nodes, err := ledgersOf(c.Directory, seat.Treasury, seat.Bitcoin)
+	if err != nil {
+		return nil, err
+	}
+	defer nodes.close()
+	if err := nodes.search(ctx, seat.Charter.Address(), f.known); err != nil {
+		return nil, err
+	}
+	show, finish := newProgress("transactions read", -1)
+	defer finish()
+	paid, err := salvage.ReadPayments(ctx, nodes.own, seat.Charter, f.foreign, show)
+	if err != nil {
+		return nil, err
+	}
+	return paid, paid.ReadLate(ctx, func(script []byte) ledger.History { return nodes.of(script) }, disk)
+}
+
 func (f *remainsFlags) readRemains(c *config.Config, seat config.Seat, read func(treasury.Remains) error) error {
 	switch {
 	case f.withoutData && seat.Charter.IsSuccessor():
@@ -217,7 +239,7 @@ func (f *remainsFlags) readRemains(c *config.Config, seat config.Seat, read func
 	if err != nil {
 		return err
 	}
-	return readFolder(c, seat, secrets, read)
+	return f.readFolder(c, seat, secrets, read)
 }
 
 // listObstacles prints the payments that an error is about, and adds what to do.
@@ -227,6 +249,9 @@ func listObstacles(err error, network bitcoin.Network) error {
 			fmt.Fprintln(stdout, "left out ", describePayment(network, p))
 		}
 		return fmt.Errorf("%w; salvage again, or name an address that no request paid, such as the successor's, with --foreign", err)
+	}
+	if errors.Is(err, salvage.ErrUnknownAddress) {
+		return fmt.Errorf("%w; if the policy had more addresses, give --addresses, and if a wallet made it, name its payees with --foreign. Otherwise %w", err, succession.ErrSeveral)
 	}
 	if errors.Is(err, salvage.ErrOtherHistory) {
 		return fmt.Errorf("%w; check the directory's ledger and that node's data, and give --ledger-lost-history only if the rest is gone for good", err)

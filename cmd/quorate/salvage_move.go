@@ -14,6 +14,7 @@ import (
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
+	"quorate/internal/identity/keys"
 	"quorate/internal/ops/succession/salvage"
 	"quorate/internal/server/config"
 	"quorate/internal/server/host"
@@ -36,7 +37,9 @@ The first operator's call writes MOVE_FILE, with up to 10,000 of the largest coi
 each call adds a signature, and the one that reaches the threshold gives the transactions to the ledger.
 Compare the successor's fingerprint with its operators first. The old signer must be stopped.`,
 		Args: cobra.ExactArgs(2),
-		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd.Context(), args[0], args[1]) },
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return adviseOnSeveral(f.run(cmd.Context(), args[0], args[1]))
+		},
 	}
 	f.bind(cmd)
 	cmd.Flags().Int64Var(&f.rate, "fee-rate", 0, "`satoshis` a vbyte; every operator gives the same")
@@ -58,6 +61,10 @@ func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
 	if err != nil {
 		return err
 	}
+	secrets, err := f.checkStopped(c, seat)
+	if err != nil {
+		return err
+	}
 	nodes, err := ledgersOf(c.Directory, seat.Treasury, seat.Bitcoin, successor)
 	if err != nil {
 		return err
@@ -66,7 +73,12 @@ func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
 	if err := host.CheckAddress(ctx, nodes.of(successor.Wallet().Script()), successor); err != nil {
 		return err
 	}
-	coins := nodes.own.Watch(seat.Charter.Wallet().Script())
+	f.known.Addresses = max(f.known.Addresses, successor.Policy.Addresses)
+	if err := nodes.search(ctx, seat.Charter.Address(), f.known); err != nil {
+		return err
+	}
+	script := seat.Charter.Wallet().Script()
+	coins := salvage.Unspent(nodes.own, script)
 	if err := readOrChoose(ctx, move, path, coins); err != nil {
 		return err
 	}
@@ -77,13 +89,14 @@ func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
 		_, err := fmt.Fprintln(stdout, "Dry run: nothing was signed.")
 		return err
 	}
-	if err := f.sign(ctx, c, seat, move, coins); err != nil {
+	member, _ := secrets.Place(seat.Charter)
+	if err := move.Sign(ctx, coins, member, secrets.Wallet); err != nil {
 		return err
 	}
-	return passOn(ctx, move, path, coins, seat.Charter.Threshold)
+	return passOn(ctx, move, path, nodes.own.Watch(script), seat.Charter.Threshold)
 }
 
-func readOrChoose(ctx context.Context, move *salvage.Move, path string, coins ledger.Ledger) error {
+func readOrChoose(ctx context.Context, move *salvage.Move, path string, coins salvage.Coins) error {
 	file, err := infile.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return move.Choose(ctx, coins)
@@ -96,17 +109,13 @@ func readOrChoose(ctx context.Context, move *salvage.Move, path string, coins le
 	return nil
 }
 
-// sign opens the data folder only to be sure that the signer is stopped. The move would halt a live group.
-func (f *moveFlags) sign(ctx context.Context, c *config.Config, seat config.Seat, move *salvage.Move, coins ledger.Ledger) error {
+// checkStopped returns the signer's keys, once its data folder has shown that it is stopped. The move would halt a live group.
+func (f *moveFlags) checkStopped(c *config.Config, seat config.Seat) (*keys.Signer, error) {
 	secrets, err := f.unlock(c, seat)
 	if err == nil && !f.withoutData {
-		err = readFolder(c, seat, secrets, func(treasury.Remains) error { return nil })
+		err = f.readFolder(c, seat, secrets, func(treasury.Remains) error { return nil })
 	}
-	if err != nil {
-		return err
-	}
-	member, _ := secrets.Place(seat.Charter)
-	return move.Sign(ctx, coins, member, secrets.Wallet)
+	return secrets, err
 }
 
 // passOn saves the move for the next operator, and gives it to the ledger if it is complete.

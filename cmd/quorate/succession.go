@@ -25,9 +25,16 @@ func init() {
 What was admitted is still paid, and known ids are still answered. A new id gets the answer
 "closed", which records nothing. Requests that are being held for a removed key are never paid.`,
 			Args: cobra.NoArgs,
-		}), chooseAction(charter.Close)),
+		}), chooseClose),
 		exportCommand(), sweepCommand(), salvageCommand(), moveFundsCommand(), checkSalvageCommand(), unassignedCommand(), assignCommand())
 	root.AddCommand(cmd)
+}
+
+func chooseClose(s session, now review.Rules, args []string) (charter.Change, error) {
+	if err := checkOneTreasury(root.Context(), s); err != nil {
+		return charter.Change{}, err
+	}
+	return chooseAction(charter.Close)(s, now, args)
 }
 
 func exportCommand() *cobra.Command {
@@ -40,6 +47,9 @@ Every operator gets the same file. Give it to 'charter create' and 'init' with -
 	}
 	return withSession(cmd, asOperator, func(ctx context.Context, s session, args []string) error {
 		s, err := s.forEveryone(ctx)
+		if err == nil {
+			err = checkOneTreasury(ctx, s)
+		}
 		if err != nil {
 			return err
 		}
@@ -94,6 +104,9 @@ operators, and see that their signers run, before you vote.`,
 			return charter.Change{}, fmt.Errorf("the funds already go to %s, and that can't be changed", now.Successor)
 		}
 		if s, err = s.forEveryone(cmd.Context()); err != nil {
+			return charter.Change{}, err
+		}
+		if err := checkOneTreasury(cmd.Context(), s); err != nil {
 			return charter.Change{}, err
 		}
 		err = readingRequests(cmd.Context(), s, func(ctx context.Context, progress func(int64)) error {

@@ -1,12 +1,17 @@
 package bitcoin
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 
+	"github.com/btcsuite/btcd/wire/v2"
+
 	"quorate/client"
+	"quorate/internal/identity/charter"
 	"quorate/internal/lab/regtest"
 )
 
@@ -29,24 +34,79 @@ func TestASuccessorTakesTheFundsAndPaysNoIDAgain(t *testing.T) {
 	w.must(w.miner.CheckPaidOnce(w.ctx, w.reach("a", client.Confirmed)))
 }
 
-func TestADeadGroupIsSalvagedFromTheChain(t *testing.T) {
-	w := start(t)
-	w.submit("a")
+// kill ends all the signers, and writes a requester's empty records.
+func (w *world) kill() {
 	for _, signer := range w.Signers {
 		w.must(signer.Kill())
 	}
 	w.mine(depth)
-	old, file := w.Group, filepath.Join(w.Dir, "handover")
 	w.must(os.WriteFile(filepath.Join(w.Dir, "sent.csv"), []byte("id,address,amount\n"), 0o600))
-	w.run("succession", "salvage", "--config", w.File(0, "signer.toml"), "--requests", "exchange=sent.csv", file)
-	successor := w.found(regtest.Options{Name: "successor", Nodes: w.Nodes, Handover: file})
+}
+
+// salvaging returns the arguments of a salvage.
+func (w *world) salvaging(flags ...string) []string {
+	return append([]string{"succession", "salvage", "--config", w.File(0, "signer.toml"), "--requests", "exchange=sent.csv", "handover"}, flags...)
+}
+
+func (w *world) moveTo(successor *regtest.Group, flags ...string) {
 	for operator := 4; operator >= 0; operator-- { // the last gives the move to the miner
-		w.run("succession", "move", "--config", w.File(operator, "signer.toml"), "--fee-rate", "2", filepath.Join(successor.Dir, "charter.toml"), "move")
+		move := []string{"succession", "move", "--config", w.File(operator, "signer.toml"), "--fee-rate", "1", filepath.Join(successor.Dir, "charter.toml"), "move"}
+		w.run(append(move, flags...)...)
 	}
 	w.mine(depth)
+}
+
+func TestADeadGroupIsSalvagedFromTheChain(t *testing.T) {
+	w := start(t)
+	w.submit("a")
+	w.kill()
+	w.deposit(wire.NewTxOut(coin, w.Script(0, 50)))
+	old := w.Group
+	w.run(w.salvaging()...)
+	successor := w.found(regtest.Options{Name: "successor", Nodes: w.Nodes, Handover: filepath.Join(w.Dir, "handover")})
+	w.moveTo(successor)
+	if out := w.run("succession", "check", "--config", w.File(1, "signer.toml"), "--foreign", successor.Charter.Address(), "handover"); !strings.Contains(out, "unspent   0 ") {
+		t.Error(out)
+	}
 	w.Group = successor
 	w.must(w.List(old))
 	w.vote("resume", "--treasury", "successor")
 	w.pay("b")
 	w.must(w.miner.CheckPaidOnce(w.ctx, w.reach("a", client.Confirmed)))
+}
+
+// The charter knows of 100 addresses and one treasury, and no folder says more.
+func TestASalvageWithoutDataFindsWhatLaterVotesAdded(t *testing.T) {
+	w := start(t)
+	w.watch(0, 70_000)
+	w.deposit(wire.NewTxOut(coin, w.Script(0, 9000)), wire.NewTxOut(coin, w.Script(0, 17_000)), wire.NewTxOut(coin, w.Script(0, 60_000)))
+	w.kill()
+	finds := func(coins int64, flags ...string) {
+		if out := w.run(w.salvaging(append(flags, "--without-data")...)...); !strings.Contains(out, fmt.Sprint("unspent   ", coins*coin, " ")) {
+			t.Errorf("with %v, it should find %d coins:\n%s", flags, coins, out)
+		}
+	}
+	finds(12)
+	finds(13, "--addresses", "70000")
+	w.deposit(wire.NewTxOut(coin, w.Script(1, 0)))
+	w.refuses("treasury 1 has had coins", w.salvaging("--without-data")...)
+	finds(13, "--addresses", "70000", "--one-treasury")
+}
+
+func TestNoHandoverLeavesOutASecondTreasury(t *testing.T) {
+	w := start(t)
+	policy := w.Charter.Policy
+	policy.Addresses = 500
+	w.deposit(wire.NewTxOut(coin, w.Script(1, 500)))
+	w.enact(charter.Change{Action: charter.Create, Treasury: charter.Group, Creates: charter.NewCreation(1, []*charter.Policy{&policy})})
+	second := *w.Group
+	second.Client, w.Group = w.Client.Treasury(1), &second
+	w.must(w.AwaitBalance(w.ctx, coin))
+	w.pay("a")
+	w.refuses("treasury retire", "succession", "close", "--key", w.File(0, "signer.key"))
+	w.refuses("treasury retire", "succession", "export", "handover", "--key", w.File(0, "signer.key"))
+	w.kill()
+	w.refuses("the data folder has 2", w.salvaging()...)
+	w.refuses("treasury 1 has had coins", w.salvaging("--without-data")...)
+	w.refuses("an address that was not searched", w.salvaging("--without-data", "--one-treasury")...)
 }

@@ -46,6 +46,8 @@ type Transaction struct {
 	Fee      bitcoin.Amount
 	Treasury uint32 // whose coin the first input is
 	Mixed    bool   // another input is another treasury's, as in no template
+	// Unwatched says that an input lay at an address of the group's keys that the node was not told of. It counts as treasury 0's.
+	Unwatched bool
 	// Raw is the wire format, for [bitcoin.ParseTx]. It has a witness only if the node keeps them.
 	Raw []byte
 }

@@ -33,6 +33,9 @@ func (r Remains) Charter() *charter.Charter { return r.t.charter }
 // Policy returns the last one that the signer knew of. The group may have changed it since.
 func (r Remains) Policy() *charter.Policy { return r.t.first().rules.Policy() }
 
+// Treasuries returns how many the signer knew of. Everything else here is about treasury 0.
+func (r Remains) Treasuries() uint32 { return r.t.Treasuries() }
+
 // Requests returns how many requests are recorded. They are numbered from 1.
 func (r Remains) Requests() uint64 { return r.t.group().records.count }
 

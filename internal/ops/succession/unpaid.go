@@ -22,9 +22,9 @@ const nearTheEnd = 1024
 // still pay an id that it left unpaid. Requesters send old ids again, and unpaid ones under new ids, so this must hold
 // before the successor first pays. Once it has, the check passes. nodeOf returns the node that has an address.
 func CheckInherited(ctx context.Context, g Group, nodeOf func(script []byte) ledger.History, progress func(read int64)) error {
-	c, read, begun := g.Charter(), 0, false
+	c, read := g.Charter(), 0
 	step := func(more int) { read += more; progress(int64(read)) }
-	err := eachRequest(ctx, g, request.Confirmed, c.Predecessor.Requests, math.MaxUint64, step, func(*request.Record) bool { begun = true; return false })
+	begun, err := HasPaid(ctx, g, progress)
 	if err != nil || begun {
 		return err
 	}
@@ -42,6 +42,9 @@ func CheckInherited(ctx context.Context, g Group, nodeOf func(script []byte) led
 	}
 	old := predecessor{nodeOf(script), script, c.Wallet().Script(), step}
 	totals, err := old.Totals(ctx, script)
+	if err == nil {
+		err = CheckOneTreasury(ctx, old.History, script)
+	}
 	switch {
 	case err != nil:
 		return err
@@ -57,6 +60,12 @@ func CheckInherited(ctx context.Context, g Group, nodeOf func(script []byte) led
 		return err
 	}
 	return checkHandedOver(ctx, g, suspects, step)
+}
+
+// HasPaid reports whether a successor has confirmed a request of its own.
+func HasPaid(ctx context.Context, g Group, progress func(read int64)) (paid bool, err error) {
+	err = eachRequest(ctx, g, request.Confirmed, g.Charter().Predecessor.Requests, math.MaxUint64, func(int) { progress(0) }, func(*request.Record) bool { paid = true; return false })
+	return paid, err
 }
 
 // predecessor is the ledger's record of one.

@@ -187,12 +187,13 @@ func (c *heldCoin) read(r *codec.Reader) {
 }
 
 func encodeSpend(t ledger.Transaction) []byte {
-	return append(codec.AppendBool(numbers(t.Position, uint64(t.Fee), uint64(t.Treasury)), t.Mixed), t.Raw...)
+	return append(codec.AppendBool(codec.AppendBool(numbers(t.Position, uint64(t.Fee), uint64(t.Treasury)), t.Mixed), t.Unwatched), t.Raw...)
 }
 
 func readSpend(r *codec.Reader) ledger.Transaction {
 	return ledger.Transaction{
-		Position: r.Uvarint(), Fee: bitcoin.ReadAmount(r), Treasury: uint32(r.Uvarint()), Mixed: r.Bool(), Raw: bytes.Clone(r.Take(r.Len())),
+		Position: r.Uvarint(), Fee: bitcoin.ReadAmount(r), Treasury: uint32(r.Uvarint()),
+		Mixed: r.Bool(), Unwatched: r.Bool(), Raw: bytes.Clone(r.Take(r.Len())),
 	}
 }
 

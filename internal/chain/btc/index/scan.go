@@ -67,6 +67,8 @@ type Spent struct {
 	Amount   bitcoin.Amount // zero if there are none
 	Treasury uint32         // of the first, which the transaction then belongs to
 	Mixed    bool           // another is another treasury's
+
+	unwatched bool // see [ledger.Transaction]
 }
 
 // Add takes the next input.
@@ -79,7 +81,7 @@ func (s *Spent) Add(c Coin) {
 
 // Transaction describes the spend. Only one that was made elsewhere has strangers' inputs too, which add nothing to its fee.
 func (s Spent) Transaction(tx *wire.MsgTx) ledger.Transaction {
-	return ledger.Transaction{Fee: max(s.Amount-paid(tx), 0), Treasury: s.Treasury, Mixed: s.Mixed, Raw: Serialize(tx)}
+	return ledger.Transaction{Fee: max(s.Amount-paid(tx), 0), Treasury: s.Treasury, Mixed: s.Mixed, Unwatched: s.unwatched, Raw: Serialize(tx)}
 }
 
 // spend removes a transaction's inputs. It goes by outpoints, since anybody can imitate a witness.
@@ -93,7 +95,7 @@ func (s *step) spend(tx *wire.MsgTx) (spent Spent) {
 			s.delete(unclaimedKey(scriptIn(in), c.Outpoint))
 		}
 		if kind == unwatchedCoin {
-			s.Guessed = true
+			s.Guessed, spent.unwatched = true, true
 			s.book(c.Treasury, func(a *account) { a.Received += c.Amount })
 		}
 		if kind < unwatchedCoin {

@@ -48,39 +48,32 @@ func NewMove(from, successor *charter.Charter, rate bitcoin.Amount) (*Move, erro
 	return &Move{from: from, to: successor.Wallet().Script(), rate: rate, signatures: make([][]bitcoin.Signature, from.Size())}, nil
 }
 
+// walletFor returns the wallet with sizes that allow for these coins. An input from a deposit address is larger.
+func (m *Move) walletFor(coins ...bitcoin.Coin) *bitcoin.Wallet {
+	return m.from.Wallet().Of(0, slices.ContainsFunc(coins, func(c bitcoin.Coin) bool { return c.Address > 0 }))
+}
+
 // worthMoving reports whether a coin pays for its input. Enough such coins could pay a request, so none may stay behind.
 func (m *Move) worthMoving(c bitcoin.Coin) bool {
-	return c.Amount > m.rate*bitcoin.Amount(m.from.Wallet().InputVSize())
+	return c.Amount > m.rate*bitcoin.Amount(m.walletFor(c).InputVSize())
 }
 
 func (m *Move) paysDust(t *bitcoin.Template) bool { return t.Outputs[0].Amount < bitcoin.Dust(m.to) }
 
-func (m *Move) fee(inputs int) bitcoin.Amount {
-	return m.rate * bitcoin.Amount(m.from.Wallet().VSize(inputs, []bitcoin.Output{{Script: m.to}}))
-}
-
-func (m *Move) eachCoin(ctx context.Context, l ledger.Ledger, each func(bitcoin.Coin)) error {
-	head, err := l.Settle(ctx)
-	if err != nil {
-		return err
-	}
-	return l.Coins(ctx, head, func(coins []bitcoin.Coin) error {
-		for _, c := range coins {
-			if m.worthMoving(c) {
-				each(c)
-			}
-		}
-		return nil
-	})
+func (m *Move) fee(inputs []bitcoin.Coin) bitcoin.Amount {
+	return m.rate * bitcoin.Amount(m.walletFor(inputs...).VSize(len(inputs), []bitcoin.Output{{Script: m.to}}))
 }
 
 // Choose takes the largest coins.
-func (m *Move) Choose(ctx context.Context, l ledger.Ledger) error {
+func (m *Move) Choose(ctx context.Context, unspent Coins) error {
 	keepLargest := func() {
 		slices.SortStableFunc(m.coins, func(a, b bitcoin.Coin) int { return cmp.Compare(b.Amount, a.Amount) })
 		m.coins = m.coins[:min(len(m.coins), MaxMoved)]
 	}
-	err := m.eachCoin(ctx, l, func(c bitcoin.Coin) {
+	err := unspent(ctx, func(c bitcoin.Coin) {
+		if !m.worthMoving(c) {
+			return
+		}
 		if m.coins = append(m.coins, c); len(m.coins) == 4*MaxMoved {
 			keepLargest()
 		}
@@ -104,7 +97,7 @@ func (m *Move) templates() (all []*bitcoin.Template) {
 		for ; n < min(len(rest), moveInputs) && sum+rest[n].Amount <= bitcoin.MaxAmount; n++ {
 			sum += rest[n].Amount
 		}
-		all = append(all, &bitcoin.Template{Inputs: rest[:n], Outputs: []bitcoin.Output{{Script: m.to, Amount: sum - m.fee(n)}}})
+		all = append(all, &bitcoin.Template{Inputs: rest[:n], Outputs: []bitcoin.Output{{Script: m.to, Amount: sum - m.fee(rest[:n])}}})
 		rest = rest[n:]
 	}
 	return all
@@ -113,7 +106,7 @@ func (m *Move) templates() (all []*bitcoin.Template) {
 // Figures returns how many coins move, what the successor receives, and the fees.
 func (m *Move) Figures() (coins int, received, fees bitcoin.Amount) {
 	for _, t := range m.templates() {
-		received, fees = received+t.Outputs[0].Amount, fees+m.fee(len(t.Inputs))
+		received, fees = received+t.Outputs[0].Amount, fees+m.fee(t.Inputs)
 	}
 	return len(m.coins), received, fees
 }
@@ -132,7 +125,7 @@ func (m *Move) SignedBy() (names []string) {
 func (m *Move) Complete() bool { return len(m.SignedBy()) == m.from.Threshold }
 
 // Sign adds a member's signatures, unless the move is complete. It fails unless the ledger has each coin, unspent.
-func (m *Move) Sign(ctx context.Context, l ledger.Ledger, member int, key bitcoin.PrivateKey) error {
+func (m *Move) Sign(ctx context.Context, unspent Coins, member int, key bitcoin.PrivateKey) error {
 	if m.Complete() {
 		return nil
 	}
@@ -140,7 +133,7 @@ func (m *Move) Sign(ctx context.Context, l ledger.Ledger, member int, key bitcoi
 	for _, c := range m.coins {
 		listed[c] = true
 	}
-	err := m.eachCoin(ctx, l, func(c bitcoin.Coin) {
+	err := unspent(ctx, func(c bitcoin.Coin) {
 		if listed[c] {
 			found++
 		}
@@ -222,7 +215,9 @@ func (m *Move) Read(file []byte) (err error) {
 			r.Fill(m.signatures[member][i][:])
 		}
 	}
-	unfit := func(c bitcoin.Coin) bool { return !m.worthMoving(c) || c.Amount > bitcoin.MaxAmount }
+	unfit := func(c bitcoin.Coin) bool {
+		return c.Address > charter.MaxAddresses || c.Address > 0 && m.from.Deriver() == nil || !m.worthMoving(c) || c.Amount > bitcoin.MaxAmount
+	}
 	if r.Close() != nil || len(m.coins) == 0 || len(m.SignedBy()) > m.from.Threshold ||
 		slices.ContainsFunc(m.coins, unfit) || slices.ContainsFunc(m.templates(), m.paysDust) {
 		return errors.New("it is damaged; begin again with a new file")

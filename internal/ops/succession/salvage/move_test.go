@@ -19,10 +19,11 @@ type purse struct {
 	txs   [][]byte
 }
 
-func (*purse) Settle(context.Context) (uint64, error) { return 1, nil }
-
-func (p *purse) Coins(_ context.Context, _ uint64, each func([]bitcoin.Coin) error) error {
-	return each(p.coins)
+func (p *purse) unspent(_ context.Context, each func(bitcoin.Coin)) error {
+	for _, c := range p.coins {
+		each(c)
+	}
+	return nil
 }
 
 func (p *purse) Submit(_ context.Context, txs [][]byte) ([]ledger.Result, error) {
@@ -43,9 +44,9 @@ func moving() (*chartertest.Group, *purse, func(rate bitcoin.Amount) *salvage.Mo
 func TestAMoveSpendsEachCoinThatIsWorthItOnce(t *testing.T) {
 	g, p, empty := moving()
 	move := empty(2)
-	must(0, move.Choose(t.Context(), p))
+	must(0, move.Choose(t.Context(), p.unspent))
 	for _, member := range []int{2, 2, 0, 1} {
-		must(0, move.Sign(t.Context(), p, member, g.Keys[member].Wallet))
+		must(0, move.Sign(t.Context(), p.unspent, member, g.Keys[member].Wallet))
 		file := move.Bytes()
 		move = empty(2)
 		must(0, move.Read(file))
@@ -67,15 +68,15 @@ func TestAMoveSpendsEachCoinThatIsWorthItOnce(t *testing.T) {
 func TestNoOperatorSignsAMoveOnTheFilesWord(t *testing.T) {
 	g, p, empty := moving()
 	move := empty(2)
-	must(0, move.Choose(t.Context(), p))
-	must(0, move.Sign(t.Context(), p, 2, g.Keys[2].Wallet))
+	must(0, move.Choose(t.Context(), p.unspent))
+	must(0, move.Sign(t.Context(), p.unspent, 2, g.Keys[2].Wallet))
 	file := move.Bytes()
 	wantAdvice(t, empty(3).Read(file), "at this fee rate")
 	wantAdvice(t, empty(2).Read(file[:len(file)-1]), "damaged")
 	file[len(file)-1]++
 	wantAdvice(t, empty(2).Read(file), "is wrong")
 	p.coins[7].Amount++
-	wantAdvice(t, move.Sign(t.Context(), p, 0, g.Keys[0].Wallet), "only 299")
+	wantAdvice(t, move.Sign(t.Context(), p.unspent, 0, g.Keys[0].Wallet), "only 299")
 }
 
 // No one of these coins pays for a transaction. Left behind, they could pay an unpaid id together.
@@ -86,11 +87,26 @@ func TestAMoveTakesSmallCoinsTogether(t *testing.T) {
 		p.coins[i].Amount = 400
 	}
 	move := empty(1)
-	if err := move.Choose(t.Context(), p); err != nil {
+	if err := move.Choose(t.Context(), p.unspent); err != nil {
 		t.Fatal(err)
 	}
 	if coins, _, _ := move.Figures(); coins != 256 { // the last would go alone
 		t.Errorf("it takes %d coins", coins)
 	}
 	must(0, empty(1).Read(move.Bytes()))
+}
+
+// At a rate of 1, a fee for smaller inputs would be under what Bitcoin's nodes relay.
+func TestAMovePaysForTheLargerInputsOfDepositAddresses(t *testing.T) {
+	g, p, empty := moving()
+	for i := range p.coins {
+		p.coins[i].Address = uint32(i + 1)
+	}
+	move := empty(1)
+	must(0, move.Choose(t.Context(), p.unspent))
+	if coins, _, fees := move.Figures(); int(fees) < coins*(g.Charter.Wallet().Of(0, true).InputVSize()-1) {
+		t.Errorf("%d coins pay %d", coins, fees)
+	}
+	p.coins[7].Address++
+	wantAdvice(t, move.Sign(t.Context(), p.unspent, 0, g.Keys[0].Wallet), "only 300")
 }

@@ -12,12 +12,13 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/handover"
 	"quorate/internal/identity/charter"
+	"quorate/internal/ops/succession"
 )
 
 // Payments is every transaction that has spent a group's coins, and which outputs a request has claimed.
 // It is all in memory.
 type Payments struct {
-	Unspent bitcoin.Amount // what the group's address still holds
+	Unspent bitcoin.Amount // what the group's addresses still hold
 	// Trusted is an operator's word that this is the right ledger, though it has lost some of its history.
 	Trusted bool
 
@@ -59,10 +60,16 @@ func ReadPayments(ctx context.Context, record ledger.History, c *charter.Charter
 		return nil, fmt.Errorf("%d of the group's transactions are unconfirmed; stop its signers, and wait for those", totals.Mempool)
 	}
 	if err == nil {
+		err = succession.CheckOneTreasury(ctx, record, script)
+	}
+	if err == nil {
 		err = record.Transactions(ctx, script, c.Opening.Position, totals.Head, func(t ledger.Transaction) error {
 			tx, err := bitcoin.ParseTx(t.Raw)
 			if err != nil {
 				return fmt.Errorf("transaction at position %d: %w", t.Position, err)
+			}
+			if t.Unwatched && slices.ContainsFunc(tx.Outputs, p.mayBeRequested) {
+				return fmt.Errorf("%w, in transaction %v", ErrUnknownAddress, tx.TxID)
 			}
 			p.add(tx)
 			progress(int64(len(p.order)))
@@ -74,6 +81,13 @@ func ReadPayments(ctx context.Context, record ledger.History, c *charter.Charter
 	}
 	p.Unspent, p.head = totals.Unspent, totals.Head
 	return p, nil
+}
+
+// ErrUnknownAddress means that a payment may be a further treasury's, whose ids the handover would lack.
+var ErrUnknownAddress = errors.New("the group's keys have paid from an address that was not searched")
+
+func (p *Payments) mayBeRequested(out bitcoin.Output) bool {
+	return string(out.Script) != p.own && !p.foreign[string(out.Script)]
 }
 
 func (p *Payments) add(parsed *bitcoin.Tx) {

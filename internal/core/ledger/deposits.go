@@ -1,0 +1,29 @@
+package ledger
+
+import (
+	"context"
+	"errors"
+)
+
+// EachDeposit passes each the deposits of a feed up to a position, which the feed must have reached.
+func EachDeposit(ctx context.Context, l Ledger, upTo uint64, each func(Deposit)) error {
+	if upTo == 0 {
+		return nil
+	}
+	reached := errors.New("reached")
+	err := l.Follow(ctx, Point{}, func(u Update) error {
+		for _, e := range u.Entries {
+			for _, d := range e.Deposits {
+				each(d)
+			}
+			if e.Position == upTo {
+				return reached
+			}
+		}
+		return nil
+	})
+	if errors.Is(err, reached) {
+		return nil
+	}
+	return err
+}
