@@ -143,11 +143,11 @@ func (o *objections) add(signer int, e *Error, weakQuorum int) *Error {
 	return &text
 }
 
-// objection returns err if every honest signer would give it too: it is final, or the key is not
-// listed. Otherwise it returns nil.
+// objection returns err if every honest signer would give it too: it is final, the key is not
+// listed, or the treasury is unknown. Otherwise it returns nil.
 func objection(err error) *Error {
 	e, ok := errors.AsType[*Error](err)
-	if ok && (e.Final() || e.Code == CodeKeyNotListed) {
+	if ok && (e.Final() || e.Code == CodeKeyNotListed || e.Code == CodeUnknownTreasury) {
 		return e
 	}
 	return nil

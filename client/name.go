@@ -6,9 +6,9 @@ import (
 	"strconv"
 	"sync"
 	"time"
-)
 
-const namesPage = 1024
+	"quorate/internal/server/api/wire"
+)
 
 var askName = message{path: "requester", instant: true}
 
@@ -30,7 +30,7 @@ func (id *identity) in(treasury uint32) string {
 // learnName returns an attempt to learn the name in a treasury, or nil if it is known. The question takes no
 // round of the group, so if it goes out beside a batch, its answer is back first.
 func (c *Client) learnName(treasury uint32) (attempt <-chan struct{}) {
-	id, page := &c.identity, treasury/namesPage
+	id, page := &c.identity, treasury/wire.NamesPage
 	if id.in(treasury) != "" {
 		return nil
 	}
@@ -57,18 +57,14 @@ func (c *Client) learnName(treasury uint32) (attempt <-chan struct{}) {
 // askNames returns the name in a treasury, and those on its page if the client serves several. If it fails,
 // other calls report why.
 func (c *Client) askNames(treasury uint32) (first uint32, names []string) {
-	type answer struct {
-		Name  string   `json:"name"`
-		Names []string `json:"names"`
-	}
 	if c.reach() != All {
-		told, _ := agreed[answer](c.ctx, c.at(treasury), askName)
+		told, _ := agreed[wire.Name](c.ctx, c.at(treasury), askName)
 		return treasury, []string{told.Name}
 	}
-	m, page := askName, treasury/namesPage
+	m, page := askName, treasury/wire.NamesPage
 	m.query = url.Values{"page": {strconv.Itoa(int(page))}}
-	told, _ := agreed[answer](c.ctx, c.at(All), m)
-	return page * namesPage, told.Names
+	told, _ := agreed[wire.Name](c.ctx, c.at(All), m)
+	return page * wire.NamesPage, told.Names
 }
 
 // awaitNames waits, for about the time of a call, until the names are known that results must bear.

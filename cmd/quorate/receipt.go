@@ -92,6 +92,9 @@ func checkReceipts(s session, path string) error {
 		if errors.Is(err, io.EOF) && n > 1 {
 			break
 		}
+		if err == nil && r.Treasury != s.config.Treasury {
+			err = fmt.Errorf("it is of treasury %d: name that one with --treasury", r.Treasury)
+		}
 		if err == nil {
 			err = client.CheckReceipt(s.config.Charter, r)
 		}

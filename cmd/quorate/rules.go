@@ -22,7 +22,7 @@ func init() {
 			Args:  cobra.ExactArgs(1),
 		}, choosePending))
 	root.AddCommand(cmd,
-		approvalCommand(&cobra.Command{Use: "pause", Short: "Vote to pause payouts", Args: cobra.NoArgs}, chooseAction(charter.Pause)),
+		approvalCommand(&cobra.Command{Use: "pause", Short: "Vote to pause a treasury's payouts, or all with --treasury NAME.all", Args: cobra.NoArgs}, chooseAction(charter.Pause)),
 		resumeCommand(), cancelCommand())
 }
 
@@ -48,6 +48,8 @@ func rulesShowCommand() *cobra.Command {
 			return err
 		case s.json:
 			return printJSON(told)
+		case *asTOML && state.Policy == nil:
+			return usageError("a policy belongs to one treasury: name its number")
 		case *asTOML:
 			text, err := state.Policy.TOML()
 			if err == nil {
@@ -55,10 +57,17 @@ func rulesShowCommand() *cobra.Command {
 			}
 			return err
 		}
-		fmt.Fprintf(stdout, "%s\n  %s\n", headline(state), strings.Join(review.Describe(state.Policy), "\n  "))
+		fmt.Fprintln(stdout, headline(state))
+		if state.Policy != nil {
+			fmt.Fprintln(stdout, "  "+strings.Join(review.Describe(state.Policy), "\n  "))
+		}
 		for _, pending := range state.Pending {
 			fmt.Fprintln(stdout)
-			printChange(state, pending.Change)
+			if c := pending.Creating; c != nil {
+				fmt.Fprintf(stdout, "create %s\n  treasuries %s\n", pending.Name(), review.Numbers(c.First, c.Count))
+			} else {
+				printChange(state, pending.Change)
+			}
 			printApprovals(s, pending)
 		}
 		return nil
@@ -84,11 +93,16 @@ func chooseAction(action charter.Action) chooser {
 }
 
 func proposePolicy(s session, now review.Rules, args []string) (charter.Change, error) {
-	policy, err := charter.LoadPolicy(args[0], s.Charter().Network, now.Policy)
-	if err == nil && len(policy.Requesters) == 0 {
-		err = fmt.Errorf("%s lists no requester, so nobody could withdraw; begin from 'quorate rules show --toml'", args[0])
-	}
+	policy, err := loadProposed(args[0], s, now.Policy)
 	return charter.Change{Action: charter.SetPolicy, Version: now.Version, Policy: policy}, err
+}
+
+func loadProposed(file string, s session, inForce *charter.Policy) (*charter.Policy, error) {
+	policy, err := charter.LoadPolicy(file, s.Charter().Network, inForce)
+	if err == nil && len(policy.Requesters) == 0 {
+		err = fmt.Errorf("%s lists no requester, so nobody could withdraw; begin from 'quorate rules show --toml'", file)
+	}
+	return policy, err
 }
 
 func choosePending(_ session, now review.Rules, args []string) (charter.Change, error) {
@@ -99,6 +113,9 @@ func choosePending(_ session, now review.Rules, args []string) (charter.Change, 
 	if pending.Action == charter.Close || pending.Action == charter.Sweep || pending.Action == charter.Assign {
 		return charter.Change{}, fmt.Errorf("that change can't be undone, and has its own command: see 'quorate succession %v --help'", pending.Action)
 	}
+	if pending.Action == charter.Create || pending.Action == charter.Retire {
+		return charter.Change{}, fmt.Errorf("that change can't be undone, and has its own command: see 'quorate treasury %v --help'", pending.Action)
+	}
 	return pending.Change, nil
 }
 
@@ -106,12 +123,24 @@ func headline(s review.Rules) string {
 	if s.Paused {
 		return fmt.Sprintf("Rules version %d: payouts are paused.%s", s.Version, describeClosure(s))
 	}
+	if s.GroupPaused {
+		return fmt.Sprintf("Rules version %d: payouts are paused in the whole group.%s", s.Version, describeClosure(s))
+	}
 	return fmt.Sprintf("Rules version %d: payouts are running.%s", s.Version, describeClosure(s))
 }
 
 func printChange(now review.Rules, change charter.Change) {
 	fmt.Fprintln(stdout, change.Action, review.Digest(change))
+	if change.Treasury == charter.Group {
+		fmt.Fprintln(stdout, "  for the whole group")
+	} else if change.Treasury != 0 || change.Action == charter.Retire {
+		fmt.Fprintln(stdout, "  for treasury", change.Treasury)
+	}
 	switch change.Action {
+	case charter.Create:
+		fmt.Fprintln(stdout, "  "+strings.Join(review.DescribeCreation(change.Creates), "\n  "))
+	case charter.Retire:
+		fmt.Fprintln(stdout, "  admit no request ever again, and send all funds, now and later, to", change.Successor)
 	case charter.SetPolicy:
 		fmt.Fprintln(stdout, "  "+strings.Join(review.Diff(now.Policy, change.Policy), "\n  "))
 		if r := change.Releases; r.Requests > 0 {
@@ -143,6 +172,13 @@ func printApprovals(s session, p review.Pending) {
 		next = "succession sweep SUCCESSOR_CHARTER"
 	case charter.Assign:
 		next = "succession assign THE_SAME_OPTIONS"
+	case charter.Create:
+		next = "treasury create THE_SAME_FILES_AND_OPTIONS"
+	case charter.Retire:
+		next = "treasury retire --to ADDRESS"
+	}
+	if s.number != 0 || p.Action == charter.Retire && s.treasury != "" {
+		next += " --treasury " + s.treasury
 	}
 	fmt.Fprintf(stdout, "%d of %d approvals: %s. Others add theirs with: quorate %s\n", len(p.ApprovedBy), s.Charter().Needs(p.Action), strings.Join(p.ApprovedBy, ", "), next)
 }

@@ -26,12 +26,18 @@ type vote struct {
 	done   bool           // all is as the change would leave it
 }
 
+// wholeGroup annotates a command whose vote is about the group, whichever treasury is named.
+const wholeGroup = "whole-group"
+
 func approvalCommand(cmd *cobra.Command, choose chooser) *cobra.Command {
 	lifetime := cmd.Flags().Duration("expires", 24*time.Hour, "how long this approval waits for the others")
 	dryRun := cmd.Flags().Bool("dry-run", false, "show the change, but don't approve it")
 	return withSession(cmd, asOperator, func(ctx context.Context, s session, args []string) (err error) {
 		if *lifetime <= 0 {
 			return usageError("--expires must be positive")
+		}
+		if _, whole := cmd.Annotations[wholeGroup]; whole {
+			s.Client = s.Treasury(client.All)
 		}
 		v, read := vote{session: s, cmd: cmd, dryRun: *dryRun}, s.Rules
 		if len(args) == 0 && !*dryRun { // such as a pause, which must not wait for the others' votes to come to rest
@@ -43,6 +49,7 @@ func approvalCommand(cmd *cobra.Command, choose chooser) *cobra.Command {
 		if v.change, err = choose(s, v.now, args); err != nil {
 			return err
 		}
+		v.change.Treasury = s.Number()
 		err = v.prepare(ctx)
 		if err == nil && !v.done {
 			err = v.show(ctx)
@@ -73,6 +80,8 @@ func (v *vote) prepare(ctx context.Context) (err error) {
 		}
 	case v.change.Action == charter.SetPolicy && !v.done:
 		err = v.preparePolicy(ctx)
+	case (v.change.Action == charter.Create || v.change.Action == charter.Retire) && !v.done:
+		_, err = readPreview(ctx, v.session, v.change) // it fails if the group would ignore the change
 	}
 	return err
 }
@@ -108,6 +117,9 @@ func (v *vote) show(ctx context.Context) (err error) {
 	case charter.SetPolicy:
 		return checkRelease(v.change, v.held)
 	case charter.Resume:
+		if v.change.Treasury == charter.Group { // each treasury's own pause stays
+			return nil
+		}
 		if v.due, err = showDue(ctx, v.session); err == nil && !v.dryRun {
 			err = checkInherited(ctx, v.cmd, v.session, "resume")
 		}
@@ -165,6 +177,9 @@ func (v *vote) report() error {
 			"action": v.change.Action.String(), "digest": digest, "in_force": v.done, "version": v.now.Version,
 			"approved_by": append([]string{}, pending.ApprovedBy...), "needs": v.Charter().Needs(v.change.Action),
 		}
+		if c := v.change.Creates; c != nil {
+			report["first"], report["count"] = c.First, c.Len()
+		}
 		if v.due != nil {
 			report["due"] = v.due
 		}
@@ -174,6 +189,8 @@ func (v *vote) report() error {
 		return printJSON(report)
 	case v.change.Action == charter.Cancel && v.held.Touches.Requests == 0:
 		fmt.Fprintln(stdout, "No such request is left to cancel.", headline(v.now))
+	case v.done && v.change.Creates != nil:
+		fmt.Fprintf(stdout, "In force. These treasuries exist: %s.\n", review.Numbers(v.change.Creates.First, uint32(v.change.Creates.Len())))
 	case v.done:
 		fmt.Fprintln(stdout, "In force.", headline(v.now))
 	case v.dryRun:

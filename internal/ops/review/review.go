@@ -16,6 +16,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/identity/charter"
+	"quorate/internal/server/api/wire"
 )
 
 // decodePolicy turns a signer's account of a policy back into one, and checks it.
@@ -46,6 +47,17 @@ func decodePolicy(network bitcoin.Network, told client.Policy) (*charter.Policy,
 type Pending struct {
 	charter.Change
 	ApprovedBy []string
+	// Signers tell only the numbers and the digest of a creation. Its voters bring the policies.
+	Creating *wire.Created
+	digest   string
+}
+
+// Name returns the change's [Digest].
+func (p Pending) Name() string {
+	if p.Creating != nil {
+		return p.digest
+	}
+	return Digest(p.Change)
 }
 
 // Rules is the rules in force, and the changes that wait.
@@ -54,20 +66,33 @@ type Rules struct {
 	Paused    bool
 	Closed    bool
 	Successor string
-	Policy    *charter.Policy
+	Policy    *charter.Policy // nil in the group's own rules
 	Pending   []Pending
+
+	GroupPaused bool
+	Treasuries  uint32 // with Created, only in the group's own rules
+	Created     []wire.Created
 }
 
 // Decode checks a signer's account of the rules. It ignores the digests that the signer gives.
-func Decode(network bitcoin.Network, told client.Rules) (Rules, error) {
-	policy, err := decodePolicy(network, told.Policy)
-	if err != nil {
-		return Rules{}, err
+func Decode(network bitcoin.Network, told client.Rules) (s Rules, err error) {
+	s = Rules{
+		Version: told.Version, Paused: told.Paused, Closed: told.Closed, Successor: told.Successor,
+		GroupPaused: told.GroupPaused, Treasuries: told.Treasuries, Created: told.Created,
 	}
-	s := Rules{Version: told.Version, Paused: told.Paused, Closed: told.Closed, Successor: told.Successor, Policy: policy}
+	if told.Treasuries == 0 {
+		if s.Policy, err = decodePolicy(network, told.Policy); err != nil {
+			return Rules{}, err
+		}
+	}
 	for _, waiting := range slices.Concat(told.Pending, told.PendingDecisions) {
-		change := charter.Change{Version: told.Version}
+		change := charter.Change{Treasury: waiting.Treasury, Version: told.Version}
+		var creating *wire.Created
 		switch {
+		case waiting.Action == charter.Create.String() && waiting.Creates != nil:
+			change.Action, creating = charter.Create, waiting.Creates
+		case waiting.Action == charter.Retire.String():
+			change.Action, change.Successor = charter.Retire, waiting.Successor
 		case waiting.Action == charter.Pause.String():
 			change.Action = charter.Pause
 		case waiting.Action == charter.Resume.String():
@@ -93,7 +118,7 @@ func Decode(network bitcoin.Network, told client.Rules) (Rules, error) {
 		default:
 			return Rules{}, fmt.Errorf("the signer sent a change that this release doesn't know: %q", waiting.Action)
 		}
-		s.Pending = append(s.Pending, Pending{change, waiting.ApprovedBy})
+		s.Pending = append(s.Pending, Pending{change, waiting.ApprovedBy, creating, waiting.Digest})
 	}
 	return s, nil
 }
@@ -104,7 +129,7 @@ func Digest(change charter.Change) string { return fmt.Sprintf("%x", change.Dige
 // Find returns the pending change with this digest.
 func (s Rules) Find(digest string) (Pending, bool) {
 	for _, p := range s.Pending {
-		if strings.EqualFold(Digest(p.Change), digest) {
+		if strings.EqualFold(p.Name(), digest) {
 			return p, true
 		}
 	}
@@ -120,7 +145,9 @@ func (s Rules) Satisfies(change charter.Change) bool {
 		return false
 	case charter.Close:
 		return s.Closed
-	case charter.Sweep:
+	case charter.Create:
+		return slices.Contains(s.Created, summarize(change.Creates))
+	case charter.Sweep, charter.Retire:
 		return s.Successor == change.Successor
 	default:
 		return s.Paused == (change.Action == charter.Pause)
