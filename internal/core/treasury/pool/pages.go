@@ -16,7 +16,7 @@ import (
 const smallPool = 64
 
 // keptOpen is for how many saves of its pool a queue stays decoded after its last use, with the pages that it has read.
-const keptOpen = 12
+const keptOpen = 4
 
 // MaxPools bounds the pools' numbers.
 const MaxPools = paged.MaxQueues / queuesInPool

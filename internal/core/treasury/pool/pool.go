@@ -58,9 +58,9 @@ type Pool struct {
 	store   *paged.Store
 	space   byte
 	number  uint32
-	small   bool                       // when it was last saved
-	outputs Outputs                    `state:"shared"`
-	shelves [shelves]*paged.Box[shelf] // nil if never used
+	small   bool                // when it was last saved
+	outputs Outputs             `state:"shared"`
+	shelves []*paged.Box[shelf] `state:"shared"` // nil if never used
 	stocked [stages]shelfSet
 	total   [stages]stock
 	price   Price
@@ -79,7 +79,7 @@ var coinFormat = paged.Format[bitcoin.Coin]{
 // New returns an empty pool whose pages are in the given key space, under its number. Call [Pool.SetPrice] before
 // the first pick.
 func New(s *paged.Store, space byte, number uint32, outputs Outputs) *Pool {
-	return &Pool{store: s, space: space, number: number, outputs: outputs}
+	return &Pool{store: s, space: space, number: number, outputs: outputs, shelves: make([]*paged.Box[shelf], shelves)}
 }
 
 // SetPrice sets the price for picks and for [Pool.Worth].
@@ -167,6 +167,7 @@ func (p *Pool) count(value bitcoin.Amount, from, to Stage, sign int) *shelf {
 
 func (p *Pool) shelf(i int) *shelf {
 	if p.shelves[i] == nil {
+		p.shelves = paged.Writable(p.store, p.shelves)
 		p.shelves[i] = paged.NewBox[shelf](p.store)
 	}
 	return p.shelves[i].Get()
