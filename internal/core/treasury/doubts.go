@@ -23,7 +23,7 @@ import (
 // Each author has its own notes, which expire by its own clock, so none can spoil another's.
 
 const (
-	maxSightings = 16 * MaxBatches // for each author
+	maxSightings = 16 * MaxBatches // for each author and treasury
 	// A sighting gives way to a new one only after this many epochs. Were it sooner, a flood could
 	// push out every batch before its second look.
 	sightingEpochs = 32
@@ -68,10 +68,17 @@ type author struct {
 type sightings struct {
 	list    []sighting // oldest first
 	epochs  map[batchID]uint64
+	counts  map[treasuryID]int
 	changed bool // the list differs from its page
 }
 
-type batchID [16]byte
+// A batchID begins with the treasury that first doubted the batch. The rest is a hash.
+type (
+	batchID    [16]byte
+	treasuryID [3]byte
+)
+
+func (id batchID) treasury() treasuryID { return treasuryID(id[:]) }
 
 type sighting struct {
 	batch batchID
@@ -158,7 +165,7 @@ func (a *account) doubt(l *look, refusal request.Code, w *request.Withdrawal) (w
 		return nil
 	}
 	if !l.taken {
-		first := a.doubts.authors[l.Author].seen.Get().see(sighting{identify(l.batch), a.agreed.epoch, l.Payload.Clock})
+		first := a.doubts.authors[l.Author].seen.Get().see(sighting{identify(l.batch, a.number), a.agreed.epoch, l.Payload.Clock})
 		first = max(first, l.Payload.firstLook(l.place, a.agreed.epoch))
 		l.taken, l.ledger, l.clocks = true, a.doubts.viewed() >= first, a.agreed.committed().Epoch >= first
 	}
@@ -183,12 +190,13 @@ func (a *account) restsOnCoins(refusal request.Code, amount bitcoin.Amount) bool
 	return refusal == request.CodeInsufficientFunds || amount <= a.mostRoom()
 }
 
-func identify(b *request.Batch) batchID {
+func identify(b *request.Batch, treasury uint32) batchID {
 	text := slices.Clone(b.Key[:])
 	for _, w := range b.Items {
 		text = appendNumbers(codec.AppendBytes(codec.AppendBytes(text, w.ID), w.Script), uint64(w.Amount), uint64(w.Treasury))
 	}
 	sum := sha256.Sum256(text)
+	sum[0], sum[1], sum[2] = byte(treasury), byte(treasury>>8), byte(treasury>>16)
 	return batchID(sum[:])
 }
 
@@ -198,28 +206,38 @@ func (seen *sightings) see(s sighting) uint64 {
 	if known {
 		return first
 	}
-	if len(seen.list) == maxSightings && s.epoch-seen.list[0].epoch >= sightingEpochs {
+	if !seen.hasRoom(s) && s.epoch-seen.list[0].epoch >= sightingEpochs {
 		seen.forgetOldest()
 	}
-	if len(seen.list) < maxSightings {
+	if seen.hasRoom(s) {
 		seen.remember(s)
 		seen.changed = true
 	}
 	return s.epoch
 }
 
+// hasRoom lets a treasury have as many places as are left free, so one that floods leaves room for the others.
+func (seen *sightings) hasRoom(s sighting) bool {
+	return seen.counts[s.batch.treasury()]+len(seen.list) < 2*maxSightings
+}
+
 func (seen *sightings) remember(s sighting) {
 	if seen.epochs == nil {
-		seen.epochs = map[batchID]uint64{}
+		seen.epochs, seen.counts = map[batchID]uint64{}, map[treasuryID]int{}
 	}
+	seen.counts[s.batch.treasury()]++
 	seen.list, seen.epochs[s.batch] = append(seen.list, s), s.epoch
 }
 
 func (seen *sightings) forgetOldest() {
-	delete(seen.epochs, seen.list[0].batch)
+	oldest := seen.list[0].batch
+	delete(seen.epochs, oldest)
+	if seen.counts[oldest.treasury()]--; seen.counts[oldest.treasury()] == 0 {
+		delete(seen.counts, oldest.treasury())
+	}
 	seen.list, seen.changed = seen.list[1:], true
 	if len(seen.list) == 0 {
-		seen.list, seen.epochs = nil, nil
+		seen.list, seen.epochs, seen.counts = nil, nil, nil
 	}
 }
 
@@ -253,7 +271,7 @@ func (d *doubts) load(head *codec.Reader) {
 	for i := range d.authors {
 		a := &d.authors[i]
 		a.viewed, a.first, a.last = head.Uvarint(), readView(head), readView(head)
-		seen, count := a.seen.Get(), head.Int(maxSightings)
+		seen, count := a.seen.Get(), head.Int(2*maxSightings)
 		if count == 0 {
 			continue
 		}

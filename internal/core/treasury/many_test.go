@@ -249,3 +249,25 @@ func TestAddressesWaitUntilTheFundsCoverDearerInputs(t *testing.T) {
 		t.Errorf("%d vbytes pay %d", size, fee)
 	}
 }
+
+func TestAFloodOfUndecidedBatchesDelaysNoOtherTreasurysRefusal(t *testing.T) {
+	w := worldOf(3, nil)
+	tooMuch := func(n uint32, id string) request.Withdrawal {
+		return request.Withdrawal{Treasury: n, ID: id, Script: treasurytest.Payee, Amount: 9_000_000}
+	}
+	for range 20 {
+		in := w.Next()
+		for i := range treasury.MaxBatches {
+			batch := &request.Batch{Key: [32]byte(w.Group.Requester[32:]), Items: []request.Withdrawal{tooMuch(1, fmt.Sprint(w.Epoch, "-", i))}}
+			in[0].Payload.Batches = append(in[0].Payload.Batches, batch)
+		}
+		w.Run(in)
+	}
+	var codes []request.Code
+	for range 2 {
+		w.Send(tooMuch(2, "a"))
+		codes = append(codes, code(w.Step().Answers[0][0]))
+		restart(w)
+	}
+	wantCodes(t, codes, request.CodeUndecided, request.CodeInsufficientFunds)
+}
