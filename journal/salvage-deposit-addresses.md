@@ -12,7 +12,7 @@
 | A new call in both ledgers | The simulated node would need a new route, for one rare command. |
 | **The feed's deposits, less the inputs of the group's transactions** | Chosen. Change always goes home, so that is exact, and both ledgers have both lists. |
 
-The list must add up to the ledger's own total, or the move fails. Each operator reads the whole history, with its inputs in memory, for each file of 10,000 coins. That is no way to move 30 million. An input from a deposit address is larger, so the old fee would have been under the stated rate.
+The list must add up to the ledger's own total, or the move fails. Each operator reads the whole history, with its inputs in memory, for each file of 10,000 coins. That is no way to move 30 million; see the [design](succession-of-many-treasuries.md). An input from a deposit address is larger, so the old fee would have been under the stated rate.
 
 ## Which addresses, on Bitcoin
 

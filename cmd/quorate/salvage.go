@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -37,7 +38,7 @@ until 'quorate succession assign' settles it. Leave out a thief's payments with 
 It also writes the folder's policy, for the successor's charter, to HANDOVER.policy.toml.
 The folder may have missed a change, so every line of that is commented out, for the operators to confirm.`,
 	}
-	return withRemains(cmd, func(path string, disk treasury.Remains, paid *salvage.Payments, records salvage.Records) (sum succession.Summary, err error) {
+	return new(remainsFlags).command(cmd, func(path string, disk treasury.Remains, paid *salvage.Payments, records salvage.Records) (sum succession.Summary, err error) {
 		err = succession.File.Write(path, func(to io.Writer) (err error) {
 			if sum, err = salvage.Write(to, disk, paid, records); err != nil {
 				return err
@@ -62,9 +63,12 @@ func checkSalvageCommand() *cobra.Command {
 		Short: "Check a salvaged handover file against a stopped signer's data folder and the ledger",
 		Long: `Check a salvaged handover file against a stopped signer's data folder and the ledger.
 It must hold every id that the folder and the given records do, and every payment on the ledger.
-The exit code is 3 while it has unpaid ids and the old address has coins, which could still pay them.`,
+The exit code is 3 while it has unpaid ids and the old address has coins, which could still pay them.
+
+A check that agrees ends the old signer FOR GOOD, since its group could otherwise outrun the handover.`,
 	}
-	return withRemains(cmd, func(path string, disk treasury.Remains, paid *salvage.Payments, records salvage.Records) (succession.Summary, error) {
+	f := remainsFlags{ends: true}
+	return f.command(cmd, func(path string, disk treasury.Remains, paid *salvage.Payments, records salvage.Records) (succession.Summary, error) {
 		file, err := os.Open(path)
 		if err != nil {
 			return succession.Summary{}, err
@@ -146,18 +150,26 @@ func (f *stoppedSigner) readFolder(c *config.Config, seat config.Seat, secrets *
 	})
 }
 
+func endSigner(c *config.Config, seat config.Seat) error {
+	marks, err := host.End(c, seat)
+	if err == nil {
+		fmt.Fprintf(stdout, "ended     the old signer, for good: keep %s\n", strings.Join(marks, " and "))
+	}
+	return err
+}
+
 // remainsFlags are those of the commands that write and check a salvaged handover.
 type remainsFlags struct {
 	stoppedSigner
 	foreign, requesters []string
 	records             recordFlags
 	ledgerLost          bool
+	ends                bool // the old signer, once the work has passed
 }
 
 type remainsWork func(path string, disk treasury.Remains, paid *salvage.Payments, records salvage.Records) (succession.Summary, error)
 
-func withRemains(cmd *cobra.Command, work remainsWork) *cobra.Command {
-	var f remainsFlags
+func (f *remainsFlags) command(cmd *cobra.Command, work remainsWork) *cobra.Command {
 	cmd.Args = cobra.ExactArgs(1)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		return adviseOnSeveral(f.run(cmd.Context(), args[0], work))
@@ -201,6 +213,11 @@ func (f *remainsFlags) run(ctx context.Context, path string, work remainsWork) e
 		}
 		printHandover(sum, "unpaid")
 		fmt.Fprintf(stdout, "unspent   %d satoshis at the old address\n", paid.Unspent)
+		if f.ends { // while the folder is still locked, so that it gains nothing after it was checked
+			if err := endSigner(c, seat); err != nil {
+				return err
+			}
+		}
 		if err != nil {
 			return exitError{fmt.Errorf("%w; move them, and check again before any of those is sent under a new id", err), exitUnknown}
 		} else if paid.Unspent > 0 {

@@ -35,7 +35,8 @@ func moveFundsCommand() *cobra.Command {
 
 The first operator's call writes MOVE_FILE, with up to 10,000 of the largest coins. Pass that file on:
 each call adds a signature, and the one that reaches the threshold gives the transactions to the ledger.
-Compare the successor's fingerprint with its operators first. The old signer must be stopped.`,
+Compare the successor's fingerprint with its operators first. The old signer must be stopped,
+and signing ends it for good.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return adviseOnSeveral(f.run(cmd.Context(), args[0], args[1]))
@@ -61,7 +62,10 @@ func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
 	if err != nil {
 		return err
 	}
-	secrets, err := f.checkStopped(c, seat)
+	secrets, err := f.unlock(c, seat)
+	if err == nil {
+		err = f.checkFolder(c, seat, secrets, successor)
+	}
 	if err != nil {
 		return err
 	}
@@ -93,6 +97,9 @@ func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
 	if err := move.Sign(ctx, coins, member, secrets.Wallet); err != nil {
 		return err
 	}
+	if err := endSigner(c, seat); err != nil { // before the signature leaves this process
+		return err
+	}
 	return passOn(ctx, move, path, nodes.own.Watch(script), seat.Charter.Threshold)
 }
 
@@ -109,13 +116,17 @@ func readOrChoose(ctx context.Context, move *salvage.Move, path string, coins sa
 	return nil
 }
 
-// checkStopped returns the signer's keys, once its data folder has shown that it is stopped. The move would halt a live group.
-func (f *moveFlags) checkStopped(c *config.Config, seat config.Seat) (*keys.Signer, error) {
-	secrets, err := f.unlock(c, seat)
-	if err == nil && !f.withoutData {
-		err = f.readFolder(c, seat, secrets, func(treasury.Remains) error { return nil })
+// checkFolder fails if the signer runs, since the move would halt a live group, or if it has run on after the salvage.
+func (f *moveFlags) checkFolder(c *config.Config, seat config.Seat, secrets *keys.Signer, successor *charter.Charter) error {
+	if f.withoutData {
+		return nil
 	}
-	return secrets, err
+	return f.readFolder(c, seat, secrets, func(disk treasury.Remains) error {
+		if inherited := successor.Predecessor.Requests; disk.Requests() > inherited {
+			return fmt.Errorf("the successor begins with %d requests, and this data folder has %d: salvage this one", inherited, disk.Requests())
+		}
+		return nil
+	})
 }
 
 // passOn saves the move for the next operator, and gives it to the ledger if it is complete.

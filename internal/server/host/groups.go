@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -65,7 +66,7 @@ func (h *host) start(groups []group, found bool) {
 		}
 		g.node = node
 		folder, err := all.find(h.config.Data, h.directory, g.seat)
-		g.err = cmp.Or(surveyErr, err)
+		g.err = cmp.Or(checkNotEnded(h.config.Data, g.seat), surveyErr, err)
 		member, _ := g.keys.Place(g.seat.Charter)
 		c := signer.Config{
 			Charter:   g.seat.Charter,
@@ -97,7 +98,7 @@ func (h *host) start(groups []group, found bool) {
 			if g.err != nil {
 				c.Log.Error("the group could not start", "error", g.err)
 			} else {
-				go h.watch(g.signer, func(ctx context.Context) { renewClaim(ctx, node, c.Charter, c.Log) })
+				go h.watch(g, func(ctx context.Context) { renewClaim(ctx, node, c.Charter, c.Log) })
 			}
 			h.groups.put(g)
 			return nil
@@ -106,13 +107,20 @@ func (h *host) start(groups []group, found bool) {
 	_ = starting.Wait() // failures are in the table
 }
 
-// watch has the host reap a signer that has ended. It runs a task beside it until then.
-func (h *host) watch(s *signer.Signer, beside func(context.Context)) {
+// watch has the host reap a signer that has stopped, and stops one that its operator ends. It runs a task beside it until then.
+func (h *host) watch(g group, beside func(context.Context)) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	defer h.reapSoon()
 	go beside(ctx)
-	<-s.Done()
-	h.reapSoon()
+	for checkNotEnded(h.config.Data, g.seat) == nil {
+		select {
+		case <-g.signer.Done():
+			return
+		case <-time.After(endedInterval):
+		}
+	}
+	_ = g.signer.Stop() // the reap reports it
 }
 
 func (h *host) reapSoon() {
@@ -130,7 +138,7 @@ func (h *host) reap() {
 		}
 		select {
 		case <-g.signer.Done():
-			cause := g.signer.Err()
+			cause := cmp.Or(g.signer.Err(), checkNotEnded(h.config.Data, g.seat), errors.New("it was ended for a while"))
 			_ = g.stop() // after a failure, closing only repeats the cause
 			h.log.Error("the group stopped; repair the cause, then send SIGHUP", "treasury", g.seat.Name, "error", cause)
 			h.groups.put(group{seat: g.seat, keys: g.keys, err: cause})

@@ -1,0 +1,19 @@
+# A salvaged group could run on beside its successor
+
+**Problem.** Only the runbook kept the old signers stopped. A reboot could bring five back. The old group could then refuse an id that the successor later paid, or pay one from a late deposit, after the successor's `resume` had looked at the ledger for the last time.
+
+| option | verdict |
+|---|---|
+| A note on the ledger | Bitcoin has no place for one, and a refusal needs no ledger. |
+| The successor's `resume` ends the old signer | It runs in new folders, perhaps for other people, and has no way to the old signer. |
+| `resume` demands signed statements that five old signers have ended | The only one that enforces the steps. But a charter doesn't show whether its predecessor closed or was salvaged, and it adds a file to pass round. It belongs in the [next format](succession-of-many-treasuries.md). |
+| `salvage` ends the signer | Writing a file commits nobody, and newer disks may still turn up. |
+| **`move` and a `check` that agrees end it** | Chosen. The old operators run both already, in the old folders, before the resume. Any three of seven leave no quorum. |
+
+A check writes the mark while it holds the folder's lock, so the folder gains nothing afterwards. A move also refuses a successor with fewer requests than its folder has. That is only a count, and ids from the requesters' records can hide a difference; a check compares each request.
+
+The mark isn't in the group's own folder, which a restore replaces. One copy lies beside the key and one above that folder, since either place may be read-only or gone. With `--without-data` or `--data` the signer may still run, so the host looks for the mark each second.
+
+**Test.** `test/cli/salvaged-deposits.txtar`.
+
+**What no program can close.** Five old keys can always spend from the old addresses, and can run the group again from copies without the mark, or under an earlier release. **What stays open by choice:** operators who move the funds with a wallet, and skip the check, end no signer.
