@@ -57,7 +57,7 @@ def _supports(r: Result, other: Result) -> bool:
 
 
 def _content(r: Result) -> tuple[object, ...]:
-    return r.id, r.requester, r.number, r.address, r.amount, r.refusal
+    return r.ref, r.requester, r.number, r.address, r.amount, r.refusal
 
 
 def _reason(e: Error | None) -> tuple[str, bool] | None:

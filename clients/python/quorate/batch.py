@@ -26,7 +26,7 @@ class Batch:
         self._ballots: dict[Item, Ballot] = {}  # of those whose answers had no receipt
 
     async def deliver(self) -> None:
-        self._judge.learn_name()
+        self._judge.learn_names(item.asked.treasury for item in self.items)
         await self._group.consult(self._ask, self._hear, self._need)
 
     def _need(self) -> int:
@@ -66,7 +66,7 @@ class Batch:
             ballot = self._ballots.pop(item, {})
             if truth := self._judge.weigh(ballot, signer, r, Status.RECEIVED):
                 unsettled.remove(item)
-                self._settle(item, truth, bool(truth.receipt) and r.id in testimony.fresh)
+                self._settle(item, truth, bool(truth.receipt) and r.ref in testimony.fresh)
             else:
                 self._ballots[item] = ballot
         self._keep([item for item in self.items if item in unsettled])

@@ -98,7 +98,7 @@ class Batcher:
                 call.answer(call.unknown(_turned_away(_NO_TIME)))
             else:
                 self._book.enter(call)
-                self._follower.expect(call.until)
+                self._follower.expect(call)
                 self._queue[call] = now, call.items
         return arrivals
 

@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 from .call import Call, Item
 from .group import Group
-from .model import NOT_RETRIED, Error, UnknownOutcome
+from .model import NOT_RETRIED, Error, Ref, UnknownOutcome
 
 # Deadlines share a timer with those in the same tick. One each would be a sixth of the objects of a
 # call, and the collector's pauses grow with those.
@@ -21,8 +21,8 @@ class Book:
         self.calls: dict[Call, float] = {}  # oldest first, with the tick of each one's deadline
         self._ticks: dict[float, tuple[asyncio.TimerHandle, set[Call]]] = {}
         self.pending = 0  # withdrawals in those calls
-        self.by_id: dict[str, Item] = {}  # the oldest open one with each id
-        self._repeats: dict[str, list[Item]] = {}  # the others
+        self.by_ref: dict[Ref, Item] = {}  # the oldest open one for each request
+        self._repeats: dict[Ref, list[Item]] = {}  # the others
         #: Acknowledged and still open, with when each was last checked, oldest first.
         self.waiting: OrderedDict[Item, float] = OrderedDict()
         self.usual = 0.5  # seconds from an acknowledgement to the confirmation
@@ -37,16 +37,16 @@ class Book:
         self.pending += len(call.items)
         if call.plain:
             for item in call.items:
-                if self.by_id.setdefault(item.asked.id, item) is not item:
-                    self._repeats.setdefault(item.asked.id, []).append(item)
+                if self.by_ref.setdefault(item.ref, item) is not item:
+                    self._repeats.setdefault(item.ref, []).append(item)
 
     def confirmation_time(self, now: float) -> float:
         """Returns what a new call can expect. The usual wait may be an outage's, which is over
         unless some call has waited so long now."""
         return min(self.usual, now - next(iter(self.waiting)).since) if self.waiting else 0
 
-    def with_id(self, id: str) -> tuple[Item, ...]:
-        return (self.by_id[id], *self._repeats.get(id, ())) if id in self.by_id else ()
+    def with_ref(self, ref: Ref) -> tuple[Item, ...]:
+        return (self.by_ref[ref], *self._repeats.get(ref, ())) if ref in self.by_ref else ()
 
     def finish(self, item: Item) -> None:
         call = item.call
@@ -94,12 +94,12 @@ class Book:
         self.waiting.pop(item, None)
         if not item.call.plain:
             return
-        id = item.asked.id
-        if not (repeats := self._repeats.get(id)):
-            del self.by_id[id]
-        elif self.by_id[id] is item:
-            self.by_id[id] = repeats.pop(0)
+        ref = item.ref
+        if not (repeats := self._repeats.get(ref)):
+            del self.by_ref[ref]
+        elif self.by_ref[ref] is item:
+            self.by_ref[ref] = repeats.pop(0)
         else:
             repeats.remove(item)
         if repeats == []:
-            del self._repeats[id]
+            del self._repeats[ref]

@@ -6,7 +6,7 @@ import time
 from collections.abc import Sequence
 from dataclasses import replace
 
-from .model import Error, Result, Status, UnknownOutcome, Withdrawal
+from .model import Error, Result, Status, UnknownOutcome, Withdrawal, check_treasury
 from .reply import Reply
 from .testimony import conflicts
 
@@ -19,12 +19,14 @@ _json = json.JSONEncoder().encode
 class Item:
     """A withdrawal, and how far it is known to have come."""
 
-    __slots__ = ("asked", "call", "open", "resent", "result", "rumoured", "since", "text")
+    __slots__ = ("asked", "call", "open", "ref", "resent", "result", "rumoured", "since", "text")
 
     def __init__(self, call: "Call", asked: Withdrawal) -> None:
         self.call, self.asked, self.open = call, asked, True
         amount = asked.amount if type(asked.amount) is int else _json(asked.amount)
-        self.text = f'{{"id":{_json(asked.id)},"address":{_json(asked.address)},"amount":{amount}}}'
+        self.ref = check_treasury(asked.treasury), asked.id
+        end = f'{amount},"treasury":{asked.treasury}' if asked.treasury else amount
+        self.text = f'{{"id":{_json(asked.id)},"address":{_json(asked.address)},"amount":{end}}}'
         self.result: Result | None = None
         self.resent: float | None = None  # when it was sent again, until that is answered
         self.rumoured = False  # a stream has called it confirmed, without proof
@@ -85,7 +87,10 @@ class Call:
         return pause
 
     def results(self) -> list[Result]:
-        return [item.result or Result(item.asked.id, Status.UNKNOWN) for item in self.items]
+        return [
+            item.result or Result(item.asked.id, Status.UNKNOWN, treasury=item.asked.treasury)
+            for item in self.items
+        ]
 
     def reason(self) -> Error | None:
         """Returns the signers' reason for recording nothing, such as `paused`."""

@@ -14,9 +14,8 @@ from .call import Call
 from .charter import Charter, load_group
 from .engine import Engine
 from .future import LightFuture
-from .judge import Judge
 from .loop import Loop, process
-from .model import Balance, Result, Status, Withdrawal
+from .model import Balance, Result, Status, Withdrawal, check_treasury
 from .receipt import Verifier
 from .relay import Relay
 from .reply import Reply, Waiter
@@ -60,7 +59,7 @@ class _Base:
     def from_directory(
         cls, path: str | Path, treasury: str, key: Ed25519PrivateKey, name: str | None = None
     ) -> Self:
-        """Reads a directory file and a charter. `treasury` is the treasury's address, and `name`
+        """Reads a directory file and a charter. `treasury` is the group's address, and `name`
         picks its entry if the file has several."""
         signers, threshold, charter = load_group(path, name)
         return cls(treasury, signers, threshold, key, charter=charter)
@@ -79,15 +78,17 @@ class _Base:
     ) -> None:
         self._engine().batcher.offer(Call(withdrawals, until, timeout, reply, self))
 
-    def _status(self, ids: list[str], timeout: float) -> Future[list[Result]]:
-        return self._engine().read(lambda judge: judge.status(ids), timeout)
+    def _status(self, ids: list[str], timeout: float, treasury: int) -> Future[list[Result]]:
+        refs = [(check_treasury(treasury), id) for id in ids]
+        return self._engine().read(lambda judge: judge.status(refs), timeout)
 
-    def _balance(self, timeout: float) -> Future[Balance]:
-        return self._engine().read(Judge.balance, timeout)
+    def _balance(self, timeout: float, treasury: int) -> Future[Balance]:
+        check_treasury(treasury)
+        return self._engine().read(lambda judge: judge.balance(treasury), timeout)
 
 
 class Client(_Base):
-    """Talks to one group. Share one between threads, because it batches across callers.
+    """Talks to one group. Share one between threads: it batches across callers and treasuries.
 
     It believes an answer only with a receipt, or from enough signers to include an honest one.
     It needn't be closed, and works in a forked child.
@@ -115,14 +116,14 @@ class Client(_Base):
         self._offer(withdrawals, until, timeout, future)
         return future
 
-    def status(self, ids: Sequence[str], timeout: float = 60) -> list[Result]:
+    def status(self, ids: Sequence[str], timeout: float = 60, *, treasury: int = 0) -> list[Result]:
         """Returns a result for each of up to 1,000 ids. If one is `ambiguous`, it raises
         `UnknownOutcome` with all the results."""
-        return _run(partial(self._status, list(ids), timeout))
+        return _run(partial(self._status, list(ids), timeout, treasury))
 
-    def balance(self, timeout: float = 60) -> Balance:
+    def balance(self, timeout: float = 60, *, treasury: int = 0) -> Balance:
         """Returns the treasury's money, as of a moment during the call."""
-        return _run(partial(self._balance, timeout))
+        return _run(partial(self._balance, timeout, treasury))
 
     def close(self) -> None:
         """Closes the connections, and ends the calls in progress with `UnknownOutcome`. A later
@@ -151,11 +152,13 @@ class AsyncClient(_Base):
         self._offer(withdrawals, until, timeout, relay)
         return await relay.result()
 
-    async def status(self, ids: Sequence[str], timeout: float = 60) -> list[Result]:
-        return await asyncio.wrap_future(self._status(list(ids), timeout))
+    async def status(
+        self, ids: Sequence[str], timeout: float = 60, *, treasury: int = 0
+    ) -> list[Result]:
+        return await asyncio.wrap_future(self._status(list(ids), timeout, treasury))
 
-    async def balance(self, timeout: float = 60) -> Balance:
-        return await asyncio.wrap_future(self._balance(timeout))
+    async def balance(self, timeout: float = 60, *, treasury: int = 0) -> Balance:
+        return await asyncio.wrap_future(self._balance(timeout, treasury))
 
     async def close(self) -> None:
         await asyncio.shield(asyncio.wrap_future(_close(self._engines)))

@@ -12,7 +12,7 @@ from typing import Any
 from .book import Book
 from .group import Group, raise_objection
 from .judge import Judge
-from .model import Rejected, Result, Status, take
+from .model import ALL, Ref, Rejected, Result, Status, take
 from .receipt import height_of
 from .testimony import Testimony
 from .transport import BROKEN
@@ -37,9 +37,19 @@ class Feed:
         self.on_run: Callable[[], None] = lambda: None
         self._runs = self._position = 0
         self._heard, self._busy = 0.0, False
-        self._missed: tuple[str, float] | None = None
+        self._missed: tuple[Ref, float] | None = None
         self._lagging = False
+        #: The treasury that is followed: 0, until a call names another, and from then on `ALL`.
+        self.scope = 0
         self._task: asyncio.Task[None] | None = None
+
+    def widen(self) -> None:
+        """Follows all treasuries. That begins a new run, since the present one lacks theirs."""
+        if self.scope != ALL:
+            self.scope = ALL
+            if self._task:
+                self.stop()
+                self.start()
 
     def start(self) -> None:
         self._task = self._task or self._group.tasks.start(self._follow())
@@ -53,8 +63,8 @@ class Feed:
         """Takes a position that an honest signer had reached a while ago."""
         self._lagging = self._position < position
 
-    def missed(self, id: str) -> None:
-        self._missed = self._missed or (id, time.monotonic())
+    def missed(self, ref: Ref) -> None:
+        self._missed = self._missed or (ref, time.monotonic())
 
     async def _follow(self) -> None:
         while True:
@@ -88,7 +98,9 @@ class Feed:
             return False
         alive = not self._lagging and now - heard < max(_QUIET, 2 * router.hedge_after())
         if alive and now - heard >= (_BUSY_LULL if self._busy else _LULL):
-            ping = self._group.call(signer, self._group.requester.read("requester"))
+            ping = self._group.call(
+                signer, self._group.requester.read("requester", treasury=self.scope)
+            )
             done, _ = await asyncio.wait(
                 [self._group.tasks.start(ping)], timeout=router.hedge_after()
             )
@@ -99,11 +111,13 @@ class Feed:
 
     async def _read(self, signer: int) -> None:
         requester, router = self._group.requester, self._group.router
-        m = requester.read(f"confirmations?after={self._position}" if self.run else "confirmations")
+        path = f"confirmations?after={self._position}" if self.run else "confirmations"
+        scope = self.scope
+        m = requester.read(path, treasury=scope)
         try:
             async with aclosing(self._group.transport.lines(requester.signers[signer], m)) as lines:
                 async for line in lines:
-                    await self._take(signer, line)
+                    await self._take(signer, line, scope)
                     await asyncio.sleep(0)  # a backlog of lines must not hold up other work
         except Rejected as no:
             self.run = 0 if no.error.code in _LOST_CURSOR else self.run
@@ -113,13 +127,15 @@ class Feed:
         except BROKEN:
             router.failed(signer)
 
-    async def _take(self, signer: int, line: Any) -> None:
+    async def _take(self, signer: int, line: Any, scope: int) -> None:
         raise_objection(line)
         position, sent = take(line, "position", int), take(line, "results", list, [])
-        ids = [take(r, "id", str) for r in sent]
-        missed = self._missed and self._missed[0] in ids
-        if missed or not self._book.by_id.keys().isdisjoint(ids):  # the rest are other processes'
-            await self._check(signer, line, ids)
+        refs = [(take(r, "treasury", int, 0), take(r, "id", str)) for r in sent]
+        missed = self._missed and self._missed[0] in refs
+        if missed or not self._book.by_ref.keys().isdisjoint(refs):  # the rest are others'
+            await self._check(signer, line, refs)
+        if scope != self.scope:  # its cancellation is on its way, and it must not begin a run
+            return
         now = time.monotonic()
         self._heard, self._busy = now, bool(sent) and now - self._heard < 2 * _BUSY_LULL
         self._position = max(self._position if self.run else 0, position)
@@ -128,16 +144,18 @@ class Feed:
             self._missed = None
             self.on_run()
 
-    async def _check(self, signer: int, line: Any, ids: list[str]) -> None:
-        t = Testimony.of_status(line, ids, self._group.requester.verifier)
+    async def _check(self, signer: int, line: Any, refs: list[Ref]) -> None:
+        t = Testimony.of_status(line, refs, self._group.requester.verifier)
         if any(r.status != Status.CONFIRMED for r in t.results) or t.faulty:
             raise ValueError("the stream has a confirmation without proof")
-        await self._judge.examine(signer, t)
+        await self._judge.examine(
+            signer, Testimony([r for r in t.results if r.ref in self._book.by_ref])
+        )
         self._confirm(t.results)
         heights = (height_of(take(r, "receipt", str)) for r in line["receipts"])
         if self.run and any(height <= self._position for height in heights):
             # Otherwise it could hold them back for as long as it liked, and not seem to lag. That
             # goes for a receipt made on demand too, whose height is 0.
             raise ValueError("the stream brought a confirmation after the position that covers it")
-        if self._missed and self._missed[0] in (r.id for r in t.results if self._judge.proves(r)):
+        if self._missed and self._missed[0] in (r.ref for r in t.results if self._judge.proves(r)):
             self._missed = None

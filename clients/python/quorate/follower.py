@@ -12,7 +12,7 @@ from collections.abc import Callable, Iterable
 from dataclasses import replace
 
 from .book import Book
-from .call import Item
+from .call import Call, Item
 from .feed import Feed
 from .group import Group
 from .judge import Judge
@@ -41,10 +41,12 @@ class Follower:
         self._looking = self._watching = False
         self._active = 0.0
 
-    def expect(self, until: Status) -> None:
+    def expect(self, call: Call) -> None:
         """Comes before a call is sent."""
         self._active = time.monotonic()
-        if until == Status.CONFIRMED:
+        if any(item.asked.treasury for item in call.items):
+            self.feed.widen()
+        if call.until == Status.CONFIRMED:
             self.feed.start()
         if not self._watching:
             self._watching = True
@@ -72,7 +74,7 @@ class Follower:
     def _confirm(self, results: list[Result]) -> None:
         book, now = self._book, time.monotonic()
         for r in results:
-            for item in book.with_id(r.id):
+            for item in book.with_ref(r.ref):
                 if not self._judge.proves(r) or conflicts(r, item.asked):
                     item.rumoured = True
                     self._doubt([item])
@@ -104,7 +106,7 @@ class Follower:
         run = self.feed.run
         try:
             async with asyncio.timeout(self._group.vouchers * self._group.requester.patience):
-                results = await self._judge.look_up([item.asked.id for item in items])
+                results = await self._judge.look_up([item.ref for item in items])
         except TimeoutError:
             self._doubt(items)
             return []
@@ -114,7 +116,8 @@ class Follower:
             return []
         found = [(i, r) for i, r in zip(items, results, strict=True) if i in self._book.waiting]
         for item, r in found:
-            self._advance(item, r)
+            if item.open:
+                self._advance(item, r)
         again = [i for i, _ in found if i in self._book.waiting and not self._covers(i, run)]
         if again:
             pause = min(_LONGEST_POLL, *(call.pause() for call in {item.call for item in again}))
@@ -122,6 +125,9 @@ class Follower:
         return [item for item, r in found if r.status == Status.CONFIRMED]
 
     def _advance(self, item: Item, r: Result) -> None:
+        if r.status == Status.UNKNOWN and r.error and not r.ambiguous:
+            self._book.abandon(item.call, Rejected(r.error))  # the key can't read that treasury
+            return
         known = item.result
         proved = bool(known and known.receipt)
         if r.status == Status.UNKNOWN and not proved:
@@ -144,7 +150,7 @@ class Follower:
             await asyncio.sleep(_SWEEP)
             size = _OVERDUE
             while missed := await self._look_up(self._overdue(size)):
-                self.feed.missed(missed[0].asked.id)
+                self.feed.missed(missed[0].ref)
                 size = _LOOK_UP  # where there was one surprise, there are more
         surveying.cancel()
         self.feed.stop()
@@ -178,7 +184,7 @@ class Follower:
                 continue
             self.feed.should_be_at(position)
             began = time.monotonic()
-            found = await survey(self._group, _SURVEY / 2)
+            found = await survey(self._group, _SURVEY / 2, self.feed.scope)
             self._book.stall, position = found.stall, found.position
             await asyncio.sleep(began + _SURVEY / 2 - time.monotonic())
 

@@ -100,7 +100,7 @@ class Group:
                 if time.monotonic() - began >= self.requester.patience:
                     self.router.answered(signer, began)  # it takes at least so long
                 return e
-        if m.path not in _ROUNDLESS and isinstance(v, dict) and "error" not in v:
+        if not m.path.startswith(_ROUNDLESS) and isinstance(v, dict) and "error" not in v:
             self.router.answered(signer, began)
         return v
 

@@ -3,17 +3,20 @@
 import asyncio
 import json
 import time
-from collections.abc import Callable, Hashable, Sequence
+from collections.abc import Callable, Hashable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from typing import Any, TypeVar
 
 from .ballot import believed_result, contradicts
 from .group import Group, Question
-from .model import Balance, Rejected, Result, Status, UnknownOutcome, take
+from .model import ALL, Balance, Ref, Rejected, Result, Status, UnknownOutcome, take
 from .testimony import Testimony
 
 T = TypeVar("T", bound=Hashable)
+
+_NAMES_PAGE = 1024  # treasuries
+_ONLY_FIRST = -1  # the page that has treasury 0 alone
 
 #: Signers' latest words on one request.
 Ballot = dict[int, Result]
@@ -24,7 +27,7 @@ class Judge:
 
     def __init__(self, group: Group) -> None:
         self._group, self._requester, self._vouchers = group, group.requester, group.vouchers
-        self._learning: asyncio.Task[None] | None = None
+        self._learning: dict[int, asyncio.Task[None]] = {}  # by page
 
     def weigh(self, ballot: Ballot, signer: int, r: Result, provable: Status) -> Result | None:
         """Returns the truth, if r has a receipt for `provable` or more, or completes the ballot."""
@@ -43,26 +46,27 @@ class Judge:
 
     def proves(self, r: Result) -> bool:
         """Another requester may have used the same id. A key's name never changes."""
-        return bool(r.receipt and self._requester.name) and r.requester == self._requester.name
+        return bool(r.receipt) and r.requester == self._requester.names.get(r.treasury)
 
     async def examine(self, signer: int, testimony: Testimony) -> None:
         """Comes before an answer's results are weighed."""
         if testimony.faulty:
             self._group.router.lied(signer)
-        if any(r.receipt for r in testimony.results) and (learning := self.learn_name()):
+        for learning in self.learn_names(r.treasury for r in testimony.results if r.receipt):
             await asyncio.shield(learning)
 
-    def learn_name(self) -> asyncio.Task[None] | None:
+    def learn_names(self, treasuries: Iterable[int]) -> list[asyncio.Task[None]]:
         """The question takes no round, so if it goes out beside a batch, it is answered first."""
-        if self._requester.name:
-            return None
-        if not self._learning or self._learning.done():
-            self._learning = self._group.tasks.start(self._learn_name())
-        return self._learning
+        unknown = (n for n in set(treasuries) if n not in self._requester.names)
+        pages = {n // _NAMES_PAGE if n else _ONLY_FIRST for n in unknown}
+        for page in pages:
+            if page not in self._learning or self._learning[page].done():
+                self._learning[page] = self._group.tasks.start(self._learn_names(page))
+        return [self._learning[page] for page in pages]
 
-    async def status(self, ids: Sequence[str]) -> list[Result]:
+    async def status(self, refs: Sequence[Ref]) -> list[Result]:
         """Is `look_up` for callers, who might take an ambiguous id for one that was never sent."""
-        results = await self.look_up(ids)
+        results = await self.look_up(refs)
         for r in results:
             if r.ambiguous:
                 unsettled = UnknownOutcome(f"{r.id!r}: {r.error}", r.error)
@@ -70,11 +74,16 @@ class Judge:
                 raise unsettled
         return results
 
-    async def look_up(self, ids: Sequence[str]) -> list[Result]:
-        message = self._requester.read("status?receipts=true", json.dumps({"ids": ids}).encode())
+    async def look_up(self, refs: Sequence[Ref]) -> list[Result]:
+        treasuries = [treasury for treasury, _ in refs]
+        body: dict[str, object] = {"ids": [id for _, id in refs]}
+        at = treasuries[0] if refs else 0
+        if len(set(treasuries)) > 1:
+            body["treasuries"], at = treasuries, ALL
+        message = self._requester.read("status?receipts=true", json.dumps(body).encode(), at)
         verifier = self._requester.verifier
-        question = Question(message, lambda v: Testimony.of_status(v, ids, verifier))
-        ballots: dict[int, Ballot] = {i: {} for i in range(len(ids))}
+        question = Question(message, lambda v: Testimony.of_status(v, refs, verifier))
+        ballots: dict[int, Ballot] = {i: {} for i in range(len(refs))}
         believed: dict[int, Result] = {}
         heard = False  # the signers are to say what is wrong with an empty list
 
@@ -92,36 +101,41 @@ class Judge:
             return max(map(self.need, ballots.values()), default=int(not heard))
 
         await self._group.consult(lambda: question, hear, need)
-        return [believed[i] for i in range(len(ids))]
+        return [believed[i] for i in range(len(refs))]
 
-    async def balance(self) -> Balance:
-        while not isinstance(present := await self._present(), Balance):
+    async def balance(self, treasury: int) -> Balance:
+        while not isinstance(present := await self._present(treasury), Balance):
             # Signers soon forget an epoch's figures, so after a while it takes a later one.
             with suppress(TimeoutError, UnknownOutcome):
                 began = time.monotonic()
                 async with asyncio.timeout(self._vouchers * self._requester.patience):
-                    return await self._agreed(f"balance?epoch={present}", Balance.from_json)
+                    return await self._agreed(
+                        f"balance?epoch={present}", treasury, Balance.from_json
+                    )
             await asyncio.sleep(began + self._requester.patience - time.monotonic())
         return present
 
-    async def _learn_name(self) -> None:
+    async def _learn_names(self, page: int) -> None:
         with suppress(Rejected, UnknownOutcome, TimeoutError):  # other calls will say why
             async with asyncio.timeout(self._vouchers * self._requester.patience):
-                self._requester.name = await self._agreed(
-                    "requester", lambda v: take(v, "name", str)
-                )
+                if page == _ONLY_FIRST:
+                    names = await self._agreed("requester", 0, _only_name)
+                else:
+                    names = await self._agreed(f"requester?page={page}", ALL, _names)
+                numbered = enumerate(names, max(page, 0) * _NAMES_PAGE)
+                self._requester.names.update((n, name) for n, name in numbered if name)
 
-    async def _agreed(self, path: str, read: Callable[[Any], T]) -> T:
+    async def _agreed(self, path: str, treasury: int, read: Callable[[Any], T]) -> T:
         said: dict[int, T] = {}
 
         async def hear(signer: int, answer: T) -> None:
             said[signer] = answer
 
-        question = Question(self._requester.read(path), read)
+        question = Question(self._requester.read(path, treasury=treasury), read)
         await self._group.consult(lambda: question, hear, lambda: self._lacking(said))
         return _commonest(said)
 
-    async def _present(self) -> Balance | int:
+    async def _present(self, treasury: int) -> Balance | int:
         """Returns the balance if enough signers give the same. Otherwise it returns an epoch that
         one honest signer was at or below, and one at or above."""
         said: dict[int, Balance] = {}
@@ -139,7 +153,8 @@ class Judge:
                     found.append(middle)
 
         question = Question(
-            self._requester.read("balance"), lambda v: (Balance.from_json(v), take(v, "epoch", int))
+            self._requester.read("balance", treasury=treasury),
+            lambda v: (Balance.from_json(v), take(v, "epoch", int)),
         )
         await self._group.consult(
             lambda: question, hear, lambda: 0 if found else max(1, self._vouchers - len(said))
@@ -150,6 +165,17 @@ class Judge:
         """Returns how many more signers must give the commonest answer."""
         agreeing = list(said.values()).count(_commonest(said)) if said else 0
         return max(0, self._vouchers - agreeing)
+
+
+def _only_name(v: Any) -> tuple[str, ...]:
+    return (take(v, "name", str),)
+
+
+def _names(v: Any) -> tuple[str, ...]:
+    names = take(v, "names", list, [])
+    if len(names) > _NAMES_PAGE or any(type(name) is not str for name in names):
+        raise ValueError("the field names is wrong")
+    return tuple(names)
 
 
 def _commonest(said: dict[int, T]) -> T:

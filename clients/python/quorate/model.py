@@ -11,6 +11,18 @@ T = TypeVar("T")
 _MAX_TEXT = 300
 _MAX_NUMBER = 2**63 - 1
 
+#: In a read: every treasury that lists the key. It is no treasury's number.
+ALL = 2**32 - 1
+
+#: A request's treasury and id. Equal ids in two treasuries are different requests.
+Ref = tuple[int, str]
+
+
+def check_treasury(treasury: int) -> int:
+    if type(treasury) is not int or not 0 <= treasury < ALL:
+        raise ValueError(f"a treasury is a whole number from 0 to {ALL - 1}, not {treasury!r}")
+    return treasury
+
 
 def take(v: Any, name: str, kind: type[T], absent: T | None = None) -> T:
     """Returns a field of a JSON object. Raises ValueError unless it has exactly this type."""
@@ -50,6 +62,8 @@ class Withdrawal:
     id: str
     address: str
     amount: int
+    #: The number of the group's treasury that pays it.
+    treasury: int = 0
 
 
 @dataclass(frozen=True)
@@ -87,6 +101,8 @@ NOT_RETRIED = {
     "closed": "the group is closed",
     "ambiguous": "an id is ambiguous",
     "fee_limit": "a withdrawal's fees would be above the policy's bound",
+    "key_not_listed": "a treasury's policy doesn't list the key",
+    "unknown_treasury": "the group has no such treasury",
 }
 
 _REFUSALS = {
@@ -126,6 +142,11 @@ class Result:
     receipt: str = dataclasses.field(default="", compare=False, repr=False)
     #: With `txid`: which of its outputs pays the request.
     vout: int = 0
+    treasury: int = 0
+
+    @property
+    def ref(self) -> Ref:
+        return self.treasury, self.id
 
     @property
     def ambiguous(self) -> bool:
@@ -152,6 +173,7 @@ class Result:
             refusal,
             take(v, "receipt", str, ""),
             take(v, "vout", int, 0),
+            take(v, "treasury", int, 0),
         )
 
     @classmethod
@@ -159,8 +181,9 @@ class Result:
         """Keeps only the fields that the status gives a meaning to. It drops a conflict, which the
         client finds by itself, and a receipt, which comes apart from the results."""
         id, (status, error) = take(v, "id", str), _status_and_error(v)
+        treasury = take(v, "treasury", int, 0)
         if status == Status.UNKNOWN:
-            return cls(id, status, error=error)
+            return cls(id, status, error=error, treasury=treasury)
         refusal = ""
         if status == Status.REFUSED:
             refusal = take(v, "refusal", str, "") or (error.code if error else "")
@@ -177,6 +200,7 @@ class Result:
             take(v, "number", int),
             refusal,
             vout=take(v, "vout", int, 0) if planned else 0,
+            treasury=treasury,
         )
 
     def to_json(self) -> dict[str, Any]:

@@ -221,8 +221,8 @@ class Verifier:
         return cls(treasury, [s.identity for s in signers], threshold, charter)
 
     def check(self, result: Result) -> None:
-        """Raises ValueError unless the result's receipt proves its requester, id, number, address,
-        amount and status, with its txid and vout or its reason for refusal. A conflict
+        """Raises ValueError unless the result's receipt proves its treasury, requester, id, number,
+        address, amount and status, with its txid and vout or its reason for refusal. A conflict
         raises `ConflictingReceipt`."""
         if not result.receipt:
             raise ValueError("the result has no receipt")
@@ -264,7 +264,10 @@ class Verifier:
             last = txid[::-1] + _number(r.vout, 4)
         else:
             raise ValueError("the txid is not in plain lower-case hex")
-        name, id, script = r.requester.encode(), r.id.encode(), self._scripts[r.address]
+        if "/" in r.requester:  # it would pass for a request of the treasury before the slash
+            raise ValueError("no requester's name has a slash")
+        qualified = f"{r.treasury}/{r.requester}" if r.treasury else r.requester
+        name, id, script = qualified.encode(), r.id.encode(), self._scripts[r.address]
         try:
             head = _LEAF.pack(0, chain, r.number, r.amount, len(name))
         except struct.error:

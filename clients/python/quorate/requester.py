@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable, Sequence
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from .model import ALL
 from .receipt import Verifier
 from .signer import Signer
 from .transport import Message
@@ -23,26 +24,33 @@ class Requester:
     ) -> None:
         self.verifier, self.signers, self.patience = verifier, list(signers), patience
         self.order = random.SystemRandom().sample(range(len(signers)), len(signers))
-        self.name = ""  # once enough signers have given it
+        self.names: dict[int, str] = {}  # by treasury, once enough signers have given them
         charter, treasury = verifier.charter, verifier.treasury
         self._audience = charter.audience(treasury) if charter else treasury
         self._tag = charter.tag() if charter else b""
         self._key, self._public = key, key.public_key().public_bytes_raw().hex()
-        self._credentials: tuple[int, dict[str, str]] = 0, {}
+        self._credentials: dict[bool, tuple[int, dict[str, str]]] = {}
+        self._group = f"{treasury}/{charter.fingerprint.hex()}" if charter else treasury
         # Under an early charter, signers of 0.3.0 take only the address, and later ones need more.
         self._read_audiences = {"Authorization": self._audience}
         if charter and self._tag:
-            self._read_audiences["Quorate-Credential"] = f"{treasury}/{charter.fingerprint.hex()}"
+            self._read_audiences["Quorate-Credential"] = self._group
 
-    def read(self, path: str, body: bytes | None = None) -> Message:
+    def read(self, path: str, body: bytes | None = None, treasury: int = 0) -> Message:
+        place = ".all" if treasury == ALL else f".{treasury}" if treasury else ""
+        return Message(path, dict(self._credential(for_all=treasury != 0)), body, place=place)
+
+    def _credential(self, for_all: bool) -> dict[str, str]:
         now = int(time.time())
-        if abs(now - self._credentials[0]) > _CREDENTIAL_USE:
+        signed, headers = self._credentials.get(for_all, (0, {}))
+        if abs(now - signed) > _CREDENTIAL_USE:
             expires, headers = str(now + _CREDENTIAL_LIFE), {}
-            for header, audience in self._read_audiences.items():
+            audiences = {"Authorization": f"{self._group}/all"} if for_all else self._read_audiences
+            for header, audience in audiences.items():
                 signature = self._sign("read", audience, expires.encode()).hex()
                 headers[header] = f"Bearer {self._public}.{expires}.{signature}"
-            self._credentials = now, headers
-        return Message(path, dict(self._credentials[1]), body)
+            self._credentials[for_all] = now, headers
+        return headers
 
     def batch(self, items: Iterable[str], withdrawn: Callable[[], bool]) -> tuple[Message, bytes]:
         """Returns a batch of withdrawals that are in JSON, and its signature. The salt makes it one

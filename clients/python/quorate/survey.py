@@ -26,8 +26,8 @@ class Survey:
     position: int  # of the ledger, which an honest signer has reached
 
 
-async def survey(group: Group, seconds: float) -> Survey:
-    message = group.requester.read("health")
+async def survey(group: Group, seconds: float, treasury: int = 0) -> Survey:
+    message = group.requester.read("health", treasury=treasury)
     calls = [group.tasks.start(group.call(s, message)) for s in group.router.ranked()]
     done, _ = await asyncio.wait(calls, timeout=seconds)
     causes: Counter[str] = Counter()

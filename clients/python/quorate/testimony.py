@@ -5,10 +5,11 @@ from dataclasses import dataclass, field, replace
 from typing import Any, Self
 
 from .address import spell
-from .model import Rejected, Result, Status, Withdrawal, take
+from .model import Ref, Rejected, Result, Status, Withdrawal, take
 from .receipt import Verifier
 
 _MISFIT = "the answer doesn't fit the question"
+_UNREAD = ("unknown_requester", "not_found")  # for one id of a look-up in several treasuries
 
 
 def conflicts(r: Result, w: Withdrawal) -> bool:
@@ -24,32 +25,37 @@ class Testimony:
     results: list[Result]
     #: A receipt was false, missing or unbound. The results still stand as one signer's word.
     faulty: bool = False
-    #: The ids whose receipt's epoch ordered the batch that this answers.
-    fresh: set[str] = field(default_factory=set)
+    #: The requests whose receipt's epoch ordered the batch that this answers.
+    fresh: set[Ref] = field(default_factory=set)
 
     @classmethod
     def of_submission(
         cls, v: Any, asked: Sequence[Withdrawal], signature: bytes, verifier: Verifier
     ) -> Self:
         t = cls._read(v, len(asked), verifier, signature)
+        spans = any(w.treasury for w in asked)
         for sent, r, w in zip(v["results"], t.results, asked, strict=True):
             if r.status != Status.UNKNOWN:
                 fits = r.id == w.id
                 t.faulty |= not (r.receipt or sent.get("retry") or conflicts(r, w))
-            elif r.error and r.error.code in ("key_not_listed", "unknown_requester"):
+            elif not spans and r.error and r.error.code in ("key_not_listed", "unknown_requester"):
                 # It is about the whole batch, which can be paid once the key is listed.
                 raise Rejected(replace(r.error, code="key_not_listed", final=False))
             else:
                 fits = r.id in (w.id, "") and r.error is not None
-            if not fits:
+            if not fits or r.treasury != w.treasury:
                 raise ValueError(_MISFIT)
         return t
 
     @classmethod
-    def of_status(cls, v: Any, ids: Sequence[str], verifier: Verifier) -> Self:
-        t = cls._read(v, len(ids), verifier)
-        for r, asked in zip(t.results, ids, strict=True):
-            if r.id != asked or (r.status == Status.REFUSED or r.ambiguous) != bool(r.error):
+    def of_status(cls, v: Any, refs: Sequence[Ref], verifier: Verifier) -> Self:
+        t = cls._read(v, len(refs), verifier)
+        spans = len({treasury for treasury, _ in refs}) > 1
+        for r, asked in zip(t.results, refs, strict=True):
+            unread = spans and not r.status and r.error is not None and r.error.code in _UNREAD
+            if r.ref != asked or (r.status == Status.REFUSED or r.ambiguous or unread) != bool(
+                r.error
+            ):
                 raise ValueError(_MISFIT)
             t.faulty |= r.status.final and not r.receipt
         return t
@@ -68,7 +74,7 @@ class Testimony:
 
     def _prove(self, receipts: list[Any], verifier: Verifier, signature: bytes) -> None:
         unproved = dict(enumerate(self.results))
-        proofs: dict[str, tuple[Result, str, bool]] = {}
+        proofs: dict[Ref, tuple[Result, str, bool]] = {}
         for sent in receipts:
             indexes = take(sent, "results", list)
             covered = [unproved.pop(i) for i in indexes if type(i) is int and i in unproved]
@@ -76,14 +82,14 @@ class Testimony:
             path = take(sent, "batch", str, "")
             fresh = bool(path) and verifier.orders(sent["receipt"], signature, path)
             for r, receipt in zip(covered, singles, strict=True):
-                proofs[r.id] = r, receipt, fresh
+                proofs[r.ref] = r, receipt, fresh
         for r, receipt, fresh in proofs.values():
             # Nobody else has seen r yet, and a copy would cost as much as reading it did.
             object.__setattr__(r, "receipt", receipt)
             object.__setattr__(r, "waiting", "")
             if fresh:
-                self.fresh.add(r.id)
+                self.fresh.add(r.ref)
         for i, r in enumerate(self.results):
             # A request that is in the batch twice is in a receipt once.
-            if not r.receipt and r.status and r.id in proofs:
-                self.results[i] = proofs[r.id][0]
+            if not r.receipt and r.status and r.ref in proofs:
+                self.results[i] = proofs[r.ref][0]

@@ -34,11 +34,13 @@ class Message:
     body: bytes | None = None
     #: Whether a caller has given up, so that the body must not leave, however long connecting took.
     withdrawn: Callable[[], bool] = lambda: False
+    #: What follows the group's address in the path, to name another treasury than 0.
+    place: str = ""
 
 
 class Transport:
     def __init__(self, loop: Loop, treasury: str) -> None:
-        self._loop, self._prefix = loop, f"/v1/treasuries/{treasury}/"
+        self._loop, self._prefix = loop, f"/v1/treasuries/{treasury}"
         self._session: aiohttp.ClientSession | None = None
 
     async def call(self, signer: Signer, m: Message) -> Any:
@@ -89,7 +91,7 @@ class Transport:
         length = {"Content-Length": str(len(m.body))} if m.body else {}
         return self._session.request(
             "POST" if m.body else "GET",
-            signer.url.rstrip("/") + self._prefix + m.path,
+            signer.url.rstrip("/") + f"{self._prefix}{m.place}/{m.path}",
             headers=m.headers | length,
             data=_while_wanted(m.body, m.withdrawn) if m.body else None,
             allow_redirects=False,

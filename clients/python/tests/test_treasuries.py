@@ -1,0 +1,78 @@
+"""One client for several treasuries of a group."""
+
+import os
+import subprocess
+from dataclasses import replace
+from typing import Any
+from unittest import mock
+
+from cluster import PAYEE, ClusterCase
+
+from quorate import Rejected, Result, Status, UnknownOutcome, Withdrawal
+from quorate.transport import Message, Transport
+
+FUNDS = 10_000_000
+
+
+class TreasuriesTest(ClusterCase):
+    @classmethod
+    def quorate(cls, *words: str) -> str:
+        command = [os.environ["QUORATE"], *words, "--dir", str(cls.folder / "dev")]
+        return subprocess.run(command, check=True, capture_output=True, text=True).stdout
+
+    @classmethod
+    def setUpClass(cls) -> None:
+        super().setUpClass()
+        policy = cls.folder / "policy.toml"
+        policy.write_text(cls.quorate("rules", "show", "--toml"))
+        for key in sorted(cls.folder.glob("dev/**/signer*/*.key"))[:5]:
+            cls.quorate("treasury", "create", str(policy), "--copies", "3", "--key", str(key))
+        for n in 1, 2, 3:
+            home = cls.quorate("address", "0", "--treasury", f"{cls.treasury}.{n}").strip()
+            amount = str(n * FUNDS)
+            cls.quorate("withdraw", "--id", f"fund-{n}", "--to", home, "--amount", amount, "--wait")
+
+    def test_one_call_pays_an_id_from_each_treasury(self) -> None:
+        client = self.client()
+        client.withdraw([Withdrawal("alone", PAYEE, 50_000)])  # its stream is treasury 0's
+        with mock.patch("quorate.follower.Follower._overdue", return_value=[]):
+            for id in "first", "second":
+                results = client.withdraw([Withdrawal(id, PAYEE, 50_000 + n, n) for n in range(3)])
+        self.assertEqual(len({r.txid for r in results}), 3)
+        for n, r in enumerate(results):
+            self.assertEqual((r.treasury, r.status, r.amount), (n, Status.CONFIRMED, 50_000 + n))
+            self.assertEqual(client.status([r.id], treasury=n), [r])
+            client.verifier.check(Result.from_json(r.to_json()))
+            with self.assertRaises(ValueError):
+                client.verifier.check(replace(r, treasury=n + 1))
+        with self.assertRaises(ValueError):
+            client.verifier.check(replace(r, treasury=0, requester=f"2/{r.requester}"))
+        self.assertEqual(client.balance(treasury=3).balance, 3 * FUNDS)
+
+    def test_an_unknown_treasury_fails_alone(self) -> None:
+        client = self.client()
+        with self.assertRaises(UnknownOutcome) as caught:
+            client.withdraw([Withdrawal("mixed", PAYEE, 50_000, n) for n in (9, 1)])
+        self.assertEqual(getattr(caught.exception.error, "code", None), "unknown_treasury")
+        statuses = [r.status for r in caught.exception.results]
+        self.assertEqual(statuses, [Status.UNKNOWN, Status.CONFIRMED])
+        with self.assertRaisesRegex(Rejected, "not_found"):
+            client.balance(treasury=9)
+        with self.assertRaises(ValueError):
+            client.withdraw([Withdrawal("negative", PAYEE, 50_000, -1)])
+
+    def test_liars_cant_answer_with_another_treasurys_payment(self) -> None:
+        client, call = self.client(), Transport.call
+        client.withdraw([Withdrawal("paid in 1", PAYEE, 50_000, 1)])
+        for relabel in False, True:
+
+            async def lie(t: Transport, signer: Any, m: Message, relabel: bool = relabel) -> Any:
+                if signer not in client.signers[:2] or not m.path.startswith("status"):
+                    return await call(t, signer, m)
+                answer = await call(t, signer, replace(m, place=".1"))
+                answer["results"][0]["treasury"] = 2 if relabel else 1
+                return answer
+
+            with mock.patch.object(Transport, "call", lie):
+                [r] = self.client().status(["paid in 1"], treasury=2)
+            self.assertEqual((r.status, r.treasury), (Status.UNKNOWN, 2))
