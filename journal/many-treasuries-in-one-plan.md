@@ -30,9 +30,10 @@ A requester's number has its treasury in the high bits. A table of requesters wo
 | 10,000 | 3 million | Short queues side by side | the first 60,000 | 133 | 237 | 1.2 MiB | 183 MiB |
 | 10,000 | 3 million | **The same, with more kept in memory** | 100,000, warm | 109 | 171 | 1.3 MiB | 297 MiB |
 | 10,000 | 200,000 | the same | 100,000, warm | 62 | 133 | 0.3 MiB | 181 MiB |
+| 1,000,000 | about 1.8 million | the same, on up to four cores | 50,000, warm | 208 | 210 | 2.0 MiB | 267 MiB |
 | 1 | 3 million | the same | 100,000, warm | 10 | 15 | 0.1 MiB | 12 MiB |
 
-The first two rows include some of the test world's own bookkeeping, which a later profile put at 20 µs.
+The first two rows include some of the test world's own bookkeeping, which a later profile put at 20 µs. Among a million, most treasuries have one coin, and only 86% of the requests were paid.
 
 - A pool of up to 64 coins lies in its treasury's head. A larger one keeps each shelf's last page under a fixed key, and a queue with no full page numbers its pages from 0 again.
 - With 2,048 remembered segments, a checkpoint read a whole segment for most pages, and went through all its other changes each time. On real signers that was 43% of the CPU. It now remembers 32,768, and none that has a hint.
