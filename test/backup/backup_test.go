@@ -73,11 +73,11 @@ func (g group) restore(members ...int) {
 	g.Start(present, members...)
 }
 
-// unplug puts some backup folders out of reach, also for a signer that restarts.
+// unplug leaves empty folders in place of some backups, as unmounting them would.
 func (g group) unplug(members ...int) (undo func()) {
 	for _, member := range members {
 		g.Must(os.Rename(g.path(member, "backup"), g.path(member, "away")))
-		g.Must(os.WriteFile(g.path(member, "backup"), nil, 0o600))
+		g.Must(os.MkdirAll(g.path(member, "backup"), 0o700))
 	}
 	return func() {
 		for _, member := range members {

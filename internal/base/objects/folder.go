@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync/atomic"
 
 	"quorate/internal/base/durable"
 	"quorate/internal/base/sched"
@@ -18,13 +17,13 @@ import (
 const draftPrefix = ".draft-"
 
 // Folder is a [Store] with a file for each object. Its file system must have hard links.
-type Folder struct {
-	root, dir string
-	prepared  atomic.Bool
-}
+type Folder struct{ root, dir string }
 
 // NewFolder returns the store at a path within a folder. It touches neither.
 func NewFolder(root, within string) *Folder {
+	if absolute, err := filepath.Abs(root); err == nil {
+		root = absolute
+	}
 	return &Folder{root: root, dir: filepath.Join(root, within)}
 }
 
@@ -32,11 +31,13 @@ func (f *Folder) String() string { return f.dir }
 
 func (f *Folder) path(name string) string { return filepath.Join(f.dir, name) }
 
-// Prepare makes the root only the first time. If that vanishes later, its disk was probably unmounted, and a new
-// one would lie on the very disk that it is to stand in for.
-func (f *Folder) Prepare(ctx context.Context, kinds ...string) error {
+// Prepare doesn't make a used folder again. If that has vanished, its disk was probably unmounted. A new one would
+// lie on the very disk that it is to stand in for, while the real one fell behind unseen.
+func (f *Folder) Prepare(ctx context.Context, used bool, kinds ...string) error {
 	return do(ctx, func() error {
-		if _, err := os.Stat(f.root); err != nil && f.prepared.Load() {
+		if _, err := os.Stat(f.dir); used && errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%w (mount it again; only if it is lost for good, make that folder anew)", fs.ErrNotExist)
+		} else if used && err != nil {
 			return err
 		}
 		for _, kind := range kinds {
@@ -44,7 +45,6 @@ func (f *Folder) Prepare(ctx context.Context, kinds ...string) error {
 				return err
 			}
 		}
-		f.prepared.Store(true)
 		return nil
 	})
 }

@@ -1,6 +1,7 @@
 package objects_test
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -18,15 +19,15 @@ func TestMemoryIsAStore(t *testing.T) { objectstest.Check(t, objectstest.NewMemo
 func TestAFolderThatVanishesIsNotMadeAgain(t *testing.T) {
 	root := filepath.Join(t.TempDir(), "mounted")
 	f := objects.NewFolder(root, "group/1")
-	if err := f.Prepare(t.Context(), "a"); err != nil {
+	if err := f.Prepare(t.Context(), false, "a"); err != nil {
 		t.Fatal(err)
 	}
 	if err := os.RemoveAll(root); err != nil {
 		t.Fatal(err)
 	}
 	_, listErr := f.List(t.Context(), "a")
-	for _, err := range []error{listErr, f.Put(t.Context(), "a/1", nil), f.Prepare(t.Context(), "a")} {
-		if !os.IsNotExist(err) {
+	for _, err := range []error{listErr, f.Put(t.Context(), "a/1", nil), f.Prepare(t.Context(), true, "a")} {
+		if !errors.Is(err, os.ErrNotExist) {
 			t.Errorf("without its root, the store gives %v", err)
 		}
 	}

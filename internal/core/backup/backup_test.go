@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -359,5 +361,64 @@ func TestABackupIsVerifiedWhileItIsReplaced(t *testing.T) {
 	place.Store = &busyStore{s.store, func() { s.play(50) }}
 	if contents, err := Verify(t.Context(), place, true); err != nil || contents.Round != s.round {
 		t.Errorf("got %+v, %v", contents, err)
+	}
+}
+
+// After a restore has refused a damaged backup, the signer starts empty and takes that backup over.
+func TestANewDiskTrustsNoObjectThatItFinds(t *testing.T) {
+	g := chartertest.New(5, 7)
+	large := func() *signer {
+		s := newSigner(t, g, 0)
+		var batch store.Batch
+		for table := range byte(4 * readBack) {
+			batch.Set([]byte{3 + table, 0, 0, 0}, []byte{table})
+		}
+		s.must(errors.Join(s.bare.State.Write(&batch), checkpoint.Index(s.bare.State)))
+		return s
+	}
+	lost, s := large(), large()
+	lost.play(1)
+	segments, _ := lost.store.List(t.Context(), segmentKind)
+	if len(segments) <= readBack {
+		t.Fatalf("one sample would cover all %d segments", len(segments))
+	}
+	for _, name := range segments {
+		lost.store.Flip(name, 9)
+	}
+	s.store.Objects = lost.store.Objects
+	if s.play(1); s.backed != 1 {
+		t.Fatal(s.stream.Problem())
+	}
+	s.checkRestores()
+}
+
+func TestAnEmptyMountPointIsNotTheBackup(t *testing.T) {
+	for name, meanwhile := range map[string]func(s *signer, restored *memstore.Disk){
+		"running":   func(*signer, *memstore.Disk) {},
+		"restarted": func(s *signer, _ *memstore.Disk) { s.restart() },
+		"restored":  func(s *signer, restored *memstore.Disk) { s.bare = restored; s.restart() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s, mount := newSigner(t, chartertest.New(5, 7), 0), filepath.Join(t.TempDir(), "mount")
+			s.place.Store = objects.NewFolder(mount, "group/1")
+			s.restart()
+			s.play(1)
+			restored := memstore.New()
+			_, err := Restore(t.Context(), s.place, restored.Disk)
+			s.must(errors.Join(err, os.Rename(mount, mount+".away"), os.Mkdir(mount, 0o700)))
+
+			meanwhile(s, restored)
+			s.play(1)
+			s.wait(longestRest)
+			if made, _ := os.ReadDir(mount); s.backed != 1 || len(made) > 0 || !strings.Contains(fmt.Sprint(s.stream.Problem()), "mount it") {
+				t.Fatalf("round %d is backed in %v, and the stream says %v", s.backed, made, s.stream.Problem())
+			}
+
+			s.must(os.MkdirAll(s.place.Store.String(), 0o700))
+			if s.wait(longestRest); s.backed != 2 {
+				t.Fatalf("in a folder that its operator has made, the stream says %v", s.stream.Problem())
+			}
+			s.checkRestores()
+		})
 	}
 }

@@ -46,6 +46,14 @@ type Place struct {
 	Member  int
 }
 
+// factPlace is the hash of where a disk last saved its state, or was restored from.
+const factPlace store.Fact = "backup/place"
+
+func (p Place) fact() store.Changes {
+	hash := sha256.Sum256([]byte(p.Store.String()))
+	return store.Changes{factPlace: hash[:]}
+}
+
 // Path returns where a member's objects lie in a folder or a bucket. Members count from 1 there.
 func Path(c *charter.Charter, member int) string {
 	return fmt.Sprintf("%x/%d", c.Fingerprint(), member+1)

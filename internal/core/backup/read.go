@@ -43,7 +43,7 @@ func Restore(ctx context.Context, p Place, disk store.Disk) (Contents, error) {
 		return Contents{}, err
 	}
 	disk.Blocks.Note(last.round)
-	return r.contents, cmp.Or(disk.Blocks.Sync(), disk.History.Sync(), disk.Facts.Put(last.facts))
+	return r.contents, cmp.Or(disk.Blocks.Sync(), disk.History.Sync(), disk.Facts.Put(last.facts), disk.Facts.Put(p.fact()))
 }
 
 // Verify reads and checks all that [Restore] would. The signer may be running. Without all, it only

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"encoding/binary"
@@ -51,6 +52,7 @@ type Stream struct {
 	key      ed25519.PrivateKey
 	disk     store.Disk
 	logBytes int
+	used     bool // the place is the one in the disk's factPlace
 
 	run        *run // nil between runs
 	busy       [lanes]*Job
@@ -124,6 +126,7 @@ func (j *Job) Appends() bool { return j.lane == logLane }
 // entries, or up to four times as many while checkpoints cost more than that.
 func NewStream(p Place, key ed25519.PrivateKey, disk store.Disk, logBytes int) (*Stream, store.Disk) {
 	s := &Stream{place: p, key: key, disk: disk, logBytes: logBytes}
+	s.used = bytes.Equal(disk.Facts.Get(factPlace), p.fact()[factPlace])
 	disk.Blocks, disk.History = tap{disk.Blocks, s, blocksLog}, tap{disk.History, s, historyLog}
 	return s, disk
 }
@@ -209,6 +212,12 @@ func (s *Stream) Advance(now time.Time, src Source) (jobs []*Job, err error) {
 			return nil, err
 		}
 	}
+	if r := s.run; r != nil && r.checkpoint != nil && !s.used { // before the first whole entry
+		if err := s.disk.Facts.Put(s.place.fact()); err != nil {
+			return nil, err
+		}
+		s.used = true
+	}
 	for l, next := range [lanes]func(time.Time, Source) *Job{s.logJob, s.stateJob} {
 		if s.busy[l] != nil {
 			continue
@@ -264,9 +273,10 @@ func (s *Stream) logJob(now time.Time, src Source) *Job {
 
 func (s *Stream) surveyJob(r *run) *Job {
 	var next, round uint64
+	used := s.used
 	return &Job{
 		work: func(ctx context.Context, _ func()) (err error) {
-			next, round, err = s.place.survey(ctx)
+			next, round, err = s.place.survey(ctx, used)
 			return err
 		},
 		done: func(time.Time) { r.next, r.replaces = next, round },
@@ -314,14 +324,14 @@ func (s *Stream) saveJob(r *run, src Source) *Job {
 		unneeded, first = i, r.spans[i].number
 	}
 	var result *saved
-	seed := uint64(binary.BigEndian.Uint32(r.previous[:]))
+	used, seed := s.used, uint64(binary.BigEndian.Uint32(r.previous[:]))
 	if r.logged = 0; r.checkpoint == nil { // members that start together then save in turn
 		r.logged = -s.place.Member * s.logBytes / s.place.Charter.Size()
 	}
 	return &Job{
 		work: func(ctx context.Context, rest func()) (err error) {
 			frozen := s.disk.State.Snapshot()
-			result, err = s.place.save(ctx, frozen, seed, rest)
+			result, err = s.place.save(ctx, frozen, used, seed, rest)
 			return errors.Join(err, frozen.Close())
 		},
 		done: func(now time.Time) {

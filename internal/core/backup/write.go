@@ -26,8 +26,8 @@ const (
 var errOtherWriter = errors.New("something else writes to it; does this signer run twice?")
 
 // survey returns the first number that no entry has had, and the head's round if that can be read.
-func (p Place) survey(ctx context.Context) (next, round uint64, err error) {
-	if err := p.Store.Prepare(ctx, append([]string{logKind}, stateKinds...)...); err != nil {
+func (p Place) survey(ctx context.Context, used bool) (next, round uint64, err error) {
+	if err := p.Store.Prepare(ctx, used, append([]string{logKind}, stateKinds...)...); err != nil {
 		return 0, 0, err
 	}
 	data, err := p.Store.Get(ctx, headName)
@@ -91,8 +91,9 @@ type saver struct {
 	written int
 }
 
-// save writes a state. Where its sample of old objects begins depends on the seed.
-func (p Place) save(ctx context.Context, state store.Reader, seed uint64, rest func()) (*saved, error) {
+// save writes a state. In a place that the disk has used, it reads back a sample of the old objects, chosen by the
+// seed. Elsewhere it reads them all: the disk may be new just because one of them is damaged.
+func (p Place) save(ctx context.Context, state store.Reader, used bool, seed uint64, rest func()) (*saved, error) {
 	var held []string
 	for _, kind := range stateKinds {
 		names, err := p.Store.List(ctx, kind)
@@ -103,7 +104,7 @@ func (p Place) save(ctx context.Context, state store.Reader, seed uint64, rest f
 	}
 	s := saver{Place: p, state: state, rest: rest, needed: map[string]bool{}, sampled: map[string]bool{}}
 	for i, name := range held {
-		if s.needed[name] = false; (seed+uint64(i))%uint64(len(held)) < readBack {
+		if s.needed[name] = false; !used || (seed+uint64(i))%uint64(len(held)) < readBack {
 			s.sampled[name] = true
 		}
 	}

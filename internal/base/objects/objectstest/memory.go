@@ -34,7 +34,9 @@ func (m *Memory) do(op func() error) error {
 	return op()
 }
 
-func (m *Memory) Prepare(context.Context, ...string) error { return m.do(func() error { return nil }) }
+func (m *Memory) Prepare(context.Context, bool, ...string) error {
+	return m.do(func() error { return nil })
+}
 
 func (m *Memory) Put(_ context.Context, name string, data []byte) error {
 	return m.do(func() error {
