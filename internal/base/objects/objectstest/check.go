@@ -2,6 +2,7 @@ package objectstest
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -42,26 +43,34 @@ func Check(t *testing.T, s objects.Store, many int) {
 	holds("a/last", large)
 	must(s.Put(ctx, "a/last", []byte("other")))
 	holds("a/2", large)
-	holds("a/3", []byte{race(t, s, "a/3")})
+	holds("a/3", []byte{race(t, s, "a/3", 3, 1)})
+	// A server may make writers that collide take turns, seconds apart. The last of eight can then run out of time.
+	holds("a/4", []byte{race(t, s, "a/4", 8, 2)})
 
 	var names []string
 	for i := range many {
 		names = append(names, fmt.Sprintf("ab/%05d", i))
 		must(s.Put(ctx, names[i], []byte{1}))
 	}
-	lists("a", "a/1", "a/2", "a/3", "a/last")
+	lists("a", "a/1", "a/2", "a/3", "a/4", "a/last")
 	lists("ab", names...)
 	must(s.Delete(ctx, append(names[1:], "ab/none")...))
 	must(s.Delete(ctx))
 	lists("ab", names[0])
 }
 
-// race has several writers create one object, and returns the one that did.
-func race(t *testing.T, s objects.Store, name string) (winner byte) {
+// race has several writers create one object, and returns the one that did. Only a writer that ran out of time tries again.
+func race(t *testing.T, s objects.Store, name string, count, tries int) (winner byte) {
 	var writers sync.WaitGroup
-	errs := make([]error, 3)
+	errs := make([]error, count)
 	for i := range errs {
-		writers.Go(func() { errs[i] = s.Create(t.Context(), name, "", []byte{byte(i)}) })
+		writers.Go(func() {
+			for range tries {
+				if errs[i] = s.Create(t.Context(), name, "", []byte{byte(i)}); !errors.Is(errs[i], context.DeadlineExceeded) {
+					return
+				}
+			}
+		})
 	}
 	writers.Wait()
 	won := slices.Index(errs, nil)
