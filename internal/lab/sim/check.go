@@ -16,7 +16,6 @@ import (
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
-	"quorate/internal/identity/charter/chartertest"
 )
 
 // checker remembers what honest signers have done. What it knows of a request is in [withdrawal].
@@ -267,7 +266,7 @@ func (w *world) checkDurable(r *withdrawal) {
 	w.count("disk: acknowledgement checked")
 	holders := 0
 	for _, n := range w.nodes[:w.size] {
-		if holders < w.quorum && (n.liar != nil || n.replacedAt >= r.madeAt || n.holds(r.id) || w.lost[n.index].include(r.id)) {
+		if holders < w.quorum && (n.liar != nil || n.replacedAt >= r.madeAt || n.holds(r) || w.lost[n.index].include(r.id)) {
 			holders++
 		}
 	}
@@ -276,10 +275,10 @@ func (w *world) checkDurable(r *withdrawal) {
 	}
 }
 
-func (n *node) holds(id string) bool {
+func (n *node) holds(r *withdrawal) bool {
 	disk := n.disk.Healed()
 	disk.Crash(loseAll{})
-	if disk.LogsContain(fmt.Appendf(nil, "%q", id)) {
+	if disk.LogsContain(fmt.Appendf(nil, "%q", r.id)) {
 		return true
 	}
 	status, _, err := checkpoint.ReadStatus(disk.State)
@@ -294,7 +293,7 @@ func (n *node) holds(id string) bool {
 		return false
 	}
 	must(err)
-	record, err := t.Lookup(chartertest.RequesterName, id)
+	record, err := t.Lookup(r.requester, r.id)
 	return err == nil && record.Status != request.Unknown
 }
 

@@ -17,6 +17,7 @@ import (
 type clients struct {
 	requests  []*withdrawal
 	byScript  map[string]*version // each version has an address of its own, so an output names its request
+	made      [manyTreasuries]int // each treasury counts its own ids, so all use the same ones
 	batches   []*request.Batch
 	probedAt  time.Duration // when every signer was last asked at once
 	resumed   uint64        // the latest version of the rules for which operators have approved a resume
@@ -26,7 +27,8 @@ type clients struct {
 
 // withdrawal is one id, and what the checks know of it.
 type withdrawal struct {
-	requester string
+	treasury  uint32
+	requester string // qualified
 	id        string
 	madeAt    time.Duration
 	versions  []*version        // more than one is a conflict
@@ -48,6 +50,8 @@ type withdrawal struct {
 	pauses    []uint64 // how many requests were on record, at each that may have held it: see [world.notePause]
 }
 
+func (r *withdrawal) ref() request.Ref { return request.Refs(r.requester, r.id)[0] }
+
 type version struct {
 	*withdrawal
 	script []byte
@@ -60,8 +64,15 @@ func addressOf(label string) []byte {
 }
 
 func (w *world) newRequest() *version {
-	r := &withdrawal{requester: chartertest.RequesterName, id: fmt.Sprintf("w%d.", len(w.clients.requests)), madeAt: w.now, deposited: w.ledger.deposited}
-	if rules := w.rules(); rules.Paused {
+	n, serial := w.anyTreasury(), len(w.clients.requests)
+	if w.hasMany() {
+		serial = w.clients.made[n]
+		w.clients.made[n]++
+	}
+	r := &withdrawal{
+		treasury: n, requester: request.Qualify(n, chartertest.RequesterName), id: fmt.Sprintf("w%d.", serial), madeAt: w.now, deposited: w.ledger.deposited[n],
+	}
+	if rules := w.rules(); rules.Paused && n == 0 {
 		r.pause = rules.Version
 	}
 	r.late = w.rules().Closed
@@ -71,6 +82,12 @@ func (w *world) newRequest() *version {
 
 func (w *world) newVersion(r *withdrawal) *version {
 	v := &version{withdrawal: r, script: addressOf(fmt.Sprint(r.id, len(r.versions)))}
+	if r.treasury > 0 {
+		v.script = addressOf(fmt.Sprint(r.requester, r.id, len(r.versions)))
+	}
+	if w.hasMany() && w.oneIn(4) {
+		w.payInside(v)
+	}
 	if v.amount = bitcoin.Amount(w.between(1000, 100_000)); w.oneIn(10) {
 		v.amount = bitcoin.Amount(w.between(100_000, 1e8))
 	}
@@ -101,6 +118,9 @@ func (w *world) recent() *withdrawal {
 // startClients makes requests, retries, conflicts, reads and deposits for as long as the storm lasts.
 // New work stops while much is open, which keeps a run short when the group stands still.
 func (w *world) startClients() {
+	if w.hasMany() {
+		w.startMany()
+	}
 	w.makeRequests(1)
 	w.duringStorm(pick(w, 4, 12, 30), func() {
 		if w.open() < 20 {
@@ -147,19 +167,29 @@ func (w *world) makeRequests(n int) {
 
 func (w *world) signBatch(key ed25519.PrivateKey, items []*version) *request.Batch {
 	var body request.Body
+	signedFor := items[0].treasury
 	for _, v := range items {
 		if v.keys == nil {
 			v.keys = map[[32]byte]bool{}
 		}
 		v.keys[[32]byte(key.Public().(ed25519.PublicKey))] = true
-		body.Add(v.id, bitcoin.FormatAddress(bitcoin.Regtest, v.script), v.amount)
+		if address := bitcoin.FormatAddress(bitcoin.Regtest, v.script); v.treasury == signedFor {
+			body.Add(v.id, address, v.amount)
+		} else {
+			w.count("many: batch spans treasuries")
+			body.AddTo(v.treasury, v.id, address, v.amount)
+		}
 	}
-	return w.signBody(key, body.Bytes())
+	return w.signBodyFor(signedFor, key, body.Bytes())
 }
 
 func (w *world) signBody(key ed25519.PrivateKey, text []byte) *request.Batch {
-	b, err := request.Parse(bitcoin.Regtest, [32]byte(key.Public().(ed25519.PublicKey)),
-		request.Sign(key, w.group.Charter.Audience(), text), text)
+	return w.signBodyFor(0, key, text)
+}
+
+func (w *world) signBodyFor(number uint32, key ed25519.PrivateKey, text []byte) *request.Batch {
+	b, err := request.ParseFor(number, bitcoin.Regtest, [32]byte(key.Public().(ed25519.PublicKey)),
+		request.Sign(key, request.Audience(w.group.Charter.Audience(), number), text), text)
 	must(err)
 	return b
 }
@@ -182,9 +212,9 @@ func (w *world) submit(items []*version, nodes func(func(int) bool)) {
 			rules := p.rulesInForce()
 			p.replica.Submit(now, b, func(answers []request.Answer, err error) {
 				if n.answers(err) {
-					p.checkLeftOpen(b, answers, rules)
+					p.checkLeftOpen(b, items, answers, rules)
 					w.answered(n, items, answers, before)
-					w.await(p, answers)
+					w.await(p, items, answers)
 				}
 			})
 		})
@@ -192,11 +222,12 @@ func (w *world) submit(items []*version, nodes func(func(int) bool)) {
 }
 
 // await sometimes waits at the same signer for a status of the requests that it has acknowledged.
-func (w *world) await(p *process, answers []request.Answer) {
+func (w *world) await(p *process, items []*version, answers []request.Answer) {
 	var ids []string
-	for _, a := range answers {
+	var refs []request.Ref
+	for i, a := range answers {
 		if a.Status != request.Unknown {
-			ids = append(ids, a.ID)
+			ids, refs = append(ids, a.ID), append(refs, items[i].ref())
 		}
 	}
 	if ids == nil || !w.stormy || w.oneIn(2) {
@@ -205,7 +236,7 @@ func (w *world) await(p *process, answers []request.Answer) {
 	want := pick(w, request.Committed, request.Submitted, request.Confirmed, request.Confirmed)
 	p.after(w.upTo(w.rounds(10)), func(now time.Time) {
 		p.awaiting[&ids] = true
-		p.replica.Await(now, request.Refs(chartertest.RequesterName, ids...), want, func(records []request.Record, err error) {
+		p.replica.Await(now, refs, want, func(records []request.Record, err error) {
 			delete(p.awaiting, &ids)
 			if p.answers(err) {
 				w.count("status: awaited")
@@ -219,12 +250,12 @@ func (w *world) await(p *process, answers []request.Answer) {
 
 // read asks a signer for the status of some requests.
 func (w *world) read(n *node, requests ...*withdrawal) {
-	before, ids := make([]request.Status, len(requests)), make([]string, len(requests))
+	before, refs := make([]request.Status, len(requests)), make([]request.Ref, len(requests))
 	for i, r := range requests {
-		before[i], ids[i] = r.status, r.id
+		before[i], refs[i] = r.status, r.ref()
 	}
 	n.call(func(p *process, now time.Time) {
-		p.replica.Lookup(now, request.Refs(chartertest.RequesterName, ids...), func(records []request.Record, err error) {
+		p.replica.Lookup(now, refs, func(records []request.Record, err error) {
 			if n.answers(err) {
 				w.count("status: read")
 				for i, record := range records {
@@ -291,7 +322,11 @@ func (w *world) makeAffordable(r *withdrawal) {
 	if !w.stormy && strings.Contains(r.leftOpen, "max_fee_percent") {
 		w.count("money: deposit made for a dear request")
 		amount := time.Duration(r.versions[0].amount)
-		w.ledger.deposit(w.mint(1, amount+1e6, amount+2e6))
+		if coins := w.mint(1, amount+1e6, amount+2e6); r.treasury == 0 {
+			w.ledger.deposit(coins)
+		} else {
+			w.ledger.depositAt(bitcoin.Place{Treasury: r.treasury}, coins)
+		}
 		r.leftOpen = ""
 	}
 }

@@ -57,7 +57,7 @@ func (w *world) moveHouse() {
 	unready := func(n *node) bool { return !n.process.replica.Ready(n.clock()) }
 	w.playUntil(settleLimit, func() bool { return !slices.ContainsFunc(w.nodes, unready) })
 	for _, n := range w.nodes {
-		if unready(n) || !n.process.replica.Treasury().Rules().Paused {
+		if unready(n) || !n.process.rulesOf(0).Paused {
 			w.fail("progress: after a quorum's word, %v is not ready and paused\n%s", n, w.describe())
 		}
 	}

@@ -9,14 +9,12 @@ import (
 	"strings"
 	"time"
 
-	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/catchup"
 	"quorate/internal/core/checkpoint"
 	"quorate/internal/core/order"
 	"quorate/internal/core/request"
-	"quorate/internal/identity/charter/chartertest"
 )
 
 const (
@@ -96,7 +94,8 @@ func (w *world) idle() {
 func (w *world) payEverything() bool {
 	return w.retryUntil(func() bool {
 		w.reopen()
-		return w.chase()
+		grown := w.grow()
+		return w.chase() && grown
 	})
 }
 
@@ -134,10 +133,7 @@ func (w *world) fallSilent() {
 
 // audit compares every honest signer's final state with the ledger, and with the others' states.
 func (w *world) audit() {
-	var balance bitcoin.Amount
-	for _, amount := range w.ledger.unspent {
-		balance += amount
-	}
+	balance := w.ledger.balanceOf(0)
 	w.Reached["plan: rules changed"] += int(w.rules().Version)
 	w.checkVolume()
 	w.checkRefusals()
@@ -161,8 +157,9 @@ func (w *world) audit() {
 		if summary.Balance != balance && !paused {
 			w.fail("audit: %v counts %d satoshis, and the ledger %d\n%s", n, summary.Balance, balance, w.describe())
 		}
+		w.auditTreasuries(p)
 		for _, asked := range w.clients.requests {
-			record, err := r.Treasury().Lookup(chartertest.RequesterName, asked.id)
+			record, err := r.Treasury().Lookup(asked.requester, asked.id)
 			must(err)
 			if record.Status != asked.status || asked.paid != (record.Status == request.Confirmed) {
 				w.fail("audit: %v ends with %s %v; it was %v, and paid: %v", n, asked.id, record.Status, asked.status, asked.paid)

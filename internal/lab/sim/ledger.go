@@ -56,7 +56,7 @@ type chain struct {
 	streams   []*stream
 	feeRate   bitcoin.Amount
 	peakRate  bitcoin.Amount
-	deposited bitcoin.Amount // in the feed
+	deposited [manyTreasuries]bitcoin.Amount // in the feed
 
 	terms   ledger.Terms
 	lagging map[int]int // the members whose own nodes stand still, and how many entries those have
@@ -243,12 +243,12 @@ func (c *chain) mine() {
 		c.receiveFrom(t)
 	}
 	for _, coin := range c.deposits[:deposits] {
-		c.unspent[coin.Outpoint], c.deposited = coin.Amount, c.deposited+coin.Amount
+		c.unspent[coin.Outpoint], c.deposited[0] = coin.Amount, c.deposited[0]+coin.Amount
 	}
 	placed := c.due[:min(len(c.due), ledger.MaxEntryEvents-spends-deposits)]
 	for _, d := range placed {
 		coin := d.Coins[0]
-		c.unspent[coin.Outpoint], c.deposited = coin.Amount, c.deposited+coin.Amount
+		c.unspent[coin.Outpoint], c.deposited[d.Treasury] = coin.Amount, c.deposited[d.Treasury]+coin.Amount
 		c.places[coin.Outpoint] = bitcoin.Place{Treasury: d.Treasury, Index: d.Index}
 	}
 	c.due = c.due[len(placed):]
@@ -430,4 +430,13 @@ func (c *chain) end(s *stream, cause error) {
 	s.ended = true
 	s.replica.LedgerLost(cause)
 	s.after(100*time.Millisecond, func(time.Time) { s.stream = nil })
+}
+
+func (c *chain) balanceOf(treasury uint32) (balance bitcoin.Amount) {
+	for coin, amount := range c.unspent {
+		if c.places[coin].Treasury == treasury {
+			balance += amount
+		}
+	}
+	return balance
 }

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"cmp"
 	"slices"
 	"time"
@@ -49,7 +48,7 @@ func (w *world) leaves(t *bitcoin.Template) (all, fee bitcoin.Amount) {
 	}
 	for _, out := range t.Outputs {
 		fee -= out.Amount
-		if !bytes.Equal(out.Script, w.group.Charter.Wallet().Script()) {
+		if !out.Pays(w.ledger.scriptAt(bitcoin.Place{Treasury: t.Treasury})) {
 			all += out.Amount
 		}
 	}
@@ -66,7 +65,7 @@ func (w *world) notePlanned(t *treasury.Treasury) {
 		out := outflow{at: w.now}
 		if isSweep(template) {
 			out.swept = template.Outputs[0].Amount
-		} else {
+		} else if template.Treasury == 0 {
 			out.amount, _ = w.leaves(template)
 		}
 		b.outflows = append(b.outflows, out)
@@ -95,7 +94,7 @@ func (w *world) checkVolume() {
 // checkFee checks that t pays no rate above any that the ledger has advised, and gives up no change
 // that would be worth spending at the policy's lowest. A payment must also keep within its requests' bounds.
 func (w *world) checkFee(t *bitcoin.Template) {
-	wallet := w.group.Charter.Wallet()
+	wallet := w.walletOf(t.Treasury)
 	_, fee := w.leaves(t)
 	change := bitcoin.Output{Script: wallet.Script()}
 	size := bitcoin.Amount(wallet.VSize(len(t.Inputs), append([]bitcoin.Output{change}, t.Outputs...)) + len(t.Inputs))
@@ -164,16 +163,16 @@ func (w *world) checkRefusals() {
 		costs, coins = costs+fee, coins+len(t.Outputs)
 	}
 	for _, e := range w.ledger.feed {
-		coins += len(e.PaidTo(0, 0))
+		coins += e.Events() - len(e.Spends)
 	}
-	costs += bitcoin.Amount(coins*2*w.group.Charter.Wallet().InputVSize()) * w.ledger.highestRate()
+	costs += bitcoin.Amount(coins*2*w.walletOf(0).InputVSize()) * w.ledger.highestRate()
 	for _, r := range w.clients.requests {
 		if r.refusal != request.CodeInsufficientFunds {
 			continue
 		}
 		funds := r.deposited - costs
 		for _, earlier := range w.clients.requests {
-			if earlier.claimsFundsAt(r.number) {
+			if earlier.treasury == r.treasury && earlier.claimsFundsAt(r.number) {
 				funds -= earlier.chosen.amount
 			}
 		}
@@ -217,7 +216,8 @@ func (w *world) checkBalances() {
 		}
 		balance, confirmed := s.Totals.Opening-s.Totals.Fees+s.Held, uint64(0)
 		for _, e := range b.events[:s.Cursor] {
-			switch {
+			switch payer, _ := request.SplitRequester(e.Record.Requester); {
+			case payer > 0 || e.Deposit != nil && e.Deposit.Treasury > 0:
 			case e.Deposit != nil:
 				balance += e.Deposit.Amount
 			case e.Record.Status == request.Received:

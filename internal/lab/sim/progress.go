@@ -104,8 +104,10 @@ func (w *world) connected(quorum []*process) bool {
 func (w *world) reviewVigil() {
 	if v := w.vigil; v != nil && !w.connected(v.quorum) {
 		w.vigil = nil
-	} else if v != nil && w.rules().Paused {
+	} else if v != nil && w.groupRules().Paused {
 		v.owed = nil
+	} else if v != nil && w.rules().Paused {
+		v.owed = slices.DeleteFunc(v.owed, func(r *withdrawal) bool { return r.treasury == 0 })
 	} else if v != nil {
 		v.owed = slices.DeleteFunc(v.owed, w.abandoned)
 	}

@@ -47,6 +47,10 @@ func (w *world) restoreWholeGroup() {
 		return
 	}
 	// It may be lucky: nothing was paid since the backup, or it planned the very same again.
+	if w.hasMany() { // it follows no deposit to an address that it has forgotten
+		w.retryUntil(func() bool { return halted() || w.grow() })
+		w.play(haltLimit) // rounds that nobody waits for are slow
+	}
 	w.playUntil(settleLimit, w.ledger.idle)
 	w.play(time.Second)
 	for _, n := range w.nodes {
@@ -105,8 +109,10 @@ func (c *chain) rewind(entries int) {
 	}
 	c.restart(true)
 	for _, e := range lost {
-		for _, coin := range e.PaidTo(0, 0) {
-			delete(c.unspent, coin.Outpoint)
+		for _, d := range e.Deposits {
+			for _, coin := range d.Coins {
+				delete(c.unspent, coin.Outpoint)
+			}
 		}
 	}
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"context"
+	"strings"
 
 	"quorate/client"
 	"quorate/internal/base/bitcoin"
@@ -45,7 +46,10 @@ func (w *world) salvageGroup() {
 	paid, err := salvage.ReadPayments(context.Background(), settledChain{w.ledger}, w.group.Charter, nil, func(int64) {})
 	must(err)
 	var file bytes.Buffer
-	if _, err := salvage.Write(&file, disk, paid, w.requestersRecords(disk)); err != nil {
+	if _, err := salvage.Write(&file, disk, paid, w.requestersRecords(disk)); err != nil && w.hasMany() && strings.Contains(err.Error(), "several treasuries") {
+		w.count("many: salvage refused")
+		return
+	} else if err != nil {
 		w.fail("salvage: true records are refused: %v", err)
 		return
 	}

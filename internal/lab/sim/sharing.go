@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"bytes"
 	"time"
 
 	"quorate/internal/base/bitcoin"
@@ -38,14 +37,15 @@ func (w *world) payees(t *bitcoin.Template) (paid []*version) {
 	if isSweep(t) {
 		return nil
 	}
+	home := w.ledger.scriptAt(bitcoin.Place{Treasury: t.Treasury})
 	for i, out := range t.Outputs {
-		if bytes.Equal(out.Script, w.group.Charter.Wallet().Script()) {
+		if out.Pays(home) {
 			continue
 		}
 		v := w.clients.byScript[string(out.Script)]
 		switch {
-		case v == nil || v.amount != out.Amount:
-			w.fail("promise 1: %v pays %d to %x, which is not the payment of a request", t.ID(), out.Amount, out.Script)
+		case v == nil || v.amount != out.Amount || v.treasury != t.Treasury:
+			w.fail("promise 1: %v pays %d to %x, which is not the payment of a request to its treasury", t.ID(), out.Amount, out.Script)
 			return nil
 		case i != len(paid) || i >= max(w.check.shareUpTo, 1) || i > 0 && v.requester != paid[0].requester:
 			w.fail("sharing: %s may not be output %d of %v", v.id, i, t.ID())

@@ -146,7 +146,9 @@ func (w *world) build() {
 		if w.oneIn(5) && c.PlanVersion >= plan.Version { // earlier plans kept the limit less strictly
 			c.Policy.VolumeLimit, c.Policy.VolumeWindow = pick[bitcoin.Amount](w, 200_000, 2e6), pick(w, time.Second, 4*time.Second, time.Minute)
 		}
-		w.drawSharing(&c.Policy)
+		if w.drawSharing(&c.Policy); w.hasMany() {
+			c.Policy.Addresses = manyAddresses
+		}
 		if imported {
 			digest, err := treasury.Digest(coins)
 			must(err)

@@ -1,29 +1,29 @@
 package sim
 
 import (
+	"cmp"
 	"strings"
 
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 )
 
-// rulesInForce returns the rules as this signer knows them, or nil if it has no state.
-func (p *process) rulesInForce() *treasury.Rules {
-	if p.replica.Treasury() == nil {
-		return nil
+// rulesInForce returns each treasury's rules as this signer knows them, if it does.
+func (p *process) rulesInForce() (all []*treasury.Rules) {
+	for n := range p.w.treasuries() {
+		all = append(all, p.rulesOf(n))
 	}
-	rules := p.replica.Treasury().Rules()
-	return &rules
+	return all
 }
 
-// checkLeftOpen checks that the rules gave a reason for each item of a batch that got no outcome. first are
+// checkLeftOpen checks that the rules gave a reason for each item of a batch that got no outcome. before are
 // those that were in force when the call began.
-func (p *process) checkLeftOpen(b *request.Batch, answers []request.Answer, first *treasury.Rules) {
-	last := p.rulesInForce()
-	if last.Version > first.Version+1 { // the batch may have met those in between
-		return
-	}
-	for _, a := range answers {
+func (p *process) checkLeftOpen(b *request.Batch, items []*version, answers []request.Answer, before []*treasury.Rules) {
+	for i, a := range answers {
+		first, last := before[items[i].treasury], p.rulesOf(items[i].treasury)
+		if last != nil && last.Version > cmp.Or(first, new(treasury.Rules)).Version+1 { // the batch may have met those in between
+			continue
+		}
 		if a.Err != nil && a.Err.Code == request.CodeUnavailable && p.w.fillsDisks() {
 			p.w.count("no room")
 			continue
@@ -35,6 +35,9 @@ func (p *process) checkLeftOpen(b *request.Batch, answers []request.Answer, firs
 }
 
 func warrants(rules *treasury.Rules, b *request.Batch, why *request.Error) bool {
+	if rules == nil {
+		return why.Code == request.CodeUnknownTreasury
+	}
 	_, listed := rules.Policy.Requester(b.Key[:])
 	switch why.Code {
 	case request.CodeKeyNotListed:

@@ -10,7 +10,7 @@ import (
 
 // watch is the ledger's knowledge of the group's addresses.
 type watch struct {
-	deriver *bitcoin.Deriver
+	scripts map[bitcoin.Place][]byte
 	ranges  []ledger.Range   // the longest list that a signer has had
 	vouched map[int]int      // by member: for how many of those
 	sent    map[*process]int // and how many each has sent
@@ -31,10 +31,13 @@ type payment struct {
 func (c *chain) scriptAt(at bitcoin.Place) []byte {
 	if at == (bitcoin.Place{}) {
 		return c.script()
-	} else if c.deriver == nil {
-		c.deriver = c.w.group.Charter.Deriver()
+	} else if c.scripts == nil {
+		c.scripts = map[bitcoin.Place][]byte{}
 	}
-	return c.deriver.Script(at)
+	if c.scripts[at] == nil {
+		c.scripts[at] = c.w.group.Charter.Deriver().Script(at)
+	}
+	return c.scripts[at]
 }
 
 // depositAt has somebody outside pay any address of the group, watched or not.
