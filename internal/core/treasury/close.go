@@ -41,7 +41,7 @@ func (t *Treasury) Handover() (h handover.Header, unsettled uint64) {
 // of the policy applies, since a quorum chose the address.
 func (a *account) sweep() {
 	_, script := a.rules.Successor()
-	if script == nil || a.backlog.waiting+a.backlog.held > 0 {
+	if script == nil || a.backlog.waiting+a.backlog.held > 0 || a.circular() {
 		return
 	}
 	price := a.wallet.Price(a.rate)

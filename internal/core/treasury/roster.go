@@ -27,6 +27,9 @@ const (
 	partRoster uint16 = iota
 	partRanges
 	partWork // and one more for each further list
+
+	partSweeps = partWork + uint16(workLists)
+	partLeads  = partSweeps + 1
 )
 
 var rosterKey = paged.Key{Space: spaceRoster, Part: partRoster}

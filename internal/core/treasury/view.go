@@ -49,13 +49,14 @@ type Rules struct {
 	Policy  *charter.Policy // never changed, so any goroutine may read it
 	Pending []PendingChange
 
-	Closed    bool   // the treasury admits no request ever again
-	Successor string // the address that its funds then go to, once that is approved
+	Closed    bool     // the treasury admits no request ever again
+	Successor string   // the address that its funds then go to, once that is approved
+	Former    []string // the addresses that they went to before, oldest first
 }
 
 func rulesOf(b *rules.Book, now int64) Rules {
 	successor, _ := b.Successor()
-	return Rules{b.Version(), b.Paused(), b.Policy(), b.Pending(now), b.Closed(), successor}
+	return Rules{b.Version(), b.Paused(), b.Policy(), b.Pending(now), b.Closed(), successor, b.FormerSuccessors()}
 }
 
 // GroupRules returns the whole group's version, pause and pending changes. Its policy is empty.
@@ -65,6 +66,12 @@ func (t *Treasury) GroupRules() Rules {
 
 // Rules returns the rules in force.
 func (a Account) Rules() Rules { return rulesOf(&a.rules, a.agreed.market.now) }
+
+// Circular reports whether a retired treasury keeps its funds, because its sweeps come back to it.
+func (a Account) Circular() (_ bool, err error) {
+	defer paged.Catch(&err)
+	return a.circular(), nil
+}
 
 // Policy returns the policy in force, for less work than [Account.Rules].
 func (a Account) Policy() *charter.Policy { return a.rules.Policy() }

@@ -16,9 +16,10 @@ import (
 
 // closure is what the operators have decided about a treasury's end. It never opens again, but Retire can name another address.
 type closure struct {
-	names     []byte // the requesters and their keys when the group closed; nil while it is open
-	successor string // the address that the funds go to, once that is approved
-	script    []byte // the same
+	names     []byte   // the requesters and their keys when the group closed; nil while it is open
+	successor string   // the address that the funds go to, once that is approved
+	script    []byte   // the same
+	former    []string `state:"shared"` // the earlier addresses, which an audit must know
 }
 
 // Closed reports whether the group has stopped admitting requests for good.
@@ -28,6 +29,9 @@ func (b *Book) Closed() bool { return b.closure.names != nil }
 func (b *Book) Successor() (address string, script []byte) {
 	return b.closure.successor, b.closure.script
 }
+
+// FormerSuccessors returns the addresses that the funds went to before the present one. The list never changes.
+func (b *Book) FormerSuccessors() []string { return b.closure.former }
 
 // Names returns what [Book.Inherit] needs of a closed group: every requester that it had, with their
 // keys and their pasts. It is fixed at the close, since no later key can have a request.
@@ -49,10 +53,17 @@ func (b *Book) advanceClosure(change charter.Change) {
 	if !b.Closed() {
 		b.closure.names = b.AppendNames(nil)
 	}
+	if last := b.closure.successor; last != "" && !slices.Contains(b.closure.former, last) {
+		b.closure.former = append(slices.Clip(b.closure.former), last)
+	}
 	if change.Action != charter.Close {
 		b.setSuccessor(change.Successor)
 	}
-	b.store.Set(b.closureKey(), codec.AppendBytes(codec.AppendBytes(nil, b.closure.names), b.closure.successor))
+	page := codec.AppendBytes(codec.AppendBytes(nil, b.closure.names), b.closure.successor)
+	for _, address := range b.closure.former {
+		page = codec.AppendBytes(page, address)
+	}
+	b.store.Set(b.closureKey(), page)
 }
 
 func (b *Book) setSuccessor(address string) {
@@ -72,6 +83,9 @@ func (b *Book) loadClosure() {
 		b.closure.names = bytes.Clone(r.Bytes(r.Len()))
 		if address := r.Bytes(r.Len()); len(address) > 0 {
 			b.setSuccessor(string(address))
+		}
+		for r.Len() > 0 && r.Err() == nil {
+			b.closure.former = append(b.closure.former, string(r.Bytes(r.Len())))
 		}
 	})
 }

@@ -148,8 +148,13 @@ func (w *World) Deposit(amount bitcoin.Amount) { w.DepositTo(0, amount) }
 // DepositTo is [World.Deposit] for any treasury.
 func (w *World) DepositTo(n uint32, amount bitcoin.Amount) bitcoin.Coin {
 	c := w.mint(amount)
-	w.deposits = append(w.deposits, ledger.Deposit{Treasury: n, Coins: []bitcoin.Coin{c}})
+	w.Deliver(n, c)
 	return c
+}
+
+// Deliver has the ledger report a coin as a deposit to a treasury.
+func (w *World) Deliver(n uint32, c bitcoin.Coin) {
+	w.deposits = append(w.deposits, ledger.Deposit{Treasury: n, Coins: []bitcoin.Coin{c}})
 }
 
 // Carry puts a quorum's approvals of a change in the next epoch, for the version in force.
