@@ -103,27 +103,27 @@ func reconcileLive(ctx context.Context, s session, export io.Writer) (live.Repor
 	return live.Run(ctx, sources, export, func(read int64) { alive(); show(read) })
 }
 
-// audited returns the session's treasuries, each with the address that its funds were sent to, if any.
-func (s session) audited(ctx context.Context) (map[uint32]string, error) {
+// audited returns the session's treasuries, each with the addresses that its funds were sent to.
+func (s session) audited(ctx context.Context) (map[uint32][]string, error) {
 	if s.number != client.All {
-		_, rules, err := readRules(ctx, s, s.RulesInForce)
-		return map[uint32]string{s.number: rules.Successor}, err
+		rules, _, err := readRules(ctx, s, s.RulesInForce)
+		return map[uint32][]string{s.number: rules.Successors()}, err
 	}
-	all := map[uint32]string{}
+	all := map[uint32][]string{}
 	for page := (client.Treasuries{More: true}); page.More; {
 		var err error
 		if page, err = s.Treasuries(ctx, page.Next, wire.MaxPage); err != nil {
 			return nil, err
 		}
 		for _, t := range page.Treasuries {
-			if all[t.Treasury] = ""; !t.Closed {
+			if all[t.Treasury] = nil; !t.Closed {
 				continue
 			}
-			_, rules, err := readRules(ctx, s, s.Treasury(t.Treasury).RulesInForce)
+			rules, _, err := readRules(ctx, s, s.Treasury(t.Treasury).RulesInForce)
 			if err != nil {
 				return nil, err
 			}
-			all[t.Treasury] = rules.Successor
+			all[t.Treasury] = rules.Successors()
 		}
 	}
 	return all, nil

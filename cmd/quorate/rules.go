@@ -58,6 +58,9 @@ func rulesShowCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintln(stdout, headline(state))
+		if told.Circular {
+			fmt.Fprintln(stdout, "That address leads back to this treasury, so the funds stay. Name another with 'quorate treasury retire'.")
+		}
 		if state.Policy != nil {
 			fmt.Fprintln(stdout, "  "+strings.Join(review.Describe(state.Policy), "\n  "))
 		}

@@ -22,8 +22,8 @@ type Account struct {
 	Opening uint64
 	// ShareUpTo is the most payments that one transaction may make. Zero means one.
 	ShareUpTo int
-	// Successor is the script that a closed treasury's funds go to, if it has one.
-	Successor []byte
+	// Successors are the scripts that the operators have sent a closed treasury's funds to.
+	Successors [][]byte
 	// Seen, if set, is shown each of the group's transactions.
 	Seen func(*bitcoin.Tx)
 	// Keep, if set, is given each transaction that is read.
@@ -155,7 +155,7 @@ func paidOut(tx *bitcoin.Tx, own []byte) (paid bitcoin.Amount) {
 // among them, since a request may be for the treasury's own address.
 func (a *auditor) spend(account Account, tx *bitcoin.Tx, fee bitcoin.Amount) {
 	payments, noted := 0, min(1, len(tx.Outputs))
-	sweep := account.Successor != nil && len(tx.Outputs) == 1 && tx.Outputs[0].Pays(account.Successor)
+	sweep := len(tx.Outputs) == 1 && slices.ContainsFunc(account.Successors, tx.Outputs[0].Pays)
 	for i, out := range tx.Outputs {
 		if !sweep && !out.Pays(account.Script) && !out.IsData() {
 			a.report.Paid += out.Amount

@@ -13,15 +13,19 @@ func rules(c *call, who reader) error {
 	if c.treasury == request.All {
 		return groupRules(c, who)
 	}
-	var groupPaused bool
+	var groupPaused, circular bool
 	r, err := view(c, func(t *treasury.Treasury) (treasury.Rules, error) {
 		groupPaused = t.Overview().GroupPaused
-		return inAccount(c.treasury, func(a treasury.Account) (treasury.Rules, error) { return a.Rules(), nil })(t)
+		return inAccount(c.treasury, func(a treasury.Account) (_ treasury.Rules, err error) {
+			circular, err = a.Circular()
+			return a.Rules(), err
+		})(t)
 	})
 	if err != nil {
 		return err
 	}
 	out := wire.Rules{Version: r.Version, Paused: r.Paused, GroupPaused: groupPaused, Closed: r.Closed, Successor: r.Successor, Policy: *policyOf(r.Policy)}
+	out.Circular, out.FormerSuccessors = circular, r.Former
 	c.addPending(&out, r, who)
 	return c.answer(out)
 }

@@ -40,9 +40,9 @@ type Sources struct {
 	Ledger  ledger.Node
 	// Others has the ledger node of each other treasury that the auditor knows, by its script.
 	Others map[string]ledger.Node
-	// Treasuries returns those to audit, each with the address that the operators have sent its funds to, or "".
+	// Treasuries returns those to audit, each with the addresses that the operators have sent its funds to.
 	// It must be a fresh read.
-	Treasuries func(context.Context) (map[uint32]string, error)
+	Treasuries func(context.Context) (map[uint32][]string, error)
 }
 
 // ErrPartial means that the list leaves out requests, as it does other requesters' for a requester's key.
@@ -106,8 +106,8 @@ type run struct {
 	Sources
 	audit      *audit.Audit
 	report     Report
-	successors map[uint32][]byte // of each treasury that is audited
-	gaps       bool              // some list skips a number
+	successors map[uint32][][]byte // of each treasury that is audited
+	gaps       bool                // some list skips a number
 	// late holds the transactions that confirmed during the run, up to the position lateUpTo.
 	late     map[bitcoin.TxID]bool
 	lateUpTo uint64
@@ -125,21 +125,24 @@ func (r *run) readLedger(ctx context.Context, each func()) (*arrivals, error) {
 	}
 	r.report.Treasuries, r.report.Position, r.lateUpTo = len(r.successors), books.Head(), books.Head()
 	sent := &arrivals{from: r.Ledger, nodes: map[string]ledger.Node{}, sent: map[string]map[bitcoin.Coin]bool{}}
-	for treasury, successor := range r.successors {
-		if r.report.Unspent += books[treasury].Unspent; treasury == 0 && bitcoin.IsP2WSH(successor) {
+	for treasury := range r.successors {
+		r.report.Unspent += books[treasury].Unspent
+	}
+	for _, successor := range r.successors[0] {
+		if bitcoin.IsP2WSH(successor) {
 			sent.nodes[string(successor)] = nil
 		}
 	}
 	maps.Copy(sent.nodes, r.Others)
 	keep := func(ledger.Transaction) error { each(); return nil }
 	err = r.audit.ReadGroup(ctx, r.Ledger, script, nil, books, func(treasury uint32) (audit.Account, bool) {
-		successor, covered := r.successors[treasury]
+		successors, covered := r.successors[treasury]
 		home := script
 		if covered && treasury > 0 {
 			home = deriver.Script(bitcoin.Place{Treasury: treasury})
 		}
 		return audit.Account{
-			Treasury: int(treasury), Script: home, Opening: r.Charter.Opening.Position, Successor: successor,
+			Treasury: int(treasury), Script: home, Opening: r.Charter.Opening.Position, Successors: successors,
 			ShareUpTo: charter.MaxShare, // past policies are not kept
 			Seen:      func(tx *bitcoin.Tx) { sent.note(tx, home) }, Keep: keep,
 		}, covered
@@ -152,16 +155,19 @@ func (r *run) readLedger(ctx context.Context, each func()) (*arrivals, error) {
 
 func (r *run) readSuccessors(ctx context.Context) error {
 	addresses, err := r.Treasuries(ctx)
-	r.successors = make(map[uint32][]byte, len(addresses))
-	for treasury, address := range addresses {
-		if r.successors[treasury] = nil; address == "" || err != nil {
-			continue
-		}
-		if r.successors[treasury], err = bitcoin.ParseAddress(r.Charter.Network, address); err != nil {
-			return fmt.Errorf("the successor's address: %w", err)
+	if err != nil {
+		return err
+	}
+	r.successors = make(map[uint32][][]byte, len(addresses))
+	for treasury, list := range addresses {
+		r.successors[treasury] = make([][]byte, len(list))
+		for i, address := range list {
+			if r.successors[treasury][i], err = bitcoin.ParseAddress(r.Charter.Network, address); err != nil {
+				return fmt.Errorf("the successor's address: %w", err)
+			}
 		}
 	}
-	return err
+	return nil
 }
 
 // listsAtOnce is how many treasuries are listed side by side. Most lists are short, and each read waits for the group.

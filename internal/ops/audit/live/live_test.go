@@ -95,11 +95,11 @@ func (w *world) sources() Sources {
 			}
 			return page, nil
 		},
-		Treasuries: func(context.Context) (map[uint32]string, error) {
+		Treasuries: func(context.Context) (map[uint32][]string, error) {
 			if w.successor == nil {
-				return map[uint32]string{0: ""}, nil
+				return map[uint32][]string{0: nil}, nil
 			}
-			return map[uint32]string{0: w.successor()}, nil
+			return map[uint32][]string{0: client.Rules{Successor: w.successor()}.Successors()}, nil
 		},
 	}
 }
@@ -233,7 +233,7 @@ func TestEachTreasuryIsHeldToItsOwnRequests(t *testing.T) {
 		plant(&w)
 		report, err := Run(t.Context(), Sources{
 			Charter: group, Ledger: w,
-			Treasuries: func(context.Context) (map[uint32]string, error) { return map[uint32]string{1: "", 2: ""}, nil },
+			Treasuries: func(context.Context) (map[uint32][]string, error) { return map[uint32][]string{1: nil, 2: nil}, nil },
 			List: func(_ context.Context, treasury uint32, _ client.Query) (client.Page, error) {
 				return client.Page{Results: w.requests[treasury:][:1], Next: 3}, nil
 			},

@@ -1,5 +1,7 @@
 package wire
 
+import "slices"
+
 // Rules is the policy in force, and the changes that wait for more approvals.
 type Rules struct {
 	Version uint64          `json:"version"` // a change must name this version to take effect
@@ -14,10 +16,21 @@ type Rules struct {
 
 	Closed    bool   `json:"closed,omitzero"`     // the group admits no request ever again
 	Successor string `json:"successor,omitempty"` // the address that its funds then go to
+	// Circular says that the successor's address leads back to this treasury, which therefore keeps its funds.
+	Circular         bool     `json:"circular,omitzero"`
+	FormerSuccessors []string `json:"former_successors,omitempty"`
 
 	// The group's own rules, at [request.All], have these and an empty policy.
 	Treasuries uint32    `json:"treasuries,omitzero"`
 	Created    []Created `json:"created,omitempty"` // the latest
+}
+
+// Successors returns every address that the treasury's funds were sent to.
+func (r Rules) Successors() []string {
+	if r.Successor == "" {
+		return nil
+	}
+	return append(slices.Clip(r.FormerSuccessors), r.Successor)
 }
 
 // Created names the treasuries that one vote creates.
