@@ -22,8 +22,15 @@ func init() {
 			Args:  cobra.ExactArgs(1),
 		}, choosePending))
 	root.AddCommand(cmd,
-		approvalCommand(&cobra.Command{Use: "pause", Short: "Vote to pause a treasury's payouts, or all with --treasury NAME.all", Args: cobra.NoArgs}, chooseAction(charter.Pause)),
-		resumeCommand(), cancelCommand())
+		pauseCommand(), resumeCommand(), cancelCommand())
+}
+
+// pauseCommand stops every treasury by default, since a stolen key may be listed in many.
+func pauseCommand() *cobra.Command {
+	return approvalCommand(&cobra.Command{
+		Use: "pause", Short: "Vote to pause all payouts, or one treasury's with --treasury NAME.N", Args: cobra.NoArgs,
+		Annotations: map[string]string{groupByDefault: ""},
+	}, chooseAction(charter.Pause))
 }
 
 func proposeCommand() *cobra.Command {
@@ -127,7 +134,7 @@ func headline(s review.Rules) string {
 		return fmt.Sprintf("Rules version %d: payouts are paused.%s", s.Version, describeClosure(s))
 	}
 	if s.GroupPaused {
-		return fmt.Sprintf("Rules version %d: payouts are paused in the whole group.%s", s.Version, describeClosure(s))
+		return fmt.Sprintf("Rules version %d: payouts are paused in the whole group, until 'quorate resume --treasury NAME.all'.%s", s.Version, describeClosure(s))
 	}
 	return fmt.Sprintf("Rules version %d: payouts are running.%s", s.Version, describeClosure(s))
 }

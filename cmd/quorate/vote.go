@@ -26,8 +26,27 @@ type vote struct {
 	done   bool           // all is as the change would leave it
 }
 
-// wholeGroup annotates a command whose vote is about the group, whichever treasury is named.
-const wholeGroup = "whole-group"
+// These annotate a command whose vote is about the group.
+const (
+	wholeGroup     = "whole-group"      // whichever treasury is named
+	groupByDefault = "group-by-default" // if it has several treasuries, and no number is named
+)
+
+func (s session) votesOnGroup(ctx context.Context, cmd *cobra.Command) (bool, error) {
+	_, always := cmd.Annotations[wholeGroup]
+	if _, byDefault := cmd.Annotations[groupByDefault]; !byDefault || s.Number() != 0 {
+		return always, nil
+	}
+	all, _, err := s.loadDirectory()
+	if err != nil {
+		return false, err
+	}
+	if group, _ := all.Find(s.treasury); group == nil { // the name ends in .0
+		return false, nil
+	}
+	rules, err := ask(ctx, s, s.RulesInForce)
+	return rules.OneOfSeveral, err
+}
 
 func approvalCommand(cmd *cobra.Command, choose chooser) *cobra.Command {
 	lifetime := cmd.Flags().Duration("expires", 24*time.Hour, "how long this approval waits for the others")
@@ -36,7 +55,9 @@ func approvalCommand(cmd *cobra.Command, choose chooser) *cobra.Command {
 		if *lifetime <= 0 {
 			return usageError("--expires must be positive")
 		}
-		if _, whole := cmd.Annotations[wholeGroup]; whole {
+		if whole, err := s.votesOnGroup(ctx, cmd); err != nil {
+			return err
+		} else if whole {
 			s.Client = s.Treasury(client.All)
 		}
 		v, read := vote{session: s, cmd: cmd, dryRun: *dryRun}, s.Rules

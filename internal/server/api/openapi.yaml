@@ -696,6 +696,7 @@ components:
         created: { type: array, description: "At ADDRESS.all, the latest creations.", items: { $ref: "#/components/schemas/Created" } }
         closed: { type: boolean, description: The treasury admits no request ever again. }
         successor: { type: string, description: The address that a closed treasury's funds go to. }
+        one_of_several: { type: boolean, description: The group has other treasuries. }
         circular: { type: boolean, description: "That address leads back to this treasury, which therefore keeps its funds." }
         former_successors: { type: array, description: The addresses that they went to before., items: { type: string } }
         policy: { $ref: "#/components/schemas/Policy" }

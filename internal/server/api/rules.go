@@ -13,9 +13,10 @@ func rules(c *call, who reader) error {
 	if c.treasury == request.All {
 		return groupRules(c, who)
 	}
-	var groupPaused, circular bool
+	var group treasury.Overview
+	var circular bool
 	r, err := view(c, func(t *treasury.Treasury) (treasury.Rules, error) {
-		groupPaused = t.Overview().GroupPaused
+		group = t.Overview()
 		return inAccount(c.treasury, func(a treasury.Account) (_ treasury.Rules, err error) {
 			circular, err = a.Circular()
 			return a.Rules(), err
@@ -24,8 +25,8 @@ func rules(c *call, who reader) error {
 	if err != nil {
 		return err
 	}
-	out := wire.Rules{Version: r.Version, Paused: r.Paused, GroupPaused: groupPaused, Closed: r.Closed, Successor: r.Successor, Policy: *policyOf(r.Policy)}
-	out.Circular, out.FormerSuccessors = circular, r.Former
+	out := wire.Rules{Version: r.Version, Paused: r.Paused, GroupPaused: group.GroupPaused, Closed: r.Closed, Successor: r.Successor, Policy: *policyOf(r.Policy)}
+	out.Circular, out.FormerSuccessors, out.OneOfSeveral = circular, r.Former, group.Treasuries > 1
 	c.addPending(&out, r, who)
 	return c.answer(out)
 }

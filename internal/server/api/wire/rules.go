@@ -12,7 +12,8 @@ type Rules struct {
 	// before they pay a file, and fail on an action in Pending that they don't know.
 	PendingDecisions []PendingChange `json:"pending_decisions,omitempty"`
 
-	GroupPaused bool `json:"group_paused,omitzero"` // every treasury of the group is paused, whatever its own rules say
+	GroupPaused  bool `json:"group_paused,omitzero"`   // every treasury of the group is paused, whatever its own rules say
+	OneOfSeveral bool `json:"one_of_several,omitzero"` // the group has other treasuries
 
 	Closed    bool   `json:"closed,omitzero"`     // the group admits no request ever again
 	Successor string `json:"successor,omitempty"` // the address that its funds then go to
