@@ -49,7 +49,7 @@ With five signers up and one backup gone, a payment took 1.7 s.
 
 - Ending the backup's run whenever the state was dropped was wrong. A signer that reloads after a bad page can't save
   that page. Only a peer's state ends a run now.
-- SeaweedFS 4.18 let exactly one of eight racing writers create an object, but left three waiting for over 10 s. With eight, the check timed out in 4 of 10 runs. The waits are the server's: one of three `curl` calls waited 2 s too. The check now races three within the time limit, and then eight, who may ask once more after a timeout.
+- SeaweedFS 4.18 let exactly one of eight racing writers create an object, but left three waiting for over 10 s. With eight, the check timed out in 4 of 10 runs. The waits are the server's: one of three `curl` calls waited 2 s too. The check now races three within the time limit, and then eight, who may ask once more after a timeout. Three were not really weaker: a folder that was changed to look and then write was caught in 187 of 200 races of three, and in 177 of eight.
 - The rules cover for each other, so total losses alone found only two of the first seven planted bugs. The simulation
   now also restores a backup as a block is sent, and looks for each recorded lapse. The first 30 seeds from
   700,000,000,000 catch eight of the twelve `backup-*` bugs. Directed tests catch `claims-early`, `lapse-ignored`,

@@ -15,6 +15,7 @@ import (
 	"quorate/client"
 	"quorate/internal/base/objects/s3/s3test"
 	"quorate/internal/identity/keys"
+	"quorate/internal/lab/knownbug"
 	"quorate/test/rig"
 )
 
@@ -39,11 +40,15 @@ func (g group) path(member int, name string) string {
 
 var backupSettings = regexp.MustCompile(`(?m)^backup.*\n`)
 
-func (g group) configure(settings string, members ...int) {
+func (g group) set(settings string, members ...int) {
 	for _, member := range members {
 		file := g.path(member, "signer.toml")
 		g.Must(os.WriteFile(file, []byte(settings+"\n"+backupSettings.ReplaceAllString(g.Read(file), "")), 0o600))
 	}
+}
+
+func (g group) configure(settings string, members ...int) {
+	g.set(settings, members...)
 	g.Replace(present, members...)
 }
 
@@ -265,4 +270,21 @@ func (g group) wantNoKeyIn(member int) {
 		}
 		return nil
 	}))
+}
+
+// Nothing could tell the backups that their signers went on, and the settings that say so are lost with the disks.
+func TestBackupsThatWereAllLeftBehindKeepAPause(t *testing.T) {
+	knownbug.Expect(t, "paid though it was paused")
+	g := found(t, inFolder)
+	plugIn := g.unplug(g.All...)
+	g.configure(inFolder+"\nbackup_required = false", g.All...)
+	g.AwaitReady(g.All...)
+	g.Pause(present)
+	g.wipe(g.All...)
+	plugIn()
+	g.set(inFolder, g.All...)
+	g.restore(g.All...)
+	if _, err := g.Run(present, g.Withdrawal("after-the-pause", 50_000, "--wait", "--timeout", "30s")...); err == nil {
+		t.Error("the group paid though it was paused")
+	}
 }
