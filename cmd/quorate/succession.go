@@ -101,7 +101,7 @@ operators, and see that their signers run, before you vote.`,
 			return charter.Change{}, err
 		}
 		if now.Successor != "" && now.Successor != successor.Address() {
-			return charter.Change{}, fmt.Errorf("the funds already go to %s, and that can't be changed", now.Successor)
+			return charter.Change{}, fmt.Errorf("the funds already go to %s; 'quorate treasury retire --to ADDRESS' changes that", now.Successor)
 		}
 		if s, err = s.forEveryone(cmd.Context()); err != nil {
 			return charter.Change{}, err
@@ -160,11 +160,11 @@ func describePredecessor(c *charter.Charter) string {
 func describeClosure(s review.Rules) string {
 	switch {
 	case s.Successor != "" && s.Paused:
-		return " The group is closed, and its funds go to " + s.Successor + " once it is resumed."
+		return " The treasury is closed, and its funds go to " + s.Successor + " once it is resumed."
 	case s.Successor != "":
-		return " The group is closed, and its funds go to " + s.Successor + "."
+		return " The treasury is closed, and its funds go to " + s.Successor + "."
 	case s.Closed:
-		return " The group is closed: it admits no new request."
+		return " The treasury is closed: it admits no new request."
 	}
 	return ""
 }

@@ -57,11 +57,15 @@ Its ids still answer, and its number is never used again. Another vote can chang
 		Args: cobra.NoArgs,
 	}
 	to := cmd.Flags().String("to", "", "`address` that gets the funds")
-	return approvalCommand(cmd, func(s session, now review.Rules, _ []string) (charter.Change, error) {
+	return approvalCommand(withUnpaidFinal(cmd), func(s session, now review.Rules, _ []string) (charter.Change, error) {
 		if *to == "" || s.treasury == "" {
 			return charter.Change{}, usageError("name the treasury with --treasury, and where its funds go with --to")
 		}
-		return charter.Change{Action: charter.Retire, Version: now.Version, Successor: *to}, nil
+		change := charter.Change{Action: charter.Retire, Version: now.Version, Successor: *to}
+		if now.Closed {
+			return change, nil
+		}
+		return change, checkInherited(cmd.Context(), cmd, s, "treasury retire") // it closes, and so lets the handover be passed on
 	})
 }
 
