@@ -64,7 +64,7 @@ func (s *Signer) Health() Health {
 	if u := s.upgrade.Load(); u != nil {
 		return u.describe()
 	}
-	if h := s.ownView(); !h.Ready {
+	if h := s.ownView((*loop).viewUnlessReady); !h.Ready {
 		return h
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), levelWithin)
@@ -72,7 +72,7 @@ func (s *Signer) Health() Health {
 	_, err := ask(ctx, s, func(l *loop, now time.Time, answer func(struct{}, error)) {
 		l.replica.CheckLevel(now, func(err error) { answer(struct{}{}, err) })
 	})
-	h := s.ownView()
+	h := s.ownView((*loop).view)
 	if h.Ready && err != nil {
 		h.Ready, h.Phase, h.Detail = false, "catching-up", "it could not show in time that it is level with a quorum"
 	}
@@ -80,15 +80,11 @@ func (s *Signer) Health() Health {
 }
 
 // ownView is what the signer knows without asking. If the loop does not answer, it says so, beside older figures.
-func (s *Signer) ownView() Health {
+func (s *Signer) ownView(view func(*loop, time.Time) Health) Health {
 	ctx, cancel := context.WithTimeout(context.Background(), longestTurn)
 	defer cancel()
-	h, err := ask(ctx, s, func(l *loop, now time.Time, answer func(Health, error)) {
-		l.keepUp(now) // or the log would have what this shows only at the end of the turn
-		answer(l.describe(now), nil)
-	})
+	h, err := ask(ctx, s, func(l *loop, now time.Time, answer func(Health, error)) { answer(view(l, now), nil) })
 	if err == nil {
-		s.health.Store(&h)
 		return h
 	}
 	stale := *s.health.Load()
@@ -101,6 +97,21 @@ func (s *Signer) ownView() Health {
 		}
 	}
 	return stale
+}
+
+// viewUnlessReady leaves a ready signer to be described once a quorum has answered it.
+func (l *loop) viewUnlessReady(now time.Time) Health {
+	if l.replica.Ready(now) {
+		return Health{Ready: true}
+	}
+	return l.view(now)
+}
+
+func (l *loop) view(now time.Time) Health {
+	l.keepUp(now) // or the log would have what this shows only at the end of the turn
+	h := l.describe(now)
+	l.health.Store(&h)
+	return h
 }
 
 func (l *loop) describe(now time.Time) Health {
