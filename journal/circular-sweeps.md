@@ -18,4 +18,5 @@ A circle through two groups is not seen, since neither knows the other's sweeps.
 **Found beside it.**
 
 - The audit knew only the latest address, so after a second vote it called the earlier sweeps stray payments, for ever. The rules now list the former addresses.
-- `quorate pause` answered "payouts are paused" and stopped only treasury 0. A key that several treasuries list went on withdrawing. Without a number it now pauses the group. Refusing the command was the other option, but a script that pauses on an alarm would then stop nothing. `resume` still means treasury 0, so that ending the group's pause takes naming it.
+- `quorate pause` answered "payouts are paused" and stopped only treasury 0. A key that several treasuries list went on withdrawing. Without a number it now pauses the group. Refusing the command was the other option, but a script that pauses on an alarm would then stop nothing.
+- The group's `resume --dry-run` showed no requests, so it hid a thief's in a treasury that still listed the key. It now shows each treasury's.

@@ -60,15 +60,19 @@ func statusCommand() *cobra.Command {
 func balanceCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "balance", Short: "Show the treasury's money and work", Args: cobra.NoArgs}
 	return withSession(cmd, asReader, func(ctx context.Context, s session, _ []string) error {
+		if s.Number() == client.All {
+			return usageError("a balance belongs to one treasury: name its number, or see 'quorate treasury list'")
+		}
 		b, err := ask(ctx, s, s.Balance)
 		if err != nil {
 			return err
 		}
+		home := s.Charter().Wallet().Of(s.Number(), false).Address()
 		if s.json {
 			return printJSON(struct {
 				Address string `json:"address"`
 				client.Balance
-			}{s.Charter().Address(), b})
+			}{home, b})
 		}
 		_, err = fmt.Fprintf(stdout, `address    %s
 balance    %d satoshis
@@ -80,7 +84,7 @@ coins      %d
 waiting    %d requests
 in flight  %d transactions
 fee rate   %d satoshis a vbyte
-`, s.Charter().Address(), b.Balance, b.Available, b.Pending, b.Owed, b.Held, b.HeldRequests, b.Coins, b.Waiting, b.InFlight, b.FeeRate)
+`, home, b.Balance, b.Available, b.Pending, b.Owed, b.Held, b.HeldRequests, b.Coins, b.Waiting, b.InFlight, b.FeeRate)
 		return err
 	})
 }

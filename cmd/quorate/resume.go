@@ -13,12 +13,14 @@ import (
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/review"
 	"quorate/internal/ops/succession"
+	"quorate/internal/server/api/wire"
 )
 
 const unpaidFinalFlag = "unpaid-is-final"
 
 func resumeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "resume", Short: "Show what a resume would pay, and vote for it", Args: cobra.NoArgs}
+	cmd.Annotations = map[string]string{groupIfPaused: ""}
 	return approvalCommand(withUnpaidFinal(cmd), chooseAction(charter.Resume))
 }
 
@@ -94,6 +96,34 @@ func showDue(ctx context.Context, s session) (*review.Due, error) {
 		fmt.Fprintf(stdout, "  does not pay %d satoshis, for %d held requests\n", due.Held, due.HeldRequests)
 	}
 	return due, nil
+}
+
+// showGroupDue is showDue for each treasury that the end of the group's pause would let pay. It returns their sum.
+func showGroupDue(ctx context.Context, s session) (_ *review.Due, err error) {
+	sum := new(review.Due)
+	for page := (client.Treasuries{More: true}); page.More; {
+		page, err = ask(ctx, s, func(ctx context.Context) (client.Treasuries, error) {
+			return s.Treasuries(ctx, page.Next, wire.MaxPage)
+		})
+		if err != nil {
+			return nil, err
+		}
+		for _, t := range page.Treasuries {
+			if !t.Due {
+				continue
+			}
+			if !s.json {
+				fmt.Fprintf(stdout, "  in treasury %d:\n", t.Treasury)
+			}
+			s.Client = s.Treasury(t.Treasury)
+			due, err := showDue(ctx, s)
+			if err != nil {
+				return nil, err
+			}
+			sum.Add(due)
+		}
+	}
+	return sum, nil
 }
 
 func printDue(requests []client.Result) {

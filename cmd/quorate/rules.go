@@ -134,7 +134,7 @@ func headline(s review.Rules) string {
 		return fmt.Sprintf("Rules version %d: payouts are paused.%s", s.Version, describeClosure(s))
 	}
 	if s.GroupPaused {
-		return fmt.Sprintf("Rules version %d: payouts are paused in the whole group, until 'quorate resume --treasury NAME.all'.%s", s.Version, describeClosure(s))
+		return fmt.Sprintf("Rules version %d: payouts are paused in the whole group.%s", s.Version, describeClosure(s))
 	}
 	return fmt.Sprintf("Rules version %d: payouts are running.%s", s.Version, describeClosure(s))
 }

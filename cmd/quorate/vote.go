@@ -29,12 +29,15 @@ type vote struct {
 // These annotate a command whose vote is about the group.
 const (
 	wholeGroup     = "whole-group"      // whichever treasury is named
-	groupByDefault = "group-by-default" // if it has several treasuries, and no number is named
+	groupByDefault = "group-by-default" // if no number is named, and it has several treasuries
+	groupIfPaused  = "group-if-paused"  // if no number is named, and it is paused as a whole
 )
 
 func (s session) votesOnGroup(ctx context.Context, cmd *cobra.Command) (bool, error) {
 	_, always := cmd.Annotations[wholeGroup]
-	if _, byDefault := cmd.Annotations[groupByDefault]; !byDefault || s.Number() != 0 {
+	_, byDefault := cmd.Annotations[groupByDefault]
+	_, ifPaused := cmd.Annotations[groupIfPaused]
+	if !byDefault && !ifPaused || s.Number() != 0 {
 		return always, nil
 	}
 	all, _, err := s.loadDirectory()
@@ -45,7 +48,7 @@ func (s session) votesOnGroup(ctx context.Context, cmd *cobra.Command) (bool, er
 		return false, nil
 	}
 	rules, err := ask(ctx, s, s.RulesInForce)
-	return rules.OneOfSeveral, err
+	return byDefault && rules.OneOfSeveral || ifPaused && rules.GroupPaused, err
 }
 
 func approvalCommand(cmd *cobra.Command, choose chooser) *cobra.Command {
@@ -139,7 +142,8 @@ func (v *vote) show(ctx context.Context) (err error) {
 		return checkRelease(v.change, v.held)
 	case charter.Resume:
 		if v.change.Treasury == charter.Group { // each treasury's own pause stays
-			return nil
+			v.due, err = showGroupDue(ctx, v.session)
+			return err
 		}
 		if v.due, err = showDue(ctx, v.session); err == nil && !v.dryRun {
 			err = checkInherited(ctx, v.cmd, v.session, "resume")

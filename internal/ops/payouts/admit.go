@@ -38,10 +38,13 @@ func (p *Plan) checkAdmission(ctx context.Context) error {
 	if err := problems.err(); err != nil {
 		return err
 	}
+	if told.Closed && told.OneOfSeveral {
+		return errors.New("nothing was sent: the treasury is retired; give another only the rows that were never sent, since it would pay the rest again")
+	}
 	if told.Closed {
 		return errors.New("nothing was sent: the group is closed for good; send the same file to its successor")
 	}
-	if told.Paused {
+	if told.Paused || told.GroupPaused {
 		return errors.New("nothing was sent: the operators have paused payouts")
 	}
 	if err := p.checkFees(ctx); err != nil {

@@ -29,6 +29,14 @@ func DueIn(b client.Balance) *Due {
 	return &Due{Requests: b.Waiting, Amount: b.Owed, HeldRequests: b.HeldRequests, Held: b.Held}
 }
 
+// Add takes in another treasury's.
+func (d *Due) Add(other *Due) {
+	*d = Due{
+		Requests: d.Requests + other.Requests, Amount: d.Amount + other.Amount, HeldRequests: d.HeldRequests + other.HeldRequests, Held: d.Held + other.Held,
+		Largest: largest(append(d.Largest, other.Largest...)), Returning: largest(append(d.Returning, other.Returning...)),
+	}
+}
+
 // FindLargest goes through the requests that wait. After an error it has the largest of those it saw.
 func (d *Due) FindLargest(ctx context.Context, list func(context.Context, client.Query) (client.Page, error)) error {
 	query := client.Query{Status: client.Received, Limit: wire.MaxPage}

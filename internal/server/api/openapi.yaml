@@ -558,7 +558,8 @@ components:
         treasury: { $ref: "#/components/schemas/Number" }
         requester: { type: string, description: The name that the reader's key has there. }
         version: { type: integer, format: int64, description: Of its rules. }
-        paused: { type: boolean }
+        paused: { type: boolean, description: "By itself, or with its group." }
+        due: { type: boolean, description: "It has unpaid requests, and only the group's pause stops it." }
         closed: { type: boolean }
         addresses: { type: integer, format: int64 }
         balance: { type: integer, format: int64 }

@@ -49,9 +49,10 @@ func (c *call) extend(t *treasury.Treasury, page wire.Treasuries, who reader, n 
 		}
 		rules := a.Rules()
 		if name, listed := rules.Policy.Requester(c.credential.Key[:]); listed || who.operator != "" {
+			s, groupPaused := a.Summary(), t.Overview().GroupPaused
 			page.Treasuries = append(page.Treasuries, wire.Treasury{
-				Treasury: number, Requester: name, Version: rules.Version, Paused: rules.Paused, Closed: rules.Closed,
-				Addresses: rules.Policy.Addresses, Balance: int64(a.Summary().Balance),
+				Treasury: number, Requester: name, Version: rules.Version, Paused: rules.Paused || groupPaused, Closed: rules.Closed,
+				Addresses: rules.Policy.Addresses, Balance: int64(s.Balance), Due: groupPaused && !rules.Paused && s.Waiting+s.HeldRequests > 0,
 			})
 		}
 		page.Next = number + 1

@@ -37,7 +37,8 @@ type Treasury struct {
 	Treasury  uint32 `json:"treasury"`
 	Requester string `json:"requester,omitempty"` // the name that the reader's key has there
 	Version   uint64 `json:"version"`             // of its rules
-	Paused    bool   `json:"paused"`
+	Paused    bool   `json:"paused"`              // by itself, or with its group
+	Due       bool   `json:"due,omitzero"`        // it has unpaid requests, and only the group's pause stops it
 	Closed    bool   `json:"closed"`
 	Addresses uint32 `json:"addresses"`
 	Balance   int64  `json:"balance"`
