@@ -24,7 +24,14 @@ def slowed(milliseconds: str) -> list[str]:
     if milliseconds in ("0", "dead"):
         return []
     delay = f"--inject=fsync,fdatasync:delay_enter={round(float(milliseconds) * 1000)}"
-    return ["strace", "-Df", "--seccomp-bpf", "--output=/dev/null", "--trace=fsync,fdatasync", delay]
+    return [
+        "strace",
+        "-Df",
+        "--seccomp-bpf",
+        "--output=/dev/null",
+        "--trace=fsync,fdatasync",
+        delay,
+    ]
 
 
 def place(folder: Path) -> None:
@@ -33,12 +40,28 @@ def place(folder: Path) -> None:
     (folder / "hosts.csv").write_text("\n".join(rows) + "\n")
     (folder / "treasuries.csv").write_text("name,coins\nmain,1000000\n")
     flags = "--dir fleet --hosts hosts.csv --treasuries treasuries.csv --test"
-    subprocess.run([QUORATE, "fleet", "place", *flags.split()], cwd=folder, check=True, stdout=subprocess.DEVNULL)
+    subprocess.run(
+        [QUORATE, "fleet", "place", *flags.split()],
+        cwd=folder,
+        check=True,
+        stdout=subprocess.DEVNULL,
+    )
 
 
 def start(folder: Path, host: str, cores: list[int], prefix: list[str]) -> subprocess.Popen[bytes]:
     pin = ["taskset", "-c", ",".join(map(str, cores))]
-    command = [QUORATE, "fleet", "start", "--dir", "fleet", "--host", host, "--data", host, "--found"]
+    command = [
+        QUORATE,
+        "fleet",
+        "start",
+        "--dir",
+        "fleet",
+        "--host",
+        host,
+        "--data",
+        host,
+        "--found",
+    ]
     with (folder / f"{host}.log").open("wb") as log:
         return subprocess.Popen([*pin, *prefix, *command], cwd=folder, stdout=log, stderr=log)
 
@@ -53,7 +76,9 @@ def run(folder: Path, delays: list[str], flags: list[str]) -> int:
         for signer, delay in zip(hosts[1:], delays, strict=True):
             if delay == "dead":
                 signer.kill()
-        return subprocess.run([QUORATE, "bench", "--dir", str(folder / "fleet"), *flags], check=False).returncode
+        return subprocess.run(
+            [QUORATE, "bench", "--dir", str(folder / "fleet"), *flags], check=False
+        ).returncode
     finally:
         for host in hosts:
             host.kill()
