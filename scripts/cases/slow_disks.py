@@ -4,8 +4,9 @@
     scripts/cases/slow_disks.py 5,5,5,5,5,5,5 --rate 2000 --duration 25s
     scripts/cases/slow_disks.py dead,dead,0,0,0,0,50 --rate 20000 --duration 25s
 
-The first argument gives each signer's added milliseconds, or says that it is dead. The rest go to the
-benchmark. It runs $QUORATE, which may be any release. strace adds the delays, so it needs that and Linux.
+The first argument gives each signer's added milliseconds, or says that it is dead.
+The rest go to the benchmark. It runs $QUORATE, which may be any release.
+strace adds the delays, so it needs that and Linux.
 """
 
 import os
