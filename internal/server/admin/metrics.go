@@ -46,6 +46,7 @@ var (
 
 	syncTime   = gauge("disk_sync_seconds", "How long a round has lately waited for the disk, or waits now if that is longer.")
 	diskSlow   = gauge("disk_slow", "Whether the disk is slow, or hangs.")
+	ledgerLow  = gauge("ledger_disk_low", "Whether the ledger node's disk is full, nearly so, or would be within a week.")
 	damaged    = gauge("damaged_segments", "Segments of the state that are damaged on the disk, and wait for a peer's copy.")
 	mended     = counter("repaired_segments", "Damaged segments that are whole again.")
 	scrubbed   = counter("scrubbed_bytes", "Bytes of the state that the scrub has checked.")
@@ -137,6 +138,7 @@ func collectSigner(s status, emit func(metric, float64, ...string)) {
 	emit(widened, float64(s.Widened))
 	emit(syncTime, max(s.Syncs.Usual, s.Syncs.Present).Seconds())
 	emit(diskSlow, truth(s.Syncs.Warning() != ""))
+	emit(ledgerLow, truth(s.LedgerLow))
 	emit(damaged, float64(s.Disk.Damaged))
 	emit(mended, float64(s.Disk.Mended))
 	emit(scrubbed, float64(s.Disk.Scrubbed))

@@ -27,7 +27,8 @@ type Health struct {
 	VectorSignatures uint64 // inputs signed by it in this run
 	SigningAlarm     string // why a check of its own signatures failed, if one ever has
 
-	DiskWarning string // it is slow, or running out of room
+	DiskWarning string // it is slow, or it or the ledger node's is running out of room
+	LedgerLow   bool   // the ledger node's disk is
 	Syncs       group.SyncTimes
 
 	Round, Epoch uint64
@@ -126,6 +127,9 @@ func (l *loop) describe(now time.Time) Health {
 		},
 	}
 	h.Syncs, h.DiskWarning = r.Syncs, strings.Trim(l.cfg.Room.Reading().Warning()+"; "+r.Syncs.Warning(), "; ")
+	if h.LedgerLow = l.replica.LedgerLow(); h.LedgerLow {
+		h.DiskWarning = strings.TrimPrefix(h.DiskWarning+"; the ledger node's disk is running out of room", "; ")
+	}
 	h.VectorSigning, h.VectorSignatures = l.wallet.Vector(), l.wallet.VectorSignatures()
 	if cause := l.cfg.SigningAlarm.Cause(); cause != nil {
 		h.SigningAlarm = cause.Error()
