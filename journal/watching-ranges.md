@@ -57,3 +57,7 @@ Signers apply the feed in order, and the faucet fills it at millions of coins a 
 ## The holder's note
 
 I meant to have it signed like a range. But `quorate init` takes no keys, and it writes the note. So it stays open to anyone until the group watches an address. From then on only that charter can hold it.
+
+## A deposit that the plan doesn't know
+
+The ledger can show one to a signer that has yet to apply the vote, so the entry waits. If a read barrier doesn't explain it, the group has lost that vote to a backup. Halting would have barred the only remedy, which is to vote again. So the signer stops signing, says why, and goes on ordering.

@@ -187,7 +187,11 @@ func (d *diagnosis) ledgerStall(now time.Time) Stall {
 		return d.noLedgerHere()
 	case d.monitor.paying(now):
 	case unreached.Len() > max(c.Size()-c.Threshold, c.Liars()):
-		return Stall{NoLedger, "the ledger is out of reach of " + d.names(unreached)}
+		reason := "the ledger is out of reach of " + d.names(unreached)
+		if why := d.follower.Status().Behind; why != nil {
+			reason += "; here, " + why.Error()
+		}
+		return Stall{NoLedger, reason}
 	case unable.Len() > max(c.Size()-c.Threshold, c.Liars()):
 		return Stall{TooFewSigners, fmt.Sprintf("a payment needs %d signers%s", c.Threshold, d.absentees(unable))}
 	case unreached.Has(d.self):

@@ -67,10 +67,10 @@ func (w *world) reopen() {
 }
 
 func (w *world) putToOperators(change charter.Change) {
-	if change.Action == charter.Resume {
+	if change.Action == charter.Resume && change.Treasury == 0 {
 		w.clients.resumed = max(w.clients.resumed, change.Version)
 	}
-	if change.Policy != nil {
+	if change.Policy != nil && change.Treasury == 0 { // no other holds requests
 		_, listed := change.Policy.Requester(lateKey.Public().(ed25519.PublicKey))
 		w.clients.offered = w.clients.offered || listed
 		change.Releases = w.preview(change).Sum

@@ -1,6 +1,8 @@
 package sim
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -23,7 +25,7 @@ func TestADepositThatTheRulesLackWaitsForTheVote(t *testing.T) {
 		}
 		c.ledger.depositAt(at, c.mint(1, 1e12, 1e12))
 		c.play(10 * time.Second)
-		if r := c.report(0); r.Signing == lostVote {
+		if r := c.report(0); r.Signing == lostVote || lostVote && !strings.Contains(fmt.Sprint(r.Stalls), "repeat the lost votes") {
 			t.Fatalf("lost vote: %v, and the signer says %+v", lostVote, r)
 		}
 		c.watchAddresses(7)

@@ -70,12 +70,16 @@ func (l *loop) inTurn(p *pool, job func()) {
 	})
 }
 
-func (l *loop) sign(job *cosign.Job) {
+func templatesOf(job *cosign.Job) []*bitcoin.Template {
 	templates := make([]*bitcoin.Template, len(job.Items))
 	for i, item := range job.Items {
 		templates[i] = item.Template
 	}
-	rest, signatures := l.wallet.SignTemplates(l.cfg.Charter.Wallet(), templates), make([]cosign.Signatures, len(job.Items))
+	return templates
+}
+
+func (l *loop) sign(job *cosign.Job) {
+	rest, signatures := l.wallet.SignTemplates(l.cfg.Charter.Wallet(), templatesOf(job)), make([]cosign.Signatures, len(job.Items))
 	for i, item := range job.Items {
 		n := len(item.Template.Inputs)
 		signatures[i], rest = rest[:n:n], rest[n:]
@@ -102,10 +106,7 @@ func (l *loop) check(job *cosign.Job) {
 }
 
 func (l *loop) submit(job *cosign.Job) {
-	transactions := make([][]byte, len(job.Items))
-	for i, item := range job.Items {
-		transactions[i] = l.cfg.Charter.Wallet().Assemble(item.Template, item.Signatures)
-	}
+	transactions := l.cfg.Charter.Wallet().AssembleAll(templatesOf(job), func(i int) [][]bitcoin.Signature { return job.Items[i].Signatures })
 	ctx, cancel := context.WithTimeout(l.ctx, submitTimeout)
 	defer cancel()
 	results, err := l.cfg.Ledger.Submit(ctx, transactions)
