@@ -13,6 +13,7 @@ type Standing struct {
 	outcomes *Outcomes
 	recovery *recovery
 	transfer *transfer
+	unsent   *held[order.Block]
 
 	movedAt  time.Time // when the last epoch was applied
 	wantedAt time.Time // since when rounds have been wanted without a break; zero while they are not
@@ -79,6 +80,9 @@ func (s *Standing) Gaps() string {
 	}
 	return s.recovery.gaps.describe(s.order)
 }
+
+// Holding reports whether the member's last block waits for its disk or its backup.
+func (s *Standing) Holding() bool { return s.unsent.signed != nil }
 
 // Matched returns with how many intact peers a member that is [Levelling] is level.
 func (s *Standing) Matched() int { return s.recovery.questions.matched() }

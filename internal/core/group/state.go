@@ -86,7 +86,7 @@ func (m *Member) assemble(now time.Time, o *order.Orderer, st *storage) *State {
 	s.forecasts = newForecasts(m.cfg.Charter, s.outcomes)
 	s.stowed = &stowedBlocks{env: m.env, order: o}
 	s.fetcher = &fetcher{Outbox: m.Outbox, order: o, stowed: s.stowed, throttles: m.fetches}
-	s.standing = &Standing{order: o, outcomes: s.outcomes, recovery: s.recovery, transfer: s.transfer, movedAt: now}
+	s.standing = &Standing{order: o, outcomes: s.outcomes, recovery: s.recovery, transfer: s.transfer, unsent: &s.unsent, movedAt: now}
 	s.catchUp = &catchUp{
 		Outbox: m.Outbox, self: m.self, order: o, outcomes: s.outcomes, storage: st, standing: s.standing,
 		recovery: s.recovery, transfer: s.transfer,

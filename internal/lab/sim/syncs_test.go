@@ -52,3 +52,28 @@ func TestASignerNamesItsSlowDiskAndItsHungOne(t *testing.T) {
 		t.Errorf("the hung one reports %+v, and was at epoch %d", r, before)
 	}
 }
+
+// An operator who reads of a damaged log may replace the disk, which a bare quorum can't spare.
+func TestABlockThatWaitsForItsSyncIsNotTakenForDamage(t *testing.T) {
+	c := newCalm(t, 1, 100)
+	c.keepDown(5, 6)
+	c.pay()
+	for _, n := range c.nodes {
+		n.syncing.extra = 3 * time.Second
+		n.losePower()
+		n.start()
+	}
+	waited := false
+	c.playUntil(10*time.Second, func() bool {
+		for member := range 5 {
+			r := c.report(member)
+			if waited = waited || r.Phase == "no-quorum" && r.Syncs.Present > 0; strings.Contains(r.Detail, "damaged") {
+				t.Fatalf("signer %d reports: %s", member, r.Detail)
+			}
+		}
+		return false
+	})
+	if !waited || c.Err != nil {
+		t.Errorf("no signer was without a quorum during a sync (%v):\n%s", c.Err, c.describe())
+	}
+}
