@@ -1,33 +1,47 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"quorate/internal/core/group"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
-	"quorate/internal/lab/knownbug"
 )
 
 func TestAGroupThatIsMovedWaitsForAQuorumsWordAndLosesNothing(t *testing.T) {
 	t.Parallel()
 	moved := 0
 	for seed := uint64(3005); seed < 3100; seed += 10 {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			if seed == 3045 { // its wrong clocks leave a bare quorum split over the volume's window
-				knownbug.Expect(t, "were last told: the volume limit seems used up, and the group has yet to check the time")
-			}
-			result := Run(seed, nil)
-			if moved += result.Reached["fault: most of the group moved"]; result.Err != nil {
-				t.Error(result.Err)
-			}
-		})
+		w := seededWorld(seed, nil)
+		if seed == 3045 {
+			w.remedy = w.endTieBetweenClocks
+		}
+		w.playSeed()
+		if moved += w.Reached["fault: most of the group moved"]; w.Err != nil {
+			t.Errorf("seed %d: %v", seed, w.Err)
+		}
 	}
 	if moved == 0 {
 		t.Error("no group was moved")
+	}
+}
+
+// endTieBetweenClocks is the manual's remedy for a known issue: wrong clocks split a bare quorum over the volume's
+// window. It excuses no other delay, and lets the run go on to its audit.
+func (w *world) endTieBetweenClocks() {
+	const sign = "the volume limit seems used up, and the group has yet to check the time"
+	other := func(r *withdrawal) bool {
+		return !r.status.Final() && (r.status != request.Unknown || !strings.Contains(r.leftOpen, sign))
+	}
+	if w.check.clockError == 0 || slices.ContainsFunc(w.clients.requests, other) {
+		w.fail("promise 5: requests are overdue, and not for a tie between clocks\n%s", w.describe())
+	}
+	for _, n := range w.nodes[:w.size] {
+		n.keptDown = false
+		n.start()
 	}
 }
 

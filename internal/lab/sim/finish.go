@@ -72,6 +72,10 @@ func (w *world) settle() {
 	for !paid && w.outwaitVolume() {
 		start, paid = w.now, w.payEverything()
 	}
+	if !paid && w.remedy != nil {
+		w.remedy()
+		start, paid = w.now, w.payEverything()
+	}
 	if !paid {
 		w.fail("promise 5: requests are still open %v after the faults\n%s", settleLimit, w.describe())
 	}

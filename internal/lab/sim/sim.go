@@ -67,6 +67,7 @@ type world struct {
 	upgrade    upgrade
 	notarized  map[notarized]bool
 	outbreaks  []*outbreak
+	remedy     func() // if set, what the operators do about requests that are overdue; nil in [Run]
 	lost       [maxNodes]losses
 	rotten     bool // disks may have bad pages
 	stormy     bool // faults may strike, and clients make new requests
@@ -75,8 +76,14 @@ type world struct {
 }
 
 // Run plays the scenario that seed stands for. If trace is not nil, it gets a line for each event of note.
-func Run(seed uint64, trace io.Writer) (result Result) {
-	w := &world{rng: rand.New(rand.NewPCG(seed, 0)), trace: trace, Result: Result{Seed: seed, Reached: map[string]int{}}}
+func Run(seed uint64, trace io.Writer) Result { return seededWorld(seed, trace).playSeed() }
+
+func seededWorld(seed uint64, trace io.Writer) *world {
+	return &world{rng: rand.New(rand.NewPCG(seed, 0)), trace: trace, Result: Result{Seed: seed, Reached: map[string]int{}}}
+}
+
+func (w *world) playSeed() (result Result) {
+	seed := w.Seed
 	defer func() {
 		if p := recover(); p != nil {
 			w.fail("panic: %v\n%s", p, debug.Stack())
