@@ -91,4 +91,15 @@ Without them, 60 such seeds passed, and 20 more with backups. The 60 ran before 
 
 I expected a late statement to ride on the next status. But an idle signer may send none for 15 s, and a scripted
 test needed it in questions too, so the status is repeated. That changes what every seed plays. Seed 3045 now meets the known tie between wrong
-clocks, and is expected to fail.
+clocks.
+
+## A second reading
+
+- **Health blamed a damaged log for a slow disk.** It took any own block that was signed and not in the order for one
+  that had lost a parent. Every block is now like that while it waits. Seeds with syncs of up to 2 s showed it, in the
+  reports of stalled signers. The diagnosis now leaves out a block that is held.
+- **Seed 3045 was at first an expected failure.** That ended its run before the audit, and the script for planted bugs
+  skips any test with such a mark. Now the signers that were down return, as the manual advises, provided that the tie
+  explains every open request. That ends the tie, and the run passes all later checks.
+- **Upgrades and successions only ever had syncs that took no time,** so they never met the new gaps. The upper half
+  of each range of seeds now has slow disks.

@@ -13,11 +13,11 @@ import (
 )
 
 // In the seeds from firstSlowDisks up to firstBacked, syncs take time, and the power fails in the middle of them. So it
-// is in the seeds with backups from firstSlowBacked on. Elsewhere a sync that something waits for takes no time.
-const firstSlowDisks, firstSlowBacked = 600_000_000_000, 750_000_000_000
+// is in the upper half of each later range of seeds. Elsewhere a sync that something waits for takes no time.
+const firstSlowDisks, seedsInRange = 600_000_000_000, 100_000_000_000
 
 func (w *world) hasSlowDisks() bool {
-	return w.Seed >= firstSlowDisks && w.Seed < firstBacked || w.backed() && w.Seed >= firstSlowBacked
+	return w.Seed >= firstSlowDisks && (w.Seed < firstBacked || w.Seed%seedsInRange >= seedsInRange/2)
 }
 
 var syncFaults = []fault{

@@ -27,6 +27,15 @@ func TestThePowerFailsBeforeAndAfterEachKindOfSync(t *testing.T) {
 	}
 }
 
+func TestAGroupUpgradesAndClosesOnSlowDisks(t *testing.T) {
+	t.Parallel()
+	for _, first := range []uint64{firstUpgraded, firstClosing} {
+		if r := Run(first+seedsInRange/2, nil); r.Err != nil {
+			t.Errorf("seed %d: %v", r.Seed, r.Err)
+		}
+	}
+}
+
 func TestASignerNamesItsSlowDiskAndItsHungOne(t *testing.T) {
 	c := newCalm(t, 1, 100)
 	c.keepDown(5, 6)
