@@ -9,6 +9,8 @@ import (
 	"sync"
 	"testing"
 
+	"golang.org/x/sync/errgroup"
+
 	"quorate/internal/base/objects"
 )
 
@@ -48,10 +50,14 @@ func Check(t *testing.T, s objects.Store, many int) {
 	holds("a/4", []byte{race(t, s, "a/4", 8, 2)})
 
 	var names []string
+	var puts errgroup.Group
+	puts.SetLimit(8)
 	for i := range many {
-		names = append(names, fmt.Sprintf("ab/%05d", i))
-		must(s.Put(ctx, names[i], []byte{1}))
+		name := fmt.Sprintf("ab/%05d", i)
+		names = append(names, name)
+		puts.Go(func() error { return s.Put(ctx, name, []byte{1}) })
 	}
+	must(puts.Wait())
 	lists("a", "a/1", "a/2", "a/3", "a/4", "a/last")
 	lists("ab", names...)
 	must(s.Delete(ctx, append(names[1:], "ab/none")...))

@@ -21,7 +21,7 @@ func open(t *testing.T, endpoint, location string, key s3.Key) objects.Store {
 
 func TestS3IsAStore(t *testing.T) {
 	endpoint, location := s3test.Place(t)
-	objectstest.Check(t, open(t, endpoint, location, s3test.Key), 70)
+	objectstest.Check(t, open(t, endpoint, location, s3test.Key), 1100) // one call lists or deletes 1,000
 }
 
 func TestS3RefusalsAreNotTakenForMissingObjects(t *testing.T) {
