@@ -5,6 +5,9 @@ Each entry records one decision or one bug: the problem, what was tried, and wha
 In each subject, read the entries in bold first.
 
 - [The design and the code](#the-design-and-the-code)
+- [Many treasuries and addresses](#many-treasuries-and-addresses)
+- [Backups and room](#backups-and-room)
+- [Bitcoin](#bitcoin)
 - [Ordering](#ordering)
 - [Links between signers](#links-between-signers)
 - [Signing](#signing)
@@ -37,6 +40,30 @@ In each subject, read the entries in bold first.
 - [One life for a request](one-life-for-a-request.md)
 - [What an operator has to trust](operator-trust.md)
 - [Undo that belongs to the state](undo-in-boxes.md)
+
+## Many treasuries and addresses
+
+- **[Many treasuries in one plan](many-treasuries-in-one-plan.md)**
+- **[Serving many treasuries from one signer](serving-many-treasuries.md)**
+- **[Watching ten million addresses on one feed](watching-ranges.md)**
+- [Sweeps that go round a circle](circular-sweeps.md)
+- [The first quiet timing of many treasuries](first-timing-of-many-treasuries.md)
+- [Several treasuries in the seeded simulation](many-in-the-simulation.md)
+- [One Go client for many treasuries](one-client-many-treasuries.md)
+- [Addresses in other wallets](outside-wallets.md)
+- [Votes in a group of many treasuries](treasuries-in-votes.md)
+
+## Backups and room
+
+- **[A backup that is never behind](backup-never-behind.md)**
+- **[Room on the disk](room-on-the-disk.md)**
+- [What the backup costs, and what its tests found](backup-costs.md)
+- [A backup that only seemed to work](backup-unmounted.md)
+
+## Bitcoin
+
+- **[One feed from seven Bitcoin nodes](bitcoin-feed.md)**
+- **[A plan that nodes relay, and stuck payments: a design](bitcoin-plan.md)**
 
 ## Ordering
 
@@ -220,6 +247,7 @@ In each subject, read the entries in bold first.
 - [A signer that was not intact ignored how far it had signed](bounds-without-integrity.md)
 - [Copying from all peers, at the pace of the link](copying-from-all.md)
 - [A disk failure stops one group, not the process](disk-failures.md)
+- [The disk leaves the loop](disk-off-the-loop.md)
 - [Folders that were there already](durable-names.md)
 - [Recovery speed, and what limited several cores](recovery-speed.md)
 - [A treasury that took an old name again ran on that name's old folder](renamed-back.md)
@@ -282,6 +310,7 @@ In each subject, read the entries in bold first.
 - **[A salvage proves, or says that it can't](salvage-without-guessing.md)**
 - **[Handing over a group that has halted](salvage.md)**
 - **[One charter holds an address](one-charter-an-address.md)**
+- [A salvaged group could run on beside its successor](ending-a-salvaged-group.md)
 - [A successor's balance showed a negative `held`](inherited-held-overflow.md)
 - [What the fixes of the salvage, cancels and payout files left open](mended-fixes.md)
 - [A pause after the close gave up honest requests for ever](pause-after-the-close.md)
@@ -289,6 +318,7 @@ In each subject, read the entries in bold first.
 - [Following the runbook through several successors](runbook-walk.md)
 - [A chance tag made a salvage refuse true records](salvage-chance-tag.md)
 - [A true handover failed its check at a folder that lagged](salvage-check-at-other-folders.md)
+- [A salvage left the coins on deposit addresses behind](salvage-deposit-addresses.md)
 - [A salvage gave equal payments each other's txids](salvage-equal-payments.md)
 - [A successor paid an id again, because the salvaged folder had missed a rename](salvage-forgotten-rename.md)
 - [A chance tag stopped a salvage over a shared transaction that the folder knew](salvage-known-shared.md)
@@ -308,6 +338,7 @@ In each subject, read the entries in bold first.
 - [A salvage without records let the successor pay a refused id](salvage-without-records.md)
 - [A salvage against the wrong ledger called paid ids unpaid](salvage-wrong-ledger.md)
 - [The recovery of funds failed on a checksum](secret-descriptor.md)
+- [Design: succession and salvage with many treasuries](succession-of-many-treasuries.md)
 - [Funds were swept in a circle](swept-in-a-circle.md)
 - [A salvage wrote a handover that nothing could read](vout-beyond-a-share.md)
 
@@ -409,6 +440,7 @@ In each subject, read the entries in bold first.
 - [A signer's CPU at 2,000 requests a second](light-load.md)
 - [The other half of a request](other-half.md)
 - [The pace, and what makes the tail](pace-and-tail.md)
+- [Measurements of the plan, with one treasury](plan-measurements.md)
 - [Spending spare CPU on the wait](spare-cpu.md)
 - [A review of the changes for speed](speed-review.md)
 - [The wait just after two signers fail](through-failures.md)

@@ -156,7 +156,7 @@ Reads, by `scripts/cases/reads.sh` on the busy machine, near commit 1eae5ca:
 | all events | 0.3 s | 34 s |
 | `quorate audit` | 0.4 s | 7.6 s |
 
-The cost of 50 million past ids is measured only for [the plan alone](../docs/treasury.md#speed), where it adds 6 µs a request.
+The cost of 50 million past ids is measured only for [the plan alone](plan-measurements.md#speed), where it adds 6 µs a request.
 
 ### One group, separate machines
 
