@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -243,8 +244,11 @@ func TestBadBackupsAreRefusedClearly(t *testing.T) {
 	}
 	g.Must(os.WriteFile(objects(0, "segments")[0], []byte("\x01changed"), 0o600))
 	log := objects(1, "log") // the head is last
-	g.Must(os.Remove(log[len(log)-2]))
-	g.Must(os.Remove(log[len(log)-3]))
+	// The kill may have left an entry after the head's own. Nothing rests on that one, so it is no loss.
+	newest := slices.IndexFunc(log, func(entry string) bool { return g.Read(entry) == g.Read(log[len(log)-1]) })
+	for _, entry := range log[newest-1 : len(log)-1] {
+		g.Must(os.Remove(entry))
+	}
 	own, other := filepath.Dir(objects(2, "log")[0]), filepath.Dir(objects(3, "log")[0])
 	g.Must(os.RemoveAll(own))
 	g.Must(os.Rename(other, own))
