@@ -97,6 +97,15 @@ func (l *monitor) isolated() bool { return !l.leavesQuorum(l.unlinked) }
 // troubled returns the signers, this one included, whose last word was t.
 func (l *monitor) troubled(t Trouble) order.Set { return l.board.signers[t] }
 
+// groupHalt says so if too many peers have halted for the signer to join them. Otherwise it returns "".
+func (l *monitor) groupHalt() string {
+	c, peers := l.cfg.Charter, l.troubled(stopped)&l.peers
+	if peers.Len() <= max(c.Size()-c.Quorum(), c.Liars()) {
+		return ""
+	}
+	return "the group had halted before this signer could join it; these signers say why: " + l.names(peers)
+}
+
 // hear takes what a peer's message shows of it.
 func (l *monitor) hear(now time.Time, from int, m Message) {
 	l.attendance.peers[from].unanswered, l.deaf = false, false

@@ -50,13 +50,12 @@ func (r *readiness) cutOff(now time.Time) bool {
 
 // halted says why the signer has halted, or why it waits for a group that has. Otherwise it returns "".
 func (r *readiness) halted(now time.Time) string {
-	c, peers := r.cfg.Charter, r.monitor.troubled(stopped)&r.peers
-	stalled := r.standing.StalledFor(now) >= noQuorumAfter
+	c, stalled := r.cfg.Charter, r.standing.StalledFor(now) >= noQuorumAfter
 	switch {
 	case r.follower.Status().Halted():
 		return r.follower.Status().Halt
-	case (r.standing.Stage() == group.Levelling || stalled) && peers.Len() > max(c.Size()-c.Quorum(), c.Liars()):
-		return "the group had halted before this signer could join it; these signers say why: " + r.names(peers)
+	case (r.standing.Stage() == group.Levelling || stalled) && r.monitor.groupHalt() != "":
+		return r.monitor.groupHalt()
 	case stalled && !r.follower.Status().Cleared && r.twinned().Len() > c.Liars():
 		return "the order stands still, and more signers have signed two blocks for one round than the group can bear, " +
 			"as when it is restored from backups: " + r.names(r.twinned())

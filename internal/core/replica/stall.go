@@ -109,6 +109,9 @@ func (r *Replica) TreasuryStalls(n uint32) (stalls []Stall, err error) {
 
 // stateless is the phase of a signer that has no state.
 func (r *Replica) stateless() (phase, detail string) {
+	if why := r.monitor.groupHalt(); why != "" {
+		return string(Halted), why
+	}
 	if c := r.member.Copies(); c.Restored {
 		return string(Restored), ExplainRestored(r.cfg.Charter, c)
 	}

@@ -443,6 +443,29 @@ func TestASignerWhoseGroupHasHaltedDoesNotBlameTheQuorum(t *testing.T) {
 	}
 }
 
+// A halted group gives nobody its state, so a signer without one would wait for ever.
+func TestAnEmptySignerSaysThatItsGroupHasHalted(t *testing.T) {
+	t.Parallel()
+	c := newCalm(t, 1, 1000)
+	c.payNew(1)
+	backups := c.copyDisks()
+	c.payNew(1)
+	c.check.restored = true
+	for i, n := range c.nodes {
+		n.replaceDisk(backups[i])
+		n.start()
+	}
+	c.play(4 * time.Second)
+	c.nodes[6].wipe()
+	c.nodes[6].start()
+	for range 3 { // for longer than a peer's word lasts
+		c.play(5 * time.Second)
+		if r := c.report(6); r.Phase != "halted" || c.Err != nil {
+			t.Fatalf("it is %s: %s (%v)", r.Phase, r.Detail, c.Err)
+		}
+	}
+}
+
 // Old disks sign twins of the rounds that newer ones hold, and the ledger is read only once the order runs.
 func TestAGroupRestoredFromDifferentMomentsHalts(t *testing.T) {
 	t.Parallel()
