@@ -35,6 +35,8 @@ type charterFlags struct {
 	handover             string
 	startBlock           string
 	confirmations        uint32
+	clusterCount         uint32
+	clusterVSize         uint32
 }
 
 func charterCreateCommand() *cobra.Command {
@@ -56,7 +58,7 @@ The members' cards and the threshold make the address, so each treasury needs ne
 				return fmt.Errorf("%s exists, and a charter is never overwritten", f.out)
 			}
 			c, err := f.assemble(cards)
-			if err == nil && (f.startBlock != "" || cmd.Flags().Changed("confirmations")) {
+			if err == nil && (f.startBlock != "" || cmd.Flags().Changed("confirmations") || cmd.Flags().Changed("cluster-count") || cmd.Flags().Changed("cluster-vsize")) {
 				c, err = f.addChain(c)
 			}
 			if err == nil && f.handover != "" {
@@ -86,6 +88,8 @@ The members' cards and the threshold make the address, so each treasury needs ne
 	flags.StringVar(&f.ledgerKey, "ledger-key", "", "the ledger's public key, in `hex`; needed beyond loopback")
 	flags.StringVar(&f.startBlock, "start-block", "", "follow Bitcoin from the block at this `HEIGHT:HASH`")
 	flags.Uint32Var(&f.confirmations, "confirmations", charter.DefaultConfirmations, "with --start-block, the `depth` at which a transaction is confirmed")
+	flags.Uint32Var(&f.clusterCount, "cluster-count", charter.DefaultClusterCount, "with --start-block, the most unmined `transactions` that may hang together")
+	flags.Uint32Var(&f.clusterVSize, "cluster-vsize", charter.DefaultClusterVSize, "and their most `vbytes`")
 	cmd.MarkFlagsMutuallyExclusive("start-block", "ledger")
 	otherEndedFlag(cmd, &f.otherEnded)
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("network"), cmd.MarkFlagRequired("threshold")))
@@ -119,6 +123,7 @@ func (f charterFlags) addChain(c *charter.Charter) (_ *charter.Charter, err erro
 	if onChain.Chain, err = charter.ParseChain(f.startBlock, f.confirmations); err != nil {
 		return nil, usageError("--start-block: %v", err)
 	}
+	onChain.Chain.ClusterCount, onChain.Chain.ClusterVSize = f.clusterCount, f.clusterVSize
 	return charter.New(onChain)
 }
 

@@ -9,6 +9,7 @@ from typing import Any
 _DEFAULT_DEPTH, _DEFAULT_MIN_FEE_RATE, _DEFAULT_MAX_FEE_RATE = 256, 1, 500
 _DEFAULT_MAX_FEE_PERCENT = 10
 _TAG_MIN_AMOUNT, _TAG_SHARE, _TAG_MAX_FEE, _TAG_ADDRESSES = 257, 258, 259, 260
+_TAG_CHILD_BUDGET, _DEFAULT_CHILD_BUDGET = 261, 10_000_000
 _NANOSECONDS = {"ns": 1, "us": 10**3, "\u00b5s": 10**3, "\u03bcs": 10**3, "ms": 10**6, "s": 10**9}
 _NANOSECONDS |= {"m": 60 * 10**9, "h": 3600 * 10**9}
 
@@ -32,6 +33,7 @@ def fingerprint_of(charter: dict[str, Any]) -> bytes:
     if chain := charter.get("bitcoin"):
         parts += [_text("bitcoin"), _uvarint(chain["start_height"])]
         parts += [bytes.fromhex(chain["start_hash"]), _uvarint(chain["confirmations"])]
+        parts += [_uvarint(chain["cluster_count"]), _uvarint(chain["cluster_vsize"])]
     return hashlib.sha256(b"".join(parts)).digest()
 
 
@@ -51,6 +53,8 @@ def _policy(p: dict[str, Any]) -> bytes:
         parts += [_uvarint(_TAG_MAX_FEE), _sized(_uvarint(round(percent * 100)))]
     if p.get("addresses"):
         parts += [_uvarint(_TAG_ADDRESSES), _sized(_uvarint(p["addresses"]))]
+    if (budget := p.get("child_fee_budget", _DEFAULT_CHILD_BUDGET)) != _DEFAULT_CHILD_BUDGET:
+        parts += [_uvarint(_TAG_CHILD_BUDGET), _sized(_uvarint(budget))]
     least = p.get("min_fee_rate") or _DEFAULT_MIN_FEE_RATE
     most = p.get("max_fee_rate") or max(_DEFAULT_MAX_FEE_RATE, least)
     requesters = tables(p.get("requester", []))

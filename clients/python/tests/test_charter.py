@@ -29,6 +29,7 @@ volume_window = '36h30m'
 min_fee_rate = 2
 max_fee_rate = 900
 max_fee_percent = 0.29
+child_fee_budget = 0
 share_up_to = 200
 addresses = 10_000_000
 share_wait = '1.25s'
@@ -46,6 +47,8 @@ BITCOIN = f"""
 start_height = 800_000
 start_hash = '{bytes(range(32)).hex()}'
 confirmations = 3
+cluster_count = 64
+cluster_vsize = 101_000
 """
 
 

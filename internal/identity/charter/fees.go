@@ -55,3 +55,25 @@ func (b BasisPoints) Of(amount bitcoin.Amount) bitcoin.Amount {
 func (b BasisPoints) Percent() float64 { return float64(b) / 100 }
 
 func (b BasisPoints) String() string { return strconv.FormatFloat(b.Percent(), 'f', -1, 64) + "%" }
+
+// DefaultChildBudget is what a treasury may spend on children in [ChildWindow] blocks, unless its policy says otherwise.
+const (
+	DefaultChildBudget bitcoin.Amount = 10_000_000
+	ChildWindow                       = 144
+)
+
+// ChildBudget returns the most that the children of stuck payments may cost in any [ChildWindow] blocks.
+func (p *Policy) ChildBudget() bitcoin.Amount { return DefaultChildBudget + p.ExtraChildBudget }
+
+// SetChildBudget sets [Policy.ChildBudget]. Zero allows no children.
+func (p *Policy) SetChildBudget(budget bitcoin.Amount) {
+	p.ExtraChildBudget = max(budget, -1) - DefaultChildBudget
+}
+
+// StatedChildBudget returns [Policy.ChildBudget], or nil if that is the default.
+func (p *Policy) StatedChildBudget() *int64 {
+	if p.ExtraChildBudget == 0 {
+		return nil
+	}
+	return new(int64(p.ChildBudget()))
+}

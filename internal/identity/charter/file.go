@@ -59,6 +59,7 @@ type policyTable struct {
 	MinFeeRate   int64            `toml:"min_fee_rate" comment:"Bounds of the fee rate, in satoshis a vbyte."`
 	MaxFeeRate   int64            `toml:"max_fee_rate"`
 	MaxFee       *float64         `toml:"max_fee_percent,omitempty" comment:"The most that a request's fees may be of its amount, if that is more than a payment with four inputs costs."`
+	ChildBudget  *int64           `toml:"child_fee_budget,omitempty" comment:"On Bitcoin, the most satoshis that speeding up stuck payments may cost in any 144 blocks."`
 	ShareUpTo    int              `toml:"share_up_to,omitempty" comment:"The most requests that one transaction pays, and how long they wait for it to fill."`
 	ShareWait    *durationText    `toml:"share_wait,omitempty"`
 	Addresses    int64            `toml:"addresses,omitempty" comment:"How many deposit addresses are watched. It can only grow."`
@@ -96,7 +97,7 @@ func Load(path string) (*Charter, error) {
 		c.Predecessor = Predecessor{p.Address, p.Requests, p.Digest}
 	}
 	if b := f.Bitcoin; b != nil {
-		if c.Chain = (Chain{b.StartHeight, b.StartHash, b.Confirmations}); !c.OnBitcoin() {
+		if c.Chain = (Chain{b.StartHeight, b.StartHash, b.Confirmations, b.ClusterCount, b.ClusterVSize}); !c.OnBitcoin() {
 			return nil, file.Errorf("bitcoin", "want start_height, start_hash and confirmations")
 		}
 	}
@@ -138,7 +139,7 @@ func (c *Charter) Save(path string) error {
 		f.Opening = &openingTable{c.Opening.Position, c.Opening.Digest}
 	}
 	if b := c.Chain; c.OnBitcoin() {
-		f.Bitcoin = &chainTable{b.StartHeight, b.StartHash, b.Confirmations}
+		f.Bitcoin = &chainTable{b.StartHeight, b.StartHash, b.Confirmations, b.ClusterCount, b.ClusterVSize}
 	}
 	if p := c.Predecessor; c.IsSuccessor() {
 		f.Predecessor = &predecessorTable{p.Address, p.Requests, p.Digest}
@@ -202,7 +203,7 @@ func (p *Policy) table() policyTable {
 		MaxAmount: int64(p.MaxAmount), MinAmount: int64(p.MinAmount),
 		VolumeLimit: int64(p.VolumeLimit), VolumeWindow: durationText{p.VolumeWindow},
 		MinFeeRate: int64(p.MinFeeRate), MaxFeeRate: int64(p.MaxFeeRate), Allow: p.Allow, Deny: p.Deny,
-		ShareUpTo: p.ShareUpTo, Addresses: int64(p.Addresses),
+		ShareUpTo: p.ShareUpTo, Addresses: int64(p.Addresses), ChildBudget: p.StatedChildBudget(),
 	}
 	if p.FeeBound() != DefaultMaxFee {
 		t.MaxFee = new(p.MaxFee.Percent())
@@ -227,6 +228,9 @@ func (t policyTable) policy() Policy {
 	}
 	if t.MaxFee != nil {
 		p.MaxFee = MaxFeeOf(*t.MaxFee)
+	}
+	if t.ChildBudget != nil {
+		p.SetChildBudget(bitcoin.Amount(*t.ChildBudget))
 	}
 	if t.ShareWait != nil {
 		p.ShareWait = t.ShareWait.Duration

@@ -35,6 +35,7 @@ func LoadPolicy(path string, network bitcoin.Network, inForce *Policy) (*Policy,
 		{"min_amount", "0", false, inForce.MinAmount > p.MinAmount},
 		{"max_fee_rate", "100_000", false, inForce.MaxFeeRate < p.MaxFeeRate},
 		{"max_fee_percent", "1_000_000", false, inForce.FeeBound() < p.FeeBound()},
+		{"child_fee_budget", "2_100_000_000_000_000", false, inForce.ChildBudget() < p.ChildBudget()},
 		{"allow", "[]", false, len(inForce.Allow) > len(p.Allow)},
 		{"deny", "[]", false, len(inForce.Deny) > len(p.Deny)},
 	} {

@@ -58,6 +58,8 @@ type Policy struct {
 	// MaxFee is the part of its amount that a request's fees may come to. Zero means [DefaultMaxFee], so
 	// read it with [Policy.FeeBound].
 	MaxFee BasisPoints
+	// ExtraChildBudget is what [Policy.ChildBudget] has beyond the default. It may be negative.
+	ExtraChildBudget bitcoin.Amount
 	// ShareUpTo is the most requests that one transaction pays. With zero, each has its own.
 	// Sharing saves most of the fees and the signing. It is off by default because payees then see each other's
 	// payments, and wait together. Turn it on when fees or signing limit the group. See journal/shared-transactions.md.
@@ -129,6 +131,8 @@ func (p *Policy) Check(network bitcoin.Network) error {
 		return badKey("max_fee_rate", "must be at most %d satoshis a vbyte", FeeRateCeiling)
 	case p.MaxFee < 0 || p.MaxFee > MaxFeeCeiling:
 		return badKey("max_fee_percent", "must be from 0.01 to %d, with at most two decimals; without it, it is %d", MaxFeeCeiling/100, DefaultMaxFee/100)
+	case p.ChildBudget() < 0 || p.ChildBudget() > bitcoin.MaxAmount:
+		return badKey("child_fee_budget", "must be from 0 (no children) to %d satoshis", int64(bitcoin.MaxAmount))
 	case p.ShareUpTo < 0 || p.ShareUpTo == 1 || p.ShareUpTo > MaxShare:
 		return badKey("share_up_to", "must be 0 (a transaction for each request), or from 2 to %d", MaxShare)
 	case p.ShareWait < 0 || p.ShareWait > MaxShareWait || p.ShareWait%time.Millisecond != 0:
@@ -176,7 +180,8 @@ const (
 	tagShare
 	tagMaxFee
 	tagAddresses
-	lastTag = tagAddresses
+	tagChildBudget
+	lastTag = tagChildBudget
 )
 
 // Append appends the policy's binary form, which fingerprints and approvals cover.
@@ -193,6 +198,9 @@ func (p *Policy) Append(dst []byte) []byte {
 	}
 	if p.Addresses != 0 {
 		dst = codec.AppendBytes(codec.AppendInt(dst, tagAddresses), binary.AppendUvarint(nil, uint64(p.Addresses)))
+	}
+	if p.ExtraChildBudget != 0 {
+		dst = codec.AppendBytes(codec.AppendInt(dst, tagChildBudget), binary.AppendUvarint(nil, uint64(p.ChildBudget())))
 	}
 	dst = codec.AppendInt(dst, len(p.Requesters))
 	for _, r := range p.Requesters {
@@ -246,6 +254,9 @@ func (p *Policy) readTagged(tag int, value *codec.Reader) bool {
 	case tagAddresses:
 		p.Addresses = uint32(value.Int(MaxAddresses))
 		return p.Addresses != 0
+	case tagChildBudget:
+		p.SetChildBudget(bitcoin.ReadAmount(value))
+		return p.ExtraChildBudget != 0
 	case tagMaxFee:
 		p.MaxFee = BasisPoints(value.Int(int(MaxFeeCeiling)))
 		return p.FeeBound() != DefaultMaxFee

@@ -30,6 +30,9 @@ func decodePolicy(network bitcoin.Network, told client.Policy) (*charter.Policy,
 	if told.MaxFeePercent != 0 {
 		p.MaxFee = charter.MaxFeeOf(told.MaxFeePercent)
 	}
+	if told.ChildFeeBudget != nil {
+		p.SetChildBudget(bitcoin.Amount(*told.ChildFeeBudget))
+	}
 	for _, r := range told.Requesters {
 		key, err := hex.DecodeString(r.Key)
 		if err != nil {
@@ -169,6 +172,9 @@ func Describe(p *charter.Policy) []string {
 	}
 	if p.Addresses > 0 {
 		lines = append(lines, fmt.Sprintf("%d deposit addresses are watched", p.Addresses))
+	}
+	if p.ExtraChildBudget != 0 {
+		lines = append(lines, fmt.Sprintf("speeding up stuck payments costs at most %d satoshis in %d blocks", p.ChildBudget(), charter.ChildWindow))
 	}
 	if p.ShareUpTo > 0 {
 		lines = append(lines, fmt.Sprintf("up to %d requests share a transaction, and wait up to %v for it to fill", p.ShareUpTo, p.ShareWait))

@@ -664,6 +664,7 @@ components:
         in_flight: { type: integer, format: int64, description: Templates that are not yet confirmed. }
         epoch: { type: integer, format: int64 }
         ledger_position: { type: integer, format: int64, description: Ledger entries applied. }
+        ledger_height: { type: integer, format: int64, description: "On Bitcoin, the last block that is buried. Nothing later is confirmed." }
         cursor: { type: integer, format: int64, description: The figures count exactly the events up to here. }
     Deposit:
       type: object
@@ -750,6 +751,7 @@ components:
         deny: { type: array, items: { type: string } }
         min_fee_rate: { type: integer, format: int64 }
         max_fee_rate: { type: integer, format: int64 }
+        child_fee_budget: { type: integer, format: int64, default: 10000000, description: "On Bitcoin, the most that speeding up stuck payments may cost in any 144 blocks. 0 allows nothing." }
         max_fee_percent: { type: number, description: "The most that a request's fees may be of its amount, if that is more than a payment with four inputs costs." }
         share_up_to: { type: integer, description: "The most requests that one transaction pays. With 0, each has its own." }
         share_wait_ms: { type: integer, format: int64, description: How long a request waits for others to share its transaction. }

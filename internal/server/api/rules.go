@@ -93,7 +93,8 @@ func policyOf(p *charter.Policy) *wire.Policy {
 		MaxAmount: int64(p.MaxAmount), MinAmount: int64(p.MinAmount),
 		VolumeLimit: int64(p.VolumeLimit), VolumeWindowMS: p.VolumeWindow.Milliseconds(),
 		Allow: p.Allow, Deny: p.Deny, MinFeeRate: int64(p.MinFeeRate), MaxFeeRate: int64(p.MaxFeeRate),
-		MaxFeePercent: p.FeeBound().Percent(), ShareUpTo: p.ShareUpTo, ShareWaitMS: p.ShareWait.Milliseconds(), Addresses: p.Addresses,
+		ChildFeeBudget: p.StatedChildBudget(),
+		MaxFeePercent:  p.FeeBound().Percent(), ShareUpTo: p.ShareUpTo, ShareWaitMS: p.ShareWait.Milliseconds(), Addresses: p.Addresses,
 	}
 	for _, r := range p.Requesters {
 		out.Requesters = append(out.Requesters, wire.Requester{Name: r.Name, Key: hex.EncodeToString(r.Key)})
