@@ -43,9 +43,11 @@ type (
 	Approval = charter.Approval
 )
 
-// A request is either Refused, or passes from Received to Confirmed. One that is cancelled goes from Received to Refused.
+// A request is either Refused, or passes from Received to Confirmed. One that the policy reviews is Pending first.
+// Until it has a transaction, it can go on to Refused.
 const (
 	Unknown   = request.Unknown
+	Pending   = request.Pending
 	Received  = request.Received
 	Committed = request.Committed
 	Submitted = request.Submitted
@@ -86,6 +88,9 @@ const (
 	CodeVolumeLimit       = request.CodeVolumeLimit
 	CodeAddressDenied     = request.CodeAddressDenied
 	CodeCancelled         = request.CodeCancelled
+	CodeExpired           = request.CodeExpired
+	CodeTooLate           = request.CodeTooLate
+	CodeShortOfFunds      = request.CodeShortOfFunds
 )
 
 // Query selects requests to list.

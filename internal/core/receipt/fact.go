@@ -24,12 +24,17 @@ const (
 	nodePrefix = 1
 )
 
+// pendingKind takes the chain's place in the leaf of a pending request. So no checker, however old, can take that
+// leaf for an admission or a refusal.
+const pendingKind = 2
+
 // Fact is what a link says of one request.
 type Fact struct {
 	Number        uint64
 	Amount        int64
 	Requester, ID string
 	Script        []byte
+	Pending       bool   // only in Outcomes: it is recorded, and neither admitted nor refused
 	Refusal       string // only in Outcomes: the code, or "" if the request was admitted
 	TxID          Hash   // only in Confirmations: in the order of the wire format
 	Vout          uint32 // likewise: which of that transaction's outputs
@@ -52,7 +57,11 @@ func (f *Fact) AppendWithID(dst []byte, c Chain, id []byte) []byte {
 }
 
 func (f *Fact) appendBeforeID(dst []byte, c Chain) []byte {
-	b := binary.BigEndian.AppendUint64(append(dst, leafPrefix, byte(c)), f.Number)
+	kind := byte(c)
+	if f.Pending {
+		kind = pendingKind
+	}
+	b := binary.BigEndian.AppendUint64(append(dst, leafPrefix, kind), f.Number)
 	return appendText(binary.BigEndian.AppendUint64(b, uint64(f.Amount)), f.Requester)
 }
 

@@ -29,6 +29,7 @@ const (
 	CodeClosed       Code = "closed"         // the id is new, and the group has closed: its successor can pay it
 	CodeUndecided    Code = "undecided"      // it waits for news of the ledger or the time, or for earlier requests' coins
 	CodeFeeLimit     Code = "fee_limit"      // the id is new, and its fees would be above the policy's bound
+	CodeShortOfFunds Code = "short_of_funds" // in place of CodeInsufficientFunds, if the batch or the policy asks
 
 	CodeUnknownTreasury Code = "unknown_treasury" // the group has no treasury with that number yet
 )
@@ -54,6 +55,7 @@ const (
 	CodeCursorExpired    Code = "cursor_expired"
 	CodeCursorAhead      Code = "cursor_ahead"
 	CodeConflict         Code = "conflict"
+	CodeTooLate          Code = "too_late"
 )
 
 // These are recorded with a Refused request. Its id will never be paid.
@@ -63,7 +65,8 @@ const (
 	CodeAmountTooSmall    Code = "amount_too_small"
 	CodeVolumeLimit       Code = "volume_limit"
 	CodeAddressDenied     Code = "address_denied"
-	CodeCancelled         Code = "cancelled" // the only one that follows Received
+	CodeCancelled         Code = "cancelled" // it can also follow Pending or Received
+	CodeExpired           Code = "expired"   // it follows Pending
 )
 
 // Error is an error that a requester sees.
@@ -94,14 +97,14 @@ func (e *Error) Final() bool {
 	switch e.Code {
 	case CodeMalformed, CodeTooLarge, CodeInvalidID, CodeInvalidAddress, CodeInvalidAmount,
 		CodeInvalidApproval, CodeBadSignature, CodeBadCredential, CodeUnknownRequester,
-		CodeForbidden, CodeNotFound, CodeCursorExpired, CodeCursorAhead, CodeConflict,
-		CodeInsufficientFunds, CodeAmountLimit, CodeAmountTooSmall, CodeVolumeLimit, CodeAddressDenied, CodeCancelled:
+		CodeForbidden, CodeNotFound, CodeCursorExpired, CodeCursorAhead, CodeConflict, CodeTooLate,
+		CodeInsufficientFunds, CodeAmountLimit, CodeAmountTooSmall, CodeVolumeLimit, CodeAddressDenied, CodeCancelled, CodeExpired:
 		return true
 	}
 	return false
 }
 
-// Refusal explains a Refused request's code, or a conflict.
+// Refusal explains a Refused request's code, a conflict, or a cancel that came too late.
 func Refusal(code Code) *Error {
 	switch code {
 	case CodeInsufficientFunds:
@@ -116,6 +119,10 @@ func Refusal(code Code) *Error {
 		return Errorf(code, "address", "the policy doesn't allow payments to this address")
 	case CodeCancelled:
 		return Errorf(code, "", "the request was cancelled before it had a transaction, and will never be paid")
+	case CodeExpired:
+		return Errorf(code, "", "the request was not approved in time, and will never be paid")
+	case CodeTooLate:
+		return Errorf(code, "id", "the request can't be cancelled: it has its transaction, or a closed group has handed it over")
 	case CodeConflict:
 		return Errorf(code, "id", "the id is already used with another address or amount, and that request stands")
 	}

@@ -7,5 +7,5 @@ func (s Status) Chain() (receipt.Chain, bool) {
 	if s == Confirmed {
 		return receipt.Confirmations, true
 	}
-	return receipt.Outcomes, s == Received || s == Refused
+	return receipt.Outcomes, s == Pending || s == Received || s == Refused
 }

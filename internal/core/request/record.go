@@ -8,20 +8,36 @@ import (
 	"quorate/internal/core/receipt"
 )
 
-// Status is how far a request has come. It only moves forward. The values are stored.
+// Status is how far a request has come. It only moves forward, so statuses compare as numbers. Files have [Status.Stored].
 type Status uint8
 
-// A request is either Refused, or passes from Received to Confirmed. One that is cancelled goes from Received to Refused.
+// A request is either Refused, or passes from Received to Confirmed. One that the policy reviews is Pending first.
+// Until it has a template, it can go on to Refused.
 const (
 	Unknown   Status = iota // there is no such request
-	Received                // on a quorum's disks and admitted: it will be paid
+	Pending                 // on a quorum's disks, and waiting for approvals or a delay
+	Received                // on a quorum's disks and admitted: it will be paid unless it is held or cancelled
 	Committed               // a quorum has voted for its template
 	Submitted               // the ledger holds its transaction
 	Confirmed               // the ledger has confirmed its transaction
 	Refused                 // it will never be paid
 )
 
-var statusNames = []string{"unknown", "received", "committed", "submitted", "confirmed", "refused"}
+var statusNames = []string{"unknown", "pending", "received", "committed", "submitted", "confirmed", "refused"}
+
+// storedStatuses gives each status its stored number. Add to the end only.
+var storedStatuses = []Status{Unknown, Received, Committed, Submitted, Confirmed, Refused, Pending}
+
+// Stored returns the number that files have for the status.
+func (s Status) Stored() byte { return byte(slices.Index(storedStatuses, s)) }
+
+// StatusOf undoes [Status.Stored]. It returns Unknown for any other number.
+func StatusOf(stored byte) Status {
+	if int(stored) >= len(storedStatuses) {
+		return Unknown
+	}
+	return storedStatuses[stored]
+}
 
 // Final reports whether the status can no longer change.
 func (s Status) Final() bool { return s == Confirmed || s == Refused }
@@ -38,7 +54,7 @@ func (s Status) String() string {
 func ParseStatus(name string) (Status, error) {
 	i := slices.Index(statusNames, name)
 	if i < 0 {
-		return Unknown, fmt.Errorf("%.32q is not a status: use received, committed, submitted, confirmed or refused", name)
+		return Unknown, fmt.Errorf("%.32q is not a status: use pending, received, committed, submitted, confirmed or refused", name)
 	}
 	return Status(i), nil
 }
@@ -59,21 +75,25 @@ type Record struct {
 	Script        []byte
 	Amount        bitcoin.Amount
 	Status        Status
+	Reviewed      bool         // it is or was Pending
 	TxID          bitcoin.TxID // from Committed on
 	Vout          uint32       // with TxID: which output pays it
 	Refusal       Code         // why it was Refused
 	Waiting       string       // why it hasn't moved on, for people
 	Ambiguous     *Error       // with Unknown, from a read: the id may be recorded after all
 	// Proof, if a signer has one, is of the confirmation of a request that is Confirmed, and of the
-	// outcome of one that is Received or Refused.
+	// outcome of one that is Pending, Received or Refused.
 	Proof receipt.Proof
 }
+
+// Barred reports whether the id was cancelled before any withdrawal used it. It then has no script and no amount.
+func (r *Record) Barred() bool { return r.Status == Refused && r.Amount == 0 }
 
 // Fact returns what a receipt says of the request.
 func (r *Record) Fact() receipt.Fact {
 	return receipt.Fact{
 		Number: r.Number, Amount: int64(r.Amount), Requester: r.Requester, ID: r.ID, Script: r.Script,
-		Refusal: string(r.Refusal), TxID: r.TxID, Vout: r.Vout,
+		Pending: r.Status == Pending, Refusal: string(r.Refusal), TxID: r.TxID, Vout: r.Vout,
 	}
 }
 
@@ -82,5 +102,6 @@ type Answer struct {
 	Record
 	Retry    bool   // the id was already known, with the same content
 	Conflict bool   // the id was already known with other content; Record is that request, which stands
+	TooLate  bool   // a cancel left the request as it was
 	Err      *Error // the item is invalid or its requester unknown; nothing was recorded
 }

@@ -139,7 +139,7 @@ func (a *account) advance(f *flight, from, to request.Status) {
 	*a.totals.of(from) -= uint64(len(f.payees))
 	*a.totals.of(to) += uint64(len(f.payees))
 	for _, p := range f.payees {
-		a.events.add(eventKind(to), p.request, 1)
+		a.events.add(eventKind(to.Stored()), p.request, 1)
 	}
 }
 

@@ -27,13 +27,13 @@ type Filter struct {
 	Deposits  bool
 }
 
-// eventKind is a request's status from Committed to Confirmed, or one of these. It is stored.
+// eventKind is a request's [request.Status.Stored] from Committed to Confirmed, or one of these. It is stored.
 type eventKind byte
 
 const (
-	deposit                = eventKind(request.Unknown)
-	outcome      eventKind = eventKind(request.Received) // or Refused: the record says which
-	cancellation           = eventKind(request.Refused)
+	deposit      eventKind = 0
+	outcome      eventKind = 1 // Received or Refused: the record says which
+	cancellation eventKind = 5
 )
 
 // An eventRun is the same event for consecutive requests, or for consecutive deposits of its page.
@@ -112,14 +112,14 @@ func (t *Treasury) event(page eventPage, kind eventKind, number uint64) Event {
 		return Event{Deposit: new(page.deposits[number])}
 	}
 	r := t.group().records.get(number)
-	return Event{Record: t.ownerOf(r.requester).describeAt(r, string(r.id), request.Status(kind))}
+	return Event{Record: t.ownerOf(r.requester).describeAt(r, string(r.id), request.StatusOf(byte(kind)))}
 }
 
 func (f Filter) mayWant(kind eventKind) bool {
 	if kind == deposit {
 		return f.Deposits
 	}
-	return f.Statuses>>kind&1 == 1 || kind == outcome && f.Statuses>>request.Refused&1 == 1
+	return f.Statuses>>request.StatusOf(byte(kind))&1 == 1 || kind == outcome && f.Statuses>>request.Refused&1 == 1
 }
 
 func (f Filter) wants(e *Event) bool {

@@ -259,7 +259,7 @@ func (m *model) readEvents(tr *treasury.Treasury, limit int) {
 				continue
 			}
 			r := m.requests[e.Record.ID]
-			want := r.logged + 1
+			want := max(r.logged+1, request.Received)
 			if r.refused && r.logged == request.Unknown {
 				want = request.Refused
 			}
@@ -279,7 +279,7 @@ func (m *model) readEvents(tr *treasury.Treasury, limit int) {
 
 // counts is by status.
 func counts(t treasury.Totals) []uint64 {
-	return []uint64{0, t.Received, t.Committed, t.Submitted, t.Confirmed, t.Refused}
+	return []uint64{0, 0, t.Received, t.Committed, t.Submitted, t.Confirmed, t.Refused}
 }
 
 // checkBooks compares the summary and the lists with the model.

@@ -27,12 +27,12 @@ type Filter struct {
 	Deposits  bool
 }
 
-// eventKind is a request's status from Committed to Confirmed, or one of these. It is stored.
+// eventKind is a request's [request.Status.Stored] from Committed to Confirmed, or one of these. It is stored.
 type eventKind byte
 
 const (
-	deposit           = eventKind(request.Unknown)
-	outcome eventKind = eventKind(request.Received) // or Refused: the record says which
+	deposit eventKind = 0
+	outcome eventKind = 1 // Received or Refused: the record says which
 )
 
 // An eventRun is the same event for consecutive requests, or for consecutive deposits of its page.
@@ -106,14 +106,14 @@ func (t *Treasury) event(page eventPage, kind eventKind, number uint64) Event {
 		return Event{Deposit: new(page.deposits[number])}
 	}
 	r := t.records.get(number)
-	return Event{Record: t.describeAt(r, string(r.id), request.Status(kind))}
+	return Event{Record: t.describeAt(r, string(r.id), request.StatusOf(byte(kind)))}
 }
 
 func (f Filter) mayWant(kind eventKind) bool {
 	if kind == deposit {
 		return f.Deposits
 	}
-	return f.Statuses>>kind&1 == 1 || kind == outcome && f.Statuses>>request.Refused&1 == 1
+	return f.Statuses>>request.StatusOf(byte(kind))&1 == 1 || kind == outcome && f.Statuses>>request.Refused&1 == 1
 }
 
 func (f Filter) wants(e *Event) bool {
@@ -179,7 +179,7 @@ func (l *eventLog) read(number uint64) (page eventPage) {
 	l.store.Read(eventKey(number), func(r *codec.Reader) {
 		var events, deposits uint64
 		page.runs = readList(r, eventsInPage, 3, func(r *codec.Reader) eventRun {
-			run := eventRun{eventKind(r.Int(int(request.Confirmed))), r.Uvarint(), uint64(r.Int(eventsInPage))}
+			run := eventRun{eventKind(r.Int(int(request.Confirmed.Stored()))), r.Uvarint(), uint64(r.Int(eventsInPage))}
 			if events += run.count; run.kind == deposit {
 				deposits = max(deposits, min(run.first, eventsInPage)+run.count)
 			}

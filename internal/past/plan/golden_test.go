@@ -72,7 +72,7 @@ func (s *saga) step() {
 	}
 	s.answers = slices.Concat(out.Answers...)
 	for _, a := range s.answers {
-		s.note(a.Number, a.Requester, a.ID, uint8(a.Status), a.TxID, a.Refusal, a.Retry, a.Conflict, a.Err != nil)
+		s.note(a.Number, a.Requester, a.ID, a.Status.Stored(), a.TxID, a.Refusal, a.Retry, a.Conflict, a.Err != nil)
 	}
 	for n := out.Planned.From; n < out.Planned.To; n++ {
 		template, _ := s.Template(n)

@@ -66,7 +66,7 @@ func (t *Treasury) advance(f *flight, from, to request.Status) {
 	*t.totals.of(from) -= uint64(len(f.payees))
 	*t.totals.of(to) += uint64(len(f.payees))
 	for _, p := range f.payees {
-		t.events.add(eventKind(to), p.request, 1)
+		t.events.add(eventKind(to.Stored()), p.request, 1)
 	}
 }
 

@@ -81,7 +81,7 @@ func (w *Writer) Add(r *request.Record) error {
 		w.err = fmt.Errorf("request %d came in place %d of %d", r.Number, w.written, w.header.Requests)
 	}
 	b := codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(w.scratch[:0], r.Requester), r.ID), r.Script)
-	b = append(binary.AppendUvarint(b, uint64(r.Amount)), byte(r.Status))
+	b = append(binary.AppendUvarint(b, uint64(r.Amount)), r.Status.Stored())
 	switch r.Status {
 	case request.Confirmed:
 		if r.Vout > maxVout {
@@ -183,7 +183,7 @@ func (r *Reader) part(limit uint64, decode func(*codec.Reader)) error {
 func readRecord(part *codec.Reader, number uint64) request.Record {
 	r := request.Record{
 		Number: number, Requester: string(part.Bytes(charter.MaxName)), ID: string(part.Bytes(request.MaxID)),
-		Script: part.Bytes(bitcoin.MaxScript), Amount: bitcoin.ReadAmount(part), Status: request.Status(part.Byte()),
+		Script: part.Bytes(bitcoin.MaxScript), Amount: bitcoin.ReadAmount(part), Status: request.StatusOf(part.Byte()),
 	}
 	switch r.Status {
 	case request.Confirmed:
