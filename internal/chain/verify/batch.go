@@ -34,7 +34,7 @@ type matcher interface {
 }
 
 func newBatch() *batch {
-	if lanes.Available {
+	if lanes.IFMA { // with only AVX2 the lanes are no quicker than the adder, which needs fewer products
 		return &batch{matcher: new(laneMatcher)}
 	}
 	return &batch{matcher: new(adder)}

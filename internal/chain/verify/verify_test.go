@@ -100,7 +100,7 @@ func withEachMatcher(t *testing.T, test func(*testing.T, *batch)) {
 	t.Run("portable", func(t *testing.T) { test(t, &batch{matcher: new(adder)}) })
 	t.Run("lanes", func(t *testing.T) {
 		if !lanes.Available {
-			t.Skip("no AVX-512 IFMA")
+			t.Skip("no AVX2")
 		}
 		test(t, &batch{matcher: new(laneMatcher)})
 	})

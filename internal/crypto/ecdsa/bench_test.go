@@ -40,7 +40,7 @@ func benchWallet(t testing.TB, n int) (*bitcoin.Wallet, []*bitcoin.Template) {
 func BenchmarkSign(b *testing.B) {
 	key := randomKey(b, stream(0))
 	for _, path := range []string{"single", "alarm", "default", "vector"} {
-		for _, n := range []int{1, 4, 8, 16, 32, 64, 128, 256} {
+		for _, n := range []int{1, 8, 16, 32, 64, 128, 256} {
 			if path != "vector" && n != 1 && n != 128 {
 				continue
 			}
@@ -89,7 +89,7 @@ func BenchmarkStages(b *testing.B) {
 		run  func() bool
 	}{
 		{"hash", func() bool { hashes = wallet.SigHashesOfAll(templates); return true }},
-		{"nonce", func() bool { return w.load(&s.key, hashes) }},
+		{"nonce", func() bool { w.load(&s.key, hashes); w.deriveInLanes(n); return w.nonceAgrees(n) }},
 		{"point", func() bool { return w.multiplyNonces(n) }},
 		{"s", func() bool { return w.finishSignatures(w.sigs[:n]) }},
 		{"check", func() bool { return s.verifies(w, w.sigs[:n], hashes) }},

@@ -15,7 +15,7 @@ func TestTwoFlippedBitsNeverCancel(t *testing.T) {
 	s, hashes := NewSigner(randomKey(t, source), true, new(Alarm)), randomHashes(source, n)
 	w.random = rand.New(source)
 	for apart := range n + 1 {
-		w.load(&s.key, hashes)
+		loadWithNonces(w, &s.key, hashes)
 		pointsByLibrary(t, w, n)
 		shift(&w.vector.points[0], 1<<20)
 		shift(&w.vector.points[1], 1<<20<<apart)

@@ -18,8 +18,13 @@ import (
 
 func needLanes(t testing.TB) {
 	if !lanes.Available {
-		t.Skip("no AVX-512 IFMA")
+		t.Skip("no AVX2")
 	}
+}
+
+func loadWithNonces(w *workspace, key *scalar, hashes []scalar) {
+	w.load(key, hashes)
+	w.deriveByDcrd(len(hashes))
 }
 
 func flip(random *rand.Rand, b []byte) { b[random.IntN(len(b))] ^= 1 << random.IntN(8) }
@@ -35,9 +40,6 @@ func shift(p *lanes.Affine, k int64) {
 
 // pointsByLibrary stands in for the lanes, so that the rest of the vector path is tested on any processor.
 func pointsByLibrary(t *testing.T, w *workspace, n int) {
-	if w.vector == nil {
-		w.vector = new(vectorMemory)
-	}
 	v := w.vector
 	v.products[0] = *w.randomScalar()
 	ok := w.library.blind(v.blinded[:], v.products[:], w.nonces[:n], w.randomScalar())
@@ -93,7 +95,7 @@ func TestTheCheckCatchesFaults(t *testing.T) {
 			i = random.IntN(n)
 			j = (i + 1 + random.IntN(n-1)) % n
 			hashes, sigs := randomHashes(source, n), w.sigs[:n]
-			w.load(&s.key, hashes)
+			loadWithNonces(w, &s.key, hashes)
 			if pointsByLibrary(t, w, n); fault.early != nil {
 				fault.early(w)
 			}
@@ -145,7 +147,8 @@ func TestABadBatchStopsVectorSigningForEveryKey(t *testing.T) {
 	s, other := NewSigner(key, true, alarm), NewSigner(randomKey(t, random), true, alarm)
 	wantLibrarys(t, key, hashes, s.sign(w, hashes))
 
-	w.vector.blind[20] ^= 1
+	// A batch's second draw begins its check.
+	w.random = rand.New(&tripwire{Source: stream(1), at: 2, fault: func() { w.sigs[3][20] ^= 1 }})
 	wantLibrarys(t, key, hashes, s.sign(w, hashes))
 	wantLibrarys(t, key, hashes, s.Sign(hashes))
 	other.Sign(hashes)
@@ -160,7 +163,7 @@ func TestTheSampleCatchesWrongNonces(t *testing.T) {
 	key, hashes := randomKey(t, random), randomHashes(random, 16)
 	s := NewSigner(key, true, new(Alarm))
 	right, wrong := NewSigner(key, false, new(Alarm)).Sign(hashes), make([]bitcoin.Signature, len(hashes))
-	w.load(&s.key, hashes)
+	loadWithNonces(w, &s.key, hashes)
 	copy(w.nonces[:], randomHashes(random, len(hashes)))
 	pointsByLibrary(t, w, len(hashes))
 	if !w.finishSignatures(wrong) || !s.verifies(w, wrong, hashes) {
@@ -193,17 +196,18 @@ func (s *tripwire) Uint64() uint64 {
 
 // A batch's last draw picks the sample, so a fault that comes with it has passed the other checks.
 func TestABatchThatFailsItsSampleIsNotReleased(t *testing.T) {
-	needLanes(t)
 	random := stream(0)
 	key, hashes := randomKey(t, random), randomHashes(random, 16)
-	sign := func(alarm *Alarm, faultAt int) (draws int) {
-		w := newWorkspace([32]byte{})
-		source := &tripwire{Source: stream(1), at: faultAt, fault: func() { slices.Reverse(w.sigs[:len(hashes)]) }}
-		w.random = rand.New(source)
-		wantLibrarys(t, key, hashes, NewSigner(key, true, alarm).sign(w, hashes))
-		return source.draws
+	for _, vector := range []bool{false, true} {
+		sign := func(alarm *Alarm, faultAt int) (draws int) {
+			w := newWorkspace([32]byte{})
+			source := &tripwire{Source: stream(1), at: faultAt, fault: func() { slices.Reverse(w.sigs[:len(hashes)]) }}
+			w.random = rand.New(source)
+			wantLibrarys(t, key, hashes, NewSigner(key, vector, alarm).sign(w, hashes))
+			return source.draws
+		}
+		sign(raisedOnce(t, errMismatch), sign(new(Alarm), 0))
 	}
-	sign(raisedOnce(t, errMismatch), sign(new(Alarm), 0))
 }
 
 // RFC 6979 passes over a candidate that is out of range, so the lanes must leave its batch to the library.
@@ -214,7 +218,7 @@ func TestTheLanesRefuseACandidateOutOfRange(t *testing.T) {
 	key, hashes := scalar(randomKey(t, random)), randomHashes(random, minVectorBatch)
 	for i := range hashes {
 		for _, candidate := range []scalar{{}, order} {
-			w.load(&key, hashes)
+			loadWithNonces(w, &key, hashes)
 			if w.nonces[i] = candidate; w.multiplyNonces(len(hashes)) && w.finishSignatures(w.sigs[:len(hashes)]) {
 				t.Errorf("%x was used as nonce %d", candidate, i)
 			}
@@ -226,7 +230,7 @@ func TestTheLanesRefuseACandidateOutOfRange(t *testing.T) {
 func TestANonceThatChangesWhileItWaitsIsNoticed(t *testing.T) {
 	random, w := stream(0), newWorkspace([32]byte{})
 	key, hashes := scalar(randomKey(t, random)), randomHashes(random, 40)
-	w.load(&key, hashes)
+	loadWithNonces(w, &key, hashes)
 	for i := range hashes {
 		b := &w.nonces[i][i%32]
 		if *b ^= 1; w.holds(&key, hashes) {
@@ -241,7 +245,7 @@ func TestANonceThatChangesWhileItWaitsIsNoticed(t *testing.T) {
 func TestAChangedInputIsNoticed(t *testing.T) {
 	random, w := stream(0), newWorkspace([32]byte{})
 	key, hashes := scalar(randomKey(t, random)), randomHashes(random, 3)
-	w.load(&key, hashes)
+	loadWithNonces(w, &key, hashes)
 	for _, b := range []*byte{&key[7], &w.key[31], &hashes[2][0], &w.hashes[0][9]} {
 		*b ^= 1
 		if w.holds(&key, hashes) {
@@ -259,11 +263,15 @@ func TestNoKeyOrNonceIsLeftInAWorkspace(t *testing.T) {
 	random := stream(0)
 	key, hashes := randomKey(t, random), randomHashes(random, 40)
 	secrets := make([]scalar, len(hashes))
-	newLibrary().nonces(secrets, (*scalar)(&key), hashes)
+	for i := range hashes {
+		library{}.nonce(&secrets[i], (*scalar)(&key), &hashes[i])
+	}
 	for _, vector := range []bool{false, true} {
 		w := newWorkspace([32]byte{})
-		w.vector = new(vectorMemory)
 		NewSigner(key, vector, new(Alarm)).sign(w, hashes)
+		if w.vector.generator != (generator{}) || w.vector.blind != (scalar{}) {
+			t.Fatal("the generator or the blind was left")
+		}
 		for _, secret := range append(secrets, key) {
 			if bytes.Contains(bytesOf(w), secret[:16]) || bytes.Contains(bytesOf(w.vector), secret[:16]) {
 				t.Fatal("a secret was left")

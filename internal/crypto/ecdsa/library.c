@@ -30,10 +30,24 @@ int quorate_sign(const secp256k1_context *ctx, signature *sigs, const scalar *ke
 	return ok;
 }
 
-int quorate_nonces(scalar *nonces, const scalar *key, const scalar *hashes, size_t n) {
+// The library asks for a second nonce about once in 2^128 signatures. It is refused, and the signing fails.
+static int given_nonce(byte *nonce32, const byte *msg32, const byte *key32, const byte *algo16, void *data, unsigned int attempt) {
+	memcpy(nonce32, data, sizeof(scalar));
+	return attempt == 0;
+}
+
+int quorate_sign_with(const secp256k1_context *ctx, signature *sigs, const scalar *key, const scalar *hashes, const scalar *nonces, size_t n) {
 	int ok = 1;
-	for (size_t i = 0; i < n; i++) ok &= secp256k1_nonce_function_rfc6979(nonces[i].b, hashes[i].b, key->b, NULL, NULL, 0);
+	for (size_t i = 0; i < n; i++) {
+		secp256k1_ecdsa_signature sig;
+		ok &= secp256k1_ecdsa_sign(ctx, &sig, hashes[i].b, key->b, given_nonce, nonces[i].b);
+		ok &= secp256k1_ecdsa_signature_serialize_compact(ctx, (byte *)&sigs[i], &sig);
+	}
 	return ok;
+}
+
+int quorate_nonce(scalar *nonce, const scalar *key, const scalar *hash) {
+	return secp256k1_nonce_function_rfc6979(nonce->b, hash->b, key->b, NULL, NULL, 0);
 }
 
 int quorate_multiply(const secp256k1_context *ctx, point *out, const scalar *k) {

@@ -48,10 +48,15 @@ func (l library) sign(sigs []bitcoin.Signature, key *scalar, hashes []scalar) bo
 	return C.quorate_sign(l.context(), cSignature(&sigs[:n][0]), cScalar(key), cScalar(&hashes[0]), C.size_t(n)) == 1
 }
 
-// nonces sets dst[i] to RFC 6979's first candidate for hashes[i].
-func (library) nonces(dst []scalar, key *scalar, hashes []scalar) bool {
-	n := len(hashes)
-	return C.quorate_nonces(cScalar(&dst[:n][0]), cScalar(key), cScalar(&hashes[0]), C.size_t(n)) == 1
+// signWith signs each hash with its own nonce.
+func (l library) signWith(sigs []bitcoin.Signature, key *scalar, hashes, nonces []scalar) bool {
+	n := len(sigs)
+	return C.quorate_sign_with(l.context(), cSignature(&sigs[0]), cScalar(key), cScalar(&hashes[:n][0]), cScalar(&nonces[:n][0]), C.size_t(n)) == 1
+}
+
+// nonce sets dst to RFC 6979's first candidate for a hash.
+func (library) nonce(dst, key, hash *scalar) bool {
+	return C.quorate_nonce(cScalar(dst), cScalar(key), cScalar(hash)) == 1
 }
 
 // multiply sets p to k * G.

@@ -15,7 +15,8 @@ typedef struct { scalar r, s; } signature;
 
 // Each of these returns 1, or 0 if the library refused a value. library.go says what they do.
 int quorate_sign(const secp256k1_context *, signature *, const scalar *key, const scalar *hashes, size_t n);
-int quorate_nonces(scalar *nonces, const scalar *key, const scalar *hashes, size_t n);
+int quorate_sign_with(const secp256k1_context *, signature *, const scalar *key, const scalar *hashes, const scalar *nonces, size_t n);
+int quorate_nonce(scalar *nonce, const scalar *key, const scalar *hash);
 int quorate_multiply(const secp256k1_context *, point *, const scalar *);
 int quorate_subtract(const secp256k1_context *, scalar *difference, const scalar *a, const scalar *b);
 int quorate_blind(const secp256k1_context *, scalar *blinded, scalar *products, const scalar *nonces, const scalar *blind, size_t n);

@@ -1,18 +1,20 @@
 // Package ecdsa signs batches of hashes with a treasury's key.
 //
 // Every signature is the very one that libsecp256k1 makes, with RFC 6979's nonce and a low s. There
-// are two ways to get it:
+// are three ways to get it:
 //
-//   - By default, and once the [Alarm] is raised, the library does everything.
-//   - Vector signing (vector.go) has package lanes compute nonce * G, from a blinded nonce. The
-//     library still derives the nonces, and does all arithmetic on them and the key (library.c).
+//   - By default the library signs, with nonces from dcrd's library, which derives them sooner.
+//   - Vector signing derives the nonces in lanes (nonces.go), and has package lanes compute nonce * G from a
+//     blinded nonce (vector.go). The library does all other arithmetic on them and the key (library.c).
+//   - Once the [Alarm] is raised, the library does everything.
 //
 // The checks matter more than usual, because nonces are deterministic and a signer may sign a hash
 // twice. A signature with a wrong r, beside the right one, gives the key away. So every batch from
-// the lanes is verified (check.go) before any of it leaves this package, and the library signs a
+// the lanes is verified (check.go) before any of it leaves this package. A wrong nonce gives a valid signature, so
+// the lanes derive each twice, and the library derives one of every batch. On both paths the library signs a
 // random sample again by itself. Signature hashes have a sample too (templates.go).
 //
-// journal/vector-signing.md has the reasoning and the figures.
+// journal/vector-signing.md and journal/cheaper-nonces.md have the reasoning and the figures.
 package ecdsa
 
 import (
@@ -30,13 +32,13 @@ const (
 	// maxBatch is the most signatures that share an inversion and a check.
 	maxBatch = 2 * lanes.MaxBatch
 	// minVectorBatch is the least for which the lanes are quicker, despite those.
-	minVectorBatch = 4
+	minVectorBatch = 8
 	// libraryBatch is the most in one call of the library: half a millisecond, in which the
 	// runtime can't preempt the goroutine.
 	libraryBatch = 32
 	// sampleOneIn is how rarely a signature is made again. It is no less than maxBatch.
 	sampleOneIn = 256
-	// blindLife is about how many multiplications a blind hides before it is drawn again.
+	// blindLife is about how many multiplications the library's own blind hides before it is drawn again.
 	blindLife = 256
 )
 
@@ -44,6 +46,7 @@ var (
 	errRefused  = errors.New("libsecp256k1 refused a value")
 	errInvalid  = errors.New("a batch from vector signing was not valid")
 	errChanged  = errors.New("a hash, a nonce or the key changed in memory while it was in use")
+	errNonce    = errors.New("a nonce was not the one that libsecp256k1 derives")
 	errHashes   = errors.New("a signature hash was not the one that crypto/sha256 gives")
 	errMismatch = errors.New("a signature was not the one that libsecp256k1 makes")
 )
@@ -92,14 +95,18 @@ func (s *Signer) Sign(hashes [][32]byte) []bitcoin.Signature {
 
 func (s *Signer) sign(w *workspace, hashes []scalar) []bitcoin.Signature {
 	sigs := make([]bitcoin.Signature, len(hashes))
-	vector, limit := s.Vector() && len(hashes) >= minVectorBatch, libraryBatch
+	limit, method := libraryBatch, s.byDefault
+	vector := s.Vector() && len(hashes) >= minVectorBatch
 	if vector {
-		limit = maxBatch
+		limit, method = maxBatch, s.byLanes
 	}
 	for from, to := range parts(len(hashes), limit) {
-		if vector && s.alarm.Cause() == nil {
-			err := s.signByVector(w, sigs[from:to], hashes[from:to])
+		if s.alarm.Cause() == nil {
+			err := s.signChecked(w, method, sigs[from:to], hashes[from:to])
 			if err == nil {
+				if vector {
+					s.byVector.Add(uint64(to - from))
+				}
 				continue
 			}
 			s.alarm.Raise(err)
@@ -111,16 +118,16 @@ func (s *Signer) sign(w *workspace, hashes []scalar) []bitcoin.Signature {
 	return sigs
 }
 
-// signByVector writes dst only if the whole batch has passed.
-func (s *Signer) signByVector(w *workspace, dst []bitcoin.Signature, hashes []scalar) error {
-	n := len(hashes)
-	defer w.wipe(n)
-	sigs := w.sigs[:n]
-	if !w.load(&s.key, hashes) || !w.multiplyNonces(n) || !w.finishSignatures(sigs) {
-		return errRefused
-	}
-	if !s.verifies(w, sigs, hashes) {
-		return errInvalid
+// method signs a workspace's copies of the hashes into sigs.
+type method func(w *workspace, sigs []bitcoin.Signature, hashes []scalar) error
+
+// signChecked writes dst only if the whole batch has passed.
+func (s *Signer) signChecked(w *workspace, sign method, dst []bitcoin.Signature, hashes []scalar) error {
+	defer w.wipe(len(hashes))
+	sigs := w.sigs[:len(hashes)]
+	w.load(&s.key, hashes)
+	if err := sign(w, sigs, hashes); err != nil {
+		return err
 	}
 	if !w.holds(&s.key, hashes) {
 		return errChanged
@@ -129,7 +136,27 @@ func (s *Signer) signByVector(w *workspace, dst []bitcoin.Signature, hashes []sc
 		return errMismatch
 	}
 	copy(dst, sigs)
-	s.byVector.Add(uint64(n))
+	return nil
+}
+
+func (*Signer) byDefault(w *workspace, sigs []bitcoin.Signature, _ []scalar) error {
+	w.deriveByDcrd(len(sigs))
+	if !w.libraryFor(len(sigs)).signWith(sigs, &w.key, w.hashes[:], w.nonces[:]) {
+		return errRefused
+	}
+	return nil
+}
+
+func (s *Signer) byLanes(w *workspace, sigs []bitcoin.Signature, hashes []scalar) error {
+	w.deriveInLanes(len(sigs))
+	switch {
+	case !w.nonceAgrees(len(sigs)):
+		return errNonce
+	case !w.multiplyNonces(len(sigs)) || !w.finishSignatures(sigs):
+		return errRefused
+	case !s.verifies(w, sigs, hashes):
+		return errInvalid
+	}
 	return nil
 }
 

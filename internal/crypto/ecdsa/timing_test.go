@@ -38,7 +38,8 @@ func TestTiming(t *testing.T) {
 			constantStream.Seed([32]byte{})
 			comb.Multiply(points, &start, s[:n], &constantStream)
 		}},
-		{"the nonces' derivation", false, func(s *secrets) { w.library.nonces(w.nonces[:], &s[n], s[:n]) }},
+		{"nonces in lanes", false, func(s *secrets) { w.key = s[n]; w.deriveInLanes(n) }},
+		{"nonces by dcrd", false, func(s *secrets) { w.key = s[n]; w.deriveByDcrd(n) }},
 		{"from the nonces and the key to s", false, func(s *secrets) {
 			w.key = s[n]
 			copy(w.nonces[:], s[:n])

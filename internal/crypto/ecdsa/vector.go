@@ -12,14 +12,14 @@ import (
 
 // vectorMemory is the working memory of vector signing.
 type vectorMemory struct {
-	comb lanes.Comb // first, so that it is aligned
+	comb      lanes.Comb // these two are first, so that they are aligned
+	generator generator
 
 	// For a secret random a, start is a * G and blind is the comb's bias less a. So the comb makes
-	// nonce * G from nonce + blind, and sees neither the nonce nor the blind. Nonces share a blind,
-	// so blinded nonces are still secret: two of them give the key away.
-	start     lanes.Affine
-	blind     scalar
-	blindUses int // nonces that it may still hide
+	// nonce * G from nonce + blind, and sees neither the nonce nor the blind. Each batch has a new a, but
+	// its nonces share that, so blinded nonces are still secret: two of them give the key away.
+	start lanes.Affine
+	blind scalar
 
 	blinded  [maxBatch]scalar
 	products [maxBatch + 1]scalar
@@ -29,23 +29,17 @@ type vectorMemory struct {
 
 // multiplyNonces sets the points of w's first n nonces, and prepares their inversion.
 func (w *workspace) multiplyNonces(n int) bool {
-	if w.vector == nil {
-		w.vector = new(vectorMemory)
-	}
-	v, ok := w.vector, true
-	if v.blindUses <= 0 {
-		a, bias := w.randomScalar(), lanes.CombBias()
-		ok = w.library.multiply(&v.start, a) && w.library.subtract(&v.blind, &bias, a)
-		v.blindUses = blindLife
-	}
-	v.blindUses -= n
+	v, library := w.vector, w.libraryFor(1)
+	a, bias := w.randomScalar(), lanes.CombBias()
+	ok := library.multiply(&v.start, a) && library.subtract(&v.blind, &bias, a)
 
 	v.products[0] = *w.randomScalar()
-	ok = w.library.blind(v.blinded[:], v.products[:], w.nonces[:n], &v.blind) && ok
+	ok = library.blind(v.blinded[:], v.products[:], w.nonces[:n], &v.blind) && ok
 	for from, to := range parts(n, lanes.MaxBatch) {
 		v.comb.Multiply(v.points[from:to], &v.start, v.blinded[from:to], w.stream)
 	}
 	clear(v.blinded[:n])
+	v.start, v.blind = lanes.Affine{}, scalar{}
 	return ok
 }
 

@@ -20,7 +20,7 @@ type workspace struct {
 	stream      *rand.ChaCha8 // a cryptographic generator, seeded by the system
 	random      *rand.Rand    // on stream
 	drawn       scalar
-	vector      *vectorMemory // made on first use
+	vector      *vectorMemory
 
 	// A batch is signed from these copies, and judged against the originals. So memory that changes
 	// between a nonce's derivation and its use can't pair that nonce with another hash or key.
@@ -29,7 +29,7 @@ type workspace struct {
 	nonces [maxBatch]scalar
 	sigs   [maxBatch]bitcoin.Signature // they stay here until they have passed
 
-	// The nonces' originals. A nonce that changed while it waited would give a valid signature.
+	// The nonces again. A nonce that changed while it waited would give a valid signature.
 	derived [maxBatch]scalar
 }
 
@@ -41,18 +41,15 @@ var workspaces = sync.Pool{New: func() any {
 
 func newWorkspace(seed [32]byte) *workspace {
 	stream := rand.NewChaCha8(seed)
-	return &workspace{library: newLibrary(), stream: stream, random: rand.New(stream)}
+	return &workspace{library: newLibrary(), stream: stream, random: rand.New(stream), vector: new(vectorMemory)}
 }
 
-// load copies a batch's inputs, and derives its nonces.
-func (w *workspace) load(key *scalar, hashes []scalar) bool {
+// load copies a batch's inputs.
+func (w *workspace) load(key *scalar, hashes []scalar) {
 	w.key = *key
 	for i := range hashes {
 		w.hashes[i] = reduced(&hashes[i])
 	}
-	ok := w.library.nonces(w.derived[:], &w.key, w.hashes[:len(hashes)])
-	copy(w.nonces[:], w.derived[:len(hashes)])
-	return ok
 }
 
 // holds reports whether the copies still equal the originals.
@@ -84,12 +81,17 @@ func (w *workspace) wipe(n int) {
 
 // signInLibrary signs with libsecp256k1 alone.
 func (w *workspace) signInLibrary(sigs []bitcoin.Signature, key *scalar, hashes []scalar) bool {
+	return w.libraryFor(len(hashes)).sign(sigs, key, hashes)
+}
+
+// libraryFor returns the library, with a blind that may hide n more nonces.
+func (w *workspace) libraryFor(n int) library {
 	if w.libraryUses <= 0 {
 		w.library.randomize(w.randomScalar())
 		w.libraryUses = blindLife
 	}
-	w.libraryUses -= len(hashes)
-	return w.library.sign(sigs, key, hashes)
+	w.libraryUses -= n
+	return w.library
 }
 
 // randomScalar returns 256 random bits, which last until the next call. One draw in 2^127 is out of

@@ -1,4 +1,4 @@
-// Package lanes adds points of secp256k1 eight at a time, with AVX-512 IFMA.
+// Package lanes adds points of secp256k1 eight at a time, with AVX-512 IFMA or with AVX2.
 //
 // It has two users. [Comb] multiplies the generator by blinded nonces, in constant time, for
 // package ecdsa. [Sums] adds public points for the ledger's verifier. Neither may be used unless

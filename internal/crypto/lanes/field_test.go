@@ -15,7 +15,7 @@ var bigPrime = fp.Modulus()
 
 func needLanes(t testing.TB) {
 	if !Available {
-		t.Skip("no AVX-512 IFMA")
+		t.Skip("no AVX2")
 	}
 }
 

@@ -4,9 +4,9 @@
 
 #include "textflag.h"
 
-// func mul(dst *byte, a *byte, b *byte, n int)
+// func mulIFMA(dst *byte, a *byte, b *byte, n int)
 // Requires: AVX, AVX512F, AVX512IFMA
-TEXT ·mul(SB), NOSPLIT, $0-32
+TEXT ·mulIFMA(SB), NOSPLIT, $0-32
 	MOVQ         dst+0(FP), AX
 	MOVQ         a+8(FP), CX
 	MOVQ         b+16(FP), DX
@@ -141,9 +141,9 @@ loop:
 	VZEROUPPER
 	RET
 
-// func sqr(dst *byte, a *byte, n int)
+// func sqrIFMA(dst *byte, a *byte, n int)
 // Requires: AVX, AVX512F, AVX512IFMA
-TEXT ·sqr(SB), NOSPLIT, $0-24
+TEXT ·sqrIFMA(SB), NOSPLIT, $0-24
 	MOVQ         dst+0(FP), AX
 	MOVQ         a+8(FP), CX
 	MOVQ         $0x000fffffffffffff, DX
@@ -259,9 +259,9 @@ loop:
 	VZEROUPPER
 	RET
 
-// func sub(dst *byte, a *byte, b *byte, offset *byte, n int)
+// func subIFMA(dst *byte, a *byte, b *byte, offset *byte, n int)
 // Requires: AVX, AVX512F
-TEXT ·sub(SB), NOSPLIT, $0-40
+TEXT ·subIFMA(SB), NOSPLIT, $0-40
 	MOVQ         dst+0(FP), AX
 	MOVQ         a+8(FP), CX
 	MOVQ         b+16(FP), DX
@@ -311,9 +311,9 @@ loop:
 	VZEROUPPER
 	RET
 
-// func subTwice(dst *byte, a *byte, b *byte, c *byte, offset *byte, n int)
+// func subTwiceIFMA(dst *byte, a *byte, b *byte, c *byte, offset *byte, n int)
 // Requires: AVX, AVX512F
-TEXT ·subTwice(SB), NOSPLIT, $0-48
+TEXT ·subTwiceIFMA(SB), NOSPLIT, $0-48
 	MOVQ         dst+0(FP), AX
 	MOVQ         a+8(FP), CX
 	MOVQ         b+16(FP), DX
@@ -380,9 +380,9 @@ loop:
 	VZEROUPPER
 	RET
 
-// func pick(x *byte, y *byte, digits *byte, row *byte, prime *byte, n int)
+// func pickIFMA(x *byte, y *byte, digits *byte, row *byte, prime *byte, n int)
 // Requires: AVX, AVX512F
-TEXT ·pick(SB), NOSPLIT, $0-48
+TEXT ·pickIFMA(SB), NOSPLIT, $0-48
 	MOVQ         x+0(FP), AX
 	MOVQ         y+8(FP), CX
 	MOVQ         digits+16(FP), DX
@@ -585,9 +585,9 @@ loop:
 	VZEROUPPER
 	RET
 
-// func gather(x *byte, y *byte, points *byte, next *byte, negate *byte, prime *byte, n int)
+// func gatherIFMA(x *byte, y *byte, points *byte, next *byte, negate *byte, prime *byte, n int)
 // Requires: AVX, AVX512F, MMX+
-TEXT ·gather(SB), NOSPLIT, $0-56
+TEXT ·gatherIFMA(SB), NOSPLIT, $0-56
 	MOVQ         x+0(FP), AX
 	MOVQ         y+8(FP), CX
 	MOVQ         points+16(FP), DX
@@ -720,3 +720,1644 @@ loop:
 	JG          loop
 	VZEROUPPER
 	RET
+
+// func mulAVX2(dst *byte, a *byte, b *byte, n int)
+// Requires: AVX, AVX2
+TEXT ·mulAVX2(SB), NOSPLIT, $480-32
+	MOVQ dst+0(FP), AX
+	MOVQ a+8(FP), CX
+	MOVQ b+16(FP), DX
+	MOVQ n+24(FP), BX
+	ADDQ BX, BX
+	MOVQ $0x00000020, SI
+
+loop:
+	VMOVDQU  (DX), Y0
+	VPAND    four3ffffff<>+0(SB), Y0, Y1
+	VPSRLQ   $0x1a, Y0, Y0
+	VMOVDQU  Y1, (SP)
+	VMOVDQU  Y0, 32(SP)
+	VMOVDQU  64(DX), Y0
+	VPAND    four3ffffff<>+0(SB), Y0, Y1
+	VPSRLQ   $0x1a, Y0, Y0
+	VMOVDQU  Y1, 64(SP)
+	VMOVDQU  Y0, 96(SP)
+	VMOVDQU  128(DX), Y0
+	VPAND    four3ffffff<>+0(SB), Y0, Y1
+	VPSRLQ   $0x1a, Y0, Y0
+	VMOVDQU  Y1, 128(SP)
+	VMOVDQU  Y0, 160(SP)
+	VMOVDQU  192(DX), Y0
+	VPAND    four3ffffff<>+0(SB), Y0, Y1
+	VPSRLQ   $0x1a, Y0, Y0
+	VMOVDQU  Y1, 192(SP)
+	VMOVDQU  Y0, 224(SP)
+	VMOVDQU  256(DX), Y0
+	VPAND    four3ffffff<>+0(SB), Y0, Y1
+	VPSRLQ   $0x1a, Y0, Y0
+	VMOVDQU  Y1, 256(SP)
+	VMOVDQU  Y0, 288(SP)
+	VMOVDQU  (CX), Y0
+	VPAND    four3ffffff<>+0(SB), Y0, Y1
+	VPSRLQ   $0x1a, Y0, Y0
+	VMOVDQU  64(CX), Y2
+	VPAND    four3ffffff<>+0(SB), Y2, Y3
+	VPSRLQ   $0x1a, Y2, Y2
+	VMOVDQU  128(CX), Y4
+	VPAND    four3ffffff<>+0(SB), Y4, Y5
+	VPSRLQ   $0x1a, Y4, Y4
+	VMOVDQU  192(CX), Y6
+	VPAND    four3ffffff<>+0(SB), Y6, Y7
+	VPSRLQ   $0x1a, Y6, Y6
+	VMOVDQU  256(CX), Y8
+	VPAND    four3ffffff<>+0(SB), Y8, Y9
+	VPSRLQ   $0x1a, Y8, Y8
+	VPMULUDQ 288(SP), Y0, Y10
+	VPMULUDQ 256(SP), Y3, Y11
+	VPADDQ   Y11, Y10, Y10
+	VPMULUDQ 224(SP), Y2, Y11
+	VPADDQ   Y11, Y10, Y10
+	VPMULUDQ 192(SP), Y5, Y11
+	VPADDQ   Y11, Y10, Y10
+	VPMULUDQ 160(SP), Y4, Y11
+	VPADDQ   Y11, Y10, Y10
+	VPMULUDQ 128(SP), Y7, Y11
+	VPADDQ   Y11, Y10, Y10
+	VPMULUDQ 96(SP), Y6, Y11
+	VPADDQ   Y11, Y10, Y10
+	VPMULUDQ 64(SP), Y9, Y11
+	VPADDQ   Y11, Y10, Y10
+	VPMULUDQ 32(SP), Y8, Y11
+	VPADDQ   Y11, Y10, Y10
+	VPAND    four3ffffff<>+0(SB), Y10, Y11
+	VPSRLQ   $0x1a, Y10, Y10
+	VPMULUDQ four3d10<>+0(SB), Y11, Y12
+	VPSLLQ   $0x0a, Y11, Y11
+	VPMULUDQ (SP), Y1, Y13
+	VPADDQ   Y13, Y12, Y12
+	VPMULUDQ 288(SP), Y3, Y13
+	VPMULUDQ 256(SP), Y2, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPMULUDQ 224(SP), Y5, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPMULUDQ 192(SP), Y4, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPMULUDQ 160(SP), Y7, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPMULUDQ 128(SP), Y6, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPMULUDQ 96(SP), Y9, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPMULUDQ 64(SP), Y8, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPADDQ   Y13, Y10, Y10
+	VPAND    four3ffffff<>+0(SB), Y10, Y13
+	VPSRLQ   $0x1a, Y10, Y10
+	VPMULUDQ four3d10<>+0(SB), Y13, Y14
+	VPADDQ   Y14, Y11, Y11
+	VPSLLQ   $0x0a, Y13, Y13
+	VPMULUDQ 32(SP), Y1, Y14
+	VPMULUDQ (SP), Y0, Y15
+	VPADDQ   Y15, Y14, Y14
+	VPADDQ   Y14, Y11, Y11
+	VPSRLQ   $0x1a, Y11, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPAND    four3ffffff<>+0(SB), Y11, Y11
+	VPSLLQ   $0x1a, Y11, Y11
+	VPADDQ   Y11, Y12, Y12
+	VMOVDQU  Y12, 320(SP)
+	VPMULUDQ 288(SP), Y2, Y11
+	VPMULUDQ 256(SP), Y5, Y12
+	VPADDQ   Y12, Y11, Y11
+	VPMULUDQ 224(SP), Y4, Y12
+	VPADDQ   Y12, Y11, Y11
+	VPMULUDQ 192(SP), Y7, Y12
+	VPADDQ   Y12, Y11, Y11
+	VPMULUDQ 160(SP), Y6, Y12
+	VPADDQ   Y12, Y11, Y11
+	VPMULUDQ 128(SP), Y9, Y12
+	VPADDQ   Y12, Y11, Y11
+	VPMULUDQ 96(SP), Y8, Y12
+	VPADDQ   Y12, Y11, Y11
+	VPADDQ   Y11, Y10, Y10
+	VPAND    four3ffffff<>+0(SB), Y10, Y11
+	VPSRLQ   $0x1a, Y10, Y10
+	VPMULUDQ four3d10<>+0(SB), Y11, Y12
+	VPADDQ   Y12, Y13, Y13
+	VPSLLQ   $0x0a, Y11, Y11
+	VPMULUDQ 64(SP), Y1, Y12
+	VPMULUDQ 32(SP), Y0, Y14
+	VPADDQ   Y14, Y12, Y12
+	VPMULUDQ (SP), Y3, Y14
+	VPADDQ   Y14, Y12, Y12
+	VPADDQ   Y12, Y13, Y13
+	VPMULUDQ 288(SP), Y5, Y12
+	VPMULUDQ 256(SP), Y4, Y14
+	VPADDQ   Y14, Y12, Y12
+	VPMULUDQ 224(SP), Y7, Y14
+	VPADDQ   Y14, Y12, Y12
+	VPMULUDQ 192(SP), Y6, Y14
+	VPADDQ   Y14, Y12, Y12
+	VPMULUDQ 160(SP), Y9, Y14
+	VPADDQ   Y14, Y12, Y12
+	VPMULUDQ 128(SP), Y8, Y14
+	VPADDQ   Y14, Y12, Y12
+	VPADDQ   Y12, Y10, Y10
+	VPAND    four3ffffff<>+0(SB), Y10, Y12
+	VPSRLQ   $0x1a, Y10, Y10
+	VPMULUDQ four3d10<>+0(SB), Y12, Y14
+	VPADDQ   Y14, Y11, Y11
+	VPSLLQ   $0x0a, Y12, Y12
+	VPMULUDQ 96(SP), Y1, Y14
+	VPMULUDQ 64(SP), Y0, Y15
+	VPADDQ   Y15, Y14, Y14
+	VPMULUDQ 32(SP), Y3, Y15
+	VPADDQ   Y15, Y14, Y14
+	VPMULUDQ (SP), Y2, Y15
+	VPADDQ   Y15, Y14, Y14
+	VPADDQ   Y14, Y11, Y11
+	VPSRLQ   $0x1a, Y11, Y14
+	VPADDQ   Y14, Y12, Y12
+	VPAND    four3ffffff<>+0(SB), Y11, Y11
+	VPSLLQ   $0x1a, Y11, Y11
+	VPADDQ   Y11, Y13, Y13
+	VMOVDQU  Y13, 352(SP)
+	VPMULUDQ 288(SP), Y4, Y11
+	VPMULUDQ 256(SP), Y7, Y13
+	VPADDQ   Y13, Y11, Y11
+	VPMULUDQ 224(SP), Y6, Y13
+	VPADDQ   Y13, Y11, Y11
+	VPMULUDQ 192(SP), Y9, Y13
+	VPADDQ   Y13, Y11, Y11
+	VPMULUDQ 160(SP), Y8, Y13
+	VPADDQ   Y13, Y11, Y11
+	VPADDQ   Y11, Y10, Y10
+	VPAND    four3ffffff<>+0(SB), Y10, Y11
+	VPSRLQ   $0x1a, Y10, Y10
+	VPMULUDQ four3d10<>+0(SB), Y11, Y13
+	VPADDQ   Y13, Y12, Y12
+	VPSLLQ   $0x0a, Y11, Y11
+	VPMULUDQ 128(SP), Y1, Y13
+	VPMULUDQ 96(SP), Y0, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPMULUDQ 64(SP), Y3, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPMULUDQ 32(SP), Y2, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPMULUDQ (SP), Y5, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPADDQ   Y13, Y12, Y12
+	VPMULUDQ 288(SP), Y7, Y13
+	VPMULUDQ 256(SP), Y6, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPMULUDQ 224(SP), Y9, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPMULUDQ 192(SP), Y8, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPADDQ   Y13, Y10, Y10
+	VPAND    four3ffffff<>+0(SB), Y10, Y13
+	VPSRLQ   $0x1a, Y10, Y10
+	VPMULUDQ four3d10<>+0(SB), Y13, Y14
+	VPADDQ   Y14, Y11, Y11
+	VPSLLQ   $0x0a, Y13, Y13
+	VPMULUDQ 160(SP), Y1, Y14
+	VPMULUDQ 128(SP), Y0, Y15
+	VPADDQ   Y15, Y14, Y14
+	VPMULUDQ 96(SP), Y3, Y15
+	VPADDQ   Y15, Y14, Y14
+	VPMULUDQ 64(SP), Y2, Y15
+	VPADDQ   Y15, Y14, Y14
+	VPMULUDQ 32(SP), Y5, Y15
+	VPADDQ   Y15, Y14, Y14
+	VPMULUDQ (SP), Y4, Y15
+	VPADDQ   Y15, Y14, Y14
+	VPADDQ   Y14, Y11, Y11
+	VPSRLQ   $0x1a, Y11, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPAND    four3ffffff<>+0(SB), Y11, Y11
+	VPSLLQ   $0x1a, Y11, Y11
+	VPADDQ   Y11, Y12, Y12
+	VMOVDQU  Y12, 384(SP)
+	VPMULUDQ 288(SP), Y6, Y11
+	VPMULUDQ 256(SP), Y9, Y12
+	VPADDQ   Y12, Y11, Y11
+	VPMULUDQ 224(SP), Y8, Y12
+	VPADDQ   Y12, Y11, Y11
+	VPADDQ   Y11, Y10, Y10
+	VPAND    four3ffffff<>+0(SB), Y10, Y11
+	VPSRLQ   $0x1a, Y10, Y10
+	VPMULUDQ four3d10<>+0(SB), Y11, Y12
+	VPADDQ   Y12, Y13, Y13
+	VPSLLQ   $0x0a, Y11, Y11
+	VPMULUDQ 192(SP), Y1, Y12
+	VPMULUDQ 160(SP), Y0, Y14
+	VPADDQ   Y14, Y12, Y12
+	VPMULUDQ 128(SP), Y3, Y14
+	VPADDQ   Y14, Y12, Y12
+	VPMULUDQ 96(SP), Y2, Y14
+	VPADDQ   Y14, Y12, Y12
+	VPMULUDQ 64(SP), Y5, Y14
+	VPADDQ   Y14, Y12, Y12
+	VPMULUDQ 32(SP), Y4, Y14
+	VPADDQ   Y14, Y12, Y12
+	VPMULUDQ (SP), Y7, Y14
+	VPADDQ   Y14, Y12, Y12
+	VPADDQ   Y12, Y13, Y13
+	VPMULUDQ 288(SP), Y9, Y12
+	VPMULUDQ 256(SP), Y8, Y14
+	VPADDQ   Y14, Y12, Y12
+	VPADDQ   Y12, Y10, Y10
+	VPAND    four3ffffff<>+0(SB), Y10, Y12
+	VPSRLQ   $0x1a, Y10, Y10
+	VPMULUDQ four3d10<>+0(SB), Y12, Y14
+	VPADDQ   Y14, Y11, Y11
+	VPSLLQ   $0x0a, Y12, Y12
+	VPMULUDQ 224(SP), Y1, Y14
+	VPMULUDQ 192(SP), Y0, Y15
+	VPADDQ   Y15, Y14, Y14
+	VPMULUDQ 160(SP), Y3, Y15
+	VPADDQ   Y15, Y14, Y14
+	VPMULUDQ 128(SP), Y2, Y15
+	VPADDQ   Y15, Y14, Y14
+	VPMULUDQ 96(SP), Y5, Y15
+	VPADDQ   Y15, Y14, Y14
+	VPMULUDQ 64(SP), Y4, Y15
+	VPADDQ   Y15, Y14, Y14
+	VPMULUDQ 32(SP), Y7, Y15
+	VPADDQ   Y15, Y14, Y14
+	VPMULUDQ (SP), Y6, Y15
+	VPADDQ   Y15, Y14, Y14
+	VPADDQ   Y14, Y11, Y11
+	VPSRLQ   $0x1a, Y11, Y14
+	VPADDQ   Y14, Y12, Y12
+	VPAND    four3ffffff<>+0(SB), Y11, Y11
+	VPSLLQ   $0x1a, Y11, Y11
+	VPADDQ   Y11, Y13, Y13
+	VMOVDQU  Y13, 416(SP)
+	VPMULUDQ 288(SP), Y8, Y11
+	VPADDQ   Y11, Y10, Y10
+	VPAND    four3ffffff<>+0(SB), Y10, Y11
+	VPSRLQ   $0x1a, Y10, Y10
+	VPMULUDQ four3d10<>+0(SB), Y11, Y13
+	VPADDQ   Y13, Y12, Y12
+	VPSLLQ   $0x0a, Y11, Y11
+	VPMULUDQ 256(SP), Y1, Y13
+	VPMULUDQ 224(SP), Y0, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPMULUDQ 192(SP), Y3, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPMULUDQ 160(SP), Y2, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPMULUDQ 128(SP), Y5, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPMULUDQ 96(SP), Y4, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPMULUDQ 64(SP), Y7, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPMULUDQ 32(SP), Y6, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPMULUDQ (SP), Y9, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPADDQ   Y13, Y12, Y12
+	VPMULUDQ four3d10<>+0(SB), Y10, Y13
+	VPADDQ   Y13, Y11, Y11
+	VPSLLQ   $0x0a, Y10, Y10
+	VPMULUDQ 288(SP), Y1, Y1
+	VPMULUDQ 256(SP), Y0, Y0
+	VPADDQ   Y0, Y1, Y1
+	VPMULUDQ 224(SP), Y3, Y0
+	VPADDQ   Y0, Y1, Y1
+	VPMULUDQ 192(SP), Y2, Y0
+	VPADDQ   Y0, Y1, Y1
+	VPMULUDQ 160(SP), Y5, Y0
+	VPADDQ   Y0, Y1, Y1
+	VPMULUDQ 128(SP), Y4, Y0
+	VPADDQ   Y0, Y1, Y1
+	VPMULUDQ 96(SP), Y7, Y0
+	VPADDQ   Y0, Y1, Y1
+	VPMULUDQ 64(SP), Y6, Y0
+	VPADDQ   Y0, Y1, Y1
+	VPMULUDQ 32(SP), Y9, Y0
+	VPADDQ   Y0, Y1, Y1
+	VPMULUDQ (SP), Y8, Y0
+	VPADDQ   Y0, Y1, Y1
+	VPADDQ   Y1, Y11, Y11
+	VPSRLQ   $0x1a, Y11, Y0
+	VPADDQ   Y0, Y10, Y10
+	VPAND    four3ffffff<>+0(SB), Y11, Y0
+	VPSLLQ   $0x1a, Y0, Y0
+	VPADDQ   Y0, Y12, Y12
+	VMOVDQU  Y12, 448(SP)
+	VMOVDQU  320(SP), Y0
+	VMOVDQU  352(SP), Y1
+	VMOVDQU  384(SP), Y2
+	VMOVDQU  416(SP), Y3
+	VMOVDQU  448(SP), Y4
+	VPSLLQ   $0x04, Y10, Y5
+	VPSRLQ   $0x30, Y4, Y6
+	VPADDQ   Y6, Y5, Y5
+	VPAND    fourffffffffffff<>+0(SB), Y4, Y4
+	VPAND    fourfffff<>+0(SB), Y5, Y6
+	VPSRLQ   $0x14, Y5, Y5
+	VPSLLQ   $0x20, Y6, Y7
+	VPADDQ   Y7, Y0, Y0
+	VPADDQ   Y5, Y1, Y1
+	VPMULUDQ four3d1<>+0(SB), Y6, Y6
+	VPADDQ   Y6, Y0, Y0
+	VPMULUDQ four3d100000<>+0(SB), Y5, Y5
+	VPADDQ   Y5, Y0, Y0
+	VPSRLQ   $0x34, Y0, Y5
+	VPADDQ   Y5, Y1, Y1
+	VPAND    fourfffffffffffff<>+0(SB), Y0, Y0
+	VPSRLQ   $0x34, Y1, Y5
+	VPADDQ   Y5, Y2, Y2
+	VPAND    fourfffffffffffff<>+0(SB), Y1, Y1
+	VPSRLQ   $0x34, Y2, Y5
+	VPADDQ   Y5, Y3, Y3
+	VPAND    fourfffffffffffff<>+0(SB), Y2, Y2
+	VPSRLQ   $0x34, Y3, Y5
+	VPADDQ   Y5, Y4, Y4
+	VPAND    fourfffffffffffff<>+0(SB), Y3, Y3
+	VMOVDQU  Y0, (AX)
+	VMOVDQU  Y1, 64(AX)
+	VMOVDQU  Y2, 128(AX)
+	VMOVDQU  Y3, 192(AX)
+	VMOVDQU  Y4, 256(AX)
+	ADDQ     SI, AX
+	ADDQ     SI, CX
+	ADDQ     SI, DX
+	XORQ     $0x00000100, SI
+	DECQ     BX
+	JG       loop
+	VZEROUPPER
+	RET
+
+DATA four3ffffff<>+0(SB)/8, $0x0000000003ffffff
+DATA four3ffffff<>+8(SB)/8, $0x0000000003ffffff
+DATA four3ffffff<>+16(SB)/8, $0x0000000003ffffff
+DATA four3ffffff<>+24(SB)/8, $0x0000000003ffffff
+GLOBL four3ffffff<>(SB), RODATA|NOPTR, $32
+
+DATA four3d10<>+0(SB)/8, $0x0000000000003d10
+DATA four3d10<>+8(SB)/8, $0x0000000000003d10
+DATA four3d10<>+16(SB)/8, $0x0000000000003d10
+DATA four3d10<>+24(SB)/8, $0x0000000000003d10
+GLOBL four3d10<>(SB), RODATA|NOPTR, $32
+
+DATA fourffffffffffff<>+0(SB)/8, $0x0000ffffffffffff
+DATA fourffffffffffff<>+8(SB)/8, $0x0000ffffffffffff
+DATA fourffffffffffff<>+16(SB)/8, $0x0000ffffffffffff
+DATA fourffffffffffff<>+24(SB)/8, $0x0000ffffffffffff
+GLOBL fourffffffffffff<>(SB), RODATA|NOPTR, $32
+
+DATA fourfffff<>+0(SB)/8, $0x00000000000fffff
+DATA fourfffff<>+8(SB)/8, $0x00000000000fffff
+DATA fourfffff<>+16(SB)/8, $0x00000000000fffff
+DATA fourfffff<>+24(SB)/8, $0x00000000000fffff
+GLOBL fourfffff<>(SB), RODATA|NOPTR, $32
+
+DATA four3d1<>+0(SB)/8, $0x00000000000003d1
+DATA four3d1<>+8(SB)/8, $0x00000000000003d1
+DATA four3d1<>+16(SB)/8, $0x00000000000003d1
+DATA four3d1<>+24(SB)/8, $0x00000000000003d1
+GLOBL four3d1<>(SB), RODATA|NOPTR, $32
+
+DATA four3d100000<>+0(SB)/8, $0x000000003d100000
+DATA four3d100000<>+8(SB)/8, $0x000000003d100000
+DATA four3d100000<>+16(SB)/8, $0x000000003d100000
+DATA four3d100000<>+24(SB)/8, $0x000000003d100000
+GLOBL four3d100000<>(SB), RODATA|NOPTR, $32
+
+DATA fourfffffffffffff<>+0(SB)/8, $0x000fffffffffffff
+DATA fourfffffffffffff<>+8(SB)/8, $0x000fffffffffffff
+DATA fourfffffffffffff<>+16(SB)/8, $0x000fffffffffffff
+DATA fourfffffffffffff<>+24(SB)/8, $0x000fffffffffffff
+GLOBL fourfffffffffffff<>(SB), RODATA|NOPTR, $32
+
+// func sqrAVX2(dst *byte, a *byte, n int)
+// Requires: AVX, AVX2
+TEXT ·sqrAVX2(SB), NOSPLIT, $160-24
+	MOVQ dst+0(FP), AX
+	MOVQ a+8(FP), CX
+	MOVQ n+16(FP), DX
+	ADDQ DX, DX
+	MOVQ $0x00000020, BX
+
+loop:
+	VMOVDQU  (CX), Y0
+	VPAND    four3ffffff<>+0(SB), Y0, Y1
+	VPSRLQ   $0x1a, Y0, Y0
+	VMOVDQU  64(CX), Y2
+	VPAND    four3ffffff<>+0(SB), Y2, Y3
+	VPSRLQ   $0x1a, Y2, Y2
+	VMOVDQU  128(CX), Y4
+	VPAND    four3ffffff<>+0(SB), Y4, Y5
+	VPSRLQ   $0x1a, Y4, Y4
+	VMOVDQU  192(CX), Y6
+	VPAND    four3ffffff<>+0(SB), Y6, Y7
+	VPSRLQ   $0x1a, Y6, Y6
+	VMOVDQU  256(CX), Y8
+	VPAND    four3ffffff<>+0(SB), Y8, Y9
+	VPSRLQ   $0x1a, Y8, Y8
+	VPMULUDQ Y8, Y0, Y10
+	VPMULUDQ Y9, Y3, Y11
+	VPADDQ   Y11, Y10, Y10
+	VPMULUDQ Y6, Y2, Y11
+	VPADDQ   Y11, Y10, Y10
+	VPMULUDQ Y7, Y5, Y11
+	VPADDQ   Y11, Y10, Y10
+	VPADDQ   Y10, Y10, Y10
+	VPMULUDQ Y4, Y4, Y11
+	VPADDQ   Y11, Y10, Y10
+	VPAND    four3ffffff<>+0(SB), Y10, Y11
+	VPSRLQ   $0x1a, Y10, Y10
+	VPMULUDQ four3d10<>+0(SB), Y11, Y12
+	VPSLLQ   $0x0a, Y11, Y11
+	VPMULUDQ Y1, Y1, Y13
+	VPADDQ   Y13, Y12, Y12
+	VPMULUDQ Y8, Y3, Y13
+	VPMULUDQ Y9, Y2, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPMULUDQ Y6, Y5, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPMULUDQ Y7, Y4, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPADDQ   Y13, Y13, Y13
+	VPADDQ   Y13, Y10, Y10
+	VPAND    four3ffffff<>+0(SB), Y10, Y13
+	VPSRLQ   $0x1a, Y10, Y10
+	VPMULUDQ four3d10<>+0(SB), Y13, Y14
+	VPADDQ   Y14, Y11, Y11
+	VPSLLQ   $0x0a, Y13, Y13
+	VPMULUDQ Y0, Y1, Y14
+	VPADDQ   Y14, Y14, Y14
+	VPADDQ   Y14, Y11, Y11
+	VPSRLQ   $0x1a, Y11, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPAND    four3ffffff<>+0(SB), Y11, Y11
+	VPSLLQ   $0x1a, Y11, Y11
+	VPADDQ   Y11, Y12, Y12
+	VMOVDQU  Y12, (SP)
+	VPMULUDQ Y8, Y2, Y11
+	VPMULUDQ Y9, Y5, Y12
+	VPADDQ   Y12, Y11, Y11
+	VPMULUDQ Y6, Y4, Y12
+	VPADDQ   Y12, Y11, Y11
+	VPADDQ   Y11, Y11, Y11
+	VPMULUDQ Y7, Y7, Y12
+	VPADDQ   Y12, Y11, Y11
+	VPADDQ   Y11, Y10, Y10
+	VPAND    four3ffffff<>+0(SB), Y10, Y11
+	VPSRLQ   $0x1a, Y10, Y10
+	VPMULUDQ four3d10<>+0(SB), Y11, Y12
+	VPADDQ   Y12, Y13, Y13
+	VPSLLQ   $0x0a, Y11, Y11
+	VPMULUDQ Y3, Y1, Y12
+	VPADDQ   Y12, Y12, Y12
+	VPMULUDQ Y0, Y0, Y14
+	VPADDQ   Y14, Y12, Y12
+	VPADDQ   Y12, Y13, Y13
+	VPMULUDQ Y8, Y5, Y12
+	VPMULUDQ Y9, Y4, Y14
+	VPADDQ   Y14, Y12, Y12
+	VPMULUDQ Y6, Y7, Y14
+	VPADDQ   Y14, Y12, Y12
+	VPADDQ   Y12, Y12, Y12
+	VPADDQ   Y12, Y10, Y10
+	VPAND    four3ffffff<>+0(SB), Y10, Y12
+	VPSRLQ   $0x1a, Y10, Y10
+	VPMULUDQ four3d10<>+0(SB), Y12, Y14
+	VPADDQ   Y14, Y11, Y11
+	VPSLLQ   $0x0a, Y12, Y12
+	VPMULUDQ Y2, Y1, Y14
+	VPMULUDQ Y3, Y0, Y15
+	VPADDQ   Y15, Y14, Y14
+	VPADDQ   Y14, Y14, Y14
+	VPADDQ   Y14, Y11, Y11
+	VPSRLQ   $0x1a, Y11, Y14
+	VPADDQ   Y14, Y12, Y12
+	VPAND    four3ffffff<>+0(SB), Y11, Y11
+	VPSLLQ   $0x1a, Y11, Y11
+	VPADDQ   Y11, Y13, Y13
+	VMOVDQU  Y13, 32(SP)
+	VPMULUDQ Y8, Y4, Y11
+	VPMULUDQ Y9, Y7, Y13
+	VPADDQ   Y13, Y11, Y11
+	VPADDQ   Y11, Y11, Y11
+	VPMULUDQ Y6, Y6, Y13
+	VPADDQ   Y13, Y11, Y11
+	VPADDQ   Y11, Y10, Y10
+	VPAND    four3ffffff<>+0(SB), Y10, Y11
+	VPSRLQ   $0x1a, Y10, Y10
+	VPMULUDQ four3d10<>+0(SB), Y11, Y13
+	VPADDQ   Y13, Y12, Y12
+	VPSLLQ   $0x0a, Y11, Y11
+	VPMULUDQ Y5, Y1, Y13
+	VPMULUDQ Y2, Y0, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPADDQ   Y13, Y13, Y13
+	VPMULUDQ Y3, Y3, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPADDQ   Y13, Y12, Y12
+	VPMULUDQ Y8, Y7, Y13
+	VPMULUDQ Y9, Y6, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPADDQ   Y13, Y13, Y13
+	VPADDQ   Y13, Y10, Y10
+	VPAND    four3ffffff<>+0(SB), Y10, Y13
+	VPSRLQ   $0x1a, Y10, Y10
+	VPMULUDQ four3d10<>+0(SB), Y13, Y14
+	VPADDQ   Y14, Y11, Y11
+	VPSLLQ   $0x0a, Y13, Y13
+	VPMULUDQ Y4, Y1, Y14
+	VPMULUDQ Y5, Y0, Y15
+	VPADDQ   Y15, Y14, Y14
+	VPMULUDQ Y2, Y3, Y15
+	VPADDQ   Y15, Y14, Y14
+	VPADDQ   Y14, Y14, Y14
+	VPADDQ   Y14, Y11, Y11
+	VPSRLQ   $0x1a, Y11, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPAND    four3ffffff<>+0(SB), Y11, Y11
+	VPSLLQ   $0x1a, Y11, Y11
+	VPADDQ   Y11, Y12, Y12
+	VMOVDQU  Y12, 64(SP)
+	VPMULUDQ Y8, Y6, Y11
+	VPADDQ   Y11, Y11, Y11
+	VPMULUDQ Y9, Y9, Y12
+	VPADDQ   Y12, Y11, Y11
+	VPADDQ   Y11, Y10, Y10
+	VPAND    four3ffffff<>+0(SB), Y10, Y11
+	VPSRLQ   $0x1a, Y10, Y10
+	VPMULUDQ four3d10<>+0(SB), Y11, Y12
+	VPADDQ   Y12, Y13, Y13
+	VPSLLQ   $0x0a, Y11, Y11
+	VPMULUDQ Y7, Y1, Y12
+	VPMULUDQ Y4, Y0, Y14
+	VPADDQ   Y14, Y12, Y12
+	VPMULUDQ Y5, Y3, Y14
+	VPADDQ   Y14, Y12, Y12
+	VPADDQ   Y12, Y12, Y12
+	VPMULUDQ Y2, Y2, Y14
+	VPADDQ   Y14, Y12, Y12
+	VPADDQ   Y12, Y13, Y13
+	VPMULUDQ Y8, Y9, Y12
+	VPADDQ   Y12, Y12, Y12
+	VPADDQ   Y12, Y10, Y10
+	VPAND    four3ffffff<>+0(SB), Y10, Y12
+	VPSRLQ   $0x1a, Y10, Y10
+	VPMULUDQ four3d10<>+0(SB), Y12, Y14
+	VPADDQ   Y14, Y11, Y11
+	VPSLLQ   $0x0a, Y12, Y12
+	VPMULUDQ Y6, Y1, Y14
+	VPMULUDQ Y7, Y0, Y15
+	VPADDQ   Y15, Y14, Y14
+	VPMULUDQ Y4, Y3, Y15
+	VPADDQ   Y15, Y14, Y14
+	VPMULUDQ Y5, Y2, Y15
+	VPADDQ   Y15, Y14, Y14
+	VPADDQ   Y14, Y14, Y14
+	VPADDQ   Y14, Y11, Y11
+	VPSRLQ   $0x1a, Y11, Y14
+	VPADDQ   Y14, Y12, Y12
+	VPAND    four3ffffff<>+0(SB), Y11, Y11
+	VPSLLQ   $0x1a, Y11, Y11
+	VPADDQ   Y11, Y13, Y13
+	VMOVDQU  Y13, 96(SP)
+	VPMULUDQ Y8, Y8, Y11
+	VPADDQ   Y11, Y10, Y10
+	VPAND    four3ffffff<>+0(SB), Y10, Y11
+	VPSRLQ   $0x1a, Y10, Y10
+	VPMULUDQ four3d10<>+0(SB), Y11, Y13
+	VPADDQ   Y13, Y12, Y12
+	VPSLLQ   $0x0a, Y11, Y11
+	VPMULUDQ Y9, Y1, Y13
+	VPMULUDQ Y6, Y0, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPMULUDQ Y7, Y3, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPMULUDQ Y4, Y2, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPADDQ   Y13, Y13, Y13
+	VPMULUDQ Y5, Y5, Y14
+	VPADDQ   Y14, Y13, Y13
+	VPADDQ   Y13, Y12, Y12
+	VPMULUDQ four3d10<>+0(SB), Y10, Y13
+	VPADDQ   Y13, Y11, Y11
+	VPSLLQ   $0x0a, Y10, Y10
+	VPMULUDQ Y8, Y1, Y1
+	VPMULUDQ Y9, Y0, Y0
+	VPADDQ   Y0, Y1, Y1
+	VPMULUDQ Y6, Y3, Y0
+	VPADDQ   Y0, Y1, Y1
+	VPMULUDQ Y7, Y2, Y0
+	VPADDQ   Y0, Y1, Y1
+	VPMULUDQ Y4, Y5, Y0
+	VPADDQ   Y0, Y1, Y1
+	VPADDQ   Y1, Y1, Y1
+	VPADDQ   Y1, Y11, Y11
+	VPSRLQ   $0x1a, Y11, Y0
+	VPADDQ   Y0, Y10, Y10
+	VPAND    four3ffffff<>+0(SB), Y11, Y0
+	VPSLLQ   $0x1a, Y0, Y0
+	VPADDQ   Y0, Y12, Y12
+	VMOVDQU  Y12, 128(SP)
+	VMOVDQU  (SP), Y0
+	VMOVDQU  32(SP), Y1
+	VMOVDQU  64(SP), Y2
+	VMOVDQU  96(SP), Y3
+	VMOVDQU  128(SP), Y4
+	VPSLLQ   $0x04, Y10, Y5
+	VPSRLQ   $0x30, Y4, Y6
+	VPADDQ   Y6, Y5, Y5
+	VPAND    fourffffffffffff<>+0(SB), Y4, Y4
+	VPAND    fourfffff<>+0(SB), Y5, Y6
+	VPSRLQ   $0x14, Y5, Y5
+	VPSLLQ   $0x20, Y6, Y7
+	VPADDQ   Y7, Y0, Y0
+	VPADDQ   Y5, Y1, Y1
+	VPMULUDQ four3d1<>+0(SB), Y6, Y6
+	VPADDQ   Y6, Y0, Y0
+	VPMULUDQ four3d100000<>+0(SB), Y5, Y5
+	VPADDQ   Y5, Y0, Y0
+	VPSRLQ   $0x34, Y0, Y5
+	VPADDQ   Y5, Y1, Y1
+	VPAND    fourfffffffffffff<>+0(SB), Y0, Y0
+	VPSRLQ   $0x34, Y1, Y5
+	VPADDQ   Y5, Y2, Y2
+	VPAND    fourfffffffffffff<>+0(SB), Y1, Y1
+	VPSRLQ   $0x34, Y2, Y5
+	VPADDQ   Y5, Y3, Y3
+	VPAND    fourfffffffffffff<>+0(SB), Y2, Y2
+	VPSRLQ   $0x34, Y3, Y5
+	VPADDQ   Y5, Y4, Y4
+	VPAND    fourfffffffffffff<>+0(SB), Y3, Y3
+	VMOVDQU  Y0, (AX)
+	VMOVDQU  Y1, 64(AX)
+	VMOVDQU  Y2, 128(AX)
+	VMOVDQU  Y3, 192(AX)
+	VMOVDQU  Y4, 256(AX)
+	ADDQ     BX, AX
+	ADDQ     BX, CX
+	XORQ     $0x00000100, BX
+	DECQ     DX
+	JG       loop
+	VZEROUPPER
+	RET
+
+// func subAVX2(dst *byte, a *byte, b *byte, offset *byte, n int)
+// Requires: AVX, AVX2
+TEXT ·subAVX2(SB), NOSPLIT, $0-40
+	MOVQ         dst+0(FP), AX
+	MOVQ         a+8(FP), CX
+	MOVQ         b+16(FP), DX
+	MOVQ         offset+24(FP), BX
+	VPBROADCASTQ (BX), Y0
+	VPADDQ       four40000000000000<>+0(SB), Y0, Y0
+	VPBROADCASTQ 8(BX), Y1
+	VPADDQ       four3ffffffffffffc<>+0(SB), Y1, Y1
+	VPBROADCASTQ 16(BX), Y2
+	VPADDQ       four3ffffffffffffc<>+0(SB), Y2, Y2
+	VPBROADCASTQ 24(BX), Y3
+	VPADDQ       four3ffffffffffffc<>+0(SB), Y3, Y3
+	VPBROADCASTQ 32(BX), Y4
+	VPADDQ       fourfffffffffffffffc<>+0(SB), Y4, Y4
+	MOVQ         n+32(FP), BX
+	ADDQ         BX, BX
+	MOVQ         $0x00000020, SI
+
+loop:
+	VPADDQ  (CX), Y0, Y5
+	VPSUBQ  (DX), Y5, Y5
+	VPADDQ  64(CX), Y1, Y6
+	VPSUBQ  64(DX), Y6, Y6
+	VPADDQ  128(CX), Y2, Y7
+	VPSUBQ  128(DX), Y7, Y7
+	VPADDQ  192(CX), Y3, Y8
+	VPSUBQ  192(DX), Y8, Y8
+	VPADDQ  256(CX), Y4, Y9
+	VPSUBQ  256(DX), Y9, Y9
+	VPSRLQ  $0x34, Y5, Y10
+	VPADDQ  Y10, Y6, Y6
+	VPAND   fourfffffffffffff<>+0(SB), Y5, Y5
+	VPSRLQ  $0x34, Y6, Y10
+	VPADDQ  Y10, Y7, Y7
+	VPAND   fourfffffffffffff<>+0(SB), Y6, Y6
+	VPSRLQ  $0x34, Y7, Y10
+	VPADDQ  Y10, Y8, Y8
+	VPAND   fourfffffffffffff<>+0(SB), Y7, Y7
+	VPSRLQ  $0x34, Y8, Y10
+	VPADDQ  Y10, Y9, Y9
+	VPAND   fourfffffffffffff<>+0(SB), Y8, Y8
+	VMOVDQU Y5, (AX)
+	VMOVDQU Y6, 64(AX)
+	VMOVDQU Y7, 128(AX)
+	VMOVDQU Y8, 192(AX)
+	VMOVDQU Y9, 256(AX)
+	ADDQ    SI, AX
+	ADDQ    SI, CX
+	ADDQ    SI, DX
+	XORQ    $0x00000100, SI
+	DECQ    BX
+	JG      loop
+	VZEROUPPER
+	RET
+
+DATA four40000000000000<>+0(SB)/8, $0x0040000000000000
+DATA four40000000000000<>+8(SB)/8, $0x0040000000000000
+DATA four40000000000000<>+16(SB)/8, $0x0040000000000000
+DATA four40000000000000<>+24(SB)/8, $0x0040000000000000
+GLOBL four40000000000000<>(SB), RODATA|NOPTR, $32
+
+DATA four3ffffffffffffc<>+0(SB)/8, $0x003ffffffffffffc
+DATA four3ffffffffffffc<>+8(SB)/8, $0x003ffffffffffffc
+DATA four3ffffffffffffc<>+16(SB)/8, $0x003ffffffffffffc
+DATA four3ffffffffffffc<>+24(SB)/8, $0x003ffffffffffffc
+GLOBL four3ffffffffffffc<>(SB), RODATA|NOPTR, $32
+
+DATA fourfffffffffffffffc<>+0(SB)/8, $0xfffffffffffffffc
+DATA fourfffffffffffffffc<>+8(SB)/8, $0xfffffffffffffffc
+DATA fourfffffffffffffffc<>+16(SB)/8, $0xfffffffffffffffc
+DATA fourfffffffffffffffc<>+24(SB)/8, $0xfffffffffffffffc
+GLOBL fourfffffffffffffffc<>(SB), RODATA|NOPTR, $32
+
+// func subTwiceAVX2(dst *byte, a *byte, b *byte, c *byte, offset *byte, n int)
+// Requires: AVX, AVX2
+TEXT ·subTwiceAVX2(SB), NOSPLIT, $0-48
+	MOVQ         dst+0(FP), AX
+	MOVQ         a+8(FP), CX
+	MOVQ         b+16(FP), DX
+	MOVQ         c+24(FP), BX
+	MOVQ         offset+32(FP), SI
+	VPBROADCASTQ (SI), Y0
+	VPADDQ       four40000000000000<>+0(SB), Y0, Y0
+	VPBROADCASTQ 8(SI), Y1
+	VPADDQ       four3ffffffffffffc<>+0(SB), Y1, Y1
+	VPBROADCASTQ 16(SI), Y2
+	VPADDQ       four3ffffffffffffc<>+0(SB), Y2, Y2
+	VPBROADCASTQ 24(SI), Y3
+	VPADDQ       four3ffffffffffffc<>+0(SB), Y3, Y3
+	VPBROADCASTQ 32(SI), Y4
+	VPADDQ       fourfffffffffffffffc<>+0(SB), Y4, Y4
+	MOVQ         n+40(FP), SI
+	ADDQ         SI, SI
+	MOVQ         $0x00000020, DI
+
+loop:
+	VPADDQ  (CX), Y0, Y5
+	VPSUBQ  (DX), Y5, Y5
+	VPSUBQ  (BX), Y5, Y5
+	VPSUBQ  (BX), Y5, Y5
+	VPADDQ  64(CX), Y1, Y6
+	VPSUBQ  64(DX), Y6, Y6
+	VPSUBQ  64(BX), Y6, Y6
+	VPSUBQ  64(BX), Y6, Y6
+	VPADDQ  128(CX), Y2, Y7
+	VPSUBQ  128(DX), Y7, Y7
+	VPSUBQ  128(BX), Y7, Y7
+	VPSUBQ  128(BX), Y7, Y7
+	VPADDQ  192(CX), Y3, Y8
+	VPSUBQ  192(DX), Y8, Y8
+	VPSUBQ  192(BX), Y8, Y8
+	VPSUBQ  192(BX), Y8, Y8
+	VPADDQ  256(CX), Y4, Y9
+	VPSUBQ  256(DX), Y9, Y9
+	VPSUBQ  256(BX), Y9, Y9
+	VPSUBQ  256(BX), Y9, Y9
+	VPSRLQ  $0x34, Y5, Y10
+	VPADDQ  Y10, Y6, Y6
+	VPAND   fourfffffffffffff<>+0(SB), Y5, Y5
+	VPSRLQ  $0x34, Y6, Y10
+	VPADDQ  Y10, Y7, Y7
+	VPAND   fourfffffffffffff<>+0(SB), Y6, Y6
+	VPSRLQ  $0x34, Y7, Y10
+	VPADDQ  Y10, Y8, Y8
+	VPAND   fourfffffffffffff<>+0(SB), Y7, Y7
+	VPSRLQ  $0x34, Y8, Y10
+	VPADDQ  Y10, Y9, Y9
+	VPAND   fourfffffffffffff<>+0(SB), Y8, Y8
+	VMOVDQU Y5, (AX)
+	VMOVDQU Y6, 64(AX)
+	VMOVDQU Y7, 128(AX)
+	VMOVDQU Y8, 192(AX)
+	VMOVDQU Y9, 256(AX)
+	ADDQ    DI, AX
+	ADDQ    DI, CX
+	ADDQ    DI, DX
+	ADDQ    DI, BX
+	XORQ    $0x00000100, DI
+	DECQ    SI
+	JG      loop
+	VZEROUPPER
+	RET
+
+// func pickAVX2(x *byte, y *byte, digits *byte, row *byte, prime *byte, n int)
+// Requires: AVX, AVX2
+TEXT ·pickAVX2(SB), NOSPLIT, $0-48
+	MOVQ x+0(FP), AX
+	MOVQ y+8(FP), CX
+	MOVQ digits+16(FP), DX
+	MOVQ row+24(FP), BX
+	MOVQ prime+32(FP), SI
+	MOVQ n+40(FP), DI
+	ADDQ DI, DI
+	MOVQ $0x00000020, R8
+
+loop:
+	VMOVDQU      (DX), Y0
+	VPAND        four40<>+0(SB), Y0, Y0
+	VPCMPEQQ     four0<>+0(SB), Y0, Y0
+	VPXOR        (DX), Y0, Y0
+	VPADDQ       Y0, Y0, Y1
+	VPSHUFD      $0xa0, Y1, Y1
+	VPOR         four100000000<>+0(SB), Y1, Y1
+	VPAND        four3c<>+0(SB), Y0, Y0
+	VPCMPEQQ     four0<>+0(SB), Y0, Y2
+	VPERMD       (BX), Y1, Y3
+	VPAND        Y2, Y3, Y3
+	VPERMD       512(BX), Y1, Y4
+	VPAND        Y2, Y4, Y4
+	VPERMD       1024(BX), Y1, Y5
+	VPAND        Y2, Y5, Y5
+	VPERMD       1536(BX), Y1, Y6
+	VPAND        Y2, Y6, Y6
+	VPERMD       2048(BX), Y1, Y7
+	VPAND        Y2, Y7, Y7
+	VPERMD       2560(BX), Y1, Y8
+	VPAND        Y2, Y8, Y8
+	VPERMD       3072(BX), Y1, Y9
+	VPAND        Y2, Y9, Y9
+	VPERMD       3584(BX), Y1, Y10
+	VPAND        Y2, Y10, Y10
+	VPERMD       4096(BX), Y1, Y11
+	VPAND        Y2, Y11, Y11
+	VPERMD       4608(BX), Y1, Y12
+	VPAND        Y2, Y12, Y2
+	VPCMPEQQ     four4<>+0(SB), Y0, Y12
+	VPERMD       32(BX), Y1, Y13
+	VPAND        Y12, Y13, Y13
+	VPOR         Y3, Y13, Y13
+	VPERMD       544(BX), Y1, Y3
+	VPAND        Y12, Y3, Y3
+	VPOR         Y4, Y3, Y3
+	VPERMD       1056(BX), Y1, Y4
+	VPAND        Y12, Y4, Y4
+	VPOR         Y5, Y4, Y4
+	VPERMD       1568(BX), Y1, Y5
+	VPAND        Y12, Y5, Y5
+	VPOR         Y6, Y5, Y5
+	VPERMD       2080(BX), Y1, Y6
+	VPAND        Y12, Y6, Y6
+	VPOR         Y7, Y6, Y6
+	VPERMD       2592(BX), Y1, Y7
+	VPAND        Y12, Y7, Y7
+	VPOR         Y8, Y7, Y7
+	VPERMD       3104(BX), Y1, Y8
+	VPAND        Y12, Y8, Y8
+	VPOR         Y9, Y8, Y8
+	VPERMD       3616(BX), Y1, Y9
+	VPAND        Y12, Y9, Y9
+	VPOR         Y10, Y9, Y9
+	VPERMD       4128(BX), Y1, Y10
+	VPAND        Y12, Y10, Y10
+	VPOR         Y11, Y10, Y10
+	VPERMD       4640(BX), Y1, Y11
+	VPAND        Y12, Y11, Y11
+	VPOR         Y2, Y11, Y11
+	VPCMPEQQ     four8<>+0(SB), Y0, Y2
+	VPERMD       64(BX), Y1, Y12
+	VPAND        Y2, Y12, Y12
+	VPOR         Y13, Y12, Y12
+	VPERMD       576(BX), Y1, Y13
+	VPAND        Y2, Y13, Y13
+	VPOR         Y3, Y13, Y13
+	VPERMD       1088(BX), Y1, Y3
+	VPAND        Y2, Y3, Y3
+	VPOR         Y4, Y3, Y3
+	VPERMD       1600(BX), Y1, Y4
+	VPAND        Y2, Y4, Y4
+	VPOR         Y5, Y4, Y4
+	VPERMD       2112(BX), Y1, Y5
+	VPAND        Y2, Y5, Y5
+	VPOR         Y6, Y5, Y5
+	VPERMD       2624(BX), Y1, Y6
+	VPAND        Y2, Y6, Y6
+	VPOR         Y7, Y6, Y6
+	VPERMD       3136(BX), Y1, Y7
+	VPAND        Y2, Y7, Y7
+	VPOR         Y8, Y7, Y7
+	VPERMD       3648(BX), Y1, Y8
+	VPAND        Y2, Y8, Y8
+	VPOR         Y9, Y8, Y8
+	VPERMD       4160(BX), Y1, Y9
+	VPAND        Y2, Y9, Y9
+	VPOR         Y10, Y9, Y9
+	VPERMD       4672(BX), Y1, Y10
+	VPAND        Y2, Y10, Y2
+	VPOR         Y11, Y2, Y2
+	VPCMPEQQ     fourc<>+0(SB), Y0, Y10
+	VPERMD       96(BX), Y1, Y11
+	VPAND        Y10, Y11, Y11
+	VPOR         Y12, Y11, Y11
+	VPERMD       608(BX), Y1, Y12
+	VPAND        Y10, Y12, Y12
+	VPOR         Y13, Y12, Y12
+	VPERMD       1120(BX), Y1, Y13
+	VPAND        Y10, Y13, Y13
+	VPOR         Y3, Y13, Y13
+	VPERMD       1632(BX), Y1, Y3
+	VPAND        Y10, Y3, Y3
+	VPOR         Y4, Y3, Y3
+	VPERMD       2144(BX), Y1, Y4
+	VPAND        Y10, Y4, Y4
+	VPOR         Y5, Y4, Y4
+	VPERMD       2656(BX), Y1, Y5
+	VPAND        Y10, Y5, Y5
+	VPOR         Y6, Y5, Y5
+	VPERMD       3168(BX), Y1, Y6
+	VPAND        Y10, Y6, Y6
+	VPOR         Y7, Y6, Y6
+	VPERMD       3680(BX), Y1, Y7
+	VPAND        Y10, Y7, Y7
+	VPOR         Y8, Y7, Y7
+	VPERMD       4192(BX), Y1, Y8
+	VPAND        Y10, Y8, Y8
+	VPOR         Y9, Y8, Y8
+	VPERMD       4704(BX), Y1, Y9
+	VPAND        Y10, Y9, Y9
+	VPOR         Y2, Y9, Y9
+	VPCMPEQQ     four10<>+0(SB), Y0, Y2
+	VPERMD       128(BX), Y1, Y10
+	VPAND        Y2, Y10, Y10
+	VPOR         Y11, Y10, Y10
+	VPERMD       640(BX), Y1, Y11
+	VPAND        Y2, Y11, Y11
+	VPOR         Y12, Y11, Y11
+	VPERMD       1152(BX), Y1, Y12
+	VPAND        Y2, Y12, Y12
+	VPOR         Y13, Y12, Y12
+	VPERMD       1664(BX), Y1, Y13
+	VPAND        Y2, Y13, Y13
+	VPOR         Y3, Y13, Y13
+	VPERMD       2176(BX), Y1, Y3
+	VPAND        Y2, Y3, Y3
+	VPOR         Y4, Y3, Y3
+	VPERMD       2688(BX), Y1, Y4
+	VPAND        Y2, Y4, Y4
+	VPOR         Y5, Y4, Y4
+	VPERMD       3200(BX), Y1, Y5
+	VPAND        Y2, Y5, Y5
+	VPOR         Y6, Y5, Y5
+	VPERMD       3712(BX), Y1, Y6
+	VPAND        Y2, Y6, Y6
+	VPOR         Y7, Y6, Y6
+	VPERMD       4224(BX), Y1, Y7
+	VPAND        Y2, Y7, Y7
+	VPOR         Y8, Y7, Y7
+	VPERMD       4736(BX), Y1, Y8
+	VPAND        Y2, Y8, Y2
+	VPOR         Y9, Y2, Y2
+	VPCMPEQQ     four14<>+0(SB), Y0, Y8
+	VPERMD       160(BX), Y1, Y9
+	VPAND        Y8, Y9, Y9
+	VPOR         Y10, Y9, Y9
+	VPERMD       672(BX), Y1, Y10
+	VPAND        Y8, Y10, Y10
+	VPOR         Y11, Y10, Y10
+	VPERMD       1184(BX), Y1, Y11
+	VPAND        Y8, Y11, Y11
+	VPOR         Y12, Y11, Y11
+	VPERMD       1696(BX), Y1, Y12
+	VPAND        Y8, Y12, Y12
+	VPOR         Y13, Y12, Y12
+	VPERMD       2208(BX), Y1, Y13
+	VPAND        Y8, Y13, Y13
+	VPOR         Y3, Y13, Y13
+	VPERMD       2720(BX), Y1, Y3
+	VPAND        Y8, Y3, Y3
+	VPOR         Y4, Y3, Y3
+	VPERMD       3232(BX), Y1, Y4
+	VPAND        Y8, Y4, Y4
+	VPOR         Y5, Y4, Y4
+	VPERMD       3744(BX), Y1, Y5
+	VPAND        Y8, Y5, Y5
+	VPOR         Y6, Y5, Y5
+	VPERMD       4256(BX), Y1, Y6
+	VPAND        Y8, Y6, Y6
+	VPOR         Y7, Y6, Y6
+	VPERMD       4768(BX), Y1, Y7
+	VPAND        Y8, Y7, Y7
+	VPOR         Y2, Y7, Y7
+	VPCMPEQQ     four18<>+0(SB), Y0, Y2
+	VPERMD       192(BX), Y1, Y8
+	VPAND        Y2, Y8, Y8
+	VPOR         Y9, Y8, Y8
+	VPERMD       704(BX), Y1, Y9
+	VPAND        Y2, Y9, Y9
+	VPOR         Y10, Y9, Y9
+	VPERMD       1216(BX), Y1, Y10
+	VPAND        Y2, Y10, Y10
+	VPOR         Y11, Y10, Y10
+	VPERMD       1728(BX), Y1, Y11
+	VPAND        Y2, Y11, Y11
+	VPOR         Y12, Y11, Y11
+	VPERMD       2240(BX), Y1, Y12
+	VPAND        Y2, Y12, Y12
+	VPOR         Y13, Y12, Y12
+	VPERMD       2752(BX), Y1, Y13
+	VPAND        Y2, Y13, Y13
+	VPOR         Y3, Y13, Y13
+	VPERMD       3264(BX), Y1, Y3
+	VPAND        Y2, Y3, Y3
+	VPOR         Y4, Y3, Y3
+	VPERMD       3776(BX), Y1, Y4
+	VPAND        Y2, Y4, Y4
+	VPOR         Y5, Y4, Y4
+	VPERMD       4288(BX), Y1, Y5
+	VPAND        Y2, Y5, Y5
+	VPOR         Y6, Y5, Y5
+	VPERMD       4800(BX), Y1, Y6
+	VPAND        Y2, Y6, Y2
+	VPOR         Y7, Y2, Y2
+	VPCMPEQQ     four1c<>+0(SB), Y0, Y6
+	VPERMD       224(BX), Y1, Y7
+	VPAND        Y6, Y7, Y7
+	VPOR         Y8, Y7, Y7
+	VPERMD       736(BX), Y1, Y8
+	VPAND        Y6, Y8, Y8
+	VPOR         Y9, Y8, Y8
+	VPERMD       1248(BX), Y1, Y9
+	VPAND        Y6, Y9, Y9
+	VPOR         Y10, Y9, Y9
+	VPERMD       1760(BX), Y1, Y10
+	VPAND        Y6, Y10, Y10
+	VPOR         Y11, Y10, Y10
+	VPERMD       2272(BX), Y1, Y11
+	VPAND        Y6, Y11, Y11
+	VPOR         Y12, Y11, Y11
+	VPERMD       2784(BX), Y1, Y12
+	VPAND        Y6, Y12, Y12
+	VPOR         Y13, Y12, Y12
+	VPERMD       3296(BX), Y1, Y13
+	VPAND        Y6, Y13, Y13
+	VPOR         Y3, Y13, Y13
+	VPERMD       3808(BX), Y1, Y3
+	VPAND        Y6, Y3, Y3
+	VPOR         Y4, Y3, Y3
+	VPERMD       4320(BX), Y1, Y4
+	VPAND        Y6, Y4, Y4
+	VPOR         Y5, Y4, Y4
+	VPERMD       4832(BX), Y1, Y5
+	VPAND        Y6, Y5, Y5
+	VPOR         Y2, Y5, Y5
+	VPCMPEQQ     four20<>+0(SB), Y0, Y2
+	VPERMD       256(BX), Y1, Y6
+	VPAND        Y2, Y6, Y6
+	VPOR         Y7, Y6, Y6
+	VPERMD       768(BX), Y1, Y7
+	VPAND        Y2, Y7, Y7
+	VPOR         Y8, Y7, Y7
+	VPERMD       1280(BX), Y1, Y8
+	VPAND        Y2, Y8, Y8
+	VPOR         Y9, Y8, Y8
+	VPERMD       1792(BX), Y1, Y9
+	VPAND        Y2, Y9, Y9
+	VPOR         Y10, Y9, Y9
+	VPERMD       2304(BX), Y1, Y10
+	VPAND        Y2, Y10, Y10
+	VPOR         Y11, Y10, Y10
+	VPERMD       2816(BX), Y1, Y11
+	VPAND        Y2, Y11, Y11
+	VPOR         Y12, Y11, Y11
+	VPERMD       3328(BX), Y1, Y12
+	VPAND        Y2, Y12, Y12
+	VPOR         Y13, Y12, Y12
+	VPERMD       3840(BX), Y1, Y13
+	VPAND        Y2, Y13, Y13
+	VPOR         Y3, Y13, Y13
+	VPERMD       4352(BX), Y1, Y3
+	VPAND        Y2, Y3, Y3
+	VPOR         Y4, Y3, Y3
+	VPERMD       4864(BX), Y1, Y4
+	VPAND        Y2, Y4, Y2
+	VPOR         Y5, Y2, Y2
+	VPCMPEQQ     four24<>+0(SB), Y0, Y4
+	VPERMD       288(BX), Y1, Y5
+	VPAND        Y4, Y5, Y5
+	VPOR         Y6, Y5, Y5
+	VPERMD       800(BX), Y1, Y6
+	VPAND        Y4, Y6, Y6
+	VPOR         Y7, Y6, Y6
+	VPERMD       1312(BX), Y1, Y7
+	VPAND        Y4, Y7, Y7
+	VPOR         Y8, Y7, Y7
+	VPERMD       1824(BX), Y1, Y8
+	VPAND        Y4, Y8, Y8
+	VPOR         Y9, Y8, Y8
+	VPERMD       2336(BX), Y1, Y9
+	VPAND        Y4, Y9, Y9
+	VPOR         Y10, Y9, Y9
+	VPERMD       2848(BX), Y1, Y10
+	VPAND        Y4, Y10, Y10
+	VPOR         Y11, Y10, Y10
+	VPERMD       3360(BX), Y1, Y11
+	VPAND        Y4, Y11, Y11
+	VPOR         Y12, Y11, Y11
+	VPERMD       3872(BX), Y1, Y12
+	VPAND        Y4, Y12, Y12
+	VPOR         Y13, Y12, Y12
+	VPERMD       4384(BX), Y1, Y13
+	VPAND        Y4, Y13, Y13
+	VPOR         Y3, Y13, Y13
+	VPERMD       4896(BX), Y1, Y3
+	VPAND        Y4, Y3, Y3
+	VPOR         Y2, Y3, Y3
+	VPCMPEQQ     four28<>+0(SB), Y0, Y2
+	VPERMD       320(BX), Y1, Y4
+	VPAND        Y2, Y4, Y4
+	VPOR         Y5, Y4, Y4
+	VPERMD       832(BX), Y1, Y5
+	VPAND        Y2, Y5, Y5
+	VPOR         Y6, Y5, Y5
+	VPERMD       1344(BX), Y1, Y6
+	VPAND        Y2, Y6, Y6
+	VPOR         Y7, Y6, Y6
+	VPERMD       1856(BX), Y1, Y7
+	VPAND        Y2, Y7, Y7
+	VPOR         Y8, Y7, Y7
+	VPERMD       2368(BX), Y1, Y8
+	VPAND        Y2, Y8, Y8
+	VPOR         Y9, Y8, Y8
+	VPERMD       2880(BX), Y1, Y9
+	VPAND        Y2, Y9, Y9
+	VPOR         Y10, Y9, Y9
+	VPERMD       3392(BX), Y1, Y10
+	VPAND        Y2, Y10, Y10
+	VPOR         Y11, Y10, Y10
+	VPERMD       3904(BX), Y1, Y11
+	VPAND        Y2, Y11, Y11
+	VPOR         Y12, Y11, Y11
+	VPERMD       4416(BX), Y1, Y12
+	VPAND        Y2, Y12, Y12
+	VPOR         Y13, Y12, Y12
+	VPERMD       4928(BX), Y1, Y13
+	VPAND        Y2, Y13, Y2
+	VPOR         Y3, Y2, Y2
+	VPCMPEQQ     four2c<>+0(SB), Y0, Y3
+	VPERMD       352(BX), Y1, Y13
+	VPAND        Y3, Y13, Y13
+	VPOR         Y4, Y13, Y13
+	VPERMD       864(BX), Y1, Y4
+	VPAND        Y3, Y4, Y4
+	VPOR         Y5, Y4, Y4
+	VPERMD       1376(BX), Y1, Y5
+	VPAND        Y3, Y5, Y5
+	VPOR         Y6, Y5, Y5
+	VPERMD       1888(BX), Y1, Y6
+	VPAND        Y3, Y6, Y6
+	VPOR         Y7, Y6, Y6
+	VPERMD       2400(BX), Y1, Y7
+	VPAND        Y3, Y7, Y7
+	VPOR         Y8, Y7, Y7
+	VPERMD       2912(BX), Y1, Y8
+	VPAND        Y3, Y8, Y8
+	VPOR         Y9, Y8, Y8
+	VPERMD       3424(BX), Y1, Y9
+	VPAND        Y3, Y9, Y9
+	VPOR         Y10, Y9, Y9
+	VPERMD       3936(BX), Y1, Y10
+	VPAND        Y3, Y10, Y10
+	VPOR         Y11, Y10, Y10
+	VPERMD       4448(BX), Y1, Y11
+	VPAND        Y3, Y11, Y11
+	VPOR         Y12, Y11, Y11
+	VPERMD       4960(BX), Y1, Y12
+	VPAND        Y3, Y12, Y3
+	VPOR         Y2, Y3, Y3
+	VPCMPEQQ     four30<>+0(SB), Y0, Y2
+	VPERMD       384(BX), Y1, Y12
+	VPAND        Y2, Y12, Y12
+	VPOR         Y13, Y12, Y12
+	VPERMD       896(BX), Y1, Y13
+	VPAND        Y2, Y13, Y13
+	VPOR         Y4, Y13, Y13
+	VPERMD       1408(BX), Y1, Y4
+	VPAND        Y2, Y4, Y4
+	VPOR         Y5, Y4, Y4
+	VPERMD       1920(BX), Y1, Y5
+	VPAND        Y2, Y5, Y5
+	VPOR         Y6, Y5, Y5
+	VPERMD       2432(BX), Y1, Y6
+	VPAND        Y2, Y6, Y6
+	VPOR         Y7, Y6, Y6
+	VPERMD       2944(BX), Y1, Y7
+	VPAND        Y2, Y7, Y7
+	VPOR         Y8, Y7, Y7
+	VPERMD       3456(BX), Y1, Y8
+	VPAND        Y2, Y8, Y8
+	VPOR         Y9, Y8, Y8
+	VPERMD       3968(BX), Y1, Y9
+	VPAND        Y2, Y9, Y9
+	VPOR         Y10, Y9, Y9
+	VPERMD       4480(BX), Y1, Y10
+	VPAND        Y2, Y10, Y10
+	VPOR         Y11, Y10, Y10
+	VPERMD       4992(BX), Y1, Y11
+	VPAND        Y2, Y11, Y2
+	VPOR         Y3, Y2, Y2
+	VPCMPEQQ     four34<>+0(SB), Y0, Y3
+	VPERMD       416(BX), Y1, Y11
+	VPAND        Y3, Y11, Y11
+	VPOR         Y12, Y11, Y11
+	VPERMD       928(BX), Y1, Y12
+	VPAND        Y3, Y12, Y12
+	VPOR         Y13, Y12, Y12
+	VPERMD       1440(BX), Y1, Y13
+	VPAND        Y3, Y13, Y13
+	VPOR         Y4, Y13, Y13
+	VPERMD       1952(BX), Y1, Y4
+	VPAND        Y3, Y4, Y4
+	VPOR         Y5, Y4, Y4
+	VPERMD       2464(BX), Y1, Y5
+	VPAND        Y3, Y5, Y5
+	VPOR         Y6, Y5, Y5
+	VPERMD       2976(BX), Y1, Y6
+	VPAND        Y3, Y6, Y6
+	VPOR         Y7, Y6, Y6
+	VPERMD       3488(BX), Y1, Y7
+	VPAND        Y3, Y7, Y7
+	VPOR         Y8, Y7, Y7
+	VPERMD       4000(BX), Y1, Y8
+	VPAND        Y3, Y8, Y8
+	VPOR         Y9, Y8, Y8
+	VPERMD       4512(BX), Y1, Y9
+	VPAND        Y3, Y9, Y9
+	VPOR         Y10, Y9, Y9
+	VPERMD       5024(BX), Y1, Y10
+	VPAND        Y3, Y10, Y3
+	VPOR         Y2, Y3, Y3
+	VPCMPEQQ     four38<>+0(SB), Y0, Y2
+	VPERMD       448(BX), Y1, Y10
+	VPAND        Y2, Y10, Y10
+	VPOR         Y11, Y10, Y10
+	VPERMD       960(BX), Y1, Y11
+	VPAND        Y2, Y11, Y11
+	VPOR         Y12, Y11, Y11
+	VPERMD       1472(BX), Y1, Y12
+	VPAND        Y2, Y12, Y12
+	VPOR         Y13, Y12, Y12
+	VPERMD       1984(BX), Y1, Y13
+	VPAND        Y2, Y13, Y13
+	VPOR         Y4, Y13, Y13
+	VPERMD       2496(BX), Y1, Y4
+	VPAND        Y2, Y4, Y4
+	VPOR         Y5, Y4, Y4
+	VPERMD       3008(BX), Y1, Y5
+	VPAND        Y2, Y5, Y5
+	VPOR         Y6, Y5, Y5
+	VPERMD       3520(BX), Y1, Y6
+	VPAND        Y2, Y6, Y6
+	VPOR         Y7, Y6, Y6
+	VPERMD       4032(BX), Y1, Y7
+	VPAND        Y2, Y7, Y7
+	VPOR         Y8, Y7, Y7
+	VPERMD       4544(BX), Y1, Y8
+	VPAND        Y2, Y8, Y8
+	VPOR         Y9, Y8, Y8
+	VPERMD       5056(BX), Y1, Y9
+	VPAND        Y2, Y9, Y2
+	VPOR         Y3, Y2, Y2
+	VPCMPEQQ     four3c<>+0(SB), Y0, Y0
+	VPERMD       480(BX), Y1, Y3
+	VPAND        Y0, Y3, Y3
+	VPOR         Y10, Y3, Y3
+	VPERMD       992(BX), Y1, Y9
+	VPAND        Y0, Y9, Y9
+	VPOR         Y11, Y9, Y9
+	VPERMD       1504(BX), Y1, Y10
+	VPAND        Y0, Y10, Y10
+	VPOR         Y12, Y10, Y10
+	VPERMD       2016(BX), Y1, Y11
+	VPAND        Y0, Y11, Y11
+	VPOR         Y13, Y11, Y11
+	VPERMD       2528(BX), Y1, Y12
+	VPAND        Y0, Y12, Y12
+	VPOR         Y4, Y12, Y12
+	VPERMD       3040(BX), Y1, Y4
+	VPAND        Y0, Y4, Y4
+	VPOR         Y5, Y4, Y4
+	VPERMD       3552(BX), Y1, Y5
+	VPAND        Y0, Y5, Y5
+	VPOR         Y6, Y5, Y5
+	VPERMD       4064(BX), Y1, Y6
+	VPAND        Y0, Y6, Y6
+	VPOR         Y7, Y6, Y6
+	VPERMD       4576(BX), Y1, Y7
+	VPAND        Y0, Y7, Y7
+	VPOR         Y8, Y7, Y7
+	VPERMD       5088(BX), Y1, Y1
+	VPAND        Y0, Y1, Y0
+	VPOR         Y2, Y0, Y0
+	VMOVDQU      Y3, (AX)
+	VMOVDQU      Y9, 64(AX)
+	VMOVDQU      Y10, 128(AX)
+	VMOVDQU      Y11, 192(AX)
+	VMOVDQU      Y12, 256(AX)
+	VMOVDQU      (DX), Y1
+	VPAND        four40<>+0(SB), Y1, Y1
+	VPCMPEQQ     four0<>+0(SB), Y1, Y1
+	VPBROADCASTQ (SI), Y2
+	VPADDQ       four40000000000000<>+0(SB), Y2, Y2
+	VPBROADCASTQ 8(SI), Y3
+	VPADDQ       four3ffffffffffffc<>+0(SB), Y3, Y3
+	VPBROADCASTQ 16(SI), Y8
+	VPADDQ       four3ffffffffffffc<>+0(SB), Y8, Y8
+	VPBROADCASTQ 24(SI), Y9
+	VPADDQ       four3ffffffffffffc<>+0(SB), Y9, Y9
+	VPBROADCASTQ 32(SI), Y10
+	VPADDQ       fourfffffffffffffffc<>+0(SB), Y10, Y10
+	VPSUBQ       Y4, Y2, Y2
+	VPBLENDVB    Y1, Y2, Y4, Y4
+	VPSUBQ       Y5, Y3, Y2
+	VPBLENDVB    Y1, Y2, Y5, Y5
+	VPSUBQ       Y6, Y8, Y2
+	VPBLENDVB    Y1, Y2, Y6, Y6
+	VPSUBQ       Y7, Y9, Y2
+	VPBLENDVB    Y1, Y2, Y7, Y7
+	VPSUBQ       Y0, Y10, Y2
+	VPBLENDVB    Y1, Y2, Y0, Y0
+	VPSRLQ       $0x34, Y4, Y1
+	VPADDQ       Y1, Y5, Y5
+	VPAND        fourfffffffffffff<>+0(SB), Y4, Y4
+	VPSRLQ       $0x34, Y5, Y1
+	VPADDQ       Y1, Y6, Y6
+	VPAND        fourfffffffffffff<>+0(SB), Y5, Y5
+	VPSRLQ       $0x34, Y6, Y1
+	VPADDQ       Y1, Y7, Y7
+	VPAND        fourfffffffffffff<>+0(SB), Y6, Y6
+	VPSRLQ       $0x34, Y7, Y1
+	VPADDQ       Y1, Y0, Y0
+	VPAND        fourfffffffffffff<>+0(SB), Y7, Y7
+	VMOVDQU      Y4, (CX)
+	VMOVDQU      Y5, 64(CX)
+	VMOVDQU      Y6, 128(CX)
+	VMOVDQU      Y7, 192(CX)
+	VMOVDQU      Y0, 256(CX)
+	VMOVDQU      (DX), Y0
+	VPSRLQ       $0x07, Y0, Y0
+	VMOVDQU      Y0, (DX)
+	ADDQ         R8, AX
+	ADDQ         R8, CX
+	ADDQ         R8, DX
+	XORQ         $0x00000100, R8
+	DECQ         DI
+	JG           loop
+	VZEROUPPER
+	RET
+
+DATA four0<>+0(SB)/8, $0x0000000000000000
+DATA four0<>+8(SB)/8, $0x0000000000000000
+DATA four0<>+16(SB)/8, $0x0000000000000000
+DATA four0<>+24(SB)/8, $0x0000000000000000
+GLOBL four0<>(SB), RODATA|NOPTR, $32
+
+DATA four40<>+0(SB)/8, $0x0000000000000040
+DATA four40<>+8(SB)/8, $0x0000000000000040
+DATA four40<>+16(SB)/8, $0x0000000000000040
+DATA four40<>+24(SB)/8, $0x0000000000000040
+GLOBL four40<>(SB), RODATA|NOPTR, $32
+
+DATA four100000000<>+0(SB)/8, $0x0000000100000000
+DATA four100000000<>+8(SB)/8, $0x0000000100000000
+DATA four100000000<>+16(SB)/8, $0x0000000100000000
+DATA four100000000<>+24(SB)/8, $0x0000000100000000
+GLOBL four100000000<>(SB), RODATA|NOPTR, $32
+
+DATA four3c<>+0(SB)/8, $0x000000000000003c
+DATA four3c<>+8(SB)/8, $0x000000000000003c
+DATA four3c<>+16(SB)/8, $0x000000000000003c
+DATA four3c<>+24(SB)/8, $0x000000000000003c
+GLOBL four3c<>(SB), RODATA|NOPTR, $32
+
+DATA four4<>+0(SB)/8, $0x0000000000000004
+DATA four4<>+8(SB)/8, $0x0000000000000004
+DATA four4<>+16(SB)/8, $0x0000000000000004
+DATA four4<>+24(SB)/8, $0x0000000000000004
+GLOBL four4<>(SB), RODATA|NOPTR, $32
+
+DATA four8<>+0(SB)/8, $0x0000000000000008
+DATA four8<>+8(SB)/8, $0x0000000000000008
+DATA four8<>+16(SB)/8, $0x0000000000000008
+DATA four8<>+24(SB)/8, $0x0000000000000008
+GLOBL four8<>(SB), RODATA|NOPTR, $32
+
+DATA fourc<>+0(SB)/8, $0x000000000000000c
+DATA fourc<>+8(SB)/8, $0x000000000000000c
+DATA fourc<>+16(SB)/8, $0x000000000000000c
+DATA fourc<>+24(SB)/8, $0x000000000000000c
+GLOBL fourc<>(SB), RODATA|NOPTR, $32
+
+DATA four10<>+0(SB)/8, $0x0000000000000010
+DATA four10<>+8(SB)/8, $0x0000000000000010
+DATA four10<>+16(SB)/8, $0x0000000000000010
+DATA four10<>+24(SB)/8, $0x0000000000000010
+GLOBL four10<>(SB), RODATA|NOPTR, $32
+
+DATA four14<>+0(SB)/8, $0x0000000000000014
+DATA four14<>+8(SB)/8, $0x0000000000000014
+DATA four14<>+16(SB)/8, $0x0000000000000014
+DATA four14<>+24(SB)/8, $0x0000000000000014
+GLOBL four14<>(SB), RODATA|NOPTR, $32
+
+DATA four18<>+0(SB)/8, $0x0000000000000018
+DATA four18<>+8(SB)/8, $0x0000000000000018
+DATA four18<>+16(SB)/8, $0x0000000000000018
+DATA four18<>+24(SB)/8, $0x0000000000000018
+GLOBL four18<>(SB), RODATA|NOPTR, $32
+
+DATA four1c<>+0(SB)/8, $0x000000000000001c
+DATA four1c<>+8(SB)/8, $0x000000000000001c
+DATA four1c<>+16(SB)/8, $0x000000000000001c
+DATA four1c<>+24(SB)/8, $0x000000000000001c
+GLOBL four1c<>(SB), RODATA|NOPTR, $32
+
+DATA four20<>+0(SB)/8, $0x0000000000000020
+DATA four20<>+8(SB)/8, $0x0000000000000020
+DATA four20<>+16(SB)/8, $0x0000000000000020
+DATA four20<>+24(SB)/8, $0x0000000000000020
+GLOBL four20<>(SB), RODATA|NOPTR, $32
+
+DATA four24<>+0(SB)/8, $0x0000000000000024
+DATA four24<>+8(SB)/8, $0x0000000000000024
+DATA four24<>+16(SB)/8, $0x0000000000000024
+DATA four24<>+24(SB)/8, $0x0000000000000024
+GLOBL four24<>(SB), RODATA|NOPTR, $32
+
+DATA four28<>+0(SB)/8, $0x0000000000000028
+DATA four28<>+8(SB)/8, $0x0000000000000028
+DATA four28<>+16(SB)/8, $0x0000000000000028
+DATA four28<>+24(SB)/8, $0x0000000000000028
+GLOBL four28<>(SB), RODATA|NOPTR, $32
+
+DATA four2c<>+0(SB)/8, $0x000000000000002c
+DATA four2c<>+8(SB)/8, $0x000000000000002c
+DATA four2c<>+16(SB)/8, $0x000000000000002c
+DATA four2c<>+24(SB)/8, $0x000000000000002c
+GLOBL four2c<>(SB), RODATA|NOPTR, $32
+
+DATA four30<>+0(SB)/8, $0x0000000000000030
+DATA four30<>+8(SB)/8, $0x0000000000000030
+DATA four30<>+16(SB)/8, $0x0000000000000030
+DATA four30<>+24(SB)/8, $0x0000000000000030
+GLOBL four30<>(SB), RODATA|NOPTR, $32
+
+DATA four34<>+0(SB)/8, $0x0000000000000034
+DATA four34<>+8(SB)/8, $0x0000000000000034
+DATA four34<>+16(SB)/8, $0x0000000000000034
+DATA four34<>+24(SB)/8, $0x0000000000000034
+GLOBL four34<>(SB), RODATA|NOPTR, $32
+
+DATA four38<>+0(SB)/8, $0x0000000000000038
+DATA four38<>+8(SB)/8, $0x0000000000000038
+DATA four38<>+16(SB)/8, $0x0000000000000038
+DATA four38<>+24(SB)/8, $0x0000000000000038
+GLOBL four38<>(SB), RODATA|NOPTR, $32
+
+// func gatherAVX2(x *byte, y *byte, points *byte, next *byte, negate *byte, prime *byte, n int)
+// Requires: AVX, AVX2, MMX+
+TEXT ·gatherAVX2(SB), NOSPLIT, $0-56
+	MOVQ x+0(FP), AX
+	MOVQ y+8(FP), CX
+	MOVQ points+16(FP), DX
+	MOVQ next+24(FP), BX
+	MOVQ negate+32(FP), SI
+	MOVQ prime+40(FP), DI
+	MOVQ n+48(FP), R8
+	ADDQ R8, R8
+	MOVQ $0x00000020, R9
+
+loop:
+	MOVQ           (DX), R10
+	MOVQ           (BX), R11
+	PREFETCHT1     (R11)
+	MOVQ           8(DX), R11
+	MOVQ           8(BX), R12
+	PREFETCHT1     (R12)
+	MOVQ           16(DX), R12
+	MOVQ           16(BX), R13
+	PREFETCHT1     (R13)
+	MOVQ           24(DX), R13
+	MOVQ           24(BX), R14
+	PREFETCHT1     (R14)
+	VBROADCASTI128 (R10), Y0
+	VINSERTI128    $0x01, (R12), Y0, Y0
+	VBROADCASTI128 (R11), Y1
+	VINSERTI128    $0x01, (R13), Y1, Y1
+	VPUNPCKLQDQ    Y1, Y0, Y2
+	VPUNPCKHQDQ    Y1, Y0, Y0
+	VBROADCASTI128 16(R10), Y1
+	VINSERTI128    $0x01, 16(R12), Y1, Y1
+	VBROADCASTI128 16(R11), Y3
+	VINSERTI128    $0x01, 16(R13), Y3, Y3
+	VPUNPCKLQDQ    Y3, Y1, Y4
+	VPUNPCKHQDQ    Y3, Y1, Y1
+	VPAND          fourfffffffffffff<>+0(SB), Y2, Y3
+	VPSLLQ         $0x0c, Y0, Y5
+	VPSRLQ         $0x34, Y2, Y2
+	VPOR           Y2, Y5, Y5
+	VPAND          fourfffffffffffff<>+0(SB), Y5, Y2
+	VPSLLQ         $0x18, Y4, Y5
+	VPSRLQ         $0x28, Y0, Y0
+	VPOR           Y0, Y5, Y5
+	VPAND          fourfffffffffffff<>+0(SB), Y5, Y0
+	VPSLLQ         $0x24, Y1, Y5
+	VPSRLQ         $0x1c, Y4, Y4
+	VPOR           Y4, Y5, Y5
+	VPAND          fourfffffffffffff<>+0(SB), Y5, Y4
+	VPSRLQ         $0x10, Y1, Y1
+	VMOVDQU        Y3, (AX)
+	VMOVDQU        Y2, 64(AX)
+	VMOVDQU        Y0, 128(AX)
+	VMOVDQU        Y4, 192(AX)
+	VMOVDQU        Y1, 256(AX)
+	VPMOVZXBQ      (SI), Y0
+	VPCMPEQQ       four1<>+0(SB), Y0, Y0
+	VBROADCASTI128 32(R10), Y1
+	VINSERTI128    $0x01, 32(R12), Y1, Y1
+	VBROADCASTI128 32(R11), Y2
+	VINSERTI128    $0x01, 32(R13), Y2, Y2
+	VPUNPCKLQDQ    Y2, Y1, Y3
+	VPUNPCKHQDQ    Y2, Y1, Y1
+	VBROADCASTI128 48(R10), Y2
+	VINSERTI128    $0x01, 48(R12), Y2, Y2
+	VBROADCASTI128 48(R11), Y4
+	VINSERTI128    $0x01, 48(R13), Y4, Y4
+	VPUNPCKLQDQ    Y4, Y2, Y5
+	VPUNPCKHQDQ    Y4, Y2, Y2
+	VPAND          fourfffffffffffff<>+0(SB), Y3, Y4
+	VPSLLQ         $0x0c, Y1, Y6
+	VPSRLQ         $0x34, Y3, Y3
+	VPOR           Y3, Y6, Y6
+	VPAND          fourfffffffffffff<>+0(SB), Y6, Y3
+	VPSLLQ         $0x18, Y5, Y6
+	VPSRLQ         $0x28, Y1, Y1
+	VPOR           Y1, Y6, Y6
+	VPAND          fourfffffffffffff<>+0(SB), Y6, Y1
+	VPSLLQ         $0x24, Y2, Y6
+	VPSRLQ         $0x1c, Y5, Y5
+	VPOR           Y5, Y6, Y6
+	VPAND          fourfffffffffffff<>+0(SB), Y6, Y5
+	VPSRLQ         $0x10, Y2, Y2
+	VPBROADCASTQ   (DI), Y6
+	VPADDQ         four40000000000000<>+0(SB), Y6, Y6
+	VPBROADCASTQ   8(DI), Y7
+	VPADDQ         four3ffffffffffffc<>+0(SB), Y7, Y7
+	VPBROADCASTQ   16(DI), Y8
+	VPADDQ         four3ffffffffffffc<>+0(SB), Y8, Y8
+	VPBROADCASTQ   24(DI), Y9
+	VPADDQ         four3ffffffffffffc<>+0(SB), Y9, Y9
+	VPBROADCASTQ   32(DI), Y10
+	VPADDQ         fourfffffffffffffffc<>+0(SB), Y10, Y10
+	VPSUBQ         Y4, Y6, Y6
+	VPBLENDVB      Y0, Y6, Y4, Y4
+	VPSUBQ         Y3, Y7, Y6
+	VPBLENDVB      Y0, Y6, Y3, Y3
+	VPSUBQ         Y1, Y8, Y6
+	VPBLENDVB      Y0, Y6, Y1, Y1
+	VPSUBQ         Y5, Y9, Y6
+	VPBLENDVB      Y0, Y6, Y5, Y5
+	VPSUBQ         Y2, Y10, Y6
+	VPBLENDVB      Y0, Y6, Y2, Y2
+	VPSRLQ         $0x34, Y4, Y0
+	VPADDQ         Y0, Y3, Y3
+	VPAND          fourfffffffffffff<>+0(SB), Y4, Y4
+	VPSRLQ         $0x34, Y3, Y0
+	VPADDQ         Y0, Y1, Y1
+	VPAND          fourfffffffffffff<>+0(SB), Y3, Y3
+	VPSRLQ         $0x34, Y1, Y0
+	VPADDQ         Y0, Y5, Y5
+	VPAND          fourfffffffffffff<>+0(SB), Y1, Y1
+	VPSRLQ         $0x34, Y5, Y0
+	VPADDQ         Y0, Y2, Y2
+	VPAND          fourfffffffffffff<>+0(SB), Y5, Y5
+	VMOVDQU        Y4, (CX)
+	VMOVDQU        Y3, 64(CX)
+	VMOVDQU        Y1, 128(CX)
+	VMOVDQU        Y5, 192(CX)
+	VMOVDQU        Y2, 256(CX)
+	ADDQ           $0x20, DX
+	ADDQ           $0x20, BX
+	ADDQ           $0x04, SI
+	ADDQ           R9, AX
+	ADDQ           R9, CX
+	XORQ           $0x00000100, R9
+	DECQ           R8
+	JG             loop
+	VZEROUPPER
+	RET
+
+DATA four1<>+0(SB)/8, $0x0000000000000001
+DATA four1<>+8(SB)/8, $0x0000000000000001
+DATA four1<>+16(SB)/8, $0x0000000000000001
+DATA four1<>+24(SB)/8, $0x0000000000000001
+GLOBL four1<>(SB), RODATA|NOPTR, $32

@@ -5,6 +5,9 @@ package lanes
 // Available reports whether this processor and this build can run the lanes.
 var Available = false
 
+// IFMA reports whether the lanes use AVX-512 IFMA.
+var IFMA = false
+
 const unavailable = "lanes: used where it is not available"
 
 func mul(_, _, _ *vec, _ int)                                   { panic(unavailable) }

@@ -11,3 +11,19 @@ var available = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL
 //
 //go:noescape
 func sum(sums *[lanes]Hash, messages *[lanes]*byte, blocks *[lanes]uint32, most int, twice bool)
+
+// Compress is SHA-256's compression function in each lane, in constant time. It spoils the block, and needs at least AVX2.
+func Compress(state *State, block *Block) {
+	if available {
+		compressAVX512(&state[0][0], &block[0][0])
+		return
+	}
+	compressAVX2(&state[0][0], &block[0][0])
+	compressAVX2(&state[0][lanes/2], &block[0][lanes/2])
+}
+
+//go:noescape
+func compressAVX512(state, block *uint32)
+
+//go:noescape
+func compressAVX2(state, block *uint32)

@@ -1,6 +1,6 @@
 // Package shalanes computes the SHA-256 of many messages, 16 at a time where the processor has AVX-512.
 // That is known as multi-buffer hashing. Elsewhere, and where too few messages are of like length, it
-// calls crypto/sha256. The results are the same. Messages stay in its memory, so give it no secret.
+// calls crypto/sha256. The results are the same. Messages stay in its memory, so only [Compress] may be given a secret.
 //
 // journal/other-half.md has the figures.
 package shalanes
@@ -16,6 +16,15 @@ import (
 
 // Hash is a SHA-256 hash.
 type Hash = [sha256.Size]byte
+
+// Word is one word of SHA-256 in each lane.
+type Word = [lanes]uint32
+
+// State is the state of SHA-256 in each lane, and Block is a block of each lane's message.
+type (
+	State [8]Word
+	Block [16]Word
+)
 
 // Message appends message i to dst. It is called for each i in ascending order, and may read hash i,
 // which has not been written by then.

@@ -47,7 +47,7 @@ type File struct {
 	// journal/backup-never-behind.md.
 	BackupRequired *bool `toml:"backup_required,omitempty"`
 
-	// VectorSigning makes a signature cost about a sixth as much, on processors with AVX-512 IFMA. It
+	// VectorSigning makes a signature cost about a sixth as much with AVX-512 IFMA, and two fifths with AVX2. It
 	// is off by default because nobody outside the project has audited its arithmetic. Turn it on when
 	// signing limits the group, at fewer operators than can spend. See journal/vector-signing.md.
 	VectorSigning bool         `toml:"vector_signing,omitempty"`

@@ -38,7 +38,7 @@ func signingAlarm(c *config.Config, log *slog.Logger) *ecdsa.Alarm {
 		}
 	}
 	if c.VectorSigning && !lanes.Available {
-		log.Warn("vector_signing has no effect: it needs a processor with AVX-512 IFMA")
+		log.Warn("vector_signing has no effect: it needs a processor with AVX2")
 	}
 	return alarm
 }

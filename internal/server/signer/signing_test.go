@@ -18,7 +18,7 @@ func TestAMixedGroupPaysBeforeAndAfterAnAlarm(t *testing.T) {
 	g, paid := signertest.Start(t), 0
 	payMany := func() {
 		var all sync.WaitGroup
-		for range 40 {
+		for range 80 {
 			paid++
 			w := client.Withdrawal{ID: fmt.Sprint(paid), Address: apitest.Address(1), Amount: 5000}
 			all.Go(func() {

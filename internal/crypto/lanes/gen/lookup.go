@@ -6,14 +6,15 @@ import (
 	"github.com/mmcloughlin/avo/reg"
 )
 
+const (
+	width   = 7                // of a digit
+	entries = 1 << (width - 1) // of a row
+)
+
 // pickKernel handles secrets. It reads the whole row with unmasked loads, so no address depends on
 // a digit. Digits reach only masks, and the indexes of permutations between registers.
 func pickKernel() {
-	const (
-		width    = 7
-		entries  = 1 << (width - 1)
-		quarters = entries / 16 // a permutation chooses among 16 words
-	)
+	const quarters = entries / 16 // a permutation chooses among 16 words
 	k, at := begin("pick", "x", "y", "digits", "row", "prime")
 	prime, signBit, quarterBits := broadcast(at[4]), constant(entries), constant(entries-16)
 	var quarterIs [quarters]reg.VecVirtual

@@ -27,6 +27,7 @@ func main() {
 	subTwiceKernel()
 	pickKernel()
 	gatherKernel()
+	avx2Kernels()
 	asm.Generate()
 }
 
@@ -36,14 +37,20 @@ type number []reg.VecVirtual
 // kernel is a function that does the same to each of n vecs.
 type kernel struct{ low52 reg.VecVirtual }
 
-// begin declares a kernel whose arguments are the named pointers, and n. It returns where those point.
+// begin declares a kernel for AVX-512 IFMA.
 func begin(name string, pointers ...string) (kernel, []op.Mem) {
+	at := declare(name+"IFMA", pointers)
+	return kernel{constant(1<<limbBits - 1)}, at
+}
+
+// declare starts a function whose arguments are the named pointers, and n. It returns where those point.
+func declare(name string, pointers []string) []op.Mem {
 	asm.TEXT(name, attr.NOSPLIT, "func("+strings.Join(pointers, ", ")+" *byte, n int)")
 	var at []op.Mem
 	for _, p := range pointers {
 		at = append(at, op.Mem{Base: asm.Load(asm.Param(p), asm.GP64())})
 	}
-	return kernel{constant(1<<limbBits - 1)}, at
+	return at
 }
 
 // loop runs body n times, and ends the kernel. After each turn the given pointers move on by a vec.

@@ -1,5 +1,5 @@
 // Gen writes the assembly of package shalanes: SHA-256 as FIPS 180-4 gives it, with a message in each
-// of a register's 16 words. kernel_amd64.go says what the kernel computes.
+// of a register's 16 words. kernel_amd64.go says what each kernel computes.
 //
 // Operands are in Go's order, with the destination last.
 package main
@@ -26,8 +26,14 @@ type words []reg.VecVirtual
 
 func main() {
 	asm.ConstraintExpr("!purego")
-	initial, constants, swap := roots("initial", 2, 8), roots("constants", 3, 64), byteSwap()
+	initial, constants := roots("initial", 2, 8), roots("constants", 3, 64)
+	sumKernel(initial, constants, byteSwap())
+	compressAVX512(constants)
+	compressAVX2(constants)
+	asm.Generate()
+}
 
+func sumKernel(initial, constants, swap op.Mem) {
 	asm.TEXT("sum", attr.NOSPLIT, "func(sums, messages, blocks *byte, most int, twice bool)")
 	messages := op.Mem{Base: asm.Load(asm.Param("messages"), asm.GP64())}
 	blocks := op.Mem{Base: asm.Load(asm.Param("blocks"), asm.GP64())}
@@ -93,7 +99,6 @@ func main() {
 	}
 	asm.VZEROUPPER()
 	asm.RET()
-	asm.Generate()
 }
 
 // rounds runs all 64. The first 48 are a loop, so that the code is small enough to stay in the cache.
