@@ -10,6 +10,7 @@ _DEFAULT_DEPTH, _DEFAULT_MIN_FEE_RATE, _DEFAULT_MAX_FEE_RATE = 256, 1, 500
 _DEFAULT_MAX_FEE_PERCENT = 10
 _TAG_MIN_AMOUNT, _TAG_SHARE, _TAG_MAX_FEE, _TAG_ADDRESSES = 257, 258, 259, 260
 _TAG_CHILD_BUDGET, _DEFAULT_CHILD_BUDGET = 261, 10_000_000
+_TAG_CONTROLS = 262
 _NANOSECONDS = {"ns": 1, "us": 10**3, "\u00b5s": 10**3, "\u03bcs": 10**3, "ms": 10**6, "s": 10**9}
 _NANOSECONDS |= {"m": 60 * 10**9, "h": 3600 * 10**9}
 
@@ -55,15 +56,31 @@ def _policy(p: dict[str, Any]) -> bytes:
         parts += [_uvarint(_TAG_ADDRESSES), _sized(_uvarint(p["addresses"]))]
     if (budget := p.get("child_fee_budget", _DEFAULT_CHILD_BUDGET)) != _DEFAULT_CHILD_BUDGET:
         parts += [_uvarint(_TAG_CHILD_BUDGET), _sized(_uvarint(budget))]
+    requesters = tables(p.get("requester", []))
+    if any(controls := _controls(p, requesters)):
+        parts += [_uvarint(_TAG_CONTROLS), _sized(controls)]
     least = p.get("min_fee_rate") or _DEFAULT_MIN_FEE_RATE
     most = p.get("max_fee_rate") or max(_DEFAULT_MAX_FEE_RATE, least)
-    requesters = tables(p.get("requester", []))
     parts += [
         _list(_text(r["name"]) + bytes.fromhex(r["key"]) for r in requesters),
         *map(_uvarint, (p.get("max_amount", 0), p.get("volume_limit", 0), least, most)),
         _duration(p.get("volume_window", "0")),
         *(_list(map(_text, p.get(key, []))) for key in ("allow", "deny")),
     ]
+    return b"".join(parts)
+
+
+def _controls(p: dict[str, Any], requesters: list[dict[str, Any]]) -> bytes:
+    """Gives only zeros for a policy that has none."""
+    parts = [
+        *(_uvarint(p.get(key, 0)) for key in ("review_above", "approvals")),
+        *(_duration(p.get(key, "0")) for key in ("delay", "expiry")),
+        _list(_text(a["name"]) + bytes.fromhex(a["key"]) for a in tables(p.get("approver", []))),
+        _list(map(_text, p.get("exempt", []))) + bytes([p.get("if_short") == "retry"]),
+    ]
+    for r in requesters:
+        parts += [_uvarint(r.get(key, 0)) for key in ("max_amount", "volume_limit")]
+        parts += [_list(map(_text, r.get("allow", [])))]
     return b"".join(parts)
 
 

@@ -52,20 +52,21 @@ type predecessorTable struct {
 }
 
 type policyTable struct {
-	MaxAmount    int64            `toml:"max_amount" comment:"The largest withdrawal, in satoshis. 0: no limit."`
-	MinAmount    int64            `toml:"min_amount,omitempty" comment:"The smallest withdrawal, in satoshis."`
-	VolumeLimit  int64            `toml:"volume_limit" comment:"The most satoshis, fees included, that leave within any volume_window, such as '24h'. 0: no limit."`
-	VolumeWindow durationText     `toml:"volume_window"`
-	MinFeeRate   int64            `toml:"min_fee_rate" comment:"Bounds of the fee rate, in satoshis a vbyte."`
-	MaxFeeRate   int64            `toml:"max_fee_rate"`
-	MaxFee       *float64         `toml:"max_fee_percent,omitempty" comment:"The most that a request's fees may be of its amount, if that is more than a payment with four inputs costs."`
-	ChildBudget  *int64           `toml:"child_fee_budget,omitempty" comment:"On Bitcoin, the most satoshis that speeding up stuck payments may cost in any 144 blocks."`
-	ShareUpTo    int              `toml:"share_up_to,omitempty" comment:"The most requests that one transaction pays, and how long they wait for it to fill."`
-	ShareWait    *durationText    `toml:"share_wait,omitempty"`
-	Addresses    int64            `toml:"addresses,omitempty" comment:"How many deposit addresses are watched. It can only grow."`
-	Allow        []string         `toml:"allow,multiline" comment:"Unless empty, the only addresses that may be paid."`
-	Deny         []string         `toml:"deny,multiline" comment:"Addresses that are never paid."`
-	Requesters   []requesterTable `toml:"requester,omitempty"`
+	MaxAmount    int64          `toml:"max_amount" comment:"The largest withdrawal, in satoshis. 0: no limit."`
+	MinAmount    int64          `toml:"min_amount,omitempty" comment:"The smallest withdrawal, in satoshis."`
+	VolumeLimit  int64          `toml:"volume_limit" comment:"The most satoshis, fees included, that leave within any volume_window, such as '24h'. 0: no limit."`
+	VolumeWindow durationText   `toml:"volume_window"`
+	MinFeeRate   int64          `toml:"min_fee_rate" comment:"Bounds of the fee rate, in satoshis a vbyte."`
+	MaxFeeRate   int64          `toml:"max_fee_rate"`
+	MaxFee       *float64       `toml:"max_fee_percent,omitempty" comment:"The most that a request's fees may be of its amount, if that is more than a payment with four inputs costs."`
+	ChildBudget  *int64         `toml:"child_fee_budget,omitempty" comment:"On Bitcoin, the most satoshis that speeding up stuck payments may cost in any 144 blocks."`
+	ShareUpTo    int            `toml:"share_up_to,omitempty" comment:"The most requests that one transaction pays, and how long they wait for it to fill."`
+	ShareWait    *durationText  `toml:"share_wait,omitempty"`
+	Addresses    int64          `toml:"addresses,omitempty" comment:"How many deposit addresses are watched. It can only grow."`
+	Allow        []string       `toml:"allow,multiline" comment:"Unless empty, the only addresses that may be paid."`
+	Deny         []string       `toml:"deny,multiline" comment:"Addresses that are never paid."`
+	Requesters   []limitedTable `toml:"requester,omitempty"`
+	controlsTable
 }
 
 type policyFile struct {
@@ -196,14 +197,14 @@ func (t memberTable) member() Member {
 
 func (r Requester) table() requesterTable { return requesterTable{nameText{r.Name}, hex32(r.Key)} }
 
-func (t requesterTable) requester() Requester { return Requester{t.Name.string, t.Key[:]} }
+func (t requesterTable) requester() Requester { return Requester{Name: t.Name.string, Key: t.Key[:]} }
 
 func (p *Policy) table() policyTable {
 	t := policyTable{
 		MaxAmount: int64(p.MaxAmount), MinAmount: int64(p.MinAmount),
 		VolumeLimit: int64(p.VolumeLimit), VolumeWindow: durationText{p.VolumeWindow},
 		MinFeeRate: int64(p.MinFeeRate), MaxFeeRate: int64(p.MaxFeeRate), Allow: p.Allow, Deny: p.Deny,
-		ShareUpTo: p.ShareUpTo, Addresses: int64(p.Addresses), ChildBudget: p.StatedChildBudget(),
+		ShareUpTo: p.ShareUpTo, Addresses: int64(p.Addresses), controlsTable: p.Controls.table(), ChildBudget: p.StatedChildBudget(),
 	}
 	if p.FeeBound() != DefaultMaxFee {
 		t.MaxFee = new(p.MaxFee.Percent())
@@ -212,7 +213,7 @@ func (p *Policy) table() policyTable {
 		t.ShareWait = &durationText{p.ShareWait}
 	}
 	for _, r := range p.Requesters {
-		t.Requesters = append(t.Requesters, r.table())
+		t.Requesters = append(t.Requesters, r.limitedTable())
 	}
 	return t
 }
@@ -223,7 +224,7 @@ func (t policyTable) policy() Policy {
 		VolumeLimit: bitcoin.Amount(t.VolumeLimit), VolumeWindow: t.VolumeWindow.Duration,
 		MinFeeRate: bitcoin.Amount(t.MinFeeRate), MaxFeeRate: bitcoin.Amount(t.MaxFeeRate),
 		Allow: append([]string(nil), t.Allow...), Deny: append([]string(nil), t.Deny...),
-		ShareUpTo: t.ShareUpTo,
+		ShareUpTo: t.ShareUpTo, Controls: t.controls(),
 		Addresses: uint32(min(uint64(t.Addresses), MaxAddresses+1)), // what is out of range stays so, for Check
 	}
 	if t.MaxFee != nil {

@@ -1,6 +1,9 @@
 package charter
 
 import (
+	"fmt"
+	"slices"
+
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/tomlfile"
 )
@@ -26,10 +29,8 @@ func LoadPolicy(path string, network bitcoin.Network, inForce *Policy) (*Policy,
 	if err := p.CheckGrowth(inForce); err != nil {
 		return nil, locate(file, err)
 	}
-	for _, limit := range []struct {
-		key, none        string
-		mainnet, dropped bool
-	}{
+	for _, limit := range append([]limit{
+		{"review_above", "0", false, inForce.ReviewAbove > p.ReviewAbove},
 		{"max_amount", "0", true, inForce.MaxAmount > p.MaxAmount},
 		{"volume_limit", "0", true, inForce.VolumeLimit > p.VolumeLimit},
 		{"min_amount", "0", false, inForce.MinAmount > p.MinAmount},
@@ -38,7 +39,7 @@ func LoadPolicy(path string, network bitcoin.Network, inForce *Policy) (*Policy,
 		{"child_fee_budget", "2_100_000_000_000_000", false, inForce.ChildBudget() < p.ChildBudget()},
 		{"allow", "[]", false, len(inForce.Allow) > len(p.Allow)},
 		{"deny", "[]", false, len(inForce.Deny) > len(p.Deny)},
-	} {
+	}, requesterLimits(inForce, &p)...) {
 		switch {
 		case file.Has(limit.key):
 		case limit.dropped:
@@ -48,4 +49,25 @@ func LoadPolicy(path string, network bitcoin.Network, inForce *Policy) (*Policy,
 		}
 	}
 	return &p, nil
+}
+
+// A limit is a key that a policy file may have to name, and the value that says "none".
+type limit struct {
+	key, none        string
+	mainnet, dropped bool
+}
+
+func requesterLimits(inForce, next *Policy) (limits []limit) {
+	for i, r := range next.Requesters {
+		at := slices.IndexFunc(inForce.Requesters, func(old Requester) bool { return old.Name == r.Name })
+		if at < 0 {
+			continue
+		}
+		old, table := inForce.Requesters[at].Limits, fmt.Sprintf("requester[%d].", i)
+		limits = append(limits,
+			limit{table + "max_amount", "0", false, old.MaxAmount > r.Limits.MaxAmount},
+			limit{table + "volume_limit", "0", false, old.VolumeLimit > r.Limits.VolumeLimit},
+			limit{table + "allow", "[]", false, len(old.Allow) > len(r.Limits.Allow)})
+	}
+	return limits
 }

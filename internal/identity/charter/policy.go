@@ -36,8 +36,9 @@ const (
 // be replaced, or two keys can be listed under one name, without any id being paid again.
 // A key keeps its first name for ever.
 type Requester struct {
-	Name string
-	Key  ed25519.PublicKey
+	Name   string
+	Key    ed25519.PublicKey
+	Limits Limits // the same for all keys of a name
 }
 
 // Policy is the rules that every signer applies to a request.
@@ -68,6 +69,7 @@ type Policy struct {
 	ShareWait time.Duration
 	// Addresses is how many deposit addresses are watched: those with the indexes 1 to Addresses. It only grows.
 	Addresses uint32
+	Controls
 }
 
 func (p *Policy) setDefaults() {
@@ -144,7 +146,7 @@ func (p *Policy) Check(network bitcoin.Network) error {
 	case len(p.Allow)+len(p.Deny) > MaxListed:
 		return badKey("allow", "allow and deny hold at most %d addresses together", MaxListed)
 	}
-	return cmp.Or(p.checkRequesters(), checkAddresses(network, "allow", p.Allow), checkAddresses(network, "deny", p.Deny))
+	return cmp.Or(p.checkRequesters(), checkAddresses(network, "allow", p.Allow), checkAddresses(network, "deny", p.Deny), p.checkControls(network))
 }
 
 func (p *Policy) checkRequesters() error {
@@ -181,7 +183,8 @@ const (
 	tagMaxFee
 	tagAddresses
 	tagChildBudget
-	lastTag = tagChildBudget
+	tagControls
+	lastTag = tagControls
 )
 
 // Append appends the policy's binary form, which fingerprints and approvals cover.
@@ -202,6 +205,9 @@ func (p *Policy) Append(dst []byte) []byte {
 	if p.ExtraChildBudget != 0 {
 		dst = codec.AppendBytes(codec.AppendInt(dst, tagChildBudget), binary.AppendUvarint(nil, uint64(p.ChildBudget())))
 	}
+	if p.HasControls() {
+		dst = codec.AppendBytes(codec.AppendInt(dst, tagControls), p.appendControls(nil))
+	}
 	dst = codec.AppendInt(dst, len(p.Requesters))
 	for _, r := range p.Requesters {
 		dst = append(codec.AppendBytes(dst, r.Name), r.Key...)
@@ -210,20 +216,19 @@ func (p *Policy) Append(dst []byte) []byte {
 		dst = binary.AppendUvarint(dst, uint64(amount))
 	}
 	dst = binary.AppendUvarint(dst, uint64(p.VolumeWindow))
-	for _, list := range [][]string{p.Allow, p.Deny} {
-		dst = codec.AppendInt(dst, len(list))
-		for _, address := range list {
-			dst = codec.AppendBytes(dst, address)
-		}
-	}
-	return dst
+	return appendAddresses(appendAddresses(dst, p.Allow), p.Deny)
 }
 
 // ReadPolicy reads what Append wrote. It only bounds sizes: [Policy.Check] judges the content.
 func ReadPolicy(r *codec.Reader) *Policy {
 	p := new(Policy)
+	var controls []byte
 	next := r.Int(lastTag)
 	for last := MaxRequesters; next > MaxRequesters; last, next = next, r.Int(lastTag) {
+		if next == tagControls && next > last { // it has the requesters' limits, so it is read after them
+			controls = append([]byte{}, r.Bytes(MaxApprovalSize)...)
+			continue
+		}
 		value := codec.NewReader(r.Bytes(2 * binary.MaxVarintLen64))
 		set := p.readTagged(next, value)
 		if next <= last || !set || value.Close() != nil {
@@ -234,7 +239,7 @@ func ReadPolicy(r *codec.Reader) *Policy {
 		name := string(r.Bytes(MaxName))
 		key := make(ed25519.PublicKey, ed25519.PublicKeySize)
 		r.Fill(key)
-		p.Requesters = append(p.Requesters, Requester{name, key})
+		p.Requesters = append(p.Requesters, Requester{Name: name, Key: key})
 	}
 	for _, amount := range []*bitcoin.Amount{&p.MaxAmount, &p.VolumeLimit, &p.MinFeeRate, &p.MaxFeeRate} {
 		*amount = bitcoin.Amount(r.Uvarint())
@@ -242,6 +247,9 @@ func ReadPolicy(r *codec.Reader) *Policy {
 	p.VolumeWindow = time.Duration(r.Uvarint())
 	p.Allow = readAddresses(r, MaxListed)
 	p.Deny = readAddresses(r, MaxListed-len(p.Allow))
+	if controls != nil && !p.readControls(controls) {
+		r.Fail("bad field %d of a policy", tagControls)
+	}
 	return p
 }
 

@@ -1,6 +1,7 @@
 package charter
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -134,7 +135,13 @@ func (c *Charter) checkPolicy(p *Policy) error {
 	if p.Addresses > 0 && c.Size() > MaxSizeWithAddresses {
 		return badKey("addresses", "only a group of up to %d members can have deposit addresses", MaxSizeWithAddresses)
 	}
-	return p.Check(c.Network)
+	if err := cmp.Or(p.Check(c.Network), c.checkApprovals(p)); err != nil {
+		return err
+	}
+	if size, most := len(p.Append(nil)), MaxApprovalSize-256; size > most { // the rest is the change's and the signature's
+		return badKey("allow", "the policy takes %d bytes, and a vote holds %d: list fewer addresses or keys", size, most)
+	}
+	return nil
 }
 
 // checkScope says whether the change's action can apply to what it names.

@@ -38,8 +38,9 @@ func decodePolicy(network bitcoin.Network, told client.Policy) (*charter.Policy,
 		if err != nil {
 			return nil, fmt.Errorf("the signer sent a bad key for %q: %w", r.Name, err)
 		}
-		p.Requesters = append(p.Requesters, charter.Requester{Name: r.Name, Key: key})
+		p.Requesters = append(p.Requesters, charter.Requester{Name: r.Name, Key: key, Limits: decodeLimits(r)})
 	}
+	p.Controls = decodeControls(told)
 	if err := p.Check(network); err != nil {
 		return nil, fmt.Errorf("the signer sent a bad policy: %w", err)
 	}
@@ -192,7 +193,7 @@ func Describe(p *charter.Policy) []string {
 	for _, address := range p.Deny {
 		lines = append(lines, "deny "+address)
 	}
-	return lines
+	return append(lines, describeControls(p)...)
 }
 
 // Diff returns the facts that a new policy removes, marked -, and then those that it adds, marked +.

@@ -209,7 +209,7 @@ func ReadPolicy(r *codec.Reader) *charter.Policy {
 		Requesters: p.Requesters, MaxAmount: p.MaxAmount, MinAmount: p.MinAmount, VolumeLimit: p.VolumeLimit, VolumeWindow: p.VolumeWindow,
 		Allow: p.Allow, Deny: p.Deny, MinFeeRate: p.MinFeeRate, MaxFeeRate: p.MaxFeeRate, ShareUpTo: p.ShareUpTo, ShareWait: p.ShareWait,
 	}
-	if !bytes.Equal(known.Append(nil), p.Append(nil)) {
+	if p.HasControls() || !bytes.Equal(known.Append(nil), p.Append(nil)) {
 		r.Fail("the policy has a field of a later release")
 	}
 	return known

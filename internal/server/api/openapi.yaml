@@ -19,7 +19,7 @@ paths:
       - $ref: "#/components/parameters/treasury"
     post:
       operationId: submit
-      summary: Submit withdrawals
+      summary: Submit, cancel or approve withdrawals
       description: |
         Answers once a quorum has the batch on disk, with one result for each item, in order.
         A bad item gets an `error` in its result and disturbs no other. The body is at most 256 KiB.
@@ -43,7 +43,11 @@ paths:
                   type: array
                   minItems: 1
                   maxItems: 1000
-                  items: { $ref: "#/components/schemas/Withdrawal" }
+                  items:
+                    oneOf:
+                      - $ref: "#/components/schemas/Withdrawal"
+                      - $ref: "#/components/schemas/Cancel"
+                if_short: { type: string, enum: [retry], description: "A lack of funds then records nothing, and is answered with `short_of_funds`." }
       responses:
         "200": { $ref: "#/components/responses/Results" }
         default: { $ref: "#/components/responses/Failure" }
@@ -55,7 +59,7 @@ paths:
         - name: status
           in: query
           description: Only requests that have this status now.
-          schema: { type: string, enum: [received, committed, submitted, confirmed, refused] }
+          schema: { type: string, enum: [pending, received, committed, submitted, confirmed, refused] }
         - name: after
           in: query
           description: The `next` of the page before.
@@ -498,7 +502,7 @@ components:
       description: |
         Hold the answer until every live request has this status or a later one. When time is up,
         the answer is still 200, with the statuses as they are.
-      schema: { type: string, enum: [received, committed, submitted, confirmed] }
+      schema: { type: string, enum: [pending, received, committed, submitted, confirmed] }
     timeout_ms:
       name: timeout_ms
       in: query
@@ -508,7 +512,7 @@ components:
       name: receipts
       in: query
       description: |
-        Add receipts for the results that are received, confirmed or refused, at any age. An old
+        Add receipts for the results that are pending, received, confirmed or refused, at any age. An old
         one lacks its receipt while too few signers are in touch.
       schema: { type: boolean, default: false }
   responses:
@@ -589,15 +593,25 @@ components:
           maximum: 2100000000000000
           description: Digits only, and not below the address's dust limit.
         treasury: { type: integer, format: int64, minimum: 0, maximum: 4294967294, description: The treasury that pays it. The default is the path's. }
+        approve: { type: string, description: "A requester's name. The item then asks for no payment: the batch's key approves that requester's pending request, if it has this very content." }
+    Cancel:
+      type: object
+      additionalProperties: false
+      required: [id, cancel]
+      description: Its result is `refused` if the id will never be paid. With any later status than `unknown`, it otherwise has the error `too_late`.
+      properties:
+        id: { $ref: "#/components/schemas/ID" }
+        cancel: { type: boolean, enum: [true] }
+        treasury: { type: integer, format: int64, minimum: 0, maximum: 4294967294 }
     Result:
       type: object
       required: [id, status]
       description: With a `conflict` error, the other fields describe the first request under this id.
       properties:
         id: { type: string, description: Empty if the item had no valid id. }
-        status: { type: string, enum: [unknown, received, committed, submitted, confirmed, refused] }
+        status: { type: string, enum: [unknown, pending, received, committed, submitted, confirmed, refused] }
         treasury: { $ref: "#/components/schemas/Number" }
-        address: { type: string, description: In lower case if it is bech32. }
+        address: { type: string, description: "In lower case if it is bech32. An id that was cancelled before any use has no address and no amount." }
         amount: { type: integer, format: int64 }
         txid: { type: string, pattern: "^[0-9a-f]{64}$", description: From `committed` on. It never changes. }
         vout: { type: integer, minimum: 0, description: "With `txid`, which of its outputs pays the request. It never changes. Release 0.1.0 leaves it out, and it is then 0." }
@@ -636,10 +650,10 @@ components:
           type: string
           description: Later versions may add codes. Go by `final` for one that you don't know.
           enum: [
-            overloaded, no_quorum, recovering, halted, timeout, unavailable, paused, closed, undecided, fee_limit, key_not_listed, unknown_treasury, ambiguous,
+            overloaded, no_quorum, recovering, halted, timeout, unavailable, paused, closed, undecided, fee_limit, short_of_funds, key_not_listed, unknown_treasury, ambiguous,
             malformed, too_large, invalid_id, invalid_address, invalid_amount, invalid_approval,
-            bad_signature, bad_credential, unknown_requester, forbidden, not_found, cursor_expired, cursor_ahead, conflict,
-            insufficient_funds, amount_limit, amount_too_small, volume_limit, address_denied, cancelled,
+            bad_signature, bad_credential, unknown_requester, forbidden, not_found, cursor_expired, cursor_ahead, conflict, too_late,
+            insufficient_funds, amount_limit, amount_too_small, volume_limit, address_denied, cancelled, expired,
           ]
         message: { type: string, description: For people. It may change. }
         field: { type: string, description: "The field, parameter or header at fault." }
@@ -654,8 +668,10 @@ components:
         available: { type: integer, format: int64, description: In confirmed coins that no template spends. }
         pending: { type: integer, format: int64, description: In unconfirmed change that no template spends. }
         owed: { type: integer, format: int64, description: "To requests that have no template yet, and are not held." }
-        held: { type: integer, format: int64, description: To requests that are held because their key was removed. Absent if there are none. }
+        held: { type: integer, format: int64, description: To requests that are held. Absent if there are none. }
         held_requests: { type: integer, format: int64, description: How many those are. }
+        in_review: { type: integer, format: int64, description: To pending requests. Nothing is set aside for them. Absent if there are none. }
+        in_review_requests: { type: integer, format: int64, description: How many those are. }
         spendable: { type: integer, format: int64, description: "The most that the funds allow one new request, after fees." }
         admissible: { type: integer, format: int64, description: "The most that the funds and the volume limit allow one new request, after fees." }
         fee_rate: { type: integer, format: int64, description: In satoshis a vbyte. }
@@ -718,7 +734,7 @@ components:
         assigns: { type: string, format: byte, description: The whole of an assign in binary form. }
         cancels:
           type: object
-          description: "The held requests that a cancel ends: all, one requester's, or those of its ids. A requester isn't shown another's ids."
+          description: "What a cancel ends: all held requests, one requester's, or any with its ids. A requester isn't shown another's ids."
           properties:
             requester: { type: string }
             ids: { type: array, items: { type: string } }
@@ -743,6 +759,19 @@ components:
             properties:
               name: { type: string }
               key: { type: string }
+              max_amount: { type: integer, format: int64 }
+              volume_limit: { type: integer, format: int64, description: "Of the amounts admitted within the policy's window, without fees." }
+              allow: { type: array, items: { type: string } }
+        review_above: { type: integer, format: int64, description: A larger withdrawal is pending first. }
+        approvals: { type: integer, description: How many let a pending request be paid. }
+        delay_ms: { type: integer, format: int64, description: After this it is paid without them. }
+        expiry_ms: { type: integer, format: int64, default: 86400000, description: "If there is no delay, it is refused after this." }
+        approvers:
+          type: array
+          description: Absent if the operators approve.
+          items: { type: object, required: [name, key], properties: { name: { type: string }, key: { type: string } } }
+        exempt: { type: array, items: { type: string }, description: "Addresses that no largest amount, volume limit or review applies to." }
+        if_short: { type: string, enum: [retry], description: "As in a batch, for every batch." }
         max_amount: { type: integer, format: int64 }
         min_amount: { type: integer, format: int64 }
         volume_limit: { type: integer, format: int64 }

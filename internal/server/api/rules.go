@@ -97,7 +97,22 @@ func policyOf(p *charter.Policy) *wire.Policy {
 		MaxFeePercent:  p.FeeBound().Percent(), ShareUpTo: p.ShareUpTo, ShareWaitMS: p.ShareWait.Milliseconds(), Addresses: p.Addresses,
 	}
 	for _, r := range p.Requesters {
-		out.Requesters = append(out.Requesters, wire.Requester{Name: r.Name, Key: hex.EncodeToString(r.Key)})
+		out.Requesters = append(out.Requesters, wire.Requester{
+			Name: r.Name, Key: hex.EncodeToString(r.Key),
+			MaxAmount: int64(r.Limits.MaxAmount), VolumeLimit: int64(r.Limits.VolumeLimit), Allow: r.Limits.Allow,
+		})
 	}
+	addControls(out, &p.Controls)
 	return out
+}
+
+func addControls(out *wire.Policy, c *charter.Controls) {
+	out.ReviewAbove, out.Approvals, out.Exempt = int64(c.ReviewAbove), c.Approvals, c.Exempt
+	out.DelayMS, out.ExpiryMS = c.Delay.Milliseconds(), c.Expiry.Milliseconds()
+	if c.RetryIfShort {
+		out.IfShort = wire.Retry
+	}
+	for _, a := range c.Approvers {
+		out.Approvers = append(out.Approvers, wire.Requester{Name: a.Name, Key: hex.EncodeToString(a.Key)})
+	}
 }

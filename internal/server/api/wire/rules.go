@@ -57,12 +57,27 @@ type Policy struct {
 	ShareUpTo      int         `json:"share_up_to"`
 	ShareWaitMS    int64       `json:"share_wait_ms"`
 	Addresses      uint32      `json:"addresses"`
+
+	ReviewAbove int64       `json:"review_above,omitzero"`
+	Approvals   int         `json:"approvals,omitzero"`
+	DelayMS     int64       `json:"delay_ms,omitzero"`
+	ExpiryMS    int64       `json:"expiry_ms,omitzero"`
+	Approvers   []Requester `json:"approvers,omitempty"`
+	Exempt      []string    `json:"exempt,omitempty"`
+	IfShort     string      `json:"if_short,omitempty"` // [Retry], or none
 }
+
+// Retry is the value of if_short with which a lack of funds records nothing.
+const Retry = "retry"
 
 // Requester is a key, in hex, that may ask for payments under a name.
 type Requester struct {
 	Name string `json:"name"`
 	Key  string `json:"key"`
+
+	MaxAmount   int64    `json:"max_amount,omitzero"`
+	VolumeLimit int64    `json:"volume_limit,omitzero"`
+	Allow       []string `json:"allow,omitempty"`
 }
 
 // PendingChange is a change that some operators have approved.
