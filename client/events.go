@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quorate/internal/identity/charter"
+	"quorate/internal/server/api/wire"
 )
 
 const (
@@ -22,6 +23,14 @@ const (
 // Events with Cursor set say where to resume, and also come ten times a second while nothing happens.
 // Enough signers vouch for every event and every cursor to include an honest one.
 func (c *Client) Events(ctx context.Context, after uint64, f Filter, each func(Event) error) error {
+	return c.NumberedEvents(ctx, after, f, func(e NumberedEvent) error { return each(e.Event) })
+}
+
+// NumberedEvent is an [Event] with its Sequence: the cursor just after it, which no other event of the group has.
+type NumberedEvent = wire.NumberedEvent
+
+// NumberedEvents is [Client.Events] for a caller that resumes, or discards repeats, event by event.
+func (c *Client) NumberedEvents(ctx context.Context, after uint64, f Filter, each func(NumberedEvent) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	m := &matcher{
@@ -54,7 +63,7 @@ type matcher struct {
 	c          *Client
 	ctx        context.Context
 	filter     Filter
-	each       func(Event) error
+	each       func(NumberedEvent) error
 	weakQuorum int
 
 	cursor uint64 // every event up to here has been passed on
@@ -180,7 +189,7 @@ func (m *matcher) pass(next item) error {
 	}
 	m.cursor = next.at
 	m.run++
-	err := m.each(next.what.event())
+	err := m.each(NumberedEvent{Event: next.what.event(), Sequence: next.at})
 	if err == nil && m.run == maxRun {
 		err = m.tell()
 	}
@@ -192,7 +201,7 @@ func (m *matcher) tell() error {
 	for _, s := range m.sources {
 		s.spoke = false
 	}
-	return m.each(Event{Cursor: new(m.cursor)})
+	return m.each(NumberedEvent{Event: Event{Cursor: new(m.cursor)}})
 }
 
 // tend opens one more stream if a source has long said more than the others bear out. It can't know

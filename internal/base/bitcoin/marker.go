@@ -5,9 +5,9 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/btcsuite/btcd/btcec/v2"
 	curve "github.com/consensys/gnark-crypto/ecc/secp256k1"
 	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
-	"github.com/ethereum/go-ethereum/crypto/secp256k1"
 
 	"quorate/internal/crypto/lanes"
 )
@@ -17,9 +17,12 @@ var markerRoot = PublicKey([]byte("\x02\x50\x92\x9b\x74\xc1\xa0\x49\x54\xb7\x8b\
 	"\x07\x8a\x5a\x0f\x28\xec\x96\xd5\x47\xbf\xee\x9a\xce\x80\x3a\xc0"))
 
 var rootPoint = sync.OnceValue(func() (p curve.G1Affine) {
-	x, y := secp256k1.DecompressPubkey(markerRoot[:])
-	p.X.SetBigInt(x)
-	p.Y.SetBigInt(y)
+	root, err := btcec.ParsePubKey(markerRoot[:])
+	if err != nil {
+		panic("bitcoin: the markers' root is not on the curve: " + err.Error())
+	}
+	p.X.SetBigInt(root.X())
+	p.Y.SetBigInt(root.Y())
 	return p
 })
 
