@@ -63,6 +63,7 @@ func (t *Treasury) wakeFrom(list workList, most uint64) {
 func (t *Treasury) prepare(a *account, coinsChanged bool) *account {
 	if !a.ready {
 		a.ready = true
+		a.pool.Stow()
 		a.advanceRules()
 		a.setRate()
 		a.checkOutlimited()

@@ -17,9 +17,6 @@ import (
 // maxInline is the largest end that [Queue.Save] puts in the owner's page, in bytes.
 const maxInline = 256
 
-// MaxQueues bounds the numbers of the inline queues in one part.
-const MaxQueues = 1 << (regionBits - 32)
-
 // The regions of a part's page numbers. The first has queue 0's full pages, where an ordinary queue has them.
 const (
 	regionBits = 61
@@ -30,7 +27,7 @@ const (
 	regionLong
 )
 
-// NewInlineQueue returns an empty inline queue. The key's Page is its number.
+// NewInlineQueue returns an empty inline queue. The key's Page is its number, below 2^29.
 func NewInlineQueue[T any](s *Store, key Key, f *Format[T]) Queue[T] {
 	return Queue[T]{store: s, format: f, key: key, inline: true}
 }
@@ -65,14 +62,12 @@ func (q *Queue[T]) renumber() {
 	}
 }
 
-// SaveWith is [Queue.Save] for an inline queue whose owner decides whether the end goes in dst.
-func (q *Queue[T]) SaveWith(dst []byte, end bool) []byte {
+func (q *Queue[T]) saveInline(dst []byte) []byte {
 	dst = codec.AppendUvarint(codec.AppendUvarint(dst, q.head), q.Len())
 	was := q.apart
 	switch q.apart = false; {
 	case q.tail%PageItems == 0:
-	case end:
-		q.loadBack()
+	case len(q.back) > 0 && len(q.back) <= maxInline: // an end that isn't loaded was too large
 		dst = codec.AppendBytes(dst, q.back[1:])
 	default:
 		if dst, q.apart = append(dst, 0), true; q.dirty || !was {
@@ -93,16 +88,6 @@ func (q *Queue[T]) loadEnd(r *codec.Reader) {
 	if q.apart = len(items) == 0; !q.apart {
 		q.setBack(slices.Concat([]byte{byte(q.tail % PageItems)}, items))
 	}
-}
-
-// SkipInline reads past what an inline queue saved, and returns that and the queue's length.
-func SkipInline(r *codec.Reader) (saved []byte, items uint64) {
-	saved = r.Peek()
-	head, items := r.Uvarint(), r.Uvarint()
-	if (head+items)%PageItems != 0 {
-		r.Bytes(r.Len())
-	}
-	return saved[:len(saved)-r.Len()], items
 }
 
 // Inline reads what an ordinary queue at page 0 saved, and returns what an inline one would have. It moves the end.

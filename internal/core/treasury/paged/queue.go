@@ -163,7 +163,7 @@ func (q *Queue[T]) without(skip uint64) Queue[T] {
 // Save writes the last page if it has changed, and appends what [Queue.Load] needs to dst.
 func (q *Queue[T]) Save(dst []byte) []byte {
 	if q.inline {
-		return q.SaveWith(dst, len(q.back) > 0 && len(q.back) <= maxInline) // an end that isn't loaded was too large
+		return q.saveInline(dst)
 	}
 	if q.dirty {
 		q.writeEnd()

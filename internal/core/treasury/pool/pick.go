@@ -34,7 +34,7 @@ func (p *Pool) InputsAt(need bitcoin.Amount, price Price) (inputs int, least bit
 func (p *Pool) WorthOfLargest(n int, price Price) (worth bitcoin.Amount) {
 	set, lowest := &p.stocked[Planned], price.lowestShelf()
 	for i := set.below(shelves); i >= lowest && n > 0; i = set.below(i) {
-		s := p.shelves[i].Peek().stock[Planned]
+		s := p.stock(i, Planned)
 		if s.count > uint64(n) {
 			return worth + bitcoin.Amount(n)*(floor(i)-price.Cost)
 		}
@@ -62,7 +62,7 @@ func (p *Pool) CoinsWorth(worth bitcoin.Amount, price Price) int {
 func (p *Pool) reach(need bitcoin.Amount, upTo Stage, cost bitcoin.Amount, lowest, end int) (inputs, last int) {
 	set := &p.stocked[upTo]
 	for i := set.below(end); i >= lowest; i = set.below(i) {
-		s := p.shelves[i].Peek().stock[upTo]
+		s := p.stock(i, upTo)
 		if net := s.net(cost); net < need {
 			need, inputs = need-net, inputs+int(s.count)
 			continue
@@ -87,30 +87,58 @@ func (p *Pool) Take(dst []bitcoin.Coin, need bitcoin.Amount, upTo Stage, ceiling
 }
 
 // closest returns, of the shelves before end, the lowest whose next coin has this value, or else
-// the highest.
+// the highest. It settles for one that is near, if that saves reading a tray.
 func (p *Pool) closest(value bitcoin.Amount, upTo Stage, end int) int {
-	if i := shelfOf(value); i >= p.lowest && i < end && p.stocked[Confirmed].has(i) && p.confirmed(i).Peek().Amount >= value {
-		return i
-	}
-	if i := p.stocked[upTo].from(max(shelfFor(value), p.lowest)); i >= 0 && i < end {
-		return i
+	own, first := shelfOf(value), max(shelfFor(value), p.lowest)
+	near := func(i int) bool { return !p.queued() && i >= 0 && i < min(end, first+nearShelves) }
+	above := p.stocked[upTo].from(first)
+	mayFit := own >= p.lowest && own < end && p.stocked[Confirmed].has(own)
+	switch handy := p.inTill.from(first); {
+	case mayFit && (p.inTill.has(own) || !near(above)) && p.next(own).Amount >= value:
+		return own
+	case near(handy):
+		return handy
+	case above >= 0 && above < end:
+		return above
 	}
 	return p.stocked[upTo].below(end)
 }
 
-// pop removes a shelf's oldest confirmed coin, or else its oldest submitted one.
-func (p *Pool) pop(i int) bitcoin.Coin {
-	s := p.shelf(i)
-	if s.stock[Confirmed].count > 0 {
-		c := p.confirmed(i).Pop()
-		p.count(c.Amount, Confirmed, stages, -1)
-		return c
+// next returns the confirmed coin that [Pool.pop] would take from a shelf.
+func (p *Pool) next(i int) bitcoin.Coin {
+	switch {
+	case p.queued():
+		return p.queue(i).Peek()
+	case p.inTill.has(i):
+		return p.till.Peek()[p.findInTill(i, 0)]
 	}
-	for !p.outputs.Unspent(s.submitted[0]) {
-		s.submitted = s.submitted[1:]
+	tray, place := p.readTray(make([]stowed, 0, trayCoins), i)
+	return tray[place].Coin
+}
+
+// pop removes a shelf's next confirmed coin, or else its oldest submitted one.
+func (p *Pool) pop(i int) (c bitcoin.Coin) {
+	switch {
+	case !p.stocked[Confirmed].has(i):
+		return p.popSubmitted(i)
+	case p.queued():
+		c = p.queue(i).Pop()
+	case p.inTill.has(i):
+		c = p.takeFromTill(i)
+	default:
+		c = p.takeFromTray(i)
 	}
-	c := p.outputs.Spend(s.submitted[0])
-	s.submitted = s.submitted[1:]
+	p.count(c.Amount, Confirmed, stages, -1)
+	return c
+}
+
+func (p *Pool) popSubmitted(i int) bitcoin.Coin {
+	u := p.unconfirmed.get(i)
+	for !p.outputs.Unspent(u.submitted[0]) {
+		u.submitted = u.submitted[1:]
+	}
+	c := p.outputs.Spend(u.submitted[0])
+	u.submitted = u.submitted[1:]
 	p.count(c.Amount, Submitted, stages, -1)
 	return c
 }
@@ -140,7 +168,7 @@ func (p *Pool) TakeToMerge(need bitcoin.Amount, n, least int, upTo Stage) []bitc
 func (p *Pool) Count(value bitcoin.Amount, upTo Stage, limit uint64) (n uint64) {
 	set := &p.stocked[upTo]
 	for i := set.from(shelfFor(value)); i >= 0 && n < limit; i = set.from(i + 1) {
-		n += p.shelves[i].Peek().stock[upTo].count
+		n += p.stock(i, upTo).count
 	}
 	return min(n, limit)
 }

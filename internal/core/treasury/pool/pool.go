@@ -1,7 +1,7 @@
 // Package pool holds a treasury's coins and picks those that pay for a transaction.
 //
-// Coins lie on shelves by value, eight for each doubling. A shelf is a queue on disk, and only its
-// count, its sum and its two ends are in memory. Choices are made from the counts and sums, so a
+// Coins lie on shelves by value, eight for each doubling. The coins are on disk (pages.go, trays.go),
+// and each shelf's count and sum are in memory. Choices are made from the counts and sums, so a
 // pick costs the same however many coins there are.
 //
 // The pool also counts the treasury's own unconfirmed outputs, which stay with their templates
@@ -55,31 +55,34 @@ func (p Price) MinCoin() bitcoin.Amount { return floor(p.lowestShelf()) }
 
 // Pool is a treasury's coins.
 type Pool struct {
-	store   *paged.Store
-	space   byte
-	number  uint32
-	small   bool                // when it was last saved
-	outputs Outputs             `state:"shared"`
-	shelves []*paged.Box[shelf] `state:"shared"` // nil if never used
-	stocked [stages]shelfSet
-	total   [stages]stock
-	price   Price
-	lowest  int            // price.lowestShelf()
-	worth   bitcoin.Amount // WorthAt(price)
-}
+	store       *paged.Store
+	space       byte
+	number      uint32
+	outputs     Outputs `state:"shared"`
+	shelves     byShelf[shelf]
+	unconfirmed byShelf[unconfirmed]
+	stocked     [stages]shelfSet
+	total       [stages]stock
+	price       Price
+	lowest      int            // price.lowestShelf()
+	worth       bitcoin.Amount // WorthAt(price)
 
-var coinFormat = paged.Format[bitcoin.Coin]{
-	Append: func(dst []byte, c bitcoin.Coin, previous *bitcoin.Coin) []byte { return c.AppendAfter(dst, previous) },
-	Read: func(data []byte, c *bitcoin.Coin, first bool) int {
-		size, _ := c.ReadNext(data, first)
-		return size
-	},
+	queues []*paged.Box[coinQueue] `state:"shared"` // of pool 0, by shelf; nil if never used
+
+	till   *paged.List[bitcoin.Coin] // of the others, oldest first
+	inTill shelfSet
+	trays  uint64 // the number of the newest
 }
 
 // New returns an empty pool whose pages are in the given key space, under its number. Call [Pool.SetPrice] before
 // the first pick.
 func New(s *paged.Store, space byte, number uint32, outputs Outputs) *Pool {
-	return &Pool{store: s, space: space, number: number, outputs: outputs, shelves: make([]*paged.Box[shelf], shelves)}
+	p := &Pool{store: s, space: space, number: number, outputs: outputs, till: paged.NewList[bitcoin.Coin](s)}
+	p.shelves.items, p.unconfirmed.items = paged.NewList[shelf](s), paged.NewList[unconfirmed](s)
+	if p.queued() {
+		p.queues = make([]*paged.Box[coinQueue], shelves)
+	}
+	return p
 }
 
 // SetPrice sets the price for picks and for [Pool.Worth].
@@ -95,7 +98,7 @@ func (p *Pool) Worth() bitcoin.Amount { return p.worth }
 func (p *Pool) WorthAt(price Price) (worth bitcoin.Amount) {
 	set := &p.stocked[Planned]
 	for i := set.from(price.lowestShelf()); i >= 0; i = set.from(i + 1) {
-		worth += p.shelves[i].Peek().stock[Planned].net(price.Cost)
+		worth += p.stock(i, Planned).net(price.Cost)
 	}
 	return worth
 }
@@ -109,7 +112,7 @@ func (p *Pool) Total(upTo Stage) (uint64, bitcoin.Amount) {
 func (p *Pool) Uneconomic() (value bitcoin.Amount) {
 	set := &p.stocked[Planned]
 	for i := set.below(p.lowest); i >= 0; i = set.below(i) {
-		value += p.shelves[i].Peek().stock[Planned].value
+		value += p.stock(i, Planned).value
 	}
 	return value
 }
@@ -117,7 +120,16 @@ func (p *Pool) Uneconomic() (value bitcoin.Amount) {
 // Deposit adds a confirmed coin.
 func (p *Pool) Deposit(c bitcoin.Coin) {
 	p.count(c.Amount, Confirmed, stages, +1)
-	p.confirmed(shelfOf(c.Amount)).Push(c)
+	p.shelve(c)
+}
+
+func (p *Pool) shelve(c bitcoin.Coin) {
+	if p.queued() {
+		p.queue(shelfOf(c.Amount)).Push(c)
+		return
+	}
+	p.till.Insert(len(p.till.Peek()), c)
+	p.inTill.put(shelfOf(c.Amount), true)
 }
 
 // Plan counts a new output of a template.
@@ -137,10 +149,12 @@ func (p *Pool) Submit(ref Ref, value bitcoin.Amount) {
 // Confirm shelves an output that has been at an earlier stage, once [Outputs.Unspent] denies it.
 func (p *Pool) Confirm(c bitcoin.Coin, was Stage) {
 	s := p.count(c.Amount, Confirmed, was, +1)
-	p.confirmed(shelfOf(c.Amount)).Push(c)
+	if p.shelve(c); s == nil {
+		return
+	}
 	// Sweeping only when half are stale keeps the cost for each output constant. Outputs mostly confirm in
 	// order, so it is seldom necessary to ask about each.
-	live := s.stock[Submitted].count - s.stock[Confirmed].count
+	live := s.stock[Submitted].count
 	if uint64(len(s.submitted)) <= 2*live {
 		return
 	}
@@ -150,25 +164,51 @@ func (p *Pool) Confirm(c bitcoin.Coin, was Stage) {
 	}
 }
 
-// count adds a coin to the stock of the stages in [from, to), or removes it, and returns its shelf.
-func (p *Pool) count(value bitcoin.Amount, from, to Stage, sign int) *shelf {
+// count adds a coin to the stock of the stages in [from, to), or removes it. It returns the unconfirmed outputs
+// of the coin's shelf, if it has changed those and some are left.
+func (p *Pool) count(value bitcoin.Amount, from, to Stage, sign int) (u *unconfirmed) {
 	i := shelfOf(value)
-	s := p.shelf(i)
+	if from == Confirmed {
+		s := p.shelves.get(i)
+		s.add(value, sign)
+		p.stocked[Confirmed].put(i, s.count > 0)
+	}
+	switch {
+	case from > Confirmed:
+		u = p.countUnconfirmed(i, value, from, to, sign)
+	case to < stages: // it was unconfirmed until now
+		u = p.countUnconfirmed(i, value, to, stages, -sign)
+	}
 	for stage := from; stage < to; stage++ {
-		s.stock[stage].add(value, sign)
 		p.total[stage].add(value, sign)
-		p.stocked[stage].put(i, s.stock[stage].count > 0)
+		p.stocked[stage].put(i, p.stocked[Confirmed].has(i) || p.stock(i, stage).count > 0)
 	}
 	if to == stages && i >= p.lowest {
 		p.worth += bitcoin.Amount(sign) * (value - p.price.Cost)
 	}
-	return s
+	return u
 }
 
-func (p *Pool) shelf(i int) *shelf {
-	if p.shelves[i] == nil {
-		p.shelves = paged.Writable(p.store, p.shelves)
-		p.shelves[i] = paged.NewBox[shelf](p.store)
+func (p *Pool) countUnconfirmed(i int, value bitcoin.Amount, from, to Stage, sign int) *unconfirmed {
+	u := p.unconfirmed.get(i)
+	for stage := from; stage < to; stage++ {
+		u.stock[stage].add(value, sign)
 	}
-	return p.shelves[i].Get()
+	if u.stock[Planned].count > 0 {
+		return u
+	}
+	p.unconfirmed.remove(i)
+	return nil
+}
+
+// stock counts a shelf's coins up to a stage.
+func (p *Pool) stock(i int, upTo Stage) (s stock) {
+	if p.shelves.set.has(i) {
+		s = p.shelves.peek(i).stock
+	}
+	if upTo > Confirmed && p.unconfirmed.set.has(i) {
+		more := p.unconfirmed.peek(i).stock[upTo]
+		s.count, s.value = s.count+more.count, s.value+more.value
+	}
+	return s
 }

@@ -45,14 +45,53 @@ func (s stock) net(cost bitcoin.Amount) bitcoin.Amount {
 	return s.value - bitcoin.Amount(s.count)*cost
 }
 
-// A shelf holds the coins of nearly equal value.
+// A shelf holds the confirmed coins of nearly equal value.
 type shelf struct {
-	stock     [stages]stock // the coins at each stage or an earlier one in the list of stages
-	submitted []Ref         `state:"shared"` // ascending, so that a restart picks the same coins; may hold confirmed ones
+	stock
+	tray uint64 // see trays.go
+}
 
-	queue  *paged.Box[coinQueue] // see [Pool.confirmed]
-	saved  []byte                `state:"shared"` // the queue, while that is nil
-	unused uint8                 // how often the queue was saved since its last use
+// unconfirmed is a shelf's outputs that are still with their templates.
+type unconfirmed struct {
+	stock     [stages]stock // those at each stage or an earlier one in the list of stages
+	submitted []Ref         // ascending, so that a restart picks the same coins; may hold confirmed ones
+}
+
+// byShelf has an item for some shelves. They lie side by side, so a pool takes little memory and is read in one sweep.
+type byShelf[T any] struct {
+	set    shelfSet
+	before [len(shelfSet{})]uint16 // how many members the earlier words have
+	items  *paged.List[T]
+}
+
+func (b *byShelf[T]) place(shelf int) int {
+	word := uint(shelf) / 64
+	return int(b.before[word]) + bits.OnesCount64(b.set[word]&(1<<(uint(shelf)%64)-1))
+}
+
+// peek returns an item that exists, for reading.
+func (b *byShelf[T]) peek(shelf int) *T { return &b.items.Peek()[b.place(shelf)] }
+
+// get returns an item to change, which it adds if there is none.
+func (b *byShelf[T]) get(shelf int) *T {
+	place := b.place(shelf)
+	if !b.set.has(shelf) {
+		b.items.Insert(place, *new(T))
+		b.mark(shelf, true)
+	}
+	return b.items.Get(place)
+}
+
+func (b *byShelf[T]) remove(shelf int) {
+	b.items.Delete(b.place(shelf))
+	b.mark(shelf, false)
+}
+
+func (b *byShelf[T]) mark(shelf int, in bool) {
+	b.set.put(shelf, in)
+	for word := shelf/64 + 1; word < len(b.set); word++ {
+		b.before[word] = b.before[word-1] + uint16(bits.OnesCount64(b.set[word-1]))
+	}
 }
 
 // shelfSet is a set of shelves.
