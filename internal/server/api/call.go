@@ -5,8 +5,6 @@ import (
 	"errors"
 	"io"
 	"net/http"
-	"net/url"
-	"slices"
 	"strconv"
 	"time"
 
@@ -25,7 +23,7 @@ type call struct {
 	w       http.ResponseWriter
 	r       *http.Request
 	control *http.ResponseController
-	query   url.Values
+	query   wire.Params
 
 	group    Group
 	treasury uint32 // the path's, or [request.All]
@@ -59,46 +57,18 @@ func newCall(w http.ResponseWriter, r *http.Request) *call {
 }
 
 func (c *call) parseQuery(known []string) (err error) {
-	if c.r.URL.RawQuery == "" {
-		return nil
-	}
-	if c.query, err = url.ParseQuery(c.r.URL.RawQuery); err != nil {
-		return request.Errorf(request.CodeMalformed, "query", "%.200v", err)
-	}
-	for name, values := range c.query {
-		if !slices.Contains(known, name) {
-			return request.Errorf(request.CodeMalformed, "query", "this call has no parameter %.32q", name)
-		}
-		if len(values) > 1 && name != "id" {
-			return request.Errorf(request.CodeMalformed, name, "the parameter is given twice")
-		}
-	}
-	return nil
+	c.query, err = wire.ParseParams(c.r.URL.RawQuery, known)
+	return err
 }
 
 // number reads a query parameter between low and high.
 func (c *call) number(name string, absent, low, high uint64) (uint64, error) {
-	if !c.query.Has(name) {
-		return absent, nil
-	}
-	n, err := strconv.ParseUint(c.query.Get(name), 10, 64)
-	if err != nil || n < low || n > high {
-		return 0, request.Errorf(request.CodeMalformed, name, "it must be a whole number from %d to %d", low, high)
-	}
-	return n, nil
+	return c.query.Number(name, absent, low, high)
 }
 
 // flag reads a query parameter that is true or false.
 func (c *call) flag(name string, absent bool) (bool, error) {
-	switch c.query.Get(name) {
-	case "":
-		return absent, nil
-	case "true":
-		return true, nil
-	case "false":
-		return false, nil
-	}
-	return false, request.Errorf(request.CodeMalformed, name, "it must be true or false")
+	return c.query.Flag(name, absent)
 }
 
 // status reads a query parameter that names a status. It is Unknown if absent.
@@ -228,15 +198,7 @@ func (c *call) sendNow(p []byte) error {
 
 func (c *call) fail(err error) {
 	e := c.discreetError(explain(err))
-	status := httpStatus(e)
-	if !e.Final() {
-		// The header counts whole seconds. The body has the finer figure.
-		seconds := max(1, (e.RetryAfter+time.Second-1)/time.Second)
-		c.w.Header().Set("Retry-After", strconv.Itoa(int(seconds)))
-	}
-	if status == http.StatusUnauthorized {
-		c.w.Header().Set("WWW-Authenticate", "Bearer")
-	}
+	status := wire.FailureHead(c.w.Header(), e)
 	told := wire.NewError(e)
 	told.Final = told.Final && !c.mayYetBePaid(e)
 	c.write(status, contentJSON, appendLine(nil, wire.Failure{Error: told}))
@@ -258,25 +220,4 @@ func explain(err error) *request.Error {
 		return request.Errorf(request.CodeTimeout, "", "the group didn't answer within %v; retry the same id", orderTimeout)
 	}
 	return request.Errorf(request.CodeUnavailable, "", "this signer can't answer now; retry the same id at another")
-}
-
-func httpStatus(e *request.Error) int {
-	switch e.Code {
-	case request.CodeBadSignature, request.CodeBadCredential:
-		return http.StatusUnauthorized
-	case request.CodeUnknownRequester, request.CodeKeyNotListed, request.CodeForbidden:
-		return http.StatusForbidden
-	case request.CodeNotFound:
-		return http.StatusNotFound
-	case request.CodeCursorExpired:
-		return http.StatusGone
-	case request.CodeTooLarge:
-		return http.StatusRequestEntityTooLarge
-	case request.CodeOverloaded:
-		return http.StatusTooManyRequests
-	}
-	if e.Final() {
-		return http.StatusBadRequest
-	}
-	return http.StatusServiceUnavailable
 }

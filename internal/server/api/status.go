@@ -12,7 +12,7 @@ import (
 )
 
 func statusOfQuery(c *call, who reader) error {
-	return c.lookup(who, "id", wire.Lookup{IDs: c.query["id"]})
+	return c.lookup(who, "id", wire.Lookup{IDs: c.query.Values["id"]})
 }
 
 func statusOfBody(c *call, who reader) error {
