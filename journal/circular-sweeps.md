@@ -13,7 +13,17 @@ None of these was built.
 
 **Chosen.** The plan remembers each confirmed sweep's txid. When one arrives at a retired treasury, it knows where the sender's address leads. A treasury whose leads come back to it plans no sweep. A new address for any treasury on the circle frees them all. The same case now makes 4 sweeps, for 2,454 satoshis.
 
-A circle through two groups is not seen, since neither knows the other's sweeps.
+**Replaced.** That missed a circle through two groups, since neither knows the other's sweeps, and it kept every sweep's txid for ever. It was the mechanism's second bug.
+
+| option | verdict |
+|---|---|
+| Sweep once for each vote | Late deposits would pile up unseen. |
+| Sweep only sums of 1,000 times the fees so far | It needs nothing from the ledger, but burns a thousandth of any sum, and strands small deposits. |
+| Wait twice as long before each sweep | An idle group has no time. With a cap, the burning never ends. |
+| Recognise a returning amount | A guess: small deposits would be called a circle. |
+| **Count hops, as IP does** | Built. A sweep has the count in sequence bits that BIP 68 ignores, both back ends report it with the deposit, and money stops after eight. |
+
+A circle inside one group now costs 8 sweeps in place of 2 to 6, and the vote that frees the money must be at the treasury where it stopped. In return the state is one small page. A forwarder that isn't Quorate, or is release 0.4.0, drops the count, so a circle through it still isn't seen.
 
 **Found beside it.**
 

@@ -105,7 +105,7 @@ func (m *maker) make(a *account, now, horizon time.Time) *block {
 }
 
 func (m *maker) addSpend(b *block, sp *spend) {
-	coins, payer := &m.account.coins, protocol.Payer{Group: m.account.name, Treasury: sp.inputs[0].at.Treasury}
+	coins, payer := &m.account.coins, protocol.Payer{Group: m.account.name, Treasury: sp.inputs[0].at.Treasury, Hops: sp.hops}
 	mixed, totals := false, ledger.Totals{Spends: 1, Fees: sp.fee, Paid: -sp.fee}
 	for _, in := range sp.inputs {
 		at, _ := in.place() // its parent came first

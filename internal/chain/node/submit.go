@@ -20,6 +20,7 @@ type spend struct {
 	change    []output // and deposits to the group's own addresses
 	raw       []byte   // as it will be stored
 	fee       bitcoin.Amount
+	hops      ledger.Hops
 	transfers []transfer
 	due       time.Time
 }
@@ -106,7 +107,7 @@ func (n *Node) inspect(a *account, c *candidate, raw []byte) {
 			return
 		}
 	}
-	c.tx, c.id, c.fee = tx, tx.TxID, -total
+	c.tx, c.id, c.fee, c.hops = tx, tx.TxID, -total, ledger.HopsOf(tx.Sequence(0))
 	c.inputs, c.change = make([]input, len(tx.Inputs)), n.keptOutputs(a, tx)
 	c.transfers = transfersOf(tx, func(i int) bool { _, kept := c.kept(uint32(i)); return kept })
 	if n.KeepWitnesses {

@@ -52,7 +52,7 @@ func (e *Entry) Of(scripts ...[]byte) ledger.Entry {
 	}
 	for start, end := range e.Labels.runs {
 		at, payer := e.Labels[start].Place, e.Labels[start].Payer
-		d := ledger.Deposit{Treasury: at.Treasury, Index: at.Index, Coins: e.Deposits[start:end:end]}
+		d := ledger.Deposit{Treasury: at.Treasury, Index: at.Index, Hops: payer.Hops, Coins: e.Deposits[start:end:end]}
 		if payer.Group == string(scripts[0]) && payer.Treasury == at.Treasury {
 			d.From = ledger.Itself
 		} else if len(scripts) > 1 && payer.Group == string(scripts[1]) {

@@ -6,6 +6,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
+	"quorate/internal/core/ledger"
 )
 
 // Place is one of a group's addresses.
@@ -15,6 +16,7 @@ type Place = bitcoin.Place
 type Payer struct {
 	Group    string // the script of its charter's address
 	Treasury uint32
+	Hops     ledger.Hops // of that transaction
 }
 
 // Label says where a deposited coin lies, and where it came from.
@@ -97,10 +99,12 @@ func ReadPlace(r *codec.Reader) Place { return Place{Treasury: readUint32(r), In
 
 // AppendPayer appends a payer.
 func AppendPayer(dst []byte, p Payer) []byte {
-	return codec.AppendUvarint(codec.AppendBytes(dst, p.Group), uint64(p.Treasury))
+	return append(codec.AppendUvarint(codec.AppendBytes(dst, p.Group), uint64(p.Treasury)), byte(p.Hops))
 }
 
 // ReadPayer reads what AppendPayer wrote.
-func ReadPayer(r *codec.Reader) Payer { return Payer{string(r.Bytes(ScriptSize)), readUint32(r)} }
+func ReadPayer(r *codec.Reader) Payer {
+	return Payer{string(r.Bytes(ScriptSize)), readUint32(r), ledger.Hops(r.Int(int(ledger.MaxHops)))}
+}
 
 func readUint32(r *codec.Reader) uint32 { return uint32(r.Int(math.MaxUint32)) }

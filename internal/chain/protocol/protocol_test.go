@@ -16,7 +16,7 @@ var sample = Update{
 	Current: true, Room: room.Full, FeeRate: 2, Mempool: []bitcoin.TxID{{1}, {2}},
 	Entries: []Entry{{Position: 7, Spends: []bitcoin.TxID{{3}}}, {Position: 8, Deposits: ledger.Minted(nil, "k", []bitcoin.Amount{5, 6})}, {
 		Position: 9, Deposits: ledger.Minted(nil, "k", []bitcoin.Amount{5, 6, 7, 8}),
-		Labels: Labels{{}, {Place{Treasury: 1, Index: 2}, Payer{"group", 3}}, {Place{Treasury: 1, Index: 2}, Payer{"group", 3}}, {Place: Place{Treasury: 4}}},
+		Labels: Labels{{}, {Place{Treasury: 1, Index: 2}, Payer{"group", 3, 3}}, {Place{Treasury: 1, Index: 2}, Payer{"group", 3, 3}}, {Place: Place{Treasury: 4}}},
 	}},
 }
 

@@ -93,6 +93,7 @@ type Entry struct {
 type Deposit struct {
 	Treasury, Index uint32
 	From            Origin
+	Hops            Hops
 	Coins           []bitcoin.Coin
 }
 

@@ -115,9 +115,6 @@ func (a *account) confirm(n uint64, f *flight) {
 		a.noteInLedger(f)
 	}
 	a.advance(f, request.Submitted, request.Confirmed)
-	if f.kind == kindSweep {
-		a.noteSweep(f)
-	}
 	spent := a.flights.spent(n)
 	a.flights.remove(n)
 	a.flying.add(f, -1)

@@ -128,8 +128,8 @@ func (a *account) enact(change charter.Change) {
 		a.wallet = walletOf(a.charter, a.number, a.rules.Policy())
 		a.useRate(a.rate)
 	})
-	if action == charter.Retire {
-		a.flights.store.Delete(leadKey(a.number))
+	if change.Successor != "" {
+		a.forgetArrival()
 	}
 	if action == charter.Cancel {
 		a.sift(held[:], cancelled, a.touchedBy(change))

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/ledger"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
 )
@@ -23,9 +24,14 @@ func newSweeper(treasuries int) *sweeper {
 		txid, _ := s.TemplateID(n)
 		to, amount := s.places[string(t.Outputs[0].Script)], t.Outputs[0].Amount
 		s.sweeps++
-		s.planned[n] = func() {
-			s.Deliver(to.Treasury, bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: txid}, Amount: amount, Address: to.Index})
+		d := ledger.Deposit{Treasury: to.Treasury, Index: to.Index, Hops: ledger.HopsOf(t.Sequence)}
+		if to.Treasury == t.Treasury {
+			d.From = ledger.Itself
+		} else {
+			txid[0]++ // as unknown to the receiver as another group's
 		}
+		d.Coins = []bitcoin.Coin{{Outpoint: bitcoin.Outpoint{TxID: txid}, Amount: amount}}
+		s.planned[n] = func() { s.Deliver(d) }
 	}
 	return s
 }
@@ -48,27 +54,58 @@ func (s *sweeper) retire(n, to uint32) (address string) {
 	return address
 }
 
+func (s *sweeper) circular(n uint32) bool { return must(must(s.Account(n)).Circular()) }
+
+func (s *sweeper) balance(n uint32) bitcoin.Amount { return must(s.Account(n)).Summary().Balance }
+
 func TestSweepsDontGoRoundACircle(t *testing.T) {
 	for length := uint32(1); length <= 3; length++ {
 		open, feeder := length+1, length+2
 		s := newSweeper(int(feeder) + 1)
-		var last string
+		first := map[uint32]string{}
 		for n := uint32(1); n <= length; n++ {
-			last = s.retire(n, n%length+1)
+			first[n] = s.retire(n, n%length+1)
 		}
 		s.retire(feeder, 1)
-		if most := 2 * int(length); s.sweeps > most || !must(must(s.Account(1)).Circular()) || must(must(s.Account(feeder)).Circular()) {
-			t.Fatalf("a circle of %d made %d sweeps, want at most %d, or is not known as one", length, s.sweeps, most)
+		most := 2*int(ledger.MaxHops) + int(length) - 1 // the circle's money and the feeder's, and what closed the circle
+		if length == 1 {
+			most = 3
+		}
+		if s.sweeps > most || s.circular(feeder) {
+			t.Fatalf("a circle of %d made %d sweeps, want at most %d, or its feeder is taken for part of it", length, s.sweeps, most)
 		}
 
-		s.retire(length, open) // which frees the others too
+		for n := uint32(1); n <= length; n++ {
+			if s.circular(n) != (s.balance(n) > 0) {
+				t.Errorf("in a circle of %d, treasury %d keeps %d satoshis, and says so: %t", length, n, s.balance(n), s.circular(n))
+			}
+			s.retire(n, open)
+			if former := must(s.Account(n)).Rules().Former; !slices.Equal(former, []string{first[n]}) {
+				t.Errorf("the former addresses are %v, want %s", former, first[n])
+			}
+		}
 		for n := uint32(1); n <= feeder; n++ {
-			if balance := must(s.Account(n)).Summary().Balance; n != open && balance > 0 || n == open && balance < bitcoin.Amount(feeder)*990_000 {
+			if balance := s.balance(n); n != open && balance > 0 || n == open && balance < bitcoin.Amount(feeder)*990_000 {
 				t.Errorf("after a circle of %d, treasury %d has %d satoshis", length, n, balance)
 			}
 		}
-		if former := must(s.Account(length)).Rules().Former; !slices.Equal(former, []string{last}) {
-			t.Errorf("the former addresses are %v, want %s", former, last)
+	}
+}
+
+func TestASmallDepositThatClaimsManyHopsStopsNoSweep(t *testing.T) {
+	s := newSweeper(3)
+	s.retire(1, 2)
+	for i, hops := range []ledger.Hops{ledger.MaxHops, 0, ledger.MaxHops} {
+		coin := bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{7, byte(i)}}, Amount: 5_000}
+		if hops == 0 {
+			coin.Amount = 50_000
 		}
+		s.Deliver(ledger.Deposit{Treasury: 1, Hops: hops, Coins: []bitcoin.Coin{coin}})
+	}
+	for range 50 {
+		s.Step()
+	}
+	if s.sweeps < 2 || s.balance(1) > 5_000 {
+		t.Errorf("after %d sweeps the treasury keeps %d satoshis", s.sweeps, s.balance(1))
 	}
 }

@@ -48,13 +48,16 @@ func (a *account) sweep() {
 	overhead := a.rate * (a.wallet.Frame + wallet.OutputSize(len(script)))
 	least := overhead + bitcoin.Dust(script)
 	tiny := wallet.TooSmall(1, wallet.OutputSize(len(script))) // no treasury's address is, but five may approve any
-	for !tiny && a.backlog.merging < maxSweeping && !a.full() && a.pool.Inputs(least, pool.Confirmed) <= wallet.MaxInputs {
+	worthwhile := func() bool { return a.pool.Inputs(least, pool.Confirmed) <= wallet.MaxInputs }
+	for !tiny && a.backlog.merging < maxSweeping && !a.full() && worthwhile() {
 		inputs := make([]bitcoin.Coin, a.pool.Count(price.MinCoin(), pool.Confirmed, a.mostSwept()))
 		for i := range inputs {
 			inputs[i] = a.pool.TakeLargest(pool.Confirmed)
 		}
 		a.addTemplate(kindSweep, a.rate, nil, inputs, []bitcoin.Amount{netValue(inputs, price) - overhead})
-		a.backlog.merging++
+		if a.backlog.merging++; !worthwhile() {
+			a.forgetArrival()
+		}
 	}
 }
 

@@ -162,7 +162,7 @@ func (t *Treasury) applyEntry(entry *Report, out *Outcome) (events int) {
 			a = t.wake(run.Treasury)
 		}
 		a.deposit(c, run.From)
-		t.traceDeposit(a, c)
+		a.noteArrival(c.Amount, run)
 	}
 	out.Entries = append(out.Entries, applied)
 	return events + entry.Deposits.Len()

@@ -28,8 +28,7 @@ const (
 	partRanges
 	partWork // and one more for each further list
 
-	partSweeps = partWork + uint16(workLists)
-	partLeads  = partSweeps + 1
+	partArrivals = partWork + uint16(workLists)
 )
 
 var rosterKey = paged.Key{Space: spaceRoster, Part: partRoster}

@@ -13,6 +13,7 @@ import (
 type DepositRun struct {
 	Coins    uint16
 	From     ledger.Origin
+	Hops     ledger.Hops
 	Treasury uint32
 }
 
@@ -21,8 +22,8 @@ func (p *Report) SetDeposits(deposits []ledger.Deposit) {
 	var coins []bitcoin.Coin
 	p.Runs = nil
 	for _, d := range deposits {
-		if last := len(p.Runs) - 1; last < 0 || p.Runs[last].Treasury != d.Treasury || p.Runs[last].From != d.From {
-			p.Runs = append(p.Runs, DepositRun{From: d.From, Treasury: d.Treasury})
+		if last := len(p.Runs) - 1; last < 0 || p.Runs[last].Treasury != d.Treasury || p.Runs[last].From != d.From || p.Runs[last].Hops != d.Hops {
+			p.Runs = append(p.Runs, DepositRun{From: d.From, Hops: d.Hops, Treasury: d.Treasury})
 		}
 		p.Runs[len(p.Runs)-1].Coins += uint16(len(d.Coins))
 		for _, c := range d.Coins {
@@ -53,18 +54,21 @@ func (p *Report) AllDeposits() iter.Seq2[DepositRun, bitcoin.Coin] {
 }
 
 // maxRunSize is the most bytes of an encoded run.
-const maxRunSize = 3 + 1 + 5
+const maxRunSize = 3 + 1 + 1 + 5
 
 func appendRuns(dst []byte, runs []DepositRun) []byte {
 	dst = codec.AppendInt(dst, len(runs))
 	for _, run := range runs {
-		dst = appendNumbers(dst, uint64(run.Coins), uint64(run.From), uint64(run.Treasury))
+		dst = appendNumbers(dst, uint64(run.Coins), uint64(run.From), uint64(run.Hops), uint64(run.Treasury))
 	}
 	return dst
 }
 
 func readRuns(r *codec.Reader, coins int) []DepositRun {
 	return readList(r, coins, 3, func(r *codec.Reader) DepositRun {
-		return DepositRun{uint16(r.Int(coins)), ledger.Origin(r.Int(int(ledger.Predecessor))), uint32(r.Int(charter.MaxTreasuries))}
+		return DepositRun{
+			uint16(r.Int(coins)), ledger.Origin(r.Int(int(ledger.Predecessor))), ledger.Hops(r.Int(int(ledger.MaxHops))),
+			uint32(r.Int(charter.MaxTreasuries)),
+		}
 	})
 }

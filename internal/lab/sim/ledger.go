@@ -267,6 +267,7 @@ func (c *chain) entryAfter(at ledger.Point, spends []bitcoin.TxID, deposits []bi
 		if d.From == ledger.Itself {
 			label.Payer = protocol.Payer{Group: string(c.script()), Treasury: d.Treasury}
 		}
+		label.Payer.Hops = d.Hops
 		linked.Labels, linked.Deposits = linked.Labels.With(len(linked.Deposits), label), append(linked.Deposits, d.Coins...)
 	}
 	linked.Link(at.Hash)

@@ -26,6 +26,7 @@ type payment struct {
 	script []byte
 	coin   bitcoin.Coin
 	payer  *uint32
+	hops   ledger.Hops
 }
 
 func (c *chain) scriptAt(at bitcoin.Place) []byte {
@@ -53,7 +54,8 @@ func (c *chain) receiveFrom(t *bitcoin.Template) {
 	home := c.scriptAt(bitcoin.Place{Treasury: t.Treasury})
 	for i, out := range t.Outputs {
 		if bitcoin.IsP2WSH(out.Script) && !out.Pays(home) {
-			c.receive(payment{out.Script, bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: t.ID(), Index: uint32(i)}, Amount: out.Amount}, &t.Treasury})
+			coin := bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: t.ID(), Index: uint32(i)}, Amount: out.Amount}
+			c.receive(payment{out.Script, coin, &t.Treasury, ledger.HopsOf(t.Sequence)})
 		}
 	}
 }
@@ -64,7 +66,7 @@ func (c *chain) receive(p payment) {
 		c.early = append(c.early, p)
 		return
 	}
-	d := ledger.Deposit{Treasury: at.Treasury, Index: at.Index, Coins: []bitcoin.Coin{p.coin}}
+	d := ledger.Deposit{Treasury: at.Treasury, Index: at.Index, Hops: p.hops, Coins: []bitcoin.Coin{p.coin}}
 	if p.payer != nil && *p.payer == at.Treasury {
 		d.From = ledger.Itself
 	}

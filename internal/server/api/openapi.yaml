@@ -715,7 +715,7 @@ components:
         closed: { type: boolean, description: The treasury admits no request ever again. }
         successor: { type: string, description: The address that a closed treasury's funds go to. }
         one_of_several: { type: boolean, description: The group has other treasuries. }
-        circular: { type: boolean, description: "That address leads back to this treasury, which therefore keeps its funds." }
+        circular: { type: boolean, description: "The treasury keeps its funds, since they came back from that address, or were swept eight times in a row." }
         former_successors: { type: array, description: The addresses that they went to before., items: { type: string } }
         policy: { $ref: "#/components/schemas/Policy" }
         pending: { type: array, description: Changes of the rules that wait for approvals., items: { $ref: "#/components/schemas/PendingChange" } }

@@ -148,14 +148,12 @@ func (w *World) Deposit(amount bitcoin.Amount) { w.DepositTo(0, amount) }
 // DepositTo is [World.Deposit] for any treasury.
 func (w *World) DepositTo(n uint32, amount bitcoin.Amount) bitcoin.Coin {
 	c := w.mint(amount)
-	w.Deliver(n, c)
+	w.Deliver(ledger.Deposit{Treasury: n, Coins: []bitcoin.Coin{c}})
 	return c
 }
 
 // Deliver has the ledger report a coin as a deposit to a treasury.
-func (w *World) Deliver(n uint32, c bitcoin.Coin) {
-	w.deposits = append(w.deposits, ledger.Deposit{Treasury: n, Coins: []bitcoin.Coin{c}})
-}
+func (w *World) Deliver(d ledger.Deposit) { w.deposits = append(w.deposits, d) }
 
 // Carry puts a quorum's approvals of a change in the next epoch, for the version in force.
 func (w *World) Carry(change charter.Change) {

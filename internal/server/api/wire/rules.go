@@ -17,7 +17,7 @@ type Rules struct {
 
 	Closed    bool   `json:"closed,omitzero"`     // the group admits no request ever again
 	Successor string `json:"successor,omitempty"` // the address that its funds then go to
-	// Circular says that the successor's address leads back to this treasury, which therefore keeps its funds.
+	// Circular says that the treasury keeps its funds, since they came back from its successor's address, or were swept too often in a row.
 	Circular         bool     `json:"circular,omitzero"`
 	FormerSuccessors []string `json:"former_successors,omitempty"`
 
