@@ -80,9 +80,18 @@ func (c *call) merge(answers []request.Answer) {
 // mayBeStale reports whether a is about an earlier request, which may have been confirmed early.
 func mayBeStale(a request.Answer) bool { return (a.Retry || a.Conflict) && !a.Status.Final() }
 
+// old reports whether the plan has left a to this signer, which can read the record.
+func old(a request.Answer) bool { return a.Err == treasury.ErrOld }
+
 func (c *call) refresh(_ time.Time, t *treasury.Treasury) (err error) {
 	for i, a := range c.answers {
-		if mayBeStale(a) && err == nil {
+		switch {
+		case err != nil:
+		case old(a):
+			if a, err = t.AnswerOld(a.Number, &c.batch.Items[i]); err == nil {
+				c.answers[i] = a
+			}
+		case mayBeStale(a):
 			c.answers[i].Record, err = t.Request(a.Number)
 		}
 	}
@@ -95,6 +104,8 @@ func (a *answerer) take(calls []*call, epoch uint64) {
 	for _, c := range calls {
 		if slices.ContainsFunc(c.answers, mayBeStale) {
 			c.view, c.statuses = c.refresh, true
+		} else if slices.ContainsFunc(c.answers, old) {
+			c.view = c.refresh
 		}
 		if c.view != nil {
 			gated = append(gated, c)

@@ -127,6 +127,8 @@ func (a *account) answer(reply *request.Answer, l *look, hash uint64, requester 
 		r, found = a.findRenamed(new(a.rules.Past(requester)), w)
 	}
 	switch {
+	case found && r.old():
+		reply.Number, reply.Err = r.number, ErrOld
 	case found && a.inDoubt(r):
 		reply.Err = errUnassigned
 	case found && r.asks(w):

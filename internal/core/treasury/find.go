@@ -41,20 +41,44 @@ func (t *Treasury) Expect(p *Payload) {
 	t.group().records.ids.Expect(all...)
 }
 
-// find returns the record of an id. The record itself settles whether it is the same id, so
-// colliding hashes cost a read and nothing else.
+// find returns the record of an id. The record or its check settles whether it is the same id, so
+// colliding hashes cost a read and nothing else. Of one behind the horizon it may give only the number: see [record.old].
 func (rs *records) find(hash uint64, requester int, id string) (r record, found bool) {
 	matches := func(index uint64) bool {
+		if rs.isOld(index + 1) {
+			r = record{number: index + 1}
+			return rs.check(r.number) == checkID(requester, id)
+		}
 		r = rs.get(index + 1)
 		return r.requester == requester && string(r.id) == id
 	}
 	// A batch that comes again, from a client or from a liar, names consecutive records. Trying the
-	// next one first makes that cost one read for a page of ids, and not two for each.
+	// next one first makes that cost one read for a page of ids, and not two for each. Reads set lastFound
+	// too, so it differs between signers, and a check alone must not decide.
 	last := rs.lastFound
-	if rs.lastFound = 0; last != 0 && last < rs.count && matches(last) || rs.ids.Find(hash, matches) {
+	if rs.lastFound = 0; last != 0 && last < rs.count && !rs.horizon.covers(last+1) && matches(last) || rs.ids.Find(hash, matches) {
 		rs.lastFound = r.number
 	}
 	return r, rs.lastFound != 0
+}
+
+// old reports whether [records.find] gave only the number. The request is then final.
+func (r record) old() bool { return r.id == nil }
+
+// lookUp is [records.find] for a read, which may go behind the horizon.
+func (rs *records) lookUp(requester int, id string) (record, bool) {
+	r, found := rs.find(hashID(requester, id), requester, id)
+	if found && r.old() {
+		r = rs.get(r.number)
+	}
+	return r, found
+}
+
+// checkID returns the 64 bits that follow those of [hashID].
+func checkID[S string | []byte](requester int, id S) uint64 {
+	var room [binary.MaxVarintLen64 + request.MaxID]byte
+	sum := sha256.Sum256(appendID(room[:0], requester, id))
+	return binary.BigEndian.Uint64(sum[8:])
 }
 
 // hashID is a cryptographic hash, so that it is expensive to choose ids that share a block of the
@@ -74,7 +98,7 @@ func hashIDs(from *senders, items []request.Withdrawal) (hashes [admitGroup]uint
 	return hashes
 }
 
-func appendID(dst []byte, requester int, id string) []byte {
+func appendID[S string | []byte](dst []byte, requester int, id S) []byte {
 	return append(codec.AppendInt(dst, requester), id...)
 }
 

@@ -2,6 +2,7 @@ package treasury
 
 import (
 	"bytes"
+	"math/rand/v2"
 
 	"quorate/internal/base/store"
 	"quorate/internal/core/treasury/ids"
@@ -23,8 +24,13 @@ func InventPast(kv store.KV, count uint64) (_ uint64, err error) {
 	}
 	count = ids.Invent(s, spaceIDs, count, func() { flush(1 << 20) })
 	blank := bytes.Repeat([]byte{0, 0, 0, 0, 1}, recordsInPage) // refused
+	random := rand.NewChaCha8([32]byte{})
 	for page := uint64(0); page < count/recordsInPage && err == nil; page++ {
-		s.Set(recordKey(page), blank)
+		if s.Set(recordKey(page), blank); page*recordsInPage%checksInPage == 0 {
+			checks := make([]byte, checksInPage*checkSize)
+			_, _ = random.Read(checks)
+			s.Set(checksKey(page*recordsInPage+1), checks)
+		}
 		flush(1 << 20)
 	}
 	flush(0)
@@ -37,6 +43,6 @@ func AdoptPast(kv store.KV, c *charter.Charter, count uint64) error {
 	if err != nil {
 		return err
 	}
-	t.group().records.count, t.dirty = count, true
+	t.group().records.count, t.group().records.horizon.last, t.dirty = count, count, true
 	return t.Flush(nil)
 }

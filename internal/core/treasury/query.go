@@ -25,7 +25,7 @@ func (t *Treasury) Lookup(requester, id string) (found request.Record, err error
 	if !known {
 		return request.Record{Requester: requester, ID: id}, nil
 	}
-	if r, ok := t.group().records.find(hashID(n, id), n, id); ok && a.inDoubt(r) {
+	if r, ok := t.group().records.lookUp(n, id); ok && a.inDoubt(r) {
 		return request.Record{Requester: requester, ID: id, Ambiguous: errUnassigned}, nil
 	} else if ok {
 		return a.describe(r, id), nil

@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
+	"quorate/internal/base/invariant"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/ids"
 	"quorate/internal/core/treasury/paged"
@@ -26,6 +27,7 @@ const (
 type records struct {
 	store   *paged.Store
 	count   uint64
+	horizon horizon
 	changed *paged.Table[recordPage] // since the last flush
 	// Pages as they were last flushed, by number, wrapping around. So a trial can only bring in true ones.
 	cache *[cachedPages]*recordPage `state:"shared"`
@@ -115,8 +117,16 @@ func (rs *records) add(hash uint64, requester int, key [32]byte, w *request.With
 // get returns a record that exists. Its id and script stay valid; its progress is valid until the
 // records next change. A request is read several times on its way, so this checks nothing again.
 func (rs *records) get(number uint64) record {
+	if rs.horizon.covers(number) {
+		if data := rs.straggler(number); data != nil {
+			return parseRecord(number, data)
+		}
+	}
 	p := rs.page((number - 1) / recordsInPage)
-	data := p.data[p.starts[(number-1)%recordsInPage]:]
+	return parseRecord(number, p.data[p.starts[(number-1)%recordsInPage]:])
+}
+
+func parseRecord(number uint64, data []byte) record {
 	requester, at := binary.Uvarint(data)
 	size, n := binary.Uvarint(data[at:])
 	id := data[at+n:][:size:size]
@@ -161,13 +171,23 @@ func (rs *records) setTemplate(number, template uint64, vout int, txid *bitcoin.
 }
 
 func (rs *records) changeProgress(number uint64) *[progressSize]byte {
-	p := rs.change((number - 1) / recordsInPage)
+	data := slices.Clone(rs.straggler(number))
+	if data != nil {
+		rs.store.Set(stragglerKey(number), data)
+	} else {
+		invariant.Assert(!rs.horizon.covers(number), "no page behind the horizon changes")
+		data = rs.within(rs.change((number-1)/recordsInPage), number)
+	}
+	return (*[progressSize]byte)(data[len(data)-progressSize:])
+}
+
+// within returns a record's bytes in its page.
+func (rs *records) within(p *recordPage, number uint64) []byte {
 	end := len(p.data)
 	if number%recordsInPage != 0 && number < rs.count {
 		end = int(p.starts[number%recordsInPage])
 	}
-	progress := (*[progressSize]byte)(p.data[end-progressSize:])
-	return progress
+	return p.data[p.starts[(number-1)%recordsInPage]:end]
 }
 
 func (rs *records) change(number uint64) *recordPage {
@@ -215,9 +235,12 @@ func (rs *records) save() {
 		rs.changed.Delete(number)
 	}
 	rs.ids.Save()
+	rs.horizon.save(rs.store)
 }
 
-func (rs *records) load(count uint64) { rs.count, rs.ids = count, ids.Open(rs.store, spaceIDs, count) }
+func (rs *records) load(count uint64) {
+	rs.count, rs.horizon, rs.ids = count, readHorizon(rs.store), ids.Open(rs.store, spaceIDs, count)
+}
 
 // keepNewest empties the cache of all but the last few pages.
 func (rs *records) keepNewest() {

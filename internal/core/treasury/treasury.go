@@ -17,6 +17,7 @@
 //	plan.go      admitted requests get templates (pay.go), alone or together (shared.go)
 //	upkeep.go    coins are split and merged, so that requests needn't wait, even for a larger one (overtake.go)
 //	close.go     a closed group's coins go to its successor, which began with its ids (inherit.go)
+//	horizon.go   old records pass out of the plan's reach
 //
 // waiting.go has the life of a request, from its admission to its template.
 //
@@ -115,6 +116,7 @@ func (t *Treasury) Apply(epoch uint64, in []Input) (out Outcome, err error) {
 
 func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 	t.awake = t.awake[:0]
+	recorded := t.Requests()
 	t.followVotes(t.group().begin(epoch, in))
 	t.wakeListed(in, &out)
 	for _, block := range in {
@@ -134,6 +136,7 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 	out.Planned.To = t.group().flights.next
 	t.group().nameTemplates(out.Planned)
 	t.rest()
+	t.moveHorizon(t.Requests() - recorded)
 	t.group().end()
 	return out
 }

@@ -8,3 +8,8 @@ func Expect(kv store.KV, k Key) {
 		disk.Prefetch(k.bytes())
 	}
 }
+
+// Range returns the stored keys of the pages in [from, to).
+func Range(from, to Key) store.Range {
+	return store.Range{From: string(from.bytes()), To: string(to.bytes())}
+}

@@ -1,0 +1,8 @@
+package treasury
+
+import "quorate/internal/core/request"
+
+// RecordCollision records another requester's request under the hash that an id of requester 0 has in the index.
+func (t *Treasury) RecordCollision(id string) {
+	t.group().records.add(hashID(0, id), 1, [32]byte{}, &request.Withdrawal{ID: "ground"}, request.CodeAmountLimit)
+}
