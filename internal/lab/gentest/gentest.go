@@ -1,4 +1,4 @@
-// Package gentest checks that committed assembly is what its generator writes.
+// Package gentest checks that committed assembly is what its generator writes, and that it takes constant time.
 package gentest
 
 import (
