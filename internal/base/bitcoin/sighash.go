@@ -12,7 +12,7 @@ func (t *Template) sigHashesUnder(dst [][32]byte, witnessScript func(input int) 
 	var buf [2 * scratchSize]byte
 	b := t.body()
 	outpoints, outputs := hash256(b.appendOutpoints(buf[:0])), hash256(appendOutputs(buf[:0], b.Outputs))
-	sequences := b.hashSequences()
+	sequences := hash256(b.appendSequences(buf[:0]))
 	for i := range b.Inputs {
 		dst = append(dst, hash256(b.appendPreimage(buf[:0], i, witnessScript(i), &outpoints, &sequences, &outputs)))
 	}
@@ -43,20 +43,17 @@ func SigHashesUnder[T interface{ body() Body }](txs []T, witnessScript func(inpu
 		bodies[i] = tx.body()
 		inputs += len(bodies[i].Inputs)
 	}
-	room := make([][32]byte, 2*n+inputs)
-	outpoints, outputs, hashes := room[:n], room[n:2*n], room[2*n:]
+	room := make([][32]byte, 3*n+inputs)
+	outpoints, sequences, outputs, hashes := room[:n], room[n:2*n], room[2*n:3*n], room[3*n:]
 	shalanes.SumTwice(outpoints, func(dst []byte, i int) []byte { return bodies[i].appendOutpoints(dst) })
 	shalanes.SumTwice(outputs, func(dst []byte, i int) []byte { return appendOutputs(dst, bodies[i].Outputs) })
-	var sequences [32]byte
+	shalanes.SumTwice(sequences, func(dst []byte, i int) []byte { return bodies[i].appendSequences(dst) })
 	i, input := 0, -1
 	shalanes.SumTwice(hashes, func(dst []byte, nth int) []byte {
 		for input++; input == len(bodies[i].Inputs); {
 			i, input = i+1, 0
 		}
-		if input == 0 {
-			sequences = bodies[i].hashSequences()
-		}
-		return bodies[i].appendPreimage(dst, input, witnessScript(nth), &outpoints[i], &sequences, &outputs[i])
+		return bodies[i].appendPreimage(dst, input, witnessScript(nth), &outpoints[i], &sequences[i], &outputs[i])
 	})
 	return hashes
 }
@@ -76,16 +73,9 @@ func (b *Body) appendPreimage(dst []byte, i int, witnessScript []byte, outpoints
 	return le.AppendUint32(le.AppendUint32(append(dst, outputs[:]...), b.LockTime), sigHashAll)
 }
 
-var oneFinalSequence = hash256(le.AppendUint32(nil, finalSequence))
-
-func (b *Body) hashSequences() [32]byte {
-	if len(b.Inputs) == 1 && b.Sequence(0) == finalSequence {
-		return oneFinalSequence
-	}
-	var buf [scratchSize]byte
-	all := buf[:0]
+func (b *Body) appendSequences(dst []byte) []byte {
 	for i := range b.Inputs {
-		all = le.AppendUint32(all, b.Sequence(i))
+		dst = le.AppendUint32(dst, b.Sequence(i))
 	}
-	return hash256(all)
+	return dst
 }

@@ -169,7 +169,7 @@ func mostIn(payments []payment, s access.Scope) (n int) {
 // find returns a request as confirmed if an entry after a position paid it. It has a proof only if that
 // entry is attested.
 func (c *confirmations) find(number, after uint64) (request.Record, bool) {
-	at := c.paid.byRequest[number]
+	at := c.paid.find(number)
 	if at.height <= max(after, c.chain.Links()[0].Height) {
 		return request.Record{}, false
 	}

@@ -53,7 +53,7 @@ func TestAnOldRequestIsNotSoughtInEveryLink(t *testing.T) {
 			t.Fatal("found a request that no link has")
 		}
 	})
-	if c.paid.forget(c.chain.Head().Height - 1); len(c.paid.byRequest) != 1 || len(c.paid.links) != 1 {
-		t.Errorf("the index keeps %d requests of one link", len(c.paid.byRequest))
+	if c.paid.forget(c.chain.Head().Height - 1); len(c.paid.byPage) != 1 || len(c.paid.links) != 1 {
+		t.Errorf("the index keeps %d pages for one link", len(c.paid.byPage))
 	}
 }
