@@ -7,7 +7,9 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash"
+	"maps"
 	"slices"
+	"sync"
 
 	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
 )
@@ -41,6 +43,19 @@ type Deriver struct {
 	witness       []byte // of the zero Place
 	before, after []byte // the marker, in any other's
 	chainCode     [32]byte
+
+	mu       sync.Mutex
+	branches map[uint32]*branch // a cache, by treasury
+}
+
+// keptBranches bounds that cache, at about 20 MB.
+const keptBranches = 1 << 17
+
+// A branch is a treasury's extended key, and the marker of its index 0. It never changes.
+type branch struct {
+	tweak     fr.Element
+	chainCode [32]byte
+	key, home PublicKey
 }
 
 // MarkerChainCode returns the chain code of the marker of the charter with this fingerprint.
@@ -63,7 +78,10 @@ func NewDeriver(witnessScript []byte, chainCode [32]byte) (*Deriver, error) {
 func newDeriver(m int, keys []PublicKey, chainCode [32]byte) *Deriver {
 	before := append(appendScriptNumber(nil, m), byte(len(PublicKey{})))
 	marked := multisig(m, slices.Concat([]PublicKey{{}}, keys))
-	return &Deriver{multisig(m, keys), before, marked[len(before)+len(PublicKey{}):], chainCode}
+	return &Deriver{
+		witness: multisig(m, keys), before: before, after: marked[len(before)+len(PublicKey{}):], chainCode: chainCode,
+		branches: map[uint32]*branch{},
+	}
 }
 
 // WithChainCode returns the wallet that also spends from all of its group's further addresses, if it can have any.
@@ -130,8 +148,8 @@ func GroupScript(witnessScript []byte) []byte {
 // Script returns the output script that pays a place.
 func (d *Deriver) Script(at Place) []byte { return P2WSH(d.WitnessScripts([]Place{at})[0]) }
 
-// WitnessScripts returns the script that locks the coins of each place. Many at once cost far less each,
-// and least if those of one treasury stand together. The caller must not change them.
+// WitnessScripts returns the script that locks the coins of each place. Many at once cost far less each.
+// The caller must not change them.
 func (d *Deriver) WitnessScripts(places []Place) [][]byte {
 	marked := slices.DeleteFunc(slices.Clone(places), func(at Place) bool { return at == Place{} })
 	scripts, markers := make([][]byte, len(places)), d.markers(marked)
@@ -146,27 +164,78 @@ func (d *Deriver) WitnessScripts(places []Place) [][]byte {
 	return scripts
 }
 
-// markers takes both of BIP 32's steps for all places together. Each key is the root's plus a multiple of G, its tweak.
+// markers takes the second of BIP 32's steps for all places together. Each key is the root's plus a multiple of G, its tweak.
 func (d *Deriver) markers(places []Place) []PublicKey {
 	if len(places) == 0 {
 		return nil
 	}
-	treasuries := slices.CompactFunc(slices.Clone(places), func(a, b Place) bool { return a.Treasury == b.Treasury })
-	parents, chainCodes := make([]fr.Element, len(treasuries)), make([][32]byte, len(treasuries))
-	mac := hmac.New(sha512.New, d.chainCode[:])
-	for i, at := range treasuries {
-		parents[i], chainCodes[i] = childOf(mac, &markerRoot, at.Treasury)
-	}
-	keys, tweaks, parent := tweakRoot(parents), make([]fr.Element, len(places)), -1
-	for i, at := range places {
-		if i == 0 || at.Treasury != places[i-1].Treasury {
-			parent++
-			mac = hmac.New(sha512.New, chainCodes[parent][:])
+	branches, tweaks := d.branchesOf(places), make([]fr.Element, 0, len(places))
+	var mac hash.Hash
+	var keyed *branch
+	for i, b := range branches {
+		if places[i].Child() == 0 {
+			continue
 		}
-		tweaks[i], _ = childOf(mac, &keys[parent], at.Child())
-		tweaks[i].Add(&tweaks[i], &parents[parent])
+		if b != keyed {
+			mac, keyed = hmac.New(sha512.New, b.chainCode[:]), b
+		}
+		tweaks = append(tweaks, b.tweakOf(mac, places[i].Child()))
 	}
-	return tweakRoot(tweaks)
+	markers, derived := make([]PublicKey, len(places)), tweakRoot(tweaks)
+	for i, b := range branches {
+		if markers[i] = b.home; places[i].Child() != 0 {
+			markers[i], derived = derived[0], derived[1:]
+		}
+	}
+	return markers
+}
+
+// tweakOf needs a MAC under the branch's chain code.
+func (b *branch) tweakOf(mac hash.Hash, index uint32) fr.Element {
+	tweak, _ := childOf(mac, &b.key, index)
+	return *tweak.Add(&tweak, &b.tweak)
+}
+
+// branchesOf returns the branch of each place.
+func (d *Deriver) branchesOf(places []Place) []*branch {
+	found, fresh := make([]*branch, len(places)), map[uint32]*branch{}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for i, at := range places {
+		if found[i] = d.branches[at.Treasury]; found[i] != nil {
+			continue
+		}
+		if fresh[at.Treasury] == nil {
+			fresh[at.Treasury] = new(branch)
+		}
+		found[i] = fresh[at.Treasury]
+	}
+	if len(fresh) > 0 {
+		d.fill(fresh)
+		if len(d.branches)+len(fresh) > keptBranches {
+			clear(d.branches)
+		}
+		maps.Copy(d.branches, fresh)
+	}
+	return found
+}
+
+// fill derives new branches, all together.
+func (d *Deriver) fill(byTreasury map[uint32]*branch) {
+	branches, tweaks := make([]*branch, 0, len(byTreasury)), make([]fr.Element, 0, len(byTreasury))
+	mac := hmac.New(sha512.New, d.chainCode[:])
+	for treasury, b := range byTreasury {
+		b.tweak, b.chainCode = childOf(mac, &markerRoot, treasury)
+		branches, tweaks = append(branches, b), append(tweaks, b.tweak)
+	}
+	for i, key := range tweakRoot(tweaks) {
+		b := branches[i]
+		b.key = key
+		tweaks[i] = b.tweakOf(hmac.New(sha512.New, b.chainCode[:]), 0)
+	}
+	for i, home := range tweakRoot(tweaks) {
+		branches[i].home = home
+	}
 }
 
 // childOf is a step of BIP 32 that isn't hardened. It doesn't skip a tweak beyond the curve's order, whose chance is 2^-127.
