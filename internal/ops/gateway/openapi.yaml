@@ -1,0 +1,311 @@
+openapi: 3.0.3
+info:
+  title: Quorate gateway
+  version: "1"
+  description: |
+    Pay withdrawals, each exactly once, and follow deposits. The gateway has checked every answer
+    against a receipt, or against enough signers to include an honest one. Amounts are whole satoshis.
+
+    After no answer, or an error that is not `final`, send the same withdrawal under the same id, to
+    any gateway. Only the status `refused` says that an id will never be paid.
+
+    `treasuries/{treasury}/` can be left out of any path, for the treasury that the gateway was started with.
+    Unknown query parameters and unknown fields are refused. Answers may gain fields.
+servers:
+  - url: http://127.0.0.1:7800
+security:
+  - token: []
+paths:
+  /v1/treasuries/{treasury}/withdrawals:
+    parameters: &common
+      - $ref: "#/components/parameters/treasury"
+      - $ref: "#/components/parameters/timeout_ms"
+    post:
+      operationId: withdraw
+      summary: Submit withdrawals
+      description: A bad item gets an `error` in its result and disturbs no other. The body is at most 256 KiB.
+      parameters:
+        - name: wait
+          in: query
+          description: Hold the answer until every live request has this status or a later one. By default it comes at the acknowledgement.
+          schema: { type: string, enum: [pending, received, committed, submitted, confirmed] }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [withdrawals]
+              properties:
+                withdrawals: { type: array, minItems: 1, maxItems: 1000, items: { $ref: "#/components/schemas/Withdrawal" } }
+      responses: &results
+        "200": { $ref: "#/components/responses/Results" }
+        default: { $ref: "#/components/responses/Failure" }
+    get:
+      operationId: list
+      summary: List requests, oldest first
+      parameters:
+        - { name: status, in: query, schema: { type: string, enum: [pending, received, committed, submitted, confirmed, refused] } }
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page. It may be short or empty while `more` is true.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [results, next, more]
+                properties:
+                  results: { type: array, items: { $ref: "#/components/schemas/Result" } }
+                  next: { type: integer, format: int64 }
+                  more: { type: boolean }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/status:
+    parameters: *common
+    get:
+      operationId: status
+      summary: Read the status of a few ids
+      parameters:
+        - { name: id, in: query, required: true, schema: { type: array, minItems: 1, maxItems: 1000, items: { $ref: "#/components/schemas/ID" } } }
+      responses: *results
+    post:
+      operationId: statuses
+      summary: Read the status of many ids
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [ids]
+              properties:
+                ids: { type: array, minItems: 1, maxItems: 1000, items: { $ref: "#/components/schemas/ID" } }
+      responses: *results
+  /v1/treasuries/{treasury}/estimate:
+    parameters: *common
+    post:
+      operationId: estimate
+      summary: Estimate the fees of withdrawals, and send nothing
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [withdrawals]
+              properties:
+                withdrawals:
+                  type: array
+                  minItems: 1
+                  maxItems: 1000
+                  items:
+                    type: object
+                    additionalProperties: false
+                    required: [address, amount]
+                    properties:
+                      address: { type: string }
+                      amount: { type: integer, format: int64 }
+      responses:
+        "200":
+          description: One estimate for each, in order.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [estimates]
+                properties:
+                  estimates:
+                    type: array
+                    items:
+                      type: object
+                      required: [fee, limit, allowed]
+                      properties:
+                        fee: { type: integer, format: int64, description: Consolidations included. }
+                        limit: { type: integer, format: int64, description: The bound that its fees would get. }
+                        allowed: { type: boolean, description: False if it would be answered with `fee_limit`. }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/balance:
+    parameters: *common
+    get:
+      operationId: balance
+      summary: Read the treasury's money
+      responses:
+        "200":
+          description: The figures count exactly the events up to `cursor`.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Balance" } } }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/addresses:
+    parameters: *common
+    get:
+      operationId: addresses
+      summary: Derive deposit addresses from the charter
+      description: It fails with `not_found` if the group doesn't watch them all, and with `closed` if the treasury has closed.
+      parameters:
+        - { name: index, in: query, required: true, description: Of the first., schema: { type: integer, format: int64, minimum: 1 } }
+        - { name: count, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 1 } }
+      responses:
+        "200":
+          description: The addresses, by rising index.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [addresses]
+                properties:
+                  addresses:
+                    type: array
+                    items:
+                      type: object
+                      required: [address_index, address]
+                      properties:
+                        treasury: { $ref: "#/components/schemas/Number" }
+                        address_index: { type: integer, format: int64 }
+                        address: { type: string }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/deposits:
+    parameters: *common
+    get:
+      operationId: deposits
+      summary: List deposits, oldest first
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page. It may be short while `more` is true.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [deposits, next, more]
+                properties:
+                  deposits: { type: array, items: { $ref: "#/components/schemas/Deposit" } }
+                  next: { type: integer, format: int64 }
+                  more: { type: boolean }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/events:
+    parameters: *common
+    get:
+      operationId: events
+      summary: Stream events
+      description: It takes `all` too. It ends with an error if the signers agree on nothing for `timeout_ms`.
+      parameters:
+        - { name: after, in: query, description: "A cursor or a sequence, or 0 for the beginning. The default is now.", schema: { type: integer, format: int64, minimum: 0 } }
+        - { name: status, in: query, description: "A list such as `confirmed,refused`, or `none`.", schema: { type: string } }
+        - { name: deposits, in: query, schema: { type: boolean, default: true } }
+      responses:
+        "200":
+          description: One JSON object on each line. Every event has its `sequence`.
+          content: { application/x-ndjson: { schema: { $ref: "#/components/schemas/Event" } } }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/treasuries:
+    parameters: *common
+    get:
+      operationId: treasuries
+      summary: List the treasuries that the key may read
+      description: Only a gateway for `all` has it.
+      parameters:
+        - { name: from, in: query, description: The `next` of the page before., schema: { type: integer, format: int64, minimum: 0, default: 0 } }
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [treasuries, next, more]
+                properties:
+                  treasuries: { type: array, items: { $ref: "#/components/schemas/Treasury" } }
+                  next: { type: integer, format: int64 }
+                  more: { type: boolean }
+                  count: { type: integer, format: int64, description: How many the group has. Only operators are told. }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/rules:
+    parameters: *common
+    get:
+      operationId: rules
+      summary: Read the policy, and whether payouts are paused or the treasury has closed
+      responses:
+        "200":
+          description: The rules in force.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Rules" } } }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/health:
+    parameters: *common
+    get:
+      operationId: health
+      summary: Say whether the group answers, and the back end takes webhooks
+      responses:
+        "200":
+          description: Both do.
+          content: { application/json: { schema: { $ref: "#/components/schemas/GatewayHealth" } } }
+        "503":
+          description: One doesn't.
+          content: { application/json: { schema: { $ref: "#/components/schemas/GatewayHealth" } } }
+        default: { $ref: "#/components/responses/Failure" }
+components:
+  securitySchemes:
+    token: { type: http, scheme: bearer, description: The contents of the file `token` in the gateway's state folder. }
+  parameters:
+    treasury:
+      name: treasury
+      in: path
+      required: true
+      description: A treasury's number. `all` serves events, treasuries, health, and withdrawals that each name their own.
+      schema: { type: string, pattern: "^(0|[1-9][0-9]*|all)$" }
+    timeout_ms:
+      name: timeout_ms
+      in: query
+      description: How long the call may take. A withdrawal then has its acknowledgement, or an error that is not final.
+      schema: { type: integer, minimum: 1, maximum: 60000, default: 30000 }
+    after: { name: after, in: query, description: The `next` of the page before., schema: { type: integer, format: int64, minimum: 0, default: 0 } }
+    limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
+  responses:
+    Results:
+      description: One result for each item or id, in order.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [results]
+            properties:
+              results: { type: array, items: { $ref: "#/components/schemas/Result" } }
+    Failure:
+      description: The call failed as a whole. That says nothing of an earlier call with the same ids.
+      content:
+        application/json:
+          schema:
+            type: object
+            required: [error]
+            properties:
+              error: { $ref: "#/components/schemas/Error" }
+  # The signers' schemas follow these, when the gateway serves this file.
+  schemas:
+    GatewayHealth:
+      type: object
+      required: [ready, problems, group, fingerprint]
+      properties:
+        ready: { type: boolean }
+        problems: { type: array, items: { type: string } }
+        group: { type: string, description: Its address. }
+        fingerprint: { type: string, description: Of its charter. }
+        cursor: { type: integer, format: int64, description: The group's latest. }
+        webhook_cursor: { type: integer, format: int64, description: The back end has taken every event up to here. }
+    Webhook:
+      type: object
+      description: The body of a webhook, or one event of a batch.
+      required: [id, type, sequence, data]
+      properties:
+        id: { type: string, description: "The same at every gateway and every try, and in the header `webhook-id`." }
+        type: { type: string, description: "`deposit.confirmed`, `withdrawal.` and a status, or `batch`." }
+        sequence: { type: integer, format: int64, description: The cursor just after it. }
+        data:
+          oneOf:
+            - $ref: "#/components/schemas/Deposit"
+            - $ref: "#/components/schemas/Result"
+            - { type: array, items: { $ref: "#/components/schemas/Webhook" } }

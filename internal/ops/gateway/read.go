@@ -1,0 +1,164 @@
+package gateway
+
+import (
+	"fmt"
+	"math"
+	"net/http"
+
+	"quorate/client"
+	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
+	"quorate/internal/server/api/wire"
+)
+
+func statusOfQuery(c *call) error { return c.lookUp("id", c.params.Values["id"]) }
+
+func statusOfBody(c *call) error {
+	var body struct {
+		IDs []string `json:"ids"`
+	}
+	if err := c.decode(&body); err != nil {
+		return err
+	}
+	return c.lookUp("ids", body.IDs)
+}
+
+func (c *call) lookUp(field string, ids []string) error {
+	if err := checkCount(field, len(ids)); err != nil {
+		return err
+	}
+	results, err := c.client.Status(c.ctx, ids...)
+	if results == nil {
+		return err
+	}
+	return c.answer(wire.Results{Results: results}, nil) // an ambiguous id has the error in its own result
+}
+
+func checkCount(field string, n int) error {
+	switch {
+	case n == 0:
+		return request.Errorf(request.CodeMalformed, field, "give at least one")
+	case n > wire.MaxIDs:
+		return request.Errorf(request.CodeTooLarge, field, "a call holds at most %d", wire.MaxIDs)
+	}
+	return nil
+}
+
+func estimate(c *call) error {
+	var body struct {
+		Withdrawals []wire.Outlay `json:"withdrawals"`
+	}
+	if err := c.decode(&body); err != nil {
+		return err
+	}
+	if err := checkCount("withdrawals", len(body.Withdrawals)); err != nil {
+		return err
+	}
+	var asked []client.Withdrawal
+	for _, w := range body.Withdrawals {
+		asked = append(asked, client.Withdrawal{Address: w.Address, Amount: w.Amount})
+	}
+	estimates, err := c.client.Estimate(c.ctx, asked)
+	return c.answer(wire.Estimates{Estimates: estimates}, err)
+}
+
+func balance(c *call) error { return c.answer(c.client.Balance(c.ctx)) }
+
+func rules(c *call) error { return c.answer(c.client.Rules(c.ctx)) }
+
+func (c *call) after() uint64 { return c.number("after", 0, 0, math.MaxInt64) }
+
+func listRequests(c *call) error {
+	q := client.Query{Status: c.status("status"), After: c.after(), Limit: c.limit()}
+	if c.bad != nil {
+		return c.bad
+	}
+	return c.answer(c.client.List(c.ctx, q))
+}
+
+func listDeposits(c *call) error {
+	after, limit := c.after(), c.limit()
+	if c.bad != nil {
+		return c.bad
+	}
+	return c.answer(c.client.Deposits(c.ctx, after, limit))
+}
+
+func listTreasuries(c *call) error {
+	from, limit := c.number("from", 0, 0, math.MaxUint32), c.limit()
+	if c.bad != nil {
+		return c.bad
+	}
+	all, err := c.server.treasury(client.All)
+	if err != nil {
+		return err
+	}
+	return c.answer(all.Treasuries(c.ctx, uint32(from), limit))
+}
+
+type depositAddress struct {
+	Treasury uint32 `json:"treasury,omitzero"`
+	Index    uint32 `json:"address_index"`
+	Address  string `json:"address"`
+}
+
+// addresses derives deposit addresses from the charter. It gives none that the group doesn't watch, or that belongs
+// to a closed treasury, since a customer's payment to it would not be credited.
+func addresses(c *call) error {
+	first, count := uint32(c.number("index", 0, 1, charter.MaxAddresses)), uint32(c.number("count", 1, 1, wire.MaxPage))
+	if c.bad != nil {
+		return c.bad
+	} else if first == 0 {
+		return request.Errorf(request.CodeMalformed, "index", "give the address's index, from 1 up")
+	}
+	now, err := c.client.RulesInForce(c.ctx)
+	switch {
+	case err != nil:
+		return err
+	case now.Closed:
+		return request.Errorf(request.CodeClosed, "", "the treasury has closed: take addresses from its successor")
+	case first+count-1 > now.Policy.Addresses:
+		return request.Errorf(request.CodeNotFound, "index", "the group watches %d addresses of this treasury: have the operators raise the policy's addresses", now.Policy.Addresses)
+	}
+	list := make([]depositAddress, count)
+	for i := range list {
+		a := &list[i]
+		a.Treasury, a.Index = c.client.Number(), first+uint32(i)
+		if a.Address, err = c.server.addresses.Address(a.Treasury, a.Index); err != nil {
+			return err
+		}
+	}
+	return c.answer(map[string]any{"addresses": list}, nil)
+}
+
+type healthReport struct {
+	Ready         bool     `json:"ready"`
+	Problems      []string `json:"problems"`
+	Group         string   `json:"group"`
+	Fingerprint   string   `json:"fingerprint"`
+	Cursor        *uint64  `json:"cursor,omitzero"`         // the group's
+	WebhookCursor *uint64  `json:"webhook_cursor,omitzero"` // every event up to here has been delivered
+}
+
+// health answers 503 unless the group gives checked answers to this key, and the last webhook was taken.
+func health(c *call) error {
+	group := c.client.Charter()
+	report := healthReport{Group: group.Address(), Fingerprint: fmt.Sprintf("%x", group.Fingerprint())}
+	if b, err := c.client.Balance(c.ctx); err != nil {
+		report.Problems = append(report.Problems, "the group: "+explain(err).Error())
+	} else {
+		report.Cursor = &b.Cursor
+	}
+	if w := c.server.Webhook; w != nil {
+		report.WebhookCursor = new(w.delivered.Load())
+		if problem := w.problem.Load(); problem != nil {
+			report.Problems = append(report.Problems, "webhooks: "+*problem)
+		}
+	}
+	status := http.StatusServiceUnavailable
+	if report.Ready = len(report.Problems) == 0; report.Ready {
+		status = http.StatusOK
+	}
+	write(c.w, status, contentJSON, line(report))
+	return nil
+}
