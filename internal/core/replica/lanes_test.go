@@ -18,6 +18,22 @@ func batchCall(requester string, size int) *call {
 	return &call{batch: &request.Batch{Items: make([]request.Withdrawal, size)}, share: access.Share{Requester: requester}, done: func(error) {}}
 }
 
+func granting(requests int) func(access.Share) grant {
+	return func(access.Share) grant { return grant{requests, request.MaxBatch} }
+}
+
+func TestABatchThatIsAlwaysTooLargeGoesInTheEnd(t *testing.T) {
+	var ls lanes
+	ls.add(batchCall("victim", 500))
+	blocks := 0
+	for ; ls.queued > 0 && blocks < 2*mostPassed; blocks++ {
+		ls.take(start, time.Second, func(access.Share) grant { return grant{50, 50} })
+	}
+	if blocks != mostPassed+1 {
+		t.Errorf("it took %d blocks", blocks)
+	}
+}
+
 func TestFullBatchesAndSmallOnesKeepEachOtherOutOfOneBlockAtMost(t *testing.T) {
 	var ls lanes
 	for range 100 {
@@ -26,7 +42,7 @@ func TestFullBatchesAndSmallOnesKeepEachOtherOutOfOneBlockAtMost(t *testing.T) {
 	missed := map[string]int{}
 	for range 50 {
 		ls.add(batchCall("quiet", 1))
-		taken := ls.take(start, time.Second, func(access.Share) int { return 10 * request.MaxBatch })
+		taken := ls.take(start, time.Second, granting(10*request.MaxBatch))
 		for _, requester := range []string{"flood", "quiet"} {
 			missed[requester]++
 			if slices.ContainsFunc(taken, func(c *call) bool { return c.share.Requester == requester }) {
@@ -46,7 +62,7 @@ func TestLargeBatchesKeepToTheAllowanceOnAverage(t *testing.T) {
 		if ls.queued == 0 { // an empty lane must not forget its debt
 			ls.add(batchCall("flood", 500))
 		}
-		requests += 500 * len(ls.take(start, time.Second, func(access.Share) int { return 50 }))
+		requests += 500 * len(ls.take(start, time.Second, granting(50)))
 	}
 	if requests != 50*1000 {
 		t.Errorf("%d requests in 1,000 blocks", requests)
@@ -90,7 +106,7 @@ func TestATreasuryHasOneTurnHoweverManyOfItsRequestersFlood(t *testing.T) {
 	}
 	var blocks [2]int
 	for range 100 {
-		blocks[ls.take(start, time.Second, func(access.Share) int { return request.MaxBatch })[0].share.Treasury]++
+		blocks[ls.take(start, time.Second, granting(request.MaxBatch))[0].share.Treasury]++
 	}
 	if blocks != [2]int{50, 50} {
 		t.Errorf("the treasuries got %v blocks", blocks)
@@ -107,7 +123,7 @@ func TestAQuietTreasurysLaneIsGoneSoonAfterItsBatch(t *testing.T) {
 	next, now := uint32(0), start
 	for range 10_000/treasury.MaxBatches + 2 {
 		now = now.Add(time.Millisecond)
-		for _, c := range ls.take(now, time.Second, func(access.Share) int { return 1 }) {
+		for _, c := range ls.take(now, time.Second, granting(1)) {
 			if next++; c.share.Treasury != next-1 {
 				t.Fatalf("treasury %d went in place %d", c.share.Treasury, next)
 			}

@@ -72,6 +72,7 @@ func (r *running) KeptBy(later store.KV) (bool, error) {
 func (r *running) Accept(b *order.Block, s *receipt.Statement) {
 	r.marks.noteBlock(b)
 	r.traffic.note(b)
+	r.transit.note(b, r.keys)
 	r.treasury.Expect(content(b).Payload)
 	r.monitor.attendance.noteBlock(b)
 	if s != nil {
@@ -104,6 +105,7 @@ func (r *running) Apply(now time.Time, e order.Epoch, replayed bool) (group.Resu
 		return group.Result{}, r.Err()
 	}
 	r.balances.note(now)
+	r.transit.ordered(e.Round)
 	r.follower.Planned(now, outcome)
 	r.settleProposals(now, e.Round, own, outcome.Answers)
 	r.state.SetPace(r.meter.measure(now, outcome.Planned))

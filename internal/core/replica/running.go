@@ -43,6 +43,7 @@ type running struct {
 
 	meter     *meter
 	traffic   *traffic
+	transit   *transit
 	readiness *readiness
 	health    *healthCheck
 	diagnosis *diagnosis
@@ -60,7 +61,7 @@ func (r *Replica) assemble(now time.Time, state *group.State, t *treasury.Treasu
 	s := &running{
 		env: r.env, state: state, order: state.Rounds(), standing: state.Standing(), treasury: t,
 		keys: keys, events: &eventPages{treasury: t, keys: keys}, balances: &balances{treasury: t},
-		roster: cosign.NewRoster(c.Size()), intake: newIntake(c.Size()), traffic: new(traffic),
+		roster: cosign.NewRoster(c.Size()), intake: newIntake(c.Size()), traffic: new(traffic), transit: newTransit(),
 		monitor: &r.monitor, notes: r.notes, reproposed: &r.reproposed, drop: r.dropState,
 	}
 	s.agreement = &agreement{treasury: t, outcomes: state.Outcomes(), forecasts: state.Forecasts()}
@@ -113,7 +114,8 @@ func (r *running) assembleCalls(lastPoll *Poll) {
 	}
 	r.waiters = &waiters{outbox: r.outbox, treasury: r.treasury, agreement: r.agreement, confirmations: r.confirmations}
 	r.admission = &admission{
-		env: r.env, order: r.order, treasury: r.treasury, intake: r.intake, cosigner: r.cosigner, follower: r.follower, meter: r.meter, traffic: r.traffic,
+		env: r.env, order: r.order, treasury: r.treasury, intake: r.intake, cosigner: r.cosigner, follower: r.follower,
+		meter: r.meter, traffic: r.traffic, transit: r.transit,
 	}
 	r.calls = &calls{
 		outbox: r.outbox, standing: r.standing, treasury: r.treasury, readiness: r.readiness,
@@ -174,6 +176,7 @@ func (r *running) cosign(now time.Time) {
 	out, again := r.cosigner.Advance(now, r.agreement.signable(), r.order.RoundTime())
 	r.Wake(again)
 	r.out.Sign, r.out.Submit, r.out.Check = out.Sign, out.Submit, out.Check
+	r.out.Shared = r.traffic.shared(r.order.Latest(r.self))
 	for _, p := range out.Send {
 		r.send(p.Peer, Shares(p.Shares))
 	}

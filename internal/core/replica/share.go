@@ -87,6 +87,7 @@ type admission struct {
 	follower feedStatus
 	meter    *meter
 	traffic  *traffic
+	transit  *transit
 }
 
 // hasRoom judges each kind of call apart, so that no flood keeps operators from pausing, or another
@@ -108,7 +109,7 @@ func (a *admission) hasRoom(now time.Time, c *call, open int) bool {
 	// A lane holds what it has lately served, and what is about to go. The second gets it started.
 	beyond := l.queued - l.served.Add(now, limits.QueuedFor, 0)
 	rounds := min(fillRounds, int(limits.QueuedFor/2/max(a.meter.pace, 1)))
-	return beyond < 0 || beyond < rounds*a.allowance()(c.share)
+	return beyond < 0 || beyond < rounds*a.allowance()(c.share).requests
 }
 
 // takeBatches returns the batches for the signer's next block.
@@ -156,11 +157,11 @@ func (a *admission) takesRequests() bool {
 	return a.intake.batches.queued > 0 && a.intake.batches.any(a.allowance())
 }
 
-// allowance returns a function that gives how many of a share's requests the next block may carry.
+// allowance returns a function that gives what a share may put in the next block.
 //
 // It shrinks as the stages after the order fill. So a flood enters in a steady stream, and not in bursts
 // whose blocks and epochs would hold up everyone.
-func (a *admission) allowance() func(access.Share) int {
+func (a *admission) allowance() func(access.Share) grant {
 	s, limits, feed := a.treasury.Overview(), &a.cfg.Limits, a.follower.Status()
 	total := max(int(max(s.Totals.Received+s.Totals.Committed-s.Held, s.Waiting)-s.Waiting), a.cosigner.Unsettled())
 	most := int(limits.Parked)
@@ -169,23 +170,38 @@ func (a *admission) allowance() func(access.Share) int {
 		events = feed.Events
 		most = fillRounds * max(a.perRound(sharedRate), min(a.perRound(a.meter.rate*3/2), sharedRound))
 	}
-	return func(share access.Share) int {
+	return func(share access.Share) grant {
 		parked, lined, cores := a.standingOf(share.Treasury)
 		room := spare(int(limits.Parked), total, total)
 		if feed.Connected {
 			room = a.unsubmittedRoom(share, int(limits.Unsubmitted)*cores, total, room)
 		}
 		if room == 0 || parked >= limits.Parked {
-			return 0
+			return grant{}
 		}
+		largest := a.largestBatch(share, room/2) // each request counts twice in [spare]
 		// The ledger's feed and a treasury's lines are first come, first served. Only being short keeps
 		// them fair, so as they grow each requester is slowed to a trickle.
 		room = taper(min(room, most), events, feedBacklog)
 		if feed.Connected {
 			room = taper(room, int(lined), shortLine*cores)
 		}
-		return max(a.traffic.portion(room, a.self, a.order.Latest(a.self))/fillRounds, 1)
+		requests := max(a.traffic.portion(room, a.self, a.order.Latest(a.self))/fillRounds, 1)
+		return grant{requests, max(requests, largest)}
 	}
+}
+
+// largestBatch returns how large a batch may be, if its share had room for so many requests after the last epoch.
+// Signers fill a round's blocks at once, so each has only its portion of what is left. One in turn has it all.
+func (a *admission) largestBatch(share access.Share, room int) int {
+	round, coming := a.order.Latest(a.self), a.transit.requests[share]
+	switch {
+	case int(round%uint64(a.cfg.Charter.Size())) != a.self:
+		return a.traffic.portion(room-coming, a.self, round)
+	case coming > 0:
+		return room - coming
+	}
+	return request.MaxBatch
 }
 
 // unsubmittedRoom returns how many more unsubmitted requests a share may have, of a total. Up to most of them

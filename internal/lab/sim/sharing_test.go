@@ -49,8 +49,12 @@ func TestAQuietRequesterIsServedBesideAFloodThatSharesTransactions(t *testing.T)
 	s := c.send(quiet, 1, 50*time.Millisecond, 5000)
 	c.watch(s, time.Second, 300*time.Millisecond)
 	before := flood.count(request.Confirmed)
-	c.watch(s, 2*time.Second, 300*time.Millisecond)
-	if unsigned, rate := c.report(0).Unsigned, (flood.count(request.Confirmed)-before)/2; unsigned > 5*500 || rate < upTo*capacity*3/4 {
-		t.Errorf("the flood gets %d a second, and %d requests are unsigned", rate, unsigned)
+	unsigned := 0
+	for range 40 {
+		c.watch(s, 50*time.Millisecond, 300*time.Millisecond)
+		unsigned = max(unsigned, c.report(0).Unsigned)
+	}
+	if rate := (flood.count(request.Confirmed) - before) / 2; unsigned > 5*500 || rate < upTo*capacity*3/4 {
+		t.Errorf("the flood gets %d a second, and up to %d requests are unsigned", rate, unsigned)
 	}
 }
