@@ -2,6 +2,7 @@ package sched
 
 import (
 	"os"
+	"sync/atomic"
 	"syscall"
 	"time"
 	_ "unsafe" // for linkname
@@ -20,6 +21,8 @@ func nanotime() int64
 
 // syncAside returns how long the disk took, without the wait for a P afterwards.
 func syncAside(f File) (time.Duration, error) {
+	syncing.Add(1)
+	defer syncing.Add(-1)
 	for {
 		took, errno := blocking(syscall.SYS_FDATASYNC, f.Fd(), 0)
 		if errno == 0 {
@@ -42,4 +45,14 @@ func blocking(call, a, b uintptr) (time.Duration, syscall.Errno) {
 	took := nanotime() - start
 	exitsyscall()
 	return time.Duration(took), errno
+}
+
+var syncing atomic.Int32 // calls of syncAside
+
+// yieldToSyncs offers the core to other threads while a sync is under way. The kernel lets a busy thread use up
+// its slice first, so a sync of 0.3 ms would take 5.
+func yieldToSyncs() {
+	if syncing.Load() > 0 {
+		_, _, _ = syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0) // it can't fail
+	}
 }

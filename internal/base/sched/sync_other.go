@@ -4,3 +4,5 @@ package sched
 
 // Elsewhere the monitor thread has no slack, and notices at once.
 var syncAside = syncInPlace
+
+func yieldToSyncs() {}

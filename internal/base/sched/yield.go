@@ -27,6 +27,7 @@ func NewYielder() (*Yielder, error) {
 
 // Yield is for one goroutine. If the pipe fails, the signer is merely slower under load.
 func (y *Yielder) Yield() {
+	yieldToSyncs()
 	var token [1]byte
 	sent := false
 	_ = y.in.Read(func(fd uintptr) (done bool) {

@@ -35,6 +35,8 @@ type Item struct {
 // Job is work for the caller, which hands the Job back with its result.
 type Job struct {
 	Items   []Item
+	Urgent  bool        // for signing: it goes ahead of the jobs that are not
+	queue   *ownerQueue // likewise
 	inputs  int
 	started time.Time
 }

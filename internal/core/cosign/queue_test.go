@@ -72,3 +72,16 @@ func TestThousandsOfQuietTreasuriesAreSignedInFullJobsBesideFloods(t *testing.T)
 		t.Errorf("%d queues, %d owners and %d treasuries are left", len(c.queues), len(c.owners), len(c.treasuries))
 	}
 }
+
+func TestAQuietOwnerDoesNotWaitBehindTheStock(t *testing.T) {
+	g := newGroup(window)
+	g.owners = map[uint64]string{window: "quiet"}
+	c := g.signers[0]
+	c.Advance(g.now, window, time.Millisecond)
+	c.Plan(g.now, func(yield func(uint64, *bitcoin.Template) bool) {
+		yield(window, &bitcoin.Template{Inputs: make([]bitcoin.Coin, 1)})
+	})
+	if out, _ := c.Advance(g.now, window+1, time.Millisecond); len(out.Sign) != 1 || !out.Sign[0].Urgent || out.Sign[0].Items[0].Number != window {
+		t.Errorf("the jobs are %v", out.Sign)
+	}
+}

@@ -14,6 +14,8 @@ const (
 	leastStock, mostStock = 2 * leastJob, 2048 // inputs, for each worker
 	// Between these sizes a job ends with its batch, so that the batch's shares travel in one message.
 	leastJob, mostJob = batchSize / 2, batchSize * 5 / 4
+	// A queue has little to sign while that is at most so many inputs, with those at work.
+	urgentInputs = 2 * batchSize
 	// The speed of signing is averaged over about timedInputs. An input that seems to take over maxInputTime
 	// has met a freeze, or a jump of the clock.
 	timedInputs  = 4096
@@ -70,20 +72,39 @@ func (c *Cosigner) stock(roundTime time.Duration) int {
 	return min(max(int((min(roundTime, stockTime)+c.dry)/c.inputTime)/c.Workers, leastStock), mostStock)
 }
 
-// startSigning gives each queue a job in turn.
+// startSigning gives each queue a job in turn. One with little to sign needn't wait for its turn, or behind the
+// stock, which is a round's worth of a flood.
 func (c *Cosigner) startSigning(now time.Time, roundTime time.Duration) {
 	c.clock(now)
+	for _, q := range c.queues {
+		for len(c.queues) > 1 && len(q.toSign) > 0 && len(q.toSign)+c.atWorkFor(q) <= urgentInputs {
+			c.start(q, mostJob, true)
+		}
+	}
 	for stock := c.stock(roundTime); c.atWork < stock*c.Workers; {
 		q := c.nextToSign()
 		if q == nil {
 			return
 		}
-		job := q.takeJob(min(stock/2, mostJob))
-		if job.inputs > 0 {
-			invariant.Assert(job.Items[len(job.Items)-1].Number < c.committed, "nothing is signed before a quorum has derived it")
-			c.jobs, c.atWork = append(c.jobs, job), c.atWork+job.inputs
-			c.out.Sign = append(c.out.Sign, job)
+		c.start(q, min(stock/2, mostJob), false)
+	}
+}
+
+func (w *workload) atWorkFor(q *ownerQueue) (inputs int) {
+	for _, job := range w.jobs {
+		if job.queue == q {
+			inputs += job.inputs
 		}
+	}
+	return inputs
+}
+
+func (c *Cosigner) start(q *ownerQueue, inputs int, urgent bool) {
+	if job := q.takeJob(inputs); job.inputs > 0 {
+		invariant.Assert(job.Items[len(job.Items)-1].Number < c.committed, "nothing is signed before a quorum has derived it")
+		job.queue, job.Urgent = q, urgent
+		c.jobs, c.atWork = append(c.jobs, job), c.atWork+job.inputs
+		c.out.Sign = append(c.out.Sign, job)
 	}
 }
 

@@ -3,6 +3,8 @@ package signer
 import (
 	"context"
 	"errors"
+	"math"
+	"slices"
 	"time"
 
 	"quorate/internal/base/background"
@@ -19,6 +21,8 @@ const (
 	submitTimeout = 10 * time.Second
 	pingInterval  = time.Second // while there is signing to do
 	ledgerRetry   = 100 * time.Millisecond
+
+	libraryStep, vectorStep = 32, 128 // inputs
 )
 
 var errDropFeed = errors.New("the signer has no use for the feed now")
@@ -28,7 +32,7 @@ func (l *loop) startJobs(out replica.Effects) {
 		l.work.Go(func() { l.submit(job) })
 	}
 	for _, job := range out.Sign {
-		l.inTurn(l.pools.signing, func() { l.sign(job) })
+		l.sign(job, out.Shared)
 	}
 	if len(out.Sign) > 0 && time.Since(l.pingedAt) > pingInterval || l.pingedAt.IsZero() && l.dropFeed != nil {
 		l.pingedAt = time.Now()
@@ -60,14 +64,22 @@ func (l *loop) startJobs(out replica.Effects) {
 	}
 }
 
-func (l *loop) inTurn(p *pool, job func()) {
-	l.work.Add(1)
-	p.add(l, func() {
-		defer l.work.Done()
-		if l.ctx.Err() == nil {
-			job()
-		}
+func (l *loop) inTurn(p *pool, work func()) {
+	l.inSteps(p, false, func() bool {
+		work()
+		return true
 	})
+}
+
+func (l *loop) inSteps(p *pool, urgent bool, step func() (done bool)) {
+	l.work.Add(1)
+	p.add(job{l, urgent, func() bool {
+		done := l.ctx.Err() != nil || step()
+		if done {
+			l.work.Done()
+		}
+		return done
+	}}, false)
 }
 
 func templatesOf(job *cosign.Job) []*bitcoin.Template {
@@ -78,14 +90,33 @@ func templatesOf(job *cosign.Job) []*bitcoin.Template {
 	return templates
 }
 
-func (l *loop) sign(job *cosign.Job) {
-	rest, signatures := l.wallet.SignTemplates(l.cfg.Charter.Wallet(), templatesOf(job)), make([]cosign.Signatures, len(job.Items))
-	for i, item := range job.Items {
-		n := len(item.Template.Inputs)
-		signatures[i], rest = rest[:n:n], rest[n:]
+// sign queues a job. On one core, each message and each sync of a round waits for the step that is running. So
+// while requesters share the group, a step is under a millisecond: see journal/beside-a-flood.md.
+func (l *loop) sign(j *cosign.Job, shared bool) {
+	inputsInStep := math.MaxInt
+	if shared {
+		inputsInStep = libraryStep
+		if l.wallet.Vector() {
+			inputsInStep = vectorStep
+		}
 	}
-	at := time.Now()
-	l.postBack(func(time.Time) { l.replica.Signed(at, job, signatures) })
+	templates, signatures := templatesOf(j), make([]cosign.Signatures, 0, len(j.Items))
+	l.inSteps(l.pools.signing, j.Urgent, func() bool {
+		n := 0
+		for inputs := 0; n < len(templates) && inputs < inputsInStep; n++ {
+			inputs += len(templates[n].Inputs)
+		}
+		rest := l.wallet.SignTemplates(l.cfg.Charter.Wallet(), templates[:n])
+		for _, t := range templates[:n] {
+			signatures, rest = append(signatures, slices.Clip(rest[:len(t.Inputs)])), rest[len(t.Inputs):]
+		}
+		if templates = templates[n:]; len(templates) > 0 {
+			return false
+		}
+		at := time.Now()
+		l.postBack(func(time.Time) { l.replica.Signed(at, j, signatures) })
+		return true
+	})
 }
 
 func (l *loop) check(job *cosign.Job) {

@@ -9,11 +9,11 @@ import (
 	"quorate/internal/base/sched"
 )
 
-// pool runs long jobs. Groups take turns, and each one's jobs run oldest first.
+// pool runs long jobs, a step at a time. Groups take turns. A group's urgent jobs go first, and then its oldest.
 //
 // The jobs must not compete with the loops and the links, or the signer would be late with its blocks
 // exactly when the load is highest. With several cores the pool's threads have a low priority. With one,
-// the process runs one thread at a time, and the worker gives way before each job: Go would
+// the process runs one thread at a time, and the worker gives way before each step: Go would
 // otherwise run it ahead of the writes that the same turn of the loop began.
 type pool struct {
 	mu    sync.Mutex
@@ -21,10 +21,17 @@ type pool struct {
 	turns []*jobQueue // those with jobs, next first
 }
 
+// job is work for the pool.
+type job struct {
+	group  *loop
+	urgent bool
+	step   func() (done bool)
+}
+
 // jobQueue holds one group's jobs. Its own limit on jobs under way bounds them.
 type jobQueue struct {
 	group *loop
-	jobs  []func()
+	jobs  []job
 }
 
 // pools are shared by all groups in the process.
@@ -59,36 +66,48 @@ func (p *pool) start(workers int) error {
 	return nil
 }
 
-func (p *pool) add(group *loop, job func()) {
+// add queues a job behind those of its urgency, or ahead of them if it has begun.
+func (p *pool) add(j job, begun bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	i := slices.IndexFunc(p.turns, func(q *jobQueue) bool { return q.group == group })
+	i := slices.IndexFunc(p.turns, func(q *jobQueue) bool { return q.group == j.group })
 	if i < 0 {
-		i, p.turns = len(p.turns), append(p.turns, &jobQueue{group: group})
+		i, p.turns = len(p.turns), append(p.turns, &jobQueue{group: j.group})
 	}
-	p.turns[i].jobs = append(p.turns[i].jobs, job)
+	q, place := p.turns[i], 0
+	for _, other := range q.jobs {
+		if other.urgent && !j.urgent || other.urgent == j.urgent && !begun {
+			place++
+		}
+	}
+	q.jobs = slices.Insert(q.jobs, place, j)
 	p.more.Signal()
 }
 
-func (p *pool) next() func() {
+func (p *pool) next() job {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for len(p.turns) == 0 {
 		p.more.Wait()
 	}
 	q := p.turns[0]
-	job := q.jobs[0]
-	q.jobs[0], q.jobs, p.turns = nil, q.jobs[1:], slices.Delete(p.turns, 0, 1)
+	j := q.jobs[0]
+	q.jobs[0], q.jobs, p.turns = job{}, q.jobs[1:], slices.Delete(p.turns, 0, 1)
 	if len(q.jobs) > 0 {
 		p.turns = append(p.turns, q)
 	}
-	return job
+	return j
 }
 
 func (p *pool) work(giveWay func()) {
 	for {
-		job := p.next()
-		giveWay()
-		job()
+		p.step(giveWay)
+	}
+}
+
+func (p *pool) step(giveWay func()) {
+	j := p.next()
+	if giveWay(); !j.step() {
+		p.add(j, true)
 	}
 }
