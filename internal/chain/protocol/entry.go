@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
@@ -50,6 +51,7 @@ func (e *Entry) Of(scripts ...[]byte) ledger.Entry {
 	if len(e.Deposits) > 0 && e.Labels == nil {
 		entry.Deposits = []ledger.Deposit{{Coins: e.Deposits}}
 	}
+	entry.Deposits = slices.Grow(entry.Deposits, len(e.Labels))
 	for start, end := range e.Labels.runs {
 		at, payer := e.Labels[start].Place, e.Labels[start].Payer
 		d := ledger.Deposit{Treasury: at.Treasury, Index: at.Index, Hops: payer.Hops, Coins: e.Deposits[start:end:end]}

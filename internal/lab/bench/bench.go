@@ -18,6 +18,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/chain/remote"
 	"quorate/internal/lab/bench/faults"
@@ -109,10 +111,10 @@ func (c Cluster) founded() int {
 	return c.Groups
 }
 
-// furnish gives new groups the treasuries, addresses and coins that a charter can't.
+// furnish gives new groups the treasuries, addresses and coins that a charter can't, and lists the addresses.
 func (r *run) furnish(ctx context.Context, cluster *local.Cluster, c Cluster) (err error) {
 	if c.founded() == r.Workload.Treasuries {
-		return nil
+		return r.writeTreasuries(ctx)
 	}
 	if r.spread, err = newSpread(r.Workload, c.Addresses); err != nil {
 		return err
@@ -122,7 +124,10 @@ func (r *run) furnish(ctx context.Context, cluster *local.Cluster, c Cluster) (e
 		return err
 	}
 	r.Log.Info("depositing the opening coins")
-	return r.depositOpening(ctx, c.founded())
+	tasks, ctx := errgroup.WithContext(ctx) // listing millions of addresses takes as long
+	tasks.Go(func() error { return r.writeTreasuries(ctx) })
+	tasks.Go(func() error { return r.depositOpening(ctx, c.founded()) })
+	return tasks.Wait()
 }
 
 func startCluster(ctx context.Context, dir string, o Options, c Cluster, network *faults.Network) (*local.Cluster, error) {

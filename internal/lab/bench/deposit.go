@@ -8,6 +8,8 @@ import (
 	"iter"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
 	"quorate/internal/lab/bench/faults"
@@ -114,14 +116,16 @@ func (g *group) mint(ctx context.Context, grants []ledger.Grant) error {
 
 // depositOpening gives running groups the opening coins of the treasuries from
 // a number on, as deposits, and waits until their signers have them.
-func (r *run) depositOpening(ctx context.Context, from int) (err error) {
+func (r *run) depositOpening(ctx context.Context, from int) error {
 	pending := map[*group][]ledger.Grant{}
+	mints, minting := errgroup.WithContext(ctx)
+	mints.SetLimit(1) // the coins keep their order, and the next are drawn meanwhile
 	flush := func(g *group) bool {
-		if err == nil && len(pending[g]) > 0 {
-			err = r.retry(ctx, func(ctx context.Context) error { return g.mint(ctx, pending[g]) })
+		if grants := pending[g]; len(grants) > 0 {
+			mints.Go(func() error { return r.retry(minting, func(ctx context.Context) error { return g.mint(ctx, grants) }) })
 		}
-		pending[g] = pending[g][:0]
-		return err == nil
+		delete(pending, g)
+		return minting.Err() == nil
 	}
 	readErr := eachAmount(r.Workload.Opening(from, r.Workload.Treasuries), func(row workload.Coins, amount bitcoin.Amount) bool {
 		g, grant := r.grant(row, amount)
@@ -130,10 +134,12 @@ func (r *run) depositOpening(ctx context.Context, from int) (err error) {
 	})
 	for _, g := range r.groups {
 		flush(g)
-		g.minted.Store(0)
 	}
-	if err := errors.Join(readErr, err); err != nil {
+	if err := errors.Join(readErr, mints.Wait()); err != nil {
 		return err
+	}
+	for _, g := range r.groups {
+		g.minted.Store(0)
 	}
 	return r.eachGroup(ctx, r.catchUp)
 }

@@ -43,7 +43,7 @@ func Drive(ctx context.Context, o Options, c Running) (*report.Report, error) {
 		return nil, err
 	}
 	defer r.close()
-	if err := r.depositOpening(ctx, 0); err != nil {
+	if err := errors.Join(r.writeTreasuries(ctx), r.depositOpening(ctx, 0)); err != nil {
 		return nil, fmt.Errorf("before the start: %w", err)
 	}
 	r.marks = c.Marks

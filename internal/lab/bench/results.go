@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/csv"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -55,7 +54,7 @@ func clearResults(dir string) error {
 
 // results audits the run, computes its figures and writes its files.
 func (r *run) results(ctx context.Context) error {
-	if err := errors.Join(r.writeTreasuries(), r.judge(ctx, r.readLedger)); err != nil {
+	if err := r.judge(ctx, r.readLedger); err != nil {
 		return err
 	}
 	// The client sends such a request again, which would hide the loss from the audit.

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/csv"
@@ -26,6 +27,7 @@ func (r *run) locate(treasury int) (*group, uint32) {
 // spread says which deposit address each coin goes to. The zero value has none.
 type spread struct {
 	addresses []uint32 // by treasury
+	used      []uint32 // how many of those the workload's coins reach
 	coins     []int64  // given out so far
 }
 
@@ -34,7 +36,7 @@ func newSpread(w *workload.Workload, addresses int64) (s spread, err error) {
 	if addresses == 0 {
 		return s, nil
 	}
-	s = spread{make([]uint32, w.Treasuries), make([]int64, w.Treasuries)}
+	s = spread{make([]uint32, w.Treasuries), make([]uint32, w.Treasuries), make([]int64, w.Treasuries)}
 	var total, sum, given int64
 	for row, err := range w.AllCoins {
 		if err != nil {
@@ -46,18 +48,18 @@ func newSpread(w *workload.Workload, addresses int64) (s spread, err error) {
 	for t, coins := range s.coins {
 		sum += coins
 		upTo := int64(float64(sum) / float64(max(total, 1)) * float64(addresses))
-		s.addresses[t], given = uint32(upTo-given), upTo
+		s.addresses[t], s.used[t], given = uint32(upTo-given), uint32(min(upTo-given, coins)), upTo
 	}
 	clear(s.coins)
 	return s, nil
 }
 
-// of returns how many deposit addresses a treasury has, and how many have had a coin.
+// of returns how many deposit addresses a treasury has, and how many get a coin.
 func (s spread) of(treasury int) (watched, used uint32) {
 	if s.addresses == nil {
 		return 0, 0
 	}
-	return s.addresses[treasury], uint32(min(int64(s.addresses[treasury]), s.coins[treasury]))
+	return s.addresses[treasury], s.used[treasury]
 }
 
 // next returns the index of the address for a treasury's next coin.
@@ -129,17 +131,17 @@ func approve(ctx context.Context, c *client.Client, key ed25519.PrivateKey, chan
 	return c.Approve(ctx, approval)
 }
 
-// writeTreasuries lists each treasury's home, and then those of its deposit addresses that have had a coin.
-func (r *run) writeTreasuries() error {
+// writeTreasuries lists each treasury's home, and then those of its deposit addresses that get a coin.
+func (r *run) writeTreasuries(ctx context.Context) error {
 	return workload.WriteCSV(filepath.Join(r.Out, TreasuriesFile), treasuryColumns, func(out *csv.Writer) (err error) {
 		for place := range r.groups {
-			err = errors.Join(err, r.writeAddresses(out, place))
+			err = errors.Join(err, r.writeAddresses(ctx, out, place))
 		}
 		return err
 	})
 }
 
-func (r *run) writeAddresses(out *csv.Writer, place int) (err error) {
+func (r *run) writeAddresses(ctx context.Context, out *csv.Writer, place int) (err error) {
 	const atOnce = 1024 // deriving many costs far less each
 	c := r.groups[place].Charter
 	deriver := c.Deriver()
@@ -151,12 +153,12 @@ func (r *run) writeAddresses(out *csv.Writer, place int) (err error) {
 				err = out.Write([]string{strconv.Itoa(treasury), bitcoin.FormatAddress(c.Network, bitcoin.P2WSH(script))})
 			}
 		}
-		places = places[:0]
+		places, err = places[:0], cmp.Or(err, ctx.Err())
 	}
 	for t := place; t < r.Workload.Treasuries && err == nil; t += len(r.groups) {
 		_, number := r.locate(t)
 		_, used := r.spread.of(t)
-		for index := range used + 1 {
+		for index := uint32(0); index <= used && err == nil; index++ {
 			if len(places) == atOnce {
 				flush()
 			}
