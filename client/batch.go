@@ -172,7 +172,7 @@ func (c *Client) hearOutage(of *call, header http.Header) {
 var withReceipts = url.Values{"receipts": {"true"}}
 
 func (b *batch) sign() *signed {
-	var text request.Body
+	text := request.Body{RetryIfShort: !slices.ContainsFunc(b.calls, func(c *call) bool { return !c.retryIfShort })}
 	size := 0
 	for _, c := range b.calls {
 		size += len(c.ID) + len(c.Address)
@@ -188,14 +188,21 @@ func (b *batch) sign() *signed {
 		} else {
 			text.AddTo(c.treasury, c.ID, c.Address, bitcoin.Amount(c.Amount))
 		}
+		if c.retryIfShort && !text.RetryIfShort {
+			text.RetryLastIfShort()
+		}
 	}
+	return b.c.sign(treasury, &text)
+}
+
+func (c *Client) sign(treasury uint32, text *request.Body) *signed {
 	body := text.Salted()
-	if !b.c.charter.Bound() {
-		body = request.AppendTag(body, b.c.charter.Fingerprint())
+	if !c.charter.Bound() {
+		body = request.AppendTag(body, c.charter.Fingerprint())
 	}
-	signature := request.Sign(b.c.key, request.Audience(b.c.charter.Audience(), treasury), body)
+	signature := request.Sign(c.key, request.Audience(c.charter.Audience(), treasury), body)
 	return &signed{message{path: "withdrawals", query: withReceipts, body: body, header: http.Header{
-		wire.HeaderKey:       {hex.EncodeToString(b.c.key.Public().(ed25519.PublicKey))},
+		wire.HeaderKey:       {hex.EncodeToString(c.key.Public().(ed25519.PublicKey))},
 		wire.HeaderSignature: {hex.EncodeToString(signature[:])},
 	}}, signature, treasury}
 }
@@ -275,7 +282,7 @@ func (b *batch) hear(signer int, a answers, weakQuorum int) {
 }
 
 // needPerson lists the answers that are not final, and that waiting won't change.
-var needPerson = []Code{CodeClosed, CodeAmbiguous, CodeFeeLimit, CodeKeyNotListed, CodeUnknownTreasury}
+var needPerson = []Code{CodeClosed, CodeAmbiguous, CodeFeeLimit, CodeShortOfFunds, CodeKeyNotListed, CodeUnknownTreasury}
 
 // act acts on a word that is believed. The caller holds the book's lock.
 func (b *batch) act(c *call, w *word, now time.Time) {

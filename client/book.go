@@ -16,10 +16,12 @@ type call struct {
 	Withdrawal
 	treasury uint32
 	batcher  *batcher  // guarded by the book's lock
-	until    Status    // Received or Confirmed
+	until    Status    // Pending or Confirmed
 	quiet    bool      // the caller doesn't see the acknowledgement
 	deadline time.Time // zero if it has none
 	progress func(Result, error)
+
+	retryIfShort bool
 
 	// Guarded by the book's lock. A call is open until it is acknowledged, then waits in
 	// book.acked until it is done.

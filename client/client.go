@@ -56,6 +56,8 @@ type Config struct {
 	// KeepReceipts fills in Result.Receipt, for [CheckReceipt]. Signers can prove that a request is
 	// received, confirmed or refused, at any age. If too few are in touch for that, Status gives it later.
 	KeepReceipts bool
+	// RetryIfShort does for every withdrawal what [Client.RetryingIfShort] does.
+	RetryIfShort bool
 	// MaxPending bounds a treasury's withdrawals that haven't had their last answer. All treasuries
 	// together may have twice as many. Zero means DefaultMaxPending.
 	MaxPending int
@@ -97,7 +99,9 @@ func Open(directoryFile, treasury string, key ed25519.PrivateKey) (*Client, erro
 // the less each costs.
 type Client struct {
 	*group
-	treasury uint32
+	treasury     uint32
+	retryIfShort bool
+	whose        string // see [Client.StatusOf]
 }
 
 // group is what the clients of a group's treasuries share.
@@ -142,7 +146,7 @@ func New(cfg Config) (*Client, error) {
 		charter: cfg.Charter, key: cfg.Key, book: newBook(cfg.MaxPending),
 		checker: checker{cfg.Charter.NewVerifier(), cfg.Charter.Network}, keepReceipts: cfg.KeepReceipts,
 	}
-	c := g.at(cfg.Treasury)
+	c := &Client{group: g, treasury: cfg.Treasury, retryIfShort: cfg.RetryIfShort}
 	credentials := credentials{
 		home: &credential{key: cfg.Key, charter: cfg.Charter, treasury: cfg.Treasury},
 		all:  &credential{key: cfg.Key, charter: cfg.Charter, treasury: All},

@@ -88,7 +88,7 @@ func (b *book) confirm(words []word) {
 				b.addDoubt(c) // it is a conflict, and if it was acknowledged, someone lied
 				continue
 			}
-			if c.place != nil {
+			if c.place != nil && c.status != Pending { // a review says nothing of the ledger
 				b.usual += (now.Sub(c.ackedAt) - b.usual) / 64
 			}
 			b.finish(c, w.result(), nil)
@@ -189,7 +189,7 @@ func (c *Client) check(calls []*call, overdue bool) (surprised bool) {
 			b.abandon(call, cannotFollow(err))
 		case words[i].unreadable():
 			b.abandon(call, cannotFollow(words[i].objection))
-		case words[i].cancelled() && !words[i].conflicts(call.Withdrawal):
+		case words[i].follows(Pending) && !words[i].conflicts(call.Withdrawal):
 			b.settle(call, words[i].result(), time.Now())
 		case !words[i].accepts(call.Withdrawal):
 			b.unlist(call)

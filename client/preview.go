@@ -12,7 +12,7 @@ import (
 )
 
 type (
-	// Preview is what a change of the rules would do to the held requests.
+	// Preview is what a change of the rules would do to the requests.
 	Preview = wire.Preview
 	// Estimate is what a withdrawal is expected to cost.
 	Estimate = wire.Estimate
@@ -74,13 +74,16 @@ func (c *Client) estimate(ctx context.Context, asked wire.Outlays) ([]Estimate, 
 	middle := make([]Estimate, len(asked.Withdrawals))
 	for i := range middle {
 		var fees, limits []int64
-		allowed := 0
+		allowed, short := 0, 0
 		for _, list := range said {
 			if fees, limits = append(fees, list[i].Fee), append(limits, list[i].Limit); list[i].Allowed {
 				allowed++
 			}
+			if list[i].Short {
+				short++
+			}
 		}
-		middle[i] = Estimate{Fee: charter.NthHighest(fees, weakQuorum), Limit: charter.NthHighest(limits, weakQuorum), Allowed: allowed >= weakQuorum}
+		middle[i] = Estimate{Fee: charter.NthHighest(fees, weakQuorum), Limit: charter.NthHighest(limits, weakQuorum), Allowed: allowed >= weakQuorum, Short: short >= weakQuorum}
 	}
 	return middle, nil
 }

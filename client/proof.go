@@ -81,6 +81,10 @@ func (k checker) fact(w *word, chain receipt.Chain) (f receipt.Fact, err error) 
 		err = errors.New("a requester's name has no slash")
 	case chain == receipt.Confirmations && w.status == Confirmed:
 		f.TxID, err = bitcoin.ParseTxID(w.txid)
+	case chain == receipt.Outcomes && w.barred():
+		return f, nil
+	case chain == receipt.Outcomes && w.status == Pending:
+		f.Pending = true
 	case chain == receipt.Outcomes && (w.status == Received || w.status == Refused && w.refusal != ""):
 	default:
 		err = fmt.Errorf("this kind of receipt can't show that a request is %v", w.status)

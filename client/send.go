@@ -36,8 +36,8 @@ func (c *Client) canonical(w Withdrawal) (Withdrawal, error) {
 // the end is known first, there is only that call. With a conflict, the result describes the
 // earlier request, which stands. While payouts are paused it keeps trying, and if ctx ends first, the
 // error has CodePaused; likewise CodeUndecided. That is the group's last answer: a resend may still be
-// admitted. CodeClosed, CodeAmbiguous and CodeFeeLimit end it at once. A request that is cancelled after its
-// acknowledgement ends as Refused, with CodeCancelled.
+// admitted. CodeClosed, CodeAmbiguous, CodeFeeLimit and CodeShortOfFunds end it at once. The acknowledgement
+// may be Pending. After it, a request can end as Refused only with CodeCancelled or CodeExpired.
 //
 // Progress calls come one at a time from a goroutine of the client, and should be quick. A
 // withdrawal that is invalid, or finds the client full (CodeOverloaded) or closed, gets its one
@@ -70,10 +70,10 @@ func (c *Client) checkSigner(signer int) error {
 	return nil
 }
 
-// send follows a withdrawal until Received or Confirmed.
+// send follows a withdrawal until it is acknowledged, or Confirmed.
 func (c *Client) send(ctx context.Context, call *call) {
 	w, err := c.canonical(call.Withdrawal)
-	call.Withdrawal, call.treasury = w, c.treasury
+	call.Withdrawal, call.treasury, call.retryIfShort = w, c.treasury, c.retryIfShort
 	if err == nil && ctx.Err() != nil {
 		err = interrupted(ctx.Err(), nil)
 	}
@@ -98,17 +98,19 @@ func (c *Client) unsent(w Withdrawal, err error) Result {
 	return r
 }
 
-// Withdraw submits a withdrawal and returns once it has reached the status until, or a later one.
+// Withdraw submits a withdrawal and returns once it has reached the status until, or a later one. With Pending
+// it returns at the acknowledgement, and with any other it also waits for a review.
+//
 // It is safe to call again with the same withdrawal, at any time. With an error, the result still
 // says how far the withdrawal is known to have come.
 func (c *Client) Withdraw(ctx context.Context, w Withdrawal, until Status) (Result, error) {
 	switch until {
-	case Received, Confirmed:
+	case Pending, Confirmed:
 		return c.sendAndWait(ctx, w, until)
-	case Committed, Submitted:
+	case Received, Committed, Submitted:
 		return c.sendAndPoll(ctx, w, until)
 	}
-	err := request.Errorf(CodeMalformed, "until", "wait for Received, Committed, Submitted or Confirmed")
+	err := request.Errorf(CodeMalformed, "until", "wait for Pending, Received, Committed, Submitted or Confirmed")
 	return c.unsent(w, err), err
 }
 
@@ -126,7 +128,7 @@ func (c *Client) sendAndWait(ctx context.Context, w Withdrawal, until Status) (R
 
 // sendAndPoll waits for a status that the stream of confirmations doesn't carry.
 func (c *Client) sendAndPoll(ctx context.Context, w Withdrawal, until Status) (Result, error) {
-	r, err := c.sendAndWait(ctx, w, Received)
+	r, err := c.sendAndWait(ctx, w, Pending)
 	acknowledged := err == nil
 	for err == nil && r.Status < until {
 		var now word
@@ -137,7 +139,7 @@ func (c *Client) sendAndPoll(ctx context.Context, w Withdrawal, until Status) (R
 			r = now.result()
 		} else {
 			c.resent.Add(1)
-			r, err = c.sendAndWait(ctx, w, Received)
+			r, err = c.sendAndWait(ctx, w, Pending)
 		}
 	}
 	if acknowledged && finalError(err) != nil && r.Error == nil {

@@ -26,6 +26,13 @@ func (c *Client) Status(ctx context.Context, ids ...string) ([]Result, error) {
 	return c.inParts(ids, func(part []ref) ([]word, error) { return c.lookUpWithReceipts(ctx, part) })
 }
 
+// StatusOf is Status for the ids of any requester, with a key that may read everyone's.
+func (c *Client) StatusOf(ctx context.Context, requester string, ids ...string) ([]Result, error) {
+	reader := *c
+	reader.whose = requester
+	return reader.Status(ctx, ids...)
+}
+
 // lookUpWithReceipts asks every signer once if a receipt that is to be kept is missing, since those that
 // were believed may be liars, or of release 0.2.0.
 func (c *Client) lookUpWithReceipts(ctx context.Context, ids []ref) ([]word, error) {
@@ -93,10 +100,18 @@ func (c *Client) inParts(ids []string, lookUp func([]ref) ([]word, error)) ([]Re
 // lookUp returns a believed word for each id. Unless wait is Unknown, signers hold the call briefly
 // for that status.
 func (c *Client) lookUp(ctx context.Context, ids []ref, wait Status) ([]word, error) {
+	var hold time.Duration
+	if wait != Unknown {
+		hold = pollHold
+	}
+	return c.believe(ctx, len(ids), c.tryLookUp(ids, wait), hold)
+}
+
+// believe tries signers until it has a believed word on each of n requests.
+func (c *Client) believe(ctx context.Context, n int, t try[[]word], hold time.Duration) ([]word, error) {
 	weakQuorum := c.charter.WeakQuorum()
-	believed, ballots, need := make([]word, len(ids)), make([]ballot, len(ids)), weakQuorum
-	t := c.tryLookUp(ids, wait)
-	q := question[[]word]{weight: 1 + len(ids)/8, try: func() try[[]word] { return t }, need: func() int { return need }}
+	believed, ballots, need := make([]word, n), make([]ballot, n), weakQuorum
+	q := question[[]word]{weight: 1 + n/8, hold: hold, try: func() try[[]word] { return t }, need: func() int { return need }}
 	q.heard = func(signer int, words []word) {
 		var dissenters signerSet
 		need = 0
@@ -114,9 +129,6 @@ func (c *Client) lookUp(ctx context.Context, ids []ref, wait Status) ([]word, er
 		}
 		c.router.shunAll(dissenters)
 	}
-	if wait != Unknown {
-		q.hold = pollHold
-	}
 	return believed, consult(ctx, c, q)
 }
 
@@ -127,6 +139,9 @@ func (c *Client) tryLookUp(ids []ref, wait Status) try[[]word] {
 	m := message{path: "status", query: url.Values{}, body: body}
 	if wait != Unknown {
 		m.query = url.Values{"wait": {wait.String()}, "timeout_ms": {strconv.FormatInt(pollHold.Milliseconds(), 10)}}
+	}
+	if c.whose != "" {
+		m.query.Set("requester", c.whose)
 	}
 	if c.keepReceipts {
 		m.query.Set("receipts", "true")

@@ -33,13 +33,13 @@ func (c *Client) Treasury(number uint32) *Client {
 	if number != c.home {
 		c.span()
 	}
-	return c.at(number)
+	return &Client{group: c.group, treasury: number, retryIfShort: c.retryIfShort}
 }
 
 // Number returns the number of the client's treasury in its group.
 func (c *Client) Number() uint32 { return c.treasury }
 
-func (g *group) at(treasury uint32) *Client { return &Client{g, treasury} }
+func (g *group) at(treasury uint32) *Client { return &Client{group: g, treasury: treasury} }
 
 // reach returns the treasury whose path serves all that the client is used for. One that keeps to its first
 // treasury gets no other's confirmations.

@@ -74,7 +74,7 @@ func (w *word) result() Result {
 
 // conflicts reports whether w is about another request under the withdrawal's id.
 func (w *word) conflicts(asked Withdrawal) bool {
-	return w.status != Unknown && (w.address != asked.Address || w.amount != asked.Amount)
+	return w.status != Unknown && !w.barred() && (w.address != asked.Address || w.amount != asked.Amount)
 }
 
 // accepts reports whether w says yes to exactly this withdrawal.
@@ -82,8 +82,13 @@ func (w *word) accepts(asked Withdrawal) bool {
 	return w.status != Unknown && w.status != Refused && !w.conflicts(asked)
 }
 
-// cancelled reports whether the request was Received before it was Refused.
-func (w *word) cancelled() bool { return w.refusal == CodeCancelled }
+// follows reports whether w is a refusal that a request can come to after it had a status.
+func (w *word) follows(earlier Status) bool {
+	return w.refusal == CodeCancelled && (earlier == Pending || earlier == Received) || w.refusal == CodeExpired && earlier == Pending
+}
+
+// barred reports whether the id was cancelled before any withdrawal used it. That answers every withdrawal.
+func (w *word) barred() bool { return w.refusal == CodeCancelled && w.address == "" && w.amount == 0 }
 
 // answer is result, as the answer to a submission. The client finds a conflict by itself.
 func (w *word) answer(asked Withdrawal) Result {
@@ -100,11 +105,11 @@ func (w *word) supports(other *word) bool {
 		return w.status == Unknown && w.reason() == other.reason()
 	}
 	mine := w.content
-	if w.cancelled() && other.status == Received {
+	if w.follows(other.status) {
 		mine.refusal = ""
 	}
 	return mine == other.content && w.status >= other.status &&
-		(other.status == Received || w.txid == other.txid && w.vout == other.vout)
+		(other.status <= Received || w.txid == other.txid && w.vout == other.vout)
 }
 
 // contradicts reports whether w can't be an earlier or a later state of a recorded request.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"maps"
@@ -27,29 +28,64 @@ var errNoneHeld = errors.New("nothing was approved: no such request is held. Any
 func cancelCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "cancel {ID... | --held}",
-		Short: "Show held requests, and vote to cancel them for good",
-		Long: `Show held requests, and vote to cancel them for good.
-Once enough operators have, each is refused with the code "cancelled", and no policy can have it paid.`,
+		Short: "Cancel requests that have no transaction yet",
+		Long: `Cancel requests that have no transaction yet. Each is then refused for good, with the code "cancelled".
+An id that the group doesn't know is used up, so a late copy is never paid.
+
+A requester's key cancels its own requests at once. Exit code 1 says that it was too late for one.
+An operator's key shows the requests, and casts a vote to cancel them.`,
 	}
-	all := cmd.Flags().Bool("held", false, "cancel every held request, or every one of --requester")
-	requester := cmd.Flags().String("requester", "", "whose requests; ids need it unless the policy has only one name")
-	return approvalCommand(cmd, func(_ session, now review.Rules, ids []string) (charter.Change, error) {
+	all := cmd.Flags().Bool("held", false, "for operators: cancel every held request, or every one of --requester")
+	requester := cmd.Flags().String("requester", "", "for operators: whose requests; ids need it unless the policy has only one name")
+	vote := voting(cmd, func(_ session, now review.Rules, ids []string) (_ charter.Change, err error) {
 		selection := &charter.Selection{Requester: *requester, IDs: slices.Compact(slices.Sorted(slices.Values(ids)))}
-		change := charter.Change{Action: charter.Cancel, Version: now.Version, Cancels: selection}
+		if !*all && *requester == "" {
+			selection.Requester, err = onlyRequester(now.Policy)
+		}
+		return charter.Change{Action: charter.Cancel, Version: now.Version, Cancels: selection}, err
+	})
+	return withSession(cmd, slices.Concat(asOperator, asRequester), func(ctx context.Context, s session, ids []string) error {
 		if *all == (len(ids) > 0) {
-			return change, usageError("give either the ids to cancel, or --held")
+			return usageError("give either the ids to cancel, or --held")
 		}
-		if *all || *requester != "" {
-			return change, nil
+		if _, operator := s.Charter().Member(s.config.Key.Public().(ed25519.PublicKey)); operator {
+			return vote(ctx, s, ids)
 		}
-		listed := now.Policy.Requesters
-		if len(listed) == 0 || slices.ContainsFunc(listed, func(r charter.Requester) bool { return r.Name != listed[0].Name }) {
-			return change, usageError("ids belong to a requester, so name it with --requester")
+		for _, name := range []string{"held", "requester", "dry-run", "expires"} {
+			if cmd.Flags().Changed(name) {
+				return usageError("--%s is for an operator's vote, and %s is no operator's key", name, s.key)
+			}
 		}
-		selection.Requester = listed[0].Name
-		return change, nil
+		return cancelOwn(ctx, s, ids)
 	})
 }
+
+func onlyRequester(p *charter.Policy) (string, error) {
+	if p == nil || len(p.Requesters) == 0 || slices.ContainsFunc(p.Requesters, func(r charter.Requester) bool { return r.Name != p.Requesters[0].Name }) {
+		return "", usageError("ids belong to a requester, so name it with --requester")
+	}
+	return p.Requesters[0].Name, nil
+}
+
+// cancelOwn goes on after a no, and stops at the first unknown outcome.
+func cancelOwn(ctx context.Context, s session, ids []string) (problems error) {
+	for _, id := range ids {
+		r, err := ask(ctx, s, func(ctx context.Context) (client.Result, error) { return s.Cancel(ctx, id) })
+		if err != nil {
+			err = fmt.Errorf("%q: %w", id, err)
+		}
+		if _, unknown := errors.AsType[exitError](err); unknown {
+			return errors.Join(problems, fmt.Errorf("%w\nIt may still be paid, and so may the ids after it. Run this again", err))
+		}
+		problems = errors.Join(problems, err, printResult(s, r))
+		if err == nil && r.Address == "" && !s.json {
+			fmt.Fprintln(stdout, "No withdrawal had that id, and now none can. If you meant another, it may still be paid.")
+		}
+	}
+	return problems
+}
+
+func isUnknown(r client.Result) bool { return r.Status == client.Unknown }
 
 func readPreview(ctx context.Context, s session, change charter.Change) (client.Preview, error) {
 	held, err := ask(ctx, s, func(ctx context.Context) (client.Preview, error) { return s.Preview(ctx, change) })
@@ -64,14 +100,22 @@ func sumOf(p client.Preview) charter.Sum {
 	return charter.Sum{Requests: p.Touches.Requests, Amount: bitcoin.Amount(p.Touches.Amount)}
 }
 
+// released says what the requests are that a policy lets through.
+func released(p client.Preview) string {
+	if slices.ContainsFunc(p.Largest, func(r client.Result) bool { return r.Status == client.Pending }) {
+		return "held or pending"
+	}
+	return "held"
+}
+
 // checkRelease fails unless a policy says what it releases.
 func checkRelease(change charter.Change, held client.Preview) error {
 	if change.Releases.Covers(sumOf(held)) {
 		return nil
 	}
-	return fmt.Errorf("nothing was approved: this policy would pay %d held requests, for %d satoshis. "+
-		"If they must never be paid, run 'quorate cancel --held' first. To pay them, propose the policy with --%s %[1]d",
-		held.Touches.Requests, held.Touches.Amount, releaseFlag)
+	return fmt.Errorf("nothing was approved: this policy would pay %d %s requests, for %d satoshis. "+
+		"If they must never be paid, run 'quorate cancel --held' first, or 'quorate cancel ID'. To pay them, propose the policy with --%s %[1]d",
+		held.Touches.Requests, released(held), held.Touches.Amount, releaseFlag)
 }
 
 // checkCancel fails if an id that a cancel names is neither refused, nor would be.
@@ -79,11 +123,9 @@ func checkCancel(held client.Preview) error {
 	var problems []error
 	for _, r := range held.Missed {
 		switch r.Status {
-		case client.Refused:
-		case client.Unknown:
-			problems = append(problems, fmt.Errorf("%s has no request %q", r.Requester, r.ID))
+		case client.Refused, client.Unknown:
 		case client.Received:
-			problems = append(problems, fmt.Errorf("%q can't be cancelled: it is not held, or a closed group has given it up already", r.ID))
+			problems = append(problems, fmt.Errorf("%q can't be cancelled: it has its transaction, or a closed group has given it up already", r.ID))
 		default:
 			problems = append(problems, fmt.Errorf("%q can't be cancelled: it is %v", r.ID, r.Status))
 		}
@@ -114,19 +156,24 @@ func checkCancelled(change charter.Change, shown, after client.Preview, preview 
 	return errors.Join(problems...)
 }
 
-// printHeld lists the held requests that a change touches.
+// printHeld lists the requests that a change touches.
 func printHeld(action charter.Action, held client.Preview) {
+	for _, r := range held.Missed {
+		if isUnknown(r) {
+			fmt.Fprintf(stdout, "  uses up %q, since %s has no request with that id\n", r.ID, r.Requester)
+		}
+	}
 	if held.Touches.Requests == 0 {
 		return
 	}
-	verb := "would pay"
+	verb, kind := "would pay", released(held)
 	if action == charter.Cancel {
-		verb = "refuses for good"
+		verb, kind = "refuses for good", "waiting"
 	}
-	fmt.Fprintf(stdout, "  %s %d held requests, for %d satoshis\n", verb, held.Touches.Requests, held.Touches.Amount)
+	fmt.Fprintf(stdout, "  %s %d %s requests, for %d satoshis\n", verb, held.Touches.Requests, kind, held.Touches.Amount)
 	printDue(held.Largest)
 	if rest := held.Touches.Requests - uint64(len(held.Largest)); rest > 0 {
-		fmt.Fprintf(stdout, "    and %d more; see 'quorate list --status received'\n", rest)
+		fmt.Fprintf(stdout, "    and %d more; see 'quorate list', with --status received and pending\n", rest)
 	}
 }
 

@@ -80,11 +80,12 @@ available  %d satoshis
 pending    %d satoshis
 owed       %d satoshis
 held       %d satoshis, for %d requests
+in review  %d satoshis, for %d requests
 coins      %d
 waiting    %d requests
 in flight  %d transactions
 fee rate   %d satoshis a vbyte
-`, home, b.Balance, b.Available, b.Pending, b.Owed, b.Held, b.HeldRequests, b.Coins, b.Waiting, b.InFlight, b.FeeRate)
+`, home, b.Balance, b.Available, b.Pending, b.Owed, b.Held, b.HeldRequests, b.InReview, b.InReviewRequests, b.Coins, b.Waiting, b.InFlight, b.FeeRate)
 		return err
 	})
 }

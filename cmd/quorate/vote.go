@@ -52,9 +52,14 @@ func (s session) votesOnGroup(ctx context.Context, cmd *cobra.Command) (bool, er
 }
 
 func approvalCommand(cmd *cobra.Command, choose chooser) *cobra.Command {
+	return withSession(cmd, asOperator, voting(cmd, choose))
+}
+
+// voting gives cmd the flags of a vote, and returns its work.
+func voting(cmd *cobra.Command, choose chooser) func(context.Context, session, []string) error {
 	lifetime := cmd.Flags().Duration("expires", 24*time.Hour, "how long this approval waits for the others")
 	dryRun := cmd.Flags().Bool("dry-run", false, "show the change, but don't approve it")
-	return withSession(cmd, asOperator, func(ctx context.Context, s session, args []string) (err error) {
+	return func(ctx context.Context, s session, args []string) (err error) {
 		if *lifetime <= 0 {
 			return usageError("--expires must be positive")
 		}
@@ -85,7 +90,7 @@ func approvalCommand(cmd *cobra.Command, choose chooser) *cobra.Command {
 			return err
 		}
 		return v.report()
-	})
+	}
 }
 
 // prepare checks the change, and finds out what it would do to the held requests.
@@ -114,7 +119,11 @@ func (v *vote) previewCancel(ctx context.Context) (held client.Preview, done boo
 	if held, err = readPreview(ctx, v.session, v.change); err != nil {
 		return held, false, err
 	}
-	return held, held.Touches.Requests == 0, checkCancel(held)
+	name, bars := v.change.Cancels.Requester, slices.ContainsFunc(held.Missed, isUnknown)
+	if bars && !slices.ContainsFunc(v.now.Policy.Requesters, func(r charter.Requester) bool { return r.Name == name }) {
+		return held, false, fmt.Errorf("nothing was approved: the policy lists no requester named %q, and some of those ids are unknown", name)
+	}
+	return held, held.Touches.Requests == 0 && !bars, checkCancel(held)
 }
 
 // preparePolicy has the change state what it releases, if the operator has given their number.
@@ -212,7 +221,7 @@ func (v *vote) report() error {
 			report["held"] = v.held
 		}
 		return printJSON(report)
-	case v.change.Action == charter.Cancel && v.held.Touches.Requests == 0:
+	case v.change.Action == charter.Cancel && v.held.Touches.Requests == 0 && !slices.ContainsFunc(v.held.Missed, isUnknown):
 		fmt.Fprintln(stdout, "No such request is left to cancel.", headline(v.now))
 	case v.done && v.change.Creates != nil:
 		fmt.Fprintf(stdout, "In force. These treasuries exist: %s.\n", review.Numbers(v.change.Creates.First, uint32(v.change.Creates.Len())))

@@ -17,6 +17,7 @@ import (
 type withdrawFlags struct {
 	id, to, amount, via string
 	file, results       string
+	ifShort             string
 	wait, dryRun        bool
 	statement           payouts.Statement
 }
@@ -44,6 +45,7 @@ A plain file needs no other flag. Where a file leaves a doubt, the error names t
 	flags.StringVar(&f.amount, "amount", "", "the amount, in whole `satoshis`")
 	flags.StringVar(&f.via, "via", "", "try once at this `member`'s signer, and have the group bear its answer out")
 	flags.BoolVar(&f.wait, "wait", false, "wait until confirmed, not only acknowledged (the default with --file)")
+	flags.StringVar(&f.ifShort, "if-short", "", "with `retry`, a lack of funds records nothing, so the same id can be sent again")
 	flags.StringVar(&f.file, "file", "", "pay every row of this `CSV` file")
 	flags.StringVar(&f.results, "results", "", "write each row's outcome to this `file` (default: NAME.results.csv beside NAME.csv)")
 	flags.BoolVar(&f.dryRun, "dry-run", false, "check the file and say what would be paid, but send nothing")
@@ -60,7 +62,12 @@ A plain file needs no other flag. Where a file leaves a doubt, the error names t
 		cmd.MarkFlagsMutuallyExclusive("id", fileOnly)
 	}
 	root.AddCommand(withSession(cmd, asRequester, func(ctx context.Context, s session, _ []string) error {
-		until := client.Received
+		if f.ifShort == wire.Retry {
+			s.Client = s.RetryingIfShort()
+		} else if f.ifShort != "" {
+			return usageError("--if-short takes only %s", wire.Retry)
+		}
+		until := client.Pending
 		if f.wait || flags.Changed("file") && !flags.Changed("wait") {
 			until = client.Confirmed
 		}
@@ -102,8 +109,10 @@ func withdrawOne(ctx context.Context, s session, f withdrawFlags, until client.S
 		return fmt.Errorf("%w\nIt may still be paid. Use the same id, never a new one, with a key that the policy lists", err)
 	case result.Error != nil && result.Error.Code == client.CodeClosed:
 		return fmt.Errorf("%w\nGet the successor's charter and directory from the operators. Use the same id there, never a new one", err)
-	case result.Error != nil && result.Error.Code == client.CodeFeeLimit:
+	case result.Error != nil && (result.Error.Code == client.CodeFeeLimit || result.Error.Code == client.CodeShortOfFunds):
 		return fmt.Errorf("%w\nUse the same id, never a new one", err)
+	case exit.code == exitUnknown && result.Status == client.Pending:
+		return fmt.Errorf("%w\nIt was saved as pending, and is paid if it passes its review. 'quorate status' says what it waits for", err)
 	case exit.code == exitUnknown:
 		return fmt.Errorf("%w\nIt may still be paid. Run this again with the same id, never a new one", err)
 	case result.Error != nil && result.Error.Code == client.CodeConflict:

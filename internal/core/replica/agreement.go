@@ -56,12 +56,13 @@ func (a *agreement) cursor() uint64 {
 	return a.shown
 }
 
-// proveOutcome returns the proof that a request was admitted or refused, if its link is still kept.
-// The link of a cancelled request has its admission, so its refusal is proved on demand.
+// proveOutcome returns the proof that a request is pending, admitted or refused, if its link is still kept.
+// A link has only a request's first outcome, so any later one is proved on demand.
 func (a *agreement) proveOutcome(r *request.Record) receipt.Proof {
 	links := a.outcomes.Links()
 	i := sort.Search(len(links), func(i int) bool { return figuresOf(links[i]).requests >= r.Number })
-	if i == 0 || i == len(links) || r.Refusal == request.CodeCancelled {
+	later := r.Refusal == request.CodeCancelled && !r.Barred() || r.Reviewed && r.Status != request.Pending
+	if i == 0 || i == len(links) || later {
 		return receipt.Proof{}
 	}
 	return receipt.Proof{Source: links[i].Source, Index: int(r.Number - figuresOf(links[i-1]).requests - 1)}

@@ -46,7 +46,7 @@ type demand struct {
 
 // wantsRound reports whether the signer should make a block. When nothing is pending, the group falls silent.
 func (d *demand) wantsRound(now time.Time) bool {
-	if d.pressed() || d.endsGathering(now) || d.awaitsSightings(now) {
+	if d.pressed() || d.endsGathering(now) || d.endsReview(now) || d.awaitsSightings(now) {
 		return true
 	}
 	d.meter.background.note(now, d.hasBackgroundWork())
@@ -64,6 +64,12 @@ func (d *demand) pressed() bool {
 // signer's clock, and the order has yet to hear that.
 func (d *demand) endsGathering(now time.Time) bool {
 	at, awaited := d.treasury.GatherEnds(d.self, now)
+	return awaited && d.Reached(now, at)
+}
+
+// endsReview is the same for the wait of a pending request.
+func (d *demand) endsReview(now time.Time) bool {
+	at, awaited := d.treasury.AwaitsClock(d.self)
 	return awaited && d.Reached(now, at)
 }
 

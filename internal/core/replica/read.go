@@ -42,7 +42,7 @@ func (r *Replica) OrderedState(now time.Time) *treasury.Treasury {
 // prove adds the proof of a record's status, if there is one.
 func (r *running) prove(record *request.Record) {
 	switch record.Status {
-	case request.Received, request.Refused:
+	case request.Pending, request.Received, request.Refused:
 		record.Proof = r.agreement.proveOutcome(record)
 	case request.Confirmed:
 		confirmed, _ := r.confirmations.find(record.Number, 0)

@@ -26,6 +26,7 @@ type waiters struct {
 	cursor   uint64                // of the events that they have been told of
 	position uint64                // and of the confirmations
 	refusals uint64                // how many the treasury had at that cursor
+	reviewed int                   // waiters that want only the end of a review
 	eager    int                   // waiters that want a status before confirmed
 }
 
@@ -52,7 +53,9 @@ func (ws *waiters) finish(w *waiter, records []request.Record, err error) {
 
 func (ws *waiters) end(w *waiter) {
 	if w.done != nil && w.want < request.Confirmed {
-		ws.eager--
+		if ws.eager--; w.want == request.Received {
+			ws.reviewed--
+		}
 	}
 	w.done = nil
 }
@@ -60,7 +63,9 @@ func (ws *waiters) end(w *waiter) {
 // add takes a waiter whose records are as they stand now.
 func (ws *waiters) add(w *waiter) {
 	if w.want < request.Confirmed {
-		ws.eager++
+		if ws.eager++; w.want == request.Received {
+			ws.reviewed++
+		}
 	}
 	if len(ws.waiting) == 0 {
 		chain := ws.confirmations.chain
@@ -145,6 +150,9 @@ func (ws *waiters) wakeUp() {
 func (ws *waiters) tellEvents() error {
 	// These rest on ordered votes, so they needn't wait for the cursor that a quorum has derived.
 	filter := treasury.Filter{Statuses: 1<<request.Committed | 1<<request.Submitted}
+	if ws.reviewed > 0 { // to select admissions costs a read of every new request
+		filter.Statuses |= 1 << request.Received
+	}
 	if refusals := ws.treasury.Refusals(); refusals != ws.refusals { // a cancel is one; to select them costs a read of every new request
 		ws.refusals, filter.Statuses = refusals, filter.Statuses|1<<request.Refused
 	}

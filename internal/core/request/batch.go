@@ -32,6 +32,12 @@ type Withdrawal struct {
 	ID       string
 	Script   []byte
 	Amount   bitcoin.Amount
+	// RetryIfShort is as in [Batch], for this withdrawal alone.
+	RetryIfShort bool
+	// An item may be about a request, and ask for no payment. With Cancel it has only an ID. With Approves, it
+	// consents to the request of the requester with that name, if that has this very content.
+	Cancel   bool
+	Approves string
 	// Invalid says what is wrong with a bad item. The plan ignores such an item, so it uses up no
 	// id and disturbs no other. Its ID is kept if that part was sound.
 	Invalid *Error
@@ -44,6 +50,8 @@ type Batch struct {
 	Signature [64]byte
 	Body      []byte
 	Items     []Withdrawal
+
+	RetryIfShort bool // a lack of funds is to record nothing
 }
 
 // Sign signs a body for the treasury that an [Audience] names.

@@ -17,7 +17,9 @@ import (
 //
 //	{"withdrawals": [{"id": "…", "address": "…", "amount": 1000, "treasury": 7}, …]}
 //
-// for treasury 0. Only "treasury" may be left out.
+// for treasury 0. "treasury" may be left out. An item may instead be {"id": "…", "cancel": true}, or add
+// "approve": "REQUESTER". The body or an item may add "if_short": "retry".
+//
 // It returns an [*Error] if the body as a whole is unsound, and marks a bad item as Invalid.
 // Nothing is guessed: an unknown or repeated field makes its item invalid. It doesn't check the
 // signature. The batch keeps body; its items don't refer to it.
@@ -37,43 +39,44 @@ func ParseFor(treasury uint32, n bitcoin.Network, key [32]byte, sig [64]byte, bo
 type dialect struct {
 	network  bitcoin.Network
 	treasury uint32 // of the items that name none
-	single   bool   // no item may name one
+	single   bool   // plans 1 to 4: a body has only its list, and an item only the required fields
 }
 
 func (d dialect) parse(key [32]byte, sig [64]byte, body []byte) (*Batch, error) {
 	if len(body) > MaxBody {
 		return nil, Errorf(CodeTooLarge, "body", "the body is larger than %d bytes", MaxBody)
 	}
-	items := readUsual(d, body)
+	items, retry := readUsual(d, body)
 	if items == nil {
 		var err error
-		if items, err = readAny(d, body); err != nil {
+		if items, retry, err = readAny(d, body); err != nil {
 			return nil, err
 		}
 	}
-	return &Batch{Treasury: d.treasury, Key: key, Signature: sig, Body: body, Items: items}, nil
+	return &Batch{Treasury: d.treasury, Key: key, Signature: sig, Body: body, Items: items, RetryIfShort: retry}, nil
 }
 
 // leastItem is under what a sound item takes, unless its address has a witness program of a few bytes.
 const leastItem = 56
 
-func readAny(d dialect, body []byte) ([]Withdrawal, error) {
+func readAny(d dialect, body []byte) (_ []Withdrawal, retryIfShort bool, _ error) {
 	p := parsers.Get().(*parser)
 	defer parsers.Put(p)
 	p.input = *bytes.NewBuffer(body) // the decoder reads a bytes.Buffer in place
 	p.json.Reset(&p.input, perItem)
+	p.retryIfShort = false
 	items, err := p.batch(d, make([]Withdrawal, 0, min(bytes.Count(body, []byte{'}'}), len(body)/leastItem, MaxBatch)))
 	if err != nil {
 		if refusal, ok := errors.AsType[*Error](err); ok {
-			return nil, refusal
+			return nil, false, refusal
 		}
-		return nil, Malformed(err)
+		return nil, false, Malformed(err)
 	}
 	// A bad item takes some 250 bytes of memory at every signer, however few it takes to write.
 	if len(items) > 4+len(body)/24 {
-		return nil, Errorf(CodeMalformed, "withdrawals", "most entries of the list are too short to be withdrawals")
+		return nil, false, Errorf(CodeMalformed, "withdrawals", "most entries of the list are too short to be withdrawals")
 	}
-	return items, nil
+	return items, p.retryIfShort, nil
 }
 
 // perItem leaves repeated names and bad UTF-8 to the checks of each item. The decoder's own would
@@ -86,13 +89,15 @@ type parser struct {
 	input   bytes.Buffer
 	json    jsontext.Decoder
 	scratch []byte
+
+	retryIfShort bool
 }
 
 func (p *parser) batch(d dialect, items []Withdrawal) ([]Withdrawal, error) {
 	if err := p.expect('{'); err != nil {
 		return nil, err
 	}
-	name, err := p.json.ReadToken()
+	name, err := p.afterOption(d)
 	if err != nil {
 		return nil, err
 	}
@@ -112,13 +117,8 @@ func (p *parser) batch(d dialect, items []Withdrawal) ([]Withdrawal, error) {
 		}
 		items = append(items, w)
 	}
-	for _, closing := range []jsontext.Kind{']', '}'} {
-		if err := p.expect(closing); err != nil {
-			return nil, err
-		}
-	}
-	if _, err := p.json.ReadToken(); err != io.EOF {
-		return nil, Errorf(CodeMalformed, "body", "there is more text after the JSON object")
+	if err := p.end(d); err != nil {
+		return nil, err
 	}
 	if len(items) == 0 {
 		return nil, Errorf(CodeMalformed, "withdrawals", "the list is empty")
@@ -126,7 +126,40 @@ func (p *parser) batch(d dialect, items []Withdrawal) ([]Withdrawal, error) {
 	return items, nil
 }
 
-var errShape = Errorf(CodeMalformed, "withdrawals", `the body must be an object whose only field is the list "withdrawals"`)
+// end reads all that follows the last item.
+func (p *parser) end(d dialect) error {
+	if err := p.expect(']'); err != nil {
+		return err
+	}
+	if closing, err := p.afterOption(d); err != nil {
+		return err
+	} else if closing.Kind() != '}' {
+		return errShape
+	}
+	if _, err := p.json.ReadToken(); err != io.EOF {
+		return Errorf(CodeMalformed, "body", "there is more text after the JSON object")
+	}
+	return nil
+}
+
+// afterOption reads the body's field "if_short", if that comes next and for the first time, and then one token.
+func (p *parser) afterOption(d dialect) (jsontext.Token, error) {
+	t, err := p.json.ReadToken()
+	if err != nil || d.single || p.retryIfShort || t.Kind() != '"' || t.String() != "if_short" {
+		return t, err
+	}
+	if t, err = p.json.ReadToken(); err != nil {
+		return t, err
+	}
+	if p.retryIfShort = t.Kind() == '"' && t.String() == "retry"; !p.retryIfShort {
+		return t, errIfShort
+	}
+	return p.json.ReadToken()
+}
+
+var errIfShort = Errorf(CodeMalformed, "if_short", `it must be "retry", or be left out`)
+
+var errShape = Errorf(CodeMalformed, "withdrawals", `the body must be an object with the list "withdrawals", and no other field but "if_short"`)
 
 func (p *parser) expect(kind jsontext.Kind) error {
 	t, err := p.json.ReadToken()
@@ -164,12 +197,15 @@ type fields struct {
 	id, address string
 	amount      int64
 	treasury    uint32
+	cancel      bool
+	retry       bool
+	approve     string
 	known       []string // the names that it may have
 	seen        [len(fieldNames)]bool
 	bad         *Error // the first objection
 }
 
-var fieldNames = [...]string{"id", "address", "amount", "treasury"}
+var fieldNames = [...]string{"id", "address", "amount", "treasury", "cancel", "approve", "if_short"}
 
 const requiredFields = 3 // the first of fieldNames
 
@@ -203,6 +239,18 @@ func (p *parser) field(f *fields) error {
 		if f.amount, err = strconv.ParseInt(string(value), 10, 64); errors.Is(err, strconv.ErrSyntax) {
 			f.object(Errorf(CodeInvalidAmount, name, "the amount must be a whole number of satoshis, with no quotes, point or exponent"))
 		}
+	case name == "if_short":
+		if f.retry = isText && string(p.unquote(value)) == "retry"; !f.retry {
+			f.object(errIfShort)
+		}
+	case name == "cancel":
+		if f.cancel = value.Kind() == 't'; !f.cancel {
+			f.object(Errorf(CodeMalformed, name, "it must be true, or be left out"))
+		}
+	case name == "approve" && isText && len(value) > len(`""`):
+		f.approve = string(p.unquote(value))
+	case name == "approve":
+		f.object(Errorf(CodeMalformed, name, "it must be the name of the requester"))
 	case name == "treasury":
 		if treasury, ok := parseNumber(value); ok {
 			f.treasury = treasury
@@ -227,20 +275,30 @@ func (f *fields) claim(name []byte) string {
 		return known
 	}
 	shown := string(bytes.ToValidUTF8(name[:min(len(name), 32)], []byte{'?'}))
-	f.object(Errorf(CodeMalformed, shown, "unknown field: a withdrawal has only an id, an address, an amount and a treasury"))
+	f.object(Errorf(CodeMalformed, shown, "unknown field: an item has only id, address, amount, treasury, if_short, cancel and approve"))
 	return ""
 }
 
 func (f *fields) withdrawal(n bitcoin.Network) Withdrawal {
 	for i, seen := range f.seen[:requiredFields] {
-		if !seen {
+		if wanted := i == 0 || !f.cancel; wanted && !seen {
 			f.object(Errorf(CodeMalformed, fieldNames[i], "the field is missing"))
+		} else if !wanted && (seen || f.approve != "") {
+			f.object(Errorf(CodeMalformed, "cancel", "a cancel has no other fields than id and treasury"))
 		}
+	}
+	if f.cancel {
+		f.object(CheckID(f.id))
 	}
 	if f.bad != nil {
 		return invalid(f.id, f.bad)
 	}
-	return NewWithdrawal(n, f.id, f.address, bitcoin.Amount(f.amount))
+	if f.cancel {
+		return Withdrawal{ID: f.id, Cancel: true}
+	}
+	w := NewWithdrawal(n, f.id, f.address, bitcoin.Amount(f.amount))
+	w.Approves, w.RetryIfShort = f.approve, f.retry
+	return w
 }
 
 // unquote returns the text of a JSON string, valid until the next call.

@@ -10,11 +10,11 @@ import (
 // readUsual reads a body as the clients write it: sound withdrawals only, with their fields in order, no
 // escapes, and at most a space after each colon and comma. It returns nil for any other, which the JSON
 // decoder must then judge. That takes four times as long, and every signer reads every body.
-func readUsual(d dialect, body []byte) []Withdrawal {
+func readUsual(d dialect, body []byte) (_ []Withdrawal, retryIfShort bool) {
 	count := bytes.Count(body, []byte{'}'}) - 1
 	rest, ok := cut(body, `{"withdrawals":`)
 	if !ok || count < 1 || count > min(MaxBatch, len(body)/leastItem) {
-		return nil
+		return nil, false
 	}
 	// The ids share an allocation, and so do the scripts.
 	var ids strings.Builder
@@ -32,25 +32,26 @@ func readUsual(d dialect, body []byte) []Withdrawal {
 			treasury, rest, ok = cutTreasury(rest)
 		}
 		if !ok || rest[0] != '}' {
-			return nil
+			return nil, false
 		}
 		rest = rest[1:]
 		ids.Write(id)
 		start := len(scripts)
 		var err error
 		if scripts, err = bitcoin.AppendScript(scripts, d.network, address); err != nil {
-			return nil
+			return nil, false
 		}
 		w := Withdrawal{Treasury: treasury, ID: ids.String()[ids.Len()-len(id):], Script: scripts[start:len(scripts):len(scripts)], Amount: amount}
 		if CheckID(w.ID) != nil || checkAmount(amount, bitcoin.Dust(w.Script)) != nil {
-			return nil
+			return nil, false
 		}
 		items[i], before = w, ","
 	}
-	if string(bytes.TrimRight(rest, " \t\n\r")) != "]}" {
-		return nil
+	rest = bytes.TrimRight(rest, " \t\n\r")
+	if retryIfShort = !d.single && string(rest) == endWithRetry; !retryIfShort && string(rest) != "]}" {
+		return nil, false
 	}
-	return items
+	return items, retryIfShort
 }
 
 // cutItem cuts an item up to the end of its amount, after which a byte is left. It leaves it to the checks of the address to refuse an escape there.

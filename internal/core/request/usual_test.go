@@ -13,11 +13,11 @@ import (
 
 // agrees fails unless the JSON decoder reads whatever readUsual does, and alike.
 func agrees(t *testing.T, body []byte) (usual bool) {
-	got := readUsual(dialect{network: bitcoin.Regtest, treasury: 3}, body)
+	got, retry := readUsual(dialect{network: bitcoin.Regtest, treasury: 3}, body)
 	if got == nil {
 		return false
 	}
-	if want, err := readAny(dialect{network: bitcoin.Regtest, treasury: 3}, body); err != nil || !reflect.DeepEqual(got, want) {
+	if want, wantRetry, err := readAny(dialect{network: bitcoin.Regtest, treasury: 3}, body); err != nil || retry != wantRetry || !reflect.DeepEqual(got, want) {
 		t.Fatalf("%q reads as %+v, against %+v, %v", body, got, want, err)
 	}
 	return true

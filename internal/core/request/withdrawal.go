@@ -53,7 +53,11 @@ func checkAmount(amount, dust bitcoin.Amount) *Error {
 }
 
 // Body builds the text that Parse reads. The zero value is empty.
-type Body struct{ text []byte }
+type Body struct {
+	RetryIfShort bool // see [Batch]
+
+	text []byte
+}
 
 // Grow makes room for so many withdrawals, whose ids and addresses have size bytes in all.
 func (b *Body) Grow(count, size int) {
@@ -63,15 +67,31 @@ func (b *Body) Grow(count, size int) {
 
 // Add appends a withdrawal that NewWithdrawal accepts.
 func (b *Body) Add(id, address string, amount bitcoin.Amount) {
+	t := append(append(b.open(id), `,"address":"`...), address...)
+	t = strconv.AppendInt(append(t, `","amount":`...), int64(amount), 10)
+	b.text = append(t, '}')
+}
+
+// open returns the text with the start of one more item.
+func (b *Body) open(id string) []byte {
 	before := `,{"id":`
 	if len(b.text) == 0 {
 		before = `{"withdrawals":[{"id":`
 	}
-	t := AppendID(append(b.text, before...), id)
-	t = append(append(t, `,"address":"`...), address...)
-	t = strconv.AppendInt(append(t, `","amount":`...), int64(amount), 10)
-	b.text = append(t, '}')
+	return AppendID(append(b.text, before...), id)
 }
+
+// AddCancel appends the cancel of an id that CheckID accepts.
+func (b *Body) AddCancel(id string) { b.text = append(b.open(id), `,"cancel":true}`...) }
+
+// AddApproval is like Add, but the item approves that withdrawal of a requester, whose name must be valid.
+func (b *Body) AddApproval(requester, id, address string, amount bitcoin.Amount) {
+	b.Add(id, address, amount)
+	b.text = append(b.text[:len(b.text)-1], `,"approve":"`+requester+`"}`...)
+}
+
+// RetryLastIfShort sets [Withdrawal.RetryIfShort] in the last item.
+func (b *Body) RetryLastIfShort() { b.text = append(b.text[:len(b.text)-1], `,"if_short":"retry"}`...) }
 
 // AddTo is like Add, but the withdrawal names the treasury that pays it.
 func (b *Body) AddTo(treasury uint32, id, address string, amount bitcoin.Amount) {
@@ -81,7 +101,14 @@ func (b *Body) AddTo(treasury uint32, id, address string, amount bitcoin.Amount)
 }
 
 // Bytes returns the body. Call it after the last Add.
-func (b *Body) Bytes() []byte { return append(b.text, "]}"...) }
+func (b *Body) Bytes() []byte {
+	if b.RetryIfShort {
+		return append(b.text, endWithRetry...)
+	}
+	return append(b.text, "]}"...)
+}
+
+const endWithRetry = `],"if_short":"retry"}`
 
 // Salted is like Bytes, but the body ends in 128 random bits of white space, which every release's Parse
 // passes over. So its signature is unlike any that the key has made before.

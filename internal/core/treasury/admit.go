@@ -16,6 +16,8 @@ var (
 	// ErrKeyNotListed is the answer to each withdrawal of a batch whose key the policy lacks.
 	ErrKeyNotListed = request.Errorf(request.CodeKeyNotListed, "key",
 		"the policy in force names no requester with this key; the request can still be paid if the key is added")
+	errShort = request.Errorf(request.CodeShortOfFunds, "amount",
+		"the treasury can't pay this after the requests before it; nothing is recorded, so send the same id again after a refill, or cancel it")
 	errPaused = request.Errorf(request.CodePaused, "", "the operators have paused payouts; send the same id again once they resume")
 )
 
@@ -38,7 +40,6 @@ type openID struct {
 
 // admitAll goes through an epoch's batches, and returns the answers that are wanted.
 func (t *Treasury) admitAll(in []Input) (wanted [][]request.Answer) {
-	before := t.group().records.count
 	t.group().doubts.observe(in, t.group().epoch, t.group().feed.position)
 	for _, block := range in {
 		for place, batch := range block.Payload.Batches {
@@ -48,7 +49,7 @@ func (t *Treasury) admitAll(in []Input) (wanted [][]request.Answer) {
 			}
 		}
 	}
-	t.group().logOutcomes(before, t.group().records.count)
+	t.group().events.logOutcomes(t.group().records.count)
 	return wanted
 }
 
@@ -89,10 +90,12 @@ func (t *Treasury) findSenders(found *senders, b *request.Batch, items []request
 	foreign := t.errForeign(b)
 	for i := range items {
 		switch n := items[i].Treasury; {
-		case i > 0 && n == items[i-1].Treasury:
+		case i > 0 && n == items[i-1].Treasury && items[i].Approves == items[i-1].Approves:
 			found[i] = found[i-1]
 		case foreign != nil || n >= t.Treasuries():
 			found[i] = sender{err: cmp.Or(foreign, request.ErrUnknownTreasury)}
+		case items[i].Approves != "":
+			found[i] = get(n).approved(b.Key[:], items[i].Approves)
 		default:
 			found[i] = get(n).sender(b.Key[:])
 		}
@@ -120,28 +123,35 @@ func (a *account) sender(key []byte) sender {
 	return sender{account: a, requester: requester}
 }
 
-// answer fills in what becomes of a valid withdrawal.
-func (a *account) answer(reply *request.Answer, l *look, hash uint64, requester int, w *request.Withdrawal) {
-	r, found := a.records.find(hash, requester, w.ID)
-	if !found {
-		r, found = a.findRenamed(new(a.rules.Past(requester)), w)
+// findOwn returns the record that an id has under its requester's name, or a former one.
+func (a *account) findOwn(hash uint64, requester int, w *request.Withdrawal) (record, bool) {
+	if r, found := a.records.find(hash, requester, w.ID); found {
+		return r, true
 	}
+	return a.findRenamed(new(a.rules.Past(requester)), w)
+}
+
+// answer fills in what becomes of a valid item.
+func (a *account) answer(reply *request.Answer, l *look, hash uint64, requester int, w *request.Withdrawal) {
+	r, found := a.findOwn(hash, requester, w)
 	switch {
 	case found && r.old():
 		reply.Number, reply.Err = r.number, ErrOld
 	case found && a.inDoubt(r):
 		reply.Err = errUnassigned
-	case found && r.asks(w):
-		reply.Retry = true
+	case found && (w.Cancel || r.asks(w)):
+		reply.Retry, reply.Err = true, a.actOn(&r, l.batch.Key, w)
 	case found:
 		// A conflict is final for its sender, so a quorum must have seen it the same way.
 		a.agreed.note(noteConflict, r.number, uint64(w.Amount))
 		a.agreed.transcript = codec.AppendBytes(a.agreed.transcript, w.Script)
 		a.totals.Conflicts++
 		reply.Conflict = true
+	case w.Approves != "":
+		reply.Err = errUnrequested
 	case a.rules.Closed():
 		reply.Err = a.errClosed()
-	case a.paused():
+	case a.paused() && !w.Cancel:
 		reply.Err = errPaused
 	case a.agreed.lacksRoom():
 		reply.Err = errNoRoom
@@ -156,15 +166,32 @@ func (a *account) answer(reply *request.Answer, l *look, hash uint64, requester 
 	}
 }
 
+// actOn applies a cancel or an approval to its request, and brings r up to date. A retry changes nothing.
+func (a *account) actOn(r *record, key [32]byte, w *request.Withdrawal) (why *request.Error) {
+	switch {
+	case w.Cancel:
+		a.cancel(r)
+	case w.Approves != "":
+		why = a.approve(r, key)
+	default:
+		return nil
+	}
+	*r = a.records.get(r.number)
+	return why
+}
+
 // decide records a new id, or returns why it is left open.
 func (a *account) decide(l *look, hash uint64, requester int, w *request.Withdrawal) *request.Error {
+	if w.Cancel {
+		return a.bar(requester, w.ID)
+	}
 	if why := l.open[openID{requester, w.ID}]; why != nil { // of one id twice in a batch, the first stands
 		return why
 	}
 	var refusal request.Code
 	why := a.errMayBePaid(requester, w)
 	if why == nil {
-		refusal, why = a.judge(l, w)
+		refusal, why = a.judge(l, requester, w)
 	}
 	switch {
 	case why == nil:
@@ -179,19 +206,29 @@ func (a *account) decide(l *look, hash uint64, requester int, w *request.Withdra
 
 // judge returns why a new request is refused, or why it is left open, or else takes it under the guard. The fees come
 // before the funds and the volume, so that a spell of high rates uses up no id.
-func (a *account) judge(l *look, w *request.Withdrawal) (request.Code, *request.Error) {
-	if refusal := a.rules.Forbids(w); refusal != "" {
+func (a *account) judge(l *look, requester int, w *request.Withdrawal) (request.Code, *request.Error) {
+	if refusal := a.rules.Forbids(requester, w); refusal != "" {
 		return refusal, nil
 	}
 	if a.backlog.waiting+a.backlog.held >= MaxWaiting {
 		return "", errLinesFull
 	}
-	b := a.newBill(w)
-	if why := a.tooDear(b); why != nil { // like a lack of funds, a deposit may have cured it
-		return "", cmp.Or(a.doubt(l, request.CodeInsufficientFunds, w), why)
+	if a.rules.Reviews(w) {
+		return "", a.errNoReview(w.Amount)
 	}
-	if refusal := a.lacksForNew(w.Amount, a.room()); refusal != "" {
-		return refusal, a.doubt(l, refusal, w)
+	b, more := a.newBill(w), one(w.Amount, a.rules.Exempts(w.Script))
+	if why := a.tooDear(b); why != nil { // like a lack of funds, a deposit may have cured it
+		return "", cmp.Or(a.doubt(l, request.CodeInsufficientFunds, more), why)
+	}
+	if a.rules.ExceedsQuota(requester, w, nil) {
+		return request.CodeVolumeLimit, a.doubtQuota(l, requester, w)
+	}
+	if refusal := a.lacksForNew(more, a.room()); refusal != "" {
+		why, retries := a.doubt(l, refusal, more), w.RetryIfShort || l.batch.RetryIfShort || a.rules.Policy().RetryIfShort
+		if why == nil && retries && refusal == request.CodeInsufficientFunds {
+			why = errShort
+		}
+		return refusal, why
 	}
 	g, fits := a.guardWith(b, a.rate, a.records.count+1)
 	if !fits {
@@ -214,10 +251,17 @@ func (a *account) record(hash uint64, requester int, key [32]byte, w *request.Wi
 		return
 	}
 	a.totals.Received++
-	a.records.setAllowance(a.records.count, a.newBill(w).allowance)
-	a.enter(&record{number: a.records.count, amount: w.Amount}, forTurn)
+	r := record{number: a.records.count, requester: requester, script: w.Script, amount: w.Amount}
+	if a.rules.Reviews(w) {
+		a.beginReview(&r)
+		return
+	}
+	a.records.setAllowance(r.number, a.newBill(w).allowance)
+	a.countVolume(&r)
+	a.enter(&r, forTurn)
 }
 
+// asks reports whether a withdrawal is a retry of r. A barred id, which has no amount, answers any.
 func (r record) asks(w *request.Withdrawal) bool {
-	return r.amount == w.Amount && bytes.Equal(r.script, w.Script)
+	return r.amount == 0 || r.amount == w.Amount && bytes.Equal(r.script, w.Script)
 }

@@ -132,7 +132,7 @@ func (a *account) enact(change charter.Change) {
 		a.forgetArrival()
 	}
 	if action == charter.Cancel {
-		a.sift(held[:], cancelled, a.touchedBy(change))
+		a.cancelSelected(change)
 	}
 	if action == charter.Assign {
 		a.assign(*change.Assigns)

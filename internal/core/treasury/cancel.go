@@ -6,25 +6,99 @@ import (
 
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/paged"
+	"quorate/internal/core/treasury/rules"
 	"quorate/internal/identity/charter"
 )
 
-// A hold ends only by a change that says so. A cancel makes the request refused, and a policy states how many
-// requests it releases. Requests become held only when a change takes effect, which voids all other
-// approvals. So a change never touches a request that was not held when its approvals were given.
+// A cancel makes a request that has no template refused. It comes as an item of the requester's batch, or as a change
+// that the operators approve. Either takes effect within an epoch, before that epoch's planning, so a request gets
+// its template or its cancel and never both. An unknown id is recorded as refused, with no content: it is barred.
+//
+// A policy states how many held or pending requests it lets through, and takes no effect if there are more.
+
+var errCancelInDoubt = request.Errorf(request.CodeAmbiguous, "id",
+	"the id is not recorded under your name, but an earlier group or name may have paid it, so it is not called cancelled; ask an operator")
+
+// cancel ends a request, unless it has ended or a handover has it.
+func (a *account) cancel(r *record) {
+	if r.cancellable() {
+		a.takeOut(r)
+		a.move(r, cancelled)
+	}
+}
+
+func (r *record) cancellable() bool {
+	return r.progress != nil && !r.reason().ended() && r.reason() != givenUp
+}
+
+// errNoBar returns why an id that has no record can't be barred. Its requester would take that for proof
+// that nothing was paid.
+func (a *account) errNoBar(requester int, id string) *request.Error {
+	if a.rules.Closed() {
+		return a.errClosed()
+	}
+	names, last := a.rules.OldNames()
+	for name := range names {
+		if r, found := a.records.find(hashID(name, id), name, id); found && r.number <= last {
+			return errCancelInDoubt
+		}
+	}
+	if _, _, possible := a.searchPast(new(a.rules.Past(requester)), id); possible != nil || len(*a.unassigned.contents.Peek()) > 0 {
+		return errCancelInDoubt
+	}
+	return nil
+}
+
+// bar records an unknown id as cancelled, or returns why not.
+func (a *account) bar(requester int, id string) *request.Error {
+	why := a.errNoBar(requester, id)
+	if why == nil {
+		a.record(hashID(requester, id), requester, [32]byte{}, &request.Withdrawal{ID: id}, request.CodeCancelled)
+	}
+	return why
+}
+
+// cancelSelected enacts the operators' cancel. One with no ids is of held requests only.
+func (a *account) cancelSelected(change charter.Change) {
+	if len(change.Cancels.IDs) == 0 {
+		a.sift(held[:], cancelled, a.touchedBy(change))
+	}
+	a.eachNamed(change.Cancels, func(requester int, id string, r *record) {
+		if r != nil {
+			a.cancel(r)
+		} else {
+			_ = a.bar(requester, id) // the operators' command reads what became of it
+		}
+	})
+}
+
+// eachNamed visits the ids of a selection, each with its record or nil.
+func (a *account) eachNamed(s *charter.Selection, visit func(requester int, id string, r *record)) {
+	requester, known := a.rules.Number(s.Requester)
+	if !known {
+		return
+	}
+	for _, id := range s.IDs {
+		if r, found := a.findOwn(hashID(requester, id), requester, &request.Withdrawal{ID: id}); found {
+			visit(requester, id, &r)
+		} else {
+			visit(requester, id, nil)
+		}
+	}
+}
 
 // MaxPreviewed is how many requests a [Preview] names.
 const MaxPreviewed = 20
 
-// Preview is what a change would do to the held requests.
+// Preview is what a change would do to the requests that wait.
 type Preview struct {
 	charter.Sum                  // of those that it releases or cancels
 	Largest     []request.Record // of those
-	Missed      []request.Record // the ids that a cancel names, and would leave as they are
+	Missed      []request.Record // the ids that a cancel names, and that have ended or are unknown
 	Cancelled   uint64           // so far
 }
 
-// Preview judges a change that has passed [charter.Charter.CheckChange]. It reads every held request.
+// Preview judges a change that has passed [charter.Charter.CheckChange]. It reads every request that the change may touch.
 func (t *Treasury) Preview(change charter.Change) (p Preview, err error) {
 	defer paged.Catch(&err)
 	if err := t.Objection(change); err != nil || change.Treasury == charter.Group {
@@ -34,7 +108,7 @@ func (t *Treasury) Preview(change charter.Change) (p Preview, err error) {
 	p.Cancelled = a.totals.Cancelled
 	var largest []record
 	touched := map[string]bool{}
-	p.Sum = a.sumHeld(a.touchedBy(change), func(r record) {
+	p.Sum = a.sumTouched(change, func(r record) {
 		at, _ := slices.BinarySearchFunc(largest, r, func(a, b record) int {
 			return cmp.Or(cmp.Compare(b.amount, a.amount), cmp.Compare(a.number, b.number))
 		})
@@ -62,20 +136,36 @@ func (t *Treasury) Preview(change charter.Change) (p Preview, err error) {
 	return p, nil
 }
 
-// sumHeld adds up such held requests, and shows each to visit. Those that are given up are past any change.
-func (a *account) sumHeld(such func(*record) bool, visit func(record)) (sum charter.Sum) {
-	for _, why := range held {
+// sumTouched adds up the requests that a change releases or cancels, and shows each to visit. Those that are
+// given up are past any change.
+func (a *account) sumTouched(change charter.Change, visit func(record)) (sum charter.Sum) {
+	count := func(r *record) {
+		sum.Requests, sum.Amount = sum.Requests+1, sum.Amount+r.amount
+		visit(*r)
+	}
+	if change.Action == charter.Cancel && len(change.Cancels.IDs) > 0 {
+		a.eachNamed(change.Cancels, func(_ int, _ string, r *record) {
+			if r != nil && r.cancellable() {
+				count(r)
+			}
+		})
+		return sum
+	}
+	lines, touched := held[:], a.touchedBy(change)
+	if change.Action == charter.SetPolicy {
+		lines = append(lines, forReview)
+	}
+	for _, why := range lines {
 		for number := range a.backlog.lines[why].All() {
-			if r := a.records.get(number); such(&r) {
-				sum.Requests, sum.Amount = sum.Requests+1, sum.Amount+r.amount
-				visit(r)
+			if r := a.records.get(number); touched(&r) {
+				count(&r)
 			}
 		}
 	}
 	return sum
 }
 
-// touchedBy returns a function that reports whether a change releases or cancels a held request.
+// touchedBy returns a function that reports whether a change releases or cancels a request that waits.
 func (a *account) touchedBy(change charter.Change) func(*record) bool {
 	switch change.Action {
 	case charter.Cancel:
@@ -85,8 +175,12 @@ func (a *account) touchedBy(change charter.Change) func(*record) bool {
 	case charter.SetPolicy:
 		next, roomier := a.rules.Under(change.Policy), makesRoom(a.rules.Policy(), change.Policy)
 		return func(r *record) bool {
-			w := request.Withdrawal{Script: r.script, Amount: r.amount}
-			return next.Permits(r.requester, r.key(), &w) && (roomier || !a.rules.Permits(r.requester, r.key(), &w))
+			w := r.withdrawal()
+			if r.reason() == forReview {
+				forbidden := !a.rules.Permits(r.requester, r.key(), w) && change.Policy.Delay > 0
+				return next.Permits(r.requester, r.key(), w) && (forbidden || hastens(a.rules.Policy(), change.Policy) || a.passesUnder(next, r))
+			}
+			return next.Permits(r.requester, r.key(), w) && (roomier || a.eases(next, r) || !a.rules.Permits(r.requester, r.key(), w))
 		}
 	}
 	return func(*record) bool { return false }
@@ -98,7 +192,19 @@ func makesRoom(old, next *charter.Policy) bool {
 	return old.VolumeLimit > 0 && moreVolume || next.MinFeeRate < old.MinFeeRate || next.MaxFeeRate < old.MaxFeeRate
 }
 
+// eases is [makesRoom] for what concerns one request's requester or address.
+func (a *account) eases(next *rules.Book, r *record) bool {
+	old, quota := a.rules.Quota(r.requester), next.Quota(r.requester)
+	moreQuota := quota == 0 || quota > old || next.Policy().VolumeWindow < a.rules.Policy().VolumeWindow
+	return old > 0 && moreQuota || next.Exempts(r.script) && !a.rules.Exempts(r.script)
+}
+
+// hastens reports whether a new policy would pay a pending request sooner than the old, with no approval.
+func hastens(old, next *charter.Policy) bool {
+	return next.Delay > 0 && (old.Delay == 0 || next.Delay < old.Delay)
+}
+
 // understates reports whether a change is a policy that would release more than it says.
 func (a *account) understates(change charter.Change) bool {
-	return change.Action == charter.SetPolicy && !change.Releases.Covers(a.sumHeld(a.touchedBy(change), func(record) {}))
+	return change.Action == charter.SetPolicy && !change.Releases.Covers(a.sumTouched(change, func(record) {}))
 }

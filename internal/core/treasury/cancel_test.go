@@ -43,17 +43,20 @@ func TestACancelIsForGood(t *testing.T) {
 	approve(w, charter.Change{Action: charter.Cancel, Version: w.Rules().Version, Cancels: &charter.Selection{}}, 1000, 0, 1, 2, 3)
 	cancel(w, "another")
 	wantHeld(t, w, "a", "removed")
+	setPolicy(w, func(p *charter.Policy) { p.ShareUpTo, p.ShareWait = 100, time.Second })
 	answer(w, "waits", 9000)
 	cancel(w, requester, "a", "unheard of", "waits")
-	wantCancelled(t, w, "a", 5000)
+	for id, amount := range map[string]bitcoin.Amount{"a": 5000, "unheard of": 1000, "waits": 9000} {
+		wantCancelled(t, w, id, amount)
+	}
 	wantHeld(t, w, "b", "removed")
-	if s := w.Summary(); s.Held != 7000 || s.HeldRequests != 1 || s.Totals.Refused != 1 || s.Totals.Received != 1 {
+	if s := w.Summary(); s.Held != 7000 || s.HeldRequests != 1 || s.Totals.Refused != 3 || s.Totals.Received != 1 {
 		t.Fatalf("%+v", s)
 	}
 	listKeys(w, spare, stolen)
 	w.Settle(2000)
 	cancel(w, "")
-	if wantCancelled(t, w, "a", 5000); w.Summary().Totals.Paid != 7000+9000 {
+	if wantCancelled(t, w, "a", 5000); w.Summary().Totals.Paid != 7000 {
 		t.Fatalf("%+v", w.Summary())
 	}
 	events, _, err := w.Events(0, w.Cursor(), treasury.Filter{Statuses: 0xff}, 100)

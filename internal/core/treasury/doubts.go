@@ -160,23 +160,39 @@ func (s sighting) expired(clock int64) bool {
 }
 
 // doubt returns why a request can't be refused for this reason yet, or nil if it can.
-func (a *account) doubt(l *look, refusal request.Code, w *request.Withdrawal) (why *request.Error) {
+func (a *account) doubt(l *look, refusal request.Code, more load) (why *request.Error) {
 	if refusal != request.CodeInsufficientFunds && refusal != request.CodeVolumeLimit {
 		return nil
 	}
+	switch a.take(l); {
+	case !l.ledger && a.restsOnCoins(refusal, more.amount-more.exempt):
+		why, a.doubts.wanted = errAwaitsLedger, a.agreed.epoch
+	case refusal == request.CodeVolumeLimit && (!l.clocks || a.lacksForNew(more, a.mostRoom()) != refusal):
+		why = errAwaitsClocks
+	default:
+		return nil
+	}
+	return a.leaveUndecided(l, why)
+}
+
+// doubtQuota is [account.doubt] for a request that exceeds its requester's own volume limit.
+func (a *account) doubtQuota(l *look, requester int, w *request.Withdrawal) *request.Error {
+	if a.take(l); l.clocks && a.rules.ExceedsQuota(requester, w, a.agreed.clocksOf(a.agreed.voted)) {
+		return nil
+	}
+	return a.leaveUndecided(l, errAwaitsClocks)
+}
+
+// take works out what the treasury knows as of after a batch was first seen.
+func (a *account) take(l *look) {
 	if !l.taken {
 		first := a.doubts.authors[l.Author].seen.Get().see(sighting{identify(l.batch, a.number), a.agreed.epoch, l.Payload.Clock})
 		first = max(first, l.Payload.firstLook(l.place, a.agreed.epoch))
 		l.taken, l.ledger, l.clocks = true, a.doubts.viewed() >= first, a.agreed.committed().Epoch >= first
 	}
-	switch {
-	case !l.ledger && a.restsOnCoins(refusal, w.Amount):
-		why, a.doubts.wanted = errAwaitsLedger, a.agreed.epoch
-	case refusal == request.CodeVolumeLimit && (!l.clocks || a.lacksForNew(w.Amount, a.mostRoom()) != refusal):
-		why = errAwaitsClocks
-	default:
-		return nil
-	}
+}
+
+func (a *account) leaveUndecided(l *look, why *request.Error) *request.Error {
 	if !l.noted { // the epoch then needs votes, and those bring clocks that were read after it
 		l.noted = true
 		a.agreed.note(noteDoubt)

@@ -32,8 +32,9 @@ type eventKind byte
 
 const (
 	deposit      eventKind = 0
-	outcome      eventKind = 1 // Received or Refused: the record says which
-	cancellation eventKind = 5
+	outcome      eventKind = 1  // Pending, Received or Refused: the record says which
+	cancellation eventKind = 5  // or an expiry
+	admission    eventKind = 15 // of a request that was pending
 )
 
 // An eventRun is the same event for consecutive requests, or for consecutive deposits of its page.
@@ -60,6 +61,8 @@ type eventLog struct {
 	last  eventPage // the page that count falls in
 	dirty bool
 
+	outcomes uint64 // the requests whose first outcome is logged, or was a predecessor's
+
 	cached       eventPage `state:"shared"` // the full page that was last written or read
 	cachedNumber uint64
 }
@@ -67,8 +70,28 @@ type eventLog struct {
 // Cursor returns the cursor after the latest event. Cursors mean the same at every signer.
 func (t *Treasury) Cursor() uint64 { return t.group().events.count }
 
-// logOutcomes logs that the requests after one number, up to another, were admitted or refused.
-func (g *group) logOutcomes(after, last uint64) { g.events.add(outcome, after+1, last-after) }
+// logOutcomes logs the first outcomes that it has yet to, of the requests up to a number.
+func (l *eventLog) logOutcomes(last uint64) {
+	l.add(outcome, l.outcomes+1, last-l.outcomes)
+	l.outcomes = last
+}
+
+// log adds a later outcome of a request, which may have been recorded in this very epoch.
+func (a *account) log(kind eventKind, number uint64) {
+	a.events.logOutcomes(a.records.count)
+	a.events.add(kind, number, 1)
+}
+
+// statusOf returns the status that such an event gives a request.
+func (kind eventKind) statusOf(r *record) request.Status {
+	switch {
+	case kind == admission:
+		return request.Received
+	case kind == outcome && r.marked(markReviewed):
+		return request.Pending
+	}
+	return request.StatusOf(byte(kind))
+}
 
 // Events returns up to limit of the events between two cursors, and the cursor to go on from. A call
 // does bounded work, so it may return none though next is less than until. If after is beyond until,
@@ -112,14 +135,14 @@ func (t *Treasury) event(page eventPage, kind eventKind, number uint64) Event {
 		return Event{Deposit: new(page.deposits[number])}
 	}
 	r := t.group().records.get(number)
-	return Event{Record: t.ownerOf(r.requester).describeAt(r, string(r.id), request.StatusOf(byte(kind)))}
+	return Event{Record: t.ownerOf(r.requester).describeAt(r, string(r.id), kind.statusOf(&r))}
 }
 
 func (f Filter) mayWant(kind eventKind) bool {
 	if kind == deposit {
 		return f.Deposits
 	}
-	return f.Statuses>>request.StatusOf(byte(kind))&1 == 1 || kind == outcome && f.Statuses>>request.Refused&1 == 1
+	return f.Statuses>>kind.statusOf(&record{})&1 == 1 || kind == outcome && f.Statuses&(1<<request.Pending|1<<request.Refused) != 0
 }
 
 func (f Filter) wants(e *Event) bool {
@@ -181,7 +204,7 @@ func (l *eventLog) read(number uint64) (page eventPage) {
 	l.store.Read(eventKey(number), func(r *codec.Reader) {
 		var events, deposits uint64
 		page.runs = readList(r, eventsInPage, 3, func(r *codec.Reader) eventRun {
-			run := eventRun{eventKind(r.Int(int(cancellation))), r.Uvarint(), uint64(r.Int(eventsInPage))}
+			run := eventRun{eventKind(r.Int(int(admission))), r.Uvarint(), uint64(r.Int(eventsInPage))}
 			if events += run.count; run.kind == deposit {
 				deposits = max(deposits, min(run.first, eventsInPage)+run.count)
 			}

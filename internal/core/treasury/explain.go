@@ -11,7 +11,7 @@ const (
 	// HeldPrefix begins the reason why a held request waits.
 	HeldPrefix = "it is held: "
 	// ReturningPrefix begins that of one which will be paid with no further change of the rules.
-	ReturningPrefix = HeldPrefix + "its key is listed again, and it will be paid "
+	ReturningPrefix = HeldPrefix + "the policy allows it, and it will be paid "
 	// HeldForEver is that of one which a closed group has given up.
 	HeldForEver = HeldPrefix + "the group that admitted it has closed, so it will never be paid"
 )
@@ -19,6 +19,7 @@ const (
 // shortOf has the answer that a new request would get for the same lack.
 var shortOf = [reasons]request.Code{
 	forFunds: request.CodeInsufficientFunds, forVolume: request.CodeVolumeLimit, forLimit: request.CodeVolumeLimit, forFees: request.CodeFeeLimit,
+	forQuota: request.CodeVolumeLimit, forRoom: request.CodeInsufficientFunds,
 }
 
 // Holdup says why the next request to be planned has to wait, or returns "" if none does.
@@ -31,11 +32,13 @@ func (a Account) Holdup() string {
 	return ""
 }
 
-// explain says why a received request has no template, or returns "" if it has one or is about to get it.
+// explain says why a pending or received request has no template, or returns "" if it has one or is about to get it.
 func (a *account) explain(r *record) string {
 	switch why := r.reason(); {
 	case why == planned:
 		return ""
+	case why == forReview:
+		return a.explainReview(r)
 	case a.inDoubt(*r):
 		return HeldInDoubt
 	case why == givenUp:
@@ -70,6 +73,9 @@ func (a *account) explainLine(why reason) string {
 // explainHeld asks the policy itself, since a request keeps its reason until the review reaches it.
 func (a *account) explainHeld(r *record) string {
 	barred, lack := a.forbids(r), shortOf[r.reason()]
+	if r.reason() == forRoom {
+		lack = cmp.Or(a.lacks(one(r.amount, true), a.releasable(), a.room()), lack)
+	}
 	if !a.rules.Lists(r.requester, r.key()) {
 		barred = request.CodeKeyNotListed
 	}
@@ -85,7 +91,7 @@ func (a *account) explainHeld(r *record) string {
 	case barred == "":
 		return ReturningPrefix + "once there is room for it (" + string(lack) + ")"
 	case barred != request.CodeKeyNotListed:
-		return HeldPrefix + "its key is listed again, but the policy now forbids it (" + string(barred) + ")"
+		return HeldPrefix + "the policy now forbids it (" + string(barred) + ")"
 	case r.key() == [32]byte{}:
 		return HeldPrefix + "it is older than the record of keys, and is not paid unless the operators list all its requester's keys again"
 	}

@@ -29,10 +29,11 @@ func (t *Treasury) Woken() int { return len(t.awake) }
 func (a *account) checkLines() error {
 	waiting := map[uint64]record{}
 	for number := range a.records.count {
-		if r := a.records.get(number + 1); rules.TreasuryOf(r.requester) == a.number && r.refusal == "" && r.reason() != planned && r.reason() != cancelled {
+		if r := a.records.get(number + 1); rules.TreasuryOf(r.requester) == a.number && r.refusal == "" && !r.reason().ended() {
 			waiting[r.number] = r
 		}
 	}
+	var exempt bitcoin.Amount
 	for why := range reasons {
 		l, sum := &a.backlog.lines[why], bitcoin.Amount(0)
 		for number := range l.All() {
@@ -43,15 +44,20 @@ func (a *account) checkLines() error {
 			if l.unseen == 0 && (r.amount < l.least || r.amount > l.most) {
 				return fmt.Errorf("request %d is outside the amounts of line %d", number, why)
 			}
-			if !why.isServed() && why != givenUp && l.unseen == 0 && (why == forKey) == a.rules.Lists(r.requester, r.key()) {
+			if !why.isServed() && why != givenUp && why != forReview && l.unseen == 0 && (why == forKey) == a.rules.Lists(r.requester, r.key()) {
 				return fmt.Errorf("request %d was not reviewed in line %d", number, why)
 			}
-			sum += r.amount
+			if sum += r.amount; why.isServed() && r.marked(markExempt) {
+				exempt += r.amount
+			}
 			delete(waiting, number)
 		}
 		if sum != l.amount {
 			return fmt.Errorf("line %d counts %d of %d", why, l.amount, sum)
 		}
+	}
+	if exempt != a.backlog.exempt {
+		return fmt.Errorf("the backlog counts %d of %d as exempt", a.backlog.exempt, exempt)
 	}
 	if len(waiting) > 0 {
 		return fmt.Errorf("%d requests wait in no line", len(waiting))

@@ -199,6 +199,7 @@ type Estimate struct {
 	Fee     bitcoin.Amount // consolidations included
 	Limit   bitcoin.Amount // the bound that it would get
 	Allowed bool           // false if it would be answered with [request.CodeFeeLimit]
+	Short   bool           // the funds don't cover it
 }
 
 // Estimate judges valid withdrawals as if they were sent in order, after so many requests for so much in all.
@@ -208,8 +209,9 @@ func (a Account) Estimate(items []request.Withdrawal, requests uint64, amount bi
 	ahead := a.backlog.claim(reserve) + amount + bitcoin.Amount(requests)*reserve
 	for i := range items {
 		b := a.newBill(&items[i])
-		inputs := max(a.expectedInputs(b, ahead, rate), 1)
-		list[i] = Estimate{fees(a.wallet, b, rate, inputs), b.allowance, mostFees(a.wallet, b, rate, inputs) <= b.allowance}
+		expected := a.expectedInputs(b, ahead, rate)
+		inputs := max(expected, 1)
+		list[i] = Estimate{fees(a.wallet, b, rate, inputs), b.allowance, mostFees(a.wallet, b, rate, inputs) <= b.allowance, expected == 0}
 		if !list[i].Allowed {
 			continue
 		}

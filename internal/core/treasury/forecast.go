@@ -14,9 +14,31 @@ import (
 // A refusal uses up an id, so a client with many requests wants to know first that all will be
 // admitted. This file lets it work that out from a [Summary] and the policy.
 
-// Forbids returns a function that says why a policy never allows a withdrawal, or "".
-func Forbids(network bitcoin.Network, p *charter.Policy) func(*request.Withdrawal) request.Code {
-	return rules.New(nil, 0, &charter.Charter{Network: network, Policy: *p}).Forbids
+// A Screen judges one requester's withdrawals by a policy alone.
+type Screen struct {
+	Volume bitcoin.Amount // the amounts so far that are not exempt
+	Quota  bitcoin.Amount // the requester's own volume limit, or 0
+
+	book      *rules.Book
+	requester int
+}
+
+// NewScreen returns one for the requester with a name. A name that the policy lacks has no limits of its own.
+func NewScreen(network bitcoin.Network, p *charter.Policy, name string) *Screen {
+	book := rules.New(nil, 0, &charter.Charter{Network: network, Policy: *p})
+	requester, known := book.Number(name)
+	if !known {
+		requester = -1
+	}
+	return &Screen{Quota: book.Quota(requester), book: book, requester: requester}
+}
+
+// Add counts a withdrawal, and returns why the policy never allows it, or "".
+func (s *Screen) Add(w *request.Withdrawal) request.Code {
+	if !s.book.Exempts(w.Script) {
+		s.Volume = min(s.Volume+w.Amount, bitcoin.MaxAmount+1)
+	}
+	return s.book.Forbids(s.requester, w)
 }
 
 // admissible is the largest amount that the funds and the volume limit allow a new request.
@@ -27,12 +49,12 @@ func (a *account) admissible() bitcoin.Amount {
 	}
 	room := a.room()
 	most = max(min(most, room), 0)
-	return bitcoin.Amount(sort.Search(int(most), func(below int) bool { return a.lacksForNew(bitcoin.Amount(below+1), room) != "" }))
+	return bitcoin.Amount(sort.Search(int(most), func(below int) bool { return a.lacksForNew(one(bitcoin.Amount(below+1), false), room) != "" }))
 }
 
 // LacksVolume reports whether the volume limit would refuse a new request at a time, or at the group's if that is later.
 func (a Account) LacksVolume(amount bitcoin.Amount, at time.Time) bool {
-	return a.lacksForNew(amount, a.rules.Room(max(at.UnixMilli(), a.agreed.market.now))) == request.CodeVolumeLimit
+	return a.lacksForNew(one(amount, false), a.rules.Room(max(at.UnixMilli(), a.agreed.market.now))) == request.CodeVolumeLimit
 }
 
 // Overhead returns what n new requests need besides their amounts, of which least is the smallest.

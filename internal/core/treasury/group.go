@@ -17,6 +17,7 @@ type group struct {
 	flights flights
 	events  eventLog
 	roster  roster
+	alarms  *paged.Box[alarms]
 }
 
 // agreement is how far the signers have come together: the epoch, the time, and the outcomes that they have voted for.
@@ -41,12 +42,13 @@ func newGroup(s *paged.Store, c *charter.Charter) group {
 		flights: flights{store: s},
 		events:  eventLog{store: s},
 		roster:  newRoster(s, c),
+		alarms:  paged.NewBox[alarms](s),
 	}
 }
 
 // begin starts an epoch, and returns the templates that its votes commit.
 func (g *group) begin(epoch uint64, in []Input) Span {
-	g.epoch = epoch
+	g.epoch, g.events.outcomes = epoch, g.records.count
 	g.adoptPlan()
 	g.gate.observe(in)
 	g.observe(in)
@@ -61,12 +63,13 @@ func (g *group) end() {
 
 // busy is the group's part of [Treasury.Busy].
 func (g *group) busy() bool {
-	return len(g.chain.marks) > 1 || g.feed.more || g.gate.version < g.gate.agreed
+	return len(g.chain.marks) > 1 || g.feed.more || g.gate.version < g.gate.agreed || len(g.ringing()) > 0
 }
 
 // save writes the pages that have changed, and appends the rest of the state to the head page.
 func (g *group) save(head []byte) []byte {
 	g.records.save()
+	g.alarms.Get().save(g.records.store)
 	head = appendNumbers(head, g.records.count, g.flights.next, g.flights.paid, g.epoch)
 	head = g.gate.append(g.chain.append(g.market.append(head)))
 	head = g.doubts.save(g.feed.save(head))
@@ -84,4 +87,5 @@ func (g *group) load(head *codec.Reader) {
 	g.feed.load(head, g.charter.Size())
 	g.doubts.load(head)
 	g.events.load(head)
+	g.alarms.Get().load(g.records.store)
 }

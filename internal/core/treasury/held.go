@@ -17,17 +17,22 @@ import (
 // followChange moves the requests that a change of the rules concerns. It holds and gives up all at once, since
 // the very next change may be a resume or a sweep.
 //
-// A close gives up the held requests. One that is held after the close can still be released until the resume, at
+// A close has the pending requests expire, and gives up the held ones.
+// One that is held after the close can still be released until the resume, at
 // which a quorum has seen what it gives up. One that then needs only time stays.
 func (a *account) followChange(action charter.Action) {
 	all := func(*record) bool { return true }
 	a.holdUnlisted()
+	if action == charter.SetPolicy {
+		a.followPolicy()
+	}
 	for _, why := range held {
 		a.backlog.lines[why].reviewAll()
 	}
 	switch {
 	case action == charter.Close:
 		a.sift(held[:], givenUp, all)
+		a.sift([]reason{forReview}, expired, all)
 	case action == charter.Resume && a.rules.Closed():
 		a.review(2 * a.backlog.held)
 		a.sift(held[:], givenUp, func(r *record) bool { return r.reason() != forVolume })
@@ -80,9 +85,11 @@ func (a *account) outdated(why reason, l *line) bool {
 	switch why {
 	case forFunds, forLimit:
 		return a.reasonForAmount(l.least) != why
+	case forRoom:
+		return a.hasRoomFor(one(l.least, true))
 	case forVolume:
 		margin := a.wallet.Margin(a.rate)
-		return a.hasRoomFor(l.least) || l.claim(margin)-margin > a.covered() || a.exceedsLimit(l.most)
+		return a.hasRoomFor(one(l.least, false)) || l.claim(margin)-margin > a.covered() || a.exceedsLimit(l.most)
 	default:
 		return false
 	}
@@ -95,8 +102,21 @@ func (a *account) reconsider(r *record) {
 	if why == forRelease {
 		a.backlog.guard, _ = a.guardWith(a.billOf(r), relayRate, 0)
 		a.agreed.note(noteMoved, r.number, uint64(why))
+		a.countVolume(r)
 	}
 	a.enter(r, why)
+}
+
+// countVolume comes before a new or released request joins the served ones.
+func (a *account) countVolume(r *record) {
+	exempt := a.rules.Exempts(r.script)
+	if exempt != r.marked(markExempt) {
+		a.records.setMark(r.number, markExempt, exempt)
+		*r = a.records.get(r.number)
+	}
+	if !exempt {
+		a.rules.UseQuota(r.requester, r.amount, a.agreed.epoch)
+	}
 }
 
 // reasonFor returns the first thing that a held request lacks, or forRelease.
@@ -107,8 +127,15 @@ func (a *account) reasonFor(r *record) reason {
 	if a.forbids(r) != "" {
 		return forPolicy
 	}
-	if why := a.reasonForAmount(r.amount); why != forRelease {
-		return why
+	if a.rules.ExceedsQuota(r.requester, r.withdrawal(), nil) {
+		return forQuota
+	}
+	if !a.rules.Exempts(r.script) {
+		if why := a.reasonForAmount(r.amount); why != forRelease {
+			return why
+		}
+	} else if !a.hasRoomFor(one(r.amount, true)) {
+		return forRoom
 	}
 	if _, fits := a.guardWith(a.billOf(r), relayRate, 0); !fits {
 		return forFees
@@ -118,7 +145,7 @@ func (a *account) reasonFor(r *record) reason {
 
 func (a *account) reasonForAmount(amount bitcoin.Amount) reason {
 	switch {
-	case a.hasRoomFor(amount):
+	case a.hasRoomFor(one(amount, false)):
 		return forRelease
 	case !a.limited() || amount+a.backlog.lines[forVolume].claim(a.wallet.Margin(a.rate)) > a.covered():
 		return forFunds
@@ -129,11 +156,11 @@ func (a *account) reasonForAmount(amount bitcoin.Amount) reason {
 }
 
 func (a *account) forbids(r *record) request.Code {
-	return a.rules.Forbids(&request.Withdrawal{Script: r.script, Amount: r.amount})
+	return a.rules.Forbids(r.requester, r.withdrawal())
 }
 
-func (a *account) hasRoomFor(amount bitcoin.Amount) bool {
-	return a.lacks(amount, a.releasable(), a.room()) == ""
+func (a *account) hasRoomFor(more load) bool {
+	return a.lacks(more, a.releasable(), a.room()) == ""
 }
 
 func (a *account) exceedsLimit(amount bitcoin.Amount) bool {
@@ -142,9 +169,9 @@ func (a *account) exceedsLimit(amount bitcoin.Amount) bool {
 
 // lacksForNew is [account.lacks], after the volume that a held request waits for. Later and smaller requests could
 // otherwise use that up for ever. The smallest stands for all, since it is released as soon as it fits.
-func (a *account) lacksForNew(amount, room bitcoin.Amount) request.Code {
-	why, l := a.lacks(amount, a.spendable(), room), &a.backlog.lines[forVolume]
-	if why == "" && l.least > 0 && l.Len() > 0 && a.exposure(load{amount: amount, requests: 1}, a.rate)+a.addedExposure(l.least) > room {
+func (a *account) lacksForNew(more load, room bitcoin.Amount) request.Code {
+	why, l := a.lacks(more, a.spendable(), room), &a.backlog.lines[forVolume]
+	if why == "" && l.least > 0 && l.Len() > 0 && a.exposure(more, a.rate)+a.addedExposure(l.least) > room {
 		return request.CodeVolumeLimit
 	}
 	return why

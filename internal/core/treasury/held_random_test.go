@@ -118,7 +118,7 @@ func (m *theftModel) checkLists() {
 		r := must(m.Request(number + 1))
 		want[r.Status] = append(want[r.Status], r.ID)
 	}
-	for status := request.Received; status < request.Confirmed; status++ {
+	for status := request.Pending; status < request.Confirmed; status++ {
 		if got := list(m.T, m.Treasury, status); !slices.Equal(got, want[status]) {
 			m.Fatalf("at epoch %d the list of %v is %v instead of %v", m.Epoch, status, got, want[status])
 		}

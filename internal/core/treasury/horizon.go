@@ -102,7 +102,7 @@ func (g *group) passRecords() {
 
 // needs reports whether the plan may yet read a record by its number. [Open] reads those of a whole page of flights.
 func (g *group) needs(r record) bool {
-	return r.refusal == "" && (r.reason() != planned && r.reason() != cancelled || r.reason() == planned && g.flights.page(r.template()) != nil)
+	return r.refusal == "" && (!r.reason().ended() || r.reason() == planned && g.flights.page(r.template()) != nil)
 }
 
 // straggler returns the encoding of a record, or nil unless it was open when the horizon passed it.
@@ -143,7 +143,8 @@ func stragglerKey(number uint64) paged.Key {
 func (t *Treasury) AnswerOld(number uint64, w *request.Withdrawal) (reply request.Answer, err error) {
 	defer paged.Catch(&err)
 	r := t.group().records.get(number)
-	return request.Answer{Record: t.ownerOf(r.requester).describe(r, w.ID), Retry: r.asks(w), Conflict: !r.asks(w)}, nil
+	retry := w.Cancel || r.asks(w)
+	return request.Answer{Record: t.ownerOf(r.requester).describe(r, w.ID), Retry: retry, Conflict: !retry}, nil
 }
 
 // Settled returns the ranges of a flushed state's keys that neither [Open] nor any later epoch reads or writes. They

@@ -9,7 +9,8 @@ import (
 	"quorate/internal/core/treasury/wallet"
 )
 
-// The volume limit bounds all that leaves the treasury: amounts, and the fees of every template.
+// The volume limit bounds all that leaves the treasury: amounts, unless they go to an exempt address, and the fees of
+// every template.
 //
 // A template counts as it is planned. But an admitted request must be paid, so while it waits, the
 // most that paying it can come to is set aside. The plan spends beyond that, on a higher rate, on
@@ -18,8 +19,17 @@ import (
 // load is work that is not in the backlog yet.
 type load struct {
 	amount   bitcoin.Amount // taken from the pool's worth
+	exempt   bitcoin.Amount // the part of that which uses no volume
 	requests int
 	coins    int // that it adds to those which the backlog may have to spend
+}
+
+// one returns the load of a request.
+func one(amount bitcoin.Amount, exempt bool) load {
+	if exempt {
+		return load{amount: amount, exempt: amount, requests: 1}
+	}
+	return load{amount: amount, requests: 1}
 }
 
 // exposure returns the most that can leave the treasury to pay the backlog and more, at a fee rate.
@@ -42,12 +52,12 @@ func (a *account) exposure(more load, rate bitcoin.Amount) bitcoin.Amount {
 	if coins > wallet.MaxInputs {
 		coins += coins * wallet.MergeInputs / wallet.MaxInputs // a payment's last consolidation may take coins that it doesn't need
 	}
-	return claim + bitcoin.Amount(coins+requests-1)*price.Cost
+	return claim + bitcoin.Amount(coins+requests-1)*price.Cost - a.backlog.exempt - more.exempt
 }
 
 // addedExposure returns by how much one more request raises the exposure. The funds must suffice.
 func (a *account) addedExposure(amount bitcoin.Amount) bitcoin.Amount {
-	return a.exposure(load{amount: amount, requests: 1}, a.rate) - a.exposure(load{}, a.rate)
+	return a.exposure(one(amount, false), a.rate) - a.exposure(load{}, a.rate)
 }
 
 // followOutflow ends an epoch's planning. What it spent counts for a window from when the ledger confirms it. A mempool
@@ -104,15 +114,15 @@ func (a *account) volume() bitcoin.Amount {
 }
 
 // lacks returns which of volume and funds is too small for one more request, or "", if there are such funds and room under the limit.
-func (a *account) lacks(amount, funds, room bitcoin.Amount) request.Code {
+func (a *account) lacks(more load, funds, room bitcoin.Amount) request.Code {
 	switch rate := a.wantedRate(); {
-	case a.limited() && amount > room:
+	case a.limited() && more.amount-more.exempt > room:
 		return request.CodeVolumeLimit
 	case a.limited() && rate != a.rate && a.affords(rate):
 		return request.CodeVolumeLimit // it is what holds the rate down
-	case amount > funds:
+	case more.amount > funds:
 		return request.CodeInsufficientFunds
-	case a.limited() && a.exposure(load{amount: amount, requests: 1}, rate) > room:
+	case a.limited() && a.exposure(more, rate) > room:
 		return request.CodeVolumeLimit
 	}
 	return ""

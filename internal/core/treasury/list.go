@@ -74,12 +74,14 @@ func (a *account) candidates(status request.Status) func(from uint64) uint64 {
 	}
 	inFlight := a.records.count + 1
 	for _, p := range a.flights.pages {
-		inFlight = min(inFlight, p.oldest)
+		if status != request.Pending {
+			inFlight = min(inFlight, p.oldest)
+		}
 	}
 	return func(from uint64) uint64 {
 		first := inFlight
 		for why := range reasons {
-			if l := &a.backlog.lines[why]; status == request.Received && l.Len() > 0 && from <= l.last {
+			if l := &a.backlog.lines[why]; status == why.status() && l.Len() > 0 && from <= l.last {
 				first = min(first, l.lowest())
 			}
 		}

@@ -86,7 +86,9 @@ func (a *account) addTemplate(k kind, rate bitcoin.Amount, requests []record, in
 	if a.limited() {
 		leaves := fee
 		for i := range requests {
-			leaves += requests[i].amount
+			if !requests[i].marked(markExempt) {
+				leaves += requests[i].amount
+			}
 		}
 		a.rules.Spend(leaves, a.agreed.epoch)
 	}

@@ -55,6 +55,7 @@ func (t *Treasury) OutcomeLeaves(leaves []receipt.Hash, after uint64) (err error
 	shalanes.Sum(leaves, func(b []byte, i int) []byte {
 		r := t.group().records.get(after + 1 + uint64(i))
 		fact := receipt.Fact{Number: r.number, Amount: int64(r.amount), Requester: t.ownerOf(r.requester).rules.Qualified(r.requester), Script: r.script, Refusal: string(r.refusal)}
+		fact.Pending = r.marked(markReviewed)
 		return fact.AppendWithID(b, receipt.Outcomes, r.id)
 	})
 	return nil
@@ -110,8 +111,10 @@ func (t *Treasury) Payer(n uint64) (requester string, requests int) {
 
 func (a *account) status(r record) request.Status {
 	switch {
-	case r.refusal != "" || r.reason() == cancelled:
+	case r.refusal != "" || r.reason().refuses() != "":
 		return request.Refused
+	case r.reason() == forReview:
+		return request.Pending
 	case r.reason() != planned:
 		return request.Received
 	case a.inherited(r):
@@ -135,7 +138,7 @@ func (a *account) templateStatus(n uint64) request.Status {
 // describe returns a record as it stands. Most callers have its id as a string already.
 func (a *account) describe(r record, id string) request.Record {
 	d := a.describeAt(r, id, a.status(r))
-	if d.Status == request.Received {
+	if d.Status <= request.Received {
 		d.Waiting = a.explain(&r)
 	}
 	return d
@@ -145,14 +148,14 @@ func (a *account) describe(r record, id string) request.Record {
 func (a *account) describeAt(r record, id string, status request.Status) request.Record {
 	d := request.Record{
 		Number: r.number, Requester: a.rules.Qualified(r.requester), ID: id,
-		Script: r.script, Amount: r.amount, Status: status, Refusal: r.refusal,
+		Script: r.script, Amount: r.amount, Status: status, Refusal: r.refusal, Reviewed: r.marked(markReviewed),
 	}
 	switch {
 	case r.refusal != "":
 		d.Status = request.Refused
 	case status == request.Refused:
-		d.Refusal = request.CodeCancelled
-	case status != request.Received:
+		d.Refusal = r.reason().refuses()
+	case status > request.Received:
 		d.TxID, d.Vout = r.txid(), r.vout()
 	}
 	return d

@@ -72,10 +72,10 @@ const (
 // refusals gives each reason its stored number. Add to the end only.
 var refusals = []request.Code{
 	"", request.CodeInsufficientFunds, request.CodeAmountLimit, request.CodeVolumeLimit, request.CodeAddressDenied,
-	request.CodeAmountTooSmall, request.CodeCancelled, // the last only for a predecessor's request: see [account.cancel]
+	request.CodeAmountTooSmall, request.CodeCancelled, request.CodeExpired, // the last two only for a barred or inherited id: see [reason.refuses]
 }
 
-func (r record) reason() reason { return reason(r.progress[0]) }
+func (r record) reason() reason { return reason(r.progress[0] &^ marks) }
 func (r record) template() uint64 {
 	return binary.LittleEndian.Uint64(r.progress[1:]) & (1<<templateBits - 1)
 }
@@ -156,7 +156,10 @@ func checkRecord(r *codec.Reader) {
 	}
 }
 
-func (rs *records) setReason(number uint64, why reason) { rs.changeProgress(number)[0] = byte(why) }
+func (rs *records) setReason(number uint64, why reason) {
+	progress := rs.changeProgress(number)
+	progress[0] = progress[0]&marks | byte(why)
+}
 
 func (rs *records) setAllowance(number uint64, allowance bitcoin.Amount) {
 	binary.LittleEndian.PutUint64(rs.changeProgress(number)[1:], uint64(allowance))
@@ -165,7 +168,7 @@ func (rs *records) setAllowance(number uint64, allowance bitcoin.Amount) {
 // setTemplate notes which output pays an admitted request.
 func (rs *records) setTemplate(number, template uint64, vout int, txid *bitcoin.TxID) {
 	progress := rs.changeProgress(number)
-	progress[0] = byte(planned)
+	progress[0] = progress[0]&marks | byte(planned)
 	binary.LittleEndian.PutUint64(progress[1:], template|uint64(vout)<<templateBits)
 	*(*bitcoin.TxID)(progress[9:]) = *txid
 }

@@ -68,6 +68,7 @@ type Summary struct {
 	Pending    bitcoin.Amount // in unconfirmed outputs to the treasury that no template spends
 	Owed       bitcoin.Amount // to admitted requests that have no template yet, and are not held
 	Held       bitcoin.Amount // to those that are held; nothing is set aside for them
+	InReview   bitcoin.Amount // to those that are pending, likewise
 	Balance    bitcoin.Amount // Available + Pending - Owed
 	Uneconomic bitcoin.Amount // the part of Balance in coins that cost more to spend than they hold
 	Spendable  bitcoin.Amount // the most that the funds allow one new request, after all fees
@@ -75,11 +76,12 @@ type Summary struct {
 	FeeRate    bitcoin.Amount
 	Volume     bitcoin.Amount // what counts towards the policy's volume limit, if it has one
 
-	Coins        uint64 // those that make up Available
-	Waiting      uint64 // the requests that make up Owed
-	HeldRequests uint64 // those that make up Held
-	InFlight     uint64 // templates that are not yet confirmed
-	Totals       Totals
+	Coins            uint64 // those that make up Available
+	Waiting          uint64 // the requests that make up Owed
+	HeldRequests     uint64 // those that make up Held
+	InReviewRequests uint64 // and InReview
+	InFlight         uint64 // templates that are not yet confirmed
+	Totals           Totals
 }
 
 // Summary returns the treasury's figures, without reading the disk.
@@ -96,6 +98,6 @@ func (a Account) Summary() Summary {
 		Available: available, Pending: all - available, Owed: b.owed, Balance: all - b.owed,
 		Uneconomic: a.pool.Uneconomic(), Spendable: a.spendable(), Admissible: a.admissible(), FeeRate: a.rate, Volume: a.volume(),
 		Coins: coins, Waiting: b.waiting, InFlight: a.flying.templates, Totals: a.totals,
-		Held: unowed, HeldRequests: b.unowed(),
+		Held: unowed, HeldRequests: b.unowed(), InReview: b.lines[forReview].amount, InReviewRequests: b.lines[forReview].Len(),
 	}
 }

@@ -10,7 +10,8 @@
 //	approve.go   the operators' approvals change the rules, or create treasuries (create.go)
 //	reports.go   what enough signers saw in the ledger confirms templates and adds deposits
 //	held.go      a removed key's requests are held in a pause, and released when it is listed again
-//	cancel.go    a change cancels held requests, or says how many it releases
+//	cancel.go    a requester or the operators cancel a request, and a policy says how many it releases
+//	review.go    a large request is pending until it is approved, or its wait is over (alarms.go)
 //	admit.go     each new request is admitted or refused, by funds.go and the volume in limit.go
 //	fees.go      a request's fees have a bound, and guard.go keeps the coins that it takes to meet it
 //	doubts.go    a refusal waits until the ledger and the time are known as of the request

@@ -83,6 +83,7 @@ const (
 	noteOutflow
 	noteDue
 	noteVoided
+	noteApproved
 )
 
 // extendChain hashes the epoch's transcript, unless it is empty: such an epoch needs no vote.

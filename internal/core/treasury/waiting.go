@@ -13,7 +13,7 @@ import (
 )
 
 // A request has one life. It is recorded once, as refused or as waiting. While it waits, its record has the
-// reason, and it stands in that reason's line. It moves between lines, and leaves them as planned or cancelled.
+// reason, and it stands in that reason's line. It moves between lines, and leaves them as planned, cancelled or expired.
 //
 // Every step goes through [account.leave] and [account.enter], which keep the records and all sums true. A new
 // reason needs a constant, a place in a list below, and the rule that moves a request there: see [account.reasonFor].
@@ -28,7 +28,7 @@ const maxLineAmount = math.MaxInt64 / 2
 var errLinesFull = request.Errorf(request.CodeUndecided, "",
 	"%d requests are waiting, which is the most; send the same id again once some are paid or cancelled", MaxWaiting)
 
-// A reason is why an admitted request has no template, or how its wait has ended. The values are stored.
+// A reason is why a recorded request has no template, or how its wait has ended. The values are stored.
 type reason byte
 
 const (
@@ -45,6 +45,10 @@ const (
 	forVolume                // it needs only time, so it keeps its funds from upkeep and its volume from new requests
 	forLimit                 // with its fees, it is larger than the whole volume limit
 	forFees                  // the coins at hand would take its fees past their bound
+	forReview                // it is pending: see review.go
+	expired                  // an end: it was pending for too long
+	forQuota                 // it would take its requester past a volume limit of its own
+	forRoom                  // its address is exempt, and it lacks funds, or volume for its fees
 	reasons
 )
 
@@ -52,14 +56,58 @@ var (
 	// served is the lines that the plan pays, in that order. Their requests have funds and volume set aside.
 	served = [...]reason{forMerge, forRelease, forCoins, forTurn}
 	// held is the lines that the plan reviews, in that order.
-	held = [...]reason{forVolume, forFunds, forLimit, forFees, forPolicy, forKey}
+	held = [...]reason{forVolume, forFunds, forLimit, forRoom, forFees, forQuota, forPolicy, forKey}
 )
 
 func (why reason) isServed() bool { return slices.Contains(served[:], why) }
 
+func (why reason) ended() bool { return why == planned || why.refuses() != "" }
+
+// status returns that of the requests in the reason's line.
+func (why reason) status() request.Status {
+	if why == forReview {
+		return request.Pending
+	}
+	return request.Received
+}
+
+// refuses returns the code that a request is refused with if its wait ends so, or "".
+func (why reason) refuses() request.Code {
+	switch why {
+	case cancelled:
+		return request.CodeCancelled
+	case expired:
+		return request.CodeExpired
+	}
+	return ""
+}
+
+// A record keeps these in the high bits of its reason's byte.
+const (
+	markReviewed byte = 0x80 // it began as pending
+	markExempt   byte = 0x40 // its amount uses no volume, by the policy that last admitted or released it
+	marks             = markReviewed | markExempt
+)
+
+func (r *record) marked(mark byte) bool { return r.progress != nil && r.progress[0]&mark != 0 }
+
+func (rs *records) setMark(number uint64, mark byte, on bool) {
+	progress := rs.changeProgress(number)
+	if progress[0] &^= mark; on {
+		progress[0] |= mark
+	}
+}
+
+func (r *record) withdrawal() *request.Withdrawal {
+	return &request.Withdrawal{Script: r.script, Amount: r.amount}
+}
+
 // A line is the requests that wait for one reason.
 type line struct {
-	paged.Queue[uint64] // their numbers
+	paged.Queue[uint64] // their numbers, and struck ones: see strike.go
+	struck              uint64
+	store               *paged.Store
+	why                 reason
 	amount              bitcoin.Amount
 
 	// Bounds on all that have entered since it was last empty. The first two start afresh with a review.
@@ -70,8 +118,6 @@ type line struct {
 	unseen uint64 // held: how many at the front are due for a review
 }
 
-// numberFormat leaves room for a deadline: no request has the number 0, so that can begin a longer entry.
-// Equal delays keep a line in the order of its deadlines, so only its first needs watching.
 var numberFormat = paged.Format[uint64]{
 	Append: func(dst []byte, n uint64, _ *uint64) []byte { return codec.AppendUvarint(dst, n) },
 	Read: func(data []byte, n *uint64, _ bool) (size int) {
@@ -80,12 +126,16 @@ var numberFormat = paged.Format[uint64]{
 	},
 }
 
-// backlog is the admitted requests that have no template yet.
+// backlog is the recorded requests that have no template yet.
 type backlog struct {
 	lines   [reasons]line
 	waiting uint64         // in the served lines
 	owed    bitcoin.Amount // the sum of their amounts
+	exempt  bitcoin.Amount // the part of that which uses no volume
 	held    uint64         // in the held lines
+
+	undated uint64 // how many at the end of the queue forReview may not have begun their wait
+	alarm   int64  // when the first one's wait ends, or 0
 
 	more       bool           // the last epoch left work that the next can do
 	gather     gather         // of the new requests
@@ -97,7 +147,7 @@ type backlog struct {
 
 func newBacklog(s *paged.Store, treasury uint32) (b backlog) {
 	for why := range reasons {
-		b.lines[why].Queue = paged.NewInlineQueue(s, ownKey(spaceBacklog, uint16(why), treasury), &numberFormat)
+		b.lines[why] = line{Queue: paged.NewInlineQueue(s, ownKey(spaceBacklog, uint16(why), treasury), &numberFormat), store: s, why: why}
 	}
 	return b
 }
@@ -122,14 +172,19 @@ func (a *account) enter(r *record, why reason) {
 	switch {
 	case why == planned:
 		return
-	case why == cancelled: // its record keeps the admission, which the chain of outcomes and the events have too
+	case why.ended(): // its record keeps its first outcome, which the chain of outcomes and the events have too
 		a.totals.Received--
-		a.totals.Refused++
-		a.totals.Cancelled++
-		a.events.add(cancellation, r.number, 1)
+		if a.totals.Refused++; why == cancelled {
+			a.totals.Cancelled++
+		}
+		a.log(cancellation, r.number)
 		return
 	case why.isServed():
-		b.waiting, b.owed = b.waiting+1, b.owed+r.amount
+		if b.waiting, b.owed = b.waiting+1, b.owed+r.amount; r.marked(markExempt) {
+			b.exempt += r.amount
+		}
+	case why == forReview: // in any other line, it counts as received
+		a.totals.Received--
 	case why != givenUp:
 		b.held++
 	}
@@ -139,12 +194,17 @@ func (a *account) enter(r *record, why reason) {
 // leave follows a request's removal from its line's queue.
 func (a *account) leave(r *record) {
 	b, why := &a.backlog, r.reason()
-	invariant.Assert(why != planned && why != cancelled, "a request's wait ends once")
+	invariant.Assert(!why.ended(), "a request's wait ends once")
 	b.lines[why].amount -= r.amount
 	switch {
 	case why.isServed():
-		b.waiting, b.owed = b.waiting-1, b.owed-r.amount
+		if b.waiting, b.owed = b.waiting-1, b.owed-r.amount; r.marked(markExempt) {
+			b.exempt -= r.amount
+		}
 		b.guard.leave(r.number)
+	case why == forReview:
+		a.totals.Received++
+		a.records.store.Delete(docketKey(r.number))
 	case why != givenUp:
 		b.held--
 	}
@@ -152,7 +212,7 @@ func (a *account) leave(r *record) {
 
 // move is [account.leave] and [account.enter]. A move that changes what is owed, or ends a hold, needs votes.
 func (a *account) move(r *record, to reason) {
-	if from := r.reason(); from.isServed() != to.isServed() || to == givenUp || to == cancelled {
+	if from := r.reason(); from.isServed() != to.isServed() || to == givenUp || to.refuses() != "" {
 		a.agreed.note(noteMoved, r.number, uint64(to))
 	}
 	a.leave(r)
@@ -202,12 +262,25 @@ func (l *line) lowest() uint64 {
 	return l.Peek()
 }
 
+// tagRare stands in a line's place, before what only cancels, reviews and exemptions make other than zero.
+const tagRare = 127
+
 // save stores only the lines that have requests, each behind its reason plus one. So a new reason changes no page.
 func (b *backlog) save(dst []byte) []byte {
+	rare := b.exempt != 0 || b.undated != 0 || b.alarm != 0
 	for why := range reasons {
 		if l := &b.lines[why]; l.Len() > 0 {
+			rare = rare || l.struck > 0
 			dst = l.Save(append(dst, byte(why+1)))
 			dst = appendNumbers(dst, uint64(l.amount), uint64(l.least), uint64(l.most), l.floor, l.last, l.stuck, l.unseen)
+		}
+	}
+	if rare {
+		dst = appendNumbers(dst, tagRare, uint64(b.exempt), b.undated, uint64(b.alarm))
+		for why := range reasons {
+			if l := &b.lines[why]; l.Len() > 0 {
+				dst = appendNumbers(dst, l.struck)
+			}
 		}
 	}
 	dst = b.guard.append(b.gather.append(append(dst, 0)))
@@ -215,18 +288,37 @@ func (b *backlog) save(dst []byte) []byte {
 }
 
 func (b *backlog) load(r *codec.Reader) {
-	for next := r.Int(int(reasons)); next > 0; next = r.Int(int(reasons)) {
-		why, l := reason(next-1), &b.lines[next-1]
+	next := r.Int(tagRare)
+	for ; next > 0 && next <= int(reasons); next = r.Int(tagRare) {
+		l := &b.lines[next-1]
 		l.Load(r)
 		l.amount, l.least, l.most = bitcoin.Amount(r.Uvarint()), bitcoin.ReadAmount(r), bitcoin.ReadAmount(r)
 		l.floor, l.last, l.stuck, l.unseen = r.Uvarint(), r.Uvarint(), r.Uvarint(), uint64(r.Int(int(l.Len())))
+	}
+	if next == tagRare {
+		b.loadRare(r)
+	} else if next != 0 {
+		r.Fail("no line has the tag %d", next)
+	}
+	for why := range reasons {
+		l := &b.lines[why]
 		if why.isServed() {
 			b.waiting, b.owed = b.waiting+l.Len(), b.owed+l.amount
-		} else if why != givenUp {
+		} else if why != givenUp && why != forReview {
 			b.held += l.Len()
 		}
 	}
 	b.gather.read(r)
 	b.guard.read(r)
 	b.overtaken, b.outlimited, b.more = bitcoin.ReadAmount(r), r.Bool(), r.Bool()
+}
+
+func (b *backlog) loadRare(r *codec.Reader) {
+	b.exempt, b.undated, b.alarm = bitcoin.ReadSum(r), r.Uvarint(), int64(r.Uvarint())
+	for why := range reasons {
+		if l := &b.lines[why]; l.Len() > 0 {
+			l.struck = uint64(r.Int(int(l.Len()) - 1))
+		}
+	}
+	r.Int(0) // the end of the lines
 }

@@ -43,6 +43,9 @@ func (t *Treasury) wakeListed(in []Input, out *Outcome) {
 	for _, n := range r.timers.run(in, t.charter) {
 		t.wake(n).backlog.gather.over = true
 	}
+	for _, ringing := range t.group().ringing() {
+		t.wake(ringing.treasury)
+	}
 	for list := range workLists {
 		t.wakeFrom(list, turns[list])
 	}
@@ -67,7 +70,9 @@ func (t *Treasury) prepare(a *account, coinsChanged bool) *account {
 		a.advanceRules()
 		a.setRate()
 		a.checkOutlimited()
-		a.reviewHeld(coinsChanged, max(planBudget/uint64(len(t.awake)), leastShare))
+		budget := max(planBudget/uint64(len(t.awake)), leastShare)
+		a.reviewHeld(coinsChanged, budget)
+		a.timeReviews(budget)
 	}
 	return a
 }
@@ -90,9 +95,10 @@ func (t *Treasury) rest() {
 	r := &t.group().roster
 	for _, a := range t.awake {
 		a.followOutflow()
+		a.setAlarm(t.group().alarms)
 		r.sums.add(a, +1)
 		switch {
-		case a.busy() || a.rules.AwaitsVotes():
+		case a.busy() || a.rules.AwaitsVotes() || a.backlog.undated > 0:
 			r.list(a, soon)
 		case a.mayGoOnLater():
 			r.list(a, later)

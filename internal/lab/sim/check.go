@@ -71,6 +71,7 @@ func (w *world) signed(n *node, t *bitcoin.Template) {
 			w.fail("promise 1: %v signed for %s, which was refused", n, v.id)
 		}
 		w.bind(n, v, bitcoin.Outpoint{TxID: id, Index: uint32(vout)})
+		w.checkPassed(n, v)
 	}
 }
 
@@ -134,7 +135,7 @@ func (w *world) answered(n *node, items []*version, answers []request.Answer, be
 			}
 			continue
 		}
-		if a.Err != nil || a.ID != items[i].id || a.Status == request.Unknown || a.Conflict == bytes.Equal(a.Script, items[i].script) {
+		if a.Err != nil || a.ID != items[i].id || a.Status == request.Unknown || a.Conflict == (a.Barred() || bytes.Equal(a.Script, items[i].script)) {
 			w.fail("%v answered %s with %+v", n, items[i].id, a)
 		}
 		if !a.Retry && !a.Conflict && a.Proof.Source == nil {
@@ -159,6 +160,10 @@ func (w *world) told(n *node, record request.Record, before request.Status) {
 	if record.Status == request.Unknown {
 		return
 	}
+	if record.Barred() {
+		w.toldBarred(n, record)
+		return
+	}
 	v := w.clients.byScript[string(record.Script)]
 	if v == nil || v.id != record.ID || v.amount != record.Amount || record.Requester != v.requester {
 		w.fail("%v tells of a request that nobody made: %+v", n, record)
@@ -166,8 +171,9 @@ func (w *world) told(n *node, record request.Record, before request.Status) {
 	}
 	w.bind(n, v, bitcoin.Outpoint{TxID: record.TxID, Index: record.Vout})
 	w.checkProof(n, record)
+	w.checkControls(n, v, record)
 	switch refused, cancelled := record.Status == request.Refused, record.Refusal == request.CodeCancelled; {
-	case cancelled && (!w.clients.cancelled || len(v.pauses) == 0):
+	case cancelled && !v.cancelSent && (!w.clients.cancelled || len(v.pauses) == 0):
 		w.fail("promise 3: %v says that %s is cancelled, though no vote or no pause could have led to that", n, v.id)
 	case v.contradicts(record), refused && v.signed:
 		w.fail("promise 4: %v says that %s is %v, but it was %v or signed", n, v.id, record.Status, v.status)
@@ -188,6 +194,8 @@ func (r *withdrawal) contradicts(record request.Record) bool {
 	switch {
 	case r.status == request.Unknown || r.refusal == record.Refusal:
 		return false
+	case r.status == request.Pending || record.Status == request.Pending:
+		return !slices.Contains([]request.Code{request.CodeCancelled, request.CodeExpired}, r.refusal+record.Refusal)
 	case record.Refusal == request.CodeCancelled:
 		return r.status != request.Received
 	}

@@ -48,6 +48,7 @@ type withdrawal struct {
 	late      bool     // it was made, or turned away, after the group closed
 	abandoned bool     // see [world.abandoned]
 	pauses    []uint64 // how many requests were on record, at each that may have held it: see [world.notePause]
+	control
 }
 
 func (r *withdrawal) ref() request.Ref { return request.Refs(r.requester, r.id)[0] }
@@ -121,7 +122,9 @@ func (w *world) startClients() {
 	if w.hasMany() {
 		w.startMany()
 	}
-	w.makeRequests(1)
+	if w.makeRequests(1); w.hasControls() {
+		w.startControls()
+	}
 	w.duringStorm(pick(w, 4, 12, 30), func() {
 		if w.open() < 20 {
 			w.makeRequests(1 + w.rng.IntN(3))
@@ -234,6 +237,9 @@ func (w *world) await(p *process, items []*version, answers []request.Answer) {
 		return
 	}
 	want := pick(w, request.Committed, request.Submitted, request.Confirmed, request.Confirmed)
+	if w.hasControls() && w.oneIn(3) {
+		want = request.Received
+	}
 	p.after(w.upTo(w.rounds(10)), func(now time.Time) {
 		p.awaiting[&ids] = true
 		p.replica.Await(now, refs, want, func(records []request.Record, err error) {
@@ -306,6 +312,8 @@ func (w *world) chase() bool {
 		if r.status == request.Unknown {
 			unknown = append(unknown, r.versions[0])
 			w.makeAffordable(r)
+		} else if w.hasControls() && !w.stormy {
+			w.giveUp(r)
 		}
 	}
 	up := w.nodesWhere(func(n *node) bool { return n.process != nil && n.liar == nil })

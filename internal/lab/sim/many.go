@@ -77,7 +77,7 @@ func (w *world) grow() bool {
 
 func (w *world) createdPolicy() *charter.Policy {
 	first := &w.group.Charter.Policy
-	return &charter.Policy{Requesters: first.Requesters, MinFeeRate: first.MinFeeRate, MaxFeeRate: first.MaxFeeRate, Addresses: manyAddresses / 2}
+	return &charter.Policy{Requesters: first.Requesters, MinFeeRate: first.MinFeeRate, MaxFeeRate: first.MaxFeeRate, Addresses: manyAddresses / 2, Controls: first.Controls}
 }
 
 // honestPlans returns the honest signers that have a state.

@@ -186,7 +186,7 @@ func (w *world) checkRefusals() {
 // One that is held for ever had a claim on them until a pause met it.
 func (r *withdrawal) claimsFundsAt(number uint64) bool {
 	between := func(recorded uint64) bool { return r.number <= recorded && recorded < number }
-	return r.number < number && (r.paid || (r.status == request.Received || r.refusal == request.CodeCancelled) && !slices.ContainsFunc(r.pauses, between))
+	return r.number < number && !r.barred && (r.paid || (r.status == request.Received || r.refusal == request.CodeCancelled) && !slices.ContainsFunc(r.pauses, between))
 }
 
 // noteEvent checks that every signer tells the same event at a cursor.
@@ -215,14 +215,15 @@ func (w *world) checkBalances() {
 			return
 		}
 		balance, confirmed := s.Totals.Opening-s.Totals.Fees+s.Held, uint64(0)
+		admitted := map[uint64]bool{}
 		for _, e := range b.events[:s.Cursor] {
 			switch payer, _ := request.SplitRequester(e.Record.Requester); {
 			case payer > 0 || e.Deposit != nil && e.Deposit.Treasury > 0:
 			case e.Deposit != nil:
 				balance += e.Deposit.Amount
 			case e.Record.Status == request.Received:
-				balance -= e.Record.Amount
-			case e.Record.Refusal == request.CodeCancelled:
+				balance, admitted[e.Record.Number] = balance-e.Record.Amount, true
+			case e.Record.Refusal == request.CodeCancelled && admitted[e.Record.Number]:
 				balance += e.Record.Amount
 			case e.Record.Status == request.Confirmed:
 				confirmed++

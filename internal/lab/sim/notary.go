@@ -59,6 +59,9 @@ func (w *world) auditNotaries() {
 		if fact.Refusal = ""; record.Refusal == request.CodeCancelled { // it was admitted first
 			delete(w.notarized, notarized{receipt.Outcomes, fact.Leaf(receipt.Outcomes)})
 		}
+		if fact.Pending = true; w.hasControls() && record.Amount > w.group.Charter.Policy.ReviewAbove {
+			delete(w.notarized, notarized{receipt.Outcomes, fact.Leaf(receipt.Outcomes)})
+		}
 	}
 	if len(w.notarized) > 0 {
 		w.fail("notary: %d facts were signed on demand that did not stay true", len(w.notarized))

@@ -124,6 +124,7 @@ func (w *world) keep(v *vigil) {
 	if w.vigil != v {
 		return
 	}
+	v.owed = slices.DeleteFunc(v.owed, w.controlled)
 	paying := len(w.ledger.accepted) > v.accepted || !slices.ContainsFunc(v.owed, func(r *withdrawal) bool { return !r.paid })
 	took, limit := w.now-v.began-slices.Max(v.copying), max(resumeLimit, resumeHops*v.hop)
 	answering := v.served.Len() == len(v.quorum)

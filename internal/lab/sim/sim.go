@@ -153,6 +153,7 @@ func (w *world) build() {
 		if w.oneIn(5) && c.PlanVersion >= plan.Version { // earlier plans kept the limit less strictly
 			c.Policy.VolumeLimit, c.Policy.VolumeWindow = pick[bitcoin.Amount](w, 200_000, 2e6), pick(w, time.Second, 4*time.Second, time.Minute)
 		}
+		w.drawControls(&c.Policy)
 		if w.drawSharing(&c.Policy); w.hasMany() {
 			c.Policy.Addresses = manyAddresses
 		}

@@ -111,7 +111,7 @@ func (w *world) abandoned(r *withdrawal) bool {
 		if t := n.process.replica.Treasury(); t != nil && t.Rules().Closed {
 			record, _ := t.Lookup(r.requester, r.id) // a bad page says nothing
 			if r.abandoned = record.Waiting == treasury.HeldForEver; r.abandoned {
-				if w.count("succession: request held for ever"); len(r.pauses) == 0 {
+				if w.count("succession: request held for ever"); len(r.pauses) == 0 && !w.reviewed(r) {
 					w.fail("succession: %s is held for ever, though no pause met it without its key", r.id)
 				}
 				break

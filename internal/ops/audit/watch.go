@@ -22,13 +22,13 @@ type Sighting struct {
 	TxID   string // empty before Committed
 	Vout   uint32
 	Source string // who said so, for messages
-	// Cancelled marks a refusal by the operators, which alone can follow Received.
+	// Cancelled marks the one refusal that can follow Received.
 	Cancelled bool
 }
 
 // excludes reports whether s is a refusal that no request can have beside the other answer, in either order.
 func (s Sighting) excludes(other Sighting) bool {
-	admitted := other.Status != request.Unknown && other.Status != request.Refused
+	admitted := other.Status > request.Pending && other.Status != request.Refused
 	return s.Status == request.Refused && admitted && (!s.Cancelled || other.Status != request.Received)
 }
 

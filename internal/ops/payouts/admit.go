@@ -24,19 +24,23 @@ func (p *Plan) checkAdmission(ctx context.Context) error {
 		return err
 	}
 	var problems Problems
-	forbids, least := treasury.Forbids(network, rules.Policy), bitcoin.MaxAmount
+	name, _ := rules.Policy.Requester(p.client.PublicKey())
+	screen, least := treasury.NewScreen(network, rules.Policy, name), bitcoin.MaxAmount
 	for i, row := range p.Rows {
 		if p.Results[i].Status != client.Unknown {
 			continue
 		}
 		w := request.NewWithdrawal(network, row.ID, row.Address, bitcoin.Amount(row.Amount))
-		if code := forbids(&w); code != "" {
+		if code := screen.Add(&w); code != "" {
 			problems.add(row.Line, "%v", request.Refusal(code))
 		}
 		least = min(least, w.Amount)
 	}
 	if err := problems.err(); err != nil {
 		return err
+	}
+	if screen.Quota > 0 && screen.Volume > screen.Quota {
+		return fmt.Errorf("nothing was sent: the new rows come to %d satoshis, but the volume limit of %s is %d; pay fewer rows at a time", screen.Volume, name, screen.Quota)
 	}
 	if told.Closed && told.OneOfSeveral {
 		return errors.New("nothing was sent: the treasury is retired; give another only the rows that were never sent, since it would pay the rest again")
@@ -50,12 +54,12 @@ func (p *Plan) checkAdmission(ctx context.Context) error {
 	if err := p.checkFees(ctx); err != nil {
 		return err
 	}
-	return p.checkMoney(ctx, least, rules.Policy.VolumeLimit > 0)
+	return p.checkMoney(ctx, least, screen.Volume, rules.Policy.VolumeLimit > 0)
 }
 
 // checkFees adds up the new rows' expected fees, and fails if any would pass its bound.
 func (p *Plan) checkFees(ctx context.Context) error {
-	rows := p.due(client.Received)
+	rows := p.due(client.Pending)
 	withdrawals := make([]client.Withdrawal, len(rows))
 	for i, row := range rows {
 		withdrawals[i] = p.Rows[row].Withdrawal
@@ -74,7 +78,7 @@ func (p *Plan) checkFees(ctx context.Context) error {
 	return problems.err()
 }
 
-func (p *Plan) checkMoney(ctx context.Context, least bitcoin.Amount, limited bool) error {
+func (p *Plan) checkMoney(ctx context.Context, least, counted bitcoin.Amount, limited bool) error {
 	b, err := p.client.Balance(ctx)
 	if err != nil {
 		return err
@@ -87,8 +91,8 @@ func (p *Plan) checkMoney(ctx context.Context, least bitcoin.Amount, limited boo
 	switch {
 	case p.NewAmount+int64(funds) > b.Spendable:
 		return fmt.Errorf(short, p.NewAmount, funds, "the treasury can spend", b.Spendable, "refill it")
-	case limited && p.NewAmount+int64(volume) > b.Admissible:
-		return fmt.Errorf(short, p.NewAmount, volume, "the volume limit leaves", b.Admissible, "wait for its window to roll")
+	case limited && int64(counted+volume) > b.Admissible:
+		return fmt.Errorf(short, counted, volume, "the volume limit leaves", b.Admissible, "wait for its window to roll")
 	}
 	return nil
 }

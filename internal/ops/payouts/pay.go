@@ -21,7 +21,7 @@ type answer struct {
 	err    error
 }
 
-// Pay sends every row that has not reached the status until (Received or Confirmed), and returns
+// Pay sends every row that has not reached the status until (Confirmed, or else just acknowledged), and returns
 // when each has, or was turned down, or ctx ends. It calls progress with the number of such rows
 // after every answer.
 //
@@ -91,7 +91,7 @@ func (p *Plan) record(a answer) {
 // Tally counts rows by outcome.
 type Tally struct {
 	Confirmed int `json:"confirmed"`
-	Pending   int `json:"pending"` // acknowledged, so it will be paid
+	Pending   int `json:"pending"` // acknowledged, and not final
 	Refused   int `json:"refused"` // also conflicts
 	Unknown   int `json:"unknown"` // not sent, or sent and not answered
 }

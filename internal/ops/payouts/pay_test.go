@@ -2,6 +2,7 @@ package payouts
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
@@ -42,6 +43,8 @@ var fakeCharter = chartertest.New(5, 7).Charter
 func (*fakeGroup) Charter() *client.Charter { return fakeCharter }
 
 func (g *fakeGroup) Balance(context.Context) (client.Balance, error) { return g.balance, nil }
+func (g *fakeGroup) PublicKey() ed25519.PublicKey { return nil }
+
 func (g *fakeGroup) Rules(context.Context) (client.Rules, error)     { return g.rules, nil }
 
 func (*fakeGroup) Estimate(_ context.Context, ws []client.Withdrawal) ([]client.Estimate, error) {

@@ -2,6 +2,7 @@ package payouts
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"slices"
@@ -21,6 +22,7 @@ var ErrOnTheirWay = errors.New("rows that were sent before are still on their wa
 // Client is the part of [client.Client] that a payout needs. None of these believes one signer.
 type Client interface {
 	Charter() *client.Charter
+	PublicKey() ed25519.PublicKey
 	Status(ctx context.Context, ids ...string) ([]client.Result, error)
 	List(ctx context.Context, q client.Query) (client.Page, error)
 	Rules(ctx context.Context) (client.Rules, error)
@@ -76,6 +78,7 @@ func Prepare(ctx context.Context, c Client, f *File, progress func(read int64)) 
 }
 
 // countNew adds up the new rows, and refuses any other that is not the request that its id stands for.
+// An id that was cancelled before any use stands for none.
 func (p *Plan) countNew() error {
 	var problems Problems
 	for i, row := range p.Rows {
@@ -85,7 +88,7 @@ func (p *Plan) countNew() error {
 				p.Ambiguous++
 			}
 			p.NewAmount = min(p.NewAmount+row.Amount, int64(bitcoin.MaxAmount)+1)
-		} else if paymentOf(row.Address, row.Amount) != paymentOf(known.Address, known.Amount) {
+		} else if known.Address != "" && paymentOf(row.Address, row.Amount) != paymentOf(known.Address, known.Amount) {
 			problems.add(row.Line, "conflict: the id %q already stands for %d satoshis to %s", row.ID, known.Amount, known.Address)
 		}
 	}

@@ -108,7 +108,9 @@ func recordOf(network bitcoin.Network, told *client.Result) (r request.Record, e
 	if told.Error != nil {
 		r.Refusal = told.Error.Code
 	}
-	r.Script, err = bitcoin.ParseAddress(network, told.Address)
+	if !r.Barred() {
+		r.Script, err = bitcoin.ParseAddress(network, told.Address)
+	}
 	if err == nil && told.Status == request.Confirmed {
 		r.TxID, err = bitcoin.ParseTxID(told.TxID)
 	}

@@ -9,7 +9,7 @@ import (
 	"quorate/internal/server/api/wire"
 )
 
-// preview says which held requests a change would release or cancel.
+// preview says which requests a change would release or cancel.
 func preview(c *call, who reader) error {
 	if who.operator == "" {
 		return request.Errorf(request.CodeForbidden, "key", "a preview covers every requester, so it takes an operator's key")
@@ -43,7 +43,7 @@ func (c *call) outline(records []request.Record) []wire.Result {
 	for i, r := range records {
 		results[i] = wire.Result{ID: r.ID, Status: r.Status, Number: r.Number, Amount: int64(r.Amount)}
 		results[i].Treasury, results[i].Requester = request.SplitRequester(r.Requester)
-		if r.Status != request.Unknown {
+		if r.Status != request.Unknown && !r.Barred() {
 			results[i].Address = bitcoin.FormatAddress(c.charter.Network, r.Script)
 		}
 	}
@@ -71,7 +71,7 @@ func estimate(c *call, _ reader) error {
 	}
 	out := wire.Estimates{Estimates: make([]wire.Estimate, len(list))}
 	for i, e := range list {
-		out.Estimates[i] = wire.Estimate{Fee: int64(e.Fee), Limit: int64(e.Limit), Allowed: e.Allowed}
+		out.Estimates[i] = wire.Estimate{Fee: int64(e.Fee), Limit: int64(e.Limit), Allowed: e.Allowed, Short: e.Short}
 	}
 	return c.answer(out)
 }

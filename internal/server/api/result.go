@@ -72,8 +72,10 @@ func appendResult(dst []byte, n bitcoin.Network, a *request.Answer) []byte {
 		dst = strconv.AppendUint(append(dst, `,"treasury":`...), uint64(treasury), 10)
 	}
 	if a.Status != request.Unknown {
-		dst = bitcoin.AppendAddress(append(dst, `,"address":"`...), n, a.Script)
-		dst = strconv.AppendInt(append(dst, `","amount":`...), int64(a.Amount), 10)
+		if !a.Barred() {
+			dst = bitcoin.AppendAddress(append(dst, `,"address":"`...), n, a.Script)
+			dst = strconv.AppendInt(append(dst, `","amount":`...), int64(a.Amount), 10)
+		}
 		if a.Status >= request.Committed && a.Status != request.Refused {
 			dst, _ = a.TxID.AppendText(append(dst, `,"txid":"`...)) // it can't fail
 			dst = strconv.AppendUint(append(dst, `","vout":`...), uint64(a.Vout), 10)
@@ -109,6 +111,8 @@ func objection(a *request.Answer) *request.Error {
 		return a.Ambiguous
 	case a.Conflict:
 		return request.Refusal(request.CodeConflict)
+	case a.TooLate:
+		return request.Refusal(request.CodeTooLate)
 	case a.Status == request.Refused:
 		return request.Refusal(a.Refusal)
 	}

@@ -2,6 +2,7 @@ package api
 
 import (
 	"cmp"
+	"slices"
 
 	"quorate/internal/base/openfiles"
 	"quorate/internal/core/access"
@@ -19,7 +20,8 @@ func submit(c *call) error {
 	if !wire.DecodeHex(signature[:], c.r.Header.Get(wire.HeaderSignature)) {
 		return request.Errorf(request.CodeBadSignature, wire.HeaderSignature, "the header must hold an Ed25519 signature, as 128 hex digits")
 	}
-	if err := c.require(func(keys *access.Keys) bool { return keys.Listed(key) }, errNotListed); err != nil {
+	_, operator := c.charter.Member(key[:]) // operators approve, unless the policy names others
+	if err := c.require(func(keys *access.Keys) bool { return keys.Listed(key) || operator }, errNotListed); err != nil {
 		return err
 	}
 	w, err := c.parseWish()
@@ -28,6 +30,10 @@ func submit(c *call) error {
 	}
 	batch, err := c.batch(key, signature)
 	if err != nil {
+		return err
+	}
+	mayAct := func(keys *access.Keys) bool { return keys.Listed(key) || slices.ContainsFunc(batch.Items, mayApprove) }
+	if err := c.require(mayAct, errNotListed); err != nil {
 		return err
 	}
 	if err := c.expect(len(batch.Items)); err != nil {
@@ -40,13 +46,19 @@ func submit(c *call) error {
 	}
 	for i := range answers {
 		label(&answers[i], batch.Items[i].Treasury, batch.Items[i].ID)
+		answers[i].TooLate = batch.Items[i].Cancel && answers[i].Err == nil && answers[i].Status != request.Refused
 	}
 	keys := c.group.Keys()
 	c.await(answers, w, func(i int) string { // a retry's record may have a name that the requester once had
+		if batch.Items[i].Approves != "" {
+			return answers[i].Requester
+		}
 		return cmp.Or(keys.Requester(key, batch.Items[i].Treasury), answers[i].Requester)
 	})
 	return c.results(answers, w.receipts)
 }
+
+func mayApprove(item request.Withdrawal) bool { return item.Approves != "" || item.Invalid != nil }
 
 // batch reads the body, and takes room for it. The signature comes before the parser, so that a
 // forger's cost is fixed.

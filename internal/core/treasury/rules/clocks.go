@@ -45,9 +45,16 @@ func IsSetBack(from, to int64) bool { return passed(to, from, steadyWithin) }
 // it has seen pass still counts, as far as a quorum has seen it too. The rest was a leap, which is now undone.
 // A book that is not told only keeps its amounts in the window for longer.
 func (b *Book) SetBack(clocks Clocks, member int, to int64) {
+	b.setBack(&b.volume, clocks, member, to)
+	for i := range b.quotas {
+		b.setBack(&b.quotas[i].volume, clocks, member, to)
+	}
+}
+
+func (b *Book) setBack(v *volume, clocks Clocks, member int, to int64) {
 	seen := make([]uint64, len(clocks))
-	for i := range b.volume.slices {
-		s := &b.volume.slices[i]
+	for i := range v.slices {
+		s := &v.slices[i]
 		for m, clock := range clocks {
 			seen[m] = uint64(clock - min(s.began(m), clock))
 		}
@@ -72,9 +79,22 @@ func (s *slice) setBegan(member, members int, clock int64) {
 }
 
 // AdvanceBy moves the volume's window to an epoch's clocks. Voters has the clocks that were read after the
-// commit point, and time is among theirs. All has every member's that counts.
-func (b *Book) AdvanceBy(time int64, committed uint64, voters, all Clocks) {
-	v := &b.volume
+// commit point, and time is among theirs. All has every member's that counts. It reports whether a requester has more room.
+func (b *Book) AdvanceBy(time int64, committed uint64, voters, all Clocks) (freed bool) {
+	if b.date(&b.volume, time, committed, voters); b.policy.VolumeLimit > 0 {
+		b.expire(&b.volume, all)
+	}
+	for i := range b.quotas {
+		v, before := &b.quotas[i].volume, b.quotas[i].sum
+		b.date(v, time, committed, voters)
+		b.expire(v, all)
+		freed = freed || v.sum < before
+	}
+	b.quotas = slices.DeleteFunc(b.quotas, func(q quota) bool { return q.sum == 0 })
+	return freed
+}
+
+func (b *Book) date(v *volume, time int64, committed uint64, voters Clocks) {
 	for member, clock := range voters {
 		// One that missed a slice's vote, and turns out to be slow, counts from now. The newest slice need not
 		// have the latest date, since the others' clocks may have been set back.
@@ -87,7 +107,10 @@ func (b *Book) AdvanceBy(time int64, committed uint64, voters, all Clocks) {
 		}
 	}
 	v.date(time, committed, b.window(), voters.ifAnyOff(time))
-	for b.policy.VolumeLimit > 0 && len(v.slices) > 0 {
+}
+
+func (b *Book) expire(v *volume, all Clocks) {
+	for len(v.slices) > 0 {
 		if gone, _ := b.witnesses(&v.slices[0], all); gone < b.charter.Quorum() {
 			return
 		}
@@ -114,12 +137,16 @@ func (b *Book) RoomLeft() bitcoin.Amount { return b.policy.VolumeLimit - b.volum
 
 // MostRoom is like [Book.RoomLeft], but counts no amount that only liars may be keeping in the window.
 func (b *Book) MostRoom(voters Clocks) bitcoin.Amount {
-	room := b.RoomLeft()
-	for i := range b.volume.slices {
-		if _, staying := b.witnesses(&b.volume.slices[i], voters); staying > b.charter.Liars() {
+	return b.RoomLeft() + b.doubtful(&b.volume, voters)
+}
+
+// doubtful returns the sum of those amounts.
+func (b *Book) doubtful(v *volume, voters Clocks) (room bitcoin.Amount) {
+	for i := range v.slices {
+		if _, staying := b.witnesses(&v.slices[i], voters); staying > b.charter.Liars() {
 			break
 		}
-		room += b.volume.slices[i].amount
+		room += v.slices[i].amount
 	}
 	return room
 }
@@ -134,15 +161,17 @@ func (b *Book) saveClocks() {
 		}
 		return
 	}
-	b.store.Write(b.clocksKey(), func(dst []byte) []byte {
-		for _, s := range v.slices {
-			dst = codec.AppendInt(dst, len(s.clocks))
-			for _, clock := range s.clocks {
-				dst = binary.AppendUvarint(dst, uint64(clock))
-			}
+	b.store.Write(b.clocksKey(), v.appendClocks)
+}
+
+func (v *volume) appendClocks(dst []byte) []byte {
+	for _, s := range v.slices {
+		dst = codec.AppendInt(dst, len(s.clocks))
+		for _, clock := range s.clocks {
+			dst = binary.AppendUvarint(dst, uint64(clock))
 		}
-		return dst
-	})
+	}
+	return dst
 }
 
 func (b *Book) loadClocks() {
@@ -150,18 +179,20 @@ func (b *Book) loadClocks() {
 	if b.volume.timed = page != nil; page == nil {
 		return
 	}
-	paged.Decode(b.clocksKey(), page, func(r *codec.Reader) {
-		for i := range b.volume.slices {
-			s := &b.volume.slices[i]
-			n := r.Int(len(b.members))
-			if n != 0 && n != len(b.members) {
-				r.Fail("%d clocks for %d members", n, len(b.members))
-			}
-			for range n {
-				s.clocks = append(s.clocks, int64(r.Uvarint()))
-			}
+	paged.Decode(b.clocksKey(), page, func(r *codec.Reader) { b.volume.readClocks(r, len(b.members)) })
+}
+
+func (v *volume) readClocks(r *codec.Reader, members int) {
+	for i := range v.slices {
+		s := &v.slices[i]
+		n := r.Int(members)
+		if n != 0 && n != members {
+			r.Fail("%d clocks for %d members", n, members)
 		}
-	})
+		for range n {
+			s.clocks = append(s.clocks, int64(r.Uvarint()))
+		}
+	}
 }
 
 func (b *Book) clocksKey() paged.Key { return b.key(4) }

@@ -24,7 +24,8 @@ func (b *Book) Save(dst []byte) []byte {
 		}
 	}
 	b.saveClocks()
-	others := b.volume.timed || b.Closed() || b.due.since != 0
+	b.saveQuotas()
+	others := b.volume.timed || b.quotasPaged || b.Closed() || b.due.since != 0
 	for i := range b.members {
 		m := &b.members[i]
 		used := len(m.approvals) > 0 || m.grace != 0
@@ -53,6 +54,7 @@ func Load(s *paged.Store, space byte, c *charter.Charter, treasury uint32, head 
 	b.loadClosure()
 	b.loadDue()
 	b.loadClocks()
+	b.loadQuotas()
 	for i := range b.members {
 		if page := s.Find(b.memberKey(i)); page != nil {
 			paged.Decode(b.memberKey(i), page, b.members[i].read)

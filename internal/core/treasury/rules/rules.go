@@ -38,8 +38,12 @@ type Book struct {
 	allow, deny map[string]bool   `state:"shared"` // by script
 	listed      map[[32]byte]bool `state:"shared"` // the policy's keys
 	intact      map[int]bool      `state:"shared"` // its requesters that have lost no key
+	exempt      map[string]bool   `state:"shared"` // by script
+	limits      map[int]limits    `state:"shared"` // by requester
 	members     []member
 	volume      volume
+	quotas      []quota // none is empty
+	quotasPaged bool
 }
 
 // New returns the rules that a charter founds treasury 0 with, stored in the given key space.
@@ -102,19 +106,6 @@ func (b *Book) place(requester int) int {
 	return n
 }
 
-// Forbids returns why the policy never allows a withdrawal, or "" if only its volume limit could object.
-func (b *Book) Forbids(w *request.Withdrawal) request.Code {
-	switch p := b.policy; {
-	case b.deny[string(w.Script)] || len(b.allow) > 0 && !b.allow[string(w.Script)]:
-		return request.CodeAddressDenied
-	case p.MaxAmount > 0 && w.Amount > p.MaxAmount:
-		return request.CodeAmountLimit
-	case w.Amount < p.MinAmount:
-		return request.CodeAmountTooSmall
-	}
-	return ""
-}
-
 // LimitGrace keeps a time that has gone back from prolonging a vote to pause.
 func (b *Book) LimitGrace(now int64) {
 	for i := range b.members {
@@ -138,6 +129,7 @@ func (b *Book) setPolicy(p *charter.Policy) {
 	}
 	b.keys.bind(p, b.numbers)
 	b.indexKeys()
+	b.indexLimits()
 }
 
 func (b *Book) addName(name string) {

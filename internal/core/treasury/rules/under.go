@@ -9,7 +9,7 @@ import (
 
 // Permits reports whether the policy lists a request's key, and allows its address and amount.
 func (b *Book) Permits(requester int, key [32]byte, w *request.Withdrawal) bool {
-	return b.Lists(requester, key) && b.Forbids(w) == ""
+	return b.Lists(requester, key) && b.Forbids(requester, w) == ""
 }
 
 // Under returns a book that answers [Book.Permits] as this one would under another policy.

@@ -52,12 +52,13 @@ func (b *Book) Room(at int64) bitcoin.Amount {
 	return b.policy.VolumeLimit - (b.volume.sum - expired)
 }
 
-// CountsVolume reports whether any amount counts towards the limit, or would if there were one.
-func (b *Book) CountsVolume() bool { return b.volume.sum > 0 }
+// CountsVolume reports whether any amount counts towards a limit, or would if there were one.
+func (b *Book) CountsVolume() bool { return b.volume.sum > 0 || len(b.quotas) > 0 }
 
 // Spend counts what a template of this epoch takes from the treasury.
-func (b *Book) Spend(amount bitcoin.Amount, epoch uint64) {
-	v := &b.volume
+func (b *Book) Spend(amount bitcoin.Amount, epoch uint64) { b.volume.spend(amount, epoch) }
+
+func (v *volume) spend(amount bitcoin.Amount, epoch uint64) {
 	if n := len(v.undated); n == maxUndated && v.undated[n-1].epoch != epoch {
 		v.joinSmallest()
 	}
@@ -121,13 +122,23 @@ func (b *Book) InLedger(epoch uint64) (needsVotes bool) {
 
 // AwaitsVotes reports whether a change or an amount waits for the commit point to move.
 func (b *Book) AwaitsVotes() bool {
-	return b.due.since != 0 || slices.ContainsFunc(b.volume.undated, func(u undated) bool { return u.epoch < awaitsLedger })
+	return b.due.since != 0 || b.volume.awaitsVotes() || slices.ContainsFunc(b.quotas, func(q quota) bool { return q.awaitsVotes() })
+}
+
+func (v *volume) awaitsVotes() bool {
+	return slices.ContainsFunc(v.undated, func(u undated) bool { return u.epoch < awaitsLedger })
 }
 
 // Detach makes a copy of a book safe to advance: the original keeps its volume and its graces.
 func (b *Book) Detach() {
-	b.volume.slices, b.volume.undated, b.members = slices.Clone(b.volume.slices), slices.Clone(b.volume.undated), slices.Clone(b.members)
+	b.members, b.quotas = slices.Clone(b.members), slices.Clone(b.quotas)
+	b.volume.detach()
+	for i := range b.quotas {
+		b.quotas[i].detach()
+	}
 }
+
+func (v *volume) detach() { v.slices, v.undated = slices.Clone(v.slices), slices.Clone(v.undated) }
 
 // expired returns how many slices have left the window that ends at a time, and their sum.
 func (v *volume) expired(at, window int64) (n int, sum bitcoin.Amount) {

@@ -233,8 +233,9 @@ func (r *run) claim(treasury uint32, request client.Result) (err error) {
 		r.report.Inherited++
 		return nil
 	}
+	barred := request.Status == client.Refused && request.Address == "" // cancelled before any use
 	claim := audit.Claim{Treasury: int(treasury), Requester: request.Requester, ID: request.ID, Amount: bitcoin.Amount(request.Amount)}
-	if claim.Script, err = bitcoin.ParseAddress(r.Charter.Network, request.Address); err != nil {
+	if claim.Script, err = bitcoin.ParseAddress(r.Charter.Network, request.Address); err != nil && !barred {
 		return err
 	}
 	if request.TxID != "" {

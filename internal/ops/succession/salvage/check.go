@@ -102,7 +102,7 @@ func (c *checker) check(r *request.Record) (err error) {
 				"if this folder has recorded more requests or payments than the one that was salvaged, salvage this one", r.Requester, r.ID, r.Status, own.ID, own.Status)
 		}
 	}
-	if r.Status != request.Confirmed && !c.inherited(r) && (own.Refusal == request.CodeCancelled || r.Refusal == request.CodeCancelled) {
+	if r.Status != request.Confirmed && !c.inherited(r) && (withdrawn(&own) || withdrawn(r)) {
 		kept := *r
 		kept.Script = slices.Clone(r.Script)
 		c.cancels = append(c.cancels, kept)

@@ -89,14 +89,19 @@ func claimTemplates(disk treasury.Remains, paid *Payments) (open []request.Recor
 // mayBePaid reports whether a request with no known payment could have one. A restored group can cancel a
 // request whose payment it has forgotten.
 func mayBePaid(r *request.Record) bool {
-	return r.Status == request.Received || r.Refusal == request.CodeCancelled
+	return r.Status == request.Received || withdrawn(r)
+}
+
+// withdrawn reports whether a request was refused after it had waited.
+func withdrawn(r *request.Record) bool {
+	return r.Refusal == request.CodeCancelled && !r.Barred() || r.Refusal == request.CodeExpired
 }
 
 // doubtCancels takes the refusal from each cancelled request that may have been paid, so that the successor calls it
 // ambiguous. It pays no inherited request either way.
 func doubtCancels(outcomes map[uint64]request.Record, inDoubt func(*request.Record) bool) {
 	for number, r := range outcomes {
-		if r.Refusal == request.CodeCancelled && inDoubt(&r) {
+		if withdrawn(&r) && inDoubt(&r) {
 			r.Status, r.Refusal = request.Received, ""
 			outcomes[number] = r
 		}

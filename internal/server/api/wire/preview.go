@@ -5,11 +5,11 @@ type Change struct {
 	Change []byte `json:"change"`
 }
 
-// Preview is what a change would do to the held requests.
+// Preview is what a change would do to the requests that wait.
 type Preview struct {
 	Touches Sum      `json:"touches"` // those that it releases or cancels
 	Largest []Result `json:"largest"` // up to 20 of them
-	Missed  []Result `json:"missed"`  // the ids that a cancel names, and would leave as they are
+	Missed  []Result `json:"missed"`  // the ids that a cancel names, and that have ended or are unknown
 
 	Cancelled uint64 `json:"cancelled"` // how many requests of the treasury have been so far
 }
@@ -33,7 +33,8 @@ type Estimates struct {
 
 // Estimate is what a withdrawal is expected to cost, in satoshis. It promises nothing, since the rate and the coins change.
 type Estimate struct {
-	Fee     int64 `json:"fee"`     // consolidations included
-	Limit   int64 `json:"limit"`   // the bound that its fees would get
-	Allowed bool  `json:"allowed"` // false if it would be answered with fee_limit
+	Fee     int64 `json:"fee"`            // consolidations included
+	Limit   int64 `json:"limit"`          // the bound that its fees would get
+	Allowed bool  `json:"allowed"`        // false if it would be answered with fee_limit
+	Short   bool  `json:"short,omitzero"` // the funds don't cover it, so the fee is that of one input
 }

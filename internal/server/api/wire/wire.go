@@ -113,6 +113,8 @@ type Balance struct {
 
 	// Requests whose key was removed in a pause. They are not in Owed and Waiting.
 	Held         int64  `json:"held,omitzero"`
+	InReview int64 `json:"in_review,omitzero"` // to pending requests; nothing is set aside for them
+	InReviewRequests uint64 `json:"in_review_requests,omitzero"`
 	HeldRequests uint64 `json:"held_requests,omitzero"`
 }
 

@@ -1,0 +1,91 @@
+package client
+
+import (
+	"context"
+	"crypto/ed25519"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
+	"quorate/internal/server/api/wire"
+)
+
+// RetryingIfShort returns a client, sharing all with c, whose withdrawals are never refused for a lack of funds. They
+// get CodeShortOfFunds, and nothing is recorded. Send the same id again after a refill, or else cancel it.
+func (c *Client) RetryingIfShort() *Client {
+	return &Client{group: c.group, treasury: c.treasury, retryIfShort: true}
+}
+
+// PublicKey returns the key by which policies know the client.
+func (c *Client) PublicKey() ed25519.PublicKey { return c.key.Public().(ed25519.PublicKey) }
+
+// Cancel returns no error once the id is Refused, and so will never be paid. That holds for an id that was never
+// sent, too. If the request has its transaction, the error has CodeTooLate, and the result says how far it has come.
+// After an error that is not Final, call it again.
+func (c *Client) Cancel(ctx context.Context, id string) (Result, error) {
+	if bad := request.CheckID(id); bad != nil {
+		return c.unsent(Withdrawal{ID: id}, bad), bad
+	}
+	var text request.Body
+	text.AddCancel(id)
+	w, err := c.decide(ctx, id, &text)
+	r := w.result()
+	if err != nil || r.Status == Refused {
+		return r, err
+	}
+	late := request.Refusal(CodeTooLate)
+	r.Error = wire.NewError(late)
+	return r, late
+}
+
+// ApproveWithdrawal consents to a requester's Pending request, if that has w's address and amount. The client's key must
+// be an approver's. It returns the request as it then stands, with an error if it is Refused or has other content.
+// To approve twice counts once.
+func (c *Client) ApproveWithdrawal(ctx context.Context, requester string, w Withdrawal) (Result, error) {
+	w, err := c.canonical(w)
+	if bad := charter.CheckName(requester); bad != nil {
+		err = request.Errorf(CodeMalformed, "requester", "%v", bad)
+	}
+	if err != nil {
+		return c.unsent(w, err), err
+	}
+	var text request.Body
+	text.AddApproval(requester, w.ID, w.Address, bitcoin.Amount(w.Amount))
+	said, err := c.decide(ctx, w.ID, &text)
+	r := said.answer(w)
+	if err == nil && r.Error != nil {
+		err = r.Error.Err()
+	}
+	return r, err
+}
+
+// decide sends a batch whose one item is about a request, and believes the answer as it would a status.
+func (c *Client) decide(ctx context.Context, id string, text *request.Body) (word, error) {
+	unanswered := word{content: content{treasury: c.treasury, id: id}}
+	if c.treasury == All {
+		return unanswered, errWhichTreasury
+	}
+	m := c.sign(c.treasury, text)
+	if c.keepReceipts {
+		c.learnName(c.treasury)
+	} else {
+		m.query = nil
+	}
+	words, err := c.believe(ctx, 1, func(ctx context.Context, e *endpoint) ([]word, error) {
+		got, err := fetch[wire.Results](ctx, e.at(c.treasury), m.message)
+		if err == nil {
+			err = fit(got.Results, []*call{{Withdrawal: Withdrawal{ID: id}, treasury: c.treasury}})
+		}
+		if err != nil {
+			return nil, err
+		}
+		return c.statuses(ctx, e, &got), nil
+	}, 0)
+	switch {
+	case err != nil:
+		return unanswered, err
+	case words[0].objection != nil:
+		return words[0], words[0].objection
+	}
+	return words[0], nil
+}

@@ -1,0 +1,74 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"quorate/client"
+	"quorate/internal/ops/payouts"
+)
+
+type approveFlags struct {
+	requester, to, amount string
+	dryRun                bool
+}
+
+func init() {
+	var f approveFlags
+	cmd := &cobra.Command{
+		Use:   "approve ID",
+		Short: "Approve a pending withdrawal",
+		Long: `Approve a pending withdrawal, with the key of one of the policy's approvers, or of an operator if it lists none.
+
+The approval is signed for one address and amount. Give those that you expect with --to and --amount.
+Without them, it is for those that the group has under the id. 'quorate list --status pending' shows what waits.`,
+		Args: cobra.ExactArgs(1),
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.requester, "requester", "", "whose request, unless the policy has only one `name`")
+	flags.StringVar(&f.to, "to", "", "approve only a payment to this `address`")
+	flags.StringVar(&f.amount, "amount", "", "approve only a payment of so many `satoshis`")
+	flags.BoolVar(&f.dryRun, "dry-run", false, "show the request, but don't approve it")
+	cmd.MarkFlagsRequiredTogether("to", "amount")
+	root.AddCommand(withSession(cmd, asOperator, func(ctx context.Context, s session, args []string) error {
+		if f.requester == "" {
+			_, now, err := readRules(ctx, s, s.RulesInForce)
+			if err != nil {
+				return err
+			}
+			if f.requester, err = onlyRequester(now.Policy); err != nil {
+				return err
+			}
+		}
+		r, err := ask(ctx, s, func(ctx context.Context) (client.Result, error) { return f.approve(ctx, s, args[0]) })
+		if isUnknown(r) {
+			return err
+		}
+		return errors.Join(err, printResult(s, r))
+	}))
+}
+
+func (f *approveFlags) approve(ctx context.Context, s session, id string) (client.Result, error) {
+	if f.to != "" && !f.dryRun {
+		amount, err := payouts.ParseAmount(f.amount)
+		if err != nil {
+			return client.Result{}, usageError("--amount: %v", err)
+		}
+		return s.ApproveWithdrawal(ctx, f.requester, client.Withdrawal{ID: id, Address: f.to, Amount: amount})
+	}
+	found, err := s.StatusOf(ctx, f.requester, id)
+	if err != nil {
+		return client.Result{}, err
+	}
+	switch r := found[0]; {
+	case isUnknown(r):
+		return r, fmt.Errorf("%s has no request %q", f.requester, id)
+	case f.dryRun:
+		return r, nil
+	default:
+		return s.ApproveWithdrawal(ctx, f.requester, client.Withdrawal{ID: id, Address: r.Address, Amount: r.Amount})
+	}
+}

@@ -1,0 +1,131 @@
+package rules
+
+import (
+	"math"
+	"slices"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/paged"
+)
+
+// limits is what the policy says of one requester.
+type limits struct {
+	maxAmount, volume bitcoin.Amount
+	allow             map[string]bool // by script
+}
+
+// A quota is the amounts that count towards one requester's volume limit. They count from their admission.
+type quota struct {
+	name int
+	volume
+}
+
+func (b *Book) indexLimits() {
+	b.exempt, b.limits = b.scripts(b.policy.Exempt), nil
+	for _, r := range b.policy.Requesters {
+		if r.Limits.IsZero() {
+			continue
+		}
+		if b.limits == nil {
+			b.limits = map[int]limits{}
+		}
+		requester, _ := b.Number(r.Name)
+		b.limits[requester] = limits{r.Limits.MaxAmount, r.Limits.VolumeLimit, b.scripts(r.Limits.Allow)}
+	}
+}
+
+// Forbids returns why the policy never allows a requester's withdrawal, or "" if only a volume limit could object.
+func (b *Book) Forbids(requester int, w *request.Withdrawal) request.Code {
+	p, own := b.policy, b.limits[requester]
+	outside := func(allow map[string]bool) bool { return len(allow) > 0 && !allow[string(w.Script)] }
+	above := func(most bitcoin.Amount) bool { return most > 0 && w.Amount > most && !b.Exempts(w.Script) }
+	switch {
+	case b.deny[string(w.Script)] || outside(b.allow) || outside(own.allow):
+		return request.CodeAddressDenied
+	case above(p.MaxAmount) || above(own.maxAmount):
+		return request.CodeAmountLimit
+	case w.Amount < p.MinAmount:
+		return request.CodeAmountTooSmall
+	}
+	return ""
+}
+
+// Exempts reports whether no largest amount, volume limit or review applies to what a script is paid.
+func (b *Book) Exempts(script []byte) bool { return b.exempt[string(script)] }
+
+// Reviews reports whether a withdrawal must be pending first.
+func (b *Book) Reviews(w *request.Withdrawal) bool {
+	return b.policy.ReviewAbove > 0 && w.Amount > b.policy.ReviewAbove && !b.Exempts(w.Script)
+}
+
+// Quota returns a requester's own volume limit, or 0.
+func (b *Book) Quota(requester int) bitcoin.Amount { return b.limits[requester].volume }
+
+func (b *Book) findQuota(requester int) int {
+	name := b.place(requester)
+	return slices.IndexFunc(b.quotas, func(q quota) bool { return q.name == name })
+}
+
+// ExceedsQuota reports whether a withdrawal would take a requester past its own volume limit. With the voters'
+// clocks, it counts as [Book.MostRoom] does.
+func (b *Book) ExceedsQuota(requester int, w *request.Withdrawal, voters Clocks) bool {
+	room := b.Quota(requester)
+	if room == 0 || b.Exempts(w.Script) {
+		return false
+	}
+	if i := b.findQuota(requester); i >= 0 {
+		if room -= b.quotas[i].sum; voters != nil {
+			room += b.doubtful(&b.quotas[i].volume, voters)
+		}
+	}
+	return w.Amount > room
+}
+
+// UseQuota counts an amount that this epoch admits, and that is not exempt.
+func (b *Book) UseQuota(requester int, amount bitcoin.Amount, epoch uint64) {
+	if b.Quota(requester) == 0 {
+		return
+	}
+	i := b.findQuota(requester)
+	if i < 0 {
+		i, b.quotas = len(b.quotas), append(b.quotas, quota{name: b.place(requester)})
+	}
+	b.quotas[i].spend(amount, epoch)
+}
+
+func (b *Book) saveQuotas() {
+	was := b.quotasPaged
+	if b.quotasPaged = len(b.quotas) > 0; !b.quotasPaged {
+		if was {
+			b.store.Delete(b.quotasKey())
+		}
+		return
+	}
+	b.store.Write(b.quotasKey(), func(dst []byte) []byte {
+		for i := range b.quotas {
+			q := &b.quotas[i]
+			dst = q.appendClocks(q.appendUndated(q.append(codec.AppendInt(dst, q.name))))
+		}
+		return dst
+	})
+}
+
+func (b *Book) loadQuotas() {
+	page := b.store.Find(b.quotasKey())
+	if b.quotasPaged = page != nil; page == nil {
+		return
+	}
+	paged.Decode(b.quotasKey(), page, func(r *codec.Reader) {
+		for r.Len() > 0 && r.Err() == nil {
+			q := quota{name: r.Int(math.MaxInt32)}
+			q.read(r)
+			q.readUndated(r)
+			q.readClocks(r, len(b.members))
+			b.quotas = append(b.quotas, q)
+		}
+	})
+}
+
+func (b *Book) quotasKey() paged.Key { return b.key(30) }
