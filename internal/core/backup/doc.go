@@ -10,6 +10,7 @@
 //	checkpoints/HASH  the root of a state, with its certificate
 //	branches/HASH     a branch of its manifest
 //	segments/HASH     a segment, under the hash by which the manifest lists it
+//	archive/HASH      a settled segment, which the disk may no longer have
 //
 // Entries are signed, and each has the hash of the one before. All else is named by its hash. No object holds a key.
 package backup

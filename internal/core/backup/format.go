@@ -25,6 +25,7 @@ const format = 1
 // The kinds of object.
 const (
 	logKind, checkpointKind, branchKind, segmentKind = "log", "checkpoints", "branches", "segments"
+	archiveKind                                      = "archive"
 
 	headName = logKind + "/head"
 )

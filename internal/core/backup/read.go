@@ -29,7 +29,7 @@ type Contents struct {
 	Bytes    uint64 `json:"bytes"`
 }
 
-// Restore fills an empty disk from a backup. After an error the disk is of no use.
+// Restore fills an empty disk from a backup. What is in the archive stays there. After an error the disk is of no use.
 func Restore(ctx context.Context, p Place, disk store.Disk) (Contents, error) {
 	last, err := p.newest(ctx)
 	if err != nil {
@@ -46,7 +46,7 @@ func Restore(ctx context.Context, p Place, disk store.Disk) (Contents, error) {
 	return r.contents, cmp.Or(disk.Blocks.Sync(), disk.History.Sync(), disk.Facts.Put(last.facts), disk.Facts.Put(p.fact()))
 }
 
-// Verify reads and checks all that [Restore] would. The signer may be running. Without all, it only
+// Verify reads and checks all that [Restore] would, and the archive. The signer may be running. Without all, it only
 // sees that the segments exist.
 func Verify(ctx context.Context, p Place, all bool) (Contents, error) {
 	sound := map[[32]byte]bool{}
@@ -137,6 +137,14 @@ type reader struct {
 	root     checkpoint.Root
 	manifest *checkpoint.Manifest
 	segments []checkpoint.Segment
+	settled  checkpoint.Settled
+}
+
+func (r *reader) nameOf(s checkpoint.Segment) string {
+	if r.settled.Covers(s.ID) {
+		return hashName(archiveKind, s.Hash)
+	}
+	return hashName(segmentKind, s.Hash)
 }
 
 // verify leaves out the segments that are known to be sound, and adds to those.
@@ -147,12 +155,14 @@ func (r *reader) verify(ctx context.Context, sound map[[32]byte]bool, all bool) 
 	if err := r.readLog(ctx, func(int, uint64, []byte) error { return nil }); err != nil {
 		return err
 	}
-	listed, err := r.Store.List(ctx, segmentKind)
-	if err != nil {
+	archived, archiveErr := r.Store.List(ctx, archiveKind)
+	live, err := r.Store.List(ctx, segmentKind)
+	if err := cmp.Or(archiveErr, err); err != nil {
 		return err
 	}
+	listed := slices.Concat(archived, live)
 	r.segments = slices.DeleteFunc(r.segments, func(s checkpoint.Segment) bool {
-		_, exists := slices.BinarySearch(listed, hashName(segmentKind, s.Hash))
+		_, exists := slices.BinarySearch(listed, r.nameOf(s))
 		return sound[s.Hash] || exists && !all
 	})
 	return r.readSegments(ctx, func(s checkpoint.Segment, _ []byte) error {
@@ -166,10 +176,19 @@ func (r *reader) restoreState(ctx context.Context, state store.KV) error {
 		return err
 	}
 	copied, err := checkpoint.NewCopy(state, r.manifest)
-	if err == nil {
-		err = r.readSegments(ctx, copied.Put)
-	}
 	if err != nil {
+		return err
+	}
+	var settled, live []checkpoint.Segment
+	for _, s := range r.segments {
+		if r.settled.Covers(s.ID) {
+			settled = append(settled, s)
+		} else {
+			live = append(live, s)
+		}
+	}
+	r.segments = live
+	if err := cmp.Or(copied.Omit(settled), r.readSegments(ctx, copied.Put)); err != nil {
 		return err
 	}
 	return copied.Install(r.root.Certificate)
@@ -188,12 +207,21 @@ func (r *reader) readManifest(ctx context.Context) error {
 		r.contents.Segments++
 		r.contents.Bytes += s.Size
 	}
+	i := slices.IndexFunc(r.segments, func(s checkpoint.Segment) bool { return s.ID == checkpoint.SettledID })
+	if i < 0 {
+		return err
+	}
+	s := r.segments[i]
+	data, err := r.readChecked(ctx, hashName(segmentKind, s.Hash), s.Matches)
+	if err == nil {
+		r.settled, err = s.DecodeSettled(data)
+	}
 	return err
 }
 
 func (r *reader) readSegments(ctx context.Context, each func(checkpoint.Segment, []byte) error) error {
 	return readAhead(ctx, r.segments, func(ctx context.Context, s checkpoint.Segment) ([]byte, error) {
-		return r.readChecked(ctx, hashName(segmentKind, s.Hash), s.Matches)
+		return r.readChecked(ctx, r.nameOf(s), s.Matches)
 	}, each)
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"quorate/internal/base/invariant"
 	"quorate/internal/base/store"
+	"quorate/internal/core/checkpoint"
 )
 
 const (
@@ -59,6 +60,8 @@ type Stream struct {
 	problems   [lanes]error
 	asked, has uint64 // see [Stream.Ask]
 
+	archived []checkpoint.Segment // see [Stream.TakeArchived]
+
 	failedAt time.Time
 	rest     time.Duration
 }
@@ -104,7 +107,8 @@ type Job struct {
 	run  *run
 	lane lane
 	work func(ctx context.Context, rest func()) error
-	done func(now time.Time) // after a success, if the run has not ended
+	done func(now time.Time)    // after a success, if the run has not ended
+	end  func(time.Time, error) // see [Aside]
 
 	leisurely atomic.Bool // nothing waits for it yet
 }
@@ -336,6 +340,7 @@ func (s *Stream) saveJob(r *run, src Source) *Job {
 		},
 		done: func(now time.Time) {
 			r.checkpoint, r.first, r.named, r.swept, r.savedAt = result, first, s.Ask(), false, now
+			s.archived = result.archived
 			r.spans, s.problems[stateLane] = slices.Delete(r.spans, 0, unneeded), nil
 		},
 	}

@@ -6,7 +6,6 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -27,7 +26,7 @@ var errOtherWriter = errors.New("something else writes to it; does this signer r
 
 // survey returns the first number that no entry has had, and the head's round if that can be read.
 func (p Place) survey(ctx context.Context, used bool) (next, round uint64, err error) {
-	if err := p.Store.Prepare(ctx, used, append([]string{logKind}, stateKinds...)...); err != nil {
+	if err := p.Store.Prepare(ctx, used, append([]string{logKind, archiveKind}, stateKinds...)...); err != nil {
 		return 0, 0, err
 	}
 	data, err := p.Store.Get(ctx, headName)
@@ -74,9 +73,10 @@ func (p Place) checkHead(ctx context.Context, hash [32]byte) error {
 
 // saved is a checkpoint that the store has.
 type saved struct {
-	hash    [32]byte
-	written int      // bytes
-	surplus []string // the objects of other states
+	hash     [32]byte
+	written  int      // bytes
+	surplus  []string // the objects of other states
+	archived []checkpoint.Segment
 }
 
 // saver writes the objects of one frozen state that the store lacks.
@@ -89,6 +89,10 @@ type saver struct {
 	needed  map[string]bool // has every object that the store holds
 	sampled map[string]bool // those to read back
 	written int
+
+	settled  checkpoint.Settled
+	present  []string // the settled segments that the disk has
+	archived []checkpoint.Segment
 }
 
 // save writes a state. In a place that the disk has used, it reads back a sample of the old objects, chosen by the
@@ -108,6 +112,13 @@ func (p Place) save(ctx context.Context, state store.Reader, used bool, seed uin
 			s.sampled[name] = true
 		}
 	}
+	var err error
+	if s.settled, err = checkpoint.ReadSettled(state); err != nil {
+		return nil, err
+	}
+	if s.present, err = s.settled.Present(state); err != nil {
+		return nil, err
+	}
 	s.writes, s.ctx = errgroup.WithContext(ctx)
 	s.writes.SetLimit(parallelWrites)
 	root, err := checkpoint.Export(state, s.saveBranch)
@@ -119,18 +130,17 @@ func (p Place) save(ctx context.Context, state store.Reader, used bool, seed uin
 	if err := cmp.Or(s.writes.Wait(), err); err != nil {
 		return nil, err
 	}
-	return &saved{hash, s.written, slices.DeleteFunc(held, func(name string) bool { return s.needed[name] })}, nil
+	return &saved{hash, s.written, slices.DeleteFunc(held, func(name string) bool { return s.needed[name] }), s.archived}, nil
 }
 
 func (s *saver) saveBranch(hash [32]byte, entries []byte, segments []checkpoint.Segment) error {
 	for _, segment := range segments {
-		err := s.saveObject(hashName(segmentKind, segment.Hash), func() ([]byte, error) {
-			data, err := checkpoint.AppendSegment(append(make([]byte, 0, 1+segment.Size), format), s.state, segment.ID)
-			if err == nil && !segment.Matches(data[1:]) {
-				err = fmt.Errorf("the signer's own segment %x is damaged", segment.ID)
-			}
-			return data, err
-		})
+		var err error
+		if s.settled.Covers(segment.ID) {
+			err = s.archive(segment)
+		} else {
+			err = s.saveObject(hashName(segmentKind, segment.Hash), func() ([]byte, error) { return s.readSegment(segment) })
+		}
 		if err != nil {
 			return err
 		}

@@ -26,6 +26,7 @@ const (
 	Outline                 // of that state's manifest
 	Branches                // of that manifest, one after another
 	Segments                // of that state, one after another
+	Settled                 // one whole segment that is settled, of any state: see [Recaller]
 )
 
 // Query names a chunk. A reply may stop early, at the chunk size.
@@ -51,7 +52,7 @@ func (q Query) Append(dst []byte) []byte {
 
 // ReadQuery reads what [Query.Append] wrote.
 func ReadQuery(r *codec.Reader) Query {
-	q := Query{ID: r.Uvarint(), Subject: Subject(r.Int(int(Segments))), Epoch: order.ReadRound(r), Size: r.Int(MaxBody), Offset: r.Uvarint()}
+	q := Query{ID: r.Uvarint(), Subject: Subject(r.Int(int(Settled))), Epoch: order.ReadRound(r), Size: r.Int(MaxBody), Offset: r.Uvarint()}
 	for range r.Count(maxSegments, 1) {
 		q.Segments = append(q.Segments, string(r.Bytes(checkpoint.MaxKey)))
 	}

@@ -25,7 +25,11 @@ func Audit(disk store.KV, certified Summary) error {
 	if err != nil {
 		return err
 	}
-	whole := certified != (Summary{}) && manifest.Summary() == certified
+	_, err = ReadSettled(disk)
+	if err != nil { // it can't tell an absent segment from a lost one, but a copy will
+		batch.Set([]byte(keyOmitted), everything().encode())
+	}
+	whole := certified != (Summary{}) && manifest.Summary() == certified && err == nil
 	if !whole {
 		setStatus(&batch, Partial, nil)
 	}
@@ -66,6 +70,7 @@ func Relist(disk store.KV, want Summary) error {
 	if err := heldSegments(disk, ids); err != nil {
 		return err
 	}
+	settled, _ := ReadSettled(disk) // without it the summary won't match
 	for _, unlisted := range []bool{true, false} {
 		for _, id := range slices.Sorted(maps.Keys(ids)) {
 			listed := manifest.get(id)
@@ -74,7 +79,7 @@ func Relist(disk store.KV, want Summary) error {
 			}
 			if found, readable, err := foundSegment(disk, id); err != nil {
 				return err
-			} else if readable && found != listed {
+			} else if readable && found != listed && (found.Size > 0 || !settled.Covers(id)) {
 				manifest.set(found)
 				storeEntry(&batch, prefixManifest, found)
 			}

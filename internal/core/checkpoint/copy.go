@@ -1,6 +1,7 @@
 package checkpoint
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 
@@ -18,6 +19,9 @@ type Copy struct {
 	unlisted []*branch
 	staged   bool
 	batch    store.Batch
+
+	settled, omitted Settled // see omit.go
+	knowsSettled     bool
 }
 
 // NewCopy begins or resumes a copy.
@@ -33,7 +37,16 @@ func NewCopy(disk store.KV, target *Manifest) (*Copy, error) {
 	if !c.staged && err == nil {
 		c.own, err = openManifest(disk)
 	}
-	return c, err
+	if err != nil {
+		return c, err
+	}
+	settled, err := ReadSettled(disk)
+	if store.IsBadValue(err) {
+		settled = everything()
+	} else if err != nil {
+		return c, err
+	}
+	return c, c.noteOmitted(settled)
 }
 
 // Put stores a missing segment from its encoding, or returns [ErrMismatch].
@@ -48,6 +61,12 @@ func (c *Copy) Put(s Segment, data []byte) error {
 		storeEntry(batch, prefixStagedEntry, s)
 	} else if err := replace(c.disk, batch, s, data); err != nil {
 		return err
+	}
+	if s.ID == SettledID {
+		settled, _ := s.DecodeSettled(data)
+		if err := c.learn(settled); err != nil {
+			return err
+		}
 	}
 	return c.disk.Write(batch)
 }
@@ -148,7 +167,12 @@ func unstage(disk store.KV, batch *store.Batch, s Segment, data []byte) error {
 		s = Segment{ID: s.ID}
 	}
 	batch.Reset()
-	err := replace(disk, batch, s, data)
+	var err error
+	if bytes.Equal(data, stagedAbsent) {
+		err = makeAbsent(disk, batch, s)
+	} else {
+		err = replace(disk, batch, s, data)
+	}
 	if errors.Is(err, ErrMismatch) {
 		return &store.BadValue{Key: []byte(prefixStagedData + s.ID), Cause: err}
 	} else if err != nil {

@@ -78,6 +78,11 @@ func inspect(disk store.Reader, s Segment) (Harm, error) {
 		return Unreadable, err
 	case found == s || found.Size == 0 && s.Size == 0:
 		return Unharmed, err
+	case found.Size == 0 && err == nil:
+		// While the page that says so is damaged, nothing is loaded. The machine notices if it then lacks a page.
+		if settled, err := ReadSettled(disk); settled.Covers(s.ID) || store.IsBadValue(err) && s.ID != SettledID {
+			return Unharmed, nil
+		}
 	}
 	return Wrong, err
 }

@@ -13,5 +13,8 @@
 //
 // A damaged segment is listed until a peer's data mends it (damage.go), and [Scrub] looks for such.
 //
+// A segment that is settled may be absent from the disk (settled.go). A copy omits those (omit.go), and a read of one
+// fails until the caller has recalled it (recalled.go).
+//
 // Keys below [FirstKey] are the signer's own. They are in no segment, and a copy leaves them alone.
 package checkpoint

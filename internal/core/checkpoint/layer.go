@@ -77,17 +77,18 @@ func (l *layer) collect(r keyRange, found map[string][]byte) {
 	}
 }
 
-// Get implements [store.Reader], for the state with all that was written.
+// Get implements [store.Reader], for the state with all that was written. It may return [Absent].
 func (s *Store) Get(key []byte) ([]byte, error) {
 	for _, l := range slices.Backward(s.layers) {
 		if value, changed := l.values[string(key)]; changed || l.drops(string(key)) {
 			return bytes.Clone(value), nil
 		}
 	}
-	return s.KV.Get(key)
+	return s.getStored(key)
 }
 
-// Scan implements [store.Reader] likewise. It reads the whole range first, so keep that short.
+// Scan implements [store.Reader] likewise. It reads the whole range first, so keep that short. It passes over
+// absent pages, so read settled ones with Get.
 func (s *Store) Scan(from, to []byte, each func(key, value []byte) bool) error {
 	found, wanted := map[string][]byte{}, keyRange{string(from), string(to)}
 	err := s.KV.Scan(from, to, func(key, value []byte) bool {

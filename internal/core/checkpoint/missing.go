@@ -12,9 +12,12 @@ const (
 	maxUnlisted = 2 << 20
 )
 
-// Missing lists the first segments that the disk lacks now, or has only damaged. If there are none, the copy is
+// Missing lists the first segments that the disk lacks now, or has only damaged, and omits the settled ones. If there are none, the copy is
 // whole unless some branches are [Copy.Unlisted].
 func (c *Copy) Missing() (missing []Segment, err error) {
+	if missing, asks := c.askSettled(); asks {
+		return missing, nil
+	}
 	damaged, err := Damaged(c.disk)
 	harmed := map[string]bool{}
 	for id := range damaged {
@@ -30,7 +33,7 @@ func (c *Copy) Missing() (missing []Segment, err error) {
 			break
 		}
 		switch held := c.own.holds(b); {
-		case held && !harmed[b.prefix]:
+		case held && !harmed[b.prefix] && !c.doubts(b.span()):
 			continue
 		case held && b.resting:
 			b.segments, err = readEntries(c.disk, prefixManifest, b)
@@ -59,8 +62,21 @@ func (c *Copy) appendMissing(missing []Segment, b *branch, damaged map[string]Ha
 	owned, ownErr := readEntries(c.disk, prefixManifest, b)
 	stagedEntries, err := readEntries(c.disk, prefixStagedEntry, b)
 	own, staged, before := branch{segments: owned}, branch{segments: stagedEntries}, len(missing)
+	if err := errors.Join(ownErr, err); err != nil {
+		return nil, err
+	}
+	var omit []Segment
 	for _, s := range b.segments {
-		if (own.get(s.ID) != s || damaged[s.ID] != Unharmed) && staged.get(s.ID) != s {
+		isStaged := staged.get(s.ID) == s
+		lacks := !isStaged && (own.get(s.ID) != s || damaged[s.ID] != Unharmed)
+		if !lacks {
+			if lacks, err = c.hollow(s.ID, isStaged); err != nil {
+				return nil, err
+			}
+		}
+		if lacks && c.settled.Covers(s.ID) {
+			omit = append(omit, s)
+		} else if lacks {
 			missing = append(missing, s)
 		}
 	}
@@ -68,7 +84,7 @@ func (c *Copy) appendMissing(missing []Segment, b *branch, damaged map[string]Ha
 		b.segments, b.resting = nil, true
 		*c.own.branchFor(owned[0].ID) = *b
 	}
-	return missing, errors.Join(ownErr, err)
+	return missing, c.Omit(omit)
 }
 
 // Unlisted returns the branches whose entries the copy needs before [Copy.Missing] can go on.

@@ -16,6 +16,9 @@ const hotSegments = 1 << 15
 // Snapshot are the disk's own. A Store is for one goroutine.
 type Store struct {
 	store.KV
+	Recalled *Recalled // never nil
+
+	settled   Settled       // on the disk
 	layers    []*layer      // oldest first; all but the last are checkpoints
 	manifest  *lazyManifest // of the last checkpoint, less the branches that were dropped since
 	summary   Summary
@@ -25,7 +28,11 @@ type Store struct {
 // Open returns the state on a disk whose status is [Whole].
 func Open(disk store.KV) (*Store, error) {
 	m, err := openManifest(disk)
-	return &Store{KV: disk, layers: []*layer{newLayer()}, manifest: m, summary: m.Summary(), hot: map[string]pages{}}, err
+	var settled Settled
+	if err == nil {
+		settled, err = ReadSettled(disk)
+	}
+	return &Store{KV: disk, Recalled: new(Recalled), settled: settled, layers: []*layer{newLayer()}, manifest: m, summary: m.Summary(), hot: map[string]pages{}}, err
 }
 
 // Summary stands for the state at the last checkpoint.
@@ -151,7 +158,9 @@ func (s *Store) remember(id string, ps pages) {
 func (s *Store) Commit(n int, certificate []byte, extra *store.Batch) error {
 	s.manifest.beginCommit(extra)
 	for _, l := range s.layers[:n] {
-		l.addTo(extra)
+		if l.addTo(extra); l.values[keySettled] != nil {
+			s.settled = decodeSettled(l.values[keySettled])
+		}
 	}
 	s.manifest.endCommit(n, certificate, extra)
 	setStatus(extra, Whole, certificate)

@@ -261,7 +261,9 @@ func (m *Member) backUp(now time.Time) {
 
 // BackedUp takes the result of [backup.Job.Run].
 func (m *Member) BackedUp(now time.Time, j *backup.Job, err error) {
-	m.backing.stream.Done(now, j, err)
+	if !j.End(now, err) {
+		m.backing.stream.Done(now, j, err)
+	}
 }
 
 // backupSource is the [backup.Source].

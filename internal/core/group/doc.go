@@ -11,7 +11,7 @@
 //	attester  links each epoch into the chain of outcomes, and holds the certificates
 //	storage   keeps the two logs and the checkpoints on the disk
 //
-// Six parts keep a member level with its group, and its disk whole:
+// Seven parts keep a member level with its group, and its disk whole:
 //
 //	prober    exchanges peer statuses
 //	recovery  compares the member with its intact peers, at every start; [Standing] shows the result
@@ -19,6 +19,7 @@
 //	transfer  gets and serves history and copies of the state, as catchUp chooses
 //	repairer  mends what the disk has damaged, which the scrubber looks for
 //	backing   has the member wait for its backup, or lapse; claim.go judges a disk that was restored from one
+//	archivist moves old records to that backup, and recalls them; custody.go refills what is lacking
 //
 // The package reads no clock and starts no goroutine. It reads and writes its [store.Disk], and has the
 // caller run the syncs: durable.go says what waits for those.

@@ -36,18 +36,19 @@ type Member struct {
 	state     *State
 	stateless stateless
 
-	recovery recovery
-	prober   prober
-	transfer transfer
-	repairer repairer
-	scrubber scrubber
-	ending   ending
-	fetches  []rate.Limiter // by peer
+	recovery  recovery
+	prober    prober
+	transfer  transfer
+	repairer  repairer
+	scrubber  scrubber
+	archivist archivist
+	ending    ending
+	fetches   []rate.Limiter // by peer
 }
 
 // Counts says how often a member has caught up in this run, by epochs of history and by copies of a state.
-// Upheld is 1 once the backup from which it was restored has proved current.
-type Counts struct{ Replayed, Snapshots, Upheld uint64 }
+// Upheld is 1 once the backup from which it was restored has proved current. Evicted counts segments.
+type Counts struct{ Replayed, Snapshots, Upheld, Evicted uint64 }
 
 // State returns the state that is loaded, or nil while the disk holds no whole one. It changes only in
 // [Member.Decide] and [Member.Finish].
@@ -119,10 +120,15 @@ func (m *Member) Receive(now time.Time, from int, message Message) {
 	case Endorsement:
 		m.ending.hear(from, (*receipt.Statement)(&message))
 	case catchup.Query:
-		m.transfer.serve(m.transfer.server.Ask(now, from, message))
+		if message.Subject == catchup.Settled {
+			m.archivist.serve(now, from, message)
+		} else {
+			m.transfer.serve(m.transfer.server.Ask(now, from, message))
+		}
 	case catchup.Reply:
 		m.transfer.receive(now, from, message)
 		m.repairer.mender.Receive(now, from, message)
+		m.archivist.recaller.Receive(now, from, message)
 	default:
 		m.mode().receive(now, from, message)
 	}
@@ -134,7 +140,7 @@ func (m *Member) Unlinked(peers order.Set) { m.unlinked = peers & m.peers }
 // Decide applies the epochs that the blocks so far decide, and those that peers have certified. It may replace the state.
 func (m *Member) Decide(now time.Time) {
 	invariant.Assert((m.state == nil) == (m.recovery.stage == Empty), "a signer recovers only with a state")
-	m.Run(now, m.backing.weigh)
+	m.Run(now, m.backing.weigh, m.keepCustody, m.archivist.advance)
 	if m.state != nil {
 		m.Run(now, m.state.releaseBlock, m.releaseStatement, m.state.Execute)
 	}

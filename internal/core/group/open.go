@@ -94,6 +94,7 @@ func Open(now time.Time, cfg Config, disk store.Disk, app Application, out *Outb
 		env: e, recovery: &m.recovery, damaged: map[string]checkpoint.Harm{},
 		mender: catchup.NewMender(catching, disk.State, cfg.Incarnation+1<<61),
 	}
+	m.archivist, out.recalls = newArchivist(e, catching), &m.archivist
 	m.scrubber = readScrubber(m.get(keyScrub))
 
 	m.resume(now)
@@ -131,6 +132,7 @@ func (m *Member) openState(now time.Time) (*State, error) {
 	if err != nil {
 		return nil, err
 	}
+	pages.Recalled, m.archivist.custody.surveyed, m.archivist.custody.surveyAt = &m.archivist.recalled, false, now
 	stored, err := pages.Get(keyProgress)
 	if err != nil {
 		return nil, err

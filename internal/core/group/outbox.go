@@ -33,6 +33,8 @@ type Effects struct {
 type Outbox struct {
 	out Effects
 	err error // the first fatal one
+
+	recalls *archivist // see [Outbox.Recall]
 }
 
 // OK keeps the first error, which stops the member, and reports whether there is none so far.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -86,16 +87,17 @@ func old(a request.Answer) bool { return a.Err == treasury.ErrOld }
 func (c *call) refresh(_ time.Time, t *treasury.Treasury) (err error) {
 	for i, a := range c.answers {
 		switch {
-		case err != nil:
-		case old(a):
-			if a, err = t.AnswerOld(a.Number, &c.batch.Items[i]); err == nil {
-				c.answers[i] = a
-			}
+		case old(a) && !c.forgoesOld:
+			a, err = t.AnswerOld(a.Number, &c.batch.Items[i])
 		case mayBeStale(a):
-			c.answers[i].Record, err = t.Request(a.Number)
+			a.Record, err = t.Request(a.Number)
 		}
+		if err != nil {
+			return err
+		}
+		c.answers[i] = a
 	}
-	return err
+	return nil
 }
 
 // take moves on calls whose block was ordered in an epoch.
@@ -210,9 +212,20 @@ func (a *answerer) takeMarks(g *gate) {
 
 func (a *answerer) look(now time.Time, c *call) {
 	err := c.view(now, a.treasury)
-	if err != nil {
-		c.finish(a.ReadFailed(err))
-	} else {
+	if err == nil {
 		a.hold(c)
+		return
 	}
+	again := func(now time.Time) {
+		if !c.finished() { // as it is if the state was dropped
+			a.look(now, c)
+		}
+	}
+	a.Reread(now, err, again, func(err error) {
+		if c.forgoesOld = !c.forgoesOld && errors.Is(err, errNotRecalled) && slices.ContainsFunc(c.answers, old); c.forgoesOld {
+			again(now)
+		} else {
+			c.finish(err)
+		}
+	})
 }

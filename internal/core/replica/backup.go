@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 func (r *Replica) BackedUp(now time.Time, j *backup.Job, err error) { r.member.BackedUp(now, j, err) }
 
 func (r *Replica) backupStalls() []Stall {
-	if reason := r.member.Unbacked(); reason != "" {
+	if reason := cmp.Or(r.member.Unbacked(), r.member.Unarchived()); reason != "" {
 		return []Stall{{Unbacked, reason}}
 	}
 	return nil

@@ -54,6 +54,8 @@ type call struct {
 	lookBy    time.Time // when its second looks end; zero before the first
 	early     bool      // it was taken before the signer was ready
 	carried   bool      // its approval is in the block, and not only its place
+
+	forgoesOld bool // a recall has failed, so its other old ids stay unanswered too
 }
 
 func (c *call) finished() bool { return c.done == nil }

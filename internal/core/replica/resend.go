@@ -43,7 +43,7 @@ func (r *Replica) answerRepeats(now time.Time, c *call) bool {
 		return false
 	}
 	answers, err := repeats(t, r.Keys(), c.batch)
-	if err != nil {
+	if err != nil && !isAbsent(err) { // the batch may have new ids too, which mustn't wait for old records
 		c.finish(r.ReadFailed(err))
 		return true
 	}

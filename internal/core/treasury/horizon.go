@@ -9,7 +9,6 @@ import (
 	"quorate/internal/base/store"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/paged"
-	"quorate/internal/identity/charter"
 )
 
 // The plan never reads or writes a page of records behind the horizon, so those pages can leave the disk. Otherwise
@@ -147,27 +146,13 @@ func (t *Treasury) AnswerOld(number uint64, w *request.Withdrawal) (reply reques
 	return request.Answer{Record: t.ownerOf(r.requester).describe(r, w.ID), Retry: retry, Conflict: !retry}, nil
 }
 
-// Settled returns the ranges of a flushed state's keys that neither [Open] nor any later epoch reads or writes. They
-// only grow. It reads the page at [SettledKey], and no other.
-func Settled(state store.KV) (_ []store.Range, err error) {
-	defer paged.Catch(&err)
-	h := readHorizon(paged.New(state))
+// Settled returns the ranges of keys that neither [Open] nor any later epoch reads or writes. They
+// only grow.
+func (t *Treasury) Settled() []store.Range { return t.group().records.horizon.settled() }
+
+func (h *horizon) settled() []store.Range {
 	return []store.Range{
 		paged.Range(recordKey(h.first/recordsInPage), recordKey(h.last/recordsInPage)),
 		paged.Range(depositsKey(0), depositsKey(h.events)),
-	}, nil
-}
-
-// SettledKey returns the key that [Settled] reads.
-func SettledKey() []byte { return []byte(paged.Range(horizonKey, horizonKey).From) }
-
-// ShortenHorizon has a treasury that was just founded keep only so many requests recent, so that a short test gets old
-// ones. Every signer of the group must do the same.
-func ShortenHorizon(kv store.KV, c *charter.Charter, recent uint64) error {
-	t, err := Open(kv, c)
-	if err != nil {
-		return err
 	}
-	t.group().records.horizon.recent, t.dirty = recent, true
-	return t.Flush(nil)
 }

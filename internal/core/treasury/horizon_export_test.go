@@ -1,6 +1,13 @@
 package treasury
 
-import "quorate/internal/core/request"
+import (
+	"quorate/internal/base/store"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/paged"
+)
+
+// SettledIn is [Treasury.Settled] for a flushed state.
+func SettledIn(kv store.KV) []store.Range { return new(readHorizon(paged.New(kv))).settled() }
 
 // RecordCollision records another requester's request under the hash that an id of requester 0 has in the index.
 func (t *Treasury) RecordCollision(id string) {

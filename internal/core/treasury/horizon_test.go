@@ -25,7 +25,7 @@ type forgetful struct {
 }
 
 func (f *forgetful) Get(key []byte) ([]byte, error) {
-	settled, _ := treasury.Settled(f.KV)
+	settled := treasury.SettledIn(f.KV)
 	if !f.recalls && slices.ContainsFunc(settled, func(r store.Range) bool { return r.Holds(string(key)) }) {
 		return nil, errGone
 	}
@@ -34,7 +34,7 @@ func (f *forgetful) Get(key []byte) ([]byte, error) {
 
 func shorten(t *testing.T, w *treasurytest.World) {
 	require.NoError(t, w.Flush(nil))
-	require.NoError(t, treasury.ShortenHorizon(w.KV, w.Group.Charter, 100))
+	require.NoError(t, treasury.Age(w.KV, w.Group.Charter, 0, 100))
 	w.Reopen()
 }
 

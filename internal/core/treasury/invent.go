@@ -2,9 +2,11 @@ package treasury
 
 import (
 	"bytes"
+	"fmt"
 	"math/rand/v2"
 
 	"quorate/internal/base/store"
+	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/ids"
 	"quorate/internal/core/treasury/paged"
 	"quorate/internal/identity/charter"
@@ -44,5 +46,21 @@ func AdoptPast(kv store.KV, c *charter.Charter, count uint64) error {
 		return err
 	}
 	t.group().records.count, t.group().records.horizon.last, t.dirty = count, count, true
+	return t.Flush(nil)
+}
+
+// Age has a treasury that was just founded record some refusals, and keep only so many requests recent. A short test
+// then gets old ones. Every signer of the group must do the same.
+func Age(kv store.KV, c *charter.Charter, refusals, recent uint64) error {
+	t, err := Open(kv, c)
+	if err != nil {
+		return err
+	}
+	rs := &t.group().records
+	for range refusals {
+		w := request.Withdrawal{ID: fmt.Sprint("aged-", rs.count+1), Script: t.first().wallet.Script(), Amount: 1000}
+		rs.add(hashID(0, w.ID), 0, [32]byte{}, &w, request.CodeAmountLimit)
+	}
+	rs.horizon.recent, t.dirty = recent, true
 	return t.Flush(nil)
 }

@@ -37,7 +37,8 @@ func (h notaryHost) Notaries() order.Set {
 }
 
 func (h notaryHost) Read(ctx context.Context, numbers []uint64) (notary.Page, error) {
-	return ask(ctx, h.Signer, func(l *loop, now time.Time, answer func(notary.Page, error)) {
+	var read func(*loop, time.Time, func(notary.Page, error))
+	read = func(l *loop, now time.Time, answer func(notary.Page, error)) {
 		t := l.replica.OrderedState(now)
 		if t == nil {
 			answer(notary.Page{}, errNoOrderedState)
@@ -47,10 +48,11 @@ func (h notaryHost) Read(ctx context.Context, numbers []uint64) (notary.Page, er
 		for i, number := range numbers {
 			var err error
 			if records[i], err = t.Request(number); err != nil {
-				answer(notary.Page{}, l.replica.ReadFailed(err))
+				l.replica.Reread(now, err, func(now time.Time) { read(l, now, answer) }, func(err error) { answer(notary.Page{}, err) })
 				return
 			}
 		}
 		answer(notary.Page{Records: records, Took: time.Since(began)}, nil)
-	})
+	}
+	return ask(ctx, h.Signer, read)
 }
