@@ -21,7 +21,7 @@ func repeats(t *treasury.Treasury, keys *access.Keys, b *request.Batch) (answers
 		a := request.Answer{Record: request.Record{ID: w.ID}, Err: w.Invalid}
 		if a.Err == nil {
 			requester := keys.Requester(b.Key, w.Treasury)
-			if requester == "" {
+			if requester == "" || w.Approves != "" {
 				return nil, nil
 			}
 			a.Record, err = t.Lookup(requester, w.ID)
