@@ -56,7 +56,7 @@ Exits non-zero if a promise was broken. With --dir it drives a cluster that is a
 	for _, name := range []string{"rate", "duration", "coins", "treasuries", "skew", "seed", "burst", "burst-at", "total-coins", "coin-skew", "flood", "all-pay-at", "faults", "random-faults"} {
 		cmd.MarkFlagsMutuallyExclusive("workload", name)
 	}
-	for _, name := range []string{"treasuries", "groups", "addresses", "total-coins", "coin-skew", "flood", "faults", "random-faults", "signer-cores", "ledger-nodes", "keep-cluster", "past-ids", "past-dir", "share-up-to", "share-wait", "vector-signing"} {
+	for _, name := range []string{"treasuries", "groups", "addresses", "total-coins", "coin-skew", "flood", "faults", "random-faults", "signer-cores", "ledger-nodes", "keep-cluster", "past-ids", "past-dir", "share-up-to", "share-wait", "share-backlog", "vector-signing"} {
 		cmd.MarkFlagsMutuallyExclusive("dir", name)
 	}
 	cmd.MarkFlagsMutuallyExclusive("faults", "random-faults")
@@ -76,7 +76,7 @@ func (f *benchFlags) declare(s *pflag.FlagSet) {
 	s.IntVar(&f.cluster.Groups, "groups", 1, "groups, which divide the treasuries among them")
 	s.Int64Var(&f.cluster.Addresses, "addresses", 0, "spread the coins over this many deposit addresses in all")
 	s.IntVar(&f.cluster.LedgerNodes, "ledger-nodes", 1, "ledger processes, which divide the groups among them")
-	declareSharing(s, &f.cluster.ShareUpTo, &f.cluster.ShareWait)
+	declareSharing(s, &f.cluster.ShareUpTo, &f.cluster.ShareWait, &f.cluster.ShareBacklog)
 	declareVectorSigning(s, &f.cluster.VectorSigning)
 	s.Uint64Var(&f.cluster.PastIDs, "past-ids", 0, "start each group as if it had taken this many requests; they take about 27 bytes of disk each, and 2 more at each signer")
 	s.StringVar(&f.cluster.PastDir, "past-dir", "", "`folder` that keeps those for later runs, on the file system of --out")
@@ -132,7 +132,7 @@ func (f *benchFlags) check() error {
 	case f.set.Changed("random-faults") && f.randomFaults < 100*time.Millisecond:
 		return usageError("--random-faults: want 100ms or more")
 	}
-	return checkSharing(f.cluster.ShareUpTo, f.cluster.ShareWait)
+	return checkSharing(f.cluster.ShareUpTo, f.cluster.ShareWait, f.cluster.ShareBacklog)
 }
 
 func (f *benchFlags) run(ctx context.Context) error {

@@ -53,7 +53,7 @@ All keys are kept in DIR, unencrypted. Run again, the cluster resumes from DIR.`
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "the `folder` for keys, data and logs")
 	cmd.Flags().DurationVar(&o.LedgerDelay, "ledger-delay", 100*time.Millisecond, "how long the ledger takes to confirm")
-	declareSharing(cmd.Flags(), &o.ShareUpTo, &o.ShareWait)
+	declareSharing(cmd.Flags(), &o.ShareUpTo, &o.ShareWait, &o.ShareBacklog)
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	root.AddCommand(cmd)
 }
@@ -63,7 +63,7 @@ func runCluster(ctx context.Context, dir string, o local.Options, use func(*loca
 	if o.LedgerDelay < 0 {
 		return usageError("--ledger-delay can't be negative")
 	}
-	err := checkSharing(o.ShareUpTo, o.ShareWait)
+	err := checkSharing(o.ShareUpTo, o.ShareWait, o.ShareBacklog)
 	if err != nil {
 		return err
 	}

@@ -45,13 +45,14 @@ charter: coins, threshold and size. Run again with longer lists, it moves nothin
 			if errors.Is(err, fs.ErrNotExist) {
 				plan, err = &fresh, nil
 			}
-			if err := errors.Join(hostsErr, treasuriesErr, err, checkSharing(fresh.ShareUpTo, fresh.ShareWait)); err != nil {
+			if err := errors.Join(hostsErr, treasuriesErr, err, checkSharing(fresh.ShareUpTo, fresh.ShareWait, fresh.ShareBacklog)); err != nil {
 				return err
 			}
 			if fresh.Test && !plan.Test {
 				return usageError("%s holds a real fleet, which can't become a test fleet", *dir)
 			}
-			if fresh.ShareUpTo > 0 && (!plan.Test || plan.ShareUpTo != fresh.ShareUpTo || plan.ShareWait != fresh.ShareWait) {
+			sharesAlike := plan.ShareUpTo == fresh.ShareUpTo && plan.ShareWait == fresh.ShareWait && plan.ShareBacklog == fresh.ShareBacklog
+			if fresh.ShareUpTo > 0 && (!plan.Test || !sharesAlike) {
 				return usageError("--share-up-to is for a new test fleet; any other treasury takes it from its policy")
 			}
 			if cmd.Flags().Changed("vector-signing") {
@@ -76,7 +77,7 @@ charter: coins, threshold and size. Run again with longer lists, it moves nothin
 	f.IntVar(&busy, "busy", fleet.DefaultBusy, "withdrawals a second from which a treasury gets hosts to itself")
 	f.BoolVar(&fresh.Test, "test", false, "make all keys, unencrypted, and regtest charters")
 	f.Uint64Var(&fresh.Seed, "seed", 1, "chooses the opening coins of a new test fleet")
-	declareSharing(f, &fresh.ShareUpTo, &fresh.ShareWait)
+	declareSharing(f, &fresh.ShareUpTo, &fresh.ShareWait, &fresh.ShareBacklog)
 	declareVectorSigning(f, &fresh.VectorSigning)
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("hosts"), cmd.MarkFlagRequired("treasuries")))
 	return cmd

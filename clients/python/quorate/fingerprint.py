@@ -49,6 +49,8 @@ def _policy(p: dict[str, Any]) -> bytes:
         parts += [_uvarint(_TAG_MIN_AMOUNT), _sized(_uvarint(p["min_amount"]))]
     if p.get("share_up_to"):
         sharing = _uvarint(p["share_up_to"]) + _duration(p.get("share_wait", "0"))
+        if p.get("share_backlog"):
+            sharing += _uvarint(p["share_backlog"])
         parts += [_uvarint(_TAG_SHARE), _sized(sharing)]
     if (percent := p.get("max_fee_percent", _DEFAULT_MAX_FEE_PERCENT)) != _DEFAULT_MAX_FEE_PERCENT:
         parts += [_uvarint(_TAG_MAX_FEE), _sized(_uvarint(round(percent * 100)))]

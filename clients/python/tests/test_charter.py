@@ -63,7 +63,8 @@ class CharterTest(ClusterCase):
         full, successor = head + FULL_POLICY + requesters, whole + PREDECESSOR
         lone = head + "[policy.requester]" + requesters.split("[[policy.requester]]")[1]
         on_bitcoin = whole.partition("[opening]")[0] + BITCOIN
-        for text in whole, full, f"{terse}\n{requesters}", successor, lone, on_bitcoin:
+        backlog = full.replace("share_wait = '1.25s'", "share_backlog = 300")
+        for text in whole, full, f"{terse}\n{requesters}", successor, lone, on_bitcoin, backlog:
             path = self.folder / "other.toml"
             path.write_text(text)
             command = [os.environ["QUORATE"], "charter", "show", str(path), "--json"]

@@ -122,8 +122,9 @@ func (a *admission) takeBatches(now time.Time) []*call {
 }
 
 // unsubmittedLimit bounds by time what a slow group would take too long to pay at the limit by count.
-func (a *admission) unsubmittedLimit(byCount int) int {
-	return min(byCount, max(a.intake.throughput.Sum(), leastUnsubmitted))
+// It leaves room for the backlog at which a policy begins to share.
+func (a *admission) unsubmittedLimit(byCount, shareBacklog int) int {
+	return min(byCount, max(a.intake.throughput.Sum(), leastUnsubmitted, 2*shareBacklog))
 }
 
 // shared reports whether, at a round, more than one key or treasury has lately sent requests.
@@ -171,12 +172,12 @@ func (a *admission) allowance() func(access.Share) grant {
 		most = fillRounds * max(a.perRound(sharedRate), min(a.perRound(a.meter.rate*3/2), sharedRound))
 	}
 	return func(share access.Share) grant {
-		parked, lined, cores := a.standingOf(share.Treasury)
+		own := a.standingOf(share.Treasury)
 		room := spare(int(limits.Parked), total, total)
 		if feed.Connected {
-			room = a.unsubmittedRoom(share, int(limits.Unsubmitted)*cores, total, room)
+			room = a.unsubmittedRoom(share, own, total, room)
 		}
-		if room == 0 || parked >= limits.Parked {
+		if room == 0 || own.parked >= limits.Parked {
 			return grant{}
 		}
 		largest := a.largestBatch(share, room/2) // each request counts twice in [spare]
@@ -184,7 +185,7 @@ func (a *admission) allowance() func(access.Share) grant {
 		// them fair, so as they grow each requester is slowed to a trickle.
 		room = taper(min(room, most), events, feedBacklog)
 		if feed.Connected {
-			room = taper(room, int(lined), shortLine*cores)
+			room = taper(room, int(own.lined), shortLine*own.cores)
 		}
 		requests := max(a.traffic.portion(room, a.self, a.order.Latest(a.self))/fillRounds, 1)
 		return grant{requests, max(requests, largest)}
@@ -206,8 +207,9 @@ func (a *admission) largestBatch(share access.Share, room int) int {
 
 // unsubmittedRoom returns how many more unsubmitted requests a share may have, of a total. Up to most of them
 // are open to it whatever others hold.
-func (a *admission) unsubmittedRoom(share access.Share, byCount, total, most int) int {
-	limit, common := a.unsubmittedLimit(byCount), a.cosigner.UnsettledInCommon()
+func (a *admission) unsubmittedRoom(share access.Share, s standing, total, most int) int {
+	byCount := int(a.cfg.Limits.Unsubmitted) * s.cores
+	limit, common := a.unsubmittedLimit(byCount, s.shareBacklog), a.cosigner.UnsettledInCommon()
 	own, held := common, common // batches that span treasuries are mostly signed from the common queue
 	if share.Treasury != request.All {
 		own = a.cosigner.UnsettledOf(share.Requester)
@@ -217,18 +219,27 @@ func (a *admission) unsubmittedRoom(share access.Share, byCount, total, most int
 	return max(spare(limit, total, held), min(most, byCount/leastShare-own, limit-common))
 }
 
-// standingOf returns how many of a treasury's requests have no template, how many of those stand in its lines, and
-// for how many cores its limits count. The plan itself bounds the requests that come in batches that span treasuries.
-func (a *admission) standingOf(treasury uint32) (parked, lined uint64, cores int) {
+// standing is what admission needs to know of one treasury.
+type standing struct {
+	parked       uint64 // requests that have no template
+	lined        uint64 // those of them that stand in its lines
+	cores        int    // for which its limits count
+	shareBacklog int
+}
+
+// standingOf needn't count the requests that come in batches that span treasuries, since the plan itself bounds those.
+func (a *admission) standingOf(treasury uint32) standing {
+	s := standing{cores: a.cfg.cores()}
 	if treasury == request.All {
-		return 0, 0, a.cfg.cores()
+		return s
 	}
 	account, err := a.treasury.Account(treasury)
 	if err != nil { // the epoch that orders the batch meets the same damage, and deals with it
-		return 0, 0, a.cfg.cores()
+		return s
 	}
 	if a.treasury.Overview().Waiting >= a.cfg.Limits.Parked { // otherwise no treasury has so many
-		parked = account.Summary().Waiting
+		s.parked = account.Summary().Waiting
 	}
-	return parked, account.Waiting(), a.cfg.cores() * gain(account.ShareUpTo())
+	s.lined, s.cores, s.shareBacklog = account.Waiting(), s.cores*gain(account.ShareUpTo()), account.ShareBacklog()
+	return s
 }

@@ -19,10 +19,20 @@ import (
 // sharedGain is how many times its budget of new requests a pass puts in shared transactions.
 const sharedGain = 4
 
-// ShareUpTo returns the most requests that a template may pay.
+// ShareUpTo returns the most requests that a template may pay now.
 func (a Account) ShareUpTo() int { return a.shareUpTo() }
 
-func (a *account) shareUpTo() int { return max(a.rules.Policy().ShareUpTo, 1) }
+// ShareBacklog returns the policy's [charter.Policy.ShareBacklog].
+func (a Account) ShareBacklog() int { return a.rules.Policy().ShareBacklog }
+
+// shareUpTo is the same throughout a pass, since planning changes no status.
+func (a *account) shareUpTo() int {
+	p := a.rules.Policy()
+	if p.ShareBacklog > 0 && a.totals.Received+a.totals.Committed <= a.backlog.held+uint64(p.ShareBacklog) {
+		return 1
+	}
+	return max(p.ShareUpTo, 1)
+}
 
 // paymentsWaiting returns in how few templates the backlog could be paid.
 func (a *account) paymentsWaiting() uint64 {

@@ -28,6 +28,9 @@ func shareSomehow(rng *rand.Rand, p *charter.Policy) {
 	if p.ShareUpTo > 0 {
 		p.ShareWait = time.Duration(rng.IntN(3)*40) * time.Millisecond
 	}
+	if p.ShareBacklog = 0; p.ShareUpTo == 10 && p.ShareWait == 0 {
+		p.ShareBacklog = 5
+	}
 }
 
 func sharingIf(wanted bool, rng *rand.Rand) func(*charter.Charter) {
@@ -35,6 +38,7 @@ func sharingIf(wanted bool, rng *rand.Rand) func(*charter.Charter) {
 		for wanted && c.Policy.ShareUpTo == 0 {
 			shareSomehow(rng, &c.Policy)
 		}
+		c.Policy.ShareBacklog = 0 // which the charter of an earlier plan can't have
 	}
 }
 
@@ -216,4 +220,18 @@ func TestABurstForAllTheMoneyIsPaidInSharedTransactions(t *testing.T) {
 		t.Errorf("after %d epochs: %+v", w.Epoch, s)
 	}
 	wantAllPaid(t, w)
+}
+
+func TestRequestsShareOnlyWhileTheBacklogLasts(t *testing.T) {
+	w := newWorld(sharing(3, 0), func(c *charter.Charter) { c.PlanVersion, c.Policy.ShareBacklog = treasury.Version, 4 })
+	withdrawMany(w, 4, 5000)
+	wantPlanned(t, w, w.Step(), "[[1] [2] [3] [4]]")
+	restart(w)
+	withdrawMany(w, 4, 5000)
+	wantPlanned(t, w, w.Step(), "[[5 6 7] [8]]")
+	if !w.Settle(100) {
+		t.Fatal("the backlog is not paid")
+	}
+	withdrawMany(w, 2, 5000)
+	wantPlanned(t, w, w.Step(), "[[9] [10]]")
 }

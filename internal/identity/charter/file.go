@@ -62,6 +62,7 @@ type policyTable struct {
 	ChildBudget  *int64         `toml:"child_fee_budget,omitempty" comment:"On Bitcoin, the most satoshis that speeding up stuck payments may cost in any 144 blocks."`
 	ShareUpTo    int            `toml:"share_up_to,omitempty" comment:"The most requests that one transaction pays, and how long they wait for it to fill."`
 	ShareWait    *durationText  `toml:"share_wait,omitempty"`
+	ShareBacklog int            `toml:"share_backlog,omitempty" comment:"Requests share only while more than so many are not yet submitted."`
 	Addresses    int64          `toml:"addresses,omitempty" comment:"How many deposit addresses are watched. It can only grow."`
 	Allow        []string       `toml:"allow,multiline" comment:"Unless empty, the only addresses that may be paid."`
 	Deny         []string       `toml:"deny,multiline" comment:"Addresses that are never paid."`
@@ -204,7 +205,7 @@ func (p *Policy) table() policyTable {
 		MaxAmount: int64(p.MaxAmount), MinAmount: int64(p.MinAmount),
 		VolumeLimit: int64(p.VolumeLimit), VolumeWindow: durationText{p.VolumeWindow},
 		MinFeeRate: int64(p.MinFeeRate), MaxFeeRate: int64(p.MaxFeeRate), Allow: p.Allow, Deny: p.Deny,
-		ShareUpTo: p.ShareUpTo, Addresses: int64(p.Addresses), controlsTable: p.Controls.table(), ChildBudget: p.StatedChildBudget(),
+		ShareUpTo: p.ShareUpTo, ShareBacklog: p.ShareBacklog, Addresses: int64(p.Addresses), controlsTable: p.Controls.table(), ChildBudget: p.StatedChildBudget(),
 	}
 	if p.FeeBound() != DefaultMaxFee {
 		t.MaxFee = new(p.MaxFee.Percent())
@@ -224,7 +225,7 @@ func (t policyTable) policy() Policy {
 		VolumeLimit: bitcoin.Amount(t.VolumeLimit), VolumeWindow: t.VolumeWindow.Duration,
 		MinFeeRate: bitcoin.Amount(t.MinFeeRate), MaxFeeRate: bitcoin.Amount(t.MaxFeeRate),
 		Allow: append([]string(nil), t.Allow...), Deny: append([]string(nil), t.Deny...),
-		ShareUpTo: t.ShareUpTo, Controls: t.controls(),
+		ShareUpTo: t.ShareUpTo, ShareBacklog: t.ShareBacklog, Controls: t.controls(),
 		Addresses: uint32(min(uint64(t.Addresses), MaxAddresses+1)), // what is out of range stays so, for Check
 	}
 	if t.MaxFee != nil {

@@ -22,6 +22,8 @@ const (
 	// that a template has, in the largest group.
 	MaxShare     = 500
 	MaxShareWait = time.Hour
+	// MaxShareBacklog is half of what signers let one requester have on its way to the ledger.
+	MaxShareBacklog = 10_000
 
 	maxAddressLength = 90 // BIP 173
 )
@@ -67,6 +69,8 @@ type Policy struct {
 	ShareUpTo int
 	// ShareWait is how long requests wait for that many to gather.
 	ShareWait time.Duration
+	// ShareBacklog, unless zero, has requests share only while more than so many are admitted and not yet submitted.
+	ShareBacklog int
 	// Addresses is how many deposit addresses are watched: those with the indexes 1 to Addresses. It only grows.
 	Addresses uint32
 	Controls
@@ -141,6 +145,12 @@ func (p *Policy) Check(network bitcoin.Network) error {
 		return badKey("share_wait", "must be whole milliseconds, and at most %dh", MaxShareWait/time.Hour)
 	case p.ShareWait > 0 && p.ShareUpTo == 0:
 		return badKey("share_up_to", "a share_wait needs one, such as 100")
+	case p.ShareBacklog < 0 || p.ShareBacklog > MaxShareBacklog:
+		return badKey("share_backlog", "must be from 0 (share at all times) to %d", MaxShareBacklog)
+	case p.ShareBacklog > 0 && p.ShareUpTo == 0:
+		return badKey("share_up_to", "a share_backlog needs one, such as 100")
+	case p.ShareBacklog > 0 && p.ShareWait > 0:
+		return badKey("share_wait", "must be 0 with a share_backlog, since a backlog fills transactions without waiting")
 	case p.Addresses > MaxAddresses:
 		return badKey("addresses", "must be from 0 to %d", MaxAddresses)
 	case len(p.Allow)+len(p.Deny) > MaxListed:
@@ -194,6 +204,9 @@ func (p *Policy) Append(dst []byte) []byte {
 	}
 	if p.ShareUpTo != 0 {
 		value := binary.AppendUvarint(codec.AppendInt(nil, p.ShareUpTo), uint64(p.ShareWait))
+		if p.ShareBacklog != 0 {
+			value = codec.AppendInt(value, p.ShareBacklog)
+		}
 		dst = codec.AppendBytes(codec.AppendInt(dst, tagShare), value)
 	}
 	if p.FeeBound() != DefaultMaxFee {
@@ -270,6 +283,11 @@ func (p *Policy) readTagged(tag int, value *codec.Reader) bool {
 		return p.FeeBound() != DefaultMaxFee
 	}
 	p.ShareUpTo, p.ShareWait = value.Int(MaxShare), time.Duration(value.Uvarint())
+	if value.Len() > 0 {
+		if p.ShareBacklog = value.Int(MaxShareBacklog); p.ShareBacklog == 0 {
+			return false
+		}
+	}
 	return p.ShareUpTo != 0
 }
 

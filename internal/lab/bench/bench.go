@@ -52,7 +52,8 @@ type Cluster struct {
 	Groups        int    // that divide the treasuries; at least 1, and no more than those
 	Addresses     int64  // deposit addresses that the coins are spread over
 	LedgerNodes   int
-	ShareUpTo     int // with ShareWait, as in a policy
+	ShareUpTo     int // with the next two, as in a policy
+	ShareBacklog  int
 	ShareWait     time.Duration
 	VectorSigning int    // as in a fleet.Plan
 	PastIDs       uint64 // requests that each group begins with
@@ -134,7 +135,8 @@ func startCluster(ctx context.Context, dir string, o Options, c Cluster, network
 	options := local.Options{
 		Binary: c.Binary, Treasuries: c.Groups, Size: workload.Signers, Threshold: workload.Threshold,
 		LedgerDelay: o.LedgerDelay, LedgerNodes: c.LedgerNodes, KeepWitnesses: o.KeepTransactions,
-		ShareUpTo: c.ShareUpTo, ShareWait: c.ShareWait, TLS: true, SignerCores: c.SignerCores, VectorSigning: c.VectorSigning, Log: o.Log,
+		ShareUpTo: c.ShareUpTo, ShareWait: c.ShareWait, ShareBacklog: c.ShareBacklog,
+		TLS: true, SignerCores: c.SignerCores, VectorSigning: c.VectorSigning, Log: o.Log,
 		Fund: func(treasury int, ledger *remote.Client, script []byte) error {
 			var readErr error
 			_, err := ledger.Fund(ctx, script, func(yield func(bitcoin.Amount) bool) {

@@ -38,7 +38,8 @@ type Options struct {
 	LedgerNodes     int // default 1
 	TLS             bool
 	VectorSigning   int // as in a fleet.Plan
-	ShareUpTo       int // with ShareWait, as in a policy
+	ShareUpTo       int // with the next two, as in a policy
+	ShareBacklog    int
 	ShareWait       time.Duration
 
 	Binary        string // the quorate program; default this one

@@ -60,7 +60,10 @@ func (o Options) plan() (*fleet.Plan, error) {
 	case size < charter.MinSize || size > charter.MaxSize || threshold < 1 || threshold > size:
 		return nil, fmt.Errorf("there is no %d-of-%d group", threshold, size)
 	}
-	p := &fleet.Plan{Test: true, OpenAdmin: true, TLS: o.TLS, ShareUpTo: o.ShareUpTo, ShareWait: o.ShareWait, VectorSigning: o.VectorSigning}
+	p := &fleet.Plan{
+		Test: true, OpenAdmin: true, TLS: o.TLS, VectorSigning: o.VectorSigning,
+		ShareUpTo: o.ShareUpTo, ShareWait: o.ShareWait, ShareBacklog: o.ShareBacklog,
+	}
 	var signers []string
 	for i := range size {
 		name := fmt.Sprint("signer", i)

@@ -50,8 +50,9 @@ type Plan struct {
 	// Seed chooses the amounts of a test fleet's opening coins.
 	Seed uint64 `toml:"seed"`
 	// These go in the policy of a test fleet's treasuries.
-	ShareUpTo int           `toml:"share_up_to,omitempty"`
-	ShareWait time.Duration `toml:"share_wait_ns,omitempty"`
+	ShareUpTo    int           `toml:"share_up_to,omitempty"`
+	ShareWait    time.Duration `toml:"share_wait_ns,omitempty"`
+	ShareBacklog int           `toml:"share_backlog,omitempty"`
 	// VectorSigning is how many of a test fleet's operators use it, in the order of their first hosts, or AllOperators.
 	VectorSigning int `toml:"vector_signing,omitempty"`
 	// OpenAdmin leaves a test fleet's admin ports without a token. Only a throwaway cluster sets it.

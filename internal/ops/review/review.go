@@ -25,7 +25,8 @@ func decodePolicy(network bitcoin.Network, told client.Policy) (*charter.Policy,
 		MaxAmount: bitcoin.Amount(told.MaxAmount), MinAmount: bitcoin.Amount(told.MinAmount), VolumeLimit: bitcoin.Amount(told.VolumeLimit),
 		VolumeWindow: time.Duration(told.VolumeWindowMS) * time.Millisecond, Allow: told.Allow, Deny: told.Deny,
 		MinFeeRate: bitcoin.Amount(told.MinFeeRate), MaxFeeRate: bitcoin.Amount(told.MaxFeeRate),
-		ShareUpTo: told.ShareUpTo, ShareWait: time.Duration(told.ShareWaitMS) * time.Millisecond, Addresses: told.Addresses,
+		ShareBacklog: told.ShareBacklog,
+		ShareUpTo:    told.ShareUpTo, ShareWait: time.Duration(told.ShareWaitMS) * time.Millisecond, Addresses: told.Addresses,
 	}
 	if told.MaxFeePercent != 0 {
 		p.MaxFee = charter.MaxFeeOf(told.MaxFeePercent)
@@ -177,7 +178,9 @@ func Describe(p *charter.Policy) []string {
 	if p.ExtraChildBudget != 0 {
 		lines = append(lines, fmt.Sprintf("speeding up stuck payments costs at most %d satoshis in %d blocks", p.ChildBudget(), charter.ChildWindow))
 	}
-	if p.ShareUpTo > 0 {
+	if p.ShareBacklog > 0 {
+		lines = append(lines, fmt.Sprintf("up to %d requests share a transaction while over %d are not yet submitted", p.ShareUpTo, p.ShareBacklog))
+	} else if p.ShareUpTo > 0 {
 		lines = append(lines, fmt.Sprintf("up to %d requests share a transaction, and wait up to %v for it to fill", p.ShareUpTo, p.ShareWait))
 	}
 	for _, r := range p.Requesters {

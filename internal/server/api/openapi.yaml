@@ -784,6 +784,7 @@ components:
         max_fee_percent: { type: number, description: "The most that a request's fees may be of its amount, if that is more than a payment with four inputs costs." }
         share_up_to: { type: integer, description: "The most requests that one transaction pays. With 0, each has its own." }
         share_wait_ms: { type: integer, format: int64, description: How long a request waits for others to share its transaction. }
+        share_backlog: { type: integer, description: "If present, requests share only while more than so many are admitted and not yet submitted." }
         addresses: { type: integer, format: int64, description: How many deposit addresses are watched. It only grows. }
     Health:
       type: object

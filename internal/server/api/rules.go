@@ -94,7 +94,8 @@ func policyOf(p *charter.Policy) *wire.Policy {
 		VolumeLimit: int64(p.VolumeLimit), VolumeWindowMS: p.VolumeWindow.Milliseconds(),
 		Allow: p.Allow, Deny: p.Deny, MinFeeRate: int64(p.MinFeeRate), MaxFeeRate: int64(p.MaxFeeRate),
 		ChildFeeBudget: p.StatedChildBudget(),
-		MaxFeePercent:  p.FeeBound().Percent(), ShareUpTo: p.ShareUpTo, ShareWaitMS: p.ShareWait.Milliseconds(), Addresses: p.Addresses,
+		MaxFeePercent:  p.FeeBound().Percent(), ShareUpTo: p.ShareUpTo, ShareWaitMS: p.ShareWait.Milliseconds(), ShareBacklog: p.ShareBacklog,
+		Addresses: p.Addresses,
 	}
 	for _, r := range p.Requesters {
 		out.Requesters = append(out.Requesters, wire.Requester{

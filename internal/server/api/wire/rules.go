@@ -56,6 +56,7 @@ type Policy struct {
 	ChildFeeBudget *int64      `json:"child_fee_budget,omitempty"` // nil for the default; here 0 allows nothing
 	ShareUpTo      int         `json:"share_up_to"`
 	ShareWaitMS    int64       `json:"share_wait_ms"`
+	ShareBacklog   int         `json:"share_backlog,omitzero"`
 	Addresses      uint32      `json:"addresses"`
 
 	ReviewAbove int64       `json:"review_above,omitzero"`
