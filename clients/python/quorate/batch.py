@@ -6,8 +6,11 @@ from collections.abc import Callable
 from .call import Item
 from .group import Group, Question
 from .judge import Ballot, Judge
-from .model import Result, Status
+from .model import Error, Result, Status
 from .testimony import Testimony
+
+_MAX_REST = 5.0  # seconds
+_MAX_EVICTIONS = 2  # since a signer that is full for everyone names one treasury after another
 
 #: One signer's words, and the items that they are about.
 _Answer = tuple[list[Item], Testimony]
@@ -15,11 +18,23 @@ _Answer = tuple[list[Item], Testimony]
 #: Takes the result that is believed, and whether it proves that this batch admitted the request.
 Settle = Callable[[Item, Result, bool], None]
 
+#: Takes items out of a batch that treasuries share, with the signer that has no room for them.
+Evict = Callable[[list[Item], dict[int, float]], None]
+
 
 class Batch:
     """Every try leaves out what is settled, cancelled or past its deadline."""
 
-    def __init__(self, group: Group, judge: Judge, items: list[Item], settle: Settle) -> None:
+    def __init__(
+        self,
+        group: Group,
+        judge: Judge,
+        items: list[Item],
+        settle: Settle,
+        full_until: dict[int, float],
+        evict: Evict | None,
+    ) -> None:
+        self._full_until, self._evict, self._evictions = full_until, evict, 0
         self._group, self._judge, self._settle = group, judge, settle
         self.items = items  # those still open; replaced and never changed, since tries share it
         self._question: Question[_Answer] | None = None
@@ -52,9 +67,24 @@ class Batch:
             message, signature = requester.batch((item.text for item in items), withdrawn)
             asked, verifier = [item.asked for item in items], requester.verifier
             self._question = Question(
-                message, lambda v: (items, Testimony.of_submission(v, asked, signature, verifier))
+                message,
+                lambda v: (items, Testimony.of_submission(v, asked, signature, verifier)),
+                self._full_until,
+                self._objected,
             )
         return self._question
+
+    def _objected(self, signer: int, error: Error) -> None:
+        """One treasury's share says nothing of the signer's room for the others."""
+        full = {signer: time.monotonic() + min(error.retry_after_ms / 1000, _MAX_REST)}
+        over = [item for item in self.items if item.open and item.call.treasury == error.treasury]
+        named = over and (error.code, error.field) == ("overloaded", "treasury")
+        if named and self._evict and self._evictions < _MAX_EVICTIONS:
+            self._evictions += 1
+            self._keep([item for item in self.items if item.call.treasury != error.treasury])
+            self._evict(over, full)
+        else:
+            self._full_until.update(full)
 
     async def _hear(self, signer: int, answer: _Answer) -> None:
         items, testimony = answer

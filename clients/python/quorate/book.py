@@ -21,6 +21,7 @@ class Book:
         self.calls: dict[Call, float] = {}  # oldest first, with the tick of each one's deadline
         self._ticks: dict[float, tuple[asyncio.TimerHandle, set[Call]]] = {}
         self.pending = 0  # withdrawals in those calls
+        self.pending_in: dict[int, int] = {}  # by the treasury of their call, unless it has none
         self.by_ref: dict[Ref, Item] = {}  # the oldest open one for each request
         self._repeats: dict[Ref, list[Item]] = {}  # the others
         #: Acknowledged and still open, with when each was last checked, oldest first.
@@ -34,7 +35,7 @@ class Book:
             timer = asyncio.get_running_loop().call_at(tick, self._expire, tick)
             self._ticks[tick] = timer, set()
         self._ticks[tick][1].add(call)
-        self.pending += len(call.items)
+        self._count(call.treasury, len(call.items))
         if call.plain:
             for item in call.items:
                 if self.by_ref.setdefault(item.ref, item) is not item:
@@ -67,14 +68,14 @@ class Book:
         if call.ended:
             return
         call.ended = True
-        self._on_end(call)
         tick = self.calls.pop(call)
         timer, due = self._ticks[tick]
         due.remove(call)
         if not due:
             timer.cancel()
             del self._ticks[tick]
-        self.pending -= len(call.items)
+        self._count(call.treasury, -len(call.items))
+        self._on_end(call)
         for item in call.items if call.open else ():
             if item.open:
                 self._close(item)
@@ -84,6 +85,12 @@ class Book:
     def drop_if_cancelled(self, call: Call) -> None:
         if call.reply.cancelled():
             self.end(call, None)
+
+    def _count(self, treasury: int, change: int) -> None:
+        self.pending += change
+        self.pending_in[treasury] = self.pending_in.get(treasury, 0) + change
+        if not self.pending_in[treasury]:
+            del self.pending_in[treasury]
 
     def _expire(self, tick: float) -> None:
         for call in list(self._ticks[tick][1]):

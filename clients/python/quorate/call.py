@@ -2,6 +2,7 @@
 
 import json
 import math
+import statistics
 import time
 from collections.abc import Sequence
 from dataclasses import replace
@@ -67,6 +68,9 @@ class Call:
         self.deadline = self.began + max(timeout, 0)
         self.items = [Item(self, w) for w in withdrawals]
         self.open = len(self.items)
+        treasuries = [item.asked.treasury for item in self.items] or [0]
+        #: The one that has most of its withdrawals, and with which it queues.
+        self.treasury = treasuries[0] if self.open <= 1 else statistics.mode(treasuries)
         #: It can share a batch, since none of it can make signers refuse the batch as a whole.
         self.plain = all(map(_plain, self.items))
         self.reply = reply

@@ -2,8 +2,8 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from collections.abc import Awaitable, Callable, Mapping
+from dataclasses import dataclass, field
 from typing import Any, Generic, TypeVar
 
 from .ballot import believed_error
@@ -29,6 +29,10 @@ class Question(Generic[T]):
     message: Message
     #: Raises ValueError at an answer that doesn't fit, or Rejected with an objection.
     read: Callable[[Any], T]
+    #: By signer: until when it is not to be asked.
+    full_until: Mapping[int, float] = field(default_factory=dict)
+    #: Takes each signer's objection.
+    objected: Callable[[int, Error], None] = lambda _signer, _error: None
 
 
 @dataclass(frozen=True)
@@ -69,7 +73,7 @@ class Group:
                     late.add(t.signer)
             if len(tries) - len(late) < wanted:
                 question = ask()
-                free = self._free(question.message, resting, {t.signer for t in tries.values()})
+                free = self._free(question, resting, {t.signer for t in tries.values()})
                 for signer in free[: wanted - len(tries) + len(late)]:
                     resting[signer] = now + _REST
                     task = self.tasks.start(self.call(signer, question.message))
@@ -108,15 +112,15 @@ class Group:
         """Returns the latest thing to go wrong at any signer, for people."""
         return f"; the last problem was {self._problem}" if self._problem_at >= since else ""
 
-    def _free(self, m: Message, resting: dict[int, float], busy: set[int]) -> list[int]:
+    def _free(self, question: Question[T], resting: dict[int, float], busy: set[int]) -> list[int]:
         """Those that have not been asked come first, or two liars could answer in turn."""
-        now, batch = time.monotonic(), _is_batch(m)
+        now = time.monotonic()
         return [
             signer
             for signer in sorted(self.router.ranked(), key=lambda s: resting.get(s, 0))
             if signer not in busy
             and resting.get(signer, 0) <= now
-            and not (batch and self.router.full_until(signer) > now)
+            and question.full_until.get(signer, 0) <= now
         ]
 
     def _read(self, t: _Try[T], v: Any, objections: dict[int, Error]) -> tuple[T] | None:
@@ -129,8 +133,7 @@ class Group:
         except Rejected as no:
             self._note(t.signer, str(no))
             objections[t.signer] = no.error
-            if _is_batch(t.question.message):
-                self.router.turned_away(t.signer, no.error.retry_after_ms)
+            t.question.objected(t.signer, no.error)
             if no.error.code != "overloaded":
                 self.router.failed(t.signer)
         except BROKEN as e:
@@ -159,4 +162,4 @@ def raise_objection(v: Any) -> None:
 
 
 def _is_batch(m: Message) -> bool:
-    return m.path.startswith("withdrawals")
+    return m.body is not None and m.path.startswith("withdrawals")

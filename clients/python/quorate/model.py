@@ -75,6 +75,8 @@ class Error:
     field: str = ""
     final: bool = False
     retry_after_ms: int = 0
+    #: With `overloaded` and the field `treasury`: the one that is over its share.
+    treasury: int = 0
 
     @classmethod
     def from_json(cls, v: Any) -> Self:
@@ -84,6 +86,7 @@ class Error:
             printable(take(v, "field", str, "")),
             take(v, "final", bool),
             max(0, take(v, "retry_after_ms", int, 0)),
+            take(v, "treasury", int, 0),
         )
 
     @classmethod

@@ -10,7 +10,6 @@ _FIRST_GUESS = 0.04  # at the time that a call takes
 _MEMORY = 5.0  # a signer that was slow or failed gets another chance after this
 _SHUNNED = 60.0  # and one that lied, after this
 _SLACK = 0.015
-_MAX_REST = 5.0
 
 # Hedges: so many can go at once, and under lasting overload one for every ten calls.
 _HEDGES, _HEDGES_PER_CALL = 32.0, 0.1
@@ -21,7 +20,6 @@ class _Record:
     delay: float = _FIRST_GUESS
     measured: float = 0
     last_until: float = 0  # it is the last choice until then
-    full_until: float = 0  # it wants no batch until then
     open: list[float] = field(default_factory=list)  # when each open call began, oldest first
 
 
@@ -75,12 +73,6 @@ class Router:
 
     def lied(self, signer: int) -> None:
         self.failed(signer, _SHUNNED)
-
-    def turned_away(self, signer: int, retry_after_ms: int) -> None:
-        self._records[signer].full_until = time.monotonic() + min(retry_after_ms / 1000, _MAX_REST)
-
-    def full_until(self, signer: int) -> float:
-        return self._records[signer].full_until
 
     def _usual(self) -> float:
         """Liars can make this neither quicker than an honest signer, nor slower than all."""

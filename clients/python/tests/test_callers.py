@@ -15,8 +15,8 @@ from unittest import mock
 from cluster import PAYEE, ClusterCase
 
 from quorate import AsyncClient, Rejected, Signer, Status, UnknownOutcome, Withdrawal, load_key
-from quorate.batcher import Batcher
 from quorate.call import Call
+from quorate.lane import Lane
 from quorate.loop import process
 from quorate.transport import Message, Transport
 
@@ -175,25 +175,25 @@ class CallersTest(ClusterCase):
         client = self.client()
         client.withdraw(one("first"))
         batcher, release = client._engine().batcher, self.hold_the_loop()
-        batcher._book.usual = 1e9
-        batcher._answered -= 1000
-        batcher._measure(time.monotonic() - 1000)
+        batcher._book.usual, batcher._own[0] = 1e9, batcher._shared
+        batcher._shared._answered -= 1000
+        batcher._shared.measure(time.monotonic() - 1000)
         batches = self.watch(lambda: asyncio.sleep(0.1))
-        with mock.patch.object(batcher, "_room", 1):  # so the second queues behind the first
+        with mock.patch.object(batcher._shared, "room", 1):  # so the second queues behind the first
             futures = [client.submit(one(f"after-{i}") * 1000, timeout=30) for i in range(2)]
             release()
             self.assertEqual([f.result()[0].status for f in futures], [Status.CONFIRMED] * 2)
         self.assertGreaterEqual(len(batches), 2)
 
     def test_an_outage_is_not_taken_for_the_wait_in_the_queue(self) -> None:
-        batcher, now = Batcher(mock.Mock(), mock.MagicMock(), mock.Mock()), time.monotonic()
+        lane, now = Lane(), time.monotonic()
         old, new = (Call(one(id), Status.RECEIVED, 60, mock.Mock(), None) for id in "ab")
-        batcher._queue[old] = now - 50, old.items
-        batcher._answered = now - 50
-        batcher._measure(now - 50)
-        self.assertFalse(batcher._too_late(new, time.monotonic() + 0.5, queued=False))
-        batcher._resumed = now - 50
-        self.assertTrue(batcher._too_late(new, time.monotonic() + 0.5, queued=False))
+        lane.queue[old] = now - 50, old.items
+        lane._answered = now - 50
+        lane.measure(now - 50)
+        self.assertFalse(lane.too_late(new, time.monotonic() + 0.5, 0, queued=False))
+        lane._resumed = now - 50
+        self.assertTrue(lane.too_late(new, time.monotonic() + 0.5, 0, queued=False))
 
     def test_a_batch_that_every_signer_holds_for_a_while_is_answered(self) -> None:
         client = self.client()
@@ -215,23 +215,23 @@ class CallersTest(ClusterCase):
         client = self.client()
         client.withdraw(one("warm"))
         batcher, batches = client._engine().batcher, self.watch()
-        batcher._room = 0
+        batcher._shared.room = 0
         patient = client.submit(one("queued"), timeout=1000)
-        with mock.patch.multiple("quorate.batcher", _BACKED_UP=0, _OUTAGE=1000):
-            batcher._delay = 100
+        with mock.patch.multiple("quorate.lane", _BACKED_UP=0, _OUTAGE=1000):
+            batcher._shared._delay = 100
             self.assertEqual(self.code(client.submit(one("hasty"), timeout=50)), "overloaded")
-            batcher._room = 1
+            batcher._shared.room = 1
             self.assertEqual(patient.result()[0].status, Status.CONFIRMED)
         self.assertNotIn(["hasty"], batches)
 
     def test_calls_that_expire_behind_a_patient_one_leave_the_queue(self) -> None:
         client = self.client()
         batcher = client._engine().batcher
-        batcher._room = 0
+        batcher._shared.room = 0
         client.submit(one("front"), timeout=float("inf"))
         for future in [client.submit(one(f"behind{i}"), timeout=0.05) for i in range(5)]:
             self.assertIsInstance(future.exception(), UnknownOutcome)
-        self.assertEqual(len(batcher._queue), 1)
+        self.assertEqual(len(batcher._shared.queue), 1)
 
     def test_asyncio_on_one_loop_after_another(self) -> None:
         dev = self.folder / "dev"

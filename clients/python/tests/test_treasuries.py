@@ -1,7 +1,10 @@
 """One client for several treasuries of a group."""
 
+import asyncio
+import json
 import os
 import subprocess
+from collections.abc import Awaitable, Callable
 from dataclasses import replace
 from typing import Any
 from unittest import mock
@@ -9,6 +12,7 @@ from unittest import mock
 from cluster import PAYEE, ClusterCase
 
 from quorate import Rejected, Result, Status, UnknownOutcome, Withdrawal
+from quorate.loop import process
 from quorate.transport import Message, Transport
 
 FUNDS = 10_000_000
@@ -48,6 +52,34 @@ class TreasuriesTest(ClusterCase):
         with self.assertRaises(ValueError):
             client.verifier.check(replace(r, treasury=0, requester=f"2/{r.requester}"))
         self.assertEqual(client.balance(treasury=3).balance, 3 * FUNDS)
+
+    def beside(self, count: int, meet: Callable[[], Awaitable[Any]]) -> None:
+        """Pays from treasury 2, while every batch with one of treasury 1's calls meets a fate."""
+        client, call = self.client(), Transport.call
+
+        async def fate(t: Transport, signer: Any, m: Message) -> Any:
+            items = json.loads(m.body or "{}").get("withdrawals", [])
+            return await (meet() if any(w["treasury"] == 1 for w in items) else call(t, signer, m))
+
+        with mock.patch.object(Transport, "call", fate):
+            with process.current().busy:  # so that all are queued before any is sent
+                flood = [
+                    client.submit([Withdrawal(f"{i}.{j}", PAYEE, 5000, 1) for j in range(500)])
+                    for i in range(count)
+                ]
+                quiet = client.submit([Withdrawal(f"quiet {count}", PAYEE, 5000, 2)], timeout=20)
+            self.assertEqual(quiet.result()[0].status, Status.CONFIRMED)
+            self.assertFalse(flood[0].done())
+            client.close()
+
+    def test_a_flood_that_fills_the_client_holds_up_no_other_treasury(self) -> None:
+        with mock.patch.multiple("quorate.batcher", MAX_PENDING=10_000, _MAX_ITEMS=500):
+            self.beside(30, asyncio.Event().wait)
+
+    def test_a_treasury_that_is_over_its_share_leaves_the_shared_batch(self) -> None:
+        error = {"code": "overloaded", "message": "", "final": False, "retry_after_ms": 5000}
+        answer = {"error": error | {"field": "treasury", "treasury": 1}}
+        self.beside(1, lambda: asyncio.sleep(0, answer))
 
     def test_an_unknown_treasury_fails_alone(self) -> None:
         client = self.client()
