@@ -11,6 +11,7 @@ import (
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
+	"golang.org/x/sync/errgroup"
 
 	"quorate/client"
 	"quorate/internal/core/request"
@@ -29,6 +30,8 @@ type call struct {
 	client  *client.Client // of the path's treasury
 	params  wire.Params
 	bad     error // the first fault in the parameters read so far
+
+	decisions errgroup.Group
 }
 
 func (c *call) number(name string, absent, low, high uint64) uint64 {

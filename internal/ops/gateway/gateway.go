@@ -46,9 +46,10 @@ type route struct {
 
 var routes = []route{
 	{http.MethodPost, "withdrawals", []string{"wait"}, true, withdraw},
-	{http.MethodGet, "withdrawals", []string{"status", "after", "limit"}, false, listRequests},
-	{http.MethodGet, "status", []string{"id"}, false, statusOfQuery},
-	{http.MethodPost, "status", nil, false, statusOfBody},
+	{http.MethodGet, "withdrawals", []string{"status", "after", "limit", "requester"}, false, listRequests},
+	{http.MethodGet, "status", []string{"id", "requester"}, false, lookUp},
+	{http.MethodPost, "status", []string{"requester"}, false, lookUp},
+	{http.MethodPost, "cancel", nil, false, cancel},
 	{http.MethodPost, "estimate", nil, false, estimate},
 	{http.MethodGet, "balance", nil, false, balance},
 	{http.MethodGet, "addresses", []string{"index", "count"}, false, addresses},

@@ -56,6 +56,27 @@ func TestEachItemOfABatchGetsItsOwnAnswer(t *testing.T) {
 	}
 }
 
+func TestControlOverOnePayment(t *testing.T) {
+	w := newWorld(t)
+	policy := w.group.Charter().Policy
+	policy.ReviewAbove, policy.Approvals = 5000, 2
+	w.group.Create(&policy)
+	g := w.start(2)
+	short := ask[wire.Results](g, http.StatusOK, http.MethodPost, "withdrawals", `{"withdrawals":[`+item("a", 1000)+`],"if_short":"retry"}`)
+	if got := outcomes(short.Results); got != "unknown:short_of_funds" {
+		t.Fatalf("an empty treasury answered %s", got)
+	}
+	w.group.DepositTo(2, 0, 3, 1e8)
+	g.pay("withdrawals?wait=confirmed", "confirmed", item("a", 1000))
+	g.pay("withdrawals", "pending", item("large", 9000))
+	cancelled := ask[wire.Results](g, http.StatusOK, http.MethodPost, "cancel", `{"ids":["a","large","late",""]}`)
+	if got := outcomes(cancelled.Results); got != "confirmed:too_late refused:cancelled refused:cancelled unknown:invalid_id" {
+		t.Errorf("the cancels answered %s", got)
+	}
+	g.pay("withdrawals", "refused:cancelled refused:cancelled unknown:forbidden",
+		item("late", 1000), `{"id":"b","cancel":true}`, item("not a withdrawal", 1000, `,"approve":"exchange"`))
+}
+
 func TestTimeRunningOutIsNoRefusal(t *testing.T) {
 	g := newWorld(t).start(0)
 	g.group.Hold(true)

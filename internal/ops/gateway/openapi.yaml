@@ -39,6 +39,7 @@ paths:
               required: [withdrawals]
               properties:
                 withdrawals: { type: array, minItems: 1, maxItems: 1000, items: { $ref: "#/components/schemas/Withdrawal" } }
+                if_short: { type: string, enum: [retry], description: "A lack of funds records nothing, and is answered with `short_of_funds`." }
       responses: &results
         "200": { $ref: "#/components/responses/Results" }
         default: { $ref: "#/components/responses/Failure" }
@@ -49,6 +50,7 @@ paths:
         - { name: status, in: query, schema: { type: string, enum: [pending, received, committed, submitted, confirmed, refused] } }
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/requester"
       responses:
         "200":
           description: A page. It may be short or empty while `more` is true.
@@ -69,11 +71,14 @@ paths:
       summary: Read the status of a few ids
       parameters:
         - { name: id, in: query, required: true, schema: { type: array, minItems: 1, maxItems: 1000, items: { $ref: "#/components/schemas/ID" } } }
+        - $ref: "#/components/parameters/requester"
       responses: *results
     post:
       operationId: statuses
       summary: Read the status of many ids
-      requestBody:
+      parameters:
+        - $ref: "#/components/parameters/requester"
+      requestBody: &ids
         required: true
         content:
           application/json:
@@ -83,6 +88,14 @@ paths:
               required: [ids]
               properties:
                 ids: { type: array, minItems: 1, maxItems: 1000, items: { $ref: "#/components/schemas/ID" } }
+      responses: *results
+  /v1/treasuries/{treasury}/cancel:
+    parameters: *common
+    post:
+      operationId: cancel
+      summary: Make sure that ids are never paid
+      description: A result is `refused` if its id will never be paid, even if it was never sent. One that has its transaction has the error `too_late`.
+      requestBody: *ids
       responses: *results
   /v1/treasuries/{treasury}/estimate:
     parameters: *common
@@ -127,6 +140,7 @@ paths:
                         fee: { type: integer, format: int64, description: Consolidations included. }
                         limit: { type: integer, format: int64, description: The bound that its fees would get. }
                         allowed: { type: boolean, description: False if it would be answered with `fee_limit`. }
+                        short: { type: boolean, description: The funds don't cover it. }
         default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/balance:
     parameters: *common
@@ -263,6 +277,7 @@ components:
       in: query
       description: How long the call may take. A withdrawal then has its acknowledgement, or an error that is not final.
       schema: { type: integer, minimum: 1, maximum: 60000, default: 30000 }
+    requester: { name: requester, in: query, description: "Whose requests, if the gateway's key may read everyone's.", schema: { type: string } }
     after: { name: after, in: query, description: The `next` of the page before., schema: { type: integer, format: int64, minimum: 0, default: 0 } }
     limit: { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
   responses:

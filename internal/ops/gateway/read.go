@@ -11,23 +11,26 @@ import (
 	"quorate/internal/server/api/wire"
 )
 
-func statusOfQuery(c *call) error { return c.lookUp("id", c.params.Values["id"]) }
-
-func statusOfBody(c *call) error {
+// ids reads those of the query, or of a POST's body.
+func (c *call) ids() ([]string, error) {
+	if c.r.Method != http.MethodPost {
+		return c.params.Values["id"], checkCount("id", len(c.params.Values["id"]))
+	}
 	var body struct {
 		IDs []string `json:"ids"`
 	}
 	if err := c.decode(&body); err != nil {
-		return err
+		return nil, err
 	}
-	return c.lookUp("ids", body.IDs)
+	return body.IDs, checkCount("ids", len(body.IDs))
 }
 
-func (c *call) lookUp(field string, ids []string) error {
-	if err := checkCount(field, len(ids)); err != nil {
+func lookUp(c *call) error {
+	ids, err := c.ids()
+	if err != nil {
 		return err
 	}
-	results, err := c.client.Status(c.ctx, ids...)
+	results, err := c.client.StatusOf(c.ctx, c.params.Get("requester"), ids...)
 	if results == nil {
 		return err
 	}
@@ -69,7 +72,7 @@ func rules(c *call) error { return c.answer(c.client.Rules(c.ctx)) }
 func (c *call) after() uint64 { return c.number("after", 0, 0, math.MaxInt64) }
 
 func listRequests(c *call) error {
-	q := client.Query{Status: c.status("status"), After: c.after(), Limit: c.limit()}
+	q := client.Query{Requester: c.params.Get("requester"), Status: c.status("status"), After: c.after(), Limit: c.limit()}
 	if c.bad != nil {
 		return c.bad
 	}

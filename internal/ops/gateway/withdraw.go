@@ -11,6 +11,9 @@ import (
 	"quorate/internal/server/api/wire"
 )
 
+// maxDecisions bounds a call's cancels and approvals in progress. Each is a signed batch to several signers.
+const maxDecisions = 32
+
 var (
 	errBadWait    = request.Errorf(request.CodeMalformed, "wait", "wait for received, committed, submitted or confirmed: a refusal ends any wait")
 	errNoTreasury = request.Errorf(request.CodeMalformed, "treasury", "this gateway serves many treasuries: name one in the path or in the withdrawal")
@@ -30,10 +33,30 @@ func withdraw(c *call) error {
 	if err != nil {
 		return err
 	}
-	results := make([]client.Result, len(batch.Items))
+	for i := range batch.Items {
+		batch.Items[i].RetryIfShort = batch.Items[i].RetryIfShort || batch.RetryIfShort
+	}
+	return c.submit(batch.Items, until)
+}
+
+func cancel(c *call) error {
+	ids, err := c.ids()
+	if err != nil {
+		return err
+	}
+	items := make([]request.Withdrawal, len(ids))
+	for i, id := range ids {
+		items[i] = request.Withdrawal{Treasury: c.client.Number(), ID: id, Cancel: true}
+	}
+	return c.submit(items, client.Pending)
+}
+
+func (c *call) submit(items []request.Withdrawal, until client.Status) error {
+	results := make([]client.Result, len(items))
+	c.decisions.SetLimit(maxDecisions)
 	var open sync.WaitGroup
 	open.Add(len(results))
-	for i, item := range batch.Items {
+	for i, item := range items {
 		c.start(item, until, func(r client.Result, err error) {
 			if err != nil && r.Error == nil {
 				r.Error = wire.NewError(explain(err))
@@ -46,7 +69,7 @@ func withdraw(c *call) error {
 	return c.answer(wire.Results{Results: results}, nil)
 }
 
-// start sends an item without blocking, so that a batch leaves in its own order. It calls done once.
+// start sends a withdrawal without blocking, so that a batch leaves in its own order. It calls done once.
 func (c *call) start(item request.Withdrawal, until client.Status, done func(client.Result, error)) {
 	unsent := client.Result{ID: item.ID, Treasury: item.Treasury}
 	treasury, err := c.server.treasury(item.Treasury)
@@ -57,10 +80,26 @@ func (c *call) start(item request.Withdrawal, until client.Status, done func(cli
 		done(unsent, item.Invalid)
 	case err != nil:
 		done(unsent, err)
+	case item.Cancel:
+		c.decide(func() { done(treasury.Cancel(c.ctx, item.ID)) })
+	case item.Approves != "":
+		c.decide(func() { done(treasury.ApproveWithdrawal(c.ctx, item.Approves, c.withdrawalOf(item))) })
+	case item.RetryIfShort:
+		follow(c.ctx, treasury.RetryingIfShort(), c.withdrawalOf(item), until, done)
 	default:
-		address := bitcoin.FormatAddress(treasury.Charter().Network, item.Script)
-		follow(c.ctx, treasury, client.Withdrawal{ID: item.ID, Address: address, Amount: int64(item.Amount)}, until, done)
+		follow(c.ctx, treasury, c.withdrawalOf(item), until, done)
 	}
+}
+
+func (c *call) decide(work func()) {
+	c.decisions.Go(func() error {
+		work()
+		return nil
+	})
+}
+
+func (c *call) withdrawalOf(item request.Withdrawal) client.Withdrawal {
+	return client.Withdrawal{ID: item.ID, Address: bitcoin.FormatAddress(c.client.Charter().Network, item.Script), Amount: int64(item.Amount)}
 }
 
 // follow sends a withdrawal, and calls done once it has come as far as until, or has failed. If time runs out after the
