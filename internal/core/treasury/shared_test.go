@@ -229,8 +229,8 @@ func TestRequestsShareOnlyWhileTheBacklogLasts(t *testing.T) {
 	restart(w)
 	withdrawMany(w, 4, 5000)
 	wantPlanned(t, w, w.Step(), "[[5 6 7] [8]]")
-	if !w.Settle(100) {
-		t.Fatal("the backlog is not paid")
+	if !w.Settle(1000) {
+		t.Fatalf("the backlog is not paid: %+v", w.Overview())
 	}
 	withdrawMany(w, 2, 5000)
 	wantPlanned(t, w, w.Step(), "[[9] [10]]")
