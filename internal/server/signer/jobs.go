@@ -23,6 +23,7 @@ const (
 	ledgerRetry   = 100 * time.Millisecond
 
 	libraryStep, vectorStep = 32, 128 // inputs
+	vectorJobs              = 4       // that are signed as one
 )
 
 var errDropFeed = errors.New("the signer has no use for the feed now")
@@ -31,9 +32,7 @@ func (l *loop) startJobs(out replica.Effects) {
 	for _, job := range out.Submit {
 		l.work.Go(func() { l.submit(job) })
 	}
-	for _, job := range out.Sign {
-		l.sign(job, out.Shared)
-	}
+	l.startSigning(out.Sign, out.Shared)
 	if len(out.Sign) > 0 && time.Since(l.pingedAt) > pingInterval || l.pingedAt.IsZero() && l.dropFeed != nil {
 		l.pingedAt = time.Now()
 		l.work.Go(l.ping)
@@ -82,26 +81,38 @@ func (l *loop) inSteps(p *pool, urgent bool, step func() (done bool)) {
 	}}, false)
 }
 
-func templatesOf(job *cosign.Job) []*bitcoin.Template {
-	templates := make([]*bitcoin.Template, len(job.Items))
-	for i, item := range job.Items {
-		templates[i] = item.Template
+func templatesOf(jobs ...*cosign.Job) (templates []*bitcoin.Template) {
+	for _, job := range jobs {
+		templates = slices.Grow(templates, len(job.Items))
+		for _, item := range job.Items {
+			templates = append(templates, item.Template)
+		}
 	}
 	return templates
 }
 
-// sign queues a job. On one core, each message and each sync of a round waits for the step that is running. So
-// while requesters share the group, a step is under a millisecond: see journal/beside-a-flood.md.
-func (l *loop) sign(j *cosign.Job, shared bool) {
-	inputsInStep := math.MaxInt
-	if shared {
+// startSigning queues the jobs. On one core, each message and each sync of a round waits for the step that is running. So
+// while requesters share the group, a step is under a millisecond: see journal/beside-a-flood.md. Otherwise vector signing
+// takes several jobs in a step, since it pays for a check and a blind in each.
+func (l *loop) startSigning(jobs []*cosign.Job, shared bool) {
+	together, inputsInStep := 1, math.MaxInt
+	switch vector := l.wallet.Vector(); {
+	case shared && vector:
+		inputsInStep = vectorStep
+	case shared:
 		inputsInStep = libraryStep
-		if l.wallet.Vector() {
-			inputsInStep = vectorStep
-		}
+	case vector:
+		together = vectorJobs
 	}
-	templates, signatures := templatesOf(j), make([]cosign.Signatures, 0, len(j.Items))
-	l.inSteps(l.pools.signing, j.Urgent, func() bool {
+	for some := range slices.Chunk(jobs, together) {
+		l.sign(slices.Clone(some), inputsInStep)
+	}
+}
+
+func (l *loop) sign(jobs []*cosign.Job, inputsInStep int) {
+	templates := templatesOf(jobs...)
+	signatures := make([]cosign.Signatures, 0, len(templates))
+	l.inSteps(l.pools.signing, jobs[0].Urgent, func() bool {
 		n := 0
 		for inputs := 0; n < len(templates) && inputs < inputsInStep; n++ {
 			inputs += len(templates[n].Inputs)
@@ -114,7 +125,12 @@ func (l *loop) sign(j *cosign.Job, shared bool) {
 			return false
 		}
 		at := time.Now()
-		l.postBack(func(time.Time) { l.replica.Signed(at, j, signatures) })
+		l.postBack(func(time.Time) {
+			for _, j := range jobs {
+				l.replica.Signed(at, j, signatures[:len(j.Items)])
+				signatures = signatures[len(j.Items):]
+			}
+		})
 		return true
 	})
 }
