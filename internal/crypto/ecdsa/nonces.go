@@ -2,6 +2,7 @@ package ecdsa
 
 import (
 	"encoding/binary"
+	"sync"
 
 	dcrd "github.com/decred/dcrd/dcrec/secp256k1/v4"
 
@@ -61,14 +62,21 @@ func all(x uint32) (w shalanes.Word) {
 	return w
 }
 
+// initialGenerator has the K and V that every derivation starts from.
+var initialGenerator = sync.OnceValue(func() *generator {
+	ones := all(0x01010101)
+	g := &generator{v: shalanes.State{ones, ones, ones, ones, ones, ones, ones, ones}}
+	g.useKey()
+	return g
+})
+
 // derive sets dst[i] to the first candidate for hashes[i], which it works out in lane i ^ mirror.
 func (g *generator) derive(dst []scalar, key *scalar, hashes []scalar, mirror int) {
 	for i := range hashes {
 		g.setSeed(i^mirror, key, &hashes[i])
 	}
-	ones := all(0x01010101)
-	g.k, g.v = shalanes.State{}, shalanes.State{ones, ones, ones, ones, ones, ones, ones, ones}
-	g.useKey()
+	start := initialGenerator()
+	g.inner, g.outer, g.v = start.inner, start.outer, start.v
 	for separator := range uint32(2) {
 		g.mixSeed(separator)
 		g.useKey()

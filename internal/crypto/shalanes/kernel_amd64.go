@@ -2,15 +2,25 @@
 
 package shalanes
 
-import "golang.org/x/sys/cpu"
+import (
+	"github.com/klauspost/cpuid/v2"
+	"golang.org/x/sys/cpu"
+)
 
 var available = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL
+
+var pairsAvailable = cpu.X86.HasAVX2 && cpuid.CPU.Has(cpuid.SHA)
 
 // sum hashes a padded message in each lane, of that lane's number of blocks, and then the result if twice
 // is set. It reads the most blocks from every lane, which must be at least one.
 //
 //go:noescape
 func sum(sums *[lanes]Hash, messages *[lanes]*byte, blocks *[lanes]uint32, most int, twice bool)
+
+// sumPair is sum for two padded messages of as many blocks.
+//
+//go:noescape
+func sumPair(sums *[2]Hash, a, b *byte, blocks int, twice bool)
 
 // Compress is SHA-256's compression function in each lane, in constant time. It spoils the block, and needs at least AVX2.
 func Compress(state *State, block *Block) {

@@ -2,10 +2,14 @@
 
 package shalanes
 
-var available = false
+var available, pairsAvailable = false, false
 
 func sum(*[lanes]Hash, *[lanes]*byte, *[lanes]uint32, int, bool) {
 	panic("shalanes: this build has no kernel")
+}
+
+func sumPair(*[2]Hash, *byte, *byte, int, bool) {
+	panic("shalanes: pairs are used where they are not available")
 }
 
 // Compress needs at least AVX2.

@@ -1,8 +1,9 @@
 // Package shalanes computes the SHA-256 of many messages, 16 at a time where the processor has AVX-512.
-// That is known as multi-buffer hashing. Elsewhere, and where too few messages are of like length, it
-// calls crypto/sha256. The results are the same. Messages stay in its memory, so only [Compress] may be given a secret.
+// That is known as multi-buffer hashing. With only the SHA instructions, or with few messages of like length, it
+// takes two at a time. The rest go to crypto/sha256. The results are the same.
+// Messages stay in its memory, so only [Compress] may be given a secret.
 //
-// journal/other-half.md has the figures.
+// journal/other-half.md and journal/lanes-with-avx2.md have the figures.
 package shalanes
 
 //go:generate go run ./gen -out kernel_amd64.s
@@ -81,14 +82,33 @@ func sumAll(hashes []Hash, message Message, twice bool) {
 		}
 		if available && total >= breakEven*most {
 			w.sumInLanes(group, most, twice)
-			continue
-		}
-		for i := range group {
-			if group[i] = sha256.Sum256(w.messages[i]); twice {
-				group[i] = sha256.Sum256(group[i][:])
-			}
+		} else {
+			w.sumInPairs(group, twice)
 		}
 	}
+}
+
+func (w *workspace) sumInPairs(group []Hash, twice bool) {
+	for i := 0; i < len(group); i++ {
+		if n := blocksOf(w.messages[i]); pairsAvailable && i+1 < len(group) && blocksOf(w.messages[i+1]) == n {
+			sumPair((*[2]Hash)(group[i:]), w.pad(i, n), w.pad(i+1, n), n, twice)
+			i++
+		} else if group[i] = sha256.Sum256(w.messages[i]); twice {
+			group[i] = sha256.Sum256(group[i][:])
+		}
+	}
+}
+
+// pad ends message i as SHA-256 does, and returns its start. From there so many blocks may be read.
+func (w *workspace) pad(i, readable int) *byte {
+	size, n := len(w.messages[i]), blocksOf(w.messages[i])
+	if room := (readable + 1) * sha256.BlockSize; cap(w.messages[i]) < room {
+		w.messages[i] = slices.Grow(w.messages[i], room-size)
+	}
+	padded := w.messages[i][:cap(w.messages[i])]
+	*(*[sha256.BlockSize]byte)(padded[size:]) = [sha256.BlockSize]byte{0x80}
+	binary.BigEndian.PutUint64(padded[n*sha256.BlockSize-8:], 8*uint64(size))
+	return &padded[0]
 }
 
 // blocksOf counts the padding too, which is at least a byte and the length.
@@ -98,14 +118,7 @@ func (w *workspace) sumInLanes(group []Hash, most int, twice bool) {
 	var starts [lanes]*byte
 	var blocks [lanes]uint32
 	for i := range group {
-		size, n := len(w.messages[i]), blocksOf(w.messages[i])
-		if room := (most + 1) * sha256.BlockSize; cap(w.messages[i]) < room {
-			w.messages[i] = slices.Grow(w.messages[i], room-size)
-		}
-		padded := w.messages[i][:cap(w.messages[i])]
-		*(*[sha256.BlockSize]byte)(padded[size:]) = [sha256.BlockSize]byte{0x80}
-		binary.BigEndian.PutUint64(padded[n*sha256.BlockSize-8:], 8*uint64(size))
-		starts[i], blocks[i] = &padded[0], uint32(n)
+		starts[i], blocks[i] = w.pad(i, most), uint32(blocksOf(w.messages[i]))
 	}
 	for i := len(group); i < lanes; i++ {
 		starts[i] = starts[0]

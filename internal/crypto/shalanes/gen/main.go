@@ -26,8 +26,9 @@ type words []reg.VecVirtual
 
 func main() {
 	asm.ConstraintExpr("!purego")
-	initial, constants := roots("initial", 2, 8), roots("constants", 3, 64)
-	sumKernel(initial, constants, byteSwap())
+	initial, constants, swap := roots("initial", 2, 8), roots("constants", 3, 64), byteSwap()
+	sumKernel(initial, constants, swap)
+	pairKernel(initial, constants, swap)
 	compressAVX512(constants)
 	compressAVX2(constants)
 	asm.Generate()
