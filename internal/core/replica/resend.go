@@ -14,7 +14,7 @@ import (
 // to queue for one, callers that give up and resend would keep a group busy after it had paid them all.
 
 // repeats returns the answers to a batch if the state holds each of its valid withdrawals, and otherwise nil.
-// A conflict is left to the order, and so is a request under a name that the requester once had.
+// A conflict, a cancel or an approval is left to the order, and so is a request under a name that the requester once had.
 func repeats(t *treasury.Treasury, keys *access.Keys, b *request.Batch) (answers []request.Answer, err error) {
 	for i := range b.Items {
 		w := &b.Items[i]

@@ -242,3 +242,16 @@ func (a *account) explainReview(r *record) string {
 	}
 	return fmt.Sprintf("%s, and %s in %v", text, then, p.ReviewWait())
 }
+
+// InReview returns up to so many pending requests, oldest first. Unlike a list, it reads no other record.
+func (a Account) InReview(limit int) (oldest []request.Record, err error) {
+	defer paged.Catch(&err)
+	for number := range a.backlog.lines[forReview].All() {
+		if len(oldest) == limit {
+			break
+		}
+		r := a.records.get(number)
+		oldest = append(oldest, a.describe(r, string(r.id)))
+	}
+	return oldest, nil
+}

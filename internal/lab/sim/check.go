@@ -251,7 +251,7 @@ func (w *world) moved(n *node, r *withdrawal, record request.Record) {
 	if r.status == request.Unknown && w.oneIn(8) {
 		w.checkDurable(r)
 	}
-	if r.status == request.Unknown {
+	if r.status <= request.Pending && record.Status > request.Pending { // its allowance dates from its admission
 		r.rate = w.ledger.highestRate()
 	}
 	r.status, r.number, r.refusal = record.Status, record.Number, record.Refusal
@@ -286,7 +286,8 @@ func (w *world) checkDurable(r *withdrawal) {
 func (n *node) holds(r *withdrawal) bool {
 	disk := n.disk.Healed()
 	disk.Crash(loseAll{})
-	if disk.LogsContain(fmt.Appendf(nil, "%q", r.id)) {
+	// A batch has an id in quotes, and the operators' cancel has it behind its length.
+	if disk.LogsContain(fmt.Appendf(nil, "%q", r.id)) || r.barred && disk.LogsContain(codec.AppendBytes(nil, r.id)) {
 		return true
 	}
 	status, _, err := checkpoint.ReadStatus(disk.State)

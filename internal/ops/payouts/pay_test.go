@@ -43,9 +43,9 @@ var fakeCharter = chartertest.New(5, 7).Charter
 func (*fakeGroup) Charter() *client.Charter { return fakeCharter }
 
 func (g *fakeGroup) Balance(context.Context) (client.Balance, error) { return g.balance, nil }
-func (g *fakeGroup) PublicKey() ed25519.PublicKey { return nil }
+func (g *fakeGroup) PublicKey() ed25519.PublicKey                    { return nil }
 
-func (g *fakeGroup) Rules(context.Context) (client.Rules, error)     { return g.rules, nil }
+func (g *fakeGroup) Rules(context.Context) (client.Rules, error) { return g.rules, nil }
 
 func (*fakeGroup) Estimate(_ context.Context, ws []client.Withdrawal) ([]client.Estimate, error) {
 	return slices.Repeat([]client.Estimate{{Fee: 556, Limit: 2050, Allowed: true}}, len(ws)), nil

@@ -16,6 +16,7 @@ import (
 var formats = template.FuncMap{
 	"count": count, "btc": btc, "rate": rate, "wait": wait, "size": size,
 	"first":    func(n int, list []string) []string { return list[:min(n, len(list))] },
+	"address":  bitcoin.FormatAddress,
 	"hasTx":    func(r request.Record) bool { return r.TxID != bitcoin.TxID{} },
 	"progress": progress, "why": why, "refusal": request.Refusal,
 }
@@ -88,6 +89,9 @@ type milestone struct {
 func progress(status request.Status) (way []milestone) {
 	if status == request.Refused {
 		return []milestone{{status, true}}
+	}
+	if status == request.Pending {
+		way = []milestone{{status, true}}
 	}
 	for _, stage := range stages {
 		way = append(way, milestone{stage.Ends, status >= stage.Ends})

@@ -163,7 +163,9 @@ func (g *groupDetail) find(ctx context.Context, l *lookup) error {
 	if l.Record.Status == request.Unknown {
 		return g.notFound(l)
 	}
-	l.Address = bitcoin.FormatAddress(g.Charter.Network, l.Record.Script)
+	if !l.Record.Barred() {
+		l.Address = bitcoin.FormatAddress(g.Charter.Network, l.Record.Script)
+	}
 	return nil
 }
 

@@ -11,7 +11,8 @@ const pageRows = 20
 // treasuryPage is the part of the list of treasuries that holds the one that is shown.
 type treasuryPage struct {
 	Rows           []treasuryRow
-	Earlier, Later *uint32 // the first of the parts beside it, if there are any
+	Earlier, Later *uint32          // the first of the parts beside it, if there are any
+	InReview       []request.Record // the oldest pending requests of the one that is shown
 }
 
 type treasuryRow struct {
@@ -31,6 +32,12 @@ func readTreasuries(t *treasury.Treasury, shown uint32) (p treasuryPage, _ error
 			return p, err
 		}
 		p.Rows = append(p.Rows, treasuryRow{n, a.Rules(), a.Summary()})
+		if n != shown {
+			continue
+		}
+		if p.InReview, err = a.InReview(pageRows); err != nil {
+			return p, err
+		}
 	}
 	if first > 0 {
 		p.Earlier = new(first - pageRows)

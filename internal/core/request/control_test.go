@@ -1,0 +1,53 @@
+package request
+
+import (
+	"reflect"
+	"testing"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+)
+
+func readByOldPlans(body []byte) *Batch {
+	return ReadSingleBatch(codec.NewReader((&Batch{Body: body}).AppendSingle(nil)), bitcoin.Regtest)
+}
+
+func TestItemsAboutRequests(t *testing.T) {
+	var body Body
+	body.AddCancel("a")
+	body.AddApproval("shop", "b", address, 1000)
+	body.Add("c", address, 1000)
+	body.RetryLastIfShort()
+	want := []Withdrawal{{ID: "a", Cancel: true}, {ID: "b", Script: script, Amount: 1000, Approves: "shop"}, {ID: "c", Script: script, Amount: 1000, RetryIfShort: true}}
+	if b, err := parse(string(body.Bytes())); err != nil || !reflect.DeepEqual(b.Items, want) {
+		t.Errorf("%+v, %v", b, err)
+	}
+	for _, w := range readByOldPlans(body.Bytes()).Items {
+		if w.Invalid == nil {
+			t.Errorf("plans 1 to 4 now take %+v", w)
+		}
+	}
+}
+
+// Each of these would be a payment if its fault were overlooked.
+func TestAMiswordedCancelOrApprovalPaysNothing(t *testing.T) {
+	for _, more := range []string{`"cancel":true`, `"cancel":false`, `"cancel":"true"`, `"approve":""`, `"approve":true`, `"approve":null`, `"if_short":"wait"`} {
+		if b, err := parse(list(item(`"x"`, quoted(address), "1000,"+more))); err != nil || b.Items[0].Invalid == nil {
+			t.Errorf("%s: %+v, %v", more, b, err)
+		}
+	}
+}
+
+func TestABatchAsksToRetryIfShort(t *testing.T) {
+	const retry = `"if_short":"retry"`
+	items := `"withdrawals":[` + good + `]`
+	for fields, sound := range map[string]bool{
+		items + "," + retry: true, retry + "," + items: true, items + " , " + retry: true,
+		retry: false, retry + "," + items + "," + retry: false, items + `,"if_short":"wait"`: false,
+	} {
+		body := "{" + fields + "}"
+		if b, err := parse(body); (err == nil) != sound || sound && !b.RetryIfShort || readByOldPlans([]byte(body)) != nil {
+			t.Errorf("%s: %+v, %v", body, b, err)
+		}
+	}
+}
