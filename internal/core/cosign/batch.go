@@ -39,10 +39,8 @@ const (
 // schedule tracks batches from planned, through open, to seen on the ledger.
 type schedule struct {
 	queues      []*ownerQueue // in the order of their next turns
-	common      *ownerQueue   // see [schedule.queueFor]; nil until it is needed
+	fresh, lost class
 	commonsTurn bool
-	owners      map[string]*owner
-	treasuries  map[uint32]int // what the owners of each have unsettled
 	open        []*signingBatch
 	inWindow    int           // inputs
 	due         time.Time     // no deadline of an open batch is earlier
@@ -78,8 +76,12 @@ func (c *Cosigner) Plan(now time.Time, templates iter.Seq2[uint64, *bitcoin.Temp
 	for number, t := range templates {
 		invariant.Assert(number >= c.planned, "templates are planned once, in ascending order")
 		name, requests := c.Owner(number)
-		if o == nil || o.name != name {
-			o = c.ownerNamed(name)
+		class := &c.fresh
+		if c.WasSubmitted(number) {
+			class = &c.lost
+		}
+		if o == nil || o.name != name || o.class != class {
+			o = class.ownerNamed(name)
 		}
 		heavy := len(t.Inputs) >= heavyInputs
 		q := c.queueFor(o, heavy)
@@ -96,7 +98,7 @@ func (c *Cosigner) Plan(now time.Time, templates iter.Seq2[uint64, *bitcoin.Temp
 		c.planned = number + 1
 		s.entries, s.inputs = append(s.entries, e), s.inputs+len(t.Inputs)
 		q.filling = s
-		c.weigh(e, e.weight)
+		e.weigh(e.weight)
 		if heavy {
 			q.filling = nil
 		}
@@ -136,7 +138,7 @@ func inputsOf(some []*signingBatch) (inputs int) {
 
 // settle takes a finished entry off its batch's account.
 func (c *Cosigner) settle(e *entry) {
-	c.weigh(e, -e.weight)
+	e.weigh(-e.weight)
 	e.batch.inputs -= len(e.template.Inputs)
 	invariant.Assert(e.done && e.batch.inputs >= 0 && e.batch.queue.unsettled >= 0, "an entry leaves the accounts once")
 	if e.batch.inputs == 0 && !e.batch.covered {

@@ -22,6 +22,8 @@ type Config struct {
 	Workers    int // signing jobs that can run at once
 	// Owner names the requester that a template pays for, and how many requests. Owners share the signing equally.
 	Owner func(template uint64) (owner string, requests int)
+	// WasSubmitted reports whether the ledger is known to have had a template.
+	WasSubmitted func(template uint64) bool
 }
 
 // Item is a template with the signatures that a job needs.
@@ -126,30 +128,28 @@ func (c *Cosigner) Reset() {
 func (c *Cosigner) SetCutOff(signers order.Set) { c.cutOff = signers }
 
 // Unsettled returns how many planned templates the ledger has not shown yet. A shared one counts for each request.
-func (c *Cosigner) Unsettled() (n int) {
-	for _, q := range c.queues {
-		n += q.unsettled
-	}
-	return n
-}
+func (c *Cosigner) Unsettled() int { return c.fresh.unsettled + c.lost.unsettled }
 
-// UnsettledOf returns how many of those are one owner's.
-func (c *Cosigner) UnsettledOf(owner string) int {
-	if o := c.owners[owner]; o != nil {
+// Unsubmitted returns how many of those it has never had.
+func (c *Cosigner) Unsubmitted() int { return c.fresh.unsettled }
+
+// UnsubmittedOf returns how many of those are one owner's.
+func (c *Cosigner) UnsubmittedOf(owner string) int {
+	if o := c.fresh.owners[owner]; o != nil {
 		return o.unsettled
 	}
 	return 0
 }
 
-// UnsettledIn returns how many are one treasury's.
-func (c *Cosigner) UnsettledIn(treasury uint32) int { return c.treasuries[treasury] }
+// UnsubmittedIn returns how many are one treasury's.
+func (c *Cosigner) UnsubmittedIn(treasury uint32) int { return c.fresh.treasuries[treasury] }
 
-// UnsettledInCommon returns how many belong to owners that have too few for a queue of their own.
-func (c *Cosigner) UnsettledInCommon() int {
-	if c.common == nil {
+// UnsubmittedInCommon returns how many belong to owners that have too few for a queue of their own.
+func (c *Cosigner) UnsubmittedInCommon() int {
+	if c.fresh.common == nil {
 		return 0
 	}
-	return c.common.unsettled
+	return c.fresh.common.unsettled
 }
 
 // Holds reports whether the numbered template is one of those.

@@ -29,7 +29,10 @@ type group struct {
 func newGroup(templates uint64) *group {
 	g := &group{now: time.Unix(1_800_000_000, 0), committed: templates, accepted: map[uint64]bool{}}
 	for self := range 7 {
-		c := New(Config{Self: self, Size: 7, Threshold: 5, Liars: 2, Workers: 1, Owner: func(n uint64) (string, int) { return g.owners[n], 1 }}, NewRoster(7))
+		c := New(Config{
+			Self: self, Size: 7, Threshold: 5, Liars: 2, Workers: 1,
+			Owner: func(n uint64) (string, int) { return g.owners[n], 1 }, WasSubmitted: func(uint64) bool { return false },
+		}, NewRoster(7))
 		c.Plan(g.now, func(yield func(uint64, *bitcoin.Template) bool) {
 			for n := range templates {
 				yield(n, &bitcoin.Template{Inputs: make([]bitcoin.Coin, 1)})

@@ -10,8 +10,19 @@ import (
 // fewQueues is how many queues there may be before owners with few templates share one.
 const fewQueues = 4
 
-// owner is a requester with unsettled templates.
+// class is the templates that have yet to reach the ledger, or those that it has had and lost. Each has its own
+// queues, and only the first counts against admission. A lost mempool may hold minutes of payments, and new
+// requests would otherwise wait until all of those were signed again.
+type class struct {
+	owners     map[string]*owner
+	treasuries map[uint32]int // what the owners of each have unsettled
+	unsettled  int
+	common     *ownerQueue // see [schedule.queueFor]; nil until it is needed
+}
+
+// owner is a requester with unsettled templates of one class.
 type owner struct {
+	class     *class
 	name      string
 	treasury  uint32
 	unsettled int
@@ -33,15 +44,15 @@ type ownerQueue struct {
 }
 
 // ownerNamed returns an owner, which it adds if need be.
-func (s *schedule) ownerNamed(name string) *owner {
-	o := s.owners[name]
+func (c *class) ownerNamed(name string) *owner {
+	o := c.owners[name]
 	if o == nil {
-		if s.owners == nil {
-			s.owners, s.treasuries = map[string]*owner{}, map[uint32]int{}
+		if c.owners == nil {
+			c.owners, c.treasuries = map[string]*owner{}, map[uint32]int{}
 		}
-		o = &owner{name: name}
+		o = &owner{class: c, name: name}
 		o.treasury, _ = request.SplitRequester(name)
-		s.owners[name] = o
+		c.owners[name] = o
 	}
 	return o
 }
@@ -52,8 +63,8 @@ func (s *schedule) ownerNamed(name string) *owner {
 // signature, and every turn would visit them all. So they share the common queue until they could hold it up.
 func (s *schedule) queueFor(o *owner, heavy bool) *ownerQueue {
 	q := &o.queue
-	if o.queue == nil && !heavy && s.treasuries[o.treasury] < batchSize && len(s.queues) >= fewQueues {
-		q = &s.common
+	if o.queue == nil && !heavy && o.class.treasuries[o.treasury] < batchSize && len(s.queues) >= fewQueues {
+		q = &o.class.common
 	}
 	if *q == nil {
 		*q = new(ownerQueue)
@@ -64,16 +75,18 @@ func (s *schedule) queueFor(o *owner, heavy bool) *ownerQueue {
 	return *q
 }
 
-// weigh adds to what an entry's queue, owner and treasury have unsettled.
-func (s *schedule) weigh(e *entry, weight int) {
+// weigh adds to what an entry's queue, owner, treasury and class have unsettled.
+func (e *entry) weigh(weight int) {
+	c := e.owner.class
+	c.unsettled += weight
 	e.batch.queue.unsettled += weight
 	if e.owner.unsettled += weight; e.owner.unsettled == 0 {
-		delete(s.owners, e.owner.name)
+		delete(c.owners, e.owner.name)
 	}
-	if n := s.treasuries[e.owner.treasury] + weight; n == 0 {
-		delete(s.treasuries, e.owner.treasury)
+	if n := c.treasuries[e.owner.treasury] + weight; n == 0 {
+		delete(c.treasuries, e.owner.treasury)
 	} else {
-		s.treasuries[e.owner.treasury] = n
+		c.treasuries[e.owner.treasury] = n
 	}
 }
 
@@ -108,8 +121,8 @@ func (c *Cosigner) ahead(q *ownerQueue) int {
 // nextToSign returns the first queue with something to sign, and moves it to the back. The common queue
 // stands for many owners, so it gets every other turn, however many floods there are.
 func (s *schedule) nextToSign() *ownerQueue {
-	if s.commonsTurn = !s.commonsTurn; s.commonsTurn && s.common != nil && len(s.common.toSign) > 0 {
-		return s.common
+	if s.commonsTurn = !s.commonsTurn; s.commonsTurn && s.fresh.common != nil && len(s.fresh.common.toSign) > 0 {
+		return s.fresh.common
 	}
 	i := slices.IndexFunc(s.queues, func(q *ownerQueue) bool { return len(q.toSign) > 0 })
 	if i < 0 {

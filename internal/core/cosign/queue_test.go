@@ -50,8 +50,8 @@ func TestThousandsOfQuietTreasuriesAreSignedInFullJobsBesideFloods(t *testing.T)
 			yield(n, &bitcoin.Template{Inputs: make([]bitcoin.Coin, 1)})
 		}
 	})
-	if c.UnsettledIn(1) != floods*each || c.UnsettledOf("1/t") != each || c.Unsettled() != int(g.committed) {
-		t.Fatalf("unsettled: %d in the treasury, %d of one owner, %d in all", c.UnsettledIn(1), c.UnsettledOf("1/t"), c.Unsettled())
+	if c.UnsubmittedIn(1) != floods*each || c.UnsubmittedOf("1/t") != each || c.Unsettled() != int(g.committed) {
+		t.Fatalf("unsettled: %d in the treasury, %d of one owner, %d in all", c.UnsubmittedIn(1), c.UnsubmittedOf("1/t"), c.Unsettled())
 	}
 	signed, jobs, before := 0, 0, 0
 	for out, _ := c.Advance(g.now, g.committed, time.Millisecond); len(out.Sign) > 0; out, _ = c.Advance(g.now, g.committed, time.Millisecond) {
@@ -68,8 +68,8 @@ func TestThousandsOfQuietTreasuriesAreSignedInFullJobsBesideFloods(t *testing.T)
 	for n := range g.committed {
 		c.Seen(n)
 	}
-	if c.Advance(g.now, g.committed, time.Millisecond); len(c.queues)+len(c.owners)+len(c.treasuries) > 0 {
-		t.Errorf("%d queues, %d owners and %d treasuries are left", len(c.queues), len(c.owners), len(c.treasuries))
+	if c.Advance(g.now, g.committed, time.Millisecond); len(c.queues)+len(c.fresh.owners)+len(c.fresh.treasuries) > 0 {
+		t.Errorf("%d queues, %d owners and %d treasuries are left", len(c.queues), len(c.fresh.owners), len(c.fresh.treasuries))
 	}
 }
 

@@ -90,7 +90,8 @@ func (r *Replica) assemble(now time.Time, state *group.State, t *treasury.Treasu
 func (r *running) assemblePayments(v *receipt.Verifier) {
 	c := r.cfg.Charter
 	r.cosigner = cosign.New(cosign.Config{
-		Self: r.self, Size: c.Size(), Threshold: c.Threshold, Liars: c.Liars(), Workers: r.cfg.Workers, Owner: r.treasury.Payer,
+		Self: r.self, Size: c.Size(), Threshold: c.Threshold, Liars: c.Liars(), Workers: r.cfg.Workers,
+		Owner: r.treasury.Payer, WasSubmitted: r.treasury.WasSubmitted,
 	}, r.roster)
 	r.confirmations = newConfirmations(r.outbox, v, r.treasury, r.keys)
 	r.follower = follow.New(follow.Config{

@@ -164,7 +164,7 @@ func (a *admission) takesRequests() bool {
 // whose blocks and epochs would hold up everyone.
 func (a *admission) allowance() func(access.Share) grant {
 	s, limits, feed := a.treasury.Overview(), &a.cfg.Limits, a.follower.Status()
-	total := max(int(max(s.Totals.Received+s.Totals.Committed-s.Held, s.Waiting)-s.Waiting), a.cosigner.Unsettled())
+	total := max(int(max(s.Totals.Received+s.Totals.Committed-s.Held, s.Waiting)-s.Waiting), a.cosigner.Unsubmitted())
 	most := int(limits.Parked)
 	events := max(feed.Events-feedBacklog, 0) // short rounds get the first try
 	if a.traffic.shared(a.order.Latest(a.self)) {
@@ -209,11 +209,11 @@ func (a *admission) largestBatch(share access.Share, room int) int {
 // are open to it whatever others hold.
 func (a *admission) unsubmittedRoom(share access.Share, s standing, total, most int) int {
 	byCount := int(a.cfg.Limits.Unsubmitted) * s.cores
-	limit, common := a.unsubmittedLimit(byCount, s.shareBacklog), a.cosigner.UnsettledInCommon()
+	limit, common := a.unsubmittedLimit(byCount, s.shareBacklog), a.cosigner.UnsubmittedInCommon()
 	own, held := common, common // batches that span treasuries are mostly signed from the common queue
 	if share.Treasury != request.All {
-		own = a.cosigner.UnsettledOf(share.Requester)
-		held = access.Held(own, a.cosigner.UnsettledIn(share.Treasury))
+		own = a.cosigner.UnsubmittedOf(share.Requester)
+		held = access.Held(own, a.cosigner.UnsubmittedIn(share.Treasury))
 	}
 	// Thousands of least shares would add up to no limit at all, so together they count as one requester.
 	return max(spare(limit, total, held), min(most, byCount/leastShare-own, limit-common))

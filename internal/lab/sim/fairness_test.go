@@ -151,3 +151,28 @@ func TestAQuietRequesterIsServedBesideWhatAFloodLeftDuringAnOutage(t *testing.T)
 	}
 	c.watch(c.send(quiet, 1, 50*time.Millisecond, 5000), time.Second, 250*time.Millisecond)
 }
+
+func TestARequesterIsServedWhileItsLostPaymentsAreSignedAgain(t *testing.T) {
+	t.Parallel()
+	const lost = 2 * capacity
+	c := newCrowd(t, 10_000)
+	c.ledger.interval = time.Minute
+	for range lost / 700 {
+		c.send(loud, 700, time.Hour, 5000)
+		c.play(250 * time.Millisecond)
+	}
+	c.play(5 * time.Second)
+	restart := c.stopLedger()
+	c.play(time.Second)
+	restart()
+	c.play(300 * time.Millisecond)
+	s := c.send(loud, 1, time.Hour, 5000)
+	c.play(700 * time.Millisecond)
+	submitted := c.nodes[0].process.replica.Treasury().Overview().Totals.Submitted
+	if r := c.report(0); c.Err != nil || s.sent[0].status < request.Received || submitted != lost+1 || r.Unsigned < lost/4 {
+		t.Fatalf("%d are submitted, and %d unsigned (%v)", submitted, r.Unsigned, c.Err)
+	}
+	if c.play(2 * time.Second); c.report(0).Unsigned > 0 {
+		t.Errorf("%d are not signed again", c.report(0).Unsigned)
+	}
+}
