@@ -2,14 +2,16 @@
 
 package shalanes
 
-import (
-	"github.com/klauspost/cpuid/v2"
-	"golang.org/x/sys/cpu"
-)
+import "golang.org/x/sys/cpu"
 
 var available = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VL
 
-var pairsAvailable = cpu.X86.HasAVX2 && cpuid.CPU.Has(cpuid.SHA)
+var pairsAvailable = cpu.X86.HasAVX2 && extendedFeatures()&featureSHA != 0
+
+const featureSHA = 1 << 29 // package cpu doesn't tell it
+
+// extendedFeatures returns EBX of CPUID's leaf 7, which every processor with AVX2 has.
+func extendedFeatures() uint32
 
 // sum hashes a padded message in each lane, of that lane's number of blocks, and then the result if twice
 // is set. It reads the most blocks from every lane, which must be at least one.

@@ -1553,6 +1553,15 @@ done:
 	MOVOU   X10, 48(AX)
 	RET
 
+// func extendedFeatures() uint32
+// Requires: CPUID
+TEXT ·extendedFeatures(SB), NOSPLIT, $0-4
+	MOVL $0x00000007, AX
+	XORL CX, CX
+	CPUID
+	MOVL BX, ret+0(FP)
+	RET
+
 // func compressAVX512(state *byte, block *byte)
 // Requires: AVX, AVX512F
 TEXT ·compressAVX512(SB), NOSPLIT, $0-16

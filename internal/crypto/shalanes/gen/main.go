@@ -29,6 +29,7 @@ func main() {
 	initial, constants, swap := roots("initial", 2, 8), roots("constants", 3, 64), byteSwap()
 	sumKernel(initial, constants, swap)
 	pairKernel(initial, constants, swap)
+	extendedFeatures()
 	compressAVX512(constants)
 	compressAVX2(constants)
 	asm.Generate()

@@ -126,3 +126,12 @@ func (s *stream) fourRounds(i int, k op.Mem) {
 		asm.SHA256MSG2(w(3), w(0))
 	}
 }
+
+func extendedFeatures() {
+	asm.TEXT("extendedFeatures", attr.NOSPLIT, "func() uint32")
+	asm.MOVL(op.U32(7), reg.EAX)
+	asm.XORL(reg.ECX, reg.ECX)
+	asm.CPUID()
+	asm.Store(reg.EBX, asm.ReturnIndex(0))
+	asm.RET()
+}
