@@ -25,6 +25,7 @@ const (
 	kindFanOut
 	kindConsolidation
 	kindSweep // its one output pays the successor
+	kindMerge // of small coins, for no request
 )
 
 // merges reports whether such a template has many inputs, and is paced by [backlog.merging].

@@ -119,7 +119,7 @@ func (t *Treasury) loadFlightPage(s Span) {
 
 func (t *Treasury) readTemplate(r *codec.Reader, n uint64) {
 	a := t.boxOf(uint32(r.Int(int(t.Treasuries()) - 1))).Peek()
-	k, sequence, lockTime := kind(r.Int(int(kindSweep))), uint32(r.Int(math.MaxUint32)), uint32(r.Int(math.MaxUint32))
+	k, sequence, lockTime := kind(r.Int(int(kindMerge))), uint32(r.Int(math.MaxUint32)), uint32(r.Int(math.MaxUint32))
 	var requests []record
 	var last uint64
 	for range r.Count(charter.MaxShare, 1) {

@@ -201,6 +201,7 @@ func feeBound(c *charter.Charter, rate bitcoin.Amount, script []byte, amount bit
 }
 
 // charge holds a template's fee against the bounds of its requests. A consolidation is for the oldest that waits for one.
+// A merge is for none, and only while none waits.
 func (m *model) charge(tr *treasury.Treasury, n uint64, fee bitcoin.Amount) {
 	m.t.Helper()
 	var allowed bitcoin.Amount
@@ -210,7 +211,7 @@ func (m *model) charge(tr *treasury.Treasury, n uint64, fee bitcoin.Amount) {
 	template, _ := tr.Template(n)
 	if _, requests := tr.Payer(n); requests > 0 && fee > allowed {
 		m.t.Fatalf("template %d pays a fee of %d for %d inputs, and its %d requests have %d left", n, fee, len(template.Inputs), requests, allowed)
-	} else if requests > 0 || len(template.Inputs) == 1 {
+	} else if requests > 0 || len(template.Inputs) == 1 || m.charter.Policy.MaxCoins > 0 && tr.Waiting() == 0 {
 		return
 	}
 	for _, r := range m.order {

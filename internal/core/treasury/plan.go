@@ -67,6 +67,7 @@ func (a *account) plan(p *pass) {
 		}
 	}
 	a.sweep()
+	a.level()
 	if a.slack() < 0 {
 		panic(fmt.Sprintf("treasury: epoch %d leaves admitted requests %d satoshis short", a.agreed.epoch, -a.slack()))
 	}

@@ -55,6 +55,17 @@ func TestRandomHistoriesWithinTheBoundOnFees(t *testing.T) {
 	}
 }
 
+func TestRandomHistoriesWithALevelPool(t *testing.T) {
+	for seed := range uint64(*seeds / 3) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			h := newHistory(t, seed, 0, levelAt(1+int64(seed%20)), func(c *charter.Charter) { c.Policy.MergeFeeRate = 100 })
+			h.shares = seed%3 == 0
+			h.run()
+		})
+	}
+}
+
 func (h *history) run() {
 	t := h.T
 	for range 300 {
@@ -106,7 +117,7 @@ type signerView struct {
 	firstLook        uint64         // the epoch that first had that
 }
 
-func newHistory(t *testing.T, seed uint64, maxFee charter.BasisPoints) *history {
+func newHistory(t *testing.T, seed uint64, maxFee charter.BasisPoints, edits ...func(*charter.Charter)) *history {
 	rng := rand.New(rand.NewPCG(seed, 1))
 	shape := [][2]int{{5, 7}, {5, 7}, {3, 4}, {7, 10}}[rng.IntN(4)]
 	h := &history{
@@ -116,6 +127,9 @@ func newHistory(t *testing.T, seed uint64, maxFee charter.BasisPoints) *history 
 	}
 	h.group = chartertest.New(shape[0], shape[1], func(c *charter.Charter) {
 		c.Policy.MaxFee = maxFee
+		for _, edit := range edits {
+			edit(c)
+		}
 		if h.oneIn(2) {
 			limitTo(h.amount(h.amountBits+10), time.Duration(1+rng.IntN(3))*time.Second)(c)
 		}

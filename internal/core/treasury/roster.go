@@ -18,6 +18,7 @@ type roster struct {
 	rules     *paged.Box[rules.Book] // the whole group's pause and votes
 	ranges    paged.Queue[ledger.Range]
 	work      [workLists]paged.Queue[uint64]
+	merges    []uint64 `state:"shared"` // their templates, some of which may be confirmed; see level.go
 	timers    timers
 	sums      sums
 }
@@ -65,6 +66,7 @@ func (r *roster) save(dst []byte, members int) []byte {
 	for _, sum := range r.sums.counts() {
 		dst = appendNumbers(dst, *sum)
 	}
+	dst = appendNumbers(codec.AppendInt(dst, len(r.merges)), r.merges...)
 	return r.timers.append(r.sums.totals.append(dst), members)
 }
 
@@ -83,6 +85,7 @@ func (r *roster) load(s *paged.Store, c *charter.Charter, page *codec.Reader) {
 	for _, sum := range r.sums.counts() {
 		*sum = page.Uvarint()
 	}
+	r.merges = readList(page, maxMerges, 1, (*codec.Reader).Uvarint)
 	r.sums.totals.read(page)
 	r.timers.read(page, c.Size())
 }

@@ -109,7 +109,7 @@ func (t *Treasury) rest() {
 
 // mayGoOnLater reports whether anything but the account's own input could change what it does.
 func (a *account) mayGoOnLater() bool {
-	wouldPlan := !a.rules.Paused() && (a.backlog.waiting > a.gathering() || a.maySweepLater())
+	wouldPlan := !a.rules.Paused() && (a.backlog.waiting > a.gathering() || a.maySweepLater() || a.mayLevelLater())
 	return wouldPlan || a.backlog.held > 0 || a.rules.InGrace(a.agreed.market.now) || a.awaitsClock()
 }
 

@@ -148,6 +148,8 @@ func (c *Charter) check() error {
 		return badKey("plan_version", "must be from 1 to %d, not %d", MaxPlanVersion, c.PlanVersion)
 	case c.PlanVersion < firstBoundedPlan && c.Policy.FeeBound() != DefaultMaxFee:
 		return badKey("policy.max_fee_percent", "needs a plan_version of %d or later", firstBoundedPlan)
+	case c.PlanVersion < firstBoundedPlan && c.Policy.Level != Level{}:
+		return badKey("policy.max_coins", "needs a plan_version of %d or later", firstBoundedPlan)
 	case c.PlanVersion < firstBoundedPlan && c.Policy.Addresses != 0:
 		return badKey("policy.addresses", "needs a plan_version of %d or later", firstBoundedPlan)
 	case c.PlanVersion < firstBoundedPlan && c.Policy.ShareBacklog != 0:

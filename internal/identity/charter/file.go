@@ -67,6 +67,7 @@ type policyTable struct {
 	Allow        []string       `toml:"allow,multiline" comment:"Unless empty, the only addresses that may be paid."`
 	Deny         []string       `toml:"deny,multiline" comment:"Addresses that are never paid."`
 	Requesters   []limitedTable `toml:"requester,omitempty"`
+	Level
 	controlsTable
 }
 
@@ -206,6 +207,7 @@ func (p *Policy) table() policyTable {
 		VolumeLimit: int64(p.VolumeLimit), VolumeWindow: durationText{p.VolumeWindow},
 		MinFeeRate: int64(p.MinFeeRate), MaxFeeRate: int64(p.MaxFeeRate), Allow: p.Allow, Deny: p.Deny,
 		ShareUpTo: p.ShareUpTo, ShareBacklog: p.ShareBacklog, Addresses: int64(p.Addresses), controlsTable: p.Controls.table(), ChildBudget: p.StatedChildBudget(),
+		Level: p.Level,
 	}
 	if p.FeeBound() != DefaultMaxFee {
 		t.MaxFee = new(p.MaxFee.Percent())
@@ -231,6 +233,7 @@ func (t policyTable) policy() Policy {
 	if t.MaxFee != nil {
 		p.MaxFee = MaxFeeOf(*t.MaxFee)
 	}
+	p.Level = t.Level
 	if t.ChildBudget != nil {
 		p.SetChildBudget(bitcoin.Amount(*t.ChildBudget))
 	}

@@ -73,6 +73,7 @@ type Policy struct {
 	ShareBacklog int
 	// Addresses is how many deposit addresses are watched: those with the indexes 1 to Addresses. It only grows.
 	Addresses uint32
+	Level
 	Controls
 }
 
@@ -156,7 +157,7 @@ func (p *Policy) Check(network bitcoin.Network) error {
 	case len(p.Allow)+len(p.Deny) > MaxListed:
 		return badKey("allow", "allow and deny hold at most %d addresses together", MaxListed)
 	}
-	return cmp.Or(p.checkRequesters(), checkAddresses(network, "allow", p.Allow), checkAddresses(network, "deny", p.Deny), p.checkControls(network))
+	return cmp.Or(p.checkLevel(), p.checkRequesters(), checkAddresses(network, "allow", p.Allow), checkAddresses(network, "deny", p.Deny), p.checkControls(network))
 }
 
 func (p *Policy) checkRequesters() error {
@@ -194,7 +195,8 @@ const (
 	tagAddresses
 	tagChildBudget
 	tagControls
-	lastTag = tagControls
+	tagLevel
+	lastTag = tagLevel
 )
 
 // Append appends the policy's binary form, which fingerprints and approvals cover.
@@ -220,6 +222,9 @@ func (p *Policy) Append(dst []byte) []byte {
 	}
 	if p.HasControls() {
 		dst = codec.AppendBytes(codec.AppendInt(dst, tagControls), p.appendControls(nil))
+	}
+	if p.Level != (Level{}) {
+		dst = codec.AppendBytes(codec.AppendInt(dst, tagLevel), appendLevel(nil, p.Level))
 	}
 	dst = codec.AppendInt(dst, len(p.Requesters))
 	for _, r := range p.Requesters {
@@ -275,6 +280,9 @@ func (p *Policy) readTagged(tag int, value *codec.Reader) bool {
 	case tagAddresses:
 		p.Addresses = uint32(value.Int(MaxAddresses))
 		return p.Addresses != 0
+	case tagLevel:
+		p.Level = readLevel(value)
+		return p.Level != Level{}
 	case tagChildBudget:
 		p.SetChildBudget(bitcoin.ReadAmount(value))
 		return p.ExtraChildBudget != 0

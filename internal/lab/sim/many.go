@@ -77,7 +77,11 @@ func (w *world) grow() bool {
 
 func (w *world) createdPolicy() *charter.Policy {
 	first := &w.group.Charter.Policy
-	return &charter.Policy{Requesters: first.Requesters, MinFeeRate: first.MinFeeRate, MaxFeeRate: first.MaxFeeRate, Addresses: manyAddresses / 2, Controls: first.Controls}
+	p := &charter.Policy{Requesters: first.Requesters, MinFeeRate: first.MinFeeRate, MaxFeeRate: first.MaxFeeRate, Addresses: manyAddresses / 2, Controls: first.Controls}
+	if w.Seed%5 < 2 {
+		p.Level = charter.Level{MaxCoins: 4, MergeFeeRate: p.MaxFeeRate}
+	}
+	return p
 }
 
 // honestPlans returns the honest signers that have a state.

@@ -31,6 +31,7 @@ func decodePolicy(network bitcoin.Network, told client.Policy) (*charter.Policy,
 	if told.MaxFeePercent != 0 {
 		p.MaxFee = charter.MaxFeeOf(told.MaxFeePercent)
 	}
+	p.Level = charter.Level{MaxCoins: told.MaxCoins, MergeFeeRate: bitcoin.Amount(told.MergeFeeRate)}
 	if told.ChildFeeBudget != nil {
 		p.SetChildBudget(bitcoin.Amount(*told.ChildFeeBudget))
 	}
@@ -174,6 +175,9 @@ func Describe(p *charter.Policy) []string {
 	}
 	if p.Addresses > 0 {
 		lines = append(lines, fmt.Sprintf("%d deposit addresses are watched", p.Addresses))
+	}
+	if p.MaxCoins > 0 {
+		lines = append(lines, fmt.Sprintf("over %d coins the smallest are merged, at up to %d satoshis a vbyte", p.MaxCoins, p.MergeFeeRate))
 	}
 	if p.ExtraChildBudget != 0 {
 		lines = append(lines, fmt.Sprintf("speeding up stuck payments costs at most %d satoshis in %d blocks", p.ChildBudget(), charter.ChildWindow))

@@ -780,6 +780,8 @@ components:
         deny: { type: array, items: { type: string } }
         min_fee_rate: { type: integer, format: int64 }
         max_fee_rate: { type: integer, format: int64 }
+        max_coins: { type: integer, format: int64, description: "With more coins, the smallest are merged. Absent if none are." }
+        merge_fee_rate: { type: integer, format: int64, description: The highest fee rate at which they are. }
         child_fee_budget: { type: integer, format: int64, default: 10000000, description: "On Bitcoin, the most that speeding up stuck payments may cost in any 144 blocks. 0 allows nothing." }
         max_fee_percent: { type: number, description: "The most that a request's fees may be of its amount, if that is more than a payment with four inputs costs." }
         share_up_to: { type: integer, description: "The most requests that one transaction pays. With 0, each has its own." }

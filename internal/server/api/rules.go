@@ -95,7 +95,7 @@ func policyOf(p *charter.Policy) *wire.Policy {
 		Allow: p.Allow, Deny: p.Deny, MinFeeRate: int64(p.MinFeeRate), MaxFeeRate: int64(p.MaxFeeRate),
 		ChildFeeBudget: p.StatedChildBudget(),
 		MaxFeePercent:  p.FeeBound().Percent(), ShareUpTo: p.ShareUpTo, ShareWaitMS: p.ShareWait.Milliseconds(), ShareBacklog: p.ShareBacklog,
-		Addresses: p.Addresses,
+		Addresses: p.Addresses, MaxCoins: p.MaxCoins, MergeFeeRate: int64(p.MergeFeeRate),
 	}
 	for _, r := range p.Requesters {
 		out.Requesters = append(out.Requesters, wire.Requester{

@@ -53,6 +53,8 @@ type Policy struct {
 	MinFeeRate     int64       `json:"min_fee_rate"`
 	MaxFeeRate     int64       `json:"max_fee_rate"`
 	MaxFeePercent  float64     `json:"max_fee_percent"`
+	MaxCoins       int64       `json:"max_coins,omitzero"`
+	MergeFeeRate   int64       `json:"merge_fee_rate,omitzero"`
 	ChildFeeBudget *int64      `json:"child_fee_budget,omitempty"` // nil for the default; here 0 allows nothing
 	ShareUpTo      int         `json:"share_up_to"`
 	ShareWaitMS    int64       `json:"share_wait_ms"`

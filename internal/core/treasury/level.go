@@ -1,0 +1,70 @@
+package treasury
+
+import (
+	"math"
+	"slices"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/treasury/pool"
+	"quorate/internal/core/treasury/wallet"
+)
+
+// Deposits outnumber payments, so coins pile up. Above its policy's count, a treasury merges its smallest while fees
+// are low. That takes only what no payment needs: of the funds, the volume limit, the coins and the signers' time.
+
+// maxMerges is how many merges a group may have unconfirmed. They would fill most of a block.
+const maxMerges = 64
+
+// surplus returns how many coins a merge should take at a rate, or 0, and their least value. Smaller ones would
+// not pay for their own merge, and don't count. It leaves those that fan-outs make for the payments in flight.
+func (a *account) surplus(rate bitcoin.Amount) (n uint64, least bitcoin.Amount) {
+	level := uint64(a.rules.Policy().MaxCoins)
+	if all, _ := a.pool.Total(pool.Planned); level == 0 || all <= level || a.rules.Closed() {
+		return 0, 0
+	}
+	level = max(level, 8*min(a.flying.requests, maxStock))
+	taken := func(coins uint64) uint64 { return min(coins-level/2, wallet.MergeInputs) } // or each deposit would need a merge
+	spendable := a.wallet.Price(rate).MinCoin()
+	least = spendable + (rate*(a.wallet.Frame+a.wallet.Own)+spendable)/bitcoin.Amount(taken(level+1)) + 1
+	if coins := a.pool.Count(least, pool.Planned, math.MaxUint64); coins > level {
+		return taken(coins), least
+	}
+	return 0, 0
+}
+
+// mayLevelLater reports whether the treasury has coins to merge once fees are low and its turn has come.
+func (a *account) mayLevelLater() bool {
+	n, _ := a.surplus(a.rules.Policy().MinFeeRate)
+	return n > 0
+}
+
+// level plans one merge, if one is due and nothing else has a claim to what it takes.
+func (a *account) level() {
+	n, least := a.surplus(a.rate)
+	advice := a.agreed.market.advice
+	if n == 0 || a.backlog.waiting > 0 || advice == 0 || a.rate < advice || a.rate > a.rules.Policy().MergeFeeRate {
+		return
+	}
+	price, overhead := a.wallet.Price(a.rate), a.rate*(a.wallet.Frame+a.wallet.Own)
+	switch fee := overhead + bitcoin.Amount(n)*price.Fee; {
+	case a.pool.Count(least, pool.Confirmed, n) < n, a.upkeepBudget() < overhead+price.Cost:
+	case a.limited() && a.room()-fee < a.rules.Policy().VolumeLimit/2:
+	case a.roster.admitMerge(a.flights):
+		inputs := a.pool.TakeSmallest(int(n), least)
+		a.addTemplate(kindMerge, a.rate, nil, inputs, []bitcoin.Amount{netValue(inputs, price) - overhead})
+	}
+}
+
+// admitMerge reports whether the group's next template may be a merge, and then counts it. Only one is being signed
+// at a time, so no payment waits behind more.
+func (r *roster) admitMerge(fs *flights) bool {
+	if last := len(r.merges) - 1; last >= 0 && fs.get(r.merges[last]) != nil && !fs.isSubmitted(r.merges[last]) {
+		return false
+	}
+	open := slices.DeleteFunc(slices.Clone(r.merges), func(n uint64) bool { return fs.get(n) == nil })
+	if len(open) == maxMerges {
+		return false
+	}
+	r.merges = slices.Concat(open, []uint64{fs.next})
+	return true
+}
