@@ -56,7 +56,7 @@ Exits non-zero if a promise was broken. With --dir it drives a cluster that is a
 	for _, name := range []string{"rate", "duration", "coins", "treasuries", "skew", "seed", "burst", "burst-at", "total-coins", "coin-skew", "flood", "all-pay-at", "faults", "random-faults"} {
 		cmd.MarkFlagsMutuallyExclusive("workload", name)
 	}
-	for _, name := range []string{"treasuries", "groups", "addresses", "total-coins", "coin-skew", "flood", "faults", "random-faults", "signer-cores", "ledger-nodes", "keep-cluster", "past-ids", "past-dir", "share-up-to", "share-wait", "share-backlog", "vector-signing"} {
+	for _, name := range []string{"groups", "faults", "random-faults", "signer-cores", "ledger-nodes", "keep-cluster", "past-ids", "past-dir", "share-up-to", "share-wait", "share-backlog", "vector-signing"} {
 		cmd.MarkFlagsMutuallyExclusive("dir", name)
 	}
 	cmd.MarkFlagsMutuallyExclusive("faults", "random-faults")
@@ -89,7 +89,7 @@ func (f *benchFlags) declare(s *pflag.FlagSet) {
 	s.Float64Var(&f.rate, "rate", 2000, "new withdrawals a second, for all treasuries together; with --dir the default is the fleet's expected load")
 	s.DurationVar(&f.spec.Duration, "duration", 30*time.Second, "how long they keep coming")
 	s.Int64Var(&f.spec.Coins, "coins", 300_000, "opening coins of each treasury; with --dir the default is 0")
-	s.IntVar(&f.treasuries, "treasuries", 1, "how many treasuries")
+	s.IntVar(&f.treasuries, "treasuries", 1, "how many treasuries; with --dir the default is each group's first, and a test fleet gets those that it lacks")
 	s.Int64Var(&f.totalCoins, "total-coins", 3_000_000, "opening coins of all treasuries together; past 10 treasuries this default replaces that of --coins")
 	s.Float64Var(&f.coinSkew, "coin-skew", 0, "the largest of those pools over the smallest (default: --skew)")
 	s.Float64Var(&f.skew, "skew", 4, "the busiest treasury's load over the quietest one's")
@@ -108,6 +108,11 @@ func (f *benchFlags) check() error {
 	for _, name := range []string{"key", "shard", "only", "start", "mark"} {
 		if f.set.Changed(name) && f.running.dir == "" {
 			return usageError("--%s is for a running cluster: give --dir too", name)
+		}
+	}
+	for _, name := range []string{"total-coins", "coin-skew", "flood"} {
+		if f.set.Changed(name) && f.running.dir != "" && !f.set.Changed("treasuries") {
+			return usageError("with --dir, --%s needs --treasuries", name)
 		}
 	}
 	switch {

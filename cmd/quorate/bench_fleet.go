@@ -76,9 +76,12 @@ func (f *benchFlags) openRunning() (c bench.Running, err error) {
 	if err != nil {
 		return c, err
 	}
-	f.spec.Rates = nil
+	var ofGroups []float64
 	for _, i := range mine {
-		c.Treasuries, f.spec.Rates = append(c.Treasuries, d.Treasuries[i]), append(f.spec.Rates, rates[i])
+		c.Treasuries, ofGroups = append(c.Treasuries, d.Treasuries[i]), append(ofGroups, rates[i])
+	}
+	if c.Dir, c.Addresses = r.dir, f.cluster.Addresses; !f.set.Changed("treasuries") {
+		f.spec.Rates = ofGroups
 	}
 	defaults := map[string]string{"ledger-delay": "0", "answers": "false", "coins": "0", "seed": strconv.FormatUint(rand.Uint64(), 10)}
 	for name, value := range defaults {

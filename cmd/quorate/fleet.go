@@ -36,7 +36,9 @@ func fleetPlace(dir *string) *cobra.Command {
 
 The hosts' columns are name, role, operator, site, cores, address and port.
 The treasuries' are name, load, ledger and charter, or with --test in place of
-charter: coins, threshold and size. Run again with longer lists, it moves nothing.`,
+charter: coins, threshold and size. If some groups have a pack_from, which is
+their first free number, the other rows are packed onto those by load.
+Run again with longer lists, it moves nothing.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			hosts, hostsErr := fleet.ReadHosts(hostsFile)
@@ -61,13 +63,20 @@ charter: coins, threshold and size. Run again with longer lists, it moves nothin
 				}
 				plan.VectorSigning = fresh.VectorSigning
 			}
-			if err := plan.Update(hosts, treasuries, busy); err != nil {
+			packing, err := plan.Pack(*dir, hosts, treasuries)
+			if err != nil {
+				return err
+			}
+			if err := plan.Update(hosts, packing.Groups, busy); err != nil {
 				return err
 			}
 			if err := plan.Write(*dir, nil); err != nil {
 				return err
 			}
-			_, err = fmt.Fprint(cmd.OutOrStdout(), plan.Summary())
+			if err := packing.Save(*dir); err != nil {
+				return err
+			}
+			_, err = fmt.Fprint(cmd.OutOrStdout(), plan.Summary(), packing.Summary())
 			return err
 		},
 	}
@@ -128,11 +137,15 @@ It rewrites the folder's addresses to free loopback ports. After another
 			o.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 			return runCluster(ctx, *dir, o, func(c *local.Cluster) {
 				for err := error(nil); ; err = c.Reload(ctx) {
+					var packed int
+					if err == nil {
+						packed, err = c.CreatePacked(ctx)
+					}
 					if err != nil {
 						o.Log.Error("reload failed", "error", err)
 					} else {
 						_, _ = fmt.Fprintf(cmd.OutOrStdout(), "ready: %d treasuries, %d signer processes, %d ledger nodes (pid %d)\n",
-							len(c.Directory().Treasuries), len(c.Signers()), len(c.Ledgers()), os.Getpid())
+							len(c.Directory().Treasuries)+packed, len(c.Signers()), len(c.Ledgers()), os.Getpid())
 					}
 					select {
 					case <-ctx.Done():

@@ -29,6 +29,8 @@ const (
 // Directory lists treasuries, in the file's order.
 type Directory struct {
 	Treasuries []*Treasury
+
+	folder string // that it was loaded from
 }
 
 // Treasury is one group: who it is and where it is.
@@ -70,16 +72,16 @@ func (d *Directory) Find(nameOrAddress string) (*Treasury, error) {
 }
 
 // Resolve is [Directory.Find] for a name that may end in ".N", which means treasury N of that group, or in ".all".
-// A group's own name may end so too, and comes first.
+// A group's own name may end so too, and comes first. One in [PackedFile] comes last.
 func (d *Directory) Resolve(name string) (*Treasury, uint32, error) {
 	t, err := d.Find(name)
 	dot := strings.LastIndexByte(name, '.')
-	if err == nil || dot < 0 {
-		return t, 0, err
+	if err == nil {
+		return t, 0, nil
 	}
-	t, noGroup := d.Find(name[:dot])
-	if noGroup != nil {
-		return nil, 0, err
+	t, noGroup := d.Find(name[:max(dot, 0)])
+	if dot < 0 || noGroup != nil {
+		return d.findPacked(name, err)
 	}
 	number, ok := request.ParseTreasury(name[dot+1:])
 	if !ok || number >= charter.MaxTreasuries && number != request.All {

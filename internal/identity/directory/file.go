@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net/url"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -46,7 +47,7 @@ func Load(path string) (*Directory, error) {
 	if len(raw.Treasuries) == 0 {
 		return nil, f.Errorf("treasury", "the directory lists none")
 	}
-	d := &Directory{}
+	d := &Directory{folder: filepath.Dir(path)}
 	names, addresses := map[string]bool{}, map[string]string{}
 	for i, e := range raw.Treasuries {
 		at := fmt.Sprintf("treasury[%d].", i)

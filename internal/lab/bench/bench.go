@@ -91,7 +91,7 @@ func Run(ctx context.Context, o Options, c Cluster) (_ *report.Report, err error
 		return nil, err
 	}
 	defer r.close()
-	if err := r.furnish(ctx, cluster, c); err != nil {
+	if err := r.furnish(ctx, dir, c.founded(), c.Addresses); err != nil {
 		return nil, fmt.Errorf("before the start: %w", err)
 	}
 	r.injector = faults.NewInjector(cluster, network, filepath.Join(dir, "backups"))
@@ -112,22 +112,24 @@ func (c Cluster) founded() int {
 	return c.Groups
 }
 
-// furnish gives new groups the treasuries, addresses and coins that a charter can't, and lists the addresses.
-func (r *run) furnish(ctx context.Context, cluster *local.Cluster, c Cluster) (err error) {
-	if c.founded() == r.Workload.Treasuries {
+// furnish gives the groups the treasuries, addresses and coins that a charter can't, and lists the addresses.
+func (r *run) furnish(ctx context.Context, dir string, founded int, addresses int64) (err error) {
+	if founded == r.Workload.Treasuries {
 		return r.writeTreasuries(ctx)
 	}
-	if r.spread, err = newSpread(r.Workload, c.Addresses); err != nil {
+	if r.spread, err = newSpread(r.Workload, addresses); err != nil {
 		return err
 	}
-	r.Log.Info("creating treasuries", "addresses", c.Addresses)
-	if err := r.createTreasuries(ctx, cluster.Operators); err != nil {
-		return err
+	if addresses > 0 || r.Workload.Treasuries > len(r.groups) {
+		r.Log.Info("creating treasuries", "addresses", addresses)
+		if err := r.createTreasuries(ctx, dir); err != nil {
+			return err
+		}
 	}
 	r.Log.Info("depositing the opening coins")
 	tasks, ctx := errgroup.WithContext(ctx) // listing millions of addresses takes as long
 	tasks.Go(func() error { return r.writeTreasuries(ctx) })
-	tasks.Go(func() error { return r.depositOpening(ctx, c.founded()) })
+	tasks.Go(func() error { return r.depositOpening(ctx, founded) })
 	return tasks.Wait()
 }
 

@@ -18,9 +18,11 @@ import (
 
 // Running is a cluster that someone else started, or one host's part of it.
 type Running struct {
-	// Treasuries are the workload's, in its order. Nobody else may use them
+	// Treasuries are the groups, which divide the workload's among them. Nobody else may use them
 	// during the run, or the audit finds payments that it never asked for.
 	Treasuries []*directory.Treasury
+	Dir        string // the cluster's folder
+	Addresses  int64  // as in a [Cluster]
 	Requester  ed25519.PrivateKey
 	Start      time.Time     // zero: as soon as the load is ready
 	Marks      []report.Mark // when faults will come from outside, in order
@@ -29,21 +31,18 @@ type Running struct {
 // Drive plays a workload without faults against a running cluster, and writes
 // the results. The workload's opening coins are deposited before the start.
 func Drive(ctx context.Context, o Options, c Running) (*report.Report, error) {
-	switch {
-	case len(o.Workload.Faults) > 0:
+	if len(o.Workload.Faults) > 0 {
 		return nil, errors.New("faults need a cluster of the benchmark's own: cause them yourself, and give their times with --mark")
-	case o.Workload.Treasuries > len(c.Treasuries):
-		return nil, fmt.Errorf("the workload has %d treasuries, and the cluster only %d", o.Workload.Treasuries, len(c.Treasuries))
 	}
 	if err := clearResults(o.Out); err != nil {
 		return nil, err
 	}
-	r, err := connect(ctx, o, c.Treasuries[:o.Workload.Treasuries], c.Requester)
+	r, err := connect(ctx, o, c.Treasuries[:min(o.Workload.Treasuries, len(c.Treasuries))], c.Requester)
 	if err != nil {
 		return nil, err
 	}
 	defer r.close()
-	if err := errors.Join(r.writeTreasuries(ctx), r.depositOpening(ctx, 0)); err != nil {
+	if err := r.furnish(ctx, c.Dir, 0, c.Addresses); err != nil {
 		return nil, fmt.Errorf("before the start: %w", err)
 	}
 	r.marks = c.Marks

@@ -19,6 +19,7 @@ import (
 	"quorate/internal/lab/bench/report"
 	"quorate/internal/lab/bench/usage"
 	"quorate/internal/lab/bench/workload"
+	"quorate/internal/lab/local"
 	"quorate/internal/ops/audit"
 )
 
@@ -62,7 +63,7 @@ type group struct {
 func connect(ctx context.Context, o Options, treasuries []*directory.Treasury, key ed25519.PrivateKey) (*run, error) {
 	r := &run{Options: o, processes: func() []usage.Target { return []usage.Target{usage.Self()} }}
 	for _, t := range treasuries {
-		config := configOf(t, key)
+		config := local.ClientConfig(t, key)
 		config.Unbatched = o.Unbatched
 		c, err := client.New(config)
 		if err != nil {
@@ -85,14 +86,6 @@ func connect(ctx context.Context, o Options, treasuries []*directory.Treasury, k
 		return nil, err
 	}
 	return r, nil
-}
-
-func configOf(t *directory.Treasury, key ed25519.PrivateKey) client.Config {
-	config := client.Config{Charter: t.Charter, Key: key}
-	for _, s := range t.Signers {
-		config.URLs = append(config.URLs, s.API)
-	}
-	return config
 }
 
 func (r *run) close() {

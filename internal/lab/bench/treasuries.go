@@ -3,19 +3,15 @@ package bench
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"encoding/csv"
 	"errors"
 	"path/filepath"
 	"strconv"
-	"time"
 
-	"golang.org/x/sync/errgroup"
-
-	"quorate/client"
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/identity/charter"
 	"quorate/internal/lab/bench/workload"
+	"quorate/internal/lab/local"
 )
 
 // locate returns the group that has one of the workload's treasuries, and its number there. Groups take
@@ -73,62 +69,20 @@ func (s spread) next(treasury int) uint32 {
 }
 
 // createTreasuries has each group's operators vote for its share of the workload's treasuries and addresses.
-func (r *run) createTreasuries(ctx context.Context, operators func(group int) ([]ed25519.PrivateKey, error)) error {
+func (r *run) createTreasuries(ctx context.Context, dir string) error {
 	return r.eachGroup(ctx, func(ctx context.Context, place int, g *group) error {
-		keys, err := operators(place)
-		policyOf := func(treasury int) *charter.Policy {
+		board, err := local.OpenBoard(dir, g.Treasury)
+		if err != nil {
+			return err
+		}
+		defer board.Close()
+		count := (r.Workload.Treasuries - place + len(r.groups) - 1) / len(r.groups)
+		return board.Grow(ctx, uint32(count), func(number uint32) *charter.Policy {
 			p := g.Charter.Policy
-			p.Addresses, _ = r.spread.of(treasury)
+			p.Addresses, _ = r.spread.of(int(number)*len(r.groups) + place)
 			return &p
-		}
-		if first := policyOf(place); err == nil && first.Addresses > 0 {
-			err = r.enact(ctx, g, keys, charter.Change{Action: charter.SetPolicy, Policy: first})
-		}
-		for t := place + len(r.groups); err == nil && t < r.Workload.Treasuries; {
-			var policies []*charter.Policy
-			_, first := r.locate(t)
-			for ; t < r.Workload.Treasuries && len(policies) < charter.MaxCreated; t += len(r.groups) {
-				policies = append(policies, policyOf(t))
-			}
-			err = r.enact(ctx, g, keys, charter.Change{Action: charter.Create, Treasury: charter.Group, Creates: charter.NewCreation(first, policies)})
-		}
-		return err
+		})
 	})
-}
-
-// enact votes for a change of the present rules, and waits until it is in force.
-func (r *run) enact(ctx context.Context, g *group, keys []ed25519.PrivateKey, change charter.Change) error {
-	ctx, stop := context.WithTimeout(ctx, r.Patience)
-	defer stop()
-	config := configOf(g.Treasury, keys[0])
-	config.Treasury = change.Treasury
-	c, err := client.New(config)
-	if err != nil {
-		return err
-	}
-	defer c.Close()
-	rules, err := c.RulesInForce(ctx)
-	if err != nil {
-		return err
-	}
-	change.Version = rules.Version
-	var voters errgroup.Group
-	for _, key := range keys[:g.Charter.Needs(change.Action)] {
-		voters.Go(func() error { return approve(ctx, c, key, change) })
-	}
-	err = voters.Wait()
-	for err == nil && rules.Version == change.Version { // each read takes a round of the group
-		rules, err = c.RulesInForce(ctx)
-	}
-	return err
-}
-
-func approve(ctx context.Context, c *client.Client, key ed25519.PrivateKey, change charter.Change) error {
-	approval, err := c.Charter().Approve(key, change, time.Now().Add(time.Hour))
-	if err != nil {
-		return err
-	}
-	return c.Approve(ctx, approval)
 }
 
 // writeTreasuries lists each treasury's home, and then those of its deposit addresses that get a coin.

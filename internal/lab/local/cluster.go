@@ -23,7 +23,6 @@ import (
 	"quorate/internal/chain/remote"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
-	"quorate/internal/identity/keys"
 	"quorate/internal/ops/fleet"
 )
 
@@ -140,22 +139,6 @@ func (c *Cluster) Directory() *directory.Directory { return c.directory }
 
 // Requester is the key that may ask every treasury for withdrawals.
 func (c *Cluster) Requester() ed25519.PrivateKey { return c.requester }
-
-// Operators returns the identity keys of the members of the directory's i-th group.
-func (c *Cluster) Operators(i int) (identities []ed25519.PrivateKey, err error) {
-	name := c.directory.Treasuries[i].Name
-	for _, p := range c.signers {
-		if !slices.Contains(p.groups, name) {
-			continue
-		}
-		key, err := keys.LoadKey(fleet.KeyFile(c.dir, p.name, name), keys.Plain())
-		if err != nil {
-			return nil, err
-		}
-		identities = append(identities, key)
-	}
-	return identities, nil
-}
 
 // Signer returns the process of the i-th signer host.
 func (c *Cluster) Signer(i int) *Process { return c.signers[i] }

@@ -12,11 +12,13 @@ import (
 	"strconv"
 	"strings"
 
-	"quorate/internal/base/infile"
 	"quorate/internal/base/table"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
 )
+
+// maxListMiB has room for a million rows with the longest names.
+const maxListMiB = 128
 
 // ReadHosts reads a CSV list with the columns name, role, operator, site,
 // cores, address and port. Only name, and a signer's operator, are required.
@@ -47,18 +49,19 @@ func ReadHosts(path string) ([]Host, error) {
 	return hosts, err
 }
 
-// ReadTreasuries reads a CSV list with the columns name, load, ledger, charter, coins,
+// ReadTreasuries reads a CSV list with the columns name, load, ledger, charter, pack_from, coins,
 // threshold and size. Only name is required. The last three describe a test
 // treasury, so they can't be combined with an existing charter.
 func ReadTreasuries(path string) ([]Treasury, error) {
 	var treasuries []Treasury
-	err := readRows(path, []string{"name", "load", "ledger", "charter", "coins", "threshold", "size"}, func(r *row) {
+	err := readRows(path, []string{"name", "load", "ledger", "charter", "pack from", "coins", "threshold", "size"}, func(r *row) {
 		t := Treasury{
 			Name:      r.name("name"),
 			Load:      r.number("load", 0, 0, 10_000_000),
 			Coins:     r.number("coins", 0, 0, 100_000_000),
 			Threshold: r.number("threshold", 5, 1, 20),
 			Size:      r.number("size", 7, 1, 20),
+			PackFrom:  r.number("pack from", 0, 1, charter.MaxTreasuries-1),
 			Charter:   r.cells["charter"],
 			Ledger:    r.cells["ledger"],
 		}
@@ -132,7 +135,7 @@ func readRows(path string, known []string, each func(*row)) error {
 		return err
 	}
 	defer func() { _ = file.Close() }()
-	t, err := table.Read(file, infile.MaxFile>>20, func(names []string) bool { return slices.Contains(names, "name") })
+	t, err := table.Read(file, maxListMiB, func(names []string) bool { return slices.Contains(names, "name") })
 	if errors.Is(err, table.ErrNoHeader) {
 		return fmt.Errorf("%s:1: no header with the column name; the columns are %s", path, strings.Join(known, ", "))
 	} else if err != nil {

@@ -85,7 +85,9 @@ type Treasury struct {
 	// members' names. Both are empty where Write makes the charter.
 	Charter   string   `toml:"-"`
 	Operators []string `toml:"-"`
-	opened    bool     // that charter names coins, which one ledger node has
+	// PackFrom, unless zero, is the first number that the group has free for the list's other treasuries.
+	PackFrom int  `toml:"-"`
+	opened   bool // that charter names coins, which one ledger node has
 
 	Signers []string `toml:"signers"` // hosts, by member
 	Ledger  string   `toml:"ledger"`

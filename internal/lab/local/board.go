@@ -1,0 +1,125 @@
+package local
+
+import (
+	"context"
+	"crypto/ed25519"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"quorate/client"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/directory"
+	"quorate/internal/identity/keys"
+	"quorate/internal/ops/fleet"
+)
+
+// A Board votes as all the operators of one of a test fleet's groups.
+type Board struct {
+	client *client.Client
+	keys   []ed25519.PrivateKey
+}
+
+// ClientConfig is for a client of a group's first treasury.
+func ClientConfig(t *directory.Treasury, key ed25519.PrivateKey) client.Config {
+	config := client.Config{Charter: t.Charter, Key: key}
+	for _, s := range t.Signers {
+		config.URLs = append(config.URLs, s.API)
+	}
+	return config
+}
+
+// OpenBoard reads a group's keys from its fleet's folder.
+func OpenBoard(dir string, t *directory.Treasury) (*Board, error) {
+	plan, err := fleet.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	placed, b := plan.Treasury(t.Name), &Board{}
+	if !plan.Test || placed == nil {
+		return nil, fmt.Errorf("%s is not a test fleet's group, so only its operators can create treasuries", t.Name)
+	}
+	for _, host := range placed.Signers {
+		key, err := keys.LoadKey(fleet.KeyFile(dir, host, t.Name), keys.Plain())
+		if err != nil {
+			return nil, err
+		}
+		b.keys = append(b.keys, key)
+	}
+	b.client, err = client.New(ClientConfig(t, b.keys[0]))
+	return b, err
+}
+
+// Close ends the board's connections.
+func (b *Board) Close() { b.client.Close() }
+
+// Grow creates treasuries until the group has count of them. It also gives the first its policy, if that watches more addresses.
+func (b *Board) Grow(ctx context.Context, count uint32, policyOf func(number uint32) *charter.Policy) error {
+	first, err := b.client.RulesInForce(ctx)
+	if policy := policyOf(0); err == nil && policy.Addresses > first.Policy.Addresses {
+		err = b.enact(ctx, charter.Change{Action: charter.SetPolicy, Version: first.Version, Policy: policy})
+	}
+	for err == nil {
+		var group client.Rules
+		if group, err = b.client.Treasury(client.All).RulesInForce(ctx); err != nil || group.Treasuries >= count {
+			break
+		}
+		var policies []*charter.Policy
+		for n := group.Treasuries; n < min(count, group.Treasuries+charter.MaxCreated); n++ {
+			policies = append(policies, policyOf(n))
+		}
+		creates := charter.NewCreation(group.Treasuries, policies)
+		err = b.enact(ctx, charter.Change{Action: charter.Create, Treasury: charter.Group, Version: group.Version, Creates: creates})
+	}
+	return err
+}
+
+// enact votes for a change, and waits until it is in force.
+func (b *Board) enact(ctx context.Context, change charter.Change) error {
+	const life = 5 * time.Minute
+	ctx, stop := context.WithTimeout(ctx, life)
+	defer stop()
+	c := b.client.Treasury(change.Treasury)
+	var voters errgroup.Group
+	for _, key := range b.keys[:c.Charter().Needs(change.Action)] {
+		voters.Go(func() error {
+			approval, err := c.Charter().Approve(key, change, time.Now().Add(life))
+			if err != nil {
+				return err
+			}
+			return c.Approve(ctx, approval)
+		})
+	}
+	rules, err := client.Rules{Version: change.Version}, voters.Wait()
+	for err == nil && rules.Version == change.Version { // each read takes a round of the group
+		rules, err = c.RulesInForce(ctx)
+	}
+	return err
+}
+
+// CreatePacked creates the treasuries that the fleet has packed onto its groups, and returns how many it has packed.
+func (c *Cluster) CreatePacked(ctx context.Context) (packed int, _ error) {
+	counts := map[string]uint32{}
+	for p, err := range directory.ReadPacked(c.dir) {
+		if err != nil {
+			return 0, err
+		}
+		counts[p.Group], packed = max(counts[p.Group], p.Number+1), packed+1
+	}
+	groups, ctx := errgroup.WithContext(ctx)
+	for _, t := range c.directory.Treasuries {
+		if counts[t.Name] == 0 {
+			continue
+		}
+		groups.Go(func() error {
+			b, err := OpenBoard(c.dir, t)
+			if err != nil {
+				return err
+			}
+			defer b.Close()
+			return b.Grow(ctx, counts[t.Name], func(uint32) *charter.Policy { return &t.Charter.Policy })
+		})
+	}
+	return packed, groups.Wait()
+}

@@ -1,0 +1,63 @@
+package fleet_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"quorate/internal/ops/fleet"
+)
+
+func customers(n int) []fleet.Treasury {
+	rows := []fleet.Treasury{{Name: "a", Charter: "a", PackFrom: 1}, {Name: "b", Charter: "b", PackFrom: 8}, {Name: "own", Charter: "own"}}
+	for i := range n {
+		rows = append(rows, fleet.Treasury{Name: fmt.Sprint("c", i), Load: 500 / (i + 1)})
+	}
+	return rows
+}
+
+func TestPackingEvensOutTheLoadAndMovesNothingLater(t *testing.T) {
+	dir, plan := t.TempDir(), &fleet.Plan{}
+	first, err := plan.Pack(dir, nil, customers(3000))
+	if err != nil || first.Save(dir) != nil {
+		t.Fatal(err)
+	}
+	if a, b := first.Groups[0].Load, first.Groups[1].Load; max(a, b) > min(a, b)+10 || first.Groups[2].Load > 0 {
+		t.Errorf("the groups have loads of %d, %d and %d", a, b, first.Groups[2].Load)
+	}
+	rows := customers(4000)
+	slices.Reverse(rows)
+	second, err := plan.Pack(dir, nil, rows)
+	if err != nil || len(second.Packed) != 4000 || !slices.Equal(second.Packed[:3000], first.Packed) {
+		t.Fatalf("a longer list moved or lost a treasury (%v)", err)
+	}
+	next := map[string]uint32{"a": 1, "b": 8}
+	for _, p := range second.Packed {
+		if next[p.Group]++; p.Number != next[p.Group]-1 || p.Group == "own" {
+			t.Fatalf("%+v is out of turn", p)
+		}
+	}
+	if next["a"] < 1900 || next["b"] < 1900 {
+		t.Errorf("idle treasuries are not spread: %v", next)
+	}
+}
+
+func TestPackingRefusesWhatCouldMisplaceMoney(t *testing.T) {
+	dir, plan := t.TempDir(), &fleet.Plan{}
+	if k, err := plan.Pack(dir, nil, customers(2)); err != nil || k.Save(dir) != nil {
+		t.Fatal(err)
+	}
+	for want, edit := range map[string]func([]fleet.Treasury){
+		"no longer listed":   func(rows []fleet.Treasury) { rows[3].Name = "renamed" },
+		"can't become one":   func(rows []fleet.Treasury) { rows[3].Charter = "new" },
+		"other operators":    func(rows []fleet.Treasury) { rows[1].Operators = []string{"stranger"} },
+		"one of a's numbers": func(rows []fleet.Treasury) { rows[5].Name = "a.1" },
+	} {
+		rows := customers(3)
+		edit(rows)
+		if _, err := plan.Pack(dir, nil, rows); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+}
