@@ -91,7 +91,11 @@ func reconcileLive(ctx context.Context, s session, export io.Writer) (live.Repor
 	sources.List = func(ctx context.Context, treasury uint32, q client.Query) (client.Page, error) {
 		one := s
 		one.Client = s.Treasury(treasury)
-		return one.List(ctx, q)
+		page, err := one.List(ctx, q)
+		if err == nil {
+			err = one.awaitNode(ctx, nodes.own, page)
+		}
+		return page, err
 	}
 	ctx, alive, stop := s.patient(ctx)
 	defer stop()

@@ -3,8 +3,10 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"quorate/client"
+	"quorate/internal/chain/btc"
 	"quorate/internal/core/ledger"
 	"quorate/internal/server/api/wire"
 )
@@ -25,5 +27,22 @@ func (s session) watchAll(ctx context.Context, node ledger.Node) (err error) {
 		}
 	}
 	index.Ordered(0, func(int) []ledger.Range { return ranges })
+	return nil
+}
+
+// awaitNode returns once a Bitcoin node has every block that a page's statuses can rest on. Each node hears of
+// a block at its own moment, so until then a payment that it lacks is not lost.
+func (s session) awaitNode(ctx context.Context, node ledger.Node, page client.Page) error {
+	own, onBitcoin := node.(*btc.Node)
+	if !onBitcoin || !slices.ContainsFunc(page.Results, func(r client.Result) bool { return r.Status == client.Confirmed }) {
+		return nil
+	}
+	group, err := s.Balance(ctx)
+	if err != nil {
+		return err
+	}
+	if err := own.Reach(ctx, group.Height); err != nil {
+		return fmt.Errorf("the audit has no verdict: %w", err)
+	}
 	return nil
 }

@@ -8,6 +8,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"quorate/client"
 )
 
 func TestAShallowReorganisationChangesNoStatus(t *testing.T) {
@@ -168,4 +170,37 @@ func TestWrongCredentialsAreNamedAndLoseNothing(t *testing.T) {
 	w.pay("a")
 	w.pay("b")
 	w.refuses("too late to found", "init", "--config", w.File(6, "signer.toml"), "--data", t.TempDir())
+}
+
+func TestAnAuditWaitsForANodeThatIsOneBlockBehind(t *testing.T) {
+	w := start(t)
+	w.submit("a")
+	w.mine(depth - 1)
+	w.must(w.chain.Isolate(w.ctx, w.chain.Nodes[2]))
+	w.mine(1)
+	w.reach("a", client.Confirmed)
+	w.refuses("no progress", "audit", "--timeout", "3s", "--node", w.File(6, "signer.toml"))
+	w.must(w.chain.Join(w.ctx, w.chain.Nodes[2]))
+	w.as(6, "audit")
+}
+
+func TestMissedBlocksTakeNoRoundEach(t *testing.T) {
+	const missed = 200
+	w := start(t)
+	w.submit("a")
+	before, err := w.Client.Balance(w.ctx)
+	w.must(err)
+	for _, signer := range w.Signers {
+		w.must(signer.Kill())
+	}
+	w.mine(missed)
+	for _, signer := range w.Signers {
+		w.must(signer.Restart())
+	}
+	w.reach("a", client.Confirmed)
+	w.submit("b")
+	// Were the feed paced by the order, it would need an entry before each block's own.
+	if after, err := w.Client.Balance(w.ctx); err != nil || after.Height != before.Height+missed || after.Position > before.Position+missed {
+		t.Errorf("it went from %+v to %+v (%v)", before, after, err)
+	}
 }

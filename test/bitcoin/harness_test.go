@@ -215,3 +215,12 @@ func (w *world) wipe(signer int) {
 	w.must(os.RemoveAll(w.File(signer, "data")))
 	w.must(w.Signers[signer].Restart())
 }
+
+// has fails unless the balance is such.
+func (w *world) has(such func(client.Balance) bool) error {
+	b, err := w.Client.Balance(w.ctx)
+	if err == nil && !such(b) {
+		err = fmt.Errorf("the balance is %+v", b)
+	}
+	return err
+}

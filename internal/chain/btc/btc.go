@@ -8,6 +8,7 @@
 package btc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,6 +16,7 @@ import (
 	"sync"
 
 	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/chain/btc/index"
@@ -29,6 +31,7 @@ type Config struct {
 	Endpoint rpc.Endpoint
 	// Dir is the index's own folder. Unless the node is paced, it makes do with a temporary one if this is empty or in use.
 	Dir string
+	FS  vfs.FS // the system's, if nil
 	// Paced is for a signer, whose feed must be its group's: see [ledger.Paced]. Any other node waits for no order, so it
 	// finds the same events, but numbers them in its own way. The two kinds must not share a folder.
 	Paced bool
@@ -38,6 +41,7 @@ type Config struct {
 type Node struct {
 	cfg       Config
 	rpc       *rpc.Client
+	sender    *sender
 	index     *index.Index // from the first view that has got as far as the node
 	temporary string       // its folder, if Close must remove that
 
@@ -57,7 +61,8 @@ type wishes struct {
 	order    index.Order
 	accepted []*wire.MsgTx // by the node, since the last poll
 	reads    uint64        // counts the fresh reads that were asked for
-	era      int           // if it is above the index's, that is to be derived again
+	era      int           // if it is above the index's, that is to be opened again
+	afresh   int           // likewise, to be thrown away
 }
 
 // view is the outcome of one poll. It never changes.
@@ -65,7 +70,7 @@ type view struct {
 	outdated chan struct{} // closed once there is a later one
 
 	reads uint64 // the fresh reads that it answers
-	era   int    // counts the times that the index was thrown away
+	era   int    // counts the times that the index was opened again
 	err   error  // why the poll failed; the rest is then of no use
 
 	order    index.Order
@@ -74,6 +79,7 @@ type view struct {
 	level    bool                    // the index has every buried block, and watches every range
 	complete bool                    // pending has all spends up to the tip, and the mempool's
 	pending  map[bitcoin.TxID]*spend // the group's spends that the node holds, and that are in no entry
+	mined    []bitcoin.TxID          // those of them that are in its blocks, sorted
 	feeRate  bitcoin.Amount
 }
 
@@ -85,7 +91,8 @@ func Open(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{cfg: cfg, rpc: client, wake: make(chan struct{}, 1), view: &view{outdated: make(chan struct{}), err: errNotPolled}}
+	cfg.FS = cmp.Or(cfg.FS, vfs.Default)
+	n := &Node{cfg: cfg, rpc: client, sender: &sender{rpc: client}, wake: make(chan struct{}, 1), view: &view{outdated: make(chan struct{}), err: errNotPolled}}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.wishes.order.Unpaced = !cfg.Paced
 	n.wishes.order.Add(ledger.Range{Addresses: cfg.Charter.Policy.Addresses})
@@ -94,7 +101,7 @@ func Open(cfg Config) (*Node, error) {
 
 func (n *Node) openIndex(order index.Order) (err error) {
 	if n.cfg.Dir != "" {
-		n.index, err = index.Open(n.cfg.Dir, n.cfg.Charter)
+		n.index, err = index.Open(n.cfg.FS, n.cfg.Dir, n.cfg.Charter)
 	}
 	switch {
 	case n.cfg.Paced:
@@ -104,7 +111,7 @@ func (n *Node) openIndex(order index.Order) (err error) {
 		n.index.ForgetOrder()
 	default:
 		if n.temporary, err = os.MkdirTemp("", "quorate-index-"); err == nil {
-			n.index, err = index.Open(n.temporary, n.cfg.Charter)
+			n.index, err = index.Open(n.cfg.FS, n.temporary, n.cfg.Charter)
 		}
 	}
 	return err
@@ -186,14 +193,20 @@ func (n *Node) outlast(ctx context.Context, v *view) error {
 
 // rebuild has the index that a view was made from thrown away, and returns an error that says why.
 func (n *Node) rebuild(v *view, cause error) error {
-	n.wish(func(w *wishes) { w.era = max(w.era, v.era+1) })
+	n.wish(func(w *wishes) { w.era, w.afresh = max(w.era, v.era+1), max(w.afresh, v.era+1) })
 	return fmt.Errorf("%w: the chain is being scanned again, because %v", ledger.ErrBehind, cause)
 }
 
-// mend passes an error on. If the index is to blame, it is derived again.
+// mend passes an error on. If the index is to blame, it is opened or derived again.
 func (n *Node) mend(v *view, err error) error {
-	if errors.Is(err, index.ErrOtherOrder) || index.IsDamage(err) {
+	switch {
+	case errors.Is(err, index.ErrOtherOrder), errors.Is(err, index.ErrDamaged):
 		return n.rebuild(v, err)
+	case errors.Is(err, index.ErrDisk):
+		n.mu.Lock() // the next poll can wait: the disk may stay full
+		defer n.mu.Unlock()
+		n.wishes.era = max(n.wishes.era, v.era+1)
+		return fmt.Errorf("%w: %v", ledger.ErrUnfit, err)
 	}
 	return err
 }

@@ -3,14 +3,19 @@ package btc_test
 import (
 	"context"
 	"errors"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/chain/btc"
@@ -59,12 +64,7 @@ func (s *signer) open() {
 	s.Node, err = btc.Open(s.cfg)
 	must(s.T, err)
 	s.Cleanup(s.Close)
-	s.apply(s.at)
-}
-
-func (s *signer) apply(at ledger.Point) {
-	s.at = at
-	s.Ordered(at.Position, func(int) []ledger.Range { return nil })
+	s.Ordered(math.MaxInt32, func(int) []ledger.Range { return nil })
 }
 
 // follow reads one stream until each of the conditions has held for an update, in turn.
@@ -73,7 +73,7 @@ func (s *signer) follow(until ...func(ledger.Update) bool) error {
 	defer cancel()
 	err := s.Follow(ctx, s.at, func(u ledger.Update) error {
 		for _, e := range u.Entries {
-			s.apply(e.Point())
+			s.at = e.Point()
 		}
 		if until[0](u) {
 			if until = until[1:]; len(until) == 0 {
@@ -104,11 +104,11 @@ func (s *signer) spendOf(parent *wire.MsgTx) *wire.MsgTx {
 
 func TestAnUnfitNodeIsNamedAndGetsNothing(t *testing.T) {
 	for words, spoil := range map[string]func(*fake){
-		"mainnet, which this release refuses": func(f *fake) { f.chain = "main" },
-		`on the network "testnet"`:            func(f *fake) { f.chain = "testnet4" },
-		"has pruned block 1,":                 func(f *fake) { f.pruned = 2 },
-		"refuses the credentials":             func(f *fake) { f.password = "second" },
-		"is on another chain":                 func(f *fake) { f.blocks = f.blocks[:1:1]; f.extend(20) },
+		`on the network "mainnet"`: func(f *fake) { f.chain = "main" },
+		`on the network "testnet"`: func(f *fake) { f.chain = "testnet4" },
+		"has pruned block 1,":      func(f *fake) { f.pruned = 2 },
+		"refuses the credentials":  func(f *fake) { f.password = "second" },
+		"is on another chain":      func(f *fake) { f.blocks = f.blocks[:1:1]; f.extend(20) },
 	} {
 		t.Run(words, func(t *testing.T) {
 			s := newSigner(t)
@@ -206,4 +206,115 @@ func TestAnImitatedWitnessIsNoSpend(t *testing.T) {
 	must(t, s.follow(noSpend(current)))
 	s.node.mine(depth)
 	must(t, s.follow(noSpend(scanned(12))))
+}
+
+// recovers follows streams, as a signer would, until one is current.
+func (s *signer) recovers() {
+	s.Helper()
+	for deadline := time.Now().Add(time.Minute); ; time.Sleep(10 * time.Millisecond) {
+		if err := s.follow(current); err == nil || time.Now().After(deadline) {
+			must(s.T, err)
+			return
+		}
+	}
+}
+
+func TestAnIndexWithAnySpoiltFileIsDerivedAgain(t *testing.T) {
+	for _, files := range []string{"*.sst", "MANIFEST*", "OPTIONS*", "*.log", "marker.m*", "marker.f*"} {
+		for how, spoil := range map[string]func(string) error{
+			"deleted":     os.Remove,
+			"cut":         func(path string) error { return os.Truncate(path, 10) },
+			"overwritten": func(path string) error { return os.WriteFile(path, []byte(strings.Repeat("x", 999)), 0o600) },
+		} {
+			t.Run(files+" "+how, func(t *testing.T) {
+				s := newSigner(t)
+				for range 2 { // the second start moves the log into a table
+					s.Close()
+					s.open()
+					s.recovers()
+				}
+				s.Close()
+				paths, _ := filepath.Glob(filepath.Join(s.cfg.Dir, files))
+				must(t, spoil(paths[len(paths)-1]))
+				s.open()
+				s.recovers()
+			})
+		}
+	}
+}
+
+func TestAnIndexThatIsDeletedWhileOpenIsDerivedAgain(t *testing.T) {
+	s := newSigner(t)
+	must(t, s.follow(scanned(10)))
+	must(t, os.RemoveAll(s.cfg.Dir))
+	s.node.mine(depth, fullBlock(1, 1000, func() []byte { return append([]byte{0, 32}, random(32)...) })...) // which takes a new file
+	if err := s.follow(scanned(13)); !errors.Is(err, ledger.ErrBehind) {
+		t.Errorf("got %v", err)
+	}
+	s.recovers()
+	_, err := os.Stat(s.cfg.Dir)
+	must(t, err)
+}
+
+func TestAnIndexWaitsOutAFullDiskAndKeepsWhatItHad(t *testing.T) {
+	s := newSigner(t)
+	var full atomic.Bool
+	s.cfg.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if full.Load() && op.Kind == errorfs.OpFileWrite {
+			return syscall.ENOSPC
+		}
+		return nil
+	}))
+	s.open()
+	s.recovers()
+	full.Store(true)
+	s.node.change(func() { s.node.pruned = 11; s.node.extend(2) })
+	for range 2 {
+		if err := s.follow(scanned(12)); !errors.Is(err, ledger.ErrUnfit) || !strings.Contains(err.Error(), "no space left") {
+			t.Errorf("got %v", err)
+		}
+	}
+	full.Store(false)
+	s.recovers()
+}
+
+func TestAParentBelowTheFloorGoesWithItsChild(t *testing.T) {
+	s := newSigner(t)
+	must(t, s.follow(scanned(10)))
+	parent := s.spendOf(s.deposit)
+	s.node.change(func() { s.node.floor = parent.TxOut[0].Value })
+	for i, tx := range []*wire.MsgTx{s.spendOf(parent), parent, s.spendOf(parent)} {
+		results, err := s.Submit(t.Context(), [][]byte{index.Serialize(tx)})
+		if must(t, err); results[0].Verdict != []ledger.Verdict{ledger.MissingInput, ledger.Rejected, ledger.Accepted}[i] {
+			t.Fatalf("offer %d got %+v", i, results)
+		}
+	}
+	s.node.mine(1)
+	must(t, s.follow(func(u ledger.Update) bool { return u.Blocks != nil && len(u.Blocks.Mined) == 2 }))
+}
+
+func TestMainnetNeedsItsSetting(t *testing.T) {
+	s := newSigner(t)
+	s.node.change(func() { s.node.chain = "main" })
+	s.cfg.Charter = chartertest.New(5, 7, func(c *charter.Charter) { c.PlanVersion, c.Chain, c.Network = 5, s.cfg.Charter.Chain, bitcoin.Mainnet }).Charter
+	s.open()
+	if err := s.follow(current); !errors.Is(err, ledger.ErrUnfit) || !strings.Contains(err.Error(), "mainnet_though_core_was_never_tried") {
+		t.Errorf("got %v", err)
+	}
+	s.Close()
+	s.cfg.Endpoint.Mainnet = true
+	s.open()
+	must(t, s.follow(current))
+}
+
+func TestAPlanThatIsOlderThanTheIndexHearsOfTheTip(t *testing.T) {
+	s := newSigner(t)
+	must(t, s.follow(scanned(10)))
+	s.Close()
+	var err error
+	s.Node, err = btc.Open(s.cfg)
+	must(t, err)
+	defer s.Close()
+	s.at = ledger.Point{}
+	must(t, s.follow(func(u ledger.Update) bool { return u.Blocks != nil && u.Blocks.Tip == 11 && !u.Blocks.Searched }))
 }

@@ -7,21 +7,19 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/btcsuite/btcd/wire/v2"
-
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/chain/btc/index"
 	"quorate/internal/core/ledger"
 )
 
 // Ordered implements [ledger.Paced].
-func (n *Node) Ordered(applied uint64, ranges func(from int) []ledger.Range) {
+func (n *Node) Ordered(horizon uint64, ranges func(from int) []ledger.Range) {
 	n.mu.Lock()
 	order := n.wishes.order
 	n.mu.Unlock()
-	if fresh := ranges(order.Len() - 1); len(fresh) > 0 || applied > order.Applied { // the first is the charter's
+	if fresh := ranges(order.Len() - 1); len(fresh) > 0 || horizon > order.Horizon { // the first is the charter's
 		order.Add(fresh...)
-		order.Applied = max(order.Applied, applied)
+		order.Horizon = max(order.Horizon, horizon)
 		n.wish(func(w *wishes) { w.order = order })
 	}
 }
@@ -33,13 +31,7 @@ func (n *Node) Submit(ctx context.Context, txs [][]byte) ([]ledger.Result, error
 			return nil, err
 		}
 	}
-	results, err := n.rpc.Send(ctx, txs)
-	var accepted []*wire.MsgTx
-	for i, result := range results {
-		if tx := new(wire.MsgTx); result.Verdict == ledger.Accepted && tx.Deserialize(bytes.NewReader(txs[i])) == nil {
-			accepted = append(accepted, tx)
-		}
-	}
+	results, accepted, err := n.sender.send(ctx, txs)
 	n.wish(func(w *wishes) { w.accepted = append(w.accepted, accepted...) })
 	return results, err
 }
@@ -54,6 +46,15 @@ func (n *Node) Head(ctx context.Context) (uint64, error) {
 func (n *Node) Settle(ctx context.Context) (uint64, error) {
 	v, err := n.fresh(ctx, isLevel)
 	return v.head.Position, err
+}
+
+// Reach returns once the block at a height is confirmed at this node.
+func (n *Node) Reach(ctx context.Context, height uint64) error {
+	v, err := n.fresh(ctx, func(v *view) bool { return v.head.Height >= int64(height) })
+	if err != nil && v.err == nil {
+		return fmt.Errorf("%w: it has confirmed block %d, and the group block %d: %w", ledger.ErrBehind, v.head.Height, height, context.Cause(ctx))
+	}
+	return err
 }
 
 // Watch implements [ledger.Node].

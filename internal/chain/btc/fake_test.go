@@ -29,6 +29,7 @@ type fake struct {
 	mempool  []*wire.MsgTx
 	pruned   int    // the blocks below this height
 	refusal  string // of every transaction
+	floor    int64  // if set, only a package may have a transaction whose first output is this large
 	password string
 	fetched  int // blocks
 	nonce    uint32
@@ -122,8 +123,17 @@ func (f *fake) answerOfMempool(method string, param any) (any, *btcjson.RPCError
 		if tx.Deserialize(bytes.NewReader(raw)) != nil || f.refusal != "" {
 			return nil, btcjson.NewRPCError(-26, f.refusal)
 		}
+		if f.floor > 0 && len(f.mempool) == 0 {
+			return nil, btcjson.NewRPCError(-26, map[bool]string{true: "mempool min fee not met", false: "bad-txns-inputs-missingorspent"}[tx.TxOut[0].Value >= f.floor])
+		}
 		f.mempool = append(f.mempool, tx)
 		return tx.TxID(), nil
+	case "submitpackage":
+		f.floor = 0
+		for _, raw := range param.([]any) {
+			_, _ = f.answerOfMempool("sendrawtransaction", raw)
+		}
+		return map[string]any{"package_msg": "success"}, nil
 	}
 	return nil, btcjson.NewRPCError(-5, "No such mempool transaction")
 }

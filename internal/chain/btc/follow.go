@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"quorate/internal/base/bitcoin"
@@ -24,6 +25,7 @@ type stream struct {
 	at      ledger.Point
 	listed  map[bitcoin.TxID]bool
 	feeRate bitcoin.Amount
+	blocks  ledger.Blocks
 	current bool
 }
 
@@ -87,8 +89,10 @@ func (s *stream) judgeFork(v *view, f *fork) error {
 func (s *stream) send(v *view) error {
 	for s.at.Position < v.head.Position {
 		entries, err := s.index.Entries(v.order, s.at.Position, v.head.Position)
-		if err != nil || len(entries) == 0 {
+		if err != nil {
 			return err
+		} else if len(entries) == 0 { // the index is past the plan's horizon, which only reports of the tip can raise
+			return s.sendBlocks(v, ledger.Blocks{Tip: uint64(v.tip)})
 		}
 		for _, e := range entries {
 			for _, id := range e.Spends {
@@ -106,11 +110,22 @@ func (s *stream) send(v *view) error {
 	if err := s.sendPending(v); err != nil {
 		return err
 	}
+	if err := s.sendBlocks(v, ledger.Blocks{Tip: uint64(v.tip), Searched: v.complete, Mined: v.mined}); err != nil {
+		return err
+	}
 	becomesCurrent := !s.current && v.complete
 	if s.current = s.current || v.complete; becomesCurrent || s.feeRate != v.feeRate {
 		return s.tell(v, ledger.Update{Current: becomesCurrent})
 	}
 	return nil
+}
+
+func (s *stream) sendBlocks(v *view, blocks ledger.Blocks) error {
+	if blocks.Tip == s.blocks.Tip && blocks.Searched == s.blocks.Searched && slices.Equal(blocks.Mined, s.blocks.Mined) {
+		return nil
+	}
+	s.blocks = blocks
+	return s.tell(v, ledger.Update{Blocks: &blocks})
 }
 
 func (s *stream) sendPending(v *view) error {

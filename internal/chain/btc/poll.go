@@ -98,6 +98,7 @@ func (p *poller) poll(w wishes, v *view) (more bool, err error) {
 	}
 	if err == nil {
 		v.pending, err = p.unburied.pending(p.ctx)
+		v.mined = p.unburied.mined
 	}
 	return more && err == nil, err
 }
@@ -107,14 +108,18 @@ func (p *poller) prepare(w wishes) error {
 		if err := p.openIndex(w.order); err != nil {
 			return fmt.Errorf("%w: %v", ledger.ErrUnfit, err)
 		}
-		p.unburied = newUnburied(p.rpc, p.index, p.cfg.Charter.Members[0].Wallet)
+		p.unburied = newUnburied(p.sender, p.index, p.cfg.Charter.Members[0].Wallet)
 	}
 	if p.unburied.accept(w.accepted); !p.cfg.Paced && w.reads > p.latest().reads {
 		p.unburied.doubt() // a command asks seldom, and acts on the answer
 	}
 	if w.era > p.era {
-		if err := p.index.Reset(); err != nil {
-			return err
+		open := p.index.Reopen
+		if w.afresh > p.era {
+			open = p.index.Reset
+		}
+		if err := open(); err != nil {
+			return fmt.Errorf("%w: %v", ledger.ErrUnfit, err)
 		}
 		p.era, p.tip = w.era, rpc.Block{}
 	}
@@ -153,8 +158,9 @@ func (p *poller) checkNode(tip rpc.Block) error {
 	switch info, err := p.rpc.Info(p.ctx); {
 	case err != nil:
 		return err
-	case info.Network == bitcoin.Mainnet:
-		return p.rpc.Unfit("is on mainnet, which this release refuses; the charter is for %s", c.Network)
+	case info.Network == bitcoin.Mainnet && c.Network == bitcoin.Mainnet && !p.cfg.Endpoint.Mainnet:
+		return p.rpc.Unfit("is on mainnet, and Quorate was never tried with Bitcoin Core or on a public network; " +
+			"to accept that risk, set mainnet_though_core_was_never_tried = true in [bitcoin]")
 	case info.Network != c.Network:
 		return p.rpc.Unfit("is on the network %q, and the charter is for %s", info.Network, c.Network)
 	case info.Oldest > next:

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -13,7 +14,6 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/chain/btc/index"
 	"quorate/internal/chain/btc/rpc"
-	"quorate/internal/core/ledger"
 )
 
 const (
@@ -28,7 +28,7 @@ const (
 // It sends those that vanish again. The signers could sign them afresh, but not for one node alone: the rest,
 // whose nodes still hold them, have finished with them.
 type unburied struct {
-	rpc   *rpc.Client
+	*sender
 	index *index.Index
 	key   bitcoin.PublicKey // one of the wallet's
 
@@ -40,7 +40,8 @@ type unburied struct {
 	candidates map[bitcoin.TxID]*candidate
 	judgedAt   index.Head              // the head that their verdicts hold for
 	held       map[bitcoin.TxID]*spend // the last result of pending; nil if that is out of date
-	resendAt   time.Time               // or will be then, unless this is zero
+	mined      []bitcoin.TxID          // those of held that are in blocks, sorted
+	resendAt   time.Time               // when held will be out of date, unless this is zero
 }
 
 type shallowBlock struct {
@@ -66,8 +67,8 @@ type spend struct {
 	index.Spent
 }
 
-func newUnburied(client *rpc.Client, ix *index.Index, key bitcoin.PublicKey) *unburied {
-	return &unburied{rpc: client, index: ix, key: key, mempool: map[bitcoin.TxID]bool{}, candidates: map[bitcoin.TxID]*candidate{}}
+func newUnburied(s *sender, ix *index.Index, key bitcoin.PublicKey) *unburied {
+	return &unburied{sender: s, index: ix, key: key, mempool: map[bitcoin.TxID]bool{}, candidates: map[bitcoin.TxID]*candidate{}}
 }
 
 // note keeps a transaction if it is a candidate.
@@ -216,6 +217,8 @@ func (u *unburied) sort() (held map[bitcoin.TxID]*spend, lost []*candidate, err 
 			delete(u.candidates, id)
 		}
 	}
+	maps.DeleteFunc(mined, func(id bitcoin.TxID, _ bool) bool { return held[id] == nil })
+	u.mined = slices.SortedFunc(maps.Keys(mined), func(a, b bitcoin.TxID) int { return bytes.Compare(a[:], b[:]) })
 	return held, lost, nil
 }
 
@@ -268,17 +271,19 @@ func (u *unburied) resend(ctx context.Context, lost []*candidate, held map[bitco
 		for i, c := range some {
 			raw[i] = index.Serialize(c.tx)
 		}
-		results, err := u.rpc.Send(ctx, raw)
+		_, taken, err := u.send(ctx, raw)
 		if err != nil {
 			return err
 		}
-		for i, c := range some {
-			if id := bitcoin.TxID(c.tx.TxHash()); results[i].Verdict == ledger.Accepted {
-				held[id], u.mempool[id], c.pause = c.spend, true, 0
-			} else {
-				c.pause = min(max(2*c.pause, firstResend), lastResend)
-			}
+		for _, c := range some {
+			c.pause = min(max(2*c.pause, firstResend), lastResend)
 			c.resendAt = now.Add(c.pause)
+		}
+		for _, tx := range taken {
+			id := bitcoin.TxID(tx.TxHash())
+			if c := u.candidates[id]; c != nil && c.spend != nil {
+				held[id], u.mempool[id], c.pause, c.resendAt = c.spend, true, 0, now
+			}
 		}
 	}
 	return nil

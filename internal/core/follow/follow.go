@@ -77,5 +77,6 @@ func (f *Follower) Advance(now time.Time, wanted bool) {
 		f.unstored = !f.cfg.Store(f.noticed)
 	}
 	f.match(now)
+	f.translateBlocks()
 	f.recheck(now)
 }

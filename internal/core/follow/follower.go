@@ -1,6 +1,7 @@
 package follow
 
 import (
+	"cmp"
 	"errors"
 	"iter"
 	"slices"
@@ -115,7 +116,7 @@ func (f *Follower) close() {
 	if f.state != halted {
 		f.state = closed
 	}
-	f.unknownSpends, f.passed = nil, nil
+	f.unknownSpends, f.passed, f.unread = nil, nil, nil
 	if f.barrier != nil {
 		f.barrier.vets = false
 	}
@@ -138,7 +139,7 @@ func (f *Follower) Observe(now time.Time, u ledger.Update) bool {
 	if f.feeRate = u.FeeRate; f.stuck() && len(u.Entries) == 0 {
 		f.feeRate = 0 // peers judge a feed by it
 	}
-	f.room = u.Room
+	f.room, f.unread = u.Room, cmp.Or(u.Blocks, f.unread)
 	f.sightAll(u.Mempool)
 	for _, e := range u.Entries {
 		f.read(e)

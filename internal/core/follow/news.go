@@ -24,6 +24,10 @@ type news struct {
 
 	orderedRate bitcoin.Amount // in the last of its blocks that was ordered
 
+	unread     *ledger.Blocks   // see blocks.go
+	blocks     *treasury.Blocks // the latest
+	blocksSent bool
+
 	view     treasury.View // the latest; every block repeats it
 	viewSent bool
 	asking   bool // the caller is asking the ledger for its head
@@ -34,12 +38,15 @@ type news struct {
 type Carried struct {
 	submitted []treasury.Span
 	reports   bool
+	blocks    bool
 	View      bool           // it is the first with an answer to [Follower.AsksHead]
 	rate      bitcoin.Amount // 0 unless it was new
 }
 
 // Any reports whether there is news.
-func (c Carried) Any() bool { return len(c.submitted) > 0 || c.reports || c.View || c.rate > 0 }
+func (c Carried) Any() bool {
+	return len(c.submitted) > 0 || c.reports || c.blocks || c.View || c.rate > 0
+}
 
 // unreported returns the reports that are in no block yet.
 func (f *Follower) unreported() []treasury.Report {
@@ -51,7 +58,8 @@ func (f *Follower) unreported() []treasury.Report {
 
 // HasNews reports whether [Follower.TakeNews] has anything to tell.
 func (f *Follower) HasNews() bool {
-	return len(f.submitted) > 0 || len(f.unreported()) > 0 || f.view.Epoch > 0 && !f.viewSent || f.connected() && f.feeRate > 0 && f.feeRate != f.orderedRate
+	return f.blocks != nil && !f.blocksSent ||
+		len(f.submitted) > 0 || len(f.unreported()) > 0 || f.view.Epoch > 0 && !f.viewSent || f.connected() && f.feeRate > 0 && f.feeRate != f.orderedRate
 }
 
 // TakeNews puts what the ledger has shown into the signer's next block.
@@ -68,6 +76,9 @@ func (f *Follower) TakeNews(payload *treasury.Payload) (c Carried) {
 		c.rate = payload.FeeRate
 	}
 	c.View, f.viewSent = f.view.Epoch > 0 && !f.viewSent, true
+	if c.blocks = f.blocks != nil && !f.blocksSent; c.blocks {
+		payload.Blocks, f.blocksSent = f.blocks, true
+	}
 
 	events, size, last := 0, 0, f.cfg.Plan.Position()+treasury.ReportWindow
 	for _, report := range f.unreported() {
@@ -85,6 +96,7 @@ func (f *Follower) NewsOrdered(c Carried) { f.orderedRate = cmp.Or(c.rate, f.ord
 
 // RepeatNews has the news of a lost block reported again, as far as the order still lacks it.
 func (f *Follower) RepeatNews(c Carried) {
+	f.blocksSent = f.blocksSent && !c.blocks
 	if c.reports || c.View {
 		f.reported, f.viewSent = 0, f.viewSent && !f.cfg.Plan.AwaitsViews()
 	}

@@ -141,6 +141,8 @@ type Update struct {
 	// Evicted lists those that the node has dropped. They confirm only if they are submitted again.
 	Evicted []bitcoin.TxID
 	Entries []Entry
+	// Blocks replaces the last, unless it is nil. Only a ledger on Bitcoin has them.
+	Blocks *Blocks
 	// Current says that the follower has now heard of all that the node knew when it connected.
 	Current bool
 	// Room is that on the node's disk. A full one can only finish the payments that are under way.
@@ -148,6 +150,14 @@ type Update struct {
 	// FeeRate is the ledger's advice, in satoshis for each vbyte.
 	FeeRate bitcoin.Amount
 	Terms
+}
+
+// Blocks is what a node's chain has beyond the entries of a stream so far. A reorganisation can undo any of it.
+type Blocks struct {
+	Tip      uint64 // the height of the last
+	Searched bool   // Mined is complete
+	// Mined are the spends in them. Each has been listed in [Update.Mempool].
+	Mined []bitcoin.TxID
 }
 
 // Terms say what to expect of a sound node. They are the same throughout a stream.

@@ -7,16 +7,16 @@ import "errors"
 var ErrUnfit = errors.New("the Bitcoin node can't be used")
 
 // Paced is a [Ledger] on a chain that keeps no record of what a group watches. Every signer's feed must still
-// widen at the same entry, so it takes that from the plan, and goes on only as the plan applies it.
+// widen at the same entry, so it takes that from the plan, and goes no further than the plan allows.
 type Paced interface {
-	// Ordered says that the plan has applied the feed up to a position. ranges returns the plan's, from the nth on.
+	// Ordered says that no further range can begin below a height. ranges returns the plan's, from the nth on.
 	// It must be called before the first stream, and whenever either may have changed. It doesn't block.
-	Ordered(applied uint64, ranges func(from int) []Range)
+	Ordered(horizon uint64, ranges func(from int) []Range)
 }
 
 // Range is a treasury's home, and its deposit addresses from 1 to Addresses.
 type Range struct {
 	Treasury, Addresses uint32
-	// After is the position that the plan had applied when it began to watch them.
-	After uint64
+	// From is the height of the first block that is scanned for them, on Bitcoin.
+	From uint64
 }

@@ -113,7 +113,7 @@ func (h *healthCheck) watchPlan(now time.Time) {
 	}
 	l.held.note(now, h.treasury.First().Holdup() != "")
 	if !l.held.since.IsZero() {
-		h.Reached(now, l.held.since.Add(heldAfter))
+		h.Reached(now, l.held.since.Add(l.heldLimit(h.cfg.Charter.OnBitcoin())))
 	}
 	if l.unlinked|l.board.troubled() != 0 || !l.held.since.IsZero() {
 		h.Reached(now, l.paidAt.Add(stillAfter))
@@ -149,4 +149,12 @@ func (h *healthCheck) testQuorum(now time.Time, wantsRounds bool) {
 		done: func(error) { l.testing = false },
 	})
 	h.Wake(now)
+}
+
+// heldLimit returns how long the plan may wait for coins. On Bitcoin they come back only with a block.
+func (l *monitor) heldLimit(onBitcoin bool) time.Duration {
+	if onBitcoin {
+		return l.confirmLimit
+	}
+	return heldAfter
 }

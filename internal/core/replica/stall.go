@@ -156,7 +156,7 @@ func (d *diagnosis) stalls(now time.Time) (stalls []Stall) {
 		stalls = append(stalls, groupPaused)
 	case d.treasury.Rules().Paused:
 		stalls = append(stalls, treasuryPaused)
-	case len(stalls) == 0 && !d.monitor.paying(now) && d.monitor.held.exceeds(now, heldAfter): // coins come back by way of the ledger
+	case len(stalls) == 0 && !d.monitor.paying(now) && d.monitor.held.exceeds(now, d.monitor.heldLimit(d.cfg.Charter.OnBitcoin())): // coins come back by way of the ledger
 		stalls = append(stalls, Stall{NoCoins, "the next request has to wait: " + d.treasury.First().Holdup()})
 	}
 	if d.treasury.Rules().Closed { // it then refuses nothing, however little it holds

@@ -26,6 +26,7 @@ type account struct {
 	statement  paged.Queue[uint64] // see list.go
 	deposits   paged.Queue[uint64] // see deposits.go
 	flying     flying
+	childFees  childFees `state:"shared"`
 
 	woken  uint64 // the last epoch that woke it
 	dated  uint64 // the commit point that last dated some of its volume
@@ -98,9 +99,11 @@ func (a *account) deposit(c bitcoin.Coin, from ledger.Origin) {
 // commit follows a quorum's votes for a template.
 func (a *account) commit(f *flight) { a.advance(f, request.Received, request.Committed) }
 
-// submit follows a committed template into the mempool, which makes its outputs spendable.
+// submit follows a committed template into the mempool, which frees its outputs, except on Bitcoin.
 func (a *account) submit(n uint64, f *flight) {
-	a.noteInLedger(f)
+	if a.noteInLedger(f); !a.flights.isFree(n) {
+		return
+	}
 	for output, amount := range a.unspentOutputs(f, a.flights.spent(n)) {
 		a.pool.Submit(outputRef(n, output), amount)
 	}
@@ -110,9 +113,10 @@ func (a *account) submit(n uint64, f *flight) {
 // template has taken.
 func (a *account) confirm(n uint64, f *flight) {
 	was := pool.Submitted
-	if !a.flights.isSubmitted(n) {
-		was = pool.Planned
-		a.noteInLedger(f)
+	if !a.flights.isFree(n) {
+		if was = pool.Planned; !a.flights.isSubmitted(n) {
+			a.noteInLedger(f)
+		}
 	}
 	a.advance(f, request.Submitted, request.Confirmed)
 	spent := a.flights.spent(n)
@@ -150,7 +154,7 @@ func (a *account) resume(n uint64, f *flight) {
 	}
 	for i, amount := range a.unspentOutputs(f, a.flights.spent(n)) {
 		a.pool.Plan(amount)
-		if submitted {
+		if a.flights.isFree(n) {
 			a.pool.Submit(outputRef(n, i), amount)
 		}
 	}
@@ -180,6 +184,9 @@ func (a *account) save(page []byte) []byte {
 	page = a.totals.append(appendNumbers(page, uint64(a.rate)))
 	page = a.pool.Save(a.rules.Save(page))
 	page = appendNumbers(a.deposits.Save(a.statement.Save(a.backlog.save(page))), a.woken, a.dated)
+	if a.flights.onBitcoin() {
+		page = a.childFees.append(page)
+	}
 	for _, listed := range a.listed {
 		page = codec.AppendBool(page, listed)
 	}
@@ -196,6 +203,9 @@ func (a *account) load(s *paged.Store, g *group, n uint32, page *codec.Reader) {
 	a.statement.Load(page)
 	a.deposits.Load(page)
 	a.totals, a.woken, a.dated = totals, page.Uvarint(), page.Uvarint()
+	if a.flights.onBitcoin() {
+		a.childFees = readChildFees(page)
+	}
 	for list := range a.listed {
 		a.listed[list] = page.Bool()
 	}

@@ -62,7 +62,7 @@ func (t *Treasury) Created() []charter.Created { return slices.Clone(t.group().r
 func (t *Treasury) watch(n, from, to uint32) {
 	r := &t.group().roster
 	r.addresses += uint64(to - from)
-	r.ranges.Push(ledger.Range{Treasury: n, Addresses: to, After: t.Position()})
+	r.ranges.Push(ledger.Range{Treasury: n, Addresses: to, From: t.Horizon()})
 }
 
 // Ranges returns what the ledger must watch beside the charter's address, from the nth range on. The list
@@ -74,11 +74,11 @@ func (t *Treasury) Ranges(from int) (_ []ledger.Range, err error) {
 
 var rangeFormat = paged.Format[ledger.Range]{
 	Append: func(dst []byte, r ledger.Range, _ *ledger.Range) []byte {
-		return appendNumbers(dst, uint64(r.Treasury), uint64(r.Addresses), r.After)
+		return appendNumbers(dst, uint64(r.Treasury), uint64(r.Addresses), r.From)
 	},
 	Read: func(data []byte, item *ledger.Range, _ bool) int {
 		r := codec.NewReader(data)
-		*item = ledger.Range{Treasury: uint32(r.Int(charter.MaxTreasuries)), Addresses: uint32(r.Int(charter.MaxAddresses)), After: r.Uvarint()}
+		*item = ledger.Range{Treasury: uint32(r.Int(charter.MaxTreasuries)), Addresses: uint32(r.Int(charter.MaxAddresses)), From: r.Uvarint()}
 		if r.Err() != nil {
 			return 0
 		}

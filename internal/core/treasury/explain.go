@@ -60,6 +60,8 @@ func (a *account) explainLine(why reason) string {
 		return "too many transactions are unconfirmed"
 	case why == forRelease:
 		return "it waits for coins, with requests that were released from a hold"
+	case why == forCoins && a.flights.onBitcoin():
+		return "the coins to pay it wait for a block, since nodes relay only so many unmined transactions that hang together"
 	case why == forCoins:
 		return "the coins to pay it are in transactions on their way to the ledger"
 	case why == forMerge:

@@ -141,9 +141,9 @@ type terms struct {
 }
 
 // termsAt returns the terms at a rate, with at least this much change. A transaction that could be too small
-// to relay has change in any case.
+// to relay has change in any case, and so has one that may need a child.
 func (a *account) termsAt(b bill, rate, change bitcoin.Amount) terms {
-	if wallet.TooSmall(1, b.size-a.wallet.Frame) {
+	if wallet.TooSmall(1, b.size-a.wallet.Frame) || a.flights.onBitcoin() {
 		change = max(change, a.wallet.Dust)
 	}
 	if change > 0 {

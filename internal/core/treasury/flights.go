@@ -26,6 +26,8 @@ const (
 	kindConsolidation
 	kindSweep // its one output pays the successor
 	kindMerge // of small coins, for no request
+	kindChild // it raises the fee of the template that its first input spends
+	kinds
 )
 
 // merges reports whether such a template has many inputs, and is paced by [backlog.merging].
@@ -86,6 +88,9 @@ type flights struct {
 	ids      strings.Builder `state:"shared"` // where the newest payees' ids are
 	changed  []*flightPage   `state:"shared"`
 	nextSave uint64          // the first template that is not on disk
+
+	nodes nodes
+	mined []Span `state:"shared"` // those that a weak quorum of the nodes has in blocks
 }
 
 // Template returns a template that is planned and not yet confirmed. Any goroutine may read it.

@@ -45,6 +45,9 @@ func (fs *flights) save(dst []byte, members int) []byte {
 	}
 	clear(fs.changed)
 	fs.changed, fs.nextSave = fs.changed[:0], fs.next
+	if fs.onBitcoin() {
+		dst = fs.nodes.append(dst)
+	}
 	var pages []Span
 	for _, first := range fs.order {
 		pages = AddToSpans(pages, first/flightsInPage)
@@ -119,7 +122,7 @@ func (t *Treasury) loadFlightPage(s Span) {
 
 func (t *Treasury) readTemplate(r *codec.Reader, n uint64) {
 	a := t.boxOf(uint32(r.Int(int(t.Treasuries()) - 1))).Peek()
-	k, sequence, lockTime := kind(r.Int(int(kindMerge))), uint32(r.Int(math.MaxUint32)), uint32(r.Int(math.MaxUint32))
+	k, sequence, lockTime := kind(r.Int(int(kinds-1))), uint32(r.Int(math.MaxUint32)), uint32(r.Int(math.MaxUint32))
 	var requests []record
 	var last uint64
 	for range r.Count(charter.MaxShare, 1) {

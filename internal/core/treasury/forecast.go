@@ -24,8 +24,8 @@ type Screen struct {
 }
 
 // NewScreen returns one for the requester with a name. A name that the policy lacks has no limits of its own.
-func NewScreen(network bitcoin.Network, p *charter.Policy, name string) *Screen {
-	book := rules.New(nil, 0, &charter.Charter{Network: network, Policy: *p})
+func NewScreen(c *charter.Charter, p *charter.Policy, name string) *Screen {
+	book := rules.New(nil, 0, &charter.Charter{Network: c.Network, Chain: c.Chain, Policy: *p})
 	requester, known := book.Number(name)
 	if !known {
 		requester = -1

@@ -39,7 +39,7 @@ func newGroup(s *paged.Store, c *charter.Charter) group {
 		feed:    newFeed(s, c),
 		doubts:  newDoubts(s, c),
 		records: newRecords(s),
-		flights: flights{store: s},
+		flights: flights{store: s, nodes: newNodes(c)},
 		events:  eventLog{store: s},
 		roster:  newRoster(s, c),
 		alarms:  paged.NewBox[alarms](s),
@@ -87,5 +87,9 @@ func (g *group) load(head *codec.Reader) {
 	g.feed.load(head, g.charter.Size())
 	g.doubts.load(head)
 	g.events.load(head)
+	if fs := &g.flights; fs.onBitcoin() {
+		fs.nodes.read(head)
+		fs.mined = fs.nodes.minedAt(g.charter.WeakQuorum())
+	}
 	g.alarms.Get().load(g.records.store)
 }

@@ -163,7 +163,7 @@ func TestRangesListEachWidening(t *testing.T) {
 	wider.Addresses = 9
 	carry(w, charter.Change{Action: charter.SetPolicy, Treasury: 7, Policy: &wider})
 	restart(w)
-	want := []ledger.Range{{Treasury: 99, Addresses: 5, After: 1}, {Treasury: 7, Addresses: 9, After: 2}}
+	want := []ledger.Range{{Treasury: 99, Addresses: 5}, {Treasury: 7, Addresses: 9}}
 	if got := must(w.Ranges(98)); !slices.Equal(got, want) || len(must(w.Ranges(0))) != 100 || must(w.Ranges(100)) != nil {
 		t.Errorf("the last ranges are %v", got)
 	}

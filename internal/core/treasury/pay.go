@@ -18,6 +18,7 @@ type payment struct {
 	terms
 	upTo    pool.Stage
 	ceiling bitcoin.Amount
+	parent  *link // if set, its largest output is the one coin; see relay.go
 }
 
 // pay plans the template of the open payment, if there is one.
@@ -28,7 +29,13 @@ func (a *account) pay(p *pass) {
 	}
 	var room [fewInputs]bitcoin.Coin
 	var inputs []bitcoin.Coin
-	a.pickingAt(o.rate, func() { inputs = a.pool.Take(room[:0], o.need, o.upTo, o.ceiling) })
+	splits := a.maySplitChange(o)
+	if o.parent == nil {
+		a.pickingAt(o.rate, func() { inputs = a.pool.Take(room[:0], o.need, o.upTo, o.ceiling) })
+	} else {
+		ref, _, _ := a.largestOutput(o.parent, kindPayment)
+		inputs = append(room[:0], a.pool.TakePlanned(ref))
+	}
 	left := netValue(inputs, a.wallet.Price(o.rate)) - o.need + o.forced
 	change, least := []bitcoin.Amount{left - o.rate*a.wallet.Own}, a.leastChange()
 	if netValue(inputs, pool.Price{})-o.amount > o.allowance { // it can't afford to give its change up
@@ -36,8 +43,13 @@ func (a *account) pay(p *pass) {
 	}
 	if o.forced == 0 && change[0] < least {
 		change = nil
+	} else if splits {
+		change = a.splitChange(o, len(inputs), change[0])
 	}
 	a.addTemplate(kindPayment, o.rate, o.requests, inputs, change)
+	if o.parent != nil {
+		a.linkNewest(p.mempool)
+	}
 	for i := range o.requests {
 		a.leave(&o.requests[i])
 		a.enter(&o.requests[i], planned)

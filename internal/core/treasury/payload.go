@@ -55,6 +55,7 @@ type Payload struct {
 	Reports     []Report
 	Approvals   []*charter.Approval
 	View        View
+	Blocks      *Blocks // nil unless the author has news of its Bitcoin node
 }
 
 // Append encodes the payload.
@@ -69,7 +70,7 @@ func (p *Payload) Append(dst []byte) []byte {
 	for _, l := range p.SecondLooks {
 		dst = appendNumbers(dst, uint64(l.Batch), l.First)
 	}
-	dst = appendSpans(dst, p.Submitted)
+	dst = p.Blocks.append(appendSpans(dst, p.Submitted))
 	dst = codec.AppendInt(dst, len(p.Reports))
 	for i := range p.Reports {
 		dst = p.Reports[i].append(dst)
@@ -99,7 +100,7 @@ func ReadPayload(r *codec.Reader, c *charter.Charter) *Payload {
 	p.SecondLooks = readList(r, len(p.Batches), 2, func(r *codec.Reader) SecondLook {
 		return SecondLook{r.Int(len(p.Batches) - 1), r.Uvarint()}
 	})
-	p.Submitted = readSpans(r, MaxSpans)
+	p.Submitted, p.Blocks = readSpans(r, MaxSpans), readBlocks(r)
 	p.Reports = readList(r, MaxReports, 1, func(r *codec.Reader) Report {
 		report := readReport(r)
 		if events += len(report.Confirmed) + report.Deposits.Len(); events > MaxReportEvents {
@@ -116,6 +117,9 @@ func ReadPayload(r *codec.Reader, c *charter.Charter) *Payload {
 func (p *Payload) Footprint() int {
 	const perRequest, perSpan, perDeposit, perName = 256, 48, 8, 128 // a request may hold an error, with its message
 	n := perSpan * len(p.Submitted)
+	if p.Blocks != nil {
+		n += perSpan * len(p.Blocks.Mined)
+	}
 	for _, b := range p.Batches {
 		n += perRequest * (1 + len(b.Items))
 	}

@@ -30,6 +30,7 @@ type pass struct {
 	awaited       bitcoin.Amount // the most that a line's first request is waiting for
 	ceiling       bitcoin.Amount // keeps payments off the coins that a consolidation is gathering
 	taken         []record       // new requests that are out of their queue
+	mempool       *mempool       // nil until it is needed
 }
 
 func (p *pass) begin(share int) {
@@ -53,6 +54,7 @@ func (a *account) plan(p *pass) {
 	if b.more = false; a.paused() {
 		return
 	}
+	a.raiseFees(p)
 	for _, l := range served {
 		switch {
 		case l != forTurn:
@@ -74,7 +76,9 @@ func (a *account) plan(p *pass) {
 }
 
 func (a *account) outOfPatience(l reason) bool {
-	return a.backlog.lines[l].stuck != 0 && a.agreed.epoch-a.backlog.lines[l].stuck >= patience
+	now, allowed := a.clock()
+	since := a.backlog.lines[l].stuck
+	return since != 0 && now-since >= allowed && !a.hasStuckCoins()
 }
 
 // serve pays the requests of a line in order, until one has to wait. One that needs a consolidation moves to
@@ -89,6 +93,7 @@ func (a *account) serve(l reason, p *pass) {
 		way := a.offer(&r, most, p)
 		if way == awaitCoins || way == mergeFirst && l == forMerge {
 			a.holdLine(l, &r, way, p)
+			a.letPass(l, p)
 			return
 		}
 		q.Pop()
@@ -154,8 +159,12 @@ func (a *account) open(r *record, b bill, terms terms, p *pass) (way way) {
 	a.pickingAt(terms.rate, func() {
 		ceiling := a.ceiling(terms, p)
 		var upTo pool.Stage
-		if way, upTo = a.wayToPay(terms, ceiling); way == payNow {
-			p.open = payment{append(p.open.requests, *r), b, terms, upTo, ceiling}
+		var parent *link
+		if way, upTo = a.wayToPay(terms, ceiling); way == awaitCoins && a.flights.onBitcoin() {
+			parent = a.parentFor(b, terms, p)
+		}
+		if way == payNow || parent != nil {
+			way, p.open = payNow, payment{append(p.open.requests, *r), b, terms, upTo, ceiling, parent}
 		}
 	})
 	return way
@@ -181,7 +190,7 @@ func (a *account) holdLine(l reason, first *record, way way, p *pass) {
 		if way == mergeFirst && a.consolidate(first.number, terms) {
 			b.lines[l].stuck = 0
 		} else if b.lines[l].stuck == 0 {
-			b.lines[l].stuck = a.agreed.epoch
+			b.lines[l].stuck, _ = a.clock()
 		}
 		if l == forMerge {
 			p.ceiling = a.pool.CeilingFor(terms.need)

@@ -60,6 +60,7 @@ func (s *Totals) read(r *codec.Reader) {
 // Summary is a treasury at a glance.
 type Summary struct {
 	Epoch, Position uint64
+	Height          uint64 // on Bitcoin, of the last block that is buried
 	Cursor          uint64 // the events before it are those that the figures count
 	Time            time.Time
 	Version         int // of the plan's rules
@@ -98,6 +99,6 @@ func (a Account) Summary() Summary {
 		Available: available, Pending: all - available, Owed: b.owed, Balance: all - b.owed,
 		Uneconomic: a.pool.Uneconomic(), Spendable: a.spendable(), Admissible: a.admissible(), FeeRate: a.rate, Volume: a.volume(),
 		Coins: coins, Waiting: b.waiting, InFlight: a.flying.templates, Totals: a.totals,
-		Held: unowed, HeldRequests: b.unowed(), InReview: b.lines[forReview].amount, InReviewRequests: b.lines[forReview].Len(),
+		Height: max(a.flights.nodes.horizon(a.charter), 1) - 1, Held: unowed, HeldRequests: b.unowed(), InReview: b.lines[forReview].amount, InReviewRequests: b.lines[forReview].Len(),
 	}
 }

@@ -9,12 +9,14 @@
 //	wake.go      the treasuries that have work are woken, and later those that the input names
 //	approve.go   the operators' approvals change the rules, or create treasuries (create.go)
 //	reports.go   what enough signers saw in the ledger confirms templates and adds deposits
+//	mined.go     on Bitcoin, what they saw in later blocks frees coins from the limits in relay.go
 //	held.go      a removed key's requests are held in a pause, and released when it is listed again
 //	cancel.go    a requester or the operators cancel a request, and a policy says how many it releases
 //	review.go    a large request is pending until it is approved, or its wait is over (alarms.go)
 //	admit.go     each new request is admitted or refused, by funds.go and the volume in limit.go
 //	fees.go      a request's fees have a bound, and guard.go keeps the coins that it takes to meet it
 //	doubts.go    a refusal waits until the ledger and the time are known as of the request
+//	child.go     on Bitcoin, a stuck template gets a child that pays for both
 //	plan.go      admitted requests get templates (pay.go), alone or together (shared.go)
 //	upkeep.go    coins are split and merged, so that requests needn't wait, even for a larger one (overtake.go)
 //	close.go     a closed group's coins go to its successor, which began with its ids (inherit.go)
@@ -128,6 +130,7 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 		t.takeApprovals(block.Payload.Approvals, &out)
 	}
 	t.followFeed(&out)
+	t.followBlocks(in)
 	for _, a := range t.awake {
 		t.prepare(a, len(out.Entries) > 0)
 	}

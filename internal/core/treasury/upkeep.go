@@ -47,6 +47,7 @@ func (a *account) fanOut(need bitcoin.Amount, p *pass) {
 	left := netValue(inputs, price) - frameFee - n*outputFee
 	amounts := slices.Repeat([]bitcoin.Amount{left / n}, int(n))
 	amounts[0] += left % n
+	a.favourLast(amounts)
 	a.addTemplate(kindFanOut, a.rate, nil, inputs, amounts)
 	p.budget -= int(n)
 }

@@ -79,8 +79,14 @@ func (a Account) Policy() *charter.Policy { return a.rules.Policy() }
 // RulesVersion likewise returns [Rules.Version].
 func (a Account) RulesVersion() uint64 { return a.rules.Version() }
 
-// Waiting is [Treasury.Waiting] for one treasury.
-func (a Account) Waiting() uint64 { return a.backlog.waiting - a.gathering() }
+// Waiting is [Treasury.Waiting] for one treasury. It leaves out those that wait for a block, which hold up nobody.
+func (a Account) Waiting() uint64 {
+	waiting := a.backlog.waiting - a.gathering()
+	if a.flights.onBitcoin() {
+		waiting -= a.backlog.lines[forCoins].Len()
+	}
+	return waiting
+}
 
 // PolicyOf returns a treasury's policy and the version of its rules. It leaves the cache alone, so it suits a
 // pass over all treasuries.

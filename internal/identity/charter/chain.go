@@ -67,8 +67,6 @@ func (c *Charter) checkChain() error {
 	case c.PlanVersion < firstBitcoinPlan && c.Policy.ExtraChildBudget != 0:
 		return badKey("policy.child_fee_budget", "needs a plan_version of %d or later", firstBitcoinPlan)
 	case !c.OnBitcoin():
-	case c.Network == bitcoin.Mainnet:
-		return badKey("bitcoin", "mainnet is refused: the plan can't yet keep to nodes' relay limits, or speed up a stuck payment")
 	case c.PlanVersion < firstBitcoinPlan:
 		return badKey("plan_version", "a group on Bitcoin begins under version %d or later", firstBitcoinPlan)
 	case c.Opening != Opening{}:

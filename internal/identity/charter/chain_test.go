@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"quorate/internal/base/bitcoin"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
 )
@@ -27,7 +26,6 @@ func TestCharterNamesItsChain(t *testing.T) {
 		t.Errorf("loaded %+v", loaded.Chain)
 	}
 	for want, edit := range map[string]func(*charter.Charter){
-		"mainnet is refused":    func(c *charter.Charter) { c.Network = bitcoin.Mainnet },
 		"plan_version":          func(c *charter.Charter) { c.PlanVersion = 4 },
 		"opening":               func(c *charter.Charter) { c.Opening = charter.Opening{Position: 1, Digest: [32]byte{1}} },
 		"bitcoin.start_hash":    func(c *charter.Charter) { c.Chain.StartHash = [32]byte{} },

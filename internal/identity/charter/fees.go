@@ -57,10 +57,10 @@ func (b BasisPoints) Percent() float64 { return float64(b) / 100 }
 func (b BasisPoints) String() string { return strconv.FormatFloat(b.Percent(), 'f', -1, 64) + "%" }
 
 // DefaultChildBudget is what a treasury may spend on children in [ChildWindow] blocks, unless its policy says otherwise.
-const (
-	DefaultChildBudget bitcoin.Amount = 10_000_000
-	ChildWindow                       = 144
-)
+const DefaultChildBudget bitcoin.Amount = 10_000_000
+
+// ChildWindow is about a day of blocks.
+const ChildWindow = 144
 
 // ChildBudget returns the most that the children of stuck payments may cost in any [ChildWindow] blocks.
 func (p *Policy) ChildBudget() bitcoin.Amount { return DefaultChildBudget + p.ExtraChildBudget }

@@ -55,7 +55,9 @@ func foundCalmOf(t *testing.T, s shape, seed uint64, coins int, edits ...func(*c
 	w.group = chartertest.New(s.threshold, s.size, append(edits, func(c *charter.Charter) {
 		digest, err := treasury.Digest(each)
 		must(err)
-		c.Opening = charter.Opening{Position: uint64((coins + 999) / 1000), Digest: digest}
+		if !c.OnBitcoin() {
+			c.Opening = charter.Opening{Position: uint64((coins + 999) / 1000), Digest: digest}
+		}
 		c.PlanVersion = cmp.Or(c.PlanVersion, treasury.Version)
 	})...)
 	w.parser, w.limits = replica.NewParser(w.group.Charter), replica.DefaultLimits()

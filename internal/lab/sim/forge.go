@@ -167,6 +167,9 @@ func (l *liar) falsify(c *replica.Content) {
 		p.Speaks = pick(w, p.Speaks, treasury.Version+1, 1<<16)
 	}
 	if l.tells(falseReports) {
+		if w.hasMiners() {
+			p.Blocks = w.forgeBlocks()
+		}
 		position := uint64(len(w.ledger.feed)) + pick[uint64](w, 0, 1, 1, 2)
 		p.Submitted = []treasury.Span{{To: pick[uint64](w, 1000, 1<<63)}}
 		p.Reports = []treasury.Report{{Position: position, Deposits: bitcoin.PackCoins(bitcoin.Coin{Outpoint: bitcoin.Outpoint{Index: uint32(position)}, Amount: 1e9})}}

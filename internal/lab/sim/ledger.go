@@ -44,6 +44,7 @@ type chain struct {
 	keptBack int // of the newest transactions in the mempool, while there are older ones
 
 	watch
+	miners
 	w         *world
 	unspent   map[bitcoin.Outpoint]bitcoin.Amount // as of the mempool
 	mempool   []*bitcoin.Template
@@ -124,7 +125,7 @@ func (c *chain) highestRate() bitcoin.Amount { return max(c.peakRate, c.feeRate,
 
 // prompt reports whether calls succeed without delay.
 func (c *chain) prompt() bool {
-	return c.outages == 0 && c.slowness == 0 && !c.flaky && c.w.now >= c.promptFrom
+	return c.outages == 0 && c.slowness == 0 && !c.flaky && c.w.now >= c.promptFrom && c.price < spikeRate
 }
 
 // submit carries a job to the ledger, and its results back.
@@ -144,7 +145,7 @@ func (c *chain) submit(p *process, job *cosign.Job) {
 		}
 		results := make([]ledger.Result, len(job.Items))
 		for i, item := range job.Items {
-			results[i].Verdict = c.accept(item)
+			results[i].Verdict = c.offer(p, item)
 		}
 		if c.flaky && w.oneIn(2) {
 			w.count("ledger: reply lost")
@@ -168,6 +169,9 @@ func (c *chain) accept(item cosign.Item) ledger.Verdict {
 	if good, bad := verify(item); bad != 0 || good.Len() != c.w.threshold {
 		return ledger.BadSignature
 	}
+	if !c.relays(t) {
+		return ledger.Rejected
+	}
 	fee := bitcoin.Amount(0)
 	for _, in := range t.Inputs {
 		if c.unspent[in.Outpoint] != in.Amount {
@@ -190,7 +194,9 @@ func (c *chain) accept(item cosign.Item) ledger.Verdict {
 	if size := len(t.AppendUnsigned(nil)); size < minRelayed {
 		c.w.fail("ledger: %v has %d bytes without its witness, so no node relays it", id, size)
 	}
-	c.w.checkFee(t)
+	if !c.checkChild(t) {
+		c.w.checkFee(t)
+	}
 	for _, change := range c.change(t) {
 		if c.unspent[change.Outpoint] = change.Amount; t.Treasury > 0 {
 			c.places[change.Outpoint] = bitcoin.Place{Treasury: t.Treasury}
@@ -235,7 +241,15 @@ func (c *chain) mineSoon() {
 
 // mine confirms what is waiting, as far as one entry holds it.
 func (c *chain) mine() {
-	spends := min(len(c.mempool), max(len(c.mempool)-c.keptBack, 1), ledger.MaxEntryEvents)
+	if c.onBitcoin() {
+		c.mineBlock(c.promote(c.price))
+	} else {
+		c.confirm(min(len(c.mempool), max(len(c.mempool)-c.keptBack, 1), ledger.MaxEntryEvents))
+	}
+}
+
+// confirm makes an entry of the first so many transactions, and as many deposits as fit.
+func (c *chain) confirm(spends int) {
 	deposits := min(len(c.deposits), ledger.MaxEntryEvents-spends)
 	var ids []bitcoin.TxID
 	for _, t := range c.mempool[:spends] {
@@ -326,6 +340,7 @@ func (c *chain) evict() { c.evictFrom(0) }
 // evictFrom is evict, but keeps the oldest transactions.
 func (c *chain) evictFrom(kept int) {
 	var evicted []bitcoin.TxID
+	kept = max(kept, c.mined())
 	for _, t := range slices.Backward(c.mempool[kept:]) {
 		c.w.count("ledger: transaction lost from the mempool")
 		for _, change := range c.change(t) {
@@ -373,7 +388,7 @@ func (c *chain) follow(p *process) {
 			mempool = append(mempool, t.ID())
 		}
 		c.update(s, ledger.Update{Mempool: mempool})
-		c.update(s, ledger.Update{Current: true})
+		c.update(s, ledger.Update{Current: true, Blocks: c.latestBlocks()})
 	})
 }
 

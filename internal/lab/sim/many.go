@@ -18,7 +18,7 @@ const (
 )
 
 func (w *world) hasMany() bool {
-	return w.Seed >= firstMany && w.Seed < firstMany+100_000_000_000 || w.Seed >= firstManyBacked && w.Seed < firstUpgraded
+	return w.hasMiners() && w.Seed%3 == 2 || w.Seed >= firstMany && w.Seed < firstMany+100_000_000_000 || w.Seed >= firstManyBacked && w.Seed < firstUpgraded
 }
 
 // treasuries returns how many the run has by its end.

@@ -103,7 +103,7 @@ func (w *world) playSeed() (result Result) {
 	if w.upgrades() {
 		w.upgrade.past.live()
 		w.startUpgrades()
-	} else if w.oneIn(10) && !w.closes() && !w.backed() {
+	} else if w.oneIn(10) && !w.closes() && !w.backed() && !w.hasMiners() {
 		pick(w, w.restoreWholeGroup, w.restoreLedger)()
 		return
 	}
@@ -144,7 +144,7 @@ func (w *world) build() {
 	w.shape, w.check = pick(w, shapes...), newChecker()
 	opening := w.drawCoins()
 	coins := func(each func([]bitcoin.Coin) error) error { return each(opening) }
-	imported := w.oneIn(2) || len(opening) > 100
+	imported := (w.oneIn(2) || len(opening) > 100) && !w.hasMiners()
 	w.group = chartertest.New(w.threshold, w.size, func(c *charter.Charter) {
 		c.Depth = pick[uint64](w, 16, 16, 24, 64, charter.DefaultDepth)
 		if c.PlanVersion = treasury.Version; w.upgrades() {
@@ -156,6 +156,9 @@ func (w *world) build() {
 		w.drawControls(&c.Policy)
 		if w.drawSharing(&c.Policy); w.hasMany() {
 			c.Policy.Addresses = manyAddresses
+		}
+		if w.hasMiners() {
+			c.Chain = bitcoinChain(pick[uint32](w, 1, 2, 3), pick[uint32](w, 6, charter.DefaultClusterCount, coreClusterCount))
 		}
 		if imported {
 			digest, err := treasury.Digest(coins)

@@ -34,6 +34,9 @@ func (w *world) storm(epochs int) {
 	if w.hasOwnNodes() {
 		menu, w.ledger.terms.MayLag = append(menu, nodeFaults...), true
 	}
+	if w.hasMiners() {
+		menu = append(menu, minerFaults...)
+	}
 	if w.hasSlowDisks() {
 		menu = append(menu, syncFaults...)
 	}

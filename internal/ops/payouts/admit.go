@@ -25,7 +25,7 @@ func (p *Plan) checkAdmission(ctx context.Context) error {
 	}
 	var problems Problems
 	name, _ := rules.Policy.Requester(p.client.PublicKey())
-	screen, least := treasury.NewScreen(network, rules.Policy, name), bitcoin.MaxAmount
+	screen, least := treasury.NewScreen(p.client.Charter(), rules.Policy, name), bitcoin.MaxAmount
 	for i, row := range p.Rows {
 		if p.Results[i].Status != client.Unknown {
 			continue

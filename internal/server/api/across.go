@@ -79,7 +79,7 @@ func progress(c *call) error {
 	}
 	out, err := view(c, func(t *treasury.Treasury) (wire.Balance, error) {
 		s := t.Summary()
-		return wire.Balance{Epoch: s.Epoch, Position: s.Position, Cursor: s.Cursor}, nil
+		return wire.Balance{Epoch: s.Epoch, Position: s.Position, Height: s.Height, Cursor: s.Cursor}, nil
 	})
 	if err != nil {
 		return err

@@ -57,7 +57,7 @@ func balance(c *call, _ reader) error {
 	return c.answer(wire.Balance{
 		Balance: int64(s.Balance), Available: int64(s.Available), Pending: int64(s.Pending), Owed: int64(s.Owed),
 		Spendable: int64(s.Spendable), Admissible: int64(s.Admissible), FeeRate: int64(s.FeeRate), Coins: s.Coins, Waiting: s.Waiting, InFlight: s.InFlight,
-		Epoch: s.Epoch, Position: s.Position, Cursor: s.Cursor, Held: int64(s.Held), HeldRequests: s.HeldRequests,
+		Epoch: s.Epoch, Position: s.Position, Height: s.Height, Cursor: s.Cursor, Held: int64(s.Held), HeldRequests: s.HeldRequests,
 		InReview: int64(s.InReview), InReviewRequests: s.InReviewRequests,
 	})
 }

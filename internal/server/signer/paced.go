@@ -15,9 +15,9 @@ func (l *loop) paceLedger() {
 		fresh, err = plan.Ranges(from)
 		return fresh
 	})
-	// A position vouches for every range before it. While a page of those is unreadable, the feed must wait.
+	// A horizon vouches for every range before it. While a page of those is unreadable, the feed must wait.
 	if err == nil {
-		paced.Ordered(plan.Position(), func(int) []ledger.Range { return nil })
+		paced.Ordered(plan.Horizon(), func(int) []ledger.Range { return nil })
 	}
 }
 

@@ -2,13 +2,10 @@
 //
 // Every signer must derive the same entries, though each has its own node, and hears of a wider range of addresses at
 // its own moment. So the feed is a pure function of two things that all agree on: the chain, and the group's [Order].
-// It comes in rounds:
+// That says from which height on each range is watched, and below which no more can begin. For each height the feed has:
 //
-//  1. A tick, which is an empty entry. It says that something follows but not what, so it is the same at a
-//     signer that has seen a new block as at one that has seen a new range.
-//  2. Nothing, until the group has applied the tick. That fixes which ranges were ordered before it: the round's [Basis].
-//  3. If any of those are new, the unspent payments that the blocks so far made to their addresses (widen.go).
-//     Otherwise the next block's spends and deposits (scan.go), in at least one entry.
+//  1. For each range that begins there, the unspent payments that earlier blocks made to its addresses (widen.go).
+//  2. Once the order's horizon has passed it, the block's spends and deposits (scan.go), in at least one entry.
 //
 // The index keeps every unspent P2WSH output since the starting block, either as a treasury's coin or as unclaimed.
 // An output is deposited when it becomes a coin, which happens once. So no payment is lost or counted twice,

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
-	"fmt"
 	"math"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -15,7 +14,7 @@ import (
 )
 
 // format is stored in the head. An index with another counts as damaged, and is derived again.
-const format = 1
+const format = 2
 
 // A key is one of these, and then what its comment has before the colon. The value follows the colon.
 const (
@@ -97,15 +96,11 @@ func get(from pebble.Reader, key []byte, read func(*codec.Reader)) (found bool, 
 func decode(value []byte, read func(*codec.Reader)) error {
 	r := codec.NewReader(value)
 	read(r)
-	if err := r.Close(); err != nil {
-		return fmt.Errorf("%w: %v", pebble.ErrCorruption, err)
-	}
-	return nil
+	return r.Close()
 }
 
 func (h *Head) encode() []byte {
-	dst := codec.AppendBool(numbers(format, h.Position, uint64(h.Height+1), uint64(h.ranges)), h.ticked)
-	dst = codec.AppendBool(dst, h.Guessed)
+	dst := codec.AppendBool(numbers(format, h.Position, uint64(h.Height+1), uint64(h.ranges)), h.Guessed)
 	return h.basis.append(append(append(dst, h.Hash[:]...), h.Block[:]...))
 }
 
@@ -113,19 +108,18 @@ func (h *Head) read(r *codec.Reader) {
 	if found := r.Uvarint(); found != format {
 		r.Fail("the format is %d", found)
 	}
-	h.Position, h.Height, h.ranges, h.ticked = r.Uvarint(), int64(r.Uvarint())-1, r.Int(math.MaxInt32), r.Bool()
-	h.Guessed = r.Bool()
+	h.Position, h.Height, h.ranges, h.Guessed = r.Uvarint(), int64(r.Uvarint())-1, r.Int(math.MaxInt32), r.Bool()
 	r.Fill(h.Hash[:])
 	r.Fill(h.Block[:])
 	h.basis.read(r)
 }
 
 func (b *Basis) append(dst []byte) []byte {
-	return append(append(dst, numbers(b.Tick, uint64(b.Ranges))...), b.Digest[:]...)
+	return append(append(codec.AppendBool(dst, b.Widens), numbers(b.Horizon, uint64(b.Ranges))...), b.Digest[:]...)
 }
 
 func (b *Basis) read(r *codec.Reader) {
-	b.Tick, b.Ranges = r.Uvarint(), r.Int(math.MaxInt32)
+	b.Widens, b.Horizon, b.Ranges = r.Bool(), r.Uvarint(), r.Int(math.MaxInt32)
 	r.Fill(b.Digest[:])
 }
 
@@ -161,18 +155,19 @@ type Coin struct {
 	Owner
 	Amount bitcoin.Amount
 	payer  payer
+	hops   ledger.Hops
 }
 
 // Plain returns the coin as the plan has it.
 func (c *Coin) Plain() bitcoin.Coin { return bitcoin.Coin{Outpoint: c.Outpoint, Amount: c.Amount} }
 
 func (c *Coin) appendValue(dst []byte) []byte {
-	return codec.AppendUvarint(codec.AppendUvarint(c.append(dst), uint64(c.Amount)), uint64(c.payer))
+	return append(codec.AppendUvarint(codec.AppendUvarint(c.append(dst), uint64(c.Amount)), uint64(c.payer)), byte(c.hops))
 }
 
 func (c *Coin) readValue(r *codec.Reader) {
 	c.read(r)
-	c.Amount, c.payer = bitcoin.ReadAmount(r), payer(r.Uvarint())
+	c.Amount, c.payer, c.hops = bitcoin.ReadAmount(r), payer(r.Uvarint()), ledger.Hops(r.Int(int(ledger.MaxHops)))
 }
 
 // heldCoin is an unspent coin, and the position that made it.
@@ -221,7 +216,7 @@ func readEntry(r *codec.Reader, position uint64) (e ledger.Entry, basis Basis) {
 		r.Fill(at[:])
 		c := Coin{Outpoint: outpointIn(at[:])}
 		c.readValue(r)
-		e.Deposits = append(e.Deposits, ledger.Deposit{Treasury: c.Treasury, Index: c.Address, From: c.origin(), Coins: []bitcoin.Coin{c.Plain()}})
+		e.Deposits = append(e.Deposits, ledger.Deposit{Treasury: c.Treasury, Index: c.Address, From: c.origin(), Hops: c.hops, Coins: []bitcoin.Coin{c.Plain()}})
 	}
 	return e, basis
 }

@@ -1,33 +1,47 @@
 package index
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"os"
+	"io"
 	"sync"
+	"syscall"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/store"
 	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
 )
 
 const cacheBytes, memtableBytes = 48 << 20, 8 << 20
 
-var errClosed = errors.New("the index is closed")
+var (
+	// ErrDamaged means that the files lack what the index wrote. It calls for [Index.Reset].
+	ErrDamaged = errors.New("the index is damaged")
+	// ErrDisk means that the system refused an operation, as on a full disk. It calls for [Index.Reopen].
+	ErrDisk = errors.New("the index can't use its disk")
+
+	errClosed = errors.New("the index is closed")
+)
 
 // Index is one group's. One goroutine may change it, while any others read it.
 type Index struct {
+	fs  vfs.FS
 	dir string
 	group
 
-	mu   sync.RWMutex // held to read db, and exclusively to replace it
-	db   *pebble.DB
-	head Head
+	mu      sync.RWMutex // held to read db, and exclusively to replace it
+	db      *pebble.DB
+	lock    io.Closer
+	failure func() error // see [store.Shield]
+	head    Head
 }
 
 // group is what the index needs of a charter.
@@ -46,59 +60,78 @@ type Head struct {
 	// Guessed says that the group's keys have spent from an address that was not watched, which counted as treasury 0's.
 	Guessed bool
 
-	ticked bool  // the last entry is a tick, whose round is not complete
-	basis  Basis // of the last round that has gone past its tick
+	basis  Basis // of the last step
 	ranges int   // those whose addresses are all watched
 }
 
 // Open opens or makes a group's index in dir.
-func Open(dir string, c *charter.Charter) (*Index, error) {
+func Open(fs vfs.FS, dir string, c *charter.Charter) (*Index, error) {
 	before, _ := bitcoin.ParseAddress(c.Network, c.Predecessor.Address) // it fails only if there is none
-	ix := &Index{dir: dir, group: group{c.Deriver(), c.Wallet().Script(), before, int64(c.Chain.StartHeight)}}
-	err := ix.open()
-	if IsDamage(err) {
-		err = ix.Reset()
-	}
-	if err != nil {
+	ix := &Index{fs: fs, dir: dir, group: group{c.Deriver(), c.Wallet().Script(), before, int64(c.Chain.StartHeight)}}
+	if err := ix.Reopen(); err != nil {
 		return nil, errors.Join(fmt.Errorf("the index in %s: %w", dir, err), ix.Close())
 	}
 	return ix, nil
 }
 
-// IsDamage reports whether an error means that the files hold what the index never wrote.
-func IsDamage(err error) bool { return pebble.IsCorruptionError(err) }
-
-// quiet drops Pebble's routine messages.
-type quiet struct{ pebble.Logger }
-
-func (quiet) Infof(string, ...any) {}
-
-func (ix *Index) open() (err error) {
-	options := &pebble.Options{
-		CacheSize: cacheBytes, MemTableSize: memtableBytes, MaxOpenFiles: 128, Logger: quiet{pebble.DefaultLogger},
-		FormatMajorVersion: pebble.FormatTableFormatV6,
-		EventListener:      &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) {}}, // the read fails, not the process
-	}
-	options.TargetFileSizes[0] = 8 << 20
-	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // nearly every look-up is of a stranger's coin or script
-	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
-	if ix.db, err = pebble.Open(ix.dir, options); err != nil {
+// Reopen goes on from what is on the disk, as after a crash. If that can't be read, it is thrown away.
+func (ix *Index) Reopen() error {
+	if err := ix.open(false); !errors.Is(err, ErrDamaged) {
 		return err
 	}
-	ix.head = Head{Height: ix.start - 1}
-	_, err = get(ix.db, headKey, ix.head.read)
-	return err
+	return ix.Reset()
 }
 
 // Reset throws all of the index away.
-func (ix *Index) Reset() error {
-	_ = ix.Close() // whatever it could not store is about to go
+func (ix *Index) Reset() error { return ix.open(true) }
+
+func (ix *Index) open(afresh bool) (err error) {
+	_ = ix.Close() // what it could not store is derived again
 	ix.mu.Lock()
 	defer ix.mu.Unlock()
-	if err := os.RemoveAll(ix.dir); err != nil {
+	if err := ix.fs.MkdirAll(ix.dir, 0o700); err != nil {
 		return err
 	}
-	return ix.open()
+	if ix.lock, err = ix.fs.Lock(ix.fs.PathJoin(ix.dir, "LOCK")); err != nil {
+		return err
+	}
+	if afresh {
+		if err := ix.empty(); err != nil {
+			return err
+		}
+	}
+	options := &pebble.Options{CacheSize: cacheBytes, MemTableSize: memtableBytes, MaxOpenFiles: 128, FormatMajorVersion: pebble.FormatTableFormatV6}
+	options.L0StopWritesThreshold = 1000 // in effect never: a write that waits for compactions would hang if they failed
+	options.TargetFileSizes[0] = 8 << 20
+	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // nearly every look-up is of a stranger's coin or script
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	ix.failure, ix.head = store.Shield(options, ix.fs), Head{Height: ix.start - 1}
+	if ix.db, err = pebble.Open(ix.dir, options); err == nil {
+		_, err = get(ix.db, headKey, ix.head.read)
+	}
+	return ix.blame(err)
+}
+
+func (ix *Index) empty() error {
+	names, err := ix.fs.List(ix.dir)
+	for _, name := range names {
+		if name != "LOCK" {
+			err = cmp.Or(err, ix.fs.RemoveAll(ix.fs.PathJoin(ix.dir, name)))
+		}
+	}
+	return err
+}
+
+// blame turns the outcome of an operation on the files into nil, [ErrDisk] or [ErrDamaged]. Pebble marks only some
+// damage as such, so everything is damage that is not the system's own complaint.
+func (ix *Index) blame(err error) error {
+	if err = cmp.Or(ix.failure(), err); err == nil {
+		return nil
+	}
+	if errno, ok := errors.AsType[syscall.Errno](err); ok && errno != syscall.ENOENT && errno != syscall.EIO {
+		return fmt.Errorf("%w: %v", ErrDisk, err)
+	}
+	return fmt.Errorf("%w: %v", ErrDamaged, err)
 }
 
 // Close closes the files.
@@ -108,11 +141,14 @@ func (ix *Index) Close() (err error) {
 	if ix.db != nil {
 		err, ix.db = ix.db.Close(), nil
 	}
+	if ix.lock != nil {
+		err, ix.lock = errors.Join(err, ix.lock.Close()), nil
+	}
 	return err
 }
 
 // Sync makes the steps so far durable. A crash may undo later ones, which only costs their time.
-func (ix *Index) Sync() error { return ix.db.LogData(nil, pebble.Sync) }
+func (ix *Index) Sync() error { return ix.blame(ix.db.LogData(nil, pebble.Sync)) }
 
 // ForgetOrder prepares an index that was just opened for an unpaced order, which need not begin as the last one did.
 func (ix *Index) ForgetOrder() { ix.head.basis, ix.head.ranges = Basis{}, 0 }
@@ -129,23 +165,17 @@ func (ix *Index) Step(o Order, buried int64, fetch func(height int64) (*wire.Msg
 	if ok, err := o.supports(ix.head.basis); !ok {
 		return false, err
 	}
-	basis, decided := o.basisAt(ix.head.Position)
-	hasBlock := ix.head.Height < buried
-	switch head := ix.head; {
-	case head.ranges < head.basis.Ranges:
-		return true, ix.write(head.basis, func(s *step) { s.widen(o.ranges) })
-	case !head.ticked && (hasBlock || !head.Watches(o)):
-		return true, ix.write(head.basis, (*step).tick)
-	case !head.ticked || !decided:
-		return false, nil
-	case basis.Ranges > head.ranges:
-		return true, ix.write(basis, func(s *step) { s.widen(o.ranges) })
-	case !hasBlock:
+	head, next := ix.head, ix.head.Height+1
+	if o.beginsBy(head.ranges, next) {
+		r := o.ranges[head.ranges]
+		return true, ix.write(o.basis(int64(r.From), head.ranges+1, true), func(s *step) { s.widen(r) })
+	}
+	if next > buried || !o.allows(next) {
 		return false, nil
 	}
-	block, err := fetch(ix.head.Height + 1)
+	block, err := fetch(next)
 	if err != nil {
 		return false, err
 	}
-	return true, ix.write(basis, func(s *step) { s.scan(block) })
+	return true, ix.write(o.basis(next+1, head.ranges, false), func(s *step) { s.scan(block) })
 }

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/btcsuite/btcd/wire/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
@@ -68,7 +69,7 @@ type signer struct {
 }
 
 func newSigner(t testing.TB, c *chain) *signer {
-	ix, err := Open(t.TempDir(), testCharter)
+	ix, err := Open(vfs.Default, t.TempDir(), testCharter)
 	must(t, err)
 	t.Cleanup(func() { must(t, ix.Close()) })
 	return &signer{Index: ix, t: t, chain: c, buried: -1}
@@ -89,8 +90,7 @@ func (s *signer) step() bool {
 // finish takes the whole chain, as if the plan applied each entry at once.
 func (s *signer) finish() {
 	s.buried = int64(len(s.chain.blocks)) - 1
-	for moved := true; moved; moved = s.step() {
-		s.order.Applied = max(s.order.Applied, uint64(len(s.feed)))
+	for s.order.Horizon = uint64(len(s.chain.blocks)); s.step(); {
 	}
 }
 
@@ -122,7 +122,7 @@ func (s *story) plan() Order { return s.plans[len(s.plans)-1] }
 
 func (s *story) widen(treasury, to uint32) {
 	plan := s.plan()
-	plan.Add(ledger.Range{Treasury: treasury, Addresses: to, After: plan.Applied})
+	plan.Add(ledger.Range{Treasury: treasury, Addresses: to, From: plan.Horizon})
 	s.plans = append(s.plans, plan)
 }
 
@@ -140,8 +140,8 @@ func (s *story) play(t *testing.T) {
 		s.payAnyAddress()
 	case n < 12:
 		s.widen(s.Uint32N(treasuries), s.Uint32N(addresses))
-	case n < 60 && uint64(len(one.feed)) > plan.Applied:
-		plan.Applied++
+	case n < 60 && uint64(one.buried+1) > plan.Horizon:
+		plan.Horizon = uint64(one.buried + 1)
 		s.plans = append(s.plans, plan)
 	case n < 100:
 		one.buried = max(one.buried, int64(len(s.blocks)-1-s.IntN(3)))
@@ -151,7 +151,7 @@ func (s *story) play(t *testing.T) {
 		must(t, one.Reset())
 		one.feed = nil
 	case n == 161: // a restart, on a plan that is older than the index
-		must(t, errors.Join(one.Close(), one.open()))
+		must(t, one.Reopen())
 		one.order, one.feed = s.plans[s.IntN(len(s.plans))], nil
 	default:
 		one.step()
@@ -193,7 +193,7 @@ func TestChangeIsNoDepositAndTheBooksAddUp(t *testing.T) {
 	spend := c.tx([]wire.OutPoint{{Hash: funding.TxHash()}}, pay(Owner{0, 0}, 4000), pay(Owner{0, 1}, 2000), pay(Owner{1, 0}, 1000), pay(Owner{0, 2}, 500))
 	c.mine(new(wire.TxOut), funding, spend)
 	s.finish()
-	s.order.Add(ledger.Range{Addresses: 2, After: s.order.Applied})
+	s.order.Add(ledger.Range{Addresses: 2, From: s.order.Horizon})
 	s.finish()
 	var got []string
 	for _, e := range s.feed {
@@ -232,7 +232,7 @@ func TestEntriesAreBounded(t *testing.T) {
 	late := Owner{0, addressesInStep + 5}
 	c.mine(new(wire.TxOut), c.tx(nil, slices.Repeat([]*wire.TxOut{pay(Owner{}, 600), pay(late, 700)}, 2500)...))
 	s.finish()
-	s.order.Add(ledger.Range{Addresses: late.Address, After: s.order.Applied})
+	s.order.Add(ledger.Range{Addresses: late.Address, From: s.order.Horizon})
 	s.finish()
 	if len(s.deposits()) != 5000 || slices.ContainsFunc(s.feed, func(e ledger.Entry) bool { return e.Events() > ledger.MaxEntryEvents }) {
 		t.Errorf("%d deposits are in %d entries", len(s.deposits()), len(s.feed))
@@ -245,10 +245,10 @@ func TestAnIndexShowsNothingOfRangesThatThePlanLacks(t *testing.T) {
 	c.mine(new(wire.TxOut), c.tx(nil, pay(Owner{7, 0}, 600)))
 	s.order.Add(ledger.Range{Treasury: 7})
 	s.finish()
-	if entries, err := s.Entries(Order{}, 0, s.head.Position); err != nil || len(entries) != 1 {
-		t.Errorf("before the plan has applied the first tick, it shows %d entries (%v)", len(entries), err)
+	if entries, err := s.Entries(Order{}, 0, s.head.Position); err != nil || len(entries) != 0 {
+		t.Errorf("before the plan has passed the block, it shows %d entries (%v)", len(entries), err)
 	}
-	if _, err := s.Entries(Order{Applied: 1}, 1, s.head.Position); !errors.Is(err, ErrOtherOrder) {
+	if _, err := s.Entries(Order{Horizon: 1}, 0, s.head.Position); !errors.Is(err, ErrOtherOrder) {
 		t.Errorf("afterwards it says %v", err)
 	}
 }
@@ -262,7 +262,7 @@ func TestASpendFromAnAddressThatIsNotWatchedIsFound(t *testing.T) {
 	spend.TxIn[0].Witness[0], imitation.TxIn[0].Witness[0] = witnessOf(Owner{0, 5}), witnessOf(Owner{0, 5})
 	c.mine(new(wire.TxOut), funding, spend, imitation)
 	s.finish()
-	s.order.Add(ledger.Range{Addresses: 5, After: s.order.Applied})
+	s.order.Add(ledger.Range{Addresses: 5, From: s.order.Horizon})
 	s.finish()
 	books, err := s.Books()
 	if want := (ledger.Totals{Head: s.head.Position, Received: 9000, Unspent: 8000, Fees: 1000, Coins: 1, Spends: 1}); books[0] != want || len(s.deposits()) > 0 {

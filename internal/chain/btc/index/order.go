@@ -3,7 +3,6 @@ package index
 import (
 	"crypto/sha256"
 	"errors"
-	"sort"
 
 	"quorate/internal/base/invariant"
 	"quorate/internal/core/ledger"
@@ -14,8 +13,8 @@ var ErrOtherOrder = errors.New("the index was derived from other ranges of addre
 
 // Order is what a group's plan says of its feed. A copy stays valid while the original grows.
 type Order struct {
-	// Applied is the last position that the plan has applied. Every range from before that has been added.
-	Applied uint64
+	// Horizon is the first height that may not be scanned yet. Every range that begins below it has been added.
+	Horizon uint64
 	// Unpaced is for a reader that has no plan. Each range takes effect as soon as it is added.
 	Unpaced bool
 
@@ -23,11 +22,12 @@ type Order struct {
 	digests [][32]byte // each of the ranges up to there
 }
 
-// Basis names the ranges that were ordered before the tick at a position was applied.
+// Basis is what a step assumed of the order.
 type Basis struct {
-	Tick   uint64
-	Ranges int
-	Digest [32]byte
+	Horizon uint64 // it had got this far, and no range but these begins below that
+	Widens  bool   // the last of them begins at that height, so a plan that is there may not have it yet
+	Ranges  int
+	Digest  [32]byte
 }
 
 // Add appends ranges, in the order of the plan.
@@ -35,10 +35,10 @@ func (o *Order) Add(ranges ...ledger.Range) {
 	for _, r := range ranges {
 		var before []byte
 		if n := len(o.ranges); n > 0 {
-			invariant.Assert(o.Unpaced || o.ranges[n-1].After <= r.After, "ranges come in the order of the feed")
+			invariant.Assert(o.Unpaced || o.ranges[n-1].From <= r.From, "ranges come in the order of the feed")
 			before = o.digests[n-1][:]
 		}
-		o.digests = append(o.digests, sha256.Sum256(append(numbers(uint64(r.Treasury), uint64(r.Addresses), r.After), before...)))
+		o.digests = append(o.digests, sha256.Sum256(append(numbers(uint64(r.Treasury), uint64(r.Addresses), r.From), before...)))
 		o.ranges = append(o.ranges, r)
 	}
 }
@@ -46,22 +46,30 @@ func (o *Order) Add(ranges ...ledger.Range) {
 // Len counts the ranges.
 func (o Order) Len() int { return len(o.ranges) }
 
-func (o Order) basisAt(tick uint64) (b Basis, known bool) {
-	if o.Unpaced {
-		return Basis{Ranges: len(o.ranges)}, true
+func (o Order) basis(horizon int64, ranges int, widens bool) Basis {
+	b := Basis{Horizon: uint64(horizon), Ranges: ranges, Widens: widens}
+	if ranges > 0 {
+		b.Digest = o.digests[ranges-1]
 	}
-	b = Basis{Tick: tick, Ranges: sort.Search(len(o.ranges), func(i int) bool { return o.ranges[i].After >= tick })}
-	if b.Ranges > 0 {
-		b.Digest = o.digests[b.Ranges-1]
-	}
-	return b, tick <= o.Applied
+	return b
+}
+
+func (o Order) allows(height int64) bool { return o.Unpaced || uint64(height) < o.Horizon }
+
+// beginsBy reports whether there is an nth range, which is watched in the block at a height.
+func (o Order) beginsBy(n int, height int64) bool {
+	return n < len(o.ranges) && (o.Unpaced || int64(o.ranges[n].From) <= height)
 }
 
 // supports reports whether the plan has got far enough to vouch for a basis. It fails if it contradicts it.
 func (o Order) supports(b Basis) (bool, error) {
-	own, known := o.basisAt(b.Tick)
-	if known && own != b && !o.Unpaced {
+	switch horizon := int64(b.Horizon); {
+	case o.Unpaced:
+		return true, nil
+	case o.Horizon < b.Horizon, o.Horizon == b.Horizon && b.Widens && len(o.ranges) < b.Ranges:
+		return false, nil
+	case len(o.ranges) < b.Ranges, o.basis(horizon, b.Ranges, b.Widens) != b, o.beginsBy(b.Ranges, horizon-1):
 		return false, ErrOtherOrder
 	}
-	return known, nil
+	return true, nil
 }

@@ -22,7 +22,8 @@ func (ix *Index) get(key []byte, read func(*codec.Reader)) (bool, error) {
 	if ix.db == nil {
 		return false, errClosed
 	}
-	return get(ix.db, key, read)
+	found, err := get(ix.db, key, read)
+	return found, ix.blame(err)
 }
 
 // page reads up to limit values of a span of keys, and moves the span's start past them.
@@ -34,13 +35,13 @@ func (ix *Index) page(span *pebble.IterOptions, limit int, read func(key []byte,
 	}
 	it, err := ix.db.NewIter(span)
 	if err != nil {
-		return err
+		return ix.blame(err)
 	}
 	for it.First(); it.Valid() && limit > 0 && err == nil; it.Next() {
 		err = decode(it.Value(), func(r *codec.Reader) { read(it.Key(), r) })
 		span.LowerBound, limit = append(bytes.Clone(it.Key()), 0), limit-1
 	}
-	return cmp.Or(it.Close(), err)
+	return ix.blame(cmp.Or(it.Close(), err))
 }
 
 // BlockAt returns the hash of a block that was scanned.
@@ -69,7 +70,7 @@ func (ix *Index) Entries(o Order, after, upTo uint64) (entries []ledger.Entry, e
 // Coin looks up the unspent coin of the group's that an input spends.
 func (ix *Index) Coin(in *wire.TxIn) (Coin, bool, error) {
 	c, kind, err := ix.lookUp(ix.db, in) // only the goroutine that changes the index calls it
-	return c, kind >= unwatchedCoin, err
+	return c, kind >= unwatchedCoin, ix.blame(err)
 }
 
 // OwnerOf looks up a watched script.

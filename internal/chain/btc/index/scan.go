@@ -133,6 +133,7 @@ func (s *step) receive(tx *wire.MsgTx, from payer) {
 			continue
 		}
 		c := Coin{Outpoint: bitcoin.Outpoint{TxID: id, Index: uint32(i)}, Amount: bitcoin.Amount(out.Value), payer: from}
+		c.hops = ledger.HopsOf(tx.TxIn[0].Sequence)
 		switch script := idOf(out.PkScript); {
 		case !s.findOwner(script, &c.Owner):
 			s.set(unclaimedKey(script, c.Outpoint), c.appendValue(nil))

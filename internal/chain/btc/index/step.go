@@ -27,12 +27,12 @@ type step struct {
 
 func (ix *Index) write(basis Basis, fill func(*step)) error {
 	s := &step{Head: ix.head, group: ix.group, batch: ix.db.NewIndexedBatch()}
-	s.basis, s.ticked = basis, false
+	s.basis = basis
 	fill(s)
 	if s.set(headKey, s.encode()); s.err == nil {
 		s.err = s.batch.Commit(pebble.NoSync)
 	}
-	if s.err == nil {
+	if s.err = ix.blame(s.err); s.err == nil {
 		ix.head = s.Head
 	}
 	return errors.Join(s.err, s.batch.Close())
@@ -62,11 +62,6 @@ func (s *step) book(treasury uint32, change func(*account)) {
 	s.get(accountKey(treasury), a.read)
 	change(&a)
 	s.set(accountKey(treasury), a.encode())
-}
-
-func (s *step) tick() {
-	s.endEntry(s.nextHash())
-	s.ticked = true
 }
 
 func (s *step) events() int { return len(s.spends) + len(s.deposits) }

@@ -16,9 +16,9 @@ type watched struct {
 	owner  Owner
 }
 
-// widen watches more of the addresses of the round's ranges, and deposits what they were paid before.
-func (s *step) widen(ranges []ledger.Range) {
-	fresh := s.derive(s.nextPlaces(ranges))
+// widen watches more of the addresses of a range, and deposits what they were paid before.
+func (s *step) widen(r ledger.Range) {
+	fresh := s.derive(s.nextPlaces(r))
 	slices.SortFunc(fresh, func(a, b watched) int { return bytes.Compare(a.script[:], b.script[:]) })
 	unclaimed, err := s.batch.NewIter(within([]byte{spaceUnclaimed}, []byte{spaceUnclaimed + 1}))
 	if s.note(err); err != nil {
@@ -41,21 +41,18 @@ func (s *step) widen(ranges []ledger.Range) {
 }
 
 // nextPlaces returns the next addresses that are not watched yet, and counts them as watched.
-func (s *step) nextPlaces(ranges []ledger.Range) (places []bitcoin.Place) {
-	for s.ranges < s.basis.Ranges && len(places) < addressesInStep {
-		r := ranges[s.ranges]
-		s.book(r.Treasury, func(a *account) {
-			for ; a.watched <= uint64(r.Addresses) && len(places) < addressesInStep; a.watched++ {
-				places = append(places, bitcoin.Place{Treasury: r.Treasury, Index: uint32(a.watched)})
-				if r.Treasury == 0 && a.watched == 1 {
-					places = append(places, bitcoin.Place{Index: bitcoin.ChildZero})
-				}
+func (s *step) nextPlaces(r ledger.Range) (places []bitcoin.Place) {
+	s.book(r.Treasury, func(a *account) {
+		for ; a.watched <= uint64(r.Addresses) && len(places) < addressesInStep; a.watched++ {
+			places = append(places, bitcoin.Place{Treasury: r.Treasury, Index: uint32(a.watched)})
+			if r.Treasury == 0 && a.watched == 1 {
+				places = append(places, bitcoin.Place{Index: bitcoin.ChildZero})
 			}
-			if a.watched > uint64(r.Addresses) {
-				s.ranges++
-			}
-		})
-	}
+		}
+		if a.watched > uint64(r.Addresses) {
+			s.ranges++
+		}
+	})
 	return places
 }
 

@@ -133,6 +133,19 @@ func (c *Client) Send(ctx context.Context, txs [][]byte) ([]ledger.Result, error
 	return results, err
 }
 
+// SendPackage offers a parent together with its child, and reports whether the node took both. One that lacks the
+// call, as btcd does, takes neither.
+func (c *Client) SendPackage(ctx context.Context, parent, child []byte) (bool, error) {
+	var answer struct {
+		Message string `json:"package_msg"`
+	}
+	err := c.Call(ctx, &answer, "submitpackage", []string{hex.EncodeToString(parent), hex.EncodeToString(child)})
+	if _, refused := errors.AsType[*btcjson.RPCError](err); refused {
+		return false, nil
+	}
+	return answer.Message == "success", err
+}
+
 // verdictOf goes by words, btcd's first and then Core's, since each node has one code for many reasons.
 // A wrong verdict only costs time: nothing but the feed ends the work on a transaction.
 func verdictOf(refusal *btcjson.RPCError) ledger.Verdict {

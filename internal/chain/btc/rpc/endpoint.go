@@ -23,6 +23,9 @@ type Endpoint struct {
 	PasswordFile string `toml:"password_file,omitempty"`
 	// Certificate is a PEM file that replaces the system's roots, such as btcd's rpc.cert.
 	Certificate string `toml:"certificate,omitempty"`
+	// Mainnet lets the node be on mainnet. It is off by default because only btcd, on regtest, was ever run. Turn it on
+	// after a trial on signet with your own kind of node. See journal/bitcoin-plan.md.
+	Mainnet bool `toml:"mainnet_though_core_was_never_tried,omitempty"`
 }
 
 // Check fails unless the endpoint is complete and keeps its password off the network. It reads no file, since a

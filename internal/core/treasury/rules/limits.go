@@ -44,6 +44,8 @@ func (b *Book) Forbids(requester int, w *request.Withdrawal) request.Code {
 	switch {
 	case b.deny[string(w.Script)] || outside(b.allow) || outside(own.allow):
 		return request.CodeAddressDenied
+	case bitcoin.IsFutureWitness(w.Script) && b.charter.OnBitcoin(): // some nodes never relay it, so its coins would be stuck
+		return request.CodeAddressDenied
 	case above(p.MaxAmount) || above(own.maxAmount):
 		return request.CodeAmountLimit
 	case w.Amount < p.MinAmount:

@@ -110,7 +110,9 @@ func (w *World) charter(opening iter.Seq[bitcoin.Amount], edits []func(*charter.
 	digest, err := treasury.Digest(coins)
 	check(err)
 	w.Group = chartertest.New(5, 7, append(edits, func(c *charter.Charter) {
-		c.Opening = charter.Opening{Position: w.position, Digest: digest}
+		if c.Opening = (charter.Opening{Position: w.position, Digest: digest}); c.OnBitcoin() {
+			c.Opening, w.position, coins = charter.Opening{}, 0, nil
+		}
 	})...)
 	return coins
 }

@@ -108,14 +108,15 @@ type Balance struct {
 	Waiting    uint64 `json:"waiting"`
 	InFlight   uint64 `json:"in_flight"`
 	Epoch      uint64 `json:"epoch"`
-	Position   uint64 `json:"ledger_position"` // ledger entries applied
-	Cursor     uint64 `json:"cursor"`          // follow events from here to see what happens next
+	Position   uint64 `json:"ledger_position"`        // ledger entries applied
+	Height     uint64 `json:"ledger_height,omitzero"` // on Bitcoin, the last block that is buried
+	Cursor     uint64 `json:"cursor"`                 // follow events from here to see what happens next
 
 	// Requests whose key was removed in a pause. They are not in Owed and Waiting.
-	Held         int64  `json:"held,omitzero"`
-	InReview int64 `json:"in_review,omitzero"` // to pending requests; nothing is set aside for them
+	Held             int64  `json:"held,omitzero"`
+	InReview         int64  `json:"in_review,omitzero"` // to pending requests; nothing is set aside for them
 	InReviewRequests uint64 `json:"in_review_requests,omitzero"`
-	HeldRequests uint64 `json:"held_requests,omitzero"`
+	HeldRequests     uint64 `json:"held_requests,omitzero"`
 }
 
 // Event is one line of the event stream. Exactly one field is set.

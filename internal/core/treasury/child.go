@@ -1,0 +1,126 @@
+package treasury
+
+import (
+	"slices"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/core/treasury/pool"
+	"quorate/internal/identity/charter"
+)
+
+// A template that blocks have passed over, and that pays far less than the market, gets a child. That spends its
+// change and pays for both, so no txid changes. A child is never replaced, since two templates would then share
+// a coin. The next one spends its output.
+
+// raiseFees plans the children that are due, for the oldest templates first.
+func (a *account) raiseFees(p *pass) {
+	if !a.flights.onBitcoin() || !a.hasStuckCoins() {
+		return
+	}
+	m, rate := a.mempool(p), a.wantedRate()
+	for _, l := range m.links {
+		lifts := l.kind == kindChild && len(l.parents) > 0 && l.parents[0].child == l
+		awaited := l.needed || a.backlog.waiting > a.backlog.lines[forTurn].Len()
+		if lifts || !awaited || !a.flights.nodes.overdue(l.number, a.charter.WeakQuorum()) {
+			continue
+		}
+		if paid, ready := a.packageOf(l, rate, map[*link]bool{}); ready && paid.farBelow(rate) {
+			a.addChild(l, paid, rate, p)
+		}
+	}
+}
+
+// packageOf returns what a child of l must lift: l, its children so far, and those ancestors that pay too little and have no
+// output left for a child of their own, as after a reorganisation. It reports false if another ancestor needs its child first.
+func (a *account) packageOf(l *link, rate bitcoin.Amount, met map[*link]bool) (all cost, ready bool) {
+	all, _ = l.withChildren()
+	for _, parent := range l.parents {
+		if met[parent] {
+			continue
+		}
+		met[parent] = true
+		paid, ready := a.packageOf(parent, rate, met)
+		if ready && !paid.farBelow(rate) {
+			continue
+		}
+		_, last := parent.withChildren()
+		if _, _, outputs := a.largestOutput(last, kindChild); !ready || outputs > 0 {
+			return all, false
+		}
+		all = all.plus(paid)
+	}
+	return all, true
+}
+
+// addChild lifts a package to half as much again as a rate, or failing that to the rate. A child that falls below
+// the nodes' floor together with its parent can't be helped by another, so a cheaper one is worse than none.
+func (a *account) addChild(l *link, paid cost, rate bitcoin.Amount, p *pass) {
+	_, last := l.withChildren()
+	ref, change, outputs := a.largestOutput(last, kindChild)
+	slots := uint32(1 + min(len(l.parents), 1)) // a cluster's last is for its root, whose mining makes room for the rest
+	if outputs == 0 || a.full() {
+		return
+	}
+	for _, rate := range [...]bitcoin.Amount{min(rate+rate/2, a.rules.Policy().MaxFeeRate), rate} {
+		fee := func(inputs int) bitcoin.Amount { return rate*(paid.size+a.childSize(inputs)) - paid.fee }
+		lacking, more := fee(1)+a.wallet.Dust-change, 0
+		if lacking > 0 {
+			a.pickingAt(rate, func() { more = a.pool.Inputs(lacking, pool.Submitted) })
+		}
+		if more > fewInputs || !a.fits(l, slots, a.childSize(1+more)) || fee(1+more) > a.childBudgetLeft() || !a.spares(fee(1+more), 0) {
+			continue
+		}
+		inputs := []bitcoin.Coin{a.pool.TakePlanned(ref)}
+		a.pickingAt(rate, func() { inputs = a.pool.Take(inputs, lacking, pool.Submitted, pool.NoCeiling) })
+		a.addTemplate(kindChild, rate, nil, inputs, []bitcoin.Amount{netValue(inputs, pool.Price{}) - fee(len(inputs))})
+		a.childFees = a.childFees.with(a.flights.nodes.tip, fee(len(inputs)))
+		a.linkNewest(p.mempool)
+		p.budget -= len(inputs)
+		return
+	}
+}
+
+func (a *account) childBudgetLeft() bitcoin.Amount {
+	left := a.rules.Policy().ChildBudget()
+	for _, spent := range a.childFees.within(a.flights.nodes.tip) {
+		left -= spent.fees
+	}
+	return max(left, 0)
+}
+
+// childFees is what a treasury's latest children cost, by rising height. It is only ever replaced.
+type childFees []feesAt
+
+type feesAt struct {
+	height uint64
+	fees   bitcoin.Amount
+}
+
+// within returns those that count towards the budget at a height.
+func (c childFees) within(tip uint64) childFees {
+	for len(c) > 0 && c[0].height+charter.ChildWindow <= tip {
+		c = c[1:]
+	}
+	return c
+}
+
+func (c childFees) with(tip uint64, fee bitcoin.Amount) childFees {
+	if c = slices.Clone(c.within(tip)); len(c) == 0 || c[len(c)-1].height != tip {
+		c = append(c, feesAt{height: tip})
+	}
+	c[len(c)-1].fees += fee
+	return c
+}
+
+func (c childFees) append(dst []byte) []byte {
+	dst = codec.AppendInt(dst, len(c))
+	for _, spent := range c {
+		dst = appendNumbers(dst, spent.height, uint64(spent.fees))
+	}
+	return dst
+}
+
+func readChildFees(r *codec.Reader) childFees {
+	return readList(r, charter.ChildWindow, 2, func(r *codec.Reader) feesAt { return feesAt{r.Uvarint(), bitcoin.ReadSum(r)} })
+}

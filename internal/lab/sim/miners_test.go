@@ -1,0 +1,209 @@
+package sim
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
+)
+
+const minedDepth = 3
+
+// newMined returns a group on Bitcoin with these coins. Blocks come only when the test mines them.
+func newMined(t *testing.T, budget bitcoin.Amount, coins ...bitcoin.Amount) *calm {
+	t.Parallel()
+	c := newCalm(t, 1, 0, func(c *charter.Charter) {
+		c.Chain = bitcoinChain(minedDepth, charter.DefaultClusterCount)
+		c.Policy.SetChildBudget(budget)
+	})
+	c.ledger.interval = 1000 * time.Hour
+	for _, amount := range coins {
+		c.ledger.deposit(c.mint(1, time.Duration(amount), time.Duration(amount)))
+	}
+	c.ledger.setMarket(2, 1)
+	c.nextBlock()
+	return c
+}
+
+func (c *calm) nextBlock() {
+	c.t.Helper()
+	c.ledger.mine()
+	if c.play(10 * time.Second); c.Err != nil {
+		c.t.Fatal(c.Err)
+	}
+}
+
+// sendEach sends requests in batches of a size, each once the last is acknowledged.
+func (c *calm) sendEach(requests, atOnce int, amount bitcoin.Amount) {
+	c.t.Helper()
+	for range requests / atOnce {
+		c.sendAmounts(slices.Repeat([]bitcoin.Amount{amount}, atOnce)...)
+		if !c.playUntil(time.Minute, func() bool { return c.having(request.Unknown) == 0 }) {
+			c.t.Fatalf("%d requests are not acknowledged (%v)\n%s", c.having(request.Unknown), c.Err, c.describe())
+		}
+	}
+	c.play(10 * time.Second)
+}
+
+func (c *calm) having(status request.Status) (n int) {
+	for _, r := range c.clients.requests {
+		record, err := c.nodes[0].process.replica.Treasury().Lookup(r.requester, r.id)
+		if must(err); record.Status == status {
+			n++
+		}
+	}
+	return n
+}
+
+// wantConfirmed mines until so many requests are confirmed, which may take so many blocks beside the depth.
+func (c *calm) wantConfirmed(requests, most int) {
+	c.t.Helper()
+	blocks := 1 - minedDepth
+	for ; c.having(request.Confirmed) < requests; blocks++ {
+		if blocks == most {
+			c.t.Fatalf("%d of %d requests are confirmed after %d blocks\n%s", c.having(request.Confirmed), requests, most, c.describe())
+		}
+		c.nextBlock()
+	}
+	s := c.nodes[0].process.replica.Treasury().Summary()
+	c.t.Logf("mined within %d blocks: %d transactions, %d children, %d satoshis of fees", blocks, s.Totals.Templates, c.children(), s.Totals.Fees)
+}
+
+func (c *calm) children() int { return c.Reached["miners: child"] }
+
+func TestAThousandPaymentsDrainFromOneCoin(t *testing.T) {
+	t.Parallel()
+	for _, atOnce := range []int{1000, 4} {
+		t.Run(fmt.Sprint(atOnce, " at once"), func(t *testing.T) {
+			c := newMined(t, 0, 1e10)
+			c.sendEach(1000, atOnce, 100_000)
+			c.wantWell("while requests wait for a block")
+			c.wantConfirmed(1000, 4)
+		})
+	}
+}
+
+func TestPaymentsChainOnOneCoinUpToTheLimit(t *testing.T) {
+	c := newMined(t, 1e8, 1e8)
+	for range 30 {
+		c.sendEach(1, 1, 100_000)
+	}
+	if got := c.having(request.Submitted); got != 22 || c.Err != nil {
+		t.Errorf("%d are submitted before any block (%v)", got, c.Err)
+	}
+	c.wantConfirmed(30, 2)
+}
+
+func TestEveryPaymentConfirmsDuringASpike(t *testing.T) {
+	t.Parallel()
+	for name, s := range map[string]struct {
+		coins, atOnce int
+		floor         bitcoin.Amount
+		blocks        int
+	}{
+		"kept":            {100, 30, 1, 3},
+		"evicted":         {100, 30, 100, 3},
+		"evicted chain":   {1, 1, 100, 9},
+		"evicted fan-out": {1, 30, 100, 9},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newMined(t, 1e8, slices.Repeat([]bitcoin.Amount{1e8}, s.coins)...)
+			for range 30 / s.atOnce {
+				c.sendEach(s.atOnce, s.atOnce, 100_000)
+			}
+			c.keepDown(5, 6)
+			c.ledger.setMarket(spikeRate, s.floor)
+			c.wantConfirmed(30, s.blocks)
+		})
+	}
+}
+
+func TestASecondChildFollowsASecondRise(t *testing.T) {
+	c := newMined(t, 1e8, 1e8)
+	c.sendEach(1, 1, 100_000)
+	c.ledger.setMarket(20, 1)
+	c.nextBlock()
+	if c.children() > 0 {
+		t.Error("one block was enough for a child")
+	}
+	c.nextBlock()
+	c.ledger.setMarket(spikeRate, 1)
+	if c.wantConfirmed(1, 2); c.children() != 2 {
+		t.Errorf("it took %d children", c.children())
+	}
+}
+
+func TestAChildAddsAMinedCoinToSmallChange(t *testing.T) {
+	c := newMined(t, 1e8, 102_000, 1e7)
+	c.sendEach(1, 1, 100_000)
+	c.ledger.setMarket(spikeRate, 100)
+	if c.wantConfirmed(1, 3); len(c.ledger.accepted[len(c.ledger.accepted)-1].Inputs) != 2 {
+		t.Error("the child has one input")
+	}
+}
+
+func TestChildrenKeepToTheirBudgetUntilItsWindowPasses(t *testing.T) {
+	c := newMined(t, 400_000, slices.Repeat([]bitcoin.Amount{1e8}, 30)...) // a child costs about 160,000
+	c.sendEach(4, 4, 100_000)
+	c.ledger.setMarket(spikeRate, 1)
+	for range charter.ChildWindow + 1 {
+		c.nextBlock()
+	}
+	if c.children() != 2 {
+		t.Errorf("%d children were paid for", c.children())
+	}
+	c.wantConfirmed(4, 2)
+}
+
+// In both cases the first payment's only change is spent by then, so a descendant's child must pay for it. The smaller
+// second payment hangs on a fan-out, whose pieces can't pay for a child until that is mined.
+func TestAPaymentThatAReorganisationUnminesGetsAChild(t *testing.T) {
+	t.Parallel()
+	for amount, blocks := range map[bitcoin.Amount]int{50_000: 2, 10_000: 3} {
+		t.Run(fmt.Sprint(amount), func(t *testing.T) {
+			c := newMined(t, 1e8, 550_000)
+			c.sendEach(1, 1, amount)
+			c.nextBlock()
+			c.sendEach(1, 1, amount)
+			c.ledger.replaceBlocks()
+			c.ledger.setMarket(spikeRate, 1)
+			c.wantConfirmed(2, blocks)
+		})
+	}
+}
+
+func TestAPayeeThatFillsItsClusterHoldsUpNoOtherPayment(t *testing.T) {
+	c := newMined(t, 1e8, 1e9, 1e8)
+	c.sendEach(1, 1, 2e8)
+	c.ledger.pinned = map[bitcoin.TxID]bool{c.ledger.mempool[0].ID(): true}
+	c.ledger.setMarket(10, 1)
+	c.play(time.Second)
+	c.sendEach(1, 1, 5e8) // which needs the change that is pinned
+	c.sendEach(60, 1, 100_000)
+	c.wantConfirmed(60, 4)
+	c.sendEach(1, 1, 100_000)
+	c.wantConfirmed(61, 1)
+	c.ledger.pinned = nil
+	c.wantConfirmed(63, 3)
+}
+
+func TestSeedsWithMiners(t *testing.T) {
+	t.Parallel()
+	reached := map[string]int{}
+	for seed := range uint64(8) {
+		result := Run(firstMined+seed, nil)
+		if maps.Copy(reached, result.Reached); result.Err != nil {
+			t.Errorf("seed %d: %v", result.Seed, result.Err)
+		}
+	}
+	for _, f := range minerFaults {
+		if reached["fault: "+f.name] == 0 {
+			t.Errorf("no seed had the fault %q", f.name)
+		}
+	}
+}
