@@ -37,6 +37,12 @@ addresses = 10_000_000
 share_wait = '1.25s'
 allow = ['{PAYEE}']
 deny = ['mipcBbFg9gMiCh81Kj8tqqdgoZub1ZJRfn']
+review_above = 70_000
+approvals = 1
+expiry = '90m'
+if_short = 'retry'
+exempt = ['{PAYEE}']
+approver = [{{name = 'ann', key = '{"58" + "66" * 31}'}}]
 """
 PREDECESSOR = f"""
 [predecessor]
@@ -62,7 +68,9 @@ class CharterTest(ClusterCase):
         requesters = "[[policy.requester]]" + policy.partition("[[policy.requester]]")[2]
         terse = "\n".join(x for x in head.splitlines() if not x.startswith(("depth", "plan_")))
         whole = charter.read_text()
-        full, successor = head + FULL_POLICY + requesters, whole + PREDECESSOR
+        limits = f"max_amount = 7000\nvolume_limit = 9000\nallow = ['{PAYEE}']\n"
+        limited = requesters.replace("name =", limits + "name =")
+        full, successor = head + FULL_POLICY + limited, whole + PREDECESSOR
         lone = head + "[policy.requester]" + requesters.split("[[policy.requester]]")[1]
         on_bitcoin = whole.partition("[opening]")[0] + BITCOIN
         backlog = full.replace("share_wait = '1.25s'", "share_backlog = 300")

@@ -24,6 +24,7 @@ type Keys struct {
 	mu         sync.RWMutex
 	listings   map[Key][]Listing // by ascending treasury; none is empty
 	treasuries []entry
+	approving  map[Key]int // in how many treasuries; none has 0
 
 	groupVersion atomic.Uint64
 }
@@ -35,8 +36,9 @@ type Listing struct {
 }
 
 type entry struct {
-	version uint64
-	keys    []Key
+	version   uint64
+	keys      []Key
+	approvers []charter.Approver
 }
 
 func search(listings []Listing, treasury uint32) (int, bool) {
@@ -55,13 +57,13 @@ func (k *Keys) Set(treasury uint32, version uint64, policy *charter.Policy) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.listings == nil {
-		k.listings = map[Key][]Listing{}
+		k.listings, k.approving = map[Key][]Listing{}, map[Key]int{}
 	}
 	invariant.Assert(int(treasury) <= len(k.treasuries), "treasuries are numbered without gaps")
 	if int(treasury) == len(k.treasuries) {
 		k.treasuries = append(k.treasuries, entry{})
 	}
-	now := entry{version: version, keys: make([]Key, len(policy.Requesters))}
+	now := entry{version: version, keys: make([]Key, len(policy.Requesters)), approvers: policy.Approvers}
 	for i, r := range policy.Requesters {
 		now.keys[i] = Key(r.Key)
 		k.list(Key(r.Key), Listing{treasury, request.Qualify(treasury, r.Name)})
@@ -71,7 +73,17 @@ func (k *Keys) Set(treasury uint32, version uint64, policy *charter.Policy) {
 			k.unlist(key, treasury)
 		}
 	}
+	k.countApprovers(now.approvers, +1)
+	k.countApprovers(k.treasuries[treasury].approvers, -1)
 	k.treasuries[treasury] = now
+}
+
+func (k *Keys) countApprovers(approvers []charter.Approver, sign int) {
+	for _, a := range approvers {
+		if k.approving[Key(a.Key)] += sign; k.approving[Key(a.Key)] == 0 {
+			delete(k.approving, Key(a.Key))
+		}
+	}
 }
 
 func (k *Keys) list(key Key, l Listing) {
@@ -132,6 +144,12 @@ func (k *Keys) Requester(key Key, treasury uint32) (requester string) {
 func (k *Keys) Listed(key Key) (listed bool) {
 	k.read(func() { listed = k.listings[key] != nil })
 	return listed
+}
+
+// Approves reports whether any treasury has the key among its approvers.
+func (k *Keys) Approves(key Key) (approves bool) {
+	k.read(func() { approves = k.approving[key] > 0 })
+	return approves
 }
 
 // Listings returns up to limit of a key's listings, from a treasury on.

@@ -348,6 +348,7 @@ paths:
                         fee: { type: integer, format: int64, description: Consolidations included. }
                         limit: { type: integer, format: int64, description: The bound that its fees would get. }
                         allowed: { type: boolean, description: False if it would be answered with fee_limit. }
+                        short: { type: boolean, description: "The funds don't cover it, so the fee is that of one input." }
         default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/preview:
     parameters:
@@ -593,6 +594,7 @@ components:
           maximum: 2100000000000000
           description: Digits only, and not below the address's dust limit.
         treasury: { type: integer, format: int64, minimum: 0, maximum: 4294967294, description: The treasury that pays it. The default is the path's. }
+        if_short: { type: string, enum: [retry], description: "As in the body, for this item alone." }
         approve: { type: string, description: "A requester's name. The item then asks for no payment: the batch's key approves that requester's pending request, if it has this very content." }
     Cancel:
       type: object

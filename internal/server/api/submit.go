@@ -21,7 +21,7 @@ func submit(c *call) error {
 		return request.Errorf(request.CodeBadSignature, wire.HeaderSignature, "the header must hold an Ed25519 signature, as 128 hex digits")
 	}
 	_, operator := c.charter.Member(key[:]) // operators approve, unless the policy names others
-	if err := c.require(func(keys *access.Keys) bool { return keys.Listed(key) || operator }, errNotListed); err != nil {
+	if err := c.require(func(keys *access.Keys) bool { return keys.Listed(key) || operator || keys.Approves(key) }, errNotListed); err != nil {
 		return err
 	}
 	w, err := c.parseWish()
