@@ -137,10 +137,8 @@ func (p *Payload) Footprint() int {
 // Verify checks the signatures of the payload's batches and approvals. [Treasury.Apply] relies
 // on it, and checks only that a batch's key belongs to a current requester.
 func (p *Payload) Verify(c *charter.Charter) error {
-	for i, b := range p.Batches {
-		if err := b.Verify(c.Audiences()...); err != nil {
-			return fmt.Errorf("batch %d: %w", i, err)
-		}
+	if err := request.VerifyAll(p.Batches, c.Audiences()...); err != nil {
+		return err
 	}
 	for i, a := range p.Approvals {
 		if err := c.VerifyApproval(a); err != nil {

@@ -52,9 +52,7 @@ func (f *frequentKeys) verify(key, message, signature []byte) bool {
 	if len(key) != ed25519.PublicKeySize {
 		return false
 	}
-	f.mu.Lock()
-	t := f.tables[[32]byte(key)]
-	f.mu.Unlock()
+	t := f.tableOf([32]byte(key))
 	if t != nil && t.confirms(key, message, signature) {
 		return true
 	}
@@ -63,6 +61,12 @@ func (f *frequentKeys) verify(key, message, signature []byte) bool {
 		f.count([32]byte(key))
 	}
 	return valid
+}
+
+func (f *frequentKeys) tableOf(key [32]byte) *table {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.tables[key]
 }
 
 // count notes a signature that the rule has accepted.

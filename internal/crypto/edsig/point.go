@@ -1,6 +1,8 @@
 package edsig
 
 import (
+	"slices"
+
 	"filippo.io/edwards25519"
 	"filippo.io/edwards25519/field"
 )
@@ -15,19 +17,31 @@ var twiceD = func() *field.Element {
 	return d.Negate(d.Mult32(d, 2*121665))
 }()
 
-// setTerms converts points, with one inversion for all (Montgomery's trick).
-func setTerms(terms []term, points []edwards25519.Point) {
-	products := make([]field.Element, len(points)+1) // of the z before each
+// invertAll takes one inversion for all (Montgomery's trick). None may be zero, and no point's z is.
+func invertAll(elements []field.Element) {
+	products := make([]field.Element, len(elements)+1) // of those before each
 	products[0].One()
+	for i := range elements {
+		products[i+1].Multiply(&products[i], &elements[i])
+	}
+	inverse := new(field.Element).Invert(&products[len(elements)]) // of products[i+1], as i falls
+	for i, e := range slices.Backward(elements) {
+		elements[i].Multiply(&products[i], inverse)
+		inverse.Multiply(inverse, &e)
+	}
+}
+
+// setTerms converts points.
+func setTerms(terms []term, points []edwards25519.Point) {
+	scales := make([]field.Element, len(points))
 	for i := range points {
 		_, _, z, _ := points[i].ExtendedCoordinates()
-		products[i+1].Multiply(&products[i], z)
+		scales[i] = *z
 	}
-	inverse := new(field.Element).Invert(&products[len(points)]) // of products[i+1], as i falls
-	for i := len(points) - 1; i >= 0; i-- {
-		x, y, z, xy := points[i].ExtendedCoordinates()
-		scale := products[i].Multiply(&products[i], inverse)
-		inverse.Multiply(inverse, z)
+	invertAll(scales)
+	for i := range points {
+		x, y, _, xy := points[i].ExtendedCoordinates()
+		scale := &scales[i]
 		x.Multiply(x, scale)
 		y.Multiply(y, scale)
 		terms[i].yPlusX.Add(y, x)
@@ -70,9 +84,11 @@ func (s *sum) add(q *term, negate bool) {
 }
 
 // bytes returns the point's canonical encoding.
-func (s *sum) bytes() [32]byte {
+func (s *sum) bytes() [32]byte { return s.encode(new(field.Element).Invert(&s.z)) }
+
+// encode is [sum.bytes], given the inverse of z.
+func (s *sum) encode(scale *field.Element) [32]byte {
 	var x, y field.Element
-	scale := new(field.Element).Invert(&s.z)
 	encoded := [32]byte(y.Multiply(&s.y, scale).Bytes())
 	encoded[31] |= byte(x.Multiply(&s.x, scale).IsNegative() << 7)
 	return encoded

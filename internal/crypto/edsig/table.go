@@ -52,13 +52,19 @@ func (t *table) addProduct(sum *sum, s *edwards25519.Scalar) {
 // confirms reports whether the signature is exactly what an honest signer makes: S is reduced, and
 // R is the encoding of [S]B - [k]A. The table is that of -A, and key is the encoding of A.
 func (t *table) confirms(key, message, signature []byte) bool {
+	r, ok := t.wantedR(key, message, signature)
+	return ok && r.bytes() == [32]byte(signature)
+}
+
+// wantedR returns [S]B - [k]A, unless the signature is malformed.
+func (t *table) wantedR(key, message, signature []byte) (_ sum, ok bool) {
 	if len(signature) != 64 {
-		return false
+		return sum{}, false
 	}
 	r := signature[:32]
 	s, err := new(edwards25519.Scalar).SetCanonicalBytes(signature[32:])
 	if err != nil {
-		return false
+		return sum{}, false
 	}
 	h := sha512.New()
 	h.Write(r)
@@ -68,5 +74,5 @@ func (t *table) confirms(key, message, signature []byte) bool {
 	sum := newSum()
 	generator().addProduct(&sum, s)
 	t.addProduct(&sum, k)
-	return sum.bytes() == [32]byte(r)
+	return sum, true
 }
