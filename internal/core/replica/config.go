@@ -48,6 +48,6 @@ type Limits struct {
 func DefaultLimits() Limits {
 	return Limits{
 		Limits: group.DefaultLimits(), FeedEntries: treasury.ReportWindow,
-		Queued: 16_000, QueuedFor: 500 * time.Millisecond, Unsubmitted: 20_000, Parked: 300_000,
+		Queued: 16_000, QueuedFor: 500 * time.Millisecond, Unsubmitted: 30_000, Parked: 300_000,
 	}
 }

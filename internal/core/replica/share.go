@@ -25,6 +25,9 @@ const (
 	// unsubmittedRounds if that is longer. That is over twice what keeps the rate up, so a rate can grow quickly.
 	// It starts from leastUnsubmitted.
 	unsubmittedFor, unsubmittedRounds, leastUnsubmitted = time.Second, 20, 2000
+	// besideDeposits is how many places a requester has in a round, however far the order is behind with the ledger's
+	// feed. They add a sixth to the work of a round that is full of deposits. Otherwise an outage's deposits would stop all payments.
+	besideDeposits = 250
 	// shortLine is how many requests, for each core, may wait to be planned before floods are held back.
 	shortLine = 1000
 	// While the group is shared, one requester may have sharedRate places a second, or half as many again as
@@ -182,8 +185,8 @@ func (a *admission) allowance() func(access.Share) grant {
 		}
 		largest := a.largestBatch(share, room/2) // each request counts twice in [spare]
 		// The ledger's feed and a treasury's lines are first come, first served. Only being short keeps
-		// them fair, so as they grow each requester is slowed to a trickle.
-		room = taper(min(room, most), events, feedBacklog)
+		// them fair, so as they grow each requester is slowed.
+		room = max(taper(min(room, most), events, feedBacklog), min(room, fillRounds*besideDeposits))
 		if feed.Connected {
 			room = taper(room, int(own.lined), shortLine*own.cores)
 		}

@@ -22,7 +22,7 @@ const (
 	// that a template has, in the largest group.
 	MaxShare     = 500
 	MaxShareWait = time.Hour
-	// MaxShareBacklog is half of what signers let one requester have on its way to the ledger.
+	// MaxShareBacklog is under half of what signers let one requester have on its way to the ledger.
 	MaxShareBacklog = 10_000
 
 	maxAddressLength = 90 // BIP 173

@@ -125,3 +125,24 @@ func TestStatusesDoNotWaitForABacklogOfDepositsAfterRestarts(t *testing.T) {
 		t.Errorf("the status is %v at position %d (%v)", status, position, c.Err)
 	}
 }
+
+func TestRequestsAreAdmittedWhileAnOutagesDepositsAreApplied(t *testing.T) {
+	t.Parallel()
+	const entries = 300
+	c := newCrowd(t, 1000)
+	c.send(quiet, 1, time.Hour, 5000)
+	c.play(time.Second)
+	for range entries {
+		c.ledger.deposits = c.mint(1000, 1000, 1e6)
+		c.ledger.mine()
+	}
+	c.play(10 * time.Millisecond)
+	c.send(loud, 20, time.Millisecond, 5000)
+	plan := c.nodes[0].process.replica.Treasury()
+	for end := c.now + time.Second; c.now < end && plan.Position() < entries*2/3; {
+		c.play(time.Millisecond)
+	}
+	if c.Err != nil || plan.Requests() < 300 || plan.Position() >= entries {
+		t.Errorf("%d are admitted with the order at position %d (%v)", plan.Requests(), plan.Position(), c.Err)
+	}
+}
