@@ -141,7 +141,8 @@ func (f *stoppedSigner) readFolder(c *config.Config, seat config.Seat, secrets *
 	if _, err := os.Stat(folder); errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("%w; check that path, or if the folder is lost and its signer is stopped, give --%s", err, withoutDataFlag)
 	}
-	return signer.ReadRemains(folder, seat.Charter, secrets, func(disk treasury.Remains) error {
+	member, _ := secrets.Place(seat.Charter)
+	return signer.ReadRemains(folder, seat.Charter, secrets, host.BackupPlace(c, seat, member).Store, func(disk treasury.Remains) error {
 		if n := disk.Treasuries(); n > 1 {
 			return fmt.Errorf("%w: the data folder has %d", succession.ErrSeveral, n)
 		}

@@ -75,6 +75,7 @@ func (c *confirmations) extend(now time.Time, payments []payment) receipt.Hash {
 			return b
 		}
 		record := c.record(payments[i])
+		invariant.Assert(record.Status == request.Confirmed, "a request stays on the disk through the epoch that confirms it")
 		payments[i].treasury = record.Treasury()
 		fact := record.Fact()
 		return fact.Append(b, receipt.Confirmations)
@@ -85,12 +86,15 @@ func (c *confirmations) extend(now time.Time, payments []payment) receipt.Hash {
 	return receipt.Node(tree.Root(), receipt.Hash{})
 }
 
-// record returns a paid request as confirmed, though the order may not have got that far.
+// record returns a paid request as confirmed, though the order may not have got that far. The record is empty if
+// it has left the disk, and its link then counts as expired.
 func (c *confirmations) record(p payment) request.Record {
 	record, inFlight := c.treasury.Payment(p.template, p.vout)
 	if !inFlight {
 		var err error
-		record, err = c.treasury.Request(p.request)
+		if record, err = c.treasury.Request(p.request); isAbsent(err) {
+			return request.Record{}
+		}
 		c.OK(err)
 	}
 	record.Status = request.Confirmed
@@ -144,7 +148,9 @@ func (c *confirmations) after(position uint64, s access.Scope) (uint64, []reques
 			if !s.Reaches(p.treasury) {
 				continue
 			}
-			if record := c.record(p); s.Shows(c.keys, record.Requester) {
+			if record := c.record(p); record.Status == request.Unknown {
+				return position, nil, errPositionExpired
+			} else if s.Shows(c.keys, record.Requester) {
 				record.Proof = receipt.Proof{Source: l.Source, Index: i}
 				if records == nil {
 					records = make([]request.Record, 0, mostIn(l.Data[i:], s))
@@ -175,6 +181,9 @@ func (c *confirmations) find(number, after uint64) (request.Record, bool) {
 	}
 	l := c.chain.At(at.height)
 	record := c.record(l.Data[at.index])
+	if record.Status == request.Unknown {
+		return record, false
+	}
 	record.Proof = receipt.Proof{Source: l.Source, Index: at.index}
 	return record, true
 }

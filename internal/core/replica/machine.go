@@ -54,9 +54,13 @@ func (r *Replica) dropState() {
 	r.running, r.out = nil, Effects{EndStream: true}
 }
 
-func (r *running) Close()                     { r.drop() }
-func (r *running) Flush(b *store.Batch) error { return r.treasury.Flush(b) }
-func (r *running) Mark() uint64               { return r.marks.own() }
+func (r *running) Close()       { r.drop() }
+func (r *running) Mark() uint64 { return r.marks.own() }
+
+func (r *running) Flush(b *store.Batch) error {
+	checkpoint.Settled(r.treasury.Settled()).Declare(b)
+	return r.treasury.Flush(b)
+}
 
 func (r *running) Figures() any {
 	return &figures{Overview: r.treasury.Overview(), first: r.treasury.Summary(), extent: r.treasury.Extent(), requests: r.treasury.Requests()}

@@ -41,6 +41,9 @@ func (o *outbox) ReadFailed(err error) error {
 	if store.IsBadValue(err) {
 		return errDamaged
 	}
+	if isAbsent(err) {
+		return errNotRecalled
+	}
 	o.OK(err)
 	return errStopping
 }

@@ -64,7 +64,11 @@ func lookUp(t *treasury.Treasury, refs []request.Ref, records []request.Record) 
 
 // Lookup gives done the records of requests, never older than any signer has shown before.
 func (r *Replica) Lookup(now time.Time, refs []request.Ref, done func([]request.Record, error)) {
-	records := make([]request.Record, len(refs))
+	r.lookUp(now, refs, make([]request.Record, len(refs)), done)
+}
+
+// lookUp keeps the records that an earlier try has found confirmed.
+func (r *Replica) lookUp(now time.Time, refs []request.Ref, records []request.Record, done func([]request.Record, error)) {
 	finish := func(err error) {
 		if err != nil {
 			records = nil
@@ -77,7 +81,7 @@ func (r *Replica) Lookup(now time.Time, refs []request.Ref, done func([]request.
 	// Nothing follows confirmed, so that needs no barrier, and no quorum.
 	if r.OrderedState(now) != nil {
 		if err := r.running.confirmations.lookUp(refs, records); err != nil {
-			finish(r.ReadFailed(err))
+			r.Reread(now, err, func(now time.Time) { r.lookUp(now, refs, records, done) }, finish)
 			return
 		}
 		if !slices.ContainsFunc(records, unconfirmed) {
@@ -95,21 +99,34 @@ func (r *Replica) Lookup(now time.Time, refs []request.Ref, done func([]request.
 // Await gives done the records of requests once each has reached want, or is refused. The caller must have
 // learnt from Submit or Lookup, at this signer, that they exist. It calls cancel if it loses interest.
 func (r *Replica) Await(now time.Time, refs []request.Ref, want request.Status, done func([]request.Record, error)) (cancel func()) {
-	if err := r.Unavailable(now); err != nil {
-		done(nil, err)
-		return func() {}
-	}
 	w := &waiter{want: want, records: make([]request.Record, len(refs)), done: done}
-	if err := lookUp(r.running.treasury, refs, w.records); err != nil {
-		done(nil, r.ReadFailed(err))
-		return func() {}
+	var ws *waiters
+	var begin func(time.Time)
+	wanted, fail := true, func(err error) { done(nil, err) }
+	begin = func(now time.Time) {
+		if !wanted {
+			return
+		}
+		if err := r.Unavailable(now); err != nil {
+			fail(err)
+			return
+		}
+		if err := lookUp(r.running.treasury, refs, w.records); err != nil {
+			r.Reread(now, err, begin, fail)
+			return
+		}
+		for i := range w.records {
+			r.running.prove(&w.records[i])
+		}
+		ws = r.running.waiters
+		ws.add(w)
 	}
-	for i := range w.records {
-		r.running.prove(&w.records[i])
+	begin(now)
+	return func() {
+		if wanted = false; ws != nil {
+			ws.remove(w)
+		}
 	}
-	ws := r.running.waiters
-	ws.add(w)
-	return func() { ws.remove(w) }
 }
 
 // KeepFigures has a treasury's figures kept for each epoch of the next few seconds.
@@ -135,7 +152,7 @@ func (r *Replica) SummaryAt(now time.Time, n uint32, epoch uint64, done func(tre
 }
 
 // Events returns a page of a scope's events after a cursor that a quorum has derived, and the cursor to go on
-// from. more says that there are further ones already. The signer must be available.
+// from. more says that there are further ones already. The signer must be available. Pass an error to [Replica.Reread].
 func (r *Replica) Events(after uint64, f treasury.Filter, s access.Scope) (events []treasury.Event, next uint64, more bool, err error) {
 	until := r.running.agreement.cursor()
 	if after >= until {
@@ -143,7 +160,7 @@ func (r *Replica) Events(after uint64, f treasury.Filter, s access.Scope) (event
 	}
 	events, next, err = r.running.events.read(after, until, f, s)
 	if err != nil {
-		return nil, after, false, r.ReadFailed(err)
+		return nil, after, false, err
 	}
 	return events, next, next < until, nil
 }

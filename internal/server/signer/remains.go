@@ -1,11 +1,13 @@
 package signer
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
 	"os"
 
+	"quorate/internal/base/objects"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/ids"
 	"quorate/internal/identity/charter"
@@ -14,8 +16,9 @@ import (
 
 // ReadRemains gives read what a stopped signer's data folder knows, with every epoch that its logs decide.
 // It joins no group. It rebuilds damaged files as a start does, but never sets the folder aside.
-// An earlier release's folder stays as it is: its state is converted in memory.
-func ReadRemains(dir string, c *charter.Charter, k *keys.Signer, read func(treasury.Remains) error) error {
+// An earlier release's folder stays as it is: its state is converted in memory. Old records come from the signer's
+// backup, which may be nil if it had none.
+func ReadRemains(dir string, c *charter.Charter, k *keys.Signer, archive objects.Store, read func(treasury.Remains) error) error {
 	if _, err := os.Stat(dir); err != nil { // opening would create it
 		return err
 	}
@@ -23,7 +26,7 @@ func ReadRemains(dir string, c *charter.Charter, k *keys.Signer, read func(treas
 	if !ok {
 		return errors.New("the keys are not those of any member of the charter")
 	}
-	cfg := Config{Charter: c, Keys: k, Dir: dir, Filters: ids.NewBudget(ids.DefaultBudget), Log: slog.New(slog.DiscardHandler)}
+	cfg := Config{Charter: c, Keys: k, Dir: dir, Backup: Backup{Store: archive}, Filters: ids.NewBudget(ids.DefaultBudget), Log: slog.New(slog.DiscardHandler)}
 	l, err := (&Signer{cfg: cfg, self: self}).openSalvaged(nil)
 	if err != nil {
 		return err
@@ -37,5 +40,9 @@ func ReadRemains(dir string, c *charter.Charter, k *keys.Signer, read func(treas
 	return errors.Join(err, l.close())
 }
 
-func (l *loop) remains() (*treasury.Treasury, error)    { return l.replica.Treasury(), nil }
+func (l *loop) remains() (*treasury.Treasury, error) {
+	l.replica.RecallInPlace(context.Background())
+	return l.replica.Treasury(), nil
+}
+
 func (u *upgrade) remains() (*treasury.Treasury, error) { return u.cut.Convert() }

@@ -39,6 +39,9 @@ type stream[T any] struct {
 	queued atomic.Int64 // items in pages
 	err    error        // why pages was closed
 	gone   <-chan struct{}
+
+	recalling bool // its last read lacked old records
+	failure   error
 }
 
 type page[T any] struct {
@@ -106,9 +109,9 @@ func (st *stream[T]) feed(now time.Time, r *replica.Replica) (again time.Time, o
 	default:
 	}
 	for fed := 0; len(st.pages) < pagesQueued && st.queued.Load() < itemsQueued; {
-		items, next, more, err := st.read(r, st.cursor)
-		if err != nil {
-			st.end(err)
+		items, next, more := st.next(now, r)
+		if st.failure != nil {
+			st.end(st.failure)
 			return again, false
 		}
 		st.cursor = next
@@ -127,6 +130,19 @@ func (st *stream[T]) feed(now time.Time, r *replica.Replica) (again time.Time, o
 		}
 	}
 	return now.Add(heartbeat), true
+}
+
+// next reads a page, which is empty while old records are being recalled for it.
+func (st *stream[T]) next(now time.Time, r *replica.Replica) (items []T, next uint64, more bool) {
+	if st.recalling {
+		return nil, st.cursor, false
+	}
+	items, next, more, err := st.read(r, st.cursor)
+	if st.recalling = err != nil; st.recalling {
+		r.Reread(now, err, func(time.Time) { st.recalling = false }, func(err error) { st.failure = err })
+		return nil, st.cursor, true // the recall begins in the next turn
+	}
+	return items, next, more
 }
 
 // nextHeartbeat is on a multiple of the interval, so that all streams of the process share a wake-up.
