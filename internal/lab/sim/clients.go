@@ -122,6 +122,10 @@ func (w *world) startClients() {
 	if w.hasMany() {
 		w.startMany()
 	}
+	if w.aged() {
+		w.duringStorm(30, func() { w.askOld(pick(w, w.nodes...), func() {}) })
+		w.duringStorm(200, w.harmArchive)
+	}
 	if w.makeRequests(1); w.hasControls() {
 		w.startControls()
 	}

@@ -137,6 +137,9 @@ func (w *world) fallSilent() {
 
 // audit compares every honest signer's final state with the ledger, and with the others' states.
 func (w *world) audit() {
+	if w.aged() {
+		w.checkArchives()
+	}
 	balance := w.ledger.balanceOf(0)
 	w.Reached["plan: rules changed"] += int(w.rules().Version)
 	w.checkVolume()
@@ -164,6 +167,9 @@ func (w *world) audit() {
 		w.auditTreasuries(p)
 		for _, asked := range w.clients.requests {
 			record, err := r.Treasury().Lookup(asked.requester, asked.id)
+			if isAbsent(err) {
+				continue // checkArchives has read it
+			}
 			must(err)
 			if record.Status != asked.status || asked.paid != (record.Status == request.Confirmed) {
 				w.fail("audit: %v ends with %s %v; it was %v, and paid: %v", n, asked.id, record.Status, asked.status, asked.paid)
@@ -193,12 +199,14 @@ func (p *process) finalState() []byte {
 	for _, field := range []string{"member", "state", "storage", "states"} {
 		states = states.Elem().FieldByName(field)
 	}
-	return dump((*checkpoint.Store)(states.UnsafePointer()))
+	return dump((*checkpoint.Store)(states.UnsafePointer()), p.replica.Treasury().Settled())
 }
 
-func dump(from store.Reader) (state []byte) {
+func dump(from store.Reader, settled checkpoint.Settled) (state []byte) {
 	must(from.Scan([]byte(checkpoint.FirstKey), nil, func(key, value []byte) bool {
-		state = append(append(state, key...), value...)
+		if id, _ := checkpoint.SegmentID(key); !settled.Covers(id) {
+			state = append(append(state, key...), value...)
+		}
 		return true
 	}))
 	return state
@@ -213,7 +221,9 @@ func replicated(disk *memstore.Disk) (epoch uint64, state []byte) {
 	}
 	proof, err := catchup.DecodeStateProof(stored)
 	must(err)
-	return proof.Epoch, dump(disk.State)
+	settled, err := checkpoint.ReadSettled(disk.State)
+	must(err)
+	return proof.Epoch, dump(disk.State, settled)
 }
 
 // describe says where everything stands, for a failure's message.

@@ -56,7 +56,7 @@ func (p *process) backUp(job *backup.Job) {
 	var run func()
 	run = func() {
 		switch {
-		case v.stalls > 0:
+		case v != nil && v.stalls > 0:
 			v.stalled = append(v.stalled, run)
 		case p.alive():
 			p.run(func(time.Time) {
