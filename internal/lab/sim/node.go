@@ -73,6 +73,7 @@ type process struct {
 	refilling    bool    // it has a second one
 	cursor       uint64  // of its stream of events
 	position     uint64  // and of confirmations
+	recalling    bool    // the first waits for old records
 	phase        string
 	awaiting     map[*[]string]bool // the ids of each open call of Await
 	twins        map[place]int      // see watchedBlocks
@@ -383,8 +384,14 @@ func (p *process) announce(now time.Time) {
 			w.confirmedEarly(p.node, record)
 		}
 	}
-	for more := true; more; {
-		events, next, further, _ := r.Events(p.cursor, treasury.Filter{Statuses: 0xff, Deposits: true}, access.Everything) // an error stops the replica
+	for more := !p.recalling; more; {
+		events, next, further, err := r.Events(p.cursor, treasury.Filter{Statuses: 0xff, Deposits: true}, access.Everything)
+		if p.recalling = err != nil; p.recalling {
+			r.Reread(now, err, func(time.Time) { p.recalling = false }, func(error) { p.recalling = false })
+		}
+		if p.recalling {
+			p.handle(func(time.Time) {})
+		}
 		p.cursor, more = next, further
 		for _, e := range events {
 			w.noteEvent(p.node, e)
