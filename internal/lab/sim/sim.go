@@ -183,7 +183,7 @@ func (w *world) build() {
 		return
 	}
 	genesis := w.newDisk()
-	must(replica.Found(genesis.Disk, w.group.Charter, coins))
+	must(w.found(genesis.Disk, coins))
 	for member := range w.size {
 		w.addNode(member, genesis.Clone())
 	}
