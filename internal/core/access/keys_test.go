@@ -55,8 +55,8 @@ func TestABatchTakesOnlyAShareThatIsItsKeys(t *testing.T) {
 		treasuries []uint32
 		want       Share
 	}{
-		{0, []uint32{1, 1, 0}, Share{0, "a"}},
-		{1, []uint32{1, 2, 2}, Share{2, "2/b"}},
+		{0, []uint32{1, 1, 0}, Share{Treasury: 0, Requester: "a"}},
+		{1, []uint32{1, 2, 2}, Share{Treasury: 2, Requester: "2/b"}},
 		{1, []uint32{1, 2, 1, 2}, Spanning(Key{1})},
 		{1, []uint32{3, 3, 1}, Spanning(Key{1})},
 		{9, []uint32{0}, Spanning(Key{9})},

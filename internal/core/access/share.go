@@ -1,6 +1,10 @@
 package access
 
-import "quorate/internal/core/request"
+import (
+	"slices"
+
+	"quorate/internal/core/request"
+)
 
 // Share says whose part of a queue a call takes. Queues are shared by treasury, and then by requester.
 //
@@ -9,16 +13,17 @@ import "quorate/internal/core/request"
 type Share struct {
 	Treasury  uint32
 	Requester string // qualified; under [request.All], the key
+	Decides   bool   // it is for the key's batches that only cancel or approve, which must not wait behind its withdrawals
 }
 
 // Spanning returns the share of a key's calls that span treasuries.
-func Spanning(key Key) Share { return Share{request.All, string(key[:])} }
+func Spanning(key Key) Share { return Share{Treasury: request.All, Requester: string(key[:])} }
 
-// OnlyShare returns the share of all a key's batches, if just one treasury lists it.
+// OnlyShare returns the share of all a key's withdrawals, if just one treasury lists it.
 func (k *Keys) OnlyShare(key Key) (s Share, ok bool) {
 	k.read(func() {
 		if listings := k.listings[key]; len(listings) == 1 {
-			s, ok = Share(listings[0]), true
+			s, ok = Share{Treasury: listings[0].Treasury, Requester: listings[0].Requester}, true
 		}
 	})
 	return s, ok
@@ -26,12 +31,15 @@ func (k *Keys) OnlyShare(key Key) (s Share, ok bool) {
 
 // ShareOf returns a batch's share. That is never one of a treasury that doesn't list its key.
 func (k *Keys) ShareOf(b *request.Batch) Share {
+	if !slices.ContainsFunc(b.Items, func(w request.Withdrawal) bool { return !w.Cancel && w.Approves == "" }) {
+		return Share{Treasury: request.All, Requester: string(b.Key[:]), Decides: true}
+	}
 	if s, ok := k.OnlyShare(b.Key); ok {
 		return s
 	}
 	if treasury, ok := majority(b.Items); ok {
 		if requester := k.Requester(b.Key, treasury); requester != "" {
-			return Share{treasury, requester}
+			return Share{Treasury: treasury, Requester: requester}
 		}
 	}
 	return Spanning(b.Key)

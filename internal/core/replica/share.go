@@ -34,6 +34,8 @@ const (
 	// were lately ordered. So a flood comes on gently, and one that needs no signing can still take what is
 	// free. That growth ends at sharedRound places in a round, whose planning makes it no longer than sharedPace.
 	sharedRate, sharedRound = 64_000, 3000
+	// decisionsInBlock is how many cancels and approvals a key gets into a signer's block, on average, however much waits.
+	decisionsInBlock = 32
 	// A signer counts as a sender, and the group as shared, for this many rounds after the last sign of it.
 	senderRounds, sharedRounds = 32, 6000
 )
@@ -175,6 +177,9 @@ func (a *admission) allowance() func(access.Share) grant {
 		most = fillRounds * max(a.perRound(sharedRate), min(a.perRound(a.meter.rate*3/2), sharedRound))
 	}
 	return func(share access.Share) grant {
+		if share.Decides {
+			return grant{requests: decisionsInBlock, largest: request.MaxBatch}
+		}
 		own := a.standingOf(share.Treasury)
 		room := spare(int(limits.Parked), total, total)
 		if feed.Connected {
