@@ -53,22 +53,23 @@ test-bitcoin:
 	@$(call go_test,-count=1 -parallel 4,$(BITCOIN))
 
 # The packages that start goroutines. The host's tests build the program, which GOFLAGS reaches too.
-RACY := ./client/... $(addprefix ./internal/,$(addsuffix /...,server base/store base/openfiles chain/remote chain/btc))
+RACY := ./client/... $(addprefix ./internal/,$(addsuffix /...,server ops/gateway base/store base/openfiles chain/remote chain/btc))
 
 # The detector makes the tests of client and store ten times as slow, and on two cores each gets one.
 test-race:
 	GOFLAGS='$(GOFLAGS) -race' GORACE=halt_on_error=1 go test -count=1 -timeout 30m -p 2 $(RACY)
 
-# What a processor without AVX-512 IFMA runs, whatever this one has.
+# What a processor without AVX-512 IFMA runs, whatever this one has, and what a client without cgo does.
 test-portable:
 	go test -tags purego $(addprefix ./internal/,crypto/... core/receipt chain/verify chain/node)
+	CGO_ENABLED=0 go test -trimpath -run WithoutCgo ./internal/base/bitcoin
 
 test-python: build
 	clients/python/check bin/quorate
 	PATH="$(abspath $(PYTHON_TOOLS)):$$PATH" GOFLAGS='$(GOFLAGS) -trimpath' go test -count=1 -run PythonClient ./test/upgrade
-	$(PYTHON_TOOLS)/ruff check --no-cache --config $(PYTHON_CONFIG) scripts
-	$(PYTHON_TOOLS)/ruff format --no-cache --config $(PYTHON_CONFIG) --check scripts
-	$(PYTHON_TOOLS)/mypy --cache-dir .tools/mypy-cache --config-file $(PYTHON_CONFIG) --ignore-missing-imports scripts
+	$(PYTHON_TOOLS)/ruff check --no-cache --config $(PYTHON_CONFIG) scripts examples
+	$(PYTHON_TOOLS)/ruff format --no-cache --config $(PYTHON_CONFIG) --check scripts examples
+	$(PYTHON_TOOLS)/mypy --cache-dir .tools/mypy-cache --config-file $(PYTHON_CONFIG) --ignore-missing-imports scripts examples
 
 # Needs SeaweedFS: see the script.
 test-s3:

@@ -53,6 +53,7 @@ All keys are kept in DIR, unencrypted. Run again, the cluster resumes from DIR.`
 	}
 	cmd.Flags().StringVar(&dir, "dir", "", "the `folder` for keys, data and logs")
 	cmd.Flags().DurationVar(&o.LedgerDelay, "ledger-delay", 100*time.Millisecond, "how long the ledger takes to confirm")
+	cmd.Flags().Uint32Var(&o.Addresses, "addresses", 0, "how many deposit addresses a new group watches")
 	declareSharing(cmd.Flags(), &o.ShareUpTo, &o.ShareWait, &o.ShareBacklog)
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
 	root.AddCommand(cmd)

@@ -40,6 +40,7 @@ type Options struct {
 	ShareUpTo       int // with the next two, as in a policy
 	ShareBacklog    int
 	ShareWait       time.Duration
+	Addresses       uint32 // as in a policy
 
 	Binary        string // the quorate program; default this one
 	LedgerDelay   time.Duration

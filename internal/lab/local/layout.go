@@ -62,7 +62,7 @@ func (o Options) plan() (*fleet.Plan, error) {
 	}
 	p := &fleet.Plan{
 		Test: true, OpenAdmin: true, TLS: o.TLS, VectorSigning: o.VectorSigning,
-		ShareUpTo: o.ShareUpTo, ShareWait: o.ShareWait, ShareBacklog: o.ShareBacklog,
+		ShareUpTo: o.ShareUpTo, ShareWait: o.ShareWait, ShareBacklog: o.ShareBacklog, Addresses: o.Addresses,
 	}
 	var signers []string
 	for i := range size {

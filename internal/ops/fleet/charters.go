@@ -77,6 +77,7 @@ func (p *Plan) dealKeys(dir string, t Treasury, s survey) (*charter.Charter, err
 	c := charter.Charter{Network: bitcoin.Regtest, Threshold: t.Threshold, PlanVersion: treasury.Version}
 	c.Policy.Requesters = []charter.Requester{{Name: RequesterName, Key: requester}}
 	c.Policy.ShareUpTo, c.Policy.ShareWait, c.Policy.ShareBacklog = p.ShareUpTo, p.ShareWait, p.ShareBacklog
+	c.Policy.Addresses = p.Addresses
 	for _, host := range t.Signers {
 		k, err := ensureSigner(dir, host, t.Name)
 		if err != nil {

@@ -53,6 +53,7 @@ type Plan struct {
 	ShareUpTo    int           `toml:"share_up_to,omitempty"`
 	ShareWait    time.Duration `toml:"share_wait_ns,omitempty"`
 	ShareBacklog int           `toml:"share_backlog,omitempty"`
+	Addresses    uint32        `toml:"addresses,omitempty"`
 	// VectorSigning is how many of a test fleet's operators use it, in the order of their first hosts, or AllOperators.
 	VectorSigning int `toml:"vector_signing,omitempty"`
 	// OpenAdmin leaves a test fleet's admin ports without a token. Only a throwaway cluster sets it.
