@@ -8,9 +8,12 @@ import (
 	"quorate/internal/base/store"
 )
 
-// hotSegments is about how many segments' pages are remembered. A change to any other reads it first.
-// Ten thousand treasuries keep changing about 25,000, of up to 2.5 KB each.
-const hotSegments = 1 << 15
+// About how many segments' pages are remembered, at up to 2.5 KB each. A change to any other reads its hint, or else
+// all of it. Most segments that get a hint never change again, but some do so before it is on the disk.
+const (
+	hotSegments    = 1 << 15
+	hintedSegments = 1 << 9
+)
 
 // Store is the replicated state: the disk's, and on top of it what is not committed yet. Sync and
 // Snapshot are the disk's own. A Store is for one goroutine.
@@ -18,11 +21,11 @@ type Store struct {
 	store.KV
 	Recalled *Recalled // never nil
 
-	settled   Settled       // on the disk
-	layers    []*layer      // oldest first; all but the last are checkpoints
-	manifest  *lazyManifest // of the last checkpoint, less the branches that were dropped since
-	summary   Summary
-	hot, warm map[string]pages // by id, as of the last checkpoint; when hot is full, it becomes warm
+	settled     Settled       // on the disk
+	layers      []*layer      // oldest first; all but the last are checkpoints
+	manifest    *lazyManifest // of the last checkpoint, less the branches that were dropped since
+	summary     Summary
+	hot, hinted recent
 }
 
 // Open returns the state on a disk whose status is [Whole].
@@ -32,7 +35,10 @@ func Open(disk store.KV) (*Store, error) {
 	if err == nil {
 		settled, err = ReadSettled(disk)
 	}
-	return &Store{KV: disk, Recalled: new(Recalled), settled: settled, layers: []*layer{newLayer()}, manifest: m, summary: m.Summary(), hot: map[string]pages{}}, err
+	return &Store{
+		KV: disk, Recalled: new(Recalled), settled: settled, layers: []*layer{newLayer()}, manifest: m, summary: m.Summary(),
+		hot: recent{limit: hotSegments}, hinted: recent{limit: hintedSegments},
+	}, err
 }
 
 // Summary stands for the state at the last checkpoint.
@@ -71,10 +77,11 @@ func (s *Store) Seal() {
 		s.manifest.change(segment, &l.index)
 		if segment.Size == 0 || l.values[string(keyOf(id, segmentKeys-1))] != nil {
 			storeHint(&l.index, id, l.segments[id])
-			delete(s.hot, id) // most of these never change again
-			delete(s.warm, id)
+			s.hot.forget(id)
+			s.hinted.remember(id, l.segments[id])
 		} else {
-			s.remember(id, l.segments[id])
+			s.hinted.forget(id)
+			s.hot.remember(id, l.segments[id])
 		}
 	}
 	s.summary = s.manifest.seal()
@@ -127,7 +134,7 @@ func (s *Store) pagesOf(id string, changed map[string]pages) (pages, error) {
 	if listed.Size == 0 {
 		return nil, err
 	}
-	for _, known := range []map[string]pages{s.hot, s.warm} {
+	for _, known := range []map[string]pages{s.hot.newer, s.hot.older, s.hinted.newer, s.hinted.older} {
 		if ps, ok := known[id]; ok {
 			return ps, nil
 		}
@@ -146,11 +153,22 @@ func (s *Store) pagesOf(id string, changed map[string]pages) (pages, error) {
 	return ps, err
 }
 
-func (s *Store) remember(id string, ps pages) {
-	if len(s.hot) >= hotSegments {
-		s.hot, s.warm = map[string]pages{}, s.hot
+// recent has the pages of some segments by id, as of the last checkpoint. When newer is full, it becomes older.
+type recent struct {
+	limit        int
+	newer, older map[string]pages
+}
+
+func (r *recent) remember(id string, ps pages) {
+	if r.newer == nil || len(r.newer) >= r.limit {
+		r.newer, r.older = map[string]pages{}, r.newer
 	}
-	s.hot[id] = ps
+	r.newer[id] = ps
+}
+
+func (r *recent) forget(id string) {
+	delete(r.newer, id)
+	delete(r.older, id)
 }
 
 // Commit writes the oldest n checkpoints to the disk in one batch, with the certificate of the state
