@@ -11,15 +11,16 @@ import (
 	"quorate/internal/core/treasury/rules"
 )
 
-// cachedAccounts is how many accounts stay in memory, besides those that have changed since the last flush.
+// cachedAccounts is how many accounts stay in memory, besides those that are unsaved.
 const cachedAccounts = 1 << 14
 
 // accounts is the cache of the treasuries' heads. What it holds changes nothing that an epoch derives.
 type accounts struct {
 	cached  map[uint32]*cachedAccount
 	limit   int
-	trimAt  int    // a trim costs a pass over the cache and the flights, so it waits for this size
-	flushed uint64 // the epoch of the stored heads; an account that a later one woke must stay
+	scratch []byte
+	trimAt  int              // a trim costs a pass over the cache and the flights, so it waits for this size
+	unsaved []*cachedAccount // those that differ from their stored heads, and so must stay
 
 	// The templates in flight of the accounts that are not cached. An account counts those when it is loaded, so it
 	// must be loaded before any of their marks change.
@@ -28,11 +29,10 @@ type accounts struct {
 
 type cachedAccount struct {
 	*paged.Box[account]
-	number uint32
-	used   uint64 // the epoch after which it was last read
+	number  uint32
+	used    uint64 // the last epoch that woke it, or after which it was read
+	unsaved bool
 }
-
-func (a *cachedAccount) lastUse() uint64 { return max(a.used, a.Peek().woken) }
 
 func newAccounts() accounts {
 	return accounts{cached: map[uint32]*cachedAccount{}, limit: cachedAccounts, parked: map[uint32][]uint64{}}
@@ -78,17 +78,49 @@ func (t *Treasury) loadAccount(n uint32) *paged.Box[account] {
 	return box
 }
 
-// saveAccounts writes the heads that have changed.
-func (t *Treasury) saveAccounts() {
-	c := &t.accounts
-	var page []byte
-	for n, box := range c.cached {
-		if a := box.Peek(); a.woken > c.flushed || n == 0 { // founding changes the first without an epoch
-			page = a.save(page[:0])
-			t.store.Set(accountKey(n), slices.Clone(page))
+// quietEpochs is after how many an account is saved. A request wakes its account three times, fewer epochs apart.
+const quietEpochs = 8
+
+// saveQuiet follows an epoch. It saves the accounts that have gone quiet, so that a flush, which holds up every
+// treasury, finds few. A busy account is left to the flush.
+func (t *Treasury) saveQuiet() {
+	c, epoch := &t.accounts, t.group().epoch
+	for _, a := range t.awake {
+		box := c.cached[a.number]
+		if box.used = epoch; !box.unsaved && a.number > 0 {
+			box.unsaved, c.unsaved = true, append(c.unsaved, box)
 		}
 	}
-	c.flushed, c.trimAt = t.group().epoch, 0
+	clear(t.awake)
+	if epoch > quietEpochs && t.saveUsedBy(epoch-quietEpochs) {
+		t.store.Spill()
+	}
+}
+
+// saveAccounts writes all heads that may have changed. Founding changes the first without an epoch.
+func (t *Treasury) saveAccounts() {
+	t.saveAccount(t.first())
+	t.saveUsedBy(t.group().epoch)
+	t.accounts.trimAt = 0
+}
+
+// saveUsedBy saves the accounts that were last used by an epoch or before, and reports whether there were any.
+func (t *Treasury) saveUsedBy(epoch uint64) bool {
+	c := &t.accounts
+	before := len(c.unsaved)
+	c.unsaved = slices.DeleteFunc(c.unsaved, func(box *cachedAccount) bool {
+		if box.unsaved = box.used > epoch; !box.unsaved {
+			t.saveAccount(box.Peek())
+		}
+		return !box.unsaved
+	})
+	return len(c.unsaved) < before
+}
+
+func (t *Treasury) saveAccount(a *account) {
+	c := &t.accounts
+	c.scratch = a.save(c.scratch[:0])
+	t.store.Set(accountKey(a.number), slices.Clone(c.scratch))
 }
 
 // trimAccounts drops the unchanged accounts that were used longest ago, if there are too many.
@@ -99,9 +131,9 @@ func (t *Treasury) trimAccounts() {
 	}
 	t.store.Spoil() // redoing the last trial could change an account that is gone
 	unchanged := slices.DeleteFunc(slices.Collect(maps.Values(c.cached)), func(a *cachedAccount) bool {
-		return a.number == 0 || a.Peek().woken > c.flushed
+		return a.number == 0 || a.unsaved
 	})
-	slices.SortFunc(unchanged, func(a, b *cachedAccount) int { return cmp.Compare(b.lastUse(), a.lastUse()) })
+	slices.SortFunc(unchanged, func(a, b *cachedAccount) int { return cmp.Compare(b.used, a.used) })
 	for _, a := range unchanged[min(c.limit-c.limit/4, len(unchanged)):] {
 		delete(c.cached, a.number)
 	}

@@ -74,7 +74,6 @@ func Open(kv store.KV, c *charter.Charter) (_ *Treasury, err error) {
 		return nil, err
 	}
 	t.group().load(r)
-	t.accounts.flushed = t.group().epoch
 	t.boxOf(0)
 	if page := t.store.Find(rosterKey); page != nil {
 		paged.Decode(rosterKey, page, func(r *codec.Reader) { t.group().roster.load(t.store, c, r) })
@@ -101,7 +100,7 @@ func readPreamble(head *codec.Reader) (fingerprint [32]byte, err error) {
 }
 
 // Flush adds what has changed to extra, which may be nil, and writes that in one batch. The
-// treasury writes at no other time.
+// treasury writes to a disk at no other time.
 //
 // After a flush, the keys from 0x10 up depend only on the epochs applied. They are the same at
 // every signer, and [Open] needs no others.

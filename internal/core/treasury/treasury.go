@@ -112,6 +112,7 @@ func (t *Treasury) Apply(epoch uint64, in []Input) (out Outcome, err error) {
 			if out, ok = t.redo(epoch, in); !ok {
 				out = t.apply(epoch, in)
 			}
+			t.saveQuiet()
 		}()
 	}
 	return out, t.failed

@@ -104,7 +104,6 @@ func (t *Treasury) rest() {
 			r.list(a, later)
 		}
 	}
-	clear(t.awake)
 }
 
 // mayGoOnLater reports whether anything but the account's own input could change what it does.

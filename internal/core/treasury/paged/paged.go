@@ -152,6 +152,16 @@ func (s *Store) Size() int { return s.size }
 // A keeper is a [store.KV] that can take changes without copying them.
 type keeper interface{ Keep([]store.Op) error }
 
+// Spill gives the pending writes to a keeper, which hashes them, so that a flush has less to do. Any other store
+// gets nothing, since its disk must never show a part of the state.
+func (s *Store) Spill() {
+	if _, ok := s.kv.(keeper); ok {
+		if err := s.Flush(new(store.Batch)); err != nil {
+			panic(fault{err})
+		}
+	}
+}
+
 // Flush writes b and the pending writes, all or none.
 func (s *Store) Flush(b *store.Batch) error {
 	s.Spoil()
