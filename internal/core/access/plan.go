@@ -38,12 +38,15 @@ func TreasuryOf(e *treasury.Event) uint32 {
 	if e.Deposit != nil {
 		return e.Deposit.Treasury
 	}
+	if e.Transaction != nil {
+		return e.Transaction.Treasury
+	}
 	return e.Record.Treasury()
 }
 
 // ShowsEvent reports whether the scope has an event.
 func (s Scope) ShowsEvent(keys *Keys, e *treasury.Event) bool {
-	if e.Deposit != nil {
+	if e.Deposit != nil || e.Transaction != nil {
 		return s.covers(keys, TreasuryOf(e))
 	}
 	return s.Shows(keys, e.Record.Requester)

@@ -202,6 +202,7 @@ func (c *confirmations) lookUp(refs []request.Ref, records []request.Record) err
 			continue
 		}
 		if paid, _ := c.find(record.Number, c.treasury.Position()); paid.Proof.Source != nil {
+			paid.Figures = record.Figures
 			records[i] = paid
 		}
 	}

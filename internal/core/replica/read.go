@@ -154,7 +154,7 @@ func (r *Replica) SummaryAt(now time.Time, n uint32, epoch uint64, done func(tre
 // Events returns a page of a scope's events after a cursor that a quorum has derived, and the cursor to go on
 // from. more says that there are further ones already. The signer must be available. Pass an error to [Replica.Reread].
 func (r *Replica) Events(after uint64, f treasury.Filter, s access.Scope) (events []treasury.Event, next uint64, more bool, err error) {
-	until := r.running.agreement.cursor()
+	until := min(r.running.agreement.cursor(), r.running.treasury.DatedCursor())
 	if after >= until {
 		return nil, after, false, nil
 	}

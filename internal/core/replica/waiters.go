@@ -149,7 +149,7 @@ func (ws *waiters) wakeUp() {
 
 func (ws *waiters) tellEvents() error {
 	// These rest on ordered votes, so they needn't wait for the cursor that a quorum has derived.
-	filter := treasury.Filter{Statuses: 1<<request.Committed | 1<<request.Submitted}
+	filter := treasury.Filter{Statuses: 1<<request.Committed | 1<<request.Submitted, Bare: true}
 	if ws.reviewed > 0 { // to select admissions costs a read of every new request
 		filter.Statuses |= 1 << request.Received
 	}

@@ -81,6 +81,8 @@ type Record struct {
 	Refusal       Code         // why it was Refused
 	Waiting       string       // why it hasn't moved on, for people
 	Ambiguous     *Error       // with Unknown, from a read: the id may be recorded after all
+	Figures
+	Itemized bool // the Figures have all that goes with the status
 	// Proof, if a signer has one, is of the confirmation of a request that is Confirmed, and of the
 	// outcome of one that is Pending, Received or Refused.
 	Proof receipt.Proof

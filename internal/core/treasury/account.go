@@ -25,8 +25,10 @@ type account struct {
 	totals     Totals
 	statement  paged.Queue[uint64] // see list.go
 	deposits   paged.Queue[uint64] // see deposits.go
+	booked     paged.Queue[uint64] // see statement.go
 	flying     flying
 	childFees  childFees `state:"shared"`
+	leaving    bitcoin.Amount // the outflow of its templates in flight
 
 	woken  uint64 // the last epoch that woke it
 	dated  uint64 // the commit point that last dated some of its volume
@@ -42,6 +44,7 @@ type account struct {
 	records *records   `state:"shared"`
 	flights *flights   `state:"shared"`
 	events  *eventLog  `state:"shared"`
+	books   *books     `state:"shared"`
 	roster  *roster    `state:"shared"`
 }
 
@@ -63,8 +66,9 @@ func (a *account) begin(s *paged.Store, g *group, n uint32, book *rules.Book) {
 		backlog: newBacklog(s, n), unassigned: newUnassigned(s),
 		statement: paged.NewInlineQueue(s, ownKey(spaceStatements, 0, n), &stepFormat),
 		deposits:  paged.NewInlineQueue(s, ownKey(spaceStatements, 1, n), &stepFormat),
+		booked:    paged.NewInlineQueue(s, ownKey(spaceStatements, 2, n), &stepFormat),
 		charter:   g.charter, wallet: walletOf(g.charter, n, book.Policy()),
-		agreed: &g.agreement, doubts: &g.doubts, records: &g.records, flights: &g.flights, events: &g.events, roster: &g.roster,
+		agreed: &g.agreement, doubts: &g.doubts, records: &g.records, flights: &g.flights, events: &g.events, books: &g.books, roster: &g.roster,
 	}
 	a.useRate(a.wantedRate())
 }
@@ -147,6 +151,7 @@ func (a *account) advance(f *flight, from, to request.Status) {
 // resume takes note of a template that was in flight when the account was saved.
 func (a *account) resume(n uint64, f *flight) {
 	a.flying.add(f, +1)
+	a.leaving += a.outflow(f)
 	a.rules.CountInFlight(n, +1)
 	submitted := a.flights.isSubmitted(n)
 	if f.kind.merges() && !submitted {
@@ -183,7 +188,7 @@ func (a *account) scriptFor(k kind) []byte {
 func (a *account) save(page []byte) []byte {
 	page = a.totals.append(appendNumbers(page, uint64(a.rate)))
 	page = a.pool.Save(a.rules.Save(page))
-	page = appendNumbers(a.deposits.Save(a.statement.Save(a.backlog.save(page))), a.woken, a.dated)
+	page = appendNumbers(a.booked.Save(a.deposits.Save(a.statement.Save(a.backlog.save(page)))), a.woken, a.dated)
 	if a.flights.onBitcoin() {
 		page = a.childFees.append(page)
 	}
@@ -202,6 +207,7 @@ func (a *account) load(s *paged.Store, g *group, n uint32, page *codec.Reader) {
 	a.backlog.load(page)
 	a.statement.Load(page)
 	a.deposits.Load(page)
+	a.booked.Load(page)
 	a.totals, a.woken, a.dated = totals, page.Uvarint(), page.Uvarint()
 	if a.flights.onBitcoin() {
 		a.childFees = readChildFees(page)

@@ -83,6 +83,7 @@ func (t *Treasury) enactDue(book *rules.Book, out *Outcome) {
 	}
 	// Were the approvals of a change that fails left, replays of them would keep other changes from being due.
 	if _, a := t.bookOf(change.Treasury, t.wake); t.objection(change, a) != nil || a != nil && a.understates(change) {
+		t.recordChange(book, change, true, out)
 		book.VoidApprovals()
 		g.note(noteVoided)
 		out.amend(change.Treasury)
@@ -96,6 +97,7 @@ func (t *Treasury) enact(change charter.Change, out *Outcome) {
 	t.group().noteBytes(noteChange, digest[:])
 	out.amend(change.Treasury)
 	book, a := t.bookOf(change.Treasury, t.wake)
+	t.recordChange(book, change, false, out)
 	if a != nil {
 		watched := book.Policy().Addresses
 		if a.enact(change); book.Policy().Addresses > watched {

@@ -4,18 +4,20 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/core/ledger"
+	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/paged"
 	"quorate/internal/identity/charter"
 )
 
-// The deposits of each page of events have a page of their own, which outlives it. Each treasury lists where its
+// The deposits of each page of events have a page of their own. Each treasury lists where its
 // own are, for a byte or two each, so they can be read for ever.
 
 // Deposit is a coin that was paid to one of a treasury's addresses.
 type Deposit struct {
 	bitcoin.Coin
-	Treasury uint32
-	From     ledger.Origin
+	Treasury    uint32
+	From        ledger.Origin
+	ConfirmedAt request.Time
 }
 
 // depositPages is how many pages one call of [Account.Deposits] reads. A quiet treasury has one deposit in each.
@@ -23,7 +25,8 @@ const depositPages = 32
 
 // noteDeposit logs a deposit at one of the treasury's addresses.
 func (a *account) noteDeposit(c bitcoin.Coin, from ledger.Origin) {
-	a.deposits.Push(a.events.addDeposit(Deposit{c, a.number, from}))
+	a.noteMovement()
+	a.deposits.Push(a.events.addDeposit(Deposit{c, a.number, from, a.books.now}))
 }
 
 // Deposits returns up to limit of the treasury's deposits, oldest first, after so many. A call does bounded work, so
@@ -72,9 +75,11 @@ func (l *eventLog) writeDeposits(number uint64) {
 	l.store.Write(depositsKey(number), func(dst []byte) []byte {
 		dst = codec.AppendInt(dst, len(l.last.deposits))
 		var previous *bitcoin.Coin
+		var at uint64
 		for i := range l.last.deposits {
 			d := &l.last.deposits[i]
 			dst, previous = append(codec.AppendUvarint(d.AppendAfter(dst, previous), uint64(d.Treasury)), byte(d.From)), &d.Coin
+			dst, at = appendStep(dst, uint64(d.ConfirmedAt), at), uint64(d.ConfirmedAt)
 		}
 		return dst
 	})
@@ -83,6 +88,7 @@ func (l *eventLog) writeDeposits(number uint64) {
 func (l *eventLog) readDeposits(number uint64) (deposits []Deposit) {
 	l.store.Read(depositsKey(number), func(r *codec.Reader) {
 		var c bitcoin.Coin
+		var at uint64
 		first := true
 		deposits = readList(r, eventsInPage, 4, func(r *codec.Reader) Deposit {
 			size, _ := c.ReadNext(r.Peek(), first)
@@ -90,7 +96,10 @@ func (l *eventLog) readDeposits(number uint64) (deposits []Deposit) {
 				r.Fail("a deposit's coin is malformed")
 			}
 			r.Take(size)
-			return Deposit{c, uint32(r.Int(charter.MaxTreasuries)), ledger.Origin(r.Int(int(ledger.Predecessor)))}
+			d := Deposit{Coin: c, Treasury: uint32(r.Int(charter.MaxTreasuries)), From: ledger.Origin(r.Int(int(ledger.Predecessor)))}
+			at = readStep(r, at)
+			d.ConfirmedAt = request.Time(at)
+			return d
 		})
 	})
 	return deposits

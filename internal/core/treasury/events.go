@@ -1,30 +1,35 @@
 package treasury
 
 import (
+	"bytes"
+
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/paged"
+	"quorate/internal/identity/charter"
 )
 
-const (
-	// RetainedEvents is how many of the latest events can be read. A paid request makes four.
-	RetainedEvents = 1 << 24
-	eventsInPage   = 1024
-)
+const eventsInPage = 1024
 
-// Event is a request's new status, or a deposit.
+var errCursorExpired = request.Errorf(request.CodeCursorExpired, "cursor",
+	"an earlier release dropped those events; list the requests instead")
+
+// Event is a request's new status, a deposit, or a confirmed transaction.
 type Event struct {
-	Record  request.Record
-	Deposit *Deposit // if set, Record is empty
-	Cursor  uint64   // the one just after this event
+	Record      request.Record
+	Deposit     *Deposit     // if set, Record is empty
+	Transaction *Transaction // likewise
+	Cursor      uint64       // the one just after this event
 }
 
 // Filter selects events.
 type Filter struct {
-	Requester string // "" is any
-	Statuses  uint8  // bit 1<<status selects that status
-	Deposits  bool
+	Requester    string // "" is any
+	Statuses     uint8  // bit 1<<status selects that status
+	Deposits     bool
+	Transactions bool
+	Bare         bool // requests come without their figures, which saves reading those
 }
 
 // eventKind is a request's [request.Status.Stored] from Committed to Confirmed, or one of these. It is stored.
@@ -35,9 +40,12 @@ const (
 	outcome      eventKind = 1  // Pending, Received or Refused: the record says which
 	cancellation eventKind = 5  // or an expiry
 	admission    eventKind = 15 // of a request that was pending
+	transaction  eventKind = 14 // the ledger has confirmed a template
+
+	kindBits = 4
 )
 
-// An eventRun is the same event for consecutive requests, or for consecutive deposits of its page.
+// An eventRun is the same event for consecutive requests or templates, or for consecutive deposits of its page.
 // Requests move through their statuses together, so the log costs next to nothing for each.
 type eventRun struct {
 	kind         eventKind
@@ -47,14 +55,15 @@ type eventRun struct {
 type eventPage struct {
 	runs     []eventRun
 	deposits []Deposit `state:"shared"`
+	openings []opening `state:"shared"` // see statement.go
 }
 
 // alike returns an empty page with room for as much as p has.
 func (p eventPage) alike() eventPage {
-	return eventPage{make([]eventRun, 0, len(p.runs)*5/4), make([]Deposit, 0, len(p.deposits)*5/4)}
+	return eventPage{make([]eventRun, 0, len(p.runs)*5/4), make([]Deposit, 0, len(p.deposits)*5/4), make([]opening, 0, len(p.openings)*5/4)}
 }
 
-// eventLog numbers events from 0. A cursor is the number of events before it.
+// eventLog keeps events for ever, numbered from 0. A cursor is the number of events before it.
 type eventLog struct {
 	store *paged.Store
 	count uint64
@@ -101,9 +110,8 @@ func (kind eventKind) statusOf(r *record) request.Status {
 // voted for, if the events are to be shown.
 func (t *Treasury) Events(after, until uint64, f Filter, limit int) (events []Event, next uint64, err error) {
 	defer paged.Catch(&err)
-	if after < t.group().events.count-min(t.group().events.count, RetainedEvents) {
-		return nil, after, request.Errorf(request.CodeCursorExpired, "cursor",
-			"only the latest %d events are kept; list the requests instead", RetainedEvents)
+	if page := after / eventsInPage; page < t.group().books.firstEvent/eventsInPage && t.store.Find(eventKey(page)) == nil {
+		return nil, after, errCursorExpired
 	}
 	next, until = after, min(until, t.group().events.count)
 	for budget := scanBudget; next < until && budget > 0 && len(events) < limit; {
@@ -121,7 +129,9 @@ func (t *Treasury) Events(after, until uint64, f Filter, limit int) (events []Ev
 					return events, next, nil
 				}
 				if e := t.event(page, run.kind, run.first+i); f.wants(&e) {
-					e.Cursor = next + 1
+					if e.Cursor = next + 1; e.Record.Number != 0 && !f.Bare {
+						t.group().itemize(&e.Record, t.group().records.get(e.Record.Number))
+					}
 					events = append(events, e)
 				}
 			}
@@ -134,6 +144,9 @@ func (t *Treasury) event(page eventPage, kind eventKind, number uint64) Event {
 	if kind == deposit {
 		return Event{Deposit: new(page.deposits[number])}
 	}
+	if kind == transaction {
+		return Event{Transaction: t.transaction(number)}
+	}
 	r := t.group().records.get(number)
 	return Event{Record: t.ownerOf(r.requester).describeAt(r, string(r.id), kind.statusOf(&r))}
 }
@@ -142,11 +155,14 @@ func (f Filter) mayWant(kind eventKind) bool {
 	if kind == deposit {
 		return f.Deposits
 	}
+	if kind == transaction {
+		return f.Transactions
+	}
 	return f.Statuses>>kind.statusOf(&record{})&1 == 1 || kind == outcome && f.Statuses&(1<<request.Pending|1<<request.Refused) != 0
 }
 
 func (f Filter) wants(e *Event) bool {
-	return e.Deposit != nil ||
+	return e.Deposit != nil || e.Transaction != nil ||
 		f.Statuses>>e.Record.Status&1 == 1 && (f.Requester == "" || f.Requester == e.Record.Requester)
 }
 
@@ -173,9 +189,6 @@ func (l *eventLog) grow(n uint64) {
 	}
 	l.write(number)
 	l.cached, l.cachedNumber, l.last = l.last, number, l.last.alike()
-	if number >= RetainedEvents/eventsInPage {
-		l.store.Delete(eventKey(number - RetainedEvents/eventsInPage))
-	}
 }
 
 func (l *eventLog) page(number uint64) eventPage {
@@ -188,13 +201,21 @@ func (l *eventLog) page(number uint64) eventPage {
 	return l.cached
 }
 
+// write stores a page behind a zero, with which none of plans 1 to 4 begins. A run's start is a step from where the
+// last of its kind ended.
 func (l *eventLog) write(number uint64) {
 	l.store.Write(eventKey(number), func(dst []byte) []byte {
-		dst = codec.AppendInt(dst, len(l.last.runs))
+		var ends [1 << kindBits]uint64
+		dst = codec.AppendInt(append(dst, 0), len(l.last.runs))
 		for _, run := range l.last.runs {
-			dst = appendNumbers(dst, uint64(run.kind), run.first, run.count)
+			dst = appendStep(codec.AppendUvarint(dst, run.count<<kindBits|uint64(run.kind)), run.first, ends[run.kind])
+			ends[run.kind] = run.first + run.count
 		}
-		return bitcoin.AppendCoins(dst, nil)
+		dst = codec.AppendInt(dst, len(l.last.openings))
+		for _, o := range l.last.openings {
+			dst = appendNumbers(dst, uint64(o.treasury), uint64(o.balance))
+		}
+		return dst
 	})
 	l.writeDeposits(number)
 	l.dirty = false
@@ -202,16 +223,14 @@ func (l *eventLog) write(number uint64) {
 
 func (l *eventLog) read(number uint64) (page eventPage) {
 	l.store.Read(eventKey(number), func(r *codec.Reader) {
+		if page = readEventPage(r); r.Err() != nil {
+			return
+		}
 		var events, deposits uint64
-		page.runs = readList(r, eventsInPage, 3, func(r *codec.Reader) eventRun {
-			run := eventRun{eventKind(r.Int(int(admission))), r.Uvarint(), uint64(r.Int(eventsInPage))}
+		for _, run := range page.runs {
 			if events += run.count; run.kind == deposit {
 				deposits = max(deposits, min(run.first, eventsInPage)+run.count)
 			}
-			return run
-		})
-		for _, c := range bitcoin.ReadCoins(r, eventsInPage) { // plans 1 to 4 stored them here
-			page.deposits = append(page.deposits, Deposit{Coin: c})
 		}
 		if deposits > 0 && page.deposits == nil && r.Err() == nil {
 			page.deposits = l.readDeposits(number)
@@ -220,6 +239,36 @@ func (l *eventLog) read(number uint64) (page eventPage) {
 			r.Fail("%d events, of which %d are deposits", events, deposits)
 		}
 	})
+	return page
+}
+
+func readEventPage(r *codec.Reader) (page eventPage) {
+	if !bytes.HasPrefix(r.Peek(), []byte{0}) {
+		return readOldEventPage(r)
+	}
+	r.Take(1)
+	var ends [1 << kindBits]uint64
+	page.runs = readList(r, eventsInPage, 2, func(r *codec.Reader) eventRun {
+		both := r.Int((eventsInPage+1)<<kindBits - 1)
+		kind := eventKind(both % len(ends))
+		run := eventRun{kind, readStep(r, ends[kind]), uint64(both >> kindBits)}
+		ends[kind] = run.first + run.count
+		return run
+	})
+	page.openings = readList(r, eventsInPage, 2, func(r *codec.Reader) opening {
+		return opening{uint32(r.Int(charter.MaxTreasuries)), bitcoin.Amount(r.Uvarint())}
+	})
+	return page
+}
+
+// readOldEventPage reads a page of plans 1 to 4, which holds its deposits too.
+func readOldEventPage(r *codec.Reader) (page eventPage) {
+	page.runs = readList(r, eventsInPage, 3, func(r *codec.Reader) eventRun {
+		return eventRun{eventKind(r.Int(int(cancellation))), r.Uvarint(), uint64(r.Int(eventsInPage))}
+	})
+	for _, c := range bitcoin.ReadCoins(r, eventsInPage) {
+		page.deposits = append(page.deposits, Deposit{Coin: c})
+	}
 	return page
 }
 

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/paged"
 	"quorate/internal/core/treasury/pool"
 	"quorate/internal/identity/charter"
@@ -74,6 +75,8 @@ type flightPage struct {
 type flightList struct {
 	hashes  [flightsInPage]uint64 // of the txids, for [txidIndex]; here it needn't fetch each flight from memory
 	flights [flightsInPage]flight
+
+	confirmedAt [flightsInPage]request.Time // of the confirmed ones; a trial may have left others
 }
 
 // flights holds all unconfirmed templates in memory. flightstore.go keeps them on disk too.
@@ -239,6 +242,7 @@ func (fs *flights) remove(n uint64) {
 	fs.change(p)
 	p.confirmed |= 1 << (n % flightsInPage)
 	if p.done() {
+		fs.settle(p)
 		i, _ := fs.search(n)
 		fs.pages, fs.order = without(fs.pages, i), without(fs.order, i)
 		p.flightList = nil // the lists' memory may keep the page for a while

@@ -41,7 +41,7 @@ func (fs *flights) save(dst []byte, members int) []byte {
 		marks := appendNumbers(make([]byte, 0, 256), p.submitted, p.confirmed)
 		marks = appendNumbers(marks, p.seen[:members]...)
 		marks = appendNumbers(marks, p.spent[:len(held)]...)
-		fs.store.Set(marksKey(p.first), marks)
+		fs.store.Set(marksKey(p.first), p.appendTimes(marks))
 	}
 	clear(fs.changed)
 	fs.changed, fs.nextSave = fs.changed[:0], fs.next
@@ -117,6 +117,7 @@ func (t *Treasury) loadFlightPage(s Span) {
 		for i := range s.To - s.From {
 			p.spent[i] = r.Uvarint()
 		}
+		p.readTimes(r)
 	})
 }
 

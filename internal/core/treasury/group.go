@@ -16,6 +16,7 @@ type group struct {
 	records records
 	flights flights
 	events  eventLog
+	books   books
 	roster  roster
 	alarms  *paged.Box[alarms]
 }
@@ -41,6 +42,7 @@ func newGroup(s *paged.Store, c *charter.Charter) group {
 		records: newRecords(s),
 		flights: flights{store: s, nodes: newNodes(c)},
 		events:  eventLog{store: s},
+		books:   newBooks(s, c.Predecessor.Requests, 0),
 		roster:  newRoster(s, c),
 		alarms:  paged.NewBox[alarms](s),
 	}
@@ -52,12 +54,15 @@ func (g *group) begin(epoch uint64, in []Input) Span {
 	g.adoptPlan()
 	g.gate.observe(in)
 	g.observe(in)
-	return g.countVotes(in)
+	committed := g.countVotes(in)
+	g.openBooks()
+	return committed
 }
 
 // end closes an epoch.
 func (g *group) end() {
 	g.extendChain()
+	g.closeBooks()
 	g.gate.agree(g.charter, &g.market, g.epoch)
 }
 
@@ -70,6 +75,7 @@ func (g *group) busy() bool {
 func (g *group) save(head []byte) []byte {
 	g.records.save()
 	g.alarms.Get().save(g.records.store)
+	g.books.save(g.records.store)
 	head = appendNumbers(head, g.records.count, g.flights.next, g.flights.paid, g.epoch)
 	head = g.gate.append(g.chain.append(g.market.append(head)))
 	head = g.doubts.save(g.feed.save(head))
@@ -92,4 +98,5 @@ func (g *group) load(head *codec.Reader) {
 		fs.mined = fs.nodes.minedAt(g.charter.WeakQuorum())
 	}
 	g.alarms.Get().load(g.records.store)
+	g.loadBooks()
 }

@@ -2,6 +2,7 @@ package treasury
 
 import (
 	"iter"
+	"slices"
 
 	"quorate/internal/base/codec"
 	"quorate/internal/core/request"
@@ -57,13 +58,75 @@ func (a Account) List(requester string, status request.Status, after uint64, lim
 				more = true // from the next candidate
 				break
 			}
-			r := a.records.get(number)
-			if (requester == "" || requester == a.rules.Qualified(r.requester)) && (status == request.Unknown || status == a.status(r)) {
-				page = append(page, a.describe(r, string(r.id)))
-			}
+			page = a.appendIf(page, number, requester, status)
 		}
 	}
 	return page, max(after, a.records.count), false, nil
+}
+
+// appendIf appends a request if it has the requester and the status.
+func (a Account) appendIf(page []request.Record, number uint64, requester string, status request.Status) []request.Record {
+	r := a.records.get(number)
+	if (requester == "" || requester == a.rules.Qualified(r.requester)) && (status == request.Unknown || status == a.status(r)) {
+		page = append(page, a.describe(r, string(r.id)))
+		a.group.itemize(&page[len(page)-1], r)
+	}
+	return page
+}
+
+// Before returns the number after which requests were received at a time or later. Those without a time come before any.
+func (a Account) Before(time request.Time) uint64 {
+	switch {
+	case time == 0:
+		return 0
+	case time > a.books.now:
+		return a.records.count
+	}
+	return a.books.received.before(time)
+}
+
+// requestsBelow yields the numbers of the treasury's requests that are less than one, from the highest down.
+func (a *account) requestsBelow(below uint64) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		var part []uint64
+		for end := a.statement.Search(func(n uint64) bool { return n >= below }); end > 0; end -= uint64(len(part)) {
+			start := (end - 1) / paged.PageItems * paged.PageItems
+			part = part[:0]
+			for n := range a.statement.From(start) {
+				if part = append(part, n); uint64(len(part)) == end-start {
+					break
+				}
+			}
+			for _, n := range slices.Backward(part) {
+				if !yield(n) {
+					return
+				}
+			}
+		}
+		n := min(below-1, a.records.count)
+		if a.roster.count > 1 {
+			n = min(n, a.roster.alone)
+		}
+		for a.number == 0 && n > 0 && yield(n) {
+			n--
+		}
+	}
+}
+
+// ListNewest is [Account.List] in the other order, for the numbers between after and below. Go on below next.
+func (a Account) ListNewest(requester string, status request.Status, after, below uint64, limit int) (page []request.Record, next uint64, more bool, err error) {
+	defer paged.Catch(&err)
+	lowest, budget := a.candidates(status)(after+1), scanBudget
+	for number := range a.requestsBelow(below) {
+		if number < lowest {
+			break
+		}
+		if budget--; budget < 0 || len(page) >= limit {
+			return page, next, true, nil
+		}
+		page, next = a.appendIf(page, number, requester, status), number
+	}
+	return page, 1, false, nil
 }
 
 // candidates returns a function that gives the first number, from one on, whose request may have a status.

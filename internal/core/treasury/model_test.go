@@ -249,12 +249,15 @@ func (m *model) paidBy(tr *treasury.Treasury, n uint64) (count int, sum bitcoin.
 func (m *model) readEvents(tr *treasury.Treasury, limit int) {
 	m.t.Helper()
 	for m.cursor < tr.Cursor() {
-		events, next, err := tr.Events(m.cursor, tr.Cursor(), treasury.Filter{Statuses: 0xff, Deposits: true}, limit)
+		events, next, err := tr.Events(m.cursor, tr.Cursor(), treasury.Filter{Statuses: 0xff, Deposits: true, Transactions: true}, limit)
 		if err != nil || next != m.cursor+uint64(len(events)) || len(events) > limit {
 			m.t.Fatalf("after %d came %d events up to %d: %v", m.cursor, len(events), next, err)
 		}
 		m.cursor = next
 		for _, e := range events {
+			if e.Transaction != nil {
+				continue
+			}
 			if e.Deposit != nil {
 				m.deposits++
 				continue

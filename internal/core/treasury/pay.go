@@ -93,6 +93,7 @@ func (a *account) addTemplate(k kind, rate bitcoin.Amount, requests []record, in
 	}
 	a.totals.Templates++
 	a.totals.Inputs += uint64(len(inputs))
+	a.leaving += spent - kept
 	a.totals.Fees += fee
 	a.totals.Paid += spent - kept - fee
 	if a.limited() {

@@ -28,7 +28,9 @@ func (t *Treasury) Lookup(requester, id string) (found request.Record, err error
 	if r, ok := t.group().records.lookUp(n, id); ok && a.inDoubt(r) {
 		return request.Record{Requester: requester, ID: id, Ambiguous: errUnassigned}, nil
 	} else if ok {
-		return a.describe(r, id), nil
+		found = a.describe(r, id)
+		t.group().itemize(&found, r)
+		return found, nil
 	}
 	return a.lookUpRenamed(n, id), nil
 }

@@ -146,6 +146,7 @@ func (t *Treasury) applyEntry(entry *Report, out *Outcome) (events int) {
 				}
 			}
 		}
+		t.book(s)
 		for n := s.From; n < s.To; n++ {
 			f := t.group().flights.get(n)
 			if f == nil {

@@ -30,6 +30,7 @@ const (
 	spaceAccounts // a page of small state for each
 	spaceRoster
 	spaceStatements
+	spaceBooks
 	spaceEnd
 )
 

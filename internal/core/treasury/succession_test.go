@@ -82,6 +82,7 @@ func TestSuccessorsAnswerAsTheirPredecessorsDid(t *testing.T) {
 		answers := w.Step().Answers[0]
 		for i, want := range settled {
 			same, other := answers[2*i], answers[2*i+1]
+			want.Figures, want.Itemized = request.Figures{}, false // only reads have them
 			if !want.Status.Final() || !same.Retry || !other.Conflict || fmt.Sprint(same.Record) != fmt.Sprint(want) {
 				t.Fatalf("successor %d answers %+v and %+v for %+v", generation, same, other, want)
 			}

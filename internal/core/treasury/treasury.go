@@ -22,7 +22,7 @@
 //	close.go     a closed group's coins go to its successor, which began with its ids (inherit.go)
 //	horizon.go   old records pass out of the plan's reach
 //
-// waiting.go has the life of a request, from its admission to its template.
+// waiting.go has the life of a request, from its admission to its template. books.go has times, fees and statements.
 //
 // The state has three parts, and each reaches only those before it:
 //
@@ -59,11 +59,12 @@ type Input struct {
 type Outcome struct {
 	// Answers has a list for each batch of the inputs with Answer set, in order. An answer may be
 	// released once [Treasury.Vote], as it stands after this epoch, is committed.
-	Answers   [][]request.Answer
-	Planned   Span
-	Confirmed []Span // ascending
-	Entries   []Applied
-	Amended   []uint32 // the treasuries that it created, or whose rules got a new version
+	Answers    [][]request.Answer
+	Planned    Span
+	Confirmed  []Span // ascending
+	Entries    []Applied
+	Amended    []uint32    // the treasuries that it created, or whose rules got a new version
+	Amendments []Amendment // for the log; the books date them once the epoch is committed
 }
 
 // Applied is an entry of the ledger's feed that has taken effect.

@@ -178,7 +178,7 @@ func TestEventsFilter(t *testing.T) {
 		}
 	}
 	for until := range w.Cursor() {
-		for _, filter := range []treasury.Filter{{Statuses: 0xff, Deposits: true}, {}} {
+		for _, filter := range []treasury.Filter{{Statuses: 0xff, Deposits: true, Transactions: true}, {}} {
 			events, next, err := w.Events(0, until, filter, 100)
 			if next != until || filter.Deposits && len(events) != int(until) || err != nil {
 				t.Errorf("until %d, %+v gives %d events up to %d: %v", until, filter, len(events), next, err)

@@ -10,7 +10,7 @@ import (
 
 func TestTheIndexOfTxidsAgreesWithAListAsFlightsComeAndGo(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
-	fs := &flights{store: new(paged.Store)}
+	fs := &flights{store: paged.New(nil)}
 	var txids []bitcoin.TxID
 	var byID txidIndex
 	var open []uint64

@@ -200,7 +200,7 @@ func (w *world) noteEvent(n *node, e treasury.Event) {
 	}
 	if e.Cursor > uint64(len(*events)) {
 		w.fail("events: %v skips to cursor %d", n, e.Cursor)
-	} else if first := (*events)[e.Cursor-1]; first.Record.Number != e.Record.Number || first.Record.Status != e.Record.Status {
+	} else if first := (*events)[e.Cursor-1]; first.Record.Number != e.Record.Number || first.Record.Status != e.Record.Status || first.Record.Figures != e.Record.Figures {
 		w.fail("events: %v has %+v at cursor %d, where another had %+v", n, e.Record, e.Cursor, first.Record)
 	}
 }

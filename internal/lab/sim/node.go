@@ -385,7 +385,7 @@ func (p *process) announce(now time.Time) {
 		}
 	}
 	for more := !p.recalling; more; {
-		events, next, further, err := r.Events(p.cursor, treasury.Filter{Statuses: 0xff, Deposits: true}, access.Everything)
+		events, next, further, err := r.Events(p.cursor, treasury.Filter{Statuses: 0xff, Deposits: true, Transactions: true}, access.Everything)
 		if p.recalling = err != nil; p.recalling {
 			r.Reread(now, err, func(time.Time) { p.recalling = false }, func(error) { p.recalling = false })
 		}
@@ -395,7 +395,7 @@ func (p *process) announce(now time.Time) {
 		p.cursor, more = next, further
 		for _, e := range events {
 			w.noteEvent(p.node, e)
-			if e.Deposit == nil {
+			if e.Deposit == nil && e.Transaction == nil {
 				w.told(p.node, e.Record, request.Unknown)
 			}
 		}

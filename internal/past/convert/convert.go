@@ -86,7 +86,7 @@ func account(f *plan.Final) []byte {
 	b = numbers(b, 0, 0, 0, 0, 0)      // no request has a bound on its fees yet, so no coins are guarded
 	b = codec.AppendBool(numbers(b, f.Overtaken), f.Outlimited)
 	b = codec.AppendBool(b, true)                      // the first epoch sees what work is left
-	b = numbers(b, 0, 0, 0, 0)                         // it lists no requests or deposits
+	b = numbers(b, 0, 0, 0, 0, 0, 0)                   // it lists no requests, deposits or pages of events
 	return numbers(b, f.Epoch, f.Marks[0].Epoch, 0, 0) // it was woken by the last epoch, and is on no list of work
 }
 

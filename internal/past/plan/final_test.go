@@ -116,7 +116,7 @@ func compareFigures(same func(string, any, any), w *treasurytest.World, old *pla
 
 func compareHistory(same func(string, any, any), w *treasurytest.World, old *plantest.World) {
 	sameRecord := func(got, want request.Record) {
-		if got.Waiting = want.Waiting; !reflect.DeepEqual(got, want) {
+		if got.Waiting, got.Fee, got.Itemized = want.Waiting, 0, false; !reflect.DeepEqual(got, want) {
 			same("a request", got, want)
 		}
 	}
@@ -155,9 +155,11 @@ func checkPaysAll(t *testing.T, w *treasurytest.World, old *plantest.World) {
 	}
 	settled, s := w.Settle(20_000), w.Summary()
 	admitted := w.Requests() - old.Group.Charter.Predecessor.Requests
-	if !settled || s.Totals.Received != s.HeldRequests || s.Cursor != admitted+3*s.Totals.Confirmed+s.Totals.Deposits {
+	transactions := s.Totals.Templates - old.Summary().Totals.Templates + old.Summary().InFlight
+	if !settled || s.Totals.Received != s.HeldRequests || s.Cursor != admitted+3*s.Totals.Confirmed+s.Totals.Deposits+transactions {
 		t.Fatalf("after the cut at epoch %d, with %d requests: %+v", old.Epoch, admitted, s)
 	}
+	checkStatement(t, w, old)
 	for n := range old.InFlight() {
 		txid, _ := old.TemplateID(n)
 		for _, number := range old.Pays(n) {
@@ -165,5 +167,29 @@ func checkPaysAll(t *testing.T, w *treasurytest.World, old *plantest.World) {
 				t.Fatalf("after the cut at epoch %d, the payment in %v became %+v", old.Epoch, txid, got)
 			}
 		}
+	}
+}
+
+// checkStatement wants the books to open with the coins that the ledger had at the cut, and to lead to those left now.
+func checkStatement(t *testing.T, w *treasurytest.World, old *plantest.World) {
+	balance := old.Summary().Available + old.Summary().Pending
+	for n := range old.InFlight() {
+		template, _ := old.Template(n)
+		for _, in := range template.Inputs {
+			balance += in.Amount
+		}
+		for _, out := range template.Outputs {
+			if out.Pays(old.Group.Charter.Wallet().Script()) {
+				balance -= out.Amount
+			}
+		}
+	}
+	for s := (treasury.Statement{More: true}); s.More; balance = s.Closing {
+		if s = must(w.First().Statement(treasury.Period{After: s.Next, Until: w.Cursor()}, 1000)); s.Opening != balance {
+			t.Fatalf("after the cut at epoch %d, the statement has %d where the ledger has %d", old.Epoch, s.Opening, balance)
+		}
+	}
+	if balance != w.Summary().Available {
+		t.Fatalf("after the cut at epoch %d, the statement closes with %d, not %d", old.Epoch, balance, w.Summary().Available)
 	}
 }

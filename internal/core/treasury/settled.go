@@ -1,0 +1,176 @@
+package treasury
+
+import (
+	"math/bits"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/paged"
+	"quorate/internal/core/treasury/pool"
+	"quorate/internal/identity/charter"
+)
+
+// kindNames has each kind of template as users see it.
+var kindNames = [...]string{kindPayment: "payment", kindFanOut: "fan_out", kindConsolidation: "consolidation", kindSweep: "sweep"}
+
+// Transaction is a template that the ledger has confirmed.
+type Transaction struct {
+	TxID        bitcoin.TxID
+	Kind        string
+	Treasury    uint32
+	Requests    int            // that it pays
+	Amount, Fee bitcoin.Amount // the treasury's coins fell by their sum
+	ConfirmedAt request.Time
+}
+
+// A settlement is what is kept of a confirmed template. A page of them takes the place of each page of flights, and is
+// written once. A payment's txid and amounts are in its requests' records, so it takes about five bytes.
+type settlement struct {
+	kind     kind
+	treasury uint32
+	time     request.Time // 0 if an earlier plan confirmed it
+	fee      bitcoin.Amount
+	requests []uint64       // by vout
+	txid     bitcoin.TxID   // if it has no requests
+	swept    bitcoin.Amount // likewise: what it paid to a successor
+}
+
+func feeOf(f *flight) bitcoin.Amount {
+	fee := netValue(f.Inputs, pool.Price{})
+	for _, o := range f.Outputs {
+		fee -= o.Amount
+	}
+	return fee
+}
+
+// feeShare divides a fee evenly among a template's requests. The first ones bear the odd satoshis.
+func feeShare(fee bitcoin.Amount, requests int, vout uint32) bitcoin.Amount {
+	n := bitcoin.Amount(max(requests, 1))
+	return (fee + n - 1 - bitcoin.Amount(vout)) / n
+}
+
+// settlement appends the requests to room.
+func (p *flightPage) settlement(i uint64, room []uint64) settlement {
+	f := &p.flights[i]
+	s := settlement{kind: f.kind, treasury: f.Treasury, time: p.confirmedAt[i], fee: feeOf(f), requests: room, txid: f.txid}
+	for _, paid := range f.payees {
+		s.requests = append(s.requests, paid.request)
+	}
+	if f.kind == kindSweep {
+		s.swept = f.Outputs[0].Amount
+	}
+	return s
+}
+
+// settle stores a page whose templates are all confirmed.
+func (fs *flights) settle(p *flightPage) {
+	fs.store.Write(settledKey(p.first/flightsInPage), func(dst []byte) []byte {
+		var last settlement
+		var lastRequest uint64
+		for i := range uint64(flightsInPage) {
+			s := p.settlement(i, last.requests[:0])
+			dst = appendStep(codec.AppendInt(dst, len(s.requests)), uint64(s.treasury), uint64(last.treasury))
+			dst = appendStep(appendStep(dst, uint64(s.time), uint64(last.time)), uint64(s.fee), uint64(last.fee))
+			for _, number := range s.requests {
+				dst, lastRequest = appendStep(dst, number, lastRequest), number
+			}
+			if last = s; len(s.requests) == 0 {
+				dst = append(appendNumbers(dst, uint64(s.kind), uint64(s.swept)), s.txid[:]...)
+			}
+		}
+		return dst
+	})
+}
+
+// readSettled returns nil for a page that an earlier plan finished.
+func (g *group) readSettled(number uint64) (page []settlement) {
+	data := g.flights.store.Find(settledKey(number))
+	if data == nil {
+		return nil
+	}
+	paged.Decode(settledKey(number), data, func(r *codec.Reader) {
+		var last settlement
+		var paid uint64
+		room := make([]uint64, 0, flightsInPage)
+		for page = make([]settlement, 0, flightsInPage); len(page) < flightsInPage; page = append(page, last) {
+			count := r.Int(charter.MaxShare)
+			last = settlement{
+				treasury: uint32(readStep(r, uint64(last.treasury))), time: request.Time(readStep(r, uint64(last.time))),
+				fee: bitcoin.Amount(readStep(r, uint64(last.fee))),
+			}
+			for range count {
+				if paid = readStep(r, paid); paid == 0 || paid > g.records.count {
+					r.Fail("there is no request %d", paid)
+				}
+				room = append(room, paid)
+			}
+			if last.requests = room[len(room)-count:]; count == 0 {
+				last.kind, last.swept = kind(r.Int(len(kindNames)-1)), bitcoin.ReadSum(r)
+				r.Fill(last.txid[:])
+			}
+		}
+	})
+	return page
+}
+
+// settlement is for a confirmed template. An earlier plan's may be unknown.
+func (g *group) settlement(n uint64) (_ settlement, known bool) {
+	if p := g.flights.page(n); p != nil {
+		return p.settlement(n%flightsInPage, nil), true
+	}
+	if page := g.books.settled.get(n/flightsInPage, g.readSettled); page != nil {
+		return page[n%flightsInPage], true
+	}
+	return settlement{}, false
+}
+
+// logged is [group.settlement] for a template that has an event.
+func (g *group) logged(n uint64) settlement {
+	s, known := g.settlement(n)
+	if !known || s.treasury >= g.roster.count {
+		paged.Corrupt("the books lack template %d", n)
+	}
+	return s
+}
+
+func (t *Treasury) transaction(n uint64) *Transaction {
+	s := t.group().logged(n)
+	tx := &Transaction{s.txid, kindNames[s.kind], s.treasury, len(s.requests), s.swept, s.fee, s.time}
+	for _, number := range s.requests {
+		r := t.group().records.get(number)
+		tx.TxID, tx.Amount = r.txid(), tx.Amount+t.peek(s.treasury).paidAway(r)
+	}
+	return tx
+}
+
+// paidAway is a request's amount, unless it pays the address that takes change.
+func (a *account) paidAway(r record) bitcoin.Amount {
+	if a.wallet.Owns(r.script) {
+		return 0
+	}
+	return r.amount
+}
+
+// appendTimes ends a page's marks with when its confirmed templates were confirmed.
+func (p *flightPage) appendTimes(marks []byte) []byte {
+	var last uint64
+	for set := p.confirmed; set != 0; set &= set - 1 {
+		at := uint64(p.confirmedAt[bits.TrailingZeros64(set)])
+		marks, last = appendStep(marks, at, last), at
+	}
+	return marks
+}
+
+// readTimes finds none in the marks of an earlier plan.
+func (p *flightPage) readTimes(marks *codec.Reader) {
+	var last uint64
+	for set := p.confirmed; set != 0 && marks.Len() > 0; set &= set - 1 {
+		last = readStep(marks, last)
+		p.confirmedAt[bits.TrailingZeros64(set)] = request.Time(last)
+	}
+}
+
+func settledKey(page uint64) paged.Key {
+	return paged.Key{Space: spaceBooks, Part: partSettled, Page: page}
+}

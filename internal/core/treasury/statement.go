@@ -1,0 +1,199 @@
+package treasury
+
+import (
+	"iter"
+	"math/bits"
+	"slices"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/paged"
+	"quorate/internal/core/treasury/pool"
+)
+
+// A statement is read from the events. Each page of them has the balance that each treasury had before its first
+// movement there, and each treasury lists those pages. So a statement reads nothing from before its period, and no page
+// that is only other treasuries'.
+
+// statementPages is how many pages of events one call of [Account.Statement] reads.
+const statementPages = 32
+
+// Period selects a treasury's movements.
+type Period struct {
+	From, To     request.Time // To is not included; 0 is no end
+	After, Until uint64       // cursors
+}
+
+// Statement is the next part of a period. Balances are sums of the treasury's confirmed coins on the ledger.
+type Statement struct {
+	Opening, Closing bitcoin.Amount
+	Rows             []Row
+	Next             uint64       // the After of the next part
+	More             bool         // there may be one
+	Final            bool         // there is none, and no later Until would give one
+	Began            request.Time // if the period starts before the books do: when those did, with the Opening
+}
+
+// Row is a deposit, a paid request, or a transaction that pays no request.
+type Row struct {
+	Cursor      uint64 // after its event
+	Kind        string // "deposit", or that of a [Transaction]
+	ConfirmedAt request.Time
+	TxID        bitcoin.TxID
+	Vout        uint32
+	Amount, Fee bitcoin.Amount
+	Change      bitcoin.Amount // of the balance
+	Balance     bitcoin.Amount // after it
+
+	Request *request.Record
+	Deposit *Deposit
+}
+
+// opening is a treasury's balance before its first movement in a page of events.
+type opening struct {
+	treasury uint32
+	balance  bitcoin.Amount
+}
+
+// onLedger returns the sum of the treasury's coins, as of the last entry applied.
+func (a *account) onLedger() bitcoin.Amount {
+	return a.totals.Opening + a.totals.Deposited - a.totals.Paid - a.totals.Fees + a.leaving
+}
+
+// outflow returns by how much a template lowers that.
+func (a *account) outflow(f *flight) bitcoin.Amount {
+	out := netValue(f.Inputs, pool.Price{})
+	for _, kept := range a.unspentOutputs(f, 0) {
+		out -= kept
+	}
+	return out
+}
+
+// noteMovement comes just before the event of a deposit or a transaction, and before the balance changes.
+func (a *account) noteMovement() {
+	page := &a.events.last
+	if page.openingOf(a.number) < 0 {
+		page.openings = append(page.openings, opening{a.number, a.onLedger()})
+		a.booked.Push(a.events.count / eventsInPage)
+	}
+}
+
+// book enters the templates that the ledger has confirmed, before they leave the flights. Their events come
+// together, before their requests', so that both make runs.
+func (t *Treasury) book(confirmed Span) {
+	g := t.group()
+	var a *account
+	for p, members := range g.flights.pagesOf(Span{confirmed.From, min(confirmed.To, g.flights.next)}) {
+		for members &^= p.confirmed; members != 0; members &= members - 1 {
+			i := bits.TrailingZeros64(members)
+			if f := &p.flights[i]; a == nil || a.number != f.Treasury {
+				a = t.wake(f.Treasury)
+			}
+			a.noteMovement()
+			a.leaving -= a.outflow(&p.flights[i])
+			p.confirmedAt[i] = g.books.now
+			g.events.add(transaction, p.first+uint64(i), 1)
+		}
+	}
+}
+
+func (p *eventPage) openingOf(treasury uint32) int {
+	return slices.IndexFunc(p.openings, func(o opening) bool { return o.treasury == treasury })
+}
+
+// Statement returns about limit rows at most: it doesn't part those of one transaction. A call does bounded work, so it
+// may return fewer though there are more. Signers that have reached Until differ at most in Final.
+func (a Account) Statement(p Period, limit int) (s Statement, err error) {
+	defer paged.Catch(&err)
+	b := &a.group.books
+	if b.firstEvent > 0 && p.From < b.began && p.After <= b.firstEvent {
+		s.Began = b.began
+	}
+	s.Opening, s.Closing, s.Next = a.onLedger(), a.onLedger(), max(p.After, p.Until)
+	firstPage := min(max(p.After/eventsInPage, b.turned.before(p.From)), p.Until/eventsInPage)
+	reached, budget := b.now, statementPages
+pages:
+	for number := range a.booked.From(a.booked.Search(func(page uint64) bool { return page >= firstPage })) {
+		if budget--; budget < 0 && number*eventsInPage < p.Until {
+			s.Next, s.More = number*eventsInPage, true
+			return s, nil
+		}
+		for row := range a.movements(number) {
+			beyond := row.Cursor > p.Until || p.To != 0 && row.ConfirmedAt >= p.To
+			if !beyond && (row.Cursor <= p.After || row.ConfirmedAt < p.From) {
+				continue
+			}
+			if len(s.Rows) == 0 {
+				s.Opening, s.Closing = row.Balance-row.Change, row.Balance-row.Change
+			}
+			if beyond {
+				reached = row.ConfirmedAt
+				break pages
+			}
+			if n := len(s.Rows); n >= max(limit, 1) && s.Rows[n-1].Cursor != row.Cursor {
+				s.Next, s.More = s.Rows[n-1].Cursor, true
+				return s, nil
+			}
+			s.Rows, s.Closing = append(s.Rows, row), row.Balance
+		}
+	}
+	s.Final = p.To != 0 && reached >= p.To
+	return s, nil
+}
+
+// movements yields the treasury's rows in a page of events that has some.
+func (a Account) movements(number uint64) iter.Seq[Row] {
+	page := a.events.page(number)
+	at := page.openingOf(a.number)
+	if at < 0 {
+		paged.Corrupt("page %d of the events has no balance of treasury %d", number, a.number)
+	}
+	return func(yield func(Row) bool) {
+		var rows []Row
+		balance, cursor := page.openings[at].balance, number*eventsInPage
+		for _, run := range page.runs {
+			for i := uint64(0); i < run.count && (run.kind == deposit || run.kind == transaction); i++ {
+				switch rows = rows[:0]; {
+				case cursor+i < a.group.books.firstEvent:
+				case run.kind == deposit:
+					rows = a.appendDeposit(rows, page.deposits[run.first+i])
+				default:
+					rows = a.appendTransaction(rows, run.first+i)
+				}
+				for _, row := range rows {
+					balance += row.Change
+					if row.Cursor, row.Balance = cursor+i+1, balance; !yield(row) {
+						return
+					}
+				}
+			}
+			cursor += run.count
+		}
+	}
+}
+
+func (a Account) appendDeposit(rows []Row, d Deposit) []Row {
+	if d.Treasury != a.number {
+		return rows
+	}
+	return append(rows, Row{Kind: "deposit", ConfirmedAt: d.ConfirmedAt, TxID: d.TxID, Vout: d.Index, Amount: d.Amount, Change: d.Amount, Deposit: new(d)})
+}
+
+func (a Account) appendTransaction(rows []Row, n uint64) []Row {
+	s := a.group.logged(n)
+	if s.treasury != a.number {
+		return rows
+	}
+	row := Row{Kind: kindNames[s.kind], ConfirmedAt: s.time, TxID: s.txid, Amount: s.swept, Fee: s.fee, Change: -s.swept - s.fee}
+	if len(s.requests) == 0 {
+		return append(rows, row)
+	}
+	for _, number := range s.requests {
+		r := a.records.get(number)
+		paid := a.describeAt(r, string(r.id), request.Confirmed)
+		a.group.itemize(&paid, r)
+		row.TxID, row.Vout, row.Amount, row.Fee, row.Change, row.Request = paid.TxID, paid.Vout, paid.Amount, paid.Fee, -a.paidAway(r)-paid.Fee, &paid
+		rows = append(rows, row)
+	}
+	return rows
+}

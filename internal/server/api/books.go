@@ -1,0 +1,199 @@
+package api
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"slices"
+	"strconv"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/server/api/wire"
+)
+
+// itemizeWait is how long an answer waits for the order to date its requests. That takes a few rounds.
+const itemizeWait = time.Second
+
+// itemize completes the figures of the answers that have come as far as a status. It can't fail: the answers are true without.
+//
+// A signer tells of a status as soon as a quorum has attested it, which is before the order gives that a time. A call
+// for receipts doesn't wait, since they don't cover the figures.
+func (c *call) itemize(answers []request.Answer, w wish, from request.Status) {
+	lacks := func(a request.Answer) bool { return a.Status >= from && !a.Itemized }
+	if w.receipts || !slices.ContainsFunc(answers, lacks) {
+		return
+	}
+	ctx, cancel := context.WithTimeout(c.r.Context(), itemizeWait)
+	defer cancel()
+	filled := slices.Clone(answers) // the read may outlast the call
+	err := c.group.View(ctx, func(t *treasury.Treasury) (err error) {
+		for i := 0; i < len(filled) && err == nil; i++ {
+			err = t.Itemize(&filled[i].Record)
+		}
+		return err
+	})
+	if err == nil {
+		copy(answers, filled)
+	}
+}
+
+// appendFigures appends those fields of a [wire.Result] that are known.
+func appendFigures(dst []byte, f *request.Figures) []byte {
+	if f.Fee != 0 {
+		dst = strconv.AppendInt(append(dst, `,"fee":`...), int64(f.Fee), 10)
+	}
+	return appendTime(appendTime(dst, `,"received_at":"`, f.ReceivedAt), `,"confirmed_at":"`, f.ConfirmedAt)
+}
+
+func appendTime(dst []byte, opening string, t request.Time) []byte {
+	if t == 0 {
+		return dst
+	}
+	return append(t.UTC().AppendFormat(append(dst, opening...), time.RFC3339), '"')
+}
+
+// time reads a query parameter as the first of the books' times that is not before it. It is 0 if absent.
+func (c *call) time(name string) (request.Time, error) {
+	if !c.query.Has(name) {
+		return 0, nil
+	}
+	t, ok := wire.ParseTime(c.query.Get(name))
+	if !ok {
+		return 0, request.Errorf(request.CodeMalformed, name, "%s; in a URL, write a plus as %%2B", wire.TimeAdvice)
+	}
+	return max(request.TimeOf(t.Add(time.Second-1)), 1), nil
+}
+
+func (c *call) period() (p treasury.Period, err error) {
+	if p.From, err = c.time("from"); err != nil {
+		return p, err
+	}
+	if p.To, err = c.time("to"); err != nil {
+		return p, err
+	}
+	if p.To != 0 && p.To < p.From {
+		return p, request.Errorf(request.CodeMalformed, "to", "the period ends before it starts")
+	}
+	if p.Until, err = c.number("until", math.MaxInt64, 0, math.MaxInt64); err != nil {
+		return p, err
+	}
+	p.After, err = c.number("after", 0, 0, p.Until)
+	return p, err
+}
+
+func statement(c *call, who reader) error {
+	p, err := c.period()
+	if err != nil {
+		return err
+	}
+	limit, err := c.number("limit", wire.MaxPage, 1, wire.MaxPage)
+	if err != nil {
+		return err
+	}
+	format := c.query.Get("format")
+	if format != "" && format != "json" && format != "csv" {
+		return request.Errorf(request.CodeMalformed, "format", "it must be json or csv")
+	}
+	if err := c.expect(listWeight); err != nil {
+		return err
+	}
+	s, err := view(c, func(t *treasury.Treasury) (treasury.Statement, error) {
+		if !c.query.Has("until") {
+			p.Until = t.Cursor()
+		}
+		if max(p.After, p.Until) > t.Cursor() {
+			return treasury.Statement{}, request.Errorf(request.CodeCursorAhead, "until", "the group has not come to that cursor")
+		}
+		return inAccount(c.treasury, func(a treasury.Account) (treasury.Statement, error) { return a.Statement(p, int(limit)) })(t)
+	})
+	if err != nil {
+		return err
+	}
+	out := wire.Statement{
+		Began: s.Began.UTC(), Opening: int64(s.Opening), Rows: c.rowsOf(s.Rows, who), Closing: int64(s.Closing),
+		Next: s.Next, Until: p.Until, More: s.More, Final: s.Final,
+	}
+	if format == "csv" {
+		return c.answerCSV(out)
+	}
+	return c.answer(out)
+}
+
+// rowsOf shows a requester only the sums of another's payments.
+func (c *call) rowsOf(rows []treasury.Row, who reader) []wire.Row {
+	var deposits []treasury.Deposit
+	for _, r := range rows {
+		if r.Deposit != nil {
+			deposits = append(deposits, *r.Deposit)
+		}
+	}
+	out, addresses := make([]wire.Row, len(rows)), c.addressesOf(deposits)
+	for i, r := range rows {
+		row := wire.Row{
+			Sequence: r.Cursor, ConfirmedAt: r.ConfirmedAt.UTC(), Kind: r.Kind, TxID: r.TxID.String(), Vout: r.Vout,
+			Amount: int64(r.Amount), Fee: int64(r.Fee), Change: int64(r.Change), Balance: int64(r.Balance),
+		}
+		if d := r.Deposit; d != nil {
+			row.Address, addresses = addresses[0], addresses[1:]
+			row.AddressIndex, row.Origin = addressIndex(d), d.From.String()
+		} else if paid := r.Request; paid != nil && (who.seesAll() || paid.Requester == who.requester) {
+			_, row.Requester = request.SplitRequester(paid.Requester)
+			row.ID, row.Address, row.ReceivedAt = paid.ID, bitcoin.FormatAddress(c.charter.Network, paid.Script), paid.ReceivedAt.UTC()
+		}
+		out[i] = row
+	}
+	return out
+}
+
+// answerCSV links to the next page in a header.
+func (c *call) answerCSV(s wire.Statement) error {
+	var body bytes.Buffer
+	sheet := wire.NewStatementCSV(&body)
+	if err := sheet.Add(s); err != nil {
+		return err
+	}
+	if s.More {
+		c.query.Set("after", strconv.FormatUint(s.Next, 10))
+		c.query.Set("until", strconv.FormatUint(s.Until, 10))
+		c.w.Header().Set("Link", "<statement?"+c.query.Encode()+`>; rel="next"`)
+	}
+	return c.succeedAs("text/csv; charset=utf-8", body.Bytes())
+}
+
+func rulesHistory(c *call, who reader) error {
+	if c.treasury == request.All && who.operator == "" {
+		return errGroupRules
+	}
+	after, err := c.number("after", 0, 0, math.MaxInt64)
+	if err != nil {
+		return err
+	}
+	limit, err := c.number("limit", wire.DefaultPage, 1, wire.MaxPage)
+	if err != nil {
+		return err
+	}
+	if err := c.expect(listWeight); err != nil {
+		return err
+	}
+	var more bool
+	list, err := view(c, func(t *treasury.Treasury) (list []treasury.Amendment, err error) {
+		list, more, err = t.History(c.treasury, after, int(limit))
+		return list, err
+	})
+	if err != nil {
+		return err
+	}
+	out := wire.RulesHistory{Next: after, More: more}
+	for _, m := range list {
+		change := c.changeOf(m.Change, m.Voters)
+		if namesOthersIDs(m.Change, who) {
+			change.Cancels = &wire.Selection{Requester: m.Change.Cancels.Requester}
+		}
+		out.Next = m.Change.Version + 1
+		out.Changes = append(out.Changes, wire.Amendment{Version: out.Next, Time: m.Time.UTC(), Voters: change.ApprovedBy, Voided: m.Voided, Change: change})
+	}
+	return c.answer(out)
+}
