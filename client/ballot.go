@@ -63,6 +63,7 @@ func (b ballot) believed(weakQuorum int) (best word, ok bool) {
 	}
 	if ok {
 		b.vouchForWording(&best, weakQuorum)
+		best.figures, ok = b.vouchedFigures(&best, weakQuorum)
 	}
 	return best, ok
 }

@@ -13,11 +13,14 @@ import (
 	"quorate/internal/server/api/wire"
 )
 
-// List returns a page of requests, oldest first. Enough signers vouch for each request in it, for
+// List returns a page of requests, oldest first unless the query says. Enough signers vouch for each request in it, for
 // each that it leaves out, and for where the list ends. That end is no older than the call.
 func (c *Client) List(ctx context.Context, q Query) (Page, error) {
 	q.Limit = cmp.Or(q.Limit, wire.DefaultPage)
 	weakQuorum, m := c.charter.WeakQuorum(), message{path: "withdrawals", query: q.values()}
+	if q.Newest && q.After != 0 {
+		q.After = ^q.After
+	}
 	var page Page
 	said, found := pages{}, false
 	err := consult(ctx, c, question[Page]{
@@ -25,7 +28,7 @@ func (c *Client) List(ctx context.Context, q Query) (Page, error) {
 		try: func() try[Page] {
 			return func(ctx context.Context, e *endpoint) (Page, error) {
 				p, err := fetch[Page](ctx, e, m)
-				if err == nil && (!q.fits(p) || slices.ContainsFunc(p.Results, func(r Result) bool { return r.Treasury != c.treasury })) {
+				if p = q.ascending(p); err == nil && (!q.fits(p) || slices.ContainsFunc(p.Results, func(r Result) bool { return r.Treasury != c.treasury })) {
 					err = errMisfit
 				}
 				return p, err
@@ -45,13 +48,29 @@ func (c *Client) List(ctx context.Context, q Query) (Page, error) {
 	if err != nil {
 		return Page{}, err
 	}
-	return page, nil
+	return q.ascending(page), nil
+}
+
+// ascending complements the numbers of a page that has the newest first, so that one way of merging serves both
+// orders. A second call undoes it.
+func (q Query) ascending(p Page) Page {
+	if q.Newest {
+		p.Next = ^p.Next
+		for i := range p.Results {
+			p.Results[i].Number = ^p.Results[i].Number
+		}
+	}
+	return p
 }
 
 func (q Query) values() url.Values {
 	v := url.Values{"after": {strconv.FormatUint(q.After, 10)}, "limit": {strconv.Itoa(q.Limit)}}
 	if q.Requester != "" {
 		v.Set("requester", q.Requester)
+	}
+	setTime(v, "since", q.Since)
+	if q.Newest {
+		v.Set("order", "newest")
 	}
 	if q.Status != Unknown {
 		v.Set("status", q.Status.String())

@@ -168,7 +168,7 @@ func (t *testimony) cover(indexes []int, singles []*receipt.Receipt, names *iden
 		if name := names.in(w.treasury); name == "" || w.requester != name {
 			continue
 		}
-		w.proved, w.waiting, w.fresh = true, "", fresh
+		w.proved, w.waiting, w.figures, w.fresh = true, "", figures{}, fresh
 		if singles != nil {
 			w.receipt = base64.StdEncoding.EncodeToString(singles[i].Append(nil))
 		}

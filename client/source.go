@@ -20,12 +20,16 @@ const (
 
 // happening is an event in a form that compares.
 type happening struct {
-	request   word
-	deposit   Deposit
-	isDeposit bool
+	request     word
+	deposit     Deposit
+	isDeposit   bool
+	transaction Transaction // if it has a txid
 }
 
 func (h *happening) event() Event {
+	if h.transaction.TxID != "" {
+		return Event{Transaction: new(h.transaction)}
+	}
 	if h.isDeposit {
 		return Event{Deposit: new(h.deposit)}
 	}
@@ -58,6 +62,8 @@ func itemOf(line *wire.NumberedEvent, after uint64) (item, error) {
 		return it, errMisfit
 	case line.Deposit != nil:
 		it.what = &happening{deposit: *line.Deposit, isDeposit: true}
+	case line.Transaction != nil && line.Transaction.TxID != "":
+		it.what = &happening{transaction: *line.Transaction}
 	case line.Request != nil:
 		it.what = &happening{request: wordOf(line.Request)}
 	default:
@@ -150,6 +156,9 @@ func (f Filter) values(after uint64) url.Values {
 	v := url.Values{"after": {strconv.FormatUint(after, 10)}, "deposits": {strconv.FormatBool(f.Deposits)}, "numbered": {"true"}}
 	if f.Requester != "" {
 		v.Set("requester", f.Requester)
+	}
+	if f.Transactions {
+		v.Set("transactions", "true")
 	}
 	var names []string
 	for _, status := range f.Statuses {

@@ -23,7 +23,13 @@ const (
 // If the group can't tell whether an id is this requester's, that result's Error has CodeAmbiguous. Status
 // then returns the first such error together with all the results.
 func (c *Client) Status(ctx context.Context, ids ...string) ([]Result, error) {
-	return c.inParts(ids, func(part []ref) ([]word, error) { return c.lookUpWithReceipts(ctx, part) })
+	results, err := c.inParts(ids, func(part []ref) ([]word, error) { return c.lookUpWithReceipts(ctx, part) })
+	if c.keepReceipts {
+		ctx, cancel := context.WithTimeout(ctx, receiptWait)
+		defer cancel()
+		_ = c.Itemize(ctx, results) // a receipt stands even if too few signers are left to vouch for the figures
+	}
+	return results, err
 }
 
 // StatusOf is Status for the ids of any requester, with a key that may read everyone's.

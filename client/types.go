@@ -1,6 +1,8 @@
 package client
 
 import (
+	"time"
+
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
 	"quorate/internal/server/api/wire"
@@ -99,11 +101,15 @@ type Query struct {
 	Status    Status // Unknown for any
 	After     uint64 // the Next of the page before; 0 at first
 	Limit     int    // at most 1,000; 0 for 100
+
+	Since  time.Time // only those that were received then or later
+	Newest bool      // newest first; After then goes on with lower numbers
 }
 
 // Filter selects events.
 type Filter struct {
-	Requester string   // for an operator's key: whose requests; "" for all
-	Statuses  []Status // nil for all; empty for none
-	Deposits  bool
+	Requester    string   // for an operator's key: whose requests; "" for all
+	Statuses     []Status // nil for all; empty for none
+	Deposits     bool
+	Transactions bool // each confirmed one, with its kind and fee
 }

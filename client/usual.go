@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"time"
 
 	"github.com/go-json-experiment/json"
 
@@ -68,6 +69,10 @@ func (r *usualReader) result() (out wire.Result) {
 	requester := r.text()
 	r.expect(`,"number":`)
 	out.Number = r.number(math.MaxInt64)
+	if r.skip(`,"fee":`) {
+		out.Fee = int64(r.number(math.MaxInt64))
+	}
+	out.ReceivedAt, out.ConfirmedAt = r.time(`,"received_at":`), r.time(`,"confirmed_at":`)
 	out.Retry = r.skip(`,"retry":true`)
 	r.expect(`}`)
 
@@ -105,6 +110,15 @@ func (r *usualReader) text() []byte {
 	}
 	r.rest, r.failed = rest, r.failed || !closed
 	return text
+}
+
+// time reads a field with a time in UTC and whole seconds, if that comes next.
+func (r *usualReader) time(name string) (t time.Time) {
+	if r.skip(name) {
+		text := r.text()
+		r.failed = r.failed || len(text) != len("2006-01-02T15:04:05Z") || text[13] != ':' || t.UnmarshalText(text) != nil
+	}
+	return t
 }
 
 // number leaves a further digit, a fraction or an exponent for the next step to fail on.

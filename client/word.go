@@ -18,9 +18,10 @@ type content struct {
 // one, so a field of an answer that is not here never reaches the caller.
 type word struct {
 	content
-	status    Status
-	txid      string
-	vout      uint32
+	status Status
+	txid   string
+	vout   uint32
+	figures
 	objection *Error // only with Unknown: why a submitted item was not recorded, or that an id is ambiguous
 
 	waiting string
@@ -45,6 +46,7 @@ func wordOf(r *Result) word {
 	case r.Status >= Committed:
 		w.txid, w.vout = r.TxID, r.Vout
 	}
+	w.figures = figuresOf(r)
 	if !r.Status.Final() {
 		w.waiting = r.Waiting
 	}
@@ -63,6 +65,7 @@ func (w *word) result() Result {
 		ID: w.id, Status: w.status, Address: w.address, Amount: w.amount, TxID: w.txid, Vout: w.vout, Requester: w.requester,
 		Treasury: w.treasury, Number: w.number, Waiting: w.waiting, Retry: w.retry, Receipt: w.receipt,
 	}
+	w.figures.fill(&r)
 	switch {
 	case w.objection != nil:
 		r.Error = wire.NewError(w.objection)

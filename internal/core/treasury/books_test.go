@@ -186,7 +186,7 @@ func TestListsStartAtATimeOrAtTheNewest(t *testing.T) {
 		}
 		for below, more := uint64(math.MaxUint64), true; more; {
 			var page []request.Record
-			page, below, more, _ = a.ListNewest("", request.Unknown, a.Before(4), below, 70)
+			page, below, more, _ = a.ListNewest("", request.Unknown, must(a.Before(4)), below, 70)
 			for _, r := range page {
 				got = append(got, r.Number)
 			}

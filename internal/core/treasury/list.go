@@ -75,14 +75,15 @@ func (a Account) appendIf(page []request.Record, number uint64, requester string
 }
 
 // Before returns the number after which requests were received at a time or later. Those without a time come before any.
-func (a Account) Before(time request.Time) uint64 {
+func (a Account) Before(time request.Time) (_ uint64, err error) {
+	defer paged.Catch(&err)
 	switch {
 	case time == 0:
-		return 0
+		return 0, nil
 	case time > a.books.now:
-		return a.records.count
+		return a.records.count, nil
 	}
-	return a.books.received.before(time)
+	return a.books.received.before(time), nil
 }
 
 // requestsBelow yields the numbers of the treasury's requests that are less than one, from the highest down.

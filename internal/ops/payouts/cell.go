@@ -7,36 +7,16 @@ import (
 	"strconv"
 	"strings"
 
+	"quorate/internal/base/sheet"
 	"quorate/internal/base/table"
 )
 
-const month = `(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec|january|february|march|april|june|july|august|sept|september|october|november|december)`
-
-// Money as a spreadsheet saves it, with decimals or in groups, and the marks of currencies that an id can hold.
-const (
-	money        = `(\d[\d.,' ]*[.,]\d\d|\d{1,3}([.,' ]\d{3})+)`
-	currencyMark = `([a-z]{0,3}\$|(?-i:R|Rs\.?|Rp|RM|Fr\.|Ft|kr\.?|lei|CHF|EUR|USD|GBP|SEK|NOK|DKK|PLN|ZAR))`
-)
-
 var (
+	digitRun = regexp.MustCompile(`\d+`)
 	oneGroup = regexp.MustCompile(`^[1-9]\d{0,2}[.,]\d{3}$`)
-
-	// damagedID matches what a spreadsheet leaves of an id that it took for something else.
-	damagedID = regexp.MustCompile(`(?i)^(` +
-		`-?\d+([.,]\d+)?e[+-]\d+|` + // 1.23457E+11
-		`-?\d+[.,]\d+|\d{1,3}([., ']\d{3})+([.,]\d+)?|` + // 1001.0 and 1,001
-		`\d{1,2}[/.]\d{1,2}[/.]\d{2,4}( [\d:]+( ?[ap]m)?)?|\d\d/\d\d/(\d|\d{5})|` + // 1/2/2024
-		`\d{1,2}[-. ]+` + month + `([- ]\d{2,4})?|` + month + `[- ]\d{2}|` + // 2-Jan and Mar-24
-		`[-(]?(` + currencyMark + ` ?-?` + money + `|` + money + ` ?` + currencyMark + `)\)?|` + // $2,027.00, which was R2027
-		`#+|#[a-z/0]+[!?]|#n/a|#fmt|err:\d+)$`)
 
 	// reference matches a formula that may turn into any text at all, such as another row's id.
 	reference = regexp.MustCompile(`(?i)^=.*[a-z]|^\+\$?[a-z]{1,3}\$?\d+$`)
-
-	shortNumber = regexp.MustCompile(`^[1-9]\d{0,10}$`)
-	// fragileID matches an id that a spreadsheet may run as a formula, or take for a number, a date
-	// or a truth value: one with an odd first or last character, or no letters but these.
-	fragileID = regexp.MustCompile(`(?i)^[^a-z0-9]| $|^([^a-z]|[etz]|[ap]m|true|false|` + month + `)*$`)
 )
 
 // ParseAmount reads a whole number of satoshis, and refuses any text that has another reading.
@@ -79,10 +59,10 @@ func keepDigit(r rune) rune {
 	return r
 }
 
-// parseID undoes TextCell. A changed id would be paid as a new one, so it refuses an unmarked cell
+// parseID undoes sheet.Text. A changed id would be paid as a new one, so it refuses an unmarked cell
 // that looks like a spreadsheet's work.
 func parseID(cell string) (string, error) {
-	cell = strings.ReplaceAll(cell, wideSemicolon, ";")
+	cell = strings.ReplaceAll(cell, sheet.WideSemicolon, ";")
 	if id, marked := strings.CutPrefix(strings.TrimLeft(cell, " "), "'"); marked {
 		return id, nil
 	}
@@ -90,7 +70,7 @@ func parseID(cell string) (string, error) {
 	if id, ok := table.Unformula(cell); ok {
 		return id, nil
 	}
-	if damagedID.MatchString(cell) {
+	if sheet.DamagedID.MatchString(cell) {
 		return "", damaged(cell)
 	}
 	if reference.MatchString(cell) {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	"quorate/client"
+	"quorate/internal/base/sheet"
 )
 
 // sample is a payout file as its author sees it, and how it is saved.
@@ -52,7 +53,7 @@ func newSample(r *rand.Rand) *sample {
 	for i := range 1 + r.IntN(4) {
 		w := client.Withdrawal{ID: fmt.Sprintf(form, i+1), Address: oneOf(r, addressA, addressB), Amount: int64(1000*(300+r.IntN(600)) + i)}
 		cells := map[string]string{
-			"id": TextCell(w.ID), "address": w.Address, "amount": strconv.FormatInt(w.Amount, 10), "date": "20240117",
+			"id": sheet.Text(w.ID), "address": w.Address, "amount": strconv.FormatInt(w.Amount, 10), "date": "20240117",
 			"name": oneOf(r, "Zoë", "Jones", `"Smith, John"`), "reference": oneOf(r, "", "4711", "INV-2"), "note": oneOf(r, "", "", "rent", "\"two\nlines\""),
 		}
 		var row []string
@@ -128,7 +129,7 @@ var damages = map[string]func(t *sample){
 		t.change("id", func(cell string) string {
 			for _, before := range slices.Sorted(maps.Keys(respellings)) {
 				for i := 1; i <= 4; i++ {
-					if cell == TextCell(fmt.Sprintf(before, i)) {
+					if cell == sheet.Text(fmt.Sprintf(before, i)) {
 						return fmt.Sprintf(respellings[before], i)
 					}
 				}

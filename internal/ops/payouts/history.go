@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"quorate/client"
+	"quorate/internal/base/sheet"
 	"quorate/internal/core/request"
 	"quorate/internal/ops/listing"
 )
@@ -79,7 +80,7 @@ func hasManyOriginals(id string) bool {
 	if isDigits(id) {
 		return len(id) > spreadsheetDigits && strings.Trim(id[spreadsheetDigits:], "0") == ""
 	}
-	return mayBeValue(strings.ToLower(id))
+	return sheet.MayBeValue(strings.ToLower(id))
 }
 
 // likelyOriginals returns an id without the words and marks at its ends, and with the spaces,

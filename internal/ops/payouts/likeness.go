@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+
+	"quorate/internal/base/sheet"
 )
 
 // Two ids of one payment may be one id, before and after a person or a spreadsheet changed it. That
@@ -41,7 +43,7 @@ var (
 	decimals  = regexp.MustCompile(`^[^.,]*[.,](\d+)\D*$`)
 	// A time that runs over, such as 24:00 or 10:75, is saved as one that doesn't.
 	runsOver = regexp.MustCompile(`(?:(?:^|[t ])(?:2[4-9]|[3-9]\d):\d\d|:[6-9]\d)(?:\D|$)`)
-	months   = strings.Split(strings.Trim(month, "()"), "|")
+	months   = strings.Split(strings.Trim(sheet.Month, "()"), "|")
 )
 
 func isDigit(c byte) bool { return '0' <= c && c <= '9' }
@@ -71,9 +73,9 @@ func styleOf(text string) string {
 	switch {
 	case isDigits(text):
 		return "9"
-	case !mayBeValue(text):
+	case !sheet.MayBeValue(text):
 		return ""
-	case truthValues[text] != "":
+	case sheet.TruthValues[text] != "":
 		return text
 	case fraction.MatchString(text): // 1 13/10 is saved as 2 1/3
 		return digit.ReplaceAllString(text, "9")

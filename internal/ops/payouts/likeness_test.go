@@ -4,16 +4,18 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"quorate/internal/base/sheet"
 )
 
 // fileOf asks for one payment under each id, exactly as written.
 func fileOf(ids ...string) string {
 	var file strings.Builder
-	sheet := NewSheet(&file, []string{"id", "address", "amount"})
+	out := sheet.New(&file, []string{"id", "address", "amount"})
 	for _, id := range ids {
-		sheet.Row(TextCell(id), addressA, "1000")
+		out.Row(sheet.Text(id), addressA, "1000")
 	}
-	_ = sheet.Flush() // a builder can't fail
+	_ = out.Flush() // a builder can't fail
 	return file.String()
 }
 

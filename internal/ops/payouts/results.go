@@ -9,6 +9,7 @@ import (
 	"quorate/client"
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/outfile"
+	"quorate/internal/base/sheet"
 )
 
 var resultColumns = []string{"row", "id", "address", "amount", "status", "txid", "error", "vout"}
@@ -50,7 +51,7 @@ func sentOf(rows []Row) (sent []Row) {
 // WriteResults writes every row with its outcome, as a file that [Load] accepts too. Rows that an
 // earlier run sent, and that --only now leaves out, come last.
 func (p *Plan) WriteResults(w io.Writer) error {
-	out := NewSheet(w, resultColumns)
+	out := sheet.New(w, resultColumns)
 	write := func(row Row, r client.Result) {
 		status, code := r.Status.String(), ""
 		if r.Error != nil {
@@ -58,7 +59,7 @@ func (p *Plan) WriteResults(w io.Writer) error {
 				status = code // the id is not refused: it stands for another payment
 			}
 		}
-		out.Row(strconv.Itoa(row.Line), TextCell(row.ID), row.Address, strconv.FormatInt(row.Amount, 10), status, r.TxID, code, VoutCell(r))
+		out.Row(strconv.Itoa(row.Line), sheet.Text(row.ID), row.Address, strconv.FormatInt(row.Amount, 10), status, r.TxID, code, VoutCell(r))
 	}
 	for i, row := range p.Rows {
 		write(row, p.Results[i])

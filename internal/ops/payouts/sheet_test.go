@@ -7,17 +7,18 @@ import (
 	"testing"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/sheet"
 	"quorate/internal/core/request"
 )
 
 func TestTextCell(t *testing.T) {
 	for _, id := range []string{"order-17", "1001", "550e8400-e29b-41d4-a716-446655440000", "a=b", "a;b"} {
-		if got := TextCell(id); got != id {
+		if got := sheet.Text(id); got != id {
 			t.Errorf("%q needs no mark, and became %q", id, got)
 		}
 	}
 	for _, id := range []string{"007", "123456789012", "1e5", "1-2", "MARCH1", "true", "12:30", "5%", "=1+1", "+a", "-a", "@a", "'a", " a", "a "} {
-		if got := TextCell(id); got != "'"+id {
+		if got := sheet.Text(id); got != "'"+id {
 			t.Errorf("%q needs a mark, and became %q", id, got)
 		}
 	}
@@ -41,9 +42,9 @@ func FuzzAnExportedIDStaysTextAndReadsBack(f *testing.F) {
 			return
 		}
 		var file bytes.Buffer
-		sheet := NewSheet(&file, []string{"row", "id", "address", "amount"})
-		sheet.Row("2", TextCell(id), addressA, "1000")
-		if err := sheet.Flush(); err != nil {
+		out := sheet.New(&file, []string{"row", "id", "address", "amount"})
+		out.Row("2", sheet.Text(id), addressA, "1000")
+		if err := out.Flush(); err != nil {
 			t.Fatal(err)
 		}
 		line := strings.Split(file.String(), "\n")[1]

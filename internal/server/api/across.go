@@ -49,6 +49,7 @@ func (c *call) lookUpAcross(asked wire.Lookup, w wish) error {
 		}
 		label(&answers[i], treasury, asked.IDs[i])
 	}
+	c.itemize(answers, w, request.Pending)
 	return c.results(answers, w.receipts)
 }
 

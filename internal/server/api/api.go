@@ -58,16 +58,18 @@ type route struct {
 
 var routes = []route{
 	{http.MethodPost, "withdrawals", []string{"wait", "timeout_ms", "receipts"}, submit},
-	{http.MethodGet, "withdrawals", []string{"requester", "status", "after", "limit"}, reading(listRequests)},
+	{http.MethodGet, "withdrawals", []string{"requester", "status", "after", "limit", "since", "order"}, reading(listRequests)},
 	{http.MethodGet, "status", []string{"requester", "id", "wait", "timeout_ms", "receipts"}, reading(statusOfQuery)},
 	{http.MethodPost, "status", []string{"requester", "wait", "timeout_ms", "receipts"}, reading(statusOfBody)},
 	{http.MethodGet, "balance", []string{"epoch"}, reading(balance)},
-	{http.MethodGet, "events", []string{"requester", "after", "status", "deposits", "numbered"}, streaming(events)},
+	{http.MethodGet, "events", []string{"requester", "after", "status", "deposits", "transactions", "numbered"}, streaming(events)},
 	{http.MethodGet, "confirmations", []string{"requester", "after"}, streaming(confirmations)},
 	{http.MethodGet, "requester", []string{"page"}, reading(requesterName)},
 	{http.MethodGet, "deposits", []string{"after", "limit"}, reading(listDeposits)},
 	{http.MethodGet, "treasuries", []string{"from", "limit"}, reading(listTreasuries)},
 	{http.MethodGet, "rules", nil, reading(rules)},
+	{http.MethodGet, "rules/history", []string{"after", "limit"}, reading(rulesHistory)},
+	{http.MethodGet, "statement", []string{"from", "to", "after", "until", "limit", "format"}, reading(statement)},
 	{http.MethodGet, "handover", nil, reading(handover)},
 	{http.MethodGet, "unassigned", []string{"page"}, reading(unassigned)},
 	{http.MethodPost, "estimate", nil, reading(estimate)},
@@ -77,7 +79,7 @@ var routes = []route{
 }
 
 // spanning lists the routes that can be called for all treasuries at once.
-var spanning = []string{"POST status", "GET balance", "GET requester", "GET events", "GET confirmations", "GET treasuries", "GET rules", "GET health"}
+var spanning = []string{"POST status", "GET balance", "GET requester", "GET events", "GET confirmations", "GET treasuries", "GET rules", "GET rules/history", "GET health"}
 
 var (
 	errNoRoute     = request.Errorf(request.CodeNotFound, "path", "no such method and path: GET /v1/openapi.yaml lists them")

@@ -130,13 +130,15 @@ func (c *call) answerAlone(v any) error {
 	return nil
 }
 
-func (c *call) succeed(body []byte) error {
+func (c *call) succeed(body []byte) error { return c.succeedAs(contentJSON, body) }
+
+func (c *call) succeedAs(contentType string, body []byte) error {
 	if c.who.listed && c.who.operator == "" {
 		if err := c.checkStillListed(); err != nil {
 			return err
 		}
 	}
-	c.write(http.StatusOK, contentJSON, body)
+	c.write(http.StatusOK, contentType, body)
 	return nil
 }
 

@@ -75,6 +75,11 @@ func appendDeposit(dst []byte, d *treasury.Deposit, address string) []byte {
 		dst = strconv.AppendUint(append(dst, `,"treasury":`...), uint64(d.Treasury), 10)
 	}
 	dst = appendPlain(dst, `,"address":`, address)
-	dst = strconv.AppendUint(append(dst, `,"address_index":`...), uint64(bitcoin.Place{Treasury: d.Treasury, Index: d.Address}.Child()), 10)
-	return append(appendPlain(dst, `,"origin":`, d.From.String()), '}')
+	dst = strconv.AppendUint(append(dst, `,"address_index":`...), uint64(addressIndex(d)), 10)
+	dst = appendPlain(dst, `,"origin":`, d.From.String())
+	return append(appendTime(dst, `,"confirmed_at":"`, d.ConfirmedAt), '}')
+}
+
+func addressIndex(d *treasury.Deposit) uint32 {
+	return bitcoin.Place{Treasury: d.Treasury, Index: d.Address}.Child()
 }

@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
+	"quorate/internal/server/api/wire"
 )
 
 // events streams lines of [wire.NumberedEvent]: runs of events, each with the cursor after it.
@@ -33,7 +34,9 @@ func events(s *stream) error {
 	return s.group.Follow(s.ctx, after, filter, scope, func(events []treasury.Event, cursor uint64) error {
 		out, addresses := s.lines, s.addressesOf(depositsAmong(events))
 		for i := range events {
-			if e := &events[i]; e.Deposit == nil {
+			if e := &events[i]; e.Transaction != nil {
+				out = appendValue(append(out, `{"transaction":`...), transactionOf(e.Transaction))
+			} else if e.Deposit == nil {
 				out = appendResult(append(out, `{"request":`...), s.charter.Network, &request.Answer{Record: e.Record})
 			} else {
 				out, addresses = appendDeposit(append(out, `{"deposit":`...), e.Deposit, addresses[0]), addresses[1:]
@@ -54,6 +57,9 @@ func (c *call) filter() (f treasury.Filter, err error) {
 	if err != nil {
 		return f, err
 	}
+	if f.Transactions, err = c.flag("transactions", false); err != nil {
+		return f, err
+	}
 	switch names := c.query.Get("status"); names {
 	case "":
 		f.Statuses = math.MaxUint8
@@ -69,6 +75,13 @@ func (c *call) filter() (f treasury.Filter, err error) {
 		}
 	}
 	return f, nil
+}
+
+func transactionOf(t *treasury.Transaction) wire.Transaction {
+	return wire.Transaction{
+		TxID: t.TxID.String(), Kind: t.Kind, Treasury: t.Treasury, Requests: t.Requests,
+		Amount: int64(t.Amount), Fee: int64(t.Fee), ConfirmedAt: t.ConfirmedAt.UTC(),
+	}
 }
 
 func depositsAmong(events []treasury.Event) (deposits []treasury.Deposit) {

@@ -53,8 +53,16 @@ paths:
         default: { $ref: "#/components/responses/Failure" }
     get:
       operationId: list
-      summary: List requests, oldest first
+      summary: List requests
       parameters:
+        - name: since
+          in: query
+          description: Only requests that were received at this time or later.
+          schema: { $ref: "#/components/schemas/Moment" }
+        - name: order
+          in: query
+          description: Which come first.
+          schema: { type: string, enum: [oldest, newest], default: oldest }
         - $ref: "#/components/parameters/requester"
         - name: status
           in: query
@@ -198,7 +206,7 @@ paths:
       - $ref: "#/components/parameters/treasury"
     get:
       operationId: events
-      summary: Follow changes of status and deposits
+      summary: Follow changes of status, deposits and transactions
       description: |
         An endless stream with one event on each line. A `cursor` line follows every run of events,
         and comes at least every 100 ms from a healthy signer. Resume from it at any signer. The
@@ -216,9 +224,13 @@ paths:
         - name: deposits
           in: query
           schema: { type: boolean, default: true }
+        - name: transactions
+          in: query
+          description: Include each transaction of the treasury, once it is confirmed.
+          schema: { type: boolean, default: false }
         - name: numbered
           in: query
-          description: Give each request and deposit its `sequence`.
+          description: Give each event its `sequence`.
           schema: { type: boolean, default: false }
       responses:
         "200":
@@ -271,6 +283,65 @@ paths:
                 properties:
                   name: { type: string, description: Empty for an operator's key. }
                   names: { type: array, items: { type: string }, description: "At ADDRESS.all, its name in each treasury of the page, or an empty one. It ends at the last name." }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/statement:
+    parameters:
+      - $ref: "#/components/parameters/treasury"
+    get:
+      operationId: statement
+      summary: List a period's movements, from the opening balance to the closing one
+      description: A balance is the sum of the treasury's confirmed coins. A requester is shown another's payments without requester, id and address.
+      parameters:
+        - { name: from, in: query, schema: { $ref: "#/components/schemas/Moment" } }
+        - { name: to, in: query, description: It is not included., schema: { $ref: "#/components/schemas/Moment" } }
+        - name: after
+          in: query
+          description: The `next` of the page before.
+          schema: { type: integer, format: int64, minimum: 0, default: 0 }
+        - name: until
+          in: query
+          description: A cursor to end at, by default the present one. Up to the same cursor, all signers give the same rows.
+          schema: { type: integer, format: int64, minimum: 0 }
+        - name: limit
+          in: query
+          description: A page has more rows only to finish a shared transaction.
+          schema: { type: integer, minimum: 1, maximum: 1000, default: 1000 }
+        - { name: format, in: query, schema: { type: string, enum: [json, csv], default: json } }
+      responses:
+        "200":
+          description: A page. It may be short or empty while `more` is true.
+          headers:
+            Link: { description: "With CSV, the next page. Only the last has a `closing` row.", schema: { type: string } }
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Statement" }
+            text/csv:
+              schema: { type: string }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/rules/history:
+    parameters:
+      - $ref: "#/components/parameters/treasury"
+    get:
+      operationId: rulesHistory
+      summary: List the changes of rules, oldest first
+      parameters:
+        - name: after
+          in: query
+          description: A version, such as the `next` of the page before.
+          schema: { type: integer, format: int64, minimum: 0, default: 0 }
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page. It may be short or empty while `more` is true.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [changes, next, more]
+                properties:
+                  changes: { type: array, items: { $ref: "#/components/schemas/Amendment" } }
+                  next: { type: integer, format: int64 }
+                  more: { type: boolean }
         default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/rules:
     parameters:
@@ -619,6 +690,9 @@ components:
         vout: { type: integer, minimum: 0, description: "With `txid`, which of its outputs pays the request. It never changes. Release 0.1.0 leaves it out, and it is then 0." }
         requester: { type: string, description: "Its receipt has `N/` before this name, in treasury N above 0." }
         number: { type: integer, format: int64, description: Its place among the group's requests. }
+        fee: { type: integer, format: int64, description: "From `committed` on, its equal share of its transaction's fee. No receipt covers this or the times, and an answer with receipts may lack them." }
+        received_at: { type: string, format: date-time, description: When a quorum had voted for its record. The first acknowledgement comes before that is known. }
+        confirmed_at: { type: string, format: date-time, description: When the group agreed that the ledger had confirmed it. }
         waiting: { type: string, description: "Why it hasn't moved on, for people." }
         retry: { type: boolean, description: The id was known before this submission. }
         error: { $ref: "#/components/schemas/Error" }
@@ -695,6 +769,60 @@ components:
         address: { type: string }
         address_index: { type: integer, format: int64, description: 0 is the treasury's home. }
         origin: { type: string, enum: [outside, itself, predecessor], description: Whose coins paid it. Another treasury of the group is outside. }
+        confirmed_at: { type: string, format: date-time }
+    Moment: { type: string, description: "A time as in RFC 3339, or a date, which means its start in UTC.", example: "2027-01-31" }
+    Transaction:
+      type: object
+      required: [txid, kind, requests, amount, fee, confirmed_at]
+      properties:
+        txid: { type: string, pattern: "^[0-9a-f]{64}$" }
+        kind: { type: string, description: "`payment`, `fan_out`, `consolidation`, `merge`, `child` or `sweep`. More may be added." }
+        treasury: { $ref: "#/components/schemas/Number" }
+        requests: { type: integer, description: How many it pays. }
+        amount: { type: integer, format: int64, description: "What left the treasury, besides the fee." }
+        fee: { type: integer, format: int64 }
+        confirmed_at: { type: string, format: date-time }
+    Statement:
+      type: object
+      required: [opening, rows, closing, next, until, more, final]
+      properties:
+        began: { type: string, format: date-time, description: "If the period starts before the books do: the time of `opening`." }
+        opening: { type: integer, format: int64, description: The balance before this page's rows. }
+        rows: { type: array, items: { $ref: "#/components/schemas/Row" } }
+        closing: { type: integer, format: int64, description: The balance after them. }
+        next: { type: integer, format: int64 }
+        until: { type: integer, format: int64 }
+        more: { type: boolean }
+        final: { type: boolean, description: "This is the last page, and the period can gain no more rows." }
+    Row:
+      type: object
+      description: A deposit, a paid request, or a transaction that pays no request.
+      required: [sequence, confirmed_at, kind, txid, vout, amount, fee, change, balance]
+      properties:
+        sequence: { type: integer, format: int64, description: That of its event. }
+        confirmed_at: { type: string, format: date-time }
+        kind: { type: string, description: "`deposit`, or the kind of its transaction." }
+        txid: { type: string, pattern: "^[0-9a-f]{64}$" }
+        vout: { type: integer, format: int64 }
+        requester: { type: string }
+        id: { type: string }
+        address: { type: string }
+        address_index: { type: integer, format: int64, default: 0 }
+        origin: { type: string }
+        received_at: { type: string, format: date-time }
+        amount: { type: integer, format: int64 }
+        fee: { type: integer, format: int64 }
+        change: { type: integer, format: int64, description: What it adds to the balance. }
+        balance: { type: integer, format: int64, description: After it. }
+    Amendment:
+      type: object
+      required: [version, time, voters, change]
+      properties:
+        version: { type: integer, format: int64, description: That of the rules after it. }
+        time: { type: string, format: date-time }
+        voters: { type: array, items: { type: string } }
+        voided: { type: boolean, description: "It had its approvals, but could no longer take effect." }
+        change: { $ref: "#/components/schemas/PendingChange" }
     Event:
       type: object
       minProperties: 1
@@ -702,7 +830,8 @@ components:
       properties:
         request: { $ref: "#/components/schemas/Result" }
         deposit: { $ref: "#/components/schemas/Deposit" }
-        sequence: { type: integer, format: int64, description: The cursor just after this request or deposit. }
+        transaction: { $ref: "#/components/schemas/Transaction" }
+        sequence: { type: integer, format: int64, description: The cursor just after this event. }
         cursor: { type: integer, format: int64, description: Every event up to here has been sent. }
         error: { $ref: "#/components/schemas/Error" }
     Rules:

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -109,6 +110,14 @@ func listRequests(c *call, who reader) error {
 	if err != nil {
 		return err
 	}
+	since, err := c.time("since")
+	if err != nil {
+		return err
+	}
+	order := c.query.Get("order")
+	if order != "" && order != "oldest" && order != "newest" {
+		return request.Errorf(request.CodeMalformed, "order", "it must be oldest or newest")
+	}
 	if err := c.expect(listWeight); err != nil {
 		return err
 	}
@@ -118,7 +127,12 @@ func listRequests(c *call, who reader) error {
 		more    bool
 	}
 	p, err := viewBy(c, c.group.ViewStatuses, inAccount(c.treasury, func(a treasury.Account) (p page, err error) {
-		p.records, p.next, p.more, err = a.List(scope.Requester, status, after, int(limit))
+		earlier, err := a.Before(since)
+		if err == nil && order == "newest" {
+			p.records, p.next, p.more, err = a.ListNewest(scope.Requester, status, earlier, cmp.Or(after, math.MaxUint64), int(limit))
+		} else if err == nil {
+			p.records, p.next, p.more, err = a.List(scope.Requester, status, max(after, earlier), int(limit))
+		}
 		return p, err
 	}))
 	if err != nil {

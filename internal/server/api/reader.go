@@ -18,6 +18,9 @@ type reader struct {
 	operator  string // the member's name; "" if the key is no operator's
 }
 
+// seesAll reports whether the reader is shown every requester's requests.
+func (who reader) seesAll() bool { return who.operator != "" }
+
 // share is whose part of a room the reader's call takes. No requester's name begins with a slash.
 func (c *call) share() access.Share {
 	switch {

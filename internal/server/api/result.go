@@ -82,6 +82,7 @@ func appendResult(dst []byte, n bitcoin.Network, a *request.Answer) []byte {
 		}
 		dst = appendPlain(dst, `,"requester":`, name)
 		dst = strconv.AppendUint(append(dst, `,"number":`...), a.Number, 10)
+		dst = appendFigures(dst, &a.Figures)
 	}
 	if a.Waiting != "" {
 		dst, _ = jsontext.AppendQuote(append(dst, `,"waiting":`...), a.Waiting) // it repairs bad UTF-8

@@ -31,9 +31,11 @@ func rules(c *call, who reader) error {
 	return c.answer(out)
 }
 
+var errGroupRules = request.Errorf(request.CodeForbidden, "key", "the group's own rules cover every treasury, so they take an operator's key")
+
 func groupRules(c *call, who reader) error {
 	if who.operator == "" {
-		return request.Errorf(request.CodeForbidden, "key", "the group's own rules cover every treasury, so they take an operator's key")
+		return errGroupRules
 	}
 	var out wire.Rules
 	r, err := view(c, func(t *treasury.Treasury) (treasury.Rules, error) {
@@ -58,29 +60,39 @@ func createdOf(c charter.Created) *wire.Created {
 // addPending adds the changes that wait for approvals, as far as the reader may see them.
 func (c *call) addPending(out *wire.Rules, r treasury.Rules, who reader) {
 	for _, p := range r.Pending {
-		if s := p.Change.Cancels; s != nil && len(s.IDs) > 0 && who.operator == "" && who.requester != s.Requester {
-			continue // another requester's ids
+		if namesOthersIDs(p.Change, who) {
+			continue
 		}
-		digest := p.Change.Digest()
-		change := wire.PendingChange{
-			Action: p.Change.Action.String(), Digest: hex.EncodeToString(digest[:]), Policy: policyOf(p.Change.Policy), Successor: p.Change.Successor,
-			Releases: sumOf(p.Change.Releases), Cancels: (*wire.Selection)(p.Change.Cancels), Treasury: p.Change.Treasury,
-		}
-		if p.Change.Creates != nil {
-			change.Creates = createdOf(p.Change.Creates.Created())
-		}
-		if p.Change.Assigns != nil {
-			change.Assigns = p.Change.Append(nil)
-		}
-		for _, m := range p.Members {
-			change.ApprovedBy = append(change.ApprovedBy, c.charter.Members[m].Name)
-		}
+		change := c.changeOf(p.Change, p.Members)
 		if action := p.Change.Action; action == charter.Cancel || action == charter.Assign {
 			out.PendingDecisions = append(out.PendingDecisions, change)
 		} else {
 			out.Pending = append(out.Pending, change)
 		}
 	}
+}
+
+func namesOthersIDs(ch charter.Change, who reader) bool {
+	s := ch.Cancels
+	return s != nil && len(s.IDs) > 0 && !who.seesAll() && who.requester != request.Qualify(ch.Treasury, s.Requester)
+}
+
+func (c *call) changeOf(ch charter.Change, members []int) wire.PendingChange {
+	digest := ch.Digest()
+	change := wire.PendingChange{
+		Action: ch.Action.String(), Digest: hex.EncodeToString(digest[:]), Policy: policyOf(ch.Policy), Successor: ch.Successor,
+		Releases: sumOf(ch.Releases), Cancels: (*wire.Selection)(ch.Cancels), Treasury: ch.Treasury,
+	}
+	if ch.Creates != nil {
+		change.Creates = createdOf(ch.Creates.Created())
+	}
+	if ch.Assigns != nil {
+		change.Assigns = ch.Append(nil)
+	}
+	for _, m := range members {
+		change.ApprovedBy = append(change.ApprovedBy, c.charter.Members[m].Name)
+	}
+	return change
 }
 
 func sumOf(s charter.Sum) wire.Sum { return wire.Sum{Requests: s.Requests, Amount: int64(s.Amount)} }

@@ -55,6 +55,7 @@ func submit(c *call) error {
 		}
 		return cmp.Or(keys.Requester(key, batch.Items[i].Treasury), answers[i].Requester)
 	})
+	c.itemize(answers, w, request.Committed) // a first acknowledgement doesn't wait for its time
 	return c.results(answers, w.receipts)
 }
 

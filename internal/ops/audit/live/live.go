@@ -20,6 +20,7 @@ import (
 	"quorate/client"
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/outfile"
+	"quorate/internal/base/sheet"
 	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/audit"
@@ -81,7 +82,7 @@ func Run(ctx context.Context, from Sources, export io.Writer, progress func(read
 	if len(r.successors) == 1 {
 		columns--
 	}
-	rows := payouts.NewSheet(cmp.Or(export, io.Discard), exportColumns[:columns])
+	rows := sheet.New(cmp.Or(export, io.Discard), exportColumns[:columns])
 	err = r.readLists(ctx, func(treasury uint32, requests []client.Result) {
 		for i := 0; export != nil && i < len(requests); i++ { // a row costs several times as much as its audit
 			rows.Row(row(treasury, requests[i])[:columns]...)
@@ -264,7 +265,7 @@ func row(treasury uint32, request client.Result) []string {
 		code = string(request.Error.Code)
 	}
 	return []string{
-		strconv.FormatUint(request.Number, 10), payouts.TextCell(request.Requester), payouts.TextCell(request.ID),
+		strconv.FormatUint(request.Number, 10), sheet.Text(request.Requester), sheet.Text(request.ID),
 		request.Address, strconv.FormatInt(request.Amount, 10), request.Status.String(), request.TxID, code, payouts.VoutCell(request),
 		strconv.FormatUint(uint64(treasury), 10),
 	}

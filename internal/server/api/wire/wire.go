@@ -29,17 +29,20 @@ const DefaultPage = 100
 
 // Result is what a signer says of one request.
 type Result struct {
-	ID        string         `json:"id"`
-	Status    request.Status `json:"status"`
-	Treasury  uint32         `json:"treasury,omitzero"`
-	Address   string         `json:"address,omitempty"`
-	Amount    int64          `json:"amount,omitzero"`
-	TxID      string         `json:"txid,omitempty"` // from Committed on
-	Vout      uint32         `json:"vout,omitzero"`  // with TxID: which output pays it
-	Requester string         `json:"requester,omitempty"`
-	Number    uint64         `json:"number,omitzero"`   // its place among the group's requests
-	Waiting   string         `json:"waiting,omitempty"` // why it hasn't moved on, for people
-	Retry     bool           `json:"retry,omitzero"`    // the id was known before this submission
+	ID          string         `json:"id"`
+	Status      request.Status `json:"status"`
+	Treasury    uint32         `json:"treasury,omitzero"`
+	Address     string         `json:"address,omitempty"`
+	Amount      int64          `json:"amount,omitzero"`
+	TxID        string         `json:"txid,omitempty"` // from Committed on
+	Vout        uint32         `json:"vout,omitzero"`  // with TxID: which output pays it
+	Requester   string         `json:"requester,omitempty"`
+	Number      uint64         `json:"number,omitzero"` // its place among the group's requests
+	Fee         int64          `json:"fee,omitzero"`    // its share of its transaction's; no receipt covers this or the times
+	ReceivedAt  time.Time      `json:"received_at,omitzero"`
+	ConfirmedAt time.Time      `json:"confirmed_at,omitzero"`
+	Waiting     string         `json:"waiting,omitempty"` // why it hasn't moved on, for people
+	Retry       bool           `json:"retry,omitzero"`    // the id was known before this submission
 	// Error is why the request was refused or the item invalid. With a conflict, the other fields
 	// describe the first request under this id, which stands.
 	Error *Error `json:"error,omitempty"`
@@ -121,8 +124,9 @@ type Balance struct {
 
 // Event is one line of the event stream. Exactly one field is set.
 type Event struct {
-	Request *Result  `json:"request,omitempty"`
-	Deposit *Deposit `json:"deposit,omitempty"`
+	Request     *Result      `json:"request,omitempty"`
+	Deposit     *Deposit     `json:"deposit,omitempty"`
+	Transaction *Transaction `json:"transaction,omitempty"`
 	// Cursor says that every event up to it has been sent. It follows each run of events, and is
 	// the heartbeat when there are none.
 	Cursor *uint64 `json:"cursor,omitempty"`
@@ -145,6 +149,8 @@ type Deposit struct {
 	Address      string `json:"address"`
 	AddressIndex uint32 `json:"address_index"`
 	Origin       string `json:"origin"`
+
+	ConfirmedAt time.Time `json:"confirmed_at,omitzero"`
 }
 
 // Approval carries one operator's signed approval of a change, in its binary form.

@@ -1,4 +1,5 @@
-package payouts
+// Package sheet writes CSV in which users' text stays text, and knows what a spreadsheet makes of other cells.
+package sheet
 
 import (
 	"bufio"
@@ -10,24 +11,24 @@ import (
 	"quorate/internal/base/table"
 )
 
-// wideSemicolon stands in exports for a semicolon that is not safe. No id can hold one.
-const wideSemicolon = "\uff1b"
+// WideSemicolon stands in exports for a semicolon that is not safe. No id can hold one.
+const WideSemicolon = "\uff1b"
 
 var semicolons = regexp.MustCompile(`;[a-zA-Z0-9]?`)
 
-// TextCell returns an id as a CSV cell that a spreadsheet shows and saves unchanged, and never
-// runs. An id that needs it gets an apostrophe in front. [Read] undoes this.
+// Text returns an id as a CSV cell that a spreadsheet shows and saves unchanged, and never
+// runs. An id that needs it gets an apostrophe in front.
 //
 // A spreadsheet that splits at semicolons alone ignores the quotes of a comma's cell, so there a
 // semicolon starts a cell. One is kept only before a letter or a digit, which start no formula.
-func TextCell(id string) string {
+func Text(id string) string {
 	cell := semicolons.ReplaceAllStringFunc(id, func(found string) string {
 		if found == ";" {
-			return wideSemicolon
+			return WideSemicolon
 		}
 		return found
 	})
-	if !shortNumber.MatchString(id) && (fragileID.MatchString(id) || damagedID.MatchString(id) || mayBeValue(strings.ToLower(id))) {
+	if !shortNumber.MatchString(id) && (fragileID.MatchString(id) || DamagedID.MatchString(id) || MayBeValue(strings.ToLower(id))) {
 		return "'" + cell
 	}
 	return cell
@@ -37,14 +38,14 @@ func TextCell(id string) string {
 // at which one might split.
 type Sheet struct{ out *bufio.Writer }
 
-// NewSheet starts a file with its header.
-func NewSheet(w io.Writer, header []string) Sheet {
+// New starts a file with its header.
+func New(w io.Writer, header []string) Sheet {
 	s := Sheet{bufio.NewWriter(w)}
 	s.Row(header...)
 	return s
 }
 
-// Row writes one row. Text that comes from users goes through [TextCell] first.
+// Row writes one row. Text that comes from users goes through [Text] first.
 func (s Sheet) Row(cells ...string) {
 	line := s.out.AvailableBuffer()
 	for i, cell := range cells {

@@ -1,0 +1,157 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"quorate/internal/core/request"
+	"quorate/internal/server/api/wire"
+)
+
+type (
+	// Transaction is one of the treasury's own that the ledger has confirmed, with its kind and fee.
+	Transaction = wire.Transaction
+	// Statement is a page of a treasury's movements, from one balance to another.
+	Statement = wire.Statement
+	// Row is one of those movements.
+	Row = wire.Row
+	// RulesHistory is a page of changes of rules.
+	RulesHistory = wire.RulesHistory
+	// Amendment is one of those changes, with its time and voters.
+	Amendment = wire.Amendment
+)
+
+// Period selects a page of a statement.
+type Period struct {
+	From, To     time.Time // To is not included; the zero time is no bound
+	After, Until uint64    // the Next and Until of the page before; 0 at first
+	Limit        int       // about how many rows; 0 for 1,000, which is the most
+}
+
+// Statement returns a page of the treasury's confirmed movements. Each page opens with the closing balance of the last.
+func (c *Client) Statement(ctx context.Context, p Period) (Statement, error) {
+	if p.Until == 0 { // up to one cursor, honest signers have the same rows
+		now, err := c.Balance(ctx)
+		if err != nil {
+			return Statement{}, err
+		}
+		p.Until = now.Cursor
+	}
+	query := pageQuery("after", p.After, cmp.Or(p.Limit, wire.MaxPage))
+	query.Set("until", strconv.FormatUint(p.Until, 10))
+	setTime(query, "from", p.From)
+	setTime(query, "to", p.To)
+	return agreed[Statement](ctx, c, message{path: "statement", query: query})
+}
+
+// RulesHistory returns a page of the changes of rules after a version, oldest first. The limit is at most 1,000, and
+// 0 means 100. Changes from before plan 5 are not known.
+func (c *Client) RulesHistory(ctx context.Context, after uint64, limit int) (RulesHistory, error) {
+	return agreed[RulesHistory](ctx, c, message{path: "rules/history", query: pageQuery("after", after, limit)})
+}
+
+// Itemize gives results their fees and times, by a look-up of those that lack any. [Client.Withdraw] and [Client.Send]
+// take a receipt from one signer, which doesn't cover those, so they leave them out. Other calls include them.
+func (c *Client) Itemize(ctx context.Context, results []Result) error {
+	var lacking []*Result
+	for i := range results {
+		r := &results[i]
+		if r.Number != 0 && (r.ReceivedAt.IsZero() || r.TxID != "" && r.Fee == 0 || r.Status == Confirmed && r.ConfirmedAt.IsZero()) {
+			lacking = append(lacking, r)
+		}
+	}
+	for part := range slices.Chunk(lacking, maxBatch) {
+		ids := make([]ref, len(part))
+		for i, r := range part {
+			ids[i] = ref{r.Treasury, r.ID}
+		}
+		words, err := c.lookUpFigures(ctx, ids)
+		if err != nil {
+			return err
+		}
+		for i, r := range part {
+			words[i].figures.fill(r)
+		}
+	}
+	return nil
+}
+
+// lookUpFigures asks for no receipts, so signers wait for the figures, and enough of them must agree.
+func (c *Client) lookUpFigures(ctx context.Context, ids []ref) ([]word, error) {
+	treasury, body := statusBody(ids)
+	m := message{path: "status", query: url.Values{}, body: body}
+	if c.whose != "" {
+		m.query.Set("requester", c.whose)
+	}
+	return c.believe(ctx, len(ids), func(ctx context.Context, e *endpoint) ([]word, error) {
+		got, err := fetch[wire.Results](ctx, e.at(treasury), m)
+		if err != nil {
+			return nil, err
+		}
+		if !fitsRead(got.Results, ids) {
+			return nil, errMisfit
+		}
+		got.Receipts = nil
+		t, err := c.examine(&got, nil)
+		return t.words, err
+	}, 0)
+}
+
+func setTime(query url.Values, name string, t time.Time) {
+	if !t.IsZero() {
+		query.Set(name, t.UTC().Format(time.RFC3339Nano))
+	}
+}
+
+// figures is a result's fee and times, in a form that compares. Each is zero until a signer knows it.
+type figures struct {
+	fee                 int64
+	received, confirmed request.Time
+}
+
+func figuresOf(r *Result) figures {
+	return figures{r.Fee, request.TimeOf(r.ReceivedAt), request.TimeOf(r.ConfirmedAt)}.at(r.Status)
+}
+
+// at keeps those that a status gives a meaning to.
+func (f figures) at(status Status) figures {
+	if status != Confirmed {
+		f.confirmed = 0
+	}
+	if status < Committed || status == Refused {
+		f.fee = 0
+	}
+	return f
+}
+
+func (f figures) fill(r *Result) {
+	f = f.at(r.Status)
+	r.Fee, r.ReceivedAt, r.ConfirmedAt = f.fee, f.received.UTC(), f.confirmed.UTC()
+}
+
+// vouchedFigures returns each figure that enough signers gave for a believed word. It reports false if they differ,
+// and more signers could settle that: otherwise one liar could blank a fee.
+func (b ballot) vouchedFigures(w *word, weakQuorum int) (f figures, settled bool) {
+	if b.count(func(other *word) bool { return other.figures.at(w.status) == w.figures }) >= weakQuorum {
+		return w.figures, true
+	}
+	f = figures{
+		vouched(b, weakQuorum, func(w *word) int64 { return w.fee }),
+		vouched(b, weakQuorum, func(w *word) request.Time { return w.received }),
+		vouched(b, weakQuorum, func(w *word) request.Time { return w.confirmed }),
+	}
+	return f.at(w.status), b.count(func(*word) bool { return true }) >= 2*weakQuorum-1
+}
+
+func vouched[T comparable](b ballot, weakQuorum int, of func(*word) T) (none T) {
+	for i := range b {
+		if v := of(&b[i].word); v != none && b.count(func(other *word) bool { return of(other) == v }) >= weakQuorum {
+			return v
+		}
+	}
+	return none
+}
