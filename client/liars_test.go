@@ -35,6 +35,8 @@ var errands = map[string]struct {
 	"status":     {[]string{"status"}, readStatuses},
 	"balance":    {[]string{"balance"}, readBalance},
 	"list":       {[]string{"withdrawals"}, readList},
+	"newest":     {[]string{"withdrawals"}, readNewest},
+	"statement":  {[]string{"statement"}, readStatement},
 	"events":     {[]string{"events"}, readEvents},
 	"bad cursor": {[]string{"events"}, readEventsFromTheFuture},
 	"rules":      {[]string{"rules", "approvals"}, approveAndReadRules},
@@ -108,7 +110,7 @@ func resultOf(r request.Record) Result {
 	}
 	out := Result{
 		ID: r.ID, Status: r.Status, Address: bitcoin.FormatAddress(bitcoin.Regtest, r.Script), Amount: int64(r.Amount),
-		Requester: r.Requester, Number: r.Number,
+		Requester: r.Requester, Number: r.Number, Fee: int64(r.Fee), ReceivedAt: r.ReceivedAt.UTC(), ConfirmedAt: r.ConfirmedAt.UTC(),
 	}
 	if r.Status == Refused {
 		out.Error = wire.NewError(request.Refusal(r.Refusal))
@@ -127,6 +129,10 @@ func (w *world) expect(got, want Result) {
 	}
 	if got.Status == Committed && strings.HasPrefix(got.Waiting, "its transaction is being signed") {
 		got.Waiting = ""
+	}
+	figuresOf(&want).fill(&want)        // those of its status
+	if figuresOf(&got) == (figures{}) { // it rests on a receipt
+		figures{}.fill(&want)
 	}
 	if got.Receipt, got.Retry = "", false; !reflect.DeepEqual(got, want) {
 		w.Errorf("got %+v %+v, want %+v %+v", got, got.Error, want, want.Error)
@@ -213,7 +219,7 @@ func readStatuses(ctx context.Context, w *world) {
 	got, err := w.client.Status(ctx, ids...)
 	w.must(err)
 	for i, id := range ids {
-		w.expect(got[i], w.truth(id))
+		w.expectItemized(got[i], w.truth(id))
 	}
 }
 
@@ -247,8 +253,42 @@ func readList(ctx context.Context, w *world) {
 			w.Fatalf("got %+v, want %q", page, ids)
 		}
 		for i, id := range ids {
-			w.expect(page.Results[i], w.truth(id))
+			w.expectItemized(page.Results[i], w.truth(id))
 		}
+	}
+}
+
+func (w *world) expectItemized(got, want Result) {
+	w.Helper()
+	if w.expect(got, want); got.Status != Unknown && got.ReceivedAt.IsZero() {
+		w.Errorf("%+v lacks its figures", got)
+	}
+}
+
+func readNewest(ctx context.Context, w *world) {
+	q := Query{Limit: 2, Newest: true}
+	for _, ids := range [][]string{{"no", "paid"}, {"old"}} {
+		page, err := w.client.List(ctx, q)
+		w.must(err)
+		if q.After = page.Next; len(page.Results) != len(ids) || page.More != (len(ids) == 2) {
+			w.Fatalf("got %+v, want %q", page, ids)
+		}
+		for i, id := range ids {
+			w.expectItemized(page.Results[i], w.truth(id))
+		}
+	}
+}
+
+func readStatement(ctx context.Context, w *world) {
+	s, err := w.client.Statement(ctx, Period{After: 30}) // the first deposits
+	w.must(err)
+	balance, paid := s.Opening, w.truth("paid")
+	for _, row := range s.Rows {
+		balance += row.Change
+	}
+	listed := slices.ContainsFunc(s.Rows, func(r Row) bool { return r.ID == paid.ID && r.TxID == paid.TxID && r.Fee == paid.Fee })
+	if want := int64(w.summary().Available); balance != want || s.Closing != want || !listed || s.More {
+		w.Errorf("got %+v, want it to lead to %d", s, want)
 	}
 }
 
@@ -269,10 +309,10 @@ func readEvents(ctx context.Context, w *world) {
 		case e.Cursor != nil:
 			return nil
 		case e.Request != nil:
-			w.expect(*e.Request, resultOf(due[0].Record))
+			w.expectItemized(*e.Request, resultOf(due[0].Record))
 		case due[0].Deposit == nil || *e.Deposit != Deposit{
 			TxID: due[0].Deposit.TxID.String(), Index: due[0].Deposit.Index, Amount: int64(due[0].Deposit.Amount),
-			Address: w.group.Charter().Address(), Origin: "outside",
+			Address: w.group.Charter().Address(), Origin: "outside", ConfirmedAt: due[0].Deposit.ConfirmedAt.UTC(),
 		}:
 			return fmt.Errorf("got %+v, want %+v", e.Deposit, due[0])
 		}

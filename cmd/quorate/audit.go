@@ -11,7 +11,6 @@ import (
 
 	"quorate/client"
 	"quorate/internal/identity/charter"
-	"quorate/internal/identity/directory"
 	"quorate/internal/ops/audit/live"
 	"quorate/internal/server/api/wire"
 )
@@ -30,7 +29,7 @@ With --treasury NAME.all and an operator's key, it audits every treasury of the 
 		Args: cobra.NoArgs,
 	}
 	export := cmd.Flags().String("export", "", "write every request to this CSV `file`")
-	root.AddCommand(withSession(cmd, []string{signerKeyFile, directory.RequesterFile}, func(ctx context.Context, s session, _ []string) error {
+	root.AddCommand(withSession(cmd, asAuditor, func(ctx context.Context, s session, _ []string) error {
 		if err := checkSeesAll(ctx, s); err != nil {
 			return err
 		}
@@ -66,7 +65,7 @@ func checkSeesAll(ctx context.Context, s session) error {
 		return usageError("an audit of all treasuries needs an operator's key")
 	}
 	_, now, err := readRules(ctx, s, s.Rules)
-	if err != nil {
+	if err != nil || now.Policy.Reads(key) {
 		return err
 	}
 	own, _ := now.Policy.Requester(key)
@@ -88,6 +87,7 @@ func reconcileLive(ctx context.Context, s session, export io.Writer) (live.Repor
 	defer nodes.close()
 	sources := live.Sources{Charter: s.Charter(), Ledger: nodes.own, Others: nodes.others, Treasuries: s.audited}
 	_, sources.SeesAll = s.Charter().Member(s.config.Key.Public().(ed25519.PublicKey))
+	sources.SeesAll = sources.SeesAll || s.whose == wire.Everyone
 	sources.List = func(ctx context.Context, treasury uint32, q client.Query) (client.Page, error) {
 		one := s
 		one.Client = s.Treasury(treasury)

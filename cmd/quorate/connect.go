@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -111,7 +112,7 @@ func withSession(cmd *cobra.Command, keyFiles []string, work func(ctx context.Co
 	f := new(clientFlags)
 	f.bind(cmd)
 	flags := cmd.Flags()
-	flags.StringVar(&f.key, "key", "", "key `file`, if it is not "+keyFiles[0]+" in the folder")
+	flags.StringVar(&f.key, "key", "", "key `file`, if it is not "+strings.Join(keyFiles, " or ")+" in the folder")
 	flags.DurationVar(&f.timeout, "timeout", time.Minute, "give up after this long without progress")
 	passphraseFlag(cmd, &f.lock)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -130,11 +131,12 @@ func withSession(cmd *cobra.Command, keyFiles []string, work func(ctx context.Co
 	return cmd
 }
 
-// Which key a command looks for. Both kinds may read.
+// Which key a command looks for. All kinds may read.
 var (
 	asRequester = []string{directory.RequesterFile}
-	asOperator  = []string{signerKeyFile}
-	asReader    = []string{directory.RequesterFile, signerKeyFile}
+	asOperator  = []string{voterKeyFile, signerKeyFile}
+	asReader    = []string{directory.RequesterFile, readerKeyFile, voterKeyFile, signerKeyFile}
+	asAuditor   = []string{voterKeyFile, signerKeyFile, readerKeyFile, directory.RequesterFile}
 )
 
 func passphraseFlag(cmd *cobra.Command, lock *keys.Lock) {
@@ -150,7 +152,7 @@ func (f *clientFlags) connect(keyFiles []string) (session, error) {
 	if f.key == "" {
 		found := slices.IndexFunc(keyFiles, func(name string) bool { return exists(filepath.Join(f.dir, name)) })
 		if found < 0 {
-			return session{}, usageError("%s does not exist: name a key with --key", filepath.Join(f.dir, keyFiles[0]))
+			return session{}, usageError("%s does not exist: name a key with --key", filepath.Join(f.dir, usualKey(keyFiles)))
 		}
 		f.key = filepath.Join(f.dir, keyFiles[found])
 	}
@@ -159,6 +161,14 @@ func (f *clientFlags) connect(keyFiles []string) (session, error) {
 	}
 	c, err := client.New(config)
 	return session{Client: c, clientFlags: f, config: config}, err
+}
+
+// usualKey returns the one to name if none is there. A voter's key is only a copy of another.
+func usualKey(keyFiles []string) string {
+	if keyFiles[0] == voterKeyFile {
+		return signerKeyFile
+	}
+	return keyFiles[0]
 }
 
 func exists(path string) bool {

@@ -9,17 +9,18 @@ import (
 	"quorate/internal/server/api/wire"
 )
 
-// forEveryone returns a session in which an operator's key lists all requesters' requests, even if the policy lists it too.
+// forEveryone returns a session in which an operator's or a reader's key lists all requesters' requests, even if it is one of them.
 func (s session) forEveryone(ctx context.Context) (session, error) {
 	key := s.config.Key.Public().(ed25519.PublicKey)
-	if _, operator := s.Charter().Member(key); !operator {
+	_, operator := s.Charter().Member(key)
+	if !operator && s.Number() == client.All {
 		return s, nil
 	}
 	_, now, err := readRules(ctx, s, s.RulesInForce)
-	if err != nil {
+	if err != nil || now.Policy == nil {
 		return s, err
 	}
-	if _, listed := now.Policy.Requester(key); listed {
+	if _, listed := now.Policy.Requester(key); listed && operator || now.Policy.Reads(key) {
 		s.whose = wire.Everyone
 	}
 	return s, nil

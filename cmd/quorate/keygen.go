@@ -18,7 +18,7 @@ func init() {
 	cmd.AddCommand(
 		keygenCommand("signer", "Make an operator's keys", signerKeyFile, signerCard),
 		keygenCommand("requester", "Make a key that may ask for withdrawals", directory.RequesterFile, requesterCard),
-		revealRequesterCommand())
+		keygenReaderCommand(), keygenVoterCommand(), revealRequesterCommand())
 	root.AddCommand(cmd)
 }
 

@@ -97,6 +97,8 @@ func listCommand() *cobra.Command {
 	cmd.Flags().Lookup("status").DefValue = ""
 	cmd.Flags().StringVar(&query.Requester, "requester", "", "with an operator's key, only this requester's")
 	cmd.Flags().Uint64Var(&query.After, "after", 0, "begin after the request with this `number`")
+	timeFlag(cmd, &query.Since, "since", "only requests received at this `time` or date, or later")
+	cmd.Flags().BoolVar(&query.Newest, "newest", false, "list the newest first")
 	limit := cmd.Flags().Uint("limit", 100, "the most to list; 0 lists all")
 	return withSession(cmd, asReader, func(ctx context.Context, s session, _ []string) error {
 		s, err := s.forEveryone(ctx)
@@ -117,7 +119,7 @@ func listCommand() *cobra.Command {
 			for _, r := range page.Results {
 				err = errors.Join(err, printResult(s, r))
 			}
-			if err != nil || !page.More || *limit == 0 && last(page) {
+			if err != nil || !page.More || *limit == 0 && !query.Newest && last(page) {
 				return err
 			}
 			listed, query.After = listed+uint(len(page.Results)), page.Next
@@ -141,6 +143,7 @@ func eventsCommand() *cobra.Command {
 	follow := cmd.Flags().Bool("follow", true, "keep waiting for events; --follow=false stops at the present")
 	statuses := cmd.Flags().StringSlice("status", nil, "only changes to these `statuses`")
 	cmd.Flags().BoolVar(&filter.Deposits, "deposits", true, "include deposits")
+	cmd.Flags().BoolVar(&filter.Transactions, "transactions", false, "include each confirmed transaction, with its kind and fee")
 	cmd.Flags().StringVar(&filter.Requester, "requester", "", "with an operator's key, only this requester's")
 	return withSession(cmd, asReader, func(parent context.Context, s session, _ []string) error {
 		for _, name := range *statuses {
@@ -195,7 +198,11 @@ func printEvent(s session, e client.Event) (err error) {
 	case e.Request != nil:
 		return printResult(s, *e.Request)
 	case e.Deposit != nil:
-		_, err = fmt.Fprintf(stdout, "deposit of %d satoshis in %s:%d\n", e.Deposit.Amount, e.Deposit.TxID, e.Deposit.Index)
+		_, err = fmt.Fprintf(stdout, "deposit of %d satoshis in %s:%d, settled %s\n", e.Deposit.Amount, e.Deposit.TxID, e.Deposit.Index,
+			cmp.Or(wire.TimeCell(e.Deposit.ConfirmedAt), "an unknown time"))
+	case e.Transaction != nil:
+		t := e.Transaction
+		_, err = fmt.Fprintf(stdout, "%s %s, fee %d, settled %s\n", t.Kind, t.TxID, t.Fee, wire.TimeCell(t.ConfirmedAt))
 	case e.Cursor != nil:
 		_, err = fmt.Fprintf(stdout, "cursor %d\n", *e.Cursor)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
@@ -137,5 +138,6 @@ func printProved(s session, r client.Result) error {
 	case !s.json:
 		fmt.Fprintf(stdout, "Proved for %s: ", r.Requester)
 	}
+	r.Fee, r.ReceivedAt, r.ConfirmedAt = 0, time.Time{}, time.Time{} // no receipt covers them
 	return printResult(s, r)
 }

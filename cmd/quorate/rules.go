@@ -14,7 +14,7 @@ import (
 
 func init() {
 	cmd := &cobra.Command{Use: "rules", Short: "Show and change the policy"}
-	cmd.AddCommand(rulesShowCommand(),
+	cmd.AddCommand(rulesShowCommand(), rulesHistoryCommand(),
 		proposeCommand(),
 		approvalCommand(&cobra.Command{
 			Use:   "approve DIGEST",
@@ -73,11 +73,7 @@ func rulesShowCommand() *cobra.Command {
 		}
 		for _, pending := range state.Pending {
 			fmt.Fprintln(stdout)
-			if c := pending.Creating; c != nil {
-				fmt.Fprintf(stdout, "create %s\n  treasuries %s\n", pending.Name(), review.Numbers(c.First, c.Count))
-			} else {
-				printChange(state, pending.Change)
-			}
+			printPending(state, pending)
 			printApprovals(s, pending)
 		}
 		return nil
@@ -137,6 +133,14 @@ func headline(s review.Rules) string {
 		return fmt.Sprintf("Rules version %d: payouts are paused in the whole group.%s", s.Version, describeClosure(s))
 	}
 	return fmt.Sprintf("Rules version %d: payouts are running.%s", s.Version, describeClosure(s))
+}
+
+func printPending(now review.Rules, p review.Pending) {
+	if c := p.Creating; c != nil {
+		fmt.Fprintf(stdout, "create %s\n  treasuries %s\n", p.Name(), review.Numbers(c.First, c.Count))
+	} else {
+		printChange(now, p.Change)
+	}
 }
 
 func printChange(now review.Rules, change charter.Change) {

@@ -99,7 +99,9 @@ func withdrawOne(ctx context.Context, s session, f withdrawFlags, until client.S
 		result.Error = wire.NewError(no)
 	}
 	if err == nil || s.json {
-		if unsaid := printResult(s, result); unsaid != nil {
+		results := []client.Result{result}
+		s.itemize(ctx, results)
+		if unsaid := printResult(s, results[0]); unsaid != nil {
 			return exitError{errors.Join(err, unsaid), exitUnknown} // a payment must never look like a no
 		}
 		return err
@@ -170,6 +172,7 @@ func printResult(s session, r client.Result) error {
 	if r.TxID != "" {
 		line += fmt.Sprintf(", txid %s, vout %d", r.TxID, r.Vout)
 	}
+	line += describeFigures(r)
 	if r.Waiting != "" {
 		line += " (" + r.Waiting + ")"
 	}

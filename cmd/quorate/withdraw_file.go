@@ -192,6 +192,7 @@ func payAndRecord(ctx context.Context, s session, plan *payouts.Plan, until clie
 		show, finish := newProgress(until.String(), int64(len(plan.Rows)))
 		defer finish()
 		plan.Pay(ctx, until, func(done int) { alive(); show(int64(done)) })
+		s.itemize(ctx, plan.Results)
 	})
 	if moved != "" {
 		fmt.Fprintf(os.Stderr, "The earlier results are another requester's, treasury's or run's. They are now in %s\n", moved)

@@ -11,6 +11,7 @@ _DEFAULT_MAX_FEE_PERCENT = 10
 _TAG_MIN_AMOUNT, _TAG_SHARE, _TAG_MAX_FEE, _TAG_ADDRESSES = 257, 258, 259, 260
 _TAG_CHILD_BUDGET, _DEFAULT_CHILD_BUDGET = 261, 10_000_000
 _TAG_CONTROLS, _TAG_LEVEL = 262, 263
+_TAG_READERS = 264
 _NANOSECONDS = {"ns": 1, "us": 10**3, "\u00b5s": 10**3, "\u03bcs": 10**3, "ms": 10**6, "s": 10**9}
 _NANOSECONDS |= {"m": 60 * 10**9, "h": 3600 * 10**9}
 
@@ -64,6 +65,9 @@ def _policy(p: dict[str, Any]) -> bytes:
     if p.get("max_coins"):
         level = _uvarint(p["max_coins"]) + _uvarint(p["merge_fee_rate"])
         parts += [_uvarint(_TAG_LEVEL), _sized(level)]
+    if readers := tables(p.get("reader", [])):
+        listed = _list(_text(r["name"]) + bytes.fromhex(r["key"]) for r in readers)
+        parts += [_uvarint(_TAG_READERS), _sized(listed)]
     least = p.get("min_fee_rate") or _DEFAULT_MIN_FEE_RATE
     most = p.get("max_fee_rate") or max(_DEFAULT_MAX_FEE_RATE, least)
     parts += [

@@ -22,7 +22,8 @@ type Key = [32]byte
 // and a nil Keys reads as an empty one.
 type Keys struct {
 	mu         sync.RWMutex
-	listings   map[Key][]Listing // by ascending treasury; none is empty
+	listings   index // of requesters
+	readers    index
 	treasuries []entry
 	approving  map[Key]int // in how many treasuries; none has 0
 
@@ -35,10 +36,14 @@ type Listing struct {
 	Requester string // qualified
 }
 
+// index has each key's listings, by ascending treasury. None is empty.
+type index map[Key][]Listing
+
 type entry struct {
 	version   uint64
 	keys      []Key
 	approvers []charter.Approver
+	readers   []Key
 }
 
 func search(listings []Listing, treasury uint32) (int, bool) {
@@ -57,7 +62,7 @@ func (k *Keys) Set(treasury uint32, version uint64, policy *charter.Policy) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.listings == nil {
-		k.listings, k.approving = map[Key][]Listing{}, map[Key]int{}
+		k.listings, k.readers, k.approving = index{}, index{}, map[Key]int{}
 	}
 	invariant.Assert(int(treasury) <= len(k.treasuries), "treasuries are numbered without gaps")
 	if int(treasury) == len(k.treasuries) {
@@ -66,11 +71,20 @@ func (k *Keys) Set(treasury uint32, version uint64, policy *charter.Policy) {
 	now := entry{version: version, keys: make([]Key, len(policy.Requesters)), approvers: policy.Approvers}
 	for i, r := range policy.Requesters {
 		now.keys[i] = Key(r.Key)
-		k.list(Key(r.Key), Listing{treasury, request.Qualify(treasury, r.Name)})
+		k.listings.list(Key(r.Key), Listing{treasury, request.Qualify(treasury, r.Name)})
 	}
 	for _, key := range k.treasuries[treasury].keys {
 		if !slices.Contains(now.keys, key) {
-			k.unlist(key, treasury)
+			k.listings.unlist(key, treasury)
+		}
+	}
+	for _, key := range k.treasuries[treasury].readers {
+		k.readers.unlist(key, treasury)
+	}
+	for _, r := range policy.AllReaders() {
+		if key := Key(r.Key); !slices.Contains(now.readers, key) {
+			now.readers = append(now.readers, key)
+			k.readers.list(key, Listing{Treasury: treasury})
 		}
 	}
 	k.countApprovers(now.approvers, +1)
@@ -86,19 +100,19 @@ func (k *Keys) countApprovers(approvers []charter.Approver, sign int) {
 	}
 }
 
-func (k *Keys) list(key Key, l Listing) {
-	if i, found := search(k.listings[key], l.Treasury); found {
-		k.listings[key][i] = l
+func (x index) list(key Key, l Listing) {
+	if i, found := search(x[key], l.Treasury); found {
+		x[key][i] = l
 	} else {
-		k.listings[key] = slices.Insert(k.listings[key], i, l)
+		x[key] = slices.Insert(x[key], i, l)
 	}
 }
 
-func (k *Keys) unlist(key Key, treasury uint32) {
-	i, found := search(k.listings[key], treasury)
+func (x index) unlist(key Key, treasury uint32) {
+	i, found := search(x[key], treasury)
 	invariant.Assert(found, "a treasury's keys have its listing")
-	if k.listings[key] = slices.Delete(k.listings[key], i, i+1); len(k.listings[key]) == 0 {
-		delete(k.listings, key)
+	if x[key] = slices.Delete(x[key], i, i+1); len(x[key]) == 0 {
+		delete(x, key)
 	}
 }
 
@@ -160,4 +174,28 @@ func (k *Keys) Listings(key Key, from uint32, limit int) (page []Listing) {
 		page = slices.Clone(all[i:min(i+limit, len(all))])
 	})
 	return page
+}
+
+// Reads reports whether a key may read every request of a treasury, or for [request.All] of any.
+func (k *Keys) Reads(key Key, treasury uint32) (reads bool) {
+	k.read(func() {
+		_, reads = search(k.readers[key], treasury)
+		reads = reads || treasury == request.All && k.readers[key] != nil
+	})
+	return reads
+}
+
+// Readable returns up to limit of the treasuries, from one on, that list a key as a requester or a reader.
+func (k *Keys) Readable(key Key, from uint32, limit int) (numbers []uint32) {
+	k.read(func() {
+		for _, all := range [][]Listing{k.listings[key], k.readers[key]} {
+			i, _ := search(all, from)
+			for _, l := range all[i:min(i+limit, len(all))] {
+				numbers = append(numbers, l.Treasury)
+			}
+		}
+	})
+	slices.Sort(numbers)
+	numbers = slices.Compact(numbers)
+	return numbers[:min(limit, len(numbers))]
 }

@@ -6,7 +6,7 @@ import "quorate/internal/core/request"
 type Scope struct {
 	Treasury  uint32 // or [request.All]
 	Requester string // qualified; "" is any
-	Key       *Key   // if set: only the treasuries that list it, and there only its own requests
+	Key       *Key   // if set: only the treasuries that list it, and only its own requests where it is a requester
 }
 
 // Everything is an operator's view of the whole group.
@@ -19,7 +19,7 @@ func (s Scope) Reaches(treasury uint32) bool {
 
 // covers reports whether the scope has anything of a treasury. It then has all its deposits.
 func (s Scope) covers(keys *Keys, treasury uint32) bool {
-	return s.Reaches(treasury) && (s.Key == nil || keys.Requester(*s.Key, treasury) != "")
+	return s.Reaches(treasury) && (s.Key == nil || keys.Requester(*s.Key, treasury) != "" || keys.Reads(*s.Key, treasury))
 }
 
 // Shows reports whether the scope has the requests of a requester, by its qualified name.
@@ -28,5 +28,9 @@ func (s Scope) Shows(keys *Keys, requester string) bool {
 	if !s.Reaches(treasury) {
 		return false
 	}
-	return (s.Requester == "" || s.Requester == requester) && (s.Key == nil || keys.Requester(*s.Key, treasury) == requester)
+	if s.Key == nil {
+		return s.Requester == "" || s.Requester == requester
+	}
+	own := keys.Requester(*s.Key, treasury)
+	return own == requester || own == "" && keys.Reads(*s.Key, treasury)
 }

@@ -100,6 +100,7 @@ func (r *running) Apply(now time.Time, e order.Epoch, replayed bool) (group.Resu
 	if err != nil {
 		return group.Result{}, err
 	}
+	r.logAmendments(outcome.Amendments)
 	facts, err := outcomesAfter(r.treasury, recorded, inputs)
 	if err != nil {
 		return group.Result{}, err

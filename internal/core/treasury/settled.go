@@ -12,7 +12,9 @@ import (
 )
 
 // kindNames has each kind of template as users see it.
-var kindNames = [...]string{kindPayment: "payment", kindFanOut: "fan_out", kindConsolidation: "consolidation", kindSweep: "sweep"}
+var kindNames = [kinds]string{
+	kindPayment: "payment", kindFanOut: "fan_out", kindConsolidation: "consolidation", kindSweep: "sweep", kindMerge: "merge", kindChild: "child",
+}
 
 // Transaction is a template that the ledger has confirmed.
 type Transaction struct {

@@ -69,6 +69,7 @@ type policyTable struct {
 	Requesters   []limitedTable `toml:"requester,omitempty"`
 	Level
 	controlsTable
+	Readers []requesterTable `toml:"reader,omitempty"`
 }
 
 type policyFile struct {
@@ -218,6 +219,9 @@ func (p *Policy) table() policyTable {
 	for _, r := range p.Requesters {
 		t.Requesters = append(t.Requesters, r.limitedTable())
 	}
+	for _, r := range p.Readers {
+		t.Readers = append(t.Readers, requesterTable{nameText{r.Name}, hex32(r.Key)})
+	}
 	return t
 }
 
@@ -239,6 +243,9 @@ func (t policyTable) policy() Policy {
 	}
 	if t.ShareWait != nil {
 		p.ShareWait = t.ShareWait.Duration
+	}
+	for _, r := range t.Readers {
+		p.Readers = append(p.Readers, Reader{r.Name.string, r.Key[:]})
 	}
 	for _, r := range t.Requesters {
 		p.Requesters = append(p.Requesters, r.requester())

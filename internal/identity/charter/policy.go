@@ -46,6 +46,7 @@ type Requester struct {
 // Policy is the rules that every signer applies to a request.
 type Policy struct {
 	Requesters []Requester
+	Readers    []Reader
 	// MaxAmount is the largest withdrawal. Zero means no limit.
 	MaxAmount bitcoin.Amount
 	// MinAmount is the smallest withdrawal. Dust is invalid whatever it says.
@@ -157,7 +158,8 @@ func (p *Policy) Check(network bitcoin.Network) error {
 	case len(p.Allow)+len(p.Deny) > MaxListed:
 		return badKey("allow", "allow and deny hold at most %d addresses together", MaxListed)
 	}
-	return cmp.Or(p.checkLevel(), p.checkRequesters(), checkAddresses(network, "allow", p.Allow), checkAddresses(network, "deny", p.Deny), p.checkControls(network))
+	return cmp.Or(p.checkLevel(), p.checkRequesters(), p.checkReaders(),
+		checkAddresses(network, "allow", p.Allow), checkAddresses(network, "deny", p.Deny), p.checkControls(network))
 }
 
 func (p *Policy) checkRequesters() error {
@@ -196,7 +198,8 @@ const (
 	tagChildBudget
 	tagControls
 	tagLevel
-	lastTag = tagLevel
+	tagReaders
+	lastTag = tagReaders
 )
 
 // Append appends the policy's binary form, which fingerprints and approvals cover.
@@ -226,6 +229,9 @@ func (p *Policy) Append(dst []byte) []byte {
 	if p.Level != (Level{}) {
 		dst = codec.AppendBytes(codec.AppendInt(dst, tagLevel), appendLevel(nil, p.Level))
 	}
+	if len(p.Readers) > 0 {
+		dst = codec.AppendBytes(codec.AppendInt(dst, tagReaders), p.appendReaders(nil))
+	}
 	dst = codec.AppendInt(dst, len(p.Requesters))
 	for _, r := range p.Requesters {
 		dst = append(codec.AppendBytes(dst, r.Name), r.Key...)
@@ -247,7 +253,7 @@ func ReadPolicy(r *codec.Reader) *Policy {
 			controls = append([]byte{}, r.Bytes(MaxApprovalSize)...)
 			continue
 		}
-		value := codec.NewReader(r.Bytes(2 * binary.MaxVarintLen64))
+		value := codec.NewReader(r.Bytes(MaxApprovalSize))
 		set := p.readTagged(next, value)
 		if next <= last || !set || value.Close() != nil {
 			r.Fail("bad field %d of a policy", next)
@@ -277,6 +283,8 @@ func (p *Policy) readTagged(tag int, value *codec.Reader) bool {
 	case tagMinAmount:
 		p.MinAmount = bitcoin.ReadAmount(value)
 		return p.MinAmount != 0
+	case tagReaders:
+		return p.readReaders(value)
 	case tagAddresses:
 		p.Addresses = uint32(value.Int(MaxAddresses))
 		return p.Addresses != 0

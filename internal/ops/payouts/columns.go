@@ -56,7 +56,7 @@ func open(in io.Reader, s Statement) (*layout, error) {
 	}
 	l := &layout{Table: t, columns: make([]column, len(t.Names)), status: -1}
 	if isResultHeader(t.Names) { // these columns are the program's own
-		s.Ignore, l.status = []string{"row", "status", "txid", "error", "vout"}, slices.Index(t.Names, "status")
+		s.Ignore, l.status = append([]string{"row"}, resultColumns[4:]...), slices.Index(t.Names, "status")
 	}
 	// An ignored column need not exist: a mistyped name leaves the real one unstated.
 	for _, name := range s.Ignore {

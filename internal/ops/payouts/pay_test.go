@@ -158,7 +158,7 @@ func TestResultsCanBePaidAgain(t *testing.T) {
 	if err := plan.WriteResults(&results); err != nil {
 		t.Fatal(err)
 	}
-	want := "row,id,address,amount,status,txid,error,vout\n2,'007," + strings.ToUpper(addressA) + ",1000,confirmed,tx-007,,0\n3,big," + addressB + ",2000000,refused,,amount_limit,\n"
+	want := "row,id,address,amount,status,txid,error,vout,fee,received_at,confirmed_at\n2,'007," + strings.ToUpper(addressA) + ",1000,confirmed,tx-007,,0,,,\n3,big," + addressB + ",2000000,refused,,amount_limit,,,,\n"
 	if results.String() != want {
 		t.Errorf("got\n%swant\n%s", &results, want)
 	}

@@ -132,7 +132,7 @@ func TestAnAnswerThatIsNotFinalLeavesARowOpenAndSaysWhy(t *testing.T) {
 	}
 	plan.Pay(t.Context(), client.Confirmed, func(int) {})
 	var results strings.Builder
-	if err := plan.WriteResults(&results); err != nil || !strings.HasSuffix(results.String(), ",1000,unknown,,closed,\n") || plan.Tally() != (Tally{Unknown: 1}) {
+	if err := plan.WriteResults(&results); err != nil || !strings.HasSuffix(results.String(), ",1000,unknown,,closed,,,,\n") || plan.Tally() != (Tally{Unknown: 1}) {
 		t.Errorf("%s%v", &results, err)
 	}
 	g.expectRepeats(t, 0, fileOf("a"), results.String())

@@ -10,9 +10,10 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/outfile"
 	"quorate/internal/base/sheet"
+	"quorate/internal/base/table"
 )
 
-var resultColumns = []string{"row", "id", "address", "amount", "status", "txid", "error", "vout"}
+var resultColumns = []string{"row", "id", "address", "amount", "status", "txid", "error", "vout", "fee", "received_at", "confirmed_at"}
 
 // ResultFile is the kind of file that WriteResults writes.
 var ResultFile = outfile.CSV("a file of payout results", resultColumns[:7], resultColumns[7:]...)
@@ -25,8 +26,10 @@ func VoutCell(r client.Result) string {
 	return strconv.FormatUint(uint64(r.Vout), 10)
 }
 
+// isResultHeader also takes the shorter ones of earlier releases.
 func isResultHeader(names []string) bool {
-	return slices.Equal(names, resultColumns) || slices.Equal(names, resultColumns[:7])
+	same := func(name, column string) bool { return name == table.Name(column) }
+	return slices.Contains([]int{7, 8, len(resultColumns)}, len(names)) && slices.EqualFunc(names, resultColumns[:len(names)], same)
 }
 
 // Recall reads the results of an earlier run, with which [Prepare] then compares the file.
@@ -59,7 +62,8 @@ func (p *Plan) WriteResults(w io.Writer) error {
 				status = code // the id is not refused: it stands for another payment
 			}
 		}
-		out.Row(strconv.Itoa(row.Line), sheet.Text(row.ID), row.Address, strconv.FormatInt(row.Amount, 10), status, r.TxID, code, VoutCell(r))
+		cells := []string{strconv.Itoa(row.Line), sheet.Text(row.ID), row.Address, strconv.FormatInt(row.Amount, 10), status, r.TxID, code, VoutCell(r)}
+		out.Row(append(cells, r.FigureCells()...)...)
 	}
 	for i, row := range p.Rows {
 		write(row, p.Results[i])

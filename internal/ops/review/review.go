@@ -42,6 +42,10 @@ func decodePolicy(network bitcoin.Network, told client.Policy) (*charter.Policy,
 		}
 		p.Requesters = append(p.Requesters, charter.Requester{Name: r.Name, Key: key, Limits: decodeLimits(r)})
 	}
+	for _, r := range told.Readers {
+		key, _ := hex.DecodeString(r.Key) // the policy's check refuses a short one
+		p.Readers = append(p.Readers, charter.Reader{Name: r.Name, Key: key})
+	}
 	p.Controls = decodeControls(told)
 	if err := p.Check(network); err != nil {
 		return nil, fmt.Errorf("the signer sent a bad policy: %w", err)
@@ -92,41 +96,50 @@ func Decode(network bitcoin.Network, told client.Rules) (s Rules, err error) {
 		}
 	}
 	for _, waiting := range slices.Concat(told.Pending, told.PendingDecisions) {
-		change := charter.Change{Treasury: waiting.Treasury, Version: told.Version}
-		var creating *wire.Created
-		switch {
-		case waiting.Action == charter.Create.String() && waiting.Creates != nil:
-			change.Action, creating = charter.Create, waiting.Creates
-		case waiting.Action == charter.Retire.String():
-			change.Action, change.Successor = charter.Retire, waiting.Successor
-		case waiting.Action == charter.Pause.String():
-			change.Action = charter.Pause
-		case waiting.Action == charter.Resume.String():
-			change.Action = charter.Resume
-		case waiting.Action == charter.Close.String():
-			change.Action = charter.Close
-		case waiting.Action == charter.Sweep.String():
-			change.Action, change.Successor = charter.Sweep, waiting.Successor
-		case waiting.Action == charter.Cancel.String() && waiting.Cancels != nil:
-			change.Action, change.Cancels = charter.Cancel, (*charter.Selection)(waiting.Cancels)
-		case waiting.Action == charter.Assign.String():
-			r := codec.NewReader(waiting.Assigns)
-			change.Action, change.Assigns = charter.Assign, charter.ReadChange(r).Assigns
-			if r.Close() != nil || change.Assigns == nil {
-				return Rules{}, errors.New("the signer sent bad assignments")
-			}
-		case waiting.Action == charter.SetPolicy.String() && waiting.Policy != nil:
-			change.Action = charter.SetPolicy
-			change.Releases = charter.Sum{Requests: waiting.Releases.Requests, Amount: bitcoin.Amount(waiting.Releases.Amount)}
-			if change.Policy, err = decodePolicy(network, *waiting.Policy); err != nil {
-				return Rules{}, err
-			}
-		default:
-			return Rules{}, fmt.Errorf("the signer sent a change that this release doesn't know: %q", waiting.Action)
+		p, err := DecodeChange(network, told.Version, waiting)
+		if err != nil {
+			return Rules{}, err
 		}
-		s.Pending = append(s.Pending, Pending{change, waiting.ApprovedBy, creating, waiting.Digest})
+		s.Pending = append(s.Pending, p)
 	}
 	return s, nil
+}
+
+// DecodeChange checks a signer's account of a change to a version of the rules.
+func DecodeChange(network bitcoin.Network, version uint64, waiting wire.PendingChange) (_ Pending, err error) {
+	change := charter.Change{Treasury: waiting.Treasury, Version: version}
+	var creating *wire.Created
+	switch {
+	case waiting.Action == charter.Create.String() && waiting.Creates != nil:
+		change.Action, creating = charter.Create, waiting.Creates
+	case waiting.Action == charter.Retire.String():
+		change.Action, change.Successor = charter.Retire, waiting.Successor
+	case waiting.Action == charter.Pause.String():
+		change.Action = charter.Pause
+	case waiting.Action == charter.Resume.String():
+		change.Action = charter.Resume
+	case waiting.Action == charter.Close.String():
+		change.Action = charter.Close
+	case waiting.Action == charter.Sweep.String():
+		change.Action, change.Successor = charter.Sweep, waiting.Successor
+	case waiting.Action == charter.Cancel.String() && waiting.Cancels != nil:
+		change.Action, change.Cancels = charter.Cancel, (*charter.Selection)(waiting.Cancels)
+	case waiting.Action == charter.Assign.String():
+		r := codec.NewReader(waiting.Assigns)
+		change.Action, change.Assigns = charter.Assign, charter.ReadChange(r).Assigns
+		if r.Close() != nil || change.Assigns == nil {
+			return Pending{}, errors.New("the signer sent bad assignments")
+		}
+	case waiting.Action == charter.SetPolicy.String() && waiting.Policy != nil:
+		change.Action = charter.SetPolicy
+		change.Releases = charter.Sum{Requests: waiting.Releases.Requests, Amount: bitcoin.Amount(waiting.Releases.Amount)}
+		if change.Policy, err = decodePolicy(network, *waiting.Policy); err != nil {
+			return Pending{}, err
+		}
+	default:
+		return Pending{}, fmt.Errorf("the signer sent a change that this release doesn't know: %q", waiting.Action)
+	}
+	return Pending{change, waiting.ApprovedBy, creating, waiting.Digest}, nil
 }
 
 // Digest returns the text by which operators name a change to each other.
@@ -189,6 +202,9 @@ func Describe(p *charter.Policy) []string {
 	}
 	for _, r := range p.Requesters {
 		lines = append(lines, fmt.Sprintf("requester %s %x", r.Name, []byte(r.Key)))
+	}
+	for _, r := range p.Readers {
+		lines = append(lines, fmt.Sprintf("reader %s %x", r.Name, []byte(r.Key)))
 	}
 	// Said outright, because removing the last allowed address allows them all.
 	if len(p.Allow) == 0 {

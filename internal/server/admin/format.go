@@ -18,6 +18,7 @@ var formats = template.FuncMap{
 	"first":    func(n int, list []string) []string { return list[:min(n, len(list))] },
 	"address":  bitcoin.FormatAddress,
 	"hasTx":    func(r request.Record) bool { return r.TxID != bitcoin.TxID{} },
+	"when":     func(t request.Time) string { return t.UTC().Format(time.DateTime + " MST") },
 	"progress": progress, "why": why, "refusal": request.Refusal,
 }
 

@@ -893,6 +893,10 @@ components:
               max_amount: { type: integer, format: int64 }
               volume_limit: { type: integer, format: int64, description: "Of the amounts admitted within the policy's window, without fees." }
               allow: { type: array, items: { type: string } }
+        readers:
+          type: array
+          description: They may read and audit the whole treasury, and nothing else.
+          items: { type: object, required: [name, key], properties: { name: { type: string }, key: { type: string } } }
         review_above: { type: integer, format: int64, description: A larger withdrawal is pending first. }
         approvals: { type: integer, description: How many let a pending request be paid. }
         delay_ms: { type: integer, format: int64, description: After this it is paid without them. }

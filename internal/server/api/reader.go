@@ -13,20 +13,21 @@ import (
 
 // reader is who holds a call's credential. One key may be both a requester's and an operator's.
 type reader struct {
-	listed    bool   // the key is a requester's in the call's treasury; for all treasuries, in any
+	listed    bool   // the key is a requester's or a reader's in the call's treasury; for all treasuries, in any
 	requester string // its qualified name there; "" if it has none, and for all treasuries
+	reads     bool   // that treasury's policy lets it read every request; never for all treasuries
 	operator  string // the member's name; "" if the key is no operator's
 }
 
 // seesAll reports whether the reader is shown every requester's requests.
-func (who reader) seesAll() bool { return who.operator != "" }
+func (who reader) seesAll() bool { return who.operator != "" || who.reads }
 
 // share is whose part of a room the reader's call takes. No requester's name begins with a slash.
 func (c *call) share() access.Share {
 	switch {
 	case c.who.operator != "":
 		return access.Share{Treasury: request.All, Requester: "/" + c.who.operator}
-	case c.treasury == request.All:
+	case c.who.requester == "":
 		return access.Spanning(c.credential.Key)
 	}
 	return access.Share{Treasury: c.treasury, Requester: c.who.requester}
@@ -111,7 +112,7 @@ func (c *call) checkKnown(key access.Key) error {
 	if _, isMember := c.charter.Member(key[:]); isMember {
 		return nil
 	}
-	return c.require(func(keys *access.Keys) bool { return keys.Listed(key) }, errUnknownKey)
+	return c.require(func(keys *access.Keys) bool { return keys.Listed(key) || keys.Reads(key, request.All) }, errUnknownKey)
 }
 
 // identify returns who holds a key now.
@@ -121,8 +122,11 @@ func (c *call) identify(key access.Key) (who reader, err error) {
 	}
 	exists := false
 	allowed, err := c.holds(func(keys *access.Keys) bool {
-		who.requester = keys.Requester(key, c.treasury)
+		who.requester, who.reads = keys.Requester(key, c.treasury), false
 		who.listed = who.requester != "" || c.treasury == request.All && keys.Listed(key)
+		if who.operator == "" && keys.Reads(key, c.treasury) {
+			who.listed, who.reads = true, c.treasury != request.All
+		}
 		exists = keys.Has(c.treasury)
 		return who.listed || who.operator != "" && exists // an operator must be served without a quorum too
 	})
@@ -149,7 +153,7 @@ func badCredential(message string) error {
 	return &request.Error{Code: request.CodeBadCredential, Field: "Authorization", Message: message}
 }
 
-// scope returns whose requests the call is about. Only an operator gets those of others.
+// scope returns whose requests the call is about. Only an operator or a reader gets those of others.
 func (c *call) scope(who reader) (access.Scope, error) {
 	s, asked := access.Scope{Treasury: c.treasury}, c.query.Get("requester")
 	_, own := request.SplitRequester(who.requester)
@@ -158,7 +162,7 @@ func (c *call) scope(who reader) (access.Scope, error) {
 		s.Key = &c.credential.Key
 	case asked == "" || asked == own:
 		s.Requester = who.requester
-	case who.operator == "":
+	case !who.seesAll():
 		return s, request.Errorf(request.CodeForbidden, "requester", "a requester may read only its own requests")
 	case asked == wire.Everyone:
 	case c.treasury == request.All || strings.Contains(asked, "/"):

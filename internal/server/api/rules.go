@@ -115,6 +115,9 @@ func policyOf(p *charter.Policy) *wire.Policy {
 			MaxAmount: int64(r.Limits.MaxAmount), VolumeLimit: int64(r.Limits.VolumeLimit), Allow: r.Limits.Allow,
 		})
 	}
+	for _, r := range p.Readers {
+		out.Readers = append(out.Readers, wire.Requester{Name: r.Name, Key: hex.EncodeToString(r.Key)})
+	}
 	addControls(out, &p.Controls)
 	return out
 }

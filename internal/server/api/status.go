@@ -33,7 +33,7 @@ func (c *call) lookup(who reader, field string, asked wire.Lookup) error {
 		return err
 	}
 	if scope.Requester == "" && scope.Key == nil {
-		return request.Errorf(request.CodeMalformed, "requester", "ids belong to a requester, so an operator must name one, at its treasury's path")
+		return request.Errorf(request.CodeMalformed, "requester", "ids belong to a requester, so an operator or a reader must name one, at its treasury's path")
 	}
 	if err := cmp.Or(checkIDs(field, asked.IDs), c.checkTreasuries(asked)); err != nil {
 		return err

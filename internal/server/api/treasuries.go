@@ -48,7 +48,7 @@ func (c *call) extend(t *treasury.Treasury, page wire.Treasuries, who reader, n 
 			return page, err
 		}
 		rules := a.Rules()
-		if name, listed := rules.Policy.Requester(c.credential.Key[:]); listed || who.operator != "" {
+		if name, listed := rules.Policy.Requester(c.credential.Key[:]); listed || who.operator != "" || rules.Policy.Reads(c.credential.Key[:]) {
 			s, groupPaused := a.Summary(), t.Overview().GroupPaused
 			page.Treasuries = append(page.Treasuries, wire.Treasury{
 				Treasury: number, Requester: name, Version: rules.Version, Paused: rules.Paused || groupPaused, Closed: rules.Closed,
@@ -68,9 +68,7 @@ func (c *call) readable(who reader, from, count uint32, limit int) (numbers []ui
 			numbers = append(numbers, n)
 		}
 	case c.treasury == request.All:
-		for _, l := range c.group.Keys().Listings(c.credential.Key, from, limit) {
-			numbers = append(numbers, l.Treasury)
-		}
+		numbers = c.group.Keys().Readable(c.credential.Key, from, limit)
 	case from <= c.treasury: // its credential may be good for no other
 		numbers = append(numbers, c.treasury)
 	}

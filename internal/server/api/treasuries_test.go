@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"fmt"
 	"net/http"
-	"path"
 	"slices"
 	"strings"
 	"testing"
@@ -44,7 +43,8 @@ func withTreasuries(h *harness) *harness {
 
 // at moves a call to a treasury's path, and leaves its signature as it is.
 func (h *harness) at(treasury uint32, r *http.Request) *http.Request {
-	r.URL.Path = wire.Prefix + wire.Place(h.Charter().Address(), treasury) + "/" + path.Base(r.URL.Path)
+	_, call, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, wire.Prefix), "/")
+	r.URL.Path = wire.Prefix + wire.Place(h.Charter().Address(), treasury) + "/" + call
 	return r
 }
 

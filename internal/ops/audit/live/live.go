@@ -47,7 +47,7 @@ type Sources struct {
 }
 
 // ErrPartial means that the list leaves out requests, as it does other requesters' for a requester's key.
-var ErrPartial = errors.New("this treasury has had several requesters, so the audit needs an operator's key")
+var ErrPartial = errors.New("this treasury has had several requesters, so the audit needs an operator's key, or a reader's")
 
 // Report is the outcome of a reconciliation, as of one ledger position.
 type Report struct {
@@ -61,7 +61,7 @@ type Report struct {
 	Inherited  uint64         `json:"inherited,omitzero"` // a predecessor's requests, which are in no other figure
 }
 
-var exportColumns = []string{"number", "requester", "id", "address", "amount", "status", "txid", "error", "vout", "treasury"}
+var exportColumns = []string{"number", "requester", "id", "address", "amount", "status", "txid", "error", "vout", "fee", "received_at", "confirmed_at", "treasury"}
 
 // ExportFile is the kind of file that Run exports.
 var ExportFile = outfile.CSV("an audit's export", exportColumns[:8], exportColumns[8:]...)
@@ -264,9 +264,8 @@ func row(treasury uint32, request client.Result) []string {
 	if request.Error != nil {
 		code = string(request.Error.Code)
 	}
-	return []string{
+	return slices.Concat([]string{
 		strconv.FormatUint(request.Number, 10), sheet.Text(request.Requester), sheet.Text(request.ID),
 		request.Address, strconv.FormatInt(request.Amount, 10), request.Status.String(), request.TxID, code, payouts.VoutCell(request),
-		strconv.FormatUint(uint64(treasury), 10),
-	}
+	}, request.FigureCells(), []string{strconv.FormatUint(uint64(treasury), 10)})
 }

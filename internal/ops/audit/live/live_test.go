@@ -184,7 +184,7 @@ func TestPaymentsDuringTheRunAreNoViolation(t *testing.T) {
 	if !report.Passed() || report.Payments != 2 || report.Confirmed != 1 || report.Refused != 1 || report.Open != 6 {
 		t.Errorf("%+v", report)
 	}
-	if want := "\n1,shop,'001," + payee.Address() + ",1000,confirmed," + first + ",,0\n"; !strings.Contains(export, want) {
+	if want := "\n1,shop,'001," + payee.Address() + ",1000,confirmed," + first + ",,0,,,\n"; !strings.Contains(export, want) {
 		t.Errorf("the export lacks %q:\n%s", want, export)
 	}
 }

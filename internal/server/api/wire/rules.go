@@ -44,6 +44,7 @@ type Created struct {
 // Policy is what every signer enforces. Amounts are satoshis, and a limit of 0 means none.
 type Policy struct {
 	Requesters     []Requester `json:"requesters"`
+	Readers        []Requester `json:"readers,omitempty"`
 	MaxAmount      int64       `json:"max_amount"`
 	MinAmount      int64       `json:"min_amount"`
 	VolumeLimit    int64       `json:"volume_limit"`

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"quorate/client"
+	"quorate/internal/identity/charter"
+	"quorate/internal/ops/review"
+	"quorate/internal/server/api/wire"
+)
+
+func rulesHistoryCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use: "history", Short: "Show each change of the rules, with its time and its voters", Args: cobra.NoArgs,
+		Long: `Show each change of a treasury's rules, with its time and its voters.
+The group's own changes, such as new treasuries and pauses of all, are at --treasury NAME.all.`,
+	}
+	return withSession(cmd, asReader, func(ctx context.Context, s session, _ []string) (err error) {
+		var before *charter.Policy // nil until it is known
+		page := client.RulesHistory{More: true}
+		for page.More {
+			page, err = ask(ctx, s, func(ctx context.Context) (client.RulesHistory, error) { return s.RulesHistory(ctx, page.Next, 0) })
+			for i := 0; i < len(page.Changes) && err == nil; i++ {
+				if page.Changes[i].Version == 1 && s.Number() == 0 {
+					before = &s.Charter().Policy
+				}
+				before, err = printAmendment(s, page.Changes[i], before)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if page.Next == 0 && !s.json {
+			fmt.Fprintln(stdout, "No change of the rules is on record.")
+		}
+		return nil
+	})
+}
+
+// printAmendment returns the policy that was in force after it.
+func printAmendment(s session, m client.Amendment, before *charter.Policy) (*charter.Policy, error) {
+	if s.json {
+		return nil, printJSON(m)
+	}
+	told, err := review.DecodeChange(s.Charter().Network, m.Version-1, m.Change)
+	if err != nil {
+		return nil, err
+	}
+	fmt.Fprintf(stdout, "version %d at %s, voted by %s\n", m.Version, wire.TimeCell(m.Time), strings.Join(m.Voters, ", "))
+	if told.Policy != nil && before == nil {
+		fmt.Fprintf(stdout, "%v %s\n  %s\n", told.Action, told.Name(), strings.Join(review.Describe(told.Policy), "\n  "))
+	} else {
+		printPending(review.Rules{Policy: before}, told)
+	}
+	if m.Voided {
+		fmt.Fprintln(stdout, "  It could no longer take effect, and changed nothing.")
+	} else if told.Policy != nil {
+		before = told.Policy
+	}
+	fmt.Fprintln(stdout)
+	return before, nil
+}
