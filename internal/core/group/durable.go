@@ -33,7 +33,7 @@ type Sync struct {
 // Part names what a [Sync] makes durable.
 type Part string
 
-// The parts. Nothing waits for a sync of the state, which only bounds the work at a restart.
+// The parts. No payment waits for a sync of the state, which only bounds the work at a restart.
 const (
 	OfLogs  Part = "logs"
 	OfFacts Part = "facts"
@@ -75,13 +75,16 @@ func (l *lane) begin(now time.Time, s *Sync) *Sync {
 }
 
 // lanes lasts for a run, since a [Sync] may outlive the state that asked for it.
-type lanes struct{ logs, facts, state lane }
+type lanes struct{ logs, facts, state, history lane }
 
 // beginSyncs comes after all else in a turn that takes tickets, so that they share a sync.
 func (m *Member) beginSyncs(now time.Time) {
 	l := &m.lanes
 	if l.facts.due() {
 		m.out.Sync = append(m.out.Sync, l.facts.begin(now, &Sync{Of: OfFacts, run: m.facts.sync}))
+	}
+	if l.history.due() {
+		m.out.Sync = append(m.out.Sync, l.history.begin(now, &Sync{Of: OfState, run: m.disk.History.Sync}))
 	}
 	if m.state == nil { // the next one begins by syncing the logs
 		return

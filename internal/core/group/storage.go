@@ -131,7 +131,7 @@ func (s *storage) oldestPending() uint64 {
 // commit writes the checkpoints that have a certificate by now, with the signer's own mark. The
 // latest waits for the signer's turn, so that a quorum is never writing at once.
 func (s *storage) commit(now time.Time, chain *Outcomes, mark uint64) {
-	if s.writing != nil && s.writing.facts.Durable() {
+	if s.writing != nil && s.writing.facts.Durable() && s.writing.history.Durable() {
 		s.finishWrite()
 	}
 	if s.spareHistory(s.absences.needed(chain)); s.writing != nil {
@@ -158,10 +158,10 @@ func (s *storage) commit(now time.Time, chain *Outcomes, mark uint64) {
 
 // write is the oldest n pending checkpoints on their way to the disk.
 type write struct {
-	n     int
-	last  stop
-	proof []byte
-	facts Ticket
+	n              int
+	last           stop
+	proof          []byte
+	facts, history Ticket
 }
 
 // write begins to store the oldest n pending checkpoints, of which last is the last. With none, it stores last's certificate.
@@ -174,7 +174,12 @@ func (s *storage) write(n int, last stop, mark uint64) {
 		return
 	}
 	facts := store.Changes{factMark: binary.AppendUvarint(nil, mark), factProofs: withProof(s.disk.Facts, last.StateProof)}
-	s.writing = &write{n, last, proof, s.stage(facts)}
+	s.writing = &write{n, last, proof, s.stage(facts), Ticket{lane: &s.lanes.history}}
+	// The pages may reach the disk before any sync. If the history that a lagging member needs had not, a power loss
+	// would leave a gap in it, which a restart from this checkpoint doesn't fill.
+	if s.spared < s.stored.Epoch {
+		s.writing.history = s.lanes.history.ticket()
+	}
 }
 
 // finishWrite needs the write's facts to be durable. The pages may reach the disk at any moment from now on, and
