@@ -34,7 +34,7 @@ func (p *Pool) queue(i int) *coinQueue {
 // Save writes the pages that have changed, and appends what [Pool.Load] needs to dst.
 func (p *Pool) Save(dst []byte) []byte {
 	if !p.queued() {
-		return p.saveTrays(dst)
+		return p.saveChanges(dst)
 	}
 	for i, box := range p.queues {
 		if box != nil && box.Peek().Used() {
@@ -45,11 +45,11 @@ func (p *Pool) Save(dst []byte) []byte {
 	return codec.AppendInt(dst, 0)
 }
 
-// Load resumes a new pool's confirmed coins from what Save appended. It reads no page.
+// Load resumes a new pool's confirmed coins from what Save appended. It reads at most one page.
 // The caller then tells the pool of the unconfirmed outputs again.
 func (p *Pool) Load(r *codec.Reader) {
 	if !p.queued() {
-		p.loadTrays(r)
+		p.loadChanges(r)
 		return
 	}
 	for i := r.Int(shelves) - 1; i >= 0; i = r.Int(shelves) - 1 {

@@ -72,6 +72,9 @@ type Pool struct {
 	till   *paged.List[bitcoin.Coin] // of the others, oldest first
 	inTill shelfSet
 	trays  uint64 // the number of the newest
+
+	changes     []byte `state:"shared"` // see changes.go
+	inventoried bool
 }
 
 // New returns an empty pool whose pages are in the given key space, under its number. Call [Pool.SetPrice] before
@@ -126,10 +129,9 @@ func (p *Pool) Deposit(c bitcoin.Coin) {
 func (p *Pool) shelve(c bitcoin.Coin) {
 	if p.queued() {
 		p.queue(shelfOf(c.Amount)).Push(c)
-		return
+	} else {
+		p.addToTill(c)
 	}
-	p.till.Insert(len(p.till.Peek()), c)
-	p.inTill.put(shelfOf(c.Amount), true)
 }
 
 // Plan counts a new output of a template.

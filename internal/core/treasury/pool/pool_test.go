@@ -97,8 +97,9 @@ func TestTraysGiveEachCoinOnce(t *testing.T) {
 			p.Stow()
 			taken = p.Take(nil, min(need, p.Worth()), Confirmed, NoCeiling)
 		}
-		before := box.Get().Save(nil)
-		if s.Try(change); !slices.Equal(before, box.Get().Save(nil)) {
+		image := func() []byte { return box.Get().appendInventory(box.Get().Save(nil)) }
+		before := image()
+		if s.Try(change); !slices.Equal(before, image()) {
 			t.Fatalf("step %d: the trial changed the pool", step)
 		}
 		if rng.IntN(2) == 0 || !s.Redo() {
@@ -111,10 +112,12 @@ func TestTraysGiveEachCoinOnce(t *testing.T) {
 			delete(held, c)
 		}
 		if rng.IntN(20) == 0 {
-			saved := box.Get().Save(nil)
+			saved, was := box.Get().Save(nil), image()
 			*box.Get() = *New(s, 1, 7, nil)
 			paged.Decode(paged.Key{}, saved, box.Get().Load)
-			box.Get().SetPrice(price)
+			if box.Get().SetPrice(price); !slices.Equal(was, image()) {
+				t.Fatalf("step %d: loading changed the pool", step)
+			}
 		}
 		if n, _ := box.Get().Total(Confirmed); n != uint64(len(held)) {
 			t.Fatalf("step %d: the pool counts %d coins instead of %d", step, n, len(held))
@@ -144,6 +147,7 @@ func TestDepositsReadNoPage(t *testing.T) {
 	for range 1000 {
 		p := New(s, 1, 7, nil)
 		paged.Decode(paged.Key{}, saved, p.Load)
+		kv.reads = 0
 		p.Deposit(bitcoin.Coin{Amount: next()})
 		p.Stow()
 		saved = p.Save(nil)

@@ -12,15 +12,14 @@ import (
 // deposit, change and input would read and rewrite a page of its own. So all pools but the first share pages among
 // their shelves:
 //
-//   - The newest coins are in the till, which is saved with the pool's figures. Picks prefer them.
+//   - The newest coins are in the till, which stays in memory (changes.go). Picks prefer them.
 //   - When the till is full, its older coins go on a new page, a tray. That reads nothing.
 //   - A shelf names the tray with its newest coin, and each coin there names the tray with the one before.
 //   - Taking a coin from a tray rewrites it, or deletes it if that was the last.
 
 const (
-	tillCoins = 48 // the most that [Pool.Stow] leaves as they are
-	keptCoins = 16 // how many it leaves of more
-	trayCoins = 64 // the most on a tray
+	keptCoins = 32 // the least that stowing leaves in the till
+	trayCoins = 64 // on a new tray
 	// nearShelves is how far above the closest fit a pick goes to save reading a tray: to twice the value.
 	nearShelves = 1 << stepBits
 )
@@ -29,6 +28,7 @@ const (
 const (
 	partFirstTrays = shelves + iota
 	partLaterTrays
+	partInventories
 
 	firstTrays = 4
 	trayBits   = 40
@@ -50,14 +50,22 @@ func (p *Pool) trayKey(tray uint64) paged.Key {
 	return paged.Key{Space: p.space, Part: partLaterTrays, Page: uint64(p.number)<<trayBits + tray - 1}
 }
 
-// Stow empties a till that is too full. Call it between adding coins and picking any, since a pick searches the till.
+// Stow puts away what has come in, once that is enough. Call it between adding coins and picking any, since a pick searches the till.
 // The more coins it finds, the fewer shelves share a tray.
 func (p *Pool) Stow() {
+	if len(p.changes) > maxChanges {
+		p.emptyTill()
+		p.takeInventory()
+	}
+}
+
+func (p *Pool) emptyTill() {
 	till := p.till.Peek()
-	if len(till) <= tillCoins {
+	if len(till) < keptCoins+trayCoins {
 		return
 	}
-	older, kept := till[:len(till)-keptCoins], till[len(till)-keptCoins:]
+	full := (len(till) - keptCoins) / trayCoins * trayCoins
+	older, kept := till[:full], till[full:]
 	order := make([]uint64, len(older))
 	for place := range older {
 		order[place] = uint64(shelfOf(older[place].Amount))<<32 | uint64(place)
@@ -72,7 +80,7 @@ func (p *Pool) Stow() {
 		}
 		p.writeTray(p.trays, tray)
 	}
-	p.fillTill(append(make([]bitcoin.Coin, 0, tillCoins+keptCoins/2), kept...))
+	p.fillTill(slices.Clone(kept))
 }
 
 func (p *Pool) fillTill(coins []bitcoin.Coin) {
@@ -94,20 +102,32 @@ func (p *Pool) findInTill(i, from int) int {
 	return -1
 }
 
+func (p *Pool) addToTill(c bitcoin.Coin) {
+	p.till.Insert(len(p.till.Peek()), c)
+	p.inTill.put(shelfOf(c.Amount), true)
+	p.changes = c.AppendAfter(append(p.changes, added), nil)
+}
+
 func (p *Pool) takeFromTill(i int) bitcoin.Coin {
 	place := p.findInTill(i, 0)
 	c := p.till.Peek()[place]
 	p.till.Delete(place)
 	p.inTill.put(i, p.findInTill(i, place) >= 0)
+	p.changes = codec.AppendUvarint(append(p.changes, takenFromTill), uint64(c.Amount))
 	return c
 }
 
 func (p *Pool) takeFromTray(i int) bitcoin.Coin {
 	tray, place := p.readTray(make([]stowed, 0, trayCoins), i)
-	taken, s := tray[place], p.shelves.get(i)
-	p.writeTray(s.tray, slices.Delete(tray, place, place+1))
-	s.tray -= taken.back
+	taken := tray[place]
+	p.writeTray(p.shelves.peek(i).tray, slices.Delete(tray, place, place+1))
+	p.leaveTray(taken.Amount, taken.back)
 	return taken.Coin
+}
+
+func (p *Pool) leaveTray(amount bitcoin.Amount, back uint64) {
+	p.shelves.get(shelfOf(amount)).tray -= back
+	p.changes = codec.AppendUvarint(codec.AppendUvarint(append(p.changes, takenFromTray), uint64(amount)), back)
 }
 
 // readTray appends to dst the tray that has a shelf's newest stowed coin, and returns that coin's place.
@@ -143,31 +163,4 @@ func (p *Pool) writeTray(number uint64, tray []stowed) {
 		}
 		return dst
 	})
-}
-
-// saveTrays stores a shelf's number as the step from the last, and its value as what is above the least possible.
-func (p *Pool) saveTrays(dst []byte) []byte {
-	dst = codec.AppendUvarint(bitcoin.AppendCoins(dst, p.till.Peek()), p.trays)
-	i, last := -1, -1
-	for _, s := range p.shelves.items.Peek() {
-		if i = p.shelves.set.from(i + 1); s.count > 0 {
-			dst = codec.AppendUvarint(codec.AppendInt(dst, i-last), s.count)
-			dst = codec.AppendUvarint(dst, uint64(s.value)-s.count*uint64(floor(i)))
-			dst, last = codec.AppendUvarint(dst, s.tray), i
-		}
-	}
-	return codec.AppendInt(dst, 0)
-}
-
-func (p *Pool) loadTrays(r *codec.Reader) {
-	p.fillTill(bitcoin.ReadCoins(r, r.Len()))
-	p.trays = r.Uvarint()
-	for i := -1; ; {
-		step := r.Int(shelves - 1 - i)
-		if i += step; step == 0 {
-			return
-		}
-		count := r.Uvarint()
-		p.loadShelf(i, shelf{stock{count, bitcoin.Amount(r.Uvarint() + count*uint64(floor(i)))}, r.Uvarint()})
-	}
 }
