@@ -27,15 +27,17 @@ func statusCommand() *cobra.Command {
 	}
 	flagged := cmd.Flags().StringArray("id", nil, "the request's `id`; may be repeated")
 	via := cmd.Flags().String("via", "", "ask only this `member`'s signer, and take its word")
+	whose := cmd.Flags().String("requester", "", "with an operator's or a reader's key, the `name` whose ids these are")
+	cmd.MarkFlagsMutuallyExclusive("requester", "via")
 	offerReceipts(cmd)
-	return withSession(cmd, asRequester, func(ctx context.Context, s session, args []string) error {
+	return withSession(cmd, asReader, func(ctx context.Context, s session, args []string) error {
 		ids := append(*flagged, args...)
 		if len(ids) == 0 {
 			return usageError("name a request with --id")
 		}
 		results, err := ask(ctx, s, func(ctx context.Context) ([]client.Result, error) {
 			if *via == "" {
-				return s.Status(ctx, ids...)
+				return s.StatusOf(ctx, *whose, ids...)
 			}
 			signer, err := s.member(*via)
 			if err != nil {

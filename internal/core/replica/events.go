@@ -4,11 +4,15 @@ import (
 	"slices"
 
 	"quorate/internal/core/access"
+	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 )
 
 // keptPages is how many different reads of the events are remembered.
 const keptPages = 4
+
+// A stream that is farBehind, in events, shares its pages with no other. So it reads only its own treasury's.
+const farBehind = 1 << 14
 
 // eventPages lets streams share the reading of events. Those that keep up all ask for the same page, in the
 // same turn, and each record is then read once however many streams there are.
@@ -28,6 +32,9 @@ type eventPage struct {
 
 // read returns a scope's part of the next events between two cursors, and the cursor to go on from.
 func (ps *eventPages) read(after, until uint64, f treasury.Filter, s access.Scope) (events []treasury.Event, next uint64, err error) {
+	if until-after > farBehind && s.Treasury != request.All && ps.treasury.Treasuries() > 1 {
+		f.Sifted, f.Treasury = true, s.Treasury
+	}
 	p, err := ps.page(after, until, f)
 	if err != nil {
 		return nil, after, err

@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/access"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
@@ -239,5 +240,29 @@ func TestHistoryHasEachChangeWithItsVoters(t *testing.T) {
 	}
 	if list, more, _ := w.History(0, 0, 10); len(list) != 0 || more {
 		t.Errorf("treasury 0 has %+v", list)
+	}
+}
+
+func TestSiftingGivesJustOneTreasurysEvents(t *testing.T) {
+	w, _ := bookedHistory(4)
+	cursors := func(f treasury.Filter) (list []uint64) {
+		for after := uint64(0); after < w.Cursor()-3; {
+			events, next, err := w.Events(after, w.Cursor()-3, f, 333)
+			check(err)
+			for _, e := range events {
+				if f.Sifted || access.TreasuryOf(&e) == f.Treasury {
+					list = append(list, e.Cursor)
+				}
+			}
+			after = next
+		}
+		return list
+	}
+	for n := range w.Treasuries() {
+		f := treasury.Filter{Statuses: 0xff, Deposits: true, Transactions: true, Treasury: n}
+		want := cursors(f)
+		if f.Sifted = true; len(want) == 0 || !slices.Equal(cursors(f), want) {
+			t.Errorf("treasury %d has %d events, and sifting gives %d", n, len(want), len(cursors(f)))
+		}
 	}
 }

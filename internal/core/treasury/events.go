@@ -30,6 +30,8 @@ type Filter struct {
 	Deposits     bool
 	Transactions bool
 	Bare         bool // requests come without their figures, which saves reading those
+	Sifted       bool // only the events of Treasury
+	Treasury     uint32
 }
 
 // eventKind is a request's [request.Status.Stored] from Committed to Confirmed, or one of these. It is stored.
@@ -113,20 +115,28 @@ func (t *Treasury) Events(after, until uint64, f Filter, limit int) (events []Ev
 	if page := after / eventsInPage; page < t.group().books.firstEvent/eventsInPage && t.store.Find(eventKey(page)) == nil {
 		return nil, after, errCursorExpired
 	}
+	var only *sieve
+	if f.Sifted && f.Treasury < t.Treasuries() {
+		only = &sieve{Account: Account{t.peek(f.Treasury), t.group()}}
+	}
 	next, until = after, min(until, t.group().events.count)
 	for budget := scanBudget; next < until && budget > 0 && len(events) < limit; {
 		page, skip := t.group().events.page(next/eventsInPage), next%eventsInPage
 		budget -= recordsInPage // as much as for a page of records
 		for _, run := range page.runs {
 			i := min(skip, run.count)
-			skip, budget = skip-i, budget-1
+			skip -= i
 			if !f.mayWant(run.kind) {
 				next = min(next+run.count-i, until)
 				continue
 			}
 			for ; i < run.count; i, next, budget = i+1, next+1, budget-1 {
-				if len(events) == limit || next == until {
+				own := only.skip(&page, run, i)
+				if i, next = own, min(next+own-i, until); len(events) == limit || next == until {
 					return events, next, nil
+				}
+				if i == run.count {
+					break
 				}
 				if e := t.event(page, run.kind, run.first+i); f.wants(&e) {
 					if e.Cursor = next + 1; e.Record.Number != 0 && !f.Bare {
