@@ -72,7 +72,9 @@ func (m *Member) keepCustody(now time.Time) {
 			c.lack(s)
 		}
 	}
-	if !c.surveying && m.Reached(now, c.surveyAt) {
+	if stream := m.backing.stream; stream != nil && !stream.Whole() { // it may come back empty
+		c.surveyed, c.surveyAt = false, now
+	} else if !c.surveying && m.Reached(now, c.surveyAt) {
 		m.survey(now)
 	}
 	for len(c.lacking) > 0 && c.refilling < refillsAtOnce && m.Reached(now, c.pace.OpensAfter(0)) {

@@ -1,0 +1,100 @@
+package checkpoint
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/base/store"
+	"quorate/internal/base/store/memstore"
+)
+
+func logKey(n int) []byte { return []byte{'l', 'o', 'g', byte(n >> 8), byte(n)} }
+
+// settledDisk has four segments with a page in every second slot, of which so many are settled.
+func settledDisk(settled int) *memstore.Disk {
+	var b store.Batch
+	for n := 0; n < 4*segmentKeys; n += 2 {
+		b.Set(logKey(n), logKey(n))
+	}
+	Settled{{From: string(logKey(0)), To: string(logKey(settled*segmentKeys + 5))}}.Declare(&b)
+	return indexed(&b)
+}
+
+func absentIDs(state store.Reader) (ids []string) {
+	check(Absences(state, func(s Segment) { ids = append(ids, s.ID) }))
+	return ids
+}
+
+func evictAll(disk store.KV) {
+	for n := range 4 {
+		check(Evict(disk, []Segment{must(Listed(disk, string(logKey(n*segmentKeys))))}))
+	}
+}
+
+func TestAnAbsentPageIsAnErrorUntilItIsRecalled(t *testing.T) {
+	disk := settledDisk(2).State
+	first := must(Listed(disk, string(logKey(0))))
+	data, s := must(AppendSegment(nil, disk, first.ID)), must(Open(disk))
+	require.Nil(t, must(s.Get(logKey(3))))
+	evictAll(disk)
+	require.Equal(t, []string{string(logKey(0)), string(logKey(64))}, absentIDs(disk))
+	require.Equal(t, logKey(128), must(s.Get(logKey(128))), "a segment with a key that is not settled stays")
+	for _, n := range []int{2, 3} {
+		_, err := s.Get(logKey(n))
+		require.Equal(t, &Absent{first}, err)
+	}
+	s.Recalled.Add(first, data)
+	require.Equal(t, logKey(2), must(s.Get(logKey(2))))
+	require.Nil(t, must(s.Get(logKey(3))))
+}
+
+func TestOnlyASettledSegmentMayLackItsPages(t *testing.T) {
+	disk := settledDisk(2).State
+	summary := must(Open(disk)).Summary()
+	evictAll(disk)
+	var b store.Batch
+	dropPages(&b, string(logKey(128)))
+	check(disk.Write(&b))
+	require.Equal(t, []string{string(logKey(128))}, must(Scrub(disk, "", 1<<30)).Damaged)
+	check(Audit(disk, summary))
+	require.Equal(t, map[string]Harm{string(logKey(128)): Wrong}, must(Damaged(disk)))
+}
+
+func TestNothingIsEvictedOnTheWordOfADamagedPage(t *testing.T) {
+	disk := settledDisk(1).State
+	var b store.Batch
+	b.Set([]byte(keySettled), everything().encode())
+	check(disk.Write(&b))
+	require.True(t, store.IsBadValue(Evict(disk, []Segment{must(Listed(disk, string(logKey(128))))})))
+}
+
+func TestACopyOmitsJustWhatItsTargetHasSettled(t *testing.T) {
+	evicted := func() *memstore.Disk {
+		disk := settledDisk(3)
+		evictAll(disk.State)
+		return disk
+	}
+	for name, begin := range map[string]func() *memstore.Disk{
+		"empty":        memstore.New,
+		"another":      func() *memstore.Disk { return indexed(pageAt(0, "other")) },
+		"more settled": evicted,
+		"disowned": func() *memstore.Disk {
+			disk, b := evicted(), new(store.Batch)
+			Disown(b)
+			check(disk.State.Write(b))
+			return disk
+		},
+	} {
+		for _, interrupted := range []bool{false, true} {
+			disk, source := begin().State, settledDisk(1).State
+			if evictAll(source); interrupted {
+				check(copyFrom(settledDisk(3).State, disk, 1))
+			}
+			check(copyFrom(source, disk, 100))
+			require.Equal(t, contents(source), contents(disk), name)
+			require.Equal(t, []string{string(logKey(0))}, absentIDs(disk), name)
+			require.Equal(t, must(Open(source)).Summary(), must(ListedSummary(disk)), name)
+		}
+	}
+}

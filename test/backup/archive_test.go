@@ -1,0 +1,65 @@
+package backup
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"quorate/client"
+	"quorate/test/rig"
+)
+
+func (g group) archived(member int) int {
+	objects, _ := filepath.Glob(g.path(member, "backup/*/*/archive/[0-9a-f]*"))
+	return len(objects)
+}
+
+// age has so many requests refused that a checkpoint follows, and the earlier ones are old.
+func (g group) age() {
+	c := g.Client()
+	var sending sync.WaitGroup
+	for n := range 14_000 {
+		id := fmt.Sprint("refused-", n)
+		g.Sent(id, 2000e8)
+		sending.Go(func() {
+			r, _ := c.Withdraw(g.Ctx, client.Withdrawal{ID: id, Address: rig.Payee(id), Amount: 2000e8}, client.Confirmed)
+			g.Said(r)
+		})
+	}
+	sending.Wait()
+}
+
+func TestOldRecordsOutliveEveryDisk(t *testing.T) {
+	t.Parallel()
+	g := group{rig.FoundWithHorizon(t, 100)}
+	for range 20 {
+		g.Deposit(present, 10e8)
+	}
+	g.Withdraw(present, "first", 50_000, client.Confirmed)
+	load := g.StartLoad(present)
+	for range 7 { // until the first payment's page of flights is done with
+		load.AwaitPayments()
+	}
+	load.Finish()
+	g.age()
+	g.Withdraw(present, "last", 50_000, client.Confirmed) // or health says that funds are lacking
+	g.configure(inFolder, g.All...)
+	g.Await("health", g.healthy)
+
+	g.wipe(g.All...)
+	g.Must(os.RemoveAll(g.path(0, "backup")))
+	g.restore(1, 2, 3, 4, 5, 6)
+	g.Start(present, 0)
+	g.AwaitReady(g.All...)
+	g.Await("health", g.healthy)
+	for _, member := range g.All {
+		if g.Must(g.backup("verify", member)); g.archived(member) == 0 {
+			t.Fatalf("signer %d has archived nothing", member)
+		}
+	}
+	g.Do(present, "receipt", g.Write(g.Do(present, "status", "first", "--receipt")))
+	g.Finish()
+	g.WantNothingSetAside(g.All...)
+}
