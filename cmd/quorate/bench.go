@@ -56,7 +56,7 @@ Exits non-zero if a promise was broken. With --dir it drives a cluster that is a
 	for _, name := range []string{"rate", "duration", "coins", "treasuries", "skew", "seed", "burst", "burst-at", "total-coins", "coin-skew", "flood", "all-pay-at", "faults", "random-faults"} {
 		cmd.MarkFlagsMutuallyExclusive("workload", name)
 	}
-	for _, name := range []string{"groups", "faults", "random-faults", "signer-cores", "ledger-nodes", "keep-cluster", "past-ids", "past-dir", "share-up-to", "share-wait", "share-backlog", "vector-signing"} {
+	for _, name := range []string{"groups", "faults", "random-faults", "signer-cores", "ledger-nodes", "keep-cluster", "backup", "past-ids", "past-dir", "share-up-to", "share-wait", "share-backlog", "vector-signing"} {
 		cmd.MarkFlagsMutuallyExclusive("dir", name)
 	}
 	cmd.MarkFlagsMutuallyExclusive("faults", "random-faults")
@@ -78,7 +78,8 @@ func (f *benchFlags) declare(s *pflag.FlagSet) {
 	s.IntVar(&f.cluster.LedgerNodes, "ledger-nodes", 1, "ledger processes, which divide the groups among them")
 	declareSharing(s, &f.cluster.ShareUpTo, &f.cluster.ShareWait, &f.cluster.ShareBacklog)
 	declareVectorSigning(s, &f.cluster.VectorSigning)
-	s.Uint64Var(&f.cluster.PastIDs, "past-ids", 0, "start each group as if it had taken this many requests; they take about 27 bytes of disk each, and 2 more at each signer")
+	s.BoolVar(&f.cluster.Backup, "backup", false, "give each signer a backup, in a folder beside its data")
+	s.Uint64Var(&f.cluster.PastIDs, "past-ids", 0, "start each group as if it had taken this many requests; they take about 30 bytes of disk each, and 2 more at each signer")
 	s.StringVar(&f.cluster.PastDir, "past-dir", "", "`folder` that keeps those for later runs, on the file system of --out")
 	s.BoolVar(&f.options.KeepTransactions, "keep-transactions", false, "write transactions.hex")
 	s.BoolVar(&f.options.KeepAnswers, "answers", true, "write answers.csv; with --dir the default is false")

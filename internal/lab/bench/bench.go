@@ -56,6 +56,7 @@ type Cluster struct {
 	ShareBacklog  int
 	ShareWait     time.Duration
 	VectorSigning int    // as in a fleet.Plan
+	Backup        bool   // each signer has one, in a folder
 	PastIDs       uint64 // requests that each group begins with
 	PastDir       string // where those are kept for later runs, if anywhere
 	Keep          bool   // leave its folder, as cluster/ among the results
@@ -83,6 +84,11 @@ func Run(ctx context.Context, o Options, c Cluster) (_ *report.Report, err error
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, cluster.Stop(), keepLogs(cluster, o.Out)) }()
+	if c.Backup {
+		if err := cluster.BackUp(); err != nil {
+			return nil, err
+		}
+	}
 	if err := cluster.WaitReady(ctx); err != nil {
 		return nil, err
 	}

@@ -102,6 +102,12 @@ func (p *process) act(action workload.Action, backup string) error {
 			err = errors.Join(err, p.Resume())
 		}
 		return err
+	case workload.Recover:
+		p.killed, p.paused = false, false
+		if err := errors.Join(p.Kill(), replaceDir(p.DataDir(), ""), p.Recover()); err != nil {
+			return err
+		}
+		return p.Restart()
 	case workload.Wipe:
 		backup = ""
 	}

@@ -21,6 +21,7 @@ const (
 	Backup    Action = "backup"
 	Restore   Action = "restore"
 	Wipe      Action = "wipe"
+	Recover   Action = "recover"
 	Partition Action = "partition"
 	Cut       Action = "cut"
 	Delay     Action = "delay"
@@ -87,7 +88,7 @@ func parseFault(at time.Duration, action, target, arg string) (f Fault, err erro
 		if f.Ledger = strings.TrimSpace(target) == "ledger"; !f.Ledger {
 			f.Signers, err = parseSigners(target)
 		}
-	case Backup, Restore, Wipe:
+	case Backup, Restore, Wipe, Recover:
 		f.Signers, err = parseSigners(target)
 	case Delay:
 		if f.Delay, err = parseMillis("arg", arg); err != nil {
@@ -106,7 +107,7 @@ func parseFault(at time.Duration, action, target, arg string) (f Fault, err erro
 			err = errors.New("heal ends every network fault and takes no target")
 		}
 	default:
-		return f, fmt.Errorf("action %q: want kill, restart, pause, resume, backup, restore, wipe, partition, cut, delay or heal", action)
+		return f, fmt.Errorf("action %q: want kill, restart, pause, resume, backup, restore, wipe, recover, partition, cut, delay or heal", action)
 	}
 	if err != nil {
 		return f, fmt.Errorf("target %q: %w", target, err)
