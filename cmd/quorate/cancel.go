@@ -141,7 +141,8 @@ func checkCancelled(change charter.Change, shown, after client.Preview, preview 
 		ids[r.Requester] = append(ids[r.Requester], r.ID)
 	}
 	var problems []error
-	if taken := after.Cancelled - shown.Cancelled; taken != shown.Touches.Requests {
+	named := change.Cancels != nil && len(change.Cancels.IDs) > 0 // each is then checked, and requesters' own cancels would spoil the count
+	if taken := after.Cancelled - shown.Cancelled; taken != shown.Touches.Requests && !named {
 		problems = append(problems, fmt.Errorf("%d requests were cancelled, and not the %d that were shown: "+
 			"some may have been released and paid during the vote; see 'quorate list'", taken, shown.Touches.Requests))
 	}

@@ -184,7 +184,8 @@ func (w *world) heldAfterReview(r *withdrawal) bool {
 		if n.process == nil || n.liar != nil || n.process.replica.Treasury() == nil {
 			return false
 		}
-		record, _ := n.process.replica.Treasury().Lookup(r.requester, r.id) // a bad page excuses nothing
+		var record request.Record
+		n.peek(func() { record, _ = n.process.replica.Treasury().Lookup(r.requester, r.id) }) // a bad page excuses nothing
 		return strings.HasPrefix(record.Waiting, treasury.HeldPrefix)
 	})
 }

@@ -87,12 +87,22 @@ func (w *world) putToOperators(change charter.Change) {
 func (w *world) preview(change charter.Change) (most treasury.Preview) {
 	for _, n := range w.nodesWhere(func(n *node) bool { return n.liar == nil && n.process != nil }) {
 		if t := n.process.replica.Treasury(); t != nil && t.RulesVersion() == change.Version {
-			if p, err := t.Preview(change); err == nil && p.Covers(most.Sum) {
-				most = p
-			}
+			n.peek(func() {
+				if p, err := t.Preview(change); err == nil && p.Covers(most.Sum) {
+					most = p
+				}
+			})
 		}
 	}
 	return most
+}
+
+// peek reads a signer's state from outside its process. A fault that waits for its next use of the disk stays armed.
+func (n *node) peek(read func()) {
+	hook := n.disk.Hook
+	n.disk.Hook = nil
+	read()
+	n.disk.Hook = hook
 }
 
 // unlistedKeys returns the clients' keys that a policy lacks, and an earlier one may have listed.
