@@ -55,7 +55,7 @@ first event on, and go on from a stored cursor after a restart.`,
 	flags.StringVar(&f.state, "state", "", "`folder` for this gateway's token, webhook secret and cursor (default: gateway, in --dir)")
 	flags.BoolVar(&f.receipts, receiptFlag, false, "give withdrawals and statuses the signers' receipt, for 'quorate receipt'")
 	flags.StringVar(&f.webhook, "webhook", "", "`URL` to post events to")
-	flags.StringSliceVar(&f.types, "webhook-events", gateway.DefaultTypes, "`types` of events to post")
+	flags.StringSliceVar(&f.types, "webhook-events", gateway.DefaultTypes, "`types` to post: deposit.confirmed, transaction.confirmed or withdrawal.STATUS")
 	flags.IntVar(&f.batch, "webhook-batch", 0, "post batches of up to this many events, and not each by itself")
 	flags.Uint64Var(&f.after, "webhook-after", 0, "start after this `cursor`, if none is stored")
 	flags.Lookup("json").Usage = "log in JSON"

@@ -46,6 +46,24 @@ func (c *call) flag(name string, absent bool) bool {
 	return on
 }
 
+// either reports whether a parameter has its second value, and not the first, which is the default.
+func (c *call) either(name, first, second string) bool {
+	value := cmp.Or(c.params.Get(name), first)
+	if c.bad == nil && value != first && value != second {
+		c.bad = request.Errorf(request.CodeMalformed, name, "it must be %s or %s", first, second)
+	}
+	return value == second
+}
+
+// time returns the zero time if the parameter is absent.
+func (c *call) time(name string) time.Time {
+	t, ok := wire.ParseTime(c.params.Get(name))
+	if c.bad == nil && c.params.Has(name) && !ok {
+		c.bad = request.Errorf(request.CodeMalformed, name, "%s; in a URL, write a plus as %%2B", wire.TimeAdvice)
+	}
+	return t
+}
+
 func (c *call) limit() int { return int(c.number("limit", wire.DefaultPage, 1, wire.MaxPage)) }
 
 // status returns Unknown if the parameter is absent.

@@ -13,7 +13,7 @@ import (
 // events streams what enough signers agree on, a line each. It ends with an error once they have agreed on nothing, not
 // even a cursor, for timeout_ms.
 func events(c *call) error {
-	after, filter := c.after(), client.Filter{Statuses: c.statuses(), Deposits: c.flag("deposits", true)}
+	after, filter := c.after(), client.Filter{Statuses: c.statuses(), Deposits: c.flag("deposits", true), Transactions: c.flag("transactions", false)}
 	if c.bad != nil {
 		return c.bad
 	}

@@ -45,8 +45,8 @@ type route struct {
 }
 
 var routes = []route{
-	{http.MethodPost, "withdrawals", []string{"wait"}, true, withdraw},
-	{http.MethodGet, "withdrawals", []string{"status", "after", "limit", "requester"}, false, listRequests},
+	{http.MethodPost, "withdrawals", []string{"wait", "itemize"}, true, withdraw},
+	{http.MethodGet, "withdrawals", []string{"status", "after", "limit", "since", "order", "requester"}, false, listRequests},
 	{http.MethodGet, "status", []string{"id", "requester"}, false, lookUp},
 	{http.MethodPost, "status", []string{"requester"}, false, lookUp},
 	{http.MethodPost, "cancel", nil, false, cancel},
@@ -54,9 +54,11 @@ var routes = []route{
 	{http.MethodGet, "balance", nil, false, balance},
 	{http.MethodGet, "addresses", []string{"index", "count"}, false, addresses},
 	{http.MethodGet, "deposits", []string{"after", "limit"}, false, listDeposits},
-	{http.MethodGet, "events", []string{"after", "status", "deposits"}, true, events},
+	{http.MethodGet, "events", []string{"after", "status", "deposits", "transactions"}, true, events},
 	{http.MethodGet, "treasuries", []string{"from", "limit"}, true, listTreasuries},
 	{http.MethodGet, "rules", nil, false, rules},
+	{http.MethodGet, "rules/history", []string{"after", "limit"}, false, rulesHistory},
+	{http.MethodGet, "statement", []string{"from", "to", "after", "until", "limit", "format"}, false, statement},
 	{http.MethodGet, "health", nil, true, health},
 }
 

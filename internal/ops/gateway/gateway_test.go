@@ -3,6 +3,7 @@ package gateway
 import (
 	"bufio"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"quorate/client"
+	"quorate/internal/identity/charter"
 	"quorate/internal/server/api/apitest"
 	"quorate/internal/server/api/wire"
 )
@@ -77,6 +79,30 @@ func TestControlOverOnePayment(t *testing.T) {
 		item("late", 1000), `{"id":"b","cancel":true}`, item("not a withdrawal", 1000, `,"approve":"exchange"`))
 }
 
+func TestTheBooksClose(t *testing.T) {
+	g := newWorld(t).start(0)
+	paid := g.pay("withdrawals?wait=confirmed&itemize=true", "confirmed confirmed", item("a", 1000), item("=b", 2000))
+	if paid[0].Fee == 0 || paid[0].ConfirmedAt.IsZero() {
+		t.Errorf("it answered %+v", paid[0])
+	}
+	if page := get[client.Page](g, "withdrawals?order=newest&since=2020-01-01&limit=1"); page.Results[0] != paid[1] {
+		t.Errorf("listed %+v, and answered %+v", page, paid[1])
+	}
+	s := get[client.Statement](g, "statement?from=2020-01-01&after=20")
+	if want := s.Opening - 3000 - paid[0].Fee - paid[1].Fee; s.Opening == 0 || s.Closing != want {
+		t.Errorf("the statement is %+v, and should close at %d", s, want)
+	}
+	answer := g.open(http.MethodGet, "statement?format=csv&limit=2", "")
+	defer func() { _ = answer.Body.Close() }()
+	if text, _ := io.ReadAll(answer.Body); strings.Count(string(text), "deposit") != 2 || !strings.Contains(answer.Header.Get("Link"), "after=2&") {
+		t.Errorf("the first page has %v and\n%s", answer.Header, text)
+	}
+	g.group.Change(charter.Change{Action: charter.Pause})
+	if history := get[client.RulesHistory](g, "rules/history"); len(history.Changes) != 1 {
+		t.Errorf("the history is %+v", history)
+	}
+}
+
 func TestTimeRunningOutIsNoRefusal(t *testing.T) {
 	g := newWorld(t).start(0)
 	g.group.Hold(true)
@@ -103,7 +129,7 @@ func TestTwoSignersCannotMakeAnAnswer(t *testing.T) {
 	w.lies.Store(&[2]string{`"amount":7`, `"amount":9`})
 	w.down.Store(5)
 	g := w.start(1)
-	for _, path := range []string{"deposits?", "withdrawals?", "status?id=a&", "balance?", "rules?", "addresses?index=1&", "events?after=0&"} {
+	for _, path := range []string{"deposits?", "withdrawals?", "status?id=a&", "balance?", "rules?", "rules/history?", "statement?until=1&", "addresses?index=1&", "events?after=0&"} {
 		if e := ask[wire.Failure](g, http.StatusServiceUnavailable, http.MethodGet, path+"timeout_ms=100", "").Error; e.Final {
 			t.Errorf("%s failed with %+v", path, e)
 		}
@@ -161,6 +187,8 @@ func TestBadCallsAreRefused(t *testing.T) {
 		{one, "GET status", "", 400, client.CodeMalformed},
 		{one, "GET status?id=%01", "", 400, client.CodeInvalidID},
 		{one, "GET deposits?limit=1001", "", 400, client.CodeMalformed},
+		{one, "GET statement?from=yesterday", "", 400, client.CodeMalformed},
+		{one, "GET withdrawals?order=new", "", 400, client.CodeMalformed},
 		{one, "GET addresses", "", 400, client.CodeMalformed},
 		{one, "GET addresses?index=5&count=2", "", 404, client.CodeNotFound},
 		{one, "GET events?after=99999", "", 400, client.CodeCursorAhead},

@@ -29,6 +29,7 @@ paths:
           in: query
           description: Hold the answer until every live request has this status or a later one. By default it comes at the acknowledgement.
           schema: { type: string, enum: [pending, received, committed, submitted, confirmed] }
+        - { name: itemize, in: query, description: "Add fees and times, which takes one more look-up.", schema: { type: boolean, default: false } }
       requestBody:
         required: true
         content:
@@ -45,11 +46,13 @@ paths:
         default: { $ref: "#/components/responses/Failure" }
     get:
       operationId: list
-      summary: List requests, oldest first
+      summary: List requests
       parameters:
         - { name: status, in: query, schema: { type: string, enum: [pending, received, committed, submitted, confirmed, refused] } }
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
+        - { name: since, in: query, description: Only those received then or later., schema: { $ref: "#/components/schemas/Moment" } }
+        - { name: order, in: query, schema: { type: string, enum: [oldest, newest], default: oldest } }
         - $ref: "#/components/parameters/requester"
       responses:
         "200":
@@ -211,6 +214,7 @@ paths:
         - { name: after, in: query, description: "A cursor or a sequence, or 0 for the beginning. The default is now.", schema: { type: integer, format: int64, minimum: 0 } }
         - { name: status, in: query, description: "A list such as `confirmed,refused`, or `none`.", schema: { type: string } }
         - { name: deposits, in: query, schema: { type: boolean, default: true } }
+        - { name: transactions, in: query, schema: { type: boolean, default: false } }
       responses:
         "200":
           description: One JSON object on each line. Every event has its `sequence`.
@@ -248,6 +252,48 @@ paths:
         "200":
           description: The rules in force.
           content: { application/json: { schema: { $ref: "#/components/schemas/Rules" } } }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/rules/history:
+    parameters: *common
+    get:
+      operationId: rulesHistory
+      summary: List the changes of rules, oldest first
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [changes, next, more]
+                properties:
+                  changes: { type: array, items: { $ref: "#/components/schemas/Amendment" } }
+                  next: { type: integer, format: int64 }
+                  more: { type: boolean }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/statement:
+    parameters: *common
+    get:
+      operationId: statement
+      summary: List a period's movements, from the opening balance to the closing one
+      parameters:
+        - { name: from, in: query, schema: { $ref: "#/components/schemas/Moment" } }
+        - { name: to, in: query, description: It is not included., schema: { $ref: "#/components/schemas/Moment" } }
+        - $ref: "#/components/parameters/after"
+        - { name: until, in: query, description: "A cursor to end at, such as the `until` of the page before. The default is the present one.", schema: { type: integer, format: int64, minimum: 0 } }
+        - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 1000 } }
+        - { name: format, in: query, schema: { type: string, enum: [json, csv], default: json } }
+      responses:
+        "200":
+          description: A page. It may be short or empty while `more` is true.
+          headers:
+            Link: { description: "With CSV, the next page. Only the last has a `closing` row.", schema: { type: string } }
+          content:
+            application/json: { schema: { $ref: "#/components/schemas/Statement" } }
+            text/csv: { schema: { type: string } }
         default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/health:
     parameters: *common
@@ -317,10 +363,11 @@ components:
       required: [id, type, sequence, data]
       properties:
         id: { type: string, description: "The same at every gateway and every try, and in the header `webhook-id`." }
-        type: { type: string, description: "`deposit.confirmed`, `withdrawal.` and a status, or `batch`." }
+        type: { type: string, description: "`deposit.confirmed`, `transaction.confirmed`, `withdrawal.` and a status, or `batch`." }
         sequence: { type: integer, format: int64, description: The cursor just after it. }
         data:
           oneOf:
             - $ref: "#/components/schemas/Deposit"
+            - $ref: "#/components/schemas/Transaction"
             - $ref: "#/components/schemas/Result"
             - { type: array, items: { $ref: "#/components/schemas/Webhook" } }

@@ -73,6 +73,7 @@ func (c *call) after() uint64 { return c.number("after", 0, 0, math.MaxInt64) }
 
 func listRequests(c *call) error {
 	q := client.Query{Requester: c.params.Get("requester"), Status: c.status("status"), After: c.after(), Limit: c.limit()}
+	q.Since, q.Newest = c.time("since"), c.either("order", "oldest", "newest")
 	if c.bad != nil {
 		return c.bad
 	}

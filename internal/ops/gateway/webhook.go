@@ -30,8 +30,9 @@ const (
 
 // The types of events, beside "withdrawal." and a status.
 const (
-	typeDeposit = "deposit.confirmed"
-	typeBatch   = "batch"
+	typeDeposit     = "deposit.confirmed"
+	typeTransaction = "transaction.confirmed"
+	typeBatch       = "batch"
 )
 
 // DefaultTypes are the events on which a back end moves its customers' money.
@@ -48,10 +49,12 @@ func ParseTypes(types []string) (client.Filter, error) {
 		switch status, err := request.ParseStatus(name); {
 		case t == typeDeposit:
 			f.Deposits = true
+		case t == typeTransaction:
+			f.Transactions = true
 		case ofRequest && err == nil && status != client.Unknown:
 			f.Statuses = append(f.Statuses, status)
 		default:
-			return f, fmt.Errorf("%q is not %s or withdrawal.STATUS", t, typeDeposit)
+			return f, fmt.Errorf("%q is not %s, %s or withdrawal.STATUS", t, typeDeposit, typeTransaction)
 		}
 	}
 	return f, nil
@@ -109,9 +112,12 @@ func (w *Webhook) run(ctx context.Context) error {
 
 func messageOf(prefix string, e client.NumberedEvent) message {
 	m := message{ID: fmt.Sprint(prefix, e.Sequence), Sequence: e.Sequence}
-	if e.Deposit != nil {
+	switch {
+	case e.Deposit != nil:
 		m.Type, m.Data = typeDeposit, e.Deposit
-	} else {
+	case e.Transaction != nil:
+		m.Type, m.Data = typeTransaction, e.Transaction
+	default:
 		m.Type, m.Data = "withdrawal."+e.Request.Status.String(), e.Request
 	}
 	return m

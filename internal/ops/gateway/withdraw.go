@@ -21,7 +21,7 @@ var (
 
 // withdraw reads a batch with the signers' own parser, so a bad item gets their error and disturbs no other.
 func withdraw(c *call) error {
-	until := cmp.Or(c.status("wait"), client.Pending)
+	until, itemize := cmp.Or(c.status("wait"), client.Pending), c.flag("itemize", false)
 	if c.bad != nil || until == client.Refused {
 		return cmp.Or[error](c.bad, errBadWait)
 	}
@@ -36,7 +36,11 @@ func withdraw(c *call) error {
 	for i := range batch.Items {
 		batch.Items[i].RetryIfShort = batch.Items[i].RetryIfShort || batch.RetryIfShort
 	}
-	return c.submit(batch.Items, until)
+	results := c.submit(batch.Items, until)
+	if itemize { // off by default: it costs each call a look-up at three signers (journal/gateway.md), and webhooks have the figures
+		_ = c.client.Itemize(c.ctx, results) // an error would hide the answers, which are true without
+	}
+	return c.answer(wire.Results{Results: results}, nil)
 }
 
 func cancel(c *call) error {
@@ -48,10 +52,10 @@ func cancel(c *call) error {
 	for i, id := range ids {
 		items[i] = request.Withdrawal{Treasury: c.client.Number(), ID: id, Cancel: true}
 	}
-	return c.submit(items, client.Pending)
+	return c.answer(wire.Results{Results: c.submit(items, client.Pending)}, nil)
 }
 
-func (c *call) submit(items []request.Withdrawal, until client.Status) error {
+func (c *call) submit(items []request.Withdrawal, until client.Status) []client.Result {
 	results := make([]client.Result, len(items))
 	c.decisions.SetLimit(maxDecisions)
 	var open sync.WaitGroup
@@ -66,7 +70,7 @@ func (c *call) submit(items []request.Withdrawal, until client.Status) error {
 		})
 	}
 	open.Wait()
-	return c.answer(wire.Results{Results: results}, nil)
+	return results
 }
 
 // start sends a withdrawal without blocking, so that a batch leaves in its own order. It calls done once.
