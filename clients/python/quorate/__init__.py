@@ -4,22 +4,32 @@ from .charter import Charter
 from .client import AsyncClient, Client
 from .derive import Addresses
 from .keys import load_key
-from .model import Balance, Error, Rejected, Result, Status, UnknownOutcome, Withdrawal
+from .model import ALL, Balance, Error, Rejected, Result, Status, UnknownOutcome, Withdrawal
 from .receipt import ConflictingReceipt, UnboundReceipt, Verifier
+from .records import Deposit, Estimate, Event, Page, Row, Statement, Transaction, Treasury
 from .signer import Signer
 
 __all__ = [
+    "ALL",
     "Addresses",
     "AsyncClient",
     "Balance",
     "Charter",
     "Client",
     "ConflictingReceipt",
+    "Deposit",
     "Error",
+    "Estimate",
+    "Event",
+    "Page",
     "Rejected",
     "Result",
+    "Row",
     "Signer",
+    "Statement",
     "Status",
+    "Transaction",
+    "Treasury",
     "UnboundReceipt",
     "UnknownOutcome",
     "Verifier",

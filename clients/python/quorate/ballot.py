@@ -5,6 +5,13 @@ from dataclasses import replace
 
 from .model import Error, Result, Status
 
+#: The refusals that can follow a status.
+_LATE_REFUSALS = {
+    (Status.PENDING, "expired"),
+    (Status.PENDING, "cancelled"),
+    (Status.RECEIVED, "cancelled"),
+}
+
 
 def believed_error(said: Collection[Error], vouchers: int) -> Error | None:
     """Returns an error that enough signers gave, with only such words as they all gave."""
@@ -25,18 +32,38 @@ def believed_result(said: Collection[Result], vouchers: int) -> Result | None:
     That takes vouchers who say that the request has come at least so far. Unless the status is
     final, as many must say that it has come no further, or liars could show an old one.
     """
-    for r in sorted(said, key=lambda r: r.status, reverse=True):
+    for r in sorted(said, key=lambda r: r.status.stage, reverse=True):
         support = [other for other in said if _supports(other, r)]
-        latest = r.status.final or sum(other.status <= r.status for other in said) >= vouchers
+        latest = (
+            r.status.final
+            or sum(other.status.stage <= r.status.stage for other in said) >= vouchers
+        )
         if len(support) < vouchers or not latest:
             continue
         if r.status == Status.UNKNOWN:
             return replace(r, error=believed_error([s.error for s in support if s.error], vouchers))
+        unvouched = {
+            name: getattr(Result, name)
+            for name, value in r.figures.items()
+            if sum(getattr(other, name) == value for other in support) < vouchers
+        }
         reasons = [other.waiting for other in support if other.status == r.status]
         waiting = next((text for text in reasons if reasons.count(text) >= vouchers), "")
         receipts = (s.receipt for s in support if s.status == r.status and s.receipt)
-        return replace(r, waiting=waiting, receipt=next(receipts, ""))
+        return replace(r, waiting=waiting, receipt=next(receipts, ""), **unvouched)
     return None
+
+
+def itemized_result(said: Collection[Result], vouchers: int) -> Result | None:
+    """Is `believed_result`, with every figure that enough signers gave. While they differ it waits
+    for more signers, or one liar could blank a fee."""
+    if not (truth := believed_result(said, vouchers)):
+        return None
+    told = [r.figures for r in said if r.status == truth.status]
+    for figures in told:
+        if told.count(figures) >= vouchers:
+            return truth if figures == truth.figures else replace(truth, **figures)
+    return truth if len(said) >= 2 * vouchers - 1 else None
 
 
 def contradicts(r: Result, truth: Result) -> bool:
@@ -50,10 +77,10 @@ def _supports(r: Result, other: Result) -> bool:
     """Whether r's signer would agree that the request has come as far as other says."""
     if other.status == Status.UNKNOWN:
         return (r.status, r.id, _reason(r.error)) == (other.status, other.id, _reason(other.error))
-    if r.refusal == "cancelled" and other.status == Status.RECEIVED:
+    if (other.status, r.refusal) in _LATE_REFUSALS:
         r = replace(r, refusal="")
-    same_output = other.status == Status.RECEIVED or (r.txid, r.vout) == (other.txid, other.vout)
-    return r.status >= other.status and same_output and _content(r) == _content(other)
+    same_output = other.status <= Status.RECEIVED or (r.txid, r.vout) == (other.txid, other.vout)
+    return r.status.stage >= other.status.stage and same_output and _content(r) == _content(other)
 
 
 def _content(r: Result) -> tuple[object, ...]:

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from .call import Item
 from .group import Group, Question
 from .judge import Ballot, Judge
-from .model import Error, Result, Status
+from .model import Error, Result
 from .testimony import Testimony
 
 _MAX_REST = 5.0  # seconds
@@ -94,7 +94,7 @@ class Batch:
             if item not in unsettled or not item.open:
                 continue
             ballot = self._ballots.pop(item, {})
-            if truth := self._judge.weigh(ballot, signer, r, Status.RECEIVED):
+            if truth := self._judge.weigh(ballot, signer, r, only_final=False):
                 unsettled.remove(item)
                 self._settle(item, truth, bool(truth.receipt) and r.ref in testimony.fresh)
             else:

@@ -22,11 +22,13 @@ class Item:
 
     __slots__ = ("asked", "call", "open", "ref", "resent", "result", "rumoured", "since", "text")
 
-    def __init__(self, call: "Call", asked: Withdrawal) -> None:
+    def __init__(self, call: "Call", asked: Withdrawal, retry_if_short: bool) -> None:
         self.call, self.asked, self.open = call, asked, True
         amount = asked.amount if type(asked.amount) is int else _json(asked.amount)
         self.ref = check_treasury(asked.treasury), asked.id
         end = f'{amount},"treasury":{asked.treasury}' if asked.treasury else amount
+        if retry_if_short:
+            end = f'{end},"if_short":"retry"'
         self.text = f'{{"id":{_json(asked.id)},"address":{_json(asked.address)},"amount":{end}}}'
         self.result: Result | None = None
         self.resent: float | None = None  # when it was sent again, until that is answered
@@ -59,14 +61,15 @@ class Call:
         timeout: float,
         reply: Reply[list[Result]],
         client: object,
+        retry_if_short: bool = False,
     ) -> None:
-        if not Status.RECEIVED <= until <= Status.CONFIRMED:
-            raise ValueError("until must be from RECEIVED to CONFIRMED")
+        if not until or not Status.PENDING <= until <= Status.CONFIRMED:
+            raise ValueError("until must be from PENDING to CONFIRMED")
         if math.isnan(timeout):
             raise ValueError("timeout must be a number")
         self.until, self.began = until, time.monotonic()
         self.deadline = self.began + max(timeout, 0)
-        self.items = [Item(self, w) for w in withdrawals]
+        self.items = [Item(self, w, retry_if_short) for w in withdrawals]
         self.open = len(self.items)
         treasuries = [item.asked.treasury for item in self.items] or [0]
         #: The one that has most of its withdrawals, and with which it queues.

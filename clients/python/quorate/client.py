@@ -2,27 +2,43 @@
 
 import asyncio
 import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import (
+    AsyncGenerator,
+    Awaitable,
+    Callable,
+    Collection,
+    Coroutine,
+    Generator,
+    Sequence,
+)
 from concurrent.futures import Future
-from functools import partial
+from datetime import datetime
+from functools import partial, wraps
 from pathlib import Path
-from typing import Self, TypeVar
+from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
+from . import control, lists
 from .call import Call
 from .charter import Charter, load_group
 from .engine import Engine
 from .future import LightFuture
+from .judge import Judge
 from .loop import Loop, process
-from .model import Balance, Result, Status, Withdrawal, check_treasury
+from .model import ALL, Balance, Result, Status, Withdrawal, check_treasury, format_time
 from .receipt import Verifier
+from .records import Deposit, Estimate, Event, Page, Statement, Treasury
 from .relay import Relay
 from .reply import Reply, Waiter
 from .requester import Requester
 from .signer import Signer
 
 T = TypeVar("T")
+P = ParamSpec("P")
+
+#: A question for the client's thread, and its timeout.
+_Read = tuple[Callable[[Judge], Awaitable[T]], float]
 
 
 class _Base:
@@ -74,17 +90,145 @@ class _Base:
         withdrawals: Sequence[Withdrawal],
         until: Status,
         timeout: float,
+        retry_if_short: bool,
         reply: Reply[list[Result]],
     ) -> None:
-        self._engine().batcher.offer(Call(withdrawals, until, timeout, reply, self))
+        self._engine().batcher.offer(Call(withdrawals, until, timeout, reply, self, retry_if_short))
 
-    def _status(self, ids: list[str], timeout: float, treasury: int) -> Future[list[Result]]:
-        refs = [(check_treasury(treasury), id) for id in ids]
-        return self._engine().read(lambda judge: judge.status(refs), timeout)
+    # Both clients have the calls below, without the underscore.
 
-    def _balance(self, timeout: float, treasury: int) -> Future[Balance]:
+    def _status(
+        self, ids: Sequence[str], timeout: float = 60, *, treasury: int = 0
+    ) -> _Read[list[Result]]:
+        """Returns a result for each of up to 1,000 ids. If one is `ambiguous`, it raises
+        `UnknownOutcome` with all the results."""
+        refs = [(check_treasury(treasury), id) for id in _ids(ids)]
+        return lambda judge: judge.status(refs), timeout
+
+    def _balance(self, timeout: float = 60, *, treasury: int = 0) -> _Read[Balance]:
+        """Returns the treasury's money, as of a moment during the call."""
         check_treasury(treasury)
-        return self._engine().read(lambda judge: judge.balance(treasury), timeout)
+        return lambda judge: judge.balance(treasury), timeout
+
+    def _cancel(
+        self, ids: Sequence[str], timeout: float = 60, *, treasury: int = 0
+    ) -> _Read[list[Result]]:
+        """Returns a result for each id: REFUSED if it will never be paid, even if it was never
+        sent. One that has its transaction has the error `too_late`."""
+        asked = check_treasury(treasury), _ids(ids)
+        return lambda judge: control.cancel(judge, *asked), timeout
+
+    def _approve(
+        self, requester: str, withdrawals: Sequence[Withdrawal], timeout: float = 60
+    ) -> _Read[list[Result]]:
+        """Consents to a requester's pending requests, with an approver's key. One with other
+        content has the error `conflict`."""
+        asked = list(withdrawals)
+        for w in asked:
+            check_treasury(w.treasury)
+        return lambda judge: control.approve(judge, requester, asked), timeout
+
+    def _estimate(
+        self, withdrawals: Sequence[Withdrawal], timeout: float = 60
+    ) -> _Read[list[Estimate]]:
+        """Returns what each of one treasury's withdrawals would cost now. It sends none."""
+        asked = list(withdrawals)
+        if len({check_treasury(w.treasury) for w in asked}) != 1:
+            raise ValueError("give some withdrawals, all of one treasury")
+        return lambda judge: lists.estimate(judge, asked), timeout
+
+    def _requests(
+        self,
+        after: int = 0,
+        limit: int = 100,
+        timeout: float = 60,
+        *,
+        treasury: int = 0,
+        status: Status | None = None,
+        since: datetime | None = None,
+        newest: bool = False,
+    ) -> _Read[Page[Result]]:
+        """Returns a page of requests. `after` is the `next` of the page before."""
+        listing = lists.Listing(
+            check_treasury(treasury), _whole(after), _whole(limit), status, since, newest
+        )
+        return listing.ask, timeout
+
+    def _deposits(
+        self, after: int = 0, limit: int = 100, timeout: float = 60, *, treasury: int = 0
+    ) -> _Read[Page[Deposit]]:
+        """Returns a page of deposits, oldest first. `after` is the `next` of the page before."""
+        asked = check_treasury(treasury), _whole(after), _whole(limit)
+        return lambda judge: lists.deposits(judge, *asked), timeout
+
+    def _treasuries(
+        self, start: int = 0, limit: int = 100, timeout: float = 60
+    ) -> _Read[Page[Treasury]]:
+        """Returns a page of the treasuries that list the key, from a number on."""
+        asked = _whole(start), _whole(limit)
+        return lambda judge: lists.treasuries(judge, *asked), timeout
+
+    def _rules(self, timeout: float = 60, *, treasury: int = 0) -> _Read[dict[str, Any]]:
+        """Returns the policy, and whether payouts are paused, as the API's JSON."""
+        check_treasury(treasury)
+        return lambda judge: judge.agreed_json("rules", treasury), timeout
+
+    def _rules_history(
+        self, after: int = 0, limit: int = 100, timeout: float = 60, *, treasury: int = 0
+    ) -> _Read[Page[dict[str, Any]]]:
+        """Returns a page of the changes of rules after a version, each as the API's JSON."""
+        check_treasury(treasury)
+        path = f"rules/history?after={_whole(after)}&limit={_whole(limit)}"
+
+        async def ask(judge: Judge) -> Page[dict[str, Any]]:
+            v = await judge.agreed_json(path, treasury)
+            return Page(tuple(v["changes"]), v["next"], v["more"])
+
+        return ask, timeout
+
+    def _statement(
+        self,
+        start: datetime | None = None,
+        end: datetime | None = None,
+        after: int = 0,
+        timeout: float = 60,
+        *,
+        treasury: int = 0,
+        until: int = 0,
+    ) -> _Read[Statement]:
+        """Returns a page of the movements from `start` to just before `end`. `after` and `until`
+        are the `next` and `until` of the page before."""
+        check_treasury(treasury)
+        path = f"statement?after={_whole(after)}"
+        path += "".join(f"&{k}={format_time(t)}" for k, t in (("from", start), ("to", end)) if t)
+
+        async def ask(judge: Judge) -> Statement:
+            # Up to one cursor, honest signers have the same rows.
+            cursor = _whole(until) or (await judge.balance(treasury)).cursor
+            return await judge.agreed(f"{path}&until={cursor}", treasury, Statement.from_json)
+
+        return ask, timeout
+
+
+def _blocking(
+    prepare: Callable[Concatenate[_Base, P], _Read[T]],
+) -> Callable[Concatenate[_Base, P], T]:
+    @wraps(prepare)
+    def call(self: _Base, /, *args: P.args, **kwargs: P.kwargs) -> T:
+        read = prepare(self, *args, **kwargs)
+        return _run(lambda: self._engine().read(*read))
+
+    return call
+
+
+def _awaited(
+    prepare: Callable[Concatenate[_Base, P], _Read[T]],
+) -> Callable[Concatenate[_Base, P], Coroutine[Any, Any, T]]:
+    @wraps(prepare)
+    async def call(self: _Base, /, *args: P.args, **kwargs: P.kwargs) -> T:
+        return await asyncio.wrap_future(self._engine().read(*prepare(self, *args, **kwargs)))
+
+    return call
 
 
 class Client(_Base):
@@ -99,31 +243,59 @@ class Client(_Base):
         withdrawals: Sequence[Withdrawal],
         until: Status = Status.CONFIRMED,
         timeout: float = 60,
+        *,
+        retry_if_short: bool = False,
     ) -> list[Result]:
         """Submits up to 1,000 withdrawals, and returns once each has reached `until` or has a
-        final `error`. It is safe to repeat. While payouts are paused it keeps trying."""
-        return _wait(partial(self._offer, withdrawals, until, timeout))
+        final `error`. It is safe to repeat. While payouts are paused it keeps trying.
+
+        With `retry_if_short`, a lack of funds uses up no id, and raises `UnknownOutcome`."""
+        return _wait(partial(self._offer, withdrawals, until, timeout, retry_if_short))
 
     def submit(
         self,
         withdrawals: Sequence[Withdrawal],
         until: Status = Status.CONFIRMED,
         timeout: float = 60,
+        *,
+        retry_if_short: bool = False,
     ) -> Future[list[Result]]:
         """Does what `withdraw` does, without blocking. The future's callbacks run on the client's
         thread, so they must not block. Cancelling it takes back nothing that has been sent."""
         future: LightFuture[list[Result]] = LightFuture()
-        self._offer(withdrawals, until, timeout, future)
+        self._offer(withdrawals, until, timeout, retry_if_short, future)
         return future
 
-    def status(self, ids: Sequence[str], timeout: float = 60, *, treasury: int = 0) -> list[Result]:
-        """Returns a result for each of up to 1,000 ids. If one is `ambiguous`, it raises
-        `UnknownOutcome` with all the results."""
-        return _run(partial(self._status, list(ids), timeout, treasury))
+    status = _blocking(_Base._status)
+    balance = _blocking(_Base._balance)
+    cancel = _blocking(_Base._cancel)
+    approve = _blocking(_Base._approve)
+    estimate = _blocking(_Base._estimate)
+    requests = _blocking(_Base._requests)
+    deposits = _blocking(_Base._deposits)
+    treasuries = _blocking(_Base._treasuries)
+    rules = _blocking(_Base._rules)
+    rules_history = _blocking(_Base._rules_history)
+    statement = _blocking(_Base._statement)
 
-    def balance(self, timeout: float = 60, *, treasury: int = 0) -> Balance:
-        """Returns the treasury's money, as of a moment during the call."""
-        return _run(partial(self._balance, timeout, treasury))
+    def events(
+        self,
+        after: int,
+        timeout: float = 60,
+        *,
+        treasury: int = 0,
+        statuses: Collection[Status] | None = None,
+        deposits: bool = True,
+        transactions: bool = False,
+    ) -> Generator[Event, None, None]:
+        """Yields every event after a cursor, once and in order, without end. 0 is the beginning,
+        and `treasury` may be `ALL`. Empty events come about ten times a second while nothing
+        happens. It raises `UnknownOutcome` if the signers agree on nothing for `timeout`."""
+        engine = self._engine()
+        stream = _stream(treasury, statuses, deposits, transactions)
+        with engine.events(*stream, _whole(after)) as matcher:
+            while True:
+                yield from _run(partial(engine.run, matcher.next, timeout))
 
     def close(self) -> None:
         """Closes the connections, and ends the calls in progress with `UnknownOutcome`. A later
@@ -147,18 +319,41 @@ class AsyncClient(_Base):
         withdrawals: Sequence[Withdrawal],
         until: Status = Status.CONFIRMED,
         timeout: float = 60,
+        *,
+        retry_if_short: bool = False,
     ) -> list[Result]:
         relay: Relay[list[Result]] = Relay()
-        self._offer(withdrawals, until, timeout, relay)
+        self._offer(withdrawals, until, timeout, retry_if_short, relay)
         return await relay.result()
 
-    async def status(
-        self, ids: Sequence[str], timeout: float = 60, *, treasury: int = 0
-    ) -> list[Result]:
-        return await asyncio.wrap_future(self._status(list(ids), timeout, treasury))
+    status = _awaited(_Base._status)
+    balance = _awaited(_Base._balance)
+    cancel = _awaited(_Base._cancel)
+    approve = _awaited(_Base._approve)
+    estimate = _awaited(_Base._estimate)
+    requests = _awaited(_Base._requests)
+    deposits = _awaited(_Base._deposits)
+    treasuries = _awaited(_Base._treasuries)
+    rules = _awaited(_Base._rules)
+    rules_history = _awaited(_Base._rules_history)
+    statement = _awaited(_Base._statement)
 
-    async def balance(self, timeout: float = 60, *, treasury: int = 0) -> Balance:
-        return await asyncio.wrap_future(self._balance(timeout, treasury))
+    async def events(
+        self,
+        after: int,
+        timeout: float = 60,
+        *,
+        treasury: int = 0,
+        statuses: Collection[Status] | None = None,
+        deposits: bool = True,
+        transactions: bool = False,
+    ) -> AsyncGenerator[Event, None]:
+        engine = self._engine()
+        stream = _stream(treasury, statuses, deposits, transactions)
+        with engine.events(*stream, _whole(after)) as matcher:
+            while True:
+                for event in await asyncio.wrap_future(engine.run(matcher.next, timeout)):
+                    yield event
 
     async def close(self) -> None:
         await asyncio.shield(asyncio.wrap_future(_close(self._engines)))
@@ -168,6 +363,29 @@ class AsyncClient(_Base):
 
     async def __aexit__(self, *_: object) -> None:
         await self.close()
+
+
+def _ids(ids: Sequence[str]) -> list[str]:
+    if isinstance(ids, str):  # each of its characters would be an id
+        raise ValueError("give a list of ids, and not one string")
+    return list(ids)
+
+
+def _whole(n: int) -> int:
+    if type(n) is not int or n < 0:
+        raise ValueError(f"a cursor or a limit is a whole number, not {n!r}")
+    return n
+
+
+def _stream(
+    treasury: int, statuses: Collection[Status] | None, deposits: bool, transactions: bool
+) -> tuple[int, str]:
+    """Returns the treasury and the query of a stream of events."""
+    query = f"numbered=true&deposits={'true' if deposits else 'false'}"
+    query += "&transactions=true" if transactions else ""
+    if statuses is not None:
+        query += "&status=" + (",".join(Status(s).name.lower() for s in statuses) or "none")
+    return treasury if treasury == ALL else check_treasury(treasury), query
 
 
 def _check_thread() -> None:

@@ -2,11 +2,13 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from concurrent.futures import Future
+from contextlib import contextmanager
 from typing import TypeVar
 
 from .batcher import Batcher
+from .events import Matcher
 from .group import Group
 from .judge import Judge
 from .loop import Loop, Tasks
@@ -33,12 +35,27 @@ class Engine:
         self.batcher = Batcher(loop, self._group, self._judge)
 
     def read(self, ask: Callable[[Judge], Awaitable[T]], timeout: float) -> Future[T]:
+        async def in_turn() -> T:
+            async with self._reads:
+                return await ask(self._judge)
+
+        return self.run(in_turn, timeout)
+
+    @contextmanager
+    def events(self, treasury: int, query: str, after: int) -> Iterator[Matcher]:
+        matcher = Matcher(self._group, treasury, query, after)
+        try:
+            yield matcher
+        finally:
+            self.loop.call_soon_threadsafe(matcher.close)
+
+    def run(self, work: Callable[[], Awaitable[T]], timeout: float) -> Future[T]:
         began = time.monotonic()
 
         async def timed() -> T:
             try:
-                async with asyncio.timeout_at(began + timeout), self._reads:
-                    return await ask(self._judge)
+                async with asyncio.timeout_at(began + timeout):
+                    return await work()
             except TimeoutError:
                 raise UnknownOutcome("time ran out" + self._group.problem(began)) from None
 

@@ -136,7 +136,11 @@ class Follower:
             self._resend(item)
             return
         # A receipt for `received` is worth keeping, and a slower look-up takes no status back.
-        if not known or r.status >= known.status + proved:
+        if (
+            not known
+            or r.status.stage > known.status.stage
+            or (r.status == known.status and not proved)
+        ):
             item.learn(r)
         elif r.status == known.status and r.waiting:
             item.result = replace(known, waiting=r.waiting)

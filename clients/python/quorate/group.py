@@ -125,24 +125,24 @@ class Group:
 
     def _read(self, t: _Try[T], v: Any, objections: dict[int, Error]) -> tuple[T] | None:
         if isinstance(v, Exception):
-            self._note(t.signer, str(v) or "no answer in time")
+            self.note(t.signer, str(v) or "no answer in time")
             return None
         try:
             raise_objection(v)
             return (t.question.read(v),)
         except Rejected as no:
-            self._note(t.signer, str(no))
+            self.note(t.signer, str(no))
             objections[t.signer] = no.error
             t.question.objected(t.signer, no.error)
             if no.error.code != "overloaded":
                 self.router.failed(t.signer)
         except BROKEN as e:
-            self._note(t.signer, str(e))
+            self.note(t.signer, str(e))
             self.router.lied(t.signer)
         self._raise_if_agreed(objections)
         return None
 
-    def _note(self, signer: int, problem: str) -> None:
+    def note(self, signer: int, problem: str) -> None:
         self._problem = f"at {self.requester.signers[signer].url}: {printable(problem)}"
         self._problem_at = time.monotonic()
 

@@ -3,19 +3,21 @@
 import asyncio
 import json
 import time
-from collections.abc import Callable, Hashable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from typing import Any, TypeVar
 
-from .ballot import believed_result, contradicts
+from .ballot import believed_result, contradicts, itemized_result
 from .group import Group, Question
-from .model import ALL, Balance, Ref, Rejected, Result, Status, UnknownOutcome, take
+from .model import ALL, Balance, Ref, Rejected, Result, Status, UnknownOutcome, Withdrawal, take
 from .testimony import Testimony
 
-T = TypeVar("T", bound=Hashable)
+T = TypeVar("T")
+Merged = TypeVar("Merged")
 
 _NAMES_PAGE = 1024  # treasuries
+_FIGURES_WAIT = 2.0  # seconds; a receipt stands even if too few signers are left to vouch for those
 _ONLY_FIRST = -1  # the page that has treasury 0 alone
 
 #: Signers' latest words on one request.
@@ -26,15 +28,16 @@ class Judge:
     """Its calls go on until they have an answer, so callers give them a timeout."""
 
     def __init__(self, group: Group) -> None:
-        self._group, self._requester, self._vouchers = group, group.requester, group.vouchers
+        self._group, self._requester, self.vouchers = group, group.requester, group.vouchers
+        self.quorum = group.requester.verifier.quorum
         self._learning: dict[int, asyncio.Task[None]] = {}  # by page
 
-    def weigh(self, ballot: Ballot, signer: int, r: Result, provable: Status) -> Result | None:
-        """Returns the truth, if r has a receipt for `provable` or more, or completes the ballot."""
+    def weigh(self, ballot: Ballot, signer: int, r: Result, only_final: bool) -> Result | None:
+        """Returns the truth, if r has a receipt or completes the ballot."""
         truth: Result | None = r
-        if not (r.status >= provable and self.proves(r)):
+        if not self.proves(r) or (only_final and not r.status.final):
             ballot[signer] = r if self.proves(r) else replace(r, receipt="")
-            truth = believed_result(ballot.values(), self._vouchers)
+            truth = believed_result(ballot.values(), self.vouchers)
         for other, word in ballot.items():
             if truth and contradicts(word, truth):
                 self._group.router.lied(other)
@@ -42,7 +45,7 @@ class Judge:
 
     def need(self, ballot: Ballot) -> int:
         """Returns how many more signers to ask. One with a receipt is enough."""
-        return max(1, self._vouchers - len(ballot)) if ballot else 1
+        return max(1, self.vouchers - len(ballot)) if ballot else 1
 
     def proves(self, r: Result) -> bool:
         """Another requester may have used the same id. A key's name never changes."""
@@ -67,12 +70,28 @@ class Judge:
     async def status(self, refs: Sequence[Ref]) -> list[Result]:
         """Is `look_up` for callers, who might take an ambiguous id for one that was never sent."""
         results = await self.look_up(refs)
-        for r in results:
-            if r.ambiguous:
-                unsettled = UnknownOutcome(f"{r.id!r}: {r.error}", r.error)
-                unsettled.results = results
-                raise unsettled
-        return results
+        if any(r.status for r in results):
+            with suppress(TimeoutError, Rejected):
+                async with asyncio.timeout(_FIGURES_WAIT):
+                    pairs = zip(results, await self._itemize(refs), strict=True)
+                results = [_with_figures(r, now) for r, now in pairs]
+        return settled(results)
+
+    async def _itemize(self, refs: Sequence[Ref]) -> list[Result]:
+        """Asks one treasury for no receipts, so that signers wait for the fees and the times."""
+
+        def read(v: Any) -> list[Result]:
+            return Testimony.of_status(
+                {"results": take(v, "results", list)}, refs, self._requester.verifier
+            ).results
+
+        def merge(said: list[list[list[Result]]]) -> list[Result] | None:
+            words = zip(*(answers[-1] for answers in said), strict=True)
+            believed = [r for each in words if (r := itemized_result(each, self.vouchers))]
+            return believed if len(believed) == len(refs) else None
+
+        body = json.dumps({"ids": [id for _, id in refs]}).encode()
+        return await self.merged("status", refs[0][0], read, merge, body)
 
     async def look_up(self, refs: Sequence[Ref]) -> list[Result]:
         treasuries = [treasury for treasury, _ in refs]
@@ -83,7 +102,44 @@ class Judge:
         message = self._requester.read("status?receipts=true", json.dumps(body).encode(), at)
         verifier = self._requester.verifier
         question = Question(message, lambda v: Testimony.of_status(v, refs, verifier))
-        ballots: dict[int, Ballot] = {i: {} for i in range(len(refs))}
+        return await self._believe(question, len(refs))
+
+    async def decide(self, asked: Sequence[Withdrawal], items: Sequence[object]) -> list[Result]:
+        """Sends a batch whose items cancel or approve those requests. It believes the answers as it
+        would statuses."""
+        message, signature = self._requester.batch(map(json.dumps, items), lambda: False)
+        verifier = self._requester.verifier
+        question = Question(
+            message, lambda v: Testimony.of_submission(v, asked, signature, verifier, new=False)
+        )
+        return await self._believe(question, len(asked))
+
+    async def merged(
+        self,
+        path: str,
+        treasury: int,
+        read: Callable[[Any], T],
+        merge: Callable[[list[list[T]]], Merged | None],
+        body: bytes | None = None,
+    ) -> Merged:
+        """Asks until `merge` finds something in each signer's first and latest answers. The latest
+        alone may never agree, since each is ahead of the one before."""
+        said: dict[int, list[T]] = {}
+        found: list[Merged] = []
+
+        async def hear(signer: int, answer: T) -> None:
+            said[signer] = [*said.get(signer, [])[:1], answer]
+            if (outcome := merge(list(said.values()))) is not None:
+                found.append(outcome)
+
+        question = Question(self._requester.read(path, body, treasury), read)
+        await self._group.consult(
+            lambda: question, hear, lambda: 0 if found else max(1, self.vouchers - len(said))
+        )
+        return found[0]
+
+    async def _believe(self, question: Question[Testimony], count: int) -> list[Result]:
+        ballots: dict[int, Ballot] = {i: {} for i in range(count)}
         believed: dict[int, Result] = {}
         heard = False  # the signers are to say what is wrong with an empty list
 
@@ -93,7 +149,7 @@ class Judge:
             heard = True
             for i, ballot in list(ballots.items()):
                 # A receipt shows that a status was reached, and not that it is the latest.
-                if truth := self.weigh(ballot, signer, testimony.results[i], Status.CONFIRMED):
+                if truth := self.weigh(ballot, signer, testimony.results[i], only_final=True):
                     believed[i] = truth
                     del ballots[i]
 
@@ -101,15 +157,15 @@ class Judge:
             return max(map(self.need, ballots.values()), default=int(not heard))
 
         await self._group.consult(lambda: question, hear, need)
-        return [believed[i] for i in range(len(refs))]
+        return [believed[i] for i in range(count)]
 
     async def balance(self, treasury: int) -> Balance:
         while not isinstance(present := await self._present(treasury), Balance):
             # Signers soon forget an epoch's figures, so after a while it takes a later one.
             with suppress(TimeoutError, UnknownOutcome):
                 began = time.monotonic()
-                async with asyncio.timeout(self._vouchers * self._requester.patience):
-                    return await self._agreed(
+                async with asyncio.timeout(self.vouchers * self._requester.patience):
+                    return await self.agreed(
                         f"balance?epoch={present}", treasury, Balance.from_json
                     )
             await asyncio.sleep(began + self._requester.patience - time.monotonic())
@@ -117,15 +173,19 @@ class Judge:
 
     async def _learn_names(self, page: int) -> None:
         with suppress(Rejected, UnknownOutcome, TimeoutError):  # other calls will say why
-            async with asyncio.timeout(self._vouchers * self._requester.patience):
+            async with asyncio.timeout(self.vouchers * self._requester.patience):
                 if page == _ONLY_FIRST:
-                    names = await self._agreed("requester", 0, _only_name)
+                    names = await self.agreed("requester", 0, _only_name)
                 else:
-                    names = await self._agreed(f"requester?page={page}", ALL, _names)
+                    names = await self.agreed(f"requester?page={page}", ALL, _names)
                 numbered = enumerate(names, max(page, 0) * _NAMES_PAGE)
                 self._requester.names.update((n, name) for n, name in numbered if name)
 
-    async def _agreed(self, path: str, treasury: int, read: Callable[[Any], T]) -> T:
+    async def agreed_json(self, path: str, treasury: int) -> Any:
+        """Answers are compared as text, since 1, 1.0 and True are equal in Python."""
+        return json.loads(await self.agreed(path, treasury, json.dumps))
+
+    async def agreed(self, path: str, treasury: int, read: Callable[[Any], T]) -> T:
         said: dict[int, T] = {}
 
         async def hear(signer: int, answer: T) -> None:
@@ -147,9 +207,9 @@ class Judge:
             epochs.setdefault(signer, []).append(epoch)
             if not self._lacking(said):
                 found.append(said[signer])
-            elif len(epochs) >= self._vouchers:
-                middle = sorted(map(min, epochs.values()))[self._vouchers - 1]
-                if sum(max(seen) >= middle for seen in epochs.values()) >= self._vouchers:
+            elif len(epochs) >= self.vouchers:
+                middle = sorted(map(min, epochs.values()))[self.vouchers - 1]
+                if sum(max(seen) >= middle for seen in epochs.values()) >= self.vouchers:
                     found.append(middle)
 
         question = Question(
@@ -157,14 +217,31 @@ class Judge:
             lambda v: (Balance.from_json(v), take(v, "epoch", int)),
         )
         await self._group.consult(
-            lambda: question, hear, lambda: 0 if found else max(1, self._vouchers - len(said))
+            lambda: question, hear, lambda: 0 if found else max(1, self.vouchers - len(said))
         )
         return found[0]
 
     def _lacking(self, said: dict[int, T]) -> int:
         """Returns how many more signers must give the commonest answer."""
         agreeing = list(said.values()).count(_commonest(said)) if said else 0
-        return max(0, self._vouchers - agreeing)
+        return max(0, self.vouchers - agreeing)
+
+
+def settled(results: list[Result]) -> list[Result]:
+    """Raises `UnknownOutcome`, with all the results, if one has an error that is not final."""
+    for r in results:
+        if r.error and not r.error.final:
+            unsettled = UnknownOutcome(f"{r.id!r}: {r.error}", r.error)
+            unsettled.results = results
+            raise unsettled
+    return results
+
+
+def _with_figures(r: Result, later: Result) -> Result:
+    """Takes those that r's status gives a meaning to."""
+    confirmed_at = later.confirmed_at if r.status == Status.CONFIRMED else None
+    fee, received_at = later.fee if r.txid else 0, later.received_at if r.status else None
+    return replace(r, fee=fee, received_at=received_at, confirmed_at=confirmed_at)
 
 
 def _only_name(v: Any) -> tuple[str, ...]:

@@ -3,6 +3,7 @@
 import dataclasses
 from collections.abc import Sequence
 from dataclasses import asdict, dataclass
+from datetime import UTC, datetime
 from enum import IntEnum
 from typing import Any, Self, TypeVar
 
@@ -32,15 +33,32 @@ def take(v: Any, name: str, kind: type[T], absent: T | None = None) -> T:
     return found
 
 
+def take_time(v: Any, name: str) -> datetime | None:
+    """Returns None if the field is absent. Only one spelling of a time passes."""
+    if not (text := take(v, name, str, "")):
+        return None
+    if len(text) != len("2027-01-31T17:00:00Z") or text[-1] != "Z":
+        raise ValueError(f"the field {name} is wrong")
+    return datetime.fromisoformat(text)
+
+
+def format_time(moment: datetime) -> str:
+    if moment.tzinfo is None:
+        raise ValueError("a time needs its zone, such as tzinfo=datetime.UTC")
+    return moment.astimezone(UTC).isoformat().replace("+00:00", "Z")
+
+
 def printable(text: str) -> str:
     """Makes a signer's words fit to show."""
     return "".join(c if c.isprintable() else "?" for c in text[:_MAX_TEXT])
 
 
 class Status(IntEnum):
-    """A request is REFUSED, or passes from RECEIVED to CONFIRMED, or to REFUSED if cancelled."""
+    """A request passes from RECEIVED to CONFIRMED, and one under review is PENDING first. Until it
+    is COMMITTED, it can become REFUSED."""
 
     UNKNOWN = 0
+    PENDING = -1  # below RECEIVED, whose number programs may have stored
     RECEIVED = 1
     COMMITTED = 2
     SUBMITTED = 3
@@ -50,6 +68,11 @@ class Status(IntEnum):
     @property
     def final(self) -> bool:
         return self >= Status.CONFIRMED
+
+    @property
+    def stage(self) -> float:
+        """How far a request has come. Unlike its number, this puts PENDING after UNKNOWN."""
+        return 0.5 if self == Status.PENDING else self
 
 
 _STATUSES = {status.name.lower(): status for status in Status}
@@ -104,6 +127,7 @@ NOT_RETRIED = {
     "closed": "the group is closed",
     "ambiguous": "an id is ambiguous",
     "fee_limit": "a withdrawal's fees would be above the policy's bound",
+    "short_of_funds": "the treasury lacks the funds for now",
     "key_not_listed": "a treasury's policy doesn't list the key",
     "unknown_treasury": "the group has no such treasury",
 }
@@ -115,8 +139,13 @@ _REFUSALS = {
     "volume_limit": ("amount", "the amount and its fees would exceed the rolling volume limit"),
     "address_denied": ("address", "the policy doesn't allow payments to this address"),
     "cancelled": ("", "the request was cancelled before it had a transaction"),
+    "expired": ("", "the request was not approved in time"),
+    "too_late": ("id", "the request has its transaction, and can't be cancelled"),
     "conflict": ("id", "the id is already used with another address or amount, which stands"),
 }
+
+
+_FIGURES = "fee", "received_at", "confirmed_at"
 
 
 def _status_and_error(v: Any) -> tuple[Status, Error | None]:
@@ -146,10 +175,25 @@ class Result:
     #: With `txid`: which of its outputs pays the request.
     vout: int = 0
     treasury: int = 0
+    #: Its share of its transaction's fee. No receipt covers this or the times, so `withdraw` leaves
+    #: them out. `status`, lists and events have them.
+    fee: int = dataclasses.field(default=0, compare=False)
+    received_at: datetime | None = dataclasses.field(default=None, compare=False)
+    confirmed_at: datetime | None = dataclasses.field(default=None, compare=False)
+
+    @property
+    def figures(self) -> dict[str, Any]:
+        """Those of the fee and the times that are known."""
+        return {name: value for name in _FIGURES if (value := getattr(self, name))}
 
     @property
     def ref(self) -> Ref:
         return self.treasury, self.id
+
+    @property
+    def barred(self) -> bool:
+        """Whether the id was cancelled before any withdrawal used it. That answers every one."""
+        return self.refusal == "cancelled" and not self.address and not self.amount
 
     @property
     def ambiguous(self) -> bool:
@@ -177,10 +221,13 @@ class Result:
             take(v, "receipt", str, ""),
             take(v, "vout", int, 0),
             take(v, "treasury", int, 0),
+            take(v, "fee", int, 0),
+            take_time(v, "received_at"),
+            take_time(v, "confirmed_at"),
         )
 
     @classmethod
-    def from_signer(cls, v: Any) -> Self:
+    def from_signer(cls, v: Any, itemized: bool = True) -> Self:
         """Keeps only the fields that the status gives a meaning to. It drops a conflict, which the
         client finds by itself, and a receipt, which comes apart from the results."""
         id, (status, error) = take(v, "id", str), _status_and_error(v)
@@ -194,8 +241,8 @@ class Result:
         return cls(
             id,
             status,
-            take(v, "address", str),
-            take(v, "amount", int),
+            take(v, "address", str, "" if refusal == "cancelled" else None),
+            take(v, "amount", int, 0 if refusal == "cancelled" else None),
             take(v, "txid", str) if planned else "",
             "" if status.final else take(v, "waiting", str, ""),
             Error.of_refusal(refusal) if refusal else None,
@@ -204,11 +251,17 @@ class Result:
             refusal,
             vout=take(v, "vout", int, 0) if planned else 0,
             treasury=treasury,
+            fee=take(v, "fee", int, 0) if itemized and planned else 0,
+            received_at=take_time(v, "received_at") if itemized else None,
+            confirmed_at=take_time(v, "confirmed_at")
+            if itemized and status == Status.CONFIRMED
+            else None,
         )
 
     def to_json(self) -> dict[str, Any]:
         """Returns the form that `from_json` and `quorate receipt` read."""
         v = {**asdict(self), "status": self.status.name.lower()}
+        v |= {name: format_time(t) for name, t in v.items() if isinstance(t, datetime)}
         return {name: value for name, value in v.items() if value or name == "id"}
 
 
@@ -219,10 +272,12 @@ class Balance:
     balance: int
     spendable: int
     coins: int
+    #: The figures count exactly the events up to here.
+    cursor: int = 0
 
     @classmethod
     def from_json(cls, v: Any) -> Self:
-        return cls(take(v, "balance", int), take(v, "spendable", int), take(v, "coins", int))
+        return cls(*(take(v, name, int) for name in ("balance", "spendable", "coins", "cursor")))
 
 
 class Rejected(Exception):

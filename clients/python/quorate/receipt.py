@@ -34,11 +34,12 @@ Levels = list[dict[int, bytes]]
 _PATH, _LEAF = struct.Struct(">II"), struct.Struct(">BBQQI")
 _NO_TEXT = bytes(4)
 
-#: The status that a leaf shows, by its chain and by whether it has a refusal.
-_SHOWN = {
-    (_OUTCOMES, False): Status.RECEIVED,
-    (_OUTCOMES, True): Status.REFUSED,
-    (_CONFIRMATIONS, False): Status.CONFIRMED,
+#: A leaf's kind, by its chain, the status that it shows, and whether it has a refusal.
+_KINDS = {
+    (_OUTCOMES, Status.RECEIVED, False): 0,
+    (_OUTCOMES, Status.REFUSED, True): 0,
+    (_CONFIRMATIONS, Status.CONFIRMED, False): 1,
+    (_OUTCOMES, Status.PENDING, False): 2,
 }
 
 
@@ -254,9 +255,8 @@ class Verifier:
         return True
 
     def _leaf(self, chain: int, r: Result) -> bytes:
-        if _SHOWN.get((chain, bool(r.refusal))) != r.status or (
-            chain == _OUTCOMES and (r.txid or r.vout)
-        ):
+        kind = _KINDS.get((chain, r.status, bool(r.refusal)))
+        if kind is None or (chain == _OUTCOMES and (r.txid or r.vout)):
             raise ValueError(f"this receipt can't show that a request is {r.status.name}")
         if chain == _OUTCOMES:
             last = _text(r.refusal.encode()) if r.refusal else _NO_TEXT
@@ -267,9 +267,10 @@ class Verifier:
         if "/" in r.requester:  # it would pass for a request of the treasury before the slash
             raise ValueError("no requester's name has a slash")
         qualified = f"{r.treasury}/{r.requester}" if r.treasury else r.requester
-        name, id, script = qualified.encode(), r.id.encode(), self._scripts[r.address]
+        name, id = qualified.encode(), r.id.encode()
+        script = b"" if r.refusal and r.barred else self._scripts[r.address]
         try:
-            head = _LEAF.pack(0, chain, r.number, r.amount, len(name))
+            head = _LEAF.pack(0, kind, r.number, r.amount, len(name))
         except struct.error:
             raise ValueError("a number is out of range") from None
         parts = head, name, len(id).to_bytes(4), id, len(script).to_bytes(4), script, last

@@ -15,7 +15,7 @@ _UNREAD = ("unknown_requester", "not_found")  # for one id of a look-up in sever
 def conflicts(r: Result, w: Withdrawal) -> bool:
     """Whether r is about another request under the withdrawal's id."""
     to = spell(w.address) if isinstance(w.address, str) else None
-    return r.status != Status.UNKNOWN and (r.address, r.amount) != (to, w.amount)
+    return r.status != Status.UNKNOWN and (r.address, r.amount) != (to, w.amount) and not r.barred
 
 
 @dataclass
@@ -30,14 +30,20 @@ class Testimony:
 
     @classmethod
     def of_submission(
-        cls, v: Any, asked: Sequence[Withdrawal], signature: bytes, verifier: Verifier
+        cls,
+        v: Any,
+        asked: Sequence[Withdrawal],
+        signature: bytes,
+        verifier: Verifier,
+        new: bool = True,
     ) -> Self:
+        """A signer owes a receipt for each item that makes a `new` request."""
         t = cls._read(v, len(asked), verifier, signature)
         spans = any(w.treasury for w in asked)
         for sent, r, w in zip(v["results"], t.results, asked, strict=True):
             if r.status != Status.UNKNOWN:
                 fits = r.id == w.id
-                t.faulty |= not (r.receipt or sent.get("retry") or conflicts(r, w))
+                t.faulty |= new and not (r.receipt or sent.get("retry") or conflicts(r, w))
             elif not spans and r.error and r.error.code in ("key_not_listed", "unknown_requester"):
                 # It is about the whole batch, which can be paid once the key is listed.
                 raise Rejected(replace(r.error, code="key_not_listed", final=False))
@@ -65,7 +71,7 @@ class Testimony:
         sent = take(v, "results", list)
         if len(sent) != count:
             raise ValueError(_MISFIT)
-        t = cls([Result.from_signer(r) for r in sent])
+        t = cls([Result.from_signer(r, itemized="receipts" not in v) for r in sent])
         try:
             t._prove(take(v, "receipts", list, []), verifier, signature)
         except ValueError:

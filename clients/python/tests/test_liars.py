@@ -283,7 +283,7 @@ class LiarsTest(ClusterCase):
             presents.append(self.ask("balance"))
         for epoch in range(presents[0]["epoch"], presents[-1]["epoch"] + 1):
             past[f"balance?epoch={epoch}"] = self.ask(f"balance?epoch={epoch}")
-        true = [(v["balance"], v["spendable"], v["coins"]) for v in past.values()]
+        true = [(v["balance"], v["spendable"], v["coins"], v["cursor"]) for v in past.values()]
 
         def script(path: str, _: bytes | None, earlier: int) -> Any:
             return presents[earlier] if path == "balance" else past[path]

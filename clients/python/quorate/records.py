@@ -1,0 +1,174 @@
+"""What lists and events hold. Amounts are whole satoshis."""
+
+from dataclasses import MISSING, Field, dataclass, fields
+from datetime import datetime
+from typing import Any, Generic, Self, TypeVar, cast
+
+from .model import Result, take, take_time
+
+T = TypeVar("T")
+
+
+@dataclass(frozen=True)
+class _Record:
+    @classmethod
+    def from_json(cls, v: Any) -> Self:
+        """Raises ValueError if a field is wrong, or is missing and has no default."""
+        return cls(*(_read(v, f) for f in fields(cls)))
+
+
+def _read(v: Any, f: Field[Any]) -> object:
+    if f.type == datetime | None:
+        return take_time(v, f.name)
+    return take(v, f.name, cast(type, f.type), None if f.default is MISSING else f.default)
+
+
+@dataclass(frozen=True)
+class Deposit(_Record):
+    """A confirmed coin that was paid to a treasury. Its `txid` and `index` name it."""
+
+    txid: str
+    index: int
+    amount: int
+    address: str
+    address_index: int
+    #: `outside`, or `itself` or `predecessor` if the money was the treasury's already.
+    origin: str
+    treasury: int = 0
+    confirmed_at: datetime | None = None
+
+
+@dataclass(frozen=True)
+class Transaction(_Record):
+    """One of a treasury's own, once it is confirmed."""
+
+    txid: str
+    #: Such as `payment` or `fan_out`.
+    kind: str
+    #: How many it pays.
+    requests: int
+    #: What left the treasury, besides the fee.
+    amount: int
+    fee: int
+    treasury: int = 0
+    confirmed_at: datetime | None = None
+
+
+@dataclass(frozen=True)
+class Row(_Record):
+    """A deposit, a paid request, or a transaction that pays no request."""
+
+    sequence: int
+    #: `deposit`, or the kind of its transaction.
+    kind: str
+    txid: str
+    vout: int
+    amount: int
+    fee: int
+    #: What it adds to the balance.
+    change: int
+    #: After it.
+    balance: int
+    requester: str = ""
+    id: str = ""
+    address: str = ""
+    address_index: int = 0
+    origin: str = ""
+    received_at: datetime | None = None
+    confirmed_at: datetime | None = None
+
+
+@dataclass(frozen=True)
+class Statement:
+    """A page of movements, from one sum of the treasury's confirmed coins to another."""
+
+    opening: int
+    closing: int
+    next: int
+    until: int
+    more: bool
+    #: This is the last page, and the period can gain no more rows.
+    final: bool
+    #: If the period starts before the books do: the time of `opening`.
+    began: datetime | None
+    rows: tuple[Row, ...]
+
+    @classmethod
+    def from_json(cls, v: Any) -> Self:
+        opening, closing, next, until = (
+            take(v, name, int) for name in ("opening", "closing", "next", "until")
+        )
+        rows = tuple(map(Row.from_json, take(v, "rows", list)))
+        more, final = take(v, "more", bool), take(v, "final", bool)
+        return cls(opening, closing, next, until, more, final, take_time(v, "began"), rows)
+
+
+@dataclass(frozen=True)
+class Treasury(_Record):
+    treasury: int
+    paused: bool
+    closed: bool
+    #: How many deposit addresses the group watches.
+    addresses: int
+    balance: int
+    #: The name that the client's key has there.
+    requester: str = ""
+
+
+@dataclass(frozen=True)
+class Estimate(_Record):
+    """What a withdrawal is expected to cost. It promises nothing."""
+
+    fee: int
+    #: The bound that its fees would get.
+    limit: int
+    #: False if it would be answered with `fee_limit`.
+    allowed: bool
+    #: The funds don't cover it.
+    short: bool = False
+
+
+@dataclass(frozen=True)
+class Page(Generic[T]):
+    """Part of a list. Go on from `next` while there is `more`, even after an empty page."""
+
+    items: tuple[T, ...]
+    next: int
+    more: bool
+
+
+@dataclass(frozen=True)
+class Event:
+    """A request's new status, a deposit or a transaction. An empty one only moves the cursor."""
+
+    #: Every event up to here has been given. Only an empty event repeats one.
+    cursor: int
+    request: Result | None = None
+    deposit: Deposit | None = None
+    transaction: Transaction | None = None
+
+    @property
+    def empty(self) -> bool:
+        return not (self.request or self.deposit or self.transaction)
+
+    def same(self, other: Self) -> bool:
+        """Unlike ==, this compares a request's fee and times too."""
+        a, b = self.request, other.request
+        return self == other and not (
+            a
+            and b
+            and (a.fee, a.received_at, a.confirmed_at) != (b.fee, b.received_at, b.confirmed_at)
+        )
+
+    @classmethod
+    def from_signer(cls, v: Any, after: int) -> Self:
+        """Reads the line of a stream that follows a cursor."""
+        if isinstance(v, dict) and "cursor" in v:
+            return cls(max(take(v, "cursor", int), after))
+        if (sequence := take(v, "sequence", int)) <= after:
+            raise ValueError("the events are out of order")
+        if "deposit" in v:
+            return cls(sequence, deposit=Deposit.from_json(v["deposit"]))
+        if "transaction" in v:
+            return cls(sequence, transaction=Transaction.from_json(v["transaction"]))
+        return cls(sequence, request=Result.from_signer(v.get("request")))
