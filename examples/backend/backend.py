@@ -167,12 +167,12 @@ class BackEnd:
                 print(f"withdrawals will be sent again: {e}", file=sys.stderr)
             time.sleep(0.2)
 
-    def reconcile(self) -> list[str]:
-        """Returns the differences between these books and the group's. A payment that is under
-        way can show as one for a moment."""
+    def reconcile(self) -> str:
+        """Compares these books with the group's, and returns the totals. A payment that is under
+        way can show as a difference for a moment."""
+        moves = list(self.pages("statement", "rows"))
         theirs: set[tuple[object, ...]] = {
-            ("deposit", d["txid"], d["index"], d["amount"])
-            for d in self.pages("deposits", "deposits")
+            ("deposit", m["txid"], m["vout"], m["amount"]) for m in moves if m["kind"] == "deposit"
         }
         for r in self.pages("withdrawals", "results"):
             state = r["status"] if r["status"] in ("confirmed", "refused") else "sent"
@@ -181,7 +181,17 @@ class BackEnd:
             ours = set(db.execute("SELECT 'deposit', txid, vout, amount FROM deposits"))
             ours.update(db.execute("SELECT status, id, txid, amount FROM withdrawals"))
         only = {"the group has": theirs - ours, "the database has": ours - theirs}
-        return sorted(f"only {who} {row}" for who, rows in only.items() for row in rows)
+        if differences := [f"only {who} {row}" for who, rows in only.items() for row in rows]:
+            raise Problem("\n".join(sorted(differences)))
+        deposited, paid = (
+            sum(row[3] for row in ours if row[0] == kind) for kind in ("deposit", "confirmed")
+        )
+        opening, fees = self.call("statement?limit=1")["opening"], sum(m["fee"] for m in moves)
+        closing = moves[-1]["balance"] if moves else opening
+        sums = f"{opening} at first + {deposited} deposited - {paid} paid - {fees} in fees"
+        if opening + deposited - paid - fees != closing:
+            raise Problem(f"the treasury holds {closing}, and not {sums}")
+        return f"{sums} = {closing}"
 
 
 def record_event(db: sqlite3.Connection, event: Json) -> None:
@@ -254,9 +264,7 @@ def main() -> None:
             for row in rows:
                 print(json.dumps(dict(row)))
         case "reconcile":
-            if differences := back_end.reconcile():
-                raise Problem("\n".join(differences))
-            print("the books agree")
+            print(back_end.reconcile())
 
 
 if __name__ == "__main__":

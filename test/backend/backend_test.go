@@ -24,7 +24,7 @@ func TestMain(m *testing.M) { testbin.Main(m, &program) }
 
 const payee = "bcrt1qvys8qctev4jjqen0wgs8zat0wfshgefwljumjc"
 
-type stage struct{ *testing.T }
+type stage struct{ testing.TB }
 
 func (s stage) must(err error) {
 	s.Helper()
@@ -127,7 +127,7 @@ func TestTheExampleKeepsItsBooksThoughItIsKilled(t *testing.T) {
 	if s.must(err); answer.Body.Close() != nil || answer.StatusCode != http.StatusUnauthorized {
 		t.Errorf("a webhook with a wrong signature got %s", answer.Status)
 	}
-	s.run(example, "reconcile")
+	s.await("71000000 deposited - 1500000 paid", 1, example, "reconcile")
 	s.run(quorate, "audit", "--dir", dir)
 
 	s.run(quorate, "withdraw", "--dir", dir, "--id", "elsewhere", "--to", payee, "--amount", "100000", "--wait")
