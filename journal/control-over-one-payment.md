@@ -65,4 +65,4 @@ The seeds found no fault in the product. Nine failed for three faults of the sim
 - It dated a request's bound on fees from its first status, and not from its admission.
 - It previewed a change from outside the signer's process, and so tripped a crash that was meant for the signer.
 
-The trial's script now has other outcomes, so `test/cli/review.txtar` stages its cases anew.
+`test/cli/review.txtar` stages the trial's cases on real processes.
