@@ -23,7 +23,7 @@ const (
 	ledgerRetry   = 100 * time.Millisecond
 
 	libraryStep, vectorStep = 32, 128 // inputs
-	vectorJobs              = 4       // that are signed as one
+	vectorRun               = 512     // inputs, in jobs that are signed as one
 )
 
 var errDropFeed = errors.New("the signer has no use for the feed now")
@@ -92,21 +92,36 @@ func templatesOf(jobs ...*cosign.Job) (templates []*bitcoin.Template) {
 }
 
 // startSigning queues the jobs. On one core, each message and each sync of a round waits for the step that is running. So
-// while requesters share the group, a step is under a millisecond: see journal/beside-a-flood.md. Otherwise vector signing
-// takes several jobs in a step, since it pays for a check and a blind in each.
+// while requesters share the group, a step is under a millisecond: see journal/beside-a-flood.md. Vector signing
+// joins jobs, whichever treasuries they are for, since it pays for a check and a blind in each step.
 func (l *loop) startSigning(jobs []*cosign.Job, shared bool) {
-	together, inputsInStep := 1, math.MaxInt
+	together, inputsInStep := 0, math.MaxInt
 	switch vector := l.wallet.Vector(); {
 	case shared && vector:
-		inputsInStep = vectorStep
+		together, inputsInStep = vectorStep, vectorStep
 	case shared:
 		inputsInStep = libraryStep
 	case vector:
-		together = vectorJobs
+		together = vectorRun
 	}
-	for some := range slices.Chunk(jobs, together) {
-		l.sign(slices.Clone(some), inputsInStep)
+	for len(jobs) > 0 {
+		n := joinable(jobs, together)
+		l.sign(slices.Clone(jobs[:n]), inputsInStep)
+		jobs = jobs[n:]
 	}
+}
+
+// joinable returns how many of the first jobs are equally urgent and have at most so many inputs. It is at least one.
+func joinable(jobs []*cosign.Job, inputs int) int {
+	for n, job := range jobs {
+		for _, item := range job.Items {
+			inputs -= len(item.Template.Inputs)
+		}
+		if inputs < 0 || job.Urgent != jobs[0].Urgent {
+			return max(n, 1)
+		}
+	}
+	return len(jobs)
 }
 
 func (l *loop) sign(jobs []*cosign.Job, inputsInStep int) {
