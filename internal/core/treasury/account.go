@@ -27,7 +27,7 @@ type account struct {
 	deposits   paged.Queue[uint64] // see deposits.go
 	booked     paged.Queue[uint64] // see statement.go
 	flying     flying
-	childFees  childFees `state:"shared"`
+	childFees  childFees      `state:"shared"`
 	leaving    bitcoin.Amount // the outflow of its templates in flight
 
 	woken  uint64 // the last epoch that woke it

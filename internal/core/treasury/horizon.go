@@ -19,6 +19,8 @@ import (
 //     nobody can find another id that passes for it.
 //   - A straggler: a copy of the record, if the request is still open. That copy is the true one from then on.
 //
+// Old pages of events, deposits and fees are behind it too. The plan needs nothing of those.
+//
 // The horizon moves at a bounded pace, so it also works through the records of plans 1 to 4.
 
 const (
@@ -45,6 +47,7 @@ type horizon struct {
 	// compares new withdrawals with them.
 	first, last uint64
 	events      uint64 // how many pages of events are behind it
+	settlements uint64 // and of settled.go
 	recent      uint64 // if not zero, in place of recentRequests
 }
 
@@ -52,13 +55,13 @@ func (h *horizon) covers(number uint64) bool { return number <= h.last && number
 
 func (h *horizon) save(s *paged.Store) {
 	if *h != (horizon{}) {
-		s.Set(horizonKey, appendNumbers(nil, h.first, h.last, h.events, h.recent))
+		s.Set(horizonKey, appendNumbers(nil, h.first, h.last, h.events, h.settlements, h.recent))
 	}
 }
 
 func readHorizon(s *paged.Store) (h horizon) {
 	if page := s.Find(horizonKey); page != nil {
-		paged.Decode(horizonKey, page, func(r *codec.Reader) { h = horizon{r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()} })
+		paged.Decode(horizonKey, page, func(r *codec.Reader) { h = horizon{r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()} })
 	}
 	return h
 }
@@ -69,6 +72,11 @@ func (t *Treasury) moveHorizon(recorded uint64) {
 	h := &g.records.horizon
 	recent := cmp.Or(h.recent, recentRequests)
 	h.events = (g.events.count - min(g.events.count, eventsOfRequest*recent)) / eventsInPage
+	written := g.flights.next - min(g.flights.next, recent)
+	if len(g.flights.order) > 0 {
+		written = min(written, g.flights.order[0])
+	}
+	h.settlements = written / flightsInPage
 	if h.last == 0 && g.records.count >= recent {
 		kept := max(t.charter.Predecessor.Requests, t.peek(0).rules.Past(0).Last)
 		h.first = (kept + checksInPage - 1) / checksInPage * checksInPage
@@ -121,6 +129,16 @@ func (rs *records) isOld(number uint64) bool {
 	return rs.horizon.covers(number) && rs.straggler(number) == nil
 }
 
+// listCost returns what a list is charged for reading a record after another. An old one in another segment may take a
+// recall, after which the list begins again.
+func (rs *records) listCost(previous, number uint64) int {
+	const recordsInSegment, recallsInList = 64 * recordsInPage, 32
+	if rs.horizon.covers(number) && (previous-1)/recordsInSegment != (number-1)/recordsInSegment {
+		return scanBudget / recallsInList
+	}
+	return 1
+}
+
 // check returns that of a request behind the horizon.
 func (rs *records) check(number uint64) uint64 {
 	page := rs.store.Get(checksKey(number))
@@ -154,5 +172,7 @@ func (h *horizon) settled() []store.Range {
 	return []store.Range{
 		paged.Range(recordKey(h.first/recordsInPage), recordKey(h.last/recordsInPage)),
 		paged.Range(depositsKey(0), depositsKey(h.events)),
+		paged.Range(eventKey(0), eventKey(h.events)),
+		paged.Range(settledKey(0), settledKey(h.settlements)),
 	}
 }

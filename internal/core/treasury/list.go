@@ -51,7 +51,7 @@ func (a Account) List(requester string, status request.Status, after uint64, lim
 	for next, more = after, after < a.records.count; more; {
 		more = false
 		for number := range a.requestsFrom(candidate(next + 1)) {
-			if budget--; budget < 0 || len(page) >= limit {
+			if budget -= a.records.listCost(next, number); budget < 0 || len(page) >= limit {
 				return page, next, true, nil
 			}
 			if next = number; candidate(number) > number {
@@ -122,7 +122,7 @@ func (a Account) ListNewest(requester string, status request.Status, after, belo
 		if number < lowest {
 			break
 		}
-		if budget--; budget < 0 || len(page) >= limit {
+		if budget -= a.records.listCost(next, number); budget < 0 || len(page) >= limit {
 			return page, next, true, nil
 		}
 		page, next = a.appendIf(page, number, requester, status), number
