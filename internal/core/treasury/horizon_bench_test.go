@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/base/store"
 	"quorate/internal/core/checkpoint"
+	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
 )
@@ -23,7 +24,9 @@ func BenchmarkGrowth(b *testing.B) {
 	defer cache.Close()
 	folder := must(store.Open(dir, store.Options{Cache: cache, Tight: *benchTight}))
 	defer func() { check(folder.Close()) }()
-	level := func(c *charter.Charter) { c.Policy.MaxCoins, c.Policy.MergeFeeRate = int64(*benchCoins), 2 }
+	level := func(c *charter.Charter) {
+		c.PlanVersion, c.Policy.MaxCoins, c.Policy.MergeFeeRate = treasury.Version, int64(*benchCoins), 2
+	}
 	w, load := treasurytest.New(folder.State, treasurytest.MoneyPotCoins(*benchCoins), level), treasurytest.NewLoad(1)
 	check(checkpoint.Index(folder.State))
 	states := must(checkpoint.Open(folder.State))
