@@ -44,7 +44,8 @@ func (a *account) parentFor(b bill, terms terms, p *pass) (best *link) {
 	m, least := a.mempool(p), uint32(math.MaxUint32)
 	m.open = slices.DeleteFunc(m.open, func(l *link) bool {
 		_, largest, outputs := a.largestOutput(l, kindPayment)
-		if outputs == 0 || !a.flights.isSubmitted(l.number) || !a.takes(l, 1, bill{}) {
+		fresh := a.flights.isSubmitted(l.number) && l.number >= a.flights.nodes.oldBefore() // see [account.hasStuckCoins]
+		if !fresh || outputs == 0 || !a.takes(l, 1, bill{}) {
 			return true
 		}
 		rank := l.cluster().count

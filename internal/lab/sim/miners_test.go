@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
 )
@@ -183,7 +184,9 @@ func TestAPayeeThatFillsItsClusterHoldsUpNoOtherPayment(t *testing.T) {
 	c.ledger.pinned = map[bitcoin.TxID]bool{c.ledger.mempool[0].ID(): true}
 	c.ledger.setMarket(10, 1)
 	c.play(time.Second)
-	c.sendEach(1, 1, 5e8) // which needs the change that is pinned
+	c.sendEach(1, 1, 7.8e8) // which needs all the change that is pinned
+	c.nextBlock()
+	c.nextBlock()
 	c.sendEach(60, 1, 100_000)
 	c.wantConfirmed(60, 4)
 	c.sendEach(1, 1, 100_000)
@@ -205,5 +208,20 @@ func TestSeedsWithMiners(t *testing.T) {
 		if reached["fault: "+f.name] == 0 {
 			t.Errorf("no seed had the fault %q", f.name)
 		}
+	}
+}
+
+func TestABacklogOfEmptyBlocksWaitsForNoIdleDelay(t *testing.T) {
+	c := newMined(t, 0, 1e8)
+	c.limits.FeedEntries, c.idleDelay = 2, replica.MaxIdleDelay
+	c.keepDown(0, 1, 2, 3, 4, 5, 6)
+	for range 60 {
+		c.ledger.mine()
+	}
+	for member := range 7 {
+		c.bringUp(member)
+	}
+	if c.play(5 * time.Second); c.nodes[0].process.replica.Treasury().Position()+2 < uint64(len(c.ledger.feed)) { // the last two are no backlog
+		t.Error(c.describe())
 	}
 }
