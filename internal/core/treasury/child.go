@@ -25,30 +25,30 @@ func (a *account) raiseFees(p *pass) {
 		if lifts || !awaited || !a.flights.nodes.overdue(l.number, a.charter.WeakQuorum()) {
 			continue
 		}
-		if paid, ready := a.packageOf(l, rate, map[*link]bool{}); ready && paid.farBelow(rate) {
-			a.addChild(l, paid, rate, p)
+		own, _ := l.withChildren()
+		if above, ready := a.burdenOf(l, rate, map[*link]bool{}); ready && own.plus(above).farBelow(rate) {
+			a.addChild(l, own.plus(above), rate, p)
 		}
 	}
 }
 
-// packageOf returns what a child of l must lift: l, its children so far, and those ancestors that pay too little and have no
-// output left for a child of their own, as after a reorganisation. It reports false if another ancestor needs its child first.
-func (a *account) packageOf(l *link, rate bitcoin.Amount, met map[*link]bool) (all cost, ready bool) {
-	all, _ = l.withChildren()
+// burdenOf returns the ancestors that a child of l must lift too: those that pay too little, and have no output left
+// for a child of their own, as after a reorganisation. It reports false if another ancestor needs its child first.
+func (a *account) burdenOf(l *link, rate bitcoin.Amount, met map[*link]bool) (all cost, ready bool) {
 	for _, parent := range l.parents {
 		if met[parent] {
 			continue
 		}
 		met[parent] = true
-		paid, ready := a.packageOf(parent, rate, met)
-		if ready && !paid.farBelow(rate) {
+		own, last := parent.withChildren()
+		above, ready := a.burdenOf(parent, rate, met)
+		if ready && !own.plus(above).farBelow(rate) {
 			continue
 		}
-		_, last := parent.withChildren()
 		if _, _, outputs := a.largestOutput(last, kindChild); !ready || outputs > 0 {
 			return all, false
 		}
-		all = all.plus(paid)
+		all = all.plus(parent.cost).plus(above)
 	}
 	return all, true
 }

@@ -21,7 +21,7 @@ import (
 const (
 	// spareChildren is for how many children a payment leaves room in its cluster.
 	spareChildren = 3
-	// ampleCoins is how many mined coins, beyond those that the backlog takes, make chaining needless.
+	// ampleCoins is how many mined coins, beyond one for each payment that waits or is in flight, make chaining needless.
 	ampleCoins = 16
 	// patientBlocks is [patience] on Bitcoin, where coins come back only with a block.
 	patientBlocks = 2
@@ -65,7 +65,7 @@ func (a *account) maySplitChange(o *payment) bool {
 	if !a.flights.onBitcoin() {
 		return false
 	}
-	price, ample := a.wallet.Price(a.rate), a.paymentsWaiting()+ampleCoins
+	price, ample := a.wallet.Price(a.rate), a.paymentsWaiting()+a.flying.templates+ampleCoins
 	if a.pool.Count(o.need+price.Fee, pool.Submitted, ample) == ample || a.charter.Chain.ClusterCount < 2+spareChildren {
 		return false
 	}

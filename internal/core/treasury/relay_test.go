@@ -161,3 +161,17 @@ func TestSharedPaymentsFillAClusterBySize(t *testing.T) {
 		t.Errorf("%d requests wait, beside a cluster of %d vbytes", waiting, m.largest)
 	}
 }
+
+func TestAStreamThatOutnumbersTheCoinsWaitsForNoBlock(t *testing.T) {
+	w := onBitcoin(charter.DefaultClusterCount, func(*charter.Policy) {})
+	watchRelay(t, w, false)
+	for range 410 {
+		w.Deposit(1e7)
+	}
+	for w.ConfirmAfter = 1e6; w.Epoch < 1500; w.Step() {
+		w.Withdraw(fmt.Sprint(w.Epoch), 100_000)
+	}
+	if waiting := w.Summary().Waiting; waiting > 0 {
+		t.Errorf("%d requests wait", waiting)
+	}
+}

@@ -225,3 +225,17 @@ func TestABacklogOfEmptyBlocksWaitsForNoIdleDelay(t *testing.T) {
 		t.Error(c.describe())
 	}
 }
+
+// The ledger fails a child that pays for the first one twice.
+func TestAChildPaysOnceForAnEarlierChildAmongItsAncestors(t *testing.T) {
+	c := newMined(t, 1e8, 580_000)
+	c.sendEach(1, 1, 50_000)
+	c.ledger.setMarket(10, 1)
+	for range 3 {
+		c.nextBlock()
+	}
+	c.sendEach(1, 1, 50_000)
+	c.ledger.replaceBlocks()
+	c.ledger.setMarket(spikeRate, 1)
+	c.wantConfirmed(2, 2)
+}
