@@ -101,7 +101,7 @@ func (ix *Index) open(afresh bool) (err error) {
 		}
 	}
 	options := &pebble.Options{CacheSize: cacheBytes, MemTableSize: memtableBytes, MaxOpenFiles: 128, FormatMajorVersion: pebble.FormatTableFormatV6}
-	options.L0StopWritesThreshold = 1000 // in effect never: a write that waits for compactions would hang if they failed
+	options.L0StopWritesThreshold = 1000 // in effect never: see [Index.awaitCompactions]
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // nearly every look-up is of a stranger's coin or script
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })

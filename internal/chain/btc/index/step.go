@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"errors"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -26,6 +27,7 @@ type step struct {
 }
 
 func (ix *Index) write(basis Basis, fill func(*step)) error {
+	ix.awaitCompactions()
 	s := &step{Head: ix.head, group: ix.group, batch: ix.db.NewIndexedBatch()}
 	s.basis = basis
 	fill(s)
@@ -36,6 +38,15 @@ func (ix *Index) write(basis Basis, fill func(*step)) error {
 		ix.head = s.Head
 	}
 	return errors.Join(s.err, s.batch.Close())
+}
+
+// awaitCompactions keeps millions of new addresses from leaving a backlog that slows the next blocks.
+// Pebble's own wait would never end once the disk has failed.
+func (ix *Index) awaitCompactions() {
+	const mostSublevels = 8
+	for ix.failure() == nil && ix.db.Metrics().Levels[0].Sublevels > mostSublevels {
+		time.Sleep(10 * time.Millisecond)
+	}
 }
 
 func (s *step) note(err error)        { s.err = cmp.Or(s.err, err) }
