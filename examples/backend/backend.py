@@ -176,10 +176,12 @@ class BackEnd:
         }
         for r in self.pages("withdrawals", "results"):
             state = r["status"] if r["status"] in ("confirmed", "refused") else "sent"
-            theirs.add((state, r["id"], r["txid"] if state == "confirmed" else None, r["amount"]))
+            txid = r["txid"] if state == "confirmed" else None
+            theirs.add((state, r["id"], txid, 0 if state == "refused" else r["amount"]))
         with self.transaction() as db:
             ours = set(db.execute("SELECT 'deposit', txid, vout, amount FROM deposits"))
-            ours.update(db.execute("SELECT status, id, txid, amount FROM withdrawals"))
+            owed = "SELECT status, id, txid, amount * (status != 'refused') FROM withdrawals"
+            ours.update(db.execute(owed))
         only = {"the group has": theirs - ours, "the database has": ours - theirs}
         if differences := [f"only {who} {row}" for who, rows in only.items() for row in rows]:
             raise Problem("\n".join(sorted(differences)))
@@ -213,17 +215,22 @@ def record_event(db: sqlite3.Connection, event: Json) -> None:
 
 def record_result(db: sqlite3.Connection, id: str, result: Json) -> None:
     """A row goes from `unsent` to `sent`, and on to `confirmed` or `refused`. One that is `stuck`
-    needs a person, and stays debited: something may have been paid."""
+    needs a person, and stays debited until its id is refused: something may have been paid."""
     status, error = result["status"], result.get("error", {})
-    if error.get("code") in ("conflict", "ambiguous"):
+    asked = db.execute("SELECT lower(address), amount FROM withdrawals WHERE id = ?", (id,))
+    paid_otherwise = "txid" in result and asked.fetchone() != (
+        result["address"].lower(),
+        result["amount"],
+    )
+    if paid_otherwise or error.get("code") in ("conflict", "ambiguous"):
         status = "stuck"
     elif status == "unknown":
         status = "stuck" if error["final"] else "unsent"
     elif status not in ("confirmed", "refused"):
         status = "sent"
     db.execute(
-        "UPDATE withdrawals SET status = ?, txid = ?, problem = ?"
-        " WHERE id = ? AND status IN ('unsent', 'sent')",
+        "UPDATE withdrawals SET status = ?1, txid = ?2, problem = ?3"
+        " WHERE id = ?4 AND (status IN ('unsent', 'sent') OR status = 'stuck' AND ?1 = 'refused')",
         (status, result["txid"] if status == "confirmed" else None, error.get("message"), id),
     )
 

@@ -111,6 +111,10 @@ func TestTheExampleKeepsItsBooksThoughItIsKilled(t *testing.T) {
 	}
 	s.await(`"confirmed"`, 2*len(victims), example, "show")
 
+	s.run(example, "withdraw", "first", "mistyped", payee+"x", "100000")
+	s.await(`"stuck"`, 1, example, "show")
+	s.run(quorate, "cancel", "--dir", dir, "mistyped")
+
 	// A gateway that has lost its cursor repeats every webhook.
 	s.must(errors.Join(gateway.Kill(), os.Remove(filepath.Join(state, "webhook-cursor")), gateway.Restart()))
 	s.run(faucet, second)
