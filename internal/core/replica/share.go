@@ -78,9 +78,22 @@ func (t *traffic) portion(n, self int, round uint64) int {
 
 // throughput is how many requests have lately reached the ledger.
 type throughput struct {
-	fading.Count
-	total uint64
+	steady, quick fading.Count
+	total         uint64
 }
+
+// quickPart is the part of a span over which a rise is measured. By the whole span, a backlog took two seconds to reach full speed.
+const quickPart = 4
+
+func (t *throughput) note(now time.Time, span time.Duration, total uint64) {
+	added := int(total - min(cmp.Or(t.total, total), total))
+	t.steady.Add(now, span, added)
+	t.quick.Add(now, span/quickPart, added)
+	t.total = total
+}
+
+// inSpan follows a rise quickly, and a fall slowly. The quick count is discounted, since payments come in bursts.
+func (t *throughput) inSpan() int { return max(t.steady.Sum(), (quickPart-1)*t.quick.Sum()) }
 
 // admission decides how much may wait for a block, and how much of that the next block carries.
 type admission struct {
@@ -119,17 +132,15 @@ func (a *admission) hasRoom(now time.Time, c *call, open int) bool {
 
 // takeBatches returns the batches for the signer's next block.
 func (a *admission) takeBatches(now time.Time) []*call {
-	totals, t := a.treasury.Overview().Totals, &a.intake.throughput
-	total := totals.Submitted + totals.Confirmed
-	t.Add(now, max(unsubmittedFor, unsubmittedRounds*a.order.RoundTime()), int(total-min(cmp.Or(t.total, total), total)))
-	t.total = total
+	totals := a.treasury.Overview().Totals
+	a.intake.throughput.note(now, max(unsubmittedFor, unsubmittedRounds*a.order.RoundTime()), totals.Submitted+totals.Confirmed)
 	return a.intake.batches.take(now, a.cfg.Limits.QueuedFor, a.allowance())
 }
 
 // unsubmittedLimit bounds by time what a slow group would take too long to pay at the limit by count.
 // It leaves room for the backlog at which a policy begins to share.
 func (a *admission) unsubmittedLimit(byCount, shareBacklog int) int {
-	return min(byCount, max(a.intake.throughput.Sum(), leastUnsubmitted, 2*shareBacklog))
+	return min(byCount, max(a.intake.throughput.inSpan(), leastUnsubmitted, 2*shareBacklog))
 }
 
 // shared reports whether, at a round, more than one key or treasury has lately sent requests.

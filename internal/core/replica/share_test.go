@@ -2,6 +2,7 @@ package replica
 
 import (
 	"testing"
+	"time"
 
 	"quorate/internal/core/order"
 	"quorate/internal/core/request"
@@ -36,4 +37,20 @@ func TestASendersPortionFollowsWhatItCarries(t *testing.T) {
 	check("with floods at the others", 250, 312, 312, 312)
 	play(senderRounds, 100)
 	check("once the others have stopped", 1000)
+}
+
+func TestThroughputRisesQuicklyAndOutlastsAHiccup(t *testing.T) {
+	var seen throughput
+	now, total := start, uint64(1)
+	play := func(d time.Duration, perSecond uint64) int {
+		for range d / (10 * time.Millisecond) {
+			now, total = now.Add(10*time.Millisecond), total+perSecond/100
+			seen.note(now, time.Second, total)
+		}
+		return seen.inSpan()
+	}
+	risen, steady, stalled := play(300*time.Millisecond, 10_000), play(5*time.Second, 10_000), play(300*time.Millisecond, 0)
+	if risen < 5000 || steady > 11_000 || stalled < 7000 {
+		t.Errorf("10,000 a second count as %d after 0.3 s, %d later, and %d after a hiccup", risen, steady, stalled)
+	}
 }
