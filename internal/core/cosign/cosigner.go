@@ -152,6 +152,9 @@ func (c *Cosigner) UnsubmittedInCommon() int {
 	return c.fresh.common.unsettled
 }
 
+// LedgerTime returns how long a submission has lately taken.
+func (c *Cosigner) LedgerTime() time.Duration { return c.ledgerTime }
+
 // Holds reports whether the numbered template is one of those.
 func (c *Cosigner) Holds(number uint64) bool { return c.entries.get(number) != nil }
 

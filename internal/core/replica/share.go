@@ -25,6 +25,10 @@ const (
 	// unsubmittedRounds if that is longer. That is over twice what keeps the rate up, so a rate can grow quickly.
 	// It starts from leastUnsubmitted.
 	unsubmittedFor, unsubmittedRounds, leastUnsubmitted = time.Second, 20, 2000
+	// From its block to the ledger a request takes about nine rounds. Those are short if they take sharedPassage, or
+	// passageTransits times what the quickest have lately needed for a quorum. passageTrips to the ledger come on top.
+	// Both are about twice the need, so that a rate can grow.
+	sharedPassage, passageTransits, passageTrips = 100 * time.Millisecond, 16, 3
 	// besideDeposits is how many places a requester has in a round, however far the order is behind with the ledger's
 	// feed. They add a sixth to the work of a round that is full of deposits. Otherwise an outage's deposits would stop all payments.
 	besideDeposits = 250
@@ -133,7 +137,7 @@ func (a *admission) hasRoom(now time.Time, c *call, open int) bool {
 // takeBatches returns the batches for the signer's next block.
 func (a *admission) takeBatches(now time.Time) []*call {
 	totals := a.treasury.Overview().Totals
-	a.intake.throughput.note(now, max(unsubmittedFor, unsubmittedRounds*a.order.RoundTime()), totals.Submitted+totals.Confirmed)
+	a.intake.throughput.note(now, a.span(), totals.Submitted+totals.Confirmed)
 	return a.intake.batches.take(now, a.cfg.Limits.QueuedFor, a.allowance())
 }
 
@@ -235,7 +239,25 @@ func (a *admission) unsubmittedRoom(share access.Share, s standing, total, most 
 		held = access.Held(own, a.cosigner.UnsubmittedIn(share.Treasury))
 	}
 	// Thousands of least shares would add up to no limit at all, so together they count as one requester.
-	return max(spare(limit, total, held), min(most, byCount/leastShare-own, limit-common))
+	room := max(spare(limit, total, held), min(most, byCount/leastShare-own, limit-common))
+	if share.Treasury != request.All && a.traffic.shared(a.order.Latest(a.self)) {
+		room = min(room, spare(a.limitBesideOthers(s), own, own))
+	}
+	return room
+}
+
+// limitBesideOthers is how many unsubmitted requests one requester may have in a shared group: what the group pays while
+// a request passes through short rounds. A flood that fills the cores lengthens everyone's rounds, and so slows itself.
+// Distance, slow disks and a slow ledger are not its doing, and raise the limit. See journal/beside-a-flood.md.
+func (a *admission) limitBesideOthers(s standing) int {
+	ledger := passageTrips*a.meter.roster.Reach(a.cfg.Charter.Quorum()) + a.cosigner.LedgerTime()
+	passage := max(sharedPassage, passageTransits*a.order.TransitTime()+ledger)
+	return max(int(time.Duration(a.intake.throughput.inSpan())*passage/a.span()), leastUnsubmitted*s.cores, 2*s.shareBacklog)
+}
+
+// span is the time over which the throughput is counted.
+func (a *admission) span() time.Duration {
+	return max(unsubmittedFor, unsubmittedRounds*a.order.RoundTime())
 }
 
 // standing is what admission needs to know of one treasury.

@@ -176,3 +176,31 @@ func TestARequesterIsServedWhileItsLostPaymentsAreSignedAgain(t *testing.T) {
 		t.Errorf("%d are not signed again", c.report(0).Unsigned)
 	}
 }
+
+func TestAFloodBesideOthersHasAShortQueueUnlessDistanceNeedsALongOne(t *testing.T) {
+	t.Parallel()
+	const near, far = time.Millisecond, 100 * time.Millisecond
+	for name, hops := range map[string][2]time.Duration{"near": {near, near}, "far signers": {far / 2, near}, "far ledger": {near, far}} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := newCrowd(t, 40_000)
+			c.signTime, c.net.hop = c.signTime/4, hops[1]
+			for _, n := range c.nodes {
+				n.process.replica.LedgerRoundTrip(hops[1])
+			}
+			for link := range 7 * 7 {
+				c.net.links[link/7][link%7].delay = hops[0]
+			}
+			c.send(quiet, 1, 50*time.Millisecond, 5000)
+			c.send(loud, 500, 30*time.Millisecond, 5000)
+			most := 0
+			for i := 0; i < 160 && most <= 3000 && (i < 30 || name != "near"); i++ {
+				c.play(50 * time.Millisecond)
+				most = max(most, c.report(0).Unsigned)
+			}
+			if c.Err != nil || most > 3000 == (name == "near") {
+				t.Errorf("up to %d are unsigned (%v)", most, c.Err)
+			}
+		})
+	}
+}
