@@ -8,11 +8,11 @@ A request passes through these queues, and each is shared.
 
 **Waiting for a block.** Each requester has a lane, and lanes take turns. A lane holds what the signer has taken from it in the last half second, and what its next eight blocks will take, up to 16,000 requests. Past that a call gets `overloaded` at once. An [`undecided`](../docs/treasury.md#answers-that-record-nothing) batch that is ordered again goes to the front of its lane.
 
-**Admitted, and not yet on the ledger.** One requester alone may have what the group has submitted in the last second, or in 20 rounds if that is longer. That limit is at least 2,000, and at most 20,000 for each core, up to four cores. Nobody may hold more than is left free of twice the limit, so floods settle at equal shares. The wait for a block follows the same rule. After an outage of the ledger others may hold more, and each requester may still have a 64th of the limit.
+**Admitted, and not yet on the ledger.** One requester alone may have what the group has submitted in the last second, or in 20 rounds if that is longer. That limit is at least 2,000, and at most 30,000 for each core, up to four cores. While the group is shared, it is what passes in about 100 ms, and at least 2,000 for each core. Nobody may hold more than is left free of twice the limit, so floods settle at equal shares. The wait for a block follows the same rule. After an outage of the ledger others may hold more, and each requester may still have a 64th of the limit.
 
-**Signing.** Lanes take turns, 64 to 160 inputs at a time, behind at most 20 ms of work that has begun. A [shared transaction](../docs/treasury.md#shared-transactions) pays for one requester only. The groups of a process take turns likewise.
+**Signing.** Lanes take turns, 64 to 160 inputs at a time, behind at most 20 ms of work that has begun. A lane with up to 256 inputs goes first. While the group is shared, the worker gives way after each 32. A [shared transaction](../docs/treasury.md#shared-transactions) pays for one requester only. The groups of a process take turns likewise.
 
-**Waiting for coins, and the ledger's feed.** These are first come, first served, so they are kept short. As they near 1,000 requests for each core, or 120,000 events, each requester is slowed to about one request a block at each signer. While only one key sends, the feed may hold twice that.
+**Waiting for coins, and the ledger's feed.** These are first come, first served, so they are kept short. As the first nears 1,000 requests for each core, each requester is slowed to about one request a block at each signer. As the feed nears 120,000 events, it is slowed to 250 a round. While only one key sends, the feed may hold twice that.
 
 **Rounds.** While two keys have lately sent requests, rounds are paced at 10 ms at most. One requester then gets 64,000 places a second in the order, or half as many again as were lately ordered, up to 3,000 a round. A request takes one place, and a refusal for funds two.
 
