@@ -5,6 +5,7 @@ import (
 	"maps"
 	"reflect"
 	"slices"
+	"sync"
 	"unsafe"
 )
 
@@ -19,11 +20,13 @@ type Box[T any] struct {
 	store *Store
 	trial uint64 // the last that copied it
 	part  T
+
+	scratch *T // what that trial swaps the part with, until it is redone or spoilt
 }
 
 // NewBox returns a box with a zero part.
 func NewBox[T any](s *Store) *Box[T] {
-	unsharerOf(reflect.TypeFor[T]())
+	kindOf[T]()
 	return &Box[T]{store: s}
 }
 
@@ -40,8 +43,34 @@ func (b *Box[T]) Peek() *T { return &b.part }
 
 func (b *Box[T]) keep() {
 	b.trial = b.store.number
-	keep(b.store, &b.part)
-	unsharerOf(reflect.TypeFor[T]()).run(unsafe.Pointer(&b.part)) //nolint:gosec // see [unsharer]
+	kind := kindOf[T]()
+	b.scratch = kind.copies.Get().(*T)
+	*b.scratch = b.part
+	b.store.Note(func() { b.part, *b.scratch = *b.scratch, b.part })
+	b.store.copied = append(b.store.copied, b)
+	kind.run(unsafe.Pointer(&b.part)) //nolint:gosec // see [unsharer]
+}
+
+func (b *Box[T]) dropCopy() {
+	kindOf[T]().copies.Put(b.scratch)
+	b.scratch = nil
+}
+
+// A kind is what all boxes of one type share. They reuse copies, which would else be half of a signer's garbage.
+type kind struct {
+	unsharer
+	copies sync.Pool
+}
+
+var kinds sync.Map // by reflect.Type
+
+func kindOf[T any]() *kind {
+	t := reflect.TypeFor[T]()
+	k, known := kinds.Load(t)
+	if !known {
+		k, _ = kinds.LoadOrStore(t, &kind{references(t, 0, t.String()), sync.Pool{New: func() any { return new(T) }}})
+	}
+	return k.(*kind)
 }
 
 // Writable returns a shared slice, or in a trial a copy of it, for the rare change to its elements.

@@ -12,6 +12,7 @@ type trial struct {
 	redoable bool
 	number   uint64 // of the present or last trial, from 1
 	swaps    []func()
+	copied   []interface{ dropCopy() } // boxes
 }
 
 type abandoned struct{}
@@ -60,7 +61,10 @@ func (s *Store) Trying() bool { return s.trying }
 // Spoil rules out redoing the present or last trial.
 func (s *Store) Spoil() {
 	if s.redoable = false; !s.trying {
-		s.swaps = nil
+		for _, box := range s.copied {
+			box.dropCopy()
+		}
+		s.swaps, s.copied = nil, nil
 	}
 }
 

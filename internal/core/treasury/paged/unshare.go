@@ -3,7 +3,6 @@ package paged
 import (
 	"fmt"
 	"reflect"
-	"sync"
 	"unsafe"
 )
 
@@ -15,16 +14,6 @@ type reference struct {
 	offset   uintptr
 	typ      reflect.Type // a slice or a map
 	elements unsharer
-}
-
-var unsharers sync.Map // by reflect.Type
-
-func unsharerOf(t reflect.Type) unsharer {
-	u, known := unsharers.Load(t)
-	if !known {
-		u, _ = unsharers.LoadOrStore(t, references(t, 0, t.String()))
-	}
-	return u.(unsharer)
 }
 
 func references(t reflect.Type, offset uintptr, path string) (u unsharer) {

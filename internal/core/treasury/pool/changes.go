@@ -5,6 +5,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
+	"quorate/internal/base/invariant"
 	"quorate/internal/core/treasury/paged"
 )
 
@@ -27,6 +28,7 @@ func (p *Pool) inventoryKey() paged.Key {
 }
 
 func (p *Pool) saveChanges(dst []byte) []byte {
+	invariant.Assert(!p.unlisted, "a pool is stowed before it is saved")
 	return codec.AppendBytes(codec.AppendBool(dst, p.inventoried), p.changes)
 }
 
@@ -69,7 +71,7 @@ func (p *Pool) replay(r *codec.Reader) {
 
 func (p *Pool) takeInventory() {
 	p.store.Write(p.inventoryKey(), p.appendInventory)
-	p.changes, p.inventoried = nil, true
+	p.changes, p.inventoried, p.unlisted = nil, true, false
 }
 
 // appendInventory stores a shelf's number as the step from the last, and its value as what is above the least possible.

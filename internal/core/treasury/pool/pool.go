@@ -75,6 +75,7 @@ type Pool struct {
 
 	changes     []byte `state:"shared"` // see changes.go
 	inventoried bool
+	unlisted    bool // changes lacks some added coins, since an inventory is due
 }
 
 // New returns an empty pool whose pages are in the given key space, under its number. Call [Pool.SetPrice] before

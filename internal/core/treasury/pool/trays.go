@@ -50,7 +50,7 @@ func (p *Pool) trayKey(tray uint64) paged.Key {
 	return paged.Key{Space: p.space, Part: partLaterTrays, Page: uint64(p.number)<<trayBits + tray - 1}
 }
 
-// Stow puts away what has come in, once that is enough. Call it between adding coins and picking any, since a pick searches the till.
+// Stow puts away what has come in, once that is enough. Call it after adding coins, before a pick or a save.
 // The more coins it finds, the fewer shelves share a tray.
 func (p *Pool) Stow() {
 	if len(p.changes) > maxChanges {
@@ -105,7 +105,9 @@ func (p *Pool) findInTill(i, from int) int {
 func (p *Pool) addToTill(c bitcoin.Coin) {
 	p.till.Insert(len(p.till.Peek()), c)
 	p.inTill.put(shelfOf(c.Amount), true)
-	p.changes = c.AppendAfter(append(p.changes, added), nil)
+	if p.unlisted = len(p.changes) > maxChanges; !p.unlisted {
+		p.changes = c.AppendAfter(append(p.changes, added), nil)
+	}
 }
 
 func (p *Pool) takeFromTill(i int) bitcoin.Coin {
