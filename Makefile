@@ -59,8 +59,9 @@ RACY := ./client/... $(addprefix ./internal/,$(addsuffix /...,server ops/gateway
 test-race:
 	GOFLAGS='$(GOFLAGS) -race' GORACE=halt_on_error=1 go test -count=1 -timeout 30m -p 2 $(RACY)
 
-# What a processor without AVX-512 IFMA runs, whatever this one has, and what a client without cgo does.
+# What a processor with only AVX2 runs, and one without that, whatever this one has, and what a client without cgo does.
 test-portable:
+	GODEBUG=cpu.avx512f=off go test -count=1 -trimpath $(addprefix ./internal/crypto/,ecdsa lanes shalanes)
 	go test -tags purego $(addprefix ./internal/,crypto/... core/receipt chain/verify chain/node)
 	CGO_ENABLED=0 go test -trimpath -run WithoutCgo ./internal/base/bitcoin
 
