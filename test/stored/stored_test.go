@@ -108,8 +108,8 @@ func checkNothingChanged(g *rig.Group, then answers) {
 	for _, signer := range g.All {
 		now, err := c.StatusVia(g.Ctx, signer, "confirmed", "refused", "submitted", "received")
 		g.Must(err)
-		for i := range now { // words for people may change
-			if now[i].Waiting = ""; now[i].Error != nil {
+		for i := range now { // words for people may change, and those releases told no fee
+			if now[i].Waiting, now[i].Fee = "", 0; now[i].Error != nil {
 				now[i].Error.Message = ""
 			}
 		}
