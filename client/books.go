@@ -74,7 +74,7 @@ func (c *Client) Itemize(ctx context.Context, results []Result) error {
 			return err
 		}
 		for i, r := range part {
-			words[i].figures.fill(r)
+			words[i].fill(r)
 		}
 	}
 	return nil
@@ -136,7 +136,7 @@ func (f figures) fill(r *Result) {
 // vouchedFigures returns each figure that enough signers gave for a believed word. It reports false if they differ,
 // and more signers could settle that: otherwise one liar could blank a fee.
 func (b ballot) vouchedFigures(w *word, weakQuorum int) (f figures, settled bool) {
-	if b.count(func(other *word) bool { return other.figures.at(w.status) == w.figures }) >= weakQuorum {
+	if b.count(func(other *word) bool { return other.at(w.status) == w.figures }) >= weakQuorum {
 		return w.figures, true
 	}
 	f = figures{

@@ -65,7 +65,7 @@ func (w *word) result() Result {
 		ID: w.id, Status: w.status, Address: w.address, Amount: w.amount, TxID: w.txid, Vout: w.vout, Requester: w.requester,
 		Treasury: w.treasury, Number: w.number, Waiting: w.waiting, Retry: w.retry, Receipt: w.receipt,
 	}
-	w.figures.fill(&r)
+	w.fill(&r)
 	switch {
 	case w.objection != nil:
 		r.Error = wire.NewError(w.objection)
