@@ -67,7 +67,7 @@ func netValue(coins []bitcoin.Coin, price pool.Price) (net bitcoin.Amount) {
 }
 
 // addTemplate plans a template from coins that have left the pool, and enters it in the books.
-// It gets its txid from [group.nameTemplates].
+// It gets its tag and its txid from [group.nameTemplates].
 //
 // A template is for ever, so one that the ledger could reject stops the program instead.
 func (a *account) addTemplate(k kind, rate bitcoin.Amount, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) {
@@ -75,7 +75,6 @@ func (a *account) addTemplate(k kind, rate bitcoin.Amount, requests []record, in
 	f.Treasury = a.number
 	if a.flying.add(f, +1); k == kindPayment {
 		f.payer = a.rules.Qualified(requests[0].requester)
-		f.Sequence = a.tagOf(f.payer, requests)
 	} else if k == kindSweep {
 		f.Sequence = (a.arrival().hops + 1).Sequence()
 	}
@@ -107,17 +106,25 @@ func (a *account) addTemplate(k kind, rate bitcoin.Amount, requests []record, in
 	}
 }
 
-// tagOf returns the sequence that ties a payment's transaction to its ids.
-func (a *account) tagOf(payer string, requests []record) uint32 {
-	var room [256]byte
-	subject := tag.Of(room[:], payer)
-	for i := range requests {
-		subject = subject.Add(requests[i].id)
+// tagPayments gives each payment the sequence that ties its transaction to its ids. It needs room for a hash of each flight.
+func (g *group) tagPayments(flights []flight, hashes []shalanes.Hash) {
+	key := g.charter.TagKey()
+	shalanes.Sum(hashes, func(b []byte, i int) []byte {
+		var room [256]byte
+		subject := tag.Of(room[:], flights[i].payer)
+		for _, p := range flights[i].payees {
+			subject = subject.Add([]byte(p.id))
+		}
+		return subject.AppendKeyed(b, &key)
+	})
+	for i := range flights {
+		if flights[i].kind == kindPayment {
+			flights[i].Sequence = tag.SequenceOf(hashes[i])
+		}
 	}
-	return subject.Sequence(a.charter.TagKey())
 }
 
-// nameTemplates gives an epoch's templates their txids, which are cheaper all at once, and notes them in
+// nameTemplates gives an epoch's templates their tags and txids, which are cheaper all at once, and notes them in
 // the records and the transcript. Nothing needs a txid sooner: a planned output can't be spent yet.
 func (g *group) nameTemplates(planned Span) {
 	var room [flightsInPage]shalanes.Hash
@@ -125,6 +132,7 @@ func (g *group) nameTemplates(planned Span) {
 		first := bits.TrailingZeros64(members)
 		flights := p.flights[first:bits.Len64(members)]
 		txids := room[:len(flights)]
+		g.tagPayments(flights, txids)
 		shalanes.SumTwice(txids, func(b []byte, i int) []byte { return flights[i].AppendUnsigned(b) })
 		for i := range flights {
 			f := &flights[i]

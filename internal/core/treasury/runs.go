@@ -19,7 +19,11 @@ type DepositRun struct {
 
 // SetDeposits gives a report those of the ledger's entry.
 func (p *Report) SetDeposits(deposits []ledger.Deposit) {
-	coins := make([]bitcoin.Coin, 0, len(deposits))
+	count := 0
+	for i := range deposits {
+		count += len(deposits[i].Coins)
+	}
+	coins := make([]bitcoin.Coin, 0, count)
 	p.Runs = nil
 	for _, d := range deposits {
 		if last := len(p.Runs) - 1; last < 0 || p.Runs[last].Treasury != d.Treasury || p.Runs[last].From != d.From || p.Runs[last].Hops != d.Hops {

@@ -34,7 +34,16 @@ func (s Subject) Add(id []byte) Subject { return codec.AppendBytes(s, id) }
 // 31 bits of the hash, so nobody can extend that to another subject's.
 func (s Subject) Sequence(key [32]byte) uint32 {
 	var room [256]byte
-	hash := sha256.Sum256(append(append(room[:0], key[:]...), s...))
+	return SequenceOf(sha256.Sum256(s.AppendKeyed(room[:0], &key)))
+}
+
+// AppendKeyed appends what [Subject.Sequence] hashes, for those who hash many at once.
+func (s Subject) AppendKeyed(dst []byte, key *[32]byte) []byte {
+	return append(append(dst, key[:]...), s...)
+}
+
+// SequenceOf returns the tag for the SHA-256 of what [Subject.AppendKeyed] appended.
+func SequenceOf(hash [32]byte) uint32 {
 	return min(binary.LittleEndian.Uint32(hash[:])|noRelativeLock, maxSequence)
 }
 
