@@ -19,7 +19,7 @@ var benchTight = flag.Bool("tight", false, "have the benchmark of growth free vo
 //
 //	go test ./internal/core/treasury -run - -bench Growth -benchtime 24000000x -v
 func BenchmarkGrowth(b *testing.B) {
-	const perEpoch, checkpointEvery, saveEvery, reportEvery = 100, 10_000, 100_000, 4_000_000
+	const perEpoch, checkpointEvery, saveEvery, reportEvery = 10, 10_000, 100_000, 4_000_000
 	dir, cache := b.TempDir(), store.NewCache(64<<20, 1)
 	defer cache.Close()
 	folder := must(store.Open(dir, store.Options{Cache: cache, Tight: *benchTight}))
@@ -30,7 +30,7 @@ func BenchmarkGrowth(b *testing.B) {
 	w, load := treasurytest.New(folder.State, treasurytest.MoneyPotCoins(*benchCoins), level), treasurytest.NewLoad(1)
 	check(checkpoint.Index(folder.State))
 	states := must(checkpoint.Open(folder.State))
-	w.KV, w.ConfirmAfter = states, 20
+	w.KV, w.SubmitAfter, w.ConfirmAfter = states, 1, 20 // so that merges keep up with the deposits
 	w.Reopen()
 	for i := 1; b.Loop(); i++ {
 		if i%perEpoch == 0 {
