@@ -64,11 +64,11 @@ func lookUp(t *treasury.Treasury, refs []request.Ref, records []request.Record) 
 
 // Lookup gives done the records of requests, never older than any signer has shown before.
 func (r *Replica) Lookup(now time.Time, refs []request.Ref, done func([]request.Record, error)) {
-	r.lookUp(now, refs, make([]request.Record, len(refs)), done)
+	r.lookUp(now, now.Add(callLife), refs, make([]request.Record, len(refs)), done)
 }
 
 // lookUp keeps the records that an earlier try has found confirmed.
-func (r *Replica) lookUp(now time.Time, refs []request.Ref, records []request.Record, done func([]request.Record, error)) {
+func (r *Replica) lookUp(now, deadline time.Time, refs []request.Ref, records []request.Record, done func([]request.Record, error)) {
 	finish := func(err error) {
 		if err != nil {
 			records = nil
@@ -78,10 +78,14 @@ func (r *Replica) lookUp(now time.Time, refs []request.Ref, records []request.Re
 		}
 		done(records, err)
 	}
+	if now.After(deadline) {
+		finish(errNotRecalled)
+		return
+	}
 	// Nothing follows confirmed, so that needs no barrier, and no quorum.
 	if r.OrderedState(now) != nil {
 		if err := r.running.confirmations.lookUp(refs, records); err != nil {
-			r.Reread(now, err, func(now time.Time) { r.lookUp(now, refs, records, done) }, finish)
+			r.Reread(now, err, func(now time.Time) { r.lookUp(now, deadline, refs, records, done) }, finish)
 			return
 		}
 		if !slices.ContainsFunc(records, unconfirmed) {

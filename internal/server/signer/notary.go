@@ -40,7 +40,7 @@ func (h notaryHost) Read(ctx context.Context, numbers []uint64) (notary.Page, er
 	var read func(*loop, time.Time, func(notary.Page, error))
 	read = func(l *loop, now time.Time, answer func(notary.Page, error)) {
 		t := l.replica.OrderedState(now)
-		if t == nil {
+		if t == nil || ctx.Err() != nil {
 			answer(notary.Page{}, errNoOrderedState)
 			return
 		}
