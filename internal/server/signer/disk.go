@@ -51,6 +51,7 @@ func (s *Signer) storeOptions() (store.Options, error) {
 	}
 	return store.Options{
 		Cache: s.cfg.Cache, Log: s.cfg.Log, Checked: checkpoint.Checked,
+		Tight:   s.cfg.Backup.Store != nil, // old records then leave every volume part empty; see journal/archive.md
 		Genuine: parser.Genuine, Own: parser.BlocksOf(s.self), Owner: owner(c, s.self+1), Accept: s.cfg.Accept, Tentative: old,
 	}, errors.Join(readErr, err)
 }
