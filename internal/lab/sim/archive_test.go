@@ -112,6 +112,7 @@ func TestDisksAndBackupsThatAreLostInTurnKeepThePast(t *testing.T) {
 		n.wipe()
 		clear(n.vault.Objects)
 		n.start()
+		n.process.recalling = true // so that no stream of events shows it what it lacks
 		c.awaitVaults()
 		require.NoError(t, c.Err)
 		_, err := backup.Verify(context.Background(), backup.Place{Store: n.vault, Charter: c.group.Charter, Member: n.member}, true)
