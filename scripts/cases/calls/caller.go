@@ -48,17 +48,21 @@ type caller struct {
 	body    bytes.Buffer
 }
 
-func dialAll(ctx context.Context, t *directory.Treasury, n int) ([]*caller, error) {
+// dialAll makes the same first call on each connection, since signers soon drop one that has made none.
+func dialAll(ctx context.Context, t *directory.Treasury, n int, first []byte) ([]*caller, error) {
 	var dials errgroup.Group
-	dials.SetLimit(4 * len(t.Signers))
+	dials.SetLimit(32 * len(t.Signers))
 	callers := make([]*caller, n)
 	for i := range callers {
 		dials.Go(func() error {
 			signer := i % len(t.Signers)
 			dialer := tls.Dialer{Config: tlsid.Client(t.Charter.Members[signer].Identity)}
 			conn, err := dialer.DialContext(ctx, "tcp", strings.TrimPrefix(t.Signers[signer].API, "https://"))
+			if err != nil {
+				return err
+			}
 			callers[i] = &caller{conn: conn, answers: bufio.NewReader(conn)}
-			return err
+			return callers[i].complete(ctx, &call{text: first})
 		})
 	}
 	return callers, dials.Wait()

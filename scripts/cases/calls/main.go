@@ -45,7 +45,7 @@ func measure(ctx context.Context, r rig.Rig) error {
 	for n := range calls {
 		calls[n].text = signedCall(t, r.Requester(), rig.Withdrawal("call", n))
 	}
-	callers, err := dialAll(ctx, t, *connections)
+	callers, err := dialAll(ctx, t, *connections, signedCall(t, r.Requester(), rig.Withdrawal("first", 0)))
 	if err != nil {
 		return err
 	}
@@ -54,7 +54,7 @@ func measure(ctx context.Context, r rig.Rig) error {
 		return err
 	}
 	totals, err := r.Ledger(t).Totals(ctx, t.Charter.Wallet().Script())
-	if paid := int(totals.Paid / rig.Amount); err != nil || paid != len(calls) {
+	if paid := int(totals.Paid/rig.Amount) - 1; err != nil || paid != len(calls) { // less the first
 		return errors.Join(err, fmt.Errorf("the ledger paid %d, and %d were confirmed", paid, len(calls)))
 	}
 	fmt.Println(figures(calls))
