@@ -23,6 +23,7 @@ from typing import Any
 
 HERE = Path(__file__).resolve().parent
 COMMON = "--signer-cores 1 --rate 2000 --coins 1000000 --answers=false"
+MANY = "--treasuries 10000 --skew 10000 --coin-skew 1e6 --total-coins 3000000"
 
 # By name: the case's flags, and what it shows.
 CASES = {
@@ -44,8 +45,21 @@ CASES = {
     "unbatched": ("--duration 30s --unbatched", "each request is its own signed call"),
     "burst": ("--duration 30s --burst 200000 --burst-at 5s", "200,000 more at one instant"),
     "overload": ("--duration 30s --rate 40000", "more than the group can take"),
+    "flood": (f"--duration 25s --flood 27000 {MANY}", "one of 10,000 treasuries floods"),
     "four-cores": ("--duration 30s --rate 60000 --signer-cores 4", "needs about 48 cores"),
 }
+
+
+def last_of_each(words: list[str]) -> list[str]:
+    """Keeps the last use of each flag, since the program refuses a repeated one."""
+    flags: dict[str, list[str]] = {"": []}
+    name = ""
+    for word in words:
+        if word.startswith("--"):
+            name = word.partition("=")[0].replace("--total-coins", "--coins")
+            flags[name] = []
+        flags[name].append(word)
+    return [word for flag in flags.values() for word in flag]
 
 
 def print_costs(report: dict[str, Any]) -> None:
@@ -130,10 +144,11 @@ def main() -> int:
 
     with tempfile.TemporaryDirectory(prefix="quorate-case-") as scratch:
         out = args.out or Path(scratch) / "results"
-        command = [args.quorate, "bench", *COMMON.split(), *CASES[args.case][0].split()]
+        flags = [*COMMON.split(), *CASES[args.case][0].split()]
         if (faults := HERE / f"{args.case}.csv").exists():
-            command += ["--faults", str(faults)]
-        with subprocess.Popen([*command, *args.flags, "--out", str(out)]) as bench:
+            flags += ["--faults", str(faults)]
+        command = [args.quorate, "bench", *last_of_each([*flags, *args.flags])]
+        with subprocess.Popen([*command, "--out", str(out)]) as bench:
             window = measure_window(bench, out, *args.window) if args.window else None
         if window:
             print(window)
