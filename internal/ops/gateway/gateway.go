@@ -72,7 +72,10 @@ var (
 // Run serves calls and delivers webhooks, until ctx ends or the webhooks can't go on without skipping an event.
 func (g *Gateway) Run(ctx context.Context, listener net.Listener) error {
 	group, ctx := errgroup.WithContext(ctx)
-	s := &server{Gateway: g, token: sha256.Sum256([]byte(g.Token)), addresses: client.NewAddresses(g.Client.Charter()), running: ctx}
+	s := &server{Gateway: g, token: sha256.Sum256([]byte(g.Token)), addresses: client.NewAddresses(g.Client.Charter()), running: ctx, bills: make(chan bill)}
+	for range itemizers {
+		go s.fillBills()
+	}
 	web := &http.Server{Handler: s.handler(), ReadHeaderTimeout: transferTimeout, MaxHeaderBytes: request.MaxBody}
 	group.Go(func() error {
 		if err := web.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
@@ -101,6 +104,7 @@ type server struct {
 	token     [sha256.Size]byte // hashes have one length, so the time of a comparison reveals nothing
 	addresses *client.Addresses
 	running   context.Context
+	bills     chan bill
 }
 
 func (s *server) handler() http.Handler {

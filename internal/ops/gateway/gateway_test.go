@@ -103,6 +103,19 @@ func TestTheBooksClose(t *testing.T) {
 	}
 }
 
+func TestCallsThatShareALookUpGetTheirOwnFigures(t *testing.T) {
+	g := newWorld(t).start(0)
+	paid := g.pay("withdrawals?wait=confirmed", "confirmed unknown:invalid_amount confirmed", item("a", 1000), item("b", 1), item("c", 2000))
+	s := &server{Gateway: &Gateway{Client: g.client(0)}, running: t.Context(), bills: make(chan bill, 1)}
+	first, second := bill{paid[:2], make(chan []client.Result, 1)}, bill{paid[2:], make(chan []client.Result, 1)}
+	s.bills <- second
+	s.fill(first)
+	known := get[wire.Results](g, "status?id=a&id=c").Results
+	if a, c := <-first.filled, <-second.filled; !slices.Equal(a, []client.Result{known[0], paid[1]}) || !slices.Equal(c, known[1:]) {
+		t.Errorf("they got %+v and %+v, and the group has %+v", a, c, known)
+	}
+}
+
 func TestTimeRunningOutIsNoRefusal(t *testing.T) {
 	g := newWorld(t).start(0)
 	g.group.Hold(true)

@@ -37,8 +37,10 @@ func withdraw(c *call) error {
 		batch.Items[i].RetryIfShort = batch.Items[i].RetryIfShort || batch.RetryIfShort
 	}
 	results := c.submit(batch.Items, until)
-	if itemize { // off by default: it costs each call a look-up at three signers (journal/gateway.md), and webhooks have the figures
-		_ = c.client.Itemize(c.ctx, results) // an error would hide the answers, which are true without
+	// Off by default, since the call then also waits for a look-up, and webhooks have the figures anyway. Turn it on
+	// for a back end without webhooks. journal/gateway.md has the cost.
+	if itemize {
+		results = c.server.itemize(c.ctx, results)
 	}
 	return c.answer(wire.Results{Results: results}, nil)
 }

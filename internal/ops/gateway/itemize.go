@@ -1,0 +1,69 @@
+package gateway
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"quorate/client"
+	"quorate/internal/server/api/wire"
+)
+
+// Calls that want their fees and times share a few look-ups. One each would cost the signers more than the payments do.
+const (
+	itemizers      = 4
+	itemizeTimeout = 5 * time.Second
+)
+
+// bill is one call's results, waiting for their figures.
+type bill struct {
+	results []client.Result
+	filled  chan []client.Result
+}
+
+// itemize returns the results as they are if time runs out. An error would hide them, and they are true without figures.
+func (s *server) itemize(ctx context.Context, results []client.Result) []client.Result {
+	b := bill{results, make(chan []client.Result, 1)}
+	for queue := s.bills; ; queue = nil {
+		select {
+		case queue <- b:
+		case filled := <-b.filled:
+			return filled
+		case <-ctx.Done():
+			return results
+		case <-s.running.Done():
+			return results
+		}
+	}
+}
+
+func (s *server) fillBills() {
+	for {
+		select {
+		case first := <-s.bills:
+			s.fill(first)
+		case <-s.running.Done():
+			return
+		}
+	}
+}
+
+// fill looks up a bill together with those that wait behind it.
+func (s *server) fill(first bill) {
+	bills, all := []bill{first}, slices.Clone(first.results)
+	for waiting := true; waiting && len(all) < wire.MaxIDs; {
+		select {
+		case b := <-s.bills:
+			bills, all = append(bills, b), append(all, b.results...)
+		default:
+			waiting = false
+		}
+	}
+	ctx, cancel := context.WithTimeout(s.running, itemizeTimeout)
+	defer cancel()
+	_ = s.Client.Itemize(ctx, all) // see itemize
+	for _, b := range bills {
+		b.filled <- all[:len(b.results)]
+		all = all[len(b.results):]
+	}
+}
