@@ -57,7 +57,11 @@ The members' cards and the threshold make the address, so each treasury needs ne
 			if exists(f.out) {
 				return fmt.Errorf("%s exists, and a charter is never overwritten", f.out)
 			}
-			c, err := f.assemble(cards)
+			estate, err := readEstate(f.handover)
+			if err != nil {
+				return err
+			}
+			c, err := f.assemble(cards, estate.First)
 			if err == nil && (f.startBlock != "" || cmd.Flags().Changed("confirmations") || cmd.Flags().Changed("cluster-count") || cmd.Flags().Changed("cluster-vsize")) {
 				c, err = f.addChain(c)
 			}
@@ -74,6 +78,9 @@ The members' cards and the threshold make the address, so each treasury needs ne
 				return err
 			}
 			printCharter(c)
+			for _, line := range estate.Describe() {
+				fmt.Fprintln(stdout, line)
+			}
 			fmt.Fprintf(stdout, "\nWrote %s. Each operator checks it with 'quorate charter show --key %s',\nand all compare the fingerprint by a channel that they trust.\n", f.out, signerKeyFile)
 			return nil
 		},
@@ -81,7 +88,7 @@ The members' cards and the threshold make the address, so each treasury needs ne
 	flags := cmd.Flags()
 	flags.StringVar(&f.network, "network", "", "mainnet, testnet, signet or regtest")
 	flags.IntVar(&f.threshold, "threshold", 0, "how many signatures a transaction needs")
-	flags.StringVar(&f.policy, "policy", "", "`file` with the first policy; mainnet needs one (default: no limits)")
+	flags.StringVar(&f.policy, "policy", "", "`file` with the first policy; mainnet needs one (default: no limits, or that in a handover of several treasuries)")
 	flags.StringVar(&f.out, "out", charterFile, "`file` to write")
 	flags.StringVar(&f.handover, "handover", "", "succeed the closed group whose handover `file` this is")
 	flags.StringVar(&f.ledger, "ledger", "", "import the address's coins from the ledger at this `host:port`")
@@ -96,7 +103,7 @@ The members' cards and the threshold make the address, so each treasury needs ne
 	return cmd
 }
 
-func (f charterFlags) assemble(paths []string) (*charter.Charter, error) {
+func (f charterFlags) assemble(paths []string, inherited *charter.Policy) (*charter.Charter, error) {
 	network, err := bitcoin.ParseNetwork(f.network)
 	if err != nil {
 		return nil, usageError("--network: %v", err)
@@ -106,6 +113,8 @@ func (f charterFlags) assemble(paths []string) (*charter.Charter, error) {
 		if policy, err = charter.LoadPolicy(f.policy, network, nil); err != nil {
 			return nil, err
 		}
+	} else if inherited != nil {
+		policy = inherited
 	} else if network == bitcoin.Mainnet {
 		return nil, usageError("a mainnet charter needs --policy, with a file that states max_amount and volume_limit (0 for no limit)")
 	}

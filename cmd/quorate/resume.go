@@ -31,7 +31,8 @@ func withUnpaidFinal(cmd *cobra.Command) *cobra.Command {
 
 // checkInherited keeps a new successor from paying, and from passing its handover on, while that may lack a payment.
 func checkInherited(ctx context.Context, cmd *cobra.Command, s session, command string) error {
-	if final, _ := cmd.Flags().GetBool(unpaidFinalFlag); final || !s.Charter().IsSuccessor() || s.Number() != 0 { // only treasury 0 inherits
+	maybeSalvaged := s.Charter().IsSuccessor() && s.Charter().Predecessor.Treasuries == 0 // several come only from a close
+	if final, _ := cmd.Flags().GetBool(unpaidFinalFlag); final || !maybeSalvaged || s.Number() != 0 {
 		return nil
 	}
 	s, err := s.forEveryone(ctx)

@@ -169,7 +169,12 @@ func printChange(now review.Rules, change charter.Change) {
 	case charter.Close:
 		fmt.Fprintln(stdout, "  admit no request ever again, and never pay those that are held")
 	case charter.Sweep:
-		fmt.Fprintln(stdout, "  send all funds, now and later, to", change.Successor)
+		if change.Heir == "" {
+			fmt.Fprintln(stdout, "  send all funds, now and later, to", change.Successor)
+			break
+		}
+		fmt.Fprintln(stdout, "  send each treasury's funds, now and later, to its own number in the group", change.Successor)
+		fmt.Fprintln(stdout, "  even if it was paused at the close, since that pause goes on there; a retired one keeps its address")
 	case charter.Assign:
 		printAssignments(*change.Assigns)
 	}

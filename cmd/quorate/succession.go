@@ -23,15 +23,16 @@ func init() {
 			Long: `Vote to stop admitting requests FOR GOOD. It can't be undone.
 
 What was admitted is still paid, and known ids are still answered. A new id gets the answer
-"closed", which records nothing. Requests that are being held for a removed key are never paid.`,
-			Args: cobra.NoArgs,
+"closed", which records nothing. Requests that are being held for a removed key are never paid.
+The vote closes all of the group's treasuries.`,
+			Args: cobra.NoArgs, Annotations: map[string]string{groupByDefault: ""},
 		}), chooseClose),
 		exportCommand(), sweepCommand(), salvageCommand(), moveFundsCommand(), checkSalvageCommand(), unassignedCommand(), assignCommand())
 	root.AddCommand(cmd)
 }
 
 func chooseClose(s session, now review.Rules, args []string) (charter.Change, error) {
-	if err := checkOneTreasury(root.Context(), s); err != nil {
+	if err := checkWhole(root.Context(), s); err != nil {
 		return charter.Change{}, err
 	}
 	return chooseAction(charter.Close)(s, now, args)
@@ -46,10 +47,7 @@ Every operator gets the same file. Give it to 'charter create' and 'init' with -
 		Args: cobra.ExactArgs(1),
 	}
 	return withSession(cmd, asOperator, func(ctx context.Context, s session, args []string) error {
-		s, err := s.forEveryone(ctx)
-		if err == nil {
-			err = checkOneTreasury(ctx, s)
-		}
+		s, err := s.atFirst().forEveryone(ctx)
 		if err != nil {
 			return err
 		}
@@ -60,13 +58,13 @@ Every operator gets the same file. Give it to 'charter create' and 'init' with -
 				return err
 			})
 		})
-		switch {
+		switch warnOfOutdated(sum); {
 		case err != nil:
 			return err
 		case s.json:
 			return printJSON(map[string]any{
 				"requests": sum.Requests, "confirmed": sum.Confirmed, "refused": sum.Refused, "unpaid": sum.Unpaid, "digest": fmt.Sprintf("%x", sum.Digest),
-				"ambiguous": sum.Ambiguous, "unassigned": sum.Unassigned,
+				"ambiguous": sum.Ambiguous, "unassigned": sum.Unassigned, "treasuries": max(sum.Treasuries, 1),
 			})
 		}
 		printHandover(sum, "held")
@@ -92,8 +90,10 @@ func sweepCommand() *cobra.Command {
 
 It first reads every request again, to check that the charter begins with them all, and asks the
 ledger whether the address is another group's. Compare the fingerprint with the successor's
-operators, and see that their signers run, before you vote.`,
-		Args: cobra.ExactArgs(1),
+operators, and see that their signers run, before you vote.
+
+Each treasury's funds go to the successor's treasury with the same number, unless it is retired.`,
+		Args: cobra.ExactArgs(1), Annotations: map[string]string{groupByDefault: ""},
 	}
 	return approvalCommand(cmd, func(s session, now review.Rules, args []string) (charter.Change, error) {
 		successor, err := charter.Load(args[0])
@@ -103,28 +103,38 @@ operators, and see that their signers run, before you vote.`,
 		if now.Successor != "" && now.Successor != successor.Address() {
 			return charter.Change{}, fmt.Errorf("the funds already go to %s; 'quorate treasury retire --to ADDRESS' changes that", now.Successor)
 		}
-		if s, err = s.forEveryone(cmd.Context()); err != nil {
+		if err := checkWhole(cmd.Context(), s); err != nil {
 			return charter.Change{}, err
 		}
-		if err := checkOneTreasury(cmd.Context(), s); err != nil {
-			return charter.Change{}, err
+		change := charter.Change{Action: charter.Sweep, Version: now.Version, Successor: successor.Address()}
+		if s.Number() == charter.Group {
+			change.Heir = successor.AsHeir()
 		}
-		err = readingRequests(cmd.Context(), s, func(ctx context.Context, progress func(int64)) error {
-			if err := succession.Check(ctx, s, successor, progress); err != nil {
-				return err
-			}
-			nodes, err := s.openLedgers(successor)
-			if err != nil {
-				return err
-			}
-			defer nodes.close()
-			return host.CheckAddress(ctx, nodes.of(successor.Wallet().Script()), successor)
-		})
-		if err == nil && !s.json {
+		if err = checkSuccessor(cmd.Context(), s.atFirst(), successor); err == nil && !s.json {
 			printCharter(successor)
 			fmt.Fprintln(stdout)
 		}
-		return charter.Change{Action: charter.Sweep, Version: now.Version, Successor: successor.Address()}, err
+		return change, err
+	})
+}
+
+func checkSuccessor(ctx context.Context, s session, successor *charter.Charter) error {
+	s, err := s.forEveryone(ctx)
+	if err != nil {
+		return err
+	}
+	return readingRequests(ctx, s, func(ctx context.Context, progress func(int64)) error {
+		sum, err := succession.Check(ctx, s, successor, progress)
+		if err != nil {
+			return err
+		}
+		warnOfOutdated(sum)
+		nodes, err := s.openLedgers(successor)
+		if err != nil {
+			return err
+		}
+		defer nodes.close()
+		return host.CheckAddress(ctx, nodes.of(successor.Wallet().Script()), successor)
 	})
 }
 
@@ -151,7 +161,10 @@ func addPredecessor(c *charter.Charter, path string) (*charter.Charter, error) {
 }
 
 func describePredecessor(c *charter.Charter) string {
-	if p := c.Predecessor; c.IsSuccessor() {
+	switch p := c.Predecessor; {
+	case p.Treasuries > 0:
+		return fmt.Sprintf("%s, with %d requests in %d treasuries and the digest %x", p.Address, p.Requests, p.Treasuries, p.Digest)
+	case c.IsSuccessor():
 		return fmt.Sprintf("%s, with %d requests and the digest %x", p.Address, p.Requests, p.Digest)
 	}
 	return "none; every id is new to this group"
@@ -159,6 +172,10 @@ func describePredecessor(c *charter.Charter) string {
 
 func describeClosure(s review.Rules) string {
 	switch {
+	case s.Successor != "" && s.Policy == nil:
+		return " The group is closed, and each treasury's funds go to its own number in the group " + s.Successor + "."
+	case s.Closed && s.Policy == nil:
+		return " The group is closed: it admits no new request."
 	case s.Successor != "" && s.Paused:
 		return " The treasury is closed, and its funds go to " + s.Successor + " once it is resumed."
 	case s.Successor != "":

@@ -4,19 +4,47 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 
-	"quorate/client"
 	"quorate/internal/ops/succession"
 )
 
-// checkOneTreasury keeps a running group of several treasuries from beginning a succession that it couldn't finish.
-func checkOneTreasury(ctx context.Context, s session) error {
-	page, err := ask(ctx, s, func(ctx context.Context) (client.Treasuries, error) { return s.Treasuries(ctx, 0, 2) })
-	if err != nil || len(page.Treasuries) < 2 {
-		return err
+// atFirst returns the session for treasury 0, through which a whole group's handover is read.
+func (s session) atFirst() session {
+	s.Client = s.Treasury(0)
+	return s
+}
+
+// checkWhole keeps a vote of a succession from naming one of several treasuries, or all of one, which the group would ignore.
+func checkWhole(ctx context.Context, s session) error {
+	rules, err := ask(ctx, s, s.RulesInForce)
+	if err == nil && (rules.OneOfSeveral || rules.Treasuries == 1) {
+		return usageError("a group hands over as a whole, so name it with no suffix; 'quorate treasury retire' ends one treasury")
 	}
-	return fmt.Errorf("%w.\nEnd each treasury with 'quorate treasury retire --to ADDRESS' instead, and keep this group running to answer "+
-		"for its ids. Another group would pay them again, so send it only new ids and those that got \"closed\"", succession.ErrSeveral)
+	return err
+}
+
+func warnOfOutdated(sum succession.Summary) {
+	if sum.Outdated != "" {
+		fmt.Fprintf(os.Stderr, "The rules of these treasuries have changed since the close: %v. The successor begins with the earlier ones, "+
+			"so repeat those votes there before you resume it.\n", sum.Outdated)
+	}
+}
+
+// readEstate returns the treasuries in a handover file, if there is a file and it has several.
+func readEstate(path string) (e succession.Estate, err error) {
+	if path == "" {
+		return e, nil
+	}
+	file, err := os.Open(path)
+	if err != nil {
+		return e, err
+	}
+	defer func() { _ = file.Close() }()
+	if e, err = succession.ReadEstate(file); err != nil {
+		return e, fmt.Errorf("%s: %w", path, err)
+	}
+	return e, nil
 }
 
 // adviseOnSeveral adds the way out for a stopped group of several treasuries.

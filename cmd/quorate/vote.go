@@ -159,7 +159,7 @@ func (v *vote) show(ctx context.Context) (err error) {
 		}
 	case charter.Close:
 		if !v.dryRun {
-			err = checkInherited(ctx, v.cmd, v.session, "succession close")
+			err = checkInherited(ctx, v.cmd, v.atFirst(), "succession close")
 		}
 	}
 	return err

@@ -100,7 +100,7 @@ func (r *Replica) TreasuryStalls(n uint32) (stalls []Stall, err error) {
 	}
 	smallest := max(bitcoin.Dust(r.cfg.Charter.Wallet().Script()), rules.Policy.MinAmount)
 	if rules.Closed {
-		stalls = append(stalls, Stall{Closed, "the treasury is retired, and admits no new request"})
+		stalls = append(stalls, Stall{Closed, "the treasury is closed for good, and admits no new request"})
 	} else if s.Waiting == 0 && s.Totals.Confirmed+s.Totals.Refused > 0 && s.Spendable < smallest {
 		stalls = append(stalls, Stall{NoFunds, emptyReason})
 	}

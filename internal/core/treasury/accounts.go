@@ -87,13 +87,19 @@ func (t *Treasury) saveQuiet() {
 	c, epoch := &t.accounts, t.group().epoch
 	for _, a := range t.awake {
 		box := c.cached[a.number]
-		if box.used = epoch; !box.unsaved && a.number > 0 {
-			box.unsaved, c.unsaved = true, append(c.unsaved, box)
-		}
+		box.used = epoch
+		c.markUnsaved(box)
 	}
 	clear(t.awake)
 	if epoch > quietEpochs && t.saveUsedBy(epoch-quietEpochs) {
 		t.store.Spill()
+	}
+}
+
+// markUnsaved passes over the first account, which every flush saves.
+func (c *accounts) markUnsaved(box *cachedAccount) {
+	if !box.unsaved && box.number > 0 {
+		box.unsaved, c.unsaved = true, append(c.unsaved, box)
 	}
 }
 

@@ -225,7 +225,7 @@ func (a *account) judge(l *look, requester int, w *request.Withdrawal) (request.
 	}
 	if refusal := a.lacksForNew(more, a.room()); refusal != "" {
 		why, retries := a.doubt(l, refusal, more), w.RetryIfShort || l.batch.RetryIfShort || a.rules.Policy().RetryIfShort
-		if why == nil && retries && refusal == request.CodeInsufficientFunds {
+		if why == nil && refusal == request.CodeInsufficientFunds && (retries || a.awaitsFunds()) {
 			why = errShort
 		}
 		return refusal, why

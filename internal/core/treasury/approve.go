@@ -14,9 +14,6 @@ import (
 //
 // Each treasury has its own book of approvals and its own version, and so has the whole group.
 
-var errManyTreasuries = request.Errorf(request.CodeInvalidApproval, "change",
-	"a group with several treasuries can't hand over to a successor; retire each treasury to an address instead")
-
 // takeApprovals counts a block's approvals.
 func (t *Treasury) takeApprovals(approvals []*charter.Approval, out *Outcome) {
 	g := t.group()
@@ -51,12 +48,16 @@ func (t *Treasury) bookOf(n uint32, get func(uint32) *account) (*rules.Book, *ac
 // objection returns why the group can't take a change, which its own book can't know. Other books may change
 // while it is due, so it is asked again then.
 func (t *Treasury) objection(change charter.Change, a *account) *request.Error {
-	if (change.Action == charter.Close || change.Action == charter.Sweep) && t.Treasuries() > 1 {
-		return errManyTreasuries
+	if (change.Action == charter.Close || change.Action == charter.Sweep) && (a == nil || t.Treasuries() > 1) {
+		return t.objectionToEnd(change)
 	}
 	switch change.Action {
 	case charter.Create:
 		return t.objectionToCreate(change.Creates)
+	case charter.Assign: // the group's close doesn't void one that is due
+		if a.roster.closed() {
+			return request.Errorf(request.CodeInvalidApproval, "change", "the group has closed, so its handover is final")
+		}
 	case charter.SetPolicy:
 		if !a.bearsPricesUnder(change.Policy) {
 			return request.Errorf(request.CodeInvalidApproval, "change",
@@ -108,6 +109,8 @@ func (t *Treasury) enact(change charter.Change, out *Outcome) {
 	switch book.Enact(change); change.Action {
 	case charter.Create:
 		t.create(change.Creates, out)
+	case charter.Close, charter.Sweep:
+		t.beginEnding(change.Heir)
 	default: // a pause or a resume concerns every treasury whose requests wait, and each is listed or has a timer
 		t.wakeFrom(soon, charter.MaxTreasuries)
 		t.wakeFrom(later, charter.MaxTreasuries)
@@ -115,7 +118,9 @@ func (t *Treasury) enact(change charter.Change, out *Outcome) {
 			t.wake(uint32(n))
 		}
 		for _, a := range t.awake {
-			a.holdUnlisted()
+			if a.holdUnlisted(); a.roster.closed() && !a.paused() {
+				a.followChange(charter.Resume)
+			}
 		}
 	}
 }

@@ -12,30 +12,46 @@ import (
 // pays what it has admitted. Its records then never change again, so a successor can begin with them
 // (inherit.go). Once that successor is named, the sweep sends it every coin, now and later.
 //
-// One treasury is retired by both steps at once, with any address in the successor's place.
+// One treasury is retired by both steps at once, with any address in the successor's place. A group of several takes
+// both steps as a whole: see ending.go.
 
 // maxSweeping is how many sweeps may be on their way to the ledger.
 const maxSweeping = 8
 
 // errClosed is the answer to a new id. It is not final: the successor may pay the same id.
 func (a *account) errClosed() *request.Error {
-	if a.roster.count > 1 {
+	book := &a.rules
+	if a.roster.closed() {
+		book = a.roster.rules.Peek()
+	} else if a.roster.count > 1 {
 		return request.Errorf(request.CodeClosed, "", "this treasury is retired, and has not recorded the id")
 	}
 	where := "its successor, once the operators name one"
-	if address, _ := a.rules.Successor(); address != "" {
+	if address, _ := book.Successor(); address != "" {
 		where = "its successor, the treasury " + address
 	}
 	return request.Errorf(request.CodeClosed, "", "this group is closed for good, and has not recorded the id; send the same id to %s", where)
 }
 
-// Handover returns the header of the group's handover file, without [Treasury.Unassigned], and how many admitted requests have yet
-// to be confirmed. The list of requests is final once the group is closed and there are none. A file holds
-// one treasury, so each further one counts as unsettled for ever.
-func (t *Treasury) Handover() (h handover.Header, unsettled uint64) {
-	h = handover.Header{Fingerprint: t.charter.Fingerprint(), Address: t.charter.Address(), Requests: t.group().records.count, Names: t.first().rules.Names()}
-	return h, t.first().backlog.waiting + t.group().flights.requests + t.first().backlog.held + uint64(t.Treasuries()-1)
+// Closed reports whether the whole group is. It then has a handover, which must stay final.
+func (t *Treasury) Closed() bool {
+	return t.group().roster.closed() || t.Treasuries() == 1 && t.first().rules.Closed()
 }
+
+// Handover returns the header of the group's handover file, without [Treasury.Unassigned], and how many admitted requests have yet
+// to be confirmed. The list of requests is final once the group is closed and there are none. Of several treasuries it counts
+// only the first: [Treasury.Bequests] tells of each.
+func (t *Treasury) Handover() (h handover.Header, unsettled uint64) {
+	h = handover.Header{Fingerprint: t.charter.Fingerprint(), Address: t.charter.Address(), Requests: t.group().records.count}
+	if t.Treasuries() > 1 {
+		h.Treasuries = t.Treasuries()
+	} else {
+		h.Names = t.first().rules.Names()
+	}
+	return h, t.first().unsettled()
+}
+
+func (a *account) unsettled() uint64 { return a.backlog.waiting + a.flying.requests + a.backlog.held }
 
 // sweep sends the confirmed coins to the successor, largest first, once no request needs them. No limit
 // of the policy applies, since a quorum chose the address.

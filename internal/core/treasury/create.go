@@ -15,7 +15,7 @@ import (
 const keptCreations = 100
 
 func (t *Treasury) objectionToCreate(c *charter.Creation) *request.Error {
-	if t.Treasuries() == 1 && t.first().rules.Closed() { // its handover must stay final
+	if t.Closed() { // its handover must stay final
 		return request.Errorf(request.CodeInvalidApproval, "change", "the group has closed, so it creates no treasury")
 	}
 	if c.First != t.Treasuries() {
@@ -44,15 +44,21 @@ func (t *Treasury) create(c *charter.Creation, out *Outcome) {
 		r.alone = t.group().records.count
 	}
 	for i := range c.Len() {
-		n := r.count
-		var a account
-		a.begin(t.store, t.group(), n, rules.Create(t.store, spaceRules, t.charter, n, c.Policy(i)))
-		t.store.Set(accountKey(n), a.save(nil))
-		t.watch(n, 0, c.Policy(i).Addresses)
-		out.amend(n)
-		r.count++
+		out.amend(r.count)
+		t.enrol(rules.Create(t.store, spaceRules, t.charter, r.count, c.Policy(i)))
 	}
 	r.created = append(r.created[max(len(r.created)+1-keptCreations, 0):], c.Created())
+}
+
+// enrol adds the treasury with the next number.
+func (t *Treasury) enrol(book *rules.Book) {
+	var a account
+	r := &t.group().roster
+	a.begin(t.store, t.group(), r.count, book)
+	t.store.Set(accountKey(a.number), a.save(nil))
+	t.watch(a.number, 0, book.Policy().Addresses)
+	r.sums.add(&a, +1)
+	r.count++
 }
 
 // Created returns the latest creations of treasuries, oldest first.

@@ -68,7 +68,7 @@ func (g *group) end() {
 
 // busy is the group's part of [Treasury.Busy].
 func (g *group) busy() bool {
-	return len(g.chain.marks) > 1 || g.feed.more || g.gate.version < g.gate.agreed || len(g.ringing()) > 0
+	return len(g.chain.marks) > 1 || g.feed.more || g.gate.version < g.gate.agreed || len(g.ringing()) > 0 || g.spreadsEnding()
 }
 
 // save writes the pages that have changed, and appends the rest of the state to the head page.

@@ -126,7 +126,7 @@ func TestChangesThatAGroupOfTreasuriesRefuses(t *testing.T) {
 	wider, late := *w.Policy(), w.Creation(1, w.Policy())
 	wider.Addresses, late.Creates.First = 1, 1
 	for want, change := range map[string]charter.Change{
-		"can't hand over":   {Action: charter.Close},
+		"as a whole":        {Action: charter.Close},
 		"no treasury":       {Action: charter.Pause, Treasury: 2},
 		"number 2, not 1":   late,
 		"100000001 deposit": w.Creation(1, &wider),

@@ -21,6 +21,7 @@ type roster struct {
 	merges    []uint64 `state:"shared"` // their templates, some of which may be confirmed; see level.go
 	timers    timers
 	sums      sums
+	ending    ending
 }
 
 // The parts of spaceRoster.
@@ -30,6 +31,8 @@ const (
 	partWork // and one more for each further list
 
 	partArrivals = partWork + uint16(workLists)
+	partBequests = partArrivals + 1
+	partAwaited  = partArrivals + 2
 )
 
 var rosterKey = paged.Key{Space: spaceRoster, Part: partRoster}
@@ -67,6 +70,9 @@ func (r *roster) save(dst []byte, members int) []byte {
 		dst = appendNumbers(dst, *sum)
 	}
 	dst = appendNumbers(codec.AppendInt(dst, len(r.merges)), r.merges...)
+	if r.closed() {
+		dst = r.ending.append(dst)
+	}
 	return r.timers.append(r.sums.totals.append(dst), members)
 }
 
@@ -86,6 +92,9 @@ func (r *roster) load(s *paged.Store, c *charter.Charter, page *codec.Reader) {
 		*sum = page.Uvarint()
 	}
 	r.merges = readList(page, maxMerges, 1, (*codec.Reader).Uvarint)
+	if r.closed() {
+		r.ending.read(page)
+	}
 	r.sums.totals.read(page)
 	r.timers.read(page, c.Size())
 }
@@ -126,6 +135,7 @@ func (s *sums) add(a *account, sign int) {
 type Overview struct {
 	Treasuries, Paused uint32
 	GroupPaused        bool
+	GroupClosed        bool
 	Totals             Totals
 	Waiting, Held      uint64 // requests, as in [Summary]
 	InFlight           uint64 // templates
@@ -138,7 +148,7 @@ func (t *Treasury) Treasuries() uint32 { return t.group().roster.count }
 func (t *Treasury) Overview() Overview {
 	r := &t.group().roster
 	return Overview{
-		Treasuries: r.count, Paused: uint32(r.sums.paused), GroupPaused: r.rules.Peek().Paused(),
+		Treasuries: r.count, Paused: uint32(r.sums.paused), GroupPaused: r.rules.Peek().Paused(), GroupClosed: r.closed(),
 		Totals: r.sums.totals, Waiting: r.sums.waiting, Held: r.sums.held, InFlight: t.group().flights.count,
 	}
 }

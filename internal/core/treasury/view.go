@@ -65,7 +65,11 @@ func (t *Treasury) GroupRules() Rules {
 }
 
 // Rules returns the rules in force.
-func (a Account) Rules() Rules { return rulesOf(&a.rules, a.agreed.market.now) }
+func (a Account) Rules() Rules {
+	r := rulesOf(&a.rules, a.agreed.market.now)
+	r.Closed = r.Closed || a.roster.closed() // it follows when it is next woken
+	return r
+}
 
 // Circular reports whether a retired treasury keeps its funds, because its sweeps come back to it.
 func (a Account) Circular() (_ bool, err error) {

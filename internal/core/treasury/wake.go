@@ -33,6 +33,7 @@ func (t *Treasury) wake(n uint32) *account {
 		a.followSetBacks()
 		a.woken, a.ready = a.agreed.epoch, false
 		t.awake = append(t.awake, a)
+		a.followEnding()
 	}
 	return a
 }
@@ -50,6 +51,7 @@ func (t *Treasury) wakeListed(in []Input, out *Outcome) {
 		t.wakeFrom(list, turns[list])
 	}
 	t.enactDue(r.rules.Get(), out)
+	t.spreadEnding()
 	for _, a := range t.awake {
 		t.enactDue(&a.rules, out)
 	}

@@ -83,6 +83,8 @@ type Change struct {
 	Releases Sum
 	// Successor is the address that Sweep or Retire sends the funds to.
 	Successor string
+	// Heir gives the successor's further addresses, in a Sweep of the whole group.
+	Heir Heir
 	// Cancels is the requests that Cancel ends.
 	Cancels *Selection
 	// Assigns is the payments that Assign settles.
@@ -90,6 +92,8 @@ type Change struct {
 	// Creates is the treasuries that Create adds.
 	Creates *Creation
 }
+
+func (c Change) sweepsGroup() bool { return c.Action == Sweep && c.Treasury == Group }
 
 // Sum counts requests and their amounts.
 type Sum struct {
@@ -123,7 +127,9 @@ func (c Change) Append(dst []byte) []byte {
 	case Create:
 		return c.Creates.append(dst)
 	case Sweep, Retire:
-		return codec.AppendBytes(dst, c.Successor)
+		if dst = codec.AppendBytes(dst, c.Successor); c.sweepsGroup() {
+			return codec.AppendBytes(dst, c.Heir)
+		}
 	case Cancel:
 		return c.Cancels.append(dst)
 	case Assign:
@@ -155,7 +161,9 @@ func ReadChange(r *codec.Reader) Change {
 	case Create:
 		c.Creates = readCreation(r)
 	case Sweep, Retire:
-		c.Successor = string(r.Bytes(maxAddressLength))
+		if c.Successor = string(r.Bytes(maxAddressLength)); c.sweepsGroup() {
+			c.Heir = Heir(r.Bytes(maxHeir))
+		}
 	case Cancel:
 		c.Cancels = readSelection(r)
 	case Assign:
@@ -176,6 +184,8 @@ func (c *Charter) CheckChange(ch Change) error {
 		bare.Policy, bare.Releases, err = ch.Policy, ch.Releases, c.checkPolicy(ch.Policy)
 	case ch.Action == Create && ch.Creates != nil:
 		bare.Creates, err = ch.Creates, c.checkCreation(ch.Creates)
+	case ch.sweepsGroup():
+		bare.Successor, bare.Heir, err = ch.Successor, ch.Heir, c.checkHeir(ch.Heir, ch.Successor)
 	case ch.Action == Sweep, ch.Action == Retire:
 		bare.Successor, err = ch.Successor, checkAddresses(c.Network, "successor", []string{ch.Successor})
 	case ch.Action == Cancel && ch.Cancels != nil:

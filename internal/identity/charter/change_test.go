@@ -15,6 +15,8 @@ import (
 	"quorate/internal/identity/charter/chartertest"
 )
 
+var other = chartertest.New(2, 4).Charter
+
 func TestEachMeaningOfAChangeHasItsOwnForm(t *testing.T) {
 	c, to := chartertest.New(5, 7).Charter, chartertest.New(4, 7).Charter.Address()
 	const high = 1<<62 | 7
@@ -31,6 +33,8 @@ func TestEachMeaningOfAChangeHasItsOwnForm(t *testing.T) {
 		{Action: charter.Create, Treasury: charter.Group, Creates: charter.NewCreation(4, []*charter.Policy{&c.Policy, {MinFeeRate: 1, MaxFeeRate: 1, Addresses: 9}, &c.Policy})},
 		{Action: charter.Resume, Version: high},
 		{Action: charter.Sweep, Version: 7, Successor: to},
+		{Action: charter.Close, Treasury: charter.Group, Version: 7},
+		{Action: charter.Sweep, Treasury: charter.Group, Version: 7, Successor: other.Address(), Heir: other.AsHeir()},
 		{Action: charter.SetPolicy, Version: high, Policy: &charter.Policy{Allow: []string{to}, MinFeeRate: 1, MaxFeeRate: 1}},
 		{Action: charter.SetPolicy, Policy: &c.Policy},
 		{Action: charter.SetPolicy, Policy: &c.Policy, Releases: charter.Sum{Requests: 2, Amount: 9000}},
@@ -51,7 +55,10 @@ func TestEachMeaningOfAChangeHasItsOwnForm(t *testing.T) {
 	}
 	for _, bad := range []charter.Change{
 		{Action: charter.Cancel},
-		{Action: charter.Close, Treasury: charter.Group},
+		{Action: charter.Retire, Treasury: charter.Group, Successor: other.Address()},
+		{Action: charter.Sweep, Treasury: charter.Group, Successor: other.Address()},
+		{Action: charter.Sweep, Treasury: charter.Group, Successor: other.Address(), Heir: chartertest.New(3, 4).Charter.AsHeir()},
+		{Action: charter.Sweep, Successor: other.Address(), Heir: other.AsHeir()},
 		{Action: charter.Pause, Treasury: charter.MaxTreasuries},
 		{Action: charter.Create, Creates: charter.NewCreation(1, []*charter.Policy{&c.Policy})},
 		{Action: charter.Cancel, Cancels: &charter.Selection{IDs: []string{"a"}}},

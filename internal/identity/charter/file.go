@@ -49,6 +49,8 @@ type predecessorTable struct {
 	Address  string `toml:"address"`
 	Requests uint64 `toml:"requests"`
 	Digest   hex32  `toml:"digest"`
+
+	Treasuries uint32 `toml:"treasuries,omitempty"`
 }
 
 type policyTable struct {
@@ -98,7 +100,7 @@ func Load(path string) (*Charter, error) {
 		c.Opening = Opening{f.Opening.Position, f.Opening.Digest}
 	}
 	if p := f.Predecessor; p != nil {
-		c.Predecessor = Predecessor{p.Address, p.Requests, p.Digest}
+		c.Predecessor = Predecessor{p.Address, p.Requests, p.Digest, p.Treasuries}
 	}
 	if b := f.Bitcoin; b != nil {
 		if c.Chain = (Chain{b.StartHeight, b.StartHash, b.Confirmations, b.ClusterCount, b.ClusterVSize}); !c.OnBitcoin() {
@@ -146,7 +148,7 @@ func (c *Charter) Save(path string) error {
 		f.Bitcoin = &chainTable{b.StartHeight, b.StartHash, b.Confirmations, b.ClusterCount, b.ClusterVSize}
 	}
 	if p := c.Predecessor; c.IsSuccessor() {
-		f.Predecessor = &predecessorTable{p.Address, p.Requests, p.Digest}
+		f.Predecessor = &predecessorTable{p.Address, p.Requests, p.Digest, p.Treasuries}
 	}
 	return tomlfile.Write(path, f)
 }

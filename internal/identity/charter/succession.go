@@ -18,12 +18,17 @@ type Predecessor struct {
 	Address  string
 	Requests uint64 // how many it recorded; the successor's own are numbered on from there
 	Digest   [32]byte
+	// Treasuries is how many it hands over, or 0 if it had only one. The successor has them under the same numbers.
+	Treasuries uint32
 }
 
 // IsSuccessor reports whether the group begins with a predecessor's ids.
 func (c *Charter) IsSuccessor() bool { return c.Predecessor != Predecessor{} }
 
 func (p Predecessor) append(dst []byte) []byte {
+	if p.Treasuries != 0 {
+		dst = binary.AppendUvarint(codec.AppendBytes(dst, "inherited treasuries"), uint64(p.Treasuries))
+	}
 	dst = codec.AppendBytes(codec.AppendBytes(dst, "predecessor"), p.Address)
 	return append(binary.AppendUvarint(dst, p.Requests), p.Digest[:]...)
 }
@@ -39,6 +44,15 @@ func (c *Charter) checkPredecessor() error {
 	if err := c.checkOther(c.Predecessor.Address); err != nil {
 		return badKey("predecessor", "%w", err)
 	}
+	switch n := c.Predecessor.Treasuries; {
+	case n == 0:
+	case n == 1 || n > MaxTreasuries:
+		return badKey("predecessor.treasuries", "must be from 2 to %d, not %d", MaxTreasuries, n)
+	case c.PlanVersion < firstBoundedPlan:
+		return badKey("predecessor.treasuries", "needs a plan_version of %d or later", firstBoundedPlan)
+	case c.Size() > MaxSizeWithAddresses:
+		return badKey("predecessor.treasuries", "only a group of up to %d members can have several", MaxSizeWithAddresses)
+	}
 	return nil
 }
 
@@ -49,4 +63,42 @@ func (c *Charter) checkOther(address string) error {
 		return errors.New("a group and its successor can't have the same address")
 	}
 	return err
+}
+
+// An Heir is what it takes to derive all of a successor's addresses: its chain code, and then the witness script
+// of its charter's address.
+type Heir string
+
+const (
+	chainCodeSize = 32
+	maxHeir       = 1 << 10
+)
+
+// AsHeir returns what the sweep of a whole group says of this successor.
+func (c *Charter) AsHeir() Heir {
+	code := c.ChainCode()
+	return Heir(append(code[:], c.wallet.WitnessScript()...))
+}
+
+// Home returns the address of one of the successor's treasuries.
+func (h Heir) Home(network bitcoin.Network, treasury uint32) (string, error) {
+	if len(h) <= chainCodeSize {
+		return "", errors.New("the successor's keys are missing")
+	}
+	d, err := bitcoin.NewDeriver([]byte(h[chainCodeSize:]), [chainCodeSize]byte([]byte(h)))
+	if err != nil {
+		return "", err
+	}
+	return bitcoin.FormatAddress(network, d.Script(bitcoin.Place{Treasury: treasury})), nil
+}
+
+func (c *Charter) checkHeir(h Heir, address string) error {
+	first, err := h.Home(c.Network, 0)
+	if err != nil {
+		return err
+	}
+	if first != address {
+		return errors.New("the successor's keys are not those of its address")
+	}
+	return c.checkOther(address)
 }

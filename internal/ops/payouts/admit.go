@@ -42,7 +42,7 @@ func (p *Plan) checkAdmission(ctx context.Context) error {
 	if screen.Quota > 0 && screen.Volume > screen.Quota {
 		return fmt.Errorf("nothing was sent: the new rows come to %d satoshis, but the volume limit of %s is %d; pay fewer rows at a time", screen.Volume, name, screen.Quota)
 	}
-	if told.Closed && told.OneOfSeveral {
+	if told.Closed && told.OneOfSeveral && !told.GroupClosed {
 		return errors.New("nothing was sent: the treasury is retired; give another only the rows that were never sent, since it would pay the rest again")
 	}
 	if told.Closed {

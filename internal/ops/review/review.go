@@ -121,7 +121,7 @@ func DecodeChange(network bitcoin.Network, version uint64, waiting wire.PendingC
 	case waiting.Action == charter.Close.String():
 		change.Action = charter.Close
 	case waiting.Action == charter.Sweep.String():
-		change.Action, change.Successor = charter.Sweep, waiting.Successor
+		change.Action, change.Successor, change.Heir = charter.Sweep, waiting.Successor, charter.Heir(waiting.Heir)
 	case waiting.Action == charter.Cancel.String() && waiting.Cancels != nil:
 		change.Action, change.Cancels = charter.Cancel, (*charter.Selection)(waiting.Cancels)
 	case waiting.Action == charter.Assign.String():

@@ -15,7 +15,6 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/outfile"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/handover"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/listing"
@@ -32,6 +31,13 @@ type Group interface {
 	List(context.Context, client.Query) (client.Page, error)
 }
 
+// Closing is a [Group] that may have several treasuries. Its client is that of treasury 0.
+type Closing interface {
+	Group
+	Bequests(ctx context.Context, from uint32) (client.Bequests, error)
+	HandoverRequests(ctx context.Context, after uint64) (client.Page, error)
+}
+
 // Summary says what a handover holds.
 type Summary struct {
 	charter.Predecessor
@@ -39,6 +45,7 @@ type Summary struct {
 	Unpaid             uint64 // held when the group closed, or open when it halted, and so never paid
 	Ambiguous          uint64 // never to be paid either, but they fit an unassigned payment
 	Unassigned         int    // payments
+	Outdated           string // the treasuries whose rules have changed since the close
 }
 
 // Counter returns a function that adds a request of the handover with this header.
@@ -70,7 +77,7 @@ func Contents(payments []handover.Payment) map[handover.Content]bool {
 
 // Export writes a closed group's handover. Enough signers vouch for every part of it to include an
 // honest one. It calls progress with the number of requests read so far.
-func Export(ctx context.Context, g Group, to io.Writer, progress func(read int64)) (s Summary, err error) {
+func Export(ctx context.Context, g Closing, to io.Writer, progress func(read int64)) (s Summary, err error) {
 	c := g.Charter()
 	told, err := g.Handover(ctx)
 	switch {
@@ -78,15 +85,18 @@ func Export(ctx context.Context, g Group, to io.Writer, progress func(read int64
 		return s, err
 	case !told.Closed:
 		return s, errors.New("the group still admits requests; close it first, with 'quorate succession close'")
-	case told.Unsettled > 0:
+	case told.Unsettled > 0 && told.Treasuries == 0:
 		return s, fmt.Errorf("%d admitted requests are not confirmed yet; 'quorate health' says if something holds them up", told.Unsettled)
 	}
-	header := handover.Header{Fingerprint: c.Fingerprint(), Address: c.Address(), Requests: told.Requests, Names: told.Names}
+	header := handover.Header{Fingerprint: c.Fingerprint(), Address: c.Address(), Requests: told.Requests, Names: told.Names, Treasuries: told.Treasuries}
 	if header.Unassigned, err = readUnassigned(ctx, g); err != nil {
 		return s, err
 	}
 	w, count := handover.NewWriter(to, header), s.Counter(header)
-	for page, err := range listing.Pages(ctx, g.List) {
+	if s.Outdated, err = copyBequests(ctx, g, w, told.Treasuries, progress); err != nil {
+		return s, err
+	}
+	for page, err := range listing.Pages(ctx, listOf(g, told)) {
 		for i := 0; i < len(page.Results) && err == nil; i++ {
 			var r request.Record
 			if r, err = recordOf(c.Network, &page.Results[i]); err == nil {
@@ -104,7 +114,7 @@ func Export(ctx context.Context, g Group, to io.Writer, progress func(read int64
 }
 
 func recordOf(network bitcoin.Network, told *client.Result) (r request.Record, err error) {
-	r = request.Record{Number: told.Number, Requester: told.Requester, ID: told.ID, Amount: bitcoin.Amount(told.Amount), Status: told.Status, Vout: told.Vout}
+	r = request.Record{Number: told.Number, Requester: request.Qualify(told.Treasury, told.Requester), ID: told.ID, Amount: bitcoin.Amount(told.Amount), Status: told.Status, Vout: told.Vout}
 	if told.Error != nil {
 		r.Refusal = told.Error.Code
 	}
@@ -123,7 +133,7 @@ func Charter(c *charter.Charter, file io.Reader) (*charter.Charter, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := treasury.CheckSuccessor(c, in.Header); err != nil {
+	if err := checkHeir(c, in); err != nil {
 		return nil, err
 	}
 	successor := *c
@@ -134,21 +144,21 @@ func Charter(c *charter.Charter, file io.Reader) (*charter.Charter, error) {
 }
 
 // Check fails unless a charter begins with every id and outcome of the group, as its signers tell them.
-func Check(ctx context.Context, g Group, successor *charter.Charter, progress func(read int64)) error {
+func Check(ctx context.Context, g Closing, successor *charter.Charter, progress func(read int64)) (s Summary, err error) {
 	if successor.Predecessor.Address != g.Charter().Address() {
-		return errors.New("the charter does not name this group as its predecessor, so it would pay this group's ids again; make it with 'quorate charter create --handover'")
+		return s, errors.New("the charter does not name this group as its predecessor, so it would pay this group's ids again; make it with 'quorate charter create --handover'")
 	}
 	told, err := g.Handover(ctx)
 	if err == nil && told.Closed {
-		err = treasury.CheckSuccessor(successor, handover.Header{Names: told.Names})
+		err = checkFirst(ctx, g, told, successor)
 	}
 	if err != nil {
-		return err
+		return s, err
 	}
-	s, err := Export(ctx, g, io.Discard, progress)
+	s, err = Export(ctx, g, io.Discard, progress)
 	if err == nil && s.Predecessor != successor.Predecessor {
-		return fmt.Errorf("the charter begins with %d requests and the digest %x, but this group's handover has %d and %x: don't accept it",
+		return s, fmt.Errorf("the charter begins with %d requests and the digest %x, but this group's handover has %d and %x: don't accept it",
 			successor.Predecessor.Requests, successor.Predecessor.Digest, s.Requests, s.Digest)
 	}
-	return err
+	return s, err
 }

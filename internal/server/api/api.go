@@ -71,6 +71,8 @@ var routes = []route{
 	{http.MethodGet, "rules/history", []string{"after", "limit"}, reading(rulesHistory)},
 	{http.MethodGet, "statement", []string{"from", "to", "after", "until", "limit", "format"}, reading(statement)},
 	{http.MethodGet, "handover", nil, reading(handover)},
+	{http.MethodGet, "handover/treasuries", []string{"from"}, reading(handoverTreasuries)},
+	{http.MethodGet, "handover/requests", []string{"after"}, reading(handoverRequests)},
 	{http.MethodGet, "unassigned", []string{"page"}, reading(unassigned)},
 	{http.MethodPost, "estimate", nil, reading(estimate)},
 	{http.MethodPost, "preview", nil, reading(preview)},

@@ -375,6 +375,53 @@ paths:
                   unsettled: { type: integer, format: int64, description: Admitted requests that have yet to be confirmed. The list is final once there are none. }
                   requests: { type: integer, format: int64 }
                   names: { type: string, format: byte, description: The requesters and their keys in binary form. }
+                  treasuries: { type: integer, description: "How many the group has, if several. handover/treasuries then stands for unsettled and names." }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/handover/treasuries:
+    parameters:
+      - $ref: "#/components/parameters/treasury"
+    get:
+      operationId: handoverTreasuries
+      summary: List what each treasury of a closed group of several hands over. For operators only.
+      parameters:
+        - name: from
+          in: query
+          schema: { type: integer, format: int64, minimum: 0, default: 0 }
+      responses:
+        "200":
+          description: Up to 128 treasuries, by rising number.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [treasuries]
+                properties:
+                  treasuries:
+                    type: array
+                    items:
+                      type: object
+                      required: [content, unsettled, outdated]
+                      properties:
+                        content: { type: string, format: byte, description: Its rules at the close in binary form. }
+                        unsettled: { type: boolean, description: Its part of the handover is not final yet. }
+                        outdated: { type: boolean, description: A vote has changed its rules since the close. }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/handover/requests:
+    parameters:
+      - $ref: "#/components/parameters/treasury"
+    get:
+      operationId: handoverRequests
+      summary: List the requests of all the group's treasuries by number. For operators only.
+      parameters:
+        - name: after
+          in: query
+          schema: { type: integer, format: int64, minimum: 0, default: 0 }
+      responses:
+        "200":
+          description: The next requests, without fees and times.
+          content:
+            application/json:
+              schema: { $ref: "#/components/schemas/Page" }
         default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/estimate:
     parameters:
@@ -845,6 +892,7 @@ components:
         created: { type: array, description: "At ADDRESS.all, the latest creations.", items: { $ref: "#/components/schemas/Created" } }
         closed: { type: boolean, description: The treasury admits no request ever again. }
         successor: { type: string, description: The address that a closed treasury's funds go to. }
+        group_closed: { type: boolean, description: "All of the group's several treasuries are closed, and its ids go to a successor." }
         one_of_several: { type: boolean, description: The group has other treasuries. }
         circular: { type: boolean, description: "The treasury keeps its funds, since they came back from that address, or were swept eight times in a row." }
         former_successors: { type: array, description: The addresses that they went to before., items: { type: string } }
@@ -869,6 +917,7 @@ components:
           properties:
             requester: { type: string }
             ids: { type: array, items: { type: string } }
+        heir: { type: string, format: byte, description: "In a sweep of the whole group, the successor's chain code and witness script." }
         approved_by: { type: array, items: { type: string } }
     Sum:
       type: object

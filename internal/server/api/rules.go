@@ -27,6 +27,7 @@ func rules(c *call, who reader) error {
 	}
 	out := wire.Rules{Version: r.Version, Paused: r.Paused, GroupPaused: group.GroupPaused, Closed: r.Closed, Successor: r.Successor, Policy: *policyOf(r.Policy)}
 	out.Circular, out.FormerSuccessors, out.OneOfSeveral = circular, r.Former, group.Treasuries > 1
+	out.GroupClosed = group.GroupClosed
 	c.addPending(&out, r, who)
 	return c.answer(out)
 }
@@ -49,6 +50,7 @@ func groupRules(c *call, who reader) error {
 		return err
 	}
 	out.Version, out.Paused, out.GroupPaused = r.Version, r.Paused, r.Paused
+	out.Closed, out.GroupClosed, out.Successor = r.Closed, r.Closed, r.Successor
 	c.addPending(&out, r, who)
 	return c.answer(out)
 }
@@ -81,7 +83,7 @@ func (c *call) changeOf(ch charter.Change, members []int) wire.PendingChange {
 	digest := ch.Digest()
 	change := wire.PendingChange{
 		Action: ch.Action.String(), Digest: hex.EncodeToString(digest[:]), Policy: policyOf(ch.Policy), Successor: ch.Successor,
-		Releases: sumOf(ch.Releases), Cancels: (*wire.Selection)(ch.Cancels), Treasury: ch.Treasury,
+		Releases: sumOf(ch.Releases), Cancels: (*wire.Selection)(ch.Cancels), Treasury: ch.Treasury, Heir: []byte(ch.Heir),
 	}
 	if ch.Creates != nil {
 		change.Creates = createdOf(ch.Creates.Created())

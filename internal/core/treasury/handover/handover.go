@@ -1,7 +1,7 @@
 // Package handover is the file in which a closed group's ids and outcomes pass to its successor.
 //
-// It is a line of text that names the format, a [Header], and then each request in the order of their
-// numbers, every part behind its length. A closed group has exactly one such file, and the successor's
+// It is a line of text that names the format, a [Header], a [Bequest] for each treasury if there are several, and then
+// each request in the order of their numbers, every part behind its length. A closed group has exactly one such file, and the successor's
 // charter holds its SHA-256. [Writer] and [Reader] keep one request in memory at a time.
 package handover
 
@@ -25,11 +25,13 @@ import (
 const Magic = "quorate handover "
 
 // Format 2 has [Header.Unassigned]. A file with none is in format 1, so that every release exports the same bytes.
-const format1, format2 = Magic + "1\n", Magic + "2\n"
+// Format 3 is that of several treasuries.
+const format1, format2, format3 = Magic + "1\n", Magic + "2\n", Magic + "3\n"
 
 const (
-	maxHeader = 64 << 20
-	maxRecord = 1 << 10
+	maxHeader    = 64 << 20
+	maxRecord    = 1 << 10
+	maxRequester = len("4294967295/") + charter.MaxName
 	// maxVout is what a successor's records can hold. A wallet may pay more requests at once than a group
 	// does, but no transaction within [bitcoin.MaxTxBytes] has so many outputs.
 	maxVout = 1<<16 - 1
@@ -40,23 +42,25 @@ type Header struct {
 	Fingerprint [32]byte // of the closed group's charter
 	Address     string
 	Requests    uint64
-	Names       []byte // its requesters and their keys, as the treasury stores them
+	Treasuries  uint32 // how many bequests follow; 0 if the group has one treasury
+	Names       []byte // in that case its requesters and their keys, as the treasury stores them
 	// Unassigned is the payments for which a salvage could prove no id. The successor pays nothing that fits one.
 	Unassigned []Payment
 }
 
 func (h Header) predecessor(sum hash.Hash) charter.Predecessor {
-	return charter.Predecessor{Address: h.Address, Requests: h.Requests, Digest: [32]byte(sum.Sum(nil))}
+	return charter.Predecessor{Address: h.Address, Requests: h.Requests, Digest: [32]byte(sum.Sum(nil)), Treasuries: h.Treasuries}
 }
 
 // Writer writes a file. It keeps its first error for [Writer.Close].
 type Writer struct {
-	header  Header
-	out     *bufio.Writer
-	sum     hash.Hash
-	written uint64
-	scratch []byte
-	err     error
+	header   Header
+	out      *bufio.Writer
+	sum      hash.Hash
+	written  uint64
+	bequests uint32
+	scratch  []byte
+	err      error
 }
 
 // NewWriter begins a file.
@@ -68,11 +72,24 @@ func NewWriter(to io.Writer, h Header) *Writer {
 	if n := len(h.Unassigned); n > MaxUnassigned {
 		w.err = fmt.Errorf("%d payments have no id, and a handover holds at most %d such", n, MaxUnassigned)
 		return w
+	} else if h.Treasuries > 0 {
+		format, part = format3, binary.AppendUvarint(AppendPayments(part, h.Unassigned), uint64(h.Treasuries))
 	} else if n > 0 {
 		format, part = format2, AppendPayments(part, h.Unassigned)
 	}
 	_, w.err = w.out.Write(codec.AppendBytes([]byte(format), append(part, h.Names...)))
 	return w
+}
+
+// Bequeath writes the next treasury. All come before the first request.
+func (w *Writer) Bequeath(b *Bequest) error {
+	if w.bequests++; w.err == nil && w.written > 0 {
+		w.err = errors.New("a treasury came after a request")
+	}
+	if w.err == nil {
+		_, w.err = w.out.Write(codec.AppendBytes(nil, b.Append(nil)))
+	}
+	return w.err
 }
 
 // Add writes the next request. It must be confirmed, refused, or received and never to be paid.
@@ -105,6 +122,9 @@ func (w *Writer) Close() (charter.Predecessor, error) {
 	if w.err == nil && w.written != w.header.Requests {
 		w.err = fmt.Errorf("only %d of %d requests came", w.written, w.header.Requests)
 	}
+	if w.err == nil && w.bequests != w.header.Treasuries {
+		w.err = fmt.Errorf("%d of %d treasuries came", w.bequests, w.header.Treasuries)
+	}
 	err := errors.Join(w.err, w.out.Flush())
 	return w.header.predecessor(w.sum), err
 }
@@ -112,9 +132,10 @@ func (w *Writer) Close() (charter.Predecessor, error) {
 // Reader reads a file.
 type Reader struct {
 	Header
-	in      *bufio.Reader
-	sum     hash.Hash
-	scratch []byte
+	in       *bufio.Reader
+	bequests uint32 // read so far
+	sum      hash.Hash
+	scratch  []byte
 }
 
 // NewReader reads the header.
@@ -122,14 +143,20 @@ func NewReader(from io.Reader) (*Reader, error) {
 	r := &Reader{sum: sha256.New()}
 	r.in = bufio.NewReaderSize(io.TeeReader(from, r.sum), 1<<16)
 	format := make([]byte, len(format1))
-	if _, err := io.ReadFull(r.in, format); err != nil || !slices.Contains([]string{format1, format2}, string(format)) {
+	if _, err := io.ReadFull(r.in, format); err != nil || !slices.Contains([]string{format1, format2, format3}, string(format)) {
 		return nil, errors.New("it is not a handover file in a format that this program knows")
 	}
 	err := r.part(maxHeader, func(part *codec.Reader) {
 		part.Fill(r.Fingerprint[:])
 		r.Address, r.Requests = string(part.Bytes(part.Len())), part.Uvarint()
-		if string(format) == format2 {
+		if string(format) != format1 {
 			r.Unassigned = ReadPayments(part)
+		}
+		if string(format) == format3 {
+			if r.Treasuries = uint32(part.Int(charter.MaxTreasuries)); r.Treasuries < 2 {
+				part.Fail("it has %d treasuries", r.Treasuries)
+			}
+			return
 		}
 		r.Names = slices.Clone(part.Take(part.Len()))
 	})
@@ -139,9 +166,27 @@ func NewReader(from io.Reader) (*Reader, error) {
 	return r, nil
 }
 
+// Bequests gives visit each treasury that is yet to be read, with its number.
+func (r *Reader) Bequests(visit func(uint32, *Bequest) error) error {
+	for ; r.bequests < r.Treasuries; r.bequests++ {
+		var b *Bequest
+		err := r.part(maxHeader, func(part *codec.Reader) { b = ReadBequest(part) })
+		if err == nil {
+			err = visit(r.bequests, b)
+		}
+		if err != nil {
+			return fmt.Errorf("treasury %d of the handover: %w", r.bequests, err)
+		}
+	}
+	return nil
+}
+
 // Each gives visit every request, and then returns what a successor's charter says of the file. A
 // request's script is valid only during that call.
 func (r *Reader) Each(visit func(*request.Record) error) (charter.Predecessor, error) {
+	if err := r.Bequests(func(uint32, *Bequest) error { return nil }); err != nil {
+		return charter.Predecessor{}, err
+	}
 	var record request.Record
 	for number := uint64(1); number <= r.Requests; number++ {
 		err := r.part(maxRecord, func(part *codec.Reader) { record = readRecord(part, number) })
@@ -182,7 +227,7 @@ func (r *Reader) part(limit uint64, decode func(*codec.Reader)) error {
 
 func readRecord(part *codec.Reader, number uint64) request.Record {
 	r := request.Record{
-		Number: number, Requester: string(part.Bytes(charter.MaxName)), ID: string(part.Bytes(request.MaxID)),
+		Number: number, Requester: string(part.Bytes(maxRequester)), ID: string(part.Bytes(request.MaxID)),
 		Script: part.Bytes(bitcoin.MaxScript), Amount: bitcoin.ReadAmount(part), Status: request.StatusOf(part.Byte()),
 	}
 	switch r.Status {

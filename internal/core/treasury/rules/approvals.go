@@ -58,10 +58,8 @@ func (b *Book) Enact(change charter.Change) {
 	switch change.Action {
 	case charter.SetPolicy:
 		b.setPolicy(change.Policy)
-	case charter.Close, charter.Sweep, charter.Retire:
-		b.advanceClosure(change)
-	case charter.Pause, charter.Resume:
-		b.paused = change.Action == charter.Pause
+	case charter.Close, charter.Sweep, charter.Retire, charter.Pause, charter.Resume:
+		b.Follow(change)
 	}
 	b.VoidApprovals()
 }

@@ -48,6 +48,16 @@ func (b *Book) closureApplies(change charter.Change) bool {
 	return change.Successor != b.closure.successor
 }
 
+// Follow carries out a Close, Retire, Pause or Resume that the whole group or its predecessor has decided. That is no
+// vote of this book's, so its version and its approvals stay.
+func (b *Book) Follow(change charter.Change) {
+	if change.Action == charter.Pause || change.Action == charter.Resume {
+		b.paused, b.dirty = change.Action == charter.Pause, true
+	} else {
+		b.advanceClosure(change)
+	}
+}
+
 // advanceClosure carries out Close or Sweep, or Retire, which is both.
 func (b *Book) advanceClosure(change charter.Change) {
 	if !b.Closed() {
@@ -130,8 +140,6 @@ func CutLastOld(names []byte) (rest []byte, last uint64) {
 
 // Inherit gives a new book its predecessor's [Book.Names], so that each id belongs to the same name and
 // each key stays bound to it.
-//
-// It also pauses payouts. The funds come later, and an id that is refused for lack of them is used up.
 func (b *Book) Inherit(names []byte) error {
 	r := codec.NewReader(names)
 	skipSalvaged(r)
@@ -154,8 +162,9 @@ func (b *Book) Inherit(names []byte) error {
 		return errors.New("the policy lists a key under another name than the predecessor gave it, " +
 			"so its old requests would be paid again; keep the name, or use a new key")
 	}
-	b.TraceAncestors()
-	b.paused = true
+	if b.treasury == 0 {
+		b.TraceAncestors()
+	}
 	b.setPolicy(b.policy)
 	return nil
 }

@@ -8,6 +8,20 @@ type Handover struct {
 	Unsettled uint64 `json:"unsettled"`
 	Requests  uint64 `json:"requests"`
 	Names     []byte `json:"names,omitempty"` // once closed: the requesters and their keys, in binary form
+	// Treasuries is how many a closed group has, if it has several. [Bequests] then stands for Unsettled and Names.
+	Treasuries uint32 `json:"treasuries,omitzero"`
+}
+
+// Bequests is a page of what a closed group's treasuries hand over, by rising number.
+type Bequests struct {
+	Treasuries []Bequest `json:"treasuries"`
+}
+
+// Bequest is what one treasury hands over.
+type Bequest struct {
+	Content   []byte `json:"content"`   // its requesters, policy, pause and retirement at the close, in binary form
+	Unsettled bool   `json:"unsettled"` // its part of the handover is not final yet
+	Outdated  bool   `json:"outdated"`  // a vote has changed its rules since the close
 }
 
 // Unassigned is a page of the payments that a salvage handed over with no id. It may be empty though there are more.

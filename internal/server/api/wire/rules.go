@@ -13,6 +13,7 @@ type Rules struct {
 	PendingDecisions []PendingChange `json:"pending_decisions,omitempty"`
 
 	GroupPaused  bool `json:"group_paused,omitzero"`   // every treasury of the group is paused, whatever its own rules say
+	GroupClosed  bool `json:"group_closed,omitzero"`   // every treasury of the group is closed, and its ids go to a successor
 	OneOfSeveral bool `json:"one_of_several,omitzero"` // the group has other treasuries
 
 	Closed    bool   `json:"closed,omitzero"`     // the group admits no request ever again
@@ -90,6 +91,7 @@ type PendingChange struct {
 	Digest     string   `json:"digest"`
 	Policy     *Policy  `json:"policy,omitempty"`
 	Successor  string   `json:"successor,omitempty"` // of a sweep
+	Heir       []byte   `json:"heir,omitempty"`      // of the whole group's: the successor's chain code and witness script
 	ApprovedBy []string `json:"approved_by"`         // members' names
 	Treasury   uint32   `json:"treasury,omitzero"`
 	Creates    *Created `json:"creates,omitempty"`
