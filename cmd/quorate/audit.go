@@ -120,14 +120,7 @@ func (s session) audited(ctx context.Context) (map[uint32][]string, error) {
 			return nil, err
 		}
 		for _, t := range page.Treasuries {
-			if all[t.Treasury] = nil; !t.Closed {
-				continue
-			}
-			rules, _, err := readRules(ctx, s, s.Treasury(t.Treasury).RulesInForce)
-			if err != nil {
-				return nil, err
-			}
-			all[t.Treasury] = rules.Successors()
+			all[t.Treasury] = t.Successors
 		}
 	}
 	return all, nil

@@ -53,6 +53,7 @@ func (c *call) extend(t *treasury.Treasury, page wire.Treasuries, who reader, n 
 			page.Treasuries = append(page.Treasuries, wire.Treasury{
 				Treasury: number, Requester: name, Version: rules.Version, Paused: rules.Paused || groupPaused, Closed: rules.Closed,
 				Addresses: rules.Policy.Addresses, Balance: int64(s.Balance), Due: groupPaused && !rules.Paused && s.Waiting+s.HeldRequests > 0,
+				Successors: wire.Rules{Successor: rules.Successor, FormerSuccessors: rules.Former}.Successors(),
 			})
 		}
 		page.Next = number + 1

@@ -243,7 +243,8 @@ func TestOneVoteCreatesAThousandTreasuriesWhichAreListedInPages(t *testing.T) {
 			all = append(all, page.Treasuries...)
 		}
 		two := all[slices.IndexFunc(all, func(t wire.Treasury) bool { return t.Treasury == 2 })]
-		if len(slices.Compact(all)) != c.want || int(page.Count) != c.told || two.Balance != 1_000_000 {
+		all = slices.CompactFunc(all, func(a, b wire.Treasury) bool { return a.Treasury == b.Treasury })
+		if len(all) != c.want || int(page.Count) != c.told || two.Balance != 1_000_000 {
 			t.Errorf("at %d: %d of %d treasuries, with %+v", c.at, len(all), page.Count, two)
 		}
 	}

@@ -39,6 +39,8 @@ type Treasury struct {
 	Version   uint64 `json:"version"`             // of its rules
 	Paused    bool   `json:"paused"`              // by itself, or with its group
 	Due       bool   `json:"due,omitzero"`        // it has unpaid requests, and only the group's pause stops it
+	// Successors is [Rules.Successors], so that an audit of a closed group needs no call for each treasury.
+	Successors []string `json:"successors,omitempty"`
 	Closed    bool   `json:"closed"`
 	Addresses uint32 `json:"addresses"`
 	Balance   int64  `json:"balance"`
