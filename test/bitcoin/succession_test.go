@@ -12,6 +12,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/identity/charter"
+	"quorate/internal/lab/knownbug"
 	"quorate/internal/lab/regtest"
 )
 
@@ -93,20 +94,58 @@ func TestASalvageWithoutDataFindsWhatLaterVotesAdded(t *testing.T) {
 	finds(13, "--addresses", "70000", "--one-treasury")
 }
 
-func TestNoHandoverLeavesOutASecondTreasury(t *testing.T) {
-	w := start(t)
+// fundSecond creates treasury 1, with a coin on a deposit address, and has the client speak of that.
+func (w *world) fundSecond() {
 	policy := w.Charter.Policy
 	policy.Addresses = 500
 	w.deposit(wire.NewTxOut(coin, w.Script(1, 500)))
 	w.enact(charter.Change{Action: charter.Create, Treasury: charter.Group, Creates: charter.NewCreation(1, []*charter.Policy{&policy})})
+	w.useSecond()
+	w.must(w.AwaitBalance(w.ctx, coin))
+}
+
+func (w *world) useSecond() {
 	second := *w.Group
 	second.Client, w.Group = w.Client.Treasury(1), &second
-	w.must(w.AwaitBalance(w.ctx, coin))
+}
+
+func TestASuccessorTakesOverASecondTreasury(t *testing.T) {
+	w := start(t)
+	w.fundSecond()
 	w.pay("a")
-	w.refuses("treasury retire", "succession", "close", "--key", w.File(0, "signer.key"))
-	w.refuses("treasury retire", "succession", "export", "handover", "--key", w.File(0, "signer.key"))
+	w.vote("succession", "close")
+	file := filepath.Join(w.Dir, "handover")
+	w.as(0, "succession", "export", file)
+	successor := w.found(regtest.Options{Name: "successor", Nodes: w.Nodes, Handover: file})
+	w.vote("succession", "sweep", filepath.Join(successor.Dir, "charter.toml"))
+	for empty := regexp.MustCompile(`unspent +0 `); !empty.MatchString(w.as(0, "audit", "--treasury", "main.all")); {
+		w.mine(1)
+	}
+	w.Group = successor
+	w.vote("resume")
+	w.useSecond()
+	w.pay("b")
+	w.must(w.miner.CheckPaidOnce(w.ctx, w.reach("a", client.Confirmed)))
+}
+
+func TestNoSalvageLeavesOutASecondTreasury(t *testing.T) {
+	w := start(t)
+	w.fundSecond()
+	w.pay("a")
 	w.kill()
 	w.refuses("the data folder has 2", w.salvaging()...)
 	w.refuses("treasury 1 has had coins", w.salvaging("--without-data")...)
 	w.refuses("an address that was not searched", w.salvaging("--without-data", "--one-treasury")...)
+}
+
+// Such a treasury has paid nothing. But it may have refused an id, which the successor's treasury 1 would then pay.
+func TestASalvageNoticesATreasuryThatHadNoCoin(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "leaves out treasury 1")
+	w := startOn(t, [7]int{})
+	w.enact(charter.Change{Action: charter.Create, Treasury: charter.Group, Creates: charter.NewCreation(1, []*charter.Policy{&w.Charter.Policy})})
+	w.kill()
+	if out, err := w.Run(w.ctx, w.salvaging("--without-data")...); err == nil {
+		t.Errorf("the handover leaves out treasury 1:\n%s", out)
+	}
 }
