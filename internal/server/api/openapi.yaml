@@ -78,13 +78,7 @@ paths:
           description: A page. It may be short or empty while `more` is true.
           content:
             application/json:
-              schema:
-                type: object
-                required: [results, next, more]
-                properties:
-                  results: { type: array, items: { $ref: "#/components/schemas/Result" } }
-                  next: { type: integer, format: int64 }
-                  more: { type: boolean }
+              schema: { $ref: "#/components/schemas/Page" }
         default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/status:
     parameters:
@@ -673,6 +667,13 @@ components:
             properties:
               error: { $ref: "#/components/schemas/Error" }
   schemas:
+    Page:
+      type: object
+      required: [results, next, more]
+      properties:
+        results: { type: array, items: { $ref: "#/components/schemas/Result" } }
+        next: { type: integer, format: int64 }
+        more: { type: boolean }
     Number: { type: integer, format: int64, minimum: 0, maximum: 4294967294, description: "A treasury's number. In answers it may be absent if it is 0." }
     Treasury:
       type: object

@@ -41,9 +41,9 @@ type Treasury struct {
 	Due       bool   `json:"due,omitzero"`        // it has unpaid requests, and only the group's pause stops it
 	// Successors is [Rules.Successors], so that an audit of a closed group needs no call for each treasury.
 	Successors []string `json:"successors,omitempty"`
-	Closed    bool   `json:"closed"`
-	Addresses uint32 `json:"addresses"`
-	Balance   int64  `json:"balance"`
+	Closed     bool     `json:"closed"`
+	Addresses  uint32   `json:"addresses"`
+	Balance    int64    `json:"balance"`
 }
 
 // Deposits is a page of a treasury's deposits, oldest first.
