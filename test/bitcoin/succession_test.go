@@ -116,7 +116,7 @@ func TestASuccessorTakesOverASecondTreasury(t *testing.T) {
 	w.vote("succession", "close")
 	file := filepath.Join(w.Dir, "handover")
 	w.as(0, "succession", "export", file)
-	successor := w.found(regtest.Options{Name: "successor", Nodes: w.Nodes, Handover: file})
+	successor := w.found(regtest.Options{Name: "successor", Nodes: w.Nodes, Handover: file, Requester: w.Requester})
 	w.vote("succession", "sweep", filepath.Join(successor.Dir, "charter.toml"))
 	for empty := regexp.MustCompile(`unspent +0 `); !empty.MatchString(w.as(0, "audit", "--treasury", "main.all")); {
 		w.mine(1)

@@ -59,7 +59,9 @@ func succeedGroup(t *testing.T, w *treasurytest.World, threshold int) *treasuryt
 	next := treasurytest.Successor(memstore.New().State, treasurytest.Coins(0, 0), bytes.NewReader(file), func(c *charter.Charter) {
 		c.Threshold, c.Predecessor, c.PlanVersion = threshold, predecessor, treasury.Version
 	})
-	wantCodes(t, askEach(next, "too early", 0), request.CodePaused)
+	if !next.GroupRules().Paused {
+		t.Error("the successor begins to pay before a resume")
+	}
 	carry(next, charter.Change{Action: charter.Resume, Treasury: charter.Group})
 	return next
 }

@@ -29,8 +29,9 @@ type Options struct {
 	Name          string
 	Nodes         [7]int // that each signer follows
 	Confirmations uint32
-	Addresses     uint32 // that the first policy watches
-	Handover      string // the predecessor's file, if there is one
+	Addresses     uint32             // that the first policy watches
+	Handover      string             // the predecessor's file, if there is one
+	Requester     ed25519.PrivateKey // or else a new key
 }
 
 // Group is seven signer processes. Its folder has what a client needs, and a folder for each operator.
@@ -89,10 +90,13 @@ func (g *Group) initSigner(ctx context.Context, i int) error {
 }
 
 func (g *Group) makeCharter(start rpc.Block) (ed25519.PrivateKey, error) {
-	public, requester, err := ed25519.GenerateKey(nil)
-	if err != nil {
-		return nil, err
+	var err error
+	if g.Requester == nil {
+		if _, g.Requester, err = ed25519.GenerateKey(nil); err != nil {
+			return nil, err
+		}
 	}
+	requester, public := g.Requester, g.Requester.Public().(ed25519.PublicKey)
 	c := charter.Charter{Network: bitcoin.Regtest, Threshold: 5, PlanVersion: treasury.Version}
 	c.Policy = charter.Policy{Addresses: g.Addresses, Requesters: []charter.Requester{{Name: "exchange", Key: public}}}
 	for i := range g.Nodes {
