@@ -45,6 +45,7 @@ type Plan interface {
 	TemplateByID(bitcoin.TxID) (uint64, bool)
 	Confirmed(number uint64) bool
 	Ranges(from int) ([]ledger.Range, error)
+	HeardOfBlocks(tip uint64) bool
 	AwaitsViews() bool
 	WantsView() uint64
 }

@@ -96,7 +96,9 @@ func (f *Follower) NewsOrdered(c Carried) { f.orderedRate = cmp.Or(c.rate, f.ord
 
 // RepeatNews has the news of a lost block reported again, as far as the order still lacks it.
 func (f *Follower) RepeatNews(c Carried) {
-	f.blocksSent = f.blocksSent && !c.blocks
+	if c.blocks && f.blocks != nil && !f.cfg.Plan.HeardOfBlocks(f.blocks.Tip) { // or a signer whose blocks are all lost would start rounds for ever
+		f.blocksSent = false
+	}
 	if c.reports || c.View {
 		f.reported, f.viewSent = 0, f.viewSent && !f.cfg.Plan.AwaitsViews()
 	}

@@ -54,6 +54,17 @@ func (ns *nodes) horizon(c *charter.Charter) uint64 {
 	return max(ns.tip+2, depth) - depth
 }
 
+// HeardOfBlocks reports whether a quorum has said what the blocks up to a height hold. No other report is then needed.
+func (t *Treasury) HeardOfBlocks(tip uint64) bool {
+	missing := t.charter.Quorum()
+	for _, said := range t.group().flights.nodes.said {
+		if said.searched >= tip {
+			missing--
+		}
+	}
+	return missing <= 0
+}
+
 // followBlocks takes an epoch's reports, and wakes the treasuries whose templates may need a child.
 func (t *Treasury) followBlocks(in []Input) {
 	if !t.charter.OnBitcoin() {
