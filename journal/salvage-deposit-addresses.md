@@ -20,7 +20,7 @@ The simulated node remembers what a group watches. Bitcoin doesn't, and an unspe
 
 ## Further treasuries
 
-`close`, `export` and `sweep` ask the signers. `salvage`, `check` and `move` refuse if the folder has a second treasury, or the ledger has had a coin for one. A successor's first `resume` asks the ledger too. On Bitcoin the search covers 100 addresses of each of the first 20 treasuries. A payment from any other address of the group's keys stops a salvage too, so no paid id is left out unseen.
+`close`, `export` and `sweep` asked the signers, until [they could hand over several](succession-of-many-treasuries.md). `salvage`, `check` and `move` refuse if the folder has a second treasury, or the ledger has had a coin for one. A successor's first `resume` asks the ledger too. On Bitcoin the search covers 100 addresses of each of the first 20 treasuries. A payment from any other address of the group's keys stops a salvage too, so no paid id is left out unseen.
 
 Anyone with the charter can pay the address of a treasury that was never created, which would block a salvage on Bitcoin for good. `--one-treasury` gets past that, but not past a payment.
 
