@@ -21,6 +21,8 @@ const (
 	// signed. Otherwise there is one at a time. One epoch may plan them all, or a payment of many coins would
 	// spend its time on trips to the ledger.
 	maxMerging = 64
+	// mergesAmongMany is how many of those one epoch plans for a treasury with neighbours, which wait while the coins are read.
+	mergesAmongMany = 2
 )
 
 // fanOut splits a large coin if coins that can pay this need are running short.
@@ -141,9 +143,16 @@ func (a *account) consolidate(number uint64, terms terms) bool {
 	if !a.merge(number, terms) {
 		return false
 	}
-	for a.mayMerge() && !a.full() && a.pool.Inputs(terms.need, pool.Planned) > wallet.MaxInputs && a.merge(number, terms) {
+	for planned := 1; a.mayMergeAgain(planned, terms) && a.merge(number, terms); planned++ {
 	}
 	return true
+}
+
+func (a *account) mayMergeAgain(planned int, terms terms) bool {
+	if a.roster.count > 1 && planned == mergesAmongMany {
+		return false
+	}
+	return a.mayMerge() && !a.full() && a.pool.Inputs(terms.need, pool.Planned) > wallet.MaxInputs
 }
 
 func (a *account) mayMerge() bool {

@@ -1,0 +1,63 @@
+package treasury_test
+
+import (
+	"testing"
+
+	"quorate/internal/base/store"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/treasurytest"
+)
+
+func TestAHugeConsolidationIsPlannedInSmallStepsBesideNeighbours(t *testing.T) {
+	w := worldOf(3, nil)
+	for range 6000 {
+		w.DepositTo(1, 100_000)
+	}
+	w.Settle(10)
+	w.Send(request.Withdrawal{Treasury: 1, ID: "huge", Script: treasurytest.Payee, Amount: 500_000_000})
+	for range 200 {
+		if planned := w.Step().Planned; planned.To-planned.From > 4 {
+			t.Fatalf("one epoch planned %d templates", planned.To-planned.From)
+		}
+	}
+	if w.Overview().Totals.Confirmed != 1 {
+		t.Error("the request was not paid")
+	}
+}
+
+// countingKeeper is a store that takes pages between flushes, as a checkpoint's does.
+type countingKeeper struct {
+	store.KV
+	pages int
+}
+
+func (k *countingKeeper) Keep(ops []store.Op) error {
+	var b store.Batch
+	for _, op := range ops {
+		b.Add(op)
+	}
+	k.pages += len(ops)
+	return k.Write(&b)
+}
+
+func TestAFlushFindsQuietTreasuriesSaved(t *testing.T) {
+	const treasuries = 500
+	w := worldOf(treasuries, nil)
+	check(w.Flush(nil))
+	keeper := &countingKeeper{KV: w.KV}
+	w.KV = keeper
+	w.Reopen()
+	for n := range uint32(treasuries) {
+		w.DepositTo(n, 100_000)
+	}
+	for range 20 {
+		w.Step()
+	}
+	before, want := keeper.pages, must(w.Account(7)).Summary()
+	if check(w.Flush(nil)); keeper.pages-before > treasuries/10 {
+		t.Errorf("the flush had %d pages to write", keeper.pages-before)
+	}
+	if w.Reopen(); must(w.Account(7)).Summary() != want {
+		t.Error("a restart changed a treasury that was saved early")
+	}
+}
