@@ -58,6 +58,7 @@ func (l *liar) answer(peer int, reply catchup.Reply) {
 		send()
 		return
 	}
+	q.Subject = min(q.Subject, catchup.Segments) // a settled one is treated like any
 	if l.stale && l.old != nil && q.Subject != catchup.Epochs {
 		w.count("liar: stale state offered")
 		reply = l.fromOldDisk(q)
