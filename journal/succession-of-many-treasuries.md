@@ -52,7 +52,7 @@ One id was then sent again to each treasury, and got its old txid and number. Bo
 
 The first test on real processes spent 35 of its 47 s in its last part, the audits. An audit read the rules of each closed treasury in turn, to learn where its funds went. The list of treasuries now says that.
 
-The tests are `ending_test.go` and `ending_random_test.go` in `core/treasury`, `test/cli/succession-of-many.txtar`, and one on Bitcoin nodes.
+The tests are `ending_test.go` and `ending_random_test.go` in `core/treasury`, `test/cli/succession-of-many.txtar`, and one on Bitcoin nodes. The simulation closes four treasuries in a storm in the seeds from 1,100,000,000,000. The first 150 pass. Three of its checks had assumed one treasury, and no fault of the product showed.
 
 ## Limits
 

@@ -18,6 +18,9 @@ const (
 )
 
 func (w *world) hasMany() bool {
+	if w.closesMany() {
+		return true
+	}
 	return w.hasMiners() && w.Seed%3 == 2 || w.Seed >= firstMany && w.Seed < firstMany+100_000_000_000 || w.Seed >= firstManyBacked && w.Seed < firstUpgraded
 }
 
@@ -116,6 +119,7 @@ func (p *process) rulesOf(number uint32) *treasury.Rules {
 		rules = t.Rules()
 	}
 	rules.Paused, rules.Version = rules.Paused || group.Paused, rules.Version+group.Version
+	rules.Closed = rules.Closed || group.Closed
 	return &rules
 }
 

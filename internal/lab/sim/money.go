@@ -30,9 +30,10 @@ type books struct {
 
 // outflow is what a template takes from the treasury, and when the first signer planned it.
 type outflow struct {
-	amount bitcoin.Amount // that counts towards the volume limit
-	swept  bitcoin.Amount // that goes to the successor
-	at     time.Duration
+	treasury uint32
+	amount   bitcoin.Amount // that counts towards the volume limit
+	swept    bitcoin.Amount // that goes to the successor
+	at       time.Duration
 }
 
 type report struct {
@@ -62,7 +63,7 @@ func (w *world) notePlanned(t *treasury.Treasury) {
 		if !ok {
 			return
 		}
-		out := outflow{at: w.now}
+		out := outflow{treasury: template.Treasury, at: w.now}
 		if isSweep(template) {
 			out.swept = template.Outputs[0].Amount
 		} else if template.Treasury == 0 {
@@ -209,6 +210,7 @@ func (w *world) noteEvent(n *node, e treasury.Event) {
 // on from there then counts everything once.
 func (w *world) checkBalances() {
 	b := &w.check.books
+	own := slices.DeleteFunc(slices.Clone(b.outflows), func(out outflow) bool { return out.treasury != 0 })
 	for _, s := range b.summaries {
 		if s.Cursor > uint64(len(b.events)) {
 			w.fail("balance: cursor %d is beyond the last event", s.Cursor)
@@ -229,7 +231,7 @@ func (w *world) checkBalances() {
 				confirmed++
 			}
 		}
-		for _, out := range b.outflows[:min(s.Totals.Templates, uint64(len(b.outflows)))] {
+		for _, out := range own[:min(s.Totals.Templates, uint64(len(own)))] {
 			balance -= out.swept
 		}
 		w.count("money: balance checked")

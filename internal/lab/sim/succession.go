@@ -4,9 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/handover"
@@ -17,16 +19,29 @@ import (
 // firstClosing is the first of the seeds whose group closes in a storm, hands over, and sweeps its funds.
 const firstClosing = 1_000_000_000_000
 
+// firstManyClosing is the first of those whose group has several treasuries.
+const firstManyClosing = 1_100_000_000_000
+
+// heir is the successor that such a group sweeps to.
+var heir = sync.OnceValue(func() *charter.Charter { return chartertest.New(2, 2).Charter })
+
 // successorScript has the form of a treasury's.
 var successorScript = append([]byte{0, 32}, bytes.Repeat([]byte{7}, 32)...)
 
 // succession is what the checks know of a group's end.
 type succession struct {
-	file   []byte                    // the first handover that an honest signer gave
-	handed map[string]request.Record // its requests, by id
+	file   []byte                      // the first handover that an honest signer gave
+	handed map[handedID]request.Record // its requests
+}
+
+type handedID struct {
+	treasury uint32
+	id       string
 }
 
 func (w *world) closes() bool { return w.Seed >= firstClosing }
+
+func (w *world) closesMany() bool { return w.Seed >= firstManyClosing }
 
 // closesOnThief reports whether the operators wait with the close until a stolen key's requests are held.
 // Those are then mostly waiting to share a transaction.
@@ -56,10 +71,21 @@ func (w *world) startSuccession(lastEpoch int) {
 // voteForSuccession puts the next of the two votes to the operators.
 func (w *world) voteForSuccession(rules treasury.Rules) {
 	switch {
+	case w.closesMany():
+		w.voteForGroupSuccession(w.groupRules())
 	case !rules.Closed:
 		w.putToOperators(charter.Change{Action: charter.Close, Version: rules.Version})
 	case rules.Successor == "":
 		w.putToOperators(charter.Change{Action: charter.Sweep, Version: rules.Version, Successor: bitcoin.FormatAddress(bitcoin.Regtest, successorScript)})
+	}
+}
+
+func (w *world) voteForGroupSuccession(rules treasury.Rules) {
+	switch {
+	case !rules.Closed && w.grow():
+		w.putToOperators(charter.Change{Action: charter.Close, Treasury: charter.Group, Version: rules.Version})
+	case rules.Closed && rules.Successor == "":
+		w.putToOperators(charter.Change{Action: charter.Sweep, Treasury: charter.Group, Version: rules.Version, Successor: heir().Address(), Heir: heir().AsHeir()})
 	}
 }
 
@@ -98,7 +124,10 @@ func (w *world) allSwept() bool {
 }
 
 func isSweep(t *bitcoin.Template) bool {
-	return len(t.Outputs) == 1 && bytes.Equal(t.Outputs[0].Script, successorScript)
+	if len(t.Outputs) != 1 {
+		return false
+	}
+	return t.Outputs[0].Pays(successorScript) || t.Outputs[0].Pays(heir().Deriver().Script(bitcoin.Place{Treasury: t.Treasury}))
 }
 
 // abandoned reports whether a request will never be final, since the group has closed: it was turned away
@@ -136,8 +165,9 @@ func (w *world) notePause(t *treasury.Treasury) {
 	}
 }
 
+// heldForEver speaks of treasury 0.
 func (w *world) heldForEver(id string) bool {
-	return w.succession.handed[id].Status == request.Received
+	return w.succession.handed[handedID{0, id}].Status == request.Received
 }
 
 // readHandover asks a signer for the handover as an operator would, and calls given if there is one.
@@ -160,11 +190,18 @@ func (w *world) readHandover(n *node, given func()) {
 // exportFrom returns nothing until the signer says that its list is final. An error is the disk's.
 func (w *world) exportFrom(n *node, t *treasury.Treasury) ([]byte, error) {
 	header, unsettled := t.Handover()
-	if !t.Rules().Closed || unsettled > 0 {
+	if !t.Closed() || unsettled > 0 {
 		return nil, nil
 	}
 	var file bytes.Buffer
 	out := handover.NewWriter(&file, header)
+	for number := uint32(0); number < header.Treasuries; number++ {
+		page, err := t.Bequests(number)
+		if err != nil || page[0].Unsettled {
+			return nil, err
+		}
+		_ = out.Bequeath(handover.ReadBequest(codec.NewReader(page[0].Content))) // Close repeats it
+	}
 	for number := range header.Requests {
 		record, err := t.Request(number + 1)
 		if err != nil {
@@ -182,15 +219,15 @@ func (w *world) exportFrom(n *node, t *treasury.Treasury) ([]byte, error) {
 func (w *world) handedOver(n *node, file []byte) {
 	s := &w.succession
 	if s.file == nil {
-		s.file, s.handed = file, map[string]request.Record{}
+		s.file, s.handed = file, map[handedID]request.Record{}
 		in, err := handover.NewReader(bytes.NewReader(file))
 		if err == nil {
 			_, err = in.Each(func(r *request.Record) error {
-				if _, twice := s.handed[r.ID]; twice {
+				if _, twice := s.handed[handedID{r.Treasury(), r.ID}]; twice {
 					return errors.New("its id came before")
 				}
 				r.Script = bytes.Clone(r.Script)
-				s.handed[r.ID] = *r
+				s.handed[handedID{r.Treasury(), r.ID}] = *r
 				w.told(n, *r, request.Unknown)
 				return nil
 			})
@@ -208,7 +245,7 @@ func (w *world) handedOver(n *node, file []byte) {
 // checkHanded holds the handover against all that was ever told, signed or paid, also after it was given.
 func (w *world) checkHanded() {
 	for _, r := range w.clients.requests {
-		handed := w.succession.handed[r.id]
+		handed := w.succession.handed[handedID{r.treasury, r.id}]
 		confirmed := handed.Status == request.Confirmed
 		if handed.Status != r.status || handed.Refusal != r.refusal || r.signed != confirmed || r.paid != confirmed {
 			w.fail("succession: %s is handed over as %v; it is %v, signed: %v, paid: %v", r.id, handed.Status, r.status, r.signed, r.paid)

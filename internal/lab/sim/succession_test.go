@@ -5,7 +5,8 @@ import "testing"
 func TestGroupsCloseHandOverAndSweepInAStorm(t *testing.T) {
 	t.Parallel()
 	reached := map[string]int{}
-	for _, offset := range []uint64{0, 1, 2, 3, 4, 5} {
+	const many = firstManyClosing - firstClosing
+	for _, offset := range []uint64{0, 1, 2, 3, 4, 5, many, many + 1, many + 5} {
 		result := Run(firstClosing+offset, nil)
 		if result.Err != nil {
 			t.Errorf("seed %d: %v", result.Seed, result.Err)

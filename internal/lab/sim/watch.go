@@ -53,7 +53,7 @@ func (c *chain) depositAt(at bitcoin.Place, coins []bitcoin.Coin) {
 func (c *chain) receiveFrom(t *bitcoin.Template) {
 	home := c.scriptAt(bitcoin.Place{Treasury: t.Treasury})
 	for i, out := range t.Outputs {
-		if bitcoin.IsP2WSH(out.Script) && !out.Pays(home) {
+		if bitcoin.IsP2WSH(out.Script) && !out.Pays(home) && !isSweep(t) {
 			coin := bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: t.ID(), Index: uint32(i)}, Amount: out.Amount}
 			c.receive(payment{out.Script, coin, &t.Treasury, ledger.HopsOf(t.Sequence)})
 		}
