@@ -1,5 +1,7 @@
 # One feed from seven Bitcoin nodes
 
+Ticks have since been replaced by [an agreed height](bitcoin-horizon.md).
+
 ## The problem
 The plan applies a ledger entry once three signers report the same bytes at the same position, and a signer whose own entry differs halts. On the simulated ledger one node writes the feed, and notes where each range of addresses began. On Bitcoin every signer derives the feed, from its own node. The chain is common to all, but the watched addresses grow by votes, which each signer applies at its own moment. If one scans block 900 before it hears of address 5,000 and another after, their entries differ for ever. A wiped signer must also arrive at the same entries, years later.
 

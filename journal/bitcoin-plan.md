@@ -1,29 +1,55 @@
-# A plan that nodes relay, and stuck payments: a design
+# A plan that nodes relay, and stuck payments
 
-**None of this is built or measured.** It changes the plan, so it needs a new version of that. Core's limits are from its release notes: 64 transactions and 101 kvB in an unconfirmed cluster from version 31, and 25 ancestors or descendants before.
+## The problem
+The plan chained on any output that a mempool held. 300 payments from one coin made a chain 88 deep, and Bitcoin Core takes 25, or from version 31 a cluster of 64. Nothing could raise a fee. Both need something that the plan didn't know: what is mined, as opposed to buried.
 
-## What the plan must learn
-Reports need the block's height, and a mark on the last entry of a block. The feed already gives every block an entry, so the plan then has an agreed clock in blocks. The charter's `[bitcoin]` table gains the limits, with 25 transactions and 101 kvB as defaults.
+## What signers report
+Each reports its node's tip, and all templates in flight that its blocks hold (`mined.go`). Three reports make a template mined.
 
-The plan knows only what is buried, while nodes limit only what is unmined. Counting all that is unburied is safe, but at depth 6 a chain would grow once an hour. So signers should also report "mined", as they do "submitted". Three such reports free a template's room. No status rests on that, so a reorganisation costs only some rejections, which are sent again.
+| option | verdict |
+|---|---|
+| Count all that is unburied as unmined | Safe, but at depth 6 a chain grows once an hour, and mined payments would get children. |
+| Report "mined" once, like "submitted" | The first design. A payment that a reorganisation unmines into a spike would never get a child. |
+| Report the whole set at each block | Chosen. It is a few spans, and a reorganisation is just the next report. |
 
 ## Relay limits
-1. Each unconfirmed coin names its cluster, which has a count and a size. A template joins its inputs' clusters, and is planned only if the sum stays within the limits less a reserve for two children.
-2. A request that fits nowhere waits, as it does for coins now, and health says that it waits for a block.
-3. One large refill is split by one wide transaction, whose outputs are not used until it is mined. Each then starts a cluster of its own. With 23 payments in each, 1,000 need 44 outputs and two blocks.
-4. Outputs are limited to the types that both nodes relay, when a request is admitted.
+The first design gave each unconfirmed coin a cluster, and let templates join clusters. But the pool picks by counts and sums for each value, and can't see where a coin comes from. A fourth stage in the pool would have cost the simulated ledger time on each coin.
 
-A payee can fill a cluster from outside by spending its output. Templates that are already planned on that change must then wait for a block. So the plan should prefer mined coins, and chain only when it has none.
+So on Bitcoin the pool's stage "submitted" means mined. Fan-outs, merges, consolidations and sweeps then keep to the limits with no change. Only a payment that finds no mined coin chains, on one output (`relay.go`). Clusters are not stored: a pass that needs them derives them from the templates in flight (`cluster.go`). That takes time in proportion to the unmined templates, which a block keeps to a few thousand.
 
-## Raising a fee
-1. Every payment has change, large enough to pay for a child. Admission reserves that.
-2. A signer reports a template that is unmined K blocks after it was planned. Three reports, and an agreed rate well above the package's, plan a child. It must not depend on `submitted`, which a rejected parent never reaches.
-3. The child spends the last change of the chain, adds a mined coin if it must, and pays for all its unmined ancestors, with a margin. It is an ordinary template, so no coin is in two, and the request's txid stays.
-4. A child is never replaced. The next one spends its change.
-5. Children draw on their own budget in the policy, over a window, and only on funds that no admitted request needs. Totals and the audit show them apart.
-6. The adapter uses `submitpackage` for a parent that is below the node's floor. That needs the parent's signed bytes with the child's, so `cosign` must give both to one collector. btcd lacks the call, and also the floor.
+The first design had one child at the end of a chain pay for all of it, and named its own weak point: nodes lift one parent with one child, so an evicted chain can't come back. Its remedy, not to chain while fees rise, is no help against a sudden spike. Now every unmined template keeps its last output for a child of its own, and an evicted chain comes back link by link. The price is a second output of change while coins are scarce, and a child for each payment: about 525 vbytes at the high rate, where a shared child would come to about 300.
 
-The weak point is that a package has one generation of parents. A chain of three that are all below the floor can't be lifted. So while fees are rising, the plan should not chain at all.
+## Results
+In the simulation, with seven signers, clusters of 25 and a depth of 3 (`miners_test.go`). Two signers are down during the spikes, which go from 2 to 200 and never end.
 
-## Proof
-The simulation's ledger needs a cluster limit, a floor that moves, and blocks that take the best packages. Its eviction and reorganisations are there. The two cases are a spike from 2 to 200 satoshis a vbyte, and 1,000 payments from one coin. Mainnet stays refused until both pass.
+| case | blocks until all are mined | transactions | fees, satoshis |
+|---|---|---|---|
+| 1,000 payments from one coin, in one batch | 3 | 1,024 | 740,544 |
+| The same, four at a time | 3 | 1,052 | 795,980 |
+| Spike, 30 payments from 100 coins, evicted or not | 3 | 60 | 4,725,000 |
+| Spike, 30 from one coin in a batch, all evicted | 6 | 62 | 5,634,300 |
+| Spike, 30 from one coin one by one, all evicted | 8 | 60 | 4,995,900 |
+
+On the simulated ledger `BenchmarkRequest` took 7.5 to 8.3 µs before and 7.3 to 8.8 after, in four alternating pairs. That is noise: in a profile the new checks are 0.5% of the samples.
+
+## Wrong guesses
+- **Equal pieces in a fan-out.** One of a small treasury's only coin could pay for its own child with no piece, and there was no mined coin to add. The last piece is now larger.
+- **Never chain on a parent that pays too little.** Four tests on btcd hung: its estimate went from 1 to 6 just after the fan-out was planned, and payments then waited for a block although nodes would have taken them. It is now a preference. Only a parent that two blocks have passed over is shunned.
+- **Patience in epochs.** A request that had waited 64 epochs stopped all later ones, and on Bitcoin every wait for a block is that long. It is now two blocks, and doesn't apply while coins are stuck, since a payee can cause that.
+- **An entry with no events is no work.** With room for two entries, a simulated group applied a backlog of empty blocks at the pace of its idle delay, and missed promise 5. A feed that overflows now counts as awaited.
+- **Coins are scarce when fewer than 16 are left.** The benchmark hung: of 1,500 payments from 410 coins, most used a coin up with nothing to chain on, and about 1,030 went out. Scarce now means fewer than the payments in flight, and all go.
+- **A lost report is always repeated.** A signer whose blocks were all displaced then kept an idle group running.
+- **An ancestor's cost includes its children.** After a reorganisation a child can be an ancestor too, and was paid for twice. A seed's bound on fees caught it.
+
+## Seeds
+From 450,000,000,000 on, the storms run on a ledger with Core's cluster limit, a floor, packages, a fee market and reorganisations. Of the last run of 600, which had 4,505 children and 611 packages, four failed, none on safety. One was the lost report. The others stand:
+
+| seed ends in | what happens |
+|---|---|
+| 042 | Twin liars keep an idle group running rounds until the run's events are used up. It looks like the known bug. |
+| 560, 585 | Signers have room for two entries, not 4,096, and the blocks of an outage take too long to apply. |
+
+In an earlier run, 357 left requests undecided: after a clock was set back, two estimates of the volume limit's room differed for longer than the run waits. I saw no part of Bitcoin in that, but didn't prove it. Any change to the messages moves these seeds.
+
+## What is left
+A payment that is evicted together with its first child can't be lifted, since a package has one generation. Hence the overshoot by half. Sweeps have no change, and so no child. Core was never run, so the model of it is only as right as my reading; mainnet therefore needs a setting that says so.
