@@ -22,7 +22,7 @@ Addresses are derived from the charter. The gateway still reads the rules first,
 
 The signature is Standard Webhooks 1.0, with HMAC-SHA256. It is tested against that standard's vector, and the `standardwebhooks` package from PyPI accepted a running gateway's posts.
 
-**One event in each post is the default.** The first design always sent batches. But the standard tells receivers to discard repeats by `webhook-id`, and a batch's bounds differ after a crash and between gateways. A receiver that followed that advice would credit twice. An event's id is made of the charter's fingerprint and the sequence, so it is the same everywhere. Batches are a flag: 3,200 events a second singly, and 44,000 in batches of 1,000.
+**One event in each post is the default.** The first design always sent batches. But the standard tells receivers to discard repeats by `webhook-id`, and a batch's bounds differ after a crash and between gateways. A receiver that followed that advice would credit twice. An event's id is made of the charter's fingerprint and the sequence, so it is the same everywhere. Batches are a flag: in two runs, 2,300 and 3,200 events a second singly, and 44,000 and 79,000 in batches of 1,000.
 
 **The cursor is stored once a second,** and at a stop. A sync for each event would not remove repeats, since a crash can come between the answer and the sync. The file names its group and treasury, and its folder is locked.
 
@@ -32,28 +32,28 @@ A gateway for one treasury refuses to pay from another, because no webhook would
 
 ## Timings
 
-Seven signers, the ledger, the gateway and the callers shared 12 cores of an AMD EPYC virtual machine whose disk was busy. Signers used TLS, and the ledger had no delay. Unless it says otherwise, a row is one run of 100 calls in turn: `go test ./test/backend -run '^$' -bench . -benchtime 1x -history N`. Ten million requests were not tried.
+Seven signers, the ledger, the gateway and the callers shared 12 cores of an AMD EPYC virtual machine whose disk was busy. Signers used TLS, and the ledger had no delay. Unless it says otherwise, a row is one run of 100 calls in turn: `go test ./test/backend -run '^$' -bench . -benchtime 1x -history N`. The million were paid through the gateway at 31,000 a second, in calls of 1,000. Ten million were not tried.
 
-| call: p50 / p99 in ms | 10,000 requests |
-|---|---|
-| `status?id=7` | 1 / 4 |
-| `balance` | 14 / 32 |
-| `rules` | 15 / 45 |
-| `rules/history` | 14 / 29 |
-| `health` | 16 / 45 |
-| `addresses?index=1` | 16 / 27 |
-| `addresses?index=1&count=1000` | 60 / 84 |
-| `deposits?limit=1000` | 36 / 89 |
-| `withdrawals?limit=1000` | 28 / 42 |
-| `withdrawals?order=newest` | 15 / 23 |
-| `withdrawals?since=2020-01-01` | 19 / 53 |
-| `statement` | 40 / 96 |
-| `estimate` | 15 / 33 |
-| `cancel` | 37 / 86 |
-| Withdraw alone | 25 / 89 |
-| 2,000 withdrawals a second, three runs of 3 s, with no gateway | 30 / 100, 31 / 64, 28 / 48 |
-| 2,000 withdrawals a second, three runs of 3 s | 32 / 55, 30 / 48, 30 / 51 |
-| 2,000 withdrawals a second, three runs of 3 s, itemized | 89 / 167, 74 / 158, 73 / 101 |
+| call: p50 / p99 in ms | 10,000 requests | a million |
+|---|---|---|
+| `status?id=7` | 1 / 4 | 2 / 5 |
+| `balance` | 14 / 32 | 18 / 44 |
+| `rules` | 15 / 45 | 19 / 30 |
+| `rules/history` | 14 / 29 | 23 / 37 |
+| `health` | 16 / 45 | 19 / 25 |
+| `addresses?index=1` | 16 / 27 | 22 / 29 |
+| `addresses?index=1&count=1000` | 60 / 84 | 61 / 87 |
+| `deposits?limit=1000` | 36 / 89 | 44 / 64 |
+| `withdrawals?limit=1000` | 28 / 42 | 27 / 39 |
+| `withdrawals?order=newest` | 15 / 23 | 18 / 31 |
+| `withdrawals?since=2020-01-01` | 19 / 53 | 17 / 49 |
+| `statement` | 40 / 96 | 42 / 53 |
+| `estimate` | 15 / 33 | 16 / 34 |
+| `cancel` | 37 / 86 | 41 / 138 |
+| Withdraw alone | 25 / 89 | 22 / 36 |
+| 2,000 withdrawals a second, three runs of 3 s, with no gateway | 30 / 100, 31 / 64, 28 / 48 | 34 / 53, 34 / 48, 36 / 50 |
+| 2,000 withdrawals a second, three runs of 3 s | 32 / 55, 30 / 48, 30 / 51 | 32 / 47, 40 / 58, 39 / 53 |
+| 2,000 withdrawals a second, three runs of 3 s, itemized | 89 / 167, 74 / 158, 73 / 101 | 98 / 144, 96 / 186, 93 / 156 |
 
 The gateway adds nothing measurable to a withdrawal. Fees and times do, since no receipt covers them and three signers must be asked. So they take `itemize=true`. With a look-up for each call, as in the first column, four busy cores gave medians of 570 to 3,100 ms at this rate. Calls now share four look-ups, which gave 340 to 460 ms there.
 
