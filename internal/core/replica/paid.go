@@ -1,20 +1,20 @@
 package replica
 
 import (
-	"cmp"
 	"iter"
+	"math/bits"
 	"slices"
 )
 
 // paidInPage is how many consecutive requests share an entry of a [paidIndex].
-const paidInPage = 128
+const paidInPage = 64
 
 // paidIndex finds a request among the links of [confirmations]. A look-up holds a thousand ids, and the
 // chain thousands of links. Requests are paid in about the order of their numbers, so it holds runs of
 // them: a map of single requests would miss the cache twice for each.
 type paidIndex struct {
 	byPage map[uint64][]paidRun // oldest first
-	links  []paidRun            // each one whole, oldest first
+	links  []paidLink           // oldest first
 }
 
 type paidAt struct {
@@ -22,21 +22,26 @@ type paidAt struct {
 	index  int
 }
 
-// paidRun is consecutive payments of a link, and where the first lies.
+// paidRun is a link's payments in one page, and where the first lies.
 type paidRun struct {
 	paidAt
+	requests uint64 // a set
+}
+
+type paidLink struct {
+	height   uint64
 	payments []payment
 }
 
 // pages cuts a link into its run in each page.
-func (l paidRun) pages() iter.Seq2[uint64, paidRun] {
+func (l paidLink) pages() iter.Seq2[uint64, paidRun] {
 	return func(yield func(uint64, paidRun) bool) {
 		for from, to := 0, 0; from < len(l.payments); from = to {
-			page := l.payments[from].request / paidInPage
-			for to < len(l.payments) && l.payments[to].request/paidInPage == page {
-				to++
+			page, run := l.payments[from].request/paidInPage, paidRun{paidAt: paidAt{l.height, from}}
+			for ; to < len(l.payments) && l.payments[to].request/paidInPage == page; to++ {
+				run.requests |= 1 << (l.payments[to].request % paidInPage)
 			}
-			if !yield(page, paidRun{paidAt{l.height, from}, l.payments[from:to]}) {
+			if !yield(page, run) {
 				return
 			}
 		}
@@ -48,7 +53,7 @@ func (x *paidIndex) add(height uint64, payments []payment) {
 	if x.byPage == nil {
 		x.byPage = make(map[uint64][]paidRun)
 	}
-	link := paidRun{paidAt{height: height}, payments}
+	link := paidLink{height, payments}
 	x.links = append(x.links, link)
 	for page, run := range link.pages() {
 		x.byPage[page] = append(x.byPage[page], run)
@@ -56,10 +61,10 @@ func (x *paidIndex) add(height uint64, payments []payment) {
 }
 
 func (x *paidIndex) find(request uint64) paidAt {
-	compare := func(p payment, request uint64) int { return cmp.Compare(p.request, request) }
+	bit := uint64(1) << (request % paidInPage)
 	for _, run := range slices.Backward(x.byPage[request/paidInPage]) {
-		if i, found := slices.BinarySearchFunc(run.payments, request, compare); found {
-			return paidAt{run.height, run.index + i}
+		if run.requests&bit != 0 {
+			return paidAt{run.height, run.index + bits.OnesCount64(run.requests&(bit-1))}
 		}
 	}
 	return paidAt{}
@@ -75,6 +80,6 @@ func (x *paidIndex) forget(height uint64) {
 				delete(x.byPage, page)
 			}
 		}
-		x.links[0], x.links = paidRun{}, x.links[1:]
+		x.links[0], x.links = paidLink{}, x.links[1:]
 	}
 }
