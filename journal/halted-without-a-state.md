@@ -6,6 +6,8 @@
 
 **Fix.** Both ask the same question of the peers' statuses. Letting a halted signer serve its state was the other option, but that spreads the history which the halt exists to contain.
 
-**Test.** `TestAnEmptySignerSaysThatItsGroupHasHalted` stages it in the simulation, and failed before the fix. The upgrade test is unchanged.
+**Test.** `TestAnEmptySignerSaysThatItsGroupHasHalted` stages it in the simulation, and failed before the fix.
+
+**A third place.** A signer that is still in the cut had the same gap, and now asks too: `TestASignerThatIsLateForTheCutSaysThatItsGroupHasHalted`. The first test's set-up also raced under release 0.4.0, where two old signers joined after the halt and so never stored it. It now keeps the ledger down until all seven have joined.
 
 **Lesson.** One green run says little about tests of real processes. Repeat them, on few cores and on many.

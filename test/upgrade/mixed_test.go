@@ -168,7 +168,10 @@ func wantNoMorePaid(g *rig.Group) {
 func TestAHaltOutlastsTheCut(t *testing.T) {
 	each(t, []*rig.Release{rig.V030, rig.V040}, func(t *testing.T, old *rig.Release) {
 		g := restored(t, old)
+		g.KillLedger() // until all have joined: one that comes after the halt never reads the ledger
 		g.Start(old, g.All...)
+		g.AwaitReady(g.All...)
+		g.StartLedger(old, 0)
 		g.Await("halt", func() bool { return halted(g, old) == 7 })
 		for _, member := range g.All { // 0.4.0 says that it has halted a moment before it stores that
 			g.Await("stored halt", func() bool { return old == rig.V030 || strings.Contains(g.Log(member), "stored the halt") })
@@ -181,6 +184,25 @@ func TestAHaltOutlastsTheCut(t *testing.T) {
 		g.Await("halt after the upgrade", func() bool { return halted(g, present) == 7 })
 		g.ReplaceLedger(present)
 		wantNoMorePaid(g)
+	})
+}
+
+// A halted group tells a newcomer nothing else, not even that the cut is over.
+func TestASignerThatIsLateForTheCutSaysThatItsGroupHasHalted(t *testing.T) {
+	each(t, []*rig.Release{rig.V030, rig.V040}, func(t *testing.T, old *rig.Release) {
+		g := restored(t, old)
+		g.Start(old, rig.Five...)
+		for _, member := range rig.Five {
+			g.Await("stored halt", func() bool { return old == rig.V030 || strings.Contains(g.Log(member), "stored the halt") })
+		}
+		g.Kill(rig.Five...)
+		g.ReplaceLedger(present)
+		g.Start(present, rig.Five...)
+		for _, member := range rig.Five {
+			g.Await("stored halt", func() bool { return strings.Contains(g.Log(member), "stored the halt") })
+		}
+		g.Start(present, 6)
+		g.Await("halt at the sixth", func() bool { return halted(g, present) == 6 })
 	})
 }
 

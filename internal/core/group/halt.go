@@ -3,6 +3,7 @@ package group
 import (
 	"quorate/internal/base/invariant"
 	"quorate/internal/core/order"
+	"quorate/internal/identity/charter"
 )
 
 // quarantine keeps a history that the world outside contradicts from spreading, for as long as the disk lasts.
@@ -15,6 +16,17 @@ type quarantine struct {
 	company      order.Set
 	incarnations []uint64 // by peer, at the halt
 }
+
+// HasHalted is the trouble of a signer that has halted, in any era.
+const HasHalted Trouble = 2
+
+// AllHalted reports whether so many peers say [HasHalted] that one is honest, and no quorum is left to join.
+func AllHalted(c *charter.Charter, peers order.Set) bool {
+	return peers.Len() > max(c.Size()-c.Quorum(), c.Liars())
+}
+
+// CameTooLate is what a signer says then, before their names.
+const CameTooLate = "the group had halted before this signer could join it; these signers say why: "
 
 // readQuarantine returns what the disk says, unless the operator lifts that halt.
 func (e *env) readQuarantine() quarantine {

@@ -99,11 +99,10 @@ func (l *monitor) troubled(t Trouble) order.Set { return l.board.signers[t] }
 
 // groupHalt says so if too many peers have halted for the signer to join them. Otherwise it returns "".
 func (l *monitor) groupHalt() string {
-	c, peers := l.cfg.Charter, l.troubled(stopped)&l.peers
-	if peers.Len() <= max(c.Size()-c.Quorum(), c.Liars()) {
-		return ""
+	if peers := l.troubled(stopped) & l.peers; group.AllHalted(l.cfg.Charter, peers) {
+		return group.CameTooLate + l.names(peers)
 	}
-	return "the group had halted before this signer could join it; these signers say why: " + l.names(peers)
+	return ""
 }
 
 // hear takes what a peer's message shows of it.

@@ -21,9 +21,9 @@ type Trouble = group.Trouble
 const (
 	untroubled Trouble = iota
 	unready            // it is recovering
-	stopped            // it has halted
-	ledgerless         // it can't follow the ledger
-	rebuffed           // the ledger rejects what it submits
+	stopped            = group.HasHalted
+	ledgerless Trouble = iota // it can't follow the ledger
+	rebuffed                  // the ledger rejects what it submits
 	troubles
 )
 

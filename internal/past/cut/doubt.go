@@ -40,9 +40,11 @@ func (s *Signer) doubted() (id bitcoin.TxID, ok bool) {
 // on its account, or neither release would have a quorum.
 const abstains group.Trouble = 1
 
-func (s *Signer) tellDoubt() {
+func (s *Signer) tellTrouble() {
 	if _, doubts := s.doubted(); doubts {
 		s.SetTrouble(abstains)
+	} else if _, halted := s.storedHalt(); halted {
+		s.SetTrouble(group.HasHalted)
 	} else {
 		s.SetTrouble(0)
 	}

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 )
 
@@ -18,7 +19,7 @@ type Report struct {
 
 // Report describes the signer. linked are the peers that it can hear, which no old release is.
 func (s *Signer) Report(linked order.Set) Report {
-	r := Report{Detail: s.halt()}
+	r := Report{Detail: cmp.Or(s.halt(), s.groupHalt())}
 	if state := s.State(); state != nil {
 		r.Epoch = state.Rounds().Next() - 1
 	}
@@ -31,12 +32,25 @@ func (s *Signer) Report(linked order.Set) Report {
 	return r
 }
 
-func (s *Signer) halt() string {
-	state := s.State()
-	if state == nil {
+func (s *Signer) storedHalt() (spend [32]byte, ok bool) {
+	if s.State() == nil {
+		return spend, false
+	}
+	return s.State().Halted()
+}
+
+func (s *Signer) groupHalt() string {
+	if !group.AllHalted(s.app.charter, s.halted) {
 		return ""
 	}
-	if spend, ok := state.Halted(); ok {
+	return group.CameTooLate + s.allBut(^s.halted)
+}
+
+func (s *Signer) halt() string {
+	if s.State() == nil {
+		return ""
+	}
+	if spend, ok := s.storedHalt(); ok {
 		return fmt.Sprintf("the ledger holds transaction %s, which spends this treasury's coins, but the group has no record of it; "+
 			"the signer had halted on that before the upgrade, which goes on once the halt is lifted", bitcoin.TxID(spend))
 	}

@@ -48,6 +48,7 @@ type Signer struct {
 	draft       bool
 	incarnation uint64
 	doubt       doubt
+	halted      order.Set // the peers whose last status said so
 }
 
 // Open continues from what disk holds, which may be nothing.
@@ -66,15 +67,25 @@ func Open(now time.Time, cfg Config, disk store.Disk) (*Signer, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Signer{member, app, cfg.Draft, cfg.Incarnation, doubt}
-	s.tellDoubt()
+	s := &Signer{Member: member, app: app, draft: cfg.Draft, incarnation: cfg.Incarnation, doubt: doubt}
+	s.tellTrouble()
 	return s, nil
+}
+
+// Receive is [group.Member.Receive].
+func (s *Signer) Receive(now time.Time, from int, m group.Message) {
+	if status, ok := m.(group.PeerStatus); ok {
+		if s.halted = s.halted.Without(from); status.Trouble == group.HasHalted {
+			s.halted = s.halted.With(from)
+		}
+	}
+	s.Member.Receive(now, from, m)
 }
 
 // Advance does all the work that the events so far allow. An error is final.
 func (s *Signer) Advance(now time.Time) (group.Effects, error) {
 	s.Decide(now)
-	s.tellDoubt()
+	s.tellTrouble()
 	if state := s.State(); state != nil {
 		if state.Due(now, s.wantsRound()) {
 			c := &Content{Incarnation: s.incarnation}
