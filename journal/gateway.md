@@ -55,7 +55,7 @@ Seven signers, the ledger, the gateway and the callers shared 12 cores of an AMD
 | 2,000 withdrawals a second, three runs of 3 s | 32 / 55, 30 / 48, 30 / 51 | 32 / 47, 40 / 58, 39 / 53 |
 | 2,000 withdrawals a second, three runs of 3 s, itemized | 89 / 167, 74 / 158, 73 / 101 | 98 / 144, 96 / 186, 93 / 156 |
 
-The gateway adds nothing measurable to a withdrawal. Fees and times do, since no receipt covers them and three signers must be asked. So they take `itemize=true`. With a look-up for each call, as in the first column, four busy cores gave medians of 570 to 3,100 ms at this rate. Calls now share four look-ups, which gave 340 to 460 ms there.
+The gateway adds at most 6 ms to a withdrawal's median. Fees and times add about 55 more, since no receipt covers them and three signers must be asked. So they take `itemize=true`. With a look-up for each call, as in the first column, four busy cores gave medians of 570 to 3,100 ms at this rate. Calls now share four look-ups, which gave 340 to 460 ms there. With cores to spare, as in the second column, sharing showed no gain.
 
 ## Wrong guesses
 
