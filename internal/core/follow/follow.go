@@ -28,6 +28,8 @@ type Config struct {
 
 	// Attest is given each entry once its spends are known, and returns what receipts say of it.
 	Attest func(now time.Time, position uint64, templates []uint64) receipt.Hash
+	// Carries says whether the signer's block must have a report whole: see brief.go.
+	Carries func(*treasury.Report) bool
 	// EndStream has the present stream ended, if there is one.
 	EndStream func()
 	// Store makes a point durable, and reports whether it did. Noticed is the last one from before the start.

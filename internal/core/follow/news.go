@@ -21,6 +21,7 @@ const (
 type news struct {
 	reported  uint64   // reports up to here are in blocks
 	submitted []uint64 // templates seen in the mempool
+	briefs    briefs
 
 	orderedRate bitcoin.Amount // in the last of its blocks that was ordered
 
@@ -58,7 +59,7 @@ func (f *Follower) unreported() []treasury.Report {
 
 // HasNews reports whether [Follower.TakeNews] has anything to tell.
 func (f *Follower) HasNews() bool {
-	return f.blocks != nil && !f.blocksSent ||
+	return f.blocks != nil && !f.blocksSent || f.awaitsWhole() ||
 		len(f.submitted) > 0 || len(f.unreported()) > 0 || f.view.Epoch > 0 && !f.viewSent || f.connected() && f.feeRate > 0 && f.feeRate != f.orderedRate
 }
 
@@ -80,12 +81,14 @@ func (f *Follower) TakeNews(payload *treasury.Payload) (c Carried) {
 		payload.Blocks, f.blocksSent = f.blocks, true
 	}
 
+	f.checkBriefs()
 	events, size, last := 0, 0, f.cfg.Plan.Position()+treasury.ReportWindow
 	for _, report := range f.unreported() {
 		if events >= BlockEvents || size >= blockReportBytes || len(payload.Reports) == treasury.MaxReports || report.Position > last {
 			break
 		}
-		payload.Reports, events, size = append(payload.Reports, report), events+reportEvents(report), size+report.Size()
+		told := f.abridge(report)
+		payload.Reports, events, size = append(payload.Reports, told), events+reportEvents(report), size+told.Size()
 		c.reports, f.reported = true, report.Position
 	}
 	return c

@@ -34,6 +34,7 @@ type Limits struct {
 	group.Limits
 
 	FeedEntries int           // of the ledger, kept and not yet applied
+	BriefFrom   int           // bytes of deposits, from which only some signers report an entry whole
 	Queued      int           // one requester's requests waiting for a block; more are turned away
 	QueuedFor   time.Duration // and so are more than it has had places for in about this long
 	// Intake pauses while more requests than this are admitted and not yet on the ledger. The first
@@ -47,7 +48,7 @@ type Limits struct {
 // DefaultLimits returns the limits of a real signer.
 func DefaultLimits() Limits {
 	return Limits{
-		Limits: group.DefaultLimits(), FeedEntries: treasury.ReportWindow,
+		Limits: group.DefaultLimits(), FeedEntries: treasury.ReportWindow, BriefFrom: 1 << 10,
 		Queued: 16_000, QueuedFor: 500 * time.Millisecond, Unsubmitted: 30_000, Parked: 300_000,
 	}
 }

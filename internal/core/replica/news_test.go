@@ -25,6 +25,7 @@ func TestABlockTakesAsManyReportsAsItsPeersAccept(t *testing.T) {
 			deposits[i] = c.deposit(i)
 		}
 		r := founded(t, seven)
+		r.cfg.Limits.BriefFrom = math.MaxInt // as after a brief report has failed
 		f, paid := r.running.follower, []ledger.Deposit{{Coins: deposits}}
 		after := f.Open()
 		for i := range uint64(30) {

@@ -40,6 +40,7 @@ type Report struct {
 	Runs      []DepositRun // any deposits past them are treasury 0's, from outside
 	Hash      [32]byte     // the ledger's hash of its feed up to this entry
 	Facts     [32]byte     // what receipts say of the entry; the treasury only chains it
+	Digest    [32]byte     // unless zero, it stands for all but Position: see brief.go
 }
 
 // Payload is what one block tells the treasury.
@@ -73,7 +74,11 @@ func (p *Payload) Append(dst []byte) []byte {
 	dst = p.Blocks.append(appendSpans(dst, p.Submitted))
 	dst = codec.AppendInt(dst, len(p.Reports))
 	for i := range p.Reports {
-		dst = p.Reports[i].append(dst)
+		if r := &p.Reports[i]; r.isBrief() {
+			dst = append(appendNumbers(codec.AppendBool(dst, true), r.Position), r.Digest[:]...)
+		} else {
+			dst = r.append(codec.AppendBool(dst, false))
+		}
 	}
 	dst = codec.AppendInt(dst, len(p.Approvals))
 	for _, a := range p.Approvals {
@@ -101,8 +106,15 @@ func ReadPayload(r *codec.Reader, c *charter.Charter) *Payload {
 		return SecondLook{r.Int(len(p.Batches) - 1), r.Uvarint()}
 	})
 	p.Submitted, p.Blocks = readSpans(r, MaxSpans), readBlocks(r)
-	p.Reports = readList(r, MaxReports, 1, func(r *codec.Reader) Report {
-		report := readReport(r)
+	p.Reports = readList(r, MaxReports, 1, func(r *codec.Reader) (report Report) {
+		if r.Bool() {
+			report.Position = r.Uvarint()
+			if r.Fill(report.Digest[:]); !report.isBrief() {
+				r.Fail("a brief report has no digest")
+			}
+			return report
+		}
+		report = readReport(r)
 		if events += len(report.Confirmed) + report.Deposits.Len(); events > MaxReportEvents {
 			r.Fail("the reports hold more than %d events", MaxReportEvents)
 		}
@@ -124,7 +136,7 @@ func (p *Payload) Footprint() int {
 		n += perRequest * (1 + len(b.Items))
 	}
 	for _, r := range p.Reports {
-		n += perSpan*(3+len(r.Confirmed)) + perDeposit*(r.Deposits.Len()+len(r.Runs))
+		n += perSpan*(4+len(r.Confirmed)) + perDeposit*(r.Deposits.Len()+len(r.Runs))
 	}
 	for _, a := range p.Approvals {
 		if policy := a.Change.Policy; policy != nil {

@@ -34,10 +34,11 @@ type feed struct {
 	hash, confirmations [32]byte // as of position
 }
 
-// A tally collects the reports of one position. Until enough match it holds only digests, so a
-// liar's reports take next to no room. Then the entry goes to the store, to wait for its turn.
+// A tally collects the reports of one position. It holds only digests, so a liar's reports take
+// next to no room. One whole report goes to the store, and waits for its turn once enough match it.
 type tally struct {
-	claims  []claim // one for each author that has reported
+	claims  []claim  // one for each author that has reported
+	stored  [32]byte // the digest of the whole report in the store, or zero
 	vouched bool
 }
 
@@ -69,11 +70,19 @@ func (f *feed) note(author int, r *Report) {
 	}
 	f.changed.Get(r.Position)
 	tl := f.tallies.Get(r.Position)
-	entry := r.append(f.scratch)
-	f.scratch = entry[:0]
-	if tl.add(claim{author, sha256.Sum256(entry)}) >= f.vouchers {
+	digest := r.Digest
+	if !r.isBrief() {
+		f.scratch = r.append(f.scratch[:0])
+		digest = sha256.Sum256(f.scratch)
+	}
+	enough := tl.add(claim{author, digest}) >= f.vouchers
+	first := tl.stored == [32]byte{} && r.Deposits.Len() > 0 && r.Position-f.position <= heldAhead
+	if !r.isBrief() && tl.stored != digest && (enough || first) {
+		tl.stored = digest
+		f.store.Set(entryKey(r.Position), slices.Clone(f.scratch))
+	}
+	if f.scratch = f.scratch[:0]; enough && tl.stored == digest {
 		*tl = tally{vouched: true}
-		f.store.Set(entryKey(r.Position), slices.Clone(entry))
 	}
 }
 
@@ -228,7 +237,7 @@ func (f *feed) save(dst []byte) []byte {
 		for _, c := range tl.claims {
 			page = append(codec.AppendInt(page, c.author), c.digest[:]...)
 		}
-		f.store.Set(tallyKey(position), page)
+		f.store.Set(tallyKey(position), append(page, tl.stored[:]...))
 	}
 	var open []Span
 	for position := range f.tallies.Numbers() {
@@ -250,6 +259,7 @@ func (f *feed) load(head *codec.Reader, members int) {
 					r.Fill(c.digest[:])
 					return c
 				})}
+				r.Fill(f.tallies.Get(position).stored[:])
 			})
 		}
 	}

@@ -41,6 +41,9 @@ func (w *world) drawLimits() {
 	if w.Seed >= 5_000_000 && w.Seed < firstRestored && w.Seed%5 == 0 { // other seeds are on record
 		w.limits.FeedEntries = 2
 	}
+	if w.Seed >= 5_000_000 && w.Seed < firstRestored && w.Seed%3 == 0 {
+		w.limits.BriefFrom = 16
+	}
 	// A signer takes in a small share of these in each round. They are about what a burst reaches, and any
 	// less would be out of proportion to a client's batch.
 	w.limits.Queued, w.limits.Unsubmitted, w.limits.Parked = pick(w, 20, 1000), pick[uint64](w, 120, 1000), pick[uint64](w, 240, 1000)
