@@ -75,7 +75,7 @@ func (m *meter) measure(now time.Time, planned treasury.Span) time.Duration {
 	m.backlog += (backlog - m.backlog) / 16
 	m.pace = workload{
 		rate: m.rate / m.cfg.cores() / groupGain(m.treasury), quorumTime: m.order.QuorumTime(), backlog: m.backlog,
-		events: m.follower.Status().Events, shared: m.traffic.shared(m.order.Latest(m.self)) || groupGain(m.treasury) > 1, absent: m.roster.Absent(), speedup: m.speedup,
+		events: m.follower.Status().Events, shared: m.traffic.hurried(m.order.Latest(m.self)) || groupGain(m.treasury) > 1, absent: m.roster.Absent(), speedup: m.speedup,
 	}.pace()
 	if m.stage == 0 && planned.To > planned.From {
 		m.sample, m.stage, m.stageAt = planned.From, 1, now

@@ -15,7 +15,7 @@ import (
 type Effects struct {
 	group.Effects
 	Sign      []*cosign.Job // hand back to [Replica.Signed]
-	Shared    bool          // several requesters use the group, so its rounds must not wait for those
+	Hurried   bool          // rounds must not wait for those: see [traffic.hurried]
 	Submit    []*cosign.Job // hand back to [Replica.Submitted]
 	Check     []*cosign.Job // hand back to [Replica.Checked]
 	AskHead   uint64        // unless zero, ask the ledger for its head, and hand both to [Replica.LedgerHead]

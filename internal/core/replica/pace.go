@@ -40,7 +40,7 @@ type workload struct {
 	quorumTime time.Duration // from the signer's own block to its round's quorum
 	backlog    time.Duration // of signing
 	events     int           // of the ledger, read and not yet applied
-	shared     bool          // by several requesters, or transactions are
+	shared     bool          // by several requesters or many callers, or transactions are
 	absent     order.Set
 	speedup    float64
 }

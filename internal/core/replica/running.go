@@ -177,7 +177,7 @@ func (r *running) cosign(now time.Time) {
 	out, again := r.cosigner.Advance(now, r.agreement.signable(), r.order.RoundTime())
 	r.Wake(again)
 	r.out.Sign, r.out.Submit, r.out.Check = out.Sign, out.Submit, out.Check
-	r.out.Shared = r.traffic.shared(r.order.Latest(r.self))
+	r.out.Hurried = r.traffic.hurried(r.order.Latest(r.self))
 	for _, p := range out.Send {
 		r.send(p.Peer, Shares(p.Shares))
 	}

@@ -40,6 +40,8 @@ const (
 	sharedRate, sharedRound = 64_000, 3000
 	// decisionsInBlock is how many cancels and approvals a key gets into a signer's block, on average, however much waits.
 	decisionsInBlock = 32
+	// manyCallers is how many batches in one block show that their senders don't gather requests.
+	manyCallers = 16
 	// A signer counts as a sender, and the group as shared, for this many rounds after the last sign of it.
 	senderRounds, sharedRounds = 32, 6000
 )
@@ -49,12 +51,16 @@ type traffic struct {
 	senderUntil  [charter.MaxSize]uint64 // by signer: a round
 	carried      [charter.MaxSize]int    // by signer: the requests in its blocks, fading over about fillRounds of them
 	sharedUntil  uint64
+	callersUntil uint64
 	lastKey      [32]byte
 	lastTreasury uint32
 }
 
 func (t *traffic) note(b *order.Block) {
 	t.carried[b.Author] -= (t.carried[b.Author] + fillRounds - 1) / fillRounds
+	if len(content(b).Payload.Batches) >= manyCallers {
+		t.callersUntil = b.Round + senderRounds
+	}
 	for _, batch := range content(b).Payload.Batches {
 		t.carried[b.Author] += len(batch.Items)
 		another := batch.Key != t.lastKey
@@ -149,6 +155,9 @@ func (a *admission) unsubmittedLimit(byCount, shareBacklog int) int {
 
 // shared reports whether, at a round, more than one key or treasury has lately sent requests.
 func (t *traffic) shared(round uint64) bool { return round < t.sharedUntil }
+
+// hurried reports whether rounds must stay short under load: the group is shared, or callers wait one to a connection.
+func (t *traffic) hurried(round uint64) bool { return t.shared(round) || round < t.callersUntil }
 
 // gain returns about how many times more requests a core serves when up to so many share a transaction.
 func gain(shareUpTo int) int { return min(shareUpTo, 4) }

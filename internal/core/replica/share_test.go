@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -52,5 +53,16 @@ func TestThroughputRisesQuicklyAndOutlastsAHiccup(t *testing.T) {
 	risen, steady, stalled := play(300*time.Millisecond, 10_000), play(5*time.Second, 10_000), play(300*time.Millisecond, 0)
 	if risen < 5000 || steady > 11_000 || stalled < 7000 {
 		t.Errorf("10,000 a second count as %d after 0.3 s, %d later, and %d after a hiccup", risen, steady, stalled)
+	}
+}
+
+func TestManySingleCallsHurryTheRoundsForAWhile(t *testing.T) {
+	var seen traffic
+	for _, batches := range []int{manyCallers - 1, manyCallers} {
+		payload := &treasury.Payload{Batches: slices.Repeat([]*request.Batch{{}}, batches)}
+		seen.note(&order.Block{Ref: order.Ref{Round: 1}, Content: &Content{Payload: payload}})
+		if seen.hurried(2) != (batches == manyCallers) || seen.hurried(1+senderRounds) || seen.shared(2) {
+			t.Errorf("after a block of %d batches: %+v", batches, seen)
+		}
 	}
 }

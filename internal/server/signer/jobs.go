@@ -32,7 +32,7 @@ func (l *loop) startJobs(out replica.Effects) {
 	for _, job := range out.Submit {
 		l.work.Go(func() { l.submit(job) })
 	}
-	l.startSigning(out.Sign, out.Shared)
+	l.startSigning(out.Sign, out.Hurried)
 	if len(out.Sign) > 0 && time.Since(l.pingedAt) > pingInterval || l.pingedAt.IsZero() && l.dropFeed != nil {
 		l.pingedAt = time.Now()
 		l.work.Go(l.ping)
@@ -92,14 +92,14 @@ func templatesOf(jobs ...*cosign.Job) (templates []*bitcoin.Template) {
 }
 
 // startSigning queues the jobs. On one core, each message and each sync of a round waits for the step that is running. So
-// while requesters share the group, a step is under a millisecond: see journal/beside-a-flood.md. Vector signing
+// while rounds are hurried, a step is under a millisecond: see journal/beside-a-flood.md. Vector signing
 // joins jobs, whichever treasuries they are for, since it pays for a check and a blind in each step.
-func (l *loop) startSigning(jobs []*cosign.Job, shared bool) {
+func (l *loop) startSigning(jobs []*cosign.Job, hurried bool) {
 	together, inputsInStep := 0, math.MaxInt
 	switch vector := l.wallet.Vector(); {
-	case shared && vector:
+	case hurried && vector:
 		together, inputsInStep = vectorStep, vectorStep
-	case shared:
+	case hurried:
 		inputsInStep = libraryStep
 	case vector:
 		together = vectorRun
