@@ -156,7 +156,7 @@ func (a *account) sumTouched(change charter.Change, visit func(record)) (sum cha
 		lines = append(lines, forReview)
 	}
 	for _, why := range lines {
-		for number := range a.backlog.lines[why].All() {
+		for number := range a.backlog.line(why).All() {
 			if r := a.records.get(number); touched(&r) {
 				count(&r)
 			}

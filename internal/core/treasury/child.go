@@ -21,7 +21,7 @@ func (a *account) raiseFees(p *pass) {
 	m, rate := a.mempool(p), a.wantedRate()
 	for _, l := range m.links {
 		lifts := l.kind == kindChild && len(l.parents) > 0 && l.parents[0].child == l
-		awaited := l.needed || a.backlog.waiting > a.backlog.lines[forTurn].Len()
+		awaited := l.needed || a.backlog.waiting > a.backlog.line(forTurn).Len()
 		if lifts || !awaited || !a.flights.nodes.overdue(l.number, a.charter.WeakQuorum()) {
 			continue
 		}

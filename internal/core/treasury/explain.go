@@ -25,7 +25,7 @@ var shortOf = [reasons]request.Code{
 // Holdup says why the next request to be planned has to wait, or returns "" if none does.
 func (a Account) Holdup() string {
 	for _, why := range served {
-		if a.backlog.lines[why].Len() > 0 {
+		if a.backlog.line(why).Len() > 0 {
 			return a.explainLine(why)
 		}
 	}

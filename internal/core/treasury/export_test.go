@@ -35,7 +35,7 @@ func (a *account) checkLines() error {
 	}
 	var exempt bitcoin.Amount
 	for why := range reasons {
-		l, sum := &a.backlog.lines[why], bitcoin.Amount(0)
+		l, sum := a.backlog.line(why), bitcoin.Amount(0)
 		for number := range l.All() {
 			r, waits := waiting[number]
 			if !waits || r.reason() != why || number < l.lowest() || number > l.last {

@@ -27,7 +27,7 @@ func (a *account) followChange(action charter.Action) {
 		a.followPolicy()
 	}
 	for _, why := range held {
-		a.backlog.lines[why].reviewAll()
+		a.backlog.line(why).reviewAll()
 	}
 	switch {
 	case action == charter.Close:
@@ -49,12 +49,12 @@ func (l *line) reviewAll() { l.unseen, l.least, l.most = l.Len(), 0, 0 }
 
 // reviewing reports whether some held requests have yet to be looked at.
 func (b *backlog) reviewing() bool {
-	return b.held > 0 && slices.ContainsFunc(held[:], func(why reason) bool { return b.lines[why].unseen > 0 })
+	return b.held > 0 && slices.ContainsFunc(held[:], func(why reason) bool { return b.line(why).unseen > 0 })
 }
 
 // reviewHeld releases the held requests that can now be paid, ahead of the epoch's new ones. None holds up another.
 func (a *account) reviewHeld(coinsChanged bool, budget uint64) {
-	if l := &a.backlog.lines[forFees]; coinsChanged && l.unseen == 0 {
+	if l := a.backlog.line(forFees); coinsChanged && l.unseen == 0 {
 		l.reviewAll()
 	}
 	a.review(budget)
@@ -65,7 +65,7 @@ func (a *account) reviewHeld(coinsChanged bool, budget uint64) {
 func (a *account) review(budget uint64) {
 	for b := &a.backlog; b.held > 0; {
 		for _, why := range held {
-			if l := &b.lines[why]; l.Len() > 0 && l.unseen == 0 && a.outdated(why, l) {
+			if l := b.line(why); l.Len() > 0 && l.unseen == 0 && a.outdated(why, l) {
 				l.reviewAll()
 			}
 		}
@@ -73,7 +73,7 @@ func (a *account) review(budget uint64) {
 			return
 		}
 		for _, why := range held {
-			for l := &b.lines[why]; l.unseen > 0 && budget > 0; l.unseen, budget = l.unseen-1, budget-1 {
+			for l := b.line(why); l.unseen > 0 && budget > 0; l.unseen, budget = l.unseen-1, budget-1 {
 				a.reconsider(new(a.records.get(l.Pop())))
 			}
 		}
@@ -147,7 +147,7 @@ func (a *account) reasonForAmount(amount bitcoin.Amount) reason {
 	switch {
 	case a.hasRoomFor(one(amount, false)):
 		return forRelease
-	case !a.limited() || amount+a.backlog.lines[forVolume].claim(a.wallet.Margin(a.rate)) > a.covered():
+	case !a.limited() || amount+a.backlog.line(forVolume).claim(a.wallet.Margin(a.rate)) > a.covered():
 		return forFunds
 	case a.exceedsLimit(amount):
 		return forLimit
@@ -170,7 +170,7 @@ func (a *account) exceedsLimit(amount bitcoin.Amount) bool {
 // lacksForNew is [account.lacks], after the volume that a held request waits for. Later and smaller requests could
 // otherwise use that up for ever. The smallest stands for all, since it is released as soon as it fits.
 func (a *account) lacksForNew(more load, room bitcoin.Amount) request.Code {
-	why, l := a.lacks(more, a.spendable(), room), &a.backlog.lines[forVolume]
+	why, l := a.lacks(more, a.spendable(), room), a.backlog.line(forVolume)
 	if why == "" && l.least > 0 && l.Len() > 0 && a.exposure(more, a.rate)+a.addedExposure(l.least) > room {
 		return request.CodeVolumeLimit
 	}

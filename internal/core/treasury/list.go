@@ -145,7 +145,7 @@ func (a *account) candidates(status request.Status) func(from uint64) uint64 {
 	return func(from uint64) uint64 {
 		first := inFlight
 		for why := range reasons {
-			if l := &a.backlog.lines[why]; status == why.status() && l.Len() > 0 && from <= l.last {
+			if l := a.backlog.line(why); status == why.status() && l.Len() > 0 && from <= l.last {
 				first = min(first, l.lowest())
 			}
 		}

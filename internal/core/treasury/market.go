@@ -160,7 +160,7 @@ func (a *account) advanceRules() {
 	if a.rules.CountsVolume() {
 		heard := func(member int) bool { return !a.agreed.market.silent(member, a.agreed.epoch) }
 		if a.rules.AdvanceBy(a.agreed.votersTime(), a.agreed.committed().Epoch, a.agreed.clocksOf(a.agreed.voted), a.agreed.clocksOf(heard)) {
-			a.backlog.lines[forQuota].reviewAll()
+			a.backlog.line(forQuota).reviewAll()
 		}
 	}
 }

@@ -19,7 +19,7 @@ func (a *account) mayOvertake(r, first *record, rate bitcoin.Amount) bool {
 // through the whole line, so it runs only before a consolidation, and only if the line fits an epoch's budget.
 func (a *account) letOvertake(first *record, rate bitcoin.Amount, p *pass) {
 	b := &a.backlog
-	q := &b.lines[forMerge]
+	q := b.line(forMerge)
 	if !a.mayMerge() || q.Len() < 2 || q.Len() > planBudget {
 		return
 	}

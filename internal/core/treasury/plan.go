@@ -77,7 +77,7 @@ func (a *account) plan(p *pass) {
 
 func (a *account) outOfPatience(l reason) bool {
 	now, allowed := a.clock()
-	since := a.backlog.lines[l].stuck
+	since := a.backlog.line(l).stuck
 	return since != 0 && now-since >= allowed && !a.hasStuckCoins()
 }
 
@@ -88,7 +88,7 @@ func (a *account) serve(l reason, p *pass) {
 	if l == forCoins {
 		most = a.shareUpTo()
 	}
-	for q := &b.lines[l]; q.Len() > 0 && a.mayGoOn(p); {
+	for q := b.line(l); q.Len() > 0 && a.mayGoOn(p); {
 		r := a.records.get(q.Peek())
 		way := a.offer(&r, most, p)
 		if way == awaitCoins || way == mergeFirst && l == forMerge {
@@ -108,7 +108,7 @@ func (a *account) serve(l reason, p *pass) {
 // Their payments leave most of each coin to be split again, where the largest would use all coins up.
 func (a *account) serveNew(p *pass) {
 	p.taken = p.taken[:0]
-	for q := &a.backlog.lines[forTurn]; q.Len() > 0 && a.mayGoOn(p); {
+	for q := a.backlog.line(forTurn); q.Len() > 0 && a.mayGoOn(p); {
 		if r := a.records.get(q.Pop()); a.offer(&r, 1, p) != payNow {
 			p.taken = append(p.taken, r)
 		}
@@ -174,7 +174,7 @@ func (a *account) open(r *record, b bill, terms terms, p *pass) (way way) {
 func (a *account) stepAside(r *record, to reason) {
 	b := &a.backlog
 	a.move(r, to)
-	b.more = b.more || b.lines[to].Len() == 1
+	b.more = b.more || b.line(to).Len() == 1
 }
 
 // holdLine has a line wait for the coins of its first request.
@@ -188,9 +188,9 @@ func (a *account) holdLine(l reason, first *record, way way, p *pass) {
 	}
 	a.pickingAt(terms.rate, func() {
 		if way == mergeFirst && a.consolidate(first.number, terms) {
-			b.lines[l].stuck = 0
-		} else if b.lines[l].stuck == 0 {
-			b.lines[l].stuck, _ = a.clock()
+			b.line(l).stuck = 0
+		} else if b.line(l).stuck == 0 {
+			b.line(l).stuck, _ = a.clock()
 		}
 		if l == forMerge {
 			p.ceiling = a.pool.CeilingFor(terms.need)

@@ -144,7 +144,7 @@ func (a *account) hasStuckCoins() bool {
 // letPass pays those behind a line's first that can be paid now, and keeps the rest in order. It goes through
 // the whole line, so it runs only when there is news of blocks, and only if the line fits an epoch's budget.
 func (a *account) letPass(l reason, p *pass) {
-	q := &a.backlog.lines[l]
+	q := a.backlog.line(l)
 	if a.flights.nodes.newsAt != a.agreed.epoch || q.Len() > planBudget || !a.hasStuckCoins() {
 		return
 	}

@@ -78,11 +78,11 @@ func (a *account) setDocket(number uint64, d docket) {
 // of pending and held ones far from overflowing.
 func (a *account) errNoReview(amount bitcoin.Amount) *request.Error {
 	b := &a.backlog
-	amount += b.lines[forReview].amount
+	amount += b.line(forReview).amount
 	for _, why := range held {
-		amount += b.lines[why].amount
+		amount += b.line(why).amount
 	}
-	if b.lines[forReview].Len() >= MaxInReview || amount > maxUnfunded {
+	if b.line(forReview).Len() >= MaxInReview || amount > maxUnfunded {
 		return errReviewFull
 	}
 	return nil
@@ -159,7 +159,7 @@ func (a *account) passesUnder(b *rules.Book, r *record) bool {
 
 // followPolicy passes the pending requests that a new policy lets through.
 func (a *account) followPolicy() {
-	for _, number := range slices.Collect(a.backlog.lines[forReview].All()) {
+	for _, number := range slices.Collect(a.backlog.line(forReview).All()) {
 		if r := a.records.get(number); a.passesUnder(&a.rules, &r) {
 			a.passReview(&r)
 		}
@@ -169,7 +169,7 @@ func (a *account) followPolicy() {
 // timeReviews starts the waits that can start, and ends up to so many that are over.
 func (a *account) timeReviews(budget uint64) {
 	a.dateReviews()
-	for l := &a.backlog.lines[forReview]; l.Len() > 0 && budget > 0; budget-- {
+	for l := a.backlog.line(forReview); l.Len() > 0 && budget > 0; budget-- {
 		if end := a.reviewEnds(l.Peek()); end == 0 || end > a.agreed.market.now {
 			return
 		}
@@ -183,7 +183,7 @@ func (a *account) timeReviews(budget uint64) {
 }
 
 func (a *account) dateReviews() {
-	b, q := &a.backlog, &a.backlog.lines[forReview].Queue
+	b, q := &a.backlog, &a.backlog.line(forReview).Queue
 	if b.undated = min(b.undated, q.Len()); q.Len() == 0 {
 		return
 	}
@@ -215,7 +215,7 @@ func (a *account) reviewEnds(number uint64) int64 {
 // setAlarm has the account woken when its first pending request's wait is over.
 func (a *account) setAlarm(all *paged.Box[alarms]) {
 	var at int64
-	if l := &a.backlog.lines[forReview]; l.Len() > 0 {
+	if l := a.backlog.line(forReview); l.Len() > 0 {
 		at = a.reviewEnds(l.Peek())
 	}
 	if at != a.backlog.alarm {
@@ -246,7 +246,7 @@ func (a *account) explainReview(r *record) string {
 // InReview returns up to so many pending requests, oldest first. Unlike a list, it reads no other record.
 func (a Account) InReview(limit int) (oldest []request.Record, err error) {
 	defer paged.Catch(&err)
-	for number := range a.backlog.lines[forReview].All() {
+	for number := range a.backlog.line(forReview).All() {
 		if len(oldest) == limit {
 			break
 		}

@@ -64,7 +64,7 @@ func (a *account) join(r *record, p *pass) bool {
 // requester by requester. Those that it can't pay wait for coins.
 func (a *account) serveGathered(p *pass) {
 	b, most := &a.backlog, uint64(a.shareUpTo())
-	q := &b.lines[forTurn]
+	q := b.line(forTurn)
 	due := q.Len()
 	if a.rules.Policy().ShareWait > 0 && !b.gather.over {
 		due -= due % most
@@ -98,7 +98,7 @@ func (a *account) serveGathered(p *pass) {
 func (a *account) takeNew(n uint64, p *pass) []record {
 	requests, mixed := slices.Grow(p.taken[:0], int(n))[:n], false
 	for i := range requests {
-		requests[i] = a.records.get(a.backlog.lines[forTurn].Pop())
+		requests[i] = a.records.get(a.backlog.line(forTurn).Pop())
 		mixed = mixed || requests[i].requester != requests[0].requester || !a.shares(&requests[i])
 	}
 	if mixed {
@@ -126,7 +126,7 @@ type gather struct {
 // setTimer starts the timer afresh once all the requests that it was set for have been served, or if the policy
 // has another wait.
 func (a *account) setTimer() {
-	g, q, wait := &a.backlog.gather, &a.backlog.lines[forTurn], a.rules.Policy().ShareWait
+	g, q, wait := &a.backlog.gather, a.backlog.line(forTurn), a.rules.Policy().ShareWait
 	if q.Len() == 0 || a.shareUpTo() == 1 || wait == 0 {
 		a.endGather()
 		*g = gather{}
@@ -145,7 +145,7 @@ func (a *account) endGather() {
 
 // gathering returns how many new requests wait only for others to share their transaction.
 func (a *account) gathering() uint64 {
-	g, n := &a.backlog.gather, a.backlog.lines[forTurn].Len()
+	g, n := &a.backlog.gather, a.backlog.line(forTurn).Len()
 	if g.last == 0 || g.over || n >= uint64(a.shareUpTo()) {
 		return 0
 	}

@@ -51,7 +51,7 @@ func (l *line) All() iter.Seq[uint64] {
 // takeOut removes a request from its line's queue, wherever it stands. [account.leave] must follow.
 func (a *account) takeOut(r *record) {
 	why := r.reason()
-	l := &a.backlog.lines[why]
+	l := a.backlog.line(why)
 	if l.Peek() == r.number {
 		l.Pop()
 		a.backlog.moveOn(why)

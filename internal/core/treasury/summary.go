@@ -90,15 +90,15 @@ func (a Account) Summary() Summary {
 	coins, available := a.pool.Total(pool.Confirmed)
 	_, all := a.pool.Total(pool.Planned)
 	b := &a.backlog
-	unowed := b.lines[givenUp].amount
+	unowed := b.line(givenUp).amount
 	for _, why := range held {
-		unowed += b.lines[why].amount
+		unowed += b.line(why).amount
 	}
 	return Summary{
 		Epoch: a.agreed.epoch, Position: a.group.feed.position, Cursor: a.events.count, Time: time.UnixMilli(a.agreed.market.now), Version: a.group.gate.version,
 		Available: available, Pending: all - available, Owed: b.owed, Balance: all - b.owed,
 		Uneconomic: a.pool.Uneconomic(), Spendable: a.spendable(), Admissible: a.admissible(), FeeRate: a.rate, Volume: a.volume(),
 		Coins: coins, Waiting: b.waiting, InFlight: a.flying.templates, Totals: a.totals,
-		Height: max(a.flights.nodes.horizon(a.charter), 1) - 1, Held: unowed, HeldRequests: b.unowed(), InReview: b.lines[forReview].amount, InReviewRequests: b.lines[forReview].Len(),
+		Height: max(a.flights.nodes.horizon(a.charter), 1) - 1, Held: unowed, HeldRequests: b.unowed(), InReview: b.line(forReview).amount, InReviewRequests: b.line(forReview).Len(),
 	}
 }

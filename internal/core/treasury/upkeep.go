@@ -59,7 +59,7 @@ func (a *account) fanOut(need bitcoin.Amount, p *pass) {
 func (a *account) upkeepBudget() bitcoin.Amount {
 	budget := a.slack()
 	for _, why := range held {
-		if l := &a.backlog.lines[why]; why == forVolume || l.unseen > 0 {
+		if l := a.backlog.line(why); why == forVolume || l.unseen > 0 {
 			budget -= l.claim(a.wallet.Margin(a.rate))
 		}
 	}
@@ -70,7 +70,7 @@ func (a *account) upkeepBudget() bitcoin.Amount {
 // largest request that waits for volume must still fit in the limit if it comes to spend every piece.
 func (a *account) piecesAfforded() bitcoin.Amount {
 	pieces := (a.upkeepBudget() - a.rate*a.wallet.Frame) / a.wallet.Piece(a.rate)
-	if l := &a.backlog.lines[forVolume]; l.Len() > 0 {
+	if l := a.backlog.line(forVolume); l.Len() > 0 {
 		volume := a.rules.Policy().VolumeLimit - a.addedExposure(l.most)
 		return min(pieces, volume/(2*a.wallet.Price(a.rate).Cost)) // twice, for consolidations
 	}

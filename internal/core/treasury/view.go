@@ -33,6 +33,7 @@ func (a *account) current() *account {
 	}
 	current := *a
 	current.rules.Detach()
+	current.backlog.detach()
 	current.followSetBacks()
 	current.advanceRules()
 	current.setRate()
@@ -87,7 +88,7 @@ func (a Account) RulesVersion() uint64 { return a.rules.Version() }
 func (a Account) Waiting() uint64 {
 	waiting := a.backlog.waiting - a.gathering()
 	if a.flights.onBitcoin() {
-		waiting -= a.backlog.lines[forCoins].Len()
+		waiting -= a.backlog.line(forCoins).Len()
 	}
 	return waiting
 }

@@ -128,7 +128,7 @@ var numberFormat = paged.Format[uint64]{
 
 // backlog is the recorded requests that have no template yet.
 type backlog struct {
-	lines   [reasons]line
+	lines
 	waiting uint64         // in the served lines
 	owed    bitcoin.Amount // the sum of their amounts
 	exempt  bitcoin.Amount // the part of that which uses no volume
@@ -145,11 +145,8 @@ type backlog struct {
 	outlimited bool           // a change of the volume limit left it less room than it may need
 }
 
-func newBacklog(s *paged.Store, treasury uint32) (b backlog) {
-	for why := range reasons {
-		b.lines[why] = line{Queue: paged.NewInlineQueue(s, ownKey(spaceBacklog, uint16(why), treasury), &numberFormat), store: s, why: why}
-	}
-	return b
+func newBacklog(s *paged.Store, treasury uint32) backlog {
+	return backlog{lines: lines{store: s, treasury: treasury}}
 }
 
 // claim returns the most that paying the served requests can take from the pool's worth.
@@ -158,7 +155,7 @@ func (b *backlog) claim(reserve bitcoin.Amount) bitcoin.Amount {
 }
 
 // unowed counts the requests that are held or given up.
-func (b *backlog) unowed() uint64 { return b.held + b.lines[givenUp].Len() }
+func (b *backlog) unowed() uint64 { return b.held + b.line(givenUp).Len() }
 
 // claim is [backlog.claim] for one line.
 func (l *line) claim(reserve bitcoin.Amount) bitcoin.Amount {
@@ -188,14 +185,14 @@ func (a *account) enter(r *record, why reason) {
 	case why != givenUp:
 		b.held++
 	}
-	b.lines[why].add(r)
+	b.open(why).add(r)
 }
 
 // leave follows a request's removal from its line's queue.
 func (a *account) leave(r *record) {
 	b, why := &a.backlog, r.reason()
 	invariant.Assert(!why.ended(), "a request's wait ends once")
-	b.lines[why].amount -= r.amount
+	b.line(why).amount -= r.amount
 	switch {
 	case why.isServed():
 		if b.waiting, b.owed = b.waiting-1, b.owed-r.amount; r.marked(markExempt) {
@@ -222,7 +219,7 @@ func (a *account) move(r *record, to reason) {
 // sift moves such requests out of some lines, all at once, and keeps the rest in order.
 func (a *account) sift(from []reason, to reason, such func(*record) bool) {
 	for _, why := range from {
-		l, kept := &a.backlog.lines[why], bitcoin.Amount(0)
+		l, kept := a.backlog.line(why), bitcoin.Amount(0)
 		for i := range l.Len() {
 			r := a.records.get(l.Pop())
 			if !such(&r) {
@@ -238,7 +235,7 @@ func (a *account) sift(from []reason, to reason, such func(*record) bool) {
 
 // moveOn follows a change of a line's first request.
 func (b *backlog) moveOn(why reason) {
-	if b.lines[why].stuck = 0; why == forMerge {
+	if b.line(why).stuck = 0; why == forMerge {
 		b.overtaken = 0
 	}
 }
@@ -269,7 +266,7 @@ const tagRare = 127
 func (b *backlog) save(dst []byte) []byte {
 	rare := b.exempt != 0 || b.undated != 0 || b.alarm != 0
 	for why := range reasons {
-		if l := &b.lines[why]; l.Len() > 0 {
+		if l := b.line(why); l.Len() > 0 {
 			rare = rare || l.struck > 0
 			dst = l.Save(append(dst, byte(why+1)))
 			dst = appendNumbers(dst, uint64(l.amount), uint64(l.least), uint64(l.most), l.floor, l.last, l.stuck, l.unseen)
@@ -278,7 +275,7 @@ func (b *backlog) save(dst []byte) []byte {
 	if rare {
 		dst = appendNumbers(dst, tagRare, uint64(b.exempt), b.undated, uint64(b.alarm))
 		for why := range reasons {
-			if l := &b.lines[why]; l.Len() > 0 {
+			if l := b.line(why); l.Len() > 0 {
 				dst = appendNumbers(dst, l.struck)
 			}
 		}
@@ -290,7 +287,7 @@ func (b *backlog) save(dst []byte) []byte {
 func (b *backlog) load(r *codec.Reader) {
 	next := r.Int(tagRare)
 	for ; next > 0 && next <= int(reasons); next = r.Int(tagRare) {
-		l := &b.lines[next-1]
+		l := b.open(reason(next - 1))
 		l.Load(r)
 		l.amount, l.least, l.most = bitcoin.Amount(r.Uvarint()), bitcoin.ReadAmount(r), bitcoin.ReadAmount(r)
 		l.floor, l.last, l.stuck, l.unseen = r.Uvarint(), r.Uvarint(), r.Uvarint(), uint64(r.Int(int(l.Len())))
@@ -301,7 +298,7 @@ func (b *backlog) load(r *codec.Reader) {
 		r.Fail("no line has the tag %d", next)
 	}
 	for why := range reasons {
-		l := &b.lines[why]
+		l := b.line(why)
 		if why.isServed() {
 			b.waiting, b.owed = b.waiting+l.Len(), b.owed+l.amount
 		} else if why != givenUp && why != forReview {
@@ -316,7 +313,7 @@ func (b *backlog) load(r *codec.Reader) {
 func (b *backlog) loadRare(r *codec.Reader) {
 	b.exempt, b.undated, b.alarm = bitcoin.ReadSum(r), r.Uvarint(), int64(r.Uvarint())
 	for why := range reasons {
-		if l := &b.lines[why]; l.Len() > 0 {
+		if l := b.line(why); l.Len() > 0 {
 			l.struck = uint64(r.Int(int(l.Len()) - 1))
 		}
 	}
