@@ -4,34 +4,45 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"strings"
 
 	"quorate/internal/base/store"
 )
 
 // layer is the changes from one checkpoint to the next, while they are only in memory.
 type layer struct {
-	values   map[string][]byte // nil: deleted
-	dropped  []keyRange        // apart from values
-	segments map[string]pages  // those that changed, by id
-	index    store.Batch       // their entries and hints, once the layer is sealed
+	values   map[string][]byte   // nil: deleted
+	keys     map[string][]string // of values, by branch, so that a scan need not go through them all
+	dropped  []keyRange          // apart from values
+	segments map[string]pages    // those that changed, by id
+	index    store.Batch         // their entries and hints, once the layer is sealed
 }
 
 type keyRange struct{ from, to string }
 
 func (r keyRange) holds(key string) bool { return key >= r.from && (key < r.to || r.to == "") }
 
-func newLayer() *layer { return &layer{values: map[string][]byte{}, segments: map[string]pages{}} }
+func newLayer() *layer {
+	return &layer{values: map[string][]byte{}, keys: map[string][]string{}, segments: map[string]pages{}}
+}
 
 func (l *layer) apply(op store.Op) {
 	switch op.Kind {
 	case store.Set:
-		l.values[string(op.Key)] = op.Value
+		l.set(string(op.Key), op.Value)
 	case store.Delete:
-		l.values[string(op.Key)] = nil
+		l.set(string(op.Key), nil)
 	case store.DeleteRange:
 		r := keyRange{string(op.Key), string(op.Value)}
 		maps.DeleteFunc(l.values, func(key string, _ []byte) bool { return r.holds(key) })
 		l.dropped = append(l.dropped, r)
+	}
+}
+
+func (l *layer) set(key string, value []byte) {
+	known := len(l.values)
+	if l.values[key] = value; len(l.values) > known {
+		l.keys[prefixOf(key)] = append(l.keys[prefixOf(key)], key)
 	}
 }
 
@@ -70,9 +81,17 @@ func (l *layer) over(id string, ps pages) pages {
 
 // collect adds the layer's values in a range to found.
 func (l *layer) collect(r keyRange, found map[string][]byte) {
-	for key, value := range l.values {
-		if r.holds(key) {
-			found[key] = value
+	for prefix, keys := range l.keys {
+		if !r.holds(prefix) && !strings.HasPrefix(r.from, prefix) {
+			continue
+		}
+		for _, key := range keys {
+			if !r.holds(key) {
+				continue
+			}
+			if value, changed := l.values[key]; changed { // or it was dropped with a range
+				found[key] = value
+			}
 		}
 	}
 }
