@@ -46,6 +46,7 @@ func AdoptPast(kv store.KV, c *charter.Charter, count uint64) error {
 		return err
 	}
 	t.group().records.count, t.group().records.horizon.last, t.dirty = count, count, true
+	t.group().books = newBooks(t.store, count, 0)
 	return t.Flush(nil)
 }
 
