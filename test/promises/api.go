@@ -36,6 +36,11 @@ type result struct {
 	Requester string `json:"requester,omitempty"`
 	Refusal   string `json:"refusal,omitempty"`
 	Sequence  uint64 `json:"sequence,omitempty"` // of the event that it came in
+
+	Treasury    int       `json:"treasury,omitempty"`
+	Fee         int64     `json:"fee,omitempty"`
+	ReceivedAt  time.Time `json:"received_at,omitzero"`
+	ConfirmedAt time.Time `json:"confirmed_at,omitzero"`
 }
 
 func (r result) code() string {
@@ -47,7 +52,7 @@ func (r result) code() string {
 
 // refusal is the code with which the request was refused, if it was.
 func (r result) refusal() string {
-	if r.Refusal != "" || r.code() == "conflict" {
+	if r.Refusal != "" || r.code() == "conflict" || r.code() == "too_late" {
 		return r.Refusal
 	}
 	return r.code()
@@ -100,7 +105,18 @@ type deposit struct {
 	Index  uint32 `json:"index"`
 	Amount int64  `json:"amount"`
 
+	Treasury     int    `json:"treasury,omitempty"`
+	Address      string `json:"address,omitempty"`
+	AddressIndex int    `json:"address_index,omitempty"`
+	Origin       string `json:"origin,omitempty"`
+
 	Sequence uint64 `json:"sequence,omitempty"`
+}
+
+type txEvent struct {
+	TxID     string `json:"txid"`
+	Fee      int64  `json:"fee"`
+	Sequence uint64 `json:"sequence"`
 }
 
 // An answer has the fields of every call's answer but the rules.
@@ -122,9 +138,7 @@ type api struct {
 
 func newAPI(g *group) *api {
 	a := &api{group: g}
-	expires := fmt.Sprint(time.Now().Add(23 * time.Hour).Unix())
-	s := a.sign(g.requester, "read", []byte(expires))
-	a.credential = fmt.Sprintf("Bearer %s.%s.%s", s.key, expires, s.signature)
+	a.logIn()
 	for _, s := range g.signers {
 		a.clients = append(a.clients, &http.Client{Transport: &http.Transport{
 			MaxIdleConnsPerHost: 2 * callsPerSigner,
@@ -140,6 +154,12 @@ func newAPI(g *group) *api {
 		}})
 	}
 	return a
+}
+
+func (a *api) logIn() {
+	expires := fmt.Sprint(time.Now().Add(23 * time.Hour).Unix())
+	s := a.sign(a.requester, "read", []byte(expires))
+	a.credential = fmt.Sprintf("Bearer %s.%s.%s", s.key, expires, s.signature)
 }
 
 // A seal is a public key and its signature, in hex.

@@ -47,6 +47,7 @@ type cluster struct {
 	claim     net.Listener
 	net       *network
 	running   [allNodes]*process
+	disks     []disk // by signer, with --disks
 
 	program       string // under test
 	vectorSigners int    // the first so many, once they run it
@@ -63,6 +64,9 @@ type process struct {
 
 // runLocal makes a record of a new cluster under faults.
 func runLocal(ctx context.Context, o options) error {
+	if o.treasuries > 0 {
+		o.coins = 0 // opening coins are in no list, and these books start at nothing
+	}
 	return withCluster(ctx, o, func(c *cluster) error {
 		o.dir = c.dir
 		return run(ctx, o, c)
@@ -73,6 +77,9 @@ func runLocal(ctx context.Context, o options) error {
 func withCluster(ctx context.Context, o options, use func(*cluster) error) (err error) {
 	c := &cluster{dir: filepath.Join(o.out, "cluster"), logs: filepath.Join(o.out, "logs"), net: newNetwork(o.linkDelay, o.linkMbits), vectorSigners: o.vectorSigners}
 	c.program, c.liars = o.program, o.liars
+	if o.disks {
+		c.disks = make([]disk, signers)
+	}
 	for node := range allNodes {
 		c.programs[node] = cmp.Or(o.upgradeFrom, o.program)
 	}
@@ -207,6 +214,12 @@ func (c *cluster) writeConfig(signer int) error {
 	if c.liars {
 		config = fmt.Sprintf("admin.listen = %q\n", c.admin(signer)) + config
 	}
+	if c.disks != nil {
+		config = fmt.Sprintf("backup = %q\n", filepath.Base(c.store(signer))) + config
+		if err := os.MkdirAll(c.store(signer), 0o700); err != nil {
+			return err
+		}
+	}
 	if signer < c.vectorSigners && c.programs[signer] == c.program {
 		config = "vector_signing = true\n" + config
 	}
@@ -251,7 +264,12 @@ func (c *cluster) spawn(node int, args ...string) error {
 	defer func() { _ = log.Close() }()
 	p := &process{exec.Command(c.programs[node], args...), make(chan struct{})}
 	p.cmd.Stdout, p.cmd.Stderr = log, log
-	if err := p.cmd.Start(); err != nil {
+	if node < len(c.disks) {
+		err = c.disks[node].start(p.cmd, p.ended)
+	} else {
+		err = p.cmd.Start()
+	}
+	if err != nil {
 		return err
 	}
 	c.running[node] = p

@@ -136,6 +136,10 @@ func (f *faults) inject() error {
 			deck = logEpisodes
 		case f.copies:
 			deck = copyEpisodes
+		case f.disks:
+			deck = slices.Clone(diskEpisodes)
+			rest := deck[3:]
+			f.random.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
 		case f.liars:
 			deck = liarEpisodes
 		default:
@@ -159,6 +163,10 @@ func (f *faults) inject() error {
 func (f *faults) repair() {
 	f.rec.note(kindFault, "repair")
 	f.cluster.net.heal()
+	for signer := range f.cluster.disks {
+		f.cluster.disks[signer].mend()
+		f.must(f.cluster.mount(signer))
+	}
 	for node := range f.cluster.size() {
 		f.must(f.cluster.start(node))
 	}
@@ -244,9 +252,14 @@ func (f *faults) oneRemembers(s []int, goBack func(victims []int)) {
 // have decided a new request. A repair would otherwise hide a stall.
 func (f *faults) resume() {
 	f.over()
-	from, items := f.rec.now(), []item{{N: f.book.reserve()}}
-	f.book.expect(items)
-	eventually(f.ctx, func() bool { return f.book.state(items[0].N).finished })
+	from := f.rec.now()
+	if f.tenants != nil {
+		f.tenants.payOne(f.ctx)
+	} else {
+		items := []item{{N: f.book.reserve()}}
+		f.book.expect(items)
+		eventually(f.ctx, func() bool { return f.book.state(items[0].N).finished })
+	}
 	f.rec.note(kindFault, fmt.Sprintf("a new request finished after %.2fs", (f.rec.now()-from).Seconds()))
 	f.hold()
 }

@@ -22,6 +22,8 @@ type judge struct {
 	requests []*request
 	heads    []head
 	balances []entry
+	noRoom   windows
+	filled   windows // and the time that signers may take to see that it is over
 	minted   int64
 	outflow  int64         // payments and fees, by the transactions
 	internal []transaction // those that pay only the treasury, without their bytes
@@ -40,6 +42,7 @@ type judge struct {
 	cancel   cancelLog
 	health   healthLog
 	liars    liarLog
+	tenants  tenantLog
 
 	longestOwed time.Duration // from an acknowledgement to the end, outside outages
 	currentFrom time.Duration // when the last older program was gone
@@ -57,6 +60,8 @@ func newJudge(t terms) *judge {
 	j := &judge{
 		verdict: verdict{map[rule]int{}, map[rule][]string{}, map[string]string{}},
 		terms:   t,
+		events:  eventLog{fees: map[string]int64{}},
+		tenants: tenantLog{claims: map[claimKey]*claim{}},
 		lastOf:  map[int]uint64{},
 		coins:   map[wire.OutPoint]int64{},
 		spent:   map[wire.OutPoint]bool{},
@@ -106,6 +111,10 @@ func (j *judge) add(e entry) {
 		j.addLiars(&e)
 	case kindResent, kindRemoved:
 		j.addResend(&e)
+	case kindOrders, kindLookup:
+		j.addOrders(&e)
+	case kindAllEvents, kindPaidIn, kindPeriod, kindTrespass, kindCoins, kindBooks:
+		j.addBooks(&e)
 	case kindUpgraded:
 		j.currentFrom = e.Call
 	case kindHead:
@@ -113,11 +122,19 @@ func (j *judge) add(e entry) {
 	case kindMint:
 		j.minted += e.Minted
 	case kindTx:
-		j.addTransaction(e.Tx)
+		if j.Addresses != nil {
+			j.tenants.books.txs = append(j.tenants.books.txs, e.Tx)
+		} else {
+			j.addTransaction(e.Tx)
+		}
 	case kindFault:
 		j.tally.faults++
 	case kindNoQuorum:
 		j.noQuorum = append(j.noQuorum, window{e.Call, e.Return})
+	case kindNoRoom:
+		j.noRoom = append(j.noRoom, window{e.Call, e.Return})
+	case kindFilled:
+		j.filled = append(j.filled, window{e.Call, e.Return + j.within})
 	case kindOutage:
 		j.outages = append(j.outages, window{e.Call, e.Return})
 	case kindFailure:
@@ -133,13 +150,16 @@ func (j *judge) finish() *verdict {
 	j.outages = append(j.outages, j.noQuorum...)
 	j.outages.sort()
 	j.checkHeads()
-	j.checkBalances()
 	j.checkRules()
+	j.checkHealth()
+	if j.Addresses != nil {
+		return j.finishTenants()
+	}
+	j.checkBalances()
 	j.checkSharing()
 	j.checkFees()
 	j.checkCancel()
 	j.checkRestore()
-	j.checkHealth()
 	j.checkCalms()
 	j.checkLiars()
 	if j.end == nil {
@@ -155,6 +175,7 @@ func (j *judge) finish() *verdict {
 		j.checkHistory(n, r)
 		j.checkRefusal(n, r)
 		j.checkPaused(n, r)
+		j.checkNoRoom(j.Tag.id(n), r.sent, r.first(received, refused))
 		if j.checkNoQuorum(n, r) {
 			duringOutage++
 		}
@@ -209,21 +230,26 @@ func (j *judge) checkHistory(n int, r *request) {
 	if known.seen() && (!r.wasSent(r.form) || r.sent.after(known)) {
 		j.violate(neverSent, "%s is known in form %d at %v, first sent at %v", j.Tag.id(n), r.form, known, r.sent)
 	}
+	j.checkRising(j.Tag.id(n), r, known)
+	if no := r.firstReturn[refused]; no.seen() && (r.payments > 0 || r.first(received, confirmed).seen()) {
+		j.violate(refusedYetDue, "%s was refused at %v, acknowledged at %v and paid %d times", j.Tag.id(n), no, r.first(received, confirmed), r.payments)
+	}
+}
+
+// checkRising checks that no call got an earlier status than one that had been returned.
+func (j *judge) checkRising(id any, r *request, known sighting) {
 	if r.lastCall[unknown].after(known) {
-		j.violate(forgotten, "%s was known by %v, and unknown to a call begun at %v", j.Tag.id(n), known, r.lastCall[unknown])
+		j.violate(forgotten, "%s was known by %v, and unknown to a call begun at %v", id, known, r.lastCall[unknown])
 	}
 	for low := received; low < confirmed; low++ {
 		for high := low + 1; high <= confirmed; high++ {
 			if r.lastCall[low].after(r.firstReturn[high]) {
-				j.violate(wentBack, "%s was %v by %v, and %v to a call begun at %v", j.Tag.id(n), high, r.firstReturn[high], low, r.lastCall[low])
+				j.violate(wentBack, "%s was %v by %v, and %v to a call begun at %v", id, high, r.firstReturn[high], low, r.lastCall[low])
 			}
 		}
 	}
-	if no := r.firstReturn[refused]; no.seen() && (r.payments > 0 || r.first(received, confirmed).seen()) {
-		j.violate(refusedYetDue, "%s was refused at %v, acknowledged at %v and paid %d times", j.Tag.id(n), no, r.first(received, confirmed), r.payments)
-	}
 	if r.calledNew.after(known) {
-		j.violate(wrongRetry, "%s was known by %v, and no retry to a call begun at %v", j.Tag.id(n), known, r.calledNew)
+		j.violate(wrongRetry, "%s was known by %v, and no retry to a call begun at %v", id, known, r.calledNew)
 	}
 }
 
@@ -250,16 +276,20 @@ func (j *judge) checkPayment(n int, r *request) {
 	} else if r.described && r.form != r.paidForm {
 		j.violate(twoContents, "%s was paid in form %d, and described in form %d", j.Tag.id(n), r.paidForm, r.form)
 	}
+	j.checkOnLedger(j.Tag.id(n), r)
+}
+
+func (j *judge) checkOnLedger(id any, r *request) {
 	// A template that lost a coin to another can never reach the ledger.
 	if r.txid != "" && r.txid != r.paidTxID {
-		j.violate(templateLost, "%s was committed as %s, and the ledger has %q", j.Tag.id(n), r.txid, r.paidTxID)
+		j.violate(templateLost, "%s was committed as %s, and the ledger has %q", id, r.txid, r.paidTxID)
 	} else if r.txid != "" && r.vout != r.paidVout {
-		j.violate(wrongVout, "%s was committed as output %d of %s, and is output %d", j.Tag.id(n), r.vout, r.txid, r.paidVout)
+		j.violate(wrongVout, "%s was committed as output %d of %s, and is output %d", id, r.vout, r.txid, r.paidVout)
 	}
 	if heard := r.firstReturn[confirmed]; heard.seen() {
 		i := sort.Search(len(j.heads), func(i int) bool { return j.heads[i].call > heard.at })
 		if r.payments == 0 || i < len(j.heads) && j.heads[i].position < r.paidAt {
-			j.violate(confirmedEarly, "%s was confirmed by %v, but the ledger's next reading lacks it (position %d)", j.Tag.id(n), heard, r.paidAt)
+			j.violate(confirmedEarly, "%s was confirmed by %v, but the ledger's next reading lacks it (position %d)", id, heard, r.paidAt)
 		}
 	}
 }
@@ -281,6 +311,13 @@ func (j *judge) checkNoQuorum(n int, r *request) bool {
 		return true
 	}
 	return false
+}
+
+// checkNoRoom checks that full disks recorded no new id.
+func (j *judge) checkNoRoom(id any, sent, known sighting) {
+	if sent.seen() && known.seen() && j.noRoom.cover(window{sent.at, known.at}) {
+		j.violate(withoutRoom, "%v was sent at %v and known by %v, while the disks were full", id, sent, known)
+	}
 }
 
 // checkWait returns the time from the first send to the final answer, less the outages and pauses.

@@ -60,7 +60,9 @@ func (j *judge) addSent(e *entry) {
 	}
 }
 
-func (e *entry) streamed() bool { return e.Kind == kindEvents || e.Kind == kindConfirmations }
+func (e *entry) streamed() bool {
+	return e.Kind == kindEvents || e.Kind == kindConfirmations || e.Kind == kindAllEvents
+}
 
 // checkEnvelope checks a call's HTTP status and error against the manual's table.
 func (j *judge) checkEnvelope(e *entry) {
@@ -146,7 +148,7 @@ func (j *judge) addAnswer(e *entry, it item, res result) {
 func (j *judge) addOpenAnswer(e *entry, it item, res result) {
 	j.tally.open++
 	code := res.code()
-	if code != "paused" && code != "undecided" && (code != "key_not_listed" || !e.Late) || res.Error.Final || res.Retry {
+	if code != "paused" && code != "undecided" && code != "unavailable" && (code != "key_not_listed" || !e.Late) || res.Error.Final || res.Retry {
 		j.violate(wrongAnswer, "%+v got %+v, %+v at %v", it, res, res.Error, sight(e, e.Return))
 		return
 	}

@@ -14,16 +14,19 @@ import (
 type eventLog struct {
 	list      []event // from the opening cursor on
 	histories []entry
-	exact     int // balances that the events fix to the satoshi
+	fees      map[string]int64 // by txid, until the ledger bears the event out
+	exact     int              // balances that the events fix to the satoshi
 }
 
-// An event is a request's change of status, or with the status unknown a deposit.
+// An event is a request's change of status, or with the status unknown a deposit, or with ofTransaction that.
 type event struct {
 	subject uint64 // the request, or a mix of the coin's txid and index
 	amount  int64
 	status  status
 	seen    bool
 }
+
+const ofTransaction = statuses
 
 func (j *judge) addEvents(e *entry) {
 	for _, res := range e.Results {
@@ -52,6 +55,10 @@ func (j *judge) addEvents(e *entry) {
 		j.deposits[e.Reader][coin], j.coins[coin] = d.Amount, d.Amount
 		j.addEvent(e, d.Sequence, event{maphash.Comparable(coinSeed, coin), d.Amount, unknown, true})
 	}
+	for _, t := range e.TxEvents {
+		j.events.fees[t.TxID] = t.Fee
+		j.addEvent(e, t.Sequence, event{maphash.String(coinSeed, t.TxID), t.Fee, ofTransaction, true})
+	}
 	if e.Cursor > 0 {
 		if e.Cursor < j.cursors[e.Reader] {
 			j.violate(wrongStream, "stream %d went from cursor %d to %d at %v", e.Reader, j.cursors[e.Reader], e.Cursor, sight(e, e.Return))
@@ -59,6 +66,8 @@ func (j *judge) addEvents(e *entry) {
 		j.cursors[e.Reader] = e.Cursor
 	}
 }
+
+func (e *entry) events() uint64 { return uint64(len(e.Results) + len(e.Deposits) + len(e.TxEvents)) }
 
 var coinSeed = maphash.MakeSeed()
 
@@ -68,7 +77,7 @@ func (j *judge) addEvent(e *entry, sequence uint64, ev event) {
 	if e.Reader == confirmedOnly {
 		return
 	}
-	if sequence <= max(e.After, j.Cursor) || sequence > e.After+uint64(len(e.Results)+len(e.Deposits)) {
+	if sequence <= max(e.After, j.Cursor) || sequence > e.After+e.events() {
 		j.violate(eventsDiffer, "event %d is in a run that follows %d, at %v", sequence, e.After, sight(e, e.Return))
 		return
 	}
@@ -92,6 +101,9 @@ func (j *judge) addFuture(e *entry) {
 
 // checkEventLog checks that every signer ends with the same events, and that they explain each balance.
 func (j *judge) checkEventLog() {
+	for txid, fee := range j.events.fees {
+		j.violate(wrongStream, "an event has %s with a fee of %d, and the ledger doesn't", txid, fee)
+	}
 	all := j.events.histories
 	if len(all) < len(j.end.Balances) {
 		j.violate(eventsDiffer, "only %d of %d signers gave all their events", len(all), len(j.end.Balances))

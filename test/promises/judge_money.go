@@ -23,6 +23,9 @@ func (j *judge) addTransaction(t *transaction) {
 		return
 	}
 	id := tx.TxHash()
+	if j.events.fees[id.String()] == t.Fee {
+		delete(j.events.fees, id.String())
+	}
 	if size := tx.SerializeSizeStripped(); size < minRelaySize {
 		j.violate(tooShort, "%v has %d bytes without its witness", id, size)
 	}

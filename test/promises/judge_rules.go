@@ -9,10 +9,11 @@ import (
 
 // The states that operators bring about and lift.
 const (
-	paused  = "pause"
-	listed  = "late key"
-	limited = "volume limit"
-	sharing = "sharing"
+	paused   = "pause"
+	listed   = "late key"
+	limited  = "volume limit"
+	sharing  = "sharing"
+	watching = "more addresses"
 )
 
 // Beside the codes of open answers, these say what an answer showed.
@@ -94,6 +95,7 @@ func (j *judge) checkRules() {
 		case s.what == served && !l.maybe[listed].touch(s.window):
 			j.violate(unlistedKey, "signer %d served it in a call from %v to %v", s.signer, s.from, s.to)
 		case s.what == "paused" && !l.maybe[paused].touch(s.window),
+			s.what == "unavailable" && !j.filled.touch(s.window),
 			s.what == "undecided" && !l.maybe[limited].touch(s.window),
 			s.what == "key_not_listed" && l.surely[listed].cover(s.window):
 			j.violate(wrongAnswer, "signer %d answered %s with no cause, in a call from %v to %v", s.signer, s.what, s.from, s.to)

@@ -31,13 +31,18 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		"early confirmation": {confirmedEarly, func(s story) { s["read"] = readOf(130*ms, 140*ms, confirmed) }},
 		"ledger forgets":     {ledgerWentBack, func(s story) { s["head 1"].Totals.Head = 3 }},
 		"ack without quorum": {withoutQuorum, func(s story) { s["window"] = &entry{Kind: kindNoQuorum, Call: 90 * ms, Return: 130 * ms} }},
-		"process died":       {failed, func(s story) { s["note"] = &entry{Kind: kindFailure} }},
-		"slow":               {tooSlow, func(s story) { s["submit"].Call = -time.Second }},
-		"never answered":     {tooSlow, func(s story) { s["lost"] = &entry{Kind: kindSubmit, Items: []item{{2, plain}}} }},
-		"conflict not told":  {wrongAnswer, func(s story) { s["rival"] = callOf(kindSubmit, 100*ms, 120*ms, item{0, otherAmount}, said(received)) }},
-		"bad item taken":     {wrongAnswer, func(s story) { s["dust"] = callOf(kindSubmit, 100*ms, 120*ms, item{0, dust}, said(received)) }},
-		"forgery taken":      {wrongAnswer, func(s story) { s["forged"] = callOf(kindForged, 100*ms, 120*ms, item{}, said(received)) }},
-		"halted":             {wrongAnswer, func(s story) { s["halt"] = &entry{Kind: kindStatus, HTTP: 503, Error: &apiError{Code: "halted"}} }},
+		"ack without room":   {withoutRoom, func(s story) { s["window"] = &entry{Kind: kindNoRoom, Call: 90 * ms, Return: 130 * ms} }},
+		"false transaction":  {wrongStream, func(s story) { s["fee"] = &entry{Kind: kindEvents, HTTP: 200, TxEvents: []txEvent{{TxID: "00"}}} }},
+		"room, yet unavailable": {wrongAnswer, func(s story) {
+			s["full"] = callOf(kindSubmit, 100*ms, 110*ms, item{}, result{ID: said(received).ID, Status: "unknown", Error: &apiError{Code: "unavailable"}})
+		}},
+		"process died":      {failed, func(s story) { s["note"] = &entry{Kind: kindFailure} }},
+		"slow":              {tooSlow, func(s story) { s["submit"].Call = -time.Second }},
+		"never answered":    {tooSlow, func(s story) { s["lost"] = &entry{Kind: kindSubmit, Items: []item{{2, plain}}} }},
+		"conflict not told": {wrongAnswer, func(s story) { s["rival"] = callOf(kindSubmit, 100*ms, 120*ms, item{0, otherAmount}, said(received)) }},
+		"bad item taken":    {wrongAnswer, func(s story) { s["dust"] = callOf(kindSubmit, 100*ms, 120*ms, item{0, dust}, said(received)) }},
+		"forgery taken":     {wrongAnswer, func(s story) { s["forged"] = callOf(kindForged, 100*ms, 120*ms, item{}, said(received)) }},
+		"halted":            {wrongAnswer, func(s story) { s["halt"] = &entry{Kind: kindStatus, HTTP: 503, Error: &apiError{Code: "halted"}} }},
 		"timeout is final": {wrongAnswer, func(s story) {
 			s["late"] = &entry{Kind: kindSubmit, HTTP: 503, Error: &apiError{Code: "timeout", Final: true}}
 		}},

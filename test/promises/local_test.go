@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -43,6 +44,14 @@ func TestPromisesHoldOnCopiedFolders(t *testing.T) {
 	checkLocally(t, options{copies: true, duration: 15 * time.Second})
 }
 
+func TestPromisesHoldInManyTreasuries(t *testing.T) {
+	checkLocally(t, options{treasuries: 6, duration: 8 * time.Second})
+}
+
+func TestPromisesHoldOnLostFullAndSlowDisks(t *testing.T) {
+	checkLocally(t, options{treasuries: 6, disks: true, duration: 12 * time.Second})
+}
+
 func buildProgram(t *testing.T) string {
 	if testing.Short() {
 		t.Skip("it runs a group of real processes")
@@ -62,10 +71,13 @@ func checkLocally(t *testing.T, o options) *verdict {
 	}
 	v, err := check(t.Context(), options{
 		program: program, out: out, seed: cmp.Or(o.seed, 1), rate: 100, coins: 5000, flips: 4, shareUpTo: o.shareUpTo, liars: o.liars, logFlips: o.logFlips,
-		copies: o.copies, duration: o.duration, faultLength: cmp.Or(o.faultLength, time.Second),
+		copies: o.copies, disks: o.disks, treasuries: o.treasuries, duration: o.duration, faultLength: cmp.Or(o.faultLength, time.Second),
 		// A pause's time includes starting three commands, while other packages' tests have the processors.
 		terms: terms{within: promisedWait, pauseWithin: promisedWait, noticeWithin: promisedNotice},
 	})
+	if errors.Is(err, errNoTraps) {
+		t.Skip(err)
+	}
 	if err != nil || !v.passed() {
 		t.Fatalf("see %s; error: %v\n%v", out, err, v)
 	}

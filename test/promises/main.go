@@ -31,9 +31,10 @@ const promisedNotice = 3 * time.Second
 type options struct {
 	program, dir, treasury, out   string
 	upgradeFrom, damage           string
-	liars, copies                 bool
+	liars, copies, disks          bool
 	logFlips                      int
 	rate, coins, shareUpTo, flips int
+	treasuries                    int
 	vectorSigners, linkMbits      int
 	seed                          uint64
 	duration, faultLength         time.Duration
@@ -58,6 +59,8 @@ func main() {
 	flag.StringVar(&o.damage, "damage", "", "only apply --flips and --log-flips to this data `folder` of a test fleet's signer, and exit")
 	flag.BoolVar(&o.liars, "liars", false, "without --dir: in place of the usual faults, two members run twice, and give false answers")
 	flag.BoolVar(&o.copies, "copies", false, "without --dir: in place of the usual faults, start signers on copies, backups and outdated originals")
+	flag.BoolVar(&o.disks, "disks", false, "without --dir: give the signers backups, and in place of the usual faults lose, slow and fill their disks")
+	flag.IntVar(&o.treasuries, "treasuries", 0, "in place of the usual load, race payments, cancels and approvals in this many treasuries, and check their deposits and statements")
 	flag.IntVar(&o.vectorSigners, "vector-signing", 0, "how many signers use vector signing, once they run --quorate; with --dir, the first so many must")
 	flag.DurationVar(&o.absence, "absence", 0, "without --dir: in place of the usual faults, flood the group, resend known requests, and keep two signers away this long")
 	flag.Uint64Var(&o.seed, "seed", 1, "chooses the faults and the requests")
@@ -81,8 +84,12 @@ func main() {
 		flag.Usage()
 		os.Exit(2)
 	}
-	if modes := []bool{o.dir != "", o.absence > 0, o.logFlips > 0, o.copies, o.liars}; len(slices.DeleteFunc(modes, func(on bool) bool { return !on })) > 1 || o.liars && o.upgradeFrom != "" {
-		fmt.Fprintln(os.Stderr, "give at most one of --dir, --absence, --log-flips, --copies and --liars, and no --upgrade-from with --liars")
+	if modes := []bool{o.dir != "", o.absence > 0, o.logFlips > 0, o.copies, o.disks, o.liars}; len(slices.DeleteFunc(modes, func(on bool) bool { return !on })) > 1 || (o.liars || o.disks) && o.upgradeFrom != "" {
+		fmt.Fprintln(os.Stderr, "give at most one of --dir, --absence, --log-flips, --copies, --disks and --liars, and no --upgrade-from with the last two")
+		os.Exit(2)
+	}
+	if o.treasuries != 0 && (o.treasuries < 3 || o.treasuries > 1000 || o.dir != "" || o.absence > 0 || o.copies || o.liars || o.upgradeFrom != "") {
+		fmt.Fprintln(os.Stderr, "give --treasuries from 3 to 1000, and not with --dir, --absence, --copies, --liars or --upgrade-from")
 		os.Exit(2)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -104,6 +104,8 @@ func (f fact) leaf(chain uint8) (hash, error) {
 	switch st := parseStatus(f.Status); {
 	case chain == outcomes && st == received && f.refusal() == "", chain == outcomes && st == refused && f.refusal() != "":
 		last = text(f.refusal())
+	case chain == outcomes && f.Status == pending:
+		chain, last = 2, text("")
 	case chain == confirmations && st == confirmed && f.Vout != nil:
 		txid, err := chainhash.NewHashFromStr(f.TxID)
 		if err != nil {

@@ -44,6 +44,8 @@ const (
 	kindUpgraded      = "upgraded" // the last signer of a rolling upgrade
 	kindFault         = "fault"
 	kindNoQuorum      = "no-quorum"
+	kindNoRoom        = "no-room" // every signer had said that too few have room
+	kindFilled        = "filled"  // three disks or more were full
 	kindOutage        = "outage"
 	kindFailure       = "failure" // a process ended by itself, or never became ready
 	kindTx            = "transaction"
@@ -54,6 +56,16 @@ const (
 	kindCommand = "command" // the program's own, named in Path
 	kindTwins   = "twins"   // Signer has caught Member signing twice
 	kindLies    = "lies"    // the Count of false answers that commands got
+
+	// These are in runs with many treasuries.
+	kindOrders    = "orders" // a submission under Key
+	kindLookup    = "lookup"
+	kindAllEvents = "all-events"
+	kindPaidIn    = "paid-in"  // Deposits from the faucet
+	kindPeriod    = "period"   // a statement of a few seconds, under load
+	kindTrespass  = "trespass" // a read by a Key that the treasury doesn't list
+	kindCoins     = "coins"    // all the ledger's Deposits
+	kindBooks     = "books"    // a page of all a treasury's rows or deposits, at the end
 
 	// These follow the end of a local run.
 	kindHeld     = "held"     // all that is shown of Items, whose key was removed in a pause
@@ -94,9 +106,14 @@ type entry struct {
 	Keys      []listedKey `json:"keys,omitempty"`
 	Balances  []balance   `json:"balances,omitempty"`
 	Deposits  []deposit   `json:"deposits,omitempty"`
+	TxEvents  []txEvent   `json:"tx_events,omitempty"`
 	Reader    int         `json:"reader,omitempty"` // which stream, or which pass through the list
 	After     uint64      `json:"after,omitempty"`  // the stream's sequence or position before this entry
 	Cursor    uint64      `json:"cursor,omitempty"` // or the position
+
+	Key    string  `json:"key,omitempty"` // its name
+	Orders []order `json:"orders,omitempty"`
+	Sheet  *sheet  `json:"sheet,omitempty"`
 
 	Member int   `json:"member,omitempty"`
 	Exit   int   `json:"exit,omitempty"`
@@ -127,6 +144,8 @@ type header struct {
 
 	Fingerprint []byte `json:"fingerprint"`        // the charter's
 	Upgrades    bool   `json:"upgrades,omitempty"` // the group begins with an older program
+
+	Addresses [][]string `json:"addresses,omitempty"` // by treasury and index, in a run with many
 
 	Liars         int `json:"liars,omitempty"`          // the last so many members, whom the clients leave out
 	VectorSigners int `json:"vector_signers,omitempty"` // the first so many were told to use vector signing

@@ -18,6 +18,9 @@ const (
 	statuses
 )
 
+// pending comes before received, in runs with many treasuries.
+const pending = "pending"
+
 var statusNames = [statuses]string{"unknown", "received", "committed", "submitted", "confirmed", "refused"}
 
 func (s status) String() string { return statusNames[s] }
@@ -32,7 +35,7 @@ type sighting struct {
 	kind   uint8 // 1 + its place in sightingKinds; 0: there was none
 }
 
-var sightingKinds = []string{kindSubmit, kindStatus, kindList, kindEvents, kindConfirmations, kindHearsay, kindCommand}
+var sightingKinds = []string{kindSubmit, kindStatus, kindList, kindEvents, kindConfirmations, kindHearsay, kindCommand, kindOrders, kindLookup, kindAllEvents}
 
 func sight(e *entry, at time.Duration) sighting {
 	return sighting{at, int8(e.Signer), uint8(1 + slices.Index(sightingKinds, e.Kind))}

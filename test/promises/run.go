@@ -28,8 +28,11 @@ type session struct {
 	slots  map[string][]chan struct{} // by kind of call, then signer
 	tasks  sync.WaitGroup
 
+	tenants *tenants // with --treasuries, they make the load
+
 	startCursor, startOfList uint64
 	upgraded                 atomic.Bool
+	replaced                 [nodes]atomic.Bool // by the program under test
 
 	unlimited sync.Mutex // keeps a refill's request from a volume limit, which would leave its money behind
 }
@@ -56,15 +59,25 @@ func run(ctx context.Context, o options, c *cluster) (err error) {
 	if err != nil {
 		return err
 	}
+	var addresses [][]string
+	if o.treasuries > 0 {
+		if s.tenants, err = newTenants(ctx, s, c); err != nil {
+			return err
+		}
+		addresses = s.tenants.addresses
+	}
 	s.rec, err = newRecorder(filepath.Join(o.out, recordFile), header{
 		Version: recordVersion, Start: time.Now(), Tag: s.tag, Script: g.script, Threshold: g.threshold,
-		Opening: opening, Cursor: s.startCursor, Address: g.address, Members: g.members, Requester: g.listed,
+		Opening: opening, Cursor: s.startCursor, Address: g.address, Members: g.members, Requester: g.listed, Addresses: addresses,
 		Fingerprint: fingerprint, Upgrades: o.upgradeFrom != "", VectorSigners: o.vectorSigners, Liars: len(g.members) - len(g.signers),
 	})
 	if err != nil {
 		return err
 	}
 	fmt.Fprintf(os.Stderr, "the load starts at Unix time %.3f\n", float64(s.rec.start.UnixMilli())/1000)
+	if s.tenants != nil {
+		return errors.Join(s.tenants.load(ctx, c), s.rec.close())
+	}
 	err = s.load(ctx, c)
 	if err == nil && c != nil {
 		err = newFaults(ctx, s, c).aftermath()
@@ -117,7 +130,7 @@ func (s *session) prepare(ctx context.Context) (opening totals, err error) {
 		}
 		// A coin for each request is more than the average payment and its fee.
 		lacking := s.rate*int(s.duration.Seconds()+1) - int(b.Balance/depositAmount)
-		if lacking <= 0 {
+		if lacking <= 0 || s.treasuries > 0 {
 			break
 		}
 		if err := s.ledger.mint(ctx, fmt.Sprint(s.tag, " funds ", round), min(lacking, maxMint), depositAmount); err != nil {

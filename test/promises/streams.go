@@ -46,7 +46,7 @@ func (s *session) visit(ctx context.Context, blank entry, path string, read func
 		s.rec.add(e)
 		then(e)
 		if e.Kind == kindEvents {
-			blank.After += uint64(len(e.Results) + len(e.Deposits))
+			blank.After += e.events()
 		}
 		blank.After = max(blank.After, e.Cursor)
 	}
@@ -54,7 +54,11 @@ func (s *session) visit(ctx context.Context, blank entry, path string, read func
 
 func (s *session) follow(ctx context.Context, stream int, cursor *uint64) {
 	blank := entry{Kind: kindEvents, Signer: s.anySigner(), Reader: stream, After: *cursor}
-	s.visit(ctx, blank, fmt.Sprintf("events?after=%d%s", *cursor, streamFilters[stream]), readEvents, func(e entry) {
+	path := fmt.Sprintf("events?after=%d%s", *cursor, streamFilters[stream])
+	if stream != confirmedOnly && (s.current() || s.replaced[blank.Signer].Load()) { // an older program has no such events
+		path += "&transactions=true"
+	}
+	s.visit(ctx, blank, path, readEvents, func(e entry) {
 		if e.Cursor > 0 && e.HTTP == http.StatusOK {
 			*cursor = e.Cursor
 			s.book.setCursor(stream, e.Cursor)
@@ -108,7 +112,7 @@ func (s *session) askFuture(ctx context.Context, signer int, stream string, curs
 func (s *session) hashHistory(ctx context.Context, signer int, upTo uint64) bool {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	resp, err := s.api.open(ctx, signer, fmt.Sprint("events?numbered=true&after=", s.startCursor), nil, nil)
+	resp, err := s.api.open(ctx, signer, fmt.Sprint("events?numbered=true&transactions=true&after=", s.startCursor), nil, nil)
 	if err != nil {
 		return false
 	}
@@ -146,6 +150,7 @@ func readLine(lines *bufio.Reader, e *entry) error {
 	var line struct {
 		Request                    *result
 		Deposit                    *deposit
+		Transaction                *txEvent
 		Results                    []result
 		Receipts                   []proof
 		Sequence, Cursor, Position uint64
@@ -162,6 +167,10 @@ func readLine(lines *bufio.Reader, e *entry) error {
 	if line.Deposit != nil {
 		line.Deposit.Sequence = line.Sequence
 		e.Deposits = append(e.Deposits, *line.Deposit)
+	}
+	if line.Transaction != nil {
+		line.Transaction.Sequence = line.Sequence
+		e.TxEvents = append(e.TxEvents, *line.Transaction)
 	}
 	e.Results, e.Receipts = append(e.Results, line.Results...), line.Receipts
 	e.Cursor, e.Error = max(line.Cursor, line.Position), line.Error

@@ -62,6 +62,7 @@ func (f *faults) replace(victims []int) {
 	f.kill(victims)
 	f.each("upgrade", victims, func(node int) error {
 		f.cluster.programs[node] = f.program
+		f.replaced[node].Store(true)
 		if node != ledgerNode {
 			f.must(f.cluster.writeConfig(node))
 		}

@@ -49,6 +49,9 @@ const (
 	eventsDiffer    rule = "api/events-differ"
 	balanceVsEvents rule = "api/balance-against-events"
 	staleRefusal    rule = "api/refused-after-refill"
+	wrongBooks      rule = "api/wrong-statement"
+	wrongDeposits   rule = "api/wrong-deposits"
+	withoutRoom     rule = "api/recorded-without-room"
 	tooShort        rule = "api/transaction-too-short"
 
 	noReceipt          rule = "receipts/missing"
@@ -62,6 +65,8 @@ const (
 	overVolume   rule = "rules/over-the-volume-limit"
 	overFees     rule = "rules/bound-on-fees"
 	wrongCancel  rule = "rules/wrong-cancel"
+	wrongReview  rule = "rules/wrong-review"
+	trespass     rule = "rules/another-treasury"
 	wrongHold    rule = "rules/removed-key-not-held"
 
 	falseAlarm   rule = "health/false-alarm"

@@ -12,41 +12,47 @@ const tailReader = 0
 
 // watch starts the readers, which run until ctx ends.
 func (s *session) watch(ctx context.Context) {
-	every := func(d time.Duration, f func()) {
-		s.tasks.Go(func() {
-			for sleep(ctx, d) {
-				f()
-			}
-		})
-	}
 	for stream := range streamFilters {
 		cursor := s.startCursor
-		every(10*time.Millisecond, func() { s.follow(ctx, stream, &cursor) })
+		s.every(ctx, 10*time.Millisecond, func() { s.follow(ctx, stream, &cursor) })
 	}
 	place := place{position: s.rec.opening.Head}
-	every(10*time.Millisecond, func() { s.followConfirmations(ctx, &place) })
-	every(200*time.Millisecond, func() {
+	s.every(ctx, 10*time.Millisecond, func() { s.followConfirmations(ctx, &place) })
+	s.every(ctx, 200*time.Millisecond, func() {
 		s.start(kindFuture, func(signer int) {
 			s.askFuture(ctx, signer, []string{"events", "confirmations"}[rand.IntN(2)], farFuture)
 		})
 	})
-	every(20*time.Millisecond, func() { s.readOld(ctx) })
+	s.every(ctx, 20*time.Millisecond, func() { s.readOld(ctx) })
 	if s.absence > 0 {
-		every(10*time.Millisecond, func() { s.resendKnown(ctx) })
+		s.every(ctx, 10*time.Millisecond, func() { s.resendKnown(ctx) })
 	}
-	every(50*time.Millisecond, func() {
+	s.every(ctx, 50*time.Millisecond, func() {
 		s.start(kindBalance, func(signer int) { s.exchange(ctx, entry{Kind: kindBalance, Signer: signer}, "balance", nil, nil) })
 	})
-	every(20*time.Millisecond, func() { s.start(kindHealth, func(signer int) { s.askHealth(ctx, signer) }) })
 	next := s.startOfList
-	every(100*time.Millisecond, func() {
+	s.every(ctx, 100*time.Millisecond, func() {
 		ctx, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
 		if page, ok := s.exchange(ctx, entry{Kind: kindList, Signer: s.anySigner(), Reader: tailReader}, listPath(next), nil, nil); ok {
 			next = page.Next
 		}
 	})
-	every(10*time.Millisecond, func() {
+	s.watchNodes(ctx)
+}
+
+func (s *session) every(ctx context.Context, d time.Duration, f func()) {
+	s.tasks.Go(func() {
+		for sleep(ctx, d) {
+			f()
+		}
+	})
+}
+
+// watchNodes reads the signers' health and the ledger's position.
+func (s *session) watchNodes(ctx context.Context) {
+	s.every(ctx, 20*time.Millisecond, func() { s.start(kindHealth, func(signer int) { s.askHealth(ctx, signer) }) })
+	s.every(ctx, 10*time.Millisecond, func() {
 		call := s.rec.now()
 		if t, err := s.ledger.totals(ctx); err == nil {
 			s.rec.add(entry{Kind: kindHead, Call: call, Return: s.rec.now(), Totals: &t})
