@@ -243,3 +243,15 @@ func TestEachTreasuryIsHeldToItsOwnRequests(t *testing.T) {
 		}
 	}
 }
+
+// Other treasuries leave gaps in every list, so a gap must not hide a stray payment from an operator.
+func TestAnOperatorIsToldOfAStrayPaymentDespiteAGap(t *testing.T) {
+	w := &world{hidden: 1}
+	w.list(client.Confirmed, w.pay())
+	w.pay()
+	from := w.sources()
+	from.SeesAll = true
+	if report, err := Run(t.Context(), from, nil, func(int64) {}); err != nil || report.Violations[audit.StrayPayment] != 1 {
+		t.Errorf("%+v, %v", report, err)
+	}
+}
