@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"quorate/internal/core/request"
 	"quorate/internal/server/api/wire"
 )
 
@@ -159,6 +160,9 @@ func (f Filter) values(after uint64) url.Values {
 	}
 	if f.Transactions {
 		v.Set("transactions", "true")
+	}
+	if f.Treasuries != nil {
+		v.Set("covers", strconv.FormatUint(uint64(request.CoverageOf(f.Treasuries...)), 10))
 	}
 	var names []string
 	for _, status := range f.Statuses {

@@ -112,4 +112,8 @@ type Filter struct {
 	Statuses     []Status // nil for all; empty for none
 	Deposits     bool
 	Transactions bool // each confirmed one, with its kind and fee
+
+	// Treasuries, for [All], are those that list the key, as [Client.Treasuries] gave them. The stream then ends with
+	// CodeConflict once others do. Without it, the cursor passes over a treasury's events while its policy lacks the key.
+	Treasuries []uint32
 }

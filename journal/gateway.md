@@ -30,6 +30,19 @@ The signature is Standard Webhooks 1.0, with HMAC-SHA256. It is tested against t
 
 A gateway for one treasury refuses to pay from another, because no webhook would follow.
 
+## A treasury that drops the key
+
+"Nothing is skipped" was false for a gateway of all treasuries. Three deposits went to treasury 1, whose policy lacked the key during the second. A gateway of that treasury posted all three. One of all treasuries posted two, and stayed healthy. Signers filter that stream by the present policies, and its one cursor moved on. Changing keys before the last policy is voted does the same.
+
+| option | verdict |
+|---|---|
+| Show a key every treasury that ever listed it | No. A stolen key would read on. |
+| Stop all webhooks until the key is back | No. One treasury's vote would stop the others. |
+| Poll the list of treasuries | It misses a change between two polls, and an idle gateway would read every treasury for ever. |
+| The stream names a checksum of the treasuries that it expects | Chosen. A signer checks it before each cursor, with one look-up. On a mismatch the gateway lists them again, and one that left keeps its own cursor. |
+
+When that treasury returns, the stream goes back to its cursor, and the others wait while it catches up. Each treasury's events stay in order.
+
 ## Timings
 
 Seven signers, the ledger, the gateway and the callers shared 12 cores of an AMD EPYC virtual machine whose disk was busy. Signers used TLS, and the ledger had no delay. Unless it says otherwise, a row is one run of 100 calls in turn: `go test ./test/backend -run '^$' -bench . -benchtime 1x -history N`. The million were paid through the gateway at 31,000 a second, in calls of 1,000. Ten million were not tried.

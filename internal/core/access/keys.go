@@ -26,6 +26,7 @@ type Keys struct {
 	readers    index
 	treasuries []entry
 	approving  map[Key]int // in how many treasuries; none has 0
+	coverage   map[Key]request.Coverage
 
 	groupVersion atomic.Uint64
 }
@@ -62,7 +63,7 @@ func (k *Keys) Set(treasury uint32, version uint64, policy *charter.Policy) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.listings == nil {
-		k.listings, k.readers, k.approving = index{}, index{}, map[Key]int{}
+		k.listings, k.readers, k.approving, k.coverage = index{}, index{}, map[Key]int{}, map[Key]request.Coverage{}
 	}
 	invariant.Assert(int(treasury) <= len(k.treasuries), "treasuries are numbered without gaps")
 	if int(treasury) == len(k.treasuries) {
@@ -89,6 +90,8 @@ func (k *Keys) Set(treasury uint32, version uint64, policy *charter.Policy) {
 	}
 	k.countApprovers(now.approvers, +1)
 	k.countApprovers(k.treasuries[treasury].approvers, -1)
+	k.toggleCoverage(treasury, k.treasuries[treasury])
+	k.toggleCoverage(treasury, now)
 	k.treasuries[treasury] = now
 }
 

@@ -76,6 +76,10 @@ func (g *Gateway) Run(ctx context.Context, listener net.Listener) error {
 	for range itemizers {
 		go s.fillBills()
 	}
+	if w := g.Webhook; w != nil {
+		w.delivered.Store(new(w.Cursor.progress)) // before health can ask
+		group.Go(func() error { return w.run(ctx) })
+	}
 	web := &http.Server{Handler: s.handler(), ReadHeaderTimeout: transferTimeout, MaxHeaderBytes: request.MaxBody}
 	group.Go(func() error {
 		if err := web.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
@@ -93,9 +97,6 @@ func (g *Gateway) Run(ctx context.Context, listener net.Listener) error {
 		}
 		return nil
 	})
-	if g.Webhook != nil {
-		group.Go(func() error { return g.Webhook.run(ctx) })
-	}
 	return group.Wait()
 }
 

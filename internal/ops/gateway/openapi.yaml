@@ -357,6 +357,7 @@ components:
         fingerprint: { type: string, description: Of its charter. }
         cursor: { type: integer, format: int64, description: The group's latest. }
         webhook_cursor: { type: integer, format: int64, description: The back end has taken every event up to here. }
+        unlisted: { type: array, items: { type: integer }, description: Treasuries that have dropped the key. Their webhooks wait until they list it again. }
     Webhook:
       type: object
       description: The body of a webhook, or one event of a batch.

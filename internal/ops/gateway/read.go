@@ -142,6 +142,7 @@ type healthReport struct {
 	Fingerprint   string   `json:"fingerprint"`
 	Cursor        *uint64  `json:"cursor,omitzero"`         // the group's
 	WebhookCursor *uint64  `json:"webhook_cursor,omitzero"` // every event up to here has been delivered
+	Unlisted      []uint32 `json:"unlisted,omitempty"`      // but for those of these treasuries, which have dropped the key
 }
 
 // health answers 503 unless the group gives checked answers to this key, and the last webhook was taken.
@@ -154,7 +155,8 @@ func health(c *call) error {
 		report.Cursor = &b.Cursor
 	}
 	if w := c.server.Webhook; w != nil {
-		report.WebhookCursor = new(w.delivered.Load())
+		taken := w.delivered.Load()
+		report.WebhookCursor, report.Unlisted = new(taken.start()), taken.unlisted()
 		if problem := w.problem.Load(); problem != nil {
 			report.Problems = append(report.Problems, "webhooks: "+*problem)
 		}

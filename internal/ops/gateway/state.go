@@ -6,9 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"syscall"
 
@@ -112,14 +114,14 @@ func replace(path string, contents []byte) error {
 type Cursor struct {
 	Fingerprint string `json:"fingerprint"`
 	Treasury    string `json:"treasury"`
-	At          uint64 `json:"cursor"`
+	progress
 
 	path string
 }
 
 // Cursor returns the stored cursor of a client's events, or one at first if none is stored.
 func (s *State) Cursor(c *client.Client, first uint64) (*Cursor, error) {
-	fresh := &Cursor{fmt.Sprintf("%x", c.Charter().Fingerprint()), request.FormatTreasury(c.Number()), first, s.Path(CursorFile)}
+	fresh := &Cursor{fmt.Sprintf("%x", c.Charter().Fingerprint()), request.FormatTreasury(c.Number()), progress{At: first}, s.Path(CursorFile)}
 	data, err := infile.Read(fresh.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fresh, nil
@@ -137,12 +139,12 @@ func (s *State) Cursor(c *client.Client, first uint64) (*Cursor, error) {
 	return stored, nil
 }
 
-func (c *Cursor) store(at uint64) error {
-	if at == c.At {
+func (c *Cursor) store(p progress) error {
+	if p.At == c.At && slices.Equal(p.Followed, c.Followed) && maps.Equal(p.Behind, c.Behind) {
 		return nil
 	}
 	next := *c
-	next.At = at
+	next.progress = p
 	if err := replace(c.path, line(next)); err != nil {
 		return fmt.Errorf("storing the webhooks' cursor: %w", err)
 	}

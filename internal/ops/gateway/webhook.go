@@ -16,7 +16,8 @@ import (
 
 // Webhooks keep two invariants:
 //
-//   - An event is posted only once the back end has taken every earlier one. None is ever skipped.
+//   - An event is posted only once the back end has taken every earlier one, but for those of a treasury that
+//     doesn't list the key for now. None is ever skipped: see [progress].
 //   - The stored cursor never passes an event that the back end hasn't taken. It may lag, which costs only repeats.
 
 const (
@@ -80,47 +81,72 @@ type Webhook struct {
 
 	waiting   []message // fewer than a batch
 	storedAt  time.Time
-	delivered atomic.Uint64
+	delivered atomic.Pointer[progress]
 	problem   atomic.Pointer[string] // nil unless the last try failed
 }
 
 // run returns an error only if the cursor is not one of the group's. Going on from another would skip events.
 func (w *Webhook) run(ctx context.Context) error {
-	w.delivered.Store(w.Cursor.At)
-	fingerprint := w.Client.Charter().Fingerprint()
-	prefix := fmt.Sprintf("evt_%x_", fingerprint[:8])
 	for {
-		w.waiting = nil
-		err := w.Client.NumberedEvents(ctx, w.delivered.Load(), w.Filter, func(e client.NumberedEvent) error {
-			if e.Cursor != nil {
-				return w.deliver(ctx, *e.Cursor)
-			}
-			if w.waiting = append(w.waiting, messageOf(prefix, e)); len(w.waiting) < w.Batch {
-				return nil
-			}
-			return w.deliver(ctx, e.Sequence)
-		})
-		if code := explain(err).Code; code == client.CodeCursorAhead || code == client.CodeCursorExpired {
+		err, pause := w.follow(ctx), lastRetry
+		switch explain(err).Code {
+		case client.CodeCursorAhead, client.CodeCursorExpired:
 			return fmt.Errorf("webhooks can't go on from event %d: %w; reconcile from the lists, remove %s if it exists, and give --webhook-after",
-				w.delivered.Load(), err, w.Cursor.path)
+				w.delivered.Load().start(), err, w.Cursor.path)
+		case client.CodeConflict: // other treasuries list the key now
+			pause = firstRetry
+		default:
+			w.complain(ctx, err)
 		}
-		if w.complain(ctx, err); !sleep.For(ctx, lastRetry) {
-			return w.Cursor.store(w.delivered.Load())
+		if !sleep.For(ctx, pause) {
+			return w.Cursor.store(*w.delivered.Load())
 		}
 	}
 }
 
-func messageOf(prefix string, e client.NumberedEvent) message {
-	m := message{ID: fmt.Sprint(prefix, e.Sequence), Sequence: e.Sequence}
+// follow delivers the events of one stream.
+func (w *Webhook) follow(ctx context.Context) error {
+	from := *w.delivered.Load()
+	if w.Client.Number() == client.All {
+		treasuries, err := listing(ctx, w.Client)
+		if err != nil {
+			return err
+		}
+		from = from.following(treasuries)
+		w.delivered.Store(&from)
+		if left := from.unlisted(); len(left) > 0 {
+			w.Log.Warn("some treasuries no longer list this key, so their webhooks wait", "count", len(left), "first", left[0])
+		}
+	}
+	filter, fingerprint := w.Filter, w.Client.Charter().Fingerprint()
+	prefix := fmt.Sprintf("evt_%x_", fingerprint[:8])
+	w.waiting, filter.Treasuries = nil, from.Followed
+	return w.Client.NumberedEvents(ctx, from.start(), filter, func(e client.NumberedEvent) error {
+		if e.Cursor != nil {
+			return w.deliver(ctx, *e.Cursor)
+		}
+		m, treasury := messageOf(prefix, e)
+		if e.Sequence <= from.of(treasury) { // the stream went back for another treasury
+			return nil
+		}
+		if w.waiting = append(w.waiting, m); len(w.waiting) < w.Batch {
+			return nil
+		}
+		return w.deliver(ctx, e.Sequence)
+	})
+}
+
+func messageOf(prefix string, e client.NumberedEvent) (m message, treasury uint32) {
+	m = message{ID: fmt.Sprint(prefix, e.Sequence), Sequence: e.Sequence}
 	switch {
 	case e.Deposit != nil:
-		m.Type, m.Data = typeDeposit, e.Deposit
+		m.Type, m.Data, treasury = typeDeposit, e.Deposit, e.Deposit.Treasury
 	case e.Transaction != nil:
-		m.Type, m.Data = typeTransaction, e.Transaction
+		m.Type, m.Data, treasury = typeTransaction, e.Transaction, e.Transaction.Treasury
 	default:
-		m.Type, m.Data = "withdrawal."+e.Request.Status.String(), e.Request
+		m.Type, m.Data, treasury = "withdrawal."+e.Request.Status.String(), e.Request, e.Request.Treasury
 	}
-	return m
+	return m, treasury
 }
 
 // deliver posts the events that wait, which are all that there are up to the cursor.
@@ -135,9 +161,10 @@ func (w *Webhook) deliver(ctx context.Context, cursor uint64) error {
 		}
 		w.waiting = w.waiting[:0]
 	}
-	w.delivered.Store(cursor)
+	taken := w.delivered.Load().reaching(cursor)
+	w.delivered.Store(&taken)
 	if time.Since(w.storedAt) >= storeEvery {
-		if err := w.Cursor.store(cursor); err != nil {
+		if err := w.Cursor.store(taken); err != nil {
 			return err
 		}
 		w.storedAt = time.Now()

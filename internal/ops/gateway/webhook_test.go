@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"crypto/ed25519"
+	"fmt"
 	"io"
 	"log/slog"
 	"net/http"
@@ -16,6 +18,8 @@ import (
 	"github.com/go-json-experiment/json/jsontext"
 
 	"quorate/client"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
 	"quorate/internal/server/api/apitest"
 )
 
@@ -201,6 +205,41 @@ func TestDamagedFilesAreRefused(t *testing.T) {
 		_, badSecret := state.Secrets()
 		if _, badCursor := state.Cursor(w.client(0), 0); badToken == nil || badSecret == nil || badCursor == nil {
 			t.Errorf("%q gave %v, %v and %v", text, badToken, badSecret, badCursor)
+		}
+	}
+}
+
+func TestATreasuryThatListsTheKeyAgainLosesNoWebhook(t *testing.T) {
+	w := newWorld(t)
+	b, state := w.backEnd(), openState(t)
+	listed, unlisted := w.group.Charter().Policy, w.group.Charter().Policy
+	listed.Addresses, unlisted.Addresses = 5, 5
+	unlisted.Requesters = []charter.Requester{{Name: "other", Key: chartertest.Key("other").Public().(ed25519.PublicKey)}}
+	set := func(p *charter.Policy) {
+		w.group.Change(charter.Change{Action: charter.SetPolicy, Treasury: 1, Policy: p})
+	}
+	g := b.follow(state, client.All, 20, 0)
+	w.group.DepositTo(1, 0, 1, 1001)
+	b.await(1)
+	set(&unlisted)
+	w.group.DepositTo(1, 0, 1, 1003)
+	w.group.DepositTo(0, 0, 1, 1002)
+	b.await(2) // the other treasuries go on
+	if h := get[map[string]any](g, "health"); fmt.Sprint(h["unlisted"]) != "[1]" {
+		t.Errorf("health is %v", h)
+	}
+	w.eventually("the gateway saw that it was taken", func() bool {
+		h := get[healthReport](g, "health")
+		return *h.WebhookCursor == *h.Cursor
+	})
+	w.must(g.stop())
+
+	b.follow(state, client.All, 20, 0)
+	set(&listed)
+	w.group.DepositTo(1, 0, 1, 1004)
+	for i := range 4 {
+		if got := b.await(i + 1); !strings.Contains(got[i], fmt.Sprint(`"amount":`, 1001+i)) {
+			t.Fatalf("the back end took %q", got)
 		}
 	}
 }

@@ -10,6 +10,8 @@ import (
 	"quorate/internal/server/api/wire"
 )
 
+var errCoverage = request.Errorf(request.CodeConflict, "covers", "other treasuries list this key now: list them again")
+
 // events streams lines of [wire.NumberedEvent]: runs of events, each with the cursor after it.
 func events(s *stream) error {
 	scope, err := s.scope(s.who)
@@ -24,6 +26,10 @@ func events(s *stream) error {
 	if err != nil {
 		return err
 	}
+	covers, err := s.number("covers", 0, 0, math.MaxUint64)
+	if err != nil {
+		return err
+	}
 	after, err := s.start((*treasury.Treasury).Cursor)
 	if err == nil {
 		err = s.checkStart(after, (*treasury.Treasury).Cursor)
@@ -32,6 +38,9 @@ func events(s *stream) error {
 		return err
 	}
 	return s.group.Follow(s.ctx, after, filter, scope, func(events []treasury.Event, cursor uint64) error {
+		if covers != 0 && scope.Key != nil && s.who.operator == "" && s.group.Keys().Coverage(*scope.Key) != request.Coverage(covers) {
+			return errCoverage
+		}
 		out, addresses := s.lines, s.addressesOf(depositsAmong(events))
 		for i := range events {
 			if e := &events[i]; e.Transaction != nil {

@@ -222,6 +222,13 @@ paths:
           in: query
           description: Include each transaction of the treasury, once it is confirmed.
           schema: { type: boolean, default: false }
+        - name: covers
+          in: query
+          description: >-
+            At `ADDRESS.all`, the treasuries that are expected to list the key. The stream ends with `conflict` before its
+            cursor moves under any other set. Take the SHA-256 of each number as 4 bytes, and XOR the first 8 bytes of all,
+            big-endian. It is ignored for an operator.
+          schema: { type: integer, minimum: 0 }
         - name: numbered
           in: query
           description: Give each event its `sequence`.
