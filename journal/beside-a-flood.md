@@ -6,7 +6,7 @@
 scripts/cases/run.py flood
 ```
 
-The figures are single runs of 6 to 48 s, on cores of their own. The rest of the machine was busy (load average 20 to 65), and like runs differed by up to a factor of two. Only the table of turns compares like with like. Every audit passed.
+The figures are single runs of 6 to 48 s, on cores of their own. The rest of the machine was busy (load average 20 to 80), and like runs differed by up to a factor of two. Only the table of turns compares like with like. Every audit passed.
 
 ## The cause
 
@@ -23,7 +23,9 @@ A trace of one signer showed why. Its one core ran signing jobs of 3 to 6 ms, an
 | A queue with little to sign goes ahead of the stock | 100 | 200 / 400; 285 / 710 | 50; 35 |
 | Count the requests in transit, and take turns at the last of the room | 100 | 128 / 259 | 70 |
 | the same, with a cheaper plan and a higher limit by count | 10,000 | 243 / 717 | 42 |
-| **Hold a flood to what passes in 100 ms** | 10,000 | **117 / 224** | 74 |
+| **Hold a flood to what passes in 100 ms** | 10,000 | **117 / 224; 131 / 285** | 74 |
+
+**So the aim held in one run of two.** The first lasted 15 s, and the second 25 s, with the flood at about 12,000 a second in the first.
 
 The second change shortened the signing stage from about 36 ms to about 20, which the noise hides. The third ran on a quieter machine, so its row overstates it. Steps of 16 were no better than 32. Steps are used only while the group is shared, so one treasury alone pays nothing for them.
 

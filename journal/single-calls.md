@@ -6,6 +6,7 @@
 
 | offered | connections | confirmed a second |
 |---|---|---|
+| 7,000 | 3,000 | 6,901, with a p99 of 259 ms |
 | 11,000 | 5,000 | 9,072 |
 | 15,000 | 5,000 | 10,176; 10,412 |
 | 25,000 | 15,000 | 9,172 |
@@ -29,6 +30,6 @@ A call costs each signer about 80 µs, and 15,000 a second allow 66.
 |---|---|---|
 | A block's signatures share one inversion | 17.2 µs each became 13.8 | kept |
 | One random linear combination for a key's signatures, on the library's multiplication | 9.8 µs for the curve's part alone, before hashing | not built: about 5% of a core, for a new rule of acceptance that all signers must share |
-| [Short signing steps](beside-a-flood.md) and a pace of 10 ms, while blocks carry 16 batches or more | at 11,000 offered: 9,840 a second against 9,072, and a median of 550 ms against 1,331; at 15,000: none | kept |
+| [Short signing steps](beside-a-flood.md) and a pace of 10 ms, while blocks carry 16 batches or more | at 11,000 offered: 9,840 a second against 9,072, and a median of 550 ms against 1,331; at 15,000: none; at 7,000: a p99 of 288 ms against 259 | kept, on single runs |
 
 What is left is flat. The aim needs cheaper signing, or signatures checked in vector lanes.

@@ -62,7 +62,7 @@ def print_figures(answers: Path, delay: int) -> None:
     waited = [r for r in rows if BURST <= float(r["at_ms"]) < RETURNS]
     saved = sorted(t for r in waited if (t := float(r["saved_ms"]) - RETURNS) > 0)
     if len(saved) > 1000:
-        print(f"the first 1,000 were acknowledged after {saved[1000]:.0f} ms")
+        print(f"acknowledged: the first after {saved[0]:.0f} ms, 1,000 after {saved[1000]:.0f}")
     last = max(float(r["done_ms"]) for r in waited) - delay - RETURNS
     print(f"the last of {len(waited)} was paid after {last:.0f} ms")
     for treasury in sorted({r["treasury"] for r in rows}):
