@@ -64,6 +64,7 @@ func (t *tenants) offerDeposits(ctx context.Context) {
 
 func (t *tenants) watchBooks(ctx context.Context) {
 	t.watchNodes(ctx)
+	t.every(ctx, 30*time.Millisecond, func() { t.repeatOld(ctx) })
 	t.every(ctx, 50*time.Millisecond, func() { t.followAll(ctx) })
 	t.every(ctx, 100*time.Millisecond, func() {
 		// The period ends about now, when a row could still slip into one that was called final.
@@ -86,6 +87,19 @@ func (t *tenants) readSheet(ctx context.Context, e entry, asked sheet) (sheet, b
 	code, page, err := fetch[sheet](ctx, a, e.Signer, e.Path, nil, nil)
 	page.Treasury, page.From, page.To, e.Sheet = asked.Treasury, asked.From, asked.To, &page
 	return page, t.record(e, code, page.Error, err)
+}
+
+// readStatement records the whole statement of a run with one treasury.
+func (s *session) readStatement(ctx context.Context) {
+	for page := (sheet{Next: s.startCursor, More: true}); page.More; {
+		path := fmt.Sprint("statement?after=", page.Next)
+		eventually(ctx, func() bool { // the judge sees what is missing
+			e := entry{Kind: kindBooks, Signer: s.anySigner(), Call: s.rec.now(), Path: path, Sheet: &page}
+			code, got, err := fetch[sheet](ctx, s.api, e.Signer, path, nil, nil)
+			page = got
+			return s.record(e, code, page.Error, err)
+		})
+	}
 }
 
 // followAll reads all treasuries' deposits and final statuses from one signer, for a second.

@@ -167,6 +167,7 @@ func (j *judge) finish() *verdict {
 	} else {
 		j.checkMoney()
 		j.checkEventLog()
+		j.checkStatement()
 		j.checkVolume()
 	}
 	var acknowledged, refusals, duringOutage int
@@ -214,8 +215,8 @@ func (j *judge) describe(acknowledged, refusals, duringOutage int, waits []time.
 		"4": fmt.Sprintf("%d statuses read, %d events, %d readings of the ledger%v", t.reads, t.events, len(j.heads), j.restore),
 		"5": fmt.Sprintf("%d sent in %d windows without a quorum; waits outside outages: median %.2fs, longest %.2fs (%.2fs once acknowledged), limit %v",
 			duringOutage, len(j.noQuorum), waits[len(waits)/2].Seconds(), waits[len(waits)-1].Seconds(), j.longestOwed.Seconds(), j.within),
-		"api": fmt.Sprintf("%d refusals, %d open answers, %d conflicts, %d bad items, %d refills paid, %d future cursors, %d balances (%d exact against the events)",
-			refusals, t.open, t.conflicts, t.invalid, t.refills, t.futures, len(j.balances), j.events.exact),
+		"api": fmt.Sprintf("%d refusals, %d open answers, %d conflicts, %d bad items, %d refills paid, %d future cursors, %d balances (%d exact against the events), %d rows of the statement",
+			refusals, t.open, t.conflicts, t.invalid, t.refills, t.futures, len(j.balances), j.events.exact, j.tenants.books.rows),
 		"receipts": fmt.Sprintf("%d receipts, %d of them bound to the charter and %d to their batch; %d fresh answers, %d streamed confirmations, %d old requests",
 			j.receipts.count, j.receipts.bound, j.receipts.batches, j.receipts.fresh, j.receipts.announced, j.receipts.old),
 		"health": j.health.String(),

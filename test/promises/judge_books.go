@@ -236,6 +236,33 @@ func (j *judge) checkBooks() {
 	}
 }
 
+// checkStatement holds the statement of a run with one treasury against the ledger. After an
+// upgrade it starts at the cut, so its end shows whether it opened with the right balance.
+func (j *judge) checkStatement() {
+	l := &j.tenants.books
+	balance, stated := j.Opening.Unspent, map[int]bool{}
+	if j.Upgrades && len(l.pages) > 0 {
+		balance = l.pages[0].Opening
+	}
+	for _, page := range l.pages {
+		j.checkSums(page, balance)
+		balance, l.rows = page.Closing, l.rows+len(page.Rows)
+		for _, row := range page.Rows {
+			if row.Kind != "payment" {
+				continue
+			}
+			n, ours := j.Tag.number(row.ID)
+			if !ours || n >= len(j.requests) || stated[n] || j.requests[n].paidTxID != row.TxID || j.requests[n].paidVout != row.Vout {
+				j.violate(wrongBooks, "the row %+v is repeated, or not on the ledger", row)
+			}
+			stated[n] = true
+		}
+	}
+	if balance != j.end.Totals.Unspent {
+		j.violate(wrongBooks, "it closes at %d, and the ledger has %d", balance, j.end.Totals.Unspent)
+	}
+}
+
 func (j *judge) checkSums(page *sheet, balance int64) {
 	ok := page.Opening == balance
 	for _, row := range page.Rows {

@@ -36,6 +36,8 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		"room, yet unavailable": {wrongAnswer, func(s story) {
 			s["full"] = callOf(kindSubmit, 100*ms, 110*ms, item{}, result{ID: said(received).ID, Status: "unknown", Error: &apiError{Code: "unavailable"}})
 		}},
+		"no statement":      {wrongBooks, func(s story) { delete(s, "statement") }},
+		"another row":       {wrongBooks, func(s story) { s["statement"].Sheet.Rows[0].Vout++ }},
 		"process died":      {failed, func(s story) { s["note"] = &entry{Kind: kindFailure} }},
 		"slow":              {tooSlow, func(s story) { s["submit"].Call = -time.Second }},
 		"never answered":    {tooSlow, func(s story) { s["lost"] = &entry{Kind: kindSubmit, Items: []item{{2, plain}}} }},

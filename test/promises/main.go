@@ -88,8 +88,8 @@ func main() {
 		fmt.Fprintln(os.Stderr, "give at most one of --dir, --absence, --log-flips, --copies, --disks and --liars, and no --upgrade-from with the last two")
 		os.Exit(2)
 	}
-	if o.treasuries != 0 && (o.treasuries < 3 || o.treasuries > 1000 || o.dir != "" || o.absence > 0 || o.copies || o.liars || o.upgradeFrom != "") {
-		fmt.Fprintln(os.Stderr, "give --treasuries from 3 to 1000, and not with --dir, --absence, --copies, --liars or --upgrade-from")
+	if o.treasuries != 0 && (o.treasuries < 3 || o.treasuries > 1000 || o.dir != "" || o.absence > 0 || o.copies || o.upgradeFrom != "") {
+		fmt.Fprintln(os.Stderr, "give --treasuries from 3 to 1000, and not with --dir, --absence, --copies or --upgrade-from")
 		os.Exit(2)
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -63,6 +63,9 @@ func (t *tenants) anyPlace(random *rand.Rand) deposit {
 
 // race sends a batch, and beside it copies, rival contents, cancels and approvals, each to a signer of its own.
 func (t *tenants) race(ctx context.Context, random *rand.Rand, who string, orders []order) {
+	if len(orders) == 0 {
+		return
+	}
 	// Half of the moments fall around the batch's, and the rest until its reviews are over.
 	later := func(key string, oneIn int, alter func(order) order) {
 		var picked []order
@@ -89,7 +92,20 @@ func (t *tenants) race(ctx context.Context, random *rand.Rand, who string, order
 	t.work.Go(func() {
 		sleep(ctx, 15*time.Millisecond)
 		t.see(ctx, who, orders)
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.finished = append(t.finished, entry{Key: who, Orders: orders})
 	})
+}
+
+// repeatOld resends or reads a finished batch of any age, most often a young one.
+func (t *tenants) repeatOld(ctx context.Context) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if size := len(t.finished); size > 0 {
+		old := t.finished[size-1-rand.IntN(size)>>rand.IntN(6)]
+		t.tasks.Go(func() { t.send(ctx, []string{kindOrders, kindLookup}[rand.IntN(2)], old.Key, old.Orders) })
+	}
 }
 
 // see sends orders until they are acknowledged, and then reads them until they are final.
@@ -162,10 +178,10 @@ func (t *tenants) send(ctx context.Context, kind, key string, orders []order) []
 }
 
 // record completes the entry of a call that has just returned, and reports whether it succeeded.
-func (t *tenants) record(e entry, code int, refusal *apiError, err error) bool {
-	if e.Return, e.HTTP, e.Error = t.rec.now(), code, refusal; err != nil {
+func (s *session) record(e entry, code int, refusal *apiError, err error) bool {
+	if e.Return, e.HTTP, e.Error = s.rec.now(), code, refusal; err != nil {
 		e.Note = err.Error()
 	}
-	t.rec.add(e)
+	s.rec.add(e)
 	return err == nil && refusal == nil
 }

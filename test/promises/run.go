@@ -186,6 +186,7 @@ func (s *session) settle(ctx context.Context) error {
 			eventually(ctx, func() bool { return s.askFuture(ctx, signer, "events", b.Cursor+1) })
 		})
 	}
+	s.readStatement(ctx)
 	readers.Wait()
 	if len(end.Balances) > 0 {
 		eventually(ctx, func() bool { return s.book.streamsReached(end.Balances[0].Cursor) })

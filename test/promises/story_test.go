@@ -106,6 +106,7 @@ func trueStory() story {
 	announcement := callOf(kindConfirmations, 0, 300*ms, item{}, said(confirmed))
 	announcement.After, announcement.Cursor = 1, 2
 	all := []result{said(received), said(refused), said(committed), said(submitted), said(confirmed)}
+	stated := row{movement: movement{Kind: "payment", ID: testTag.id(0), TxID: said(confirmed).TxID, Change: left - opening}, Balance: left}
 	return story{
 		"a header":      {Kind: kindHeader, Header: h},
 		"confirmations": announcement,
@@ -124,6 +125,7 @@ func trueStory() story {
 		"head 1":        {Kind: kindHead, Call: 150 * ms, Return: 151 * ms, Totals: &totals{Head: 1}},
 		"head 2":        {Kind: kindHead, Call: 310 * ms, Return: 311 * ms, Totals: &totals{Head: 2}},
 		"list":          {Kind: kindList, Reader: 1, Call: 600 * ms, Return: 610 * ms, HTTP: http.StatusOK, Results: []result{said(confirmed), said(refused)}},
+		"statement":     {Kind: kindBooks, HTTP: http.StatusOK, Sheet: &sheet{Opening: opening, Rows: []row{stated}, Closing: left}},
 		"tx":            &paid,
 		"z end":         {Kind: kindEnd, Return: time.Second, Totals: &totals{Head: 2, Unspent: left}, Balances: []balance{{Balance: left}}},
 	}

@@ -49,6 +49,9 @@ type tenants struct {
 	serial    atomic.Int64
 	streamed  atomic.Uint64  // the cursor of the stream of all treasuries' events
 	work      sync.WaitGroup // all that must end before the books are read
+
+	mu       sync.Mutex
+	finished []entry // each batch's Key and Orders
 }
 
 // as is the API at a treasury's path, under a key.
@@ -111,6 +114,9 @@ func (t *tenants) policy(treasury, addresses int) string {
 	}
 	if shares(treasury) {
 		text += "share_up_to = 5\nshare_wait = \"300ms\"\n"
+	}
+	if treasury%4 == 3 {
+		text += "max_coins = 100\nmerge_fee_rate = 5\n"
 	}
 	if hasDelay(treasury) {
 		text += fmt.Sprintf("delay = %q\n", reviewDelay)
