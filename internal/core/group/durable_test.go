@@ -1,6 +1,11 @@
 package group
 
-import "testing"
+import (
+	"io"
+	"testing"
+
+	"quorate/internal/base/store"
+)
 
 func TestASyncCoversOnlyTheTicketsThatWereTakenBeforeIt(t *testing.T) {
 	m := &Member{env: &env{Outbox: new(Outbox)}}
@@ -13,5 +18,19 @@ func TestASyncCoversOnlyTheTicketsThatWereTakenBeforeIt(t *testing.T) {
 	}
 	if m.Synced(start, sync, nil); !early.Durable() || late.Durable() || !l.due() {
 		t.Errorf("the lane is at %+v", l)
+	}
+}
+
+// unsyncable is a log whose syncs fail.
+type unsyncable struct{ store.Log }
+
+func (unsyncable) Sync() error { return io.ErrShortWrite }
+
+func TestACheckpointThatIsFinishedInPlaceWaitsForItsHistory(t *testing.T) {
+	s := founded(t).state.storage
+	s.disk.History = unsyncable{s.disk.History}
+	s.writing = &write{last: s.stored, facts: s.lanes.facts.ticket(), history: s.lanes.history.ticket()}
+	if s.awaitWrite(); s.writing == nil {
+		t.Error("the pages were written before the history was durable")
 	}
 }

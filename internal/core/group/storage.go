@@ -193,7 +193,7 @@ func (s *storage) finishWrite() {
 
 // awaitWrite finishes any write in place, where no turn follows soon.
 func (s *storage) awaitWrite() {
-	if s.writing != nil && s.err == nil && s.OK(s.facts.sync()) {
+	if s.writing != nil && s.err == nil && s.OK(s.facts.sync()) && (s.writing.history.Durable() || s.OK(s.disk.History.Sync())) {
 		s.finishWrite()
 	}
 }
