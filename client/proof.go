@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -153,7 +154,7 @@ func (c *Client) examine(a *wire.Results, batch *[64]byte) (testimony, error) {
 			singles = r.Split(facts)
 		}
 		fresh := batch != nil && c.checker.verifier.CheckBatch(r, *batch, sent.Batch) == nil
-		t.cover(sent.Results, singles, &c.identity, fresh)
+		t.cover(sent.Results, singles, c.requesterIn, fresh)
 	}
 	if left > 0 && len(a.Receipts) > 0 {
 		t.coverRepeats()
@@ -161,11 +162,14 @@ func (c *Client) examine(a *wire.Results, batch *[64]byte) (testimony, error) {
 	return t, nil
 }
 
-func (t *testimony) cover(indexes []int, singles []*receipt.Receipt, names *identity, fresh bool) {
+// requesterIn returns whose requests the client asks about in a treasury, or "" if that is not known.
+func (c *Client) requesterIn(treasury uint32) string { return cmp.Or(c.whose, c.identity.in(treasury)) }
+
+func (t *testimony) cover(indexes []int, singles []*receipt.Receipt, requesterIn func(uint32) string, fresh bool) {
 	for i, index := range indexes {
 		w := &t.words[index]
 		t.covered[index] = true
-		if name := names.in(w.treasury); name == "" || w.requester != name {
+		if name := requesterIn(w.treasury); name == "" || w.requester != name {
 			continue
 		}
 		w.proved, w.waiting, w.figures, w.fresh = true, "", figures{}, fresh

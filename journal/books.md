@@ -75,3 +75,14 @@ Keeping events for ever was not enough for a quiet treasury: its stream read eve
 ## A fault that came to light
 
 With the larger state, `TestFiveConnectedSignersResumeHoweverFarBehind` failed on 2 of 8 seeds, against none before. The first guess was a divergence. In fact both holders had lost unsynced history in the power loss, while their later checkpoint had reached the disk. A restart never fills such a gap, so the lagging signer copied the state. Which writes survive is random, and the books had only changed the draws. A checkpoint now waits for a sync of the history while a member lags. No payment waits for it.
+
+A second reading found two holes in that. A checkpoint that is finished in place, at a start or a stop, skipped the sync, and now waits too. And a member counts as lagging only once it is behind the stored checkpoint, so the first checkpoint after it falls silent doesn't wait. That one stays: it costs that member a copy of the state, and never an answer.
+
+## What a second trial found
+
+Four treasuries were sent 3,600 requests, to each other and to outsiders, with shared transactions, merges, a retirement and two signers killed. Their statements matched the audit to the satoshi, whole and in periods of two seconds. So did one across an upgrade from 0.4.0 with 2,000 payments in flight. These were wrong:
+
+- After an upgrade, `GET statement` for a day in 2020 gave the balance at the upgrade, and called it final. Only the command refused such a period. Now the plan does, for every caller.
+- `status --requester NAME --receipt` never gave a receipt, and said to try again. The client took receipts only under its own name, and a reader has none.
+- A deposit's line of text gained a comma right after `TXID:INDEX`. A script that splits at spaces would have taken a replayed coin for a new one. The time is now in brackets.
+- The log line for a change of rules had the key `treasury` twice. The second is now `number`.

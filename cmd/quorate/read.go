@@ -200,8 +200,8 @@ func printEvent(s session, e client.Event) (err error) {
 	case e.Request != nil:
 		return printResult(s, *e.Request)
 	case e.Deposit != nil:
-		_, err = fmt.Fprintf(stdout, "deposit of %d satoshis in %s:%d, settled %s\n", e.Deposit.Amount, e.Deposit.TxID, e.Deposit.Index,
-			cmp.Or(wire.TimeCell(e.Deposit.ConfirmedAt), "an unknown time"))
+		_, err = fmt.Fprintf(stdout, "deposit of %d satoshis in %s:%d (settled %s)\n", e.Deposit.Amount, e.Deposit.TxID, e.Deposit.Index,
+			cmp.Or(wire.TimeCell(e.Deposit.ConfirmedAt), "at an unknown time"))
 	case e.Transaction != nil:
 		t := e.Transaction
 		_, err = fmt.Fprintf(stdout, "%s %s, fee %d, settled %s\n", t.Kind, t.TxID, t.Fee, wire.TimeCell(t.ConfirmedAt))

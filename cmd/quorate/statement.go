@@ -62,9 +62,7 @@ func printStatement(ctx context.Context, s session, period client.Period) error 
 		if page, err = ask(ctx, s, func(ctx context.Context) (client.Statement, error) { return s.Statement(ctx, period) }); err != nil {
 			return err
 		}
-		if began := wire.TimeCell(page.Began); began != "" && !period.To.IsZero() && !period.To.After(page.Began) {
-			return fmt.Errorf("the books begin at %s, after this period: earlier releases kept none", began)
-		} else if began != "" {
+		if began := wire.TimeCell(page.Began); began != "" {
 			fmt.Fprintf(os.Stderr, "The books begin at %s, so the statement opens with the balance then.\n", began)
 		}
 		if err := add(page); err != nil {

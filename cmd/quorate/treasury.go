@@ -93,12 +93,12 @@ func depositListCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "deposits", Short: "List a treasury's deposits, oldest first", Args: cobra.NoArgs}
 	return withSession(cmd, asReader, func(ctx context.Context, s session, _ []string) error {
 		var after uint64
-		return printPages(ctx, s, "coin\tamount\taddress\taddress_index\torigin", func(ctx context.Context) ([]client.Deposit, bool, error) {
+		return printPages(ctx, s, "coin\tamount\taddress\taddress_index\torigin\tconfirmed_at", func(ctx context.Context) ([]client.Deposit, bool, error) {
 			page, err := s.Deposits(ctx, after, wire.MaxPage)
 			after = page.Next
 			return page.Deposits, page.More, err
 		}, func(d client.Deposit) string {
-			return fmt.Sprintf("%s:%d\t%d\t%s\t%d\t%s", d.TxID, d.Index, d.Amount, d.Address, d.AddressIndex, d.Origin)
+			return fmt.Sprintf("%s:%d\t%d\t%s\t%d\t%s\t%s", d.TxID, d.Index, d.Amount, d.Address, d.AddressIndex, d.Origin, wire.TimeCell(d.ConfirmedAt))
 		})
 	})
 }

@@ -12,7 +12,7 @@ from collections.abc import (
     Sequence,
 )
 from concurrent.futures import Future
-from datetime import datetime
+from datetime import date
 from functools import partial, wraps
 from pathlib import Path
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
@@ -145,7 +145,7 @@ class _Base:
         *,
         treasury: int = 0,
         status: Status | None = None,
-        since: datetime | None = None,
+        since: date | None = None,
         newest: bool = False,
     ) -> _Read[Page[Result]]:
         """Returns a page of requests. `after` is the `next` of the page before."""
@@ -188,8 +188,8 @@ class _Base:
 
     def _statement(
         self,
-        start: datetime | None = None,
-        end: datetime | None = None,
+        start: date | None = None,
+        end: date | None = None,
         after: int = 0,
         timeout: float = 60,
         *,

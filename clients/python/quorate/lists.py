@@ -4,7 +4,7 @@ own way to find what enough signers agree on."""
 import json
 from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import astuple, replace
-from datetime import datetime
+from datetime import date
 from typing import Any, TypeVar
 
 from .ballot import itemized_result
@@ -105,7 +105,7 @@ class Listing:
         after: int,
         limit: int,
         status: Status | None,
-        since: datetime | None,
+        since: date | None,
         newest: bool,
     ) -> None:
         self._treasury, self._status, self._limit = treasury, status, limit

@@ -3,7 +3,7 @@
 import dataclasses
 from collections.abc import Sequence
 from dataclasses import asdict, dataclass
-from datetime import UTC, datetime
+from datetime import UTC, date, datetime
 from enum import IntEnum
 from typing import Any, Self, TypeVar
 
@@ -42,7 +42,10 @@ def take_time(v: Any, name: str) -> datetime | None:
     return datetime.fromisoformat(text)
 
 
-def format_time(moment: datetime) -> str:
+def format_time(moment: date) -> str:
+    """A date means its start, in UTC."""
+    if not isinstance(moment, datetime):
+        return date.isoformat(moment)
     if moment.tzinfo is None:
         raise ValueError("a time needs its zone, such as tzinfo=datetime.UTC")
     return moment.astimezone(UTC).isoformat().replace("+00:00", "Z")

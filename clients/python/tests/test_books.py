@@ -106,6 +106,7 @@ class BooksTest(ClusterCase):
         self.assertEqual([fees[r.txid] for r in truth], [r.fee for r in truth])
         self.assertEqual(client.statement(end=yesterday).rows, ())
         self.assertRaises(ValueError, client.statement, datetime.now())
+        self.assertEqual(client.statement(end=yesterday.date()).rows, ())
         for lie in {"fee": 1}, {"fee": 0, "received_at": "", "confirmed_at": ""}:
 
             async def call(t: Transport, s: Signer, m: Message, lie: Any = lie) -> Any:

@@ -22,7 +22,7 @@ func (r *running) logAmendments(list []treasury.Amendment) {
 		if m.Change.Treasury == charter.Group {
 			whose = "all"
 		}
-		r.cfg.Log.Info(message, "treasury", whose, "version", m.Change.Version+1, "action", m.Change.Action.String(),
+		r.cfg.Log.Info(message, "number", whose, "version", m.Change.Version+1, "action", m.Change.Action.String(),
 			"digest", fmt.Sprintf("%x", m.Change.Digest()), "voters", strings.Join(voters, ","))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"math/bits"
 	"slices"
+	"time"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
@@ -107,6 +108,9 @@ func (a Account) Statement(p Period, limit int) (s Statement, err error) {
 	defer paged.Catch(&err)
 	b := &a.group.books
 	if b.firstEvent > 0 && p.From < b.began && p.After <= b.firstEvent {
+		if p.To != 0 && p.To <= b.began { // its balances would be a later day's
+			return s, request.Errorf(request.CodeNotFound, "to", "the books begin at %s, after this period: earlier releases kept none", b.began.UTC().Format(time.RFC3339))
+		}
 		s.Began = b.began
 	}
 	s.Opening, s.Closing, s.Next = a.onLedger(), a.onLedger(), max(p.After, p.Until)

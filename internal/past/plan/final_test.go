@@ -189,6 +189,9 @@ func checkStatement(t *testing.T, w *treasurytest.World, old *plantest.World) {
 			t.Fatalf("after the cut at epoch %d, the statement has %d where the ledger has %d", old.Epoch, s.Opening, balance)
 		}
 	}
+	if s, err := w.First().Statement(treasury.Period{To: 1, Until: w.Cursor()}, 1000); err == nil && old.Cursor() > 0 {
+		t.Fatalf("after the cut at epoch %d, a period before the books has the statement %+v", old.Epoch, s)
+	}
 	if balance != w.Summary().Available {
 		t.Fatalf("after the cut at epoch %d, the statement closes with %d, not %d", old.Epoch, balance, w.Summary().Available)
 	}
