@@ -1,6 +1,6 @@
 # More for each core
 
-**The aim** was 1.5 times the default rate of 01c4113, 2.5 times with vector signing, 1.8 with only AVX2, and 100,000 a second on three cores. **None was reached.** Signing became cheaper, but the plan had become dearer by nearly as much as the default gained.
+**The aim** was 1.5 times the default rate of 01c4113, 2.5 times with vector signing, 1.8 with only AVX2, and 100,000 a second on three cores. **None was reached.** Signing became cheaper, but the plan has become dearer, and the default rate shows no gain.
 
 ## Rates
 
@@ -14,8 +14,13 @@
 | 5a6759db, vector | 50,000 | 43,843 | 1.65 | 5.68 |
 | 5a6759db, vector, under `perf` | 54,000 | 39,208 | 1.47 | 5.52 |
 | 5a6759db, vector, with AVX-512 switched off | 44,000 | 37,339 | 1.40 | 6.02 |
+| two dead: 01c4113 | 25,000 | 19,811 | 1 | 4.48 |
+| two dead: 19666135, under `perf` | 25,000 | 19,642 | 0.99 | 4.42 |
+| two dead: 19666135, vector | 42,000 | 37,917 | 1.91 | 3.79 |
 
-The ledger took 30 to 34 µs a request, and 62 without AVX-512. The load with its client took 22 to 26. Neither filled its cores.
+The ledger took 30 to 36 µs a request, and 62 without AVX-512. The load with its client took 22 to 29. Neither filled its cores.
+
+At 2,000 a second, in runs of 12 s in turn, 01c4113's p99 was 82, 72 and 55 ms, and 19666135's was 125, 62 and 48. That is too noisy to tell them apart. The newer signers took 12 to 22% more CPU, and we didn't find which change did that.
 
 ## Each change by itself
 
