@@ -7,6 +7,7 @@ In each subject, read the entries in bold first.
 - [The design and the code](#the-design-and-the-code)
 - [Many treasuries and addresses](#many-treasuries-and-addresses)
 - [Backups and room](#backups-and-room)
+- [Books, control and the gateway](#books-control-and-the-gateway)
 - [Bitcoin](#bitcoin)
 - [Ordering](#ordering)
 - [Links between signers](#links-between-signers)
@@ -51,19 +52,30 @@ In each subject, read the entries in bold first.
 - [Several treasuries in the seeded simulation](many-in-the-simulation.md)
 - [One Go client for many treasuries](one-client-many-treasuries.md)
 - [Addresses in other wallets](outside-wallets.md)
+- [Tills and trays: coins for 10,000 treasuries](tills-and-trays.md)
 - [Votes in a group of many treasuries](treasuries-in-votes.md)
 
 ## Backups and room
 
 - **[A backup that is never behind](backup-never-behind.md)**
 - **[Room on the disk](room-on-the-disk.md)**
+- [Old records leave the disk, and a copy omits them](archive.md)
 - [What the backup costs, and what its tests found](backup-costs.md)
 - [A backup that only seemed to work](backup-unmounted.md)
+- [The horizon: the plan never reads an old record](horizon.md)
+- [A level pool](level-pool.md)
+
+## Books, control and the gateway
+
+- **[Books: fees, times and statements](books.md)**
+- **[Control over one payment](control-over-one-payment.md)**
+- **[A gateway for any language](gateway.md)**
 
 ## Bitcoin
 
 - **[One feed from seven Bitcoin nodes](bitcoin-feed.md)**
-- **[A plan that nodes relay, and stuck payments: a design](bitcoin-plan.md)**
+- **[A plan that nodes relay, and stuck payments](bitcoin-plan.md)**
+- [An agreed height in place of ticks, and two more finds on Bitcoin](bitcoin-horizon.md)
 
 ## Ordering
 
@@ -92,7 +104,10 @@ In each subject, read the entries in bold first.
 
 - **[Who signs, and who collects](signing-crews.md)**
 - **[Signing: the library in batches, and eight lanes](vector-signing.md)**
+- [Cheaper nonces](cheaper-nonces.md)
+- [Evidence for constant time](constant-time.md)
 - [A backlog of deposits stopped all signing](deposit-backlog.md)
+- [The lanes with only AVX2](lanes-with-avx2.md)
 - [A fault in our own derivation of nonces released signatures](own-nonces.md)
 - [A review of signing](signing-review.md)
 
@@ -113,6 +128,7 @@ In each subject, read the entries in bold first.
 - [A payment of very many coins held up later ones](overtaking.md)
 - [A request was refused for funds after its top-up had confirmed](refused-after-a-top-up.md)
 - [A second look at the bound on fees, and at cancelling](second-look-at-fees-and-cancels.md)
+- [Sharing transactions only during a backlog](sharing-in-a-backlog.md)
 - [A known id could pass for a new one](stale-filters.md)
 - [Final refusals after a confirmed top-up](stale-refusals.md)
 - [A stored sum above all bitcoin passed for damage](sums-above-all-bitcoin.md)
@@ -172,6 +188,7 @@ In each subject, read the entries in bold first.
 - **[Overload](overload.md)**
 - **[Sharing capacity](fair-shares.md)**
 - [Is the slow backlog after an outage wasted work?](backlog-after-an-outage.md)
+- [Quiet treasuries beside a flood](beside-a-flood.md)
 - [Sharing the API's room](fair-room.md)
 - [HEAD on a stream kept its place for ever](head-on-streams.md)
 - [Inputs that cost far more than their size](input-bounds.md)
@@ -213,6 +230,7 @@ In each subject, read the entries in bold first.
 - [Python could not read a charter with a lone `[policy.requester]`](lone-table-in-python.md)
 - [In Python, one undecided withdrawal kept its whole batch from an answer](python-held-batches.md)
 - [Python named the wrong cause when a locked key didn't open](python-key-errors.md)
+- [The Python client: floods, events and a new status](python-lanes-and-lists.md)
 - [Python sorted the charter's members](python-member-order.md)
 - [Python's pin turned off under another TLS library](python-pinning.md)
 - [Python turned new calls away just after an outage](python-sheds-after-an-outage.md)
@@ -338,7 +356,7 @@ In each subject, read the entries in bold first.
 - [A salvage without records let the successor pay a refused id](salvage-without-records.md)
 - [A salvage against the wrong ledger called paid ids unpaid](salvage-wrong-ledger.md)
 - [The recovery of funds failed on a checksum](secret-descriptor.md)
-- [Design: succession and salvage with many treasuries](succession-of-many-treasuries.md)
+- [Succession with many treasuries](succession-of-many-treasuries.md)
 - [Funds were swept in a circle](swept-in-a-circle.md)
 - [A salvage wrote a handover that nothing could read](vout-beyond-a-share.md)
 
@@ -396,6 +414,7 @@ In each subject, read the entries in bold first.
 - **[How health is judged](how-health-is-judged.md)**
 - [The page said things that were not so](false-page.md)
 - [A signer of a halted group blamed the quorum](halted-peers.md)
+- [A signer without a state didn't say that its group had halted](halted-without-a-state.md)
 - [Health passed while the volume limit refused everything](health-and-volume.md)
 - [Health judged an idle group's funds by an old fee rate](idle-fee-rate.md)
 - [Health said that the ledger had confirmed nothing, when it had](ledger-blamed-unseen.md)
@@ -416,6 +435,7 @@ In each subject, read the entries in bold first.
 - [A `fleet move` that failed could not be repeated](failed-move.md)
 - [A placed host's admin port had no token](fleet-admin-token.md)
 - [`fleet place` and `fleet move` spoilt their folder](fleet-checks-first.md)
+- [Packing a fleet's treasuries onto groups](fleet-packing.md)
 - [A spent treasury was founded again while the ledger was down](founded-without-an-answer.md)
 - [A signer that moved back ran on the folder that it had left](moved-back-to-an-old-folder.md)
 - [A fatal error on a full pipe froze the process](panic-on-a-full-pipe.md)
@@ -434,13 +454,17 @@ In each subject, read the entries in bold first.
 - **[The fixed cost of a round](round-cost.md)**
 - **[A hundred days old](age.md)**
 - **[Scaling out](scale.md)**
+- [Back from an outage](back-from-an-outage.md)
+- [Brief reports](brief-reports.md)
 - [What the mends of 0.3.0 cost in speed](cost-of-the-mends.md)
 - [What the split and plan 5 cost](cost-of-the-split.md)
 - [A full core](full-core.md)
 - [A signer's CPU at 2,000 requests a second](light-load.md)
+- [More for each core](more-for-each-core.md)
 - [The other half of a request](other-half.md)
 - [The pace, and what makes the tail](pace-and-tail.md)
 - [Measurements of the plan, with one treasury](plan-measurements.md)
+- [One call for each withdrawal](single-calls.md)
 - [Spending spare CPU on the wait](spare-cpu.md)
 - [A review of the changes for speed](speed-review.md)
 - [The wait just after two signers fail](through-failures.md)
