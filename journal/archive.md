@@ -38,6 +38,7 @@ With 100 requests in an epoch the pool did not stay level: 6.8 million coins aft
 |---|---|
 | `--past-ids 100000000`, `wipe` of one signer | 2.2 GB copied in 6.6 and 8.3 s; ready after 7.7 and 10.1 s. The group's p99 was 112 ms in the second run. In the first it was 704 ms, but the wipe fell in the group's own start. |
 | `--backup --past-ids 10000000 --coins 1000000`, `recover` of all seven | Restored in 3.3 s; no payment for 10.3 s; the audit passed |
+| `--rate 25000 --vector-signing`, new and with 100 million ids | Both carry it. The p99 of the second 12 s is 181 and 250 ms. A core-second pays 6,110 and 5,135, or 84%, with the start included. |
 | p99 without and with `--backup`, ms | 63 and 86; 93 and 154 |
 
 The copy takes 3.0 to 3.7 s a GB. Of the copier's CPU, writing takes 20%, reading the link 20%, hashing 13% and the store's index 27%. The earlier 17 s was from other machines and had the records in it, so the two don't compare. I left the copier's inner loop alone. For 500 million ids and 30 million coins it has about 12.5 GB to copy, so 40 to 50 s before its replay (computed). That was not run, for lack of disk.
