@@ -8,6 +8,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/client"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
 	"quorate/internal/ops/payouts"
 )
 
@@ -51,13 +53,15 @@ Without them, it is for those that the group has under the id. 'quorate list --s
 	}))
 }
 
-func (f *approveFlags) approve(ctx context.Context, s session, id string) (client.Result, error) {
-	if f.to != "" && !f.dryRun {
-		amount, err := payouts.ParseAmount(f.amount)
-		if err != nil {
+func (f *approveFlags) approve(ctx context.Context, s session, id string) (_ client.Result, err error) {
+	expected := client.Withdrawal{ID: id, Address: f.to}
+	if f.to != "" {
+		if expected.Amount, err = payouts.ParseAmount(f.amount); err != nil {
 			return client.Result{}, usageError("--amount: %v", err)
 		}
-		return s.ApproveWithdrawal(ctx, f.requester, client.Withdrawal{ID: id, Address: f.to, Amount: amount})
+		if !f.dryRun {
+			return s.ApproveWithdrawal(ctx, f.requester, expected)
+		}
 	}
 	found, err := s.StatusOf(ctx, f.requester, id)
 	if err != nil {
@@ -66,9 +70,18 @@ func (f *approveFlags) approve(ctx context.Context, s session, id string) (clien
 	switch r := found[0]; {
 	case isUnknown(r):
 		return r, fmt.Errorf("%s has no request %q", f.requester, id)
+	case r.Error != nil:
+		return r, r.Error.Err()
+	case f.to != "" && !pays(s.Charter().Network, r, expected):
+		return r, request.Refusal(request.CodeConflict)
 	case f.dryRun:
 		return r, nil
 	default:
 		return s.ApproveWithdrawal(ctx, f.requester, client.Withdrawal{ID: id, Address: r.Address, Amount: r.Amount})
 	}
+}
+
+func pays(network bitcoin.Network, r client.Result, w client.Withdrawal) bool {
+	script, err := bitcoin.ParseAddress(network, w.Address)
+	return err == nil && bitcoin.FormatAddress(network, script) == r.Address && w.Amount == r.Amount
 }
