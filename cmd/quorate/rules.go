@@ -66,7 +66,7 @@ func rulesShowCommand() *cobra.Command {
 		}
 		fmt.Fprintln(stdout, headline(state))
 		if told.Circular {
-			fmt.Fprintln(stdout, "The funds stay: that address leads back here, or they were swept too often in a row. Name another with 'quorate treasury retire'.")
+			fmt.Fprintln(stdout, "The funds stay: that address leads back here, or they were swept too often in a row. To send them on, vote again with 'quorate treasury retire'.")
 		}
 		if state.Policy != nil {
 			fmt.Fprintln(stdout, "  "+strings.Join(review.Describe(state.Policy), "\n  "))

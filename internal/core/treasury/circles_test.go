@@ -109,3 +109,21 @@ func TestASmallDepositThatClaimsManyHopsStopsNoSweep(t *testing.T) {
 		t.Errorf("after %d sweeps the treasury keeps %d satoshis", s.sweeps, s.balance(1))
 	}
 }
+
+func TestAVoteForTheSameAddressSweepsOn(t *testing.T) {
+	s := newSweeper(4)
+	s.retire(1, 2)
+	s.retire(2, 1)
+	kept, other := uint32(1), uint32(2)
+	if s.circular(other) {
+		kept, other = other, kept
+	}
+	s.retire(other, 3)
+	if !s.circular(kept) {
+		t.Fatal("no treasury keeps the money")
+	}
+	s.retire(kept, other)
+	if former := must(s.Account(kept)).Rules().Former; s.balance(kept)+s.balance(other) > 0 || former != nil {
+		t.Errorf("the treasury keeps %d satoshis, and its former addresses are %v", s.balance(kept), former)
+	}
+}

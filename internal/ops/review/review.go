@@ -76,6 +76,7 @@ type Rules struct {
 	Paused    bool
 	Closed    bool
 	Successor string
+	Circular  bool
 	Policy    *charter.Policy // nil in the group's own rules
 	Pending   []Pending
 
@@ -87,7 +88,7 @@ type Rules struct {
 // Decode checks a signer's account of the rules. It ignores the digests that the signer gives.
 func Decode(network bitcoin.Network, told client.Rules) (s Rules, err error) {
 	s = Rules{
-		Version: told.Version, Paused: told.Paused, Closed: told.Closed, Successor: told.Successor,
+		Version: told.Version, Paused: told.Paused, Closed: told.Closed, Successor: told.Successor, Circular: told.Circular,
 		GroupPaused: told.GroupPaused, Treasuries: told.Treasuries, Created: told.Created,
 	}
 	if told.Treasuries == 0 {
@@ -167,7 +168,8 @@ func (s Rules) Satisfies(change charter.Change) bool {
 	case charter.Create:
 		return slices.Contains(s.Created, summarize(change.Creates))
 	case charter.Sweep, charter.Retire:
-		return s.Successor == change.Successor
+		frees := change.Action == charter.Retire && s.Circular && s.Version == change.Version
+		return s.Successor == change.Successor && !frees
 	default:
 		return s.Paused == (change.Action == charter.Pause)
 	}

@@ -45,7 +45,7 @@ func (b *Book) closureApplies(change charter.Change) bool {
 	if change.Action == charter.Sweep {
 		return b.Closed() && b.closure.successor == ""
 	}
-	return change.Successor != b.closure.successor
+	return true // the same address too: that frees money which was swept too often
 }
 
 // Follow carries out a Close, Retire, Pause or Resume that the whole group or its predecessor has decided. That is no
@@ -63,7 +63,7 @@ func (b *Book) advanceClosure(change charter.Change) {
 	if !b.Closed() {
 		b.closure.names = b.AppendNames(nil)
 	}
-	if last := b.closure.successor; last != "" && !slices.Contains(b.closure.former, last) {
+	if last := b.closure.successor; last != "" && last != change.Successor && !slices.Contains(b.closure.former, last) {
 		b.closure.former = append(slices.Clip(b.closure.former), last)
 	}
 	if change.Action != charter.Close {
