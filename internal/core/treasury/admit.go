@@ -220,7 +220,7 @@ func (a *account) judge(l *look, requester int, w *request.Withdrawal) (request.
 	if why := a.tooDear(b); why != nil { // like a lack of funds, a deposit may have cured it
 		return "", cmp.Or(a.doubt(l, request.CodeInsufficientFunds, more), why)
 	}
-	if a.rules.ExceedsQuota(requester, w, nil) {
+	if a.lacksQuota(requester, w, nil) {
 		return request.CodeVolumeLimit, a.doubtQuota(l, requester, w)
 	}
 	if refusal := a.lacksForNew(more, a.room()); refusal != "" {

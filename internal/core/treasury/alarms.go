@@ -49,7 +49,7 @@ func (g *group) ringing() []alarm {
 	return list[:n]
 }
 
-// AwaitsClock reports whether a pending request needs a block from a member, once that one's clock shows a time.
+// AwaitsClock reports whether a pending or held request needs a block from a member, once that one's clock shows a time.
 func (t *Treasury) AwaitsClock(member int) (at time.Time, awaited bool) {
 	g := t.group()
 	list := g.alarms.Peek().list

@@ -131,6 +131,11 @@ func (t *Treasury) Preview(change charter.Change) (p Preview, err error) {
 		if err != nil {
 			return p, err
 		}
+		if requester, known := a.rules.Number(change.Cancels.Requester); known && missed.Status == request.Unknown {
+			if why := a.errNoBar(requester, id); why != nil {
+				return p, request.Errorf(request.CodeInvalidApproval, "change", "%q can't be cancelled here: %s", id, why.Message)
+			}
+		}
 		p.Missed = append(p.Missed, missed)
 	}
 	return p, nil

@@ -177,7 +177,7 @@ func (a *account) doubt(l *look, refusal request.Code, more load) (why *request.
 
 // doubtQuota is [account.doubt] for a request that exceeds its requester's own volume limit.
 func (a *account) doubtQuota(l *look, requester int, w *request.Withdrawal) *request.Error {
-	if a.take(l); l.clocks && a.rules.ExceedsQuota(requester, w, a.agreed.clocksOf(a.agreed.voted)) {
+	if a.take(l); l.clocks && a.lacksQuota(requester, w, a.agreed.clocksOf(a.agreed.voted)) {
 		return nil
 	}
 	return a.leaveUndecided(l, errAwaitsClocks)

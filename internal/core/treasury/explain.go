@@ -90,6 +90,8 @@ func (a *account) explainHeld(r *record) string {
 		return HeldPrefix + "the group has closed, and may yet pay it if there is room (" + string(lack) + "); the operators' next resume decides that"
 	case atRisk:
 		return HeldPrefix + "the group has closed, so it is never paid unless the operators list its key again, and allow it, before they resume"
+	case barred == "" && a.beyondLimits(r):
+		return HeldPrefix + "it is larger than a whole volume limit, and is not paid unless the operators raise that (" + string(request.CodeVolumeLimit) + ")"
 	case barred == "":
 		return ReturningPrefix + "once there is room for it (" + string(lack) + ")"
 	case barred != request.CodeKeyNotListed:

@@ -45,7 +45,7 @@ func (a *account) holdUnlisted() {
 	}
 }
 
-func (l *line) reviewAll() { l.unseen, l.least, l.most = l.Len(), 0, 0 }
+func (l *line) reviewAll() { l.unseen, l.least, l.most, l.claims = l.Len(), 0, 0, nil }
 
 // reviewing reports whether some held requests have yet to be looked at.
 func (b *backlog) reviewing() bool {
@@ -104,7 +104,10 @@ func (a *account) reconsider(r *record) {
 		a.agreed.note(noteMoved, r.number, uint64(why))
 		a.countVolume(r)
 	}
-	a.enter(r, why)
+	if a.enter(r, why); why == forQuota && !a.beyondLimits(r) {
+		l := a.backlog.line(why)
+		l.claims = l.claims.with(r)
+	}
 }
 
 // countVolume comes before a new or released request joins the served ones.
@@ -127,7 +130,7 @@ func (a *account) reasonFor(r *record) reason {
 	if a.forbids(r) != "" {
 		return forPolicy
 	}
-	if a.rules.ExceedsQuota(r.requester, r.withdrawal(), nil) {
+	if a.rules.ExceedsQuota(r.requester, r.script, r.amount, nil) {
 		return forQuota
 	}
 	if !a.rules.Exempts(r.script) {

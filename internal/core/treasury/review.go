@@ -212,11 +212,11 @@ func (a *account) reviewEnds(number uint64) int64 {
 	return d.since + a.rules.Policy().ReviewWait().Milliseconds()
 }
 
-// setAlarm has the account woken when its first pending request's wait is over.
+// setAlarm has the account woken when its first pending request's wait is over, or volume comes free for a held one.
 func (a *account) setAlarm(all *paged.Box[alarms]) {
-	var at int64
+	at := a.volumeFrees()
 	if l := a.backlog.line(forReview); l.Len() > 0 {
-		at = a.reviewEnds(l.Peek())
+		at = sooner(at, a.reviewEnds(l.Peek()))
 	}
 	if at != a.backlog.alarm {
 		all.Get().replace(alarm{a.backlog.alarm, a.number}, at)

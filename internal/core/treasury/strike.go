@@ -59,7 +59,7 @@ func (a *account) takeOut(r *record) {
 		l.store.Set(l.struckKey(r.number), []byte{1})
 		l.struck++
 	}
-	if l.unseen = min(l.unseen, l.Len()); why == forVolume { // or its amount would still be kept from new requests
+	if l.unseen = min(l.unseen, l.Len()); why == forVolume || why == forQuota { // or its amount would still be kept from new requests
 		l.reviewAll()
 	}
 }

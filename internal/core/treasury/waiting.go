@@ -116,6 +116,8 @@ type line struct {
 
 	stuck  uint64 // served: the epoch since which the first has lacked coins, or 0
 	unseen uint64 // held: how many at the front are due for a review
+
+	claims quotaClaims `state:"shared"` // of forQuota; they too start afresh with a review
 }
 
 var numberFormat = paged.Format[uint64]{
@@ -135,7 +137,7 @@ type backlog struct {
 	held    uint64         // in the held lines
 
 	undated uint64 // how many at the end of the queue forReview may not have begun their wait
-	alarm   int64  // when the first one's wait ends, or 0
+	alarm   int64  // see [account.setAlarm]; 0 for none
 
 	more       bool           // the last epoch left work that the next can do
 	gather     gather         // of the new requests
@@ -242,7 +244,7 @@ func (b *backlog) moveOn(why reason) {
 
 func (l *line) add(r *record) {
 	if l.Len() == 0 {
-		l.least, l.most, l.floor, l.last = 0, 0, 0, 0
+		l.least, l.most, l.floor, l.last, l.claims = 0, 0, 0, 0, nil
 	} else if r.number < l.last {
 		l.floor = min(l.lowest(), r.number)
 	}
@@ -270,6 +272,9 @@ func (b *backlog) save(dst []byte) []byte {
 			rare = rare || l.struck > 0
 			dst = l.Save(append(dst, byte(why+1)))
 			dst = appendNumbers(dst, uint64(l.amount), uint64(l.least), uint64(l.most), l.floor, l.last, l.stuck, l.unseen)
+			if why == forQuota {
+				dst = l.claims.append(dst)
+			}
 		}
 	}
 	if rare {
@@ -291,6 +296,9 @@ func (b *backlog) load(r *codec.Reader) {
 		l.Load(r)
 		l.amount, l.least, l.most = bitcoin.Amount(r.Uvarint()), bitcoin.ReadAmount(r), bitcoin.ReadAmount(r)
 		l.floor, l.last, l.stuck, l.unseen = r.Uvarint(), r.Uvarint(), r.Uvarint(), uint64(r.Int(int(l.Len())))
+		if l.why == forQuota {
+			l.claims = readQuotaClaims(r)
+		}
 	}
 	if next == tagRare {
 		b.loadRare(r)

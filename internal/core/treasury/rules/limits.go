@@ -72,9 +72,9 @@ func (b *Book) findQuota(requester int) int {
 
 // ExceedsQuota reports whether a withdrawal would take a requester past its own volume limit. With the voters'
 // clocks, it counts as [Book.MostRoom] does.
-func (b *Book) ExceedsQuota(requester int, w *request.Withdrawal, voters Clocks) bool {
+func (b *Book) ExceedsQuota(requester int, script []byte, amount bitcoin.Amount, voters Clocks) bool {
 	room := b.Quota(requester)
-	if room == 0 || b.Exempts(w.Script) {
+	if room == 0 || b.Exempts(script) {
 		return false
 	}
 	if i := b.findQuota(requester); i >= 0 {
@@ -82,7 +82,15 @@ func (b *Book) ExceedsQuota(requester int, w *request.Withdrawal, voters Clocks)
 			room += b.doubtful(&b.quotas[i].volume, voters)
 		}
 	}
-	return w.Amount > room
+	return amount > room
+}
+
+// QuotaFrees is [Book.VolumeFrees] for a requester's own limit.
+func (b *Book) QuotaFrees(requester int) int64 {
+	if i := b.findQuota(requester); i >= 0 {
+		return b.quotas[i].frees(b.window())
+	}
+	return 0
 }
 
 // UseQuota counts an amount that this epoch admits, and that is not exempt.

@@ -52,6 +52,16 @@ func (b *Book) Room(at int64) bitcoin.Amount {
 	return b.policy.VolumeLimit - (b.volume.sum - expired)
 }
 
+// VolumeFrees returns when the oldest amount leaves the window, or 0 if none has a date.
+func (b *Book) VolumeFrees() int64 { return b.volume.frees(b.window()) }
+
+func (v *volume) frees(window int64) int64 {
+	if len(v.slices) == 0 {
+		return 0
+	}
+	return v.slices[0].last + window
+}
+
 // CountsVolume reports whether any amount counts towards a limit, or would if there were one.
 func (b *Book) CountsVolume() bool { return b.volume.sum > 0 || len(b.quotas) > 0 }
 
