@@ -15,9 +15,9 @@ An alarm is never left in the past, since members watch only the first. Volume e
 
 To refuse a request above the whole limit at once would be simpler. But it would use up the id of a payment for which the operators may well raise the limit.
 
-## Still open
+## A stream of reviewed requests
 
-Among held requests the smallest goes first, and one that passes its review counts as held. So a stream of smaller reviewed requests can keep a larger one from its volume. Oldest first would mend that, but one large request would then hold up every other.
+That was not enough. Among held requests the smallest goes first, and one that passed its review counted as held. So where every request has a delay, three small ones in a window kept a large one from either limit. Such a request now waits in one more line, `forOlder`, while another has a claim to its volume, and is judged when that one leaves. A large request thus delays later ones, by about a window. Oldest first for all held requests would also have changed releases after a theft, which have no stream to fear.
 
 ## What held
 

@@ -19,7 +19,7 @@ const (
 // shortOf has the answer that a new request would get for the same lack.
 var shortOf = [reasons]request.Code{
 	forFunds: request.CodeInsufficientFunds, forVolume: request.CodeVolumeLimit, forLimit: request.CodeVolumeLimit, forFees: request.CodeFeeLimit,
-	forQuota: request.CodeVolumeLimit, forRoom: request.CodeInsufficientFunds,
+	forQuota: request.CodeVolumeLimit, forOlder: request.CodeVolumeLimit, forRoom: request.CodeInsufficientFunds,
 }
 
 // Holdup says why the next request to be planned has to wait, or returns "" if none does.

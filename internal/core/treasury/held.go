@@ -130,6 +130,9 @@ func (a *account) reasonFor(r *record) reason {
 	if a.forbids(r) != "" {
 		return forPolicy
 	}
+	if a.yieldsToOlder(r) {
+		return forOlder
+	}
 	if a.rules.ExceedsQuota(r.requester, r.script, r.amount, nil) {
 		return forQuota
 	}

@@ -68,6 +68,15 @@ func (a *account) lacksQuota(requester int, w *request.Withdrawal, voters rules.
 	return a.rules.ExceedsQuota(requester, w.Script, w.Amount+a.quotaClaims().of(requester), voters)
 }
 
+// yieldsToOlder reports whether a request that comes from its review must leave the volume to a held one, as a new
+// request must. Among those that wait for volume the smallest goes first, so a stream of them would starve a large one.
+func (a *account) yieldsToOlder(r *record) bool {
+	if from := r.reason(); from != forReview && from != forOlder || a.rules.Exempts(r.script) || a.beyondLimits(r) {
+		return false
+	}
+	return a.backlog.line(forVolume).Len() > 0 || a.quotaClaims().of(r.requester) > 0
+}
+
 // beyondLimits reports whether no wait could make room for a request's amount.
 func (a *account) beyondLimits(r *record) bool {
 	above := func(limit bitcoin.Amount) bool { return limit > 0 && r.amount > limit }

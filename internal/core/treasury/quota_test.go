@@ -11,7 +11,6 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
-	"quorate/internal/lab/knownbug"
 )
 
 // eachLimit runs a test under 50,000 satoshis an hour, as the policy's limit and as the requester's own. Of
@@ -69,7 +68,6 @@ func TestARequestAboveAWholeLimitIsPromisedNothing(t *testing.T) {
 
 // Three are sent in a window, which is three fifths of the limit.
 func TestSmallReviewedRequestsLeaveAnOlderOneItsVolume(t *testing.T) {
-	knownbug.Expect(t, "still held")
 	eachLimit(t, 45_000, func(t *testing.T, w *treasurytest.World) {
 		setPolicy(w, func(p *charter.Policy) { p.VolumeWindow = 6 * time.Second })
 		for i := range 12 {
@@ -77,12 +75,19 @@ func TestSmallReviewedRequestsLeaveAnOlderOneItsVolume(t *testing.T) {
 			answer(w, id, 10_001)
 			sendAs(w, "ann", approval(id, 10_001))
 			sendAs(w, "bob", approval(id, 10_001))
+			restart(w)
 			for range 2000 / treasurytest.EpochMillis {
 				w.Step()
 			}
 		}
 		if strings.HasPrefix(answer(w, "large", 45_000).Waiting, treasury.HeldPrefix) {
 			t.Error("after four windows it is still held")
+		}
+		for range 30_000 / treasurytest.EpochMillis {
+			w.Step()
+		}
+		if s := w.Summary(); s.Totals.Confirmed != 14 {
+			t.Errorf("in the end: %+v", s)
 		}
 	})
 }

@@ -49,6 +49,7 @@ const (
 	expired                  // an end: it was pending for too long
 	forQuota                 // it would take its requester past a volume limit of its own
 	forRoom                  // its address is exempt, and it lacks funds, or volume for its fees
+	forOlder                 // it has passed its review, and an older request has a claim to the volume
 	reasons
 )
 
@@ -56,7 +57,7 @@ var (
 	// served is the lines that the plan pays, in that order. Their requests have funds and volume set aside.
 	served = [...]reason{forMerge, forRelease, forCoins, forTurn}
 	// held is the lines that the plan reviews, in that order.
-	held = [...]reason{forVolume, forFunds, forLimit, forRoom, forFees, forQuota, forPolicy, forKey}
+	held = [...]reason{forVolume, forFunds, forLimit, forRoom, forFees, forQuota, forOlder, forPolicy, forKey}
 )
 
 func (why reason) isServed() bool { return slices.Contains(served[:], why) }
@@ -205,7 +206,9 @@ func (a *account) leave(r *record) {
 		a.totals.Received++
 		a.records.store.Delete(docketKey(r.number))
 	case why != givenUp:
-		b.held--
+		if b.held--; (why == forVolume || why == forQuota) && b.line(forOlder).Len() > 0 {
+			b.line(forOlder).reviewAll()
+		}
 	}
 }
 
