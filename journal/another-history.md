@@ -36,3 +36,16 @@ No fault was found. Within the model, an honest block's parents differ from a si
 `TestLiarsThatMakeUpReferencesMakeNoHonestBlockForeign` draws such liars. In 150 worlds the signers kept one order, and had caught up 0.13 s after the liars stopped, on average; without the rule, 0.15 s. With one place fewer as the threshold, the test fails. It first stalled with and without the rule, because its signers had no history to replay.
 
 By reading, one case is left. Keys that are stolen later could sign twins for a round that already has an old disk's forgotten block. A laggard that is shown all three takes the honest blocks for foreign, and rebuilds.
+
+## The rules against a second history
+
+A group whose disks are [rolled back unnoticed](../docs/operations.md#a-restored-group) signs a second history until it finds out. These rules keep that from doing harm:
+
+| rule | |
+|---|---|
+| No new request before the check | A signer takes none until it has checked the ledger since its start, or three peers' present runs have. What a restored group acknowledged would be lost with its history. |
+| A transaction names its requests | If a liar orders a request with a forgotten payment's address and amount, that gets another [tag](../docs/treasury.md#tags). So the old transaction stays unknown. |
+| Foreign blocks are twins | A block is *foreign* if its parents differ from the signer's own blocks of that round in three places, which no honest block does. It is accepted only as an ancestor of one that isn't. |
+| A halt on a spend is stored | The signer goes on only with those runs of its peers that it knew then, so that they find out too. It gives any other no block, history or state. |
+| Only present dissent counts | A signer has diverged only by the word of peers' present runs, which have checked the ledger. |
+| A copy must not forget | A signer refuses a state with fewer requests, templates or confirmations than a quorum has agreed on with it. |

@@ -78,3 +78,25 @@ The way out is that the honest signer's block adds a backer. History that one li
 More room is the wrong direction, since fetching it takes the time. Two ideas are untried. Count the backers again when a signer builds on a block, from its own unsettled history alone, and refuse if twins that only their author backs exceed a plain budget. Counting when the block completes is too early: the other liar can bring the twins in with a block that is then passed over. And allow far fewer small twins to begin with: honest signers need a handful, and the 1,536 were chosen for waiting blocks.
 
 A [rule in place of the budgets](vouched-history.md) passes both tests, but has faults of its own, and is not in the product. Nor is [a local rule](shunning-own-twins.md), which a third test defeats.
+
+## The budgets
+
+A block is of use only with its unordered history. Liars can sign any number of twins, and of blocks whose parents never come. These rules bound what that costs an honest signer.
+
+| rule | |
+|---|---|
+| budget | Twins, and blocks that wait for parents, are held on the 48 MiB budget of their author, or of an author that builds on them. A block waits 10 s at most. |
+| more room | While a signer's rounds stand still, history with several authors behind it gets more room. |
+| stowing | Past its budget, an author's large blocks wait on the disk. That can take about 500 MiB for each budget. |
+| disk | A twin is stored only as an ancestor of the first complete block in some slot. Each budget lets at most 48 MiB onto the disk in 16 epochs, unless the signer restarts or stalls. |
+| buckets | After that a twin is kept only for peers that lag, in 24 MiB for each member. |
+| allowance | A signer references at most 2 MiB of one author's late blocks or twins. If a quorum takes more, it waits up to 500 ms, and picks the lightest. Nobody is banned. |
+| asking and answering | Fetches have a rate for each author, and answers for each peer. So a liar's take nothing from another's. |
+| approvals | Each member has its own queue for votes to pause. An approval that could change nothing takes no room in a block. |
+
+These rules are tested against scripted floods by two liars, and not proved. Liars can still break promise 5, though none of the others:
+
+- If they control when honest messages arrive, they can push a signer past its allowances, or show it alone the blocks that decide an epoch. That can still cost 12 s once the network is sound.
+- While fewer than five honest signers are in touch, two liars can have one build on more twins than its peers have room for. The stall then outlasts the fifth's return.
+- On slow links, one liar that gives each signer another twin makes each honest block wait for a fetch. Epochs can then stop for over 5 s.
+- One liar can show a chain of the largest blocks to only one signer. That signer's blocks then stay late while the liar goes on.

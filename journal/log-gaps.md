@@ -118,3 +118,20 @@ The simulation's progress check used to skip any quorum that lacked a lost block
 | 1941000 to 1941249, with `loseBlocks` changed for the run to take any block from a signer that the fault model had room for | 1 | None |
 
 So seeds hardly reach this path, and it rests on the four tests in `lost_block_test.go`.
+
+## The rule as it stands
+
+After each sync, a log's *sync mark*, the file `SYNCED` beside it, says how much is synced. For the log of blocks it also has two bounds: the highest round of any block, and the signer's own last round. A signer that has lost records makes no block and is not intact until both of these hold:
+
+- It has a quorum's blocks of the round before the highest, or has decided that round.
+- It has its own last block, or is past that round.
+
+It then signs no round twice, and can tell its peers of all that its own blocks rested on. So it is none of the two faults, and all seven can have gaps at once, even in their last records. The blocks after a gap wait in memory, while the signer fetches the missing ones or replays their epochs. Any peer can supply those, intact or not.
+
+The newest blocks may be at no peer yet. So the records of about the last 16 syncs, or 256 KiB if that is more, are kept a second time, in the mark's file, and a signer also syncs its peers' blocks 100 ms after the rounds come to rest.
+
+If no copy of a block is in reach, the signer stays out until a holder is back, or the others have passed its round. It waits even if the group needs it: to sign that round again would make it one more fault. See the [runbook](../docs/operations.md#a-signer-that-waits-for-lost-blocks).
+
+- History's sync mark bounds its epochs likewise. After damage there, the signer waits until it has a quorum's blocks of the last one's round, or has decided it.
+- A block that is found by searching past damage is kept only if its signatures hold.
+- Each sync is two fsyncs in a row: the records, and then the mark. Only then is anything sent or counted, so what lies beyond the mark can be dropped as a torn write. The state and the ledger node have such a mark too.

@@ -116,3 +116,26 @@ Of 1,300 further seeds, 665 had bad pages throughout and 96 lost all new pages. 
 
 ## The scrub
 `Replica.Scrub` is one step of a given size, with no pace of its own, so that whoever owns background work can drive it. The signer takes half a MiB four times a second, through the pool that serves copies. Its cost to payments has not been measured. It reads through the kernel's cache, so it may miss damage under a page that stays cached.
+
+## Each kind of damage
+
+| damaged | what the signer does | still intact |
+|---|---|---|
+| a page of the state | Fetches its segment from any peer, and from one more after each 300 ms, and checks the result against its own manifest. The peer may be at another checkpoint, or have other bad pages in that segment. If no peer has that page any more, it copies what differs in a later checkpoint. If none has it yet, a peer with an older state derives it. | yes |
+| the checkpoint's certificate | Writes it again, from memory or from the superblock. If that is lost too, it goes on from the checkpoint's head, and makes a new certificate from its logs or its peers' attestations. Until then nobody can copy its state. | yes |
+| the index, its list of tables, the state's sync mark, a volume's file, or a write that the start replays | Rebuilds the index from what can be read of its tables and the volumes, checks the whole state against its certificate, and fetches what differs. | yes; if the state has gone back, once it has [made up for that](../docs/protocol.md#damage) |
+| history | Serves none from there. A start keeps the epochs after its checkpoint, except those that follow the damage in its file, and [makes up for the rest](../docs/protocol.md#damage). | once it is back at its last epoch, with any peer's help |
+| the log of blocks | Keeps every record that it can read, and [makes up for the gaps](../docs/protocol.md#damage) from its peers. | once it has, with any peer's help |
+| either log's sync mark | Takes it from the file's second sector, or from the copy that each sync puts after the log's last record, if the records' lengths lead there. | yes |
+| all copies of that mark, or records that it doesn't bound | Keeps what it can read, and makes up for the gaps that it knows of. It may have forgotten a block that it signed, or an epoch, so it then levels as an empty disk does. | not until it is level again |
+| every copy of the superblock, or anything else | Moves the data to `damaged/` in its folder, and continues as an empty disk. | likewise |
+
+A sector that fails to be read with EIO counts as damaged. A failed write stops the signer, and so does a read that fails only now and then.
+
+A repair deletes nothing. The files that it replaces [are kept](../docs/operations.md#a-lost-or-damaged-disk) until the signer is whole, and a start deletes a table that the index doesn't list only if the volumes hold all that was in it.
+
+A signer with a bad page goes on working. A client's read of that page gets `unavailable`, and the client asks another signer. If the plan needs the page, the signer stops planning until it has it, and then recovers as after a restart. Meanwhile it looks for more damage, at 20 MiB a second.
+
+It serves its other pages throughout, so a copy takes each segment from whichever peer has it whole. It also serves its history and its certificate, so a peer that lags reaches the same checkpoint and gives the page back. That needs the [history](../docs/protocol.md#recovery) to be kept: there may be none for a peer that was away for long, or whose disk went back in time.
+
+The *scrub* compares every segment with the manifest, at up to 2 MiB a second. It keeps its place across restarts, and rests for six hours after a pass. Each pass ends by reading the log of blocks, and the history after the checkpoint.

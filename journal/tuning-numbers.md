@@ -90,3 +90,51 @@ One run each, by `/usr/bin/time`, against `quorate dev` (ledger delay 100 ms). T
 | is older, cancelled, or from before a restart | signers that read their own records, and sign *on demand* | one exchange with the peers and no round; three signers in touch |
 
 Calls share an exchange, up to 4,096 requests in each. A signer waits 1 s for it at most, and then answers without a receipt. It spends at most a tenth of a core on each peer's queries.
+
+## Catching up
+
+| situation | what the signer does by itself |
+|---|---|
+| up to 64 epochs behind | Fetches blocks. It asks the next peer for all since a round only when the last one's answer has ended, or after 500 ms. |
+| further behind | Replays certified epochs from any one peer's *history*. Epochs that no peer can certify come as blocks. If 250 ms of replay closes under an eighth of the gap, it copies the state. |
+| history gone, or an empty disk | Copies the parts of any one peer's certified checkpoint that differ from its own, from all peers that hold it. [Old records](../docs/backup.md#old-records) follow later. While its order moves, that must be at least 64 epochs ahead. Only `quorate init` and `fleet start --found` start a history. |
+| torn last write | Drops it. |
+| other damage | [Repairs it](../docs/protocol.md#damage) from its peers, and keeps the rest. |
+| full disk, failed fsync | Stops, having sent nothing that depended on the write. |
+
+A signer writes history only while some member hasn't attested its latest checkpoint, and keeps the latest 768 MiB. It keeps none for a member that was silent through 32 MiB of it, since a copy is then quicker.
+
+An epoch is a checkpoint after 512 epochs or 1 MiB of payloads. The state is hashed in segments of up to 64 pages, and the checkpoint's link covers the list of those hashes.
+
+A copy is checked segment by segment, and is stored beside the signer's own state, which stays in use. Only a whole copy replaces that, and only with a later state. It resumes after a crash, or with another peer. Until it is installed it takes as much disk as the segments that differ.
+
+One peer names the checkpoint, and gives the parts of its *manifest*, the list of segments' hashes, that differ. Every peer that holds the same checkpoint is then asked for different segments. A slow or false source is replaced. History and copies have connections of their own, and while a peer copies, its sources keep up to 2 GiB more history.
+
+## Rounds, overload and background work
+
+With five blocks of a round in hand, a signer *lingers* about one round time for peers that have lately been punctual. While decisions fall behind, the linger doubles, up to 2 s.
+
+A signer fetches the parents that it lacks. If it gets an author's blocks only that way, the link is cut, and it takes a *lease*: a peer passes on that author's next 32 rounds.
+
+A signer drops an ordered block 16 epochs after every peer is past it, and after 80 in any case. So a block may lack a parent, but only in a slot that a certified epoch settled. A signer stores that certificate before it builds on the block.
+
+Entries take effect in order, so `confirmed` waits for any backlog of deposits. Signing doesn't: a signer keeps 500,000 events, reads only the spends of the rest, and fetches those entries again later.
+
+Where signers are far apart, they also attest between blocks, in a *notice*. A signer first stores that point of the feed. After a restart the ledger must still have it, unless the order has confirmed all of the notice's payments.
+
+All groups of a process share one budget for work that is not paying. It gets what keeps the process under 70% of its cores, up to a third of them. Serving a peer that catches up comes first. Reclaiming the disk and the scrub each keep a small share, however busy the process is.
+
+| limit, for each signer | past it |
+|---|---|
+| A requester's [share](../docs/fairness.md) of what is admitted and not yet on the ledger (300,000 requests in all while the ledger is out of reach) | Its new requests stay in the queue. |
+| 300,000 admitted requests waiting for coins or a resume | The same, for all. |
+| About half a second of a requester's queue, or the [limits on calls](../docs/api.md#limits); inside a signer, 32,768 open calls of all kinds | `overloaded` at once, with a time to retry that grows with the number turned away. |
+| 5 s for a call | `overloaded`, `no_quorum` or `timeout`. |
+| 2 s with work to do and nothing ordered | `no_quorum` at once. |
+
+After each of these errors the outcome is unknown, and the client sends the same id again.
+
+- A batch that only repeats known requests doesn't queue: it is answered [as a read is](../docs/reads.md).
+- A copy of a batch that is under way at the same signer waits for that one.
+- TLS handshakes go eight at a time between the signer's other work, newest first.
+- Calls with unknown keys can make an idle group run rounds, for at most four reads a second at each signer.
