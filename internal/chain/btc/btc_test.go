@@ -293,6 +293,26 @@ func TestAParentBelowTheFloorGoesWithItsChild(t *testing.T) {
 	must(t, s.follow(func(u ledger.Update) bool { return u.Blocks != nil && len(u.Blocks.Mined) == 2 }))
 }
 
+// The child of a large payment can itself pay over 10,000 satoshis a vbyte.
+func TestNodesAreToldToTakeADearChild(t *testing.T) {
+	for name, node := range map[string]struct{ evicts, old bool }{"alone": {}, "package": {true, false}, "old package": {true, true}} {
+		t.Run(name, func(t *testing.T) {
+			s := newSigner(t)
+			must(t, s.follow(scanned(10)))
+			parent := s.spendOf(s.deposit)
+			s.node.change(func() {
+				if s.node.dear, s.node.oldCalls = true, node.old; node.evicts {
+					s.node.floor = parent.TxOut[0].Value
+				}
+			})
+			results, err := s.Submit(t.Context(), [][]byte{index.Serialize(parent), index.Serialize(s.spendOf(parent))})
+			if must(t, err); results[1].Verdict != ledger.Accepted {
+				t.Errorf("got %+v", results[1])
+			}
+		})
+	}
+}
+
 func TestMainnetNeedsItsSetting(t *testing.T) {
 	s := newSigner(t)
 	s.node.change(func() { s.node.chain = "main" })

@@ -30,6 +30,8 @@ type fake struct {
 	pruned   int    // the blocks below this height
 	refusal  string // of every transaction
 	floor    int64  // if set, only a package may have a transaction whose first output is this large
+	dear     bool   // every transaction pays more than a call allows by default
+	oldCalls bool   // submitpackage has no such limit, and no argument for it
 	password string
 	fetched  int // blocks
 	nonce    uint32
@@ -78,10 +80,24 @@ func (f *fake) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	var answers []map[string]any
 	for _, call := range calls {
-		result, refusal := f.answer(call.Method, append(call.Params, nil)[0])
+		result, refusal := any(nil), f.checkFeeLimit(call.Method, call.Params)
+		if refusal == nil {
+			result, refusal = f.answer(call.Method, append(call.Params, nil)[0])
+		}
 		answers = append(answers, map[string]any{"id": call.ID, "result": result, "error": refusal})
 	}
 	_ = json.NewEncoder(w).Encode(answers) // the client may have gone
+}
+
+func (f *fake) checkFeeLimit(method string, params []any) *btcjson.RPCError {
+	limited := method == "sendrawtransaction" || method == "submitpackage" && !f.oldCalls
+	switch {
+	case limited && f.dear && (len(params) < 2 || params[1] != 0.0):
+		return btcjson.NewRPCError(-25, "Fee exceeds maximum configured by user")
+	case !limited && method == "submitpackage" && len(params) > 1:
+		return btcjson.NewRPCError(-1, "submitpackage [rawtx,...]")
+	}
+	return nil
 }
 
 func (f *fake) answer(method string, param any) (any, *btcjson.RPCError) {

@@ -117,11 +117,15 @@ func (c *Client) Transactions(ctx context.Context, ids []bitcoin.TxID) ([]*wire.
 	return txs, err
 }
 
+// anyFeeRate lifts Core's limit of 10,000 satoshis a vbyte, which the small child of a large payment can pass. The
+// plan has bounded the fee, and a template that no node takes would hold its coins for ever.
+const anyFeeRate = 0
+
 // Send offers transactions to the node, in order.
 func (c *Client) Send(ctx context.Context, txs [][]byte) ([]ledger.Result, error) {
 	params := make([][]any, len(txs))
 	for i, raw := range txs {
-		params[i] = []any{hex.EncodeToString(raw)}
+		params[i] = []any{hex.EncodeToString(raw), anyFeeRate}
 	}
 	answers, err := c.batch(ctx, "sendrawtransaction", params)
 	results := make([]ledger.Result, len(answers))
@@ -139,7 +143,11 @@ func (c *Client) SendPackage(ctx context.Context, parent, child []byte) (bool, e
 	var answer struct {
 		Message string `json:"package_msg"`
 	}
-	err := c.Call(ctx, &answer, "submitpackage", []string{hex.EncodeToString(parent), hex.EncodeToString(child)})
+	both := []string{hex.EncodeToString(parent), hex.EncodeToString(child)}
+	err := c.Call(ctx, &answer, "submitpackage", both, anyFeeRate)
+	if _, refused := errors.AsType[*btcjson.RPCError](err); refused { // the call's first releases have no limit to lift
+		err = c.Call(ctx, &answer, "submitpackage", both)
+	}
 	if _, refused := errors.AsType[*btcjson.RPCError](err); refused {
 		return false, nil
 	}
