@@ -9,7 +9,7 @@ import (
 	"quorate/internal/identity/charter"
 )
 
-// A template that blocks have passed over, and that pays far less than the market, gets a child. That spends its
+// A template that blocks have passed over, and that pays less than the market, gets a child. That spends its
 // change and pays for both, so no txid changes. A child is never replaced, since two templates would then share
 // a coin. The next one spends its output.
 
@@ -26,10 +26,18 @@ func (a *account) raiseFees(p *pass) {
 			continue
 		}
 		own, _ := l.withChildren()
-		if above, ready := a.burdenOf(l, rate, map[*link]bool{}); ready && own.plus(above).farBelow(rate) {
+		if above, ready := a.burdenOf(l, rate, map[*link]bool{}); ready && a.underpays(l, own.plus(above), rate) {
 			a.addChild(l, own.plus(above), rate, p)
 		}
 	}
+}
+
+// underpays reports whether what is paid for a template is so far below a rate that it is worth a child.
+func (a *account) underpays(l *link, paid cost, rate bitcoin.Amount) bool {
+	if l.number < a.flights.nodes.begun[hopefulBlocks-1] {
+		return paid.fee < rate*paid.size
+	}
+	return paid.farBelow(rate)
 }
 
 // burdenOf returns the ancestors that a child of l must lift too: those that pay too little, and have no output left
@@ -42,7 +50,7 @@ func (a *account) burdenOf(l *link, rate bitcoin.Amount, met map[*link]bool) (al
 		met[parent] = true
 		own, last := parent.withChildren()
 		above, ready := a.burdenOf(parent, rate, met)
-		if ready && !own.plus(above).farBelow(rate) {
+		if ready && !a.underpays(parent, own.plus(above), rate) {
 			continue
 		}
 		if _, _, outputs := a.largestOutput(last, kindChild); !ready || outputs > 0 {
@@ -53,22 +61,37 @@ func (a *account) burdenOf(l *link, rate bitcoin.Amount, met map[*link]bool) (al
 	return all, true
 }
 
-// addChild lifts a package to half as much again as a rate, or failing that to the rate. A child that falls below
-// the nodes' floor together with its parent can't be helped by another, so a cheaper one is worse than none.
-func (a *account) addChild(l *link, paid cost, rate bitcoin.Amount, p *pass) {
+// childRates returns the rates that a child may lift a template to, best first. None is below the market's. A child that
+// falls below the nodes' floor together with its parent can't be helped by another, so a cheap one is worse than none.
+//
+// If fees outrun the child that fills a cluster, all of that waits until they fall. So it bids once for each member.
+func (a *account) childRates(l *link, market bitcoin.Amount) []bitcoin.Amount {
+	most := a.rules.Policy().MaxFeeRate
+	rates := []bitcoin.Amount{min(market+market/2, most), market}
+	if len(l.parents) > 0 || a.fits(l, 2, 2*a.childSize(1+fewInputs)) {
+		return rates
+	}
+	return slices.Insert(rates, 0, max(min(market*bitcoin.Amount(l.cluster().count), most), rates[0]))
+}
+
+// addChild lifts a package to the best rate that the treasury can pay for.
+func (a *account) addChild(l *link, paid cost, market bitcoin.Amount, p *pass) {
 	_, last := l.withChildren()
 	ref, change, outputs := a.largestOutput(last, kindChild)
-	slots := uint32(1 + min(len(l.parents), 1)) // a cluster's last is for its root, whose mining makes room for the rest
+	kept := min(len(l.parents), 1) // a cluster's last place is for its root, whose mining makes room for the rest
 	if outputs == 0 || a.full() {
 		return
 	}
-	for _, rate := range [...]bitcoin.Amount{min(rate+rate/2, a.rules.Policy().MaxFeeRate), rate} {
+	for _, rate := range a.childRates(l, market) {
 		fee := func(inputs int) bitcoin.Amount { return rate*(paid.size+a.childSize(inputs)) - paid.fee }
 		lacking, more := fee(1)+a.wallet.Dust-change, 0
 		if lacking > 0 {
 			a.pickingAt(rate, func() { more = a.pool.Inputs(lacking, pool.Submitted) })
 		}
-		if more > fewInputs || !a.fits(l, slots, a.childSize(1+more)) || fee(1+more) > a.childBudgetLeft() || !a.spares(fee(1+more), 0) {
+		if more > fewInputs || !a.fits(l, uint32(1+kept), a.childSize(1+more)+bitcoin.Amount(kept)*a.childSize(1+fewInputs)) {
+			continue
+		}
+		if fee(1+more) > a.childBudgetLeft() || !a.spares(fee(1+more), 0) {
 			continue
 		}
 		inputs := []bitcoin.Coin{a.pool.TakePlanned(ref)}

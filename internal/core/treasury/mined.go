@@ -14,8 +14,12 @@ import (
 // the blocks above the feed. A reorganisation can undo those, and no status rests on them. They decide how far the
 // feed may go, which coins are free of relay limits (relay.go), and which templates are stuck (child.go).
 
-// overdueBlocks is how many blocks may pass a template by before it gets a child. Fee rates aim at so many.
-const overdueBlocks = 2
+const (
+	// overdueBlocks is how many blocks may pass a template by before it gets a child. Fee rates aim at so many.
+	overdueBlocks = 2
+	// hopefulBlocks is that number for one that pays only a little less than the market, which may soon fall back.
+	hopefulBlocks = 6
+)
 
 // Blocks is what one signer's node has.
 type Blocks struct {
@@ -31,7 +35,7 @@ type nodes struct {
 	said []nodeReport `state:"shared"` // by author
 	tip  uint64       // the highest that a weak quorum has reached
 
-	begun  [overdueBlocks]uint64 // the first template that was planned at that height, and at each before it
+	begun  [hopefulBlocks]uint64 // the first template that was planned at that height, and at each before it
 	advice bitcoin.Amount        // the fee rate when overdue templates were last looked for
 	newsAt uint64                // the last epoch in which they were
 }
@@ -107,7 +111,7 @@ func (ns *nodes) raiseTip(vouchers int, nextTemplate uint64) {
 		tips[author] = said.tip
 	}
 	tip := max(ns.tip, charter.NthHighest(tips, vouchers))
-	for range min(tip-ns.tip, overdueBlocks) {
+	for range min(tip-ns.tip, hopefulBlocks) {
 		copy(ns.begun[1:], ns.begun[:])
 		ns.begun[0] = nextTemplate
 	}

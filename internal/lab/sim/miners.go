@@ -203,19 +203,24 @@ func (c *chain) setMarket(price, floor bitcoin.Amount) {
 }
 
 // checkChild reports whether t is a child. That may pay for its unconfirmed ancestors too, at half as much again as was ever advised.
+// One that fills its cluster may pay that rate once for each other member.
 func (c *chain) checkChild(t *bitcoin.Template) bool {
 	if !c.onBitcoin() || len(t.Outputs) > 1 || len(c.change(t)) == 0 || !c.seen[t.Inputs[0].TxID] {
 		return false
 	}
 	c.w.count("miners: child")
-	parents, _ := familyOf(append(slices.Clip(c.accepted), t))
+	parents, neighbours := familyOf(append(slices.Clip(c.accepted), t))
 	ancestry := parents.reach(t, nil)
 	_, fee := c.w.leaves(t)
 	size := c.vsize(ancestry...)
 	for _, each := range ancestry {
 		size += bitcoin.Amount(len(each.Inputs)) // the plan rounds each up
 	}
-	if fee > size*c.highestRate()*3/2 {
+	most := size * c.highestRate() * 3 / 2
+	if full := c.w.group.Charter.Chain.ClusterCount; len(neighbours.reach(t, nil)) >= int(full) {
+		most = max(most, size*c.highestRate()*bitcoin.Amount(full-1))
+	}
+	if fee > most {
 		c.w.fail("fees: the child %v pays %d for %d vbytes", t.ID(), fee, size)
 	}
 	return true

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
+	"quorate/internal/lab/knownbug"
 )
 
 const minedDepth = 3
@@ -137,6 +138,51 @@ func TestASecondChildFollowsASecondRise(t *testing.T) {
 	if c.wantConfirmed(1, 2); c.children() != 2 {
 		t.Errorf("it took %d children", c.children())
 	}
+}
+
+func TestASmallRiseThatLastsGetsAChild(t *testing.T) {
+	c := newMined(t, 1e8, 1e8)
+	c.ledger.setMarket(100, 1)
+	c.nextBlock()
+	c.sendEach(1, 1, 100_000)
+	c.ledger.setMarket(120, 1)
+	for range 5 {
+		c.nextBlock()
+	}
+	if c.children() > 0 {
+		t.Error("it did not wait for fees to fall back")
+	}
+	c.wantConfirmed(1, 2)
+}
+
+// Each step outruns the last child. One coin makes a full cluster, which has room for few children.
+func TestEveryPaymentConfirmsAfterASpikeThatComesInSteps(t *testing.T) {
+	t.Parallel()
+	for _, steps := range [][]bitcoin.Amount{{4, 8, 16, 32, 64, 128, spikeRate}, {10, 10, 40, spikeRate}} {
+		for _, coins := range []int{1, 100} {
+			t.Run(fmt.Sprint(steps, " from ", coins), func(t *testing.T) {
+				c := newMined(t, 1e8, slices.Repeat([]bitcoin.Amount{1e9}, coins)...)
+				c.sendEach(22, 1, 100_000)
+				for _, rate := range steps {
+					c.ledger.setMarket(rate, 1)
+					c.nextBlock()
+				}
+				c.wantConfirmed(22, 9)
+			})
+		}
+	}
+}
+
+// Nodes take a package of only two generations, and no child is ever replaced.
+func TestAPaymentThatIsEvictedWithItsChildConfirms(t *testing.T) {
+	knownbug.Expect(t, "0 of 1 requests are confirmed")
+	c := newMined(t, 1e8, 1e8)
+	c.sendEach(1, 1, 100_000)
+	c.ledger.setMarket(20, 1)
+	c.nextBlock()
+	c.nextBlock()
+	c.ledger.setMarket(spikeRate, 100)
+	c.wantConfirmed(1, 9)
 }
 
 func TestAChildAddsAMinedCoinToSmallChange(t *testing.T) {
