@@ -41,6 +41,21 @@ On the simulated ledger `BenchmarkRequest` took 7.5 to 8.3 µs before and 7.3 to
 - **A lost report is always repeated.** A signer whose blocks were all displaced then kept an idle group running.
 - **An ancestor's cost includes its children.** After a reorganisation a child can be an ancestor too, and was paid for twice. A seed's bound on fees caught it.
 
+## Spikes that come in steps
+All the spikes above jump once. Staging a rate that doubles with each block, and merges, showed five faults.
+
+| fault | before | after |
+|---|---|---|
+| A package within a quarter of the market never got a child. The steps left five payments at 192, under a market of 200. | None mined in 30 blocks | After six blocks any shortfall counts. All are mined in the next. |
+| 22 chained payments leave room for three children, and the steps outran them all. | None mined in 30 blocks | The last bids the rate times the cluster's count. All are mined in 4. |
+| Any request that waited for a block had stuck merges lifted. | 8,849,400 satoshis of fees for 40 payments | 3,004,036. A request must first wait four blocks, so one that does need the merge takes six. |
+| A sweep didn't count as waiting. | The merged coins stayed with the closed group. | They are swept. |
+| Core's calls refuse a transaction over 10,000 satoshis a vbyte, as the child of one over about 8,000 vbytes is at 300. | Read in its source, and shown on a model | Both calls lift that limit. |
+
+Dropping the quarter altogether is simpler, but each wobble of the estimate would then nearly triple a payment's cost. For a cluster's last child, `max_fee_rate` outright is surest, but a cluster of two would always pay it. With the count, each member's share is about the price of an ordinary child.
+
+A slow rise is dear, since each step buys a child: seven steps used the default budget up on 22 payments, and left seven waiting for the next day's.
+
 ## Seeds
 From 450,000,000,000 on, the storms run on a ledger with Core's cluster limit, a floor, packages, a fee market and reorganisations. Of the last run of 600, which had 4,505 children and 611 packages, four failed, none on safety. One was the lost report. The others stand:
 

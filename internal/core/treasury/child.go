@@ -21,8 +21,7 @@ func (a *account) raiseFees(p *pass) {
 	m, rate := a.mempool(p), a.wantedRate()
 	for _, l := range m.links {
 		lifts := l.kind == kindChild && len(l.parents) > 0 && l.parents[0].child == l
-		awaited := l.needed || a.backlog.waiting > a.backlog.line(forTurn).Len()
-		if lifts || !awaited || !a.flights.nodes.overdue(l.number, a.charter.WeakQuorum()) {
+		if lifts || !a.awaits(l) || !a.flights.nodes.overdue(l.number, a.charter.WeakQuorum()) {
 			continue
 		}
 		own, _ := l.withChildren()
@@ -30,6 +29,22 @@ func (a *account) raiseFees(p *pass) {
 			a.addChild(l, own.plus(above), rate, p)
 		}
 	}
+}
+
+// awaits reports whether a request or a sweep may be waiting for a template.
+func (a *account) awaits(l *link) bool {
+	if _, successor := a.rules.Successor(); l.needed || successor != nil {
+		return true
+	}
+	if l.kind != kindMerge {
+		return a.backlog.waiting > a.backlog.line(forTurn).Len()
+	}
+	// A merge is large and pays little, so its child could use up the budget. Other coins get their time to come back first.
+	now, allowed := a.clock()
+	return slices.ContainsFunc(served[:], func(why reason) bool {
+		since := a.backlog.line(why).stuck
+		return since != 0 && now-since >= overdueBlocks+allowed
+	})
 }
 
 // underpays reports whether what is paid for a template is so far below a rate that it is worth a child.

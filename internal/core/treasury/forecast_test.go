@@ -137,3 +137,29 @@ func TestAListThatTheFundsJustCoverLosesNoIDToAFewCoins(t *testing.T) {
 		}
 	}
 }
+
+// There a payment may have a second output of change.
+func TestRequestsThatLeaveTheirOverheadAreAllAdmittedOnBitcoin(t *testing.T) {
+	tried := 0
+	for seed := range uint64(*seeds) {
+		rng, w := rand.New(rand.NewPCG(seed, 2)), onBitcoin(charter.DefaultClusterCount, func(p *charter.Policy) { p.MaxFee = charter.MaxFeeCeiling })
+		for range spread(rng, 1, 50) {
+			w.Deposit(spread(rng, 1e6, 1e9))
+		}
+		w.FeeRate, w.ConfirmAfter = spread(rng, 1, 100), 6+rng.Uint64N(100)
+		w.Settle(20)
+		amounts := fullList(rng, w, false)
+		for i, pause := 0, rng.IntN(12); i < len(amounts); i++ {
+			w.Withdraw(fmt.Sprint(i), amounts[i])
+			for range 1 + pause {
+				w.Step()
+			}
+		}
+		if tried += len(amounts); w.Summary().Totals.Refused > 0 {
+			t.Errorf("seed %d: %d of %d were refused", seed, w.Summary().Totals.Refused, len(amounts))
+		}
+	}
+	if tried == 0 {
+		t.Error("no treasury could afford a list")
+	}
+}

@@ -241,6 +241,72 @@ func TestAPayeeThatFillsItsClusterHoldsUpNoOtherPayment(t *testing.T) {
 	c.wantConfirmed(63, 3)
 }
 
+// newMerging returns a group with one large coin, and a merge of its small ones that a spike has caught.
+func newMerging(t *testing.T) *calm {
+	c := newMined(t, charter.DefaultChildBudget, 1e9)
+	policy := c.group.Charter.Policy
+	policy.MaxCoins, policy.MergeFeeRate = 8, 2
+	c.enact(charter.Change{Action: charter.SetPolicy, Policy: &policy})
+	c.ledger.deposit(c.mint(100, 1e6, 1e6))
+	c.nextBlock()
+	if len(c.ledger.mempool) == 0 || c.ledger.mined() != 0 {
+		t.Fatalf("no merge waits for a block\n%s", c.describe())
+	}
+	c.ledger.setMarket(spikeRate, 1)
+	c.nextBlock()
+	c.nextBlock()
+	return c
+}
+
+func (c *calm) enact(change charter.Change) {
+	c.t.Helper()
+	change.Version = c.rules().Version
+	if !c.retryUntil(func() bool {
+		c.putToOperators(change)
+		return c.rules().Version > change.Version
+	}) {
+		c.t.Fatalf("%v is not enacted (%v)", change.Action, c.Err)
+	}
+}
+
+// The child would take most of a day's budget.
+func TestAStuckMergeGetsAChildOnlyWhenARequestNeedsIt(t *testing.T) {
+	c := newMerging(t)
+	c.sendEach(40, 40, 1e6)
+	if c.wantConfirmed(40, 3); c.children() > 0 {
+		t.Error("the merge got a child for requests that waited only for a block")
+	}
+	c.sendEach(1, 1, 1e9)
+	c.wantConfirmed(41, 6)
+}
+
+func TestAStuckMergeKeepsNoFundsFromASweep(t *testing.T) {
+	c := newMerging(t)
+	c.enact(charter.Change{Action: charter.Close})
+	c.enact(charter.Change{Action: charter.Sweep, Successor: bitcoin.FormatAddress(bitcoin.Regtest, successorScript)})
+	for range 3 * minedDepth {
+		c.nextBlock()
+	}
+	if !c.allSwept() {
+		t.Errorf("%d coins are left", len(c.ledger.unspent))
+	}
+}
+
+func TestASweepConfirmsDuringASpike(t *testing.T) {
+	knownbug.Expect(t, "the coin is not swept")
+	c := newMined(t, 1e8, 1e8)
+	c.enact(charter.Change{Action: charter.Close})
+	c.enact(charter.Change{Action: charter.Sweep, Successor: bitcoin.FormatAddress(bitcoin.Regtest, successorScript)})
+	c.play(10 * time.Second)
+	c.ledger.setMarket(spikeRate, 1)
+	for range 12 {
+		c.nextBlock()
+	}
+	if !c.allSwept() {
+		t.Error("the coin is not swept")
+	}
+}
+
 func TestSeedsWithMiners(t *testing.T) {
 	t.Parallel()
 	reached := map[string]int{}
