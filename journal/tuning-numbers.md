@@ -128,7 +128,7 @@ All groups of a process share one budget for work that is not paying. It gets wh
 |---|---|
 | A requester's [share](../docs/fairness.md) of what is admitted and not yet on the ledger (300,000 requests in all while the ledger is out of reach) | Its new requests stay in the queue. |
 | 300,000 admitted requests waiting for coins or a resume | The same, for all. |
-| About half a second of a requester's queue, or the [limits on calls](../docs/api.md#limits); inside a signer, 32,768 open calls of all kinds | `overloaded` at once, with a time to retry that grows with the number turned away. |
+| About half a second of a requester's queue, or the [limits on calls](../docs/api.md#calls); inside a signer, 32,768 open calls of all kinds | `overloaded` at once, with a time to retry that grows with the number turned away. |
 | 5 s for a call | `overloaded`, `no_quorum` or `timeout`. |
 | 2 s with work to do and nothing ordered | `no_quorum` at once. |
 
