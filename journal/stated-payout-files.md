@@ -28,3 +28,23 @@ Two more, found by a second reader. The figures of all rows don't show a cut tha
 **Staged anew.** The earlier scripts for shifted columns, currencies and skipped rows still pass, but many of their files now stop at an unnamed column, which proves little. Copies that give `--ignore` and the true figures pass too, and so do their controls. In the project, that is `statement_test.go` and `TestADamagedFileIsPaidAsItsCleanFormOrNotAtAll`.
 
 **Limits.** A file that is cut at a line end, or cut and saved again, looks whole, and only stated figures show it. An ignored column is ignored, whatever it says.
+
+## The margin, and what counts as a repeat
+
+The margin is for the worst case, and is not charged. At 2 satoshis a vbyte it is about 2,700 satoshis a row at most in a long file for a quiet 5-of-7 treasury. Under a volume limit it also has one input's fee for each of the treasury's coins, up to 128 a row, which makes about 54,000 at most. A shorter file needs less, and one row needs none.
+
+If a row is refused all the same, the treasury, its fee rate or its policy changed meanwhile. The command then sends no more than the 4,000 rows that may be on their way.
+
+A changed id is a new request, and so is the same id from another requester. So a new row counts as a repeat if:
+
+- The file's results show it as sent or being sent, and the group doesn't know it from this requester.
+- It has the address and amount of a row in those results that the file now lacks. A paid list may still be replaced by the next, if all its ids are new and differ only in numbers and months.
+- It has the address and amount of an earlier request that the file lacks, and nearly its id: `DONE invoice-1` and `invoice-1`, `456` and `000456`, a rounded number, or a date in another form.
+- Another row asks for the same payment under another spelling of its id.
+
+Keep all of a file's `NAME.results.*` beside it: they also list an unfinished run's rows, and other requesters' results. Without them, another requester's payments and a wholly changed id can't be seen. Beyond the latest 100,000 requests, only the common changes may be found, such as added words and lost zeros. Ids that look like dates are compared with the whole history, which takes longer as it grows.
+
+- UTF-8, or UTF-16 with a byte-order mark; any line ending. Names and notes may be in a code page.
+- Commas, semicolons, tabs or bars; spaces around cells; empty rows and columns; titles above the header.
+- Columns in any order and any case. The amount's may be `amount`, `amount (sats)` or `satoshis`.
+- `1500000`, `1,500,000`, `1.500.000`, `1 500 000` and `1500000.00`.
