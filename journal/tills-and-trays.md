@@ -54,3 +54,30 @@ One treasury's plan paid 2 to 4% for the first step: 9.5 and 8.3 µs became 9.6 
 **Hints.** A segment whose last page changed was dropped from memory in favour of a hint that was not on the disk yet. Reading such segments again was 3% of a signer at full load.
 
 **Two consolidations an epoch**, in place of 64. A payment of 50,000 coins among 1,000 treasuries then took 6.8 s instead of 4.5. The others' worst half second had a p99 of 231 ms instead of 289. These are single runs, and the second also had [brief reports](brief-reports.md).
+
+## Forecasts cost more than they saved
+
+With all of that, the p99 on the busy machine was still over 130 ms. Trials took a fifth of a signer's CPU, just before each block. Two pairs of runs in turn, at 2,000 a second:
+
+| | p50, ms | p99, ms |
+|---|---|---|
+| with forecasts | 40, 34 | 218, 130 |
+| without | 34, 33 | 86, 79 |
+
+So a signer makes none while more than 32 treasuries are active. That number was not tuned. I should have tried this before I made trials cheaper.
+
+## At full size
+
+One run had 30 million coins on 10 million addresses, still with forecasts. The load average was about 50, at which one treasury's p99 is about 65 ms in place of 35.
+
+| | p50, ms | p99, ms |
+|---|---|---|
+| all up | 56 | 152 |
+| two frozen | 90 | 237 |
+| two dead | 85 | 227 |
+
+When all paid within a second, the longest wait was 0.6 s. A signer peaked at 837 MiB, and was ready 4.5 s after a restart, of which 3.4 s went to replaying the 10 s that it had missed. Setting up took 108 s, and the run 21 GB.
+
+## What is left
+
+Full load is about half of one treasury's, against the roof of 78%. The profile is flat: 27% signing, 25% the plan, 11% checkpoints and 7% deriving. More load still lowers the benchmark's rate, from 10,800 at 17,000 offered to 8,700 at 32,000, in single runs. Its deposits grow with the offered load, and nobody can turn those away. That may not be the whole cause, since the signers were only 70% busy.

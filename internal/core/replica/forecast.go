@@ -10,12 +10,17 @@ import (
 const (
 	forecastRate     = 5000 // requests a second, for each core
 	forecastRequests = 256  // in the epoch
+	// A trial copies each treasury that it wakes. With more active ones, that costs more than the round that it saves.
+	forecastTreasuries = 32
 )
 
 // Trial tries a small epoch that may give templates.
 func (r *running) Trial(e order.Epoch) (receipt.Hash, bool) {
 	requests := requestsIn(e)
 	if requests > forecastRequests || requests == 0 && r.treasury.Waiting() == 0 {
+		return receipt.Hash{}, false
+	}
+	if r.treasury.Active() > forecastTreasuries {
 		return receipt.Hash{}, false
 	}
 	inputs := make([]treasury.Input, 0, len(e.Blocks))
