@@ -284,7 +284,7 @@ Size a group by what five signers carry, and use about 60% of that, which leaves
 
 A signer with more cores carries more: on 0.1.0, three gave 2.2 times the rate of one.
 
-A signer's memory stays under 1 GiB with up to 30 million coins, unless liars [flood it](../docs/protocol.md#floods). For its disk allow 100 bytes a coin, 300 bytes for each request ever made, and 3 GiB for history; that is an estimate from the worst ratio of files to live data. [The ledger's page](../docs/ledger.md#speed) sizes a ledger node.
+A signer's memory stays under 1 GiB with up to 30 million coins, unless liars [flood it](../docs/protocol.md#floods). For its disk allow 100 bytes a coin, 300 bytes for each request ever made, and 3 GiB for history; that is an estimate from the worst ratio of files to live data. [The ledger's page](../docs/ledger.md#limits) sizes a ledger node.
 
 A signer with an empty disk copies the whole state before it votes. On one-core machines allow 17 s for each GB, or what the link needs and half as much again if that is longer. By extrapolation that is 6 minutes for each day spent at 2,000/s, and 10 hours after a hundred such days.
 

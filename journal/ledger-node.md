@@ -49,3 +49,50 @@ Now a call waits for any other that holds the same txid, takes a core in turn, a
 
 ## HTTP
 Calls are HTTP/1.1 with binary bodies. A framing of our own would save perhaps tens of microseconds a call, and would need its own pooling, cancellation and TLS set-up; it was not tried, and [a profile](ledger-feed.md#not-kept) says that it needn't be. The feed turns chunking off, so that an update is one write.
+
+## Its checks, limits and speed with many treasuries
+
+| rule | verdict when broken |
+|---|---|
+| No input has a script, and no lock time lies in the future. Any version and sequence will do, and a lock by height or age counts as passed. | rejected |
+| At most 100,000 vbytes | rejected |
+| Each output only carries data (`OP_RETURN`), or pays an address and is not dust by Bitcoin Core's rule (294 to 546 satoshis for the usual types) | rejected |
+| No output is over 21 million bitcoin, nor is their sum without change. | rejected |
+| The fee is at least 1 satoshi a vbyte | rejected |
+| The mempool has room | rejected, until it has |
+| Each input is an unspent coin of one group, confirmed or in the mempool | missing input |
+| Each witness holds its address's multisig script and exactly m good signatures: in key order, strict DER, low s, `SIGHASH_ALL` | bad signature |
+
+Every verdict but accepted comes with its reason in words. A transaction that is already in the mempool or confirmed is accepted again without a look at its witness. The first of two conflicting transactions stays.
+
+The signers tell the node which addresses to watch, as their rules grow. It takes a range once three of seven have signed it, so two can neither add coins nor hide them. An earlier payment to such an address then arrives, once. Refusals for funds wait for it.
+
+| damage | what the node does |
+|---|---|
+| A value in the history | It fails only the calls that read it, with status 503, and logs an error. |
+| The index | It stops and rebuilds it, if that loses nothing. The old files stay in `current/replaced/` until you delete them. A lost table can be rebuilt only until the node first frees a volume. |
+| Its coins, its latest writes or `state/SYNCED` | It refuses to start, and leaves the files as they are. |
+
+| | limit |
+|---|---|
+| One call | 16 MiB; 4,096 transactions; 50,000 deposited coins |
+| All calls | 256 MiB of bodies, answers and followers' backlogs. Past that, the call that has kept the node waiting longest is dropped. |
+| One group | 21 million bitcoin. The faucet refuses more, and another group's payment waits for room. |
+| Deposits | 50,000 coins a second to a group of several treasuries, shared among the callers |
+| Watched addresses | 250 million on a node |
+| Mempool | 512 MiB |
+| Distance | A signer takes a feed that is silent for 3 s for lost, so a round trip must take less. |
+| Connections | About three quarters of the limit on open files, [kept as a signer keeps them](../docs/configuration.md#connections-and-open-files). A connection counts as unauthenticated until it has sent a whole call. |
+| Memory | 10 to 18 bytes for each unspent coin, 70 for each txid that has one, and 11 to 22 for each watched address. Filters take up to 360 MiB, and signature tables up to 544 MiB. The heap may reach twice the sum. |
+| Disk | History is never pruned. A one-input transaction takes about 180 bytes. |
+
+Allow a node one core for each 15,000 transactions a second. All figures but those of `ManyAddresses` are from commit 01c4113 or earlier, on an AMD EPYC virtual machine whose other cores were busy. Run `go test ./internal/chain/node -run '^$' -bench NAME -benchtime COUNTx -cpu CORES`.
+
+| benchmark | count, cores | result |
+|---|---|---|
+| `Spend` | 100000, 1 | 15,000 to 23,700 one-input transactions a CPU-second, with a million coins and seven followers |
+| `Wait/2000$` | 12000, 4 | At 2,000 a second, a confirmation takes 2.5 ms beyond the delay at p99 |
+| `Wait/100000` | 1000000, 8 | 23 to 35 ms |
+| `Fund` | 30000000, 2 | 30 million coins in 10 s |
+| `ManyAddresses -treasuries 10000` | 1, 4 | 11 s to watch 10 million addresses, 12 s to put 30 million coins on them, and 1.8 s to restart |
+| `History/^30M` | 30000000, 8 | With 30 million coins, 2.2 GiB of memory, and 4.9 s to restart |
