@@ -75,3 +75,37 @@ A request still takes about seven rounds: 3.4 to order it on a full host, one fo
 Three bugs are planted. The seeds catch a poll that ignores epochs (seed 6) and one that hides attested payments (seed 0), and still catch `no-gate` (seed 1) and `no-read-barrier` (seed 0). A mark that is always sure takes `lost_marks_test.go`. Seven directed tests had used a lookup just to start rounds, and now read the balance. The check of progress would have passed without any round, so it asks for both kinds of read. No model covers reads.
 
 Seeds 2,310,000 to 2,310,999 pass on the three changes together. Of the thousand from 2,300,000, without the change to the client, one ran out of events: two copies of each twin liar kept an idle group running. Seed 108 once stalled for 5 s, after all seven restarted among twin liars and before any was sound. Both looked like the [known effects of twins](../docs/protocol.md#what-may-go-wrong). The second was [a fault of the budgets](two-stalls.md#a-block-with-one-backer).
+
+## A worked example, and the ordered read
+
+| a client may have been told of | because | so the reader needs |
+|---|---|---|
+| An epoch's outcomes | Another signer decided that epoch first. | To have planned it too |
+| An early confirmation | Five signers attested the ledger's entry, two rounds before the order applies it. | To have reached the *marks* of five signers. A mark is the highest ledger position that a signer has ever attested. At a start it is cut to the ledger's end, in case it came from another ledger, and later starts keep that cut. |
+| `committed`, too soon | A signer whose state has diverged, and doesn't know it yet, can count up to two votes that the others don't. | To have committed every epoch that had three ordered votes |
+
+Signers A to E have attested entry 90 of the ledger, which pays `order-17`, and A has told a client `confirmed`. The client now asks G, which is slow: it has planned epoch 40 and seen entry 89, so its own state says `submitted`. D and E are Byzantine. G's poll gets these answers:
+
+| signer | A | B | C | D | E | F | G |
+|---|---|---|---|---|---|---|---|
+| epoch | 41 | 41 | 41 | 0 | 0 | 40 | 40 |
+| mark | 90 | 90 | 90 | 0 | 0 | 89 | 89 |
+
+1. G is level with only four answers: D, E, F and its own. So it can't say `submitted`, though both Byzantine signers claim as little as they can.
+2. It runs rounds until it has planned epoch 41, and entry 90 is ordered or has five attestations. Now it is level with all seven.
+3. It answers `confirmed`.
+
+Had D and E claimed a million instead, G would have left them out, and answered at the same point on the word of the other five.
+
+The signer puts the read behind its own next block, and waits:
+
+1. Until that block is ordered. It was made after the read began, so its epoch is later than any that had been decided by then.
+2. Until every epoch that had three ordered votes is committed.
+3. Until the order has applied the ledger up to five signers' marks. It takes those from blocks that were made after the read began: two or more rounds after that epoch.
+
+Had the client of the example asked G for the balance, G would make a block, say in round 44. The blocks of round 46 decide epoch 44, and carry the marks. Any five of those include A's, B's or C's, so G answers only once the order has applied entry 90.
+
+A lookup falls back to this path if:
+
+- its poll has not ended in eight round times, which is 250 ms to 1 s;
+- requests are [held](../docs/treasury.md#held-requests), since only a new epoch shows the plan that time has passed.
