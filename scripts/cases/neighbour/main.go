@@ -1,5 +1,5 @@
 // Command neighbour measures a quiet requester's wait beside a flood, on seven one-core signers with
-// fsync and TLS. docs/fairness.md has its cases and figures.
+// fsync and TLS. journal/tuning-numbers.md has its cases and figures.
 //
 //	go run ./scripts/cases/neighbour --rate 90000
 package main
