@@ -105,6 +105,8 @@ class BackEnd:
 
     def withdraw(self, name: str, id: str, address: str, amount: int) -> None:
         """Debits a customer. `serve` sends the withdrawal."""
+        if not (0 < len(id) <= 128 and id.isascii() and id.isprintable()):
+            raise Problem("an id is 1 to 128 printable ASCII characters")
         asked = name, address, amount
         with self.transaction() as db:
             find = "SELECT customer, address, amount FROM withdrawals WHERE id = ?"

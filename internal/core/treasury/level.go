@@ -12,8 +12,9 @@ import (
 // Deposits outnumber payments, so coins pile up. Above its policy's count, a treasury merges its smallest while fees
 // are low. That takes only what no payment needs: of the funds, the volume limit, the coins and the signers' time.
 
-// maxMerges is how many merges a group may have unconfirmed. They would fill most of a block.
-const maxMerges = 64
+// Of a group's merges, so many may be unconfirmed, which would fill most of a block. So many may be unsubmitted,
+// which puts about 5 ms of signing ahead of a payment.
+const maxMerges, maxUnsubmittedMerges = 64, 4
 
 // surplus returns how many coins a merge should take at a rate, or 0, and their least value. Smaller ones would
 // not pay for their own merge, and don't count. It leaves those that fan-outs make for the payments in flight.
@@ -55,14 +56,18 @@ func (a *account) level() {
 	}
 }
 
-// admitMerge reports whether the group's next template may be a merge, and then counts it. Only one is being signed
-// at a time, so no payment waits behind more.
+// admitMerge reports whether the group's next template may be a merge, and then counts it.
 func (r *roster) admitMerge(fs *flights) bool {
-	if last := len(r.merges) - 1; last >= 0 && fs.get(r.merges[last]) != nil && !fs.isSubmitted(r.merges[last]) {
-		return false
+	open, unsubmitted := make([]uint64, 0, maxMerges), 0
+	for _, n := range r.merges {
+		if fs.get(n) == nil {
+			continue
+		}
+		if open = append(open, n); !fs.isSubmitted(n) {
+			unsubmitted++
+		}
 	}
-	open := slices.DeleteFunc(slices.Clone(r.merges), func(n uint64) bool { return fs.get(n) == nil })
-	if len(open) == maxMerges {
+	if len(open) == maxMerges || unsubmitted == maxUnsubmittedMerges {
 		return false
 	}
 	r.merges = slices.Concat(open, []uint64{fs.next})

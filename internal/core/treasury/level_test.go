@@ -94,7 +94,7 @@ func TestMergingLeavesHalfTheVolumeLimit(t *testing.T) {
 	}
 }
 
-func TestOneMergeIsSignedAtATimeAndEveryTreasuryGetsItsTurn(t *testing.T) {
+func TestFourMergesAreSignedAtATimeAndEveryTreasuryGetsItsTurn(t *testing.T) {
 	w := worldOf(40, func(p *charter.Policy) { p.Level = charter.Level{MaxCoins: 20, MergeFeeRate: 5} })
 	w.FeeRate, w.SubmitAfter = 50, 3
 	for n := uint32(1); n < 40; n++ {
@@ -103,12 +103,11 @@ func TestOneMergeIsSignedAtATimeAndEveryTreasuryGetsItsTurn(t *testing.T) {
 		}
 		w.Step()
 	}
-	var last uint64
+	var epochs []uint64
 	w.Planned = func(uint64, *bitcoin.Template) {
-		if w.Epoch < last+w.SubmitAfter {
-			t.Errorf("merges were planned in epochs %d and %d", last, w.Epoch)
+		if epochs = append(epochs, w.Epoch); len(epochs) > 4 && w.Epoch < epochs[len(epochs)-5]+w.SubmitAfter {
+			t.Errorf("merges were planned in the epochs %v", epochs[len(epochs)-5:])
 		}
-		last = w.Epoch
 	}
 	w.FeeRate = 2 // which wakes none of them
 	runFor(w, 400)
