@@ -55,3 +55,14 @@ Of 3,000 seeds that upgrade, none broke a promise of safety or failed to get thr
 In the last run from 0.4.0, 1.2 s passed between the signer's listening and its `ready`, of which the old order took 0.4 s and the second switch 0.3 s. The ledger node of 0.1.0 took 14 s to convert, before the signers.
 
 The faucet's coins share txids, so a state of 0.1.0 took only 168 MB, and the five shared it in the page cache. That matters only for 0.1.0, whose state is read once. Real coins on a cold disk were not measured.
+
+## The four steps
+
+A folder holds a checkpoint and blocks, and no two stop at the same epoch. The ledger may even have a payment that no single folder can derive. So none is converted alone.
+
+1. Five signers trade their stored blocks, and plan them by the old rules, which `internal/past` keeps frozen.
+2. They add empty blocks that no old release can read. The first epoch that holds one is the cut. No client was answered for that epoch or a later one.
+3. Each converts its state there. The pages of records, ids and coins stay as they are.
+4. Five signatures on that state begin a new [era](../docs/protocol.md#eras).
+
+A call that the old order holds before the cut is still judged by the old rules.
