@@ -414,3 +414,11 @@ Both failed on 640c1d60, and were replayed there. Both need liars, and stall lon
 **800000001754** is a new form of that, since it outlasts the lying. Signer 0 had linked four blocks of 787 kB by one liar, which were never ordered. They stayed on that author's allowance of 2 MiB, so it linked no later block of either liar, though both now ran the real program. The group ran a round each second, and fell silent after about 71 s. All requests were final. With the allowance switched off, or the two stopped, it falls silent within two rounds.
 
 It has no test. I tried to strand such blocks behind a place that a twin wins. But the allowance itself kept the twin out, or left room for small blocks. No rule was added, since [the last ones](habitual-twins.md) slowed honest groups.
+
+## Planted bugs before the features of plan 5
+
+| bugs | last run on | result with 300 seeds |
+|---|---|---|
+| 34 in the order, storage, recovery, signing, reads and the check of the ledger | 8d058eb | The seeds catch 26, and directed tests the other 8. |
+| 14 in the plan and in closing a group | e38abdc | The first 150 catch 10, and scenarios the other 4. |
+| 6 more in the plan | c28d450 or 321016b | None was missed. |
