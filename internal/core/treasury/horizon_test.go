@@ -139,3 +139,38 @@ func TestAnIDThatCollidesWithAnOldOneInTheIndexIsPaid(t *testing.T) {
 	require.Nil(t, a.Err)
 	require.Equal(t, request.Received, a.Status)
 }
+
+// recalling fails the first read of each settled page.
+type recalling struct {
+	forgetful
+	asked map[string]bool
+}
+
+func (r *recalling) Get(key []byte) ([]byte, error) {
+	r.recalls = r.asked[string(key)]
+	page, err := r.forgetful.Get(key)
+	r.asked[string(key)] = r.recalls || err != nil
+	return page, err
+}
+
+// A signer doesn't look a confirmed record up again after a recall, so half of one would be its answer.
+func TestALookUpThatLacksAnOldFeeGivesNoRecord(t *testing.T) {
+	w := treasurytest.New(&recalling{forgetful{KV: memstore.New().State}, map[string]bool{}}, treasurytest.Coins(400, 1e6))
+	for i := range 400 {
+		w.Withdraw(fmt.Sprint("paid-", i), 10_000)
+	}
+	requester := w.Step().Answers[0][0].Requester
+	require.True(t, w.Settle(1000))
+	shorten(t, w)
+	fill(t, w, 100)
+
+	failures := 0
+	r, err := w.Lookup(requester, "paid-0")
+	for ; errors.Is(err, errGone); r, err = w.Lookup(requester, "paid-0") {
+		require.Zero(t, r)
+		failures++
+	}
+	require.NoError(t, err)
+	require.Equal(t, 2, failures, "the record and its fee are recalled in turn")
+	require.NotZero(t, r.Fee)
+}

@@ -13,8 +13,8 @@ import (
 const scanBudget = 4096
 
 // Lookup returns the record of a qualified requester's id, with the status Unknown if there is none. Like an answer, it
-// may be shown once [Treasury.Vote] is committed.
-func (t *Treasury) Lookup(requester, id string) (found request.Record, err error) {
+// may be shown once [Treasury.Vote] is committed. With an error it is empty, since callers keep a confirmed one across recalls.
+func (t *Treasury) Lookup(requester, id string) (_ request.Record, err error) {
 	defer paged.Catch(&err)
 	treasury, name := request.SplitRequester(requester)
 	if treasury >= t.Treasuries() {
@@ -28,7 +28,7 @@ func (t *Treasury) Lookup(requester, id string) (found request.Record, err error
 	if r, ok := t.group().records.lookUp(n, id); ok && a.inDoubt(r) {
 		return request.Record{Requester: requester, ID: id, Ambiguous: errUnassigned}, nil
 	} else if ok {
-		found = a.describe(r, id)
+		found := a.describe(r, id)
 		t.group().itemize(&found, r)
 		return found, nil
 	}
