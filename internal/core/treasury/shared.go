@@ -34,6 +34,14 @@ func (a *account) shareUpTo() int {
 	return max(p.ShareUpTo, 1)
 }
 
+// shareWait is none in a closed treasury: no other request can come, and the group's handover waits for these.
+func (a *account) shareWait() time.Duration {
+	if a.rules.Closed() {
+		return 0
+	}
+	return a.rules.Policy().ShareWait
+}
+
 // paymentsWaiting returns in how few templates the backlog could be paid.
 func (a *account) paymentsWaiting() uint64 {
 	most := uint64(a.shareUpTo())
@@ -66,7 +74,7 @@ func (a *account) serveGathered(p *pass) {
 	b, most := &a.backlog, uint64(a.shareUpTo())
 	q := b.line(forTurn)
 	due := q.Len()
-	if a.rules.Policy().ShareWait > 0 && !b.gather.over {
+	if a.shareWait() > 0 && !b.gather.over {
 		due -= due % most
 	}
 	if a.full() || due == 0 {
@@ -126,7 +134,7 @@ type gather struct {
 // setTimer starts the timer afresh once all the requests that it was set for have been served, or if the policy
 // has another wait.
 func (a *account) setTimer() {
-	g, q, wait := &a.backlog.gather, a.backlog.line(forTurn), a.rules.Policy().ShareWait
+	g, q, wait := &a.backlog.gather, a.backlog.line(forTurn), a.shareWait()
 	if q.Len() == 0 || a.shareUpTo() == 1 || wait == 0 {
 		a.endGather()
 		*g = gather{}

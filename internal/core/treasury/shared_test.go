@@ -168,6 +168,15 @@ func TestTurningSharingOffPaysWhatHasGathered(t *testing.T) {
 	}
 }
 
+// The handover waits for these, and meanwhile no treasury of the group admits anything.
+func TestACloseEndsTheWaitForASharedTransaction(t *testing.T) {
+	w := newWorld(sharing(3, time.Hour))
+	withdrawMany(w, 2, 5000)
+	w.Step()
+	decide(w, charter.Close)
+	wantAllPaid(t, w)
+}
+
 // Nothing that a later request waits for depends on the ledger's taking an earlier transaction.
 func TestARejectedTemplateHoldsUpNoOther(t *testing.T) {
 	w := newWorld(sharing(3, 50*time.Millisecond))
