@@ -140,6 +140,7 @@ func (a *account) enact(change charter.Change) {
 	}
 	if action == charter.Cancel {
 		a.cancelSelected(change)
+		a.keepBequestCurrent()
 	}
 	if action == charter.Assign {
 		a.assign(*change.Assigns)

@@ -1,6 +1,7 @@
 package treasury
 
 import (
+	"bytes"
 	"slices"
 
 	"quorate/internal/base/codec"
@@ -118,6 +119,15 @@ func (a *account) bequeath() {
 		left.Funds = a.covered() / 100 * 99 // the rest allows for the sweeps' own fees
 	}
 	a.records.store.Set(a.bequestKey(), left.Append(appendNumbers(nil, a.rules.Version())))
+}
+
+// keepBequestCurrent follows a cancel, which raises the version of the rules and changes none. A paused treasury needs
+// one to settle, and the sweep would otherwise take its pause for a later one, and leave its funds behind.
+func (a *account) keepBequestCurrent() {
+	version, page := a.rules.Version(), a.records.store.Find(a.bequestKey())
+	if content, current := bytes.CutPrefix(page, appendNumbers(nil, version-1)); current {
+		a.records.store.Set(a.bequestKey(), append(appendNumbers(nil, version), content...))
+	}
 }
 
 // Bequest is what one of a closed group's treasuries hands over.

@@ -200,3 +200,23 @@ func TestTheCloseOfAGroupHoldsAtOnceAndAwaitsEveryRequest(t *testing.T) {
 		t.Error("a closed group created a treasury")
 	}
 }
+
+func TestACancelAfterTheCloseKeepsNoFundsFromTheSweep(t *testing.T) {
+	w := worldOf(3, func(p *charter.Policy) { p.ShareUpTo, p.ShareWait = 10, time.Minute })
+	askEach(w, "gathers", 1, 2)
+	carry(w, charter.Change{Action: charter.Pause, Treasury: 1})
+	carry(w, charter.Change{Action: charter.Pause, Treasury: charter.Group})
+	carry(w, closeGroup)
+	carry(w, charter.Change{Action: charter.Pause, Treasury: 2})
+	for _, n := range []uint32{1, 2} {
+		carry(w, charter.Change{Action: charter.Cancel, Treasury: n, Cancels: &charter.Selection{Requester: requester, IDs: []string{"gathers"}}})
+	}
+	carry(w, charter.Change{Action: charter.Resume, Treasury: charter.Group})
+	if left := must(w.Bequests(0)); left[1].Outdated || !left[2].Outdated {
+		t.Errorf("outdated by a cancel: %t; by a pause and a cancel: %t", left[1].Outdated, left[2].Outdated)
+	}
+	swept := noteOutputs(w)
+	if carry(w, sweepGroup(heir)); !w.Settle(50) || len(swept) != 2 {
+		t.Errorf("%d treasuries were swept, and only the one that was paused after the close should not be", len(swept))
+	}
+}
