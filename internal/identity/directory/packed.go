@@ -22,7 +22,7 @@ import (
 // million, so it is read only to find such a name. Signers and ledger nodes never read it.
 const PackedFile = "packed.csv"
 
-var packedColumns = []string{"group", "number", "name"} // the name is last, so a cut row has no wrong number
+var packedColumns = []string{"group", "number", "name"}
 
 // Packed is a row of [PackedFile].
 type Packed struct {
@@ -46,6 +46,9 @@ func readPacked(path string, each func(Packed) bool) error {
 		return err
 	}
 	defer func() { _ = file.Close() }()
+	if err := checkLastLine(file); err != nil {
+		return err
+	}
 	rows := csv.NewReader(file)
 	rows.ReuseRecord = true
 	if header, _ := rows.Read(); !slices.Equal(header, packedColumns) {
@@ -66,6 +69,19 @@ func readPacked(path string, each func(Packed) bool) error {
 			return nil
 		}
 	}
+}
+
+// checkLastLine refuses a file that ends within a row. What is left of that row's name may be another's.
+func checkLastLine(file *os.File) error {
+	info, err := file.Stat()
+	if err != nil || info.Size() == 0 {
+		return err
+	}
+	var last [1]byte
+	if _, err = file.ReadAt(last[:], info.Size()-1); err == nil && last[0] != '\n' {
+		return errors.New("it is cut short; copy it again")
+	}
+	return err
 }
 
 // SavePacked replaces a folder's [PackedFile].

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/internal/base/tomlfile"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
 )
@@ -24,6 +25,7 @@ type Packing struct {
 	Packed   []directory.Packed // the earlier ones first
 	unfunded bool               // one of those asks for opening coins
 	bins     []*bin
+	plan     *Plan
 }
 
 // bin is a group while treasuries are packed onto it.
@@ -37,12 +39,16 @@ func (b *bin) weight() int { return b.Load*treasuriesPerLoad + int(b.next) }
 // Pack gives each new row that is no group the next number of the least loaded group, busiest first.
 // Those that the folder has packed keep their place. It writes nothing.
 func (p *Plan) Pack(dir string, hosts []Host, rows []Treasury) (*Packing, error) {
-	k, listed := &Packing{}, map[string]*Treasury{}
+	k, listed := &Packing{plan: p}, map[string]*Treasury{}
 	for old, err := range directory.ReadPacked(dir) {
 		if err != nil {
 			return nil, err
 		}
 		k.Packed, listed[old.Name] = append(k.Packed, old), nil
+	}
+	if len(k.Packed) < p.Packed {
+		return nil, fmt.Errorf("the fleet has packed %d treasuries, but its folder's %s lists only %d; put back the latest one, "+
+			"or a name could get another's treasury", p.Packed, directory.PackedFile, len(k.Packed))
 	}
 	p.chooseTestGroups(hosts, rows)
 	packs := slices.ContainsFunc(rows, func(t Treasury) bool { return t.PackFrom > 0 })
@@ -125,12 +131,17 @@ func (k *Packing) add(fresh []*Treasury) error {
 	return nil
 }
 
-// Save writes the packed treasuries' places to the fleet's folder.
+// Save writes the packed treasuries' places to the fleet's folder, after [Plan.Write]. The plan counts them
+// last, so that a failure in between doesn't look like a loss.
 func (k *Packing) Save(dir string) error {
 	if len(k.Packed) == 0 {
 		return nil
 	}
-	return directory.SavePacked(dir, k.Packed)
+	if err := directory.SavePacked(dir, k.Packed); err != nil {
+		return err
+	}
+	k.plan.Packed = len(k.Packed)
+	return tomlfile.Write(planFile(dir), *k.plan)
 }
 
 // Summary says which treasuries the groups must now create.

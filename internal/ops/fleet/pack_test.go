@@ -2,10 +2,15 @@ package fleet_test
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/identity/directory"
 	"quorate/internal/ops/fleet"
 )
 
@@ -60,4 +65,28 @@ func TestPackingRefusesWhatCouldMisplaceMoney(t *testing.T) {
 			t.Errorf("got %v, want %q", err, want)
 		}
 	}
+}
+
+func TestPackingNeverNumbersANameTwice(t *testing.T) {
+	dir, plan := t.TempDir(), &fleet.Plan{Version: 1}
+	k, err := plan.Pack(dir, nil, customers(11))
+	require.NoError(t, err)
+	require.NoError(t, k.Save(dir))
+	path := filepath.Join(dir, directory.PackedFile)
+	whole, err := os.ReadFile(path)
+	require.NoError(t, err)
+
+	require.NoError(t, os.WriteFile(path, whole[:len(whole)-2], 0o600)) // c10 has become c1
+	_, err = plan.Pack(dir, nil, customers(11))
+	require.ErrorContains(t, err, "cut short")
+
+	plan, err = fleet.Open(dir)
+	require.NoError(t, err)
+	require.NoError(t, directory.SavePacked(dir, k.Packed[:10]))
+	_, err = plan.Pack(dir, nil, customers(11))
+	require.ErrorContains(t, err, "lists only 10")
+
+	require.NoError(t, os.Remove(path))
+	_, err = plan.Pack(dir, nil, customers(11))
+	require.ErrorContains(t, err, "lists only 0")
 }

@@ -58,6 +58,8 @@ type Plan struct {
 	VectorSigning int `toml:"vector_signing,omitempty"`
 	// OpenAdmin leaves a test fleet's admin ports without a token. Only a throwaway cluster sets it.
 	OpenAdmin bool `toml:"open_admin,omitempty"`
+	// Packed is how many treasuries the folder has given a number in some group: see [Plan.Pack].
+	Packed int `toml:"packed,omitempty"`
 	// TLS encrypts the API and the ledger on loopback too.
 	TLS        bool       `toml:"tls"`
 	Hosts      []Host     `toml:"hosts,inline,multiline"`
