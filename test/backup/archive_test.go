@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"testing"
 
@@ -62,4 +63,16 @@ func TestOldRecordsOutliveEveryDisk(t *testing.T) {
 	g.Do(present, "receipt", g.Write(g.Do(present, "status", "first", "--receipt")))
 	g.Finish()
 	g.WantNothingSetAside(g.All...)
+
+	g.Kill(g.All...)
+	salvage := func(member int) error {
+		_, err := g.Run(present, "succession", "salvage", "--config", g.path(member, "signer.toml"),
+			"--requests", g.Charter().Policy.Requesters[0].Name+"="+g.Write("id,address,amount\n"), g.path(member, "handover"))
+		return err
+	}
+	g.Must(salvage(1))
+	g.unplug(2)
+	if err := salvage(2); err == nil || !strings.Contains(err.Error(), "needs the signer's backup") {
+		t.Errorf("a salvage without the archive gives %v", err)
+	}
 }

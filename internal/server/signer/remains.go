@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"os"
 
 	"quorate/internal/base/objects"
+	"quorate/internal/core/backup"
+	"quorate/internal/core/checkpoint"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/ids"
 	"quorate/internal/identity/charter"
@@ -37,7 +40,11 @@ func ReadRemains(dir string, c *charter.Charter, k *keys.Signer, archive objects
 	} else if err == nil {
 		err = fmt.Errorf("%s holds no whole state: it is empty or damaged", dir)
 	}
-	return errors.Join(err, l.close())
+	if _, absent := errors.AsType[*checkpoint.Absent](err); absent || backup.Lacks(err) {
+		err = fmt.Errorf("%w. This folder needs the signer's backup for its old records: check the setting 'backup' "+
+			"and its mount, or use another operator's folder", err)
+	}
+	return cmp.Or(err, l.close()) // which repeats the error of a read
 }
 
 func (l *loop) remains() (*treasury.Treasury, error) {
