@@ -108,3 +108,16 @@ With the fast commit, on machines that were slower than those above: 0.2.0 had a
 - The largest avoidable part is reads. A read could ask five signers for their latest round and mark, in one round trip with no signature or sync, and wait until it has planned that far. That changes the proof of promise 4, and was [built later](read-index.md).
 
 So 100 groups are missed, and nothing here was kept.
+
+## Quiet groups on small machines
+
+Idle groups are cheap. With `quorate fleet up` and `GOMAXPROCS=2` on a busy 32-core AMD EPYC, 200 took 2.8% of a core and 180 MiB in each signer process. Each also holds [open files](../docs/configuration.md#connections-and-open-files).
+
+Quiet groups cost far more than one group with their total load, since a lone request takes [up to ten rounds](../docs/overview.md#one-requests-rounds). These are 20 s runs of `quorate bench --dir fleet --skew 1` at commit 56fdc9e, on seven one-core virtual machines:
+
+| groups, at one withdrawal a second each | p99, ms |
+|---|---|
+| 40 | 243, 275, 227 |
+| 60 | 845, 2,048, 800 |
+
+They didn't carry 100 groups. For hosts like those, give `--busy 40`.
