@@ -38,7 +38,7 @@ The launcher first trusted `/readyz` after SIGHUP. A test showed that a signer a
 | `moves.toml` | How often each signer has moved | every host |
 | `hosts/NAME/signer.toml` | Its [configuration](../docs/configuration.md). `place` and `move` overwrite all but its backup settings, so keep a changed one elsewhere and run it with `quorate signer`. | that host |
 | `hosts/NAME/TREASURY.key` | Its keys, which its operator puts here | **only** that host |
-| `hosts/NAME/admin.token` | The token of its [admin port](../docs/monitoring.md#access) | **only** that host |
+| `hosts/NAME/admin.token` | The token of its [admin port](../docs/monitoring.md) | **only** that host |
 | `hosts/NAME/ledger.pem` | A ledger node's TLS key, unencrypted. On loopback there is none, unless `fleet.toml` sets `tls`. | **only** that node |
 
 `place` and `move` also work in a copy without `ledger.pem`. A ledger node gets that key with its first treasury, and waits until a SIGHUP finds it.

@@ -139,3 +139,10 @@ A signer with a bad page goes on working. A client's read of that page gets `una
 It serves its other pages throughout, so a copy takes each segment from whichever peer has it whole. It also serves its history and its certificate, so a peer that lags reaches the same checkpoint and gives the page back. That needs the [history](../docs/protocol.md#recovery) to be kept: there may be none for a peer that was away for long, or whose disk went back in time.
 
 The *scrub* compares every segment with the manifest, at up to 2 MiB a second. It keeps its place across restarts, and rests for six hours after a pass. Each pass ends by reading the log of blocks, and the history after the checkpoint.
+
+## What a repair leaves on the disk
+
+| in the group's data folder | holds | goes |
+|---|---|---|
+| `current/replaced/` | The files that a repair has rebuilt, as they were. They can take as much disk as the state. If `current` is a mount or link, `replaced/` lies beside it. | At the scrub's next step after the signer is ready, intact and undamaged |
+| `damaged/`, `damaged.2/` and so on | Each whole disk that the signer has set aside | When you delete it. Do that only once the group is well, and its audit passes. |
