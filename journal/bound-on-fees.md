@@ -56,3 +56,18 @@ The cost is within the noise. `BenchmarkRequest` with 200,000 requests, run alte
 The invariant was argued by hand, and for a request that is partly consolidated only roughly. If no rate fits, the plan pays at 1 with the fewest inputs, since the request must be paid. No test has seen a bound passed that way.
 
 Fan-outs count for no request. A payment at a lowered rate could be slow on a real chain.
+
+## The rule in plan 5
+
+**An admitted request will be paid**, unless it is [held](../docs/treasury.md#held-requests) or [cancelled](../docs/control.md#cancel). The treasury values every coin, unconfirmed change included, net of the cost of spending it. Each waiting request holds its amount and a reserve: about 620 satoshis at 2 satoshis a vbyte. A new one is admitted only if what is left covers that, and 86 satoshis for [fan-outs](../docs/treasury.md#when-coins-run-short). The largest possible withdrawal is a little less than the balance: by about 400 satoshis for each coin, at that rate.
+
+A template pays the fee rate of the epoch that plans it, unless its bound lowers that. If a higher rate would take the waiting requests past the funds or the volume limit, they keep the old one, and no new request is admitted meanwhile.
+
+At admission a request gets an *allowance*: `max_fee_percent` of its amount (10 by default), or the cost of a payment with four inputs, whichever is more. That cost is about 860 vbytes at the rate of the moment, and 330 satoshis for change that would be dust. Later policies don't alter an allowance.
+
+| | rule |
+|---|---|
+| admission | If the coins can't pay it within the allowance at the present rate, the answer is `fee_limit`, with the figures. Coins are counted at the least value of their [shelf](../docs/treasury.md#picking-coins), so an estimate errs on the high side. |
+| what counts | Its consolidations and its payment. Requests that share a transaction pool their allowances. Fan-outs serve later requests, and count for none. |
+| afterwards | If the rate rises, or others take its coins, it pays the highest rate that its allowance covers, even below `min_fee_rate`. It pays less still if the other waiting requests need the difference. Requests in other transactions keep theirs. |
+| the lowest rate | The plan keeps enough sizeable coins for every waiting request to be paid at 1 satoshi a vbyte, in any order. A new request that would endanger that is `undecided` until they are paid, and ends their `share_wait`. |

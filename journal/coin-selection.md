@@ -78,3 +78,39 @@ Fixing each request's rate when it is admitted needs the pool valued at many rat
 ## Reports wait for votes
 
 Signers sign on votes as they arrive, so the ledger can hold a template before ordered votes commit it. Treating the report as a commit would have been simpler. But a signer with a damaged state has another template under that number, and would show its txid as paid. So the report waits for the ordered votes.
+
+## The rules in plan 5, with an example
+
+The aim is few inputs, since each costs a fee and five signatures, and to keep large coins whole. Coins are sorted by value onto *shelves*, eight for each doubling. A pick takes the same time in a pool of any size. "Closest" and "largest" go by shelf. To save a read, a created treasury takes a recent coin of up to twice the closest value.
+
+1. A payment takes the closest single coin that covers it, fee included. If none does, it takes the largest coins until one covers the rest.
+2. It takes up to four confirmed coins sooner than one of 1,024 times its amount, which a large request may soon need whole.
+3. It uses confirmed coins whenever one transaction of them can pay, and the volume limit covers their fees. Otherwise it may use unconfirmed outputs of transactions that the ledger holds.
+4. If it then needs more than eight coins, and half as many are on their way to the ledger, it waits for those.
+5. Change goes to the fee only if it isn't worth spending at the policy's lowest rate. A coin that isn't worth spending at the present rate waits for a lower one.
+6. A payment to a script of four bytes always has change, since nodes relay nothing under 65 bytes.
+
+A payment's first outputs are its requests'. A payment to the treasury's own address costs only its fee.
+
+A 5-of-7 treasury has six confirmed coins: 12,000, 15,000, 60,000, 90,000, 200,000 and 500,000,000 satoshis. At 2 satoshis a vbyte, an input costs 388, a change output 86, and the rest of a payment to P2WPKH 82. Each row starts from all six coins.
+
+| amount | inputs | change | fee | why |
+|---|---|---|---|---|
+| 50,000 | 60,000 | 9,444 | 556 | It is the closest coin that covers the amount and the fee (rule 1). |
+| 59,300 | 60,000 | none | 700 | Change of 144 would not be worth spending (rule 5). |
+| 250,000 | 200,000 and 60,000 | 9,056 | 944 | The one coin that covers it is over 1,024 times as large (rule 2). So it takes the largest of the others, and then the closest to what is left (rule 1). |
+| 370,000 | 500,000,000 | 499,629,444 | 556 | The small coins could pay, but it would take five (rule 2). |
+
+An epoch's requests that must wait for coins line up smallest first, unless transactions are shared. After 64 epochs the first stops later requests until the coins in flight are back, so it can't starve.
+
+While coins are consolidated for a request, later ones stay off the shelves that it will empty. One that would then need more than 128 inputs, or more than the volume limit covers, waits behind it. Such requests are paid ahead of it from the coins merged so far, up to an eighth of its amount in all, unless over 4,096 wait.
+
+| internal transaction | when | shape |
+|---|---|---|
+| fan-out | Coins that can pay a request number less than 1.5 times the payments waiting or in flight, and less than 4,096 | 1 input, 4 to 64 equal outputs |
+| consolidation | A payment needs more than 128 inputs | 64 inputs, 1 output; one at a time while payments are being signed, otherwise 64 |
+| merge | The treasury has over `max_coins`, no request waits, and the rate is at most `merge_fee_rate` | Up to 64 of the smallest coins, 1 output; four at a time in the group |
+
+A fan-out's pieces can each pay eight requests like the next one. It spends no request's amount or reserve, so fewer than about 25 requests that claim all the funds wait for each other's change.
+
+All prefer confirmed coins, and a fan-out leaves those to waiting payments that would otherwise spend unconfirmed ones. It also leaves a coin whole if rule 2 would, and the small coins are enough for the demand. A consolidation takes only coins that its payment needs.

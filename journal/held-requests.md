@@ -67,3 +67,22 @@ The thief asked for all of `spendable`, and each operator followed the runbook w
 No code of ours runs at those five operators, and they are a quorum. Upgraded signers that withheld their votes or signatures would only be outvoted, or strand a committed template. So the upgrade now begins with handing out the command line, and the operator who removes the key is told to warn the others. Before, the first word of it came at the resume, when they might have voted already, and the runbook's step 2 said that the requests were held.
 
 `rules approve` can also vote for a resume. It had the check, but its error named a flag that it lacks.
+
+## The rules in plan 5
+
+| it waits for | set aside for it |
+|---|---|
+| approvals or a delay (pending) | Nothing |
+| its turn, coins in flight or a consolidation | Funds and volume |
+| its key, or a policy that allows it (held) | Nothing |
+| funds, a larger volume limit, or coins that keep its fees within bounds (held) | Nothing |
+| the volume's window (held) | Fan-outs leave it its funds, and new requests are refused for volume. |
+
+While payouts are paused, a waiting request is held if the policy lacks the key that signed it, whenever that was removed. Other keys of the same name are not affected. Templates that were planned before the pause go on.
+
+| | rule |
+|---|---|
+| meanwhile | It stays `received`, after the resume too. The balance counts it in `held`, and not in `owed`. Sending it again changes nothing. |
+| release | Its key must be listed. It is then released in the first epoch that would admit it as a new request, and paid alone, ahead of new ones. An idle group wakes for that. |
+| consent | A change of policy states the number and the sum of the held and pending requests that it lets through. If there are more, it only voids the approvals so far. |
+| cancel | It can still be released while the operators vote to [cancel](../docs/control.md#cancel) it. |

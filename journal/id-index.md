@@ -38,3 +38,11 @@ The filters of more than 200 million ids did not fit. See [age](age.md).
 ## What is left
 
 The aim was 6 µs for a whole request. The median epoch takes 6 to 8, but flushes and compaction bring it to 15, and to 21 with 50 million past ids. That load has two deposits for each request, and each is written to a shelf and to the event log. Compaction takes about 2 µs with 300,000 coins, and more in a larger store. The rest is mostly cache misses.
+
+## The filters in plan 5
+
+Ids are indexed in sorted runs, each with a Bloom filter of 2 bytes an id. A process keeps the newest filters in memory, within about half of its heap: 361 MiB by default. Half of that is divided evenly among its groups, and half by their numbers of ids.
+
+Older filters are copied to the file `current/filters`, interleaved so that one read probes them all. The reads for a block's ids start when it arrives, and overlap. On Linux, a file that is larger than half the machine's memory is read in batches, past the kernel's cache. With the default memory a lone group has no such file for its first 134 million ids, and writes it anew in the background after each 134 million more. Meanwhile it is on the disk twice.
+
+The file is the signer's own, and a backup may leave it out. It is made only of pages that match the state's manifest. It is deleted if a page of the index turns out to be wrong, or a copied state has other ids, or there is no whole state. If it is missing or damaged, as after an upgrade or a lost disk, the signer writes it as fast as it can. Until then a new id costs a read for each old run. See [the figures](../docs/performance.md#age).

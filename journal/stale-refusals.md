@@ -12,3 +12,14 @@ The plan takes the later of the block's word and its own sighting, so a liar gai
 **Tests.** `TestANewCallIsNotJudgedByTheViewsOfAnOldOne` and `TestNoRefusalForVolumeRestsOnOldCoins`.
 
 **Cost.** A retry no longer finishes an earlier call's check. So a call now waits up to 4.5 s for a slow ledger, where it waited 1 s, and its batch's other answers wait with it. While a signer of 0.3.0 holds the plan at version 3, both faults remain.
+
+## The rule in plan 5
+
+For `undecided`, the treasury notes the epoch in which it saw the batch. When the same signer orders that batch again for the same call, a request that still doesn't fit is refused:
+
+| for | once |
+|---|---|
+| funds | Five signers have asked the ledger since that epoch for a head that covers [every confirmed payment to the treasury](../docs/ledger.md#several-nodes), and the treasury has applied the ledger up to those heads. |
+| volume | That epoch is committed, and by three voters' clocks the amounts in the request's way are still in the window. If only the fees take it past the limit, the check for funds is needed too, since a larger coin would lower them. |
+
+A new call begins afresh. A signer waits up to 4.5 s for a slow ledger's answers, so one that takes longer leaves such requests `undecided`.

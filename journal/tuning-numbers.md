@@ -6,7 +6,7 @@ The manual says what a user sees and must do. These are the numbers and smaller 
 
 A request passes through these queues, and each is shared.
 
-**Waiting for a block.** Each requester has a lane, and lanes take turns. A lane holds what the signer has taken from it in the last half second, and what its next eight blocks will take, up to 16,000 requests. Past that a call gets `overloaded` at once. An [`undecided`](../docs/treasury.md#answers-that-record-nothing) batch that is ordered again goes to the front of its lane.
+**Waiting for a block.** Each requester has a lane, and lanes take turns. A lane holds what the signer has taken from it in the last half second, and what its next eight blocks will take, up to 16,000 requests. Past that a call gets `overloaded` at once. An [`undecided`](../docs/api.md#errors) batch that is ordered again goes to the front of its lane.
 
 **Admitted, and not yet on the ledger.** One requester alone may have what the group has submitted in the last second, or in 20 rounds if that is longer. That limit is at least 2,000, and at most 30,000 for each core, up to four cores. While the group is shared, it is what passes in about 100 ms, and at least 2,000 for each core. Nobody may hold more than is left free of twice the limit, so floods settle at equal shares. The wait for a block follows the same rule. After an outage of the ledger others may hold more, and each requester may still have a 64th of the limit.
 
@@ -138,3 +138,44 @@ After each of these errors the outcome is unknown, and the client sends the same
 - A copy of a batch that is under way at the same signer waits for that one.
 - TLS handshakes go eight at a time between the signer's other work, newest first.
 - Calls with unknown keys can make an idle group run rounds, for at most four reads a second at each signer.
+
+## The plan's steps and bounds
+
+| step | rule |
+|---|---|
+| version | The [plan's rules](../docs/treasury.md#versions-of-the-plan) that the epoch before agreed on take effect. |
+| time | It moves forward when five signers' latest clocks are past it, and back when five are behind it. A signer with no block in 64 epochs counts as behind. A block that is ordered after its author's later vote gives no clock and no fee rate. |
+| votes | Five matching votes commit an epoch and all before it. |
+| approvals | Three pause payouts. Five resume them, cancel requests or replace the policy, [a vote later](../docs/treasury.md#approvals). Each change raises the policy's version, which voids all earlier approvals. |
+| reports | Three matching reports mark a template `submitted`, or apply the ledger's next entry. They must match in the ledger's hash too. A report waits until the templates that it names are committed. |
+| fee rate | The median of the signers' latest rates, within the policy's bounds. A rate lapses after 64 epochs without a block, or when its signer's clock trails by a minute. With fewer than five rates, it moves only as far as three bear out. |
+| held requests | Those that the rules would admit again are [released](../docs/treasury.md#held-requests). |
+| admission | Each new id is admitted, refused, [pending](../docs/control.md#review) or [left open](../docs/api.md#errors). Its event is logged at once, so the figures and the cursor agree. |
+| planning | Admitted requests get templates, unless payouts are paused. |
+
+An approval counts until it expires by the group's time. That time can be old, so a change other than a pause takes effect only when the epoch that completed it is committed, and if its approvals are still in date by three voters' clocks.
+
+An approval that expires more than 31 days ahead is the first to give way to a member's others, since a wrong clock may have dated it. A pause must work whatever that time is, so a vote to pause that is out of date when it first arrives counts for a day. A replay renews nothing.
+
+An epoch *wakes* only the treasuries that its requests, approvals, templates or deposits name, and those with work left over. Others cost nothing, and catch up with the time and the fee rate when they are next woken. Those with held or blocked requests are also looked at in turn, 16 to an epoch.
+
+| shared | rule |
+|---|---|
+| planning | Woken treasuries share the epoch's work evenly, the least busy first. Each gets at least 16 requests and inputs, and at most two consolidations. |
+| unconfirmed templates, undecided batches | A treasury may have as many as the group still has room for, out of twice its own [limit](../docs/treasury.md#limits). |
+| the ledger's feed | It has one order, so a flood of deposits delays the confirmations behind it. |
+
+| | |
+|---|---|
+| treasuries | 1,048,576 in a group, with 100 million deposit addresses in all. About 16,000 stay in memory. |
+| inputs in a template | 128 |
+| amount in a template | 21 million bitcoin, without change |
+| waiting requests | 1,048,576 for each treasury, held ones included. Those that a close gave up don't count, and `held` has their sum up to 2^62 − 1 satoshis. |
+| requests in a template | 500, which with those inputs is a standard size in any group |
+| unconfirmed templates | 1,048,576 for each treasury, and as many requests in them, at about 450 bytes of memory a template and 110 for each further request; further requests wait on disk |
+| work in an epoch | about 4,096 requests and inputs, or 16,384 requests that share transactions, and 16,384 ledger events; the rest goes to the next |
+| payments that need consolidation | Served [mostly in turn](../docs/treasury.md#when-coins-run-short), in a time that grows with their coins. Each trip to the ledger merges up to 4,096 coins in an idle group, and 64 while other payments are being signed. One of 40,000 coins took 4.7 s, in a single run of an idle group on six cores, 100 ms from its ledger. |
+| chains of unconfirmed transactions | no limit; a Bitcoin node would take a long one only as its start confirms |
+| approvals kept | for each member, four of policies and four to pause or resume; the first to expire gives way |
+| undecided batches remembered | 4,096 for each signer and treasury, for a minute; past it, a new batch waits for a place |
+| ids | never forgotten; see [old ids](../docs/treasury.md#old-ids) |

@@ -48,3 +48,10 @@ The plan can't tell a stuck transaction from one that waits for the next block, 
 | the same; ledger takes 100 s | 1.0 | 19.6 |
 
 The last two rows are the price. It is bounded by the deposits, each of which is spent once, and those fees were owed some day. But they fall in the peak, where signing is the limit. A cap on such inputs while signers are busy is the next thing to try.
+
+## The rule in plan 5
+
+- A template counts from when it is planned until a window after it is confirmed, with those of its epoch, and up to 1/256 of a window more. The votes on the epoch that shows that give the time. So payments that an outage held back don't leave together with the next window's. Nothing counts while the policy has no limit.
+- A request that has no template yet holds the most that paying it can take: its amount, its reserve, and the fee for the inputs that it may need. At 2 satoshis a vbyte that is about 1,100 satoshis more than the amount, if one coin is enough. So the largest possible withdrawal is a little less than the limit.
+- Requests that were admitted before a limit was set or lowered are still paid, with the fan-outs that they need.
+- An amount leaves the window once five signers have each seen a window pass on their own clocks. So a clock that is steadily wrong changes nothing, unless it is slow and missed the amount's vote: that one counts from its return. Five clocks that jump by a window open it once.

@@ -106,3 +106,11 @@ So by the kernel's count 1 KB is missed at this rate. About 350 bytes are the st
 With the store out of the way, all seven stop for 1.4 ms at a checkpoint at 2,000/s (2.9 at most), and 2.4 ms at 20,000/s (14 at most). Writing it takes 1.2 to 1.6 ms, in turns. The whole path is 1.2 µs a request at 20,000/s, spread evenly over hashing, copying and the kernel, so nothing in it was worth a new design.
 
 I expected that the flushes between checkpoints could now go. They cost 4 ms a second at 2,000/s. But without them the common stop was 3.2 ms and up to 10.6, and p99 was 26, 26 and 48 ms against 25, 24 and 26. They stay.
+
+## Sizes in plan 5
+
+Pages are appended to files of about 30 MiB, `state/*.volume`, which are smaller in a process with many groups. Pebble holds their index and the values under 256 bytes.
+
+Each time the folder has grown by an eighth, the signer empties and deletes the volumes that are less than a third in use and have stopped losing values. If the whole folder is less than half in use, the emptiest go at once. So the state can take up to about 2.5 times its live size, and a peer's copy keeps the volumes that it began with.
+
+A settled request keeps 116 bytes with an id of 36 characters, and 209 with one of 128.
