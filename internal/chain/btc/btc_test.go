@@ -321,6 +321,9 @@ func TestMainnetNeedsItsSetting(t *testing.T) {
 	if err := s.follow(current); !errors.Is(err, ledger.ErrUnfit) || !strings.Contains(err.Error(), "mainnet_though_core_was_never_tried") {
 		t.Errorf("got %v", err)
 	}
+	if _, err := s.Submit(t.Context(), [][]byte{index.Serialize(s.spendOf(s.deposit))}); !errors.Is(err, ledger.ErrUnfit) {
+		t.Errorf("a submission got %v", err)
+	}
 	s.Close()
 	s.cfg.Endpoint.Mainnet = true
 	s.open()

@@ -175,3 +175,18 @@ func TestAStreamThatOutnumbersTheCoinsWaitsForNoBlock(t *testing.T) {
 		t.Errorf("%d requests wait", waiting)
 	}
 }
+
+func TestARangeKeepsTheHorizonThatItBeganAt(t *testing.T) {
+	w := onBitcoin(charter.DefaultClusterCount, func(*charter.Policy) {})
+	for i := range uint32(2) {
+		in, wider := w.Next(), *w.Policy()
+		tellBlocks(in, uint64(100+i), 0, rand.New(rand.NewPCG(0, 0)))
+		w.Run(in)
+		wider.Addresses = 5 + i
+		carry(w, charter.Change{Action: charter.SetPolicy, Policy: &wider})
+	}
+	restart(w)
+	if got := must(w.Ranges(0)); len(got) != 2 || got[0].From != 96 || got[1].From != 97 {
+		t.Errorf("the ranges are %+v", got)
+	}
+}

@@ -13,8 +13,10 @@ func TestTheBitcoinTable(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "node.toml")
 	const local = "url = 'http://127.0.0.1:18443'\n"
 	for table, problem := range map[string]string{
-		local + "cookie_file = 'secret'":               "",
-		local + "user = 'u'\npassword_file = 'secret'": "",
+		local + "cookie_file = 'secret'":                                             "",
+		local + "user = 'u'\npassword_file = 'secret'":                               "",
+		local + "cookie_file = 'secret'\nmainnet_though_core_was_never_tried = true": "",
+
 		"":                            "missing",
 		local:                         "either cookie_file",
 		local + "password_file = 'p'": "either cookie_file",
@@ -29,6 +31,9 @@ func TestTheBitcoinTable(t *testing.T) {
 		node, err := config.LoadBitcoin(path)
 		if problem == "" && (err != nil || node.CookieFile+node.PasswordFile != filepath.Join(filepath.Dir(path), "secret")) {
 			t.Errorf("%q gave %+v, %v", table, node, err)
+		}
+		if node.Mainnet != strings.Contains(table, "mainnet") {
+			t.Errorf("%q allows mainnet: %t", table, node.Mainnet)
 		}
 		if problem != "" && (err == nil || !strings.Contains(err.Error(), problem) || strings.Contains(err.Error(), "hunter2")) {
 			t.Errorf("%q gave %v, want %q", table, err, problem)
