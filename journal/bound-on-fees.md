@@ -59,7 +59,7 @@ Fan-outs count for no request. A payment at a lowered rate could be slow on a re
 
 ## The rule in plan 5
 
-**An admitted request will be paid**, unless it is [held](../docs/treasury.md#held-requests) or [cancelled](../docs/control.md#cancel). The treasury values every coin, unconfirmed change included, net of the cost of spending it. Each waiting request holds its amount and a reserve: about 620 satoshis at 2 satoshis a vbyte. A new one is admitted only if what is left covers that, and 86 satoshis for [fan-outs](../docs/treasury.md#when-coins-run-short). The largest possible withdrawal is a little less than the balance: by about 400 satoshis for each coin, at that rate.
+**An admitted request will be paid**, unless it is [held](../docs/treasury.md#held-requests) or [cancelled](../docs/control.md#cancel). The treasury values every coin, unconfirmed change included, net of the cost of spending it. Each waiting request holds its amount and a reserve: about 620 satoshis at 2 satoshis a vbyte. A new one is admitted only if what is left covers that, and 86 satoshis for [fan-outs](coin-selection.md#the-rules-in-plan-5-with-an-example). The largest possible withdrawal is a little less than the balance: by about 400 satoshis for each coin, at that rate.
 
 A template pays the fee rate of the epoch that plans it, unless its bound lowers that. If a higher rate would take the waiting requests past the funds or the volume limit, they keep the old one, and no new request is admitted meanwhile.
 

@@ -146,7 +146,7 @@ After each of these errors the outcome is unknown, and the client sends the same
 | version | The [plan's rules](../docs/treasury.md#versions-of-the-plan) that the epoch before agreed on take effect. |
 | time | It moves forward when five signers' latest clocks are past it, and back when five are behind it. A signer with no block in 64 epochs counts as behind. A block that is ordered after its author's later vote gives no clock and no fee rate. |
 | votes | Five matching votes commit an epoch and all before it. |
-| approvals | Three pause payouts. Five resume them, cancel requests or replace the policy, [a vote later](../docs/treasury.md#approvals). Each change raises the policy's version, which voids all earlier approvals. |
+| approvals | Three pause payouts. Five resume them, cancel requests or replace the policy, [a vote later](late-approvals.md). Each change raises the policy's version, which voids all earlier approvals. |
 | reports | Three matching reports mark a template `submitted`, or apply the ledger's next entry. They must match in the ledger's hash too. A report waits until the templates that it names are committed. |
 | fee rate | The median of the signers' latest rates, within the policy's bounds. A rate lapses after 64 epochs without a block, or when its signer's clock trails by a minute. With fewer than five rates, it moves only as far as three bear out. |
 | held requests | Those that the rules would admit again are [released](../docs/treasury.md#held-requests). |
@@ -174,8 +174,8 @@ An epoch *wakes* only the treasuries that its requests, approvals, templates or 
 | requests in a template | 500, which with those inputs is a standard size in any group |
 | unconfirmed templates | 1,048,576 for each treasury, and as many requests in them, at about 450 bytes of memory a template and 110 for each further request; further requests wait on disk |
 | work in an epoch | about 4,096 requests and inputs, or 16,384 requests that share transactions, and 16,384 ledger events; the rest goes to the next |
-| payments that need consolidation | Served [mostly in turn](../docs/treasury.md#when-coins-run-short), in a time that grows with their coins. Each trip to the ledger merges up to 4,096 coins in an idle group, and 64 while other payments are being signed. One of 40,000 coins took 4.7 s, in a single run of an idle group on six cores, 100 ms from its ledger. |
-| chains of unconfirmed transactions | no limit; a Bitcoin node would take a long one only as its start confirms |
+| payments that need consolidation | Served [mostly in turn](coin-selection.md#the-rules-in-plan-5-with-an-example), in a time that grows with their coins. Each trip to the ledger merges up to 4,096 coins in an idle group, and 64 while other payments are being signed. One of 40,000 coins took 4.7 s, in a single run of an idle group on six cores, 100 ms from its ledger. |
+| chains of unconfirmed transactions | none on the simulated ledger; on Bitcoin, the charter's [relay limits](../docs/bitcoin.md#relay-limits) |
 | approvals kept | for each member, four of policies and four to pause or resume; the first to expire gives way |
 | undecided batches remembered | 4,096 for each signer and treasury, for a minute; past it, a new batch waits for a place |
 | ids | never forgotten; see [old ids](../docs/treasury.md#old-ids) |
