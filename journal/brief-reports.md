@@ -15,6 +15,19 @@ An entry of deposits alone has one carrier, by its position, among the signers t
 
 A whole report may be ordered before its second and third match. So the plan stores the first one for each of the next 64 positions. A liar can fill those, with about 3 MB, and so have the carrier's dropped. A carrier may also lack the ledger. In both cases the order stops short, and after 12 blocks each signer reports everything whole, for the next 256 positions. Without that rule, `TestLargeEntriesAreReportedWholeOnceAndAlwaysApplied` stops at the first entry of a signer that reads no ledger.
 
+## A confirmation that went back
+
+At first a signer attested all that it had reported, even briefly. But entries are applied in order. Let the one carrier of some deposits die, and a payment follow them. Five signers attest both, and a client hears `confirmed`. If all now restart, and the ledger has lost both entries, the order can apply neither. Nobody halted, and all seven said `submitted`, in the six of nine simulated cases that had a dead signer.
+
+| cure | verdict |
+|---|---|
+| Three carriers for every entry | The quorum's carrier may lie, or the plan may drop its report. |
+| Store the attested point, as for a notice | Another fsync in each round, and backups lack it. |
+| Have the plan keep the ledger's hash from brief reports | It costs no round, but is a second check of the ledger, with its own state. Not built. |
+| **Attest nothing past one's own brief report, until that is applied** | Every attested entry again has three honest whole reports. |
+
+So a payment in or just behind a large entry is confirmed two or three rounds later. That was not timed, and the figures below are from before it. The test is `TestSignersHaltIfTheLedgerHasLostAnAttestedPaymentBehindDeposits`.
+
 ## Gain
 
 Single runs with a core for each signer, on a busy machine with one disk for all.

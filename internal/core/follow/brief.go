@@ -1,6 +1,10 @@
 package follow
 
-import "quorate/internal/core/treasury"
+import (
+	"slices"
+
+	"quorate/internal/core/treasury"
+)
 
 // A signer that makes a brief report relies on another for the whole one. If the order stops short of that entry,
 // it reports all again, whole. It goes on so for a while, since the other signer may fail again.
@@ -11,22 +15,39 @@ const (
 
 // briefs tracks the signer's brief reports.
 type briefs struct {
-	last       uint64 // the position of the latest
-	applied    uint64 // the order's position at the signer's last block
-	waited     int    // blocks in a row at that position, while it is before last
-	wholeUntil uint64 // a position
+	positions  []uint64 // ascending; those that the order has applied are dropped before each block
+	applied    uint64   // the order's position at the signer's last block
+	waited     int      // blocks in a row at that position, while it is before last
+	wholeUntil uint64   // a position
+}
+
+// after returns the positions of those past one.
+func (b *briefs) after(position uint64) []uint64 {
+	i, _ := slices.BinarySearch(b.positions, position+1)
+	return b.positions[i:]
+}
+
+// Attestable returns the last position that the signer's blocks may attest: each entry up to it is applied, or they have it
+// whole. So once a client has heard of a payment, the blocks that attested it suffice to apply it, even if all signers restart
+// and the ledger has lost it. Otherwise nobody would halt then, and the payment's status would go back.
+func (f *Follower) Attestable() uint64 {
+	applied, whole := f.cfg.Plan.Position(), f.reported
+	if open := f.briefs.after(applied); len(open) > 0 {
+		whole = min(whole, open[0]-1)
+	}
+	return max(applied, whole)
 }
 
 // awaitsWhole reports whether rounds must go on, so that a missing whole report is noticed.
-func (f *Follower) awaitsWhole() bool { return f.briefs.last > f.cfg.Plan.Position() }
+func (f *Follower) awaitsWhole() bool { return len(f.briefs.after(f.cfg.Plan.Position())) > 0 }
 
 // checkBriefs comes before each of the signer's blocks.
 func (f *Follower) checkBriefs() {
 	b, applied := &f.briefs, f.cfg.Plan.Position()
-	if !f.awaitsWhole() || applied != b.applied {
+	if b.positions = b.after(applied); len(b.positions) == 0 || applied != b.applied {
 		b.applied, b.waited = applied, 0
 	} else if b.waited++; b.waited == briefPatience {
-		*b, f.reported = briefs{wholeUntil: b.last + wholePositions}, 0
+		*b, f.reported = briefs{wholeUntil: slices.Max(b.positions) + wholePositions}, 0
 	}
 }
 
@@ -35,6 +56,8 @@ func (f *Follower) abridge(whole treasury.Report) treasury.Report {
 	if whole.Position <= f.briefs.wholeUntil || f.cfg.Carries(&whole) {
 		return whole
 	}
-	f.briefs.last = max(f.briefs.last, whole.Position)
+	if i, again := slices.BinarySearch(f.briefs.positions, whole.Position); !again {
+		f.briefs.positions = slices.Insert(f.briefs.positions, i, whole.Position)
+	}
 	return whole.Brief()
 }

@@ -27,11 +27,11 @@ type Status struct {
 	Unreached  time.Time // a stream is wanted, and none is of use
 	Suspicious time.Time // some spend is unknown
 
-	Seen, Reported uint64 // the last positions that the stream has shown, and that the signer's blocks have
-	Skimming       bool   // the feed has more entries than it has room for
-	Events         int    // kept and not yet applied
-	FeeRate        bitcoin.Amount
-	Delay          time.Duration // the ledger's usual time to confirm
+	Seen     uint64 // the last position that the stream has shown
+	Skimming bool   // the feed has more entries than it has room for
+	Events   int    // kept and not yet applied
+	FeeRate  bitcoin.Amount
+	Delay    time.Duration // the ledger's usual time to confirm
 }
 
 // Status returns the present status.
@@ -42,7 +42,7 @@ func (f *Follower) Status() Status {
 		Stuck:      f.stuck(), LedgerLow: f.room >= room.Low, LedgerFull: f.room == room.Full,
 		Full: len(f.unknownSpends) >= maxUnknownSpends,
 		Halt: f.reason, Unexplained: f.unexplained, Behind: cmp.Or(f.behind, f.watched.stray), Unreached: f.unreached, Suspicious: f.suspicious,
-		Seen: f.seen.Position, Reported: f.reported, Events: f.events, Skimming: f.skimming(), FeeRate: f.feeRate, Delay: f.terms.Delay,
+		Seen: f.seen.Position, Events: f.events, Skimming: f.skimming(), FeeRate: f.feeRate, Delay: f.terms.Delay,
 	}
 }
 

@@ -4,8 +4,8 @@ import "quorate/internal/core/treasury"
 
 // carries reports whether it is the signer's turn to put a whole report in its block, and not a brief one.
 //
-// An entry with payments has a carrier in every quorum. So once a client has heard of it, the blocks that attested
-// it suffice to apply it, even if all signers restart and the ledger has lost it. Deposits alone need one carrier.
+// An entry with payments has a carrier in every quorum. So a signer that has just failed doesn't delay it.
+// Deposits alone need one carrier.
 func (r *running) carries(report *treasury.Report) bool {
 	size := r.cfg.Charter.Size()
 	first := int(report.Position % uint64(size))

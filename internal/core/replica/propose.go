@@ -84,8 +84,7 @@ func (pr *proposer) fill(now time.Time, own []*charter.Approval) (*proposal, *Co
 }
 
 // confirmed returns the head that the signer's next block attests. That is no entry of the ledger that it has yet to
-// report, because reads wait until the order has applied what a quorum attested.
+// report whole, because reads wait until the order has applied what a quorum attested.
 func (pr *proposer) confirmed() receipt.Head {
-	position := max(pr.follower.Status().Reported, pr.treasury.Position())
-	return pr.confirmations.chain.At(position).Head
+	return pr.confirmations.chain.At(pr.follower.Attestable()).Head
 }
