@@ -35,8 +35,8 @@ type lane struct {
 	// credit is how many requests it may still add. A batch can't be split, so it goes if there is any
 	// credit, and later blocks pay off the debt.
 	credit  int
-	largest int // see [grant]
-	passed  int // blocks in a row for which it had credit, and put nothing in
+	largest int       // see [grant]
+	passed  time.Time // since when it has had credit for each block, and put nothing in
 
 	served     fading.Count // requests
 	turnedAway fading.Count // calls
@@ -48,9 +48,9 @@ type grant struct {
 	largest  int // in one batch: without this bound, every signer could run up the debt of a batch at once
 }
 
-// mostPassed is after how many blocks a batch goes though it is too large. Only blocks that a liar has
-// stuffed with a requester's old batches keep the bound low for so long.
-const mostPassed = 128
+// mostPassed is after how long a batch goes though it is too large. A liar can keep the bound low for ever, by stuffing its
+// blocks with a requester's old batches. So this must be well within a call's life, however long rounds are.
+const mostPassed = callLife / 5
 
 // A call that is turned away is told to stay away for these two, and for half of what its lane's front has
 // waited. So the lane doesn't run dry meanwhile, and however many wait, refusing them takes little of a core.
@@ -130,22 +130,25 @@ func (ls *lanes) any(allowance func(access.Share) grant) bool {
 	return slices.ContainsFunc(ls.turns, func(t *treasuryLanes) bool { return slices.ContainsFunc(t.turns, goes) })
 }
 
-func (l *lane) renew(g grant) {
+func (l *lane) renew(now time.Time, g grant) {
 	l.credit, l.largest = min(l.credit, 0)+g.requests, g.largest
-	if l.passed++; l.credit <= 0 || l.queued == 0 {
-		l.passed = 0
+	switch {
+	case l.credit <= 0 || l.queued == 0:
+		l.passed = time.Time{}
+	case l.passed.IsZero():
+		l.passed = now
 	}
 }
 
-func (l *lane) allows(requests int) bool {
-	return l.credit > 0 && (requests <= l.largest || l.passed > mostPassed)
+func (l *lane) allows(now time.Time, requests int) bool {
+	return l.credit > 0 && (requests <= l.largest || !l.passed.IsZero() && now.Sub(l.passed) >= mostPassed)
 }
 
 // renew gives each lane its credit for a block, and drops those that have nothing left to remember.
 func (ls *lanes) renew(now time.Time, memory time.Duration, allowance func(access.Share) grant) {
 	ls.turns = slices.DeleteFunc(ls.turns, func(t *treasuryLanes) bool {
 		t.turns = slices.DeleteFunc(t.turns, func(l *lane) bool {
-			l.renew(allowance(l.share))
+			l.renew(now, allowance(l.share))
 			idle := l.served.Add(now, memory, 0) == 0 && ls.peek(l) == nil && l.credit >= 0
 			if idle {
 				delete(ls.byShare, l.share)
@@ -165,7 +168,7 @@ func (ls *lanes) take(now time.Time, memory time.Duration, allowance func(access
 	requests, size := 0, 0
 	fits := func(l *lane) bool {
 		c := ls.peek(l)
-		return c != nil && l.allows(len(c.batch.Items)) && requests+len(c.batch.Items) <= treasury.MaxRequests && size+len(c.batch.Body) <= request.MaxBody
+		return c != nil && l.allows(now, len(c.batch.Items)) && requests+len(c.batch.Items) <= treasury.MaxRequests && size+len(c.batch.Body) <= request.MaxBody
 	}
 	waiting, passed := ls.turns, make([]*treasuryLanes, 0, len(ls.turns))
 	for ; len(waiting) > 0 && len(taken) < treasury.MaxBatches; waiting = waiting[1:] {
@@ -179,7 +182,7 @@ func (ls *lanes) take(now time.Time, memory time.Duration, allowance func(access
 		c := ls.peek(l)
 		ls.pop(l)
 		l.served.Add(now, memory, len(c.batch.Items))
-		c.tried, l.passed, taken = true, 0, append(taken, c)
+		c.tried, l.passed, taken = true, time.Time{}, append(taken, c)
 		requests, size, l.credit = requests+len(c.batch.Items), size+len(c.batch.Body), l.credit-len(c.batch.Items)
 		t.turns, waiting = append(slices.Delete(t.turns, i, i+1), l), append(waiting, t)
 	}

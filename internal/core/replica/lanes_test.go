@@ -26,10 +26,10 @@ func TestABatchThatIsAlwaysTooLargeGoesInTheEnd(t *testing.T) {
 	var ls lanes
 	ls.add(batchCall("victim", 500))
 	blocks := 0
-	for ; ls.queued > 0 && blocks < 2*mostPassed; blocks++ {
-		ls.take(start, time.Second, func(access.Share) grant { return grant{50, 50} })
+	for now := start; ls.queued > 0 && blocks < 20; now, blocks = now.Add(mostPassed/10), blocks+1 {
+		ls.take(now, time.Second, func(access.Share) grant { return grant{50, 50} })
 	}
-	if blocks != mostPassed+1 {
+	if blocks != 11 {
 		t.Errorf("it took %d blocks", blocks)
 	}
 }
