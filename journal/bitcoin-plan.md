@@ -66,5 +66,7 @@ From 450,000,000,000 on, the storms run on a ledger with Core's cluster limit, a
 
 In an earlier run, 357 left requests undecided: after a clock was set back, two estimates of the volume limit's room differed for longer than the run waits. I saw no part of Bitcoin in that, but didn't prove it. Any change to the messages moves these seeds.
 
+After the changes for spikes in steps, 598 of the 600 pass. 560 still fails, though it makes steady progress. With the real room, five signers apply a backlog of 5,096 blocks within 10 s. The other is 050, which failed before those changes too: two copies of one liar keep an idle group running.
+
 ## What is left
 A payment that is evicted together with its first child can't be lifted, since a package has one generation. Hence the overshoot by half. Sweeps have no change, and so no child. Core was never run, so the model of it is only as right as my reading; mainnet therefore needs a setting that says so.

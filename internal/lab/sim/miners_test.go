@@ -241,6 +241,15 @@ func TestAPayeeThatFillsItsClusterHoldsUpNoOtherPayment(t *testing.T) {
 	c.wantConfirmed(63, 3)
 }
 
+func TestAPayeeThatFillsItsClusterHoldsUpNoPaymentChainedThere(t *testing.T) {
+	knownbug.Expect(t, "0 of 1 requests are confirmed")
+	c := newMined(t, 1e8, 1e8)
+	c.sendEach(2, 1, 100_000)
+	c.ledger.pinned = map[bitcoin.TxID]bool{c.ledger.mempool[0].ID(): true}
+	c.ledger.setMarket(10, 1)
+	c.wantConfirmed(1, 9)
+}
+
 // newMerging returns a group with one large coin, and a merge of its small ones that a spike has caught.
 func newMerging(t *testing.T) *calm {
 	c := newMined(t, charter.DefaultChildBudget, 1e9)
@@ -334,6 +343,18 @@ func TestABacklogOfEmptyBlocksWaitsForNoIdleDelay(t *testing.T) {
 		c.bringUp(member)
 	}
 	if c.play(5 * time.Second); c.nodes[0].process.replica.Treasury().Position()+2 < uint64(len(c.ledger.feed)) { // the last two are no backlog
+		t.Error(c.describe())
+	}
+}
+
+func TestABacklogOfMoreBlocksThanASignerKeepsTakesSeconds(t *testing.T) {
+	c := newMined(t, 0, 1e8)
+	c.keepDown(0, 1, 2, 3, 4, 5, 6)
+	for range c.limits.FeedEntries + 1000 {
+		c.ledger.mine()
+	}
+	c.bringUp(0, 1, 2, 3, 4)
+	if c.play(10 * time.Second); c.nodes[0].process.replica.Treasury().Position() < uint64(len(c.ledger.feed)) {
 		t.Error(c.describe())
 	}
 }
