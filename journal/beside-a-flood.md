@@ -42,7 +42,9 @@ I tried two cures, in turns of 4 s within one run with 10,000 treasuries:
 | **a limit of 150 ms of throughput** | 144 / 249; 178 / 339; 183 / 333 | 11.1, 10.2, 9.0 |
 | both | 160 / 366; 164 / 322; 160 / 395 | 9.9, 9.8, 10.1 |
 
-So in a shared group, a requester may have only as many unsubmitted requests as the group pays in 100 ms, and at least 2,000. If it lengthens the rounds, its own rate falls. **That costs the flood a third of its rate**, and reverses [an earlier choice](fair-shares.md#two-designs). A short queue lost then because its length was a constant. This one grows with the rate, and with the time that the quickest rounds and the ledger take, so distance and slow disks don't starve it.
+So in a shared group, a requester may have only as many unsubmitted requests as the group pays in 100 ms, and at least 1,000. If it lengthens the rounds, its own rate falls. **That costs the flood a third of its rate**, and reverses [an earlier choice](fair-shares.md#two-designs). A short queue lost then because its length was a constant. This one grows with the rate, and with the time that the quickest rounds and the ledger take, so distance and slow disks don't starve it.
+
+That floor was 2,000 at first. At 13,000 a second it was the floor that bound, and not the 100 ms. With `--flood 20000`, floors of 2,000, 1,400 and 1,000 gave the quietest class a p99 of 250, 230 and 182 ms, while the group paid 13,700, 11,700 and 11,600 a second. Those are single runs. Two more, begun at a load average over 240, gave 2.7 s with 2,000 and 1.9 s with 1,000.
 
 Batches that span treasuries are exempt. They are the quiet treasuries' own.
 

@@ -29,6 +29,9 @@ const (
 	// passageTransits times what the quickest have lately needed for a quorum. passageTrips to the ledger come on top.
 	// Both are about twice the need, so that a rate can grow.
 	sharedPassage, passageTransits, passageTrips = 100 * time.Millisecond, 16, 3
+	// leastBesideOthers is the least of that limit, for each core. It is about what a core pays in sharedPassage when
+	// it is slowest, among thousands of treasuries. A flood with more keeps rounds long.
+	leastBesideOthers = 1000
 	// besideDeposits is how many places a requester has in a round, however far the order is behind with the ledger's
 	// feed. They add a sixth to the work of a round that is full of deposits. Otherwise an outage's deposits would stop all payments.
 	besideDeposits = 250
@@ -261,7 +264,7 @@ func (a *admission) unsubmittedRoom(share access.Share, s standing, total, most 
 func (a *admission) limitBesideOthers(s standing) int {
 	ledger := passageTrips*a.meter.roster.Reach(a.cfg.Charter.Quorum()) + a.cosigner.LedgerTime()
 	passage := max(sharedPassage, passageTransits*a.order.TransitTime()+ledger)
-	return max(int(time.Duration(a.intake.throughput.inSpan())*passage/a.span()), leastUnsubmitted*s.cores, 2*s.shareBacklog)
+	return max(int(time.Duration(a.intake.throughput.inSpan())*passage/a.span()), leastBesideOthers*s.cores, 2*s.shareBacklog)
 }
 
 // span is the time over which the throughput is counted.
