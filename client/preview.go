@@ -7,6 +7,7 @@ import (
 	"github.com/go-json-experiment/json"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
 	"quorate/internal/server/api/wire"
 )
@@ -74,7 +75,8 @@ func (c *Client) estimate(ctx context.Context, asked wire.Outlays) ([]Estimate, 
 	middle := make([]Estimate, len(asked.Withdrawals))
 	for i := range middle {
 		var fees, limits []int64
-		allowed, short := 0, 0
+		var refusal request.Code
+		allowed, short, refusals := 0, 0, map[request.Code]int{}
 		for _, list := range said {
 			if fees, limits = append(fees, list[i].Fee), append(limits, list[i].Limit); list[i].Allowed {
 				allowed++
@@ -82,6 +84,13 @@ func (c *Client) estimate(ctx context.Context, asked wire.Outlays) ([]Estimate, 
 			if list[i].Short {
 				short++
 			}
+			if refusals[list[i].Refusal]++; refusals[list[i].Refusal] >= weakQuorum {
+				refusal = max(refusal, list[i].Refusal)
+			}
+		}
+		if refusal != "" {
+			middle[i].Refusal = refusal
+			continue
 		}
 		middle[i] = Estimate{Fee: charter.NthHighest(fees, weakQuorum), Limit: charter.NthHighest(limits, weakQuorum), Allowed: allowed >= weakQuorum, Short: short >= weakQuorum}
 	}

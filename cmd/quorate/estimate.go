@@ -36,6 +36,8 @@ func init() {
 		switch {
 		case s.json:
 			return printJSON(e)
+		case e.Refusal != "":
+			fmt.Fprintf(stdout, "The policy would refuse it (%s).\n", e.Refusal)
 		case e.Short:
 			fmt.Fprintf(stdout, "The funds are too small now. From one large coin, the fee would be about %d satoshis.\n", e.Fee)
 		case !e.Allowed:

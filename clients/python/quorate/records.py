@@ -122,10 +122,12 @@ class Estimate(_Record):
     fee: int
     #: The bound that its fees would get.
     limit: int
-    #: False if it would be answered with `fee_limit`.
+    #: False if it would be answered with `fee_limit`, or has a refusal.
     allowed: bool
     #: The funds don't cover it.
     short: bool = False
+    #: Why the policy forbids its address or amount. It then has no fee.
+    refusal: str = ""
 
 
 @dataclass(frozen=True)

@@ -451,7 +451,7 @@ paths:
                 after: { $ref: "#/components/schemas/Sum" }
       responses:
         "200":
-          description: One for each withdrawal. It says nothing of the funds, or of the policy's other limits.
+          description: One for each withdrawal. It says nothing of volume limits.
           content:
             application/json:
               schema:
@@ -466,7 +466,8 @@ paths:
                       properties:
                         fee: { type: integer, format: int64, description: Consolidations included. }
                         limit: { type: integer, format: int64, description: The bound that its fees would get. }
-                        allowed: { type: boolean, description: False if it would be answered with fee_limit. }
+                        allowed: { type: boolean, description: False if it would be answered with fee_limit or has a refusal. }
+                        refusal: { type: string, description: "The code with which the policy would refuse its address or amount. It then has no fee." }
                         short: { type: boolean, description: "The funds don't cover it, so the fee is that of one input." }
         default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/preview:

@@ -51,7 +51,7 @@ func (c *call) outline(records []request.Record) []wire.Result {
 }
 
 // estimate says what withdrawals would cost.
-func estimate(c *call, _ reader) error {
+func estimate(c *call, who reader) error {
 	var body wire.Outlays
 	if err := c.decodeBody(&body); err != nil {
 		return err
@@ -63,17 +63,28 @@ func estimate(c *call, _ reader) error {
 	if err := c.expect(len(items)); err != nil {
 		return err
 	}
-	list, err := viewAccount(c, func(a treasury.Account) ([]treasury.Estimate, error) {
-		return a.Estimate(items, body.After.Requests, bitcoin.Amount(body.After.Amount)), nil
-	})
+	_, name := request.SplitRequester(who.requester)
+	list, err := viewAccount(c, func(a treasury.Account) ([]wire.Estimate, error) { return estimates(a, name, items, body.After), nil })
 	if err != nil {
 		return err
 	}
-	out := wire.Estimates{Estimates: make([]wire.Estimate, len(list))}
-	for i, e := range list {
-		out.Estimates[i] = wire.Estimate{Fee: int64(e.Fee), Limit: int64(e.Limit), Allowed: e.Allowed, Short: e.Short}
+	return c.answer(wire.Estimates{Estimates: list})
+}
+
+// estimates prices only what the policy allows, since a refused request takes no coins from those behind it.
+func estimates(a treasury.Account, requester string, items []request.Withdrawal, after wire.Sum) []wire.Estimate {
+	list := make([]wire.Estimate, len(items))
+	var allowed []request.Withdrawal
+	var places []int
+	for i := range items {
+		if list[i].Refusal = a.Forbids(requester, &items[i]); list[i].Refusal == "" {
+			allowed, places = append(allowed, items[i]), append(places, i)
+		}
 	}
-	return c.answer(out)
+	for i, e := range a.Estimate(allowed, after.Requests, bitcoin.Amount(after.Amount)) {
+		list[places[i]] = wire.Estimate{Fee: int64(e.Fee), Limit: int64(e.Limit), Allowed: e.Allowed, Short: e.Short}
+	}
+	return list
 }
 
 // maxAfter keeps the reserves of the requests that an estimate comes after from overflowing, at any fee rate.

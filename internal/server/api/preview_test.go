@@ -39,3 +39,21 @@ func TestOnlyOperatorsSeeAnothersIDsInACancel(t *testing.T) {
 		t.Error("the pending cancel is shown to the wrong reader")
 	}
 }
+
+func TestAnEstimateQuotesNoFeeForWhatThePolicyForbids(t *testing.T) {
+	h := start(t)
+	policy := policyFor("shop", shop, h.Charter().Policy)
+	policy.MinAmount, policy.MaxAmount, policy.Deny = 10_000, 90_000, []string{apitest.Address(2)}
+	policy.Requesters[0].Limits.MaxAmount = 60_000
+	h.Create(policy)
+	body := fmt.Sprintf(`{"withdrawals":[{"address":%q,"amount":50000},{"address":%[2]q,"amount":9999},`+
+		`{"address":%[2]q,"amount":90001},{"address":%[2]q,"amount":60001},{"address":%[2]q,"amount":50000}]}`, apitest.Address(2), apitest.Address(1))
+	for own, key := range map[request.Code][]byte{request.CodeAmountLimit: shop, "": operator} {
+		got := ok[wire.Estimates](h, h.readAt(1, key, "estimate", body)).Estimates
+		for i, want := range []request.Code{request.CodeAddressDenied, request.CodeAmountTooSmall, request.CodeAmountLimit, own, ""} {
+			if e := got[i]; e.Refusal != want || e.Allowed != (want == "") || e.Allowed != (e.Fee > 0) {
+				t.Errorf("entry %d: %+v, want the refusal %q", i, e, want)
+			}
+		}
+	}
+}

@@ -1,5 +1,7 @@
 package wire
 
+import "quorate/internal/core/request"
+
 // Change carries a change of the rules in its binary form.
 type Change struct {
 	Change []byte `json:"change"`
@@ -35,6 +37,8 @@ type Estimates struct {
 type Estimate struct {
 	Fee     int64 `json:"fee"`            // consolidations included
 	Limit   int64 `json:"limit"`          // the bound that its fees would get
-	Allowed bool  `json:"allowed"`        // false if it would be answered with fee_limit
+	Allowed bool  `json:"allowed"`        // false if it would be answered with fee_limit, or has a Refusal
 	Short   bool  `json:"short,omitzero"` // the funds don't cover it, so the fee is that of one input
+
+	Refusal request.Code `json:"refusal,omitzero"` // why the policy forbids its address or amount; it then has no fee
 }
