@@ -186,5 +186,10 @@ func (t *Treasury) Objection(change charter.Change) (err error) {
 	if why := t.objection(change, a); why != nil {
 		return why
 	}
+	if change.Action == charter.SetPolicy { // the book itself ignores it
+		if err := change.Policy.CheckGrowth(a.rules.Policy()); err != nil {
+			return request.Errorf(request.CodeInvalidApproval, "change", "%v", err)
+		}
+	}
 	return nil
 }

@@ -306,3 +306,12 @@ func TestAVotePastALimitGetsTheReason(t *testing.T) {
 		h.refused(h.approval(0, change, expires), http.StatusBadRequest, request.CodeInvalidApproval, "change")
 	}
 }
+
+func TestAVoteForFewerAddressesIsRefused(t *testing.T) {
+	h := start(t)
+	more, fewer := h.Charter().Policy, h.Charter().Policy
+	more.Addresses, fewer.Addresses = 10, 9
+	h.Create(&more)
+	change := charter.Change{Action: charter.SetPolicy, Treasury: 1, Version: h.Keys().RulesVersion(1), Policy: &fewer}
+	h.refused(h.approval(0, change, time.Now().Add(time.Hour)), http.StatusBadRequest, request.CodeInvalidApproval, "change")
+}
