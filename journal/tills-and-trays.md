@@ -64,7 +64,7 @@ With all of that, the p99 on the busy machine was still over 130 ms. Trials took
 | with forecasts | 40, 34 | 218, 130 |
 | without | 34, 33 | 86, 79 |
 
-So a signer makes none while more than 32 treasuries are active. That number was not tuned. I should have tried this before I made trials cheaper.
+So a signer makes none while more than 32 treasuries are active. That number was not tuned. Five later runs without forecasts gave 98 to 155 ms, so part of the difference may be noise. I should have tried this before I made trials cheaper.
 
 ## At full size
 
