@@ -95,7 +95,7 @@ func (a *account) busy() bool { return a.backlog.more || a.backlog.reviewing() }
 // deposit adds a coin that the ledger has confirmed.
 func (a *account) deposit(c bitcoin.Coin, from ledger.Origin) {
 	a.pool.Deposit(c)
-	a.noteDeposit(c, from)
+	a.noteDeposit(&c, from)
 	a.totals.Deposits++
 	a.totals.Deposited += c.Amount
 }

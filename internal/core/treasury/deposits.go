@@ -24,9 +24,16 @@ type Deposit struct {
 const depositPages = 32
 
 // noteDeposit logs a deposit at one of the treasury's addresses.
-func (a *account) noteDeposit(c bitcoin.Coin, from ledger.Origin) {
+func (a *account) noteDeposit(c *bitcoin.Coin, from ledger.Origin) {
 	a.noteMovement()
-	a.deposits.Push(a.events.addDeposit(Deposit{c, a.number, from, a.books.now}))
+	l := a.events
+	index := uint64(len(l.last.deposits))
+	// It is filled in place: to copy a value whose fields were just written makes the processor wait.
+	l.last.deposits = append(l.last.deposits, Deposit{})
+	d := &l.last.deposits[index]
+	d.Coin, d.Treasury, d.From, d.ConfirmedAt = *c, a.number, from, a.books.now
+	a.deposits.Push(l.count - l.count%eventsInPage + index) // its page, and its index among that page's deposits
+	l.add(deposit, index, 1)
 }
 
 // Deposits returns up to limit of the treasury's deposits, oldest first, after so many. A call does bounded work, so
@@ -51,14 +58,6 @@ func (a Account) Deposits(after uint64, limit int) (page []Deposit, more bool, e
 		page = append(page, read[at])
 	}
 	return page, false, nil
-}
-
-// addDeposit returns the deposit's place: its page, and its index among that page's deposits.
-func (l *eventLog) addDeposit(d Deposit) (place uint64) {
-	index := uint64(len(l.last.deposits))
-	place, l.last.deposits = l.count-l.count%eventsInPage+index, append(l.last.deposits, d)
-	l.add(deposit, index, 1)
-	return place
 }
 
 func (l *eventLog) depositsOf(number uint64) []Deposit {

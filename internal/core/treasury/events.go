@@ -60,11 +60,6 @@ type eventPage struct {
 	openings []opening `state:"shared"` // see statement.go
 }
 
-// alike returns an empty page with room for as much as p has.
-func (p eventPage) alike() eventPage {
-	return eventPage{make([]eventRun, 0, len(p.runs)*5/4), make([]Deposit, 0, len(p.deposits)*5/4), make([]opening, 0, len(p.openings)*5/4)}
-}
-
 // eventLog keeps events for ever, numbered from 0. A cursor is the number of events before it.
 type eventLog struct {
 	store *paged.Store
@@ -198,7 +193,17 @@ func (l *eventLog) grow(n uint64) {
 		return
 	}
 	l.write(number)
-	l.cached, l.cachedNumber, l.last = l.last, number, l.last.alike()
+	l.cached, l.cachedNumber, l.last = l.last, number, l.emptyPage()
+}
+
+// emptyPage returns one to follow the last. It takes the memory of the cached page, which the last is about to
+// replace. A trial must not, since undoing it brings that page back.
+func (l *eventLog) emptyPage() eventPage {
+	if !l.store.Trying() {
+		return eventPage{l.cached.runs[:0], l.cached.deposits[:0], l.cached.openings[:0]}
+	}
+	p := &l.last
+	return eventPage{make([]eventRun, 0, len(p.runs)*5/4), make([]Deposit, 0, len(p.deposits)*5/4), make([]opening, 0, len(p.openings)*5/4)}
 }
 
 func (l *eventLog) page(number uint64) eventPage {
