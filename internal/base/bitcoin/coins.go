@@ -20,7 +20,11 @@ func AppendCoins(dst []byte, coins []Coin) []byte {
 
 // AppendAfter appends c as it stands in a list after previous, which is nil for the first.
 func (c *Coin) AppendAfter(dst []byte, previous *Coin) []byte {
-	head := (uint64(c.Address)<<32 | uint64(c.Index)) << 1 // its low bit says whether a txid follows
+	return c.appendAt(dst, c.Address, previous)
+}
+
+func (c *Coin) appendAt(dst []byte, address uint32, previous *Coin) []byte {
+	head := (uint64(address)<<32 | uint64(c.Index)) << 1 // its low bit says whether a txid follows
 	if previous != nil && c.TxID.equal(&previous.TxID) {
 		dst = codec.AppendUvarint(dst, head)
 	} else {
@@ -109,6 +113,34 @@ func PackCoins(coins ...Coin) PackedCoins {
 	}
 	list := AppendCoins(make([]byte, 0, 48+8*len(coins)), coins)
 	return PackedCoins{len(coins), list[codec.UvarintSize(uint64(len(coins))):]}
+}
+
+// A Packer makes one list of the coins of several addresses, without a copy of them.
+type Packer struct {
+	list     PackedCoins
+	previous *Coin
+}
+
+// NewPacker returns one with room for about so many coins, of so many transactions.
+func NewPacker(coins, transactions int) Packer {
+	return Packer{list: PackedCoins{coins: make([]byte, 0, 8*coins+40*transactions)}}
+}
+
+// Add lists coins as those of an address, whichever they name. They must not change until the last call.
+func (p *Packer) Add(coins []Coin, address uint32) {
+	dst, previous := p.list.coins, p.previous
+	for i := range coins {
+		dst, previous = coins[i].appendAt(dst, address, previous), &coins[i]
+	}
+	p.list, p.previous = PackedCoins{p.list.count + len(coins), dst}, previous
+}
+
+// Packed returns the list.
+func (p *Packer) Packed() PackedCoins {
+	if p.list.count == 0 {
+		return PackedCoins{}
+	}
+	return p.list
 }
 
 // ReadPackedCoins accepts what [ReadCoins] does. The result may alias r's input.

@@ -23,19 +23,16 @@ func (p *Report) SetDeposits(deposits []ledger.Deposit) {
 	for i := range deposits {
 		count += len(deposits[i].Coins)
 	}
-	coins := make([]bitcoin.Coin, 0, count)
+	coins := bitcoin.NewPacker(count, len(deposits))
 	p.Runs = nil
 	for _, d := range deposits {
 		if last := len(p.Runs) - 1; last < 0 || p.Runs[last].Treasury != d.Treasury || p.Runs[last].From != d.From || p.Runs[last].Hops != d.Hops {
 			p.Runs = append(p.Runs, DepositRun{From: d.From, Hops: d.Hops, Treasury: d.Treasury})
 		}
 		p.Runs[len(p.Runs)-1].Coins += uint16(len(d.Coins))
-		for _, c := range d.Coins {
-			c.Address = d.Index
-			coins = append(coins, c)
-		}
+		coins.Add(d.Coins, d.Index)
 	}
-	p.Deposits = bitcoin.PackCoins(coins...)
+	p.Deposits = coins.Packed()
 }
 
 // AllDeposits yields each of the report's deposits, with its run.
