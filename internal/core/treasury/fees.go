@@ -101,6 +101,9 @@ func (a *account) inputsBehind(ahead, need, rate bitcoin.Amount) int {
 	if all == pool.Unpayable {
 		return 0
 	}
+	if need <= least-price.Fee { // the usual case: any of those coins is enough
+		return 1
+	}
 	if ahead == 0 {
 		if inputs := a.fewestInputs(need, rate); inputs != pool.Unpayable {
 			return inputs
