@@ -210,7 +210,7 @@ func (c *Cosigner) share(e *entry) {
 			return p.Peer == peer && p.inputs+len(e.own) <= maxShareSignatures
 		})
 		if i < 0 {
-			i, c.out.Send = len(c.out.Send), append(c.out.Send, Parcel{Peer: peer})
+			i, c.out.Send = len(c.out.Send), append(c.out.Send, Parcel{Peer: peer, Shares: make([]Share, 0, len(e.batch.entries))})
 		}
 		p := &c.out.Send[i]
 		p.Shares, p.inputs = append(p.Shares, Share{Number: e.number, Signatures: e.own}), p.inputs+len(e.own)

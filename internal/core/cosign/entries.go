@@ -10,6 +10,9 @@ const entriesInPage = 32
 // cheaper than a map of single ones. The zero value is empty.
 type entries struct {
 	pages map[uint64]*entryPage
+
+	found    *entryPage // by the last search, unless it has left pages since
+	foundKey uint64
 }
 
 type entryPage struct {
@@ -17,9 +20,17 @@ type entryPage struct {
 	held    uint32 // a set
 }
 
+// page returns that of a template, or nil.
+func (es *entries) page(number uint64) *entryPage {
+	if key := number / entriesInPage; es.found == nil || es.foundKey != key {
+		es.found, es.foundKey = es.pages[key], key
+	}
+	return es.found
+}
+
 // get returns nil if the template is not held.
 func (es *entries) get(number uint64) *entry {
-	p := es.pages[number/entriesInPage]
+	p := es.page(number)
 	if p == nil || p.held>>(number%entriesInPage)&1 == 0 {
 		return nil
 	}
@@ -31,7 +42,7 @@ func (es *entries) add(e entry) *entry {
 	if es.pages == nil {
 		es.pages = map[uint64]*entryPage{}
 	}
-	p := es.pages[e.number/entriesInPage]
+	p := es.page(e.number)
 	if p == nil {
 		p = new(entryPage)
 		es.pages[e.number/entriesInPage] = p
@@ -44,10 +55,11 @@ func (es *entries) add(e entry) *entry {
 // remove marks an entry as done. It stays readable for the batches and queues that point to it.
 func (es *entries) remove(e *entry) {
 	invariant.Assert(es.get(e.number) == e, "only an entry that is held is removed")
-	p := es.pages[e.number/entriesInPage]
+	p := es.page(e.number)
 	e.done, p.held = true, p.held&^(1<<(e.number%entriesInPage))
 	if p.held == 0 {
 		delete(es.pages, e.number/entriesInPage)
+		es.found = nil
 	}
 }
 
