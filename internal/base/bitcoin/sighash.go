@@ -1,6 +1,11 @@
 package bitcoin
 
-import "quorate/internal/crypto/shalanes"
+import (
+	"slices"
+	"sync"
+
+	"quorate/internal/crypto/shalanes"
+)
 
 // SigHashes appends what the signers of each input sign (BIP 143, SIGHASH_ALL), when all inputs
 // are locked by witnessScript.
@@ -35,16 +40,31 @@ func SigHashesOfAll[T interface{ body() Body }](txs []T, witnessScript []byte) [
 	return SigHashesUnder(txs, func(int) []byte { return witnessScript })
 }
 
+// sigHashRoom is the memory that [SigHashesUnder] works in, which is six times as much as it returns.
+type sigHashRoom struct {
+	bodies []Body
+	hashes [][32]byte
+}
+
+var sigHashRooms = sync.Pool{New: func() any { return new(sigHashRoom) }}
+
+func (r *sigHashRoom) release() {
+	clear(r.bodies)
+	sigHashRooms.Put(r)
+}
+
 // SigHashesUnder is [SigHashesOfAll] with a witness script for each input, counted through all the transactions.
 func SigHashesUnder[T interface{ body() Body }](txs []T, witnessScript func(input int) []byte) [][32]byte {
 	n, inputs := len(txs), 0
-	bodies := make([]Body, n)
+	r := sigHashRooms.Get().(*sigHashRoom)
+	defer r.release()
+	r.bodies, r.hashes = slices.Grow(r.bodies[:0], n)[:n], slices.Grow(r.hashes[:0], 3*n)[:3*n]
+	bodies := r.bodies
 	for i, tx := range txs {
 		bodies[i] = tx.body()
 		inputs += len(bodies[i].Inputs)
 	}
-	room := make([][32]byte, 3*n+inputs)
-	outpoints, sequences, outputs, hashes := room[:n], room[n:2*n], room[2*n:3*n], room[3*n:]
+	outpoints, sequences, outputs, hashes := r.hashes[:n], r.hashes[n:2*n], r.hashes[2*n:], make([][32]byte, inputs)
 	shalanes.SumTwice(outpoints, func(dst []byte, i int) []byte { return bodies[i].appendOutpoints(dst) })
 	shalanes.SumTwice(outputs, func(dst []byte, i int) []byte { return appendOutputs(dst, bodies[i].Outputs) })
 	shalanes.SumTwice(sequences, func(dst []byte, i int) []byte { return bodies[i].appendSequences(dst) })
