@@ -103,6 +103,35 @@ func (n *node) archives(s checkpoint.Segment) bool {
 	return len(data) > 0 && s.Matches(data[1:])
 }
 
+// auditRecalled audits every request by way of a client's read, since the final audit can't see absent records.
+func (w *world) auditRecalled(n *node) {
+	asked, refs := w.clients.requests, []request.Ref(nil)
+	for _, r := range asked {
+		refs = append(refs, r.ref())
+	}
+	var records []request.Record
+	read := func() bool {
+		if len(records) == len(refs) {
+			return true
+		}
+		n.call(func(p *process, now time.Time) {
+			p.replica.Lookup(now, refs, func(got []request.Record, err error) {
+				if n.answers(err) {
+					records = got
+				}
+			})
+		})
+		return false
+	}
+	if !w.retryUntil(read) {
+		w.fail("archive: %v doesn't answer for the run's requests\n%s", n, w.describe())
+	}
+	for i, record := range records {
+		w.auditRecord(n, asked[i], record)
+		w.told(n, record, asked[i].status)
+	}
+}
+
 // checkArchives checks that every signer answers for old ids, and comes to hold all old records itself.
 func (w *world) checkArchives() {
 	honest := w.nodesWhere(func(n *node) bool { return n.liar == nil })
@@ -111,7 +140,7 @@ func (w *world) checkArchives() {
 		if !w.retryUntil(func() bool { w.askOld(n, func() { answered = true }); return answered }) {
 			w.fail("archive: %v doesn't answer for an old id\n%s", n, w.describe())
 		}
-		w.read(n, slices.DeleteFunc(slices.Clone(w.clients.requests), func(r *withdrawal) bool { return r.status == request.Unknown })...)
+		w.auditRecalled(n)
 	}
 	w.awaitVaults()
 	w.fallSilent()

@@ -169,12 +169,10 @@ func (w *world) audit() {
 		for _, asked := range w.clients.requests {
 			record, err := r.Treasury().Lookup(asked.requester, asked.id)
 			if isAbsent(err) {
-				continue // checkArchives has read it
+				continue // see auditRecalled
 			}
 			must(err)
-			if record.Status != asked.status || asked.paid != (record.Status == request.Confirmed) {
-				w.fail("audit: %v ends with %s %v; it was %v, and paid: %v", n, asked.id, record.Status, asked.status, asked.paid)
-			}
+			w.auditRecord(n, asked, record)
 		}
 		n.shutDown()
 		epoch, state := replicated(n.disk)
@@ -183,6 +181,12 @@ func (w *world) audit() {
 			w.compare(n, stored, epoch, state)
 			w.compare(n, final, summary.Epoch, p.finalState())
 		}
+	}
+}
+
+func (w *world) auditRecord(n *node, asked *withdrawal, record request.Record) {
+	if record.Status != asked.status || asked.paid != (record.Status == request.Confirmed) {
+		w.fail("audit: %v ends with %s %v; it was %v, and paid: %v", n, asked.id, record.Status, asked.status, asked.paid)
 	}
 }
 
