@@ -11,7 +11,10 @@ import (
 const recalledBytes = 8 << 20
 
 // Absent is the error of a read that needs an absent segment. The read succeeds after [Recalled.Add].
-type Absent struct{ Segment }
+type Absent struct {
+	Segment
+	Reader string // whose read it was, if the caller has said so; readers take turns at the archive
+}
 
 func (a *Absent) Error() string {
 	return fmt.Sprintf("the old records in segment %x are not on this disk", a.ID)
@@ -36,7 +39,7 @@ func (c *Recalled) page(s Segment, slot byte) ([]byte, error) {
 	}
 	data, ok := c.segments.get(place{hash: s.Hash})
 	if !ok && c.Fetch == nil {
-		return nil, &Absent{s}
+		return nil, &Absent{Segment: s}
 	} else if !ok {
 		var err error
 		if data, err = c.Fetch(s); err != nil {

@@ -42,7 +42,7 @@ func TestAnAbsentPageIsAnErrorUntilItIsRecalled(t *testing.T) {
 	require.Equal(t, logKey(128), must(s.Get(logKey(128))), "a segment with a key that is not settled stays")
 	for _, n := range []int{2, 3} {
 		_, err := s.Get(logKey(n))
-		require.Equal(t, &Absent{first}, err)
+		require.Equal(t, &Absent{Segment: first}, err)
 	}
 	s.Recalled.Add(first, data)
 	require.Equal(t, logKey(2), must(s.Get(logKey(2))))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sort"
 	"time"
 
 	"quorate/internal/base/rate"
@@ -33,7 +34,7 @@ type archivist struct {
 	place    *backup.Place // nil without a backup
 	recaller *catchup.Recaller
 	recalled checkpoint.Recalled
-	recalls  []*recall // oldest first
+	recalls  []*recall // by turn; the first recallsAtOnce may be under way
 	custody  custody
 
 	serving order.Set      // the peers for which a job is reading
@@ -44,6 +45,8 @@ type archivist struct {
 type recall struct {
 	checkpoint.Segment
 	waiters []func(now time.Time, data []byte) // get nil if it fails
+	reader  string
+	turn    uint64
 	endsAt  time.Time
 	peersAt time.Time // when to ask them; zero while it queues
 }
@@ -60,7 +63,7 @@ func newArchivist(e *env, cfg catchup.Config) archivist {
 // gets further when it is made again. It calls done at once if too many are waiting.
 func (o *Outbox) Recall(now time.Time, lacked *checkpoint.Absent, done func(now time.Time, found bool)) {
 	a := o.recalls
-	a.recall(now, lacked.Segment, func(now time.Time, data []byte) {
+	a.recall(now, lacked.Reader, lacked.Segment, func(now time.Time, data []byte) {
 		if data != nil {
 			a.recalled.Add(lacked.Segment, data)
 		}
@@ -75,16 +78,34 @@ func (m *Member) RecallInPlace(ctx context.Context) {
 	}
 }
 
-func (a *archivist) recall(now time.Time, s checkpoint.Segment, waiter func(time.Time, []byte)) {
-	i := slices.IndexFunc(a.recalls, func(r *recall) bool { return r.Segment == s })
-	if i < 0 && len(a.recalls) == maxRecalls {
-		waiter(now, nil)
-		return
-	} else if i < 0 {
-		i, a.recalls = len(a.recalls), append(a.recalls, &recall{Segment: s, endsAt: now.Add(recallLife)})
-	}
-	a.recalls[i].waiters = append(a.recalls[i].waiters, waiter)
+// recall queues a segment. Readers take turns, and a full queue drops its last, which belongs to the reader with the
+// most. Otherwise one reader's backlog would make the others' recalls fail.
+func (a *archivist) recall(now time.Time, reader string, s checkpoint.Segment, waiter func(time.Time, []byte)) {
+	r := &recall{Segment: s, reader: reader, turn: a.nextTurn(reader), endsAt: now.Add(recallLife)}
 	a.Wake(now)
+	if i := slices.IndexFunc(a.recalls, func(r *recall) bool { return r.Segment == s }); i >= 0 {
+		queued := a.recalls[i]
+		if queued.turn <= r.turn {
+			queued.waiters = append(queued.waiters, waiter)
+			return
+		}
+		r.waiters, a.recalls = queued.waiters, slices.Delete(a.recalls, i, i+1)
+	}
+	r.waiters = append(r.waiters, waiter)
+	at := sort.Search(len(a.recalls), func(i int) bool { return a.recalls[i].turn > r.turn })
+	if a.recalls = slices.Insert(a.recalls, at, r); len(a.recalls) > maxRecalls {
+		a.end(now, a.recalls[maxRecalls].Segment, nil)
+	}
+}
+
+// nextTurn comes after all of a reader's own, and after those that are under way.
+func (a *archivist) nextTurn(reader string) (turn uint64) {
+	for i, r := range a.recalls {
+		if r.reader == reader || i < recallsAtOnce {
+			turn = r.turn + 1
+		}
+	}
+	return turn
 }
 
 // end ends the recall of a segment, if one is under way. Its waiters may begin others.
@@ -102,8 +123,9 @@ func (a *archivist) advance(now time.Time) {
 	for _, got := range a.recaller.Take(now) {
 		a.end(now, got.Segment, got.Data)
 	}
-	for len(a.recalls) > 0 && !now.Before(a.recalls[0].endsAt) {
-		a.end(now, a.recalls[0].Segment, nil)
+	expired := func(r *recall) bool { return !now.Before(r.endsAt) }
+	for i := slices.IndexFunc(a.recalls, expired); i >= 0; i = slices.IndexFunc(a.recalls, expired) {
+		a.end(now, a.recalls[i].Segment, nil)
 	}
 	if len(a.recalls) == 0 {
 		return

@@ -81,7 +81,7 @@ func (m *Member) keepCustody(now time.Time) {
 		s := c.lacking[0]
 		c.lacking, c.refilling = c.lacking[1:], c.refilling+1
 		c.pace.Spend(now, time.Duration(s.Size)*settledByte)
-		a.recall(now, s, func(now time.Time, data []byte) { m.refill(now, s, data) })
+		a.recall(now, "", s, func(now time.Time, data []byte) { m.refill(now, s, data) })
 	}
 }
 

@@ -221,6 +221,9 @@ func (a *answerer) look(now time.Time, c *call) {
 			a.look(now, c)
 		}
 	}
+	if c.batch != nil {
+		err = ReadBy(c.share.Requester, err)
+	}
 	a.Reread(now, err, again, func(err error) {
 		if c.forgoesOld = !c.forgoesOld && errors.Is(err, errNotRecalled) && slices.ContainsFunc(c.answers, old); c.forgoesOld {
 			again(now)

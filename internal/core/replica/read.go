@@ -85,7 +85,7 @@ func (r *Replica) lookUp(now, deadline time.Time, refs []request.Ref, records []
 	// Nothing follows confirmed, so that needs no barrier, and no quorum.
 	if r.OrderedState(now) != nil {
 		if err := r.running.confirmations.lookUp(refs, records); err != nil {
-			r.Reread(now, err, func(now time.Time) { r.lookUp(now, deadline, refs, records, done) }, finish)
+			r.Reread(now, ReadBy(refs[0].Requester, err), func(now time.Time) { r.lookUp(now, deadline, refs, records, done) }, finish)
 			return
 		}
 		if !slices.ContainsFunc(records, unconfirmed) {
@@ -96,7 +96,10 @@ func (r *Replica) lookUp(now, deadline time.Time, refs []request.Ref, records []
 	r.admit(now, &call{done: finish, statuses: true, lookup: true, view: func(now time.Time, _ *treasury.Treasury) error {
 		err := r.running.confirmations.lookUp(refs, records)
 		r.running.diagnosis.explain(now, records)
-		return err
+		if err != nil {
+			return ReadBy(refs[0].Requester, err)
+		}
+		return nil
 	}})
 }
 
@@ -116,7 +119,7 @@ func (r *Replica) Await(now time.Time, refs []request.Ref, want request.Status, 
 			return
 		}
 		if err := lookUp(r.running.treasury, refs, w.records); err != nil {
-			r.Reread(now, err, begin, fail)
+			r.Reread(now, ReadBy(refs[0].Requester, err), begin, fail)
 			return
 		}
 		for i := range w.records {

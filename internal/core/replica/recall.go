@@ -22,6 +22,14 @@ func isAbsent(err error) bool {
 	return ok
 }
 
+// ReadBy returns a read's error. If the read lacks old records, their recall will wait in that reader's turn.
+func ReadBy(reader string, err error) error {
+	if lacked, ok := errors.AsType[*checkpoint.Absent](err); ok {
+		lacked.Reader = reader
+	}
+	return err
+}
+
 // recall reports whether err is that of such a read. If so, it calls again once the recall has ended.
 func (o *outbox) recall(now time.Time, err error, again func(now time.Time, found bool)) bool {
 	lacked, ok := errors.AsType[*checkpoint.Absent](err)

@@ -37,9 +37,10 @@ func viewBy[T any](c *call, by func(context.Context, func(*treasury.Treasury) er
 	ctx, cancel := c.ordering()
 	defer cancel()
 	var got, none T
+	reader := c.share().Requester
 	err := by(ctx, func(t *treasury.Treasury) (err error) {
 		got, err = read(t)
-		return err
+		return replica.ReadBy(reader, err)
 	})
 	if err != nil {
 		return none, err // got is off limits: the read may still be running

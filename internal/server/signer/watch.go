@@ -1,6 +1,7 @@
 package signer
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -33,6 +34,7 @@ type subscriber interface {
 // stream carries pages of items from the loop to a client's goroutine. They share only the channels.
 type stream[T any] struct {
 	read   func(r *replica.Replica, after uint64) (items []T, next uint64, more bool, err error)
+	reader string // see [replica.ReadBy]
 	cursor uint64
 	sentAt time.Time
 	pages  chan page[T]
@@ -55,7 +57,7 @@ func (s *Signer) Follow(ctx context.Context, after uint64, f treasury.Filter, sc
 	read := func(r *replica.Replica, after uint64) ([]treasury.Event, uint64, bool, error) {
 		return r.Events(after, f, scope)
 	}
-	return (&stream[treasury.Event]{read: read, cursor: after}).run(ctx, s, func(events []treasury.Event, cursor uint64, _ bool) error {
+	return (&stream[treasury.Event]{read: read, reader: readerOf(scope), cursor: after}).run(ctx, s, func(events []treasury.Event, cursor uint64, _ bool) error {
 		return each(events, cursor)
 	})
 }
@@ -67,7 +69,7 @@ func (s *Signer) Confirmations(ctx context.Context, after uint64, scope access.S
 	read := func(r *replica.Replica, after uint64) ([]request.Record, uint64, bool, error) {
 		return r.Confirmations(after, scope)
 	}
-	return (&stream[request.Record]{read: read, cursor: after}).run(ctx, s, func(records []request.Record, position uint64, more bool) error {
+	return (&stream[request.Record]{read: read, reader: readerOf(scope), cursor: after}).run(ctx, s, func(records []request.Record, position uint64, more bool) error {
 		return each(position, records, more)
 	})
 }
@@ -139,7 +141,7 @@ func (st *stream[T]) next(now time.Time, r *replica.Replica) (items []T, next ui
 	}
 	items, next, more, err := st.read(r, st.cursor)
 	if st.recalling = err != nil; st.recalling {
-		r.Reread(now, err, func(time.Time) { st.recalling = false }, func(err error) { st.failure = err })
+		r.Reread(now, replica.ReadBy(st.reader, err), func(time.Time) { st.recalling = false }, func(err error) { st.failure = err })
 		return nil, st.cursor, true // the recall begins in the next turn
 	}
 	return items, next, more
@@ -179,4 +181,11 @@ func (l *loop) endStreams(err error) {
 		sub.end(err)
 	}
 	l.subscribers = nil
+}
+
+func readerOf(s access.Scope) string {
+	if s.Key != nil {
+		return access.Spanning(*s.Key).Requester
+	}
+	return cmp.Or(s.Requester, request.Qualify(s.Treasury, "*"))
 }
