@@ -3,8 +3,10 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"runtime"
+	"strings"
 	"sync"
 	"time"
 	"unsafe"
@@ -96,6 +98,9 @@ func (d *disk) answer(t trap, ended <-chan struct{}) trapReply {
 		time.Sleep(5 * time.Millisecond)
 	}
 	if d.exhausted.Load() {
+		if path, err := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", t.pid, t.args[0])); err == nil && !strings.Contains(path, storeSuffix) {
+			d.failed.Store(true)
+		}
 		return trapReply{id: t.id, errno: -int32(unix.ENOSPC)}
 	}
 	return proceed

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -15,12 +16,14 @@ type disk struct {
 	delay     atomic.Int64 // of each sync, in nanoseconds
 	full      atomic.Bool  // it says that it is
 	exhausted atomic.Bool  // syncs fail for lack of space
+	failed    atomic.Bool  // one has, outside the backup
 }
 
 func (d *disk) mend() {
 	d.delay.Store(0)
 	d.full.Store(false)
 	d.exhausted.Store(false)
+	d.failed.Store(false)
 }
 
 // diskEpisodes take the place of the others with --disks. The first three come first, whatever the seed.
@@ -87,7 +90,9 @@ func (f *faults) unmount(victims []int) {
 	}
 }
 
-func (c *cluster) store(signer int) string { return c.data(signer) + ".store" }
+const storeSuffix = ".store"
+
+func (c *cluster) store(signer int) string { return c.data(signer) + storeSuffix }
 
 func (c *cluster) mount(signer int) error {
 	if err := os.Rename(c.store(signer)+".away", c.store(signer)); !errors.Is(err, os.ErrNotExist) {
@@ -104,16 +109,19 @@ func (f *faults) fill(victims []int) {
 	f.each("fill the disk", victims, func(node int) error { f.cluster.disks[node].full.Store(true); return nil })
 }
 
-// exhaust fails the victims' syncs. Each must stop by itself, since it can't know what its disk holds.
+// exhaust fails the victims' syncs for a while. One whose data had a failure must stop by itself, since it
+// can't know what its disk holds. The others met only their backup's, or none before the quorum was gone.
 func (f *faults) exhaust(victims []int) {
 	f.each("fail syncs", victims, func(node int) error { f.cluster.disks[node].exhausted.Store(true); return nil })
+	f.hold()
+	stopped := slices.DeleteFunc(slices.Clone(victims), func(node int) bool { return !f.cluster.disks[node].failed.Load() })
+	f.each("await the end of", stopped, func(node int) error {
+		p := f.cluster.running[node]
+		f.await(fmt.Sprintf("signer %d runs on with a failed sync", node), func() bool { return p == nil || closed(p.ended) })
+		return nil
+	})
+	_ = f.cluster.kill(victims...) // which reports those ends
 	for _, node := range victims {
-		if p := f.cluster.running[node]; p != nil {
-			f.await(fmt.Sprintf("signer %d runs on after a failed sync", node), func() bool { return closed(p.ended) })
-			if closed(p.ended) {
-				f.cluster.running[node] = nil
-			}
-		}
 		f.cluster.disks[node].mend()
 	}
 }
