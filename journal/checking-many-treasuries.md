@@ -49,3 +49,4 @@ Others shared the machine's 32 cores. A run had five shared ones unless it says 
 | c9f89fd | 914425 | `--rate 300 --coins 20000 --duration 70s --liars` | 74 | 22,600 | 1.28 s | 1.28 s | Slow pauses only |
 | c9f89fd | 914426 | `--rate 300 --coins 0 --duration 40s --share-up-to 5 --upgrade-from 0.4.0` | 86 | 12,059 | 3.04 s | 0.60 s | held |
 | 1137b75 | 914423 | `--rate 300 --coins 20000 --duration 100s --fault-length 2s --disks` | 72 | 29,222 | 4.44 s | 1.12 s | Slow pauses only |
+| af46b3b | 914430 | `--rate 400 --duration 110s --fault-length 1500ms --treasuries 3` | 54 | 44,001 | 3.46 s | 0.67 s | held |
