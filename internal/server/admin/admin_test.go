@@ -168,7 +168,7 @@ func TestMetricsAreSoundAndDocumented(t *testing.T) {
 	f.withdraw(t, "too large", apitest.MaxAmount+1)
 	groups := only(Group{Name: "a", Signer: f}, Group{Name: "b"})
 	low := Room(func() room.Reading { return room.Reading{Level: room.Low, Lasts: time.Hour} })
-	text := expect(t, Handler(groups, "", low, LostLines(func() uint64 { return 0 }), CertificateEnds(func() map[string]time.Time { return map[string]time.Time{"api": time.Now()} })), "/metrics", 200,
+	text := expect(t, Handler(groups, "", low, BackupLow(func() bool { return true }), LostLines(func() uint64 { return 0 }), CertificateEnds(func() map[string]time.Time { return map[string]time.Time{"api": time.Now()} })), "/metrics", 200,
 		`quorate_requests_total{group="a",status="received"} 1`, `quorate_requests_total{group="a",status="confirmed"} 1`,
 		`quorate_requests_total{group="a",status="refused"} 1`, `quorate_moved_satoshis_total{group="a",kind="paid"} 5000`,
 		`quorate_peer_lag_rounds{group="a",peer="signer6"} 1234`, `quorate_stage_wait_seconds{group="a",stage="order"} 0.012`,

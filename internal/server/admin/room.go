@@ -37,3 +37,9 @@ func (read Room) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(d, prometheus.GaugeValue, value)
 	}
 }
+
+// BackupLow returns a collector for [Handler].
+func BackupLow(low func() bool) prometheus.Collector {
+	opts := prometheus.GaugeOpts{Name: "quorate_backup_disk_low", Help: "Like quorate_disk_low, for a backup folder's disk."}
+	return prometheus.NewGaugeFunc(opts, func() float64 { return truth(low()) })
+}

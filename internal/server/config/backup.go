@@ -19,6 +19,7 @@ import (
 type Backup struct {
 	// Open returns the store at a path within that place. It is nil if there is none.
 	Open     func(within string) objects.Store
+	Folder   string // "" unless the place is one
 	Optional bool   // backup_required = false
 	Settings string // differs whenever the settings or the key do, and shows no secret
 }
@@ -44,6 +45,7 @@ func (l *loader) backup(raw File) {
 	case l.c.Data != "" && within(l.c.Data, root):
 		l.fail("backup", "%s is within the data folder, and would be lost with it", root)
 	default:
+		b.Folder = root
 		b.Open = func(path string) objects.Store { return objects.NewFolder(root, path) }
 	}
 }

@@ -49,6 +49,7 @@ type host struct {
 	filters    *ids.Budget
 	alarm      *ecdsa.Alarm
 	room       *room.Gauge
+	backupLow  atomic.Bool
 	ledgers    map[string]ledger.Node
 	groups     table
 	identities tlsid.Keyring
@@ -102,6 +103,11 @@ func run(ctx context.Context, configFile, data string, sink *logsink.Sink, found
 	}
 	h.room = room.Watch(c.Data, c.MinFreeBytes, h.log) // before any folder opens
 	defer h.room.Close()
+	if c.Backup.Folder != "" {
+		watching, stop := context.WithCancel(ctx)
+		defer stop()
+		go room.WatchBackup(watching, c.Backup.Folder, c.MinFreeBytes, &h.backupLow, h.log)
+	}
 	h.cache = store.NewCache(c.CacheBytes, max(1, len(first)))
 	h.filters = ids.NewBudget(filterBytes(c))
 	defer func() {
