@@ -244,17 +244,18 @@ func (fs *flights) remove(n uint64) {
 	if p.done() {
 		fs.settle(p)
 		i, _ := fs.search(n)
-		fs.pages, fs.order = without(fs.pages, i), without(fs.order, i)
+		fs.pages, fs.order = without(fs.store, fs.pages, i), without(fs.store, fs.order, i)
 		p.flightList = nil // the lists' memory may keep the page for a while
 	}
 }
 
-// without leaves list as it is, since a trial shares it. Mostly the first goes.
-func without[T any](list []T, i int) []T {
-	if i == 0 {
-		return list[1:]
+// without removes an item by moving those before it. Mostly one of the first few goes, and thousands may follow.
+func without[T any](s *paged.Store, list []T, i int) []T {
+	if i > 0 {
+		list = paged.Writable(s, list)
+		copy(list[1:], list[:i])
 	}
-	return slices.Concat(list[:i], list[i+1:])
+	return list[1:]
 }
 
 // change comes before any change to a page's marks.
