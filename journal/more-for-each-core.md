@@ -46,7 +46,7 @@ libsecp256k1's curve takes 46% of a signer, and its nonces 5%. Neither can shrin
 
 That rest is flat. With vector signing, the plan is 24%, checkpoints and the store 14 to 17%, decoding 5%, and allocating and collecting, across all of those, 7%. No function of the plan takes over 1.1% by itself.
 
-**The plan costs about 30% more than at 01c4113.** `BenchmarkRequest` took 9.7 to 11.4 µs against 7.5 to 8.7. The two shared one core in each of four runs, which gives both the same noise, and inflates both. The growth is spread over the bound on fees, the keyed tag, the list of deposits and the boxes for undo.
+**The plan cost about 30% more than at 01c4113,** before [the second pass](#a-second-pass-over-all-but-signing). `BenchmarkRequest` took 9.7 to 11.4 µs against 7.5 to 8.7. The two shared one core in each of four runs, which gives both the same noise, and inflates both. The growth is spread over the bound on fees, the keyed tag, the list of deposits and the boxes for undo.
 
 ## What failed
 
@@ -57,6 +57,36 @@ That rest is flat. With vector signing, the plan is 24%, checkpoints and the sto
 | An aligned frame for the AVX2 product | k·G took 3.93 µs either way |
 | Wider dice for the signing set (300 ms), rounds of at most 25 ms, or 40,000 unsubmitted requests | Switched every 3 s within one run, vector signers were 77 to 82% busy, against 80. Default ones were 95 to 96%, against 94. The rates differed by less than the noise. |
 | Four times as much between checkpoints | `BenchmarkRequest` gained 5 to 9%. Not taken: [it lengthens the tail](fair-shares.md), and the interval is part of the protocol. |
+
+## A second pass over all but signing
+
+Six small changes, none of which alters a derived or stored byte. **They win back a quarter of the plan's growth**, so `BenchmarkRequest` still costs 23% more than at 01c4113. The floor of 5 µs is no nearer to speak of.
+
+Shares are of `perf` samples of all seven vector signers at overload, in three pairs of runs in turn, without and with the first five changes. The last has one run after. For `BenchmarkRequest`, all versions shared one core at once, which inflates them alike. Its figures are means of six, each with the changes above it.
+
+| change | part | before, % | after, % | `BenchmarkRequest`, µs | its bytes allocated |
+|---|---|---|---|---|---|
+| 01c4113 | | | | 8.28 | 2,457 |
+| before this pass | | | | 10.84 | 3,183 |
+| a page of events takes an earlier one's memory, and deposits are filled in place | `noteDeposit` | 1.72, 1.53, 1.55 | 0.95, 0.87, 0.87 | 10.64, for the memory alone | 2,881 |
+| a report's coins are packed without a copy | `SetDeposits` | 0.41, 0.45, 0.43 | 0.27, 0.24, 0.26 | 10.36 | 2,589 |
+| the bound on fees walks the pool once where one coin is enough | `inputsBehind` | 0.78, 0.81, 0.77 | 0.39, 0.46, 0.39 | 10.22 | 2,587 |
+| the cosigner remembers the page last found | its maps | 0.90, 1.01, 0.94 | 0.56, 0.62, 0.61 | | |
+| signature hashes reuse their memory | their allocating | 0.20, 0.20, 0.16 | 0.09, 0.07, 0.08 | | |
+| a page of flights leaves its list in place | `without` | 0.23, 0.16, 0.21 | 0.00 | no change | |
+
+That adds up to 2% of a signer. The cosigner's and the signature hashes' whole shares did not change by more than the noise.
+
+At 48,000 offered, those pairs confirmed 38,048, 41,762 and 42,093 a second before, and 43,081, 44,318 and 43,678 after. The run with all six gave 41,921. An earlier run without any gave 26,563 while the machine's disk was overloaded. So trust the shares, and not the rates. Every audit passed.
+
+I expected one large cause of the growth, and found none. The bound on fees and the list of deposits were about 2% of a signer each. Part of it is not the plan's: the benchmark's own ledger now makes a `ledger.Deposit` for each coin.
+
+| failed try | result |
+|---|---|
+| Sizing a checkpoint layer's map at once, and reusing its index's batch | 87 fewer bytes allocated, but 7.62, 7.91 and 8.52 µs against 7.65, 7.86 and 8.47 |
+| `PREFETCHT0` in place of loads for the id filters, with 2 million past ids | Prefetching fell from 3.1% of the benchmark to 2.4, and its whole time not at all. The instruction itself waits, perhaps for page tables. Not worth assembly. |
+
+Outside signing, the largest single parts are now writing volumes (2.5%, mostly the kernel's fresh pages), the survey of the index (1.5%), the runtime's monitor thread (1.1 to 1.5%) and the id filters' cache misses (1.0 to 1.3%). Checkpoints and the store would gain most from fewer pages for each request, which changes what is stored.
 
 ## What is left
 
