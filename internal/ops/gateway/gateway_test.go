@@ -119,7 +119,11 @@ func TestCallsThatShareALookUpGetTheirOwnFigures(t *testing.T) {
 func TestTimeRunningOutIsNoRefusal(t *testing.T) {
 	g := newWorld(t).start(0)
 	g.group.Hold(true)
-	g.pay("withdrawals", "received", item("a", 1000))
+	// If the first signer is late, the client asks a second, which finds the request committed.
+	first := ask[wire.Results](g, http.StatusOK, http.MethodPost, "withdrawals", `{"withdrawals":[`+item("a", 1000)+`]}`).Results
+	if got := outcomes(first); got != "received" && got != "committed" || first[0].Number != 1 {
+		t.Fatalf("the acknowledgement is %+v", first)
+	}
 	for _, wait := range []string{"submitted", "confirmed"} {
 		g.eventually("a wait ended with the acknowledgement and no error", func() bool {
 			r := ask[wire.Results](g, http.StatusOK, http.MethodPost, "withdrawals?timeout_ms=300&wait="+wait, `{"withdrawals":[`+item("a", 1000)+`]}`).Results[0]
