@@ -56,6 +56,6 @@ A batch can't be split, so a lane sent one on any credit and repaid it later. Al
 
 Signers now count the requests in blocks that are not yet ordered. A large batch must fit the signer's portion of what is left, or all of it in that signer's turn. The test now takes forty samples, whose highest is 2,004.
 
-A liar can fill its blocks with a requester's old batches, and so use up that room. Small batches don't depend on it, and a large one goes anyway after 128 blocks.
+A liar can fill its blocks with a requester's old batches, and so use up that room. Small batches don't depend on it, and a large one goes anyway [after a second](replays-in-transit.md).
 
 **Tests.** `TestUrgentJobsGoBetweenTheStepsOfAnother`, `TestAQuietOwnerDoesNotWaitBehindTheStock`, `TestAFloodBesideOthersHasAShortQueueUnlessDistanceNeedsALongOne`, `TestABatchThatIsAlwaysTooLargeGoesInTheEnd`.
