@@ -266,7 +266,7 @@ func TestAnIndexWaitsOutAFullDiskAndKeepsWhatItHad(t *testing.T) {
 		return nil
 	}))
 	s.open()
-	s.recovers()
+	must(t, s.follow(scanned(10))) // a stream can be current a few blocks sooner, and those are about to be pruned
 	full.Store(true)
 	s.node.change(func() { s.node.pruned = 11; s.node.extend(2) })
 	for range 2 {
