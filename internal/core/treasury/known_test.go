@@ -1,0 +1,58 @@
+package treasury_test
+
+import (
+	"testing"
+	"time"
+
+	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
+	"quorate/internal/lab/knownbug"
+)
+
+// The books' time never falls, since a period that has ended must gain no rows.
+func TestTheBooksRecoverFromThreeFastClocks(t *testing.T) {
+	knownbug.Expect(t, "is dated a day ahead")
+	w := newWorld()
+	ahead(w, 24*time.Hour, 3)
+	w.Step()
+	answer(w, "a", 5000)
+	w.Settle(100)
+	if r := must(w.Lookup(requester, "a")); r.ReceivedAt > request.TimeOf(w.Time().Add(time.Hour)) {
+		t.Errorf("the clocks are mended, and a new request is dated a day ahead: %d", r.ReceivedAt)
+	}
+}
+
+func TestACancelGivesBackARequestersVolume(t *testing.T) {
+	knownbug.Expect(t, "the cancelled amount still counts")
+	w := newWorld(func(c *charter.Charter) {
+		c.Policy.ShareUpTo, c.Policy.ShareWait = 100, time.Second
+		c.Policy.Requesters[0].Limits.VolumeLimit, c.Policy.VolumeWindow = 50_000, time.Hour
+	})
+	wantAnswer(t, answer(w, "a", 40_000), request.Received, "")
+	cancelOwn(w, "a")
+	wantCancelled(t, w, "a", 40_000)
+	if a := answer(w, "b", 40_000); a.Status != request.Received {
+		t.Errorf("the cancelled amount still counts: %q", code(a))
+	}
+}
+
+// The ledger's entries are applied in order, and an epoch takes only so many deposits.
+func TestANeighboursDepositsDelayNoConfirmation(t *testing.T) {
+	knownbug.Expect(t, "epochs beside the flood")
+	epochs := func(deposits int) (n int) {
+		w := worldOf(3, func(*charter.Policy) {})
+		w.SubmitAfter, w.ConfirmAfter = 1, 2
+		for range deposits {
+			w.DepositTo(1, 10_000)
+		}
+		for askEach(w, "a", 2); w.Overview().Totals.Confirmed == 0; n++ {
+			if w.Step(); n == 100 {
+				t.Fatal("it is never confirmed")
+			}
+		}
+		return n
+	}
+	if alone, beside := epochs(0), epochs(200_000); beside > alone+1 {
+		t.Errorf("it takes %d epochs beside the flood, and %d alone", beside, alone)
+	}
+}
