@@ -75,7 +75,8 @@ func (c *call) submit(items []request.Withdrawal, until client.Status) []client.
 	return results
 }
 
-// start sends a withdrawal without blocking, so that a batch leaves in its own order. It calls done once.
+// start sends a withdrawal without blocking, and calls done once. The client may spread a call's items over batches
+// that race, so the group can record them in another order.
 func (c *call) start(item request.Withdrawal, until client.Status, done func(client.Result, error)) {
 	unsent := client.Result{ID: item.ID, Treasury: item.Treasury}
 	treasury, err := c.server.treasury(item.Treasury)
