@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/cosign"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
@@ -71,7 +72,7 @@ func (r *Replica) Ready(now time.Time) bool {
 
 // Stalls returns all that keeps payments from going through, as far as this signer can tell. Requests'
 // statuses, health, the metrics and the log all take their reasons from here. Causes of
-// one treasury are treasury 0's: [Replica.TreasuryStalls] and [Replica.OtherStalls] have the others'.
+// one treasury are treasury 0's: [Replica.TreasuryStalls] has the others'.
 func (r *Replica) Stalls(now time.Time) []Stall {
 	if r.running == nil {
 		return stallOfPhase(r.stateless())
@@ -97,9 +98,10 @@ func (r *Replica) TreasuryStalls(n uint32) (stalls []Stall, err error) {
 	if rules.Paused && stalls == nil {
 		stalls = append(stalls, treasuryPaused)
 	}
+	smallest := max(bitcoin.Dust(r.cfg.Charter.Wallet().Script()), rules.Policy.MinAmount)
 	if rules.Closed {
 		stalls = append(stalls, Stall{Closed, "the treasury is closed for good, and admits no new request"})
-	} else if r.isEmpty(&rules, &s) {
+	} else if s.Waiting == 0 && s.Totals.Confirmed+s.Totals.Refused > 0 && s.Spendable < smallest {
 		stalls = append(stalls, Stall{NoFunds, emptyReason})
 	}
 	return stalls, nil

@@ -122,7 +122,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 
 func collectSigner(s status, emit func(metric, float64, ...string)) {
 	for _, cause := range replica.Causes {
-		emit(stalled, truth(slices.ContainsFunc(slices.Concat(s.Stalls, s.Others), func(st replica.Stall) bool { return st.Cause == cause })), string(cause))
+		emit(stalled, truth(slices.ContainsFunc(s.Stalls, func(st replica.Stall) bool { return st.Cause == cause })), string(cause))
 	}
 	emit(signing, truth(s.Signing))
 	emit(ledgerConnected, truth(s.LedgerConnected))

@@ -29,7 +29,7 @@ func TestCreatedTreasuriesPayEachOtherAndPassTheAudit(t *testing.T) {
 
 	policy := group.Charter.Policy
 	policy.Addresses = 9
-	create := charter.Change{Action: charter.Create, Treasury: charter.Group, Creates: charter.NewCreation(1, slices.Repeat([]*charter.Policy{&policy}, 4))}
+	create := charter.Change{Action: charter.Create, Treasury: charter.Group, Creates: charter.NewCreation(1, slices.Repeat([]*charter.Policy{&policy}, 3))}
 	keyFiles, err := filepath.Glob(filepath.Join(c.dir, "hosts", "signer*", "t0.key"))
 	must(t, err)
 	for _, file := range keyFiles[:3] {
@@ -55,11 +55,4 @@ func TestCreatedTreasuriesPayEachOtherAndPassTheAudit(t *testing.T) {
 			t.Errorf("%s: %s, %v", treasury, said, err)
 		}
 	}
-
-	// Only the fourth has no funds.
-	_, _ = cl.Treasury(4).Withdraw(c.ctx, client.Withdrawal{ID: "a", Address: group.Charter.Address(), Amount: 5000}, client.Received)
-	c.eventually("the log names the empty treasury", func() bool { return logged(c.Signer(1), "in treasury 4, the treasury can't pay") == 1 })
-	ended := logged(c.Signer(1), "no longer stalled")
-	must(t, node.Mint(c.ctx, at(4, 0), "a refill", []bitcoin.Amount{500_000}))
-	c.eventually("the stall ends", func() bool { return logged(c.Signer(1), "no longer stalled") > ended })
 }

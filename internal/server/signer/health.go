@@ -16,7 +16,6 @@ type Health struct {
 	Phase  string // recovering, catching-up, snapshot, ready, no-quorum, restored, halted, unresponsive or stopped
 	Detail string
 	Stalls []replica.Stall // what keeps payments from going through
-	Others []replica.Stall // the like of the treasuries after the first; not for requesters
 
 	Ready           bool // it takes clients' calls, and is level with its group
 	Signing         bool
@@ -119,7 +118,6 @@ func (l *loop) view(now time.Time) Health {
 func (l *loop) describe(now time.Time) Health {
 	r := l.replica.Report(now)
 	h := Health{
-		Others: l.replica.OtherStalls(now),
 		Member: l.self, Phase: r.Phase, Detail: r.Detail, Stalls: r.Stalls,
 		Ready: r.Ready, Signing: r.Signing, LedgerConnected: r.LedgerConnected, Witness: r.Intact,
 		Round: r.Round, Epoch: r.Epoch, Queued: r.Queued, Unsigned: r.Unsigned,

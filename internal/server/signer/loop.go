@@ -114,7 +114,7 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 		now = time.Now()
 		l.share = max(minShare, now.Sub(advanced))
 		l.publishPolicy()
-		wake := order.Earliest(order.Earliest(out.Wake, l.publish(now)), l.replica.Survey(now))
+		wake := order.Earliest(out.Wake, l.publish(now))
 		l.keepUp(now)
 		// An alarm that proves needless costs less than setting the timer on every turn.
 		if !wake.IsZero() && (alarm.IsZero() || wake.Before(alarm)) {
@@ -176,7 +176,7 @@ func (l *loop) keepUp(now time.Time) {
 		r := l.replica.Report(now)
 		l.diary.notePhase(now, r.Phase, r.Detail)
 	}
-	l.diary.noteStalls(append(l.replica.Stalls(now), l.replica.OtherStalls(now)...))
+	l.diary.noteStalls(l.replica.Stalls(now))
 	for peer := range l.cfg.Charter.Members {
 		l.diary.noteNeglect(peer, l.cfg.Charter.Members[peer].Name, l.replica.Neglected(peer))
 	}
