@@ -40,6 +40,7 @@ In each subject, read the entries in bold first.
 - **[Splitting the plan's state](group-account-wallet.md)**
 - [One life for a request](one-life-for-a-request.md)
 - [What an operator has to trust](operator-trust.md)
+- [A manual of 24,000 words](short-manual.md)
 - [Undo that belongs to the state](undo-in-boxes.md)
 
 ## Many treasuries and addresses
@@ -64,12 +65,14 @@ In each subject, read the entries in bold first.
 - [A backup that only seemed to work](backup-unmounted.md)
 - [The horizon: the plan never reads an old record](horizon.md)
 - [A level pool](level-pool.md)
+- [Old ids, tested from outside](old-ids-tested.md)
 
 ## Books, control and the gateway
 
 - **[Books: fees, times and statements](books.md)**
 - **[Control over one payment](control-over-one-payment.md)**
 - **[A gateway for any language](gateway.md)**
+- [Approved, and still unpaid](approved-and-still-unpaid.md)
 
 ## Bitcoin
 
@@ -193,6 +196,7 @@ In each subject, read the entries in bold first.
 - [HEAD on a stream kept its place for ever](head-on-streams.md)
 - [Inputs that cost far more than their size](input-bounds.md)
 - [Idle connections and the limit on open files](open-files.md)
+- [One liar kept full batches out of a distant group](replays-in-transit.md)
 - [Silent connections kept newcomers in the backlog](silent-connections.md)
 - [Slow readers took a signer past 1 GiB](slow-readers.md)
 - [Tuning numbers and timings](tuning-numbers.md)
@@ -468,6 +472,7 @@ In each subject, read the entries in bold first.
 - [Spending spare CPU on the wait](spare-cpu.md)
 - [A review of the changes for speed](speed-review.md)
 - [The wait just after two signers fail](through-failures.md)
+- [Timing many treasuries again](timing-many-treasuries-again.md)
 
 ## Earlier figures
 
@@ -483,7 +488,9 @@ In each subject, read the entries in bold first.
 - **[Exhaustive models](models.md)**
 - **[An independent check of the promises](independent-check.md)**
 - **[A benchmark that stays out of its own figures](benchmark.md)**
+- [The outside check of many treasuries, books and disks](checking-many-treasuries.md)
 - [Two checks that seemed wrong, and the simulation's exemptions](checks-and-exemptions.md)
+- [Closing the known issues that had no test](closing-known-issues.md)
 - [A second reading of the tools' tests](ledger-tests-reread.md)
 - [The load's host as the limit](load-host.md)
 - [An earlier release's `dev` failed now and then in the upgrade tests](taken-port.md)
