@@ -50,3 +50,9 @@ Others shared the machine's 32 cores. A run had five shared ones unless it says 
 | c9f89fd | 914426 | `--rate 300 --coins 0 --duration 40s --share-up-to 5 --upgrade-from 0.4.0` | 86 | 12,059 | 3.04 s | 0.60 s | held |
 | 1137b75 | 914423 | `--rate 300 --coins 20000 --duration 100s --fault-length 2s --disks` | 72 | 29,222 | 4.44 s | 1.12 s | Slow pauses only |
 | af46b3b | 914430 | `--rate 400 --duration 110s --fault-length 1500ms --treasuries 3` | 54 | 44,001 | 3.46 s | 0.67 s | held |
+| 4fe419b | 914442 | `--rate 1000 --duration 60s --upgrade-from 0.4.0` | quiet | 60,077 | 2.73 s | 0.84 s | held |
+| 4fe419b | 914446 | `--rate 500 --coins 30000 --duration 70s` | 73 | 35,082 | 2.29 s | 0.30 s | held |
+| 4fe419b | 914444 | `--rate 400 --duration 80s --fault-length 2s --treasuries 50` | quiet | 30,680 | 3.44 s | 0.33 s | held |
+| 4fe419b | 914443 | `--rate 500 --duration 50s --liars` | quiet | 26,258 | 1.23 s | 0.50 s | held |
+| 4fe419b | 914447 | `--rate 300 --coins 20000 --duration 45s --copies` | 137 | 13,569 | 2.76 s | 0.44 s | held |
+| 4fe419b | 914445 | `--rate 200 --duration 85s --fault-length 2s --treasuries 8 --disks` | quiet | 16,475 | 5.27 s | 1.84 s | Slow pauses only |
