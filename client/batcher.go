@@ -150,11 +150,18 @@ func (c *Client) take(ctx context.Context, l *batcher, size int) (*batch, int) {
 	for {
 		now := time.Now()
 		c.book.mu.Lock()
-		for len(l.queue) > 0 && len(b.calls) < size {
-			if next := l.queue[0]; next.open() && c.book.worthSending(now, next, 0) {
-				b.add(next)
+		for len(l.queue) > 0 {
+			n := together(l.queue)
+			if len(b.calls) > 0 && len(b.calls)+n > size {
+				break
 			}
-			l.queue[0], l.queue = nil, l.queue[1:]
+			for _, next := range l.queue[:n] {
+				if next.open() && c.book.worthSending(now, next, 0) {
+					b.add(next)
+				}
+			}
+			clear(l.queue[:n])
+			l.queue = l.queue[n:]
 		}
 		arrivals := l.pushed
 		l.pushed, b.anchors = 0, c.book.anchors

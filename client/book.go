@@ -22,6 +22,8 @@ type call struct {
 	progress func(Result, error)
 
 	retryIfShort bool
+	leader       *call // the first of those that were sent together with it, or nil
+	elder        *call // of those, the one before it in its treasury, or nil
 
 	// Guarded by the book's lock. A call is open until it is acknowledged, then waits in
 	// book.acked until it is done.
@@ -122,9 +124,13 @@ func wake(c chan<- struct{}) {
 // add enters a call and queues it with its batcher. The call ends when ctx does.
 func (b *book) add(ctx context.Context, c *call) error {
 	now := time.Now()
-	c.deadline, _ = ctx.Deadline()
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	return b.addLocked(ctx, c, now)
+}
+
+func (b *book) addLocked(ctx context.Context, c *call, now time.Time) error {
+	c.deadline, _ = ctx.Deadline()
 	if b.closed {
 		return errClosed
 	}

@@ -70,6 +70,10 @@ func (b *book) full(treasury uint32) bool {
 
 // route moves a call that is bound for shared batches to its treasury's lane, if that needs one now.
 func (b *book) route(c *call, now time.Time) {
+	if e := c.elder; e != nil && e.awaited && e.batch == nil { // it is queued, and the two must leave in one batch
+		c.batcher = e.batcher
+		return
+	}
 	f := b.flows[c.treasury]
 	if f == nil || !c.batcher.shared || f.unanswered < maxBatch && now.Sub(f.evictedAt) > laneFor {
 		return

@@ -102,8 +102,15 @@ func (b *book) dueFlows(now time.Time) (due []*flow) {
 func (f *flow) sample(size int) []*call {
 	size = min(size, len(f.postponed))
 	first := rand.IntN(len(f.postponed) - size + 1)
-	sample := slices.Clone(f.postponed[first : first+size])
-	f.postponed = slices.Delete(f.postponed, first, first+size)
+	for first > 0 && f.postponed[first].goesWith(f.postponed[first-1]) {
+		first--
+	}
+	end := first + together(f.postponed[first:])
+	for end < len(f.postponed) && end+together(f.postponed[end:]) <= first+size {
+		end += together(f.postponed[end:])
+	}
+	sample := slices.Clone(f.postponed[first:end])
+	f.postponed = slices.Delete(f.postponed, first, end)
 	return sample
 }
 

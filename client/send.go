@@ -72,20 +72,28 @@ func (c *Client) checkSigner(signer int) error {
 
 // send follows a withdrawal until it is acknowledged, or Confirmed.
 func (c *Client) send(ctx context.Context, call *call) {
-	w, err := c.canonical(call.Withdrawal)
-	call.Withdrawal, call.treasury, call.retryIfShort = w, c.treasury, c.retryIfShort
-	if err == nil && ctx.Err() != nil {
-		err = interrupted(ctx.Err(), nil)
-	}
+	err := c.prepare(ctx, call)
 	if err == nil {
-		if call.until == Confirmed {
-			c.startConfirming()
-		}
 		err = c.book.add(ctx, call)
 	}
 	if err != nil {
-		call.progress(c.unsent(w, err), err)
+		call.progress(c.unsent(call.Withdrawal, err), err)
 	}
+}
+
+// prepare makes a call ready for the book.
+func (c *Client) prepare(ctx context.Context, call *call) (err error) {
+	call.treasury, call.retryIfShort = c.treasury, c.retryIfShort
+	if call.Withdrawal, err = c.canonical(call.Withdrawal); err != nil {
+		return err
+	}
+	if ctx.Err() != nil {
+		return interrupted(ctx.Err(), nil)
+	}
+	if call.until == Confirmed {
+		c.startConfirming()
+	}
+	return nil
 }
 
 // unsent is the result of a withdrawal that never left the client. A definite no is part of it, so

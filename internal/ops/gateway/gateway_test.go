@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bufio"
-	"cmp"
 	"fmt"
 	"io"
 	"net/http"
@@ -40,19 +39,18 @@ func TestDescriptionListsEveryRouteAndParameter(t *testing.T) {
 	}
 }
 
-// byNumber is the group's order, which need not be that of a call's items.
-func byNumber(a, b client.Result) int { return cmp.Compare(a.Number, b.Number) }
-
 func TestEachItemOfABatchGetsItsOwnAnswer(t *testing.T) {
 	g := newWorld(t).start(0)
 	first := g.pay("withdrawals?wait=confirmed", "confirmed refused:amount_limit unknown:invalid_amount unknown:malformed unknown:forbidden confirmed",
 		item("a", 1000), item("b", apitest.MaxAmount+1), item("c", 1), item("d", 1000, `,"memo":1`), item("e", 1000, `,"treasury":1`), item("f", 1000))
+	if first[0].Number > first[5].Number {
+		t.Errorf("the batch lost its order: %+v", first)
+	}
 	for i, r := range first {
 		if r.ID != "abcdef"[i:i+1] {
 			t.Errorf("the results lost the items' order: %+v", first)
 		}
 	}
-	oldest := slices.MinFunc([]client.Result{first[0], first[5]}, byNumber)
 	again := g.start(0).pay("treasuries/0/withdrawals?wait=submitted", "confirmed confirmed:conflict", item("a", 1000), item("f", 2000))
 	if again[0].TxID != first[0].TxID || g.group.Totals().Confirmed != 2 {
 		t.Errorf("a second gateway answered %+v after %+v", again[0], first[0])
@@ -60,7 +58,7 @@ func TestEachItemOfABatchGetsItsOwnAnswer(t *testing.T) {
 	if raw := get[map[string][]map[string]any](g, "status?id=a&id=c")["results"]; raw[0]["vout"] != 0.0 || raw[1]["vout"] != nil {
 		t.Errorf("only a result with a txid has a vout: %v", raw)
 	}
-	if page := get[client.Page](g, "withdrawals?status=confirmed&limit=1"); len(page.Results) != 1 || page.Results[0].ID != oldest.ID || !page.More {
+	if page := get[client.Page](g, "withdrawals?status=confirmed&limit=1"); len(page.Results) != 1 || page.Results[0].ID != "a" || !page.More {
 		t.Errorf("listed %+v", page)
 	}
 }
@@ -92,8 +90,8 @@ func TestTheBooksClose(t *testing.T) {
 	if paid[0].Fee == 0 || paid[0].ConfirmedAt.IsZero() {
 		t.Errorf("it answered %+v", paid[0])
 	}
-	if page := get[client.Page](g, "withdrawals?order=newest&since=2020-01-01&limit=1"); page.Results[0] != slices.MaxFunc(paid, byNumber) {
-		t.Errorf("listed %+v, and answered %+v", page, paid)
+	if page := get[client.Page](g, "withdrawals?order=newest&since=2020-01-01&limit=1"); page.Results[0] != paid[1] {
+		t.Errorf("listed %+v, and answered %+v", page, paid[1])
 	}
 	s := get[client.Statement](g, "statement?from=2020-01-01&after=20")
 	if want := s.Opening - 3000 - paid[0].Fee - paid[1].Fee; s.Opening == 0 || s.Closing != want {

@@ -178,16 +178,12 @@ func item(id string, amount int64, more ...string) string {
 	return fmt.Sprintf(`{"id":%q,"address":%q,"amount":%d%s}`, id, apitest.Address(1), amount, strings.Join(more, ""))
 }
 
-// pay posts a batch, and expects each result's status and code. It clears Retry, which depends on timing: the client
-// repeats a batch at a second signer if the first is late.
+// pay posts a batch, and expects each result's status and code.
 func (g *running) pay(path, want string, items ...string) []client.Result {
 	g.Helper()
 	results := ask[wire.Results](g, http.StatusOK, http.MethodPost, path, `{"withdrawals":[`+strings.Join(items, ",")+`]}`).Results
 	if got := outcomes(results); got != want {
 		g.Fatalf("%s answered %q, want %q", path, got, want)
-	}
-	for i := range results {
-		results[i].Retry = false
 	}
 	return results
 }

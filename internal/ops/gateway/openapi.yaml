@@ -23,7 +23,7 @@ paths:
     post:
       operationId: withdraw
       summary: Submit withdrawals
-      description: A bad item gets an `error` in its result and disturbs no other. The group may record the items in any order, so if one must come first, send it alone and wait for its answer. The body is at most 256 KiB.
+      description: A bad item gets an `error` in its result and disturbs no other. Each treasury judges its withdrawals in the order given. The body is at most 256 KiB.
       parameters:
         - name: wait
           in: query

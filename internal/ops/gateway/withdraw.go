@@ -57,27 +57,53 @@ func cancel(c *call) error {
 	return c.answer(wire.Results{Results: c.submit(items, client.Pending)}, nil)
 }
 
+// submit keeps the items' order. It sends them in stages, each once the group has answered the one before.
 func (c *call) submit(items []request.Withdrawal, until client.Status) []client.Result {
 	results := make([]client.Result, len(items))
 	c.decisions.SetLimit(maxDecisions)
 	var open sync.WaitGroup
 	open.Add(len(results))
-	for i, item := range items {
-		c.start(item, until, func(r client.Result, err error) {
-			if err != nil && r.Error == nil {
-				r.Error = wire.NewError(explain(err))
-			}
-			results[i] = r
-			open.Done()
-		})
+	for first, end := 0, 0; first < len(items); first = end {
+		end = first + stageLength(items[first:])
+		var s stage
+		for i := first; i < end; i++ {
+			c.start(&s, items[i], until, func(r client.Result, err error) {
+				if err != nil && r.Error == nil {
+					r.Error = wire.NewError(explain(err))
+				}
+				r.Retry = false // it is one signer's word, and the client's own second try makes it true
+				results[i] = r
+				open.Done()
+			})
+		}
+		c.client.SendTogether(c.ctx, s.withdrawals)
+		s.unanswered.Wait()
 	}
 	open.Wait()
 	return results
 }
 
-// start sends a withdrawal without blocking, and calls done once. The client may spread a call's items over batches
-// that race, so the group can record them in another order.
-func (c *call) start(item request.Withdrawal, until client.Status, done func(client.Result, error)) {
+// A stage is either a batch of withdrawals, or a run of cancels and approvals, which travel one by one.
+type stage struct {
+	withdrawals []client.Sending
+	unanswered  sync.WaitGroup
+}
+
+func stageLength(items []request.Withdrawal) (n int) {
+	decides := func(item *request.Withdrawal) bool { return item.Cancel || item.Approves != "" }
+	for n < min(len(items), client.MaxTogether) && decides(&items[n]) == decides(&items[0]) {
+		n++
+	}
+	return n
+}
+
+// start adds an item to a stage, and calls finish once.
+func (c *call) start(s *stage, item request.Withdrawal, until client.Status, finish func(client.Result, error)) {
+	s.unanswered.Add(1)
+	done := func(r client.Result, err error) {
+		s.unanswered.Done()
+		finish(r, err)
+	}
 	unsent := client.Result{ID: item.ID, Treasury: item.Treasury}
 	treasury, err := c.server.treasury(item.Treasury)
 	switch {
@@ -91,10 +117,10 @@ func (c *call) start(item request.Withdrawal, until client.Status, done func(cli
 		c.decide(func() { done(treasury.Cancel(c.ctx, item.ID)) })
 	case item.Approves != "":
 		c.decide(func() { done(treasury.ApproveWithdrawal(c.ctx, item.Approves, c.withdrawalOf(item))) })
-	case item.RetryIfShort:
-		follow(c.ctx, treasury.RetryingIfShort(), c.withdrawalOf(item), until, done)
 	default:
-		follow(c.ctx, treasury, c.withdrawalOf(item), until, done)
+		w := c.withdrawalOf(item)
+		progress := follow(c.ctx, treasury, w, until, sync.OnceFunc(s.unanswered.Done), finish)
+		s.withdrawals = append(s.withdrawals, client.Sending{Withdrawal: w, Treasury: item.Treasury, RetryIfShort: item.RetryIfShort, Progress: progress})
 	}
 }
 
@@ -109,9 +135,11 @@ func (c *call) withdrawalOf(item request.Withdrawal) client.Withdrawal {
 	return client.Withdrawal{ID: item.ID, Address: bitcoin.FormatAddress(c.client.Charter().Network, item.Script), Amount: int64(item.Amount)}
 }
 
-// follow sends a withdrawal, and calls done once it has come as far as until, or has failed. If time runs out after the
-// acknowledgement, that is the answer, with no error: the request stands.
-func follow(ctx context.Context, treasury *client.Client, w client.Withdrawal, until client.Status, done func(client.Result, error)) {
+// follow returns the progress function of a withdrawal. It calls done once that has come as far as until, or has failed.
+// If time runs out after the acknowledgement, that is the answer, with no error: the request stands.
+func follow(ctx context.Context, treasury *client.Client, w client.Withdrawal, until client.Status, answered func(),
+	done func(client.Result, error),
+) func(client.Result, error) {
 	var acknowledged client.Result
 	finish := func(r client.Result, err error) {
 		if err != nil && r.Error == nil && acknowledged.Status != client.Unknown && ctx.Err() != nil {
@@ -120,7 +148,8 @@ func follow(ctx context.Context, treasury *client.Client, w client.Withdrawal, u
 		done(r, err)
 	}
 	over := false // progress calls come one at a time
-	treasury.Send(ctx, w, func(r client.Result, err error) {
+	return func(r client.Result, err error) {
+		answered()
 		switch {
 		case over:
 		case err != nil || r.Status >= until:
@@ -132,5 +161,5 @@ func follow(ctx context.Context, treasury *client.Client, w client.Withdrawal, u
 			acknowledged, over = r, true
 			go func() { finish(treasury.Withdraw(ctx, w, until)) }()
 		}
-	})
+	}
 }

@@ -42,7 +42,7 @@ type Result struct {
 	ReceivedAt  time.Time      `json:"received_at,omitzero"`
 	ConfirmedAt time.Time      `json:"confirmed_at,omitzero"`
 	Waiting     string         `json:"waiting,omitempty"` // why it hasn't moved on, for people
-	Retry       bool           `json:"retry,omitzero"`    // the id was known before this submission
+	Retry       bool           `json:"retry,omitzero"`    // the signer knew the id, perhaps from the client's own try at another
 	// Error is why the request was refused or the item invalid. With a conflict, the other fields
 	// describe the first request under this id, which stands.
 	Error *Error `json:"error,omitempty"`
