@@ -164,6 +164,13 @@ func (f Filter) values(after uint64) url.Values {
 	if f.Treasuries != nil {
 		v.Set("covers", strconv.FormatUint(uint64(request.CoverageOf(f.Treasuries...)), 10))
 	}
+	var without []string
+	for _, n := range f.Without {
+		without = append(without, strconv.FormatUint(uint64(n), 10))
+	}
+	if without != nil {
+		v.Set("without", strings.Join(without, ","))
+	}
 	var names []string
 	for _, status := range f.Statuses {
 		names = append(names, status.String())

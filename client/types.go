@@ -113,7 +113,10 @@ type Filter struct {
 	Deposits     bool
 	Transactions bool // each confirmed one, with its kind and fee
 
-	// Treasuries, for [All], are those that list the key, as [Client.Treasuries] gave them. The stream then ends with
-	// CodeConflict once others do. Without it, the cursor passes over a treasury's events while its policy lacks the key.
+	// For [All], the stream ends with CodeConflict while a treasury has dropped the key, since the cursor would pass
+	// over its events. Without names those for which that is meant.
+	Without []uint32
+	// Treasuries replaces that check, for a caller that keeps a cursor for each. They are those that list the key,
+	// as [Client.Treasuries] gave them, and the stream ends with CodeConflict once others do.
 	Treasuries []uint32
 }

@@ -144,6 +144,7 @@ func eventsCommand() *cobra.Command {
 	after := cmd.Flags().Uint64("after", 0, "begin after this `cursor`; 0 is the start (default: now)")
 	follow := cmd.Flags().Bool("follow", true, "keep waiting for events; --follow=false stops at the present")
 	statuses := cmd.Flags().StringSlice("status", nil, "only changes to these `statuses`")
+	without := cmd.Flags().UintSlice("without", nil, "at NAME.all, go on though the treasuries with these `numbers` have dropped the key")
 	cmd.Flags().BoolVar(&filter.Deposits, "deposits", true, "include deposits")
 	cmd.Flags().BoolVar(&filter.Transactions, "transactions", false, "include each confirmed transaction, with its kind and fee")
 	cmd.Flags().StringVar(&filter.Requester, "requester", "", "with an operator's key, only this requester's")
@@ -154,6 +155,12 @@ func eventsCommand() *cobra.Command {
 				return usageError("--status: %v", err)
 			}
 			filter.Statuses = append(filter.Statuses, status)
+		}
+		for _, n := range *without {
+			if n >= uint(client.All) {
+				return usageError("--without: no treasury has the number %d", n)
+			}
+			filter.Without = append(filter.Without, uint32(n))
 		}
 		s, err := s.forEveryone(parent)
 		if err != nil {

@@ -287,12 +287,14 @@ class Client(_Base):
         statuses: Collection[Status] | None = None,
         deposits: bool = True,
         transactions: bool = False,
+        without: Collection[int] = (),
     ) -> Generator[Event, None, None]:
         """Yields every event after a cursor, once and in order, without end. 0 is the beginning,
         and `treasury` may be `ALL`. Empty events come about ten times a second while nothing
-        happens. It raises `UnknownOutcome` if the signers agree on nothing for `timeout`."""
+        happens. It raises `UnknownOutcome` if the signers agree on nothing for `timeout`.
+        With `ALL`, a treasury that has dropped the key ends it, unless that is in `without`."""
         engine = self._engine()
-        stream = _stream(treasury, statuses, deposits, transactions)
+        stream = _stream(treasury, statuses, deposits, transactions, without)
         with engine.events(*stream, _whole(after)) as matcher:
             while True:
                 yield from _run(partial(engine.run, matcher.next, timeout))
@@ -347,9 +349,10 @@ class AsyncClient(_Base):
         statuses: Collection[Status] | None = None,
         deposits: bool = True,
         transactions: bool = False,
+        without: Collection[int] = (),
     ) -> AsyncGenerator[Event, None]:
         engine = self._engine()
-        stream = _stream(treasury, statuses, deposits, transactions)
+        stream = _stream(treasury, statuses, deposits, transactions, without)
         with engine.events(*stream, _whole(after)) as matcher:
             while True:
                 for event in await asyncio.wrap_future(engine.run(matcher.next, timeout)):
@@ -378,11 +381,16 @@ def _whole(n: int) -> int:
 
 
 def _stream(
-    treasury: int, statuses: Collection[Status] | None, deposits: bool, transactions: bool
+    treasury: int,
+    statuses: Collection[Status] | None,
+    deposits: bool,
+    transactions: bool,
+    without: Collection[int],
 ) -> tuple[int, str]:
     """Returns the treasury and the query of a stream of events."""
     query = f"numbered=true&deposits={'true' if deposits else 'false'}"
     query += "&transactions=true" if transactions else ""
+    query += "&without=" + ",".join(f"{n:d}" for n in without) if without else ""
     if statuses is not None:
         query += "&status=" + (",".join(Status(s).name.lower() for s in statuses) or "none")
     return treasury if treasury == ALL else check_treasury(treasury), query

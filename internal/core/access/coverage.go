@@ -1,6 +1,11 @@
 package access
 
-import "quorate/internal/core/request"
+import (
+	"slices"
+
+	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
+)
 
 // Coverage returns that of the treasuries that list a key as a requester or a reader.
 func (k *Keys) Coverage(key Key) (c request.Coverage) {
@@ -21,4 +26,42 @@ func (k *Keys) toggleCoverage(treasury uint32, e entry) {
 			delete(k.coverage, key)
 		}
 	}
+}
+
+// noteListed takes a key that a treasury lists, or once did.
+func (k *Keys) noteListed(key Key, treasury uint32) {
+	_, requests := search(k.listings[key], treasury)
+	_, reads := search(k.readers[key], treasury)
+	if !requests && !reads {
+		k.dropped.list(key, Listing{Treasury: treasury})
+	} else if _, found := search(k.dropped[key], treasury); found {
+		k.dropped.unlist(key, treasury)
+	}
+}
+
+func (k *Keys) notePastPolicy(treasury uint32, p *charter.Policy) {
+	for _, r := range p.Requesters {
+		k.noteListed(Key(r.Key), treasury)
+	}
+	for _, r := range p.AllReaders() {
+		k.noteListed(Key(r.Key), treasury)
+	}
+}
+
+// CheckWhole returns an error if a treasury has dropped the key of a scope that must be whole. One cursor serves
+// all treasuries, so it would pass over that one's events for good.
+func (s Scope) CheckWhole(keys *Keys) (err error) {
+	if s.Key == nil || s.Whole == nil {
+		return nil
+	}
+	keys.read(func() {
+		for _, l := range keys.dropped[*s.Key] {
+			if _, spared := slices.BinarySearch(s.Whole.Without, l.Treasury); !spared {
+				err = request.Errorf(request.CodeConflict, "without", "treasury %d no longer lists this key, so its events would be missed: "+
+					"go on from the same cursor once it does, or name it in `without`", l.Treasury)
+				return
+			}
+		}
+	})
+	return err
 }

@@ -24,6 +24,7 @@ type Keys struct {
 	mu         sync.RWMutex
 	listings   index // of requesters
 	readers    index
+	dropped    index // the treasuries that have listed a key as either, and no longer do
 	treasuries []entry
 	approving  map[Key]int // in how many treasuries; none has 0
 	coverage   map[Key]request.Coverage
@@ -63,7 +64,8 @@ func (k *Keys) Set(treasury uint32, version uint64, policy *charter.Policy) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.listings == nil {
-		k.listings, k.readers, k.approving, k.coverage = index{}, index{}, map[Key]int{}, map[Key]request.Coverage{}
+		k.listings, k.readers, k.dropped = index{}, index{}, index{}
+		k.approving, k.coverage = map[Key]int{}, map[Key]request.Coverage{}
 	}
 	invariant.Assert(int(treasury) <= len(k.treasuries), "treasuries are numbered without gaps")
 	if int(treasury) == len(k.treasuries) {
@@ -92,7 +94,11 @@ func (k *Keys) Set(treasury uint32, version uint64, policy *charter.Policy) {
 	k.countApprovers(k.treasuries[treasury].approvers, -1)
 	k.toggleCoverage(treasury, k.treasuries[treasury])
 	k.toggleCoverage(treasury, now)
+	old := k.treasuries[treasury]
 	k.treasuries[treasury] = now
+	for _, key := range slices.Concat(old.keys, old.readers, now.keys, now.readers) {
+		k.noteListed(key, treasury)
+	}
 }
 
 func (k *Keys) countApprovers(approvers []charter.Approver, sign int) {

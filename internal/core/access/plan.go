@@ -11,7 +11,7 @@ func Load(t *treasury.Treasury) (*Keys, error) {
 			return nil, err
 		}
 	}
-	return k, nil
+	return k, t.PastPolicies(k.RulesVersion, k.notePastPolicy)
 }
 
 // Follow takes an epoch that the plan has just applied.

@@ -7,6 +7,12 @@ type Scope struct {
 	Treasury  uint32 // or [request.All]
 	Requester string // qualified; "" is any
 	Key       *Key   // if set: only the treasuries that list it, and only its own requests where it is a requester
+	Whole     *Whole // if set, with Key: see [Scope.CheckWhole]
+}
+
+// Whole asks for the events of every treasury that has ever listed a key.
+type Whole struct {
+	Without []uint32 // ascending: those that may have dropped it
 }
 
 // Everything is an operator's view of the whole group.

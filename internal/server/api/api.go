@@ -62,7 +62,7 @@ var routes = []route{
 	{http.MethodGet, "status", []string{"requester", "id", "wait", "timeout_ms", "receipts"}, reading(statusOfQuery)},
 	{http.MethodPost, "status", []string{"requester", "wait", "timeout_ms", "receipts"}, reading(statusOfBody)},
 	{http.MethodGet, "balance", []string{"epoch"}, reading(balance)},
-	{http.MethodGet, "events", []string{"requester", "after", "status", "deposits", "transactions", "numbered", "covers"}, streaming(events)},
+	{http.MethodGet, "events", []string{"requester", "after", "status", "deposits", "transactions", "numbered", "covers", "without"}, streaming(events)},
 	{http.MethodGet, "confirmations", []string{"requester", "after"}, streaming(confirmations)},
 	{http.MethodGet, "requester", []string{"page"}, reading(requesterName)},
 	{http.MethodGet, "deposits", []string{"after", "limit"}, reading(listDeposits)},

@@ -2,9 +2,11 @@ package api
 
 import (
 	"math"
+	"slices"
 	"strconv"
 	"strings"
 
+	"quorate/internal/core/access"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/server/api/wire"
@@ -29,6 +31,11 @@ func events(s *stream) error {
 	covers, err := s.number("covers", 0, 0, math.MaxUint64)
 	if err != nil {
 		return err
+	}
+	if covers == 0 { // with it, the reader keeps a cursor for each treasury that has left
+		if scope.Whole, err = s.whole(); err != nil {
+			return err
+		}
 	}
 	after, err := s.start((*treasury.Treasury).Cursor)
 	if err == nil {
@@ -59,6 +66,19 @@ func events(s *stream) error {
 		s.lines = append(out, "}\n"...)
 		return s.flush()
 	})
+}
+
+func (c *call) whole() (*access.Whole, error) {
+	w := new(access.Whole)
+	for text := range strings.FieldsFuncSeq(c.query.Get("without"), func(r rune) bool { return r == ',' }) {
+		n, err := strconv.ParseUint(text, 10, 32)
+		if err != nil {
+			return nil, request.Errorf(request.CodeMalformed, "without", "give treasuries' numbers, with commas between them")
+		}
+		w.Without = append(w.Without, uint32(n))
+	}
+	slices.Sort(w.Without)
+	return w, nil
 }
 
 func (c *call) filter() (f treasury.Filter, err error) {

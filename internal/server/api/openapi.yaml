@@ -222,6 +222,12 @@ paths:
           in: query
           description: Include each transaction of the treasury, once it is confirmed.
           schema: { type: boolean, default: false }
+        - name: without
+          in: query
+          description: >-
+            At `ADDRESS.all`, the stream ends with `conflict` while a treasury that once listed the key doesn't.
+            Name such treasuries here, with commas between them, to pass over their events. `covers` replaces this check.
+          schema: { type: string }
         - name: covers
           in: query
           description: >-
@@ -751,7 +757,7 @@ components:
         received_at: { type: string, format: date-time, description: When a quorum had voted for its record. The first acknowledgement comes before that is known. }
         confirmed_at: { type: string, format: date-time, description: When the group agreed that the ledger had confirmed it. }
         waiting: { type: string, description: "Why it hasn't moved on, for people." }
-        retry: { type: boolean, description: The id was known before this submission. }
+        retry: { type: boolean, description: "The id was known when this call reached the signer, perhaps from the sender's own try at another. A gateway leaves it out." }
         error: { $ref: "#/components/schemas/Error" }
         refusal: { type: string, description: "With a conflict, the code with which the first request was refused, if it was." }
     Receipt:

@@ -191,7 +191,7 @@ func treasuriesOf(results []wire.Result) (numbers []uint32) {
 
 func TestAKeyThatLeavesOneTreasuryKeepsItsStreamOfTheOthers(t *testing.T) {
 	h := many(t)
-	next := h.follow(h.readAt(request.All, backEnd, "events", ""))
+	next := h.follow(h.readAt(request.All, backEnd, "events?without=1", ""))
 	h.Change(charter.Change{Action: charter.SetPolicy, Treasury: 1, Policy: policyFor("zoo", stranger, h.Charter().Policy)})
 	h.DepositTo(1, 0, 1, 5000)
 	h.DepositTo(2, 0, 1, 6000)

@@ -303,6 +303,9 @@ func (g *Group) Follow(ctx context.Context, after uint64, f treasury.Filter, s a
 		g.mu.Lock()
 		events, next, err := g.treasury.Events(after, g.treasury.Cursor(), f, perEntry)
 		events = slices.DeleteFunc(events, func(e treasury.Event) bool { return !s.ShowsEvent(g.keys, &e) })
+		if err == nil {
+			err = s.CheckWhole(g.keys)
+		}
 		if after < g.expired {
 			err = request.Errorf(request.CodeCursorExpired, "after", "those events are no longer kept")
 		}
