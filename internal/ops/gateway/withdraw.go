@@ -63,8 +63,8 @@ func (c *call) submit(items []request.Withdrawal, until client.Status) []client.
 	c.decisions.SetLimit(maxDecisions)
 	var open sync.WaitGroup
 	open.Add(len(results))
-	for first, end := 0, 0; first < len(items); first = end {
-		end = first + stageLength(items[first:])
+	for first := 0; first < len(items); {
+		end := first + stageLength(items[first:])
 		var s stage
 		for i := first; i < end; i++ {
 			c.start(&s, items[i], until, func(r client.Result, err error) {
@@ -78,6 +78,7 @@ func (c *call) submit(items []request.Withdrawal, until client.Status) []client.
 		}
 		c.client.SendTogether(c.ctx, s.withdrawals)
 		s.unanswered.Wait()
+		first = end
 	}
 	open.Wait()
 	return results
