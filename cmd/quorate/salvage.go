@@ -240,6 +240,9 @@ func (f *remainsFlags) readPayments(ctx context.Context, c *config.Config, seat 
 	show, finish := newProgress("transactions read", -1)
 	defer finish()
 	paid, err := salvage.ReadPayments(ctx, nodes.own, seat.Charter, f.foreign, show)
+	if err == nil {
+		err = paid.ReadUndone(ctx, nodes.own, disk)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -270,6 +273,12 @@ func listObstacles(err error, network bitcoin.Network) error {
 	}
 	if errors.Is(err, salvage.ErrUnknownAddress) {
 		return fmt.Errorf("%w; if the policy had more addresses, give --addresses, and if a wallet made it, name its payees with --foreign. Otherwise %w", err, succession.ErrSeveral)
+	}
+	if undone, ok := errors.AsType[salvage.Undone](err); ok {
+		for _, id := range undone {
+			fmt.Fprintln(stdout, "undone   ", id)
+		}
+		return fmt.Errorf("%w; wait until they are confirmed again, and give --ledger-lost-history only if each conflicts with a confirmed transaction or is a coinbase", err)
 	}
 	if errors.Is(err, salvage.ErrOtherHistory) {
 		return fmt.Errorf("%w; check the directory's ledger and that node's data, and give --ledger-lost-history only if the rest is gone for good", err)

@@ -35,12 +35,17 @@ func TestASuccessorTakesTheFundsAndPaysNoIDAgain(t *testing.T) {
 	w.must(w.miner.CheckPaidOnce(w.ctx, w.reach("a", client.Confirmed)))
 }
 
-// kill ends all the signers, and writes a requester's empty records.
+// kill is stop, and buries what the group has sent.
 func (w *world) kill() {
+	w.stop()
+	w.mine(depth)
+}
+
+// stop ends all the signers, and writes a requester's empty records.
+func (w *world) stop() {
 	for _, signer := range w.Signers {
 		w.must(signer.Kill())
 	}
-	w.mine(depth)
 	w.must(os.WriteFile(filepath.Join(w.Dir, "sent.csv"), []byte("id,address,amount\n"), 0o600))
 }
 

@@ -107,6 +107,19 @@ func (r Remains) Request(number uint64) (found request.Record, err error) {
 	return found, nil
 }
 
+// EachDeposit passes each the deposits that the signer had seen, oldest first.
+func (r Remains) EachDeposit(each func(Deposit)) error {
+	for after := uint64(0); ; {
+		page, more, err := r.t.First().Deposits(after, eventsInPage)
+		for _, d := range page {
+			each(d)
+		}
+		if after += uint64(len(page)); err != nil || !more {
+			return err
+		}
+	}
+}
+
 // Position returns how far the signer had read the ledger.
 func (r Remains) Position() uint64 { return r.t.Position() }
 

@@ -25,6 +25,17 @@ type Predecessor struct {
 // IsSuccessor reports whether the group begins with a predecessor's ids.
 func (c *Charter) IsSuccessor() bool { return c.Predecessor != Predecessor{} }
 
+// CheckSucceeds fails unless c names a group as its predecessor, and would see the funds that this sends it.
+func (c *Charter) CheckSucceeds(old *Charter) error {
+	switch {
+	case c.Predecessor.Address != old.Address():
+		return errors.New("the charter does not name this group as its predecessor, so it would pay this group's ids again; make it with 'quorate charter create --handover'")
+	case c.OnBitcoin() != old.OnBitcoin():
+		return errors.New("one group follows Bitcoin and the other the simulated ledger, so the successor would never see the funds; make its charter with --start-block if this group's has one, and otherwise without")
+	}
+	return nil
+}
+
 func (p Predecessor) append(dst []byte) []byte {
 	if p.Treasuries != 0 {
 		dst = binary.AppendUvarint(codec.AppendBytes(dst, "inherited treasuries"), uint64(p.Treasuries))

@@ -145,8 +145,8 @@ func Charter(c *charter.Charter, file io.Reader) (*charter.Charter, error) {
 
 // Check fails unless a charter begins with every id and outcome of the group, as its signers tell them.
 func Check(ctx context.Context, g Closing, successor *charter.Charter, progress func(read int64)) (s Summary, err error) {
-	if successor.Predecessor.Address != g.Charter().Address() {
-		return s, errors.New("the charter does not name this group as its predecessor, so it would pay this group's ids again; make it with 'quorate charter create --handover'")
+	if err := successor.CheckSucceeds(g.Charter()); err != nil {
+		return s, err
 	}
 	told, err := g.Handover(ctx)
 	if err == nil && told.Closed {

@@ -39,8 +39,8 @@ type Move struct {
 
 // NewMove returns a move of no coins. Go on with [Move.Choose] or [Move.Read].
 func NewMove(from, successor *charter.Charter, rate bitcoin.Amount) (*Move, error) {
-	if successor.Predecessor.Address != from.Address() {
-		return nil, errors.New("the charter does not name this group as its predecessor, so it would pay this group's ids again; make it with 'quorate charter create --handover'")
+	if err := successor.CheckSucceeds(from); err != nil {
+		return nil, err
 	}
 	if most := successor.Policy.MaxFeeRate; rate < 1 || rate > most {
 		return nil, fmt.Errorf("the fee rate must be from 1 to the successor's max_fee_rate, %d", most)

@@ -30,6 +30,7 @@ type Payments struct {
 	foreign map[string]bool           // the scripts that no request paid
 	asked   map[handover.Content]bool // by the requests that may have been paid without proof
 	late    []handover.Payment        // see [Payments.ReadLate]
+	undone  Undone
 }
 
 type transaction struct {
@@ -109,6 +110,8 @@ var ErrOtherHistory = errors.New("the ledger lacks some of the group's history")
 func (p *Payments) cover(disk treasury.Remains) error {
 	if p.Trusted {
 		return nil
+	} else if len(p.undone) > 0 {
+		return p.undone
 	}
 	lost := 0
 	for number := disk.Charter().Predecessor.Requests + 1; number <= disk.Requests(); number++ {
