@@ -37,11 +37,15 @@ func (c *Client) Estimate(ctx context.Context, withdrawals []Withdrawal) ([]Esti
 		asked := wire.Outlays{After: after}
 		for _, w := range part {
 			asked.Withdrawals = append(asked.Withdrawals, wire.Outlay{Address: w.Address, Amount: w.Amount})
-			after = wire.Sum{Requests: after.Requests + 1, Amount: min(after.Amount+w.Amount, int64(bitcoin.MaxAmount))}
 		}
 		got, err := c.estimate(ctx, asked)
 		if err != nil {
 			return nil, err
+		}
+		for i, e := range got {
+			if e.Allowed {
+				after = wire.Sum{Requests: after.Requests + 1, Amount: min(after.Amount+part[i].Amount, int64(bitcoin.MaxAmount))}
+			}
 		}
 		all = append(all, got...)
 	}

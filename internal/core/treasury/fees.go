@@ -196,32 +196,3 @@ func (a *account) charge(number uint64, fee bitcoin.Amount) {
 		a.records.setAllowance(number, max(left-fee, 1)) // zero would exempt it
 	}
 }
-
-// Estimate is what a new request is expected to cost.
-type Estimate struct {
-	Fee     bitcoin.Amount // consolidations included
-	Limit   bitcoin.Amount // the bound that it would get
-	Allowed bool           // false if it would be answered with [request.CodeFeeLimit]
-	Short   bool           // the funds don't cover it
-}
-
-// Estimate judges valid withdrawals as if they were sent in order, after so many requests for so much in all.
-func (a Account) Estimate(items []request.Withdrawal, requests uint64, amount bitcoin.Amount) []Estimate {
-	rate, list := a.wantedRate(), make([]Estimate, len(items))
-	reserve := a.wallet.Reserve(rate)
-	ahead := a.backlog.claim(reserve) + amount + bitcoin.Amount(requests)*reserve
-	for i := range items {
-		b := a.newBill(&items[i])
-		expected := a.expectedInputs(b, ahead, rate)
-		inputs := max(expected, 1)
-		list[i] = Estimate{fees(a.wallet, b, rate, inputs), b.allowance, mostFees(a.wallet, b, rate, inputs) <= b.allowance, expected == 0}
-		if !list[i].Allowed {
-			continue
-		}
-		if joins := requests%uint64(a.shareUpTo()) != 0; joins { // it spends the change of the one before
-			list[i].Fee -= rate * (a.wallet.Frame + a.wallet.Own + a.wallet.Input)
-		}
-		requests, ahead = requests+1, ahead+b.amount+reserve
-	}
-	return list
-}

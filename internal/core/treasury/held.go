@@ -117,8 +117,8 @@ func (a *account) countVolume(r *record) {
 		a.records.setMark(r.number, markExempt, exempt)
 		*r = a.records.get(r.number)
 	}
-	if !exempt {
-		a.rules.UseQuota(r.requester, r.amount, a.agreed.epoch)
+	if !exempt && a.rules.Quota(r.requester) > 0 {
+		a.useQuota(r)
 	}
 }
 

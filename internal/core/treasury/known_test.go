@@ -22,20 +22,6 @@ func TestTheBooksRecoverFromThreeFastClocks(t *testing.T) {
 	}
 }
 
-func TestACancelGivesBackARequestersVolume(t *testing.T) {
-	knownbug.Expect(t, "the cancelled amount still counts")
-	w := newWorld(func(c *charter.Charter) {
-		c.Policy.ShareUpTo, c.Policy.ShareWait = 100, time.Second
-		c.Policy.Requesters[0].Limits.VolumeLimit, c.Policy.VolumeWindow = 50_000, time.Hour
-	})
-	wantAnswer(t, answer(w, "a", 40_000), request.Received, "")
-	cancelOwn(w, "a")
-	wantCancelled(t, w, "a", 40_000)
-	if a := answer(w, "b", 40_000); a.Status != request.Received {
-		t.Errorf("the cancelled amount still counts: %q", code(a))
-	}
-}
-
 // The ledger's entries are applied in order, and an epoch takes only so many deposits.
 func TestANeighboursDepositsDelayNoConfirmation(t *testing.T) {
 	knownbug.Expect(t, "epochs beside the flood")

@@ -15,6 +15,8 @@ const (
 	partAlarms uint16 = 0x100 + iota
 	partDockets
 	partStruck // and one more for each further line
+
+	partCounted uint16 = 0x200
 )
 
 func (l *line) struckKey(number uint64) paged.Key {

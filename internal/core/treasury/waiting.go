@@ -87,7 +87,8 @@ func (why reason) refuses() request.Code {
 const (
 	markReviewed byte = 0x80 // it began as pending
 	markExempt   byte = 0x40 // its amount uses no volume, by the policy that last admitted or released it
-	marks             = markReviewed | markExempt
+	markCounted  byte = 0x20 // its amount went into its requester's own volume: see [countedKey]
+	marks             = markReviewed | markExempt | markCounted
 )
 
 func (r *record) marked(mark byte) bool { return r.progress != nil && r.progress[0]&mark != 0 }
@@ -167,6 +168,9 @@ func (l *line) claim(reserve bitcoin.Amount) bitcoin.Amount {
 
 // enter gives a request that is in no line its next reason, or its end.
 func (a *account) enter(r *record, why reason) {
+	if r.marked(markCounted) && why.ended() {
+		a.endQuota(r, why)
+	}
 	a.records.setReason(r.number, why)
 	b := &a.backlog
 	switch {

@@ -70,7 +70,7 @@ func (p *Plan) checkFees(ctx context.Context) error {
 	}
 	var problems Problems
 	for i, e := range estimates {
-		if p.Fees += e.Fee; !e.Allowed {
+		if p.Fees += e.Fee; !e.Allowed && e.Refusal != client.CodeVolumeLimit { // the volume is checked for the whole file
 			problems.add(p.Rows[rows[i]].Line, "its fees would be up to %d satoshis, and the policy allows %d; "+
 				"wait for lower fees or a larger deposit, or have max_fee_percent raised (%s)", e.Fee, e.Limit, client.CodeFeeLimit)
 		}

@@ -457,7 +457,7 @@ paths:
                 after: { $ref: "#/components/schemas/Sum" }
       responses:
         "200":
-          description: One for each withdrawal. It says nothing of volume limits.
+          description: One for each withdrawal. All of `after` counts towards volume limits.
           content:
             application/json:
               schema:
@@ -473,7 +473,7 @@ paths:
                         fee: { type: integer, format: int64, description: Consolidations included. }
                         limit: { type: integer, format: int64, description: The bound that its fees would get. }
                         allowed: { type: boolean, description: False if it would be answered with fee_limit or has a refusal. }
-                        refusal: { type: string, description: "The code with which the policy would refuse its address or amount. It then has no fee." }
+                        refusal: { type: string, description: "The code with which the policy would refuse it. Unless that is volume_limit, it has no fee." }
                         short: { type: boolean, description: "The funds don't cover it, so the fee is that of one input." }
         default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/preview:

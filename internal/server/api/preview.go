@@ -1,6 +1,8 @@
 package api
 
 import (
+	"time"
+
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/core/request"
@@ -71,18 +73,10 @@ func estimate(c *call, who reader) error {
 	return c.answer(wire.Estimates{Estimates: list})
 }
 
-// estimates prices only what the policy allows, since a refused request takes no coins from those behind it.
 func estimates(a treasury.Account, requester string, items []request.Withdrawal, after wire.Sum) []wire.Estimate {
 	list := make([]wire.Estimate, len(items))
-	var allowed []request.Withdrawal
-	var places []int
-	for i := range items {
-		if list[i].Refusal = a.Forbids(requester, &items[i]); list[i].Refusal == "" {
-			allowed, places = append(allowed, items[i]), append(places, i)
-		}
-	}
-	for i, e := range a.Estimate(allowed, after.Requests, bitcoin.Amount(after.Amount)) {
-		list[places[i]] = wire.Estimate{Fee: int64(e.Fee), Limit: int64(e.Limit), Allowed: e.Allowed, Short: e.Short}
+	for i, e := range a.Estimate(requester, items, charter.Sum{Requests: after.Requests, Amount: bitcoin.Amount(after.Amount)}, time.Now()) {
+		list[i] = wire.Estimate{Fee: int64(e.Fee), Limit: int64(e.Limit), Allowed: e.Allowed, Short: e.Short, Refusal: e.Refusal}
 	}
 	return list
 }

@@ -85,10 +85,9 @@ func (b *Book) AdvanceBy(time int64, committed uint64, voters, all Clocks) (free
 		b.expire(&b.volume, all)
 	}
 	for i := range b.quotas {
-		v, before := &b.quotas[i].volume, b.quotas[i].sum
-		b.date(v, time, committed, voters)
-		b.expire(v, all)
-		freed = freed || v.sum < before
+		before := b.quotas[i].sum
+		b.advanceQuota(&b.quotas[i], time, committed, voters, all)
+		freed = freed || b.quotas[i].sum < before
 	}
 	b.quotas = slices.DeleteFunc(b.quotas, func(q quota) bool { return q.sum == 0 })
 	return freed

@@ -6,6 +6,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
+	"quorate/internal/base/invariant"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/paged"
 )
@@ -20,6 +21,8 @@ type limits struct {
 type quota struct {
 	name int
 	volume
+	// Slice i has the amounts that were admitted after epochs[i], up to epochs[i+1]. So a cancel finds its own.
+	epochs []uint64 `state:"shared"` // never changed, only replaced
 }
 
 func (b *Book) indexLimits() {
@@ -85,6 +88,16 @@ func (b *Book) ExceedsQuota(requester int, script []byte, amount bitcoin.Amount,
 	return amount > room
 }
 
+// QuotaRoom is [Book.Room] for a requester's own limit. There must be one.
+func (b *Book) QuotaRoom(requester int, at int64) bitcoin.Amount {
+	i := b.findQuota(requester)
+	if i < 0 {
+		return b.Quota(requester)
+	}
+	_, expired := b.quotas[i].expired(at, b.window())
+	return b.Quota(requester) - (b.quotas[i].sum - expired)
+}
+
 // QuotaFrees is [Book.VolumeFrees] for a requester's own limit.
 func (b *Book) QuotaFrees(requester int) int64 {
 	if i := b.findQuota(requester); i >= 0 {
@@ -100,9 +113,46 @@ func (b *Book) UseQuota(requester int, amount bitcoin.Amount, epoch uint64) {
 	}
 	i := b.findQuota(requester)
 	if i < 0 {
-		i, b.quotas = len(b.quotas), append(b.quotas, quota{name: b.place(requester)})
+		i, b.quotas = len(b.quotas), append(b.quotas, quota{name: b.place(requester), epochs: []uint64{epoch - 1}})
 	}
 	b.quotas[i].spend(amount, epoch)
+}
+
+// ReturnQuota undoes an epoch's [Book.UseQuota], unless the amount has left the window.
+func (b *Book) ReturnQuota(requester int, amount bitcoin.Amount, epoch uint64) {
+	i := b.findQuota(requester)
+	if i < 0 || epoch <= b.quotas[i].epochs[0] {
+		return
+	}
+	q := &b.quotas[i]
+	part := q.partOf(epoch)
+	invariant.Assert(part != nil && *part >= amount, "a quota has every amount that it counted within the window")
+	*part, q.sum = *part-amount, q.sum-amount
+}
+
+func (q *quota) partOf(epoch uint64) *bitcoin.Amount {
+	if i, _ := slices.BinarySearch(q.epochs, epoch); i < len(q.epochs) {
+		return &q.slices[i-1].amount
+	}
+	if i := slices.IndexFunc(q.undated, func(u undated) bool { return u.epoch >= epoch }); i >= 0 {
+		return &q.undated[i].amount
+	}
+	return nil
+}
+
+// advanceQuota is [Book.AdvanceBy] for one requester.
+func (b *Book) advanceQuota(q *quota, time int64, committed uint64, voters, all Clocks) {
+	dated := uint64(0)
+	for _, u := range q.undated {
+		if u.epoch <= committed {
+			dated = u.epoch
+		}
+	}
+	if b.date(&q.volume, time, committed, voters); dated != 0 { // all get one time, and so join the last slice
+		q.epochs = append(slices.Clone(q.epochs[:len(q.slices)]), dated)
+	}
+	b.expire(&q.volume, all)
+	q.epochs = q.epochs[len(q.epochs)-len(q.slices)-1:]
 }
 
 func (b *Book) saveQuotas() {
@@ -117,6 +167,9 @@ func (b *Book) saveQuotas() {
 		for i := range b.quotas {
 			q := &b.quotas[i]
 			dst = q.appendClocks(q.appendUndated(q.append(codec.AppendInt(dst, q.name))))
+			for _, epoch := range q.epochs {
+				dst = codec.AppendUvarint(dst, epoch)
+			}
 		}
 		return dst
 	})
@@ -133,6 +186,9 @@ func (b *Book) loadQuotas() {
 			q.read(r)
 			q.readUndated(r)
 			q.readClocks(r, len(b.members))
+			for range len(q.slices) + 1 {
+				q.epochs = append(q.epochs, r.Uvarint())
+			}
 			b.quotas = append(b.quotas, q)
 		}
 	})
