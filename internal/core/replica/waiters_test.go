@@ -53,7 +53,14 @@ func TestAnOldRequestIsNotSoughtInEveryLink(t *testing.T) {
 			t.Fatal("found a request that no link has")
 		}
 	})
-	if c.paid.forget(c.chain.Head().Height - 1); len(c.paid.byPage) != 1 || len(c.paid.links) != 1 {
-		t.Errorf("the index keeps %d pages for one link", len(c.paid.byPage))
+	const last = 4001
+	c.paid.forget(c.chain.Head().Height - 1)
+	for number := range uint64(last + paidInPage) {
+		if kept := c.paid.find(number).height > 0; kept != (number == last) {
+			t.Fatalf("only the link of request %d is left, and the index has request %d: %v", last, number, kept)
+		}
+	}
+	if len(c.paid.byPage) != 1 || len(c.paid.byPage[last/paidInPage]) != 1 || len(c.paid.links) != 1 {
+		t.Errorf("for one request the index keeps %d links and the runs %v", len(c.paid.links), c.paid.byPage)
 	}
 }

@@ -211,7 +211,11 @@ func (m *model) charge(tr *treasury.Treasury, n uint64, fee bitcoin.Amount) {
 	template, _ := tr.Template(n)
 	if _, requests := tr.Payer(n); requests > 0 && fee > allowed {
 		m.t.Fatalf("template %d pays a fee of %d for %d inputs, and its %d requests have %d left", n, fee, len(template.Inputs), requests, allowed)
-	} else if requests > 0 || len(template.Inputs) == 1 || m.charter.Policy.MaxCoins > 0 && tr.Waiting() == 0 {
+	} else if requests > 0 || len(template.Inputs) == 1 {
+		return
+	}
+	if m.charter.Policy.MaxCoins > 0 && tr.Waiting() == 0 {
+		m.checkMerge(n, template, fee, tr.Summary().FeeRate)
 		return
 	}
 	for _, r := range m.order {
@@ -221,6 +225,19 @@ func (m *model) charge(tr *treasury.Treasury, n uint64, fee bitcoin.Amount) {
 		}
 	}
 	m.t.Fatalf("template %d merges coins for no request", n)
+}
+
+// checkMerge holds a merge to the agreed rate, and that to the policy's bound. It has no change to give up, so it pays
+// no more than for rounding each input up.
+func (m *model) checkMerge(n uint64, tx *bitcoin.Template, fee, rate bitcoin.Amount) {
+	m.t.Helper()
+	policy, size := m.charter.Policy, m.charter.Wallet().VSize(len(tx.Inputs), tx.Outputs)
+	if rate > policy.MergeFeeRate || fee < rate*bitcoin.Amount(size) || fee > rate*bitcoin.Amount(size+len(tx.Inputs)) {
+		m.t.Fatalf("merge %d pays %d for %d vbytes at a rate of %d, and the policy allows %d", n, fee, size, rate, policy.MergeFeeRate)
+	}
+	if before := len(m.coins) - len(tx.Outputs) + len(tx.Inputs); len(tx.Outputs) != 1 || before <= int(policy.MaxCoins) {
+		m.t.Fatalf("merge %d makes %d coins, and the treasury had %d of its %d", n, len(tx.Outputs), before, policy.MaxCoins)
+	}
 }
 
 // paidBy gives each of a template's requests its output, and returns their count and their sum.
