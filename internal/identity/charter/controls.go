@@ -127,16 +127,12 @@ func (c *Controls) checkReview() error {
 }
 
 func (c *Controls) checkApprovers() error {
-	if len(c.Approvers) > MaxApprovers {
-		return badKey("approver", "at most %d", MaxApprovers)
+	if err := checkKeyTable("approver", MaxApprovers, c.Approvers, func(a Approver) (string, ed25519.PublicKey) { return a.Name, a.Key }); err != nil {
+		return err
 	}
 	for i, a := range c.Approvers {
-		key := fmt.Sprintf("approver[%d]", i)
-		if err := cmp.Or(CheckName(a.Name), checkKey(a.Key)); err != nil {
-			return badKey(key, "%w", err)
-		}
-		if slices.ContainsFunc(c.Approvers[:i], func(earlier Approver) bool { return earlier.Name == a.Name || earlier.Key.Equal(a.Key) }) {
-			return badKey(key, "the name or the key of %q is listed twice, which would give it two approvals", a.Name)
+		if slices.ContainsFunc(c.Approvers[:i], func(earlier Approver) bool { return earlier.Name == a.Name }) {
+			return badKey(fmt.Sprintf("approver[%d]", i), "the name %q is listed twice, which would give it two approvals", a.Name)
 		}
 	}
 	return nil

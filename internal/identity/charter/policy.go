@@ -5,7 +5,6 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"fmt"
-	"slices"
 	"time"
 
 	"quorate/internal/base/bitcoin"
@@ -162,20 +161,28 @@ func (p *Policy) Check(network bitcoin.Network) error {
 		checkAddresses(network, "allow", p.Allow), checkAddresses(network, "deny", p.Deny), p.checkControls(network))
 }
 
-func (p *Policy) checkRequesters() error {
-	if len(p.Requesters) > MaxRequesters {
-		return badKey("requester", "at most %d", MaxRequesters)
+// checkKeyTable checks one of a policy's tables of named keys. No key may be in it twice.
+func checkKeyTable[T any](table string, most int, rows []T, read func(T) (name string, key ed25519.PublicKey)) error {
+	if len(rows) > most {
+		return badKey(table, "at most %d", most)
 	}
-	for i, r := range p.Requesters {
-		key := fmt.Sprintf("requester[%d]", i)
-		if err := cmp.Or(CheckName(r.Name), checkKey(r.Key)); err != nil {
-			return badKey(key, "%w", err)
+	listed := map[string]bool{}
+	for i, row := range rows {
+		name, key := read(row)
+		err := cmp.Or(CheckName(name), checkKey(key))
+		if err == nil && listed[string(key)] {
+			err = fmt.Errorf("the key of %q is listed twice", name)
 		}
-		if slices.ContainsFunc(p.Requesters[:i], func(earlier Requester) bool { return earlier.Key.Equal(r.Key) }) {
-			return badKey(key, "the key of %q is listed twice", r.Name)
+		if err != nil {
+			return badKey(fmt.Sprintf("%s[%d]", table, i), "%w", err)
 		}
+		listed[string(key)] = true
 	}
 	return nil
+}
+
+func (p *Policy) checkRequesters() error {
+	return checkKeyTable("requester", MaxRequesters, p.Requesters, func(r Requester) (string, ed25519.PublicKey) { return r.Name, r.Key })
 }
 
 func checkAddresses(network bitcoin.Network, field string, addresses []string) error {

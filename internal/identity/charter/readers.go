@@ -1,7 +1,6 @@
 package charter
 
 import (
-	"cmp"
 	"crypto/ed25519"
 	"fmt"
 	"slices"
@@ -28,26 +27,17 @@ func (p *Policy) AllReaders() []Reader {
 }
 
 // Reads reports whether a key is one of [Policy.AllReaders].
-func (p *Policy) Reads(key ed25519.PublicKey) bool { return hasReader(p.AllReaders(), key) }
-
-func hasReader(readers []Reader, key ed25519.PublicKey) bool {
-	return slices.ContainsFunc(readers, func(r Reader) bool { return r.Key.Equal(key) })
+func (p *Policy) Reads(key ed25519.PublicKey) bool {
+	return slices.ContainsFunc(p.AllReaders(), func(r Reader) bool { return r.Key.Equal(key) })
 }
 
 func (p *Policy) checkReaders() error {
-	if len(p.Readers) > MaxReaders {
-		return badKey("reader", "at most %d", MaxReaders)
+	if err := checkKeyTable("reader", MaxReaders, p.Readers, func(r Reader) (string, ed25519.PublicKey) { return r.Name, r.Key }); err != nil {
+		return err
 	}
 	for i, r := range p.Readers {
-		key := fmt.Sprintf("reader[%d]", i)
-		if err := cmp.Or(CheckName(r.Name), checkKey(r.Key)); err != nil {
-			return badKey(key, "%w", err)
-		}
 		if name, spends := p.Requester(r.Key); spends {
-			return badKey(key, "the key of %q is also the requester %q's, so it could withdraw; give the reader its own", r.Name, name)
-		}
-		if hasReader(p.Readers[:i], r.Key) {
-			return badKey(key, "the key of %q is listed twice", r.Name)
+			return badKey(fmt.Sprintf("reader[%d]", i), "the key of %q is also the requester %q's, so it could withdraw; give the reader its own", r.Name, name)
 		}
 	}
 	return nil

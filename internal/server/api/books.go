@@ -167,11 +167,7 @@ func rulesHistory(c *call, who reader) error {
 	if c.treasury == request.All && who.operator == "" {
 		return errGroupRules
 	}
-	after, err := c.number("after", 0, 0, math.MaxInt64)
-	if err != nil {
-		return err
-	}
-	limit, err := c.number("limit", wire.DefaultPage, 1, wire.MaxPage)
+	after, limit, err := c.page("after", math.MaxInt64)
 	if err != nil {
 		return err
 	}
@@ -180,7 +176,7 @@ func rulesHistory(c *call, who reader) error {
 	}
 	var more bool
 	list, err := view(c, func(t *treasury.Treasury) (list []treasury.Amendment, err error) {
-		list, more, err = t.History(c.treasury, after, int(limit))
+		list, more, err = t.History(c.treasury, after, limit)
 		return list, err
 	})
 	if err != nil {

@@ -66,6 +66,15 @@ func (c *call) number(name string, absent, low, high uint64) (uint64, error) {
 	return c.query.Number(name, absent, low, high)
 }
 
+// page reads which page of a list is wanted: where it starts, which is at most last, and its "limit".
+func (c *call) page(start string, last uint64) (cursor uint64, limit int, err error) {
+	if cursor, err = c.number(start, 0, 0, last); err != nil {
+		return 0, 0, err
+	}
+	n, err := c.number("limit", wire.DefaultPage, 1, wire.MaxPage)
+	return cursor, int(n), err
+}
+
 // flag reads a query parameter that is true or false.
 func (c *call) flag(name string, absent bool) (bool, error) {
 	return c.query.Flag(name, absent)

@@ -8,15 +8,10 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/treasury"
-	"quorate/internal/server/api/wire"
 )
 
 func listDeposits(c *call, _ reader) error {
-	after, err := c.number("after", 0, 0, math.MaxInt64)
-	if err != nil {
-		return err
-	}
-	limit, err := c.number("limit", wire.DefaultPage, 1, wire.MaxPage)
+	after, limit, err := c.page("after", math.MaxInt64)
 	if err != nil {
 		return err
 	}
@@ -25,7 +20,7 @@ func listDeposits(c *call, _ reader) error {
 	}
 	var more bool
 	deposits, err := viewAccount(c, func(a treasury.Account) (page []treasury.Deposit, err error) {
-		page, more, err = a.Deposits(after, int(limit))
+		page, more, err = a.Deposits(after, limit)
 		return page, err
 	})
 	if err != nil {

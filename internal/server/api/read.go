@@ -103,11 +103,7 @@ func listRequests(c *call, who reader) error {
 	if err != nil {
 		return err
 	}
-	after, err := c.number("after", 0, 0, math.MaxInt64)
-	if err != nil {
-		return err
-	}
-	limit, err := c.number("limit", wire.DefaultPage, 1, wire.MaxPage)
+	after, limit, err := c.page("after", math.MaxInt64)
 	if err != nil {
 		return err
 	}
@@ -130,9 +126,9 @@ func listRequests(c *call, who reader) error {
 	p, err := viewBy(c, c.group.ViewStatuses, inAccount(c.treasury, func(a treasury.Account) (p page, err error) {
 		earlier, err := a.Before(since)
 		if err == nil && order == "newest" {
-			p.records, p.next, p.more, err = a.ListNewest(scope.Requester, status, earlier, cmp.Or(after, math.MaxUint64), int(limit))
+			p.records, p.next, p.more, err = a.ListNewest(scope.Requester, status, earlier, cmp.Or(after, math.MaxUint64), limit)
 		} else if err == nil {
-			p.records, p.next, p.more, err = a.List(scope.Requester, status, max(after, earlier), int(limit))
+			p.records, p.next, p.more, err = a.List(scope.Requester, status, max(after, earlier), limit)
 		}
 		return p, err
 	}))

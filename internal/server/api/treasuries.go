@@ -8,11 +8,7 @@ import (
 
 // listTreasuries answers with a page of the treasuries that the reader may read.
 func listTreasuries(c *call, who reader) error {
-	from, err := c.number("from", 0, 0, uint64(request.All-1))
-	if err != nil {
-		return err
-	}
-	limit, err := c.number("limit", wire.DefaultPage, 1, wire.MaxPage)
+	from, limit, err := c.page("from", uint64(request.All-1))
 	if err != nil {
 		return err
 	}
@@ -20,10 +16,10 @@ func listTreasuries(c *call, who reader) error {
 		return err
 	}
 	out := wire.Treasuries{Next: uint32(from), More: true}
-	for out.More && len(out.Treasuries) < int(limit) {
+	for out.More && len(out.Treasuries) < limit {
 		page := out // the read may outlast a view that has given up
 		out, err = view(c, func(t *treasury.Treasury) (wire.Treasuries, error) {
-			return c.extend(t, page, who, min(int(limit)-len(page.Treasuries), treasuriesInTurn))
+			return c.extend(t, page, who, min(limit-len(page.Treasuries), treasuriesInTurn))
 		})
 		if err != nil {
 			return err
