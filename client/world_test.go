@@ -88,7 +88,7 @@ func (w *world) submit(ws ...Withdrawal) {
 	for _, item := range ws {
 		body.Add(item.ID, item.Address, bitcoin.Amount(item.Amount))
 	}
-	b, err := request.Parse(bitcoin.Regtest, [32]byte(w.group.Secrets.Requester[32:]), [64]byte{}, body.Bytes())
+	b, err := request.ParseFor(0, bitcoin.Regtest, [32]byte(w.group.Secrets.Requester[32:]), [64]byte{}, body.Bytes())
 	w.must(err)
 	_, err = w.group.Submit(w.Context(), b)
 	w.must(err)

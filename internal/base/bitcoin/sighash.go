@@ -29,15 +29,9 @@ func (w *Wallet) SigHashes(dst [][32]byte, t *Template) [][32]byte {
 	return t.sigHashesUnder(dst, w.inputScripts(t))
 }
 
-// SigHashesOfAll is the function [SigHashesOfAll] for templates that spend from w.
+// SigHashesOfAll is [SigHashesUnder] for templates that spend from w.
 func (w *Wallet) SigHashesOfAll(templates []*Template) [][32]byte {
 	return SigHashesUnder(templates, w.inputScripts(templates...))
-}
-
-// SigHashesOfAll returns the [Template.SigHashes] of each [Template] or [Tx], one after the other, in as
-// little as a third of the time.
-func SigHashesOfAll[T interface{ body() Body }](txs []T, witnessScript []byte) [][32]byte {
-	return SigHashesUnder(txs, func(int) []byte { return witnessScript })
 }
 
 // sigHashRoom is the memory that [SigHashesUnder] works in, which is six times as much as it returns.
@@ -53,7 +47,8 @@ func (r *sigHashRoom) release() {
 	sigHashRooms.Put(r)
 }
 
-// SigHashesUnder is [SigHashesOfAll] with a witness script for each input, counted through all the transactions.
+// SigHashesUnder returns the [Template.SigHashes] of each [Template] or [Tx], one after the other, in as little as a
+// third of the time. The inputs are counted through all the transactions.
 func SigHashesUnder[T interface{ body() Body }](txs []T, witnessScript func(input int) []byte) [][32]byte {
 	n, inputs := len(txs), 0
 	r := sigHashRooms.Get().(*sigHashRoom)

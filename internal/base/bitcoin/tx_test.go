@@ -42,7 +42,7 @@ func TestAnyTransactionReadsAsInBtcd(t *testing.T) {
 			t.Fatalf("%v was read as %v, of %d vbytes", want.TxHash(), tx.TxID, tx.VSize)
 		}
 		parts := txscript.NewTxSigHashes(want, txscript.NewCannedPrevOutputFetcher(w.Script(), 0))
-		for i, got := range SigHashesOfAll([]*Tx{tx, tx}, w.witnessScript) {
+		for i, got := range SigHashesUnder([]*Tx{tx, tx}, func(int) []byte { return w.witnessScript }) {
 			hash, err := txscript.CalcWitnessSigHash(w.witnessScript, parts, txscript.SigHashAll, want, i%len(want.TxIn), 0)
 			if err != nil || !bytes.Equal(hash, got[:]) {
 				t.Fatalf("%v: signature hash %d is %x, not %x: %v", tx.TxID, i, got, hash, err)

@@ -134,7 +134,7 @@ func (c *courier) deliver(coins []bitcoin.Coin, labels protocol.Labels) error {
 	if other := n.elsewhere(script); other != nil {
 		return other.client.Transfer(ctx, []byte(script), coins, labels)
 	}
-	return n.depositAs(ctx, &deposit{script: []byte(script), source: protocol.Transfer, coins: coins, labels: labels})
+	return n.deposit(ctx, &deposit{script: []byte(script), source: protocol.Transfer, coins: coins, labels: labels})
 }
 
 // forget deletes delivered transfers. It need not sync: after a crash they are sent again, and ignored.

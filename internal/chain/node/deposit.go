@@ -40,14 +40,9 @@ type lot struct {
 	start, end int
 }
 
-// deposit creates coins at script, and returns once they are confirmed. It leaves out those
+// deposit creates coins at a script, and returns once they are confirmed. It leaves out those
 // whose txid the account knows, which makes both the faucet and transfers safe to repeat.
-func (n *Node) deposit(ctx context.Context, script []byte, source protocol.Source, coins []bitcoin.Coin) error {
-	return n.depositAs(ctx, &deposit{script: script, source: source, coins: coins})
-}
-
-// depositAs is deposit for coins that may have a binding or labels.
-func (n *Node) depositAs(ctx context.Context, d *deposit) error {
+func (n *Node) deposit(ctx context.Context, d *deposit) error {
 	a, at, err := n.enter(d.script)
 	if err != nil {
 		return err

@@ -86,7 +86,7 @@ func oldDisk(t *testing.T, treasuries ...*treasury) (*memstore.Disk, [][]protoco
 		r.expect(t, tr, ledger.Accepted, tr.sign(tr.pay(payee, 5000, r.fund(t, tr, 1)[0])))
 		r.settle(t, tr)
 		for i := 0; len(feeds) == 0 && i < migrationBatch; i++ {
-			must(t, r.deposit(t.Context(), tr.Script(), protocol.Opening, ledger.Minted(tr.Script(), fmt.Sprint(i), []bitcoin.Amount{1})))
+			must(t, r.deposit(t.Context(), &deposit{script: tr.Script(), source: protocol.Opening, coins: ledger.Minted(tr.Script(), fmt.Sprint(i), []bitcoin.Amount{1})}))
 		}
 		feeds = append(feeds, r.now(t, tr).entries)
 	}

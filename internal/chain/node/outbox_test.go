@@ -203,7 +203,7 @@ func TestPayeesTakeBoundedMemory(t *testing.T) {
 		t.Errorf("%d accounts for a payee that nobody asked about", inMemory())
 	}
 	for i := range payees {
-		must(t, r.deposit(t.Context(), madeUp(i), protocol.Transfer, []bitcoin.Coin{first}))
+		must(t, r.deposit(t.Context(), &deposit{script: madeUp(i), source: protocol.Transfer, coins: []bitcoin.Coin{first}}))
 	}
 	for range 2 {
 		for i := range payees {

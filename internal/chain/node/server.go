@@ -178,7 +178,7 @@ func (n *Node) serveDeposit(c *call) error {
 	if err != nil {
 		return refusal(err.Error())
 	}
-	return n.depositAs(c.Context(), d)
+	return n.deposit(c.Context(), d)
 }
 
 func (n *Node) serveFeed(c *call) error {

@@ -38,7 +38,7 @@ func runTimed(t *testing.T, disk *memstore.Disk) *timed {
 	must(t, err)
 	r := &timed{Node: n, t: t, tr: newTreasury(t, 1)}
 	r.coins = ledger.Minted(r.tr.Script(), "", slices.Repeat([]bitcoin.Amount{testCoin}, 10))
-	must(t, n.deposit(t.Context(), r.tr.Script(), protocol.Opening, r.coins))
+	must(t, n.deposit(t.Context(), &deposit{script: r.tr.Script(), source: protocol.Opening, coins: r.coins}))
 	time.Sleep(time.Second)
 	r.began = time.Now()
 	n.workers.Go(func() { _ = n.follow(n.ctx, n.find(r.tr.Script()), 1, n.callers.share(func() {}), r.hear) })
@@ -82,7 +82,7 @@ func (r *timed) spend(at time.Duration, coin bitcoin.Coin) bitcoin.Coin {
 func (r *timed) mint(at time.Duration) bitcoin.Coin {
 	r.until(at)
 	coins := ledger.Minted(r.tr.Script(), at.String(), []bitcoin.Amount{testCoin})
-	r.workers.Go(func() { _ = r.deposit(r.ctx, r.tr.Script(), protocol.Faucet, coins) })
+	r.workers.Go(func() { _ = r.deposit(r.ctx, &deposit{script: r.tr.Script(), source: protocol.Faucet, coins: coins}) })
 	return coins[0]
 }
 

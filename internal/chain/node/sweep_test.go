@@ -83,7 +83,7 @@ func (m *traffic) play(t *testing.T, r *running, s step) bool {
 	if i := slices.IndexFunc(results, func(r ledger.Result) bool { return r.Verdict != ledger.Accepted }); i >= 0 {
 		t.Fatalf("spend %d: %+v", i, results[i])
 	}
-	err = r.deposit(r.ctx, m.Script(), protocol.Transfer, s.deposit)
+	err = r.deposit(r.ctx, &deposit{script: m.Script(), source: protocol.Transfer, coins: s.deposit})
 	for a.state().Mempool > 0 && r.ctx.Err() == nil {
 		time.Sleep(100 * time.Microsecond)
 	}
@@ -232,7 +232,7 @@ func TestCopiesOfADepositRace(t *testing.T) {
 	failures := make([]error, 8)
 	inParallel(len(failures), func(i int) {
 		for group := range byTxID(coins) {
-			failures[i] = errors.Join(failures[i], r.deposit(t.Context(), m.Script(), protocol.Transfer, group))
+			failures[i] = errors.Join(failures[i], r.deposit(t.Context(), &deposit{script: m.Script(), source: protocol.Transfer, coins: group}))
 		}
 		if totals := r.find(m.Script()).state(); totals.Coins != uint64(len(coins)) {
 			t.Errorf("%d coins were deposited: %+v", len(coins), totals)

@@ -63,8 +63,9 @@ func TestAnOrdinaryWalletsSpendsConfirmAndAreAudited(t *testing.T) {
 	}
 	books := audit.New(t.TempDir())
 	defer books.Close()
-	_, err := books.ReadLedger(t.Context(), r.client, audit.Account{Script: tr.Script()})
+	totals, err := audit.Books(t.Context(), r.client, tr.Script())
 	must(t, err)
+	must(t, books.ReadGroup(t.Context(), r.client, tr.Script(), nil, totals, func(uint32) (audit.Account, bool) { return audit.Account{Script: tr.Script()}, true }))
 	if report, err := books.Finish(); err != nil || report.Payments != 5 || report.Paid != 25_000 {
 		t.Errorf("the audit found %+v: %v", report, err)
 	}

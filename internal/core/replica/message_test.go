@@ -23,7 +23,7 @@ func blockWith(t testing.TB, treasuryAddress string) *order.Block {
 	var body request.Body
 	body.Add("id", seven.Charter.Address(), 50_000)
 	text := body.Bytes()
-	batch, err := request.Parse(seven.Charter.Network, [32]byte(seven.Requester[32:]),
+	batch, err := request.ParseFor(0, seven.Charter.Network, [32]byte(seven.Requester[32:]),
 		request.Sign(seven.Requester, treasuryAddress, text), text)
 	if err != nil {
 		t.Fatal(err)

@@ -1,7 +1,7 @@
 // Package request defines what a requester sends and what it gets back.
 //
 // A requester signs the exact body of its HTTP call. Blocks carry that body, and every signer
-// reads it with [Parse], so no signer has to trust another's reading of it. Start at [Batch] for
+// reads it with [ParseFor], so no signer has to trust another's reading of it. Start at [Batch] for
 // the way in, and at [Record] and [Error] for the way out.
 package request
 

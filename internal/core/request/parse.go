@@ -13,7 +13,7 @@ import (
 	"quorate/internal/base/bitcoin"
 )
 
-// Parse reads a body of the form
+// ParseFor reads a body of the form
 //
 //	{"withdrawals": [{"id": "…", "address": "…", "amount": 1000, "treasury": 7}, …]}
 //
@@ -24,13 +24,8 @@ import (
 // Nothing is guessed: an unknown or repeated field makes its item invalid. It doesn't check the
 // signature. The batch keeps body; its items don't refer to it.
 //
-// Every signer must reach the same verdict on every body, so a change to what Parse accepts is a
+// Every signer must reach the same verdict on every body, so a change to what ParseFor accepts is a
 // change of protocol.
-func Parse(n bitcoin.Network, key [32]byte, sig [64]byte, body []byte) (*Batch, error) {
-	return ParseFor(0, n, key, sig, body)
-}
-
-// ParseFor is [Parse] for a batch that is signed for any treasury.
 func ParseFor(treasury uint32, n bitcoin.Network, key [32]byte, sig [64]byte, body []byte) (*Batch, error) {
 	return dialect{network: n, treasury: treasury}.parse(key, sig, body)
 }

@@ -20,7 +20,7 @@ var (
 )
 
 func parse(body string) (*Batch, error) {
-	return Parse(bitcoin.Regtest, [32]byte{}, [64]byte{}, []byte(body))
+	return ParseFor(0, bitcoin.Regtest, [32]byte{}, [64]byte{}, []byte(body))
 }
 
 // item writes a withdrawal from the JSON text of its fields.
@@ -130,7 +130,7 @@ func TestIDsAreTakenExactly(t *testing.T) {
 func TestSignatureBindsKeyTreasuryAndBody(t *testing.T) {
 	key := ed25519.NewKeyFromSeed(make([]byte, 32))
 	body := []byte(list(good))
-	signed, err := Parse(bitcoin.Regtest, [32]byte(key[32:]), Sign(key, "one", body), body)
+	signed, err := ParseFor(0, bitcoin.Regtest, [32]byte(key[32:]), Sign(key, "one", body), body)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -198,7 +198,7 @@ func BenchmarkParse(b *testing.B) {
 	body := text.Bytes()
 	b.ReportAllocs()
 	for b.Loop() {
-		if _, err := Parse(bitcoin.Regtest, [32]byte{}, [64]byte{}, body); err != nil {
+		if _, err := ParseFor(0, bitcoin.Regtest, [32]byte{}, [64]byte{}, body); err != nil {
 			b.Fatal(err)
 		}
 	}

@@ -52,7 +52,7 @@ func checkAmount(amount, dust bitcoin.Amount) *Error {
 	return nil
 }
 
-// Body builds the text that Parse reads. The zero value is empty.
+// Body builds the text that [ParseFor] reads. The zero value is empty.
 type Body struct {
 	RetryIfShort bool // see [Batch]
 
@@ -110,7 +110,7 @@ func (b *Body) Bytes() []byte {
 
 const endWithRetry = `],"if_short":"retry"}`
 
-// Salted is like Bytes, but the body ends in 128 random bits of white space, which every release's Parse
+// Salted is like Bytes, but the body ends in 128 random bits of white space, which every release's parser
 // passes over. So its signature is unlike any that the key has made before.
 func (b *Body) Salted() []byte {
 	var salt [64]byte

@@ -30,7 +30,7 @@ func fullPayload(g *chartertest.Group) *treasury.Payload {
 	signature := request.Sign(g.Requester, g.Charter.Address(), body.Bytes())
 	return &treasury.Payload{
 		Speaks: treasury.Version, View: treasury.View{Epoch: 1, Head: 8}, Clock: 1e12, FeeRate: 3, Vote: treasury.Vote{Epoch: 4, Hash: [32]byte{5}},
-		Batches:     []*request.Batch{must(request.Parse(bitcoin.Regtest, [32]byte(g.Requester[32:]), signature, body.Bytes()))},
+		Batches:     []*request.Batch{must(request.ParseFor(0, bitcoin.Regtest, [32]byte(g.Requester[32:]), signature, body.Bytes()))},
 		SecondLooks: []treasury.SecondLook{{Batch: 0, First: 3}},
 		Submitted:   []treasury.Span{{From: 6, To: 9}, {From: 0, To: 2}},
 		Reports: []treasury.Report{{

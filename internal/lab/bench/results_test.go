@@ -78,8 +78,12 @@ func paidRun(t testing.TB, rows int) (*run, *books) {
 
 func (r *run) judgeAgainst(t testing.TB, b *books) {
 	err := r.judge(t.Context(), func(ctx context.Context, a *audit.Audit) error {
-		_, err := a.ReadLedger(ctx, b, audit.Account{Script: r.groups[0].script})
-		return err
+		script := r.groups[0].script
+		now, err := audit.Books(ctx, b, script)
+		if err != nil {
+			return err
+		}
+		return a.ReadGroup(ctx, b, script, nil, now, func(uint32) (audit.Account, bool) { return audit.Account{Script: script}, true })
 	})
 	if err != nil {
 		t.Fatal(err)

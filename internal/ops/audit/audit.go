@@ -152,7 +152,7 @@ func (r *Report) count(kind Kind, n uint64) {
 	r.Violations[kind] += n
 }
 
-// Audit gathers the two records. Calls of ReadLedger may run beside each other,
+// Audit gathers the two records. Calls of ReadGroup may run beside each other,
 // and beside one goroutine that calls Claim.
 type Audit struct {
 	// Repeat, if set, is called by Finish with the Row of each confirmed

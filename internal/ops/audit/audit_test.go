@@ -86,7 +86,12 @@ func (b *books) audit(t testing.TB, repeat func(uint64)) Report {
 	for _, c := range b.claims {
 		a.Claim(c)
 	}
-	if _, err := a.ReadLedger(t.Context(), b, Account{Script: own, ShareUpTo: b.shareUpTo}); err != nil {
+	now, err := Books(t.Context(), b, own)
+	if err != nil {
+		t.Fatal(err)
+	}
+	only := func(uint32) (Account, bool) { return Account{Script: own, ShareUpTo: b.shareUpTo}, true }
+	if err := a.ReadGroup(t.Context(), b, own, nil, now, only); err != nil {
 		t.Fatal(err)
 	}
 	r, err := a.Finish()

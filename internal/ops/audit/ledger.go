@@ -15,9 +15,6 @@ import (
 type Account struct {
 	Treasury int
 	Script   []byte // of its home
-	// Since is the ledger's totals before the first claim was sent. It is zero
-	// if the claims are all that the treasury has ever had.
-	Since ledger.Totals
 	// Opening is the position at which the group took the address over. Earlier spends are not its own.
 	Opening uint64
 	// ShareUpTo is the most payments that one transaction may make. Zero means one.
@@ -28,25 +25,6 @@ type Account struct {
 	Seen func(*bitcoin.Tx)
 	// Keep, if set, is given each transaction that is read.
 	Keep func(ledger.Transaction) error
-}
-
-// ReadLedger adds the transactions that have spent the coins of a group's only treasury, checks
-// that its money adds up, and returns the totals up to which it read.
-//
-// On a live treasury, claims must be read on both sides of this call: a claim
-// read after it may be confirmed by a later transaction, and a transaction
-// may pay a request that was made after the claims were read.
-func (a *Audit) ReadLedger(ctx context.Context, record ledger.History, account Account) (ledger.Totals, error) {
-	now, err := record.Totals(ctx, account.Script)
-	if err != nil {
-		return now, err
-	}
-	return now, a.ReadLedgerUpTo(ctx, record, account, now)
-}
-
-// ReadLedgerUpTo is ReadLedger for totals that the caller has read.
-func (a *Audit) ReadLedgerUpTo(ctx context.Context, record ledger.History, account Account, now ledger.Totals) error {
-	return a.ReadGroup(ctx, record, account.Script, Balances{0: account.Since}, Balances{0: now}, func(uint32) (Account, bool) { return account, true })
 }
 
 // Balances is the totals of a group's treasuries at one position, by number. It may lack those that never had a coin.
@@ -76,8 +54,12 @@ type tally struct {
 	paid, fees bitcoin.Amount
 }
 
-// ReadGroup is ReadLedger for many treasuries of the group at script, in one pass from since, which may be nil, to now.
-// accountOf is asked once about each, and says whether the claims cover it. The Since of its answer doesn't count.
+// ReadGroup adds the transactions that have spent the coins of the group at script, in one pass from since, which may
+// be nil, to now. It checks that each treasury's money adds up. accountOf is asked once about each, and says whether
+// the claims cover it.
+//
+// On a live group, claims must be read both before now is and after this call. A claim read later may be confirmed
+// by a later transaction, and a transaction may pay a request that was made after the claims were read.
 func (a *Audit) ReadGroup(
 	ctx context.Context, record ledger.History, script []byte, since, now Balances, accountOf func(treasury uint32) (Account, bool),
 ) error {

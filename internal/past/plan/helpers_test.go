@@ -10,10 +10,10 @@ import (
 	"quorate/internal/base/store"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/handover"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
 	"quorate/internal/past/oldchange"
-	"quorate/internal/past/plan/handover"
 	"quorate/internal/past/plan/plantest"
 )
 
@@ -153,7 +153,7 @@ func closeAndExport(t *testing.T, w *plantest.World) ([]byte, charter.Predecesso
 		t.Fatalf("%d requests are unsettled under %+v", unsettled, w.Rules())
 	}
 	var file bytes.Buffer
-	out := handover.NewWriter(&file, header)
+	out := handover.NewWriter(&file, handover.Header{Fingerprint: header.Fingerprint, Address: header.Address, Requests: header.Requests, Names: header.Names})
 	for n := range w.Requests() {
 		check(out.Add(new(must(w.Request(n + 1)))))
 	}

@@ -1,8 +1,8 @@
-// Package handover is the file in which a closed group's ids and outcomes pass to its successor.
+// Package handover reads the file in which a closed group's ids and outcomes pass to its successor.
 //
 // It is a line of text that names the format, a [Header], and then each request in the order of their
 // numbers, every part behind its length. A closed group has exactly one such file, and the successor's
-// charter holds its SHA-256. [Writer] and [Reader] keep one request in memory at a time.
+// charter holds its SHA-256. [Reader] keeps one request in memory at a time.
 package handover
 
 import (
@@ -42,59 +42,6 @@ type Header struct {
 
 func (h Header) predecessor(sum hash.Hash) charter.Predecessor {
 	return charter.Predecessor{Address: h.Address, Requests: h.Requests, Digest: [32]byte(sum.Sum(nil))}
-}
-
-// Writer writes a file. It keeps its first error for [Writer.Close].
-type Writer struct {
-	header  Header
-	out     *bufio.Writer
-	sum     hash.Hash
-	written uint64
-	scratch []byte
-	err     error
-}
-
-// NewWriter begins a file.
-func NewWriter(to io.Writer, h Header) *Writer {
-	w := &Writer{header: h, sum: sha256.New()}
-	w.out = bufio.NewWriter(io.MultiWriter(to, w.sum))
-	part := binary.AppendUvarint(codec.AppendBytes(h.Fingerprint[:], h.Address), h.Requests)
-	_, w.err = w.out.Write(codec.AppendBytes([]byte(Magic), append(part, h.Names...)))
-	return w
-}
-
-// Add writes the next request. It must be confirmed, refused, or received and never to be paid.
-func (w *Writer) Add(r *request.Record) error {
-	if w.written++; w.err == nil && (r.Number != w.written || r.Number > w.header.Requests) {
-		w.err = fmt.Errorf("request %d came in place %d of %d", r.Number, w.written, w.header.Requests)
-	}
-	b := codec.AppendBytes(codec.AppendBytes(codec.AppendBytes(w.scratch[:0], r.Requester), r.ID), r.Script)
-	b = append(binary.AppendUvarint(b, uint64(r.Amount)), r.Status.Stored())
-	switch r.Status {
-	case request.Confirmed:
-		if r.Vout > maxVout {
-			w.err = fmt.Errorf("request %d has the vout %d, above the limit of %d", r.Number, r.Vout, maxVout)
-		}
-		b = binary.AppendUvarint(append(b, r.TxID[:]...), uint64(r.Vout))
-	case request.Refused:
-		b = codec.AppendBytes(b, r.Refusal)
-	case request.Received:
-	default:
-		w.err = fmt.Errorf("request %d is still %v", r.Number, r.Status)
-	}
-	if w.scratch = b; w.err == nil {
-		_, w.err = w.out.Write(codec.AppendBytes(w.out.AvailableBuffer(), b))
-	}
-	return w.err
-}
-
-// Close ends the file, and returns what a successor's charter says of it.
-func (w *Writer) Close() (charter.Predecessor, error) {
-	if w.err == nil && w.written != w.header.Requests {
-		w.err = fmt.Errorf("only %d of %d requests came", w.written, w.header.Requests)
-	}
-	err := errors.Join(w.err, w.out.Flush())
-	return w.header.predecessor(w.sum), err
 }
 
 // Reader reads a file.
