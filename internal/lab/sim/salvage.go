@@ -22,6 +22,19 @@ func (c settledChain) Totals(context.Context, []byte) (ledger.Totals, error) {
 	return ledger.Totals{Head: uint64(len(c.feed)) + 1}, nil
 }
 
+// Books tells which treasuries have had coins. Without that, a disk from before their creation would be salvaged.
+func (c settledChain) Books(_ context.Context, _ []byte, each func(uint32, ledger.Totals) error) error {
+	for number, deposited := range c.deposited {
+		if deposited == 0 {
+			continue
+		}
+		if err := each(uint32(number), ledger.Totals{Received: deposited}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (c settledChain) Transactions(_ context.Context, _ []byte, _, _ uint64, each func(ledger.Transaction) error) error {
 	listed := map[bitcoin.TxID]bool{}
 	for _, t := range c.accepted {
@@ -44,9 +57,11 @@ func (w *world) salvageGroup() {
 	}
 	disk := pick(w, whole...).process.replica.Treasury().Remains()
 	paid, err := salvage.ReadPayments(context.Background(), settledChain{w.ledger}, w.group.Charter, nil, func(int64) {})
-	must(err)
 	var file bytes.Buffer
-	if _, err := salvage.Write(&file, disk, paid, w.requestersRecords(disk)); err != nil && w.hasMany() && strings.Contains(err.Error(), "several treasuries") {
+	if err == nil {
+		_, err = salvage.Write(&file, disk, paid, w.requestersRecords(disk))
+	}
+	if err != nil && w.hasMany() && strings.Contains(err.Error(), "several treasuries") {
 		w.count("many: salvage refused")
 		return
 	} else if err != nil {
@@ -62,6 +77,9 @@ func (w *world) requestersRecords(disk treasury.Remains) (records salvage.Record
 	careless := w.oneIn(2)
 	for _, i := range w.rng.Perm(len(w.clients.requests)) {
 		r := w.clients.requests[i]
+		if r.treasury > 0 { // the command takes no such name
+			continue
+		}
 		if disk.AddRequester(r.requester); careless && w.oneIn(3) {
 			continue
 		}
