@@ -108,15 +108,20 @@ func (n *node) checkRestorable(round uint64) {
 	var r *replica.Replica
 	_, err := n.readVault(disk)
 	if err == nil {
-		r, err = replica.Open(n.clock(), replica.Config{
-			Charter: w.group.Charter, Identity: w.group.Keys[n.member].Identity, Workers: 1, Limits: w.limits, Log: slog.New(slog.DiscardHandler),
-		}, disk.Disk)
+		r, err = n.inspect(disk)
 	}
 	if err != nil {
 		w.fail("backup: %v can't be restored: %v", n, err)
 	} else if report := r.Report(n.clock()); max(report.Latest[n.member], report.Epoch) < round {
 		w.fail("backup: %v sends a block of round %d, and its backup leads only to round %d", n, round, report.Latest[n.member])
 	}
+}
+
+// inspect opens a disk of the signer's in a replica that never runs.
+func (n *node) inspect(disk *memstore.Disk) (*replica.Replica, error) {
+	return replica.Open(n.clock(), replica.Config{
+		Charter: n.w.group.Charter, Identity: n.w.group.Keys[n.member].Identity, Workers: 1, Limits: n.w.limits, Log: slog.New(slog.DiscardHandler),
+	}, disk.Disk)
 }
 
 func (n *node) unbacked() bool {
@@ -210,6 +215,7 @@ func (w *world) loseEveryDisk() bool {
 		w.harmVault()
 	}
 	behind := w.nodesWhere(func(n *node) bool { return !n.restoreVault() })
+	behind = slices.DeleteFunc(behind, (*node).harmedUnseen)
 	for _, n := range w.nodes {
 		n.keptDown = false
 		n.restartSoon()
@@ -272,6 +278,26 @@ func (n *node) restoreVault() (current bool) {
 
 func (n *node) readVault(into *memstore.Disk) (backup.Contents, error) {
 	return backup.Restore(context.Background(), backup.Place{Store: n.vault, Charter: n.w.group.Charter, Member: n.member}, into.Disk)
+}
+
+// harmedUnseen reports whether the signer was restored from a harmed backup, and no peer's restored disk has a later
+// block of it. Nothing that is left was built on the lost blocks, and nobody can know of them, so it may pass for current.
+func (n *node) harmedUnseen() bool {
+	if !n.vault.harmed {
+		return false
+	}
+	contents, err := n.readVault(n.w.newDisk())
+	if err != nil {
+		return false
+	}
+	for _, peer := range n.w.nodesWhere(func(peer *node) bool { return peer != n }) {
+		r, err := peer.inspect(peer.disk.Clone())
+		if must(err); r.Treasury() != nil && r.Report(peer.clock()).Latest[n.member] > contents.Round {
+			return false
+		}
+	}
+	n.w.count("backup: lost only blocks that no peer kept")
+	return true
 }
 
 func (w *world) checkRestored(behind []*node) {
