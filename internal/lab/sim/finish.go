@@ -257,6 +257,9 @@ func (w *world) describe() string {
 	for _, r := range open[:min(len(open), 3)] {
 		fmt.Fprintf(&b, ", %s %v", r.id, r.status)
 	}
+	if w.limits.FeedEntries == 2 {
+		b.WriteString("\n  signers keep only 2 of the ledger's entries, so the order applies at most 2 in a commit's time")
+	}
 	reasons := map[string]int{}
 	for _, r := range open {
 		if r.status == request.Unknown && r.leftOpen != "" {

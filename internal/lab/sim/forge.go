@@ -172,9 +172,14 @@ func (l *liar) falsify(c *replica.Content) {
 		}
 		position := uint64(len(w.ledger.feed)) + pick[uint64](w, 0, 1, 1, 2)
 		p.Submitted = []treasury.Span{{To: pick[uint64](w, 1000, 1<<63)}}
-		p.Reports = []treasury.Report{{Position: position, Deposits: bitcoin.PackCoins(bitcoin.Coin{Outpoint: bitcoin.Outpoint{Index: uint32(position)}, Amount: 1e9})}}
+		madeUp := treasury.Report{Position: position, Deposits: bitcoin.PackCoins(bitcoin.Coin{Outpoint: bitcoin.Outpoint{Index: uint32(position)}, Amount: 1e9})}
 		if position%2 == 0 {
-			p.Reports[0].Confirmed = []treasury.Span{{To: 1000}}
+			madeUp.Confirmed = []treasury.Span{{To: 1000}}
+		}
+		if w.drawsWide() {
+			p.Reports = w.forgeBriefs(p.Reports, madeUp)
+		} else {
+			p.Reports = []treasury.Report{madeUp}
 		}
 	}
 }

@@ -76,6 +76,9 @@ func (w *world) chooseLiars() {
 		// liars gets over that.
 		return !w.oneIn(share) || l == falseMarks && w.liars > w.size-w.quorum
 	})
+	if w.drawsWide() {
+		repertoire = append(repertoire, falseReports)
+	}
 	if w.heavyLiars() {
 		w.count("liar: largest blocks")
 	}

@@ -41,7 +41,7 @@ func (w *world) drawLimits() {
 	if w.Seed >= 5_000_000 && w.Seed < firstRestored && w.Seed%5 == 0 { // other seeds are on record
 		w.limits.FeedEntries = 2
 	}
-	if w.Seed >= 5_000_000 && w.Seed < firstRestored && w.Seed%3 == 0 {
+	if w.Seed >= 5_000_000 && w.Seed < firstRestored && w.Seed%3 == 0 || w.drawsWide() {
 		w.limits.BriefFrom = 16
 	}
 	// A signer takes in a small share of these in each round. They are about what a burst reaches, and any

@@ -203,7 +203,8 @@ func (c *chain) setMarket(price, floor bitcoin.Amount) {
 }
 
 // checkChild reports whether t is a child. That may pay for its unconfirmed ancestors too, at half as much again as was ever advised.
-// One that fills its cluster may pay that rate once for each other member.
+// One that fills its cluster may pay that rate once for each other member. None may lift them above max_fee_rate,
+// which is the same in all of a run's policies.
 func (c *chain) checkChild(t *bitcoin.Template) bool {
 	if !c.onBitcoin() || len(t.Outputs) > 1 || len(c.change(t)) == 0 || !c.seen[t.Inputs[0].TxID] {
 		return false
@@ -220,7 +221,7 @@ func (c *chain) checkChild(t *bitcoin.Template) bool {
 	if full := c.w.group.Charter.Chain.ClusterCount; len(neighbours.reach(t, nil)) >= int(full) {
 		most = max(most, size*c.highestRate()*bitcoin.Amount(full-1))
 	}
-	if fee > most {
+	if fee > min(most, size*c.w.group.Charter.Policy.MaxFeeRate) {
 		c.w.fail("fees: the child %v pays %d for %d vbytes", t.ID(), fee, size)
 	}
 	return true

@@ -12,11 +12,16 @@ func (w *world) drawSharing(p *charter.Policy) {
 	if !w.shares {
 		return
 	}
-	p.ShareUpTo, p.ShareWait = pick(w, 0, 2, 5, 100), 0
-	if p.ShareUpTo > 0 {
+	p.ShareUpTo, p.ShareWait, p.ShareBacklog = pick(w, 0, 2, 5, 100), 0, 0
+	if p.ShareUpTo > 0 && w.drawsWide() && !w.oneIn(4) {
+		w.count("sharing: only under a backlog")
+		p.ShareBacklog = pick(w, 1, 4, 30, charter.MaxShareBacklog)
+	} else if p.ShareUpTo > 0 {
 		p.ShareWait = pick(w, 0, 20*time.Millisecond, 500*time.Millisecond)
 	}
-	w.check.shareUpTo = max(w.check.shareUpTo, p.ShareUpTo)
+	if p.ShareBacklog < charter.MaxShareBacklog { // no run has so many requests, so that policy lets none share
+		w.check.shareUpTo = max(w.check.shareUpTo, p.ShareUpTo)
+	}
 }
 
 // changeSharing has the operators change that setting alone.

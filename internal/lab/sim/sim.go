@@ -91,7 +91,7 @@ func (w *world) playSeed() (result Result) {
 		result = w.Result
 	}()
 	w.idleDelay = []time.Duration{0, replica.MinIdleDelay, replica.MaxIdleDelay}[seed/3%3]
-	w.shares = seed%4 == 3 || w.closesOnThief()
+	w.shares = seed%4 == 3 || w.closesOnThief() || w.drawsWide()
 	w.build()
 	if seed >= firstRestored && !w.closes() {
 		w.restoreAndUndo()
@@ -153,7 +153,9 @@ func (w *world) build() {
 		if w.oneIn(5) && c.PlanVersion >= plan.Version { // earlier plans kept the limit less strictly
 			c.Policy.VolumeLimit, c.Policy.VolumeWindow = pick[bitcoin.Amount](w, 200_000, 2e6), pick(w, time.Second, 4*time.Second, time.Minute)
 		}
-		w.drawControls(&c.Policy)
+		if w.drawControls(&c.Policy); w.drawsWide() {
+			c.Policy.MaxFeeRate = spikeRate + 10
+		}
 		if w.drawSharing(&c.Policy); w.hasMany() {
 			c.Policy.Addresses = manyAddresses
 		}
