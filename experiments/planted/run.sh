@@ -19,6 +19,11 @@ skip=TestSeed$skip
 missed=0
 for name; do
 	name=${name%.patch}
+	if ! patch -s -f --dry-run -p1 -d "$copy" <"$here/$name.patch" >log; then
+		echo "$name: DOES NOT APPLY"
+		missed=1
+		continue
+	fi
 	patch -s -p1 -d "$copy" <"$here/$name.patch"
 	package=$(dirname "$(sed -n 's|^+++ b/||p' "$here/$name.patch" | head -1)")
 	go test -trimpath -vet=off -c -o sim.test
