@@ -4,10 +4,11 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"math/rand/v2"
-	"quorate/internal/base/codec"
 	"slices"
 	"strconv"
 	"testing"
+
+	"quorate/internal/base/codec"
 
 	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/btcsuite/btcd/btcutil/v2/hdkeychain"
@@ -38,7 +39,14 @@ func TestMarkersAreThoseOfBIP32(t *testing.T) {
 		places = append(places, Place{rng.Uint32N(3) << 18, rng.Uint32N(1 << 31)})
 	}
 	root := hdkeychain.NewExtendedKey(make([]byte, 4), markerRoot[:], d.chainCode[:], make([]byte, 4), 0, 0, false)
+	VectorMarkers.Store(true)
+	_, vector := testDeriver(t)
+	inLanes := vector.WitnessScripts(places)
+	VectorMarkers.Store(false)
 	for i, script := range d.WitnessScripts(places) {
+		if !bytes.Equal(script, inLanes[i]) {
+			t.Errorf("%v differs with vector markers", places[i])
+		}
 		treasury, _ := root.Derive(places[i].Treasury)
 		child, _ := treasury.Derive(places[i].Index % ChildZero)
 		marker, _ := child.ECPubKey()

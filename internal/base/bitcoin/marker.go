@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/btcsuite/btcd/btcec/v2"
 	curve "github.com/consensys/gnark-crypto/ecc/secp256k1"
@@ -42,13 +43,18 @@ var byteMultiples = sync.OnceValue(func() []curve.G1Affine {
 	return curve.BatchJacobianToAffineG1(multiples)
 })
 
+// VectorMarkers has the whole process derive addresses with package lanes, at a fifth of the cost in bulk. It is off by default
+// because nobody outside the project has audited that code, and a deposit to a wrong address is lost. It goes on with
+// vector signing, and where no real money is at stake. See journal/markers-by-the-library.md.
+var VectorMarkers atomic.Bool
+
 // tweakRoot returns H + tweak * G for each tweak. All of it is public, so none need take constant time.
 func tweakRoot(tweaks []fr.Element) []PublicKey {
 	const leastForLanes = 4
 	keys := make([]PublicKey, 0, len(tweaks))
 	for some := range slices.Chunk(tweaks, lanes.MaxBatch) {
 		var points []curve.G1Affine
-		if lanes.Available && len(some) >= leastForLanes {
+		if VectorMarkers.Load() && lanes.Available && len(some) >= leastForLanes {
 			points = tweakInLanes(some)
 		}
 		if points == nil {

@@ -11,6 +11,7 @@ import (
 	"os/signal"
 	"syscall"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/room"
 	"quorate/internal/identity/directory"
 )
@@ -22,6 +23,7 @@ func Run(ctx context.Context, c Config, listen, directoryFile, address string) (
 	signal.Notify(hangups, syscall.SIGHUP)
 	defer signal.Stop(hangups)
 
+	bitcoin.VectorMarkers.Store(true)
 	gauge := room.Watch(c.Dir, c.MinFree, cmp.Or(c.Log, slog.New(slog.DiscardHandler))) // first, since opening may need its reserve
 	defer gauge.Close()
 	c.room = gauge.Reading

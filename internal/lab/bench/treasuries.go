@@ -87,6 +87,7 @@ func (r *run) createTreasuries(ctx context.Context, dir string) error {
 
 // writeTreasuries lists each treasury's home, and then those of its deposit addresses that get a coin.
 func (r *run) writeTreasuries(ctx context.Context) error {
+	bitcoin.VectorMarkers.Store(true)
 	return workload.WriteCSV(filepath.Join(r.Out, TreasuriesFile), treasuryColumns, func(out *csv.Writer) (err error) {
 		for place := range r.groups {
 			err = errors.Join(err, r.writeAddresses(ctx, out, place))

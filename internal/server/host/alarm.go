@@ -10,6 +10,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/durable"
 	"quorate/internal/crypto/ecdsa"
 	"quorate/internal/crypto/lanes"
@@ -31,7 +32,9 @@ func signingAlarm(c *config.Config, log *slog.Logger) *ecdsa.Alarm {
 		alarm.Raise(errors.Join(fmt.Errorf("before the last start, %.200s", text), err))
 		return alarm
 	}
+	bitcoin.VectorMarkers.Store(c.VectorSigning)
 	alarm.Raised = func(cause error) {
+		bitcoin.VectorMarkers.Store(false)
 		report(cause)
 		if err := errors.Join(renameio.WriteFile(path, []byte(cause.Error()), 0o644), durable.SyncName(path)); err != nil {
 			log.Error("can't record the signing alarm; turn vector_signing off before a restart", "error", err)
