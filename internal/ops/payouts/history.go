@@ -9,11 +9,14 @@ import (
 	"quorate/internal/base/sheet"
 	"quorate/internal/core/request"
 	"quorate/internal/ops/listing"
+	"quorate/internal/server/api/wire"
 )
 
 const (
-	// recent is how many of the latest requests are always read. That takes under a second.
+	// recent is how many of the group's latest requests are always searched. That takes under a second.
 	recent = 100_000
+	// ownRecent is how many of the requester's own are read, though other treasuries have made millions since.
+	ownRecent = 10_000
 	// requestsPerRow is about how many requests can be listed in the time that a row's look-ups take.
 	requestsPerRow = 20
 	widestPadding  = 20 // digits, with leading zeros
@@ -30,15 +33,23 @@ func (s *search) readHistory(ctx context.Context, see func([]client.Result)) err
 			return err
 		}
 	}
+	read := 0
+	take := func(results []client.Result) {
+		see(results)
+		s.count(len(results))
+		read += len(results)
+	}
 	for page, err := range listing.PagesAfter(ctx, s.client.List, from) {
 		if err != nil {
 			return err
 		}
-		see(page.Results)
-		s.count(len(page.Results))
+		take(page.Results)
 	}
 	if from == 0 {
 		return nil
+	}
+	if err := readBack(ctx, s.client, from, ownRecent-read, take); err != nil {
+		return err
 	}
 	for rows := range slices.Chunk(s.fresh, window) {
 		var ids []string
@@ -54,7 +65,23 @@ func (s *search) readHistory(ctx context.Context, see func([]client.Result)) err
 	return nil
 }
 
-// startOfLast returns a cursor with at least n requests after it, and not many more, or 0.
+// readBack shows see about n requests before a cursor, the newest first. It stops after a short page: that signer's work ran
+// out, as it does on records that lie scattered over the archive, and each further page could take seconds.
+func readBack(ctx context.Context, c Client, cursor uint64, n int, see func([]client.Result)) error {
+	for below := cursor + 1; n > 0; n -= wire.MaxPage {
+		page, err := c.List(ctx, client.Query{After: below, Limit: wire.MaxPage, Newest: true})
+		if err != nil {
+			return err
+		}
+		if see(page.Results); !page.More || len(page.Results) < wire.MaxPage {
+			break
+		}
+		below = page.Next
+	}
+	return nil
+}
+
+// startOfLast returns a cursor that lies at least n of the group's numbers before the list's end, and not many more, or 0.
 func startOfLast(ctx context.Context, c Client, n uint64) (uint64, error) {
 	var from uint64
 	for step, growing := n/2, true; step >= n/2; {

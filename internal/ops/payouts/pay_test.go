@@ -21,7 +21,7 @@ type fakeGroup struct {
 	known     map[string]client.Result
 	recorded  []client.Result // in order
 	listed    atomic.Bool     // from the start
-	long      bool            // a hundred million requests of other requesters follow
+	long      bool            // a hundred million requests of others follow
 	pages     atomic.Int64    // read of those
 	sends     int
 	silentAt  int
@@ -89,6 +89,13 @@ func (g *fakeGroup) List(_ context.Context, q client.Query) (client.Page, error)
 		g.listed.Store(true)
 	}
 	total := uint64(len(g.recorded))
+	if q.Newest {
+		to := min(q.After-1, total)
+		from := to - min(to, uint64(q.Limit))
+		page := client.Page{Results: slices.Clone(g.recorded[from:to]), Next: from + 1, More: from > 0}
+		slices.Reverse(page.Results)
+		return page, nil
+	}
 	if g.long && q.After >= total {
 		const end = 100_000_000
 		g.pages.Add(1)
