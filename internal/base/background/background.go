@@ -23,6 +23,7 @@ const (
 	Serving Kind = iota // a peer that catches up. It goes first, since its return relieves the others.
 	Upkeep              // reclaiming volumes, and rewriting indexes
 	Scrub
+	Writing // a checkpoint
 	kinds
 )
 
@@ -34,8 +35,8 @@ const (
 	maxSpare = 1.0 / 3
 )
 
-// floors are the shares that each kind always gets. Upkeep needs about 2% at peak.
-var floors = [kinds]float64{Serving: 1.0 / 6, Upkeep: 1.0 / 25, Scrub: 1.0 / 500}
+// floors are the shares that each kind always gets. At peak, upkeep needs about 2%, and writing 5%.
+var floors = [kinds]float64{Serving: 1.0 / 6, Upkeep: 1.0 / 25, Scrub: 1.0 / 500, Writing: 1.0 / 8}
 
 const (
 	// window is how often the load is measured.

@@ -33,7 +33,7 @@ func TestWorkGetsWhatPaymentsLeaveOrElseItsFloor(t *testing.T) {
 	}{
 		"idle":                    {0, []Kind{Upkeep}, []float64{maxSpare}},
 		"half busy":               {0.5, []Kind{Upkeep}, []float64{target - 0.5}},
-		"full":                    {1, []Kind{Serving, Upkeep, Scrub}, floors[:]},
+		"full":                    {1, []Kind{Serving, Upkeep, Scrub, Writing}, floors[:]},
 		"groups share a floor":    {1, []Kind{Upkeep, Upkeep}, []float64{floors[Upkeep] / 2, floors[Upkeep] / 2}},
 		"serving takes the spare": {0, []Kind{Serving, Upkeep}, []float64{maxSpare, floors[Upkeep]}},
 	} {

@@ -57,16 +57,12 @@ func asPointer(entry []byte) (pointer, bool) {
 	return pointer{field(0), field(1), field(2), field(3)}, true
 }
 
-// index applies the batch that took the volumes from one position to the next.
-func (s *diskKV) index(b *Batch, from, to position) error {
-	return s.indexSome(b, from, to, nil)
-}
-
-// indexSome is like index. Given checked, it takes a damaged batch: see [Options].
-func (s *diskKV) indexSome(b *Batch, from, to position, checked func(key []byte) bool) error {
+// index applies the batch that took the volumes from one position to the next. Given checked, it takes a
+// damaged batch: see [Options].
+func (s *diskKV) index(b *Batch, from, to position, checked func(key []byte) bool, rest func()) error {
 	changes := s.db.NewBatch()
 	defer release(changes)
-	err := addChanges(changes, b, to, checked)
+	err := addChanges(changes, b, to, checked, rest)
 	if from.volume != to.volume && from.volume > 0 && err == nil {
 		err = changes.Set(volumeKey(from.volume), stamp(from.offset), nil)
 	}
@@ -83,7 +79,10 @@ func (s *diskKV) indexSome(b *Batch, from, to position, checked func(key []byte)
 }
 
 // addChanges adds the index's entries for the batch that ends at a position.
-func addChanges(changes *pebble.Batch, b *Batch, to position, checked func(key []byte) bool) (err error) {
+//
+// Given rest, it commits them a step at a time. The index on the disk may then have a part of the batch. But its
+// stored end is still before the batch, which is whole in the volumes, so a start applies all of it again.
+func addChanges(changes *pebble.Batch, b *Batch, to position, checked func(key []byte) bool, rest func()) (err error) {
 	var room [pointerSize]byte
 	start := int(to.offset) - b.Len()
 	for offset, op := range b.placedOps {
@@ -99,6 +98,11 @@ func addChanges(changes *pebble.Batch, b *Batch, to position, checked func(key [
 		default:
 			p := pointer{uint32(to.volume), uint32(start + offset), uint32(len(op.Value)), crc32.Checksum(op.Value, castagnoli)}
 			err = changes.Set(op.Key, p.append(room[:0]), nil)
+		}
+		if err == nil && rest != nil && changes.Count() >= behindKeys {
+			err = changes.Commit(pebble.NoSync)
+			changes.Reset()
+			rest()
 		}
 		if err != nil {
 			return err

@@ -38,6 +38,7 @@ type diskKV struct {
 	facts     Facts                 // told of damaged batches
 
 	writing sync.Mutex
+	behind  behind
 
 	closing sync.Once
 	closed  error
@@ -99,28 +100,34 @@ func classify(err error) error {
 }
 
 func (s *diskKV) Write(b *Batch) error {
+	s.behind.complete()
+	return s.lockAndWrite(b, nil)
+}
+
+func (s *diskKV) lockAndWrite(b *Batch, rest func()) error {
 	if b.Len() > MaxBatch {
 		return fmt.Errorf("a batch of %d bytes is above the limit of %d", b.Len(), MaxBatch)
 	}
 	return s.guard(func() error {
 		s.writing.Lock()
 		defer s.writing.Unlock()
-		return s.write(b)
+		return s.write(b, rest)
 	})
 }
 
 // write needs the lock. It trips the breaker itself, so that no write follows a failed one.
-func (s *diskKV) write(b *Batch) error {
+// Unless rest is nil, it works in steps, and calls that between them.
+func (s *diskKV) write(b *Batch, rest func()) error {
 	if err := s.err(); err != nil {
 		return err
 	}
 	from := s.volumes.end()
-	to, err := s.volumes.append(b.data)
+	to, err := s.volumes.append(b.data, rest)
 	if err == nil {
-		err = s.index(b, from, to)
+		err = s.index(b, from, to, nil, rest)
 	}
 	if to.offset/syncStep != from.offset/syncStep {
-		s.syncer.soon(func() { _ = s.Sync() }) // a failure is permanent, so the next call reports it
+		s.syncer.soon(func() { _ = s.guard(s.volumes.sync) }) // a failure is permanent, so the next call reports it
 	}
 	if err == nil && to.volume > max(from.volume, 1) {
 		_, err = s.db.AsyncFlush() // so that a start has no more than this volume to replay
@@ -142,9 +149,13 @@ func (s *diskKV) flushIndex() error {
 	return s.err()
 }
 
-func (s *diskKV) Sync() error { return s.guard(s.volumes.sync) }
+func (s *diskKV) Sync() error {
+	s.behind.complete()
+	return s.guard(s.volumes.sync)
+}
 
 func (s *diskKV) Snapshot() Snapshot {
+	s.behind.complete()
 	frozen := &snapshot{view: view{breaker: s.breaker, volumes: s.volumes}, store: s}
 	_ = s.guard(func() error { // a failure is permanent, so the snapshot's reads report it
 		frozen.pin = s.volumes.pins.add()
@@ -159,6 +170,7 @@ func (s *diskKV) Snapshot() Snapshot {
 // Close waits for running operations, and returns the failure if there was one.
 func (s *diskKV) Close() error {
 	s.closing.Do(func() {
+		s.behind.complete()
 		for _, frozen := range s.shut() {
 			frozen.free()
 		}

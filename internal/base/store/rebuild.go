@@ -185,7 +185,7 @@ func (r *rebuilder) fill(db *pebble.DB, w *volumeWalk) error {
 		if sound {
 			only = nil
 		}
-		return cmp.Or(addChanges(changes, b, to, only), changes.Commit(pebble.NoSync))
+		return cmp.Or(addChanges(changes, b, to, only, nil), changes.Commit(pebble.NoSync))
 	}); err != nil {
 		return err
 	}

@@ -186,7 +186,7 @@ func (s *diskKV) moveAll(moves []move, sparse map[uint64]bool) (err error) {
 	if b.Len() == 0 {
 		return nil
 	}
-	return s.write(&b)
+	return s.write(&b, nil)
 }
 
 // unlist durably takes volumes that no value is in off the index's list.

@@ -117,7 +117,7 @@ func (s *diskKV) replayVolume(file vfs.File, size uint64, at position, synced ui
 		from, to := s.volumes.last, at.after(b.data)
 		// A batch beyond the mark is written again: after a failed fsync it may exist only in the kernel's cache.
 		if !wasSynced {
-			if err := writeBatch(file, at, b.data); err != nil {
+			if err := writeBatch(file, at, b.data, nil); err != nil {
 				return err
 			}
 		}
@@ -130,7 +130,7 @@ func (s *diskKV) replayVolume(file vfs.File, size uint64, at position, synced ui
 				return err
 			}
 		}
-		if err := s.indexSome(&b, from, to, only); err != nil {
+		if err := s.index(&b, from, to, only, nil); err != nil {
 			return err
 		}
 		at = to

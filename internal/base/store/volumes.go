@@ -72,7 +72,7 @@ func (vs *volumes) end() position {
 }
 
 // append adds a batch, and returns the position after it.
-func (vs *volumes) append(batch []byte) (at position, err error) {
+func (vs *volumes) append(batch []byte, rest func()) (at position, err error) {
 	at, file := vs.last, vs.head
 	if file == nil || at.offset >= vs.size {
 		at.volume, at.offset = at.volume+1, 0
@@ -80,7 +80,7 @@ func (vs *volumes) append(batch []byte) (at position, err error) {
 			return at, err
 		}
 	}
-	if err = writeBatch(file, at, batch); err == nil {
+	if err = writeBatch(file, at, batch, rest); err == nil {
 		at = at.after(batch)
 	}
 	vs.advance(file, at)
@@ -97,11 +97,18 @@ func parseBatchHeader(b []byte) (number, length, sum uint64, ok bool) {
 	return number, length, sum, err == nil
 }
 
-func writeBatch(file vfs.File, at position, batch []byte) error {
+func writeBatch(file vfs.File, at position, batch []byte, rest func()) error {
 	if _, err := file.WriteAt(batchHeader(at.batch+1, batch), int64(at.offset)); err != nil {
 		return err
 	}
-	_, err := file.WriteAt(batch, int64(at.offset+batchHeaderSize))
+	offset := int64(at.offset + batchHeaderSize)
+	for ; rest != nil && len(batch) > behindBytes; batch, offset = batch[behindBytes:], offset+behindBytes {
+		if _, err := file.WriteAt(batch[:behindBytes], offset); err != nil {
+			return err
+		}
+		rest()
+	}
+	_, err := file.WriteAt(batch, offset)
 	return err
 }
 

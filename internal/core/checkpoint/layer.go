@@ -46,12 +46,16 @@ func (l *layer) set(key string, value []byte) {
 	}
 }
 
-// addTo adds the layer's changes to a batch for the disk.
-func (l *layer) addTo(b *store.Batch) {
+// addTo adds the layer's changes to a batch for the disk, and calls rest between short steps.
+func (l *layer) addTo(b *store.Batch, rest func()) {
+	const stepKeys = 512
 	for _, r := range l.dropped {
 		b.DeleteRange([]byte(r.from), []byte(r.to))
 	}
-	for _, key := range slices.Sorted(maps.Keys(l.values)) {
+	for i, key := range slices.Sorted(maps.Keys(l.values)) {
+		if i%stepKeys == 0 {
+			rest()
+		}
 		if value := l.values[key]; value != nil {
 			b.Set([]byte(key), value)
 		} else {
@@ -110,7 +114,7 @@ func (s *Store) Get(key []byte) ([]byte, error) {
 // absent pages, so read settled ones with Get.
 func (s *Store) Scan(from, to []byte, each func(key, value []byte) bool) error {
 	found, wanted := map[string][]byte{}, keyRange{string(from), string(to)}
-	err := s.KV.Scan(from, to, func(key, value []byte) bool {
+	err := s.beneath.Scan(from, to, func(key, value []byte) bool {
 		found[string(key)] = append([]byte{}, value...)
 		return true
 	})

@@ -207,7 +207,8 @@ func (m *lazyManifest) beginCommit(b *store.Batch) {
 func (m *lazyManifest) endCommit(n int, certificate []byte, b *store.Batch) {
 	m.committed, m.digests = m.committed+n, slices.Delete(m.digests, 0, n)
 	for _, branch := range m.branches {
-		if !branch.resting && branch.usedAt+restAfter <= m.committed {
+		// A resting branch is read without waiting for this commit, so that must not change it.
+		if !branch.resting && branch.usedAt+max(restAfter, n) <= m.committed {
 			branch.rest(b)
 		}
 	}

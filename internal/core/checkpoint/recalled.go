@@ -88,7 +88,7 @@ func (g *generations) put(p place, data []byte) {
 
 // getStored is the disk's Get, except that it never takes an absent page for one that doesn't exist.
 func (s *Store) getStored(key []byte) ([]byte, error) {
-	value, err := s.KV.Get(key)
+	value, err := s.beneath.Get(key)
 	if value != nil || err != nil || len(s.settled) == 0 {
 		return value, err
 	}

@@ -21,6 +21,12 @@ type Store struct {
 	store.KV
 	Recalled *Recalled // never nil
 
+	// The first layers may be committed, and still on their way to the disk. They stay until they are there, so
+	// that a read of any other key need not wait.
+	beneath   store.Reader // the disk, for the keys that no layer changes
+	committed int
+	written   <-chan struct{}
+
 	settled     Settled       // on the disk
 	layers      []*layer      // oldest first; all but the last are checkpoints
 	manifest    *lazyManifest // of the last checkpoint, less the branches that were dropped since
@@ -31,13 +37,16 @@ type Store struct {
 // Open returns the state on a disk whose status is [Whole].
 func Open(disk store.KV) (*Store, error) {
 	m, err := openManifest(disk)
+	if d, ok := disk.(store.Deferrer); ok {
+		m.disk = d.Unwaiting()
+	}
 	var settled Settled
 	if err == nil {
 		settled, err = ReadSettled(disk)
 	}
 	return &Store{
-		KV: disk, Recalled: new(Recalled), settled: settled, layers: []*layer{newLayer()}, manifest: m, summary: m.Summary(),
-		hot: recent{limit: hotSegments}, hinted: recent{limit: hintedSegments},
+		KV: disk, beneath: m.disk, Recalled: new(Recalled), settled: settled, layers: []*layer{newLayer()},
+		manifest: m, summary: m.Summary(), hot: recent{limit: hotSegments}, hinted: recent{limit: hintedSegments},
 	}, err
 }
 
@@ -56,6 +65,7 @@ func (s *Store) Write(b *store.Batch) error {
 
 // Keep is Write without a copy: the values must never change.
 func (s *Store) Keep(ops []store.Op) error {
+	s.dropWritten()
 	l, hashes := s.layers[len(s.layers)-1], hashValues(ops)
 	for i, op := range ops {
 		if string(op.Key) < FirstKey || len(op.Key) > MaxKey {
@@ -139,11 +149,11 @@ func (s *Store) pagesOf(id string, changed map[string]pages) (pages, error) {
 			return ps, nil
 		}
 	}
-	ps, err := readHint(s.KV, listed)
+	ps, err := readHint(s.beneath, listed)
 	if ps != nil || err != nil {
 		return ps, err
 	}
-	err = scanSegment(s.KV, id, func(slot byte, value []byte) { ps = append(ps, newPage(slot, value)) })
+	err = scanSegment(s.beneath, id, func(slot byte, value []byte) { ps = append(ps, newPage(slot, value)) })
 	for _, l := range s.layers {
 		ps = l.over(id, ps)
 	}
@@ -175,13 +185,44 @@ func (r *recent) forget(id string) {
 // that they lead to, and with extra. It doesn't sync.
 func (s *Store) Commit(n int, certificate []byte, extra *store.Batch) error {
 	s.manifest.beginCommit(extra)
-	for _, l := range s.layers[:n] {
-		if l.addTo(extra); l.values[keySettled] != nil {
+	var first, last store.Batch
+	first.Append(extra)
+	s.layers = slices.Delete(s.layers, 0, s.committed) // the write below completes theirs
+	layers := slices.Clone(s.layers[:n])
+	for _, l := range layers {
+		if l.values[keySettled] != nil {
 			s.settled = decodeSettled(l.values[keySettled])
 		}
 	}
-	s.manifest.endCommit(n, certificate, extra)
-	setStatus(extra, Whole, certificate)
+	s.manifest.endCommit(n, certificate, &last)
+	setStatus(&last, Whole, certificate)
+	fill := func(b *store.Batch, rest func()) {
+		b.Append(&first)
+		for _, l := range layers {
+			l.addTo(b, rest)
+		}
+		b.Append(&last)
+	}
+	if disk, ok := s.KV.(store.Deferrer); ok {
+		s.committed, s.written = n, disk.WriteBehind(fill)
+		return nil
+	}
+	extra.Reset()
+	fill(extra, func() {})
 	s.layers = slices.Delete(s.layers, 0, n)
 	return s.KV.Write(extra)
+}
+
+// Writing reports whether the disk is still taking the last commit. Any use of the disk itself then waits for that.
+func (s *Store) Writing() bool {
+	s.dropWritten()
+	return s.written != nil
+}
+
+func (s *Store) dropWritten() {
+	select {
+	case <-s.written:
+		s.layers, s.committed, s.written = slices.Delete(s.layers, 0, s.committed), 0, nil
+	default:
+	}
 }

@@ -282,6 +282,10 @@ func (s *storage) syncAtRest(now time.Time, round time.Duration) {
 }
 
 func (s *storage) syncDue(now time.Time, every time.Duration) bool {
+	if s.states.Writing() { // a sync would have the rest written in one go
+		s.Wake(now.Add(restAfter))
+		return false
+	}
 	return s.stored.Epoch != s.synced && s.Reached(now, s.syncedAt.Add(every))
 }
 
