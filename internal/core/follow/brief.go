@@ -27,15 +27,48 @@ func (b *briefs) after(position uint64) []uint64 {
 	return b.positions[i:]
 }
 
-// Attestable returns the last position that the signer's blocks may attest: each entry up to it is applied, or they have it
-// whole. So once a client has heard of a payment, the blocks that attested it suffice to apply it, even if all signers restart
-// and the ledger has lost it. Otherwise nobody would halt then, and the payment's status would go back.
-func (f *Follower) Attestable() uint64 {
+// Attestable returns the last position that the signer's next block may attest, and the pledge that it must then carry.
+//
+// Once a client has heard of a payment, its status must not go back, even if all signers restart and the ledger has lost it.
+// Whole reports see to that, since the blocks that attested the payment suffice to apply it. Past a brief report they don't.
+// The block then pledges the payment's point: after a restart, its author halts unless the ledger has that.
+func (f *Follower) Attestable() (position uint64, pledge Noticed) {
 	applied, whole := f.cfg.Plan.Position(), f.reported
 	if open := f.briefs.after(applied); len(open) > 0 {
 		whole = min(whole, open[0]-1)
 	}
-	return max(applied, whole)
+	position = max(applied, whole)
+	if f.state != vetted { // a pledge must not be replaced before the ledger has shown it
+		return position, f.pledge
+	}
+	if f.pledge.Position <= applied {
+		f.pledge = Noticed{}
+	}
+	if position < f.reported {
+		paid := f.lastPaid(f.reported)
+		if paid.Position > max(position, f.pledge.Position) {
+			f.pledge = paid
+		}
+		position = max(position, paid.Position)
+	}
+	return position, f.pledge
+}
+
+// Recall takes the pledge of the signer's latest block, or a stored one. Only those from before the first stream count.
+func (f *Follower) Recall(pledge Noticed) {
+	if !f.opened {
+		f.pledge = pledge
+	}
+}
+
+// Adopt takes a pledge that an honest peer made before its restart. If the feed hasn't come so far, a new stream
+// checks it: the present one may merely be late.
+func (f *Follower) Adopt(pledge Noticed) {
+	if f.state != halted && pledge.Position > max(f.seen.Position, f.noticed.Position, f.cfg.Plan.Position()) && !pledge.superseded(f.cfg.Plan) {
+		f.noticed = pledge
+		f.cfg.EndStream()
+		f.close()
+	}
 }
 
 // awaitsWhole reports whether rounds must go on, so that a missing whole report is noticed.

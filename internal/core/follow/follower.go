@@ -53,6 +53,8 @@ type Follower struct {
 	caughtUp bool    // one has
 	noticed  Noticed // attested before the start, perhaps in no block; or applied without its hash
 	unstored bool    // noticed has yet to go to the disk
+	pledge   Noticed // see [Follower.Attestable]
+	opened   bool    // some stream was
 
 	watched watched
 	news
@@ -78,6 +80,12 @@ func (f *Follower) Open() ledger.Point {
 	invariant.Assert(f.state == closed, "a halted signer opens no stream")
 	if f.noticed.superseded(f.cfg.Plan) {
 		f.noticed = Noticed{}
+	}
+	if f.pledge.superseded(f.cfg.Plan) {
+		f.pledge = Noticed{}
+	}
+	if f.opened = true; !f.cleared && f.pledge.Position > f.noticed.Position {
+		f.noticed = f.pledge
 	}
 	f.dropApplied()
 	if applied := f.appliedPoint(); applied.Position >= f.point.Position {

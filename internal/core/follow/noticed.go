@@ -20,13 +20,18 @@ func (f *Follower) HasReports() bool { return len(f.reports) > 0 }
 // Notice stores the point of the last report that confirms a template, so that the signer may attest it before any block
 // has. It goes no further, so that all it tells a client is about payments: see [Noticed.superseded].
 func (f *Follower) Notice() (position uint64, ok bool) {
-	var last Noticed
-	for _, report := range f.reports {
-		for n := range numbers(report.Confirmed...) {
-			last = Noticed{ledger.Point{Position: report.Position, Hash: report.Hash}, treasury.AddToSpans(last.Paid, n)}
+	last := f.lastPaid(f.point.Position)
+	return last.Position, last.Paid != nil && f.cfg.Store(last)
+}
+
+// lastPaid returns the point of the last report up to a position that confirms a template, or zero.
+func (f *Follower) lastPaid(upTo uint64) (last Noticed) {
+	for i := range f.reports {
+		if r := &f.reports[i]; r.Position <= upTo && len(r.Confirmed) > 0 {
+			last = Noticed{ledger.Point{Position: r.Position, Hash: r.Hash}, append(last.Paid, r.Confirmed...)}
 		}
 	}
-	return last.Position, last.Paid != nil && f.cfg.Store(last)
+	return last
 }
 
 // superseded reports whether the order has confirmed every payment that the notice attested. A ledger that has the

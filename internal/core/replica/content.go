@@ -19,6 +19,7 @@ type Content struct {
 	// Unsure says that the author has yet to catch up with the ledger since its start. An old or empty disk
 	// may have forgotten a higher mark.
 	Unsure bool
+	Pledge []byte // see pledge.go
 	cosign.LoadReport
 	Payload *treasury.Payload
 }
@@ -37,7 +38,7 @@ func (c *Content) Word() group.Word {
 // Append appends the encoding of c.
 func (c *Content) Append(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.LittleEndian.AppendUint32(dst, uint32(c.Incarnation)), c.Mark)
-	dst = codec.AppendBool(dst, c.Unsure)
+	dst = codec.AppendBytes(codec.AppendBool(dst, c.Unsure), c.Pledge)
 	dst = codec.AppendInt(codec.AppendInt(dst, int(c.Backlog.Milliseconds())), int(c.Distance.Milliseconds()))
 	return c.Payload.Append(dst)
 }
@@ -55,7 +56,7 @@ func (c contents) Decode(b *order.Block) error {
 		return time.Duration(r.Int(int(cosign.MaxReported.Milliseconds()))) * time.Millisecond
 	}
 	b.Content = &Content{
-		Incarnation: uint64(binary.LittleEndian.Uint32(incarnation[:])), Mark: r.Uvarint(), Unsure: r.Bool(),
+		Incarnation: uint64(binary.LittleEndian.Uint32(incarnation[:])), Mark: r.Uvarint(), Unsure: r.Bool(), Pledge: r.Bytes(maxPledge),
 		LoadReport: cosign.LoadReport{Backlog: reported(), Distance: reported()},
 		Payload:    treasury.ReadPayload(r, c.charter),
 	}

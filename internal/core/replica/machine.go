@@ -75,6 +75,7 @@ func (r *running) KeptBy(later store.KV) (bool, error) {
 
 func (r *running) Accept(b *order.Block, s *receipt.Statement) {
 	r.marks.noteBlock(b)
+	r.notePledge(b)
 	r.traffic.note(b)
 	r.transit.note(b, r.keys)
 	r.treasury.Expect(content(b).Payload)
@@ -111,6 +112,7 @@ func (r *running) Apply(now time.Time, e order.Epoch, replayed bool) (group.Resu
 	}
 	r.balances.note(now)
 	r.transit.ordered(e.Round)
+	r.keepPledge(e.Round)
 	r.follower.Planned(now, outcome)
 	r.settleProposals(now, e.Round, own, outcome.Answers)
 	r.state.SetPace(r.meter.measure(now, outcome.Planned))

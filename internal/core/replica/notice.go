@@ -72,7 +72,7 @@ func (pr *proposer) signNotice(now time.Time) *receipt.Statement {
 	return s
 }
 
-// maxNoticedSpans keeps the fact small, since it is written several times a round.
+// maxNoticedSpans keeps a stored point small, since one may be written several times a round.
 const maxNoticedSpans = 13
 
 // notes keeps on the disk what only this signer knows of the ledger.
@@ -85,23 +85,29 @@ type notes struct {
 const factNoticed store.Fact = "replica/noticed"
 
 func (r *running) stageNoticed(p follow.Noticed) bool {
-	r.notice.point = r.state.Stage(noticedFact(p))
+	r.notice.point = r.state.Stage(store.Changes{factNoticed: encodeNoticed(p)})
 	return r.Err() == nil
 }
 
-func noticedFact(p follow.Noticed) store.Changes {
+func encodeNoticed(p follow.Noticed) []byte {
+	if p.Position == 0 {
+		return nil
+	}
 	stored := append(binary.BigEndian.AppendUint64(nil, p.Position), p.Hash[:]...)
 	for i, s := range p.Paid[:min(len(p.Paid), maxNoticedSpans)] {
 		if i == maxNoticedSpans-1 { // it covers the rest, and so the point gives way no sooner
-			s.To = p.Paid[len(p.Paid)-1].To
+			for _, rest := range p.Paid[i:] {
+				s = treasury.Span{From: min(s.From, rest.From), To: max(s.To, rest.To)}
+			}
 		}
 		stored = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(stored, s.From), s.To)
 	}
-	return store.Changes{factNoticed: stored}
+	return stored
 }
 
-func (n notes) readNoticed() (p follow.Noticed) {
-	stored := n.facts.Get(factNoticed)
+func (n notes) readNoticed() follow.Noticed { return decodeNoticed(n.facts.Get(factNoticed)) }
+
+func decodeNoticed(stored []byte) (p follow.Noticed) {
 	if len(stored) < 40 {
 		return p
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"quorate/internal/base/store"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/follow"
 	"quorate/internal/core/ledger"
@@ -12,11 +13,11 @@ import (
 )
 
 func TestAStoredNoticeStaysSmallAndKeepsAllItsPayments(t *testing.T) {
-	var p follow.Noticed
+	p := follow.Noticed{Point: ledger.Point{Position: 1}}
 	for n := range uint64(40) {
 		p.Paid = treasury.AddToSpans(p.Paid, 3*n)
 		e := notes{new(outbox), memstore.New().Facts}
-		must(t, e.facts.Put(noticedFact(p)))
+		must(t, e.facts.Put(store.Changes{factNoticed: encodeNoticed(p)}))
 		if stored := e.facts.Get(factNoticed); len(stored) > 255 {
 			t.Fatalf("%d spans take %d bytes", len(p.Paid), len(stored))
 		}

@@ -35,7 +35,7 @@ func Open(now time.Time, cfg Config, disk store.Disk) (*Replica, error) {
 	}
 	parser, member := NewParser(cfg.Charter).In(era), cfg.Member()
 	member.Parser, member.Backup = parser.Parser, cfg.Backup
-	member.Backup.Facts = []store.Fact{factNoticed}
+	member.Backup.Facts = []store.Fact{factNoticed, factPledge}
 	self, err := member.Self()
 	if err := errors.Join(err, treasury.CheckCharter(cfg.Charter)); err != nil {
 		return nil, err

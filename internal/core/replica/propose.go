@@ -43,9 +43,9 @@ func (r *running) propose(now time.Time) bool {
 	if r.Err() != nil {
 		return false
 	}
-	p, c := r.proposer.fill(now, r.pauseAfterMove(now))
+	p, c, confirmed := r.proposer.fill(now, r.pauseAfterMove(now))
 	urgent := len(p.batches)+len(p.controlCalls) > 0 || p.news.View || r.demand.endsGathering(now)
-	ref, ok := r.state.Propose(now, group.Proposal{Payload: c.Append(nil), Content: c, Confirmed: r.proposer.confirmed(), Urgent: urgent})
+	ref, ok := r.state.Propose(now, group.Proposal{Payload: c.Append(nil), Content: c, Confirmed: confirmed, Urgent: urgent})
 	if !ok {
 		return false
 	}
@@ -56,8 +56,9 @@ func (r *running) propose(now time.Time) bool {
 	return true
 }
 
-// fill takes the contents of the signer's next block, which begin with its own approvals.
-func (pr *proposer) fill(now time.Time, own []*charter.Approval) (*proposal, *Content) {
+// fill takes the contents of the signer's next block, which begin with its own approvals. It also returns the head
+// that the block attests. That is no entry that it has yet to report, because reads wait until the order has applied it.
+func (pr *proposer) fill(now time.Time, own []*charter.Approval) (*proposal, *Content, receipt.Head) {
 	p := &proposal{at: now}
 	payload := &treasury.Payload{Speaks: treasury.Version, Clock: max(now.UnixMilli(), 0), Vote: pr.treasury.Vote(), Approvals: own}
 	payload.Full = pr.isFull(pr.follower)
@@ -72,7 +73,9 @@ func (pr *proposer) fill(now time.Time, own []*charter.Approval) (*proposal, *Co
 			payload.MarkSecondLook(place, c.firstLook)
 		}
 	}
-	pr.marks.raise(pr.self, pr.confirmed().Height)
+	position, pledge := pr.follower.Attestable()
+	confirmed := pr.confirmations.chain.At(position).Head
+	pr.marks.raise(pr.self, confirmed.Height)
 	load := newLoadReport(pr.cosigner.Backlog(now), pr.timing.distance)
 	// A signer can be in the order while it has yet to read the ledger, and can't sign. An outage of the ledger
 	// itself changes no report: signers plan again as each gets it back, and must pick the same signing sets.
@@ -80,11 +83,7 @@ func (pr *proposer) fill(now time.Time, own []*charter.Approval) (*proposal, *Co
 		load.Backlog = cosign.MaxReported
 	}
 	mark := pr.marks.own()
-	return p, &Content{Incarnation: pr.cfg.Incarnation, Mark: mark, Unsure: pr.follower.Unsure(mark), LoadReport: load, Payload: payload}
-}
-
-// confirmed returns the head that the signer's next block attests. That is no entry of the ledger that it has yet to
-// report whole, because reads wait until the order has applied what a quorum attested.
-func (pr *proposer) confirmed() receipt.Head {
-	return pr.confirmations.chain.At(pr.follower.Attestable()).Head
+	return p, &Content{
+		Incarnation: pr.cfg.Incarnation, Mark: mark, Unsure: pr.follower.Unsure(mark), Pledge: encodeNoticed(pledge), LoadReport: load, Payload: payload,
+	}, confirmed
 }

@@ -40,6 +40,7 @@ type running struct {
 	waiters   *waiters
 	marks     *marks
 	notice    heldNotice
+	pledged   []pledged // by signer
 
 	meter     *meter
 	traffic   *traffic
@@ -66,6 +67,7 @@ func (r *Replica) assemble(now time.Time, state *group.State, t *treasury.Treasu
 	}
 	s.agreement = &agreement{treasury: t, outcomes: state.Outcomes(), forecasts: state.Forecasts()}
 	s.marks = &marks{self: r.self, order: s.order, of: make([]uint64, c.Size()), sureIn: make([]uint64, c.Size())}
+	s.pledged = make([]pledged, c.Size())
 	s.marks.of[r.self] = state.StoredMark()
 	s.assemblePayments(r.parser.Verifier)
 	s.meter = &meter{
@@ -98,6 +100,7 @@ func (r *running) assemblePayments(v *receipt.Verifier) {
 		MaxEntries: r.cfg.Limits.FeedEntries, Plan: r.treasury, Signing: r.cosigner, Turn: r.outbox, Carries: r.carries,
 		Attest: r.confirmations.read, EndStream: func() { r.out.EndStream = true }, Store: r.stageNoticed, Noticed: r.notes.readNoticed(),
 	})
+	r.follower.Recall(decodeNoticed(r.notes.facts.Get(factPledge)))
 	if spend, ok := r.state.Halted(); ok {
 		r.follower.HaltOn(spend)
 	}

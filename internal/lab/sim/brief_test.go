@@ -78,6 +78,9 @@ func TestSignersHaltIfTheLedgerHasLostAnAttestedPaymentBehindDeposits(t *testing
 						t.Fatalf("the payment is %v (%v):\n%s", v.status, c.Err, c.describe())
 					}
 				}
+				if applied := c.nodes[0].process.replica.Treasury().Position(); entries == 1 && applied > uint64(backup) {
+					t.Error("the client had to wait until the order had applied the deposits")
+				}
 				c.check.restored = true
 				c.keepDown(0, 1, 2, 3, 4, 5, 6)
 				c.ledger.rewind(backup)
