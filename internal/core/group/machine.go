@@ -73,6 +73,7 @@ type Result struct {
 	Vote       receipt.Hash // covers every decision so far
 	Facts      receipt.Tree // what clients can get receipts for
 	Checkpoint bool         // the epoch is one, however little was ordered since the last
+	Awaited    bool         // the vote is worth a message of its own, if no [Forecast] has told it
 }
 
 // Link is what the chain of outcomes keeps of an epoch.
