@@ -137,6 +137,27 @@ func (m *Member) Receive(now time.Time, from int, message Message) {
 // Unlinked takes the peers whose links are down or silent, whenever that changes.
 func (m *Member) Unlinked(peers order.Set) { m.unlinked = peers & m.peers }
 
+// Release returns the messages that are ready, if the member's own block has just become one of them. An owner that
+// sends them before it calls [Member.Decide] spares its peers the wait for that: the block often completes the
+// member's own quorum, so the turn goes on to apply an epoch. Otherwise the block leaves with the turn's effects.
+func (m *Member) Release(now time.Time) []Outgoing {
+	s := m.state
+	if s == nil || s.unsent.signed == nil {
+		return nil
+	}
+	if m.Run(now, s.releaseBlock); m.err != nil || s.unsent.signed != nil {
+		return nil
+	}
+	return m.takeMessages()
+}
+
+// takeMessages empties the queue of messages, and returns those that may leave.
+func (m *Member) takeMessages() []Outgoing {
+	queued := m.out.Send
+	m.out.Send = nil
+	return slices.DeleteFunc(queued, func(o Outgoing) bool { return m.quarantine.stops(o) || m.backing.stops(o) })
+}
+
 // Decide applies the epochs that the blocks so far decide, and those that peers have certified. It may replace the state.
 func (m *Member) Decide(now time.Time) {
 	invariant.Assert((m.state == nil) == (m.recovery.stage == Empty), "a signer recovers only with a state")
@@ -163,7 +184,7 @@ func (m *Member) Finish(now time.Time) (Effects, error) {
 		return Effects{}, m.err
 	}
 	out := m.out
-	out.Send = slices.DeleteFunc(out.Send, func(o Outgoing) bool { return m.quarantine.stops(o) || m.backing.stops(o) })
+	out.Send = m.takeMessages()
 	m.out = Effects{}
 	return out, nil
 }

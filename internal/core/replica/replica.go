@@ -89,6 +89,9 @@ func (r *Replica) Scrubbed(now time.Time, step *group.Scrub, err error) {
 // Upkeep is [group.Member.Upkeep].
 func (r *Replica) Upkeep() group.Upkeep { return r.member.Upkeep() }
 
+// Release is [group.Member.Release]. It comes before [Replica.Advance].
+func (r *Replica) Release(now time.Time) []group.Outgoing { return r.member.Release(now) }
+
 // Advance does all the work that the events so far allow. Clients' callbacks run inside it.
 // An error is final: the caller closes the replica, and sends nothing more.
 func (r *Replica) Advance(now time.Time) (Effects, error) {

@@ -239,6 +239,12 @@ func (p *process) resume() {
 
 func (p *process) advance(now time.Time) {
 	p.advancing = false
+	early := replica.Effects{Effects: group.Effects{Send: p.replica.Release(now)}}
+	if p.liar == nil && len(early.Send) > 0 {
+		p.checkTurn(early)
+		p.checkDurable(early)
+	}
+	p.sendAll(early.Send)
 	out, err := p.replica.Advance(now)
 	if err != nil {
 		p.stopped(err)

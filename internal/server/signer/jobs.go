@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"runtime"
 	"slices"
 	"time"
 
@@ -46,13 +47,19 @@ func (l *loop) startJobs(out replica.Effects) {
 	for _, sync := range out.Sync {
 		l.work.Go(func() {
 			err := sync.Run()
-			l.postBack(func(now time.Time) { l.replica.Synced(now, sync, err) })
+			l.postBack(func(now time.Time) {
+				l.replica.Synced(now, sync, err)
+				l.sendOwnBlock(now)
+			})
 		})
 	}
 	for _, job := range out.Backup {
 		l.work.Go(func() {
 			err := job.Run(l.ctx, background.Begin(background.Upkeep, l.ctx.Done()).Rest)
-			l.postBack(func(now time.Time) { l.replica.BackedUp(now, job, err) })
+			l.postBack(func(now time.Time) {
+				l.replica.BackedUp(now, job, err)
+				l.sendOwnBlock(now)
+			})
 		})
 	}
 	if out.AskHead != 0 {
@@ -60,6 +67,14 @@ func (l *loop) startJobs(out replica.Effects) {
 			head, err := l.head(l.cfg.Ledger.Settle)
 			l.postBack(func(time.Time) { l.replica.LedgerHead(out.AskHead, head, err) })
 		})
+	}
+}
+
+// sendOwnBlock has a block that has become durable leave before the rest of the turn.
+func (l *loop) sendOwnBlock(now time.Time) {
+	if out := l.replica.Release(now); len(out) > 0 {
+		l.send(out)
+		runtime.Gosched() // on one core the links would otherwise write only after the turn
 	}
 }
 
