@@ -35,6 +35,7 @@ type Forecasts struct {
 	heard   [][keptForecasts]Forecast // by peer and epoch, wrapping around
 	made    uint64                    // the last epoch that this signer tried
 	told    Forecast                  // the last that it sent
+	unsent  []byte                    // one that waits for the signer's block
 	agreed  uint64                    // the last that a quorum, with this signer, has derived
 	figures any                       // after that one
 }
@@ -68,7 +69,7 @@ func (fs *Forecasts) count(epoch uint64) {
 }
 
 // Forecast tells the peers what the next epoch is likely to give, if the machine will try it. It goes just before
-// [State.Propose].
+// [State.Propose], and leaves with that block. By itself it would cost a write to each peer, and a turn at each.
 func (s *State) Forecast() {
 	if s.forecasts.made == s.order.Next() {
 		return
@@ -79,7 +80,8 @@ func (s *State) Forecast() {
 	}
 	s.forecasts.made, e = e.Round, e.Bound(s.cfg.Limits.EpochBytes)
 	if vote, ok := s.machine.Trial(e); ok && s.err == nil {
-		s.tell(Forecast{e.Round, forecastDigest(s.outcomes.Head(), catchup.OrderHash(e), vote)})
+		f := Forecast{e.Round, forecastDigest(s.outcomes.Head(), catchup.OrderHash(e), vote)}
+		s.forecasts.told, s.forecasts.unsent = f, Encode(f)
 	}
 }
 

@@ -51,6 +51,10 @@ func (s *State) releaseBlock(now time.Time) {
 		invariant.Assert(s.order.Block(b.Ref) == nil, "a block is in no order before it is durable")
 		s.order.Admit(now, b)
 		s.storeAccepted()
+		if fs := s.forecasts; fs.unsent != nil {
+			s.Broadcast(s.peers, fs.unsent)
+			fs.unsent = nil
+		}
 		s.Broadcast(s.peers, b.Bytes)
 	}
 }

@@ -29,8 +29,9 @@ func (addend) Word() Word { return Word{} }
 
 // adder is a whole application: a codec, and a machine whose state is the sum of all payloads.
 type adder struct {
-	pages *checkpoint.Store
-	sum   uint64
+	pages   *checkpoint.Store
+	sum     uint64
+	guesses bool // it makes forecasts, which are wrong
 }
 
 var keySum = []byte(checkpoint.FirstKey + "sum")
@@ -60,14 +61,14 @@ func (a *adder) Flush(b *store.Batch) error {
 	return a.pages.Write(b)
 }
 
-func (a *adder) Figures() any                              { return a.sum }
-func (*adder) Verify(*order.Block) error                   { return nil }
-func (*adder) Distrust(string) error                       { return nil }
-func (*adder) Accept(*order.Block, *receipt.Statement)     {}
-func (*adder) Trial(order.Epoch) (_ receipt.Hash, ok bool) { return }
-func (*adder) Mark() uint64                                { return 0 }
-func (*adder) KeptBy(store.KV) (bool, error)               { return true, nil }
-func (*adder) Close()                                      {}
+func (a *adder) Figures() any                           { return a.sum }
+func (*adder) Verify(*order.Block) error                { return nil }
+func (*adder) Distrust(string) error                    { return nil }
+func (*adder) Accept(*order.Block, *receipt.Statement)  {}
+func (a *adder) Trial(order.Epoch) (receipt.Hash, bool) { return receipt.Hash{}, a.guesses }
+func (*adder) Mark() uint64                             { return 0 }
+func (*adder) KeptBy(store.KV) (bool, error)            { return true, nil }
+func (*adder) Close()                                   {}
 
 func found(disk store.Disk) error {
 	return Found(disk, func(store.KV) error { return nil })

@@ -9,7 +9,7 @@ import (
 	"quorate/internal/core/order"
 )
 
-func TestABlockCanLeaveBeforeTheTurnButNotBeforeItIsDurable(t *testing.T) {
+func idleAdders(t *testing.T) *adders {
 	g := &adders{t: t, now: start, unsent: make([]addend, 7)}
 	for i := range 7 {
 		disk := memstore.New().Disk
@@ -17,6 +17,50 @@ func TestABlockCanLeaveBeforeTheTurnButNotBeforeItIsDurable(t *testing.T) {
 		g.members = append(g.members, openMember(t, g.now, i, disk))
 	}
 	g.play(time.Second)
+	return g
+}
+
+func TestAForecastLeavesOnlyWithItsBlock(t *testing.T) {
+	g, forecasts := idleAdders(t), 0
+	m := g.members[0]
+	m.app.(*adder).guesses = true
+	deliver := func(from int, messages []Outgoing) (forecast, block bool) {
+		for _, out := range messages {
+			message, err := m.parser.Parse(out.Data)
+			must(t, err)
+			g.members[out.Peer].Receive(g.now, from, message)
+			_, is := message.(Forecast)
+			forecast, block = forecast || is, block || order.IsBlock(out.Data)
+		}
+		return forecast, block
+	}
+	for range 50 {
+		g.now = g.now.Add(time.Millisecond)
+		if m.Decide(g.now); m.State().Due(g.now, true) {
+			m.State().Forecast()
+			m.State().Propose(g.now, Proposal{Payload: []byte{0}, Content: addend(0), Urgent: true})
+		}
+		out, err := m.Finish(g.now)
+		must(t, err)
+		if forecast, block := deliver(0, out.Send); forecast {
+			if forecasts++; !block {
+				t.Fatal("a forecast left by itself")
+			}
+		}
+		for _, sync := range out.Sync {
+			m.Synced(g.now, sync, sync.Run())
+		}
+		for peer := range m.peers.All() {
+			deliver(peer, g.turn(peer, g.members[peer]).Send)
+		}
+	}
+	if forecasts == 0 {
+		t.Error("no forecast left")
+	}
+}
+
+func TestABlockCanLeaveBeforeTheTurnButNotBeforeItIsDurable(t *testing.T) {
+	g := idleAdders(t)
 	recipients := func(messages []Outgoing) (of order.Set) {
 		for _, m := range messages {
 			if order.IsBlock(m.Data) {
