@@ -15,7 +15,7 @@ import (
 )
 
 func init() {
-	cmd := &cobra.Command{Use: "backup", Short: "Check a signer's backup, or restore its data folder from that"}
+	cmd := &cobra.Command{Use: "backup", Short: "Set up or check a signer's backup, or restore its data folder from that"}
 	var check backupCheck
 	verify := backupCommand(check.verify, &cobra.Command{
 		Use:   "verify --config FILE",
@@ -24,7 +24,7 @@ func init() {
 may be running. It shows that the backup is whole. 'quorate health' shows whether it is current.`,
 	})
 	verify.Flags().BoolVar(&check.all, "all", true, "read the state's segments; with --all=false, only see that they exist")
-	cmd.AddCommand(verify, backupCommand(restoreBackup, &cobra.Command{
+	cmd.AddCommand(initBackupCommand(), verify, backupCommand(restoreBackup, &cobra.Command{
 		Use:   "restore --config FILE",
 		Short: "Fill a stopped signer's empty data folder from its backup",
 		Long: `Fill a stopped signer's empty data folder from its backup. If that fails, the folder stays empty.

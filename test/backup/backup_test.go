@@ -30,7 +30,7 @@ type group struct{ *rig.Group }
 func found(t *testing.T, settings string) group {
 	t.Parallel()
 	g := group{rig.Found(t, present)}
-	g.configure(settings, g.All...)
+	g.switchOn(settings)
 	g.AwaitReady(g.All...)
 	return g
 }
@@ -53,8 +53,19 @@ func (g group) configure(settings string, members ...int) {
 	g.Replace(present, members...)
 }
 
-func (g group) backup(command string, member int) error {
-	_, err := g.Run(present, "backup", command, "--config", g.path(member, "signer.toml"))
+// switchOn restarts all signers with a new backup.
+func (g group) switchOn(settings string) {
+	g.set(settings, g.All...)
+	for _, member := range g.All {
+		if !strings.Contains(settings, "s3://") {
+			g.Must(g.backup("init", member, "--same-disk"))
+		}
+	}
+	g.Replace(present, g.All...)
+}
+
+func (g group) backup(command string, member int, flags ...string) error {
+	_, err := g.Run(present, append([]string{"backup", command, "--config", g.path(member, "signer.toml")}, flags...)...)
 	return err
 }
 
@@ -193,6 +204,22 @@ func TestAGroupWithoutItsBackupsWaitsUnlessItChoosesProgress(t *testing.T) {
 	g.awaitHealth("are copies", 7)
 }
 
+func TestASignerMakesNoBackupBeneathAMissingMount(t *testing.T) {
+	t.Parallel()
+	g := group{rig.Found(t, present)}
+	g.Must(os.Mkdir(g.path(0, "backup"), 0o700))
+	g.configure(inFolder, 0)
+	g.awaitHealth("quorate backup init", 1)
+	g.wantRefusal("init", 0, "mount its disk")
+	if made, _ := os.ReadDir(g.path(0, "backup")); len(made) > 0 || g.healthy() {
+		t.Errorf("health passes, or the mount point has %v", made)
+	}
+	g.Must(g.backup("init", 0, "--same-disk"))
+	g.Await("health", g.healthy)
+	g.Must(g.backup("init", 0, "--same-disk"))
+	g.Must(g.backup("verify", 0))
+}
+
 func TestOldFoldersAndEmptyOnesLeaveTheBackupsAlone(t *testing.T) {
 	g := found(t, inFolder)
 	g.Kill(g.All...)
@@ -219,7 +246,7 @@ func TestAGroupThatGetsItsBackupsWithAnUpgradeComesBack(t *testing.T) {
 	t.Parallel()
 	g := group{rig.Unpack(t, "../stored/testdata/v0.4.0.zip.zst")}
 	g.StartLedger(present, rig.Delay)
-	g.configure(inFolder, g.All...)
+	g.switchOn(inFolder)
 	g.AwaitReady(g.All...)
 	g.awaitHealth("unbacked", 0)
 	g.wipe(g.All...)

@@ -1,18 +1,20 @@
 package objects_test
 
 import (
+	"errors"
+	"os"
 	"path/filepath"
 	"testing"
 
 	"quorate/internal/base/objects"
-	"quorate/internal/lab/knownbug"
 )
 
-// Before the first save, nothing tells a missing mount from a folder that has yet to be made.
 func TestAMountThatIsMissingAtTheFirstSaveIsNoticed(t *testing.T) {
-	knownbug.Expect(t, "the backup was made on the disk beneath")
-	folder := objects.NewFolder(filepath.Join(t.TempDir(), "mount", "backups"), "group/1")
-	if folder.Prepare(t.Context(), false, "log") == nil {
-		t.Error("the backup was made on the disk beneath")
+	mount := t.TempDir()
+	for _, root := range []string{mount, filepath.Join(mount, "backups")} {
+		err := objects.NewFolder(root, "group/1").Prepare(t.Context(), "log")
+		if made, _ := os.ReadDir(mount); !errors.Is(err, objects.ErrUnmarked) || len(made) > 0 {
+			t.Errorf("the backup was made on the disk beneath: %v, %v", made, err)
+		}
 	}
 }

@@ -400,6 +400,7 @@ func TestAnEmptyMountPointIsNotTheBackup(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, mount := newSigner(t, chartertest.New(5, 7), 0), filepath.Join(t.TempDir(), "mount")
+			s.must(objects.MarkFolder(mount))
 			s.place.Store = objects.NewFolder(mount, "group/1")
 			s.restart()
 			s.play(1)
@@ -414,7 +415,7 @@ func TestAnEmptyMountPointIsNotTheBackup(t *testing.T) {
 				t.Fatalf("round %d is backed in %v, and the stream says %v", s.backed, made, s.stream.Problem())
 			}
 
-			s.must(os.MkdirAll(s.place.Store.String(), 0o700))
+			s.must(objects.MarkFolder(mount))
 			if s.wait(longestRest); s.backed != 2 {
 				t.Fatalf("in a folder that its operator has made, the stream says %v", s.stream.Problem())
 			}
