@@ -105,9 +105,6 @@ func restoreBackup(ctx context.Context, c *config.Config, seat config.Seat, from
 		return fmt.Errorf("%s: nothing was restored from %s: %w", seat.Name, from.Store, err)
 	}
 	fmt.Fprintf(stdout, "Restored %s in %s, %s.\n", seat.Name, folder, describeBackup(contents))
-	if c.Backup.Optional {
-		fmt.Fprintln(stdout, "With backup_required = false it may be behind, so it counts as a copy of a folder.")
-	}
 	fmt.Fprintln(stdout, "Next: start the signer, and see 'quorate health'.")
 	return nil
 }

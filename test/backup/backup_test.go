@@ -16,7 +16,6 @@ import (
 	"quorate/client"
 	"quorate/internal/base/objects/s3/s3test"
 	"quorate/internal/identity/keys"
-	"quorate/internal/lab/knownbug"
 	"quorate/test/rig"
 )
 
@@ -194,14 +193,20 @@ func TestAGroupWithoutItsBackupsWaitsUnlessItChoosesProgress(t *testing.T) {
 	g.Withdraw(present, "waits", 50_000, client.Confirmed)
 	g.Await("health", g.healthy)
 
-	plugIn = g.unplug(g.All...)
 	g.configure(inFolder+"\nbackup_required = false", g.All...)
+	g.Await("health", g.healthy)
+	plugIn = g.unplug(g.All...)
+	g.Replace(present, g.All...)
 	g.AwaitReady(g.All...)
 	g.Withdraw(present, "refused-unbacked", 2000e8, client.Refused)
 	g.wipe(g.All...)
 	plugIn()
+	g.set(inFolder, g.All...) // the restore needs no setting to tell it
 	g.restore(g.All...)
 	g.awaitHealth("are copies", 7)
+	if out, err := g.Run(present, g.Withdrawal("after-the-loss", 50_000, "--timeout", "4s")...); err == nil {
+		t.Errorf("backups that were behind passed for current: %s", out)
+	}
 }
 
 func TestASignerMakesNoBackupBeneathAMissingMount(t *testing.T) {
@@ -303,19 +308,23 @@ func (g group) wantNoKeyIn(member int) {
 	}))
 }
 
-// Nothing could tell the backups that their signers went on, and the settings that say so are lost with the disks.
+// Nothing could tell backups that are all out of reach that their signers went on. The way on is a new place.
 func TestBackupsThatWereAllLeftBehindKeepAPause(t *testing.T) {
-	knownbug.Expect(t, "paid though it was paused")
 	g := found(t, inFolder)
-	plugIn := g.unplug(g.All...)
+	g.Await("health", g.healthy)
+	g.unplug(g.All...)
 	g.configure(inFolder+"\nbackup_required = false", g.All...)
+	g.awaitHealth("name another", 7)
+	if out, err := g.Run(present, g.Withdrawal("waits", 50_000, "--timeout", "4s")...); err == nil {
+		t.Fatalf("the group went on, and its backups would pass for current: %s", out)
+	}
+	g.switchOn(`backup = "other"`)
 	g.AwaitReady(g.All...)
+	g.Withdraw(present, "waits", 50_000, client.Confirmed)
+	g.Await("health", g.healthy)
 	g.Pause(present)
 	g.wipe(g.All...)
-	plugIn()
-	g.set(inFolder, g.All...)
 	g.restore(g.All...)
-	if _, err := g.Run(present, g.Withdrawal("after-the-pause", 50_000, "--wait", "--timeout", "30s")...); err == nil {
-		t.Error("the group paid though it was paused")
-	}
+	g.AwaitReady(g.All...)
+	g.awaitHealth("have paused", 7)
 }

@@ -14,11 +14,13 @@ import (
 
 const (
 	// backupSlow is the wait for its backup after which a member asks who could record a lapse. After backupOverdue
-	// it signs one. With [Backup.Optional] it goes on after backupGivenUp in any case.
+	// it signs one. If it has waived its backup, it goes on after backupGivenUp in any case.
 	backupSlow, backupOverdue, backupGivenUp = 600 * time.Millisecond, 1200 * time.Millisecond, 1700 * time.Millisecond
 
 	// factBacked is absent if the member has never had a backup. Otherwise it says whether that may pass for current.
 	factBacked store.Fact = "group/backed"
+	// factWaived is set while the member knows that its backup makes no claim: see [backing.noteWaiver].
+	factWaived store.Fact = "group/waived"
 )
 
 // The values of factBacked.
@@ -33,7 +35,8 @@ var errBackupSlow = errors.New("it doesn't answer in time")
 type Backup struct {
 	Store objects.Store // nil for none; see [backup.Path]
 	// Optional lets the member go on without its backup even if too few peers can record that. The backup then never
-	// passes for current, so it is off by default. See journal/backup-never-behind.md.
+	// passes for current, so it is off by default. It takes effect once the backup has recorded it. See
+	// journal/backup-never-behind.md.
 	Optional bool
 	Facts    []store.Fact // the owner's own
 }
@@ -52,6 +55,7 @@ type backing struct {
 	atStart  []Lapse  // likewise
 
 	bound    bool
+	waived   bool   // see factWaived
 	pleading bool   // it has signed a lapse, and waits for that to be recorded
 	claim    uint64 // the number of the last lapse that the backup has made up for
 
@@ -74,6 +78,12 @@ func newBacking(e *env, rc *recovery) *backing {
 	stored := e.disk.Facts.Get(factBacked)
 	if lapsed := bytes.Equal(stored, backedLapsed) && e.disk.Facts.Get(store.Copied) == nil; !lapsed && !b.never() {
 		b.bind()
+	}
+	// A copy's original may have made a claim since. Without the choice of progress, this run's first entry will.
+	if e.disk.Facts.Get(factWaived) != nil {
+		if b.waived = e.cfg.Backup.Optional && e.disk.Facts.Get(store.Copied) == nil; !b.waived {
+			b.put(factWaived, nil)
+		}
 	}
 	b.atStart = slices.Clone(b.lapses.latest)
 	b.noteRecords()
@@ -171,19 +181,28 @@ func (b *backing) weigh(now time.Time) {
 	if b.lapses.store(now) {
 		b.noteRecords()
 	}
+	b.noteWaiver()
 	b.watch(now)
 	if !b.slow || !b.Reached(now, b.awaitedAt.Add(backupOverdue)) {
 		return
 	}
 	// A lapse that too few can record would free nobody, and would still void a backup that is current.
 	able := func(peer int, s *BackupStatus) bool { return s.Records && !b.unlinked.Has(peer) }
-	if !b.pleading && (b.cfg.Backup.Optional || b.enoughPeers(able)) {
+	if !b.pleading && (b.waived || b.enoughPeers(able)) {
 		b.lapses.sign(now)
 		b.pleading = true
 	}
 	recorded := b.pleading && b.enoughPeers(func(_ int, s *BackupStatus) bool { return s.Recorded == b.lapses.own() })
-	if recorded || b.cfg.Backup.Optional && b.Reached(now, b.awaitedAt.Add(backupGivenUp)) {
+	if recorded || b.waived && b.Reached(now, b.awaitedAt.Add(backupGivenUp)) {
 		b.free(now, recorded)
+	}
+}
+
+// noteWaiver lets the choice of progress take effect once an entry without a claim is in the backup. Any earlier, the
+// backup could fall behind with nothing to say so but a setting, which is lost with the host.
+func (b *backing) noteWaiver() {
+	if b.cfg.Backup.Optional && !b.waived && b.has(b.first) {
+		b.waived = b.put(factWaived, []byte{})
 	}
 }
 
@@ -243,7 +262,7 @@ func (m *Member) Unbacked() string {
 	case !b.bound:
 		return problem + "; it goes on without a backup"
 	case b.slow:
-		return fmt.Sprintf("%s; it waits until %d peers can record that in their backups, or for backup_required = false", problem, b.recorders())
+		return fmt.Sprintf("%s; it waits until %d peers can record that in their backups; if theirs fail too, mend this one or name another", problem, b.recorders())
 	}
 	return problem
 }

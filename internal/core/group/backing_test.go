@@ -281,6 +281,7 @@ func TestSwitchingABackupOffIsALapse(t *testing.T) {
 
 func TestAnUnrecordedLapseEndsWithTheChoiceOfProgress(t *testing.T) {
 	b := foundedBacked(t, 0)
+	b.open(0, Backup{Store: b.objects, Optional: true})
 	b.objects.Err = errUnplugged
 	allowed := b.open(0, Backup{Store: b.objects, Optional: true}).needsBackup()
 	if b.play(backupGivenUp - backupOverdue); !allowed() {
@@ -288,5 +289,30 @@ func TestAnUnrecordedLapseEndsWithTheChoiceOfProgress(t *testing.T) {
 	}
 	if b.open(0, Backup{Store: b.objects}).needsBackup()() {
 		t.Fatal("it still goes on")
+	}
+}
+
+func TestAChoiceOfProgressCountsOnlyWhileTheBackupHasIt(t *testing.T) {
+	for name, before := range map[string]func(*backed){
+		"chosen in the outage": func(*backed) {},
+		"taken back before it": func(b *backed) { b.open(0, Backup{Store: b.objects, Optional: true}).open(0, Backup{Store: b.objects}) },
+	} {
+		b := foundedBacked(t, 0)
+		before(b)
+		b.objects.Err = errUnplugged
+		for _, to := range []Backup{{Store: b.objects, Optional: true}, {Optional: true}} {
+			allowed := b.open(0, to).needsBackup()
+			if b.play(time.Minute); allowed() {
+				t.Errorf("%s: it goes on, and its backup would pass for current", name)
+			}
+		}
+	}
+}
+
+func TestABackupThatHasTheChoiceOfProgressCanBeSwitchedOffAlone(t *testing.T) {
+	b := foundedBacked(t, 0)
+	b.open(0, Backup{Store: b.objects, Optional: true}).open(0, Backup{Optional: true}).play(2 * backupGivenUp)
+	if !b.open(0, Backup{}).needsBackup()() {
+		t.Errorf("it says %q", b.Unbacked())
 	}
 }

@@ -28,6 +28,6 @@ func Restore(ctx context.Context, c *config.Config, seat config.Seat, from backu
 	if err != nil {
 		return "", backup.Contents{}, err
 	}
-	contents, err := signer.Restore(ctx, folder, from, c.Backup.Optional, store.Changes{factMoves: encodeMoves(seat.Moves())})
+	contents, err := signer.Restore(ctx, folder, from, store.Changes{factMoves: encodeMoves(seat.Moves())})
 	return folder, contents, err
 }

@@ -3,7 +3,6 @@ package signer
 import (
 	"context"
 	"errors"
-	"maps"
 
 	"quorate/internal/base/store"
 	"quorate/internal/core/backup"
@@ -15,14 +14,7 @@ type Backup = group.Backup
 
 // Restore gives a data folder the disk that a backup stands for, with some facts of the caller's own. It returns
 // [ErrFounded] if the folder's disk has a history. If it fails or is interrupted, the folder stays as it was.
-//
-// With optional, the disk is a plain copy whatever the backup claims. An operator may have chosen progress while the
-// backup was out of reach, and so without its knowing.
-func Restore(ctx context.Context, dir string, from backup.Place, optional bool, own store.Changes) (contents backup.Contents, err error) {
-	facts := store.Changes{}
-	if maps.Copy(facts, own); optional {
-		facts[store.Copied] = []byte{}
-	}
+func Restore(ctx context.Context, dir string, from backup.Place, facts store.Changes) (contents backup.Contents, err error) {
 	err = store.Create(dir, onlyBlank, owner(from.Charter, from.Member+1), func(disk store.Disk) (err error) {
 		contents, err = backup.Restore(ctx, from, disk)
 		return errors.Join(err, disk.Facts.Put(facts))
