@@ -143,6 +143,11 @@ func wipeUnderLoad(g group) {
 	load.Kill()
 	g.restore(2, 3, 4, 5, 6)
 	g.AwaitReady(2, 3, 4, 5, 6)
+	for _, member := range g.All {
+		if strings.Contains(g.Log(member), "are copies") {
+			g.T.Errorf("signer %d has called for its operators in a sound restore", member)
+		}
+	}
 	g.Start(present, 0, 1)
 	g.AwaitReady(g.All...)
 	g.Finish()

@@ -150,7 +150,7 @@ func (b *backing) describe(peer int) BackupStatus {
 		Witness: rc.integrity != NotIntact && (!rc.copied || rc.claim != nil),
 	}
 	if rc.claim != nil {
-		s.Knew = b.atStart[peer].Number
+		s.Knew, s.Hopeful = b.atStart[peer].Number, rc.hearing(b.env).hopeful()
 	}
 	if r := b.records[peer]; never || b.has(r.ask) {
 		s.Recorded = r.number

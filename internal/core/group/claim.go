@@ -43,6 +43,8 @@ type Hearing struct {
 	unheard   order.Set
 }
 
+func (h *Hearing) hopeful() bool { return h != nil && !h.Lapsed && h.Objectors == 0 }
+
 // hearing returns nil unless the member's disk is a copy with a claim.
 func (rc *recovery) hearing(e *env) *Hearing {
 	if !rc.copied || rc.claim == nil {
@@ -72,7 +74,7 @@ func (rc *recovery) hearing(e *env) *Hearing {
 func (m *Member) weighClaim(now time.Time) {
 	rc := &m.recovery
 	h := rc.hearing(m.env)
-	if h == nil || h.Lapsed || h.Objectors != 0 || h.Lacking > 0 {
+	if !h.hopeful() || h.Lacking > 0 {
 		return
 	}
 	if (h.unheard == 0 || m.Reached(now, rc.claim.madeAt.Add(objectWithin))) && m.put(store.Copied, nil) {

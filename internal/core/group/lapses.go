@@ -51,15 +51,16 @@ type BackupStatus struct {
 	Knew     uint64  // the peer's last lapse that it knows of; if it was just restored, that its backup knew of
 	Records  bool    // it expects to record another in time
 	Witness  bool    // it still knows all that it has ever called recorded
+	Hopeful  bool    // it was restored, and no peer has spoken against its backup
 }
 
 func (s BackupStatus) append(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendUvarint(appendLapses(dst, s.Lapses), s.Recorded), s.Knew)
-	return codec.AppendBool(codec.AppendBool(dst, s.Records), s.Witness)
+	return codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, s.Records), s.Witness), s.Hopeful)
 }
 
 func readBackupStatus(r *codec.Reader, size int) BackupStatus {
-	return BackupStatus{Lapses: readLapses(r, size), Recorded: r.Uvarint(), Knew: r.Uvarint(), Records: r.Bool(), Witness: r.Bool()}
+	return BackupStatus{Lapses: readLapses(r, size), Recorded: r.Uvarint(), Knew: r.Uvarint(), Records: r.Bool(), Witness: r.Bool(), Hopeful: r.Bool()}
 }
 
 // lapses keeps every member's latest lapse.

@@ -30,7 +30,9 @@ type Copies struct {
 	Vouched order.Set // whose operators have said that those were only moved
 	// Restored says that too few originals are there for the copies to get level with.
 	Restored bool
-	Hearing  *Hearing // nil unless the member's own copy came from a backup which may be current
+	// Hopeful says that restored backups may yet supply those, so that the operators have nothing to decide.
+	Hopeful bool
+	Hearing *Hearing // nil unless the member's own copy came from a backup which may be current
 }
 
 // witnesses returns with how many intact peers the signer must be level.
@@ -51,10 +53,11 @@ func (m *Member) Copies() Copies { return m.recovery.survey(m.env) }
 func (s *Standing) Copies() Copies { return s.recovery.survey(s.transfer.env) }
 
 func (rc *recovery) survey(e *env) (c Copies) {
-	heard, originals, needed := 0, 0, rc.originalsNeeded()
+	c.Hearing = rc.hearing(e)
+	heard, originals, hopeful, needed := 0, 0, 0, rc.originalsNeeded()
 	for member, s := range rc.peerStatuses {
 		if member == e.self {
-			s = PeerStatus{Integrity: rc.integrity, Copied: rc.copied, Vouches: rc.vouches}
+			s = PeerStatus{Integrity: rc.integrity, Copied: rc.copied, Vouches: rc.vouches, Backup: BackupStatus{Hopeful: c.Hearing.hopeful()}}
 		} else if s.Incarnation == 0 || e.unlinked.Has(member) {
 			continue
 		}
@@ -66,12 +69,18 @@ func (rc *recovery) survey(e *env) (c Copies) {
 		} else if s.Integrity != NotIntact {
 			originals++
 		}
+		if s.Copied && s.Backup.Hopeful && s.Integrity != NotIntact {
+			hopeful++
+		}
 	}
-	c.Hearing = rc.hearing(e)
-	hopeless := rc.charter.Size()-c.Members.Len() < needed
-	c.Restored = c.Members != 0 && !rc.excused && originals < needed && (hopeless || heard >= rc.charter.Quorum())
+	tooMany := rc.charter.Size()-c.Members.Len() < needed
+	c.Restored = c.Members != 0 && !rc.excused && originals < needed && (tooMany || heard >= rc.charter.Quorum())
+	c.Hopeful = c.Restored && (originals+hopeful >= rc.charter.Quorum() || hopeful == c.Members.Len() && heard < rc.charter.Quorum())
 	return c
 }
+
+// NeedOperators reports whether the group can't go on from these copies by itself.
+func (c Copies) NeedOperators() bool { return c.Restored && !c.Hopeful }
 
 // Vouch takes the word of the member's operator that the copies were only moved.
 func (m *Member) Vouch(now time.Time) {
