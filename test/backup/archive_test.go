@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"quorate/client"
+	"quorate/internal/base/room"
 	"quorate/test/rig"
 )
 
@@ -30,6 +31,20 @@ func (g group) age() {
 		})
 	}
 	sending.Wait()
+}
+
+// dropBackup has a signer take its old records back, which it must not do before its disk has room.
+func (g group) dropBackup(member int) {
+	file := g.path(member, "signer.toml")
+	g.set("", member)
+	plain := g.Read(file)
+	g.configure(fmt.Sprint("min_free_mib = ", room.MaxMinFreeMiB), member)
+	g.awaitHealth("give it a backup, or more room", 1)
+	g.Withdraw(present, "beside-a-cramped-signer", 50_000, client.Confirmed)
+	g.awaitHealth("give it a backup, or more room", 1)
+	g.Must(os.WriteFile(file, []byte(plain), 0o600))
+	g.Replace(present, member)
+	g.Await("health", g.healthy)
 }
 
 func TestOldRecordsOutliveEveryDisk(t *testing.T) {
@@ -61,6 +76,7 @@ func TestOldRecordsOutliveEveryDisk(t *testing.T) {
 		}
 	}
 	g.Do(present, "receipt", g.Write(g.Do(present, "status", "first", "--receipt")))
+	g.dropBackup(3)
 	g.Finish()
 	g.WantNothingSetAside(g.All...)
 

@@ -50,6 +50,14 @@ type Reading struct {
 	Lasts   time.Duration // until it is full, at the recent rate
 }
 
+// Spare returns how many bytes the disk can take before it is low. One that was never measured has no limit.
+func (r Reading) Spare() uint64 {
+	if r.Size == 0 {
+		return math.MaxUint64
+	}
+	return uint64(max(r.Free-2*r.MinFree, 0))
+}
+
 // Warning returns what an operator should know, if anything.
 func (r Reading) Warning() string {
 	has := "the disk has " + size(r.Free) + " free"

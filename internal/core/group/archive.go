@@ -3,6 +3,7 @@ package group
 import (
 	"context"
 	"errors"
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -36,6 +37,7 @@ type archivist struct {
 	recalled checkpoint.Recalled
 	recalls  []*recall // by turn; the first recallsAtOnce may be under way
 	custody  custody
+	spare    uint64 // see [Member.SetRoom]
 
 	serving order.Set      // the peers for which a job is reading
 	served  []rate.Limiter // by peer
@@ -52,7 +54,7 @@ type recall struct {
 }
 
 func newArchivist(e *env, cfg catchup.Config) archivist {
-	a := archivist{env: e, recaller: catchup.NewRecaller(cfg, e.cfg.Incarnation+1<<60), served: make([]rate.Limiter, len(cfg.Group.Keys))}
+	a := archivist{env: e, spare: math.MaxUint64, recaller: catchup.NewRecaller(cfg, e.cfg.Incarnation+1<<60), served: make([]rate.Limiter, len(cfg.Group.Keys))}
 	if to := e.cfg.Backup.Store; to != nil {
 		a.place = &backup.Place{Store: to, Charter: e.cfg.Charter, Member: e.self}
 	}

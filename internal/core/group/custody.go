@@ -30,6 +30,7 @@ type custody struct {
 
 	lacking   []checkpoint.Segment
 	listed    map[checkpoint.Segment]bool // those, and the ones that are being refilled
+	size      uint64                      // of the listed, in bytes
 	refilling int
 	pace      rate.Limiter
 }
@@ -40,13 +41,23 @@ func (c *custody) lack(s checkpoint.Segment) {
 	}
 	if !c.listed[s] {
 		c.listed[s], c.lacking = true, append(c.lacking, s)
+		c.size += s.Size
 	}
 }
+
+// SetRoom says how many bytes the member's disk can spare for old records. Until it is called, there is no limit.
+func (m *Member) SetRoom(spare uint64) { m.archivist.spare = spare }
+
+// cramped reports whether the lacking segments are bound for a disk on which they don't fit. They then stay with the peers:
+// a full disk would stop new requests, at every signer that has dropped its backup.
+func (a *archivist) cramped() bool { return a.place == nil && a.custody.size > a.spare }
 
 // Unarchived says that the member lacks old records, or returns "".
 func (m *Member) Unarchived() string {
 	switch c := &m.archivist.custody; {
 	case m.state == nil || len(m.state.storage.states.Settled()) == 0:
+	case m.archivist.cramped():
+		return fmt.Sprintf("it lacks %d MiB of old records, and its disk can spare only %d; give it a backup, or more room", c.size>>20+1, m.archivist.spare>>20)
 	case len(c.listed) > 0:
 		return fmt.Sprintf("%d segments of old records are neither on its disk nor in a backup of its own; it is fetching them from its peers", len(c.listed))
 	case !c.surveyed:
@@ -77,12 +88,27 @@ func (m *Member) keepCustody(now time.Time) {
 	} else if !c.surveying && m.Reached(now, c.surveyAt) {
 		m.survey(now)
 	}
-	for len(c.lacking) > 0 && c.refilling < refillsAtOnce && m.Reached(now, c.pace.OpensAfter(0)) {
-		s := c.lacking[0]
+	for len(c.lacking) > 0 && c.refilling < refillsAtOnce {
+		i := m.nextRefill()
+		if i < 0 || !m.Reached(now, c.pace.OpensAfter(0)) {
+			return
+		}
+		s := c.lacking[i]
+		c.lacking[i] = c.lacking[0]
 		c.lacking, c.refilling = c.lacking[1:], c.refilling+1
 		c.pace.Spend(now, time.Duration(s.Size)*settledByte)
 		a.recall(now, "", s, func(now time.Time, data []byte) { m.refill(now, s, data) })
 	}
+}
+
+// nextRefill returns an index of the lacking segments, or -1. A damaged one takes no more room than it had.
+func (m *Member) nextRefill() int {
+	if !m.archivist.cramped() {
+		return 0
+	} else if len(m.repairer.damaged) == 0 {
+		return -1
+	}
+	return slices.IndexFunc(m.archivist.custody.lacking, func(s checkpoint.Segment) bool { return m.repairer.damaged[s.ID] != checkpoint.Unharmed })
 }
 
 func (m *Member) survey(now time.Time) {
@@ -120,6 +146,7 @@ func (m *Member) refill(now time.Time, s checkpoint.Segment, data []byte) {
 	a, c := &m.archivist, &m.archivist.custody
 	end := func(now time.Time, err error) {
 		delete(c.listed, s)
+		c.size -= s.Size
 		if c.refilling--; err != nil {
 			c.lack(s)
 			c.pace.Spend(now, probeInterval)

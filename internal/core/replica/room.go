@@ -9,6 +9,9 @@ import (
 // SetFull says whether the signer's disk lacks room for new requests. Its next block tells the group.
 func (r *Replica) SetFull(full bool) { r.full = full }
 
+// SetRoom is [group.Member.SetRoom].
+func (r *Replica) SetRoom(spare uint64) { r.member.SetRoom(spare) }
+
 // isFull counts the ledger node's disk too, since it has to store each payment that is admitted.
 func (e *env) isFull(feed feedStatus) bool { return e.full || feed.Status().LedgerFull }
 

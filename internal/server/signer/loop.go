@@ -83,7 +83,9 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 			l.freezes = freezes
 			l.replica.Thawed()
 		}
-		l.replica.SetFull(l.cfg.Room.Reading().Level == room.Full)
+		disk := l.cfg.Room.Reading()
+		l.replica.SetFull(disk.Level == room.Full)
+		l.replica.SetRoom(disk.Spare())
 		l.replica.SetBacklog(l.links.Backlog(now))
 		for _, e := range events {
 			e(l, now)
