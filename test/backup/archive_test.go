@@ -66,6 +66,7 @@ func TestOldRecordsOutliveEveryDisk(t *testing.T) {
 
 	g.wipe(g.All...)
 	g.Must(os.RemoveAll(g.path(0, "backup")))
+	g.Must(g.backup("init", 0, "--same-disk"))
 	g.restore(1, 2, 3, 4, 5, 6)
 	g.Start(present, 0)
 	g.AwaitReady(g.All...)

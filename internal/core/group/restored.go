@@ -75,7 +75,10 @@ func (rc *recovery) survey(e *env) (c Copies) {
 	}
 	tooMany := rc.charter.Size()-c.Members.Len() < needed
 	c.Restored = c.Members != 0 && !rc.excused && originals < needed && (tooMany || heard >= rc.charter.Quorum())
-	c.Hopeful = c.Restored && (originals+hopeful >= rc.charter.Quorum() || hopeful == c.Members.Len() && heard < rc.charter.Quorum())
+	if hopeful == c.Members.Len() { // nothing is amiss so far, so the same is expected of the absent
+		hopeful += rc.charter.Size() - heard
+	}
+	c.Hopeful = c.Restored && originals+hopeful > needed
 	return c
 }
 
