@@ -40,7 +40,7 @@ func (g group) dropBackup(member int) {
 	plain := g.Read(file)
 	g.configure(fmt.Sprint("min_free_mib = ", room.MaxMinFreeMiB), member)
 	g.awaitHealth("give it a backup, or more room", 1)
-	g.Withdraw(present, "beside-a-cramped-signer", 50_000, client.Confirmed)
+	g.Withdraw(present, "cramped", 50_000, client.Confirmed)
 	g.awaitHealth("give it a backup, or more room", 1)
 	g.Must(os.WriteFile(file, []byte(plain), 0o600))
 	g.Replace(present, member)
