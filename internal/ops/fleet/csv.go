@@ -24,6 +24,7 @@ const maxListMiB = 128
 // cores, address and port. Only name, and a signer's operator, are required.
 func ReadHosts(path string) ([]Host, error) {
 	var hosts []Host
+	spellings := map[string]string{}
 	err := readRows(path, []string{"name", "role", "operator", "site", "cores", "address", "port"}, func(r *row) {
 		h := Host{
 			Name:     r.name("name"),
@@ -39,7 +40,10 @@ func ReadHosts(path string) ([]Host, error) {
 		}
 		switch h.Role {
 		case Signer:
-			r.name("operator")
+			folded := strings.ToLower(r.name("operator"))
+			if spellings[folded] = cmp.Or(spellings[folded], h.Operator); spellings[folded] != h.Operator {
+				r.fail("operator", fmt.Errorf("%q is %q in an earlier row; spell it one way, or it could get two seats in a group", h.Operator, spellings[folded]))
+			}
 		case Ledger, Load:
 		default:
 			r.fail("role", fmt.Errorf("want signer, ledger or load, not %q", h.Role))

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"quorate/internal/lab/knownbug"
-
 	"golang.org/x/text/encoding/unicode"
 )
 
@@ -42,7 +40,6 @@ func TestNoWayOfSavingAListHidesACrowdedSite(t *testing.T) {
 }
 
 func TestAnOperatorInTwoCasesGetsOneSeat(t *testing.T) {
-	knownbug.Expect(t, "two operators filled three seats")
 	hosts, err := ReadHosts(writeFile(t, t.TempDir(), "hosts.csv", "name,role,operator\nl,ledger,\na1,signer,a\na2,signer,A\nb1,signer,b\n"))
 	if err == nil {
 		err = (&Plan{Test: true}).Update(hosts, []Treasury{{Name: "hot", Threshold: 2, Size: 3}}, DefaultBusy)
