@@ -354,6 +354,7 @@ components:
       properties:
         ready: { type: boolean }
         problems: { type: array, items: { type: string } }
+        stalls: { type: array, items: { type: string }, description: "Why enough signers say that payments stand still, such as `paused` or `no-ledger`. The gateway stays ready." }
         group: { type: string, description: Its address. }
         fingerprint: { type: string, description: Of its charter. }
         cursor: { type: integer, format: int64, description: The group's latest. }

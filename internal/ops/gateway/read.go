@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"net/http"
@@ -138,6 +139,7 @@ func addresses(c *call) error {
 type healthReport struct {
 	Ready         bool     `json:"ready"`
 	Problems      []string `json:"problems"`
+	Stalls        []string `json:"stalls,omitempty"` // they leave it ready, since another gateway would fare no better
 	Group         string   `json:"group"`
 	Fingerprint   string   `json:"fingerprint"`
 	Cursor        *uint64  `json:"cursor,omitzero"`         // the group's
@@ -149,10 +151,16 @@ type healthReport struct {
 func health(c *call) error {
 	group := c.client.Charter()
 	report := healthReport{Group: group.Address(), Fingerprint: fmt.Sprintf("%x", group.Fingerprint())}
-	if b, err := c.client.Balance(c.ctx); err != nil {
+	patience := healthPatience
+	if c.params.Has("timeout_ms") {
+		patience = c.timeout
+	}
+	ctx, cancel := context.WithTimeout(c.ctx, patience)
+	defer cancel()
+	if b, err := c.client.Balance(ctx); err != nil {
 		report.Problems = append(report.Problems, "the group: "+explain(err).Error())
 	} else {
-		report.Cursor = &b.Cursor
+		report.Cursor, report.Stalls = &b.Cursor, stalls(ctx, c.client)
 	}
 	if w := c.server.Webhook; w != nil {
 		taken := w.delivered.Load()
