@@ -17,25 +17,32 @@ import (
 func init() {
 	cmd := &cobra.Command{Use: "succession", Short: "Close a group, and hand its ids and funds to a successor"}
 	cmd.AddCommand(
-		approvalCommand(withUnpaidFinal(&cobra.Command{
-			Use:   "close",
-			Short: "Vote to stop admitting requests FOR GOOD",
-			Long: `Vote to stop admitting requests FOR GOOD. It can't be undone.
-
-What was admitted is still paid, and known ids are still answered. A new id gets the answer
-"closed", which records nothing. Requests that are being held for a removed key are never paid.
-The vote closes all of the group's treasuries.`,
-			Args: cobra.NoArgs, Annotations: map[string]string{groupByDefault: ""},
-		}), chooseClose),
+		closeCommand(),
 		exportCommand(), sweepCommand(), salvageCommand(), moveFundsCommand(), checkSalvageCommand(), unassignedCommand(), assignCommand())
 	root.AddCommand(cmd)
 }
 
-func chooseClose(s session, now review.Rules, args []string) (charter.Change, error) {
-	if err := checkWhole(root.Context(), s); err != nil {
-		return charter.Change{}, err
-	}
-	return chooseAction(charter.Close)(s, now, args)
+func closeCommand() *cobra.Command {
+	cmd := withUnpaidFinal(&cobra.Command{
+		Use:   "close",
+		Short: "Vote to stop admitting requests FOR GOOD",
+		Long: `Vote to stop admitting requests FOR GOOD. It can't be undone.
+
+What was admitted is still paid, and known ids are still answered. A new id gets the answer
+"closed", which records nothing. Requests that are being held for a removed key are never paid.
+The vote closes all of the group's treasuries.`,
+		Args: cobra.NoArgs, Annotations: map[string]string{groupByDefault: ""},
+	})
+	operators := cmd.Flags().Int("operators", 0, "how many the successor will have; needed if operators approve a created treasury's withdrawals")
+	return approvalCommand(cmd, func(s session, now review.Rules, args []string) (charter.Change, error) {
+		if err := checkWhole(root.Context(), s); err != nil {
+			return charter.Change{}, err
+		}
+		if err := checkOperators(root.Context(), s, *operators); err != nil {
+			return charter.Change{}, err
+		}
+		return chooseAction(charter.Close)(s, now, args)
+	})
 }
 
 func exportCommand() *cobra.Command {

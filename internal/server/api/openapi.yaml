@@ -698,6 +698,7 @@ components:
         version: { type: integer, format: int64, description: Of its rules. }
         paused: { type: boolean, description: "By itself, or with its group." }
         due: { type: boolean, description: "It has unpaid requests, and only the group's pause stops it." }
+        operator_approvals: { type: integer, description: How many operators its reviews need. }
         successors: { type: array, items: { type: string }, description: Every address that its funds were swept to. }
         closed: { type: boolean }
         addresses: { type: integer, format: int64 }

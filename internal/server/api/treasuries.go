@@ -3,6 +3,7 @@ package api
 import (
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
 	"quorate/internal/server/api/wire"
 )
 
@@ -49,7 +50,8 @@ func (c *call) extend(t *treasury.Treasury, page wire.Treasuries, who reader, n 
 			page.Treasuries = append(page.Treasuries, wire.Treasury{
 				Treasury: number, Requester: name, Version: rules.Version, Paused: rules.Paused || groupPaused, Closed: rules.Closed,
 				Addresses: rules.Policy.Addresses, Balance: int64(s.Balance), Due: groupPaused && !rules.Paused && s.Waiting+s.HeldRequests > 0,
-				Successors: wire.Rules{Successor: rules.Successor, FormerSuccessors: rules.Former}.Successors(),
+				Successors:        wire.Rules{Successor: rules.Successor, FormerSuccessors: rules.Former}.Successors(),
+				OperatorApprovals: operatorApprovals(rules.Policy.Controls),
 			})
 		}
 		page.Next = number + 1
@@ -70,4 +72,11 @@ func (c *call) readable(who reader, from, count uint32, limit int) (numbers []ui
 		numbers = append(numbers, c.treasury)
 	}
 	return numbers
+}
+
+func operatorApprovals(c charter.Controls) int {
+	if len(c.Approvers) > 0 {
+		return 0
+	}
+	return c.Approvals
 }

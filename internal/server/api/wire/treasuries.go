@@ -44,6 +44,8 @@ type Treasury struct {
 	Closed     bool     `json:"closed"`
 	Addresses  uint32   `json:"addresses"`
 	Balance    int64    `json:"balance"`
+	// OperatorApprovals is how many operators its reviews need, and so the fewest that a successor can have.
+	OperatorApprovals int `json:"operator_approvals,omitzero"`
 }
 
 // Deposits is a page of a treasury's deposits, oldest first.
