@@ -55,7 +55,7 @@ func askHealth(ctx context.Context, s session) []healthReport {
 	var all sync.WaitGroup
 	for i, member := range s.Charter().Members {
 		all.Go(func() {
-			health, err := s.Health(ctx, i)
+			health, err := s.healthOf(ctx, i)
 			if err != nil && ctx.Err() != nil {
 				err = errors.New("it did not answer in time")
 			}
@@ -67,6 +67,23 @@ func askHealth(ctx context.Context, s session) []healthReport {
 	}
 	all.Wait()
 	return reports
+}
+
+// healthOf asks one signer. A group's bare name stands for its treasury 0 only while that is open.
+func (s session) healthOf(ctx context.Context, signer int) (client.Health, error) {
+	health, err := s.Health(ctx, signer)
+	if s.Number() != 0 || strings.HasSuffix(s.treasury, ".0") {
+		return health, err
+	}
+	for _, stall := range health.Stalls {
+		if stall.Cause != string(replica.Closed) {
+			continue
+		}
+		if whole, err := s.Treasury(client.All).Health(ctx, signer); err == nil {
+			return whole, nil
+		}
+	}
+	return health, err
 }
 
 // notes lists what an operator should know beyond the phase.

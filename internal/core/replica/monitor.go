@@ -41,6 +41,7 @@ type monitor struct {
 	attendance attendance
 	lag        lag
 	shortfall  shortfall
+	survey     survey
 
 	rejoining bool  // it has been away from the group or the ledger, and not yet both level and able to sign
 	unsigning spell // it can't sign

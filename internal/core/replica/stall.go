@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/cosign"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
@@ -45,6 +44,7 @@ func (c Cause) OfTreasury() bool {
 
 var (
 	treasuryPaused = Stall{Paused, "the operators have paused payouts"}
+	treasuryClosed = Stall{Closed, "the treasury is closed for good, and admits no new request"}
 	groupPaused    = Stall{Paused, "the operators have paused payouts from every treasury"}
 )
 
@@ -81,11 +81,14 @@ func (r *Replica) Stalls(now time.Time) []Stall {
 }
 
 // TreasuryStalls returns what a treasury's own state shows to keep it from paying. For [request.All] that is
-// only a pause of the group.
+// only a pause or a close of the group.
 func (r *Replica) TreasuryStalls(n uint32) (stalls []Stall, err error) {
 	t := r.Treasury()
 	if t != nil && t.Overview().GroupPaused {
 		stalls = append(stalls, groupPaused)
+	}
+	if t != nil && n == request.All && t.Rules().Closed && !goesOnWithoutFirst(t) {
+		stalls = append(stalls, treasuryClosed)
 	}
 	if t == nil || n == request.All {
 		return stalls, nil
@@ -98,10 +101,9 @@ func (r *Replica) TreasuryStalls(n uint32) (stalls []Stall, err error) {
 	if rules.Paused && stalls == nil {
 		stalls = append(stalls, treasuryPaused)
 	}
-	smallest := max(bitcoin.Dust(r.cfg.Charter.Wallet().Script()), rules.Policy.MinAmount)
 	if rules.Closed {
-		stalls = append(stalls, Stall{Closed, "the treasury is closed for good, and admits no new request"})
-	} else if s.Waiting == 0 && s.Totals.Confirmed+s.Totals.Refused > 0 && s.Spendable < smallest {
+		stalls = append(stalls, treasuryClosed)
+	} else if r.isEmpty(&rules, &s) {
 		stalls = append(stalls, Stall{NoFunds, emptyReason})
 	}
 	return stalls, nil
@@ -154,13 +156,17 @@ func (d *diagnosis) stalls(now time.Time) (stalls []Stall) {
 	switch {
 	case d.treasury.Overview().GroupPaused:
 		stalls = append(stalls, groupPaused)
+	case goesOnWithoutFirst(d.treasury):
 	case d.treasury.Rules().Paused:
 		stalls = append(stalls, treasuryPaused)
 	case len(stalls) == 0 && !d.monitor.paying(now) && d.monitor.held.exceeds(now, d.monitor.heldLimit(d.cfg.Charter.OnBitcoin())): // coins come back by way of the ledger
 		stalls = append(stalls, Stall{NoCoins, "the next request has to wait: " + d.treasury.First().Holdup()})
 	}
+	if goesOnWithoutFirst(d.treasury) {
+		return stalls
+	}
 	if d.treasury.Rules().Closed { // it then refuses nothing, however little it holds
-		stalls = append(stalls, Stall{Closed, "the treasury is closed for good, and admits no new request"})
+		stalls = append(stalls, treasuryClosed)
 	} else if reason := d.monitor.shortfall.explain(now, d.treasury); reason != "" {
 		stalls = append(stalls, Stall{NoFunds, reason})
 	}

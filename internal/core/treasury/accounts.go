@@ -19,8 +19,9 @@ type accounts struct {
 	cached  map[uint32]*cachedAccount
 	limit   int
 	scratch []byte
-	trimAt  int              // a trim costs a pass over the cache and the flights, so it waits for this size
-	unsaved []*cachedAccount // those that differ from their stored heads, and so must stay
+	trimAt  int                 // a trim costs a pass over the cache and the flights, so it waits for this size
+	unsaved []*cachedAccount    // those that differ from their stored heads, and so must stay
+	woken   map[uint32]struct{} // see [Treasury.TakeWoken]
 
 	// The templates in flight of the accounts that are not cached. An account counts those when it is loaded, so it
 	// must be loaded before any of their marks change.
@@ -35,7 +36,7 @@ type cachedAccount struct {
 }
 
 func newAccounts() accounts {
-	return accounts{cached: map[uint32]*cachedAccount{}, limit: cachedAccounts, parked: map[uint32][]uint64{}}
+	return accounts{cached: map[uint32]*cachedAccount{}, limit: cachedAccounts, woken: map[uint32]struct{}{}, parked: map[uint32][]uint64{}}
 }
 
 func accountKey(n uint32) paged.Key { return paged.Key{Space: spaceAccounts, Page: uint64(n)} }
@@ -87,13 +88,19 @@ func (t *Treasury) saveQuiet() {
 	c, epoch := &t.accounts, t.group().epoch
 	for _, a := range t.awake {
 		box := c.cached[a.number]
-		box.used = epoch
+		box.used, c.woken[a.number] = epoch, struct{}{}
 		c.markUnsaved(box)
 	}
 	clear(t.awake)
 	if epoch > quietEpochs && t.saveUsedBy(epoch-quietEpochs) {
 		t.store.Spill()
 	}
+}
+
+// TakeWoken returns the treasuries that epochs have woken since the last call. No other has changed.
+func (t *Treasury) TakeWoken() []uint32 {
+	defer clear(t.accounts.woken)
+	return slices.Sorted(maps.Keys(t.accounts.woken))
 }
 
 // markUnsaved passes over the first account, which every flush saves.

@@ -60,10 +60,11 @@ var (
 	peerSpeaks    = gauge("peer_plan_version", "The latest rules that the member's program knows.", "peer")
 	peerBytes     = counter("peer_bytes", "Bytes of messages exchanged with the member.", "peer", "direction")
 
-	treasuries       = gauge("treasuries", "Treasuries of the group, with the retired ones.")
-	pausedTreasuries = gauge("paused_treasuries", "Treasuries that are paused by their own rules.")
-	groupFunds       = gauge("group_funds_satoshis", "What all treasuries have available or pending.")
-	heldRequests     = gauge("held_requests", "Admitted requests that are held.")
+	treasuries        = gauge("treasuries", "Treasuries of the group, with the retired ones.")
+	pausedTreasuries  = gauge("paused_treasuries", "Treasuries that are paused by their own rules.")
+	stalledTreasuries = gauge("stalled_treasuries", "Treasuries after the first that this cause stalls, of those used since the start.", "cause")
+	groupFunds        = gauge("group_funds_satoshis", "What all treasuries have available or pending.")
+	heldRequests      = gauge("held_requests", "Admitted requests that are held.")
 
 	paused      = gauge("paused", "Whether the operators have paused the group, or treasury 0.")
 	groupTime   = gauge("group_time_seconds", "The group's time at its latest epoch, as a Unix time.")
@@ -163,6 +164,13 @@ func collectTreasury(s status, emit func(metric, float64, ...string)) {
 	t, all := s.Summary, s.Overview
 	emit(treasuries, float64(all.Treasuries))
 	emit(pausedTreasuries, float64(all.Paused))
+	for _, cause := range replica.LackCauses {
+		count := 0
+		if i := slices.IndexFunc(s.Lacks, func(l replica.Lack) bool { return l.Cause == cause }); i >= 0 {
+			count = s.Lacks[i].Count
+		}
+		emit(stalledTreasuries, float64(count), string(cause))
+	}
 	emit(groupFunds, float64(s.Funds()))
 	emit(heldRequests, float64(all.Held))
 	emit(paused, truth(s.Paused))

@@ -141,7 +141,7 @@ func listRequests(c *call, who reader) error {
 
 func health(c *call, _ reader) error {
 	h := c.group.Health()
-	if c.treasury != 0 {
+	if c.treasury != 0 || h.FirstRetired {
 		own, _ := c.group.TreasuryStalls(c.r.Context(), c.treasury) // if the signer can't say, its phase shows that
 		h.Stalls = append(slices.DeleteFunc(slices.Clone(h.Stalls), func(s replica.Stall) bool { return s.Cause.OfTreasury() }), own...)
 		h.Paused = slices.ContainsFunc(own, func(s replica.Stall) bool { return s.Cause == replica.Paused })

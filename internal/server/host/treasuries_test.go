@@ -29,7 +29,7 @@ func TestCreatedTreasuriesPayEachOtherAndPassTheAudit(t *testing.T) {
 
 	policy := group.Charter.Policy
 	policy.Addresses = 9
-	create := charter.Change{Action: charter.Create, Treasury: charter.Group, Creates: charter.NewCreation(1, slices.Repeat([]*charter.Policy{&policy}, 3))}
+	create := charter.Change{Action: charter.Create, Treasury: charter.Group, Creates: charter.NewCreation(1, slices.Repeat([]*charter.Policy{&policy}, 4))}
 	keyFiles, err := filepath.Glob(filepath.Join(c.dir, "hosts", "signer*", "t0.key"))
 	must(t, err)
 	for _, file := range keyFiles[:3] {
@@ -55,4 +55,14 @@ func TestCreatedTreasuriesPayEachOtherAndPassTheAudit(t *testing.T) {
 			t.Errorf("%s: %s, %v", treasury, said, err)
 		}
 	}
+
+	// Only the fourth has no funds.
+	_, _ = cl.Treasury(4).Withdraw(c.ctx, client.Withdrawal{ID: "a", Address: group.Charter.Address(), Amount: 5000}, client.Received)
+	c.eventually("the log has the empty treasury", func() bool { return logged(c.Signer(1), "the treasury can't pay the smallest") > 0 })
+	if h, err := cl.Health(c.ctx, 1); err != nil || len(h.Stalls) > 0 && h.Stalls[0].Cause == "no-funds" {
+		t.Errorf("one empty treasury stalls the group: %+v, %v", h.Stalls, err)
+	}
+	ended := logged(c.Signer(1), "treasuries are no longer stalled")
+	must(t, node.Mint(c.ctx, at(4, 0), "a refill", []bitcoin.Amount{500_000}))
+	c.eventually("the stall ends", func() bool { return logged(c.Signer(1), "treasuries are no longer stalled") > ended })
 }

@@ -20,6 +20,7 @@ type diary struct {
 	phase    string
 	loggedAt time.Time
 	stalls   []replica.Stall
+	lacks    []replica.Lack
 	neglects [charter.MaxSize][]replica.Duty
 
 	refusals   uint64 // the treasury's count, as far as it is logged or was only caught up with
@@ -59,6 +60,20 @@ func (d *diary) noteStalls(stalls []replica.Stall) {
 		}
 	}
 	d.stalls = stalls
+}
+
+// noteLacks logs when a cause comes to stall some treasuries, and when it stalls none again. The metrics have the
+// counts between.
+func (d *diary) noteLacks(lacks []replica.Lack) {
+	for _, cause := range replica.LackCauses {
+		has := func(l replica.Lack) bool { return l.Cause == cause }
+		if i, had := slices.IndexFunc(lacks, has), slices.ContainsFunc(d.lacks, has); i >= 0 && !had {
+			d.log.Warn("treasuries are stalled", "cause", cause, "count", lacks[i].Count, "first", lacks[i].Lowest, "reason", lacks[i].Reason)
+		} else if i < 0 && had {
+			d.log.Info("treasuries are no longer stalled", "cause", cause)
+		}
+	}
+	d.lacks = lacks
 }
 
 // noteNeglect logs a change in the duties with which a peer is overdue.

@@ -16,7 +16,9 @@ type Health struct {
 	Phase  string // recovering, catching-up, snapshot, ready, no-quorum, restored, halted, unresponsive or stopped
 	Detail string
 	Stalls []replica.Stall // what keeps payments from going through
+	Lacks  []replica.Lack  // not for requesters
 
+	FirstRetired    bool // so Stalls has no cause of one treasury
 	Ready           bool // it takes clients' calls, and is level with its group
 	Signing         bool
 	LedgerConnected bool
@@ -89,8 +91,9 @@ func (s *Signer) ownView(view func(*loop, time.Time) Health) Health {
 		return h
 	}
 	stale := *s.health.Load()
-	stale.Ready, stale.Signing, stale.Phase, stale.Detail = false, false, string(replica.Unresponsive), unresponsiveReason
-	stale.Stalls = []replica.Stall{{Cause: replica.Unresponsive, Reason: unresponsiveReason}}
+	reason := unresponsiveReason(stale.Phase)
+	stale.Ready, stale.Signing, stale.Phase, stale.Detail = false, false, string(replica.Unresponsive), reason
+	stale.Stalls = []replica.Stall{{Cause: replica.Unresponsive, Reason: reason}}
 	if ctx.Err() == nil {
 		stale.Phase, stale.Detail, stale.Stalls = "stopped", "", nil
 		if err := s.Err(); err != nil {
@@ -118,7 +121,7 @@ func (l *loop) view(now time.Time) Health {
 func (l *loop) describe(now time.Time) Health {
 	r := l.replica.Report(now)
 	h := Health{
-		Member: l.self, Phase: r.Phase, Detail: r.Detail, Stalls: r.Stalls,
+		Member: l.self, Phase: r.Phase, Detail: r.Detail, Stalls: r.Stalls, Lacks: l.replica.Lacks(), FirstRetired: l.replica.FirstRetired(),
 		Ready: r.Ready, Signing: r.Signing, LedgerConnected: r.LedgerConnected, Witness: r.Intact,
 		Round: r.Round, Epoch: r.Epoch, Queued: r.Queued, Unsigned: r.Unsigned,
 		Signatures: r.Signatures, Widened: r.Widened, Disk: l.replica.Upkeep(),

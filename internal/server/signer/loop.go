@@ -78,7 +78,7 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 		}
 		events = l.inbox.take(events)
 		now := time.Now()
-		l.watchdog.beginTurn(now)
+		l.watchdog.beginTurn(now, l.diary.phase)
 		if freezes := l.links.Freezes(now); hung || freezes > l.freezes {
 			l.freezes = freezes
 			l.replica.Thawed()
@@ -116,7 +116,7 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 		now = time.Now()
 		l.share = max(minShare, now.Sub(advanced))
 		l.publishPolicy()
-		wake := order.Earliest(out.Wake, l.publish(now))
+		wake := order.Earliest(order.Earliest(out.Wake, l.replica.Survey(now)), l.publish(now))
 		l.keepUp(now)
 		// An alarm that proves needless costs less than setting the timer on every turn.
 		if !wake.IsZero() && (alarm.IsZero() || wake.Before(alarm)) {
@@ -179,6 +179,7 @@ func (l *loop) keepUp(now time.Time) {
 		l.diary.notePhase(now, r.Phase, r.Detail)
 	}
 	l.diary.noteStalls(l.replica.Stalls(now))
+	l.diary.noteLacks(l.replica.Lacks())
 	for peer := range l.cfg.Charter.Members {
 		l.diary.noteNeglect(peer, l.cfg.Charter.Members[peer].Name, l.replica.Neglected(peer))
 	}

@@ -11,7 +11,16 @@ import (
 // longestTurn is how long the loop may go without looking at its inbox, and still count as responsive.
 const longestTurn = time.Second
 
-const unresponsiveReason = "its main loop has not come round for over a second: its disk hangs, or it is starved of CPU"
+// unresponsiveReason explains a long turn that began in a phase. On its way to being ready, a signer opens its whole
+// state in one turn, and that is no fault.
+func unresponsiveReason(phase string) string {
+	const fact = "its main loop has not come round for over a second"
+	switch phase {
+	case "", "recovering", "catching-up", "snapshot":
+		return fact + ", which is usual for a while as it takes up a large state"
+	}
+	return fact + ": its disk hangs, or it is starved of CPU"
+}
 
 // watchdog logs a turn of the loop that lasts too long, which the loop itself can't. It sets a timer
 // once a second at most, and none while the loop is idle.
@@ -20,14 +29,15 @@ type watchdog struct {
 
 	mu      sync.Mutex
 	began   time.Time // the present turn; zero between turns
+	phase   string    // when it began
 	armed   bool
 	alarmed bool
 }
 
-func (w *watchdog) beginTurn(now time.Time) {
+func (w *watchdog) beginTurn(now time.Time, phase string) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.began = now; !w.armed {
+	if w.began, w.phase = now, phase; !w.armed {
 		w.armed = true
 		time.AfterFunc(longestTurn, w.check)
 	}
@@ -56,6 +66,6 @@ func (w *watchdog) check() {
 		time.AfterFunc(left, w.check)
 	default:
 		w.armed, w.alarmed = false, true
-		w.log.Warn("stalled", "cause", replica.Unresponsive, "reason", unresponsiveReason)
+		w.log.Warn("stalled", "cause", replica.Unresponsive, "reason", unresponsiveReason(w.phase))
 	}
 }
