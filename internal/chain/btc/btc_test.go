@@ -341,3 +341,20 @@ func TestAPlanThatIsOlderThanTheIndexHearsOfTheTip(t *testing.T) {
 	s.at = ledger.Point{}
 	must(t, s.follow(func(u ledger.Update) bool { return u.Blocks != nil && u.Blocks.Tip == 11 && !u.Blocks.Searched }))
 }
+
+// An audit asks once for each treasury, and a full mempool's list has megabytes.
+func TestReachingAHeightAgainListsNoMempool(t *testing.T) {
+	const calls = 500
+	s := newSigner(t)
+	s.Close()
+	s.cfg.Paced = false
+	s.open()
+	for range calls {
+		must(t, s.Reach(t.Context(), 10))
+	}
+	s.node.change(func() {
+		if s.node.listings >= calls { // the poller also lists it by the clock
+			t.Errorf("the mempool was listed %d times", s.node.listings)
+		}
+	})
+}

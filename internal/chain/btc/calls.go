@@ -50,7 +50,11 @@ func (n *Node) Settle(ctx context.Context) (uint64, error) {
 
 // Reach returns once the block at a height is confirmed at this node.
 func (n *Node) Reach(ctx context.Context, height uint64) error {
-	v, err := n.fresh(ctx, func(v *view) bool { return v.head.Height >= int64(height) })
+	reached := func(v *view) bool { return v.head.Height >= int64(height) }
+	if v := n.latest(); v.err == nil && reached(v) {
+		return nil
+	}
+	v, err := n.fresh(ctx, reached)
 	if err != nil && v.err == nil {
 		return fmt.Errorf("%w: it has confirmed block %d, and the group block %d: %w", ledger.ErrBehind, v.head.Height, height, context.Cause(ctx))
 	}

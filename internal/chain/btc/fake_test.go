@@ -34,6 +34,7 @@ type fake struct {
 	oldCalls bool   // submitpackage has no such limit, and no argument for it
 	password string
 	fetched  int // blocks
+	listings int // of the mempool
 	nonce    uint32
 }
 
@@ -132,6 +133,7 @@ func (f *fake) answerOfMempool(method string, param any) (any, *btcjson.RPCError
 	}
 	switch method {
 	case "getrawmempool":
+		f.listings++
 		return ids, nil
 	case "sendrawtransaction":
 		raw, _ := hex.DecodeString(param.(string))
