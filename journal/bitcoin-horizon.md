@@ -13,8 +13,12 @@ Signers report their tips, which children need anyway. The third highest, less t
 
 I missed one case at first. An index can be ahead of its plan, as after a restore, and the stream then showed nothing, not even the tip that would raise the horizon.
 
+I missed a second one for longer. A stream was current while its index was up to 12 buried blocks short, since those are searched for spends too. But only a spend of a coin in the index counts. On btcd, a group on older copies of its backups had forgotten a deposit and the payment from it. It signed before its horizon had risen, paid that id again, and then halted. With 5 s between the start and the request, it halted in time.
+
+A stream is now current only with every buried block scanned. That costs one trip through the order, and only if blocks were missed. Looking up inputs in the unscanned blocks would have saved the trip, but missed a coinbase that matures there.
+
 ## An audit through a node that lags
-It called paid requests lost. The tester's patch turned every such finding into "no verdict", which would hide a true loss for ever. The balance now gives the group's buried height. After each page with a confirmed request, the audit waits until its node has that block. What is missing then is lost. If the node never gets there, the audit names both heights and exits with 3.
+It called paid requests lost. The tester's patch turned every such finding into "no verdict", which would hide a true loss for ever. The balance now gives the group's buried height. After each page with a confirmed request, the audit waits until its node has that block. What is missing then is lost. If the node never gets there, the audit names both heights and exits with 3. At first each such wait listed the node's mempool, so once for each treasury. A height that was reached now takes no call.
 
 ## The index's disk
 Five of 14 kinds of damage were not rebuilt, and a deleted folder ended the signer, as a full disk would have. The tester's patch looked for the folder at each poll, which leaves a race. The cause was Pebble outside the store's shield, so the index is now behind it. Every failure then has one of two remedies. After the system's own complaint, such as a full disk, the index is opened again as after a crash, and keeps what it had. Anything else is damage, and it is derived again.

@@ -73,15 +73,18 @@ type view struct {
 	era   int    // counts the times that the index was opened again
 	err   error  // why the poll failed; the rest is then of no use
 
-	order    index.Order
-	head     index.Head
-	tip      int64
-	level    bool                    // the index has every buried block, and watches every range
-	complete bool                    // pending has all spends up to the tip, and the mempool's
-	pending  map[bitcoin.TxID]*spend // the group's spends that the node holds, and that are in no entry
-	mined    []bitcoin.TxID          // those of them that are in its blocks, sorted
-	feeRate  bitcoin.Amount
+	order     index.Order
+	head      index.Head
+	tip       int64
+	level     bool                    // the index has every buried block, and watches every range
+	unscanned int64                   // buried blocks that the index lacks
+	pending   map[bitcoin.TxID]*spend // the group's spends that the node holds, and that are in no entry
+	mined     []bitcoin.TxID          // those of them that are in its blocks, sorted
+	feeRate   bitcoin.Amount
 }
+
+// searched reports whether pending has all spends of the index's coins, up to the tip and in the mempool.
+func (v *view) searched() bool { return v.unscanned <= maxUnscanned }
 
 var errNotPolled = fmt.Errorf("%w: the node has not been asked yet", ledger.ErrNoAnswer)
 

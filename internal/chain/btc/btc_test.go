@@ -358,3 +358,27 @@ func TestReachingAHeightAgainListsNoMempool(t *testing.T) {
 		}
 	})
 }
+
+// A group on older copies must hear of its forgotten payment before it signs, though it has forgotten the deposit too.
+func TestAStreamIsNotCurrentBeforeItHasEveryBuriedDeposit(t *testing.T) {
+	s := newSigner(t)
+	s.Close()
+	var err error
+	s.Node, err = btc.Open(s.cfg)
+	must(t, err)
+	defer s.Close()
+	deposit := &wire.MsgTx{TxIn: s.deposit.TxIn, TxOut: s.deposit.TxOut, LockTime: 1}
+	s.node.mine(depth, deposit)
+	s.node.change(func() { s.node.mempool = []*wire.MsgTx{s.spendOf(deposit)} })
+	none, listed := func(int) []ledger.Range { return nil }, 0
+	s.Ordered(11, none)
+	must(t, s.follow(func(u ledger.Update) bool {
+		if listed += len(u.Mempool); u.Blocks != nil {
+			s.Ordered(math.MaxInt32, none)
+		}
+		return u.Current
+	}))
+	if listed != 1 {
+		t.Errorf("the stream was current with %d spends listed", listed)
+	}
+}

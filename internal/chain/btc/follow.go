@@ -110,11 +110,12 @@ func (s *stream) send(v *view) error {
 	if err := s.sendPending(v); err != nil {
 		return err
 	}
-	if err := s.sendBlocks(v, ledger.Blocks{Tip: uint64(v.tip), Searched: v.complete, Mined: v.mined}); err != nil {
+	if err := s.sendBlocks(v, ledger.Blocks{Tip: uint64(v.tip), Searched: v.searched(), Mined: v.mined}); err != nil {
 		return err
 	}
-	becomesCurrent := !s.current && v.complete
-	if s.current = s.current || v.complete; becomesCurrent || s.feeRate != v.feeRate {
+	// The group may have spent any buried deposit, and a spend shows only once the index has its coin.
+	becomesCurrent := !s.current && v.unscanned <= 0
+	if s.current = s.current || becomesCurrent; becomesCurrent || s.feeRate != v.feeRate {
 		return s.tell(v, ledger.Update{Current: becomesCurrent})
 	}
 	return nil

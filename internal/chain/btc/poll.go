@@ -93,7 +93,7 @@ func (p *poller) poll(w wishes, v *view) (more bool, err error) {
 	}
 	v.head, v.tip, v.feeRate = p.index.Head(), p.tip.Height, p.feeRate
 	v.level = v.head.Height >= buried && v.head.Watches(w.order)
-	if v.complete = buried-v.head.Height <= maxUnscanned; v.complete {
+	if v.unscanned = buried - v.head.Height; v.searched() {
 		err = p.unburied.read(p.ctx, p.tip)
 	}
 	if err == nil {
