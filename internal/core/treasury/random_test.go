@@ -57,12 +57,14 @@ func TestRandomHistoriesWithinTheBoundOnFees(t *testing.T) {
 
 func TestRandomHistoriesWithALevelPool(t *testing.T) {
 	for seed := range uint64(*seeds / 3) {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			h := newHistory(t, seed, 0, levelAt(1+int64(seed%20)), func(c *charter.Charter) { c.Policy.MergeFeeRate = 100 })
-			h.shares = seed%3 == 0
-			h.run()
-		})
+		for _, mergeRate := range []bitcoin.Amount{100, 5} { // no history passes the first
+			t.Run(fmt.Sprint(seed, " up to ", mergeRate), func(t *testing.T) {
+				t.Parallel()
+				h := newHistory(t, seed, 0, levelAt(1+int64(seed%20)), func(c *charter.Charter) { c.Policy.MergeFeeRate = mergeRate })
+				h.shares = seed%3 == 0
+				h.run()
+			})
+		}
 	}
 }
 
