@@ -15,16 +15,13 @@ import (
 
 // Found writes the state with which a group begins, importing the charter's opening coins, which
 // may be nil if there are none. It is the only way to start a history: an empty disk never does.
-func Found(disk store.Disk, c *charter.Charter, coins treasury.Coins) error {
-	return FoundFrom(disk, c, coins, nil)
-}
-
-// FoundFrom is [Found] for a charter that may name a predecessor, with that group's handover file.
-func FoundFrom(disk store.Disk, c *charter.Charter, coins treasury.Coins, handover io.Reader) error {
+//
+// handover is the file of the predecessor that the charter names, or else nil.
+func Found(disk store.Disk, c *charter.Charter, coins treasury.Coins, handover io.Reader) error {
 	if err := treasury.CheckCharter(c); err != nil {
 		return err
 	}
-	return group.Found(disk, func(state store.KV) error { return treasury.FoundFrom(state, c, coins, handover) })
+	return group.Found(disk, func(state store.KV) error { return treasury.Found(state, c, coins, handover) })
 }
 
 // Open continues from what disk holds, which may be nothing.

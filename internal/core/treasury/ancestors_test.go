@@ -32,7 +32,7 @@ func TestNoSuccessorHasAnAncestorsAddress(t *testing.T) {
 				c.Threshold = w.Group.Charter.Threshold
 			}
 		}).Charter
-		for _, err := range []error{treasury.FoundFrom(memstore.New().State, c, nil, bytes.NewReader(file)), treasury.CheckSuccessor(c, salvaged)} {
+		for _, err := range []error{treasury.Found(memstore.New().State, c, nil, bytes.NewReader(file)), treasury.CheckSuccessor(c, salvaged)} {
 			if _, refused := errors.AsType[rules.EarlierGroup](err); refused != (w != nil) || w == nil && err != nil {
 				t.Errorf("with the keys of group %d: %v", i+1, err)
 			}

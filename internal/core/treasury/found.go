@@ -41,10 +41,9 @@ func Digest(coins Coins) ([32]byte, error) {
 //
 // The page that [Open] starts from is written last, so a founding that failed or was interrupted
 // can simply be run again.
-func Found(kv store.KV, c *charter.Charter, coins Coins) error { return FoundFrom(kv, c, coins, nil) }
-
-// FoundFrom is [Found] for a charter that may name a predecessor, with that group's handover file.
-func FoundFrom(kv store.KV, c *charter.Charter, coins Coins, handover io.Reader) (err error) {
+//
+// handover is the file of the predecessor that the charter names, or else nil.
+func Found(kv store.KV, c *charter.Charter, coins Coins, handover io.Reader) (err error) {
 	defer paged.Catch(&err)
 	t := newTreasury(kv, c)
 	if t.store.Find(headKey) != nil {

@@ -142,7 +142,7 @@ func newHistory(t *testing.T, seed uint64, maxFee charter.BasisPoints, edits ...
 		coins: map[bitcoin.Outpoint]bitcoin.Amount{}, maker: map[bitcoin.TxID]uint64{},
 	}
 	for _, kv := range []store.KV{h.mainKV, h.twinKV} {
-		h.must(treasury.Found(kv, h.group.Charter, nil))
+		h.must(treasury.Found(kv, h.group.Charter, nil, nil))
 	}
 	h.main, h.twin = h.open(h.mainKV), h.open(h.twinKV)
 	return h

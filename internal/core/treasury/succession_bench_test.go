@@ -48,6 +48,6 @@ func BenchmarkInherit(b *testing.B) {
 		to.CloseWithError(err)
 	}()
 	b.ResetTimer()
-	check(treasury.FoundFrom(folder.State, c, nil, file))
+	check(treasury.Found(folder.State, c, nil, file))
 	b.ReportMetric(float64(heap>>20), "MiB-heap")
 }

@@ -187,7 +187,7 @@ func TestFoundingRefusesAnyOtherHandover(t *testing.T) {
 		c := chartertest.New(4, 7, func(c *charter.Charter) {
 			c.PlanVersion, c.Predecessor, c.Policy.Requesters[0].Name = treasury.Version, predecessor, name
 		}).Charter
-		return treasury.FoundFrom(memstore.New().State, c, nil, bytes.NewReader(file))
+		return treasury.Found(memstore.New().State, c, nil, bytes.NewReader(file))
 	}
 	check(found(file, requester))
 	if found(file, "renamed") == nil || found(append(slices.Clip(file), 0), requester) == nil {

@@ -298,19 +298,19 @@ func TestFound(t *testing.T) {
 	}).Charter
 	kv, clean := memstore.New().State, memstore.New().State
 	for _, wrong := range []treasury.Coins{nil, coins(9000)} {
-		if treasury.Found(kv, c, wrong) == nil {
+		if treasury.Found(kv, c, wrong, nil) == nil {
 			t.Fatal("the wrong coins were imported")
 		}
 	}
 	if _, err := treasury.Open(kv, c); !errors.Is(err, treasury.ErrNotFounded) {
 		t.Fatal(err)
 	}
-	check(treasury.Found(kv, c, coins(5000)))
-	check(treasury.Found(clean, c, coins(5000)))
+	check(treasury.Found(kv, c, coins(5000), nil))
+	check(treasury.Found(clean, c, coins(5000), nil))
 	if s := must(treasury.Open(kv, c)).Summary(); s.Available != 50_000*5000 || s.Position != 9 || !reflect.DeepEqual(dump(t, kv), dump(t, clean)) {
 		t.Errorf("a second try leaves another store: %+v", s)
 	}
-	if err := treasury.Found(kv, c, coins(5000)); !errors.Is(err, treasury.ErrFounded) {
+	if err := treasury.Found(kv, c, coins(5000), nil); !errors.Is(err, treasury.ErrFounded) {
 		t.Errorf("founding again: %v", err)
 	}
 	if _, err := treasury.Open(kv, chartertest.New(5, 7).Charter); err == nil || !strings.Contains(err.Error(), "charter") {

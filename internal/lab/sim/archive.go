@@ -33,10 +33,10 @@ func (w *world) aged() bool {
 // found is [replica.Found], with a past if the seed has one.
 func (w *world) found(disk store.Disk, coins treasury.Coins) error {
 	if !w.aged() {
-		return replica.Found(disk, w.group.Charter, coins)
+		return replica.Found(disk, w.group.Charter, coins, nil)
 	}
 	return group.Found(disk, func(state store.KV) error {
-		must(treasury.Found(state, w.group.Charter, coins))
+		must(treasury.Found(state, w.group.Charter, coins, nil))
 		return treasury.Age(state, w.group.Charter, segmentRecords-pick[uint64](w, 3, 10, 30), pick[uint64](w, 1, 8))
 	})
 }

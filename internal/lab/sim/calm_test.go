@@ -76,7 +76,7 @@ func foundCalmOf(t *testing.T, s shape, seed uint64, coins int, edits ...func(*c
 		}
 	}
 	genesis := memstore.New()
-	must(replica.Found(genesis.Disk, w.group.Charter, each))
+	must(replica.Found(genesis.Disk, w.group.Charter, each, nil))
 	c := &calm{world: w, t: t, rounds: map[uint64]map[int]*order.Block{}}
 	c.setScript(nil)
 	return c, genesis
@@ -170,7 +170,7 @@ func (c *calm) refound() {
 	genesis := memstore.New()
 	must(replica.Found(genesis.Disk, c.group.Charter, func(each func([]bitcoin.Coin) error) error {
 		return each(c.ledger.feed[0].PaidTo(0, 0))
-	}))
+	}, nil))
 	for i, n := range c.nodes {
 		c.keepDown(i)
 		n.disk = genesis.Clone()

@@ -290,7 +290,7 @@ func (w *world) foundSuccessor(file []byte) *treasury.Treasury {
 	must(err)
 	c := chartertest.New(2, 2, func(c *charter.Charter) { c.PlanVersion, c.Predecessor = treasury.Version, predecessor }).Charter
 	state := w.newDisk().State
-	must(treasury.FoundFrom(state, c, nil, bytes.NewReader(file)))
+	must(treasury.Found(state, c, nil, bytes.NewReader(file)))
 	t, err := treasury.Open(state, c)
 	must(err)
 	return t

@@ -29,7 +29,7 @@ func Pending(c *charter.Charter, e group.Era) bool {
 
 // Found writes the state with which an old charter's group begins, as the old releases did.
 func Found(disk store.Disk, c *charter.Charter, coins plan.Coins, handover io.Reader) error {
-	return group.Found(disk, func(state store.KV) error { return plan.FoundFrom(state, c, coins, handover) })
+	return group.Found(disk, func(state store.KV) error { return plan.Found(state, c, coins, handover) })
 }
 
 // Config says who a signer is. [Open] sets the Parser.

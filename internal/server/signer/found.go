@@ -41,7 +41,7 @@ func Found(ctx context.Context, dir string, c *charter.Charter, f Founding) erro
 			})
 		}
 	}
-	found := replica.FoundFrom
+	found := replica.Found
 	if cut.Pending(c, group.Era{}) {
 		found = cut.Found
 	}

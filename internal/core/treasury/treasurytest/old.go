@@ -21,7 +21,7 @@ func Founded(kv store.KV, opening iter.Seq[bitcoin.Amount], edits ...func(*chart
 	w := newWorld(kv)
 	w.Speaks, w.old = 1, &oldPlan{kv: memstore.New().State}
 	coins := w.charter(opening, edits)
-	check(plan.Found(w.old.kv, w.Group.Charter, coins))
+	check(plan.Found(w.old.kv, w.Group.Charter, coins, nil))
 	var err error
 	w.old.Treasury, err = plan.Open(w.old.kv, w.Group.Charter)
 	check(err)

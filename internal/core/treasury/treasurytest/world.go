@@ -86,7 +86,7 @@ func newWorld(kv store.KV) *World {
 func found(kv store.KV, opening iter.Seq[bitcoin.Amount], handover io.Reader, edits []func(*charter.Charter)) *World {
 	w := newWorld(kv)
 	coins := w.charter(opening, edits)
-	check(treasury.FoundFrom(kv, w.Group.Charter, coins, handover))
+	check(treasury.Found(kv, w.Group.Charter, coins, handover))
 	w.Reopen()
 	w.Step() // for the time and the fee rate
 	return w

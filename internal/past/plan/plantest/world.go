@@ -95,7 +95,7 @@ func found(kv store.KV, opening iter.Seq[bitcoin.Amount], handover io.Reader, ed
 	w.Group = chartertest.New(5, 7, append(edits, func(c *charter.Charter) {
 		c.Opening = charter.Opening{Position: w.position, Digest: digest}
 	})...)
-	check(plan.FoundFrom(kv, w.Group.Charter, coins, handover))
+	check(plan.Found(kv, w.Group.Charter, coins, handover))
 	w.Reopen()
 	return w
 }

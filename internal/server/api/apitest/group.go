@@ -45,7 +45,7 @@ type Group struct {
 // every withdrawal as soon as it has acknowledged it.
 func New(coins int, edits ...func(*charter.Charter)) *Group {
 	secrets, disk := chartertest.New(5, 7, append(edits, limit)...), memstore.New()
-	must(treasury.Found(disk.State, secrets.Charter, nil))
+	must(treasury.Found(disk.State, secrets.Charter, nil, nil))
 	t, err := treasury.Open(disk.State, secrets.Charter)
 	must(err)
 	g := serve(secrets, t)
