@@ -33,8 +33,9 @@ func (c *Client) Preview(ctx context.Context, change charter.Change) (Preview, e
 func (c *Client) Estimate(ctx context.Context, withdrawals []Withdrawal) ([]Estimate, error) {
 	all := make([]Estimate, 0, len(withdrawals))
 	var after wire.Sum
+	var uncounted int64
 	for part := range slices.Chunk(withdrawals, wire.MaxIDs) {
-		asked := wire.Outlays{After: after}
+		asked := wire.Outlays{After: after, Uncounted: uncounted}
 		for _, w := range part {
 			asked.Withdrawals = append(asked.Withdrawals, wire.Outlay{Address: w.Address, Amount: w.Amount})
 		}
@@ -45,6 +46,9 @@ func (c *Client) Estimate(ctx context.Context, withdrawals []Withdrawal) ([]Esti
 		for i, e := range got {
 			if e.Allowed {
 				after = wire.Sum{Requests: after.Requests + 1, Amount: min(after.Amount+part[i].Amount, int64(bitcoin.MaxAmount))}
+			}
+			if e.Allowed && e.Uncounted {
+				uncounted = min(uncounted+part[i].Amount, after.Amount)
 			}
 		}
 		all = append(all, got...)
@@ -80,7 +84,7 @@ func (c *Client) estimate(ctx context.Context, asked wire.Outlays) ([]Estimate, 
 	for i := range middle {
 		var fees, limits []int64
 		var refusal request.Code
-		allowed, short, refusals := 0, 0, map[request.Code]int{}
+		allowed, short, uncounted, refusals := 0, 0, 0, map[request.Code]int{}
 		for _, list := range said {
 			if fees, limits = append(fees, list[i].Fee), append(limits, list[i].Limit); list[i].Allowed {
 				allowed++
@@ -88,15 +92,17 @@ func (c *Client) estimate(ctx context.Context, asked wire.Outlays) ([]Estimate, 
 			if list[i].Short {
 				short++
 			}
+			if list[i].Uncounted {
+				uncounted++
+			}
 			if refusals[list[i].Refusal]++; refusals[list[i].Refusal] >= weakQuorum {
 				refusal = max(refusal, list[i].Refusal)
 			}
 		}
-		if refusal != "" {
-			middle[i].Refusal = refusal
-			continue
+		middle[i] = Estimate{
+			Fee: charter.NthHighest(fees, weakQuorum), Limit: charter.NthHighest(limits, weakQuorum), Refusal: refusal,
+			Allowed: allowed >= weakQuorum && refusal == "", Short: short >= weakQuorum, Uncounted: uncounted >= weakQuorum,
 		}
-		middle[i] = Estimate{Fee: charter.NthHighest(fees, weakQuorum), Limit: charter.NthHighest(limits, weakQuorum), Allowed: allowed >= weakQuorum, Short: short >= weakQuorum}
 	}
 	return middle, nil
 }

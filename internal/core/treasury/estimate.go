@@ -5,7 +5,6 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
-	"quorate/internal/identity/charter"
 )
 
 // Estimate is what a new request is expected to cost.
@@ -15,16 +14,24 @@ type Estimate struct {
 	Allowed bool           // false if it would be answered with [request.CodeFeeLimit], or has a refusal
 	Short   bool           // the funds don't cover it
 	Refusal request.Code   // unless it is for volume, there are no figures
+
+	Uncounted bool // it uses no volume, being exempt or pending
+}
+
+// Earlier sums up the requests that an estimate comes after.
+type Earlier struct {
+	Requests          int
+	Amount, Uncounted bitcoin.Amount
 }
 
 // Estimate judges a requester's valid withdrawals as if they were sent at a time and in order, after some others.
 // One that is not allowed takes no coins and no volume from those behind it.
-func (a Account) Estimate(name string, items []request.Withdrawal, after charter.Sum, at time.Time) []Estimate {
+func (a Account) Estimate(name string, items []request.Withdrawal, after Earlier, at time.Time) []Estimate {
 	requester, known := a.rules.Number(name)
 	if !known {
 		requester = -1
 	}
-	list, before := make([]Estimate, len(items)), load{amount: after.Amount, requests: int(after.Requests)}
+	list, before := make([]Estimate, len(items)), load{amount: after.Amount, exempt: after.Uncounted, requests: after.Requests}
 	now := max(at.UnixMilli(), a.agreed.market.now) // the group's time stands still while it is idle
 	for i := range items {
 		w, e := &items[i], &list[i]
@@ -32,7 +39,8 @@ func (a Account) Estimate(name string, items []request.Withdrawal, after charter
 			continue
 		}
 		*e = a.price(w, before)
-		own := one(w.Amount, a.rules.Exempts(w.Script) || a.rules.Reviews(w)) // a pending request uses no volume yet
+		e.Uncounted = a.rules.Exempts(w.Script) || a.rules.Reviews(w)
+		own := one(w.Amount, e.Uncounted)
 		all := load{amount: min(before.amount+own.amount, 2*bitcoin.MaxAmount), exempt: before.exempt + own.exempt, requests: before.requests + 1}
 		if e.Allowed && !a.rules.Reviews(w) && a.exceedsVolume(requester, w, all, now) {
 			e.Allowed, e.Refusal = false, request.CodeVolumeLimit

@@ -89,7 +89,7 @@ func TestAnyRequestMayHaveFourInputs(t *testing.T) {
 func TestTwoRequestsCannotCountOnOneCoin(t *testing.T) {
 	w := smallCoins(280, 1_500_000)
 	items := slices.Repeat([]request.Withdrawal{{Script: treasurytest.Payee, Amount: 1e6}}, 2)
-	expected, later := w.First().Estimate("", items, charter.Sum{}, w.Time()), w.First().Estimate("", items[1:], charter.Sum{Requests: 1, Amount: 1e6}, w.Time())
+	expected, later := w.First().Estimate("", items, treasury.Earlier{}, w.Time()), w.First().Estimate("", items[1:], treasury.Earlier{Requests: 1, Amount: 1e6}, w.Time())
 	w.Withdraw("first", 1e6)
 	w.Withdraw("second", 1e6)
 	if got := w.Step().Answers[0]; code(got[0]) != "" || !undecided(got[1]) || code(answer(w, "second", 1e6)) != request.CodeFeeLimit {

@@ -143,7 +143,8 @@ paths:
                         fee: { type: integer, format: int64, description: Consolidations included. }
                         limit: { type: integer, format: int64, description: The bound that its fees would get. }
                         allowed: { type: boolean, description: False if it would be answered with `fee_limit` or has a refusal. }
-                        refusal: { type: string, description: "The code with which the policy would refuse its address or amount. It then has no fee." }
+                        refusal: { type: string, description: "The code with which the policy would refuse it. Unless that is volume_limit, it has no fee." }
+                        uncounted: { type: boolean, description: "It uses no volume, being exempt or pending." }
                         short: { type: boolean, description: The funds don't cover it. }
         default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/balance:

@@ -455,9 +455,10 @@ paths:
                       address: { type: string }
                       amount: { type: integer, format: int64 }
                 after: { $ref: "#/components/schemas/Sum" }
+                uncounted: { type: integer, format: int64, description: The part of `after` that uses no volume. }
       responses:
         "200":
-          description: One for each withdrawal. All of `after` counts towards volume limits.
+          description: One for each withdrawal.
           content:
             application/json:
               schema:
@@ -474,6 +475,7 @@ paths:
                         limit: { type: integer, format: int64, description: The bound that its fees would get. }
                         allowed: { type: boolean, description: False if it would be answered with fee_limit or has a refusal. }
                         refusal: { type: string, description: "The code with which the policy would refuse it. Unless that is volume_limit, it has no fee." }
+                        uncounted: { type: boolean, description: "It uses no volume, being exempt or pending." }
                         short: { type: boolean, description: "The funds don't cover it, so the fee is that of one input." }
         default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/preview:

@@ -66,17 +66,18 @@ func estimate(c *call, who reader) error {
 		return err
 	}
 	_, name := request.SplitRequester(who.requester)
-	list, err := viewAccount(c, func(a treasury.Account) ([]wire.Estimate, error) { return estimates(a, name, items, body.After), nil })
+	list, err := viewAccount(c, func(a treasury.Account) ([]wire.Estimate, error) { return estimates(a, name, items, body), nil })
 	if err != nil {
 		return err
 	}
 	return c.answer(wire.Estimates{Estimates: list})
 }
 
-func estimates(a treasury.Account, requester string, items []request.Withdrawal, after wire.Sum) []wire.Estimate {
+func estimates(a treasury.Account, requester string, items []request.Withdrawal, body wire.Outlays) []wire.Estimate {
+	after := treasury.Earlier{Requests: int(body.After.Requests), Amount: bitcoin.Amount(body.After.Amount), Uncounted: bitcoin.Amount(body.Uncounted)}
 	list := make([]wire.Estimate, len(items))
-	for i, e := range a.Estimate(requester, items, charter.Sum{Requests: after.Requests, Amount: bitcoin.Amount(after.Amount)}, time.Now()) {
-		list[i] = wire.Estimate{Fee: int64(e.Fee), Limit: int64(e.Limit), Allowed: e.Allowed, Short: e.Short, Refusal: e.Refusal}
+	for i, e := range a.Estimate(requester, items, after, time.Now()) {
+		list[i] = wire.Estimate{Fee: int64(e.Fee), Limit: int64(e.Limit), Allowed: e.Allowed, Short: e.Short, Uncounted: e.Uncounted, Refusal: e.Refusal}
 	}
 	return list
 }
@@ -88,6 +89,8 @@ func readOutlays(network bitcoin.Network, body wire.Outlays) ([]request.Withdraw
 	switch after := body.After; {
 	case len(body.Withdrawals) > wire.MaxIDs:
 		return nil, request.Errorf(request.CodeTooLarge, "withdrawals", "an estimate is of at most %d", wire.MaxIDs)
+	case body.Uncounted < 0 || body.Uncounted > max(after.Amount, 0):
+		return nil, request.Errorf(request.CodeMalformed, "uncounted", "from 0 to the amount of after")
 	case after.Requests > maxAfter || after.Amount < 0 || after.Amount > int64(bitcoin.MaxAmount):
 		return nil, request.Errorf(request.CodeMalformed, "after", "at most %d requests, for 0 to %d satoshis", maxAfter, int64(bitcoin.MaxAmount))
 	}

@@ -19,7 +19,8 @@ type Preview struct {
 // Outlays asks what withdrawals would cost, if they were sent in this order.
 type Outlays struct {
 	Withdrawals []Outlay `json:"withdrawals"`
-	After       Sum      `json:"after,omitzero"` // others that would be sent first
+	After       Sum      `json:"after,omitzero"`     // others that would be sent first
+	Uncounted   int64    `json:"uncounted,omitzero"` // the part of their amount that uses no volume
 }
 
 // Outlay is a withdrawal without its id.
@@ -40,5 +41,7 @@ type Estimate struct {
 	Allowed bool  `json:"allowed"`        // false if it would be answered with fee_limit, or has a Refusal
 	Short   bool  `json:"short,omitzero"` // the funds don't cover it, so the fee is that of one input
 
-	Refusal request.Code `json:"refusal,omitzero"` // why the policy forbids its address or amount; it then has no fee
+	Uncounted bool `json:"uncounted,omitzero"` // it uses no volume, being exempt or pending
+
+	Refusal request.Code `json:"refusal,omitzero"` // why the policy would refuse it; unless for volume, it has no fee
 }
