@@ -46,10 +46,22 @@ type Deriver struct {
 
 	mu       sync.Mutex
 	branches map[uint32]*branch // a cache, by treasury
+	recent   []recentMarker     // a cache, by [Place.slot]
 }
 
 // keptBranches bounds that cache, at about 20 MB.
 const keptBranches = 1 << 17
+
+type recentMarker struct {
+	at  Place
+	key PublicKey
+}
+
+const recentBits = 13
+
+func (p Place) slot() uint64 {
+	return (uint64(p.Treasury)<<32 | uint64(p.Index)) * 0x9e3779b97f4a7c15 >> (64 - recentBits)
+}
 
 // A branch is a treasury's extended key, and the marker of its index 0. It never changes.
 type branch struct {
@@ -118,7 +130,7 @@ func (w *Wallet) inputScripts(templates ...*Template) func(input int) []byte {
 			places = append(places, Place{t.Treasury, in.Address})
 		}
 	}
-	scripts := w.deriver.WitnessScripts(places)
+	scripts := w.deriver.witnessScripts(places, w.deriver.recentMarkers)
 	return func(input int) []byte { return scripts[input] }
 }
 
@@ -150,9 +162,11 @@ func (d *Deriver) Script(at Place) []byte { return P2WSH(d.WitnessScripts([]Plac
 
 // WitnessScripts returns the script that locks the coins of each place. Many at once cost far less each.
 // The caller must not change them.
-func (d *Deriver) WitnessScripts(places []Place) [][]byte {
+func (d *Deriver) WitnessScripts(places []Place) [][]byte { return d.witnessScripts(places, d.markers) }
+
+func (d *Deriver) witnessScripts(places []Place, markersOf func([]Place) []PublicKey) [][]byte {
 	marked := slices.DeleteFunc(slices.Clone(places), func(at Place) bool { return at == Place{} })
-	scripts, markers := make([][]byte, len(places)), d.markers(marked)
+	scripts, markers := make([][]byte, len(places)), markersOf(marked)
 	room := make([]byte, 0, len(marked)*(len(d.before)+len(PublicKey{})+len(d.after)))
 	for i, at := range places {
 		if scripts[i] = d.witness; at != (Place{}) {
@@ -162,6 +176,33 @@ func (d *Deriver) WitnessScripts(places []Place) [][]byte {
 		}
 	}
 	return scripts
+}
+
+// recentMarkers is [Deriver.markers] for inputs. A signer that has signed one may have to assemble it too.
+func (d *Deriver) recentMarkers(places []Place) []PublicKey {
+	markers, unknown := make([]PublicKey, len(places)), make([]Place, 0, len(places))
+	d.mu.Lock()
+	if d.recent == nil {
+		d.recent = make([]recentMarker, 1<<recentBits)
+	}
+	for i, at := range places {
+		if r := &d.recent[at.slot()]; r.at == at {
+			markers[i] = r.key
+		} else {
+			unknown = append(unknown, at)
+		}
+	}
+	d.mu.Unlock()
+	derived := d.markers(unknown)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for i, at := range places {
+		if markers[i] == (PublicKey{}) {
+			markers[i], derived = derived[0], derived[1:]
+			d.recent[at.slot()] = recentMarker{at, markers[i]}
+		}
+	}
+	return markers
 }
 
 // markers takes the second of BIP 32's steps for all places together. Each key is the root's plus a multiple of G, its tweak.

@@ -3,6 +3,7 @@ package bitcoin
 import (
 	"bytes"
 	"crypto/sha256"
+	"math/big"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -13,6 +14,8 @@ import (
 	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/btcsuite/btcd/btcutil/v2/hdkeychain"
 	"github.com/btcsuite/btcd/wire/v2"
+	curve "github.com/consensys/gnark-crypto/ecc/secp256k1"
+	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
 )
 
 func testDeriver(t testing.TB) (*Wallet, *Deriver) {
@@ -58,6 +61,31 @@ func TestMarkersAreThoseOfBIP32(t *testing.T) {
 		}
 		if m, keys, ok := ParseMultisig(script); !ok || m != 5 || !slices.Equal(keys, want) || !bytes.Equal(d.Script(places[i]), P2WSH(script)) {
 			t.Fatalf("%v: %x", places[i], script)
+		}
+	}
+}
+
+func TestRememberedMarkersAreThoseOfTheirPlaces(t *testing.T) {
+	_, d := testDeriver(t)
+	rng, places := rand.New(rand.NewPCG(1, 1)), make([]Place, 600)
+	for range 3 { // some repeat, and some share a slot
+		for i := range places {
+			places[i] = Place{1 + rng.Uint32N(40), rng.Uint32N(40) << 20}
+		}
+		if !slices.Equal(d.recentMarkers(places), d.markers(places)) {
+			t.Fatal("they differ")
+		}
+	}
+}
+
+func TestTweaksAtTheEdgesOfADigitGiveTheLibrarysPoint(t *testing.T) {
+	for _, small := range []int64{0, 1, -1, maxDigit - 1, maxDigit, maxDigit + 1, 2*maxDigit - 1, -maxDigit} {
+		for shift := uint(0); shift < 256; shift += digitBits {
+			tweak, root := new(fr.Element).SetBigInt(new(big.Int).Lsh(big.NewInt(small), shift)), rootPoint()
+			want := new(curve.G1Affine).ScalarMultiplicationBase(tweak.BigInt(new(big.Int)))
+			if got := tweakByTable([]fr.Element{*tweak}); !got[0].Equal(want.Add(want, &root)) {
+				t.Errorf("%d << %d gives another", small, shift)
+			}
 		}
 	}
 }

@@ -27,21 +27,41 @@ var rootPoint = sync.OnceValue(func() (p curve.G1Affine) {
 	return p
 })
 
-// byteMultiples has v * 256^i * G at 256*i + v.
-var byteMultiples = sync.OnceValue(func() []curve.G1Affine {
-	step, _ := curve.Generators()
-	multiples := make([]curve.G1Jac, 0, 32*256)
-	for range 32 {
-		var sum curve.G1Jac
-		sum.FromAffine(&curve.G1Affine{})
-		for range 256 {
-			multiples = append(multiples, sum)
-			sum.AddAssign(&step)
+// A tweak is written in signed digits of digitBits, each of which costs one addition.
+const (
+	digitBits = 12
+	digits    = 256/digitBits + 1
+	maxDigit  = 1 << (digitBits - 1)
+)
+
+// digitMultiples has v * 2^(digitBits*i) * G at [i][v]. It takes 3 MB.
+var digitMultiples = sync.OnceValue(func() *[digits][]curve.G1Affine {
+	_, step := curve.Generators()
+	table, row := new([digits][]curve.G1Affine), make([]curve.G1Jac, maxDigit+1)
+	row[0].FromAffine(&curve.G1Affine{})
+	for i := range table {
+		for v := 1; v <= maxDigit; v++ {
+			row[v].Set(&row[v-1]).AddMixed(&step)
 		}
-		step = sum
+		table[i] = curve.BatchJacobianToAffineG1(row)
+		step.Double(&table[i][maxDigit])
 	}
-	return curve.BatchJacobianToAffineG1(multiples)
+	return table
 })
+
+// signedDigits returns those of a tweak, from the lowest.
+func signedDigits(tweak *fr.Element) (signed [digits]int) {
+	var words [fr.Limbs + 1]uint64
+	*(*[fr.Limbs]uint64)(words[:]) = tweak.Bits()
+	carry := 0
+	for i := range signed {
+		word, shift := i*digitBits/64, i*digitBits%64
+		v := int((words[word]>>shift|words[word+1]<<(64-shift))%(2*maxDigit)) + carry
+		carry = (v + maxDigit - 1) >> digitBits
+		signed[i] = v - carry<<digitBits
+	}
+	return signed
+}
 
 // VectorMarkers has the whole process derive addresses with package lanes, at a fifth of the cost in bulk. It is off by default
 // because nobody outside the project has audited that code, and a deposit to a wrong address is lost. It goes on with
@@ -70,11 +90,19 @@ func tweakRoot(tweaks []fr.Element) []PublicKey {
 }
 
 func tweakByTable(tweaks []fr.Element) []curve.G1Affine {
-	sums, root, multiples := make([]curve.G1Jac, len(tweaks)), rootPoint(), byteMultiples()
+	sums, root, multiples := make([]curve.G1Jac, len(tweaks)), rootPoint(), digitMultiples()
 	for i := range tweaks {
 		sums[i].FromAffine(&root)
-		for j, v := range tweaks[i].Bytes() {
-			sums[i].AddMixed(&multiples[256*(31-j)+int(v)])
+		var terms [digits]curve.G1Affine
+		signed := signedDigits(&tweaks[i])
+		for j, v := range signed { // first and alone, so that the waits for memory overlap
+			terms[j] = multiples[j][max(v, -v)]
+		}
+		for j, v := range signed {
+			if v < 0 {
+				terms[j].Neg(&terms[j])
+			}
+			sums[i].AddMixed(&terms[j])
 		}
 	}
 	return curve.BatchJacobianToAffineG1(sums)
