@@ -120,7 +120,7 @@ func (s *State) apply(now time.Time, e order.Epoch, replayed bool) catchup.Step 
 
 	proof := catchup.StateProof{Epoch: e.Round, Previous: previous.Hash}
 	proof.Step = catchup.Step{Order: catchup.OrderHash(e), Vote: result.Vote, Facts: result.Facts.Root()}
-	if s.storage.endsCheckpoint(e, &s.cfg.Limits, result.Checkpoint) {
+	if s.storage.endsCheckpoint(e, &s.cfg.Limits, result) {
 		proof = s.storage.addCheckpoint(now, s.machine, s.order, proof)
 	}
 	if s.err != nil {

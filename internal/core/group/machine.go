@@ -73,6 +73,7 @@ type Result struct {
 	Vote       receipt.Hash // covers every decision so far
 	Facts      receipt.Tree // what clients can get receipts for
 	Checkpoint bool         // the epoch is one, however little was ordered since the last
+	Stretch    int          // how many times more than [Limits.CheckpointBytes] it takes to call for one
 	Awaited    bool         // the vote is worth a message of its own, if no [Forecast] has told it
 }
 
@@ -89,6 +90,12 @@ type Outcomes = attest.Chain[Link]
 type Unchainer interface {
 	// Unchained reports whether the next epoch is one. It is not bounded, and is a checkpoint that stands alone.
 	Unchained() bool
+}
+
+// Presaver is a [Machine] for which a part of [Machine.Flush] is wasted unless a checkpoint follows.
+type Presaver interface {
+	// Presave does the other part.
+	Presave() error
 }
 
 // Preparer is an [Application] that must look at a state before that is first indexed.

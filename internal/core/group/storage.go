@@ -85,12 +85,12 @@ func openStorage(now time.Time, e *env, states *checkpoint.Store, at *order.Orde
 
 // endsCheckpoint counts an epoch, and reports whether it is a checkpoint. Signers only ever start
 // from one, so they all count alike.
-func (s *storage) endsCheckpoint(e order.Epoch, limits *Limits, forced bool) bool {
+func (s *storage) endsCheckpoint(e order.Epoch, limits *Limits, r Result) bool {
 	s.epochs++
 	for _, b := range e.Blocks {
 		s.bytes += len(b.Payload)
 	}
-	if s.epochs < limits.CheckpointEpochs && s.bytes < limits.CheckpointBytes && !forced {
+	if s.epochs < limits.CheckpointEpochs && s.bytes < limits.CheckpointBytes*(1+r.Stretch) && !r.Checkpoint {
 		return false
 	}
 	s.epochs, s.bytes = 0, 0
@@ -115,8 +115,12 @@ func (s *storage) addCheckpoint(now time.Time, m Machine, at *order.Orderer, pro
 // same epoch, so whatever is left until then holds up the group. Each flushes at times of its own.
 func (s *storage) flush(now time.Time, m Machine, epoch uint64) {
 	if epoch != s.flushed && s.err == nil && s.Reached(now, s.flushedAt.Add(flushEvery+s.turn)) {
-		s.batch.Reset()
-		s.OK(m.Flush(&s.batch))
+		if p, ok := m.(Presaver); ok {
+			s.OK(p.Presave())
+		} else {
+			s.batch.Reset()
+			s.OK(m.Flush(&s.batch))
+		}
 		s.flushed, s.flushedAt = epoch, now
 	}
 }

@@ -62,6 +62,12 @@ func (r *running) Flush(b *store.Batch) error {
 	return r.treasury.Flush(b)
 }
 
+func (r *running) Presave() error { return r.treasury.Presave() }
+
+// stretch makes checkpoints rarer among many treasuries. Each stores every treasury that was used since the last, however
+// little, so at full load one costs about the same whenever it comes.
+func (r *running) stretch() int { return min(int(r.treasury.Treasuries())/512, 3) }
+
 func (r *running) Figures() any {
 	return &figures{Overview: r.treasury.Overview(), first: r.treasury.Summary(), extent: r.treasury.Extent(), requests: r.treasury.Requests()}
 }
@@ -116,7 +122,7 @@ func (r *running) Apply(now time.Time, e order.Epoch, replayed bool) (group.Resu
 	r.follower.Planned(now, outcome)
 	r.settleProposals(now, e.Round, own, outcome.Answers)
 	r.state.SetPace(r.meter.measure(now, outcome.Planned))
-	return group.Result{Vote: r.treasury.Vote().Hash, Facts: facts, Awaited: !replayed && r.awaited(outcome.Planned)}, nil
+	return group.Result{Vote: r.treasury.Vote().Hash, Facts: facts, Stretch: r.stretch(), Awaited: !replayed && r.awaited(outcome.Planned)}, nil
 }
 
 // settleProposals moves on what rode on the signer's own blocks, which an epoch has ordered or passed by.

@@ -63,12 +63,15 @@ func (c *flying) add(f *flight, sign int) {
 func (a *account) begin(s *paged.Store, g *group, n uint32, book *rules.Book) {
 	*a = account{
 		number: n, rules: *book, pool: *pool.New(s, spacePool, n, &g.flights),
-		backlog: newBacklog(s, n), unassigned: newUnassigned(s),
+		backlog:   newBacklog(s, n),
 		statement: paged.NewInlineQueue(s, ownKey(spaceStatements, 0, n), &stepFormat),
 		deposits:  paged.NewInlineQueue(s, ownKey(spaceStatements, 1, n), &stepFormat),
 		booked:    paged.NewInlineQueue(s, ownKey(spaceStatements, 2, n), &stepFormat),
 		charter:   g.charter, wallet: walletOf(g.charter, n, book.Policy()),
 		agreed: &g.agreement, doubts: &g.doubts, records: &g.records, flights: &g.flights, events: &g.events, books: &g.books, roster: &g.roster,
+	}
+	if n == 0 {
+		a.unassigned = newUnassigned(s)
 	}
 	a.useRate(a.wantedRate())
 }

@@ -21,6 +21,7 @@ type accounts struct {
 	scratch []byte
 	trimAt  int                 // a trim costs a pass over the cache and the flights, so it waits for this size
 	unsaved []*cachedAccount    // those that differ from their stored heads, and so must stay
+	roused  [quietEpochs]int    // by epoch, wrapping around: how many it woke that no other of these counts
 	woken   map[uint32]struct{} // see [Treasury.TakeWoken]
 
 	// The templates in flight of the accounts that are not cached. An account counts those when it is loaded, so it
@@ -32,6 +33,7 @@ type cachedAccount struct {
 	*paged.Box[account]
 	number  uint32
 	used    uint64 // the last epoch that woke it, or after which it was read
+	counted uint64 // the last epoch that counted it in roused
 	unsaved bool
 }
 
@@ -86,8 +88,13 @@ const quietEpochs = 8
 // treasury, finds few. A busy account is left to the flush.
 func (t *Treasury) saveQuiet() {
 	c, epoch := &t.accounts, t.group().epoch
+	c.roused[epoch%quietEpochs] = 0
 	for _, a := range t.awake {
 		box := c.cached[a.number]
+		if box.counted == 0 || box.counted+quietEpochs <= epoch {
+			c.roused[epoch%quietEpochs]++
+			box.counted = epoch
+		}
 		box.used, c.woken[a.number] = epoch, struct{}{}
 		c.markUnsaved(box)
 	}
@@ -123,6 +130,7 @@ func (t *Treasury) saveUsedBy(epoch uint64) bool {
 	before := len(c.unsaved)
 	c.unsaved = slices.DeleteFunc(c.unsaved, func(box *cachedAccount) bool {
 		if box.unsaved = box.used > epoch; !box.unsaved {
+			box.warm()
 			t.saveAccount(box.Peek())
 		}
 		return !box.unsaved

@@ -43,7 +43,7 @@ func (a *account) errNoBar(requester int, id string) *request.Error {
 			return errCancelInDoubt
 		}
 	}
-	if _, _, possible := a.searchPast(new(a.rules.Past(requester)), id); possible != nil || len(*a.unassigned.contents.Peek()) > 0 {
+	if _, _, possible := a.searchPast(new(a.rules.Past(requester)), id); possible != nil || a.unassigned.any() {
 		return errCancelInDoubt
 	}
 	return nil

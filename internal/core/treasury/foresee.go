@@ -36,7 +36,12 @@ func (t *Treasury) Foresee(epoch uint64, in []Input) (vote Vote, ok bool) {
 }
 
 // Active returns about how many treasuries the last few epochs woke. It differs between signers.
-func (t *Treasury) Active() int { return len(t.accounts.unsaved) }
+func (t *Treasury) Active() (n int) {
+	for _, roused := range t.accounts.roused {
+		n += roused
+	}
+	return n
+}
 
 // redo applies an epoch if it is the one that was foreseen, and nothing has changed since.
 func (t *Treasury) redo(epoch uint64, in []Input) (out Outcome, ok bool) {

@@ -118,6 +118,9 @@ func (s *saga) disturb(t *testing.T, right, wrong []treasury.Input) {
 			tryUnnoticed(t, s.Treasury, s.Epoch, right)
 		case 4, 5:
 			s.Foresee(s.Epoch, wrong)
+		case 6:
+			check(s.Presave())
+			fallthrough
 		default:
 			if _, ok := s.Foresee(s.Epoch, right); !ok {
 				t.Fatalf("epoch %d can't be tried", s.Epoch)

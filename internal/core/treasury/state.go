@@ -110,7 +110,9 @@ func (t *Treasury) Flush(extra *store.Batch) error {
 		return t.failed
 	}
 	if t.dirty {
-		t.save()
+		t.saveGroup()
+		t.saveAccounts()
+		t.dirty = false
 	}
 	if extra == nil {
 		extra = new(store.Batch)
@@ -120,13 +122,27 @@ func (t *Treasury) Flush(extra *store.Batch) error {
 	return t.failed
 }
 
-func (t *Treasury) save() {
+// Presave does a part of the next flush's work, if the store holds writes back: see [paged.Store.Spill]. It leaves out
+// the created treasuries that are in use, which would only be saved again.
+func (t *Treasury) Presave() error {
+	if t.dirty && t.failed == nil {
+		func() {
+			defer paged.Catch(&t.failed)
+			t.saveGroup()
+			t.saveAccount(t.first())
+			t.store.Spill()
+			t.trimAccounts()
+		}()
+	}
+	return t.failed
+}
+
+func (t *Treasury) saveGroup() {
 	fingerprint := t.charter.Fingerprint()
 	head := append(appendNumbers(make([]byte, 0, 1024), formatVersion), fingerprint[:]...)
 	t.store.Set(headKey, t.group().save(head))
 	t.store.Set(rosterKey, t.group().roster.save(nil, t.charter.Size()))
-	t.saveAccounts()
-	if t.dirty = false; t.group().flights.count == 0 && t.group().roster.sums.waiting == 0 {
+	if t.group().flights.count == 0 && t.group().roster.sums.waiting == 0 {
 		t.shrink()
 	}
 }

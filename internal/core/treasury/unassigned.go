@@ -25,6 +25,7 @@ var errUnassigned = request.Errorf(request.CodeAmbiguous, "id",
 		"ask the operators to settle that with 'quorate succession assign', and then send the same id again")
 
 // unassigned is those payments. They stay in the pages in which they were inherited, so a page may become empty.
+// The zero value has none, and can inherit none.
 type unassigned struct {
 	store    *paged.Store
 	pages    uint64
@@ -73,17 +74,17 @@ func (u *unassigned) all() (payments []handover.Payment) {
 	return payments
 }
 
+func (u *unassigned) any() bool { return u.pages > 0 && len(*u.contents.Peek()) > 0 }
+
 func (u *unassigned) fits(script []byte, amount bitcoin.Amount) bool {
-	contents := *u.contents.Peek()
-	return len(contents) > 0 && contents[handover.Content{Script: string(script), Amount: amount}] > 0
+	return u.any() && (*u.contents.Peek())[handover.Content{Script: string(script), Amount: amount}] > 0
 }
 
 // remove offers each payment to settle, and drops those for which that reports true.
 func (u *unassigned) remove(settle func(handover.Payment) bool) {
-	contents := *u.contents.Get()
 	for n := range u.pages {
 		var kept []handover.Payment
-		payments := u.page(n)
+		payments, contents := u.page(n), *u.contents.Get()
 		for _, p := range payments {
 			if !settle(p) {
 				kept = append(kept, p)

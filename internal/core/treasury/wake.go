@@ -27,7 +27,11 @@ const leastShare = 16
 
 // wake returns an account for the present epoch to change.
 func (t *Treasury) wake(n uint32) *account {
-	a := t.boxOf(n).Get()
+	box := t.boxOf(n)
+	if n > 0 && box.Peek().woken != t.group().epoch {
+		box.warm()
+	}
+	a := box.Get()
 	if a.woken != a.agreed.epoch {
 		t.group().roster.sums.add(a, -1)
 		a.followSetBacks()

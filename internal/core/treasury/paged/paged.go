@@ -162,6 +162,9 @@ func (s *Store) Spill() {
 	}
 }
 
+// keptPending is the most writes whose map is used again. Going through a map costs as much as it has ever held.
+const keptPending = 512
+
 // Flush writes b and the pending writes, all or none.
 func (s *Store) Flush(b *store.Batch) error {
 	s.Spoil()
@@ -177,6 +180,9 @@ func (s *Store) Flush(b *store.Batch) error {
 			op.Kind = store.Delete
 		}
 		ops = append(ops, op)
+	}
+	if len(s.pending) > keptPending {
+		s.pending = map[Key][]byte{}
 	}
 	clear(s.pending)
 	s.dropped, s.size = nil, 0

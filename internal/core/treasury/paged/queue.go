@@ -7,6 +7,7 @@ import (
 	"sort"
 
 	"quorate/internal/base/codec"
+	"quorate/internal/base/prefetch"
 )
 
 const (
@@ -58,6 +59,9 @@ type Queue[T any] struct {
 func NewQueue[T any](s *Store, key Key, f *Format[T]) Queue[T] {
 	return Queue[T]{store: s, format: f, key: key}
 }
+
+// Warm fetches what a push or a save uses into the processor's cache.
+func (q *Queue[T]) Warm() { prefetch.Slice(q.back) }
 
 // Len returns the number of items.
 func (q *Queue[T]) Len() uint64 { return q.tail - q.head }

@@ -12,6 +12,7 @@ import (
 	"slices"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/prefetch"
 	"quorate/internal/core/treasury/paged"
 )
 
@@ -81,12 +82,24 @@ type Pool struct {
 // New returns an empty pool whose pages are in the given key space, under its number. Call [Pool.SetPrice] before
 // the first pick.
 func New(s *paged.Store, space byte, number uint32, outputs Outputs) *Pool {
-	p := &Pool{store: s, space: space, number: number, outputs: outputs, till: paged.NewList[bitcoin.Coin](s)}
-	p.shelves.items, p.unconfirmed.items = paged.NewList[shelf](s), paged.NewList[unconfirmed](s)
+	together := &struct {
+		till        paged.List[bitcoin.Coin]
+		shelves     paged.List[shelf]
+		unconfirmed paged.List[unconfirmed]
+	}{*paged.NewList[bitcoin.Coin](s), *paged.NewList[shelf](s), *paged.NewList[unconfirmed](s)}
+	p := &Pool{store: s, space: space, number: number, outputs: outputs, till: &together.till}
+	p.shelves.items, p.unconfirmed.items = &together.shelves, &together.unconfirmed
 	if p.queued() {
 		p.queues = make([]*paged.Box[coinQueue], shelves)
 	}
 	return p
+}
+
+// Warm fetches what most changes use into the processor's cache.
+func (p *Pool) Warm() {
+	prefetch.Value(p.till)
+	prefetch.Value(p.unconfirmed.items)
+	prefetch.Slice(p.changes)
 }
 
 // SetPrice sets the price for picks and for [Pool.Worth].

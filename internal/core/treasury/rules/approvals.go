@@ -38,6 +38,14 @@ type member struct {
 	dirty     bool
 }
 
+// member returns one to change.
+func (b *Book) member(i int) *member {
+	if b.members == nil {
+		b.members = make([]member, b.charter.Size())
+	}
+	return &b.members[i]
+}
+
 // Approve counts an approval that has passed [charter.Charter.VerifyApproval], and reports whether
 // its change now has enough.
 func (b *Book) Approve(a *charter.Approval, now int64) bool {
@@ -47,7 +55,7 @@ func (b *Book) Approve(a *charter.Approval, now int64) bool {
 	change, digest := a.Change, a.Change.Digest()
 	after, changed := b.with(a, digest, now)
 	if changed {
-		b.members[a.Member] = after
+		*b.member(a.Member) = after
 	}
 	return b.carried(change, digest, now)
 }
@@ -126,7 +134,9 @@ func (b *Book) inDate(a approval, now int64) bool {
 
 // with returns what a's member holds once a is counted, and whether that is a change.
 func (b *Book) with(signed *charter.Approval, digest [32]byte, now int64) (m member, changed bool) {
-	m = b.members[signed.Member]
+	if b.members != nil {
+		m = b.members[signed.Member]
+	}
 	a := approval{signed.Change, digest, signed.Expires.UnixMilli()}
 	eachDate := a.change.Action == charter.Pause
 	same := func(held approval) bool { return held.digest == digest && (held.expires == a.expires || !eachDate) }

@@ -178,7 +178,7 @@ func (b *Book) loadClocks() {
 	if b.volume.timed = page != nil; page == nil {
 		return
 	}
-	paged.Decode(b.clocksKey(), page, func(r *codec.Reader) { b.volume.readClocks(r, len(b.members)) })
+	paged.Decode(b.clocksKey(), page, func(r *codec.Reader) { b.volume.readClocks(r, b.charter.Size()) })
 }
 
 func (v *volume) readClocks(r *codec.Reader, members int) {

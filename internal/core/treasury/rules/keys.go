@@ -29,12 +29,12 @@ type binding struct {
 	steady bool // the charter and the last policy of plan 1 both list the key under this name; only handover files use it
 }
 
-// bind gives the policy's new keys their names.
-func (k *keys) bind(p *charter.Policy, numbers map[string]int) {
-	for _, r := range p.Requesters {
-		_, known := k.bound[[32]byte(r.Key)]
-		if !known {
-			k.bound[[32]byte(r.Key)] = binding{name: numbers[r.Name]}
+// bindKeys gives the policy's new keys their names.
+func (b *Book) bindKeys() {
+	for _, r := range b.policy.Requesters {
+		if _, known := b.keys.bound[[32]byte(r.Key)]; !known {
+			name, _ := b.find(r.Name)
+			b.keys.bound[[32]byte(r.Key)] = binding{name: name}
 		}
 	}
 }
@@ -43,25 +43,31 @@ func (k *keys) bind(p *charter.Policy, numbers map[string]int) {
 // was not recorded, and so for all that the requester has ever had.
 func (b *Book) Lists(requester int, key [32]byte) bool {
 	if key == [32]byte{} {
-		return b.intact[requester]
+		return requester < len(b.intact) && b.intact[requester]
 	}
-	return b.listed[key]
+	_, bound := b.keys.bound[key]
+	return bound && !b.lapsed[key]
 }
 
 // indexKeys prepares [Book.Lists].
 func (b *Book) indexKeys() {
-	b.listed, b.intact = map[[32]byte]bool{}, map[int]bool{}
+	listed := map[[32]byte]bool{}
+	b.lapsed, b.intact = nil, make([]bool, max(len(b.names), 1))
 	for _, r := range b.policy.Requesters {
-		b.listed[[32]byte(r.Key)], b.intact[b.numbers[r.Name]] = true, true
+		name, _ := b.find(r.Name)
+		listed[[32]byte(r.Key)], b.intact[name] = true, true
+	}
+	if len(listed) < len(b.keys.bound) {
+		b.lapsed = map[[32]byte]bool{}
 	}
 	for key, bound := range b.keys.bound {
-		if !b.listed[key] {
-			delete(b.intact, bound.name)
+		if !listed[key] {
+			b.lapsed[key], b.intact[bound.name] = true, false
 		}
 	}
 	for _, r := range b.charter.Policy.Requesters { // plan 1 may have moved the key to another name since
-		if !b.listed[[32]byte(r.Key)] {
-			delete(b.intact, b.numbers[r.Name])
+		if name, _ := b.find(r.Name); !listed[[32]byte(r.Key)] {
+			b.intact[name] = false
 		}
 	}
 }
@@ -86,14 +92,18 @@ func (k *keys) append(dst []byte, names int) []byte {
 }
 
 func (k *keys) read(r *codec.Reader, names int) {
-	*k = keys{bound: map[[32]byte]binding{}, lastOld: r.Uvarint(), former: map[int][]int{}}
+	*k = keys{bound: map[[32]byte]binding{}, lastOld: r.Uvarint()}
 	for range r.Count(math.MaxInt, 32) {
 		var key [32]byte
 		r.Fill(key[:])
 		k.bound[key] = binding{r.Int(names - 1), r.Bool()}
 	}
 	for name := range names {
-		k.former[name] = readNames(r, names)
+		if others := readNames(r, names); others != nil && k.former == nil {
+			k.former = map[int][]int{name: others}
+		} else if others != nil {
+			k.former[name] = others
+		}
 	}
 	k.retired = readNames(r, names)
 }

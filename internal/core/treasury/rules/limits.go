@@ -185,7 +185,7 @@ func (b *Book) loadQuotas() {
 			q := quota{name: r.Int(math.MaxInt32)}
 			q.read(r)
 			q.readUndated(r)
-			q.readClocks(r, len(b.members))
+			q.readClocks(r, b.charter.Size())
 			for range len(q.slices) + 1 {
 				q.epochs = append(q.epochs, r.Uvarint())
 			}

@@ -55,9 +55,9 @@ func Load(s *paged.Store, space byte, c *charter.Charter, treasury uint32, head 
 	b.loadDue()
 	b.loadClocks()
 	b.loadQuotas()
-	for i := range b.members {
+	for i := range b.charter.Size() {
 		if page := s.Find(b.memberKey(i)); page != nil {
-			paged.Decode(b.memberKey(i), page, b.members[i].read)
+			paged.Decode(b.memberKey(i), page, b.member(i).read)
 		}
 	}
 	return b

@@ -34,13 +34,13 @@ type Book struct {
 	oldNames int // how many names there were when plan 3 began, or at a later founding
 
 	qualified   []string          `state:"shared"` // names, across the group
-	numbers     map[string]int    `state:"shared"` // names, inverted
+	numbers     map[string]int    `state:"shared"` // names, inverted; nil while they are few
 	allow, deny map[string]bool   `state:"shared"` // by script
-	listed      map[[32]byte]bool `state:"shared"` // the policy's keys
-	intact      map[int]bool      `state:"shared"` // its requesters that have lost no key
+	lapsed      map[[32]byte]bool `state:"shared"` // the bound keys that the policy lacks
+	intact      []bool            `state:"shared"` // by name: it is in the policy, and has lost no key
 	exempt      map[string]bool   `state:"shared"` // by script
 	limits      map[int]limits    `state:"shared"` // by requester
-	members     []member
+	members     []member          // nil until one has approved something
 	volume      volume
 	quotas      []quota // none is empty
 	quotasPaged bool
@@ -64,7 +64,7 @@ func Create(s *paged.Store, space byte, c *charter.Charter, treasury uint32, p *
 }
 
 func blank(s *paged.Store, space byte, c *charter.Charter, treasury uint32) *Book {
-	return &Book{store: s, space: space, treasury: treasury, charter: c, numbers: map[string]int{}, members: make([]member, c.Size())}
+	return &Book{store: s, space: space, treasury: treasury, charter: c}
 }
 
 // Version returns how many changes have taken effect.
@@ -88,7 +88,7 @@ func TreasuryOf(requester int) uint32 { return uint32(requester >> nameBits) }
 
 // Number returns the number, across the group, of a past or present requester.
 func (b *Book) Number(name string) (int, bool) {
-	n, ok := b.numbers[name]
+	n, ok := b.find(name)
 	return int(b.treasury)<<nameBits | n, ok
 }
 
@@ -127,19 +127,41 @@ func (b *Book) setPolicy(p *charter.Policy) {
 	for _, r := range p.Requesters {
 		b.addName(r.Name)
 	}
-	b.keys.bind(p, b.numbers)
+	b.bindKeys()
 	b.indexKeys()
 	b.indexLimits()
 }
 
 func (b *Book) addName(name string) {
-	if _, known := b.numbers[name]; !known {
-		b.numbers[name] = len(b.names)
-		b.names, b.qualified = append(b.names, name), append(b.qualified, request.Qualify(b.treasury, name))
+	if _, known := b.find(name); known {
+		return
+	}
+	b.names, b.qualified = append(b.names, name), append(b.qualified, request.Qualify(b.treasury, name))
+	if b.numbers == nil && len(b.names) > fewNames {
+		b.numbers = map[string]int{}
+	}
+	for n := len(b.numbers); b.numbers != nil && n < len(b.names); n++ {
+		b.numbers[b.names[n]] = n
 	}
 }
 
+// fewNames are searched in turn. A signer holds thousands of books, and each map lengthens every collection.
+const fewNames = 4
+
+// find returns a name's place in names, or 0.
+func (b *Book) find(name string) (n int, ok bool) {
+	if b.numbers != nil {
+		n, ok = b.numbers[name]
+		return n, ok
+	}
+	n = slices.Index(b.names, name)
+	return max(n, 0), n >= 0
+}
+
 func (b *Book) scripts(addresses []string) map[string]bool {
+	if len(addresses) == 0 {
+		return nil
+	}
 	set := make(map[string]bool, len(addresses))
 	for _, address := range addresses {
 		script, err := bitcoin.ParseAddress(b.charter.Network, address)

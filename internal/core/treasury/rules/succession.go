@@ -146,7 +146,7 @@ func (b *Book) Inherit(names []byte) error {
 	if err := b.inheritAncestors(readAncestors(r)); err != nil {
 		return err
 	}
-	b.names, b.qualified, b.numbers = nil, nil, map[string]int{}
+	b.names, b.qualified, b.numbers = nil, nil, nil
 	for range r.Count(math.MaxInt, 1) {
 		b.addName(string(r.Bytes(charter.MaxName)))
 	}

@@ -28,12 +28,12 @@ type Wallet struct {
 	Merging bitcoin.Amount // an input's share of a consolidation's overhead, and of spending its output
 	Dust    bitcoin.Amount // not a size: the least amount in an output to the wallet
 
-	keys *bitcoin.Wallet
+	keys bitcoin.Wallet // a copy, so that it is fetched from memory with the rest
 }
 
 // New returns the wallet of these keys.
 func New(keys *bitcoin.Wallet) *Wallet {
-	w := &Wallet{Input: bitcoin.Amount(keys.InputVSize()), Own: OutputSize(len(keys.Script())), Dust: bitcoin.Dust(keys.Script()), keys: keys}
+	w := &Wallet{Input: bitcoin.Amount(keys.InputVSize()), Own: OutputSize(len(keys.Script())), Dust: bitcoin.Dust(keys.Script()), keys: *keys}
 	w.Frame = bitcoin.Amount(keys.VSize(1, nil)) - w.Input
 	w.Merging = (w.Frame+w.Own+w.Input)/(MergeInputs-1) + 1
 	return w

@@ -1,0 +1,22 @@
+// Package prefetch asks the processor for memory that is about to be used. Misses of its cache then overlap,
+// where code that follows pointers would wait for each in turn. Nothing here changes any result.
+package prefetch
+
+import "unsafe"
+
+// maxBytes bounds one call, since a long slice is seldom read whole.
+const maxBytes = 4 << 10
+
+// Value fetches all of a value, unless p is nil.
+func Value[T any](p *T) {
+	if p != nil {
+		lines(unsafe.Pointer(p), min(unsafe.Sizeof(*p), maxBytes)) //nolint:gosec // it is never read
+	}
+}
+
+// Slice fetches a slice's elements.
+func Slice[T any](s []T) {
+	if len(s) > 0 {
+		lines(unsafe.Pointer(&s[0]), min(uintptr(len(s))*unsafe.Sizeof(s[0]), maxBytes)) //nolint:gosec // it is never read
+	}
+}
