@@ -7,8 +7,8 @@ import (
 )
 
 // firstWide starts a million seeds that draw from wider choices, and so does its like in each range but that of the
-// old plans. Policies may share only under a backlog, the cap on fee rates is near a spike, every entry with deposits
-// is reported briefly, and liars forge such reports. The other seeds are on record, and must draw what they did.
+// old plans. Policies may share only under a backlog, the cap on fee rates is near a spike, even small entries
+// are reported briefly, and liars forge such reports. The other seeds are on record, and must draw what they did.
 const firstWide = 77_000_000
 
 func (w *world) drawsWide() bool { return w.Seed%1e9/1e6 == firstWide/1e6 && !w.upgrades() }
