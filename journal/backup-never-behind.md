@@ -57,12 +57,10 @@ fewer than four peers' backups know. One liar could feign that, so all six must 
 | A backup is switched off | The disk remembers that it had one, so the signer lapses. It records no lapse for others, since its old backup could be restored as a witness. |
 | A signer starts on an empty or copied folder | It leaves the backup alone until it is level. A supervisor that restarts seven wiped signers destroys nothing. |
 | It starts on an old image of its disk | It refuses to replace a backup that is ahead of it. Seven such signers wait, where without backups they would go on. |
-| The operators chose progress | With `backup_required = false` a signer goes on within two seconds, recorded or not. Its backup can't know whether that happened, so it never claims anything, and restores as a plain copy. |
+| The operators chose progress | With `backup_required = false` a signer goes on within two seconds, recorded or not. Its backup can't know whether that happened, so it never claims anything, and restores as a plain copy. The choice [counts only once the backup has it](operators-mistakes.md). |
 
 ## What it can't do
 
 - If every signer that comes back has a backup from one earlier moment, nothing but the ledger can tell. The same holds
   for old backups that the group has left for new ones.
-- Operators may choose progress while the backups are out of reach, and those then still have their claims. `restore`
-  therefore drops the claim if the configuration has chosen progress. It can't if that was changed back.
 - A liar can claim to hold later blocks, and so hold up a total restore. Health names it, and the others go on once it is stopped.

@@ -66,6 +66,6 @@ Today's proofs would run once for each treasury, over the transactions that spen
 
 A folder may be older than a creation. The count is then the highest that any folder, record or the ledger shows. A treasury that no folder knows is handed over with no policy, and with all its unproven payments unassigned. It admits nothing until five operators give it a policy.
 
-One that has had no coin leaves no trace on Bitcoin, so today's salvage overlooks it, and its number can be used again. It has paid nothing, but it may have refused an id. `TestASalvageNoticesATreasuryThatHadNoCoin` is expected to fail on that. The cure is to demand enough checked folders: each `check` signs that its signer has ended and that the digest covers its folder, and the successor refuses a resume without those. That also [enforces](ending-a-salvaged-group.md) what is now a step of the runbook.
+One that has had no coin leaves no trace on Bitcoin, though it may have refused an id. Today's salvage [asks the operators for the count](operators-mistakes.md). A proof would be to demand enough checked folders: each `check` signs that its signer has ended and that the digest covers its folder, and the successor refuses a resume without those. That also [enforces](ending-a-salvaged-group.md) what is now a step of the runbook.
 
 Passing a file round for each 10,000 coins would take 3,000 rounds for 30 million. Instead each operator derives the same transactions from one position of the ledger, and writes its signatures to a file of its own, about 2 GB. Anyone can merge five of those. The ledgers then need a streamed list of coins with their places.

@@ -164,6 +164,7 @@ type remainsFlags struct {
 	stoppedSigner
 	foreign, requesters []string
 	records             recordFlags
+	treasuries          uint32 // or 0 if the operator has not said
 	ledgerLost          bool
 	ends                bool // the old signer, once the work has passed
 }
@@ -178,6 +179,7 @@ func (f *remainsFlags) command(cmd *cobra.Command, work remainsWork) *cobra.Comm
 	f.bind(cmd)
 	cmd.Flags().StringSliceVar(&f.foreign, "foreign", nil, "`addresses` whose payments were for no request: a thief's, or the successor's")
 	cmd.Flags().StringSliceVar(&f.requesters, newRequesterFlag, nil, "`names` of requesters that were first listed after the data folder's last epoch")
+	cmd.Flags().Uint32Var(&f.treasuries, "treasuries", 0, "the `count` of treasuries that the group has ever had; needed on Bitcoin")
 	cmd.Flags().BoolVar(&f.ledgerLost, "ledger-lost-history", false, "the ledger is the right one, and what it lacks was undone for good")
 	f.records.bind(cmd, "id, address and amount")
 	cmd.Flags().StringArrayVar(&f.records.unpaid, "unpaid", nil, "more records, as `NAME=FILE`, if a requester keeps its unpaid requests apart")
@@ -191,6 +193,9 @@ func (f *remainsFlags) run(ctx context.Context, path string, work remainsWork) e
 		}
 	}
 	c, seat, err := f.load()
+	if err == nil {
+		err = f.checkCount(seat.Charter)
+	}
 	if err != nil {
 		return err
 	}
@@ -226,6 +231,19 @@ func (f *remainsFlags) run(ctx context.Context, path string, work remainsWork) e
 		}
 		return nil
 	})
+}
+
+// checkCount asks the operator what nothing else can prove. Any folder may be older than a treasury, and Bitcoin shows
+// nothing of one that has had no coin. It may still have refused an id, which a successor would pay.
+func (f *remainsFlags) checkCount(c *charter.Charter) error {
+	switch {
+	case f.treasuries > 1:
+		return succession.ErrSeveral
+	case f.treasuries == 0 && c.OnBitcoin() && !f.known.OneTreasury:
+		return usageError("neither Bitcoin nor a data folder proves how many treasuries the group had; " +
+			"ask every operator whether 'quorate treasury create' was ever run, and give --treasuries")
+	}
+	return nil
 }
 
 func (f *remainsFlags) readPayments(ctx context.Context, c *config.Config, seat config.Seat, disk treasury.Remains) (*salvage.Payments, error) {

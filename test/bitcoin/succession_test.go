@@ -12,7 +12,6 @@ import (
 
 	"quorate/client"
 	"quorate/internal/identity/charter"
-	"quorate/internal/lab/knownbug"
 	"quorate/internal/lab/regtest"
 )
 
@@ -51,6 +50,10 @@ func (w *world) stop() {
 
 // salvaging returns the arguments of a salvage.
 func (w *world) salvaging(flags ...string) []string {
+	return append(w.salvagingUncounted(flags...), "--treasuries", "1")
+}
+
+func (w *world) salvagingUncounted(flags ...string) []string {
 	return append([]string{"succession", "salvage", "--config", w.File(0, "signer.toml"), "--requests", "exchange=sent.csv", "handover"}, flags...)
 }
 
@@ -71,7 +74,7 @@ func TestADeadGroupIsSalvagedFromTheChain(t *testing.T) {
 	w.run(w.salvaging()...)
 	successor := w.found(regtest.Options{Name: "successor", Nodes: w.Nodes, Handover: filepath.Join(w.Dir, "handover")})
 	w.moveTo(successor)
-	if out := w.run("succession", "check", "--config", w.File(1, "signer.toml"), "--foreign", successor.Charter.Address(), "handover"); !strings.Contains(out, "unspent   0 ") {
+	if out := w.run("succession", "check", "--treasuries", "1", "--config", w.File(1, "signer.toml"), "--foreign", successor.Charter.Address(), "handover"); !strings.Contains(out, "unspent   0 ") {
 		t.Error(out)
 	}
 	w.Group = successor
@@ -95,7 +98,7 @@ func TestASalvageWithoutDataFindsWhatLaterVotesAdded(t *testing.T) {
 	finds(12)
 	finds(13, "--addresses", "70000")
 	w.deposit(wire.NewTxOut(coin, w.Script(1, 0)))
-	w.refuses("treasury 1 has had coins", w.salvaging("--without-data")...)
+	w.refuses("knows of treasury 1", w.salvaging("--without-data")...)
 	finds(13, "--addresses", "70000", "--one-treasury")
 }
 
@@ -139,18 +142,17 @@ func TestNoSalvageLeavesOutASecondTreasury(t *testing.T) {
 	w.pay("a")
 	w.kill()
 	w.refuses("the data folder has 2", w.salvaging()...)
-	w.refuses("treasury 1 has had coins", w.salvaging("--without-data")...)
+	w.refuses("knows of treasury 1", w.salvaging("--without-data")...)
 	w.refuses("an address that was not searched", w.salvaging("--without-data", "--one-treasury")...)
 }
 
 // Such a treasury has paid nothing. But it may have refused an id, which the successor's treasury 1 would then pay.
 func TestASalvageNoticesATreasuryThatHadNoCoin(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "leaves out treasury 1")
 	w := startOn(t, [7]int{})
 	w.enact(charter.Change{Action: charter.Create, Treasury: charter.Group, Creates: charter.NewCreation(1, []*charter.Policy{&w.Charter.Policy})})
 	w.kill()
-	if out, err := w.Run(w.ctx, w.salvaging("--without-data")...); err == nil {
-		t.Errorf("the handover leaves out treasury 1:\n%s", out)
-	}
+	w.refuses("give --treasuries", w.salvagingUncounted("--without-data")...)
+	w.refuses("several treasuries", w.salvagingUncounted("--without-data", "--treasuries", "2")...)
+	w.refuses("give --treasuries", "succession", "check", "--config", w.File(1, "signer.toml"), "--without-data", "handover")
 }

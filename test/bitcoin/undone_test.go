@@ -31,7 +31,7 @@ func TestASalvageWaitsForADepositThatAReorganisationUndid(t *testing.T) {
 
 	w.refuses(deposit.TxHash().String(), w.salvaging()...)
 	w.run(w.salvaging("--ledger-lost-history")...)
-	w.refuses(deposit.TxHash().String(), "succession", "check", "--config", w.File(0, "signer.toml"), "handover")
+	w.refuses(deposit.TxHash().String(), "succession", "check", "--treasuries", "1", "--config", w.File(0, "signer.toml"), "handover")
 	w.mine(depth)
 	if out := w.run(w.salvaging()...); !strings.Contains(out, "1 confirmed, 0 refused, 0 unpaid") {
 		t.Error(out)

@@ -3,6 +3,7 @@ package node
 import (
 	"bytes"
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
 
@@ -158,6 +159,16 @@ func (b *addressBook) extent(group []byte, treasury uint32) (index uint32) {
 		return max(index, 1)
 	}
 	return index
+}
+
+// treasuries returns those of a group for which addresses are watched.
+func (b *addressBook) treasuries(group []byte) []uint32 {
+	b.mu.RLock()
+	defer b.mu.RUnlock()
+	if w := b.watchers[string(group)]; w != nil {
+		return slices.Collect(maps.Keys(w.extents))
+	}
+	return nil
 }
 
 func (b *addressBook) size() uint64 {

@@ -72,12 +72,17 @@ func (n *Node) serveBooks(c *call) error {
 		totals   ledger.Totals
 	}
 	const rowBytes = 128
-	a := c.account
+	a, watched := c.account, n.addresses.treasuries(c.script)
 	a.mu.Lock()
 	rows := append(make([]row, 0, 1+len(a.books)), row{0, a.totals})
 	for treasury, b := range a.books {
 		rows = append(rows, row{treasury, b.shown})
 		addTotals(&rows[0].totals, -1, &b.shown)
+	}
+	for _, treasury := range watched { // a salvage must hear of those that have had no coin
+		if _, listed := a.books[treasury]; treasury > 0 && !listed {
+			rows = append(rows, row{treasury: treasury})
+		}
 	}
 	a.mu.Unlock()
 	slices.SortFunc(rows, func(a, b row) int { return cmp.Compare(a.treasury, b.treasury) })

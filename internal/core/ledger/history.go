@@ -20,7 +20,7 @@ type History interface {
 // Books is a [History] that tells a group's treasuries apart.
 type Books interface {
 	// Books passes each the totals of every treasury that has had a coin, and always of treasury 0, by rising
-	// number. They all have one Head, and add up to the group's.
+	// number. They all have one Head, and add up to the group's. A node that keeps what a group watches passes the others too.
 	Books(ctx context.Context, script []byte, each func(treasury uint32, t Totals) error) error
 }
 

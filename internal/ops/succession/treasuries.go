@@ -20,7 +20,7 @@ func CheckOneTreasury(ctx context.Context, record ledger.History, script []byte)
 	}
 	return books.Books(ctx, script, func(treasury uint32, _ ledger.Totals) error {
 		if treasury > 0 {
-			return fmt.Errorf("%w: the ledger shows that treasury %d has had coins", ErrSeveral, treasury)
+			return fmt.Errorf("%w: the ledger knows of treasury %d", ErrSeveral, treasury)
 		}
 		return nil
 	})
