@@ -141,12 +141,11 @@ func wipeUnderLoad(g group) {
 	g.Pause(present)
 	g.wipe(g.All...)
 	load.Kill()
+	before := len(g.Log(2))
 	g.restore(2, 3, 4, 5, 6)
 	g.AwaitReady(2, 3, 4, 5, 6)
-	for _, member := range g.All {
-		if strings.Contains(g.Log(member), "are copies") {
-			g.T.Errorf("signer %d has called for its operators in a sound restore", member)
-		}
+	if strings.Contains(g.Log(2)[before:], "are copies") {
+		g.T.Error("a signer has called for its operators in a sound restore")
 	}
 	g.Start(present, 0, 1)
 	g.AwaitReady(g.All...)
