@@ -46,7 +46,7 @@ So in a shared group, a requester may have only as many unsubmitted requests as 
 
 That floor was 2,000 at first. At 13,000 a second it was the floor that bound, and not the 100 ms. With `--flood 20000`, floors of 2,000, 1,400 and 1,000 gave the quietest class a p99 of 250, 230 and 182 ms, while the group paid 13,700, 11,700 and 11,600 a second. Those are single runs. Two more, begun at a load average over 240, gave 2.7 s with 2,000 and 1.9 s with 1,000.
 
-Two later runs with 1,000 gave 320 and 246 ms, so **that gain is not shown**. Once signers attested nothing past their own [brief reports](brief-reports.md), two gave 342 and 435 ms, at a load average of 50. The aim is missed.
+Two later runs with 1,000 gave 320 and 246 ms, so **that gain is not shown**. Once signers attested nothing past their own [brief reports](brief-reports.md), two gave 342 and 435 ms, at a load average of 50. [Later changes](cold-accounts.md#all-together) gave 166 ms.
 
 Batches that span treasuries are exempt. They are the quiet treasuries' own.
 

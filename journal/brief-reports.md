@@ -26,7 +26,7 @@ At first a signer attested all that it had reported, even briefly. But entries a
 | Have the plan keep the ledger's hash from brief reports | It costs no round, but is a second check of the ledger, with its own state. Not built. |
 | **Attest nothing past one's own brief report, until that is applied** | Every attested entry again has three honest whole reports. |
 
-So a payment in or just behind a large entry is confirmed two or three rounds later. That was not timed, and the figures below are from before it. The test is `TestSignersHaltIfTheLedgerHasLostAnAttestedPaymentBehindDeposits`.
+So a payment in or just behind a large entry was confirmed two or three rounds later, until [pledges](pledges.md) replaced that rule. That was not timed, and the figures below are from before it. The test is `TestSignersHaltIfTheLedgerHasLostAnAttestedPaymentBehindDeposits`.
 
 ## Gain
 

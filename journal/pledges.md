@@ -1,0 +1,37 @@
+# Four rounds that only many treasuries paid
+
+**Problem.** With 10,000 treasuries a payment took about seven rounds at the median, and with one about four. Two earlier choices had each added some.
+
+## Waiting behind a brief report
+
+A signer attested nothing past its own [brief report](brief-reports.md) until the order had applied that. The benchmark has a large entry of deposits every 50 ms, so many payments waited up to three rounds more. Beside a flood nearly all did.
+
+The rule kept a status from going back if all signers restarted and the ledger had lost the payment. A notice has the same need, and meets it by storing the ledger's point.
+
+| option | verdict |
+|---|---|
+| Report whole unless the load is high | Seven times the bytes at 2,000 a second, and no gain beside a flood. Not built. |
+| Store the point as a notice does | Another fsync in most rounds. Not built. |
+| Have the plan keep the point | The signers would halt only after a second, and say `submitted` meanwhile. Not built. |
+| **Put the point in the block** | The block is synced anyway, and backups have it. |
+
+That point is a *pledge*. Each block repeats it until the order has applied the entry. At a start the signer takes it from its last block, and checks the ledger as for a notice. If a signer stops making blocks, it moves the pledge to its superblock before a checkpoint can drop the last.
+
+**What I missed.** The old test wants all seven to halt. A signer that had been dead had pledged nothing, so it stayed `ready`, though it gave no answer. It now checks a pledge that three peers make after their restart. If their pledges all differ, it still stays `ready`.
+
+**The price.** A signer that follows the wrong ledger node can now halt on the right one even if its peers are near. [As with a notice](notice-from-another-ledger.md), that ends once the order has confirmed the same payments.
+
+`TestSignersHaltIfTheLedgerHasLostAnAttestedPaymentBehindDeposits` now also checks that the client did not wait. Without the pledges, it hears `submitted` 28 times.
+
+## No forecast
+
+[Trials cost too much](tills-and-trays.md#forecasts-cost-more-than-they-saved) among many treasuries, so signing waited for the votes in the next blocks. That is the pace, two fsyncs and a delivery. A signer now sends the same message as a forecast just after it has planned the epoch. It needs no sync, for the same reason as a forecast. [An early study](fewer-rounds.md) rejected this for its 42 messages, when a trial was cheaper.
+
+## Gain
+
+One run each, in turn, at a load average of about 40. The new program also had [checkpoints in steps](checkpoints-in-steps.md), and the two changes here were not timed apart.
+
+| the quietest class | p50, ms | p99, ms | cores |
+|---|---|---|---|
+| before | 46 | 130 | 0.60 |
+| after | 34 | 115 | 0.64 |
