@@ -18,6 +18,8 @@ The limit stays, since it is what reaches the skimming of entries, so the seed s
 
 **500077000008, a new one: the simulated salvage lacked two of the program's guards.** A disk from before the creation of further treasuries was salvaged into a file that no successor could read. The program refuses that by the ledger's books, and takes no requester of a further treasury. The simulation now does the same.
 
+**600004605015, another: the check knew only of holds by a pause.** A request passed its review and was held, and the operators then cancelled all that was held. The manual allows both. The check now accepts that cancel for a reviewed request that an honest signer was seen to hold.
+
 ## Weak checks
 
 | check | what it missed | now |

@@ -23,6 +23,7 @@ type control struct {
 	cancelSent bool // by its requester, or by a quorum of operators
 	tooLate    bool // an honest signer has said so to a cancel
 	barred     bool // one has said that it was cancelled before any use
+	wasHeld    bool // see [node.noteHeldByReview]
 	approvers  map[*version]order.Set
 }
 
@@ -188,6 +189,24 @@ func (w *world) heldAfterReview(r *withdrawal) bool {
 		n.peek(func() { record, _ = n.process.replica.Treasury().Lookup(r.requester, r.id) }) // a bad page excuses nothing
 		return strings.HasPrefix(record.Waiting, treasury.HeldPrefix)
 	})
+}
+
+// noteHeldByReview marks the reviewed requests that an honest signer holds, as for funds. A vote to cancel all that
+// is held takes those too, though no pause has met them.
+func (n *node) noteHeldByReview(t *treasury.Treasury) {
+	w := n.w
+	if !w.hasControls() || !w.fearsTheft() || !w.cancels() {
+		return
+	}
+	for _, r := range w.clients.requests {
+		if r.wasHeld || r.status.Final() {
+			continue
+		}
+		n.peek(func() {
+			record, _ := t.Lookup(r.requester, r.id) // a bad page excuses nothing
+			r.wasHeld = record.Amount > w.group.Charter.Policy.ReviewAbove && strings.HasPrefix(record.Waiting, treasury.HeldPrefix)
+		})
+	}
 }
 
 // controlled reports whether a cancel or a review is why promise 5 doesn't cover a request now.

@@ -258,6 +258,7 @@ func (p *process) advance(now time.Time) {
 	if t := p.replica.Treasury(); t != nil && !p.diverged && p.liar == nil {
 		p.w.notePlanned(t)
 		p.w.notePause(t)
+		p.noteHeldByReview(t)
 	}
 	p.sendAll(out.Send)
 	p.work(out)
