@@ -61,9 +61,12 @@ func (c *class) ownerNamed(name string) *owner {
 //
 // Thousands of treasuries may pay one template each. With a queue for each, every job would be of one
 // signature, and every turn would visit them all. So they share the common queue until they could hold it up.
+// Once it has been needed they always do. Else a few would begin queues of their own in each epoch, and each of
+// those costs a job, messages and a call to the ledger.
 func (s *schedule) queueFor(o *owner, heavy bool) *ownerQueue {
 	q := &o.queue
-	if o.queue == nil && !heavy && o.class.treasuries[o.treasury] < batchSize && len(s.queues) >= fewQueues {
+	light := !heavy && o.class.treasuries[o.treasury] < batchSize
+	if crowded := o.class.common != nil || len(s.queues) >= fewQueues; o.queue == nil && light && crowded {
 		q = &o.class.common
 	}
 	if *q == nil {
