@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -33,23 +34,47 @@ const (
 	groupIfPaused  = "group-if-paused"  // if no number is named, and it is paused as a whole
 )
 
-func (s session) votesOnGroup(ctx context.Context, cmd *cobra.Command) (bool, error) {
+// subject returns whom a vote is about, which is a treasury or the group, and its rules.
+func (s session) subject(ctx context.Context, cmd *cobra.Command, read rulesReader) (*client.Client, review.Rules, error) {
+	rulesOf := func(c *client.Client) (client.Rules, review.Rules, error) {
+		return readRules(ctx, s, func(ctx context.Context) (client.Rules, error) { return read(c, ctx) })
+	}
 	_, always := cmd.Annotations[wholeGroup]
 	_, byDefault := cmd.Annotations[groupByDefault]
 	_, ifPaused := cmd.Annotations[groupIfPaused]
-	if !byDefault && !ifPaused || s.Number() != 0 {
-		return always, nil
+	group, either := s.Treasury(client.All), (byDefault || ifPaused) && s.Number() == 0
+	if either {
+		all, _, err := s.loadDirectory()
+		if err != nil {
+			return nil, review.Rules{}, err
+		}
+		named, _ := all.Find(s.treasury)
+		either = named != nil // or the name ends in .0
+	} else if always {
+		s.Client = group
 	}
-	all, _, err := s.loadDirectory()
-	if err != nil {
-		return false, err
+	if !either {
+		_, rules, err := rulesOf(s.Client)
+		return s.Client, rules, err
 	}
-	if group, _ := all.Find(s.treasury); group == nil { // the name ends in .0
-		return false, nil
+
+	// Treasury 0's rules say which is meant. Both are read at once, so that a pause waits for one read.
+	ahead, cancel := context.WithCancel(ctx)
+	defer cancel()
+	groupRules := sync.OnceValues(func() (client.Rules, error) { return read(group, ahead) })
+	go func() { _, _ = groupRules() }()
+	told, rules, err := rulesOf(s.Client)
+	if whole := byDefault && told.OneOfSeveral || ifPaused && told.GroupPaused; err != nil || !whole {
+		return s.Client, rules, err
 	}
-	rules, err := ask(ctx, s, s.RulesInForce)
-	return byDefault && rules.OneOfSeveral || ifPaused && rules.GroupPaused, err
+	_, rules, err = readRules(ctx, s, func(ctx context.Context) (client.Rules, error) {
+		defer context.AfterFunc(ctx, cancel)()
+		return groupRules()
+	})
+	return group, rules, err
 }
+
+type rulesReader func(*client.Client, context.Context) (client.Rules, error)
 
 func approvalCommand(cmd *cobra.Command, choose chooser) *cobra.Command {
 	return withSession(cmd, asOperator, voting(cmd, choose))
@@ -63,18 +88,14 @@ func voting(cmd *cobra.Command, choose chooser) func(context.Context, session, [
 		if *lifetime <= 0 {
 			return usageError("--expires must be positive")
 		}
-		if whole, err := s.votesOnGroup(ctx, cmd); err != nil {
-			return err
-		} else if whole {
-			s.Client = s.Treasury(client.All)
-		}
-		v, read := vote{session: s, cmd: cmd, dryRun: *dryRun}, s.Rules
+		v, read := vote{cmd: cmd, dryRun: *dryRun}, (*client.Client).Rules
 		if len(args) == 0 && !*dryRun { // such as a pause, which must not wait for the others' votes to come to rest
-			read = s.RulesInForce
+			read = (*client.Client).RulesInForce
 		}
-		if _, v.now, err = readRules(ctx, s, read); err != nil {
+		if s.Client, v.now, err = s.subject(ctx, cmd, read); err != nil {
 			return err
 		}
+		v.session = s
 		if v.change, err = choose(s, v.now, args); err != nil {
 			return err
 		}

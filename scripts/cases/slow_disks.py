@@ -13,6 +13,8 @@ import os
 import subprocess
 import sys
 import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 QUORATE = os.path.abspath(os.environ.get("QUORATE", "bin/quorate"))
@@ -67,7 +69,9 @@ def start(folder: Path, host: str, cores: list[int], prefix: list[str]) -> subpr
         return subprocess.Popen([*pin, *prefix, *command], cwd=folder, stdout=log, stderr=log)
 
 
-def run(folder: Path, delays: list[str], flags: list[str]) -> int:
+@contextmanager
+def group(folder: Path, delays: list[str]) -> Iterator[None]:
+    """Runs a ledger and the signers that are not dead."""
     place(folder)
     hosts = [start(folder, "ledger", CORES[SIGNERS:] or CORES, [])]
     try:
@@ -77,9 +81,7 @@ def run(folder: Path, delays: list[str], flags: list[str]) -> int:
         for signer, delay in zip(hosts[1:], delays, strict=True):
             if delay == "dead":
                 signer.kill()
-        return subprocess.run(
-            [QUORATE, "bench", "--dir", str(folder / "fleet"), *flags], check=False
-        ).returncode
+        yield
     finally:
         for host in hosts:
             host.kill()
@@ -89,8 +91,9 @@ def run(folder: Path, delays: list[str], flags: list[str]) -> int:
 def main() -> int:
     if len(sys.argv) < 2 or len(sys.argv[1].split(",")) != SIGNERS:
         sys.exit(__doc__)
-    with tempfile.TemporaryDirectory() as folder:
-        return run(Path(folder), sys.argv[1].split(","), sys.argv[2:])
+    with tempfile.TemporaryDirectory() as folder, group(Path(folder), sys.argv[1].split(",")):
+        bench = [QUORATE, "bench", "--dir", f"{folder}/fleet", *sys.argv[2:]]
+        return subprocess.run(bench, check=False).returncode
 
 
 if __name__ == "__main__":

@@ -48,6 +48,7 @@ type call struct {
 	deadline  time.Time
 	statuses  bool // the view shows requests' present statuses
 	lookup    bool // it shows only records, and reads unsettled ones through [confirmations.lookUp]
+	planned   bool // it shows only what executed epochs hold, so the marks and the commit point don't bear on it
 	queued    bool
 	tried     bool      // it has been in a block
 	firstLook uint64    // the epoch that first ordered its batch
@@ -102,10 +103,17 @@ func (r *Replica) ReadStatuses(now time.Time, view func(*treasury.Treasury) erro
 	r.admit(now, &call{view: func(_ time.Time, t *treasury.Treasury) error { return view(t) }, statuses: true, done: done})
 }
 
+// ReadRules is like [Replica.Read] for a view of the rules of a treasury, or of [request.All]. Each vote begins with
+// this, so it takes no block of its own, unless an approval has expired and only a new epoch can show the plan that.
+func (r *Replica) ReadRules(now time.Time, n uint32, view func(*treasury.Treasury) error, done func(error)) {
+	current := r.running != nil && !r.running.treasury.CountsExpiredVote(n, now)
+	r.admit(now, &call{view: func(_ time.Time, t *treasury.Treasury) error { return view(t) }, planned: current, done: done})
+}
+
 // CheckLevel calls done once the signer has got as far as a quorum had after now. Nothing else tells an idle signer
 // of a cut that has just begun. It runs no round, unless the peers' answers don't come.
 func (r *Replica) CheckLevel(now time.Time, done func(error)) {
-	r.admit(now, &call{lookup: true, done: done})
+	r.admit(now, &call{planned: true, done: done})
 }
 
 // Unavailable says why the signer takes no calls now, or returns nil.

@@ -64,7 +64,7 @@ func (cs *calls) askPeers(now time.Time) {
 func (cs *calls) begin(now time.Time, c *call) {
 	c.deadline = now.Add(callLife)
 	cs.open = append(cs.open, c)
-	if !c.lookup || !cs.readiness.ready(now) || !cs.index.take(c) {
+	if indexed := c.lookup || c.planned; !indexed || !cs.readiness.ready(now) || !cs.index.take(c) {
 		cs.intake.enqueue(cs.treasury, c)
 	}
 }

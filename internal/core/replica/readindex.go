@@ -28,8 +28,8 @@ type Index struct {
 	Unsure bool   // likewise
 }
 
-// readIndex lets a lookup do without a block of its own. The signer polls its peers, and answers once it
-// has got as far as the indexes of a quorum. In an idle group it already has.
+// readIndex lets a lookup, or a read of the rules, do without a block of its own. The signer polls its peers, and
+// answers once it has got as far as the indexes of a quorum. In an idle group it already has.
 //
 // It gives the same three guarantees as the [answerer]. Whatever was told before the poll rests on a
 // quorum, which shares an honest signer with the quorum that answers:
@@ -74,7 +74,7 @@ func (x *readIndex) own(number Poll) Index {
 // take takes charge of a lookup at a sound signer, unless requests are held. Those may be
 // waiting for the time to pass, which only an epoch shows the plan, so then lookups go through the order.
 func (x *readIndex) take(c *call) bool {
-	if c.view != nil && x.treasury.Overview().Held > 0 {
+	if c.lookup && x.treasury.Overview().Held > 0 {
 		return false
 	}
 	x.queued = append(x.queued, c)
@@ -99,10 +99,8 @@ func (x *readIndex) hear(from int, index Index) {
 func (x *readIndex) advance(now time.Time) {
 	x.polls = slices.DeleteFunc(x.polls, func(p *poll) bool {
 		passed := x.passed(p)
-		for _, c := range p.calls {
-			if p.executed && c.view == nil { // it shows nothing, so it needs no mark and no vote
-				c.finish(nil)
-			}
+		if p.executed {
+			p.calls = slices.DeleteFunc(p.calls, func(c *call) bool { return x.answerPlanned(now, c) })
 		}
 		if p.calls = slices.DeleteFunc(p.calls, (*call).finished); len(p.calls) == 0 {
 			return true
@@ -123,6 +121,18 @@ func (x *readIndex) advance(now time.Time) {
 	if len(x.queued) > 0 && (len(x.polls) == 0 || x.answered(x.polls[len(x.polls)-1])) {
 		x.begin(now)
 	}
+}
+
+// answerPlanned takes a call whose poll's epochs are executed, and reports whether that was all it waited for.
+func (x *readIndex) answerPlanned(now time.Time, c *call) bool {
+	switch {
+	case !c.planned || c.finished():
+	case c.view == nil:
+		c.finish(nil)
+	default:
+		x.answerer.look(now, c)
+	}
+	return c.planned
 }
 
 func (x *readIndex) begin(now time.Time) {

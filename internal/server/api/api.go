@@ -35,6 +35,7 @@ type Group interface {
 	Await(ctx context.Context, refs []request.Ref, want request.Status) ([]request.Record, error)
 	Prove(ctx context.Context, records []request.Record) ([]receipt.Proof, error)
 	View(ctx context.Context, read func(*treasury.Treasury) error) error
+	ViewRules(ctx context.Context, n uint32, read func(*treasury.Treasury) error) error
 	ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error
 	Follow(ctx context.Context, after uint64, f treasury.Filter, s access.Scope, each func(events []treasury.Event, cursor uint64) error) error
 	Confirmations(ctx context.Context, after uint64, s access.Scope, each func(position uint64, records []request.Record, more bool) error) error

@@ -47,6 +47,10 @@ func (g *jammed) View(ctx context.Context, _ func(*treasury.Treasury) error) err
 	return g.keep(ctx)
 }
 
+func (g *jammed) ViewRules(ctx context.Context, _ uint32, read func(*treasury.Treasury) error) error {
+	return g.View(ctx, read)
+}
+
 func (g *jammed) ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error {
 	return g.View(ctx, read)
 }

@@ -25,6 +25,10 @@ func (g *trailing) View(ctx context.Context, read func(*treasury.Treasury) error
 	return g.Group.View(ctx, read)
 }
 
+func (g *trailing) ViewRules(ctx context.Context, _ uint32, read func(*treasury.Treasury) error) error {
+	return g.View(ctx, read)
+}
+
 func (g *trailing) ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error {
 	return g.View(ctx, read)
 }

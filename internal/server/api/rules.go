@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"encoding/hex"
 
 	"quorate/internal/core/request"
@@ -15,7 +16,7 @@ func rules(c *call, who reader) error {
 	}
 	var group treasury.Overview
 	var circular bool
-	r, err := view(c, func(t *treasury.Treasury) (treasury.Rules, error) {
+	r, err := viewRules(c, func(t *treasury.Treasury) (treasury.Rules, error) {
 		group = t.Overview()
 		return inAccount(c.treasury, func(a treasury.Account) (_ treasury.Rules, err error) {
 			circular, err = a.Circular()
@@ -32,6 +33,12 @@ func rules(c *call, who reader) error {
 	return c.answer(out)
 }
 
+func viewRules(c *call, read func(*treasury.Treasury) (treasury.Rules, error)) (treasury.Rules, error) {
+	return viewBy(c, func(ctx context.Context, view func(*treasury.Treasury) error) error {
+		return c.group.ViewRules(ctx, c.treasury, view)
+	}, read)
+}
+
 var errGroupRules = request.Errorf(request.CodeForbidden, "key", "the group's own rules cover every treasury, so they take an operator's key")
 
 func groupRules(c *call, who reader) error {
@@ -39,7 +46,7 @@ func groupRules(c *call, who reader) error {
 		return errGroupRules
 	}
 	var out wire.Rules
-	r, err := view(c, func(t *treasury.Treasury) (treasury.Rules, error) {
+	r, err := viewRules(c, func(t *treasury.Treasury) (treasury.Rules, error) {
 		out.Treasuries = t.Treasuries()
 		for _, created := range t.Created() {
 			out.Created = append(out.Created, *createdOf(created))

@@ -110,6 +110,14 @@ func (s *Signer) ViewStatuses(ctx context.Context, read func(*treasury.Treasury)
 	return err
 }
 
+// ViewRules is like [Signer.View] for a read that shows only the rules of a treasury, or of [request.All].
+func (s *Signer) ViewRules(ctx context.Context, n uint32, read func(*treasury.Treasury) error) error {
+	_, err := ask(ctx, s, func(l *loop, now time.Time, answer func(struct{}, error)) {
+		l.replica.ReadRules(now, n, read, func(err error) { answer(struct{}{}, err) })
+	})
+	return err
+}
+
 // Lookup returns the records of one or more requests, never older than any signer has shown before.
 func (s *Signer) Lookup(ctx context.Context, refs []request.Ref) ([]request.Record, error) {
 	return askInTurn(ctx, s, refs[0].Requester, func(l *loop, now time.Time, answer func([]request.Record, error)) {

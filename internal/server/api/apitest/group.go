@@ -223,6 +223,11 @@ func (g *Group) View(_ context.Context, read func(*treasury.Treasury) error) err
 	return read(g.treasury)
 }
 
+// ViewRules is View.
+func (g *Group) ViewRules(ctx context.Context, _ uint32, read func(*treasury.Treasury) error) error {
+	return g.View(ctx, read)
+}
+
 // ViewStatuses is View.
 func (g *Group) ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error {
 	return g.View(ctx, read)
