@@ -52,6 +52,8 @@ Three patches no longer applied, and seven applied only with loose context. Thos
 | `shared-without-backlog`, new | 77000012 |
 | `child-above-cap`, new | 450077000000 |
 
+`backup-lapse-ignored` and `backup-lapse-unrecorded` were renewed later, and the tests of `group` catch both. 150 seeds missed the first, and none were tried on the second.
+
 ## The Spin models
 
 The commit rule's code has changed only in how it asserts since the models last did. Levelling and settling moved to `group`, with the same quorum and the same two rounds. A copied folder now counts as nobody's intact peer, which only removes steps that `forget.pml` allows. No model covers backups or the archive.
