@@ -4,8 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"strconv"
+	"strings"
 	"time"
 
+	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 )
 
@@ -137,5 +140,22 @@ func Malformed(err error) *Error {
 	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
 		return Errorf(CodeMalformed, "body", "bad JSON at byte %d: %.200v", syntax.ByteOffset, syntax.Err)
 	}
+	if shape, ok := errors.AsType[*json.SemanticError](err); ok {
+		return misshapen(shape)
+	}
 	return Errorf(CodeMalformed, "body", "%.200v", err)
+}
+
+// misshapen leaves out the library's own message, which names Go types that a caller can't know.
+func misshapen(err *json.SemanticError) *Error {
+	switch path := strings.TrimPrefix(string(err.JSONPointer), "/"); {
+	case errors.Is(err.Err, json.ErrUnknownName):
+		return Errorf(CodeMalformed, "body", "unknown field %.100q", path)
+	case path == "":
+		return Errorf(CodeMalformed, "body", "the body must be a JSON object")
+	case err.Err == nil, errors.Is(err.Err, strconv.ErrSyntax), errors.Is(err.Err, strconv.ErrRange):
+		return Errorf(CodeMalformed, "body", "the value of %.100q has the wrong type, or is out of range", path)
+	default:
+		return Errorf(CodeMalformed, "body", "the value of %.100q: %.200v", path, err.Err)
+	}
 }
