@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"quorate/client"
 	"quorate/internal/base/bitcoin"
@@ -51,14 +52,11 @@ func (p *Plan) checkAdmission(ctx context.Context) error {
 	if told.Paused || told.GroupPaused {
 		return errors.New("nothing was sent: the operators have paused payouts")
 	}
-	if err := p.checkFees(ctx); err != nil {
-		return err
-	}
-	return p.checkMoney(ctx, least, screen.Volume, rules.Policy.VolumeLimit > 0)
+	return p.checkEstimates(ctx, least, screen.Volume, rules.Policy.VolumeLimit > 0)
 }
 
-// checkFees adds up the new rows' expected fees, and fails if any would pass its bound.
-func (p *Plan) checkFees(ctx context.Context) error {
+// checkEstimates adds up the new rows' expected fees, and fails if any would pass its bound, or lack funds or volume.
+func (p *Plan) checkEstimates(ctx context.Context, least, counted bitcoin.Amount, limited bool) error {
 	rows := p.due(client.Pending)
 	withdrawals := make([]client.Withdrawal, len(rows))
 	for i, row := range rows {
@@ -70,12 +68,22 @@ func (p *Plan) checkFees(ctx context.Context) error {
 	}
 	var problems Problems
 	for i, e := range estimates {
-		if p.Fees += e.Fee; !e.Allowed && e.Refusal != client.CodeVolumeLimit { // the volume is checked for the whole file
+		if p.Fees += e.Fee; !e.Allowed && e.Refusal != client.CodeVolumeLimit {
 			problems.add(p.Rows[rows[i]].Line, "its fees would be up to %d satoshis, and the policy allows %d; "+
 				"wait for lower fees or a larger deposit, or have max_fee_percent raised (%s)", e.Fee, e.Limit, client.CodeFeeLimit)
 		}
 	}
-	return problems.err()
+	if err := problems.err(); err != nil {
+		return err
+	}
+	if err := p.checkMoney(ctx, least, counted, limited); err != nil {
+		return err
+	}
+	// A balance doesn't show how much of the requester's own volume is used.
+	if i := slices.IndexFunc(estimates, func(e client.Estimate) bool { return !e.Allowed }); i >= 0 {
+		return fmt.Errorf("nothing was sent: a volume limit leaves no room for row %d; wait for its window to roll, or pay fewer rows at a time", p.Rows[rows[i]].Line)
+	}
+	return nil
 }
 
 func (p *Plan) checkMoney(ctx context.Context, least, counted bitcoin.Amount, limited bool) error {

@@ -29,6 +29,7 @@ type fakeGroup struct {
 	rules     client.Rules
 	balance   client.Balance
 	revoked   bool // the key no longer belongs to a requester
+	overLimit bool // the requester's own volume has no room for the row that is sent last
 }
 
 func newFakeGroup() *fakeGroup {
@@ -47,8 +48,12 @@ func (g *fakeGroup) PublicKey() ed25519.PublicKey                    { return ni
 
 func (g *fakeGroup) Rules(context.Context) (client.Rules, error) { return g.rules, nil }
 
-func (*fakeGroup) Estimate(_ context.Context, ws []client.Withdrawal) ([]client.Estimate, error) {
-	return slices.Repeat([]client.Estimate{{Fee: 556, Limit: 2050, Allowed: true}}, len(ws)), nil
+func (g *fakeGroup) Estimate(_ context.Context, ws []client.Withdrawal) ([]client.Estimate, error) {
+	list := slices.Repeat([]client.Estimate{{Fee: 556, Limit: 2050, Allowed: true}}, len(ws))
+	if g.overLimit {
+		list[len(list)-1].Allowed, list[len(list)-1].Refusal = false, client.CodeVolumeLimit
+	}
+	return list, nil
 }
 
 func (g *fakeGroup) Status(_ context.Context, ids ...string) ([]client.Result, error) {
@@ -210,6 +215,7 @@ func TestAFileOfWhichARowMightBeRefusedSendsNothing(t *testing.T) {
 		"row 2: amount: the amount is below": func(g *fakeGroup) { g.rules.Policy.MinAmount = 1001 },
 		"row 2: address: the policy":         func(g *fakeGroup) { g.rules.Policy.Deny = []string{strings.ToUpper(addressA)} },
 		"row 3: address: the policy":         func(g *fakeGroup) { g.rules.Policy.Allow = []string{addressA} },
+		"no room for row 2":                  func(g *fakeGroup) { g.overLimit = true },
 		"have paused payouts":                func(g *fakeGroup) { g.rules.Paused = true },
 		"the treasury can spend 10100":       func(g *fakeGroup) { g.balance.Spendable = 10_100 },
 		"the volume limit leaves 10100": func(g *fakeGroup) {
