@@ -17,6 +17,10 @@ func events(c *call) error {
 	if c.bad != nil {
 		return c.bad
 	}
+	var err error
+	if filter.Without, err = c.params.Treasuries("without"); err != nil {
+		return err
+	}
 	if !c.params.Has("after") {
 		now, err := c.client.Balance(c.ctx)
 		if err != nil {
@@ -29,7 +33,7 @@ func events(c *call) error {
 	defer context.AfterFunc(c.server.running, cancel)()
 	silence, begun := time.AfterFunc(c.timeout, cancel), false
 	defer silence.Stop()
-	err := c.client.NumberedEvents(ctx, after, filter, func(e client.NumberedEvent) error {
+	err = c.client.NumberedEvents(ctx, after, filter, func(e client.NumberedEvent) error {
 		defer silence.Reset(c.timeout)
 		if !begun {
 			begun = true

@@ -217,6 +217,7 @@ paths:
         - { name: status, in: query, description: "A list such as `confirmed,refused`, or `none`.", schema: { type: string } }
         - { name: deposits, in: query, schema: { type: boolean, default: true } }
         - { name: transactions, in: query, schema: { type: boolean, default: false } }
+        - { name: without, in: query, description: "At `all`, the stream ends with `conflict` while a treasury has dropped the key. To pass over such treasuries, list them, as in `3,7`.", schema: { type: string } }
       responses:
         "200":
           description: One JSON object on each line. Every event has its `sequence`.

@@ -2,7 +2,6 @@ package api
 
 import (
 	"math"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -33,7 +32,8 @@ func events(s *stream) error {
 		return err
 	}
 	if covers == 0 { // with it, the reader keeps a cursor for each treasury that has left
-		if scope.Whole, err = s.whole(); err != nil {
+		scope.Whole = new(access.Whole)
+		if scope.Whole.Without, err = s.query.Treasuries("without"); err != nil {
 			return err
 		}
 	}
@@ -66,19 +66,6 @@ func events(s *stream) error {
 		s.lines = append(out, "}\n"...)
 		return s.flush()
 	})
-}
-
-func (c *call) whole() (*access.Whole, error) {
-	w := new(access.Whole)
-	for text := range strings.FieldsFuncSeq(c.query.Get("without"), func(r rune) bool { return r == ',' }) {
-		n, err := strconv.ParseUint(text, 10, 32)
-		if err != nil {
-			return nil, request.Errorf(request.CodeMalformed, "without", "give treasuries' numbers, with commas between them")
-		}
-		w.Without = append(w.Without, uint32(n))
-	}
-	slices.Sort(w.Without)
-	return w, nil
 }
 
 func (c *call) filter() (f treasury.Filter, err error) {

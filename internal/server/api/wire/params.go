@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"quorate/internal/core/request"
@@ -43,6 +44,19 @@ func (p Params) Number(name string, absent, low, high uint64) (uint64, error) {
 		return 0, request.Errorf(request.CodeMalformed, name, "it must be a whole number from %d to %d", low, high)
 	}
 	return n, nil
+}
+
+// Treasuries reads a list of their numbers, and sorts it.
+func (p Params) Treasuries(name string) (list []uint32, _ error) {
+	for text := range strings.FieldsFuncSeq(p.Get(name), func(r rune) bool { return r == ',' }) {
+		n, err := strconv.ParseUint(text, 10, 32)
+		if err != nil {
+			return nil, request.Errorf(request.CodeMalformed, name, "give treasuries' numbers, with commas between them")
+		}
+		list = append(list, uint32(n))
+	}
+	slices.Sort(list)
+	return list, nil
 }
 
 // Flag reads a parameter that is true or false.
