@@ -168,7 +168,7 @@ func (l *line) claim(reserve bitcoin.Amount) bitcoin.Amount {
 
 // enter gives a request that is in no line its next reason, or its end.
 func (a *account) enter(r *record, why reason) {
-	if r.marked(markCounted) && why.ended() {
+	if r.marked(markCounted) && !why.isServed() {
 		a.endQuota(r, why)
 	}
 	a.records.setReason(r.number, why)
