@@ -13,7 +13,7 @@ One cursor serves every treasury that lists a key. While one had dropped the key
 | Have every client send `covers`, as the gateway does | A reader that starts while the key is out sees nothing amiss. It would have to store the set. |
 | **End the stream while a treasury that once listed the key doesn't** | Chosen. It needs no memory at the reader. `without` names the treasuries that are gone on purpose. |
 
-The check runs on the signer's loop, with the read that it guards. In the HTTP handler, a key could leave and return between the two. A signer rebuilds the dropped keys from the history of rules, so the plan stores nothing new. That history lacks the policies of plans 1 to 4, except the charter's.
+The check runs on the signer's loop, with the read that it guards. In the HTTP handler, a key could leave and return between the two. The plan [stores the removed keys](volume-and-dropped-keys.md) for a restart.
 
 ## The order of a gateway's items
 

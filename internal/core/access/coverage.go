@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"quorate/internal/core/request"
-	"quorate/internal/identity/charter"
 )
 
 // Coverage returns that of the treasuries that list a key as a requester or a reader.
@@ -36,15 +35,6 @@ func (k *Keys) noteListed(key Key, treasury uint32) {
 		k.dropped.list(key, Listing{Treasury: treasury})
 	} else if _, found := search(k.dropped[key], treasury); found {
 		k.dropped.unlist(key, treasury)
-	}
-}
-
-func (k *Keys) notePastPolicy(treasury uint32, p *charter.Policy) {
-	for _, r := range p.Requesters {
-		k.noteListed(Key(r.Key), treasury)
-	}
-	for _, r := range p.AllReaders() {
-		k.noteListed(Key(r.Key), treasury)
 	}
 }
 

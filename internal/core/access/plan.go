@@ -10,8 +10,15 @@ func Load(t *treasury.Treasury) (*Keys, error) {
 		if err := k.index(t, n); err != nil {
 			return nil, err
 		}
+		removed, err := t.RemovedKeys(n, k.RulesVersion(n))
+		if err != nil {
+			return nil, err
+		}
+		for _, key := range removed {
+			k.noteListed(Key(key), n)
+		}
 	}
-	return k, t.PastPolicies(k.RulesVersion, k.notePastPolicy)
+	return k, nil
 }
 
 // Follow takes an epoch that the plan has just applied.

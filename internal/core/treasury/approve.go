@@ -100,6 +100,9 @@ func (t *Treasury) enact(change charter.Change, out *Outcome) {
 	book, a := t.bookOf(change.Treasury, t.wake)
 	t.recordChange(book, change, false, out)
 	if a != nil {
+		if change.Action == charter.SetPolicy {
+			t.recordRemoved(book.Policy(), change)
+		}
 		watched := book.Policy().Addresses
 		if a.enact(change); book.Policy().Addresses > watched {
 			t.watch(a.number, watched, book.Policy().Addresses)

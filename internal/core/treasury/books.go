@@ -15,6 +15,7 @@ import (
 //	settled.go    each confirmed template's kind, fee and time
 //	statement.go  a treasury's movements of money over a period
 //	history.go    the changes of rules
+//	removed.go    the keys that they removed
 
 // The parts of [spaceBooks].
 const (
@@ -24,6 +25,7 @@ const (
 	partChanged
 	partHistory
 	partBooks
+	partRemoved
 )
 
 var booksKey = paged.Key{Space: spaceBooks, Part: partBooks}
