@@ -2,6 +2,7 @@ package replica
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"quorate/internal/base/invariant"
@@ -54,7 +55,11 @@ func (r *Replica) dropState() {
 	r.running, r.out = nil, Effects{EndStream: true}
 }
 
-func (r *running) Close()       { r.drop() }
+func (r *running) Close() {
+	r.keepPledge(math.MaxUint64) // the next state may be at any epoch
+	r.drop()
+}
+
 func (r *running) Mark() uint64 { return r.marks.own() }
 
 func (r *running) Flush(b *store.Batch) error {

@@ -11,6 +11,21 @@ import (
 	"quorate/internal/core/treasury"
 )
 
+func TestAPledgeOutlastsACopyOfTheState(t *testing.T) {
+	r := serving(t, seven)
+	pledge := encodeNoticed(follow.Noticed{Point: ledger.Point{Position: 3}})
+	r.running.notePledge(&order.Block{Ref: order.Ref{Round: 1000}, Content: &Content{Pledge: pledge}})
+	r.running.Close()
+	out, err := r.member.Finish(start)
+	must(t, err)
+	for _, sync := range out.Sync {
+		must(t, sync.Run())
+	}
+	if r.notes.facts.Get(factPledge) == nil {
+		t.Error("it is only in a block that the new state has passed")
+	}
+}
+
 func TestAPledgeOutlastsTheLastBlockThatHadIt(t *testing.T) {
 	r := serving(t, seven)
 	pledge := encodeNoticed(follow.Noticed{Point: ledger.Point{Position: 3, Hash: [32]byte{3}}, Paid: []treasury.Span{{From: 1, To: 2}}})
