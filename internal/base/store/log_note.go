@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"hash/crc32"
 	"path/filepath"
+	"sync"
 
 	"quorate/internal/base/codec"
 )
@@ -40,8 +41,16 @@ func (l *segmentLog) writeMark() error {
 		l.mark.second = stamp(l.first, l.synced.number, l.synced.size, b.Key, b.Note)
 	}
 	stamps := append(stamp(l.first, l.synced.number, l.synced.size), l.mark.second...)
-	return l.mark.set(bytes.Repeat(wholeSectors(stamps), 2))
+	sectors := markSectors.Get().(*[2 * pageSize]byte)
+	defer markSectors.Put(sectors)
+	clear(sectors[:])
+	copy(sectors[:], stamps)
+	copy(sectors[pageSize:], stamps)
+	return l.mark.set(sectors[:])
 }
+
+// markSectors are shared by all logs. A mark is written in every round.
+var markSectors = sync.Pool{New: func() any { return new([2 * pageSize]byte) }}
 
 // wholeSectors pads what goes in the mark's file. To write a part of a sector the kernel must read it, which fails if it
 // has gone bad, and no start would have noticed that. Writing all of it mends it.

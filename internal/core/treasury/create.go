@@ -75,7 +75,11 @@ func (t *Treasury) watch(n, from, to uint32) {
 // only grows: by one for each new treasury, and for each policy that has more addresses than the last.
 func (t *Treasury) Ranges(from int) (_ []ledger.Range, err error) {
 	defer paged.Catch(&err)
-	return slices.Collect(t.group().roster.ranges.From(uint64(from))), nil
+	ranges := &t.group().roster.ranges
+	if uint64(from) >= ranges.Len() { // a signer asks in every turn
+		return nil, nil
+	}
+	return slices.Collect(ranges.From(uint64(from))), nil
 }
 
 var rangeFormat = paged.Format[ledger.Range]{
