@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
@@ -14,6 +16,14 @@ const (
 	// A trial copies each treasury that it wakes. With more active ones, that costs more than the round that it saves.
 	forecastTreasuries = 32
 )
+
+// forecast begins the turn after the one that made a block, so that the trial runs while the disk syncs that block.
+func (r *running) forecast(time.Time) {
+	if r.owesForecast {
+		r.owesForecast = false
+		r.state.Forecast()
+	}
+}
 
 // Trial tries a small epoch that may give templates.
 func (r *running) Trial(e order.Epoch) (receipt.Hash, bool) {

@@ -37,9 +37,6 @@ func (r *running) propose(now time.Time) bool {
 	if !r.state.Due(now, r.standing.Stage() >= group.Settling && r.demand.wantsRound(now)) {
 		return false
 	}
-	if r.meter.rate <= forecastRate*r.cfg.cores() {
-		r.state.Forecast()
-	}
 	if r.Err() != nil {
 		return false
 	}
@@ -50,6 +47,7 @@ func (r *running) propose(now time.Time) bool {
 		return false
 	}
 	p.ref, r.meter.background, r.out.Rounds = ref, spell{}, r.out.Rounds+1
+	r.owesForecast = r.meter.rate <= forecastRate*r.cfg.cores()
 	if urgent || p.news.Any() {
 		r.intake.proposals = append(r.intake.proposals, p)
 	}

@@ -90,11 +90,21 @@ func (r *Replica) Scrubbed(now time.Time, step *group.Scrub, err error) {
 func (r *Replica) Upkeep() group.Upkeep { return r.member.Upkeep() }
 
 // Release is [group.Member.Release]. It comes before [Replica.Advance].
-func (r *Replica) Release(now time.Time) []group.Outgoing { return r.member.Release(now) }
+func (r *Replica) Release(now time.Time) []group.Outgoing {
+	r.forecast(now)
+	return r.member.Release(now)
+}
+
+func (r *Replica) forecast(now time.Time) {
+	if r.running != nil {
+		r.Run(now, r.running.forecast)
+	}
+}
 
 // Advance does all the work that the events so far allow. Clients' callbacks run inside it.
 // An error is final: the caller closes the replica, and sends nothing more.
 func (r *Replica) Advance(now time.Time) (Effects, error) {
+	r.forecast(now)
 	r.member.Decide(now)
 	invariant.Assert((r.running == nil) == (r.member.State() == nil), "a signer runs exactly while its member has a state")
 	if s := r.running; s != nil {

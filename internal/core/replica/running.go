@@ -40,7 +40,9 @@ type running struct {
 	waiters   *waiters
 	marks     *marks
 	notice    heldNotice
-	pledged   []pledged // by signer
+
+	owesForecast bool      // for the block that the last turn made
+	pledged      []pledged // by signer
 
 	meter     *meter
 	traffic   *traffic

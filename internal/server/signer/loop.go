@@ -123,6 +123,10 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 			alarm = wake
 			timer.Reset(wake.Sub(now))
 		}
+		if out.Rounds > 0 {
+			runtime.Gosched() // the block's sync begins
+			l.inbox.poke()    // and the next turn makes its forecast meanwhile
+		}
 	}
 }
 
