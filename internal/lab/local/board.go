@@ -13,6 +13,7 @@ import (
 	"quorate/internal/identity/directory"
 	"quorate/internal/identity/keys"
 	"quorate/internal/ops/fleet"
+	"quorate/internal/ops/review"
 )
 
 // A Board votes as all the operators of one of a test fleet's groups.
@@ -54,14 +55,22 @@ func OpenBoard(dir string, t *directory.Treasury) (*Board, error) {
 // Close ends the board's connections.
 func (b *Board) Close() { b.client.Close() }
 
-// Grow creates treasuries until the group has count of them. It also gives the first its policy, if that watches more addresses.
+// Grow creates treasuries until the group has count of them. Those that it has already come to watch as many addresses as
+// their policyOf, and otherwise keep their own policy.
 func (b *Board) Grow(ctx context.Context, count uint32, policyOf func(number uint32) *charter.Policy) error {
-	first, err := b.client.RulesInForce(ctx)
-	if policy := policyOf(0); err == nil && policy.Addresses > first.Policy.Addresses {
-		err = b.enact(ctx, charter.Change{Action: charter.SetPolicy, Version: first.Version, Policy: policy})
+	group, err := b.client.Treasury(client.All).RulesInForce(ctx)
+	if err != nil {
+		return err
 	}
+	votes, voting := errgroup.WithContext(ctx)
+	votes.SetLimit(4) // a signer queues no more of one operator's approvals
+	for n := range min(count, group.Treasuries) {
+		if addresses := policyOf(n).Addresses; addresses > 0 && voting.Err() == nil {
+			votes.Go(func() error { return b.watch(voting, n, addresses) })
+		}
+	}
+	err = votes.Wait()
 	for err == nil {
-		var group client.Rules
 		if group, err = b.client.Treasury(client.All).RulesInForce(ctx); err != nil || group.Treasuries >= count {
 			break
 		}
@@ -73,6 +82,20 @@ func (b *Board) Grow(ctx context.Context, count uint32, policyOf func(number uin
 		err = b.enact(ctx, charter.Change{Action: charter.Create, Treasury: charter.Group, Version: group.Version, Creates: creates})
 	}
 	return err
+}
+
+// watch has a treasury watch at least so many addresses.
+func (b *Board) watch(ctx context.Context, treasury, addresses uint32) error {
+	told, err := b.client.Treasury(treasury).RulesInForce(ctx)
+	if err != nil || told.Policy.Addresses >= addresses {
+		return err
+	}
+	rules, err := review.Decode(b.client.Charter().Network, told)
+	if err != nil {
+		return err
+	}
+	rules.Policy.Addresses = addresses
+	return b.enact(ctx, charter.Change{Action: charter.SetPolicy, Treasury: treasury, Version: rules.Version, Policy: rules.Policy})
 }
 
 // enact votes for a change, and waits until it is in force.
