@@ -8,6 +8,7 @@
 package background
 
 import (
+	"cmp"
 	"runtime"
 	"sync"
 	"time"
@@ -109,16 +110,23 @@ func (b *budget) charge(now time.Time, kind Kind, took time.Duration, cpuTime fu
 type Pacer struct {
 	kind  Kind
 	stop  <-chan struct{}
-	began time.Time // the step
+	began time.Time     // the step
+	most  time.Duration // that a step is charged
 }
 
 // Begin starts the first step. Once stop is closed the work no longer rests, so that it ends soon.
-func Begin(kind Kind, stop <-chan struct{}) *Pacer { return &Pacer{kind, stop, time.Now()} }
+func Begin(kind Kind, stop <-chan struct{}) *Pacer { return &Pacer{kind, stop, time.Now(), maxStep} }
+
+// Charging is for steps that mostly wait. Each is charged at most so much, unless that is zero.
+func (p *Pacer) Charging(most time.Duration) *Pacer {
+	p.most = cmp.Or(most, p.most)
+	return p
+}
 
 // Rest ends a step, which should take about a millisecond, and waits until the next may begin.
 func (p *Pacer) Rest() {
 	now := time.Now()
-	if rest := process.charge(now, p.kind, now.Sub(p.began), cpu.Process).Sub(now); rest >= minRest {
+	if rest := process.charge(now, p.kind, min(now.Sub(p.began), p.most), cpu.Process).Sub(now); rest >= minRest {
 		select {
 		case <-time.After(rest):
 		case <-p.stop:

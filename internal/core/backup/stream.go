@@ -104,6 +104,9 @@ const (
 
 // Job is some calls of the store. Hand it back to [Stream.Done].
 type Job struct {
+	// CPU, unless zero, is the most that a step needs. The remainder of its time is a wait for the store.
+	CPU time.Duration
+
 	run  *run
 	lane lane
 	work func(ctx context.Context, rest func()) error

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"quorate/internal/base/codec"
+	"quorate/internal/base/store"
 )
 
 // recalledBytes bounds each of the four maps of a [Recalled].
@@ -13,12 +14,15 @@ const recalledBytes = 8 << 20
 // Absent is the error of a read that needs an absent segment. The read succeeds after [Recalled.Add].
 type Absent struct {
 	Segment
+	Slot   byte   // of the page that was read
 	Reader string // whose read it was, if the caller has said so; readers take turns at the archive
 }
 
 func (a *Absent) Error() string {
 	return fmt.Sprintf("the old records in segment %x are not on this disk", a.ID)
 }
+
+func (a *Absent) Unwrap() error { return store.ErrAbsent }
 
 // Recalled keeps absent segments in memory for a while. The pages that were read outlast their segments, so a read of
 // one page in each of a thousand segments can be repeated until it has them all. The zero value is empty.
@@ -32,6 +36,13 @@ type Recalled struct {
 // Add takes a segment's encoding, which the caller has checked.
 func (c *Recalled) Add(s Segment, data []byte) { c.segments.put(place{hash: s.Hash}, data) }
 
+// Supply is [Recalled.Add] for a read that is not made again at once. Its page is kept, though further segments may
+// displace this one meanwhile.
+func (c *Recalled) Supply(lacked *Absent, data []byte) {
+	c.Add(lacked.Segment, data)
+	c.keepPage(lacked.Segment, lacked.Slot, data)
+}
+
 // page returns a page of an absent segment, or nil if that has none in the slot.
 func (c *Recalled) page(s Segment, slot byte) ([]byte, error) {
 	if page, ok := c.pages.get(place{s.Hash, slot}); ok {
@@ -39,7 +50,7 @@ func (c *Recalled) page(s Segment, slot byte) ([]byte, error) {
 	}
 	data, ok := c.segments.get(place{hash: s.Hash})
 	if !ok && c.Fetch == nil {
-		return nil, &Absent{Segment: s}
+		return nil, &Absent{Segment: s, Slot: slot}
 	} else if !ok {
 		var err error
 		if data, err = c.Fetch(s); err != nil {
@@ -47,14 +58,17 @@ func (c *Recalled) page(s Segment, slot byte) ([]byte, error) {
 		}
 		c.Add(s, data)
 	}
-	var page []byte
+	return bytes.Clone(c.keepPage(s, slot, data)), nil
+}
+
+func (c *Recalled) keepPage(s Segment, slot byte, data []byte) (page []byte) {
 	for r := codec.NewReader(data); r.Len() > 0; {
 		if at, value := r.Byte(), r.Bytes(len(data)); at == slot {
 			page = append([]byte{}, value...)
 		}
 	}
 	c.pages.put(place{s.Hash, slot}, page)
-	return bytes.Clone(page), nil
+	return page
 }
 
 type place struct {

@@ -42,7 +42,7 @@ func TestAnAbsentPageIsAnErrorUntilItIsRecalled(t *testing.T) {
 	require.Equal(t, logKey(128), must(s.Get(logKey(128))), "a segment with a key that is not settled stays")
 	for _, n := range []int{2, 3} {
 		_, err := s.Get(logKey(n))
-		require.Equal(t, &Absent{Segment: first}, err)
+		require.Equal(t, &Absent{Segment: first, Slot: byte(n)}, err)
 	}
 	s.Recalled.Add(first, data)
 	require.Equal(t, logKey(2), must(s.Get(logKey(2))))
@@ -97,4 +97,18 @@ func TestACopyOmitsJustWhatItsTargetHasSettled(t *testing.T) {
 			require.Equal(t, must(Open(source)).Summary(), must(ListedSummary(disk)), name)
 		}
 	}
+}
+
+func TestASuppliedPageOutlastsTheSegmentsThatArriveAfterIt(t *testing.T) {
+	disk := settledDisk(2).State
+	data, s := must(AppendSegment(nil, disk, string(logKey(0)))), must(Open(disk))
+	evictAll(disk)
+	var lacked *Absent
+	_, err := s.Get(logKey(2))
+	require.ErrorAs(t, err, &lacked)
+	s.Recalled.Supply(lacked, data)
+	for i := range byte(3) {
+		s.Recalled.Add(Segment{Hash: [32]byte{i}}, make([]byte, recalledBytes))
+	}
+	require.Equal(t, logKey(2), must(s.Get(logKey(2))))
 }

@@ -17,13 +17,15 @@ import (
 )
 
 const (
-	recallsAtOnce = 4    // segments; the others queue
+	recallsAtOnce = 16   // segments; the others queue
 	maxRecalls    = 1024 // in that queue
 	// The peers are asked once the archive has failed, or taken archiveSlow. A recall fails after recallLife.
 	archiveSlow, recallLife = 300 * time.Millisecond, 3 * time.Second
 	// settledByte is the time for a byte, at 16 MB a second, that bounds what one peer is served and what is refilled.
 	settledByte  = 60 * time.Nanosecond
 	evictsInTurn = 8
+	// The CPU that a recall needs at most: for the call, and to receive, decrypt and hash each byte.
+	recallCPU, recallByteCPU = 200 * time.Microsecond, 3 * time.Nanosecond
 )
 
 // archivist moves settled segments off the disk once the backup's archive holds them, and recalls them for reads and for
@@ -61,16 +63,31 @@ func newArchivist(e *env, cfg catchup.Config) archivist {
 	return a
 }
 
-// Recall fetches the segment that a read lacked, and then calls done. If it was found, the read
+// Recall fetches the first segment that a read lacked, and then calls done. If it was found, the read
 // gets further when it is made again. It calls done at once if too many are waiting.
-func (o *Outbox) Recall(now time.Time, lacked *checkpoint.Absent, done func(now time.Time, found bool)) {
-	a := o.recalls
-	a.recall(now, lacked.Reader, lacked.Segment, func(now time.Time, data []byte) {
-		if data != nil {
-			a.recalled.Add(lacked.Segment, data)
+//
+// It fetches the others alongside, but only into free places. In the queue they would make other reads' recalls expire.
+func (o *Outbox) Recall(now time.Time, lacked []*checkpoint.Absent, done func(now time.Time, found bool)) {
+	a, open, found := o.recalls, 1, false
+	ended := func(now time.Time) {
+		if open--; open == 0 {
+			done(now, found)
 		}
-		done(now, data != nil)
-	})
+	}
+	for i, page := range lacked {
+		if i > 0 && len(a.recalls) >= recallsAtOnce {
+			break
+		}
+		open++
+		a.recall(now, lacked[0].Reader, page.Segment, func(now time.Time, data []byte) {
+			if data != nil {
+				a.recalled.Supply(page, data)
+				found = found || i == 0
+			}
+			ended(now)
+		})
+	}
+	ended(now)
 }
 
 // RecallInPlace has reads wait for the archive, instead of failing. It is for a member that takes no turns.
@@ -151,7 +168,7 @@ func (a *archivist) begin(now time.Time, r *recall) {
 	}
 	r.peersAt = now.Add(archiveSlow)
 	var data []byte
-	a.aside(func(ctx context.Context, rest func()) (err error) {
+	job := a.aside(func(ctx context.Context, rest func()) (err error) {
 		defer rest()
 		data, err = a.place.Recall(ctx, r.Segment)
 		return err
@@ -162,10 +179,13 @@ func (a *archivist) begin(now time.Time, r *recall) {
 			a.custody.lack(r.Segment)
 		}
 	})
+	job.CPU = recallCPU + time.Duration(r.Size)*recallByteCPU
 }
 
-func (a *archivist) aside(work func(context.Context, func()) error, end func(time.Time, error)) {
-	a.out.Backup = append(a.out.Backup, backup.Aside(work, end))
+func (a *archivist) aside(work func(context.Context, func()) error, end func(time.Time, error)) *backup.Job {
+	job := backup.Aside(work, end)
+	a.out.Backup = append(a.out.Backup, job)
+	return job
 }
 
 // serve answers a peer's query for a settled segment. It never asks another peer for it.

@@ -4,6 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"quorate/internal/core/checkpoint"
 )
 
@@ -25,5 +27,29 @@ func TestOneReadersBacklogDoesNotFailAnothersRecall(t *testing.T) {
 		if ended != 2*maxRecalls {
 			t.Errorf("%s: %d of the busy reader's recalls have ended", name, ended)
 		}
+	}
+}
+
+func TestAReadFetchesAheadOnlyIntoFreePlaces(t *testing.T) {
+	for _, firstFound := range []bool{true, false} {
+		a := &archivist{env: &env{Outbox: new(Outbox)}}
+		a.Outbox.recalls = a
+		var lacked []*checkpoint.Absent
+		for i := range 4 * recallsAtOnce {
+			lacked = append(lacked, &checkpoint.Absent{Segment: checkpoint.Segment{Hash: [32]byte{byte(i)}}})
+		}
+		var results []bool
+		a.Recall(start, lacked[:2*recallsAtOnce], func(_ time.Time, found bool) { results = append(results, found) })
+		a.Recall(start, lacked[2*recallsAtOnce:], func(time.Time, bool) {})
+		require.Len(t, a.recalls, recallsAtOnce+1, "the second read queues only what it needs first")
+		for i := range recallsAtOnce {
+			require.Empty(t, results)
+			var data []byte
+			if firstFound == (i == 0) {
+				data = []byte{0, 0}
+			}
+			a.end(start, lacked[i].Segment, data)
+		}
+		require.Equal(t, []bool{firstFound}, results, "only the first segment decides whether the read gets further")
 	}
 }

@@ -15,8 +15,8 @@ import (
 
 const (
 	surveyEvery   = time.Hour
-	surveyReads   = 256               // objects of the archive, which could otherwise rot unseen
-	refillsAtOnce = recallsAtOnce / 2 // so that reads find a place
+	surveyReads   = 256 // objects of the archive, which could otherwise rot unseen
+	refillsAtOnce = 2   // so that reads find a place
 )
 
 // custody keeps each absent segment in the member's archive, or without a backup brings it back to the disk. A copy of the

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/base/invariant"
+	"quorate/internal/base/store"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/request"
@@ -84,20 +85,23 @@ func mayBeStale(a request.Answer) bool { return (a.Retry || a.Conflict) && !a.St
 // old reports whether the plan has left a to this signer, which can read the record.
 func old(a request.Answer) bool { return a.Err == treasury.ErrOld }
 
-func (c *call) refresh(_ time.Time, t *treasury.Treasury) (err error) {
+func (c *call) refresh(_ time.Time, t *treasury.Treasury) error {
+	var misses store.Misses
 	for i, a := range c.answers {
+		var err error
 		switch {
 		case old(a) && !c.forgoesOld:
 			a, err = t.AnswerOld(a.Number, &c.batch.Items[i])
 		case mayBeStale(a):
 			a.Record, err = t.Request(a.Number)
 		}
-		if err != nil {
-			return err
+		if err == nil {
+			c.answers[i] = a
+		} else if !misses.Note(err) {
+			break
 		}
-		c.answers[i] = a
 	}
-	return nil
+	return misses.Err()
 }
 
 // take moves on calls whose block was ordered in an epoch.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/base/store"
 	"quorate/internal/core/access"
 	"quorate/internal/core/group"
 	"quorate/internal/core/request"
@@ -54,12 +55,16 @@ func unconfirmed(r request.Record) bool { return r.Status != request.Confirmed }
 
 // lookUp reads the records of requests, except those that are confirmed already.
 func lookUp(t *treasury.Treasury, refs []request.Ref, records []request.Record) (err error) {
-	for i := 0; i < len(refs) && err == nil; i++ {
-		if unconfirmed(records[i]) {
-			records[i], err = t.Lookup(refs[i].Requester, refs[i].ID)
+	var misses store.Misses
+	for i, ref := range refs {
+		if !unconfirmed(records[i]) {
+			continue
+		}
+		if records[i], err = t.Lookup(ref.Requester, ref.ID); !misses.Note(err) {
+			break
 		}
 	}
-	return err
+	return misses.Err()
 }
 
 // Lookup gives done the records of requests, never older than any signer has shown before.

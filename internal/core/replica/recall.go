@@ -32,11 +32,23 @@ func ReadBy(reader string, err error) error {
 
 // recall reports whether err is that of such a read. If so, it calls again once the recall has ended.
 func (o *outbox) recall(now time.Time, err error, again func(now time.Time, found bool)) bool {
-	lacked, ok := errors.AsType[*checkpoint.Absent](err)
-	if ok {
+	lacked := absences(err)
+	if len(lacked) > 0 {
 		o.Recall(now, lacked, again)
 	}
-	return ok
+	return len(lacked) > 0
+}
+
+// absences returns all that a read lacked, in the order in which it needs them.
+func absences(err error) (all []*checkpoint.Absent) {
+	if joined, ok := err.(interface{ Unwrap() []error }); ok {
+		for _, err := range joined.Unwrap() {
+			all = append(all, absences(err)...)
+		}
+	} else if lacked, ok := errors.AsType[*checkpoint.Absent](err); ok {
+		all = append(all, lacked)
+	}
+	return all
 }
 
 // Reread deals with a read of the treasury that has returned err. It calls again once the read can get further, or else

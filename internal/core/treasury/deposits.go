@@ -20,9 +20,6 @@ type Deposit struct {
 	ConfirmedAt request.Time
 }
 
-// depositPages is how many pages one call of [Account.Deposits] reads. A quiet treasury has one deposit in each.
-const depositPages = 32
-
 // noteDeposit logs a deposit at one of the treasury's addresses.
 func (a *account) noteDeposit(c *bitcoin.Coin, from ledger.Origin) {
 	a.noteMovement()
@@ -39,9 +36,13 @@ func (a *account) noteDeposit(c *bitcoin.Coin, from ledger.Origin) {
 // Deposits returns up to limit of the treasury's deposits, oldest first, after so many. A call does bounded work, so
 // a page may be short though there are more. Opening coins, and deposits under plans 1 to 4, are not listed.
 func (a Account) Deposits(after uint64, limit int) (page []Deposit, more bool, err error) {
+	defer func() {
+		places := a.deposits.From(after + uint64(len(page)))
+		err = paged.ReadAhead(err, places, min(limit-len(page), scatteredRows), func(place uint64) { a.events.store.Find(depositsKey(place / eventsInPage)) })
+	}()
 	defer paged.Catch(&err)
 	var read []Deposit
-	number, budget := uint64(0), depositPages
+	number, budget := uint64(0), scatteredRows
 	for place := range a.deposits.From(after) {
 		turns := read == nil || place/eventsInPage != number
 		if len(page) == limit || turns && budget == 0 {

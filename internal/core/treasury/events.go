@@ -106,11 +106,12 @@ func (kind eventKind) statusOf(r *record) request.Status {
 // An outcome is logged in the epoch that decides it. So until must be a cursor that a quorum has
 // voted for, if the events are to be shown.
 func (t *Treasury) Events(after, until uint64, f Filter, limit int) (events []Event, next uint64, err error) {
+	var only *sieve
+	defer func() { err = only.aheadOfEvents(err, next, until) }()
 	defer paged.Catch(&err)
 	if page := after / eventsInPage; page < t.group().books.firstEvent/eventsInPage && t.store.Find(eventKey(page)) == nil {
 		return nil, after, errCursorExpired
 	}
-	var only *sieve
 	if f.Sifted && f.Treasury < t.Treasuries() {
 		only = &sieve{Account: Account{t.peek(f.Treasury), t.group()}}
 	}

@@ -132,9 +132,9 @@ func (rs *records) isOld(number uint64) bool {
 // listCost returns what a list is charged for reading a record after another. An old one in another segment may take a
 // recall, after which the list begins again.
 func (rs *records) listCost(previous, number uint64) int {
-	const recordsInSegment, recallsInList = 64 * recordsInPage, 32
+	const recordsInSegment = 64 * recordsInPage
 	if rs.horizon.covers(number) && (previous-1)/recordsInSegment != (number-1)/recordsInSegment {
-		return scanBudget / recallsInList
+		return scanBudget / scatteredRows
 	}
 	return 1
 }

@@ -1,6 +1,7 @@
 package treasury
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 
@@ -46,6 +47,7 @@ func (a *account) requestsFrom(from uint64) iter.Seq[uint64] {
 // "" and the status Unknown stand for any. A call does bounded work, so a page may be short or empty though
 // there are more: go on from next.
 func (a Account) List(requester string, status request.Status, after uint64, limit int) (page []request.Record, next uint64, more bool, err error) {
+	defer func() { err = a.aheadOfRequests(err, a.requestsFrom(next), limit-len(page)) }()
 	defer paged.Catch(&err)
 	candidate, budget := a.candidates(status), scanBudget
 	for next, more = after, after < a.records.count; more; {
@@ -116,6 +118,7 @@ func (a *account) requestsBelow(below uint64) iter.Seq[uint64] {
 
 // ListNewest is [Account.List] in the other order, for the numbers between after and below. Go on below next.
 func (a Account) ListNewest(requester string, status request.Status, after, below uint64, limit int) (page []request.Record, next uint64, more bool, err error) {
+	defer func() { err = a.aheadOfRequests(err, a.requestsBelow(cmp.Or(next, below)), limit-len(page)) }()
 	defer paged.Catch(&err)
 	lowest, budget := a.candidates(status)(after+1), scanBudget
 	for number := range a.requestsBelow(below) {

@@ -7,6 +7,7 @@ import "slices"
 type sieve struct {
 	Account
 	windows [1 << kindBits]window // by kind of event, since each moves through the requests at its own place
+	found   uint64                // the request of the last event that was not skipped
 }
 
 // A window has the treasury's requests from one number up to, but without, another.
@@ -25,6 +26,7 @@ func (s *sieve) skip(page *eventPage, run eventRun, i uint64) uint64 {
 		case run.kind != deposit && run.kind != transaction:
 			next := s.nextRequest(&s.windows[run.kind], n)
 			if next == n {
+				s.found = n
 				return i
 			}
 			i = min(next-run.first, run.count)

@@ -16,9 +16,6 @@ import (
 // movement there, and each treasury lists those pages. So a statement reads nothing from before its period, and no page
 // that is only other treasuries'.
 
-// statementPages is how many pages of events one call of [Account.Statement] reads.
-const statementPages = 32
-
 // Period selects a treasury's movements.
 type Period struct {
 	From, To     request.Time // To is not included; 0 is no end
@@ -105,6 +102,8 @@ func (p *eventPage) openingOf(treasury uint32) int {
 // Statement returns about limit rows at most: it doesn't part those of one transaction. A call does bounded work, so it
 // may return fewer though there are more. Signers that have reached Until differ at most in Final.
 func (a Account) Statement(p Period, limit int) (s Statement, err error) {
+	var number uint64 // of the page being read
+	defer func() { err = a.aheadOfStatement(err, p, number, limit-len(s.Rows)) }()
 	defer paged.Catch(&err)
 	b := &a.group.books
 	if b.firstEvent > 0 && p.From < b.began && p.After <= b.firstEvent {
@@ -115,9 +114,9 @@ func (a Account) Statement(p Period, limit int) (s Statement, err error) {
 	}
 	s.Opening, s.Closing, s.Next = a.onLedger(), a.onLedger(), max(p.After, p.Until)
 	firstPage := min(max(p.After/eventsInPage, b.turned.before(p.From)), p.Until/eventsInPage)
-	reached, budget := b.now, statementPages
+	reached, budget := b.now, scatteredRows
 pages:
-	for number := range a.booked.From(a.booked.Search(func(page uint64) bool { return page >= firstPage })) {
+	for number = range a.bookedFrom(firstPage) {
 		if budget--; budget < 0 && number*eventsInPage < p.Until {
 			s.Next, s.More = number*eventsInPage, true
 			return s, nil
@@ -143,6 +142,11 @@ pages:
 	}
 	s.Final = p.To != 0 && reached >= p.To
 	return s, nil
+}
+
+// bookedFrom yields the pages of events that have the treasury's movements, from one on.
+func (a *account) bookedFrom(first uint64) iter.Seq[uint64] {
+	return a.booked.From(a.booked.Search(func(page uint64) bool { return page >= first }))
 }
 
 // movements yields the treasury's rows in a page of events that has some.

@@ -55,7 +55,7 @@ func (l *loop) startJobs(out replica.Effects) {
 	}
 	for _, job := range out.Backup {
 		l.work.Go(func() {
-			err := job.Run(l.ctx, background.Begin(background.Upkeep, l.ctx.Done()).Rest)
+			err := job.Run(l.ctx, background.Begin(background.Upkeep, l.ctx.Done()).Charging(job.CPU).Rest)
 			l.postBack(func(now time.Time) {
 				l.replica.BackedUp(now, job, err)
 				l.sendOwnBlock(now)
