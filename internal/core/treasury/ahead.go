@@ -3,6 +3,7 @@ package treasury
 import (
 	"iter"
 
+	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/paged"
 )
 
@@ -20,6 +21,15 @@ func (a Account) aheadOfRequests(err error, numbers iter.Seq[uint64], most int) 
 		r := a.records.get(number)
 		a.group.itemize(new(a.describe(r, "")), r)
 	})
+}
+
+// stillWanted returns how many of the next requests a list with so much room is likely to read. Old requests are
+// nearly all confirmed, and a list of another status skips those.
+func stillWanted(status request.Status, room int) int {
+	if status != request.Unknown && status != request.Confirmed {
+		return 0
+	}
+	return room
 }
 
 // aheadOfStatement is for a statement that has come to a page of events.

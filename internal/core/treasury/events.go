@@ -116,13 +116,14 @@ func (t *Treasury) Events(after, until uint64, f Filter, limit int) (events []Ev
 		only = &sieve{Account: Account{t.peek(f.Treasury), t.group()}}
 	}
 	next, until = after, min(until, t.group().events.count)
+	rare := t.group().rareOutcomes(f)
 	for budget := scanBudget; next < until && budget > 0 && len(events) < limit; {
 		page, skip := t.group().events.page(next/eventsInPage), next%eventsInPage
 		budget -= recordsInPage // as much as for a page of records
 		for _, run := range page.runs {
 			i := min(skip, run.count)
 			skip -= i
-			if !f.mayWant(run.kind) {
+			if !f.mayWant(run.kind) || rare.rulesOut(run) {
 				next = min(next+run.count-i, until)
 				continue
 			}

@@ -31,6 +31,9 @@ var stepFormat = paged.Format[uint64]{
 	},
 }
 
+// skipCost is what a list is charged for skipping requests, which takes a search of the statement.
+const skipCost = 32
+
 // requestsFrom yields the numbers of the treasury's requests, from one on.
 func (a *account) requestsFrom(from uint64) iter.Seq[uint64] {
 	return func(yield func(uint64) bool) {
@@ -47,7 +50,7 @@ func (a *account) requestsFrom(from uint64) iter.Seq[uint64] {
 // "" and the status Unknown stand for any. A call does bounded work, so a page may be short or empty though
 // there are more: go on from next.
 func (a Account) List(requester string, status request.Status, after uint64, limit int) (page []request.Record, next uint64, more bool, err error) {
-	defer func() { err = a.aheadOfRequests(err, a.requestsFrom(next), limit-len(page)) }()
+	defer func() { err = a.aheadOfRequests(err, a.requestsFrom(next), stillWanted(status, limit-len(page))) }()
 	defer paged.Catch(&err)
 	candidate, budget := a.candidates(status), scanBudget
 	for next, more = after, after < a.records.count; more; {
@@ -57,7 +60,7 @@ func (a Account) List(requester string, status request.Status, after uint64, lim
 				return page, next, true, nil
 			}
 			if next = number; candidate(number) > number {
-				more = true // from the next candidate
+				more, budget = true, budget-skipCost // from the next candidate
 				break
 			}
 			page = a.appendIf(page, number, requester, status)
@@ -118,26 +121,41 @@ func (a *account) requestsBelow(below uint64) iter.Seq[uint64] {
 
 // ListNewest is [Account.List] in the other order, for the numbers between after and below. Go on below next.
 func (a Account) ListNewest(requester string, status request.Status, after, below uint64, limit int) (page []request.Record, next uint64, more bool, err error) {
-	defer func() { err = a.aheadOfRequests(err, a.requestsBelow(cmp.Or(next, below)), limit-len(page)) }()
+	defer func() {
+		err = a.aheadOfRequests(err, a.requestsBelow(cmp.Or(next, below)), stillWanted(status, limit-len(page)))
+	}()
 	defer paged.Catch(&err)
 	lowest, budget := a.candidates(status)(after+1), scanBudget
-	for number := range a.requestsBelow(below) {
-		if number < lowest {
-			break
+	index := rareIndex{group: a.group, status: status}
+	for more = true; more; {
+		more = false
+		for number := range a.requestsBelow(cmp.Or(next, below)) {
+			if number < lowest {
+				break
+			}
+			if budget -= a.records.listCost(next, number); budget < 0 || len(page) >= limit {
+				return page, next, true, nil
+			}
+			if from, to := index.gap(number); from < to {
+				next, more, budget = from, true, budget-skipCost
+				break
+			}
+			page, next = a.appendIf(page, number, requester, status), number
 		}
-		if budget -= a.records.listCost(next, number); budget < 0 || len(page) >= limit {
-			return page, next, true, nil
-		}
-		page, next = a.appendIf(page, number, requester, status), number
 	}
 	return page, 1, false, nil
 }
 
 // candidates returns a function that gives the first number, from one on, whose request may have a status.
 // Requests can wait for ever, so it skips the settled ones after those too.
-func (a *account) candidates(status request.Status) func(from uint64) uint64 {
+func (a Account) candidates(status request.Status) func(from uint64) uint64 {
+	index := rareIndex{group: a.group, status: status}
+	afterGap := func(from uint64) uint64 {
+		_, to := index.gap(from)
+		return to
+	}
 	if status == request.Unknown || status.Final() {
-		return func(from uint64) uint64 { return from }
+		return afterGap
 	}
 	inFlight := a.records.count + 1
 	for _, p := range a.flights.pages {
@@ -152,6 +170,6 @@ func (a *account) candidates(status request.Status) func(from uint64) uint64 {
 				first = min(first, l.lowest())
 			}
 		}
-		return max(from, first)
+		return afterGap(max(from, first))
 	}
 }

@@ -111,6 +111,9 @@ func (rs *records) add(hash uint64, requester int, key [32]byte, w *request.With
 	p.data = b
 	rs.count++
 	rs.ids.Add(hash)
+	if refusal != "" {
+		rs.noteRare(request.Refused, rs.count)
+	}
 	return content
 }
 
@@ -159,6 +162,11 @@ func checkRecord(r *codec.Reader) {
 func (rs *records) setReason(number uint64, why reason) {
 	progress := rs.changeProgress(number)
 	progress[0] = progress[0]&marks | byte(why)
+	if why == forReview {
+		rs.noteRare(request.Pending, number)
+	} else if why.refuses() != "" {
+		rs.noteRare(request.Refused, number)
+	}
 }
 
 func (rs *records) setAllowance(number uint64, allowance bitcoin.Amount) {
