@@ -12,7 +12,7 @@ import (
 // refusalRun is how many refusals in a row show that the funds are too small, and not one amount too large.
 const refusalRun = 10
 
-const emptyReason = "the treasury can't pay the smallest amount, so new requests are refused for good until it gets a deposit"
+const emptyReason = "the treasury can't pay the smallest amount at this fee rate, so new requests may be refused for good until it gets a deposit"
 
 // shortfall tells from the state alone whether treasury 0 is out of funds or volume, so all signers agree, also
 // after a restart.

@@ -207,7 +207,7 @@ func TestAnEmptiedTreasuryIsAStallAndItsRefusalsAreLogged(t *testing.T) {
 		t.Fatalf("the first is %v, and the second %v", all, next)
 	}
 	g.Await("all say so", everyone, func(h signer.Health) bool {
-		return stalled("no-funds", "refused for good")(h) && h.Summary.Totals.Refused == 1
+		return stalled("no-funds", "at this fee rate, so new requests may be refused for good")(h) && h.Summary.Totals.Refused == 1
 	})
 	g.Await("the log is written", everyone, stalled("no-funds", ""))
 	wantLoggedOnce(t, g, everyone, "msg=stalled cause=no-funds")
