@@ -209,6 +209,8 @@ func unmarshal(text []byte, into any) error {
 	switch a := into.(type) {
 	case *wire.Results:
 		return unmarshalResults(text, a, &a.Results)
+	case *wire.Page:
+		return unmarshalResults(text, a, &a.Results)
 	case *wire.Confirmations:
 		return unmarshalResults(text, a, &a.Results.Results)
 	}

@@ -16,13 +16,18 @@ import (
 func readsAlike(t *testing.T, text []byte) bool {
 	_, _, usual := cutUsual(text, nil)
 	if usual {
-		var got, want wire.Confirmations
-		err, wantErr := unmarshal(text, &got), json.Unmarshal(text, &want)
-		if (err == nil) != (wantErr == nil) || err == nil && !reflect.DeepEqual(got, want) {
-			t.Fatalf("%q reads as %+v, %v, against %+v, %v", text, got, err, want, wantErr)
-		}
+		readsAlikeAs[wire.Confirmations](t, text)
+		readsAlikeAs[wire.Page](t, text)
 	}
 	return usual
+}
+
+func readsAlikeAs[T any](t *testing.T, text []byte) {
+	var got, want T
+	err, wantErr := unmarshal(text, &got), json.Unmarshal(text, &want)
+	if (err == nil) != (wantErr == nil) || err == nil && !reflect.DeepEqual(got, want) {
+		t.Fatalf("%q reads as %+v, %v, against %+v, %v", text, got, err, want, wantErr)
+	}
 }
 
 func TestUsualResultsReadAsTheDecoderReadsThem(t *testing.T) {
@@ -31,6 +36,7 @@ func TestUsualResultsReadAsTheDecoderReadsThem(t *testing.T) {
 	for _, text := range [][]byte{
 		[]byte(`{` + list + `}`),
 		[]byte(`{` + list + `,"results":[]}`),
+		[]byte(`{` + list + `,"next":7,"more":true}`),
 		[]byte(`{"position":12,` + list + `,"receipts":[{"receipt":"AA==","results":[1]}]}`),
 	} {
 		if !readsAlike(t, text) {

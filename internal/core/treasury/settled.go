@@ -2,6 +2,7 @@ package treasury
 
 import (
 	"math/bits"
+	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
@@ -94,26 +95,40 @@ func (g *group) readSettled(number uint64) (page []settlement) {
 	paged.Decode(settledKey(number), data, func(r *codec.Reader) {
 		var last settlement
 		var paid uint64
-		room := make([]uint64, 0, flightsInPage)
+		room := make([]uint64, 0, len(data)) // each request takes a byte or more
 		for page = make([]settlement, 0, flightsInPage); len(page) < flightsInPage; page = append(page, last) {
 			count := r.Int(charter.MaxShare)
 			last = settlement{
 				treasury: uint32(readStep(r, uint64(last.treasury))), time: request.Time(readStep(r, uint64(last.time))),
 				fee: bitcoin.Amount(readStep(r, uint64(last.fee))),
 			}
-			for range count {
-				if paid = readStep(r, paid); paid == 0 || paid > g.records.count {
-					r.Fail("there is no request %d", paid)
-				}
-				room = append(room, paid)
-			}
-			if last.requests = room[len(room)-count:]; count == 0 {
+			room = slices.Grow(room, count)[:len(room)+count]
+			last.requests = room[len(room)-count:]
+			if paid = g.readPaid(r, last.requests, paid); count == 0 {
 				last.kind, last.swept = kind(r.Int(len(kindNames)-1)), bitcoin.ReadSum(r)
 				r.Fill(last.txid[:])
 			}
 		}
 	})
 	return page
+}
+
+// readPaid fills in requests' numbers, and returns the last. Those of a shared template mostly follow one another. A
+// look-up decodes a whole page for one fee, so such a run must be quick.
+func (g *group) readPaid(r *codec.Reader, numbers []uint64, last uint64) uint64 {
+	const stepOfOne = 2
+	for len(numbers) > 0 {
+		first, run := readStep(r, last), 1
+		for steps := r.Peek(); run < len(numbers) && run <= len(steps) && steps[run-1] == stepOfOne; run++ {
+			numbers[run] = first + uint64(run)
+		}
+		r.Take(run - 1)
+		numbers[0], numbers, last = first, numbers[run:], first+uint64(run-1)
+		if first == 0 || max(first, last) > g.records.count {
+			r.Fail("there are no requests %d to %d", first, last)
+		}
+	}
+	return last
 }
 
 // settlement is for a confirmed template. An earlier plan's may be unknown.
