@@ -1,22 +1,27 @@
 #!/bin/bash
-# Times start-up, reads and the audit on the cluster that a benchmark left behind, and shows what a
-# signer keeps on disk:
+# Times every call and command on a busy treasury and a quiet one, in a cluster that a benchmark left behind:
 #
-#     scripts/cases/run.py --out results steady --keep-cluster
+#     quorate bench --treasuries 2 --skew 10 --addresses 20000 --coins 10000 --rate 2500 --duration 4s \
+#         --share-up-to 200 --share-wait 20ms --backup --keep-cluster --out results
 #     scripts/cases/reads.sh results/cluster
+#
+# scripts/cases/fill lengthens its history. Further flags go to reads/table.py, which then runs alone. That needs the
+# Python client's dependencies. $READS names a build of ./reads, which is otherwise compiled.
 set -euo pipefail
 
-dir=${1:?usage: reads.sh CLUSTER}
-quorate=${QUORATE:-$(dirname "$0")/../../bin/quorate}
+dir=${1:?usage: reads.sh CLUSTER [FLAGS]}
+shift
+here=$(dirname "$0")
+quorate=${QUORATE:-$here/../../bin/quorate}
 scratch=$(mktemp -d)
 fleet=
 trap '[ -z "$fleet" ] || { kill "$fleet"; wait; }; rm -r "$scratch"' EXIT
 
-# timed LABEL COMMAND... leaves the command's output in $scratch/out.
+# timed LABEL COMMAND... drops the command's output.
 timed() {
 	local TIMEFORMAT="$1: %R s"
 	shift
-	{ time "$@" >"$scratch/out" 2>&3; } 3>&2 2>&1
+	{ time "$@" >/dev/null 2>&3; } 3>&2 2>&1
 }
 
 await_ready() {
@@ -26,18 +31,25 @@ await_ready() {
 	done
 }
 
-du -sk "$dir"/hosts/signer0/data/t0/current/*/
+du -sm "$dir"/hosts/signer0/{data,backup}
 
 : >"$scratch/log"
 "$quorate" fleet up --dir "$dir" --signer-cores 1 >"$scratch/log" 2>&1 &
 fleet=$!
 timed "start the ledger and all signers" await_ready
 
-timed "list every request" "$quorate" list --dir "$dir" --limit 0
-echo "requests: $(wc -l <"$scratch/out")"
-mapfile -t ids < <(shuf -n 1000 "$scratch/out" | cut -d: -f1)
-timed "status of one random id" "$quorate" status --dir "$dir" "${ids[0]}"
-timed "status of 1,000 random ids" "$quorate" status --dir "$dir" "${ids[@]}"
-timed "every event from cursor 0" "$quorate" events --dir "$dir" --after 0 --follow=false
-echo "events: $(wc -l <"$scratch/out")"
-timed "audit" "$quorate" audit --dir "$dir" --key "$dir/hosts/signer0/t0.key"
+PYTHONPATH=$here/../../clients/python "$here/reads/table.py" "$quorate" "$dir" "$@"
+[ $# = 0 ] || exit 0
+
+payee=bcrt1qqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqdku202
+{
+	echo id,address,amount
+	seq -f "file$(date +%s)-row%.0f,$payee,10000" 100000
+} >"$scratch/payouts.csv"
+timed "check a file of 100,000 payouts" "$quorate" withdraw --dir "$dir" --file "$scratch/payouts.csv" --dry-run
+timed "pay it" "$quorate" withdraw --dir "$dir" --file "$scratch/payouts.csv"
+timed "run it again" "$quorate" withdraw --dir "$dir" --file "$scratch/payouts.csv"
+timed "backup verify" "$quorate" backup verify --config "$dir/hosts/signer0/signer.toml"
+timed "audit the quiet treasury" "$quorate" audit --dir "$dir" --treasury t0.1 --key "$dir/hosts/signer0/t0.key"
+timed "audit the busy treasury" "$quorate" audit --dir "$dir" --key "$dir/hosts/signer0/t0.key"
+timed "its whole statement" "$quorate" statement --dir "$dir"
