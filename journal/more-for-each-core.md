@@ -90,6 +90,6 @@ Outside signing, the largest single parts are now writing volumes (2.5%, mostly 
 
 ## What is left
 
-- **Vector signers idle for a fifth of the time.** I blamed the limits, wrongly, as the table shows. In steps of 100 ms, one or two signers are full with collecting garbage or compacting, and the rest wait for their signatures. Signing is only a fifth of their work, so moving it can't even that out.
+- **Vector signers idle for a fifth of the time.** I blamed the limits, wrongly, as the table shows. In steps of 100 ms, one or two signers are full with collecting garbage or compacting, and the rest wait for their signatures. Signing is only a fifth of their work, so moving it can't even that out. About a third of the idling later proved to have [another cause](block-before-the-turn.md).
 - **Fresh pages for the kernel's file cache** took 1.5% of a vector signer in one profile, and 8.5% in another. Writing over old logs and volumes would save that.
 - **Several cores.** Seven signers of three cores need about 27, which were not at hand. Five unpinned ones, with two dead, confirmed 52,643 and 56,053 a second on 1.1 cores each. The loop took about 9 µs a request, so it allows at most 110,000 (computed). But it was only half busy, and rounds took 60 ms against a pace of 23. A round waits for the slowest signer's epoch, then for its sync, and for whichever is writing a checkpoint. Writing those off the loop, and proposing before an epoch is applied, are the next things to try.
