@@ -29,3 +29,22 @@ Single runs of 15 s on cores of their own. The rest of the machine was busy, at 
 | paid a second meanwhile | 9,500 | 12,500 |
 
 In the later run at 2,000 a second, the two longest gaps between blocks were stalls of the shared disk, of 55 and 68 ms.
+
+## One job for an epoch
+
+The trace showed 5,000 calls to sign in 1,700 epochs. Quiet treasuries share a queue only once four queues exist, and queues end when they are empty. So in each epoch some began queues of their own. They now keep to the common queue once it has been needed. In one pair of runs, a signer's CPU fell from 0.63 to 0.59 cores and the p50 from 30 to 27 ms. The p99 was 67 and 74.
+
+## Full load is still half
+
+Single short runs, one after the other: 11,300 a second of 16,000 offered, and 12,300 of 32,000. One treasury paid 24,800. So more load did not lower the rate there, but the aim of 70% is missed.
+
+| µs for each request, from the profile | |
+|---|---|
+| signing | 19 |
+| deriving markers | 9 |
+| planning and saving accounts | 23 |
+| all else | 26 |
+
+One treasury takes 34 in all. The earlier floor allowed 2.5 µs for markers, which [the library](markers-by-the-library.md) can't reach. With 9, the floor is 16.5 µs on top, and the roof 67%. No other single part is over 3 µs. Digits of 16 bits would save 2 µs, for a table of 33 MB.
+
+**Left open.** In such an overload the busiest treasuries wait least: 0.7 s at the median, against 3.6 s for the quiet ones. Each has a lane of its own, while all quiet ones share one.

@@ -15,7 +15,7 @@ The rule kept a status from going back if all signers restarted and the ledger h
 | Have the plan keep the point | The signers would halt only after a second, and say `submitted` meanwhile. Not built. |
 | **Put the point in the block** | The block is synced anyway, and backups have it. |
 
-That point is a *pledge*. Each block repeats it until the order has applied the entry. At a start the signer takes it from its last block, and checks the ledger as for a notice. If a signer stops making blocks, it moves the pledge to its superblock before a checkpoint can drop the last.
+That point is a *pledge*. Each block repeats it until the order has applied the entry. At a start the signer takes it from its last block, and checks the ledger as for a notice. If a signer stops making blocks, it moves the pledge to its superblock before a checkpoint or a copy can drop the last.
 
 **What I missed.** The old test wants all seven to halt. A signer that had been dead had pledged nothing, so it stayed `ready`, though it gave no answer. It now checks a pledge that three peers make after their restart. If their pledges all differ, it still stays `ready`.
 
@@ -35,3 +35,7 @@ One run each, in turn, at a load average of about 40. The new program also had [
 |---|---|---|---|
 | before | 46 | 130 | 0.60 |
 | after | 34 | 115 | 0.64 |
+
+**The lone vote's own gain is not shown.** Two later pairs gave a p50 of 30 and 38 ms with it, and 34 and 37 without. Their p99 was 139 and 126 with it, and 78 and 88 without. Three other runs with it gave 67 to 82. In two more pairs the shared disk was saturated, and the syncs differed too much to compare. On separate small machines, where packets are dear, it may well lose. `running.awaited` is where to switch it off.
+
+**Trials again.** They would need no message, and accounts are smaller now. In one run they doubled the plan's CPU, from 9 to 18% of a core, and the p50 was 48 ms against 27. The machine was slower in that run, so this overstates it.
