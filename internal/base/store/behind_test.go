@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -105,5 +106,28 @@ func TestTheNextCallReportsAFailedWriteInTheBackground(t *testing.T) {
 	}
 	if !errors.Is(err, syscall.EIO) {
 		t.Error(err)
+	}
+}
+
+// The scrub and the backup take their snapshots in other goroutines. A write may begin just after one has waited for the last.
+func TestASnapshotHasAllOfAWriteInStepsOrNone(t *testing.T) {
+	f, err := Open("/data", small(t, vfs.NewMem()))
+	check(t, err)
+	defer release(f)
+	var first, second Batch
+	fillInSteps(&first, 1)
+	fillInSteps(&second, 2)
+	kv, taken, steps := f.State.(*diskKV), make(chan Snapshot), 0
+	check(t, kv.Write(&first))
+	check(t, kv.lockAndWrite(&second, func() {
+		steps++
+		go func() { taken <- kv.Snapshot() }()
+		time.Sleep(10 * time.Millisecond)
+	}))
+	for range steps {
+		frozen := <-taken
+		value, err := frozen.Get([]byte("key/0"))
+		check(t, err)
+		expectRound(t, frozen, value[0])
 	}
 }

@@ -158,6 +158,8 @@ func (s *diskKV) Snapshot() Snapshot {
 	s.behind.complete()
 	frozen := &snapshot{view: view{breaker: s.breaker, volumes: s.volumes}, store: s}
 	_ = s.guard(func() error { // a failure is permanent, so the snapshot's reads report it
+		s.writing.Lock() // another goroutine may have begun the next write in steps
+		defer s.writing.Unlock()
 		frozen.pin = s.volumes.pins.add()
 		frozen.source = s.db.NewSnapshot()
 		s.volumes.pins.limit(frozen.pin, s.volumes.end().volume)
