@@ -21,4 +21,10 @@ Pebble gets its keys in steps too, so its files may have a part of a batch. Thei
 
 While the collector runs, a sync takes 5 ms in place of 1, since its thread waits for the busy one's slice to end. Linux 6.12 lets a thread ask for slices of 0.1 ms. Beside a flood, that gave a p50 and p99 of 78 and 165 ms against 80 and 166. It is not kept.
 
-**Tests.** `TestEveryLaterCallComesAfterAWriteInTheBackground`, `TestAPowerLossBetweenTheStepsOfAWriteLeavesAllOfItOrNone`, `TestAStoreReadsAndHashesAlikeWhileACommitIsHalfWritten`. The simulation's disk writes at once, so no seed covers this.
+**Tests.** `TestEveryLaterCallComesAfterAWriteInTheBackground`, `TestAPowerLossBetweenTheStepsOfAWriteLeavesAllOfItOrNone`, `TestAStoreReadsAndHashesAlikeWhileACommitIsHalfWritten`. The simulation's seeds from 78,000,000 on write behind too.
+
+## Two bugs that a second reading found
+
+**A snapshot could hold half a checkpoint.** `Snapshot` waited for the last write and then froze the index. The scrub and the backup call it in goroutines of their own, so the loop could begin the next write in between. A staged snapshot had 256 of a batch's 768 keys. It now takes the writers' lock. See `TestASnapshotHasAllOfAWriteInStepsOrNone`.
+
+**The logs could grow without end.** A sync of the state waited for a moment with no write under way, and only that sync prunes the logs. If each write lasts until the next begins, there is no such moment. A sync now waits for one extra period at most. Holding back the next write was not built, since unwritten checkpoints would then gather in memory. See `TestTheStateIsSyncedThoughEachWriteLastsUntilTheNext`.

@@ -285,10 +285,12 @@ func (s *storage) syncAtRest(now time.Time, round time.Duration) {
 	}
 }
 
+// syncDue prefers a time between two writes, since a sync has the rest of one written in one go. On a busy core or a
+// slow disk there may be no such time, and the logs are pruned only after a sync.
 func (s *storage) syncDue(now time.Time, every time.Duration) bool {
-	if s.states.Writing() { // a sync would have the rest written in one go
+	if s.states.Writing() {
 		s.Wake(now.Add(restAfter))
-		return false
+		every *= 2
 	}
 	return s.stored.Epoch != s.synced && s.Reached(now, s.syncedAt.Add(every))
 }

@@ -162,6 +162,9 @@ func (l *liar) falsify(c *replica.Content) {
 	if l.tells(falseMarks) {
 		c.Mark = pick(w, 0, c.Mark+1, 1<<60, c.Mark|1<<62)
 	}
+	if l.means(falsePledges) && len(c.Pledge) > 0 {
+		c.Unsure = true
+	}
 	if l.tells(falseViews) {
 		p.View = treasury.View{Epoch: pick(w, 0, uint64(len(w.check.epochs)), 1<<60), Head: pick[uint64](w, 0, 1<<60)}
 		p.Speaks = pick(w, p.Speaks, treasury.Version+1, 1<<16)

@@ -24,6 +24,7 @@ const (
 	falseViews        lie = "false view of the ledger, and rules"
 	falseReports      lie = "false ledger report"
 	falseMarks        lie = "false ledger mark"
+	falsePledges      lie = "pledge as if after a restart" // in wide seeds
 	falseClocks       lie = "false clock, fee and backlog"
 	steadyLies        lie = "stopped clock and high fee"
 	oddParents        lie = "fake or sparing references"
@@ -77,7 +78,7 @@ func (w *world) chooseLiars() {
 		return !w.oneIn(share) || l == falseMarks && w.liars > w.size-w.quorum
 	})
 	if w.drawsWide() {
-		repertoire = append(repertoire, falseReports)
+		repertoire = append(repertoire, falseReports, falsePledges)
 	}
 	if w.heavyLiars() {
 		w.count("liar: largest blocks")

@@ -111,6 +111,9 @@ func (n *node) start() {
 	n.process, n.starts = p, n.starts+1
 	disk := n.disk.Disk
 	disk.History, disk.Blocks = watchedHistory{disk.History, n}, watchedBlocks{disk.Blocks, p}
+	if w.writesBehind() {
+		disk.State = &behindState{KV: disk.State, p: p}
+	}
 	p.handle(func(now time.Time) {
 		var err error
 		p.replica, err = replica.Open(now, p.config(), disk)

@@ -28,8 +28,9 @@ var syncFaults = []fault{
 
 // syncing is how a node's disk syncs.
 type syncing struct {
-	extra  time.Duration // for each sync
-	cutsAt group.Part    // the power may fail during a sync of this part
+	extra   time.Duration // for each sync
+	writing time.Duration // for a checkpoint in the background; zero draws each
+	cutsAt  group.Part    // the power may fail during a sync of this part
 }
 
 func (w *world) slowDisks() func() {
