@@ -1,4 +1,4 @@
-# Four rounds that only many treasuries paid
+# Rounds that only many treasuries paid
 
 **Problem.** With 10,000 treasuries a payment took about seven rounds at the median, and with one about four. Two earlier choices had each added some.
 
@@ -25,7 +25,7 @@ That point is a *pledge*. Each block repeats it until the order has applied the 
 
 ## No forecast
 
-[Trials cost too much](tills-and-trays.md#forecasts-cost-more-than-they-saved) among many treasuries, so signing waited for the votes in the next blocks. That is the pace, two fsyncs and a delivery. A signer now sends the same message as a forecast just after it has planned the epoch. It needs no sync, for the same reason as a forecast. [An early study](fewer-rounds.md) rejected this for its 42 messages, when a trial was cheaper.
+[Trials cost too much](tills-and-trays.md#forecasts-cost-more-than-they-saved) among many treasuries, so signing waited for the votes in the next blocks. That is the pace, two fsyncs and a delivery. I had a signer send the same message as a forecast just after it had planned the epoch. That *lone vote* [was taken out again](#the-lone-vote-lost). It needs no sync, for the same reason as a forecast. [An early study](fewer-rounds.md) rejected this for its 42 messages, when a trial was cheaper.
 
 ## Gain
 
@@ -36,6 +36,17 @@ One run each, in turn, at a load average of about 40. The new program also had [
 | before | 46 | 130 | 0.60 |
 | after | 34 | 115 | 0.64 |
 
-**The lone vote's own gain is not shown.** Two later pairs gave a p50 of 30 and 38 ms with it, and 34 and 37 without. Their p99 was 139 and 126 with it, and 78 and 88 without. Three other runs with it gave 67 to 82. In two more pairs the shared disk was saturated, and the syncs differed too much to compare. On separate small machines, where packets are dear, it may well lose. `running.awaited` is where to switch it off.
+## The lone vote lost
+
+On one machine its gain never showed by itself. Two pairs gave a p50 of 30 and 38 ms with it, and 34 and 37 without. Their p99 was 139 and 126 with it, and 78 and 88 without. I had landed it on arithmetic, and on a run that had two other changes.
+
+Seven separate one-core machines settled it, at 2,000 a second and in turn. Packets are dear there, and the vote added six each way to every round.
+
+| commit 617c2520 | p50, ms | p99, ms |
+|---|---|---|
+| with the lone vote | 100, 106 | 203, 189 |
+| **without** | 81, 78 | 154, 133 |
+
+It is `experiments/variants/lone-vote.patch`. The other figures here and in [cold accounts](cold-accounts.md) were measured with it.
 
 **Trials again.** They would need no message, and accounts are smaller now. In one run they doubled the plan's CPU, from 9 to 18% of a core, and the p50 was 48 ms against 27. The machine was slower in that run, so this overstates it.

@@ -126,10 +126,7 @@ func (s *State) apply(now time.Time, e order.Epoch, replayed bool) catchup.Step 
 	if s.err != nil {
 		return catchup.Step{}
 	}
-	vote := Forecast{e.Round, forecastDigest(previous, proof.Order, result.Vote)}
-	s.outcomes.Extend(now, result.Facts, proof.Context(id), Link{s.machine.Figures(), vote.Digest})
-	if s.forecasts.count(e.Round); result.Awaited {
-		s.tell(vote)
-	}
+	s.outcomes.Extend(now, result.Facts, proof.Context(id), Link{s.machine.Figures(), forecastDigest(previous, proof.Order, result.Vote)})
+	s.forecasts.count(e.Round)
 	return proof.Step
 }

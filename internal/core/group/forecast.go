@@ -16,8 +16,6 @@ const keptForecasts = 4 // of each peer
 //
 // It says nothing of the order. A signer counts it only once it has decided the epoch itself, and only
 // if the blocks and the result both match. So a wrong guess does no harm.
-//
-// One may also follow the decision. It then saves the wait for the signer's next block, and for the sync of that.
 type Forecast struct {
 	Epoch  uint64
 	Digest [32]byte
@@ -34,7 +32,6 @@ type Forecasts struct {
 
 	heard   [][keptForecasts]Forecast // by peer and epoch, wrapping around
 	made    uint64                    // the last epoch that this signer tried
-	told    Forecast                  // the last that it sent
 	unsent  []byte                    // one that waits for the signer's block
 	agreed  uint64                    // the last that a quorum, with this signer, has derived
 	figures any                       // after that one
@@ -81,13 +78,6 @@ func (s *State) Forecast() {
 	s.forecasts.made, e = e.Round, e.Bound(s.cfg.Limits.EpochBytes)
 	if vote, ok := s.machine.Trial(e); ok && s.err == nil {
 		f := Forecast{e.Round, forecastDigest(s.outcomes.Head(), catchup.OrderHash(e), vote)}
-		s.forecasts.told, s.forecasts.unsent = f, Encode(f)
-	}
-}
-
-func (s *State) tell(f Forecast) {
-	if f != s.forecasts.told {
-		s.forecasts.told = f
-		s.Broadcast(s.peers, Encode(f))
+		s.forecasts.unsent = Encode(f)
 	}
 }

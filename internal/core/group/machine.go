@@ -74,7 +74,6 @@ type Result struct {
 	Facts      receipt.Tree // what clients can get receipts for
 	Checkpoint bool         // the epoch is one, however little was ordered since the last
 	Stretch    int          // how many times more than [Limits.CheckpointBytes] it takes to call for one
-	Awaited    bool         // the vote is worth a message of its own, if no [Forecast] has told it
 }
 
 // Link is what the chain of outcomes keeps of an epoch.

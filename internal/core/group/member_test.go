@@ -32,7 +32,6 @@ type adder struct {
 	pages   *checkpoint.Store
 	sum     uint64
 	guesses bool // it makes forecasts, which are wrong
-	awaited bool // its votes are
 }
 
 var keySum = []byte(checkpoint.FirstKey + "sum")
@@ -54,7 +53,7 @@ func (a *adder) Apply(_ time.Time, e order.Epoch, _ bool) (Result, error) {
 	for b := range e.Kept() {
 		a.sum += uint64(b.Content.(addend))
 	}
-	return Result{Vote: sha256.Sum256(binary.AppendUvarint(nil, a.sum)), Awaited: a.awaited}, nil
+	return Result{Vote: sha256.Sum256(binary.AppendUvarint(nil, a.sum))}, nil
 }
 
 func (a *adder) Flush(b *store.Batch) error {
@@ -149,22 +148,6 @@ func (g *adders) wantSum(want uint64) {
 	for i, m := range g.members {
 		if sum := m.app.(*adder).sum; sum != want || m.recovery.stage != Sound {
 			g.t.Fatalf("member %d has the sum %d at stage %d, not %d", i, sum, m.recovery.stage, want)
-		}
-	}
-}
-
-func TestAwaitedVotesShowAQuorumWithoutTrials(t *testing.T) {
-	for _, awaited := range []bool{false, true} {
-		g := &adders{t: t, now: start, unsent: slices.Repeat([]addend{3}, 7)}
-		for i := range 7 {
-			disk := memstore.New().Disk
-			must(t, found(disk))
-			g.members = append(g.members, openMember(t, g.now, i, disk))
-			g.members[i].app.(*adder).awaited = awaited
-		}
-		g.play(time.Second)
-		if sum := g.members[0].State().Forecasts().Agreed(); (sum == uint64(7*3)) != awaited {
-			t.Errorf("awaited %v: the forecasts agree on %v", awaited, sum)
 		}
 	}
 }

@@ -3,7 +3,6 @@ package replica
 import (
 	"time"
 
-	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/treasury"
@@ -40,12 +39,6 @@ func (r *running) Trial(e order.Epoch) (receipt.Hash, bool) {
 	}
 	vote, ok := r.treasury.Foresee(e.Round, inputs)
 	return vote.Hash, r.OK(r.treasury.Err()) && ok
-}
-
-// awaited reports whether signing waits for the vote on the last epoch, and there were too many treasuries to try that.
-func (r *running) awaited(planned treasury.Span) bool {
-	level := r.standing.Stage() == group.Sound && !r.standing.Behind()
-	return level && planned.To > planned.From && r.treasury.Active() > forecastTreasuries
 }
 
 func requestsIn(e order.Epoch) (requests int) {

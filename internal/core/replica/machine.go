@@ -127,7 +127,7 @@ func (r *running) Apply(now time.Time, e order.Epoch, replayed bool) (group.Resu
 	r.follower.Planned(now, outcome)
 	r.settleProposals(now, e.Round, own, outcome.Answers)
 	r.state.SetPace(r.meter.measure(now, outcome.Planned))
-	return group.Result{Vote: r.treasury.Vote().Hash, Facts: facts, Stretch: r.stretch(), Awaited: !replayed && r.awaited(outcome.Planned)}, nil
+	return group.Result{Vote: r.treasury.Vote().Hash, Facts: facts, Stretch: r.stretch()}, nil
 }
 
 // settleProposals moves on what rode on the signer's own blocks, which an epoch has ordered or passed by.
