@@ -67,6 +67,12 @@ At 2,000 a second:
 - **"A window binds."** The rate held at 52,000 for seconds, which is about what the limit and a pace of 50 ms allow. Doubling the limit changed nothing. The ledger and the load together used under half of their five cores.
 - **"Signatures are wasted after an outage."** There were 5.08 for each request.
 
+## Several cores
+
+Five unpinned vector signers, with two dead and 80,000 offered, confirmed 47,162 a second on 1.2 cores each. A round took 70 ms. Of that, a signer's epoch took 28 and its sync 15, one after the other. So more cores would not help. Making a block before applying the epoch may pay here, and was tried only on one core.
+
+That trace also showed a sync counted as 47 ms, because its time began with the turn. That is above the 25 ms at which health calls a disk slow. The signer now times the sync itself. On one full core this still includes waits for that core: 15 to 30 ms with default signing.
+
 ## Offering more lowers the figure
 
 The benchmark makes about 2.2 deposits for each withdrawal that it offers, whether or not that is paid yet. Far beyond capacity, the first seconds go mostly to deposits. With 75,000 offered, a group paid 20,000 to 26,000 a second at first, and about 48,000 once the deposits had ended. That run also passed the client's limit of a million pending requests.

@@ -1,6 +1,7 @@
 package group
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -23,6 +24,9 @@ import (
 // Sync is disk work that would hold up the member. Several may run at once.
 type Sync struct {
 	Of Part
+	// Took is how long Run took, if the caller has timed it. Otherwise the time from turn to turn counts. That includes
+	// the work of the turn that began the sync, so a busy member's disk would seem slow.
+	Took time.Duration
 
 	lane   *lane
 	covers uint64 // the last ticket that was taken before it began
@@ -103,7 +107,7 @@ func (m *Member) Synced(now time.Time, s *Sync, err error) {
 	l := s.lane
 	invariant.Assert(l.running == s, "a sync comes back once")
 	l.running = nil
-	l.usual += (min(max(now.Sub(l.beganAt), 0), diskHangs) - l.usual) / 16
+	l.usual += (min(max(cmp.Or(s.Took, now.Sub(l.beganAt)), 0), diskHangs) - l.usual) / 16
 	if m.OK(err); err != nil {
 		return
 	}

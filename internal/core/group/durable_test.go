@@ -3,6 +3,7 @@ package group
 import (
 	"io"
 	"testing"
+	"time"
 
 	"quorate/internal/base/store"
 )
@@ -18,6 +19,19 @@ func TestASyncCoversOnlyTheTicketsThatWereTakenBeforeIt(t *testing.T) {
 	}
 	if m.Synced(start, sync, nil); !early.Durable() || late.Durable() || !l.due() {
 		t.Errorf("the lane is at %+v", l)
+	}
+}
+
+func TestALongTurnDoesNotMakeTheDiskSeemSlow(t *testing.T) {
+	for took, slow := range map[time.Duration]bool{diskSlow / 2: false, 2 * diskSlow: true} {
+		m := &Member{env: &env{Outbox: new(Outbox)}}
+		l := &m.lanes.logs
+		for range 100 {
+			m.Synced(start.Add(3*diskSlow), l.begin(start, &Sync{Took: took}), nil)
+		}
+		if warning := (SyncTimes{Usual: l.usual}).Warning(); (warning != "") != slow {
+			t.Errorf("syncs of %v give the warning %q", took, warning)
+		}
 	}
 }
 

@@ -46,7 +46,9 @@ func (l *loop) startJobs(out replica.Effects) {
 	}
 	for _, sync := range out.Sync {
 		l.work.Go(func() {
+			began := time.Now()
 			err := sync.Run()
+			sync.Took = time.Since(began)
 			l.postBack(func(now time.Time) {
 				l.replica.Synced(now, sync, err)
 				l.sendOwnBlock(now)
