@@ -11,9 +11,22 @@ A signer made its backup's folder at the first save. With the mount missing, the
 | The folder must exist, as a bucket must | An empty mount point exists. |
 | It must be on another file system than the data | With the data on a volume of its own, the folder beneath the mount passes. |
 | It must be a mount point | A container's bind of the unmounted folder is one. |
-| **`quorate backup init` marks it, and a signer writes to no other** | Chosen. It costs one command. It replaces the rule that told a first save from later ones, which an empty disk forgot. |
+| A command marks it, and a signer writes to no other | Built, and removed. |
+| **Ask `/etc/fstab` at the first save, and warn of the data's file system** | Chosen. |
 
-The command could itself run while the mount is missing. So it refuses the file system of the data or of `/`, unless it is given `--same-disk`. A missing mount on a third local file system still passes it.
+**The first design** was `quorate backup init`, which wrote a marker file. It refused the file system of the data or of `/` without `--same-disk`, since it could itself run while the mount was missing. It caught mounts made by hand too, and needed no memory of earlier saves, which an empty disk forgets. A missing mount on a third local file system still passed.
+
+Its price was misjudged as one command. The interface is `backup = "FOLDER"` alone, and a group waits when too few backups work. So operators who set only that stopped all payments, with every disk in order.
+
+**The second design** takes the operator's intent from where it is already written.
+
+- A used folder that has vanished is never made again.
+- A first save is refused under a mount point that the table lists and that is not mounted. The signer reports `unbacked`, and tries again by itself. A table that is absent or unreadable lists nothing: refusing then would stall containers.
+- Health, the log and `backup verify` warn while the folder shares a file system with the data. They don't fail, since a trial on one disk is a fair use.
+
+A point counts as mounted if its device differs from its parent's, or, for a bind, if it is its source. The kernel's list of mounts would mislead: systemd binds each of `ReadWritePaths` onto itself, which puts a bare mount point on that list. Tests name a table of their own with `LIBMOUNT_FSTAB`. None mounts anything.
+
+That leaves a stated limit. A missing mount that the table doesn't list (made by hand, by a systemd mount unit, or outside a container) can't be told from an intended local folder. It gets the warning only if the data lies on that file system too.
 
 ## Progress chosen during an outage
 

@@ -8,14 +8,16 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"quorate/internal/base/mounts"
 	"quorate/internal/base/store"
 	"quorate/internal/core/backup"
 	"quorate/internal/server/config"
 	"quorate/internal/server/host"
+	"quorate/internal/server/signer"
 )
 
 func init() {
-	cmd := &cobra.Command{Use: "backup", Short: "Set up or check a signer's backup, or restore its data folder from that"}
+	cmd := &cobra.Command{Use: "backup", Short: "Check a signer's backup, or restore its data folder from that"}
 	var check backupCheck
 	verify := backupCommand(check.verify, &cobra.Command{
 		Use:   "verify --config FILE",
@@ -24,7 +26,7 @@ func init() {
 may be running. It shows that the backup is whole. 'quorate health' shows whether it is current.`,
 	})
 	verify.Flags().BoolVar(&check.all, "all", true, "read the state's segments; with --all=false, only see that they exist")
-	cmd.AddCommand(initBackupCommand(), verify, backupCommand(restoreBackup, &cobra.Command{
+	cmd.AddCommand(verify, backupCommand(restoreBackup, &cobra.Command{
 		Use:   "restore --config FILE",
 		Short: "Fill a stopped signer's empty data folder from its backup",
 		Long: `Fill a stopped signer's empty data folder from its backup. If that fails, the folder stays empty.
@@ -82,7 +84,10 @@ func describeBackup(c backup.Contents) string {
 
 type backupCheck struct{ all bool }
 
-func (check *backupCheck) verify(ctx context.Context, _ *config.Config, seat config.Seat, at backup.Place) error {
+func (check *backupCheck) verify(ctx context.Context, c *config.Config, seat config.Seat, at backup.Place) error {
+	if c.Backup.Folder != "" && mounts.Shared(c.Backup.Folder, c.Data) {
+		fmt.Fprintf(stdout, "%s: warning: %s.\n", seat.Name, signer.BackupSharedWarning)
+	}
 	contents, err := backup.Verify(ctx, at, check.all)
 	if errors.Is(err, backup.ErrDamaged) || errors.Is(err, backup.ErrCut) {
 		err = fmt.Errorf("%w. If the signer still has its disk, delete any damaged object and restart the signer, which writes what is missing", err)

@@ -61,12 +61,11 @@ func TestOldRecordsOutliveEveryDisk(t *testing.T) {
 	load.Finish()
 	g.age()
 	g.Withdraw(present, "last", 50_000, client.Confirmed) // or health says that funds are lacking
-	g.switchOn(inFolder)
+	g.configure(inFolder, g.All...)
 	g.Await("health", g.healthy)
 
 	g.wipe(g.All...)
 	g.Must(os.RemoveAll(g.path(0, "backup")))
-	g.Must(g.backup("init", 0, "--same-disk"))
 	g.restore(1, 2, 3, 4, 5, 6)
 	g.Start(present, 0)
 	g.AwaitReady(g.All...)

@@ -29,7 +29,7 @@ type group struct{ *rig.Group }
 func found(t *testing.T, settings string) group {
 	t.Parallel()
 	g := group{rig.Found(t, present)}
-	g.switchOn(settings)
+	g.configure(settings, g.All...)
 	g.AwaitReady(g.All...)
 	return g
 }
@@ -52,19 +52,8 @@ func (g group) configure(settings string, members ...int) {
 	g.Replace(present, members...)
 }
 
-// switchOn restarts all signers with a new backup.
-func (g group) switchOn(settings string) {
-	g.set(settings, g.All...)
-	for _, member := range g.All {
-		if !strings.Contains(settings, "s3://") {
-			g.Must(g.backup("init", member, "--same-disk"))
-		}
-	}
-	g.Replace(present, g.All...)
-}
-
-func (g group) backup(command string, member int, flags ...string) error {
-	_, err := g.Run(present, append([]string{"backup", command, "--config", g.path(member, "signer.toml")}, flags...)...)
+func (g group) backup(command string, member int) error {
+	_, err := g.Run(present, "backup", command, "--config", g.path(member, "signer.toml"))
 	return err
 }
 
@@ -213,22 +202,6 @@ func TestAGroupWithoutItsBackupsWaitsUnlessItChoosesProgress(t *testing.T) {
 	}
 }
 
-func TestASignerMakesNoBackupBeneathAMissingMount(t *testing.T) {
-	t.Parallel()
-	g := group{rig.Found(t, present)}
-	g.Must(os.Mkdir(g.path(0, "backup"), 0o700))
-	g.configure(inFolder, 0)
-	g.awaitHealth("quorate backup init", 1)
-	g.wantRefusal("init", 0, "mount its disk")
-	if made, _ := os.ReadDir(g.path(0, "backup")); len(made) > 0 || g.healthy() {
-		t.Errorf("health passes, or the mount point has %v", made)
-	}
-	g.Must(g.backup("init", 0, "--same-disk"))
-	g.Await("health", g.healthy)
-	g.Must(g.backup("init", 0, "--same-disk"))
-	g.Must(g.backup("verify", 0))
-}
-
 func TestOldFoldersAndEmptyOnesLeaveTheBackupsAlone(t *testing.T) {
 	g := found(t, inFolder)
 	g.Kill(g.All...)
@@ -255,7 +228,7 @@ func TestAGroupThatGetsItsBackupsWithAnUpgradeComesBack(t *testing.T) {
 	t.Parallel()
 	g := group{rig.Unpack(t, "../stored/testdata/v0.4.0.zip.zst")}
 	g.StartLedger(present, rig.Delay)
-	g.switchOn(inFolder)
+	g.configure(inFolder, g.All...)
 	g.AwaitReady(g.All...)
 	g.awaitHealth("unbacked", 0)
 	g.wipe(g.All...)
@@ -322,7 +295,7 @@ func TestBackupsThatWereAllLeftBehindKeepAPause(t *testing.T) {
 	if out, err := g.Run(present, g.Withdrawal("waits", 50_000, "--timeout", "4s")...); err == nil {
 		t.Fatalf("the group went on, and its backups would pass for current: %s", out)
 	}
-	g.switchOn(`backup = "other"`)
+	g.configure(`backup = "other"`, g.All...)
 	g.AwaitReady(g.All...)
 	g.Withdraw(present, "waits", 50_000, client.Confirmed)
 	g.Await("health", g.healthy)

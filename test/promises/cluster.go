@@ -216,14 +216,14 @@ func (c *cluster) writeConfig(signer int) error {
 	}
 	if c.disks != nil {
 		config = fmt.Sprintf("backup = %q\n", filepath.Base(c.store(signer))) + config
+		if err := os.MkdirAll(c.store(signer), 0o700); err != nil {
+			return err
+		}
 	}
 	if signer < c.vectorSigners && c.programs[signer] == c.program {
 		config = "vector_signing = true\n" + config
 	}
-	if err := os.WriteFile(c.config(signer), []byte(config), 0o600); err != nil || c.disks == nil {
-		return err
-	}
-	return quorate(context.Background(), c.program, "backup", "init", "--same-disk", "--config", c.config(signer))
+	return os.WriteFile(c.config(signer), []byte(config), 0o600)
 }
 
 func loopback(port int) string { return fmt.Sprint("127.0.0.1:", port) }

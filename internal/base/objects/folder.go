@@ -10,53 +10,37 @@ import (
 	"strings"
 
 	"quorate/internal/base/durable"
+	"quorate/internal/base/mounts"
 	"quorate/internal/base/sched"
 )
 
 // draftPrefix begins the name of a file that is not an object yet.
 const draftPrefix = ".draft-"
 
-// markName is the file by which a folder shows that it is the one that its operator meant.
-const markName = "QUORATE_BACKUP"
-
-// ErrUnmarked means that a folder's disk is not mounted, or that [MarkFolder] never saw it.
-var ErrUnmarked = errors.New("the backup's folder lacks the file " + markName + " (mount it; if it is new, or lost for good, run 'quorate backup init')")
-
 // Folder is a [Store] with a file for each object. Its file system must have hard links.
-type Folder struct{ root, dir string }
+type Folder struct {
+	root, dir string
+	table     mounts.Table
+}
 
 // NewFolder returns the store at a path within a folder. It touches neither.
-func NewFolder(root, within string) *Folder {
+func NewFolder(root, within string, table mounts.Table) *Folder {
 	if absolute, err := filepath.Abs(root); err == nil {
 		root = absolute
 	}
-	return &Folder{root: root, dir: filepath.Join(root, within)}
+	return &Folder{root: root, dir: filepath.Join(root, within), table: table}
 }
 
 func (f *Folder) String() string { return f.dir }
 
 func (f *Folder) path(name string) string { return filepath.Join(f.dir, name) }
 
-// MarkFolder makes a folder fit for stores. Only an operator may ask for that, since nothing else tells an empty disk
-// from the empty folder on which it is to be mounted.
-func MarkFolder(root string) error {
-	mark := filepath.Join(root, markName)
-	if err := os.MkdirAll(root, 0o700); err != nil {
-		return err
-	}
-	if err := os.WriteFile(mark, nil, 0o600); err != nil {
-		return err
-	}
-	return durable.SyncName(mark)
-}
-
-// Prepare fails with [ErrUnmarked] unless the folder has the mark of [MarkFolder]. A store beneath a missing mount
-// would lie on the very host that it is to outlast, while the real one fell behind unseen.
-func (f *Folder) Prepare(ctx context.Context, kinds ...string) error {
+// Prepare doesn't make a used folder again. If that has vanished, its disk was probably unmounted. A new one would
+// lie on the very disk that it is to stand in for, while the real one fell behind unseen. Before the first
+// save, only the table of mounts can tell that a disk is missing.
+func (f *Folder) Prepare(ctx context.Context, used bool, kinds ...string) error {
 	return do(ctx, func() error {
-		if _, err := os.Stat(filepath.Join(f.root, markName)); errors.Is(err, fs.ErrNotExist) {
-			return ErrUnmarked
-		} else if err != nil {
+		if err := f.checkMounted(used); err != nil {
 			return err
 		}
 		for _, kind := range kinds {
@@ -66,6 +50,17 @@ func (f *Folder) Prepare(ctx context.Context, kinds ...string) error {
 		}
 		return nil
 	})
+}
+
+func (f *Folder) checkMounted(used bool) error {
+	if !used {
+		return f.table.Check(f.dir)
+	}
+	_, err := os.Stat(f.dir)
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w (mount it again; only if it is lost for good, make that folder anew)", fs.ErrNotExist)
+	}
+	return err
 }
 
 // prepare makes a folder, and removes the drafts that a crash has left in it.

@@ -10,32 +10,24 @@ import (
 	"quorate/internal/base/objects/objectstest"
 )
 
-func marked(t *testing.T) string {
-	root := filepath.Join(t.TempDir(), "new")
-	if err := objects.MarkFolder(root); err != nil {
-		t.Fatal(err)
-	}
-	return root
-}
-
 func TestAFolderIsAStore(t *testing.T) {
-	objectstest.Check(t, objects.NewFolder(marked(t), "group/1"), 3)
+	objectstest.Check(t, objects.NewFolder(filepath.Join(t.TempDir(), "new"), "group/1", ""), 3)
 }
 
 func TestMemoryIsAStore(t *testing.T) { objectstest.Check(t, objectstest.NewMemory(), 3) }
 
 func TestAFolderThatVanishesIsNotMadeAgain(t *testing.T) {
-	root := marked(t)
-	f := objects.NewFolder(root, "group/1")
-	if err := f.Prepare(t.Context(), "a"); err != nil {
+	root := filepath.Join(t.TempDir(), "mounted")
+	f := objects.NewFolder(root, "group/1", "")
+	if err := f.Prepare(t.Context(), false, "a"); err != nil {
 		t.Fatal(err)
 	}
 	if err := os.RemoveAll(root); err != nil {
 		t.Fatal(err)
 	}
 	_, listErr := f.List(t.Context(), "a")
-	for _, err := range []error{listErr, f.Put(t.Context(), "a/1", nil), f.Prepare(t.Context(), "a")} {
-		if !errors.Is(err, os.ErrNotExist) && !errors.Is(err, objects.ErrUnmarked) {
+	for _, err := range []error{listErr, f.Put(t.Context(), "a/1", nil), f.Prepare(t.Context(), true, "a")} {
+		if !errors.Is(err, os.ErrNotExist) {
 			t.Errorf("without its root, the store gives %v", err)
 		}
 	}

@@ -1,19 +1,22 @@
 package objects_test
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"quorate/internal/base/mounts"
 	"quorate/internal/base/objects"
 )
 
 func TestAMountThatIsMissingAtTheFirstSaveIsNoticed(t *testing.T) {
-	mount := t.TempDir()
+	mount, table := t.TempDir(), filepath.Join(t.TempDir(), "fstab")
+	if err := os.WriteFile(table, []byte("LABEL=backup "+mount+" ext4 nofail 0 2\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
 	for _, root := range []string{mount, filepath.Join(mount, "backups")} {
-		err := objects.NewFolder(root, "group/1").Prepare(t.Context(), "log")
-		if made, _ := os.ReadDir(mount); !errors.Is(err, objects.ErrUnmarked) || len(made) > 0 {
+		err := objects.NewFolder(root, "group/1", mounts.Table(table)).Prepare(t.Context(), false, "log")
+		if made, _ := os.ReadDir(mount); err == nil || len(made) > 0 {
 			t.Errorf("the backup was made on the disk beneath: %v, %v", made, err)
 		}
 	}

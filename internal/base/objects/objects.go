@@ -25,8 +25,9 @@ var (
 //
 // A write is atomic, and durable once it returns. One that fails may still take effect, at any later time.
 type Store interface {
-	// Prepare makes the store ready for writes of some kinds. Its bucket or folder must exist.
-	Prepare(ctx context.Context, kinds ...string) error
+	// Prepare makes the store ready for writes of some kinds. If the caller has used the store before, it makes
+	// no new one in its place.
+	Prepare(ctx context.Context, used bool, kinds ...string) error
 	// Put writes an object, in place of any with its name.
 	Put(ctx context.Context, name string, data []byte) error
 	// Create writes an object, or returns [ErrExists]. Unless alias is empty, it also puts the data under

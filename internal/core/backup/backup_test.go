@@ -400,8 +400,7 @@ func TestAnEmptyMountPointIsNotTheBackup(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, mount := newSigner(t, chartertest.New(5, 7), 0), filepath.Join(t.TempDir(), "mount")
-			s.must(objects.MarkFolder(mount))
-			s.place.Store = objects.NewFolder(mount, "group/1")
+			s.place.Store = objects.NewFolder(mount, "group/1", "")
 			s.restart()
 			s.play(1)
 			restored := memstore.New()
@@ -415,7 +414,7 @@ func TestAnEmptyMountPointIsNotTheBackup(t *testing.T) {
 				t.Fatalf("round %d is backed in %v, and the stream says %v", s.backed, made, s.stream.Problem())
 			}
 
-			s.must(objects.MarkFolder(mount))
+			s.must(os.MkdirAll(s.place.Store.String(), 0o700))
 			if s.wait(longestRest); s.backed != 2 {
 				t.Fatalf("in a folder that its operator has made, the stream says %v", s.stream.Problem())
 			}

@@ -280,9 +280,10 @@ func (s *Stream) logJob(now time.Time, src Source) *Job {
 
 func (s *Stream) surveyJob(r *run) *Job {
 	var next, round uint64
+	used := s.used
 	return &Job{
 		work: func(ctx context.Context, _ func()) (err error) {
-			next, round, err = s.place.survey(ctx)
+			next, round, err = s.place.survey(ctx, used)
 			return err
 		},
 		done: func(time.Time) { r.next, r.replaces = next, round },

@@ -25,8 +25,8 @@ const (
 var errOtherWriter = errors.New("something else writes to it; does this signer run twice?")
 
 // survey returns the first number that no entry has had, and the head's round if that can be read.
-func (p Place) survey(ctx context.Context) (next, round uint64, err error) {
-	if err := p.Store.Prepare(ctx, append([]string{logKind, archiveKind}, stateKinds...)...); err != nil {
+func (p Place) survey(ctx context.Context, used bool) (next, round uint64, err error) {
+	if err := p.Store.Prepare(ctx, used, append([]string{logKind, archiveKind}, stateKinds...)...); err != nil {
 		return 0, 0, err
 	}
 	data, err := p.Store.Get(ctx, headName)

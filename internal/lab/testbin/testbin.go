@@ -10,6 +10,8 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+
+	"quorate/internal/base/mounts"
 )
 
 // Main is the body of a TestMain. It builds the program, sets *path to it, and runs the tests.
@@ -27,8 +29,11 @@ func Main(m *testing.M, path *string) {
 }
 
 // Build puts the program at path. Unlike "go build", "go run" caches what it links, so only the first
-// test to ask waits for the linker.
+// test to ask waits for the linker. The programs that a test then starts don't see the host's table of mounts.
 func Build(path string) error {
+	if err := os.Setenv(mounts.Variable, os.DevNull); err != nil {
+		return err
+	}
 	if out, err := exec.Command("go", "run", "-exec", "cp", "quorate/cmd/quorate", path).CombinedOutput(); err != nil {
 		return fmt.Errorf("building the program: %w\n%s", err, out)
 	}

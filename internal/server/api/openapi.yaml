@@ -1019,7 +1019,7 @@ components:
         damaged_segments: { type: integer, description: Of the signer's state on its disk. They wait for a peer's copy. Absent if there are none. }
         scrubbed_ms: { type: integer, format: int64, description: "When the signer last finished checking its whole state, in Unix milliseconds. Absent until it has." }
         vector_signing: { type: boolean, description: Whether the signer uses vector signing. Absent if it doesn't. }
-        disk_warning: { type: string, description: "For people: its disk is running out of room, or has none. Absent otherwise." }
+        disk_warning: { type: string, description: "For people: its disk is slow, short of room, or holds its backup too. Absent otherwise." }
         signing_alarm: { type: string, description: "Why a check of its own signatures failed, for people. It goes on signing, with libsecp256k1 alone. Absent if none has." }
         peers:
           type: array

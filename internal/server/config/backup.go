@@ -10,6 +10,7 @@ import (
 	"strings"
 
 	"quorate/internal/base/infile"
+	"quorate/internal/base/mounts"
 	"quorate/internal/base/objects"
 	"quorate/internal/base/objects/s3"
 	"quorate/internal/base/tomlfile"
@@ -46,7 +47,7 @@ func (l *loader) backup(raw File) {
 		l.fail("backup", "%s is within the data folder, and would be lost with it", root)
 	default:
 		b.Folder = root
-		b.Open = func(path string) objects.Store { return objects.NewFolder(root, path) }
+		b.Open = func(path string) objects.Store { return objects.NewFolder(root, path, mounts.System()) }
 	}
 }
 

@@ -84,6 +84,7 @@ func (h *host) start(groups []group, found bool) {
 			VectorSigning: h.config.VectorSigning,
 			SigningAlarm:  h.alarm,
 			Room:          h.room,
+			BackupShared:  &h.backupShared,
 		}
 		starting.Go(func() error {
 			if g.err == nil && found && checkBlank(folder) == nil {

@@ -57,6 +57,7 @@ type host struct {
 	importing  sync.Mutex    // one founding at a time takes that memory
 	ended      chan struct{} // a group has stopped, or its founding has
 
+	backupShared atomic.Bool
 	certificates atomic.Pointer[config.Certificates]
 }
 
@@ -107,6 +108,7 @@ func run(ctx context.Context, configFile, data string, sink *logsink.Sink, found
 		watching, stop := context.WithCancel(ctx)
 		defer stop()
 		go room.WatchBackup(watching, c.Backup.Folder, c.MinFreeBytes, &h.backupLow, h.log)
+		go h.watchBackupShared(watching)
 	}
 	h.cache = store.NewCache(c.CacheBytes, max(1, len(first)))
 	h.filters = ids.NewBudget(filterBytes(c))

@@ -29,7 +29,7 @@ type Health struct {
 	VectorSignatures uint64 // inputs signed by it in this run
 	SigningAlarm     string // why a check of its own signatures failed, if one ever has
 
-	DiskWarning string // it is slow, or it or the ledger node's is running out of room
+	DiskWarning string // it is slow, it holds the backup too, or it or the ledger node's is running out of room
 	LedgerLow   bool   // the ledger node's disk is
 	Syncs       group.SyncTimes
 
@@ -118,6 +118,9 @@ func (l *loop) view(now time.Time) Health {
 	return h
 }
 
+// BackupSharedWarning fails nothing, since a local folder may be what the operator meant.
+const BackupSharedWarning = "the backup's folder shares a file system with the data, and would be lost with it"
+
 func (l *loop) describe(now time.Time) Health {
 	r := l.replica.Report(now)
 	h := Health{
@@ -132,6 +135,9 @@ func (l *loop) describe(now time.Time) Health {
 	h.Syncs, h.DiskWarning = r.Syncs, strings.Trim(l.cfg.Room.Reading().Warning()+"; "+r.Syncs.Warning(), "; ")
 	if h.LedgerLow = l.replica.LedgerLow(); h.LedgerLow {
 		h.DiskWarning = strings.TrimPrefix(h.DiskWarning+"; the ledger node's disk is running out of room", "; ")
+	}
+	if shared := l.cfg.BackupShared; shared != nil && shared.Load() {
+		h.DiskWarning = strings.TrimPrefix(h.DiskWarning+"; "+BackupSharedWarning, "; ")
 	}
 	h.VectorSigning, h.VectorSignatures = l.wallet.Vector(), l.wallet.VectorSignatures()
 	if cause := l.cfg.SigningAlarm.Cause(); cause != nil {

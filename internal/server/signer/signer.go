@@ -46,6 +46,7 @@ type Config struct {
 	Room      *room.Gauge // of the data folder; nil if it always has room
 	Log       *slog.Logger
 
+	BackupShared  *atomic.Bool // optional: the backup's folder is on the data's file system
 	VectorSigning bool         // see config.File
 	SigningAlarm  *ecdsa.Alarm // the process's; nil gives the signer its own
 }

@@ -34,7 +34,7 @@ func Check(t *testing.T, s objects.Store, many int) {
 			t.Fatalf("%s has %q, want %q: %v", kind, got, want, err)
 		}
 	}
-	must(s.Prepare(ctx, "a", "ab"))
+	must(s.Prepare(ctx, false, "a", "ab"))
 	lists("a")
 	if _, err := s.Get(ctx, "a/1"); !errors.Is(err, objects.ErrMissing) {
 		t.Fatalf("a missing object gives %v", err)

@@ -34,7 +34,7 @@ func (m *Memory) do(op func() error) error {
 	return op()
 }
 
-func (m *Memory) Prepare(context.Context, ...string) error {
+func (m *Memory) Prepare(context.Context, bool, ...string) error {
 	return m.do(func() error { return nil })
 }
 

@@ -83,7 +83,7 @@ type store struct {
 
 func (s *store) String() string { return Scheme + path.Join(s.bucket, s.prefix) }
 
-func (s *store) Prepare(context.Context, ...string) error { return nil }
+func (s *store) Prepare(context.Context, bool, ...string) error { return nil }
 
 func (s *store) Put(ctx context.Context, name string, data []byte) error {
 	return s.put(ctx, name, data, minio.PutObjectOptions{})

@@ -174,7 +174,7 @@ type Health struct {
 	TimeMS          int64        `json:"time_ms"`         // the group's time at that epoch, in Unix milliseconds
 	PlanVersion     int          `json:"plan_version"`
 	DamagedSegments int          `json:"damaged_segments,omitempty"` // of its state, that wait for a peer's copy
-	DiskWarning     string       `json:"disk_warning,omitempty"`     // it is running out of room, or has none
+	DiskWarning     string       `json:"disk_warning,omitempty"`     // it is slow, short of room, or holds the backup too
 	ScrubbedMS      int64        `json:"scrubbed_ms,omitempty"`      // when it last finished checking its state, in Unix milliseconds
 	VectorSigning   bool         `json:"vector_signing,omitempty"`   // it is in use
 	SigningAlarm    string       `json:"signing_alarm,omitempty"`    // why a check of its own signatures failed
