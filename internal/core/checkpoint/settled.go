@@ -16,6 +16,9 @@ import (
 // keySettled is replicated, and has a branch to itself.
 const keySettled = FirstKey + "settled"
 
+// probesInStep is how many segments are looked for on the disk in about a millisecond.
+const probesInStep = 64
+
 // Settled is the ranges of a state's settled keys. Their ends are keys of one length.
 type Settled []store.Range
 
@@ -101,19 +104,42 @@ func firstKey(disk store.Reader, k keyRange) (first []byte, err error) {
 	return first, err
 }
 
+// keyAfter is [firstKey] for a range that most likely begins with the segment after id's. It looks there first,
+// because a longer scan reads 64 KiB of values before it shows a key.
+func keyAfter(disk store.Reader, id string, k keyRange) ([]byte, error) {
+	if id == "" {
+		return firstKey(disk, k)
+	}
+	next := keyOf(id, segmentKeys-1)
+	for i := len(next) - 1; i >= 0; i-- {
+		if next[i]++; next[i] != 0 {
+			break
+		}
+	}
+	if key, err := firstKey(disk, keyRange{k.from, min(string(next)+"\x00", k.to)}); key != nil || err != nil {
+		return key, err
+	}
+	return firstKey(disk, k)
+}
+
 // Present returns the ids of the settled segments of which a disk has any page, in order.
-func (s Settled) Present(disk store.Reader) (ids []string, _ error) {
+func (s Settled) Present(disk store.Reader) ([]string, error) { return s.present(disk, func() {}) }
+
+func (s Settled) present(disk store.Reader, rest func()) (ids []string, _ error) {
 	for _, r := range s {
-		for from := r.From; ; {
-			key, err := firstKey(disk, keyRange{from, r.To})
+		for id, from := "", r.From; ; {
+			key, err := keyAfter(disk, id, keyRange{from, r.To})
 			if err != nil {
 				return nil, err
 			} else if key == nil {
 				break
 			}
-			id, _ := segmentOf(key)
+			id, _ = segmentOf(key)
 			if from = rangeOf(id).to; s.Covers(id) {
 				ids = append(ids, id)
+			}
+			if len(ids)%probesInStep == 0 {
+				rest()
 			}
 		}
 	}
@@ -121,13 +147,14 @@ func (s Settled) Present(disk store.Reader) (ids []string, _ error) {
 	return ids, nil
 }
 
-// Absences shows each absent segment of a frozen state.
-func Absences(state store.Reader, each func(Segment)) error {
+// Absences shows each absent segment of a frozen state. It calls rest between steps: a disk without a backup has
+// every settled segment, and each takes a read.
+func Absences(state store.Reader, rest func(), each func(Segment)) error {
 	settled, err := ReadSettled(state)
 	if err != nil {
 		return err
 	}
-	present, err := settled.Present(state)
+	present, err := settled.present(state, rest)
 	for i := 0; i < len(settled) && err == nil; i++ {
 		err = state.Scan([]byte(prefixManifest+settled[i].From), []byte(prefixManifest+settled[i].To), func(_, entry []byte) bool {
 			s := readEntry(codec.NewReader(entry))

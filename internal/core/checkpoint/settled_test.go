@@ -22,7 +22,7 @@ func settledDisk(settled int) *memstore.Disk {
 }
 
 func absentIDs(state store.Reader) (ids []string) {
-	check(Absences(state, func(s Segment) { ids = append(ids, s.ID) }))
+	check(Absences(state, func() {}, func(s Segment) { ids = append(ids, s.ID) }))
 	return ids
 }
 
@@ -47,6 +47,43 @@ func TestAnAbsentPageIsAnErrorUntilItIsRecalled(t *testing.T) {
 	s.Recalled.Add(first, data)
 	require.Equal(t, logKey(2), must(s.Get(logKey(2))))
 	require.Nil(t, must(s.Get(logKey(3))))
+}
+
+// eagerReader counts all pages in the range of a scan, since the real store reads ahead.
+type eagerReader struct {
+	store.Reader
+	pages int
+}
+
+func (r *eagerReader) Scan(from, to []byte, each func(key, value []byte) bool) error {
+	check(r.Reader.Scan(from, to, func(key, _ []byte) bool {
+		if key[0] == logKey(0)[0] {
+			r.pages++
+		}
+		return true
+	}))
+	return r.Reader.Scan(from, to, each)
+}
+
+// It runs beside payments, after each start and every hour.
+func TestLookingForAbsencesReadsAPageOfEachSegmentAndRests(t *testing.T) {
+	const segments = 4 * probesInStep
+	var b store.Batch
+	for n := range segments * segmentKeys {
+		if n != (segments-1)*segmentKeys {
+			b.Set(logKey(n), logKey(n))
+		}
+	}
+	Settled{{From: string(logKey(0)), To: string(logKey(segments * segmentKeys))}}.Declare(&b)
+	disk := indexed(&b).State
+	evicted := []Segment{must(Listed(disk, string(logKey((segments-3)*segmentKeys))))}
+	check(Evict(disk, evicted))
+	var absent []Segment
+	reader, rests := &eagerReader{Reader: disk}, 0
+	check(Absences(reader, func() { rests++ }, func(s Segment) { absent = append(absent, s) }))
+	require.Equal(t, evicted, absent)
+	require.GreaterOrEqual(t, rests, 3)
+	require.Less(t, reader.pages-segments*segmentKeys, 2*segments, "pages read after the first scan")
 }
 
 func TestOnlyASettledSegmentMayLackItsPages(t *testing.T) {

@@ -117,7 +117,7 @@ func (m *Member) survey(now time.Time) {
 	var lacking []checkpoint.Segment
 	a.aside(func(ctx context.Context, rest func()) error {
 		frozen := a.disk.State.Snapshot()
-		err := checkpoint.Absences(frozen, func(s checkpoint.Segment) {
+		err := checkpoint.Absences(frozen, rest, func(s checkpoint.Segment) {
 			if lacking = append(lacking, s); len(lacking)%4096 == 0 {
 				rest()
 			}

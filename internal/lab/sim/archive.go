@@ -91,7 +91,7 @@ func (w *world) harmArchive() {
 }
 
 func (n *node) absences() (absent []checkpoint.Segment) {
-	_ = checkpoint.Absences(n.disk.Healed().State, func(s checkpoint.Segment) { absent = append(absent, s) }) // a damaged disk shows none
+	_ = checkpoint.Absences(n.disk.Healed().State, func() {}, func(s checkpoint.Segment) { absent = append(absent, s) }) // a damaged disk shows none
 	return absent
 }
 
