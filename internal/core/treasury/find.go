@@ -12,8 +12,13 @@ import (
 	"quorate/internal/crypto/shalanes"
 )
 
-// KeepFilters has the id index keep its filters in c. That changes no answer, and only c runs in the background.
-func (t *Treasury) KeepFilters(c *ids.Cache) { t.group().records.ids.Use(c) }
+// KeepFilters has the id index keep its filters in c, and reads those that c lacks in memory. That changes no
+// answer, and only c runs in the background.
+func (t *Treasury) KeepFilters(c *ids.Cache) {
+	index := t.group().records.ids
+	index.Use(c)
+	index.ReadFilters()
+}
 
 // IndexesIDs reports whether a key of the state is one of the id index.
 func IndexesIDs(key string) bool { return key != "" && key[0] == spaceIDs }

@@ -216,6 +216,21 @@ func TestAnIndexThatIsOpenedAgainKeepsTheWriterAndTheFilters(t *testing.T) {
 	x.checkEvery(101)
 }
 
+func TestTheFirstLookUpsFindTheFiltersRead(t *testing.T) {
+	x := newOldIndex(t, NewBudget(DefaultBudget), 6)
+	x.grow(200_000)
+	x.start()
+	x.ReadFilters()
+	x.reads.Store(0)
+	for range 100 {
+		x.all(x.rng.Uint64())
+	}
+	if x.reads.Load() > 3 {
+		t.Errorf("%d reads", x.reads.Load())
+	}
+	x.checkEvery(101)
+}
+
 func TestADroppedCacheWritesItsFileForTheNextIndex(t *testing.T) {
 	x := newOldIndex(t, NewBudget(200<<10), 7)
 	x.grow(150_000)

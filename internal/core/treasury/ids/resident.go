@@ -1,5 +1,11 @@
 package ids
 
+import (
+	"slices"
+
+	"quorate/internal/core/treasury/paged"
+)
+
 // resident is a run's filter in memory. Only the index's goroutine uses it.
 type resident struct {
 	*run
@@ -39,10 +45,27 @@ func (x *Index) filter(r *run, hash uint64) filter {
 		x.refresh(true)
 		return r.appendFilters(nil, x.store, segment, 1)
 	}
-	if chunk := &kept.chunks[segment/stepSegments]; *chunk == nil { // every page will soon be needed
-		*chunk = r.appendFilters(nil, x.store, segment-segment%stepSegments, stepSegments)
-	}
+	kept.read(x.store, segment/stepSegments) // every page will soon be needed
 	return kept.page(hash)
+}
+
+func (m *resident) read(s *paged.Store, chunk uint64) {
+	if m.chunks[chunk] == nil {
+		m.chunks[chunk] = m.appendFilters(nil, s, chunk*stepSegments, stepSegments)
+	}
+}
+
+// ReadFilters reads all filters that belong in memory. Otherwise the first few thousand look-ups do, and their
+// requests wait for seconds.
+func (x *Index) ReadFilters() {
+	defer paged.Catch(new(error)) // a look-up will meet it too
+	for _, r := range slices.Concat(x.runs[:]...) {
+		if kept := r.kept.Load(); kept != nil {
+			for chunk := range uint64(len(kept.chunks)) {
+				kept.read(x.store, chunk)
+			}
+		}
+	}
 }
 
 // merging returns as much as is in memory of the run that a level's oldest are being merged into, or nil.
