@@ -19,6 +19,8 @@ That point is a *pledge*. Each block repeats it until the order has applied the 
 
 **What I missed.** The old test wants all seven to halt. A signer that had been dead had pledged nothing, so it stayed `ready`, though it gave no answer. It now checks a pledge that three peers make after their restart. If their pledges all differ, it still stays `ready`.
 
+**One liar could use that check.** At first only the last of the three had to say that it had restarted. A liar could say so while repeating two honest pledges, and each check ends the present stream. In the simulation, a signer whose feed was 80 ms late opened 20 streams in 4 s, and could sign for a quarter of that time. All three must now say so. See `TestALiarsPledgesDoNotCutAFarSignerOffTheLedger`.
+
 **The price.** A signer that follows the wrong ledger node can now halt on the right one even if its peers are near. [As with a notice](notice-from-another-ledger.md), that ends once the order has confirmed the same payments.
 
 `TestSignersHaltIfTheLedgerHasLostAnAttestedPaymentBehindDeposits` now also checks that the client did not wait. Without the pledges, it hears `submitted` 28 times.

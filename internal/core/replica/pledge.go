@@ -21,6 +21,7 @@ const (
 type pledged struct {
 	round  uint64
 	pledge []byte
+	unsure bool
 }
 
 // notePledge also has a signer that never saw a payment halt together with those that pledged it.
@@ -29,7 +30,7 @@ func (r *running) notePledge(b *order.Block) {
 	if b.Round <= latest.round {
 		return
 	}
-	*latest = pledged{b.Round, c.Pledge}
+	*latest = pledged{b.Round, c.Pledge, c.Unsure}
 	switch {
 	case b.Author == r.self:
 		r.follower.Recall(decodeNoticed(c.Pledge))
@@ -38,9 +39,11 @@ func (r *running) notePledge(b *order.Block) {
 	}
 }
 
+// pledgers counts those that make a pledge after a restart. If the others counted, a liar could repeat each of their
+// pledges, and so end every stream of a signer whose feed is a little late.
 func (r *running) pledgers(pledge []byte) (n int) {
 	for _, p := range r.pledged {
-		if bytes.Equal(p.pledge, pledge) {
+		if p.unsure && bytes.Equal(p.pledge, pledge) {
 			n++
 		}
 	}
