@@ -40,7 +40,7 @@ def vote(folder: Path, action: str, treasury: str, voters: int) -> tuple[float, 
 
 def run(folder: Path, delays: list[str], treasury: str) -> None:
     with group(folder, delays):
-        flags = "bench --dir fleet --out load --rate 200 --duration 10m".split()
+        flags = ["bench", "--dir", "fleet", "--out", "load", "--rate", "200", "--duration", "10m"]
         quiet = subprocess.DEVNULL
         load = subprocess.Popen([QUORATE, *flags], cwd=folder, stdout=quiet, stderr=quiet)
         try:

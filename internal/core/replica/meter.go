@@ -24,6 +24,7 @@ type meter struct {
 	roster    *cosign.Roster
 	follower  feedStatus
 	traffic   *traffic
+	timing    *timing
 
 	background spell // there is such work, and the signer has made no block
 	requests   int   // ordered since countedAt
@@ -46,6 +47,7 @@ type meter struct {
 type timing struct {
 	distance  time.Duration // to the ledger and back
 	idleDelay time.Duration
+	crowded   time.Duration // see [Replica.SetCrowdedPace]
 }
 
 // Waits holds the recent wait of each stage.
@@ -76,6 +78,7 @@ func (m *meter) measure(now time.Time, planned treasury.Span) time.Duration {
 	m.pace = workload{
 		rate: m.rate / m.cfg.cores() / groupGain(m.treasury), quorumTime: m.order.QuorumTime(), backlog: m.backlog,
 		events: m.follower.Status().Events, shared: m.traffic.hurried(m.order.Latest(m.self)) || groupGain(m.treasury) > 1, absent: m.roster.Absent(), speedup: m.speedup,
+		crowded: m.timing.crowded,
 	}.pace()
 	if m.stage == 0 && planned.To > planned.From {
 		m.sample, m.stage, m.stageAt = planned.From, 1, now

@@ -34,6 +34,12 @@ func (r *Replica) SetSpeedup(times float64) {
 	}
 }
 
+// maxCrowdedPace keeps a request's rounds well within the life of a call.
+const maxCrowdedPace = 300 * time.Millisecond
+
+// SetCrowdedPace sets the least time between blocks that other groups in the process call for. It holds from the next epoch on.
+func (r *Replica) SetCrowdedPace(d time.Duration) { r.timing.crowded = min(d, maxCrowdedPace) }
+
 // workload is what the pace rests on.
 type workload struct {
 	rate       int           // requests a second, for each core
@@ -43,6 +49,7 @@ type workload struct {
 	shared     bool          // by several requesters or many callers, or transactions are
 	absent     order.Set
 	speedup    float64
+	crowded    time.Duration // see [Replica.SetCrowdedPace]
 }
 
 // pace returns the least time between two blocks.
@@ -60,5 +67,5 @@ func (w workload) pace() time.Duration {
 	if w.shared { // long rounds can't carry the deposits that pay for shared transactions
 		pace = min(pace, sharedPace)
 	}
-	return min(pace, maxPace)
+	return max(min(pace, maxPace), w.crowded)
 }

@@ -73,7 +73,7 @@ func (r *Replica) assemble(now time.Time, state *group.State, t *treasury.Treasu
 	s.marks.of[r.self] = state.StoredMark()
 	s.assemblePayments(r.parser.Verifier)
 	s.meter = &meter{
-		env: r.env, order: s.order, treasury: t, agreement: s.agreement,
+		env: r.env, order: s.order, treasury: t, agreement: s.agreement, timing: &r.timing,
 		cosigner: s.cosigner, roster: s.roster, follower: s.follower, traffic: s.traffic, countedAt: now,
 	}
 	s.readiness = &readiness{env: r.env, order: s.order, standing: s.standing, follower: s.follower, monitor: s.monitor}

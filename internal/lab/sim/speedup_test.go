@@ -32,3 +32,16 @@ func TestSpareCPUShortensRoundsUnlessASignerLags(t *testing.T) {
 		t.Errorf("%d rounds beside a slow signer, and %d at the usual pace (%v)", rounds, usual, c.Err)
 	}
 }
+
+func TestAGroupOnCrowdedHostsPaysInFewRounds(t *testing.T) {
+	c := newCalm(t, 1, 1000)
+	usual := c.roundsIn()
+	for _, pace := range []time.Duration{100 * time.Millisecond, 0} {
+		for _, n := range c.nodes {
+			n.process.replica.SetCrowdedPace(pace)
+		}
+		if rounds := c.roundsIn(); (rounds < usual/4) != (pace > 0) || c.Err != nil {
+			t.Errorf("%d rounds at a crowded pace of %v, and %d before (%v)", rounds, pace, usual, c.Err)
+		}
+	}
+}

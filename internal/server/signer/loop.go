@@ -105,6 +105,7 @@ func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
 			l.outages.round(now)
 			l.replica.SetIdleDelay(rounds.add(now, out.Rounds, runtime.NumCPU()))
 			l.replica.SetSpeedup(processGovernor().speedup(now))
+			l.shareCores(now)
 		}
 		l.paceLedger()
 		l.startJobs(out)

@@ -1,0 +1,38 @@
+package signer
+
+import (
+	"testing"
+	"time"
+)
+
+// playCrowd has groups make rounds for five seconds on one core, and returns the last pace.
+func playCrowd(c *crowd, groups int, busyAt func(pace time.Duration) float64) (pace time.Duration) {
+	c.busy = func(time.Time) float64 { return min(busyAt(pace), 1) }
+	all, start := make([]Signer, groups), c.measuredAt
+	for now := start; now.Sub(start) < 5*time.Second; now = now.Add(50 * time.Millisecond) {
+		for i := range all {
+			pace = c.pace(now, &all[i])
+		}
+	}
+	return pace
+}
+
+func TestGroupsThatFillACoreLengthenTheirRoundsUntilTheLoadEnds(t *testing.T) {
+	const groups, roundCost, signing = 40, time.Millisecond, 0.4
+	wanted := func(pace time.Duration) float64 {
+		return signing + float64(groups*roundCost)/float64(max(pace, 4*time.Millisecond))
+	}
+	c := newCrowd(nil, 1)
+	if pace := playCrowd(c, groups, wanted); wanted(pace) > 1 || wanted(pace) < 0.6 {
+		t.Errorf("at a pace of %v the groups want %.2f cores", pace, wanted(pace))
+	}
+	if pace := playCrowd(c, groups, func(time.Duration) float64 { return 0.7 }); pace != 0 {
+		t.Errorf("with CPU to spare the pace is %v", pace)
+	}
+}
+
+func TestAFloodAmongFewGroupsLengthensNoRounds(t *testing.T) {
+	if pace := playCrowd(newCrowd(nil, 1), fewGroups, func(time.Duration) float64 { return 1 }); pace != 0 {
+		t.Errorf("the pace is %v", pace)
+	}
+}
