@@ -76,6 +76,10 @@ func (f *fake) View(ctx context.Context, read func(*treasury.Treasury) error) er
 	return f.Group.View(ctx, read)
 }
 
+func (f *fake) ViewRules(ctx context.Context, _ uint32, read func(*treasury.Treasury) error) error {
+	return f.View(ctx, read)
+}
+
 func (f *fake) ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error {
 	return f.View(ctx, read)
 }
