@@ -65,6 +65,10 @@ func (g *busy) View(ctx context.Context, read func(*treasury.Treasury) error) er
 	return g.Instant.View(ctx, read)
 }
 
+func (g *busy) ViewRules(ctx context.Context, _ uint32, read func(*treasury.Treasury) error) error {
+	return g.View(ctx, read)
+}
+
 func (g *busy) Confirmations(ctx context.Context, after uint64, scope access.Scope, each func(uint64, []request.Record, bool) error) error {
 	return g.Instant.Confirmations(ctx, after, scope, func(position uint64, records []request.Record, more bool) error {
 		if len(records) == 0 {

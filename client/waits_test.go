@@ -150,6 +150,10 @@ func (quorumless) View(context.Context, func(*treasury.Treasury) error) error {
 	return &Error{Code: CodeNoQuorum, RetryAfter: 200 * time.Millisecond}
 }
 
+func (g quorumless) ViewRules(ctx context.Context, _ uint32, read func(*treasury.Treasury) error) error {
+	return g.View(ctx, read)
+}
+
 func TestAConfirmedIDCanBeReadWithoutAQuorum(t *testing.T) {
 	calmly(t, nil, func(w *world) {
 		w.handler = api.Handler(func(string) (api.Group, bool) { return quorumless{w.group}, true })

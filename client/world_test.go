@@ -61,6 +61,10 @@ func (g restless) View(ctx context.Context, read func(*treasury.Treasury) error)
 	return g.Group.View(ctx, read)
 }
 
+func (g restless) ViewRules(ctx context.Context, _ uint32, read func(*treasury.Treasury) error) error {
+	return g.View(ctx, read)
+}
+
 func (g restless) ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error {
 	return g.View(ctx, read)
 }

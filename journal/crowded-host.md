@@ -21,3 +21,5 @@ Twenty groups got 400 requests a second for 20 s, with `--skew 100`. Seven signe
 ## What is left
 
 **A sudden, heavier overload still collapses at first.** With 700 a second offered, the twenty groups paid 76 a second for 6 s, and then 589, and one signer logged 33 stalls. Sixty groups on whole cores, offered 2,000, paid 415 and then 1,816 before, and 814 and then 1,648 with the third design. A profile was flat, apart from 13% for renewing the folders' seals. The cause was not traced.
+
+**The return from an outage is not shown to be mended.** With the third design, 40 groups at 25 requests a second had a p50 of 1.3, 0.7 and 0.3 s in the three 5 s after the ledger's 8 s away. There is no good run from before to compare with. One pair of runs shared its cores with a test suite, and both timed out.

@@ -72,7 +72,11 @@ for it could stop a group after a mere power loss. In the second it has left, an
 | Let the mark ride on the next sync. | Damage to both copies of the last sync would pass for a torn write. |
 | Put small syncs in the mark's own sector. | It needs 4 KiB writes to be atomic, which many disks don't promise. Not built. |
 
-The other way is fewer rounds for each payment.
+The other way is fewer rounds for each payment. Sending a block after its first fsync would be a third, but the commit
+rule would then have to wait for the second. Neither is built.
+
+With a core for each signer and ext4, in runs of 8 s, the p50 was 40 and 46 ms, and 99 and 94 with 5 ms added.
+A sync then took 14 to 15 ms, the order 45 to 51 and signing 6 to 8. So the rounds are nearly all disk.
 
 ## Tests
 

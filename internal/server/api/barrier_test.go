@@ -57,6 +57,10 @@ func (g *lagging) View(ctx context.Context, read func(*treasury.Treasury) error)
 	return g.err
 }
 
+func (g *lagging) ViewRules(ctx context.Context, _ uint32, read func(*treasury.Treasury) error) error {
+	return g.View(ctx, read)
+}
+
 // lag runs a test against such a signer, with a clock that moves only while all wait.
 func lag(t *testing.T, g *lagging, test func(h *harness)) {
 	synctest.Test(t, func(t *testing.T) {
