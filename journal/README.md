@@ -48,11 +48,15 @@ In each subject, read the entries in bold first.
 - **[Many treasuries in one plan](many-treasuries-in-one-plan.md)**
 - **[Serving many treasuries from one signer](serving-many-treasuries.md)**
 - **[Watching ten million addresses on one feed](watching-ranges.md)**
+- [Checkpoints are written in steps](checkpoints-in-steps.md)
 - [Sweeps that go round a circle](circular-sweeps.md)
+- [Cold accounts](cold-accounts.md)
 - [The first quiet timing of many treasuries](first-timing-of-many-treasuries.md)
 - [Several treasuries in the seeded simulation](many-in-the-simulation.md)
+- [Addresses come from a library by default](markers-by-the-library.md)
 - [One Go client for many treasuries](one-client-many-treasuries.md)
 - [Addresses in other wallets](outside-wallets.md)
+- [Rounds that only many treasuries paid](pledges.md)
 - [Tills and trays: coins for 10,000 treasuries](tills-and-trays.md)
 - [Votes in a group of many treasuries](treasuries-in-votes.md)
 
@@ -66,6 +70,7 @@ In each subject, read the entries in bold first.
 - [The horizon: the plan never reads an old record](horizon.md)
 - [A level pool](level-pool.md)
 - [Old ids, tested from outside](old-ids-tested.md)
+- [Three losses that began with a guess](operators-mistakes.md)
 
 ## Books, control and the gateway
 
@@ -73,6 +78,8 @@ In each subject, read the entries in bold first.
 - **[Control over one payment](control-over-one-payment.md)**
 - **[A gateway for any language](gateway.md)**
 - [Approved, and still unpaid](approved-and-still-unpaid.md)
+- [The last false answers](false-answers.md)
+- [Four faults beside two fixes](volume-and-dropped-keys.md)
 
 ## Bitcoin
 
@@ -163,6 +170,7 @@ In each subject, read the entries in bold first.
 - [An operator's key that the policy also lists saw only its own requests](one-key-in-two-roles.md)
 - [A removed key read at a signer that trailed](removed-key-reads.md)
 - [A held request was asked for a reserve that it had already spent](reserve-asked-twice.md)
+- [A pause waited for two reads](slow-pause.md)
 - [A held request's claim on the volume went stale](stale-claim.md)
 - [Later requests starved a held one of volume](starved-held-request.md)
 - [Limits that went missing by omission](stated-limits.md)
@@ -254,6 +262,7 @@ In each subject, read the entries in bold first.
 - [Flags that paid, or dropped a payment, by accident](flags.md)
 - [An interrupted payout left no result file](interrupted-payouts.md)
 - [Euros, pounds and kronor were paid as satoshis](other-currencies.md)
+- [A payout file beside a busy neighbour](payout-files-beside-a-neighbour.md)
 - [A second tester of the mended payout files](payout-files-reread.md)
 - [Rows marked as paid were paid](settled-rows.md)
 - [A stray comma paid a date, or a part of an amount](shifted-columns.md)
@@ -355,6 +364,7 @@ In each subject, read the entries in bold first.
 - [A backup's policy passed for the one in force](salvage-stale-policy.md)
 - [With no folder, a ledger that trailed made paid ids look unpaid](salvage-trailing-ledger.md)
 - [A salvage gave one requester's payment to another's equal id](salvage-two-requesters.md)
+- [After a deep reorganisation, an "unpaid" id was paid](salvage-undone-deposit.md)
 - [A salvage paid an id twice, and paid a refused id](salvage-unknown-fates.md)
 - [A salvage's successor began with the old group's first policy](salvage-without-a-policy.md)
 - [A salvage without records let the successor pay a refused id](salvage-without-records.md)
@@ -436,6 +446,7 @@ In each subject, read the entries in bold first.
 - **[Many groups in one process](many-groups.md)**
 - **[One layout for dev, bench and fleets](fleet-layout.md)**
 - [A log that nobody reads](blocked-logs.md)
+- [Groups that fill a host lengthen their rounds](crowded-host.md)
 - [A `fleet move` that failed could not be repeated](failed-move.md)
 - [A placed host's admin port had no token](fleet-admin-token.md)
 - [`fleet place` and `fleet move` spoilt their folder](fleet-checks-first.md)
@@ -459,12 +470,14 @@ In each subject, read the entries in bold first.
 - **[A hundred days old](age.md)**
 - **[Scaling out](scale.md)**
 - [Back from an outage](back-from-an-outage.md)
+- [A block leaves before the turn](block-before-the-turn.md)
 - [Brief reports](brief-reports.md)
 - [What the mends of 0.3.0 cost in speed](cost-of-the-mends.md)
 - [What the split and plan 5 cost](cost-of-the-split.md)
 - [A full core](full-core.md)
 - [A signer's CPU at 2,000 requests a second](light-load.md)
 - [More for each core](more-for-each-core.md)
+- [Many treasuries on separate machines](on-separate-machines.md)
 - [The other half of a request](other-half.md)
 - [The pace, and what makes the tail](pace-and-tail.md)
 - [Measurements of the plan, with one treasury](plan-measurements.md)
@@ -495,3 +508,4 @@ In each subject, read the entries in bold first.
 - [The load's host as the limit](load-host.md)
 - [An earlier release's `dev` failed now and then in the upgrade tests](taken-port.md)
 - [Keeping `make test` to a few minutes](test-time.md)
+- [Three failing seeds, and checks that were too weak](three-seeds-and-weak-checks.md)
