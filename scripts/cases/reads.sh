@@ -6,7 +6,7 @@
 #     scripts/cases/reads.sh results/cluster
 #
 # scripts/cases/fill lengthens its history. Further flags go to reads/table.py, which then runs alone. That needs the
-# Python client's dependencies. $READS names a build of ./reads, which is otherwise compiled.
+# Python client's dependencies. $READS names a build of ./reads, which is otherwise compiled. It needs eight cores.
 set -euo pipefail
 
 dir=${1:?usage: reads.sh CLUSTER [FLAGS]}
@@ -26,7 +26,7 @@ timed() {
 
 await_ready() {
 	until grep -q '^ready' "$scratch/log"; do
-		kill -0 "$fleet"
+		kill -0 "$fleet" || { cat "$scratch/log" >&2; exit 1; }
 		sleep 0.02
 	done
 }
