@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -36,7 +37,8 @@ func TestScripts(t *testing.T) {
 			return nil
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			"capture": capture, "each": each, "eventually": eventually, "exits": exits, "expand": expand, "ports": ports,
+			"capture": capture, "each": each, "eventually": eventually, "exits": exits, "expand": expand,
+			"givesup": givesUp, "ports": ports,
 		},
 	})
 }
@@ -75,6 +77,19 @@ func exits(ts *testscript.TestScript, _ bool, args []string) {
 	if err := ts.Exec(args[1], args[2:]...); err == nil || err.Error() != "exit status "+args[0] {
 		ts.Fatalf("ended with %v, not exit status %s", err, args[0])
 	}
+}
+
+// givesup PATTERN PROGRAM ARGS... runs a program that must wait out its --timeout, exit with 3, and name the reason.
+// One that gives up before a signer has answered can't know the reason, so it runs again with more time.
+func givesUp(ts *testscript.TestScript, _ bool, args []string) {
+	reason := regexp.MustCompile(args[0])
+	for timeout := time.Second; timeout < time.Minute; timeout *= 2 {
+		exits(ts, false, slices.Concat([]string{"3"}, args[1:], []string{"--timeout", timeout.String()}))
+		if reason.MatchString(ts.ReadFile("stderr")) {
+			return
+		}
+	}
+	ts.Fatalf("it never said %s", args[0])
 }
 
 // expand TEMPLATE FILE [NAME=VALUE...] sets the variables, and copies a file with all filled in.

@@ -53,8 +53,9 @@ func TestASignerThatFrozeWhileIdleGivesNoStaleAnswer(t *testing.T) {
 		if _, h, err := fetch[health](ctx, f.api, sleeper, "health", nil, nil); err != nil || h.Ready {
 			t.Errorf("its health is %+v, %v", h, err)
 		}
+		const notReady = ">(catching-up|no-quorum|unresponsive)<" // the last, if its loop gets no CPU for a second
 		var calls sync.WaitGroup
-		for path, pattern := range map[string]string{"/metrics": `quorate_ready{group="main"} 0`, "/readyz": "^main: ", "/": ">(catching-up|no-quorum)<"} {
+		for path, pattern := range map[string]string{"/metrics": `quorate_ready{group="main"} 0`, "/readyz": "^main: ", "/": notReady} {
 			calls.Go(func() { wantMatch(t, admin+path, pattern) })
 		}
 		for path, body := range map[string][]byte{"balance": nil, "rules": nil, listPath(0): nil, "status": f.tag.ids(items), "events?after=0": nil, "confirmations": nil} {
@@ -85,7 +86,7 @@ func (c *cluster) serveAdmin(signer int) (url string, err error) {
 func wantMatch(t *testing.T, url, pattern string) {
 	req, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil) // the URL is well formed
 	if text, err := readBody(http.DefaultClient.Do(req)); !regexp.MustCompile(pattern).MatchString(text) {
-		t.Errorf("%s lacks %q: %.200s, %v", url, pattern, text, err)
+		t.Errorf("%s lacks %q: %.2000s, %v", url, pattern, text, err)
 	}
 }
 
