@@ -24,7 +24,7 @@ SLOWEST := %/lab/sim %/server/signer %/server/peer %/test/promises
 PACKAGES = $(filter $(SLOWEST),$(LISTED)) $(filter-out $(SLOWEST),$(LISTED))
 
 # With -trimpath the tests, and the programs that they build, share compiled packages with build. lint vets.
-go_test = $(if $2,GOFLAGS='$(GOFLAGS) -trimpath' $3 go test -vet=off $1 $2)
+go_test = $(if $2,GOFLAGS='$(GOFLAGS) -trimpath' $3 go test -vet=off -timeout 30m $1 $2)
 
 # test leaves out the tests that this file lists, and test-long runs just those.
 LONG = '$(shell sed -e '/^\#/d' -e '/^$$/d' -e 's,/,$$/^,g' -e 's/.*/^&$$/' test/long.txt | paste -sd '|' -)'
