@@ -64,3 +64,7 @@ fewer than four peers' backups know. One liar could feign that, so all six must 
 - If every signer that comes back has a backup from one earlier moment, nothing but the ledger can tell. The same holds
   for old backups that the group has left for new ones.
 - A liar can claim to hold later blocks, and so hold up a total restore. Health names it, and the others go on once it is stopped.
+
+## The argument in short
+
+A restored folder counts as a copy until four peers have answered it, each from its own disk or backup. Those include two that recorded any lapse. It stays a copy if any peer knows of a lapse that the backup has not made up for, or holds a later block of that signer. A copy catches up from four signers that are current, and every signer then checks the ledger.

@@ -70,3 +70,13 @@ After the changes for spikes in steps, 598 of the 600 pass. 560 still fails, tho
 
 ## What is left
 A payment that is evicted together with its first child can't be lifted, since a package has one generation. Hence the overshoot by half. Sweeps have no change, and so no child. Core was never run, so the model of it is only as right as my reading; mainnet therefore needs a setting that says so.
+
+## The rules as they ended
+
+- A payment takes mined coins if it can, and otherwise one unmined output. It leaves room for three children, so one coin pays up to 22 requests before the next block.
+- Further requests stay `received` until a block comes. Large coins are split meanwhile: in the simulation, 1,000 payments from one coin were mined in three blocks.
+- A payment always has change. While coins are scarce it has two such outputs: one for the next payment, and one for a child.
+
+A payment is stuck when two blocks have passed it over, and the agreed fee rate is over a quarter above its own. After six blocks, any higher rate is enough. The group then signs a *child*, which spends its change and, if need be, up to four mined coins. The child pays for both at one and a half times the rate, up to `max_fee_rate`. The request's txid stays. If fees rise again, the child gets a child. The last child that fits a cluster multiplies the rate by the number of transactions there, again up to `max_fee_rate`.
+
+A fan-out or a merge gets a child only if a request or a sweep is waiting for coins.

@@ -44,3 +44,13 @@ Up to 511 nonces used to share a blind, and it stayed in memory between batches.
 ## What none of this covers
 
 Leaks through power, frequency or speculation, and a processor whose multiplier takes a time that depends on its operands. It is no audit, so vector signing stays off by default.
+
+## Before a release
+
+Run the slower tests on quiet Intel and AMD machines, with and without `GODEBUG=cpu.avx512f=off`:
+
+```sh
+go test ./internal/crypto/ecdsa -v -timeout 1h -run 'Steps|Timing' -steps -timings 2000000
+go test ./internal/crypto/ecdsa -run AreTheLibrarys -signatures 2500000   # against libsecp256k1
+go test ./internal/crypto/lanes -rounds 10000                             # extreme limbs
+```

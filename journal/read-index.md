@@ -109,3 +109,12 @@ A lookup falls back to this path if:
 
 - its poll has not ended in eight round times, which is 250 ms to 1 s;
 - requests are [held](../docs/treasury.md#held-requests), since only a new epoch shows the plan that time has passed.
+
+## When a reader is level
+
+| each answers with | the reader is level once |
+|---|---|
+| Its last decided epoch, or its last block's round less two if that is later | It has planned that far, and has committed every epoch that had three ordered votes. |
+| Its *mark*: the highest ledger position that it has attested | That position is ordered, or five have attested it. |
+
+A read of the rules needs only the planning.

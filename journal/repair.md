@@ -146,3 +146,7 @@ The *scrub* compares every segment with the manifest, at up to 2 MiB a second. I
 |---|---|---|
 | `current/replaced/` | The files that a repair has rebuilt, as they were. They can take as much disk as the state. If `current` is a mount or link, `replaced/` lies beside it. | At the scrub's next step after the signer is ready, intact and undamaged |
 | `damaged/`, `damaged.2/` and so on | Each whole disk that the signer has set aside | When you delete it. Do that only once the group is well, and its audit passes. |
+
+## Folders that were rolled back
+
+A disk image that is rolled back can't tell that it is old. Nor can an original folder that is put back after its copy has run. With three or more, the group halts if it has forgotten a payment. Otherwise it may go on without its last requests, refusals and changes of rules. If a signer on such a folder stays up when the newer disks are put back, it stands still, an empty signer can follow it, and a liar can use its blocks to stop a sound one.

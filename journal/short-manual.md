@@ -15,3 +15,12 @@
 **What went wrong.** The first pass cut too deep. It lost the result file's columns, the signer's phases and the figures from which the outside check computes the bound on fees. Those are back.
 
 **What it costs.** A journal entry describes the code of its day, so the moved rules will age there. A test holds the metrics' names against the manual, but nothing does that for prose.
+
+## A second cut, to 23,000
+
+The last fixes had brought it to 24,800 words. Repeats gave only part of the cut, so most of it moved:
+
+- Beside their code went the format of receipts, the map of packages, the models' properties and the benchmark's result files. Only someone who works on those parts needs them.
+- To the journal went the exact rules for children, for a reader that is level, and for a restore.
+
+The runbook was left whole. Known issues had said which have tests by their place in a list ("only the first two"), which every edit broke. Each line now has its own mark.

@@ -179,3 +179,11 @@ An epoch *wakes* only the treasuries that its requests, approvals, templates or 
 | approvals kept | for each member, four of policies and four to pause or resume; the first to expire gives way |
 | undecided batches remembered | 4,096 for each signer and treasury, for a minute; past it, a new batch waits for a place |
 | ids | never forgotten; see [old ids](../docs/treasury.md#old-ids) |
+
+## The pace of rounds
+
+Rounds run only while something is pending, 4 to 50 ms apart. Work that no client waits for, such as a deposit, starts one after an *idle delay* of 20 ms to 1 s.
+
+## Filters of ids
+
+Each id has 2 bytes in a Bloom filter. With the default memory, the filters of about 134 million ids fit there. Beyond that, a new id costs one read of the disk.
