@@ -1,4 +1,4 @@
-// Package layout checks that imports follow the map of the code in docs/protocol.md.
+// Package layout checks that imports follow the map of the code in internal/README.md.
 package layout
 
 import (
