@@ -92,7 +92,7 @@ release:
 	mkdir -p dist/$(RELEASE)
 	$(GO_BUILD) -o dist/$(RELEASE)/quorate ./cmd/quorate
 	cp -R README.md CHANGELOG.md docs packaging/quorate.service dist/$(RELEASE)
-	tar -c --exclude __pycache__ examples client/README.md clients/python/README.md | tar -x -C dist/$(RELEASE)
+	tar -c --exclude __pycache__ examples client/README.md clients/python/README.md internal/core/receipt/README.md | tar -x -C dist/$(RELEASE)
 	cd dist && tar -czf $(RELEASE).tar.gz $(RELEASE) && sha256sum $(RELEASE).tar.gz > $(RELEASE).tar.gz.sha256
 	rm -rf dist/$(RELEASE)
 
