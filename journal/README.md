@@ -481,6 +481,7 @@ In each subject, read the entries in bold first.
 - [The other half of a request](other-half.md)
 - [The pace, and what makes the tail](pace-and-tail.md)
 - [Measurements of the plan, with one treasury](plan-measurements.md)
+- [Every call, timed at 10,000 and at 10 million requests](reads-timed.md)
 - [One call for each withdrawal](single-calls.md)
 - [Spending spare CPU on the wait](spare-cpu.md)
 - [A review of the changes for speed](speed-review.md)
