@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -79,8 +80,13 @@ func TestAPauseOutlastsTheCut(t *testing.T) {
 		g.Crash(old, func() { g.Pause(old) })
 		g.ReplaceLedger(present)
 		upgrade(g, g.All...)
-		_, err := g.Run(present, g.Withdrawal("in-the-pause", 50_000, "--timeout", "3s")...)
-		wantError(t, err, "paused")
+		g.Await("word of the pause", func() bool {
+			out, err := g.Run(present, g.Withdrawal("in-the-pause", 50_000, "--timeout", "3s")...)
+			if err == nil {
+				t.Fatalf("a paused group answered: %s", out)
+			}
+			return strings.Contains(err.Error(), "paused")
+		})
 		finish(g)
 	})
 }
