@@ -60,6 +60,7 @@ Neither gain was timed by itself.
 ## What is still slow
 
 - A quiet treasury's events still pass over all the group's pages of events: 0.15 s for each million requests, and 0.5 s with its own old records to fetch. Listing those pages for each treasury would cost every change of status a write.
+- A payout file's check for repeats lists 100,000 earlier requests, and 20 more for each row. For 100,000 rows, that is the worst of the everyday commands. Reading fewer would find fewer repeats, and signers have no index by payment.
 - A whole statement comes page after page, at about 30,000 rows a second. The client decodes three copies, and encodes them again to compare them.
 - `list --status received` still reads all records between two held requests.
 - Python follows about 10,000 events a second, and derives 1,000 addresses a second.
@@ -68,6 +69,20 @@ Neither gain was timed by itself.
 ## The tables
 
 A cell is the first run, and then the median of up to three more. The ways ran from left to right, so the later ones may find old records in memory. An empty cell is a call that the way lacks.
+
+### Long commands
+
+The large group's ran on six shared cores, with the signers. The small group's audits, backup and statement include the file's 100,000 payments.
+
+| seconds | small | large |
+|---|---|---|
+| check a file of 100,000 payouts | 3.0 | stopped after over 130, with 2.1 million read |
+| pay it | 7.1 | not timed |
+| run it again | 3.8 | not timed |
+| `backup verify` | 0.15 | 1.6 |
+| audit the quiet treasury | 0.2 | 6.9 |
+| audit the busy treasury | 1.3 | stopped after 175, with 3.3 million read |
+| its whole statement | 6.0 | not timed |
 
 ### 10,224 requests
 
