@@ -28,6 +28,16 @@ A quick start, a lost object, a moved backup and a removed one are then one case
 
 The slope to 28 million is 44, but both peaks are above that line, so **the target of 45 is missed**. `Tight` cost 17.2 µs a request against 16.5 on a busy machine, and is now on with a backup. Of the 31 live bytes the index has 14, the checks 8, the list of deposits 2.6, coins too small to merge about 2, and the manifest with its hints about 2.
 
+**A slope between two points is unreliable**, since the folder swings by up to 400 MB as volumes are freed. A repeat gave 44 between the same two. These runs, one each on crowded cores, were sampled every 500,000 requests, and a line was fitted from 4 to 32 million. They vary the fraction in `chooser.sparse`.
+
+| `Tight` frees a volume whose use is under | growth, bytes a request | written, bytes a request | CPU, µs a request |
+|---|---|---|---|
+| **3/4** | 45.9 | 596 | 19.8 |
+| 4/5 | 42.6 | 693 | 21.9 |
+| 7/8 | 39.4 | 877 | 24.1 |
+
+So 4/5 would meet the target, with 16% more writes for 7% less disk. It stays at 3/4. The ledger uses `Tight` too, and neither its rate nor the p99 with a backup was timed at 4/5.
+
 With 100 requests in an epoch the pool did not stay level: 6.8 million coins after 4 million requests. A group signs one merge of 64 at a time. The runs above have 10 in an epoch.
 
 ## Real processes
@@ -43,7 +53,7 @@ With 100 requests in an epoch the pool did not stay level: 6.8 million coins aft
 
 The copy takes 3.0 to 3.7 s a GB. Of the copier's CPU, writing takes 20%, reading the link 20%, hashing 13% and the store's index 27%. The earlier 17 s was from other machines and had the records in it, so the two don't compare. I left the copier's inner loop alone. For 500 million ids and 30 million coins it has about 12.5 GB to copy, so 40 to 50 s before its replay (computed). That was not run, for lack of disk.
 
-**Wrong guess: a cold page cache.** An old group once stood still for 30 s after its start. The profile showed that each of 6,000 scans for filters went through every uncommitted key, and an invented past had just made 100,000 of those. With the keys listed by branch, the longest wait on crowded cores fell from 39 s to 7. Without those keys it was 4.6. Reading the filters still costs the first requests 1 to 3 s at 100 million ids.
+**Wrong guess: a cold page cache.** An old group once stood still for 30 s after its start. The profile showed that each of 6,000 scans for filters went through every uncommitted key, and an invented past had just made 100,000 of those. With the keys listed by branch, the longest wait on crowded cores fell from 39 s to 7. Without those keys it was 4.6. Reading the filters then still cost the first requests 1 to 3 s at 100 million ids, [until it moved before `ready`](old-start.md).
 
 ## What the simulation found
 

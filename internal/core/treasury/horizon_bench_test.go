@@ -50,7 +50,8 @@ func BenchmarkGrowth(b *testing.B) {
 			}
 		}
 		if i%reportEvery == 0 {
-			b.Logf("%d million requests, %d coins: %d MB live, %d MB on disk", i/1e6, w.Summary().Coins, liveSize(folder.State)/1e6, folderSize(dir)/1e6)
+			b.Logf("%d million requests, %d coins: %d MB live, %d MB on disk, %d MB written",
+				i/1e6, w.Summary().Coins, liveSize(folder.State)/1e6, folderSize(dir)/1e6, bytesWritten()/1e6)
 		}
 	}
 	parts := map[string]int{}
