@@ -20,6 +20,35 @@ The limit stays, since it is what reaches the skimming of entries, so the seed s
 
 **600004605015, another: the check knew only of holds by a pause.** A request passed its review and was held, and the operators then cancelled all that was held. The manual allows both. The check now accepts that cancel for a reviewed request that an honest signer was seen to hold.
 
+## A second reading of those three checks
+
+Each change was right, and each check then excused more than its reason covers.
+
+| check | what it also accepted | now |
+|---|---|---|
+| A harmed backup passes for current | One that was behind through a lapse, before any harm. Peers record a lapse even if they keep no block. | That is excused only if a second backup, which may have held the record, was harmed too. Lapses are sampled before each harm and each older copy. |
+| `cancel --held` takes a reviewed request | One that was held once and has been released, or is another treasury's | It must be treasury 0's, and held in the last state that had it open, under the rules that a cancel named. |
+| A salvage is refused for several treasuries | A refusal in any run that was to have several, even before they existed. A success although the ledger watched one without coins. | It must be refused exactly if the disk or the ledger knows of a further treasury. |
+
+No bug was planted against the added conditions.
+
+## Three more seeds that miss promise 5
+
+Each was replayed in a scratch copy: without liars, on shifted random draws, and with one thing changed in the midst of the failing run.
+
+**2600002 needs its liars.** It fails at 5471245e, and has played differently since. Three liars of ten, with twin blocks and false marks, hold the group to about three epochs a second. Payments go on, but 77 requests are open after 30 s. If the liars turn honest when the other faults end, all is paid in 23 s, and in 18 s if they are stopped. Ten runs without liars took 2.7 to 6.5 s. It stays under the known stalls by Byzantine signers.
+
+**450004605010 and 450004605020 need no liars, but they need the run's limit of 2 entries**, like 450000000560. My first guess was the liars, since each seed passed ten times without them. Thirty more runs of each showed otherwise. The simulated miners add up to 107 entries a second, and the order then applies 4 or 13. Reads rightly wait for that backlog, and nothing stands still.
+
+| | 450004605010 | 450004605020 |
+|---|---|---|
+| Entries behind | 39 at the verdict | 355 soon after the faults |
+| The same run, given the program's 4,096 in the midst of the wait | answers after 2.6 s of the 5 allowed | paid in 1.6 s of the 30 |
+| Failures without liars, at 2 entries | 2 of 40 | 1 of 40 |
+| Failures without liars, at 4,096 | 0 of 30 | 0 of 30 |
+
+Those three failures also pass once the limit is raised during the wait. No setting lowers it in the program, so a rule for this would serve only the simulation. Raising the run's limit, or allowing time for the backlog, would weaken a failing test. Both seeds still fail.
+
 ## Weak checks
 
 | check | what it missed | now |

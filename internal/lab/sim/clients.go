@@ -21,7 +21,7 @@ type clients struct {
 	batches   []*request.Batch
 	probedAt  time.Duration // when every signer was last asked at once
 	resumed   uint64        // the latest version of the rules for which operators have approved a resume
-	cancelled bool          // operators have approved a cancel
+	cancelled []uint64      // the versions of the rules under which operators have approved a cancel
 	offered   bool          // operators have approved a policy that lists lateKey
 }
 

@@ -23,7 +23,7 @@ type control struct {
 	cancelSent bool // by its requester, or by a quorum of operators
 	tooLate    bool // an honest signer has said so to a cancel
 	barred     bool // one has said that it was cancelled before any use
-	wasHeld    bool // see [node.noteHeldByReview]
+	seen       sighting
 	approvers  map[*version]order.Set
 }
 
@@ -191,22 +191,41 @@ func (w *world) heldAfterReview(r *withdrawal) bool {
 	})
 }
 
-// noteHeldByReview marks the reviewed requests that an honest signer holds, as for funds. A vote to cancel all that
+// sighting is a reviewed request in the latest honest state that had it open.
+type sighting struct {
+	epoch, rules uint64
+	held         bool
+}
+
+// noteHeldByReview follows which reviewed requests of treasury 0 are held, as for funds. A vote to cancel all that
 // is held takes those too, though no pause has met them.
-func (n *node) noteHeldByReview(t *treasury.Treasury) {
-	w := n.w
+func (p *process) noteHeldByReview(t *treasury.Treasury) {
+	w := p.w
 	if !w.hasControls() || !w.fearsTheft() || !w.cancels() {
 		return
 	}
-	for _, r := range w.clients.requests {
-		if r.wasHeld || r.status.Final() {
-			continue
-		}
-		n.peek(func() {
+	p.peek(func() {
+		epoch := t.Summary().Epoch
+		for _, r := range w.clients.requests {
+			if r.treasury > 0 || r.status.Final() || epoch < r.seen.epoch {
+				continue
+			}
 			record, _ := t.Lookup(r.requester, r.id) // a bad page excuses nothing
-			r.wasHeld = record.Amount > w.group.Charter.Policy.ReviewAbove && strings.HasPrefix(record.Waiting, treasury.HeldPrefix)
-		})
+			if record.Amount > w.group.Charter.Policy.ReviewAbove && record.Status != request.Refused {
+				r.seen = sighting{epoch, t.RulesVersion(), strings.HasPrefix(record.Waiting, treasury.HeldPrefix)}
+			}
+		}
+	})
+}
+
+// mayCancelAsHeld reports whether a vote to cancel all that is held can have taken a request.
+func (w *world) mayCancelAsHeld(r *withdrawal) bool {
+	votes := w.clients.cancelled
+	if len(r.pauses) > 0 {
+		return len(votes) > 0
 	}
+	w.count("control: cancelled as held, without a pause")
+	return r.seen.held && slices.Contains(votes, r.seen.rules)
 }
 
 // controlled reports whether a cancel or a review is why promise 5 doesn't cover a request now.

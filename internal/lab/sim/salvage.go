@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"context"
+	"slices"
 	"strings"
 
 	"quorate/client"
@@ -22,10 +23,10 @@ func (c settledChain) Totals(context.Context, []byte) (ledger.Totals, error) {
 	return ledger.Totals{Head: uint64(len(c.feed)) + 1}, nil
 }
 
-// Books tells which treasuries have had coins. Without that, a disk from before their creation would be salvaged.
+// Books tells which treasuries are watched or have had coins. Without that, a disk from before their creation would be salvaged.
 func (c settledChain) Books(_ context.Context, _ []byte, each func(uint32, ledger.Totals) error) error {
 	for number, deposited := range c.deposited {
-		if deposited == 0 {
+		if _, watched := c.watched[string(c.scriptAt(bitcoin.Place{Treasury: uint32(number)}))]; !watched && deposited == 0 {
 			continue
 		}
 		if err := each(uint32(number), ledger.Totals{Received: deposited}); err != nil {
@@ -55,14 +56,18 @@ func (w *world) salvageGroup() {
 	if w.Err != nil || len(whole) == 0 {
 		return
 	}
-	disk := pick(w, whole...).process.replica.Treasury().Remains()
+	plan := pick(w, whole...).process.replica.Treasury()
+	disk := plan.Remains()
+	several := plan.Treasuries() > 1 || slices.ContainsFunc(w.ledger.ranges[:w.ledger.taken], func(r ledger.Range) bool { return r.Treasury > 0 })
 	paid, err := salvage.ReadPayments(context.Background(), settledChain{w.ledger}, w.group.Charter, nil, func(int64) {})
 	var file bytes.Buffer
 	if err == nil {
 		_, err = salvage.Write(&file, disk, paid, w.requestersRecords(disk))
 	}
-	if err != nil && w.hasMany() && strings.Contains(err.Error(), "several treasuries") {
-		w.count("many: salvage refused")
+	if several {
+		if w.count("many: salvage refused"); err == nil || !strings.Contains(err.Error(), "several treasuries") {
+			w.fail("salvage: the disk or the ledger knows of several treasuries, and it gives %v", err)
+		}
 		return
 	} else if err != nil {
 		w.fail("salvage: true records are refused: %v", err)

@@ -31,7 +31,7 @@ func (w *world) followRunbook() {
 	case listed:
 		policy.Requesters = policy.Requesters[1:]
 	case w.cancels() && w.preview(cancel).Requests > 0:
-		w.clients.cancelled = true
+		w.clients.cancelled = append(w.clients.cancelled, rules.Version)
 		w.putToOperators(cancel)
 		return
 	case rules.Paused:

@@ -31,6 +31,7 @@ type vault struct {
 	earlier          map[string][]byte // its objects at some earlier time
 	harmed           bool              // objects were lost or changed
 	sent             uint64            // the round of the last block that its signer has sent
+	lacked           uint64            // see [node.noteLapse]
 }
 
 func (w *world) backed() bool { return w.Seed >= firstBacked && w.Seed < firstUpgraded }
@@ -174,6 +175,7 @@ func (w *world) harmVault() func() {
 		return nil
 	}
 	w.logf("the backup of %v is harmed", n)
+	n.noteLapse()
 	switch v.harmed = true; w.rng.IntN(5) {
 	case 0:
 		v.Flip(pick(w, names...), w.rng.IntN(1<<20))
@@ -242,6 +244,7 @@ func (w *world) troubleVaults() {
 	for range 2 + w.rng.IntN(5) {
 		w.play(pick(w, 0, w.upTo(2500*time.Millisecond)))
 		for _, n := range w.nodesWhere(func(n *node) bool { return !n.vault.harmed && w.oneIn(2) }) {
+			n.noteLapse()
 			n.vault.earlier = maps.Clone(n.vault.Objects)
 		}
 		w.stormy = true
@@ -280,14 +283,32 @@ func (n *node) readVault(into *memstore.Disk) (backup.Contents, error) {
 	return backup.Restore(context.Background(), backup.Place{Store: n.vault, Charter: n.w.group.Charter, Member: n.member}, into.Disk)
 }
 
+// noteLapse records the signer's last round if a backup that nobody has harmed lacks it. The signer has then gone on
+// unbacked, which its peers must have recorded.
+func (n *node) noteLapse() {
+	v, outage := n.vault, n.vault.Err
+	if v.harmed {
+		return
+	}
+	v.Err = nil
+	if contents, err := n.readVault(n.w.newDisk()); err == nil && contents.Round < v.sent {
+		v.lacked = v.sent
+	}
+	v.Err = outage
+}
+
 // harmedUnseen reports whether the signer was restored from a harmed backup, and no peer's restored disk has a later
 // block of it. Nothing that is left was built on the lost blocks, and nobody can know of them, so it may pass for current.
+// That does not excuse a lapse, unless the backup of a peer that recorded it may have been harmed too.
 func (n *node) harmedUnseen() bool {
 	if !n.vault.harmed {
 		return false
 	}
 	contents, err := n.readVault(n.w.newDisk())
 	if err != nil {
+		return false
+	} else if contents.Round < n.vault.lacked && len(n.w.harmedVaults()) == 1 {
+		n.w.count("backup: harmed, and lapsed too")
 		return false
 	}
 	for _, peer := range n.w.nodesWhere(func(peer *node) bool { return peer != n }) {
