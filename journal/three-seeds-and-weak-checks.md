@@ -30,7 +30,7 @@ Each change was right, and each check then excused more than its reason covers.
 | `cancel --held` takes a reviewed request | One that was held once and has been released, or is another treasury's | It must be treasury 0's, and held in the last state that had it open, under the rules that a cancel named. |
 | A salvage is refused for several treasuries | A refusal in any run that was to have several, even before they existed. A success although the ledger watched one without coins. | It must be refused exactly if the disk or the ledger knows of a further treasury. |
 
-No bug was planted against the added conditions.
+122 seeds of those three kinds pass. None had a harmed backup that had also lapsed, so a scratch copy forced that: 401 restores passed, and 70 reached the new condition. With `backup-lapse-ignored` planted, one of the 401 failed, but not by that condition. So none of the added conditions has yet been seen to catch a bug.
 
 ## Three more seeds that miss promise 5
 
