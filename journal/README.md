@@ -477,6 +477,7 @@ In each subject, read the entries in bold first.
 - [A full core](full-core.md)
 - [A signer's CPU at 2,000 requests a second](light-load.md)
 - [More for each core](more-for-each-core.md)
+- [An old group was slow after its start](old-start.md)
 - [Many treasuries on separate machines](on-separate-machines.md)
 - [The other half of a request](other-half.md)
 - [The pace, and what makes the tail](pace-and-tail.md)
