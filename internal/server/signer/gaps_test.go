@@ -98,12 +98,27 @@ func TestAGroupOutlivesDamageToLogsThatWereJustSalvaged(t *testing.T) {
 	g.Pay("afterwards")
 }
 
+// stopWithOnePeerLevel stops all once signer 1 has all that signer 0 has. Stopped in the middle of a round, signer 0
+// could have a block that it never sent, and only a quorum could make up for its loss.
+func stopWithOnePeerLevel(t *testing.T, g *signertest.Group) {
+	g.Await("all are well", everyone, well)
+	for i := 2; i < signertest.Size; i++ {
+		check(t, g.Signer(i).Stop())
+	}
+	g.Await("the rounds have ended", order.Everyone(2), stalled(replica.NoQuorum, "nothing has been ordered"))
+	latest := func(h signer.Health) uint64 { return h.Round - h.Peers[0].Lag }
+	g.Await("signer 1 is level", order.Set(0).With(1), func(h signer.Health) bool {
+		own := g.Signer(0).Health()
+		return own.Syncs.Present == 0 && latest(h) == latest(own) && h.Epoch >= own.Epoch
+	})
+	check(t, g.Signer(0).Stop())
+	check(t, g.Signer(1).Stop())
+}
+
 func TestASignerThatHasLostItsLastBlocksIsNoWitnessUntilItHasThem(t *testing.T) {
 	g := signertest.Start(t)
 	g.Pay("first")
-	for i := range signertest.Size {
-		check(t, g.Signer(i).Stop())
-	}
+	stopWithOnePeerLevel(t, g)
 	check(t, os.Truncate(logOf(g, 0, "blocks", "0000000001.segment"), 100))
 	check(t, os.Truncate(logOf(g, 0, "blocks", "SYNCED"), 8<<10)) // the second copies
 	for range 2 {                                                 // a restart changes nothing
@@ -138,10 +153,7 @@ func TestASignerThatHasLostReplayedEpochsIsNoWitnessUntilItHasThem(t *testing.T)
 	check(t, os.CopyFS(blocks, os.DirFS(logOf(g, 0, "blocks"))))
 	g.Run(0)
 	g.Pay("second")
-	g.Await("all are well", everyone, well)
-	for i := range signertest.Size {
-		check(t, g.Signer(i).Stop())
-	}
+	stopWithOnePeerLevel(t, g)
 	check(t, os.RemoveAll(logOf(g, 0, "blocks")))
 	check(t, os.CopyFS(logOf(g, 0, "blocks"), os.DirFS(blocks)))
 	check(t, os.Truncate(logOf(g, 0, "history", "0000000001.segment"), 100))
