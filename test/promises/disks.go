@@ -120,8 +120,10 @@ func (f *faults) exhaust(victims []int) {
 		f.await(fmt.Sprintf("signer %d runs on with a failed sync", node), func() bool { return p == nil || closed(p.ended) })
 		return nil
 	})
-	_ = f.cluster.kill(victims...) // which reports those ends
 	for _, node := range victims {
+		if err := f.cluster.kill(node); !f.cluster.disks[node].failed.Load() {
+			f.must(err) // nothing else excuses an end
+		}
 		f.cluster.disks[node].mend()
 	}
 }
