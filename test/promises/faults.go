@@ -225,6 +225,10 @@ func (f *faults) readLatest(signers []int) {
 	}
 	ctx, cancel := context.WithTimeout(f.ctx, time.Second+f.faultLength)
 	defer cancel()
+	if f.tenants != nil {
+		f.tenants.readLatest(ctx)
+		return
+	}
 	var readers sync.WaitGroup
 	for _, signer := range signers {
 		readers.Go(func() {

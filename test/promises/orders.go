@@ -108,6 +108,20 @@ func (t *tenants) repeatOld(ctx context.Context) {
 	}
 }
 
+// readLatest looks up the latest finished batches at random signers, until the context ends.
+func (t *tenants) readLatest(ctx context.Context) {
+	t.mu.Lock()
+	latest := t.finished[max(0, len(t.finished)-10):]
+	t.mu.Unlock()
+	var readers sync.WaitGroup
+	for sleep(ctx, 200*time.Millisecond) {
+		for _, batch := range latest {
+			readers.Go(func() { t.send(ctx, kindLookup, batch.Key, batch.Orders) })
+		}
+	}
+	readers.Wait()
+}
+
 // see sends orders until they are acknowledged, and then reads them until they are final.
 func (t *tenants) see(ctx context.Context, who string, orders []order) {
 	var mu sync.Mutex
