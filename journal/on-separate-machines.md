@@ -45,3 +45,66 @@ So 1,000 such machines would carry about 800,000 a second, by extrapolation, wit
 ## A million treasuries
 
 The four groups then created 250,000 treasuries each, which took one of them 55 s. Each was offered 2,000 a second for 60 s, and paid them all. The p99 was 1,626, 1,357, 2,099 and 640 ms, and one signer's peak memory 809 MiB. I did not profile it. A signer caches 16,384 accounts, so misses are my guess.
+
+## The final figures, at f52e2cc0
+
+These ran on a new loan of the same shape, whose processors had AVX-512 IFMA. An idle disk synced in about 1 ms. Each run offered its load for 25 s, on a new group. Every run is listed, and every audit passed. "10,000 treasuries" means `--treasuries 10000 --skew 10000 --coin-skew 1e6 --addresses 1000000 --total-coins 3000000`, and their waits are those of the quietest 9,000.
+
+### In turn with 0.4.0
+
+| load | figure | 0.4.0 | f52e2cc0 |
+|---|---|---|---|
+| 2,000/s, one treasury, 300,000 coins | p50/p99, ms | 53/101, 58/107, 56/102 | 65/122, 63/126, 62/117 |
+| 2,000/s, 10,000 treasuries | p50/p99, ms | | 102/205, 90/173, 102/186 |
+| 19,000/s offered, one treasury, 2 million coins | confirmed a second | 14,908, 12,753, 13,512 | 13,362, 13,917, 13,730 |
+| 28,000/s offered, vector signing | confirmed a second | | 22,800 |
+
+Three aims are missed here. The p99 of 10,000 treasuries is nearly twice its 100 ms. One treasury's p99 is 18% worse than 0.4.0's. And **the gain of 1.2 times in rate on one host does not show**: the means are 13,724 and 13,670. The runs of 0.4.0 differ by 17%, so a small gain or loss could hide in them. The offer was 1.4 times capacity, where I had meant 1.15.
+
+Two signers were profiled for 10 s in the second pair at peak. The one that I read got about two thirds of its core in both programs, and signed for half of that. It allocated 2.2 million objects for 150,000 requests, against 0.4.0's 0.5 million for 118,000. I did not find where the gain goes.
+
+### What a signer uses
+
+These are the lowest and highest of the seven signers over the runs above, from the kernel's counters. Traffic includes clients and the ledger, but not the tunnel's wrapping. Syncs are the disk's flushes divided by two, as a probe's each made two.
+
+| load | MB/s in | MB/s out | syncs a second | MB/s to disk | peak MiB |
+|---|---|---|---|---|---|
+| 2,000/s, 0.4.0 | 1.2 to 1.3 | 1.2 to 2.5 | 112 to 132 | 3.9 to 4.4 | 232 |
+| 2,000/s | 1.1 | 1.1 to 2.3 | 103 to 111 | 3.9 to 4.1 | 268 |
+| 2,000/s, 10,000 treasuries | 1.1 to 1.2 | 1.1 to 1.9 | 85 to 96 | 4.3 to 5.2 | 724 |
+| peak, 0.4.0 | 4.2 to 5.5 | 4.2 to 9.5 | 35 to 37 | 11.9 to 13.6 | 571 |
+| peak | 3.4 to 4.2 | 3.1 to 9.3 | 33 to 35 | 10.4 to 11.7 | 587 |
+| peak, vector signing | 6.9 to 8.0 | 8.1 to 10.5 | 38 to 39 | 20.0 to 21.1 | 722 |
+
+With default signing at peak, one signer sends about twice what the others do. At 2,000/s both programs now send 1,200 to 1,400 packets a second, so packets no longer explain the gap in p99.
+
+### 10,000 treasuries under stress
+
+One run each, at 2,000/s.
+
+| case | p50/p99, ms | aim for p99 |
+|---|---|---|
+| two signers lose power, at 9.6 and 10.1 s | 139/262; the p99 was 291 until 8 s, 253 until 18 s, and then 224 | 250 |
+| `--flood 10000` | 301/736, while the group confirmed 4,968 a second | 250 |
+
+The first run was slow before its fault: the hosts took a tenth of two signers' cores. The loss itself showed no cost, and the longest pause was 116 ms. The flood misses its aim threefold.
+
+### Power loss at peak
+
+One treasury with a million coins was offered 13,000 a second. A loss of power dropped all unsynced writes, and closed no connection. One run each.
+
+| who loses power | confirmed a second | longest pause | audit |
+|---|---|---|---|
+| two signers, for 10 s | 11,569 before, 9,533 without them, 10,866 after | 148 ms; 126 before the fault | 326,763 requests, each paid once |
+| all seven, and the ledger node half a second later | 11,361 before, 10,123 from then on | 4.7 s, of which about 2.5 passed before they were started again | 324,259 requests, each paid once |
+
+### Slow disks
+
+The disks could only be capped in operations a second, which is not a steady delay. In a probe, most syncs stayed quick and some stalled for 80 to 100 ms. One treasury at 2,000/s, one run each:
+
+| cap | 0.4.0: p50/p99, ms | f52e2cc0 |
+|---|---|---|
+| 1,800 at all seven | 64/122 | 79/154 |
+| 180 at one, with five up | 330/704, at 1,982 a second | 339/768, at 1,955 a second |
+
+At 1,800, syncs made back to back took 3 to 4.5 ms on average, but only 1 to 1.6 ms when 5 ms apart. So that row does not stand for a disk of 5 ms. At 180, the signer measured its syncs at about 50 ms, and set `quorate_disk_slow`. 0.4.0 kept up as well, so this cap does not bring on the collapse that a steady 50 ms does.
