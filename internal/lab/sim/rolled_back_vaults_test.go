@@ -1,0 +1,72 @@
+package sim
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"quorate/internal/base/objects/objectstest"
+	"quorate/internal/core/request"
+	"quorate/internal/lab/knownbug"
+)
+
+func TestOneCurrentBackupOfAQuorumKeepsARequestFromBeingForgotten(t *testing.T) {
+	t.Parallel()
+	restoreAfterARequest(t, 3, 1)
+	restoreAfterARequest(t, 2, 2)
+	if c := restoreAfterARequest(t, 3, 0); !c.report(6).Ready {
+		t.Errorf("four current backups don't bring the group back:\n%s", c.describe())
+	}
+}
+
+// The backups are just as they were before the request, and from those the group must come back.
+func TestLapsedAndRolledBackBackupsDoNotHideARequest(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `promise 4: signer 6 says that \S+ is unknown, after it was`)
+	restoreAfterARequest(t, 3, 2)
+}
+
+// restoreAfterARequest has five signers acknowledge a request that never reaches the ledger. Some of their backups have
+// lapsed before it, and others are put back to before it. All seven are then restored, and a client reads the request.
+func restoreAfterARequest(t *testing.T, lapsed, rolledBack int) *calm {
+	c, genesis := foundCalm(t, 1, 100)
+	for member := range c.size {
+		c.nodes = append(c.nodes, &node{w: c.world, index: member, member: member, disk: genesis.Clone(), vault: &vault{Memory: objectstest.NewMemory()}})
+	}
+	c.bringUp(0, 1, 2, 3, 4, 5, 6)
+	c.awaitVaults()
+	for _, n := range c.nodes[:lapsed] {
+		n.vault.Err = errVault
+	}
+	c.payNew(1)
+	c.keepDown(5, 6)
+	c.payNew(1)
+	for _, n := range c.nodes {
+		n.vault.earlier = maps.Clone(n.vault.Objects)
+	}
+
+	resumeLedger := c.stopLedger()
+	v := c.newRequest()
+	v.amount = 50_000
+	if !c.retryUntil(func() bool { return c.chase() || v.status != request.Unknown }) {
+		t.Fatalf("the request is not acknowledged (%v)", c.Err)
+	}
+	c.keepDown(0, 1, 2, 3, 4)
+	c.play(time.Second)
+	resumeLedger()
+	for _, n := range c.nodes[lapsed:][:rolledBack] {
+		n.vault.Objects, n.vault.harmed = n.vault.earlier, true
+	}
+	for _, n := range c.nodes {
+		n.vault.Err = nil
+		n.restoreVault()
+	}
+	c.bringUp(0, 1, 2, 3, 4, 5, 6)
+	c.check = newChecker() // so that a second history runs on until a client sees it
+	c.play(10 * time.Second)
+	c.read(c.nodes[6], v.withdrawal)
+	if c.play(5 * time.Second); c.Err != nil {
+		t.Errorf("with %d lapsed and %d rolled back: %v", lapsed, rolledBack, c.Err)
+	}
+	return c
+}
