@@ -86,6 +86,7 @@ One run each, at 2,000/s.
 |---|---|---|
 | two signers lose power, at 9.6 and 10.1 s | 139/262; the p99 was 291 until 8 s, 253 until 18 s, and then 224 | 250 |
 | `--flood 10000` | 301/736, while the group confirmed 4,968 a second | 250 |
+| 30 million coins on 10 million addresses | 118/218; a signer took at most 797 MiB of memory and 2.6 GiB of disk | 100 |
 
 The first run was slow before its fault: the hosts took a tenth of two signers' cores. The loss itself showed no cost, and the longest pause was 116 ms. The flood misses its aim threefold.
 
@@ -105,6 +106,17 @@ The disks could only be capped in operations a second, which is not a steady del
 | cap | 0.4.0: p50/p99, ms | f52e2cc0 |
 |---|---|---|
 | 1,800 at all seven | 64/122 | 79/154 |
+| 900 at all seven | 70/133 | 66/130 |
 | 180 at one, with five up | 330/704, at 1,982 a second | 339/768, at 1,955 a second |
 
-At 1,800, syncs made back to back took 3 to 4.5 ms on average, but only 1 to 1.6 ms when 5 ms apart. So that row does not stand for a disk of 5 ms. At 180, the signer measured its syncs at about 50 ms, and set `quorate_disk_slow`. 0.4.0 kept up as well, so this cap does not bring on the collapse that a steady 50 ms does.
+At 1,800, syncs made back to back took 3 to 4.5 ms on average, but only 1 to 1.6 ms when 5 ms apart. At 900, signers still synced as often as with no cap. So neither row stands for a disk of 5 ms, and that aim remains untested on separate machines. At 180, the signer measured its syncs at about 50 ms, and set `quorate_disk_slow`. 0.4.0 kept up as well, so this cap does not bring on the collapse that a steady 50 ms does.
+
+Full load does tell the two apart. With five up, 600,000 coins and 12,000 a second offered, one run each:
+
+| program | disks | confirmed a second | longest pause, ms |
+|---|---|---|---|
+| f52e2cc0 | all quick | 9,258 | 165 |
+| f52e2cc0 | 180 at one, whose syncs took about 65 ms | 10,235 | 745 |
+| 0.4.0 | 180 at one | 6,888 | 543 |
+
+The slow disk cost no rate that these runs can show, and the aim is to keep 80%. I take the higher figure for noise. Under 0.4.0 the cores stood idle for a third to a half of the time.
