@@ -32,3 +32,9 @@ I expected hot spots in the simulation's harness, and found none worth more than
 Real processes can't be made cheaper without changing what they test. So the slowest tests moved whole into `test/long.txt`. One list gives both `-skip` and `-run`, so no test can fall between the two targets, and a renamed one just returns to `make test`. With `-short`, CI would have run the quick tests twice.
 
 `make test` then took 4 min 17 s and 430 CPU seconds on two cores, with compiled packages in the cache. Compiling from nothing adds about 200 CPU seconds.
+
+## It grew again
+
+With plan 5 it took 16 min 34 s and 23 CPU minutes, on two shared cores at a load of 60 to 300. With 21 more tests in `test/long.txt` it took 11 min 58 s and 19 CPU minutes, at a load of 60 to 100. The loads differ, so not all of that gain is the move's. It was not timed on idle cores.
+
+Such loads also found tests that raced: commands that had a few seconds to learn why they were turned away, and a signer that was stopped with a block it had not sent (2 runs in 63). They now wait for those conditions.
