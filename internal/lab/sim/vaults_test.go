@@ -10,6 +10,18 @@ import (
 	"quorate/internal/lab/knownbug"
 )
 
+// newBacked returns a group in which every signer has a backup.
+func newBacked(t *testing.T) *calm {
+	c, genesis := foundCalm(t, 1, 100)
+	c.limits.CheckpointEpochs = 32
+	for member := range c.size {
+		c.nodes = append(c.nodes, &node{w: c.world, index: member, member: member, disk: genesis.Clone(), vault: &vault{Memory: objectstest.NewMemory()}})
+	}
+	c.bringUp(0, 1, 2, 3, 4, 5, 6)
+	c.awaitVaults()
+	return c
+}
+
 func TestOneCurrentBackupOfAQuorumKeepsARequestFromBeingForgotten(t *testing.T) {
 	t.Parallel()
 	restoreAfterARequest(t, 3, 1)
@@ -29,12 +41,7 @@ func TestLapsedAndRolledBackBackupsDoNotHideARequest(t *testing.T) {
 // restoreAfterARequest has five signers acknowledge a request that never reaches the ledger. Some of their backups have
 // lapsed before it, and others are put back to before it. All seven are then restored, and a client reads the request.
 func restoreAfterARequest(t *testing.T, lapsed, rolledBack int) *calm {
-	c, genesis := foundCalm(t, 1, 100)
-	for member := range c.size {
-		c.nodes = append(c.nodes, &node{w: c.world, index: member, member: member, disk: genesis.Clone(), vault: &vault{Memory: objectstest.NewMemory()}})
-	}
-	c.bringUp(0, 1, 2, 3, 4, 5, 6)
-	c.awaitVaults()
+	c := newBacked(t)
 	for _, n := range c.nodes[:lapsed] {
 		n.vault.Err = errVault
 	}
