@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/ledger"
 )
@@ -22,7 +23,15 @@ func (w *world) restoreWholeGroup() {
 	for _, n := range w.nodes {
 		backups = append(backups, n.disk.Clone())
 	}
+	rates := map[*withdrawal]bitcoin.Amount{}
+	for _, r := range w.clients.requests {
+		rates[r] = r.rate
+	}
 	w.play(w.between(w.rounds(10), w.rounds(100)))
+	// A request that the backups may lack is admitted anew, and its bound on fees then dates from that admission.
+	for _, r := range w.clients.requests {
+		r.rate = rates[r]
+	}
 
 	w.logf("the whole group is restored")
 	w.count("fault: whole group restored")
