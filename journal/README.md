@@ -503,6 +503,7 @@ In each subject, read the entries in bold first.
 - **[Exhaustive models](models.md)**
 - **[An independent check of the promises](independent-check.md)**
 - **[A benchmark that stays out of its own figures](benchmark.md)**
+- [Ten thousand new seeds](ten-thousand-seeds.md)
 - [The outside check of many treasuries, books and disks](checking-many-treasuries.md)
 - [Two checks that seemed wrong, and the simulation's exemptions](checks-and-exemptions.md)
 - [Closing the known issues that had no test](closing-known-issues.md)

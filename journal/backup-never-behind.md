@@ -63,6 +63,8 @@ fewer than four peers' backups know. One liar could feign that, so all six must 
 
 - If every signer that comes back has a backup from one earlier moment, nothing but the ledger can tell. The same holds
   for old backups that the group has left for new ones.
+- A lapsed backup is a witness to lapses, but not to later blocks. So it [can't expose](ten-thousand-seeds.md#a-restore-that-forgot)
+  a peer's backup that was put back.
 - A liar can claim to hold later blocks, and so hold up a total restore. Health names it, and the others go on once it is stopped.
 
 ## The argument in short
