@@ -156,7 +156,9 @@ func (r *replay) apply(tx *wire.MsgTx, position uint64) {
 		} else if ours {
 			r.credit(d)
 		}
-		if c := r.payees[payee{treasury, string(out.PkScript), out.Value}]; c != nil {
+		// Change can happen to equal a payment to the home. In its place, only the output that the request names pays it.
+		mayBeChange := home && i > 0 && i == len(tx.TxOut)-1
+		if c := r.payees[payee{treasury, string(out.PkScript), out.Value}]; c != nil && (!mayBeChange || c.txid == id && c.vout == d.Index) {
 			paid, payments = append(paid, c), append(payments, r.pay(c, d, position, home))
 		} else if !home {
 			r.violate(strayPayment, "%s pays %d satoshis to %x, which nobody asked of treasury %d", id, out.Value, out.PkScript, treasury)
