@@ -107,6 +107,7 @@ func (s *session) feedTwins(ctx context.Context, c *cluster) {
 		for node, it := range map[int]item{firstFaces[turn%liars]: {n, otherAddress}, secondFaces[turn/liars%liars]: {n, otherAmount}} {
 			s.tasks.Go(func() {
 				e := entry{Kind: kindHearsay, Signer: node, Items: []item{it}, Call: s.rec.now()}
+				s.rec.add(e) // a liar may hold the call until after the ledger is read, and the judge must know the item by then
 				body := s.tag.body(e.Items)
 				_, ans, _ := faces.call(ctx, node, "withdrawals?receipts=true", body, faces.sign(g.requester, "withdrawals", body))
 				e.Return, e.Results, e.Receipts = s.rec.now(), ans.Results, ans.Receipts
