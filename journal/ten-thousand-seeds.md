@@ -38,7 +38,7 @@ One lapse and two rollbacks also lose it, if the two signers that have it stay a
 
 Three groups stopped, and had not resumed 90 s later. They were young, so their backups held the founding state and a log. That state has no stored proof, so a start repeats one in the superblock, unless that has some already. But a restored signer stores a later checkpoint as it loads, with its proof. The step was thus skipped, and no floor was stored until the next sync of the state. If its certificate was damaged and it restarted before that, it no longer knew its epoch, and gave up being intact.
 
-The cure is one word: `Member.resume` should ask whether `factFloor` is missing, not `factProofs`. In a scratch copy the three seeds then pass, as do `TestAYoungGroupThatWasJustRestoredOutlivesDamagedCertificates` and the quick tests of `group`, `replica` and `sim`. It is not applied, since by then only a failure of safety was to change the signer.
+The cure is one word: `Member.resume` should ask whether `factFloor` is missing, not `factProofs`. The three seeds then pass, as do `TestAYoungGroupThatWasJustRestoredOutlivesDamagedCertificates` and the quick tests of `group`, `replica` and `sim`. It was applied after the run, along with the mend of the read of an archived record.
 
 ## Two more that looked like safety
 

@@ -252,7 +252,7 @@ func (m *Member) resume(now time.Time) {
 		if m.load(now); m.err == nil {
 			p.suspendedAt = time.Time{}
 		}
-		if m.err == nil && m.disk.Facts.Get(factProofs) == nil { // a state that was just founded has no stored proof
+		if m.err == nil && m.disk.Facts.Get(factFloor) == nil { // a state that was just founded has no stored proof
 			m.OK(m.repeatProof(m.state.storage.stored.StateProof))
 		}
 	}

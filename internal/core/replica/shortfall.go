@@ -63,6 +63,9 @@ func leastRefused(t *treasury.Treasury) (least bitcoin.Amount, err error) {
 	}
 	for back := range uint64(refusalRun) {
 		r, err := t.Request(t.Requests() - back)
+		if isAbsent(err) { // a warning is worth neither a wait for the archive nor a stop
+			return 0, nil
+		}
 		if err != nil || r.Treasury() != 0 || r.Refusal != request.CodeInsufficientFunds && r.Refusal != request.CodeVolumeLimit {
 			return 0, err
 		}

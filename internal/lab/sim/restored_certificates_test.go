@@ -3,7 +3,6 @@ package sim
 import (
 	"testing"
 
-	"quorate/internal/lab/knownbug"
 )
 
 // The backups still have the founding state. A restored signer writes a later checkpoint as it loads that, and so never
@@ -11,7 +10,6 @@ import (
 // longer knows its epoch, and gives up being intact.
 func TestAYoungGroupThatWasJustRestoredOutlivesDamagedCertificates(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `paid: false \(<nil>\)\n.*level with 3 of the 4 witnesses`)
 	c := newBacked(t)
 	for range 5 {
 		c.payNew(1)
