@@ -219,3 +219,80 @@ Quiet, without AVX-512, in runs of 10 or 12 s.
 | 45,000/s offered | confirmed a second | 21,927, 25,169, 26,216 | **29,783, 32,132, 29,437** |
 | | peak memory, MiB | 528, 517, 557 | 543, 562, 554 |
 | | bytes written for each request | 601, 587, 595 | 555, 551, 554 |
+
+## Figures that the manual gave at 5471245e
+
+### One group, one machine
+
+```sh
+bin/quorate bench --signer-cores 1 --answers=false --duration 25s --rate 2000 --coins 300000
+bin/quorate bench --signer-cores 1 --answers=false --duration 25s --rate 38000 --coins 2000000
+```
+
+Quiet machine, with the two programs in turn.
+
+| load | figure | 0.4.0 | 0aeccd0d |
+|---|---|---|---|
+| 2,000/s | p50, ms | 24, 18, 18 | 23, 21, 19 |
+| | p99, ms | 48, 30, 32 | **40, 38, 35** |
+| | cores in use at the busiest signer | 0.52, 0.53, 0.53 | 0.60, 0.59, 0.61 |
+| | a signer's peak memory, MiB | 290, 288, 289 | 301, 311, 308 |
+| | bytes that it writes for each request | 3,697, 4,623, 4,537 | 3,625, 3,856, 4,185 |
+| 38,000/s offered | confirmed a second | 21,834, 26,980, 28,618 | **27,318, 33,651, 32,597** |
+| | peak memory, MiB | 570, 604, 605 | 658, 679, 680 |
+| | bytes written for each request | 869, 846, 843 | 733, 716, 718 |
+
+That is about 1.2 times the rate, and the aim is 1.5.
+
+| other flags, in shorter runs | commit | result |
+|---|---|---|
+| `--rate 100` | 56fdc9e | p99 of 16, 15, 15 ms |
+| `--rate 8000` | 56fdc9e | p99 of 58, 50, 58 ms |
+| the same, with `--faults` that kill two | 56fdc9e | p99 of 92, 87, 94 ms |
+| `--vector-signing --rate 75000`, with AVX-512 IFMA | 4c7b7e0 | 47,378, 52,098, 51,524 a second |
+| `--vector-signing --rate 70000`, 25 s, probably with only AVX2 | af46b3bc | 45,745, 45,284, 38,783 a second: 1.6 to 1.8 times 0.4.0 |
+
+### Many treasuries
+
+```sh
+bin/quorate bench --signer-cores 1 --answers=false --treasuries 10000 --skew 10000 --coin-skew 1e6 --addresses 1000000
+```
+
+Quiet machine, at af46b3bc, with 2,000/s for 25 s and 3 million coins. A signer took at most 735 MiB.
+
+| p99, ms | busiest 10 | next 90 | next 900 | the rest | aim |
+|---|---|---|---|---|---|
+| all up | 78, 87, 136 | 76, 93, 136 | 84, 95, 136 | 78, 93, 134 | 100; missed once |
+| the 10 s after two are killed | 92, 90, 106 | 95, 90, 107 | 91, 86, 107 | 90, 86, 107 | 250 |
+| `--flood 20000`, without the flooding one | 186, 272, 259 | 184, 269, 262 | 189, 262, 259 | 190, 266, 262 | 250; missed twice |
+
+One run of 0aeccd0d had `--total-coins 30000000 --addresses 10000000`. Its classes had a p99 of 92 to 95 ms, and 95 to 97 with two killed. A signer took 768 MiB.
+
+At full load the group confirms about half of one treasury's rate, and the aim is 70%: 11,280, 13,894 and 13,475 a second at ea04453d. On the busy machine, more load lowered that by a fifth.
+
+### One group, separate machines
+
+`quorate bench --dir`, with 30 million coins, at commit 56fdc9e, in runs of about 20 s:
+
+| signing | signers up | offered a second | confirmed a second |
+|---|---|---|---|
+| default | 7 | 23,000 | 16,935, 15,514, 15,867 |
+| default | 5 | 17,000 | 11,801, 11,593, 12,473 |
+| [vector](../docs/signing.md#vector-signing) | 7 | 35,000 | 26,006, 24,521, 26,507 |
+| vector | 5 | 29,000 | 23,267, 21,635, 20,800 |
+
+Over ten minutes a group holds less. With default signing at commit bb4cec6, the p99 was 800 ms at 13,000/s, and on other machines 2,278 ms at 14,500/s.
+
+Across three regions with round trips of 80 ms, 56fdc9e had a p99 of 381 to 621 ms at 2,000/s, in six runs with 3 million coins.
+
+### Age
+
+`quorate bench --past-ids 500000000` makes a group as old as day 3 at 2,000/s. These runs are on separate machines near commit abfccf0, with `experiments/variants/old-group-apart.patch`.
+
+| | new group | old group |
+|---|---|---|
+| 2,000/s: p99, ms | 90, 97, 104 | 89, 86, 99 |
+| a signer's peak memory, MiB | 197, 203, 200 | 678, 679, 681 |
+| 22,000/s offered: confirmed a second | 17,069, 17,892, 17,073 | 13,993, 14,565, 12,975 |
+
+An old group needs a disk read for each request at every signer. By extrapolation, day 100's state takes 2.3 TB. No group of that size was run, nor an old ledger.

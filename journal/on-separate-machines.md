@@ -120,3 +120,7 @@ Full load does tell the two apart. With five up, 600,000 coins and 12,000 a seco
 | 0.4.0 | 180 at one | 6,888 | 543 |
 
 The slow disk cost no rate that these runs can show, and the aim is to keep 80%. I take the higher figure for noise. Under 0.4.0 the cores stood idle for a third to a half of the time.
+
+## The same size on one idle host
+
+For comparison, 10,000 treasuries with 3 million coins had a p99 of 51 ms on one idle host at de2a76be, with the lone vote, and 60 over the first 5 s at f52e2cc0, without it. There two signers that had been dead for 10 s were ready 2.5 s after their start, by the log of one. The manual's runs with 30 million coins met a contended host, on which 0.4.0's own rate fell by a fifth between runs. I did not repeat them for a better draw.
