@@ -5,8 +5,8 @@
 | cause | seeds | state |
 |---|---|---|
 | [A backup that was behind passed for current](#a-restore-that-forgot) | 700031700265, 700031700428 | Not mended; a limit, with a test |
-| [Too few witnesses after a restore](#too-few-witnesses-after-a-restore) | 700004700122, 780031700170, 790031700234 | Not mended; a known issue, with a test |
-| [Health read an archived record](#two-more-that-looked-like-safety) | 690031700114, 780031700179 | Not mended; the program can't get there |
+| [Too few witnesses after a restore](#too-few-witnesses-after-a-restore) | 700004700122, 780031700170, 790031700234 | Mended after the run |
+| [Health read an archived record](#two-more-that-looked-like-safety) | 690031700114, 780031700179 | Mended after the run |
 | [The check of fees was wrong](#two-more-that-looked-like-safety) | 4700392, 500031700586 | The check is mended |
 | [Liars, clocks or the simulation's small feed](#the-other-failures) | 27 more | Known before |
 
@@ -42,7 +42,7 @@ The cure is one word: `Member.resume` should ask whether `factFloor` is missing,
 
 ## Two more that looked like safety
 
-**A signer stopped.** Health reads the last ten records to tell a run of refusals, and took an archived one for a failure of the disk. Those runs' horizon is at most 8 requests back. The program's is 2,097,152, and has no setting. Both seeds pass if `leastRefused` takes an absent record for the end of the run. That is not applied either.
+**A signer stopped.** Health reads the last ten records to tell a run of refusals, and took an archived one for a failure of the disk. Those runs' horizon is at most 8 requests back. The program's is 2,097,152, and has no setting. Both seeds pass if `leastRefused` takes an absent record for the end of the run. It now does.
 
 **A fee seemed above its bound.** In 4700392, the whole group was put back to its first round. Two requests that it had answered at a rate of 5 were admitted anew at 20, and the check kept the forgotten rate. It now keeps only the rates of admissions from before the backups, and both seeds pass.
 
