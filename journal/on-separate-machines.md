@@ -124,3 +124,5 @@ The slow disk cost no rate that these runs can show, and the aim is to keep 80%.
 ## The same size on one idle host
 
 For comparison, 10,000 treasuries with 3 million coins had a p99 of 51 ms on one idle host at de2a76be, with the lone vote, and 60 over the first 5 s at f52e2cc0, without it. There two signers that had been dead for 10 s were ready 2.5 s after their start, by the log of one. The manual's runs with 30 million coins met a contended host, on which 0.4.0's own rate fell by a fifth between runs. I did not repeat them for a better draw.
+
+One treasury there, in turn, had a p99 of 28, 35 and 32 ms at f52e2cc0, against 37, 34 and 30 for 0.4.0.

@@ -2,7 +2,6 @@ package sim
 
 import (
 	"testing"
-
 )
 
 // The backups still have the founding state. A restored signer writes a later checkpoint as it loads that, and so never
