@@ -46,8 +46,10 @@ func accountKey(n uint32) paged.Key { return paged.Key{Space: spaceAccounts, Pag
 // first returns the charter's own treasury, for reading. It is always in memory.
 func (t *Treasury) first() *account { return t.accounts.cached[0].Peek() }
 
-// peek returns an account for a read between epochs. An epoch must use [Treasury.wake].
+// peek returns an account for a read between epochs. An epoch must use [Treasury.wake]: its changes are marked
+// unsaved only at its end, so a trim before that would drop them.
 func (t *Treasury) peek(n uint32) *account {
+	invariant.Assert(!t.applying, "no epoch or trial trims the cache of accounts")
 	t.trimAccounts()
 	box := t.boxOf(n)
 	box.used = t.group().epoch

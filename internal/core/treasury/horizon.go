@@ -78,7 +78,7 @@ func (t *Treasury) moveHorizon(recorded uint64) {
 	}
 	h.settlements = written / flightsInPage
 	if h.last == 0 && g.records.count >= recent {
-		kept := max(t.charter.Predecessor.Requests, t.peek(0).rules.Past(0).Last)
+		kept := max(t.charter.Predecessor.Requests, t.first().rules.Past(0).Last)
 		h.first = (kept + checksInPage - 1) / checksInPage * checksInPage
 		h.last = h.first
 	}

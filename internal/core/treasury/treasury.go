@@ -88,6 +88,7 @@ type Treasury struct {
 	awake    []*account // those that the present epoch has woken
 	pass     pass
 	foreseen foreseen
+	applying bool  // an epoch or a trial is under way
 	dirty    bool  // an epoch was applied since the last flush
 	failed   error // a disk error left an epoch half applied
 }
@@ -120,7 +121,8 @@ func (t *Treasury) Apply(epoch uint64, in []Input) (out Outcome, err error) {
 }
 
 func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
-	t.awake = t.awake[:0]
+	t.awake, t.applying = t.awake[:0], true
+	defer func() { t.applying = false }() // a trial can be abandoned midway
 	recorded := t.Requests()
 	t.followVotes(t.group().begin(epoch, in))
 	t.wakeListed(in, &out)

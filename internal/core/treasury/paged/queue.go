@@ -51,7 +51,7 @@ type Queue[T any] struct {
 	key    Key
 	inline bool     // see inline.go
 	apart  bool     // it is inline, and its end was last saved in a page of its own
-	ahead  [][]byte `state:"shared"` // the full pages after front
+	ahead  [][]byte `state:"shared"` // the full pages after front; the copies for reads and trials share the array, so it is never written
 	reads  uint64   // how many pages the last read took; it doubles, so a quiet queue stays small
 }
 
@@ -195,8 +195,9 @@ func (q *Queue[T]) loadFront() {
 		q.ahead = q.store.GetRange(key, min(q.reads, run, q.tail/PageItems-q.head/PageItems))
 	}
 	q.checkCount(q.ahead[0], q.head, PageItems)
-	q.ahead = Writable(q.store, q.ahead)
-	q.front, q.ahead[0], q.ahead = q.ahead[0], nil, q.ahead[1:]
+	if q.front, q.ahead = q.ahead[0], q.ahead[1:]; len(q.ahead) == 0 {
+		q.ahead = nil // frees the pages that it has passed
+	}
 }
 
 // loadBack needs the last page to have an item.

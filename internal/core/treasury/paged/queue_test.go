@@ -55,3 +55,18 @@ func TestAQueueMatchesASliceThroughTrials(t *testing.T) {
 		want = change(want)
 	}
 }
+
+// Reads peek at a shallow copy, wherever the queue has come to rest.
+func TestAPeekAtACopyLeavesTheQueueAlone(t *testing.T) {
+	const items = 40 * paged.PageItems
+	q := paged.NewQueue(paged.New(memstore.New().State), paged.Key{Space: 1}, &numbers)
+	for n := range uint64(items) {
+		q.Push(n)
+	}
+	for want := range uint64(items) {
+		first, second := q, q
+		if a, b, popped := first.Peek(), second.Peek(), q.Pop(); a != want || b != want || popped != want {
+			t.Fatalf("item %d is %d and %d in the copies, and %d in the queue", want, a, b, popped)
+		}
+	}
+}
