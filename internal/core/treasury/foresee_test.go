@@ -24,7 +24,7 @@ func TestTrialsLeaveNoTraceInABusyTreasury(t *testing.T) {
 	var worlds [2]*treasurytest.World
 	foreseen := 0
 	for i := range worlds {
-		w := treasurytest.New(memstore.New().State, treasurytest.Coins(3000, 5_000_000))
+		w := treasurytest.New(memstore.New().State, treasurytest.Coins(3000, 5_000_000), latestPlan)
 		w.ConfirmAfter, worlds[i] = 40, w
 		for epoch := range epochs {
 			for n := range each {
@@ -64,7 +64,7 @@ func TestTrialsFlushesAndReopeningsChangeNothing(t *testing.T) {
 	for seed := range uint64(*seeds / 10) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s, twin := newSaga(seed), newSaga(seed)
+			s, twin := newSaga(treasury.Version, seed, latestPlan), newSaga(treasury.Version, seed, latestPlan)
 			var last []treasury.Input
 			for s.SubmitAfter = 12; s.Epoch < 600; {
 				s.enrol()

@@ -1,7 +1,6 @@
 package treasury_test
 
 import (
-	"flag"
 	"fmt"
 	"os"
 	"strings"
@@ -11,9 +10,6 @@ import (
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
 )
-
-// Until a release has plan 5, it may change on purpose. Take the flag away at that release.
-var update = flag.Bool("update", false, "rewrite testdata/plan5.golden")
 
 // life goes through a group's life and into its successor's, and counts its rarer events.
 type life struct {
@@ -107,17 +103,14 @@ func (s *life) live(seed int) {
 func TestGoldenHistory(t *testing.T) {
 	const file = "testdata/plan5.golden"
 	got := liveSagas(t)
-	if *update {
-		check(os.WriteFile(file, []byte(got), 0o600))
-	}
 	if want := string(must(os.ReadFile(file))); got != want {
-		t.Errorf("got\n%swant\n%sIf the plan was meant to change, run: go test ./internal/core/treasury -run GoldenHistory -update", got, want)
+		t.Errorf("got\n%swant\n%sPlan 5 is released, so a change belongs under a later plan.", got, want)
 	}
 }
 
 func liveSagas(t *testing.T) (report string) {
 	for seed := range 4 {
-		s := life{saga: newSaga(uint64(seed)), t: t}
+		s := life{saga: newSaga(5, uint64(seed)), t: t}
 		s.live(seed)
 		report += fmt.Sprintf("saga %d\n%s", seed, &s.report)
 		if c := s.counts; min(c.Held, c.Released, c.Closed, c.Sweeps, c.Inherited) == 0 {

@@ -10,7 +10,6 @@ import (
 // and events are numbered across it. It points to no [account].
 type group struct {
 	agreement
-	gate    gate
 	feed    feed
 	doubts  doubts
 	records records
@@ -21,9 +20,10 @@ type group struct {
 	alarms  *paged.Box[alarms]
 }
 
-// agreement is how far the signers have come together: the epoch, the time, and the outcomes that they have voted for.
+// agreement is how far the signers have come together: the plan, the epoch, the time, and the outcomes that they have voted for.
 type agreement struct {
 	charter    *charter.Charter `state:"shared"`
+	gate       gate
 	epoch      uint64
 	market     market
 	chain      chain
@@ -33,10 +33,9 @@ type agreement struct {
 func newGroup(s *paged.Store, c *charter.Charter) group {
 	return group{
 		agreement: agreement{
-			charter: c, market: newMarket(c.Size()),
+			charter: c, gate: newGate(c), market: newMarket(c.Size()),
 			chain: chain{marks: []Mark{{Vote: Vote{Hash: c.Fingerprint()}}}, votes: make([]uint64, c.Size())},
 		},
-		gate:    newGate(c),
 		feed:    newFeed(s, c),
 		doubts:  newDoubts(s, c),
 		records: newRecords(s),

@@ -20,7 +20,7 @@ func TestRandomThefts(t *testing.T) {
 	for seed := range uint64(*seeds / 10) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s, twin := newSaga(seed), newSaga(seed)
+			s, twin := newSaga(treasury.Version, seed), newSaga(treasury.Version, seed)
 			for _, w := range []*treasurytest.World{s.World, twin.World} {
 				w.SubmitAfter = 12
 				setPolicy(w, func(p *charter.Policy) {

@@ -29,12 +29,12 @@ type saga struct {
 	answers   []request.Answer // of the last step
 }
 
-func newSaga(seed uint64) *saga {
+func newSaga(plan treasurytest.Speaking, seed uint64, edits ...func(*charter.Charter)) *saga {
 	s := &saga{rng: rand.New(rand.NewPCG(seed, 2)), hash: sha256.New()}
 	coins := append(slices.Repeat([]bitcoin.Amount{9000}, 3000), 3e7, 4e8>>(seed%3*4))
-	s.World = treasurytest.New(memstore.New().State, slices.Values(coins), func(c *charter.Charter) {
+	s.World = plan.New(memstore.New().State, slices.Values(coins), append(edits, func(c *charter.Charter) {
 		c.Policy.VolumeLimit, c.Policy.VolumeWindow = bitcoin.Amount(seed%2*2e7), time.Second
-	})
+	})...)
 	s.ConfirmAfter = 30
 	return s
 }

@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
 )
@@ -18,7 +19,7 @@ func TestRandomSuccessions(t *testing.T) {
 	for seed := range uint64(*seeds / 15) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			s, twin := newSaga(seed), newSaga(seed)
+			s, twin := newSaga(treasury.Version, seed), newSaga(treasury.Version, seed)
 			s.SubmitAfter = 12
 			var final, givenUp uint64 // how many requests there were at the close; how many are held for ever
 			for s.Epoch < 700 {

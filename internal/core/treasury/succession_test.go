@@ -49,7 +49,7 @@ func closeAndExport(t *testing.T, w *treasurytest.World) ([]byte, charter.Predec
 func succeed(t *testing.T, w *treasurytest.World, threshold int, edits ...func(*charter.Charter)) *treasurytest.World {
 	t.Helper()
 	file, predecessor := closeAndExport(t, w)
-	next := treasurytest.Successor(memstore.New().State, treasurytest.Coins(10, 1e8), bytes.NewReader(file), append(edits, func(c *charter.Charter) {
+	next := treasurytest.Speaking(w.Speaks).Successor(memstore.New().State, treasurytest.Coins(10, 1e8), bytes.NewReader(file), append(edits, func(c *charter.Charter) {
 		c.Threshold, c.Predecessor, c.PlanVersion = threshold, predecessor, w.Speaks
 	})...)
 	if a := answer(next, "too early", 5000); code(a) != request.CodePaused {

@@ -24,6 +24,9 @@ func newWorld(edits ...func(*charter.Charter)) *treasurytest.World {
 	return treasurytest.New(memstore.New().State, treasurytest.Coins(10, 1e8), edits...)
 }
 
+// latestPlan spares a group the switch from plan 5 in its second epoch.
+func latestPlan(c *charter.Charter) { c.PlanVersion = treasury.Version }
+
 // ask runs an epoch with one withdrawal.
 func ask(w *treasurytest.World, id string, amount bitcoin.Amount) request.Answer {
 	w.Withdraw(id, amount)
@@ -109,7 +112,7 @@ func TestReportsWaitForAWeakQuorumAndVotes(t *testing.T) {
 }
 
 func TestLiarsReportsTakeLittleRoom(t *testing.T) {
-	w := newWorld()
+	w := newWorld(latestPlan)
 	deposits := make([]bitcoin.Coin, 1000)
 	for i := range deposits {
 		deposits[i].TxID = bitcoin.TxID{byte(i), byte(i >> 8)}

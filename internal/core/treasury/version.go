@@ -12,10 +12,10 @@ import (
 // Version is the latest plan that this program knows.
 //
 // An epoch must give the same templates whichever program applies it, however much later. So a later
-// plan begins only at an epoch that the order names. To change what an epoch derives: raise Version, keep
-// the old behaviour under the old number, set up new state in [group.adoptPlan], and record the new
-// plan's golden history.
-const Version = 5
+// plan begins only at an epoch that the order names. A released plan never changes what it derives or stores:
+// branch on [agreement.since] at the smallest decision that differs, and keep new state in new pages, whose
+// absence means the earlier plan's value. A new charter begins under its plan without [group.adoptPlan].
+const Version = 6
 
 const (
 	// firstVersion is the earliest plan that this package runs, whichever a charter names.
@@ -52,6 +52,9 @@ func CheckCharter(c *charter.Charter) error {
 
 // Version returns the plan under which the last epoch was applied.
 func (t *Treasury) Version() int { return t.group().gate.version }
+
+// since reports whether the present epoch runs under that plan or a later one. Between epochs it speaks of the last.
+func (g *agreement) since(plan int) bool { return g.gate.version >= plan }
 
 // Speaks returns the latest plan that a member's program knows, by its last ordered block, or 0 if it has none.
 func (t *Treasury) Speaks(member int) int { return int(t.group().gate.speaks[member]) }

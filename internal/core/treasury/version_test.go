@@ -31,7 +31,7 @@ func step(w *treasurytest.World, edit func(member int, p *treasury.Payload) bool
 }
 
 func TestALaterPlanBeginsInTheEpochAfterAQuorumKnowsIt(t *testing.T) {
-	w := newWorld()
+	w := newWorld(latestPlan)
 	present, later := treasury.Payload{Speaks: treasury.Version}, treasury.Payload{Speaks: treasury.Version + 1}
 	for range 100 { // the rest fall silent
 		say(w, later, 0, 1, 2, 3)

@@ -15,7 +15,7 @@ import (
 
 // Founded is like [New] for a group that an earlier release founded. Its signers speak plan 1.
 //
-// Until Speaks is [treasury.Version], the frozen plan applies the epochs, and kv holds what a cut after
+// Until Speaks is past [plan.Version], the frozen plan applies the epochs, and kv holds what a cut after
 // the last one would leave.
 func Founded(kv store.KV, opening iter.Seq[bitcoin.Amount], edits ...func(*charter.Charter)) *World {
 	w := newWorld(kv)
@@ -53,7 +53,7 @@ func (w *World) cut() {
 }
 
 func (w *World) apply(in []treasury.Input) (treasury.Outcome, error) {
-	if w.old == nil || w.Speaks >= treasury.Version {
+	if w.old == nil || w.Speaks > plan.Version {
 		w.old = nil
 		return w.Apply(w.Epoch, in)
 	}

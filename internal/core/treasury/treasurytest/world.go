@@ -57,12 +57,25 @@ type World struct {
 
 // New founds a treasury in kv with the given opening coins.
 func New(kv store.KV, opening iter.Seq[bitcoin.Amount], edits ...func(*charter.Charter)) *World {
-	return found(kv, opening, nil, edits)
+	return Speaking(treasury.Version).New(kv, opening, edits...)
 }
 
 // Successor is like [New] for a group that begins with a handover file, which the edits must name.
 func Successor(kv store.KV, opening iter.Seq[bitcoin.Amount], handover io.Reader, edits ...func(*charter.Charter)) *World {
-	return found(kv, opening, handover, append(edits, func(c *charter.Charter) { c.PlanVersion = cmp.Or(c.PlanVersion, treasury.Version) }))
+	return Speaking(treasury.Version).Successor(kv, opening, handover, edits...)
+}
+
+// Speaking founds groups whose signers say that they know no later plan than this, until [World.Speaks] is raised.
+type Speaking int
+
+// New is like [New].
+func (s Speaking) New(kv store.KV, opening iter.Seq[bitcoin.Amount], edits ...func(*charter.Charter)) *World {
+	return s.found(kv, opening, nil, edits)
+}
+
+// Successor is like [Successor].
+func (s Speaking) Successor(kv store.KV, opening iter.Seq[bitcoin.Amount], handover io.Reader, edits ...func(*charter.Charter)) *World {
+	return s.found(kv, opening, handover, append(edits, func(c *charter.Charter) { c.PlanVersion = cmp.Or(c.PlanVersion, int(s)) }))
 }
 
 // Resume goes on with the treasury that another world has left in kv. Its ledger has yet to show the
@@ -83,8 +96,9 @@ func newWorld(kv store.KV) *World {
 	}
 }
 
-func found(kv store.KV, opening iter.Seq[bitcoin.Amount], handover io.Reader, edits []func(*charter.Charter)) *World {
+func (s Speaking) found(kv store.KV, opening iter.Seq[bitcoin.Amount], handover io.Reader, edits []func(*charter.Charter)) *World {
 	w := newWorld(kv)
+	w.Speaks = int(s)
 	coins := w.charter(opening, edits)
 	check(treasury.Found(kv, w.Group.Charter, coins, handover))
 	w.Reopen()
