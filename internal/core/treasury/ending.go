@@ -118,13 +118,13 @@ func (a *account) bequeath() {
 		a.followChange(charter.Close)
 		left.Funds = a.covered() / 100 * 99 // the rest allows for the sweeps' own fees
 	}
-	a.records.store.Set(a.bequestKey(), left.Append(appendNumbers(nil, a.rules.Version())))
+	a.records.store.Set(a.bequestKey(), left.Append(appendNumbers(nil, a.rules.Changes())))
 }
 
 // keepBequestCurrent follows a cancel, which raises the version of the rules and changes none. A paused treasury needs
 // one to settle, and the sweep would otherwise take its pause for a later one, and leave its funds behind.
 func (a *account) keepBequestCurrent() {
-	version, page := a.rules.Version(), a.records.store.Find(a.bequestKey())
+	version, page := a.rules.Changes(), a.records.store.Find(a.bequestKey())
 	if content, current := bytes.CutPrefix(page, appendNumbers(nil, version-1)); current {
 		a.records.store.Set(a.bequestKey(), append(appendNumbers(nil, version), content...))
 	}
@@ -143,7 +143,7 @@ func (a *account) bequest() (left Bequest, written bool) {
 		return Bequest{Unsettled: true}, false
 	}
 	paged.Decode(a.bequestKey(), page, func(r *codec.Reader) {
-		left = Bequest{Outdated: r.Uvarint() != a.rules.Version(), Content: slices.Clone(r.Take(r.Len())), Unsettled: a.unsettled() > 0}
+		left = Bequest{Outdated: r.Uvarint() != a.rules.Changes(), Content: slices.Clone(r.Take(r.Len())), Unsettled: a.unsettled() > 0}
 	})
 	return left, true
 }

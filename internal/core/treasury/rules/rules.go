@@ -70,6 +70,9 @@ func blank(s *paged.Store, space byte, c *charter.Charter, treasury uint32) *Boo
 // Version returns how many changes have taken effect.
 func (b *Book) Version() uint64 { return b.version }
 
+// Changes returns how many of the book's own changes have had their approvals.
+func (b *Book) Changes() uint64 { return b.version }
+
 // Paused reports whether payouts are paused.
 func (b *Book) Paused() bool { return b.paused }
 
