@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"maps"
@@ -33,7 +32,8 @@ func cancelCommand() *cobra.Command {
 An id that the group doesn't know is used up, so a late copy is never paid.
 
 A requester's key cancels its own requests at once. Exit code 1 says that it was too late for one.
-An operator's key shows the requests, and casts a vote to cancel them.`,
+An operator's key shows the requests, and casts a vote to cancel them.
+If the folder or the key has both roles, only --requester, --held, --expires or --dry-run makes it a vote.`,
 	}
 	all := cmd.Flags().Bool("held", false, "for operators: cancel every held request, or every one of --requester")
 	requester := cmd.Flags().String("requester", "", "for operators: whose requests; ids need it unless the policy has only one name")
@@ -44,20 +44,51 @@ An operator's key shows the requests, and casts a vote to cancel them.`,
 		}
 		return charter.Change{Action: charter.Cancel, Version: now.Version, Cancels: selection}, err
 	})
-	return withSession(cmd, slices.Concat(asOperator, asRequester), func(ctx context.Context, s session, ids []string) error {
+	// A vote cancels nothing yet. So whoever could withdraw with these arguments gets a requester's cancel.
+	keyFiles := slices.Concat(asRequester, asOperator)
+	cmd.PreRun = func(*cobra.Command, []string) {
+		if votingFlag(cmd) != "" {
+			copy(keyFiles, slices.Concat(asOperator, asRequester))
+		}
+	}
+	return withSession(cmd, keyFiles, func(ctx context.Context, s session, ids []string) error {
 		if *all == (len(ids) > 0) {
 			return usageError("give either the ids to cancel, or --held")
 		}
-		if _, operator := s.Charter().Member(s.config.Key.Public().(ed25519.PublicKey)); operator {
+		switch votes, err := cancelsByVote(ctx, s, votingFlag(cmd)); {
+		case err != nil:
+			return err
+		case votes:
 			return vote(ctx, s, ids)
-		}
-		for _, name := range []string{"held", "requester", "dry-run", "expires"} {
-			if cmd.Flags().Changed(name) {
-				return usageError("--%s is for an operator's vote, and %s is no operator's key", name, s.key)
-			}
 		}
 		return cancelOwn(ctx, s, ids)
 	})
+}
+
+// votingFlag returns the name of a flag that was given, and that only a vote takes, or "".
+func votingFlag(cmd *cobra.Command) string {
+	for _, name := range []string{"held", "requester", "dry-run", "expires"} {
+		if cmd.Flags().Changed(name) {
+			return name
+		}
+	}
+	return ""
+}
+
+// cancelsByVote reports whether the key acts as an operator's, given the command's [votingFlag].
+func cancelsByVote(ctx context.Context, s session, flag string) (bool, error) {
+	switch _, operator := s.Charter().Member(s.PublicKey()); {
+	case !operator && flag != "":
+		return false, usageError("--%s is for an operator's vote, and %s is no operator's key", flag, s.key)
+	case !operator || flag != "":
+		return operator, nil
+	}
+	_, now, err := readRules(ctx, s, s.RulesInForce)
+	if err != nil || now.Policy == nil {
+		return true, err
+	}
+	_, requests := now.Policy.Requester(s.PublicKey())
+	return !requests, nil
 }
 
 func onlyRequester(p *charter.Policy) (string, error) {

@@ -252,6 +252,9 @@ func (v *vote) report() error {
 		fmt.Fprintln(stdout, "Dry run: nothing was approved.")
 	default:
 		printApprovals(v.session, pending)
+		if v.change.Action == charter.Cancel {
+			fmt.Fprintln(stdout, "Nothing is cancelled yet, and the requests can still be paid.")
+		}
 	}
 	return nil
 }
