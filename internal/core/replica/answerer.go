@@ -69,10 +69,11 @@ type heldCall struct {
 
 func undecided(a request.Answer) bool { return a.Err != nil && a.Err.Code == request.CodeUndecided }
 
-// merge takes a batch's answers. After a second look, only those that were undecided are news.
+// merge takes a batch's answers. A second look judges the whole batch again, so it may record any item that the first
+// left unrecorded, for whatever reason. An item that had its record keeps the first answer, which doesn't call it a retry.
 func (c *call) merge(answers []request.Answer) {
 	for i, first := range c.answers {
-		if !undecided(first) {
+		if first.Err == nil || old(first) {
 			answers[i] = first
 		}
 	}

@@ -197,7 +197,7 @@ func (g *Group) Submit(_ context.Context, b *request.Batch) ([]request.Answer, e
 	if slices.ContainsFunc(answers, undecided) {
 		own.MarkSecondLook(0, first)
 		for i, second := range g.apply(own)[0] {
-			if undecided(answers[i]) {
+			if answers[i].Err != nil {
 				answers[i] = second
 			}
 		}
