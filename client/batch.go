@@ -68,10 +68,7 @@ func (b *batch) deliver(signer int) {
 	if err == nil {
 		return
 	}
-	if finalError(err) != nil {
-		// Every item was checked before it was signed, so the batch itself is sound, and can be paid.
-		err = request.Errorf(CodeUnavailable, "", "the batch may yet be paid, but signers turn the call down: %v", err)
-	}
+	err = mayYetCount(err)
 	b.c.book.mu.Lock()
 	defer b.c.book.mu.Unlock()
 	for _, c := range b.calls {
@@ -79,6 +76,15 @@ func (b *batch) deliver(signer int) {
 			b.c.book.abandon(c, err)
 		}
 	}
+}
+
+// mayYetCount returns the error of a call that carried a signed batch, as one that is not final. Every item was
+// checked before it was signed, so the batch itself is sound, and can be ordered.
+func mayYetCount(err error) error {
+	if finalError(err) == nil {
+		return err
+	}
+	return request.Errorf(CodeUnavailable, "", "the batch may yet be paid, but signers turn the call down: %v", err)
 }
 
 func (b *batch) deliverVia(signer int) error {

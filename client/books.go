@@ -57,13 +57,42 @@ func (c *Client) RulesHistory(ctx context.Context, after uint64, limit int) (Rul
 // Itemize gives results their fees and times, by a look-up of those that lack any. [Client.Withdraw] and [Client.Send]
 // take a receipt from one signer, which doesn't cover those, so they leave them out. Other calls include them.
 func (c *Client) Itemize(ctx context.Context, results []Result) error {
-	var lacking []*Result
-	for i := range results {
-		r := &results[i]
-		if r.Number != 0 && (r.ReceivedAt.IsZero() || r.TxID != "" && r.Fee == 0 || r.Status == Confirmed && r.ConfirmedAt.IsZero()) {
-			lacking = append(lacking, r)
-		}
+	type owner struct {
+		treasury  uint32
+		requester string
 	}
+	lacking := map[owner][]*Result{} // the zero owner is the client itself, whose ids share look-ups across treasuries
+	for i := range results {
+		r, of := &results[i], owner{}
+		if r.Number == 0 || !lacksFigures(r) {
+			continue
+		}
+		if c.whose == "" && c.identity.in(r.Treasury) == "" && lacking[owner{r.Treasury, r.Requester}] == nil {
+			c.awaitNames(ctx, results[i:i+1])
+		}
+		if r.Requester != c.identity.in(r.Treasury) {
+			of = owner{r.Treasury, r.Requester}
+		}
+		lacking[of] = append(lacking[of], r)
+	}
+	var failed error
+	for of, results := range lacking {
+		reader := *c
+		reader.whose = cmp.Or(c.whose, of.requester)
+		err := reader.itemize(ctx, results)
+		if no := finalError(err); no != nil && no.Code == CodeForbidden { // they are its own, under a name that it once had
+			err = c.itemize(ctx, results)
+		}
+		failed = cmp.Or(failed, err)
+	}
+	return failed
+}
+
+func lacksFigures(r *Result) bool {
+	return r.ReceivedAt.IsZero() || r.TxID != "" && r.Fee == 0 || r.Status == Confirmed && r.ConfirmedAt.IsZero()
+}
+
+func (c *Client) itemize(ctx context.Context, lacking []*Result) error {
 	for part := range slices.Chunk(lacking, maxBatch) {
 		ids := make([]ref, len(part))
 		for i, r := range part {
@@ -74,7 +103,9 @@ func (c *Client) Itemize(ctx context.Context, results []Result) error {
 			return err
 		}
 		for i, r := range part {
-			words[i].fill(r)
+			if words[i].number == r.Number {
+				words[i].fill(r)
+			}
 		}
 	}
 	return nil

@@ -30,7 +30,6 @@ import (
 
 	"quorate/internal/identity/directory"
 	"quorate/internal/identity/keys"
-	"quorate/internal/server/api/wire"
 )
 
 // DefaultMaxPending is the default of [Config.MaxPending]. A pending withdrawal takes about 500
@@ -216,7 +215,7 @@ func (c *Client) Warm(ctx context.Context) error {
 		c.router.probeNow(signer)
 	}
 	if c.treasury != All {
-		told, err := agreed[wire.Name](ctx, c, askName)
+		told, err := c.Name(ctx)
 		if err != nil || told.Name == "" { // an operator has no withdrawals to follow
 			return err
 		}

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/ed25519"
+	"time"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
@@ -11,7 +12,7 @@ import (
 )
 
 // RetryingIfShort returns a client, sharing all with c, whose withdrawals are never refused for a lack of funds. They
-// get CodeShortOfFunds, and nothing is recorded. Send the same id again after a refill, or else cancel it.
+// get CodeShortOfFunds, which is not final: a copy may still be paid. Send the same id again after a refill, or else cancel it.
 func (c *Client) RetryingIfShort() *Client {
 	return &Client{group: c.group, treasury: c.treasury, retryIfShort: true}
 }
@@ -41,22 +42,49 @@ func (c *Client) Cancel(ctx context.Context, id string) (Result, error) {
 // ApproveWithdrawal consents to a requester's Pending request, if that has w's address and amount. The client's key must
 // be an approver's. It returns the request as it then stands, with an error if it is Refused or has other content.
 // To approve twice counts once.
+//
+// A signed approval can't be taken back, so it signs none for a request that the group doesn't have (CodeNotFound), or
+// that is the key's own (CodeForbidden). After an error that is not Final, the approval may still count.
 func (c *Client) ApproveWithdrawal(ctx context.Context, requester string, w Withdrawal) (Result, error) {
 	w, err := c.canonical(w)
 	if bad := charter.CheckName(requester); bad != nil {
 		err = request.Errorf(CodeMalformed, "requester", "%v", bad)
+	}
+	approver := *c
+	approver.whose = requester // so that only a receipt under that name is proof
+	if err == nil {
+		err = approver.checkApprovable(ctx, w.ID)
 	}
 	if err != nil {
 		return c.unsent(w, err), err
 	}
 	var text request.Body
 	text.AddApproval(requester, w.ID, w.Address, bitcoin.Amount(w.Amount))
-	said, err := c.decide(ctx, w.ID, &text)
+	said, err := approver.decide(ctx, w.ID, &text)
+	if said.objection != nil {
+		said.objection = request.UncountedApproval(said.objection)
+		err = said.objection
+	}
 	r := said.answer(w)
 	if err == nil && r.Error != nil {
 		err = r.Error.Err()
 	}
 	return r, err
+}
+
+func (c *Client) checkApprovable(ctx context.Context, id string) error {
+	own, err := c.Name(ctx)
+	if err != nil {
+		return err
+	}
+	if own.Name == c.whose {
+		return request.Errorf(CodeForbidden, "key", "a requester can't approve its own request")
+	}
+	found, err := c.lookUp(ctx, []ref{{c.treasury, id}}, Unknown)
+	if err == nil && found[0].status == Unknown && found[0].objection == nil {
+		return request.Errorf(CodeNotFound, "id", "%s has no request with this id, so no approval was signed", c.whose)
+	}
+	return err
 }
 
 // decide sends a batch whose one item is about a request, and believes the answer as it would a status.
@@ -65,7 +93,10 @@ func (c *Client) decide(ctx context.Context, id string, text *request.Body) (wor
 	if c.treasury == All {
 		return unanswered, errWhichTreasury
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel() // tries outlive the call, and none may leave after it
 	m := c.sign(c.treasury, text)
+	m.withdrawn = func() bool { return expired(ctx, time.Now()) }
 	if c.keepReceipts {
 		c.learnName(c.treasury)
 	} else {
@@ -83,7 +114,7 @@ func (c *Client) decide(ctx context.Context, id string, text *request.Body) (wor
 	}, 0)
 	switch {
 	case err != nil:
-		return unanswered, err
+		return unanswered, mayYetCount(err)
 	case words[0].objection != nil:
 		return words[0], words[0].objection
 	}

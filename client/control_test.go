@@ -2,12 +2,15 @@ package client
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"regexp"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
 )
@@ -88,4 +91,63 @@ func TestWithdrawalsThatRetryIfShortShareABatchWithOthers(t *testing.T) {
 		}
 		calls.Wait()
 	})
+}
+
+func TestNoApprovalIsSignedBeforeItsRequestHasCome(t *testing.T) {
+	calmly(t, nil, func(w *world) {
+		_, err := w.review().ApproveWithdrawal(w.Context(), chartertest.RequesterName, withdrawal("early", 20_000))
+		if codeOf(err) != CodeNotFound || w.calls("withdrawals") > 0 {
+			w.Errorf("%v, and %d copies have left", err, w.calls("withdrawals"))
+		}
+	})
+}
+
+func TestASignedDecisionThatRecordsNothingIsNeverFinal(t *testing.T) {
+	const no = `"error":{"code":"not_found","message":"","final":true}`
+	for _, answer := range []string{`{` + no + `}`, `{"results":[{"id":"large","status":"unknown",` + no + `}]}`} {
+		calmly(t, func(path string, _ int, line []byte) []byte {
+			if path == "withdrawals" {
+				return []byte(answer)
+			}
+			return line
+		}, func(w *world) {
+			approver, large := w.review(), withdrawal("large", 20_000)
+			w.submit(large)
+			r, err := approver.ApproveWithdrawal(w.Context(), chartertest.RequesterName, large)
+			if err == nil || finalError(err) != nil || r.Error != nil && r.Error.Final {
+				w.Errorf("%s gave %+v, %v", answer, r, err)
+			}
+		})
+	}
+}
+
+func TestAnApproversOwnRequestDoesNotPassForTheApprovedOne(t *testing.T) {
+	h := start(t)
+	p, large := h.Charter().Policy, withdrawal("same", 20_000)
+	p.ReviewAbove, p.Approvals, p.Approvers = 10_000, 1, []charter.Approver{{Name: "shop", Key: p.Requesters[1].Key}}
+	h.group.Change(charter.Change{Action: charter.SetPolicy, Policy: &p})
+	_, err := h.Withdraw(h.ctx, large, Pending)
+	h.must(err)
+	h.Client = h.another(func(c *Config) { c.Key, c.KeepReceipts = shop, true })
+	_, err = h.Cancel(h.ctx, large.ID)
+	h.must(err)
+	own, err := h.group.Lookup(h.ctx, request.Refs("shop", large.ID))
+	h.must(err)
+	var lied atomic.Bool
+	for _, f := range h.fakes {
+		f.fault.Store(&fault{submit: func(b *request.Batch) ([]request.Answer, error) {
+			if !lied.Swap(true) {
+				return []request.Answer{{Record: own[0]}}, nil
+			}
+			time.Sleep(50 * time.Millisecond) // the liar is heard first
+			return h.group.Submit(h.ctx, b)
+		}})
+	}
+	for range 2 { // the second finds it paid
+		r, err := h.ApproveWithdrawal(h.ctx, chartertest.RequesterName, large)
+		results := []Result{r}
+		if err = errors.Join(err, h.Itemize(h.ctx, results)); err != nil || r.TxID != "" && results[0].Fee == 0 {
+			t.Fatalf("%+v, %v", results[0], err)
+		}
+	}
 }

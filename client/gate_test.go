@@ -142,3 +142,23 @@ func TestAnApprovalIsNotSentAfterItsContextEnded(t *testing.T) {
 		t.Errorf("after %v it sent %q", err, body)
 	}
 }
+
+func TestACancelIsNotSentAfterItsContextEnded(t *testing.T) {
+	h := start(t)
+	release := h.holdDials()
+	sent := h.countPosts()
+	ctx, cancel := context.WithCancel(h.ctx)
+	ended := make(chan error)
+	go func() {
+		_, err := h.Cancel(ctx, "a")
+		ended <- err
+	}()
+	h.eventually("it was tried", func() bool { return sent.begun.Load() > 0 })
+	cancel()
+	err := <-ended
+	release()
+	h.eventually("every try ended", func() bool { return sent.open.Load() == 0 })
+	if n := h.total(func(f *fake) int64 { return f.batches.Load() }); codeOf(err) != CodeTimeout || n > 0 {
+		t.Errorf("after %v it sent %d copies", err, n)
+	}
+}

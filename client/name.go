@@ -12,6 +12,17 @@ import (
 
 var askName = message{path: "requester", instant: true}
 
+// Name is the requester that a key belongs to in one treasury.
+type Name = wire.Name
+
+// Name returns the name that the treasury's policy gives the client's key.
+func (c *Client) Name(ctx context.Context) (Name, error) {
+	if c.treasury == All {
+		return Name{}, errWhichTreasury
+	}
+	return agreed[Name](ctx, c, askName)
+}
+
 // identity is the requester that the client's key belongs to in each treasury. That never changes, so it is
 // learnt once.
 type identity struct {

@@ -69,6 +69,7 @@ const (
 	CodeUndecided         = request.CodeUndecided
 	CodeFeeLimit          = request.CodeFeeLimit
 	CodeKeyNotListed      = request.CodeKeyNotListed
+	CodeUnknownRequest    = request.CodeUnknownRequest
 	CodeAmbiguous         = request.CodeAmbiguous
 	CodeMalformed         = request.CodeMalformed
 	CodeTooLarge          = request.CodeTooLarge

@@ -36,13 +36,18 @@ Without them, it is for those that the group has under the id. 'quorate list --s
 	flags.BoolVar(&f.dryRun, "dry-run", false, "show the request, but don't approve it")
 	cmd.MarkFlagsRequiredTogether("to", "amount")
 	root.AddCommand(withSession(cmd, asOperator, func(ctx context.Context, s session, args []string) error {
+		_, now, err := readRules(ctx, s, s.RulesInForce)
+		if err != nil {
+			return err
+		}
 		if f.requester == "" {
-			_, now, err := readRules(ctx, s, s.RulesInForce)
-			if err != nil {
-				return err
-			}
 			if f.requester, err = onlyRequester(now.Policy); err != nil {
 				return err
+			}
+		}
+		if now.Policy != nil && !f.dryRun { // a signed approval would count if the key were listed later
+			if _, may := s.Charter().Approver(now.Policy, s.PublicKey()); !may || now.Policy.Approvals == 0 {
+				return request.Errorf(request.CodeForbidden, "key", "the policy in force takes no approvals from this key, so none was signed")
 			}
 		}
 		r, err := ask(ctx, s, func(ctx context.Context) (client.Result, error) { return f.approve(ctx, s, args[0]) })

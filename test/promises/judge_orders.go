@@ -150,7 +150,7 @@ func (j *judge) addOutcome(e *entry, o order, c *claim, res result, proved bool)
 	case e.Kind == kindLookup:
 		ok = plain
 	case o.Approve != "":
-		ok = st == unknown && (code == "not_found" || code == "unavailable") || (same || st == refused && res.Amount == 0) && plain || !same && code == "conflict"
+		ok = st == unknown && (code == "unknown_request" || code == "unavailable") && !res.Error.Final || (same || st == refused && res.Amount == 0) && plain || !same && code == "conflict"
 		if code == "" && res.Status == pending {
 			c.approvedBy[e.Key] = true
 		}

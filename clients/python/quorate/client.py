@@ -1,6 +1,7 @@
 """The calls of the client, for threads and for asyncio. Both only hand them to an `Engine`."""
 
 import asyncio
+import time
 import weakref
 from collections.abc import (
     AsyncGenerator,
@@ -115,18 +116,20 @@ class _Base:
     ) -> _Read[list[Result]]:
         """Returns a result for each id: REFUSED if it will never be paid, even if it was never
         sent. One that has its transaction has the error `too_late`."""
-        asked = check_treasury(treasury), _ids(ids)
+        asked = check_treasury(treasury), _ids(ids), time.monotonic() + timeout
         return lambda judge: control.cancel(judge, *asked), timeout
 
     def _approve(
         self, requester: str, withdrawals: Sequence[Withdrawal], timeout: float = 60
     ) -> _Read[list[Result]]:
         """Consents to a requester's pending requests, with an approver's key. One with other
-        content has the error `conflict`."""
+        content has the error `conflict`. One that has not come has `not_found`, and nothing is
+        signed for it. After `UnknownOutcome`, an approval may still count."""
         asked = list(withdrawals)
         for w in asked:
             check_treasury(w.treasury)
-        return lambda judge: control.approve(judge, requester, asked), timeout
+        deadline = time.monotonic() + timeout
+        return lambda judge: control.approve(judge, requester, asked, deadline), timeout
 
     def _estimate(
         self, withdrawals: Sequence[Withdrawal], timeout: float = 60
@@ -414,14 +417,24 @@ def _wait(start: Callable[[Waiter[T]], object]) -> T:
 
 def _run(start: Callable[[], Future[T]]) -> T:
     """Waits for a future that only the client's thread touches."""
+    started: list[Future[T]] = []
 
     def begin(waiter: Waiter[T]) -> None:
         try:
-            start().add_done_callback(waiter.copy)
+            started.append(start())
+            started[0].add_done_callback(waiter.copy)
         except Exception as e:
             waiter.finish(e)
 
-    return _wait(lambda waiter: process.current().call_soon_threadsafe(begin, waiter))
+    def stop() -> None:
+        for future in started:
+            future.cancel()
+
+    try:
+        return _wait(lambda waiter: process.current().call_soon_threadsafe(begin, waiter))
+    except BaseException:  # an interrupted caller's cancel or approval must not be sent later
+        process.current().call_soon_threadsafe(stop)
+        raise
 
 
 def _close(engines: dict[Loop, Engine]) -> Future[None]:

@@ -7,6 +7,7 @@ from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import replace
 from typing import Any, TypeVar
+from urllib.parse import quote
 
 from .ballot import believed_result, contradicts, itemized_result
 from .group import Group, Question
@@ -32,11 +33,13 @@ class Judge:
         self.quorum = group.requester.verifier.quorum
         self._learning: dict[int, asyncio.Task[None]] = {}  # by page
 
-    def weigh(self, ballot: Ballot, signer: int, r: Result, only_final: bool) -> Result | None:
+    def weigh(
+        self, ballot: Ballot, signer: int, r: Result, only_final: bool, whose: str = ""
+    ) -> Result | None:
         """Returns the truth, if r has a receipt or completes the ballot."""
         truth: Result | None = r
-        if not self.proves(r) or (only_final and not r.status.final):
-            ballot[signer] = r if self.proves(r) else replace(r, receipt="")
+        if not self.proves(r, whose) or (only_final and not r.status.final):
+            ballot[signer] = r if self.proves(r, whose) else replace(r, receipt="")
             truth = believed_result(ballot.values(), self.vouchers)
         for other, word in ballot.items():
             if truth and contradicts(word, truth):
@@ -47,9 +50,10 @@ class Judge:
         """Returns how many more signers to ask. One with a receipt is enough."""
         return max(1, self.vouchers - len(ballot)) if ballot else 1
 
-    def proves(self, r: Result) -> bool:
-        """Another requester may have used the same id. A key's name never changes."""
-        return bool(r.receipt) and r.requester == self._requester.names.get(r.treasury)
+    def proves(self, r: Result, whose: str = "") -> bool:
+        """Another requester than `whose` may have used the same id. That is the key's own name,
+        which never changes, unless it is given."""
+        return bool(r.receipt) and r.requester == (whose or self._requester.names.get(r.treasury))
 
     async def examine(self, signer: int, testimony: Testimony) -> None:
         """Comes before an answer's results are weighed."""
@@ -93,26 +97,38 @@ class Judge:
         body = json.dumps({"ids": [id for _, id in refs]}).encode()
         return await self.merged("status", refs[0][0], read, merge, body)
 
-    async def look_up(self, refs: Sequence[Ref]) -> list[Result]:
+    async def look_up(self, refs: Sequence[Ref], whose: str = "") -> list[Result]:
+        """Another requester's ids must all be of one treasury."""
         treasuries = [treasury for treasury, _ in refs]
         body: dict[str, object] = {"ids": [id for _, id in refs]}
         at = treasuries[0] if refs else 0
         if len(set(treasuries)) > 1:
             body["treasuries"], at = treasuries, ALL
-        message = self._requester.read("status?receipts=true", json.dumps(body).encode(), at)
+        path = "status?receipts=true" + (f"&requester={quote(whose, safe='')}" if whose else "")
+        message = self._requester.read(path, json.dumps(body).encode(), at)
         verifier = self._requester.verifier
         question = Question(message, lambda v: Testimony.of_status(v, refs, verifier))
-        return await self._believe(question, len(refs))
+        return await self._believe(question, len(refs), whose)
 
-    async def decide(self, asked: Sequence[Withdrawal], items: Sequence[object]) -> list[Result]:
+    async def decide(
+        self, asked: Sequence[Withdrawal], items: Sequence[object], deadline: float, whose: str = ""
+    ) -> list[Result]:
         """Sends a batch whose items cancel or approve those requests. It believes the answers as it
-        would statuses."""
-        message, signature = self._requester.batch(map(json.dumps, items), lambda: False)
+        would statuses. Tries outlive the call, so one that is still connecting is held back."""
+        ended = False
+
+        def withdrawn() -> bool:
+            return ended or time.monotonic() >= deadline
+
+        message, signature = self._requester.batch(map(json.dumps, items), withdrawn)
         verifier = self._requester.verifier
         question = Question(
             message, lambda v: Testimony.of_submission(v, asked, signature, verifier, new=False)
         )
-        return await self._believe(question, len(asked))
+        try:
+            return await self._believe(question, len(asked), whose)
+        finally:
+            ended = True
 
     async def merged(
         self,
@@ -138,7 +154,7 @@ class Judge:
         )
         return found[0]
 
-    async def _believe(self, question: Question[Testimony], count: int) -> list[Result]:
+    async def _believe(self, question: Question[Testimony], count: int, whose: str) -> list[Result]:
         ballots: dict[int, Ballot] = {i: {} for i in range(count)}
         believed: dict[int, Result] = {}
         heard = False  # the signers are to say what is wrong with an empty list
@@ -149,7 +165,8 @@ class Judge:
             heard = True
             for i, ballot in list(ballots.items()):
                 # A receipt shows that a status was reached, and not that it is the latest.
-                if truth := self.weigh(ballot, signer, testimony.results[i], only_final=True):
+                r = testimony.results[i]
+                if truth := self.weigh(ballot, signer, r, only_final=True, whose=whose):
                     believed[i] = truth
                     del ballots[i]
 

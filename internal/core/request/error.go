@@ -35,6 +35,7 @@ const (
 	CodeShortOfFunds Code = "short_of_funds" // in place of CodeInsufficientFunds, if the batch or the policy asks
 
 	CodeUnknownTreasury Code = "unknown_treasury" // the group has no treasury with that number yet
+	CodeUnknownRequest  Code = "unknown_request"  // an approval is for a request that has not come yet
 )
 
 // CodeAmbiguous answers a read of an id that a retired name used, which may or may not have been the
@@ -105,6 +106,18 @@ func (e *Error) Final() bool {
 		return true
 	}
 	return false
+}
+
+// UncountedApproval returns the error for a well-formed, signed approval that the plan passed over for a reason. It is
+// never final: a copy may be ordered again, once the request has come or the policy has changed.
+func UncountedApproval(reason *Error) *Error {
+	switch {
+	case !reason.Final():
+		return reason
+	case reason.Code == CodeNotFound:
+		return Errorf(CodeUnknownRequest, "id", "that requester has no request with this id so far; the signed approval can still count if one comes")
+	}
+	return Errorf(CodeKeyNotListed, reason.Field, "%s; the signed approval may still count if the policy changes", reason.Message)
 }
 
 // Refusal explains a Refused request's code, a conflict, or a cancel that came too late.

@@ -64,3 +64,24 @@ func TestAnOperatorIsNotTakenForNoRequesterByASignerWithNoPolicy(t *testing.T) {
 	}
 	ok[wire.Health](h, h.read(operator, "health", ""))
 }
+
+// awaiting is a signer at which something happens while a call waits.
+type awaiting struct {
+	Group
+	meanwhile func()
+}
+
+func (g awaiting) Await(ctx context.Context, refs []request.Ref, want request.Status) ([]request.Record, error) {
+	g.meanwhile()
+	return g.Group.Await(ctx, refs, want)
+}
+
+func TestASubmissionThatOutlivesItsKeyShowsOnlyTheAcknowledgement(t *testing.T) {
+	h := start(t)
+	h.Hold(true)
+	h.served = awaiting{h.Group, func() {
+		h.Change(charter.Change{Action: charter.SetPolicy, Policy: policyFor("zoo", stranger, h.Charter().Policy)})
+		h.Hold(false)
+	}}
+	h.expect(h.submission(shop, "?wait=confirmed", pay("a", 1000)), "a received")
+}

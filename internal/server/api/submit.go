@@ -47,8 +47,22 @@ func submit(c *call) error {
 	for i := range answers {
 		label(&answers[i], batch.Items[i].Treasury, batch.Items[i].ID)
 		answers[i].TooLate = batch.Items[i].Cancel && answers[i].Err == nil && answers[i].Status != request.Refused
+		if item := &batch.Items[i]; item.Approves != "" && item.Invalid == nil && answers[i].Err != nil {
+			answers[i].Err = request.UncountedApproval(answers[i].Err)
+		}
 	}
-	keys := c.group.Keys()
+	c.follow(batch, answers, w)
+	return c.results(answers, w.receipts)
+}
+
+// follow moves a batch's answers on as the call wishes. One whose treasury has removed the key meanwhile stays as it
+// was: the key may learn nothing later, and an error would hide an acknowledgement.
+func (c *call) follow(batch *request.Batch, answers []request.Answer, w wish) {
+	var acknowledged []request.Answer
+	if w.status != request.Unknown {
+		acknowledged = slices.Clone(answers)
+	}
+	key, keys := batch.Key, c.group.Keys()
 	c.await(answers, w, func(i int) string { // a retry's record may have a name that the requester once had
 		if batch.Items[i].Approves != "" {
 			return answers[i].Requester
@@ -56,7 +70,16 @@ func submit(c *call) error {
 		return cmp.Or(keys.Requester(key, batch.Items[i].Treasury), answers[i].Requester)
 	})
 	c.itemize(answers, w, request.Committed) // a first acknowledgement doesn't wait for its time
-	return c.results(answers, w.receipts)
+	if _, operator := c.charter.Member(key[:]); operator {
+		return
+	}
+	keys = c.group.Keys()
+	for i, earlier := range acknowledged {
+		item := &batch.Items[i]
+		if own := item.Approves == "" && keys.Requester(key, item.Treasury) != ""; !own && !keys.Reads(key, item.Treasury) {
+			answers[i] = earlier
+		}
+	}
 }
 
 func mayApprove(item request.Withdrawal) bool { return item.Approves != "" || item.Invalid != nil }
