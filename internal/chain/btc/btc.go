@@ -102,14 +102,12 @@ func Open(cfg Config) (*Node, error) {
 	return n, nil
 }
 
-func (n *Node) openIndex(order index.Order) (err error) {
+func (n *Node) openIndex() (err error) {
 	if n.cfg.Dir != "" {
 		n.index, err = index.Open(n.cfg.FS, n.cfg.Dir, n.cfg.Charter)
 	}
 	switch {
 	case n.cfg.Paced:
-	case n.index != nil && n.index.Head().Guessed && order.Len() > 1: // an earlier command knew only the charter's range
-		err = n.index.Reset()
 	case n.index != nil:
 		n.index.ForgetOrder()
 	default:

@@ -93,6 +93,16 @@ func (n *Node) history(ctx context.Context, script []byte) (*view, error) {
 
 // Books implements [ledger.Books].
 func (n *Node) Books(ctx context.Context, script []byte, each func(treasury uint32, t ledger.Totals) error) error {
+	return n.books(ctx, script, func(treasury uint32, t ledger.Totals) error {
+		if treasury == ledger.NoTreasury {
+			return nil
+		}
+		return each(treasury, t)
+	})
+}
+
+// books is Books, with the spends that belong to no treasury.
+func (n *Node) books(ctx context.Context, script []byte, each func(treasury uint32, t ledger.Totals) error) error {
 	v, err := n.history(ctx, script)
 	if err != nil {
 		return err
@@ -113,7 +123,7 @@ func (n *Node) Books(ctx context.Context, script []byte, each func(treasury uint
 
 // Totals implements [ledger.History].
 func (n *Node) Totals(ctx context.Context, script []byte) (sum ledger.Totals, err error) {
-	err = n.Books(ctx, script, func(_ uint32, t ledger.Totals) error {
+	err = n.books(ctx, script, func(_ uint32, t ledger.Totals) error {
 		sum = ledger.Totals{
 			Head: t.Head, Received: sum.Received + t.Received, Unspent: sum.Unspent + t.Unspent, Paid: sum.Paid + t.Paid,
 			Fees: sum.Fees + t.Fees, Coins: sum.Coins + t.Coins, Spends: sum.Spends + t.Spends, Mempool: sum.Mempool + t.Mempool,

@@ -56,7 +56,7 @@ func (n *Node) Follow(ctx context.Context, after ledger.Point, each func(ledger.
 
 // entryAt returns the entry at the follower's position, or a zero one if the index has none to show.
 func (s *stream) entryAt(v *view) (ledger.Entry, error) {
-	entries, err := s.index.Entries(v.order, max(s.at.Position, 1)-1, s.at.Position)
+	entries, err := s.index.Entries(v.order, max(s.at.Position, 1)-1, min(s.at.Position, v.head.Position))
 	return append(entries, ledger.Entry{})[0], err
 }
 

@@ -57,8 +57,8 @@ func (p *poller) run() {
 		if err != nil {
 			p.tip = rpc.Block{}
 		}
-		if _, forked := errors.AsType[*fork](err); forked && !p.cfg.Paced && !p.shown {
-			_ = p.rebuild(v, err) // an earlier command left the index, and nothing rests on it
+		if _, forked := errors.AsType[*fork](err); forked && !p.cfg.Paced && !p.shown || errors.Is(err, index.ErrOutgrown) {
+			_ = p.rebuild(v, err) // an earlier command or a narrower search left the index, and nothing rests on it
 			continue
 		}
 		if !errors.Is(err, errMoved) {
@@ -84,6 +84,7 @@ func (p *poller) poll(w wishes, v *view) (more bool, err error) {
 	if err := p.prepare(w); err != nil {
 		return false, err
 	}
+	v.head = p.index.Head() // a fork is judged by it
 	if err := p.readTip(); err != nil {
 		return false, err
 	}
@@ -105,7 +106,7 @@ func (p *poller) poll(w wishes, v *view) (more bool, err error) {
 
 func (p *poller) prepare(w wishes) error {
 	if p.index == nil {
-		if err := p.openIndex(w.order); err != nil {
+		if err := p.openIndex(); err != nil {
 			return fmt.Errorf("%w: %v", ledger.ErrUnfit, err)
 		}
 		p.unburied = newUnburied(p.sender, p.index, p.cfg.Charter.Members[0].Wallet)

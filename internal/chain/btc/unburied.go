@@ -228,9 +228,10 @@ func (u *unburied) judge(c *candidate) error {
 		return nil
 	}
 	var spent index.Spent
-	for _, in := range c.tx.TxIn {
+	spender := index.Spender{Tx: c.tx}
+	for i, in := range c.tx.TxIn {
 		at := index.OutpointOf(in)
-		coin, ours, err := u.index.Coin(in)
+		coin, ours, err := u.index.Coin(&spender, i)
 		if parent := u.candidates[at.TxID]; parent != nil && !ours && err == nil {
 			coin, ours, err = u.outputOf(parent, at.Index)
 			c.depth = max(c.depth, parent.depth+1)

@@ -7,16 +7,22 @@ import (
 
 // EachDeposit passes each the deposits of a feed up to a position, which the feed must have reached.
 func EachDeposit(ctx context.Context, l Ledger, upTo uint64, each func(Deposit)) error {
+	return EachEntry(ctx, l, upTo, func(e Entry) {
+		for _, d := range e.Deposits {
+			each(d)
+		}
+	})
+}
+
+// EachEntry is [EachDeposit] for whole entries.
+func EachEntry(ctx context.Context, l Ledger, upTo uint64, each func(Entry)) error {
 	if upTo == 0 {
 		return nil
 	}
 	reached := errors.New("reached")
 	err := l.Follow(ctx, Point{}, func(u Update) error {
 		for _, e := range u.Entries {
-			for _, d := range e.Deposits {
-				each(d)
-			}
-			if e.Position == upTo {
+			if each(e); e.Position == upTo {
 				return reached
 			}
 		}

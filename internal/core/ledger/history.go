@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"math"
 
 	"quorate/internal/base/bitcoin"
 )
@@ -20,7 +21,8 @@ type History interface {
 // Books is a [History] that tells a group's treasuries apart.
 type Books interface {
 	// Books passes each the totals of every treasury that has had a coin, and always of treasury 0, by rising
-	// number. They all have one Head, and add up to the group's. A node that keeps what a group watches passes the others too.
+	// number. They all have one Head, and add up to the group's, but for the spends of [NoTreasury]. A node that keeps
+	// what a group watches passes the others too.
 	Books(ctx context.Context, script []byte, each func(treasury uint32, t Totals) error) error
 }
 
@@ -40,13 +42,16 @@ type Totals struct {
 	Outbox int `json:"outbox"`
 }
 
+// NoTreasury is the treasury of a [Transaction] that spends only from addresses that the node was not told of.
+const NoTreasury = math.MaxUint32 - 1
+
 // Transaction is one that spends a treasury's coins.
 type Transaction struct {
 	Position uint64 // of the entry that confirmed it; 0 while it is in the mempool
 	Fee      bitcoin.Amount
-	Treasury uint32 // whose coin the first input is
+	Treasury uint32 // whose coin the first watched input is
 	Mixed    bool   // another input is another treasury's, as in no template
-	// Unwatched says that an input lay at an address of the group's keys that the node was not told of. It counts as treasury 0's.
+	// Unwatched says that an input lay at an address of the group's keys that the node was not told of.
 	Unwatched bool
 	// Raw is the wire format, for [bitcoin.ParseTx]. It has a witness only if the node keeps them.
 	Raw []byte

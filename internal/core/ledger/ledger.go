@@ -87,6 +87,9 @@ type Entry struct {
 	// Deposits are the outputs to watched addresses, except change: an output to the home of the treasury that
 	// has its transaction's first input. One that was paid before its address was watched comes in a later entry.
 	Deposits []Deposit
+	// Lookalikes are outputs to scripts that only begin like a watched address. Nobody can spend them, and they are no
+	// events. Release 0.5.0 took them for deposits on Bitcoin, so a group's records may have some.
+	Lookalikes []Deposit
 }
 
 // Deposit is some coins in a row that pay one watched address. Index 0 is the treasury's home.

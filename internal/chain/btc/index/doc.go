@@ -11,6 +11,9 @@
 // An output is deposited when it becomes a coin, which happens once. So no payment is lost or counted twice,
 // and no block is read again.
 //
+// A coin is the group's by its whole script, and a spend by its outpoint, or else by the threshold of the group's
+// signatures. Whatever else a transaction shows, a stranger can imitate.
+//
 // All of it can be derived again, so it is thrown away if it is damaged or on a wrong branch. How events are ordered
 // and cut into entries is part of the protocol: signers that differ in it halt.
 //

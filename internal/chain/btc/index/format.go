@@ -14,42 +14,69 @@ import (
 )
 
 // format is stored in the head. An index with another counts as damaged, and is derived again.
-const format = 2
+const format = 3
 
 // A key is one of these, and then what its comment has before the colon. The value follows the colon.
 const (
 	spaceHead      byte = iota + 1 // nothing: Head
 	spaceAccount                   // treasury: account. They follow the head, so that one iterator reads both.
 	spaceBlock                     // height: hash
-	spaceEntry                     // position: height, hash, Basis, events
+	spaceEntry                     // position: height, hash, Basis, lookalikes, events
 	spaceCoinbase                  // the height at which it matures: transaction
 	spaceCoin                      // outpoint: heldCoin
-	spaceUnclaimed                 // scriptID, outpoint: Coin, with no Owner yet
+	spaceUnclaimed                 // scriptStart, outpoint: Coin with no Owner yet, scriptRest
 	spaceSpend                     // position, place in the entry: ledger.Transaction
 	spaceTxID                      // txid: position, place in the entry
-	spaceScript                    // scriptID: Owner
+	spaceUnwatched                 // scriptHash of an address that was spent from while it was not watched: nothing
+	spaceScript                    // scriptStart: Owner, scriptRest
 )
 
-// scriptID is the start of a witness script's hash. Finding another script with a given one takes 2^160 tries.
-type scriptID [20]byte
+// scriptHash is what a P2WSH output pays. A payer needs no script for it, so only the whole of it names an address.
+//
+// Keys have only its start, which is all that format 2 compared. That finds the lookalikes: outputs that share the start
+// with a watched address. They are no coins. But groups have ordered positions and hashes that count them, so they
+// keep their place in those.
+type scriptHash struct {
+	start scriptStart
+	rest  scriptRest
+}
 
-func idOf(p2wsh []byte) scriptID { return scriptID(p2wsh[2:]) }
+type (
+	scriptStart [20]byte
+	scriptRest  [12]byte
+)
+
+func hashIn(p2wsh []byte) scriptHash {
+	return scriptHash{scriptStart(p2wsh[2:]), scriptRest(p2wsh[2+len(scriptStart{}):])}
+}
+
+// after returns a reader of a value that ends with the rest.
+func (rest *scriptRest) after(read func(*codec.Reader)) func(*codec.Reader) {
+	return func(r *codec.Reader) {
+		read(r)
+		r.Fill(rest[:])
+	}
+}
 
 var (
 	be      = binary.BigEndian
 	headKey = []byte{spaceHead}
 )
 
-func blockKey(height int64) []byte       { return be.AppendUint64([]byte{spaceBlock}, uint64(height)) }
-func coinbaseKey(height int64) []byte    { return be.AppendUint64([]byte{spaceCoinbase}, uint64(height)) }
-func entryKey(position uint64) []byte    { return be.AppendUint64([]byte{spaceEntry}, position) }
-func accountKey(treasury uint32) []byte  { return be.AppendUint32([]byte{spaceAccount}, treasury) }
-func scriptKey(id scriptID) []byte       { return append([]byte{spaceScript}, id[:]...) }
-func unclaimedPrefix(id scriptID) []byte { return append([]byte{spaceUnclaimed}, id[:]...) }
+func blockKey(height int64) []byte          { return be.AppendUint64([]byte{spaceBlock}, uint64(height)) }
+func coinbaseKey(height int64) []byte       { return be.AppendUint64([]byte{spaceCoinbase}, uint64(height)) }
+func entryKey(position uint64) []byte       { return be.AppendUint64([]byte{spaceEntry}, position) }
+func accountKey(treasury uint32) []byte     { return be.AppendUint32([]byte{spaceAccount}, treasury) }
+func scriptKey(id scriptStart) []byte       { return append([]byte{spaceScript}, id[:]...) }
+func unclaimedPrefix(id scriptStart) []byte { return append([]byte{spaceUnclaimed}, id[:]...) }
 
 func coinKey(at bitcoin.Outpoint) []byte { return appendOutpoint([]byte{spaceCoin}, at) }
 
-func unclaimedKey(id scriptID, at bitcoin.Outpoint) []byte {
+func unwatchedKey(h scriptHash) []byte {
+	return append(append([]byte{spaceUnwatched}, h.start[:]...), h.rest[:]...)
+}
+
+func unclaimedKey(id scriptStart, at bitcoin.Outpoint) []byte {
 	return appendOutpoint(unclaimedPrefix(id), at)
 }
 
@@ -100,7 +127,7 @@ func decode(value []byte, read func(*codec.Reader)) error {
 }
 
 func (h *Head) encode() []byte {
-	dst := codec.AppendBool(numbers(format, h.Position, uint64(h.Height+1), uint64(h.ranges)), h.Guessed)
+	dst := codec.AppendBool(numbers(format, h.Position, uint64(h.Height+1), uint64(h.ranges)), h.unwatched)
 	return h.basis.append(append(append(dst, h.Hash[:]...), h.Block[:]...))
 }
 
@@ -108,7 +135,7 @@ func (h *Head) read(r *codec.Reader) {
 	if found := r.Uvarint(); found != format {
 		r.Fail("the format is %d", found)
 	}
-	h.Position, h.Height, h.ranges, h.Guessed = r.Uvarint(), int64(r.Uvarint())-1, r.Int(math.MaxInt32), r.Bool()
+	h.Position, h.Height, h.ranges, h.unwatched = r.Uvarint(), int64(r.Uvarint())-1, r.Int(math.MaxInt32), r.Bool()
 	r.Fill(h.Hash[:])
 	r.Fill(h.Block[:])
 	h.basis.read(r)
@@ -156,6 +183,8 @@ type Coin struct {
 	Amount bitcoin.Amount
 	payer  payer
 	hops   ledger.Hops
+
+	lookalike bool // it only resembles its Owner's: see [scriptHash]
 }
 
 // Plain returns the coin as the plan has it.
@@ -197,26 +226,37 @@ func appendEvents(dst []byte, spends []bitcoin.TxID, deposits []Coin) []byte {
 	for _, id := range spends {
 		dst = append(dst, id[:]...)
 	}
-	for _, c := range deposits {
+	return appendCoins(dst, deposits)
+}
+
+func appendCoins(dst []byte, coins []Coin) []byte {
+	for _, c := range coins {
 		dst = c.appendValue(appendOutpoint(dst, c.Outpoint))
 	}
 	return dst
+}
+
+func readDeposit(r *codec.Reader) ledger.Deposit {
+	var at [outpointBytes]byte
+	r.Fill(at[:])
+	c := Coin{Outpoint: outpointIn(at[:])}
+	c.readValue(r)
+	return ledger.Deposit{Treasury: c.Treasury, Index: c.Address, From: c.origin(), Hops: c.hops, Coins: []bitcoin.Coin{c.Plain()}}
 }
 
 func readEntry(r *codec.Reader, position uint64) (e ledger.Entry, basis Basis) {
 	e.Position, e.Height = position, r.Uvarint()
 	r.Fill(e.Hash[:])
 	basis.read(r)
+	for range r.Count(ledger.MaxEntryEvents, outpointBytes) {
+		e.Lookalikes = append(e.Lookalikes, readDeposit(r))
+	}
 	e.Spends = make([]bitcoin.TxID, r.Count(ledger.MaxEntryEvents, len(bitcoin.TxID{})))
 	for i := range e.Spends {
 		r.Fill(e.Spends[i][:])
 	}
 	for r.Len() > 0 && r.Err() == nil {
-		var at [outpointBytes]byte
-		r.Fill(at[:])
-		c := Coin{Outpoint: outpointIn(at[:])}
-		c.readValue(r)
-		e.Deposits = append(e.Deposits, ledger.Deposit{Treasury: c.Treasury, Index: c.Address, From: c.origin(), Hops: c.hops, Coins: []bitcoin.Coin{c.Plain()}})
+		e.Deposits = append(e.Deposits, readDeposit(r))
 	}
 	return e, basis
 }

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -27,6 +29,8 @@ var (
 	ErrDamaged = errors.New("the index is damaged")
 	// ErrDisk means that the system refused an operation, as on a full disk. It calls for [Index.Reopen].
 	ErrDisk = errors.New("the index can't use its disk")
+	// ErrOutgrown means that an unpaced order has added an address whose spends were booked to no treasury. It calls for [Index.Reset].
+	ErrOutgrown = errors.New("the index was derived without an address that has been spent from")
 
 	errClosed = errors.New("the index is closed")
 )
@@ -57,11 +61,10 @@ type Head struct {
 	ledger.Point
 	Height int64          // of the last block scanned; at first, of the one before the start
 	Block  chainhash.Hash // zero until one is scanned
-	// Guessed says that the group's keys have spent from an address that was not watched, which counted as treasury 0's.
-	Guessed bool
 
-	basis  Basis // of the last step
-	ranges int   // those whose addresses are all watched
+	unwatched bool  // the group's keys have spent from an address that was not watched
+	basis     Basis // of the last step
+	ranges    int   // those whose addresses are all watched
 }
 
 // Open opens or makes a group's index in dir.
@@ -95,7 +98,9 @@ func (ix *Index) open(afresh bool) (err error) {
 	if ix.lock, err = ix.fs.Lock(ix.fs.PathJoin(ix.dir, "LOCK")); err != nil {
 		return err
 	}
-	if afresh {
+	// Without its manifest, Pebble would begin a new database, and replay the old one's last log into it.
+	// That has the head, and none of the addresses. If Peek fails, so does Open.
+	if found, err := pebble.Peek(ix.dir, ix.fs); afresh || err == nil && !found.Exists {
 		if err := ix.empty(); err != nil {
 			return err
 		}
@@ -112,11 +117,13 @@ func (ix *Index) open(afresh bool) (err error) {
 	return ix.blame(err)
 }
 
+// empty removes the manifest's marker first, so that what a kill leaves can't pass for a database.
 func (ix *Index) empty() error {
 	names, err := ix.fs.List(ix.dir)
-	for _, name := range names {
-		if name != "LOCK" {
-			err = cmp.Or(err, ix.fs.RemoveAll(ix.fs.PathJoin(ix.dir, name)))
+	markers := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return !strings.HasPrefix(name, "marker.manifest.") })
+	for _, name := range append(markers, names...) {
+		if name != "LOCK" && err == nil {
+			err = ix.fs.RemoveAll(ix.fs.PathJoin(ix.dir, name))
 		}
 	}
 	return err
@@ -168,7 +175,7 @@ func (ix *Index) Step(o Order, buried int64, fetch func(height int64) (*wire.Msg
 	head, next := ix.head, ix.head.Height+1
 	if o.beginsBy(head.ranges, next) {
 		r := o.ranges[head.ranges]
-		return true, ix.write(o.basis(int64(r.From), head.ranges+1, true), func(s *step) { s.widen(r) })
+		return true, ix.write(o.basis(int64(r.From), head.ranges+1, true), func(s *step) { s.widen(r, o.Unpaced) })
 	}
 	if next > buried || !o.allows(next) {
 		return false, nil

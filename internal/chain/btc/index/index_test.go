@@ -265,7 +265,10 @@ func TestASpendFromAnAddressThatIsNotWatchedIsFound(t *testing.T) {
 	s.order.Add(ledger.Range{Addresses: 5, From: s.order.Horizon})
 	s.finish()
 	books, err := s.Books()
-	if want := (ledger.Totals{Head: s.head.Position, Received: 9000, Unspent: 8000, Fees: 1000, Coins: 1, Spends: 1}); books[0] != want || len(s.deposits()) > 0 {
+	if head := s.head.Position; len(s.deposits()) != 1 || !maps.Equal(books, map[uint32]ledger.Totals{
+		0:                 {Head: head, Received: 8000, Unspent: 8000, Coins: 1},
+		ledger.NoTreasury: {Head: head, Received: 9000, Paid: 8000, Fees: 1000, Spends: 1},
+	}) {
 		t.Errorf("the books are %+v, with %d deposits (%v)", books, len(s.deposits()), err)
 	}
 }

@@ -2,11 +2,16 @@ package index
 
 import (
 	"bytes"
+	"errors"
 
+	"github.com/btcsuite/btcd/btcec/v2"
+	"github.com/btcsuite/btcd/btcec/v2/ecdsa"
+	"github.com/btcsuite/btcd/txscript/v2"
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/cockroachdb/pebble/v2"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/ledger"
 )
 
 // inputKind says what an input spends.
@@ -15,13 +20,14 @@ type inputKind uint8
 const (
 	unknown       inputKind = iota // nothing that the index has
 	strangers                      // an unclaimed output
-	unwatchedCoin                  // one that the group's keys unlock. A reader that lacks some ranges still finds every spend.
+	unwatchedCoin                  // one that the group's keys alone have unlocked. A reader that lacks some ranges still finds every spend.
 	watchedCoin
 )
 
 // lookUp returns what an input spends. The node has checked the input, so if that is a P2WSH output, its witness ends
 // with the script.
-func (g group) lookUp(from pebble.Reader, in *wire.TxIn) (Coin, inputKind, error) {
+func (g group) lookUp(from pebble.Reader, s *Spender, input int) (Coin, inputKind, error) {
+	in := s.Tx.TxIn[input]
 	c := heldCoin{Coin: Coin{Outpoint: OutpointOf(in)}}
 	if len(in.Witness) == 0 {
 		return c.Coin, unknown, nil
@@ -29,16 +35,17 @@ func (g group) lookUp(from pebble.Reader, in *wire.TxIn) (Coin, inputKind, error
 	if found, err := get(from, coinKey(c.Outpoint), c.read); found || err != nil {
 		return c.Coin, watchedCoin, err
 	}
-	switch found, err := get(from, unclaimedKey(scriptIn(in), c.Outpoint), c.readValue); {
+	switch found, err := get(from, unclaimedKey(scriptIn(in).start, c.Outpoint), new(scriptRest).after(c.readValue)); {
 	case !found || err != nil:
 		return c.Coin, unknown, err
-	case unlocks(in, g.script):
+	case scriptIn(in) == hashIn(g.script), unlocks(in, g.script) && !s.firstKeySigned(input, c.Amount):
+		c.Treasury = ledger.NoTreasury
 		return c.Coin, unwatchedCoin, nil
 	}
 	return c.Coin, strangers, nil
 }
 
-func scriptIn(in *wire.TxIn) scriptID { return idOf(bitcoin.P2WSH(in.Witness[len(in.Witness)-1])) }
+func scriptIn(in *wire.TxIn) scriptHash { return hashIn(bitcoin.P2WSH(in.Witness[len(in.Witness)-1])) }
 
 // unlocks reports whether a witness is that of any address of the group whose charter has a script.
 func unlocks(in *wire.TxIn, group []byte) bool {
@@ -47,4 +54,30 @@ func unlocks(in *wire.TxIn, group []byte) bool {
 	}
 	script := in.Witness[len(in.Witness)-1]
 	return bytes.Equal(bitcoin.P2WSH(script), group) || bytes.Equal(bitcoin.GroupScript(script), group)
+}
+
+// Spender is a transaction whose inputs are being looked up.
+type Spender struct {
+	Tx     *wire.MsgTx
+	hashes *txscript.TxSigHashes // made once, or the work would grow with the square of the inputs
+}
+
+// firstKeySigned reports whether the first key of an input's multisig script has signed it. That key is then no marker,
+// whose secret nobody knows, and the input needed one fewer of the group's keys than the threshold.
+//
+// The node has checked that the signatures match keys in their order. So only the first can be that key's.
+func (s *Spender) firstKeySigned(input int, amount bitcoin.Amount) bool {
+	witness := s.Tx.TxIn[input].Witness // a dummy, the signatures and the script
+	if len(witness) < 3 || len(witness[1]) == 0 {
+		return false
+	}
+	script, last := witness[len(witness)-1], len(witness[1])-1
+	if s.hashes == nil {
+		s.hashes = txscript.NewTxSigHashes(s.Tx, txscript.NewCannedPrevOutputFetcher(bitcoin.P2WSH(script), int64(amount)))
+	}
+	_, keys, _ := bitcoin.ParseMultisig(script)
+	key, keyErr := btcec.ParsePubKey(keys[0][:])
+	signature, signatureErr := ecdsa.ParseDERSignature(witness[1][:last])
+	digest, digestErr := txscript.CalcWitnessSigHash(script, s.hashes, txscript.SigHashType(witness[1][last]), s.Tx, input, int64(amount))
+	return errors.Join(keyErr, signatureErr, digestErr) == nil && signature.Verify(digest, key)
 }

@@ -3,10 +3,10 @@ package index
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"math"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
-	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/cockroachdb/pebble/v2"
 
 	"quorate/internal/base/bitcoin"
@@ -24,6 +24,15 @@ func (ix *Index) get(key []byte, read func(*codec.Reader)) (bool, error) {
 	}
 	found, err := get(ix.db, key, read)
 	return found, ix.blame(err)
+}
+
+// need is get for a key that the index has written, and never deletes.
+func (ix *Index) need(key []byte, read func(*codec.Reader)) error {
+	found, err := ix.get(key, read)
+	if !found && err == nil {
+		return fmt.Errorf("%w: it lacks the key %x", ErrDamaged, key)
+	}
+	return err
 }
 
 // page reads up to limit values of a span of keys, and moves the span's start past them.
@@ -46,17 +55,17 @@ func (ix *Index) page(span *pebble.IterOptions, limit int, read func(key []byte,
 
 // BlockAt returns the hash of a block that was scanned.
 func (ix *Index) BlockAt(height int64) (hash chainhash.Hash, err error) {
-	_, err = ix.get(blockKey(height), func(r *codec.Reader) { r.Fill(hash[:]) })
+	err = ix.need(blockKey(height), func(r *codec.Reader) { r.Fill(hash[:]) })
 	return hash, err
 }
 
-// Entries returns some of the entries in (after, upTo]. An index may be ahead of its signer's plan, so they
-// end before the first that the order can't vouch for yet.
+// Entries returns some of the entries in (after, upTo], which must not pass the head. An index may be ahead of its
+// signer's plan, so they end before the first that the order can't vouch for yet.
 func (ix *Index) Entries(o Order, after, upTo uint64) (entries []ledger.Entry, err error) {
 	for position := after + 1; position <= upTo && len(entries) < entriesAtOnce; position++ {
 		var e ledger.Entry
 		var basis Basis
-		if found, err := ix.get(entryKey(position), func(r *codec.Reader) { e, basis = readEntry(r, position) }); !found || err != nil {
+		if err := ix.need(entryKey(position), func(r *codec.Reader) { e, basis = readEntry(r, position) }); err != nil {
 			return entries, err
 		}
 		if ok, err := o.supports(basis); !ok {
@@ -68,15 +77,17 @@ func (ix *Index) Entries(o Order, after, upTo uint64) (entries []ledger.Entry, e
 }
 
 // Coin looks up the unspent coin of the group's that an input spends.
-func (ix *Index) Coin(in *wire.TxIn) (Coin, bool, error) {
-	c, kind, err := ix.lookUp(ix.db, in) // only the goroutine that changes the index calls it
+func (ix *Index) Coin(s *Spender, input int) (Coin, bool, error) {
+	c, kind, err := ix.lookUp(ix.db, s, input) // only the goroutine that changes the index calls it
 	return c, kind >= unwatchedCoin, ix.blame(err)
 }
 
 // OwnerOf looks up a watched script.
 func (ix *Index) OwnerOf(script []byte) (owner Owner, found bool, err error) {
 	if bitcoin.IsP2WSH(script) {
-		found, err = ix.get(scriptKey(idOf(script)), owner.read)
+		hash, rest := hashIn(script), scriptRest{}
+		found, err = ix.get(scriptKey(hash.start), rest.after(owner.read))
+		found = found && rest == hash.rest
 	}
 	return owner, found, err
 }
@@ -103,6 +114,7 @@ func (ix *Index) Coins(of Owner, upTo uint64, each func([]bitcoin.Coin) error) e
 }
 
 // Books returns the confirmed figures, as of one position, of treasury 0 and of each other that has had a coin.
+// That may include [ledger.NoTreasury].
 func (ix *Index) Books() (map[uint32]ledger.Totals, error) {
 	var head Head
 	books := map[uint32]ledger.Totals{0: {}}
@@ -122,7 +134,7 @@ func (ix *Index) Spend(id bitcoin.TxID) (t ledger.Transaction, found bool, err e
 	var key []byte
 	found, err = ix.get(txidKey(id), func(r *codec.Reader) { key = spendKey(r.Uvarint(), r.Int(ledger.MaxEntryEvents)) })
 	if found && err == nil {
-		found, err = ix.get(key, func(r *codec.Reader) { t = readSpend(r) })
+		err = ix.need(key, func(r *codec.Reader) { t = readSpend(r) })
 	}
 	return t, found, err
 }

@@ -52,10 +52,12 @@ func (s *step) scan(block *wire.MsgBlock) {
 }
 
 // findOwner doesn't use Get, which skips the filters of the lowest level, and so reads from a file for each stranger's script.
-func (s *step) findOwner(script scriptID, owner *Owner) bool {
-	found := s.scripts.SeekPrefixGE(scriptKey(script))
+func (s *step) findOwner(script scriptHash, c *Coin) bool {
+	found := s.scripts.SeekPrefixGE(scriptKey(script.start))
 	if s.note(s.scripts.Error()); found {
-		s.note(decode(s.scripts.Value(), owner.read))
+		var rest scriptRest
+		s.note(decode(s.scripts.Value(), rest.after(c.read)))
+		c.lookalike = rest != script.rest
 	}
 	return found
 }
@@ -65,43 +67,48 @@ func mayBeOurs(out *wire.TxOut) bool { return out.Value > 0 && bitcoin.IsP2WSH(o
 // Spent sums up a transaction's inputs that are the group's coins.
 type Spent struct {
 	Amount   bitcoin.Amount // zero if there are none
-	Treasury uint32         // of the first, which the transaction then belongs to
+	Treasury uint32         // of the first that is watched, which the transaction then belongs to
 	Mixed    bool           // another is another treasury's
 
-	unwatched bool // see [ledger.Transaction]
+	unwatched bitcoin.Amount // a part of Amount: see [ledger.Transaction]
 }
 
 // Add takes the next input.
 func (s *Spent) Add(c Coin) {
-	if s.Amount == 0 {
+	if s.Amount == 0 || s.Treasury == ledger.NoTreasury {
 		s.Treasury = c.Treasury
 	}
-	s.Amount, s.Mixed = s.Amount+c.Amount, s.Mixed || c.Treasury != s.Treasury
+	if s.Amount += c.Amount; c.Treasury == ledger.NoTreasury {
+		s.unwatched += c.Amount
+	} else if c.Treasury != s.Treasury {
+		s.Mixed = true
+	}
 }
 
 // Transaction describes the spend. Only one that was made elsewhere has strangers' inputs too, which add nothing to its fee.
 func (s Spent) Transaction(tx *wire.MsgTx) ledger.Transaction {
-	return ledger.Transaction{Fee: max(s.Amount-paid(tx), 0), Treasury: s.Treasury, Mixed: s.Mixed, Unwatched: s.unwatched, Raw: Serialize(tx)}
+	return ledger.Transaction{Fee: max(s.Amount-paid(tx), 0), Treasury: s.Treasury, Mixed: s.Mixed, Unwatched: s.unwatched > 0, Raw: Serialize(tx)}
 }
 
 // spend removes a transaction's inputs. It goes by outpoints, since anybody can imitate a witness.
 func (s *step) spend(tx *wire.MsgTx) (spent Spent) {
-	for _, in := range tx.TxIn {
-		c, kind, err := s.lookUp(s.batch, in)
+	spender := Spender{Tx: tx}
+	for i, in := range tx.TxIn {
+		c, kind, err := s.lookUp(s.batch, &spender, i)
 		if s.note(err); kind == watchedCoin {
 			s.delete(coinKey(c.Outpoint))
 			s.book(c.Treasury, func(a *account) { a.Unspent, a.Coins = a.Unspent-c.Amount, a.Coins-1 })
 		} else if kind != unknown {
-			s.delete(unclaimedKey(scriptIn(in), c.Outpoint))
+			s.delete(unclaimedKey(scriptIn(in).start, c.Outpoint))
 		}
 		if kind == unwatchedCoin {
-			s.Guessed, spent.unwatched = true, true
-			s.book(c.Treasury, func(a *account) { a.Received += c.Amount })
+			s.unwatched = true
+			s.set(unwatchedKey(scriptIn(in)), nil)
 		}
 		if kind < unwatchedCoin {
 			continue
 		}
-		if spent.Add(c); c.Treasury != spent.Treasury { // so that each one's books still add up
+		if spent.Add(c); kind == watchedCoin && c.Treasury != spent.Treasury { // so that each one's books still add up
 			s.book(c.Treasury, func(a *account) { a.Paid += c.Amount })
 			s.book(spent.Treasury, func(a *account) { a.Received += c.Amount })
 		}
@@ -110,7 +117,7 @@ func (s *step) spend(tx *wire.MsgTx) (spent Spent) {
 }
 
 // record enters a spend in the feed and the history. All its outputs count as paid, until receive finds the change.
-// What strangers' inputs add to them counts as received.
+// What unwatched coins and strangers' inputs add to them counts as received.
 func (s *step) record(tx *wire.MsgTx, spent Spent) {
 	id, t, out := bitcoin.TxID(tx.TxHash()), spent.Transaction(tx), paid(tx)
 	t.Position = s.room()
@@ -118,7 +125,7 @@ func (s *step) record(tx *wire.MsgTx, spent Spent) {
 	s.set(spendKey(t.Position, len(s.spends)), encodeSpend(t))
 	s.set(txidKey(id), numbers(t.Position, uint64(len(s.spends))))
 	s.book(spent.Treasury, func(a *account) {
-		a.Spends, a.Fees, a.Paid, a.Received = a.Spends+1, a.Fees+t.Fee, a.Paid+out, a.Received+max(out-spent.Amount, 0)
+		a.Spends, a.Fees, a.Paid, a.Received = a.Spends+1, a.Fees+t.Fee, a.Paid+out, a.Received+spent.unwatched+max(out-spent.Amount, 0)
 	})
 }
 
@@ -134,14 +141,14 @@ func (s *step) receive(tx *wire.MsgTx, from payer) {
 		}
 		c := Coin{Outpoint: bitcoin.Outpoint{TxID: id, Index: uint32(i)}, Amount: bitcoin.Amount(out.Value), payer: from}
 		c.hops = ledger.HopsOf(tx.TxIn[0].Sequence)
-		switch script := idOf(out.PkScript); {
-		case !s.findOwner(script, &c.Owner):
-			s.set(unclaimedKey(script, c.Outpoint), c.appendValue(nil))
-		case c.Address == 0 && c.origin() == ledger.Itself:
+		switch script := hashIn(out.PkScript); {
+		case !s.findOwner(script, &c):
+			s.set(unclaimedKey(script.start, c.Outpoint), append(c.appendValue(nil), script.rest[:]...))
+		case c.Address != 0 || c.origin() != ledger.Itself:
+			s.deposit(c)
+		case !c.lookalike:
 			s.keep(c, position)
 			s.book(c.Treasury, func(a *account) { a.Paid -= c.Amount })
-		default:
-			s.deposit(c)
 		}
 	}
 }

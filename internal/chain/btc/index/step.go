@@ -17,20 +17,23 @@ import (
 type step struct {
 	Head
 	group
-	batch *pebble.Batch
-	err   error
+	batch    *pebble.Batch
+	err      error
+	outgrown bool // see [ErrOutgrown]
 
 	scripts *pebble.Iterator // the watched ones, during a scan
 
 	spends   []bitcoin.TxID // of the entry that is being filled
-	deposits []Coin
+	deposits []Coin         // with the lookalikes
 }
 
 func (ix *Index) write(basis Basis, fill func(*step)) error {
 	ix.awaitCompactions()
 	s := &step{Head: ix.head, group: ix.group, batch: ix.db.NewIndexedBatch()}
 	s.basis = basis
-	fill(s)
+	if fill(s); s.outgrown {
+		return errors.Join(ErrOutgrown, s.batch.Close())
+	}
 	if s.set(headKey, s.encode()); s.err == nil {
 		s.err = s.batch.Commit(pebble.NoSync)
 	}
@@ -92,14 +95,26 @@ func (s *step) nextHash() [32]byte {
 func (s *step) endEntry(hash [32]byte) {
 	s.Point = ledger.Point{Position: s.Position + 1, Hash: hash}
 	header := s.basis.append(append(numbers(uint64(max(s.Height, 0))), hash[:]...))
-	s.set(entryKey(s.Position), appendEvents(header, s.spends, s.deposits))
+	var deposits, lookalikes []Coin
+	for _, c := range s.deposits {
+		if c.lookalike {
+			lookalikes = append(lookalikes, c)
+		} else {
+			deposits = append(deposits, c)
+		}
+	}
+	header = appendCoins(codec.AppendInt(header, len(lookalikes)), lookalikes)
+	s.set(entryKey(s.Position), appendEvents(header, s.spends, deposits))
 	s.spends, s.deposits = nil, nil
 }
 
-// deposit makes an output a treasury's coin, and tells the feed.
+// deposit makes an output a treasury's coin, and tells the feed. A lookalike only takes its place there.
 func (s *step) deposit(c Coin) {
-	s.keep(c, s.room())
-	s.deposits = append(s.deposits, c)
+	position := s.room()
+	if s.deposits = append(s.deposits, c); c.lookalike {
+		return
+	}
+	s.keep(c, position)
 	s.book(c.Treasury, func(a *account) { a.Received += c.Amount })
 }
 

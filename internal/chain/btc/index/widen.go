@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
 	"quorate/internal/core/ledger"
 )
 
@@ -12,25 +13,26 @@ import (
 const addressesInStep = 1 << 14
 
 type watched struct {
-	script scriptID
+	script scriptHash
 	owner  Owner
 }
 
 // widen watches more of the addresses of a range, and deposits what they were paid before.
-func (s *step) widen(r ledger.Range) {
+func (s *step) widen(r ledger.Range, unpaced bool) {
 	fresh := s.derive(s.nextPlaces(r))
-	slices.SortFunc(fresh, func(a, b watched) int { return bytes.Compare(a.script[:], b.script[:]) })
+	slices.SortFunc(fresh, func(a, b watched) int { return bytes.Compare(a.script.start[:], b.script.start[:]) })
 	unclaimed, err := s.batch.NewIter(within([]byte{spaceUnclaimed}, []byte{spaceUnclaimed + 1}))
 	if s.note(err); err != nil {
 		return
 	}
 	for _, w := range fresh {
-		s.set(scriptKey(w.script), w.owner.append(nil))
-		prefix := unclaimedPrefix(w.script)
+		s.outgrown = s.outgrown || unpaced && s.unwatched && s.get(unwatchedKey(w.script), func(*codec.Reader) {})
+		s.set(scriptKey(w.script.start), append(w.owner.append(nil), w.script.rest[:]...))
+		prefix := unclaimedPrefix(w.script.start)
 		for ok := unclaimed.SeekGE(prefix); ok && bytes.HasPrefix(unclaimed.Key(), prefix); ok = unclaimed.Next() {
-			c := Coin{Outpoint: outpointIn(unclaimed.Key())}
-			s.take(unclaimed.Key(), c.readValue)
-			c.Owner = w.owner
+			c, rest := Coin{Outpoint: outpointIn(unclaimed.Key())}, scriptRest{}
+			s.take(unclaimed.Key(), rest.after(c.readValue))
+			c.Owner, c.lookalike = w.owner, rest != w.script.rest
 			s.deposit(c)
 		}
 		s.note(unclaimed.Error()) // the next seek would clear it
@@ -58,11 +60,11 @@ func (s *step) nextPlaces(r ledger.Range) (places []bitcoin.Place) {
 
 func (g group) derive(places []bitcoin.Place) []watched {
 	if g.deriver == nil { // the group is too large to have more than one address
-		return []watched{{script: idOf(g.script)}}[:min(len(places), 1)]
+		return []watched{{script: hashIn(g.script)}}[:min(len(places), 1)]
 	}
 	all := make([]watched, len(places))
 	for i, script := range g.deriver.WitnessScripts(places) {
-		all[i] = watched{idOf(bitcoin.P2WSH(script)), Owner{places[i].Treasury, places[i].Index}}
+		all[i] = watched{hashIn(bitcoin.P2WSH(script)), Owner{places[i].Treasury, places[i].Index}}
 	}
 	return all
 }

@@ -3,6 +3,7 @@ package salvage
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
@@ -17,9 +18,11 @@ func (p *Payments) ReadUndone(ctx context.Context, node ledger.Node, disk treasu
 		return nil
 	}
 	seen := map[bitcoin.TxID]bool{}
-	err := ledger.EachDeposit(ctx, node.Watch([]byte(p.own)), p.head, func(d ledger.Deposit) {
-		for _, c := range d.Coins {
-			seen[c.TxID] = true
+	err := ledger.EachEntry(ctx, node.Watch([]byte(p.own)), p.head, func(e ledger.Entry) {
+		for _, d := range slices.Concat(e.Deposits, e.Lookalikes) { // no payment from a lookalike can be mined
+			for _, c := range d.Coins {
+				seen[c.TxID] = true
+			}
 		}
 	})
 	if err != nil {
