@@ -30,6 +30,8 @@ def fingerprint_of(charter: dict[str, Any]) -> bytes:
         _uvarint(plan) if plan > 1 else b"",
     ]
     if before := charter.get("predecessor"):
+        if salvage := before.get("salvage"):
+            parts += [_text("salvage"), _text(salvage)]
         parts += [_text("predecessor"), _text(before["address"])]
         parts += [_uvarint(before.get("requests", 0)), bytes.fromhex(before["digest"])]
     if chain := charter.get("bitcoin"):

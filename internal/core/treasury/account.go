@@ -218,7 +218,5 @@ func (a *account) load(s *paged.Store, g *group, n uint32, page *codec.Reader) {
 	for list := range a.listed {
 		a.listed[list] = page.Bool()
 	}
-	if n == 0 { // only the charter's treasury can have a predecessor
-		a.unassigned.load()
-	}
+	a.loadUnassigned(s)
 }

@@ -138,7 +138,7 @@ func (a *account) answer(reply *request.Answer, l *look, hash uint64, requester 
 	case found && r.old():
 		reply.Number, reply.Err = r.number, ErrOld
 	case found && a.inDoubt(r):
-		reply.Err = errUnassigned
+		reply.Err = a.doubtAbout(r)
 	case found && (w.Cancel || r.asks(w)):
 		reply.Retry, reply.Err = true, a.actOn(&r, l.batch.Key, w)
 	case found:

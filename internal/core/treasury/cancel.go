@@ -38,7 +38,8 @@ func (a *account) errNoBar(requester int, id string) *request.Error {
 		return a.errClosed()
 	}
 	names, last := a.rules.OldNames()
-	for name := range names {
+	for n := range names {
+		name := a.rules.Nth(n)
 		if r, found := a.records.find(hashID(name, id), name, id); found && r.number <= last {
 			return errCancelInDoubt
 		}

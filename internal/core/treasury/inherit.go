@@ -52,10 +52,13 @@ func (t *Treasury) inherit(file io.Reader, b *store.Batch) error {
 	if in.Treasuries != want.Treasuries {
 		return fmt.Errorf("the handover file has %d treasuries, but the charter names %d", max(in.Treasuries, 1), max(want.Treasuries, 1))
 	}
+	if in.NeedsSalvagePlan() && t.charter.PlanVersion < charter.FirstSalvagePlan {
+		return fmt.Errorf("the handover file needs a charter with a plan_version of %d or later", charter.FirstSalvagePlan)
+	}
 	if err := t.inheritRules(in, b); err != nil {
 		return err
 	}
-	t.first().unassigned.inherit(in.Unassigned)
+	t.inheritUnassigned(in.Unassigned)
 	got, err := in.Each(func(r *request.Record) error {
 		if err := t.inheritRecord(r); err != nil || r.Number%inheritBatch != 0 {
 			return err

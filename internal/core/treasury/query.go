@@ -26,7 +26,7 @@ func (t *Treasury) Lookup(requester, id string) (_ request.Record, err error) {
 		return request.Record{Requester: requester, ID: id}, nil
 	}
 	if r, ok := t.group().records.lookUp(n, id); ok && a.inDoubt(r) {
-		return request.Record{Requester: requester, ID: id, Ambiguous: errUnassigned}, nil
+		return request.Record{Requester: requester, ID: id, Ambiguous: a.doubtAbout(r)}, nil
 	} else if ok {
 		found := a.describe(r, id)
 		t.group().itemize(&found, r)

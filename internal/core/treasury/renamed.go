@@ -60,7 +60,8 @@ func (a *account) errMayBePaid(requester int, w *request.Withdrawal) *request.Er
 		return errUnassigned
 	}
 	names, last := a.rules.OldNames()
-	for name := range names {
+	for n := range names {
+		name := a.rules.Nth(n)
 		if name == requester {
 			continue
 		}

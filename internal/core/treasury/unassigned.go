@@ -1,6 +1,7 @@
 package treasury
 
 import (
+	"maps"
 	"slices"
 
 	"quorate/internal/base/bitcoin"
@@ -12,8 +13,8 @@ import (
 )
 
 // A salvage hands over the payments for which it could prove no id. Any id may be the one that such a payment was
-// for. So a withdrawal with its address and amount is ambiguous: it is not paid, and called neither paid nor unpaid,
-// until a quorum has assigned every such payment.
+// for. So in its treasury, a withdrawal with its address and amount is ambiguous: it is not paid, and called neither
+// paid nor unpaid, until a quorum has assigned every such payment.
 
 const unassignedInPage = 1024
 
@@ -24,15 +25,26 @@ var errUnassigned = request.Errorf(request.CodeAmbiguous, "id",
 	"an earlier group paid this amount to this address and lost the id, which may have been this one, so it is not paid now; "+
 		"ask the operators to settle that with 'quorate succession assign', and then send the same id again")
 
-// unassigned is those payments. They stay in the pages in which they were inherited, so a page may become empty.
-// The zero value has none, and can inherit none.
+var errUnproven = request.Errorf(request.CodeAmbiguous, "id",
+	"an earlier group, whose last records were lost, may have signed this from a deposit that is not on the chain now and can still be mined; "+
+		"this group never pays it, and a new id is safe only once the operators have ruled that out")
+
+// unassigned is those payments, of one treasury. They stay in the pages in which they were inherited, so a page may
+// become empty. The zero value has none.
 type unassigned struct {
 	store    *paged.Store
+	treasury uint32
 	pages    uint64
 	contents *paged.Box[map[handover.Content]int] // how many payments have each
 }
 
-func unassignedKey(page uint64) paged.Key { return paged.Key{Space: spaceRules, Part: 20, Page: page} }
+func unassignedKey(treasury uint32, page uint64) paged.Key {
+	return paged.Key{Space: spaceRules, Part: 20, Page: uint64(treasury)<<32 | page}
+}
+
+// furtherUnassignedKey is that of the treasury and number of the nth page that is not treasury 0's. So the group's list
+// visits no treasury that has none.
+func furtherUnassignedKey(n uint64) paged.Key { return paged.Key{Space: spaceRules, Part: 21, Page: n} }
 
 func newUnassigned(s *paged.Store) unassigned {
 	u := unassigned{store: s, contents: paged.NewBox[map[handover.Content]int](s)}
@@ -40,18 +52,37 @@ func newUnassigned(s *paged.Store) unassigned {
 	return u
 }
 
-func (u *unassigned) inherit(payments []handover.Payment) {
-	page := uint64(0)
-	for chunk := range slices.Chunk(payments, unassignedInPage) {
-		u.setPage(page, chunk)
-		page++
+// inheritUnassigned must come before any account but the first is loaded.
+func (t *Treasury) inheritUnassigned(payments []handover.Payment) {
+	byTreasury, further := map[uint32][]handover.Payment{}, uint64(0)
+	for _, p := range payments {
+		byTreasury[p.Treasury] = append(byTreasury[p.Treasury], p)
 	}
-	u.load()
+	for _, n := range slices.Sorted(maps.Keys(byTreasury)) {
+		u := unassigned{store: t.store, treasury: n}
+		for chunk := range slices.Chunk(byTreasury[n], unassignedInPage) {
+			if u.setPage(u.pages, chunk); n > 0 {
+				t.store.Set(furtherUnassignedKey(further), appendNumbers(nil, uint64(n), u.pages))
+				further++
+			}
+			u.pages++
+		}
+	}
+	t.boxOf(0).Get().loadUnassigned(t.store)
 }
 
-func (u *unassigned) load() {
+// loadUnassigned takes no memory for a treasury that has inherited none.
+func (a *account) loadUnassigned(s *paged.Store) {
+	u := &a.unassigned
+	if a.number > 0 {
+		if a.number >= a.charter.Predecessor.Treasuries || s.Find(unassignedKey(a.number, 0)) == nil {
+			return
+		}
+		*u = newUnassigned(s)
+		u.treasury = a.number
+	}
 	contents := *u.contents.Get()
-	for ; u.store.Find(unassignedKey(u.pages)) != nil; u.pages++ {
+	for ; s.Find(unassignedKey(u.treasury, u.pages)) != nil; u.pages++ {
 		for _, p := range u.page(u.pages) {
 			contents[p.Content]++
 		}
@@ -59,12 +90,15 @@ func (u *unassigned) load() {
 }
 
 func (u *unassigned) page(n uint64) (payments []handover.Payment) {
-	u.store.Read(unassignedKey(n), func(r *codec.Reader) { payments = handover.ReadPayments(r) })
+	u.store.Read(unassignedKey(u.treasury, n), func(r *codec.Reader) { payments = handover.ReadPayments(r) })
+	for i := range payments {
+		payments[i].Treasury = u.treasury
+	}
 	return payments
 }
 
 func (u *unassigned) setPage(n uint64, payments []handover.Payment) {
-	u.store.Set(unassignedKey(n), handover.AppendPayments(nil, payments))
+	u.store.Set(unassignedKey(u.treasury, n), handover.AppendPayments(nil, payments))
 }
 
 func (u *unassigned) all() (payments []handover.Payment) {
@@ -98,18 +132,37 @@ func (u *unassigned) remove(settle func(handover.Payment) bool) {
 	}
 }
 
-// Unassigned returns a page of the inherited payments that have no id. Pages are numbered from 0, and may be empty.
+// Unassigned returns a page of all treasuries' inherited payments that have no id. Pages are numbered from 0, and may be empty.
 func (t *Treasury) Unassigned(page uint64) (payments []handover.Payment, more bool, err error) {
 	defer paged.Catch(&err)
-	if page >= t.first().unassigned.pages {
-		return nil, false, nil
+	first := &t.first().unassigned
+	has := func(page uint64) bool {
+		return page < first.pages || t.store.Find(furtherUnassignedKey(page-first.pages)) != nil
 	}
-	return t.first().unassigned.page(page), page+1 < t.first().unassigned.pages, nil
+	if page < first.pages {
+		payments = first.page(page)
+	} else if has(page) {
+		u, own := unassigned{store: t.store}, uint64(0)
+		t.store.Read(furtherUnassignedKey(page-first.pages), func(r *codec.Reader) { u.treasury, own = uint32(r.Int(charter.MaxTreasuries)), r.Uvarint() })
+		payments = u.page(own)
+	}
+	return payments, has(page + 1), nil
 }
 
-// inDoubt reports whether r was inherited with no payment, and fits an unassigned one.
+// inDoubt reports whether r was inherited with no payment, and may have one all the same.
 func (a *account) inDoubt(r record) bool {
-	return a.inherited(r) && a.status(r) == request.Received && a.unassigned.fits(r.script, r.amount)
+	return a.inherited(r) && a.status(r) == request.Received && a.doubtAbout(r) != nil
+}
+
+// doubtAbout returns why such a request may have a payment. On Bitcoin, a payment from an undone deposit stays valid
+// though the old addresses are empty, and only a data folder shows that deposit.
+func (a *account) doubtAbout(r record) *request.Error {
+	if a.unassigned.fits(r.script, r.amount) {
+		return errUnassigned
+	} else if a.charter.Predecessor.Salvage == charter.InDoubt && a.charter.OnBitcoin() {
+		return errUnproven
+	}
+	return nil
 }
 
 // assign carries out a quorum's change. It passes over an entry that doesn't fit, so no payment confirms two requests

@@ -50,7 +50,8 @@ type predecessorTable struct {
 	Requests uint64 `toml:"requests"`
 	Digest   hex32  `toml:"digest"`
 
-	Treasuries uint32 `toml:"treasuries,omitempty"`
+	Treasuries uint32  `toml:"treasuries,omitempty"`
+	Salvage    Salvage `toml:"salvage,omitempty"`
 }
 
 type policyTable struct {
@@ -100,7 +101,7 @@ func Load(path string) (*Charter, error) {
 		c.Opening = Opening{f.Opening.Position, f.Opening.Digest}
 	}
 	if p := f.Predecessor; p != nil {
-		c.Predecessor = Predecessor{p.Address, p.Requests, p.Digest, p.Treasuries}
+		c.Predecessor = Predecessor{p.Address, p.Requests, p.Digest, p.Treasuries, p.Salvage}
 	}
 	if b := f.Bitcoin; b != nil {
 		if c.Chain = (Chain{b.StartHeight, b.StartHash, b.Confirmations, b.ClusterCount, b.ClusterVSize}); !c.OnBitcoin() {
@@ -148,7 +149,7 @@ func (c *Charter) Save(path string) error {
 		f.Bitcoin = &chainTable{b.StartHeight, b.StartHash, b.Confirmations, b.ClusterCount, b.ClusterVSize}
 	}
 	if p := c.Predecessor; c.IsSuccessor() {
-		f.Predecessor = &predecessorTable{p.Address, p.Requests, p.Digest, p.Treasuries}
+		f.Predecessor = &predecessorTable{p.Address, p.Requests, p.Digest, p.Treasuries, p.Salvage}
 	}
 	return tomlfile.Write(path, f)
 }

@@ -20,7 +20,22 @@ type Predecessor struct {
 	Digest   [32]byte
 	// Treasuries is how many it hands over, or 0 if it had only one. The successor has them under the same numbers.
 	Treasuries uint32
+	Salvage    Salvage
 }
+
+// Salvage says how the handover of a group that didn't close was made. It is empty if the group closed.
+type Salvage string
+
+// The kinds of salvage.
+const (
+	// FromFolders holds once so many data folders have been checked that one of them has each of the group's decisions.
+	FromFolders Salvage = "from-folders"
+	// InDoubt may lack a decision, so the successor takes less for granted.
+	InDoubt Salvage = "in-doubt"
+)
+
+// FirstSalvagePlan is the first version of the plan that knows a [Salvage], and unassigned payments beyond treasury 0.
+const FirstSalvagePlan = 6
 
 // IsSuccessor reports whether the group begins with a predecessor's ids.
 func (c *Charter) IsSuccessor() bool { return c.Predecessor != Predecessor{} }
@@ -37,6 +52,9 @@ func (c *Charter) CheckSucceeds(old *Charter) error {
 }
 
 func (p Predecessor) append(dst []byte) []byte {
+	if p.Salvage != "" {
+		dst = codec.AppendBytes(codec.AppendBytes(dst, "salvage"), p.Salvage)
+	}
 	if p.Treasuries != 0 {
 		dst = binary.AppendUvarint(codec.AppendBytes(dst, "inherited treasuries"), uint64(p.Treasuries))
 	}
@@ -54,6 +72,13 @@ func (c *Charter) checkPredecessor() error {
 	}
 	if err := c.checkOther(c.Predecessor.Address); err != nil {
 		return badKey("predecessor", "%w", err)
+	}
+	switch s := c.Predecessor.Salvage; {
+	case s == "":
+	case s != FromFolders && s != InDoubt:
+		return badKey("predecessor.salvage", "must be %q or %q", FromFolders, InDoubt)
+	case c.PlanVersion < FirstSalvagePlan:
+		return badKey("predecessor.salvage", "needs a plan_version of %d or later", FirstSalvagePlan)
 	}
 	switch n := c.Predecessor.Treasuries; {
 	case n == 0:

@@ -99,7 +99,7 @@ func TestASuccessorWaitsIfItsHandoverLacksTheLastPayment(t *testing.T) {
 	spend := func(sequence, lockTime uint32) bitcoin.Template {
 		return bitcoin.Template{Inputs: make([]bitcoin.Coin, 1), Outputs: []bitcoin.Output{{Script: payee.Wallet().Script(), Amount: 5000}}, Sequence: sequence, LockTime: lockTime}
 	}
-	known, move := spend(1<<31, 0), spend(0, 0)
+	known, move := spend(1<<31+2, 0), spend(0, 0)
 	paid := client.Result{Status: request.Confirmed, TxID: known.ID().String()}
 	paid.Address, paid.Amount = payee.Address(), 5000
 	for name, test := range map[string]struct {
@@ -109,6 +109,7 @@ func TestASuccessorWaitsIfItsHandoverLacksTheLastPayment(t *testing.T) {
 		"a payment":              {spend(1<<31+1, 0), true},
 		"a payment of version 4": {spend(0, 77), true},
 		"a wallet's spend":       {spend(0xfffffffd, 77), false},
+		"another wallet":         {spend(0x80000000, 0), false},
 	} {
 		for _, length := range []uint64{9, 9 * nearTheEnd} {
 			c.Predecessor.Requests = length
@@ -135,7 +136,7 @@ func TestOnlyAGroupWithNoTagsIsJudgedByAnUntaggedPayment(t *testing.T) {
 		"a late payment":       {0, spend(payee, 6000, 0), true},
 		"a consolidation":      {0, spend(old, 6000, 0), false},
 		"a wallet's spend":     {0, spend(payee, 6000, 0xfffffffd), false},
-		"a theft, after a tag": {1 << 31, spend(payee, 6000, 0), false},
+		"a theft, after a tag": {1<<31 + 1, spend(payee, 6000, 0), false},
 	} {
 		for _, count := range []int{1, 2 * nearTheEnd} {
 			known, moves := spend(payee, 5000, test.tag), slices.Repeat([]bitcoin.Template{spend(&c, 7000, 0)}, count)
@@ -204,7 +205,7 @@ func (h heir) check(t *testing.T) error {
 }
 
 func tagged(outputs ...bitcoin.Output) bitcoin.Template {
-	return bitcoin.Template{Inputs: make([]bitcoin.Coin, 1), Outputs: outputs, Sequence: 1 << 31}
+	return bitcoin.Template{Inputs: make([]bitcoin.Coin, 1), Outputs: outputs, Sequence: 1<<31 + 1}
 }
 
 func paidBy(spend bitcoin.Template, payee *charter.Charter) client.Result {

@@ -25,8 +25,8 @@ import (
 const Magic = "quorate handover "
 
 // Format 2 has [Header.Unassigned]. A file with none is in format 1, so that every release exports the same bytes.
-// Format 3 is that of several treasuries.
-const format1, format2, format3 = Magic + "1\n", Magic + "2\n", Magic + "3\n"
+// Format 3 is that of several treasuries. Format 4 adds [Header.Salvage] and each payment's treasury.
+const format1, format2, format3, format4 = Magic + "1\n", Magic + "2\n", Magic + "3\n", Magic + "4\n"
 
 const (
 	maxHeader    = 64 << 20
@@ -46,10 +46,58 @@ type Header struct {
 	Names       []byte // in that case its requesters and their keys, as the treasury stores them
 	// Unassigned is the payments for which a salvage could prove no id. The successor pays nothing that fits one.
 	Unassigned []Payment
+	Salvage    charter.Salvage
+}
+
+// NeedsSalvagePlan reports whether a successor must begin under [charter.FirstSalvagePlan] or later. An earlier
+// plan would overlook some of the header.
+func (h Header) NeedsSalvagePlan() bool {
+	return h.Salvage != "" || slices.ContainsFunc(h.Unassigned, func(p Payment) bool { return p.Treasury > 0 })
+}
+
+// encode returns the earliest format that holds the header, and the header in that format.
+func (h Header) encode() (format string, part []byte) {
+	part = binary.AppendUvarint(codec.AppendBytes(h.Fingerprint[:], h.Address), h.Requests)
+	switch {
+	case h.NeedsSalvagePlan():
+		format, part = format4, codec.AppendBytes(binary.AppendUvarint(AppendPayments(part, h.Unassigned), uint64(h.Treasuries)), h.Salvage)
+		for _, p := range h.Unassigned {
+			part = binary.AppendUvarint(part, uint64(p.Treasury))
+		}
+	case h.Treasuries > 0:
+		format, part = format3, binary.AppendUvarint(AppendPayments(part, h.Unassigned), uint64(h.Treasuries))
+	case len(h.Unassigned) > 0:
+		format, part = format2, AppendPayments(part, h.Unassigned)
+	default:
+		format = format1
+	}
+	return format, append(part, h.Names...)
+}
+
+func (h *Header) read(format string, part *codec.Reader) {
+	part.Fill(h.Fingerprint[:])
+	h.Address, h.Requests = string(part.Bytes(part.Len())), part.Uvarint()
+	if format != format1 {
+		h.Unassigned = ReadPayments(part)
+	}
+	if format == format3 || format == format4 {
+		if h.Treasuries = uint32(part.Int(charter.MaxTreasuries)); h.Treasuries == 1 || h.Treasuries == 0 && format == format3 {
+			part.Fail("it has %d treasuries", h.Treasuries)
+		}
+	}
+	if format == format4 {
+		h.Salvage = charter.Salvage(part.Bytes(part.Len()))
+		for i := range h.Unassigned {
+			h.Unassigned[i].Treasury = uint32(part.Int(int(max(h.Treasuries, 1) - 1)))
+		}
+	}
+	if h.Treasuries == 0 {
+		h.Names = slices.Clone(part.Take(part.Len()))
+	}
 }
 
 func (h Header) predecessor(sum hash.Hash) charter.Predecessor {
-	return charter.Predecessor{Address: h.Address, Requests: h.Requests, Digest: [32]byte(sum.Sum(nil)), Treasuries: h.Treasuries}
+	return charter.Predecessor{Address: h.Address, Requests: h.Requests, Digest: [32]byte(sum.Sum(nil)), Treasuries: h.Treasuries, Salvage: h.Salvage}
 }
 
 // Writer writes a file. It keeps its first error for [Writer.Close].
@@ -67,17 +115,12 @@ type Writer struct {
 func NewWriter(to io.Writer, h Header) *Writer {
 	w := &Writer{header: h, sum: sha256.New()}
 	w.out = bufio.NewWriter(io.MultiWriter(to, w.sum))
-	part := binary.AppendUvarint(codec.AppendBytes(h.Fingerprint[:], h.Address), h.Requests)
-	format := format1
 	if n := len(h.Unassigned); n > MaxUnassigned {
 		w.err = fmt.Errorf("%d payments have no id, and a handover holds at most %d such", n, MaxUnassigned)
 		return w
-	} else if h.Treasuries > 0 {
-		format, part = format3, binary.AppendUvarint(AppendPayments(part, h.Unassigned), uint64(h.Treasuries))
-	} else if n > 0 {
-		format, part = format2, AppendPayments(part, h.Unassigned)
 	}
-	_, w.err = w.out.Write(codec.AppendBytes([]byte(format), append(part, h.Names...)))
+	format, part := h.encode()
+	_, w.err = w.out.Write(codec.AppendBytes([]byte(format), part))
 	return w
 }
 
@@ -143,24 +186,10 @@ func NewReader(from io.Reader) (*Reader, error) {
 	r := &Reader{sum: sha256.New()}
 	r.in = bufio.NewReaderSize(io.TeeReader(from, r.sum), 1<<16)
 	format := make([]byte, len(format1))
-	if _, err := io.ReadFull(r.in, format); err != nil || !slices.Contains([]string{format1, format2, format3}, string(format)) {
+	if _, err := io.ReadFull(r.in, format); err != nil || !slices.Contains([]string{format1, format2, format3, format4}, string(format)) {
 		return nil, errors.New("it is not a handover file in a format that this program knows")
 	}
-	err := r.part(maxHeader, func(part *codec.Reader) {
-		part.Fill(r.Fingerprint[:])
-		r.Address, r.Requests = string(part.Bytes(part.Len())), part.Uvarint()
-		if string(format) != format1 {
-			r.Unassigned = ReadPayments(part)
-		}
-		if string(format) == format3 {
-			if r.Treasuries = uint32(part.Int(charter.MaxTreasuries)); r.Treasuries < 2 {
-				part.Fail("it has %d treasuries", r.Treasuries)
-			}
-			return
-		}
-		r.Names = slices.Clone(part.Take(part.Len()))
-	})
-	if err != nil {
+	if err := r.part(maxHeader, func(part *codec.Reader) { r.read(string(format), part) }); err != nil {
 		return nil, fmt.Errorf("the handover's header: %w", err)
 	}
 	return r, nil

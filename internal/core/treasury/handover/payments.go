@@ -25,9 +25,10 @@ func ContentOf(r *request.Record) Content { return Content{string(r.Script), r.A
 type Payment struct {
 	bitcoin.Outpoint
 	Content
+	Treasury uint32 // whose coins those were
 }
 
-// AppendPayments appends a list, behind its length.
+// AppendPayments appends a list, behind its length. It leaves out their treasuries.
 func AppendPayments(dst []byte, payments []Payment) []byte {
 	dst = codec.AppendInt(dst, len(payments))
 	for _, p := range payments {

@@ -40,21 +40,25 @@ func (k *keys) past(requester int, retired bool) Past {
 // WidestPast is [Book.Past], with the retired names even for a name that is newer than plan 3.
 func (b *Book) WidestPast(requester int) Past { return b.keys.past(requester, true) }
 
-// OldNames returns a bound on the numbers of the names between which a requester may have moved without a trace, and
+// OldNames returns how many of the treasury's first names a requester may have moved between without a trace, and
 // the last request from before that. Plan 1 allowed such a move. So does every succession: the new charter may list
-// a key that the handover doesn't know, under any name.
+// a key that the handover doesn't know, under any name. After a salvage, so may a further treasury's next policy.
 func (b *Book) OldNames() (names int, last uint64) {
-	if b.treasury != 0 {
+	before := b.charter.Predecessor
+	if b.treasury != 0 && (before.Salvage == "" || b.treasury >= before.Treasuries) {
 		return 0, 0
 	}
-	if inherited := b.charter.Predecessor.Requests; inherited > 0 {
-		return len(b.names), inherited
+	if before.Requests > 0 {
+		return len(b.names), before.Requests
 	}
 	if b.keys.lastOld == 0 || b.version == 0 {
 		return 0, 0
 	}
 	return b.oldNames, b.keys.lastOld
 }
+
+// Nth returns the number, across the group, of the treasury's nth name.
+func (b *Book) Nth(n int) int { return int(b.treasury)<<nameBits | n }
 
 func (b *Book) loadOldNames() {
 	b.store.Read(b.oldNamesKey(), func(r *codec.Reader) { b.oldNames = r.Int(len(b.names)) })

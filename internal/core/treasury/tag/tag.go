@@ -53,8 +53,9 @@ func (s Subject) LockTime() uint32 {
 	return binary.LittleEndian.Uint32(hash[:])
 }
 
-// IsSequence reports whether [Subject.Sequence] can return this.
-func IsSequence(sequence uint32) bool { return sequence >= noRelativeLock && sequence <= maxSequence }
+// IsSequence reports whether this may be a [Subject.Sequence]. The bit alone is some wallets' default, so it counts as
+// none. One tag in 2^31 is that too, and its payment then proves nothing, like any that has no tag.
+func IsSequence(sequence uint32) bool { return sequence > noRelativeLock && sequence <= maxSequence }
 
 // IsOn reports whether a transaction has either kind of tag. A wallet's lock time is none: it comes with a sequence that
 // isn't final, or it would lock nothing.
