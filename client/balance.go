@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net/url"
 	"strconv"
@@ -11,6 +12,9 @@ var askBalance = message{path: "balance"}
 
 // Balance returns the treasury's money, as of an epoch that is no older than the call.
 func (c *Client) Balance(ctx context.Context) (Balance, error) {
+	if c.treasury == All {
+		return c.progress(ctx)
+	}
 	for {
 		epoch, said, err := present(ctx, c, askBalance, func(b Balance) uint64 { return b.Epoch })
 		if err != nil {
@@ -22,7 +26,7 @@ func (c *Client) Balance(ctx context.Context) (Balance, error) {
 		}
 		// Signers soon forget an epoch's figures, so after a while it takes a later one.
 		recent, cancel := context.WithTimeout(ctx, time.Second+4*c.router.patience())
-		b, err = agreed[Balance](recent, c, message{path: "balance", query: url.Values{"epoch": {strconv.FormatUint(epoch, 10)}}})
+		b, err = agreed[Balance](recent, c, message{path: "balance", query: url.Values{"epoch": {strconv.FormatUint(epoch[0], 10)}}})
 		stale := err != nil && recent.Err() != nil
 		cancel()
 		if !stale {
@@ -31,48 +35,63 @@ func (c *Client) Balance(ctx context.Context) (Balance, error) {
 	}
 }
 
+// progress is the balance of all treasuries. Signers keep none for past epochs, and it needs none: its figures only rise.
+func (c *Client) progress(ctx context.Context) (Balance, error) {
+	at, _, err := present(ctx, c, askBalance, func(b Balance) uint64 { return b.Epoch }, func(b Balance) uint64 { return b.Position },
+		func(b Balance) uint64 { return b.Height }, func(b Balance) uint64 { return b.Cursor })
+	return Balance{Epoch: at[0], Position: at[1], Height: at[2], Cursor: at[3]}, err
+}
+
 // position returns the ledger position that the group has reached.
 func (c *Client) position(ctx context.Context) (uint64, error) {
 	position, _, err := present(ctx, c, askBalance, func(b Balance) uint64 { return b.Position })
-	return position, err
+	return position[0], err
 }
 
-// present returns a value of a figure that only rises, and each signer's latest answer.
-// During the call, one honest signer showed no more than that, and one no less.
-func present[T any](ctx context.Context, c *Client, m message, figure func(T) uint64) (value uint64, said map[int]T, err error) {
-	said = map[int]T{}
-	weakQuorum := c.charter.WeakQuorum()
-	seen, found := spans{}, false
+// present returns a value for each of some figures that only rise, and each signer's latest answer.
+// During the call, one honest signer showed no more than that value, and one no less.
+func present[T any](ctx context.Context, c *Client, m message, figures ...func(T) uint64) ([]uint64, map[int]T, error) {
+	values, seen := make([]uint64, len(figures)), make([]spans[uint64], len(figures))
+	n, said, found := c.counts(), map[int]T{}, false
 	q := asking[T](m)
 	q.heard = func(signer int, b T) {
-		said[signer] = b
-		seen.add(signer, figure(b))
-		value, found = seen.middle(weakQuorum)
+		said[signer], found = b, true
+		for i, figure := range figures {
+			seen[i].add(signer, figure(b))
+			value, ok := seen[i].middle(n.weakQuorum)
+			values[i], found = value, found && ok
+		}
 	}
 	q.need = func() int {
 		if found {
 			return 0
 		}
-		return max(1, 2*weakQuorum-1-len(seen)) // the middle one of so many always does
+		return max(1, n.panel-len(said))
 	}
-	err = consult(ctx, c, q)
-	return value, said, err
+	err := consult(ctx, c, q)
+	if err != nil {
+		clear(values)
+	}
+	return values, said, err
 }
 
 // spans keeps the least and the most that each signer has said of one figure.
-type spans map[int]struct{ least, most uint64 }
+type spans[T cmp.Ordered] map[int]struct{ least, most T }
 
-func (s spans) add(signer int, value uint64) {
-	span, again := s[signer]
+func (s *spans[T]) add(signer int, value T) {
+	if *s == nil {
+		*s = spans[T]{}
+	}
+	span, again := (*s)[signer]
 	if !again {
-		span.least = value
+		span.least, span.most = value, value
 	}
 	span.least, span.most = min(span.least, value), max(span.most, value)
-	s[signer] = span
+	(*s)[signer] = span
 }
 
 // middle returns a value that a weak quorum has been at or below, and one at or above.
-func (s spans) middle(weakQuorum int) (uint64, bool) {
+func (s spans[T]) middle(weakQuorum int) (none T, _ bool) {
 	for _, candidate := range s {
 		below, above := 0, 0
 		for _, other := range s {
@@ -87,5 +106,5 @@ func (s spans) middle(weakQuorum int) (uint64, bool) {
 			return candidate.least, true
 		}
 	}
-	return 0, false
+	return none, false
 }

@@ -9,6 +9,18 @@ import (
 	"quorate/internal/core/request"
 )
 
+// counts is how many signers an answer takes.
+type counts struct {
+	weakQuorum int // include an honest one
+	// panel is how many are heard when they differ. Among 2*weakQuorum-1 the honest ones are a weak quorum, but a
+	// group goes on with only a quorum, which in 3-of-5 or 6-of-7 is fewer.
+	panel int
+}
+
+func countsOf(weakQuorum, quorum int) counts { return counts{weakQuorum, min(2*weakQuorum-1, quorum)} }
+
+func (g *group) counts() counts { return countsOf(g.charter.WeakQuorum(), g.charter.Quorum()) }
+
 // ballot keeps each signer's latest word on one request, until there is one to believe.
 type ballot []vote
 
@@ -50,7 +62,8 @@ func (b ballot) need(weakQuorum int) int {
 // That takes a receipt, or else a weak quorum that says that the request has come at least so far. Unless the
 // status is final, as many must say that it has come no further, or liars could show an old one. Honest
 // signers may differ while a request moves, but the middle one of 2*weakQuorum-1 always passes.
-func (b ballot) believed(weakQuorum int) (best word, ok bool) {
+func (b ballot) believed(n counts) (best word, ok bool) {
+	weakQuorum := n.weakQuorum
 	for i := range b {
 		w := &b[i].word
 		if w.proved {
@@ -63,7 +76,7 @@ func (b ballot) believed(weakQuorum int) (best word, ok bool) {
 	}
 	if ok {
 		b.vouchForWording(&best, weakQuorum)
-		best.figures, ok = b.vouchedFigures(&best, weakQuorum)
+		best.figures, ok = b.vouchedFigures(&best, n)
 	}
 	return best, ok
 }

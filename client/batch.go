@@ -60,7 +60,7 @@ func (b *batch) deliver(signer int) {
 			try:    b.try,
 			need:   b.need,
 			ticket: &b.ticket,
-			heard:  func(signer int, a answers) { b.hear(signer, a, b.c.charter.WeakQuorum()) },
+			heard:  func(signer int, a answers) { b.hear(signer, a, b.c.counts()) },
 		})
 	} else {
 		err = b.deliverVia(signer)
@@ -91,7 +91,7 @@ func (b *batch) deliverVia(signer int) error {
 	for b.need() > 0 {
 		a, err := readVia(b.c.ctx, b.c, signer, b.try())
 		if err == nil {
-			b.hear(signer, a, 1)
+			b.hear(signer, a, counts{1, 1})
 		}
 		if !errors.Is(err, errWithdrawn) {
 			return err
@@ -255,7 +255,7 @@ func (t *testimony) lacksProof(calls []*call) bool {
 	return false
 }
 
-func (b *batch) hear(signer int, a answers, weakQuorum int) {
+func (b *batch) hear(signer int, a answers, n counts) {
 	book, now := b.c.book, time.Now()
 	var dissenters signerSet
 	var acks []acknowledgement
@@ -267,7 +267,7 @@ func (b *batch) hear(signer int, a answers, weakQuorum int) {
 		}
 		if !w.proved {
 			c.ballot.add(signer, w)
-			believed, ok := c.ballot.believed(weakQuorum)
+			believed, ok := c.ballot.believed(n)
 			if !ok {
 				continue
 			}

@@ -166,7 +166,8 @@ func (f figures) fill(r *Result) {
 
 // vouchedFigures returns each figure that enough signers gave for a believed word. It reports false if they differ,
 // and more signers could settle that: otherwise one liar could blank a fee.
-func (b ballot) vouchedFigures(w *word, weakQuorum int) (f figures, settled bool) {
+func (b ballot) vouchedFigures(w *word, n counts) (f figures, settled bool) {
+	weakQuorum := n.weakQuorum
 	if b.count(func(other *word) bool { return other.at(w.status) == w.figures }) >= weakQuorum {
 		return w.figures, true
 	}
@@ -175,7 +176,7 @@ func (b ballot) vouchedFigures(w *word, weakQuorum int) (f figures, settled bool
 		vouched(b, weakQuorum, func(w *word) request.Time { return w.received }),
 		vouched(b, weakQuorum, func(w *word) request.Time { return w.confirmed }),
 	}
-	return f.at(w.status), b.count(func(*word) bool { return true }) >= 2*weakQuorum-1
+	return f.at(w.status), b.count(func(*word) bool { return true }) >= n.panel
 }
 
 func vouched[T comparable](b ballot, weakQuorum int, of func(*word) T) (none T) {

@@ -108,9 +108,9 @@ func (ps pages) add(signer int, p Page) {
 	}
 }
 
-// count returns how many signers gave such a page.
-func (ps pages) count(such func(Page) bool) (n int) {
-	for _, kept := range ps {
+// countSigners returns how many gave such a page.
+func countSigners[P any](said map[int][]P, such func(P) bool) (n int) {
+	for _, kept := range said {
 		if slices.ContainsFunc(kept, such) {
 			n++
 		}
@@ -123,8 +123,9 @@ func (ps pages) merge(q Query, weakQuorum, quorum int) (Page, bool) {
 	if len(ps) < weakQuorum {
 		return Page{}, false
 	}
-	page := ps.agreedStart(q, weakQuorum)
-	vouched := func(such func(Page) bool) bool { return ps.count(such) >= weakQuorum }
+	n := countsOf(weakQuorum, quorum)
+	page := ps.agreedStart(q, n)
+	vouched := func(such func(Page) bool) bool { return countSigners(ps, such) >= weakQuorum }
 	if vouched(func(p Page) bool { return !p.More && p.Next <= page.Next }) {
 		return page, true
 	}
@@ -134,7 +135,7 @@ func (ps pages) merge(q Query, weakQuorum, quorum int) (Page, bool) {
 	// But where requests keep passing through the status asked for, honest pages may never agree on a whole
 	// one, and no more than a quorum need answer. An end in sight is waited for: the next call's would be later.
 	if !long && q.Status != Unknown && vouched(func(p Page) bool { return p.More }) {
-		long = len(ps) >= min(2*weakQuorum-1, quorum) && page.Next > q.After
+		long = len(ps) >= n.panel && page.Next > q.After
 	}
 	return page, long && vouched(func(p Page) bool { return p.More || p.Next > page.Next })
 }
@@ -146,7 +147,7 @@ type unreadPage struct {
 }
 
 // agreedStart returns the page up to the first number on which too few agree.
-func (ps pages) agreedStart(q Query, weakQuorum int) Page {
+func (ps pages) agreedStart(q Query, n counts) Page {
 	var nexts []uint64
 	var unread []unreadPage
 	for signer, kept := range ps {
@@ -156,17 +157,17 @@ func (ps pages) agreedStart(q Query, weakQuorum int) Page {
 		}
 		nexts = append(nexts, next)
 	}
-	page := Page{Results: []Result{}, Next: charter.NthHighest(nexts, weakQuorum)}
+	page := Page{Results: []Result{}, Next: charter.NthHighest(nexts, n.weakQuorum)}
 	for {
 		number, found := lowestNumber(unread)
 		if !found || number > page.Next {
 			return page
 		}
 		b, omitted := pollNumber(number, unread)
-		if omitted >= weakQuorum {
+		if omitted >= n.weakQuorum {
 			continue
 		}
-		w, ok := b.believed(weakQuorum)
+		w, ok := b.believed(n)
 		if !ok || w.status == Unknown {
 			page.Next = number - 1
 			return page

@@ -62,7 +62,8 @@ func (c *Client) estimate(ctx context.Context, asked wire.Outlays) ([]Estimate, 
 	if err != nil {
 		return nil, err
 	}
-	weakQuorum, said := c.charter.WeakQuorum(), map[int][]Estimate{}
+	n, heard, found := c.counts(), map[int]bool{}, false
+	said, middle := make([]estimates, len(asked.Withdrawals)), make([]Estimate, len(asked.Withdrawals))
 	err = consult(ctx, c, question[[]Estimate]{
 		weight: 1,
 		try: func() try[[]Estimate] {
@@ -74,35 +75,57 @@ func (c *Client) estimate(ctx context.Context, asked wire.Outlays) ([]Estimate, 
 				return got.Estimates, err
 			}
 		},
-		heard: func(signer int, list []Estimate) { said[signer] = list },
-		need:  func() int { return 2*weakQuorum - 1 - len(said) },
+		heard: func(signer int, list []Estimate) {
+			heard[signer], found = true, true
+			for i := range list {
+				said[i].add(signer, list[i])
+				e, ok := said[i].middle(n)
+				middle[i], found = e, found && ok
+			}
+		},
+		need: func() int {
+			if found {
+				return 0
+			}
+			return max(1, n.panel-len(heard))
+		},
 	})
 	if err != nil {
 		return nil, err
 	}
-	middle := make([]Estimate, len(asked.Withdrawals))
-	for i := range middle {
-		var fees, limits []int64
-		var refusal request.Code
-		allowed, short, uncounted, refusals := 0, 0, 0, map[request.Code]int{}
-		for _, list := range said {
-			if fees, limits = append(fees, list[i].Fee), append(limits, list[i].Limit); list[i].Allowed {
-				allowed++
-			}
-			if list[i].Short {
-				short++
-			}
-			if list[i].Uncounted {
-				uncounted++
-			}
-			if refusals[list[i].Refusal]++; refusals[list[i].Refusal] >= weakQuorum {
-				refusal = max(refusal, list[i].Refusal)
-			}
-		}
-		middle[i] = Estimate{
-			Fee: charter.NthHighest(fees, weakQuorum), Limit: charter.NthHighest(limits, weakQuorum), Refusal: refusal,
-			Allowed: allowed >= weakQuorum && refusal == "", Short: short >= weakQuorum, Uncounted: uncounted >= weakQuorum,
-		}
-	}
 	return middle, nil
+}
+
+// estimates is what the signers have said of one withdrawal.
+type estimates struct {
+	fee, limit                spans[int64]
+	allowed, short, uncounted tally[bool]
+	refusal                   tally[request.Code]
+}
+
+func (s *estimates) add(signer int, e Estimate) {
+	s.fee.add(signer, e.Fee)
+	s.limit.add(signer, e.Limit)
+	s.allowed.add(signer, e.Allowed)
+	s.short.add(signer, e.Short)
+	s.uncounted.add(signer, e.Uncounted)
+	s.refusal.add(signer, e.Refusal)
+}
+
+// middle reports false until a weak quorum bears out each part. It names no refusal if a whole panel differs on that.
+func (s *estimates) middle(n counts) (Estimate, bool) {
+	fee, feeFound := s.fee.middle(n.weakQuorum)
+	limit, limitFound := s.limit.middle(n.weakQuorum)
+	found := feeFound && limitFound
+	vouched := func(t tally[bool]) bool {
+		v, signers := t.most()
+		found = found && signers >= n.weakQuorum
+		return v
+	}
+	refusal, signers := s.refusal.most()
+	if signers < n.weakQuorum {
+		refusal, found = "", found && len(s.refusal) >= n.panel
+	}
+	e := Estimate{Fee: fee, Limit: limit, Refusal: refusal, Allowed: vouched(s.allowed) && refusal == "", Short: vouched(s.short), Uncounted: vouched(s.uncounted)}
+	return e, found
 }

@@ -126,7 +126,7 @@ func (c *Client) believe(ctx context.Context, n int, t try[[]word], hold time.Du
 				continue
 			}
 			ballots[i].add(signer, &words[i])
-			w, ok := ballots[i].believed(weakQuorum)
+			w, ok := ballots[i].believed(c.counts())
 			if ok {
 				believed[i], dissenters = w, dissenters|ballots[i].dissenters(&w)
 			} else {

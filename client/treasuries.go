@@ -56,7 +56,7 @@ func (c *Client) Treasuries(ctx context.Context, from uint32, limit int) (Treasu
 	q := asking[Treasuries](message{path: "treasuries", query: pageQuery("from", uint64(from), limit)})
 	var page Treasuries
 	var shapes tally[string]
-	weakQuorum, balances, found := c.charter.WeakQuorum(), map[string][]spans{}, false
+	weakQuorum, balances, found := c.charter.WeakQuorum(), map[string][]spans[int64]{}, false
 	q.heard = func(signer int, told Treasuries) {
 		if len(told.Treasuries) > cmp.Or(limit, wire.DefaultPage) {
 			return
@@ -65,11 +65,11 @@ func (c *Client) Treasuries(ctx context.Context, from uint32, limit int) (Treasu
 		page, found = told, shapes.add(signer, shape) >= weakQuorum
 		for i := range told.Treasuries {
 			if i == len(balances[shape]) {
-				balances[shape] = append(balances[shape], spans{})
+				balances[shape] = append(balances[shape], spans[int64]{})
 			}
-			balances[shape][i].add(signer, uint64(told.Treasuries[i].Balance))
+			balances[shape][i].add(signer, told.Treasuries[i].Balance)
 			balance, ok := balances[shape][i].middle(weakQuorum)
-			page.Treasuries[i].Balance, found = int64(balance), found && ok
+			page.Treasuries[i].Balance, found = balance, found && ok
 		}
 	}
 	q.need = func() int {
@@ -90,22 +90,6 @@ func withoutBalances(page Treasuries) string {
 		page.Treasuries[i].Balance = 0
 	}
 	return fmt.Sprintf("%#v", page)
-}
-
-// Deposits returns a page of the treasury's deposits, oldest first. after is the Next of the page before, or 0.
-// The limit is at most 1,000, and 0 means 100. The end of the list is no older than the call.
-func (c *Client) Deposits(ctx context.Context, after uint64, limit int) (Deposits, error) {
-	page := func(limit int) message { return message{path: "deposits", query: pageQuery("after", after, limit)} }
-	length, _, err := present(ctx, c, page(limit), func(d Deposits) uint64 { return uint64(len(d.Deposits)) })
-	if err != nil || length == 0 {
-		return Deposits{Deposits: []Deposit{}, Next: after}, err
-	}
-	// While deposits arrive, honest pages differ in length. Up to one length they are the same.
-	full := int(length) == cmp.Or(limit, wire.DefaultPage)
-	return agreedPart(ctx, c, page(int(length)), func(d Deposits) Deposits {
-		d.More = d.More && full
-		return d
-	})
 }
 
 func pageQuery(start string, at uint64, limit int) url.Values {

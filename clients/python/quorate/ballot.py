@@ -54,16 +54,16 @@ def believed_result(said: Collection[Result], vouchers: int) -> Result | None:
     return None
 
 
-def itemized_result(said: Collection[Result], vouchers: int) -> Result | None:
+def itemized_result(said: Collection[Result], vouchers: int, panel: int) -> Result | None:
     """Is `believed_result`, with every figure that enough signers gave. While they differ it waits
-    for more signers, or one liar could blank a fee."""
+    for a `panel` of signers, or one liar could blank a fee."""
     if not (truth := believed_result(said, vouchers)):
         return None
     told = [r.figures for r in said if r.status == truth.status]
     for figures in told:
         if told.count(figures) >= vouchers:
             return truth if figures == truth.figures else replace(truth, **figures)
-    return truth if len(said) >= 2 * vouchers - 1 else None
+    return truth if len(said) >= panel else None
 
 
 def contradicts(r: Result, truth: Result) -> bool:

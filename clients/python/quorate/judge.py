@@ -30,7 +30,8 @@ class Judge:
 
     def __init__(self, group: Group) -> None:
         self._group, self._requester, self.vouchers = group, group.requester, group.vouchers
-        self.quorum = group.requester.verifier.quorum
+        #: How many are heard when they differ. A group goes on with only a quorum, so never more.
+        self.panel = min(2 * self.vouchers - 1, group.requester.verifier.quorum)
         self._learning: dict[int, asyncio.Task[None]] = {}  # by page
 
     def weigh(
@@ -91,7 +92,7 @@ class Judge:
 
         def merge(said: list[list[list[Result]]]) -> list[Result] | None:
             words = zip(*(answers[-1] for answers in said), strict=True)
-            believed = [r for each in words if (r := itemized_result(each, self.vouchers))]
+            believed = [r for w in words if (r := itemized_result(w, self.vouchers, self.panel))]
             return believed if len(believed) == len(refs) else None
 
         body = json.dumps({"ids": [id for _, id in refs]}).encode()

@@ -3,7 +3,7 @@ own way to find what enough signers agree on."""
 
 import json
 from collections.abc import Callable, Collection, Iterable, Sequence
-from dataclasses import astuple, replace
+from dataclasses import fields, replace
 from datetime import date
 from typing import Any, TypeVar
 
@@ -81,14 +81,19 @@ async def estimate(judge: Judge, withdrawals: Sequence[Withdrawal]) -> list[Esti
             raise ValueError("the answer doesn't fit the question")
         return [Estimate.from_json(e) for e in found]
 
-    def middle(said: Sequence[Estimate]) -> Estimate:
-        figures = zip(*map(astuple, said), strict=True)
-        return Estimate(*(sorted(figure)[judge.vouchers - 1] for figure in figures))
-
     def merge(said: list[list[list[Estimate]]]) -> list[Estimate] | None:
-        if len(said) < 2 * judge.vouchers - 1:
-            return None
-        return [middle(each) for each in zip(*(answers[-1] for answers in said), strict=True)]
+        found = []
+        for i in range(len(withdrawals)):
+            figures: list[Any] = [
+                _middle(
+                    ([getattr(a[i], f.name) for a in answers] for answers in said), judge.vouchers
+                )
+                for f in fields(Estimate)
+            ]
+            if None in figures:
+                return None
+            found.append(Estimate(*figures))
+        return found
 
     outlays = [{"address": w.address, "amount": w.amount} for w in withdrawals]
     body = json.dumps({"withdrawals": outlays}).encode()
@@ -112,14 +117,14 @@ class Listing:
         # With the newest first, numbers are negated, so that one way of merging serves both orders.
         self._sign = -1 if newest else 1
         self._after = -(after or 2**63) if newest else after
-        self._vouchers = self._quorum = 0
+        self._vouchers = self._panel = 0
         self._path = f"withdrawals?after={after}&limit={limit}"
         self._path += f"&status={status.name.lower()}" if status else ""
         self._path += f"&since={format_time(since)}" if since else ""
         self._path += "&order=newest" if newest else ""
 
     async def ask(self, judge: Judge) -> Page[Result]:
-        self._vouchers, self._quorum = judge.vouchers, judge.quorum
+        self._vouchers, self._panel = judge.vouchers, judge.panel
         page = await judge.merged(self._path, self._treasury, self._read, self._merge)
         return replace(page, next=self._sign * page.next)
 
@@ -149,7 +154,7 @@ class Listing:
         # is asked for, honest pages may never agree on a whole one.
         long = len(items) == self._limit or vouched(lambda p: p.more and p.next <= end)
         if not long and self._status and vouched(lambda p: p.more):
-            long = len(said) >= min(2 * self._vouchers - 1, self._quorum) and end > self._after
+            long = len(said) >= self._panel and end > self._after
         goes_on = vouched(lambda p: p.more or p.next > end)
         return Page(items, end, True) if long and goes_on else None
 
@@ -166,7 +171,7 @@ class Listing:
             if omitting >= self._vouchers:
                 continue
             words = [r for ps in indexed if (r := ps[-1][0].get(n) or ps[0][0].get(n))]
-            if not (truth := itemized_result(words, self._vouchers)):
+            if not (truth := itemized_result(words, self._vouchers, self._panel)):
                 return tuple(items), n - 1
             items.append(truth)
             if len(items) == self._limit:
