@@ -111,7 +111,11 @@ func TestAConversionIsAllOrNothing(t *testing.T) {
 		}
 		lost := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: writes % 2 * 50, RNG: rand.New(rand.NewPCG(uint64(writes), 0))})
 		for _, left := range []*vfs.MemFS{lost, disk} {
-			if format, _ := readFormat(left, "/data/current/FORMAT"); format == 3 && !maps.Equal(before, filesUnder(t, left, "/data/current")) {
+			now := filesUnder(t, left, "/data/current")
+			delete(now, "/data/current/FORMAT.tmp") // no release reads it
+			if format, err := readFormat(left, "/data/current/FORMAT"); err != nil {
+				t.Fatalf("after %d writes an earlier release would start empty: %v", writes, err)
+			} else if format == 3 && !maps.Equal(before, now) {
 				t.Fatalf("after %d writes the earlier release's disk has changed", writes)
 			}
 			f, err := Open("/data", small(t, left))
@@ -172,6 +176,15 @@ func TestAnyPartOfAFolderCanLieOnADiskOfItsOwn(t *testing.T) {
 			if kept, err := WasSetAside(dir); !kept {
 				t.Errorf("the disk that was set aside is gone: %v", err)
 			}
+			var aside string
+			check(t, ReadAside(dir, o, func(path string, _ Disk) error { aside = path; return nil }))
+			check(t, TakeBack(dir, o, aside))
+			if part == "current" || part == "current/blocks" { // their seals may have crossed file systems, and so be copies
+				f, err := Open(dir, o)
+				check(t, err)
+				check(t, errors.Join(f.Facts.Put(Changes{Copied: nil}), f.Close()))
+			}
+			want("it was taken back", 2)
 		})
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"path/filepath"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -280,42 +279,6 @@ func (f *Folder) closeDisk() (err error) {
 		err = errors.Join(err, f.parts[len(f.parts)-1].Close())
 	}
 	return err
-}
-
-// SetAside moves the disk of a closed folder to dir/damaged, or to damaged.2 and so on if that is taken.
-// Only an operator deletes those. The next [Open] finds an empty disk.
-func SetAside(dir string) error { return setAside(sectorAware{vfs.Default}, dir) }
-
-func setAside(files vfs.FS, dir string) error {
-	held, err := lock(files, dir)
-	if err != nil {
-		return err
-	}
-	defer release(held)
-	disk := DiskDir(dir)
-	if err := settleSwap(files, disk); err != nil {
-		return err
-	}
-	if used, err := hasFiles(files, disk); !used {
-		return err
-	}
-	if err := files.MkdirAll(disk+freshSuffix, 0o700); err != nil {
-		return err
-	}
-	return swapIn(files, disk+freshSuffix, disk)
-}
-
-// WasSetAside reports whether a folder holds a disk that [SetAside] has moved.
-func WasSetAside(dir string) (bool, error) {
-	_, folders, err := children(vfs.Default, dir)
-	for _, name := range folders {
-		if strings.HasPrefix(name, damagedDir) || name == currentDir+oldSuffix {
-			if used, err := hasFiles(vfs.Default, filepath.Join(dir, name)); used || err != nil {
-				return used, err
-			}
-		}
-	}
-	return false, err
 }
 
 func lock(files vfs.FS, dir string) (io.Closer, error) {

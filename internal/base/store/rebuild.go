@@ -25,6 +25,13 @@ type rebuilder struct {
 // rebuildState builds a state beside the one in dir, whose place it then takes.
 func rebuildState(dir string, o Options) (err error) {
 	r := rebuilder{Options: o, old: &volumes{files: o.FS, dir: dir}}
+	// The state of an earlier format holds facts, and an exact owner can't fetch its own.
+	replaceable := o.format == formatVersion && !o.Exact
+	if replaceable {
+		if err := makeDir(o.FS, dir); err != nil {
+			return err
+		}
+	}
 	if r.found, err = r.old.survivors(); err != nil {
 		return err
 	}
@@ -36,7 +43,7 @@ func rebuildState(dir string, o Options) (err error) {
 	}
 	if err := r.chooseTables(); err != nil {
 		return err
-	} else if len(r.found) == 0 && r.newest.volume == 0 { // as in format 1, whose own logs are not read here
+	} else if len(r.found) == 0 && r.newest.volume == 0 && !replaceable { // as in format 1, whose own logs are not read here
 		return damage("%s has no volume", dir)
 	}
 	if o.Exact {

@@ -59,8 +59,7 @@ func committed(files vfs.FS, dir string, names []string) (bool, error) {
 	if format, err := readFormat(files, filepath.Join(dir, formatFile)); err != nil || format >= formatVersion {
 		return true, unlessDamage(err)
 	}
-	stays, err := anchored(files, dir) // then [moveOut] has yet to shut the earlier release out
-	return !stays, err
+	return false, nil // [moveOut] has yet to shut the earlier release out
 }
 
 func stepSwap(files vfs.FS, dir string) (done bool, err error) {
@@ -86,10 +85,23 @@ func stepSwap(files vfs.FS, dir string) (done bool, err error) {
 	return true, nil
 }
 
-// moveOut gives what a folder holds the old name. An anchored folder stays, for [refill]. If that is an earlier
+// mustStay reports whether a folder can't be renamed to make way for its successor. A disk that is being replaced
+// can't: after a death between the two renames, an earlier release would find none, and start empty.
+func mustStay(files vfs.FS, dir string) (bool, error) {
+	if filepath.Base(dir) == currentDir {
+		used, usedErr := hasFiles(files, dir)
+		replaced, err := hasFiles(files, dir+readySuffix)
+		if err := cmp.Or(usedErr, err); used && replaced || err != nil {
+			return true, err
+		}
+	}
+	return anchored(files, dir)
+}
+
+// moveOut gives what a folder holds the old name. One that must stay is left for [refill]. If that is an earlier
 // release's disk, it gets a format which that release refuses.
 func moveOut(files vfs.FS, dir string) error {
-	if stays, err := anchored(files, dir); err != nil {
+	if stays, err := mustStay(files, dir); err != nil {
 		return err
 	} else if !stays {
 		return files.Rename(dir, dir+oldSuffix)
