@@ -110,7 +110,7 @@ func (s *State) replay(now time.Time) {
 		if record.Round != s.order.Next() {
 			continue // decided here meanwhile
 		}
-		if s.adopt(now, record); s.err == nil {
+		if s.adoptOr(now, record, ErrDiverged); s.err == nil {
 			s.storage.addRecord(record)
 		}
 		if s.err != nil {

@@ -2,6 +2,7 @@ package group
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"time"
 
 	"quorate/internal/base/codec"
@@ -64,8 +65,15 @@ func (s *State) Execute(now time.Time) {
 	}
 }
 
-// adopt applies an epoch that was not decided in this run: a certified one, or one from the disk.
-func (s *State) adopt(now time.Time, record *catchup.Record) {
+// ErrUnreproduced means that a stored epoch now gives another outcome than it gave this signer before. Unlike
+// [ErrDiverged], it doesn't show that any peer fares better.
+var ErrUnreproduced = errors.New("a stored epoch gives another outcome than it did before")
+
+// adopt applies an epoch from the disk.
+func (s *State) adopt(now time.Time, record *catchup.Record) { s.adoptOr(now, record, ErrUnreproduced) }
+
+// adoptOr applies an epoch that was not decided in this run, and fails with mismatch unless it has the record's outcome.
+func (s *State) adoptOr(now time.Time, record *catchup.Record, mismatch error) {
 	for _, b := range record.Blocks {
 		if !b.LeftOut() && !s.OK(corrupt("a block in history", s.parser.codec.Decode(b))) {
 			return
@@ -73,7 +81,7 @@ func (s *State) adopt(now time.Time, record *catchup.Record) {
 	}
 	s.order.Adopt(record.Epoch)
 	if s.apply(now, record.Epoch, true) != record.Step {
-		s.OK(ErrDiverged)
+		s.OK(mismatch)
 	}
 }
 

@@ -30,6 +30,9 @@ func NeededHistory(facts store.Facts) uint64 {
 	return epoch
 }
 
+// TookPart reports whether a signer may have signed a block with a disk. On one that began empty, it stores its integrity first.
+func TookPart(disk store.Disk) bool { return disk.Facts.Get(factIntegrity) != nil }
+
 // relyOn makes the state durable, and then raises the floor to its checkpoint's epoch. It may run in any goroutine.
 func (e *env) relyOn(epoch uint64) error {
 	if err := e.disk.State.Sync(); err != nil {

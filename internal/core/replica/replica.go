@@ -37,6 +37,12 @@ func (r *Replica) Close() error {
 	return r.member.Close()
 }
 
+// Abandon stops a replica whose memory can't be trusted. [Replica.Close] then stores nothing, and answers no open call.
+func (r *Replica) Abandon(cause error) {
+	r.member.OK(cause)
+	r.running = nil
+}
+
 // Receive takes a message from [Parser.Parse].
 func (r *Replica) Receive(now time.Time, from int, m Message) {
 	r.monitor.hear(now, from, m)

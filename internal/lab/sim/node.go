@@ -301,7 +301,7 @@ func (p *process) stopped(err error) {
 	case errors.Is(err, errDisk):
 		w.count("disk: signer stopped on an error")
 		p.losePower()
-	case errors.Is(err, group.ErrDiverged) && (p.diverged || p.liar != nil):
+	case (errors.Is(err, group.ErrDiverged) || errors.Is(err, group.ErrUnreproduced)) && (p.diverged || p.liar != nil):
 		w.count("vote: diverged signer rebuilt")
 		p.wipe()
 	default:

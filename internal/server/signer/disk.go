@@ -9,8 +9,8 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
-	"sync"
 
+	"quorate/internal/base/invariant"
 	"quorate/internal/base/store"
 	"quorate/internal/core/checkpoint"
 	"quorate/internal/core/group"
@@ -25,7 +25,9 @@ const liftHalt = "LIFT_HALT"
 
 // life is what a signer does from opening its folder to closing it: a [loop], or before the cut an [upgrade].
 type life interface {
-	run(ctx context.Context, work *sync.WaitGroup)
+	run(ctx context.Context, work *crew)
+	// abandon has close store nothing more from memory, which a panic may have left half changed.
+	abandon(cause error)
 	// close returns the error that ended the life, if any.
 	close() error
 	// remains returns the state of a life that will not run, or nil if the disk has none.
@@ -74,7 +76,10 @@ func (s *Signer) newLife() (life, error) {
 	d.filters = s.cfg.Filters.NewCache(d.folder.Dir(), fingerprint[:], d.folder.State, s.cfg.Log)
 	var l life
 	if _, err = takeMoved(s.cfg.Dir); err == nil {
-		l, err = s.lifeOn(d)
+		err = invariant.Contain(func() (err error) { // it replays the last epochs
+			l, err = s.lifeOn(d)
+			return err
+		})
 	}
 	if err == nil && lifted != nil {
 		err = os.Remove(liftFile)

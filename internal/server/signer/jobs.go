@@ -88,11 +88,12 @@ func (l *loop) inTurn(p *pool, work func()) {
 }
 
 func (l *loop) inSteps(p *pool, urgent bool, step func() (done bool)) {
-	l.work.Add(1)
+	l.work.members.Add(1)
 	p.add(job{l, urgent, func() bool {
-		done := l.ctx.Err() != nil || step()
+		done := true // if it panics
+		l.work.do(func() { done = l.ctx.Err() != nil || step() })
 		if done {
-			l.work.Done()
+			l.work.members.Done()
 		}
 		return done
 	}}, false)

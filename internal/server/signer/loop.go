@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"runtime"
-	"sync"
 	"time"
 
 	"quorate/internal/base/room"
@@ -20,7 +19,7 @@ type loop struct {
 	*disk
 	replica *replica.Replica
 	ctx     context.Context // ends with this life
-	work    *sync.WaitGroup // the goroutines that must end before the folder closes
+	work    *crew
 
 	dropFeed     context.CancelCauseFunc // set while a goroutine reads the ledger's feed, or waits to try again
 	refilling    bool                    // likewise for the second stream
@@ -49,6 +48,8 @@ func newLoop(s *Signer, d *disk) (*loop, error) {
 	return l, nil
 }
 
+func (l *loop) abandon(cause error) { l.replica.Abandon(cause) }
+
 // close returns the error that ended this life, if any.
 func (l *loop) close() error {
 	l.endStreams(errStopped)
@@ -56,7 +57,7 @@ func (l *loop) close() error {
 }
 
 // run returns when ctx ends or the replica fails.
-func (l *loop) run(ctx context.Context, work *sync.WaitGroup) {
+func (l *loop) run(ctx context.Context, work *crew) {
 	l.ctx, l.work = ctx, work
 	l.noteLinks()
 	work.Go(func() { l.keepScrubbing(ctx) })

@@ -10,12 +10,10 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"sync"
 	"sync/atomic"
-	"syscall"
 
+	"quorate/internal/base/invariant"
 	"quorate/internal/base/room"
 	"quorate/internal/base/store"
 	"quorate/internal/core/access"
@@ -69,6 +67,8 @@ type Signer struct {
 	outage    atomic.Pointer[Outage]
 	health    atomic.Pointer[Health] // the last one made, for when the loop is too busy to be asked
 
+	reopened bool // a sign of damage has gone unexplained in this run: see faults.go
+
 	stop context.CancelFunc
 	done chan struct{}
 	err  error // set before done closes
@@ -110,54 +110,9 @@ func Start(cfg Config) (*Signer, error) {
 	return s, nil
 }
 
-// untrustworthy reports whether err means that the disk's contents can't be relied on.
-func untrustworthy(err error) bool {
-	return errors.Is(err, store.ErrCorrupt) || errors.Is(err, group.ErrDiverged)
-}
-
 // owner is whose a signer's folder is. The member counts from 1, and 0 means any: founding takes no keys.
 func owner(c *charter.Charter, member int) store.Owner {
 	return store.Owner{Kind: store.Signer, Charter: c.Fingerprint(), Member: uint8(member)}
-}
-
-// openSalvaged opens the data folder. If it proves damaged, or cause says that it did, the damaged files are rebuilt.
-func (s *Signer) openSalvaged(cause error) (life, error) {
-	if cause == nil {
-		l, err := s.newLife()
-		if cause = err; err == nil {
-			return l, nil
-		}
-	}
-	if !errors.Is(cause, store.ErrCorrupt) {
-		return nil, cause
-	}
-	options, err := s.storeOptions()
-	if err != nil {
-		return nil, err
-	}
-	parts, err := store.Salvage(s.cfg.Dir, options, group.NeededHistory)
-	if err != nil { // only this error is wrapped: a full disk, say, is no reason to set the data aside
-		return nil, fmt.Errorf("%s; salvaging it: %w", cause.Error(), err)
-	} else if len(parts) == 0 {
-		return nil, cause
-	}
-	s.cfg.Log.Warn("salvaged damaged files; fetching what was lost from peers", "parts", parts, "cause", cause)
-	return s.newLife()
-}
-
-// open is like openSalvaged. If that fails, or the signer has diverged, the contents are set aside, and the signer
-// rebuilds from its peers like one with an empty disk.
-func (s *Signer) open(cause error) (life, error) {
-	l, cause := s.openSalvaged(cause)
-	// An unreadable sector is salvaged. If reads fail all the same, or only now and then, the data may well be sound.
-	if !untrustworthy(cause) || errors.Is(cause, syscall.EIO) {
-		return l, cause
-	}
-	s.cfg.Log.Error("setting the data aside, and rebuilding from peers", "dir", s.cfg.Dir, "cause", cause)
-	if err := store.SetAside(s.cfg.Dir); err != nil {
-		return nil, fmt.Errorf("%w; setting it aside: %w", cause, err)
-	}
-	return s.newLife()
 }
 
 func (s *Signer) run(ctx context.Context, l life) {
@@ -166,18 +121,24 @@ func (s *Signer) run(ctx context.Context, l life) {
 	defer s.links.Leave()
 	defer s.notary.Start()()
 	for {
-		var work sync.WaitGroup
-		life, end := context.WithCancel(ctx)
-		l.run(life, &work)
-		end()
-		work.Wait()
-		if s.err = l.close(); s.err != nil && !untrustworthy(s.err) || ctx.Err() != nil {
+		if s.err = live(ctx, l); ctx.Err() != nil {
 			return
 		}
 		if l, s.err = s.open(s.err); s.err != nil {
 			return
 		}
 	}
+}
+
+// live runs a life to its end, and returns the error that ended it, if any.
+func live(ctx context.Context, l life) error {
+	work := newCrew(ctx)
+	work.do(func() { l.run(work.ctx, work) })
+	broken := work.dismiss()
+	if broken != nil {
+		l.abandon(broken)
+	}
+	return cmp.Or(broken, invariant.Contain(l.close))
 }
 
 // Stop saves the signer's state and releases its folder. It returns what [Signer.Err] does.
@@ -187,7 +148,7 @@ func (s *Signer) Stop() error {
 	return s.err
 }
 
-// Done is closed once the signer has stopped, by [Signer.Stop] or because its disk failed.
+// Done is closed once the signer has stopped, by [Signer.Stop] or by a fault.
 func (s *Signer) Done() <-chan struct{} { return s.done }
 
 // Err says why the signer stopped. It is nil while it runs, and after a clean stop.

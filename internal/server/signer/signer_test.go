@@ -78,7 +78,7 @@ func TestAGroupRestartsFromItsDisks(t *testing.T) {
 }
 
 func TestLostAndDamagedDisksAreRebuiltFromPeers(t *testing.T) {
-	for part, remedy := range map[string]string{"state": "setting the data aside", "blocks": "salvaged damaged files"} {
+	for part, remedy := range map[string]string{"state": "salvaged damaged files", "blocks": "salvaged damaged files"} {
 		t.Run(part, func(t *testing.T) { rebuildFromPeers(t, part, remedy) })
 	}
 }

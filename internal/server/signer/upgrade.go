@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -73,7 +72,7 @@ func (u *upgrade) receive(from int, data []byte) {
 	}
 }
 
-func (u *upgrade) run(ctx context.Context, work *sync.WaitGroup) {
+func (u *upgrade) run(ctx context.Context, work *crew) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for u.step == cut.Wait {
@@ -106,7 +105,7 @@ func (u *upgrade) run(ctx context.Context, work *sync.WaitGroup) {
 	}
 }
 
-func (u *upgrade) startJobs(ctx context.Context, work *sync.WaitGroup, out group.Effects) {
+func (u *upgrade) startJobs(ctx context.Context, work *crew, out group.Effects) {
 	handBack := func(event func(time.Time)) {
 		select {
 		case u.events <- event:
@@ -147,6 +146,8 @@ type progress struct {
 	cut.Report
 	cause replica.Cause
 }
+
+func (u *upgrade) abandon(cause error) { u.cut.OK(cause) }
 
 // close takes the step for which the life ended, if any.
 func (u *upgrade) close() error {
