@@ -12,8 +12,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/client"
+	"quorate/internal/base/outfile"
 	"quorate/internal/ops/payouts"
 )
+
+const keepResults = "Mend earlier results, and never move them away: they are what stops a second payment"
 
 // fileSummary is what withdraw --file prints.
 type fileSummary struct {
@@ -127,7 +130,9 @@ func readPayouts(s session, f withdrawFlags, results string) (*payouts.File, err
 	if out, err := os.Stat(results); err == nil && os.SameFile(in, out) {
 		return nil, usageError("--results would overwrite the file to pay")
 	}
-	if err := payouts.ResultFile.Check(results); err != nil {
+	if err := payouts.ResultFile.Check(results); errors.Is(err, outfile.ErrInTheWay) {
+		return nil, fmt.Errorf("nothing was sent: %w\nBut if it once had this file's results, save it as CSV with all their columns. %s", err, keepResults)
+	} else if err != nil {
 		return nil, fmt.Errorf("nothing was sent: %w", err)
 	}
 	loaded, err := payouts.Load(file, s.Charter().Network, f.statement)
@@ -139,14 +144,15 @@ func readPayouts(s session, f withdrawFlags, results string) (*payouts.File, err
 
 // recall gives a file what earlier runs left in its records, and in those beside it.
 func recall(ctx context.Context, s session, file *payouts.File, records *payouts.Records, beside string) (err error) {
-	if records.Requester, err = requesterName(ctx, s); err != nil {
+	records.Sender = payouts.Sender{Charter: s.Charter(), Treasury: s.config.Treasury}
+	if records.Sender.Requester, err = requesterName(ctx, s); err != nil {
 		return beforeSending(err)
 	}
 	if err = records.Recall(file, s.Charter().Network); err == nil && beside != records.Results {
-		err = (&payouts.Records{Results: beside, Requester: records.Requester}).Recall(file, s.Charter().Network)
+		err = (&payouts.Records{Results: beside, Sender: records.Sender}).Recall(file, s.Charter().Network)
 	}
 	if err != nil {
-		return fmt.Errorf("can't compare the file with its earlier results; mend or move them: %w", err)
+		return fmt.Errorf("can't compare the file with its earlier results: %w\n%s", err, keepResults)
 	}
 	return nil
 }
@@ -195,7 +201,7 @@ func payAndRecord(ctx context.Context, s session, plan *payouts.Plan, until clie
 		s.itemize(ctx, plan.Results)
 	})
 	if moved != "" {
-		fmt.Fprintf(os.Stderr, "The earlier results are another requester's, treasury's or run's. They are now in %s\n", moved)
+		fmt.Fprintf(os.Stderr, "The earlier results were edited, or are another requester's, treasury's or run's. They are now in %s\n", moved)
 	}
 	switch {
 	case err == nil:

@@ -1,6 +1,7 @@
 package payouts
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io"
@@ -12,7 +13,11 @@ import (
 	"quorate/internal/base/table"
 )
 
-const maxSamples = 4 // of a column's values, in an error's text
+const (
+	maxSamples = 4 // of a column's values, in an error's text
+	// maxResultsMiB holds the results of any file that may be paid, whose rows stay under 1 KiB.
+	maxResultsMiB = 1024
+)
 
 var (
 	amountName = regexp.MustCompile(`^(?:amount(?: (?:in )?(?:sats?|satoshis?))?|satoshis)$`)
@@ -46,7 +51,15 @@ type layout struct {
 }
 
 func open(in io.Reader, s Statement) (*layout, error) {
-	t, err := table.Read(in, maxFileMiB, func(names []string) bool {
+	head, err := io.ReadAll(io.LimitReader(in, headBytes))
+	if err != nil {
+		return nil, err
+	}
+	maxMiB := maxFileMiB
+	if areResults(bytes.NewReader(head)) {
+		maxMiB = maxResultsMiB
+	}
+	t, err := table.Read(io.MultiReader(bytes.NewReader(head), in), maxMiB, func(names []string) bool {
 		return slices.Contains(names, "id") && slices.Contains(names, "address")
 	})
 	if errors.Is(err, table.ErrNoHeader) {
@@ -56,7 +69,10 @@ func open(in io.Reader, s Statement) (*layout, error) {
 	}
 	l := &layout{Table: t, columns: make([]column, len(t.Names)), status: -1}
 	if isResultHeader(t.Names) { // these columns are the program's own
-		s.Ignore, l.status = append([]string{"row"}, resultColumns[4:]...), slices.Index(t.Names, "status")
+		s.Ignore = append([]string{"row"}, resultColumns[4:]...)
+	}
+	if hasResultColumns(t.Names) {
+		l.status = slices.Index(t.Names, "status")
 	}
 	// An ignored column need not exist: a mistyped name leaves the real one unstated.
 	for _, name := range s.Ignore {

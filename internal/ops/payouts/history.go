@@ -65,18 +65,15 @@ func (s *search) readHistory(ctx context.Context, see func([]client.Result)) err
 	return nil
 }
 
-// readBack shows see about n requests before a cursor, the newest first. It stops after a short page: that signer's work ran
-// out, as it does on records that lie scattered over the archive, and each further page could take seconds.
+// readBack shows see at least n requests before a cursor, or all of them, the newest first. A short page is not the
+// last: signers cut one short to bound their work, as on records that lie scattered over the archive.
 func readBack(ctx context.Context, c Client, cursor uint64, n int, see func([]client.Result)) error {
-	for below := cursor + 1; n > 0; n -= wire.MaxPage {
-		page, err := c.List(ctx, client.Query{After: below, Limit: wire.MaxPage, Newest: true})
-		if err != nil {
+	for page := (client.Page{Next: cursor + 1, More: true}); n > 0 && page.More; n -= len(page.Results) {
+		var err error
+		if page, err = c.List(ctx, client.Query{After: page.Next, Limit: wire.MaxPage, Newest: true}); err != nil {
 			return err
 		}
-		if see(page.Results); !page.More || len(page.Results) < wire.MaxPage {
-			break
-		}
-		below = page.Next
+		see(page.Results)
 	}
 	return nil
 }

@@ -33,8 +33,8 @@ func (e *endless) List(_ context.Context, q client.Query) (client.Page, error) {
 	return client.Page{Results: make([]client.Result, e.length), Next: q.After - 1e6, More: true}, nil
 }
 
-func TestReadingBackIsBounded(t *testing.T) {
-	for length, want := range map[int]int{32: 1, wire.MaxPage: ownRecent / wire.MaxPage} {
+func TestReadingBackGoesJustTheStatedDepth(t *testing.T) {
+	for length, want := range map[int]int{1: ownRecent, 32: ownRecent/32 + 1, wire.MaxPage: ownRecent / wire.MaxPage} {
 		c := &endless{length: length}
 		if err := readBack(t.Context(), c, 1e12, ownRecent, func([]client.Result) {}); err != nil || c.calls != want {
 			t.Errorf("pages of %d took %d calls, want %d: %v", length, c.calls, want, err)

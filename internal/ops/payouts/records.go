@@ -13,11 +13,11 @@ import (
 	"quorate/internal/base/bitcoin"
 )
 
-// The group can't tell that two requesters, or two ids, mean one payment. Only the files beside a
+// The group can't tell that two senders, or two ids, mean one payment. Only the files beside a
 // payout file can, so each row is in one of them from before it is sent:
 //
 //	NAME.results.csv              the outcomes of the last run that ended
-//	NAME.results.sending-WHO.csv  the rows of a requester's run, until each has had an answer
+//	NAME.results.sending-WHO.csv  the rows of a [Sender]'s run, until each has had an answer
 //	NAME.results.1.csv            results that a later run could not take over
 
 var (
@@ -31,10 +31,10 @@ func ResultsBeside(path string) string { return stem(path) + ".results.csv" }
 
 func stem(path string) string { return tableExtension.ReplaceAllString(path, "") }
 
-// Records are a file of results and its companions, as one requester reads and writes them.
+// Records are a file of results and its companions, as one sender reads and writes them.
 type Records struct {
-	Results   string // a path
-	Requester string // a name, which outlasts a change of key
+	Results string // a path
+	Sender  Sender
 
 	recalled fs.FileInfo // the results that Recall read, if any
 	turn     *os.File    // see [Records.TakeTurn]
@@ -69,14 +69,16 @@ func (r *Records) recallCompanion(f *File, network bitcoin.Network, path, sender
 		if sender == "" {
 			rows = sentOf(rows)
 		}
-		f.companions = append(f.companions, record{rows: rows, intended: sender != "" && sender == r.Requester})
+		f.companions = append(f.companions, record{rows: rows, intended: sender != "" && r.Sender.knows(sender)})
 		return err
 	})
 }
 
 func withRecord(path string, read func(io.Reader) error) error {
-	if info, _ := os.Stat(path); info == nil || info.Size() == 0 || !info.Mode().IsRegular() {
+	if info, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		return nil
+	} else if err != nil || info.Size() == 0 || !info.Mode().IsRegular() {
+		return err
 	}
 	in, err := os.Open(path)
 	if err != nil {
@@ -92,14 +94,14 @@ func withRecord(path string, read func(io.Reader) error) error {
 // Keep records a plan's rows, calls pay, and records their outcomes. It doesn't call pay unless it
 // can write both. If earlier results had to make way, it returns where they are now.
 func (r *Records) Keep(p *Plan, pay func()) (moved string, err error) {
-	sending := stem(r.Results) + ".sending-" + r.Requester + ".csv"
+	sending := stem(r.Results) + ".sending-" + r.Sender.label() + ".csv"
 	err = ResultFile.Write(r.Results, func(out io.Writer) (err error) {
 		if err := ResultFile.Write(sending, p.WriteResults); err != nil {
 			return err
 		}
 		r.EndTurn()
 		pay()
-		if now, _ := os.Stat(r.Results); now != nil && (p.Foreign || !r.hasRecalled(now)) {
+		if now, _ := os.Stat(r.Results); now != nil && (p.Foreign || !r.hasRecalled(now) || uneditedResults.Check(r.Results) != nil) {
 			if moved, err = r.setAside(); err != nil {
 				return err
 			}

@@ -3,30 +3,38 @@ package payouts
 import (
 	"context"
 	"errors"
+	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
+	"golang.org/x/text/encoding/unicode"
+
 	"quorate/client"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
 )
 
 // clerk is a requester with its own view of the group, and a folder that it may share.
 type clerk struct {
 	*fakeGroup
-	t             *testing.T
-	name, results string
+	t       *testing.T
+	sender  Sender
+	results string
 }
 
 func twoClerks(t *testing.T) (a, b clerk) {
 	results := ResultsBeside(filepath.Join(t.TempDir(), "p.csv"))
-	return clerk{newFakeGroup(), t, "a", results}, clerk{newFakeGroup(), t, "b", results}
+	return clerk{newFakeGroup(), t, Sender{fakeCharter, 0, "a"}, results}, clerk{newFakeGroup(), t, Sender{fakeCharter, 0, "b"}, results}
 }
 
 func (c clerk) prepare(text string) (*Records, *Plan, error) {
 	c.t.Helper()
-	records := &Records{Results: c.results, Requester: c.name}
+	records := &Records{Results: c.results, Sender: c.sender}
 	if err := records.TakeTurn(c.t.Context()); err != nil {
 		c.t.Fatal(err)
 	}
@@ -125,5 +133,90 @@ func TestNoRunChecksAFileThatAnotherIsAboutToSend(t *testing.T) {
 	}
 	if _, err := records.Keep(plan, func() { b.findsOneRepeat(fileOf("jan-1")) }); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestAnInterruptedRowIsARepeatWhereverElseItsNameIsListed(t *testing.T) {
+	refounded := chartertest.New(5, 7, func(c *charter.Charter) { c.Depth = 100 }).Charter
+	for name, other := range map[string]Sender{
+		"treasury": {fakeCharter, 1, "a"}, "group": {chartertest.New(3, 4).Charter, 0, "a"}, "charter": {refounded, 0, "a"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := twoClerks(t)
+			b.sender = other
+			a.pays(fileOf("jan-1"), func(p *Plan) {
+				b.findsOneRepeat(fileOf("jan-1"))
+				hearNothing(p)
+			})
+			b.findsOneRepeat(fileOf("jan-1"))
+			b.pays(otherPayee, hearAll) // which must not remove the other's list
+			b.findsOneRepeat(fileOf("jan-1"))
+		})
+	}
+}
+
+func TestASuccessorFinishesAnInterruptedRunWithNoFlag(t *testing.T) {
+	a, _ := twoClerks(t)
+	a.pays(fileOf("jan-1", "jan-2"), hearNothing)
+	delete(a.known, "jan-2")
+	a.sender.Charter = chartertest.New(3, 4, func(c *charter.Charter) { c.PlanVersion, c.Predecessor.Address = 5, fakeCharter.Address() }).Charter
+	if a.pays(fileOf("jan-1", "jan-2"), hearAll); a.known["jan-2"].Status != client.Confirmed {
+		t.Error("the open row was not paid")
+	}
+}
+
+func TestResultsThatASpreadsheetSavedStillCountAndAreKept(t *testing.T) {
+	for name, save := range map[string]func(string) string{
+		"mark and CRLF": func(text string) string { return "\ufeff" + strings.ReplaceAll(text, "\n", "\r\n") },
+		"semicolons":    strings.NewReplacer(",", ";").Replace,
+		"notes":         strings.NewReplacer("\n", ",note\n").Replace,
+		"title":         func(text string) string { return "January\n" + text },
+		"UTF-16": func(text string) string {
+			text, _ = unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(strings.ReplaceAll(text, ",", "\t"))
+			return text
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			a, b := twoClerks(t)
+			a.pays(fileOf("jan-1"), hearAll)
+			written, err := os.ReadFile(a.results)
+			saved := save(string(written))
+			if err := errors.Join(err, os.WriteFile(a.results, []byte(saved), 0o600)); err != nil {
+				t.Fatal(err)
+			}
+			b.findsOneRepeat(fileOf("jan-1"))
+			a.pays(fileOf("jan-1", "jan-2"), hearAll)
+			if kept, err := os.ReadFile(stem(a.results) + ".1.csv"); string(kept) != saved {
+				t.Errorf("the saved results became %q: %v", kept, err)
+			}
+		})
+	}
+}
+
+func TestResultsThatCannotBeReadAreNotTakenForNone(t *testing.T) {
+	a, _ := twoClerks(t)
+	loop := stem(a.results) + ".1.csv"
+	if err := os.Symlink(loop, loop); err != nil {
+		t.Fatal(err)
+	}
+	if err := (&Records{Results: a.results, Sender: a.sender}).Recall(&File{}, fakeCharter.Network); !errors.Is(err, syscall.ELOOP) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestResultsMayBeLargerThanTheirFile(t *testing.T) {
+	rows := func(header string) io.Reader {
+		parts, padding := []io.Reader{strings.NewReader(header + "\n")}, strings.Repeat("x", 64<<10)+"\n"
+		for n := range maxFileMiB << 4 {
+			parts = append(parts, strings.NewReader(fmt.Sprintf("2,pay-%d,%s,700,confirmed,,", n, fakeCharter.Address())), strings.NewReader(padding))
+		}
+		return io.MultiReader(parts...)
+	}
+	var f File
+	if err := f.Recall(rows("row,id,address,amount,status,txid,error"), fakeCharter.Network); err != nil || len(f.earlier) != maxFileMiB<<4 {
+		t.Errorf("recalled %d rows: %.200v", len(f.earlier), err)
+	}
+	if _, err := Load(rows("n,id,address,amount,a,b,c"), fakeCharter.Network, Statement{}); err == nil || !strings.Contains(err.Error(), "larger than 256 MiB") {
+		t.Errorf("a payout file of that size: %.200v", err)
 	}
 }

@@ -15,8 +15,25 @@ import (
 
 var resultColumns = []string{"row", "id", "address", "amount", "status", "txid", "error", "vout", "fee", "received_at", "confirmed_at"}
 
-// ResultFile is the kind of file that WriteResults writes.
-var ResultFile = outfile.CSV("a file of payout results", resultColumns[:7], resultColumns[7:]...)
+// headBytes is how much of a file's start shows whether it has results.
+const headBytes = 64 << 10
+
+var (
+	// ResultFile is the kind of file that WriteResults writes, also once a spreadsheet has saved it.
+	ResultFile = outfile.Kind{Name: "a file of payout results", Is: areResults}
+	// uneditedResults may be overwritten. Others may hold somebody's notes.
+	uneditedResults = outfile.CSV(ResultFile.Name, resultColumns[:7], resultColumns[7:]...)
+)
+
+func areResults(file io.Reader) bool {
+	_, err := table.Read(io.LimitReader(file, headBytes), 1, hasResultColumns)
+	return err == nil
+}
+
+// hasResultColumns allows them any order, and others beside them.
+func hasResultColumns(names []string) bool {
+	return !slices.ContainsFunc(resultColumns[:7], func(column string) bool { return !slices.Contains(names, column) })
+}
 
 // VoutCell returns a result's vout, or nothing if it has no txid.
 func VoutCell(r client.Result) string {
