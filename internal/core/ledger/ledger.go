@@ -152,6 +152,8 @@ type Update struct {
 	Room room.Level
 	// FeeRate is the ledger's advice, in satoshis for each vbyte.
 	FeeRate bitcoin.Amount
+	// Dispute says, unless it is empty, how an entry differs from the one that the group applied: see [Informed].
+	Dispute string
 	Terms
 }
 

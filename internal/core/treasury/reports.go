@@ -174,8 +174,22 @@ func (t *Treasury) applyEntry(entry *Report, out *Outcome) (events int) {
 		a.deposit(c, run.From)
 		a.noteArrival(c.Amount, run)
 	}
+	if t.charter.OnBitcoin() {
+		applied.Summary = entry.summary()
+	}
 	out.Entries = append(out.Entries, applied)
 	return events + entry.Deposits.Len()
+}
+
+func (r *Report) summary() ledger.Summary {
+	s := ledger.Summary{Point: ledger.Point{Position: r.Position, Hash: r.Hash}}
+	for _, span := range r.Confirmed {
+		s.Spends += int(span.To - span.From)
+	}
+	for run, c := range r.AllDeposits() {
+		s.AddDeposit(run.Treasury, c)
+	}
+	return s
 }
 
 // noteSubmitted records that an author saw templates in the mempool. It works a page of templates

@@ -43,6 +43,7 @@ package treasury
 import (
 	"fmt"
 
+	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/paged"
 	"quorate/internal/identity/charter"
@@ -72,6 +73,8 @@ type Applied struct {
 	Position uint64
 	Facts    [32]byte
 	Requests []uint64 // those that it confirmed, in the order of their templates and outputs
+	// Summary is zero except on Bitcoin, where each signer derives the feed for itself.
+	Summary ledger.Summary
 }
 
 // Treasury is one signer's copy of a group's requests, coins and templates. It takes an epoch through the
