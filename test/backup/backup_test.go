@@ -154,25 +154,39 @@ func TestBackupsThatLapsedNeverPassForCurrent(t *testing.T) {
 	if g.awaitHealth("unbacked", 1); g.healthy() {
 		t.Error("health passes while a backup is out of reach")
 	}
-	plugInMore := g.unplug(1, 2)
+	plugInMore := g.unplug(1)
 	g.Withdraw(present, "refused-unbacked", 2000e8, client.Refused)
-	g.awaitHealth("it goes on without a backup", 3)
+	g.awaitHealth("it goes on without a backup", 2)
 	g.Pause(present)
 
 	g.wipe(g.All...)
 	plugIn()
 	plugInMore()
 	g.restore(rig.Five...)
-	g.awaitHealth("went on without that backup", 3)
+	g.awaitHealth("went on without that backup", 2)
 	for _, member := range rig.Five {
 		if g.Ready(member) {
-			t.Errorf("signer %d is ready among three old backups", member)
+			t.Errorf("signer %d is ready among two old backups", member)
 		}
 	}
 	g.restore(5, 6)
 	g.AwaitReady(g.All...)
 	g.Finish()
 	g.Await("health", g.healthy)
+}
+
+func TestFourCurrentBackupsLeaveItToTheOperators(t *testing.T) {
+	g := found(t, inFolder)
+	g.Await("health", g.healthy)
+	plugIn := g.unplug(0, 1, 2)
+	g.Withdraw(present, "refused-unbacked", 2000e8, client.Refused)
+	g.awaitHealth("it goes on without a backup", 3)
+	g.wipe(g.All...)
+	plugIn()
+	g.restore(g.All...)
+	g.awaitHealth("went on without that backup", 3)
+	g.awaitHealth("counts as current once 1 more", 4)
+	g.awaitHealth("are copies", 7)
 }
 
 func TestAGroupWithoutItsBackupsWaitsUnlessItChoosesProgress(t *testing.T) {

@@ -52,7 +52,6 @@ type backing struct {
 	stream   *backup.Stream // nil without a backup
 	lapses   lapses
 	records  []record // by member
-	atStart  []Lapse  // likewise
 
 	bound    bool
 	waived   bool   // see factWaived
@@ -85,7 +84,6 @@ func newBacking(e *env, rc *recovery) *backing {
 			b.put(factWaived, nil)
 		}
 	}
-	b.atStart = slices.Clone(b.lapses.latest)
 	b.noteRecords()
 	b.reload()
 	return b
@@ -148,9 +146,7 @@ func (b *backing) describe(peer int) BackupStatus {
 		Knew:    b.lapses.latest[peer].Number,
 		Records: never || b.stream != nil && b.stream.Whole() && !b.slow,
 		Witness: rc.integrity != NotIntact && (!rc.copied || rc.claim != nil),
-	}
-	if rc.claim != nil {
-		s.Knew, s.Hopeful = b.atStart[peer].Number, rc.hearing(b.env).hopeful()
+		Hopeful: rc.hearing(b.env).hopeful(),
 	}
 	if r := b.records[peer]; never || b.has(r.ask) {
 		s.Recorded = r.number

@@ -1,8 +1,11 @@
 package group
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"log/slog"
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -170,6 +173,46 @@ func TestABlockThatTheBackupLacksIsNotServedAfterARestart(t *testing.T) {
 	}
 }
 
+// withGaps starts the member again, on logs from which damage has taken a block that no peer supplies.
+func (b *backed) withGaps() {
+	must(b.t, store.RaiseGaps(b.bare.Facts, store.Bounds{Key: 3}))
+	b.open(b.self, Backup{Store: b.objects})
+}
+
+func TestLogsWithGapsNeitherReplaceNorVoidTheBackup(t *testing.T) {
+	b := foundedBacked(t, 0)
+	before := maps.Clone(b.objects.Objects)
+	b.withGaps()
+	b.hear(witness, 1, 2, 3, 4)
+	if b.play(5 * time.Second); !maps.EqualFunc(before, b.objects.Objects, bytes.Equal) || b.backing.lapses.own() != 0 {
+		t.Errorf("the backup now has %q, and the lapses are %v", b.objects.Names(), b.backing.lapses.list())
+	}
+}
+
+func TestAMemberWithGapsServesItsLastBlockOnlyIfTheBackupHasThat(t *testing.T) {
+	for _, has := range []bool{false, true} {
+		b := foundedBacked(t, 0)
+		b.stalled, b.recovery.stage = !has, Settling
+		ref, _ := b.State().Propose(b.now, Proposal{Payload: []byte{1}, Content: addend(1)})
+		b.play(probeInterval)
+		b.stalled, b.sentBlock = false, false
+		b.withGaps()
+		b.Receive(b.now, 1, Fetch{ref})
+		if b.play(probeInterval); b.sentBlock != has {
+			t.Errorf("the backup has it: %v; it is served: %v", has, b.sentBlock)
+		}
+	}
+}
+
+func TestASuspensionDropsNoJobOfTheBackup(t *testing.T) {
+	b, ended := foundedBacked(t, 0), false
+	b.archivist.aside(func(context.Context, func()) error { return nil }, func(time.Time, error) { ended = true })
+	b.suspend(b.now)
+	if b.play(probeInterval); !ended {
+		t.Error("a job that began in that turn never ends")
+	}
+}
+
 func TestNoPeerCanForgeALapse(t *testing.T) {
 	b := foundedBacked(t, 0)
 	if b.hear(PeerStatus{Backup: BackupStatus{Lapses: []Lapse{{Member: 0, Number: 1}}}}, 1); b.backing.lapses.own() != 0 {
@@ -223,19 +266,37 @@ func TestARestoredDiskIsACopyUntilItsBackupProvesCurrent(t *testing.T) {
 	}
 }
 
-func TestALapseThatTooFewRecordedDoesNotCount(t *testing.T) {
-	for recorders, upheld := range map[int]uint64{3: 1, 4: 0} {
+// The other recorders' backups may have gone back in time.
+func TestALapseCountsHoweverFewPeersKnowOfIt(t *testing.T) {
+	for recorders := 1; recorders <= 4; recorders++ {
 		b := foundedBacked(t, 0)
 		b.lapse()
-		r, aware, peers := b.restored(), b.recorded(), []int{1, 2, 3, 4, 5, 6}
-		aware.Backup.Knew = aware.Backup.Recorded
-		r.hear(aware, peers[:recorders]...)
-		r.hear(witness, peers[recorders:5]...)
+		r, peers := b.restored(), []int{1, 2, 3, 4, 5, 6}
+		r.hear(b.recorded(), peers[:recorders]...)
+		r.hear(witness, peers[recorders:]...)
 		if r.play(objectWithin); r.Counts().Upheld != 0 {
-			t.Error("the lapse was dismissed before all had answered")
+			t.Errorf("a lapse that %d peers know of was dismissed", recorders)
 		}
-		if r.hear(witness, 6); r.Counts().Upheld != upheld {
-			t.Errorf("after %d records: %+v", recorders, r.Counts())
+	}
+}
+
+func TestABackupIsUpheldOnlyAmongAQuorumOfCurrentOnes(t *testing.T) {
+	lapsed := foundedBacked(t, 4)
+	lapsed.backing.lapses.sign(lapsed.now)
+	lapse := lapsed.backing.lapses.list()
+	for name, c := range map[string]struct {
+		fifth  BackupStatus
+		upheld uint64
+	}{
+		"has lapsed":                   {BackupStatus{Witness: true, Lapses: lapse}, 0},
+		"has yet to hear of its lapse": {BackupStatus{Witness: true, Hopeful: true}, 0},
+		"has made up for its lapse":    {BackupStatus{Witness: true, Hopeful: true, Lapses: lapse}, 1},
+	} {
+		r := foundedBacked(t, 0).restored()
+		r.hear(lapsed.recorded(), 1, 2, 3)
+		r.hear(PeerStatus{Integrity: Intact, Copied: true, Backup: c.fifth}, 4)
+		if r.play(objectWithin); r.Counts().Upheld != c.upheld {
+			t.Errorf("beside three originals and a backup that %s, it has heard %+v", name, r.Copies().Hearing)
 		}
 	}
 }
@@ -314,5 +375,23 @@ func TestABackupThatHasTheChoiceOfProgressCanBeSwitchedOffAlone(t *testing.T) {
 	b.open(0, Backup{Store: b.objects, Optional: true}).open(0, Backup{Optional: true}).play(2 * backupGivenUp)
 	if !b.open(0, Backup{}).needsBackup()() {
 		t.Errorf("it says %q", b.Unbacked())
+	}
+}
+
+func TestASwitchedOffBackupHoldsNobodyUp(t *testing.T) {
+	for name, then := range map[string]func(*backed){
+		"both settings were removed at once": func(*backed) {},
+		"the disk was moved": func(b *backed) {
+			b.open(0, Backup{Optional: true}).play(2 * backupGivenUp)
+			b.bare = b.bare.Copy()
+		},
+	} {
+		b := foundedBacked(t, 0)
+		then(b.open(0, Backup{Store: b.objects, Optional: true}))
+		before := b.open(0, Backup{}).backing.lapses.own()
+		b.recovery.excused = true
+		if b.play(2 * backupGivenUp); !b.needsBackup()() || b.backing.lapses.own() == before {
+			t.Errorf("%s: it has signed no new lapse, or says %q", name, b.Unbacked())
+		}
 	}
 }

@@ -2,6 +2,7 @@ package group
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"quorate/internal/base/codec"
@@ -15,7 +16,9 @@ const objectWithin = 2 * time.Second
 // A claim says that a copy came from a backup which its member always waited for. It is the value of [store.Copied],
 // so whatever finds the disk to have been copied again voids it.
 //
-// Such a copy becomes an original once enough witnesses have answered, and no peer knows that the member went further.
+// Such a copy becomes an original once it is one of a quorum of originals and current backups, and no peer knows that
+// the member went further. That quorum shares three members with any that acknowledged a request, so one has it even
+// if two backups went back in time. A backup that has lapsed lacks its last blocks, and so can't be one of them.
 type claim struct {
 	lapse uint64 // the backup has made up for those up to this one
 	round uint64 // the member had signed no block above this
@@ -39,7 +42,7 @@ func readCopying(now time.Time, stored []byte) copying {
 type Hearing struct {
 	Lapsed    bool      // the member went on without it
 	Objectors order.Set // who holds a block of the member that it lacks
-	Lacking   int       // how many more witnesses must answer
+	Lacking   int       // how many more peers must answer from an original or a current backup
 	unheard   order.Set
 }
 
@@ -50,24 +53,26 @@ func (rc *recovery) hearing(e *env) *Hearing {
 	if !rc.copied || rc.claim == nil {
 		return nil
 	}
-	h, witnesses, unaware := new(Hearing), 0, 0
+	h, current := new(Hearing), 0
 	for peer := range e.peers.All() {
 		switch s := &rc.peerStatuses[peer]; {
 		case s.Incarnation == 0 || e.unlinked.Has(peer):
 			h.unheard = h.unheard.With(peer)
 		case s.Yours > rc.claim.round:
 			h.Objectors = h.Objectors.With(peer)
-		case s.Backup.Witness && s.Integrity != NotIntact:
-			if witnesses++; s.Backup.Knew <= rc.claim.lapse {
-				unaware++
-			}
+		case s.current(e.backing.lapses.latest[peer]):
+			current++
 		}
 	}
-	// A lapse that too few recorded never freed the member. One liar could feign that, so it counts only if every
-	// peer is a witness: any that had built on a later block would then object.
-	idle := witnesses == e.peers.Len() && witnesses-unaware < e.backing.recorders()
-	h.Lapsed, h.Lacking = e.backing.lapses.own() > rc.claim.lapse && !idle, max(rc.charter.Quorum()-1-witnesses, 0)
+	h.Lapsed, h.Lacking = e.backing.lapses.own() > rc.claim.lapse, max(rc.charter.Quorum()-1-current, 0)
 	return h
+}
+
+// current reports whether the sender is on an original, or on a backup that has made up for its last lapse. A restored
+// member is hopeful until it hears of a lapse, so its hope counts only once it lists that.
+func (s *PeerStatus) current(last Lapse) bool {
+	knows := last.Number == 0 || slices.Contains(s.Backup.Lapses, last)
+	return s.Backup.Witness && s.Integrity != NotIntact && (!s.Copied || s.Backup.Hopeful && knows)
 }
 
 // weighClaim makes an original of a restored disk that has proved to be current.

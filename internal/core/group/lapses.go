@@ -48,7 +48,7 @@ func readLapses(r *codec.Reader, size int) (list []Lapse) {
 type BackupStatus struct {
 	Lapses   []Lapse // all that the sender knows
 	Recorded uint64  // the peer's last lapse that the sender would still know after a restore
-	Knew     uint64  // the peer's last lapse that it knows of; if it was just restored, that its backup knew of
+	Knew     uint64  // the peer's last lapse that it knows of; only release 0.5.0 reads it
 	Records  bool    // it expects to record another in time
 	Witness  bool    // it still knows all that it has ever called recorded
 	Hopeful  bool    // it was restored, and no peer has spoken against its backup

@@ -33,5 +33,5 @@ func explainHearing(ch *charter.Charter, h *group.Hearing) string {
 	case h.Lacking == 0:
 		return restored + "and gives its other peers a moment to answer"
 	}
-	return restored + fmt.Sprintf("which counts as current once %d more peers are up, each on its disk or a backup", h.Lacking)
+	return restored + fmt.Sprintf("which counts as current once %d more peers are up, each on its disk or a current backup", h.Lacking)
 }

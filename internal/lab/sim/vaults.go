@@ -3,6 +3,7 @@ package sim
 import (
 	"bytes"
 	"context"
+	"encoding/binary"
 	"errors"
 	"log/slog"
 	"maps"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"quorate/internal/base/objects/objectstest"
+	"quorate/internal/base/store"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/backup"
 	"quorate/internal/core/group"
@@ -32,6 +34,7 @@ type vault struct {
 	harmed           bool              // objects were lost or changed
 	sent             uint64            // the round of the last block that its signer has sent
 	lacked           uint64            // see [node.noteLapse]
+	lapse, claim     uint64            // the last lapse that its signer has sent, and that it had made up for when it was restored
 }
 
 func (w *world) backed() bool { return w.Seed >= firstBacked && w.Seed < firstUpgraded }
@@ -87,6 +90,9 @@ func (n *node) checkBacked(peer int, sent replica.Message) {
 		}
 	case group.PeerStatus:
 		for _, l := range m.Backup.Lapses {
+			if l.Member == n.member {
+				v.lapse = max(v.lapse, l.Number)
+			}
 			if l.Member == peer && l.Number == m.Backup.Recorded && !v.harmed && !v.holds(l.Signature[:]) {
 				n.w.fail("backup: %v calls a lapse recorded that its backup lacks", n)
 			}
@@ -199,7 +205,7 @@ func (w *world) harmedVaults() []*node {
 
 // loseEveryDisk wipes the whole group under load, while its backups are in trouble, and restores it. No check is
 // relaxed: the group must have forgotten nothing. It reports whether the group came back, which it must unless
-// backups were harmed, or the operators chose progress.
+// backups were harmed, lapses left fewer than a quorum of them, or the operators chose progress.
 func (w *world) loseEveryDisk() bool {
 	w.awaitVaults()
 	w.troubleVaults()
@@ -218,6 +224,7 @@ func (w *world) loseEveryDisk() bool {
 	}
 	behind := w.nodesWhere(func(n *node) bool { return !n.restoreVault() })
 	behind = slices.DeleteFunc(behind, (*node).harmedUnseen)
+	enough := w.enoughUnlapsed()
 	for _, n := range w.nodes {
 		n.keptDown = false
 		n.restartSoon()
@@ -229,13 +236,19 @@ func (w *world) loseEveryDisk() bool {
 	case w.Err != nil:
 	case back && w.choosesProgress():
 		w.fail("promise 3: a group that chose progress came back without its operators' word")
-	case !back && !w.choosesProgress() && len(w.harmedVaults()) == 0:
+	case back && !enough:
+		w.fail("promise 3: the group came back from fewer than a quorum of current backups")
+	case !back && !w.choosesProgress() && len(w.harmedVaults()) == 0 && w.enoughUnlapsed(): // a backup may hold a lapse that was never sent
 		w.fail("promise 5: the group doesn't come back from its backups\n%s", w.describe())
 	case back:
 		w.count("backup: group came back")
 		w.checkRestored(behind)
 	}
 	return back && w.Err == nil
+}
+
+func (w *world) enoughUnlapsed() bool {
+	return len(w.nodesWhere(func(n *node) bool { return n.vault.claim >= n.vault.lapse })) >= w.quorum
 }
 
 // troubleVaults has bursts of load and faults, with lulls that are long enough for backups to lapse. It ends in a burst.
@@ -270,6 +283,7 @@ func (n *node) restoreVault() (current bool) {
 		n.wipe()
 		return false
 	}
+	n.vault.claim, _ = binary.Uvarint(disk.Facts.Get(store.Copied))
 	replacedAt := n.replacedAt
 	if n.replaceDisk(disk); contents.Round < n.vault.sent {
 		w.count("backup: restored though behind")
@@ -299,7 +313,7 @@ func (n *node) noteLapse() {
 
 // harmedUnseen reports whether the signer was restored from a harmed backup, and no peer's restored disk has a later
 // block of it. Nothing that is left was built on the lost blocks, and nobody can know of them, so it may pass for current.
-// That does not excuse a lapse, unless the backup of a peer that recorded it may have been harmed too.
+// That does not excuse a lapse.
 func (n *node) harmedUnseen() bool {
 	if !n.vault.harmed {
 		return false
@@ -307,7 +321,7 @@ func (n *node) harmedUnseen() bool {
 	contents, err := n.readVault(n.w.newDisk())
 	if err != nil {
 		return false
-	} else if contents.Round < n.vault.lacked && len(n.w.harmedVaults()) == 1 {
+	} else if contents.Round < n.vault.lacked {
 		n.w.count("backup: harmed, and lapsed too")
 		return false
 	}

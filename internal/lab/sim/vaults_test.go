@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"quorate/internal/base/objects/objectstest"
+	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
-	"quorate/internal/lab/knownbug"
 )
 
 // newBacked returns a group in which every signer has a backup.
@@ -26,16 +26,19 @@ func TestOneCurrentBackupOfAQuorumKeepsARequestFromBeingForgotten(t *testing.T) 
 	t.Parallel()
 	restoreAfterARequest(t, 3, 1)
 	restoreAfterARequest(t, 2, 2)
-	if c := restoreAfterARequest(t, 3, 0); !c.report(6).Ready {
-		t.Errorf("four current backups don't bring the group back:\n%s", c.describe())
+	if c := restoreAfterARequest(t, 2, 0); !c.report(6).Ready {
+		t.Errorf("five current backups don't bring the group back:\n%s", c.describe())
 	}
 }
 
-// The backups are just as they were before the request, and from those the group must come back.
+// With two rolled back, the backups are just as they were before the request. So four that seem current prove nothing.
 func TestLapsedAndRolledBackBackupsDoNotHideARequest(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `promise 4: signer 6 says that \S+ is unknown, after it was`)
-	restoreAfterARequest(t, 3, 2)
+	for _, rolledBack := range []int{2, 0} {
+		if c := restoreAfterARequest(t, 3, rolledBack); c.report(6).Phase != string(replica.Restored) {
+			t.Errorf("with %d rolled back, the group doesn't call for its operators:\n%s", rolledBack, c.describe())
+		}
+	}
 }
 
 // restoreAfterARequest has five signers acknowledge a request that never reaches the ledger. Some of their backups have
