@@ -66,6 +66,15 @@ func Verify(ctx context.Context, p Place, all bool) (Contents, error) {
 	return Contents{}, err
 }
 
+// Round returns the last round in which the signer may have signed a block, as far as the backup knows.
+func (p Place) Round(ctx context.Context) (uint64, error) {
+	last, err := p.newest(ctx)
+	if err != nil {
+		return 0, err
+	}
+	return last.round, nil
+}
+
 // newest returns the last whole entry. That is the head, unless a crash or a late write has left the head behind.
 // An entry that can't be read, and never became the head, was torn before anything could rest on it.
 func (p Place) newest(ctx context.Context) (*entry, error) {

@@ -53,15 +53,18 @@ type backing struct {
 	lapses   lapses
 	records  []record // by member
 
-	bound    bool
-	waived   bool   // see factWaived
-	pleading bool   // it has signed a lapse, and waits for that to be recorded
-	claim    uint64 // the number of the last lapse that the backup has made up for
+	bound     bool
+	waived    bool   // see factWaived
+	pleading  bool   // it has signed a lapse, and waits for that to be recorded
+	owesLapse bool   // it signs one once it is level, and waits for nobody
+	claim     uint64 // the number of the last lapse that the backup has made up for
 
 	first     uint64    // the ask with which the loaded state reaches the backup
 	awaited   uint64    // an ask of the stream
 	awaitedAt time.Time // since when the member has waited for that; zero if it waits for none
 	slow      bool
+
+	spared inspection
 }
 
 // record is a stored lapse, and the ask with which it reaches the backup.
@@ -71,22 +74,28 @@ type record struct{ number, ask uint64 }
 func newBacking(e *env, rc *recovery) *backing {
 	b := &backing{env: e, recovery: rc, lapses: newLapses(e), records: make([]record, e.cfg.Charter.Size())}
 	if to := e.cfg.Backup.Store; to != nil {
-		b.stream, e.disk = backup.NewStream(backup.Place{Store: to, Charter: e.cfg.Charter, Member: e.self}, e.cfg.Identity, e.disk, e.cfg.Limits.BackupLogBytes)
+		b.stream, e.disk = backup.NewStream(b.placeIn(to), e.cfg.Identity, e.disk, e.cfg.Limits.BackupLogBytes)
 	}
-	// A copy's lapse may be over: its original may have been bound again.
-	stored := e.disk.Facts.Get(factBacked)
-	if lapsed := bytes.Equal(stored, backedLapsed) && e.disk.Facts.Get(store.Copied) == nil; !lapsed && !b.never() {
+	// A copy's lapse may be over: its original may have been bound again. With the backup switched off it can't wait
+	// for a new one to be recorded, since peers that have switched theirs off record none.
+	copied, off := e.disk.Facts.Get(store.Copied) != nil, b.stream == nil
+	lapsed := bytes.Equal(e.disk.Facts.Get(factBacked), backedLapsed)
+	if b.owesLapse = lapsed && copied && off; !b.never() && (!lapsed || copied && !off) {
 		b.bind()
 	}
 	// A copy's original may have made a claim since. Without the choice of progress, this run's first entry will.
 	if e.disk.Facts.Get(factWaived) != nil {
-		if b.waived = e.cfg.Backup.Optional && e.disk.Facts.Get(store.Copied) == nil; !b.waived {
+		if b.waived = (e.cfg.Backup.Optional || off) && !copied; !b.waived {
 			b.put(factWaived, nil)
 		}
 	}
 	b.noteRecords()
 	b.reload()
 	return b
+}
+
+func (b *backing) placeIn(s objects.Store) backup.Place {
+	return backup.Place{Store: s, Charter: b.cfg.Charter, Member: b.self}
 }
 
 // reload must come before the member reads its logs again. They may hold blocks that the backup lacks.
@@ -120,14 +129,11 @@ func (b *backing) has(ask uint64) bool { return b.stream != nil && ask <= b.stre
 // allows reports whether what rests on an ask may be sent and counted.
 func (b *backing) allows(ask uint64) bool { return !b.bound || b.has(ask) }
 
-// spares reports whether the member leaves its backup alone, because that may know more than its disk. It makes
-// no block then, so it has no need to write or to lapse.
+// spares reports whether the member leaves its backup alone, because that may know more than its disk: one that is
+// empty, a copy, or has gaps. It makes no block then, so it has no need to write or to lapse.
 func (b *backing) spares() bool {
-	rc, integrity := b.recovery, b.recovery.integrity
-	if rc.gaps != nil {
-		integrity = rc.gaps.integrity
-	}
-	return rc.stage == Empty || integrity == NotIntact || rc.copied && !rc.excused
+	rc := b.recovery
+	return rc.stage == Empty || rc.integrity == NotIntact || rc.copied && !rc.excused
 }
 
 // noteRecords asks the backup for the lapses that were stored since the last call.
@@ -174,6 +180,10 @@ func (b *backing) enoughPeers(say func(peer int, s *BackupStatus) bool) bool {
 
 // weigh stores the peers' lapses, and frees the member from a backup that is overdue, if it may.
 func (b *backing) weigh(now time.Time) {
+	if b.owesLapse && !b.spares() {
+		b.owesLapse = false
+		b.lapses.sign(now)
+	}
 	if b.lapses.store(now) {
 		b.noteRecords()
 	}
@@ -266,7 +276,10 @@ func (m *Member) Unbacked() string {
 // backUp starts the stream's jobs. It comes last in a turn, so that one entry meets all the turn's asks.
 func (m *Member) backUp(now time.Time) {
 	b := m.backing
-	if b.watch(now); b.stream == nil || b.spares() {
+	if b.watch(now); b.stream == nil {
+		return
+	} else if b.spares() {
+		b.inspect(now)
 		return
 	}
 	jobs, err := b.stream.Advance(now, backupSource{m.State(), b})

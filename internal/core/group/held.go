@@ -65,11 +65,15 @@ func (s *State) releaseBlock(now time.Time) {
 // sends none of its own blocks, and doesn't settle.
 func (b *backing) covers() bool { return b.allows(b.first) || b.spares() }
 
-// stops reports whether a message must not leave. A folder that was moved leaves its backup alone for now, but it too
-// may hold a block that was never released.
+// stops reports whether a message must not leave. A folder that was moved or has gaps leaves its backup alone for now,
+// but it too may hold a block that was never released.
 func (b *backing) stops(m Outgoing) bool {
-	moved := b.recovery.copied && b.recovery.claim == nil && !b.allows(b.first)
-	return (moved || !b.covers()) && order.IsBlock(m.Data) && b.parser.BlocksOf(b.self)(m.Data)
+	if rc := b.recovery; b.allows(b.first) || !order.IsBlock(m.Data) {
+		return false
+	} else if moved := rc.copied && rc.claim == nil; moved || !b.spares() {
+		return b.parser.BlocksOf(b.self)(m.Data)
+	}
+	return b.withholds(m.Data)
 }
 
 // Bound reports whether all that the member signs must first be in its backup.

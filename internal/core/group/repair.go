@@ -220,7 +220,7 @@ func (m *Member) suspend(now time.Time) {
 		m.err = nil
 	}
 	bulk := slices.DeleteFunc(m.out.Send, func(o Outgoing) bool { return !o.Bulk })
-	m.out = Effects{Send: bulk, Serve: m.out.Serve, Sync: m.out.Sync, Wake: now}
+	m.out = Effects{Send: bulk, Serve: m.out.Serve, Sync: m.out.Sync, Backup: m.out.Backup, Wake: now}
 	m.repairer.keepMark(mark, from)
 	m.repairer.distrustWrong(m.app)
 	if !m.repairer.suspended() {
