@@ -24,6 +24,8 @@ type Config struct {
 	Owner func(template uint64) (owner string, requests int)
 	// WasSubmitted reports whether the ledger is known to have had a template.
 	WasSubmitted func(template uint64) bool
+	// InFlight returns a template unless it is confirmed. It is nil if all signers share one ledger node: see stragglers.go.
+	InFlight func(template uint64) (*bitcoin.Template, bool)
 }
 
 // Item is a template with the signatures that a job needs.
@@ -87,6 +89,7 @@ type Cosigner struct {
 	schedule
 	workload
 	uplink
+	stragglers
 	out Effects
 }
 
@@ -119,7 +122,7 @@ func New(cfg Config, roster *Roster) *Cosigner {
 
 // Reset forgets all templates, because the ledger's mempool may be gone. Plan those in flight again.
 func (c *Cosigner) Reset() {
-	c.entries, c.planned, c.uplink = entries{}, 0, uplink{}
+	c.entries, c.planned, c.uplink, c.stragglers = entries{}, 0, uplink{}, stragglers{}
 	c.schedule = schedule{ledgerTime: c.ledgerTime}
 }
 
@@ -158,8 +161,10 @@ func (c *Cosigner) LedgerTime() time.Duration { return c.ledgerTime }
 // Holds reports whether the numbered template is one of those.
 func (c *Cosigner) Holds(number uint64) bool { return c.entries.get(number) != nil }
 
-// Seen stops the work on a template that is in the ledger's mempool, or confirmed.
+// Seen stops the work on a template that is in the ledger's mempool, or confirmed. It must be called
+// again once the template is no longer in flight.
 func (c *Cosigner) Seen(number uint64) {
+	delete(c.sought, number)
 	if e := c.entries.get(number); e != nil {
 		c.entries.remove(e)
 		c.shown(e)
@@ -182,6 +187,8 @@ func (c *Cosigner) Receive(now time.Time, from int, shares []Share) {
 				*early = Parcel{}
 			}
 			early.Shares = append(early.Shares, s)
+		} else if c.InFlight != nil {
+			c.answer(from, s)
 		}
 	}
 }
@@ -206,15 +213,20 @@ func (c *Cosigner) merge(e *entry, from int, signatures Signatures) {
 // share sends the signer's own signatures on e to the batch's collectors.
 func (c *Cosigner) share(e *entry) {
 	for peer := range e.batch.collectors.Without(c.Self).All() {
-		i := slices.IndexFunc(c.out.Send, func(p Parcel) bool {
-			return p.Peer == peer && p.inputs+len(e.own) <= maxShareSignatures
-		})
-		if i < 0 {
-			i, c.out.Send = len(c.out.Send), append(c.out.Send, Parcel{Peer: peer, Shares: make([]Share, 0, len(e.batch.entries))})
-		}
-		p := &c.out.Send[i]
-		p.Shares, p.inputs = append(p.Shares, Share{Number: e.number, Signatures: e.own}), p.inputs+len(e.own)
+		c.send(peer, Share{e.number, e.own}, len(e.batch.entries))
 	}
+}
+
+// send adds a share to a peer's parcel. A new parcel gets room for so many.
+func (c *Cosigner) send(peer int, s Share, room int) {
+	i := slices.IndexFunc(c.out.Send, func(p Parcel) bool {
+		return p.Peer == peer && p.inputs+len(s.Signatures) <= maxShareSignatures
+	})
+	if i < 0 {
+		i, c.out.Send = len(c.out.Send), append(c.out.Send, Parcel{Peer: peer, Shares: make([]Share, 0, room)})
+	}
+	p := &c.out.Send[i]
+	p.Shares, p.inputs = append(p.Shares, s), p.inputs+len(s.Signatures)
 }
 
 // Advance returns what to do now, and when to call again at the latest. Templates below committed
@@ -227,6 +239,7 @@ func (c *Cosigner) Advance(now time.Time, committed uint64, roundTime time.Durat
 		c.openBatches(now, q, committed, roundTime)
 	}
 	c.startSigning(now, roundTime)
+	c.startResigning()
 	c.startSubmitting(now)
 	out := c.out
 	c.out = Effects{}

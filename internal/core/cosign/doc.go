@@ -9,6 +9,7 @@
 // falls silent gets a stand-in (standin.go). Signers that disagree about a signing set lose time, never safety:
 // until the ledger shows the transactions, timeouts bring in more signers and more collectors (batch.go).
 // Calls to the ledger are paced (submit.go), and its verdicts may call for another (verdicts.go).
+// A signer whose own node has a transaction still signs for peers whose nodes lack it (stragglers.go).
 // If nothing helps, obstacle.go says why.
 //
 // Everything here is a pure state machine. Signing, checking and submitting are [Effects] that the

@@ -126,6 +126,10 @@ func (q *ownerQueue) takeJob(inputs int) *Job {
 
 // Signed takes the signer's own signatures for a job, in the order of its items, and when the worker finished them.
 func (c *Cosigner) Signed(signedAt time.Time, job *Job, signatures []Signatures) {
+	if job == c.resigning {
+		c.resigned(signatures)
+		return
+	}
 	at := slices.Index(c.jobs, job)
 	if at < 0 {
 		return // another Cosigner's
