@@ -193,7 +193,8 @@ func ask[T any](ctx context.Context, s session, call func(context.Context) (T, e
 
 func classify(err error) error {
 	no, answered := errors.AsType[*client.Error](err)
-	if answered && !no.Final() || errors.Is(err, ledger.ErrNoAnswer) || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
+	noLedger := errors.Is(err, ledger.ErrNoAnswer) || errors.Is(err, ledger.ErrBehind)
+	if answered && !no.Final() || noLedger || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, context.Canceled) {
 		return exitError{err, exitUnknown}
 	}
 	return err

@@ -183,7 +183,9 @@ func healthVerdict(c *client.Charter, reports []healthReport) error {
 			votes[cause]++
 		}
 	}
-	maps.DeleteFunc(votes, func(cause string, n int) bool { return n < c.WeakQuorum() || cause == string(replica.Unbacked) })
+	maps.DeleteFunc(votes, func(cause string, n int) bool {
+		return n < c.WeakQuorum() || cause == string(replica.Unbacked) || cause == string(replica.Misread)
+	})
 	switch idle := neglectful(c, reports); {
 	case len(votes) > 0:
 		return fmt.Errorf("payments are stalled: %s", strings.Join(slices.Sorted(maps.Keys(votes)), ", "))

@@ -3,6 +3,7 @@
 // One goroutine polls the node (poll.go). It gives the blocks at the charter's depth to package index, which derives
 // the feed, and looks for the group's spends in the later blocks and the mempool (unburied.go). It publishes what it
 // found as a [view], from which streams (follow.go) and other calls (calls.go) are answered.
+// A signer's index is held against what its group has applied (compare.go).
 //
 // Nothing above the charter's depth is stored, so a shallower reorganisation undoes nothing.
 package btc
@@ -58,11 +59,14 @@ type Node struct {
 
 // wishes are what callers want of the next poll.
 type wishes struct {
-	order    index.Order
-	accepted []*wire.MsgTx // by the node, since the last poll
-	reads    uint64        // counts the fresh reads that were asked for
-	era      int           // if it is above the index's, that is to be opened again
-	afresh   int           // likewise, to be thrown away
+	order     index.Order
+	accepted  []*wire.MsgTx    // by the node, since the last poll
+	templates []bitcoin.TxID   // likewise: see [Node.Recognise]
+	applied   []ledger.Summary // likewise: see [Node.Compare]
+	streams   int              // that are open
+	reads     uint64           // counts the fresh reads that were asked for
+	era       int              // if it is above the index's, that is to be opened again
+	afresh    int              // likewise, to be thrown away
 }
 
 // view is the outcome of one poll. It never changes.
@@ -76,11 +80,12 @@ type view struct {
 	order     index.Order
 	head      index.Head
 	tip       int64
-	level     bool                    // the index has every buried block, and watches every range
+	level     bool                    // the node has every block that it knows of, and the index every buried one and every range
 	unscanned int64                   // buried blocks that the index lacks
 	pending   map[bitcoin.TxID]*spend // the group's spends that the node holds, and that are in no entry
 	mined     []bitcoin.TxID          // those of them that are in its blocks, sorted
 	feeRate   bitcoin.Amount
+	dispute   string
 }
 
 // searched reports whether pending has all spends of the index's coins, up to the tip and in the mempool.
@@ -130,11 +135,16 @@ func (n *Node) Close() {
 	_ = os.RemoveAll(n.temporary) // the system does, otherwise
 }
 
+// note changes the wishes, for whenever the next poll is.
+func (n *Node) note(change func(*wishes)) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	change(&n.wishes)
+}
+
 // wish changes the wishes, and has the node polled soon.
 func (n *Node) wish(change func(*wishes)) {
-	n.mu.Lock()
-	change(&n.wishes)
-	n.mu.Unlock()
+	n.note(change)
 	select {
 	case n.wake <- struct{}{}:
 	default:
@@ -145,7 +155,7 @@ func (n *Node) takeWishes() wishes {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	w := n.wishes
-	n.wishes.accepted = nil
+	n.wishes.accepted, n.wishes.templates, n.wishes.applied = nil, nil, nil
 	return w
 }
 
@@ -201,12 +211,10 @@ func (n *Node) rebuild(v *view, cause error) error {
 // mend passes an error on. If the index is to blame, it is opened or derived again.
 func (n *Node) mend(v *view, err error) error {
 	switch {
-	case errors.Is(err, index.ErrOtherOrder), errors.Is(err, index.ErrDamaged):
+	case errors.Is(err, index.ErrOtherOrder), errors.Is(err, index.ErrDamaged), errors.Is(err, errMisread):
 		return n.rebuild(v, err)
 	case errors.Is(err, index.ErrDisk):
-		n.mu.Lock() // the next poll can wait: the disk may stay full
-		defer n.mu.Unlock()
-		n.wishes.era = max(n.wishes.era, v.era+1)
+		n.note(func(w *wishes) { w.era = max(w.era, v.era+1) }) // the next poll can wait: the disk may stay full
 		return fmt.Errorf("%w: %v", ledger.ErrUnfit, err)
 	}
 	return err

@@ -179,7 +179,8 @@ func TestEvictedSpendsAreReportedAndSentAgainInOrder(t *testing.T) {
 			return len(count(u)) == len(family)
 		}
 	}
-	listed, evicted := func(u ledger.Update) []bitcoin.TxID { return u.Mempool }, func(u ledger.Update) []bitcoin.TxID { return u.Evicted }
+	listed := func(u ledger.Update) []bitcoin.TxID { s.Recognise(u.Mempool); return u.Mempool }
+	evicted := func(u ledger.Update) []bitcoin.TxID { return u.Evicted }
 	must(t, s.follow(
 		once(listed, func() { s.node.mempool, s.node.refusal = nil, "mempool min fee not met" }),
 		once(evicted, func() { s.node.refusal = "" }),

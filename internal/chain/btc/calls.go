@@ -24,6 +24,16 @@ func (n *Node) Ordered(horizon uint64, ranges func(from int) []ledger.Range) {
 	}
 }
 
+// Compare implements [ledger.Informed].
+func (n *Node) Compare(applied []ledger.Summary) {
+	n.note(func(w *wishes) { w.applied = append(w.applied, applied...) })
+}
+
+// Recognise implements [ledger.Informed].
+func (n *Node) Recognise(templates []bitcoin.TxID) {
+	n.note(func(w *wishes) { w.templates = append(w.templates, templates...) })
+}
+
 // Submit implements [ledger.Ledger]. It sends nothing to a node that has not passed its checks.
 func (n *Node) Submit(ctx context.Context, txs [][]byte) ([]ledger.Result, error) {
 	if n.latest().err != nil {

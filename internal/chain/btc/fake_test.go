@@ -11,8 +11,12 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
+	"github.com/btcsuite/btcd/blockchain"
 	"github.com/btcsuite/btcd/btcjson"
+	"github.com/btcsuite/btcd/btcutil/v2"
+	"github.com/btcsuite/btcd/mining"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"quorate/internal/chain/btc/index"
@@ -27,11 +31,14 @@ type fake struct {
 	chain    string
 	blocks   []*wire.MsgBlock
 	mempool  []*wire.MsgTx
-	pruned   int    // the blocks below this height
-	refusal  string // of every transaction
-	floor    int64  // if set, only a package may have a transaction whose first output is this large
-	dear     bool   // every transaction pays more than a call allows by default
-	oldCalls bool   // submitpackage has no such limit, and no argument for it
+	pruned   int           // the blocks below this height
+	refusal  string        // of every transaction
+	floor    int64         // if set, only a package may have a transaction whose first output is this large
+	dear     bool          // every transaction pays more than a call allows by default
+	oldCalls bool          // submitpackage has no such limit, and no argument for it
+	missing  int           // blocks of which it has only the headers
+	initial  bool          // it says that it is in its initial download
+	age      time.Duration // of its last blocks
 	password string
 	fetched  int // blocks
 	listings int // of the mempool
@@ -61,8 +68,11 @@ func (f *fake) extend(blocks int, txs ...*wire.MsgTx) {
 	for range blocks {
 		f.nonce++
 		header := wire.BlockHeader{PrevBlock: f.blocks[len(f.blocks)-1].BlockHash(), Nonce: f.nonce}
-		coinbase := &wire.MsgTx{TxIn: []*wire.TxIn{{}}}
-		f.blocks = append(f.blocks, &wire.MsgBlock{Header: header, Transactions: slices.Concat([]*wire.MsgTx{coinbase}, f.mempool, txs)})
+		coinbase := &wire.MsgTx{TxIn: []*wire.TxIn{{PreviousOutPoint: wire.OutPoint{Index: wire.MaxPrevOutIndex}}}}
+		block := &wire.MsgBlock{Header: header, Transactions: slices.Concat([]*wire.MsgTx{coinbase}, f.mempool, txs)}
+		all := btcutil.NewBlock(block).Transactions()
+		mining.AddWitnessCommitment(all[0], all)
+		block.Header.MerkleRoot, f.blocks = blockchain.CalcMerkleRoot(all, false), append(f.blocks, block)
 		f.mempool, txs = nil, nil
 	}
 }
@@ -105,7 +115,10 @@ func (f *fake) answer(method string, param any) (any, *btcjson.RPCError) {
 	height := slices.IndexFunc(f.blocks, func(b *wire.MsgBlock) bool { return b.BlockHash().String() == param })
 	switch method {
 	case "getblockchaininfo":
-		return map[string]any{"chain": f.chain, "pruneheight": f.pruned}, nil
+		return map[string]any{
+			"chain": f.chain, "pruneheight": f.pruned, "blocks": len(f.blocks) - 1, "headers": len(f.blocks) - 1 + f.missing,
+			"initialblockdownload": f.initial, "mediantime": time.Now().Add(-f.age).Unix(),
+		}, nil
 	case "getbestblockhash":
 		return f.blocks[len(f.blocks)-1].BlockHash().String(), nil
 	case "getblockheader":

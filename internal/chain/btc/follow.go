@@ -26,12 +26,15 @@ type stream struct {
 	listed  map[bitcoin.TxID]bool
 	feeRate bitcoin.Amount
 	blocks  ledger.Blocks
+	dispute string
 	current bool
 }
 
 // Follow implements [ledger.Ledger].
 func (n *Node) Follow(ctx context.Context, after ledger.Point, each func(ledger.Update) error) error {
 	s := stream{Node: n, each: each, at: after, listed: map[bitcoin.TxID]bool{}}
+	n.note(func(w *wishes) { w.streams++ })
+	defer n.note(func(w *wishes) { w.streams-- })
 	v, err := n.fresh(ctx, func(v *view) bool { return n.cfg.Paced || v.level })
 	if err == nil {
 		err = s.checkStart(v)
@@ -115,7 +118,7 @@ func (s *stream) send(v *view) error {
 	}
 	// The group may have spent any buried deposit, and a spend shows only once the index has its coin.
 	becomesCurrent := !s.current && v.unscanned <= 0
-	if s.current = s.current || becomesCurrent; becomesCurrent || s.feeRate != v.feeRate {
+	if s.current = s.current || becomesCurrent; becomesCurrent || s.feeRate != v.feeRate || s.dispute != v.dispute {
 		return s.tell(v, ledger.Update{Current: becomesCurrent})
 	}
 	return nil
@@ -156,5 +159,6 @@ func (s *stream) sendPending(v *view) error {
 
 func (s *stream) tell(v *view, u ledger.Update) error {
 	u.FeeRate, u.Terms, s.feeRate = v.feeRate, s.terms(), v.feeRate
+	u.Dispute, s.dispute = v.dispute, v.dispute
 	return s.each(u)
 }

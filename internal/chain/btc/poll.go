@@ -43,6 +43,7 @@ func (f *fork) Error() string {
 type poller struct {
 	*Node
 	unburied *unburied
+	compared comparison
 	era      int
 	tip      rpc.Block // the index is on its chain; zero until the node has been checked, and after any error
 	feeRate  bitcoin.Amount
@@ -84,33 +85,45 @@ func (p *poller) poll(w wishes, v *view) (more bool, err error) {
 	if err := p.prepare(w); err != nil {
 		return false, err
 	}
-	v.head = p.index.Head() // a fork is judged by it
-	if err := p.readTip(); err != nil {
+	v.head = p.index.Head()        // a fork is judged by it
+	info, err := p.rpc.Info(p.ctx) // first, so that the tip has every block that this counts
+	if err == nil {
+		err = p.readTip(info)
+	}
+	if err != nil {
 		return false, err
 	}
 	buried := p.tip.Height + 1 - int64(p.cfg.Charter.Chain.Confirmations)
 	if more, err = p.advance(w.order, buried); err != nil {
 		return false, err
 	}
-	v.head, v.tip, v.feeRate = p.index.Head(), p.tip.Height, p.feeRate
-	v.level = v.head.Height >= buried && v.head.Watches(w.order)
+	if info.Syncing { // only now, since a node may prune blocks while it syncs
+		return more, fmt.Errorf("%w: it is still syncing, and has reached height %d", ledger.ErrBehind, p.tip.Height)
+	}
+	if err := p.compared.run(p.index, w.order); err != nil {
+		return false, err
+	}
+	v.head, v.tip, v.feeRate, v.dispute = p.index.Head(), p.tip.Height, p.feeRate, p.compared.dispute
+	v.level = info.Missing <= 0 && v.head.Height >= buried && v.head.Watches(w.order)
 	if v.unscanned = buried - v.head.Height; v.searched() {
 		err = p.unburied.read(p.ctx, p.tip)
 	}
 	if err == nil {
-		v.pending, err = p.unburied.pending(p.ctx)
+		v.pending, err = p.unburied.pending(p.ctx, w.streams > 0)
 		v.mined = p.unburied.mined
 	}
 	return more && err == nil, err
 }
 
 func (p *poller) prepare(w wishes) error {
+	p.compared.add(w.applied)
 	if p.index == nil {
 		if err := p.openIndex(); err != nil {
 			return fmt.Errorf("%w: %v", ledger.ErrUnfit, err)
 		}
 		p.unburied = newUnburied(p.sender, p.index, p.cfg.Charter.Members[0].Wallet)
 	}
+	p.unburied.recognise(w.templates)
 	if p.unburied.accept(w.accepted); !p.cfg.Paced && w.reads > p.latest().reads {
 		p.unburied.doubt() // a command asks seldom, and acts on the answer
 	}
@@ -128,14 +141,14 @@ func (p *poller) prepare(w wishes) error {
 }
 
 // readTip reads the node's tip, and checks that the index is on its chain.
-func (p *poller) readTip() error {
+func (p *poller) readTip(info rpc.Info) error {
 	tip, err := p.rpc.Tip(p.ctx, p.tip)
 	if err != nil || tip == p.tip {
 		return err
 	}
 	if p.tip == (rpc.Block{}) || tip.Height < p.tip.Height {
 		p.unburied.doubt()
-		if err := p.checkNode(tip); err != nil {
+		if err := p.checkNode(info, tip); err != nil {
 			return err
 		}
 	}
@@ -154,11 +167,9 @@ func (p *poller) isStart(hash chainhash.Hash) bool {
 }
 
 // checkNode fails unless the node is on the charter's chain, and has the blocks that are yet to be scanned.
-func (p *poller) checkNode(tip rpc.Block) error {
+func (p *poller) checkNode(info rpc.Info, tip rpc.Block) error {
 	c, next := p.cfg.Charter, p.index.Head().Height+1
-	switch info, err := p.rpc.Info(p.ctx); {
-	case err != nil:
-		return err
+	switch {
 	case info.Network == bitcoin.Mainnet && c.Network == bitcoin.Mainnet && !p.cfg.Endpoint.Mainnet:
 		return p.rpc.Unfit("is on mainnet, and Quorate was never tried with Bitcoin Core or on a public network; " +
 			"to accept that risk, set mainnet_though_core_was_never_tried = true in [bitcoin]")

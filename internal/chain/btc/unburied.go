@@ -25,8 +25,7 @@ const (
 )
 
 // unburied finds the group's spends that are in no entry yet: in the blocks above the index, and in the mempool.
-// It sends those that vanish again. The signers could sign them afresh, but not for one node alone: the rest,
-// whose nodes still hold them, have finished with them.
+// It sends the group's templates again if they vanish, which takes no other signer. Any other spend may be a thief's.
 type unburied struct {
 	*sender
 	index *index.Index
@@ -39,6 +38,7 @@ type unburied struct {
 
 	candidates map[bitcoin.TxID]*candidate
 	judgedAt   index.Head              // the head that their verdicts hold for
+	grown      bool                    // a candidate has come since, which may be another's parent
 	held       map[bitcoin.TxID]*spend // the last result of pending; nil if that is out of date
 	mined      []bitcoin.TxID          // those of held that are in blocks, sorted
 	resendAt   time.Time               // when held will be out of date, unless this is zero
@@ -52,10 +52,12 @@ type shallowBlock struct {
 // candidate is a transaction with the wallet's key in a witness. Every spend of the group's coins is one. Anybody
 // can make others, so only its outpoints decide.
 type candidate struct {
-	tx     *wire.MsgTx
-	judged bool
-	spend  *spend // nil unless it spends the group's coins
-	depth  int    // above that of each of its parents
+	tx       *wire.MsgTx
+	template bool // by the signer's word
+	judged   bool
+	partial  bool   // some input was not found to be the group's
+	spend    *spend // nil unless it spends the group's coins
+	depth    int    // above that of each of its parents
 
 	resendAt time.Time
 	pause    time.Duration
@@ -80,7 +82,7 @@ func (u *unburied) note(tx *wire.MsgTx) (id bitcoin.TxID, kept bool) {
 		return id, false
 	}
 	if id = bitcoin.TxID(tx.TxHash()); u.candidates[id] == nil {
-		u.candidates[id] = &candidate{tx: tx}
+		u.candidates[id], u.grown = &candidate{tx: tx}, true
 	}
 	u.held = nil
 	return id, true
@@ -91,6 +93,15 @@ func (u *unburied) accept(txs []*wire.MsgTx) {
 	for _, tx := range txs {
 		if id, kept := u.note(tx); kept {
 			u.mempool[id] = true
+		}
+	}
+}
+
+// recognise marks candidates as the group's templates.
+func (u *unburied) recognise(templates []bitcoin.TxID) {
+	for _, id := range templates {
+		if c := u.candidates[id]; c != nil && !c.template {
+			c.template, u.held = true, nil
 		}
 	}
 }
@@ -173,19 +184,24 @@ func (u *unburied) readMempool(ctx context.Context) error {
 	return nil
 }
 
-// pending returns the spends that the node holds, once it has been offered those that it lost.
-func (u *unburied) pending(ctx context.Context) (map[bitcoin.TxID]*spend, error) {
-	if head := u.index.Head(); head != u.judgedAt {
+// pending returns the spends that the node holds, once it has been offered the templates that it lost.
+// It is offered none unless a signer follows it: one that has halted would get in the way of its operators' rescue.
+func (u *unburied) pending(ctx context.Context, followed bool) (map[bitcoin.TxID]*spend, error) {
+	if head := u.index.Head(); head != u.judgedAt || u.grown {
+		moved := head != u.judgedAt
 		for _, c := range u.candidates {
-			c.judged = false
+			c.judged = c.judged && !moved && !c.partial
 		}
-		u.judgedAt, u.held = head, nil
+		u.judgedAt, u.grown, u.held = head, false, nil
 	}
 	if u.held != nil && (u.resendAt.IsZero() || time.Now().Before(u.resendAt)) {
 		return u.held, nil
 	}
 	held, lost, err := u.sort()
-	if err == nil {
+	if u.resendAt = (time.Time{}); len(lost) > 0 {
+		u.resendAt = time.Now()
+	}
+	if err == nil && followed {
 		err = u.resend(ctx, lost, held)
 	}
 	if err != nil {
@@ -195,7 +211,7 @@ func (u *unburied) pending(ctx context.Context) (map[bitcoin.TxID]*spend, error)
 	return held, err
 }
 
-// sort divides the spends into those that the node holds and those that it lost. It forgets other candidates that are gone.
+// sort returns the spends that the node holds, and the templates that it lost. It forgets what is gone and was no spend.
 func (u *unburied) sort() (held map[bitcoin.TxID]*spend, lost []*candidate, err error) {
 	mined := map[bitcoin.TxID]bool{}
 	for _, b := range u.blocks {
@@ -211,9 +227,9 @@ func (u *unburied) sort() (held map[bitcoin.TxID]*spend, lost []*candidate, err 
 		switch present := mined[id] || u.mempool[id]; {
 		case c.spend != nil && present:
 			held[id] = c.spend
-		case c.spend != nil:
+		case c.spend != nil && c.template:
 			lost = append(lost, c)
-		case !present:
+		case c.spend == nil && !present:
 			delete(u.candidates, id)
 		}
 	}
@@ -228,6 +244,7 @@ func (u *unburied) judge(c *candidate) error {
 		return nil
 	}
 	var spent index.Spent
+	c.partial = false
 	spender := index.Spender{Tx: c.tx}
 	for i, in := range c.tx.TxIn {
 		at := index.OutpointOf(in)
@@ -241,6 +258,8 @@ func (u *unburied) judge(c *candidate) error {
 		}
 		if ours {
 			spent.Add(coin)
+		} else {
+			c.partial = true
 		}
 	}
 	if c.judged, c.spend = true, nil; spent.Amount > 0 {
@@ -262,7 +281,7 @@ func (u *unburied) outputOf(c *candidate, output uint32) (coin index.Coin, ours 
 // resend offers the node the lost spends that are due, parents first, and adds to held those that it takes.
 func (u *unburied) resend(ctx context.Context, lost []*candidate, held map[bitcoin.TxID]*spend) error {
 	now := time.Now()
-	if u.resendAt = (time.Time{}); len(lost) > 0 {
+	if len(lost) > 0 {
 		u.resendAt = now.Add(firstResend)
 	}
 	due := slices.DeleteFunc(lost, func(c *candidate) bool { return now.Before(c.resendAt) })

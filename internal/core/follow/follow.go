@@ -30,6 +30,8 @@ type Config struct {
 	Attest func(now time.Time, position uint64, templates []uint64) receipt.Hash
 	// Carries says whether the signer's block must have a report whole: see brief.go.
 	Carries func(*treasury.Report) bool
+	// Recognised, unless it is nil, is given each spend in the mempool that is a template in flight.
+	Recognised func(bitcoin.TxID)
 	// EndStream has the present stream ended, if there is one.
 	EndStream func()
 	// Store makes a point durable, and reports whether it did. Noticed is the last one from before the start.

@@ -43,6 +43,7 @@ type Follower struct {
 	state   feedState
 	feeRate bitcoin.Amount
 	room    room.Level        // on the ledger node, when it was last heard
+	dispute string            // likewise
 	point   ledger.Point      // of the last entry kept
 	seen    ledger.Point      // of the last that the stream has shown
 	reports []treasury.Report // entries whose spends are all known
@@ -147,7 +148,7 @@ func (f *Follower) Observe(now time.Time, u ledger.Update) bool {
 	if f.feeRate = u.FeeRate; f.stuck() && len(u.Entries) == 0 {
 		f.feeRate = 0 // peers judge a feed by it
 	}
-	f.room, f.unread = u.Room, cmp.Or(u.Blocks, f.unread)
+	f.room, f.dispute, f.unread = u.Room, u.Dispute, cmp.Or(u.Blocks, f.unread)
 	f.sightAll(u.Mempool)
 	for _, e := range u.Entries {
 		f.read(e)
@@ -200,7 +201,9 @@ func (f *Follower) sight(id bitcoin.TxID) bool {
 	n, known := f.cfg.Plan.TemplateByID(id)
 	if known {
 		f.cfg.Signing.Seen(n)
-		f.submitted = append(f.submitted, n)
+		if f.submitted = append(f.submitted, n); f.cfg.Recognised != nil {
+			f.cfg.Recognised(id)
+		}
 	}
 	return known
 }

@@ -22,6 +22,7 @@ type Status struct {
 	Halt        string       // why the ledger contradicts the group's records, if it does
 	Unexplained *Unexplained // if that is why
 	Behind      error        // if the signer's node lags, or shows addresses that the plan lacks
+	Dispute     string       // see [ledger.Update]
 
 	// Each of these is since when something has been so without a break, or zero.
 	Unreached  time.Time // a stream is wanted, and none is of use
@@ -40,7 +41,7 @@ func (f *Follower) Status() Status {
 		Connected: f.connected(), Vetted: f.state == vetted, CaughtUp: f.caughtUp, Cleared: f.cleared,
 		LeftBehind: !f.cleared || f.point.Position < f.cfg.Plan.Position(),
 		Stuck:      f.stuck(), LedgerLow: f.room >= room.Low, LedgerFull: f.room == room.Full,
-		Full: len(f.unknownSpends) >= maxUnknownSpends,
+		Full: len(f.unknownSpends) >= maxUnknownSpends, Dispute: f.dispute,
 		Halt: f.reason, Unexplained: f.unexplained, Behind: cmp.Or(f.behind, f.watched.stray), Unreached: f.unreached, Suspicious: f.suspicious,
 		Seen: f.seen.Position, Events: f.events, Skimming: f.skimming(), FeeRate: f.feeRate, Delay: f.terms.Delay,
 	}

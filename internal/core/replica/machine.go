@@ -125,6 +125,9 @@ func (r *running) Apply(now time.Time, e order.Epoch, replayed bool) (group.Resu
 	r.transit.ordered(e.Round)
 	r.keepPledge(e.Round)
 	r.follower.Planned(now, outcome)
+	for i := 0; i < len(outcome.Entries) && r.cfg.Charter.OnBitcoin(); i++ {
+		r.out.Applied = append(r.out.Applied, outcome.Entries[i].Summary)
+	}
 	r.settleProposals(now, e.Round, own, outcome.Answers)
 	r.state.SetPace(r.meter.measure(now, outcome.Planned))
 	return group.Result{Vote: r.treasury.Vote().Hash, Facts: facts, Stretch: r.stretch()}, nil

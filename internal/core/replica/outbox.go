@@ -3,9 +3,11 @@ package replica
 import (
 	"errors"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
 	"quorate/internal/core/cosign"
 	"quorate/internal/core/group"
+	"quorate/internal/core/ledger"
 	"quorate/internal/core/order"
 	"quorate/internal/core/request"
 )
@@ -22,6 +24,10 @@ type Effects struct {
 	EndStream bool          // end the present stream of the ledger's feed, if there is one
 	Rounds    int           // how many blocks the signer has made, for [Replica.SetIdleDelay]
 	Silent    order.Set     // the peers whose blocks it has had to go on without, as advice for clients
+
+	// These are for a [ledger.Informed], and only on Bitcoin.
+	Applied    []ledger.Summary
+	Recognised []bitcoin.TxID
 }
 
 // outbox is how all parts of a replica reach the caller. Messages, alarms and the fatal error are the group's.

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/access"
 	"quorate/internal/core/cosign"
 	"quorate/internal/core/follow"
@@ -93,13 +94,18 @@ func (r *Replica) assemble(now time.Time, state *group.State, t *treasury.Treasu
 // assemblePayments builds the parts that sign templates, and follow them on the ledger.
 func (r *running) assemblePayments(v *receipt.Verifier) {
 	c := r.cfg.Charter
+	var inFlight func(uint64) (*bitcoin.Template, bool)
+	var recognised func(bitcoin.TxID)
+	if c.OnBitcoin() { // each signer has its own node
+		inFlight, recognised = r.treasury.Template, func(id bitcoin.TxID) { r.out.Recognised = append(r.out.Recognised, id) }
+	}
 	r.cosigner = cosign.New(cosign.Config{
 		Self: r.self, Size: c.Size(), Threshold: c.Threshold, Liars: c.Liars(), Workers: r.cfg.Workers,
-		Owner: r.treasury.Payer, WasSubmitted: r.treasury.WasSubmitted,
+		Owner: r.treasury.Payer, WasSubmitted: r.treasury.WasSubmitted, InFlight: inFlight,
 	}, r.roster)
 	r.confirmations = newConfirmations(r.outbox, v, r.treasury, r.keys)
 	r.follower = follow.New(follow.Config{
-		MaxEntries: r.cfg.Limits.FeedEntries, Plan: r.treasury, Signing: r.cosigner, Turn: r.outbox, Carries: r.carries,
+		MaxEntries: r.cfg.Limits.FeedEntries, Plan: r.treasury, Signing: r.cosigner, Turn: r.outbox, Carries: r.carries, Recognised: recognised,
 		Attest: r.confirmations.read, EndStream: func() { r.out.EndStream = true }, Store: r.stageNoticed, Noticed: r.notes.readNoticed(),
 	})
 	r.follower.Recall(decodeNoticed(r.notes.facts.Get(factPledge)))

@@ -31,11 +31,12 @@ const (
 	NoFunds       Cause = "no-funds"
 	NoRoom        Cause = "no-room"
 	Unbacked      Cause = "unbacked"     // the signer may be paying all the same
+	Misread       Cause = "misread"      // likewise
 	Unresponsive  Cause = "unresponsive" // its disk hangs, or its caller does
 )
 
 // Causes lists them all.
-var Causes = []Cause{Halted, Restored, Recovering, NoQuorum, NoLedger, NoLedgerHere, Rejected, TooFewSigners, Paused, Closed, NoCoins, NoFunds, NoRoom, Unbacked, Unresponsive}
+var Causes = []Cause{Halted, Restored, Recovering, NoQuorum, NoLedger, NoLedgerHere, Rejected, TooFewSigners, Paused, Closed, NoCoins, NoFunds, NoRoom, Unbacked, Misread, Unresponsive}
 
 // OfTreasury reports whether one treasury can be stalled for this cause while others pay.
 func (c Cause) OfTreasury() bool {
@@ -77,7 +78,11 @@ func (r *Replica) Stalls(now time.Time) []Stall {
 	if r.running == nil {
 		return stallOfPhase(r.stateless())
 	}
-	return append(r.running.diagnosis.stalls(now), r.backupStalls()...)
+	stalls := append(r.running.diagnosis.stalls(now), r.backupStalls()...)
+	if dispute := r.running.follower.Status().Dispute; dispute != "" {
+		stalls = append(stalls, Stall{Misread, dispute})
+	}
+	return stalls
 }
 
 // TreasuryStalls returns what a treasury's own state shows to keep it from paying. For [request.All] that is

@@ -30,6 +30,7 @@ const (
 var errDropFeed = errors.New("the signer has no use for the feed now")
 
 func (l *loop) startJobs(out replica.Effects) {
+	l.informLedger(out)
 	for _, job := range out.Submit {
 		l.work.Go(func() { l.submit(job) })
 	}

@@ -1,6 +1,9 @@
 package signer
 
-import "quorate/internal/core/ledger"
+import (
+	"quorate/internal/core/ledger"
+	"quorate/internal/core/replica"
+)
 
 // paceLedger tells a [ledger.Paced] how far the plan has got. It comes before the turn's calls of the ledger,
 // so that an answer which may lead to a refusal covers every range that was ordered before the request.
@@ -18,6 +21,14 @@ func (l *loop) paceLedger() {
 	// A horizon vouches for every range before it. While a page of those is unreadable, the feed must wait.
 	if err == nil {
 		paced.Ordered(plan.Horizon(), func(int) []ledger.Range { return nil })
+	}
+}
+
+// informLedger tells a [ledger.Informed] what a turn has made of its feed.
+func (l *loop) informLedger(out replica.Effects) {
+	if informed, ok := l.cfg.Ledger.(ledger.Informed); ok && len(out.Applied)+len(out.Recognised) > 0 {
+		informed.Compare(out.Applied)
+		informed.Recognise(out.Recognised)
 	}
 }
 

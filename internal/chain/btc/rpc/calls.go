@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"time"
 
 	"github.com/btcsuite/btcd/btcjson"
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -28,13 +29,24 @@ type Block struct {
 type Info struct {
 	Network bitcoin.Network
 	Oldest  int64 // the first height that is not pruned
+	Missing int64 // blocks of which it has only the headers
+	// Syncing says that its chain is far from the network's, so what it lacks proves nothing.
+	Syncing bool
 }
+
+const (
+	// mostMissing allows for new blocks, whose headers come a moment before them.
+	mostMissing = 2
+	// mostTipAge is how old the blocks of a public network's tip can be. btcd gives no other sign that it is syncing.
+	mostTipAge = 24 * time.Hour
+)
 
 // Info returns what the node says of itself.
 func (c *Client) Info(ctx context.Context) (Info, error) {
 	var info struct {
-		Chain       string
-		PruneHeight int64
+		Chain                                    string
+		PruneHeight, Blocks, Headers, MedianTime int64
+		InitialBlockDownload                     bool
 	}
 	err := c.Call(ctx, &info, "getblockchaininfo")
 	network := bitcoin.Network(info.Chain)
@@ -43,7 +55,9 @@ func (c *Client) Info(ctx context.Context) (Info, error) {
 	} else if strings.HasPrefix(info.Chain, "test") {
 		network = bitcoin.Testnet
 	}
-	return Info{network, info.PruneHeight}, err
+	missing := info.Headers - info.Blocks
+	old := network != bitcoin.Regtest && time.Since(time.Unix(info.MedianTime, 0)) > mostTipAge
+	return Info{network, info.PruneHeight, missing, info.InitialBlockDownload || missing > mostMissing || old}, err
 }
 
 // Tip returns the last block of the node's best chain. It takes one call if that is still known.
@@ -79,7 +93,7 @@ func (c *Client) Block(ctx context.Context, at Block) (*wire.MsgBlock, error) {
 		return nil, fmt.Errorf("block %d: %w", at.Height, err)
 	}
 	block := new(wire.MsgBlock)
-	if err := block.Deserialize(bytes.NewReader(raw)); err != nil || block.BlockHash() != at.Hash {
+	if err := block.Deserialize(bytes.NewReader(raw)); err != nil || block.BlockHash() != at.Hash || !isWhole(block) {
 		return nil, c.noAnswer(fmt.Sprintf("what it sent is not block %s", at.Hash))
 	}
 	return block, nil
