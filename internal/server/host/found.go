@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -61,6 +62,7 @@ func found(ctx context.Context, folder string, seat config.Seat, log *slog.Logge
 		return err
 	}
 	defer client.Close()
+	client = withHolderMarks(client, filepath.Dir(folder), seat)
 	pool, position := client.Watch(seat.Charter.Wallet().Script()), seat.Charter.Opening.Position
 	if position > 0 {
 		if err := awaitPosition(ctx, pool, position, log); err != nil {

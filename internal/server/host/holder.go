@@ -14,7 +14,8 @@ import (
 
 // An address depends only on the wallet keys and the threshold, so two charters from the same cards share their
 // coins. Each group then halts for good on the other's first payment, and two closed ones sweep the funds to each other
-// until fees have taken them. So one charter holds an address, and the ledger node notes which.
+// until fees have taken them. So one charter holds an address, and the ledger node notes which. On Bitcoin each
+// operator does: see [holderMarks].
 
 // ErrAddressTaken means that another group may be spending an address's coins.
 var ErrAddressTaken = errors.New("two groups on one address halt each other for good, so a new treasury or a successor needs new keys")

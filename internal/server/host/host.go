@@ -167,7 +167,8 @@ func (h *host) ledgerCalls(c *config.Config) int {
 // ledger returns a seat's client of its node. Groups on the simulated ledger share theirs.
 func (h *host) ledger(seat config.Seat) (ledger.Node, error) {
 	if seat.Charter.OnBitcoin() {
-		return chain.ForSigner(seat.Charter, seat.Bitcoin, h.config.Data)
+		node, err := chain.ForSigner(seat.Charter, seat.Bitcoin, h.config.Data)
+		return withHolderMarks(node, h.config.Data, seat), err
 	}
 	id := seat.Ledger.Address + " " + string(seat.Ledger.Key)
 	if h.ledgers[id] == nil {
