@@ -92,14 +92,20 @@ func reconcileLive(ctx context.Context, s session, export io.Writer) (live.Repor
 		one := s
 		one.Client = s.Treasury(treasury)
 		page, err := one.List(ctx, q)
-		if err == nil {
-			err = one.awaitNode(ctx, nodes.own, page)
+		if err == nil && slices.ContainsFunc(page.Results, func(r client.Result) bool { return r.Status == client.Confirmed }) {
+			err = one.awaitNode(ctx, nodes.own)
 		}
 		return page, err
+	}
+	sources.Deposits = func(ctx context.Context, treasury uint32, after uint64) (client.Deposits, error) {
+		return s.Treasury(treasury).Deposits(ctx, after, wire.MaxPage)
 	}
 	ctx, alive, stop := s.patient(ctx)
 	defer stop()
 	if err := s.watchAll(ctx, nodes.own); err != nil {
+		return live.Report{}, err
+	}
+	if err := s.awaitNode(ctx, nodes.own); err != nil { // for the deposits
 		return live.Report{}, err
 	}
 	show, finish := newProgress("transactions and requests read", -1)
@@ -148,6 +154,9 @@ unspent       %d satoshis
 		}
 		if r.Sweeps > 0 {
 			fmt.Fprintf(stdout, "swept         %d satoshis to the successor, in %d transactions\n", r.Swept, r.Sweeps)
+		}
+		for _, d := range r.Forged {
+			fmt.Fprintf(stdout, "forged        %d satoshis in %s:%d, counted at address %d of treasury %d\n", d.Amount, d.TxID, d.Index, d.AddressIndex, d.Treasury)
 		}
 		for _, example := range r.Examples {
 			fmt.Fprintln(stdout, example)

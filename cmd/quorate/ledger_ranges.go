@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"quorate/client"
 	"quorate/internal/chain/btc"
@@ -30,11 +29,11 @@ func (s session) watchAll(ctx context.Context, node ledger.Node) (err error) {
 	return nil
 }
 
-// awaitNode returns once a Bitcoin node has every block that a page's statuses can rest on. Each node hears of
+// awaitNode returns once a Bitcoin node has every block that the group's answers so far can rest on. Each node hears of
 // a block at its own moment, so until then a payment that it lacks is not lost.
-func (s session) awaitNode(ctx context.Context, node ledger.Node, page client.Page) error {
+func (s session) awaitNode(ctx context.Context, node ledger.Node) error {
 	own, onBitcoin := node.(*btc.Node)
-	if !onBitcoin || !slices.ContainsFunc(page.Results, func(r client.Result) bool { return r.Status == client.Confirmed }) {
+	if !onBitcoin {
 		return nil
 	}
 	group, err := s.Balance(ctx)

@@ -76,6 +76,7 @@ const (
 	MoneyMismatch  Kind = "money_mismatch"   // the treasury holds more or less than it should
 	MixedCoins     Kind = "mixed_coins"      // one transaction spends two treasuries' coins
 	LostFunds      Kind = "lost_funds"       // an output to another treasury never reached it
+	ForgedDeposit  Kind = "forged_deposit"   // a treasury has counted an output that pays another script
 	StatusWentBack Kind = "status_went_back" // see Watch
 	Unanswered     Kind = "unanswered"       // a group with a quorum gave no final answer
 )

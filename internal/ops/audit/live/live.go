@@ -38,7 +38,9 @@ type Sources struct {
 	List func(ctx context.Context, treasury uint32, q client.Query) (client.Page, error)
 	// SeesAll says that List is sure to.
 	SeesAll bool
-	Ledger  ledger.Node
+	// Deposits returns a page of a treasury's. It is needed only on Bitcoin.
+	Deposits func(ctx context.Context, treasury uint32, after uint64) (client.Deposits, error)
+	Ledger   ledger.Node
 	// Others has the ledger node of each other treasury that the auditor knows, by its script.
 	Others map[string]ledger.Node
 	// Treasuries returns those to audit, each with the addresses that the operators have sent its funds to.
@@ -59,6 +61,8 @@ type Report struct {
 	Open       uint64         `json:"open"` // acknowledged, and not known to be paid by then
 	Refused    uint64         `json:"refused"`
 	Inherited  uint64         `json:"inherited,omitzero"` // a predecessor's requests, which are in no other figure
+
+	Forged []client.Deposit `json:"forged_deposits,omitempty"` // all of them, since each is a credit to take back
 }
 
 var exportColumns = []string{"number", "requester", "id", "address", "amount", "status", "txid", "error", "vout", "fee", "received_at", "confirmed_at", "treasury"}
@@ -98,6 +102,9 @@ func Run(ctx context.Context, from Sources, export io.Writer, progress func(read
 	}
 	if r.gaps && !r.SeesAll && r.report.Violations[audit.StrayPayment] > 0 {
 		return Report{}, ErrPartial
+	}
+	if err := r.checkLookalikes(ctx, func() { progress(read) }); err != nil {
+		return Report{}, err
 	}
 	err = sent.check(ctx, from.Charter.Network, &r.report.Report, func() { progress(read) })
 	return r.report, err

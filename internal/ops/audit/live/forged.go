@@ -1,0 +1,52 @@
+package live
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"quorate/client"
+	"quorate/internal/core/ledger"
+	"quorate/internal/ops/audit"
+)
+
+// checkLookalikes names each of the ledger's lookalikes that a treasury has counted as a deposit. Only a treasury that
+// was sent one has its deposits listed.
+func (r *run) checkLookalikes(ctx context.Context, progress func()) error {
+	if !r.Charter.OnBitcoin() {
+		return nil
+	}
+	type outpoint struct {
+		txid  string
+		index uint32
+	}
+	lookalikes, imitated := map[outpoint]bool{}, map[uint32]bool{}
+	err := ledger.EachEntry(ctx, r.Ledger.Watch(r.Charter.Wallet().Script()), r.report.Position, func(e ledger.Entry) {
+		progress()
+		for _, d := range e.Lookalikes {
+			if _, audited := r.successors[d.Treasury]; audited {
+				for _, c := range d.Coins {
+					lookalikes[outpoint{c.TxID.String(), c.Index}], imitated[d.Treasury] = true, true
+				}
+			}
+		}
+	})
+	if err != nil {
+		return fmt.Errorf("reading the ledger: %w", err)
+	}
+	for _, treasury := range slices.Sorted(maps.Keys(imitated)) {
+		for page := (client.Deposits{More: true}); page.More; progress() {
+			if page, err = r.Deposits(ctx, treasury, page.Next); err != nil {
+				return fmt.Errorf("listing deposits: %w", err)
+			}
+			for _, d := range page.Deposits {
+				if lookalikes[outpoint{d.TxID, d.Index}] {
+					r.report.Forged = append(r.report.Forged, d)
+					r.report.Fail(audit.ForgedDeposit, "%s:%d pays a script that only begins like %s, and nobody can spend it", d.TxID, d.Index, d.Address)
+				}
+			}
+		}
+	}
+	return nil
+}
