@@ -75,8 +75,9 @@ func (f *treasuryFlags) loadDirectory() (*directory.Directory, *directory.Treasu
 	return all, t, err
 }
 
-// openLedger returns a client of the treasury's ledger node, and the treasury's charter.
-func (f *treasuryFlags) openLedger() (ledger.Node, *charter.Charter, error) {
+// openLedger returns a client of the treasury's ledger node, and the treasury's charter. On Bitcoin it looks at
+// no fewer than so many addresses, and says how far it went.
+func (f *treasuryFlags) openLedger(ctx context.Context, addresses uint32) (ledger.Node, *charter.Charter, error) {
 	_, t, err := f.loadDirectory()
 	if err != nil {
 		return nil, nil, err
@@ -85,8 +86,11 @@ func (f *treasuryFlags) openLedger() (ledger.Node, *charter.Charter, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	node, err := chain.ForCommand(t, own)
-	return node, t.Charter, err
+	node, explored, err := chain.Explore(ctx, t, own, f.number, addresses)
+	if explored != nil {
+		fmt.Fprintf(os.Stderr, "Searched %v. To look further, give --addresses.\n", explored)
+	}
+	return node, t.Charter, classify(err)
 }
 
 // clientFlags are the flags of every command that talks to a running group.

@@ -19,6 +19,7 @@ import (
 
 func transactionCommand() *cobra.Command {
 	var f treasuryFlags
+	var addresses uint32
 	cmd := &cobra.Command{
 		Use:   "transaction TXID",
 		Short: "Show a transaction that spends the treasury's coins, as the ledger has it",
@@ -28,7 +29,7 @@ func transactionCommand() *cobra.Command {
 			if err != nil {
 				return usageError("%v", err)
 			}
-			tx, err := findTransaction(cmd.Context(), &f, id)
+			tx, err := findTransaction(cmd.Context(), &f, addresses, id)
 			if err != nil {
 				return err
 			}
@@ -40,7 +41,12 @@ func transactionCommand() *cobra.Command {
 		},
 	}
 	f.bind(cmd)
+	searchedFlag(cmd, &addresses)
 	return cmd
+}
+
+func searchedFlag(cmd *cobra.Command, addresses *uint32) {
+	cmd.Flags().Uint32Var(addresses, "addresses", 0, "on Bitcoin, search at least this `number` of deposit addresses")
 }
 
 type shownTransaction struct {
@@ -58,8 +64,8 @@ type shownOutput struct {
 	Amount  bitcoin.Amount `json:"amount"`
 }
 
-func findTransaction(ctx context.Context, f *treasuryFlags, id bitcoin.TxID) (*shownTransaction, error) {
-	node, c, err := f.openLedger()
+func findTransaction(ctx context.Context, f *treasuryFlags, addresses uint32, id bitcoin.TxID) (*shownTransaction, error) {
+	node, c, err := f.openLedger(ctx, addresses)
 	if err != nil {
 		return nil, err
 	}
@@ -67,7 +73,9 @@ func findTransaction(ctx context.Context, f *treasuryFlags, id bitcoin.TxID) (*s
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	found, err := node.Transaction(ctx, c.Wallet().Script(), id)
-	if errors.Is(err, ledger.ErrNotFound) || err == nil && !found.Mixed && !f.covers(found.Treasury) {
+	if err == nil && found.Treasury == ledger.NoTreasury {
+		return nil, exitError{fmt.Errorf("transaction %s spends only from addresses of the group that were not searched: name its treasury, or give --addresses", id), exitUnknown}
+	} else if errors.Is(err, ledger.ErrNotFound) || err == nil && !found.Mixed && !f.covers(found.Treasury) {
 		return nil, fmt.Errorf("the ledger has no transaction %s that spends this treasury's coins", id)
 	} else if err != nil {
 		return nil, exitError{err, exitUnknown}
@@ -112,12 +120,13 @@ func (tx *shownTransaction) print() {
 func depositsCommand() *cobra.Command {
 	var f treasuryFlags
 	var after uint64
+	var addresses uint32
 	cmd := &cobra.Command{
 		Use:   "deposits",
 		Short: "List the treasury's confirmed deposits, as the ledger has them",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			node, c, err := f.openLedger()
+			node, c, err := f.openLedger(cmd.Context(), addresses)
 			if err != nil {
 				return err
 			}
@@ -136,6 +145,7 @@ func depositsCommand() *cobra.Command {
 		},
 	}
 	f.bind(cmd)
+	searchedFlag(cmd, &addresses)
 	cmd.Flags().Uint64Var(&after, "after", 0, "list only those after this ledger `position`")
 	return cmd
 }
