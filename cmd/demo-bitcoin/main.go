@@ -45,7 +45,7 @@ func run() error {
 		return err
 	}
 	fmt.Println("Building btcd, and starting seven connected regtest nodes that relay only standard transactions.")
-	chain, err := regtest.Start(ctx, dir, 7)
+	chain, err := regtest.Start(ctx, dir, 7, regtest.QuickRelay)
 	if err == nil {
 		err = errors.Join(demo(ctx, chain, program), chain.Stop())
 	}

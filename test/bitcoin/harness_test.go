@@ -2,9 +2,11 @@
 package bitcoin
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -14,14 +16,12 @@ import (
 	"quorate/client"
 	"quorate/internal/chain/btc/rpc"
 	"quorate/internal/lab/regtest"
-	"quorate/internal/lab/testbin"
+	"quorate/test/rig"
 )
 
 const depth, coin = 3, 10_000_000
 
-var program string
-
-func TestMain(m *testing.M) { testbin.Main(m, &program) }
+func TestMain(m *testing.M) { rig.Main(m) }
 
 // world is a group with ten coins, and three nodes.
 type world struct {
@@ -39,14 +39,18 @@ func start(t *testing.T) *world {
 }
 
 func startOn(t testing.TB, nodes [7]int) *world {
+	return startWith(t, regtest.QuickRelay, regtest.Options{Name: "main", Nodes: nodes})
+}
+
+func startWith(t testing.TB, relay time.Duration, o regtest.Options) *world {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
 	w := &world{TB: t, ctx: ctx}
 	var err error
-	w.chain, err = regtest.Start(ctx, t.TempDir(), 3)
+	w.chain, err = regtest.Start(ctx, t.TempDir(), max(3, slices.Max(o.Nodes[:])+1), relay)
 	w.must(err)
 	t.Cleanup(func() { w.must(w.chain.Stop()) })
-	w.miner, w.Group = w.chain.Nodes[0], w.found(regtest.Options{Name: "main", Nodes: nodes})
+	w.miner, w.Group = w.chain.Nodes[0], w.found(o)
 	var coins []*wire.TxOut
 	for i := range uint32(10) {
 		coins = append(coins, wire.NewTxOut(coin, w.Script(0, i)))
@@ -57,7 +61,7 @@ func startOn(t testing.TB, nodes [7]int) *world {
 }
 
 func (w *world) found(o regtest.Options) *regtest.Group {
-	o.Program, o.Confirmations, o.Addresses = program, depth, 100
+	o.Program, o.Confirmations, o.Addresses = cmp.Or(o.Program, rig.Present.Program(w)), depth, 100
 	g, err := w.chain.Found(w.ctx, o)
 	w.must(err)
 	w.Cleanup(func() {

@@ -34,6 +34,7 @@ var (
 	V020    = &Release{Name: "v0.2.0", commit: "bf87e32"}
 	V030    = &Release{Name: "v0.3.0", commit: "36f56d3", Holds: true, Receipts: true}
 	V040    = &Release{Name: "v0.4.0", commit: "01c4113", Holds: true, Receipts: true}
+	V050    = &Release{Name: "v0.5.0", commit: "683b6bd7", Holds: true, Receipts: true}
 	Present = &Release{Name: "present", Holds: true, Receipts: true}
 
 	Earlier = []*Release{V010, V020, V030, V040}
@@ -45,7 +46,7 @@ var present string
 func Main(m *testing.M) { testbin.Main(m, &present) }
 
 // Program returns the path of the release's quorate.
-func (r *Release) Program(t *testing.T) string {
+func (r *Release) Program(t testing.TB) string {
 	if r == Present {
 		return present
 	}
@@ -66,7 +67,7 @@ func (r *Release) requester(t *testing.T) string {
 
 // Source returns a folder with an earlier release's files. Its bin has quorate, and the program in
 // ./requester as built on that release's Go client.
-func (r *Release) Source(t *testing.T) string {
+func (r *Release) Source(t testing.TB) string {
 	const script = `cd ../..; mkdir "$1"; git archive "$0" | tar -x -C "$1"; cp -R test/rig/requester "$1/cmd"
 		cd "$1"; go build -trimpath -o bin/ ./cmd/quorate ./cmd/requester`
 	dir := filepath.Join(filepath.Dir(present), r.commit)

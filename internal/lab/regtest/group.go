@@ -2,6 +2,7 @@ package regtest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -28,6 +29,7 @@ type Options struct {
 	Program       string // quorate
 	Name          string
 	Nodes         [7]int // that each signer follows
+	PlanVersion   int    // or else the latest
 	Confirmations uint32
 	Addresses     uint32             // that the first policy watches
 	Handover      string             // the predecessor's file, if there is one
@@ -97,7 +99,7 @@ func (g *Group) makeCharter(start rpc.Block) (ed25519.PrivateKey, error) {
 		}
 	}
 	requester, public := g.Requester, g.Requester.Public().(ed25519.PublicKey)
-	c := charter.Charter{Network: bitcoin.Regtest, Threshold: 5, PlanVersion: treasury.Version}
+	c := charter.Charter{Network: bitcoin.Regtest, Threshold: 5, PlanVersion: cmp.Or(g.PlanVersion, treasury.Version)}
 	c.Policy = charter.Policy{Addresses: g.Addresses, Requesters: []charter.Requester{{Name: "exchange", Key: public}}}
 	for i := range g.Nodes {
 		k, err := keys.NewSigner()

@@ -28,14 +28,21 @@ type Network struct {
 	Nodes []*Node // the first one mines, and the others connect to it
 
 	dir       string
+	relay     time.Duration
 	wallet    *wallet
 	processes []*local.Process
 	claims    []io.Closer
 }
 
+// A node tells its peers of new transactions at one of these intervals.
+const (
+	QuickRelay = 50 * time.Millisecond
+	UsualRelay = 10 * time.Second // btcd's default
+)
+
 // Start builds btcd, and starts nodes with their files in dir. It must run inside the project's module.
-func Start(ctx context.Context, dir string, nodes int) (*Network, error) {
-	n := &Network{dir: dir, wallet: newWallet()}
+func Start(ctx context.Context, dir string, nodes int, relay time.Duration) (*Network, error) {
+	n := &Network{dir: dir, relay: relay, wallet: newWallet()}
 	if err := n.start(ctx, nodes); err != nil {
 		return nil, errors.Join(err, n.Stop())
 	}

@@ -42,7 +42,7 @@ func (n *Network) newNode(program, name string) (*Node, error) {
 	config := filepath.Join(dir, "btcd.conf")
 	node := &Node{Endpoint: rpc.Endpoint{URL: "http://" + at[0], CookieFile: filepath.Join(dir, "cookie")}, peerAddress: at[1]}
 	node.process = local.NewProcess(name, filepath.Join(dir, "log"), "env", "HOME="+dir, program,
-		"--regtest", "--rejectnonstd", "--nodnsseed", "--nobanning", "--trickleinterval=50ms", "--listen="+at[1],
+		"--regtest", "--rejectnonstd", "--nodnsseed", "--nobanning", "--trickleinterval="+n.relay.String(), "--listen="+at[1],
 		"--miningaddr="+bitcoin.FormatAddress(bitcoin.Regtest, n.wallet.script),
 		"--notls", "--rpclisten="+at[0], "--datadir="+dir, "--logdir="+dir, "--configfile="+config)
 	n.processes = append(n.processes, node.process)
