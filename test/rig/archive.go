@@ -13,6 +13,8 @@ import (
 	"testing"
 
 	"github.com/klauspost/compress/zstd"
+
+	"quorate/internal/base/store"
 )
 
 const recordFile = "record.json"
@@ -55,5 +57,20 @@ func Unpack(t *testing.T, file string) *Group {
 		g.Must(errors.Join(err, json.Unmarshal(text, &g.record)))
 	}
 	g.adopt()
+	for _, member := range g.All {
+		g.Must(asOriginal(filepath.Join(g.Data(member), "t0")))
+	}
 	return g
+}
+
+// asOriginal has a sealed folder forget that unpacking made it a copy, since an upgrade runs on the original.
+func asOriginal(dir string) error {
+	if _, err := os.Stat(filepath.Join(store.DiskDir(dir), "SEAL")); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	folder, err := store.Open(dir, store.Options{})
+	if err != nil {
+		return err
+	}
+	return errors.Join(folder.Facts.Put(store.Changes{store.Copied: nil}), folder.Close())
 }

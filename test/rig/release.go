@@ -37,7 +37,9 @@ var (
 	V050    = &Release{Name: "v0.5.0", commit: "683b6bd7", Holds: true, Receipts: true}
 	Present = &Release{Name: "present", Holds: true, Receipts: true}
 
-	Earlier = []*Release{V010, V020, V030, V040}
+	Releases = []*Release{V010, V020, V030, V040, V050}
+	// Earlier are those that upgrade through the cut.
+	Earlier = Releases[:4]
 )
 
 var present string

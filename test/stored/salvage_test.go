@@ -15,7 +15,7 @@ import (
 // The group is dead, and never runs this release. Signer 0 is near the front, and the last may be far behind.
 func TestAFolderOfEachReleaseCanBeSalvaged(t *testing.T) {
 	t.Parallel()
-	eachArchive(t, rig.Earlier, func(g *rig.Group) {
+	eachArchive(t, rig.Releases, func(g *rig.Group) {
 		g.StartLedger(rig.Present, 0)
 		var onLedger []string
 		for address, outputs := range g.Payments() {

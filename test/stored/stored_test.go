@@ -65,7 +65,7 @@ func TestAGroupThatWasKilledUnderLoadOpensWhole(t *testing.T) {
 	for name, first := range map[string][]int{"all seven": {0, 1, 2, 3, 4, 5, 6}, "the last five": {2, 3, 4, 5, 6}} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			eachArchive(t, rig.Earlier[quiet:], func(g *rig.Group) {
+			eachArchive(t, rig.Releases[quiet:], func(g *rig.Group) {
 				g.StartLedger(rig.Present, 0)
 				g.Start(rig.Present, first...)
 				g.AwaitReady(first...)
@@ -86,7 +86,7 @@ type answers struct {
 // These groups are 2-of-3. All are needed, so none can make up for a folder that another failed to read.
 func TestAGroupAtRestAnswersAsItDid(t *testing.T) {
 	t.Parallel()
-	eachArchive(t, rig.Earlier[:quiet], func(g *rig.Group) {
+	eachArchive(t, rig.Releases[:quiet], func(g *rig.Group) {
 		var then answers
 		g.Must(json.Unmarshal([]byte(g.Read(filepath.Join(g.Dir, "answers.json"))), &then))
 		const never = 1000 * time.Hour

@@ -18,11 +18,11 @@ func TestWriteArchive(t *testing.T) {
 	if *release == "" {
 		t.Skip("it runs only with -release")
 	}
-	i := slices.IndexFunc(rig.Earlier, func(r *rig.Release) bool { return r.Name == *release })
+	i := slices.IndexFunc(rig.Releases, func(r *rig.Release) bool { return r.Name == *release })
 	if i < 0 {
-		t.Fatalf("add %s to rig.Earlier", *release)
+		t.Fatalf("add %s to rig.Releases", *release)
 	}
-	r := rig.Earlier[i]
+	r := rig.Releases[i]
 	g := rig.Found(t, r)
 	g.MakeHistory(r)
 	g.KillLedger()

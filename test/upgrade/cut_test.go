@@ -66,7 +66,7 @@ func wantNoService(g *rig.Group, r *rig.Release, id string) {
 }
 
 func TestFoldersKilledUnderLoadOpenWhole(t *testing.T) {
-	each(t, rig.Earlier, func(t *testing.T, old *rig.Release) {
+	each(t, rig.Releases, func(t *testing.T, old *rig.Release) {
 		g := crashed(t, old)
 		upgrade(g, g.All...)
 		finish(g)

@@ -1,0 +1,73 @@
+package bitcoin
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"quorate/client"
+	"quorate/internal/core/treasury"
+	"quorate/internal/lab/regtest"
+	"quorate/test/rig"
+)
+
+// The group has many treasuries and backups. Each signer is replaced with payments in flight.
+func TestAGroupOf050UpgradesOneSignerAtATime(t *testing.T) {
+	t.Parallel()
+	old, installed := rig.V050.Program(t), filepath.Join(t.TempDir(), "quorate")
+	if err := os.Symlink(old, installed); err != nil {
+		t.Fatal(err)
+	}
+	w := startWith(t, regtest.QuickRelay, regtest.Options{Name: "main", Nodes: [7]int{0, 0, 0, 1, 1, 2, 2}, Program: installed, PlanVersion: 5})
+	restart := func(signer int) {
+		w.must(w.Signers[signer].Kill())
+		w.must(w.Signers[signer].Restart())
+		w.must(w.AwaitSigning(w.ctx, 0, 1, 2, 3, 4, 5, 6))
+	}
+	for signer := range w.Signers {
+		settings, err := os.ReadFile(w.File(signer, "signer.toml"))
+		w.must(errors.Join(err, os.WriteFile(w.File(signer, "signer.toml"), append([]byte("backup = 'backup'\n"), settings...), 0o600)))
+		restart(signer)
+	}
+	policy := filepath.Join(t.TempDir(), "policy.toml")
+	w.must(os.WriteFile(policy, []byte(w.run("rules", "show", "--toml")), 0o600))
+	w.vote("treasury", "create", policy, "--copies", "50")
+	w.deposit(wire.NewTxOut(coin, w.Script(50, 3)))
+	last := w.Client.Treasury(50)
+	w.must(regtest.Await(w.ctx, func() error {
+		if b, err := last.Balance(w.ctx); err != nil || b.Balance != coin {
+			return fmt.Errorf("the last treasury has %d: %w", b.Balance, err)
+		}
+		return nil
+	}))
+
+	w.must(errors.Join(os.Remove(installed), os.Symlink(rig.Present.Program(t), installed)))
+	others := regtest.Withdrawals("other", len(w.Signers))
+	for signer := range w.Signers {
+		w.submit(fmt.Sprint("during", signer))
+		_, err := last.Withdraw(w.ctx, others[signer], client.Submitted)
+		w.must(err)
+		restart(signer)
+		w.mine(depth)
+		w.must(w.miner.CheckPaidOnce(w.ctx, w.reach(fmt.Sprint("during", signer), client.Confirmed)))
+	}
+	w.pay("after")
+	for _, withdrawal := range others {
+		r, err := last.Withdraw(w.ctx, withdrawal, client.Confirmed)
+		w.must(errors.Join(err, w.miner.CheckPaidOnce(w.ctx, []client.Result{r})))
+	}
+	w.awaitLevel()
+	for signer := range w.Signers {
+		h, err := w.Client.Health(w.ctx, signer)
+		log, logErr := os.ReadFile(w.File(signer, "log"))
+		if w.must(errors.Join(err, logErr)); h.PlanVersion != treasury.Version || strings.Contains(string(log), "setting the data aside") {
+			t.Errorf("signer %d is under plan %d, or has set its disk aside", signer, h.PlanVersion)
+		}
+	}
+	w.as(0, "audit", "--treasury", "main.all")
+}
