@@ -20,7 +20,7 @@ const unpaidFinalFlag = "unpaid-is-final"
 
 func resumeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "resume", Short: "Show what a resume would pay, and vote for it", Args: cobra.NoArgs}
-	cmd.Annotations = map[string]string{groupIfPaused: ""}
+	cmd.Annotations = map[string]string{groupByDefault: "", groupIfPaused: ""}
 	return approvalCommand(withUnpaidFinal(cmd), chooseAction(charter.Resume))
 }
 
@@ -100,31 +100,52 @@ func showDue(ctx context.Context, s session) (*review.Due, error) {
 }
 
 // showGroupDue is showDue for each treasury that the end of the group's pause would let pay. It returns their sum.
-func showGroupDue(ctx context.Context, s session) (_ *review.Due, err error) {
+func showGroupDue(ctx context.Context, group session) (*review.Due, error) {
 	sum := new(review.Due)
-	for page := (client.Treasuries{More: true}); page.More; {
+	return sum, visitTreasuries(ctx, group, func(t wire.Treasury) error {
+		if !t.Due {
+			return nil
+		}
+		s := group
+		if s.Client = s.Treasury(t.Treasury); !s.json {
+			fmt.Fprintf(stdout, "  in treasury %d:\n", t.Treasury)
+		}
+		due, err := showDue(ctx, s)
+		if err == nil {
+			sum.Add(due)
+		}
+		return err
+	})
+}
+
+// noteOwnPauses names the treasuries that stay paused in a group that is not.
+func noteOwnPauses(ctx context.Context, s session) {
+	const named = 20
+	var paused []uint32
+	err := visitTreasuries(ctx, s, func(t wire.Treasury) error {
+		if t.Paused {
+			paused = append(paused, t.Treasury)
+		}
+		return nil
+	})
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "The treasuries that have a pause of their own could not be listed:", err)
+	} else if paused != nil {
+		fmt.Fprintf(os.Stderr, "%d treasuries keep a pause of their own, among them %v. Resume each with --treasury NAME.N.\n",
+			len(paused), paused[:min(len(paused), named)])
+	}
+}
+
+func visitTreasuries(ctx context.Context, s session, visit func(wire.Treasury) error) (err error) {
+	for page := (client.Treasuries{More: true}); page.More && err == nil; {
 		page, err = ask(ctx, s, func(ctx context.Context) (client.Treasuries, error) {
 			return s.Treasuries(ctx, page.Next, wire.MaxPage)
 		})
-		if err != nil {
-			return nil, err
-		}
-		for _, t := range page.Treasuries {
-			if !t.Due {
-				continue
-			}
-			if !s.json {
-				fmt.Fprintf(stdout, "  in treasury %d:\n", t.Treasury)
-			}
-			s.Client = s.Treasury(t.Treasury)
-			due, err := showDue(ctx, s)
-			if err != nil {
-				return nil, err
-			}
-			sum.Add(due)
+		for i := 0; i < len(page.Treasuries) && err == nil; i++ {
+			err = visit(page.Treasuries[i])
 		}
 	}
-	return sum, nil
+	return err
 }
 
 func printDue(requests []client.Result) {

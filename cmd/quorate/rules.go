@@ -100,7 +100,10 @@ func chooseAction(action charter.Action) chooser {
 
 func proposePolicy(s session, now review.Rules, args []string) (charter.Change, error) {
 	policy, err := loadProposed(args[0], s, now.Policy)
-	return charter.Change{Action: charter.SetPolicy, Version: now.Version, Policy: policy}, err
+	if err != nil {
+		return charter.Change{}, err
+	}
+	return now.Propose(policy), nil
 }
 
 func loadProposed(file string, s session, inForce *charter.Policy) (*charter.Policy, error) {
@@ -196,7 +199,7 @@ func printApprovals(s session, p review.Pending) {
 	case charter.Retire:
 		next = "treasury retire --to ADDRESS"
 	}
-	if s.number != 0 || p.Action == charter.Retire && s.treasury != "" {
+	if s.number != 0 || strings.HasSuffix(s.treasury, ".0") || p.Action == charter.Retire && s.treasury != "" {
 		next += " --treasury " + s.treasury
 	}
 	fmt.Fprintf(stdout, "%d of %d approvals: %s. Others add theirs with: quorate %s\n", len(p.ApprovedBy), s.Charter().Needs(p.Action), strings.Join(p.ApprovedBy, ", "), next)

@@ -53,6 +53,8 @@ func printAmendment(s session, m client.Amendment, before *charter.Policy) (*cha
 	fmt.Fprintf(stdout, "version %d at %s, voted by %s\n", m.Version, wire.TimeCell(m.Time), strings.Join(m.Voters, ", "))
 	if told.Policy != nil && before == nil {
 		fmt.Fprintf(stdout, "%v %s\n  %s\n", told.Action, told.Name(), strings.Join(review.Describe(told.Policy), "\n  "))
+	} else if told.Treasury != s.Number() { // its digest covers a version of those other rules
+		fmt.Fprintf(stdout, "%v %s\n  for the whole group\n", told.Action, m.Change.Digest)
 	} else {
 		printPending(review.Rules{Policy: before}, told)
 	}

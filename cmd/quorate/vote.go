@@ -101,14 +101,18 @@ func voting(cmd *cobra.Command, choose chooser) func(context.Context, session, [
 		}
 		v.change.Treasury = s.Number()
 		err = v.prepare(ctx)
-		if err == nil && !v.done {
+		counts := !v.done || v.now.VoidsAgain(v.change)
+		if err == nil && counts {
 			err = v.show(ctx)
 		}
-		if err == nil && !v.done && !*dryRun {
+		if err == nil && counts && !*dryRun {
 			err = v.cast(ctx, time.Now().Add(*lifetime))
 		}
 		if err != nil {
 			return err
+		}
+		if v.done && v.change.Action == charter.Resume && v.change.Treasury == charter.Group {
+			defer noteOwnPauses(ctx, s)
 		}
 		return v.report()
 	}
@@ -248,6 +252,10 @@ func (v *vote) report() error {
 		fmt.Fprintf(stdout, "In force. These treasuries exist: %s.\n", review.Numbers(v.change.Creates.First, uint32(v.change.Creates.Len())))
 	case v.done:
 		fmt.Fprintln(stdout, "In force.", headline(v.now))
+		if v.now.VoidsAgain(v.change) && len(pending.ApprovedBy) > 0 {
+			fmt.Fprint(stdout, "A further pause, which would void the approvals that wait, has ")
+			printApprovals(v.session, pending)
+		}
 	case v.dryRun:
 		fmt.Fprintln(stdout, "Dry run: nothing was approved.")
 	default:

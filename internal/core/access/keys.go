@@ -30,6 +30,7 @@ type Keys struct {
 	coverage   map[Key]request.Coverage
 
 	groupVersion atomic.Uint64
+	groupPauses  atomic.Uint64 // each raises every treasury's version
 }
 
 // Listing is a key's place in one treasury's policy.
@@ -42,7 +43,7 @@ type Listing struct {
 type index map[Key][]Listing
 
 type entry struct {
-	version   uint64
+	version   uint64 // less groupPauses, wrapping around
 	keys      []Key
 	approvers []charter.Approver
 	readers   []Key
@@ -71,7 +72,7 @@ func (k *Keys) Set(treasury uint32, version uint64, policy *charter.Policy) {
 	if int(treasury) == len(k.treasuries) {
 		k.treasuries = append(k.treasuries, entry{})
 	}
-	now := entry{version: version, keys: make([]Key, len(policy.Requesters)), approvers: policy.Approvers}
+	now := entry{version: version - k.groupPauses.Load(), keys: make([]Key, len(policy.Requesters)), approvers: policy.Approvers}
 	for i, r := range policy.Requesters {
 		now.keys[i] = Key(r.Key)
 		k.listings.list(Key(r.Key), Listing{treasury, request.Qualify(treasury, r.Name)})
@@ -151,7 +152,7 @@ func (k *Keys) RulesVersion(treasury uint32) (version uint64) {
 		if treasury == charter.Group {
 			version = k.groupVersion.Load()
 		} else if int(treasury) < len(k.treasuries) {
-			version = k.treasuries[treasury].version
+			version = k.treasuries[treasury].version + k.groupPauses.Load()
 		}
 	})
 	return version

@@ -5,7 +5,7 @@ import "quorate/internal/core/treasury"
 // Load indexes every treasury of a plan.
 func Load(t *treasury.Treasury) (*Keys, error) {
 	k := new(Keys)
-	k.groupVersion.Store(t.GroupRules().Version)
+	k.followGroup(t)
 	for n := range t.Treasuries() {
 		if err := k.index(t, n); err != nil {
 			return nil, err
@@ -23,13 +23,18 @@ func Load(t *treasury.Treasury) (*Keys, error) {
 
 // Follow takes an epoch that the plan has just applied.
 func (k *Keys) Follow(t *treasury.Treasury, out *treasury.Outcome) error {
-	k.groupVersion.Store(t.GroupRules().Version)
+	k.followGroup(t)
 	for _, n := range out.Amended {
 		if err := k.index(t, n); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (k *Keys) followGroup(t *treasury.Treasury) {
+	k.groupVersion.Store(t.GroupRules().Version)
+	k.groupPauses.Store(t.GroupPauses())
 }
 
 func (k *Keys) index(t *treasury.Treasury, n uint32) error {

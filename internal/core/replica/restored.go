@@ -25,12 +25,13 @@ func (r *running) pauseAfterMove(now time.Time) []*charter.Approval {
 	if !r.state.Moved() {
 		return nil
 	}
-	pause := charter.Change{Action: charter.Pause, Version: r.treasury.RulesVersion()}
+	pause, rules := charter.Change{Action: charter.Pause}, r.treasury.Rules()
 	if r.treasury.Treasuries() > 1 {
-		pause.Treasury, pause.Version = charter.Group, r.treasury.GroupRules().Version
+		pause.Treasury, rules = charter.Group, r.treasury.GroupRules()
 	}
+	pause.Version = rules.Version
 	vote, err := r.cfg.Charter.Approve(r.cfg.Identity, pause, now.Add(24*time.Hour))
-	if r.OK(err) && r.treasury.Wants(vote) {
+	if r.OK(err) && !rules.Paused && r.treasury.Wants(vote) {
 		return []*charter.Approval{vote}
 	}
 	if r.standing.Stage() == group.Sound { // until then a resume may be among the blocks that the copies left unordered

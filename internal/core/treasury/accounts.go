@@ -75,6 +75,7 @@ func (t *Treasury) loadAccount(n uint32) *paged.Box[account] {
 	t.store.Aside(func() {
 		a := box.Get()
 		t.store.Read(accountKey(n), func(page *codec.Reader) { a.load(t.store, t.group(), n, page) })
+		a.rules.CountPauses(&a.roster.pauses, t.pausesBefore(n))
 		for _, template := range t.accounts.parked[n] {
 			a.resume(template, a.flights.get(template))
 		}

@@ -12,7 +12,8 @@ import (
 // approvals have long expired. So a change that has its approvals is only due. It takes effect
 // once that epoch is committed, if they still count by the clocks of the votes. A pause doesn't wait.
 //
-// Each treasury has its own book of approvals and its own version, and so has the whole group.
+// Each treasury has its own book of approvals and its own version, and so has the whole group. A pause reaches
+// further than its own book: see pause.go.
 
 // takeApprovals counts a block's approvals.
 func (t *Treasury) takeApprovals(approvals []*charter.Approval, out *Outcome) {
@@ -24,7 +25,7 @@ func (t *Treasury) takeApprovals(approvals []*charter.Approval, out *Outcome) {
 		}
 		book, a := t.bookOf(change.Treasury, t.wake)
 		switch {
-		case t.objection(change, a) != nil, !book.Approve(approval, g.market.now):
+		case t.objection(change, a) != nil, t.ignoresPause(change, book), !book.Approve(approval, g.market.now):
 		case change.Action == charter.Pause:
 			t.enact(change, out)
 		case book.MakeDue(change, g.epoch, g.latest()):
@@ -59,14 +60,22 @@ func (t *Treasury) objection(change charter.Change, a *account) *request.Error {
 			return request.Errorf(request.CodeInvalidApproval, "change", "the group has closed, so its handover is final")
 		}
 	case charter.SetPolicy:
+		if t.group().since(6) && !change.Informed && change.Policy.LooksOlderThan(a.rules.Policy()) {
+			return request.Errorf(request.CodeInvalidApproval, "change",
+				"this policy removes settings that an earlier release's program doesn't show; vote with the signers' release")
+		}
 		if !a.bearsPricesUnder(change.Policy) {
 			return request.Errorf(request.CodeInvalidApproval, "change",
 				"deposit addresses make each input dearer, and the funds would no longer cover the waiting requests; vote again once they are paid")
 		}
 		return t.objectionToWatch(int64(change.Policy.Addresses) - int64(a.rules.Policy().Addresses))
 	case charter.Sweep, charter.Retire:
-		if script, err := bitcoin.ParseAddress(t.charter.Network, change.Successor); err != nil || a.wallet.Owns(script) {
+		switch script, err := bitcoin.ParseAddress(t.charter.Network, change.Successor); {
+		case err != nil || a.wallet.Owns(script):
 			return request.Errorf(request.CodeInvalidApproval, "change", "a treasury can't be swept to its own address")
+		case t.group().since(6) && a.rules.Unrelayed(script):
+			return request.Errorf(request.CodeInvalidApproval, "change",
+				"that kind of address has no meaning on Bitcoin yet: the funds would be stuck, or free for any miner to take")
 		}
 	}
 	return nil
@@ -82,8 +91,12 @@ func (t *Treasury) enactDue(book *rules.Book, out *Outcome) {
 	if !carried {
 		return
 	}
+	stated := change
+	if !g.since(6) {
+		stated.Releases = change.StoredReleases()
+	}
 	// Were the approvals of a change that fails left, replays of them would keep other changes from being due.
-	if _, a := t.bookOf(change.Treasury, t.wake); t.objection(change, a) != nil || a != nil && a.understates(change) {
+	if _, a := t.bookOf(change.Treasury, t.wake); t.objection(change, a) != nil || a != nil && a.understates(stated) {
 		t.recordChange(book, change, true, out)
 		book.VoidApprovals()
 		g.note(noteVoided)
@@ -98,10 +111,12 @@ func (t *Treasury) enact(change charter.Change, out *Outcome) {
 	t.group().noteBytes(noteChange, digest[:])
 	out.amend(change.Treasury)
 	book, a := t.bookOf(change.Treasury, t.wake)
-	t.recordChange(book, change, false, out)
+	if m := t.recordChange(book, change, false, out); change.Action == charter.Pause && t.group().since(6) {
+		t.spreadPause(m)
+	}
 	if a != nil {
 		if change.Action == charter.SetPolicy {
-			t.recordRemoved(book.Policy(), change)
+			t.recordRemoved(book, change)
 		}
 		watched := book.Policy().Addresses
 		if a.enact(change); book.Policy().Addresses > watched {
@@ -174,8 +189,10 @@ func (t *Treasury) Wants(approval *charter.Approval) bool {
 	}
 	defer paged.Catch(&t.failed)
 	book, a := t.bookOf(approval.Change.Treasury, t.peek)
-	ahead := approval.Change.Version > book.Version()
-	return ahead || t.objection(approval.Change, a) == nil && book.Wants(approval, t.group().market.now)
+	if approval.Change.Version > book.Version() {
+		return true
+	}
+	return t.objection(approval.Change, a) == nil && !t.ignoresPause(approval.Change, book) && book.Wants(approval, t.group().market.now)
 }
 
 // Objection returns why the group would ignore every approval of a change that has passed

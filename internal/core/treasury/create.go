@@ -45,6 +45,7 @@ func (t *Treasury) create(c *charter.Creation, out *Outcome) {
 	}
 	for i := range c.Len() {
 		out.amend(r.count)
+		t.beginPauses()
 		t.enrol(rules.Create(t.store, spaceRules, t.charter, r.count, c.Policy(i)))
 	}
 	r.created = append(r.created[max(len(r.created)+1-keptCreations, 0):], c.Created())

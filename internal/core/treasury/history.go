@@ -15,47 +15,72 @@ const historyBudget = 128 << 10
 
 // Amendment is a change of rules that had its approvals, and so raised their version above its own.
 type Amendment struct {
-	Change charter.Change
-	Time   request.Time
-	Voters []int
-	Voided bool // it could no longer take effect
+	Change  charter.Change
+	Version uint64 // that it raised the rules to; a pause also raises those of other books than its own
+	Time    request.Time
+	Voters  []int
+	Voided  bool // it could no longer take effect
 }
 
 // recordChange comes before the change voids its approvals.
-func (t *Treasury) recordChange(book *rules.Book, change charter.Change, voided bool, out *Outcome) {
+func (t *Treasury) recordChange(book *rules.Book, change charter.Change, voided bool, out *Outcome) Amendment {
 	g := t.group()
 	at := g.latest()
 	if change.Action == charter.Pause { // it doesn't wait for the clocks of votes
 		at = g.market.now
 	}
-	m := Amendment{change, g.books.now, book.Approvers(change, at), voided}
+	m := Amendment{change, change.Version + 1, g.books.now, book.Approvers(change, at), voided}
 	out.Amendments = append(out.Amendments, m)
-	page := codec.AppendInt(codec.AppendBool(appendNumbers(nil, g.books.changes), voided), len(m.Voters))
+	t.writeHistory(change.Treasury, book, m)
+	return m
+}
+
+// writeHistory adds a page to the history of a treasury or of [charter.Group], before its book counts the change.
+func (t *Treasury) writeHistory(n uint32, book *rules.Book, m Amendment) {
+	g := t.group()
+	page := codec.AppendInt(codec.AppendBool(appendNumbers(nil, g.books.changes), m.Voided), len(m.Voters))
 	for _, member := range m.Voters {
 		page = codec.AppendInt(page, member)
 	}
-	t.store.Set(historyKey(change.Treasury, change.Version), change.Append(page))
+	t.store.Set(historyKey(n, book.Changes()), m.Change.Append(page))
 	g.books.changes++
 }
 
-// History returns up to limit changes to the rules of a treasury or of [charter.Group], from a version on. Those of
-// plans 1 to 4 are not known.
+// readHistory returns what a page of a history says, and its size.
+func (t *Treasury) readHistory(n uint32, place uint64) (m Amendment, size int) {
+	t.store.Read(historyKey(n, place), func(r *codec.Reader) {
+		size = r.Len()
+		m.Time, m.Voided = t.group().books.changed.of(r.Uvarint()), r.Bool()
+		m.Voters = readList(r, t.charter.Size(), 1, func(r *codec.Reader) int { return r.Int(t.charter.Size() - 1) })
+		m.Change = charter.ReadChange(r)
+	})
+	if m.Version = m.Change.Version + 1; n == charter.Group { // the change may be treasury 0's pause
+		m.Version = place + 1
+	}
+	return m, size
+}
+
+// History returns up to limit changes to the rules of a treasury or of [charter.Group], from a version on: one for
+// each version. Those of plans 1 to 4 are not known.
 func (t *Treasury) History(n uint32, from uint64, limit int) (list []Amendment, more bool, err error) {
 	defer paged.Catch(&err)
 	if !t.has(n) {
 		return nil, false, request.ErrUnknownTreasury
 	}
 	book, _ := t.bookOf(n, t.peek)
-	from = min(from, book.Version())
-	from += uint64(sort.Search(int(book.Version()-from), func(i int) bool { return t.store.Find(historyKey(n, from+uint64(i))) != nil }))
+	from, place := t.seekHistory(n, book, min(from, book.Version()))
 	for budget := historyBudget; from < book.Version() && len(list) < limit && budget > 0; from++ {
 		var m Amendment
-		t.store.Read(historyKey(n, from), func(r *codec.Reader) {
-			budget -= r.Len()
-			m.Time, m.Voided = t.group().books.changed.of(r.Uvarint()), r.Bool()
-			m.Voters = readList(r, t.charter.Size(), 1, func(r *codec.Reader) int { return r.Int(t.charter.Size() - 1) })
-			m.Change = charter.ReadChange(r)
-		})
+		var size int
+		if place < book.Changes() {
+			m, size = t.readHistory(n, place)
+		}
+		if budget -= size; m.Version == from+1 {
+			place++
+		} else { // a version that has no page here is a pause of the group
+			t.store.Read(pauseKey(t.pausesBefore(n)+from-place), func(r *codec.Reader) { m, _ = t.readHistory(charter.Group, r.Uvarint()) })
+			m.Version = from + 1
+		}
 		if m.Time == 0 { // its epoch is not committed yet
 			return list, true, nil
 		}
@@ -64,7 +89,18 @@ func (t *Treasury) History(n uint32, from uint64, limit int) (list []Amendment, 
 	return list, from < book.Version(), nil
 }
 
-// historyKey puts the same version of neighbouring treasuries together, since most have few.
-func historyKey(treasury uint32, version uint64) paged.Key {
-	return paged.Key{Space: spaceBooks, Part: partHistory, Page: version<<32 | uint64(treasury)}
+// seekHistory returns the first known version from one on, and the place of the first page that is not before that.
+func (t *Treasury) seekHistory(n uint32, book *rules.Book, from uint64) (version, place uint64) {
+	least := from - min(from, book.Version()-book.Changes())
+	least += uint64(sort.Search(int(book.Changes()-least), func(i int) bool { return t.store.Find(historyKey(n, least+uint64(i))) != nil }))
+	version = max(from, least)
+	return version, least + uint64(sort.Search(int(min(version, book.Changes())-least), func(i int) bool {
+		m, _ := t.readHistory(n, least+uint64(i))
+		return m.Version > version
+	}))
+}
+
+// historyKey is that of a book's own change, after so many. It puts neighbouring treasuries together, since most have few.
+func historyKey(treasury uint32, place uint64) paged.Key {
+	return paged.Key{Space: spaceBooks, Part: partHistory, Page: place<<32 | uint64(treasury)}
 }

@@ -20,7 +20,7 @@ import (
 // approve runs an epoch with the members' approvals, which last for so many epochs, and those that a change then needs. It restarts after each.
 func approve(w *treasurytest.World, change charter.Change, epochs uint64, members ...int) []*charter.Approval {
 	if change.Action == charter.SetPolicy {
-		change.Releases = must(w.Preview(change)).Sum
+		change.Releases = must(w.Preview(w.Inform(change))).Sum
 	}
 	return approveAsItIs(w, change, epochs, members...)
 }
@@ -29,7 +29,7 @@ func approve(w *treasurytest.World, change charter.Change, epochs uint64, member
 func approveAsItIs(w *treasurytest.World, change charter.Change, epochs uint64, members ...int) (made []*charter.Approval) {
 	expires := time.UnixMilli(int64(w.Epoch+1+epochs) * treasurytest.EpochMillis)
 	for _, m := range members {
-		a := must(w.Group.Charter.Approve(w.Group.Keys[m].Identity, change, expires))
+		a := must(w.Group.Charter.Approve(w.Group.Keys[m].Identity, w.Inform(change), expires))
 		w.Approve(a)
 		made = append(made, a)
 	}

@@ -5,13 +5,14 @@ import (
 	"slices"
 
 	"quorate/internal/core/treasury/paged"
+	"quorate/internal/core/treasury/rules"
 	"quorate/internal/identity/charter"
 )
 
 // removedKey is that of a page with the keys that one change took out of a treasury's policy. The history of rules
 // can't tell them: it lacks a policy that was inherited, or that was in force at an upgrade.
-func removedKey(treasury uint32, version uint64) paged.Key {
-	key := historyKey(treasury, version)
+func removedKey(treasury uint32, place uint64) paged.Key {
+	key := historyKey(treasury, place)
 	key.Part = partRemoved
 	return key
 }
@@ -27,16 +28,16 @@ func readingKeys(p *charter.Policy) (keys []string) {
 }
 
 // recordRemoved comes before a change replaces a policy.
-func (t *Treasury) recordRemoved(old *charter.Policy, change charter.Change) {
+func (t *Treasury) recordRemoved(book *rules.Book, change charter.Change) {
 	var page []byte
 	kept := readingKeys(change.Policy)
-	for _, key := range readingKeys(old) {
+	for _, key := range readingKeys(book.Policy()) {
 		if !slices.Contains(kept, key) {
 			page = append(page, key...)
 		}
 	}
 	if page != nil {
-		t.store.Set(removedKey(change.Treasury, change.Version), page)
+		t.store.Set(removedKey(change.Treasury, book.Changes()), page)
 	}
 }
 
@@ -44,7 +45,7 @@ func (t *Treasury) recordRemoved(old *charter.Policy, change charter.Change) {
 // Some may have returned. It loads no treasury.
 func (t *Treasury) RemovedKeys(n uint32, version uint64) (keys []ed25519.PublicKey, err error) {
 	defer paged.Catch(&err)
-	for v := range version {
+	for v := range version - t.pausesOf(n) {
 		keys = slices.AppendSeq(keys, slices.Chunk(ed25519.PublicKey(slices.Clone(t.store.Find(removedKey(n, v)))), ed25519.PublicKeySize))
 	}
 	return keys, nil

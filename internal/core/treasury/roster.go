@@ -22,6 +22,7 @@ type roster struct {
 	timers    timers
 	sums      sums
 	ending    ending
+	annex
 }
 
 // The parts of spaceRoster.
@@ -33,9 +34,31 @@ const (
 	partArrivals = partWork + uint16(workLists)
 	partBequests = partArrivals + 1
 	partAwaited  = partArrivals + 2
+	partAnnex    = partArrivals + 3
+	partPauses   = partArrivals + 4
+	partBirths   = partArrivals + 5
 )
 
 var rosterKey = paged.Key{Space: spaceRoster, Part: partRoster}
+
+// annex is the part of the roster that plan 6 added. It has a page of its own, which plan 5 doesn't write.
+type annex struct {
+	pauses   uint64 // of the whole group; see pause.go
+	unmended uint32 // the treasuries below this number may have requests that plan 5 stranded
+	unrated  uint64 // so many at the front of the list [later] have yet to see the present fee rate
+}
+
+var annexKey = paged.Key{Space: spaceRoster, Part: partAnnex}
+
+func (x *annex) save(s *paged.Store) {
+	s.Set(annexKey, appendNumbers(nil, x.pauses, uint64(x.unmended), x.unrated))
+}
+
+func (x *annex) load(s *paged.Store) {
+	if page := s.Find(annexKey); page != nil {
+		paged.Decode(annexKey, page, func(r *codec.Reader) { *x = annex{r.Uvarint(), uint32(r.Int(charter.MaxTreasuries)), r.Uvarint()} })
+	}
+}
 
 func newRoster(s *paged.Store, c *charter.Charter) roster {
 	r := roster{count: 1, rules: paged.NewBox[rules.Book](s), timers: newTimers(s)}
@@ -97,6 +120,7 @@ func (r *roster) load(s *paged.Store, c *charter.Charter, page *codec.Reader) {
 	}
 	r.sums.totals.read(page)
 	r.timers.read(page, c.Size())
+	r.annex.load(s)
 }
 
 // sums adds up all accounts. An epoch takes an account out when it wakes it, and puts it back at its end.

@@ -142,6 +142,9 @@ func (t *Treasury) saveGroup() {
 	head := append(appendNumbers(make([]byte, 0, 1024), formatVersion), fingerprint[:]...)
 	t.store.Set(headKey, t.group().save(head))
 	t.store.Set(rosterKey, t.group().roster.save(nil, t.charter.Size()))
+	if t.group().since(6) {
+		t.group().roster.annex.save(t.store)
+	}
 	if t.group().flights.count == 0 && t.group().roster.sums.waiting == 0 {
 		t.shrink()
 	}

@@ -45,7 +45,7 @@ type PendingChange = rules.Pending
 
 // Rules is what the operators have decided.
 type Rules struct {
-	Version uint64          // how many changes have taken effect; an approval must name it
+	Version uint64          // an approval must name it; each change raises it, and so does the group's pause
 	Paused  bool            // by itself; see also [Treasury.GroupRules]
 	Policy  *charter.Policy // never changed, so any goroutine may read it
 	Pending []PendingChange
@@ -104,7 +104,7 @@ func (t *Treasury) PolicyOf(n uint32) (p *charter.Policy, version uint64, err er
 	}
 	defer paged.Catch(&err)
 	p, version = rules.Saved(t.store, spaceRules, t.charter, n)
-	return p, version, nil
+	return p, version + t.pausesOf(n), nil
 }
 
 // Rules is [Account.Rules] for treasury 0.

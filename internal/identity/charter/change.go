@@ -81,6 +81,9 @@ type Change struct {
 	Policy *Policy
 	// Releases is the held requests that SetPolicy lets be paid. If there are more, it takes no effect.
 	Releases Sum
+	// Informed says that SetPolicy's voters were shown the settings that it removes. Plan 6 demands that of a
+	// policy which [Policy.LooksOlderThan] the one in force. No program before that plan sets it.
+	Informed bool
 	// Successor is the address that Sweep or Retire sends the funds to.
 	Successor string
 	// Heir gives the successor's further addresses, in a Sweep of the whole group.
@@ -91,6 +94,18 @@ type Change struct {
 	Assigns *Assignments
 	// Creates is the treasuries that Create adds.
 	Creates *Creation
+}
+
+// informedBit stores Informed in the count of Releases. A kind of its own would make a block valid at some signers
+// and not at others, during an upgrade.
+const informedBit = 1 << 62
+
+// StoredReleases returns Releases as the binary form has it, and so as plan 5 reads it.
+func (c Change) StoredReleases() Sum {
+	if c.Informed {
+		c.Releases.Requests |= informedBit
+	}
+	return c.Releases
 }
 
 func (c Change) sweepsGroup() bool { return c.Action == Sweep && c.Treasury == Group }
@@ -114,8 +129,8 @@ func (c Change) Append(dst []byte) []byte {
 	if c.Treasury != 0 {
 		dst = binary.AppendUvarint(append(dst, byte(ofTreasury)), uint64(c.Treasury))
 	}
-	kind := c.Action
-	if kind == SetPolicy && c.Releases != (Sum{}) {
+	kind, releases := c.Action, c.StoredReleases()
+	if kind == SetPolicy && releases != (Sum{}) {
 		kind = setPolicyReleasing
 	}
 	dst = binary.AppendUvarint(append(dst, byte(kind)), c.Version)
@@ -123,7 +138,7 @@ func (c Change) Append(dst []byte) []byte {
 	case SetPolicy:
 		return c.Policy.Append(dst)
 	case setPolicyReleasing:
-		return binary.AppendUvarint(binary.AppendUvarint(c.Policy.Append(dst), c.Releases.Requests), uint64(c.Releases.Amount))
+		return binary.AppendUvarint(binary.AppendUvarint(c.Policy.Append(dst), releases.Requests), uint64(releases.Amount))
 	case Create:
 		return c.Creates.append(dst)
 	case Sweep, Retire:
@@ -158,6 +173,7 @@ func ReadChange(r *codec.Reader) Change {
 		if c.Releases == (Sum{}) {
 			r.Fail("a release of nothing")
 		}
+		c.Informed, c.Releases.Requests = c.Releases.Requests&informedBit != 0, c.Releases.Requests&^informedBit
 	case Create:
 		c.Creates = readCreation(r)
 	case Sweep, Retire:
@@ -181,7 +197,7 @@ func (c *Charter) CheckChange(ch Change) error {
 	switch {
 	case ch.Action == Pause, ch.Action == Resume, ch.Action == Close:
 	case ch.Action == SetPolicy && ch.Policy != nil:
-		bare.Policy, bare.Releases, err = ch.Policy, ch.Releases, c.checkPolicy(ch.Policy)
+		bare.Policy, bare.Releases, bare.Informed, err = ch.Policy, ch.Releases, ch.Informed, c.checkPolicy(ch.Policy)
 	case ch.Action == Create && ch.Creates != nil:
 		bare.Creates, err = ch.Creates, c.checkCreation(ch.Creates)
 	case ch.sweepsGroup():

@@ -67,6 +67,7 @@ func (w *world) reopen() {
 }
 
 func (w *world) putToOperators(change charter.Change) {
+	change.Informed = change.Action == charter.SetPolicy
 	if change.Action == charter.Resume && change.Treasury == 0 {
 		w.clients.resumed = max(w.clients.resumed, change.Version)
 	}

@@ -188,7 +188,7 @@ func rulesHistory(c *call, who reader) error {
 		if namesOthersIDs(m.Change, who) {
 			change.Cancels = &wire.Selection{Requester: m.Change.Cancels.Requester}
 		}
-		out.Next = m.Change.Version + 1
+		out.Next = m.Version
 		out.Changes = append(out.Changes, wire.Amendment{Version: out.Next, Time: m.Time.UTC(), Voters: change.ApprovedBy, Voided: m.Voided, Change: change})
 	}
 	return c.answer(out)

@@ -84,7 +84,7 @@ func (b *Book) VoidApprovals() {
 // with the approval's version.
 func (b *Book) Wants(a *charter.Approval, now int64) bool {
 	if !b.applies(a, now) {
-		return a.Change.Version > b.version
+		return a.Change.Version > b.Version()
 	}
 	digest := a.Change.Digest()
 	_, changed := b.with(a, digest, now)
@@ -94,10 +94,10 @@ func (b *Book) Wants(a *charter.Approval, now int64) bool {
 func (b *Book) applies(a *charter.Approval, now int64) bool {
 	expired := a.Expires.UnixMilli() <= now
 	switch change := a.Change; {
-	case change.Version != b.version:
+	case change.Version != b.Version():
 		return false
-	case change.Action == charter.Pause:
-		return !b.paused
+	case change.Action == charter.Pause: // in a pause too, since it voids the approvals that wait
+		return true
 	case change.Action == charter.Resume:
 		return b.paused && !expired
 	case change.Action == charter.Cancel, change.Action == charter.Create:
@@ -125,8 +125,11 @@ func (b *Book) approvers(digest [32]byte, now int64) (members []int) {
 }
 
 func (b *Book) counts(m member, a approval, now int64) bool {
-	return a.expires > now || a.change.Action == charter.Pause && m.grace > now
+	return !b.voided(a) && (a.expires > now || a.change.Action == charter.Pause && m.grace > now)
 }
+
+// voided reports whether the group has paused since. The book then keeps the approval until its member's next.
+func (b *Book) voided(a approval) bool { return a.change.Version != b.Version() }
 
 func (b *Book) inDate(a approval, now int64) bool {
 	return a.expires > now && a.expires-now <= horizon
@@ -141,7 +144,7 @@ func (b *Book) with(signed *charter.Approval, digest [32]byte, now int64) (m mem
 	eachDate := a.change.Action == charter.Pause
 	same := func(held approval) bool { return held.digest == digest && (held.expires == a.expires || !eachDate) }
 	worthFirst := func(x, y approval) int { return b.compare(y, x, now) }
-	m.approvals = slices.Clone(m.approvals)
+	m.approvals = slices.DeleteFunc(slices.Clone(m.approvals), b.voided)
 	switch i := slices.IndexFunc(m.approvals, same); {
 	case i < 0:
 		m.approvals = append(m.approvals, a)

@@ -47,7 +47,7 @@ func (b *Book) Forbids(requester int, w *request.Withdrawal) request.Code {
 	switch {
 	case b.deny[string(w.Script)] || outside(b.allow) || outside(own.allow):
 		return request.CodeAddressDenied
-	case bitcoin.IsFutureWitness(w.Script) && b.charter.OnBitcoin(): // some nodes never relay it, so its coins would be stuck
+	case b.Unrelayed(w.Script):
 		return request.CodeAddressDenied
 	case above(p.MaxAmount) || above(own.maxAmount):
 		return request.CodeAmountLimit
@@ -55,6 +55,11 @@ func (b *Book) Forbids(requester int, w *request.Withdrawal) request.Code {
 		return request.CodeAmountTooSmall
 	}
 	return ""
+}
+
+// Unrelayed reports whether some nodes never relay a payment to a script, so that its coins would be stuck.
+func (b *Book) Unrelayed(script []byte) bool {
+	return bitcoin.IsFutureWitness(script) && b.charter.OnBitcoin()
 }
 
 // Exempts reports whether no largest amount, volume limit or review applies to what a script is paid.

@@ -28,6 +28,9 @@ type Book struct {
 	keys    keys            `state:"shared"`
 	dirty   bool            // the five above
 
+	pauses *uint64 `state:"shared"` // see [Book.CountPauses]; nil counts none
+	born   uint64  // how many of those came before the treasury
+
 	closure closure `state:"shared"`
 	due     due
 
@@ -67,8 +70,16 @@ func blank(s *paged.Store, space byte, c *charter.Charter, treasury uint32) *Boo
 	return &Book{store: s, space: space, treasury: treasury, charter: c}
 }
 
-// Version returns how many changes have taken effect.
-func (b *Book) Version() uint64 { return b.version }
+// Version returns what an approval must name to count: [Book.Changes], plus the pauses of [Book.CountPauses].
+func (b *Book) Version() uint64 {
+	if b.pauses == nil {
+		return b.version
+	}
+	return b.version + *b.pauses - b.born
+}
+
+// CountPauses has the version rise with the group's count of its pauses, which was born at the treasury's creation.
+func (b *Book) CountPauses(pauses *uint64, born uint64) { b.pauses, b.born = pauses, born }
 
 // Changes returns how many of the book's own changes have had their approvals.
 func (b *Book) Changes() uint64 { return b.version }

@@ -176,9 +176,16 @@ func (w *World) Carry(change charter.Change) {
 	if change.Version = w.GroupRules().Version; change.Treasury != charter.Group {
 		_, change.Version, _ = w.PolicyOf(change.Treasury)
 	}
+	change = w.Inform(change)
 	for member := range w.Group.Charter.Quorum() {
 		w.Approve(&charter.Approval{Member: member, Change: change, Expires: w.Time().Add(time.Hour)})
 	}
+}
+
+// Inform marks a change of policy as [charter.Change.Informed], unless the signers know only plan 5.
+func (w *World) Inform(change charter.Change) charter.Change {
+	change.Informed = change.Action == charter.SetPolicy && w.Speaks >= 6
+	return change
 }
 
 // Creation returns the change that adds n treasuries with one policy.

@@ -12,6 +12,9 @@ type Rules struct {
 	// before they pay a file, and fail on an action in Pending that they don't know.
 	PendingDecisions []PendingChange `json:"pending_decisions,omitempty"`
 
+	// PlanVersion decides how votes are judged. It is left out under plan 5, so that signers of two releases agree.
+	PlanVersion int `json:"plan_version,omitzero"`
+
 	GroupPaused  bool `json:"group_paused,omitzero"`   // every treasury of the group is paused, whatever its own rules say
 	GroupClosed  bool `json:"group_closed,omitzero"`   // every treasury of the group is closed, and its ids go to a successor
 	OneOfSeveral bool `json:"one_of_several,omitzero"` // the group has other treasuries
@@ -96,6 +99,7 @@ type PendingChange struct {
 	Treasury   uint32   `json:"treasury,omitzero"`
 	Creates    *Created `json:"creates,omitempty"`
 
+	Informed bool       `json:"informed,omitzero"` // a policy's voters have seen that it removes newer settings
 	Releases Sum        `json:"releases,omitzero"` // the held requests that a policy lets be paid
 	Cancels  *Selection `json:"cancels,omitzero"`
 	// Assigns is a whole assign in binary form, which keeps the answer about as small as the approvals.
