@@ -80,7 +80,8 @@ func (s *State) adoptOr(now time.Time, record *catchup.Record, mismatch error) {
 		}
 	}
 	s.order.Adopt(record.Epoch)
-	if s.apply(now, record.Epoch, true) != record.Step {
+	// An epoch that met a damaged page has no outcome. To report a mismatch would hide the damage, which a repair mends.
+	if s.apply(now, record.Epoch, true) != record.Step && s.err == nil {
 		s.OK(mismatch)
 	}
 }
