@@ -199,7 +199,7 @@ func printHeld(action charter.Action, held client.Preview) {
 		return
 	}
 	verb, kind := "would pay", released(held)
-	if action == charter.Cancel {
+	if action != charter.SetPolicy {
 		verb, kind = "refuses for good", "waiting"
 	}
 	fmt.Fprintf(stdout, "  %s %d %s requests, for %d satoshis\n", verb, held.Touches.Requests, kind, held.Touches.Amount)

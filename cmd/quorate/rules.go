@@ -2,12 +2,14 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"quorate/client"
+	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/review"
 )
@@ -66,7 +68,7 @@ func rulesShowCommand() *cobra.Command {
 		}
 		fmt.Fprintln(stdout, headline(state))
 		if told.Circular {
-			fmt.Fprintln(stdout, "The funds stay: that address leads back here, or they were swept too often in a row. To send them on, vote again with 'quorate treasury retire'.")
+			fmt.Fprintln(stdout, "The funds stay: that address leads back here, or many sums of this size have come late. To send them on, vote again with 'quorate treasury retire'.")
 		}
 		if state.Policy != nil {
 			fmt.Fprintln(stdout, "  "+strings.Join(review.Describe(state.Policy), "\n  "))
@@ -100,10 +102,17 @@ func chooseAction(action charter.Action) chooser {
 
 func proposePolicy(s session, now review.Rules, args []string) (charter.Change, error) {
 	policy, err := loadProposed(args[0], s, now.Policy)
-	if err != nil {
-		return charter.Change{}, err
+	change := charter.Change{Action: charter.SetPolicy, Treasury: s.Number(), Version: now.Version, Policy: policy}
+	if err != nil || now.Policy == nil || !policy.LooksOlderThan(now.Policy) {
+		return change, err
 	}
-	return now.Propose(policy), nil
+	// This program shows all that it removes. It says so only if the group's plan demands that: under plan 5, its
+	// vote must count together with those of release 0.5.0.
+	_, err = readPreview(root.Context(), s, change)
+	if no, answered := errors.AsType[*client.Error](err); answered && no.Code == request.CodeInvalidApproval {
+		change.Informed, err = true, nil
+	}
+	return change, err
 }
 
 func loadProposed(file string, s session, inForce *charter.Policy) (*charter.Policy, error) {
@@ -170,7 +179,7 @@ func printChange(now review.Rules, change charter.Change) {
 			fmt.Fprintln(stdout, "  sends all funds to", now.Successor)
 		}
 	case charter.Close:
-		fmt.Fprintln(stdout, "  admit no request ever again, and never pay those that are held")
+		fmt.Fprintln(stdout, "  admit no request ever again, and never pay those that are held or pending")
 	case charter.Sweep:
 		if change.Heir == "" {
 			fmt.Fprintln(stdout, "  send all funds, now and later, to", change.Successor)

@@ -101,7 +101,7 @@ func voting(cmd *cobra.Command, choose chooser) func(context.Context, session, [
 		}
 		v.change.Treasury = s.Number()
 		err = v.prepare(ctx)
-		counts := !v.done || v.now.VoidsAgain(v.change)
+		counts := !v.done || v.change.Action == charter.Pause // a further one voids the approvals that wait
 		if err == nil && counts {
 			err = v.show(ctx)
 		}
@@ -134,8 +134,8 @@ func (v *vote) prepare(ctx context.Context) (err error) {
 		}
 	case v.change.Action == charter.SetPolicy && !v.done:
 		err = v.preparePolicy(ctx)
-	case (v.change.Action == charter.Create || v.change.Action == charter.Retire) && !v.done:
-		_, err = readPreview(ctx, v.session, v.change) // it fails if the group would ignore the change
+	case slices.Contains([]charter.Action{charter.Create, charter.Retire, charter.Close}, v.change.Action) && !v.done:
+		v.held, err = readPreview(ctx, v.session, v.change) // it fails if the group would ignore the change
 	}
 	return err
 }
@@ -252,7 +252,7 @@ func (v *vote) report() error {
 		fmt.Fprintf(stdout, "In force. These treasuries exist: %s.\n", review.Numbers(v.change.Creates.First, uint32(v.change.Creates.Len())))
 	case v.done:
 		fmt.Fprintln(stdout, "In force.", headline(v.now))
-		if v.now.VoidsAgain(v.change) && len(pending.ApprovedBy) > 0 {
+		if v.change.Action == charter.Pause && len(pending.ApprovedBy) > 0 {
 			fmt.Fprint(stdout, "A further pause, which would void the approvals that wait, has ")
 			printApprovals(v.session, pending)
 		}

@@ -10,6 +10,8 @@ import (
 	"quorate/internal/lab/regtest"
 )
 
+const roundsForASum = 16
+
 func TestSweepsDontGoRoundACircle(t *testing.T) {
 	t.Parallel()
 	w := startOn(t, [7]int{})
@@ -34,7 +36,7 @@ func TestSweepsDontGoRoundACircle(t *testing.T) {
 			}
 		}
 	}
-	if b, err := w.Client.Balance(w.ctx); err != nil || sweeps != int(ledger.MaxHops) || b.InFlight > 0 || b.Balance < 10*coin*99/100 {
+	if b, err := w.Client.Balance(w.ctx); err != nil || sweeps != 2*roundsForASum || b.InFlight > 0 || b.Balance < 10*coin*99/100 {
 		t.Errorf("after %d sweeps, the balance is %+v (%v)", sweeps, b, err)
 	}
 	w.as(0, "audit", "--treasury", "main.all")

@@ -149,7 +149,7 @@ func (a *account) answer(reply *request.Answer, l *look, hash uint64, requester 
 		reply.Conflict = true
 	case w.Approves != "":
 		reply.Err = errUnrequested
-	case a.rules.Closed():
+	case a.rules.Closed() && !w.Cancel, !a.barsIDs():
 		reply.Err = a.errClosed()
 	case a.paused() && !w.Cancel:
 		reply.Err = errPaused
@@ -204,8 +204,7 @@ func (a *account) decide(l *look, hash uint64, requester int, w *request.Withdra
 	return why
 }
 
-// judge returns why a new request is refused, or why it is left open, or else takes it under the guard. The fees come
-// before the funds and the volume, so that a spell of high rates uses up no id.
+// judge returns why a new request is refused, or why it is left open, or else takes it under the guard.
 func (a *account) judge(l *look, requester int, w *request.Withdrawal) (request.Code, *request.Error) {
 	if refusal := a.rules.Forbids(requester, w); refusal != "" {
 		return refusal, nil
@@ -216,27 +215,27 @@ func (a *account) judge(l *look, requester int, w *request.Withdrawal) (request.
 	if a.rules.Reviews(w) {
 		return "", a.errNoReview(w.Amount)
 	}
-	b, more := a.newBill(w), one(w.Amount, a.rules.Exempts(w.Script))
-	if why := a.tooDear(b); why != nil { // like a lack of funds, a deposit may have cured it
-		return "", cmp.Or(a.doubt(l, request.CodeInsufficientFunds, more), why)
-	}
-	if a.lacksQuota(requester, w, nil) {
+	c := a.newCandidate(requester, w)
+	switch lack, g := a.lackOf(&c); lack {
+	case forFees: // like a lack of funds, a deposit may have cured it
+		return "", cmp.Or(a.doubt(l, request.CodeInsufficientFunds, c.more), a.errTooDear(c.bill))
+	case forQuota:
 		return request.CodeVolumeLimit, a.doubtQuota(l, requester, w)
-	}
-	if refusal := a.lacksForNew(more, a.room()); refusal != "" {
-		why, retries := a.doubt(l, refusal, more), w.RetryIfShort || l.batch.RetryIfShort || a.rules.Policy().RetryIfShort
-		if why == nil && refusal == request.CodeInsufficientFunds && (retries || a.awaitsFunds()) {
+	case forVolume:
+		return request.CodeVolumeLimit, a.doubt(l, request.CodeVolumeLimit, c.more)
+	case forFunds:
+		why, retries := a.doubt(l, request.CodeInsufficientFunds, c.more), w.RetryIfShort || l.batch.RetryIfShort || a.rules.Policy().RetryIfShort
+		if why == nil && (retries || a.awaitsFunds()) {
 			why = errShort
 		}
-		return refusal, why
-	}
-	g, fits := a.guardWith(b, a.rate, a.records.count+1)
-	if !fits {
+		return request.CodeInsufficientFunds, why
+	case forCoins:
 		a.endGather() // or it would be left open for as long as the others gather
 		return "", errAwaitsCoins
+	default:
+		a.backlog.guard = g
+		return "", nil
 	}
-	a.backlog.guard = g
-	return "", nil
 }
 
 // record uses up an id.

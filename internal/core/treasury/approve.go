@@ -49,6 +49,9 @@ func (t *Treasury) bookOf(n uint32, get func(uint32) *account) (*rules.Book, *ac
 // objection returns why the group can't take a change, which its own book can't know. Other books may change
 // while it is due, so it is asked again then.
 func (t *Treasury) objection(change charter.Change, a *account) *request.Error {
+	if change.Action == charter.Close && t.group().roster.unmended > 0 {
+		return request.Errorf(request.CodeInvalidApproval, "change", "the group is still ending its retired treasuries' requests, after its upgrade; vote again shortly")
+	}
 	if (change.Action == charter.Close || change.Action == charter.Sweep) && (a == nil || t.Treasuries() > 1) {
 		return t.objectionToEnd(change)
 	}
@@ -155,6 +158,7 @@ func (a *account) enact(change charter.Change) {
 	})
 	if change.Successor != "" {
 		a.forgetArrival()
+		a.forgetRounds()
 	}
 	if action == charter.Cancel {
 		a.cancelSelected(change)

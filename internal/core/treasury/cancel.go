@@ -21,20 +21,26 @@ var errCancelInDoubt = request.Errorf(request.CodeAmbiguous, "id",
 
 // cancel ends a request, unless it has ended or a handover has it.
 func (a *account) cancel(r *record) {
-	if r.cancellable() {
+	if a.mayCancel(r) {
 		a.takeOut(r)
 		a.move(r, cancelled)
 	}
 }
 
-func (r *record) cancellable() bool {
-	return r.progress != nil && !r.reason().ended() && r.reason() != givenUp
+func (a *account) mayCancel(r *record) bool {
+	return r.progress != nil && !r.reason().ended() && (r.reason() != givenUp || a.stranded(r))
+}
+
+// barsIDs reports whether a cancel can still record an id. A closed group's handover is final. But a retired treasury
+// among others has no successor that could bar the id instead.
+func (a *account) barsIDs() bool {
+	return !a.rules.Closed() || a.agreed.since(6) && a.roster.count > 1 && !a.roster.closed()
 }
 
 // errNoBar returns why an id that has no record can't be barred. Its requester would take that for proof
 // that nothing was paid.
 func (a *account) errNoBar(requester int, id string) *request.Error {
-	if a.rules.Closed() {
+	if !a.barsIDs() {
 		return a.errClosed()
 	}
 	names, last := a.rules.OldNames()
@@ -151,14 +157,14 @@ func (a *account) sumTouched(change charter.Change, visit func(record)) (sum cha
 	}
 	if change.Action == charter.Cancel && len(change.Cancels.IDs) > 0 {
 		a.eachNamed(change.Cancels, func(_ int, _ string, r *record) {
-			if r != nil && r.cancellable() {
+			if r != nil && a.mayCancel(r) {
 				count(r)
 			}
 		})
 		return sum
 	}
 	lines, touched := held[:], a.touchedBy(change)
-	if change.Action == charter.SetPolicy {
+	if change.Action != charter.Cancel {
 		lines = append(lines, forReview)
 	}
 	for _, why := range lines {
@@ -178,6 +184,8 @@ func (a *account) touchedBy(change charter.Change) func(*record) bool {
 		return func(r *record) bool {
 			return change.Cancels.Has(a.rules.Name(r.requester), string(r.id))
 		}
+	case charter.Close, charter.Retire:
+		return func(*record) bool { return a.agreed.since(6) && !a.rules.Closed() }
 	case charter.SetPolicy:
 		next, roomier := a.rules.Under(change.Policy), makesRoom(a.rules.Policy(), change.Policy)
 		return func(r *record) bool {
@@ -198,8 +206,11 @@ func makesRoom(old, next *charter.Policy) bool {
 	return old.VolumeLimit > 0 && moreVolume || next.MinFeeRate < old.MinFeeRate || next.MaxFeeRate < old.MaxFeeRate
 }
 
-// eases is [makesRoom] for what concerns one request's requester or address.
+// eases is [makesRoom] for what concerns one request's requester, address or fees.
 func (a *account) eases(next *rules.Book, r *record) bool {
+	if a.agreed.since(6) && r.reason() == forFees && next.Policy().FeeBound() > a.rules.Policy().FeeBound() {
+		return true
+	}
 	old, quota := a.rules.Quota(r.requester), next.Quota(r.requester)
 	moreQuota := quota == 0 || quota > old || next.Policy().VolumeWindow < a.rules.Policy().VolumeWindow
 	return old > 0 && moreQuota || next.Exempts(r.script) && !a.rules.Exempts(r.script)

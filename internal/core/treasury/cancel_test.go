@@ -3,7 +3,6 @@ package treasury_test
 import (
 	"bytes"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -142,13 +141,14 @@ func TestAHandoverCarriesCancelsAndNeverChanges(t *testing.T) {
 	answer(w, "late", 9000)
 	decide(w, charter.Pause)
 	decide(w, charter.Close)
+	wantCancelledIn(t, w, 0, "b")
 	listKeys(w, "third")
 	if _, unsettled := w.Handover(); unsettled != 1 {
 		t.Fatalf("%d are unsettled", unsettled)
 	}
 	cancel(w, "")
-	if _, unsettled := w.Handover(); unsettled != 0 || !strings.Contains(must(w.Lookup(requester, "b")).Waiting, "never be paid") {
-		t.Fatalf("%d are unsettled, or one that the close gave up has changed", unsettled)
+	if _, unsettled := w.Handover(); unsettled != 0 {
+		t.Fatalf("%d are unsettled", unsettled)
 	}
 	file, predecessor := closeAndExport(t, w)
 	next := treasurytest.Successor(memstore.New().State, treasurytest.Coins(1, 1e8), bytes.NewReader(file), func(c *charter.Charter) {
@@ -156,6 +156,5 @@ func TestAHandoverCarriesCancelsAndNeverChanges(t *testing.T) {
 	})
 	wantCancelled(t, next, "a", 5000)
 	wantCancelled(t, next, "late", 9000)
-	cancel(next, "")
-	wantStatus(t, next, "b", request.Received)
+	wantCancelledIn(t, next, 0, "b")
 }

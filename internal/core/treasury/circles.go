@@ -9,10 +9,10 @@ import (
 
 // A retired treasury sweeps whatever arrives. If its address leads back to it, through retired treasuries of any group,
 // the money would go round until it was all fees. A vote can't be checked for that: an address doesn't show
-// whose it is. So sweeps count their hops, as packets do, and money that has made [ledger.MaxHops] stays.
+// whose it is. So under plan 5, sweeps count their hops, as packets do, and money that has made [ledger.MaxHops] stays.
+// Later plans believe no payer's count: see rounds.go.
 
-// An arrival is the largest deposit since the last sweep or vote. Its hops count for all the treasury's coins, so
-// a small deposit can neither stop the sweeps nor keep a circle going.
+// An arrival is the largest deposit since the last sweep or vote. Its hops count for all the treasury's coins.
 type arrival struct {
 	amount bitcoin.Amount
 	hops   ledger.Hops
@@ -30,7 +30,7 @@ func (a *account) arrival() (largest arrival) {
 }
 
 func (a *account) noteArrival(amount bitcoin.Amount, run DepositRun) {
-	if _, script := a.rules.Successor(); script == nil || amount <= a.arrival().amount {
+	if _, script := a.rules.Successor(); script == nil || a.agreed.since(6) || amount <= a.arrival().amount {
 		return
 	}
 	if run.From == ledger.Itself && run.Hops > 0 {
@@ -42,4 +42,17 @@ func (a *account) noteArrival(amount bitcoin.Amount, run DepositRun) {
 func (a *account) forgetArrival() { a.flights.store.Delete(a.arrivalKey()) }
 
 // circular reports whether the treasury keeps its funds, because they seem to be going round.
-func (a *account) circular() bool { return a.arrival().hops == ledger.MaxHops }
+func (a *account) circular() bool {
+	if a.agreed.since(6) {
+		return a.outOfRounds()
+	}
+	return a.arrival().hops == ledger.MaxHops
+}
+
+// nextHop returns the count that a sweep bears.
+func (a *account) nextHop() ledger.Hops {
+	if a.agreed.since(6) {
+		return 1
+	}
+	return a.arrival().hops + 1
+}

@@ -13,19 +13,28 @@ import (
 // sweeper retires treasuries to places in their own group, and brings each sweep there once it is confirmed.
 type sweeper struct {
 	*treasurytest.World
-	places  map[string]bitcoin.Place
-	planned map[uint64]func()
-	sweeps  int
+	places    map[string]bitcoin.Place
+	planned   map[uint64]func()
+	sweeps    int
+	forwarded bool // each sweep comes by way of another wallet
 }
 
-func newSweeper(treasuries int) *sweeper {
-	s := &sweeper{World: worldOf(treasuries, func(p *charter.Policy) { p.Addresses = 9 }), places: map[string]bitcoin.Place{}, planned: map[uint64]func(){}}
+func newSweeper(plan, treasuries int) *sweeper {
+	w := groupUnder(plan, treasuries, func(c *charter.Charter) { c.Policy.Addresses = 9 })
+	for n := range w.Treasuries() {
+		w.DepositTo(n, 1_000_000)
+	}
+	w.Settle(10)
+	s := &sweeper{World: w, places: map[string]bitcoin.Place{}, planned: map[uint64]func(){}}
 	s.Planned = func(n uint64, t *bitcoin.Template) {
 		txid, _ := s.TemplateID(n)
 		to, amount := s.places[string(t.Outputs[0].Script)], t.Outputs[0].Amount
 		s.sweeps++
 		d := ledger.Deposit{Treasury: to.Treasury, Index: to.Index, Hops: ledger.HopsOf(t.Sequence)}
-		if to.Treasury == t.Treasury {
+		if s.forwarded {
+			txid[0]++
+			d.Hops = 0
+		} else if to.Treasury == t.Treasury {
 			d.From = ledger.Itself
 		} else {
 			txid[0]++ // as unknown to the receiver as another group's
@@ -41,7 +50,12 @@ func (s *sweeper) retire(n, to uint32) (address string) {
 	script := s.Group.Charter.Deriver().Script(place)
 	s.places[string(script)], address = place, bitcoin.FormatAddress(s.Group.Charter.Network, script)
 	s.Carry(charter.Change{Action: charter.Retire, Treasury: n, Successor: address})
-	for range 200 {
+	s.run()
+	return address
+}
+
+func (s *sweeper) run() {
+	for range 500 {
 		s.Step()
 		restart(s.World)
 		for n := range uint64(s.sweeps) {
@@ -51,17 +65,16 @@ func (s *sweeper) retire(n, to uint32) (address string) {
 			}
 		}
 	}
-	return address
 }
 
 func (s *sweeper) circular(n uint32) bool { return must(must(s.Account(n)).Circular()) }
 
 func (s *sweeper) balance(n uint32) bitcoin.Amount { return must(s.Account(n)).Summary().Balance }
 
-func TestSweepsDontGoRoundACircle(t *testing.T) {
+func TestSweepsDontGoRoundACircleUnderPlan5(t *testing.T) {
 	for length := uint32(1); length <= 3; length++ {
 		open, feeder := length+1, length+2
-		s := newSweeper(int(feeder) + 1)
+		s := newSweeper(5, int(feeder)+1)
 		first := map[uint32]string{}
 		for n := uint32(1); n <= length; n++ {
 			first[n] = s.retire(n, n%length+1)
@@ -93,7 +106,7 @@ func TestSweepsDontGoRoundACircle(t *testing.T) {
 }
 
 func TestASmallDepositThatClaimsManyHopsStopsNoSweep(t *testing.T) {
-	s := newSweeper(3)
+	s := newSweeper(5, 3)
 	s.retire(1, 2)
 	for i, hops := range []ledger.Hops{ledger.MaxHops, 0, ledger.MaxHops} {
 		coin := bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{7, byte(i)}}, Amount: 5_000}
@@ -111,7 +124,7 @@ func TestASmallDepositThatClaimsManyHopsStopsNoSweep(t *testing.T) {
 }
 
 func TestAVoteForTheSameAddressSweepsOn(t *testing.T) {
-	s := newSweeper(4)
+	s := newSweeper(6, 4)
 	s.retire(1, 2)
 	s.retire(2, 1)
 	kept, other := uint32(1), uint32(2)

@@ -57,7 +57,10 @@ func (a *account) unsettled() uint64 { return a.backlog.waiting + a.flying.reque
 // of the policy applies, since a quorum chose the address.
 func (a *account) sweep() {
 	_, script := a.rules.Successor()
-	if script == nil || a.backlog.waiting+a.backlog.held > 0 || a.circular() {
+	if script == nil || a.backlog.waiting+a.backlog.held > 0 {
+		return
+	}
+	if a.agreed.since(6) && a.rules.Unrelayed(script) { // plan 5 took such a vote
 		return
 	}
 	price := a.wallet.Price(a.rate)
@@ -65,11 +68,8 @@ func (a *account) sweep() {
 	least := overhead + bitcoin.Dust(script)
 	tiny := wallet.TooSmall(1, wallet.OutputSize(len(script))) // no treasury's address is, but five may approve any
 	worthwhile := func() bool { return a.pool.Inputs(least, pool.Confirmed) <= wallet.MaxInputs }
-	for !tiny && a.backlog.merging < maxSweeping && !a.full() && worthwhile() {
-		inputs := make([]bitcoin.Coin, a.pool.Count(price.MinCoin(), pool.Confirmed, a.mostSwept()))
-		for i := range inputs {
-			inputs[i] = a.pool.TakeLargest(pool.Confirmed)
-		}
+	for !tiny && a.backlog.merging < maxSweeping && !a.full() && worthwhile() && !a.circular() {
+		inputs := a.takeToSweep(a.pool.Count(price.MinCoin(), pool.Confirmed, a.mostSwept()))
 		a.addTemplate(kindSweep, a.rate, nil, inputs, []bitcoin.Amount{netValue(inputs, price) - overhead})
 		if a.backlog.merging++; !worthwhile() {
 			a.forgetArrival()

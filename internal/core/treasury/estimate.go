@@ -5,6 +5,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/paged"
 )
 
 // Estimate is what a new request is expected to cost.
@@ -26,7 +27,8 @@ type Earlier struct {
 
 // Estimate judges a requester's valid withdrawals as if they were sent at a time and in order, after some others.
 // One that is not allowed takes no coins and no volume from those behind it.
-func (a Account) Estimate(name string, items []request.Withdrawal, after Earlier, at time.Time) []Estimate {
+func (a Account) Estimate(name string, items []request.Withdrawal, after Earlier, at time.Time) (_ []Estimate, err error) {
+	defer paged.Catch(&err)
 	requester, known := a.rules.Number(name)
 	if !known {
 		requester = -1
@@ -40,16 +42,38 @@ func (a Account) Estimate(name string, items []request.Withdrawal, after Earlier
 		}
 		*e = a.price(w, before)
 		e.Uncounted = a.rules.Exempts(w.Script) || a.rules.Reviews(w)
-		own := one(w.Amount, e.Uncounted)
-		all := load{amount: min(before.amount+own.amount, 2*bitcoin.MaxAmount), exempt: before.exempt + own.exempt, requests: before.requests + 1}
-		if e.Allowed && !a.rules.Reviews(w) && a.exceedsVolume(requester, w, all, now) {
-			e.Allowed, e.Refusal = false, request.CodeVolumeLimit
+		c := a.candidateAfter(requester, w, before, now)
+		if a.rules.Reviews(w) { // it is judged only after that
+			c.more.exempt += w.Amount
+		} else if e.Allowed {
+			switch lack, _ := a.lackOf(&c); lack {
+			case forFees:
+				e.Allowed = false
+			case forQuota, forVolume:
+				e.Allowed, e.Refusal = false, request.CodeVolumeLimit
+			case forFunds:
+				e.Short = true
+			}
 		}
 		if e.Allowed {
-			before = all
+			before = c.more
 		}
 	}
-	return list
+	return list, nil
+}
+
+// candidateAfter is [account.newCandidate] for a request that comes at a later time, and after others.
+func (a Account) candidateAfter(requester int, w *request.Withdrawal, before load, now int64) candidate {
+	c := a.newCandidate(requester, w)
+	c.more.amount = min(c.more.amount+before.amount, 2*bitcoin.MaxAmount)
+	c.more.exempt += before.exempt
+	c.more.requests += before.requests
+	c.funds -= bitcoin.Amount(before.requests) * a.wallet.Margin(a.rate)
+	if c.room = a.rules.Room(now); a.rules.Quota(requester) > 0 {
+		freed := a.rules.QuotaRoom(requester, now) - a.rules.QuotaRoom(requester, 0)
+		c.quota += before.amount - before.exempt - freed
+	}
+	return c
 }
 
 func (a Account) price(w *request.Withdrawal, before load) Estimate {
@@ -62,13 +86,4 @@ func (a Account) price(w *request.Withdrawal, before load) Estimate {
 		e.Fee -= rate * (a.wallet.Frame + a.wallet.Own + a.wallet.Input)
 	}
 	return e
-}
-
-// exceedsVolume reports whether the last withdrawal of a load would be refused for either volume limit.
-func (a Account) exceedsVolume(requester int, last *request.Withdrawal, all load, now int64) bool {
-	hasQuota := a.rules.Quota(requester) > 0 && !a.rules.Exempts(last.Script)
-	if hasQuota && all.amount-all.exempt+a.quotaClaims().of(requester) > a.rules.QuotaRoom(requester, now) {
-		return true
-	}
-	return a.limited() && a.lacksForNew(all, a.rules.Room(now)) == request.CodeVolumeLimit
 }

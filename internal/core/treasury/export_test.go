@@ -69,3 +69,6 @@ func (a *account) checkLines() error {
 func (t *Treasury) Allowance(number uint64) bitcoin.Amount {
 	return t.group().records.get(number).allowance()
 }
+
+// Charged returns the fees of a request's consolidations.
+func (t *Treasury) Charged(number uint64) bitcoin.Amount { return t.first().charged(number) }

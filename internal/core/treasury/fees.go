@@ -6,12 +6,14 @@ import (
 	"sort"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/paged"
 	"quorate/internal/core/treasury/pool"
 	"quorate/internal/core/treasury/wallet"
 )
 
-// A request gets an allowance for fees when it is admitted, and keeps what is left of it in its record.
+// A request gets an allowance for fees when it is admitted or released, and keeps what is left of it in its record.
 // Its consolidations and its payment are charged to that. It is admitted only if the allowance covers
 // them at the present rate. If the rate rises or others take its coins, it pays a lower rate, and
 // guard.go sees to it that the lowest rate is always enough.
@@ -88,10 +90,32 @@ func (a *account) fewestInputs(need, rate bitcoin.Amount) int {
 // on top if the funds have that. Those are more than the allowance covers, so the fees are blamed and not the funds.
 func (a *account) expectedInputs(b bill, ahead, rate bitcoin.Amount) int {
 	if inputs := a.inputsBehind(ahead, a.termsAt(b, rate, 0).need, rate); inputs > 0 {
+		if ahead == 0 && mostFees(a.wallet, b, rate, inputs) > b.allowance && a.mayRelyOnCoins(b) {
+			return cmp.Or(a.countedInputs(b, rate), inputs)
+		}
 		return inputs
 	}
 	need := a.termsAt(b, relayRate, 0).need
 	return cmp.Or(a.inputsBehind(ahead, need+b.allowance, relayRate), a.inputsBehind(ahead, need, relayRate))
+}
+
+// countedInputs reads the confirmed coins that a bill would take now, which can have an eighth more than their shelves
+// promise. It returns how many pay it within its allowance, or 0.
+func (a *account) countedInputs(b bill, rate bitcoin.Amount) int {
+	if !a.agreed.since(6) {
+		return 0
+	}
+	most := min((b.allowance-mostFees(a.wallet, b, rate, 0))/(rate*a.wallet.Input), wallet.MaxInputs)
+	return a.pool.CountInputs(a.termsAt(b, rate, 0).need, a.wallet.Price(rate), int(most))
+}
+
+// mayRelyOnCoins reports whether [account.countedInputs] may admit a bill. A deposit can change which coins come first.
+// So it must get its template in this epoch, or else stay within its allowance on any of them at the lowest rate.
+func (a *account) mayRelyOnCoins(b bill) bool {
+	if !a.paused() && a.shareWait() == 0 && !a.full() {
+		return true
+	}
+	return mostFees(a.wallet, b, relayRate, a.inputsBehind(0, a.termsAt(b, relayRate, 0).need, relayRate)) <= b.allowance
 }
 
 // inputsBehind returns how many coins raise need after the largest have raised ahead, or 0 if they can't.
@@ -119,12 +143,9 @@ func (a *account) affordable(b bill, ahead, rate bitcoin.Amount) bool {
 	return mostFees(a.wallet, b, rate, a.expectedInputs(b, ahead, rate)) <= b.allowance
 }
 
-// tooDear returns the answer to a new request whose fees would pass its bound even if it had the pick of the coins, or nil.
-func (a *account) tooDear(b bill) *request.Error {
+// errTooDear returns the answer to a new request whose fees would pass its bound even if it had the pick of the coins.
+func (a *account) errTooDear(b bill) *request.Error {
 	rate := a.wantedRate()
-	if a.affordable(b, 0, rate) {
-		return nil
-	}
 	cost := "its coins would cost more to spend than they can spare"
 	if inputs := a.inputsBehind(0, a.termsAt(b, rate, 0).need, rate); inputs > 0 {
 		cost = fmt.Sprintf("its fees would be up to %d satoshis, for %d coins", mostFees(a.wallet, b, rate, inputs), inputs)
@@ -195,4 +216,30 @@ func (a *account) charge(number uint64, fee bitcoin.Amount) {
 	if left := a.records.get(number).allowance(); left != 0 {
 		a.records.setAllowance(number, max(left-fee, 1)) // zero would exempt it
 	}
+	if a.agreed.since(6) {
+		a.records.store.Set(chargedKey(number), appendNumbers(nil, uint64(a.charged(number)+fee)))
+	}
+}
+
+// chargedKey is that of a page with [account.charged], unless that is 0. Few requests have one, so it is kept for ever.
+func chargedKey(number uint64) paged.Key {
+	return paged.Key{Space: spaceBacklog, Part: partCharged, Page: number}
+}
+
+// charged returns the fees of a request's consolidations, from plan 6 on.
+func (a *account) charged(number uint64) (sum bitcoin.Amount) {
+	if page := a.records.store.Find(chargedKey(number)); page != nil {
+		paged.Decode(chargedKey(number), page, func(r *codec.Reader) { sum = bitcoin.ReadSum(r) })
+	}
+	return sum
+}
+
+// renewedBill is the bill that a held request would have if it were released now: a new one's, less what it has spent.
+func (a *account) renewedBill(r *record) bill {
+	if !a.agreed.since(6) || r.allowance() == 0 {
+		return a.billOf(r)
+	}
+	b := a.newBill(r.withdrawal())
+	b.allowance = max(b.allowance-a.charged(r.number), 1)
+	return b
 }

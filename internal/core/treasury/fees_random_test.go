@@ -84,7 +84,7 @@ func (e *edge) act() {
 
 // withdrawUpTo sends as much of an amount as the bound allows, after so many requests for so much.
 func (e *edge) withdrawUpTo(amount bitcoin.Amount, requests uint64, sum bitcoin.Amount) bitcoin.Amount {
-	for amount > 500 && !e.First().Estimate("", []request.Withdrawal{{Script: treasurytest.Payee, Amount: amount}}, treasury.Earlier{Requests: int(requests), Amount: sum}, e.Time())[0].Allowed {
+	for amount > 500 && !must(e.First().Estimate("", []request.Withdrawal{{Script: treasurytest.Payee, Amount: amount}}, treasury.Earlier{Requests: int(requests), Amount: sum}, e.Time()))[0].Allowed {
 		amount -= amount / 100
 	}
 	e.Withdraw(fmt.Sprint(e.Epoch, "-", requests), amount)

@@ -13,7 +13,6 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
-	"quorate/internal/lab/knownbug"
 )
 
 // anyFees lifts the bound on fees.
@@ -89,7 +88,7 @@ func TestAnyRequestMayHaveFourInputs(t *testing.T) {
 func TestTwoRequestsCannotCountOnOneCoin(t *testing.T) {
 	w := smallCoins(280, 1_500_000)
 	items := slices.Repeat([]request.Withdrawal{{Script: treasurytest.Payee, Amount: 1e6}}, 2)
-	expected, later := w.First().Estimate("", items, treasury.Earlier{}, w.Time()), w.First().Estimate("", items[1:], treasury.Earlier{Requests: 1, Amount: 1e6}, w.Time())
+	expected, later := must(w.First().Estimate("", items, treasury.Earlier{}, w.Time())), must(w.First().Estimate("", items[1:], treasury.Earlier{Requests: 1, Amount: 1e6}, w.Time()))
 	w.Withdraw("first", 1e6)
 	w.Withdraw("second", 1e6)
 	if got := w.Step().Answers[0]; code(got[0]) != "" || !undecided(got[1]) || code(answer(w, "second", 1e6)) != request.CodeFeeLimit {
@@ -193,9 +192,9 @@ func TestABacklogThatClaimsEverythingStaysWithinItsBounds(t *testing.T) {
 }
 
 func TestARequestThatFourCoinsBarelyPayIsAdmitted(t *testing.T) {
-	knownbug.Expect(t, "fee_limit")
 	w := smallCoins(100)
 	if a := answer(w, "a", 4*60_000-100*860-1000); code(a) != "" {
 		t.Fatalf("it got %s", code(a))
 	}
+	wantFees(t, w, 100*850, feeBound(w.Group.Charter, 100, treasurytest.Payee, 0))
 }

@@ -27,7 +27,9 @@ func (a *account) setRate() {
 		return
 	}
 	if !a.limited() || rate < a.rate || a.backlog.waiting == 0 || a.headroom(load{}, rate) >= 0 {
-		a.useRate(rate)
+		if a.useRate(rate); a.backlog.held > 0 && a.agreed.since(6) {
+			a.backlog.line(forFees).reviewAll()
+		}
 	}
 }
 

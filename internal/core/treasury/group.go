@@ -52,7 +52,10 @@ func (g *group) begin(epoch uint64, in []Input) Span {
 	g.epoch, g.events.outcomes = epoch, g.records.count
 	g.adoptPlan()
 	g.gate.observe(in)
-	g.observe(in)
+	advice := g.market.advice
+	if g.observe(in); g.market.advice != advice && g.since(6) {
+		g.roster.unrated = g.roster.work[later].Len()
+	}
 	committed := g.countVotes(in)
 	g.openBooks()
 	return committed
@@ -67,7 +70,7 @@ func (g *group) end() {
 
 // busy is the group's part of [Treasury.Busy].
 func (g *group) busy() bool {
-	return len(g.chain.marks) > 1 || g.feed.more || g.gate.version < g.gate.agreed || len(g.ringing()) > 0 || g.spreadsEnding()
+	return len(g.chain.marks) > 1 || g.feed.more || g.gate.version < g.gate.agreed || len(g.ringing()) > 0 || g.spreadsEnding() || g.roster.busy()
 }
 
 // save writes the pages that have changed, and appends the rest of the state to the head page.

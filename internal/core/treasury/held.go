@@ -14,14 +14,17 @@ import (
 // A held request is released once the rules would admit it as a new one, key and all. Until then it stands in the
 // line of the first thing that it lacks. It is refused only if the operators cancel it.
 
-// followChange moves the requests that a change of the rules concerns. It holds and gives up all at once, since
+// followChange moves the requests that a change of the rules concerns. It holds and ends all at once, since
 // the very next change may be a resume or a sweep.
 //
-// A close has the pending requests expire, and gives up the held ones.
+// A close has the pending requests expire, and cancels the held ones. Plan 5 only gives those up: see stranded.go.
 // One that is held after the close can still be released until the resume, at
-// which a quorum has seen what it gives up. One that then needs only time stays.
+// which a quorum has seen what it ends. One that then needs only time stays.
 func (a *account) followChange(action charter.Action) {
-	all := func(*record) bool { return true }
+	all, end := func(*record) bool { return true }, cancelled
+	if !a.agreed.since(6) {
+		end = givenUp
+	}
 	a.holdUnlisted()
 	if action == charter.SetPolicy {
 		a.followPolicy()
@@ -31,11 +34,11 @@ func (a *account) followChange(action charter.Action) {
 	}
 	switch {
 	case action == charter.Close:
-		a.sift(held[:], givenUp, all)
+		a.sift(held[:], end, all)
 		a.sift([]reason{forReview}, expired, all)
 	case action == charter.Resume && a.rules.Closed():
 		a.review(2 * a.backlog.held)
-		a.sift(held[:], givenUp, func(r *record) bool { return r.reason() != forVolume })
+		a.sift(held[:], end, func(r *record) bool { return r.reason() != forVolume })
 	}
 }
 
@@ -98,9 +101,12 @@ func (a *account) outdated(why reason, l *line) bool {
 // reconsider gives a held request, which is out of its queue, its present reason.
 func (a *account) reconsider(r *record) {
 	a.leave(r) // first, or its own claim would stand in its way
-	why := a.reasonFor(r)
+	c := a.heldCandidate(r)
+	why, g := a.reasonFor(&c)
 	if why == forRelease {
-		a.backlog.guard, _ = a.guardWith(a.billOf(r), relayRate, 0)
+		if a.backlog.guard = g; c.bill != a.billOf(r) {
+			a.records.setAllowance(r.number, c.bill.allowance)
+		}
 		a.agreed.note(noteMoved, r.number, uint64(why))
 		a.countVolume(r)
 	}
@@ -122,31 +128,26 @@ func (a *account) countVolume(r *record) {
 	}
 }
 
-// reasonFor returns the first thing that a held request lacks, or forRelease.
-func (a *account) reasonFor(r *record) reason {
-	if !a.rules.Lists(r.requester, r.key()) {
-		return forKey
+// reasonFor returns the line of the first thing that a held request lacks, or else what [account.lackOf] does.
+func (a *account) reasonFor(c *candidate) (reason, guard) {
+	switch r := c.held; {
+	case !a.rules.Lists(r.requester, r.key()):
+		return forKey, guard{}
+	case a.forbids(r) != "":
+		return forPolicy, guard{}
+	case a.yieldsToOlder(r):
+		return forOlder, guard{}
 	}
-	if a.forbids(r) != "" {
-		return forPolicy
+	switch why, g := a.lackOf(c); {
+	case why == forCoins:
+		return forFees, g
+	case why != forFunds && why != forVolume:
+		return why, g
+	case c.more.lastExempt:
+		return forRoom, g
+	default:
+		return a.reasonForAmount(c.Amount), g
 	}
-	if a.yieldsToOlder(r) {
-		return forOlder
-	}
-	if a.rules.ExceedsQuota(r.requester, r.script, r.amount, nil) {
-		return forQuota
-	}
-	if !a.rules.Exempts(r.script) {
-		if why := a.reasonForAmount(r.amount); why != forRelease {
-			return why
-		}
-	} else if !a.hasRoomFor(one(r.amount, true)) {
-		return forRoom
-	}
-	if _, fits := a.guardWith(a.billOf(r), relayRate, 0); !fits {
-		return forFees
-	}
-	return forRelease
 }
 
 func (a *account) reasonForAmount(amount bitcoin.Amount) reason {
@@ -171,14 +172,4 @@ func (a *account) hasRoomFor(more load) bool {
 
 func (a *account) exceedsLimit(amount bitcoin.Amount) bool {
 	return a.addedExposure(amount) > a.rules.Policy().VolumeLimit
-}
-
-// lacksForNew is [account.lacks], after the volume that a held request waits for. Later and smaller requests could
-// otherwise use that up for ever. The smallest stands for all, since it is released as soon as it fits.
-func (a *account) lacksForNew(more load, room bitcoin.Amount) request.Code {
-	why, l := a.lacks(more, a.spendable(), room), a.backlog.line(forVolume)
-	if why == "" && l.least > 0 && l.Len() > 0 && a.exposure(more, a.rate)+a.addedExposure(l.least) > room {
-		return request.CodeVolumeLimit
-	}
-	return why
 }

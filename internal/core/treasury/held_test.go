@@ -239,7 +239,7 @@ func TestAPauseAfterTheCloseGivesUpNoRequestBeforeTheResume(t *testing.T) {
 		listKeys(w, stolen, spare)
 		w.Settle(10_000)
 		got := must(w.Lookup(requester, "loot"))
-		if _, unsettled := w.Handover(); unsettled != 0 || (got.Status == request.Confirmed) != listedAgain || (got.Waiting == treasury.HeldForEver) == listedAgain {
+		if _, unsettled := w.Handover(); unsettled != 0 || (got.Status == request.Confirmed) != listedAgain || (got.Refusal == request.CodeCancelled) == listedAgain {
 			t.Errorf("listed again %v: %d are unsettled, and the request is %+v", listedAgain, unsettled, got)
 		}
 	}

@@ -46,12 +46,12 @@ func (t *Treasury) writeHistory(n uint32, book *rules.Book, m Amendment) {
 	g.books.changes++
 }
 
-// readHistory returns what a page of a history says, and its size.
-func (t *Treasury) readHistory(n uint32, place uint64) (m Amendment, size int) {
-	t.store.Read(historyKey(n, place), func(r *codec.Reader) {
+// readHistory returns what a page of any of the group's histories says, and its size.
+func (a *account) readHistory(n uint32, place uint64) (m Amendment, size int) {
+	a.records.store.Read(historyKey(n, place), func(r *codec.Reader) {
 		size = r.Len()
-		m.Time, m.Voided = t.group().books.changed.of(r.Uvarint()), r.Bool()
-		m.Voters = readList(r, t.charter.Size(), 1, func(r *codec.Reader) int { return r.Int(t.charter.Size() - 1) })
+		m.Time, m.Voided = a.books.changed.of(r.Uvarint()), r.Bool()
+		m.Voters = readList(r, a.charter.Size(), 1, func(r *codec.Reader) int { return r.Int(a.charter.Size() - 1) })
 		m.Change = charter.ReadChange(r)
 	})
 	if m.Version = m.Change.Version + 1; n == charter.Group { // the change may be treasury 0's pause
@@ -73,12 +73,12 @@ func (t *Treasury) History(n uint32, from uint64, limit int) (list []Amendment, 
 		var m Amendment
 		var size int
 		if place < book.Changes() {
-			m, size = t.readHistory(n, place)
+			m, size = t.first().readHistory(n, place)
 		}
 		if budget -= size; m.Version == from+1 {
 			place++
 		} else { // a version that has no page here is a pause of the group
-			t.store.Read(pauseKey(t.pausesBefore(n)+from-place), func(r *codec.Reader) { m, _ = t.readHistory(charter.Group, r.Uvarint()) })
+			t.store.Read(pauseKey(t.pausesBefore(n)+from-place), func(r *codec.Reader) { m, _ = t.first().readHistory(charter.Group, r.Uvarint()) })
 			m.Version = from + 1
 		}
 		if m.Time == 0 { // its epoch is not committed yet
@@ -95,7 +95,7 @@ func (t *Treasury) seekHistory(n uint32, book *rules.Book, from uint64) (version
 	least += uint64(sort.Search(int(book.Changes()-least), func(i int) bool { return t.store.Find(historyKey(n, least+uint64(i))) != nil }))
 	version = max(from, least)
 	return version, least + uint64(sort.Search(int(min(version, book.Changes())-least), func(i int) bool {
-		m, _ := t.readHistory(n, least+uint64(i))
+		m, _ := t.first().readHistory(n, least+uint64(i))
 		return m.Version > version
 	}))
 }

@@ -18,16 +18,17 @@ import (
 
 // load is work that is not in the backlog yet.
 type load struct {
-	amount   bitcoin.Amount // taken from the pool's worth
-	exempt   bitcoin.Amount // the part of that which uses no volume
-	requests int
-	coins    int // that it adds to those which the backlog may have to spend
+	amount     bitcoin.Amount // taken from the pool's worth
+	exempt     bitcoin.Amount // the part of that which uses no volume
+	requests   int
+	lastExempt bool // the newest of those goes to an exempt address
+	coins      int  // that it adds to those which the backlog may have to spend
 }
 
 // one returns the load of a request.
 func one(amount bitcoin.Amount, exempt bool) load {
 	if exempt {
-		return load{amount: amount, exempt: amount, requests: 1}
+		return load{amount: amount, exempt: amount, requests: 1, lastExempt: true}
 	}
 	return load{amount: amount, requests: 1}
 }

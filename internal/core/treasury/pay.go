@@ -76,7 +76,7 @@ func (a *account) addTemplate(k kind, rate bitcoin.Amount, requests []record, in
 	if a.flying.add(f, +1); k == kindPayment {
 		f.payer = a.rules.Qualified(requests[0].requester)
 	} else if k == kindSweep {
-		f.Sequence = (a.arrival().hops + 1).Sequence()
+		f.Sequence = a.nextHop().Sequence()
 	}
 	spent, kept := netValue(inputs, pool.Price{}), bitcoin.Amount(0)
 	for _, amount := range a.unspentOutputs(f, 0) {

@@ -140,8 +140,7 @@ func (a *account) offer(r *record, most int, p *pass) way {
 		a.pay(p)
 		b := a.billOf(r)
 		a.fanOut(a.termsAt(b, a.rate, 0).need, p)
-		terms, _ := a.termsOf(b)
-		if way := a.open(r, b, terms, p); way != payNow {
+		if way := a.openAlone(r, b, p); way != payNow {
 			return way
 		}
 	}
@@ -151,9 +150,32 @@ func (a *account) offer(r *record, most int, p *pass) way {
 	return payNow
 }
 
+// openAlone is [account.open] for a new payment. Before it settles for a lower rate, it reads the coins themselves.
+func (a *account) openAlone(r *record, b bill, p *pass) way {
+	terms, within := a.termsOf(b)
+	if within && terms.rate == a.rate || !a.hasThePick(r, b, p) {
+		return a.open(r, b, terms, p)
+	}
+	counted := a.termsAt(b, a.rate, 0)
+	if counted.inputs = a.countedInputs(b, a.rate); counted.inputs == 0 {
+		return a.open(r, b, terms, p)
+	}
+	p.open = payment{append(p.open.requests, *r), b, counted, pool.Confirmed, pool.NoCeiling, nil}
+	return payNow
+}
+
+// hasThePick reports whether no other request has a claim to the coins that one would take at the market's rate.
+func (a *account) hasThePick(r *record, b bill, p *pass) bool {
+	return p.ceiling == pool.NoCeiling && !a.waitsToBeLast(r, b) && !a.leeway(b).tight
+}
+
+func (a *account) waitsToBeLast(r *record, b bill) bool {
+	return r.number == a.backlog.guard.last.number && b.count < a.backlog.waiting
+}
+
 // open adds a request to the open payment, which then has this bill, if the coins for that are at hand.
 func (a *account) open(r *record, b bill, terms terms, p *pass) (way way) {
-	if r.number == a.backlog.guard.last.number && b.count < a.backlog.waiting {
+	if a.waitsToBeLast(r, b) {
 		return awaitCoins
 	}
 	a.pickingAt(terms.rate, func() {

@@ -127,11 +127,11 @@ func (a *account) approve(r *record, key [32]byte) *request.Error {
 	switch {
 	case !pending || slices.Contains(d.approvals, key):
 		return nil
-	case key == r.key():
+	case key == r.key() || a.isRequesters(key, r, a.rules.Policy()):
 		return errOwnRequest
 	}
 	p := a.rules.Policy()
-	d.approvals, _ = a.counted(append(d.approvals, key), p)
+	d.approvals, _ = a.counted(r, append(d.approvals, key), p)
 	a.setDocket(r.number, d)
 	a.agreed.noteBytes(noteApproved, appendNumbers(key[:], r.number))
 	if len(d.approvals) >= p.Approvals {
@@ -140,10 +140,18 @@ func (a *account) approve(r *record, key [32]byte) *request.Error {
 	return nil
 }
 
-// counted returns the keys that are approvers' under a policy, and their names.
-func (a *account) counted(approvals [][32]byte, p *charter.Policy) (keys [][32]byte, names []string) {
+// isRequesters reports whether an approver's key belongs to a request's own requester under a policy. A requester is a
+// name, whose keys can change. So it is that name's as an approver's, or as a requester's now or in the past.
+func (a *account) isRequesters(key [32]byte, r *record, p *charter.Policy) bool {
+	approver, _ := a.charter.Approver(p, key[:])
+	requester, _ := p.Requester(key[:])
+	return a.agreed.since(6) && slices.Contains([]string{approver, requester, a.rules.BoundName(key)}, a.rules.Name(r.requester))
+}
+
+// counted returns the keys that may approve a request under a policy, and their names.
+func (a *account) counted(r *record, approvals [][32]byte, p *charter.Policy) (keys [][32]byte, names []string) {
 	for _, key := range approvals {
-		if name, may := a.charter.Approver(p, key[:]); may {
+		if name, may := a.charter.Approver(p, key[:]); may && !a.isRequesters(key, r, p) {
 			keys, names = append(keys, key), append(names, name)
 		}
 	}
@@ -153,7 +161,7 @@ func (a *account) counted(approvals [][32]byte, p *charter.Policy) (keys [][32]b
 // passesUnder reports whether a pending request has nothing to wait for under these rules.
 func (a *account) passesUnder(b *rules.Book, r *record) bool {
 	d, _ := a.docket(r.number)
-	keys, _ := a.counted(d.approvals, b.Policy())
+	keys, _ := a.counted(r, d.approvals, b.Policy())
 	return !b.Reviews(r.withdrawal()) || b.Policy().Approvals > 0 && len(keys) >= b.Policy().Approvals
 }
 
@@ -228,7 +236,7 @@ func (a *account) explainReview(r *record) string {
 	p, text := a.rules.Policy(), "it is under review"
 	if p.Approvals > 0 {
 		d, _ := a.docket(r.number)
-		_, names := a.counted(d.approvals, p)
+		_, names := a.counted(r, d.approvals, p)
 		if text = fmt.Sprintf("it has %d of %d approvals", len(names), p.Approvals); names != nil {
 			text += ", from " + strings.Join(names, ", ")
 		}

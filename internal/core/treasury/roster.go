@@ -37,6 +37,7 @@ const (
 	partAnnex    = partArrivals + 3
 	partPauses   = partArrivals + 4
 	partBirths   = partArrivals + 5
+	partRounds   = partArrivals + 6
 )
 
 var rosterKey = paged.Key{Space: spaceRoster, Part: partRoster}
@@ -59,6 +60,16 @@ func (x *annex) load(s *paged.Store) {
 		paged.Decode(annexKey, page, func(r *codec.Reader) { *x = annex{r.Uvarint(), uint32(r.Int(charter.MaxTreasuries)), r.Uvarint()} })
 	}
 }
+
+// leavePlan5 has the next epochs wake the treasuries in which that plan may have left something stuck.
+func (r *roster) leavePlan5() {
+	if r.unrated = r.work[later].Len(); r.sums.held > 0 && r.count > 1 && !r.closed() {
+		r.unmended = r.count
+	}
+}
+
+// busy reports whether some treasuries have yet to be woken.
+func (x *annex) busy() bool { return x.unmended > 0 || x.unrated > 0 }
 
 func newRoster(s *paged.Store, c *charter.Charter) roster {
 	r := roster{count: 1, rules: paged.NewBox[rules.Book](s), timers: newTimers(s)}

@@ -17,6 +17,7 @@ const (
 	partStruck // and one more for each further line
 
 	partCounted uint16 = 0x200
+	partCharged uint16 = 0x201
 )
 
 func (l *line) struckKey(number uint64) paged.Key {

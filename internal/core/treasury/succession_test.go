@@ -156,8 +156,8 @@ func TestSweepTakesEveryCoinPastThePolicy(t *testing.T) {
 	}
 }
 
-func TestHeldRequestsAreHandedOverUnpaid(t *testing.T) {
-	w := newWorld()
+func TestPlan5HandsHeldRequestsOverUnpaid(t *testing.T) {
+	w := treasurytest.Speaking(5).New(memstore.New().State, treasurytest.Coins(10, 1e8))
 	for i := range 10 { // they take every coin, so the next has to wait
 		w.Withdraw(fmt.Sprint(i), 9e7)
 	}
@@ -170,6 +170,8 @@ func TestHeldRequestsAreHandedOverUnpaid(t *testing.T) {
 	next := succeed(t, w, 4, func(c *charter.Charter) { c.Policy.Requesters = append(c.Policy.Requesters, rotated.Requesters...) })
 	enact(w, charter.Change{Action: charter.SetPolicy, Policy: &w.Group.Charter.Policy})
 	for _, g := range []*treasurytest.World{w, next} {
+		switchPlan(g)
+		cancel(g, "")
 		g.Settle(1000)
 		listed, _, _, err := g.First().List("", request.Received, 0, 10)
 		if a := answer(g, "stolen", 5000); err != nil || len(listed) != 1 || !a.Retry || a.Status != request.Received || !strings.Contains(a.Waiting, "never be paid") {

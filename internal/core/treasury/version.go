@@ -101,6 +101,9 @@ func (g *gate) check() error {
 // adoptPlan begins an epoch under the plan that the one before agreed on.
 func (g *group) adoptPlan() {
 	if g.gate.version != g.gate.agreed {
+		if !g.since(6) {
+			g.roster.leavePlan5()
+		}
 		g.gate.version = g.gate.agreed
 		g.note(notePlan, uint64(g.gate.version))
 	}

@@ -16,7 +16,7 @@ import (
 // reason, and it stands in that reason's line. It moves between lines, and leaves them as planned, cancelled or expired.
 //
 // Every step goes through [account.leave] and [account.enter], which keep the records and all sums true. A new
-// reason needs a constant, a place in a list below, and the rule that moves a request there: see [account.reasonFor].
+// reason needs a constant, a place in a list below, and the rule that moves a request there: see [account.lackOf].
 
 // MaxWaiting is how many requests may wait in a treasury, besides those that it has given up.
 const MaxWaiting = 1 << 20
@@ -221,7 +221,10 @@ func (a *account) move(r *record, to reason) {
 	if from := r.reason(); from.isServed() != to.isServed() || to == givenUp || to.refuses() != "" {
 		a.agreed.note(noteMoved, r.number, uint64(to))
 	}
-	a.leave(r)
+	last := a.backlog.guard.last
+	if a.leave(r); to.isServed() && a.agreed.since(6) { // it is still in the backlog, and must not take the others' coins
+		a.backlog.guard.last = last
+	}
 	a.enter(r, to)
 }
 

@@ -21,6 +21,10 @@ const (
 // turns is how many treasuries an epoch takes from each list.
 var turns = [workLists]uint64{soon: 1 << 14, later: 16}
 
+// ratingTurn is how many more it takes from [later] after a change of the fee rate. The group stays busy until each there
+// has seen the new rate: an idle one would make no epochs, and leave a request held that can now be paid.
+const ratingTurn = 256
+
 // leastShare is the budget that a woken account has, however many others share the epoch. So any number of
 // treasuries that each pay a few requests are all planned at once.
 const leastShare = 16
@@ -54,6 +58,8 @@ func (t *Treasury) wakeListed(in []Input, out *Outcome) {
 	for list := range workLists {
 		t.wakeFrom(list, turns[list])
 	}
+	t.wakeFrom(later, min(r.unrated, ratingTurn))
+	t.mendStranded()
 	t.enactDue(r.rules.Get(), out)
 	t.spreadEnding()
 	for _, a := range t.awake {
@@ -62,7 +68,11 @@ func (t *Treasury) wakeListed(in []Input, out *Outcome) {
 }
 
 func (t *Treasury) wakeFrom(list workList, most uint64) {
-	q := &t.group().roster.work[list]
+	r := &t.group().roster
+	if list == later {
+		r.unrated -= min(r.unrated, most)
+	}
+	q := &r.work[list]
 	for range min(q.Len(), most) {
 		t.wake(uint32(q.Pop())).listed[list] = false
 	}

@@ -218,8 +218,11 @@ func (p *process) noteHeldByReview(t *treasury.Treasury) {
 	})
 }
 
-// mayCancelAsHeld reports whether a vote to cancel all that is held can have taken a request.
+// mayCancelAsHeld reports whether a close, or a vote to cancel all that is held, can have taken a request.
 func (w *world) mayCancelAsHeld(r *withdrawal) bool {
+	if w.closes() && w.rules().Closed && (len(r.pauses) > 0 || w.reviewed(r)) {
+		return true
+	}
 	votes := w.clients.cancelled
 	if len(r.pauses) > 0 {
 		return len(votes) > 0

@@ -68,14 +68,28 @@ func (w *world) grow() bool {
 		w.putToOperators(charter.Change{Action: charter.Resume, Treasury: charter.Group, Version: group.Version})
 	case ranges < manyTreasuries:
 		creation := charter.NewCreation(1, slices.Repeat([]*charter.Policy{policy}, manyTreasuries-1))
-		w.putToOperators(charter.Change{Action: charter.Create, Treasury: charter.Group, Creates: creation})
+		w.putToOperators(charter.Change{Action: charter.Create, Treasury: charter.Group, Version: group.Version, Creates: creation})
 	case ranges < 2*manyTreasuries-1:
 		policy.Addresses = manyAddresses
-		w.putToOperators(charter.Change{Action: charter.SetPolicy, Treasury: uint32(ranges - manyTreasuries + 1), Policy: policy})
+		number := uint32(ranges - manyTreasuries + 1)
+		w.putToOperators(charter.Change{Action: charter.SetPolicy, Treasury: number, Version: w.versionOfFirstPolicy(number), Policy: policy})
 	default:
 		return true
 	}
 	return false
+}
+
+// versionOfFirstPolicy returns the newest version at which an honest signer has a created treasury under its first policy.
+// The group's pauses raise it.
+func (w *world) versionOfFirstPolicy(number uint32) (newest uint64) {
+	for _, n := range w.nodesWhere(func(n *node) bool { return n.liar == nil && n.process != nil && n.process.replica.Treasury() != nil }) {
+		n.peek(func() {
+			if p, version, err := n.process.replica.Treasury().PolicyOf(number); err == nil && p.Addresses < manyAddresses {
+				newest = max(newest, version)
+			}
+		})
+	}
+	return newest
 }
 
 func (w *world) createdPolicy() *charter.Policy {

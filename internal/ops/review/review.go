@@ -80,18 +80,16 @@ type Rules struct {
 	Policy    *charter.Policy // nil in the group's own rules
 	Pending   []Pending
 
-	PlanVersion int // 0 for plan 5 or earlier
-
 	GroupPaused bool
 	Treasuries  uint32 // with Created, only in the group's own rules
 	Created     []wire.Created
 }
 
-// Decode checks a signer's account of the rules. It ignores the digests that the signer gives.
+// Decode checks a signer's account of the rules. It trusts none of the digests that the signer gives.
 func Decode(network bitcoin.Network, told client.Rules) (s Rules, err error) {
 	s = Rules{
 		Version: told.Version, Paused: told.Paused, Closed: told.Closed, Successor: told.Successor, Circular: told.Circular,
-		GroupPaused: told.GroupPaused, Treasuries: told.Treasuries, Created: told.Created, PlanVersion: told.PlanVersion,
+		GroupPaused: told.GroupPaused, Treasuries: told.Treasuries, Created: told.Created,
 	}
 	if told.Treasuries == 0 {
 		if s.Policy, err = decodePolicy(network, told.Policy); err != nil {
@@ -134,11 +132,14 @@ func DecodeChange(network bitcoin.Network, version uint64, waiting wire.PendingC
 			return Pending{}, errors.New("the signer sent bad assignments")
 		}
 	case waiting.Action == charter.SetPolicy.String() && waiting.Policy != nil:
-		change.Action, change.Informed = charter.SetPolicy, waiting.Informed
+		change.Action = charter.SetPolicy
 		change.Releases = charter.Sum{Requests: waiting.Releases.Requests, Amount: bitcoin.Amount(waiting.Releases.Amount)}
 		if change.Policy, err = decodePolicy(network, *waiting.Policy); err != nil {
 			return Pending{}, err
 		}
+		informed := change // only the digest shows that mark, and an operator approves by a digest from elsewhere
+		informed.Informed = true
+		change.Informed = Digest(informed) == waiting.Digest
 	default:
 		return Pending{}, fmt.Errorf("the signer sent a change that this release doesn't know: %q", waiting.Action)
 	}
@@ -175,18 +176,6 @@ func (s Rules) Satisfies(change charter.Change) bool {
 	default:
 		return s.Paused == (change.Action == charter.Pause)
 	}
-}
-
-// VoidsAgain reports whether a change is a pause that counts though it is in force: it voids the approvals that wait.
-func (s Rules) VoidsAgain(change charter.Change) bool {
-	return change.Action == charter.Pause && s.Paused && s.PlanVersion >= 6
-}
-
-// Propose returns the change to a policy, whose [Diff] the voter must be shown. It is marked as informed only where
-// the plan demands that, so that votes by release 0.5.0 otherwise have the same digest.
-func (s Rules) Propose(p *charter.Policy) charter.Change {
-	informed := s.PlanVersion >= 6 && s.Policy != nil && p.LooksOlderThan(s.Policy)
-	return charter.Change{Action: charter.SetPolicy, Version: s.Version, Policy: p, Informed: informed}
 }
 
 // Describe returns a policy as one line for each fact.

@@ -21,7 +21,7 @@ func TestAReaderSeesEveryRequestUntilItIsRemoved(t *testing.T) {
 		policy := h.Charter().Policy
 		policy.Readers = readers
 		for member := range h.Charter().Quorum() {
-			ok[struct{}](h, h.approval(member, charter.Change{Action: charter.SetPolicy, Version: version, Policy: &policy}, time.Now().Add(time.Hour)))
+			ok[struct{}](h, h.approval(member, charter.Change{Action: charter.SetPolicy, Version: version, Policy: &policy, Informed: true}, time.Now().Add(time.Hour)))
 		}
 	}
 	setReaders(0, charter.Reader{Name: "finance", Key: finance.Public().(ed25519.PublicKey)})

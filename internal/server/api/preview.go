@@ -66,20 +66,21 @@ func estimate(c *call, who reader) error {
 		return err
 	}
 	_, name := request.SplitRequester(who.requester)
-	list, err := viewAccount(c, func(a treasury.Account) ([]wire.Estimate, error) { return estimates(a, name, items, body), nil })
+	list, err := viewAccount(c, func(a treasury.Account) ([]wire.Estimate, error) { return estimates(a, name, items, body) })
 	if err != nil {
 		return err
 	}
 	return c.answer(wire.Estimates{Estimates: list})
 }
 
-func estimates(a treasury.Account, requester string, items []request.Withdrawal, body wire.Outlays) []wire.Estimate {
+func estimates(a treasury.Account, requester string, items []request.Withdrawal, body wire.Outlays) ([]wire.Estimate, error) {
 	after := treasury.Earlier{Requests: int(body.After.Requests), Amount: bitcoin.Amount(body.After.Amount), Uncounted: bitcoin.Amount(body.Uncounted)}
 	list := make([]wire.Estimate, len(items))
-	for i, e := range a.Estimate(requester, items, after, time.Now()) {
+	judged, err := a.Estimate(requester, items, after, time.Now())
+	for i, e := range judged {
 		list[i] = wire.Estimate{Fee: int64(e.Fee), Limit: int64(e.Limit), Allowed: e.Allowed, Short: e.Short, Uncounted: e.Uncounted, Refusal: e.Refusal}
 	}
-	return list
+	return list, err
 }
 
 // maxAfter keeps the reserves of the requests that an estimate comes after from overflowing, at any fee rate.

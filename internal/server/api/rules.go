@@ -16,9 +16,8 @@ func rules(c *call, who reader) error {
 	}
 	var group treasury.Overview
 	var circular bool
-	var plan int
 	r, err := viewRules(c, func(t *treasury.Treasury) (treasury.Rules, error) {
-		group, plan = t.Overview(), toldPlan(t)
+		group = t.Overview()
 		return inAccount(c.treasury, func(a treasury.Account) (_ treasury.Rules, err error) {
 			circular, err = a.Circular()
 			return a.Rules(), err
@@ -29,17 +28,9 @@ func rules(c *call, who reader) error {
 	}
 	out := wire.Rules{Version: r.Version, Paused: r.Paused, GroupPaused: group.GroupPaused, Closed: r.Closed, Successor: r.Successor, Policy: *policyOf(r.Policy)}
 	out.Circular, out.FormerSuccessors, out.OneOfSeveral = circular, r.Former, group.Treasuries > 1
-	out.GroupClosed, out.PlanVersion = group.GroupClosed, plan
+	out.GroupClosed = group.GroupClosed
 	c.addPending(&out, r, who)
 	return c.answer(out)
-}
-
-// toldPlan returns [wire.Rules.PlanVersion].
-func toldPlan(t *treasury.Treasury) int {
-	if t.Version() < 6 {
-		return 0
-	}
-	return t.Version()
 }
 
 func viewRules(c *call, read func(*treasury.Treasury) (treasury.Rules, error)) (treasury.Rules, error) {
@@ -56,7 +47,7 @@ func groupRules(c *call, who reader) error {
 	}
 	var out wire.Rules
 	r, err := viewRules(c, func(t *treasury.Treasury) (treasury.Rules, error) {
-		out.Treasuries, out.PlanVersion = t.Treasuries(), toldPlan(t)
+		out.Treasuries = t.Treasuries()
 		for _, created := range t.Created() {
 			out.Created = append(out.Created, *createdOf(created))
 		}
@@ -99,7 +90,7 @@ func (c *call) changeOf(ch charter.Change, members []int) wire.PendingChange {
 	digest := ch.Digest()
 	change := wire.PendingChange{
 		Action: ch.Action.String(), Digest: hex.EncodeToString(digest[:]), Policy: policyOf(ch.Policy), Successor: ch.Successor,
-		Releases: sumOf(ch.Releases), Cancels: (*wire.Selection)(ch.Cancels), Treasury: ch.Treasury, Heir: []byte(ch.Heir), Informed: ch.Informed,
+		Releases: sumOf(ch.Releases), Cancels: (*wire.Selection)(ch.Cancels), Treasury: ch.Treasury, Heir: []byte(ch.Heir),
 	}
 	if ch.Creates != nil {
 		change.Creates = createdOf(ch.Creates.Created())

@@ -134,7 +134,11 @@ func (p *Pool) leaveTray(amount bitcoin.Amount, back uint64) {
 
 // readTray appends to dst the tray that has a shelf's newest stowed coin, and returns that coin's place.
 func (p *Pool) readTray(dst []stowed, i int) (tray []stowed, place int) {
-	number := p.shelves.peek(i).tray
+	return p.readTrayAt(dst, p.shelves.peek(i).tray, i)
+}
+
+// readTrayAt is [Pool.readTray] for any tray that has a coin of the shelf.
+func (p *Pool) readTrayAt(dst []stowed, number uint64, i int) (tray []stowed, place int) {
 	key, place := p.trayKey(number), -1
 	var s stowed
 	for page := p.store.Get(key); len(page) > 0; dst = append(dst, s) {

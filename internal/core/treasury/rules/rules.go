@@ -109,6 +109,14 @@ func (b *Book) Number(name string) (int, bool) {
 // Name undoes Number.
 func (b *Book) Name(requester int) string { return b.names[b.place(requester)] }
 
+// BoundName returns the requester's name that a key has for ever, or "" if no policy has listed it.
+func (b *Book) BoundName(key [32]byte) string {
+	if bound, known := b.keys.bound[key]; known {
+		return b.names[bound.name]
+	}
+	return ""
+}
+
 // Qualified is [Book.Name] as [request.Qualify] writes it.
 func (b *Book) Qualified(requester int) string { return b.qualified[b.place(requester)] }
 

@@ -12,16 +12,13 @@ type Rules struct {
 	// before they pay a file, and fail on an action in Pending that they don't know.
 	PendingDecisions []PendingChange `json:"pending_decisions,omitempty"`
 
-	// PlanVersion decides how votes are judged. It is left out under plan 5, so that signers of two releases agree.
-	PlanVersion int `json:"plan_version,omitzero"`
-
 	GroupPaused  bool `json:"group_paused,omitzero"`   // every treasury of the group is paused, whatever its own rules say
 	GroupClosed  bool `json:"group_closed,omitzero"`   // every treasury of the group is closed, and its ids go to a successor
 	OneOfSeveral bool `json:"one_of_several,omitzero"` // the group has other treasuries
 
 	Closed    bool   `json:"closed,omitzero"`     // the group admits no request ever again
 	Successor string `json:"successor,omitempty"` // the address that its funds then go to
-	// Circular says that the treasury keeps its funds, since they came back from its successor's address, or were swept too often in a row.
+	// Circular says that the treasury keeps its funds, since it has swept such a sum so often that it may be coming back.
 	Circular         bool     `json:"circular,omitzero"`
 	FormerSuccessors []string `json:"former_successors,omitempty"`
 
@@ -99,7 +96,6 @@ type PendingChange struct {
 	Treasury   uint32   `json:"treasury,omitzero"`
 	Creates    *Created `json:"creates,omitempty"`
 
-	Informed bool       `json:"informed,omitzero"` // a policy's voters have seen that it removes newer settings
 	Releases Sum        `json:"releases,omitzero"` // the held requests that a policy lets be paid
 	Cancels  *Selection `json:"cancels,omitzero"`
 	// Assigns is a whole assign in binary form, which keeps the answer about as small as the approvals.

@@ -1,0 +1,54 @@
+package pool
+
+import (
+	"iter"
+	"slices"
+
+	"quorate/internal/base/bitcoin"
+)
+
+// CountInputs is [Pool.Inputs] for the confirmed coins at a price, by their own values and not their shelves'. It reads up
+// to most of them, and returns 0 if those don't raise need. It changes nothing.
+func (p *Pool) CountInputs(need bitcoin.Amount, price Price, most int) (inputs int) {
+	set := &p.stocked[Confirmed]
+	for i := set.below(shelves); i >= price.lowestShelf(); i = set.below(i) {
+		hopeless := func() bool { return bitcoin.Amount(max(most-inputs, 0))*(floor(i+1)-price.Fee) < need }
+		if hopeless() {
+			return 0
+		}
+		for value := range p.values(i) {
+			if need, inputs = need-(value-price.Fee), inputs+1; need <= 0 {
+				return inputs
+			} else if hopeless() {
+				return 0
+			}
+		}
+	}
+	return 0
+}
+
+// values yields those of a shelf's confirmed coins, in the order of [Pool.pop]. The shelf must have one.
+func (p *Pool) values(i int) iter.Seq[bitcoin.Amount] {
+	return func(yield func(bitcoin.Amount) bool) {
+		first, number := slices.Values(p.till.Peek()), p.shelves.peek(i).tray
+		if p.queued() {
+			first = p.queues[i].Peek().All()
+		}
+		for c := range first {
+			if shelfOf(c.Amount) == i && !yield(c.Amount) {
+				return
+			}
+		}
+		for number > 0 {
+			tray, _ := p.readTrayAt(nil, number, i)
+			for _, s := range slices.Backward(tray) {
+				if shelfOf(s.Amount) != i {
+					continue
+				}
+				if number -= s.back; !yield(s.Amount) {
+					return
+				}
+			}
+		}
+	}
+}

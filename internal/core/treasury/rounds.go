@@ -1,0 +1,80 @@
+package treasury
+
+import (
+	"math/bits"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/core/treasury/paged"
+	"quorate/internal/core/treasury/pool"
+)
+
+// If the wallet that a treasury sweeps to sends the funds back, they would go round until they were all fees. A deposit
+// doesn't show that, and whatever it does show, a stranger can write. So the treasury counts only its own sweeps.
+//
+// A round sweeps what the treasury has when it begins, in any number of transactions. A vote allows maxRounds for each
+// doubling of that balance. So funds that keep coming back soon stay, and dust uses up only the rounds of dust: to have
+// a sum held back, a stranger must first give the operators about eight times as much.
+
+const maxRounds = 16
+
+// rounds is those since the last vote for an address.
+type rounds struct {
+	left  bitcoin.Amount // what the last has yet to sweep
+	begun [64]byte       // by the bits in their balance
+}
+
+func (a *account) roundsKey() paged.Key { return ownKey(spaceRoster, partRounds, a.number) }
+
+func (a *account) rounds() (rs rounds) {
+	if page := a.flights.store.Find(a.roundsKey()); page != nil {
+		paged.Decode(a.roundsKey(), page, func(r *codec.Reader) {
+			rs.left = bitcoin.ReadSum(r)
+			r.Fill(rs.begun[:])
+		})
+	}
+	return rs
+}
+
+func (a *account) forgetRounds() {
+	if a.agreed.since(6) {
+		a.flights.store.Delete(a.roundsKey())
+	}
+}
+
+// nextRound returns what a new round would sweep, and its place in [rounds.begun]. That takes in the change of the last
+// payments, which would use up the rounds as it confirmed bit by bit.
+func (a *account) nextRound() (balance bitcoin.Amount, size int) {
+	_, all := a.pool.Total(pool.Planned)
+	balance = all - a.pool.Uneconomic()
+	return balance, bits.Len64(uint64(balance))
+}
+
+// outOfRounds reports whether the balance stays until it has grown, or the operators vote again.
+func (a *account) outOfRounds() bool {
+	if _, script := a.rules.Successor(); script == nil {
+		return false
+	}
+	rs := a.rounds()
+	_, size := a.nextRound()
+	return rs.left == 0 && rs.begun[size] == maxRounds
+}
+
+// takeToSweep takes the n largest confirmed coins, in the present round or else in a new one.
+func (a *account) takeToSweep(n uint64) []bitcoin.Coin {
+	balance, size := a.nextRound()
+	inputs := make([]bitcoin.Coin, n)
+	for i := range inputs {
+		inputs[i] = a.pool.TakeLargest(pool.Confirmed)
+	}
+	if a.agreed.since(6) {
+		rs := a.rounds()
+		if rs.left == 0 {
+			rs.left = balance
+			rs.begun[size]++
+		}
+		rs.left = max(rs.left-netValue(inputs, pool.Price{}), 0)
+		a.flights.store.Set(a.roundsKey(), append(appendNumbers(nil, uint64(rs.left)), rs.begun[:]...))
+	}
+	return inputs
+}
