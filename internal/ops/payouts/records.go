@@ -69,7 +69,7 @@ func (r *Records) recallCompanion(f *File, network bitcoin.Network, path, sender
 		if sender == "" {
 			rows = sentOf(rows)
 		}
-		f.companions = append(f.companions, record{rows: rows, intended: sender != "" && r.Sender.knows(sender)})
+		f.companions = append(f.companions, record{rows: rows, unfinished: sender != "", intended: sender != "" && r.Sender.knows(sender)})
 		return err
 	})
 }

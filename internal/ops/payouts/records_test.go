@@ -69,7 +69,8 @@ func (c clerk) pays(text string, then func(*Plan)) {
 
 func (c clerk) findsOneRepeat(text string) {
 	c.t.Helper()
-	if _, _, err := c.prepare(text); err == nil || !strings.HasSuffix(err.Error(), "--repeats 1") {
+	records, _, err := c.prepare(text)
+	if records.EndTurn(); err == nil || !strings.HasSuffix(err.Error(), "--repeats 1") {
 		c.t.Errorf("%q: %v", text, err)
 	}
 }
@@ -219,4 +220,16 @@ func TestResultsMayBeLargerThanTheirFile(t *testing.T) {
 	if _, err := Load(rows("n,id,address,amount,a,b,c"), fakeCharter.Network, Statement{}); err == nil || !strings.Contains(err.Error(), "larger than 256 MiB") {
 		t.Errorf("a payout file of that size: %.200v", err)
 	}
+}
+
+func TestAnotherSendersRowIsARepeatThoughEveryIDHasChanged(t *testing.T) {
+	a, b := twoClerks(t)
+	a.pays(fileOf("000456"), hearNothing)
+	b.findsOneRepeat(fileOf("456"))
+	b.findsOneRepeat(fileOf("PAID"))
+
+	a, b = twoClerks(t)
+	a.pays(fileOf("000456"), hearAll)
+	b.pays(otherPayee, hearAll) // which sets a's results aside
+	b.findsOneRepeat(fileOf("456"))
 }

@@ -17,8 +17,9 @@ const maxRepeatsShown = 1000
 
 // record is the rows that an earlier run sent, or may have.
 type record struct {
-	rows     []Row
-	intended bool // this requester meant to send them, so the group can say which it did
+	rows       []Row
+	unfinished bool // the run has not heard of every row
+	intended   bool // this requester meant to send them, so the group can say which it did
 }
 
 // recalled is a row of earlier results, with what the group now says of its id.
@@ -90,7 +91,12 @@ func (s *search) compareRecords(ctx context.Context) (gone []client.Result, err 
 		return nil, err
 	}
 	for _, c := range s.file.companions {
-		if !c.intended && !s.shares(c) { // of an earlier list, it would stop every later payroll
+		if !c.unfinished && !s.shares(c) { // by its payments alone, an earlier list would stop every later payroll
+			for _, row := range c.rows {
+				if s.asked[paymentOf(row.Address, row.Amount)] > 0 {
+					gone = append(gone, client.Result{ID: row.ID, Address: row.Address, Amount: row.Amount})
+				}
+			}
 			continue
 		}
 		more, _, err := s.compareRecord(ctx, c)
@@ -195,9 +201,9 @@ func (s *search) compareHistory(ctx context.Context, gone []client.Result) error
 	olds, leftOut, news := newIndex(), newIndex(), newIndex()
 	seen := map[string]bool{}
 	see := func(results []client.Result) {
-		for _, r := range results {
+		for _, r := range results { // one with a payment and no status is another sender's
 			_, chosen := s.rowOf[r.ID]
-			if p := paymentOf(r.Address, r.Amount); pays(r) && s.asked[p] > 0 && !chosen && !seen[r.ID] {
+			if p := paymentOf(r.Address, r.Amount); r.Status != client.Refused && s.asked[p] > 0 && !chosen && !seen[r.ID] {
 				seen[r.ID] = true
 				into := olds
 				if s.has(r.ID) {
@@ -208,10 +214,10 @@ func (s *search) compareHistory(ctx context.Context, gone []client.Result) error
 			}
 		}
 	}
-	see(gone)
 	if err := s.readHistory(ctx, see); err != nil {
 		return err
 	}
+	see(gone)
 	for i, row := range s.fresh {
 		p := s.payment(row)
 		if olds.payments[p] == nil && leftOut.payments[p] == nil {
