@@ -72,11 +72,17 @@ func (d *Directory) Find(nameOrAddress string) (*Treasury, error) {
 }
 
 // Resolve is [Directory.Find] for a name that may end in ".N", which means treasury N of that group, or in ".all".
-// A group's own name may end so too, and comes first. One in [PackedFile] comes last.
+// A group's own name may end so too, unless it then has both meanings. One in [PackedFile] comes last.
 func (d *Directory) Resolve(name string) (*Treasury, uint32, error) {
 	t, err := d.Find(name)
 	dot := strings.LastIndexByte(name, '.')
 	if err == nil {
+		if group, ok := GroupOf(name); ok {
+			if other, noGroup := d.Find(group); noGroup == nil {
+				return nil, 0, fmt.Errorf("%q is both a group and a treasury of %s; write %s for the group, or %s%s for the treasury",
+					name, group, t.Charter.Address(), other.Charter.Address(), name[dot:])
+			}
+		}
 		return t, 0, nil
 	}
 	t, noGroup := d.Find(name[:max(dot, 0)])
@@ -88,6 +94,15 @@ func (d *Directory) Resolve(name string) (*Treasury, uint32, error) {
 		return nil, 0, fmt.Errorf("no treasury %q: those of %s are numbered from 0 to at most %d", name, t.Name, charter.MaxTreasuries-1)
 	}
 	return t, number, nil
+}
+
+// GroupOf returns the group's part of a name that ends in ".N" or ".all".
+func GroupOf(name string) (group string, ok bool) {
+	dot := strings.LastIndexByte(name, '.')
+	if _, ok = request.ParseTreasury(name[dot+1:]); !ok || dot <= 0 {
+		return "", false
+	}
+	return name[:dot], true
 }
 
 func (d *Directory) names() string {

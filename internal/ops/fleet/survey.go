@@ -25,6 +25,9 @@ func (p *Plan) survey(dir string) (s survey, err error) {
 		return s, err
 	}
 	listed, unlisted := directory.Load(filepath.Join(dir, directory.FileName))
+	if err := p.checkNames(listed); err != nil {
+		return s, err
+	}
 	addresses := map[string]string{}
 	for _, t := range p.Treasuries {
 		c, err := p.findCharter(dir, t)
@@ -47,6 +50,26 @@ func (p *Plan) survey(dir string) (s survey, err error) {
 	}
 	s.ledgerKeys, err = p.findLedgerKeys(dir, listed)
 	return s, err
+}
+
+// checkNames refuses to give a name a second meaning, under which a retry would be paid again. Two groups that are
+// both placed already can't be dropped, so they pass, and clients refuse the name.
+func (p *Plan) checkNames(listed *directory.Directory) error {
+	planned, placed := map[string]bool{}, map[string]bool{}
+	for _, t := range p.Treasuries {
+		planned[t.Name] = true
+	}
+	if listed != nil {
+		for _, t := range listed.Treasuries {
+			placed[t.Name] = true
+		}
+	}
+	for _, t := range p.Treasuries {
+		if group, ok := directory.GroupOf(t.Name); ok && planned[group] && (!placed[group] || !placed[t.Name]) {
+			return fmt.Errorf("group %s would be taken for one of %s's treasuries; give the new one another name", t.Name, group)
+		}
+	}
+	return nil
 }
 
 // findCharter returns the folder's charter, or else the one that the list names.
