@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
 	"quorate/internal/server/config"
 )
@@ -18,6 +19,7 @@ import (
 // it in the names of empty files, which lie where [endMarks] do, and for the same reasons.
 type holderMarks struct {
 	ledger.Node
+	network bitcoin.Network // a trial on another shares no coin
 	folders []string
 }
 
@@ -26,10 +28,12 @@ func withHolderMarks(node ledger.Node, data string, seat config.Seat) ledger.Nod
 	if !seat.Charter.OnBitcoin() {
 		return node
 	}
-	return holderMarks{node, []string{filepath.Dir(seat.KeyFile), data}}
+	return holderMarks{node, seat.Charter.Network, []string{filepath.Dir(seat.KeyFile), data}}
 }
 
-func holderPrefix(script []byte) string { return fmt.Sprintf("HOLDER-%x-", script[len(script)-8:]) }
+func (m holderMarks) prefix(script []byte) string {
+	return fmt.Sprintf("HOLDER-%s-%x-", m.network, script[len(script)-8:])
+}
 
 // each passes on the file and the charter of each of an address's marks.
 func (m holderMarks) each(script []byte, take func(path string, holder [32]byte) error) error {
@@ -39,7 +43,7 @@ func (m holderMarks) each(script []byte, take func(path string, holder [32]byte)
 			return err
 		}
 		for _, file := range files {
-			rest, ours := strings.CutPrefix(file.Name(), holderPrefix(script))
+			rest, ours := strings.CutPrefix(file.Name(), m.prefix(script))
 			if holder, _ := hex.DecodeString(rest); ours && len(holder) == 32 {
 				if err := take(filepath.Join(folder, file.Name()), [32]byte(holder)); err != nil {
 					return err
@@ -71,7 +75,7 @@ func (m holderMarks) SwapHolder(ctx context.Context, script []byte, from, to [32
 	}
 	var failures []error
 	for _, folder := range m.folders {
-		mark := filepath.Join(folder, holderPrefix(script)+hex.EncodeToString(to[:]))
+		mark := filepath.Join(folder, m.prefix(script)+hex.EncodeToString(to[:]))
 		if err := errors.Join(os.MkdirAll(folder, 0o700), writeMark(mark)); err != nil {
 			failures = append(failures, err)
 		}
