@@ -29,6 +29,8 @@ func TestOnlyAPathUnderAListedPointThatIsNotMountedIsRefused(t *testing.T) {
 		{"UUID=1 @/link ext4", "mnt/a", true},
 		{"@/other @/mnt none ro,bind", "mnt/a", true},
 		{"@ @ none bind\nUUID=1 @/mnt ext4", "mnt/a", true},
+		{"@/absent/a @/mnt none bind,nofail", "mnt/a", true},
+		{"@/absent " + mountedPoint + " none bind", mountedPoint + "/a", false},
 		{"@/link @/mnt none rbind", "mnt/a", false},
 		{"UUID=1 @/mnt ext4", "mnt2/a", false},
 		{"UUID=1 @/mnt/below ext4", "mnt", false},
@@ -56,6 +58,44 @@ func TestAFolderSharesTheFileSystemOnWhichItWouldBeMade(t *testing.T) {
 	for path, want := range map[string]bool{".": true, "absent/a": true, "link": false, "link/absent": false} {
 		if got := Shared(dir, filepath.Join(dir, path)); got != want {
 			t.Errorf("%s: got %v", path, got)
+		}
+	}
+}
+
+func TestATableThatCannotBeReadIsNotEmpty(t *testing.T) {
+	if Table(t.TempDir()).Check(".") == nil {
+		t.Error("it lists nothing")
+	}
+}
+
+func TestAMountUnitCountsAsALine(t *testing.T) {
+	dir := t.TempDir()
+	units := filepath.Join(dir, "systemd", "system")
+	if err := errors.Join(
+		os.MkdirAll(units, 0o700),
+		os.WriteFile(filepath.Join(units, `absent-my\x2ddisk.mount`), []byte("[Mount]\nWhat=nas:/\nWhere=/absent/my-disk\n"), 0o600),
+		os.WriteFile(filepath.Join(units, "dev.mount"), []byte("[Mount]\nWhat=udev\nWhere=/dev\n"), 0o600),
+		os.Symlink(os.DevNull, filepath.Join(units, "absent-masked.mount")),
+	); err != nil {
+		t.Fatal(err)
+	}
+	for path, refused := range map[string]bool{"/absent/my-disk/a": true, "/absent/my": false, "/absent/masked": false, mountedPoint: false} {
+		if err := Table(filepath.Join(dir, "fstab")).Check(path); (err != nil) != refused {
+			t.Errorf("%s gives %v", path, err)
+		}
+	}
+}
+
+func TestAPathOnTheRootIsStrayUnlessAllIsThere(t *testing.T) {
+	for paths, want := range map[[2]string]bool{
+		{"/absent/backup", mountedPoint}:           true,
+		{"/mnt/absent", "/absent/data"}:            Shared("/mnt", "/"),
+		{"/mnt/absent/backup", "/mnt/absent/data"}: false,
+		{"/absent/backup", "/absent/data"}:         false,
+		{mountedPoint, "/absent/data"}:             false,
+	} {
+		if got := Stray(paths[0], paths[1]); got != want {
+			t.Errorf("%s beside data in %s: got %v", paths[0], paths[1], got)
 		}
 	}
 }

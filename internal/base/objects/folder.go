@@ -20,15 +20,21 @@ const draftPrefix = ".draft-"
 // Folder is a [Store] with a file for each object. Its file system must have hard links.
 type Folder struct {
 	root, dir string
-	table     mounts.Table
+	host      Host
+}
+
+// Host is what shows that a folder's disk is missing.
+type Host struct {
+	Mounts mounts.Table
+	Data   string // the folder that the store is to outlast, if any
 }
 
 // NewFolder returns the store at a path within a folder. It touches neither.
-func NewFolder(root, within string, table mounts.Table) *Folder {
+func NewFolder(root, within string, host Host) *Folder {
 	if absolute, err := filepath.Abs(root); err == nil {
 		root = absolute
 	}
-	return &Folder{root: root, dir: filepath.Join(root, within), table: table}
+	return &Folder{root: root, dir: filepath.Join(root, within), host: host}
 }
 
 func (f *Folder) String() string { return f.dir }
@@ -36,8 +42,8 @@ func (f *Folder) String() string { return f.dir }
 func (f *Folder) path(name string) string { return filepath.Join(f.dir, name) }
 
 // Prepare doesn't make a used folder again. If that has vanished, its disk was probably unmounted. A new one would
-// lie on the very disk that it is to stand in for, while the real one fell behind unseen. Before the first
-// save, only the table of mounts can tell that a disk is missing.
+// lie on the very disk that it is to stand in for, while the real one fell behind unseen. One that is there
+// proves nothing, since an older backup may lie beneath the mount.
 func (f *Folder) Prepare(ctx context.Context, used bool, kinds ...string) error {
 	return do(ctx, func() error {
 		if err := f.checkMounted(used); err != nil {
@@ -53,14 +59,18 @@ func (f *Folder) Prepare(ctx context.Context, used bool, kinds ...string) error 
 }
 
 func (f *Folder) checkMounted(used bool) error {
-	if !used {
-		return f.table.Check(f.dir)
+	if err := f.host.Mounts.Check(f.dir); err != nil {
+		return err
 	}
-	_, err := os.Stat(f.dir)
-	if errors.Is(err, fs.ErrNotExist) {
+	switch _, err := os.Stat(f.dir); {
+	case !errors.Is(err, fs.ErrNotExist):
+		return err
+	case used:
 		return fmt.Errorf("%w (mount it again; only if it is lost for good, make that folder anew)", fs.ErrNotExist)
+	case f.host.Data != "" && mounts.Stray(f.dir, f.host.Data):
+		return errors.New("it would lie on this host's root file system (mount its disk; only if the root is meant, make that folder yourself)")
 	}
-	return err
+	return nil
 }
 
 // prepare makes a folder, and removes the drafts that a crash has left in it.

@@ -11,14 +11,14 @@ import (
 )
 
 func TestAFolderIsAStore(t *testing.T) {
-	objectstest.Check(t, objects.NewFolder(filepath.Join(t.TempDir(), "new"), "group/1", ""), 3)
+	objectstest.Check(t, objects.NewFolder(filepath.Join(t.TempDir(), "new"), "group/1", objects.Host{}), 3)
 }
 
 func TestMemoryIsAStore(t *testing.T) { objectstest.Check(t, objectstest.NewMemory(), 3) }
 
 func TestAFolderThatVanishesIsNotMadeAgain(t *testing.T) {
 	root := filepath.Join(t.TempDir(), "mounted")
-	f := objects.NewFolder(root, "group/1", "")
+	f := objects.NewFolder(root, "group/1", objects.Host{})
 	if err := f.Prepare(t.Context(), false, "a"); err != nil {
 		t.Fatal(err)
 	}

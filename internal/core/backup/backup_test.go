@@ -400,7 +400,7 @@ func TestAnEmptyMountPointIsNotTheBackup(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, mount := newSigner(t, chartertest.New(5, 7), 0), filepath.Join(t.TempDir(), "mount")
-			s.place.Store = objects.NewFolder(mount, "group/1", "")
+			s.place.Store = objects.NewFolder(mount, "group/1", objects.Host{})
 			s.restart()
 			s.play(1)
 			restored := memstore.New()

@@ -47,7 +47,8 @@ func (l *loader) backup(raw File) {
 		l.fail("backup", "%s is within the data folder, and would be lost with it", root)
 	default:
 		b.Folder = root
-		b.Open = func(path string) objects.Store { return objects.NewFolder(root, path, mounts.System()) }
+		host := objects.Host{Mounts: mounts.System(), Data: l.c.Data}
+		b.Open = func(path string) objects.Store { return objects.NewFolder(root, path, host) }
 	}
 }
 
