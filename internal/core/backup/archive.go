@@ -62,13 +62,25 @@ func (s *saver) archive(segment checkpoint.Segment) error {
 	defer s.rest()
 	data, err := s.readSegment(segment)
 	if errors.Is(err, errOwnSegment) || store.IsBadValue(err) {
-		return nil // a later save takes it, once it is mended
+		return s.archiveEarlier(segment)
 	} else if err != nil {
 		return err
 	}
 	s.archived = append(s.archived, segment)
 	s.writes.Go(func() error { return s.Archive(s.ctx, segment, data[1:]) })
 	return s.ctx.Err()
+}
+
+// archiveEarlier is for a segment that is damaged on the disk. An earlier save may have written it before it was
+// settled, and the sweep is about to delete that copy. Without one, a later save takes it once it is mended.
+func (s *saver) archiveEarlier(segment checkpoint.Segment) error {
+	data, err := s.readChecked(s.ctx, hashName(segmentKind, segment.Hash), segment.Matches)
+	if Lacks(err) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return s.Archive(s.ctx, segment, data)
 }
 
 var errOwnSegment = errors.New("the signer's own segment is damaged")

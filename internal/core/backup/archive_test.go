@@ -75,3 +75,20 @@ func TestTheArchiveOutlastsSweepsAndStaysOutOfARestore(t *testing.T) {
 	_, err = pages.Get([]byte(segment.ID))
 	require.Equal(t, &checkpoint.Absent{Segment: segment}, err)
 }
+
+func TestASaveKeepsASegmentThatIsDamagedOnTheDisk(t *testing.T) {
+	s := newSigner(t, chartertest.New(5, 7), 0)
+	write := func(record string) {
+		var batch store.Batch
+		batch.Set([]byte("old\x00"), []byte(record))
+		s.must(s.bare.State.Write(&batch))
+	}
+	write("a record")
+	s.must(checkpoint.Index(s.bare.State))
+	s.play(1)
+	segment := s.settleSegment()
+	write("a rEcord")
+	s.wait(saveEvery)
+	_, err := s.place.Recall(t.Context(), segment)
+	require.NoError(t, err)
+}

@@ -108,7 +108,7 @@ func (p Place) newest(ctx context.Context) (*entry, error) {
 func (p Place) get(ctx context.Context, name string) ([]byte, error) {
 	data, err := p.Store.Get(ctx, name)
 	if errors.Is(err, objects.ErrMissing) {
-		return nil, fmt.Errorf("%w: %s is missing", ErrCut, name)
+		return nil, missing(name)
 	}
 	return data, err
 }

@@ -19,8 +19,8 @@ import (
 const (
 	// After a failure the stream rests for between these, longer the more often it has failed within forgetFailures.
 	shortestRest, longestRest, forgetFailures = 100 * time.Millisecond, 3 * time.Second, time.Minute
-	// An idle stream reads its head every checkEvery, and any stream saves its state at least every saveEvery. Both show losses.
-	checkEvery, saveEvery = 5 * time.Second, time.Hour
+	// A stream saves its state at least every saveEvery, which reads some old objects back.
+	saveEvery = time.Hour
 	// lazyBytes of records are worth an entry though nothing waits for it.
 	lazyBytes = 1 << 20
 	// maxQueued bounds the bytes of records that gather behind a write that hangs.
@@ -86,6 +86,10 @@ type run struct {
 	savedAt    time.Time
 	logged     int // the cost of the entries since the last save began
 	whole      bool
+
+	written             uint64 // the number of the last entry that the store has
+	checked             uint64 // the same, at the last check
+	checkedAt, listedAt time.Time
 }
 
 // span bounds the keys in an entry from above, for each log.
@@ -206,8 +210,8 @@ func (s *Stream) fail(now time.Time, l lane, err error) {
 		s.rest = 0
 	}
 	s.failedAt, s.rest = now, min(max(2*s.rest, shortestRest), longestRest)
-	if l == logLane || !s.run.whole {
-		s.run, l = nil, logLane
+	if l == logLane || !s.run.whole || Lacks(err) {
+		s.run, s.archived, l = nil, nil, logLane // the store may have lost those segments too
 	}
 	s.problems[l] = err
 }
@@ -302,7 +306,7 @@ func (s *Stream) entryJob(r *run, src Source) *Job {
 	return &Job{
 		work: func(ctx context.Context, _ func()) error { return s.place.create(ctx, e, s.place.seal(e, s.key)) },
 		done: func(now time.Time) {
-			if r.previous, r.idleFrom = e.hash, now; e.whole() {
+			if r.previous, r.written, r.idleFrom = e.hash, e.number, now; e.whole() {
 				s.has, r.whole, s.problems[logLane] = asked, true, nil
 			}
 		},
@@ -319,6 +323,8 @@ func (s *Stream) stateJob(now time.Time, src Source) *Job {
 		return s.sweepJob(r)
 	case r.logged >= s.saveAfter() || s.problems[stateLane] != nil || src.Reached(now, r.savedAt.Add(saveEvery)):
 		return s.saveJob(r, src)
+	default:
+		return s.checkJob(now, r, src)
 	}
 	return nil
 }
@@ -350,9 +356,12 @@ func (s *Stream) saveJob(r *run, src Source) *Job {
 }
 
 func (s *Stream) sweepJob(r *run) *Job {
-	first, surplus := r.first, slices.Clip(r.checkpoint.surplus)
+	first, last, surplus := r.first, r.written, slices.Clip(r.checkpoint.surplus)
 	return &Job{
-		work: func(ctx context.Context, rest func()) error { return s.place.sweep(ctx, first, surplus, rest) },
-		done: func(time.Time) { r.swept, r.checkpoint.surplus, s.problems[stateLane] = true, nil, nil },
+		work: func(ctx context.Context, rest func()) error { return s.place.sweep(ctx, first, last, surplus, rest) },
+		done: func(now time.Time) {
+			r.swept, r.checkpoint.surplus, s.problems[stateLane] = true, nil, nil
+			r.checked, r.checkedAt, r.listedAt = last, now, now // the save and the sweep have listed all
+		},
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -75,6 +76,7 @@ func (p Place) checkHead(ctx context.Context, hash [32]byte) error {
 type saved struct {
 	hash     [32]byte
 	written  int      // bytes
+	needs    []string // its objects, but for those in the archive
 	surplus  []string // the objects of other states
 	archived []checkpoint.Segment
 }
@@ -98,13 +100,9 @@ type saver struct {
 // save writes a state. In a place that the disk has used, it reads back a sample of the old objects, chosen by the
 // seed. Elsewhere it reads them all: the disk may be new just because one of them is damaged.
 func (p Place) save(ctx context.Context, state store.Reader, used bool, seed uint64, rest func()) (*saved, error) {
-	var held []string
-	for _, kind := range stateKinds {
-		names, err := p.Store.List(ctx, kind)
-		if err != nil {
-			return nil, err
-		}
-		held = append(held, names...)
+	held, err := p.stateNames(ctx)
+	if err != nil {
+		return nil, err
 	}
 	s := saver{Place: p, state: state, rest: rest, needed: map[string]bool{}, sampled: map[string]bool{}}
 	for i, name := range held {
@@ -112,7 +110,6 @@ func (p Place) save(ctx context.Context, state store.Reader, used bool, seed uin
 			s.sampled[name] = true
 		}
 	}
-	var err error
 	if s.settled, err = checkpoint.ReadSettled(state); err != nil {
 		return nil, err
 	}
@@ -130,7 +127,20 @@ func (p Place) save(ctx context.Context, state store.Reader, used bool, seed uin
 	if err := cmp.Or(s.writes.Wait(), err); err != nil {
 		return nil, err
 	}
-	return &saved{hash, s.written, slices.DeleteFunc(held, func(name string) bool { return s.needed[name] }), s.archived}, nil
+	maps.DeleteFunc(s.needed, func(_ string, needed bool) bool { return !needed })
+	surplus := slices.DeleteFunc(held, func(name string) bool { return s.needed[name] })
+	return &saved{hash, s.written, slices.Sorted(maps.Keys(s.needed)), surplus, s.archived}, nil
+}
+
+func (p Place) stateNames(ctx context.Context) (held []string, _ error) {
+	for _, kind := range stateKinds {
+		names, err := p.Store.List(ctx, kind)
+		if err != nil {
+			return nil, err
+		}
+		held = append(held, names...)
+	}
+	return held, nil
 }
 
 func (s *saver) saveBranch(hash [32]byte, entries []byte, segments []checkpoint.Segment) error {
@@ -173,9 +183,9 @@ func (s *saver) saveObject(name string, read func() ([]byte, error)) error {
 	return s.ctx.Err()
 }
 
-// sweep deletes the entries before first, and some other objects.
-func (p Place) sweep(ctx context.Context, first uint64, surplus []string, rest func()) error {
-	numbers, err := p.entryNumbers(ctx)
+// sweep deletes the entries before first, and some other objects. It fails if one from first to last is lost.
+func (p Place) sweep(ctx context.Context, first, last uint64, surplus []string, rest func()) error {
+	numbers, err := p.entriesIncluding(ctx, first, last)
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"net/http"
 	"net/url"
 	"path"
+	"slices"
 	"strings"
 	"time"
 
@@ -141,6 +142,7 @@ func (s *store) List(ctx context.Context, kind string) (names []string, err erro
 			names = append(names, strings.TrimPrefix(object.Key, s.prefix))
 		}
 	}
+	slices.Sort(names) // some kinds of bucket list in no order
 	return names, ctx.Err()
 }
 
