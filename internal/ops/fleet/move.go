@@ -13,12 +13,13 @@ import (
 	"quorate/internal/base/tomlfile"
 	"quorate/internal/identity/directory"
 	"quorate/internal/server/config"
+	"quorate/internal/server/host"
 )
 
 // Move puts the signers of host from on host to, which must have the same
 // operator: those of one treasury, or of all when treasury is empty. It writes
 // the folder again and returns the treasuries that moved. No charter changes,
-// and so no address. Key files move too, where the folder has them. After an
+// and so no address. Key files and their marks move too, where the folder has them. After an
 // error the plan is unusable.
 func (p *Plan) Move(dir, treasury, from, to string) ([]string, error) {
 	if err := p.checkMove(from, to); err != nil {
@@ -37,6 +38,9 @@ func (p *Plan) Move(dir, treasury, from, to string) ([]string, error) {
 	if len(moved) == 0 {
 		return nil, fmt.Errorf("host %s has no such signer to move", from)
 	}
+	if err := checkBackups(ConfigFile(dir, from), ConfigFile(dir, to)); err != nil {
+		return nil, err
+	}
 	s, err := p.survey(dir)
 	if err != nil {
 		return nil, err
@@ -53,6 +57,14 @@ func (p *Plan) Move(dir, treasury, from, to string) ([]string, error) {
 	}
 	if err := p.prepare(dir, s); err != nil {
 		return nil, err
+	}
+	for i, t := range p.Treasuries { // before the keys, so that none is ever without its marks
+		if c := s.charters[i]; c != nil && slices.Contains(moved, t.Name) {
+			seat := config.Seat{Treasury: &directory.Treasury{Charter: c}, KeyFile: KeyFile(dir, from, t.Name)}
+			if err := host.CopyMarks(DataFolder(dir, from), seat, KeyFile(dir, to, t.Name)); err != nil {
+				return nil, err
+			}
+		}
 	}
 	for _, name := range moved {
 		err := os.Rename(KeyFile(dir, from, name), KeyFile(dir, to, name))
@@ -83,6 +95,19 @@ func (p *Plan) checkMove(from, to string) error {
 	}
 	if a, b := p.Host(from).Operator, p.Host(to).Operator; a != b {
 		return fmt.Errorf("%s belongs to %s and %s to %s; a signer's keys never leave their operator", from, a, to, b)
+	}
+	return nil
+}
+
+// checkBackups refuses a move that would switch a backup off. A signer that starts empty can't know that it had one.
+// The settings are not copied: they name the old host's mounts and files, and would bind the new host's other groups.
+func checkBackups(fromFile, toFile string) error {
+	var from, to config.File
+	if err := errors.Join(from.KeepBackup(fromFile), to.KeepBackup(toFile)); err != nil {
+		return err
+	}
+	if from.Backup != "" && to.Backup == "" || from.RequiresBackup() && !to.RequiresBackup() {
+		return fmt.Errorf("the move would switch a backup off; first give %s backup settings like those of %s, and restart that host if it runs", toFile, fromFile)
 	}
 	return nil
 }

@@ -42,6 +42,11 @@ func (p *Plan) Write(dir string, via func(Host) map[string]string) error {
 // prepare makes the folders and the ledger nodes' keys.
 func (p *Plan) prepare(dir string, s survey) error {
 	p.Version = version
+	for _, h := range p.Hosts { // before anything changes
+		if err := new(config.File).KeepBackup(ConfigFile(dir, h.Name)); err != nil {
+			return err
+		}
+	}
 	if err := os.MkdirAll(filepath.Join(dir, "charters"), 0o755); err != nil {
 		return err
 	}
@@ -73,7 +78,9 @@ func (p *Plan) layOut(dir string, s survey, via func(Host) map[string]string) er
 			continue
 		}
 		f := p.configuration(dir, h)
-		f.KeepBackup(ConfigFile(dir, h.Name)) // or the next start would switch it off
+		if err := f.KeepBackup(ConfigFile(dir, h.Name)); err != nil { // or the next start would switch it off
+			return err
+		}
 		if !p.Test || !p.OpenAdmin {
 			f.Admin.TokenFile = filepath.Base(TokenFile(dir, h.Name))
 			if err := ensureToken(TokenFile(dir, h.Name)); err != nil {

@@ -6,8 +6,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"strings"
+	"unicode/utf8"
 
 	"quorate/internal/base/infile"
 	"quorate/internal/base/mounts"
@@ -114,10 +117,19 @@ func readKey(path string) (s3.Key, error) {
 	return key, nil
 }
 
-// KeepBackup takes over the backup's settings from a file that f is to replace, if that can be read.
-func (f *File) KeepBackup(path string) {
-	var old File
-	if _, err := tomlfile.Read(path, version, &old); err == nil {
-		f.Backup, f.BackupEndpoint, f.BackupCredentialsFile, f.BackupRequired = old.Backup, old.BackupEndpoint, old.BackupCredentialsFile, old.BackupRequired
+// KeepBackup takes over the backup's settings from a file that f is to replace. It fails if that may have some, and
+// can't be read.
+func (f *File) KeepBackup(path string) error {
+	if text, err := os.ReadFile(path); errors.Is(err, fs.ErrNotExist) || err == nil && utf8.Valid(text) && !bytes.Contains(text, []byte("backup")) {
+		return nil
 	}
+	var old File
+	_, err := tomlfile.Read(path, version, &old)
+	f.Backup, f.BackupEndpoint, f.BackupCredentialsFile, f.BackupRequired = old.Backup, old.BackupEndpoint, old.BackupCredentialsFile, old.BackupRequired
+	return err
+}
+
+// RequiresBackup reports whether the file names a backup that can count as current.
+func (f *File) RequiresBackup() bool {
+	return f.Backup != "" && (f.BackupRequired == nil || *f.BackupRequired)
 }

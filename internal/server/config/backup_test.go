@@ -39,7 +39,7 @@ func TestAFileThatIsWrittenAgainKeepsItsBackup(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "signer.toml")
 	must(t, os.WriteFile(path, []byte(inBucket+"\nbackup_required = false\n"+valid), 0o600))
 	var f File
-	f.KeepBackup(path)
+	must(t, f.KeepBackup(path))
 	must(t, f.Save(path))
 	if text, _ := os.ReadFile(path); !strings.Contains(string(text), inBucket+"\nbackup_required = false") {
 		t.Errorf("it has:\n%s", text)

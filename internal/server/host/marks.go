@@ -1,0 +1,76 @@
+package host
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"quorate/internal/base/durable"
+	"quorate/internal/server/config"
+)
+
+// A mark is an empty file. It says something of a seat that must hold whichever folder its signer is started on.
+type mark string
+
+const (
+	ended    mark = "ENDED"    // see [End]
+	upgraded mark = "UPGRADED" // see [noteCut]
+)
+
+// files returns a mark's places. The one beside the key outlasts a lost or restored disk, and the one among the data
+// serves where the keys are read-only.
+func (m mark) files(data string, seat config.Seat) []string {
+	fingerprint := seat.Charter.Fingerprint()
+	name := fmt.Sprintf("%s-%x", m, fingerprint[:8])
+	return []string{seat.KeyFile + "." + name, filepath.Join(data, name)}
+}
+
+// write returns the files that it has written, and fails if there are none.
+func (m mark) write(data string, seat config.Seat) (written []string, err error) {
+	for _, path := range m.files(data, seat) {
+		if failure := writeMark(path); failure != nil {
+			err = errors.Join(err, failure)
+		} else {
+			written = append(written, path)
+		}
+	}
+	if written == nil {
+		return nil, err
+	}
+	return written, nil
+}
+
+func (m mark) isSet(data string, seat config.Seat) (bool, error) {
+	for _, path := range m.files(data, seat) {
+		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+			return err == nil, err
+		}
+	}
+	return false, nil
+}
+
+// CopyMarks puts a seat's marks beside the file to which its key is moving.
+func CopyMarks(data string, seat config.Seat, keyFile string) error {
+	moved := seat
+	moved.KeyFile = keyFile
+	for _, m := range []mark{ended, upgraded} {
+		set, err := m.isSet(data, seat)
+		if set {
+			err = writeMark(m.files(data, moved)[0])
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func writeMark(path string) error {
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY, 0o600)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close(), durable.SyncName(path))
+}
