@@ -6,17 +6,28 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"quorate/internal/base/birth"
 )
 
-// birthmark returns a stamp of a file's inode number and time of birth. It leaves out the device, whose number can
-// change at a reboot.
+// birthmark returns a stamp of a file's [birth.Mark].
 func birthmark(path string) ([]byte, error) {
-	info, err := os.Stat(path)
-	if err != nil {
-		return nil, err
+	m, err := birth.Of(path)
+	return stampOf(m), err
+}
+
+func stampOf(m birth.Mark) []byte {
+	if m.Generation == 0 {
+		return stamp(m.Inode, m.Born)
 	}
-	born, _, err := birthOf(path)
-	return stamp(info.Sys().(*syscall.Stat_t).Ino, born), err
+	return stamp(m.Inode, m.Born, m.Generation)
+}
+
+// isAnothers reports whether a stored birthmark is sound, and not that of a file. Release 0.5.0 stored no generation.
+func isAnothers(stored []byte, own birth.Mark) bool {
+	m := own
+	sound := parseStamp(stored, "", &m.Inode, &m.Born) == nil || parseStamp(stored, "", &m.Inode, &m.Born, &m.Generation) == nil
+	return sound && m != own
 }
 
 // isAnchor reports whether an operator has put a folder on a disk of its own, by a mount or a symbolic link.
@@ -26,7 +37,7 @@ func isAnchor(path string) (bool, error) {
 		return err == nil, err
 	}
 	above, aboveErr := os.Stat(filepath.Dir(path))
-	_, mounted, err := birthOf(path)
+	mounted, err := birth.IsMountRoot(path)
 	if err := cmp.Or(aboveErr, err); err != nil {
 		return false, err
 	}

@@ -1,16 +1,18 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quorate/internal/base/birth"
 )
 
-// A disk knows that it is a copy by two birthmarks. A birthmark is a file's inode number and time of birth. It lasts
-// through a rename, a change of owner or mode, and a new link to the file, and no program that copies files can set it.
+// A disk knows that it is a copy by two birthmarks: see [birth.Mark].
 //
 //   - The superblock has the birthmark of the disk's folder. That shows a copy in a new folder, even one of hard links.
 //   - The seal is a file that holds its own birthmark, and is replaced whenever the disk moves on. That shows files
@@ -37,13 +39,18 @@ type seal struct {
 // openSeal sets [Copied] if a disk is a copy. From then on the disk is an original, whose own copies show in turn.
 func openSeal(disk string, facts Facts) (*seal, error) {
 	s := &seal{paths: [...]string{filepath.Join(disk, sealFile), filepath.Join(disk, blocksDir, sealFile)}, closing: make(chan struct{})}
-	folder, err := birthmark(disk)
+	folder, err := birth.Of(disk)
 	broken, sealErr := s.broken()
 	if err := errors.Join(err, sealErr); err != nil {
 		return nil, err
 	}
-	changes := Changes{factFolder: folder}
-	if was := facts.Get(factFolder); was != nil && (broken || !bytes.Equal(was, folder)) {
+	changes := Changes{factFolder: stampOf(folder)}
+	if was := facts.Get(factFolder); was == nil { // a seal comes first, or a crash would leave the fact with none
+		if err := errors.Join(s.renew(), syncDir(vfs.Default, disk)); err != nil {
+			return nil, err
+		}
+		return s, facts.Put(changes)
+	} else if broken || isAnothers(was, folder) {
 		changes[Copied] = []byte{}
 	}
 	if err := facts.Put(changes); err != nil {
@@ -52,13 +59,18 @@ func openSeal(disk string, facts Facts) (*seal, error) {
 	return s, s.renew()
 }
 
+// broken reports whether a seal is another file's, or both are gone, as when a copy that left them out is put back. One
+// that is missing or damaged says nothing, since otherwise a bad bit on each of four disks would stop the group.
 func (s *seal) broken() (bool, error) {
+	gone := 0
 	for _, path := range s.paths {
-		if broken, err := isBrokenSeal(path); broken || err != nil {
+		if broken, err := isBrokenSeal(path); errors.Is(err, fs.ErrNotExist) {
+			gone++
+		} else if broken || err != nil {
 			return broken, err
 		}
 	}
-	return false, nil
+	return gone == len(s.paths), nil
 }
 
 func (s *seal) renew() error {
@@ -70,16 +82,14 @@ func (s *seal) renew() error {
 	return nil
 }
 
-// isBrokenSeal reports whether a seal is another file's. One that is missing or damaged says nothing, since
-// otherwise a bad bit on each of four disks would stop the group.
+// isBrokenSeal takes a bad sector for damage. Any other failure to read the seal is an error, since it may be another file's.
 func isBrokenSeal(path string) (bool, error) {
-	own, err := birthmark(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return false, nil
+	own, err := birth.Of(path)
+	if err != nil {
+		return false, err
 	}
-	var inode, born uint64
-	text, _ := os.ReadFile(path)
-	return parseStamp(text, path, &inode, &born) == nil && !bytes.Equal(text, own), err
+	text, err := readFile(vfs.Default, path)
+	return isAnothers(text, own), err
 }
 
 // writeSeal doesn't sync the folder. If a power loss undoes the rename, the last seal is back, and it is as true of itself.

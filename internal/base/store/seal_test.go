@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quorate/internal/base/birth"
 )
 
 func shell(t *testing.T, dir, script string) {
@@ -41,6 +43,7 @@ func TestARestoredFolderKnowsThatItIsACopy(t *testing.T) {
 		{"cp -al data backup", "rm -r data/current; cp -al backup/current data"},
 		{"cp -a data backup", "cd data/current; rm -r state blocks history; cp -a ../../backup/current/[a-z]* ."},
 		{"cp -a data backup", "cp -a backup/current/[a-z]* data/current"},
+		{"tar cf backup --exclude SEAL data", "find data -type f -delete; tar xf backup"},
 		{"tar cf backup data", "tar xf backup"},
 		{"tar cf backup data", "tar xf backup --overwrite"},
 		{"rsync -a data/ backup; sleep 1", "rsync -a --delete backup/ data"},
@@ -95,5 +98,24 @@ func TestTheSealOfARunningFolderMovesOnWithItsBlocks(t *testing.T) {
 	check(t, os.WriteFile(f.seal.paths[0], saved, 0o600))
 	if broken, err := f.seal.broken(); !broken {
 		t.Errorf("the old seal fits: %v", err)
+	}
+}
+
+func TestASealThatCannotBeReadIsNotTakenForSound(t *testing.T) {
+	t.Parallel()
+	folder := t.TempDir() // in the seal's place, since root can read any file
+	check(t, os.WriteFile(folder+"/file", nil, 0o600))
+	if _, err := isBrokenSeal(folder); err == nil {
+		t.Error("the error is dropped")
+	}
+}
+
+func TestAGenerationTellsACopyWhereThereIsNoTimeOfBirth(t *testing.T) {
+	t.Parallel()
+	own := birth.Mark{Inode: 12, Generation: 2}
+	for stored, want := range map[birth.Mark]bool{own: false, {Inode: 12}: false, {Inode: 13}: true, {Inode: 12, Generation: 1}: true} {
+		if got := isAnothers(stampOf(stored), own); got != want {
+			t.Errorf("%+v is another's: %v", stored, got)
+		}
 	}
 }

@@ -1,0 +1,8 @@
+//go:build !linux
+
+package birth
+
+// statx knows nothing here, so inode and device numbers must do.
+func statx(string) (born uint64, mounted bool, err error) { return 0, false, nil }
+
+func generation(string) (uint64, error) { return 0, nil }
