@@ -16,6 +16,7 @@ import (
 	"quorate/client"
 	"quorate/internal/base/objects/s3/s3test"
 	"quorate/internal/identity/keys"
+	"quorate/internal/lab/knownbug"
 	"quorate/test/rig"
 )
 
@@ -299,11 +300,11 @@ func (g group) wantNoKeyIn(member int) {
 	}))
 }
 
-// Nothing could tell backups that are all out of reach that their signers went on. The way on is a new place.
+// The way on from backups that are all out of reach is a new place. The old ones are told so once they are back.
 func TestBackupsThatWereAllLeftBehindKeepAPause(t *testing.T) {
 	g := found(t, inFolder)
 	g.Await("health", g.healthy)
-	g.unplug(g.All...)
+	plugIn := g.unplug(g.All...)
 	g.configure(inFolder+"\nbackup_required = false", g.All...)
 	g.awaitHealth("name another", 7)
 	if out, err := g.Run(present, g.Withdrawal("waits", 50_000, "--timeout", "4s")...); err == nil {
@@ -314,8 +315,62 @@ func TestBackupsThatWereAllLeftBehindKeepAPause(t *testing.T) {
 	g.Withdraw(present, "waits", 50_000, client.Confirmed)
 	g.Await("health", g.healthy)
 	g.Pause(present)
+	g.awaitHealth(stillClaims, 7)
+	plugIn()
+	g.awaitHealth(stillClaims, 0)
+	g.wantNoReturnFrom(inFolder)
+
 	g.wipe(g.All...)
+	g.set(`backup = "other"`, g.All...)
 	g.restore(g.All...)
 	g.AwaitReady(g.All...)
 	g.awaitHealth("have paused", 7)
+}
+
+const stillClaims = "could still pass for current"
+
+func (g group) wantNoReturnFrom(settings string) {
+	g.T.Helper()
+	g.wipe(g.All...)
+	g.set(settings, g.All...)
+	g.restore(g.All...)
+	g.Await("a verdict", func() bool { return g.Ready(0) || strings.Count(g.Health(present), "are copies") == 7 })
+	if g.Ready(0) {
+		g.T.Fatal("backups that were behind passed for current")
+	}
+}
+
+func TestCopiesOfBackupsFromOneMomentDoNotPassForCurrent(t *testing.T) {
+	g := found(t, inFolder)
+	g.Await("health", g.healthy)
+	g.Kill(g.All...)
+	for _, member := range g.All {
+		g.Must(os.CopyFS(g.path(member, "copy"), os.DirFS(g.path(member, "backup"))))
+		g.Must(os.Symlink("backup", g.path(member, "link")))
+	}
+	g.set(`backup = "link"`, g.All...) // the place that this leaves is still the one in use
+	g.Start(present, g.All...)
+	g.Await("health", g.healthy)
+	g.wantNoReturnFrom(`backup = "copy"`)
+
+	g.wipe(g.All...)
+	g.set(inFolder, g.All...)
+	g.restore(g.All...)
+	g.AwaitReady(g.All...)
+}
+
+// They are byte for byte those of a group that waited for them, and then lost its disks.
+func TestBackupsThatWereLeftAndNeverReachedAgainDoNotPassForCurrent(t *testing.T) {
+	knownbug.Expect(t, "backups that were behind passed for current")
+	g := found(t, inFolder)
+	g.Await("health", g.healthy)
+	g.Kill(g.All...)
+	plugIn := g.unplug(g.All...)
+	g.set(`backup = "other"`, g.All...)
+	g.Start(present, g.All...)
+	g.AwaitReady(g.All...)
+	g.Pause(present)
+	g.Kill(g.All...)
+	plugIn()
+	g.wantNoReturnFrom(inFolder)
 }

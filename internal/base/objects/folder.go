@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"strings"
 
+	"quorate/internal/base/birth"
 	"quorate/internal/base/durable"
 	"quorate/internal/base/mounts"
 	"quorate/internal/base/sched"
@@ -71,6 +72,14 @@ func (f *Folder) checkMounted(used bool) error {
 		return errors.New("it would lie on this host's root file system (mount its disk; only if the root is meant, make that folder yourself)")
 	}
 	return nil
+}
+
+// Identify goes by the kind's folder, so a file system must keep its inode numbers from one mount to the next.
+func (f *Folder) Identify(ctx context.Context, kind string) (Identity, error) {
+	return get(ctx, func() (Identity, error) {
+		mark, err := birth.Of(f.path(kind))
+		return Identity{fmt.Sprint("inode ", mark.Inode), mark.Born}, err
+	})
 }
 
 // prepare makes a folder, and removes the drafts that a crash has left in it.

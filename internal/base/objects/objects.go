@@ -40,8 +40,21 @@ type Store interface {
 	List(ctx context.Context, kind string) ([]string, error)
 	// Delete removes those of the objects that exist. A crash may undo it.
 	Delete(ctx context.Context, names ...string) error
+	// Identify tells the objects of a kind from their copies in other stores.
+	Identify(ctx context.Context, kind string) (Identity, error)
 	// String says where the store is. It is the same in any working folder.
 	String() string
+}
+
+// An Identity is the same on any host and under any mount point, and differs for a copy.
+type Identity struct {
+	Name string
+	Born uint64 // zero if unknown: of a network's file system, one host's kernel may tell it and another's not
+}
+
+// Is reports whether two are of one store.
+func (id Identity) Is(other Identity) bool {
+	return id.Name == other.Name && (id.Born == other.Born || min(id.Born, other.Born) == 0)
 }
 
 // Read reads an object whose size is known.

@@ -50,9 +50,13 @@ type Place struct {
 // factPlace is the hash of where a disk last saved its state, or was restored from.
 const factPlace store.Fact = "backup/place"
 
-func (p Place) fact() store.Changes {
+func (p Place) hash() []byte {
 	hash := sha256.Sum256([]byte(p.Store.String()))
-	return store.Changes{factPlace: hash[:]}
+	return hash[:]
+}
+
+func (p Place) facts(id objects.Identity) store.Changes {
+	return store.Changes{factPlace: p.hash(), factOrigin: encodeOrigin(id)}
 }
 
 // Path returns where a member's objects lie in a folder or a bucket. Members count from 1 there.

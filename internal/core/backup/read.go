@@ -27,6 +27,7 @@ type Contents struct {
 	Segments int    `json:"segments"`
 	Entries  int    `json:"entries"`
 	Bytes    uint64 `json:"bytes"`
+	Copy     bool   `json:"copy"` // it was written to another store, so it never counts as current
 }
 
 // Restore fills an empty disk from a backup. What is in the archive stays there. After an error the disk is of no use.
@@ -35,7 +36,13 @@ func Restore(ctx context.Context, p Place, disk store.Disk) (Contents, error) {
 	if err != nil {
 		return Contents{}, err
 	}
-	r, logs := reader{Place: p, last: last}, logsOf(disk)
+	here, copied, err := p.isCopy(ctx, last)
+	if err != nil {
+		return Contents{}, err
+	} else if copied {
+		last.facts[store.Copied] = []byte{}
+	}
+	r, logs := reader{Place: p, last: last, contents: Contents{Copy: copied}}, logsOf(disk)
 	if err := r.readLog(ctx, func(log int, key uint64, record []byte) error { return logs[log].Append(key, record) }); err != nil {
 		return Contents{}, err
 	}
@@ -43,7 +50,7 @@ func Restore(ctx context.Context, p Place, disk store.Disk) (Contents, error) {
 		return Contents{}, err
 	}
 	disk.Blocks.Note(last.round)
-	return r.contents, cmp.Or(disk.Blocks.Sync(), disk.History.Sync(), disk.Facts.Put(last.facts), disk.Facts.Put(p.fact()))
+	return r.contents, cmp.Or(disk.Blocks.Sync(), disk.History.Sync(), disk.Facts.Put(last.facts), disk.Facts.Put(p.facts(here)))
 }
 
 // Verify reads and checks all that [Restore] would, and the archive. The signer may be running. Without all, it only
@@ -157,7 +164,10 @@ func (r *reader) nameOf(s checkpoint.Segment) string {
 }
 
 // verify leaves out the segments that are known to be sound, and adds to those.
-func (r *reader) verify(ctx context.Context, sound map[[32]byte]bool, all bool) error {
+func (r *reader) verify(ctx context.Context, sound map[[32]byte]bool, all bool) (err error) {
+	if _, r.contents.Copy, err = r.isCopy(ctx, r.last); err != nil {
+		return err
+	}
 	if err := r.readManifest(ctx); err != nil {
 		return err
 	}

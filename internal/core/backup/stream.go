@@ -53,7 +53,9 @@ type Stream struct {
 	key      ed25519.PrivateKey
 	disk     store.Disk
 	logBytes int
-	used     bool // the place is the one in the disk's factPlace
+	used     bool   // the place is the one in the disk's factPlace
+	origin   []byte // the disk's factOrigin
+	renamed  []byte // see [Stream.WasAt]
 
 	run        *run // nil between runs
 	busy       [lanes]*Job
@@ -68,9 +70,8 @@ type Stream struct {
 
 // run is an unbroken chain of entries. It begins with what the disk's logs hold, and saves a checkpoint of its own.
 type run struct {
-	next     uint64 // the number of the next entry; zero until the survey ends
-	replaces uint64 // the round of the head that the survey found
-	open     bool   // the queue takes the logs' records
+	surveyed
+	open     bool // the queue takes the logs' records
 	previous [32]byte
 	idleFrom time.Time
 
@@ -137,7 +138,7 @@ func (j *Job) Appends() bool { return j.lane == logLane }
 // entries, or up to four times as many while checkpoints cost more than that.
 func NewStream(p Place, key ed25519.PrivateKey, disk store.Disk, logBytes int) (*Stream, store.Disk) {
 	s := &Stream{place: p, key: key, disk: disk, logBytes: logBytes}
-	s.used = bytes.Equal(disk.Facts.Get(factPlace), p.fact()[factPlace])
+	s.used, s.origin = bytes.Equal(disk.Facts.Get(factPlace), p.hash()), disk.Facts.Get(factOrigin)
 	disk.Blocks, disk.History = tap{disk.Blocks, s, blocksLog}, tap{disk.History, s, historyLog}
 	return s, disk
 }
@@ -223,11 +224,10 @@ func (s *Stream) Advance(now time.Time, src Source) (jobs []*Job, err error) {
 			return nil, err
 		}
 	}
-	if r := s.run; r != nil && r.checkpoint != nil && !s.used { // before the first whole entry
-		if err := s.disk.Facts.Put(s.place.fact()); err != nil {
+	if r := s.run; r != nil && r.checkpoint != nil && !r.whole {
+		if err := s.notePlace(r); err != nil {
 			return nil, err
 		}
-		s.used = true
 	}
 	for l, next := range [lanes]func(time.Time, Source) *Job{s.logJob, s.stateJob} {
 		if s.busy[l] != nil {
@@ -283,14 +283,14 @@ func (s *Stream) logJob(now time.Time, src Source) *Job {
 }
 
 func (s *Stream) surveyJob(r *run) *Job {
-	var next, round uint64
-	used := s.used
+	var found surveyed
+	used, origin := s.used, s.origin
 	return &Job{
 		work: func(ctx context.Context, _ func()) (err error) {
-			next, round, err = s.place.survey(ctx, used)
+			found, err = s.place.survey(ctx, used, origin)
 			return err
 		},
-		done: func(time.Time) { r.next, r.replaces = next, round },
+		done: func(time.Time) { r.surveyed = found },
 	}
 }
 
@@ -299,12 +299,18 @@ func (s *Stream) entryJob(r *run, src Source) *Job {
 	if r.checkpoint != nil {
 		e.checkpoint, e.first = r.checkpoint.hash, r.first
 		e.facts, e.round = src.Describe()
+		e.facts[factOrigin] = encodeOrigin(r.store)
 	}
 	r.spans, r.logged = append(r.spans, span{r.next, r.queued.ends}), r.logged+entryCost+len(r.queue)
 	r.next, r.queue, r.queued, r.limit = r.next+1, nil, span{}, maxQueued
-	asked := s.asked
+	asked, to := s.asked, r.store
 	return &Job{
-		work: func(ctx context.Context, _ func()) error { return s.place.create(ctx, e, s.place.seal(e, s.key)) },
+		work: func(ctx context.Context, _ func()) error {
+			if err := s.place.checkIdentity(ctx, to); err != nil {
+				return err
+			}
+			return s.place.create(ctx, e, s.place.seal(e, s.key))
+		},
 		done: func(now time.Time) {
 			if r.previous, r.written, r.idleFrom = e.hash, e.number, now; e.whole() {
 				s.has, r.whole, s.problems[logLane] = asked, true, nil

@@ -25,20 +25,43 @@ const (
 
 var errOtherWriter = errors.New("something else writes to it; does this signer run twice?")
 
-// survey returns the first number that no entry has had, and the head's round if that can be read.
-func (p Place) survey(ctx context.Context, used bool) (next, round uint64, err error) {
+// surveyed is what a run finds in the store.
+type surveyed struct {
+	store    objects.Identity
+	next     uint64 // the number of the next entry; zero until the survey ends
+	replaces uint64 // the round of the head, if that could be read
+}
+
+// survey takes the disk's factOrigin. Another store may have taken that one's place only if it is new, or a copy of it.
+func (p Place) survey(ctx context.Context, used bool, origin []byte) (s surveyed, err error) {
 	if err := p.Store.Prepare(ctx, used, append([]string{logKind, archiveKind}, stateKinds...)...); err != nil {
-		return 0, 0, err
+		return s, err
+	}
+	if s.store, err = p.Store.Identify(ctx, logKind); err != nil {
+		return s, err
 	}
 	data, err := p.Store.Get(ctx, headName)
 	if err != nil && !errors.Is(err, objects.ErrMissing) {
-		return 0, 0, err
+		return s, err
 	}
 	if head, err := p.unseal(headName, data); err == nil {
-		next, round = head.number, head.round
+		if last := decodeOrigin(origin); used && origin != nil && !last.Is(s.store) && !last.Is(decodeOrigin(head.facts[factOrigin])) {
+			return s, errEarlierFolder
+		}
+		s.next, s.replaces = head.number, head.round
 	}
 	numbers, err := p.entryNumbers(ctx)
-	return slices.Max(append(numbers, next)) + 1, round, err
+	s.next = slices.Max(append(numbers, s.next)) + 1
+	return s, err
+}
+
+// checkIdentity shows a mount that has come or gone since the survey.
+func (p Place) checkIdentity(ctx context.Context, want objects.Identity) error {
+	id, err := p.Store.Identify(ctx, logKind)
+	if err == nil && !id.Is(want) {
+		return errors.New("another folder has taken its place")
+	}
+	return err
 }
 
 func (p Place) entryNumbers(ctx context.Context) (numbers []uint64, err error) {

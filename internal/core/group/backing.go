@@ -39,6 +39,9 @@ type Backup struct {
 	// journal/backup-never-behind.md.
 	Optional bool
 	Facts    []store.Fact // the owner's own
+	// Leave, if set, remembers Store, and calls end for each other store that the member has had. It forgets those for
+	// which that succeeds. It runs in a job, and again after an error.
+	Leave func(end func(objects.Store) error) error
 }
 
 // backing decides whether the member waits for its backup.
@@ -64,7 +67,8 @@ type backing struct {
 	awaitedAt time.Time // since when the member has waited for that; zero if it waits for none
 	slow      bool
 
-	spared inspection
+	spared  inspection
+	leaving leaving
 }
 
 // record is a stored lapse, and the ask with which it reaches the backup.
@@ -276,7 +280,8 @@ func (m *Member) Unbacked() string {
 // backUp starts the stream's jobs. It comes last in a turn, so that one entry meets all the turn's asks.
 func (m *Member) backUp(now time.Time) {
 	b := m.backing
-	if b.watch(now); b.stream == nil {
+	b.watch(now)
+	if m.leave(now); b.stream == nil {
 		return
 	} else if b.spares() {
 		b.inspect(now)
@@ -318,7 +323,7 @@ func (s backupSource) Describe() (store.Changes, uint64) {
 	if !b.pleading { // or this entry could land after the member got free, and pass for current
 		b.claim = b.lapses.own()
 	}
-	facts := store.Changes{store.Copied: {}}
+	facts := store.Changes{store.Copied: {}, factRun: b.run()}
 	if !b.cfg.Backup.Optional {
 		facts[store.Copied] = claim{lapse: b.claim, round: s.order.Last()}.encode()
 	}

@@ -13,6 +13,9 @@ import (
 // BackedUp is [group.Member.BackedUp].
 func (r *Replica) BackedUp(now time.Time, j *backup.Job, err error) { r.member.BackedUp(now, j, err) }
 
+// LeftBackups is [group.Member.LeftBackups].
+func (r *Replica) LeftBackups() error { return r.member.LeftBackups() }
+
 func (r *Replica) backupStalls() []Stall {
 	if reason := cmp.Or(r.member.Unbacked(), r.member.Unarchived()); reason != "" {
 		return []Stall{{Unbacked, reason}}

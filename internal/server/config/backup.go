@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -23,9 +24,39 @@ import (
 type Backup struct {
 	// Open returns the store at a path within that place. It is nil if there is none.
 	Open     func(within string) objects.Store
+	Address  BackupAddress
 	Folder   string // "" unless the place is one
 	Optional bool   // backup_required = false
 	Settings string // differs whenever the settings or the key do, and shows no secret
+}
+
+// BackupAddress is how a place is found again once the configuration names another. It holds no secret.
+type BackupAddress struct {
+	Place           string `json:"backup"`
+	Endpoint        string `json:"backup_endpoint,omitempty"`
+	CredentialsFile string `json:"backup_credentials_file,omitempty"`
+}
+
+// Open returns the store at a path within the place.
+func (a BackupAddress) Open(within string) (objects.Store, error) {
+	if a.Endpoint == "" {
+		return objects.NewFolder(a.Place, within, objects.Host{Mounts: mounts.System()}), nil
+	}
+	at, atErr := s3.ParseLocation(a.Place)
+	key, keyErr := readKey(a.CredentialsFile)
+	server, err := s3.NewServer(a.Endpoint, key)
+	if err := cmp.Or(atErr, keyErr, err); err != nil {
+		return nil, err
+	}
+	return server.Store(at, within), nil
+}
+
+func (l *loader) absolute(setting, path string) string {
+	path, err := filepath.Abs(l.f.Resolve(path))
+	if err != nil {
+		l.fail(setting, "%w", err)
+	}
+	return path
 }
 
 func (l *loader) backup(raw File) {
@@ -49,7 +80,7 @@ func (l *loader) backup(raw File) {
 	case l.c.Data != "" && within(l.c.Data, root):
 		l.fail("backup", "%s is within the data folder, and would be lost with it", root)
 	default:
-		b.Folder = root
+		b.Folder, b.Address.Place = root, l.absolute("backup", raw.Backup)
 		host := objects.Host{Mounts: mounts.System(), Data: l.c.Data}
 		b.Open = func(path string) objects.Store { return objects.NewFolder(root, path, host) }
 	}
@@ -76,6 +107,7 @@ func (l *loader) bucket(raw File) {
 		l.fail("backup_endpoint", "%w", err)
 	}
 	l.c.Backup.Open = func(path string) objects.Store { return server.Store(at, path) }
+	l.c.Backup.Address = BackupAddress{raw.Backup, raw.BackupEndpoint, l.absolute("backup_credentials_file", raw.BackupCredentialsFile)}
 	l.c.Backup.Settings += fmt.Sprint(sha256.Sum256(fmt.Append(nil, key)))
 }
 

@@ -18,8 +18,9 @@ func BackupPlace(c *config.Config, seat config.Seat, member int) backup.Place {
 	return p
 }
 
-func backupOf(c *config.Config, seat config.Seat, member int) signer.Backup {
-	return signer.Backup{Store: BackupPlace(c, seat, member).Store, Optional: c.Backup.Optional}
+func backupOf(c *config.Config, seat config.Seat, member int, folder string) signer.Backup {
+	places := &backupPlaces{folder: folder, within: backup.Path(seat.Charter, member), present: c.Backup.Address}
+	return signer.Backup{Store: BackupPlace(c, seat, member).Store, Optional: c.Backup.Optional, Leave: places.leave}
 }
 
 // Restore is [signer.Restore] for a seat. It also returns the data folder.
@@ -29,5 +30,8 @@ func Restore(ctx context.Context, c *config.Config, seat config.Seat, from backu
 		return "", backup.Contents{}, err
 	}
 	contents, err := signer.Restore(ctx, folder, from, store.Changes{factMoves: encodeMoves(seat.Moves())})
+	if err == nil {
+		err = (&backupPlaces{folder: folder, present: c.Backup.Address}).note()
+	}
 	return folder, contents, err
 }

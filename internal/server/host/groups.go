@@ -73,7 +73,7 @@ func (h *host) start(groups []group, found bool) {
 			Keys:      g.keys,
 			Dir:       folder,
 			Accept:    noteMoves(folder, g.seat, member),
-			Backup:    backupOf(h.config, g.seat, member),
+			Backup:    backupOf(h.config, g.seat, member, folder),
 			Network:   h.network,
 			Endpoints: g.seat.Endpoints,
 			Ledger:    chain.Watch(node, g.seat.Charter),

@@ -38,6 +38,10 @@ func (m *Memory) Prepare(context.Context, bool, ...string) error {
 	return m.do(func() error { return nil })
 }
 
+func (m *Memory) Identify(context.Context, string) (objects.Identity, error) {
+	return objects.Identity{Name: m.String()}, nil
+}
+
 func (m *Memory) Put(_ context.Context, name string, data []byte) error {
 	return m.do(func() error {
 		m.Objects[name] = slices.Clone(data)

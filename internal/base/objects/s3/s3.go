@@ -86,6 +86,11 @@ func (s *store) String() string { return Scheme + path.Join(s.bucket, s.prefix) 
 
 func (s *store) Prepare(context.Context, bool, ...string) error { return nil }
 
+// Identify leaves out the endpoint, since one server can have many names.
+func (s *store) Identify(context.Context, string) (objects.Identity, error) {
+	return objects.Identity{Name: s.String()}, nil
+}
+
 func (s *store) Put(ctx context.Context, name string, data []byte) error {
 	return s.put(ctx, name, data, minio.PutObjectOptions{})
 }

@@ -1,0 +1,90 @@
+package backup
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/base/objects"
+	"quorate/internal/base/store"
+	"quorate/internal/base/store/memstore"
+	"quorate/internal/identity/charter/chartertest"
+)
+
+func (s *signer) at(root string) Place {
+	return Place{objects.NewFolder(root, "group/1", objects.Host{}), s.place.Charter, s.place.Member}
+}
+
+func inFolder(t *testing.T) (s *signer, root string) {
+	s, root = newSigner(t, chartertest.New(5, 7), 0), filepath.Join(t.TempDir(), "backup")
+	s.place = s.at(root)
+	s.restart()
+	s.play(2)
+	return s, root
+}
+
+func claims(t *testing.T, p Place) bool {
+	disk := memstore.New()
+	_, err := Restore(t.Context(), p, disk.Disk)
+	require.NoError(t, err)
+	require.NotNil(t, disk.Facts.Get(store.Copied))
+	return len(disk.Facts.Get(store.Copied)) > 0
+}
+
+func TestACopyOfABackupClaimsNothing(t *testing.T) {
+	s, root := inFolder(t)
+	s.must(errors.Join(os.CopyFS(root+".copy", os.DirFS(root)), os.Rename(root, root+".renamed")))
+	require.False(t, claims(t, s.at(root+".copy")))
+	require.True(t, claims(t, s.at(root+".renamed")))
+
+	s.place = s.at(root + ".renamed")
+	s.restart()
+	s.play(1)
+	require.True(t, s.stream.WasAt(s.at(root)))
+	require.False(t, s.stream.WasAt(s.at(root+".copy")))
+}
+
+// The backup began in a local folder, and went on in a copy that was mounted over that.
+func TestAnEarlierBackupBeneathAMountIsNotTheBackup(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		s, root := inFolder(t)
+		s.must(errors.Join(os.Rename(root, root+".beneath"), os.CopyFS(root, os.DirFS(root+".beneath"))))
+		s.restart()
+		s.play(1)
+		require.True(t, claims(t, s.place))
+
+		if s.must(errors.Join(os.Rename(root, root+".away"), os.Rename(root+".beneath", root))); restarts {
+			s.restart()
+		}
+		s.play(1)
+		s.wait(longestRest)
+		require.ErrorIs(t, s.stream.Problem(), errEarlierFolder)
+		require.Less(t, s.backed, s.round)
+
+		s.must(os.RemoveAll(filepath.Join(s.place.Store.String(), logKind)))
+		s.wait(longestRest)
+		require.Equal(t, s.round, s.backed)
+		s.checkRestores()
+	}
+}
+
+func TestADisclaimedBackupRestoresAsACopy(t *testing.T) {
+	for _, torn := range []bool{false, true} {
+		s := backedUp(t, chartertest.New(5, 7), 0)
+		if torn {
+			s.store.Objects[entryName(s.stream.run.next)] = make([]byte, 100)
+		}
+		disclaim := func(reach uint64, inUse bool) error {
+			return s.place.Disclaim(t.Context(), s.stream.key, reach, func(store.Changes) bool { return inUse })
+		}
+		require.Error(t, disclaim(s.round-1, false), "the disk is older")
+		require.NoError(t, disclaim(s.round, true))
+		require.True(t, claims(t, s.place))
+		require.NoError(t, disclaim(s.round, false))
+		require.False(t, claims(t, s.place))
+		s.checkRestores()
+	}
+}

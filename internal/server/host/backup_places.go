@@ -1,0 +1,81 @@
+package host
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/google/renameio/v2"
+
+	"quorate/internal/base/durable"
+	"quorate/internal/base/objects"
+	"quorate/internal/server/config"
+)
+
+// placePrefix begins the name of a file that holds a [config.BackupAddress].
+const placePrefix = "BACKUP-"
+
+// backupPlaces keeps a file in a group's folder for each place where its backup may claim to be current. An operator
+// deletes one to say that the backup there is destroyed.
+type backupPlaces struct {
+	folder, within string
+	present        config.BackupAddress
+	opened         map[config.BackupAddress]objects.Store // so that each try doesn't leave a connection open
+}
+
+func (p *backupPlaces) presentFile() string {
+	hash := sha256.Sum256([]byte(p.present.Endpoint + " " + p.present.Place))
+	return filepath.Join(p.folder, fmt.Sprintf("%s%x", placePrefix, hash[:8]))
+}
+
+// note writes the file of the present place, if there is one.
+func (p *backupPlaces) note() error {
+	path := p.presentFile()
+	text, err := json.Marshal(p.present)
+	if noted, _ := os.ReadFile(path); err != nil || p.present.Place == "" || bytes.Equal(noted, text) {
+		return err
+	}
+	if err := renameio.WriteFile(path, text, 0o644, renameio.WithTempDir(p.folder)); err != nil {
+		return err
+	}
+	return durable.SyncName(path)
+}
+
+// leave is for [signer.Backup].
+func (p *backupPlaces) leave(end func(objects.Store) error) error {
+	files, err := os.ReadDir(p.folder)
+	err = cmp.Or(err, p.note())
+	for _, file := range files {
+		if path := filepath.Join(p.folder, file.Name()); strings.HasPrefix(file.Name(), placePrefix) && path != p.presentFile() {
+			if failure := p.leaveOne(path, end); failure != nil {
+				err = fmt.Errorf("the earlier backup that %s names could still pass for current: bring it back, or destroy it and delete that file (%w)", path, failure)
+			}
+		}
+	}
+	return err
+}
+
+func (p *backupPlaces) leaveOne(path string, end func(objects.Store) error) error {
+	var at config.BackupAddress
+	text, err := os.ReadFile(path)
+	if err := cmp.Or(err, json.Unmarshal(text, &at)); err != nil {
+		return err
+	}
+	if p.opened == nil {
+		p.opened = map[config.BackupAddress]objects.Store{}
+	}
+	if p.opened[at] == nil {
+		if p.opened[at], err = at.Open(p.within); err != nil {
+			return err
+		}
+	}
+	if err := end(p.opened[at]); err != nil {
+		return fmt.Errorf("%s: %w", p.opened[at], err)
+	}
+	return os.Remove(path)
+}
