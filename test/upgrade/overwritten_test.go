@@ -31,3 +31,26 @@ func TestOldBackupsThatArePutBackOverUpgradedFoldersSayRestored(t *testing.T) {
 		}
 	}
 }
+
+func TestFoldersFromBeforeTheCutFoundNoSecondHistory(t *testing.T) {
+	t.Parallel()
+	g, old := rig.FoundOfSize(t, rig.V040, 3, 4), t.TempDir()
+	g.Kill(g.All...)
+	for _, i := range g.All {
+		g.Must(os.CopyFS(filepath.Join(old, fmt.Sprint(i)), os.DirFS(g.Data(i))))
+	}
+	g.Start(present, g.All...)
+	g.AwaitReady(g.All...)
+	g.Kill(g.All...)
+	for _, i := range g.All {
+		g.Must(os.RemoveAll(g.Data(i)))
+		g.Must(os.Rename(filepath.Join(old, fmt.Sprint(i)), g.Data(i)))
+	}
+	g.Start(present, g.All...)
+	g.Await("a verdict", func() bool {
+		return g.Ready(0) || strings.Count(g.Health(present, "--json"), `"phase":"restored"`) == len(g.All)
+	})
+	if g.Ready(0) {
+		t.Error("the group has forgotten all since its upgrade")
+	}
+}

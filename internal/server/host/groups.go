@@ -72,7 +72,7 @@ func (h *host) start(groups []group, found bool) {
 			Charter:   g.seat.Charter,
 			Keys:      g.keys,
 			Dir:       folder,
-			Accept:    noteMoves(folder, g.seat, member),
+			Accept:    noteCopies(h.config.Data, folder, g.seat, member),
 			Backup:    backupOf(h.config, g.seat, member, folder),
 			Network:   h.network,
 			Endpoints: g.seat.Endpoints,

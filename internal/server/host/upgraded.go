@@ -1,0 +1,38 @@
+package host
+
+import (
+	"quorate/internal/base/store"
+	core "quorate/internal/core/group"
+	"quorate/internal/past/cut"
+	"quorate/internal/server/config"
+)
+
+// noteCut marks a seat whose disk is past the cut, and from then on counts a disk from before the cut as a copy. An
+// earlier release's folder may have no other sign of that, and five of them would found a second history.
+func noteCut(data string, seat config.Seat, disk store.Disk) error {
+	era, err := core.DecodeEra(disk.Facts.Get(store.Era))
+	if err != nil || !cut.Pending(seat.Charter, core.Era{}) { // a later charter has no cut
+		return err
+	}
+	marked, err := upgraded.isSet(data, seat)
+	if pending := cut.Pending(seat.Charter, era); err != nil || pending != marked {
+		return err
+	} else if !pending {
+		_, err := upgraded.write(data, seat)
+		return err
+	}
+	if used, err := core.Used(disk); !used && err == nil { // a disk that can't be read is not empty
+		return nil
+	}
+	return disk.Facts.Put(store.Changes{store.Copied: {}})
+}
+
+// noteCopies returns what finds the copies that a folder's own seals don't show.
+func noteCopies(data, folder string, seat config.Seat, member int) func(store.Disk) error {
+	return func(disk store.Disk) error {
+		if err := noteCut(data, seat, disk); err != nil {
+			return err
+		}
+		return noteMoves(folder, seat, member)(disk)
+	}
+}
