@@ -12,6 +12,7 @@ import (
 type Recaller struct {
 	sources
 	asked []checkpoint.Segment // by peer
+	link  *Speed               // the fastest of the peers that have given one, or nil
 }
 
 // Recalled is a segment with its encoding, which matches it.
@@ -22,7 +23,7 @@ type Recalled struct {
 
 // NewRecaller returns a Recaller whose query ids count up from seed.
 func NewRecaller(cfg Config, seed uint64) *Recaller {
-	return &Recaller{newSources(cfg, seed), make([]checkpoint.Segment, len(cfg.Group.Keys))}
+	return &Recaller{sources: newSources(cfg, seed), asked: make([]checkpoint.Segment, len(cfg.Group.Keys))}
 }
 
 // Take returns the segments that have come. Peers take turns, so that none bears all the work.
@@ -34,6 +35,9 @@ func (r *Recaller) Take(now time.Time) (got []Recalled) {
 		case s.Matches(body):
 			p.served(len(body))
 			p.failed(now, 0)
+			if r.link == nil || p.speed.timeFor(len(body)) < r.link.timeFor(len(body)) {
+				r.link = p.speed
+			}
 			got = append(got, Recalled{s, body})
 		default:
 			p.failed(now, failureRest)
@@ -42,8 +46,8 @@ func (r *Recaller) Take(now time.Time) (got []Recalled) {
 	return got
 }
 
-// Ask asks the given peers for the first of the wanted segments. Another peer joins in after each hedgeAfter. While any
-// is wanted, call it again every few tens of milliseconds.
+// Ask asks the given peers for the first of the wanted segments. Another peer joins in once a reply is hedgeAfter late:
+// any sooner, the copies would only share a slow link. While any is wanted, call it again every few tens of milliseconds.
 func (r *Recaller) Ask(now time.Time, wanted []checkpoint.Segment, peers order.Set) []Ask {
 	for peer := range r.peers {
 		if r.Offer(peer, 0); peers.Has(peer) {
@@ -60,8 +64,12 @@ func (r *Recaller) Ask(now time.Time, wanted []checkpoint.Segment, peers order.S
 }
 
 func (r *Recaller) expects(now time.Time, s checkpoint.Segment) bool {
+	within := hedgeAfter
+	if r.link != nil {
+		within += r.link.timeFor(int(s.Size))
+	}
 	for peer := range r.peers {
-		if p := &r.peers[peer]; p.query.ID != 0 && r.asked[peer] == s && now.Sub(p.askedAt) < hedgeAfter {
+		if p := &r.peers[peer]; p.query.ID != 0 && r.asked[peer] == s && now.Sub(p.askedAt) < within {
 			return true
 		}
 	}

@@ -38,6 +38,7 @@ type archivist struct {
 	recaller *catchup.Recaller
 	recalled checkpoint.Recalled
 	recalls  []*recall // by turn; the first recallsAtOnce may be under way
+	reading  int       // the reads of the archive that have yet to return, though their recalls may have ended
 	custody  custody
 	spare    uint64 // see [Member.SetRoom]
 
@@ -51,8 +52,9 @@ type recall struct {
 	waiters []func(now time.Time, data []byte) // get nil if it fails
 	reader  string
 	turn    uint64
+	read    bool // the archive was asked
 	endsAt  time.Time
-	peersAt time.Time // when to ask them; zero while it queues
+	peersAt time.Time // when to ask them; zero while it queues, and without an archive
 }
 
 func newArchivist(e *env, cfg catchup.Config) archivist {
@@ -141,6 +143,7 @@ func (a *archivist) end(now time.Time, s checkpoint.Segment, data []byte) {
 func (a *archivist) advance(now time.Time) {
 	for _, got := range a.recaller.Take(now) {
 		a.end(now, got.Segment, got.Data)
+		a.custody.offer(got)
 	}
 	expired := func(r *recall) bool { return !now.Before(r.endsAt) }
 	for i := slices.IndexFunc(a.recalls, expired); i >= 0; i = slices.IndexFunc(a.recalls, expired) {
@@ -151,10 +154,7 @@ func (a *archivist) advance(now time.Time) {
 	}
 	var wanted []checkpoint.Segment
 	for _, r := range a.recalls[:min(len(a.recalls), recallsAtOnce)] {
-		if r.peersAt.IsZero() {
-			a.begin(now, r)
-		}
-		if !now.Before(r.peersAt) {
+		if a.begin(now, r); !now.Before(r.peersAt) {
 			wanted = append(wanted, r.Segment)
 		}
 	}
@@ -162,18 +162,26 @@ func (a *archivist) advance(now time.Time) {
 	a.Wake(now.Add(probeInterval / 2))
 }
 
+// begin asks the archive, once there is room. A read of a store that hangs keeps its socket or its thread long after
+// a peer has answered, so it counts until it returns.
 func (a *archivist) begin(now time.Time, r *recall) {
-	if r.peersAt = now; a.place == nil {
+	if a.place == nil {
 		return
 	}
-	r.peersAt = now.Add(archiveSlow)
+	if r.peersAt.IsZero() {
+		r.peersAt = now.Add(archiveSlow)
+	}
+	if r.read || a.reading == recallsAtOnce {
+		return
+	}
+	r.read, a.reading = true, a.reading+1
 	var data []byte
 	job := a.aside(func(ctx context.Context, rest func()) (err error) {
 		defer rest()
 		data, err = a.place.Recall(ctx, r.Segment)
 		return err
 	}, func(now time.Time, err error) {
-		if r.peersAt = now; err == nil {
+		if r.peersAt, a.reading = now, a.reading-1; err == nil {
 			a.end(now, r.Segment, data)
 		} else if backup.Lacks(err) {
 			a.custody.lack(r.Segment)

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/core/catchup"
 	"quorate/internal/core/checkpoint"
 )
 
@@ -52,4 +53,32 @@ func TestAReadFetchesAheadOnlyIntoFreePlaces(t *testing.T) {
 		}
 		require.Equal(t, []bool{firstFound}, results, "only the first segment decides whether the read gets further")
 	}
+}
+
+func TestAStoreThatHangsHoldsOnlyAFewReads(t *testing.T) {
+	b := foundedBacked(t, 0)
+	a := &b.archivist
+	b.stalled = true
+	for i := range 4 * recallsAtOnce {
+		s := checkpoint.Segment{Hash: [32]byte{byte(i)}}
+		a.recall(b.now, "", s, func(time.Time, []byte) {})
+		b.play(probeInterval / 10)
+		a.end(b.now, s, []byte{1}) // from a peer
+	}
+	require.Len(t, b.jobs, recallsAtOnce)
+
+	a.recall(b.now, "", checkpoint.Segment{ID: "last"}, func(time.Time, []byte) {})
+	b.play(probeInterval)
+	b.stalled = false
+	b.play(probeInterval)
+	require.True(t, a.custody.listed[checkpoint.Segment{ID: "last"}], "the recall that waited has asked the archive")
+}
+
+func TestASegmentThatComesAfterItsRecallHasFailedIsKept(t *testing.T) {
+	var c custody
+	lacked := catchup.Recalled{Segment: checkpoint.Segment{ID: "lacked"}, Data: []byte{1}}
+	c.lack(lacked.Segment)
+	c.offer(lacked)
+	c.offer(catchup.Recalled{Segment: checkpoint.Segment{ID: "other"}})
+	require.Equal(t, []catchup.Recalled{lacked}, c.late)
 }

@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/base/rate"
 	"quorate/internal/base/store"
+	"quorate/internal/core/catchup"
 	"quorate/internal/core/checkpoint"
 )
 
@@ -31,6 +32,7 @@ type custody struct {
 	lacking   []checkpoint.Segment
 	listed    map[checkpoint.Segment]bool // those, and the ones that are being refilled
 	size      uint64                      // of the listed, in bytes
+	late      []catchup.Recalled          // of the lacking, those that came after their recalls had failed
 	refilling int
 	pace      rate.Limiter
 }
@@ -43,6 +45,21 @@ func (c *custody) lack(s checkpoint.Segment) {
 		c.listed[s], c.lacking = true, append(c.lacking, s)
 		c.size += s.Size
 	}
+}
+
+// offer keeps a segment that is waiting for another try. On a slow link each one comes too late for its recall.
+func (c *custody) offer(got catchup.Recalled) {
+	if c.listed[got.Segment] && slices.Contains(c.lacking, got.Segment) {
+		c.late = append(c.late, got)
+	}
+}
+
+// take begins the refill of a lacking segment.
+func (c *custody) take(i int) checkpoint.Segment {
+	s := c.lacking[i]
+	c.lacking[i] = c.lacking[0]
+	c.lacking, c.refilling = c.lacking[1:], c.refilling+1
+	return s
 }
 
 // SetRoom says how many bytes the member's disk can spare for old records. Until it is called, there is no limit.
@@ -88,14 +105,18 @@ func (m *Member) keepCustody(now time.Time) {
 	} else if !c.surveying && m.Reached(now, c.surveyAt) {
 		m.survey(now)
 	}
+	for _, got := range c.late {
+		if i := slices.Index(c.lacking, got.Segment); i >= 0 && c.refilling < 2*refillsAtOnce { // a store that hangs gets no more
+			m.refill(now, c.take(i), got.Data)
+		}
+	}
+	c.late = nil
 	for len(c.lacking) > 0 && c.refilling < refillsAtOnce {
 		i := m.nextRefill()
 		if i < 0 || !m.Reached(now, c.pace.OpensAfter(0)) {
 			return
 		}
-		s := c.lacking[i]
-		c.lacking[i] = c.lacking[0]
-		c.lacking, c.refilling = c.lacking[1:], c.refilling+1
+		s := c.take(i)
 		c.pace.Spend(now, time.Duration(s.Size)*settledByte)
 		a.recall(now, "", s, func(now time.Time, data []byte) { m.refill(now, s, data) })
 	}
