@@ -224,7 +224,7 @@ func (w *world) loseEveryDisk() bool {
 	}
 	behind := w.nodesWhere(func(n *node) bool { return !n.restoreVault() })
 	behind = slices.DeleteFunc(behind, (*node).harmedUnseen)
-	enough := w.enoughUnlapsed()
+	lapsed := w.nodesWhere(func(n *node) bool { return !n.vault.harmed && slices.Contains(behind, n) })
 	for _, n := range w.nodes {
 		n.keptDown = false
 		n.restartSoon()
@@ -236,9 +236,9 @@ func (w *world) loseEveryDisk() bool {
 	case w.Err != nil:
 	case back && w.choosesProgress():
 		w.fail("promise 3: a group that chose progress came back without its operators' word")
-	case back && !enough:
+	case back && len(lapsed) > w.size-w.quorum:
 		w.fail("promise 3: the group came back from fewer than a quorum of current backups")
-	case !back && !w.choosesProgress() && len(w.harmedVaults()) == 0 && w.enoughUnlapsed(): // a backup may hold a lapse that was never sent
+	case !back && !w.choosesProgress() && len(w.harmedVaults()) == 0 && w.enoughUnlapsed():
 		w.fail("promise 5: the group doesn't come back from its backups\n%s", w.describe())
 	case back:
 		w.count("backup: group came back")
@@ -247,6 +247,8 @@ func (w *world) loseEveryDisk() bool {
 	return back && w.Err == nil
 }
 
+// enoughUnlapsed counts any lapse that was sent. A restored group can't tell one that freed nobody from one whose
+// records were lost.
 func (w *world) enoughUnlapsed() bool {
 	return len(w.nodesWhere(func(n *node) bool { return n.vault.claim >= n.vault.lapse })) >= w.quorum
 }
