@@ -15,9 +15,26 @@ _TAG_READERS = 264
 _NANOSECONDS = {"ns": 1, "us": 10**3, "\u00b5s": 10**3, "\u03bcs": 10**3, "ms": 10**6, "s": 10**9}
 _NANOSECONDS |= {"m": 60 * 10**9, "h": 3600 * 10**9}
 
+#: The keys that are hashed here, by table. With any other, the hash would not be the charter's.
+_KEYS = {
+    "": "version network threshold depth plan_version member policy opening bitcoin predecessor",
+    "member.": "name identity wallet",
+    "opening.": "position digest",
+    "bitcoin.": "start_height start_hash confirmations cluster_count cluster_vsize",
+    "predecessor.": "address requests digest treasuries",
+    "policy.": "max_amount min_amount volume_limit volume_window min_fee_rate max_fee_rate"
+    " max_fee_percent child_fee_budget share_up_to share_wait share_backlog addresses allow deny"
+    " review_above approvals delay expiry if_short exempt max_coins merge_fee_rate"
+    " requester approver reader",
+    "policy.requester.": "name key max_amount volume_limit allow",
+    "policy.approver.": "name key",
+    "policy.reader.": "name key",
+}
+
 
 def fingerprint_of(charter: dict[str, Any]) -> bytes:
     """Takes a charter's file, parsed."""
+    _check_keys(charter, "")
     opening, plan = charter.get("opening", {}), charter.get("plan_version", 0)
     parts = [
         _text("quorate charter 1") + _text(charter["network"]) + _uvarint(charter["threshold"]),
@@ -32,6 +49,8 @@ def fingerprint_of(charter: dict[str, Any]) -> bytes:
     if before := charter.get("predecessor"):
         if salvage := before.get("salvage"):
             parts += [_text("salvage"), _text(salvage)]
+        if before.get("treasuries"):
+            parts += [_text("inherited treasuries"), _uvarint(before["treasuries"])]
         parts += [_text("predecessor"), _text(before["address"])]
         parts += [_uvarint(before.get("requests", 0)), bytes.fromhex(before["digest"])]
     if chain := charter.get("bitcoin"):
@@ -44,6 +63,15 @@ def fingerprint_of(charter: dict[str, Any]) -> bytes:
 def tables(v: Any) -> list[dict[str, Any]]:
     """Signers read a lone `[table]` as an array of one."""
     return [v] if isinstance(v, dict) else list(v)
+
+
+def _check_keys(table: dict[str, Any], path: str) -> None:
+    for key, value in table.items():
+        if key not in _KEYS[path].split():
+            raise ValueError(f"this client doesn't know the charter's {path}{key}: upgrade it")
+        if f"{path}{key}." in _KEYS:
+            for inner in tables(value):
+                _check_keys(inner, f"{path}{key}.")
 
 
 def _policy(p: dict[str, Any]) -> bytes:

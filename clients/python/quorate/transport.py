@@ -15,6 +15,10 @@ from .signer import Signer, server_name
 MAX_ANSWER = 8 << 20
 MAX_VALUES = 1 << 18  # a list of tiny ones takes many times its size once decoded
 
+_CALL_TIMEOUT = aiohttp.ClientTimeout()  # none: the caller sets one
+# A signer sends a line ten times a second. A connection that has died silently gives no other sign.
+_STREAM_TIMEOUT = aiohttp.ClientTimeout(connect=5, sock_read=5)
+
 #: What a broken connection, or an answer of any wrong shape, can raise.
 BROKEN = (
     OSError,
@@ -46,7 +50,7 @@ class Transport:
     async def call(self, signer: Signer, m: Message) -> Any:
         """Returns the answer's JSON, whatever its HTTP status."""
         text = bytearray()
-        async with self._request(signer, m) as answer:
+        async with self._request(signer, m, _CALL_TIMEOUT) as answer:
             async for piece in answer.content.iter_any():
                 text += piece
                 _check_size(text)
@@ -55,7 +59,7 @@ class Transport:
     async def lines(self, signer: Signer, m: Message) -> AsyncGenerator[Any, None]:
         """Yields the JSON of each line of a stream, or of the error that comes in its place."""
         text = bytearray()
-        async with self._request(signer, m) as answer:
+        async with self._request(signer, m, _STREAM_TIMEOUT) as answer:
             async for piece in answer.content.iter_any():
                 text += piece
                 _check_size(text)
@@ -72,7 +76,7 @@ class Transport:
         self._loop.residents.discard(self)
 
     def _request(
-        self, signer: Signer, m: Message
+        self, signer: Signer, m: Message, timeout: aiohttp.ClientTimeout
     ) -> AbstractAsyncContextManager[aiohttp.ClientResponse]:
         self._session = self._session or aiohttp.ClientSession(
             connector=PinnedConnector(limit=0, socket_factory=self._loop.open_socket),
@@ -84,7 +88,6 @@ class Transport:
             skip_auto_headers=("Accept", "Accept-Encoding"),
             auto_decompress=False,
             cookie_jar=aiohttp.DummyCookieJar(),
-            timeout=aiohttp.ClientTimeout(),
         )
         self._loop.residents.add(self)
         secure = signer.url[:5].lower() == "https"
@@ -95,6 +98,7 @@ class Transport:
             headers=m.headers | length,
             data=_while_wanted(m.body, m.withdrawn) if m.body else None,
             allow_redirects=False,
+            timeout=timeout,
             server_hostname=server_name(signer.identity) if secure else None,
         )
 

@@ -74,7 +74,10 @@ class CharterTest(ClusterCase):
         lone = head + "[policy.requester]" + requesters.split("[[policy.requester]]")[1]
         on_bitcoin = whole.partition("[opening]")[0] + BITCOIN
         backlog = full.replace("share_wait = '1.25s'", "share_backlog = 300")
-        for text in whole, full, f"{terse}\n{requesters}", successor, lone, on_bitcoin, backlog:
+        short, of_many = f"{terse}\n{requesters}", successor + "treasuries = 300\n"
+        with self.assertRaisesRegex(ValueError, r"predecessor\.later"):
+            fingerprint_of(tomllib.loads(successor + "later = 1\n"))
+        for text in whole, full, short, successor, of_many, lone, on_bitcoin, backlog:
             path = self.folder / "other.toml"
             path.write_text(text)
             command = [os.environ["QUORATE"], "charter", "show", str(path), "--json"]
