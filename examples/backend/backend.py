@@ -7,6 +7,8 @@ It may be killed at any moment, because of three rules:
    same id until the group acknowledges it. Only the status `refused` refunds it.
 2. A webhook is answered only once its change is committed.
 3. A repeated webhook changes nothing: a deposit's key is its coin, and a final status stays.
+
+An id belongs to one requester, and another may use the same. So it heeds only its own name's.
 """
 
 import argparse
@@ -49,6 +51,7 @@ CREATE VIEW IF NOT EXISTS balances AS SELECT name,
     AS balance FROM customers;
 """
 
+BATCH = 250  # withdrawals; so many fit in a call, even if JSON escapes every character
 MAX_WEBHOOK = 2 << 20  # bytes, which is enough for a full batch
 MAX_WEBHOOK_AGE = 300  # seconds
 
@@ -60,6 +63,7 @@ class Problem(Exception):
 class BackEnd:
     def __init__(self, database: Path, gateway: str, state: Path) -> None:
         self.database, self.gateway, self.state = database, gateway, state
+        self.requester = ""  # the name of the gateway's key, once a status has shown it
         with closing(sqlite3.connect(database, timeout=60)) as db:
             db.executescript(SCHEMA)
 
@@ -107,6 +111,8 @@ class BackEnd:
         """Debits a customer. `serve` sends the withdrawal."""
         if not (0 < len(id) <= 128 and id.isascii() and id.isprintable()):
             raise Problem("an id is 1 to 128 printable ASCII characters")
+        if not (len(address) <= 90 and address.isascii()):  # or its whole batch could be too large
+            raise Problem("an address is at most 90 ASCII characters")
         asked = name, address, amount
         with self.transaction() as db:
             find = "SELECT customer, address, amount FROM withdrawals WHERE id = ?"
@@ -124,8 +130,8 @@ class BackEnd:
         with self.transaction() as db:
             find = "SELECT id, address, amount FROM withdrawals WHERE status = 'unsent'"
             unsent = [{"id": id, "address": to, "amount": n} for id, to, n in db.execute(find)]
-        for start in range(0, len(unsent), 500):
-            batch = unsent[start : start + 500]
+        for start in range(0, len(unsent), BATCH):
+            batch = unsent[start : start + BATCH]
             answer = self.call("withdrawals?timeout_ms=5000", {"withdrawals": batch})
             with self.transaction() as db:
                 for asked, result in zip(batch, answer["results"], strict=True):
@@ -139,6 +145,22 @@ class BackEnd:
         mac = hmac.digest(base64.b64decode(secret), f"{id}.{timestamp}.".encode() + body, "sha256")
         expected = b"v1," + base64.b64encode(mac)
         return any(hmac.compare_digest(s, expected) for s in signatures.encode().split())
+
+    def take(self, webhook: Json) -> None:
+        events = webhook["data"] if webhook["type"] == "batch" else [webhook]
+        ours = [
+            e for e in events if not e["type"].startswith("withdrawal.") or self.is_ours(e["data"])
+        ]
+        with self.transaction() as db:
+            for event in ours:
+                record_event(db, event)
+
+    def is_ours(self, result: Json) -> bool:
+        name = self.requester
+        if not name:
+            own = self.call("status?timeout_ms=5000", {"ids": [result["id"]]})["results"][0]
+            name = self.requester = own.get("requester", "")
+        return bool(name == result["requester"])
 
     def serve(self, port: int) -> None:
         back_end = self
@@ -155,8 +177,11 @@ class BackEnd:
                 if not back_end.is_signed(id, timestamp, signatures, body):
                     self.send_error(401)
                     return
-                with back_end.transaction() as db:
-                    record_event(db, json.loads(body))
+                try:
+                    back_end.take(json.loads(body))
+                except Problem as e:
+                    self.send_error(503, explain=str(e))
+                    return
                 self.send_response(204)
                 self.end_headers()
 
@@ -190,6 +215,10 @@ class BackEnd:
         deposited, paid = (
             sum(row[3] for row in ours if row[0] == kind) for kind in ("deposit", "confirmed")
         )
+        # A payment to the treasury's own home costs it only the fee, and is no deposit.
+        paid -= sum(
+            m["amount"] for m in moves if m["kind"] == "payment" and m["change"] == -m["fee"]
+        )
         opening, fees = self.call("statement?limit=1")["opening"], sum(m["fee"] for m in moves)
         closing = moves[-1]["balance"] if moves else opening
         sums = f"{opening} at first + {deposited} deposited - {paid} paid - {fees} in fees"
@@ -200,11 +229,9 @@ class BackEnd:
 
 def record_event(db: sqlite3.Connection, event: Json) -> None:
     data = event["data"]
-    if event["type"] == "batch":
-        for each in data:
-            record_event(db, each)
-    elif event["type"] == "deposit.confirmed":
-        # A predecessor's sweep moves money that was credited already.
+    if event["type"] == "deposit.confirmed":
+        # A predecessor's sweep moves money that was credited already. One from before release
+        # 0.5.0 says `outside`, but pays the group's own address, which is no customer's.
         address = None if data["origin"] == "predecessor" else data["address"]
         db.execute(
             "INSERT OR IGNORE INTO deposits"

@@ -111,6 +111,9 @@ func TestTheExampleKeepsItsBooksThoughItIsKilled(t *testing.T) {
 	}
 	s.await(`"confirmed"`, 2*len(victims), example, "show")
 
+	if _, err := s.try(example, "withdraw", "first", "endless", strings.Repeat("é", 50_000), "1000"); err == nil {
+		t.Fatal("it took an address that no batch has room for")
+	}
 	s.run(example, "withdraw", "first", "mistyped", payee+"x", "100000")
 	s.await(`"stuck"`, 1, example, "show")
 	s.run(quorate, "cancel", "--dir", dir, "mistyped")
@@ -131,6 +134,9 @@ func TestTheExampleKeepsItsBooksThoughItIsKilled(t *testing.T) {
 	if s.must(err); answer.Body.Close() != nil || answer.StatusCode != http.StatusUnauthorized {
 		t.Errorf("a webhook with a wrong signature got %s", answer.Status)
 	}
+	s.await("71000000 deposited - 1500000 paid", 1, example, "reconcile")
+	s.run(example, "withdraw", "first", "home", cluster.Directory().Treasuries[0].Charter.Address(), "100000")
+	s.await(`"confirmed"`, 2*len(victims)+1, example, "show")
 	s.await("71000000 deposited - 1500000 paid", 1, example, "reconcile")
 	s.run(quorate, "audit", "--dir", dir)
 
