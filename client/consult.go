@@ -64,6 +64,8 @@ type consultation[T any] struct {
 	pass     time.Time // when it began
 	asked    time.Time // the latest call
 	late     int       // how many times calls were found late
+	began    time.Time
+	silent   signerSet // whose calls those were
 	noes     objections
 }
 
@@ -72,7 +74,7 @@ type consultation[T any] struct {
 // ends, or enough signers make the same objection.
 func consult[T any](ctx context.Context, c *Client, q question[T]) error {
 	s := consultation[T]{question: q, c: c, replies: make(chan reply[T], len(c.signers)), answered: q.avoid, asked: time.Now()}
-	s.pass, s.again = s.asked, askAgain
+	s.began, s.pass, s.again = s.asked, s.asked, askAgain
 	if s.kind == nil { // a read is cheap, and honest signers soon converge
 		s.kind, s.again = &c.router.reads, askAgain/10
 	}
@@ -118,6 +120,7 @@ func (s *consultation[T]) ask(need int, frozen signerSet) time.Duration {
 		s.c.hedged.Add(1)
 		s.hopeful &^= overdue
 		s.late++
+		s.noteSilence(overdue)
 	}
 	prefer := leastBusy
 	if s.late > 0 {
@@ -134,6 +137,21 @@ func (s *consultation[T]) ask(need int, frozen signerSet) time.Duration {
 		s.start(signer)
 	}
 	return patience - time.Since(s.asked)
+}
+
+// noteSilence takes signers whose calls are late. Once there are two, a firewall near the client may have forgotten
+// its connections. Each further call would then take another dead one from a pool, and hold its signer until it times
+// out. So it empties the pools that have brought no answer since the question was first asked.
+func (s *consultation[T]) noteSilence(overdue signerSet) {
+	before := bits.OnesCount32(uint32(s.silent))
+	if s.silent |= overdue; before >= 2 || bits.OnesCount32(uint32(s.silent)) < 2 {
+		return
+	}
+	for _, e := range s.c.signers {
+		if !e.pinger.answeredSince(s.began) {
+			e.transport.CloseIdleConnections()
+		}
+	}
 }
 
 // pick returns the next signer to ask. Those that have failed come last, or two near ones could take turns

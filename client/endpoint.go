@@ -116,7 +116,7 @@ func (e *endpoint) open(ctx context.Context, m message) (io.ReadCloser, error) {
 	gate := gateBody(r, m)
 	e.pinger.begin()
 	answer, err := e.transport.RoundTrip(r)
-	e.pinger.end()
+	e.pinger.end(err == nil)
 	if err != nil && gate.shut.Load() {
 		return nil, errWithdrawn
 	} else if err != nil {

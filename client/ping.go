@@ -26,6 +26,7 @@ type pinger struct {
 	mu       sync.Mutex
 	open     int       // calls that await an answer
 	heard    time.Time // the latest answer, or when there began to be open calls
+	answered time.Time // the latest answer that came from the signer, and not from a timeout
 	watching bool
 	took     time.Duration // the slowest of the recent pings; only watch uses it
 }
@@ -44,10 +45,19 @@ func (p *pinger) begin() {
 }
 
 // end notes a call's end.
-func (p *pinger) end() {
+func (p *pinger) end(answered bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.open, p.heard = p.open-1, time.Now()
+	if answered {
+		p.answered = p.heard
+	}
+}
+
+func (p *pinger) answeredSince(t time.Time) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.answered.After(t)
 }
 
 // silence returns how long the open calls have gone without any answer. If there are none, the watch ends.
