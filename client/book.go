@@ -14,12 +14,13 @@ import (
 // answer that fits its own content.
 type call struct {
 	Withdrawal
-	treasury uint32
-	batcher  *batcher  // guarded by the book's lock
-	until    Status    // Pending or Confirmed
-	quiet    bool      // the caller doesn't see the acknowledgement
-	deadline time.Time // zero if it has none
-	progress func(Result, error)
+	treasury  uint32
+	batcher   *batcher  // guarded by the book's lock
+	until     Status    // Pending or Confirmed
+	quiet     bool      // the caller doesn't see the acknowledgement
+	deadline  time.Time // zero if it has none
+	progress  func(Result, error)
+	postponed func() // nil once it is due; guarded by the book's lock
 
 	retryIfShort bool
 	leader       *call // the first of those that were sent together with it, or nil
@@ -57,10 +58,11 @@ func (c *call) withdrawn(now time.Time) bool { return c.scope != nil && expired(
 
 // notice is a progress call that is due.
 type notice struct {
-	call   *call
-	result Result
-	err    error
-	last   bool
+	call    *call
+	result  Result
+	err     error
+	last    bool
+	instead func() // unless nil, it is called in place of progress
 }
 
 // book holds every call until its last answer. One lock guards it, its calls and the batchers'
@@ -218,7 +220,11 @@ func (b *book) notify() {
 		}
 		b.mu.Unlock()
 		for i := range due {
-			due[i].call.progress(due[i].result, due[i].err)
+			if n := &due[i]; n.instead != nil {
+				n.instead()
+			} else {
+				n.call.progress(n.result, n.err)
+			}
 		}
 		clear(due)
 	}

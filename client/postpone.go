@@ -22,6 +22,10 @@ const (
 func (b *book) postpone(c *call, reason *Error) {
 	c.reason, c.resentAt = reason, time.Time{}
 	c.await(false)
+	if c.postponed != nil {
+		b.post(notice{call: c, instead: c.postponed})
+		c.postponed = nil
+	}
 	f := c.flow
 	if _, already := b.postponing[f]; !already {
 		b.postponing[f], f.backoff, f.retryAt = struct{}{}, firstRetry, time.Time{}

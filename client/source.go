@@ -161,6 +161,9 @@ func (f Filter) values(after uint64) url.Values {
 	if f.Transactions {
 		v.Set("transactions", "true")
 	}
+	if f.Listings != nil {
+		v.Set("listings", strconv.FormatUint(f.Listings.Digest, 10))
+	}
 	if f.Treasuries != nil {
 		v.Set("covers", strconv.FormatUint(uint64(request.CoverageOf(f.Treasuries...)), 10))
 	}

@@ -18,6 +18,8 @@ type Sending struct {
 	Treasury     uint32
 	RetryIfShort bool // see [Client.RetryingIfShort]
 	Progress     func(Result, error)
+	// Postponed, unless nil, is called like Progress when the group first says "not now", as in a pause.
+	Postponed func()
 }
 
 // SendTogether is [Client.Send] for withdrawals whose order matters, as when the funds may cover only some.
@@ -27,7 +29,7 @@ func (c *Client) SendTogether(ctx context.Context, list []Sending) {
 	for i, s := range list {
 		from := c.Treasury(s.Treasury)
 		from.retryIfShort = from.retryIfShort || s.RetryIfShort
-		calls[i] = &call{Withdrawal: s.Withdrawal, until: Confirmed, progress: s.Progress}
+		calls[i] = &call{Withdrawal: s.Withdrawal, until: Confirmed, progress: s.Progress, postponed: s.Postponed}
 		if errs[i] = from.prepare(ctx, calls[i]); len(list) > MaxTogether {
 			errs[i] = errTooManyTogether
 		}

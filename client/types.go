@@ -117,7 +117,10 @@ type Filter struct {
 	// For [All], the stream ends with CodeConflict while a treasury has dropped the key, since the cursor would pass
 	// over its events. Without names those for which that is meant.
 	Without []uint32
-	// Treasuries replaces that check, for a caller that keeps a cursor for each. They are those that list the key,
-	// as [Client.Treasuries] gave them, and the stream ends with CodeConflict once others do.
+	// Listings replaces that check, for a caller that keeps a cursor for each treasury that has dropped the key. It is
+	// what [Client.Listings] gave, and the stream ends with CodeConflict once that has changed.
+	Listings *Listings
+	// Treasuries is like Listings, with those that [Client.Treasuries] gave. It misses a treasury that has listed the key
+	// and dropped it again in between, so prefer Listings.
 	Treasuries []uint32
 }

@@ -38,10 +38,25 @@ func (k *Keys) noteListed(key Key, treasury uint32) {
 	}
 }
 
-// CheckWhole returns an error if a treasury has dropped the key of a scope that must be whole. One cursor serves
-// all treasuries, so it would pass over that one's events for good.
+// These end a stream whose reader expects other treasuries than it would be shown.
+var (
+	ErrOtherListings = request.Errorf(request.CodeConflict, "listings", "this key's listings have changed: read them again")
+	errCoverage      = request.Errorf(request.CodeConflict, "covers", "other treasuries list this key now: list them again")
+)
+
+// CheckWhole returns an error unless a key's treasuries are as its reader expects. One cursor serves them all, so it
+// would pass over any other's events for good. The keys must not change between this check and the choice of events.
 func (s Scope) CheckWhole(keys *Keys) (err error) {
-	if s.Key == nil || s.Whole == nil {
+	switch w := s.Whole; {
+	case s.Key == nil || w == nil:
+		return nil
+	case w.Digest != nil && *w.Digest != keys.Digest(*s.Key):
+		return ErrOtherListings
+	case w.Digest != nil:
+		return nil
+	case w.Covers != 0 && w.Covers != keys.Coverage(*s.Key):
+		return errCoverage
+	case w.Covers != 0:
 		return nil
 	}
 	keys.read(func() {

@@ -25,9 +25,11 @@ type Keys struct {
 	listings   index // of requesters
 	readers    index
 	dropped    index // the treasuries that have listed a key as either, and no longer do
+	former     index // the names of keys that have left the requesters; some may have returned
 	treasuries []entry
 	approving  map[Key]int // in how many treasuries; none has 0
 	coverage   map[Key]request.Coverage
+	digests    map[Key]uint64
 
 	groupVersion atomic.Uint64
 	groupPauses  atomic.Uint64 // each raises every treasury's version
@@ -65,41 +67,53 @@ func (k *Keys) Set(treasury uint32, version uint64, policy *charter.Policy) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.listings == nil {
-		k.listings, k.readers, k.dropped = index{}, index{}, index{}
-		k.approving, k.coverage = map[Key]int{}, map[Key]request.Coverage{}
+		k.listings, k.readers, k.dropped, k.former = index{}, index{}, index{}, index{}
+		k.approving, k.coverage, k.digests = map[Key]int{}, map[Key]request.Coverage{}, map[Key]uint64{}
 	}
 	invariant.Assert(int(treasury) <= len(k.treasuries), "treasuries are numbered without gaps")
 	if int(treasury) == len(k.treasuries) {
 		k.treasuries = append(k.treasuries, entry{})
 	}
-	now := entry{version: version - k.groupPauses.Load(), keys: make([]Key, len(policy.Requesters)), approvers: policy.Approvers}
-	for i, r := range policy.Requesters {
-		now.keys[i] = Key(r.Key)
-		k.listings.list(Key(r.Key), Listing{treasury, request.Qualify(treasury, r.Name)})
-	}
-	for _, key := range k.treasuries[treasury].keys {
-		if !slices.Contains(now.keys, key) {
-			k.listings.unlist(key, treasury)
+	old, now := k.treasuries[treasury], entryOf(version-k.groupPauses.Load(), policy)
+	k.treasuries[treasury] = now
+	k.countApprovers(now.approvers, +1)
+	k.countApprovers(old.approvers, -1)
+	k.toggleCoverage(treasury, old)
+	k.toggleCoverage(treasury, now)
+	concerned := slices.Concat(old.keys, old.readers, now.keys, now.readers)
+	k.restate(treasury, concerned, func() {
+		for _, r := range policy.Requesters {
+			k.listings.list(Key(r.Key), Listing{treasury, request.Qualify(treasury, r.Name)})
 		}
-	}
-	for _, key := range k.treasuries[treasury].readers {
-		k.readers.unlist(key, treasury)
-	}
-	for _, r := range policy.AllReaders() {
-		if key := Key(r.Key); !slices.Contains(now.readers, key) {
-			now.readers = append(now.readers, key)
+		for _, key := range old.keys {
+			if !slices.Contains(now.keys, key) {
+				k.former.list(key, Listing{treasury, k.named(key, treasury)})
+				k.listings.unlist(key, treasury)
+			}
+		}
+		for _, key := range old.readers {
+			k.readers.unlist(key, treasury)
+		}
+		for _, key := range now.readers {
 			k.readers.list(key, Listing{Treasury: treasury})
 		}
+		for _, key := range concerned {
+			k.noteListed(key, treasury)
+		}
+	})
+}
+
+func entryOf(version uint64, policy *charter.Policy) entry {
+	e := entry{version: version, keys: make([]Key, len(policy.Requesters)), approvers: policy.Approvers}
+	for i, r := range policy.Requesters {
+		e.keys[i] = Key(r.Key)
 	}
-	k.countApprovers(now.approvers, +1)
-	k.countApprovers(k.treasuries[treasury].approvers, -1)
-	k.toggleCoverage(treasury, k.treasuries[treasury])
-	k.toggleCoverage(treasury, now)
-	old := k.treasuries[treasury]
-	k.treasuries[treasury] = now
-	for _, key := range slices.Concat(old.keys, old.readers, now.keys, now.readers) {
-		k.noteListed(key, treasury)
+	for _, r := range policy.AllReaders() {
+		if key := Key(r.Key); !slices.Contains(e.readers, key) {
+			e.readers = append(e.readers, key)
+		}
 	}
+	return e
 }
 
 func (k *Keys) countApprovers(approvers []charter.Approver, sign int) {
@@ -197,14 +211,18 @@ func (k *Keys) Reads(key Key, treasury uint32) (reads bool) {
 
 // Readable returns up to limit of the treasuries, from one on, that list a key as a requester or a reader.
 func (k *Keys) Readable(key Key, from uint32, limit int) (numbers []uint32) {
-	k.read(func() {
-		for _, all := range [][]Listing{k.listings[key], k.readers[key]} {
-			i, _ := search(all, from)
-			for _, l := range all[i:min(i+limit, len(all))] {
-				numbers = append(numbers, l.Treasury)
-			}
+	k.read(func() { numbers = treasuriesAmong(from, limit, k.listings[key], k.readers[key]) })
+	return numbers
+}
+
+// treasuriesAmong returns the lowest numbers, from one on, that any of the lists has.
+func treasuriesAmong(from uint32, limit int, lists ...[]Listing) (numbers []uint32) {
+	for _, all := range lists {
+		i, _ := search(all, from)
+		for _, l := range all[i:min(i+limit, len(all))] {
+			numbers = append(numbers, l.Treasury)
 		}
-	})
+	}
 	slices.Sort(numbers)
 	numbers = slices.Compact(numbers)
 	return numbers[:min(limit, len(numbers))]

@@ -10,13 +10,6 @@ func Load(t *treasury.Treasury) (*Keys, error) {
 		if err := k.index(t, n); err != nil {
 			return nil, err
 		}
-		removed, err := t.RemovedKeys(n, k.RulesVersion(n))
-		if err != nil {
-			return nil, err
-		}
-		for _, key := range removed {
-			k.noteListed(Key(key), n)
-		}
 	}
 	return k, nil
 }
@@ -39,9 +32,24 @@ func (k *Keys) followGroup(t *treasury.Treasury) {
 
 func (k *Keys) index(t *treasury.Treasury, n uint32) error {
 	policy, version, err := t.PolicyOf(n)
-	if err == nil {
-		k.Set(n, version, policy)
+	if err != nil {
+		return err
 	}
+	// Set sees only what differs from the policy that it last took. The plan knows those before it, and in between.
+	unseen := version > k.RulesVersion(n)+1 || n == k.Treasuries()
+	if k.Set(n, version, policy); !unseen {
+		return nil
+	}
+	removed, err := t.RemovedKeys(n, version)
+	if err != nil {
+		return err
+	}
+	keys := make([]Key, len(removed))
+	for i, key := range removed {
+		keys[i] = Key(key)
+	}
+	former, err := t.FormerRequesters(n, version)
+	k.remember(n, keys, former)
 	return err
 }
 

@@ -1,18 +1,24 @@
 package access
 
-import "quorate/internal/core/request"
+import (
+	"cmp"
+
+	"quorate/internal/core/request"
+)
 
 // Scope selects the requests and deposits that a reader is shown.
 type Scope struct {
 	Treasury  uint32 // or [request.All]
 	Requester string // qualified; "" is any
-	Key       *Key   // if set: only the treasuries that list it, and only its own requests where it is a requester
+	Key       *Key   // if set: only the treasuries that list it, and only its own requests where it is or was a requester
 	Whole     *Whole // if set, with Key: see [Scope.CheckWhole]
 }
 
-// Whole asks for the events of every treasury that has ever listed a key.
+// Whole says which treasuries a key's reader expects, so that it misses none unawares. The first that is set counts.
 type Whole struct {
-	Without []uint32 // ascending: those that may have dropped it
+	Digest  *uint64          // of the key's standings: see [Keys.Digest]
+	Covers  request.Coverage // of the treasuries that list it
+	Without []uint32         // ascending: all that ever listed it still do, but for these
 }
 
 // Everything is an operator's view of the whole group.
@@ -37,6 +43,8 @@ func (s Scope) Shows(keys *Keys, requester string) bool {
 	if s.Key == nil {
 		return s.Requester == "" || s.Requester == requester
 	}
-	own := keys.Requester(*s.Key, treasury)
-	return own == requester || own == "" && keys.Reads(*s.Key, treasury)
+	if own := keys.Requester(*s.Key, treasury); own != "" {
+		return own == requester
+	}
+	return keys.Reads(*s.Key, treasury) && cmp.Or(keys.Named(*s.Key, treasury), requester) == requester
 }

@@ -46,7 +46,16 @@ func CheckURL(address string) error {
 
 // NewEndpoint takes a URL that [CheckURL] accepts. Each secret signs each message, so that one can replace another.
 func NewEndpoint(address string, secrets [][]byte) *Endpoint {
-	return &Endpoint{url: address, secrets: secrets}
+	// HTTP/2 keeps a connection after a call on it has timed out, so only pings end one that has died silently.
+	pings := &http.HTTP2Config{SendPingTimeout: postTimeout / 3, PingTimeout: postTimeout / 2}
+	return &Endpoint{url: address, secrets: secrets, transport: http.Transport{HTTP2: pings}}
+}
+
+// rejection is an HTTP status with which the back end did not take a message.
+type rejection int
+
+func (r rejection) Error() string {
+	return fmt.Sprintf("the back end answered %d %s", int(r), http.StatusText(int(r)))
 }
 
 // post tries once. Only a status from 200 to 299 means that the back end has taken the message.
@@ -69,7 +78,7 @@ func (e *Endpoint) post(ctx context.Context, id string, body []byte) error {
 	_, _ = io.CopyN(io.Discard, reply.Body, maxReply) // the status says all
 	_ = reply.Body.Close()
 	if reply.StatusCode/100 != 2 {
-		return fmt.Errorf("the back end answered %d %s", reply.StatusCode, http.StatusText(reply.StatusCode))
+		return rejection(reply.StatusCode)
 	}
 	return nil
 }

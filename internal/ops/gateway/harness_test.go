@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"fmt"
 	"io"
 	"net"
@@ -31,6 +32,7 @@ type world struct {
 	*testing.T
 	group *apitest.Group
 	urls  []string
+	key   ed25519.PrivateKey        // of the next gateway
 	lies  atomic.Pointer[[2]string] // the first two signers say the second text in place of the first
 	lied  atomic.Int64
 	down  atomic.Int64 // so many signers fail, counted from the last
@@ -39,6 +41,7 @@ type world struct {
 func newWorld(t *testing.T) *world {
 	t.Parallel()
 	w := &world{T: t, group: apitest.New(20)}
+	w.key = w.group.Secrets.Requester
 	policy := w.group.Charter().Policy
 	policy.Addresses = 5
 	w.group.Create(&policy)
@@ -90,7 +93,7 @@ func (w *world) eventually(what string, holds func() bool) {
 }
 
 func (w *world) client(treasury uint32) *client.Client {
-	c, err := client.New(client.Config{Charter: w.group.Charter(), Treasury: treasury, URLs: w.urls, Key: w.group.Secrets.Requester})
+	c, err := client.New(client.Config{Charter: w.group.Charter(), Treasury: treasury, URLs: w.urls, Key: w.key})
 	w.must(err)
 	w.Cleanup(c.Close)
 	return c

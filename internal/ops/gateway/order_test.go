@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"quorate/client"
+	"quorate/internal/identity/charter"
+	"quorate/internal/server/api/wire"
 )
 
 func TestTheItemsOfEachCallAreRecordedInTheirOrder(t *testing.T) {
@@ -38,4 +40,21 @@ func TestNoAnswerClaimsToBeARetry(t *testing.T) {
 			t.Errorf("it answered %+v", r)
 		}
 	}
+}
+
+func TestAPauseHoldsUpNoCancelAndNoOtherTreasurysRows(t *testing.T) {
+	w := newWorld(t)
+	w.group.Change(charter.Change{Action: charter.Pause, Treasury: 1})
+	items := []string{item("paused", 1<<40, `,"treasury":1`), `{"id":"b","cancel":true,"treasury":1}`}
+	for i := range 600 {
+		items = append(items, item(fmt.Sprint(i), 1<<40, `,"treasury":0`))
+	}
+	g, want := w.start(client.All), "refused:amount_limit refused:cancelled"+strings.Repeat(" refused:amount_limit", 600)
+	var call sync.WaitGroup
+	defer call.Wait()
+	call.Go(func() { g.pay("withdrawals", want, items...) })
+	w.eventually("the others were recorded during the pause", func() bool {
+		return w.group.Totals().Refused >= 600 && get[wire.Results](g, "treasuries/1/status?id=b").Results[0].Status == client.Refused
+	})
+	w.group.Change(charter.Change{Action: charter.Resume, Treasury: 1})
 }

@@ -1,15 +1,13 @@
 package gateway
 
 import (
-	"context"
 	"maps"
 	"slices"
 
-	"quorate/client"
 	"quorate/internal/server/api/wire"
 )
 
-// progress says which events the back end has taken. Its slice and map are replaced, and never changed.
+// progress says which events the back end has taken. Its slice and maps are replaced, and never changed.
 //
 // A stream of all treasuries passes over those whose policy lacks the key, as during a rotation or after a mistake.
 // One cursor would lose their deposits. So each keeps the cursor at which it left, and goes on from there.
@@ -17,6 +15,7 @@ type progress struct {
 	At       uint64            `json:"cursor"`
 	Followed []uint32          `json:"followed,omitempty"` // ascending; empty for a gateway of one treasury
 	Behind   map[uint32]uint64 `json:"behind,omitempty"`   // the cursors of the treasuries that left, until they are level again
+	Names    map[uint32]string `json:"names,omitempty"`    // whose requests the back end has been told of, where that is one requester
 }
 
 func (p progress) follows(treasury uint32) bool {
@@ -48,11 +47,44 @@ func (p progress) unlisted() []uint32 {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(p.Behind)), p.follows)
 }
 
-// following returns the progress once exactly these treasuries list the key.
-func (p progress) following(treasuries []uint32) progress {
-	next := progress{p.At, treasuries, map[uint32]uint64{}}
+// waits reports whether a treasury has left, so that its events are not to be posted now.
+func (p progress) waits(treasury uint32) bool {
+	_, behind := p.Behind[treasury]
+	return behind && !p.follows(treasury)
+}
+
+// fits reports whether a key with this listing is shown the same requester's events as the back end has had. Another
+// requester may use the same ids, and its refusal would be taken for a reason to refund.
+func (p progress) fits(l wire.Listing) bool {
+	name, known := p.Names[l.Treasury]
+	return !known || name == l.Requester
+}
+
+// naming returns the progress with the names that are new among some listings.
+func (p progress) naming(listings ...wire.Listing) progress {
+	names := map[uint32]string{}
+	for _, l := range listings {
+		if l.Requester != "" {
+			names[l.Treasury] = l.Requester
+		}
+	}
+	maps.Copy(names, p.Names)
+	p.Names = names
+	return p
+}
+
+// following returns the progress under all of a key's listings. A treasury may have come and gone since the last ones.
+// The cursor has not moved meanwhile, so that one too waits at the present cursor.
+func (p progress) following(listings []wire.Listing) progress {
+	next := progress{At: p.At, Behind: map[uint32]uint64{}, Names: p.Names}.naming(listings...)
 	maps.Copy(next.Behind, p.Behind)
-	for _, treasury := range p.Followed {
+	known := slices.Clone(p.Followed)
+	for _, l := range listings {
+		if known = append(known, l.Treasury); !l.Dropped && p.fits(l) {
+			next.Followed = append(next.Followed, l.Treasury)
+		}
+	}
+	for _, treasury := range known {
 		if !next.follows(treasury) {
 			next.Behind[treasury] = p.of(treasury)
 		}
@@ -60,9 +92,24 @@ func (p progress) following(treasuries []uint32) progress {
 	return next
 }
 
+// parking returns the progress once a treasury waits where it is.
+func (p progress) parking(treasury uint32) progress {
+	p = p.passing(treasury, p.of(treasury))
+	p.Followed = slices.DeleteFunc(slices.Clone(p.Followed), func(n uint32) bool { return n == treasury })
+	return p
+}
+
+// passing returns the progress once the events of a treasury that waits are taken up to a cursor.
+func (p progress) passing(treasury uint32, cursor uint64) progress {
+	behind := map[uint32]uint64{}
+	maps.Copy(behind, p.Behind)
+	behind[treasury], p.Behind = cursor, behind
+	return p
+}
+
 // reaching returns the progress once the followed treasuries' events are taken up to a cursor.
 func (p progress) reaching(cursor uint64) progress {
-	next := progress{max(p.At, cursor), p.Followed, maps.Clone(p.Behind)}
+	next := progress{max(p.At, cursor), p.Followed, maps.Clone(p.Behind), p.Names}
 	for treasury, at := range p.Behind {
 		switch {
 		case !p.follows(treasury):
@@ -73,19 +120,4 @@ func (p progress) reaching(cursor uint64) progress {
 		}
 	}
 	return next
-}
-
-// listing returns the treasuries that list a client's key.
-func listing(ctx context.Context, c *client.Client) (numbers []uint32, err error) {
-	for page := (client.Treasuries{More: true}); page.More; {
-		ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
-		page, err = c.Treasuries(ctx, page.Next, wire.MaxPage)
-		if cancel(); err != nil {
-			return nil, err
-		}
-		for _, t := range page.Treasuries {
-			numbers = append(numbers, t.Treasury)
-		}
-	}
-	return numbers, nil
 }

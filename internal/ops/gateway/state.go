@@ -140,7 +140,7 @@ func (s *State) Cursor(c *client.Client, first uint64) (*Cursor, error) {
 }
 
 func (c *Cursor) store(p progress) error {
-	if p.At == c.At && slices.Equal(p.Followed, c.Followed) && maps.Equal(p.Behind, c.Behind) {
+	if p.At == c.At && slices.Equal(p.Followed, c.Followed) && maps.Equal(p.Behind, c.Behind) && maps.Equal(p.Names, c.Names) {
 		return nil
 	}
 	next := *c

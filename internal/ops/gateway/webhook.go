@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -12,12 +14,13 @@ import (
 	"quorate/client"
 	"quorate/internal/base/sleep"
 	"quorate/internal/core/request"
+	"quorate/internal/server/api/wire"
 )
 
 // Webhooks keep two invariants:
 //
 //   - An event is posted only once the back end has taken every earlier one, but for those of a treasury that
-//     doesn't list the key for now. None is ever skipped: see [progress].
+//     doesn't list the key for now, or is parked (rejected.go). None is ever skipped: see [progress].
 //   - The stored cursor never passes an event that the back end hasn't taken. It may lag, which costs only repeats.
 
 const (
@@ -68,6 +71,8 @@ type message struct {
 	Type     string `json:"type"`
 	Sequence uint64 `json:"sequence"` // a batch has its last event's
 	Data     any    `json:"data"`
+
+	treasury uint32 // a batch has its first event's
 }
 
 // Webhook posts a client's events to one endpoint, in order and at least once.
@@ -80,6 +85,7 @@ type Webhook struct {
 	Log      *slog.Logger
 
 	waiting   []message // fewer than a batch
+	parked    []parked  // the next to be tried is first
 	storedAt  time.Time
 	delivered atomic.Pointer[progress]
 	problem   atomic.Pointer[string] // nil unless the last try failed
@@ -93,7 +99,7 @@ func (w *Webhook) run(ctx context.Context) error {
 		case client.CodeCursorAhead, client.CodeCursorExpired:
 			return fmt.Errorf("webhooks can't go on from event %d: %w; reconcile from the lists, remove %s if it exists, and give --webhook-after",
 				w.delivered.Load().start(), err, w.Cursor.path)
-		case client.CodeConflict: // other treasuries list the key now
+		case client.CodeConflict: // other treasuries are to be followed now
 			pause = firstRetry
 		default:
 			w.complain(ctx, err)
@@ -104,29 +110,47 @@ func (w *Webhook) run(ctx context.Context) error {
 	}
 }
 
+// survey reads the key's place in the policies, and returns the progress and the filter with which to open a stream.
+func (w *Webhook) survey(ctx context.Context) (progress, client.Filter, error) {
+	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
+	defer cancel()
+	from, filter := *w.delivered.Load(), w.Filter
+	if n := w.Client.Number(); n != client.All {
+		own, err := w.Client.Name(ctx)
+		l := wire.Listing{Treasury: n, Requester: cmp.Or(own.Name, own.Former)}
+		if err == nil && !from.fits(l) {
+			err = fmt.Errorf("%s follows the requester %q, and this key is not that one's: use its key, or give this gateway its own --state", w.Cursor.path, from.Names[n])
+		}
+		filter.Requester = l.Requester
+		return from.naming(l), filter, err
+	}
+	all, err := w.Client.Listings(ctx)
+	filter.Listings = &all
+	for i, l := range all.Listings {
+		all.Listings[i].Dropped = l.Dropped || w.isParked(l.Treasury)
+	}
+	return from.following(all.Listings), filter, err
+}
+
 // follow delivers the events of one stream.
 func (w *Webhook) follow(ctx context.Context) error {
-	from := *w.delivered.Load()
-	if w.Client.Number() == client.All {
-		treasuries, err := listing(ctx, w.Client)
-		if err != nil {
-			return err
-		}
-		from = from.following(treasuries)
-		w.delivered.Store(&from)
-		if left := from.unlisted(); len(left) > 0 {
-			w.Log.Warn("some treasuries no longer list this key, so their webhooks wait", "count", len(left), "first", left[0])
-		}
+	from, filter, err := w.survey(ctx)
+	if err != nil {
+		return err
 	}
-	filter, fingerprint := w.Filter, w.Client.Charter().Fingerprint()
+	w.delivered.Store(&from)
+	if left := from.unlisted(); len(left) > 0 {
+		w.Log.Warn("some treasuries don't list this key under the name that it had, so their webhooks wait", "count", len(left), "first", left[0])
+	}
+	fingerprint := w.Client.Charter().Fingerprint()
 	prefix := fmt.Sprintf("evt_%x_", fingerprint[:8])
-	w.waiting, filter.Treasuries = nil, from.Followed
+	w.waiting = nil
 	return w.Client.NumberedEvents(ctx, from.start(), filter, func(e client.NumberedEvent) error {
 		if e.Cursor != nil {
 			return w.deliver(ctx, *e.Cursor)
 		}
-		m, treasury := messageOf(prefix, e)
-		if e.Sequence <= from.of(treasury) { // the stream went back for another treasury
+		m := messageOf(prefix, e)
+		if e.Sequence <= from.of(m.treasury) || w.delivered.Load().waits(m.treasury) { // the stream went back, or goes on, for another treasury
 			return nil
 		}
 		if w.waiting = append(w.waiting, m); len(w.waiting) < w.Batch {
@@ -136,27 +160,23 @@ func (w *Webhook) follow(ctx context.Context) error {
 	})
 }
 
-func messageOf(prefix string, e client.NumberedEvent) (m message, treasury uint32) {
-	m = message{ID: fmt.Sprint(prefix, e.Sequence), Sequence: e.Sequence}
+func messageOf(prefix string, e client.NumberedEvent) message {
+	m := message{ID: fmt.Sprint(prefix, e.Sequence), Sequence: e.Sequence}
 	switch {
 	case e.Deposit != nil:
-		m.Type, m.Data, treasury = typeDeposit, e.Deposit, e.Deposit.Treasury
+		m.Type, m.Data, m.treasury = typeDeposit, e.Deposit, e.Deposit.Treasury
 	case e.Transaction != nil:
-		m.Type, m.Data, treasury = typeTransaction, e.Transaction, e.Transaction.Treasury
+		m.Type, m.Data, m.treasury = typeTransaction, e.Transaction, e.Transaction.Treasury
 	default:
-		m.Type, m.Data, treasury = "withdrawal."+e.Request.Status.String(), e.Request, e.Request.Treasury
+		m.Type, m.Data, m.treasury = "withdrawal."+e.Request.Status.String(), e.Request, e.Request.Treasury
 	}
-	return m, treasury
+	return m
 }
 
 // deliver posts the events that wait, which are all that there are up to the cursor.
 func (w *Webhook) deliver(ctx context.Context, cursor uint64) error {
 	if len(w.waiting) > 0 {
-		m := w.waiting[0]
-		if last := w.waiting[len(w.waiting)-1].Sequence; w.Batch > 0 {
-			m = message{ID: fmt.Sprint(m.ID, "_", last), Type: typeBatch, Sequence: last, Data: w.waiting}
-		}
-		if err := w.post(ctx, m); err != nil {
+		if err := w.postOrPark(ctx, w.waiting); err != nil {
 			return err
 		}
 		w.waiting = w.waiting[:0]
@@ -169,24 +189,44 @@ func (w *Webhook) deliver(ctx context.Context, cursor uint64) error {
 		}
 		w.storedAt = time.Now()
 	}
-	if w.problem.Swap(nil) != nil {
+	if len(w.parked) > 0 {
+		w.complain(ctx, slices.MinFunc(w.parked, func(a, b parked) int { return cmp.Compare(a.Sequence, b.Sequence) }).err)
+	} else if w.problem.Swap(nil) != nil {
 		w.Log.Info("webhooks are being delivered again", "cursor", cursor)
 	}
-	return nil
+	return w.retryParked(ctx)
 }
 
-// post tries until the back end takes the message, or ctx ends.
+// pack returns the message that carries some events. Without batches there is only one.
+func (w *Webhook) pack(events []message) message {
+	first, last := events[0], events[len(events)-1].Sequence
+	if w.Batch == 0 {
+		return first
+	}
+	return message{ID: fmt.Sprint(first.ID, "_", last), Type: typeBatch, Sequence: last, Data: events, treasury: first.treasury}
+}
+
+// post tries until the back end takes the message, or ctx ends. For all treasuries, it also gives up on one that is at fault.
 func (w *Webhook) post(ctx context.Context, m message) error {
-	body := line(m)
-	for pause := firstRetry; ; pause = min(2*pause, lastRetry) {
-		err := w.Endpoint.post(ctx, m.ID, body[:len(body)-1])
-		if err == nil {
-			return nil
+	began, pause := time.Now(), firstRetry
+	for tries := 1; ; tries++ {
+		err := w.try(ctx, m)
+		if err == nil || w.Client.Number() == client.All && blamesMessage(err, tries, time.Since(began)) {
+			return err
 		}
-		if w.complain(ctx, fmt.Errorf("%s was not taken: %w", m.ID, err)); !sleep.For(ctx, pause) {
+		if w.complain(ctx, err); !sleep.For(ctx, pause) {
 			return ctx.Err()
 		}
+		pause = min(2*pause, lastRetry)
 	}
+}
+
+func (w *Webhook) try(ctx context.Context, m message) error {
+	body := line(m)
+	if err := w.Endpoint.post(ctx, m.ID, body[:len(body)-1]); err != nil {
+		return fmt.Errorf("%s was not taken: %w", m.ID, err)
+	}
+	return nil
 }
 
 // complain shows a problem in the gateway's health, and logs it if it is news.

@@ -57,42 +57,65 @@ func cancel(c *call) error {
 	return c.answer(wire.Results{Results: c.submit(items, client.Pending)}, nil)
 }
 
-// submit keeps the items' order. It sends them in stages, each once the group has answered the one before.
+// submit keeps the order of each treasury's items. Treasuries share no funds, so none waits for another.
 func (c *call) submit(items []request.Withdrawal, until client.Status) []client.Result {
 	results := make([]client.Result, len(items))
 	c.decisions.SetLimit(maxDecisions)
 	var open sync.WaitGroup
 	open.Add(len(results))
-	for first := 0; first < len(items); {
-		end := first + stageLength(items[first:])
-		var s stage
-		for i := first; i < end; i++ {
-			c.start(&s, items[i], until, func(r client.Result, err error) {
-				if err != nil && r.Error == nil {
-					r.Error = wire.NewError(explain(err))
-				}
-				r.Retry = false // it is one signer's word, and the client's own second try makes it true
-				results[i] = r
-				open.Done()
-			})
-		}
-		c.client.SendTogether(c.ctx, s.withdrawals)
-		s.unanswered.Wait()
-		first = end
+	rows := map[uint32][]row{}
+	for i, item := range items {
+		rows[item.Treasury] = append(rows[item.Treasury], row{&items[i], func(r client.Result, err error) {
+			if err != nil && r.Error == nil {
+				r.Error = wire.NewError(explain(err))
+			}
+			r.Retry = false // it is one signer's word, and the client's own second try makes it true
+			results[i] = r
+			open.Done()
+		}})
+	}
+	for _, own := range rows {
+		open.Go(func() { c.submitInOrder(own, until) })
 	}
 	open.Wait()
 	return results
 }
 
+// row is an item of a call, and what takes its last result.
+type row struct {
+	*request.Withdrawal
+	finish func(client.Result, error)
+}
+
+func (r row) decides() bool { return r.Cancel || r.Approves != "" }
+
+// submitInOrder sends one treasury's rows in stages, each once the group has judged the one before. Withdrawals also
+// wait for those that it has postponed, whose funds they could take. A cancel doesn't: a pause is when it is needed.
+func (c *call) submitInOrder(rows []row, until client.Status) {
+	var unanswered sync.WaitGroup
+	for len(rows) > 0 {
+		if !rows[0].decides() {
+			unanswered.Wait()
+		}
+		s, n := stage{unanswered: &unanswered}, stageLength(rows)
+		for _, r := range rows[:n] {
+			c.start(&s, *r.Withdrawal, until, r.finish)
+		}
+		c.client.SendTogether(c.ctx, s.withdrawals)
+		s.unjudged.Wait()
+		rows = rows[n:]
+	}
+}
+
 // A stage is either a batch of withdrawals, or a run of cancels and approvals, which travel one by one.
 type stage struct {
 	withdrawals []client.Sending
-	unanswered  sync.WaitGroup
+	unjudged    sync.WaitGroup  // its items that are neither answered nor postponed
+	unanswered  *sync.WaitGroup // its items and those of earlier stages
 }
 
-func stageLength(items []request.Withdrawal) (n int) {
-	decides := func(item *request.Withdrawal) bool { return item.Cancel || item.Approves != "" }
-	for n < min(len(items), client.MaxTogether) && decides(&items[n]) == decides(&items[0]) {
+func stageLength(rows []row) (n int) {
+	for n < min(len(rows), client.MaxTogether) && rows[n].decides() == rows[0].decides() {
 		n++
 	}
 	return n
@@ -101,8 +124,14 @@ func stageLength(items []request.Withdrawal) (n int) {
 // start adds an item to a stage, and calls finish once.
 func (c *call) start(s *stage, item request.Withdrawal, until client.Status, finish func(client.Result, error)) {
 	s.unanswered.Add(1)
-	done := func(r client.Result, err error) {
+	s.unjudged.Add(1)
+	judged := sync.OnceFunc(s.unjudged.Done)
+	answered := sync.OnceFunc(func() {
 		s.unanswered.Done()
+		judged()
+	})
+	done := func(r client.Result, err error) {
+		answered()
 		finish(r, err)
 	}
 	unsent := client.Result{ID: item.ID, Treasury: item.Treasury}
@@ -120,8 +149,8 @@ func (c *call) start(s *stage, item request.Withdrawal, until client.Status, fin
 		c.decide(func() { done(treasury.ApproveWithdrawal(c.ctx, item.Approves, c.withdrawalOf(item))) })
 	default:
 		w := c.withdrawalOf(item)
-		progress := follow(c.ctx, treasury, w, until, sync.OnceFunc(s.unanswered.Done), finish)
-		s.withdrawals = append(s.withdrawals, client.Sending{Withdrawal: w, Treasury: item.Treasury, RetryIfShort: item.RetryIfShort, Progress: progress})
+		progress := follow(c.ctx, treasury, w, until, answered, finish)
+		s.withdrawals = append(s.withdrawals, client.Sending{Withdrawal: w, Treasury: item.Treasury, RetryIfShort: item.RetryIfShort, Progress: progress, Postponed: judged})
 	}
 }
 

@@ -63,11 +63,12 @@ var routes = []route{
 	{http.MethodGet, "status", []string{"requester", "id", "wait", "timeout_ms", "receipts"}, reading(statusOfQuery)},
 	{http.MethodPost, "status", []string{"requester", "wait", "timeout_ms", "receipts"}, reading(statusOfBody)},
 	{http.MethodGet, "balance", []string{"epoch"}, reading(balance)},
-	{http.MethodGet, "events", []string{"requester", "after", "status", "deposits", "transactions", "numbered", "covers", "without"}, streaming(events)},
+	{http.MethodGet, "events", []string{"requester", "after", "status", "deposits", "transactions", "numbered", "listings", "covers", "without"}, streaming(events)},
 	{http.MethodGet, "confirmations", []string{"requester", "after"}, streaming(confirmations)},
 	{http.MethodGet, "requester", []string{"page"}, reading(requesterName)},
 	{http.MethodGet, "deposits", []string{"after", "limit"}, reading(listDeposits)},
 	{http.MethodGet, "treasuries", []string{"from", "limit"}, reading(listTreasuries)},
+	{http.MethodGet, "listings", []string{"from", "limit"}, reading(listings)},
 	{http.MethodGet, "rules", nil, reading(rules)},
 	{http.MethodGet, "rules/history", []string{"after", "limit"}, reading(rulesHistory)},
 	{http.MethodGet, "statement", []string{"from", "to", "after", "until", "limit", "format"}, reading(statement)},
@@ -82,7 +83,10 @@ var routes = []route{
 }
 
 // spanning lists the routes that can be called for all treasuries at once.
-var spanning = []string{"POST status", "GET balance", "GET requester", "GET events", "GET confirmations", "GET treasuries", "GET rules", "GET rules/history", "GET health"}
+var spanning = []string{
+	"POST status", "GET balance", "GET requester", "GET events", "GET confirmations", "GET treasuries", "GET listings",
+	"GET rules", "GET rules/history", "GET health",
+}
 
 var (
 	errNoRoute     = request.Errorf(request.CodeNotFound, "path", "no such method and path: GET /v1/openapi.yaml lists them")

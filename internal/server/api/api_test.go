@@ -217,7 +217,7 @@ func TestAStreamEndsWhenItsReaderBecomesSomeoneElse(t *testing.T) {
 	for e.Error == nil && e.Request == nil {
 		e = next()
 	}
-	if e.Error == nil || e.Error.Code != request.CodeUnknownRequester {
+	if e.Error == nil || e.Error.Code != request.CodeUnavailable || e.Error.Field != "key" {
 		t.Errorf("the stream went on with %+v", e)
 	}
 }

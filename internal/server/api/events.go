@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"math"
 	"strconv"
 	"strings"
@@ -10,8 +11,6 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/server/api/wire"
 )
-
-var errCoverage = request.Errorf(request.CodeConflict, "covers", "other treasuries list this key now: list them again")
 
 // events streams lines of [wire.NumberedEvent]: runs of events, each with the cursor after it.
 func events(s *stream) error {
@@ -27,15 +26,8 @@ func events(s *stream) error {
 	if err != nil {
 		return err
 	}
-	covers, err := s.number("covers", 0, 0, math.MaxUint64)
-	if err != nil {
+	if scope.Whole, err = s.whole(scope); err != nil {
 		return err
-	}
-	if covers == 0 { // with it, the reader keeps a cursor for each treasury that has left
-		scope.Whole = new(access.Whole)
-		if scope.Whole.Without, err = s.query.Treasuries("without"); err != nil {
-			return err
-		}
 	}
 	after, err := s.start((*treasury.Treasury).Cursor)
 	if err == nil {
@@ -45,9 +37,6 @@ func events(s *stream) error {
 		return err
 	}
 	return s.group.Follow(s.ctx, after, filter, scope, func(events []treasury.Event, cursor uint64) error {
-		if covers != 0 && scope.Key != nil && s.who.operator == "" && s.group.Keys().Coverage(*scope.Key) != request.Coverage(covers) {
-			return errCoverage
-		}
 		out, addresses := s.lines, s.addressesOf(depositsAmong(events))
 		for i := range events {
 			if e := &events[i]; e.Transaction != nil {
@@ -66,6 +55,27 @@ func events(s *stream) error {
 		s.lines = append(out, "}\n"...)
 		return s.flush()
 	})
+}
+
+// whole reads which treasuries the call expects its scope to have.
+func (c *call) whole(scope access.Scope) (*access.Whole, error) {
+	digest, badDigest := c.number("listings", 0, 0, math.MaxUint64)
+	covers, badCovers := c.number("covers", 0, 0, math.MaxUint64)
+	without, badWithout := c.query.Treasuries("without")
+	if err := cmp.Or(badDigest, badCovers, badWithout); err != nil {
+		return nil, err
+	}
+	if digest != 0 && scope.Key == nil { // this signer has yet to learn that an operator's key is listed
+		return nil, access.ErrOtherListings
+	}
+	w := &access.Whole{Without: without}
+	if c.query.Has("listings") {
+		w.Digest = &digest
+	}
+	if c.who.operator == "" { // an operator's list of treasuries has those that lack its key too
+		w.Covers = request.Coverage(covers)
+	}
+	return w, nil
 }
 
 func (c *call) filter() (f treasury.Filter, err error) {

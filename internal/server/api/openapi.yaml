@@ -228,12 +228,18 @@ paths:
             At `ADDRESS.all`, the stream ends with `conflict` while a treasury that once listed the key doesn't.
             Name such treasuries here, with commas between them, to pass over their events. `covers` replaces this check.
           schema: { type: string }
+        - name: listings
+          in: query
+          description: >-
+            At `ADDRESS.all`, the `digest` of the key's listings, for a reader that keeps a cursor for each treasury that has
+            dropped the key. The stream ends with `conflict` before its cursor moves under any others. It replaces `without` and `covers`.
+          schema: { type: string, pattern: "^[0-9]+$" }
         - name: covers
           in: query
           description: >-
             At `ADDRESS.all`, the treasuries that are expected to list the key. The stream ends with `conflict` before its
             cursor moves under any other set. Take the SHA-256 of each number as 4 bytes, and XOR the first 8 bytes of all,
-            big-endian. It is ignored for an operator.
+            big-endian. It is ignored for an operator. It misses a treasury that has listed the key and dropped it again, so prefer `listings`.
           schema: { type: integer, minimum: 0 }
         - name: numbered
           in: query
@@ -268,6 +274,41 @@ paths:
             application/x-ndjson:
               schema: { $ref: "#/components/schemas/Confirmations" }
         default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/listings:
+    parameters:
+      - $ref: "#/components/parameters/treasury"
+    get:
+      operationId: listings
+      summary: At ADDRESS.all, list the treasuries that list the credential's key, or once did
+      description: An operator's key that none has ever listed gets all.
+      parameters:
+        - name: from
+          in: query
+          description: The `next` of the page before.
+          schema: { $ref: "#/components/schemas/Number" }
+        - $ref: "#/components/parameters/limit"
+      responses:
+        "200":
+          description: A page. It answers even without a quorum.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [listings, digest, next, more]
+                properties:
+                  listings:
+                    type: array
+                    items:
+                      type: object
+                      required: [treasury]
+                      properties:
+                        treasury: { type: integer, format: int64 }
+                        requester: { type: string, description: The name that the key has or once had there. }
+                        dropped: { type: boolean, description: It no longer lists the key. }
+                  digest: { type: string, description: Of all pages. Start again if it changes between two. }
+                  next: { type: integer, format: int64 }
+                  more: { type: boolean }
+        default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/requester:
     parameters:
       - $ref: "#/components/parameters/treasury"
@@ -289,6 +330,7 @@ paths:
                 required: [name]
                 properties:
                   name: { type: string, description: Empty for an operator's key. }
+                  former: { type: string, description: The name of a key that is no longer a requester's. }
                   names: { type: array, items: { type: string }, description: "At ADDRESS.all, its name in each treasury of the page, or an empty one. It ends at the last name." }
         default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/statement:
@@ -622,8 +664,8 @@ components:
       in: query
       description: |
         Whose requests. A requester reads only its own. An operator may name any, must name one to
-        read a status, and otherwise gets all. If the policy lists its key too, it gets its own, and
-        all with `*`.
+        read a status, and otherwise gets all. So may a reader or an approver. If the key is or ever was
+        a requester's too, it gets that name's, and all with `*`.
       schema: { type: string }
     wait:
       name: wait

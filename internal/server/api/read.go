@@ -86,7 +86,10 @@ func requesterName(c *call, who reader) error {
 	if c.treasury == request.All {
 		return names(c)
 	}
-	_, name := request.SplitRequester(who.requester)
+	_, name := request.SplitRequester(c.ownName(who))
+	if who.requester == "" {
+		return c.answerAlone(wire.Name{Former: name})
+	}
 	return c.answerAlone(wire.Name{Name: name})
 }
 
@@ -135,7 +138,9 @@ func listRequests(c *call, who reader) error {
 	if err != nil {
 		return err
 	}
-	out := c.openResults(appendAnswers(nil, p.records))
+	answers := appendAnswers(nil, p.records)
+	c.itemize(answers, wish{}, request.Pending) // a reader that pages on never sees these again
+	out := c.openResults(answers)
 	return c.succeed(fmt.Appendf(out, `,"next":%d,"more":%t}`+"\n", p.next, p.more))
 }
 

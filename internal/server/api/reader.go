@@ -36,6 +36,7 @@ func (c *call) share() access.Share {
 var (
 	errUnknownKey = request.Errorf(request.CodeUnknownRequester, "key", "the key belongs to no requester of this treasury")
 	errNoTreasury = request.Errorf(request.CodeNotFound, "treasury", "the group has no treasury with this number")
+	errOtherRole  = request.Errorf(request.CodeUnavailable, "key", "the key's roles changed during the call: ask again")
 	errNotListed  = request.Errorf(request.CodeKeyNotListed, "key", "the policy doesn't list this key; the batch can still be paid if it is added")
 )
 
@@ -82,7 +83,7 @@ func (c *call) admit(r *room) (err error) {
 func (c *call) checkStillListed() error {
 	now, err := c.identify(c.credential.Key)
 	if err == nil && now != c.who {
-		return errUnknownKey
+		return errOtherRole
 	}
 	return err
 }
@@ -153,15 +154,25 @@ func badCredential(message string) error {
 	return &request.Error{Code: request.CodeBadCredential, Field: "Authorization", Message: message}
 }
 
-// scope returns whose requests the call is about. Only an operator or a reader gets those of others.
+// ownName returns the qualified name that the key has or once had in the call's treasury, or "".
+func (c *call) ownName(who reader) string {
+	if who.requester != "" {
+		return who.requester
+	}
+	return c.group.Keys().Named(c.credential.Key, c.treasury)
+}
+
+// scope returns whose requests the call is about. Only an operator or a reader gets those of others, and one that has
+// ever been a requester must ask for them. So no change of the policy widens what a back end is shown.
 func (c *call) scope(who reader) (access.Scope, error) {
 	s, asked := access.Scope{Treasury: c.treasury}, c.query.Get("requester")
-	_, own := request.SplitRequester(who.requester)
+	qualified := c.ownName(who)
+	_, own := request.SplitRequester(qualified)
 	switch {
-	case asked == "" && who.listed && c.treasury == request.All:
+	case asked == "" && c.treasury == request.All && (who.listed || c.group.Keys().Digest(c.credential.Key) != 0):
 		s.Key = &c.credential.Key
 	case asked == "" || asked == own:
-		s.Requester = who.requester
+		s.Requester = qualified
 	case !who.seesAll():
 		return s, request.Errorf(request.CodeForbidden, "requester", "a requester may read only its own requests")
 	case asked == wire.Everyone:

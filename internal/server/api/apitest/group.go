@@ -35,6 +35,7 @@ type Group struct {
 	epoch     uint64
 	changed   chan struct{} // closed and replaced at each change
 	held      bool
+	hurried   bool // see [Group.OrderOnly]
 	expired   uint64
 	proofs    proofs
 	summaries map[moment]treasury.Summary
@@ -83,7 +84,7 @@ func Address(n byte) string {
 // apply runs an epoch in which member 0 brings own and everyone brings reports, and then as many
 // as the treasury needs to settle. The caller holds the lock.
 func (g *Group) apply(own treasury.Payload, reports ...treasury.Report) (answers [][]request.Answer) {
-	for n := 0; n == 0 || g.treasury.Busy(); n++ {
+	for n := 0; n == 0 || g.treasury.Busy() && !g.hurried; n++ {
 		in := make([]treasury.Input, g.Charter().Size())
 		for i := range in {
 			p := own
@@ -206,6 +207,15 @@ func (g *Group) Submit(_ context.Context, b *request.Batch) ([]request.Answer, e
 		g.attach(&answers[i].Record)
 	}
 	return answers, nil
+}
+
+// OrderOnly runs a batch's own epoch, and not those that vote on it and date its requests.
+func (g *Group) OrderOnly(b *request.Batch) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.hurried = true
+	g.apply(treasury.Payload{Batches: []*request.Batch{b}})
+	g.hurried = false
 }
 
 // Approve orders an approval.

@@ -77,6 +77,8 @@ type Confirmations struct {
 // Name is the requester that a key belongs to, or "" for an operator's key.
 type Name struct {
 	Name string `json:"name"`
+	// Former is the name of a key that is no longer a requester's. It still reads only that name's requests, unless it asks for others.
+	Former string `json:"former,omitempty"`
 	// Names, at [request.All], has the key's name in each treasury of a page, or "". It ends at the last name.
 	Names []string `json:"names,omitempty"`
 }
