@@ -361,7 +361,7 @@ components:
         fingerprint: { type: string, description: Of its charter. }
         cursor: { type: integer, format: int64, description: The group's latest. }
         webhook_cursor: { type: integer, format: int64, description: The back end has taken every event up to here. }
-        unlisted: { type: array, items: { type: integer }, description: Treasuries that have dropped the key. Their webhooks wait until they list it again. }
+        unlisted: { type: array, items: { type: integer }, description: "Treasuries whose webhooks wait: they lack the key under the name that it had, or the back end rejects their next one." }
     Webhook:
       type: object
       description: The body of a webhook, or one event of a batch.
