@@ -44,10 +44,10 @@ func (c *Client) Estimate(ctx context.Context, withdrawals []Withdrawal) ([]Esti
 			return nil, err
 		}
 		for i, e := range got {
-			if e.Allowed {
+			if e.Allowed && !e.Short {
 				after = wire.Sum{Requests: after.Requests + 1, Amount: min(after.Amount+part[i].Amount, int64(bitcoin.MaxAmount))}
 			}
-			if e.Allowed && e.Uncounted {
+			if e.Allowed && !e.Short && e.Uncounted {
 				uncounted = min(uncounted+part[i].Amount, after.Amount)
 			}
 		}

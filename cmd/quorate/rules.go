@@ -187,6 +187,7 @@ func printChange(now review.Rules, change charter.Change) {
 		}
 		fmt.Fprintln(stdout, "  send each treasury's funds, now and later, to its own number in the group", change.Successor)
 		fmt.Fprintln(stdout, "  even if it was paused at the close, since that pause goes on there; a retired one keeps its address")
+		fmt.Fprintln(stdout, "  one that was paused after the close keeps its funds until it is resumed")
 	case charter.Assign:
 		printAssignments(*change.Assigns)
 	}

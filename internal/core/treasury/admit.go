@@ -18,7 +18,8 @@ var (
 		"the policy in force names no requester with this key; the request can still be paid if the key is added")
 	errShort = request.Errorf(request.CodeShortOfFunds, "amount",
 		"the treasury can't pay this after the requests before it; nothing is recorded, so send the same id again after a refill, or cancel it")
-	errPaused = request.Errorf(request.CodePaused, "", "the operators have paused payouts; send the same id again once they resume")
+	errAwaitsEarlier = request.Errorf(request.CodeUndecided, "", "an earlier withdrawal of its batch has yet to be decided; send the same id again")
+	errPaused        = request.Errorf(request.CodePaused, "", "the operators have paused payouts; send the same id again once they resume")
 )
 
 // A look is one ordering of a batch.
@@ -27,6 +28,9 @@ type look struct {
 	batch *request.Batch
 	place int                       // among its block's
 	open  map[openID]*request.Error // the ids that it has left open so far
+	// The treasuries in which an item awaits the second look. Those behind it wait too, or they would take its funds and
+	// volume, and it would be refused for good.
+	awaiting map[uint32]bool
 
 	taken          bool // see [account.doubt]; the next two are set
 	ledger, clocks bool // the treasury knows these as of after the batch was first seen
@@ -193,6 +197,12 @@ func (a *account) decide(l *look, hash uint64, requester int, w *request.Withdra
 	if why == nil {
 		refusal, why = a.judge(l, requester, w)
 	}
+	if a.agreed.since(6) && (why == errAwaitsLedger || why == errAwaitsClocks && !l.clocks) {
+		if l.awaiting == nil {
+			l.awaiting = map[uint32]bool{}
+		}
+		l.awaiting[a.number] = true
+	}
 	switch {
 	case why == nil:
 		a.record(hash, requester, l.batch.Key, w, refusal)
@@ -214,6 +224,9 @@ func (a *account) judge(l *look, requester int, w *request.Withdrawal) (request.
 	}
 	if a.rules.Reviews(w) {
 		return "", a.errNoReview(w.Amount)
+	}
+	if l.awaiting[a.number] {
+		return "", errAwaitsEarlier
 	}
 	c := a.newCandidate(requester, w)
 	switch lack, g := a.lackOf(&c); lack {

@@ -104,9 +104,23 @@ func (a *account) followEnding() {
 	}
 	a.rules.Follow(charter.Change{Action: charter.Retire, Successor: home})
 	// A pause that the successor has inherited goes on there. Here it would only keep the funds under the old keys.
-	if a.rules.Paused() && !left.Outdated && a.unsettled() == 0 {
+	if a.rules.Paused() && !a.pausedSince(left) && a.unsettled() == 0 {
 		a.rules.Follow(charter.Change{Action: charter.Resume})
 	}
+}
+
+// pausedSince reports whether the operators have paused the treasury after its bequest. Plan 5 takes any vote for that.
+func (a *account) pausedSince(left Bequest) bool {
+	if !a.agreed.since(6) {
+		return left.Outdated
+	}
+	first, _ := codec.Uvarint(a.records.store.Find(a.bequestKey()))
+	for place := first; place < a.rules.Changes(); place++ {
+		if m, _ := a.readHistory(a.number, place); m.Change.Action == charter.Pause {
+			return true
+		}
+	}
+	return false
 }
 
 func (a *account) bequestKey() paged.Key { return ownKey(spaceRoster, partBequests, a.number) }

@@ -220,3 +220,20 @@ func TestACancelAfterTheCloseKeepsNoFundsFromTheSweep(t *testing.T) {
 		t.Errorf("%d treasuries were swept, and only the one that was paused after the close should not be", len(swept))
 	}
 }
+
+func TestANewPolicyAfterTheCloseKeepsNoPausedTreasuryFromItsSweep(t *testing.T) {
+	fromEitherPlan(t, func(t *testing.T, plan int) {
+		w := groupUnder(plan, 2)
+		w.DepositTo(1, 1e6)
+		carryOut(w, charter.Change{Action: charter.Pause, Treasury: 1})
+		carryOut(w, charter.Change{Action: charter.Close, Treasury: charter.Group})
+		rotated := *w.Policy()
+		rotated.Requesters = keysOf(spare)
+		carryOut(w, charter.Change{Action: charter.SetPolicy, Treasury: 1, Policy: &rotated})
+		switchPlan(w)
+		carryOut(w, sweepGroup(heir))
+		if left := must(w.Account(1)).Summary().Balance; left > 0 {
+			t.Fatalf("%d satoshis stay under the old keys", left)
+		}
+	})
+}

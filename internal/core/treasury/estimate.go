@@ -26,7 +26,7 @@ type Earlier struct {
 }
 
 // Estimate judges a requester's valid withdrawals as if they were sent at a time and in order, after some others.
-// One that is not allowed takes no coins and no volume from those behind it.
+// One that is short or not allowed takes no coins and no volume from those behind it.
 func (a Account) Estimate(name string, items []request.Withdrawal, after Earlier, at time.Time) (_ []Estimate, err error) {
 	defer paged.Catch(&err)
 	requester, known := a.rules.Number(name)
@@ -55,7 +55,7 @@ func (a Account) Estimate(name string, items []request.Withdrawal, after Earlier
 				e.Short = true
 			}
 		}
-		if e.Allowed {
+		if e.Allowed && !e.Short {
 			before = c.more
 		}
 	}
@@ -84,6 +84,8 @@ func (a Account) price(w *request.Withdrawal, before load) Estimate {
 	e := Estimate{Fee: fees(a.wallet, b, rate, inputs), Limit: b.allowance, Allowed: mostFees(a.wallet, b, rate, inputs) <= b.allowance, Short: expected == 0}
 	if joins := before.requests%a.shareUpTo() != 0; joins && e.Allowed { // it spends the change of the one before
 		e.Fee -= rate * (a.wallet.Frame + a.wallet.Own + a.wallet.Input)
+	} else if second := rate * a.wallet.Own; mostFees(a.wallet, b, rate, inputs)+second <= b.allowance && a.maySplitChange(&payment{terms: a.termsAt(b, rate, 0)}) {
+		e.Fee += second
 	}
 	return e
 }

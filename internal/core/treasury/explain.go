@@ -92,6 +92,8 @@ func (a *account) explainHeld(r *record) string {
 		return HeldPrefix + "the group has closed, so it is never paid unless the operators list its key again, and allow it, before they resume"
 	case barred == "" && a.beyondLimits(r):
 		return HeldPrefix + "it is larger than a whole volume limit, and is not paid unless the operators raise that (" + string(request.CodeVolumeLimit) + ")"
+	case barred == "" && r.reason() == forLimit:
+		return HeldPrefix + "with its fees it is larger than the whole volume limit, and is not paid unless the operators raise that, or those fees fall (" + string(lack) + ")"
 	case barred == "":
 		return ReturningPrefix + "once there is room for it (" + string(lack) + ")"
 	case barred != request.CodeKeyNotListed:

@@ -175,3 +175,75 @@ func TestNewHeldAndEstimatedRequestsAreJudgedAlike(t *testing.T) {
 		t.Errorf("the answers were only %v", seen)
 	}
 }
+
+func TestABatchIsJudgedInOrderThoughAnItemNeedsASecondLook(t *testing.T) {
+	fromEitherPlan(t, func(t *testing.T, plan int) {
+		w := groupUnder(plan, 2)
+		depositCoins(w, 0, 1, 600_000)
+		depositCoins(w, 1, 1, 600_000)
+		switchPlan(w)
+		ask := func() []request.Code {
+			w.Withdraw("first", 1_000_000)
+			return askEach(w, "second", 0, 1)
+		}
+		wantCodes(t, ask(), request.CodeUndecided, request.CodeUndecided, "")
+		w.Deposit(500_000)
+		wantCodes(t, ask(), "", request.CodeInsufficientFunds, "")
+	})
+}
+
+func TestMergesLeaveAHeldRequestItsVolume(t *testing.T) {
+	fromEitherPlan(t, func(t *testing.T, plan int) {
+		w := groupUnder(plan, 1, reviewing(time.Hour), limitTo(1e6, time.Second), func(c *charter.Charter) {
+			c.Policy.Level = charter.Level{MaxCoins: 64, MergeFeeRate: 10}
+		})
+		w.Deposit(1e7)
+		trickle := func(epochs int) {
+			for range epochs {
+				w.Deposit(20_000)
+				w.Step()
+			}
+		}
+		trickle(2 * perSecond)
+		wantHeldFor(t, sendApproved(w, 0, "a", 980_000), request.CodeVolumeLimit)
+		switchPlan(w)
+		trickle(2 * perSecond)
+		wantStatus(t, w, "a", request.Confirmed)
+	})
+}
+
+func TestARequestThatOnlyItsFeesTakePastTheLimitIsPromisedNothing(t *testing.T) {
+	w := groupUnder(6, 1, reviewing(time.Hour), limitTo(1e6, time.Second))
+	w.Deposit(1e7)
+	a := sendApproved(w, 0, "a", 1e6)
+	if wantHeldFor(t, a, request.CodeVolumeLimit); strings.HasPrefix(a.Waiting, treasury.ReturningPrefix) {
+		t.Fatal(a.Waiting)
+	}
+}
+
+func TestAnEstimatesUnfundedItemTakesNothingFromThoseBehindIt(t *testing.T) {
+	w := groupUnder(6, 1, limitTo(5_100_000, time.Hour))
+	depositCoins(w, 0, 2, 1e6)
+	var items []request.Withdrawal
+	for _, amount := range []bitcoin.Amount{5e6, 50_000, 200_000} {
+		items = append(items, request.Withdrawal{Script: treasurytest.Payee, Amount: amount})
+	}
+	for i, e := range must(w.First().Estimate(requester, items, treasury.Earlier{}, w.Time())) {
+		if !e.Allowed || e.Short != (i == 0) {
+			t.Errorf("item %d has %+v", i, e)
+		}
+	}
+}
+
+func TestAnEstimateOnBitcoinHasTheSecondOutputOfChange(t *testing.T) {
+	for _, coins := range []int{1, 40} {
+		w := groupUnder(6, 1, func(c *charter.Charter) {
+			c.Chain = charter.Chain{StartHash: [32]byte{1}, Confirmations: 6, ClusterCount: 25, ClusterVSize: testClusterVSize}
+		})
+		depositCoins(w, 0, coins, 1e8)
+		e := must(w.First().Estimate(requester, []request.Withdrawal{{Script: treasurytest.Payee, Amount: 1e5}}, treasury.Earlier{}, w.Time()))[0]
+		if answer(w, "a", 1e5); w.Summary().Totals.Fees != e.Fee {
+			t.Errorf("with %d coins, the estimate is %d and the fee %d", coins, e.Fee, w.Summary().Totals.Fees)
+		}
+	}
+}

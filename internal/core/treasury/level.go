@@ -50,7 +50,7 @@ func (a *account) level() {
 	switch fee := overhead + bitcoin.Amount(n)*price.Fee; {
 	case a.pool.Count(least, pool.Confirmed, n) < n, a.upkeepBudget() < overhead+price.Cost:
 	case a.limited() && a.room()-fee < a.rules.Policy().VolumeLimit/2:
-	case a.agreed.since(6) && a.backlog.line(forVolume).Len() > 0: // merges could keep the volume from it for ever
+	case a.agreed.since(6) && a.limited() && a.backlog.line(forVolume).Len()+a.backlog.line(forRoom).Len() > 0: // merges could keep the volume from them for ever
 	case a.roster.admitMerge(a.flights):
 		inputs := a.pool.TakeSmallest(int(n), least)
 		a.addTemplate(kindMerge, a.rate, nil, inputs, []bitcoin.Amount{netValue(inputs, price) - overhead})
