@@ -69,4 +69,4 @@ fewer than four peers' backups know. One liar could feign that, so all six must 
 
 ## The argument in short
 
-A restored folder counts as a copy until four peers have answered it, each from its own disk or backup. Those include two that recorded any lapse. It stays a copy if any peer knows of a lapse that the backup has not made up for, or holds a later block of that signer. A copy catches up from four signers that are current, and every signer then checks the ledger.
+A restored folder counts as a copy until four peers have answered it, each from its own disk or a current backup. [Lapsed ones once counted](five-current-backups.md), as above. Those include two that recorded any lapse. It stays a copy if any peer knows of a lapse that the backup has not made up for, or holds a later block of that signer. A copy catches up from four signers that are current, and every signer then checks the ledger.

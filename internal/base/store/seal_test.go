@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quorate/internal/base/birth"
+	"quorate/internal/lab/knownbug"
 )
 
 func shell(t *testing.T, dir, script string) {
@@ -117,5 +118,19 @@ func TestAGenerationTellsACopyWhereThereIsNoTimeOfBirth(t *testing.T) {
 		if got := isAnothers(stampOf(stored), own); got != want {
 			t.Errorf("%+v is another's: %v", stored, got)
 		}
+	}
+}
+
+func TestACopyFromJustBeforeACrashKnowsThatItIsOne(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the copy's seal still fits")
+	f, err := Open(t.TempDir(), small(t, vfs.Default))
+	check(t, err)
+	defer release(f)
+	f.seal.renewer.soon(func() { <-f.seal.closing }) // the rest after a renewal
+	saved := contentOf(t, vfs.Default, f.seal.paths[0])
+	check(t, errors.Join(f.Blocks.Append(1, recordFor(1)), f.Blocks.Sync(), os.WriteFile(f.seal.paths[0], saved, 0o600)))
+	if broken, err := f.seal.broken(); !broken {
+		t.Errorf("a later block is synced, and the copy's seal still fits: %v", err)
 	}
 }

@@ -1,0 +1,17 @@
+# Backups beneath a missing mount
+
+**Found by** an independent tester of backups; the third case was a stated limit. Health passed while backups went to the hosts' own disks. A restore from the real ones then lost a request and a pause.
+
+| case | cause | fix |
+|---|---|---|
+| An older backup lies beneath the mount | The table was read only before the first save. | It is read for every run. The disk also remembers [which folder](abandoned-backups.md) it wrote to, and takes another only if that is new or a copy of it. That needs no table, and is checked before each entry. |
+| A bind's source is missing | It passed for mounted, since a sandbox may hide the source. | It is judged by its device. A bind that is in place has its source checked. |
+| `/etc/fstab` doesn't list the mount | Nothing else was asked, and an unreadable table listed nothing. | Mount units count, and an unreadable table is an error. No folder is made on the root file system if the data lies on another, or if the backup alone is under `/mnt` or `/media`. |
+
+Refusing every folder on the data's file system [was tried before](operators-mistakes.md), and stopped groups whose disks were in order. A setting for "the root is meant" was not needed: making the folder by hand already says so for one that has vanished.
+
+**Cost.** A host with its data on a volume and its backup on the root makes one folder by hand. Each entry costs a `stat` and a `statx`; their time was not measured.
+
+**What remains.** A mount that nothing lists, over a folder on the data's file system or a third local one, looks exactly like an intended local folder at the first save.
+
+**Tests.** Those in `objects/mount_test.go` and `mounts/mounts_test.go`, and `TestAnEarlierBackupBeneathAMountIsNotTheBackup`.
