@@ -18,6 +18,8 @@ The mark isn't in the group's own folder, which a restore replaces. One copy lie
 
 **What no program can close.** Five old keys can always spend from the old addresses, and can run the group again from copies without the mark, or under an earlier release. **What stays open by choice:** operators who move the funds with a wallet, and skip the check, end no signer.
 
+**Later.** A successor now [demands signed checks](signed-checks.md), which ends most of the following.
+
 ## The limit in full
 
 `succession move` and `check` end an old signer, but nothing makes operators run them. A salvaged group also runs again from five keys without their `ENDED` files, or under an earlier release. It may then refuse an id that its successor pays. Its payments are found only until the successor first pays. A successor that is salvaged before that hands on only those that are confirmed, tagged and on a node of its directory.

@@ -1,6 +1,6 @@
 # Succession with many treasuries
 
-A group of several treasuries couldn't replace an operator and keep its ids: the commands [refused it](salvage-deposit-addresses.md). It now hands over in the same three votes as a group of one: close, sweep and resume. Its salvage is still refused; the last section has that design.
+A group of several treasuries couldn't replace an operator and keep its ids: the commands [refused it](salvage-deposit-addresses.md). It now hands over in the same three votes as a group of one: close, sweep and resume. The last section has the first design of its salvage, which was [built later](salvage-of-many-treasuries.md).
 
 ## The unit is the group
 
@@ -60,7 +60,7 @@ The tests are `ending_test.go` and `ending_random_test.go` in `core/treasury`, `
 - Addresses in policies and retirements are copied as they are. If one is a sibling's old address, payments to it still pass through the old group.
 - Volume windows, events, statements and the list of deposits start afresh. Only the old group's list says whose a late deposit was.
 
-## A salvage: designed, not built
+## A salvage, as first designed
 
 Today's proofs would run once for each treasury, over the transactions that spend its coins. A payment in doubt then blocks only its own treasury. Bequests gain unassigned payments, and the requesters' records a column `treasury`.
 

@@ -11,11 +11,14 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/ledger"
+	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/handover"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/payouts"
 	"quorate/internal/ops/review"
 	"quorate/internal/ops/succession"
+	"quorate/internal/ops/succession/salvage"
 )
 
 func unassignedCommand() *cobra.Command {
@@ -25,7 +28,7 @@ func unassignedCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	return withSession(cmd, asOperator, func(ctx context.Context, s session, _ []string) error {
-		doubts, err := readDoubts(ctx, s)
+		doubts, err := readDoubts(ctx, s, request.All)
 		if err != nil {
 			return err
 		}
@@ -45,30 +48,38 @@ func unassignedCommand() *cobra.Command {
 }
 
 func describePayment(network bitcoin.Network, p handover.Payment) string {
-	return fmt.Sprintf("%s  %s  %d", p.Text(), bitcoin.FormatAddress(network, []byte(p.Script)), p.Amount)
+	text := fmt.Sprintf("%s  %s  %d", p.Text(), bitcoin.FormatAddress(network, []byte(p.Script)), p.Amount)
+	if p.Treasury > 0 {
+		text += fmt.Sprint("  of treasury ", p.Treasury)
+	}
+	return text
 }
 
 func printDoubtsAsJSON(network bitcoin.Network, d succession.Doubts) error {
 	payments, requests := []map[string]any{}, []map[string]any{}
 	for _, p := range d.Payments {
 		payments = append(payments, map[string]any{
-			"txid": p.TxID.String(), "vout": p.Index, "address": bitcoin.FormatAddress(network, []byte(p.Script)), "amount": p.Amount,
+			"txid": p.TxID.String(), "vout": p.Index, "address": bitcoin.FormatAddress(network, []byte(p.Script)), "amount": p.Amount, "treasury": p.Treasury,
 		})
 	}
 	for _, r := range d.Requests {
+		treasury, requester := request.SplitRequester(r.Requester)
 		requests = append(requests, map[string]any{
-			"requester": r.Requester, "id": r.ID, "number": r.Number, "address": bitcoin.FormatAddress(network, r.Script), "amount": r.Amount,
+			"treasury": treasury, "requester": requester, "id": r.ID, "number": r.Number, "address": bitcoin.FormatAddress(network, r.Script), "amount": r.Amount,
 		})
 	}
 	return printJSON(map[string]any{"payments": payments, "requests": requests})
 }
 
-func readDoubts(ctx context.Context, s session) (doubts succession.Doubts, err error) {
-	if s, err = s.forEveryone(ctx); err != nil {
-		return doubts, err
+// readDoubts returns those of one treasury, or of all.
+func readDoubts(ctx context.Context, s session, treasury uint32) (doubts succession.Doubts, err error) {
+	of := func(n uint32) (succession.Group, error) {
+		at := s
+		at.Client = s.Treasury(n)
+		return at.forEveryone(ctx)
 	}
 	err = readingRequests(ctx, s, func(ctx context.Context, progress func(int64)) error {
-		doubts, err = succession.ReadDoubts(ctx, s, progress)
+		doubts, err = succession.ReadDoubts(ctx, s.atFirst(), of, treasury, progress)
 		return err
 	})
 	return doubts, err
@@ -83,8 +94,8 @@ func assignCommand() *cobra.Command {
 		Long: `Vote to give a salvage's unassigned payments to the requests that they paid. It can't be undone.
 
 Those requests become confirmed. An address and amount are paid again once no such payment is left.
-Nothing can check the records, so give only what a requester was told, and never a guess: if the
-payment was really another id's, that id can be paid again.`,
+Only a tag can check the records, so give only what a requester was told, and never a guess: if the
+payment was really another id's, that id can be paid again. A vote is about the one treasury in --treasury.`,
 		Args: cobra.NoArgs,
 	}
 	records.bind(cmd, "id, address, amount, txid and vout")
@@ -116,7 +127,7 @@ func chooseAssignments(ctx context.Context, s session, records *recordFlags, for
 	if err != nil {
 		return nil, err
 	}
-	doubts, err := readDoubts(ctx, s)
+	doubts, err := readDoubts(ctx, s, s.Number())
 	if err != nil {
 		return nil, err
 	}
@@ -124,7 +135,32 @@ func chooseAssignments(ctx context.Context, s session, records *recordFlags, for
 	if err == nil && list == nil {
 		err = errors.New("that settles no payment which is still unassigned; see 'quorate succession unassigned'")
 	}
-	return list, err
+	if err != nil {
+		return nil, err
+	}
+	return list, checkTags(ctx, s, doubts, list)
+}
+
+// checkTags holds assignments against the salvaged group's transactions. Only its charter has the key of their tags.
+func checkTags(ctx context.Context, s session, doubts succession.Doubts, list []charter.Assignment) error {
+	before := s.Charter().Predecessor
+	if before.Salvage == "" {
+		return nil
+	}
+	nodes, err := s.openLedgers()
+	if err != nil {
+		return err
+	}
+	defer nodes.close()
+	i := nodes.find(before.Address)
+	if i < 0 {
+		return fmt.Errorf("it takes the predecessor's charter to check a payment's tag; list the treasury %s in the directory", before.Address)
+	}
+	node, err := nodes.ofPredecessor(ctx, s.Charter(), make(ledger.Extent, before.Treasuries))
+	if err != nil {
+		return err
+	}
+	return salvage.CheckAssigned(ctx, node, nodes.listed[i].Charter, doubts, list)
 }
 
 func printAssignments(list charter.Assignments) {
@@ -143,7 +179,7 @@ func allAssigned(ctx context.Context, s session, list charter.Assignments) (bool
 	for _, a := range list {
 		listed[a.Payment] = true
 	}
-	doubts, err := readDoubts(ctx, s)
+	doubts, err := readDoubts(ctx, s, s.Number())
 	return !slices.ContainsFunc(doubts.Payments, func(p handover.Payment) bool { return listed[p.Outpoint] }), err
 }
 

@@ -66,17 +66,23 @@ func ledgersOf(all *directory.Directory, own *directory.Treasury, node rpc.Endpo
 	return nodes, err // none has connected yet
 }
 
+// find returns the place in listed of the group with an address, or -1.
+func (n *ledgerNodes) find(address string) int {
+	return slices.IndexFunc(n.listed, func(t *directory.Treasury) bool { return t.Charter.Address() == address })
+}
+
 // search has the node of a stopped group find that group's addresses. It does nothing if the directory lacks the group.
-func (n *ledgerNodes) search(ctx context.Context, address string, known chain.Known) error {
-	i := slices.IndexFunc(n.listed, func(t *directory.Treasury) bool { return t.Charter.Address() == address })
+func (n *ledgerNodes) search(ctx context.Context, address string, known ledger.Extent) error {
+	i := n.find(address)
 	if i < 0 {
 		return nil
 	}
-	node, last, err := chain.Search(ctx, n.listed[i], n.bitcoin, known)
+	node, searched, err := chain.Search(ctx, n.listed[i], n.bitcoin, known)
 	if err != nil {
 		return err
-	} else if last > 0 {
-		fmt.Fprintf(os.Stderr, "Searched the deposit addresses of %s up to index %d. Coins beyond that are not seen.\n", address, last)
+	} else if searched != nil {
+		fmt.Fprintf(os.Stderr, "Searched the first %d treasuries of %s, each past its last known address: treasury 0 up to index %d. Coins beyond that are not seen.\n",
+			len(searched), address, searched[0])
 	}
 	if script := string(n.listed[i].Charter.Wallet().Script()); i == 0 {
 		n.own, node = node, n.own

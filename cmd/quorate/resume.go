@@ -8,62 +8,15 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/client"
-	"quorate/internal/chain"
-	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/review"
-	"quorate/internal/ops/succession"
 	"quorate/internal/server/api/wire"
 )
-
-const unpaidFinalFlag = "unpaid-is-final"
 
 func resumeCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "resume", Short: "Show what a resume would pay, and vote for it", Args: cobra.NoArgs}
 	cmd.Annotations = map[string]string{groupByDefault: "", groupIfPaused: ""}
-	return approvalCommand(withUnpaidFinal(cmd), chooseAction(charter.Resume))
-}
-
-func withUnpaidFinal(cmd *cobra.Command) *cobra.Command {
-	cmd.Flags().Bool(unpaidFinalFlag, false, "in a new successor, vote without the ledger's proof that the old group has paid, and can pay, no more than its handover says")
-	return cmd
-}
-
-// checkInherited keeps a new successor from paying, and from passing its handover on, while that may lack a payment.
-func checkInherited(ctx context.Context, cmd *cobra.Command, s session, command string) error {
-	maybeSalvaged := s.Charter().IsSuccessor() && s.Charter().Predecessor.Treasuries == 0 // several come only from a close
-	if final, _ := cmd.Flags().GetBool(unpaidFinalFlag); final || !maybeSalvaged || s.Number() != 0 {
-		return nil
-	}
-	s, err := s.forEveryone(ctx)
-	if err != nil {
-		return err
-	}
-	nodes, err := s.openLedgers()
-	if err != nil {
-		return err
-	}
-	defer nodes.close()
-	begun := false
-	err = readingRequests(ctx, s, func(ctx context.Context, progress func(int64)) (err error) {
-		begun, err = succession.HasPaid(ctx, s, progress)
-		return err
-	})
-	if begun {
-		return nil
-	} else if c := s.Charter(); err == nil { // its first policy is the predecessor's last
-		err = nodes.search(ctx, c.Predecessor.Address, chain.Known{Addresses: c.Policy.Addresses})
-	}
-	if err == nil {
-		err = readingRequests(ctx, s, func(ctx context.Context, progress func(int64)) error {
-			return succession.CheckInherited(ctx, s, func(script []byte) ledger.History { return nodes.of(script) }, progress)
-		})
-	}
-	if err != nil {
-		return fmt.Errorf("an id of the old group could be paid twice: %w\nIf that group was closed by a vote, and not salvaged, "+
-			"or if 'quorate succession check' has exited with 0, run 'quorate %s --%s'", err, command, unpaidFinalFlag)
-	}
-	return nil
+	return approvalCommand(withInheritedChecks(cmd), chooseAction(charter.Resume))
 }
 
 // showDue reads what a resume would pay, and prints that unless the output is JSON.

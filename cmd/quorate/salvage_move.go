@@ -14,9 +14,7 @@ import (
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
-	"quorate/internal/identity/keys"
 	"quorate/internal/ops/succession/salvage"
-	"quorate/internal/server/config"
 	"quorate/internal/server/host"
 )
 
@@ -24,6 +22,7 @@ type moveFlags struct {
 	stoppedSigner
 	rate   int64
 	dryRun bool
+	checks string
 }
 
 func moveFundsCommand() *cobra.Command {
@@ -36,13 +35,17 @@ func moveFundsCommand() *cobra.Command {
 The first operator's call writes MOVE_FILE, with up to 10,000 of the largest coins. Pass that file on:
 each call adds a signature, and the one that reaches the threshold gives the transactions to the ledger.
 Compare the successor's fingerprint with its operators first. The old signer must be stopped,
-and signing ends it for good.`,
+and signing ends it for good.
+
+Each treasury's coins go to the successor's treasury with the same number. If there are several, that
+needs the signed checks first. MOVE_FILE.deposits.csv lists every deposit so far, for the back end.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return adviseOnSeveral(f.run(cmd.Context(), args[0], args[1]))
+			return f.run(cmd.Context(), args[0], args[1])
 		},
 	}
 	f.bind(cmd)
+	cmd.Flags().StringVar(&f.checks, checksFlag, ".", checksUsage)
 	cmd.Flags().Int64Var(&f.rate, "fee-rate", 0, "`satoshis` a vbyte; every operator gives the same")
 	cmd.Flags().BoolVar(&f.dryRun, "dry-run", false, "show the move, but don't sign it")
 	cobra.CheckErr(cmd.MarkFlagRequired("fee-rate"))
@@ -50,39 +53,56 @@ and signing ends it for good.`,
 }
 
 func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
-	c, seat, err := f.load()
-	if err != nil {
+	if err := f.load(); err != nil {
 		return err
 	}
 	successor, err := charter.Load(charterPath)
 	if err != nil {
 		return err
 	}
-	move, err := salvage.NewMove(seat.Charter, successor, bitcoin.Amount(f.rate))
-	if err != nil {
-		return err
-	}
-	secrets, err := f.unlock(c, seat)
+	move, err := salvage.NewMove(f.seat.Charter, successor, bitcoin.Amount(f.rate))
 	if err == nil {
-		err = f.checkFolder(c, seat, secrets, successor)
+		err = f.unlock()
+	}
+	if err == nil {
+		err = f.checkFolder(successor)
 	}
 	if err != nil {
 		return err
 	}
-	nodes, err := ledgersOf(c.Directory, seat.Treasury, seat.Bitcoin, successor)
+	checks, err := readStatements(f.checks, successor)
+	if err != nil {
+		return err
+	}
+	checks.Cover(&f.known)
+	f.known.Cover(max(successor.Predecessor.Treasuries, 1)-1, 0)
+	f.known.Cover(0, successor.Policy.Addresses)
+	nodes, err := f.openLedgers(ctx, successor)
 	if err != nil {
 		return err
 	}
 	defer nodes.close()
-	if err := host.CheckAddress(ctx, nodes.of(successor.Wallet().Script()), successor); err != nil {
+	if err := checkHeir(ctx, &nodes, successor, checks); err != nil {
 		return err
 	}
-	f.known.Addresses = max(f.known.Addresses, successor.Policy.Addresses)
-	if err := nodes.search(ctx, seat.Charter.Address(), f.known); err != nil {
-		return err
+	return f.sign(ctx, nodes.own, move, successor, path)
+}
+
+// checkHeir fails unless the successor can keep the funds. Its further treasuries' addresses follow from its charter, and
+// so from the handover, which must be final before they are paid. Treasury 0's follows from the keys alone, so a
+// successor of one treasury can still be founded anew.
+func checkHeir(ctx context.Context, nodes *ledgerNodes, successor *charter.Charter, checks statements) error {
+	if p := successor.Predecessor; p.Salvage != "" && p.Treasuries > 0 {
+		if err := checks.against(ctx, nodes.own, checks.CheckCurrent); err != nil {
+			return fmt.Errorf("the move would make this handover final: %w", err)
+		}
 	}
-	script := seat.Charter.Wallet().Script()
-	coins := salvage.Unspent(nodes.own, script)
+	return host.CheckAddress(ctx, nodes.of(successor.Wallet().Script()), successor)
+}
+
+func (f *moveFlags) sign(ctx context.Context, node ledger.Node, move *salvage.Move, successor *charter.Charter, path string) error {
+	old := f.seat.Charter
+	coins := salvage.Unspent(node, old)
 	if err := readOrChoose(ctx, move, path, coins); err != nil {
 		return err
 	}
@@ -93,14 +113,16 @@ func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
 		_, err := fmt.Fprintln(stdout, "Dry run: nothing was signed.")
 		return err
 	}
-	member, _ := secrets.Place(seat.Charter)
-	if err := move.Sign(ctx, coins, member, secrets.Wallet); err != nil {
+	if err := move.Sign(ctx, coins, f.member(), f.secrets.Wallet); err != nil {
 		return err
 	}
-	if err := endSigner(c, seat); err != nil { // before the signature leaves this process
+	if err := f.saveDeposits(ctx, node, path); err != nil { // after the coins were read, so that it has them all
 		return err
 	}
-	return passOn(ctx, move, path, nodes.own.Watch(script), seat.Charter.Threshold)
+	if err := f.end(); err != nil { // before the signature leaves this process
+		return err
+	}
+	return passOn(ctx, move, path, node.Watch(old.Wallet().Script()), old.Threshold)
 }
 
 func readOrChoose(ctx context.Context, move *salvage.Move, path string, coins salvage.Coins) error {
@@ -117,13 +139,18 @@ func readOrChoose(ctx context.Context, move *salvage.Move, path string, coins sa
 }
 
 // checkFolder fails if the signer runs, since the move would halt a live group, or if it has run on after the salvage.
-func (f *moveFlags) checkFolder(c *config.Config, seat config.Seat, secrets *keys.Signer, successor *charter.Charter) error {
+func (f *moveFlags) checkFolder(successor *charter.Charter) error {
 	if f.withoutData {
 		return nil
 	}
-	return f.readFolder(c, seat, secrets, func(disk treasury.Remains) error {
-		if inherited := successor.Predecessor.Requests; disk.Requests() > inherited {
-			return fmt.Errorf("the successor begins with %d requests, and this data folder has %d: salvage this one", inherited, disk.Requests())
+	return f.readRemains(func(disk treasury.Remains) error {
+		switch p := successor.Predecessor; {
+		case disk.Requests() > p.Requests:
+			return fmt.Errorf("the successor begins with %d requests, and this data folder has %d: salvage this one", p.Requests, disk.Requests())
+		case disk.Treasuries() > max(p.Treasuries, 1):
+			return fmt.Errorf("the successor begins with %d treasuries, and the group had %d: salvage this folder", max(p.Treasuries, 1), disk.Treasuries())
+		case p.Salvage == "" && successor.PlanVersion >= charter.FirstSalvagePlan && !disk.Closed():
+			return errors.New("the successor takes this group for closed, and would ask for no checks; an earlier release wrote its handover, so salvage again")
 		}
 		return nil
 	})
@@ -143,6 +170,6 @@ func passOn(ctx context.Context, move *salvage.Move, path string, coins ledger.L
 	if err := move.Submit(ctx, coins); err != nil {
 		return err
 	}
-	_, err := fmt.Fprintln(stdout, "The ledger has taken the move. Once that is confirmed, 'quorate succession check' shows what is left.")
+	_, err := fmt.Fprintln(stdout, "The ledger has taken the move. Once that is confirmed, 'quorate succession check --successor CHARTER' shows what is left.")
 	return err
 }

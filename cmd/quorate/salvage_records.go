@@ -12,6 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
 	"quorate/internal/ops/payouts"
 	"quorate/internal/ops/succession/salvage"
 )
@@ -21,14 +23,18 @@ type recordFlags struct{ requests, unpaid, ids []string }
 
 func (f *recordFlags) bind(cmd *cobra.Command, columns string) {
 	flags := cmd.Flags()
-	flags.StringArrayVar(&f.requests, "requests", nil, "a requester's own records, as `NAME=FILE` with the columns "+columns)
+	flags.StringArrayVar(&f.requests, "requests", nil, "a requester's own records, as `NAME=FILE` with the columns "+columns+"; NAME is 3/shop in treasury 3, and all/shop with a column treasury")
 	flags.StringArrayVar(&f.ids, "ids", nil, "`NAME=FORM`, for a requester or one file: whether its ids are \"exact\", or marked and padded as in a \"payout\" file; needed only where the two differ")
 }
 
 func (f *recordFlags) read(network bitcoin.Network) (records salvage.Records, err error) {
 	for _, value := range f.requests {
-		name, _, _ := strings.Cut(value, "=")
-		records.From = append(records.From, name)
+		who, _, _ := strings.Cut(value, "=")
+		if n, name, _ := cutRequester(who); n == request.All { // eachRow has the error
+			records.Everywhere = append(records.Everywhere, name)
+		} else {
+			records.From = append(records.From, request.Qualify(n, name))
+		}
 	}
 	err = f.eachRow(network, func(requester string, row payouts.Row) error {
 		records.Sent = append(records.Sent, salvage.Sent{Requester: requester, Withdrawal: row.Withdrawal})
@@ -37,6 +43,30 @@ func (f *recordFlags) read(network bitcoin.Network) (records salvage.Records, er
 	return records, err
 }
 
+// cutRequester reads shop, 3/shop or all/shop.
+func cutRequester(value string) (n uint32, name string, err error) {
+	if n, name, err = cutTreasury(value); err == nil {
+		err = charter.CheckName(name)
+	}
+	return n, name, err
+}
+
+// treasuryOf returns that of a row, in a file that was given for treasury n or for all. Its cell is a number, or as
+// --treasury takes it. Under the wrong treasury, the id would be free to be paid again.
+func treasuryOf(row payouts.Row, n uint32, name string) (uint32, error) {
+	stated, ok := request.ParseTreasury(row.Treasury[strings.LastIndex(row.Treasury, ".")+1:])
+	switch ok = ok && stated < charter.MaxTreasuries; {
+	case n == request.All && !ok:
+		return 0, fmt.Errorf("the column treasury must have a number, such as 3 or main.3, and has %q", row.Treasury)
+	case n == request.All:
+		return stated, nil
+	case ok && stated != n:
+		return 0, fmt.Errorf("it is treasury %d's, and the file was given for treasury %d; give one of several treasuries as all/%s", stated, n, name)
+	}
+	return n, nil
+}
+
+// eachRow passes each row with its requester, as [request.Qualify] names it.
 func (f *recordFlags) eachRow(network bitcoin.Network, each func(requester string, row payouts.Row) error) error {
 	forms := map[string]string{}
 	for _, value := range f.ids {
@@ -50,8 +80,9 @@ func (f *recordFlags) eachRow(network bitcoin.Network, each func(requester strin
 	unused := maps.Clone(forms) // a mistyped path would leave its file to the requester's form
 	for _, value := range slices.Concat(f.requests, f.unpaid) {
 		name, path, ok := strings.Cut(value, "=")
-		if !ok {
-			return usageError("--requests and --unpaid take a requester's name and a file, as in shop=sent.csv")
+		n, bare, err := cutRequester(name)
+		if !ok || err != nil {
+			return usageError("--requests and --unpaid take a requester's name and a file, as in shop=sent.csv, 3/shop=sent.csv or all/shop=sent.csv")
 		}
 		delete(unused, name)
 		delete(unused, path)
@@ -60,7 +91,11 @@ func (f *recordFlags) eachRow(network bitcoin.Network, each func(requester strin
 			return fmt.Errorf("%s: %w", path, err)
 		}
 		for _, row := range rows {
-			if err := each(name, row); err != nil {
+			treasury, err := treasuryOf(row, n, bare)
+			if err == nil {
+				err = each(request.Qualify(treasury, bare), row)
+			}
+			if err != nil {
 				return fmt.Errorf("%s: row %d: %w", path, row.Line, err)
 			}
 		}

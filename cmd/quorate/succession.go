@@ -23,7 +23,7 @@ func init() {
 }
 
 func closeCommand() *cobra.Command {
-	cmd := withUnpaidFinal(&cobra.Command{
+	cmd := withInheritedChecks(&cobra.Command{
 		Use:   "close",
 		Short: "Vote to stop admitting requests FOR GOOD",
 		Long: `Vote to stop admitting requests FOR GOOD. It can't be undone.
@@ -86,6 +86,8 @@ func printHandover(sum succession.Summary, unpaid string) {
 	if sum.Unassigned > 0 {
 		fmt.Fprintf(stdout, "in doubt  %d payments have no id, and %d further requests fit them; see 'quorate succession unassigned' at the successor\n",
 			sum.Unassigned, sum.Ambiguous)
+	} else if sum.Ambiguous > 0 {
+		fmt.Fprintf(stdout, "in doubt  %d further requests, which may have been signed from a deposit that no folder shows\n", sum.Ambiguous)
 	}
 }
 
@@ -168,6 +170,13 @@ func addPredecessor(c *charter.Charter, path string) (*charter.Charter, error) {
 }
 
 func describePredecessor(c *charter.Charter) string {
+	if kind := c.Predecessor.Salvage; kind != "" {
+		return fmt.Sprintf("%s; salvaged, %s", describeHandover(c), kind)
+	}
+	return describeHandover(c)
+}
+
+func describeHandover(c *charter.Charter) string {
 	switch p := c.Predecessor; {
 	case p.Treasuries > 0:
 		return fmt.Sprintf("%s, with %d requests in %d treasuries and the digest %x", p.Address, p.Requests, p.Treasuries, p.Digest)

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 
@@ -69,13 +68,4 @@ func readEstate(path string) (e succession.Estate, err error) {
 		return e, fmt.Errorf("%s: %w", path, err)
 	}
 	return e, nil
-}
-
-// adviseOnSeveral adds the way out for a stopped group of several treasuries.
-func adviseOnSeveral(err error) error {
-	if !errors.Is(err, succession.ErrSeveral) {
-		return err
-	}
-	return fmt.Errorf("%w.\nBring the group back with 'quorate backup restore'. Failing that, move its funds with descriptor wallets. "+
-		"A new group would pay its ids again, so settle those from the ledger, and never send one there", err)
 }

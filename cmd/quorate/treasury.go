@@ -31,7 +31,7 @@ only says so. To create more with the same policies, give --first.`,
 	}
 	copies := cmd.Flags().Int("copies", 1, "create this many treasuries for each policy")
 	first := cmd.Flags().Uint32("first", 0, "the `number` that the first of them must get (default: the next)")
-	return approvalCommand(cmd, func(s session, now review.Rules, files []string) (change charter.Change, err error) {
+	return approvalCommand(withInheritedChecks(cmd), func(s session, now review.Rules, files []string) (change charter.Change, err error) {
 		if *copies < 1 || *copies > charter.MaxCreated/len(files) {
 			return change, usageError("one vote creates 1 to %d treasuries", charter.MaxCreated)
 		}
@@ -57,7 +57,7 @@ Its ids still answer, and its number is never used again. Another vote can chang
 		Args: cobra.NoArgs,
 	}
 	to := cmd.Flags().String("to", "", "`address` that gets the funds")
-	return approvalCommand(withUnpaidFinal(cmd), func(s session, now review.Rules, _ []string) (charter.Change, error) {
+	return approvalCommand(withInheritedChecks(cmd), func(s session, now review.Rules, _ []string) (charter.Change, error) {
 		if *to == "" || s.treasury == "" {
 			return charter.Change{}, usageError("name the treasury with --treasury, and where its funds go with --to")
 		}

@@ -179,13 +179,7 @@ func (v *vote) show(ctx context.Context) (err error) {
 			v.due, err = showGroupDue(ctx, v.session)
 			return err
 		}
-		if v.due, err = showDue(ctx, v.session); err == nil && !v.dryRun {
-			err = checkInherited(ctx, v.cmd, v.session, "resume")
-		}
-	case charter.Close:
-		if !v.dryRun {
-			err = checkInherited(ctx, v.cmd, v.atFirst(), "succession close")
-		}
+		v.due, err = showDue(ctx, v.session)
 	}
 	return err
 }
@@ -200,6 +194,9 @@ func (v *vote) sign(expires time.Time) (*charter.Approval, error) {
 
 // cast sends the approval, and fails unless it counted.
 func (v *vote) cast(ctx context.Context, expires time.Time) error {
+	if err := v.checkSuccessor(ctx); err != nil {
+		return err
+	}
 	approval, err := v.sign(expires)
 	if err != nil {
 		return err

@@ -2,10 +2,11 @@ package chain
 
 import (
 	"context"
-	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/chain/btc"
 	"quorate/internal/chain/btc/rpc"
 	"quorate/internal/core/ledger"
@@ -14,67 +15,65 @@ import (
 )
 
 const (
-	// searchGap is how many addresses [Search] looks past the last that it knows of.
-	searchGap = 10_000
-	// It looks for further treasuries at the first addresses of the first few. They are numbered in order.
-	probedTreasuries, probedAddresses = 20, 100
+	// [Search] looks past the last address that it knows of in each treasury: by an equal share of searchBudget, within these bounds.
+	leastGap, mostGap, searchBudget = 100, 10_000, 1_000_000
+	// It looks at the first addresses of so many treasuries past the last that it knows of. They are numbered in order.
+	treasuryGap = 20
 )
 
-// Known is what a command has heard of the addresses of a group that can't be asked.
-type Known struct {
-	Addresses   uint32 // treasury 0 had at least so many deposit addresses
-	OneTreasury bool   // there was never a second
-}
-
 // Search is [ForCommand] for a group that can't be asked what it watches. The simulated ledger remembers that.
-// Bitcoin doesn't, so there the range grows, as a wallet's does, until its last searchGap addresses have had no coin.
-// Search also returns the last index that it looked at, or 0 if the node knows them all.
-func Search(ctx context.Context, t *directory.Treasury, own rpc.Endpoint, known Known) (ledger.Node, uint32, error) {
+// Bitcoin doesn't, so there the extent grows from the known one, as a wallet's does, until its last addresses and
+// treasuries have had no coin. Search also returns all that it looked at, or nil if the node knows it.
+func Search(ctx context.Context, t *directory.Treasury, own rpc.Endpoint, known ledger.Extent) (ledger.Node, ledger.Extent, error) {
 	c := t.Charter
 	if !c.OnBitcoin() || c.Deriver() == nil {
 		node, err := ForCommand(t, own)
-		return node, 0, err
+		return node, nil, err
 	}
 	cfg := btc.Config{Charter: c, Endpoint: own}
-	if cache, err := os.UserCacheDir(); err == nil { // an index never stops watching, so each kind of search has its own
-		cfg.Dir = filepath.Join(cache, "quorate", fmt.Sprint(indexName(c), "-search-", len(known.ranges(0))))
+	if cache, err := os.UserCacheDir(); err == nil { // an index never stops watching, so a search has its own
+		cfg.Dir = filepath.Join(cache, "quorate", indexName(c)+"-search")
 	}
-	beyond := func(index uint32) uint32 { return uint32(min(uint64(index)+searchGap, charter.MaxAddresses)) }
-	for end := beyond(max(known.Addresses, c.Policy.Addresses)); ; {
-		node, err := btc.Open(cfg) // anew for each range, since only that corrects the spends from outside the last
+	known = slices.Clone(known)
+	known.Cover(0, c.Policy.Addresses)
+	gap := uint32(min(max(searchBudget/len(known), leastGap), mostGap))
+	for {
+		node, err := btc.Open(cfg) // anew for each extent, since only that corrects the spends from outside the last
 		if err != nil {
-			return nil, 0, err
+			return nil, nil, err
 		}
-		node.Ordered(0, func(int) []ledger.Range { return known.ranges(end) })
-		last, err := lastPaid(ctx, node)
-		if err == nil && beyond(last) <= end {
-			return node, end, nil
+		searched := beyond(known, gap)
+		node.Ordered(0, func(int) []ledger.Range { return searched.Ranges() })
+		grown, err := coverDeposits(ctx, node, &known)
+		if err == nil && !grown {
+			return node, searched, nil
 		}
 		if node.Close(); err != nil {
-			return nil, 0, err
+			return nil, nil, err
 		}
-		end = beyond(2 * last)
 	}
 }
 
-func (k Known) ranges(addresses uint32) []ledger.Range {
-	all := []ledger.Range{{Addresses: addresses}}
-	for n := uint32(1); n <= probedTreasuries && !k.OneTreasury; n++ {
-		all = append(all, ledger.Range{Treasury: n, Addresses: probedAddresses})
+func beyond(known ledger.Extent, gap uint32) (wider ledger.Extent) {
+	for _, addresses := range known {
+		wider = append(wider, min(addresses+gap, charter.MaxAddresses))
 	}
-	return all
+	return append(wider, slices.Repeat([]uint32{leastGap}, min(treasuryGap, charter.MaxTreasuries-len(known)))...)
 }
 
-// lastPaid returns the highest index at which treasury 0 has had a deposit.
-func lastPaid(ctx context.Context, l ledger.Ledger) (last uint32, err error) {
+// coverDeposits widens known to every address that has had a deposit, and reports whether it lacked any. It doubles
+// a count that it raises, so that few passes are needed.
+func coverDeposits(ctx context.Context, l ledger.Ledger, known *ledger.Extent) (grown bool, err error) {
 	head, err := l.Settle(ctx)
 	if err != nil {
-		return 0, err
+		return false, err
 	}
 	err = ledger.EachDeposit(ctx, l, head, func(d ledger.Deposit) {
-		if d.Treasury == 0 {
-			last = max(last, d.Index)
+		index := bitcoin.Place{Treasury: d.Treasury, Index: d.Index}.Needs()
+		if !known.Covers(d.Treasury, index) {
+			known.Cover(d.Treasury, min(2*index, charter.MaxAddresses))
+			grown = true
 		}
 	})
-	return last, err
+	return grown, err
 }

@@ -19,7 +19,7 @@ func TestASuccessorTakesTheFundsAndPaysNoIDAgain(t *testing.T) {
 	w := start(t)
 	w.pay("a")
 	w.vote("succession", "close")
-	old, file := w.Group, filepath.Join(w.Dir, "handover")
+	file := filepath.Join(w.Dir, "handover")
 	w.as(0, "succession", "export", file)
 	successor := w.found(regtest.Options{Name: "successor", Nodes: w.Nodes, Handover: file})
 	w.vote("succession", "sweep", filepath.Join(successor.Dir, "charter.toml"))
@@ -27,8 +27,6 @@ func TestASuccessorTakesTheFundsAndPaysNoIDAgain(t *testing.T) {
 		w.mine(1)
 	}
 	w.Group = successor
-	w.refuses("list that treasury in the directory", "resume", "--key", w.File(0, "signer.key"), "--node", w.File(0, "signer.toml"))
-	w.must(w.List(old))
 	w.vote("resume", "--treasury", "successor")
 	w.pay("b")
 	w.must(w.miner.CheckPaidOnce(w.ctx, w.reach("a", client.Confirmed)))
@@ -57,6 +55,13 @@ func (w *world) salvagingUncounted(flags ...string) []string {
 	return append([]string{"succession", "salvage", "--config", w.File(0, "signer.toml"), "--requests", "exchange=sent.csv", "handover"}, flags...)
 }
 
+// check has three operators sign for a handover that has no unpaid id.
+func (w *world) check() {
+	for operator := range 3 {
+		w.run("succession", "check", "--config", w.File(operator, "signer.toml"), "handover")
+	}
+}
+
 func (w *world) moveTo(successor *regtest.Group, flags ...string) {
 	for operator := 4; operator >= 0; operator-- { // the last gives the move to the miner
 		move := []string{"succession", "move", "--config", w.File(operator, "signer.toml"), "--fee-rate", "1", filepath.Join(successor.Dir, "charter.toml"), "move"}
@@ -72,14 +77,16 @@ func TestADeadGroupIsSalvagedFromTheChain(t *testing.T) {
 	w.deposit(wire.NewTxOut(coin, w.Script(0, 50)))
 	old := w.Group
 	w.run(w.salvaging()...)
+	w.check()
 	successor := w.found(regtest.Options{Name: "successor", Nodes: w.Nodes, Handover: filepath.Join(w.Dir, "handover")})
 	w.moveTo(successor)
 	if out := w.run("succession", "check", "--treasuries", "1", "--config", w.File(1, "signer.toml"), "--foreign", successor.Charter.Address(), "handover"); !strings.Contains(out, "unspent   0 ") {
 		t.Error(out)
 	}
 	w.Group = successor
+	w.refuses("list that treasury in the directory", "resume", "--checks", old.Dir, "--key", w.File(0, "signer.key"), "--node", w.File(0, "signer.toml"))
 	w.must(w.List(old))
-	w.vote("resume", "--treasury", "successor")
+	w.vote("resume", "--treasury", "successor", "--checks", old.Dir)
 	w.pay("b")
 	w.must(w.miner.CheckPaidOnce(w.ctx, w.reach("a", client.Confirmed)))
 }
@@ -98,8 +105,8 @@ func TestASalvageWithoutDataFindsWhatLaterVotesAdded(t *testing.T) {
 	finds(12)
 	finds(13, "--addresses", "70000")
 	w.deposit(wire.NewTxOut(coin, w.Script(1, 0)))
-	w.refuses("knows of treasury 1", w.salvaging("--without-data")...)
-	finds(13, "--addresses", "70000", "--one-treasury")
+	w.refuses("whoever used treasury 1", w.salvaging("--without-data")...)
+	finds(14, "--addresses", "70000", "--requests", "1/exchange=sent.csv")
 }
 
 // fundSecond creates treasury 1, with a coin on a deposit address, and has the client speak of that.
@@ -138,12 +145,32 @@ func TestASuccessorTakesOverASecondTreasury(t *testing.T) {
 
 func TestNoSalvageLeavesOutASecondTreasury(t *testing.T) {
 	w := start(t)
+	first := w.Group
+	w.pay("first")
 	w.fundSecond()
 	w.pay("a")
 	w.kill()
-	w.refuses("the data folder has 2", w.salvaging()...)
-	w.refuses("knows of treasury 1", w.salvaging("--without-data")...)
-	w.refuses("an address that was not searched", w.salvaging("--without-data", "--one-treasury")...)
+	w.deposit(wire.NewTxOut(coin, w.Script(1, 77)))
+	for _, flags := range [][]string{{"--without-data", "--treasuries", "1"}, nil} {
+		if out := w.run(w.salvagingUncounted(append(flags, "--requests", "all/exchange=sent.csv")...)...); !strings.Contains(out, "2 treasuries") {
+			t.Fatal(out)
+		}
+	}
+	w.check()
+	successor := w.found(regtest.Options{Name: "successor", Nodes: w.Nodes, Handover: filepath.Join(w.Dir, "handover"), Requester: w.Requester})
+	w.moveTo(successor)
+	out := w.run("succession", "check", "--config", w.File(3, "signer.toml"), "--successor", filepath.Join(successor.Dir, "charter.toml"), "handover")
+	deposits, err := os.ReadFile(filepath.Join(w.Dir, "move.deposits.csv"))
+	if w.must(err); !strings.Contains(out, "unspent   0 ") || !strings.Contains(string(deposits), fmt.Sprint("\n1,77,", coin, ",")) {
+		t.Errorf("%s\n%s", out, deposits)
+	}
+	w.Group = successor
+	w.must(w.List(first))
+	w.vote("resume", "--treasury", "successor", "--checks", first.Dir)
+	w.must(w.miner.CheckPaidOnce(w.ctx, w.reach("first", client.Confirmed)))
+	w.useSecond()
+	w.pay("b")
+	w.must(w.miner.CheckPaidOnce(w.ctx, w.reach("a", client.Confirmed)))
 }
 
 // Such a treasury has paid nothing. But it may have refused an id, which the successor's treasury 1 would then pay.
@@ -153,6 +180,6 @@ func TestASalvageNoticesATreasuryThatHadNoCoin(t *testing.T) {
 	w.enact(charter.Change{Action: charter.Create, Treasury: charter.Group, Creates: charter.NewCreation(1, []*charter.Policy{&w.Charter.Policy})})
 	w.kill()
 	w.refuses("give --treasuries", w.salvagingUncounted("--without-data")...)
-	w.refuses("several treasuries", w.salvagingUncounted("--without-data", "--treasuries", "2")...)
+	w.refuses("whoever used treasury 1", w.salvagingUncounted("--without-data", "--treasuries", "2")...)
 	w.refuses("give --treasuries", "succession", "check", "--config", w.File(1, "signer.toml"), "--without-data", "handover")
 }

@@ -139,7 +139,7 @@ func TestChangesThatAGroupOfTreasuriesRefuses(t *testing.T) {
 			t.Errorf("%v: got %v, want %q and no effect", change.Action, err, want)
 		}
 	}
-	if _, err := w.Remains().Header(0); err == nil {
+	if h := must(w.Remains().Header(0)); h.Treasuries != w.Treasuries() {
 		t.Error("a salvage would leave a treasury out")
 	}
 }

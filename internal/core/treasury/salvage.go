@@ -4,8 +4,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 
+	"quorate/internal/base/codec"
 	"quorate/internal/base/store"
+	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/handover"
 	"quorate/internal/core/treasury/paged"
@@ -15,70 +18,144 @@ import (
 
 // Remains is what one stopped signer knows of a group that can't close. No quorum stands behind it,
 // so it says only which transaction was planned for a request, and the ledger says whether that paid.
-type Remains struct{ t *Treasury }
+//
+// Requesters are named across the group, as by [request.Qualify].
+type Remains struct {
+	t    *Treasury
+	lost bool
+	*hearsay
+}
+
+// hearsay is what a salvage has heard of the time after the signer's state.
+type hearsay struct {
+	treasuries uint32
+	books      map[uint32]*rules.Book // those with added names; an account may leave the cache
+}
 
 // Remains ends a treasury's use: it must not be applied to or flushed again.
-func (t *Treasury) Remains() Remains { return Remains{t} }
-
-// NoRemains stands for a signer that has lost its state. The store must be empty.
-func NoRemains(empty store.KV, c *charter.Charter) Remains {
-	t := newTreasury(empty, c)
-	t.first().rules.TraceAncestors()
-	return t.Remains()
+func (t *Treasury) Remains() Remains {
+	return Remains{t: t, hearsay: &hearsay{t.Treasuries(), map[uint32]*rules.Book{}}}
 }
+
+// NoRemains stands for a signer that has lost its state. It knows what the group was founded with, but for its coins.
+// The store must be empty, and inherited is as the handover of [Found].
+func NoRemains(empty store.KV, c *charter.Charter, inherited io.Reader) (r Remains, err error) {
+	defer paged.Catch(&err)
+	t := newTreasury(empty, c)
+	if err := t.inherit(inherited, new(store.Batch)); err != nil {
+		return r, err
+	}
+	t.enrolFirst()
+	r = t.Remains()
+	r.lost = true
+	return r, nil
+}
+
+// Lost reports whether these are [NoRemains].
+func (r Remains) Lost() bool { return r.lost }
+
+// Closed reports whether the signer had seen the whole group close.
+func (r Remains) Closed() bool { return r.t.Closed() }
 
 // Charter returns the group's.
 func (r Remains) Charter() *charter.Charter { return r.t.charter }
 
-// Policy returns the last one that the signer knew of. The group may have changed it since.
+// Policy returns the last of treasury 0 that the signer knew of. The group may have changed it since.
 func (r Remains) Policy() *charter.Policy { return r.t.first().rules.Policy() }
 
-// Treasuries returns how many the signer knew of. Everything else here is about treasury 0.
-func (r Remains) Treasuries() uint32 { return r.t.Treasuries() }
+// KnownTreasuries returns how many the signer knew of.
+func (r Remains) KnownTreasuries() uint32 { return r.t.Treasuries() }
+
+// Treasuries also counts those of [Remains.AddTreasuries].
+func (r Remains) Treasuries() uint32 { return r.treasuries }
+
+// AddTreasuries makes known that the group had at least so many. Each added one has a policy that lists no key.
+func (r Remains) AddTreasuries(count uint32) { r.treasuries = max(r.treasuries, count) }
+
+func (r Remains) book(n uint32) *rules.Book {
+	if book := r.books[n]; book != nil {
+		return book
+	} else if n < r.KnownTreasuries() {
+		return new(r.t.peek(n).rules)
+	}
+	first := &r.t.charter.Policy
+	return rules.Create(r.t.store, spaceRules, r.t.charter, n, &charter.Policy{MinFeeRate: first.MinFeeRate, MaxFeeRate: first.MaxFeeRate})
+}
+
+// Ranges is [Treasury.Ranges], from the first.
+func (r Remains) Ranges() ([]ledger.Range, error) { return r.t.Ranges(0) }
 
 // Requests returns how many requests are recorded. They are numbered from 1.
 func (r Remains) Requests() uint64 { return r.t.group().records.count }
 
-// Knows reports whether a policy has ever listed the requester.
-func (r Remains) Knows(requester string) bool {
-	_, known := r.t.first().rules.Number(requester)
-	return known
+// Requesters returns each one that a policy has ever listed.
+func (r Remains) Requesters() (all []string, err error) {
+	defer paged.Catch(&err)
+	for n := range r.treasuries {
+		for _, name := range r.book(n).Requesters() {
+			all = append(all, request.Qualify(n, name))
+		}
+	}
+	return all, nil
 }
 
-// Requesters returns the names that it knows.
-func (r Remains) Requesters() []string { return r.t.first().rules.Requesters() }
-
-// AddRequester makes known one that the group listed after this state.
-func (r Remains) AddRequester(name string) { r.t.first().rules.AddName(name) }
+// AddRequester makes known one that the group listed after this state, and its treasury.
+func (r Remains) AddRequester(requester string) (err error) {
+	defer paged.Catch(&err)
+	n, name := request.SplitRequester(requester)
+	r.AddTreasuries(n + 1)
+	r.books[n] = r.book(n)
+	r.books[n].AddName(name)
+	return nil
+}
 
 // Header returns that of a handover with so many requests: the recorded ones, and then the forgotten.
 func (r Remains) Header(requests uint64) (h handover.Header, err error) {
 	defer paged.Catch(&err)
-	if r.t.Treasuries() > 1 {
-		return h, errors.New("the ids of a group with several treasuries can't be salvaged")
+	h = handover.Header{Fingerprint: r.t.charter.Fingerprint(), Address: r.t.charter.Address(), Requests: requests}
+	if r.treasuries > 1 {
+		h.Treasuries = r.treasuries
+	} else {
+		h.Names = r.book(0).AppendNames(nil)
 	}
-	h, _ = r.t.Handover()
-	h.Requests, h.Names, h.Unassigned = requests, r.t.first().rules.AppendNames(nil), r.t.first().unassigned.all()
+	for n := range max(r.t.charter.Predecessor.Treasuries, 1) {
+		h.Unassigned = append(h.Unassigned, r.t.peek(n).unassigned.all()...)
+	}
 	return h, nil
+}
+
+// Bequest returns a treasury's rules, with no funds, and their version.
+func (r Remains) Bequest(n uint32) (left *handover.Bequest, version uint64, err error) {
+	defer paged.Catch(&err)
+	book := r.book(n)
+	left = &handover.Bequest{Names: book.AppendNames(nil), Policy: book.Policy(), Paused: book.Paused()}
+	if left.RetiredTo, _ = book.Successor(); n >= r.KnownTreasuries() {
+		return left, 0, nil
+	}
+	if atClose, closed := r.t.peek(n).bequest(); closed { // the group's sweep retires and resumes it, which is no rule of its own
+		own := handover.ReadBequest(codec.NewReader(atClose.Content))
+		left.RetiredTo, left.Paused = own.RetiredTo, left.Paused || own.Paused
+	}
+	return left, book.Version(), nil
 }
 
 func (r Remains) beganUnderRules1() bool {
 	return r.t.charter.PlanVersion < 2 && !r.t.charter.IsSuccessor()
 }
 
-// CheckNames fails unless a handover has the signer's requesters and keys. With those goes the number of the last
-// request of rules 1. A signer that has recorded none under later rules knows only that it is no less than its own
-// last: it never saw those rules end, or may have ended them itself after a restore.
-func (r Remains) CheckNames(h handover.Header) error {
-	own, err := r.Header(h.Requests)
+// CheckNames fails unless a handover of so many requests has the signer's requesters and keys for a treasury. With
+// those goes the number of the last request of rules 1. A signer that has recorded none under later rules knows only
+// that it is no less than its own last: it never saw those rules end, or may have ended them itself after a restore.
+func (r Remains) CheckNames(treasury uint32, handed []byte, requests uint64) error {
+	own, _, err := r.Bequest(treasury)
 	if err != nil {
 		return err
 	}
-	names, last := rules.CutLastOld(h.Names)
+	names, last := rules.CutLastOld(handed)
 	ownNames, least := rules.CutLastOld(own.Names)
 	most := least
-	if r.beganUnderRules1() && r.Requests() == least {
-		most = h.Requests
+	if treasury == 0 && r.beganUnderRules1() && r.Requests() == least {
+		most = requests
 	}
 	switch {
 	case last < least:
@@ -107,17 +184,23 @@ func (r Remains) Request(number uint64) (found request.Record, err error) {
 	return found, nil
 }
 
-// EachDeposit passes each the deposits that the signer had seen, oldest first.
+// EachDeposit passes each the deposits that the signer had seen, treasury by treasury.
 func (r Remains) EachDeposit(each func(Deposit)) error {
-	for after := uint64(0); ; {
-		page, more, err := r.t.First().Deposits(after, eventsInPage)
-		for _, d := range page {
-			each(d)
+	for n := range r.KnownTreasuries() {
+		a, err := r.t.Account(n)
+		for after, more := uint64(0), true; more && err == nil; {
+			var page []Deposit
+			page, more, err = a.Deposits(after, eventsInPage)
+			for _, d := range page {
+				each(d)
+			}
+			after += uint64(len(page))
 		}
-		if after += uint64(len(page)); err != nil || !more {
+		if err != nil {
 			return err
 		}
 	}
+	return nil
 }
 
 // Position returns how far the signer had read the ledger.
@@ -126,17 +209,22 @@ func (r Remains) Position() uint64 { return r.t.Position() }
 // Confirmed reports whether the signer had seen a recorded request's payment on the ledger.
 func (r Remains) Confirmed(number uint64) (_ bool, err error) {
 	defer paged.Catch(&err)
-	return r.t.first().status(r.t.group().records.get(number)) == request.Confirmed, nil
+	stored := r.t.group().records.get(number)
+	return r.t.ownerOf(stored.requester).status(stored) == request.Confirmed, nil
 }
 
 // Number returns that of the request which a retry of sent would find, or 0. Its requester must be known.
 func (r Remains) Number(sent *request.Record) (number uint64, err error) {
 	defer paged.Catch(&err)
-	requester, _ := r.t.first().rules.Number(sent.Requester)
+	n, name := request.SplitRequester(sent.Requester)
+	book := r.book(n)
+	requester, _ := book.Number(name)
 	if own, found := r.t.group().records.find(hashID(requester, sent.ID), requester, sent.ID); found {
 		return own.number, nil
+	} else if n > 0 {
+		return 0, nil
 	}
-	own, _, possible := r.t.first().searchPast(new(r.t.first().rules.Past(requester)), sent.ID)
+	own, _, possible := r.t.first().searchPast(new(book.Past(requester)), sent.ID)
 	for _, old := range possible {
 		if old.asks(&request.Withdrawal{Script: sent.Script, Amount: sent.Amount}) {
 			return old.number, nil

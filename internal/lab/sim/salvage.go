@@ -3,8 +3,6 @@ package sim
 import (
 	"bytes"
 	"context"
-	"slices"
-	"strings"
 
 	"quorate/client"
 	"quorate/internal/base/bitcoin"
@@ -23,7 +21,7 @@ func (c settledChain) Totals(context.Context, []byte) (ledger.Totals, error) {
 	return ledger.Totals{Head: uint64(len(c.feed)) + 1}, nil
 }
 
-// Books tells which treasuries are watched or have had coins. Without that, a disk from before their creation would be salvaged.
+// Books tells which treasuries are watched or have had coins.
 func (c settledChain) Books(_ context.Context, _ []byte, each func(uint32, ledger.Totals) error) error {
 	for number, deposited := range c.deposited {
 		if _, watched := c.watched[string(c.scriptAt(bitcoin.Place{Treasury: uint32(number)}))]; !watched && deposited == 0 {
@@ -41,7 +39,7 @@ func (c settledChain) Transactions(_ context.Context, _ []byte, _, _ uint64, eac
 	for _, t := range c.accepted {
 		if id := t.ID(); !listed[id] {
 			listed[id] = true
-			if err := each(ledger.Transaction{Raw: t.AppendUnsigned(nil)}); err != nil {
+			if err := each(ledger.Transaction{Treasury: t.Treasury, Raw: t.AppendUnsigned(nil)}); err != nil {
 				return err
 			}
 		}
@@ -58,34 +56,28 @@ func (w *world) salvageGroup() {
 	}
 	plan := pick(w, whole...).process.replica.Treasury()
 	disk := plan.Remains()
-	several := plan.Treasuries() > 1 || slices.ContainsFunc(w.ledger.ranges[:w.ledger.taken], func(r ledger.Range) bool { return r.Treasury > 0 })
 	paid, err := salvage.ReadPayments(context.Background(), settledChain{w.ledger}, w.group.Charter, nil, func(int64) {})
 	var file bytes.Buffer
 	if err == nil {
 		_, err = salvage.Write(&file, disk, paid, w.requestersRecords(disk))
 	}
-	if several {
-		if w.count("many: salvage refused"); err == nil || !strings.Contains(err.Error(), "several treasuries") {
-			w.fail("salvage: the disk or the ledger knows of several treasuries, and it gives %v", err)
-		}
-		return
-	} else if err != nil {
+	if disk.Treasuries() > 1 {
+		w.count("many: salvaged")
+	}
+	if err != nil {
 		w.fail("salvage: true records are refused: %v", err)
 		return
 	}
 	in, err := handover.NewReader(bytes.NewReader(file.Bytes()))
 	must(err)
-	w.checkSalvaged(w.foundSuccessor(file.Bytes()), ops.Contents(in.Unassigned))
+	w.checkSalvaged(w.foundSuccessor(file.Bytes()), ops.ContentsOf(in.Unassigned))
 }
 
 func (w *world) requestersRecords(disk treasury.Remains) (records salvage.Records) {
 	careless := w.oneIn(2)
 	for _, i := range w.rng.Perm(len(w.clients.requests)) {
 		r := w.clients.requests[i]
-		if r.treasury > 0 { // the command takes no such name
-			continue
-		}
-		if disk.AddRequester(r.requester); careless && w.oneIn(3) {
+		if must(disk.AddRequester(r.requester)); careless && w.oneIn(3) {
 			continue
 		}
 		for _, v := range r.versions {
@@ -93,12 +85,17 @@ func (w *world) requestersRecords(disk treasury.Remains) (records salvage.Record
 			records.Sent = append(records.Sent, salvage.Sent{Requester: r.requester, Withdrawal: sent})
 		}
 	}
-	records.From = disk.Requesters()
+	all, err := disk.Requesters()
+	must(err)
+	for _, requester := range all {
+		_, name := request.SplitRequester(requester)
+		records.Everywhere = append(records.Everywhere, name)
+	}
 	return records
 }
 
 // checkSalvaged goes by the ledger alone. Each version of a request has a script of its own.
-func (w *world) checkSalvaged(successor *treasury.Treasury, unassigned map[handover.Content]bool) {
+func (w *world) checkSalvaged(successor *treasury.Treasury, unassigned ops.Contents) {
 	paidBy := map[string]bitcoin.Outpoint{}
 	for _, t := range w.ledger.accepted {
 		id := t.ID()
@@ -119,7 +116,7 @@ func (w *world) checkSalvaged(successor *treasury.Treasury, unassigned map[hando
 			if _, paid := paidBy[string(v.script)]; !paid {
 				continue
 			}
-			if w.count("salvage: payment left unassigned"); !unassigned[handover.Content{Script: string(v.script), Amount: v.amount}] {
+			if w.count("salvage: payment left unassigned"); !unassigned.Fits(&request.Record{Requester: r.requester, Script: v.script, Amount: v.amount}) {
 				w.fail("promise 1: %s was paid, and the successor has it as %v", r.id, got.Status)
 			}
 		}

@@ -37,9 +37,9 @@ type Row struct {
 	Line int
 	client.Withdrawal
 	Altered bool // the id is not its cell, letter for letter
-	// TxID and Vout are the cells of those columns, if the file has them.
-	TxID, Vout string
-	sent       bool // the file is one of results, and shows that the group knew this id
+	// TxID, Vout and Treasury are the cells of those columns, if the file has them.
+	TxID, Vout, Treasury string
+	sent                 bool // the file is one of results, and shows that the group knew this id
 }
 
 // Statement is what the payer says of a file. Each field is the flag of that name.
@@ -197,7 +197,11 @@ func (r *reader) take(row table.Row) {
 		r.problems.add(row.Line, "%v", explain(err))
 		return
 	}
-	if first := max(r.lineOf[w.ID], r.file.leftOut[w.ID]); first > 0 && !r.exactIDs {
+	treasury, key := row.Cell(slices.Index(r.Names, "treasury")), w.ID
+	if r.record { // it may span treasuries, and each has its own ids
+		key = treasury + "\n" + w.ID
+	}
+	if first := max(r.lineOf[key], r.file.leftOut[w.ID]); first > 0 && !r.exactIDs {
 		r.problems.add(row.Line, "the id %q is also in row %d", w.ID, first)
 		return
 	}
@@ -209,11 +213,12 @@ func (r *reader) take(row table.Row) {
 	r.widths.see(r.layout, row)
 	r.all.add(w.Amount)
 	r.chosen.add(w.Amount)
-	r.lineOf[w.ID] = row.Line
+	r.lineOf[key] = row.Line
 	status := row.Cell(r.status)
 	r.file.Rows = append(r.file.Rows, Row{
 		Line: row.Line, Withdrawal: w, Altered: w.ID != row.Cells[r.id], sent: status != "" && status != client.Unknown.String(),
 		TxID: row.Cell(max(slices.Index(r.Names, "txid"), slices.Index(r.Names, "tx id"))), Vout: row.Cell(slices.Index(r.Names, "vout")),
+		Treasury: treasury,
 	})
 }
 

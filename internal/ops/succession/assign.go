@@ -3,6 +3,7 @@ package succession
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
@@ -12,24 +13,38 @@ import (
 
 // Doubts is what a salvage has left for a successor's operators to settle.
 type Doubts struct {
-	Payments []handover.Payment // those with no id, in the ledger's order
+	Payments []handover.Payment // those with no id, by treasury and then in the ledger's order
 	Requests []request.Record   // the inherited ones that have no payment, and fit one of those
 }
 
-// ReadDoubts calls progress with the number of requests read so far.
-func ReadDoubts(ctx context.Context, g Group, progress func(read int64)) (d Doubts, err error) {
-	if d.Payments, err = readUnassigned(ctx, g); err != nil || len(d.Payments) == 0 {
+// ReadDoubts returns those of one treasury, or of [request.All]. first is the client of treasury 0, and of returns any other's.
+// It calls progress with the number of requests read so far.
+func ReadDoubts(ctx context.Context, first Group, of func(uint32) (Group, error), treasury uint32, progress func(read int64)) (d Doubts, err error) {
+	if d.Payments, err = readUnassigned(ctx, first); err != nil {
 		return d, err
 	}
-	unassigned, read := Contents(d.Payments), 0
+	d.Payments = slices.DeleteFunc(d.Payments, func(p handover.Payment) bool { return treasury != request.All && p.Treasury != treasury })
+	unassigned, read := ContentsOf(d.Payments), 0
 	step := func(more int) { read += more; progress(int64(read)) }
-	err = eachRequest(ctx, g, request.Received, 0, g.Charter().Predecessor.Requests, step, func(r *request.Record) bool {
-		if unassigned[handover.ContentOf(r)] {
-			d.Requests = append(d.Requests, *r)
+	for i, p := range d.Payments {
+		if i > 0 && p.Treasury == d.Payments[i-1].Treasury {
+			continue
 		}
-		return true
-	})
-	return d, err
+		g, err := of(p.Treasury)
+		if err != nil {
+			return d, err
+		}
+		err = eachRequest(ctx, g, request.Received, 0, g.Charter().Predecessor.Requests, step, func(r *request.Record) bool {
+			if unassigned.Fits(r) {
+				d.Requests = append(d.Requests, *r)
+			}
+			return true
+		})
+		if err != nil {
+			return d, err
+		}
+	}
+	return d, nil
 }
 
 func readUnassigned(ctx context.Context, g Group) (all []handover.Payment, err error) {
@@ -44,7 +59,7 @@ func readUnassigned(ctx context.Context, g Group) (all []handover.Payment, err e
 				return nil, err
 			}
 			content := handover.Content{Script: string(p.Script), Amount: bitcoin.Amount(p.Amount)}
-			all = append(all, handover.Payment{Outpoint: bitcoin.Outpoint{TxID: txid, Index: p.Vout}, Content: content})
+			all = append(all, handover.Payment{Outpoint: bitcoin.Outpoint{TxID: txid, Index: p.Vout}, Content: content, Treasury: p.Treasury})
 		}
 		more = told.More
 	}
@@ -59,14 +74,28 @@ type Told struct {
 
 // Settle returns the assignments that follow from the books, and from the scripts that no request paid. They are in the
 // ledger's order, so that every operator gets the same list. It passes over what the books say of other payments, and
-// fails if they contradict the ledger or themselves.
+// fails if they contradict the ledger or themselves. The doubts must be one treasury's.
+//
+// No payment is foreign while it fits a request that has none: that id would pass for unpaid, and be sent again.
 func (d Doubts) Settle(books []Told, foreign map[string]bool) (list []charter.Assignment, err error) {
 	owners, err := d.owners(books)
 	if err != nil {
 		return nil, err
 	}
+	paid, unpaid := map[uint64]bool{}, map[handover.Content]*request.Record{}
+	for _, number := range owners {
+		paid[number] = true
+	}
+	for i, r := range d.Requests {
+		if !paid[r.Number] {
+			unpaid[handover.ContentOf(&r)] = &d.Requests[i]
+		}
+	}
 	for _, p := range d.Payments {
-		if number := owners[p.Outpoint]; number != 0 || foreign[p.Script] {
+		number := owners[p.Outpoint]
+		if r := unpaid[p.Content]; number == 0 && foreign[p.Script] && r != nil {
+			return nil, fmt.Errorf("%s can't be called foreign: it has the address and amount of %s's %q, which has no other payment", p.Text(), r.Requester, r.ID)
+		} else if number != 0 || foreign[p.Script] {
 			list = append(list, charter.Assignment{Payment: p.Outpoint, Request: number})
 		}
 	}

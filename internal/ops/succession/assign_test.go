@@ -25,6 +25,9 @@ func TestOnlyBooksThatAgreeWithTheLedgerAndThemselvesSettleAPayment(t *testing.T
 	if got, err := d.Settle(books, map[string]bool{"thief": true}); err != nil || !slices.Equal(got, want) {
 		t.Errorf("got %v, %v", got, err)
 	}
+	if got, err := d.Settle(books[:1], map[string]bool{"landlord": true}); err == nil {
+		t.Errorf("June's payment is called foreign, so its id passes for unpaid: %v", got)
+	}
 	for name, books := range map[string][]Told{
 		"one payment for two ids": {{"shop", "may", at(0)}, {"shop", "june", at(0)}},
 		"two payments for one id": {{"shop", "may", at(0)}, {"shop", "may", at(1)}},

@@ -9,6 +9,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/base/codec"
+	"quorate/internal/core/ledger"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/handover"
 	"quorate/internal/identity/charter"
@@ -122,7 +123,7 @@ func checkHeir(c *charter.Charter, in *handover.Reader) error {
 
 // Estate is the rules that a handover of several treasuries gives a successor. That of one treasury gives none.
 type Estate struct {
-	First   *charter.Policy // of treasury 0, which the charter may replace
+	First   *charter.Policy // of treasury 0, which the charter may replace; a salvage leaves that to the operators
 	others  charter.Creation
 	paused  numbers
 	retired []string
@@ -143,7 +144,9 @@ func ReadEstate(file io.Reader) (Estate, error) {
 			e.retired = append(e.retired, fmt.Sprintf("treasury %d stays retired, to %s", n, left.RetiredTo))
 		}
 		if n == 0 {
-			e.First = left.Policy
+			if in.Salvage == "" {
+				e.First = left.Policy
+			}
 			return nil
 		}
 		form := string(left.Policy.Append(nil))
@@ -163,4 +166,16 @@ func (e Estate) Describe() []string {
 		lines = append(lines, "these treasuries stay paused: "+e.paused.String())
 	}
 	return append(lines, e.retired...)
+}
+
+// CoverBequests widens e to the treasuries and addresses in a handover file.
+func CoverBequests(e *ledger.Extent, file io.Reader) error {
+	in, err := handover.NewReader(file)
+	if err != nil {
+		return err
+	}
+	return in.Bequests(func(n uint32, left *handover.Bequest) error {
+		e.Cover(n, min(left.Policy.Addresses, charter.MaxAddresses))
+		return nil
+	})
 }

@@ -43,22 +43,22 @@ type Summary struct {
 	charter.Predecessor
 	Confirmed, Refused uint64
 	Unpaid             uint64 // held when the group closed, or open when it halted, and so never paid
-	Ambiguous          uint64 // never to be paid either, but they fit an unassigned payment
+	Ambiguous          uint64 // never to be paid either, but they may have a payment
 	Unassigned         int    // payments
 	Outdated           string // the treasuries whose rules have changed since the close
 }
 
-// Counter returns a function that adds a request of the handover with this header.
-func (s *Summary) Counter(h handover.Header) func(*request.Record) {
+// Counter returns a function that adds a request of a group's handover with this header.
+func (s *Summary) Counter(c *charter.Charter, h handover.Header) func(*request.Record) {
 	s.Unassigned = len(h.Unassigned)
-	unassigned := Contents(h.Unassigned)
+	unassigned, unproven := ContentsOf(h.Unassigned), h.Salvage == charter.InDoubt && c.OnBitcoin()
 	return func(r *request.Record) {
 		switch {
 		case r.Status == request.Confirmed:
 			s.Confirmed++
 		case r.Status == request.Refused:
 			s.Refused++
-		case unassigned[handover.ContentOf(r)]:
+		case unassigned.Fits(r) || unproven:
 			s.Ambiguous++
 		default:
 			s.Unpaid++
@@ -66,13 +66,21 @@ func (s *Summary) Counter(h handover.Header) func(*request.Record) {
 	}
 }
 
-// Contents returns the set of the payments' addresses and amounts.
-func Contents(payments []handover.Payment) map[handover.Content]bool {
-	set := map[handover.Content]bool{}
+// Contents is a set of addresses and amounts, each in one treasury.
+type Contents map[handover.Payment]bool
+
+// ContentsOf returns those of some payments.
+func ContentsOf(payments []handover.Payment) Contents {
+	set := Contents{}
 	for _, p := range payments {
-		set[p.Content] = true
+		set[handover.Payment{Content: p.Content, Treasury: p.Treasury}] = true
 	}
 	return set
+}
+
+// Fits reports whether the set has a request's treasury, address and amount.
+func (set Contents) Fits(r *request.Record) bool {
+	return set[handover.Payment{Content: handover.ContentOf(r), Treasury: r.Treasury()}]
 }
 
 // Export writes a closed group's handover. Enough signers vouch for every part of it to include an
@@ -92,7 +100,7 @@ func Export(ctx context.Context, g Closing, to io.Writer, progress func(read int
 	if header.Unassigned, err = readUnassigned(ctx, g); err != nil {
 		return s, err
 	}
-	w, count := handover.NewWriter(to, header), s.Counter(header)
+	w, count := handover.NewWriter(to, header), s.Counter(c, header)
 	if s.Outdated, err = copyBequests(ctx, g, w, told.Treasuries, progress); err != nil {
 		return s, err
 	}

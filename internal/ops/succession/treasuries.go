@@ -2,26 +2,40 @@ package succession
 
 import (
 	"context"
-	"errors"
-	"fmt"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
+	"quorate/internal/identity/charter"
 )
 
-// ErrSeveral means that a handover would leave out the ids of a group's further treasuries.
-var ErrSeveral = errors.New("the group has several treasuries, and a handover can hold the ids of only one")
-
-// CheckOneTreasury fails with [ErrSeveral] if the ledger shows a further treasury in the group at script.
-// A data folder may be older than the vote that created it.
-func CheckOneTreasury(ctx context.Context, record ledger.History, script []byte) error {
+// ReadBooks returns the totals of each treasury of the group at script, by number, up to the last that the ledger knows.
+func ReadBooks(ctx context.Context, record ledger.History, script []byte) (all []ledger.Totals, err error) {
 	books, ok := record.(ledger.Books)
 	if !ok {
-		return nil
+		only, err := record.Totals(ctx, script)
+		return []ledger.Totals{only}, err
 	}
-	return books.Books(ctx, script, func(treasury uint32, _ ledger.Totals) error {
-		if treasury > 0 {
-			return fmt.Errorf("%w: the ledger knows of treasury %d", ErrSeveral, treasury)
-		}
+	all = make([]ledger.Totals, 1)
+	err = books.Books(ctx, script, func(n uint32, totals ledger.Totals) error {
+		all = append(all, make([]ledger.Totals, max(int(n)+1-len(all), 0))...)
+		all[n] = totals
 		return nil
 	})
+	return all, err
+}
+
+// Homes returns the scripts of the homes of a group's first treasuries, by number.
+func Homes(c *charter.Charter, count uint32) []string {
+	homes := []string{string(c.Wallet().Script())}
+	if count < 2 {
+		return homes
+	}
+	places := make([]bitcoin.Place, count-1)
+	for i := range places {
+		places[i].Treasury = uint32(i + 1)
+	}
+	for _, witness := range c.Deriver().WitnessScripts(places) {
+		homes = append(homes, string(bitcoin.P2WSH(witness)))
+	}
+	return homes
 }

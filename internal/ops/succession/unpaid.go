@@ -21,6 +21,9 @@ const nearTheEnd = 1024
 // CheckInherited fails if the ledger shows that a successor's predecessor has paid more than the handover says, or can
 // still pay an id that it left unpaid. Requesters send old ids again, and unpaid ones under new ids, so this must hold
 // before the successor first pays. Once it has, the check passes. nodeOf returns the node that has an address.
+//
+// It is for a charter from before [charter.FirstSalvagePlan], which doesn't show whether its predecessor closed.
+// A later one has [Statements].
 func CheckInherited(ctx context.Context, g Group, nodeOf func(script []byte) ledger.History, progress func(read int64)) error {
 	c, read := g.Charter(), 0
 	step := func(more int) { read += more; progress(int64(read)) }
@@ -42,12 +45,14 @@ func CheckInherited(ctx context.Context, g Group, nodeOf func(script []byte) led
 	}
 	old := predecessor{nodeOf(script), script, c.Wallet().Script(), step}
 	totals, err := old.Totals(ctx, script)
-	if err == nil {
-		err = CheckOneTreasury(ctx, old.History, script)
+	if err != nil {
+		return err
 	}
-	switch {
+	switch books, err := ReadBooks(ctx, old.History, script); {
 	case err != nil:
 		return err
+	case len(books) > 1:
+		return fmt.Errorf("the handover has one treasury, and the ledger knows of %d; salvage again", len(books))
 	case totals.Head == 0 && c.Predecessor.Requests > 0:
 		return fmt.Errorf("the ledger has no history of the predecessor, %s; list that treasury in the directory", c.Predecessor.Address)
 	case totals.Mempool > 0:

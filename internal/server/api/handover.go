@@ -82,9 +82,6 @@ func unassigned(c *call, who reader) error {
 	if who.operator == "" {
 		return request.Errorf(request.CodeForbidden, "key", "these payments may be any requester's, so they take an operator's key")
 	}
-	if c.treasury != 0 { // only a group with one treasury is salvaged
-		return c.answer(wire.Unassigned{})
-	}
 	page, err := c.number("page", 0, 0, math.MaxInt64)
 	if err != nil {
 		return err
@@ -92,7 +89,7 @@ func unassigned(c *call, who reader) error {
 	out, err := view(c, func(t *treasury.Treasury) (out wire.Unassigned, _ error) {
 		payments, more, err := t.Unassigned(page)
 		for _, p := range payments {
-			out.Payments = append(out.Payments, wire.Payment{TxID: p.TxID.String(), Vout: p.Index, Script: []byte(p.Script), Amount: int64(p.Amount)})
+			out.Payments = append(out.Payments, wire.Payment{TxID: p.TxID.String(), Vout: p.Index, Script: []byte(p.Script), Amount: int64(p.Amount), Treasury: p.Treasury})
 		}
 		out.More = more
 		return out, err

@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/handover"
@@ -31,40 +32,57 @@ func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Record
 	if err != nil {
 		return s, err
 	}
-	c, err := newChecker(in.Header, disk, paid, records)
+	c, err := newChecker(in, disk, paid, records)
 	if err != nil {
 		return s, err
 	}
-	count, payable := s.Counter(in.Header), false
+	count := s.Counter(disk.Charter(), in.Header)
 	s.Predecessor, err = in.Each(func(r *request.Record) error {
 		count(r)
 		if mayBePaid(r) && !c.inherited(r) {
-			paid.asked[handover.ContentOf(r)], payable = true, payable || r.Amount <= paid.Unspent
+			paid.ask(r)
 		}
 		return c.check(r)
 	})
 	if err == nil {
-		err = cmp.Or(c.checkIDs(), c.checkTags(), c.checkUnassigned(in.Unassigned), c.checkCancels())
+		err = cmp.Or(c.checkIDs(), c.checkTags(), c.checkUnassigned(in.Unassigned), c.checkRefusals())
 	}
-	if err == nil && payable {
-		err = ErrUnsettled
+	for n, book := range paid.books {
+		if least := paid.unpaid[uint32(n)]; least > 0 && least <= book.Unspent {
+			return s, cmp.Or(err, ErrUnsettled)
+		}
 	}
 	return s, err
+}
+
+// Found returns what a [Check] that agreed has found, from its arguments and its summary. known is the addresses that were searched.
+func Found(disk treasury.Remains, paid *Payments, s succession.Summary, known ledger.Extent) succession.Statement {
+	found := succession.Statement{Digest: s.Digest, Folder: !disk.Lost(), OnLedger: paid.head > 0, After: disk.Charter().Opening.Position}
+	if n := len(paid.order); n > 0 {
+		found.Last = paid.order[n-1].id
+	}
+	known.Cover(max(s.Treasuries, 1)-1, 0)
+	for n, addresses := range known {
+		found.Treasuries = append(found.Treasuries, succession.Checked{Addresses: addresses, Unpaid: paid.unpaid[uint32(n)]})
+	}
+	return found
 }
 
 // checker holds a handover's requests against one signer, the ledger and the requesters' records.
 type checker struct {
 	disk treasury.Remains
 	paid *Payments
+	sent heard
 
-	missing map[name]bool             // the forgotten ids that the handover has not shown so far
-	earlier []handover.Payment        // what the signer inherited as unassigned
-	free    map[handover.Payment]bool // those of them that the handover has not assigned so far
-	added   map[uint64]name           // the confirmed requests for which the signer has no payment, by number
-	cancels []request.Record          // the unconfirmed requests that the signer or the handover has as cancelled
+	missing  map[name]bool             // the forgotten ids that the handover has not shown so far
+	earlier  []handover.Payment        // what the signer inherited as unassigned
+	free     map[handover.Payment]bool // those of them that the handover has not assigned so far
+	added    map[uint64]name           // the confirmed requests for which the signer has no payment, by number
+	refusals []request.Record          // the unconfirmed requests that the signer or the handover has as refused
 }
 
-func newChecker(h handover.Header, disk treasury.Remains, paid *Payments, records Records) (*checker, error) {
+func newChecker(in *handover.Reader, disk treasury.Remains, paid *Payments, records Records) (*checker, error) {
+	h := in.Header
 	own, err := disk.Header(disk.Requests())
 	switch {
 	case err != nil:
@@ -74,15 +92,18 @@ func newChecker(h handover.Header, disk treasury.Remains, paid *Payments, record
 	case h.Requests < own.Requests:
 		return nil, fmt.Errorf("the handover has %d requests, and this data folder has %d: salvage this one", h.Requests, own.Requests)
 	}
-	c := &checker{disk, paid, map[name]bool{}, slices.Concat(own.Unassigned, paid.late), map[handover.Payment]bool{}, map[uint64]name{}, nil}
+	sent, err := records.against(disk)
+	if err = cmp.Or(err, paid.cover(disk)); err != nil {
+		return nil, err
+	}
+	c := &checker{disk, paid, sent, map[name]bool{}, slices.Concat(own.Unassigned, paid.late), map[handover.Payment]bool{}, map[uint64]name{}, nil}
 	for _, p := range c.earlier {
 		c.free[p] = true
 	}
-	forgotten, err := records.forgotten(disk)
-	for _, forms := range forgotten {
+	for _, forms := range sent.forgotten {
 		c.missing[nameOf(&forms[0])] = true
 	}
-	return c, cmp.Or(err, paid.cover(disk), disk.CheckNames(h))
+	return c, checkRules(in, disk, paid)
 }
 
 func (c *checker) inherited(r *request.Record) bool {
@@ -102,10 +123,10 @@ func (c *checker) check(r *request.Record) (err error) {
 				"if this folder has recorded more requests or payments than the one that was salvaged, salvage this one", r.Requester, r.ID, r.Status, own.ID, own.Status)
 		}
 	}
-	if r.Status != request.Confirmed && !c.inherited(r) && (withdrawn(&own) || withdrawn(r)) {
+	if r.Status != request.Confirmed && !c.inherited(r) && (own.Status == request.Refused || r.Status == request.Refused) {
 		kept := *r
 		kept.Script = slices.Clone(r.Script)
-		c.cancels = append(c.cancels, kept)
+		c.refusals = append(c.refusals, kept)
 	}
 	switch known := own.Status == request.Confirmed; {
 	case r.Status != request.Confirmed, c.inherited(r) && known:
@@ -113,6 +134,8 @@ func (c *checker) check(r *request.Record) (err error) {
 		delete(c.free, paymentOf(r))
 	case c.inherited(r) || !c.paid.claim(r):
 		return fmt.Errorf("it is confirmed by %v, but the ledger has no such payment for it", r.TxID)
+	case own.Status == request.Refused && !mayBePaid(&own) && c.paid.byID[r.TxID].tag == shownTag{}:
+		return fmt.Errorf("this data folder has refused it, and %v has no tag to prove otherwise", r.TxID)
 	case !known:
 		c.added[r.Number] = nameOf(r)
 	}
@@ -120,30 +143,31 @@ func (c *checker) check(r *request.Record) (err error) {
 }
 
 func paymentOf(r *request.Record) handover.Payment {
-	return handover.Payment{Outpoint: bitcoin.Outpoint{TxID: r.TxID, Index: r.Vout}, Content: handover.ContentOf(r)}
+	return handover.Payment{Outpoint: bitcoin.Outpoint{TxID: r.TxID, Index: r.Vout}, Content: handover.ContentOf(r), Treasury: r.Treasury()}
 }
 
-// leadsTo reports whether later is the same request as earlier, with the same outcome if that had one. It leaves
-// cancels to [checker.checkCancels].
+// leadsTo reports whether later is the same request as earlier, with the same outcome if that had one. It leaves it to
+// [checker.checkRefusals] whether a refusal may be taken back.
 func leadsTo(earlier, later *request.Record) bool {
-	if withdrawalOf(earlier) != withdrawalOf(later) {
+	switch {
+	case earlier.Status == request.Refused && later.Status == request.Received:
+		return nameOf(earlier) == nameOf(later)
+	case withdrawalOf(earlier) != withdrawalOf(later):
 		return false
-	}
-	if earlier.Status == request.Confirmed {
+	case earlier.Status == request.Confirmed:
 		return later.Status == request.Confirmed && paymentOf(earlier) == paymentOf(later)
 	}
-	return earlier.Refusal == later.Refusal || mayBePaid(earlier) && (mayBePaid(later) || later.Status == request.Confirmed)
+	return later.Status == request.Confirmed || earlier.Refusal == later.Refusal || mayBePaid(earlier) && mayBePaid(later)
 }
 
-// checkCancels follows the last request. A cancel must stand, unless a payment with no id may be its request's.
-func (c *checker) checkCancels() error {
-	inDoubt := c.paid.doubts()
-	for _, r := range c.cancels {
-		switch stands := r.Status == request.Refused; {
-		case stands && inDoubt(&r):
-			return fmt.Errorf("the handover has %s's %q as cancelled, but a payment with no id may be its own; salvage again", r.Requester, r.ID)
-		case !stands && !inDoubt(&r):
-			return fmt.Errorf("the handover lacks this data folder's cancel of %s's %q: salvage this one", r.Requester, r.ID)
+// checkRefusals follows the last request. A refusal must stand, unless a payment with no id may be its request's.
+func (c *checker) checkRefusals() error {
+	doubts := c.paid.doubts(c.sent)
+	for _, r := range c.refusals {
+		if _, reopened := doubts.reopen(r); reopened {
+			return fmt.Errorf("the handover has %s's %q as refused, but a payment with no id may be its own; salvage again", r.Requester, r.ID)
+		} else if r.Status != request.Refused && !doubts.fit(&r, handover.ContentOf(&r)) {
+			return fmt.Errorf("the handover lacks this data folder's refusal of %s's %q: salvage this one", r.Requester, r.ID)
 		}
 	}
 	return nil

@@ -45,7 +45,7 @@ func TestAFolderOfRules1MayLagTheSalvagedOne(t *testing.T) {
 		g.pay("last", 7000)
 		records := slices.Concat(sent(5000, "known"), sent(6000, "missed"), sent(7000, "last"))
 		newer, older := g.Remains(), behind.Remains()
-		for _, disk := range []treasury.Remains{older, treasury.NoRemains(memstore.New().State, g.Group.Charter)} {
+		for _, disk := range []treasury.Remains{older, g.lost()} {
 			if err := g.checkAt(disk, newer, records); err != nil {
 				t.Errorf("rules %d, at a folder with %d requests: %v", speaks, disk.Requests(), err)
 			}
@@ -98,7 +98,7 @@ func TestTheCheckFindsAPaymentThatTheSalvagesLedgerLacked(t *testing.T) {
 	g.pay("paid", 6000)
 	trailing := &group{World: g.World, spends: g.spends[:1]}
 	records := from(slices.Concat(sent(5000, "known"), sent(6000, "paid")))
-	for _, disk := range []treasury.Remains{behind.Remains(), treasury.NoRemains(memstore.New().State, g.Group.Charter)} {
+	for _, disk := range []treasury.Remains{behind.Remains(), g.lost()} {
 		var file bytes.Buffer
 		must(salvage.Write(&file, disk, trailing.payments(), records))
 		_, err := salvage.Check(&file, disk, g.payments(), records)

@@ -7,16 +7,25 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
+	"quorate/internal/identity/charter"
 	"quorate/internal/ops/succession"
 )
 
-// Coins passes each the unspent coins of a group.
-type Coins func(ctx context.Context, each func(bitcoin.Coin)) error
+// Coin is one of a group's, with its treasury.
+type Coin struct {
+	bitcoin.Coin
+	Treasury uint32
+}
 
-// Unspent lists the coins on all the addresses of the group at script, which must have one treasury.
-// It fails unless they add up to what the ledger says that the group holds.
-func Unspent(node ledger.Node, script []byte) Coins {
-	return func(ctx context.Context, each func(bitcoin.Coin)) error {
+func (c Coin) place() bitcoin.Place { return bitcoin.Place{Treasury: c.Treasury, Index: c.Address} }
+
+// Coins passes each the unspent coins of a group.
+type Coins func(ctx context.Context, each func(Coin)) error
+
+// Unspent lists the coins on all of a group's addresses. It fails unless they add up to what the ledger says that the group holds.
+func Unspent(node ledger.Node, c *charter.Charter) Coins {
+	script := c.Wallet().Script()
+	return func(ctx context.Context, each func(Coin)) error {
 		l := node.Watch(script)
 		if _, err := l.Settle(ctx); err != nil {
 			return err
@@ -25,19 +34,16 @@ func Unspent(node ledger.Node, script []byte) Coins {
 		if err != nil {
 			return err
 		}
-		if err := succession.CheckOneTreasury(ctx, node, script); err != nil {
-			return err
-		}
 		missing := totals.Unspent
-		found := func(c bitcoin.Coin) { missing -= c.Amount; each(c) }
+		found := func(c Coin) { missing -= c.Amount; each(c) }
 		err = l.Coins(ctx, totals.Head, func(home []bitcoin.Coin) error {
 			for _, c := range home {
-				found(c)
+				found(Coin{Coin: c})
 			}
 			return nil
 		})
 		if err == nil && missing > 0 {
-			err = unspentDeposits(ctx, node, script, totals.Head, found)
+			err = unspentElsewhere(ctx, node, c, totals.Head, found)
 		}
 		if err == nil && missing != 0 {
 			return errors.New("some of the group's coins are being spent; stop its signers, wait until its transactions are confirmed, and try again")
@@ -46,11 +52,17 @@ func Unspent(node ledger.Node, script []byte) Coins {
 	}
 }
 
-// unspentDeposits lists the coins on deposit addresses. No ledger keeps that list. But change goes home, so they are the
-// feed's deposits that no transaction has spent. All the group's inputs are in memory meanwhile.
-func unspentDeposits(ctx context.Context, node ledger.Node, script []byte, head uint64, each func(bitcoin.Coin)) error {
-	spent := map[bitcoin.Outpoint]bool{}
-	err := node.Transactions(ctx, script, 0, head, func(t ledger.Transaction) error {
+// unspentElsewhere lists the coins that are not on the charter's address. No ledger keeps that list. They are the feed's
+// deposits and the further treasuries' change, less what a transaction has spent. All the group's inputs are in memory meanwhile.
+func unspentElsewhere(ctx context.Context, node ledger.Node, c *charter.Charter, head uint64, each func(Coin)) error {
+	script := c.Wallet().Script()
+	books, err := succession.ReadBooks(ctx, node, script)
+	if err != nil {
+		return err
+	}
+	homes, spent := succession.Homes(c, uint32(len(books))), map[bitcoin.Outpoint]bool{}
+	var change []Coin
+	err = node.Transactions(ctx, script, 0, head, func(t ledger.Transaction) error {
 		tx, err := bitcoin.ParseTx(t.Raw)
 		if err != nil {
 			return fmt.Errorf("transaction at position %d: %w", t.Position, err)
@@ -58,16 +70,32 @@ func unspentDeposits(ctx context.Context, node ledger.Node, script []byte, head 
 		for _, in := range tx.Inputs {
 			spent[in.Outpoint] = true
 		}
+		for i, out := range tx.Outputs {
+			if t.Treasury > 0 && string(out.Script) == homes[t.Treasury] {
+				change = append(change, Coin{bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)}, Amount: out.Amount}, t.Treasury})
+			}
+		}
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	return ledger.EachDeposit(ctx, node.Watch(script), head, func(d ledger.Deposit) {
+	offer := func(c Coin) {
+		if c.place() != (bitcoin.Place{}) && !spent[c.Outpoint] {
+			each(c)
+		}
+	}
+	for _, c := range change {
+		offer(c)
+	}
+	return eachDeposit(ctx, node.Watch(script), head, func(c Coin, _ ledger.Origin) { offer(c) })
+}
+
+func eachDeposit(ctx context.Context, l ledger.Ledger, head uint64, each func(Coin, ledger.Origin)) error {
+	return ledger.EachDeposit(ctx, l, head, func(d ledger.Deposit) {
 		for _, c := range d.Coins {
-			if c.Address = d.Index; d.Treasury == 0 && d.Index > 0 && !spent[c.Outpoint] {
-				each(c)
-			}
+			c.Address = d.Index
+			each(Coin{c, d.Treasury}, d.From)
 		}
 	})
 }

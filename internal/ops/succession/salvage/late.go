@@ -3,7 +3,6 @@ package salvage
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
@@ -15,11 +14,13 @@ import (
 
 // ReadLate finds the tagged payments of a group's predecessor that it did not inherit, so that they are handed on as
 // unassigned. The next group checks only this one's address, and would make them again. A group that has paid needs
-// none of this, since its resume has looked. nodeOf returns the node that has an address.
-func (p *Payments) ReadLate(ctx context.Context, nodeOf func(script []byte) ledger.History, disk treasury.Remains) error {
+// none of this, since its resume has looked. open returns the predecessor's node.
+func (p *Payments) ReadLate(ctx context.Context, open func() (ledger.History, error), disk treasury.Remains) error {
 	c := disk.Charter()
-	if !c.IsSuccessor() || slices.ContainsFunc(p.order, func(tx *transaction) bool { return tx.tag != shownTag{} }) {
+	if !c.IsSuccessor() {
 		return nil
+	} else if begun, err := hasPaid(disk); begun || err != nil {
+		return err
 	}
 	script, err := bitcoin.ParseAddress(c.Network, c.Predecessor.Address)
 	if err != nil {
@@ -29,24 +30,40 @@ func (p *Payments) ReadLate(ctx context.Context, nodeOf func(script []byte) ledg
 	if err != nil {
 		return err
 	}
-	totals, err := nodeOf(script).Totals(ctx, script)
+	old, err := open()
+	if err != nil {
+		return err
+	}
+	totals, err := old.Totals(ctx, script)
 	if err != nil {
 		return fmt.Errorf("reading the predecessor's ledger: %w", err)
 	} else if totals.Head == 0 {
 		return nil
 	}
-	return nodeOf(script).Transactions(ctx, script, 0, totals.Head, func(t ledger.Transaction) error {
+	return old.Transactions(ctx, script, 0, totals.Head, func(t ledger.Transaction) error {
 		tx, err := bitcoin.ParseTx(t.Raw)
 		if err != nil || !tag.IsOn(tx) {
 			return err
 		}
+		if t.Treasury > 0 && known[bitcoin.Outpoint{TxID: tx.TxID}] { // its home is unknown here, so its change would pass for a payment
+			return nil
+		}
+		disk.AddTreasuries(t.Treasury + 1)
 		for i, out := range tx.Outputs {
 			if at := (bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)}); !known[at] && !out.Pays(script) {
-				p.late = append(p.late, handover.Payment{Outpoint: at, Content: handover.Content{Script: string(out.Script), Amount: out.Amount}})
+				p.late = append(p.late, handover.Payment{Outpoint: at, Content: handover.Content{Script: string(out.Script), Amount: out.Amount}, Treasury: t.Treasury})
 			}
 		}
 		return nil
 	})
+}
+
+// hasPaid goes by the signer's records, since any wallet with the keys can imitate a tag.
+func hasPaid(disk treasury.Remains) (paid bool, err error) {
+	for number := disk.Requests(); number > disk.Charter().Predecessor.Requests && !paid && err == nil; number-- {
+		paid, err = disk.Confirmed(number)
+	}
+	return paid, err
 }
 
 func inheritedPayments(disk treasury.Remains) (map[bitcoin.Outpoint]bool, error) {

@@ -17,10 +17,12 @@ func TestASecondSalvageHandsOnWhatTheFirstGroupPaidLate(t *testing.T) {
 	second := first.succeed(t, backup, nil)
 	first.pay("late", 7000)
 	first.spendElsewhere(thief, 8000)
+	second.spendElsewhere(second.Group.Charter.Wallet().Script(), 9000)
+	second.spends[0].Sequence = 0x80000007 // a wallet's, which only looks like a payment's tag
 	disk := second.Remains()
 	payments := func() *salvage.Payments {
 		paid := second.payments()
-		must(0, paid.ReadLate(t.Context(), func([]byte) ledger.History { return first }, disk))
+		must(0, paid.ReadLate(t.Context(), func() (ledger.History, error) { return first, nil }, disk))
 		return paid
 	}
 	var whole, short bytes.Buffer

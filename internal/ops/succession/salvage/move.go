@@ -4,36 +4,43 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/base/outfile"
 	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
+	"quorate/internal/ops/succession"
 )
 
 const (
 	// MaxMoved is how many coins one move takes, which keeps its file under 16 MiB in any group.
 	MaxMoved = 10_000
 
-	moveMagic  = "quorate move 1\n"
+	moveMagic  = "quorate move 2\n"
 	moveInputs = 128 // in a transaction
+	submitted  = 256 // transactions in one call
 )
 
 // MoveFile is the kind of file that holds [Move.Bytes].
 var MoveFile = outfile.StartingWith("a move of funds", moveMagic)
 
-// Move sends the coins of a group that can't vote to its successor. It is a file that the operators sign in turn.
+// Move sends the coins of a group that can't vote to its successor: each treasury's to the one with its number, or to
+// treasury 0 if there is none, as when a stranger has paid a treasury that was never created.
+//
+// It is a file that the operators sign in turn.
 // Each states the successor and the fee rate itself and checks the coins on the ledger, so none trusts the file.
 type Move struct {
 	from       *charter.Charter
-	to         []byte // a script
+	to         []string // the scripts of the successor's homes
 	rate       bitcoin.Amount
-	coins      []bitcoin.Coin
+	coins      []Coin                // by treasury
 	signatures [][]bitcoin.Signature // by member: none, or one for each coin
 }
 
@@ -45,32 +52,34 @@ func NewMove(from, successor *charter.Charter, rate bitcoin.Amount) (*Move, erro
 	if most := successor.Policy.MaxFeeRate; rate < 1 || rate > most {
 		return nil, fmt.Errorf("the fee rate must be from 1 to the successor's max_fee_rate, %d", most)
 	}
-	return &Move{from: from, to: successor.Wallet().Script(), rate: rate, signatures: make([][]bitcoin.Signature, from.Size())}, nil
-}
-
-// walletFor returns the wallet with sizes that allow for these coins. An input from a deposit address is larger.
-func (m *Move) walletFor(coins ...bitcoin.Coin) *bitcoin.Wallet {
-	return m.from.Wallet().Of(0, slices.ContainsFunc(coins, func(c bitcoin.Coin) bool { return c.Address > 0 }))
+	return &Move{from: from, to: succession.Homes(successor, successor.Predecessor.Treasuries), rate: rate, signatures: make([][]bitcoin.Signature, from.Size())}, nil
 }
 
 // worthMoving reports whether a coin pays for its input. Enough such coins could pay a request, so none may stay behind.
-func (m *Move) worthMoving(c bitcoin.Coin) bool {
-	return c.Amount > m.rate*bitcoin.Amount(m.walletFor(c).InputVSize())
+func (m *Move) worthMoving(c Coin) bool {
+	return c.Amount > m.rate*bitcoin.Amount(m.walletFor(c.Treasury, c.Coin).InputVSize())
 }
 
-func (m *Move) paysDust(t *bitcoin.Template) bool { return t.Outputs[0].Amount < bitcoin.Dust(m.to) }
+// walletFor returns a wallet with sizes that allow for these coins. An input from any address but the charter's is larger.
+func (m *Move) walletFor(treasury uint32, coins ...bitcoin.Coin) *bitcoin.Wallet {
+	return m.from.Wallet().Of(0, treasury > 0 || slices.ContainsFunc(coins, func(c bitcoin.Coin) bool { return c.Address > 0 }))
+}
 
-func (m *Move) fee(inputs []bitcoin.Coin) bitcoin.Amount {
-	return m.rate * bitcoin.Amount(m.walletFor(inputs...).VSize(len(inputs), []bitcoin.Output{{Script: m.to}}))
+func (m *Move) paysDust(t *bitcoin.Template) bool {
+	return t.Outputs[0].Amount < bitcoin.Dust(t.Outputs[0].Script)
+}
+
+func (m *Move) fee(t *bitcoin.Template) bitcoin.Amount {
+	return m.rate * bitcoin.Amount(m.walletFor(t.Treasury, t.Inputs...).VSize(len(t.Inputs), t.Outputs))
 }
 
 // Choose takes the largest coins.
 func (m *Move) Choose(ctx context.Context, unspent Coins) error {
 	keepLargest := func() {
-		slices.SortStableFunc(m.coins, func(a, b bitcoin.Coin) int { return cmp.Compare(b.Amount, a.Amount) })
+		slices.SortStableFunc(m.coins, func(a, b Coin) int { return cmp.Compare(b.Amount, a.Amount) })
 		m.coins = m.coins[:min(len(m.coins), MaxMoved)]
 	}
-	err := unspent(ctx, func(c bitcoin.Coin) {
+	err := unspent(ctx, func(c Coin) {
 		if !m.worthMoving(c) {
 			return
 		}
@@ -79,10 +88,13 @@ func (m *Move) Choose(ctx context.Context, unspent Coins) error {
 		}
 	})
 	keepLargest()
+	slices.SortStableFunc(m.coins, byTreasury)
 	templates := slices.DeleteFunc(m.templates(), m.paysDust)
 	m.coins = nil
 	for _, t := range templates {
-		m.coins = append(m.coins, t.Inputs...)
+		for _, c := range t.Inputs {
+			m.coins = append(m.coins, Coin{c, t.Treasury})
+		}
 	}
 	if err == nil && len(m.coins) == 0 {
 		return fmt.Errorf("%s has no coin that is worth moving at this fee rate", m.from.Address())
@@ -90,15 +102,25 @@ func (m *Move) Choose(ctx context.Context, unspent Coins) error {
 	return err
 }
 
-// templates returns the move's transactions, whose inputs are its coins in order.
+// byTreasury is the order of a move's coins. In another, a file could make each pay for a transaction of its own.
+func byTreasury(a, b Coin) int { return cmp.Compare(a.Treasury, b.Treasury) }
+
+// templates returns the move's transactions, whose inputs are its coins in order. Each spends one treasury's.
 func (m *Move) templates() (all []*bitcoin.Template) {
 	for rest := m.coins; len(rest) > 0; {
-		n, sum := 0, bitcoin.Amount(0)
-		for ; n < min(len(rest), moveInputs) && sum+rest[n].Amount <= bitcoin.MaxAmount; n++ {
-			sum += rest[n].Amount
+		t, sum, to := &bitcoin.Template{Treasury: rest[0].Treasury}, bitcoin.Amount(0), m.to[0]
+		for _, c := range rest[:min(len(rest), moveInputs)] {
+			if c.Treasury != t.Treasury || sum+c.Amount > bitcoin.MaxAmount {
+				break
+			}
+			t.Inputs, sum = append(t.Inputs, c.Coin), sum+c.Amount
 		}
-		all = append(all, &bitcoin.Template{Inputs: rest[:n], Outputs: []bitcoin.Output{{Script: m.to, Amount: sum - m.fee(rest[:n])}}})
-		rest = rest[n:]
+		if int(t.Treasury) < len(m.to) {
+			to = m.to[t.Treasury]
+		}
+		t.Outputs = []bitcoin.Output{{Script: []byte(to)}}
+		t.Outputs[0].Amount = sum - m.fee(t)
+		all, rest = append(all, t), rest[len(t.Inputs):]
 	}
 	return all
 }
@@ -106,7 +128,7 @@ func (m *Move) templates() (all []*bitcoin.Template) {
 // Figures returns how many coins move, what the successor receives, and the fees.
 func (m *Move) Figures() (coins int, received, fees bitcoin.Amount) {
 	for _, t := range m.templates() {
-		received, fees = received+t.Outputs[0].Amount, fees+m.fee(t.Inputs)
+		received, fees = received+t.Outputs[0].Amount, fees+m.fee(t)
 	}
 	return len(m.coins), received, fees
 }
@@ -129,11 +151,11 @@ func (m *Move) Sign(ctx context.Context, unspent Coins, member int, key bitcoin.
 	if m.Complete() {
 		return nil
 	}
-	listed, found := map[bitcoin.Coin]bool{}, 0
+	listed, found := map[Coin]bool{}, 0
 	for _, c := range m.coins {
 		listed[c] = true
 	}
-	err := unspent(ctx, func(c bitcoin.Coin) {
+	err := unspent(ctx, func(c Coin) {
 		if listed[c] {
 			found++
 		}
@@ -171,9 +193,13 @@ func (m *Move) Submit(ctx context.Context, l ledger.Ledger) error {
 	m.eachSigned(func(t *bitcoin.Template, byMember [][]bitcoin.Signature) {
 		txs = append(txs, m.from.Wallet().Assemble(t, byMember))
 	})
-	results, err := l.Submit(ctx, txs)
-	if err != nil {
-		return err
+	var results []ledger.Result
+	for some := range slices.Chunk(txs, submitted) {
+		more, err := l.Submit(ctx, some)
+		if err != nil {
+			return err
+		}
+		results = append(results, more...)
 	}
 	if failed := slices.DeleteFunc(results, func(r ledger.Result) bool { return r.Verdict == ledger.Accepted }); len(failed) > 0 {
 		return fmt.Errorf("the ledger refused %d of %d transactions (%v: %s); move the rest with a new file", len(failed), len(txs), failed[0].Verdict, failed[0].Reason)
@@ -183,13 +209,18 @@ func (m *Move) Submit(ctx context.Context, l ledger.Ledger) error {
 
 // terms is how the file begins.
 func (m *Move) terms() []byte {
-	b := codec.AppendBytes(codec.AppendBytes([]byte(moveMagic), m.from.Wallet().Script()), m.to)
+	homes := sha256.Sum256([]byte(strings.Join(m.to, "")))
+	b := append(codec.AppendBytes([]byte(moveMagic), m.from.Wallet().Script()), homes[:]...)
 	return binary.AppendUvarint(b, uint64(m.rate))
 }
 
 // Bytes returns the file.
 func (m *Move) Bytes() []byte {
-	b := bitcoin.AppendCoins(m.terms(), m.coins)
+	coins, treasuries := make([]bitcoin.Coin, len(m.coins)), []byte(nil)
+	for i, c := range m.coins {
+		coins[i], treasuries = c.Coin, binary.AppendUvarint(treasuries, uint64(c.Treasury))
+	}
+	b := append(bitcoin.AppendCoins(m.terms(), coins), treasuries...)
 	for _, signatures := range m.signatures {
 		b = codec.AppendBool(b, signatures != nil)
 		for _, s := range signatures {
@@ -206,7 +237,9 @@ func (m *Move) Read(file []byte) (err error) {
 		return errors.New("it is not a move of this group's coins to this successor at this fee rate")
 	}
 	r := codec.NewReader(rest)
-	m.coins = bitcoin.ReadCoins(r, MaxMoved)
+	for _, c := range bitcoin.ReadCoins(r, MaxMoved) {
+		m.coins = append(m.coins, Coin{c, uint32(r.Int(charter.MaxTreasuries - 1))})
+	}
 	for member := range m.signatures {
 		if r.Bool() {
 			m.signatures[member] = make([]bitcoin.Signature, len(m.coins))
@@ -215,11 +248,12 @@ func (m *Move) Read(file []byte) (err error) {
 			r.Fill(m.signatures[member][i][:])
 		}
 	}
-	unfit := func(c bitcoin.Coin) bool {
-		return c.Address > charter.MaxAddresses || c.Address > 0 && m.from.Deriver() == nil || !m.worthMoving(c) || c.Amount > bitcoin.MaxAmount
+	unfit := func(c Coin) bool {
+		nowhere := c.place().Needs() > charter.MaxAddresses || c.place() != bitcoin.Place{} && m.from.Deriver() == nil
+		return nowhere || !m.worthMoving(c) || c.Amount > bitcoin.MaxAmount
 	}
 	if r.Close() != nil || len(m.coins) == 0 || len(m.SignedBy()) > m.from.Threshold ||
-		slices.ContainsFunc(m.coins, unfit) || slices.ContainsFunc(m.templates(), m.paysDust) {
+		!slices.IsSortedFunc(m.coins, byTreasury) || slices.ContainsFunc(m.coins, unfit) || slices.ContainsFunc(m.templates(), m.paysDust) {
 		return errors.New("it is damaged; begin again with a new file")
 	}
 	m.eachSigned(func(t *bitcoin.Template, byMember [][]bitcoin.Signature) {

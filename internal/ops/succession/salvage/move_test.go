@@ -15,11 +15,11 @@ import (
 // purse is a ledger that has coins, and takes any transaction.
 type purse struct {
 	ledger.Ledger
-	coins []bitcoin.Coin
+	coins []salvage.Coin
 	txs   [][]byte
 }
 
-func (p *purse) unspent(_ context.Context, each func(bitcoin.Coin)) error {
+func (p *purse) unspent(_ context.Context, each func(salvage.Coin)) error {
 	for _, c := range p.coins {
 		each(c)
 	}
@@ -36,7 +36,7 @@ func moving() (*chartertest.Group, *purse, func(rate bitcoin.Amount) *salvage.Mo
 	g, p := chartertest.New(2, 3), new(purse)
 	successor := chartertest.New(3, 3, func(c *charter.Charter) { c.PlanVersion, c.Predecessor.Address = 5, g.Charter.Address() }).Charter
 	for i, amount := range append(slices.Repeat([]bitcoin.Amount{1e5}, 300), 200) {
-		p.coins = append(p.coins, bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{1}, Index: uint32(i)}, Amount: amount})
+		p.coins = append(p.coins, salvage.Coin{Coin: bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{1}, Index: uint32(i)}, Amount: amount}})
 	}
 	return g, p, func(rate bitcoin.Amount) *salvage.Move { return must(salvage.NewMove(g.Charter, successor, rate)) }
 }
@@ -109,4 +109,41 @@ func TestAMovePaysForTheLargerInputsOfDepositAddresses(t *testing.T) {
 	}
 	p.coins[7].Address++
 	wantAdvice(t, move.Sign(t.Context(), p.unspent, 0, g.Keys[0].Wallet), "only 300")
+}
+
+func TestAMoveReadsBackACoinOnEachKindOfAddress(t *testing.T) {
+	g, p, empty := moving()
+	p.coins[0].Address, p.coins[1].Address = bitcoin.ChildZero, charter.MaxAddresses
+	p.coins[2].Treasury, p.coins[3].Treasury, p.coins[3].Address = 1, charter.MaxTreasuries-1, 7
+	move := empty(1)
+	must(0, move.Choose(t.Context(), p.unspent))
+	must(0, move.Sign(t.Context(), p.unspent, 0, g.Keys[0].Wallet))
+	if err := empty(1).Read(move.Bytes()); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestEachTreasurysCoinsMoveToItsOwnNumber(t *testing.T) {
+	g, p, _ := moving()
+	successor := chartertest.New(3, 3, func(c *charter.Charter) {
+		c.PlanVersion, c.Predecessor = 5, charter.Predecessor{Address: g.Charter.Address(), Treasuries: 3}
+	}).Charter
+	p.coins = p.coins[:8]
+	for i := range p.coins {
+		p.coins[i].Treasury = uint32(i % 4)
+	}
+	move := must(salvage.NewMove(g.Charter, successor, 1))
+	must(0, move.Choose(t.Context(), p.unspent))
+	for member := range 2 {
+		must(0, move.Sign(t.Context(), p.unspent, member, g.Keys[member].Wallet))
+	}
+	if must(0, move.Submit(t.Context(), p)); len(p.txs) != 4 {
+		t.Fatalf("%d transactions", len(p.txs))
+	}
+	for from, to := range []uint32{0, 1, 2, 0} { // the successor has no treasury 3
+		tx := must(bitcoin.ParseTx(p.txs[from]))
+		if len(tx.Inputs) != 2 || int(tx.Inputs[0].Index) != from || !tx.Outputs[0].Pays(successor.Wallet().Of(to, false).Script()) {
+			t.Errorf("treasury %d's coins go in %+v", from, tx)
+		}
+	}
 }

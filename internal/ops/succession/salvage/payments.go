@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,20 +24,25 @@ type Payments struct {
 	Trusted bool
 
 	head    uint64
+	books   []ledger.Totals // by treasury, as far as the ledger knows them
+	homes   []string        // their scripts
 	order   []*transaction
 	byID    map[bitcoin.TxID]*transaction
 	tagKey  [32]byte
-	own     string                    // the group's script
-	foreign map[string]bool           // the scripts that no request paid
-	asked   map[handover.Content]bool // by the requests that may have been paid without proof
-	late    []handover.Payment        // see [Payments.ReadLate]
+	foreign map[string]bool               // the scripts that no request paid
+	asked   map[handover.Content][]uint32 // the treasuries in which a request for that may have been paid without proof
+	unpaid  map[uint32]bitcoin.Amount     // by treasury, the least that such a request asks for
+	late    []handover.Payment            // see [Payments.ReadLate]
 	undone  Undone
 }
 
 type transaction struct {
-	id      bitcoin.TxID
-	tag     shownTag
-	outputs []output // at least one
+	id       bitcoin.TxID
+	tag      shownTag
+	treasury uint32
+	mixed    bool     // a wallet made it from the coins of several treasuries
+	sweep    bool     // it has a sweep's sequence, which no payment of a request has
+	outputs  []output // at least one
 }
 
 type output struct {
@@ -48,7 +54,10 @@ type output struct {
 // It calls progress with the number of transactions read so far.
 func ReadPayments(ctx context.Context, record ledger.History, c *charter.Charter, foreign []string, progress func(read int64)) (*Payments, error) {
 	script := c.Wallet().Script()
-	p := &Payments{byID: map[bitcoin.TxID]*transaction{}, tagKey: c.TagKey(), own: string(script), foreign: map[string]bool{}, asked: map[handover.Content]bool{}}
+	p := &Payments{
+		byID: map[bitcoin.TxID]*transaction{}, tagKey: c.TagKey(), foreign: map[string]bool{},
+		asked: map[handover.Content][]uint32{}, unpaid: map[uint32]bitcoin.Amount{},
+	}
 	for _, address := range foreign {
 		script, err := bitcoin.ParseAddress(c.Network, address)
 		if err != nil {
@@ -61,7 +70,8 @@ func ReadPayments(ctx context.Context, record ledger.History, c *charter.Charter
 		return nil, fmt.Errorf("%d of the group's transactions are unconfirmed; stop its signers, and wait for those", totals.Mempool)
 	}
 	if err == nil {
-		err = succession.CheckOneTreasury(ctx, record, script)
+		p.books, err = succession.ReadBooks(ctx, record, script)
+		p.homes = succession.Homes(c, uint32(len(p.books)))
 	}
 	if err == nil {
 		err = record.Transactions(ctx, script, c.Opening.Position, totals.Head, func(t ledger.Transaction) error {
@@ -72,7 +82,7 @@ func ReadPayments(ctx context.Context, record ledger.History, c *charter.Charter
 			if t.Unwatched && slices.ContainsFunc(tx.Outputs, p.mayBeRequested) {
 				return fmt.Errorf("%w, in transaction %v", ErrUnknownAddress, tx.TxID)
 			}
-			p.add(tx)
+			p.add(tx, t)
 			progress(int64(len(p.order)))
 			return nil
 		})
@@ -84,18 +94,18 @@ func ReadPayments(ctx context.Context, record ledger.History, c *charter.Charter
 	return p, nil
 }
 
-// ErrUnknownAddress means that a payment may be a further treasury's, whose ids the handover would lack.
+// ErrUnknownAddress means that a payment may be that of a treasury which the handover would lack.
 var ErrUnknownAddress = errors.New("the group's keys have paid from an address that was not searched")
 
 func (p *Payments) mayBeRequested(out bitcoin.Output) bool {
-	return string(out.Script) != p.own && !p.foreign[string(out.Script)]
+	return string(out.Script) != p.homes[0] && !p.foreign[string(out.Script)]
 }
 
-func (p *Payments) add(parsed *bitcoin.Tx) {
-	tx := &transaction{parsed.TxID, tagShownBy(parsed), make([]output, len(parsed.Outputs))}
+func (p *Payments) add(parsed *bitcoin.Tx, from ledger.Transaction) {
+	tx := &transaction{parsed.TxID, tagShownBy(parsed), from.Treasury, from.Mixed, ledger.HopsOf(parsed.Sequence(0)) > 0, make([]output, len(parsed.Outputs))}
 	for i, out := range parsed.Outputs {
-		script := p.own // all change shares one string
-		if string(out.Script) != p.own {
+		script := p.homes[tx.treasury] // all change shares one string
+		if string(out.Script) != script {
 			script = string(out.Script)
 		}
 		tx.outputs[i].Content = handover.Content{Script: script, Amount: out.Amount}
@@ -132,7 +142,8 @@ func (p *Payments) cover(disk treasury.Remains) error {
 // isFree reports whether the ledger has a payment, and no request has claimed it.
 func (p *Payments) isFree(payment handover.Payment) bool {
 	tx := p.byID[payment.TxID]
-	return tx != nil && int(payment.Index) < len(tx.outputs) && tx.outputs[payment.Index] == output{Content: payment.Content}
+	return tx != nil && (tx.treasury == payment.Treasury || tx.mixed) &&
+		int(payment.Index) < len(tx.outputs) && tx.outputs[payment.Index] == output{Content: payment.Content}
 }
 
 // claim gives r its payment, and reports false unless that was free.
@@ -147,22 +158,50 @@ func (p *Payments) claim(r *request.Record) bool {
 // payees returns a transaction's outputs before its change. A payment to the treasury itself goes alone, and comes first.
 func (p *Payments) payees(tx *transaction) []output {
 	outputs := tx.outputs
-	for len(outputs) > 1 && outputs[len(outputs)-1].Script == p.own {
+	for len(outputs) > 1 && outputs[len(outputs)-1].Script == p.homes[tx.treasury] {
 		outputs = outputs[:len(outputs)-1]
 	}
 	return outputs
 }
 
-// unassigned returns the earlier groups' payments and then this one's that no request has claimed, but for those that
-// can't have been for any. An output to the treasury itself is taken for change. A payment that has a tag, or fits an
-// unpaid id, stays even if an operator calls its address foreign: left out, its id would pass for unpaid.
+// ask notes a request that may have been paid without proof, or may yet be.
+func (p *Payments) ask(r *request.Record) {
+	n, content := r.Treasury(), handover.ContentOf(r)
+	if at, found := slices.BinarySearch(p.asked[content], n); !found {
+		p.asked[content] = slices.Insert(p.asked[content], at, n)
+	}
+	p.unpaid[n] = min(cmp.Or(p.unpaid[n], r.Amount), r.Amount)
+}
+
+// payers returns the treasuries in which an output may have paid a request that has not claimed it. One to the
+// treasury's own home is taken for change. A payment that has a tag, or fits an unpaid id, counts even if an operator
+// calls its address foreign: left out, its id would pass for unpaid.
+func (p *Payments) payers(tx *transaction, out output) []uint32 {
+	if out.claimant != 0 || out.Script == p.homes[tx.treasury] {
+		return nil
+	}
+	askers := p.asked[out.Content]
+	switch _, asked := slices.BinarySearch(askers, tx.treasury); {
+	case tx.mixed && askers != nil:
+		return askers
+	case (p.foreign[out.Script] || tx.sweep) && tx.tag == shownTag{} && !asked:
+		return nil
+	}
+	return []uint32{tx.treasury}
+}
+
+// forgotten reports whether a payment has a tag and no request. Before any proof, that shows a signer to be behind its group.
+func (p *Payments) forgotten() bool {
+	return slices.ContainsFunc(p.order, func(tx *transaction) bool { return tx.tag != shownTag{} && p.payers(tx, tx.outputs[0]) != nil })
+}
+
+// unassigned returns the earlier groups' payments, and then this one's, once for each of their [Payments.payers].
 func (p *Payments) unassigned(earlier []handover.Payment) []handover.Payment {
 	all := slices.Clone(earlier)
 	for _, tx := range p.order {
 		for i, out := range tx.outputs {
-			foreign := p.foreign[out.Script] && tx.tag == shownTag{} && !p.asked[out.Content]
-			if out.claimant == 0 && out.Script != p.own && !foreign {
-				all = append(all, handover.Payment{Outpoint: bitcoin.Outpoint{TxID: tx.id, Index: uint32(i)}, Content: out.Content})
+			for _, n := range p.payers(tx, out) {
+				all = append(all, handover.Payment{Outpoint: bitcoin.Outpoint{TxID: tx.id, Index: uint32(i)}, Content: out.Content, Treasury: n})
 			}
 		}
 	}

@@ -45,6 +45,7 @@ func withdrawalOf(r *request.Record) withdrawal { return withdrawal{nameOf(r), h
 type payment struct {
 	shownTag
 	handover.Content
+	treasury uint32
 }
 
 // proofs says which payment was made for a withdrawal.
@@ -82,31 +83,32 @@ func (p *Payments) prove(open []request.Record) proofs {
 // matches does no search. It looks up the tag of a lone payment, and tries that of a shared transaction only if
 // its outputs leave no choice.
 func (p *Payments) matches(open []request.Record) (found []match) {
-	alone, fitting := map[payment][]withdrawal{}, map[handover.Content][]withdrawal{}
-	uncancelled := map[handover.Content]bool{}
+	alone, fitting := map[payment][]withdrawal{}, map[payment][]withdrawal{}
+	unrefused := map[payment]bool{}
 	for i := range open {
 		if open[i].Status == request.Received {
-			uncancelled[handover.ContentOf(&open[i])] = true
+			unrefused[payment{Content: handover.ContentOf(&open[i]), treasury: open[i].Treasury()}] = true
 		}
 	}
 	for i := range open {
 		w := withdrawalOf(&open[i])
-		if open[i].Status == request.Received || !uncancelled[w.Content] { // a cancelled request is often sent again under a new id
-			fitting[w.Content] = append(fitting[w.Content], w)
+		own := payment{Content: w.Content, treasury: open[i].Treasury()}
+		if open[i].Status == request.Received || !unrefused[own] { // a refused request is often sent again under a new id
+			fitting[own] = append(fitting[own], w)
 		}
-		for _, shown := range p.tagsOf(w.name) {
-			alone[payment{shown, w.Content}] = append(alone[payment{shown, w.Content}], w)
+		for _, own.shownTag = range p.tagsOf(w.name) {
+			alone[own] = append(alone[own], w)
 		}
 	}
 	for _, tx := range p.order {
 		switch payees := p.payees(tx); {
 		case tx.tag == shownTag{} || payees[0].claimant != 0:
 		case len(payees) == 1:
-			for _, w := range alone[payment{tx.tag, payees[0].Content}] {
+			for _, w := range alone[payment{tx.tag, payees[0].Content, tx.treasury}] {
 				found = append(found, match{tx, []withdrawal{w}})
 			}
 		default:
-			if paid, ids := onlyChoice(payees, fitting); paid != nil && slices.Contains(p.tagsOf(ids...), tx.tag) {
+			if paid, ids := onlyChoice(tx.treasury, payees, fitting); paid != nil && slices.Contains(p.tagsOf(ids...), tx.tag) {
 				found = append(found, match{tx, paid})
 			}
 		}
@@ -115,35 +117,13 @@ func (p *Payments) matches(open []request.Record) (found []match) {
 }
 
 // onlyChoice returns nothing unless exactly one withdrawal fits each output.
-func onlyChoice(payees []output, fitting map[handover.Content][]withdrawal) (paid []withdrawal, ids []name) {
+func onlyChoice(treasury uint32, payees []output, fitting map[payment][]withdrawal) (paid []withdrawal, ids []name) {
 	for _, out := range payees {
-		fit := fitting[out.Content]
+		fit := fitting[payment{Content: out.Content, treasury: treasury}]
 		if len(fit) != 1 {
 			return nil, nil
 		}
 		paid, ids = append(paid, fit[0]), append(ids, fit[0].name)
 	}
 	return paid, ids
-}
-
-// doubts returns a function that reports whether an unclaimed payment may be a request's. It can't be if it
-// went alone under another id's tag.
-func (p *Payments) doubts() func(*request.Record) bool {
-	unclaimed := map[payment]bool{} // with no tag if that says nothing of one id
-	for _, tx := range p.order {
-		payees, shown := p.payees(tx), tx.tag
-		if len(payees) > 1 {
-			shown = shownTag{}
-		}
-		for _, out := range payees {
-			if out.claimant == 0 && out.Script != p.own {
-				unclaimed[payment{shown, out.Content}] = true
-			}
-		}
-	}
-	return func(r *request.Record) bool {
-		return slices.ContainsFunc(append(p.tagsOf(nameOf(r)), shownTag{}), func(shown shownTag) bool {
-			return unclaimed[payment{shown, handover.ContentOf(r)}]
-		})
-	}
 }

@@ -41,9 +41,9 @@ func TestNoIDIsPaidAgainAfterAForgottenRename(t *testing.T) {
 			}
 			disk := behind.Remains()
 			if folder == "none" {
-				disk = treasury.NoRemains(memstore.New().State, g.Group.Charter)
+				disk = g.lost()
 			}
-			disk.AddRequester("interim")
+			must(0, disk.AddRequester("interim"))
 			records := slices.Concat(sent(5000, "known"), sent(6000, "before", "after"))
 			records[2].Requester = "interim"
 

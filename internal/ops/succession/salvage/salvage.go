@@ -5,7 +5,7 @@
 // own. Every other payment is handed over as unassigned, and the successor pays nothing that fits one.
 //
 // Start with [Write]. payments.go is the ledger's side, records.go the requesters', and prove.go joins them.
-// check.go has [Check].
+// check.go has [Check]. Each treasury has its own ids and coins, so a payment proves or blocks only those of its own.
 package salvage
 
 import (
@@ -16,6 +16,7 @@ import (
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/handover"
+	"quorate/internal/identity/charter"
 	"quorate/internal/ops/succession"
 )
 
@@ -25,29 +26,32 @@ func Write(to io.Writer, disk treasury.Remains, paid *Payments, records Records)
 	if err := paid.cover(disk); err != nil {
 		return s, err
 	}
-	forgotten, err := records.forgotten(disk)
+	disk.AddTreasuries(uint32(len(paid.books)))
+	sent, err := records.against(disk)
+	if err == nil {
+		err = records.allHeard(disk)
+	}
 	if err != nil {
 		return s, err
 	}
-	if err := records.allHeard(disk); err != nil {
+	header, err := disk.Header(disk.Requests() + uint64(len(sent.forgotten)))
+	if err != nil {
 		return s, err
 	}
 	open, err := claimTemplates(disk, paid)
 	if err != nil {
 		return s, err
 	}
-	unproven := slices.Concat(open, slices.Concat(forgotten...))
-	for i := range unproven {
-		paid.asked[handover.ContentOf(&unproven[i])] = true
+	if header.Salvage = charter.FromFolders; records.FewFolders || disk.Lost() || paid.forgotten() {
+		header.Salvage = charter.InDoubt
 	}
-	outcomes := settle(disk, paid, paid.prove(unproven), open, forgotten)
-	doubtCancels(outcomes, paid.doubts())
-	header, err := disk.Header(disk.Requests() + uint64(len(forgotten)))
-	if err != nil {
+	outcomes := judge(disk, paid, open, sent)
+	header.Unassigned = paid.unassigned(slices.Concat(header.Unassigned, paid.late))
+	w := handover.NewWriter(to, header)
+	if err := bequeath(w, header, disk, paid); err != nil {
 		return s, err
 	}
-	header.Unassigned = paid.unassigned(slices.Concat(header.Unassigned, paid.late))
-	return write(to, header, func(number uint64) (request.Record, error) {
+	return write(w, disk.Charter(), header, func(number uint64) (request.Record, error) {
 		if r, found := outcomes[number]; found {
 			return r, nil
 		}
@@ -55,8 +59,24 @@ func Write(to io.Writer, disk treasury.Remains, paid *Payments, records Records)
 	})
 }
 
-func write(to io.Writer, header handover.Header, outcome func(number uint64) (request.Record, error)) (s succession.Summary, err error) {
-	w, count := handover.NewWriter(to, header), s.Counter(header)
+// judge returns the outcomes of the requests that no template has paid, by number.
+func judge(disk treasury.Remains, paid *Payments, open []request.Record, sent heard) map[uint64]request.Record {
+	unproven := slices.Concat(open, slices.Concat(sent.forgotten...))
+	for i := range unproven {
+		if mayBePaid(&unproven[i]) {
+			paid.ask(&unproven[i])
+		}
+	}
+	outcomes := settle(disk, paid, paid.prove(unproven), open, sent.forgotten)
+	doubts := paid.doubts(sent)
+	for number, r := range outcomes {
+		outcomes[number], _ = doubts.reopen(r)
+	}
+	return outcomes
+}
+
+func write(w *handover.Writer, c *charter.Charter, header handover.Header, outcome func(number uint64) (request.Record, error)) (s succession.Summary, err error) {
+	count := s.Counter(c, header)
 	for number := uint64(1); number <= header.Requests; number++ {
 		r, err := outcome(number)
 		if err == nil {
@@ -71,41 +91,25 @@ func write(to io.Writer, header handover.Header, outcome func(number uint64) (re
 	return s, err
 }
 
-// claimTemplates gives the recorded requests their payments, and returns those that have none and may have one.
+// claimTemplates gives the recorded requests their payments, and returns those that have none.
 func claimTemplates(disk treasury.Remains, paid *Payments) (open []request.Record, err error) {
 	for number := disk.Charter().Predecessor.Requests + 1; number <= disk.Requests(); number++ {
 		switch r, err := outcome(disk, paid, number); {
 		case err != nil:
 			return nil, err
-		case mayBePaid(&r):
+		case r.Status != request.Confirmed:
 			open = append(open, r)
-		case r.Status == request.Confirmed && !paid.claim(&r):
+		case !paid.claim(&r):
 			return nil, fmt.Errorf("transaction %v does not pay request %d as the data folder says", r.TxID, number)
 		}
 	}
 	return open, nil
 }
 
-// mayBePaid reports whether a request with no known payment could have one. A restored group can cancel a
-// request whose payment it has forgotten.
+// mayBePaid reports whether a request with no known payment may have a signed one. A restored group can cancel a
+// request that it had admitted, and whose template it has forgotten.
 func mayBePaid(r *request.Record) bool {
-	return r.Status == request.Received || withdrawn(r)
-}
-
-// withdrawn reports whether a request was refused after it had waited.
-func withdrawn(r *request.Record) bool {
-	return r.Refusal == request.CodeCancelled && !r.Barred() || r.Refusal == request.CodeExpired
-}
-
-// doubtCancels takes the refusal from each cancelled request that may have been paid, so that the successor calls it
-// ambiguous. It pays no inherited request either way.
-func doubtCancels(outcomes map[uint64]request.Record, inDoubt func(*request.Record) bool) {
-	for number, r := range outcomes {
-		if withdrawn(&r) && inDoubt(&r) {
-			r.Status, r.Refusal = request.Received, ""
-			outcomes[number] = r
-		}
-	}
+	return r.Status == request.Received || r.Refusal == request.CodeCancelled && !r.Barred() || r.Refusal == request.CodeExpired
 }
 
 // settle numbers the forgotten ids, confirms those and the open requests that have a proof, and returns all by number.
@@ -126,11 +130,11 @@ func settle(disk treasury.Remains, paid *Payments, proofs proofs, open []request
 	for _, r := range open {
 		add(r)
 	}
-	unclaimed := succession.Contents(paid.unassigned(nil))
+	unclaimed := succession.ContentsOf(paid.unassigned(nil))
 	for i, forms := range forgotten {
 		best := slices.IndexFunc(forms, func(r request.Record) bool { _, proven := proofs[withdrawalOf(&r)]; return proven })
 		if best < 0 {
-			best = max(0, slices.IndexFunc(forms, func(r request.Record) bool { return unclaimed[handover.ContentOf(&r)] }))
+			best = max(0, slices.IndexFunc(forms, func(r request.Record) bool { return unclaimed.Fits(&r) }))
 		}
 		forms[best].Number = disk.Requests() + uint64(i) + 1
 		add(forms[best])

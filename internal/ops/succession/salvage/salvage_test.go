@@ -37,6 +37,7 @@ type group struct {
 	mempool        int
 	unspent        bitcoin.Amount
 	empty, trusted bool // the ledger
+	mixed          bool // every spend has coins of several treasuries
 }
 
 func (g *group) Totals(context.Context, []byte) (ledger.Totals, error) {
@@ -46,9 +47,16 @@ func (g *group) Totals(context.Context, []byte) (ledger.Totals, error) {
 	return ledger.Totals{Head: 1e6, Mempool: g.mempool, Unspent: g.unspent}, nil
 }
 
+func (g *group) Books(ctx context.Context, _ []byte, each func(uint32, ledger.Totals) error) (err error) {
+	for n := range g.Treasuries() {
+		err = errors.Join(err, each(n, must(g.Totals(ctx, nil))))
+	}
+	return err
+}
+
 func (g *group) Transactions(_ context.Context, _ []byte, _, _ uint64, each func(ledger.Transaction) error) (err error) {
 	for _, t := range g.spends {
-		err = errors.Join(err, each(ledger.Transaction{Raw: t.AppendUnsigned(nil)}))
+		err = errors.Join(err, each(ledger.Transaction{Treasury: t.Treasury, Mixed: g.mixed, Raw: t.AppendUnsigned(nil)}))
 	}
 	return err
 }
@@ -56,7 +64,7 @@ func (g *group) Transactions(_ context.Context, _ []byte, _, _ uint64, each func
 func newGroup(start func(*memstore.Disk) *treasurytest.World) *group {
 	g := &group{World: start(memstore.New())}
 	g.Planned = func(_ uint64, t *bitcoin.Template) {
-		g.spends = append(g.spends, &bitcoin.Template{Inputs: slices.Clone(t.Inputs), Outputs: slices.Clone(t.Outputs), LockTime: t.LockTime, Sequence: t.Sequence})
+		g.spends = append(g.spends, &bitcoin.Template{Treasury: t.Treasury, Inputs: slices.Clone(t.Inputs), Outputs: slices.Clone(t.Outputs), LockTime: t.LockTime, Sequence: t.Sequence})
 	}
 	return g
 }
@@ -109,7 +117,7 @@ func sent(amount int64, ids ...string) (all []salvage.Sent) {
 
 // from returns the records of the group's requester, under each name that it has had.
 func from(all []salvage.Sent) salvage.Records {
-	return salvage.Records{Sent: all, From: []string{chartertest.RequesterName, "interim"}}
+	return salvage.Records{Sent: all, From: []string{"interim"}, Everywhere: []string{chartertest.RequesterName}}
 }
 
 // succeed salvages and checks a handover, and returns the successor that begins with it, resumed.
@@ -129,7 +137,11 @@ func (g *group) succeed(t *testing.T, disk treasury.Remains, records []salvage.S
 			c.Members[0].Wallet = chartertest.New(8, 8).Charter.Members[7].Wallet // not the first group's address again
 		})
 	})
-	next.enact(charter.Change{Action: charter.Resume})
+	if written.Treasuries > 0 {
+		next.vote(charter.Change{Action: charter.Resume, Treasury: charter.Group})
+	} else {
+		next.enact(charter.Change{Action: charter.Resume})
+	}
 	return next
 }
 
@@ -280,7 +292,7 @@ func TestAFolderThatIsBehindNeedsEveryRequestersRecords(t *testing.T) {
 	g := newGroup(latest)
 	g.spendElsewhere(treasurytest.Payee, 5000)
 	disk, records := g.Remains(), from(sent(5000, "unpaid, and like the bank's"))
-	disk.AddRequester("bank")
+	must(0, disk.AddRequester("bank"))
 	s, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), records)
 	if missing, _ := errors.AsType[salvage.Unheard](err); !slices.Equal(missing, salvage.Unheard{"bank"}) {
 		t.Fatalf("without the bank's records: %+v, %v", s, err)
@@ -314,7 +326,7 @@ func TestTheCheckNeedsEverySentIDAndWaitsForTheOldCoins(t *testing.T) {
 func TestAnEmptyLedgerCallsNoIDUnpaid(t *testing.T) {
 	g := newGroup(latest)
 	g.empty = true
-	disk := treasury.NoRemains(memstore.New().State, g.Group.Charter)
+	disk := g.lost()
 	if s, err := salvage.Write(new(bytes.Buffer), disk, g.payments(), from(sent(5000, "paid"))); !errors.Is(err, salvage.ErrOtherHistory) {
 		t.Errorf("%+v, %v", s, err)
 	}

@@ -32,6 +32,10 @@ func (g *group) backup() treasury.Remains {
 	return must(treasury.Open(kv, g.Group.Charter)).Remains()
 }
 
+func (g *group) lost() treasury.Remains {
+	return must(treasury.NoRemains(memstore.New().State, g.Group.Charter, nil))
+}
+
 func (g *group) restart() {
 	must(0, g.Flush(nil))
 	g.Reopen()
@@ -99,7 +103,7 @@ func TestATagOfVersion4StillProvesItsID(t *testing.T) {
 	g.Speaks = 4
 	g.Settle(100)
 	g.pay("a", 5000)
-	none := treasury.NoRemains(memstore.New().State, g.Group.Charter)
+	none := g.lost()
 	g.succeed(t, none, sent(5000, "b", "a")).wantPaid(t, "a", g.output(0, 0))
 }
 

@@ -18,7 +18,7 @@ func (p *Payments) ReadUndone(ctx context.Context, node ledger.Node, disk treasu
 		return nil
 	}
 	seen := map[bitcoin.TxID]bool{}
-	err := ledger.EachEntry(ctx, node.Watch([]byte(p.own)), p.head, func(e ledger.Entry) {
+	err := ledger.EachEntry(ctx, node.Watch([]byte(p.homes[0])), p.head, func(e ledger.Entry) {
 		for _, d := range slices.Concat(e.Deposits, e.Lookalikes) { // no payment from a lookalike can be mined
 			for _, c := range d.Coins {
 				seen[c.TxID] = true

@@ -36,4 +36,6 @@ type Payment struct {
 	Vout   uint32 `json:"vout"`
 	Script []byte `json:"script"` // a thief's may have no address
 	Amount int64  `json:"amount"`
+
+	Treasury uint32 `json:"treasury,omitzero"` // whose coins paid it
 }

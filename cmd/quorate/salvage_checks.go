@@ -1,0 +1,204 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"quorate/client"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/infile"
+	"quorate/internal/core/ledger"
+	"quorate/internal/identity/charter"
+	"quorate/internal/ops/succession"
+	"quorate/internal/server/api/wire"
+)
+
+const (
+	checksFlag      = "checks"
+	checksUsage     = "`folder` with a salvaged group's signed checks: the files *.check in it, or one level down"
+	unpaidFinalFlag = "unpaid-is-final"
+)
+
+func (f *stoppedSigner) saveStatement(handover string, found succession.Statement) error {
+	c := f.seat.Charter
+	path := fmt.Sprintf("%s.%s.check", handover, c.Members[f.member()].Name)
+	err := succession.StatementFile.WriteBytes(path, found.Sign(c.Wallet(), f.secrets.Wallet))
+	if err == nil {
+		fmt.Fprintf(stdout, "signed    %s; give it to every operator of both groups\n", path)
+	}
+	return err
+}
+
+// statements is the signed checks in a folder.
+type statements struct {
+	*succession.Statements
+	folder  string
+	ignored []error
+}
+
+// readStatements passes over a file that doesn't count, since those of an earlier attempt may lie beside the right ones.
+func readStatements(folder string, successor *charter.Charter) (statements, error) {
+	found := statements{Statements: succession.NewStatements(successor), folder: folder}
+	for _, pattern := range []string{"*.check", "*/*.check"} {
+		names, err := fs.Glob(os.DirFS(folder), pattern)
+		if err != nil {
+			return found, err
+		}
+		for _, name := range names {
+			file, err := infile.Read(filepath.Join(folder, name))
+			if err == nil {
+				err = found.Add(file)
+			}
+			if err != nil {
+				found.ignored = append(found.ignored, fmt.Errorf("%s doesn't count: %w", name, err))
+			}
+		}
+	}
+	return found, nil
+}
+
+// enough adds what to do.
+func (ss statements) enough() error {
+	err := ss.Enough()
+	if err != nil {
+		err = fmt.Errorf("%w.\nPut the files that 'quorate succession check' writes in the folder %q, or name theirs with --%s", err, ss.folder, checksFlag)
+		err = errors.Join(append([]error{err}, ss.ignored...)...)
+	}
+	return err
+}
+
+// against runs one of their checks of the predecessor's ledger.
+func (ss statements) against(ctx context.Context, old ledger.History, check func(context.Context, ledger.History, func(int64)) error) error {
+	if err := ss.enough(); err != nil {
+		return err
+	}
+	show, finish := newProgress("transactions read", -1)
+	defer finish()
+	return check(ctx, old, show)
+}
+
+// ofPredecessor returns the node of a group's predecessor, which shows at least these addresses.
+func (n *ledgerNodes) ofPredecessor(ctx context.Context, c *charter.Charter, known ledger.Extent) (ledger.Node, error) {
+	script, err := bitcoin.ParseAddress(c.Network, c.Predecessor.Address)
+	if err == nil {
+		err = n.search(ctx, c.Predecessor.Address, known)
+	}
+	return n.of(script), err
+}
+
+// withInheritedChecks gives the flags of [checkInherited] to a vote's command.
+func withInheritedChecks(cmd *cobra.Command) *cobra.Command {
+	cmd.Flags().String(checksFlag, ".", checksUsage)
+	cmd.Flags().Bool(unpaidFinalFlag, false, "in a successor that was founded before plan 6, vote without the ledger's proof")
+	cobra.CheckErr(cmd.Flags().MarkHidden(unpaidFinalFlag))
+	return cmd
+}
+
+// checkSuccessor runs [checkInherited] for the votes that need it. A new treasury could take the number of one that the
+// handover lacks, and would not begin paused.
+func (v *vote) checkSuccessor(ctx context.Context) error {
+	switch v.change.Action {
+	case charter.Resume:
+		return checkInherited(ctx, v.cmd, v.session, "resume")
+	case charter.Create:
+		return checkInherited(ctx, v.cmd, v.session, "treasury create")
+	case charter.Close:
+		return checkInherited(ctx, v.cmd, v.atFirst(), "succession close")
+	}
+	return nil
+}
+
+// checkInherited keeps a new successor from paying, and from passing its handover on, while that may lack something.
+func checkInherited(ctx context.Context, cmd *cobra.Command, s session, command string) (err error) {
+	switch c := s.Charter(); {
+	case c.Predecessor.Salvage != "":
+		err = checkSalvaged(ctx, cmd, s)
+	case c.IsSuccessor() && c.PlanVersion < charter.FirstSalvagePlan && c.Predecessor.Treasuries == 0 && s.Number() == 0:
+		err = checkUnmarked(ctx, cmd, s, command)
+	}
+	if err != nil {
+		return fmt.Errorf("an id of the old group could be paid twice: %w", err)
+	}
+	return nil
+}
+
+func checkSalvaged(ctx context.Context, cmd *cobra.Command, s session) error {
+	if begun, err := wasResumed(ctx, s); begun || err != nil {
+		return err
+	}
+	folder, _ := cmd.Flags().GetString(checksFlag) // not every vote has the flag
+	checks, err := readStatements(cmp.Or(folder, "."), s.Charter())
+	if err = cmp.Or(err, checks.enough()); err != nil {
+		return err
+	}
+	nodes, err := s.openLedgers()
+	if err != nil {
+		return err
+	}
+	defer nodes.close()
+	var known ledger.Extent
+	checks.Cover(&known)
+	old, err := nodes.ofPredecessor(ctx, s.Charter(), known)
+	if err != nil {
+		return err
+	}
+	return checks.against(ctx, old, checks.CheckSettled)
+}
+
+// wasResumed reports whether a quorum has ended the pause under which a successor begins.
+func wasResumed(ctx context.Context, s session) (resumed bool, err error) {
+	paused := s.Treasury(0)
+	if s.Charter().Predecessor.Treasuries > 0 {
+		paused = s.Treasury(client.All)
+	}
+	for page := (client.RulesHistory{More: true}); page.More && !resumed && err == nil; {
+		after := page.Next
+		page, err = ask(ctx, s, func(ctx context.Context) (client.RulesHistory, error) { return paused.RulesHistory(ctx, after, 0) })
+		resumed = slices.ContainsFunc(page.Changes, func(a wire.Amendment) bool { return a.Change.Action == charter.Resume.String() && !a.Voided })
+	}
+	return resumed, err
+}
+
+// checkUnmarked is for a charter that doesn't show whether its predecessor closed or was salvaged.
+func checkUnmarked(ctx context.Context, cmd *cobra.Command, s session, command string) error {
+	if final, _ := cmd.Flags().GetBool(unpaidFinalFlag); final {
+		return nil
+	}
+	s, err := s.forEveryone(ctx)
+	if err != nil {
+		return err
+	}
+	nodes, err := s.openLedgers()
+	if err != nil {
+		return err
+	}
+	defer nodes.close()
+	begun := false
+	err = readingRequests(ctx, s, func(ctx context.Context, progress func(int64)) (err error) {
+		begun, err = succession.HasPaid(ctx, s, progress)
+		return err
+	})
+	if begun {
+		return nil
+	} else if c := s.Charter(); err == nil { // its first policy is the predecessor's last
+		err = nodes.search(ctx, c.Predecessor.Address, ledger.Extent{c.Policy.Addresses})
+	}
+	if err == nil {
+		err = readingRequests(ctx, s, func(ctx context.Context, progress func(int64)) error {
+			return succession.CheckInherited(ctx, s, func(script []byte) ledger.History { return nodes.of(script) }, progress)
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("%w\nIf that group was closed by a vote, and not salvaged, "+
+			"or if 'quorate succession check' has exited with 0, run 'quorate %s --%s'", err, command, unpaidFinalFlag)
+	}
+	return nil
+}

@@ -1,0 +1,229 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"quorate/internal/base/store/memstore"
+	"quorate/internal/chain"
+	"quorate/internal/core/ledger"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/keys"
+	"quorate/internal/ops/succession/salvage"
+	"quorate/internal/server/config"
+	"quorate/internal/server/host"
+	"quorate/internal/server/signer"
+)
+
+// stoppedSigner is a signer of a group that is being salvaged, and the flags that name it.
+type stoppedSigner struct {
+	configPath, data, treasury string
+	passphraseFile             string
+	// withoutData lets an operator who has no folder take part. It is off because its check then vouches for no
+	// id that the ledger has not paid. Turn it on only if the folder is lost. See journal/salvage.md.
+	withoutData bool
+	inherited   string
+	treasuries  uint32 // or 0 if the operator has not said
+	addresses   []string
+	wait        time.Duration
+
+	config  *config.Config
+	seat    config.Seat
+	secrets *keys.Signer
+	ranges  []ledger.Range // that the signer had asked the ledger to watch
+	known   ledger.Extent  // from those, and all else that the command has read
+}
+
+func (f *stoppedSigner) bind(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.configPath, "config", "", "the signer's configuration `file`")
+	flags.StringVar(&f.data, "data", "", "use this data `folder` instead of the file's")
+	flags.StringVar(&f.treasury, "treasury", "", "`name` of the group, if the signer serves several")
+	flags.BoolVar(&f.withoutData, "without-data", false, "read no data folder, since it is lost")
+	flags.StringVar(&f.inherited, "inherited", "", "with --without-data: the handover `file` that this group was founded with, if any")
+	flags.StringVar(&f.passphraseFile, "passphrase-file", "", "use this `file` instead of the configuration's passphrase_file")
+	flags.Uint32Var(&f.treasuries, "treasuries", 0, "the `count` of treasuries that the group has ever had, if the data folder may have missed some")
+	flags.StringSliceVar(&f.addresses, "addresses", nil, "the `counts` of deposit addresses that the data folder may have missed: 500 for treasury 0, 3/500 or all/500")
+	flags.DurationVar(&f.wait, "wait", 10*time.Second, "how long the simulated ledger may take to watch all of the group's addresses")
+	cobra.CheckErr(cmd.MarkFlagRequired("config"))
+}
+
+func (f *stoppedSigner) load() (err error) {
+	if f.treasuries > charter.MaxTreasuries {
+		return usageError("--treasuries: a group has at most %d", charter.MaxTreasuries)
+	}
+	if f.config, err = config.Load(f.configPath, f.data); err == nil {
+		f.seat, err = chooseSeat(f.config, f.configPath, f.treasury)
+	}
+	return err
+}
+
+func (f *stoppedSigner) unlock() (err error) {
+	lock := f.config.Lock()
+	lock.File = cmp.Or(f.passphraseFile, lock.File)
+	f.secrets, err = f.config.Unlock(f.seat, lock)
+	return err
+}
+
+func (f *stoppedSigner) member() int {
+	member, _ := f.secrets.Place(f.seat.Charter)
+	return member
+}
+
+// readRemains keeps the folder locked during read.
+func (f *stoppedSigner) readRemains(read func(treasury.Remains) error) error {
+	withRanges := func(disk treasury.Remains) (err error) {
+		if f.ranges, err = disk.Ranges(); err != nil {
+			return err
+		}
+		disk.AddTreasuries(f.treasuries)
+		return read(disk)
+	}
+	if f.withoutData {
+		return f.readFounding(withRanges)
+	}
+	folder, err := host.Folder(f.config, f.seat)
+	if err != nil {
+		return err
+	}
+	if _, err := os.Stat(folder); errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("%w; check that path, or if the folder is lost and its signer is stopped, give --without-data", err)
+	}
+	return signer.ReadRemains(folder, f.seat.Charter, f.secrets, host.BackupPlace(f.config, f.seat, f.member()).Store, withRanges)
+}
+
+func (f *stoppedSigner) readFounding(read func(treasury.Remains) error) error {
+	found := func(inherited io.Reader) error {
+		disk, err := treasury.NoRemains(memstore.New().State, f.seat.Charter, inherited)
+		if err != nil {
+			return fmt.Errorf("--inherited: %w", err)
+		}
+		return read(disk)
+	}
+	if f.inherited != "" {
+		return readingFile(f.inherited, found)
+	} else if f.seat.Charter.IsSuccessor() {
+		return errors.New("the group began with its predecessor's ids; give the handover file that it was founded with, as --inherited")
+	}
+	return found(nil)
+}
+
+// openLedgers returns nodes of which the group's own shows all the addresses that the command has heard of.
+func (f *stoppedSigner) openLedgers(ctx context.Context, unlisted ...*charter.Charter) (ledgerNodes, error) {
+	ranges, err := f.coverStated()
+	if err != nil {
+		return ledgerNodes{}, err
+	}
+	nodes, err := ledgersOf(f.config.Directory, f.seat.Treasury, f.seat.Bitcoin, unlisted...)
+	if err != nil {
+		return nodes, err
+	}
+	if err = nodes.search(ctx, f.seat.Charter.Address(), f.known); err == nil {
+		err = f.vouch(ctx, nodes.own, ranges)
+	}
+	if err != nil {
+		nodes.close()
+	}
+	return nodes, err
+}
+
+// coverStated completes f.known, and returns the list of ranges that the ledger must have. That is the group's own,
+// unless --addresses goes beyond it.
+func (f *stoppedSigner) coverStated() ([]ledger.Range, error) {
+	var own ledger.Extent
+	for _, r := range f.ranges {
+		own.Cover(r.Treasury, r.Addresses)
+		f.known.Cover(r.Treasury, r.Addresses)
+	}
+	f.known.Cover(max(f.treasuries, 1)-1, 0)
+	beyond := false
+	for _, value := range f.addresses {
+		n, text, err := cutTreasury(value)
+		count, badCount := strconv.ParseUint(text, 10, 32)
+		if err != nil || badCount != nil || count > charter.MaxAddresses {
+			return nil, usageError("--addresses takes counts of up to %d, such as 500, 3/500 or all/500, and not %q", charter.MaxAddresses, value)
+		}
+		first, last := n, n
+		if n == request.All {
+			first, last = 0, uint32(len(f.known)-1)
+		}
+		for n := first; n <= last; n++ {
+			f.known.Cover(n, uint32(count))
+			beyond = beyond || count > 0 && !own.Covers(n, uint32(count))
+		}
+	}
+	if beyond {
+		return f.known.Ranges(), nil
+	}
+	return f.ranges, nil
+}
+
+// vouch returns once the simulated ledger watches these ranges. A node that was restored, or was down during a vote, may
+// lack some, and would leave their coins out of every list and total. It takes a range while enough members ask at once.
+func (f *stoppedSigner) vouch(ctx context.Context, node ledger.Node, ranges []ledger.Range) error {
+	c := f.seat.Charter
+	l, vouching := node.Watch(c.Wallet().Script()).(interface {
+		ledger.Ledger
+		ledger.Vouching
+		ledger.Paced
+	})
+	if !vouching || len(ranges) == 0 {
+		return nil
+	}
+	l.VouchAs(ledger.Member{Witness: c.Wallet().WitnessScript(), ChainCode: c.ChainCode(), Key: f.secrets.Wallet})
+	l.Ordered(0, func(from int) []ledger.Range { return ranges[from:] })
+	waiting, cancel := context.WithTimeout(ctx, f.wait)
+	defer cancel()
+	_, err := l.Settle(waiting)
+	if err != nil && errors.Is(waiting.Err(), context.DeadlineExceeded) {
+		return fmt.Errorf("the ledger has not shown that it watches all of the group's addresses, so their coins could be left behind. "+
+			"It takes them from %d operators at once: have so many run this command together, with --wait 10m. "+
+			"If their folders differ, all give the same --treasuries, and --addresses all/N with more than any policy had", c.Size()-c.Threshold+1)
+	}
+	return err
+}
+
+// saveDeposits writes the list beside another file.
+func (f *stoppedSigner) saveDeposits(ctx context.Context, node ledger.Node, beside string) error {
+	path, count := beside+".deposits.csv", 0
+	err := salvage.DepositsFile.Write(path, func(to io.Writer) (err error) {
+		count, err = salvage.WriteDeposits(ctx, to, chain.Watch(node, f.seat.Charter), f.seat.Charter)
+		return err
+	})
+	if err == nil {
+		fmt.Fprintf(stdout, "deposits  %d, in %s; the successor tells of none, so credit those that the back end lacks\n", count, path)
+	}
+	return err
+}
+
+func (f *stoppedSigner) end() error {
+	marks, err := host.End(f.config, f.seat)
+	if err == nil {
+		fmt.Fprintf(stdout, "ended     the old signer, for good: keep %s\n", strings.Join(marks, " and "))
+	}
+	return err
+}
+
+// cutTreasury takes "3/" or "all/" off the start of a flag's value. With neither, the treasury is 0.
+func cutTreasury(value string) (n uint32, rest string, err error) {
+	number, rest, found := strings.Cut(value, "/")
+	if !found {
+		return 0, value, nil
+	}
+	n, ok := request.ParseTreasury(number)
+	if !ok || n >= charter.MaxTreasuries && n != request.All {
+		return 0, "", fmt.Errorf("%q is not the number of a treasury", number)
+	}
+	return n, rest, nil
+}

@@ -1,0 +1,74 @@
+package salvage
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/ledger"
+	"quorate/internal/identity/charter"
+	"quorate/internal/ops/succession"
+)
+
+// Spends looks up a group's transactions, as a [ledger.Node] does.
+type Spends interface {
+	Transaction(ctx context.Context, script []byte, id bitcoin.TxID) (ledger.Transaction, error)
+}
+
+// CheckAssigned fails if a transaction's tag contradicts what operators say of its payments, which are among d's. A tag covers
+// all of a transaction's ids, so it can't judge a list that has only some. Nor can this judge an earlier group's than old.
+func CheckAssigned(ctx context.Context, node Spends, old *charter.Charter, d succession.Doubts, list []charter.Assignment) error {
+	names, owners, treasuries := map[uint64]name{}, map[bitcoin.Outpoint]uint64{}, uint32(1)
+	for i, r := range d.Requests {
+		names[r.Number] = nameOf(&d.Requests[i])
+	}
+	for _, a := range list {
+		owners[a.Payment] = a.Request
+	}
+	for _, payment := range d.Payments {
+		treasuries = max(treasuries, payment.Treasury+1)
+	}
+	p := &Payments{byID: map[bitcoin.TxID]*transaction{}, tagKey: old.TagKey(), homes: succession.Homes(old, treasuries)}
+	for _, payment := range d.Payments {
+		if _, listed := owners[payment.Outpoint]; !listed || p.byID[payment.TxID] != nil {
+			continue
+		}
+		t, err := node.Transaction(ctx, old.Wallet().Script(), payment.TxID)
+		if errors.Is(err, ledger.ErrNotFound) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		tx, err := bitcoin.ParseTx(t.Raw)
+		if err != nil {
+			return err
+		}
+		p.add(tx, ledger.Transaction{Treasury: payment.Treasury})
+		if err := p.checkOwners(p.byID[tx.TxID], owners, names); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *Payments) checkOwners(tx *transaction, owners map[bitcoin.Outpoint]uint64, names map[uint64]name) error {
+	if tx.tag == (shownTag{}) {
+		return nil
+	}
+	var ids []name
+	payees := p.payees(tx)
+	for vout := range payees {
+		at := bitcoin.Outpoint{TxID: tx.id, Index: uint32(vout)}
+		if number, listed := owners[at]; listed && number == 0 {
+			return fmt.Errorf("%s can't be called foreign: its transaction has a tag, as a request's payment has", at.Text())
+		} else if listed {
+			ids = append(ids, names[number])
+		}
+	}
+	if len(ids) == len(payees) && !slices.Contains(p.tagsOf(ids...), tx.tag) {
+		return fmt.Errorf("the records give transaction %v to other ids than its tag shows", tx.id)
+	}
+	return nil
+}

@@ -1,0 +1,78 @@
+package salvage
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/handover"
+	"quorate/internal/identity/charter"
+)
+
+// bequest returns the rules that a salvage hands over for one of several treasuries, and their version.
+//
+// A retired treasury begins paused, since its address may be one of the dead group's own. So does one whose policy
+// may have been replaced unseen. Treasury 0 takes its policy from the new charter, and an unknown one lists no key.
+func bequest(disk treasury.Remains, n uint32, kind charter.Salvage) (*handover.Bequest, uint64, error) {
+	left, version, err := disk.Bequest(n)
+	if err != nil || kind == "" {
+		return left, version, err
+	}
+	unconfirmed := kind == charter.InDoubt && n > 0 && n < disk.KnownTreasuries()
+	left.Paused = left.Paused || left.RetiredTo != "" || unconfirmed
+	return left, version, nil
+}
+
+func bequeath(w *handover.Writer, h handover.Header, disk treasury.Remains, paid *Payments) error {
+	for n := range h.Treasuries {
+		left, _, err := bequest(disk, n, h.Salvage)
+		if err != nil {
+			return err
+		}
+		if int(n) < len(paid.books) {
+			left.Funds = paid.books[n].Unspent / 100 * 99 // the rest allows for the move's fees
+		}
+		if err := w.Bequeath(left); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkRules fails unless a handover has each treasury that the signer, the records or the ledger show, with the
+// signer's requesters and rules. A signer that has lost its folder can speak only of their count.
+func checkRules(in *handover.Reader, disk treasury.Remains, paid *Payments) error {
+	for n, book := range paid.books {
+		if book.Spends > 0 || !disk.Charter().OnBitcoin() { // there anyone can pay a treasury that was never created
+			disk.AddTreasuries(uint32(n + 1))
+		}
+	}
+	switch count := max(in.Treasuries, 1); {
+	case count < disk.Treasuries():
+		return fmt.Errorf("the handover has %d treasuries, and the group had at least %d: salvage this folder", count, disk.Treasuries())
+	case disk.Lost():
+		return nil
+	case count == 1:
+		return disk.CheckNames(0, in.Names, in.Requests)
+	}
+	return in.Bequests(func(n uint32, left *handover.Bequest) error { return checkBequest(in.Header, disk, n, left) })
+}
+
+func checkBequest(h handover.Header, disk treasury.Remains, n uint32, left *handover.Bequest) error {
+	if n >= disk.KnownTreasuries() {
+		if len(left.Policy.Requesters) > 0 || left.RetiredTo != "" {
+			return errors.New("this data folder is older than that treasury, so it can't vouch for its rules; check with --without-data")
+		}
+		return nil
+	}
+	own, version, err := bequest(disk, n, h.Salvage)
+	if err != nil {
+		return err
+	}
+	if !bytes.Equal(own.Policy.Append(nil), left.Policy.Append(nil)) || own.RetiredTo != left.RetiredTo || own.Paused && !left.Paused {
+		return fmt.Errorf("it has other rules than this data folder, where they have the version %d; salvage this folder if it is the newer, "+
+			"and otherwise check with --without-data", version)
+	}
+	return disk.CheckNames(n, left.Names, h.Requests)
+}

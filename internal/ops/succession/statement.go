@@ -1,0 +1,82 @@
+package succession
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/base/outfile"
+	"quorate/internal/identity/charter"
+)
+
+const statementMagic = "quorate check 1\n"
+
+// StatementFile is the kind of file that holds what [Statement.Sign] returns.
+var StatementFile = outfile.StartingWith("a signed check", statementMagic)
+
+// Statement is the word of a salvaged group's member that its signer has ended for good, and that a handover has all
+// that its data folder and the ledger showed.
+type Statement struct {
+	Digest [32]byte // of the handover
+	Folder bool     // the member had one
+
+	OnLedger bool         // the ledger had any history of the group
+	After    uint64       // the position at which the group's own history begins
+	Last     bitcoin.TxID // the last of its transactions that was checked, or zero
+
+	Treasuries []Checked
+	key        bitcoin.PublicKey
+}
+
+// Checked is what a [Statement] says of one treasury.
+type Checked struct {
+	Addresses uint32         // it had at least so many deposit addresses
+	Unpaid    bitcoin.Amount // the least that one of its unpaid ids asks for, or 0 if it has none
+}
+
+// Sign returns the file. It is signed with the wallet key, and holds the group's witness script, so the address in
+// the successor's charter is all that it takes to verify it.
+func (s Statement) Sign(group *bitcoin.Wallet, key bitcoin.PrivateKey) []byte {
+	public := key.Public()
+	b := slices.Concat(codec.AppendBytes([]byte(statementMagic), group.WitnessScript()), public[:], s.Digest[:], s.Last[:])
+	b = codec.AppendInt(binary.AppendUvarint(codec.AppendBool(codec.AppendBool(b, s.Folder), s.OnLedger), s.After), len(s.Treasuries))
+	for _, t := range s.Treasuries {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(t.Addresses)), uint64(t.Unpaid))
+	}
+	signature := key.SignNote(noteOf(b))
+	return append(b, signature[:]...)
+}
+
+func noteOf(content []byte) []byte {
+	digest := sha256.Sum256(content)
+	return append([]byte(statementMagic), digest[:]...)
+}
+
+// readStatement also returns the witness script of the group whose member has signed.
+func readStatement(file []byte) (s Statement, witness []byte, err error) {
+	rest, ok := bytes.CutPrefix(file, []byte(statementMagic))
+	if !ok {
+		return s, nil, errors.New("it is not a signed check")
+	}
+	r := codec.NewReader(rest)
+	witness = r.Bytes(r.Len())
+	r.Fill(s.key[:])
+	r.Fill(s.Digest[:])
+	r.Fill(s.Last[:])
+	s.Folder, s.OnLedger, s.After = r.Bool(), r.Bool(), r.Uvarint()
+	for range r.Count(charter.MaxTreasuries, 2) {
+		s.Treasuries = append(s.Treasuries, Checked{uint32(r.Int(charter.MaxAddresses)), bitcoin.ReadAmount(r)})
+	}
+	var signature bitcoin.Signature
+	signed := file[:len(file)-r.Len()]
+	r.Fill(signature[:])
+	_, keys, _ := bitcoin.ParseMultisig(witness)
+	if r.Close() != nil || !slices.Contains(keys, s.key) || !s.key.VerifyNote(noteOf(signed), signature) {
+		return s, nil, errors.New("it is damaged, or no member has signed it")
+	}
+	return s, witness, nil
+}

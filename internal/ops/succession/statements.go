@@ -1,0 +1,173 @@
+package succession
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/ledger"
+	"quorate/internal/identity/charter"
+)
+
+// Statements is the signed checks of one successor's handover.
+//
+// Every decision of the old group is on a quorum's disks. So among more members than a quorum leaves out, one has each
+// decision in its folder, and with those ended the rest are no quorum. That many checks with folders are enough. A salvage
+// [charter.InDoubt] may instead have checks from as many members as can spend, with whatever folders those have.
+type Statements struct {
+	successor *charter.Charter
+	all       []Statement
+
+	folders, spenders int // how many are enough; known from the first statement on
+}
+
+// NewStatements returns none, for a salvaged group's successor.
+func NewStatements(successor *charter.Charter) *Statements { return &Statements{successor: successor} }
+
+// Add takes a file, or says why it doesn't count.
+func (ss *Statements) Add(file []byte) error {
+	s, witness, err := readStatement(file)
+	switch c := ss.successor; {
+	case err != nil:
+		return err
+	case bitcoin.FormatAddress(c.Network, bitcoin.P2WSH(witness)) != c.Predecessor.Address:
+		return errors.New("it is another group's")
+	case s.Digest != c.Predecessor.Digest:
+		return errors.New("it is of another handover")
+	}
+	threshold, keys, _ := bitcoin.ParseMultisig(witness)
+	old := charter.Charter{Threshold: threshold, Members: make([]charter.Member, len(keys))}
+	ss.folders = max(old.Absentees()+1, 1)
+	ss.all, ss.spenders = append(ss.all, s), max(threshold, ss.folders)
+	return nil
+}
+
+// Enough fails unless enough members have signed.
+func (ss *Statements) Enough() error {
+	if len(ss.all) == 0 {
+		return errors.New("no old operator's signed check of this handover was found")
+	}
+	return ss.enough(ss.all)
+}
+
+func (ss *Statements) enough(some []Statement) error {
+	members, withFolder := map[bitcoin.PublicKey]bool{}, map[bitcoin.PublicKey]bool{}
+	for _, s := range some {
+		if members[s.key] = true; s.Folder {
+			withFolder[s.key] = true
+		}
+	}
+	inDoubt := ss.successor.Predecessor.Salvage == charter.InDoubt
+	if len(withFolder) >= ss.folders || inDoubt && len(members) >= ss.spenders {
+		return nil
+	}
+	otherwise := "; if fewer folders are left, salvage again with --few-folders"
+	if inDoubt {
+		otherwise = fmt.Sprintf(", or %d in all", ss.spenders)
+	}
+	return fmt.Errorf("%d old operators have signed a check of this handover, %d of them with a data folder, and it takes %d with a folder%s",
+		len(members), len(withFolder), ss.folders, otherwise)
+}
+
+// Cover widens e to all the addresses that any check knew of.
+func (ss *Statements) Cover(e *ledger.Extent) {
+	for _, s := range ss.all {
+		for n, t := range s.Treasuries {
+			e.Cover(uint32(n), t.Addresses)
+		}
+	}
+}
+
+// CheckCurrent fails unless enough checks have seen every payment of the predecessor. Since then its coins may only
+// have gone to the successor. It calls progress with the number of transactions read so far.
+func (ss *Statements) CheckCurrent(ctx context.Context, old ledger.History, progress func(read int64)) error {
+	_, err := ss.checkCurrent(ctx, old, progress)
+	return err
+}
+
+// CheckSettled is [Statements.CheckCurrent], and also fails while the predecessor can still pay an id that the handover
+// calls unpaid. Requesters send those again under new ids.
+func (ss *Statements) CheckSettled(ctx context.Context, old ledger.History, progress func(read int64)) error {
+	books, err := ss.checkCurrent(ctx, old, progress)
+	if err != nil {
+		return err
+	}
+	for _, s := range ss.all {
+		for n, t := range s.Treasuries[:min(len(s.Treasuries), len(books))] {
+			if t.Unpaid > 0 && books[n].Unspent >= t.Unpaid {
+				return fmt.Errorf("in treasury %d, the predecessor's address still has %d satoshis; move the funds first", n, books[n].Unspent)
+			}
+		}
+	}
+	return nil
+}
+
+// checkCurrent reads the books before the transactions, so that no coin is spent unseen between the two.
+func (ss *Statements) checkCurrent(ctx context.Context, old ledger.History, progress func(int64)) ([]ledger.Totals, error) {
+	c := ss.successor
+	script, err := bitcoin.ParseAddress(c.Network, c.Predecessor.Address)
+	if err = errors.Join(err, ss.Enough()); err != nil {
+		return nil, err
+	}
+	books, err := ReadBooks(ctx, old, script)
+	if err != nil {
+		return nil, err
+	}
+	totals, err := old.Totals(ctx, script)
+	switch {
+	case err != nil:
+		return nil, err
+	case totals.Head == 0 && slices.ContainsFunc(ss.all, func(s Statement) bool { return s.OnLedger }):
+		return nil, fmt.Errorf("the ledger has no history of the predecessor, %s; list that treasury in the directory", c.Predecessor.Address)
+	case totals.Mempool > 0:
+		return nil, fmt.Errorf("the predecessor has %d unconfirmed transactions; wait for those", totals.Mempool)
+	case totals.Head == 0:
+		return books, nil
+	}
+	current, last, err := ss.current(ctx, old, script, totals.Head, progress)
+	if err != nil || ss.enough(current) == nil {
+		return books, err
+	} else if last == (bitcoin.TxID{}) {
+		return nil, errors.New("the ledger lacks transactions that the checks have seen; check the directory's ledger, and that node's data")
+	}
+	return nil, fmt.Errorf("too few checks have seen the predecessor's transaction %v; have the old operators check again", last)
+}
+
+// current returns the statements after whose last transaction nobody but the successor was paid, and the latest
+// transaction that outdates any other.
+func (ss *Statements) current(ctx context.Context, old ledger.History, script []byte, head uint64, progress func(int64)) (current []Statement, outdating bitcoin.TxID, err error) {
+	homes, read := map[string]bool{}, int64(0)
+	for _, home := range Homes(ss.successor, ss.successor.Predecessor.Treasuries) {
+		homes[home] = true
+	}
+	reach := func(id bitcoin.TxID) {
+		for _, s := range ss.all {
+			if s.Last == id {
+				current = append(current, s)
+			}
+		}
+	}
+	reach(bitcoin.TxID{})
+	err = old.Transactions(ctx, script, 0, head, func(t ledger.Transaction) error {
+		tx, err := bitcoin.ParseTx(t.Raw)
+		if err != nil {
+			return err
+		}
+		paysAnother := func(out bitcoin.Output) bool {
+			return !homes[string(out.Script)] && (t.Treasury > 0 || !out.Pays(script))
+		}
+		if slices.ContainsFunc(tx.Outputs, paysAnother) {
+			before := len(current)
+			if current = slices.DeleteFunc(current, func(s Statement) bool { return s.After == 0 || t.Position > s.After }); len(current) < before {
+				outdating = tx.TxID
+			}
+		}
+		reach(tx.TxID)
+		read++
+		progress(read)
+		return nil
+	})
+	return current, outdating, err
+}

@@ -1,0 +1,115 @@
+package succession
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/ledger"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
+)
+
+var salvaged = chartertest.New(5, 7)
+
+func successorOf(kind charter.Salvage) *charter.Charter {
+	return chartertest.New(3, 3, func(c *charter.Charter) {
+		c.PlanVersion = charter.FirstSalvagePlan
+		c.Predecessor = charter.Predecessor{Address: salvaged.Charter.Address(), Treasuries: 2, Salvage: kind}
+	}).Charter
+}
+
+func signedBy(member int, s Statement) []byte {
+	return s.Sign(salvaged.Charter.Wallet(), salvaged.Keys[member].Wallet)
+}
+
+func (ss *Statements) addFrom(t *testing.T, s Statement, members ...int) {
+	t.Helper()
+	for _, member := range members {
+		if err := ss.Add(signedBy(member, s)); err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestHowManyChecksAreEnough(t *testing.T) {
+	for name, test := range map[string]struct {
+		kind          charter.Salvage
+		with, without []int
+		enough        bool
+	}{
+		"none":                       {charter.InDoubt, nil, nil, false},
+		"three folders":              {charter.FromFolders, []int{0, 3, 6}, nil, true},
+		"one member twice":           {charter.FromFolders, []int{0, 3, 3}, nil, false},
+		"all seven, with two":        {charter.FromFolders, []int{0, 1}, []int{2, 3, 4, 5, 6}, false},
+		"in doubt, three folders":    {charter.InDoubt, []int{0, 1, 2}, nil, true},
+		"in doubt, five with none":   {charter.InDoubt, nil, []int{0, 1, 2, 3, 4}, true},
+		"in doubt, four of any sort": {charter.InDoubt, []int{0, 1}, []int{1, 2, 3}, false},
+	} {
+		ss := NewStatements(successorOf(test.kind))
+		ss.addFrom(t, Statement{Folder: true}, test.with...)
+		ss.addFrom(t, Statement{}, test.without...)
+		if err := ss.Enough(); (err == nil) != test.enough {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+func TestOnlyAMembersCheckOfThisHandoverCounts(t *testing.T) {
+	stranger, sound := chartertest.New(8, 8), signedBy(0, Statement{Treasuries: []Checked{{7, 5000}}})
+	bad := [][]byte{
+		signedBy(0, Statement{Digest: [32]byte{1}}),
+		Statement{}.Sign(salvaged.Charter.Wallet(), stranger.Keys[7].Wallet),
+		Statement{}.Sign(stranger.Charter.Wallet(), stranger.Keys[7].Wallet),
+	}
+	for i := range sound {
+		altered := slices.Clone(sound)
+		altered[i] ^= 1
+		bad = append(bad, altered, sound[:i])
+	}
+	ss := NewStatements(successorOf(charter.FromFolders))
+	for _, file := range bad {
+		if ss.Add(file) == nil {
+			t.Errorf("it counts %x", file)
+		}
+	}
+	if err := ss.Add(sound); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestChecksCountOnlyWhileTheLedgerShowsNothingNew(t *testing.T) {
+	c := successorOf(charter.FromFolders)
+	spend := func(script []byte, amount bitcoin.Amount) bitcoin.Template {
+		return bitcoin.Template{Inputs: make([]bitcoin.Coin, 1), Outputs: []bitcoin.Output{{Script: script, Amount: amount}}}
+	}
+	other := chartertest.New(4, 4).Charter.Wallet().Script()
+	theft, late, move := spend(other, 1e6), spend(other, 5000), spend(c.Wallet().Of(1, false).Script(), 1e6)
+	seen := Statement{OnLedger: true, Last: theft.ID(), Treasuries: []Checked{{Unpaid: 5000}}}
+	type spends = []bitcoin.Template
+	for name, test := range map[string]struct {
+		found  Statement
+		totals ledger.Totals
+		spends spends
+		want   string
+	}{
+		"a theft that they saw": {seen, ledger.Totals{Head: 9, Unspent: 4999}, spends{theft, move}, ""},
+		"it never had funds":    {Statement{}, ledger.Totals{}, nil, ""},
+		"it never paid":         {Statement{OnLedger: true}, ledger.Totals{Head: 9}, spends{move}, ""},
+		"a first payment since": {Statement{OnLedger: true}, ledger.Totals{Head: 9}, spends{late, move}, "check again"},
+		"a payment since":       {seen, ledger.Totals{Head: 9}, spends{theft, late, move}, late.ID().String()},
+		"one on its way":        {seen, ledger.Totals{Head: 9, Mempool: 1}, spends{theft}, "unconfirmed"},
+		"enough is left":        {seen, ledger.Totals{Head: 9, Unspent: 5000}, spends{theft}, "move the funds"},
+		"another node":          {seen, ledger.Totals{}, nil, "no history"},
+		"an older node":         {seen, ledger.Totals{Head: 1}, nil, "lacks transactions"},
+	} {
+		ss := NewStatements(c)
+		test.found.Folder = true
+		ss.addFrom(t, test.found, 0, 1, 2)
+		err := ss.CheckSettled(t.Context(), heir{totals: test.totals, spends: test.spends}, func(int64) {})
+		if (err == nil) != (test.want == "") || err != nil && !strings.Contains(err.Error(), test.want) {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
