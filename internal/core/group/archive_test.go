@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/base/store"
 	"quorate/internal/core/catchup"
 	"quorate/internal/core/checkpoint"
 )
@@ -81,4 +82,30 @@ func TestASegmentThatComesAfterItsRecallHasFailedIsKept(t *testing.T) {
 	c.offer(lacked)
 	c.offer(catchup.Recalled{Segment: checkpoint.Segment{ID: "other"}})
 	require.Equal(t, []catchup.Recalled{lacked}, c.late)
+}
+
+// unsynced counts the writes since the last sync.
+type unsynced struct {
+	store.KV
+	writes int
+}
+
+func (u *unsynced) Write(b *store.Batch) error { u.writes++; return u.KV.Write(b) }
+func (u *unsynced) Sync() error                { u.writes = 0; return u.KV.Sync() }
+
+func TestASegmentIsLackingUntilTheDiskHasSyncedIt(t *testing.T) {
+	b := foundedBacked(t, 0).open(0, Backup{})
+	id, _ := checkpoint.SegmentID(keyProgress)
+	s, err := checkpoint.Listed(b.disk.State, id)
+	require.NoError(t, err)
+	data, err := checkpoint.AppendSegment(nil, b.disk.State, id)
+	require.NoError(t, err)
+	state, c := &unsynced{KV: b.disk.State}, &b.archivist.custody
+	b.disk.State = state
+	c.lack(s)
+	b.refill(b.now, c.take(0), data)
+	require.NotEmpty(t, c.listed)
+	b.play(probeInterval)
+	require.Empty(t, c.listed)
+	require.Zero(t, state.writes)
 }

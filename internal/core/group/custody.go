@@ -182,7 +182,11 @@ func (m *Member) refill(now time.Time, s checkpoint.Segment, data []byte) {
 		if m.OK(checkpoint.Bring(m.disk.State, s, data)) && m.repairer.damaged[s.ID] != checkpoint.Unharmed {
 			m.repairer.examine(s.ID)
 		}
-		end(now, nil)
+		// An idle member syncs nothing, and its operator deletes the old backup once health passes.
+		a.aside(func(context.Context, func()) error { return a.disk.State.Sync() }, func(now time.Time, err error) {
+			m.OK(err)
+			end(now, err)
+		})
 	default:
 		a.aside(func(ctx context.Context, _ func()) error { return a.place.Archive(ctx, s, data) }, end)
 	}
