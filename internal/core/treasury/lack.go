@@ -40,7 +40,7 @@ func (a *account) heldCandidate(r *record) candidate {
 //
 // The fees come first, so that a spell of high rates uses up no id.
 func (a *account) lackOf(c *candidate) (reason, guard) {
-	rate, number, short := a.rate, a.records.count+1, request.Code("")
+	rate, number := a.rate, a.records.count+1
 	switch {
 	case c.held != nil && !a.agreed.since(6):
 		rate = relayRate
@@ -50,6 +50,7 @@ func (a *account) lackOf(c *candidate) (reason, guard) {
 	if a.rules.ExceedsQuota(c.requester, c.Script, c.Amount+c.quota, nil) {
 		return forQuota, guard{}
 	}
+	var short request.Code
 	if c.held == nil {
 		short = a.lacksBehindHeld(c.more, c.funds, c.room)
 	} else { // see [account.yieldsToOlder]
