@@ -87,7 +87,7 @@ func divide(limit, groups, peers int) (Signer, bool) {
 // ForLedger returns the room of a ledger node's port. An eighth of the limit is kept for its
 // calls to other nodes.
 func ForLedger(limit int) (Room, error) {
-	files := limit - perProcess - perFolder - Tables(limit) - limit/8
+	files := limit - perProcess - 2*perFolder - Tables(limit) - limit/8
 	if files < minAPI {
 		return Room{}, fmt.Errorf("the limit of %d open files is too low for a ledger node; raise it (ulimit -n, or LimitNOFILE)", limit)
 	}

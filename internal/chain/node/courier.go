@@ -48,7 +48,8 @@ func (c *courier) run() {
 		if n.fatal(err) != nil || !sleep.For(n.ctx, n.lead()) { // their blocks are durable, and may not be due yet
 			return
 		}
-		err = c.deliver(coins, labels)
+		d := delivery{coins: coins, labels: labels}
+		err = c.deliver(&d)
 		if err != nil && !failing && n.ctx.Err() == nil {
 			n.Log.Warn("payments to another treasury are waiting", "error", err)
 		}
@@ -56,7 +57,7 @@ func (c *courier) run() {
 			enough = len(coins) / 2 // the link may be too slow for more within deliveryTimeout
 			c.report(0, err)
 			sleep.For(n.ctx, deliveryPause)
-		} else if n.fatal(c.forget(keys)) == nil {
+		} else if n.fatal(c.forget(keys, d)) == nil {
 			enough = min(2*enough+1, fullLoad)
 			c.report(len(keys), nil)
 		}
@@ -123,7 +124,8 @@ func (c *courier) load(upTo uint64, enough int) (keys [][]byte, coins []bitcoin.
 	return keys, coins, labels, err
 }
 
-func (c *courier) deliver(coins []bitcoin.Coin, labels protocol.Labels) error {
+// deliver names the address and its group in d, if those live on another node.
+func (c *courier) deliver(d *delivery) error {
 	n, routes := c.node, c.node.routes.Load()
 	script, old := strings.CutPrefix(c.script, recovered)
 	if old && !routes.lists(script) {
@@ -131,18 +133,22 @@ func (c *courier) deliver(coins []bitcoin.Coin, labels protocol.Labels) error {
 	}
 	ctx, cancel := context.WithTimeout(n.ctx, deliveryTimeout)
 	defer cancel()
-	if other := n.elsewhere(script); other != nil {
-		return other.client.Transfer(ctx, []byte(script), coins, labels)
+	if group := n.claimant(script); routes.elsewhere[group] != nil {
+		d.group, d.script = group, script
+		return routes.elsewhere[group].client.Transfer(ctx, []byte(script), d.coins, d.labels)
 	}
-	return n.deposit(ctx, &deposit{script: []byte(script), source: protocol.Transfer, coins: coins, labels: labels})
+	return n.deposit(ctx, &deposit{script: []byte(script), source: protocol.Transfer, coins: d.coins, labels: d.labels})
 }
 
 // forget deletes delivered transfers. It need not sync: after a crash they are sent again, and ignored.
-func (c *courier) forget(keys [][]byte) error {
+func (c *courier) forget(keys [][]byte, d delivery) error {
 	var batch store.Batch
 	for _, key := range keys {
 		batch.Delete(key)
 	}
 	c.from = sequenceOf(keys[len(keys)-1]) + 1
+	if d.group != "" {
+		return c.node.logDelivery(&batch, d)
+	}
 	return c.node.kv.Write(&batch)
 }

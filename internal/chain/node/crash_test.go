@@ -234,7 +234,7 @@ func TestRestartOnARealDisk(t *testing.T) {
 func TestForeignStoresAreRefused(t *testing.T) {
 	for key, want := range map[string]string{"f": "reads only", "\x10": "not a ledger's"} {
 		var batch store.Batch
-		batch.Set([]byte(key), []byte("quorate ledger, format 5"))
+		batch.Set([]byte(key), []byte("quorate ledger, format 6"))
 		kv := memstore.New().State
 		must(t, kv.Write(&batch))
 		if _, err := start(Config{}, kv); err == nil || !strings.Contains(err.Error(), want) {

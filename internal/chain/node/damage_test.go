@@ -17,10 +17,12 @@ import (
 	"quorate/internal/identity/directory"
 )
 
-// damagedLedger returns the folder of a node that had some coins, with the files of its state that match cut short.
+// damagedLedger returns the folder of a node that had some coins, with the files of its state that match cut short
+// in both copies.
 func damagedLedger(t *testing.T, tr *treasury, pattern string) (c Config, coins []bitcoin.Coin) {
 	c, coins = closedLedger(t, tr)
 	cutShort(t, c, pattern)
+	cutShort(t, Config{Dir: filepath.Join(c.Dir, mirrorDir)}, pattern)
 	return c, coins
 }
 
@@ -92,6 +94,7 @@ func TestANodeThatStopsOnDamageRebuildsItsFolder(t *testing.T) {
 	cutShort(t, c, "*.sst")
 	_ = n.fatal(store.ErrCorrupt) // as the read that meets it does
 	must(t, n.Close())
+	c.Log = n.Log
 	if n, err = openFolder(c); err != nil {
 		t.Fatalf("the folder is still damaged: %v", err)
 	}

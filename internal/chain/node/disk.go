@@ -26,6 +26,10 @@ const (
 	holderSpace   = 'g' // script: the fingerprint of the charter that holds the address
 	retiredSpace  = 'x' // nothing: no less than the number of any account that has left the node
 
+	deliverySpace   = 'D' // its number: a nonce, and coins that another node has taken
+	deliveriesSpace = 'C' // nothing: how many of those there are
+	bookmarkSpace   = 'B' // a script that stands for another node: its bookmark
+
 	watcherSpace   = 'v' // script: the group's chain code, and its witness script
 	linkSpace      = 'y' // link: nothing; all ranges up to it are watched
 	tagSpace       = 'k' // the number of its first address: a shipment

@@ -14,7 +14,9 @@ import (
 )
 
 const (
-	format = "quorate ledger, format 4"
+	format = "quorate ledger, format 5"
+	// formatWithoutMirror is release 0.5.0's. It reads the same today, but that release would leave the second copy behind.
+	formatWithoutMirror = "quorate ledger, format 4"
 	// formatWithoutLabels is release 0.4.0's. All that it stores reads the same today.
 	formatWithoutLabels = "quorate ledger, format 3"
 	// formatWithoutPayees is that of releases 0.2.0 and 0.3.0. Its outbox, in oldOutboxSpace, took only
@@ -38,7 +40,7 @@ func upgrade(kv store.KV, log *slog.Logger) error {
 		return err
 	}
 	var last store.Batch
-	if found == formatWithoutLabels {
+	if found == formatWithoutMirror || found == formatWithoutLabels {
 		last.Set([]byte{formatSpace}, []byte(format))
 		return kv.Write(&last)
 	}
@@ -92,7 +94,7 @@ func readFormat(kv store.Reader) (string, error) {
 	mark, err := kv.Get([]byte{formatSpace})
 	found := string(mark)
 	switch {
-	case err != nil || slices.Contains([]string{format, formatWithoutLabels, formatWithoutPayees, formatWithoutHashes}, found):
+	case err != nil || slices.Contains([]string{format, formatWithoutMirror, formatWithoutLabels, formatWithoutPayees, formatWithoutHashes}, found):
 		return found, err
 	case mark != nil:
 		return "", fmt.Errorf("it holds %.40q, and this program reads only %q and those before", found, format)

@@ -17,7 +17,8 @@
 //     its delay is over.
 //   - Each confirmed P2WSH output is in an outbox or an account, and can be spent on one node only.
 //   - An account's lock may be held while the node's is taken, never the other way round.
-//   - A damaged value in the history fails only the calls that read it. Any other disk error stops the node.
+//   - A value in the history that is damaged in both copies (copies.go) fails only the calls that read it.
+//     Any other disk error stops the node.
 //   - A restart loses the mempool and nothing else.
 package node
 
@@ -28,6 +29,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -90,6 +92,8 @@ type Node struct {
 	mempoolBytes atomic.Int64
 	callers      budget
 	holders      holders
+	deliveries   deliveries
+	runID        uint64
 	addresses    addressBook
 	watching     watching
 	collector    *collector     // of its own unclaimed coins
@@ -116,45 +120,26 @@ func Open(c Config) (*Node, error) {
 	if !errors.Is(err, store.ErrCorrupt) {
 		return n, err
 	}
-	if err := salvage(c, err); err != nil {
+	if err := copiesOf(c).repair(err); err != nil {
 		return nil, err
 	}
 	return openFolder(c)
 }
 
-// salvage rebuilds the closed folder, in which cause was met. No peer could check it, or make up for a loss.
-func salvage(c Config, cause error) error {
-	parts, err := store.Salvage(c.Dir, store.Options{Log: c.Log, Exact: true, Owner: store.Owner{Kind: store.Ledger}}, func(store.Facts) uint64 { return 0 })
-	if err != nil {
-		return fmt.Errorf("%w; it can't be rebuilt whole: %w", cause, err)
-	} else if len(parts) == 0 {
-		return cause
-	}
-	c.Log.Warn("rebuilt damaged files, and lost nothing", "parts", parts, "cause", cause)
-	return nil
-}
-
 func openFolder(c Config) (*Node, error) {
-	cache := store.NewCache(cacheBytes, 1)
-	defer cache.Close()
-	folder, err := store.Open(c.Dir, store.Options{
-		Cache: cache, Log: c.Log,
-		Tight:  true, // each volume mixes history with what the sweep replaces
-		Owner:  store.Owner{Kind: store.Ledger},
-		Accept: func(d store.Disk) error { return accept(d, c.Log) },
-	})
+	kv, closeBoth, err := copiesOf(c).open()
 	if err != nil {
 		return nil, err
 	}
-	n, err := start(c, folder.State)
+	n, err := start(c, kv)
 	if err != nil {
-		_ = folder.Close()
+		_ = closeBoth()
 		return nil, fmt.Errorf("open %s: %w", c.Dir, err)
 	}
 	n.closeDisk = func() error {
-		err := folder.Close()
+		err := closeBoth()
 		if cause := context.Cause(n.ctx); errors.Is(cause, store.ErrCorrupt) { // the next start might not read that part
-			return errors.Join(err, salvage(c, cause))
+			return errors.Join(err, copiesOf(c).repair(cause))
 		}
 		return err
 	}
@@ -165,7 +150,7 @@ func start(c Config, kv store.KV) (*Node, error) {
 	c.BlockInterval = cmp.Or(c.BlockInterval, DefaultBlockInterval)
 	c.FeeRate = cmp.Or(c.FeeRate, DefaultFeeRate)
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
-	n := &Node{Config: c, kv: kv, closeDisk: kv.Sync, tables: verify.NewTables(), busy: map[*account]bool{}, wake: newBell()}
+	n := &Node{Config: c, kv: kv, closeDisk: kv.Sync, tables: verify.NewTables(), busy: map[*account]bool{}, wake: newBell(), runID: rand.Uint64()}
 	n.cores = make(chan struct{}, runtime.GOMAXPROCS(0))
 	n.routes.Store(&routes{})
 	n.callers.size, n.unsettled.Interval, n.damaged.Interval = maxCallerBytes, time.Minute, time.Minute
@@ -176,7 +161,7 @@ func start(c Config, kv store.KV) (*Node, error) {
 	n.watching.votes, n.watching.taking, n.collector = map[string][]*vote{}, map[string]bool{}, n.newCollector("", ownKeeper{n})
 	var loading errgroup.Group
 	loading.Go(func() error { return n.addresses.load(kv) })
-	if err := errors.Join(n.loadRoster(), loading.Wait()); err != nil {
+	if err := errors.Join(n.loadRoster(), n.deliveries.load(kv), loading.Wait()); err != nil {
 		return nil, err
 	}
 	if n.archive, err = openArchive(kv); err != nil {
@@ -242,8 +227,8 @@ func (n *Node) fatal(err error) error {
 	return err
 }
 
-// unreadable takes the error of a call's read, and returns it. A bad value fails only that call: it has no
-// other copy, so a restart would mend nothing. Damaged tables stop the node, which then rebuilds them.
+// unreadable takes the error of a call's read, and returns it. A bad value fails only that call: its other
+// copy is bad too, so a restart would mend nothing. Damaged tables stop the node, which then rebuilds them.
 func (n *Node) unreadable(err error) error {
 	if !store.IsBadValue(err) {
 		return n.fatal(err)

@@ -43,7 +43,7 @@ func transfersOf(tx *bitcoin.Tx, kept func(output int) bool) (transfers []transf
 
 // outbox delivers transfers exactly once. The block that confirms a spend stores its transfers
 // in the same write. A courier sends each until the receiver says that it is durable, and only
-// then deletes it. The receiver ignores a txid that it knows. An address on this same node is
+// then deletes it, or moves it to the log in deliveries.go. The receiver ignores a txid that it knows. An address on this same node is
 // paid the same way, without the network.
 //
 // Most payees are never heard of again. So a transfer gets a courier only once the directory lists

@@ -19,6 +19,7 @@ import (
 
 // routes says where the directory's treasuries live. It never changes; a new one replaces it.
 type routes struct {
+	address   string                // the node's own
 	here      map[string]bool       // by script
 	openings  map[string]uint64     // the positions that the charters of those name
 	elsewhere map[string]*neighbour // by script
@@ -41,10 +42,15 @@ func (r *routes) lists(script string) bool { return r.here[script] || r.elsewher
 
 // elsewhere returns the other node where an address lives, if this one knows of any.
 func (n *Node) elsewhere(script string) *neighbour {
+	return n.routes.Load().elsewhere[n.claimant(script)]
+}
+
+// claimant returns the script of the group that is claiming an address, or else the address's own.
+func (n *Node) claimant(script string) string {
 	if group, claimed := n.claims.Load(script); claimed {
-		script = group.(string)
+		return group.(string)
 	}
-	return n.routes.Load().elsewhere[script]
+	return script
 }
 
 // checkHere refuses an address that lives on another node.
@@ -111,7 +117,7 @@ var errMisplaced = errors.New("a treasury can't move")
 // directory still holds. Any other coins follow their owner: see strays.go. But if the folder also lacks every
 // treasury that is placed here, it is another node's, and nothing of the directory is used.
 func (n *Node) UseDirectory(d *directory.Directory, address string) error {
-	next := &routes{here: map[string]bool{}, openings: map[string]uint64{}, elsewhere: map[string]*neighbour{}, nodes: map[string]*neighbour{}, rooted: map[string]bool{}}
+	next := &routes{address: address, here: map[string]bool{}, openings: map[string]uint64{}, elsewhere: map[string]*neighbour{}, nodes: map[string]*neighbour{}, rooted: map[string]bool{}}
 	n.placing.Lock()
 	defer n.placing.Unlock()
 	var (
@@ -174,6 +180,7 @@ func (n *Node) UseDirectory(d *directory.Directory, address string) error {
 	n.routes.Swap(next).close()
 	for _, other := range next.nodes {
 		n.spawn(func() { other.collector.run(collecting) })
+		n.spawn(func() { n.keepReconciled(collecting, next, other) })
 	}
 	for _, t := range d.Treasuries {
 		script := string(t.Charter.Wallet().Script())

@@ -110,6 +110,8 @@ func (n *Node) handler(loopback bool) http.Handler {
 	handle(http.MethodPost, protocol.Deposit, n.forNodes(loopback, n.serveDeposit))
 	route(http.MethodGet, protocol.Unclaimed, n.forNodes(loopback, n.serveUnclaimed))
 	route(http.MethodPost, protocol.Unclaimed, n.forNodes(loopback, n.serveUnclaimedAmong))
+	route(http.MethodGet, protocol.Bookmarks, n.forNodes(loopback, n.serveBookmark))
+	route(http.MethodPost, protocol.Bookmarks, n.forNodes(loopback, n.serveMoveBookmark))
 	route(http.MethodPost, protocol.Claim, n.forNodes(loopback, n.serveClaim))
 	route(http.MethodPost, protocol.Watch, func(c *call) error {
 		// Anyone has the keys of some address, and could fill the node with its ranges.

@@ -36,6 +36,7 @@ const (
 	Watch        = "/watch"
 	Unclaimed    = "/unclaimed"
 	Claim        = "/claim"
+	Bookmarks    = "/bookmark"
 )
 
 // Settled, as a parameter of [Totals], has the node first wait for the payments that are on their way to the address.

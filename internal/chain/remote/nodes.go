@@ -47,3 +47,20 @@ func (c *Client) Claim(ctx context.Context, group []byte, scripts []string) erro
 	_, err := c.call(ctx, group, protocol.Claim, protocol.AppendScripts(nil, scripts))
 	return err
 }
+
+// Bookmark returns the one that the node keeps for the node at an address.
+func (c *Client) Bookmark(ctx context.Context, sender string) (protocol.Bookmark, error) {
+	answer, err := c.call(ctx, bitcoin.P2WSH([]byte(sender)), protocol.Bookmarks, nil)
+	if err != nil {
+		return protocol.Bookmark{}, err
+	}
+	r := codec.NewReader(answer)
+	mark := protocol.ReadBookmark(r)
+	return mark, c.wrap(r.Close())
+}
+
+// MoveBookmark replaces that bookmark. It fails if the node has restarted since [Client.Bookmark].
+func (c *Client) MoveBookmark(ctx context.Context, sender string, mark protocol.Bookmark) error {
+	_, err := c.call(ctx, bitcoin.P2WSH([]byte(sender)), protocol.Bookmarks, mark.Append(nil))
+	return err
+}
