@@ -98,7 +98,8 @@ func (f *gatewayFlags) run(cmd *cobra.Command) error {
 		return err
 	}
 	defer state.Close()
-	g, log := gateway.Gateway{Client: s.Client}, f.logger(cmd)
+	log := f.logger(cmd)
+	g := gateway.Gateway{Client: s.Client, Log: log}
 	if g.Token, err = state.Token(); err != nil {
 		return err
 	}

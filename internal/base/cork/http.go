@@ -2,19 +2,18 @@ package cork
 
 import (
 	"context"
-	"crypto/tls"
 	"net"
 	"net/http"
 	"net/http/httptrace"
 	"sync/atomic"
 )
 
-// under returns the Conn that conn is, or that is under its TLS.
+// under returns the Conn that conn is, or that it wraps.
 func under(conn net.Conn) (*Conn, bool) {
-	if secure, ok := conn.(*tls.Conn); ok {
-		conn = secure.NetConn()
-	}
 	c, ok := conn.(*Conn)
+	if wrapper, wraps := conn.(interface{ NetConn() net.Conn }); wraps && !ok {
+		return under(wrapper.NetConn())
+	}
 	return c, ok
 }
 

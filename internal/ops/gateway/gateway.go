@@ -7,10 +7,12 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"crypto/subtle"
 	"errors"
+	"log/slog"
 	"net"
 	"net/http"
 	"strings"
@@ -19,6 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"quorate/client"
+	"quorate/internal/base/openfiles"
 	"quorate/internal/core/request"
 	"quorate/internal/server/api/wire"
 )
@@ -29,11 +32,15 @@ const (
 	drainTimeout    = 5 * time.Second  // for the calls in progress at a stop
 )
 
+// maxStrangers is how many connections are kept that have yet to show the token.
+const maxStrangers = 2048
+
 // Gateway serves the treasury of its client, or every treasury if that is [client.All].
 type Gateway struct {
 	Client  *client.Client
 	Token   string
-	Webhook *Webhook // nil for none
+	Webhook *Webhook     // nil for none
+	Log     *slog.Logger // nil for the default
 }
 
 // route is one call. It is served at /v1/PATH for the gateway's own treasury, and at /v1/treasuries/N/PATH.
@@ -81,8 +88,12 @@ func (g *Gateway) Run(ctx context.Context, listener net.Listener) error {
 		group.Go(func() error { return w.run(ctx) })
 	}
 	web := &http.Server{Handler: s.handler(), ReadHeaderTimeout: transferTimeout, MaxHeaderBytes: request.MaxBody}
+	openfiles.Watch(web)
+	files := openfiles.Limit() / 4 // half are left for the calls to signers
+	room := openfiles.Room{Strangers: min(files, maxStrangers), Known: 2*files - min(files, maxStrangers)}
+	bounded := openfiles.Listen(listener, room, cmp.Or(g.Log, slog.Default()))
 	group.Go(func() error {
-		if err := web.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		if err := openfiles.Serve(web, bounded); !errors.Is(err, http.ErrServerClosed) {
 			return err
 		}
 		return nil
@@ -130,6 +141,7 @@ func (s *server) handler() http.Handler {
 			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(transferTimeout))
 		}
 		if s.admits(r) {
+			openfiles.Trust(r.Context())
 			mux.ServeHTTP(w, r)
 		} else {
 			fail(w, errBadToken)

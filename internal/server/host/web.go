@@ -92,7 +92,7 @@ func (l serverLog) Write(line []byte) (int, error) {
 func (w *web) serve() {
 	for i, server := range w.servers {
 		go func() {
-			if err := server.Serve(w.listeners[i]); !errors.Is(err, http.ErrServerClosed) {
+			if err := openfiles.Serve(server, w.listeners[i]); !errors.Is(err, http.ErrServerClosed) {
 				w.failed <- err
 			}
 		}()
