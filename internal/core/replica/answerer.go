@@ -40,10 +40,12 @@ type answerer struct {
 	intake    *intake
 	follower  feedStatus
 	quorum    int
+	pace      func(next func() bool) // see [Config.PaceViews]
 	undecided []secondLook
 	gates     []*gate
-	held      []heldCall // by ascending epoch
-	parked    []*call    // early ones that lack only the signer's readiness
+	due       Turns[*call] // their gates have opened, and their views have yet to run
+	held      []heldCall   // by ascending epoch
+	parked    []*call      // early ones that lack only the signer's readiness
 }
 
 // secondLook is a batch with requests that can't be refused until the treasury knows more.
@@ -153,6 +155,7 @@ func (a *answerer) awaitsProof() bool {
 // release gives every answer that has become safe.
 func (a *answerer) release(now time.Time, ready, ledgerless bool) {
 	a.gates = slices.DeleteFunc(a.gates, func(g *gate) bool { return a.pass(now, g, ledgerless) })
+	a.runViews(now)
 	for len(a.held) > 0 && a.Err() == nil && (a.held[0].epoch <= a.agreement.agreed() && !a.awaitsProof() || a.held[0].finished()) {
 		c := a.held[0].call
 		a.held[0], a.held = heldCall{}, a.held[1:]
@@ -170,7 +173,7 @@ func (a *answerer) release(now time.Time, ready, ledgerless bool) {
 	})
 }
 
-// pass runs the views of g's calls if it has opened, and reports whether g is done with.
+// pass queues the views of g's calls if it has opened, and reports whether g is done with.
 func (a *answerer) pass(now time.Time, g *gate, ledgerless bool) bool {
 	a.takeMarks(g)
 	open, sure := a.opens(g, a.treasury.Position())
@@ -178,7 +181,7 @@ func (a *answerer) pass(now time.Time, g *gate, ledgerless bool) bool {
 		switch {
 		case c.finished():
 		case sure || open && !c.statuses:
-			a.look(now, c)
+			a.queueView(c)
 		case open && ledgerless && a.order.Next() > g.round+recentRounds: // the slower signers were no surer
 			c.finish(errUnsure)
 		default:
@@ -215,6 +218,31 @@ func (a *answerer) takeMarks(g *gate) {
 	}
 }
 
+// queueView takes a call for which the state is recent enough. Every later state is too, so its view may wait.
+func (a *answerer) queueView(c *call) { a.due.Add(c.caller, c) }
+
+// runViews gives the views a part of the turn. One key can ask for seconds of them at once, in which the signer would make no round.
+func (a *answerer) runViews(now time.Time) {
+	next := func() (more bool) {
+		if c := a.due.Next(); !c.finished() {
+			a.look(now, c)
+		}
+		return !a.due.Empty()
+	}
+	switch {
+	case a.due.Empty():
+	case a.pace != nil:
+		a.pace(next)
+	default:
+		for next() {
+			continue
+		}
+	}
+	if !a.due.Empty() {
+		a.Wake(now)
+	}
+}
+
 func (a *answerer) look(now time.Time, c *call) {
 	err := c.view(now, a.treasury)
 	if err == nil {
@@ -222,9 +250,8 @@ func (a *answerer) look(now time.Time, c *call) {
 		return
 	}
 	again := func(now time.Time) {
-		if !c.finished() { // as it is if the state was dropped
-			a.look(now, c)
-		}
+		a.queueView(c)
+		a.Wake(now)
 	}
 	if c.batch != nil {
 		err = ReadBy(c.share.Requester, err)

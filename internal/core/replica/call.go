@@ -39,6 +39,7 @@ func unknownOutcome(code request.Code, message string) *request.Error {
 // call is something that a client waits for. It rides in one of the signer's own blocks, with a
 // batch, an approval or nothing, unless the [readIndex] serves it.
 type call struct {
+	caller    Caller
 	batch     *request.Batch
 	share     access.Share // of the batch
 	approval  *charter.Approval
@@ -72,6 +73,7 @@ func (c *call) finish(err error) {
 // once a quorum has derived them, or a *request.Error after which the outcome is unknown.
 func (r *Replica) Submit(now time.Time, b *request.Batch, done func([]request.Answer, error)) {
 	c := &call{batch: b, share: r.Keys().ShareOf(b)}
+	c.caller = Caller{b.Key, c.share.Requester}
 	c.done = func(err error) {
 		if err != nil {
 			c.answers = nil
@@ -93,21 +95,21 @@ func (r *Replica) Approve(now time.Time, a *charter.Approval, done func(error)) 
 
 // Read runs view on a state that holds everything that any signer has told any client before now.
 // done follows once a quorum has derived that state; only then may the client see it. A view that shows
-// requests' present statuses needs [Replica.ReadStatuses].
-func (r *Replica) Read(now time.Time, view func(*treasury.Treasury) error, done func(error)) {
-	r.admit(now, &call{view: func(_ time.Time, t *treasury.Treasury) error { return view(t) }, done: done})
+// requests' present statuses needs [Reader.ReadStatuses].
+func (r Reader) Read(now time.Time, view func(*treasury.Treasury) error, done func(error)) {
+	r.admit(now, &call{caller: r.caller, view: func(_ time.Time, t *treasury.Treasury) error { return view(t) }, done: done})
 }
 
-// ReadStatuses is like [Replica.Read], but may also wait until a quorum has read the ledger.
-func (r *Replica) ReadStatuses(now time.Time, view func(*treasury.Treasury) error, done func(error)) {
-	r.admit(now, &call{view: func(_ time.Time, t *treasury.Treasury) error { return view(t) }, statuses: true, done: done})
+// ReadStatuses is like [Reader.Read], but may also wait until a quorum has read the ledger.
+func (r Reader) ReadStatuses(now time.Time, view func(*treasury.Treasury) error, done func(error)) {
+	r.admit(now, &call{caller: r.caller, view: func(_ time.Time, t *treasury.Treasury) error { return view(t) }, statuses: true, done: done})
 }
 
-// ReadRules is like [Replica.Read] for a view of the rules of a treasury, or of [request.All]. Each vote begins with
+// ReadRules is like [Reader.Read] for a view of the rules of a treasury, or of [request.All]. Each vote begins with
 // this, so it takes no block of its own, unless an approval has expired and only a new epoch can show the plan that.
-func (r *Replica) ReadRules(now time.Time, n uint32, view func(*treasury.Treasury) error, done func(error)) {
+func (r Reader) ReadRules(now time.Time, n uint32, view func(*treasury.Treasury) error, done func(error)) {
 	current := r.running != nil && !r.running.treasury.CountsExpiredVote(n, now)
-	r.admit(now, &call{view: func(_ time.Time, t *treasury.Treasury) error { return view(t) }, planned: current, done: done})
+	r.admit(now, &call{caller: r.caller, view: func(_ time.Time, t *treasury.Treasury) error { return view(t) }, planned: current, done: done})
 }
 
 // CheckLevel calls done once the signer has got as far as a quorum had after now. Nothing else tells an idle signer

@@ -68,12 +68,12 @@ func lookUp(t *treasury.Treasury, refs []request.Ref, records []request.Record) 
 }
 
 // Lookup gives done the records of requests, never older than any signer has shown before.
-func (r *Replica) Lookup(now time.Time, refs []request.Ref, done func([]request.Record, error)) {
+func (r Reader) Lookup(now time.Time, refs []request.Ref, done func([]request.Record, error)) {
 	r.lookUp(now, now.Add(callLife), refs, make([]request.Record, len(refs)), done)
 }
 
 // lookUp keeps the records that an earlier try has found confirmed.
-func (r *Replica) lookUp(now, deadline time.Time, refs []request.Ref, records []request.Record, done func([]request.Record, error)) {
+func (r Reader) lookUp(now, deadline time.Time, refs []request.Ref, records []request.Record, done func([]request.Record, error)) {
 	finish := func(err error) {
 		if err != nil {
 			records = nil
@@ -98,7 +98,7 @@ func (r *Replica) lookUp(now, deadline time.Time, refs []request.Ref, records []
 			return
 		}
 	}
-	r.admit(now, &call{done: finish, statuses: true, lookup: true, view: func(now time.Time, _ *treasury.Treasury) error {
+	r.admit(now, &call{caller: r.caller, done: finish, statuses: true, lookup: true, view: func(now time.Time, _ *treasury.Treasury) error {
 		err := r.running.confirmations.lookUp(refs, records)
 		r.running.diagnosis.explain(now, records)
 		if err != nil {
@@ -150,7 +150,7 @@ func (r *Replica) KeepFigures(now time.Time, n uint32) {
 
 // SummaryAt gives done a treasury's figures after a recent epoch. Unless it is treasury 0, the signer has them
 // only after [Replica.KeepFigures].
-func (r *Replica) SummaryAt(now time.Time, n uint32, epoch uint64, done func(treasury.Summary, error)) {
+func (r Reader) SummaryAt(now time.Time, n uint32, epoch uint64, done func(treasury.Summary, error)) {
 	var summary treasury.Summary
 	// After a barrier the signer has every epoch that an honest one had when the call began.
 	r.Read(now, func(*treasury.Treasury) (err error) {

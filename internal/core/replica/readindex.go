@@ -100,7 +100,7 @@ func (x *readIndex) advance(now time.Time) {
 	x.polls = slices.DeleteFunc(x.polls, func(p *poll) bool {
 		passed := x.passed(p)
 		if p.executed {
-			p.calls = slices.DeleteFunc(p.calls, func(c *call) bool { return x.answerPlanned(now, c) })
+			p.calls = slices.DeleteFunc(p.calls, x.answerPlanned)
 		}
 		if p.calls = slices.DeleteFunc(p.calls, (*call).finished); len(p.calls) == 0 {
 			return true
@@ -110,7 +110,7 @@ func (x *readIndex) advance(now time.Time) {
 		}
 		for _, c := range p.calls {
 			if passed {
-				x.answerer.look(now, c)
+				x.answerer.queueView(c)
 			} else {
 				x.intake.enqueue(x.treasury, c)
 				x.Wake(now)
@@ -124,13 +124,13 @@ func (x *readIndex) advance(now time.Time) {
 }
 
 // answerPlanned takes a call whose poll's epochs are executed, and reports whether that was all it waited for.
-func (x *readIndex) answerPlanned(now time.Time, c *call) bool {
+func (x *readIndex) answerPlanned(c *call) bool {
 	switch {
 	case !c.planned || c.finished():
 	case c.view == nil:
 		c.finish(nil)
 	default:
-		x.answerer.look(now, c)
+		x.answerer.queueView(c)
 	}
 	return c.planned
 }

@@ -67,7 +67,7 @@ func (s *stream) entry(position uint64, records []request.Record, more bool) err
 
 func (s *stream) confirmed(position uint64, records []request.Record, more bool) error {
 	s.answers = appendAnswers(s.answers[:0], records)
-	out := strconv.AppendUint(append(s.lines, `{"position":`...), position, 10)
+	out := strconv.AppendUint(append(s.buffer(len(records)), `{"position":`...), position, 10)
 	if len(records) > 0 {
 		out = s.appendReceipts(appendResults(append(out, ','), s.charter.Network, s.answers), s.answers)
 	}

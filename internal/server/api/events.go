@@ -37,7 +37,7 @@ func events(s *stream) error {
 		return err
 	}
 	return s.group.Follow(s.ctx, after, filter, scope, func(events []treasury.Event, cursor uint64) error {
-		out, addresses := s.lines, s.addressesOf(depositsAmong(events))
+		out, addresses := s.buffer(len(events)), s.addressesOf(depositsAmong(events))
 		for i := range events {
 			if e := &events[i]; e.Transaction != nil {
 				out = appendValue(append(out, `{"transaction":`...), transactionOf(e.Transaction))

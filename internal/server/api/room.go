@@ -1,11 +1,14 @@
 package api
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
 	"quorate/internal/core/access"
+	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
+	"quorate/internal/server/signer"
 )
 
 // Limits on concurrency, for each group. A call weighs callWeight, its body and its results.
@@ -16,7 +19,11 @@ const (
 	streamRoom     = 256 * callWeight
 
 	sureShare = 4 * callWeight     // a holder with less than this is not refused,
-	sureByKey = 16384 * callWeight // until its key has this much in all its treasuries
+	sureByKey = 16384 * callWeight // until its key has this much in all its treasuries,
+	sureInAll = 2 * sureByKey      // or as much as all keys leave of this
+
+	// A stream keeps its goroutines and buffers for hours, and they take a few times its weight.
+	sureStreams = 8192 * callWeight
 )
 
 var errNoRoom = &request.Error{
@@ -32,6 +39,7 @@ var errNoRoom = &request.Error{
 // settle at equal shares, and there is always room for a newcomer.
 type room struct {
 	size int64
+	sure int64 // takes the place of sureInAll, unless it is 0
 
 	mu         sync.Mutex
 	used       int64
@@ -71,7 +79,7 @@ func (t *tally[K]) add(k K, weight int64) {
 
 func (r *room) fits(h holder, weight int64) bool {
 	own := r.byShare[h.Share]
-	if own < sureShare && r.byKey[h.key] < sureByKey {
+	if own < sureShare && r.byKey[h.key] < cmp.Or(r.sure, sureInAll)-r.used {
 		return true
 	}
 	return access.Held(own, r.byTreasury[h.Treasury])+weight <= r.size-r.used-weight
@@ -114,6 +122,7 @@ func (c *call) enter(r *room, h holder) error {
 		return h.refusal()
 	}
 	c.room, c.holder, c.taken = r, h, c.weight()
+	c.r = c.r.WithContext(signer.WithCaller(c.r.Context(), replica.Caller{Key: h.key, Name: h.Requester}))
 	return nil
 }
 

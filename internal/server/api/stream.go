@@ -7,10 +7,14 @@ import (
 	"net/http"
 	"time"
 
+	"quorate/internal/base/scratch"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/server/api/wire"
 )
+
+// keptLines is the largest buffer that a stream keeps between runs. Its weight covers no more.
+const keptLines = callWeight / 2
 
 // stream is an answer of endless lines.
 type stream struct {
@@ -48,6 +52,14 @@ func streaming(serve func(*stream) error) func(*call) error {
 	}
 }
 
+// buffer returns the lines so far, to which a run of this many items will be appended.
+func (s *stream) buffer(items int) []byte {
+	if items*resultSize > keptLines && cap(s.lines) <= keptLines {
+		return append(*scratch.Get(), s.lines...)
+	}
+	return s.lines
+}
+
 // flush sends the lines, if the reader may still have them.
 func (s *stream) flush() error {
 	if err := cmp.Or(checkExpiry(s.credential), s.checkStillListed()); err != nil {
@@ -58,7 +70,10 @@ func (s *stream) flush() error {
 		s.begin(http.StatusOK, "application/x-ndjson")
 	}
 	lines := s.lines
-	s.lines = lines[:0]
+	if s.lines = lines[:0]; cap(lines) > keptLines {
+		s.lines, s.answers = nil, nil
+		defer scratch.Put(&lines)
+	}
 	return s.sendNow(lines)
 }
 

@@ -19,7 +19,7 @@ func ask[T any](ctx context.Context, s *Signer, start func(l *loop, now time.Tim
 }
 
 // askInTurn is like ask, but waits in the [callQueue].
-func askInTurn[T any](ctx context.Context, s *Signer, caller string, start func(l *loop, now time.Time, answer func(T, error))) (T, error) {
+func askInTurn[T any](ctx context.Context, s *Signer, caller replica.Caller, start func(l *loop, now time.Time, answer func(T, error))) (T, error) {
 	return askBy(ctx, s, func(e event) {
 		s.inbox.calls.post(caller, func(l *loop, now time.Time) {
 			if ctx.Err() == nil {
@@ -76,7 +76,7 @@ func (l *loop) publishPolicy() {
 // Submit orders a batch whose signature the caller has checked. It returns an answer for each item
 // once a quorum has stored and derived them. After an error the outcome is unknown.
 func (s *Signer) Submit(ctx context.Context, b *request.Batch) ([]request.Answer, error) {
-	return askInTurn(ctx, s, s.Keys().ShareOf(b).Requester, func(l *loop, now time.Time, answer func([]request.Answer, error)) {
+	return askInTurn(ctx, s, replica.Caller{Key: b.Key, Name: s.Keys().ShareOf(b).Requester}, func(l *loop, now time.Time, answer func([]request.Answer, error)) {
 		l.outages.begin(now)
 		l.replica.Submit(now, b, func(answers []request.Answer, err error) {
 			l.outages.end(time.Now(), err == nil)
@@ -97,7 +97,7 @@ func (s *Signer) Approve(ctx context.Context, a *charter.Approval) error {
 // the loop, so it must be quick. What it read may be used only if View returns nil.
 func (s *Signer) View(ctx context.Context, read func(*treasury.Treasury) error) error {
 	_, err := ask(ctx, s, func(l *loop, now time.Time, answer func(struct{}, error)) {
-		l.replica.Read(now, read, func(err error) { answer(struct{}{}, err) })
+		l.replica.For(callerOf(ctx)).Read(now, read, func(err error) { answer(struct{}{}, err) })
 	})
 	return err
 }
@@ -105,7 +105,7 @@ func (s *Signer) View(ctx context.Context, read func(*treasury.Treasury) error) 
 // ViewStatuses is like [Signer.View] for a read that shows requests' present statuses.
 func (s *Signer) ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error {
 	_, err := ask(ctx, s, func(l *loop, now time.Time, answer func(struct{}, error)) {
-		l.replica.ReadStatuses(now, read, func(err error) { answer(struct{}{}, err) })
+		l.replica.For(callerOf(ctx)).ReadStatuses(now, read, func(err error) { answer(struct{}{}, err) })
 	})
 	return err
 }
@@ -113,15 +113,15 @@ func (s *Signer) ViewStatuses(ctx context.Context, read func(*treasury.Treasury)
 // ViewRules is like [Signer.View] for a read that shows only the rules of a treasury, or of [request.All].
 func (s *Signer) ViewRules(ctx context.Context, n uint32, read func(*treasury.Treasury) error) error {
 	_, err := ask(ctx, s, func(l *loop, now time.Time, answer func(struct{}, error)) {
-		l.replica.ReadRules(now, n, read, func(err error) { answer(struct{}{}, err) })
+		l.replica.For(callerOf(ctx)).ReadRules(now, n, read, func(err error) { answer(struct{}{}, err) })
 	})
 	return err
 }
 
 // Lookup returns the records of one or more requests, never older than any signer has shown before.
 func (s *Signer) Lookup(ctx context.Context, refs []request.Ref) ([]request.Record, error) {
-	return askInTurn(ctx, s, refs[0].Requester, func(l *loop, now time.Time, answer func([]request.Record, error)) {
-		l.replica.Lookup(now, refs, answer)
+	return askInTurn(ctx, s, callerOf(ctx), func(l *loop, now time.Time, answer func([]request.Record, error)) {
+		l.replica.For(callerOf(ctx)).Lookup(now, refs, answer)
 	})
 }
 
@@ -129,7 +129,7 @@ func (s *Signer) Lookup(ctx context.Context, refs []request.Ref) ([]request.Reco
 // learnt from Submit or Lookup, at this signer, that they exist.
 func (s *Signer) Await(ctx context.Context, refs []request.Ref, want request.Status) ([]request.Record, error) {
 	cancel := func() {} // only the loop touches it
-	records, err := askInTurn(ctx, s, refs[0].Requester, func(l *loop, now time.Time, answer func([]request.Record, error)) {
+	records, err := askInTurn(ctx, s, callerOf(ctx), func(l *loop, now time.Time, answer func([]request.Record, error)) {
 		cancel = l.replica.Await(now, refs, want, answer)
 	})
 	if ctx.Err() != nil {
@@ -156,9 +156,9 @@ func (s *Signer) TreasuryStalls(ctx context.Context, n uint32) ([]replica.Stall,
 	})
 }
 
-// SummaryAt is [replica.Replica.SummaryAt].
+// SummaryAt is [replica.Reader.SummaryAt].
 func (s *Signer) SummaryAt(ctx context.Context, n uint32, epoch uint64) (treasury.Summary, error) {
 	return ask(ctx, s, func(l *loop, now time.Time, answer func(treasury.Summary, error)) {
-		l.replica.SummaryAt(now, n, epoch, answer)
+		l.replica.For(callerOf(ctx)).SummaryAt(now, n, epoch, answer)
 	})
 }

@@ -27,6 +27,7 @@ type inbox struct {
 	mu      sync.Mutex
 	events  []event
 	calls   callQueue
+	backlog backlog // of the streams, which go the other way
 	ready   chan struct{}
 	waiting []atomic.Int64 // by peer: bytes
 }

@@ -27,7 +27,8 @@ type loop struct {
 	diary        diary
 	watchdog     watchdog
 	outages      outages
-	share        time.Duration // of a turn, for calls and for streams
+	share        time.Duration // of a turn, for each of calls, views and streams
+	viewing      time.Duration // what views took of this turn
 	beganEmpty   bool          // and is not yet level, so its policy may be one that it has seen replaced
 	freezes      int           // of the process, as far as the replica knows
 	feedLost     bool          // the log has the error with which the last stream failed
@@ -36,14 +37,17 @@ type loop struct {
 }
 
 func newLoop(s *Signer, d *disk) (*loop, error) {
-	r, err := replica.Open(time.Now(), s.replicaConfig(d), d.folder.Disk)
+	l := &loop{
+		Signer: s, disk: d, diary: diary{log: s.cfg.Log}, watchdog: watchdog{log: s.cfg.Log},
+		outages: outages{latest: &s.outage}, share: minShare,
+	}
+	cfg := s.replicaConfig(d)
+	cfg.PaceViews = l.takeViews
+	r, err := replica.Open(time.Now(), cfg, d.folder.Disk)
 	if err != nil {
 		return nil, err
 	}
-	l := &loop{
-		Signer: s, disk: d, replica: r, diary: diary{log: s.cfg.Log}, watchdog: watchdog{log: s.cfg.Log},
-		outages: outages{latest: &s.outage}, share: minShare, beganEmpty: r.Treasury() == nil,
-	}
+	l.replica, l.beganEmpty = r, r.Treasury() == nil
 	l.publishPolicy()
 	return l, nil
 }
@@ -116,7 +120,7 @@ func (l *loop) run(ctx context.Context, work *crew) {
 		l.startFollowing()
 		l.startRefilling()
 		now = time.Now()
-		l.share = max(minShare, now.Sub(advanced))
+		l.share, l.viewing = max(minShare, now.Sub(advanced)-l.viewing), 0
 		l.publishPolicy()
 		wake := order.Earliest(order.Earliest(out.Wake, l.replica.Survey(now)), l.publish(now))
 		l.keepUp(now)

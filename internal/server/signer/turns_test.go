@@ -4,6 +4,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"quorate/internal/core/replica"
 )
 
 func TestAFloodOfCostlyCallsHoldsUpNeitherTheLoopNorAnotherCaller(t *testing.T) {
@@ -12,7 +14,7 @@ func TestAFloodOfCostlyCallsHoldsUpNeitherTheLoopNorAnotherCaller(t *testing.T) 
 		l.inbox.init(0)
 		var served string
 		for _, caller := range "aaaaaaaab" {
-			l.inbox.calls.post(string(caller), func(*loop, time.Time) {
+			l.inbox.calls.post(replica.Caller{Name: string(caller)}, func(*loop, time.Time) {
 				served += string(caller)
 				time.Sleep(minShare / 2)
 			})

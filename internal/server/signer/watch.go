@@ -28,6 +28,8 @@ type subscriber interface {
 	// feed gives it what it has room for, and returns when it should get more. It reports false once
 	// the stream has ended.
 	feed(now time.Time, r *replica.Replica) (again time.Time, open bool)
+	// starved reports whether it waits for room in the [backlog].
+	starved() bool
 	end(err error)
 }
 
@@ -41,6 +43,8 @@ type stream[T any] struct {
 	queued atomic.Int64 // items in pages
 	err    error        // why pages was closed
 	gone   <-chan struct{}
+	room   holding
+	wants  int // the items of a page that found no room
 
 	recalling bool // its last read lacked old records
 	failure   error
@@ -78,6 +82,12 @@ func (st *stream[T]) run(ctx context.Context, s *Signer, each func(items []T, cu
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	st.pages, st.gone = make(chan page[T], pagesQueued), ctx.Done()
+	st.room = holding{backlog: &s.inbox.backlog, key: callerOf(ctx).Key}
+	defer func() {
+		if st.room.end() {
+			s.inbox.poke()
+		}
+	}()
 	s.inbox.post(func(l *loop, _ time.Time) { l.subscribers = append(l.subscribers, st) })
 	for {
 		select {
@@ -91,6 +101,9 @@ func (st *stream[T]) run(ctx context.Context, s *Signer, each func(items []T, cu
 			if err := each(p.items, p.cursor, len(st.pages) > 0); err != nil {
 				return err
 			}
+			if st.room.add(-len(p.items)) {
+				s.inbox.poke()
+			}
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-s.done:
@@ -98,6 +111,8 @@ func (st *stream[T]) run(ctx context.Context, s *Signer, each func(items []T, cu
 		}
 	}
 }
+
+func (st *stream[T]) starved() bool { return st.wants > 0 }
 
 func (st *stream[T]) end(err error) {
 	st.err = err
@@ -110,17 +125,22 @@ func (st *stream[T]) feed(now time.Time, r *replica.Replica) (again time.Time, o
 		return again, false
 	default:
 	}
-	for fed := 0; len(st.pages) < pagesQueued && st.queued.Load() < itemsQueued; {
+	for fed := 0; len(st.pages) < pagesQueued && st.queued.Load() < itemsQueued && st.room.allows(st.wants); {
 		items, next, more := st.next(now, r)
 		if st.failure != nil {
 			st.end(st.failure)
 			return again, false
 		}
-		st.cursor = next
+		if !st.room.allows(len(items)) {
+			st.wants = len(items) // it is read again, since keeping it would take the same memory
+			break
+		}
+		st.cursor, st.wants = next, 0
 		if len(items) > 0 || !now.Before(nextHeartbeat(st.sentAt)) {
 			st.sentAt = now
 			if len(items) > 0 || r.InStep(now) {
 				st.queued.Add(int64(len(items)))
+				st.room.add(len(items))
 				st.pages <- page[T]{items, next}
 			}
 		}
@@ -162,7 +182,7 @@ func (l *loop) publish(now time.Time) (again time.Time) {
 	if err := l.replica.Unavailable(now); err != nil {
 		l.endStreams(err)
 	}
-	var unfed []subscriber
+	var starved, unfed []subscriber // these go first in the next turn
 	l.subscribers = slices.DeleteFunc(l.subscribers, func(sub subscriber) bool {
 		if time.Since(now) > l.share && !again.IsZero() {
 			unfed, again = append(unfed, sub), now
@@ -170,9 +190,12 @@ func (l *loop) publish(now time.Time) (again time.Time) {
 		}
 		due, open := sub.feed(now, l.replica)
 		again = order.Earliest(again, due)
-		return !open
+		if open && sub.starved() {
+			starved = append(starved, sub)
+		}
+		return !open || sub.starved()
 	})
-	l.subscribers = slices.Insert(l.subscribers, 0, unfed...)
+	l.subscribers = slices.Insert(l.subscribers, 0, append(unfed, starved...)...)
 	return again
 }
 

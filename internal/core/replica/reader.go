@@ -1,0 +1,37 @@
+package replica
+
+import (
+	"time"
+
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+)
+
+// Reader is a replica whose reads wait in one caller's turn.
+type Reader struct {
+	*Replica
+	caller Caller
+}
+
+// For returns the replica as a caller reads it.
+func (r *Replica) For(c Caller) Reader { return Reader{r, c} }
+
+// Read is [Reader.Read] for the signer itself.
+func (r *Replica) Read(now time.Time, view func(*treasury.Treasury) error, done func(error)) {
+	r.For(Caller{}).Read(now, view, done)
+}
+
+// ReadStatuses is [Reader.ReadStatuses] for the signer itself.
+func (r *Replica) ReadStatuses(now time.Time, view func(*treasury.Treasury) error, done func(error)) {
+	r.For(Caller{}).ReadStatuses(now, view, done)
+}
+
+// ReadRules is [Reader.ReadRules] for the signer itself.
+func (r *Replica) ReadRules(now time.Time, n uint32, view func(*treasury.Treasury) error, done func(error)) {
+	r.For(Caller{}).ReadRules(now, n, view, done)
+}
+
+// Lookup is [Reader.Lookup] for the signer itself.
+func (r *Replica) Lookup(now time.Time, refs []request.Ref, done func([]request.Record, error)) {
+	r.For(Caller{}).Lookup(now, refs, done)
+}
