@@ -62,7 +62,7 @@ func (n *Node) Serve(ctx context.Context, listener net.Listener) error {
 	openfiles.Watch(server)
 	failed := make(chan error, 1)
 	var serving sync.WaitGroup
-	serving.Go(func() { failed <- server.Serve(listener) })
+	serving.Go(func() { failed <- openfiles.Serve(server, listener) })
 	select {
 	case err := <-failed:
 		return errors.Join(err, server.Close())

@@ -94,7 +94,7 @@ func (b *backEnd) follow(state *State, treasury uint32, first uint64, batch int)
 	b.must(err)
 	cursor, err := state.Cursor(c, first)
 	b.must(err)
-	return b.run(&Gateway{c, token, &Webhook{Client: c, Filter: filter, Endpoint: NewEndpoint(b.url, secrets), Cursor: cursor, Batch: batch, Log: slog.New(slog.DiscardHandler)}})
+	return b.run(&Gateway{Client: c, Token: token, Webhook: &Webhook{Client: c, Filter: filter, Endpoint: NewEndpoint(b.url, secrets), Cursor: cursor, Batch: batch, Log: slog.New(slog.DiscardHandler)}})
 }
 
 func TestWebhooksWaitForTheBackEndAndResumeInOrder(t *testing.T) {
