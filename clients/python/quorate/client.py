@@ -421,13 +421,14 @@ def _run(start: Callable[[], Future[T]]) -> T:
 
     def begin(waiter: Waiter[T]) -> None:
         try:
-            started.append(start())
-            started[0].add_done_callback(waiter.copy)
+            started.append(future := start())
+            future.add_done_callback(started.remove)  # or the caller's thread would free it
+            future.add_done_callback(waiter.copy)
         except Exception as e:
             waiter.finish(e)
 
     def stop() -> None:
-        for future in started:
+        for future in started.copy():
             future.cancel()
 
     try:
