@@ -18,11 +18,11 @@ func init() {
 	cmd := &cobra.Command{Use: "rules", Short: "Show and change the policy"}
 	cmd.AddCommand(rulesShowCommand(), rulesHistoryCommand(),
 		proposeCommand(),
-		approvalCommand(&cobra.Command{
+		approvalCommand(withInheritedChecks(&cobra.Command{
 			Use:   "approve DIGEST",
 			Short: "Approve a change that another operator proposed",
 			Args:  cobra.ExactArgs(1),
-		}, choosePending))
+		}), choosePending))
 	root.AddCommand(cmd,
 		pauseCommand(), resumeCommand(), cancelCommand())
 }

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -134,8 +133,8 @@ func checkSalvaged(ctx context.Context, cmd *cobra.Command, s session) error {
 	if begun, err := wasResumed(ctx, s); begun || err != nil {
 		return err
 	}
-	folder, _ := cmd.Flags().GetString(checksFlag) // not every vote has the flag
-	checks, err := readStatements(cmp.Or(folder, "."), s.Charter())
+	folder, _ := cmd.Flags().GetString(checksFlag)
+	checks, err := readStatements(folder, s.Charter())
 	if err = cmp.Or(err, checks.enough()); err != nil {
 		return err
 	}
@@ -154,17 +153,12 @@ func checkSalvaged(ctx context.Context, cmd *cobra.Command, s session) error {
 }
 
 // wasResumed reports whether a quorum has ended the pause under which a successor begins.
-func wasResumed(ctx context.Context, s session) (resumed bool, err error) {
+func wasResumed(ctx context.Context, s session) (bool, error) {
 	paused := s.Treasury(0)
 	if s.Charter().Predecessor.Treasuries > 0 {
 		paused = s.Treasury(client.All)
 	}
-	for page := (client.RulesHistory{More: true}); page.More && !resumed && err == nil; {
-		after := page.Next
-		page, err = ask(ctx, s, func(ctx context.Context) (client.RulesHistory, error) { return paused.RulesHistory(ctx, after, 0) })
-		resumed = slices.ContainsFunc(page.Changes, func(a wire.Amendment) bool { return a.Change.Action == charter.Resume.String() && !a.Voided })
-	}
-	return resumed, err
+	return hasEnacted(ctx, s, paused, func(change wire.PendingChange) bool { return change.Action == charter.Resume.String() })
 }
 
 // checkUnmarked is for a charter that doesn't show whether its predecessor closed or was salvaged.

@@ -85,6 +85,9 @@ func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
 	if err := checkHeir(ctx, &nodes, successor, checks); err != nil {
 		return err
 	}
+	if err := checkFounded(ctx, f.config.Directory, successor, charterPath); err != nil {
+		return err
+	}
 	return f.sign(ctx, nodes.own, move, successor, path)
 }
 

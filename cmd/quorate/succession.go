@@ -116,10 +116,11 @@ Each treasury's funds go to the successor's treasury with the same number, unles
 			return charter.Change{}, err
 		}
 		change := charter.Change{Action: charter.Sweep, Version: now.Version, Successor: successor.Address()}
-		if s.Number() == charter.Group {
-			change.Heir = successor.AsHeir()
+		err = checkSuccessor(cmd.Context(), s.atFirst(), successor)
+		if err == nil && s.Number() == charter.Group {
+			change.Heir, err = successor.AsHeir(), checkGroupsHeir(cmd.Context(), s, successor, args[0])
 		}
-		if err = checkSuccessor(cmd.Context(), s.atFirst(), successor); err == nil && !s.json {
+		if err == nil && !s.json {
 			printCharter(successor)
 			fmt.Fprintln(stdout)
 		}

@@ -132,7 +132,15 @@ func TestASuccessorTakesOverASecondTreasury(t *testing.T) {
 	file := filepath.Join(w.Dir, "handover")
 	w.as(0, "succession", "export", file)
 	successor := w.found(regtest.Options{Name: "successor", Nodes: w.Nodes, Handover: file, Requester: w.Requester})
+	edited := *successor.Charter
+	edited.Policy.MaxAmount = 900_000
+	draft, err := charter.New(edited) // with the same address, and another for treasury 1
+	w.must(err)
+	w.must(draft.Save(filepath.Join(successor.Dir, "draft.toml")))
+	sweepToDraft := []string{"succession", "sweep", filepath.Join(successor.Dir, "draft.toml"), "--key", w.File(0, "signer.key"), "--node", w.File(0, "signer.toml")}
+	w.refuses("runs another charter", sweepToDraft...)
 	w.vote("succession", "sweep", filepath.Join(successor.Dir, "charter.toml"))
+	w.refuses("already go to another charter", sweepToDraft...)
 	for empty := regexp.MustCompile(`unspent +0 `); !empty.MatchString(w.as(0, "audit", "--treasury", "main.all")); {
 		w.mine(1)
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"fmt"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
@@ -45,6 +46,8 @@ func (c *Charter) CheckSucceeds(old *Charter) error {
 	switch {
 	case c.Predecessor.Address != old.Address():
 		return errors.New("the charter does not name this group as its predecessor, so it would pay this group's ids again; make it with 'quorate charter create --handover'")
+	case c.Network != old.Network: // testnet and signet write addresses alike
+		return fmt.Errorf("this group is on %v and the successor on %v, so it would never see the funds", old.Network, c.Network)
 	case c.OnBitcoin() != old.OnBitcoin():
 		return errors.New("one group follows Bitcoin and the other the simulated ledger, so the successor would never see the funds; make its charter with --start-block if this group's has one, and otherwise without")
 	}

@@ -4,6 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
 )
@@ -26,6 +27,16 @@ func TestCharterNamesItsPredecessor(t *testing.T) {
 	for _, bad := range []charter.Charter{early, itself} {
 		if _, err := charter.New(bad); err == nil {
 			t.Errorf("accepted %+v under version %d", bad.Predecessor, bad.PlanVersion)
+		}
+	}
+}
+
+func TestASuccessorIsOnItsPredecessorsNetwork(t *testing.T) {
+	old := chartertest.New(2, 3, func(c *charter.Charter) { c.Network = bitcoin.Testnet }).Charter
+	for _, network := range []bitcoin.Network{bitcoin.Testnet, bitcoin.Signet} {
+		next := chartertest.New(3, 3, func(c *charter.Charter) { c.Network, c.PlanVersion, c.Predecessor.Address = network, 5, old.Address() }).Charter
+		if err := next.CheckSucceeds(old); (err == nil) != (network == old.Network) {
+			t.Errorf("on %v: %v", network, err)
 		}
 	}
 }

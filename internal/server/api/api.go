@@ -78,6 +78,7 @@ var routes = []route{
 	{http.MethodGet, "unassigned", []string{"page"}, reading(unassigned)},
 	{http.MethodPost, "estimate", nil, reading(estimate)},
 	{http.MethodPost, "preview", nil, reading(preview)},
+	{http.MethodGet, "charter", []string{"fingerprint"}, compareCharter},
 	{http.MethodPost, "approvals", nil, approve},
 	{http.MethodGet, "health", nil, reporting(health)},
 }

@@ -555,7 +555,7 @@ paths:
       - $ref: "#/components/parameters/treasury"
     get:
       operationId: unassigned
-      summary: List the payments that a salvage handed over with no id. For operators only.
+      summary: List the payments that a salvage handed over with no id, in all of the group's treasuries. For operators only.
       parameters:
         - name: page
           in: query
@@ -576,10 +576,35 @@ paths:
                       type: object
                       required: [txid, vout, script, amount]
                       properties:
+                        treasury: { type: integer, default: 0 }
                         txid: { type: string }
                         vout: { type: integer }
                         script: { type: string, format: byte }
                         amount: { type: integer, format: int64 }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/charter:
+    parameters:
+      - $ref: "#/components/parameters/treasury"
+    get:
+      operationId: charter
+      summary: Say whether this signer runs the group under the charter with a fingerprint.
+      description: A predecessor's operators ask before they send it their funds. They have no key here, so the call needs no credential.
+      security: []
+      parameters:
+        - name: fingerprint
+          in: query
+          required: true
+          schema: { type: string, description: In lower-case hex. }
+      responses:
+        "200":
+          description: The signer's answer.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [same]
+                properties:
+                  same: { type: boolean }
         default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/approvals:
     parameters:
