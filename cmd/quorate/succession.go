@@ -29,7 +29,7 @@ func closeCommand() *cobra.Command {
 		Long: `Vote to stop admitting requests FOR GOOD. It can't be undone.
 
 What was admitted is still paid, and known ids are still answered. A new id gets the answer
-"closed", which records nothing. Requests that are being held for a removed key are never paid.
+"closed", which records nothing. Held and pending requests are refused.
 The vote closes all of the group's treasuries.`,
 		Args: cobra.NoArgs, Annotations: map[string]string{groupByDefault: ""},
 	})
