@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -79,7 +80,7 @@ func checkSeesAll(ctx context.Context, s session) error {
 	return nil
 }
 
-func reconcileLive(ctx context.Context, s session, export io.Writer) (live.Report, error) {
+func reconcileLive(ctx context.Context, s session, export io.Writer) (_ live.Report, err error) {
 	nodes, err := s.openLedgers()
 	if err != nil {
 		return live.Report{}, err
@@ -102,6 +103,11 @@ func reconcileLive(ctx context.Context, s session, export io.Writer) (live.Repor
 	}
 	ctx, alive, stop := s.patient(ctx)
 	defer stop()
+	defer func() {
+		if errors.Is(err, context.Canceled) && ctx.Err() != nil { // most calls don't say why
+			err = context.Cause(ctx)
+		}
+	}()
 	if err := s.watchAll(ctx, nodes.own); err != nil {
 		return live.Report{}, err
 	}

@@ -27,7 +27,7 @@ func (s session) forEveryone(ctx context.Context) (session, error) {
 		s.whose = wire.Everyone
 	} else if operator {
 		var own client.Name
-		if own, err = ask(ctx, s, s.Client.Name); own.Former != "" {
+		if own, err = ask(ctx, s, s.Name); own.Former != "" {
 			s.whose = wire.Everyone
 		}
 	}

@@ -75,41 +75,38 @@ func printStatement(ctx context.Context, s session, period client.Period) error 
 	return nil
 }
 
-// statementJSON returns a function that writes pages as one object, with a row on each line.
+// statementJSON returns a function that writes pages as one object a line: the opening, each row, and the closing.
 func statementJSON(w io.Writer) func(client.Statement) error {
-	out, opened, separator := bufio.NewWriter(w), false, "\n"
+	out, opened := bufio.NewWriter(w), false
 	return func(page client.Statement) error {
 		if !opened && page.Began.IsZero() {
-			fmt.Fprintf(out, `{"opening":%d,"rows":[`, page.Opening)
+			fmt.Fprintf(out, `{"opening":%d}`+"\n", page.Opening)
 		} else if !opened {
-			fmt.Fprintf(out, `{"began":%q,"opening":%d,"rows":[`, wire.TimeCell(page.Began), page.Opening)
+			fmt.Fprintf(out, `{"began":%q,"opening":%d}`+"\n", wire.TimeCell(page.Began), page.Opening)
 		}
 		for _, row := range page.Rows {
 			text, err := json.Marshal(row)
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(out, "%s%s", separator, text)
-			separator = ",\n"
+			fmt.Fprintf(out, "%s\n", text)
 		}
 		if opened = true; !page.More {
-			fmt.Fprintf(out, `],"closing":%d,"final":%t}`+"\n", page.Closing, page.Final)
+			fmt.Fprintf(out, `{"closing":%d,"final":%t}`+"\n", page.Closing, page.Final)
 		}
 		return out.Flush()
 	}
 }
 
-// itemizeTimeout is how long a payment's answer waits for its fee and times.
-const itemizeTimeout = 2 * time.Second
-
-// itemize adds fees and times to results, if the group gives them soon. The results stand without.
-func (s session) itemize(ctx context.Context, results []client.Result) {
+// itemize adds fees and times to results, and calls alive after each call. It says so if it can't. That is no error,
+// since the results stand without, and a payment must never look like a no.
+func (s session) itemize(ctx context.Context, results []client.Result, alive func()) {
 	for part := range slices.Chunk(results, wire.MaxIDs) {
-		ctx, cancel := context.WithTimeout(ctx, itemizeTimeout)
-		err := s.Itemize(ctx, part)
-		if cancel(); err != nil {
+		if _, err := ask(ctx, s, func(ctx context.Context) (any, error) { return nil, s.Itemize(ctx, part) }); err != nil {
+			fmt.Fprintf(os.Stderr, "Some fees and times are missing: %v\nRun this again for those. It pays nothing twice.\n", err)
 			return
 		}
+		alive()
 	}
 }
 

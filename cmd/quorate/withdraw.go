@@ -100,7 +100,9 @@ func withdrawOne(ctx context.Context, s session, f withdrawFlags, until client.S
 	}
 	if err == nil || s.json {
 		results := []client.Result{result}
-		s.itemize(ctx, results)
+		if exit, _ := errors.AsType[exitError](err); exit.code != exitUnknown { // otherwise it has waited its time already
+			s.itemize(ctx, results, func() {})
+		}
 		if unsaid := printResult(s, results[0]); unsaid != nil {
 			return exitError{errors.Join(err, unsaid), exitUnknown} // a payment must never look like a no
 		}

@@ -198,10 +198,10 @@ func payAndRecord(ctx context.Context, s session, plan *payouts.Plan, until clie
 		show, finish := newProgress(until.String(), int64(len(plan.Rows)))
 		defer finish()
 		plan.Pay(ctx, until, func(done int) { alive(); show(int64(done)) })
-		s.itemize(ctx, plan.Results)
+		s.itemize(ctx, plan.Results, alive)
 	})
 	if moved != "" {
-		fmt.Fprintf(os.Stderr, "The earlier results were edited, or are another requester's, treasury's or run's. They are now in %s\n", moved)
+		fmt.Fprintf(os.Stderr, "The earlier results were edited, know more, or are another requester's, treasury's or run's. They are now in %s\n", moved)
 	}
 	switch {
 	case err == nil:

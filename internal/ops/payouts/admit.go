@@ -10,6 +10,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
 	"quorate/internal/ops/review"
 )
 
@@ -52,11 +53,11 @@ func (p *Plan) checkAdmission(ctx context.Context) error {
 	if told.Paused || told.GroupPaused {
 		return errors.New("nothing was sent: the operators have paused payouts")
 	}
-	return p.checkEstimates(ctx, least, screen.Volume, rules.Policy.VolumeLimit > 0)
+	return p.checkEstimates(ctx, least, screen.Volume, rules.Policy)
 }
 
 // checkEstimates adds up the new rows' expected fees, and fails if any would pass its bound, or lack funds or volume.
-func (p *Plan) checkEstimates(ctx context.Context, least, counted bitcoin.Amount, limited bool) error {
+func (p *Plan) checkEstimates(ctx context.Context, least, counted bitcoin.Amount, policy *charter.Policy) error {
 	rows := p.due(client.Pending)
 	withdrawals := make([]client.Withdrawal, len(rows))
 	for i, row := range rows {
@@ -76,7 +77,7 @@ func (p *Plan) checkEstimates(ctx context.Context, least, counted bitcoin.Amount
 	if err := problems.err(); err != nil {
 		return err
 	}
-	if err := p.checkMoney(ctx, least, counted, limited); err != nil {
+	if err := p.checkMoney(ctx, least, counted, policy); err != nil {
 		return err
 	}
 	// A balance doesn't show how much of the requester's own volume is used.
@@ -86,12 +87,12 @@ func (p *Plan) checkEstimates(ctx context.Context, least, counted bitcoin.Amount
 	return nil
 }
 
-func (p *Plan) checkMoney(ctx context.Context, least, counted bitcoin.Amount, limited bool) error {
+func (p *Plan) checkMoney(ctx context.Context, least, counted bitcoin.Amount, policy *charter.Policy) error {
 	b, err := p.client.Balance(ctx)
 	if err != nil {
 		return err
 	}
-	funds, volume := treasury.Overhead(p.client.Charter().Wallet(), treasury.Summary{
+	funds, volume := treasury.Overhead(p.client.Charter().Wallet().Of(p.client.Number(), policy.Addresses > 0), treasury.Summary{
 		Available: bitcoin.Amount(b.Available), Pending: bitcoin.Amount(b.Pending), FeeRate: bitcoin.Amount(b.FeeRate),
 		Coins: b.Coins, Waiting: b.Waiting, InFlight: b.InFlight,
 	}, p.New, least)
@@ -99,7 +100,7 @@ func (p *Plan) checkMoney(ctx context.Context, least, counted bitcoin.Amount, li
 	switch {
 	case p.NewAmount+int64(funds) > b.Spendable:
 		return fmt.Errorf(short, p.NewAmount, funds, "the treasury can spend", b.Spendable, "refill it")
-	case limited && int64(counted+volume) > b.Admissible:
+	case policy.VolumeLimit > 0 && int64(counted+volume) > b.Admissible:
 		return fmt.Errorf(short, counted, volume, "the volume limit leaves", b.Admissible, "wait for its window to roll")
 	}
 	return nil

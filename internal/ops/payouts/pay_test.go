@@ -23,6 +23,7 @@ type fakeGroup struct {
 	listed    atomic.Bool     // from the start
 	long      bool            // a hundred million requests of others follow
 	pages     atomic.Int64    // read of those
+	number    uint32
 	sends     int
 	silentAt  int
 	interrupt func()
@@ -45,6 +46,8 @@ func (*fakeGroup) Charter() *client.Charter { return fakeCharter }
 
 func (g *fakeGroup) Balance(context.Context) (client.Balance, error) { return g.balance, nil }
 func (g *fakeGroup) PublicKey() ed25519.PublicKey                    { return nil }
+
+func (g *fakeGroup) Number() uint32 { return g.number }
 
 func (g *fakeGroup) Rules(context.Context) (client.Rules, error) { return g.rules, nil }
 

@@ -22,6 +22,7 @@ var ErrOnTheirWay = errors.New("rows that were sent before are still on their wa
 // Client is the part of [client.Client] that a payout needs. None of these believes one signer.
 type Client interface {
 	Charter() *client.Charter
+	Number() uint32
 	PublicKey() ed25519.PublicKey
 	Status(ctx context.Context, ids ...string) ([]client.Result, error)
 	List(ctx context.Context, q client.Query) (client.Page, error)
@@ -47,8 +48,9 @@ type Plan struct {
 	// The new results will lack them, so they must not take the place of the old.
 	Foreign bool
 
-	client Client
-	kept   []recalled // rows that were sent before, and are now left out
+	client  Client
+	earlier []Row      // what the last results show as sent
+	kept    []recalled // rows that were sent before, and are now left out
 }
 
 // Prepare looks every row up, and sends nothing. It refuses a file that contradicts earlier
@@ -61,7 +63,7 @@ func Prepare(ctx context.Context, c Client, f *File, progress func(read int64)) 
 	if err != nil {
 		return nil, err
 	}
-	p := &Plan{Rows: f.Rows, Results: results, client: c}
+	p := &Plan{Rows: f.Rows, Results: results, client: c, earlier: f.earlier}
 	if err := errors.Join(p.countNew(), p.checkRepeats(ctx, f, count)); err != nil {
 		return nil, err
 	}

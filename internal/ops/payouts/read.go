@@ -39,7 +39,8 @@ type Row struct {
 	Altered bool // the id is not its cell, letter for letter
 	// TxID, Vout and Treasury are the cells of those columns, if the file has them.
 	TxID, Vout, Treasury string
-	sent                 bool // the file is one of results, and shows that the group knew this id
+	sent                 bool  // the file is one of results, and shows that the group knew this id
+	filled               uint8 // see [filledOf]
 }
 
 // Statement is what the payer says of a file. Each field is the flag of that name.
@@ -217,7 +218,8 @@ func (r *reader) take(row table.Row) {
 	status := row.Cell(r.status)
 	r.file.Rows = append(r.file.Rows, Row{
 		Line: row.Line, Withdrawal: w, Altered: w.ID != row.Cells[r.id], sent: status != "" && status != client.Unknown.String(),
-		TxID: row.Cell(max(slices.Index(r.Names, "txid"), slices.Index(r.Names, "tx id"))), Vout: row.Cell(slices.Index(r.Names, "vout")),
+		filled: filledOf(func(column int) string { return row.Cell(slices.Index(r.Names, outcomeColumns[column])) }),
+		TxID:   row.Cell(max(slices.Index(r.Names, "txid"), slices.Index(r.Names, "tx id"))), Vout: row.Cell(slices.Index(r.Names, "vout")),
 		Treasury: treasury,
 	})
 }

@@ -101,7 +101,7 @@ func (r *Records) Keep(p *Plan, pay func()) (moved string, err error) {
 		}
 		r.EndTurn()
 		pay()
-		if now, _ := os.Stat(r.Results); now != nil && (p.Foreign || !r.hasRecalled(now) || uneditedResults.Check(r.Results) != nil) {
+		if now, _ := os.Stat(r.Results); now != nil && !r.mayReplace(now, p) {
 			if moved, err = r.setAside(); err != nil {
 				return err
 			}
@@ -112,6 +112,12 @@ func (r *Records) Keep(p *Plan, pay func()) (moved string, err error) {
 		err = ResultFile.Remove(sending)
 	}
 	return moved, err
+}
+
+// mayReplace reports whether the results can make way for a plan's with no loss.
+func (r *Records) mayReplace(results fs.FileInfo, p *Plan) bool {
+	untouched := r.hasRecalled(results) && uneditedResults.Check(r.Results) == nil
+	return untouched && !p.Foreign && !p.erases()
 }
 
 // hasRecalled is false for results that another run has written since.

@@ -68,6 +68,37 @@ func sentOf(rows []Row) (sent []Row) {
 	return sent
 }
 
+// outcomeColumns are those that a group may not be able to fill again. A successor has no inherited request's fee or times.
+var outcomeColumns = []string{"txid", "fee", "received_at", "confirmed_at"}
+
+// filledOf returns a bit for each of a row's outcomeColumns that has a value.
+func filledOf(cell func(column int) string) (filled uint8) {
+	for column := range outcomeColumns {
+		if cell(column) != "" {
+			filled |= 1 << column
+		}
+	}
+	return filled
+}
+
+// erases reports whether the plan's results lack a value that the last ones have for the same id.
+func (p *Plan) erases() bool {
+	had := make(map[string]uint8, len(p.earlier))
+	for _, row := range p.earlier {
+		had[row.ID] = row.filled
+	}
+	lacks := func(row Row, r client.Result) bool {
+		cells := append([]string{r.TxID}, r.FigureCells()...)
+		return had[row.ID]&^filledOf(func(column int) string { return cells[column] }) != 0
+	}
+	for i, row := range p.Rows {
+		if had[row.ID] != 0 && lacks(row, p.Results[i]) {
+			return true
+		}
+	}
+	return slices.ContainsFunc(p.kept, func(k recalled) bool { return lacks(k.Row, k.result) })
+}
+
 // WriteResults writes every row with its outcome, as a file that [Load] accepts too. Rows that an
 // earlier run sent, and that --only now leaves out, come last.
 func (p *Plan) WriteResults(w io.Writer) error {

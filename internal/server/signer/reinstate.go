@@ -52,7 +52,7 @@ func (r reach) compare(other reach) int {
 
 func reachOf(disk store.Disk) (reach, error) {
 	era, eraErr := group.DecodeEra(disk.Facts.Get(store.Era))
-	r := reach{era: uint64(era.Number)}
+	r := reach{era: era.Number}
 	err := disk.Blocks.Read(0, func(round uint64, _ []byte) bool {
 		r.round = max(r.round, round)
 		return true
