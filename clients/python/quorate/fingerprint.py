@@ -21,7 +21,7 @@ _KEYS = {
     "member.": "name identity wallet",
     "opening.": "position digest",
     "bitcoin.": "start_height start_hash confirmations cluster_count cluster_vsize",
-    "predecessor.": "address requests digest treasuries",
+    "predecessor.": "address requests digest treasuries salvage",
     "policy.": "max_amount min_amount volume_limit volume_window min_fee_rate max_fee_rate"
     " max_fee_percent child_fee_budget share_up_to share_wait share_backlog addresses allow deny"
     " review_above approvals delay expiry if_short exempt max_coins merge_fee_rate"

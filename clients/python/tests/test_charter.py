@@ -74,7 +74,8 @@ class CharterTest(ClusterCase):
         lone = head + "[policy.requester]" + requesters.split("[[policy.requester]]")[1]
         on_bitcoin = whole.partition("[opening]")[0] + BITCOIN
         backlog = full.replace("share_wait = '1.25s'", "share_backlog = 300")
-        short, of_many = f"{terse}\n{requesters}", successor + "treasuries = 300\n"
+        short = f"{terse}\n{requesters}"
+        of_many = successor + "treasuries = 300\nsalvage = 'in-doubt'\n"
         with self.assertRaisesRegex(ValueError, r"predecessor\.later"):
             fingerprint_of(tomllib.loads(successor + "later = 1\n"))
         for text in whole, full, short, successor, of_many, lone, on_bitcoin, backlog:

@@ -140,7 +140,7 @@ func TestASharedTagProvesOnlyItsOwnRequestersIDs(t *testing.T) {
 	records := slices.Concat(sent(6000, "b"), sent(5000, "a"))
 	g.succeed(t, backup, records).wantPaid(t, "b", g.output(0, 1))
 
-	backup.AddRequester("interim")
+	must(0, backup.AddRequester("interim"))
 	records[0].Requester = "interim"
 	g.succeed(t, backup, records).wantAmbiguous(t, 6000, "b")
 }
