@@ -15,9 +15,12 @@ const roundsForASum = 16
 func TestSweepsDontGoRoundACircle(t *testing.T) {
 	t.Parallel()
 	w := startOn(t, [7]int{})
-	w.enact(charter.Change{Action: charter.Create, Treasury: charter.Group, Creates: charter.NewCreation(1, []*charter.Policy{&w.Charter.Policy})})
+	dear := w.Charter.Policy // so that the least number of rounds costs all that a vote allows
+	dear.MinFeeRate = 50
+	w.enact(charter.Change{Action: charter.SetPolicy, Policy: &dear, Informed: true})
+	w.enact(charter.Change{Action: charter.Create, Treasury: charter.Group, Creates: charter.NewCreation(1, []*charter.Policy{&dear})})
 	for n, script := range [][]byte{w.Script(1, 0), w.Script(0, 5)} {
-		w.enact(charter.Change{Action: charter.Retire, Treasury: uint32(n), Successor: bitcoin.FormatAddress(bitcoin.Regtest, script)})
+		w.enact(charter.Change{Action: charter.Retire, Treasury: uint32(n), Version: uint64(1 - n), Successor: bitcoin.FormatAddress(bitcoin.Regtest, script)})
 	}
 	w.must(regtest.Await(w.ctx, func() error {
 		w.mine(depth)

@@ -247,3 +247,17 @@ func TestAnEstimateOnBitcoinHasTheSecondOutputOfChange(t *testing.T) {
 		}
 	}
 }
+
+func TestACancelFreesItsCoinsForARequestThatIsHeldForFees(t *testing.T) {
+	w := groupUnder(treasury.Version, 1, reviewing(time.Hour), exempting, func(c *charter.Charter) {
+		c.Policy.MaxFee, c.Policy.ShareUpTo, c.Policy.ShareWait = 100, 50, time.Second
+	})
+	w.Deposit(1_000_000)
+	depositCoins(w, 0, 300, 3000)
+	sendCold(w, "a", 950_000)
+	wantHeldFor(t, sendApproved(w, 0, "b", 200_000), request.CodeFeeLimit)
+	wantAnswer(t, sendAs(w, requester, request.Withdrawal{ID: "a", Cancel: true}), request.Refused, request.CodeCancelled)
+	if w.Settle(1000); w.Summary().HeldRequests > 0 {
+		t.Fatal("the request is still held")
+	}
+}

@@ -6,8 +6,10 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
+	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
+	"quorate/internal/lab/knownbug"
 )
 
 func TestFundsThatComeBackAreSweptOnlySoOften(t *testing.T) {
@@ -57,4 +59,38 @@ func TestAStrangersDustStopsNoSweep(t *testing.T) {
 			w.Deposit(200_000)
 		}
 	})
+}
+
+func wantLateDepositsSwept(t *testing.T, count int, each bitcoin.Amount) {
+	w := groupUnder(treasury.Version, 1)
+	w.ConfirmAfter = 10
+	carryOut(w, charter.Change{Action: charter.Retire, Successor: elsewhere[0]})
+	for i := range count {
+		w.Deposit(each - bitcoin.Amount(i))
+		if w.Step(); !w.Settle(100) || w.Summary().Balance > 0 {
+			t.Fatalf("late deposit %d stays", i+1)
+		}
+	}
+}
+
+func TestLargeLateDepositsAreSweptWhileTheirFeesAreSlight(t *testing.T) {
+	wantLateDepositsSwept(t, 200, 1e8)
+}
+
+func TestAnyNumberOfLateDepositsIsSwept(t *testing.T) {
+	knownbug.Expect(t, "late deposit 17 stays")
+	wantLateDepositsSwept(t, 200, 100_000)
+}
+
+func TestALargeSumThatComesBackLosesAboutAThousandth(t *testing.T) {
+	s := newSweeper(treasury.Version, 2)
+	s.forwarded = true
+	s.DepositTo(1, 14_000_000)
+	s.retire(1, 1)
+	for range 3 {
+		s.run()
+	}
+	if lost := 15_000_000 - s.balance(1); !s.circular(1) || lost > 16_000 {
+		t.Fatalf("%d sweeps have cost %d satoshis", s.sweeps, lost)
+	}
 }

@@ -221,6 +221,9 @@ func (a *account) move(r *record, to reason) {
 	if from := r.reason(); from.isServed() != to.isServed() || to == givenUp || to.refuses() != "" {
 		a.agreed.note(noteMoved, r.number, uint64(to))
 	}
+	if l := a.backlog.line(forFees); r.reason().isServed() && !to.isServed() && l.Len() > 0 && a.agreed.since(6) {
+		l.reviewAll() // the coins that it claimed are free again
+	}
 	last := a.backlog.guard.last
 	if a.leave(r); to.isServed() && a.agreed.since(6) { // it is still in the backlog, and must not take the others' coins
 		a.backlog.guard.last = last
