@@ -1,16 +1,14 @@
 package openfiles
 
 import (
+	"context"
 	"log/slog"
 	"net"
 	"testing"
 	"time"
-
-	"quorate/internal/lab/knownbug"
 )
 
 func TestSilentConnectionsKeepNoNewcomerWaiting(t *testing.T) {
-	knownbug.Expect(t, "the newcomer waited")
 	tcp, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -35,5 +33,44 @@ func TestSilentConnectionsKeepNoNewcomerWaiting(t *testing.T) {
 	}
 	if took := time.Since(began); took > 200*time.Millisecond {
 		t.Errorf("the newcomer waited %v behind connections that sent nothing", took)
+	}
+}
+
+func TestUnfinishedCallsKeepNoNewcomerWaiting(t *testing.T) {
+	tcp, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	l := Listen(tcp, Room{Strangers: 256, Known: 64}, slog.New(slog.DiscardHandler))
+	defer func() { _ = l.Close() }()
+	must(t, tcp.(*net.TCPListener).SetDeadline(time.Now().Add(time.Minute)))
+	begin := func(from net.IP) {
+		c, err := (&net.Dialer{LocalAddr: &net.TCPAddr{IP: from}, Timeout: 5 * time.Second}).Dial("tcp", tcp.Addr().String())
+		must(t, err)
+		t.Cleanup(func() { _ = c.Close() })
+		_, err = c.Write([]byte("P"))
+		must(t, err)
+	}
+	accept := func() *conn {
+		c, err := l.Accept()
+		must(t, err)
+		t.Cleanup(func() { _ = c.Close() })
+		return c.(*conn)
+	}
+	operator := net.IPv4(127, 0, 0, 1)
+	begin(operator)
+	Trust(context.WithValue(t.Context(), connKey{}, accept()))
+
+	const flood = 3500
+	for i := range flood {
+		begin(net.IPv4(127, 1, byte(i>>7), byte(1+i&127)))
+	}
+	begin(operator)
+	// No stranger's chance ends for a long while, so that the test can tell waiting for one from a busy machine.
+	chancesEnd := time.Now().Add(10 * time.Second)
+	for c := accept(); !c.RemoteAddr().(*net.TCPAddr).IP.Equal(operator); c = accept() {
+		c.engaged.Store(true)
+		c.accepted = chancesEnd
+	}
+	if time.Now().After(chancesEnd) {
+		t.Error("an address that had proved a key waited for the strangers' chances to end")
 	}
 }

@@ -48,6 +48,18 @@ func (cr *crowd) next() *conn {
 	return victim
 }
 
+// find returns a connection that passes a test, and is the oldest such of its source, or nil.
+func (cr *crowd) find(test func(*conn) bool) *conn {
+	for i := range cr.bySource {
+		for place := cr.bySource[i].Front(); place != nil; place = place.Next() {
+			if c := place.Value.(*conn); test(c) {
+				return c
+			}
+		}
+	}
+	return nil
+}
+
 // seed keeps anyone from choosing an address that shares a queue with another's.
 var seed = maphash.MakeSeed()
 

@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,8 +15,8 @@ import (
 	"quorate/internal/base/sched"
 )
 
-// Listener is a TCP listener that keeps its connections within a [Room]. It turns no newcomer
-// away, which would let idle connections lock everyone out. It drops another instead.
+// Listener is a TCP listener that keeps its connections within a [Room]. To turn newcomers
+// away would let idle connections lock everyone out. So it drops another instead, unless they come faster than it can.
 //
 // A connection is a stranger until [Trust] is called for it. Strangers displace only strangers.
 // Among the known, an idle connection goes before any that has a call in progress.
@@ -25,6 +27,7 @@ type Listener struct {
 	mu                           sync.Mutex // guards the rest, and each connection's place
 	room                         Room
 	strangers, bulky, idle, busy crowd
+	familiar                     map[netip.Addr]bool // calls from these have proved a key
 	warnedAt                     time.Time
 }
 
@@ -33,6 +36,8 @@ type conn struct {
 	*sched.TCPConn
 	listener *Listener
 	source   int
+	address  netip.Addr
+	familiar bool // its address was, when it came
 	accepted time.Time
 	crowd    *crowd
 	place    *list.Element
@@ -42,39 +47,47 @@ type conn struct {
 
 // Listen wraps a TCP listener. TLS goes on top of the result.
 func Listen(tcp net.Listener, room Room, log *slog.Logger) *Listener {
-	return &Listener{Listener: tcp, room: room, log: log}
+	return &Listener{Listener: tcp, room: room, log: log, familiar: map[netip.Addr]bool{}}
 }
 
 // Accept returns the next connection, once it has made room for it.
 func (l *Listener) Accept() (net.Conn, error) {
-	accepted, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
+	for {
+		accepted, err := l.Listener.Accept()
+		if err != nil {
+			return nil, err
+		}
+		from := accepted.RemoteAddr().(*net.TCPAddr)
+		c := &conn{TCPConn: sched.NewTCPConn(accepted.(*net.TCPConn)), listener: l, source: sourceOf(from), address: from.AddrPort().Addr()}
+		kept, decided := l.admit(c)
+		for ; !decided; kept, decided = l.admit(c) {
+			time.Sleep(time.Millisecond)
+		}
+		if kept {
+			return c, nil
+		}
 	}
-	c := &conn{TCPConn: sched.NewTCPConn(accepted.(*net.TCPConn)), listener: l, source: sourceOf(accepted.RemoteAddr().(*net.TCPAddr))}
-	for !l.admit(c) {
-		time.Sleep(time.Millisecond)
-	}
-	return c, nil
 }
 
-// admit reports false if no stranger that could give way has yet had its chance.
-func (l *Listener) admit(c *conn) bool {
+// admit keeps a newcomer or closes it, unless it must wait.
+func (l *Listener) admit(c *conn) (kept, decided bool) {
 	l.mu.Lock()
-	c.accepted = time.Now()
+	c.accepted, c.familiar = time.Now(), l.familiar[c.address]
 	var dropped []*conn
 	if l.strangers.size >= l.strangerRoom() {
-		victim := l.spent(c.accepted)
+		victim := l.wayFor(c)
 		if victim == nil {
 			l.mu.Unlock()
-			return false
+			return false, false
 		}
 		victim.leave()
 		dropped = append(dropped, victim)
 	}
-	l.strangers.add(c)
+	if kept = !slices.Contains(dropped, c); kept {
+		l.strangers.add(c)
+	}
 	l.trimAndUnlock(dropped...)
-	return true
+	return kept, true
 }
 
 // Resize changes the room, and drops the connections that no longer fit.
@@ -179,6 +192,7 @@ func Trust(ctx context.Context) {
 	}
 	l := c.listener
 	l.mu.Lock()
+	l.remember(c)
 	if c.crowd != nil {
 		c.leave()
 		l.busy.add(c)
