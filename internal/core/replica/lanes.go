@@ -23,6 +23,7 @@ type lanes struct {
 type treasuryLanes struct {
 	treasury uint32
 	turns    []*lane // never empty
+	placed   bool    // only during [lanes.take]: it has its place for the next block
 	queued   int
 }
 
@@ -166,16 +167,24 @@ func (ls *lanes) renew(now time.Time, memory time.Duration, allowance func(acces
 func (ls *lanes) take(now time.Time, memory time.Duration, allowance func(access.Share) grant) (taken []*call) {
 	ls.renew(now, memory, allowance)
 	requests, size := 0, 0
+	allowed := func(l *lane) bool {
+		c := ls.peek(l)
+		return c != nil && l.allows(now, len(c.batch.Items))
+	}
 	fits := func(l *lane) bool {
 		c := ls.peek(l)
-		return c != nil && l.allows(now, len(c.batch.Items)) && requests+len(c.batch.Items) <= treasury.MaxRequests && size+len(c.batch.Body) <= request.MaxBody
+		return allowed(l) && requests+len(c.batch.Items) <= treasury.MaxRequests && size+len(c.batch.Body) <= request.MaxBody
 	}
 	waiting, passed := ls.turns, make([]*treasuryLanes, 0, len(ls.turns))
 	for ; len(waiting) > 0 && len(taken) < treasury.MaxBatches; waiting = waiting[1:] {
 		t := waiting[0]
 		i := slices.IndexFunc(t.turns, fits)
+		// If the lane whose turn it is finds no space, its treasury keeps its place though another lane is served.
+		// A full batch fits only at the start of a block, and would never get there otherwise.
+		if !t.placed && (i < 0 || slices.ContainsFunc(t.turns[:i], allowed)) {
+			t.placed, passed = true, append(passed, t)
+		}
 		if i < 0 {
-			passed = append(passed, t)
 			continue
 		}
 		l := t.turns[i]
@@ -185,6 +194,10 @@ func (ls *lanes) take(now time.Time, memory time.Duration, allowance func(access
 		c.tried, l.passed, taken = true, time.Time{}, append(taken, c)
 		requests, size, l.credit = requests+len(c.batch.Items), size+len(c.batch.Body), l.credit-len(c.batch.Items)
 		t.turns, waiting = append(slices.Delete(t.turns, i, i+1), l), append(waiting, t)
+	}
+	waiting = slices.DeleteFunc(waiting, func(t *treasuryLanes) bool { return t.placed })
+	for _, t := range passed {
+		t.placed = false
 	}
 	ls.turns = passed
 	ls.turns = append(ls.turns, waiting...)

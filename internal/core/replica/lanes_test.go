@@ -133,3 +133,26 @@ func TestAQuietTreasurysLaneIsGoneSoonAfterItsBatch(t *testing.T) {
 		t.Errorf("%d went, and %d lanes are left", next, len(ls.byShare))
 	}
 }
+
+func TestAFullBatchGetsItsTurnAmongTheSinglesOfSeveralTreasuries(t *testing.T) {
+	for _, singles := range [][]int{{40, 10}, {10, 40}, {40, 1, 5, 20}} { // for each block, by treasury
+		var ls lanes
+		full := batchCall("payroll", request.MaxBatch)
+		for block := range 7 {
+			for n, calls := range singles {
+				for range calls {
+					c := batchCall("shop", 1)
+					c.share.Treasury = uint32(n)
+					ls.add(c)
+				}
+			}
+			if block == 4 {
+				ls.add(full)
+			}
+			ls.take(start, time.Second, granting(10*request.MaxBatch))
+		}
+		if full.queued || len(ls.turns) != len(singles) {
+			t.Errorf("beside %v, the batch is queued after three blocks: %t; %d treasuries have turns", singles, full.queued, len(ls.turns))
+		}
+	}
+}
