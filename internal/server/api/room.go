@@ -85,13 +85,6 @@ func (r *room) fits(h holder, weight int64) bool {
 	return access.Held(own, r.byTreasury[h.Treasury])+weight <= r.size-r.used-weight
 }
 
-// admits reports whether take would succeed now.
-func (r *room) admits(h holder, weight int64) bool {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return r.fits(h, weight)
-}
-
 func (r *room) take(h holder, weight int64) bool { return r.exchange(h, 0, weight) }
 
 // exchange gives back what a call has, and takes a new weight. If that doesn't fit, the call has nothing.

@@ -45,6 +45,7 @@ func submit(c *call) error {
 		return err
 	}
 	for i := range answers {
+		answers[i].Err = cmp.Or(batch.Items[i].Invalid, answers[i].Err) // the plan takes a bad approval for a withdrawal by an unlisted key
 		label(&answers[i], batch.Items[i].Treasury, batch.Items[i].ID)
 		answers[i].TooLate = batch.Items[i].Cancel && answers[i].Err == nil && answers[i].Status != request.Refused
 		if item := &batch.Items[i]; item.Approves != "" && item.Invalid == nil && answers[i].Err != nil {
@@ -85,12 +86,9 @@ func (c *call) follow(batch *request.Batch, answers []request.Answer, w wish) {
 func mayApprove(item request.Withdrawal) bool { return item.Approves != "" || item.Invalid != nil }
 
 // batch reads the body, and takes room for it. The signature comes before the parser, so that a
-// forger's cost is fixed.
+// forger's cost is fixed. Only the body says whose room it takes: cancels and approvals have their own.
 func (c *call) batch(key [32]byte, signature [64]byte) (*request.Batch, error) {
 	keys := c.group.Keys()
-	if share, ok := keys.OnlyShare(key); ok && !c.gate.submissions.admits(holder{share, key}, c.weight()) {
-		return nil, holder{share, key}.refusal()
-	}
 	signed := request.Batch{Treasury: c.treasury, Key: key, Signature: signature}
 	err := c.receive(string(key[:]), func(body []byte) error {
 		signed.Body = body

@@ -1,0 +1,41 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+
+	"quorate/internal/server/api/apitest"
+	"quorate/internal/server/api/wire"
+)
+
+func TestAnApproversBadItemGetsItsOwnErrorBesideASoundOne(t *testing.T) {
+	h := start(t)
+	body := fmt.Sprintf(`{"withdrawals":[{"id":"a","address":%q,"amount":5000,"approve":"shop"},{"id":"b","address":%[1]q,"amount":"5000","approve":"shop"}]}`, apitest.Address(1))
+	if e := ok[wire.Results](h, h.submission(operator, "", body)).Results[1].Error; e == nil || !e.Final || e.Field != "amount" {
+		t.Errorf("an amount in quotes gets %+v", e)
+	}
+}
+
+func TestCancelsPassTheirKeysWaitingWithdrawals(t *testing.T) {
+	jam(t, func(h *harness, g *jammed) {
+		defer close(g.open)
+		ids := 0
+		withdrawal := func() *http.Request { ids++; return h.submission(exchange, "", pay(fmt.Sprint(ids), 1000)) }
+		h.postEach(withdrawal, submissionRoom/callWeight/2, false)
+		if h.post(withdrawal(), 1, false).Code != http.StatusTooManyRequests {
+			h.Fatal("the key's share is not full")
+		}
+		for _, n := range []int{1, 1000} {
+			cancels := make([]string, n)
+			for i := range cancels {
+				cancels[i] = fmt.Sprintf(`{"id":"%d","cancel":true}`, i)
+			}
+			before := g.calls.Load()
+			if h.post(h.submission(exchange, "", `{"withdrawals":[`+strings.Join(cancels, ",")+`]}`), 1, false); g.calls.Load() == before {
+				h.Errorf("a batch of %d cancels did not reach the group", n)
+			}
+		}
+	})
+}
