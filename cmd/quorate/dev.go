@@ -16,6 +16,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/chain/remote"
 	"quorate/internal/lab/local"
+	"quorate/internal/server/host"
 )
 
 // devPayee is a regtest address for trying things out. Nobody has its key.
@@ -100,7 +101,7 @@ func greet(out io.Writer, dir string, c *local.Cluster) {
 	for _, try := range []string{"withdraw --dir %s --id first --to " + devPayee + " --amount 50000 --wait", "status --dir %s --id first", "balance --dir %s"} {
 		fmt.Fprintf(&b, "  %s "+try+"\n", os.Args[0], dir)
 	}
-	fmt.Fprintf(&b, "\nThe status page is at %s/\n", c.Signer(0).AdminURL())
+	fmt.Fprintf(&b, "\nThe status page is at %s/ (any user name; the password is in %s)\n", c.Signer(0).AdminURL(), host.TokenFile(c.Signer(0).DataDir()))
 	_, _ = io.WriteString(out, b.String()) // the cluster is useful even if nobody reads this
 }
 

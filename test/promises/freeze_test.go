@@ -77,10 +77,12 @@ func TestASignerThatFrozeWhileIdleGivesNoStaleAnswer(t *testing.T) {
 
 // serveAdmin restarts a signer with an admin address, and returns that.
 func (c *cluster) serveAdmin(signer int) (url string, err error) {
-	address := c.admin(signer)
+	const token = "0123456789abcdef"
+	address, tokenFile := c.admin(signer), c.config(signer)+".token"
 	config, err := os.ReadFile(c.config(signer))
-	config = append(fmt.Appendf(nil, "admin.listen = %q\n", address), config...)
-	return "http://" + address, errors.Join(err, c.kill(signer), os.WriteFile(c.config(signer), config, 0o600), c.start(signer))
+	config = append(fmt.Appendf(nil, "admin.listen = %q\nadmin.token_file = %q\n", address, tokenFile), config...)
+	return "http://:" + token + "@" + address, errors.Join(err, os.WriteFile(tokenFile, []byte(token), 0o600),
+		c.kill(signer), os.WriteFile(c.config(signer), config, 0o600), c.start(signer))
 }
 
 func wantMatch(t *testing.T, url, pattern string) {

@@ -40,19 +40,18 @@ type Group struct {
 }
 
 // Handler serves the admin interface for the groups that the function returns at each call.
-// Without a token it answers only this machine. With one it answers whoever presents it, over TLS
-// unless they are on this machine. More collectors add the process's own metrics.
-func Handler(groups func() []Group, token string, more ...prometheus.Collector) http.Handler {
+// More collectors add the process's own metrics. [Guard] goes around it.
+func Handler(groups func() []Group, more ...prometheus.Collector) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("GET /{$}", &page{groups: groups})
 	mux.Handle("GET /web/", http.FileServerFS(assets))
 	mux.Handle("GET /metrics", metricsHandler(groups, more))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, "alive") })
-	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) { readiness(w, survey(groups())) })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) { readiness(w, survey(groups()), anonymous(r)) })
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	return guard(mux, token)
+	return mux
 }
 
 // phaseStopped is also the phase of a group that has no signer.
@@ -125,7 +124,8 @@ func (s status) Reasons() (reasons []string) {
 	return slices.Compact(reasons)
 }
 
-func readiness(w http.ResponseWriter, all []status) {
+// readiness gives no reasons if it is to be terse: they can name transactions.
+func readiness(w http.ResponseWriter, all []status, terse bool) {
 	var waiting []string
 	for _, s := range all {
 		if !s.Ready {
@@ -133,6 +133,9 @@ func readiness(w http.ResponseWriter, all []status) {
 		}
 	}
 	if len(waiting) > 0 {
+		if terse {
+			waiting = []string{"not ready"}
+		}
 		http.Error(w, strings.Join(waiting, "\n"), http.StatusServiceUnavailable)
 		return
 	}

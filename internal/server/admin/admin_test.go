@@ -98,40 +98,57 @@ func TestWhoMayAsk(t *testing.T) {
 	secure := func(r *http.Request) { r.TLS = new(tls.ConnectionState) }
 	header := func(name, value string) edit { return func(r *http.Request) { r.Header.Set(name, value) } }
 	bearer := header("Authorization", "Bearer secret")
+	own, given := Access{Token: "secret", OpenMetrics: true}, Access{Token: "secret"}
 	for name, c := range map[string]struct {
-		token string
-		edits []edit
-		want  int
+		access                Access
+		edits                 []edit
+		probes, metrics, rest int
 	}{
-		"this machine":            {"", nil, 200},
-		"another machine":         {"", []edit{remote}, 403},
-		"a rebound name":          {"", []edit{named}, 403},
-		"another site's request":  {"", []edit{header("Sec-Fetch-Site", "cross-site")}, 403},
-		"a write":                 {"", []edit{func(r *http.Request) { r.Method = http.MethodPost }}, 405},
-		"no token":                {"secret", nil, 401},
-		"a wrong token":           {"secret", []edit{header("Authorization", "Bearer secre")}, 401},
-		"the token, locally":      {"secret", []edit{bearer}, 200},
-		"the token, in the clear": {"secret", []edit{bearer, remote}, 403},
-		"the token, over TLS":     {"secret", []edit{bearer, remote, named, secure}, 200},
-		"the token as a password": {"secret", []edit{func(r *http.Request) { r.SetBasicAuth("anyone", "secret") }}, 200},
+		"this machine":            {own, nil, 200, 200, 401},
+		"another machine":         {own, []edit{remote}, 403, 403, 403},
+		"another machine, by TLS": {own, []edit{remote, secure}, 200, 401, 401},
+		"a rebound name":          {own, []edit{named}, 200, 401, 401},
+		"another site's request":  {own, []edit{bearer, header("Sec-Fetch-Site", "cross-site")}, 403, 403, 403},
+		"a write":                 {own, []edit{bearer, func(r *http.Request) { r.Method = http.MethodPost }}, 405, 405, 405},
+		"an empty token":          {Access{}, nil, 200, 401, 401},
+		"no token":                {given, nil, 200, 401, 401},
+		"a wrong token":           {given, []edit{header("Authorization", "Bearer secre")}, 200, 401, 401},
+		"the token, locally":      {given, []edit{bearer}, 200, 200, 200},
+		"the token, in the clear": {given, []edit{bearer, remote}, 403, 403, 403},
+		"the token, over TLS":     {given, []edit{bearer, remote, named, secure}, 200, 200, 200},
+		"the token as a password": {given, []edit{func(r *http.Request) { r.SetBasicAuth("anyone", "secret") }}, 200, 200, 200},
 	} {
-		h := Handler(only(), c.token)
-		for _, path := range []string{"/", "/web/page.js", "/metrics", "/healthz", "/readyz", "/debug/pprof/goroutine"} {
+		h := Guard(Handler(only()), c.access)
+		for path, want := range map[string]int{
+			"/": c.rest, "/web/page.js": c.rest, "/debug/pprof/goroutine": c.rest, "/metrics": c.metrics, "/healthz": c.probes, "/readyz": c.probes,
+		} {
 			r, w := localRequest(path), httptest.NewRecorder()
 			for _, edit := range c.edits {
 				edit(r)
 			}
-			if h.ServeHTTP(w, r); w.Code != c.want || w.Header().Get("Content-Security-Policy") == "" {
-				t.Errorf("%s, %s: got %d, want %d", name, path, w.Code, c.want)
+			if h.ServeHTTP(w, r); w.Code != want || w.Header().Get("Content-Security-Policy") == "" {
+				t.Errorf("%s, %s: got %d, want %d", name, path, w.Code, want)
 			}
 		}
 	}
 }
 
+func TestWithoutTheTokenNoMoneyAndNoReasonShows(t *testing.T) {
+	f := newFake("ready")
+	f.withdraw(t, "paid", 5000)
+	h := Guard(Handler(only(Group{Name: "a", Signer: f}, Group{Name: "b", Problem: "disk full"})), Access{Token: "secret", OpenMetrics: true})
+	if sums := regexp.MustCompile(`\w+_satoshis(_total)?\b`).FindAllString(expect(t, h, "/metrics", 200, `quorate_ready{group="a"} 1`), -1); sums != nil {
+		t.Errorf("the metrics have %v", sums)
+	}
+	if text := expect(t, h, "/readyz", 503); text != "not ready\n" {
+		t.Errorf("a probe is told %q", text)
+	}
+}
+
 func TestReadyOnlyWhenEveryGroupIs(t *testing.T) {
 	sound := Group{Name: "a", Signer: newFake("ready")}
-	expect(t, Handler(only(sound), ""), "/readyz", 200)
-	h := Handler(only(sound, Group{Name: "c", Problem: "disk full"}, Group{Name: "b", Signer: newFake("no-quorum")}), "")
+	expect(t, Handler(only(sound)), "/readyz", 200)
+	h := Handler(only(sound, Group{Name: "c", Problem: "disk full"}, Group{Name: "b", Signer: newFake("no-quorum")}))
 	expect(t, h, "/readyz", 503, "b: no-quorum\nc: stopped: disk full\n")
 	expect(t, h, "/healthz", 200)
 	expect(t, h, "/", 200, `href="?group=a"`, "6 of 7", "disk full")
@@ -143,7 +160,7 @@ func TestReadyOnlyWhenEveryGroupIs(t *testing.T) {
 func TestAStallShowsOnThePageAndInTheMetrics(t *testing.T) {
 	f := newFake("ready")
 	f.stalls = []replica.Stall{{Cause: replica.Rejected, Reason: "the <mempool> is full"}}
-	h := Handler(only(Group{Name: "a", Signer: f}, Group{Name: "b", Signer: newFake("ready")}), "")
+	h := Handler(only(Group{Name: "a", Signer: f}, Group{Name: "b", Signer: newFake("ready")}))
 	for _, path := range []string{"/", "/?group=a"} {
 		expect(t, h, path, 200, `<span class="badge bad">rejected</span>`, "the &lt;mempool&gt; is full")
 	}
@@ -155,7 +172,7 @@ func TestAStallShowsOnThePageAndInTheMetrics(t *testing.T) {
 func TestAPeerThatIsNotDoingItsPartShowsOnThePageAndInTheMetrics(t *testing.T) {
 	f := newFake("ready")
 	f.neglects = []replica.Duty{replica.Reports}
-	h := Handler(only(Group{Name: "a", Signer: f}, Group{Name: "b", Signer: newFake("ready")}), "")
+	h := Handler(only(Group{Name: "a", Signer: f}, Group{Name: "b", Signer: newFake("ready")}))
 	expect(t, h, "/", 200, "signer5 is connected, and is not doing its part")
 	expect(t, h, "/?group=a", 200, `<span class="badge bad">no reports</span>`)
 	expect(t, h, "/metrics", 200, `quorate_peer_neglects{duty="reports",group="a",peer="signer5"} 1`,
@@ -168,7 +185,7 @@ func TestMetricsAreSoundAndDocumented(t *testing.T) {
 	f.withdraw(t, "too large", apitest.MaxAmount+1)
 	groups := only(Group{Name: "a", Signer: f}, Group{Name: "b"})
 	low := Room(func() room.Reading { return room.Reading{Level: room.Low, Lasts: time.Hour} })
-	text := expect(t, Handler(groups, "", low, BackupLow(func() bool { return true }), LostLines(func() uint64 { return 0 }), CertificateEnds(func() map[string]time.Time { return map[string]time.Time{"api": time.Now()} })), "/metrics", 200,
+	text := expect(t, Handler(groups, low, BackupLow(func() bool { return true }), LostLines(func() uint64 { return 0 }), CertificateEnds(func() map[string]time.Time { return map[string]time.Time{"api": time.Now()} })), "/metrics", 200,
 		`quorate_requests_total{group="a",status="received"} 1`, `quorate_requests_total{group="a",status="confirmed"} 1`,
 		`quorate_requests_total{group="a",status="refused"} 1`, `quorate_moved_satoshis_total{group="a",kind="paid"} 5000`,
 		`quorate_peer_lag_rounds{group="a",peer="signer6"} 1234`, `quorate_stage_wait_seconds{group="a",stage="order"} 0.012`,
@@ -191,7 +208,7 @@ func TestMetricsAreSoundAndDocumented(t *testing.T) {
 
 func TestPageShowsAGroupAndItsRequests(t *testing.T) {
 	f := newFake("ready")
-	h := Handler(only(Group{Name: "a", Signer: f}), "")
+	h := Handler(only(Group{Name: "a", Signer: f}))
 	approval, err := f.Charter().Approve(f.Secrets.Keys[2].Identity, charter.Change{Action: charter.Pause}, time.Now().Add(time.Hour))
 	check(t, err)
 	check(t, f.Approve(t.Context(), approval))

@@ -53,7 +53,7 @@ func shows(t *testing.T, browser context.Context, selector, want string) {
 
 func TestPageInABrowser(t *testing.T) {
 	browser, f := newBrowser(t), newFake("ready")
-	server := httptest.NewServer(Handler(only(Group{Name: "hot & cold", Signer: f}, Group{Name: "other"}), ""))
+	server := httptest.NewServer(Handler(only(Group{Name: "hot & cold", Signer: f}, Group{Name: "other"})))
 	defer server.Close()
 
 	check(t, chromedp.Do(browser, chromedp.Navigate(server.URL), chromedp.Click(chromedp.CSS("#groups a"))))
@@ -100,7 +100,7 @@ func TestThePageMisleadsNoReader(t *testing.T) {
 	server := httptest.NewServer(site)
 	defer server.Close()
 	open := func(t *testing.T, query string, groups ...Group) {
-		site.use(Handler(only(groups...), ""))
+		site.use(Handler(only(groups...)))
 		check(t, chromedp.Do(browser, chromedp.Navigate(server.URL+query)))
 	}
 	requester := f.Charter().Policy.Requesters[0].Name
@@ -116,7 +116,7 @@ func TestThePageMisleadsNoReader(t *testing.T) {
 	t.Run("a refresh leaves the requester", func(t *testing.T) {
 		open(t, "", Group{Name: "main", Signer: f})
 		rename := func(c *charter.Charter) { c.Policy.Requesters[0].Name = "retired" }
-		site.use(Handler(only(Group{Name: "main", Signer: &fake{Group: apitest.New(1, rename), phase: "no-quorum"}}), ""))
+		site.use(Handler(only(Group{Name: "main", Signer: &fake{Group: apitest.New(1, rename), phase: "no-quorum"}})))
 		shows(t, browser, "h1", "no-quorum")
 		if got := evaluate[string](t, browser, `document.querySelector("[name=requester]").value`); got != requester {
 			t.Errorf("the requester has become %q", got)
@@ -131,7 +131,7 @@ func TestThePageMisleadsNoReader(t *testing.T) {
 	})
 	t.Run("a refusal is not a silence", func(t *testing.T) {
 		open(t, "?group=main", Group{Name: "main", Signer: f})
-		site.use(Handler(only(), ""))
+		site.use(Handler(only()))
 		shows(t, browser, "header", "these figures are old")
 		if text := evaluate[string](t, browser, `document.getElementById("stale").innerText`); !strings.Contains(text, "serves no group of that name") {
 			t.Errorf("the page says: %s", text)

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"crypto/sha256"
 	"crypto/subtle"
 	"net/http"
@@ -13,8 +14,14 @@ import (
 const contentPolicy = "default-src 'none'; style-src 'self'; script-src 'self'; img-src 'self'; connect-src 'self'; " +
 	"form-action 'self'; base-uri 'none'; frame-ancestors 'none'"
 
-// guard decides who may ask.
-func guard(next http.Handler, token string) http.Handler {
+// Access says who may ask.
+type Access struct {
+	Token       string
+	OpenMetrics bool // this machine gets the metrics without the token, but for the sums of money
+}
+
+// Guard lets in whoever presents the token, and probes of liveness and readiness. Other machines must use TLS.
+func Guard(next http.Handler, a Access) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		h := w.Header()
 		h.Set("Content-Security-Policy", contentPolicy)
@@ -26,20 +33,37 @@ func guard(next http.Handler, token string) http.Handler {
 		switch {
 		case fromAnotherSite(r):
 			http.Error(w, "Other sites may not load this address.", http.StatusForbidden)
-		// A site that points its own name at 127.0.0.1 connects from this machine, but under that name.
-		case token == "" && (!local || !tlsid.IsLoopback(r.Host)):
-			http.Error(w, "Without a token, this address answers only this machine, as localhost or 127.0.0.1.", http.StatusForbidden)
-		case token != "" && !local && r.TLS == nil:
+		case !local && r.TLS == nil:
 			http.Error(w, "From another machine, this address needs TLS.", http.StatusForbidden)
-		case token != "" && !presents(r, token):
-			h.Set("WWW-Authenticate", `Basic realm="Quorate", charset="UTF-8"`)
-			http.Error(w, "Give the admin token as a bearer token, or as the password with any user name.", http.StatusUnauthorized)
-		default:
+		case a.Token != "" && presents(r, a.Token):
 			openfiles.Trust(r.Context())
 			next.ServeHTTP(w, r)
+		case a.opens(r, local):
+			if local {
+				openfiles.Trust(r.Context())
+			}
+			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), anonymousKey{}, true)))
+		default:
+			h.Set("WWW-Authenticate", `Basic realm="Quorate", charset="UTF-8"`)
+			http.Error(w, "Give the admin token as a bearer token, or as the password with any user name. "+
+				"It is in admin.token_file, or else in admin.token in the data folder.", http.StatusUnauthorized)
 		}
 	})
 }
+
+// opens reports whether a call needs no token. A site that points its own name at 127.0.0.1 connects from this machine,
+// but under that name.
+func (a Access) opens(r *http.Request, local bool) bool {
+	if r.URL.Path == "/metrics" {
+		return a.OpenMetrics && local && tlsid.IsLoopback(r.Host)
+	}
+	return r.URL.Path == "/healthz" || r.URL.Path == "/readyz"
+}
+
+type anonymousKey struct{}
+
+// anonymous reports whether [Guard] has let a call in without the token.
+func anonymous(r *http.Request) bool { return r.Context().Value(anonymousKey{}) != nil }
 
 // fromAnotherSite reports whether a browser was sent by another site, other than by a link to the page.
 func fromAnotherSite(r *http.Request) bool {

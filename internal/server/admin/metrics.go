@@ -87,10 +87,21 @@ func LostLines(count func() uint64) prometheus.Collector {
 }
 
 func metricsHandler(groups func() []Group, more []prometheus.Collector) http.Handler {
+	all, open := collector{groups, true}.handler(more), collector{groups, false}.handler(more)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if anonymous(r) {
+			open.ServeHTTP(w, r)
+		} else {
+			all.ServeHTTP(w, r)
+		}
+	})
+}
+
+func (c collector) handler(more []prometheus.Collector) http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(more...)
 	registry.MustRegister(
-		collector(groups),
+		c,
 		collectors.NewGoCollector(),
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 	)
@@ -100,14 +111,20 @@ func metricsHandler(groups func() []Group, more []prometheus.Collector) http.Han
 	})
 }
 
-type collector func() []Group
+type collector struct {
+	groups func() []Group
+	money  bool // it shows balances and totals, whose changes give away each payment's amount
+}
 
 // Describe sends nothing, which lets the set of series change with the groups.
 func (collector) Describe(chan<- *prometheus.Desc) {}
 
 func (c collector) Collect(out chan<- prometheus.Metric) {
-	for _, s := range survey(c()) {
+	for _, s := range survey(c.groups()) {
 		emit := func(m metric, value float64, labels ...string) {
+			if !c.money && (m == groupFunds || m == funds || m == moved) {
+				return
+			}
 			out <- prometheus.MustNewConstMetric(m.desc, m.kind, value, append([]string{s.Name}, labels...)...)
 		}
 		emit(phase, 1, s.Phase)

@@ -14,7 +14,7 @@ import (
 
 func TestManyTreasuriesAddNoSeriesAndAreShownInPages(t *testing.T) {
 	f := newFake("ready")
-	h := Handler(only(Group{Name: "main", Signer: f}), "")
+	h := Handler(only(Group{Name: "main", Signer: f}))
 	series := strings.Count(expect(t, h, "/metrics", http.StatusOK), "\nquorate_")
 	policy := f.Charter().Policy
 	policy.Requesters = []charter.Requester{{Name: "custodian", Key: policy.Requesters[0].Key}}

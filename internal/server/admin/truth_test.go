@@ -74,7 +74,7 @@ func TestThePageSaysNothingFalse(t *testing.T) {
 		f.withdraw(t, "paid", 5000)
 		f.withdraw(t, "large", apitest.MaxAmount+1)
 		t.Run(name, func(t *testing.T) {
-			if page := expect(t, Handler(only(Group{Name: "a", Signer: f}), ""), c.path, 200, c.says); strings.Contains(page, c.never) {
+			if page := expect(t, Handler(only(Group{Name: "a", Signer: f})), c.path, 200, c.says); strings.Contains(page, c.never) {
 				t.Errorf("it says %q", c.never)
 			}
 		})
@@ -93,7 +93,7 @@ func TestTwoProposalsCanBeToldApart(t *testing.T) {
 		check(t, f.Approve(t.Context(), approval))
 		digests = append(digests, fmt.Sprintf("%x", approval.Change.Digest()))
 	}
-	expect(t, Handler(only(Group{Name: "a", Signer: f}), ""), "/", 200, digests...)
+	expect(t, Handler(only(Group{Name: "a", Signer: f})), "/", 200, digests...)
 }
 
 func TestSomeAlertHoldsWithoutAnySeriesFromASigner(t *testing.T) {
@@ -111,7 +111,7 @@ func TestThePageKeepsUpWhileItIsInUse(t *testing.T) {
 	var groups atomic.Pointer[[]Group]
 	var frozen atomic.Bool
 	groups.Store(&[]Group{{Name: "a", Signer: f}, {Name: "b"}, {Name: "c"}})
-	page := Handler(func() []Group { return *groups.Load() }, "")
+	page := Handler(func() []Group { return *groups.Load() })
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if frozen.Load() {
 			<-r.Context().Done()

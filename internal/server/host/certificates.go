@@ -3,6 +3,7 @@ package host
 import (
 	"crypto/ed25519"
 	"crypto/tls"
+	"fmt"
 	"time"
 
 	"quorate/internal/identity/tlsid"
@@ -16,6 +17,15 @@ const certificateReminder = 6 * time.Hour
 func (h *host) useCertificates(c *config.Config) {
 	h.certificates.Store(new(c.Certificates()))
 	h.warnOfCertificates()
+}
+
+// checkSameTLS refuses a reload that a port could not follow: it chose whether to use TLS when it began to listen.
+func checkSameTLS(port string, running, wanted config.Listener) error {
+	moves := running.Address != wanted.Address // which waits for a restart
+	if !running.TLS && wanted.Certificate != nil || !moves && running.TLS != wanted.TLS {
+		return fmt.Errorf("%s.certificate: TLS goes on or off only with a restart", port)
+	}
+	return nil
 }
 
 func (h *host) warnOfCertificates() {

@@ -53,7 +53,7 @@ func TestARenameMovesNoFolder(t *testing.T) {
 	stop = c.run(file)
 	c.pay("warm", "after a restart")
 	must(t, stop())
-	if entries, err := os.ReadDir(c.load(file).Data); len(entries) != 2 || entries[0].Name() != room.ReserveFile || entries[1].Name() != "t0" {
+	if entries, err := os.ReadDir(c.load(file).Data); len(entries) != 3 || entries[0].Name() != room.ReserveFile || entries[1].Name() != "admin.token" || entries[2].Name() != "t0" {
 		t.Errorf("the data folder holds %v (%v)", entries, err)
 	}
 }

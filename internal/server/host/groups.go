@@ -185,6 +185,9 @@ func (h *host) reload(configFile, data string) error {
 	if c.Backup.Settings != h.config.Backup.Settings {
 		return errors.New("the backup's settings and its key change only with a restart")
 	}
+	if err := cmp.Or(checkSameTLS("api", h.config.API, c.API), checkSameTLS("admin", h.config.Admin, c.Admin)); err != nil {
+		return err
+	}
 	files, err := divideFiles(c)
 	if err != nil {
 		return err

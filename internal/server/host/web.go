@@ -38,11 +38,11 @@ func (h *host) listen() (*web, error) {
 		return nil, fmt.Errorf("api.listen: %w", err)
 	}
 	if h.config.Admin.Address != "" {
-		handler := admin.Handler(h.adminGroups, h.config.AdminToken,
+		handler := admin.Handler(h.adminGroups,
 			admin.LostLines(h.sink.Lost), admin.CertificateEnds(h.certificateEnds), admin.Room(func() room.Reading { return h.room.Reading() }),
 			admin.BackupLow(h.backupLow.Load))
 		// The timeout keeps readers that have stopped from holding every place for metrics. Profiles extend it.
-		server := &http.Server{Handler: handler, MaxHeaderBytes: 64 << 10, WriteTimeout: 30 * time.Second}
+		server := &http.Server{Handler: admin.Guard(handler, h.adminAccess()), MaxHeaderBytes: 64 << 10, WriteTimeout: 30 * time.Second}
 		if _, err := h.addServer(w, "admin", h.config.Admin, h.files.Admin, server); err != nil {
 			w.close()
 			return nil, fmt.Errorf("admin.listen: %w", err)
