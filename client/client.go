@@ -150,6 +150,9 @@ func New(cfg Config) (*Client, error) {
 		home: &credential{key: cfg.Key, charter: cfg.Charter, treasury: cfg.Treasury},
 		all:  &credential{key: cfg.Key, charter: cfg.Charter, treasury: All},
 	}
+	if _, operator := cfg.Charter.Member(cfg.Key.Public().(ed25519.PublicKey)); operator {
+		credentials.home = credentials.all // its previews, lists and handovers cover the group, at any path
+	}
 	c.router = newRouter(c.charter, c.probe)
 	for i, member := range cfg.Charter.Members {
 		e, err := newEndpoint(i, cfg.URLs[i], member, cfg.RootCAs, credentials, c.router)

@@ -37,6 +37,8 @@ type call struct {
 	seat     seat
 
 	credential wire.Credential // of a read
+	signedFor  uint32          // its treasury, or [request.All]
+	groupWide  bool            // the answer goes beyond the path's treasury
 	who        reader
 	knewPolicy bool // the signer did, before it found who
 
@@ -142,6 +144,9 @@ func (c *call) answerAlone(v any) error {
 func (c *call) succeed(body []byte) error { return c.succeedAs(contentJSON, body) }
 
 func (c *call) succeedAs(contentType string, body []byte) error {
+	if c.groupWide && !c.oversees() { // the state that was read may be the first with a second treasury
+		return errNarrowCredential
+	}
 	if c.who.listed && c.who.operator == "" {
 		if err := c.checkStillListed(); err != nil {
 			return err

@@ -13,7 +13,7 @@ var txIDs = regexp.MustCompile(`\b[0-9a-f]{64}\b`)
 // discreet hides the transactions that an explanation names, where they may be another treasury's. Whatever
 // holds up the whole group is explained to every caller.
 func (c *call) discreet(text string) string {
-	if len(text) < txIDLength || c.who.operator != "" || c.group == nil || c.group.Keys().Treasuries() <= 1 {
+	if len(text) < txIDLength || c.group == nil || c.oversees() || c.group.Keys().Treasuries() <= 1 {
 		return text
 	}
 	return txIDs.ReplaceAllLiteralString(text, "(shown to operators)")

@@ -39,22 +39,22 @@ func newGate() *gate {
 
 // verify checks a credential's signature once, and then remembers it. It says nothing of expiry
 // or of whose key it is, which can change and are checked on every call.
-func (g *gate) verify(c wire.Credential, group *charter.Charter, treasury uint32) bool {
+func (g *gate) verify(c wire.Credential, group *charter.Charter, treasury uint32) (signedFor uint32, ok bool) {
 	g.mu.Lock()
 	known := g.verified[c]
 	g.mu.Unlock()
 	if known.charter == group.Fingerprint() {
-		return known.treasury == treasury || known.treasury == request.All
+		return known.treasury, known.treasury == treasury || known.treasury == request.All
 	}
 	for _, signedFor := range slices.Compact([]uint32{treasury, request.All}) {
 		for _, name := range group.ReadAudiences() {
 			if c.Verify(request.Audience(name, signedFor)) {
 				g.remember(c, audience{group.Fingerprint(), signedFor})
-				return true
+				return signedFor, true
 			}
 		}
 	}
-	return false
+	return 0, false
 }
 
 func (g *gate) remember(c wire.Credential, a audience) {

@@ -29,6 +29,11 @@ func preview(c *call, who reader) error {
 	if err != nil {
 		return request.Errorf(request.CodeMalformed, "change", "%.200v", err)
 	}
+	if change.Treasury != c.treasury && change.Treasury != charter.Group { // one of the group's own shows no request
+		if err := c.widen(); err != nil {
+			return err
+		}
+	}
 	if err := c.checkExists(change.Treasury); err != nil {
 		return err
 	}

@@ -100,7 +100,7 @@ func (c *call) authenticate() (wire.Credential, reader, error) {
 		return credential, reader{}, err
 	}
 	// Only the key's owner may learn which treasuries there are, and which list it.
-	if !c.gate.verify(credential, c.charter, c.treasury) {
+	if c.signedFor, ok = c.gate.verify(credential, c.charter, c.treasury); !ok {
 		return credential, reader{}, badCredential("the signature doesn't match this key, treasury, charter and expiry" + c.charter.ReadingAdvice())
 	}
 	openfiles.Trust(c.r.Context())

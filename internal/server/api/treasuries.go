@@ -34,9 +34,9 @@ const treasuriesInTurn = 128
 
 // extend adds up to n treasuries to a page.
 func (c *call) extend(t *treasury.Treasury, page wire.Treasuries, who reader, n int) (wire.Treasuries, error) {
-	numbers := c.readable(who, page.Next, t.Treasuries(), n+1)
+	numbers := c.readable(page.Next, t.Treasuries(), n+1)
 	page.More = len(numbers) > n
-	if who.operator != "" {
+	if c.overseesAmong(t.Treasuries()) {
 		page.Count = t.Treasuries()
 	}
 	for _, number := range numbers[:min(n, len(numbers))] {
@@ -60,9 +60,9 @@ func (c *call) extend(t *treasury.Treasury, page wire.Treasuries, who reader, n 
 }
 
 // readable returns up to limit of the numbers from one on that the reader may read, of a group with count treasuries.
-func (c *call) readable(who reader, from, count uint32, limit int) (numbers []uint32) {
+func (c *call) readable(from, count uint32, limit int) (numbers []uint32) {
 	switch {
-	case who.operator != "":
+	case c.overseesAmong(count):
 		for n := from; n < count && len(numbers) < limit; n++ {
 			numbers = append(numbers, n)
 		}
