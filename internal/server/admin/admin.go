@@ -51,7 +51,7 @@ func Handler(groups func() []Group, more ...prometheus.Collector) http.Handler {
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
 	mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	return mux
+	return confine(mux)
 }
 
 // phaseStopped is also the phase of a group that has no signer.

@@ -14,6 +14,18 @@ import (
 const contentPolicy = "default-src 'none'; style-src 'self'; script-src 'self'; img-src 'self'; connect-src 'self'; " +
 	"form-action 'self'; base-uri 'none'; frame-ancestors 'none'"
 
+// confine tells browsers what they may do with an answer.
+func confine(next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		h := w.Header()
+		h.Set("Content-Security-Policy", contentPolicy)
+		h.Set("X-Content-Type-Options", "nosniff")
+		h.Set("Referrer-Policy", "no-referrer")
+		h.Set("Cache-Control", "no-store")
+		next.ServeHTTP(w, r)
+	})
+}
+
 // Access says who may ask.
 type Access struct {
 	Token       string
@@ -22,13 +34,7 @@ type Access struct {
 
 // Guard lets in whoever presents the token, and probes of liveness and readiness. Other machines must use TLS.
 func Guard(next http.Handler, a Access) http.Handler {
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		h := w.Header()
-		h.Set("Content-Security-Policy", contentPolicy)
-		h.Set("X-Content-Type-Options", "nosniff")
-		h.Set("Referrer-Policy", "no-referrer")
-		h.Set("Cache-Control", "no-store")
-
+	return confine(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		local := tlsid.IsLoopback(r.RemoteAddr)
 		switch {
 		case fromAnotherSite(r):
@@ -44,11 +50,11 @@ func Guard(next http.Handler, a Access) http.Handler {
 			}
 			next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), anonymousKey{}, true)))
 		default:
-			h.Set("WWW-Authenticate", `Basic realm="Quorate", charset="UTF-8"`)
+			w.Header().Set("WWW-Authenticate", `Basic realm="Quorate", charset="UTF-8"`)
 			http.Error(w, "Give the admin token as a bearer token, or as the password with any user name. "+
 				"It is in admin.token_file, or else in admin.token in the data folder.", http.StatusUnauthorized)
 		}
-	})
+	}))
 }
 
 // opens reports whether a call needs no token. A site that points its own name at 127.0.0.1 connects from this machine,

@@ -267,7 +267,7 @@ func TestHealthTellsARequesterNothingOfAnotherTreasury(t *testing.T) {
 	if stalls := ok[wire.Health](h, h.readAt(1, backEnd, "health", "")).Stalls; len(stalls) != 1 || strings.Contains(stalls[0].Reason, stuck) {
 		t.Errorf("a requester is told %+v", stalls)
 	}
-	if stalls := ok[wire.Health](h, h.read(operator, "health", "")).Stalls; len(stalls) != 2 || !strings.Contains(stalls[0].Reason, stuck) {
+	if stalls := ok[wire.Health](h, h.at(0, h.readAt(request.All, operator, "health", ""))).Stalls; len(stalls) != 2 || !strings.Contains(stalls[0].Reason, stuck) {
 		t.Errorf("an operator is told %+v", stalls)
 	}
 }
