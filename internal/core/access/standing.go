@@ -32,6 +32,12 @@ func (k *Keys) named(key Key, treasury uint32) string {
 	return requesterIn(k.former[key], treasury)
 }
 
+// EverNamed reports whether a key has or once had a requester's name in any treasury.
+func (k *Keys) EverNamed(key Key) (named bool) {
+	k.read(func() { named = k.listings[key] != nil || k.former[key] != nil })
+	return named
+}
+
 // standing reports false if the treasury has never listed the key.
 func (k *Keys) standing(key Key, treasury uint32) (Standing, bool) {
 	_, requests := search(k.listings[key], treasury)

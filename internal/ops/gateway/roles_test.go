@@ -148,3 +148,14 @@ func TestWebhooksWaitUntilANewKeyHasTheOldOnesName(t *testing.T) {
 		})
 	}
 }
+
+func TestAnOperatorsKeyThatOneTreasuryListsAsAReaderHearsOfAll(t *testing.T) {
+	w := newWorld(t)
+	w.key = w.group.Secrets.Keys[0].Identity
+	b := w.backEnd()
+	w.adopt(1, w.policy(nil, w.key))
+	b.follow(openState(t), client.All, 20, 0)
+	w.group.DepositTo(0, 0, 1, 1001)
+	w.group.DepositTo(1, 0, 1, 1002)
+	b.wantDeposits(1001, 1002)
+}

@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -203,7 +204,11 @@ func (w *Webhook) pack(events []message) message {
 	if w.Batch == 0 {
 		return first
 	}
-	return message{ID: fmt.Sprint(first.ID, "_", last), Type: typeBatch, Sequence: last, Data: events, treasury: first.treasury}
+	sequences := sha256.New() // a part of a batch may begin and end as the whole does
+	for _, e := range events {
+		fmt.Fprintln(sequences, e.Sequence)
+	}
+	return message{ID: fmt.Sprintf("%s_%d_%.8x", first.ID, last, sequences.Sum(nil)), Type: typeBatch, Sequence: last, Data: events, treasury: first.treasury}
 }
 
 // post tries until the back end takes the message, or ctx ends. For all treasuries, it also gives up on one that is at fault.

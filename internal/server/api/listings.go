@@ -18,7 +18,8 @@ func listings(c *call, who reader) error {
 	}
 	keys := c.group.Keys()
 	standings, digest := keys.Standings(c.credential.Key, uint32(from), limit+1)
-	if digest == 0 && who.operator != "" {
+	if who.operator != "" && !keys.EverNamed(c.credential.Key) { // it is shown every treasury: see [call.scope]
+		standings, digest = nil, 0
 		for n := uint32(from); n < keys.Treasuries() && len(standings) <= limit; n++ {
 			standings = append(standings, access.Standing{Treasury: n})
 		}

@@ -169,7 +169,7 @@ func (c *call) scope(who reader) (access.Scope, error) {
 	qualified := c.ownName(who)
 	_, own := request.SplitRequester(qualified)
 	switch {
-	case asked == "" && c.treasury == request.All && (who.listed || c.group.Keys().Digest(c.credential.Key) != 0):
+	case asked == "" && c.treasury == request.All && (who.listed || c.group.Keys().EverNamed(c.credential.Key)):
 		s.Key = &c.credential.Key
 	case asked == "" || asked == own:
 		s.Requester = qualified
