@@ -96,14 +96,16 @@ func TestASalvageFreesWhatAForgedCoinFroze(t *testing.T) {
 	}
 	successor := w.found(regtest.Options{Name: "successor", Nodes: w.Nodes, Handover: filepath.Join(w.Dir, "handover")})
 	w.moveTo(successor)
-	w.run("succession", "check", "--treasuries", "1", "--config", w.File(1, "signer.toml"), "--foreign", successor.Charter.Address(), "handover")
+	for operator := range 3 {
+		w.run("succession", "check", "--treasuries", "1", "--config", w.File(operator, "signer.toml"), "--foreign", successor.Charter.Address(), "handover")
+	}
 	w.Group = successor
 	w.must(w.List(old))
 	const fees = coin / 100
 	w.must(regtest.Await(w.ctx, func() error {
 		return w.has(func(b client.Balance) bool { return before.Balance-fees < b.Balance && b.Balance < before.Balance })
 	}))
-	w.vote("resume", "--treasury", "successor")
+	w.vote("resume", "--treasury", "successor", "--checks", old.Dir)
 	w.deposit(wire.NewTxOut(30*coin, w.Script(0, 0)))
 	w.pay("b")
 	w.must(w.miner.CheckPaidOnce(w.ctx, w.reach("a", client.Confirmed)))
