@@ -129,7 +129,7 @@ paths:
     get:
       operationId: treasuries
       summary: List treasuries, by ascending number
-      description: An operator gets all. A requester gets those that list its key at ADDRESS.all, and the path's alone elsewhere.
+      description: An operator gets all with a credential for /all, and otherwise the path's alone. A requester gets those that list its key at ADDRESS.all, and the path's alone elsewhere.
       parameters:
         - name: from
           in: query
