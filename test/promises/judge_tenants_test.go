@@ -65,9 +65,11 @@ func (f *forgery) rewind(from, to string) {
 	r.Status, r.TxID, r.Vout, r.Error = to, "", nil, nil
 }
 
-// again adds an altered copy of a payment to the ledger.
+// again adds an altered copy of a payment to the ledger. It is treasury 0's, to which the judge books coins that are spent already.
 func (f *forgery) again(alter func(tx *wire.MsgTx, vout uint32)) {
-	r := f.read("confirmed")
+	paid := func(r result) bool { return r.Status == "confirmed" && r.Treasury == 0 && r.Amount > reviewAbove }
+	results := f.first(kindLookup, func(e *entry) bool { return slices.ContainsFunc(e.Results, paid) }).Results
+	r := results[slices.IndexFunc(results, paid)]
 	var tx wire.MsgTx
 	f.first(kindTx, func(e *entry) bool { return tx.Deserialize(bytes.NewReader(e.Tx.Raw)) == nil && tx.TxID() == r.TxID })
 	tx.LockTime++
