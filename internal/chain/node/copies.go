@@ -81,6 +81,9 @@ func (cs copies) complete() error {
 	missing := 1
 	if hasSecond {
 		missing = 0
+		if err := cs.checkWhole(1); err != nil { // the copy would lack a bad value's key, and no read would notice
+			return err
+		}
 	}
 	from, err := cs.openCopy(1-missing, nil)
 	if err != nil {

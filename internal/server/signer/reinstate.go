@@ -24,8 +24,12 @@ func Reinstate(dir string, c *charter.Charter) (from string, err error) {
 	var latest reach
 	err = store.ReadAside(dir, options, func(path string, disk store.Disk) error {
 		r, err := reachOf(disk)
-		if group.TookPart(disk) && (from == "" || r.compare(latest) > 0) {
+		switch {
+		case err != nil || !group.TookPart(disk):
+		case from == "" || r.compare(latest) > 0:
 			from, latest = path, r
+		case r == latest:
+			err = fmt.Errorf("it reaches just as far as %s; move the one away that the log shows was set aside first", from)
 		}
 		return err
 	})
