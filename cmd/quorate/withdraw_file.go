@@ -73,7 +73,7 @@ func withdrawFile(ctx context.Context, s session, f withdrawFlags, until client.
 		}
 		defer records.EndTurn()
 	}
-	if err := recall(ctx, s, file, records, beside); err != nil {
+	if err := recall(ctx, s, file, records, beside, payouts.ResultsBehind(f.file)); err != nil {
 		return err
 	}
 	plan, err := prepare(ctx, s, file)
@@ -142,14 +142,17 @@ func readPayouts(s session, f withdrawFlags, results string) (*payouts.File, err
 	return loaded, nil
 }
 
-// recall gives a file what earlier runs left in its records, and in those beside it.
-func recall(ctx context.Context, s session, file *payouts.File, records *payouts.Records, beside string) (err error) {
+// recall gives a file what earlier runs left in its records, and in those of some other results.
+func recall(ctx context.Context, s session, file *payouts.File, records *payouts.Records, others ...string) (err error) {
 	records.Sender = payouts.Sender{Charter: s.Charter(), Treasury: s.config.Treasury}
 	if records.Sender.Requester, err = requesterName(ctx, s); err != nil {
 		return beforeSending(err)
 	}
-	if err = records.Recall(file, s.Charter().Network); err == nil && beside != records.Results {
-		err = (&payouts.Records{Results: beside, Sender: records.Sender}).Recall(file, s.Charter().Network)
+	err = records.Recall(file, s.Charter().Network)
+	for _, results := range others {
+		if err == nil && results != "" && results != records.Results {
+			err = (&payouts.Records{Results: results, Sender: records.Sender}).Recall(file, s.Charter().Network)
+		}
 	}
 	if err != nil {
 		return fmt.Errorf("can't compare the file with its earlier results: %w\n%s", err, keepResults)

@@ -50,6 +50,7 @@ type Plan struct {
 
 	client  Client
 	earlier []Row      // what the last results show as sent
+	dropped []recalled // rows that an unfinished run sent, and that the file now lacks
 	kept    []recalled // rows that were sent before, and are now left out
 }
 

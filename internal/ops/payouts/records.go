@@ -24,10 +24,19 @@ var (
 	// tableExtension is no part of a file's name. Any other may be all that tells two files apart, as in payouts.jan.
 	tableExtension = regexp.MustCompile(`(?i)\.(?:csv|tsv|txt)$`)
 	recordEnding   = regexp.MustCompile(`^\.(?:\d+|sending-(.+))\.csv$`)
+	recordName     = regexp.MustCompile(`^(.*\.results)(?:\.\d+|\.sending-[^/]+)?\.csv$`)
 )
 
 // ResultsBeside returns the usual path of a file's results.
 func ResultsBeside(path string) string { return stem(path) + ".results.csv" }
+
+// ResultsBehind returns the results to which a file belongs, if its name is that of a record, or else "".
+func ResultsBehind(path string) string {
+	if found := recordName.FindStringSubmatch(path); found != nil {
+		return found[1] + ".csv"
+	}
+	return ""
+}
 
 func stem(path string) string { return tableExtension.ReplaceAllString(path, "") }
 
@@ -96,6 +105,9 @@ func withRecord(path string, read func(io.Reader) error) error {
 func (r *Records) Keep(p *Plan, pay func()) (moved string, err error) {
 	sending := stem(r.Results) + ".sending-" + r.Sender.label() + ".csv"
 	err = ResultFile.Write(r.Results, func(out io.Writer) (err error) {
+		if err := r.keepDropped(sending, p); err != nil {
+			return err
+		}
 		if err := ResultFile.Write(sending, p.WriteResults); err != nil {
 			return err
 		}
@@ -125,12 +137,33 @@ func (r *Records) hasRecalled(results fs.FileInfo) bool {
 	return os.SameFile(r.recalled, results) && r.recalled.ModTime().Equal(results.ModTime())
 }
 
-// setAside renames the results to the first free NAME.N.csv.
+// keepDropped records the sent rows that only the list of an unfinished run has, before a plan's takes its place.
+func (r *Records) keepDropped(list string, p *Plan) error {
+	if _, err := os.Stat(list); len(p.dropped) == 0 || errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	path, err := r.freeName()
+	if err != nil {
+		return err
+	}
+	return ResultFile.Write(path, (&Plan{kept: p.dropped}).WriteResults)
+}
+
+// setAside renames the results, and returns their new path.
 func (r *Records) setAside() (string, error) {
+	path, err := r.freeName()
+	if err != nil {
+		return "", err
+	}
+	return path, os.Rename(r.Results, path)
+}
+
+// freeName returns the first NAME.N.csv that is not taken.
+func (r *Records) freeName() (string, error) {
 	for n := 1; ; n++ {
 		path := fmt.Sprintf("%s.%d.csv", stem(r.Results), n)
 		if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
-			return path, os.Rename(r.Results, path)
+			return path, nil
 		} else if err != nil {
 			return "", err
 		}

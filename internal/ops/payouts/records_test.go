@@ -87,8 +87,8 @@ func TestResultsThatWereSetAsideStillShowARepeat(t *testing.T) {
 	b.pays(otherPayee, hearAll)
 	b.findsOneRepeat(fileOf("jan-1"))
 	b.pays(fileOf("feb-1"), hearAll)
-	if entries, _ := os.ReadDir(filepath.Dir(a.results)); len(entries) != 2 {
-		t.Errorf("want each clerk's results, and have %v", entries)
+	if entries, _ := os.ReadDir(filepath.Dir(a.results)); len(entries) != 3 {
+		t.Errorf("want each list's results, and have %v", entries)
 	}
 }
 

@@ -139,6 +139,9 @@ func (s *search) compareRecord(ctx context.Context, c record) (gone []client.Res
 			s.kept = append(s.kept, recalled{row, r})
 		} else if row.Line == 0 && r.Status != client.Refused {
 			gone = append(gone, client.Result{ID: row.ID, Address: row.Address, Amount: row.Amount, Status: r.Status})
+			if c.intended {
+				s.dropped = append(s.dropped, recalled{absent[i], r})
+			}
 		}
 	}
 	s.compareGone(gone, !s.shares(c))

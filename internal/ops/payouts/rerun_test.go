@@ -43,3 +43,23 @@ func TestAFilesMarginCoversTheLargerInputsOfItsTreasury(t *testing.T) {
 		t.Errorf("treasury 0 needs %d, or %d with addresses, and treasury 1 needs %d", plain, marked, further)
 	}
 }
+
+func TestARunWithFewerRowsKeepsTheRecordOfTheOthers(t *testing.T) {
+	for _, first := range []func(*Plan){hearAll, hearNothing} {
+		a, b := twoClerks(t)
+		a.pays(fileOf("jan-1")+"other,$B,700\n", first)
+		a.pays(fileOf("jan-1"), hearAll)
+		b.findsOneRepeat(otherPayee)
+	}
+}
+
+func TestResultsThatArePaidAsAFileHaveTheRecordsOfTheirOwnFile(t *testing.T) {
+	for file, want := range map[string]string{
+		"d/may.csv": "", "d/results.csv": "", "d/may.results.csv": "d/may.results.csv", "d/may.results.2.csv": "d/may.results.csv",
+		"d/may.results.sending-a-0f.csv": "d/may.results.csv",
+	} {
+		if got := ResultsBehind(file); got != want {
+			t.Errorf("%s: got %q", file, got)
+		}
+	}
+}

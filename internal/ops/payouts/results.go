@@ -81,22 +81,26 @@ func filledOf(cell func(column int) string) (filled uint8) {
 	return filled
 }
 
-// erases reports whether the plan's results lack a value that the last ones have for the same id.
+// erases reports whether the plan's results lack a sent row that the last ones have, or a value in it.
 func (p *Plan) erases() bool {
 	had := make(map[string]uint8, len(p.earlier))
 	for _, row := range p.earlier {
 		had[row.ID] = row.filled
 	}
 	lacks := func(row Row, r client.Result) bool {
+		filled := had[row.ID]
+		if delete(had, row.ID); filled == 0 {
+			return false
+		}
 		cells := append([]string{r.TxID}, r.FigureCells()...)
-		return had[row.ID]&^filledOf(func(column int) string { return cells[column] }) != 0
+		return filled&^filledOf(func(column int) string { return cells[column] }) != 0
 	}
 	for i, row := range p.Rows {
-		if had[row.ID] != 0 && lacks(row, p.Results[i]) {
+		if lacks(row, p.Results[i]) {
 			return true
 		}
 	}
-	return slices.ContainsFunc(p.kept, func(k recalled) bool { return lacks(k.Row, k.result) })
+	return slices.ContainsFunc(p.kept, func(k recalled) bool { return lacks(k.Row, k.result) }) || len(had) > 0
 }
 
 // WriteResults writes every row with its outcome, as a file that [Load] accepts too. Rows that an
