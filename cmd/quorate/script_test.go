@@ -21,10 +21,14 @@ import (
 func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"quorate": main}) }
 
 // TestScripts runs the program as its users do. test/cli/README.md explains the scripts.
-func TestScripts(t *testing.T) {
+func TestScripts(t *testing.T) { runScripts(t, "../../test/cli") }
+
+// runScripts runs those of a folder, or else the files.
+func runScripts(t *testing.T, dir string, files ...string) {
 	claimPorts(t)
 	testscript.Run(t, testscript.Params{
-		Dir:                 "../../test/cli",
+		Dir:                 dir,
+		Files:               files,
 		RequireExplicitExec: true,
 		Setup: func(env *testscript.Env) error {
 			// An age identity unlocks at once, where a passphrase takes a second for each command.

@@ -1,0 +1,45 @@
+package main
+
+import (
+	"os"
+	"testing"
+
+	"quorate/internal/lab/knownbug"
+)
+
+// knownScript runs a script that shows an open bug.
+func knownScript(t *testing.T, name, reason string) {
+	knownbug.Expect(t, reason)
+	runScripts(t, "", "../../test/cli/known/"+name+".txtar")
+}
+
+func TestTheHistoryShowsATreasurysFirstPolicy(t *testing.T) {
+	knownScript(t, "first-policy", "no match for .* found in history")
+}
+
+func TestTheHistoryDoesNotMisstateAnothersCancel(t *testing.T) {
+	knownScript(t, "others-cancel", "unexpected match for `every held request`")
+}
+
+func TestAnAuditCallsNoPaymentASweep(t *testing.T) {
+	knownScript(t, "payment-as-sweep", `unexpected match for ."paid":0`)
+}
+
+func TestAFileOfTooManyPendingRowsFailsItsCheck(t *testing.T) {
+	knownScript(t, "too-many-pending", "unexpected command success")
+}
+
+func TestABitcoinCharterSpoilsNoFleet(t *testing.T) {
+	knownScript(t, "bitcoin-in-fleet", `directory.toml:.* leave it out: the charter is for Bitcoin`)
+}
+
+func TestARedirectedSweepIsNoNewDeposit(t *testing.T) {
+	knownScript(t, "redirected-sweep", "unexpected match for `outside`")
+}
+
+func TestRootRestoresAFolderForItsOwner(t *testing.T) {
+	if os.Geteuid() != 0 {
+		t.Skip("it needs root")
+	}
+	knownScript(t, "restore-as-root", "unexpected match for `data/main`")
+}

@@ -1,0 +1,41 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/lab/knownbug"
+)
+
+// wantChild raises the market's rate, and mines until a child pays for what is stuck.
+func (c *calm) wantChild(rate bitcoin.Amount) {
+	c.t.Helper()
+	stuck := len(c.ledger.mempool)
+	c.ledger.setMarket(rate, 1)
+	for blocks := 0; c.children() == 0; blocks++ {
+		if blocks == 12 {
+			c.t.Fatalf("none of %d stuck transactions got a child, and %d are left", stuck, len(c.ledger.mempool))
+		}
+		c.nextBlock()
+	}
+}
+
+// The child costs under a million satoshis, which takes more coins than a child may have.
+func TestAPaymentFromSmallCoinsGetsAChild(t *testing.T) {
+	knownbug.Expect(t, `none of 1 stuck transactions got a child, and [1-9]`)
+	c := newMined(t, 1e8, slices.Repeat([]bitcoin.Amount{100_000}, 300)...)
+	c.sendEach(1, 1, 2_500_000)
+	c.wantChild(100)
+}
+
+// Together, the two chains pass the limit on a cluster.
+func TestChainsThatAReorganisationJoinsGetAChild(t *testing.T) {
+	knownbug.Expect(t, `none of \d\d stuck transactions got a child, and [1-9]`)
+	c := newMined(t, 1e8, 2e8)
+	c.sendEach(15, 1, 1_000_000)
+	c.nextBlock()
+	c.sendEach(15, 1, 1_000_000)
+	c.ledger.replaceBlocks()
+	c.wantChild(50)
+}
