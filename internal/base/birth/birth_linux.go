@@ -41,3 +41,13 @@ func generation(path string) (uint64, error) {
 		return 0, &fs.PathError{Op: "ioctl", Path: path, Err: err}
 	}
 }
+
+// NumbersLast reports whether the file system at a path keeps its inode numbers from one mount to the next.
+// One in user space, such as sshfs, may give them out in the order of look-ups.
+func NumbersLast(path string) (bool, error) {
+	var s unix.Statfs_t
+	if err := unix.Statfs(path, &s); err != nil {
+		return false, &fs.PathError{Op: "statfs", Path: path, Err: err}
+	}
+	return s.Type != unix.FUSE_SUPER_MAGIC, nil
+}

@@ -6,3 +6,6 @@ package birth
 func statx(string) (born uint64, mounted bool, err error) { return 0, false, nil }
 
 func generation(string) (uint64, error) { return 0, nil }
+
+// NumbersLast takes every file system here to keep its inode numbers from one mount to the next.
+func NumbersLast(string) (bool, error) { return true, nil }

@@ -74,12 +74,24 @@ func (f *Folder) checkMounted(used bool) error {
 	return nil
 }
 
-// Identify goes by the kind's folder, so a file system must keep its inode numbers from one mount to the next.
+// Identify goes by the kind's folder.
 func (f *Folder) Identify(ctx context.Context, kind string) (Identity, error) {
 	return get(ctx, func() (Identity, error) {
-		mark, err := birth.Of(f.path(kind))
-		return Identity{fmt.Sprint("inode ", mark.Inode), mark.Born}, err
+		numbersLast, err := birth.NumbersLast(f.path(kind))
+		if err != nil {
+			return Identity{}, err
+		}
+		return identify(f.path(kind), numbersLast)
 	})
+}
+
+// identify knows a folder by its path, as a bucket is known, where the next mount would make it seem a copy of itself.
+func identify(dir string, numbersLast bool) (Identity, error) {
+	if !numbersLast {
+		return Identity{Name: dir}, nil
+	}
+	mark, err := birth.Of(dir)
+	return Identity{fmt.Sprint("inode ", mark.Inode), mark.Born}, err
 }
 
 // prepare makes a folder, and removes the drafts that a crash has left in it.

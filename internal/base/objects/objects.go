@@ -46,7 +46,7 @@ type Store interface {
 	String() string
 }
 
-// An Identity is the same on any host and under any mount point, and differs for a copy.
+// An Identity is the same on any host, and differs for a copy at another place.
 type Identity struct {
 	Name string
 	Born uint64 // zero if unknown: of a network's file system, one host's kernel may tell it and another's not

@@ -56,7 +56,7 @@ func (p Place) hash() []byte {
 }
 
 func (p Place) facts(id objects.Identity) store.Changes {
-	return store.Changes{factPlace: p.hash(), factOrigin: encodeOrigin(id)}
+	return store.Changes{factPlace: p.hash(), factOrigin: encodeOrigin(id), factOriginAt: p.hash()}
 }
 
 // Path returns where a member's objects lie in a folder or a bucket. Members count from 1 there.

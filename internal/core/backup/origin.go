@@ -21,6 +21,16 @@ import (
 // factOrigin is the [objects.Identity] of a store: in an entry the one that it was written to, and on a disk the one in its factPlace.
 const factOrigin store.Fact = "backup/origin"
 
+// factOriginAt is the factPlace for which a disk's factOrigin holds. Release 0.5.0 changes the place alone.
+const factOriginAt store.Fact = "backup/origin-at"
+
+func originOf(disk store.Disk) []byte {
+	if !bytes.Equal(disk.Facts.Get(factOriginAt), disk.Facts.Get(factPlace)) {
+		return nil
+	}
+	return disk.Facts.Get(factOrigin)
+}
+
 var errEarlierFolder = errors.New("an earlier backup lies there in place of the one that was last in use " +
 	"(mount that again; only if it is lost for good, delete the folder log/ of this one)")
 

@@ -88,3 +88,13 @@ func TestADisclaimedBackupRestoresAsACopy(t *testing.T) {
 		s.checkRestores()
 	}
 }
+
+func TestAnOriginDoesNotHoldForAPlaceThatAnEarlierReleaseNoted(t *testing.T) {
+	s, root := inFolder(t)
+	disk := memstore.New()
+	s.must(disk.Facts.Put(s.at(root + ".first").facts(objects.Identity{Name: "first"})))
+	s.must(disk.Facts.Put(store.Changes{factPlace: s.place.hash()}))
+	stream, _ := NewStream(s.place, s.stream.key, disk.Disk, 0)
+	_, err := s.place.survey(t.Context(), stream.used, stream.origin)
+	require.NoError(t, err)
+}

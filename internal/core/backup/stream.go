@@ -138,7 +138,7 @@ func (j *Job) Appends() bool { return j.lane == logLane }
 // entries, or up to four times as many while checkpoints cost more than that.
 func NewStream(p Place, key ed25519.PrivateKey, disk store.Disk, logBytes int) (*Stream, store.Disk) {
 	s := &Stream{place: p, key: key, disk: disk, logBytes: logBytes}
-	s.used, s.origin = bytes.Equal(disk.Facts.Get(factPlace), p.hash()), disk.Facts.Get(factOrigin)
+	s.used, s.origin = bytes.Equal(disk.Facts.Get(factPlace), p.hash()), originOf(disk)
 	disk.Blocks, disk.History = tap{disk.Blocks, s, blocksLog}, tap{disk.History, s, historyLog}
 	return s, disk
 }

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"context"
 	"encoding/binary"
+	"errors"
+	"io/fs"
 	"time"
 
 	"quorate/internal/base/objects"
@@ -19,32 +21,40 @@ const leaveEvery = 2 * time.Second
 // leaving ends the claims of the backups that the member has left. No lapse does that: if the peers have left theirs
 // too, the old backups know of none, and together would pass for current.
 type leaving struct {
-	busy    bool // a job runs, or one has succeeded
-	problem error
-	againAt time.Time
+	busy, done bool // a job runs; one has succeeded
+	problem    error
+	againAt    time.Time // when the next job is due, or the running one overdue
 }
+
+var errLeftHangs = errors.New("an earlier backup doesn't answer, and could still pass for current: " +
+	"bring it back, or destroy it, delete the file BACKUP-… that names it, and restart")
 
 // leave waits until the member no longer needs the old backup: it has a whole new one, or may go on with none.
 func (m *Member) leave(now time.Time) {
 	b, l := m.backing, &m.backing.leaving
-	if m.cfg.Backup.Leave == nil || l.busy || b.spares() {
+	if l.busy && l.problem == nil && m.Reached(now, l.againAt) { // on a hung mount a job never returns
+		l.problem = errLeftHangs
+	}
+	if m.cfg.Backup.Leave == nil || l.busy || l.done || b.spares() {
 		return
 	}
 	if movedOn := b.stream == nil && !b.bound || b.stream != nil && b.stream.Whole(); !movedOn || !m.Reached(now, l.againAt) {
 		return
 	}
-	l.busy = true
+	l.busy, l.againAt = true, now.Add(leaveEvery)
 	reach := backupSource{m.State(), b}.Reach()
 	inUse := func(facts store.Changes) bool { return bytes.Equal(facts[factRun], b.run()) }
 	m.archivist.aside(func(ctx context.Context, _ func()) error {
 		return m.cfg.Backup.Leave(func(old objects.Store) error {
-			if b.stream != nil && b.stream.WasAt(b.placeIn(old)) {
+			err := b.placeIn(old).Disclaim(ctx, m.cfg.Identity, reach, inUse)
+			// Folders on two file systems can have one identity, so only one that has vanished can have been renamed.
+			if errors.Is(err, fs.ErrNotExist) && b.stream != nil && b.stream.WasAt(b.placeIn(old)) {
 				return nil
 			}
-			return b.placeIn(old).Disclaim(ctx, m.cfg.Identity, reach, inUse)
+			return err
 		})
 	}, func(now time.Time, err error) {
-		*l = leaving{err == nil, err, now.Add(leaveEvery)}
+		*l = leaving{done: err == nil, problem: err, againAt: now.Add(leaveEvery)}
 	})
 }
 
