@@ -5,3 +5,5 @@
 **Cause.** The mistaken cut wrote the `UPGRADED` marks, beside which any folder from before a cut becomes a copy for good.
 
 **Open.** The remedy now says to delete the marks first. A fix would store the cut's base in the mark, and spare a folder that has planned beyond it.
+
+**Test:** `TestNewerFoldersCanBePutBackAfterAnUpgradeFromOlderOnes`, an expected failure.

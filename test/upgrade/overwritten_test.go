@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/lab/knownbug"
 	"quorate/test/rig"
 )
 
@@ -52,5 +53,36 @@ func TestFoldersFromBeforeTheCutFoundNoSecondHistory(t *testing.T) {
 	})
 	if g.Ready(0) {
 		t.Error("the group has forgotten all since its upgrade")
+	}
+}
+
+func TestNewerFoldersCanBePutBackAfterAnUpgradeFromOlderOnes(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the newer folders count as copies")
+	g, aside := rig.FoundOfSize(t, rig.V040, 5, 7), t.TempDir()
+	at := func(name string, i int) string { return filepath.Join(aside, fmt.Sprint(name, i)) }
+	g.Kill(g.All...)
+	for _, i := range g.All {
+		g.Must(os.CopyFS(at("older", i), os.DirFS(g.Data(i))))
+	}
+	g.Start(rig.V040, g.All...)
+	g.AwaitReady(g.All...)
+	g.Pause(rig.V040)
+	swap := func(out, in string) {
+		g.Kill(g.All...)
+		for _, i := range g.All {
+			g.Must(os.Rename(g.Data(i), at(out, i)))
+			g.Must(os.Rename(at(in, i), g.Data(i)))
+		}
+		g.Start(present, g.All...)
+	}
+	swap("newer", "older")
+	g.AwaitReady(g.All...)
+	swap("mistaken", "newer")
+	g.Await("a verdict", func() bool {
+		return g.Ready(0) || strings.Count(g.Health(present, "--json"), `"phase":"restored"`) == len(g.All)
+	})
+	if !g.Ready(0) {
+		t.Error("the newer folders count as copies")
 	}
 }
