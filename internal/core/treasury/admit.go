@@ -197,7 +197,7 @@ func (a *account) decide(l *look, hash uint64, requester int, w *request.Withdra
 	if why == nil {
 		refusal, why = a.judge(l, requester, w)
 	}
-	if a.agreed.since(6) && (why == errAwaitsLedger || why == errAwaitsClocks && !l.clocks) {
+	if a.agreed.since(6) && (why == errAwaitsLedger || why == errAwaitsCoins || why == errAwaitsClocks && !l.clocks) {
 		if l.awaiting == nil {
 			l.awaiting = map[uint32]bool{}
 		}
@@ -246,6 +246,7 @@ func (a *account) judge(l *look, requester int, w *request.Withdrawal) (request.
 		a.endGather() // or it would be left open for as long as the others gather
 		return "", errAwaitsCoins
 	default:
+		a.notePassing(c.more)
 		a.backlog.guard = g
 		return "", nil
 	}

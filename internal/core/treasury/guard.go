@@ -112,6 +112,9 @@ func (a *account) guardedChange(b bill, rate bitcoin.Amount, room leeway) bitcoi
 	}
 	reserve := a.wallet.Reserve(rate)
 	others := a.backlog.claim(reserve) - b.amount - bitcoin.Amount(b.count)*reserve
+	if a.agreed.since(6) { // the guarded coins don't cover the excepted request, so change for it would take tiny ones
+		others = max(others-a.backlog.guard.last.amount, 0)
+	}
 	return min(a.guardedPrice(a.backlog.guard, relayRate).MinCoin(), others+a.wallet.Price(rate).Cost)
 }
 

@@ -103,6 +103,7 @@ func (a *account) reconsider(r *record) {
 	a.leave(r) // first, or its own claim would stand in its way
 	c := a.heldCandidate(r)
 	why, g := a.reasonFor(&c)
+	a.forgetPassing(r.reason(), why)
 	if why == forRelease {
 		if a.backlog.guard = g; c.bill != a.billOf(r) {
 			a.records.setAllowance(r.number, c.bill.allowance)

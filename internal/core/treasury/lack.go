@@ -74,14 +74,13 @@ func (a *account) lacksForNew(more load, room bitcoin.Amount) request.Code {
 }
 
 // lacksBehindHeld is [account.lacks], after the volume that a held request waits for. Later and smaller requests could
-// otherwise use that up for ever. The smallest stands for all, since it is released as soon as it fits. A payment to an
-// exempt address takes volume only for its fees, and doesn't wait.
+// otherwise use that up for ever. The smallest stands for all, since it is released as soon as it fits.
 func (a *account) lacksBehindHeld(more load, funds, room bitcoin.Amount) request.Code {
 	why, l := a.lacks(more, funds, room), a.backlog.line(forVolume)
-	if why != "" || more.lastExempt && a.agreed.since(6) {
+	if why != "" || l.least == 0 || l.Len() == 0 {
 		return why
 	}
-	if l.least > 0 && l.Len() > 0 && a.exposure(more, a.rate)+a.addedExposure(l.least) > room {
+	if a.exposure(more, a.rate)+a.addedExposure(l.least) > room && !a.mayPass(more, l.least) {
 		return request.CodeVolumeLimit
 	}
 	return ""

@@ -261,3 +261,32 @@ func TestACancelFreesItsCoinsForARequestThatIsHeldForFees(t *testing.T) {
 		t.Fatal("the request is still held")
 	}
 }
+
+func TestABatchIsJudgedInOrderThoughAnItemAwaitsCoins(t *testing.T) {
+	w := groupUnder(treasury.Version, 1, limitTo(900_000, time.Hour), func(c *charter.Charter) { c.Policy.MinFeeRate, c.Policy.MaxFeeRate = 100, 100 })
+	w.Deposit(524_288)
+	depositCoins(w, 0, 100, 60_000)
+	for range 3 {
+		for i, amount := range append([]bitcoin.Amount{10_000, 590_000}, slices.Repeat([]bitcoin.Amount{20_000}, 8)...) {
+			w.Withdraw(fmt.Sprint(i), amount)
+		}
+		w.Settle(1000)
+	}
+	wantStatus(t, w, "1", request.Confirmed)
+}
+
+func TestExemptPaymentsLeaveAHeldRequestItsVolume(t *testing.T) {
+	w := groupUnder(treasury.Version, 1, reviewing(time.Hour), exempting, limitTo(1e6, 3*time.Second), func(c *charter.Charter) { c.Policy.ReviewAbove = 500_000 })
+	w.FeeRate, w.ConfirmAfter = 50, 10
+	depositCoins(w, 0, 100, 5e6)
+	answer(w, "first", 300_000)
+	wantHeldFor(t, sendApproved(w, 0, "large", 930_000), request.CodeVolumeLimit)
+	for i := range 40 { // four windows
+		sendCold(w, fmt.Sprint("cold", i), 1e6)
+		for range 60 {
+			w.Step()
+		}
+	}
+	wantStatus(t, w, "large", request.Confirmed)
+	wantAnswer(t, sendCold(w, "afterwards", 1e6), request.Received, "")
+}

@@ -38,6 +38,7 @@ const (
 	partPauses   = partArrivals + 4
 	partBirths   = partArrivals + 5
 	partRounds   = partArrivals + 6
+	partPassed   = partArrivals + 7
 )
 
 var rosterKey = paged.Key{Space: spaceRoster, Part: partRoster}

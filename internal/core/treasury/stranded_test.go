@@ -90,3 +90,14 @@ func TestWhatPlan5HandedOverUnpaidCanBeCancelledAtTheSuccessor(t *testing.T) {
 	cancelOwn(w, "held")
 	wantCancelledIn(t, w, 0, "held")
 }
+
+func TestTheGroupsResumeEndsWhatARetiredTreasuryHasHeldSince(t *testing.T) {
+	w := groupUnder(6, 2, func(c *charter.Charter) { c.Policy.ShareUpTo, c.Policy.ShareWait = 10, time.Hour })
+	w.Deposit(1e6)
+	answer(w, "loot", 50_000)
+	carryOut(w, charter.Change{Action: charter.Pause, Treasury: charter.Group})
+	carryOut(w, charter.Change{Action: charter.Retire, Successor: elsewhere[0]})
+	listKeys(w, spare)
+	carryOut(w, charter.Change{Action: charter.Resume, Treasury: charter.Group})
+	wantCancelledIn(t, w, 0, "loot")
+}

@@ -224,6 +224,7 @@ func (a *account) move(r *record, to reason) {
 	if l := a.backlog.line(forFees); r.reason().isServed() && !to.isServed() && l.Len() > 0 && a.agreed.since(6) {
 		l.reviewAll() // the coins that it claimed are free again
 	}
+	a.forgetPassing(r.reason(), to)
 	last := a.backlog.guard.last
 	if a.leave(r); to.isServed() && a.agreed.since(6) { // it is still in the backlog, and must not take the others' coins
 		a.backlog.guard.last = last
