@@ -248,8 +248,11 @@ func TestAnIndexThatIsDeletedWhileOpenIsDerivedAgain(t *testing.T) {
 	s := newSigner(t)
 	must(t, s.follow(scanned(10)))
 	must(t, os.RemoveAll(s.cfg.Dir))
-	s.node.mine(depth, fullBlock(1, 1000, func() []byte { return append([]byte{0, 32}, random(32)...) })...) // which takes a new file
-	if err := s.follow(scanned(13)); !errors.Is(err, ledger.ErrBehind) {
+	mine := func(ledger.Update) bool { // within the stream, or an earlier poll could meet the damage unseen
+		s.node.mine(depth, fullBlock(1, 1000, func() []byte { return append([]byte{0, 32}, random(32)...) })...) // which takes a new file
+		return true
+	}
+	if err := s.follow(mine, scanned(13)); !errors.Is(err, ledger.ErrBehind) {
 		t.Errorf("got %v", err)
 	}
 	s.recovers()
