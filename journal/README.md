@@ -71,6 +71,20 @@ In each subject, read the entries in bold first.
 - [A level pool](level-pool.md)
 - [Old ids, tested from outside](old-ids-tested.md)
 - [Three losses that began with a guess](operators-mistakes.md)
+- [Abandoned and copied backups passed for current](abandoned-backups.md)
+- [A backup that 0.5.0 had moved was refused](backup-moved-by-an-earlier-release.md)
+- [Backups on sshfs restored as copies, and a move passed for a rename](backups-on-sshfs.md)
+- [An emptied bucket went unnoticed](emptied-bucket.md)
+- [A restore that forgot an acknowledged request](five-current-backups.md)
+- [A fleet's move switched the backup off](fleet-move-backup.md)
+- [A start on damaged logs replaced the backup](gaps-spare-the-backup.md)
+- [A left backup that hung drew no warning](left-backup-hangs.md)
+- [Backups beneath a missing mount](missing-mounts.md)
+- [Old records never came over a slow link](old-records-on-a-slow-link.md)
+- [A silent bucket took all open files](silent-bucket.md)
+- [A signer without its backup couldn't be moved](switched-off-and-moved.md)
+- [A bucket that lists in no order](unsorted-listing.md)
+- [Old records counted as held before they were synced](unsynced-old-records.md)
 
 ## Books, control and the gateway
 
@@ -80,12 +94,34 @@ In each subject, read the entries in bold first.
 - [Approved, and still unpaid](approved-and-still-unpaid.md)
 - [The last false answers](false-answers.md)
 - [Four faults beside two fixes](volume-and-dropped-keys.md)
+- [A part of a batch had the whole batch's id](a-part-with-the-wholes-id.md)
+- [An operator's gateway was narrowed to one treasury](an-operator-narrowed-to-one-treasury.md)
+- [A gateway of all treasuries was unhealthy in a sound group](balance-of-all-treasuries.md)
+- [One withdrawal made the example's `reconcile` fail for good](example-reconcile-and-home.md)
+- [One customer's address stopped the example's payouts](example-took-any-address.md)
+- [Lists showed new requests without their time](lists-lacked-received-at.md)
+- [A paused treasury held up other rows of a gateway's call](pause-held-up-other-rows.md)
+- [Another requester's refusal refunded a paid request](refund-on-anothers-refusal.md)
+- [One webhook that was always rejected stopped every treasury's](rejected-webhook-held-up-all.md)
+- [Events ended for good when their key gained a role](stream-ended-at-a-new-role.md)
+- [Webhooks of all treasuries skipped deposits for good](webhooks-skipped-a-dropped-treasury.md)
 
 ## Bitcoin
 
 - **[One feed from seven Bitcoin nodes](bitcoin-feed.md)**
 - **[A plan that nodes relay, and stuck payments](bitcoin-plan.md)**
 - [An agreed height in place of ticks, and two more finds on Bitcoin](bitcoin-horizon.md)
+- [A signer went blind to a chain of payments](children-before-parents.md)
+- [Fewer keys than the threshold halted a group](false-markers.md)
+- [On Bitcoin, a second charter on the same keys halted a live group](holder-marks.md)
+- [The ledger commands denied what was on the chain](ledger-commands-search.md)
+- [Anyone could forge a deposit](lookalike-deposits.md)
+- [Lookalikes and groups of 0.5.0](lookalikes-and-old-groups.md)
+- [A damaged index missed deposits in silence](misread-entries.md)
+- [Halted signers sent a thief's transaction again](resent-theft.md)
+- [A payment stayed at one node](signing-for-stragglers.md)
+- [An audit accused a sound treasury](spends-of-no-treasury.md)
+- [Ids were refused while the nodes were syncing](syncing-nodes.md)
 
 ## Ordering
 
@@ -144,6 +180,14 @@ In each subject, read the entries in bold first.
 - [A stored sum above all bitcoin passed for damage](sums-above-all-bitcoin.md)
 - [A transaction names its requests](tagged-payments.md)
 - [A backlog that claimed everything was paid one at a time](tight-backlogs.md)
+- [A batch overtook an item that waited for coins](a-batch-overtook-a-wait-for-coins.md)
+- [A batch was judged out of order](batch-out-of-order.md)
+- [A payment passed its bound to make change for the last request](change-for-the-excepted-request.md)
+- [A request within its bound got `fee_limit`](counting-real-coins.md)
+- [Fan-outs passed the volume limit](fan-outs-past-the-limit.md)
+- [The request that must be paid last lost its place](last-request-lost-its-place.md)
+- **[Held requests were judged by another rule than new ones](one-rule-of-admission.md)**
+- [Three wrong forecasts](wrong-forecasts.md)
 
 ## The volume limit and clocks
 
@@ -174,6 +218,13 @@ In each subject, read the entries in bold first.
 - [A held request's claim on the volume went stale](stale-claim.md)
 - [Later requests starved a held one of volume](starved-held-request.md)
 - [Limits that went missing by omission](stated-limits.md)
+- [A held request slept on after fees fell](asleep-after-fees-fell.md)
+- [Exempt payments starved a held request](exempt-fees-starved-a-request.md)
+- [A request stayed held after the one ahead was cancelled](held-after-a-cancel.md)
+- [Merges starved a request that was held for volume](merges-starved-a-request.md)
+- [Treasury 0's pause, taken for the group's](pause-of-treasury-zero.md)
+- [A pause that voided no vote](pause-voids-votes.md)
+- [A requester approved its own request](self-approval.md)
 
 ## Reads and receipts
 
@@ -209,6 +260,17 @@ In each subject, read the entries in bold first.
 - [Slow readers took a signer past 1 GiB](slow-readers.md)
 - [Tuning numbers and timings](tuning-numbers.md)
 - [Calling a key unknown](unknown-keys.md)
+- [Every local user could read the admin port](admin-port-closed.md)
+- [A bad approval was called unlisted](bad-approval-beside-a-sound-one.md)
+- [A cancel waited behind its key's withdrawals](cancel-behind-withdrawals.md)
+- [An operator's credential for one treasury read all](credential-for-one-treasury.md)
+- [A flood of connections delayed a pause](long-backlog.md)
+- [Short header lines exhausted a signer's memory](many-short-headers.md)
+- [One key's streams exhausted a signer's memory](memory-of-streams.md)
+- [A request that was answered `paused` was paid by the same call](second-look-hid-a-record.md)
+- [A full batch never got its turn](turn-of-a-full-batch.md)
+- [One key's reads stopped all payments](views-take-turns.md)
+- [A removed key saw a later transaction](waiting-submission-outlived-its-key.md)
 
 ## The Go client
 
@@ -234,6 +296,12 @@ In each subject, read the entries in bold first.
 - [Callers that waited for Submitted used up the process's files](waiting-for-submitted.md)
 - [Clients sent what their caller had withdrawn](withdrawn-calls.md)
 - [A withheld confirmation was found late among many waiting calls](withheld-in-a-crowd.md)
+- [An approval that was called void released a payment](approval-called-void.md)
+- [An approval left after its deadline, and was paid](approval-left-after-its-deadline.md)
+- [Connections that died silently held up all three connectors](dead-pooled-connections.md)
+- [The list of deposits ended after 128](deposits-list-ended-early.md)
+- [Estimates and payout files hung in other thresholds](estimates-in-other-thresholds.md)
+- [One signer could answer an approval](liar-answered-an-approval.md)
 
 ## The Python client
 
@@ -247,6 +315,7 @@ In each subject, read the entries in bold first.
 - [Python's pin turned off under another TLS library](python-pinning.md)
 - [Python turned new calls away just after an outage](python-sheds-after-an-outage.md)
 - [Python's status dropped the receipt of received](python-status-receipt.md)
+- [Python couldn't use the successor of a group of several treasuries](python-and-a-successor-of-many.md)
 
 ## Payout files and commands
 
@@ -267,6 +336,18 @@ In each subject, read the entries in bold first.
 - [Rows marked as paid were paid](settled-rows.md)
 - [A stray comma paid a date, or a part of an amount](shifted-columns.md)
 - [Rows were skipped without a word, and `="007"` was refused](skipped-rows.md)
+- [A list with no id in common was passed over](a-list-with-no-id-in-common.md)
+- [A checked file lost an id](a-margin-for-the-wrong-inputs.md)
+- [A second run erased fees and times](a-rerun-erased-figures.md)
+- [The search for a changed id ended at a short page](a-search-that-ended-early.md)
+- [`statement --json` was not one object a line](a-statement-that-was-not-lines.md)
+- [An interrupted file was paid again by another treasury](an-interrupted-file-at-another-treasury.md)
+- [A cancel that was only a vote](cancel-in-two-roles.md)
+- [Commands hid a timeout](commands-hid-a-timeout.md)
+- [A rerun with fewer rows erased the record of the others](records-that-a-rerun-erased.md)
+- [An interrupted run's results were paid again](results-paid-as-a-file.md)
+- [Saved results stopped their file, with harmful advice](results-that-a-spreadsheet-saved.md)
+- [A large file's own results stopped it](results-that-were-too-large.md)
 
 ## Storage and recovery
 
@@ -286,6 +367,8 @@ In each subject, read the entries in bold first.
 - [A signer wrote over a ledger node's folder](signer-on-a-ledgers-folder.md)
 - [A signer that was started before `init` could never be founded](started-before-init.md)
 - [Storage on one core](storage-tuning.md)
+- [A list spoilt a line of waiting requests](a-list-spoilt-a-line.md)
+- [All signers crashed at request 2,097,152](the-horizon-trimmed-the-cache.md)
 
 ## Damaged disks
 
@@ -317,6 +400,10 @@ In each subject, read the entries in bold first.
 - [A torn batch that outlived one rebuild was damage in the next](torn-batch-after-a-rebuild.md)
 - [A sector that returns EIO was a crash loop](unreadable-sector.md)
 - [The sync mark trailed after a power loss](unsynced-mark.md)
+- [A lost state folder cost the logs too](a-lost-state-folder.md)
+- [A panic ended every group, and could lose its trace](a-panic-lost-its-trace.md)
+- [Damage in a replay was blamed on the program](damage-in-a-replay.md)
+- **[A mistake of the program cost every signer its disk](who-is-to-blame.md)**
 
 ## Restored groups and wrong ledgers
 
@@ -334,6 +421,7 @@ In each subject, read the entries in bold first.
 - [A restored group under version 3 confirmed a lookalike](unchecked-templates.md)
 - [A restored ledger went unnoticed while the state had no hash of it](unnamed-position.md)
 - [What a restart during an outage of the ledger stops](waiting-for-the-ledger.md)
+- [Copied folders that went unnoticed](unsealed-copies.md)
 
 ## Succession and salvage
 
@@ -373,6 +461,23 @@ In each subject, read the entries in bold first.
 - [Succession with many treasuries](succession-of-many-treasuries.md)
 - [Funds were swept in a circle](swept-in-a-circle.md)
 - [A salvage wrote a handover that nothing could read](vout-beyond-a-share.md)
+- [The group's resume left a retired treasury unswept](a-groups-resume-left-a-hold.md)
+- [A wrong assignment let a paid id be paid again](assign-against-the-ledger.md)
+- [A move refused its own file](move-refused-its-own-file.md)
+- [The manual's recipe credited old sweeps again](recipe-credited-old-sweeps.md)
+- [Dust stopped a sweep, and returning funds were burnt](rounds-of-sweeps.md)
+- [A salvage hid customers' deposits](salvage-hid-deposits.md)
+- [A successor that lost its disks couldn't be salvaged](salvage-of-a-lost-successor.md)
+- **[A group of several treasuries couldn't be salvaged](salvage-of-many-treasuries.md)**
+- [A salvage called a paid id refused](salvage-refused-a-paid-id.md)
+- [A salvage left coins behind, and said that none was left](salvage-unwatched-addresses.md)
+- **[A salvage rested on checks that nothing enforced](signed-checks.md)**
+- [A retirement stranded its held requests](stranded-by-retirement.md)
+- [A sweep left a paused treasury's funds behind](sweep-left-a-paused-treasury.md)
+- [A sweep went to a charter that nobody ran](sweep-to-a-draft-charter.md)
+- [A sweep to an address with no meaning](sweep-to-undefined-address.md)
+- [The seventeenth late deposit stayed](the-seventeenth-late-deposit.md)
+- [A wallet's sequence passed for a tag](wallets-sequence-as-a-tag.md)
 
 ## Upgrades and releases
 
@@ -396,6 +501,11 @@ In each subject, read the entries in bold first.
 - [The plan's version could change with four signers left](version-after-a-day.md)
 - [Three or four upgraded signers let an earlier one pay](wait-for-the-upgrade.md)
 - [A waiting cancel stopped the clients of 0.4.0](waiting-cancel-and-old-clients.md)
+- [After a death in the switch, the old release started empty](a-death-between-two-renames.md)
+- [Folders from before the cut founded a second history](folders-from-before-the-cut.md)
+- **[Freezing plan 5](freezing-plan-5.md)**
+- [Newer folders count as copies after a mistaken cut](newer-folders-after-a-mistaken-cut.md)
+- [An old program's vote removed safeguards unseen](old-programs-votes.md)
 
 ## The ledger
 
@@ -420,6 +530,8 @@ In each subject, read the entries in bold first.
 - [The payments that a conversion sends again stopped the node](resent-into-damage.md)
 - [A backlog swamped a slow link to the ledger with duplicates](swamped-ledger-link.md)
 - [A weak sector made the ledger lose accounts, and say that it had lost nothing](weak-sector.md)
+- [A restored ledger node swallowed a payment](a-payment-to-an-old-copy.md)
+- **[One bad bit cost the simulated ledger confirmed data](a-second-copy-of-the-ledger.md)**
 
 ## Health and monitoring
 
@@ -460,6 +572,9 @@ In each subject, read the entries in bold first.
 - [Three faults with the files of a set-up](set-up-files.md)
 - [`fleet start` failed on a ledger host with no treasury](spare-ledger-host.md)
 - [Keys that differ in case replaced each other](toml-key-case.md)
+- [A new group took a treasury's name](a-name-with-two-meanings.md)
+- [A reload ignored a first certificate](first-certificate.md)
+- [A fleet's move revived an ended signer](fleet-move-ended.md)
 
 ## Speed
 

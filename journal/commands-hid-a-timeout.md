@@ -6,4 +6,6 @@
 
 **Fix.** The figures get `--timeout` for each call, and the command says what is missing. It still exits with 0, since the payments stand. The audit reports the cause.
 
+**What remains.** An independent tester of the fix found that signers themselves give up on the times after 1 s, and answer without them. On links of 400 ms, results still lack `confirmed_at` in silence.
+
 **Test.** `TestWithdrawSaysThatItLacksTheFigures`. `payouts.txtar` and `shared.txtar` demand the figures at the first run again. The audit's message has no test of its own.
