@@ -122,6 +122,7 @@ In each subject, read the entries in bold first.
 - [A payment stayed at one node](signing-for-stragglers.md)
 - [An audit accused a sound treasury](spends-of-no-treasury.md)
 - [Ids were refused while the nodes were syncing](syncing-nodes.md)
+- [A stranger's mempool transactions slowed every payment](a-strangers-mempool.md)
 
 ## Ordering
 
@@ -603,6 +604,7 @@ In each subject, read the entries in bold first.
 - [A review of the changes for speed](speed-review.md)
 - [The wait just after two signers fail](through-failures.md)
 - [Timing many treasuries again](timing-many-treasuries-again.md)
+- [What the fixes since 0.5.0 cost](what-the-fixes-cost.md)
 
 ## Earlier figures
 

@@ -38,7 +38,7 @@ type unburied struct {
 
 	candidates map[bitcoin.TxID]*candidate
 	judgedAt   index.Head              // the head that their verdicts hold for
-	grown      bool                    // a candidate has come since, which may be another's parent
+	fresh      []bitcoin.TxID          // the candidates that have come since, which may be others' parents
 	held       map[bitcoin.TxID]*spend // the last result of pending; nil if that is out of date
 	mined      []bitcoin.TxID          // those of held that are in blocks, sorted
 	resendAt   time.Time               // when held will be out of date, unless this is zero
@@ -82,7 +82,7 @@ func (u *unburied) note(tx *wire.MsgTx) (id bitcoin.TxID, kept bool) {
 		return id, false
 	}
 	if id = bitcoin.TxID(tx.TxHash()); u.candidates[id] == nil {
-		u.candidates[id], u.grown = &candidate{tx: tx}, true
+		u.candidates[id], u.fresh = &candidate{tx: tx}, append(u.fresh, id)
 	}
 	u.held = nil
 	return id, true
@@ -187,12 +187,13 @@ func (u *unburied) readMempool(ctx context.Context) error {
 // pending returns the spends that the node holds, once it has been offered the templates that it lost.
 // It is offered none unless a signer follows it: one that has halted would get in the way of its operators' rescue.
 func (u *unburied) pending(ctx context.Context, followed bool) (map[bitcoin.TxID]*spend, error) {
-	if head := u.index.Head(); head != u.judgedAt || u.grown {
-		moved := head != u.judgedAt
+	if head := u.index.Head(); head != u.judgedAt {
 		for _, c := range u.candidates {
-			c.judged = c.judged && !moved && !c.partial
+			c.judged = false
 		}
-		u.judgedAt, u.grown, u.held = head, false, nil
+		u.judgedAt, u.fresh, u.held = head, nil, nil
+	} else if len(u.fresh) > 0 {
+		u.reopenDescendants()
 	}
 	if u.held != nil && (u.resendAt.IsZero() || time.Now().Before(u.resendAt)) {
 		return u.held, nil
@@ -209,6 +210,30 @@ func (u *unburied) pending(ctx context.Context, followed bool) (map[bitcoin.TxID
 	}
 	u.held = held
 	return held, err
+}
+
+// reopenDescendants withdraws the verdicts that the fresh candidates can change. A stranger's candidates are always
+// partial, and judging all of them again would cost seconds for each of the group's payments.
+func (u *unburied) reopenDescendants() {
+	children := map[bitcoin.TxID][]bitcoin.TxID{}
+	for id, c := range u.candidates {
+		if !c.judged || !c.partial {
+			continue
+		}
+		for _, in := range c.tx.TxIn {
+			if parent := index.OutpointOf(in).TxID; u.candidates[parent] != nil {
+				children[parent] = append(children[parent], id)
+			}
+		}
+	}
+	for i := 0; i < len(u.fresh); i++ {
+		for _, id := range children[u.fresh[i]] {
+			if c := u.candidates[id]; c.judged {
+				c.judged, u.fresh = false, append(u.fresh, id)
+			}
+		}
+	}
+	u.fresh, u.held = nil, nil
 }
 
 // sort returns the spends that the node holds, and the templates that it lost. It forgets what is gone and was no spend.

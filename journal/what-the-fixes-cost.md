@@ -1,0 +1,17 @@
+# What the fixes since 0.5.0 cost
+
+Release 0.5.0 (683b6bd7) and commit 9a356470 ran in turn, three times each, on 32 idle cores of an AMD EPYC.
+
+```sh
+bin/quorate bench --signer-cores 1 --answers=false --duration 15s
+bin/quorate bench --signer-cores 1 --answers=false --duration 12s --rate 38000 --coins 1000000
+```
+
+| | 0.5.0 | 9a356470 |
+|---|---|---|
+| p99 at 2,000/s, ms | 51.1, 35.5, 29.1 | 34.7, 33.9, 34.3 |
+| confirmed a second, overloaded | 25,148; 27,608; 28,575 | 29,387; 30,459; 29,709 |
+| a signer's peak memory then, MiB | 594, 639, 650 | 650, 719, 644 |
+| bytes that the ledger then wrote for each payment | 300, 300, 300 | 603, 604, 603 |
+
+The one clear cost is the ledger's [second copy](a-second-copy-of-the-ledger.md). The higher rate was not sought, and its cause was not traced. Backups, Bitcoin, many treasuries and payments between ledger nodes were not timed.
