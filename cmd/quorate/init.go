@@ -29,11 +29,7 @@ NEVER run it to replace a lost or damaged disk. Just start the signer on the emp
 recovers from its peers. After init it would instead vouch to them that nothing has ever happened.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			c, err := config.Load(file, data)
-			if err != nil {
-				return err
-			}
-			seat, err := chooseSeat(c, file, only)
+			c, seat, err := loadSeat(file, data, only)
 			if err != nil {
 				return err
 			}
@@ -61,6 +57,16 @@ recovers from its peers. After init it would instead vouch to them that nothing 
 	otherEndedFlag(cmd, &otherEnded)
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	root.AddCommand(cmd)
+}
+
+// loadSeat is [chooseSeat] for a configuration that has yet to be read.
+func loadSeat(file, data, name string) (*config.Config, config.Seat, error) {
+	c, err := config.Load(file, data)
+	if err != nil {
+		return nil, config.Seat{}, err
+	}
+	seat, err := chooseSeat(c, file, name)
+	return c, seat, err
 }
 
 // chooseSeat returns the group that --treasury names in a signer's configuration, or its only one.

@@ -36,11 +36,7 @@ request, or a removed key's. See 'quorate succession salvage' for those.`,
 			if timeout <= 0 {
 				return usageError("--timeout must be positive")
 			}
-			c, err := config.Load(file, data)
-			if err != nil {
-				return err
-			}
-			seat, err := chooseSeat(c, file, only)
+			c, seat, err := loadSeat(file, data, only)
 			if err != nil {
 				return err
 			}

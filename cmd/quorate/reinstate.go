@@ -5,7 +5,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"quorate/internal/server/config"
 	"quorate/internal/server/host"
 	"quorate/internal/server/signer"
 )
@@ -22,11 +21,7 @@ It refuses if the signer has rebuilt since, or if the disk can't be opened. If y
 replaced the folder 'current' since the signer last worked, don't run it: the disk would be an old one.`,
 		Args: cobra.NoArgs,
 		RunE: func(*cobra.Command, []string) error {
-			c, err := config.Load(file, data)
-			if err != nil {
-				return err
-			}
-			seat, err := chooseSeat(c, file, only)
+			c, seat, err := loadSeat(file, data, only)
 			if err != nil {
 				return err
 			}

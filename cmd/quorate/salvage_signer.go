@@ -63,9 +63,7 @@ func (f *stoppedSigner) load() (err error) {
 	if f.treasuries > charter.MaxTreasuries {
 		return usageError("--treasuries: a group has at most %d", charter.MaxTreasuries)
 	}
-	if f.config, err = config.Load(f.configPath, f.data); err == nil {
-		f.seat, err = chooseSeat(f.config, f.configPath, f.treasury)
-	}
+	f.config, f.seat, err = loadSeat(f.configPath, f.data, f.treasury)
 	return err
 }
 
