@@ -18,11 +18,16 @@ func ForCommand(t *directory.Treasury, own rpc.Endpoint) (ledger.Node, error) {
 	if !t.Charter.OnBitcoin() {
 		return Open(t.Ledger), nil
 	}
-	cfg := btc.Config{Charter: t.Charter, Endpoint: own}
+	return btc.Open(commandConfig(t.Charter, own, ""))
+}
+
+// commandConfig keeps a command's index in the user's cache, if there is one. Each suffix has its own index.
+func commandConfig(c *charter.Charter, own rpc.Endpoint, suffix string) btc.Config {
+	cfg := btc.Config{Charter: c, Endpoint: own}
 	if cache, err := os.UserCacheDir(); err == nil {
-		cfg.Dir = filepath.Join(cache, "quorate", indexName(t.Charter))
+		cfg.Dir = filepath.Join(cache, "quorate", indexName(c)+suffix)
 	}
-	return btc.Open(cfg)
+	return cfg
 }
 
 // ForSigner returns a signer's ledger on Bitcoin. The index goes in the host's data folder, under a name that no treasury can have.

@@ -4,8 +4,6 @@ import (
 	"context"
 	"fmt"
 	"maps"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"quorate/internal/base/bitcoin"
@@ -44,10 +42,7 @@ func Explore(ctx context.Context, t *directory.Treasury, own rpc.Endpoint, treas
 		node, err := ForCommand(t, own)
 		return node, nil, err
 	}
-	cfg := btc.Config{Charter: t.Charter, Endpoint: own}
-	if cache, err := os.UserCacheDir(); err == nil { // an audit's index must not count addresses that the group doesn't
-		cfg.Dir = filepath.Join(cache, "quorate", indexName(t.Charter)+"-explored")
-	}
+	cfg := commandConfig(t.Charter, own, "-explored") // an audit's index must not count addresses that the group doesn't
 	node, err := btc.Open(cfg)
 	if err != nil {
 		return nil, nil, err

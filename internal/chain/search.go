@@ -2,8 +2,6 @@ package chain
 
 import (
 	"context"
-	"os"
-	"path/filepath"
 	"slices"
 
 	"quorate/internal/base/bitcoin"
@@ -30,10 +28,7 @@ func Search(ctx context.Context, t *directory.Treasury, own rpc.Endpoint, known 
 		node, err := ForCommand(t, own)
 		return node, nil, err
 	}
-	cfg := btc.Config{Charter: c, Endpoint: own}
-	if cache, err := os.UserCacheDir(); err == nil { // an index never stops watching, so a search has its own
-		cfg.Dir = filepath.Join(cache, "quorate", indexName(c)+"-search")
-	}
+	cfg := commandConfig(c, own, "-search") // an index never stops watching, so a search has its own
 	known = slices.Clone(known)
 	known.Cover(0, c.Policy.Addresses)
 	gap := uint32(min(max(searchBudget/len(known), leastGap), mostGap))
