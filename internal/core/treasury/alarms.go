@@ -73,11 +73,9 @@ func (as *alarms) save(s *paged.Store) {
 }
 
 func (as *alarms) load(s *paged.Store) {
-	if page := s.Find(alarmsKey); page != nil {
-		paged.Decode(alarmsKey, page, func(r *codec.Reader) {
-			as.list = readList(r, charter.MaxTreasuries, 2, func(r *codec.Reader) alarm {
-				return alarm{int64(r.Uvarint()), uint32(r.Int(charter.MaxTreasuries - 1))}
-			})
+	s.ReadIfAny(alarmsKey, func(r *codec.Reader) {
+		as.list = readList(r, charter.MaxTreasuries, 2, func(r *codec.Reader) alarm {
+			return alarm{int64(r.Uvarint()), uint32(r.Int(charter.MaxTreasuries - 1))}
 		})
-	}
+	})
 }

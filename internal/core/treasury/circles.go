@@ -21,11 +21,9 @@ type arrival struct {
 func (a *account) arrivalKey() paged.Key { return ownKey(spaceRoster, partArrivals, a.number) }
 
 func (a *account) arrival() (largest arrival) {
-	if page := a.flights.store.Find(a.arrivalKey()); page != nil {
-		paged.Decode(a.arrivalKey(), page, func(r *codec.Reader) {
-			largest = arrival{bitcoin.ReadAmount(r), ledger.Hops(r.Int(int(ledger.MaxHops)))}
-		})
-	}
+	a.flights.store.ReadIfAny(a.arrivalKey(), func(r *codec.Reader) {
+		largest = arrival{bitcoin.ReadAmount(r), ledger.Hops(r.Int(int(ledger.MaxHops)))}
+	})
 	return largest
 }
 

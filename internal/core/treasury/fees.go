@@ -228,9 +228,7 @@ func chargedKey(number uint64) paged.Key {
 
 // charged returns the fees of a request's consolidations, from plan 6 on.
 func (a *account) charged(number uint64) (sum bitcoin.Amount) {
-	if page := a.records.store.Find(chargedKey(number)); page != nil {
-		paged.Decode(chargedKey(number), page, func(r *codec.Reader) { sum = bitcoin.ReadSum(r) })
-	}
+	a.records.store.ReadIfAny(chargedKey(number), func(r *codec.Reader) { sum = bitcoin.ReadSum(r) })
 	return sum
 }
 

@@ -60,9 +60,7 @@ func (h *horizon) save(s *paged.Store) {
 }
 
 func readHorizon(s *paged.Store) (h horizon) {
-	if page := s.Find(horizonKey); page != nil {
-		paged.Decode(horizonKey, page, func(r *codec.Reader) { h = horizon{r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()} })
-	}
+	s.ReadIfAny(horizonKey, func(r *codec.Reader) { h = horizon{r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint(), r.Uvarint()} })
 	return h
 }
 

@@ -15,9 +15,7 @@ func (a *account) passedKey() paged.Key { return ownKey(spaceRoster, partPassed,
 // passedWith returns the most volume that the exempt payments which have passed can take, with a further one.
 func (a *account) passedWith(more load) bitcoin.Amount {
 	var passed bitcoin.Amount
-	if page := a.flights.store.Find(a.passedKey()); page != nil {
-		paged.Decode(a.passedKey(), page, func(r *codec.Reader) { passed = bitcoin.ReadSum(r) })
-	}
+	a.flights.store.ReadIfAny(a.passedKey(), func(r *codec.Reader) { passed = bitcoin.ReadSum(r) })
 	return passed + max(a.exposure(more, a.rate)-a.exposure(load{}, a.rate), 0)
 }
 

@@ -25,9 +25,7 @@ func (t *Treasury) pausesBefore(n uint32) (pauses uint64) {
 	if n == 0 || t.group().roster.pauses == 0 {
 		return 0
 	}
-	if page := t.store.Find(birthKey(n)); page != nil {
-		paged.Decode(birthKey(n), page, func(r *codec.Reader) { pauses = r.Uvarint() })
-	}
+	t.store.ReadIfAny(birthKey(n), func(r *codec.Reader) { pauses = r.Uvarint() })
 	return pauses
 }
 

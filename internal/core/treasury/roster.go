@@ -57,9 +57,7 @@ func (x *annex) save(s *paged.Store) {
 }
 
 func (x *annex) load(s *paged.Store) {
-	if page := s.Find(annexKey); page != nil {
-		paged.Decode(annexKey, page, func(r *codec.Reader) { *x = annex{r.Uvarint(), uint32(r.Int(charter.MaxTreasuries)), r.Uvarint()} })
-	}
+	s.ReadIfAny(annexKey, func(r *codec.Reader) { *x = annex{r.Uvarint(), uint32(r.Int(charter.MaxTreasuries)), r.Uvarint()} })
 }
 
 // leavePlan5 has the next epochs wake the treasuries in which that plan may have left something stuck.

@@ -34,14 +34,12 @@ type roundsOfSize struct {
 func (a *account) roundsKey() paged.Key { return ownKey(spaceRoster, partRounds, a.number) }
 
 func (a *account) rounds() (rs rounds) {
-	if page := a.flights.store.Find(a.roundsKey()); page != nil {
-		paged.Decode(a.roundsKey(), page, func(r *codec.Reader) {
-			rs.left, rs.size = bitcoin.ReadSum(r), r.Int(len(rs.sizes)-1)
-			for size := range rs.sizes {
-				rs.sizes[size] = roundsOfSize{r.Uvarint(), bitcoin.ReadSum(r)}
-			}
-		})
-	}
+	a.flights.store.ReadIfAny(a.roundsKey(), func(r *codec.Reader) {
+		rs.left, rs.size = bitcoin.ReadSum(r), r.Int(len(rs.sizes)-1)
+		for size := range rs.sizes {
+			rs.sizes[size] = roundsOfSize{r.Uvarint(), bitcoin.ReadSum(r)}
+		}
+	})
 	return rs
 }
 

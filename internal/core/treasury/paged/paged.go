@@ -114,6 +114,13 @@ func (s *Store) GetRange(from Key, n uint64) [][]byte {
 // Read decodes a page that must exist. The decoder must consume all of it.
 func (s *Store) Read(k Key, decode func(*codec.Reader)) { Decode(k, s.Get(k), decode) }
 
+// ReadIfAny is like [Store.Read], but does nothing if the page doesn't exist.
+func (s *Store) ReadIfAny(k Key, decode func(*codec.Reader)) {
+	if page := s.Find(k); page != nil {
+		Decode(k, page, decode)
+	}
+}
+
 // Decode is like [Store.Read] for a page that is at hand.
 func Decode(k Key, page []byte, decode func(*codec.Reader)) {
 	r := codec.NewReader(page)

@@ -28,9 +28,7 @@ func (b *Book) ancestorsKey() paged.Key { return b.key(16) }
 // TraceAncestors adds the charter's predecessor to the addresses that the group hands on.
 func (b *Book) TraceAncestors() {
 	var ancestors []string
-	if page := b.store.Find(b.ancestorsKey()); page != nil {
-		paged.Decode(b.ancestorsKey(), page, func(r *codec.Reader) { ancestors = readAncestors(r) })
-	}
+	b.store.ReadIfAny(b.ancestorsKey(), func(r *codec.Reader) { ancestors = readAncestors(r) })
 	if last := b.charter.Predecessor.Address; last != "" && !slices.Contains(ancestors, last) {
 		b.setAncestors(append(ancestors, last))
 	}

@@ -48,12 +48,10 @@ func (b *Book) dropDue() {
 }
 
 func (b *Book) loadDue() {
-	if page := b.store.Find(b.dueKey()); page != nil {
-		paged.Decode(b.dueKey(), page, func(r *codec.Reader) {
-			r.Fill(b.due.digest[:])
-			b.due.since = r.Uvarint()
-		})
-	}
+	b.store.ReadIfAny(b.dueKey(), func(r *codec.Reader) {
+		r.Fill(b.due.digest[:])
+		b.due.since = r.Uvarint()
+	})
 }
 
 func (b *Book) dueKey() paged.Key { return b.key(5) }

@@ -75,9 +75,7 @@ func (b *Book) Claimed(requester int, request uint64) bool {
 }
 
 func (b *Book) claimants(request uint64) (names []int) {
-	if page := b.store.Find(b.claimKey(request)); page != nil {
-		paged.Decode(b.claimKey(request), page, func(r *codec.Reader) { names = readNames(r, len(b.names)) })
-	}
+	b.store.ReadIfAny(b.claimKey(request), func(r *codec.Reader) { names = readNames(r, len(b.names)) })
 	return names
 }
 
