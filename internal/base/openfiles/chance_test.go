@@ -5,6 +5,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"quorate/internal/lab/knownbug"
 )
 
 // spentAt returns the strangers in the order in which a full port would drop them at that age.
@@ -31,6 +33,16 @@ func (v visitor) beginCall(t *testing.T) {
 	_, err := io.WriteString(v, "POST /open HTTP/1.1\r\nHost: test\r\nContent-Length: 9\r\nExpect: 100-continue\r\n\r\n")
 	must(t, err)
 	must(t, v.awaitHead())
+}
+
+func TestUnfinishedCallsKeepNoStrangerWaiting(t *testing.T) {
+	knownbug.Expect(t, "a newcomer would wait")
+	l := serve(t, Room{Strangers: maxStrangers, Known: 1})
+	visit(t, l, "").beginCall(t)
+	l.await(t, 1, 0, 0)
+	if len(l.spentAt(200*time.Millisecond)) == 0 {
+		t.Error("in a port full of such calls, a newcomer would wait for over 200 ms")
+	}
 }
 
 func TestOnlyAStrangerInACallKeepsNewcomersWaiting(t *testing.T) {
