@@ -56,7 +56,9 @@ func Load(s *paged.Store, space byte, c *charter.Charter, treasury uint32, head 
 	b.loadClocks()
 	b.loadQuotas()
 	for i := range b.charter.Size() {
-		s.ReadIfAny(b.memberKey(i), b.member(i).read)
+		if page := s.Find(b.memberKey(i)); page != nil {
+			paged.Decode(b.memberKey(i), page, b.member(i).read)
+		}
 	}
 	return b
 }
