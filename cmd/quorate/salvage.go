@@ -37,7 +37,7 @@ HANDOVER.deposits.csv lists the ledger's deposits, also those that came while th
 		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd.Context(), args[0], f.write) },
 	}
 	f.bind(cmd)
-	cmd.Flags().BoolVar(&f.fewFolders, "few-folders", false, "too few data folders are left for the checks, so make a salvage in doubt")
+	cmd.Flags().BoolVar(&f.fewFolders, "few-folders", false, "too few original data folders are left for the checks, so make a salvage in doubt")
 	return cmd
 }
 
@@ -111,6 +111,9 @@ func (f *remainsFlags) run(ctx context.Context, path string, work func(context.C
 	}
 	records, err := f.records.read(f.seat.Charter.Network)
 	if err == nil {
+		err = f.addRequesters(&records)
+	}
+	if err == nil {
 		err = f.addSuccessor()
 	}
 	if err == nil && f.checks { // its addresses are searched too
@@ -123,11 +126,7 @@ func (f *remainsFlags) run(ctx context.Context, path string, work func(context.C
 		return err
 	}
 	records.FewFolders = f.fewFolders
-	records.Cover(&f.known)
 	return listObstacles(f.readRemains(func(disk treasury.Remains) error {
-		if err := f.addRequesters(disk); err != nil {
-			return err
-		}
 		nodes, err := f.openLedgers(ctx)
 		if err != nil {
 			return err
@@ -138,6 +137,9 @@ func (f *remainsFlags) run(ctx context.Context, path string, work func(context.C
 			return err
 		}
 		fmt.Fprintf(stdout, "recorded  %d requests\n", disk.Requests())
+		if !disk.Original && !disk.Lost() {
+			fmt.Fprintln(stdout, "folder    no original: it was copied, restored, emptied or damaged, or is of an earlier release, so it may lack decisions")
+		}
 		return work(ctx, path, evidence{disk, nodes.own, paid, records})
 	}), f.seat.Charter.Network)
 }
@@ -156,7 +158,7 @@ func (f *remainsFlags) addSuccessor() error {
 	return c.CheckSucceeds(f.seat.Charter)
 }
 
-func (f *remainsFlags) addRequesters(disk treasury.Remains) error {
+func (f *remainsFlags) addRequesters(records *salvage.Records) error {
 	for _, value := range f.requesters {
 		n, name, err := cutRequester(value)
 		if err != nil {
@@ -164,9 +166,7 @@ func (f *remainsFlags) addRequesters(disk treasury.Remains) error {
 		} else if n == request.All {
 			return usageError("--new-requester takes one treasury's, such as 3/%s", name)
 		}
-		if err := disk.AddRequester(request.Qualify(n, name)); err != nil {
-			return err
-		}
+		records.Later = append(records.Later, request.Qualify(n, name))
 	}
 	return nil
 }
@@ -249,7 +249,7 @@ func printSalvage(e evidence, sum succession.Summary) {
 	}
 	printHandover(sum, "unpaid")
 	if sum.Salvage == charter.InDoubt {
-		fmt.Fprintln(stdout, "salvage   in doubt, since the group's last decisions may be lost; if a newer data folder is left, salvage that")
+		fmt.Fprintln(stdout, "salvage   in doubt, since the group's last decisions may be lost; if an original or a newer data folder is left, salvage that")
 	}
 	fmt.Fprintf(stdout, "unspent   %d satoshis at the old address\n", e.paid.Unspent)
 }
@@ -273,6 +273,9 @@ func listObstacles(err error, network bitcoin.Network) error {
 	}
 	if errors.Is(err, salvage.ErrOtherHistory) {
 		return fmt.Errorf("%w; check the directory's ledger and that node's data, and give --ledger-lost-history only if the rest is gone for good", err)
+	}
+	if _, ok := errors.AsType[treasury.NoSuchTreasury](err); ok {
+		return fmt.Errorf("%w; remove the rows and flags that name it, or if it did exist, give the group's count with --treasuries", err)
 	}
 	if _, ok := errors.AsType[salvage.Unheard](err); ok {
 		return fmt.Errorf("%w; give each one's records with --requests, as a header alone if it sent nothing", err)

@@ -23,7 +23,6 @@ import (
 	"quorate/internal/ops/succession/salvage"
 	"quorate/internal/server/config"
 	"quorate/internal/server/host"
-	"quorate/internal/server/signer"
 )
 
 // stoppedSigner is a signer of a group that is being salvaged, and the flags that name it.
@@ -98,7 +97,7 @@ func (f *stoppedSigner) readRemains(read func(treasury.Remains) error) error {
 	if _, err := os.Stat(folder); errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("%w; check that path, or if the folder is lost and its signer is stopped, give --without-data", err)
 	}
-	return signer.ReadRemains(folder, f.seat.Charter, f.secrets, host.BackupPlace(f.config, f.seat, f.member()).Store, withRanges)
+	return host.ReadRemains(f.config, f.seat, f.secrets, folder, withRanges)
 }
 
 func (f *stoppedSigner) readFounding(read func(treasury.Remains) error) error {

@@ -33,6 +33,13 @@ func NeededHistory(facts store.Facts) uint64 {
 // TookPart reports whether a signer may have signed a block with a disk. On one that began empty, it stores its integrity first.
 func TookPart(disk store.Disk) bool { return disk.Facts.Get(factIntegrity) != nil }
 
+// KeptAll reports whether a disk shows that it has all that its member ever acknowledged. A copy doesn't, nor does
+// one that was emptied or damaged, until its signer has recovered.
+func KeptAll(facts store.Facts) bool {
+	integrity, _ := readIntegrity(facts.Get(factIntegrity))
+	return integrity == Intact && facts.Get(store.Copied) == nil
+}
+
 // relyOn makes the state durable, and then raises the floor to its checkpoint's epoch. It may run in any goroutine.
 func (e *env) relyOn(epoch uint64) error {
 	if err := e.disk.State.Sync(); err != nil {

@@ -21,6 +21,10 @@ import (
 //
 // Requesters are named across the group, as by [request.Qualify].
 type Remains struct {
+	// Original says that the folder has shown itself to hold all that its signer ever acknowledged. Any other may be
+	// older than a decision that the signer took part in.
+	Original bool
+
 	t    *Treasury
 	lost bool
 	*hearsay
@@ -99,11 +103,20 @@ func (r Remains) Requesters() (all []string, err error) {
 	return all, nil
 }
 
-// AddRequester makes known one that the group listed after this state, and its treasury.
+// NoSuchTreasury is the error of a requester whose treasury is not among [Remains.Treasuries].
+type NoSuchTreasury struct{ Number, Count uint32 }
+
+func (e NoSuchTreasury) Error() string {
+	return fmt.Sprintf("nothing shows that the group had a treasury %d: the last known is %d", e.Number, e.Count-1)
+}
+
+// AddRequester makes known one that the group listed after this state. The error may be a [NoSuchTreasury].
 func (r Remains) AddRequester(requester string) (err error) {
 	defer paged.Catch(&err)
 	n, name := request.SplitRequester(requester)
-	r.AddTreasuries(n + 1)
+	if n >= r.treasuries {
+		return NoSuchTreasury{n, r.treasuries}
+	}
 	r.books[n] = r.book(n)
 	r.books[n].AddName(name)
 	return nil

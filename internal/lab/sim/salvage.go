@@ -77,6 +77,8 @@ func (w *world) requestersRecords(disk treasury.Remains) (records salvage.Record
 	careless := w.oneIn(2)
 	for _, i := range w.rng.Perm(len(w.clients.requests)) {
 		r := w.clients.requests[i]
+		n, _ := request.SplitRequester(r.requester)
+		disk.AddTreasuries(n + 1) // the operators know their count
 		if must(disk.AddRequester(r.requester)); careless && w.oneIn(3) {
 			continue
 		}

@@ -21,8 +21,8 @@ var StatementFile = outfile.StartingWith("a signed check", statementMagic)
 // Statement is the word of a salvaged group's member that its signer has ended for good, and that a handover has all
 // that its data folder and the ledger showed.
 type Statement struct {
-	Digest [32]byte // of the handover
-	Folder bool     // the member had one
+	Digest   [32]byte // of the handover
+	Original bool     // its folder held all that it ever acknowledged
 
 	OnLedger bool         // the ledger had any history of the group
 	After    uint64       // the position at which the group's own history begins
@@ -43,7 +43,7 @@ type Checked struct {
 func (s Statement) Sign(group *bitcoin.Wallet, key bitcoin.PrivateKey) []byte {
 	public := key.Public()
 	b := slices.Concat(codec.AppendBytes([]byte(statementMagic), group.WitnessScript()), public[:], s.Digest[:], s.Last[:])
-	b = codec.AppendInt(binary.AppendUvarint(codec.AppendBool(codec.AppendBool(b, s.Folder), s.OnLedger), s.After), len(s.Treasuries))
+	b = codec.AppendInt(binary.AppendUvarint(codec.AppendBool(codec.AppendBool(b, s.Original), s.OnLedger), s.After), len(s.Treasuries))
 	for _, t := range s.Treasuries {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(t.Addresses)), uint64(t.Unpaid))
 	}
@@ -67,7 +67,7 @@ func readStatement(file []byte) (s Statement, witness []byte, err error) {
 	r.Fill(s.key[:])
 	r.Fill(s.Digest[:])
 	r.Fill(s.Last[:])
-	s.Folder, s.OnLedger, s.After = r.Bool(), r.Bool(), r.Uvarint()
+	s.Original, s.OnLedger, s.After = r.Bool(), r.Bool(), r.Uvarint()
 	for range r.Count(charter.MaxTreasuries, 2) {
 		s.Treasuries = append(s.Treasuries, Checked{uint32(r.Int(charter.MaxAddresses)), bitcoin.ReadAmount(r)})
 	}

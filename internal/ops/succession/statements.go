@@ -14,8 +14,9 @@ import (
 // Statements is the signed checks of one successor's handover.
 //
 // Every decision of the old group is on a quorum's disks. So among more members than a quorum leaves out, one has each
-// decision in its folder, and with those ended the rest are no quorum. That many checks with folders are enough. A salvage
-// [charter.InDoubt] may instead have checks from as many members as can spend, with whatever folders those have.
+// decision in its folder, and with those ended the rest are no quorum. That many checks are enough if each had its
+// original folder, since a copy may be from before any decision. A salvage [charter.InDoubt] may instead have checks
+// from as many members as can spend, with whatever folders those have.
 type Statements struct {
 	successor *charter.Charter
 	all       []Statement
@@ -55,7 +56,7 @@ func (ss *Statements) Enough() error {
 func (ss *Statements) enough(some []Statement) error {
 	members, withFolder := map[bitcoin.PublicKey]bool{}, map[bitcoin.PublicKey]bool{}
 	for _, s := range some {
-		if members[s.key] = true; s.Folder {
+		if members[s.key] = true; s.Original {
 			withFolder[s.key] = true
 		}
 	}
@@ -63,11 +64,11 @@ func (ss *Statements) enough(some []Statement) error {
 	if len(withFolder) >= ss.folders || inDoubt && len(members) >= ss.spenders {
 		return nil
 	}
-	otherwise := "; if fewer folders are left, salvage again with --few-folders"
+	otherwise := "; if fewer originals are left, salvage again with --few-folders"
 	if inDoubt {
 		otherwise = fmt.Sprintf(", or %d in all", ss.spenders)
 	}
-	return fmt.Errorf("%d old operators have signed a check of this handover, %d of them with a data folder, and it takes %d with a folder%s",
+	return fmt.Errorf("%d old operators have signed a check of this handover, %d of them with an original data folder, and it takes %d such%s",
 		len(members), len(withFolder), ss.folders, otherwise)
 }
 

@@ -48,7 +48,7 @@ func TestHowManyChecksAreEnough(t *testing.T) {
 		"in doubt, four of any sort": {charter.InDoubt, []int{0, 1}, []int{1, 2, 3}, false},
 	} {
 		ss := NewStatements(successorOf(test.kind))
-		ss.addFrom(t, Statement{Folder: true}, test.with...)
+		ss.addFrom(t, Statement{Original: true}, test.with...)
 		ss.addFrom(t, Statement{}, test.without...)
 		if err := ss.Enough(); (err == nil) != test.enough {
 			t.Errorf("%s: %v", name, err)
@@ -105,7 +105,7 @@ func TestChecksCountOnlyWhileTheLedgerShowsNothingNew(t *testing.T) {
 		"an older node":         {seen, ledger.Totals{Head: 1}, nil, "lacks transactions"},
 	} {
 		ss := NewStatements(c)
-		test.found.Folder = true
+		test.found.Original = true
 		ss.addFrom(t, test.found, 0, 1, 2)
 		err := ss.CheckSettled(t.Context(), heir{totals: test.totals, spends: test.spends}, func(int64) {})
 		if (err == nil) != (test.want == "") || err != nil && !strings.Contains(err.Error(), test.want) {

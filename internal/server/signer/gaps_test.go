@@ -170,7 +170,7 @@ func TestTheRemainsOfAFolderAreReadPastABadBlock(t *testing.T) {
 	g.Pay("second")
 	check(t, g.Signer(0).Stop())
 	flipInRecord(t, g, 0, "blocks", 0, 40)
-	check(t, signer.ReadRemains(g.Dirs[0], g.Charter, g.Keys[0], nil, func(r treasury.Remains) error {
+	check(t, signer.ReadRemains(signer.Config{Dir: g.Dirs[0], Charter: g.Charter, Keys: g.Keys[0]}, func(r treasury.Remains) error {
 		if r.Requests() == 0 {
 			t.Error("it has no request")
 		}

@@ -40,14 +40,19 @@ func bequeath(w *handover.Writer, h handover.Header, disk treasury.Remains, paid
 	return nil
 }
 
-// checkRules fails unless a handover has each treasury that the signer, the records or the ledger show, with the
-// signer's requesters and rules. A signer that has lost its folder can speak only of their count.
-func checkRules(in *handover.Reader, disk treasury.Remains, paid *Payments) error {
+// addTreasuries tells a checker's disk of those that a handover or the ledger show.
+func addTreasuries(disk treasury.Remains, paid *Payments, h handover.Header) {
+	disk.AddTreasuries(h.Treasuries)
 	for n, book := range paid.books {
 		if book.Spends > 0 || !disk.Charter().OnBitcoin() { // there anyone can pay a treasury that was never created
 			disk.AddTreasuries(uint32(n + 1))
 		}
 	}
+}
+
+// checkRules fails unless a handover has each treasury that the signer or the ledger show, with the
+// signer's requesters and rules. A signer that has lost its folder can speak only of their count.
+func checkRules(in *handover.Reader, disk treasury.Remains) error {
 	switch count := max(in.Treasuries, 1); {
 	case count < disk.Treasuries():
 		return fmt.Errorf("the handover has %d treasuries, and the group had at least %d: salvage this folder", count, disk.Treasuries())

@@ -57,7 +57,7 @@ func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Record
 
 // Found returns what a [Check] that agreed has found, from its arguments and its summary. known is the addresses that were searched.
 func Found(disk treasury.Remains, paid *Payments, s succession.Summary, known ledger.Extent) succession.Statement {
-	found := succession.Statement{Digest: s.Digest, Folder: !disk.Lost(), OnLedger: paid.head > 0, After: disk.Charter().Opening.Position}
+	found := succession.Statement{Digest: s.Digest, Original: disk.Original, OnLedger: paid.head > 0, After: disk.Charter().Opening.Position}
 	if n := len(paid.order); n > 0 {
 		found.Last = paid.order[n-1].id
 	}
@@ -92,6 +92,7 @@ func newChecker(in *handover.Reader, disk treasury.Remains, paid *Payments, reco
 	case h.Requests < own.Requests:
 		return nil, fmt.Errorf("the handover has %d requests, and this data folder has %d: salvage this one", h.Requests, own.Requests)
 	}
+	addTreasuries(disk, paid, h)
 	sent, err := records.against(disk)
 	if err = cmp.Or(err, paid.cover(disk)); err != nil {
 		return nil, err
@@ -103,7 +104,7 @@ func newChecker(in *handover.Reader, disk treasury.Remains, paid *Payments, reco
 	for _, forms := range sent.forgotten {
 		c.missing[nameOf(&forms[0])] = true
 	}
-	return c, checkRules(in, disk, paid)
+	return c, checkRules(in, disk)
 }
 
 func (c *checker) inherited(r *request.Record) bool {

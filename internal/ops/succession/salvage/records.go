@@ -7,7 +7,6 @@ import (
 
 	"quorate/client"
 	"quorate/internal/base/bitcoin"
-	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/handover"
@@ -20,6 +19,8 @@ type Records struct {
 	From []string
 	// Everywhere is the same for all treasuries. Only its names are not those of [request.Qualify].
 	Everywhere []string
+	// Later names requesters that were first listed after the signer's state.
+	Later []string
 	// FewFolders says that too few data folders are left to show all that the group decided. The records stand in for them.
 	FewFolders bool
 }
@@ -28,14 +29,6 @@ type Records struct {
 type Sent struct {
 	Requester string
 	client.Withdrawal
-}
-
-// Cover widens e to each treasury that the records name.
-func (rs Records) Cover(e *ledger.Extent) {
-	rs.eachRequester(func(requester string) {
-		n, _ := request.SplitRequester(requester)
-		e.Cover(n, 0)
-	})
 }
 
 func (rs Records) eachRequester(each func(requester string)) {
@@ -94,7 +87,7 @@ type heard struct {
 	others map[name][]handover.Content
 }
 
-// against also tells disk of the treasuries that only the records name, and of their requesters.
+// against also tells disk of the requesters that only the records name. It adds no treasury: a requester can send to any number.
 func (rs Records) against(disk treasury.Remains) (h heard, err error) {
 	known, err := rs.introduce(disk)
 	if err != nil {
@@ -126,6 +119,11 @@ func (rs Records) against(disk treasury.Remains) (h heard, err error) {
 
 // introduce returns the set of all requesters. In a treasury that the signer never knew, those are the records'.
 func (rs Records) introduce(disk treasury.Remains) (map[string]bool, error) {
+	for _, requester := range rs.Later {
+		if err := disk.AddRequester(requester); err != nil {
+			return nil, err
+		}
+	}
 	all, err := disk.Requesters()
 	known := map[string]bool{}
 	for _, requester := range all {

@@ -57,7 +57,7 @@ func TestAWalletsDefaultSequenceIsNoTag(t *testing.T) {
 	g := newGroup(latest)
 	g.spendElsewhere(thief, 900_000)
 	g.spends[0].Sequence = 0x80000000
-	if s := must(salvage.Write(new(bytes.Buffer), g.Remains(), g.payments(address(thief)), from(nil))); s.Unassigned != 0 || s.Salvage != charter.FromFolders {
+	if s := must(salvage.Write(new(bytes.Buffer), g.original(), g.payments(address(thief)), from(nil))); s.Unassigned != 0 || s.Salvage != charter.FromFolders {
 		t.Errorf("%+v", s)
 	}
 }
@@ -68,7 +68,7 @@ func TestOnBitcoinASalvageInDoubtCallsNoIDUnpaid(t *testing.T) {
 		g, records := newGroup(latest), from(sent(5000, "open"))
 		records.FewFolders = few
 		var file bytes.Buffer
-		s := must(salvage.Write(&file, g.Remains(), g.payments(), records))
+		s := must(salvage.Write(&file, g.original(), g.payments(), records))
 		c := chartertest.New(2, 2, func(c *charter.Charter) {
 			c.PlanVersion, c.Predecessor = treasury.Version, s.Predecessor
 			c.Chain = must(charter.ParseChain("1:"+strings.Repeat("ab", 32), charter.DefaultConfirmations))

@@ -42,8 +42,8 @@ func Write(to io.Writer, disk treasury.Remains, paid *Payments, records Records)
 	if err != nil {
 		return s, err
 	}
-	if header.Salvage = charter.FromFolders; records.FewFolders || disk.Lost() || paid.forgotten() {
-		header.Salvage = charter.InDoubt
+	if header.Salvage = charter.InDoubt; disk.Original && !records.FewFolders && !paid.forgotten() {
+		header.Salvage = charter.FromFolders
 	}
 	outcomes := judge(disk, paid, open, sent)
 	header.Unassigned = paid.unassigned(slices.Concat(header.Unassigned, paid.late))

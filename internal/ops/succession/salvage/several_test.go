@@ -74,7 +74,7 @@ func TestSeveralTreasuriesKeepTheirOwnIDs(t *testing.T) {
 	g.payIn(3, "refused", 1e9)
 	next := g
 	for range 2 {
-		next = next.succeed(t, next.Remains(), nil)
+		next = next.succeed(t, next.original(), nil)
 		next.fundFrom(1)
 		for n := range uint32(3) {
 			next.wantSameIn(t, g, n, "same", 5000)
@@ -160,7 +160,7 @@ func TestTheCheckRefusesAHandoverThatLacksAFoldersVote(t *testing.T) {
 		g.grow(1)
 		var file bytes.Buffer
 		before := g.payments()
-		must(salvage.Write(&file, g.backup(), g.payments(), from(nil)))
+		must(salvage.Write(&file, g.original(), g.payments(), from(nil)))
 		vote(g)
 		if _, err := salvage.Check(&file, g.backup(), before, from(nil)); err == nil {
 			t.Errorf("it passed without %s", name)
@@ -187,8 +187,8 @@ func TestASuccessorWithNoFolderIsSalvagedFromItsOwnHandover(t *testing.T) {
 	first.grow(1)
 	first.payIn(1, "inherited", 5000)
 	var file bytes.Buffer
-	must(salvage.Write(&file, first.backup(), first.payments(), from(nil)))
-	second := first.succeed(t, first.Remains(), nil)
+	must(salvage.Write(&file, first.original(), first.payments(), from(nil)))
+	second := first.succeed(t, first.original(), nil)
 	second.fundFrom(1)
 	second.payIn(1, "own", 6000)
 	if _, err := treasury.NoRemains(memstore.New().State, second.Group.Charter, nil); err == nil {
@@ -197,4 +197,40 @@ func TestASuccessorWithNoFolderIsSalvagedFromItsOwnHandover(t *testing.T) {
 	third := second.succeed(t, must(treasury.NoRemains(memstore.New().State, second.Group.Charter, &file)), sentIn(1, 6000, "own"))
 	third.wantSameIn(t, first, 1, "inherited", 5000)
 	third.wantSameIn(t, second, 1, "own", 6000)
+}
+
+func (g *group) original() treasury.Remains {
+	disk := g.backup()
+	disk.Original = true
+	return disk
+}
+
+func TestOnlyAnOriginalFolderEndsTheDoubt(t *testing.T) {
+	g := newGroup(latest)
+	g.grow(1)
+	for _, disk := range []treasury.Remains{g.original(), g.backup(), g.lost()} {
+		s := must(salvage.Write(new(bytes.Buffer), disk, g.payments(), from(nil)))
+		if (s.Salvage == charter.FromFolders) != disk.Original || salvage.Found(disk, g.payments(), s, nil).Original != disk.Original {
+			t.Errorf("original: %v, lost: %v; the salvage is %s", disk.Original, disk.Lost(), s.Salvage)
+		}
+	}
+}
+
+func TestNoRecordAddsATreasury(t *testing.T) {
+	g := newGroup(latest)
+	g.grow(1)
+	var file bytes.Buffer
+	must(salvage.Write(&file, g.original(), g.payments(), from(nil)))
+	stray := []string{request.Qualify(2, chartertest.RequesterName)}
+	for _, records := range []salvage.Records{from(sentIn(900, 5000, "stray")), {From: stray}, {Later: stray}} {
+		for _, disk := range []func() treasury.Remains{g.original, g.lost} {
+			_, writing := salvage.Write(new(bytes.Buffer), disk(), g.payments(), records)
+			_, checking := salvage.Check(bytes.NewReader(file.Bytes()), disk(), g.payments(), records)
+			for _, err := range []error{writing, checking} {
+				if e, _ := errors.AsType[treasury.NoSuchTreasury](err); e.Count != 2 {
+					t.Errorf("%+v: %v", records, err)
+				}
+			}
+		}
+	}
 }

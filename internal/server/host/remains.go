@@ -1,0 +1,17 @@
+package host
+
+import (
+	"quorate/internal/core/treasury"
+	"quorate/internal/identity/keys"
+	"quorate/internal/server/config"
+	"quorate/internal/server/signer"
+)
+
+// ReadRemains is [signer.ReadRemains] for a seat's [Folder]. One that a fleet's move left behind counts as a copy.
+func ReadRemains(c *config.Config, seat config.Seat, k *keys.Signer, folder string, read func(treasury.Remains) error) error {
+	member, _ := k.Place(seat.Charter)
+	return signer.ReadRemains(signer.Config{
+		Charter: seat.Charter, Keys: k, Dir: folder,
+		Accept: noteMoves(folder, seat, member), Backup: signer.Backup{Store: BackupPlace(c, seat, member).Store},
+	}, read)
+}
