@@ -60,6 +60,15 @@ func (b *addressBook) load(kv store.Reader) error {
 		b.watchers[string(key[1:])], err = decodeWatcher(value)
 		return err
 	})
+	if err == nil {
+		err = scan(kv, []byte{eraSpace}, []byte{eraSpace + 1}, func(key, value []byte) error {
+			w, in := b.watchers[string(key[1:])], codec.NewReader(value)
+			if w != nil {
+				w.since = uint32(in.Uvarint())
+			}
+			return in.Close()
+		})
+	}
 	if err != nil {
 		return err
 	}
@@ -76,6 +85,10 @@ func (b *addressBook) add(s *shipment) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	w, first := b.watchers[s.group], b.count
+	if first < w.since {
+		b.count += uint32(len(s.tags))
+		return
+	}
 	for _, sp := range s.spans {
 		b.spans = append(b.spans, span{w, sp.place, first, sp.count})
 		w.extents[sp.place.Treasury], first = sp.place.Child()+sp.count, first+sp.count
@@ -96,6 +109,24 @@ func (b *addressBook) add(s *shipment) {
 	}
 }
 
+// enrol gives a group a new watcher, with no addresses, and notes that in a batch. Any earlier one's are watched no more.
+func (b *addressBook) enrol(witness []byte, chainCode [32]byte, batch *store.Batch) (*watcher, error) {
+	stored := slices.Concat(chainCode[:], witness)
+	w, err := decodeWatcher(stored)
+	if err != nil {
+		return nil, err
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if old := b.watchers[string(w.script)]; old != nil {
+		old.replaced, w.since = true, b.count
+		batch.Set(append([]byte{eraSpace}, w.script...), w.era())
+	}
+	b.watchers[string(w.script)] = w
+	batch.Set(append([]byte{watcherSpace}, w.script...), stored)
+	return w, nil
+}
+
 func (b *addressBook) firstSlot(tag protocol.Tag) int {
 	return int(uint64(tag) * uint64(len(b.slots)) >> 32)
 }
@@ -113,14 +144,14 @@ func (b *addressBook) tagged(script []byte, wanted func(*watcher, protocol.Place
 	b.mu.RLock()
 	defer b.mu.RUnlock()
 	tag := protocol.TagOf(script)
-	for i := b.firstSlot(tag); b.count > 0 && b.slots[i] != 0; i = (i + 1) % len(b.slots) {
+	for i := b.firstSlot(tag); len(b.slots) > 0 && b.slots[i] != 0; i = (i + 1) % len(b.slots) {
 		if protocol.Tag(b.slots[i]>>32) != tag {
 			continue
 		}
 		number := uint32(b.slots[i]) - 1
 		at, _ := slices.BinarySearchFunc(b.spans, number, func(sp span, number uint32) int { return cmp.Compare(sp.first+sp.count-1, number) })
 		sp := b.spans[at]
-		if sp.place.Index += number - sp.first; wanted(sp.watcher, sp.place) {
+		if sp.place.Index += number - sp.first; !sp.watcher.replaced && wanted(sp.watcher, sp.place) {
 			return sp.watcher, sp.place
 		}
 	}

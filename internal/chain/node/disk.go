@@ -23,7 +23,7 @@ const (
 	sequenceSpace = 'q' // nothing: the outbox's next sequence
 	placedSpace   = 'd' // script: nothing; a directory has placed the address on this node
 	bindingSpace  = 'm' // script, hash of a deposit's id: the hash of its content
-	holderSpace   = 'g' // script: the fingerprint of the charter that holds the address
+	holderSpace   = 'g' // script: the note of which charter holds the address
 	retiredSpace  = 'x' // nothing: no less than the number of any account that has left the node
 
 	deliverySpace   = 'D' // its number: a nonce, and coins that another node has taken
@@ -31,7 +31,8 @@ const (
 	bookmarkSpace   = 'B' // a script that stands for another node: its bookmark
 
 	watcherSpace   = 'v' // script: the group's chain code, and its witness script
-	linkSpace      = 'y' // link: nothing; all ranges up to it are watched
+	linkSpace      = 'y' // link: the era of the watcher that has all ranges up to it
+	eraSpace       = 'V' // script: the number of the first address that is not a replaced watcher's
 	tagSpace       = 'k' // the number of its first address: a shipment
 	unclaimedSpace = 'l' // the outbox's sequence after a write: the scripts that it has kept coins for
 	collectedSpace = 'j' // another node's address, or nothing: the progress of its collector

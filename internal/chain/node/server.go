@@ -104,6 +104,7 @@ func (n *Node) handler(loopback bool) http.Handler {
 	handle(http.MethodGet, protocol.Totals, n.serveTotals)
 	handle(http.MethodGet, protocol.Holder, n.serveHolder)
 	handle(http.MethodPost, protocol.Holder, n.serveSwapHolder)
+	handle(http.MethodPost, protocol.Hold, n.serveClaimHolder)
 	handle(http.MethodGet, protocol.Transactions, n.serveTransactions)
 	handle(http.MethodGet, protocol.Transactions+"/{txid}", n.serveTransaction)
 	handle(http.MethodGet, protocol.Books, n.serveBooks)
@@ -187,6 +188,11 @@ func (n *Node) serveFeed(c *call) error {
 	after, err := c.position("after")
 	if err != nil {
 		return err
+	}
+	if w, addresses := n.addresses.watcherOf(c.account.script); addresses > 0 {
+		if own := c.URL.Query().Get(protocol.ChainCode); own != "" && own != hex.EncodeToString(w.chainCode[:]) {
+			return errors.New(errOtherChainCode.Error()) // no refusal, since the members' claims may end it
+		}
 	}
 	found, err := n.pointAt(c.account, after)
 	if err != nil {

@@ -5,6 +5,7 @@ package node
 // faulty. So they alone can't put a coin that the plan doesn't know in the feed, and the others suffice without them.
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -25,7 +26,7 @@ const (
 	// shipmentSize is how many are derived and stored at a time.
 	shipmentSize = protocol.MaxList / 4
 
-	errOtherChainCode = refusal("this address belongs to a group with another charter, whose further addresses are watched; a new group needs new keys")
+	errOtherChainCode = refusal("this address belongs to a group with another charter; a new group needs new keys, and one that was founded anew needs more of its signers to start")
 )
 
 // watching is the votes for ranges. A vote lasts as long as its call, so none is stored, and strangers' need no limit.
@@ -33,7 +34,7 @@ type watching struct {
 	mu      sync.Mutex
 	votes   map[string][]*vote // by group
 	taking  map[string]bool    // the groups whose ranges are being derived
-	storing sync.Mutex         // held to number addresses
+	storing sync.Mutex         // held to number addresses, or to replace a watcher
 	widened beacon
 }
 
@@ -58,10 +59,10 @@ func (n *Node) serveWatch(c *call) error {
 	if err != nil {
 		return refusal(err.Error())
 	}
-	if held, addresses := n.addresses.watcherOf(c.script); addresses > 0 && held.chainCode != w.ChainCode {
+	if o, _ := n.readNote(c.script); n.isAnothers(c.script, &o, w.ChainCode) { // a damaged note stops no deposits
 		return errOtherChainCode
 	}
-	known, err := n.hasLink(w.After)
+	known, err := n.hasLink(c.script, w.After)
 	taken := 0
 	if err = cmp.Or(err, n.checkHere(c.script)); known && err == nil {
 		taken, err = n.vote(c.Context(), &w, &v, enough)
@@ -73,9 +74,10 @@ func (n *Node) serveWatch(c *call) error {
 }
 
 // hasLink reports whether the node watches all the ranges up to a link.
-func (n *Node) hasLink(link protocol.Link) (bool, error) {
+func (n *Node) hasLink(group []byte, link protocol.Link) (bool, error) {
+	w, _ := n.addresses.watcherOf(group)
 	mark, err := n.kv.Get(linkKey(link))
-	return mark != nil || link == protocol.Link{}, n.unreadable(err)
+	return mark != nil && bytes.Equal(mark, w.era()) || link == protocol.Link{}, n.unreadable(err)
 }
 
 // vote counts a member's widening, and returns how many of its ranges are watched: as soon as any is, or after a heartbeat.
@@ -95,7 +97,7 @@ func (n *Node) vote(ctx context.Context, w *protocol.Widening, v *protocol.Vouch
 	for {
 		widened := n.watching.widened.next()
 		for ; taken < len(links); taken++ {
-			if has, err := n.hasLink(links[taken]); err != nil {
+			if has, err := n.hasLink(group, links[taken]); err != nil {
 				return 0, err
 			} else if !has {
 				break
@@ -190,42 +192,62 @@ func (n *Node) take(witness []byte, chainCode [32]byte, ranges []ledger.Range, l
 			deriving.Go(func() { round[i].tags = w.tags(round[i].spans) })
 		}
 		deriving.Wait()
-		if err := n.ship(round); err != nil || n.ctx.Err() != nil {
+		if shipped, err := n.ship(w, round); !shipped || n.ctx.Err() != nil {
 			return err
 		}
 		clear(round)
 	}
 	var batch store.Batch
 	for _, link := range links {
-		batch.Set(linkKey(link), []byte{})
+		batch.Set(linkKey(link), w.era())
 	}
 	return n.kv.Write(&batch)
 }
 
-// enrol returns a group's watcher, or nil if it has addresses from another chain code.
+// enrol returns a group's watcher, or nil if its address is another charter's.
 func (n *Node) enrol(witness []byte, chainCode [32]byte) (*watcher, error) {
-	if held, addresses := n.addresses.watcherOf(bitcoin.P2WSH(witness)); held != nil && held.chainCode == chainCode {
+	n.holders.mu.Lock()
+	defer n.holders.mu.Unlock()
+	script := bitcoin.P2WSH(witness)
+	if held, _ := n.addresses.watcherOf(script); held != nil && held.chainCode == chainCode {
 		return held, nil
-	} else if addresses > 0 {
+	} else if o, _ := n.readNote(script); n.isAnothers(script, &o, chainCode) {
 		return nil, nil
 	}
-	stored := slices.Concat(chainCode[:], witness)
-	w, err := decodeWatcher(stored)
+	var batch store.Batch
+	w, err := n.addresses.enrol(witness, chainCode, &batch)
 	if err != nil {
 		return nil, err
 	}
-	n.addresses.mu.Lock()
-	n.addresses.watchers[string(w.script)] = w
-	n.addresses.mu.Unlock()
-	var batch store.Batch
-	batch.Set(append([]byte{watcherSpace}, w.script...), stored)
 	return w, n.kv.Write(&batch)
 }
 
-// ship puts addresses in the book. They are durable first: no other node keeps a coin that was claimed for one.
-func (n *Node) ship(shipments []shipment) error {
+// replaceWatcher ends the watch on addresses from another chain code, unless they have coins. Later payments to them wait
+// like those to any unknown address. The caller holds n.holders.mu until it has written the batch.
+func (n *Node) replaceWatcher(a *account, chainCode [32]byte, batch *store.Batch) error {
+	old, _ := n.addresses.watcherOf(a.script)
+	if old == nil || old.chainCode == chainCode {
+		return nil
+	}
 	n.watching.storing.Lock()
 	defer n.watching.storing.Unlock()
+	a.depositing.Lock()
+	defer a.depositing.Unlock()
+	if err := a.checkNoFurtherCoins(); err != nil {
+		return err
+	}
+	_, err := n.addresses.enrol(old.witness, chainCode, batch)
+	return err
+}
+
+// ship puts addresses in the book. They are durable first: no other node keeps a coin that was claimed for one.
+// It does nothing if their watcher has been replaced.
+func (n *Node) ship(w *watcher, shipments []shipment) (shipped bool, err error) {
+	n.watching.storing.Lock()
+	defer n.watching.storing.Unlock()
+	if present, _ := n.addresses.watcherOf(w.script); present != w {
+		return false, nil
+	}
 	var batch store.Batch
 	first := n.addresses.size()
 	for _, s := range shipments {
@@ -233,13 +255,13 @@ func (n *Node) ship(shipments []shipment) error {
 		first += uint64(len(s.tags))
 	}
 	if err := cmp.Or(n.kv.Write(&batch), n.kv.Sync()); err != nil {
-		return err
+		return false, err
 	}
 	for i := range shipments {
 		n.addresses.add(&shipments[i])
 	}
 	n.watching.widened.raise()
-	return nil
+	return true, nil
 }
 
 // pack cuts spans into shipments, which lack their tags.
@@ -262,10 +284,7 @@ func pack(group string, spans []span) (shipments []shipment) {
 func (n *Node) awaitWatched(ctx context.Context, group []byte, labels protocol.Labels) error {
 	for {
 		widened := n.watching.widened.next()
-		for len(labels) > 0 && labels[0].Place.Needs() < n.addresses.extent(group, labels[0].Place.Treasury) {
-			labels = labels[1:]
-		}
-		if len(labels) == 0 {
+		if labels = n.skipWatched(group, labels); len(labels) == 0 {
 			return nil
 		}
 		select {
@@ -274,4 +293,22 @@ func (n *Node) awaitWatched(ctx context.Context, group []byte, labels protocol.L
 			return context.Cause(ctx)
 		}
 	}
+}
+
+// skipWatched returns the labels from the first whose place a group doesn't watch.
+func (n *Node) skipWatched(group []byte, labels protocol.Labels) protocol.Labels {
+	for len(labels) > 0 && labels[0].Place.Needs() < n.addresses.extent(group, labels[0].Place.Treasury) {
+		labels = labels[1:]
+	}
+	return labels
+}
+
+// stillWatches reports whether a deposit's labels hold, since its group's watcher may have been replaced.
+func (n *Node) stillWatches(group []byte, d *deposit) bool {
+	if w, _ := n.addresses.watcherOf(group); w == nil || w.since == 0 {
+		return true
+	} else if d.single {
+		return n.addresses.resembles(d.script, w, d.labels[0].Place)
+	}
+	return len(n.skipWatched(group, d.labels)) == 0
 }

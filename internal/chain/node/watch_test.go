@@ -203,7 +203,7 @@ func TestOnlyTheCharterThatWatchesCanHoldTheAddress(t *testing.T) {
 	if holder, err := r.client.SwapHolder(t.Context(), g.Script(), none, own); holder != own {
 		t.Errorf("a stranger's note stands: %x, %v", holder, err)
 	}
-	if _, err := r.client.SwapHolder(t.Context(), g.Script(), own, other); err == nil {
+	if r.swap(t, g, own, other) != own {
 		t.Error("a stranger took the address")
 	}
 }

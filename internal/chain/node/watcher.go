@@ -1,6 +1,7 @@
 package node
 
 import (
+	"encoding/binary"
 	"runtime"
 	"slices"
 	"sync"
@@ -15,11 +16,13 @@ type watcher struct {
 	witness   []byte // likewise
 	chainCode [32]byte
 	deriver   *bitcoin.Deriver
+	since     uint32   // the group's addresses with lower numbers are those of charters that it has replaced
 	homes     sync.Map // their scripts, by the first treasury of each [homesAtOnce]: nearly every spend has change
 
 	// The address book's lock guards these.
-	extents map[uint32]uint32 // by treasury: the first index that is not watched
-	count   uint64
+	extents  map[uint32]uint32 // by treasury: the first index that is not watched
+	count    uint64
+	replaced bool
 }
 
 func decodeWatcher(stored []byte) (w *watcher, err error) {
@@ -28,6 +31,14 @@ func decodeWatcher(stored []byte) (w *watcher, err error) {
 	w.script = bitcoin.P2WSH(w.witness)
 	w.deriver, err = bitcoin.NewDeriver(w.witness, w.chainCode)
 	return w, err
+}
+
+// era tells a watcher from those that it has replaced. A group's first has an empty one, as has nil.
+func (w *watcher) era() []byte {
+	if w == nil || w.since == 0 {
+		return []byte{}
+	}
+	return binary.AppendUvarint(nil, uint64(w.since))
 }
 
 // homesAtOnce is how many homes are derived together, which takes a tenth of the time for each.

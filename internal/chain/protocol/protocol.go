@@ -32,6 +32,7 @@ const (
 	Deposit      = "/deposit"
 	Delivered    = "/delivered"
 	Holder       = "/holder"
+	Hold         = "/hold"
 	Books        = "/books"
 	Watch        = "/watch"
 	Unclaimed    = "/unclaimed"
@@ -44,6 +45,9 @@ const Settled = "settled"
 
 // Labelled, as a parameter of [Feed], asks for the deposits' labels.
 const Labelled = "labels"
+
+// ChainCode, as a parameter of [Feed], has the follower's in hex. It gets no feed whose labels mean another charter's addresses.
+const ChainCode = "chain"
 
 const (
 	// MaxBody bounds a request's body, and a frame.

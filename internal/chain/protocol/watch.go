@@ -10,6 +10,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/core/ledger"
+	"quorate/internal/identity/charter"
 )
 
 const (
@@ -34,7 +35,7 @@ func Vouch(witness []byte, key bitcoin.PrivateKey, note []byte) Voucher {
 }
 
 // Check fails unless one of an address's keys has signed the note. It returns how many keys it
-// takes to be sure of an honest one: as many as can keep the others from spending.
+// takes to be sure of an honest one, which is never more than can spend, or than a quorum.
 func (v *Voucher) Check(script, note []byte) (enough int, err error) {
 	threshold, keys, ok := bitcoin.ParseMultisig(v.Witness)
 	switch {
@@ -43,7 +44,8 @@ func (v *Voucher) Check(script, note []byte) (enough int, err error) {
 	case !slices.Contains(keys, v.Key) || !v.Key.VerifyNote(slices.Concat(script, note), v.Signature):
 		return 0, errors.New("none of this address's keys has signed the call")
 	}
-	return len(keys) - threshold + 1, nil
+	group := charter.Charter{Threshold: threshold, Members: make([]charter.Member, len(keys))}
+	return group.WeakQuorum(), nil
 }
 
 // Append appends the voucher.

@@ -68,6 +68,9 @@ func (t *treasury) Follow(ctx context.Context, after ledger.Point, each func(led
 		return err
 	}
 	call := fmt.Sprintf("%s?after=%d&%s", protocol.Feed, after.Position, protocol.Labelled)
+	if member := &t.watch.member; member.Witness != nil {
+		call += fmt.Sprintf("&%s=%x", protocol.ChainCode, member.ChainCode)
+	}
 	defer t.keepWatching(ctx)()
 	err := t.client.stream(ctx, t.script, call, protocol.Silence, accept, func(r *codec.Reader) error {
 		frame := protocol.ReadUpdate(r)

@@ -14,7 +14,8 @@ import (
 	"quorate/internal/core/ledger"
 )
 
-const widenRetry = 100 * time.Millisecond
+// How long a signer waits to ask again, after no answer and after a refusal.
+const widenRetry, refusedRetry = 100 * time.Millisecond, protocol.Heartbeat
 
 // watch is the plan's list of ranges, and how much of it the node has. The node takes a range once enough members have
 // asked for it. After a start, one call that names the whole list finds out whether there is anything to send.
@@ -56,13 +57,14 @@ func (t *treasury) Ordered(_ uint64, ranges func(from int) []ledger.Range) {
 
 // keepWatching sends the node each new range until stop is called. If the node refuses one, the feed
 // goes on without it, and Settle fails: the addresses that are watched stay of use, and no request is refused for funds.
+// It goes on asking, since a refusal can end: a group that was founded anew gets its address only once enough signers have started.
 func (t *treasury) keepWatching(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	w := t.watch
 	w.stale.Store(true)
 	var sending sync.WaitGroup
 	sending.Go(func() {
-		for ctx.Err() == nil {
+		for refusal := ""; ctx.Err() == nil; {
 			w.mu.Lock()
 			grown := w.grown
 			w.mu.Unlock()
@@ -70,8 +72,14 @@ func (t *treasury) keepWatching(ctx context.Context) (stop func()) {
 				sleep.For(ctx, widenRetry)
 				continue
 			} else if err != nil {
-				w.member.Refused(err)
+				if err.Error() != refusal && ctx.Err() == nil {
+					w.member.Refused(err)
+				}
+				refusal = err.Error()
+				sleep.For(ctx, refusedRetry)
+				continue
 			}
+			refusal = ""
 			select {
 			case <-grown:
 			case <-ctx.Done():

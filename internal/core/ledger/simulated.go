@@ -87,6 +87,13 @@ type Vouching interface {
 	VouchAs(Member)
 }
 
+// Claiming is a [Node] on which only an address's members can replace its holder.
+type Claiming interface {
+	// ClaimHolder is a member's word that it runs the charter to, in place of from. That is to as well, if its founding
+	// replaced no other. It returns the holder, which changes once more members have said so than can be faulty.
+	ClaimHolder(ctx context.Context, member Member, from, to [32]byte) ([32]byte, error)
+}
+
 // Member is what one of a group's signers needs, to speak for the group's addresses.
 type Member struct {
 	Witness   []byte   // the witness script of the charter's address

@@ -77,13 +77,14 @@ func found(ctx context.Context, folder string, seat config.Seat, log *slog.Logge
 			return err
 		}
 	}
-	if err := claimAddress(ctx, client, seat.Charter, seat.OtherGroupEnded); err != nil {
+	facts := store.Changes{factMoves: encodeMoves(seat.Moves())}
+	if err := claimAddress(ctx, client, seat.Charter, seat.OtherGroupEnded, facts); err != nil {
 		return err
 	}
 	due := every(progressInterval)
 	importing.Lock()
 	err = signer.Found(ctx, folder, seat.Charter, signer.Founding{
-		Ledger: pool, Handover: handover, Facts: store.Changes{factMoves: encodeMoves(seat.Moves())},
+		Ledger: pool, Handover: handover, Facts: facts,
 		Progress: func(coins uint64) {
 			if due() {
 				log.Info("importing the opening coins", "coins", coins)

@@ -86,6 +86,7 @@ func (h *host) start(groups []group, found bool) {
 			Room:          h.room,
 			BackupShared:  &h.backupShared,
 		}
+		claimant := newClaimant(node, &c)
 		starting.Go(func() error {
 			if g.err == nil && found && checkBlank(folder) == nil {
 				g.founding, g.err = h.beginFounding(folder, g.seat, c.Log), errFounding
@@ -99,7 +100,7 @@ func (h *host) start(groups []group, found bool) {
 			if g.err != nil {
 				c.Log.Error("the group could not start", "error", g.err)
 			} else {
-				go h.watch(g, func(ctx context.Context) { renewClaim(ctx, node, c.Charter, c.Log) })
+				go h.watch(g, func(ctx context.Context) { claimant.renew(ctx, g.signer) })
 			}
 			h.groups.put(g)
 			return nil

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/base/sleep"
+	"quorate/internal/base/store"
 	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
+	"quorate/internal/server/signer"
 )
 
 // An address depends only on the wallet keys and the threshold, so two charters from the same cards share their
@@ -53,8 +55,12 @@ func errHeldBy(holder [32]byte, c *charter.Charter) error {
 	return fmt.Errorf("%s is the address of the group with the charter %x: %w", c.Address(), holder, ErrAddressTaken)
 }
 
-// claimAddress makes c the holder of its address. It displaces another only if that one's group has ended.
-func claimAddress(ctx context.Context, node ledger.Node, c *charter.Charter, otherEnded bool) (err error) {
+// factReplaced has the holder of the address at a founding whose operator said that its group had ended.
+const factReplaced store.Fact = "host/replaced"
+
+// claimAddress makes c the holder of its address. It displaces another only if that one's group has ended. On the simulated
+// ledger that takes the members' keys, which a founding lacks, so it leaves a fact for the [claimant].
+func claimAddress(ctx context.Context, node ledger.Node, c *charter.Charter, otherEnded bool, facts store.Changes) (err error) {
 	var from [32]byte
 	if otherEnded {
 		if from, err = holderOf(ctx, node, c); err != nil {
@@ -62,20 +68,69 @@ func claimAddress(ctx context.Context, node ledger.Node, c *charter.Charter, oth
 		}
 	}
 	holder, err := node.SwapHolder(ctx, c.Wallet().Script(), from, c.Fingerprint())
-	if err == nil && holder != c.Fingerprint() {
+	if err != nil || holder == c.Fingerprint() {
+		return err
+	}
+	if _, later := node.(ledger.Claiming); !later || !otherEnded {
 		return errHeldBy(holder, c)
 	}
-	return err
+	facts[factReplaced] = holder[:]
+	return nil
 }
 
-// renewClaim is for a signer that starts, since its group may be older than the node's notes. It returns once the
-// node has answered, or ctx ends. The signer runs whatever the answer is: anyone can write a note.
-func renewClaim(ctx context.Context, node ledger.Node, c *charter.Charter, log *slog.Logger) {
-	err := claimAddress(ctx, node, c, false)
+// claimant claims a running signer's address for its charter.
+type claimant struct {
+	node     ledger.Node
+	config   *signer.Config
+	replaced atomic.Pointer[[32]byte]
+}
+
+// newClaimant has the signer's start show it the folder's facts.
+func newClaimant(node ledger.Node, config *signer.Config) *claimant {
+	c, accept := &claimant{node: node, config: config}, config.Accept
+	c.replaced.Store(new(config.Charter.Fingerprint()))
+	config.Accept = func(disk store.Disk) error {
+		if stored := disk.Facts.Get(factReplaced); len(stored) == 32 {
+			c.replaced.Store(new([32]byte(stored)))
+		}
+		return accept(disk)
+	}
+	return c
+}
+
+// renew returns once the node has answered, or ctx ends. The signer runs whatever the answer is.
+func (c *claimant) renew(ctx context.Context, s *signer.Signer) {
+	err := c.claim(ctx, s)
 	for errors.Is(err, ledger.ErrNoAnswer) && sleep.For(ctx, claimRetry) {
-		err = claimAddress(ctx, node, c, false)
+		err = c.claim(ctx, s)
 	}
 	if err != nil && ctx.Err() == nil {
-		log.Warn("the ledger node doesn't note this charter as the holder of its address", "error", err)
+		c.config.Log.Warn("the ledger node doesn't note this charter as the holder of its address", "error", err)
 	}
+}
+
+func (c *claimant) claim(ctx context.Context, s *signer.Signer) error {
+	own := c.config.Charter
+	unsigned := claimAddress(ctx, c.node, own, false, nil) // the group may be older than the node's notes
+	node, claiming := c.node.(ledger.Claiming)
+	if !claiming || errors.Is(unsigned, ledger.ErrNoAnswer) {
+		return unsigned
+	}
+	for s.Keys() == nil { // it began empty, so its charter may be one that no founding would take
+		if !sleep.For(ctx, ledgerRetry) {
+			return ctx.Err()
+		}
+	}
+	from, member := *c.replaced.Load(), ledger.Member{Witness: own.Wallet().WitnessScript(), Key: c.config.Keys.Wallet}
+	holder, err := node.ClaimHolder(ctx, member, from, own.Fingerprint())
+	switch {
+	case errors.Is(err, ledger.ErrNotFound): // a node of release 0.5.0
+		return unsigned
+	case err != nil || holder == own.Fingerprint():
+		return err
+	case holder != from:
+		return errHeldBy(holder, own)
+	}
+	c.config.Log.Info("the address passes to this charter once enough of its signers have started", "signers", own.WeakQuorum())
+	return nil
 }

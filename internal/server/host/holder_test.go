@@ -1,59 +1,83 @@
 package host_test
 
 import (
+	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"quorate/client"
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/chain/remote"
+	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
 	"quorate/internal/lab/local"
 	"quorate/internal/ops/fleet"
+	"quorate/internal/server/api/apitest"
 	"quorate/internal/server/config"
 	"quorate/internal/server/host"
 )
 
-func TestOneCharterHoldsAnAddress(t *testing.T) {
-	c := start(t, local.Options{Binary: binary})
-	loaded, err := config.Load(fleet.ConfigFile(c.dir, c.Signer(0).Name()), t.TempDir())
-	must(t, err)
-	seat := loaded.Seats[0]
-	live, draft := seat.Charter, *seat.Charter
-	draft.Policy.MaxAmount++
-	seat.Charter, err = charter.New(draft)
-	must(t, err)
-	node, script := remote.New(seat.Ledger.Address, seat.Ledger.Key), live.Wallet().Script()
-	defer node.Close()
-	forget := func(holder *charter.Charter) {
-		left, err := node.SwapHolder(c.ctx, script, holder.Fingerprint(), [32]byte{})
-		if err != nil || left != [32]byte{} {
-			t.Fatalf("the holder is %x: %v", left, err)
-		}
-	}
-	found := func() error { return host.Found(c.ctx, loaded, seat, slog.New(slog.DiscardHandler)) }
-	taken := func() bool { return errors.Is(host.CheckAddress(c.ctx, node, seat.Charter), host.ErrAddressTaken) }
+// noteless is a node from before there were notes of holders.
+type noteless struct{ ledger.Node }
 
+func (noteless) Holder(context.Context, []byte) (none [32]byte, _ error) { return none, nil }
+
+func TestOneCharterHoldsAnAddress(t *testing.T) {
+	c := start(t, local.Options{Binary: binary, Addresses: 10})
+	first := c.Directory().Treasuries[0]
+	draft := *first.Charter
+	draft.Policy.MinAmount++
+	second, err := charter.New(draft)
+	must(t, err)
+	node := remote.New(first.Ledger.Address, first.Ledger.Key)
+	defer node.Close()
+	found := func(p *local.Process, data string, otherEnded bool) error {
+		loaded, err := config.Load(fleet.ConfigFile(c.dir, p.Name()), data)
+		must(t, err)
+		seat := loaded.Seats[0]
+		seat.Charter, seat.OtherGroupEnded = second, otherEnded
+		return host.Found(c.ctx, loaded, seat, slog.New(slog.DiscardHandler))
+	}
+
+	// A refusal for funds waits until the deposit addresses are watched.
+	tooMuch := client.Withdrawal{ID: "much", Address: apitest.Address(1), Amount: 1e9}
+	if result, err := c.connect("t0").Withdraw(c.ctx, tooMuch, client.Confirmed); result.Status != client.Refused {
+		t.Fatal(result, err)
+	}
 	must(t, c.Ledger(0).Kill())
 	must(t, c.Ledger(0).Restart())
-	if err := found(); !errors.Is(err, host.ErrAddressTaken) {
+	if err := found(c.Signer(0), t.TempDir(), false); !errors.Is(err, host.ErrAddressTaken) {
 		t.Fatalf("before the live group has spent: %v", err)
 	}
+	must(t, found(c.Signer(0), t.TempDir(), true))
+	if err := host.CheckAddress(c.ctx, node, first.Charter); err != nil {
+		t.Fatalf("a founding, which has no key, took the address: %v", err)
+	}
 
-	forget(live) // as for a group that an earlier release founded
-	must(t, c.Signer(0).Kill())
-	must(t, c.Signer(0).Restart())
-	c.eventually("a signer that starts claims its address", taken)
-
-	seat.OtherGroupEnded = true
-	must(t, found())
-
-	forget(seat.Charter)
+	for _, p := range c.Signers() {
+		must(t, p.Kill())
+		must(t, os.RemoveAll(p.DataDir()))
+		must(t, found(p, "", true))
+	}
+	must(t, filepath.WalkDir(c.dir, func(path string, _ fs.DirEntry, _ error) error {
+		if filepath.Base(path) == filepath.Base(first.CharterFile) {
+			return errors.Join(os.Remove(path), second.Save(path))
+		}
+		return nil
+	}))
+	for _, p := range c.Signers() {
+		must(t, p.Restart())
+	}
 	c.pay("t0", "first")
-	if !taken() {
-		t.Error("an address that has spent is free")
+	must(t, host.CheckAddress(c.ctx, node, second))
+	if err := host.CheckAddress(c.ctx, noteless{node}, first.Charter); !errors.Is(err, host.ErrAddressTaken) {
+		t.Errorf("an address that has spent is free: %v", err)
 	}
 }
 
