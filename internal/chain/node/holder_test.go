@@ -184,3 +184,12 @@ func TestAGroupWhoseDepositAddressWasPaidCanBeFoundedAnew(t *testing.T) {
 		t.Errorf("the second charter is refused: %v", err)
 	}
 }
+
+// A founding has no key, so its call looks like the stranger's.
+func TestAStrangerCannotClaimAnAddressBeforeItsFounding(t *testing.T) {
+	knownbug.Expect(t, "the stranger's note stands")
+	r, g := run(t, Config{}), newGroup(t, 1)
+	if r.swap(t, g, [32]byte{}, thirdCharter); r.swap(t, g, [32]byte{}, firstCharter) != firstCharter {
+		t.Error("the stranger's note stands")
+	}
+}
