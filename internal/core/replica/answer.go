@@ -6,6 +6,7 @@ import (
 
 	"quorate/internal/core/order"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
 )
 
 // A second look may take this long, or this many rounds if that is longer, before the client is told
@@ -26,7 +27,7 @@ func (a *answerer) ordered(now time.Time, p *proposal, epoch uint64, answers [][
 		c.merge(answers[i])
 		again := now.Add(lookPause)
 		if c.lookBy.IsZero() { // counted from here, or a long queue would leave no time for a second look
-			c.lookBy = order.Earliest(now.Add(max(lookTime, lookRounds*a.order.RoundTime())), c.deadline.Add(-lookTime/2))
+			c.lookBy = order.Earliest(now.Add(a.lookSpan()), c.deadline.Add(-lookTime/2))
 			c.firstLook, again = epoch, now
 		}
 		if slices.ContainsFunc(c.answers, undecided) && now.Before(c.lookBy) {
@@ -54,7 +55,7 @@ func (a *answerer) lookAgain(now time.Time) {
 	a.undecided = slices.DeleteFunc(a.undecided, func(l secondLook) bool {
 		switch {
 		case l.finished():
-		case a.treasury.Decidable(l.epoch, l.answers) && a.Reached(now, l.notBefore):
+		case a.treasury.Decidable(l.epoch, l.answers) && a.Reached(now, l.notBefore), a.lastChance(now, l):
 			a.intake.enqueue(a.treasury, l.call)
 		case a.Reached(now, a.lookEnds(l)):
 			a.take([]*call{l.call}, l.epoch)
@@ -63,6 +64,13 @@ func (a *answerer) lookAgain(now time.Time) {
 		}
 		return true
 	})
+}
+
+func (a *answerer) lookSpan() time.Duration { return max(lookTime, lookRounds*a.order.RoundTime()) }
+
+// lastChance reports whether a batch must be ordered again now, if those behind an undecided request are to be judged in this call.
+func (a *answerer) lastChance(now time.Time, l secondLook) bool {
+	return l.epoch == l.firstLook && treasury.HeldUp(l.answers) && a.Reached(now, a.lookEnds(l).Add(-a.lookSpan()/2))
 }
 
 // lookEnds returns when a call stops waiting for its second look. A later call would begin afresh, so

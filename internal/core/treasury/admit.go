@@ -32,9 +32,17 @@ type look struct {
 	// volume, and it would be refused for good.
 	awaiting map[uint32]bool
 
-	taken          bool // see [account.doubt]; the next two are set
+	taken          bool // see [account.doubt]; the next three are set
+	second         bool // its call has had it ordered before
 	ledger, clocks bool // the treasury knows these as of after the batch was first seen
 	noted          bool // it is in the transcript
+}
+
+// holdsUp reports whether an item that is left open for this reason has those behind it wait. A check that the second look
+// still lacks may stay out for as long as some node of the ledger does, so the others don't wait for that.
+func (l *look) holdsUp(why *request.Error) bool {
+	unchecked := why == errAwaitsLedger || why == errAwaitsClocks && !l.clocks
+	return why == errAwaitsCoins || unchecked && !l.second
 }
 
 type openID struct {
@@ -197,7 +205,7 @@ func (a *account) decide(l *look, hash uint64, requester int, w *request.Withdra
 	if why == nil {
 		refusal, why = a.judge(l, requester, w)
 	}
-	if a.agreed.since(6) && (why == errAwaitsLedger || why == errAwaitsCoins || why == errAwaitsClocks && !l.clocks) {
+	if a.agreed.since(6) && l.holdsUp(why) {
 		if l.awaiting == nil {
 			l.awaiting = map[uint32]bool{}
 		}

@@ -122,6 +122,11 @@ func (t *Treasury) Decidable(epoch uint64, answers []request.Answer) bool {
 	})
 }
 
+// HeldUp reports whether any of a batch's answers waits only for an earlier one.
+func HeldUp(answers []request.Answer) bool {
+	return slices.ContainsFunc(answers, func(a request.Answer) bool { return a.Err == errAwaitsEarlier })
+}
+
 // viewed returns the last epoch after which a quorum found the ledger no further than it is applied.
 func (d *doubts) viewed() uint64 {
 	epochs := make([]uint64, 0, charter.MaxSize)
@@ -187,7 +192,8 @@ func (a *account) doubtQuota(l *look, requester int, w *request.Withdrawal) *req
 func (a *account) take(l *look) {
 	if !l.taken {
 		first := a.doubts.authors[l.Author].seen.Get().see(sighting{identify(l.batch, a.number), a.agreed.epoch, l.Payload.Clock})
-		first = max(first, l.Payload.firstLook(l.place, a.agreed.epoch))
+		called := l.Payload.firstLook(l.place, a.agreed.epoch)
+		first, l.second = max(first, called), called < a.agreed.epoch
 		l.taken, l.ledger, l.clocks = true, a.doubts.viewed() >= first, a.agreed.committed().Epoch >= first
 	}
 }

@@ -30,3 +30,19 @@ func TestARequestThatTheClocksLeaveUndecidedCostsFewRounds(t *testing.T) {
 		t.Errorf("after %d epochs the answer is %+v (%v)", epochs, answers, c.Err)
 	}
 }
+
+func TestARequestThatAwaitsTheLedgerLeavesThoseBehindItAnAnswer(t *testing.T) {
+	c := newCalm(t, 1, 100)
+	c.pay()
+	c.stopLedger()
+	beyond, covered := c.newRequest(), c.newRequest()
+	beyond.amount = 1e14
+	var answers []request.Answer
+	c.nodes[0].call(func(p *process, now time.Time) {
+		p.replica.Submit(now, c.signBatch(c.group.Requester, []*version{beyond, covered}), func(told []request.Answer, _ error) { answers = told })
+	})
+	c.play(15 * time.Second)
+	if len(answers) != 2 || answers[0].Err == nil || answers[0].Err.Code != request.CodeUndecided || answers[1].Err != nil {
+		t.Errorf("the answers are %+v (%v)", answers, c.Err)
+	}
+}
