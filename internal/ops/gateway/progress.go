@@ -13,6 +13,8 @@ import (
 // One cursor would lose their deposits. So each keeps the cursor at which it left, and goes on from there.
 type progress struct {
 	At       uint64            `json:"cursor"`
+	First    uint64            `json:"first,omitzero"`     // where the back end began
+	Key      string            `json:"key,omitempty"`      // whose listings the cursor has moved under; empty for a gateway of one treasury
 	Followed []uint32          `json:"followed,omitempty"` // ascending; empty for a gateway of one treasury
 	Behind   map[uint32]uint64 `json:"behind,omitempty"`   // the cursors of the treasuries that left, until they are level again
 	Names    map[uint32]string `json:"names,omitempty"`    // whose requests the back end has been told of, where that is one requester
@@ -75,18 +77,22 @@ func (p progress) naming(listings ...wire.Listing) progress {
 
 // following returns the progress under all of a key's listings. A treasury may have come and gone since the last ones.
 // The cursor has not moved meanwhile, so that one too waits at the present cursor.
-func (p progress) following(listings []wire.Listing) progress {
-	next := progress{At: p.At, Behind: map[uint32]uint64{}, Names: p.Names}.naming(listings...)
+// But if it has moved under another key, it may have passed any event of a treasury that it doesn't know.
+func (p progress) following(key string, listings []wire.Listing) progress {
+	next := progress{At: p.At, First: p.First, Key: key, Behind: map[uint32]uint64{}, Names: p.Names}.naming(listings...)
 	maps.Copy(next.Behind, p.Behind)
 	known := slices.Clone(p.Followed)
 	for _, l := range listings {
+		if key != p.Key && p.First < p.At && !p.follows(l.Treasury) && !p.waits(l.Treasury) {
+			next.Behind[l.Treasury] = p.First
+		}
 		if known = append(known, l.Treasury); !l.Dropped && p.fits(l) {
 			next.Followed = append(next.Followed, l.Treasury)
 		}
 	}
 	for _, treasury := range known {
 		if !next.follows(treasury) {
-			next.Behind[treasury] = p.of(treasury)
+			next.Behind[treasury] = next.of(treasury)
 		}
 	}
 	return next
@@ -109,7 +115,8 @@ func (p progress) passing(treasury uint32, cursor uint64) progress {
 
 // reaching returns the progress once the followed treasuries' events are taken up to a cursor.
 func (p progress) reaching(cursor uint64) progress {
-	next := progress{max(p.At, cursor), p.Followed, maps.Clone(p.Behind), p.Names}
+	next := p
+	next.At, next.Behind = max(p.At, cursor), maps.Clone(p.Behind)
 	for treasury, at := range p.Behind {
 		switch {
 		case !p.follows(treasury):

@@ -78,6 +78,23 @@ func TestATreasuryThatComesAndGoesUnseenLosesNoWebhook(t *testing.T) {
 	b.wantDeposits(1001, 1002, 1003, 1004)
 }
 
+func TestATreasuryThatListedOnlyTheNextKeyLosesNoWebhook(t *testing.T) {
+	w := newWorld(t)
+	b, state, next := w.backEnd(), openState(t), chartertest.Key("next")
+	listed := w.policy([]charter.Requester{requester(chartertest.RequesterName, next)})
+	g := b.follow(state, client.All, 20, 0)
+	w.group.Create(listed)
+	w.group.DepositTo(2, 0, 1, 1002)
+	w.group.DepositTo(0, 0, 1, 1001)
+	g.awaitLevel()
+	w.must(g.stop())
+	w.adopt(0, listed)
+	w.key = next
+	b.follow(state, client.All, 20, 0)
+	w.group.DepositTo(0, 0, 1, 1003)
+	b.wantDeposits(1001, 1002, 1003)
+}
+
 func TestAnOperatorsKeyThatIsARequestersTooLosesNoWebhook(t *testing.T) {
 	w := newWorld(t)
 	w.key = w.group.Secrets.Keys[0].Identity

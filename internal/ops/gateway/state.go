@@ -121,7 +121,7 @@ type Cursor struct {
 
 // Cursor returns the stored cursor of a client's events, or one at first if none is stored.
 func (s *State) Cursor(c *client.Client, first uint64) (*Cursor, error) {
-	fresh := &Cursor{fmt.Sprintf("%x", c.Charter().Fingerprint()), request.FormatTreasury(c.Number()), progress{At: first}, s.Path(CursorFile)}
+	fresh := &Cursor{fmt.Sprintf("%x", c.Charter().Fingerprint()), request.FormatTreasury(c.Number()), progress{At: first, First: first}, s.Path(CursorFile)}
 	data, err := infile.Read(fresh.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return fresh, nil
@@ -140,7 +140,7 @@ func (s *State) Cursor(c *client.Client, first uint64) (*Cursor, error) {
 }
 
 func (c *Cursor) store(p progress) error {
-	if p.At == c.At && slices.Equal(p.Followed, c.Followed) && maps.Equal(p.Behind, c.Behind) && maps.Equal(p.Names, c.Names) {
+	if p.At == c.At && p.Key == c.Key && slices.Equal(p.Followed, c.Followed) && maps.Equal(p.Behind, c.Behind) && maps.Equal(p.Names, c.Names) {
 		return nil
 	}
 	next := *c

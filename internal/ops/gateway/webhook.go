@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -130,7 +131,7 @@ func (w *Webhook) survey(ctx context.Context) (progress, client.Filter, error) {
 	for i, l := range all.Listings {
 		all.Listings[i].Dropped = l.Dropped || w.isParked(l.Treasury)
 	}
-	return from.following(all.Listings), filter, err
+	return from.following(hex.EncodeToString(w.Client.PublicKey()), all.Listings), filter, err
 }
 
 // follow delivers the events of one stream.
