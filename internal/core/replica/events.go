@@ -32,7 +32,7 @@ type eventPage struct {
 
 // read returns a scope's part of the next events between two cursors, and the cursor to go on from.
 func (ps *eventPages) read(after, until uint64, f treasury.Filter, s access.Scope) (events []treasury.Event, next uint64, err error) {
-	if err := s.CheckWhole(ps.keys); err != nil {
+	if err := s.CheckWhole(ps.keys); err != nil || after >= until { // a change of policy is no event
 		return nil, after, err
 	}
 	if until-after > farBehind && s.Treasury != request.All && ps.treasury.Treasuries() > 1 {

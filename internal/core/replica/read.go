@@ -167,9 +167,6 @@ func (r Reader) SummaryAt(now time.Time, n uint32, epoch uint64, done func(treas
 // from. more says that there are further ones already. The signer must be available. Pass an error to [Replica.Reread].
 func (r *Replica) Events(after uint64, f treasury.Filter, s access.Scope) (events []treasury.Event, next uint64, more bool, err error) {
 	until := min(r.running.agreement.cursor(), r.running.treasury.DatedCursor())
-	if after >= until {
-		return nil, after, false, nil
-	}
 	events, next, err = r.running.events.read(after, until, f, s)
 	if err != nil {
 		return nil, after, false, err
