@@ -78,3 +78,29 @@ func TestUnfinishedCallsKeepNoNewcomerWaiting(t *testing.T) {
 		t.Error("an address that had proved a key waited for the strangers' chances to end")
 	}
 }
+
+func TestAGatewayKeepsABurstThatConnectsBeforeItCalls(t *testing.T) {
+	for limit, calls := range map[int]int{1024: 600, 20_000: 3000} {
+		tcp, err := net.Listen("tcp", "127.0.0.1:0")
+		must(t, err)
+		l := Listen(tcp, ForGateway(limit), slog.New(slog.DiscardHandler))
+		t.Cleanup(func() { _ = l.Close() })
+		var accepted []net.Conn
+		for range calls {
+			client, err := net.Dial("tcp", tcp.Addr().String())
+			must(t, err)
+			c, err := l.Accept()
+			must(t, err)
+			t.Cleanup(func() { _, _ = client.Close(), c.Close() })
+			accepted = append(accepted, c)
+		}
+		for _, c := range accepted {
+			Trust(context.WithValue(t.Context(), connKey{}, c))
+		}
+		for i, c := range accepted {
+			if _, err := c.Write([]byte("H")); err != nil {
+				t.Fatalf("with %d files, call %d of %d was cut off: %v", limit, i, calls, err)
+			}
+		}
+	}
+}

@@ -20,6 +20,7 @@ const (
 	// maxStrangers bounds memory too: one may hold about 100 KiB of headers and TLS buffers,
 	// unless it is one of the few that are bulky.
 	maxStrangers = 2048
+	maxLent      = 8192
 	minAPI       = 32
 	maxAPI       = 16384
 )
@@ -39,11 +40,16 @@ func Tables(limit int) int { return min(limit/8, 16384) }
 
 // Room is how many connections a [Listener] keeps, of clients that have yet to prove who they are
 // and of those that have. It holds one more while it makes room.
-type Room struct{ Strangers, Known int }
+type Room struct {
+	Strangers, Known int
+	// Lent is how many of the known's places strangers may use while those are free. That is for a port whose
+	// clients make a connection for each call: a burst of them may all connect before the first is sent.
+	Lent int
+}
 
 func roomOf(files int) Room {
 	strangers := min(files/2, maxStrangers)
-	return Room{strangers, files - strangers}
+	return Room{Strangers: strangers, Known: files - strangers}
 }
 
 // Peers is what the peer network may hold besides its links.
@@ -92,4 +98,11 @@ func ForLedger(limit int) (Room, error) {
 		return Room{}, fmt.Errorf("the limit of %d open files is too low for a ledger node; raise it (ulimit -n, or LimitNOFILE)", limit)
 	}
 	return roomOf(files), nil
+}
+
+// ForGateway returns the room of a gateway's port. A quarter of the limit is kept for its calls to signers, and its own files.
+func ForGateway(limit int) Room {
+	files := limit - limit/4
+	strangers := min(files/8, maxStrangers)
+	return Room{Strangers: strangers, Known: files - strangers, Lent: maxLent}
 }

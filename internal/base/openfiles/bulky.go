@@ -14,12 +14,23 @@ const (
 
 func (r Room) bulky() int { return max(1, min(r.Strangers/2, maxBulky)) }
 
-// strangerRoom returns how many strangers fit beside the bulky ones.
-func (l *Listener) strangerRoom() int { return max(1, l.room.Strangers-l.bulky.size) }
+// longHead returns the size past which a head is bulky. Where strangers are more, each may hold less.
+func (r Room) longHead() int64 {
+	if r.Lent > 0 {
+		return longHead * maxStrangers / (maxStrangers + maxLent)
+	}
+	return longHead
+}
+
+// strangerRoom returns how many strangers fit beside the bulky ones and the known.
+func (l *Listener) strangerRoom() int {
+	lent := max(0, min(l.room.Lent, l.room.Known-l.idle.size-l.busy.size))
+	return max(1, l.room.Strangers+lent-l.bulky.size)
+}
 
 func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.TCPConn.Read(p)
-	if head := c.head.Add(int64(n)); head > longHead && head-int64(n) <= longHead {
+	if head := c.head.Add(int64(n)); head > c.longHead && head-int64(n) <= c.longHead {
 		l := c.listener
 		l.mu.Lock()
 		if c.crowd == &l.strangers {

@@ -41,6 +41,7 @@ type conn struct {
 	accepted time.Time
 	crowd    *crowd
 	place    *list.Element
+	longHead int64
 	head     atomic.Int64 // bytes read of the next call's head
 	engaged  atomic.Bool  // in a handshake or a call
 }
@@ -72,7 +73,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 // admit keeps a newcomer or closes it, unless it must wait.
 func (l *Listener) admit(c *conn) (kept, decided bool) {
 	l.mu.Lock()
-	c.accepted, c.familiar = time.Now(), l.familiar[c.address]
+	c.accepted, c.familiar, c.longHead = time.Now(), l.familiar[c.address], l.room.longHead()
 	var dropped []*conn
 	if l.strangers.size >= l.strangerRoom() {
 		victim := l.wayFor(c)

@@ -32,9 +32,6 @@ const (
 	drainTimeout    = 5 * time.Second  // for the calls in progress at a stop
 )
 
-// maxStrangers is how many connections are kept that have yet to show the token.
-const maxStrangers = 2048
-
 // Gateway serves the treasury of its client, or every treasury if that is [client.All].
 type Gateway struct {
 	Client  *client.Client
@@ -89,9 +86,7 @@ func (g *Gateway) Run(ctx context.Context, listener net.Listener) error {
 	}
 	web := &http.Server{Handler: s.handler(), ReadHeaderTimeout: transferTimeout, MaxHeaderBytes: request.MaxBody}
 	openfiles.Watch(web)
-	files := openfiles.Limit() / 4 // half are left for the calls to signers
-	room := openfiles.Room{Strangers: min(files, maxStrangers), Known: 2*files - min(files, maxStrangers)}
-	bounded := openfiles.Listen(listener, room, cmp.Or(g.Log, slog.Default()))
+	bounded := openfiles.Listen(listener, openfiles.ForGateway(openfiles.Limit()), cmp.Or(g.Log, slog.Default()))
 	group.Go(func() error {
 		if err := openfiles.Serve(web, bounded); !errors.Is(err, http.ErrServerClosed) {
 			return err
