@@ -234,7 +234,8 @@ func (a *account) judge(l *look, requester int, w *request.Withdrawal) (request.
 		return "", a.errNoReview(w.Amount)
 	}
 	if l.awaiting[a.number] {
-		return "", errAwaitsEarlier
+		a.doubts.wanted = a.agreed.epoch // the second look must be able to judge this one too
+		return "", a.leaveUndecided(l, errAwaitsEarlier)
 	}
 	c := a.newCandidate(requester, w)
 	switch lack, g := a.lackOf(&c); lack {

@@ -118,7 +118,7 @@ func (t *Treasury) AwaitsViews() bool { return t.group().doubts.viewed() < t.gro
 func (t *Treasury) Decidable(epoch uint64, answers []request.Answer) bool {
 	ledger, clocks := t.group().doubts.viewed() >= epoch, t.Committed().Epoch >= epoch
 	return !slices.ContainsFunc(answers, func(a request.Answer) bool {
-		return a.Err == errAwaitsLedger && !ledger || a.Err == errAwaitsClocks && !clocks
+		return a.Err == errAwaitsLedger && !ledger || a.Err == errAwaitsClocks && !clocks || a.Err == errAwaitsEarlier && (!ledger || !clocks)
 	})
 }
 

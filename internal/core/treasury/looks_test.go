@@ -2,6 +2,7 @@ package treasury_test
 
 import (
 	"testing"
+	"time"
 
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
@@ -25,4 +26,20 @@ func TestABatchKeepsItsOrderThroughAnOutageOfTheLedger(t *testing.T) {
 	if code := ask(); code != "" {
 		t.Errorf("the first was overtaken, and got %s", code)
 	}
+}
+
+func TestThoseBehindAWaitForTheTimeHaveTheLedgerCheckedToo(t *testing.T) {
+	w := groupUnder(treasury.Version, 1, limitTo(2e6, time.Hour))
+	depositCoins(w, 0, 1, 1_700_000)
+	answer(w, "paid", 1_200_000)
+	w.Settle(1000)
+	ask := func() []request.Code {
+		w.Withdraw("beyond the volume", 1_500_000)
+		w.Withdraw("beyond the funds", 700_000)
+		return askEach(w, "last", 0)
+	}
+	ask()
+	w.Step()
+	w.Step()
+	wantCodes(t, ask(), request.CodeVolumeLimit, request.CodeInsufficientFunds, "")
 }
