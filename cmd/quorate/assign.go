@@ -95,20 +95,33 @@ func assignCommand() *cobra.Command {
 
 Those requests become confirmed. An address and amount are paid again once no such payment is left.
 Only a tag can check the records, so give only what a requester was told, and never a guess: if the
-payment was really another id's, that id can be paid again. A vote is about the one treasury in --treasury.`,
+payment was really another id's, that id can be paid again. A vote is about the one treasury in --treasury.
+
+With --checks it instead adds the payments that the old operators' checks list as late.`,
 		Args: cobra.NoArgs,
 	}
 	records.bind(cmd, "id, address, amount, txid and vout")
 	cmd.Flags().StringSliceVar(&foreign, "foreign", nil, "`addresses` whose payments were for no request; never name a payee")
-	cmd.MarkFlagsOneRequired("requests", "foreign")
+	cmd.Flags().String(checksFlag, "", checksUsage)
+	cmd.MarkFlagsOneRequired("requests", "foreign", checksFlag)
+	cmd.MarkFlagsMutuallyExclusive("requests", checksFlag)
+	cmd.MarkFlagsMutuallyExclusive("foreign", checksFlag)
 	return approvalCommand(cmd, func(s session, now review.Rules, _ []string) (charter.Change, error) {
 		if now.Closed {
 			return charter.Change{}, errors.New("the group is closed, so its handover is final; assign these payments at its successor")
 		}
-		list, err := chooseAssignments(cmd.Context(), s, &records, foreign)
-		if later := len(list) - charter.MaxAssignments; later > 0 {
-			fmt.Fprintf(os.Stderr, "One vote assigns %d payments. Run this again for the other %d once it is in force.\n", charter.MaxAssignments, later)
-			list = list[:charter.MaxAssignments]
+		var list charter.Assignments
+		var err error
+		most := charter.MaxAssignments
+		if cmd.Flags().Changed(checksFlag) {
+			most = charter.MaxLate
+			list, err = chooseLate(cmd, s)
+		} else {
+			list, err = chooseAssignments(cmd.Context(), s, &records, foreign)
+		}
+		if later := len(list) - most; later > 0 {
+			fmt.Fprintf(os.Stderr, "One vote assigns %d payments. Run this again for the other %d once it is in force.\n", most, later)
+			list = list[:most]
 		}
 		return charter.Change{Action: charter.Assign, Version: now.Version, Assigns: &list}, err
 	})
@@ -165,16 +178,23 @@ func checkTags(ctx context.Context, s session, doubts succession.Doubts, list []
 
 func printAssignments(list charter.Assignments) {
 	for _, a := range list {
-		if a.Request == 0 {
+		switch {
+		case a.Request == 0 && list.Late():
+			fmt.Fprintf(stdout, "  %s paid %d satoshis for no known id, and becomes unassigned\n", a.Payment.Text(), a.Amount)
+		case a.Request == 0:
 			fmt.Fprintf(stdout, "  %s paid no request\n", a.Payment.Text())
-		} else {
+		default:
 			fmt.Fprintf(stdout, "  %s paid request %d\n", a.Payment.Text(), a.Request)
 		}
 	}
 }
 
-// allAssigned reports whether none of the list's payments is unassigned any more.
+// allAssigned reports whether none of the list's payments is unassigned any more, or if they are late, whether the group has them.
 func allAssigned(ctx context.Context, s session, list charter.Assignments) (bool, error) {
+	if list.Late() {
+		left, err := untold(ctx, s, s.Number(), list)
+		return len(left) == 0, err
+	}
 	listed := map[bitcoin.Outpoint]bool{}
 	for _, a := range list {
 		listed[a.Payment] = true

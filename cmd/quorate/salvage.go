@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -51,6 +52,7 @@ It must hold every id that the folder and the given records do, and every paymen
 
 A check that agrees ends the old signer FOR GOOD, since its group could otherwise outrun the handover.
 It then writes HANDOVER.NAME.check. The successor's resume needs enough of those files.
+With --successor, a payment that was mined after the founding is signed as late, for 'succession assign --checks'.
 Its exit code is 3 while the old addresses have coins that could still pay an unpaid id.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -79,6 +81,7 @@ type remainsFlags struct {
 	records                recordFlags
 	ledgerLost, fewFolders bool
 	checks                 bool // the handover exists
+	final                  bool // and the successor has been founded with it
 }
 
 // evidence is all that a salvage goes by.
@@ -93,7 +96,7 @@ func (f *remainsFlags) bind(cmd *cobra.Command) {
 	f.stoppedSigner.bind(cmd)
 	flags := cmd.Flags()
 	flags.StringSliceVar(&f.foreign, "foreign", nil, "`addresses` whose payments were for no request, such as a thief's")
-	flags.StringVar(&f.successor, "successor", "", "its `charter`, if funds have gone to it already; all its treasuries are then foreign")
+	flags.StringVar(&f.successor, "successor", "", "its `charter`, once it is founded or funded; all its treasuries are then foreign")
 	flags.StringSliceVar(&f.requesters, "new-requester", nil, "`names` of requesters that were first listed after the data folder's last epoch, such as shop or 3/shop")
 	flags.BoolVar(&f.ledgerLost, "ledger-lost-history", false, "the ledger is the right one, and what it lacks was undone for good")
 	f.records.bind(cmd, "id, address and amount")
@@ -114,7 +117,7 @@ func (f *remainsFlags) run(ctx context.Context, path string, work func(context.C
 		err = f.addRequesters(&records)
 	}
 	if err == nil {
-		err = f.addSuccessor()
+		err = f.addSuccessor(path)
 	}
 	if err == nil && f.checks { // its addresses are searched too
 		err = readingFile(path, func(file io.Reader) error { return succession.CoverBequests(&f.known, file) })
@@ -144,7 +147,7 @@ func (f *remainsFlags) run(ctx context.Context, path string, work func(context.C
 	}), f.seat.Charter.Network)
 }
 
-func (f *remainsFlags) addSuccessor() error {
+func (f *remainsFlags) addSuccessor(handover string) error {
 	if f.successor == "" {
 		return nil
 	}
@@ -155,7 +158,15 @@ func (f *remainsFlags) addSuccessor() error {
 	for _, home := range succession.Homes(c, c.Predecessor.Treasuries) {
 		f.foreign = append(f.foreign, bitcoin.FormatAddress(c.Network, []byte(home)))
 	}
-	return c.CheckSucceeds(f.seat.Charter)
+	if err := c.CheckSucceeds(f.seat.Charter); err != nil || !f.checks {
+		return err
+	}
+	return readingFile(handover, func(file io.Reader) error {
+		sum := sha256.New()
+		_, err := io.Copy(sum, file)
+		f.final = c.Predecessor.Salvage != "" && c.Predecessor.Digest == [32]byte(sum.Sum(nil))
+		return err
+	})
 }
 
 func (f *remainsFlags) addRequesters(records *salvage.Records) error {
@@ -177,7 +188,7 @@ func (f *remainsFlags) readPayments(ctx context.Context, nodes *ledgerNodes, dis
 	defer finish()
 	paid, err := salvage.ReadPayments(ctx, nodes.own, c, f.foreign, show)
 	if err == nil {
-		paid.Trusted, err = f.ledgerLost, paid.ReadUndone(ctx, nodes.own, disk)
+		paid.Trusted, paid.Final, err = f.ledgerLost, f.final, paid.ReadUndone(ctx, nodes.own, disk)
 	}
 	if err != nil {
 		return nil, err
@@ -207,7 +218,7 @@ func (f *remainsFlags) write(ctx context.Context, path string, e evidence) error
 	return f.saveDeposits(ctx, e.node, path)
 }
 
-func (f *remainsFlags) check(_ context.Context, path string, e evidence) error {
+func (f *remainsFlags) check(ctx context.Context, path string, e evidence) error {
 	var sum succession.Summary
 	verdict := readingFile(path, func(file io.Reader) (err error) {
 		sum, err = salvage.Check(file, e.disk, e.paid, e.records)
@@ -224,13 +235,19 @@ func (f *remainsFlags) check(_ context.Context, path string, e evidence) error {
 		printFolderPolicy(e.disk.Policy(), behind)
 	}
 	printSalvage(e, sum)
+	found := salvage.Found(e.disk, e.paid, sum, f.known)
+	holdings, err := e.paid.NoteFunding(ctx, e.node, &found)
+	if err != nil {
+		return err
+	}
+	printLate(f.seat.Charter.Network, found.Late)
 	if err := f.end(); err != nil { // while the folder is still locked, so that it gains nothing after it was checked
 		return err
 	}
-	if err := f.saveStatement(path, salvage.Found(e.disk, e.paid, sum, f.known)); err != nil || verdict == nil {
+	if err := f.saveStatement(path, &found); err != nil || found.CheckSpent(holdings) == nil {
 		return err
 	}
-	return exitError{fmt.Errorf("%w; the successor can be resumed once they are moved", verdict), exitUnknown}
+	return exitError{fmt.Errorf("%w; the successor can be resumed once they are moved", salvage.ErrUnsettled), exitUnknown}
 }
 
 // isBehind counts a requester that was listed later, since that is a change of policy.
@@ -260,7 +277,7 @@ func listObstacles(err error, network bitcoin.Network) error {
 		for _, p := range omitted {
 			fmt.Fprintln(stdout, "left out ", describePayment(network, p))
 		}
-		return fmt.Errorf("%w; salvage again, or name an address that no request paid with --foreign, and the successor with --successor", err)
+		return fmt.Errorf("%w; if the successor is founded, name it with --successor, and otherwise salvage again; --foreign names an address that no request paid", err)
 	}
 	if errors.Is(err, salvage.ErrUnknownAddress) {
 		return fmt.Errorf("%w; if the group had more treasuries or addresses, give --treasuries or --addresses, and if a wallet made it, name its payees with --foreign", err)

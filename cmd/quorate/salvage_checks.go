@@ -26,9 +26,12 @@ const (
 	unpaidFinalFlag = "unpaid-is-final"
 )
 
-func (f *stoppedSigner) saveStatement(handover string, found succession.Statement) error {
+func (f *stoppedSigner) saveStatement(handover string, found *succession.Statement) error {
 	c := f.seat.Charter
 	path := fmt.Sprintf("%s.%s.check", handover, c.Members[f.member()].Name)
+	if earlier, err := infile.Read(path); err == nil {
+		found.KeepFunding(earlier, f.secrets.Wallet.Public())
+	}
 	err := succession.StatementFile.WriteBytes(path, found.Sign(c.Wallet(), f.secrets.Wallet))
 	if err == nil {
 		fmt.Fprintf(stdout, "signed    %s; give it to every operator of both groups\n", path)
@@ -74,14 +77,14 @@ func (ss statements) enough() error {
 	return err
 }
 
-// against runs one of their checks of the predecessor's ledger.
-func (ss statements) against(ctx context.Context, old ledger.History, check func(context.Context, ledger.History, func(int64)) error) error {
+// against holds them against the predecessor's ledger.
+func (ss statements) against(ctx context.Context, old succession.OldLedger) (succession.Current, error) {
 	if err := ss.enough(); err != nil {
-		return err
+		return succession.Current{}, err
 	}
 	show, finish := newProgress("transactions read", -1)
 	defer finish()
-	return check(ctx, old, show)
+	return ss.CheckCurrent(ctx, old, show)
 }
 
 // ofPredecessor returns the node of a group's predecessor, which shows at least these addresses.
@@ -133,6 +136,16 @@ func checkSalvaged(ctx context.Context, cmd *cobra.Command, s session) error {
 	if begun, err := wasResumed(ctx, s); begun || err != nil {
 		return err
 	}
+	return withCurrentChecks(ctx, cmd, s, func(checks succession.Current) error {
+		if err := checkLateAssigned(ctx, s, checks.Late()); err != nil {
+			return err
+		}
+		return checks.CheckSettled(ctx)
+	})
+}
+
+// withCurrentChecks keeps the predecessor's node open during use.
+func withCurrentChecks(ctx context.Context, cmd *cobra.Command, s session, use func(succession.Current) error) error {
 	folder, _ := cmd.Flags().GetString(checksFlag)
 	checks, err := readStatements(folder, s.Charter())
 	if err = cmp.Or(err, checks.enough()); err != nil {
@@ -149,7 +162,11 @@ func checkSalvaged(ctx context.Context, cmd *cobra.Command, s session) error {
 	if err != nil {
 		return err
 	}
-	return checks.against(ctx, old, checks.CheckSettled)
+	current, err := checks.against(ctx, old)
+	if err != nil {
+		return err
+	}
+	return use(current)
 }
 
 // wasResumed reports whether a quorum has ended the pause under which a successor begins.

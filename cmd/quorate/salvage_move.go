@@ -96,7 +96,7 @@ func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
 // successor of one treasury can still be founded anew.
 func checkHeir(ctx context.Context, nodes *ledgerNodes, successor *charter.Charter, checks statements) error {
 	if p := successor.Predecessor; p.Salvage != "" && p.Treasuries > 0 {
-		if err := checks.against(ctx, nodes.own, checks.CheckCurrent); err != nil {
+		if _, err := checks.against(ctx, nodes.own); err != nil {
 			return fmt.Errorf("the move would make this handover final: %w", err)
 		}
 	}

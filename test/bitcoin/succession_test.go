@@ -191,3 +191,19 @@ func TestASalvageNoticesATreasuryThatHadNoCoin(t *testing.T) {
 	w.refuses("whoever used treasury 1", w.salvagingUncounted("--without-data", "--treasuries", "2")...)
 	w.refuses("give --treasuries", "succession", "check", "--config", w.File(1, "signer.toml"), "--without-data", "handover")
 }
+
+// That payment may be one of a treasury which the handover would lack.
+func TestASalvageRefusesAPaymentFromAnAddressThatItDidNotSearch(t *testing.T) {
+	w := start(t)
+	w.watch(0, 70_000)
+	w.deposit(wire.NewTxOut(100*coin, w.Script(0, 60_000)))
+	w.must(w.AwaitBalance(w.ctx, 110*coin))
+	asked := regtest.Withdrawals("large", 1)
+	asked[0].Amount = 50 * coin
+	results, err := w.Withdraw(w.ctx, asked, client.Submitted)
+	w.must(err)
+	w.must(w.miner.AwaitMempool(w.ctx, results))
+	w.kill()
+	w.refuses("an address that was not searched", w.salvaging("--without-data")...)
+	w.run(w.salvaging("--without-data", "--addresses", "70000")...)
+}

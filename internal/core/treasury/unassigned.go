@@ -61,14 +61,48 @@ func (t *Treasury) inheritUnassigned(payments []handover.Payment) {
 	for _, n := range slices.Sorted(maps.Keys(byTreasury)) {
 		u := unassigned{store: t.store, treasury: n}
 		for chunk := range slices.Chunk(byTreasury[n], unassignedInPage) {
-			if u.setPage(u.pages, chunk); n > 0 {
-				t.store.Set(furtherUnassignedKey(further), appendNumbers(nil, uint64(n), u.pages))
-				further++
-			}
-			u.pages++
+			u.addPage(chunk, &further)
 		}
 	}
 	t.boxOf(0).Get().loadUnassigned(t.store)
+}
+
+// addPage counts a further treasury's page in listed, which is how many of those the group has.
+func (u *unassigned) addPage(payments []handover.Payment, listed *uint64) {
+	if u.setPage(u.pages, payments); u.treasury > 0 {
+		u.store.Set(furtherUnassignedKey(*listed), appendNumbers(nil, uint64(u.treasury), u.pages))
+		*listed++
+	}
+	u.pages++
+}
+
+// addLate makes late payments unassigned, as if the handover had listed them. It returns the entries that name a request.
+func (a *account) addLate(list charter.Assignments) (named charter.Assignments) {
+	s, u := a.records.store, &a.unassigned
+	if u.contents == nil {
+		*u = newUnassigned(s)
+		u.treasury = a.number
+	}
+	known := map[bitcoin.Outpoint]bool{}
+	for _, p := range u.all() {
+		known[p.Outpoint] = true
+	}
+	var page []handover.Payment
+	for _, entry := range list {
+		if content := (handover.Content{Script: entry.Script, Amount: entry.Amount}); !known[entry.Payment] {
+			page, known[entry.Payment] = append(page, handover.Payment{Outpoint: entry.Payment, Content: content}), true
+			(*u.contents.Get())[content]++
+		}
+		if entry.Request != 0 {
+			named = append(named, entry)
+		}
+	}
+	listed := uint64(0)
+	for s.Find(furtherUnassignedKey(listed)) != nil {
+		listed++
+	}
+	u.addPage(page, &listed)
+	return named
 }
 
 // loadUnassigned takes no memory for a treasury that has inherited none.
@@ -167,7 +201,10 @@ func (a *account) doubtAbout(r record) *request.Error {
 
 // assign carries out a quorum's change. It passes over an entry that doesn't fit, so no payment confirms two requests
 // or one with another address or amount, and no outcome changes.
-func (a *account) assign(list []charter.Assignment) {
+func (a *account) assign(list charter.Assignments) {
+	if list.Late() {
+		list = a.addLate(list)
+	}
 	owners := map[bitcoin.Outpoint]uint64{}
 	for _, entry := range list {
 		owners[entry.Payment] = entry.Request

@@ -207,7 +207,7 @@ func (c *Charter) CheckChange(ch Change) error {
 	case ch.Action == Cancel && ch.Cancels != nil:
 		bare.Cancels, err = ch.Cancels, ch.Cancels.check()
 	case ch.Action == Assign && ch.Assigns != nil:
-		bare.Assigns, err = ch.Assigns, ch.Assigns.check()
+		bare.Assigns, err = ch.Assigns, ch.Assigns.check(c.Predecessor)
 	default:
 		return fmt.Errorf("%v is unknown, or lacks its content", ch.Action)
 	}

@@ -10,6 +10,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/base/outfile"
+	"quorate/internal/core/treasury/handover"
 	"quorate/internal/identity/charter"
 )
 
@@ -28,8 +29,19 @@ type Statement struct {
 	After    uint64       // the position at which the group's own history begins
 	Last     bitcoin.TxID // the last of its transactions that was checked, or zero
 
+	Late []Late
+	// Funding has the deposits that were unspent when the signer ended, in the treasuries with unpaid ids. If it is
+	// nil, any coin may be one of them.
+	Funding Funding
+
 	Treasuries []Checked
 	key        bitcoin.PublicKey
+}
+
+// Late is a payment that the handover lacks, since it was mined after the successor was founded.
+type Late struct {
+	handover.Payment
+	Request uint64 // the number of the one that it is proved to have paid, or 0
 }
 
 // Checked is what a [Statement] says of one treasury.
@@ -46,6 +58,14 @@ func (s Statement) Sign(group *bitcoin.Wallet, key bitcoin.PrivateKey) []byte {
 	b = codec.AppendInt(binary.AppendUvarint(codec.AppendBool(codec.AppendBool(b, s.Original), s.OnLedger), s.After), len(s.Treasuries))
 	for _, t := range s.Treasuries {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(t.Addresses)), uint64(t.Unpaid))
+	}
+	payments := make([]handover.Payment, len(s.Late))
+	for i, late := range s.Late {
+		payments[i] = late.Payment
+	}
+	b = handover.AppendPayments(s.Funding.append(b), payments)
+	for _, late := range s.Late {
+		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(late.Treasury)), late.Request)
 	}
 	signature := key.SignNote(noteOf(b))
 	return append(b, signature[:]...)
@@ -70,6 +90,11 @@ func readStatement(file []byte) (s Statement, witness []byte, err error) {
 	s.Original, s.OnLedger, s.After = r.Bool(), r.Bool(), r.Uvarint()
 	for range r.Count(charter.MaxTreasuries, 2) {
 		s.Treasuries = append(s.Treasuries, Checked{uint32(r.Int(charter.MaxAddresses)), bitcoin.ReadAmount(r)})
+	}
+	s.Funding = readFunding(r)
+	for _, p := range handover.ReadPayments(r) {
+		p.Treasury = uint32(r.Int(charter.MaxTreasuries - 1))
+		s.Late = append(s.Late, Late{p, r.Uvarint()})
 	}
 	var signature bitcoin.Signature
 	signed := file[:len(file)-r.Len()]

@@ -83,57 +83,35 @@ func (ss *Statements) Cover(e *ledger.Extent) {
 
 // CheckCurrent fails unless enough checks have seen every payment of the predecessor. Since then its coins may only
 // have gone to the successor. It calls progress with the number of transactions read so far.
-func (ss *Statements) CheckCurrent(ctx context.Context, old ledger.History, progress func(read int64)) error {
-	_, err := ss.checkCurrent(ctx, old, progress)
-	return err
-}
-
-// CheckSettled is [Statements.CheckCurrent], and also fails while the predecessor can still pay an id that the handover
-// calls unpaid. Requesters send those again under new ids.
-func (ss *Statements) CheckSettled(ctx context.Context, old ledger.History, progress func(read int64)) error {
-	books, err := ss.checkCurrent(ctx, old, progress)
-	if err != nil {
-		return err
-	}
-	for _, s := range ss.all {
-		for n, t := range s.Treasuries[:min(len(s.Treasuries), len(books))] {
-			if t.Unpaid > 0 && books[n].Unspent >= t.Unpaid {
-				return fmt.Errorf("in treasury %d, the predecessor's address still has %d satoshis; move the funds first", n, books[n].Unspent)
-			}
-		}
-	}
-	return nil
-}
-
-// checkCurrent reads the books before the transactions, so that no coin is spent unseen between the two.
-func (ss *Statements) checkCurrent(ctx context.Context, old ledger.History, progress func(int64)) ([]ledger.Totals, error) {
-	c := ss.successor
-	script, err := bitcoin.ParseAddress(c.Network, c.Predecessor.Address)
+func (ss *Statements) CheckCurrent(ctx context.Context, old OldLedger, progress func(read int64)) (Current, error) {
+	c, now := ss.successor, Current{of: ss, old: old}
+	var err error
+	now.script, err = bitcoin.ParseAddress(c.Network, c.Predecessor.Address)
 	if err = errors.Join(err, ss.Enough()); err != nil {
-		return nil, err
+		return now, err
 	}
-	books, err := ReadBooks(ctx, old, script)
-	if err != nil {
-		return nil, err
+	if now.books, err = ReadBooks(ctx, old, now.script); err != nil { // first, so that no coin is spent unseen meanwhile
+		return now, err
 	}
-	totals, err := old.Totals(ctx, script)
+	totals, err := old.Totals(ctx, now.script)
 	switch {
 	case err != nil:
-		return nil, err
+		return now, err
 	case totals.Head == 0 && slices.ContainsFunc(ss.all, func(s Statement) bool { return s.OnLedger }):
-		return nil, fmt.Errorf("the ledger has no history of the predecessor, %s; list that treasury in the directory", c.Predecessor.Address)
+		return now, fmt.Errorf("the ledger has no history of the predecessor, %s; list that treasury in the directory", c.Predecessor.Address)
 	case totals.Mempool > 0:
-		return nil, fmt.Errorf("the predecessor has %d unconfirmed transactions; wait for those", totals.Mempool)
+		return now, fmt.Errorf("the predecessor has %d unconfirmed transactions; wait for those", totals.Mempool)
 	case totals.Head == 0:
-		return books, nil
+		now.checks = ss.all
+		return now, nil
 	}
-	current, last, err := ss.current(ctx, old, script, totals.Head, progress)
-	if err != nil || ss.enough(current) == nil {
-		return books, err
+	var last bitcoin.TxID
+	if now.checks, last, err = ss.current(ctx, old, now.script, totals.Head, progress); err != nil || ss.enough(now.checks) == nil {
+		return now, err
 	} else if last == (bitcoin.TxID{}) {
-		return nil, errors.New("the ledger lacks transactions that the checks have seen; check the directory's ledger, and that node's data")
+		return now, errors.New("the ledger lacks transactions that the checks have seen; check the directory's ledger, and that node's data")
 	}
-	return nil, fmt.Errorf("too few checks have seen the predecessor's transaction %v; have the old operators check again", last)
+	return now, fmt.Errorf("too few checks have seen the predecessor's transaction %v; have the old operators check again, with --successor", last)
 }
 
 // current returns the statements after whose last transaction nobody but the successor was paid, and the latest

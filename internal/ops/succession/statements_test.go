@@ -107,7 +107,7 @@ func TestChecksCountOnlyWhileTheLedgerShowsNothingNew(t *testing.T) {
 		ss := NewStatements(c)
 		test.found.Original = true
 		ss.addFrom(t, test.found, 0, 1, 2)
-		err := ss.CheckSettled(t.Context(), heir{totals: test.totals, spends: test.spends}, func(int64) {})
+		err := checkSettled(t, ss, fed{heir: heir{totals: test.totals, spends: test.spends}})
 		if (err == nil) != (test.want == "") || err != nil && !strings.Contains(err.Error(), test.want) {
 			t.Errorf("%s: %v", name, err)
 		}

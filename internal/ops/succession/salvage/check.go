@@ -2,6 +2,7 @@ package salvage
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -41,6 +42,7 @@ func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Record
 		count(r)
 		if mayBePaid(r) && !c.inherited(r) {
 			paid.ask(r)
+			c.noteOpen(r)
 		}
 		return c.check(r)
 	})
@@ -57,7 +59,7 @@ func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Record
 
 // Found returns what a [Check] that agreed has found, from its arguments and its summary. known is the addresses that were searched.
 func Found(disk treasury.Remains, paid *Payments, s succession.Summary, known ledger.Extent) succession.Statement {
-	found := succession.Statement{Digest: s.Digest, Original: disk.Original, OnLedger: paid.head > 0, After: disk.Charter().Opening.Position}
+	found := succession.Statement{Digest: s.Digest, Original: disk.Original, OnLedger: paid.head > 0, After: disk.Charter().Opening.Position, Late: paid.lacked}
 	if n := len(paid.order); n > 0 {
 		found.Last = paid.order[n-1].id
 	}
@@ -66,6 +68,15 @@ func Found(disk treasury.Remains, paid *Payments, s succession.Summary, known le
 		found.Treasuries = append(found.Treasuries, succession.Checked{Addresses: addresses, Unpaid: paid.unpaid[uint32(n)]})
 	}
 	return found
+}
+
+// NoteFunding completes what [Found] returned, and returns the holdings that it went by.
+func (p *Payments) NoteFunding(ctx context.Context, old succession.OldLedger, found *succession.Statement) (h succession.Holdings, err error) {
+	if len(p.unpaid) > 0 {
+		h, err = succession.ReadHoldings(ctx, old, []byte(p.homes[0]), p.books)
+		found.NoteFunding(h, p.undone)
+	}
+	return h, err
 }
 
 // checker holds a handover's requests against one signer, the ledger and the requesters' records.
@@ -79,6 +90,9 @@ type checker struct {
 	free     map[handover.Payment]bool // those of them that the handover has not assigned so far
 	added    map[uint64]name           // the confirmed requests for which the signer has no payment, by number
 	refusals []request.Record          // the unconfirmed requests that the signer or the handover has as refused
+
+	open    []request.Record            // those that a final handover has as unpaid
+	planned map[bitcoin.Outpoint]uint64 // the numbers of those whose templates are on the ledger
 }
 
 func newChecker(in *handover.Reader, disk treasury.Remains, paid *Payments, records Records) (*checker, error) {
@@ -97,7 +111,7 @@ func newChecker(in *handover.Reader, disk treasury.Remains, paid *Payments, reco
 	if err = cmp.Or(err, paid.cover(disk)); err != nil {
 		return nil, err
 	}
-	c := &checker{disk, paid, sent, map[name]bool{}, slices.Concat(own.Unassigned, paid.late), map[handover.Payment]bool{}, map[uint64]name{}, nil}
+	c := &checker{disk, paid, sent, map[name]bool{}, slices.Concat(own.Unassigned, paid.late), map[handover.Payment]bool{}, map[uint64]name{}, nil, nil, map[bitcoin.Outpoint]uint64{}}
 	for _, p := range c.earlier {
 		c.free[p] = true
 	}
@@ -119,15 +133,18 @@ func (c *checker) check(r *request.Record) (err error) {
 		if own, err = outcome(c.disk, c.paid, r.Number); err != nil {
 			return err
 		}
+		if c.paid.Final && own.Status == request.Confirmed && !c.inherited(r) && mayBePaid(r) {
+			if own.Status = request.Received; r.Status == request.Received {
+				c.planned[paymentOf(&own).Outpoint] = r.Number
+			}
+		}
 		if !leadsTo(&own, r) || c.inherited(r) && own.Refusal != r.Refusal {
 			return fmt.Errorf("it has %s's %q as %v, which differs from this data folder's %q, %v; "+
 				"if this folder has recorded more requests or payments than the one that was salvaged, salvage this one", r.Requester, r.ID, r.Status, own.ID, own.Status)
 		}
 	}
 	if r.Status != request.Confirmed && !c.inherited(r) && (own.Status == request.Refused || r.Status == request.Refused) {
-		kept := *r
-		kept.Script = slices.Clone(r.Script)
-		c.refusals = append(c.refusals, kept)
+		c.refusals = append(c.refusals, keep(r))
 	}
 	switch known := own.Status == request.Confirmed; {
 	case r.Status != request.Confirmed, c.inherited(r) && known:
@@ -211,7 +228,40 @@ func (c *checker) checkUnassigned(list []handover.Payment) error {
 	}
 	earlier := slices.DeleteFunc(c.earlier, func(p handover.Payment) bool { return !c.free[p] })
 	if omitted := slices.DeleteFunc(c.paid.unassigned(earlier), func(p handover.Payment) bool { return listed[p] }); len(omitted) > 0 {
-		return Omitted(omitted)
+		return c.noteLacked(omitted)
+	}
+	return nil
+}
+
+func (c *checker) noteOpen(r *request.Record) {
+	if c.paid.Final {
+		c.open = append(c.open, keep(r))
+	}
+}
+
+func keep(r *request.Record) request.Record {
+	kept := *r
+	kept.Script = slices.Clone(r.Script)
+	return kept
+}
+
+// noteLacked fails unless the handover is final. Funds may then lie at addresses that follow from it, so it can't
+// be made anew, and the successor must be told of these payments instead.
+func (c *checker) noteLacked(omitted Omitted) error {
+	if !c.paid.Final {
+		return omitted
+	}
+	proven := c.paid.prove(c.open)
+	for _, r := range c.open {
+		if at, found := proven[withdrawalOf(&r)]; found && r.Status == request.Received {
+			c.planned[at] = cmp.Or(c.planned[at], r.Number)
+		}
+	}
+	for _, p := range omitted {
+		c.paid.lacked = append(c.paid.lacked, succession.Late{Payment: p, Request: c.planned[p.Outpoint]})
+		if tx := c.paid.byID[p.TxID]; tx != nil { // or it is an earlier group's
+			tx.outputs[p.Index].lacked = true
+		}
 	}
 	return nil
 }

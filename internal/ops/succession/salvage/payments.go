@@ -22,6 +22,8 @@ type Payments struct {
 	Unspent bitcoin.Amount // what the group's addresses still hold
 	// Trusted is an operator's word that this is the right ledger, though it has lost some of its history.
 	Trusted bool
+	// Final says that a successor has been founded with the handover. [Check] then notes the payments that it lacks.
+	Final bool
 
 	head    uint64
 	books   []ledger.Totals // by treasury, as far as the ledger knows them
@@ -34,6 +36,7 @@ type Payments struct {
 	unpaid  map[uint32]bitcoin.Amount     // by treasury, the least that such a request asks for
 	late    []handover.Payment            // see [Payments.ReadLate]
 	undone  Undone
+	lacked  []succession.Late // by a final handover
 }
 
 type transaction struct {
@@ -48,6 +51,7 @@ type transaction struct {
 type output struct {
 	handover.Content
 	claimant uint64 // the number of its request, or 0
+	lacked   bool   // by a final handover
 }
 
 // ReadPayments reads a group's history from the ledger. Untagged payments to the foreign addresses need no request.
@@ -133,7 +137,8 @@ func (p *Payments) cover(disk treasury.Remains) error {
 			lost++
 		}
 	}
-	if lost > 0 || p.head < max(1, disk.Position()) {
+	// On Bitcoin, positions depend on when each address was first watched. There [Payments.ReadUndone] has found all deposits.
+	if lost > 0 || p.head == 0 || p.head < disk.Position() && !disk.Charter().OnBitcoin() {
 		return fmt.Errorf("%w: it ends at position %d, the data folder had read to %d, and %d confirmed payments are missing", ErrOtherHistory, p.head, disk.Position(), lost)
 	}
 	return nil
@@ -177,7 +182,7 @@ func (p *Payments) ask(r *request.Record) {
 // treasury's own home is taken for change. A payment that has a tag, or fits an unpaid id, counts even if an operator
 // calls its address foreign: left out, its id would pass for unpaid.
 func (p *Payments) payers(tx *transaction, out output) []uint32 {
-	if out.claimant != 0 || out.Script == p.homes[tx.treasury] {
+	if out.claimant != 0 || out.lacked || out.Script == p.homes[tx.treasury] {
 		return nil
 	}
 	askers := p.asked[out.Content]

@@ -1,0 +1,131 @@
+package succession
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"slices"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/core/ledger"
+)
+
+// A signed payment names its coins, so a deposit that came after a signer ended can pay nothing that the signer
+// agreed to. Each check therefore lists the deposits that were unspent by then. Those, and the outputs of the group's
+// own transactions, are all the coins with which an unpaid id can still be paid.
+//
+// A position would be shorter than the list. But on Bitcoin a deposit's position depends on when its address was searched.
+
+// maxFunding keeps a statement under 16 MiB.
+const maxFunding = 1 << 20
+
+// Funding is a set of transactions, by the start of their ids. One that is mistaken for another only counts as earlier.
+type Funding map[uint64]bool
+
+func shortID(id bitcoin.TxID) uint64 { return binary.BigEndian.Uint64(id[:]) }
+
+// append writes a set that is too large as nil.
+func (f Funding) append(dst []byte) []byte {
+	listed := f != nil && len(f) <= maxFunding
+	if dst = codec.AppendBool(dst, listed); listed {
+		dst = codec.AppendInt(dst, len(f))
+		for _, id := range slices.Sorted(maps.Keys(f)) {
+			dst = binary.AppendUvarint(dst, id)
+		}
+	}
+	return dst
+}
+
+func readFunding(r *codec.Reader) Funding {
+	if !r.Bool() {
+		return nil
+	}
+	f := Funding{}
+	for range r.Count(maxFunding, 1) {
+		f[r.Uvarint()] = true
+	}
+	return f
+}
+
+// OldLedger is the [ledger.Node] of a salvaged group.
+type OldLedger interface {
+	ledger.History
+	Watch(scripts ...[]byte) ledger.Ledger
+}
+
+// Holdings is what a group's addresses have at one position of the ledger.
+type Holdings struct {
+	books    []ledger.Totals
+	deposits map[bitcoin.Outpoint]deposit // the unspent ones that none of the group's transactions made
+}
+
+type deposit struct {
+	treasury uint32
+	amount   bitcoin.Amount
+}
+
+// ReadHoldings reads the whole history behind the books of [ReadBooks]. All deposits are in memory meanwhile.
+func ReadHoldings(ctx context.Context, old OldLedger, script []byte, books []ledger.Totals) (Holdings, error) {
+	h := Holdings{books, map[bitcoin.Outpoint]deposit{}}
+	err := ledger.EachDeposit(ctx, old.Watch(script), books[0].Head, func(d ledger.Deposit) {
+		for _, c := range d.Coins {
+			h.deposits[c.Outpoint] = deposit{d.Treasury, c.Amount}
+		}
+	})
+	if err != nil || len(h.deposits) == 0 {
+		return h, err
+	}
+	return h, old.Transactions(ctx, script, 0, books[0].Head, func(t ledger.Transaction) error {
+		tx, err := bitcoin.ParseTx(t.Raw)
+		if err != nil {
+			return err
+		}
+		for _, in := range tx.Inputs {
+			delete(h.deposits, in.Outpoint)
+		}
+		for i := range tx.Outputs {
+			delete(h.deposits, bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)})
+		}
+		return nil
+	})
+}
+
+// NoteFunding sets [Statement.Funding] from the present holdings, and the deposits that a reorganisation has undone.
+func (s *Statement) NoteFunding(h Holdings, undone []bitcoin.TxID) {
+	s.Funding = Funding{}
+	for at, d := range h.deposits {
+		if int(d.treasury) < len(s.Treasuries) && s.Treasuries[d.treasury].Unpaid > 0 {
+			s.Funding[shortID(at.TxID)] = true
+		}
+	}
+	for _, id := range undone {
+		s.Funding[shortID(id)] = true
+	}
+}
+
+// KeepFunding takes that of a file, if it is the same member's earlier check of the handover. Its signer ended then.
+func (s *Statement) KeepFunding(file []byte, member bitcoin.PublicKey) {
+	earlier, _, err := readStatement(file)
+	same := err == nil && earlier.key == member && earlier.Digest == s.Digest
+	if same && earlier.Funding != nil && (earlier.Original || !s.Original) {
+		s.Funding = earlier.Funding
+	}
+}
+
+// CheckSpent fails while a treasury has enough coins from before the statement to pay one of its unpaid ids.
+func (s *Statement) CheckSpent(h Holdings) error {
+	later := map[uint32]bitcoin.Amount{}
+	for at, d := range h.deposits {
+		if s.Funding != nil && !s.Funding[shortID(at.TxID)] {
+			later[d.treasury] += d.amount
+		}
+	}
+	for n, t := range s.Treasuries[:min(len(s.Treasuries), len(h.books))] {
+		if left := h.books[n].Unspent - later[uint32(n)]; t.Unpaid > 0 && left >= t.Unpaid {
+			return fmt.Errorf("in treasury %d, the predecessor's address still has %d satoshis from before the checks; move the funds first", n, left)
+		}
+	}
+	return nil
+}

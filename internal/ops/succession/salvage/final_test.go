@@ -1,0 +1,67 @@
+package salvage_test
+
+import (
+	"bytes"
+	"testing"
+
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/identity/charter"
+	"quorate/internal/ops/succession/salvage"
+)
+
+func TestASuccessorLearnsOfPaymentsThatWereMinedAfterItsFounding(t *testing.T) {
+	g := newGroup(latest)
+	g.grow(2)
+	mined := len(g.spends)
+	for n := range uint32(3) {
+		g.Send(request.Withdrawal{Treasury: n, ID: "late", Script: treasurytest.Payee, Amount: 5000})
+		g.Step()
+	}
+	all := g.spends
+	g.spends = all[:mined]
+	var file bytes.Buffer
+	must(salvage.Write(&file, g.original(), g.payments(), from(nil)))
+	next := g.succeed(t, g.original(), nil)
+	g.spends = all
+
+	var votes []charter.Change
+	for _, disk := range []treasury.Remains{g.lost(), g.original()} {
+		paid := g.payments()
+		if _, err := salvage.Check(bytes.NewReader(file.Bytes()), disk, g.payments(), from(nil)); err == nil {
+			t.Error("a handover that can be made anew passes")
+		}
+		paid.Final, votes = true, nil
+		for _, late := range salvage.Found(disk, paid, must(salvage.Check(bytes.NewReader(file.Bytes()), disk, paid, from(nil))), nil).Late {
+			if late.Request != next.recordIn(late.Treasury, "late").Number {
+				t.Errorf("it finds %+v", late)
+			}
+			list := charter.Assignments{{Payment: late.Outpoint, Request: late.Request, Script: late.Script, Amount: late.Amount}}
+			votes = append(votes, charter.Change{Action: charter.Assign, Treasury: late.Treasury, Assigns: &list})
+		}
+		if len(votes) != 3 || g.Group.Charter.CheckChange(votes[0]) == nil {
+			t.Fatalf("it finds %d payments, or a group that follows no salvage takes them", len(votes))
+		}
+	}
+
+	unproven := (*votes[2].Assigns)[0]
+	(*votes[2].Assigns)[0].Request = 0
+	for _, vote := range append(votes, votes[2]) {
+		next.vote(vote)
+	}
+	for range 2 {
+		if !isAmbiguous(next.payIn(2, "late", 5000)) || !isAmbiguous(next.payIn(2, "anew", 5000)) {
+			t.Error("a late payment with no id blocks nothing")
+		}
+		next.restart()
+	}
+	if h := must(next.original().Header(0)); len(h.Unassigned) != 1 {
+		t.Errorf("it would hand on %+v", h.Unassigned)
+	}
+	next.vote(charter.Change{Action: charter.Assign, Treasury: 2, Assigns: &charter.Assignments{{Payment: unproven.Payment, Request: unproven.Request}}})
+	g.Settle(5000)
+	for n := range uint32(3) {
+		next.wantSameIn(t, g, n, "late", 5000)
+	}
+}
