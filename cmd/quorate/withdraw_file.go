@@ -62,11 +62,11 @@ func bindStatement(cmd *cobra.Command) func() (payouts.Statement, error) {
 func withdrawFile(ctx context.Context, s session, f withdrawFlags, until client.Status) error {
 	beside := payouts.ResultsBeside(f.file)
 	results := cmp.Or(f.results, beside)
-	file, err := readPayouts(s, f, results)
+	records := payouts.RecordsOf(f.file, results)
+	file, err := readPayouts(s, f, records)
 	if err != nil {
 		return err
 	}
-	records := &payouts.Records{Results: results}
 	if !f.dryRun {
 		if _, err := ask(ctx, s, func(ctx context.Context) (any, error) { return nil, records.TakeTurn(ctx) }); err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
@@ -120,20 +120,22 @@ func whyOpen(plan *payouts.Plan) string {
 	return ""
 }
 
-func readPayouts(s session, f withdrawFlags, results string) (*payouts.File, error) {
+func readPayouts(s session, f withdrawFlags, records *payouts.Records) (*payouts.File, error) {
 	file, err := os.Open(f.file)
 	if err != nil {
 		return nil, err
 	}
 	defer func() { _ = file.Close() }()
 	in, _ := file.Stat()
-	if out, err := os.Stat(results); err == nil && os.SameFile(in, out) {
-		return nil, usageError("--results would overwrite the file to pay")
-	}
-	if err := payouts.ResultFile.Check(results); errors.Is(err, outfile.ErrInTheWay) {
-		return nil, fmt.Errorf("nothing was sent: %w\nBut if it once had this file's results, save it as CSV with all their columns. %s", err, keepResults)
-	} else if err != nil {
-		return nil, fmt.Errorf("nothing was sent: %w", err)
+	for _, results := range records.Places() {
+		if out, err := os.Stat(results); err == nil && os.SameFile(in, out) {
+			return nil, usageError("--results would overwrite the file to pay")
+		}
+		if err := payouts.ResultFile.Check(results); errors.Is(err, outfile.ErrInTheWay) {
+			return nil, fmt.Errorf("nothing was sent: %w\nBut if it once had this file's results, save it as CSV with all their columns. %s", err, keepResults)
+		} else if err != nil {
+			return nil, fmt.Errorf("nothing was sent: %w", err)
+		}
 	}
 	loaded, err := payouts.Load(file, s.Charter().Network, f.statement)
 	if err != nil {
@@ -148,13 +150,7 @@ func recall(ctx context.Context, s session, file *payouts.File, records *payouts
 	if records.Sender.Requester, err = requesterName(ctx, s); err != nil {
 		return beforeSending(err)
 	}
-	err = records.Recall(file, s.Charter().Network)
-	for _, results := range others {
-		if err == nil && results != "" && results != records.Results {
-			err = (&payouts.Records{Results: results, Sender: records.Sender}).Recall(file, s.Charter().Network)
-		}
-	}
-	if err != nil {
+	if err := records.Recall(file, s.Charter().Network, others...); err != nil {
 		return fmt.Errorf("can't compare the file with its earlier results: %w\n%s", err, keepResults)
 	}
 	return nil

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"quorate/internal/base/bitcoin"
@@ -45,17 +46,60 @@ type Records struct {
 	Results string // a path
 	Sender  Sender
 
-	recalled fs.FileInfo // the results that Recall read, if any
-	turn     *os.File    // see [Records.TakeTurn]
+	beside   string                 // the usual results, if Results are others
+	recalled map[string]fs.FileInfo // the results that Recall read, by path
+	turn     []*os.File             // see [Records.TakeTurn]
 }
 
-// Recall gives a file all that earlier runs have recorded.
-func (r *Records) Recall(f *File, network bitcoin.Network) error {
-	r.recalled, _ = os.Stat(r.Results)
-	if err := withRecord(r.Results, func(in io.Reader) error { return f.Recall(in, network) }); err != nil {
+// RecordsOf returns the records of a payout file whose results are wanted at a path. They are kept beside the
+// file too, behind any link, since that is the only place that every run of it knows. A pipe has no such place.
+func RecordsOf(file, results string) *Records {
+	r := &Records{Results: results}
+	file, _ = filepath.EvalSymlinks(file)
+	if info, err := os.Stat(file); err == nil && info.Mode().IsRegular() && !samePlace(ResultsBeside(file), results) {
+		r.beside = ResultsBeside(file)
+	}
+	return r
+}
+
+// samePlace reports whether two paths, which need not exist, are one name in one folder.
+func samePlace(a, b string) bool {
+	folderA, nameA := filepath.Split(a)
+	folderB, nameB := filepath.Split(b)
+	infoA, _ := os.Stat(folderA + ".")
+	infoB, _ := os.Stat(folderB + ".")
+	return nameA == nameB && os.SameFile(infoA, infoB)
+}
+
+// Places returns each path at which the results are kept.
+func (r *Records) Places() []string {
+	if r.beside == "" {
+		return []string{r.Results}
+	}
+	return []string{r.Results, r.beside}
+}
+
+// Recall gives a file all that earlier runs have recorded, also at other places, of which any may be "".
+func (r *Records) Recall(f *File, network bitcoin.Network, others ...string) error {
+	r.recalled = map[string]fs.FileInfo{}
+	places := append(r.Places(), others...)
+	for i, results := range places {
+		if results == "" || slices.ContainsFunc(places[:i], func(read string) bool { return samePlace(read, results) }) {
+			continue
+		}
+		if err := r.recallAt(f, network, results); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *Records) recallAt(f *File, network bitcoin.Network, results string) error {
+	r.recalled[results], _ = os.Stat(results)
+	if err := withRecord(results, func(in io.Reader) error { return f.Recall(in, network) }); err != nil {
 		return err
 	}
-	folder, name := filepath.Split(stem(r.Results))
+	folder, name := filepath.Split(stem(results))
 	entries, err := os.ReadDir(folder + ".")
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -103,18 +147,30 @@ func withRecord(path string, read func(io.Reader) error) error {
 // Keep records a plan's rows, calls pay, and records their outcomes. It doesn't call pay unless it
 // can write both. If earlier results had to make way, it returns where they are now.
 func (r *Records) Keep(p *Plan, pay func()) (moved string, err error) {
-	sending := stem(r.Results) + ".sending-" + r.Sender.label() + ".csv"
-	err = ResultFile.Write(r.Results, func(out io.Writer) (err error) {
-		if err := r.keepDropped(sending, p); err != nil {
+	return r.keepAt(r.Places(), p, pay)
+}
+
+// keepAt is Keep for the first of some places, around that for the rest.
+func (r *Records) keepAt(places []string, p *Plan, pay func()) (moved string, err error) {
+	if len(places) == 0 {
+		r.EndTurn()
+		pay()
+		return "", nil
+	}
+	results := places[0]
+	sending := stem(results) + ".sending-" + r.Sender.label() + ".csv"
+	err = ResultFile.Write(results, func(out io.Writer) (err error) {
+		if err := keepDropped(results, sending, p); err != nil {
 			return err
 		}
 		if err := ResultFile.Write(sending, p.WriteResults); err != nil {
 			return err
 		}
-		r.EndTurn()
-		pay()
-		if now, _ := os.Stat(r.Results); now != nil && !r.mayReplace(now, p) {
-			if moved, err = r.setAside(); err != nil {
+		if moved, err = r.keepAt(places[1:], p, pay); err != nil {
+			return err
+		}
+		if now, _ := os.Stat(results); now != nil && !r.mayReplace(results, now, p) {
+			if moved, err = setAside(results); err != nil {
 				return err
 			}
 		}
@@ -127,22 +183,22 @@ func (r *Records) Keep(p *Plan, pay func()) (moved string, err error) {
 }
 
 // mayReplace reports whether the results can make way for a plan's with no loss.
-func (r *Records) mayReplace(results fs.FileInfo, p *Plan) bool {
-	untouched := r.hasRecalled(results) && uneditedResults.Check(r.Results) == nil
+func (r *Records) mayReplace(results string, now fs.FileInfo, p *Plan) bool {
+	untouched := r.hasRecalled(results, now) && uneditedResults.Check(results) == nil
 	return untouched && !p.Foreign && !p.erases()
 }
 
 // hasRecalled is false for results that another run has written since.
-func (r *Records) hasRecalled(results fs.FileInfo) bool {
-	return os.SameFile(r.recalled, results) && r.recalled.ModTime().Equal(results.ModTime())
+func (r *Records) hasRecalled(results string, now fs.FileInfo) bool {
+	return os.SameFile(r.recalled[results], now) && r.recalled[results].ModTime().Equal(now.ModTime())
 }
 
 // keepDropped records the sent rows that only the list of an unfinished run has, before a plan's takes its place.
-func (r *Records) keepDropped(list string, p *Plan) error {
+func keepDropped(results, list string, p *Plan) error {
 	if _, err := os.Stat(list); len(p.dropped) == 0 || errors.Is(err, fs.ErrNotExist) {
 		return nil
 	}
-	path, err := r.freeName()
+	path, err := freeName(results)
 	if err != nil {
 		return err
 	}
@@ -150,18 +206,18 @@ func (r *Records) keepDropped(list string, p *Plan) error {
 }
 
 // setAside renames the results, and returns their new path.
-func (r *Records) setAside() (string, error) {
-	path, err := r.freeName()
+func setAside(results string) (string, error) {
+	path, err := freeName(results)
 	if err != nil {
 		return "", err
 	}
-	return path, os.Rename(r.Results, path)
+	return path, os.Rename(results, path)
 }
 
 // freeName returns the first NAME.N.csv that is not taken.
-func (r *Records) freeName() (string, error) {
+func freeName(results string) (string, error) {
 	for n := 1; ; n++ {
-		path := fmt.Sprintf("%s.%d.csv", stem(r.Results), n)
+		path := fmt.Sprintf("%s.%d.csv", stem(results), n)
 		if _, err := os.Lstat(path); errors.Is(err, fs.ErrNotExist) {
 			return path, nil
 		} else if err != nil {

@@ -233,3 +233,22 @@ func TestAnotherSendersRowIsARepeatThoughEveryIDHasChanged(t *testing.T) {
 	b.pays(otherPayee, hearAll) // which sets a's results aside
 	b.findsOneRepeat(fileOf("456"))
 }
+
+func TestResultsThatWereSetAsideShowAWhollyChangedID(t *testing.T) {
+	a, _ := twoClerks(t)
+	a.pays(fileOf("rent"), hearAll)
+	a.pays(otherPayee, hearAll)
+	if _, _, err := a.prepare(fileOf("lease-1")); err == nil || !strings.Contains(err.Error(), `may be "rent", which has the same address`) {
+		t.Error(err)
+	}
+}
+
+func TestARefusedRowInResultsThatWereSetAsideIsNoPayment(t *testing.T) {
+	a, _ := twoClerks(t)
+	a.pays(fileOf("rent"), func(p *Plan) {
+		p.Results[0].Status, p.Results[0].TxID = client.Refused, ""
+		a.known["rent"], a.recorded[0] = p.Results[0], p.Results[0]
+	})
+	a.pays(otherPayee, hearAll)
+	a.pays(fileOf("rent-b"), hearAll)
+}

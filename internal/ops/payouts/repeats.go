@@ -28,11 +28,10 @@ type recalled struct {
 	result client.Result
 }
 
-// original is what a row may repeat: another row, a request, or with neither line nor status, a row of the results.
+// original is what a row may repeat: another row, or with no line, a request or a row of the results.
 type original struct {
-	id     string
-	line   int
-	status client.Status
+	id   string
+	line int
 }
 
 // search looks for a file's repeats.
@@ -65,7 +64,7 @@ func (p *Plan) checkRepeats(ctx context.Context, f *File, count func(read int)) 
 	if len(s.found) == 0 || len(s.found) == f.repeats {
 		return nil
 	}
-	return s.refusal()
+	return s.refusal(ctx)
 }
 
 func (s *search) payment(row int) payment { return paymentOf(s.Rows[row].Address, s.Rows[row].Amount) }
@@ -91,23 +90,48 @@ func (s *search) compareRecords(ctx context.Context) (gone []client.Result, err 
 		return nil, err
 	}
 	for _, c := range s.file.companions {
-		if !c.unfinished && !s.shares(c) { // by its payments alone, an earlier list would stop every later payroll
-			for _, row := range c.rows {
-				if s.asked[paymentOf(row.Address, row.Amount)] > 0 {
-					gone = append(gone, client.Result{ID: row.ID, Address: row.Address, Amount: row.Amount})
-				}
-			}
-			continue
+		var more []client.Result
+		if c.unfinished || s.shares(c) {
+			more, _, err = s.compareRecord(ctx, c)
+		} else {
+			more, err = s.samePayments(ctx, c)
 		}
-		more, _, err := s.compareRecord(ctx, c)
 		if err != nil {
 			return nil, err
 		}
 		gone = append(gone, more...)
 	}
+	s.compareGone(gone, true) // by its payments alone, an earlier list would stop every later payroll
 	slices.SortFunc(s.kept, func(a, b recalled) int { return strings.Compare(a.ID, b.ID) })
 	s.kept = slices.CompactFunc(s.kept, func(a, b recalled) bool { return a.ID == b.ID })
 	return gone, nil
+}
+
+// samePayments returns the rows of an earlier list that pay what a new row would, and were not refused. There may
+// be years of such lists, so it looks up only the rows that show no transaction.
+func (s *search) samePayments(ctx context.Context, c record) (same []client.Result, err error) {
+	var unsure []Row
+	for _, row := range c.rows {
+		if s.asked[paymentOf(row.Address, row.Amount)] == 0 {
+			continue
+		}
+		if row.filled&filledTxID == 0 {
+			unsure = append(unsure, row)
+		} else {
+			same = append(same, row.withStatus(client.Unknown))
+		}
+	}
+	results, err := lookUp(ctx, s.client, idsOf(unsure), s.count)
+	for i, row := range unsure {
+		if results[i].Status != client.Refused {
+			same = append(same, row.withStatus(results[i].Status))
+		}
+	}
+	return same, err
+}
+
+func (r Row) withStatus(status client.Status) client.Result {
+	return client.Result{ID: r.ID, Address: r.Address, Amount: r.Amount, Status: status}
 }
 
 func (s *search) shares(c record) bool {
@@ -138,21 +162,21 @@ func (s *search) compareRecord(ctx context.Context, c record) (gone []client.Res
 		if row.Line = s.file.leftOut[row.ID]; row.Line > 0 && r.Status != client.Unknown {
 			s.kept = append(s.kept, recalled{row, r})
 		} else if row.Line == 0 && r.Status != client.Refused {
-			gone = append(gone, client.Result{ID: row.ID, Address: row.Address, Amount: row.Amount, Status: r.Status})
+			gone = append(gone, row.withStatus(r.Status))
 			if c.intended {
 				s.dropped = append(s.dropped, recalled{absent[i], r})
 			}
 		}
 	}
-	s.compareGone(gone, !s.shares(c))
+	unpaid := func(r client.Result) bool { return r.Status != client.Confirmed }
+	s.compareGone(gone, !s.shares(c) && !slices.ContainsFunc(gone, unpaid))
 	return gone, foreign, nil
 }
 
 // compareGone suspects each new row that has taken the place of a sent one, whatever its id.
-// But next month's list may be saved under the same name: it shares no id with the last, all of
-// which is paid, and its ids go on in the same series.
-func (s *search) compareGone(gone []client.Result, allNew bool) {
-	next := allNew
+// But next month's list may be saved under the same name. If this may be the next, since it shares no
+// id with the last, all of which is paid, a row passes whose id goes on in the same series.
+func (s *search) compareGone(gone []client.Result, next bool) {
 	type series struct {
 		payment
 		name string
@@ -160,8 +184,8 @@ func (s *search) compareGone(gone []client.Result, allNew bool) {
 	last, recurring := map[payment]original{}, map[series]bool{}
 	for _, r := range gone {
 		p := paymentOf(r.Address, r.Amount)
-		if next = next && r.Status == client.Confirmed; s.asked[p] > 0 {
-			last[p], recurring[series{p, seriesOf(r.ID)}] = original{id: r.ID, status: r.Status}, true
+		if s.asked[p] > 0 {
+			last[p], recurring[series{p, seriesOf(r.ID)}] = original{id: r.ID}, true
 		}
 	}
 	for _, row := range s.fresh {
@@ -213,7 +237,7 @@ func (s *search) compareHistory(ctx context.Context, gone []client.Result) error
 					into = leftOut
 				}
 				into.add(p, formOf(r.ID), len(originals))
-				originals, payments = append(originals, original{id: r.ID, status: r.Status}), append(payments, p)
+				originals, payments = append(originals, original{id: r.ID}), append(payments, p)
 			}
 		}
 	}
@@ -253,18 +277,26 @@ func (s *search) compareHistory(ctx context.Context, gone []client.Result) error
 	return nil
 }
 
-func (s *search) refusal() error {
+func (s *search) refusal(ctx context.Context) error {
 	var b strings.Builder
 	b.WriteString("nothing was sent, because these rows may have been paid already:")
 	rows := slices.Sorted(maps.Keys(s.found))
+	var ids []string
 	for _, i := range rows[:min(len(rows), maxRepeatsShown)] {
+		ids = append(ids, s.found[i].id)
+	}
+	known, err := lookUp(ctx, s.client, ids, s.count)
+	if err != nil {
+		return err
+	}
+	for n, i := range rows[:len(ids)] {
 		fmt.Fprintf(&b, "\n  row %d: the id %q ", s.Rows[i].Line, s.Rows[i].ID)
 		const foreign = "was sent, as the results show, but with another requester's key or to another treasury"
 		switch o := s.found[i]; {
 		case o.line > 0:
 			fmt.Fprintf(&b, "may be %q of row %d, which has the same address and amount", o.id, o.line)
-		case o.status != client.Unknown:
-			fmt.Fprintf(&b, "may be %q, which has the same address and amount, and is %v", o.id, o.status)
+		case known[n].Status != client.Unknown:
+			fmt.Fprintf(&b, "may be %q, which has the same address and amount, and is %v", o.id, known[n].Status)
 		case o.id != s.Rows[i].ID:
 			fmt.Fprintf(&b, "may be %q, which %s", o.id, foreign)
 		default:

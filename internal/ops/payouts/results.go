@@ -71,6 +71,8 @@ func sentOf(rows []Row) (sent []Row) {
 // outcomeColumns are those that a group may not be able to fill again. A successor has no inherited request's fee or times.
 var outcomeColumns = []string{"txid", "fee", "received_at", "confirmed_at"}
 
+const filledTxID = 1 << 0
+
 // filledOf returns a bit for each of a row's outcomeColumns that has a value.
 func filledOf(cell func(column int) string) (filled uint8) {
 	for column := range outcomeColumns {
@@ -85,7 +87,7 @@ func filledOf(cell func(column int) string) (filled uint8) {
 func (p *Plan) erases() bool {
 	had := make(map[string]uint8, len(p.earlier))
 	for _, row := range p.earlier {
-		had[row.ID] = row.filled
+		had[row.ID] |= row.filled
 	}
 	lacks := func(row Row, r client.Result) bool {
 		filled := had[row.ID]

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 	"syscall"
 	"time"
 )
@@ -13,29 +14,57 @@ import (
 // TakeTurn waits until no other run is between reading the records and listing its rows in them. Two that both
 // read before either wrote would both pay. Call it before [Records.Recall]. [Records.Keep] ends the turn.
 func (r *Records) TakeTurn(ctx context.Context) error {
-	path := stem(r.Results) + ".lock"
 	for {
-		var err error
-		if r.turn, err = tryLock(path); err != nil {
-			return fmt.Errorf("can't write %s: %w", r.Results, err)
-		} else if r.turn != nil {
+		held, err := r.tryTurn()
+		if err == nil && held == "" {
 			return nil
+		}
+		r.EndTurn() // or two runs could each wait for the other's lock
+		if err != nil {
+			return err
 		}
 		select {
 		case <-ctx.Done():
-			return fmt.Errorf("another run of this file holds %s: %w", path, context.Cause(ctx))
+			return fmt.Errorf("another run of this file holds %s: %w", held, context.Cause(ctx))
 		case <-time.After(20 * time.Millisecond):
 		}
 	}
 }
 
+// tryTurn locks each place, or else returns the lock that another run holds.
+func (r *Records) tryTurn() (held string, err error) {
+	for _, results := range r.Places() {
+		path := stem(results) + ".lock"
+		if slices.ContainsFunc(r.turn, func(own *os.File) bool { return isAt(own, path) }) {
+			continue
+		}
+		switch lock, err := tryLock(path); {
+		case err != nil && results == r.beside:
+			return "", fmt.Errorf("can't write %s: %w\nA record beside the payout file stops a second payment, so pay it from a folder that you can write", results, err)
+		case err != nil:
+			return "", fmt.Errorf("can't write %s: %w", results, err)
+		case lock == nil:
+			return path, nil
+		default:
+			r.turn = append(r.turn, lock)
+		}
+	}
+	return "", nil
+}
+
 // EndTurn does nothing unless the run has the turn.
 func (r *Records) EndTurn() {
-	if r.turn != nil {
-		_ = os.Remove(r.turn.Name()) // one that stays, as after a kill, holds nobody up
-		_ = r.turn.Close()
-		r.turn = nil
+	for _, lock := range r.turn {
+		_ = os.Remove(lock.Name()) // one that stays, as after a kill, holds nobody up
+		_ = lock.Close()
 	}
+	r.turn = nil
+}
+
+func isAt(file *os.File, path string) bool {
+	opened, _ := file.Stat()
+	named, _ := os.Stat(path)
+	return os.SameFile(opened, named)
 }
 
 // tryLock returns no file if another process has the lock, or has just removed the file that was opened.
@@ -51,8 +80,7 @@ func tryLock(path string) (*os.File, error) {
 	}
 	switch err = syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); {
 	case err == nil:
-		locked, _ := file.Stat()
-		if named, _ := os.Stat(path); os.SameFile(locked, named) {
+		if isAt(file, path) {
 			return file, nil
 		}
 	case errors.Is(err, syscall.EWOULDBLOCK):
