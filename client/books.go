@@ -93,6 +93,7 @@ func lacksFigures(r *Result) bool {
 }
 
 func (c *Client) itemize(ctx context.Context, lacking []*Result) error {
+	var undated error
 	for part := range slices.Chunk(lacking, maxBatch) {
 		ids := make([]ref, len(part))
 		for i, r := range part {
@@ -106,9 +107,13 @@ func (c *Client) itemize(ctx context.Context, lacking []*Result) error {
 			if words[i].number == r.Number {
 				words[i].fill(r)
 			}
+			// A request from before the books has no figure at all.
+			if r.Status == Confirmed && r.ConfirmedAt.IsZero() && r.Fee != 0 && !r.ReceivedAt.IsZero() {
+				undated = request.Errorf(CodeUnavailable, "", "the group has yet to agree on when %q was confirmed", r.ID)
+			}
 		}
 	}
-	return nil
+	return undated
 }
 
 // lookUpFigures asks for no receipts, so signers wait for the figures, and enough of them must agree.
@@ -164,19 +169,25 @@ func (f figures) fill(r *Result) {
 	r.Fee, r.ReceivedAt, r.ConfirmedAt = f.fee, f.received.UTC(), f.confirmed.UTC()
 }
 
-// vouchedFigures returns each figure that enough signers gave for a believed word. It reports false if they differ,
-// and more signers could settle that: otherwise one liar could blank a fee.
+// vouchedFigures returns each figure that enough signers gave for a believed word. It reports false unless as many
+// say of each other figure that there is none: otherwise one liar could blank a fee.
 func (b ballot) vouchedFigures(w *word, n counts) (f figures, settled bool) {
 	weakQuorum := n.weakQuorum
-	if b.count(func(other *word) bool { return other.at(w.status) == w.figures }) >= weakQuorum {
+	if b.count(func(other *word) bool { return other.status >= w.status && other.at(w.status) == w.figures }) >= weakQuorum {
 		return w.figures, true
 	}
 	f = figures{
 		vouched(b, weakQuorum, func(w *word) int64 { return w.fee }),
 		vouched(b, weakQuorum, func(w *word) request.Time { return w.received }),
 		vouched(b, weakQuorum, func(w *word) request.Time { return w.confirmed }),
-	}
-	return f.at(w.status), b.count(func(*word) bool { return true }) >= n.panel
+	}.at(w.status)
+	lacksTheSame := func(other *word) bool { return other.supports(w) && !other.at(w.status).exceeds(f) }
+	return f, b.count(func(*word) bool { return true }) >= n.panel && b.count(lacksTheSame) >= weakQuorum
+}
+
+// exceeds reports whether f has a figure that other lacks.
+func (f figures) exceeds(other figures) bool {
+	return f.fee != 0 && other.fee == 0 || f.received != 0 && other.received == 0 || f.confirmed != 0 && other.confirmed == 0
 }
 
 func vouched[T comparable](b ballot, weakQuorum int, of func(*word) T) (none T) {

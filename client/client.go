@@ -151,7 +151,7 @@ func New(cfg Config) (*Client, error) {
 		all:  &credential{key: cfg.Key, charter: cfg.Charter, treasury: All},
 	}
 	if _, operator := cfg.Charter.Member(cfg.Key.Public().(ed25519.PublicKey)); operator {
-		credentials.home = credentials.all // its previews, lists and handovers cover the group, at any path
+		credentials.operator = true // its previews, lists and handovers cover the group, at any path
 	}
 	c.router = newRouter(c.charter, c.probe)
 	for i, member := range cfg.Charter.Members {

@@ -93,6 +93,15 @@ type message struct {
 
 // open returns the body of a successful answer.
 func (e *endpoint) open(ctx context.Context, m message) (io.ReadCloser, error) {
+	body, err := e.openWith(ctx, m, e.credentials.of(e.treasury))
+	// A signer of 0.4.0 or earlier knows no credential for all, and operators must watch it through an upgrade.
+	if no, ok := errors.AsType[*Error](err); ok && no.Code == request.CodeBadCredential && e.credentials.narrows(e.treasury) && m.header == nil {
+		return e.openWith(ctx, m, e.credentials.home)
+	}
+	return body, err
+}
+
+func (e *endpoint) openWith(ctx context.Context, m message, reader *credential) (io.ReadCloser, error) {
 	method, target := http.MethodGet, e.root+wire.Prefix+wire.Place(e.credentials.home.charter.Address(), e.treasury)+"/"+m.path
 	if m.body != nil {
 		method = http.MethodPost
@@ -107,7 +116,7 @@ func (e *endpoint) open(ctx context.Context, m message) (io.ReadCloser, error) {
 	if m.header != nil {
 		r.Header = m.header.Clone()
 	} else {
-		e.credentials.of(e.treasury).addTo(r.Header)
+		reader.addTo(r.Header)
 		r.Header.Set(wire.HeaderItemErrors, wire.WithItemErrors)
 	}
 	r.Header.Set("Content-Type", "application/json")
@@ -218,14 +227,20 @@ func unmarshal(text []byte, into any) error {
 }
 
 // credentials are a client's two: one for its first treasury, and one for every other.
-type credentials struct{ home, all *credential }
+type credentials struct {
+	home, all *credential
+	operator  bool
+}
 
 func (c credentials) of(treasury uint32) *credential {
-	if treasury == c.home.treasury {
+	if treasury == c.home.treasury && !c.operator {
 		return c.home
 	}
 	return c.all
 }
+
+// narrows reports whether the credential for the first treasury is another that may serve at a path.
+func (c credentials) narrows(treasury uint32) bool { return c.operator && treasury == c.home.treasury }
 
 // credential keeps a read credential good. It stays between a quarter and a half of the longest
 // lifetime from expiry, so clocks may differ by hours.

@@ -32,6 +32,14 @@ func (c *Client) Preview(ctx context.Context, change charter.Change) (Preview, e
 // and ignores their ids. Each figure lies between those of two honest signers.
 func (c *Client) Estimate(ctx context.Context, withdrawals []Withdrawal) ([]Estimate, error) {
 	all := make([]Estimate, 0, len(withdrawals))
+	if err := c.EstimateInParts(ctx, withdrawals, func(part []Estimate) { all = append(all, part...) }); err != nil {
+		return nil, err
+	}
+	return all, nil
+}
+
+// EstimateInParts is [Client.Estimate] for a long list. It gives each the answers to one call at a time, in order.
+func (c *Client) EstimateInParts(ctx context.Context, withdrawals []Withdrawal, each func([]Estimate)) error {
 	var after wire.Sum
 	var uncounted int64
 	for part := range slices.Chunk(withdrawals, wire.MaxIDs) {
@@ -41,7 +49,7 @@ func (c *Client) Estimate(ctx context.Context, withdrawals []Withdrawal) ([]Esti
 		}
 		got, err := c.estimate(ctx, asked)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for i, e := range got {
 			if e.Allowed && !e.Short {
@@ -51,9 +59,9 @@ func (c *Client) Estimate(ctx context.Context, withdrawals []Withdrawal) ([]Esti
 				uncounted = min(uncounted+part[i].Amount, after.Amount)
 			}
 		}
-		all = append(all, got...)
+		each(got)
 	}
-	return all, nil
+	return nil
 }
 
 // estimate takes the middle of the answers, since the coins of a busy treasury are never the same at two signers.

@@ -49,7 +49,7 @@ func (c *call) lookUpAcross(asked wire.Lookup, w wish) error {
 		}
 		label(&answers[i], treasury, asked.IDs[i])
 	}
-	c.itemize(answers, w, request.Pending)
+	c.itemize(answers, w, request.Pending, orderTimeout)
 	return c.results(answers, w.receipts)
 }
 

@@ -14,30 +14,47 @@ import (
 	"quorate/internal/server/api/wire"
 )
 
-// itemizeWait is how long an answer waits for the order to date its requests. That takes a few rounds.
+// itemizeWait is how long the answer to a submission waits for its times.
 const itemizeWait = time.Second
 
-// itemize completes the figures of the answers that have come as far as a status. It can't fail: the answers are true without.
-//
-// A signer tells of a status as soon as a quorum has attested it, which is before the order gives that a time. A call
-// for receipts doesn't wait, since they don't cover the figures.
-func (c *call) itemize(answers []request.Answer, w wish, from request.Status) {
-	lacks := func(a request.Answer) bool { return a.Status >= from && !a.Itemized }
-	if w.receipts || !slices.ContainsFunc(answers, lacks) {
-		return
+// itemize completes the figures of the answers that have come as far as a status, if the group can do so in time. It
+// can't fail: an error would hide an acknowledgement, or a final status that needs no quorum. A call for receipts doesn't
+// wait, since they don't cover the figures.
+func (c *call) itemize(answers []request.Answer, w wish, from request.Status, wait time.Duration) {
+	if !w.receipts {
+		_ = c.awaitFigures(answers, from, wait)
 	}
-	ctx, cancel := context.WithTimeout(c.r.Context(), itemizeWait)
+}
+
+var errUndated = request.Errorf(request.CodeUnavailable, "", "the group has yet to agree on the times of its latest requests")
+
+// awaitFigures waits for the order, which takes a few rounds to give a time to a status that a quorum has attested.
+func (c *call) awaitFigures(answers []request.Answer, from request.Status, wait time.Duration) error {
+	lacks := func(a request.Answer) bool { return a.Status >= from && !a.Itemized }
+	if !slices.ContainsFunc(answers, lacks) {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(c.r.Context(), wait)
 	defer cancel()
-	filled := slices.Clone(answers) // the read may outlast the call
-	err := c.group.View(ctx, func(t *treasury.Treasury) (err error) {
-		for i := 0; i < len(filled) && err == nil; i++ {
-			err = t.Itemize(&filled[i].Record)
+	for epoch, moving := uint64(0), true; slices.ContainsFunc(answers, lacks); {
+		if !moving {
+			return errUndated
 		}
-		return err
-	})
-	if err == nil {
+		filled := slices.Clone(answers) // the read may outlast the call
+		err := c.group.View(ctx, func(t *treasury.Treasury) (err error) {
+			now := t.Summary().Epoch
+			epoch, moving = now, now > epoch
+			for i := 0; i < len(filled) && err == nil; i++ {
+				err = t.Itemize(&filled[i].Record)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
 		copy(answers, filled)
 	}
+	return nil
 }
 
 // appendFigures appends those fields of a [wire.Result] that are known.

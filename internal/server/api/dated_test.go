@@ -2,6 +2,8 @@ package api
 
 import (
 	"context"
+	"fmt"
+	"net/http"
 	"testing"
 
 	"quorate/internal/core/request"
@@ -20,13 +22,57 @@ func (g hurried) View(ctx context.Context, read func(*treasury.Treasury) error) 
 	return g.Group.View(ctx, read)
 }
 
-func TestAListWaitsForItsRequestsTimes(t *testing.T) {
+// undated returns a group with one request that has no time yet.
+func undated(t *testing.T) *harness {
 	h := start(t)
-	b, err := request.ParseFor(0, h.Charter().Network, [32]byte(shop[32:]), [64]byte{}, []byte(pay("a", 1000)))
+	h.orderUndated("a")
+	return h
+}
+
+func (h *harness) orderUndated(id string) {
+	b, err := request.ParseFor(0, h.Charter().Network, [32]byte(shop[32:]), [64]byte{}, []byte(pay(id, 1000)))
 	h.must(err)
 	h.OrderOnly(b)
+}
+
+func TestAListWaitsForItsRequestsTimes(t *testing.T) {
+	h := undated(t)
 	h.served = hurried{h.Group, func() { h.Deposit(0, 0) }}
 	if r := ok[wire.Page](h, h.read(shop, "withdrawals", "")).Results[0]; r.ReceivedAt.IsZero() {
 		t.Errorf("it lists %+v", r)
+	}
+}
+
+// unordered is a signer whose order stands still, though it can show statuses.
+type unordered struct{ Group }
+
+func (unordered) View(context.Context, func(*treasury.Treasury) error) error {
+	return context.DeadlineExceeded
+}
+
+func TestAListThatCannotBeDatedFails(t *testing.T) {
+	h := undated(t)
+	h.served = unordered{h.Group}
+	answer, err := http.DefaultClient.Do(h.read(shop, "withdrawals", ""))
+	h.must(err)
+	if h.must(answer.Body.Close()); answer.StatusCode < http.StatusInternalServerError {
+		t.Errorf("the list has status %d", answer.StatusCode)
+	}
+	ok[wire.Results](h, h.read(shop, "status?id=a", ""))
+}
+
+func TestReadsWaitForTimesThatTakeSeveralViews(t *testing.T) {
+	for _, path := range []string{"withdrawals", "status?id=a"} {
+		h, views := undated(t), 0
+		h.served = hurried{h.Group, func() {
+			if views++; views == 3 {
+				h.Deposit(0, 0)
+			} else {
+				h.orderUndated(fmt.Sprint("later-", views))
+			}
+		}}
+		if r := ok[wire.Page](h, h.read(shop, path, "")).Results[0]; r.ReceivedAt.IsZero() {
+			t.Errorf("%s shows %+v", path, r)
+		}
 	}
 }

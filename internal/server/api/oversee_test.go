@@ -23,12 +23,9 @@ func TestAnOperatorsCredentialForOneTreasuryReadsNoOther(t *testing.T) {
 	h.expect(h.submissionAt(2, backEnd, "?wait=confirmed", pay("secret", 1234)), "secret confirmed")
 	for _, own := range []uint32{0, 1} {
 		for range 2 { // before and after the signer has remembered it
-			for path, body := range map[string]string{"handover": "", "handover/treasuries": "", "handover/requests": "", "preview": previewOfCancel(2, "two")} {
+			for path, body := range map[string]string{"treasuries": "", "handover": "", "handover/treasuries": "", "handover/requests": "", "preview": previewOfCancel(2, "two")} {
 				h.refused(h.readAt(own, operator, path, body), http.StatusForbidden, request.CodeForbidden, "Authorization")
 			}
-		}
-		if got := ok[wire.Treasuries](h, h.readAt(own, operator, "treasuries", "")); len(got.Treasuries) != 1 || got.Treasuries[0].Treasury != own || got.Count != 0 {
-			t.Errorf("a credential for treasury %d lists %+v", own, got)
 		}
 		for _, rt := range routes {
 			if rt.method != http.MethodGet || rt.path == "events" || rt.path == "confirmations" {

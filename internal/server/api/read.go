@@ -139,7 +139,9 @@ func listRequests(c *call, who reader) error {
 		return err
 	}
 	answers := appendAnswers(nil, p.records)
-	c.itemize(answers, wish{}, request.Pending) // a reader that pages on never sees these again
+	if err := c.awaitFigures(answers, request.Pending, orderTimeout); err != nil { // a reader that pages on never sees these again
+		return err
+	}
 	out := c.openResults(answers)
 	return c.succeed(fmt.Appendf(out, `,"next":%d,"more":%t}`+"\n", p.next, p.more))
 }

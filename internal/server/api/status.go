@@ -61,7 +61,7 @@ func (c *call) lookup(who reader, field string, asked wire.Lookup) error {
 		label(&answers[i], c.treasury, asked.IDs[i])
 	}
 	c.await(answers, w, func(int) string { return scope.Requester })
-	c.itemize(answers, w, request.Pending)
+	c.itemize(answers, w, request.Pending, orderTimeout)
 	return c.results(answers, w.receipts)
 }
 

@@ -70,7 +70,7 @@ func (c *call) follow(batch *request.Batch, answers []request.Answer, w wish) {
 		}
 		return cmp.Or(keys.Requester(key, batch.Items[i].Treasury), answers[i].Requester)
 	})
-	c.itemize(answers, w, request.Committed) // a first acknowledgement doesn't wait for its time
+	c.itemize(answers, w, request.Committed, itemizeWait) // a first acknowledgement doesn't wait for its time
 	if _, operator := c.charter.Member(key[:]); operator {
 		return
 	}

@@ -13,6 +13,11 @@ func listTreasuries(c *call, who reader) error {
 	if err != nil {
 		return err
 	}
+	if who.operator != "" { // who would take a part for the whole
+		if err := c.widen(); err != nil {
+			return err
+		}
+	}
 	if err := c.expect(listWeight); err != nil {
 		return err
 	}

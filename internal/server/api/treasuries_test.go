@@ -235,7 +235,7 @@ func TestOneVoteCreatesAThousandTreasuriesWhichAreListedInPages(t *testing.T) {
 		key        ed25519.PrivateKey
 		at         uint32
 		want, told int
-	}{{operator, request.All, 1004, 1004}, {operator, 2, 1, 0}, {backEnd, request.All, 502, 0}, {backEnd, 2, 1, 0}} {
+	}{{operator, request.All, 1004, 1004}, {backEnd, request.All, 502, 0}, {backEnd, 2, 1, 0}} {
 		var all []wire.Treasury
 		page := wire.Treasuries{More: true}
 		for page.More {
