@@ -21,18 +21,6 @@ func TestTheHistoryDoesNotMisstateAnothersCancel(t *testing.T) {
 	knownScript(t, "others-cancel", "unexpected match for `every held request`")
 }
 
-func TestAnAuditCallsNoPaymentASweep(t *testing.T) {
-	knownScript(t, "payment-as-sweep", `unexpected match for ."paid":0`)
-}
-
-func TestAFileOfTooManyPendingRowsFailsItsCheck(t *testing.T) {
-	knownScript(t, "too-many-pending", "unexpected command success")
-}
-
-func TestABitcoinCharterSpoilsNoFleet(t *testing.T) {
-	knownScript(t, "bitcoin-in-fleet", `directory.toml:.* leave it out: the charter is for Bitcoin`)
-}
-
 func TestARedirectedSweepIsNoNewDeposit(t *testing.T) {
 	knownScript(t, "redirected-sweep", "unexpected match for `outside`")
 }

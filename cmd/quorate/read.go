@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/client"
+	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
 	"quorate/internal/ops/listing"
 	"quorate/internal/server/api/wire"
@@ -177,8 +178,11 @@ func eventsCommand() *cobra.Command {
 		ctx, alive, stop := s.patient(parent)
 		defer stop()
 		err = s.Events(ctx, *after, filter, func(e client.Event) error {
-			alive()
-			if e.Cursor == nil || *e.Cursor != *after { // not a mere heartbeat
+			heartbeat := e.Cursor != nil && *e.Cursor == *after
+			if !heartbeat || *after >= now.Cursor { // a signer that can't read old events still sends heartbeats
+				alive()
+			}
+			if !heartbeat {
 				if err := printEvent(s, e); err != nil || e.Cursor == nil {
 					return err
 				}
@@ -193,6 +197,8 @@ func eventsCommand() *cobra.Command {
 			return nil
 		case parent.Err() != nil:
 			return exitError{fmt.Errorf("stopped before the present; the last whole run of events ended at cursor %d", *after), exitUnknown}
+		case ctx.Err() != nil && *after < now.Cursor:
+			err = fmt.Errorf("%w\nThe events after cursor %d did not come. If they are old, check that the signers can read their archives", err, *after)
 		}
 		return classify(err)
 	})
@@ -207,8 +213,12 @@ func printEvent(s session, e client.Event) (err error) {
 	case e.Request != nil:
 		return printResult(s, *e.Request)
 	case e.Deposit != nil:
-		_, err = fmt.Fprintf(stdout, "deposit of %d satoshis in %s:%d (settled %s)\n", e.Deposit.Amount, e.Deposit.TxID, e.Deposit.Index,
-			cmp.Or(wire.TimeCell(e.Deposit.ConfirmedAt), "at an unknown time"))
+		var origin string
+		if from := e.Deposit.Origin; from != "" && from != ledger.Outside.String() {
+			origin = ", from " + from
+		}
+		_, err = fmt.Fprintf(stdout, "deposit of %d satoshis in %s:%d (settled %s)%s\n", e.Deposit.Amount, e.Deposit.TxID, e.Deposit.Index,
+			cmp.Or(wire.TimeCell(e.Deposit.ConfirmedAt), "at an unknown time"), origin)
 	case e.Transaction != nil:
 		t := e.Transaction
 		_, err = fmt.Fprintf(stdout, "%s %s, fee %d, settled %s\n", t.Kind, t.TxID, t.Fee, wire.TimeCell(t.ConfirmedAt))

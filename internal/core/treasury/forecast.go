@@ -16,8 +16,9 @@ import (
 
 // A Screen judges one requester's withdrawals by a policy alone.
 type Screen struct {
-	Volume bitcoin.Amount // the amounts so far that are not exempt
-	Quota  bitcoin.Amount // the requester's own volume limit, or 0
+	Volume  bitcoin.Amount // the amounts so far that are not exempt
+	Quota   bitcoin.Amount // the requester's own volume limit, or 0
+	Reviews int            // how many so far would be pending
 
 	book      *rules.Book
 	requester int
@@ -37,6 +38,9 @@ func NewScreen(c *charter.Charter, p *charter.Policy, name string) *Screen {
 func (s *Screen) Add(w *request.Withdrawal) request.Code {
 	if !s.book.Exempts(w.Script) {
 		s.Volume = min(s.Volume+w.Amount, bitcoin.MaxAmount+1)
+	}
+	if s.book.Reviews(w) {
+		s.Reviews++
 	}
 	return s.book.Forbids(s.requester, w)
 }

@@ -13,6 +13,7 @@ import (
 type output struct {
 	payment payment
 	own     bool // it pays the treasury, and so needs no request
+	sweep   bool // it is a transaction's only output, and pays a successor
 	owner   name
 }
 
@@ -26,9 +27,9 @@ func (a *auditor) joinByTxID(part int) error {
 		if _, twice := a.txs[txid]; twice {
 			a.report.Fail(DoublePayment, "the ledger lists transaction %v twice", txid)
 		}
-		first := len(a.outputs)
+		first, sweep := len(a.outputs), r.Bool()
 		for range r.Count(r.Len(), 1) {
-			a.outputs = append(a.outputs, output{payment: r.Bytes(r.Len()), own: r.Bool()})
+			a.outputs = append(a.outputs, output{payment: r.Bytes(r.Len()), own: r.Bool(), sweep: sweep})
 		}
 		a.txs[txid] = a.outputs[first:]
 	})
@@ -45,12 +46,26 @@ func (a *auditor) joinByTxID(part int) error {
 	})
 	for txid, outputs := range a.txs {
 		for i, o := range outputs {
-			if o.owner == nil && !o.own {
+			if o.sweep {
+				a.countSweep(o)
+			} else if o.owner == nil && !o.own {
 				a.unclaimed[string(o.payment)] = append(a.unclaimed[string(o.payment)], bitcoin.Outpoint{TxID: txid, Index: uint32(i)})
 			}
 		}
 	}
 	return err
+}
+
+// countSweep counts what looks like a sweep. A payment with no change does too, if its payee became the successor.
+func (a *auditor) countSweep(o output) {
+	_, _, amount := o.payment.fields()
+	if o.owner == nil {
+		a.report.Sweeps++
+		a.report.Swept += bitcoin.Amount(amount)
+	} else {
+		a.report.Payments++
+		a.report.Paid += bitcoin.Amount(amount)
+	}
 }
 
 // assign gives a request the one of its transaction's outputs that it names.

@@ -137,7 +137,7 @@ func paidOut(tx *bitcoin.Tx, own []byte) (paid bitcoin.Amount) {
 // among them, since a request may be for the treasury's own address.
 func (a *auditor) spend(account Account, tx *bitcoin.Tx, fee bitcoin.Amount) {
 	payments, noted := 0, min(1, len(tx.Outputs))
-	sweep := len(tx.Outputs) == 1 && slices.ContainsFunc(account.Successors, tx.Outputs[0].Pays)
+	sweep := len(tx.Outputs) == 1 && slices.ContainsFunc(account.Successors, tx.Outputs[0].Pays) // unless a request names it
 	for i, out := range tx.Outputs {
 		if !sweep && !out.Pays(account.Script) && !out.IsData() {
 			a.report.Paid += out.Amount
@@ -147,10 +147,7 @@ func (a *auditor) spend(account Account, tx *bitcoin.Tx, fee bitcoin.Amount) {
 	if most := max(account.ShareUpTo, 1); payments > most {
 		a.report.Fail(StrayPayment, "transaction %v makes %d payments, and the policy allows %d", tx.TxID, payments, most)
 	}
-	if sweep {
-		a.report.Sweeps++
-		a.report.Swept += tx.Outputs[0].Amount
-	} else if payments == 0 {
+	if !sweep && payments == 0 {
 		a.report.Internal++
 	}
 	a.report.Payments += uint64(payments)
@@ -158,7 +155,7 @@ func (a *auditor) spend(account Account, tx *bitcoin.Tx, fee bitcoin.Amount) {
 	a.report.Inputs += uint64(len(tx.Inputs))
 	a.report.Fees += fee
 	var buffer [64]byte
-	a.record = codec.AppendInt(append(a.record[:0], tx.TxID[:]...), noted)
+	a.record = codec.AppendInt(codec.AppendBool(append(a.record[:0], tx.TxID[:]...), sweep), noted)
 	for _, out := range tx.Outputs[:noted] {
 		a.record = codec.AppendBytes(a.record, appendPayment(buffer[:0], account.Treasury, out.Script, out.Amount))
 		a.record = codec.AppendBool(a.record, sweep || out.Pays(account.Script) || out.IsData())

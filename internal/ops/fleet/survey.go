@@ -40,6 +40,9 @@ func (p *Plan) survey(dir string) (s survey, err error) {
 		if s.charters = append(s.charters, c); c == nil {
 			continue
 		}
+		if c.OnBitcoin() {
+			return s, fmt.Errorf("treasury %s has a charter for Bitcoin, and a fleet runs only on the simulated ledger", t.Name)
+		}
 		if other, taken := addresses[c.Address()]; taken {
 			return s, fmt.Errorf("treasuries %s and %s have the same address; each needs its own wallet keys", other, t.Name)
 		}

@@ -15,7 +15,7 @@ import (
 )
 
 // checkAdmission returns an error unless the treasury, as it stands, will admit every new row.
-func (p *Plan) checkAdmission(ctx context.Context) error {
+func (p *Plan) checkAdmission(ctx context.Context, count func(rows int)) error {
 	network := p.client.Charter().Network
 	told, err := p.client.Rules(ctx)
 	if err != nil {
@@ -53,17 +53,21 @@ func (p *Plan) checkAdmission(ctx context.Context) error {
 	if told.Paused || told.GroupPaused {
 		return errors.New("nothing was sent: the operators have paused payouts")
 	}
-	return p.checkEstimates(ctx, least, screen.Volume, rules.Policy)
+	return p.checkEstimates(ctx, least, screen, rules.Policy, count)
 }
 
 // checkEstimates adds up the new rows' expected fees, and fails if any would pass its bound, or lack funds or volume.
-func (p *Plan) checkEstimates(ctx context.Context, least, counted bitcoin.Amount, policy *charter.Policy) error {
+func (p *Plan) checkEstimates(ctx context.Context, least bitcoin.Amount, screen *treasury.Screen, policy *charter.Policy, count func(rows int)) error {
 	rows := p.due(client.Pending)
 	withdrawals := make([]client.Withdrawal, len(rows))
 	for i, row := range rows {
 		withdrawals[i] = p.Rows[row].Withdrawal
 	}
-	estimates, err := p.client.Estimate(ctx, withdrawals)
+	estimates := make([]client.Estimate, 0, len(rows))
+	err := p.client.EstimateInParts(ctx, withdrawals, func(part []client.Estimate) {
+		estimates = append(estimates, part...)
+		count(len(part))
+	})
 	if err != nil {
 		return err
 	}
@@ -77,7 +81,7 @@ func (p *Plan) checkEstimates(ctx context.Context, least, counted bitcoin.Amount
 	if err := problems.err(); err != nil {
 		return err
 	}
-	if err := p.checkMoney(ctx, least, counted, policy); err != nil {
+	if err := p.checkRoom(ctx, least, screen, policy); err != nil {
 		return err
 	}
 	// A balance doesn't show how much of the requester's own volume is used.
@@ -87,7 +91,7 @@ func (p *Plan) checkEstimates(ctx context.Context, least, counted bitcoin.Amount
 	return nil
 }
 
-func (p *Plan) checkMoney(ctx context.Context, least, counted bitcoin.Amount, policy *charter.Policy) error {
+func (p *Plan) checkRoom(ctx context.Context, least bitcoin.Amount, screen *treasury.Screen, policy *charter.Policy) error {
 	b, err := p.client.Balance(ctx)
 	if err != nil {
 		return err
@@ -100,8 +104,11 @@ func (p *Plan) checkMoney(ctx context.Context, least, counted bitcoin.Amount, po
 	switch {
 	case p.NewAmount+int64(funds) > b.Spendable:
 		return fmt.Errorf(short, p.NewAmount, funds, "the treasury can spend", b.Spendable, "refill it")
-	case policy.VolumeLimit > 0 && int64(counted+volume) > b.Admissible:
-		return fmt.Errorf(short, counted, volume, "the volume limit leaves", b.Admissible, "wait for its window to roll")
+	case policy.VolumeLimit > 0 && int64(screen.Volume+volume) > b.Admissible:
+		return fmt.Errorf(short, screen.Volume, volume, "the volume limit leaves", b.Admissible, "wait for its window to roll")
+	case screen.Reviews > max(0, treasury.MaxInReview-int(b.InReviewRequests)):
+		return fmt.Errorf("nothing was sent: %d new rows need a review, but only %d requests can be pending, and %d are; "+
+			"have those reviewed, or pay fewer rows at a time", screen.Reviews, treasury.MaxInReview, b.InReviewRequests)
 	}
 	return nil
 }

@@ -51,12 +51,15 @@ func (g *fakeGroup) Number() uint32 { return g.number }
 
 func (g *fakeGroup) Rules(context.Context) (client.Rules, error) { return g.rules, nil }
 
-func (g *fakeGroup) Estimate(_ context.Context, ws []client.Withdrawal) ([]client.Estimate, error) {
+func (g *fakeGroup) EstimateInParts(_ context.Context, ws []client.Withdrawal, each func([]client.Estimate)) error {
 	list := slices.Repeat([]client.Estimate{{Fee: 556, Limit: 2050, Allowed: true}}, len(ws))
 	if g.overLimit {
 		list[len(list)-1].Allowed, list[len(list)-1].Refusal = false, client.CodeVolumeLimit
 	}
-	return list, nil
+	for part := range slices.Chunk(list, wire.MaxIDs) {
+		each(part)
+	}
+	return nil
 }
 
 func (g *fakeGroup) Status(_ context.Context, ids ...string) ([]client.Result, error) {

@@ -28,7 +28,7 @@ type Client interface {
 	List(ctx context.Context, q client.Query) (client.Page, error)
 	Rules(ctx context.Context) (client.Rules, error)
 	Balance(ctx context.Context) (client.Balance, error)
-	Estimate(ctx context.Context, withdrawals []client.Withdrawal) ([]client.Estimate, error)
+	EstimateInParts(ctx context.Context, withdrawals []client.Withdrawal, each func([]client.Estimate)) error
 	Send(ctx context.Context, w client.Withdrawal, progress func(client.Result, error))
 }
 
@@ -56,7 +56,7 @@ type Plan struct {
 
 // Prepare looks every row up, and sends nothing. It refuses a file that contradicts earlier
 // requests. It also refuses one of which the treasury might refuse a row, because the refusal of a
-// request is final for its id. It calls progress with the number of requests that it has read.
+// request is final for its id. It calls progress with the number of requests that it has read or estimated.
 func Prepare(ctx context.Context, c Client, f *File, progress func(read int64)) (*Plan, error) {
 	var read int64
 	count := func(n int) { read += int64(n); progress(read) }
@@ -69,7 +69,7 @@ func Prepare(ctx context.Context, c Client, f *File, progress func(read int64)) 
 		return nil, err
 	}
 	if p.New > 0 {
-		err = p.checkAdmission(ctx)
+		err = p.checkAdmission(ctx, count)
 	}
 	if _, mend := errors.AsType[*Problems](err); err != nil && !mend && p.Tally().Pending > 0 {
 		err = fmt.Errorf("%w\n%d %w", err, p.Tally().Pending, ErrOnTheirWay)

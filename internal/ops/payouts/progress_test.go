@@ -6,7 +6,6 @@ import (
 	"testing"
 
 	"quorate/client"
-	"quorate/internal/lab/knownbug"
 	"quorate/internal/server/api/wire"
 )
 
@@ -16,14 +15,15 @@ type estimating struct {
 	rows, most int
 }
 
-func (e *estimating) Estimate(ctx context.Context, ws []client.Withdrawal) ([]client.Estimate, error) {
-	e.rows += len(ws)
-	e.most = max(e.most, e.rows)
-	return e.fakeGroup.Estimate(ctx, ws)
+func (e *estimating) EstimateInParts(ctx context.Context, ws []client.Withdrawal, each func([]client.Estimate)) error {
+	return e.fakeGroup.EstimateInParts(ctx, ws, func(part []client.Estimate) {
+		e.rows += len(part)
+		e.most = max(e.most, e.rows)
+		each(part)
+	})
 }
 
 func TestEachAnsweredEstimateCountsAsProgress(t *testing.T) {
-	knownbug.Expect(t, "rows were estimated with no sign of progress")
 	text := "id,address,amount\n"
 	for i := range 3 * wire.MaxIDs {
 		text += fmt.Sprintf("pay-%d,$B,%d\n", i, 1000+i)
