@@ -137,8 +137,16 @@ func (a *account) confirm(n uint64, f *flight) {
 
 func (a *account) noteInLedger(f *flight) {
 	a.advance(f, request.Committed, request.Submitted)
+	a.countMerging(f, -1)
+}
+
+// countMerging adds a template that the ledger doesn't hold yet, or with -1 takes it off.
+func (a *account) countMerging(f *flight, sign int) {
 	if f.kind.merges() {
-		a.backlog.merging--
+		a.backlog.merging += sign
+	}
+	if f.kind == kindSweep && a.rules.Unrelayed(f.Outputs[0].Script) {
+		a.backlog.unrelayed += sign
 	}
 }
 
@@ -157,8 +165,8 @@ func (a *account) resume(n uint64, f *flight) {
 	a.leaving += a.outflow(f)
 	a.rules.CountInFlight(n, +1)
 	submitted := a.flights.isSubmitted(n)
-	if f.kind.merges() && !submitted {
-		a.backlog.merging++
+	if !submitted {
+		a.countMerging(f, +1)
 	}
 	for i, amount := range a.unspentOutputs(f, a.flights.spent(n)) {
 		a.pool.Plan(amount)

@@ -255,7 +255,6 @@ func (a *account) judge(l *look, requester int, w *request.Withdrawal) (request.
 		a.endGather() // or it would be left open for as long as the others gather
 		return "", errAwaitsCoins
 	default:
-		a.notePassing(c.more)
 		a.backlog.guard = g
 		return "", nil
 	}

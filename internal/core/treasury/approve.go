@@ -65,7 +65,7 @@ func (t *Treasury) objection(change charter.Change, a *account) *request.Error {
 	case charter.SetPolicy:
 		if t.group().since(6) && !change.Informed && change.Policy.LooksOlderThan(a.rules.Policy()) {
 			return request.Errorf(request.CodeInvalidApproval, "change",
-				"this policy removes settings that an earlier release's program doesn't show; vote with the signers' release")
+				"this policy removes settings that an earlier release's program doesn't show; propose it again with the signers' release")
 		}
 		if !a.bearsPricesUnder(change.Policy) {
 			return request.Errorf(request.CodeInvalidApproval, "change",

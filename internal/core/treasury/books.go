@@ -1,16 +1,14 @@
 package treasury
 
 import (
-	"time"
-
 	"quorate/internal/base/codec"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/paged"
-	"quorate/internal/identity/charter"
 )
 
 // The books say when things happened and what they cost. No outcome or template depends on them.
 //
+//	booktime.go   the time that they go by
 //	dates.go      when each request was received
 //	settled.go    each confirmed template's kind, fee and time
 //	statement.go  a treasury's movements of money over a period
@@ -64,15 +62,13 @@ func newBooks(s *paged.Store, requests, events uint64) books {
 	}
 }
 
-// openBooks follows an epoch's clocks and votes. As many reports as apply an entry of the ledger bring the time up to
-// date, and liars can't move it past an honest signer's clock.
+// openBooks follows an epoch's clocks and votes.
 func (g *group) openBooks() {
 	b := &g.books
-	b.now = max(b.now, request.TimeOf(time.UnixMilli(charter.NthHighest(g.market.clocks, g.charter.WeakQuorum()))), 1)
-	if b.began == 0 {
+	if g.keepBooksTime(); b.began == 0 {
 		b.began = b.now
 	}
-	for ; len(b.undated) > 0 && b.undated[0].epoch <= g.committed().Epoch; b.undated = b.undated[1:] {
+	for ; len(b.undated) > 0 && b.undated[0].epoch <= g.committed().Epoch && !g.checksTime(); b.undated = b.undated[1:] {
 		b.received.extend(b.undated[0].requests, b.now)
 		b.changed.extend(b.undated[0].changes, b.now)
 	}

@@ -42,7 +42,7 @@ func (a *account) forgetArrival() { a.flights.store.Delete(a.arrivalKey()) }
 // circular reports whether the treasury keeps its funds, because they seem to be going round.
 func (a *account) circular() bool {
 	if a.agreed.since(6) {
-		return a.outOfRounds()
+		return a.roundDue() != 0
 	}
 	return a.arrival().hops == ledger.MaxHops
 }

@@ -1,11 +1,13 @@
 package treasury_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
+	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
 )
@@ -55,7 +57,7 @@ func (s *sweeper) retire(n, to uint32) (address string) {
 }
 
 func (s *sweeper) run() {
-	for range 500 {
+	for range 800 {
 		s.Step()
 		restart(s.World)
 		for n := range uint64(s.sweeps) {
@@ -71,10 +73,18 @@ func (s *sweeper) circular(n uint32) bool { return must(must(s.Account(n)).Circu
 
 func (s *sweeper) balance(n uint32) bitcoin.Amount { return must(s.Account(n)).Summary().Balance }
 
-func TestSweepsDontGoRoundACircleUnderPlan5(t *testing.T) {
+func TestSweepsDontGoRoundACircle(t *testing.T) { underEachPlan(t, sweepRoundCircles) }
+
+func underEachPlan(t *testing.T, test func(t *testing.T, plan int)) {
+	for plan := 5; plan <= treasury.Version; plan++ {
+		t.Run(fmt.Sprint("plan ", plan), func(t *testing.T) { test(t, plan) })
+	}
+}
+
+func sweepRoundCircles(t *testing.T, plan int) {
 	for length := uint32(1); length <= 3; length++ {
 		open, feeder := length+1, length+2
-		s := newSweeper(5, int(feeder)+1)
+		s := newSweeper(plan, int(feeder)+1)
 		first := map[uint32]string{}
 		for n := uint32(1); n <= length; n++ {
 			first[n] = s.retire(n, n%length+1)
@@ -83,6 +93,9 @@ func TestSweepsDontGoRoundACircleUnderPlan5(t *testing.T) {
 		most := 2*int(ledger.MaxHops) + int(length) - 1 // the circle's money and the feeder's, and what closed the circle
 		if length == 1 {
 			most = 3
+		}
+		if plan > 5 { // each member sweeps each of the two sums 16 times, once it has come together
+			most = 2*16*int(length) + 2*int(length) - 1
 		}
 		if s.sweeps > most || s.circular(feeder) {
 			t.Fatalf("a circle of %d made %d sweeps, want at most %d, or its feeder is taken for part of it", length, s.sweeps, most)
@@ -105,8 +118,10 @@ func TestSweepsDontGoRoundACircleUnderPlan5(t *testing.T) {
 	}
 }
 
-func TestASmallDepositThatClaimsManyHopsStopsNoSweep(t *testing.T) {
-	s := newSweeper(5, 3)
+func TestASmallDepositThatClaimsManyHopsStopsNoSweep(t *testing.T) { underEachPlan(t, claimManyHops) }
+
+func claimManyHops(t *testing.T, plan int) {
+	s := newSweeper(plan, 3)
 	s.retire(1, 2)
 	for i, hops := range []ledger.Hops{ledger.MaxHops, 0, ledger.MaxHops} {
 		coin := bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{7, byte(i)}}, Amount: 5_000}
@@ -123,8 +138,10 @@ func TestASmallDepositThatClaimsManyHopsStopsNoSweep(t *testing.T) {
 	}
 }
 
-func TestAVoteForTheSameAddressSweepsOn(t *testing.T) {
-	s := newSweeper(6, 4)
+func TestAVoteForTheSameAddressSweepsOn(t *testing.T) { underEachPlan(t, voteForTheSameAddress) }
+
+func voteForTheSameAddress(t *testing.T, plan int) {
+	s := newSweeper(plan, 4)
 	s.retire(1, 2)
 	s.retire(2, 1)
 	kept, other := uint32(1), uint32(2)

@@ -33,6 +33,13 @@ func (c *clockwork) set(off time.Duration, members ...int) {
 	}
 }
 
+// idle lets time pass on all clocks, with no epoch.
+func (c *clockwork) idle(spell time.Duration) {
+	for member := range c.off {
+		c.off[member] += spell
+	}
+}
+
 func (c *clockwork) run(epochs int) (out treasury.Outcome) {
 	for range epochs {
 		out = must(step(c.World, func(member int, p *treasury.Payload) bool {
@@ -105,9 +112,7 @@ func TestASlowClockThatMissedAPaymentLeavesNoRequestUndecided(t *testing.T) {
 	c.set(-10*time.Minute, 4)
 	c.down = []int{4}
 	c.pay()
-	for member := range c.off {
-		c.off[member] += time.Minute
-	}
+	c.idle(time.Minute)
 	c.down = []int{5, 6}
 	c.want(t, "after the window", "")
 }

@@ -68,10 +68,10 @@ func (a *account) sweep() {
 	least := overhead + bitcoin.Dust(script)
 	tiny := wallet.TooSmall(1, wallet.OutputSize(len(script))) // no treasury's address is, but five may approve any
 	worthwhile := func() bool { return a.pool.Inputs(least, pool.Confirmed) <= wallet.MaxInputs }
-	for !tiny && a.backlog.merging < maxSweeping && !a.full() && worthwhile() && !a.circular() {
+	for !tiny && a.backlog.merging-a.backlog.unrelayed < maxSweeping && !a.full() && worthwhile() && !a.circular() {
 		inputs := a.takeToSweep(a.pool.Count(price.MinCoin(), pool.Confirmed, a.mostSwept()), overhead)
 		a.addTemplate(kindSweep, a.rate, nil, inputs, []bitcoin.Amount{netValue(inputs, price) - overhead})
-		if a.backlog.merging++; !worthwhile() {
+		if a.countMerging(a.flights.get(a.flights.next-1), +1); !worthwhile() {
 			a.forgetArrival()
 		}
 	}

@@ -81,7 +81,7 @@ func (a *account) explainHeld(r *record) string {
 	if !a.rules.Lists(r.requester, r.key()) {
 		barred = request.CodeKeyNotListed
 	}
-	switch atRisk := a.rules.Closed() && r.reason() != forVolume; {
+	switch atRisk := a.rules.Closed() && !a.needsOnlyTime(r); {
 	case barred == "" && lack == "":
 		return ReturningPrefix + "shortly"
 	case atRisk && !a.rules.Paused():

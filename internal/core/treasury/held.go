@@ -38,8 +38,20 @@ func (a *account) followChange(action charter.Action) {
 		a.sift([]reason{forReview}, expired, all)
 	case action == charter.Resume && a.rules.Closed():
 		a.review(2 * a.backlog.held)
-		a.sift(held[:], end, func(r *record) bool { return r.reason() != forVolume })
+		a.sift(held[:], end, func(r *record) bool { return !a.needsOnlyTime(r) })
 	}
+}
+
+// needsOnlyTime reports whether a held request waits for no more than a volume limit's window.
+func (a *account) needsOnlyTime(r *record) bool {
+	if why := r.reason(); why == forVolume || !a.agreed.since(6) {
+		return why == forVolume
+	}
+	if !slices.Contains([]reason{forQuota, forOlder, forRoom}, r.reason()) || a.beyondLimits(r) || r.amount > a.covered() {
+		return false
+	}
+	added := a.exposure(one(r.amount, a.rules.Exempts(r.script)), a.rate) - a.exposure(load{}, a.rate)
+	return !a.limited() || added <= a.rules.Policy().VolumeLimit
 }
 
 func (a *account) holdUnlisted() {
@@ -127,6 +139,7 @@ func (a *account) countVolume(r *record) {
 	if !exempt && a.rules.Quota(r.requester) > 0 {
 		a.useQuota(r)
 	}
+	a.beginPassing(r)
 }
 
 // reasonFor returns the line of the first thing that a held request lacks, or else what [account.lackOf] does.

@@ -2,25 +2,10 @@ package treasury_test
 
 import (
 	"testing"
-	"time"
 
-	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
 	"quorate/internal/lab/knownbug"
 )
-
-// The books' time never falls, since a period that has ended must gain no rows.
-func TestTheBooksRecoverFromThreeFastClocks(t *testing.T) {
-	knownbug.Expect(t, "is dated a day ahead")
-	w := newWorld()
-	ahead(w, 24*time.Hour, 3)
-	w.Step()
-	answer(w, "a", 5000)
-	w.Settle(100)
-	if r := must(w.Lookup(requester, "a")); r.ReceivedAt > request.TimeOf(w.Time().Add(time.Hour)) {
-		t.Errorf("the clocks are mended, and a new request is dated a day ahead: %d", r.ReceivedAt)
-	}
-}
 
 // The ledger's entries are applied in order, and an epoch takes only so many deposits.
 func TestANeighboursDepositsDelayNoConfirmation(t *testing.T) {

@@ -87,19 +87,24 @@ func (g *agreement) observe(in []Input) {
 		votes[block.Author], m.clocks[block.Author] = block.Payload.Vote.Epoch, block.Payload.Clock
 		m.rates[block.Author], m.full[block.Author] = max(block.Payload.FeeRate, 0), block.Payload.Full
 	}
-	clocks := make([]int64, 0, charter.MaxSize)
-	for member, clock := range m.clocks {
-		if !g.market.silent(member, g.epoch) {
-			clocks = append(clocks, clock)
-		}
-	}
-	m.keepTime(c, clocks)
+	m.keepTime(c, m.heardClocks(g.epoch))
 	for member, clock := range m.clocks {
 		if g.market.silent(member, g.epoch) || clock < m.now-rateLife.Milliseconds() {
 			m.rates[member] = 0
 		}
 	}
 	m.advise(c)
+}
+
+// heardClocks returns those of the members who are not silent.
+func (m *market) heardClocks(epoch uint64) []int64 {
+	clocks := make([]int64, 0, charter.MaxSize)
+	for member, clock := range m.clocks {
+		if !m.silent(member, epoch) {
+			clocks = append(clocks, clock)
+		}
+	}
+	return clocks
 }
 
 // keepTime moves the time forward when a quorum's clocks are past it, and back when a quorum's are

@@ -51,6 +51,7 @@ func (a *account) pay(p *pass) {
 		a.linkNewest(p.mempool)
 	}
 	for i := range o.requests {
+		a.endPassing(&o.requests[i])
 		a.leave(&o.requests[i])
 		a.enter(&o.requests[i], planned)
 	}
@@ -103,6 +104,7 @@ func (a *account) addTemplate(k kind, rate bitcoin.Amount, requests []record, in
 			}
 		}
 		a.rules.Spend(leaves, a.agreed.epoch)
+		a.chargePassers(fee, requests)
 	}
 }
 

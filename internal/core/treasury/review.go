@@ -220,11 +220,15 @@ func (a *account) reviewEnds(number uint64) int64 {
 	return d.since + a.rules.Policy().ReviewWait().Milliseconds()
 }
 
-// setAlarm has the account woken when its first pending request's wait is over, or volume comes free for a held one.
+// setAlarm has the account woken when its first pending request's wait is over, volume comes free for a held one, or
+// a sweep is due.
 func (a *account) setAlarm(all *paged.Box[alarms]) {
 	at := a.volumeFrees()
 	if l := a.backlog.line(forReview); l.Len() > 0 {
 		at = sooner(at, a.reviewEnds(l.Peek()))
+	}
+	if due := a.roundDue(); due != never {
+		at = sooner(at, due)
 	}
 	if at != a.backlog.alarm {
 		all.Get().replace(alarm{a.backlog.alarm, a.number}, at)

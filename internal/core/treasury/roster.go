@@ -48,16 +48,19 @@ type annex struct {
 	pauses   uint64 // of the whole group; see pause.go
 	unmended uint32 // the treasuries below this number may have requests that plan 5 stranded
 	unrated  uint64 // so many at the front of the list [later] have yet to see the present fee rate
+	check    timeCheck
 }
 
 var annexKey = paged.Key{Space: spaceRoster, Part: partAnnex}
 
 func (x *annex) save(s *paged.Store) {
-	s.Set(annexKey, appendNumbers(nil, x.pauses, uint64(x.unmended), x.unrated))
+	s.Set(annexKey, appendNumbers(nil, x.pauses, uint64(x.unmended), x.unrated, x.check.epoch, uint64(x.check.lead)))
 }
 
 func (x *annex) load(s *paged.Store) {
-	s.ReadIfAny(annexKey, func(r *codec.Reader) { *x = annex{r.Uvarint(), uint32(r.Int(charter.MaxTreasuries)), r.Uvarint()} })
+	s.ReadIfAny(annexKey, func(r *codec.Reader) {
+		*x = annex{r.Uvarint(), uint32(r.Int(charter.MaxTreasuries)), r.Uvarint(), timeCheck{r.Uvarint(), int64(r.Uvarint())}}
+	})
 }
 
 // leavePlan5 has the next epochs wake the treasuries in which that plan may have left something stuck.
@@ -67,8 +70,8 @@ func (r *roster) leavePlan5() {
 	}
 }
 
-// busy reports whether some treasuries have yet to be woken.
-func (x *annex) busy() bool { return x.unmended > 0 || x.unrated > 0 }
+// busy reports whether some treasuries have yet to be woken, or the time is being checked.
+func (x *annex) busy() bool { return x.unmended > 0 || x.unrated > 0 || x.check.epoch != 0 }
 
 func newRoster(s *paged.Store, c *charter.Charter) roster {
 	r := roster{count: 1, rules: paged.NewBox[rules.Book](s), timers: newTimers(s)}

@@ -1,7 +1,9 @@
 package treasury
 
 import (
+	"math"
 	"math/bits"
+	"time"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
@@ -13,11 +15,17 @@ import (
 // doesn't show that, and whatever it does show, a stranger can write. So the treasury counts only its own sweeps.
 //
 // A round sweeps what the treasury has when it begins, in any number of transactions. A vote allows leastRounds for each
-// doubling of that balance, and more while their fees stay under a thousandth of it. So funds that keep coming back
-// stay before they have lost much, and dust uses up only the rounds of dust: to have a sum held back, a stranger must
-// first give the operators about eight times as much.
-
-const leastRounds, balanceForFee = 16, 1000
+// doubling of that balance, and more while their fees stay under a thousandth of it. Dust uses up only the rounds of
+// dust: to have a sum held back, a stranger must first give the operators about eight times as much.
+//
+// Past those, a sum that goes round stays until the next vote. It shows by shrinking, each time by a fee or more. Any
+// other balance is swept once in roundsApart. Late deposits of one size look just like a wallet that refills the
+// treasury after each sweep, so nothing but a pace can both sweep the first and spare the second.
+const (
+	leastRounds, balanceForFee = 16, 1000
+	roundsApart                = int64(24 * time.Hour / time.Millisecond)
+	never                      = math.MaxInt64
+)
 
 // rounds is those since the last vote for an address.
 type rounds struct {
@@ -27,8 +35,19 @@ type rounds struct {
 }
 
 type roundsOfSize struct {
-	begun uint64
-	fees  bitcoin.Amount
+	begun  uint64
+	fees   bitcoin.Amount
+	at     int64          // when the last began, by the group's time
+	sent   bitcoin.Amount // its balance, less its fees
+	shrunk uint64         // see [roundsOfSize.shrunkWith]
+}
+
+// shrunkWith returns how many rounds in a row, with a new one, could have swept the same money.
+func (of *roundsOfSize) shrunkWith(balance bitcoin.Amount) uint64 {
+	if balance > of.sent {
+		return 1
+	}
+	return of.shrunk + 1
 }
 
 func (a *account) roundsKey() paged.Key { return ownKey(spaceRoster, partRounds, a.number) }
@@ -37,7 +56,7 @@ func (a *account) rounds() (rs rounds) {
 	a.flights.store.ReadIfAny(a.roundsKey(), func(r *codec.Reader) {
 		rs.left, rs.size = bitcoin.ReadSum(r), r.Int(len(rs.sizes)-1)
 		for size := range rs.sizes {
-			rs.sizes[size] = roundsOfSize{r.Uvarint(), bitcoin.ReadSum(r)}
+			rs.sizes[size] = roundsOfSize{r.Uvarint(), bitcoin.ReadSum(r), int64(r.Uvarint()), bitcoin.ReadSum(r), r.Uvarint()}
 		}
 	})
 	return rs
@@ -57,14 +76,23 @@ func (a *account) nextRound() (balance bitcoin.Amount, size int) {
 	return balance, bits.Len64(uint64(balance))
 }
 
-// outOfRounds reports whether the balance stays until it has grown, or the operators vote again.
-func (a *account) outOfRounds() bool {
+// roundDue returns the time until which the present balance stays, which may be [never], or 0 if it needn't.
+func (a *account) roundDue() int64 {
 	if _, script := a.rules.Successor(); script == nil {
-		return false
+		return 0
 	}
-	rs := a.rounds()
+	rs, now := a.rounds(), a.agreed.market.now
 	balance, size := a.nextRound()
-	return rs.left == 0 && rs.sizes[size].begun >= leastRounds && rs.sizes[size].fees >= balance/balanceForFee
+	switch of := &rs.sizes[size]; {
+	case rs.left > 0 || of.begun < leastRounds || of.fees < balance/balanceForFee:
+		return 0
+	case of.shrunkWith(balance) > leastRounds:
+		return never
+	case now >= of.at+roundsApart || now < of.at-misdated:
+		return 0
+	default:
+		return of.at + roundsApart
+	}
 }
 
 // takeToSweep takes the n largest confirmed coins, in the present round or else in a new one.
@@ -76,16 +104,16 @@ func (a *account) takeToSweep(n uint64, overhead bitcoin.Amount) []bitcoin.Coin 
 	}
 	if a.agreed.since(6) {
 		rs := a.rounds()
-		if rs.left == 0 {
+		if of := &rs.sizes[size]; rs.left == 0 {
 			rs.left, rs.size = balance, size
-			rs.sizes[size].begun++
+			*of = roundsOfSize{of.begun + 1, of.fees, a.agreed.market.now, balance, of.shrunkWith(balance)}
 		}
-		swept := netValue(inputs, pool.Price{})
-		rs.left = max(rs.left-swept, 0)
-		rs.sizes[rs.size].fees += swept - netValue(inputs, a.wallet.Price(a.rate)) + overhead
+		swept, last := netValue(inputs, pool.Price{}), &rs.sizes[rs.size]
+		fee := swept - netValue(inputs, a.wallet.Price(a.rate)) + overhead
+		rs.left, last.fees, last.sent = max(rs.left-swept, 0), last.fees+fee, max(last.sent-fee, 0)
 		page := appendNumbers(nil, uint64(rs.left), uint64(rs.size))
 		for _, of := range rs.sizes {
-			page = appendNumbers(page, of.begun, uint64(of.fees))
+			page = appendNumbers(page, of.begun, uint64(of.fees), uint64(of.at), uint64(of.sent), of.shrunk)
 		}
 		a.flights.store.Set(a.roundsKey(), page)
 	}

@@ -2,14 +2,17 @@ package treasury_test
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
-	"quorate/internal/lab/knownbug"
 )
 
 func TestFundsThatComeBackAreSweptOnlySoOften(t *testing.T) {
@@ -22,6 +25,10 @@ func TestFundsThatComeBackAreSweptOnlySoOften(t *testing.T) {
 		before := s.sweeps * (6 - plan)
 		if s.run(); s.sweeps-before > 16 || !s.circular(1) || s.balance(1) < 950_000 {
 			t.Fatalf("after %d sweeps, %d satoshis are left", s.sweeps, s.balance(1))
+		}
+		(&clockwork{World: s.World}).run(5) // a day later
+		if _, waits := s.AwaitsClock(0); waits || !s.circular(1) {
+			t.Fatal("the funds would go round again")
 		}
 		if s.retire(1, 2); s.circular(1) || s.balance(2) < 1_950_000 {
 			t.Fatalf("another vote has brought only %d satoshis", s.balance(2))
@@ -77,9 +84,33 @@ func TestLargeLateDepositsAreSweptWhileTheirFeesAreSlight(t *testing.T) {
 	wantLateDepositsSwept(t, 200, 1e8)
 }
 
+// Each deposit follows the last one's sweep, so a wallet that refills the treasury would look the same.
 func TestAnyNumberOfLateDepositsIsSwept(t *testing.T) {
-	knownbug.Expect(t, "late deposit 17 stays")
-	wantLateDepositsSwept(t, 200, 100_000)
+	rng := rand.New(rand.NewPCG(1, 2))
+	for name, amount := range map[string]func(i int) bitcoin.Amount{
+		"equal":   func(int) bitcoin.Amount { return 100_000 },
+		"falling": func(i int) bitcoin.Amount { return 100_000 - bitcoin.Amount(i) },
+		"random":  func(int) bitcoin.Amount { return spread(rng, 70_000, 130_000) },
+	} {
+		c := &clockwork{World: groupUnder(treasury.Version, 1)}
+		carryOut(c.World, charter.Change{Action: charter.Retire, Successor: elsewhere[0]})
+		var last time.Time // about when the last sweep began
+		for i := range 200 {
+			c.Deposit(amount(i))
+			c.run(20)
+			if due, waits := c.AwaitsClock(0); waits != (i >= 16) || c.Busy() {
+				t.Fatalf("%s: deposit %d waits: %t, and the group is busy: %t", name, i+1, waits, c.Busy())
+			} else if waits {
+				require.WithinDuration(t, last.Add(24*time.Hour), due, time.Second)
+				require.Positive(t, c.Summary().Balance)
+				c.idle(due.Sub(c.Time()))
+				c.run(20)
+			}
+			if last = c.Time(); c.Summary().Balance > 0 || c.Summary().InFlight > 0 {
+				t.Fatalf("%s: late deposit %d stays", name, i+1)
+			}
+		}
+	}
 }
 
 func TestALargeSumThatComesBackLosesAboutAThousandth(t *testing.T) {

@@ -1,11 +1,15 @@
 package treasury_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
 	"quorate/internal/lab/knownbug"
@@ -100,4 +104,76 @@ func TestTheGroupsResumeEndsWhatARetiredTreasuryHasHeldSince(t *testing.T) {
 	listKeys(w, spare)
 	carryOut(w, charter.Change{Action: charter.Resume, Treasury: charter.Group})
 	wantCancelledIn(t, w, 0, "loot")
+}
+
+// A key is removed and listed again in a pause after the close, by a policy whose limit has no room yet.
+func TestAResumeAfterTheCloseKeepsWhatWaitsOnlyForTime(t *testing.T) {
+	for name, tighten := range map[string]func(*charter.Policy){
+		"the policy's limit":    func(p *charter.Policy) { p.VolumeLimit = 70_000 },
+		"the requester's limit": func(p *charter.Policy) { p.Requesters[0].Limits.VolumeLimit = 70_000 },
+		"the fees of an exempt payment": func(p *charter.Policy) {
+			p.VolumeLimit, p.Exempt = 50_000, []string{bitcoin.FormatAddress(bitcoin.Regtest, treasurytest.Payee)}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := groupUnder(6, 1, sharing(10, time.Second), limitTo(1e6, time.Hour), func(c *charter.Charter) {
+				c.Policy.Requesters[0].Limits.VolumeLimit = 1e6
+			})
+			tight := *w.Policy()
+			tight.Requesters = slices.Clone(tight.Requesters)
+			tighten(&tight)
+			w.Deposit(1e6)
+			answer(w, "paid", 50_000)
+			runFor(w, 300)
+			answer(w, "waits", 50_000)
+			carryOut(w, charter.Change{Action: charter.Pause})
+			carryOut(w, charter.Change{Action: charter.Close})
+			listKeys(w, spare)
+			enact(w, charter.Change{Action: charter.SetPolicy, Policy: &tight})
+			why := must(w.Lookup(requester, "waits")).Waiting
+			carryOut(w, charter.Change{Action: charter.Resume})
+			wantStatus(t, w, "waits", request.Received)
+			require.Contains(t, why, treasury.ReturningPrefix)
+			(&clockwork{World: w}).run(300) // a day later
+			wantStatus(t, w, "waits", request.Confirmed)
+		})
+	}
+}
+
+// No node takes plan 5's sweeps to such an address, so they are on their way for ever.
+func TestSweepsToAnAddressWithNoMeaningHoldUpNoLaterOne(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		w := groupUnder(5, 1, func(c *charter.Charter) {
+			c.Chain = charter.Chain{StartHash: [32]byte{1}, Confirmations: 6, ClusterCount: 25, ClusterVSize: testClusterVSize}
+		})
+		w.SubmitAfter, w.ConfirmAfter = 1e6, 1e6
+		undefined := bitcoin.FormatAddress(bitcoin.Regtest, append([]byte{0x52, 32}, make([]byte, 32)...))
+		carryOut(w, charter.Change{Action: charter.Retire, Successor: undefined})
+		for range 10 {
+			w.Deposit(1e6)
+			runFor(w, 3)
+		}
+		w.Speaks = treasury.Version
+		if runFor(w, 5); restarts {
+			restart(w)
+		}
+		require.EqualValues(t, 2e6, w.Summary().Balance)
+		w.Carry(charter.Change{Action: charter.Retire, Successor: elsewhere[0]})
+		runFor(w, 5)
+		require.Zero(t, w.Summary().Balance)
+	}
+}
+
+// Its first voters may not have been shown what it removes.
+func TestARemovalThatWasHalfVotedUnderPlan5CanBeProposedAgain(t *testing.T) {
+	w := groupUnder(5, 1, exempting)
+	plain := *w.Policy()
+	plain.Exempt = nil
+	change := charter.Change{Action: charter.SetPolicy, Policy: &plain}
+	approve(w, change, 1000, 0, 1, 2)
+	switchPlan(w)
+	require.ErrorContains(t, w.Objection(change), "propose it again")
+	carryOut(w, change)
+	require.Empty(t, w.Policy().Exempt)
+	require.Empty(t, w.Rules().Pending)
 }

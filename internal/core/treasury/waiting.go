@@ -145,6 +145,7 @@ type backlog struct {
 	gather     gather         // of the new requests
 	guard      guard          // of the served requests' fees
 	merging    int            // consolidations and sweeps that the ledger doesn't hold yet
+	unrelayed  int            // those of them that nodes don't take: plan 5's sweeps to an address with no meaning
 	overtaken  bitcoin.Amount // paid ahead of the first that waits for a merge; see overtake.go
 	outlimited bool           // a change of the volume limit left it less room than it may need
 }
@@ -224,7 +225,9 @@ func (a *account) move(r *record, to reason) {
 	if l := a.backlog.line(forFees); r.reason().isServed() && !to.isServed() && l.Len() > 0 && a.agreed.since(6) {
 		l.reviewAll() // the coins that it claimed are free again
 	}
-	a.forgetPassing(r.reason(), to)
+	if a.forgetPassing(r.reason(), to); r.reason().isServed() && !to.isServed() {
+		a.endPassing(r)
+	}
 	last := a.backlog.guard.last
 	if a.leave(r); to.isServed() && a.agreed.since(6) { // it is still in the backlog, and must not take the others' coins
 		a.backlog.guard.last = last

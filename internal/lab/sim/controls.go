@@ -24,6 +24,7 @@ type control struct {
 	tooLate    bool // an honest signer has said so to a cancel
 	barred     bool // one has said that it was cancelled before any use
 	seen       sighting
+	endedOpen  bool // it was refused while its group was open
 	approvers  map[*version]order.Set
 }
 
@@ -197,21 +198,23 @@ type sighting struct {
 	held         bool
 }
 
-// noteHeldByReview follows which reviewed requests of treasury 0 are held, as for funds. A vote to cancel all that
-// is held takes those too, though no pause has met them.
+// noteHeldByReview follows which reviewed requests are held, as for funds. A close, or a vote to cancel all that is
+// held, takes those too, though no pause has met them. It also notes which requests have ended before the close.
 func (p *process) noteHeldByReview(t *treasury.Treasury) {
 	w := p.w
-	if !w.hasControls() || !w.fearsTheft() || !w.cancels() {
+	if !w.closes() && (!w.hasControls() || !w.fearsTheft() || !w.cancels()) {
 		return
 	}
 	p.peek(func() {
 		epoch := t.Summary().Epoch
 		for _, r := range w.clients.requests {
-			if r.treasury > 0 || r.status.Final() || epoch < r.seen.epoch {
+			if r.status.Final() || epoch < r.seen.epoch || len(r.pauses) == 0 && !w.reviewed(r) {
 				continue
 			}
 			record, _ := t.Lookup(r.requester, r.id) // a bad page excuses nothing
-			if record.Amount > w.group.Charter.Policy.ReviewAbove && record.Status != request.Refused {
+			if record.Status == request.Refused {
+				r.endedOpen = r.endedOpen || !t.Closed()
+			} else if record.Amount > w.group.Charter.Policy.ReviewAbove {
 				r.seen = sighting{epoch, t.RulesVersion(), strings.HasPrefix(record.Waiting, treasury.HeldPrefix)}
 			}
 		}
@@ -220,7 +223,7 @@ func (p *process) noteHeldByReview(t *treasury.Treasury) {
 
 // mayCancelAsHeld reports whether a close, or a vote to cancel all that is held, can have taken a request.
 func (w *world) mayCancelAsHeld(r *withdrawal) bool {
-	if w.closes() && w.rules().Closed && (len(r.pauses) > 0 || w.reviewed(r)) {
+	if w.closes() && w.rules().Closed && !r.endedOpen && (len(r.pauses) > 0 || r.seen.held) {
 		return true
 	}
 	votes := w.clients.cancelled
@@ -228,7 +231,7 @@ func (w *world) mayCancelAsHeld(r *withdrawal) bool {
 		return len(votes) > 0
 	}
 	w.count("control: cancelled as held, without a pause")
-	return r.seen.held && slices.Contains(votes, r.seen.rules)
+	return r.treasury == 0 && r.seen.held && slices.Contains(votes, r.seen.rules)
 }
 
 // controlled reports whether a cancel or a review is why promise 5 doesn't cover a request now.

@@ -1,0 +1,65 @@
+package treasury
+
+import (
+	"time"
+
+	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
+)
+
+// The books' time never falls, so a false leap would misdate everything until real time caught up. It follows the
+// leading clocks, those of a weak quorum, since so many reports apply an entry of the ledger.
+//
+// From plan 6 on, it follows them only while a majority's are near. If those are far behind, then either the leaders are
+// fast, or the others were last read before an idle spell. The books then date nothing, and apply no entry, until the others
+// have voted again. So while most clocks are right, the rest can put the time ahead by no more than clocksApart.
+const clocksApart = int64(time.Minute / time.Millisecond)
+
+// A timeCheck is a call for fresh clocks. It is zero while the clocks agree.
+type timeCheck struct {
+	epoch uint64 // whose votes are awaited, or 0 once they have come
+	lead  int64  // the leading clock at the last check
+}
+
+func (g *group) checksTime() bool { return g.roster.check.epoch != 0 }
+
+// keepBooksTime follows an epoch's clocks and votes. Liars can't move the time past an honest signer's clock.
+func (g *group) keepBooksTime() {
+	now := charter.NthHighest(g.market.clocks, g.charter.WeakQuorum())
+	if g.since(6) {
+		if most := g.majorityClock(); now > most+clocksApart {
+			g.checkTime(now)
+			now = most
+		} else {
+			g.roster.check = timeCheck{}
+		}
+	}
+	g.books.now = max(g.books.now, request.TimeOf(time.UnixMilli(now)), 1)
+}
+
+// majorityClock returns the time that over half of the members who are not silent have reached.
+func (g *group) majorityClock() int64 {
+	clocks := g.market.heardClocks(g.epoch)
+	if rank := max(len(clocks)/2+1, g.charter.WeakQuorum()); rank <= len(clocks) {
+		return charter.NthHighest(clocks, rank)
+	}
+	return 0
+}
+
+// checkTime begins a check whenever the leading clock has moved on, and ends it once each member has voted or had its time.
+func (g *group) checkTime(lead int64) {
+	check := &g.roster.check
+	if check.epoch == 0 {
+		if max(lead, check.lead)-min(lead, check.lead) > clocksApart {
+			*check = timeCheck{g.epoch, lead}
+			g.note(noteDoubt)
+		}
+		return
+	}
+	for member, voted := range g.chain.votes {
+		if voted < check.epoch && !g.market.silent(member, g.epoch) && g.epoch-check.epoch < silentEpochs {
+			return
+		}
+	}
+	*check = timeCheck{lead: lead}
+}
