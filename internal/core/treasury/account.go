@@ -209,10 +209,10 @@ func (a *account) save(page []byte) []byte {
 	return page
 }
 
-func (a *account) load(s *paged.Store, g *group, n uint32, page *codec.Reader) {
+func (a *account) load(s *paged.Store, g *group, n uint32, page *codec.Reader, lists *rules.Lists) {
 	rate, totals := bitcoin.ReadAmount(page), Totals{}
 	totals.read(page)
-	a.begin(s, g, n, rules.Load(s, spaceRules, g.charter, n, page))
+	a.begin(s, g, n, rules.Load(s, spaceRules, g.charter, n, page, lists))
 	a.pool.Load(page)
 	a.useRate(rate)
 	a.backlog.load(page)

@@ -11,8 +11,9 @@ import (
 	"quorate/internal/core/treasury/rules"
 )
 
-// cachedAccounts is how many accounts stay in memory, besides those that are unsaved.
-const cachedAccounts = 1 << 14
+// So many accounts stay in memory, besides those that are unsaved, and so many addresses in their policies' different
+// lists. Each of those takes about 200 bytes.
+const cachedAccounts, cachedAddresses = 1 << 14, 1 << 19
 
 // accounts is the cache of the treasuries' heads. What it holds changes nothing that an epoch derives.
 type accounts struct {
@@ -23,6 +24,9 @@ type accounts struct {
 	unsaved []*cachedAccount    // those that differ from their stored heads, and so must stay
 	roused  [quietEpochs]int    // by epoch, wrapping around: how many it woke that no other of these counts
 	woken   map[uint32]struct{} // see [Treasury.TakeWoken]
+
+	lists       *rules.Lists
+	trimListsAt int // like trimAt
 
 	// The templates in flight of the accounts that are not cached. An account counts those when it is loaded, so it
 	// must be loaded before any of their marks change.
@@ -38,7 +42,10 @@ type cachedAccount struct {
 }
 
 func newAccounts() accounts {
-	return accounts{cached: map[uint32]*cachedAccount{}, limit: cachedAccounts, woken: map[uint32]struct{}{}, parked: map[uint32][]uint64{}}
+	return accounts{
+		cached: map[uint32]*cachedAccount{}, limit: cachedAccounts, woken: map[uint32]struct{}{}, parked: map[uint32][]uint64{},
+		lists: new(rules.Lists),
+	}
 }
 
 func accountKey(n uint32) paged.Key { return paged.Key{Space: spaceAccounts, Page: uint64(n)} }
@@ -74,7 +81,7 @@ func (t *Treasury) loadAccount(n uint32) *paged.Box[account] {
 	box := paged.NewBox[account](t.store)
 	t.store.Aside(func() {
 		a := box.Get()
-		t.store.Read(accountKey(n), func(page *codec.Reader) { a.load(t.store, t.group(), n, page) })
+		t.store.Read(accountKey(n), func(page *codec.Reader) { a.load(t.store, t.group(), n, page, t.accounts.lists) })
 		a.rules.CountPauses(&a.roster.pauses, t.pausesBefore(n))
 		for _, template := range t.accounts.parked[n] {
 			a.resume(template, a.flights.get(template))
@@ -150,7 +157,7 @@ func (t *Treasury) saveAccount(a *account) {
 // trimAccounts drops the unchanged accounts that were used longest ago, if there are too many.
 func (t *Treasury) trimAccounts() {
 	c := &t.accounts
-	if len(c.cached) <= max(c.limit, c.trimAt) {
+	if len(c.cached) <= max(c.limit, c.trimAt) && c.lists.Size() <= max(cachedAddresses, c.trimListsAt) {
 		return
 	}
 	t.store.Spoil() // redoing the last trial could change an account that is gone
@@ -158,10 +165,18 @@ func (t *Treasury) trimAccounts() {
 		return a.number == 0 || a.unsaved
 	})
 	slices.SortFunc(unchanged, func(a, b *cachedAccount) int { return cmp.Compare(b.used, a.used) })
-	for _, a := range unchanged[min(c.limit-c.limit/4, len(unchanged)):] {
-		delete(c.cached, a.number)
+	*c.lists = rules.Lists{}
+	for i, a := range unchanged {
+		if i < c.limit-c.limit/4 && c.lists.Size() < cachedAddresses-cachedAddresses/4 {
+			c.lists.Add(&a.Peek().rules)
+		} else {
+			delete(c.cached, a.number)
+		}
 	}
-	c.trimAt = len(c.cached) + c.limit/4
+	for _, a := range c.unsaved {
+		c.lists.Add(&a.Peek().rules)
+	}
+	c.trimAt, c.trimListsAt = len(c.cached)+c.limit/4, c.lists.Size()+cachedAddresses/4
 	t.parkFlights()
 }
 

@@ -49,7 +49,7 @@ func (a Account) aheadOfStatement(err error, p Period, reached uint64, most int)
 		if most--; most < 0 {
 			return
 		}
-		for range a.movements(number) {
+		for range a.movements(number, p) {
 			most--
 		}
 	})

@@ -45,6 +45,7 @@ type books struct {
 	before undated // the counts when the present epoch began
 
 	settled *pageCache[[]settlement] `state:"shared"`
+	sums    *paidSums                `state:"shared"`
 }
 
 // undated is an epoch's new requests and changes, until it is committed.
@@ -58,7 +59,7 @@ type undated struct {
 func newBooks(s *paged.Store, requests, events uint64) books {
 	return books{
 		firstEvent: events, received: newDates(s, partReceived, requests), turned: newDates(s, partTurned, events/eventsInPage),
-		changed: newDates(s, partChanged, 0), settled: new(pageCache[[]settlement]),
+		changed: newDates(s, partChanged, 0), settled: new(pageCache[[]settlement]), sums: new(paidSums),
 	}
 }
 

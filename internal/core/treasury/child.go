@@ -6,6 +6,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/core/treasury/pool"
+	"quorate/internal/core/treasury/wallet"
 	"quorate/internal/identity/charter"
 )
 
@@ -15,7 +16,7 @@ import (
 
 // raiseFees plans the children that are due, for the oldest templates first.
 func (a *account) raiseFees(p *pass) {
-	if !a.flights.onBitcoin() || !a.hasStuckCoins() {
+	if !a.flights.onBitcoin() || !a.hasStuckCoins(p) {
 		return
 	}
 	m, rate := a.mempool(p), a.wantedRate()
@@ -103,7 +104,7 @@ func (a *account) addChild(l *link, paid cost, market bitcoin.Amount, p *pass) {
 		if lacking > 0 {
 			a.pickingAt(rate, func() { more = a.pool.Inputs(lacking, pool.Submitted) })
 		}
-		if more > fewInputs || !a.fits(l, uint32(1+kept), a.childSize(1+more)+bitcoin.Amount(kept)*a.childSize(1+fewInputs)) {
+		if more > a.mostForChild() || !a.fits(l, uint32(1+kept), a.childSize(1+more)+bitcoin.Amount(kept)*a.childSize(1+fewInputs)) {
 			continue
 		}
 		if fee(1+more) > a.childBudgetLeft() || !a.spares(fee(1+more), 0) {
@@ -117,6 +118,14 @@ func (a *account) addChild(l *link, paid cost, market bitcoin.Amount, p *pass) {
 		p.budget -= len(inputs)
 		return
 	}
+}
+
+// mostForChild returns how many coins a child may add to its parent's change. Its budget bounds what they cost.
+func (a *account) mostForChild() int {
+	if a.agreed.since(6) {
+		return wallet.MaxInputs - 1
+	}
+	return fewInputs
 }
 
 func (a *account) childBudgetLeft() bitcoin.Amount {

@@ -41,10 +41,11 @@ func (c cost) farBelow(rate bitcoin.Amount) bool { return 4*rate*c.size > 5*c.fe
 func (a *account) mempool(p *pass) *mempool {
 	if p.mempool == nil {
 		p.mempool = &mempool{byID: map[bitcoin.TxID]*link{}}
-		for n, f := range a.flights.unmined(a.flights.next) {
-			if f.Treasury == a.number {
-				p.mempool.add(a.wallet, n, f)
-			}
+		for _, n := range slices.Concat(p.old.of(a), p.recent.of(a)) {
+			p.mempool.add(a.wallet, n, a.flights.get(n))
+		}
+		for n, f := range a.flights.unmined(Span{p.first, a.flights.next}) {
+			p.mempool.add(a.wallet, n, f)
 		}
 		p.mempool.open = slices.Clone(p.mempool.links)
 	}

@@ -2,7 +2,6 @@ package treasury
 
 import (
 	"cmp"
-	"slices"
 
 	"quorate/internal/core/request"
 )
@@ -66,7 +65,7 @@ func (a *account) explainLine(why reason) string {
 		return "the coins to pay it are in transactions on their way to the ledger"
 	case why == forMerge:
 		return "small coins are being consolidated to pay it"
-	case a.backlog.more || slices.ContainsFunc(served[:], a.outOfPatience):
+	case a.backlog.more || a.stopsLaterLines():
 		return "earlier requests have yet to get their coins"
 	}
 	return ""

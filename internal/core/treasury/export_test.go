@@ -72,3 +72,9 @@ func (t *Treasury) Allowance(number uint64) bitcoin.Amount {
 
 // Charged returns the fees of a request's consolidations.
 func (t *Treasury) Charged(number uint64) bitcoin.Amount { return t.first().charged(number) }
+
+// CountVisits counts, from now on, the unmined templates that the plan goes through.
+func (t *Treasury) CountVisits() *int {
+	t.group().flights.visits = new(int)
+	return t.group().flights.visits
+}

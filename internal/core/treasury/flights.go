@@ -94,6 +94,8 @@ type flights struct {
 
 	nodes nodes
 	mined []Span `state:"shared"` // those that a weak quorum of the nodes has in blocks
+
+	visits *int `state:"shared"` // if a test has set it, counts what [flights.unmined] yields
 }
 
 // Template returns a template that is planned and not yet confirmed. Any goroutine may read it.

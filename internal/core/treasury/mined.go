@@ -85,7 +85,7 @@ func (t *Treasury) followBlocks(in []Input) {
 	}
 	if heard || ns.advice != g.market.advice {
 		ns.advice, ns.newsAt = g.market.advice, g.epoch
-		for _, f := range g.flights.unmined(ns.oldBefore()) {
+		for _, f := range g.flights.unmined(Span{0, ns.oldBefore()}) {
 			t.wake(f.Treasury)
 		}
 	}
@@ -171,19 +171,25 @@ func (fs *flights) isFree(n uint64) bool {
 
 func (fs *flights) onBitcoin() bool { return fs.nodes.said != nil }
 
-// unmined yields the templates in flight before a number that are not known to be in a block, in ascending order.
-func (fs *flights) unmined(before uint64) iter.Seq2[uint64, *flight] {
+// unmined yields the templates in flight of a span that are not known to be in a block, in ascending order.
+func (fs *flights) unmined(s Span) iter.Seq2[uint64, *flight] {
 	return func(yield func(uint64, *flight) bool) {
-		var from uint64
-		for _, mined := range append(slices.Clip(fs.mined), Span{before, before}) {
-			for p, members := range fs.pagesOf(Span{from, min(mined.From, before)}) {
+		from := s.From
+		for _, mined := range append(slices.Clip(fs.mined), Span{s.To, s.To}) {
+			for p, members := range fs.pagesOf(Span{from, min(mined.From, s.To)}) {
 				for i := range uint64(flightsInPage) {
-					if (members&^p.confirmed)>>i&1 == 1 && !yield(p.first+i, &p.flights[i]) {
+					if (members&^p.confirmed)>>i&1 == 0 {
+						continue
+					}
+					if fs.visits != nil {
+						*fs.visits++
+					}
+					if !yield(p.first+i, &p.flights[i]) {
 						return
 					}
 				}
 			}
-			from = mined.To
+			from = max(from, mined.To)
 		}
 	}
 }

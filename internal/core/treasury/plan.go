@@ -31,10 +31,16 @@ type pass struct {
 	ceiling       bitcoin.Amount // keeps payments off the coins that a consolidation is gathering
 	taken         []record       // new requests that are out of their queue
 	mempool       *mempool       // nil until it is needed
+	first         uint64         // the number of its first template
+
+	old, recent owners // of the earlier epochs' templates; see [nodes.oldBefore]
 }
 
-func (p *pass) begin(share int) {
-	*p = pass{share: share, budget: share, ceiling: pool.NoCeiling, open: payment{requests: p.open.requests[:0]}, taken: p.taken}
+func (p *pass) begin(share int, first uint64) {
+	*p = pass{
+		share: share, budget: share, ceiling: pool.NoCeiling, open: payment{requests: p.open.requests[:0]}, taken: p.taken,
+		first: first, old: p.old, recent: p.recent,
+	}
 }
 
 // full reports whether the treasury has as much in flight as it may. That is as much as the group still has room for, out of twice
@@ -64,7 +70,7 @@ func (a *account) plan(p *pass) {
 		default:
 			a.serveNew(p)
 		}
-		if a.outOfPatience(l) {
+		if a.outOfPatience(l) && !a.hasStuckCoins(p) {
 			break
 		}
 	}
@@ -78,7 +84,7 @@ func (a *account) plan(p *pass) {
 func (a *account) outOfPatience(l reason) bool {
 	now, allowed := a.clock()
 	since := a.backlog.line(l).stuck
-	return since != 0 && now-since >= allowed && !a.hasStuckCoins()
+	return since != 0 && now-since >= allowed
 }
 
 // serve pays the requests of a line in order, until one has to wait. One that needs a consolidation moves to

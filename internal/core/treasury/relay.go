@@ -132,20 +132,26 @@ func (a *account) clock() (now, allowed uint64) {
 
 // hasStuckCoins reports whether blocks have passed over a template of the treasury's. A payee can cause that, by
 // filling its cluster. So nobody must wait behind a request that needs those coins.
-func (a *account) hasStuckCoins() bool {
-	for _, f := range a.flights.unmined(a.flights.nodes.oldBefore()) {
+func (a *account) hasStuckCoins(p *pass) bool { return len(p.old.of(a)) > 0 }
+
+// stopsLaterLines reports, between passes, whether a line is out of patience and holds up those after it.
+func (a *account) stopsLaterLines() bool {
+	if !slices.ContainsFunc(served[:], a.outOfPatience) {
+		return false
+	}
+	for _, f := range a.flights.unmined(Span{0, a.flights.nodes.oldBefore()}) {
 		if f.Treasury == a.number {
-			return true
+			return false
 		}
 	}
-	return false
+	return true
 }
 
 // letPass pays those behind a line's first that can be paid now, and keeps the rest in order. It goes through
 // the whole line, so it runs only when there is news of blocks, and only if the line fits an epoch's budget.
 func (a *account) letPass(l reason, p *pass) {
 	q := a.backlog.line(l)
-	if a.flights.nodes.newsAt != a.agreed.epoch || q.Len() > planBudget || !a.hasStuckCoins() {
+	if a.flights.nodes.newsAt != a.agreed.epoch || q.Len() > planBudget || !a.hasStuckCoins(p) {
 		return
 	}
 	q.Push(q.Pop())

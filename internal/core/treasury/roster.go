@@ -119,7 +119,7 @@ func (r *roster) load(s *paged.Store, c *charter.Charter, page *codec.Reader) {
 		r.Fill(c.Digest[:])
 		return c
 	})
-	*r.rules.Get() = *rules.Load(s, spaceRules, c, charter.Group, page)
+	*r.rules.Get() = *rules.Load(s, spaceRules, c, charter.Group, page, nil)
 	r.ranges.Load(page)
 	for list := range workLists {
 		r.work[list].Load(page)

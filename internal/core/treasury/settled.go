@@ -153,12 +153,44 @@ func (g *group) logged(n uint64) settlement {
 
 func (t *Treasury) transaction(n uint64) *Transaction {
 	s := t.group().logged(n)
-	tx := &Transaction{s.txid, kindNames[s.kind], s.treasury, len(s.requests), s.swept, s.fee, s.time}
-	for _, number := range s.requests {
-		r := t.group().records.get(number)
-		tx.TxID, tx.Amount = r.txid(), tx.Amount+t.peek(s.treasury).paidAway(r)
+	sum := t.peek(s.treasury).sumOf(n, &s)
+	return &Transaction{sum.txid, kindNames[s.kind], s.treasury, len(s.requests), sum.amount, s.fee, s.time}
+}
+
+// A paidSum is what a settlement leaves to its requests' records.
+type paidSum struct {
+	txid   bitcoin.TxID
+	amount bitcoin.Amount // that left the treasury, besides the fee
+}
+
+// paidSums keeps those of the shared templates that were read last. One page of events can rest on more records than a
+// signer recalls from the archive at once. Its read begins again after each recall, and gets further only by these.
+// Only reads use them, and a confirmed template's never changes.
+type paidSums struct{ newer, older map[uint64]paidSum }
+
+// keptSums is how many it keeps at least: enough for many readers, each at a page of its own.
+const keptSums = 32 * eventsInPage
+
+func (a *account) sumOf(n uint64, s *settlement) paidSum {
+	kept := a.books.sums
+	sum, known := kept.newer[n]
+	if known {
+		return sum
 	}
-	return tx
+	if sum, known = kept.older[n]; !known {
+		sum = paidSum{s.txid, s.swept}
+		for _, number := range s.requests {
+			r := a.records.get(number)
+			sum = paidSum{r.txid(), sum.amount + a.paidAway(r)}
+		}
+	}
+	if len(s.requests) > 1 {
+		if len(kept.newer)%keptSums == 0 {
+			kept.newer, kept.older = map[uint64]paidSum{}, kept.newer
+		}
+		kept.newer[n] = sum
+	}
+	return sum
 }
 
 // paidAway is a request's amount, unless it pays the address that takes change.

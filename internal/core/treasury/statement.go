@@ -22,6 +22,14 @@ type Period struct {
 	After, Until uint64       // cursors
 }
 
+func (p Period) endsBefore(cursor uint64, at request.Time) bool {
+	return cursor > p.Until || p.To != 0 && at >= p.To
+}
+
+func (p Period) beginsAfter(cursor uint64, at request.Time) bool {
+	return !p.endsBefore(cursor, at) && (cursor <= p.After || at < p.From)
+}
+
 // Statement is the next part of a period. Balances are sums of the treasury's confirmed coins on the ledger.
 type Statement struct {
 	Opening, Closing bitcoin.Amount
@@ -121,15 +129,11 @@ pages:
 			s.Next, s.More = number*eventsInPage, true
 			return s, nil
 		}
-		for row := range a.movements(number) {
-			beyond := row.Cursor > p.Until || p.To != 0 && row.ConfirmedAt >= p.To
-			if !beyond && (row.Cursor <= p.After || row.ConfirmedAt < p.From) {
-				continue
-			}
+		for row := range a.movements(number, p) {
 			if len(s.Rows) == 0 {
 				s.Opening, s.Closing = row.Balance-row.Change, row.Balance-row.Change
 			}
-			if beyond {
+			if p.endsBefore(row.Cursor, row.ConfirmedAt) {
 				reached = row.ConfirmedAt
 				break pages
 			}
@@ -149,8 +153,8 @@ func (a *account) bookedFrom(first uint64) iter.Seq[uint64] {
 	return a.booked.From(a.booked.Search(func(page uint64) bool { return page >= first }))
 }
 
-// movements yields the treasury's rows in a page of events that has some.
-func (a Account) movements(number uint64) iter.Seq[Row] {
+// movements yields the treasury's rows in a page of events that has some, from the start of a period on.
+func (a Account) movements(number uint64, p Period) iter.Seq[Row] {
 	page := a.events.page(number)
 	at := page.openingOf(a.number)
 	if at < 0 {
@@ -161,13 +165,15 @@ func (a Account) movements(number uint64) iter.Seq[Row] {
 		balance, cursor := page.openings[at].balance, number*eventsInPage
 		for _, run := range page.runs {
 			for i := uint64(0); i < run.count && (run.kind == deposit || run.kind == transaction); i++ {
+				var skipped bitcoin.Amount
 				switch rows = rows[:0]; {
 				case cursor+i < a.group.books.firstEvent:
 				case run.kind == deposit:
-					rows = a.appendDeposit(rows, page.deposits[run.first+i])
+					rows, skipped = a.appendDeposit(rows, page.deposits[run.first+i], p, cursor+i+1)
 				default:
-					rows = a.appendTransaction(rows, run.first+i)
+					rows, skipped = a.appendTransaction(rows, run.first+i, p, cursor+i+1)
 				}
+				balance += skipped
 				for _, row := range rows {
 					balance += row.Change
 					if row.Cursor, row.Balance = cursor+i+1, balance; !yield(row) {
@@ -180,21 +186,29 @@ func (a Account) movements(number uint64) iter.Seq[Row] {
 	}
 }
 
-func (a Account) appendDeposit(rows []Row, d Deposit) []Row {
+// appendDeposit appends its row. If it comes before the period, it only returns how it changed the balance.
+func (a Account) appendDeposit(rows []Row, d Deposit, p Period, cursor uint64) (_ []Row, skipped bitcoin.Amount) {
 	if d.Treasury != a.number {
-		return rows
+		return rows, 0
 	}
-	return append(rows, Row{Kind: "deposit", ConfirmedAt: d.ConfirmedAt, TxID: d.TxID, Vout: d.Index, Amount: d.Amount, Change: d.Amount, Deposit: new(d)})
+	if p.beginsAfter(cursor, d.ConfirmedAt) {
+		return rows, d.Amount
+	}
+	return append(rows, Row{Kind: "deposit", ConfirmedAt: d.ConfirmedAt, TxID: d.TxID, Vout: d.Index, Amount: d.Amount, Change: d.Amount, Deposit: new(d)}), 0
 }
 
-func (a Account) appendTransaction(rows []Row, n uint64) []Row {
+// appendTransaction is [Account.appendDeposit] for a template.
+func (a Account) appendTransaction(rows []Row, n uint64, p Period, cursor uint64) (_ []Row, skipped bitcoin.Amount) {
 	s := a.group.logged(n)
 	if s.treasury != a.number {
-		return rows
+		return rows, 0
+	}
+	if p.beginsAfter(cursor, s.time) {
+		return rows, -a.sumOf(n, &s).amount - s.fee
 	}
 	row := Row{Kind: kindNames[s.kind], ConfirmedAt: s.time, TxID: s.txid, Amount: s.swept, Fee: s.fee, Change: -s.swept - s.fee}
 	if len(s.requests) == 0 {
-		return append(rows, row)
+		return append(rows, row), 0
 	}
 	for _, number := range s.requests {
 		r := a.records.get(number)
@@ -203,5 +217,5 @@ func (a Account) appendTransaction(rows []Row, n uint64) []Row {
 		row.TxID, row.Vout, row.Amount, row.Fee, row.Change, row.Request = paid.TxID, paid.Vout, paid.Amount, paid.Fee, -a.paidAway(r)-paid.Fee, &paid
 		rows = append(rows, row)
 	}
-	return rows
+	return rows, 0
 }

@@ -98,9 +98,10 @@ func (t *Treasury) prepare(a *account, coinsChanged bool) *account {
 func (t *Treasury) planAll() {
 	slices.SortStableFunc(t.awake, func(a, b *account) int { return cmp.Compare(a.backlog.waiting, b.backlog.waiting) })
 	left := planBudget
+	t.pass.beginEpoch(&t.group().flights)
 	for i, a := range t.awake {
 		share := max(left/(len(t.awake)-i), leastShare)
-		t.pass.begin(share)
+		t.pass.begin(share, a.flights.next)
 		a.plan(&t.pass)
 		left -= share - t.pass.budget
 	}

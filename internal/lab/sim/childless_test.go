@@ -21,9 +21,8 @@ func (c *calm) wantChild(rate bitcoin.Amount) {
 	}
 }
 
-// The child costs under a million satoshis, which takes more coins than a child may have.
+// The child costs under a million satoshis, which takes about ten coins.
 func TestAPaymentFromSmallCoinsGetsAChild(t *testing.T) {
-	knownbug.Expect(t, `none of 1 stuck transactions got a child, and [1-9]`)
 	c := newMined(t, 1e8, slices.Repeat([]bitcoin.Amount{100_000}, 300)...)
 	c.sendEach(1, 1, 2_500_000)
 	c.wantChild(100)

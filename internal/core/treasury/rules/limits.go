@@ -26,8 +26,8 @@ type quota struct {
 }
 
 func (b *Book) indexLimits() {
-	b.exempt, b.limits = b.scripts(b.policy.Exempt), nil
-	for _, r := range b.policy.Requesters {
+	b.exempt, b.limits = b.scripts(&b.policy.Exempt), nil
+	for i, r := range b.policy.Requesters {
 		if r.Limits.IsZero() {
 			continue
 		}
@@ -35,7 +35,7 @@ func (b *Book) indexLimits() {
 			b.limits = map[int]limits{}
 		}
 		requester, _ := b.Number(r.Name)
-		b.limits[requester] = limits{r.Limits.MaxAmount, r.Limits.VolumeLimit, b.scripts(r.Limits.Allow)}
+		b.limits[requester] = limits{r.Limits.MaxAmount, r.Limits.VolumeLimit, b.scripts(&b.policy.Requesters[i].Limits.Allow)}
 	}
 }
 

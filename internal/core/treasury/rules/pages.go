@@ -39,9 +39,10 @@ func (b *Book) Save(dst []byte) []byte {
 	return codec.AppendBool(b.volume.appendUndated(b.volume.append(dst)), others)
 }
 
-// Load resumes a treasury's book from what Save wrote.
-func Load(s *paged.Store, space byte, c *charter.Charter, treasury uint32, head *codec.Reader) *Book {
+// Load resumes a treasury's book from what Save wrote. It shares lists, unless those are nil.
+func Load(s *paged.Store, space byte, c *charter.Charter, treasury uint32, head *codec.Reader, lists *Lists) *Book {
 	b := blank(s, space, c, treasury)
+	b.lists = lists
 	b.setPolicy(b.readPolicyPage())
 	if treasury == 0 {
 		b.loadOldNames()

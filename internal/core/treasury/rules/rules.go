@@ -8,7 +8,6 @@ import (
 	"maps"
 	"slices"
 
-	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/paged"
 	"quorate/internal/identity/charter"
@@ -43,6 +42,8 @@ type Book struct {
 	intact      []bool            `state:"shared"` // by name: it is in the policy, and has lost no key
 	exempt      map[string]bool   `state:"shared"` // by script
 	limits      map[int]limits    `state:"shared"` // by requester
+	lists       *Lists            `state:"shared"` // or nil
+	listed      []*list           `state:"shared"` // the policy's
 	members     []member          // nil until one has approved something
 	volume      volume
 	quotas      []quota // none is empty
@@ -145,7 +146,8 @@ func (b *Book) InGrace(now int64) bool {
 // setPolicy replaces the maps that it adds to. They can be large, so trials share them.
 func (b *Book) setPolicy(p *charter.Policy) {
 	b.numbers, b.keys.bound = maps.Clone(b.numbers), maps.Clone(b.keys.bound)
-	b.policy, b.allow, b.deny = p, b.scripts(p.Allow), b.scripts(p.Deny)
+	b.policy, b.listed = copyOf(p), nil
+	b.allow, b.deny = b.scripts(&b.policy.Allow), b.scripts(&b.policy.Deny)
 	for _, r := range p.Requesters {
 		b.addName(r.Name)
 	}
@@ -178,19 +180,4 @@ func (b *Book) find(name string) (n int, ok bool) {
 	}
 	n = slices.Index(b.names, name)
 	return max(n, 0), n >= 0
-}
-
-func (b *Book) scripts(addresses []string) map[string]bool {
-	if len(addresses) == 0 {
-		return nil
-	}
-	set := make(map[string]bool, len(addresses))
-	for _, address := range addresses {
-		script, err := bitcoin.ParseAddress(b.charter.Network, address)
-		if err != nil {
-			paged.Corrupt("the policy was checked, yet lists %q: %v", address, err)
-		}
-		set[string(script)] = true
-	}
-	return set
 }

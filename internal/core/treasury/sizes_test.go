@@ -15,14 +15,11 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
-	"quorate/internal/lab/knownbug"
 )
 
-// Each treasury that a block wakes goes through the whole group's payments. Nothing counts that work, so this compares
-// two times on the processor, which waiting for a busy machine doesn't add to.
+// A block wakes every treasury that has an unmined payment. None may go through the whole group's.
 func TestABlockCostsManyTreasuriesLittle(t *testing.T) {
-	knownbug.Expect(t, "a block that changes nothing takes")
-	const count = 8000
+	const count = 2000
 	w := onBitcoin(25, func(*charter.Policy) {})
 	for range count / 1000 {
 		w.Create(1000, w.Policy())
@@ -40,55 +37,68 @@ func TestABlockCostsManyTreasuriesLittle(t *testing.T) {
 	block(100)
 	w.ConfirmAfter = 1000
 
-	began := processTime()
 	for n := range uint32(count) {
 		if w.Send(request.Withdrawal{Treasury: n, ID: "a", Script: treasurytest.Payee, Amount: 900_000}); n%1000 == 999 {
 			w.Step()
 		}
 	}
 	runFor(w, 10)
-	paying := processTime() - began
 	require.EqualValues(t, count, w.Overview().InFlight)
 
 	block(101)
 	block(102)
-	began = processTime()
+	visits := w.CountVisits()
 	block(103)
-	if took := processTime() - began; took > paying/4 {
-		t.Errorf("a block that changes nothing takes %v, and making all the payments took %v", took, paying)
+	if *visits > 3*count {
+		t.Errorf("a block that changes nothing takes %d visits to %d templates", *visits, count)
 	}
 }
 
 // A signer is to stay under 1 GiB, of which the collector leaves half for what is in use.
 func TestTenThousandTreasuriesWithOneLongPolicyFitInMemory(t *testing.T) {
-	knownbug.Expect(t, `10,000 would take \d+ MiB`)
 	const sample = 500
+	if all := memoryOfPolicies(t, sample, 1) * 10_000 / sample; all > 512<<20 {
+		t.Errorf("10,000 would take %d MiB", all>>20)
+	}
+}
+
+func TestLongPoliciesThatAllDifferFitInMemory(t *testing.T) {
+	if all := memoryOfPolicies(t, 1200, 1200); all > 128<<20 {
+		t.Errorf("they take %d MiB", all>>20)
+	}
+}
+
+// memoryOfPolicies returns what it takes to read treasuries that each deny 1,000 addresses, from so many lists.
+func memoryOfPolicies(t *testing.T, treasuries, lists int) int64 {
 	inUse := func() int64 {
 		var m runtime.MemStats
 		runtime.GC()
 		runtime.ReadMemStats(&m)
 		return int64(m.HeapAlloc)
 	}
+	denied := func(list, i int) []byte { return bitcoin.P2WSH(fmt.Append(nil, list, i)) }
 	w := emptyWorld()
-	policy := *w.Policy()
-	for i := range 1000 {
-		policy.Deny = append(policy.Deny, bitcoin.FormatAddress(bitcoin.Regtest, bitcoin.P2WSH(fmt.Append(nil, i))))
+	for list := range lists {
+		policy := *w.Policy()
+		for i := range 1000 {
+			policy.Deny = append(policy.Deny, bitcoin.FormatAddress(bitcoin.Regtest, denied(list, i)))
+		}
+		w.Create(treasuries/lists, &policy)
 	}
-	w.Create(sample, &policy)
 	restart(w)
 	before := inUse()
-	for n := range w.Treasuries() {
-		must(w.Account(n)).Summary()
+	for n := range treasuries {
+		list := n / (treasuries / lists)
+		items := []request.Withdrawal{{Script: denied(list, 999), Amount: 5000}, {Script: denied(list+1, 999), Amount: 5000}}
+		e := must(must(w.Account(uint32(n+1))).Estimate(requester, items, treasury.Earlier{}, w.Time()))
+		require.Equal(t, []request.Code{request.CodeAddressDenied, ""}, []request.Code{e[0].Refusal, e[1].Refusal})
 	}
-	if all := (inUse() - before) * 10_000 / sample; all > 512<<20 {
-		t.Errorf("10,000 would take %d MiB", all>>20)
-	}
-	runtime.KeepAlive(w)
+	defer runtime.KeepAlive(w)
+	return inUse() - before
 }
 
-// The read begins again after each recall, and needs more pages at once than a signer keeps.
+// The read begins again after each recall, and its opening balance rests on more pages than a signer keeps at once.
 func TestTheBooksOfALargeBlockCanBeReadFromTheArchive(t *testing.T) {
-	knownbug.Expect(t, "one row has recalled the same segment 5 times")
 	const payments = 140_000
 	disk := memstore.New().State
 	w := treasurytest.New(disk, treasurytest.Coins(2048, 1e8), latestPlan, sharing(500, 0))
