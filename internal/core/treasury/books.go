@@ -69,7 +69,7 @@ func (g *group) openBooks() {
 	if g.keepBooksTime(); b.began == 0 {
 		b.began = b.now
 	}
-	for ; len(b.undated) > 0 && b.undated[0].epoch <= g.committed().Epoch && !g.checksTime(); b.undated = b.undated[1:] {
+	for ; len(b.undated) > 0 && b.undated[0].epoch <= g.committed().Epoch && !g.awaitsTime(); b.undated = b.undated[1:] {
 		b.received.extend(b.undated[0].requests, b.now)
 		b.changed.extend(b.undated[0].changes, b.now)
 	}

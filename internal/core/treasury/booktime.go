@@ -21,20 +21,33 @@ type timeCheck struct {
 	lead  int64  // the leading clock at the last check
 }
 
-func (g *group) checksTime() bool { return g.roster.check.epoch != 0 }
-
 // keepBooksTime follows an epoch's clocks and votes. Liars can't move the time past an honest signer's clock.
 func (g *group) keepBooksTime() {
-	now := charter.NthHighest(g.market.clocks, g.charter.WeakQuorum())
-	if g.since(6) {
-		if most := g.majorityClock(); now > most+clocksApart {
-			g.checkTime(now)
-			now = most
-		} else {
-			g.roster.check = timeCheck{}
-		}
+	now, disputed := g.leadingClock()
+	if check := &g.roster.check; !disputed {
+		*check = timeCheck{}
+	} else if check.epoch != 0 && g.allVotedOn(check.epoch) {
+		*check = timeCheck{lead: now}
+	}
+	if disputed {
+		now = g.majorityClock()
 	}
 	g.books.now = max(g.books.now, request.TimeOf(time.UnixMilli(now)), 1)
+}
+
+// awaitsTime reports whether the books can date nothing yet. It begins a check if the leading clock has moved on since the last.
+func (g *group) awaitsTime() bool {
+	check := &g.roster.check
+	if lead, disputed := g.leadingClock(); disputed && check.epoch == 0 && max(lead, check.lead)-min(lead, check.lead) > clocksApart {
+		*check = timeCheck{g.epoch, lead}
+		g.note(noteDoubt)
+	}
+	return check.epoch != 0
+}
+
+func (g *group) leadingClock() (lead int64, disputed bool) {
+	lead = charter.NthHighest(g.market.clocks, g.charter.WeakQuorum())
+	return lead, g.since(6) && lead > g.majorityClock()+clocksApart
 }
 
 // majorityClock returns the time that over half of the members who are not silent have reached.
@@ -46,20 +59,12 @@ func (g *group) majorityClock() int64 {
 	return 0
 }
 
-// checkTime begins a check whenever the leading clock has moved on, and ends it once each member has voted or had its time.
-func (g *group) checkTime(lead int64) {
-	check := &g.roster.check
-	if check.epoch == 0 {
-		if max(lead, check.lead)-min(lead, check.lead) > clocksApart {
-			*check = timeCheck{g.epoch, lead}
-			g.note(noteDoubt)
-		}
-		return
-	}
+// allVotedOn reports whether each member has voted on an epoch, or has had its time.
+func (g *group) allVotedOn(epoch uint64) bool {
 	for member, voted := range g.chain.votes {
-		if voted < check.epoch && !g.market.silent(member, g.epoch) && g.epoch-check.epoch < silentEpochs {
-			return
+		if voted < epoch && !g.market.silent(member, g.epoch) {
+			return g.epoch-epoch >= silentEpochs
 		}
 	}
-	*check = timeCheck{lead: lead}
+	return true
 }

@@ -68,13 +68,21 @@ func (a *account) sweep() {
 	least := overhead + bitcoin.Dust(script)
 	tiny := wallet.TooSmall(1, wallet.OutputSize(len(script))) // no treasury's address is, but five may approve any
 	worthwhile := func() bool { return a.pool.Inputs(least, pool.Confirmed) <= wallet.MaxInputs }
-	for !tiny && a.backlog.merging-a.backlog.unrelayed < maxSweeping && !a.full() && worthwhile() && !a.circular() {
+	for !tiny && a.sweeping() < maxSweeping && !a.full() && worthwhile() && !a.circular() {
 		inputs := a.takeToSweep(a.pool.Count(price.MinCoin(), pool.Confirmed, a.mostSwept()), overhead)
 		a.addTemplate(kindSweep, a.rate, nil, inputs, []bitcoin.Amount{netValue(inputs, price) - overhead})
 		if a.countMerging(a.flights.get(a.flights.next-1), +1); !worthwhile() {
 			a.forgetArrival()
 		}
 	}
+}
+
+// sweeping returns how many sweeps and consolidations are on their way to the ledger.
+func (a *account) sweeping() int {
+	if a.agreed.since(6) {
+		return a.backlog.merging - a.backlog.unrelayed
+	}
+	return a.backlog.merging
 }
 
 // maySweepLater reports whether a closed treasury has coins that the lowest rate of its policy would let it sweep.

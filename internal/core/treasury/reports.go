@@ -118,7 +118,7 @@ func (t *Treasury) followFeed(out *Outcome) {
 		if tl := f.tallies.Peek(next); tl == nil || !tl.vouched {
 			return
 		}
-		if f.more = budget <= 0 || t.group().checksTime(); f.more {
+		if f.more = budget <= 0 || t.group().awaitsTime(); f.more {
 			return
 		}
 		var entry Report
