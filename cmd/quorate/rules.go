@@ -68,7 +68,7 @@ func rulesShowCommand() *cobra.Command {
 		}
 		fmt.Fprintln(stdout, headline(state))
 		if told.Circular {
-			fmt.Fprintln(stdout, "The funds stay: that address leads back here, or many sums of this size have come late. To send them on, vote again with 'quorate treasury retire'.")
+			fmt.Fprintln(stdout, "The funds stay: for good if that address leads back here, or for up to a day if many sums of this size have come late. To send them on now, vote again with 'quorate treasury retire'.")
 		}
 		if state.Policy != nil {
 			fmt.Fprintln(stdout, "  "+strings.Join(review.Describe(state.Policy), "\n  "))
