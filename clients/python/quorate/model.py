@@ -142,7 +142,7 @@ _REFUSALS = {
     "volume_limit": ("amount", "the amount and its fees would exceed the rolling volume limit"),
     "address_denied": ("address", "the policy doesn't allow payments to this address"),
     "cancelled": ("", "the request was cancelled before it had a transaction"),
-    "expired": ("", "the request was not approved in time"),
+    "expired": ("", "the request was pending when its time ran out or its treasury was closed"),
     "too_late": ("id", "the request has its transaction, and can't be cancelled"),
     "conflict": ("id", "the id is already used with another address or amount, which stands"),
 }

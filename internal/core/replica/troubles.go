@@ -58,3 +58,8 @@ func (b *troubleBoard) expire(now time.Time) {
 		}
 	}
 }
+
+// Unable returns the signers, this one included, whose last word is that they sign nothing.
+func (r *Replica) Unable() order.Set {
+	return r.monitor.board.troubled() &^ r.monitor.troubled(rebuffed)
+}

@@ -136,7 +136,7 @@ func Refusal(code Code) *Error {
 	case CodeCancelled:
 		return Errorf(code, "", "the request was cancelled before it had a transaction, and will never be paid")
 	case CodeExpired:
-		return Errorf(code, "", "the request was not approved in time, and will never be paid")
+		return Errorf(code, "", "the request was pending when its time ran out or its treasury was closed, and will never be paid")
 	case CodeTooLate:
 		return Errorf(code, "id", "the request can't be cancelled: it has its transaction, or a closed group has handed it over")
 	case CodeConflict:

@@ -28,6 +28,7 @@ import (
 type Signer interface {
 	Charter() *charter.Charter
 	Health() signer.Health
+	TreasuryStalls(ctx context.Context, n uint32) ([]replica.Stall, error)
 	Lookup(ctx context.Context, refs []request.Ref) ([]request.Record, error)
 	View(ctx context.Context, read func(*treasury.Treasury) error) error
 }
@@ -115,6 +116,13 @@ func (s status) Reasons() (reasons []string) {
 	}
 	for _, stall := range s.Stalls {
 		reasons = append(reasons, stall.Reason)
+	}
+	for _, lack := range s.Lacks {
+		reason := fmt.Sprintf("in treasury %d, %s", lack.Lowest, lack.Reason)
+		if lack.Count > 1 {
+			reason += fmt.Sprintf("; %s stalls %s more", lack.Cause, count(lack.Count-1))
+		}
+		reasons = append(reasons, reason)
 	}
 	for _, p := range s.Peers {
 		if len(p.Neglects) > 0 {

@@ -38,6 +38,7 @@ type fake struct {
 	phase    string
 	stalls   []replica.Stall
 	neglects []replica.Duty // signer5's
+	lacks    []replica.Lack
 }
 
 func newFake(phase string) *fake {
@@ -46,7 +47,7 @@ func newFake(phase string) *fake {
 }
 
 func (f *fake) Health() signer.Health {
-	h := signer.Health{Phase: f.phase, Stalls: f.stalls, Ready: f.phase == "ready", Signing: true, LedgerConnected: true,
+	h := signer.Health{Phase: f.phase, Stalls: f.stalls, Lacks: f.lacks, Ready: f.phase == "ready", Signing: true, LedgerConnected: true,
 		Waits: map[string]time.Duration{"order": 12 * time.Millisecond}}
 	for _, m := range f.Charter().Members {
 		h.Peers = append(h.Peers, signer.PeerHealth{Name: m.Name, Connected: true, Timely: true, Speaks: 3})
@@ -58,6 +59,15 @@ func (f *fake) Health() signer.Health {
 		return nil
 	})
 	return h
+}
+
+func (f *fake) TreasuryStalls(_ context.Context, n uint32) (stalls []replica.Stall, _ error) {
+	for _, lack := range f.lacks {
+		if lack.Lowest == n {
+			stalls = append(stalls, lack.Stall)
+		}
+	}
+	return stalls, nil
 }
 
 func (f *fake) withdraw(t *testing.T, id string, amount bitcoin.Amount) {

@@ -15,7 +15,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/core/order"
-	"quorate/internal/lab/knownbug"
 	"quorate/internal/server/admin"
 	"quorate/internal/server/signer"
 	"quorate/internal/server/signer/signertest"
@@ -65,30 +64,27 @@ func seriesOf(before, after map[string]string) (series []object) {
 	return series
 }
 
-const silent = `exp: \{\} 1E\+00\s+got: \{\} 0E\+00`
-
 func TestAnAlertWarnsOnceTwoSignersHaveNoLedger(t *testing.T) {
 	needPromtool(t)
-	knownbug.Expect(t, silent)
 	g, two := signertest.Start(t), order.Set(0).With(5).With(6)
 	g.Pay("first")
 	before := scrape(t, g.Signer(0))
 	g.Ledger.KeepFrom(two)
 	g.Await("two have no ledger", two, func(h signer.Health) bool { return !h.LedgerConnected })
-	g.Await("all are linked", order.Set(0).With(0), func(h signer.Health) bool {
-		return !slices.ContainsFunc(h.Peers, func(p signer.PeerHealth) bool { return !p.Connected })
+	g.Await("all are linked, and their word has come", order.Set(0).With(0), func(h signer.Health) bool {
+		return h.Peers[5].Unable && h.Peers[6].Unable && !slices.ContainsFunc(h.Peers, func(p signer.PeerHealth) bool { return !p.Connected })
 	})
 	wantAlert(t, "One more failure would stop the group", 1, seriesOf(before, scrape(t, g.Signer(0))))
 }
 
 func TestAnAlertWarnsOfARepairedLog(t *testing.T) {
 	needPromtool(t)
-	knownbug.Expect(t, silent)
 	g := signertest.Start(t)
 	g.Pay("a-damaged-id")
 	g.Pay("later")
 	g.Await("it has both", order.Set(0).With(0), func(h signer.Health) bool { return h.Summary.Totals.Confirmed == 2 })
 	before := scrape(t, g.Signer(0))
+	wantAlert(t, "A disk is going bad", 0, seriesOf(before, before))
 	require.NoError(t, g.Signer(0).Stop())
 	paths, err := filepath.Glob(filepath.Join(g.Dirs[0], "current/blocks/*.segment"))
 	require.NoError(t, err)
@@ -107,9 +103,16 @@ func TestAnAlertWarnsOfARepairedLog(t *testing.T) {
 
 func TestNoAlertAccusesTheLedgerOfAPaymentAfterAQuietSpell(t *testing.T) {
 	needPromtool(t)
-	knownbug.Expect(t, `exp: \{\} 0E\+00\s+got: \{\} 1E\+00`)
 	wantAlert(t, "The ledger confirms nothing", 0, []object{
 		{"series": "quorate_templates_in_flight", "values": "0+0x9 1"},
+		{"series": `quorate_requests_total{status="confirmed"}`, "values": "7+0x10"},
+	})
+	wantAlert(t, "The ledger confirms nothing", 0, []object{ // Prometheus has just begun to scrape
+		{"series": "quorate_templates_in_flight", "values": "_x9 1 1"},
+		{"series": `quorate_requests_total{status="confirmed"}`, "values": "_x9 7 7"},
+	})
+	wantAlert(t, "The ledger confirms nothing", 1, []object{
+		{"series": "quorate_templates_in_flight", "values": "0+0x3 1+0x6"},
 		{"series": `quorate_requests_total{status="confirmed"}`, "values": "7+0x10"},
 	})
 }

@@ -138,3 +138,44 @@ func TestThePageMisleadsNoReader(t *testing.T) {
 		}
 	})
 }
+
+func TestThePageOfSeveralTreasuriesInABrowser(t *testing.T) {
+	browser, site := newBrowser(t), new(swappable)
+	f, _ := ofThree(t)
+	server, running, stopped := httptest.NewServer(site), Handler(only(Group{Name: "main", Signer: f})), Handler(only(Group{Name: "main"}))
+	defer server.Close()
+
+	site.use(stopped)
+	check(t, chromedp.Do(browser, chromedp.EmulateViewport(320, 600), chromedp.Navigate(server.URL+"?treasury=2"), chromedp.SendKeys(chromedp.CSS("[name=id]"), "order")))
+	for _, step := range []struct {
+		site  http.Handler
+		phase string
+	}{{running, "ready"}, {stopped, "stopped"}, {running, "ready"}} {
+		site.use(step.site)
+		shows(t, browser, "h1", step.phase)
+	}
+	want := "group=main&treasury=2&requester=" + f.Charter().Policy.Requesters[0].Name + "&id=order"
+	if form := evaluate[string](t, browser, `new URLSearchParams(new FormData(document.querySelector("#lookup form"))).toString()`); form != want {
+		t.Errorf("after a stop, the form has %s", form)
+	}
+
+	const broken = `[...document.querySelectorAll("#rules dt, #rules dd")].flatMap(e => [...e.childNodes]).flatMap(text =>
+		[...(text.data ?? "").matchAll(/\d[\d,.]+/g)].filter(number => {
+			const range = new Range();
+			range.setStart(text, number.index);
+			range.setEnd(text, number.index + number[0].length);
+			return range.getClientRects().length > 1;
+		})).join(" ")`
+	if numbers := evaluate[string](t, browser, broken); numbers != "" {
+		t.Errorf("a phone breaks %s", numbers)
+	}
+
+	const hidden = `location.hash = "funds";
+		document.querySelector("header").getBoundingClientRect().bottom - document.getElementById("funds").getBoundingClientRect().top`
+	if pixels := evaluate[float64](t, browser, hidden); pixels > 0 {
+		t.Errorf("the header hides %v pixels of the balance", pixels)
+	}
+
+	check(t, chromedp.Do(browser, chromedp.Navigate(server.URL+"?treasury=3"), chromedp.Click(chromedp.CSS(".notice a"))))
+	shows(t, browser, "h1", "main.0")
+}

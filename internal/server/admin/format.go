@@ -15,11 +15,12 @@ import (
 // formats are the functions of page.html. Ids never pass through one: they are text.
 var formats = template.FuncMap{
 	"count": count, "btc": btc, "rate": rate, "wait": wait, "size": size,
-	"first":    func(n int, list []string) []string { return list[:min(n, len(list))] },
-	"address":  bitcoin.FormatAddress,
-	"hasTx":    func(r request.Record) bool { return r.TxID != bitcoin.TxID{} },
-	"when":     func(t request.Time) string { return t.UTC().Format(time.DateTime + " MST") },
-	"progress": progress, "why": why, "refusal": request.Refusal,
+	"first":     func(n int, list []string) []string { return list[:min(n, len(list))] },
+	"address":   bitcoin.FormatAddress,
+	"hasTx":     func(r request.Record) bool { return r.TxID != bitcoin.TxID{} },
+	"when":      func(t request.Time) string { return t.UTC().Format(time.DateTime + " MST") },
+	"requester": func(qualified string) string { _, name := request.SplitRequester(qualified); return name },
+	"progress":  progress, "why": why, "refusal": request.Refusal,
 }
 
 // why puts an error into words for a person.

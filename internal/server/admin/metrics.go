@@ -33,6 +33,7 @@ var (
 	signing          = gauge("signing", "Whether the signer signs committed templates.")
 	ledgerConnected  = gauge("ledger_connected", "Whether the signer is following the ledger.")
 	quorum           = gauge("quorum", "Signers that the group needs to make progress.")
+	threshold        = gauge("threshold", "Signers that a payment needs.")
 	round            = gauge("round", "The signer's latest round.")
 	epoch            = gauge("epoch", "The latest epoch that the signer has run.")
 	queued           = gauge("queued_requests", "Requests at this signer that wait for a block.")
@@ -49,10 +50,12 @@ var (
 	ledgerLow  = gauge("ledger_disk_low", "Whether the ledger node's disk is full, nearly so, or would be within a week.")
 	damaged    = gauge("damaged_segments", "Segments of the state that are damaged on the disk, and wait for a peer's copy.")
 	mended     = counter("repaired_segments", "Damaged segments that are whole again.")
+	damagedAt  = gauge("damage_found_time_seconds", "When a damaged log or index was last found in this run, as a Unix time; 0 if none was.")
 	scrubbed   = counter("scrubbed_bytes", "Bytes of the state that the scrub has checked.")
 	scrubbedAt = gauge("scrub_completed_time_seconds", "When the scrub last finished a pass, as a Unix time; 0 if it never has.")
 
 	peerConnected = gauge("peer_connected", "Whether the member can be reached; 1 for the signer itself.", "peer")
+	peerCanSign   = gauge("peer_can_sign", "Whether the member is connected, and not recovering, halted or without the ledger.", "peer")
 	peerTimely    = gauge("peer_timely", "Whether the member's blocks are making their rounds.", "peer")
 	peerTwins     = gauge("peer_twins", "Whether the member has signed two blocks for one round.", "peer")
 	peerNeglects  = gauge("peer_neglects", "Whether the member is connected, and overdue with this duty.", "peer", "duty")
@@ -145,6 +148,7 @@ func collectSigner(s status, emit func(metric, float64, ...string)) {
 	emit(signing, truth(s.Signing))
 	emit(ledgerConnected, truth(s.LedgerConnected))
 	emit(quorum, float64(s.Signer.Charter().Quorum()))
+	emit(threshold, float64(s.Signer.Charter().Threshold))
 	emit(round, float64(s.Round))
 	emit(epoch, float64(s.Epoch))
 	emit(queued, float64(s.Queued))
@@ -159,6 +163,7 @@ func collectSigner(s status, emit func(metric, float64, ...string)) {
 	emit(ledgerLow, truth(s.LedgerLow))
 	emit(damaged, float64(s.Disk.Damaged))
 	emit(mended, float64(s.Disk.Mended))
+	emit(damagedAt, float64(s.DamagedAt))
 	emit(scrubbed, float64(s.Disk.Scrubbed))
 	emit(scrubbedAt, float64(max(s.Disk.ScrubbedAt.Unix(), 0)))
 	for stage, wait := range s.Waits {
@@ -166,6 +171,7 @@ func collectSigner(s status, emit func(metric, float64, ...string)) {
 	}
 	for _, p := range s.Peers {
 		emit(peerConnected, truth(p.Connected), p.Name)
+		emit(peerCanSign, truth(p.Connected && !p.Unable), p.Name)
 		emit(peerTimely, truth(p.Timely), p.Name)
 		emit(peerTwins, truth(p.Twins), p.Name)
 		for _, duty := range replica.Duties {

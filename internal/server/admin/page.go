@@ -39,8 +39,9 @@ type page struct {
 
 // pageData is what page.html shows.
 type pageData struct {
-	Groups []groupRow
-	Group  *groupDetail // nil for the list
+	Groups         []groupRow
+	Group          *groupDetail // nil for the list
+	NoSuchTreasury bool
 }
 
 type groupRow struct {
@@ -58,18 +59,18 @@ type stageRow struct {
 
 type groupDetail struct {
 	groupRow
-	Charter    *charter.Charter // nil if the signer is not running
-	Treasury   uint32           // the one that is shown in full
-	Others     treasuryPage
-	Rules      treasury.Rules
-	RulesError error
-	Lookup     lookup
+	Charter   *charter.Charter // nil if the signer is not running
+	Shown     shown
+	Others    treasuryPage
+	ReadError error // why the rules and the list of treasuries are missing
+	Lookup    lookup
 }
 
 // lookup is the form's question, and its answer.
 type lookup struct {
 	Requester, ID string
 	Record        request.Record
+	Barred        bool
 	Address       string
 	Error         error
 }
@@ -88,12 +89,10 @@ func (p *page) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		http.Error(w, "This process serves no group of that name.", http.StatusNotFound)
 		return
 	}
-	if g := data.Group; g != nil && g.Signer != nil {
-		var ok bool
-		if g.Treasury, ok = request.ParseTreasury(cmp.Or(query.Get("treasury"), "0")); !ok || g.Treasury >= max(g.Overview.Treasuries, 1) {
-			http.Error(w, "This signer knows no treasury with that number.", http.StatusNotFound)
-			return
-		}
+	code := http.StatusOK
+	if g := data.Group; g != nil && !g.choose(cmp.Or(query.Get("treasury"), "0")) {
+		data.NoSuchTreasury, code = true, http.StatusNotFound
+	} else if g != nil {
 		g.Lookup = lookup{Requester: query.Get("requester"), ID: query.Get("id")}
 		g.ask(r.Context())
 	}
@@ -103,6 +102,7 @@ func (p *page) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header().Set("Content-Type", "text/html; charset=utf-8")
+	w.WriteHeader(code)
 	_, _ = html.WriteTo(w)
 }
 
@@ -121,22 +121,23 @@ var errNotReady = errors.New("this signer is not ready, so its answer could be o
 
 // ask fills in what the signer answers only in agreement with its group.
 func (g *groupDetail) ask(ctx context.Context) {
-	if g.Charter = g.Signer.Charter(); !g.Ready {
-		g.RulesError, g.Lookup.Error = errNotReady, errNotReady
-		return
-	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	read := make(chan treasuryPage, 1) // the read may still run after View has given up
-	g.RulesError = g.Signer.View(ctx, func(t *treasury.Treasury) error {
-		p, err := readTreasuries(t, g.Treasury)
+	defer g.narrowHealth(ctx)
+	if !g.Ready {
+		g.ReadError, g.Lookup.Error = errNotReady, errNotReady
+		return
+	}
+	read, n := make(chan treasuryPage, 1), g.Shown.Number // the read may still run after View has given up
+	g.ReadError = g.Signer.View(ctx, func(t *treasury.Treasury) error {
+		p, err := readTreasuries(t, n)
 		read <- p
 		return err
 	})
-	if g.RulesError == nil {
+	if g.ReadError == nil {
 		g.Others = <-read
-		shown := g.Others.Rows[g.Treasury%pageRows]
-		g.Rules, g.Summary = shown.Rules, shown.Summary
+		row := &g.Others.Rows[n%pageRows]
+		g.Shown.Rules, g.Shown.Summary = row.Rules, &row.Summary
 	} else {
 		g.Health = g.Signer.Health() // the first reading is older than whatever went wrong
 	}
@@ -149,10 +150,13 @@ func (g *groupDetail) find(ctx context.Context, l *lookup) error {
 	if l.Requester == "" {
 		return errors.New("ids belong to a requester, and none was named")
 	}
+	if strings.Contains(l.Requester, "/") { // it would lead to another treasury's requests
+		return fmt.Errorf("no requester's name has a slash, and %s does", quote(l.Requester))
+	}
 	if err := request.CheckID(l.ID); err != nil {
 		return err
 	}
-	records, err := g.Signer.Lookup(ctx, request.Refs(request.Qualify(g.Treasury, l.Requester), l.ID))
+	records, err := g.Signer.Lookup(ctx, request.Refs(request.Qualify(g.Shown.Number, l.Requester), l.ID))
 	if err != nil {
 		return err
 	}
@@ -163,7 +167,7 @@ func (g *groupDetail) find(ctx context.Context, l *lookup) error {
 	if l.Record.Status == request.Unknown {
 		return g.notFound(l)
 	}
-	if !l.Record.Barred() {
+	if l.Barred = l.Record.Barred(); !l.Barred {
 		l.Address = bitcoin.FormatAddress(g.Charter.Network, l.Record.Script)
 	}
 	return nil
@@ -172,7 +176,7 @@ func (g *groupDetail) find(ctx context.Context, l *lookup) error {
 // notFound says why there is no such request. A requester that has left the policy still has its requests.
 func (g *groupDetail) notFound(l *lookup) error {
 	named := func(r charter.Requester) bool { return r.Name == l.Requester }
-	if g.RulesError == nil && !slices.ContainsFunc(g.Rules.Policy.Requesters, named) {
+	if g.ReadError == nil && !slices.ContainsFunc(g.Shown.Rules.Policy.Requesters, named) {
 		return fmt.Errorf("the policy lists no requester named %s, and that name has no request with the id %s", quote(l.Requester), quote(l.ID))
 	}
 	return fmt.Errorf("%s has made no request with this id, %s", quote(l.Requester), quote(l.ID))

@@ -13,6 +13,7 @@ type treasuryPage struct {
 	Rows           []treasuryRow
 	Earlier, Later *uint32          // the first of the parts beside it, if there are any
 	InReview       []request.Record // the oldest pending requests of the one that is shown
+	Group          treasury.Rules
 }
 
 type treasuryRow struct {
@@ -26,6 +27,7 @@ func readTreasuries(t *treasury.Treasury, shown uint32) (p treasuryPage, _ error
 	if shown >= t.Treasuries() {
 		return p, request.ErrUnknownTreasury
 	}
+	p.Group = t.GroupRules()
 	for n := first; n < min(first+pageRows, t.Treasuries()); n++ {
 		a, err := t.Account(n)
 		if err != nil {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
@@ -147,12 +146,10 @@ func listRequests(c *call, who reader) error {
 }
 
 func health(c *call, _ reader) error {
-	h := c.group.Health()
-	if c.treasury != 0 || h.FirstRetired {
+	h := c.group.Health().Of(c.treasury, func() []replica.Stall {
 		own, _ := c.group.TreasuryStalls(c.r.Context(), c.treasury) // if the signer can't say, its phase shows that
-		h.Stalls = append(slices.DeleteFunc(slices.Clone(h.Stalls), func(s replica.Stall) bool { return s.Cause.OfTreasury() }), own...)
-		h.Paused = slices.ContainsFunc(own, func(s replica.Stall) bool { return s.Cause == replica.Paused })
-	}
+		return own
+	})
 	out := wire.Health{
 		Member: h.Member, Phase: h.Phase, Detail: c.discreet(h.Detail), Ready: h.Ready, Signing: h.Signing,
 		LedgerConnected: h.LedgerConnected, Paused: h.Paused, Round: h.Round, Epoch: h.Epoch, Position: h.Summary.Position,

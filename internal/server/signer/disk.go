@@ -72,6 +72,9 @@ func (s *Signer) newLife() (life, error) {
 	if d.folder, err = store.Open(s.cfg.Dir, d.options); err != nil {
 		return nil, err
 	}
+	if d.folder.Facts.Get(store.Suspect) != nil { // it went on past a damaged batch
+		s.noteDamage()
+	}
 	fingerprint := s.cfg.Charter.Fingerprint()
 	d.filters = s.cfg.Filters.NewCache(d.folder.Dir(), fingerprint[:], d.folder.State, s.cfg.Log)
 	var l life

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"syscall"
+	"time"
 
 	"quorate/internal/base/invariant"
 	"quorate/internal/base/store"
@@ -33,6 +34,8 @@ func ifDamage(err error) error {
 	return err
 }
 
+func (s *Signer) noteDamage() { s.damagedAt.Store(time.Now().Unix()) }
+
 // open begins a life, after the one that cause has ended, if any. It sets an unusable disk aside, and the signer then
 // rebuilds from its peers like one with an empty disk.
 func (s *Signer) open(cause error) (life, error) {
@@ -51,6 +54,8 @@ func (s *Signer) open(cause error) (life, error) {
 		}
 	case !errors.As(err, new(unusable)):
 		return l, err
+	default:
+		s.noteDamage()
 	}
 	s.cfg.Log.Error("setting the data aside, and rebuilding from peers", "dir", s.cfg.Dir, "cause", err)
 	if moveErr := store.SetAside(s.cfg.Dir); moveErr != nil {
@@ -79,6 +84,7 @@ func (s *Signer) openSalvaged(cause error) (life, error) {
 	case err != nil: // only this error is wrapped: a full disk, say, is no reason to set the data aside
 		return nil, fmt.Errorf("%s; salvaging it: %w", cause.Error(), ifDamage(err))
 	case len(parts) > 0:
+		s.noteDamage()
 		s.cfg.Log.Warn("salvaged damaged files; fetching what was lost from peers", "parts", parts, "cause", cause)
 		l, err := s.newLife()
 		return l, ifDamage(err)

@@ -2,6 +2,7 @@ package signer
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"time"
 
@@ -42,14 +43,26 @@ type Health struct {
 	Signatures   uint64            // inputs signed in this run
 	Widened      uint64            // signing timeouts in this run
 	Disk         group.Upkeep
+	DamagedAt    int64 // when a file was last found damaged in this run, as a Unix time, or 0
 	// Waits holds the recent wait of each stage: order, vote, sign and confirm.
 	Waits map[string]time.Duration
+}
+
+// Of returns the health with the stalls and the pause of treasury n, in place of treasury 0's. It may call own for
+// that one's [Signer.TreasuryStalls].
+func (h Health) Of(n uint32, own func() []replica.Stall) Health {
+	if n != 0 || h.FirstRetired {
+		h.Stalls = append(slices.DeleteFunc(slices.Clone(h.Stalls), func(s replica.Stall) bool { return s.Cause.OfTreasury() }), own()...)
+		h.Paused = slices.ContainsFunc(h.Stalls, func(s replica.Stall) bool { return s.Cause == replica.Paused })
+	}
+	return h
 }
 
 // PeerHealth describes one member of the group.
 type PeerHealth struct {
 	Name           string
 	Connected      bool
+	Unable         bool // it says that it signs nothing: it recovers, has halted or lacks the ledger
 	Timely         bool // its blocks are making their rounds
 	Twins          bool // it has signed two blocks for one round
 	Problem        string
@@ -127,7 +140,7 @@ func (l *loop) describe(now time.Time) Health {
 		Member: l.self, Phase: r.Phase, Detail: r.Detail, Stalls: r.Stalls, Lacks: l.replica.Lacks(), FirstRetired: l.replica.FirstRetired(),
 		Ready: r.Ready, Signing: r.Signing, LedgerConnected: r.LedgerConnected, Witness: r.Intact,
 		Round: r.Round, Epoch: r.Epoch, Queued: r.Queued, Unsigned: r.Unsigned,
-		Signatures: r.Signatures, Widened: r.Widened, Disk: l.replica.Upkeep(),
+		Signatures: r.Signatures, Widened: r.Widened, Disk: l.replica.Upkeep(), DamagedAt: l.damagedAt.Load(),
 		Waits: map[string]time.Duration{
 			"order": r.Waits.Order, "vote": r.Waits.Vote, "sign": r.Waits.Sign, "confirm": r.Waits.Confirm,
 		},
@@ -150,7 +163,7 @@ func (l *loop) describe(now time.Time) Health {
 		h.Peers = append(h.Peers, PeerHealth{
 			Name: l.cfg.Charter.Members[i].Name, Connected: link.Heard || i == l.self, Problem: link.Problem,
 			Timely: !r.Absent.Has(i), Twins: r.Twins.Has(i), Lag: max(r.Round, r.Latest[i]) - r.Latest[i],
-			Sent: link.Sent, Received: link.Received, Neglects: l.replica.Neglected(i),
+			Sent: link.Sent, Received: link.Received, Neglects: l.replica.Neglected(i), Unable: l.replica.Unable().Has(i),
 		})
 	}
 	if t := l.replica.Treasury(); t != nil {

@@ -67,7 +67,8 @@ type Signer struct {
 	outage    atomic.Pointer[Outage]
 	health    atomic.Pointer[Health] // the last one made, for when the loop is too busy to be asked
 
-	reopened bool // a sign of damage has gone unexplained in this run: see faults.go
+	damagedAt atomic.Int64 // see [Health.DamagedAt]
+	reopened  bool         // a sign of damage has gone unexplained in this run: see faults.go
 
 	stop context.CancelFunc
 	done chan struct{}

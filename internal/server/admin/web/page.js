@@ -15,13 +15,15 @@ async function refresh() {
 }
 
 // Changes only what differs, so the reader keeps their selection, focus, scrolling and typing.
-// A field keeps its first value: a look-up must ask what its reader saw there.
+// A field keeps the first value that it gets: a look-up must ask what its reader saw there.
 function update(old, next) {
   if (old.nodeName !== next.nodeName || old.getAttribute?.("id") !== next.getAttribute?.("id")) {
     old.replaceWith(next);
   } else if (old.nodeType !== Node.ELEMENT_NODE) {
     if (old.data !== next.data) old.data = next.data;
-  } else if (old.nodeName !== "INPUT") {
+  } else if (old.nodeName === "INPUT") {
+    if (!old.defaultValue && old !== document.activeElement) old.defaultValue = next.defaultValue;
+  } else {
     for (const name of old.getAttributeNames()) if (!next.hasAttribute(name)) old.removeAttribute(name);
     for (const {name, value} of next.attributes) if (old.getAttribute(name) !== value) old.setAttribute(name, value);
     const has = [...old.childNodes], wants = [...next.childNodes];

@@ -1,0 +1,80 @@
+package admin
+
+import (
+	"context"
+	"slices"
+
+	"quorate/internal/core/replica"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+)
+
+// shown is the treasury that the page shows in full. Whatever the page says of that one comes from here: the
+// charter's address and the health's figures look like the group's, but are treasury 0's.
+type shown struct {
+	Number  uint32
+	Name    string            // as --treasury takes it
+	Address string            // empty unless the signer knows that the treasury exists
+	Summary *treasury.Summary // nil if the signer has none at hand
+	Rules   treasury.Rules    // zero unless the group has answered
+}
+
+// choose sets the treasury to show. It reports false if there is none with that number.
+func (g *groupDetail) choose(number string) bool {
+	n, ok := request.ParseTreasury(number)
+	exists := n < max(g.Overview.Treasuries, 1)
+	if !ok || n == request.All || !exists && g.HasTreasury() {
+		return false
+	}
+	if g.Shown = (shown{Number: n, Name: g.Name}); g.OneOfSeveral() {
+		g.Shown.Name += "." + request.FormatTreasury(n)
+	}
+	if g.Signer == nil {
+		return true
+	}
+	if g.Charter = g.Signer.Charter(); exists {
+		g.Shown.Address = g.Charter.Wallet().Of(n, false).Address()
+	}
+	if n == 0 && g.HasTreasury() {
+		g.Shown.Summary = new(g.Summary)
+	}
+	return true
+}
+
+// OneOfSeveral reports whether the page must say which treasury it means.
+func (g *groupDetail) OneOfSeveral() bool { return g.Shown.Number > 0 || g.Overview.Treasuries > 1 }
+
+// narrowHealth leaves only the stalls that hold up the shown treasury.
+func (g *groupDetail) narrowHealth(ctx context.Context) {
+	n := g.Shown.Number
+	g.Health = g.Of(n, func() (own []replica.Stall) {
+		if g.Ready {
+			own, _ = g.Signer.TreasuryStalls(ctx, n) // the read of the rules fails too, and says why
+		}
+		for _, lack := range g.Lacks {
+			if lack.Lowest == n && lack.Cause == replica.NoCoins {
+				own = append(own, lack.Stall)
+			}
+		}
+		return own
+	})
+	g.Lacks = slices.DeleteFunc(slices.Clone(g.Lacks), func(l replica.Lack) bool { return l.Lowest == n && l.Count == 1 })
+	g.Paused = g.Paused || g.Overview.GroupPaused
+}
+
+// vote is a change that waits for approvals.
+type vote struct {
+	treasury.PendingChange
+	OfGroup bool
+}
+
+// Votes returns those that would reach the shown treasury.
+func (g *groupDetail) Votes() (votes []vote) {
+	for _, change := range g.Others.Group.Pending {
+		votes = append(votes, vote{change, true})
+	}
+	for _, change := range g.Shown.Rules.Pending {
+		votes = append(votes, vote{change, false})
+	}
+	return votes
+}
