@@ -109,6 +109,7 @@ type group struct {
 	key          ed25519.PrivateKey
 	identity     identity
 	checker      checker
+	milestones   milestones
 	keepReceipts bool
 
 	signers       []*endpoint
@@ -153,12 +154,13 @@ func New(cfg Config) (*Client, error) {
 	if _, operator := cfg.Charter.Member(cfg.Key.Public().(ed25519.PublicKey)); operator {
 		credentials.operator = true // its previews, lists and handovers cover the group, at any path
 	}
-	c.router = newRouter(c.charter, c.probe)
+	c.router, c.milestones.verifier = newRouter(c.charter, c.probe), c.checker.verifier
 	for i, member := range cfg.Charter.Members {
 		e, err := newEndpoint(i, cfg.URLs[i], member, cfg.RootCAs, credentials, c.router)
 		if err != nil {
 			return nil, err
 		}
+		e.milestones = &c.milestones
 		c.signers = append(c.signers, e)
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())

@@ -39,6 +39,7 @@ type endpoint struct {
 	treasury    uint32 // whose path it calls
 	pinger      *pinger
 	suspects    *suspects
+	milestones  *milestones
 	credentials credentials
 	// HTTP/1.1 with a connection for each call in progress: it costs a signer less than HTTP/2,
 	// and one lost packet holds up one call.
@@ -122,10 +123,12 @@ func (e *endpoint) openWith(ctx context.Context, m message, reader *credential) 
 	r.Header.Set("Content-Type", "application/json")
 	r.Header.Set(wire.HeaderReceiptFormat, wire.BoundReceipts)
 	r.Header["Idempotency-Key"] = nil // not sent; lets net/http retry on a connection that had gone stale
+	e.milestones.show(e.signer, r.Header)
 	gate := gateBody(r, m)
 	e.pinger.begin()
 	answer, err := e.transport.RoundTrip(r)
 	e.pinger.end(err == nil)
+	e.milestones.hear(e.signer, answer)
 	if err != nil && gate.shut.Load() {
 		return nil, errWithdrawn
 	} else if err != nil {

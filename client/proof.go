@@ -142,6 +142,7 @@ func (c *Client) examine(a *wire.Results, batch *[64]byte) (testimony, error) {
 		if err != nil {
 			return t, err
 		}
+		c.milestones.keep(r.Height, func() *receipt.Milestone { return r.Milestone(facts) })
 		if i == 0 || r.Height < t.lowest {
 			t.lowest = r.Height
 		}

@@ -26,6 +26,7 @@ _ON_DEMAND = 0  # a height
 _OUTCOMES, _CONFIRMATIONS = 0, 1
 _HASH, _HEAD, _SIGNATURE = 32, 40, 64
 _STATEMENT = 1 + _HASH + 2 * _HEAD + _SIGNATURE
+_MAX_MILESTONE = 7 << 10  # common proxies pass no longer header on
 _MAX_LINKS = 1 << 18  # in all that one receipt is split into; a liar can add any number
 
 #: A tree's nodes, by level from the leaves up, and by index.
@@ -155,15 +156,24 @@ class _Receipt:
             raise ValueError("the receipt has siblings left over")
         return levels
 
+    def _ends(self) -> tuple[bytes, bytes]:
+        """Encodes what comes before the path, and after."""
+        head = bytes([_BOUND, self.chain]) + _number(self.height, 8) + self.previous + self.context
+        tail = _counted(self.links) + _counted(self.statements)
+        return head, tail + b"".join(map(_text, self.preimages or ()))
+
+    def milestone(self, root: bytes) -> str:
+        """Encodes a receipt with no facts, and with the root as its only sibling."""
+        head, tail = self._ends()
+        return base64.b64encode(head + bytes(8) + _counted([root]) + tail).decode()
+
     def singles(self, levels: Levels) -> list[str]:
         """Encodes the receipt of each of its facts alone."""
         paths = {0: b""}  # each node's siblings, from itself up
         for nodes in levels[-2::-1]:
             paths = {i: nodes.get(i ^ 1, b"") + paths[i // 2] for i in nodes}
-        head = bytes([_BOUND, self.chain]) + _number(self.height, 8) + self.previous + self.context
+        head, tail = self._ends()
         head += _number(self.leaves, 4) + _number(1, 4)
-        tail = _counted(self.links) + _counted(self.statements)
-        tail += b"".join(map(_text, self.preimages or ()))
         # Base64 goes by threes, so the long tail is encoded once for each way that it can fall.
         tails = [base64.b64encode(tail[i:]).decode() for i in range(3)]
         ends, singles = [tail[:i] for i in range(3)], []
@@ -214,6 +224,14 @@ class Verifier:
         self.quorum = max(threshold, (n + 3) // 2)
         #: The fewest signers that include an honest one.
         self.vouchers = min(2 * self.quorum - n, threshold)
+        self._latest: tuple[_Receipt, bytes] | None = None
+
+    @property
+    def milestone(self) -> str:
+        """Proof of the latest epoch of which it has checked a receipt, or "". Signers halt on it if
+        they have gone back in time."""
+        text = _Receipt.milestone(*self._latest) if self._latest else ""
+        return text if len(text) <= _MAX_MILESTONE else ""
 
     @classmethod
     def from_directory(cls, path: str | Path, treasury: str, name: str | None = None) -> Self:
@@ -241,6 +259,9 @@ class Verifier:
         levels = receipt.rebuild([self._leaf(receipt.chain, r) for r in results])
         self._check_certificate(receipt, levels[-1][0])
         self._check_charter(receipt)
+        latest = self._latest[0].height if self._latest else _ON_DEMAND
+        if receipt.chain == _OUTCOMES and receipt.height > latest:
+            self._latest = receipt, levels[-1][0]
         return receipt.singles(levels)
 
     def orders(self, text: str, signature: bytes, path: str) -> bool:

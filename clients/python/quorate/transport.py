@@ -1,6 +1,8 @@
 """HTTP calls to single signers, over connections that are kept."""
 
 import json
+import math
+import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import AbstractAsyncContextManager
 from dataclasses import dataclass
@@ -14,6 +16,9 @@ from .signer import Signer, server_name
 
 MAX_ANSWER = 8 << 20
 MAX_VALUES = 1 << 18  # a list of tiny ones takes many times its size once decoded
+
+_MILESTONE = "Quorate-Milestone"
+_SHOW_EVERY = 1.0  # seconds, for each signer that answers
 
 _CALL_TIMEOUT = aiohttp.ClientTimeout()  # none: the caller sets one
 # A signer sends a line ten times a second. A connection that has died silently gives no other sign.
@@ -43,7 +48,9 @@ class Message:
 
 
 class Transport:
-    def __init__(self, loop: Loop, treasury: str) -> None:
+    def __init__(self, loop: Loop, treasury: str, milestone: Callable[[], str] = str) -> None:
+        self._milestone = milestone
+        self._shown_at: dict[str, float] = {}
         self._loop, self._prefix = loop, f"/v1/treasuries/{treasury}"
         self._session: aiohttp.ClientSession | None = None
 
@@ -51,6 +58,8 @@ class Transport:
         """Returns the answer's JSON, whatever its HTTP status."""
         text = bytearray()
         async with self._request(signer, m, _CALL_TIMEOUT) as answer:
+            if answer.ok and _MILESTONE in answer.headers:
+                self._shown_at[signer.url] = time.monotonic()
             async for piece in answer.content.iter_any():
                 text += piece
                 _check_size(text)
@@ -75,6 +84,10 @@ class Transport:
             await self._session.close()
         self._loop.residents.discard(self)
 
+    def _milestone_for(self, signer: Signer) -> dict[str, str]:
+        due = time.monotonic() - self._shown_at.get(signer.url, -math.inf) >= _SHOW_EVERY
+        return {_MILESTONE: text} if due and (text := self._milestone()) else {}
+
     def _request(
         self, signer: Signer, m: Message, timeout: aiohttp.ClientTimeout
     ) -> AbstractAsyncContextManager[aiohttp.ClientResponse]:
@@ -95,7 +108,7 @@ class Transport:
         return self._session.request(
             "POST" if m.body else "GET",
             signer.url.rstrip("/") + f"{self._prefix}{m.place}/{m.path}",
-            headers=m.headers | length,
+            headers=m.headers | length | self._milestone_for(signer),
             data=_while_wanted(m.body, m.withdrawn) if m.body else None,
             allow_redirects=False,
             timeout=timeout,

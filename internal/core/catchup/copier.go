@@ -2,6 +2,7 @@ package catchup
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -39,6 +40,8 @@ type Copier struct {
 	sources
 	download
 	disk store.KV
+	// Ceiling is the last epoch whose state may be taken.
+	Ceiling uint64
 
 	busy    bool
 	chooser int           // the peer that offered the state
@@ -60,7 +63,7 @@ type Copier struct {
 // NewCopier returns a Copier whose query ids count up from seed.
 func NewCopier(cfg Config, disk store.KV, seed uint64) *Copier {
 	parts := make([]part, len(cfg.Group.Keys))
-	return &Copier{Config: cfg, sources: newSources(cfg, seed), download: download{parts: parts}, disk: disk, stint: slowChunk}
+	return &Copier{Config: cfg, sources: newSources(cfg, seed), download: download{parts: parts}, disk: disk, stint: slowChunk, Ceiling: math.MaxUint64}
 }
 
 // Progress returns the epoch of the state being copied, and the bytes received for it so far.
@@ -247,7 +250,7 @@ func (c *Copier) take(now time.Time, peer int, next uint64) error {
 }
 
 func (c *Copier) takeOffer(now time.Time, proof *StateProof, next uint64) error {
-	if proof.Epoch < next || proof.State.ManifestSize == 0 ||
+	if proof.Epoch < next || proof.Epoch > c.Ceiling || proof.State.ManifestSize == 0 ||
 		c.Verifier.CheckCertificate(receipt.Outcomes, proof.Head(c.Group.ID), &proof.Certificate) != nil {
 		return errUseless
 	}

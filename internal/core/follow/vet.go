@@ -65,6 +65,9 @@ func (f *Follower) halt(reason string) {
 	}
 }
 
+// Halt halts the signer for a reason that the ledger doesn't show.
+func (f *Follower) Halt(reason string) { f.halt(reason) }
+
 // HaltOn halts the signer on a spend that the group has no record of.
 func (f *Follower) HaltOn(id bitcoin.TxID) {
 	if f.state != halted {

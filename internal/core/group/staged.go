@@ -20,10 +20,21 @@ type stagedFacts struct {
 
 	mu     sync.Mutex
 	staged []store.Changes // oldest first
+	later  store.Changes   // see [State.PutLater]
 }
 
 // Stage changes some of the owner's facts without waiting for the disk.
 func (s *State) Stage(changes store.Changes) Ticket { return s.stage(changes) }
+
+// PutLater has the next write of other facts take one along, as a checkpoint's does. Until then nothing shows it.
+func (s *State) PutLater(fact store.Fact, value []byte) {
+	s.facts.mu.Lock()
+	defer s.facts.mu.Unlock()
+	if s.facts.later == nil {
+		s.facts.later = store.Changes{}
+	}
+	s.facts.later[fact] = value
+}
 
 func (e *env) stage(changes store.Changes) Ticket {
 	e.facts.mu.Lock()
@@ -64,6 +75,10 @@ func (f *stagedFacts) raiseFloor(epoch uint64) error {
 
 func (f *stagedFacts) write(last store.Changes) error {
 	staged, all := f.waiting(), store.Changes{}
+	f.mu.Lock()
+	maps.Copy(all, f.later)
+	clear(f.later)
+	f.mu.Unlock()
 	for _, changes := range staged {
 		maps.Copy(all, changes)
 	}

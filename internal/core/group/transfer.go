@@ -3,6 +3,7 @@ package group
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"time"
 
 	"quorate/internal/base/invariant"
@@ -98,6 +99,7 @@ func (m *Member) copyState(now time.Time, next uint64, wanted bool) {
 	if m.err != nil {
 		return
 	}
+	m.transfer.copier.Ceiling = m.ceiling()
 	whole, asks, err := m.transfer.copier.Advance(now, next, wanted)
 	m.ask(asks)
 	if !m.OK(err) || !whole {
@@ -128,6 +130,15 @@ func (m *Member) copyState(now time.Time, next uint64, wanted bool) {
 		m.resume(now)
 		m.Wake(now)
 	}
+}
+
+// ceiling keeps an empty disk from following a lone peer into a history that the rest have abandoned, since it has
+// nothing to compare that with. The wait for more peers costs nothing: it can't get level without them.
+func (m *Member) ceiling() uint64 {
+	if m.state != nil || m.repairer.floor > 0 || m.repairer.suspended() || TookPart(m.disk) {
+		return math.MaxUint64
+	}
+	return m.recovery.vouched(func(s *PeerStatus) uint64 { return max(s.Frontier.Next, s.Offers) })
 }
 
 func (t *transfer) historyBytes() int64 {

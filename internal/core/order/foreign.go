@@ -15,26 +15,40 @@ import (
 //
 // It can't be refused: a liar can make such references up, and a signer that lacks the round can't tell, and builds on
 // the block. Like any twin it is therefore accepted as the ancestor of a block that is none.
+//
+// But nobody can make up the parents themselves. If the signer holds them, more members have signed twice than a sound
+// group has faults, and it drops the block. So of another history only the lowest blocks get in, whose parents' places
+// are closed. Those are evidence about no open slot.
 
 // noteForeign reports whether v seems to be of another history than the signer's. That may show only once its parents have come.
 func (d *dag) noteForeign(v *vertex) bool {
-	row, differing := d.peek(v.Round-1), 0
-	if v.stored || row.holders == nil {
-		return false
-	}
-	d.steps += len(v.Parents)
-	for _, ref := range v.Parents {
-		if ref.Round == v.Round-1 && d.differs(row, ref) {
-			differing++
-		}
-	}
-	if differing < d.group.Quorum-d.group.absentees() {
+	if !d.strays(v, func(Ref) bool { return true }) {
 		return false
 	}
 	if v.Round >= d.foreigners[v.Author].Round {
 		d.foreigners[v.Author] = v.Ref
 	}
 	return true
+}
+
+// provedForeign is like noteForeign, but counts only parents that the signer holds, with their authors' signatures.
+func (d *dag) provedForeign(v *vertex) bool {
+	return v.sender != d.self && d.strays(v, func(ref Ref) bool { return d.blocks[ref] != nil }) && d.noteForeign(v)
+}
+
+// strays reports whether as many of v's parents count and differ as two quorums share.
+func (d *dag) strays(v *vertex, counts func(Ref) bool) bool {
+	row, differing := d.peek(v.Round-1), 0
+	if v.stored || row.holders == nil {
+		return false
+	}
+	d.steps += len(v.Parents)
+	for _, ref := range v.Parents {
+		if ref.Round == v.Round-1 && d.differs(row, ref) && counts(ref) {
+			differing++
+		}
+	}
+	return differing >= d.group.Quorum-d.group.absentees()
 }
 
 // differs reports whether ref is a twin, or another block than the first of its place.

@@ -42,6 +42,7 @@ type demand struct {
 	waiters       *waiters
 	follower      *follow.Follower
 	confirmations *confirmations
+	milestones    *milestones
 }
 
 // wantsRound reports whether the signer should make a block. When nothing is pending, the group falls silent.
@@ -57,7 +58,7 @@ func (d *demand) wantsRound(now time.Time) bool {
 // pressed reports whether something that can't wait needs a round.
 func (d *demand) pressed() bool {
 	return d.admission.takesRequests() || d.order.Active() || d.intake.hasControlCalls() || d.answerer.awaitsBlocks() || d.index.awaitsRounds() ||
-		d.standing.Stage() == group.Settling || d.treasury.Speaks(d.self) < treasury.Version
+		d.standing.Stage() == group.Settling || d.treasury.Speaks(d.self) < treasury.Version || d.milestones.awaitsRounds()
 }
 
 // endsGathering reports whether requests have waited long enough to share a transaction, by this

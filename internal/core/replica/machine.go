@@ -104,7 +104,7 @@ func (r *running) Apply(now time.Time, e order.Epoch, replayed bool) (group.Resu
 		}
 	}
 	inputs, own := r.inputs(e)
-	recorded := r.treasury.Requests()
+	recorded, marksRules := r.treasury.Requests(), r.treasury.Version() >= milestonePlan
 	outcome, err := r.treasury.Apply(e.Round, inputs)
 	if err == nil {
 		err = r.keys.Follow(r.treasury, &outcome)
@@ -117,6 +117,10 @@ func (r *running) Apply(now time.Time, e order.Epoch, replayed bool) (group.Resu
 	if err != nil {
 		return group.Result{}, err
 	}
+	if facts == nil && marksRules && len(outcome.Amended)+len(outcome.Amendments) > 0 {
+		facts = receipt.NewTree([]receipt.Hash{receipt.RulesLeaf})
+	}
+	r.passMilestones(e, facts.Root())
 	r.confirmations.applied(now, outcome.Entries, !r.standing.Behind() || r.standing.Stage() == group.Sound)
 	if r.Err() != nil {
 		return group.Result{}, r.Err()

@@ -11,7 +11,7 @@ import (
 	"quorate/internal/identity/charter"
 )
 
-// Message is what signers send each other: a [group.Message], [Shares], [Notice], [Poll] or [Index].
+// Message is what signers send each other: a [group.Message], [Shares], [Notice], [Poll], [Index] or *receipt.Milestone.
 type Message = group.Message
 
 // Shares carries the sender's own signatures.
@@ -23,6 +23,7 @@ const (
 	tagNotice
 	tagPoll
 	tagIndex
+	tagMilestone
 )
 
 // Encode returns a message's bytes.
@@ -32,6 +33,8 @@ func Encode(m Message) []byte {
 		return cosign.AppendShares(append(make([]byte, 0, 16+72*len(m)), tagShares), m)
 	case Notice:
 		return (*receipt.Statement)(&m).Append([]byte{tagNotice})
+	case *receipt.Milestone:
+		return m.Append([]byte{tagMilestone})
 	case Poll:
 		return binary.AppendUvarint([]byte{tagPoll}, uint64(m))
 	case Index:
@@ -55,8 +58,11 @@ func (p *Parser) Parse(data []byte) (Message, error) {
 		return p.Parser.Parse(data)
 	}
 	m, err := p.Decode(data)
-	if notice, ok := m.(Notice); ok {
-		err = p.Verifier.CheckStatement((*receipt.Statement)(&notice))
+	switch m := m.(type) {
+	case Notice:
+		err = p.Verifier.CheckStatement((*receipt.Statement)(&m))
+	case *receipt.Milestone:
+		err = p.Verifier.CheckMilestone(m)
 	}
 	if err != nil {
 		return nil, err
@@ -76,6 +82,11 @@ func (p *Parser) Decode(data []byte) (Message, error) {
 		m = Shares(cosign.ReadShares(r))
 	case tagNotice:
 		m = Notice(*p.ReadStatement(r))
+	case tagMilestone:
+		var err error
+		if m, err = receipt.DecodeMilestone(r.Take(r.Len())); err != nil {
+			return nil, err
+		}
 	case tagPoll:
 		m = Poll(r.Uvarint())
 	case tagIndex:

@@ -54,7 +54,7 @@ func (r *readiness) halted(now time.Time) string {
 	switch {
 	case r.follower.Status().Halted():
 		return r.follower.Status().Halt
-	case (r.standing.Stage() == group.Levelling || stalled) && r.monitor.groupHalt() != "":
+	case r.monitor.groupHalt() != "":
 		return r.monitor.groupHalt()
 	case stalled && !r.follower.Status().Cleared && r.twinned().Len() > c.Liars():
 		return "the order stands still, and more signers have signed two blocks for one round than the group can bear, " +

@@ -42,6 +42,8 @@ type running struct {
 	marks     *marks
 	notice    heldNotice
 
+	milestones *milestones
+
 	owesForecast bool      // for the block that the last turn made
 	pledged      []pledged // by signer
 
@@ -72,6 +74,7 @@ func (r *Replica) assemble(now time.Time, state *group.State, t *treasury.Treasu
 	s.marks = &marks{self: r.self, order: s.order, of: make([]uint64, c.Size()), sureIn: make([]uint64, c.Size())}
 	s.pledged = make([]pledged, c.Size())
 	s.marks.of[r.self] = state.StoredMark()
+	s.milestones = newMilestones(r.notes.facts, c.Size(), s.order.Next()-1)
 	s.assemblePayments(r.parser.Verifier)
 	s.meter = &meter{
 		env: r.env, order: s.order, treasury: t, agreement: s.agreement, timing: &r.timing,
@@ -112,6 +115,7 @@ func (r *running) assemblePayments(v *receipt.Verifier) {
 	if spend, ok := r.state.Halted(); ok {
 		r.follower.HaltOn(spend)
 	}
+	r.recallForgotten()
 }
 
 // assembleCalls builds the parts that take and answer clients' calls.
@@ -140,7 +144,7 @@ func (r *running) assembleRounds(t *timing, v *receipt.Verifier) {
 	r.demand = &demand{
 		env: r.env, order: r.order, standing: r.standing, treasury: r.treasury, agreement: r.agreement, meter: r.meter, timing: t,
 		admission: r.admission, intake: r.intake, answerer: r.answerer, index: r.index, waiters: r.waiters,
-		follower: r.follower, confirmations: r.confirmations,
+		follower: r.follower, confirmations: r.confirmations, milestones: r.milestones,
 	}
 	r.proposer = &proposer{
 		env: r.env, order: r.order, standing: r.standing, treasury: r.treasury, verifier: v, notes: r.notes, readiness: r.readiness,
@@ -156,6 +160,9 @@ func (r *running) receive(now time.Time, from int, m Message) {
 		if r.monitor.attendance.hearPeerStatus(now, from, m, r.order.Frontier()); m.Ask {
 			r.disownMisses(now, from, m)
 		}
+		r.showMilestone(now, from)
+	case *receipt.Milestone:
+		r.hearMilestone(from, m)
 	case Shares:
 		r.cosigner.Receive(now, from, m)
 	case Notice:

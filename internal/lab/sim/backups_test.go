@@ -11,7 +11,6 @@ import (
 	"quorate/internal/core/order"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
-	"quorate/internal/lab/knownbug"
 )
 
 func TestARestoredGroupTakesNothingNewAndHarmsNoNewerDisk(t *testing.T) {
@@ -246,7 +245,6 @@ func TestASignerThatCatchesUpDoesNotFollowARestoredOne(t *testing.T) {
 
 func TestASignerThatCatchesUpDoesNotFollowARolledBackImage(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `it has followed the restored signer to epoch \d{4}, .*\(<nil>\)`)
 	wantNoFollower(t, false)
 }
 
@@ -288,7 +286,6 @@ func TestALiarWithARestoredSignersBlocksSplitsNoNewerDisks(t *testing.T) {
 // The outcome depends on the links' delays, so it tries several.
 func TestALiarWithARolledBackImagesBlocksSplitsNoNewerDisks(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `signer [0-4] stopped for no good reason: this signer derives another state`)
 	for seed := range uint64(10) {
 		if err := buildOnAbandonedBlocks(t, seed); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)

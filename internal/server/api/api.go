@@ -46,6 +46,8 @@ type Group interface {
 	TreasuryStalls(ctx context.Context, n uint32) ([]replica.Stall, error)
 	Silent() order.Set
 	LatestOutage() signer.Outage
+	Milestone() *receipt.Milestone
+	Show(ctx context.Context, m *receipt.Milestone)
 }
 
 var _ Group = (*signer.Signer)(nil)

@@ -720,6 +720,11 @@ components:
             The signers that the group is going on without, as this one sees it, with a bit for each by
             its place in the charter. Any answer may have it. It is only advice on where to send.
           schema: { type: integer }
+        Quorate-Milestone:
+          description: |
+            The signer's latest milestone, in base64, or `none`. The answer to a submission or a read has it if
+            the call has the same header, with the caller's latest. A signer halts if its history lacks that.
+          schema: { type: string }
         Quorate-Outage:
           description: |
             The answer to a submission has this if the signer's rounds stood still until less than a second

@@ -46,6 +46,7 @@ func reading(serve func(*call, reader) error) func(*call) error {
 		if err := c.checkNamed(); err != nil {
 			return err
 		}
+		c.exchangeMilestones()
 		return serve(c, who)
 	})
 }

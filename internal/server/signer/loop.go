@@ -105,6 +105,7 @@ func (l *loop) run(ctx context.Context, work *crew) {
 			return
 		}
 		l.silent.Store(uint32(out.Silent))
+		l.milestone.Store(l.replica.Milestone())
 		l.send(out.Send)
 		if out.Rounds > 0 {
 			l.outages.round(now)

@@ -21,6 +21,7 @@ import (
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/notary"
 	"quorate/internal/core/order"
+	"quorate/internal/core/receipt"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/treasury/ids"
 	"quorate/internal/crypto/ecdsa"
@@ -64,6 +65,7 @@ type Signer struct {
 	keys      atomic.Pointer[access.Keys]
 	farBehind atomic.Bool
 	silent    atomic.Uint32
+	milestone atomic.Pointer[receipt.Milestone]
 	outage    atomic.Pointer[Outage]
 	health    atomic.Pointer[Health] // the last one made, for when the loop is too busy to be asked
 

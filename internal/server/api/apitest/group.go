@@ -355,6 +355,12 @@ func (g *Group) Silent() order.Set { return 0 }
 // LatestOutage implements api.Group.
 func (g *Group) LatestOutage() signer.Outage { return signer.Outage{} }
 
+// Milestone returns none.
+func (g *Group) Milestone() *receipt.Milestone { return nil }
+
+// Show does nothing, since the group never goes back.
+func (g *Group) Show(context.Context, *receipt.Milestone) {}
+
 // Health says that all is well.
 func (g *Group) Health() signer.Health {
 	g.mu.Lock()

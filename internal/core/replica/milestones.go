@@ -1,0 +1,192 @@
+package replica
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"quorate/internal/base/store"
+	"quorate/internal/core/order"
+	"quorate/internal/core/receipt"
+)
+
+// A group whose disks have all gone back in time looks to itself as after a power loss. Only those who knew it later can
+// tell: its clients, and peers with newer disks. They show a [receipt.Milestone], and a signer halts on either of two proofs:
+//
+//   - Its own epoch of that number has another tree.
+//   - An epoch up to that number orders a block that it signed after it saw the milestone.
+//
+// An honest signer has derived each milestone's epoch, so neither can happen in a group with one history, whoever shows what.
+
+const (
+	factMilestone store.Fact = "replica/milestone" // the signer's latest
+	factForgotten store.Fact = "replica/forgotten" // the epoch of the milestone on which it has halted
+	factGivenUp   store.Fact = "replica/given-up"  // the epoch up to which its operator has it ignore milestones
+
+	// milestonePlan is the first whose signers know milestones, and in which a change of rules makes one.
+	milestonePlan = 6
+	// maxTrail bounds the trees that are remembered. It keeps the first after a start, since that is where histories part.
+	maxTrail = 1 << 14
+	// maxStoredMilestone is in bytes. One of 5-of-7 has about 2,000.
+	maxStoredMilestone = 8 << 10
+)
+
+// milestones compares the signer's history with the milestones that it is shown.
+type milestones struct {
+	latest    *receipt.Milestone // the signer's own, or nil
+	forgotten *receipt.Milestone // the one on which it has halted in this run, or nil
+	givenUp   uint64
+	sought    uint64 // no later milestone than latest lies at or below this epoch
+
+	from, to uint64     // the trail covers the epochs above from, up to to
+	trail    []footmark // of those among them that have a tree
+
+	ahead   []sighting  // by peer, and the clients' in the signer's own place: the highest that it has yet to reach
+	shownAt []time.Time // by peer
+}
+
+type footmark struct{ epoch, root uint64 }
+
+func footmarkOf(epoch uint64, root receipt.Hash) footmark {
+	return footmark{epoch, binary.BigEndian.Uint64(root[:])}
+}
+
+type sighting struct {
+	*receipt.Milestone
+	signed uint64 // the round of the signer's last block before it
+}
+
+func newMilestones(facts store.Facts, size int, epoch uint64) *milestones {
+	ms := &milestones{from: epoch, to: epoch, ahead: make([]sighting, size), shownAt: make([]time.Time, size)}
+	ms.latest, _ = receipt.DecodeMilestone(facts.Get(factMilestone))
+	ms.givenUp, _ = binary.Uvarint(facts.Get(factGivenUp))
+	return ms
+}
+
+// awaitsRounds reports whether some milestone can be judged only once the order moves.
+func (ms *milestones) awaitsRounds() bool {
+	return slices.ContainsFunc(ms.ahead, func(s sighting) bool { return s.Milestone != nil })
+}
+
+// lacks reports whether the trail covers a milestone's epoch, and has no such tree there.
+func (ms *milestones) lacks(m *receipt.Milestone) bool {
+	i, found := slices.BinarySearchFunc(ms.trail, m.Height, func(f footmark, epoch uint64) int { return cmp.Compare(f.epoch, epoch) })
+	return ms.from < m.Height && m.Height <= ms.to && (!found || ms.trail[i] != footmarkOf(m.Height, m.Root))
+}
+
+// Milestone returns the signer's latest, or nil. Other goroutines may read it.
+func (r *Replica) Milestone() *receipt.Milestone {
+	if r.running == nil {
+		return nil
+	}
+	return r.running.milestones.latest
+}
+
+// Show takes a client's milestone, which the caller has checked. It reports whether the signer has yet to reach that.
+// If so, it has judged it by the end of the next [Reader.Read].
+func (r *Replica) Show(m *receipt.Milestone) (ahead bool) {
+	return r.running != nil && r.running.hearMilestone(r.self, m)
+}
+
+func (r *running) hearMilestone(from int, m *receipt.Milestone) (ahead bool) {
+	switch ms := r.milestones; {
+	case m.Height <= ms.givenUp || r.follower.Status().Halted():
+	case m.Height >= r.order.Next():
+		if s := &ms.ahead[from]; s.Milestone == nil || s.Height < m.Height {
+			*s = sighting{m, r.order.Last()}
+		}
+		return true
+	case ms.lacks(m):
+		r.haltOnMilestone(m)
+	}
+	return false
+}
+
+// passMilestones takes an epoch that the signer has applied, with the root of its tree.
+func (r *running) passMilestones(e order.Epoch, root receipt.Hash) {
+	ms := r.milestones
+	if len(ms.trail) < maxTrail {
+		if ms.to = e.Round; root != (receipt.Hash{}) {
+			ms.trail = append(ms.trail, footmarkOf(e.Round, root))
+		}
+	}
+	for from, s := range ms.ahead {
+		if s.Milestone == nil {
+			continue
+		}
+		if s.Height == e.Round && s.Root != root || r.ordersOwnAbove(e, s.signed) {
+			r.haltOnMilestone(s.Milestone)
+		}
+		if s.Height == e.Round || r.follower.Status().Halted() {
+			ms.ahead[from] = sighting{}
+		}
+	}
+}
+
+// ordersOwnAbove counts only blocks of this run. An old disk may have forgotten higher ones.
+func (r *running) ordersOwnAbove(e order.Epoch, round uint64) bool {
+	for b := range e.Kept() {
+		if b.Author == r.self && b.Round > round && uint32(content(b).Incarnation) == uint32(r.cfg.Incarnation) {
+			return true
+		}
+	}
+	return false
+}
+
+// haltOnMilestone begins no quarantine. The signer alone may have diverged, and then needs its peers to tell it so.
+func (r *running) haltOnMilestone(m *receipt.Milestone) {
+	if r.follower.Status().Halted() {
+		return
+	}
+	r.milestones.forgotten = m
+	clear(r.milestones.shownAt)
+	r.OK(r.notes.facts.Put(store.Changes{factForgotten: binary.AppendUvarint(nil, m.Height)}))
+	r.recallForgotten()
+}
+
+// recallForgotten halts the signer if its disk says so.
+func (r *running) recallForgotten() {
+	if epoch, _ := binary.Uvarint(r.notes.facts.Get(factForgotten)); epoch > r.milestones.givenUp {
+		r.follower.Halt(fmt.Sprintf("the group has certified an epoch %d that this signer's history lacks: "+
+			"disks were restored from a backup or rolled back, so requests or changes of rules are forgotten", epoch))
+	}
+}
+
+// giveUpMilestones takes the operator's word, if that is an epoch: see [Config.LiftHalt].
+func giveUpMilestones(facts store.Facts, word string) error {
+	if epoch, err := strconv.ParseUint(word, 10, 64); err == nil {
+		return facts.Put(store.Changes{factGivenUp: binary.AppendUvarint(nil, epoch)})
+	}
+	return nil
+}
+
+// keepMilestone finds the signer's latest. That goes to the disk with the next checkpoint, until which a start finds it again.
+func (r *running) keepMilestone(time.Time) {
+	ms, outcomes := r.milestones, r.state.Outcomes()
+	for epoch := outcomes.Vouched(); epoch > max(ms.sought, outcomes.Links()[0].Height); epoch-- {
+		if s := outcomes.At(epoch).Source; s != nil && s.Bound() {
+			ms.latest = &receipt.Milestone{Seal: s.Seal, Root: s.Tree.Root()}
+			if encoded := ms.latest.Append(nil); len(encoded) <= maxStoredMilestone {
+				r.state.PutLater(factMilestone, encoded)
+			}
+			break
+		}
+	}
+	ms.sought = max(ms.sought, outcomes.Vouched())
+}
+
+// showMilestone gives a peer the signer's own until the peer has attested that, and then any on which the signer has halted.
+func (r *running) showMilestone(now time.Time, peer int) {
+	ms := r.milestones
+	m := ms.forgotten
+	if ms.latest != nil && r.state.Outcomes().HeightOf(peer) < ms.latest.Height {
+		m = ms.latest
+	}
+	if m != nil && r.treasury.Version() >= milestonePlan && now.Sub(ms.shownAt[peer]) >= repeatEvery {
+		ms.shownAt[peer] = now
+		r.send(peer, m)
+	}
+}

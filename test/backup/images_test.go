@@ -1,0 +1,81 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"regexp"
+	"testing"
+	"time"
+
+	"quorate/client"
+	"quorate/internal/base/store"
+	"quorate/test/rig"
+)
+
+// image stops the group for an image of its disks. rollBack stops it again, and starts it on those.
+func (g group) image() (rollBack func()) {
+	g.Kill(g.All...)
+	for _, member := range g.All {
+		g.Must(os.CopyFS(g.path(member, "image"), os.DirFS(g.Data(member))))
+	}
+	g.Start(present, g.All...)
+	g.AwaitReady(g.All...)
+	return func() {
+		g.wipe(g.All...)
+		for _, member := range g.All {
+			g.Must(os.Rename(g.path(member, "image"), g.Data(member)))
+			folder, err := store.Open(filepath.Join(g.Data(member), "t0"), store.Options{})
+			g.Must(err)
+			g.Must(errors.Join(folder.Facts.Put(store.Changes{store.Copied: nil}), folder.Close())) // an image can't tell
+		}
+		g.Start(present, g.All...)
+		g.AwaitReady(g.All...)
+	}
+}
+
+// awaitHaltBy has a client read until all signers have halted on its milestone, and returns that one's epoch.
+func (g group) awaitHaltBy(c *client.Client) string {
+	var epochs [][]string
+	g.Await("a halt", func() bool {
+		ctx, cancel := context.WithTimeout(g.T.Context(), time.Second)
+		defer cancel()
+		_, _ = c.Balance(ctx)
+		epochs = regexp.MustCompile(`(?m)certified an epoch (\d+).*$`).FindAllStringSubmatch(g.Health(present, "--json"), -1)
+		return len(epochs) == len(g.All)
+	})
+	return epochs[0][1]
+}
+
+func TestAClientHaltsImagesThatHaveForgottenItsRefusal(t *testing.T) {
+	g := found(t, "")
+	rollBack, c := g.image(), g.Client()
+	if r, err := c.Withdraw(t.Context(), client.Withdrawal{ID: "large", Address: rig.Payee("large"), Amount: 2000e8}, client.Received); r.Status != client.Refused {
+		t.Fatalf("it is %v (%v)", r.Status, err)
+	}
+	rollBack()
+	epoch := g.awaitHaltBy(c)
+
+	g.Kill(g.All...)
+	for _, member := range g.All {
+		g.Must(os.WriteFile(filepath.Join(g.Data(member), "t0", "LIFT_HALT"), []byte(epoch+"\n"), 0o600))
+	}
+	g.Start(present, g.All...)
+	g.AwaitReady(g.All...)
+	_, err := c.Withdraw(t.Context(), client.Withdrawal{ID: "next", Address: rig.Payee("next"), Amount: 50_000}, client.Confirmed)
+	g.Must(err)
+}
+
+func TestAClientThatOnlyReadsHaltsImagesThatHaveForgottenAPause(t *testing.T) {
+	g := found(t, "")
+	rollBack := g.image()
+	g.Vote(present, rig.Five, "pause")
+	g.awaitHealth("have paused", 7)
+	g.Do(present, "balance") // its rounds bring every signer the attestations
+	c := g.Client()
+	_, err := c.Balance(t.Context())
+	g.Must(err)
+	rollBack()
+	g.awaitHaltBy(c)
+}
