@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"quorate/internal/base/store"
 	"quorate/internal/core/follow"
 	"quorate/internal/core/group"
 	"quorate/internal/core/ledger"
@@ -12,6 +13,9 @@ import (
 // ledgerGrace is how long a signer that has just started waits for the ledger before it serves
 // clients without it.
 const ledgerGrace = time.Second
+
+// factContradicted is set from any halt until the signer has vetted a ledger again.
+const factContradicted store.Fact = "replica/contradicted"
 
 // feedStatus is the follower, for a part that only reads it.
 type feedStatus interface{ Status() follow.Status }
@@ -89,6 +93,16 @@ func (r *running) follow(now time.Time) {
 	}
 	if f.Status().Halted() {
 		r.calls.fail(r.readiness.unavailable(now))
+	}
+}
+
+// noteContradiction keeps [factContradicted].
+func (r *running) noteContradiction(time.Time) {
+	switch feed, noted := r.follower.Status(), &r.readiness.contradicted; {
+	case feed.Halted() && !*noted:
+		*noted = r.OK(r.notes.facts.Put(store.Changes{factContradicted: {}}))
+	case !feed.Halted() && feed.Cleared && *noted:
+		*noted = !r.OK(r.notes.facts.Put(store.Changes{factContradicted: nil}))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"quorate/internal/base/store"
+	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
 )
@@ -178,15 +179,25 @@ func (r *running) keepMilestone(time.Time) {
 	ms.sought = max(ms.sought, outcomes.Vouched())
 }
 
-// showMilestone gives a peer the signer's own until the peer has attested that, and then any on which the signer has halted.
-func (r *running) showMilestone(now time.Time, peer int) {
+// showMilestone gives a peer the signer's own until its status attests that, and any on which the signer has halted.
+func (r *running) showMilestone(now time.Time, peer int, s group.PeerStatus) {
 	ms := r.milestones
-	m := ms.forgotten
-	if ms.latest != nil && r.state.Outcomes().HeightOf(peer) < ms.latest.Height {
-		m = ms.latest
+	if s.Frontier.Next == 0 || r.treasury.Version() < milestonePlan || now.Sub(ms.shownAt[peer]) < repeatEvery {
+		return
 	}
-	if m != nil && r.treasury.Version() >= milestonePlan && now.Sub(ms.shownAt[peer]) >= repeatEvery {
-		ms.shownAt[peer] = now
-		r.send(peer, m)
+	for _, m := range [...]*receipt.Milestone{ms.forgotten, ms.latest} {
+		if m != nil && (m == ms.forgotten || !r.sharesHistory(s.Statement, m.Height)) {
+			ms.shownAt[peer] = now
+			r.send(peer, m)
+		}
 	}
+}
+
+// sharesHistory reports whether a statement, which may be nil, attests the signer's own history up to an epoch.
+func (r *running) sharesHistory(s *receipt.Statement, epoch uint64) bool {
+	if s == nil {
+		return false
+	}
+	own := r.state.Outcomes().At(s.Heads[receipt.Outcomes].Height)
+	return own != nil && own.Head == s.Heads[receipt.Outcomes] && own.Height >= epoch
 }

@@ -15,6 +15,8 @@ type readiness struct {
 	standing *group.Standing
 	follower feedStatus
 	monitor  *monitor
+
+	contradicted bool // see [factContradicted]
 }
 
 // signing reports whether the signer may work on templates: it is level with its peers, and has made
@@ -36,9 +38,9 @@ func (r *readiness) mayAdmit() bool {
 }
 
 // mayServe keeps a group that was restored from a backup, or whose ledger was, from answering before
-// it has found out. If the ledger is out of reach, it answers with what it has.
+// it has found out. If the ledger is out of reach, it answers with what it has, unless it had halted.
 func (r *readiness) mayServe(now time.Time) bool {
-	return r.follower.Status().Cleared || r.follower.Status().UnreachedFor(now, ledgerGrace)
+	return r.follower.Status().Cleared || !r.contradicted && r.follower.Status().UnreachedFor(now, ledgerGrace)
 }
 
 // cutOff reports whether the group may be going on without the signer. Silent links show that sooner, and at once

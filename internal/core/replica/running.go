@@ -81,6 +81,7 @@ func (r *Replica) assemble(now time.Time, state *group.State, t *treasury.Treasu
 		cosigner: s.cosigner, roster: s.roster, follower: s.follower, traffic: s.traffic, countedAt: now,
 	}
 	s.readiness = &readiness{env: r.env, order: s.order, standing: s.standing, follower: s.follower, monitor: s.monitor}
+	s.readiness.contradicted = r.notes.facts.Get(factContradicted) != nil
 	s.diagnosis = &diagnosis{
 		env: r.env, order: s.order, standing: s.standing, treasury: t,
 		readiness: s.readiness, monitor: s.monitor, follower: s.follower, cosigner: s.cosigner,
@@ -160,7 +161,7 @@ func (r *running) receive(now time.Time, from int, m Message) {
 		if r.monitor.attendance.hearPeerStatus(now, from, m, r.order.Frontier()); m.Ask {
 			r.disownMisses(now, from, m)
 		}
-		r.showMilestone(now, from)
+		r.showMilestone(now, from, m)
 	case *receipt.Milestone:
 		r.hearMilestone(from, m)
 	case Shares:

@@ -40,7 +40,7 @@ func TestTwoLiarsCannotPlantAStall(t *testing.T) {
 }
 
 func TestThreeSignersAreBelieved(t *testing.T) {
-	for trouble, want := range map[Trouble]Cause{unready: TooFewSigners, stopped: TooFewSigners, ledgerless: NoLedger, rebuffed: Rejected} {
+	for trouble, want := range map[Trouble]Cause{unready: TooFewSigners, stopped: Halted, ledgerless: NoLedger, rebuffed: Rejected} {
 		r := serving(t, seven)
 		for peer := 1; peer <= 3; peer++ {
 			r.Receive(start, peer, group.PeerStatus{Ask: true, Trouble: trouble})
@@ -48,6 +48,19 @@ func TestThreeSignersAreBelieved(t *testing.T) {
 		if stalls := r.Stalls(start); len(stalls) != 1 || stalls[0].Cause != want {
 			t.Errorf("trouble %d gives %v", trouble, stalls)
 		}
+	}
+}
+
+func TestASignerIsNotReadyOnceItsGroupHasHalted(t *testing.T) {
+	r := serving(t, seven)
+	for peer := 1; peer <= 3; peer++ {
+		if !r.Ready(start) {
+			t.Fatalf("%d halted peers stop it", peer-1)
+		}
+		r.Receive(start, peer, group.PeerStatus{Ask: true, Trouble: stopped})
+	}
+	if r.Ready(start) {
+		t.Error("it is ready")
 	}
 }
 

@@ -162,10 +162,9 @@ func restoredFrom(backup *memstore.Disk, copied bool) *memstore.Disk {
 	return backup
 }
 
-// emptyIfStranded checks that a signer on an abandoned history doesn't deny a paid request. If it can't answer,
-// its operator starts it empty.
-func (c *calm) emptyIfStranded(signer int, paid *version) {
-	n, answered := c.nodes[signer], false
+// wantNoDenial checks that a signer doesn't deny a paid request, and reports whether it answers.
+func (c *calm) wantNoDenial(signer int, paid *version) (answered bool) {
+	n := c.nodes[signer]
 	n.call(func(p *process, now time.Time) {
 		p.replica.Lookup(now, request.Refs(paid.requester, paid.id), func(records []request.Record, err error) {
 			if answered = err == nil; answered && records[0].Status != request.Confirmed {
@@ -173,7 +172,14 @@ func (c *calm) emptyIfStranded(signer int, paid *version) {
 			}
 		})
 	})
-	if c.play(15 * time.Second); answered {
+	c.play(15 * time.Second)
+	return answered
+}
+
+// emptyIfStranded has the operator of a signer on an abandoned history start it empty, if it can't answer.
+func (c *calm) emptyIfStranded(signer int, paid *version) {
+	n := c.nodes[signer]
+	if c.wantNoDenial(signer, paid) {
 		return
 	}
 	if r := c.report(signer); r.Ready {
@@ -265,7 +271,7 @@ func TestASignerThatFollowedARestoredOneServesNobodyAndComesBack(t *testing.T) {
 		}
 		heal()
 		c.readBalance(c.nodes[0])
-		c.emptyIfStranded(catchingUp, c.clients.requests[1].versions[0])
+		c.wantNoDenial(catchingUp, c.clients.requests[1].versions[0])
 		c.play(15 * time.Second)
 		if r := c.report(catchingUp); !r.Ready || r.Epoch > c.report(0).Epoch || c.Err != nil {
 			t.Errorf("once it reaches the other %d too, it is %s (%v):\n%s", unreached, r.Phase, c.Err, c.describe())

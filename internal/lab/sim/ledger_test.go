@@ -71,3 +71,27 @@ func TestSignersHaltOnALedgerThatWasRestored(t *testing.T) {
 		})
 	}
 }
+
+func TestAHaltedGroupAnswersNothingAfterARestartWithoutTheLedger(t *testing.T) {
+	t.Parallel()
+	c := newCalm(t, 1, 100)
+	backup := slices.Clone(c.ledger.feed)
+	c.payNew(1)
+	c.play(time.Second)
+	c.check.restored = true
+	c.ledger.restart(true)
+	c.ledger.feed, backup = backup, c.ledger.feed
+	c.play(2 * time.Second)
+	resumeLedger := c.stopLedger()
+	c.keepDown(0, 1, 2, 3, 4, 5, 6)
+	c.bringUp(0, 1, 2, 3, 4, 5, 6)
+	c.play(10 * time.Second)
+	if n := c.nodes[0]; c.report(0).Ready || n.process.replica.OrderedState(n.clock()) != nil || c.Err != nil {
+		t.Fatalf("it shows a payment that the ledger has lost (%v)", c.Err)
+	}
+	c.ledger.feed = backup
+	resumeLedger()
+	if c.play(5 * time.Second); !c.report(0).Ready || c.Err != nil {
+		t.Errorf("with the newer ledger it is %s (%v)", c.report(0).Phase, c.Err)
+	}
+}

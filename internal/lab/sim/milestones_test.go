@@ -71,6 +71,7 @@ func TestAClientsMilestoneHaltsRolledBackImages(t *testing.T) {
 	}
 }
 
+// Images that have yet to pass it catch up from it instead.
 func TestALoneNewerDiskHaltsRolledBackImages(t *testing.T) {
 	t.Parallel()
 	for _, lead := range []uint64{0, 2000} {
@@ -82,7 +83,11 @@ func TestALoneNewerDiskHaltsRolledBackImages(t *testing.T) {
 			c.readBalance(c.nodes[1])
 		}
 		c.bringUp(0)
-		c.wantHaltOnMilestone(1, 2, 3, 4, 5, 6)
+		if lead > 0 {
+			c.wantHaltOnMilestone(1, 2, 3, 4, 5, 6)
+		} else if c.play(5 * time.Second); c.nodes[1].process.replica.Treasury().Requests() != 2 || c.Err != nil {
+			t.Errorf("the refusal is forgotten (%v)", c.Err)
+		}
 	}
 }
 

@@ -14,6 +14,7 @@ import (
 	"quorate/internal/core/access"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/order"
+	"quorate/internal/core/receipt"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
