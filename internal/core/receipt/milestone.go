@@ -2,7 +2,6 @@ package receipt
 
 import (
 	"errors"
-	"slices"
 )
 
 // A Milestone proves that the group has had an epoch which recorded a request or changed its rules. It says nothing
@@ -41,7 +40,7 @@ func DecodeMilestone(data []byte) (*Milestone, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !r.ofEpoch() || len(r.Siblings) != 1 || slices.Contains(r.Siblings, Hash{}) {
+	if !r.ofEpoch() || r.Leaves+len(r.Indexes) > 0 || len(r.Siblings) != 1 || r.Siblings[0] == (Hash{}) {
 		return nil, errNoMilestone
 	}
 	return &Milestone{r.Seal, r.Siblings[0]}, nil

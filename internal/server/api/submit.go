@@ -40,6 +40,7 @@ func submit(c *call) error {
 		return err
 	}
 	c.submitted = batch
+	c.exchangeMilestones()
 	answers, err := c.order(batch)
 	if err != nil {
 		return err

@@ -21,6 +21,8 @@ func TestAHaltOnAnUnknownSpendLastsUntilTheOperatorsLiftIt(t *testing.T) {
 	restartAll(t, g, func(i int) { check(t, os.CopyFS(filepath.Join(backups, g.Dirs[i]), os.DirFS(g.Dirs[i]))) })
 	dropSpend := g.Ledger.Backup()
 	spend := g.Withdraw("forgotten", request.Confirmed).TxID
+	g.Client.Close() // or the signers would halt on its milestone too
+	g.NewClient()
 	restartAll(t, g, func(i int) {
 		check(t, os.RemoveAll(g.Dirs[i]))
 		check(t, os.Rename(filepath.Join(backups, g.Dirs[i]), g.Dirs[i]))

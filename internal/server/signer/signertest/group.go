@@ -46,6 +46,7 @@ type Group struct {
 	Alarms   [Size]ecdsa.Alarm
 
 	t       *testing.T
+	urls    []string
 	signers [Size]atomic.Pointer[signer.Signer]
 	logs    [Size]log
 }
@@ -63,12 +64,11 @@ func Start(t *testing.T, played ...int) *Group {
 	g := &Group{Group: chartertest.New(5, Size, func(c *charter.Charter) { c.PlanVersion = treasury.Version }), Links: faults.NewNetwork(), t: t}
 	t.Cleanup(g.Links.Close)
 	g.Ledger = startLedger(t, g.Charter.Wallet().Script())
-	var urls []string
 	for i := range Size {
 		g.Networks[i], g.Dirs[i] = must(peer.Listen("127.0.0.1:0", nil)), t.TempDir()
 		server := httptest.NewServer(api.Handler(func(string) (api.Group, bool) { return g.Signer(i), g.Signer(i) != nil }))
 		t.Cleanup(func() { _, _ = server.Config.Close(), g.Networks[i].Close() })
-		urls = append(urls, server.URL)
+		g.urls = append(g.urls, server.URL)
 	}
 	honest := order.Everyone(Size)
 	for _, i := range played {
@@ -78,10 +78,15 @@ func Start(t *testing.T, played ...int) *Group {
 		must(0, signer.Found(t.Context(), g.Dirs[i], g.Charter, signer.Founding{Ledger: g.Ledger.seenBy(i)}))
 		g.Run(i)
 	}
-	g.Client = must(client.New(client.Config{Charter: g.Charter, URLs: urls, Key: g.Requester}))
-	t.Cleanup(g.Client.Close)
+	g.NewClient()
 	g.Await("the signers are ready and funded", honest, func(h signer.Health) bool { return h.Ready && h.Summary.Coins > 0 })
 	return g
+}
+
+// NewClient gives the group a client that remembers nothing.
+func (g *Group) NewClient() {
+	g.Client = must(client.New(client.Config{Charter: g.Charter, URLs: g.urls, Key: g.Requester}))
+	g.t.Cleanup(g.Client.Close)
 }
 
 // Endpoints returns the addresses that a member dials.
