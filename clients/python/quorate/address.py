@@ -70,6 +70,17 @@ def p2wsh_address(prefix: str, script_hash: bytes) -> str:
     return prefix + "1" + "".join(chr(_ALPHABET[v]) for v in values + _groups(checksum, _CHECKSUM))
 
 
+def bech32_bytes(text: str) -> bytes:
+    """Returns what a lower-case text that is no address holds, or nothing if it is malformed."""
+    prefix, _, data = text.encode().rpartition(b"1")
+    if len(text) > _MAX_ADDRESS or not _DATA.fullmatch(data):
+        return b""
+    if _remainder(_expanded(prefix.decode()) + data.translate(_VALUES)) != _BECH32:
+        return b""
+    size, padding = divmod(5 * (len(data) - _CHECKSUM), 8)
+    return (int(data[:-_CHECKSUM].translate(_DIGITS), 32) >> padding).to_bytes(size)
+
+
 def _groups(number: int, count: int) -> bytes:
     return bytes(number >> 5 * i & 31 for i in reversed(range(count)))
 

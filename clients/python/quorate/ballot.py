@@ -56,14 +56,22 @@ def believed_result(said: Collection[Result], vouchers: int) -> Result | None:
 
 def itemized_result(said: Collection[Result], vouchers: int, panel: int) -> Result | None:
     """Is `believed_result`, with every figure that enough signers gave. While they differ it waits
-    for a `panel` of signers, or one liar could blank a fee."""
+    for a `panel` of signers, and for enough that lack the rest, or one liar could blank a fee."""
     if not (truth := believed_result(said, vouchers)):
         return None
     told = [r.figures for r in said if r.status == truth.status]
     for figures in told:
         if told.count(figures) >= vouchers:
             return truth if figures == truth.figures else replace(truth, **figures)
-    return truth if len(said) >= panel else None
+    given = {
+        name: value
+        for figures in told
+        for name, value in figures.items()
+        if sum(other.get(name) == value for other in told) >= vouchers
+    }
+    truth = replace(truth, **given)
+    alike = sum(r.figures.keys() <= truth.figures.keys() for r in said if _supports(r, truth))
+    return truth if len(said) >= panel and alike >= vouchers else None
 
 
 def contradicts(r: Result, truth: Result) -> bool:

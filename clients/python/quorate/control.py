@@ -14,6 +14,7 @@ _ID = re.compile("[ -~]{1,128}")  # any other is no request's, and would fail a 
 _UNSIGNED = Error(
     "not_found", "that requester has no request with this id, so no approval was signed", final=True
 )
+_OWN = Error("forbidden", "a requester can't approve its own request", final=True)
 #: These depend on the group's state, so they are not final for an approval that has been signed.
 _UNCOUNTED = {"not_found": "unknown_request", "forbidden": "key_not_listed"}
 _MAY_COUNT = "the approval was not counted, but is signed, so it may still count later"
@@ -31,11 +32,14 @@ async def approve(
 ) -> list[Result]:
     """A signed approval can't be taken back, so it signs none for a request that has not come."""
     absent = await _absent(judge, requester, asked)
-    signed = [w for w in asked if (w.treasury, w.id) not in absent]
+    own = await judge.named(requester, {w.treasury for w in asked})
+    signed = [w for w in asked if (w.treasury, w.id) not in absent and w.treasury not in own]
     items = [vars(w) | {"approve": requester} for w in signed]
     answers = iter(await judge.decide(signed, items, deadline, requester) if signed else ())
 
     def result(w: Withdrawal) -> Result:
+        if w.treasury in own:
+            return Result(w.id, Status.UNKNOWN, treasury=w.treasury, error=_OWN)
         if (w.treasury, w.id) in absent:
             return Result(w.id, Status.UNKNOWN, treasury=w.treasury, error=_UNSIGNED)
         r = next(answers)

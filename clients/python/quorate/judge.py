@@ -72,6 +72,12 @@ class Judge:
                 self._learning[page] = self._group.tasks.start(self._learn_names(page))
         return [self._learning[page] for page in pages]
 
+    async def named(self, name: str, treasuries: set[int]) -> set[int]:
+        """Returns those of the treasuries in which the key is known to have a name."""
+        for learning in self.learn_names(treasuries):
+            await asyncio.shield(learning)
+        return {n for n in treasuries if self._requester.names.get(n) == name}
+
     async def status(self, refs: Sequence[Ref]) -> list[Result]:
         """Is `look_up` for callers, who might take an ambiguous id for one that was never sent."""
         results = await self.look_up(refs)

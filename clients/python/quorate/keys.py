@@ -8,6 +8,8 @@ import pyrage  # type: ignore[import-untyped]
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.serialization import load_pem_private_key
 
+from .address import bech32_bytes
+
 _AGE = b"age-encryption.org/"
 _ARMOR = b"-----BEGIN AGE ENCRYPTED FILE-----"
 _IDENTITY = "AGE-SECRET-KEY-"
@@ -38,6 +40,11 @@ def _decrypt(path: str | Path, data: bytes, secret: str) -> bytes:
     if _IDENTITY in secret and not identities:
         raise malformed
     usable = [word for word in identities if not word.startswith(_POST_QUANTUM)]
+    seeds = [bech32_bytes(word.lower()) for word in identities if word not in usable]
+    if any(len(seed) != 32 for seed in seeds):
+        raise malformed
+    if opened := _decrypt_hybrid(path, data, seeds):
+        return opened
     try:
         if not identities:
             return bytes(pyrage.passphrase.decrypt(data, secret))
@@ -49,21 +56,23 @@ def _decrypt(path: str | Path, data: bytes, secret: str) -> bytes:
                 f"{path}: the passphrase was not tried: the processor is too busy or slow for the "
                 "file's work factor; try again, or lock the key with an X25519 identity"
             ) from None
-        if usable != identities and _is_post_quantum(data):
-            raise ValueError(
-                f"{path}: the Python client can't use a post-quantum identity: "
-                "lock the key with a passphrase or an X25519 identity"
-            ) from None
         raise ValueError(f"{path}: wrong passphrase, or the file is damaged") from None
     except pyrage.IdentityError:
         raise malformed from None
 
 
-def _is_post_quantum(data: bytes) -> bool:
-    """Says whether an age file's header names a post-quantum recipient."""
+def _decrypt_hybrid(path: str | Path, data: bytes, seeds: list[bytes]) -> bytes | None:
     if data.startswith(_ARMOR):
         try:
             data = base64.b64decode(data.removeprefix(_ARMOR).partition(b"-")[0])
         except ValueError:
-            return False
-    return b"\n-> mlkem768x25519 " in data.partition(b"\n---")[0]
+            return None
+    if not seeds or b"\n-> mlkem768x25519 " not in data.partition(b"\n---")[0]:
+        return None
+    try:
+        from . import hybrid  # only a recent cryptography has what it imports
+    except (ImportError, AttributeError):
+        raise ValueError(
+            f"{path}: a post-quantum identity needs a newer cryptography package, such as 51"
+        ) from None
+    return hybrid.decrypt(data, seeds)

@@ -46,6 +46,13 @@ class ApproveTest(OperatedCase):
         self.assertEqual((getattr(early.error, "code", ""), due.error), ("not_found", None))
         self.assertEqual(set(signed), {"due"})
 
+    def test_none_is_signed_for_the_approvers_own_request(self) -> None:
+        w = Withdrawal("own", PAYEE, 50_000)
+        self.desk.withdraw([w], Status.PENDING)
+        with mock.patch.object(self.desk._requester, "batch", side_effect=AssertionError):
+            (r,) = self.desk.approve("desk", [w])
+        self.assertEqual(getattr(r.error, "code", ""), "forbidden")
+
     def test_none_leaves_after_its_timeout(self) -> None:
         w, held = self.pending("late"), []
 

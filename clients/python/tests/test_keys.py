@@ -11,7 +11,6 @@ from pathlib import Path
 from unittest import mock
 
 import pyrage  # type: ignore[import-untyped]
-from known_bug import known_bug
 
 from quorate import load_key
 
@@ -46,10 +45,13 @@ class KeysTest(unittest.TestCase):
     def test_a_post_quantum_identity_does_not_spoil_the_one_that_fits(self) -> None:
         self.check_opens(f"{pyrage.x25519.Identity.generate()}\n{POST_QUANTUM}")
 
-    def test_the_error_names_a_post_quantum_identity(self) -> None:
-        for secret in POST_QUANTUM, f"{POST_QUANTUM}\n{pyrage.x25519.Identity.generate()}":
-            with self.assertRaisesRegex(ValueError, "can't use a post-quantum identity"):
-                self.check_opens(secret)
+    def test_damage_to_a_post_quantum_file_or_identity_is_noticed(self) -> None:
+        path = self.locked(POST_QUANTUM)
+        self.check_error(path, POST_QUANTUM[:-1], "the age identity is malformed")
+        data = path.read_bytes()
+        for at in 60, data.index(b"\n---") + 9, len(data) - 1:
+            path.write_bytes(data[:at] + bytes([data[at] ^ 1]) + data[at + 1 :])
+            self.check_error(path, POST_QUANTUM, "the file is damaged")
 
     def locked(self, secret: str) -> Path:
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
@@ -92,8 +94,8 @@ class KeysTest(unittest.TestCase):
         self.check_error(path, POST_QUANTUM, "wrong passphrase")
         path.write_bytes(path.read_bytes()[:101])
         self.check_error(path, identity, "the file is damaged")
-        self.check_error(armor(self.locked(POST_QUANTUM)), POST_QUANTUM, "a post-quantum identity")
+        load_key(armor(self.locked(POST_QUANTUM)), POST_QUANTUM.encode())
 
-    @known_bug("can't use a post-quantum identity")
     def test_a_key_opens_with_a_post_quantum_identity(self) -> None:
         self.check_opens(POST_QUANTUM)
+        self.check_opens(f"{POST_QUANTUM}\n{pyrage.x25519.Identity.generate()}")
