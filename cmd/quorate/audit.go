@@ -87,6 +87,9 @@ func reconcileLive(ctx context.Context, s session, export io.Writer) (_ live.Rep
 	}
 	defer nodes.close()
 	sources := live.Sources{Charter: s.Charter(), Ledger: nodes.own, Others: nodes.others, Treasuries: s.audited}
+	for _, t := range nodes.listed[1:] {
+		sources.Listed = append(sources.Listed, t.Charter)
+	}
 	_, sources.SeesAll = s.Charter().Member(s.config.Key.Public().(ed25519.PublicKey))
 	sources.SeesAll = sources.SeesAll || s.whose == wire.Everyone
 	sources.List = func(ctx context.Context, treasury uint32, q client.Query) (client.Page, error) {

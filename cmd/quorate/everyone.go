@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"fmt"
+	"os"
 
 	"quorate/client"
 	"quorate/internal/server/api/wire"
@@ -32,6 +34,24 @@ func (s session) forEveryone(ctx context.Context) (session, error) {
 		}
 	}
 	return s, err
+}
+
+// forReading is [session.forEveryone] for a command that prints ids, unless it names a requester. A requester's key that has
+// become a reader's keeps to its old name, or its scripts would take another requester's ids for their own.
+func (s session) forReading(ctx context.Context, named string) (session, error) {
+	if named != "" {
+		return s, nil
+	}
+	wide, err := s.forEveryone(ctx)
+	if _, operator := s.Charter().Member(s.PublicKey()); err != nil || operator || wide.whose == "" {
+		return wide, err
+	}
+	own, err := ask(ctx, s, s.Name)
+	if err != nil || own.Former == "" {
+		return wide, err
+	}
+	fmt.Fprintf(os.Stderr, "This key was a requester's, so these are only %s's requests. For everyone's, give --requester '*'.\n", own.Former)
+	return s, nil
 }
 
 // List is the client's, for the requesters that the session speaks of.

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/chain"
 	"quorate/internal/core/ledger"
+	"quorate/internal/identity/charter"
 )
 
 // These commands ask the ledger and no signer, so they can check what a signer has said.
@@ -132,7 +134,7 @@ func depositsCommand() *cobra.Command {
 			}
 			defer node.Close()
 			deriver := c.Deriver()
-			return classify(eachDeposit(cmd.Context(), chain.Watch(node, c), after, func(position uint64, d ledger.Deposit) error {
+			return classify(eachDeposit(cmd.Context(), chain.Watch(node, c), numberingOf(c), after, func(position uint64, d ledger.Deposit) error {
 				if !f.covers(d.Treasury) {
 					return nil
 				}
@@ -150,13 +152,43 @@ func depositsCommand() *cobra.Command {
 	return cmd
 }
 
+// numbering is how many positions are printed for each of the feed's. On Bitcoin the feed is the command's own, and
+// depends on what its cache was asked before. So a position ends in six digits of its entry's hash, and fits no other feed.
+type numbering uint64
+
+func numberingOf(c *charter.Charter) numbering {
+	if c.OnBitcoin() {
+		return 1_000_000
+	}
+	return 1
+}
+
+func (n numbering) of(e ledger.Entry) uint64 {
+	return e.Position*uint64(n) + binary.BigEndian.Uint64(e.Hash[:])%uint64(n)
+}
+
+var errOtherFeed = errors.New("--after names no position of this command's index, which may have been rebuilt: " +
+	"list from 0, and discard the txids and indexes that you have")
+
 // eachDeposit reads the feed until it has caught up.
-func eachDeposit(ctx context.Context, l ledger.Ledger, after uint64, each func(position uint64, d ledger.Deposit) error) error {
+func eachDeposit(ctx context.Context, l ledger.Ledger, n numbering, after uint64, each func(position uint64, d ledger.Deposit) error) error {
 	caughtUp := errors.New("caught up")
-	err := l.Follow(ctx, ledger.Point{Position: after}, func(u ledger.Update) error {
+	from := after / uint64(n)
+	if n > 1 && after > 0 {
+		if head, err := l.Settle(ctx); err != nil || from == 0 || from > head {
+			return cmp.Or(err, errOtherFeed)
+		}
+		from-- // to check that entry
+	}
+	err := l.Follow(ctx, ledger.Point{Position: from}, func(u ledger.Update) error {
 		for _, e := range u.Entries {
+			if n.of(e) == after {
+				continue
+			} else if e.Position == after/uint64(n) {
+				return errOtherFeed
+			}
 			for _, d := range e.Deposits {
-				if err := each(e.Position, d); err != nil {
+				if err := each(n.of(e), d); err != nil {
 					return err
 				}
 			}

@@ -104,7 +104,7 @@ func listCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&query.Newest, "newest", false, "list the newest first")
 	limit := cmd.Flags().Uint("limit", 100, "the most to list; 0 lists all")
 	return withSession(cmd, asReader, func(ctx context.Context, s session, _ []string) error {
-		s, err := s.forEveryone(ctx)
+		s, err := s.forReading(ctx, query.Requester)
 		if err != nil {
 			return err
 		}
@@ -163,7 +163,7 @@ func eventsCommand() *cobra.Command {
 			}
 			filter.Without = append(filter.Without, uint32(n))
 		}
-		s, err := s.forEveryone(parent)
+		s, err := s.forReading(parent, filter.Requester)
 		if err != nil {
 			return err
 		}
@@ -175,33 +175,38 @@ func eventsCommand() *cobra.Command {
 		if !cmd.Flags().Changed("after") {
 			*after = now.Cursor
 		}
-		ctx, alive, stop := s.patient(parent)
-		defer stop()
-		err = s.Events(ctx, *after, filter, func(e client.Event) error {
-			heartbeat := e.Cursor != nil && *e.Cursor == *after
-			if !heartbeat || *after >= now.Cursor { // a signer that can't read old events still sends heartbeats
-				alive()
-			}
-			if !heartbeat {
-				if err := printEvent(s, e); err != nil || e.Cursor == nil {
-					return err
-				}
-			}
-			if *after = *e.Cursor; !*follow && *after >= now.Cursor {
-				return errCaughtUp
-			}
-			return parent.Err()
-		})
-		switch {
-		case errors.Is(err, errCaughtUp), *follow && parent.Err() != nil:
-			return nil
-		case parent.Err() != nil:
-			return exitError{fmt.Errorf("stopped before the present; the last whole run of events ended at cursor %d", *after), exitUnknown}
-		case ctx.Err() != nil && *after < now.Cursor:
-			err = fmt.Errorf("%w\nThe events after cursor %d did not come. If they are old, check that the signers can read their archives", err, *after)
-		}
-		return classify(err)
+		return s.printEvents(parent, filter, *after, now.Cursor, *follow)
 	})
+}
+
+// printEvents prints those between two cursors, and all later ones if it is to follow.
+func (s session) printEvents(parent context.Context, filter client.Filter, after, present uint64, follow bool) error {
+	ctx, alive, stop := s.patient(parent)
+	defer stop()
+	err := s.Events(ctx, after, filter, func(e client.Event) error {
+		heartbeat := e.Cursor != nil && *e.Cursor == after
+		if !heartbeat || after >= present { // a signer that can't read old events still sends heartbeats
+			alive()
+		}
+		if !heartbeat {
+			if err := printEvent(s, e); err != nil || e.Cursor == nil {
+				return err
+			}
+		}
+		if after = *e.Cursor; !follow && after >= present {
+			return errCaughtUp
+		}
+		return parent.Err()
+	})
+	switch {
+	case errors.Is(err, errCaughtUp), follow && parent.Err() != nil:
+		return nil
+	case parent.Err() != nil:
+		return exitError{fmt.Errorf("stopped before the present; the last whole run of events ended at cursor %d", after), exitUnknown}
+	case ctx.Err() != nil && after < present:
+		err = fmt.Errorf("%w\nThe events after cursor %d did not come. If they are old, check that the signers can read their archives", err, after)
+	}
+	return classify(err)
 }
 
 func printEvent(s session, e client.Event) (err error) {

@@ -67,14 +67,18 @@ func withdrawFile(ctx context.Context, s session, f withdrawFlags, until client.
 	if err != nil {
 		return err
 	}
+	records.Sender = payouts.Sender{Charter: s.Charter(), Treasury: s.config.Treasury}
+	if records.Sender.Requester, err = requesterName(ctx, s); err != nil {
+		return beforeSending(err)
+	}
 	if !f.dryRun {
 		if _, err := ask(ctx, s, func(ctx context.Context) (any, error) { return nil, records.TakeTurn(ctx) }); err != nil {
 			return fmt.Errorf("nothing was sent: %w", err)
 		}
 		defer records.EndTurn()
 	}
-	if err := recall(ctx, s, file, records, beside, payouts.ResultsBehind(f.file)); err != nil {
-		return err
+	if err := records.Recall(file, s.Charter().Network, beside, payouts.ResultsBehind(f.file)); err != nil {
+		return fmt.Errorf("can't compare the file with its earlier results: %w\n%s", err, keepResults)
 	}
 	plan, err := prepare(ctx, s, file)
 	if err != nil {
@@ -142,18 +146,6 @@ func readPayouts(s session, f withdrawFlags, records *payouts.Records) (*payouts
 		return nil, fmt.Errorf("%s: %w", f.file, err)
 	}
 	return loaded, nil
-}
-
-// recall gives a file what earlier runs left in its records, and in those of some other results.
-func recall(ctx context.Context, s session, file *payouts.File, records *payouts.Records, others ...string) (err error) {
-	records.Sender = payouts.Sender{Charter: s.Charter(), Treasury: s.config.Treasury}
-	if records.Sender.Requester, err = requesterName(ctx, s); err != nil {
-		return beforeSending(err)
-	}
-	if err := records.Recall(file, s.Charter().Network, others...); err != nil {
-		return fmt.Errorf("can't compare the file with its earlier results: %w\n%s", err, keepResults)
-	}
-	return nil
 }
 
 // requesterName returns the name under which the policy lists the session's key, or "".

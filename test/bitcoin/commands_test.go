@@ -2,6 +2,8 @@ package bitcoin
 
 import (
 	"os"
+	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -53,4 +55,22 @@ func TestInitRefusesASecondCharterOnTheSameKeys(t *testing.T) {
 	w.run("init", "--config", w.File(0, "signer.toml"), "--other-group-ended")
 	w.must(os.RemoveAll(w.File(0, "data")))
 	w.run("init", "--config", w.File(0, "signer.toml"))
+}
+
+func TestACursorOfTheLedgersDepositsSkipsNoneOnceItsCacheIsRebuilt(t *testing.T) {
+	w := start(t)
+	deposits := func(args ...string) []string {
+		return append([]string{"ledger", "deposits", "--node", w.File(0, "signer.toml")}, args...)
+	}
+	w.deposit(wire.NewTxOut(coin, w.Script(0, 41)), wire.NewTxOut(coin, w.Script(1, 1)))
+	w.run(deposits()...)
+	w.run(deposits("--treasury", "main.1")...) // which puts an entry in this cache that a new one lacks
+	w.deposit(wire.NewTxOut(coin, w.Script(0, 42)))
+	cursor := regexp.MustCompile(`position (\d+):.* address 42 `).FindStringSubmatch(w.run(deposits()...))[1]
+	w.deposit(wire.NewTxOut(coin, w.Script(0, 43)))
+	if out := w.run(deposits("--after", cursor)...); !strings.Contains(out, "at address 43 ") || strings.Contains(out, "at address 42 ") {
+		t.Errorf("after %s it lists:\n%s", cursor, out)
+	}
+	w.must(os.RemoveAll(filepath.Join(w.Dir, ".cache")))
+	w.refuses("list from 0", deposits("--after", cursor)...)
 }

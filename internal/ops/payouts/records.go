@@ -49,6 +49,7 @@ type Records struct {
 	beside   string                 // the usual results, if Results are others
 	recalled map[string]fs.FileInfo // the results that Recall read, by path
 	turn     []*os.File             // see [Records.TakeTurn]
+	lists    int                    // how many of those, at its start, are the locks of the sender's lists
 }
 
 // RecordsOf returns the records of a payout file whose results are wanted at a path. They are kept beside the
@@ -147,18 +148,19 @@ func withRecord(path string, read func(io.Reader) error) error {
 // Keep records a plan's rows, calls pay, and records their outcomes. It doesn't call pay unless it
 // can write both. If earlier results had to make way, it returns where they are now.
 func (r *Records) Keep(p *Plan, pay func()) (moved string, err error) {
+	defer r.EndTurn()
 	return r.keepAt(r.Places(), p, pay)
 }
 
 // keepAt is Keep for the first of some places, around that for the rest.
 func (r *Records) keepAt(places []string, p *Plan, pay func()) (moved string, err error) {
 	if len(places) == 0 {
-		r.EndTurn()
+		r.unlockAfter(r.lists)
 		pay()
 		return "", nil
 	}
 	results := places[0]
-	sending := stem(results) + ".sending-" + r.Sender.label() + ".csv"
+	sending := r.listStem(results) + ".csv"
 	err = ResultFile.Write(results, func(out io.Writer) (err error) {
 		if err := keepDropped(results, sending, p); err != nil {
 			return err
@@ -180,6 +182,10 @@ func (r *Records) keepAt(places []string, p *Plan, pay func()) (moved string, er
 		err = ResultFile.Remove(sending)
 	}
 	return moved, err
+}
+
+func (r *Records) listStem(results string) string {
+	return stem(results) + ".sending-" + r.Sender.label()
 }
 
 // mayReplace reports whether the results can make way for a plan's with no loss.

@@ -129,7 +129,7 @@ func TestNoRunChecksAFileThatAnotherIsAboutToSend(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
 	defer cancel()
-	if err := (&Records{Results: b.results}).TakeTurn(ctx); !errors.Is(err, context.DeadlineExceeded) {
+	if err := (&Records{Results: b.results, Sender: b.sender}).TakeTurn(ctx); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("the second run did not wait: %v", err)
 	}
 	if _, err := records.Keep(plan, func() { b.findsOneRepeat(fileOf("jan-1")) }); err != nil {
@@ -251,4 +251,20 @@ func TestARefusedRowInResultsThatWereSetAsideIsNoPayment(t *testing.T) {
 	})
 	a.pays(otherPayee, hearAll)
 	a.pays(fileOf("rent-b"), hearAll)
+}
+
+func TestASendersSecondRunWaitsForItsFirst(t *testing.T) {
+	a, _ := twoClerks(t)
+	hurried, cancel := context.WithCancel(t.Context())
+	cancel()
+	second := &Records{Results: a.results, Sender: a.sender}
+	defer second.EndTurn()
+	a.pays(fileOf("jan-1"), func(*Plan) {
+		if second.TakeTurn(hurried) == nil {
+			t.Error("it may replace, and then remove, the list of a run that is sending")
+		}
+	})
+	if err := second.TakeTurn(hurried); err != nil {
+		t.Error(err)
+	}
 }

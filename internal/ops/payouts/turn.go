@@ -13,9 +13,14 @@ import (
 
 // TakeTurn waits until no other run is between reading the records and listing its rows in them. Two that both
 // read before either wrote would both pay. Call it before [Records.Recall]. [Records.Keep] ends the turn.
+//
+// It also waits for the end of the sender's own last run, whose list this one would replace and then remove.
 func (r *Records) TakeTurn(ctx context.Context) error {
 	for {
-		held, err := r.tryTurn()
+		held, err := r.tryLocks(r.listStem)
+		if r.lists = len(r.turn); err == nil && held == "" {
+			held, err = r.tryLocks(stem)
+		}
 		if err == nil && held == "" {
 			return nil
 		}
@@ -31,10 +36,10 @@ func (r *Records) TakeTurn(ctx context.Context) error {
 	}
 }
 
-// tryTurn locks each place, or else returns the lock that another run holds.
-func (r *Records) tryTurn() (held string, err error) {
+// tryLocks takes a lock at each place, or else returns the lock that another run holds.
+func (r *Records) tryLocks(stemOf func(results string) string) (held string, err error) {
 	for _, results := range r.Places() {
-		path := stem(results) + ".lock"
+		path := stemOf(results) + ".lock"
 		if slices.ContainsFunc(r.turn, func(own *os.File) bool { return isAt(own, path) }) {
 			continue
 		}
@@ -53,12 +58,14 @@ func (r *Records) tryTurn() (held string, err error) {
 }
 
 // EndTurn does nothing unless the run has the turn.
-func (r *Records) EndTurn() {
-	for _, lock := range r.turn {
+func (r *Records) EndTurn() { r.unlockAfter(0) }
+
+func (r *Records) unlockAfter(kept int) {
+	for _, lock := range r.turn[kept:] {
 		_ = os.Remove(lock.Name()) // one that stays, as after a kill, holds nobody up
 		_ = lock.Close()
 	}
-	r.turn = nil
+	r.turn = r.turn[:kept]
 }
 
 func isAt(file *os.File, path string) bool {

@@ -1,6 +1,7 @@
 package live
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,21 +15,23 @@ import (
 
 // arrivals holds what left for the successor and other treasuries against those addresses' own feeds.
 type arrivals struct {
-	from  ledger.Node
-	nodes map[string]ledger.Node // of the treasuries, by script; nil where only the payer's node knows
-	sent  map[string]map[bitcoin.Coin]bool
+	from   ledger.Node
+	nodes  map[string]ledger.Node           // of the treasuries, by script; nil where only the payer's node knows
+	sent   map[string]map[bitcoin.Coin]bool // by the group's script
+	groups map[string]string                // that script, for each home that is swept to
 }
 
 // note takes one of the payer's confirmed transactions.
 func (a *arrivals) note(tx *bitcoin.Tx, home []byte) {
 	for i, out := range tx.Outputs {
-		if _, known := a.nodes[string(out.Script)]; !known || out.Pays(home) {
+		group, swept := a.groups[string(out.Script)]
+		if _, known := a.nodes[string(out.Script)]; !known && !swept || out.Pays(home) {
 			continue
 		}
-		if a.sent[string(out.Script)] == nil {
-			a.sent[string(out.Script)] = map[bitcoin.Coin]bool{}
+		if group = cmp.Or(group, string(out.Script)); a.sent[group] == nil {
+			a.sent[group] = map[bitcoin.Coin]bool{}
 		}
-		a.sent[string(out.Script)][bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)}, Amount: out.Amount}] = true
+		a.sent[group][bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)}, Amount: out.Amount}] = true
 	}
 }
 
@@ -40,7 +43,7 @@ func (a *arrivals) check(ctx context.Context, network bitcoin.Network, report *a
 			return fmt.Errorf("reading what arrived at %s: %w", address, err)
 		}
 		for coin := range a.sent[script] {
-			report.Fail(audit.LostFunds, "output %s pays %d satoshis to %s, whose ledger node has no such deposit", coin.Text(), coin.Amount, address)
+			report.Fail(audit.LostFunds, "output %s pays %d satoshis to the group at %s, whose ledger node has no such deposit", coin.Text(), coin.Amount, address)
 		}
 	}
 	return nil
@@ -67,8 +70,19 @@ func (a *arrivals) tickOff(ctx context.Context, script []byte, alive func()) (er
 	case node == nil:
 		node = a.from
 	}
+	feed := node.Watch(script)
+	if err := tickOffFeed(ctx, feed, missing, alive); err != nil || len(missing) == 0 {
+		return err
+	}
+	if _, err := feed.Settle(ctx); err != nil { // payments to its other addresses wait until its node fetches them
+		return err
+	}
+	return tickOffFeed(ctx, feed, missing, alive)
+}
+
+func tickOffFeed(ctx context.Context, feed ledger.Ledger, missing map[bitcoin.Coin]bool, alive func()) error {
 	done := errors.New("done")
-	err = node.Watch(script).Follow(ctx, ledger.Point{}, func(u ledger.Update) error {
+	err := feed.Follow(ctx, ledger.Point{}, func(u ledger.Update) error {
 		for _, entry := range u.Entries {
 			for _, d := range entry.Deposits {
 				for _, coin := range d.Coins {

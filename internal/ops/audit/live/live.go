@@ -43,6 +43,8 @@ type Sources struct {
 	Ledger   ledger.Node
 	// Others has the ledger node of each other treasury that the auditor knows, by its script.
 	Others map[string]ledger.Node
+	// Listed has the charters of those.
+	Listed []*charter.Charter
 	// Treasuries returns those to audit, each with the addresses that the operators have sent its funds to.
 	// It must be a fresh read.
 	Treasuries func(context.Context) (map[uint32][]string, error)
@@ -142,6 +144,7 @@ func (r *run) readLedger(ctx context.Context, each func()) (*arrivals, error) {
 		}
 	}
 	maps.Copy(sent.nodes, r.Others)
+	sent.groups = r.groupsSweptTo(books)
 	keep := func(ledger.Transaction) error { each(); return nil }
 	err = r.audit.ReadGroup(ctx, r.Ledger, script, nil, books, func(treasury uint32) (audit.Account, bool) {
 		successors, covered := r.successors[treasury]
@@ -159,6 +162,43 @@ func (r *run) readLedger(ctx context.Context, each func()) (*arrivals, error) {
 		return nil, fmt.Errorf("reading the ledger: %w", err)
 	}
 	return sent, nil
+}
+
+// groupsSweptTo returns the group's script for each address that a treasury is swept to, where that is
+// the home of one of this group's treasuries, or of its own in a successor.
+func (r *run) groupsSweptTo(books audit.Balances) map[string]string {
+	groups, unplaced := map[string]string{}, map[string]bool{}
+	for _, successors := range r.successors {
+		for _, script := range successors {
+			unplaced[string(script)] = bitcoin.IsP2WSH(script)
+		}
+	}
+	maps.DeleteFunc(unplaced, func(_ string, mayBeHome bool) bool { return !mayBeHome })
+	try := func(c *charter.Charter, treasury uint32) {
+		if len(unplaced) == 0 {
+			return
+		}
+		home := c.Wallet().Script()
+		if treasury > 0 && c.Deriver() != nil {
+			home = c.Deriver().Script(bitcoin.Place{Treasury: treasury})
+		}
+		if unplaced[string(home)] {
+			groups[string(home)] = string(c.Wallet().Script())
+			delete(unplaced, string(home))
+		}
+	}
+	for _, c := range append(slices.Clone(r.Listed), r.Charter) {
+		if c != r.Charter && c.Predecessor.Address != r.Charter.Address() {
+			continue
+		}
+		for treasury := range r.successors {
+			try(c, treasury)
+		}
+	}
+	for treasury := range books {
+		try(r.Charter, treasury)
+	}
+	return groups
 }
 
 func (r *run) readSuccessors(ctx context.Context) error {

@@ -10,6 +10,7 @@ import (
 	"quorate/client"
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
+	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
 	"quorate/internal/ops/audit"
 	"quorate/internal/server/api/wire"
@@ -253,5 +254,30 @@ func TestAnOperatorIsToldOfAStrayPaymentDespiteAGap(t *testing.T) {
 	from.SeesAll = true
 	if report, err := Run(t.Context(), from, nil, func(int64) {}); err != nil || report.Violations[audit.StrayPayment] != 1 {
 		t.Errorf("%+v, %v", report, err)
+	}
+}
+
+func (w *world) Settle(context.Context) (uint64, error) { return 0, nil }
+
+func TestAFurtherTreasurysSweepMustHaveArrived(t *testing.T) {
+	successor := *payee
+	successor.Predecessor.Address = group.Address()
+	for _, home := range [][]byte{successor.Deriver().Script(bitcoin.Place{Treasury: 1}), group.Deriver().Script(bitcoin.Place{Treasury: 2}), group.Wallet().Script()} {
+		w := trio{world: new(world)}
+		w.pay()
+		w.pay()
+		sweep := bitcoin.Template{Inputs: []bitcoin.Coin{{}}, Outputs: []bitcoin.Output{{Script: home, Amount: amount}}}
+		w.paid = append(w.paid, ledger.Transaction{Position: 3, Treasury: 1, Fee: fee, Raw: sweep.AppendUnsigned(nil)})
+		from := w.sources()
+		from.Ledger, from.Listed, from.Others = w, []*charter.Charter{&successor}, map[string]ledger.Node{string(successor.Wallet().Script()): w}
+		from.Treasuries = func(context.Context) (map[uint32][]string, error) {
+			return map[uint32][]string{1: {bitcoin.FormatAddress(group.Network, home)}}, nil
+		}
+		for _, lost := range []uint64{1, 0} {
+			if report, err := Run(t.Context(), from, nil, func(int64) {}); err != nil || report.Violations[audit.LostFunds] != lost || report.Passed() != (lost == 0) {
+				t.Errorf("want %d lost: %+v, %v", lost, report, err)
+			}
+			w.arrive(sweep.ID().String())
+		}
 	}
 }
