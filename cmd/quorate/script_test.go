@@ -84,16 +84,11 @@ func exits(ts *testscript.TestScript, _ bool, args []string) {
 }
 
 // givesup PATTERN PROGRAM ARGS... runs a program that must wait out its --timeout, exit with 3, and name the reason.
-// One that gives up before a signer has answered can't know the reason, so it runs again with more time.
 func givesUp(ts *testscript.TestScript, _ bool, args []string) {
-	reason := regexp.MustCompile(args[0])
-	for timeout := time.Second; timeout < time.Minute; timeout *= 2 {
-		exits(ts, false, slices.Concat([]string{"3"}, args[1:], []string{"--timeout", timeout.String()}))
-		if reason.MatchString(ts.ReadFile("stderr")) {
-			return
-		}
+	exits(ts, false, slices.Concat([]string{"3"}, args[1:], []string{"--timeout", "8s"}))
+	if !regexp.MustCompile(args[0]).MatchString(ts.ReadFile("stderr")) {
+		ts.Fatalf("it did not say %s", args[0])
 	}
-	ts.Fatalf("it never said %s", args[0])
 }
 
 // expand TEMPLATE FILE [NAME=VALUE...] sets the variables, and copies a file with all filled in.

@@ -8,7 +8,6 @@ import (
 	"os"
 	"strings"
 	"testing"
-	"time"
 
 	"quorate/client"
 )
@@ -182,15 +181,7 @@ func TestAnAuditWaitsForANodeThatIsOneBlockBehind(t *testing.T) {
 	w.must(w.chain.Isolate(w.ctx, w.chain.Nodes[2]))
 	w.mine(1)
 	w.reach("a", client.Confirmed)
-	// On a busy machine a short timeout ends before the audit has come to the node.
-	for timeout := 3 * time.Second; ; timeout *= 2 {
-		out, err := w.Run(w.ctx, "audit", "--timeout", timeout.String(), "--node", w.File(6, "signer.toml"))
-		if err != nil && strings.Contains(out, "no progress") {
-			break
-		} else if err == nil || timeout > 20*time.Second {
-			t.Fatalf("the audit gave %v:\n%s", err, out)
-		}
-	}
+	w.refuses("no progress", "audit", "--timeout", "8s", "--node", w.File(6, "signer.toml"))
 	w.must(w.chain.Join(w.ctx, w.chain.Nodes[2]))
 	w.as(6, "audit")
 }

@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"strings"
 	"testing"
 	"time"
 
@@ -80,13 +79,8 @@ func TestAPauseOutlastsTheCut(t *testing.T) {
 		g.Crash(old, func() { g.Pause(old) })
 		g.ReplaceLedger(present)
 		upgrade(g, g.All...)
-		g.Await("word of the pause", func() bool {
-			out, err := g.Run(present, g.Withdrawal("in-the-pause", 50_000, "--timeout", "3s")...)
-			if err == nil {
-				t.Fatalf("a paused group answered: %s", out)
-			}
-			return strings.Contains(err.Error(), "paused")
-		})
+		_, err := g.Run(present, g.Withdrawal("in-the-pause", 50_000, "--timeout", "8s")...)
+		wantError(t, err, "paused")
 		finish(g)
 	})
 }
