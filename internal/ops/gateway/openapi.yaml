@@ -144,7 +144,7 @@ paths:
                         limit: { type: integer, format: int64, description: The bound that its fees would get. }
                         allowed: { type: boolean, description: False if it would be answered with `fee_limit` or has a refusal. }
                         refusal: { type: string, description: "The code with which the policy would refuse it. Unless that is volume_limit, it has no fee." }
-                        uncounted: { type: boolean, description: "It uses no volume, being exempt or pending." }
+                        uncounted: { type: boolean, description: "Its amount uses no volume, being exempt or pending." }
                         short: { type: boolean, description: The funds don't cover it. }
         default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/balance:
@@ -360,7 +360,7 @@ components:
         group: { type: string, description: Its address. }
         fingerprint: { type: string, description: Of its charter. }
         cursor: { type: integer, format: int64, description: The group's latest. }
-        webhook_cursor: { type: integer, format: int64, description: The back end has taken every event up to here. }
+        webhook_cursor: { type: integer, format: int64, description: "The back end has taken every event up to here, except those of `unlisted` treasuries." }
         unlisted: { type: array, items: { type: integer }, description: "Treasuries whose webhooks wait: they lack the key under the name that it had, or the back end rejects their next one." }
     Webhook:
       type: object
