@@ -181,6 +181,8 @@ func (a *account) answer(reply *request.Answer, l *look, hash uint64, requester 
 // actOn applies a cancel or an approval to its request, and brings r up to date. A retry changes nothing.
 func (a *account) actOn(r *record, key [32]byte, w *request.Withdrawal) (why *request.Error) {
 	switch {
+	case w.Cancel && a.cancelsTooEarly(r):
+		return errUnresumed
 	case w.Cancel:
 		a.cancel(r)
 	case w.Approves != "":

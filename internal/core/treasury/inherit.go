@@ -18,8 +18,8 @@ import (
 )
 
 // A successor's first records are its predecessor's, under the same numbers, so one rule finds an id
-// whichever group recorded it. They have no template here and make no event, and the totals count only
-// those that are held.
+// whichever group recorded it. They have no template here and make no event but a cancel's, and the totals count only
+// those that were unpaid.
 
 // So many requests, or treasuries, are written at once.
 const inheritBatch, inheritedAccounts = 1 << 16, 1 << 10
@@ -168,6 +168,32 @@ func (a *account) inheritRecord(name string, r *request.Record) error {
 }
 
 func (a *account) inherited(r record) bool { return r.number <= a.charter.Predecessor.Requests }
+
+var errUnresumed = request.Errorf(request.CodePaused, "",
+	"the earlier group may still pay this id, until the operators have ruled that out and resumed this one; cancel it again then")
+
+// wasResumed reports whether the pause under which a successor begins has ever ended. Those who voted for that
+// have found that the predecessor can pay none of its unpaid ids.
+func (a *account) wasResumed() bool {
+	n, book := uint32(0), &a.rules
+	if a.charter.Predecessor.Treasuries > 0 {
+		n, book = charter.Group, a.roster.rules.Peek()
+	}
+	for place := uint64(0); book.Paused() && place < book.Changes(); place++ {
+		if a.records.store.Find(historyKey(n, place)) == nil {
+			continue
+		}
+		if m, _ := a.readHistory(n, place); m.Change.Action == charter.Resume && !m.Voided {
+			return true
+		}
+	}
+	return !book.Paused()
+}
+
+// cancelsTooEarly reports whether a cancel of r must wait for the first resume.
+func (a *account) cancelsTooEarly(r *record) bool {
+	return a.inherited(*r) && a.agreed.since(6) && a.status(*r) == request.Received && a.barsIDs() && !a.wasResumed()
+}
 
 func awaitedKey(n uint32) paged.Key { return ownKey(spaceRoster, partAwaited, n) }
 

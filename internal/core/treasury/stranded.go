@@ -11,7 +11,7 @@ func (t *Treasury) mendStranded() {
 	for range min(r.unmended, endingTurn) {
 		r.unmended--
 		a := t.wake(r.unmended)
-		a.sift([]reason{givenUp}, cancelled, a.stranded)
+		a.sift([]reason{givenUp}, cancelled, func(r *record) bool { return !a.inherited(*r) && a.stranded(r) })
 	}
 }
 
@@ -20,8 +20,10 @@ func (t *Treasury) mendStranded() {
 // A group's only treasury may have had a handover exported after its retirement, so its requests stay as they are
 // until someone cancels them.
 func (a *account) stranded(r *record) bool {
-	if !a.agreed.since(6) || a.inherited(*r) || a.roster.closed() {
+	if !a.agreed.since(6) || a.roster.closed() {
 		return false
+	} else if a.inherited(*r) {
+		return a.barsIDs() && !a.inDoubt(*r) && a.wasResumed()
 	}
 	return a.roster.count > 1 || a.retiredWithoutClose()
 }

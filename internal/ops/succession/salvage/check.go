@@ -138,7 +138,7 @@ func (c *checker) check(r *request.Record) (err error) {
 				c.planned[paymentOf(&own).Outpoint] = r.Number
 			}
 		}
-		if !leadsTo(&own, r) || c.inherited(r) && own.Refusal != r.Refusal {
+		if !leadsTo(&own, r) || c.inherited(r) && own.Refusal != r.Refusal && !cancelledSince(&own, r) {
 			return fmt.Errorf("it has %s's %q as %v, which differs from this data folder's %q, %v; "+
 				"if this folder has recorded more requests or payments than the one that was salvaged, salvage this one", r.Requester, r.ID, r.Status, own.ID, own.Status)
 		}
@@ -158,6 +158,11 @@ func (c *checker) check(r *request.Record) (err error) {
 		c.added[r.Number] = nameOf(r)
 	}
 	return nil
+}
+
+// cancelledSince reports whether the group can have cancelled an inherited request after the signer's state.
+func cancelledSince(own, r *request.Record) bool {
+	return own.Status == request.Received && r.Refusal == request.CodeCancelled
 }
 
 func paymentOf(r *request.Record) handover.Payment {

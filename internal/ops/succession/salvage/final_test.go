@@ -8,6 +8,7 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
 	"quorate/internal/ops/succession/salvage"
 )
 
@@ -63,5 +64,38 @@ func TestASuccessorLearnsOfPaymentsThatWereMinedAfterItsFounding(t *testing.T) {
 	g.Settle(5000)
 	for n := range uint32(3) {
 		next.wantSameIn(t, g, n, "late", 5000)
+	}
+}
+
+func TestAnUnpaidIDCanBeCancelledAtAResumedSuccessor(t *testing.T) {
+	for n := range uint32(2) {
+		g, all := newGroup(latest), uint32(0)
+		if n > 0 {
+			g.grow(1)
+			all = charter.Group
+		}
+		g.spendElsewhere(treasurytest.Payee, 6000)
+		g.spends[0].Treasury = n
+		next := g.succeed(t, g.original(), append(sentIn(n, 5000, "unpaid", "by a vote"), sentIn(n, 6000, "in doubt")...))
+		older := next.original()
+		next.vote(charter.Change{Action: charter.Pause, Treasury: all})
+		next.vote(charter.Change{Action: charter.Cancel, Treasury: n, Cancels: &charter.Selection{Requester: chartertest.RequesterName, IDs: []string{"by a vote", "in doubt"}}})
+		next.Send(request.Withdrawal{Treasury: n, ID: "unpaid", Cancel: true})
+		next.Step()
+		next.restart()
+		if err := next.checkAt(older, next.original(), nil); err != nil {
+			t.Errorf("a folder from before the cancels: %v", err)
+		}
+		wantAdvice(t, next.checkAt(next.original(), older, nil), "salvage this one")
+		for _, at := range []*group{next, next.succeed(t, next.original(), nil)} {
+			for _, id := range []string{"unpaid", "by a vote"} {
+				if r := at.recordIn(n, id); r.Refusal != request.CodeCancelled {
+					t.Errorf("in treasury %d: %+v", n, r)
+				}
+			}
+			if r := at.recordIn(n, "in doubt"); r.Ambiguous == nil {
+				t.Errorf("in treasury %d: %+v", n, r)
+			}
+		}
 	}
 }
