@@ -21,10 +21,6 @@ func TestTheHistoryDoesNotMisstateAnothersCancel(t *testing.T) {
 	knownScript(t, "others-cancel", "unexpected match for `every held request`")
 }
 
-func TestARedirectedSweepIsNoNewDeposit(t *testing.T) {
-	knownScript(t, "redirected-sweep", "unexpected match for `outside`")
-}
-
 func TestRootRestoresAFolderForItsOwner(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("it needs root")

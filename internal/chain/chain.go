@@ -21,8 +21,5 @@ func OpenShared(e directory.Endpoint, calls int) ledger.Node {
 
 // Watch returns a charter's ledger on a node.
 func Watch(node ledger.Node, c *charter.Charter) ledger.Ledger {
-	if predecessor, err := bitcoin.ParseAddress(c.Network, c.Predecessor.Address); err == nil {
-		return node.Watch(c.Wallet().Script(), predecessor)
-	}
-	return node.Watch(c.Wallet().Script())
+	return node.Watch(append([][]byte{c.Wallet().Script()}, c.Ancestors()...)...)
 }

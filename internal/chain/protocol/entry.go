@@ -57,7 +57,7 @@ func (e *Entry) Of(scripts ...[]byte) ledger.Entry {
 		d := ledger.Deposit{Treasury: at.Treasury, Index: at.Index, Hops: payer.Hops, Coins: e.Deposits[start:end:end]}
 		if payer.Group == string(scripts[0]) && payer.Treasury == at.Treasury {
 			d.From = ledger.Itself
-		} else if len(scripts) > 1 && payer.Group == string(scripts[1]) {
+		} else if slices.ContainsFunc(scripts[1:], func(earlier []byte) bool { return payer.Group == string(earlier) }) {
 			d.From = ledger.Predecessor
 		}
 		entry.Deposits = append(entry.Deposits, d)

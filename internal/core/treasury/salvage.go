@@ -125,7 +125,7 @@ func (r Remains) AddRequester(requester string) (err error) {
 // Header returns that of a handover with so many requests: the recorded ones, and then the forgotten.
 func (r Remains) Header(requests uint64) (h handover.Header, err error) {
 	defer paged.Catch(&err)
-	h = handover.Header{Fingerprint: r.t.charter.Fingerprint(), Address: r.t.charter.Address(), Requests: requests}
+	h = handover.Header{Fingerprint: r.t.charter.Fingerprint(), Address: r.t.charter.Address(), Requests: requests, Earlier: r.t.charter.Predecessor.Lineage()}
 	if r.treasuries > 1 {
 		h.Treasuries = r.treasuries
 	} else {

@@ -52,6 +52,7 @@ type predecessorTable struct {
 
 	Treasuries uint32  `toml:"treasuries,omitempty"`
 	Salvage    Salvage `toml:"salvage,omitempty"`
+	Earlier    string  `toml:"earlier,omitempty"`
 }
 
 type policyTable struct {
@@ -101,7 +102,7 @@ func Load(path string) (*Charter, error) {
 		c.Opening = Opening{f.Opening.Position, f.Opening.Digest}
 	}
 	if p := f.Predecessor; p != nil {
-		c.Predecessor = Predecessor{p.Address, p.Requests, p.Digest, p.Treasuries, p.Salvage}
+		c.Predecessor = Predecessor{p.Address, p.Requests, p.Digest, p.Treasuries, p.Salvage, p.Earlier}
 	}
 	if b := f.Bitcoin; b != nil {
 		if c.Chain = (Chain{b.StartHeight, b.StartHash, b.Confirmations, b.ClusterCount, b.ClusterVSize}); !c.OnBitcoin() {
@@ -149,7 +150,7 @@ func (c *Charter) Save(path string) error {
 		f.Bitcoin = &chainTable{b.StartHeight, b.StartHash, b.Confirmations, b.ClusterCount, b.ClusterVSize}
 	}
 	if p := c.Predecessor; c.IsSuccessor() {
-		f.Predecessor = &predecessorTable{p.Address, p.Requests, p.Digest, p.Treasuries, p.Salvage}
+		f.Predecessor = &predecessorTable{p.Address, p.Requests, p.Digest, p.Treasuries, p.Salvage, p.Earlier}
 	}
 	return tomlfile.Write(path, f)
 }

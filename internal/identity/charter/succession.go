@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"strings"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
@@ -22,6 +23,22 @@ type Predecessor struct {
 	// Treasuries is how many it hands over, or 0 if it had only one. The successor has them under the same numbers.
 	Treasuries uint32
 	Salvage    Salvage
+	// Earlier is the addresses of the groups before it, latest first and separated by spaces. Their sweeps may be
+	// redirected to this one, and bring no new money.
+	Earlier string
+}
+
+// Lineage returns the [Predecessor.Earlier] of the next group.
+func (p Predecessor) Lineage() string { return strings.TrimSpace(p.Address + " " + p.Earlier) }
+
+// Ancestors returns the scripts of the predecessor and of the groups before that.
+func (c *Charter) Ancestors() (scripts [][]byte) {
+	for address := range strings.FieldsSeq(c.Predecessor.Lineage()) {
+		if script, err := bitcoin.ParseAddress(c.Network, address); err == nil {
+			scripts = append(scripts, script)
+		}
+	}
+	return scripts
 }
 
 // Salvage says how the handover of a group that didn't close was made. It is empty if the group closed.
@@ -55,6 +72,9 @@ func (c *Charter) CheckSucceeds(old *Charter) error {
 }
 
 func (p Predecessor) append(dst []byte) []byte {
+	if p.Earlier != "" {
+		dst = codec.AppendBytes(codec.AppendBytes(dst, "earlier"), p.Earlier)
+	}
 	if p.Salvage != "" {
 		dst = codec.AppendBytes(codec.AppendBytes(dst, "salvage"), p.Salvage)
 	}
@@ -75,6 +95,11 @@ func (c *Charter) checkPredecessor() error {
 	}
 	if err := c.checkOther(c.Predecessor.Address); err != nil {
 		return badKey("predecessor", "%w", err)
+	}
+	if len(c.Ancestors()) != 1+len(strings.Fields(c.Predecessor.Earlier)) {
+		return badKey("predecessor.earlier", "must be addresses on %v, separated by spaces", c.Network)
+	} else if c.Predecessor.Earlier != "" && c.PlanVersion < FirstSalvagePlan {
+		return badKey("predecessor.earlier", "needs a plan_version of %d or later", FirstSalvagePlan)
 	}
 	switch s := c.Predecessor.Salvage; {
 	case s == "":

@@ -85,7 +85,11 @@ func (set Contents) Fits(r *request.Record) bool {
 
 // Export writes a closed group's handover. Enough signers vouch for every part of it to include an
 // honest one. It calls progress with the number of requests read so far.
-func Export(ctx context.Context, g Closing, to io.Writer, progress func(read int64)) (s Summary, err error) {
+func Export(ctx context.Context, g Closing, to io.Writer, progress func(read int64)) (Summary, error) {
+	return export(ctx, g, g.Charter().Predecessor.Lineage(), to, progress)
+}
+
+func export(ctx context.Context, g Closing, earlier string, to io.Writer, progress func(int64)) (s Summary, err error) {
 	c := g.Charter()
 	told, err := g.Handover(ctx)
 	switch {
@@ -96,7 +100,7 @@ func Export(ctx context.Context, g Closing, to io.Writer, progress func(read int
 	case told.Unsettled > 0 && told.Treasuries == 0:
 		return s, fmt.Errorf("%d admitted requests are not confirmed yet; 'quorate health' says if something holds them up", told.Unsettled)
 	}
-	header := handover.Header{Fingerprint: c.Fingerprint(), Address: c.Address(), Requests: told.Requests, Names: told.Names, Treasuries: told.Treasuries}
+	header := handover.Header{Fingerprint: c.Fingerprint(), Address: c.Address(), Requests: told.Requests, Names: told.Names, Treasuries: told.Treasuries, Earlier: earlier}
 	if header.Unassigned, err = readUnassigned(ctx, g); err != nil {
 		return s, err
 	}
@@ -163,7 +167,11 @@ func Check(ctx context.Context, g Closing, successor *charter.Charter, progress 
 	if err != nil {
 		return s, err
 	}
-	s, err = Export(ctx, g, io.Discard, progress)
+	earlier := g.Charter().Predecessor.Lineage()
+	if successor.PlanVersion < charter.FirstSalvagePlan { // an earlier release wrote its handover
+		earlier = ""
+	}
+	s, err = export(ctx, g, earlier, io.Discard, progress)
 	if err == nil && s.Predecessor != successor.Predecessor {
 		return s, fmt.Errorf("the charter begins with %d requests and the digest %x, but this group's handover has %d and %x: don't accept it",
 			successor.Predecessor.Requests, successor.Predecessor.Digest, s.Requests, s.Digest)

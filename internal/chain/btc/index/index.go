@@ -50,10 +50,10 @@ type Index struct {
 
 // group is what the index needs of a charter.
 type group struct {
-	deriver     *bitcoin.Deriver
-	script      []byte // of the charter's address
-	predecessor []byte // its script, if there is one
-	start       int64
+	deriver   *bitcoin.Deriver
+	script    []byte   // of the charter's address
+	ancestors [][]byte // their scripts
+	start     int64
 }
 
 // Head is how far an index has got.
@@ -69,8 +69,7 @@ type Head struct {
 
 // Open opens or makes a group's index in dir.
 func Open(fs vfs.FS, dir string, c *charter.Charter) (*Index, error) {
-	before, _ := bitcoin.ParseAddress(c.Network, c.Predecessor.Address) // it fails only if there is none
-	ix := &Index{fs: fs, dir: dir, group: group{c.Deriver(), c.Wallet().Script(), before, int64(c.Chain.StartHeight)}}
+	ix := &Index{fs: fs, dir: dir, group: group{c.Deriver(), c.Wallet().Script(), c.Ancestors(), int64(c.Chain.StartHeight)}}
 	if err := ix.Reopen(); err != nil {
 		return nil, errors.Join(fmt.Errorf("the index in %s: %w", dir, err), ix.Close())
 	}

@@ -1,6 +1,8 @@
 package index
 
 import (
+	"slices"
+
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"quorate/internal/core/ledger"
@@ -27,8 +29,8 @@ func (c *Coin) origin() ledger.Origin {
 	return ledger.Outside
 }
 
-// unlocksPredecessor has only the witness to go by, since that group's coins are older than the starting block.
+// unlocksPredecessor has only the witness to go by, since an earlier group's coins are older than the starting block.
 // A miner could imitate one, and so mislabel a deposit of its own money.
 func (s *step) unlocksPredecessor(in *wire.TxIn) bool {
-	return unlocks(in, s.predecessor)
+	return slices.ContainsFunc(s.ancestors, func(script []byte) bool { return unlocks(in, script) })
 }

@@ -40,7 +40,7 @@ func (s *step) scan(block *wire.MsgBlock) {
 		case spent.Amount > 0:
 			s.record(tx, spent)
 			s.receive(tx, treasuryAsPayer(spent.Treasury))
-		case s.predecessor != nil && slices.ContainsFunc(tx.TxIn, s.unlocksPredecessor):
+		case s.ancestors != nil && slices.ContainsFunc(tx.TxIn, s.unlocksPredecessor):
 			s.receive(tx, predecessor)
 		default:
 			s.receive(tx, stranger)

@@ -25,7 +25,7 @@ import (
 const Magic = "quorate handover "
 
 // Format 2 has [Header.Unassigned]. A file with none is in format 1, so that every release exports the same bytes.
-// Format 3 is that of several treasuries. Format 4 adds [Header.Salvage] and each payment's treasury.
+// Format 3 is that of several treasuries. Format 4 adds [Header.Salvage], [Header.Earlier] and each payment's treasury.
 const format1, format2, format3, format4 = Magic + "1\n", Magic + "2\n", Magic + "3\n", Magic + "4\n"
 
 const (
@@ -47,12 +47,13 @@ type Header struct {
 	// Unassigned is the payments for which a salvage could prove no id. The successor pays nothing that fits one.
 	Unassigned []Payment
 	Salvage    charter.Salvage
+	Earlier    string // as in [charter.Predecessor]
 }
 
 // NeedsSalvagePlan reports whether a successor must begin under [charter.FirstSalvagePlan] or later. An earlier
 // plan would overlook some of the header.
 func (h Header) NeedsSalvagePlan() bool {
-	return h.Salvage != "" || slices.ContainsFunc(h.Unassigned, func(p Payment) bool { return p.Treasury > 0 })
+	return h.Salvage != "" || h.Earlier != "" || slices.ContainsFunc(h.Unassigned, func(p Payment) bool { return p.Treasury > 0 })
 }
 
 // encode returns the earliest format that holds the header, and the header in that format.
@@ -61,6 +62,7 @@ func (h Header) encode() (format string, part []byte) {
 	switch {
 	case h.NeedsSalvagePlan():
 		format, part = format4, codec.AppendBytes(binary.AppendUvarint(AppendPayments(part, h.Unassigned), uint64(h.Treasuries)), h.Salvage)
+		part = codec.AppendBytes(part, h.Earlier)
 		for _, p := range h.Unassigned {
 			part = binary.AppendUvarint(part, uint64(p.Treasury))
 		}
@@ -86,7 +88,7 @@ func (h *Header) read(format string, part *codec.Reader) {
 		}
 	}
 	if format == format4 {
-		h.Salvage = charter.Salvage(part.Bytes(part.Len()))
+		h.Salvage, h.Earlier = charter.Salvage(part.Bytes(part.Len())), string(part.Bytes(part.Len()))
 		for i := range h.Unassigned {
 			h.Unassigned[i].Treasury = uint32(part.Int(int(max(h.Treasuries, 1) - 1)))
 		}
@@ -97,7 +99,7 @@ func (h *Header) read(format string, part *codec.Reader) {
 }
 
 func (h Header) predecessor(sum hash.Hash) charter.Predecessor {
-	return charter.Predecessor{Address: h.Address, Requests: h.Requests, Digest: [32]byte(sum.Sum(nil)), Treasuries: h.Treasuries, Salvage: h.Salvage}
+	return charter.Predecessor{Address: h.Address, Requests: h.Requests, Digest: [32]byte(sum.Sum(nil)), Treasuries: h.Treasuries, Salvage: h.Salvage, Earlier: h.Earlier}
 }
 
 // Writer writes a file. It keeps its first error for [Writer.Close].
