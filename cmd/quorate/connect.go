@@ -86,11 +86,18 @@ func (f *treasuryFlags) openLedger(ctx context.Context, addresses uint32) (ledge
 	if err != nil {
 		return nil, nil, err
 	}
-	node, explored, err := chain.Explore(ctx, t, own, f.number, addresses)
-	if explored != nil {
-		fmt.Fprintf(os.Stderr, "Searched %v. To look further, give --addresses.\n", explored)
+	node, searched, err := chain.Search(ctx, t, own, chain.Sought{Treasury: f.number, Least: addresses})
+	if searched != nil {
+		fmt.Fprintf(os.Stderr, "Searched %s. To look further, give --addresses.\n", describeSearch(searched, f.number))
 	}
 	return node, t.Charter, classify(err)
+}
+
+func describeSearch(searched ledger.Extent, treasury uint32) string {
+	if treasury == client.All {
+		return fmt.Sprintf("treasuries 0 to %d, each at least up to address %d", len(searched)-1, slices.Min(searched))
+	}
+	return fmt.Sprintf("treasury %d up to address %d", treasury, searched[treasury])
 }
 
 // clientFlags are the flags of every command that talks to a running group.

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/chain"
 	"quorate/internal/chain/btc/rpc"
 	"quorate/internal/core/ledger"
+	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
 	"quorate/internal/server/config"
@@ -77,7 +78,7 @@ func (n *ledgerNodes) search(ctx context.Context, address string, known ledger.E
 	if i < 0 {
 		return nil
 	}
-	node, searched, err := chain.Search(ctx, n.listed[i], n.bitcoin, known)
+	node, searched, err := chain.Search(ctx, n.listed[i], n.bitcoin, chain.Sought{Treasury: request.All, Known: known})
 	if err != nil {
 		return err
 	} else if searched != nil {

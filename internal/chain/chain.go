@@ -3,7 +3,6 @@
 package chain
 
 import (
-	"quorate/internal/base/bitcoin"
 	"quorate/internal/chain/remote"
 	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
