@@ -151,11 +151,11 @@ func chooseAssignments(ctx context.Context, s session, records *recordFlags, for
 	if err != nil {
 		return nil, err
 	}
-	return list, checkTags(ctx, s, doubts, list)
+	return list, checkTags(ctx, s, doubts, books, list)
 }
 
 // checkTags holds assignments against the salvaged group's transactions. Only its charter has the key of their tags.
-func checkTags(ctx context.Context, s session, doubts succession.Doubts, list []charter.Assignment) error {
+func checkTags(ctx context.Context, s session, doubts succession.Doubts, books []succession.Told, list []charter.Assignment) error {
 	before := s.Charter().Predecessor
 	if before.Salvage == "" {
 		return nil
@@ -173,7 +173,7 @@ func checkTags(ctx context.Context, s session, doubts succession.Doubts, list []
 	if err != nil {
 		return err
 	}
-	return salvage.CheckAssigned(ctx, node, nodes.listed[i].Charter, doubts, list)
+	return salvage.CheckAssigned(ctx, node, nodes.listed[i].Charter, doubts, books, list)
 }
 
 func printAssignments(list charter.Assignments) {

@@ -12,7 +12,6 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
-	"quorate/internal/lab/knownbug"
 )
 
 // sendApproved has a request pass its review under [reviewing].
@@ -86,7 +85,6 @@ func TestWhatPlan5GaveUpInAGroupOfOneCanBeCancelledUnlessThatClosed(t *testing.T
 }
 
 func TestWhatPlan5HandedOverUnpaidCanBeCancelledAtTheSuccessor(t *testing.T) {
-	knownbug.Expect(t, "not cancelled")
 	old := groupUnder(5, 1, reviewing(time.Hour))
 	sendApproved(old, 0, "held", 50_000)
 	w := succeed(t, old, 4)

@@ -22,7 +22,11 @@ func (s Rules) Creation(first uint32, policies []*charter.Policy) (*charter.Crea
 			return c, nil
 		}
 	}
-	if forgotten := len(s.Created) > 0 && s.Created[0].First > 1; first == 0 && forgotten {
+	remembered := s.Treasuries // a successor knows no creation of those that it inherited
+	if len(s.Created) > 0 {
+		remembered = s.Created[0].First
+	}
+	if first == 0 && remembered > 1 {
 		return nil, fmt.Errorf("the group no longer remembers whether it created these long ago; if they are new, add --first %d", s.Treasuries)
 	}
 	if first != 0 && first != s.Treasuries {

@@ -18,11 +18,11 @@ type Spends interface {
 }
 
 // CheckAssigned fails if a transaction's tag contradicts what operators say of its payments, which are among d's. A tag covers
-// all of a transaction's ids, so it can't judge a list that has only some. Nor can this judge an earlier group's than old.
-func CheckAssigned(ctx context.Context, node Spends, old *charter.Charter, d succession.Doubts, list []charter.Assignment) error {
-	names, owners, treasuries := map[uint64]name{}, map[bitcoin.Outpoint]uint64{}, uint32(1)
-	for i, r := range d.Requests {
-		names[r.Number] = nameOf(&d.Requests[i])
+// all of a transaction's ids, so the books must have each. This can't judge an earlier group's than old.
+func CheckAssigned(ctx context.Context, node Spends, old *charter.Charter, d succession.Doubts, books []succession.Told, list []charter.Assignment) error {
+	names, owners, treasuries := map[bitcoin.Outpoint]name{}, map[bitcoin.Outpoint]uint64{}, uint32(1)
+	for _, told := range books {
+		names[told.Outpoint] = name{told.Requester, told.ID}
 	}
 	for _, a := range list {
 		owners[a.Payment] = a.Request
@@ -53,7 +53,7 @@ func CheckAssigned(ctx context.Context, node Spends, old *charter.Charter, d suc
 	return nil
 }
 
-func (p *Payments) checkOwners(tx *transaction, owners map[bitcoin.Outpoint]uint64, names map[uint64]name) error {
+func (p *Payments) checkOwners(tx *transaction, owners map[bitcoin.Outpoint]uint64, names map[bitcoin.Outpoint]name) error {
 	if tx.tag == (shownTag{}) {
 		return nil
 	}
@@ -63,11 +63,13 @@ func (p *Payments) checkOwners(tx *transaction, owners map[bitcoin.Outpoint]uint
 		at := bitcoin.Outpoint{TxID: tx.id, Index: uint32(vout)}
 		if number, listed := owners[at]; listed && number == 0 {
 			return fmt.Errorf("%s can't be called foreign: its transaction has a tag, as a request's payment has", at.Text())
-		} else if listed {
-			ids = append(ids, names[number])
+		} else if id, told := names[at]; told {
+			ids = append(ids, id)
 		}
 	}
-	if len(ids) == len(payees) && !slices.Contains(p.tagsOf(ids...), tx.tag) {
+	if len(ids) < len(payees) {
+		return fmt.Errorf("the records have the ids of only %d of the %d payments in transaction %v, and its tag can prove only all together", len(ids), len(payees), tx.id)
+	} else if !slices.Contains(p.tagsOf(ids...), tx.tag) {
 		return fmt.Errorf("the records give transaction %v to other ids than its tag shows", tx.id)
 	}
 	return nil

@@ -37,9 +37,17 @@ func TestNoAssignmentContradictsATag(t *testing.T) {
 	}{
 		"the truth":            {[]charter.Assignment{{Payment: may, Request: 1}, {Payment: june, Request: 2}, {Payment: theft}}, true},
 		"swapped ids":          {[]charter.Assignment{{Payment: may, Request: 2}, {Payment: june, Request: 1}}, false},
+		"a wrong part":         {[]charter.Assignment{{Payment: may, Request: 2}}, false},
 		"a payee as a foreign": {[]charter.Assignment{{Payment: june}}, false},
 	} {
-		if err := salvage.CheckAssigned(t.Context(), g, g.Group.Charter, d, test.list); (err == nil) != test.sound {
+		var books []succession.Told
+		for _, a := range test.list {
+			if a.Request > 0 {
+				r := d.Requests[a.Request-1]
+				books = append(books, succession.Told{Requester: r.Requester, ID: r.ID, Outpoint: a.Payment})
+			}
+		}
+		if err := salvage.CheckAssigned(t.Context(), g, g.Group.Charter, d, books, test.list); (err == nil) != test.sound {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
