@@ -17,7 +17,7 @@ func TestTheLedgerCommandsFindWhatVotesAdded(t *testing.T) {
 	w := start(t)
 	w.watch(0, 60_000)
 	w.enact(charter.Change{Action: charter.Create, Treasury: charter.Group, Creates: charter.NewCreation(1, []*charter.Policy{&w.Charter.Policy})})
-	w.deposit(wire.NewTxOut(coin, w.Script(0, 9000)), wire.NewTxOut(coin, w.Script(0, 17_000)), wire.NewTxOut(coin, w.Script(0, 60_000)), wire.NewTxOut(coin, w.Script(1, 50)))
+	w.deposit(wire.NewTxOut(coin, w.Script(0, 9000)), wire.NewTxOut(coin, w.Script(0, 17_000)), wire.NewTxOut(coin, w.Script(0, 60_000)), wire.NewTxOut(coin, w.Script(1, 50)), wire.NewTxOut(coin, w.Script(1, 500)))
 	w.useSecond()
 	w.must(w.AwaitBalance(w.ctx, coin))
 	w.pay("a")
@@ -31,6 +31,7 @@ func TestTheLedgerCommandsFindWhatVotesAdded(t *testing.T) {
 		{"deposits", "Searched treasury 0 up to address 28000"},
 		{"deposits --addresses 60000", "address 60000 of treasury 0"},
 		{"deposits --treasury main.all", "address 50 of treasury 1"},
+		{"deposits --treasury main.all", "address 500 of treasury 1"},
 		{"transaction --treasury main.1 " + txid, "from    treasury 1"},
 	} {
 		if out := w.run(ledger(asked[0])...); !strings.Contains(out, asked[1]) {
