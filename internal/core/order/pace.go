@@ -177,8 +177,15 @@ func (p *pacer) paced() time.Time {
 	return later(at, p.lastAt.Add(p.TransitTime()*7/8))
 }
 
-// awaited returns the peers whose block of the top round is still worth waiting for.
+// awaited returns the peers whose block of the top round is still worth waiting for. Peers count a linger
+// into their round time, and so into their own lingers: waits that are always in vain would lengthen each other.
 func (p *pacer) awaited() Set {
+	// Those who have gone on have skipped the top round, if their block of it isn't here. And they support
+	// no block that isn't, so once a quorum can't do without them, no such block can be certified.
+	goneOn := p.peek(p.top + 1).authors
+	if goneOn.Len() > p.group.absentees() {
+		return 0
+	}
 	expected := p.timely
 	if p.lag() > 0 {
 		for peer, at := range p.heardAt { // but a dead one would cost the whole linger
@@ -187,7 +194,7 @@ func (p *pacer) awaited() Set {
 			}
 		}
 	}
-	return expected.Without(p.self) &^ p.peek(p.top).authors
+	return expected.Without(p.self) &^ p.peek(p.top).authors &^ goneOn
 }
 
 // stuck reports whether v may be what the rounds stand still for. Liars can't stop them while a quorum is connected.

@@ -21,3 +21,19 @@ func TestOnlyAnOutageResetsTheLinger(t *testing.T) {
 		}
 	}
 }
+
+func TestNobodyLingersForABlockThatCannotCount(t *testing.T) {
+	for name, c := range map[string]struct{ goneOn, want Set }{
+		"nobody has gone on":           {0, Set(0).With(5).With(6)},
+		"one has skipped the round":    {Set(0).With(5), Set(0).With(6)},
+		"five could still support one": {Set(0).With(1).With(2), Set(0).With(5).With(6)},
+		"only four could":              {Set(0).With(1).With(2).With(3), 0},
+	} {
+		g, keys := testGroup(7, 5, 64)
+		o := New(g, 0, keys[0], Genesis())
+		o.top, o.round(1).authors, o.round(2).authors = 1, Everyone(5), c.goneOn
+		if got := o.pacer.awaited(); got != c.want {
+			t.Errorf("%s: the signer awaits %07b, not %07b", name, got, c.want)
+		}
+	}
+}

@@ -46,9 +46,9 @@ func newFarApart(t *testing.T, seed uint64) *farApart {
 }
 
 // sever cuts links that are written as "0>1" for one way, or "0-1" for both.
-func (g *farApart) sever(pattern string) (repair func()) {
+func (c *calm) sever(pattern string) (repair func()) {
 	cuts := strings.Fields(pattern)
-	return g.cut(func(from, to int) bool {
+	return c.cut(func(from, to int) bool {
 		return slices.ContainsFunc([]string{"%d>%d", "%d-%d", "%[2]d-%[1]d"}, func(form string) bool {
 			return slices.Contains(cuts, fmt.Sprintf(form, from, to))
 		})
