@@ -12,7 +12,7 @@ import (
 // Peers can accept a block only with its whole unsettled history, and any of that may be a twin to
 // them. So a signer lets no author put more than an allowance into the history of its blocks, until
 // the order has settled some. A punctual block by an author without recent twins is free, which
-// leaves an honest group unhindered.
+// leaves an honest group unhindered. That ends while the author is [proposer.overdrawn].
 const (
 	// allowance is in bytes of memory. It holds the largest block, and what two liars can make of it
 	// until their places are settled fits a budget.
@@ -67,6 +67,7 @@ type choice struct {
 	reached  []*vertex // their history, as far as it is not linked yet
 	stamp    uint64    // the visit that marks reached
 	used     []int     // by author: of its allowance
+	barred   Set       // see [proposer.overdrawn]
 	strained bool      // the quorum took more than an allowance
 }
 
@@ -77,6 +78,25 @@ func (p *proposer) burden(v *vertex) int {
 		return v.budgetCost()
 	}
 	return v.weight()
+}
+
+// overdrawn returns the peers that have more than an allowance in this signer's history which the epochs of its own
+// rounds have left out. Blocks that are punctual only here are late for everyone else. If they stayed free, this signer's
+// history would grow faster than its peers take it in. Nobody is overdrawn while the order is stuck, since only an epoch would end that.
+func (p *proposer) overdrawn() (s Set) {
+	if p.top > p.next+usualLag {
+		return 0
+	}
+	leftOut := make([]int, p.group.size())
+	p.steps += len(p.loose)
+	for _, v := range p.loose {
+		if v.free && v.Round < p.next {
+			if leftOut[v.Author] += v.weight(); leftOut[v.Author] > allowance {
+				s = s.With(v.Author)
+			}
+		}
+	}
+	return s.Without(p.self)
 }
 
 // crowded reports whether the allowances could matter.
@@ -96,7 +116,7 @@ func (p *proposer) crowded() bool {
 // place, and walks in vain a few times for each author at most.
 func (p *proposer) chooseParents(r uint64) *choice {
 	p.visit++
-	c := &choice{proposer: p, round: r, stamp: p.visit, used: make([]int, p.group.size())}
+	c := &choice{proposer: p, round: r, stamp: p.visit, used: make([]int, p.group.size()), barred: p.overdrawn()}
 	var late []*vertex
 	p.steps += len(p.loose)
 	for _, v := range p.loose {
@@ -179,8 +199,9 @@ func (c *choice) reach(v *vertex, regardless bool) bool {
 	v.visit, c.reached = c.stamp, append(c.reached, v)
 	c.steps += len(v.parents)
 	cost := c.cost(v)
-	// The first block always fits, whatever its size.
-	if c.used[v.Author] += cost; cost > 0 && c.used[v.Author] > max(allowance, cost) && !regardless {
+	c.used[v.Author] += cost
+	exceeds := cost > 0 && c.used[v.Author] > max(allowance, cost) // the first block fits, whatever its size
+	if (exceeds || c.barred.Has(v.Author)) && !regardless {
 		return false
 	}
 	return !slices.ContainsFunc(v.parents, func(p *vertex) bool { return !c.reach(p, regardless) })

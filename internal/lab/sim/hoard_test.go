@@ -172,11 +172,10 @@ func TestASignerThatAloneGetsALiarsSmallBlocksIsNotLeftOut(t *testing.T) {
 	favourOneSigner(t, false)
 }
 
-// The liar's chain grows faster than the others' allowances take it in, and each of signer 0's blocks rests on all of it.
-// So they are ordered ever later, until that is the whole depth.
+// The liar's chain grows faster than the others' allowances take it in, so signer 0 must stop building on it.
+// Otherwise its blocks are ordered ever later, until that is the whole depth.
 func TestASignerThatAloneGetsALiarsLargeBlocksIsNotLeftOut(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `its request is unpaid \(<nil>\)`)
 	favourOneSigner(t, true)
 }
 
