@@ -29,6 +29,7 @@ const (
 	spaceTxID                      // txid: position, place in the entry
 	spaceUnwatched                 // scriptHash of an address that was spent from while it was not watched: nothing
 	spaceScript                    // scriptStart: Owner, scriptRest
+	spaceStamp                     // the number of a step: nothing
 )
 
 // scriptHash is what a P2WSH output pays. A payer needs no script for it, so only the whole of it names an address.

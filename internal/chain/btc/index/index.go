@@ -46,6 +46,7 @@ type Index struct {
 	lock    io.Closer
 	failure func() error // see [store.Shield]
 	head    Head
+	steps   uint64 // see stamps.go
 }
 
 // group is what the index needs of a charter.
@@ -110,8 +111,12 @@ func (ix *Index) open(afresh bool) (err error) {
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // nearly every look-up is of a stranger's coin or script
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	ix.failure, ix.head = store.Shield(options, ix.fs), Head{Height: ix.start - 1}
-	if ix.db, err = pebble.Open(ix.dir, options); err == nil {
-		_, err = get(ix.db, headKey, ix.head.read)
+	if ix.db, err = pebble.Open(ix.dir, options); err != nil {
+		return ix.blame(err)
+	}
+	hasHead, err := get(ix.db, headKey, ix.head.read)
+	if err == nil {
+		ix.steps, err = countSteps(ix.db, hasHead)
 	}
 	return ix.blame(err)
 }

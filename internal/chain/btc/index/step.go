@@ -34,11 +34,12 @@ func (ix *Index) write(basis Basis, fill func(*step)) error {
 	if fill(s); s.outgrown {
 		return errors.Join(ErrOutgrown, s.batch.Close())
 	}
+	s.set(stampKey(ix.steps), nil)
 	if s.set(headKey, s.encode()); s.err == nil {
 		s.err = s.batch.Commit(pebble.NoSync)
 	}
 	if s.err = ix.blame(s.err); s.err == nil {
-		ix.head = s.Head
+		ix.head, ix.steps = s.Head, ix.steps+1
 	}
 	return errors.Join(s.err, s.batch.Close())
 }
