@@ -232,12 +232,20 @@ func (a *account) charged(number uint64) (sum bitcoin.Amount) {
 	return sum
 }
 
+// keepsBound reports whether a held request's fees were judged when it arrived. It is then paid as any other whose
+// fees have risen since: at the highest rate that its bound covers.
+func (a *account) keepsBound(r *record) bool { return !a.agreed.since(6) || !r.marked(markReviewed) }
+
 // renewedBill is the bill that a held request would have if it were released now: a new one's, less what it has spent.
 func (a *account) renewedBill(r *record) bill {
 	if !a.agreed.since(6) || r.allowance() == 0 {
 		return a.billOf(r)
 	}
 	b := a.newBill(r.withdrawal())
-	b.allowance = max(b.allowance-a.charged(r.number), 1)
+	if a.keepsBound(r) { // but for a vote that raised the policy's
+		b.allowance = max(a.rules.Policy().FeeBound().Of(r.amount)-a.charged(r.number), r.allowance())
+	} else {
+		b.allowance = max(b.allowance-a.charged(r.number), 1)
+	}
 	return b
 }

@@ -42,7 +42,7 @@ func (a *account) heldCandidate(r *record) candidate {
 func (a *account) lackOf(c *candidate) (reason, guard) {
 	rate, number := a.rate, a.records.count+1
 	switch {
-	case c.held != nil && !a.agreed.since(6):
+	case c.held != nil && a.keepsBound(c.held):
 		rate = relayRate
 	case !a.affordable(c.bill, 0, a.wantedRate()):
 		return forFees, guard{}

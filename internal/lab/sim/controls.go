@@ -222,8 +222,8 @@ func (p *process) noteHeldByReview(t *treasury.Treasury) {
 }
 
 // mayCancelAsHeld reports whether a close, or a vote to cancel all that is held, can have taken a request.
-func (w *world) mayCancelAsHeld(r *withdrawal) bool {
-	if w.closes() && w.rules().Closed && !r.endedOpen && (len(r.pauses) > 0 || r.seen.held) {
+func (w *world) mayCancelAsHeld(teller *treasury.Treasury, r *withdrawal) bool {
+	if w.closes() && teller != nil && teller.Closed() && !r.endedOpen && (len(r.pauses) > 0 || r.seen.held) {
 		return true
 	}
 	votes := w.clients.cancelled
