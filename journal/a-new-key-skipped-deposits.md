@@ -6,7 +6,9 @@
 
 **Cause.** A treasury that the cursor has never seen began at the cursor. That is right under one key, since signers end a stream as soon as the key's listings change. But the cursor did not say under whose listings it had moved.
 
-**Fix.** It names the key, and the event at which the back end began. Under another key, or an unknown one as in a file of 0.5.0, each unseen treasury begins there.
+**Fix.** It names the key, and the event at which the back end began. Under another key, each unseen treasury begins there.
+
+**A wrong guess.** At first a file of 0.5.0 was taken to have begun at 0. A tester of the change showed that this posts deposits from before `--webhook-after`, and that 0 can have expired. Such a file now begins where it stands (`TestACursorOf050GoesBackForNoTreasury`).
 
 **Elsewhere.** The clients leave their cursors to the caller. The manual now says that one for all treasuries holds only for its key.
 

@@ -95,6 +95,16 @@ func TestATreasuryThatListedOnlyTheNextKeyLosesNoWebhook(t *testing.T) {
 	b.wantDeposits(1001, 1002, 1003)
 }
 
+func TestACursorOf050GoesBackForNoTreasury(t *testing.T) {
+	w := newWorld(t)
+	b, state := w.backEnd(), openState(t)
+	stored := fmt.Sprintf(`{"fingerprint":"%x","treasury":"all","cursor":20,"followed":[1]}`, w.group.Charter().Fingerprint())
+	w.must(replace(state.Path(CursorFile), []byte(stored)))
+	b.follow(state, client.All, 0, 0)
+	w.group.DepositTo(0, 0, 1, 1001)
+	b.wantDeposits(1001)
+}
+
 func TestAnOperatorsKeyThatIsARequestersTooLosesNoWebhook(t *testing.T) {
 	w := newWorld(t)
 	w.key = w.group.Secrets.Keys[0].Identity

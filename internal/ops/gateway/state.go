@@ -136,6 +136,9 @@ func (s *State) Cursor(c *client.Client, first uint64) (*Cursor, error) {
 		return nil, fmt.Errorf("%s follows treasury %s of the group %.16s, and not treasury %s of %.16s: give this gateway its own --state",
 			fresh.path, stored.Treasury, stored.Fingerprint, fresh.Treasury, fresh.Fingerprint)
 	}
+	if stored.Key == "" { // nothing says where such a file began, and earlier events may be gone
+		stored.First = stored.At
+	}
 	return stored, nil
 }
 
