@@ -86,6 +86,8 @@ func reconcileLive(ctx context.Context, s session, export io.Writer) (_ live.Rep
 		return live.Report{}, err
 	}
 	defer nodes.close()
+	ctx, alive, stop := s.patient(ctx)
+	defer stop()
 	sources := live.Sources{Charter: s.Charter(), Ledger: nodes.own, Others: nodes.others, Treasuries: s.audited}
 	for _, t := range nodes.listed[1:] {
 		sources.Listed = append(sources.Listed, t.Charter)
@@ -97,24 +99,19 @@ func reconcileLive(ctx context.Context, s session, export io.Writer) (_ live.Rep
 		one.Client = s.Treasury(treasury)
 		page, err := one.List(ctx, q)
 		if err == nil && slices.ContainsFunc(page.Results, func(r client.Result) bool { return r.Status == client.Confirmed }) {
-			err = one.awaitNode(ctx, nodes.own)
+			err = one.awaitNode(ctx, nodes.own, alive)
 		}
 		return page, err
 	}
 	sources.Deposits = func(ctx context.Context, treasury uint32, after uint64) (client.Deposits, error) {
 		return s.Treasury(treasury).Deposits(ctx, after, wire.MaxPage)
 	}
-	ctx, alive, stop := s.patient(ctx)
-	defer stop()
 	defer func() {
 		if errors.Is(err, context.Canceled) && ctx.Err() != nil { // most calls don't say why
 			err = context.Cause(ctx)
 		}
 	}()
-	if err := s.watchAll(ctx, nodes.own); err != nil {
-		return live.Report{}, err
-	}
-	if err := s.awaitNode(ctx, nodes.own); err != nil { // for the deposits
+	if err := s.scanChain(ctx, nodes.own, alive); err != nil {
 		return live.Report{}, err
 	}
 	show, finish := newProgress("transactions and requests read", -1)

@@ -1,16 +1,19 @@
 package bitcoin
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"quorate/client"
 	"quorate/internal/identity/charter"
+	"quorate/internal/lab/regtest"
 )
 
 func TestTheLedgerCommandsFindWhatVotesAdded(t *testing.T) {
@@ -74,4 +77,27 @@ func TestACursorOfTheLedgersDepositsSkipsNoneOnceItsCacheIsRebuilt(t *testing.T)
 	}
 	w.must(os.RemoveAll(filepath.Join(w.Dir, ".cache")))
 	w.refuses("list from 0", deposits("--after", cursor)...)
+}
+
+func TestAnAuditKnowsTheAddressesThatCameWhileItWaited(t *testing.T) {
+	w := start(t)
+	w.must(w.chain.Isolate(w.ctx, w.chain.Nodes[2]))
+	w.pay("a")
+	cache := filepath.Join(w.Dir, ".cache")
+	w.must(os.RemoveAll(cache))
+	verdict := make(chan error, 1)
+	go func(g *regtest.Group) {
+		out, err := g.Run(w.ctx, "audit", "--timeout", "5m", "--treasury", "main.all", "--key", g.File(6, "signer.key"), "--node", g.File(6, "signer.toml"))
+		if err != nil {
+			err = fmt.Errorf("%w: %s", err, out)
+		}
+		verdict <- err
+	}(w.Group)
+	for _, err := os.Stat(cache); err != nil && len(verdict) == 0; _, err = os.Stat(cache) { // until its scan begins
+		time.Sleep(10 * time.Millisecond)
+	}
+	w.fundSecond()
+	w.pay("b")
+	w.must(w.chain.Join(w.ctx, w.chain.Nodes[2]))
+	w.must(<-verdict)
 }

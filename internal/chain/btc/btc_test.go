@@ -353,8 +353,13 @@ func TestReachingAHeightAgainListsNoMempool(t *testing.T) {
 	s.Close()
 	s.cfg.Paced = false
 	s.open()
+	moved := 0
+	must(t, s.Reach(t.Context(), 10, func() { moved++ }))
+	if moved == 0 {
+		t.Error("the scan did not count as progress")
+	}
 	for range calls {
-		must(t, s.Reach(t.Context(), 10))
+		must(t, s.Reach(t.Context(), 10, func() {}))
 	}
 	s.node.change(func() {
 		if s.node.listings >= calls { // the poller also lists it by the clock

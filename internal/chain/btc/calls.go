@@ -58,9 +58,16 @@ func (n *Node) Settle(ctx context.Context) (uint64, error) {
 	return v.head.Position, err
 }
 
-// Reach returns once the block at a height is confirmed at this node.
-func (n *Node) Reach(ctx context.Context, height uint64) error {
-	reached := func(v *view) bool { return v.head.Height >= int64(height) }
+// Reach returns once the block at a height is confirmed at this node. It calls progress whenever the scan has moved.
+func (n *Node) Reach(ctx context.Context, height uint64, progress func()) error {
+	scanned := n.latest().head.Height
+	reached := func(v *view) bool {
+		if v.head.Height != scanned {
+			progress()
+		}
+		scanned = v.head.Height
+		return scanned >= int64(height)
+	}
 	if v := n.latest(); v.err == nil && reached(v) {
 		return nil
 	}

@@ -21,11 +21,30 @@ func (c *Charter) Bound() bool { return c.PlanVersion >= firstBound }
 // trial is then worth nothing in production. It never changes, since a block's validity depends on it.
 func (c *Charter) Audience() string { return c.audience }
 
-// Audiences returns all that signers accept, [Charter.Audience] first. Regtest's coins are worth nothing, so
+// Audiences returns all that are valid in a block, [Charter.Audience] first. Regtest's coins are worth nothing, so
 // there the address alone will do too, which is what earlier releases' clients sign for.
 func (c *Charter) Audiences() []string {
 	if c.Bound() && c.Network == bitcoin.Regtest {
 		return []string{c.audience, c.address}
+	}
+	return []string{c.audience}
+}
+
+// Strict returns a copy under which a caller must name the charter on regtest too. It is one signer's choice, and
+// changes nothing that signers must agree on.
+func (c *Charter) Strict() *Charter {
+	strict := *c
+	strict.strict = true
+	return &strict
+}
+
+// TakesAddress reports whether a caller may name the group by its address alone.
+func (c *Charter) TakesAddress() bool { return c.Network == bitcoin.Regtest && !c.strict }
+
+// CallAudiences is [Charter.Audiences] for a batch that a caller brings.
+func (c *Charter) CallAudiences() []string {
+	if c.TakesAddress() {
+		return c.Audiences()
 	}
 	return []string{c.audience}
 }
@@ -48,7 +67,7 @@ func (c *Charter) ReadAudience() string {
 
 // ReadAudiences is [Charter.Audiences] for read credentials.
 func (c *Charter) ReadAudiences() []string {
-	if c.Network == bitcoin.Regtest {
+	if c.TakesAddress() {
 		return []string{c.ReadAudience(), c.address}
 	}
 	return []string{c.ReadAudience()}
@@ -56,7 +75,7 @@ func (c *Charter) ReadAudiences() []string {
 
 // ReadingAdvice returns what to add to the error for a credential's bad signature.
 func (c *Charter) ReadingAdvice() string {
-	if !c.NeedsTag() {
+	if c.Bound() || c.TakesAddress() {
 		return c.SigningAdvice()
 	}
 	return "; this group takes no credential for its address alone: upgrade a client or command line of 0.3.0 or earlier, " +
@@ -65,7 +84,7 @@ func (c *Charter) ReadingAdvice() string {
 
 // SigningAdvice returns what to add to the error for a requester's bad signature.
 func (c *Charter) SigningAdvice() string {
-	if slices.Contains(c.Audiences(), c.address) {
+	if slices.Contains(c.CallAudiences(), c.address) {
 		return ""
 	}
 	return "; this group takes no signature for its address alone: upgrade a client of 0.2.0 or earlier, " +

@@ -1,6 +1,8 @@
 package api_test
 
 import (
+	"bytes"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -8,6 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 	"quorate/internal/lab/knownbug"
 	"quorate/internal/server/api"
@@ -15,7 +19,8 @@ import (
 	"quorate/internal/server/api/wire"
 )
 
-// The oldest clients sign for the address alone, which two charters on the same keys share.
+// The oldest clients sign for the address alone, which two charters on the same keys share. Hosts whose
+// keys were copied before either ran know of no other charter, so neither is strict.
 func TestACredentialHoldsInOnlyOneOfTwoRegtestGroups(t *testing.T) {
 	knownbug.Expect(t, "both groups accept one credential")
 	a, b := apitest.New(30), apitest.New(30, func(c *charter.Charter) { c.Policy.MinAmount = 1000 })
@@ -30,5 +35,27 @@ func TestACredentialHoldsInOnlyOneOfTwoRegtestGroups(t *testing.T) {
 	}
 	if accepts(a) && accepts(b) {
 		t.Error("both groups accept one credential")
+	}
+}
+
+type strict struct{ api.Group }
+
+func (g strict) Charter() *charter.Charter { return g.Group.Charter().Strict() }
+
+func TestAStrictSignerTakesNoBatchForTheAddressAlone(t *testing.T) {
+	for _, version := range []int{1, treasury.Version} {
+		g := apitest.New(30, func(c *charter.Charter) { c.PlanVersion = version })
+		c, key := g.Charter(), g.Secrets.Requester
+		status := func(at api.Group, audience string, body []byte) int {
+			r, w := httptest.NewRequest(http.MethodPost, wire.Prefix+c.Address()+"/withdrawals", bytes.NewReader(body)), httptest.NewRecorder()
+			r.Header.Set(wire.HeaderKey, fmt.Sprintf("%x", key.Public()))
+			r.Header.Set(wire.HeaderSignature, fmt.Sprintf("%x", request.Sign(key, audience, body)))
+			api.Handler(func(string) (api.Group, bool) { return at, true }).ServeHTTP(w, r)
+			return w.Code
+		}
+		body := fmt.Appendf(nil, `{"withdrawals":[{"id":"a","address":%q,"amount":1000}]}`, c.Address())
+		require.Equal(t, http.StatusUnauthorized, status(strict{g}, c.Address(), body))
+		require.Equal(t, http.StatusOK, status(g, c.Address(), body))
+		require.Equal(t, http.StatusOK, status(strict{g}, c.Audience(), request.AppendTag(body, c.Fingerprint())))
 	}
 }

@@ -281,3 +281,13 @@ func TestAFurtherTreasurysSweepMustHaveArrived(t *testing.T) {
 		}
 	}
 }
+
+func TestAPaymentOfAnInheritedRequestIsAStray(t *testing.T) {
+	w := new(world)
+	w.list(client.Confirmed, w.pay())
+	from := w.sources()
+	from.Charter.Predecessor = charter.Predecessor{Address: payee.Address(), Requests: 1}
+	if report, err := Run(t.Context(), from, nil, func(int64) {}); err != nil || report.Violations[audit.StrayPayment] != 1 {
+		t.Errorf("%+v, %v", report, err)
+	}
+}
