@@ -8,7 +8,7 @@
 | A successor with deposit addresses could not be founded anew. | Since swaps were unsigned, the node refused them all once it watched addresses. |
 | In 2-of-7 with two signers down, no new address was watched. | The node wanted n − m + 1 keys, which is 6. In 6-of-7 that is 2, though four may lie. |
 
-**Fix.** An unsigned call writes only the first note. Each signer that has a history signs a claim when it starts. The node stores those, and follows the charter's `WeakQuorum`, which now also counts for ranges. That is more than may lie, and no more than a quorum or a salvage has. `init --other-group-ended` stores the old holder in the new folder, and a note that members have confirmed yields only to claims that name it. The node then stops watching the old charter's addresses.
+**Fix.** An unsigned call writes only the first note. Each signer that has a history signs a claim when it starts. The node stores those, and follows the charter's `WeakQuorum`, which now also counts for ranges. That is more than may lie, and no more than a quorum or a salvage has. `init --other-group-ended` stores the old holder in the new folder, and a note that members have confirmed yields to claims that name it, or [to a quorum](abandoned-claims.md). The node then stops watching the old charter's addresses.
 
 | option | outcome |
 |---|---|
@@ -25,4 +25,4 @@ My first version let the new signers follow the feed while the old addresses wer
 
 **Still open.** A charter with a coin at a further address can't be replaced, and a stranger who knows one can pay it. Hiding that coin would take a feed, totals and books for each charter. A stranger can also write the first note on an address that nobody has founded. The founding then needs `--other-group-ended`, and its signers end that note for good. If a replaced charter is itself founded again, the signers that had replaced it could do so once more.
 
-**Tests.** `TestACallerWithNoKeyCannotReplaceAHolder`, `TestMembersReplaceAFirmHolderOnlyByNamingIt`, `TestAGroupWithDepositAddressesCanBeFoundedAnew`, `TestNoCharterIsShownAnothersDeposits`, `TestAQuorumOfAnyThresholdGetsAddressesWatched`, and `TestOneCharterHoldsAnAddress` with real processes.
+**Tests.** `TestACallerWithNoKeyCannotReplaceAHolder`, `TestFewMembersReplaceAFirmHolderOnlyByNamingIt`, `TestAGroupWithDepositAddressesCanBeFoundedAnew`, `TestNoCharterIsShownAnothersDeposits`, `TestAQuorumOfAnyThresholdGetsAddressesWatched`, and `TestOneCharterHoldsAnAddress` with real processes.

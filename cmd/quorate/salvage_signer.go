@@ -186,7 +186,7 @@ func (f *stoppedSigner) vouch(ctx context.Context, node ledger.Node, ranges []le
 	if err != nil && errors.Is(waiting.Err(), context.DeadlineExceeded) {
 		return fmt.Errorf("the ledger has not shown that it watches all of the group's addresses, so their coins could be left behind. "+
 			"It takes them from %d operators at once: have so many run this command together, with --wait 10m. "+
-			"If their folders differ, all give the same --treasuries, and --addresses all/N with more than any policy had", c.Size()-c.Threshold+1)
+			"If their folders differ, all give the same --treasuries, and --addresses all/N with more than any policy had", c.WeakQuorum())
 	}
 	return err
 }

@@ -4,18 +4,26 @@ package node
 // set-up can tell a live treasury that has yet to spend from coins that wait to be imported.
 //
 // Founding takes no keys, so anyone may write the first note. Only the address's members can change it: each running signer
-// signs a claim, and the node follows more of them than can be faulty. That makes the note firm. A firm note, or that of a group
-// with watched addresses, yields only to claims that name it, so signers of a replaced charter can't take the address back.
+// signs a claim, and the node follows more of them than can be faulty. That makes the note firm. Signers of any other charter
+// then get no feed, since the node doesn't watch their addresses.
+//
+// A firm note, or that of a group with watched addresses, yields to as many claims that name it, or to a quorum's. So a few
+// stray signers can't take the address back, and operators who give up a new founding can. It never yields to a charter
+// whose group would halt on a spend that has been made.
 
 import (
 	"cmp"
+	"encoding/hex"
+	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/base/store"
 	"quorate/internal/chain/protocol"
+	"quorate/internal/identity/charter"
 )
 
 // maxHolders bounds the notes on addresses that have no history here, and that the directory lacks.
@@ -23,19 +31,22 @@ const maxHolders = 100_000
 
 const (
 	errTooManyHolders = refusal("this node has too many treasuries; list this one in its directory")
+	errSpentSince     = refusal("another charter holds this address, and has spent from it; this group would halt on that, so it needs new keys")
 	errFurtherCoins   = refusal("the charter that holds this address has coins at further addresses, or a payment under way. " +
 		"No other charter could spend those coins, so a new group needs new keys")
 )
 
 type holders struct {
-	mu    sync.Mutex // also held to give a group a watcher
-	count int        // of the stored notes, or 0 until they have been counted
+	mu      sync.Mutex    // also held to give a group a watcher
+	changes atomic.Uint64 // of a firm holder
+	count   int           // of the stored notes, or 0 until they have been counted
 }
 
 // note says who holds an address.
 type note struct {
 	holder [32]byte // zero if nobody does
 	firm   bool
+	since  uint64        // the head when it became firm
 	claims []memberClaim // that too few have made so far
 }
 
@@ -43,17 +54,28 @@ type note struct {
 type memberClaim struct {
 	key     bitcoin.PublicKey
 	charter [32]byte
+	direct  bool // it needs no quorum
 }
 
-// count adds a claim, and returns how many members make it.
-func (o *note) count(claim memberClaim) (members int) {
-	o.claims = append(slices.DeleteFunc(o.claims, func(c memberClaim) bool { return c.key == claim.key }), claim)
+// withdraw drops a member's claim, and reports whether it had one.
+func (o *note) withdraw(key bitcoin.PublicKey) bool {
+	before := len(o.claims)
+	o.claims = slices.DeleteFunc(o.claims, func(c memberClaim) bool { return c.key == key })
+	return len(o.claims) < before
+}
+
+// carries reports whether enough of a group's members claim the address for a charter.
+func (o *note) carries(fingerprint [32]byte, group *charter.Charter) bool {
+	all, direct := 0, 0
 	for _, c := range o.claims {
-		if c.charter == claim.charter {
-			members++
+		if c.charter != fingerprint {
+			continue
+		}
+		if all++; c.direct {
+			direct++
 		}
 	}
-	return members
+	return direct >= group.WeakQuorum() || all >= group.Quorum()
 }
 
 func holderKey(script []byte) []byte { return append([]byte{holderSpace}, script...) }
@@ -62,10 +84,14 @@ func (n *Node) readNote(script []byte) (o note, err error) {
 	stored, err := n.kv.Get(holderKey(script))
 	in := codec.NewReader(stored[copy(o.holder[:], stored):])
 	o.firm = in.Len() > 0 && in.Bool() // earlier releases stored only the holder
+	if o.firm {
+		o.since = in.Uvarint()
+	}
 	for in.Len() > 0 && in.Err() == nil {
 		var c memberClaim
 		in.Fill(c.key[:])
 		in.Fill(c.charter[:])
+		c.direct = in.Bool()
 		o.claims = append(o.claims, c)
 	}
 	return o, cmp.Or(err, in.Close())
@@ -74,8 +100,11 @@ func (n *Node) readNote(script []byte) (o note, err error) {
 // writeNote durably stores a note, along with a batch.
 func (n *Node) writeNote(script []byte, o note, batch *store.Batch) error {
 	stored := codec.AppendBool(o.holder[:], o.firm)
+	if o.firm {
+		stored = codec.AppendUvarint(stored, o.since)
+	}
 	for _, c := range o.claims {
-		stored = append(append(stored, c.key[:]...), c.charter[:]...)
+		stored = codec.AppendBool(slices.Concat(stored, c.key[:], c.charter[:]), c.direct)
 	}
 	batch.Set(holderKey(script), stored)
 	return n.fatal(cmp.Or(n.kv.Write(batch), n.kv.Sync()))
@@ -130,46 +159,85 @@ func (n *Node) noteUnsigned(a *account, o *note, to [32]byte) error {
 
 func (n *Node) serveClaimHolder(c *call) error {
 	var (
-		swap protocol.Swap
-		v    protocol.Voucher
+		claim protocol.Holding
+		v     protocol.Voucher
 	)
-	if err := c.decode(func(r *codec.Reader) { swap.Read(r); v.Read(r) }); err != nil {
+	if err := c.decode(func(r *codec.Reader) { claim.Read(r); v.Read(r) }); err != nil {
 		return err
 	}
-	enough, err := v.Check(c.account.script, swap.Note())
-	if err != nil {
+	if _, err := v.Check(c.account.script, claim.Note()); err != nil {
 		return refusal(err.Error())
-	} else if swap.To == [32]byte{} {
+	} else if claim.To == [32]byte{} {
 		return refusal("the claim names no charter")
 	}
-	return n.changeNote(c, func(o *note) error { return n.noteClaim(c.account, o, swap, &v, enough) })
+	return n.changeNote(c, func(o *note) error { return n.noteClaim(c.account, o, claim, &v) })
 }
 
-// noteClaim counts a member's claim, and follows it once enough have made it.
-func (n *Node) noteClaim(a *account, o *note, swap protocol.Swap, v *protocol.Voucher, enough int) error {
-	claim, chainCode := memberClaim{v.Key, swap.To}, bitcoin.MarkerChainCode(swap.To)
-	if o.firm && o.holder == swap.To || n.isAnothers(a.script, o, chainCode) && swap.From != o.holder {
-		return nil
+// noteClaim puts a member's claim in place of its last, and follows it once enough have made it.
+func (n *Node) noteClaim(a *account, o *note, claim protocol.Holding, v *protocol.Voucher) error {
+	var batch store.Batch
+	if withdrawn := o.withdraw(v.Key); o.firm && o.holder == claim.To {
+		if !withdrawn {
+			return nil
+		}
+		return n.writeNote(a.script, *o, &batch)
 	}
-	if o.holder == [32]byte{} {
-		if err := n.noteUnsigned(a, o, swap.To); err != nil {
+	chainCode, direct := bitcoin.MarkerChainCode(claim.To), true
+	if n.isAnothers(a.script, o, chainCode) {
+		known := claim.Opening // the position up to which the claimant's group can account for the spends
+		if direct = claim.From == o.holder; !direct {
+			known = max(known, o.since)
+		}
+		if err := n.checkNoSpendAfter(a, known); err != nil {
 			return err
 		}
 	}
-	var batch store.Batch
-	if o.count(claim) >= enough {
+	if o.holder == [32]byte{} {
+		if err := n.noteUnsigned(a, o, claim.To); err != nil {
+			return err
+		}
+	}
+	if o.claims = append(o.claims, memberClaim{v.Key, claim.To, direct}); o.carries(claim.To, v.Group()) {
 		if err := n.replaceWatcher(a, chainCode, &batch); err != nil {
 			return err
 		}
-		*o = note{holder: swap.To, firm: true}
+		*o = note{holder: claim.To, firm: true, since: a.state().Head}
+		defer n.holders.changes.Add(1)
 	}
 	return n.writeNote(a.script, *o, &batch)
+}
+
+func (n *Node) checkNoSpendAfter(a *account, position uint64) error {
+	totals := a.state()
+	spent := totals.Mempool > 0
+	from, to := positionKey(bodySpace, a.number, min(position, totals.Head)+1), positionKey(bodySpace, a.number+1, 0)
+	if err := n.kv.Scan(from, to, func(_, _ []byte) bool { spent = true; return false }); err != nil || !spent {
+		return n.unreadable(err)
+	}
+	return errSpentSince
+}
+
+// charterCheck returns a check that fails while a call's chain code is not that of the address's charter. Such a caller would
+// take another's deposits for its own, and miss its own. A call that names none always passes.
+func (n *Node) charterCheck(c *call) func() error {
+	chainCode, _ := hex.DecodeString(c.URL.Query().Get(protocol.ChainCode))
+	var passed uint64 // one more than the changes at that time
+	return func() error {
+		if now := n.holders.changes.Load() + 1; len(chainCode) == 32 && passed != now {
+			if o, _ := n.readNote(c.account.script); n.isAnothers(c.account.script, &o, [32]byte(chainCode)) {
+				return errors.New(errOtherChainCode.Error()) // no refusal, since the members' claims may end it
+			}
+			passed = now
+		}
+		return nil
+	}
 }
 
 // isAnothers reports whether the members have given an address to a charter with another chain code.
 func (n *Node) isAnothers(script []byte, o *note, chainCode [32]byte) bool {
 	w, addresses := n.addresses.watcherOf(script)
-	return addresses > 0 && w.chainCode != chainCode || o.firm && bitcoin.MarkerChainCode(o.holder) != chainCode
+	vouched := addresses > 0 || w != nil && w.since > 0 // a watcher is replaced a moment before the note
+	return vouched && w.chainCode != chainCode || o.firm && bitcoin.MarkerChainCode(o.holder) != chainCode
 }
 
 // checkNoFurtherCoins fails if a coin lies at another address than the charter's, or may be about to.

@@ -29,7 +29,7 @@ func (r *running) swap(t *testing.T, g *group, from, to [32]byte) [32]byte {
 // claimAs returns the answer to the last key.
 func (r *running) claimAs(t *testing.T, g *group, keys []bitcoin.PrivateKey, from, to [32]byte) (holder [32]byte, err error) {
 	for _, key := range keys {
-		holder, err = r.client.ClaimHolder(t.Context(), ledger.Member{Witness: g.WitnessScript(), Key: key}, from, to)
+		holder, err = r.client.ClaimHolder(t.Context(), ledger.Member{Witness: g.WitnessScript(), Key: key}, from, to, 0)
 	}
 	return holder, err
 }
@@ -92,15 +92,15 @@ func TestACallerWithNoKeyCannotReplaceAHolder(t *testing.T) {
 	}
 }
 
-func TestMembersReplaceAFirmHolderOnlyByNamingIt(t *testing.T) {
+func TestFewMembersReplaceAFirmHolderOnlyByNamingIt(t *testing.T) {
 	t.Parallel()
 	r, g := run(t, Config{}), newGroup(t, 1)
 	r.swap(t, g, [32]byte{}, thirdCharter) // a stranger came first
 	r.mustClaim(t, g, firstCharter, firstCharter)
 	r.mustClaim(t, g, firstCharter, secondCharter)
 	for _, from := range [][32]byte{firstCharter, thirdCharter, {}} {
-		if holder, err := r.claimAs(t, g, g.keys, from, firstCharter); err != nil || holder != secondCharter {
-			t.Errorf("the replaced charter's signers start again, and the holder is %x: %v", holder, err)
+		if holder, err := r.claimAs(t, g, g.keys[:4], from, firstCharter); err != nil || holder != secondCharter {
+			t.Errorf("four of the replaced charter's signers start again, and the holder is %x: %v", holder, err)
 		}
 	}
 	if r.vouch(t.Context(), g, g.keys, ledger.Range{Addresses: 1}) == nil {
@@ -192,4 +192,49 @@ func TestAStrangerCannotClaimAnAddressBeforeItsFounding(t *testing.T) {
 	if r.swap(t, g, [32]byte{}, thirdCharter); r.swap(t, g, [32]byte{}, firstCharter) != firstCharter {
 		t.Error("the stranger's note stands")
 	}
+}
+
+func TestAnAbandonedFoundingTakesNoAddressLater(t *testing.T) {
+	t.Parallel()
+	for name, goOn := range map[string]func(*running, *group){
+		"its signers start again": func(r *running, g *group) { r.mustClaim(t, g, firstCharter, firstCharter) },
+		"it pays":                 func(r *running, g *group) { r.send(t, g.treasury, r.fund(t, g.treasury, 1)[0], payee) },
+	} {
+		r, g := run(t, Config{}), newGroup(t, 1)
+		r.mustClaim(t, g, firstCharter, firstCharter)
+		_, err := r.claimAs(t, g, g.keys[:2], firstCharter, secondCharter)
+		must(t, err)
+		goOn(r, g)
+		if holder, _ := r.claimAs(t, g, g.keys[2:3], firstCharter, secondCharter); holder == secondCharter {
+			t.Errorf("one signer takes the address from a group after %s", name)
+		}
+	}
+}
+
+func TestAReplacedGroupRefusesNothingAndAQuorumCanGoBackToIt(t *testing.T) {
+	t.Parallel()
+	r, g, payer, ranges := run(t, Config{}), newGroup(t, 1), newTreasury(t, 2), ledger.Range{Addresses: 10}
+	r.mustClaim(t, g, firstCharter, firstCharter)
+	r.widen(t, g, ranges)
+	l := r.client.Watch(g.Script())
+	l.(ledger.Vouching).VouchAs(ledger.Member{Witness: g.WitnessScript(), ChainCode: g.chainCode, Key: g.keys[0]})
+	updates := 0
+	err := l.Follow(t.Context(), ledger.Point{}, func(ledger.Update) error {
+		if updates++; updates == 1 {
+			r.mustClaim(t, g, firstCharter, secondCharter)
+		} else if updates > 60 {
+			return errEnough
+		}
+		return nil
+	})
+	if _, unsettled := l.Settle(t.Context()); !errors.Is(err, ledger.ErrNoAnswer) || unsettled == nil {
+		t.Fatalf("the replaced group's feed ends with %v, and it settles with %v", err, unsettled)
+	}
+
+	r.send(t, payer, r.fund(t, payer, 1)[0], g.at(0, 3))
+	if holder, err := r.claimAs(t, g, g.keys[:5], firstCharter, firstCharter); err != nil || holder != firstCharter {
+		t.Fatalf("the holder is %x: %v", holder, err)
+	}
+	r.widen(t, g, ranges)
+	wantArrivals(t, r.arrivals(t, g.Script()), "50000 at 0/3 from outside")
 }

@@ -189,10 +189,9 @@ func (n *Node) serveFeed(c *call) error {
 	if err != nil {
 		return err
 	}
-	if w, addresses := n.addresses.watcherOf(c.account.script); addresses > 0 {
-		if own := c.URL.Query().Get(protocol.ChainCode); own != "" && own != hex.EncodeToString(w.chainCode[:]) {
-			return errors.New(errOtherChainCode.Error()) // no refusal, since the members' claims may end it
-		}
+	checkCharter := n.charterCheck(c)
+	if err := checkCharter(); err != nil {
+		return err
 	}
 	found, err := n.pointAt(c.account, after)
 	if err != nil {
@@ -208,11 +207,15 @@ func (n *Node) serveFeed(c *call) error {
 	}
 	// The feed has no orderly end to mark, and without chunks an update takes one write.
 	c.writer.Header().Set("Transfer-Encoding", "identity")
-	send := c.send
-	if !c.URL.Query().Has(protocol.Labelled) {
-		send = func(frames []byte) error { return c.send(protocol.Plain(frames)) }
-	}
-	return n.follow(c.Context(), c.account, after, c.memory, send)
+	plain := !c.URL.Query().Has(protocol.Labelled)
+	return n.follow(c.Context(), c.account, after, c.memory, func(frames []byte) error {
+		if err := checkCharter(); err != nil {
+			return err
+		} else if plain {
+			frames = protocol.Plain(frames)
+		}
+		return c.send(frames)
+	})
 }
 
 func (n *Node) serveCoins(c *call) error {
@@ -228,6 +231,9 @@ func (n *Node) serveTotals(c *call) error {
 		if err := n.gather(c.Context(), c.account.script); err != nil {
 			return errors.New(err.Error()) // another node's refusal is not this caller's fault
 		}
+	}
+	if err := n.charterCheck(c)(); err != nil {
+		return err
 	}
 	totals := c.account.state()
 	totals.Outbox = n.outbox.waiting()

@@ -21,5 +21,22 @@ func (s *Swap) Read(r *codec.Reader) {
 	r.Fill(s.To[:])
 }
 
+// Holding is a member's claim of an address.
+type Holding struct {
+	Swap
+	Opening uint64 // the position from which the new holder's group follows the feed
+}
+
+// Append appends the claim.
+func (h *Holding) Append(dst []byte) []byte {
+	return codec.AppendUvarint(h.Swap.Append(dst), h.Opening)
+}
+
+// Read reads what Append wrote.
+func (h *Holding) Read(r *codec.Reader) {
+	h.Swap.Read(r)
+	h.Opening = r.Uvarint()
+}
+
 // Note returns what a member signs.
-func (s *Swap) Note() []byte { return s.Append([]byte(Hold)) }
+func (h *Holding) Note() []byte { return h.Append([]byte(Hold)) }

@@ -37,15 +37,20 @@ func Vouch(witness []byte, key bitcoin.PrivateKey, note []byte) Voucher {
 // Check fails unless one of an address's keys has signed the note. It returns how many keys it
 // takes to be sure of an honest one, which is never more than can spend, or than a quorum.
 func (v *Voucher) Check(script, note []byte) (enough int, err error) {
-	threshold, keys, ok := bitcoin.ParseMultisig(v.Witness)
+	_, keys, ok := bitcoin.ParseMultisig(v.Witness)
 	switch {
 	case !ok || !bytes.Equal(bitcoin.P2WSH(v.Witness), script):
 		return 0, errors.New("the witness script is not this address's")
 	case !slices.Contains(keys, v.Key) || !v.Key.VerifyNote(slices.Concat(script, note), v.Signature):
 		return 0, errors.New("none of this address's keys has signed the call")
 	}
-	group := charter.Charter{Threshold: threshold, Members: make([]charter.Member, len(keys))}
-	return group.WeakQuorum(), nil
+	return v.Group().WeakQuorum(), nil
+}
+
+// Group returns a charter with only the size and the threshold of the witness script, for its counts of members.
+func (v *Voucher) Group() *charter.Charter {
+	threshold, keys, _ := bitcoin.ParseMultisig(v.Witness)
+	return &charter.Charter{Threshold: threshold, Members: make([]charter.Member, len(keys))}
 }
 
 // Append appends the voucher.

@@ -20,10 +20,10 @@ func (c *Client) SwapHolder(ctx context.Context, script []byte, from, to [32]byt
 }
 
 // ClaimHolder implements [ledger.Claiming].
-func (c *Client) ClaimHolder(ctx context.Context, member ledger.Member, from, to [32]byte) ([32]byte, error) {
-	swap := protocol.Swap{From: from, To: to}
-	voucher := protocol.Vouch(member.Witness, member.Key, swap.Note())
-	return c.callHolder(ctx, bitcoin.P2WSH(member.Witness), protocol.Hold, voucher.Append(swap.Append(nil)))
+func (c *Client) ClaimHolder(ctx context.Context, member ledger.Member, from, to [32]byte, opening uint64) ([32]byte, error) {
+	claim := protocol.Holding{Swap: protocol.Swap{From: from, To: to}, Opening: opening}
+	voucher := protocol.Vouch(member.Witness, member.Key, claim.Note())
+	return c.callHolder(ctx, bitcoin.P2WSH(member.Witness), protocol.Hold, voucher.Append(claim.Append(nil)))
 }
 
 func (c *Client) callHolder(ctx context.Context, script []byte, path string, body []byte) (holder [32]byte, err error) {

@@ -67,10 +67,7 @@ func (t *treasury) Follow(ctx context.Context, after ledger.Point, each func(led
 		at, err = feedStart(answer, after)
 		return err
 	}
-	call := fmt.Sprintf("%s?after=%d&%s", protocol.Feed, after.Position, protocol.Labelled)
-	if member := &t.watch.member; member.Witness != nil {
-		call += fmt.Sprintf("&%s=%x", protocol.ChainCode, member.ChainCode)
-	}
+	call := fmt.Sprintf("%s?after=%d&%s", protocol.Feed, after.Position, protocol.Labelled) + t.ownCharter()
 	defer t.keepWatching(ctx)()
 	err := t.client.stream(ctx, t.script, call, protocol.Silence, accept, func(r *codec.Reader) error {
 		frame := protocol.ReadUpdate(r)
@@ -127,6 +124,14 @@ func (t *treasury) Settle(ctx context.Context) (uint64, error) {
 		return 0, err
 	}
 	var totals ledger.Totals
-	err := t.client.callJSON(ctx, t.script, protocol.Totals+"?"+protocol.Settled, &totals)
+	err := t.client.callJSON(ctx, t.script, protocol.Totals+"?"+protocol.Settled+t.ownCharter(), &totals)
 	return totals.Head, err
+}
+
+// ownCharter returns a member's [protocol.ChainCode], to end a query with.
+func (t *treasury) ownCharter() string {
+	if t.watch.member.Witness == nil {
+		return ""
+	}
+	return fmt.Sprintf("&%s=%x", protocol.ChainCode, t.watch.member.ChainCode)
 }

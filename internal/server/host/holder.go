@@ -122,7 +122,7 @@ func (c *claimant) claim(ctx context.Context, s *signer.Signer) error {
 		}
 	}
 	from, member := *c.replaced.Load(), ledger.Member{Witness: own.Wallet().WitnessScript(), Key: c.config.Keys.Wallet}
-	holder, err := node.ClaimHolder(ctx, member, from, own.Fingerprint())
+	holder, err := node.ClaimHolder(ctx, member, from, own.Fingerprint(), own.Opening.Position)
 	switch {
 	case errors.Is(err, ledger.ErrNotFound): // a node of release 0.5.0
 		return unsigned
