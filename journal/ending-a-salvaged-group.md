@@ -23,3 +23,16 @@ The mark isn't in the group's own folder, which a restore replaces. One copy lie
 ## The limit in full
 
 `succession move` and `check` end an old signer, but nothing makes operators run them. A salvaged group also runs again from five keys without their `ENDED` files, or under an earlier release. It may then refuse an id that its successor pays. Its payments are found only until the successor first pays. A successor that is salvaged before that hands on only those that are confirmed, tagged and on a node of its directory.
+
+## The ledger as a witness
+
+We staged a salvage with a move, deleted every `ENDED` file, and started a quorum while six clients were sending. With the ledger in reach, all signers halted on the move. Without it they took no request, since too few had read it since their start. No id got an answer in either run. So once any coin has moved, the marks don't matter.
+
+What remains is a successor that is resumed before any coin has moved, and an earlier release. In the first case the old signers' disks, keys and feed are as they were before the checks, so nothing that they read can tell them.
+
+| option | verdict |
+|---|---|
+| `resume` demands a move | A group with no coins, or with fewer than five keys left, could never be succeeded. |
+| A fact in the data folder | The mark lies there already. Whatever loses both marks is an older copy of both. |
+
+`TestASalvagedGroupWithNoCoinsStaysEndedWithoutItsMarks` is expected to fail.

@@ -7,6 +7,7 @@ import (
 	"os"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -154,10 +155,10 @@ func chooseAssignments(ctx context.Context, s session, records *recordFlags, for
 	return list, checkTags(ctx, s, doubts, books, list)
 }
 
-// checkTags holds assignments against the salvaged group's transactions. Only its charter has the key of their tags.
+// checkTags holds assignments against the earlier groups' transactions. Only a group's charter has the key of their tags.
 func checkTags(ctx context.Context, s session, doubts succession.Doubts, books []succession.Told, list []charter.Assignment) error {
 	before := s.Charter().Predecessor
-	if before.Salvage == "" {
+	if before.Salvage == "" && before.Earlier == "" {
 		return nil
 	}
 	nodes, err := s.openLedgers()
@@ -165,15 +166,22 @@ func checkTags(ctx context.Context, s session, doubts succession.Doubts, books [
 		return err
 	}
 	defer nodes.close()
-	i := nodes.find(before.Address)
-	if i < 0 {
-		return fmt.Errorf("it takes the predecessor's charter to check a payment's tag; list the treasury %s in the directory", before.Address)
+	for address := range strings.FieldsSeq(before.Lineage()) {
+		i := nodes.find(address)
+		if i < 0 {
+			return fmt.Errorf("it takes an earlier group's charter to check its payments' tags; list the treasury %s in the directory", address)
+		}
+		old := nodes.listed[i].Charter
+		if err := nodes.search(ctx, address, make(ledger.Extent, before.Treasuries)); err != nil {
+			return err
+		}
+		if list, err = salvage.CheckAssigned(ctx, nodes.of(old.Wallet().Script()), old, doubts, books, list); err != nil || len(list) == 0 {
+			return err
+		} else if !old.IsSuccessor() {
+			return fmt.Errorf("no earlier group's ledger has the payment %s; check the directory's ledgers", list[0].Payment.Text())
+		}
 	}
-	node, err := nodes.ofPredecessor(ctx, s.Charter(), make(ledger.Extent, before.Treasuries))
-	if err != nil {
-		return err
-	}
-	return salvage.CheckAssigned(ctx, node, nodes.listed[i].Charter, doubts, books, list)
+	return nil // a charter of an earlier release ends the lineage
 }
 
 func printAssignments(list charter.Assignments) {

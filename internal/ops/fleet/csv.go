@@ -94,6 +94,7 @@ func (t *Treasury) adopt(folder string) error {
 		return err
 	}
 	t.Threshold, t.Size, t.opened = c.Threshold, c.Size(), c.Opening.Position > 0
+	t.address, t.predecessor = c.Address(), c.Predecessor
 	for _, m := range c.Members {
 		t.Operators = append(t.Operators, m.Name)
 	}

@@ -25,6 +25,7 @@ type Packing struct {
 	Packed   []directory.Packed // the earlier ones first
 	unfunded bool               // one of those asks for opening coins
 	bins     []*bin
+	heirs    map[string][]*bin // by the address of their predecessor
 	plan     *Plan
 }
 
@@ -37,9 +38,9 @@ type bin struct {
 func (b *bin) weight() int { return b.Load*treasuriesPerLoad + int(b.next) }
 
 // Pack gives each new row that is no group the next number of the least loaded group, busiest first.
-// Those that the folder has packed keep their place. It writes nothing.
+// Those that the folder has packed keep their place, or their number in a listed successor. It writes nothing.
 func (p *Plan) Pack(dir string, hosts []Host, rows []Treasury) (*Packing, error) {
-	k, listed := &Packing{plan: p}, map[string]*Treasury{}
+	k, listed := &Packing{plan: p, heirs: map[string][]*bin{}}, map[string]*Treasury{}
 	for old, err := range directory.ReadPacked(dir) {
 		if err != nil {
 			return nil, err
@@ -90,15 +91,22 @@ func (p *Plan) chooseTestGroups(hosts []Host, rows []Treasury) {
 func (k *Packing) fillBins(listed map[string]*Treasury) error {
 	byName := map[string]*bin{}
 	for i := range k.Groups {
-		b := &bin{Treasury: &k.Groups[i], next: uint32(k.Groups[i].PackFrom)}
+		b := &bin{Treasury: &k.Groups[i], next: max(uint32(k.Groups[i].PackFrom), k.Groups[i].predecessor.Treasuries)}
 		k.bins, byName[b.Name] = append(k.bins, b), b
+		if before := b.predecessor.Address; before != "" {
+			k.heirs[before] = append(k.heirs[before], b)
+		}
 	}
-	for _, old := range k.Packed {
+	for i, old := range k.Packed {
 		t, b := listed[old.Name], byName[old.Group]
 		if t == nil || b == nil {
 			return fmt.Errorf("treasury %s, or its group %s, is no longer listed; it may hold money, so it is never dropped silently", old.Name, old.Group)
 		}
-		b.Load, b.next = b.Load+t.Load, max(b.next, old.Number+1)
+		b, err := k.heirOf(b, old.Number)
+		if err != nil {
+			return err
+		}
+		k.Packed[i].Group, b.Load, b.next = b.Name, b.Load+t.Load, max(b.next, old.Number+1)
 	}
 	for name := range listed {
 		if dot := strings.LastIndexByte(name, '.'); dot >= 0 && byName[name[:dot]] != nil {
@@ -111,8 +119,23 @@ func (k *Packing) fillBins(listed map[string]*Treasury) error {
 	return nil
 }
 
+// heirOf returns the last group that has inherited one of b's treasuries, or else b.
+func (k *Packing) heirOf(b *bin, number uint32) (*bin, error) {
+	for range k.bins { // charters can name each other in a circle
+		switch heirs := k.heirs[b.address]; {
+		case len(heirs) > 1:
+			return nil, fmt.Errorf("groups %s and %s both succeed %s, so put the one that has its funds in its place in %s", heirs[0].Name, heirs[1].Name, b.Name, directory.PackedFile)
+		case len(heirs) == 0 || number >= heirs[0].predecessor.Treasuries:
+			return b, nil
+		default:
+			b = heirs[0]
+		}
+	}
+	return b, nil
+}
+
 func (k *Packing) add(fresh []*Treasury) error {
-	open := slices.DeleteFunc(slices.Clone(k.bins), func(b *bin) bool { return b.PackFrom == 0 })
+	open := slices.DeleteFunc(slices.Clone(k.bins), func(b *bin) bool { return b.PackFrom == 0 || k.heirs[b.address] != nil })
 	for _, b := range open {
 		same := slices.Equal(slices.Sorted(slices.Values(b.Operators)), slices.Sorted(slices.Values(open[0].Operators)))
 		if !same || b.Threshold != open[0].Threshold || b.Size != open[0].Size {
@@ -122,7 +145,7 @@ func (k *Packing) add(fresh []*Treasury) error {
 	slices.SortStableFunc(fresh, func(a, b *Treasury) int { return cmp.Compare(b.Load, a.Load) })
 	for _, t := range fresh {
 		if open = slices.DeleteFunc(open, func(b *bin) bool { return b.next >= charter.MaxTreasuries }); len(open) == 0 {
-			return errors.New("the groups that have a pack_from are full; add one")
+			return errors.New("the groups that have a pack_from are full, or have a successor; add one")
 		}
 		b := slices.MinFunc(open, func(a, b *bin) int { return cmp.Compare(a.weight(), b.weight()) })
 		k.Packed = append(k.Packed, directory.Packed{Name: t.Name, Group: b.Name, Number: b.next})

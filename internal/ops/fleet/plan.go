@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"quorate/internal/base/tomlfile"
+	"quorate/internal/identity/charter"
 	"quorate/internal/identity/tlsid"
 )
 
@@ -91,6 +92,9 @@ type Treasury struct {
 	// PackFrom, unless zero, is the first number that the group has free for the list's other treasuries.
 	PackFrom int  `toml:"-"`
 	opened   bool // that charter names coins, which one ledger node has
+
+	address     string // as that charter has them
+	predecessor charter.Predecessor
 
 	Signers []string `toml:"signers"` // hosts, by member
 	Ledger  string   `toml:"ledger"`

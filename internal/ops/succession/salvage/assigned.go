@@ -18,8 +18,8 @@ type Spends interface {
 }
 
 // CheckAssigned fails if a transaction's tag contradicts what operators say of its payments, which are among d's. A tag covers
-// all of a transaction's ids, so the books must have each. This can't judge an earlier group's than old.
-func CheckAssigned(ctx context.Context, node Spends, old *charter.Charter, d succession.Doubts, books []succession.Told, list []charter.Assignment) error {
+// all of a transaction's ids, so the books must have each. It returns the entries whose transactions are not old's.
+func CheckAssigned(ctx context.Context, node Spends, old *charter.Charter, d succession.Doubts, books []succession.Told, list []charter.Assignment) ([]charter.Assignment, error) {
 	names, owners, treasuries := map[bitcoin.Outpoint]name{}, map[bitcoin.Outpoint]uint64{}, uint32(1)
 	for _, told := range books {
 		names[told.Outpoint] = name{told.Requester, told.ID}
@@ -39,18 +39,18 @@ func CheckAssigned(ctx context.Context, node Spends, old *charter.Charter, d suc
 		if errors.Is(err, ledger.ErrNotFound) {
 			continue
 		} else if err != nil {
-			return err
+			return nil, err
 		}
 		tx, err := bitcoin.ParseTx(t.Raw)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		p.add(tx, ledger.Transaction{Treasury: payment.Treasury})
 		if err := p.checkOwners(p.byID[tx.TxID], owners, names); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return nil
+	return slices.DeleteFunc(slices.Clone(list), func(a charter.Assignment) bool { return p.byID[a.Payment.TxID] != nil }), nil
 }
 
 func (p *Payments) checkOwners(tx *transaction, owners map[bitcoin.Outpoint]uint64, names map[bitcoin.Outpoint]name) error {

@@ -47,8 +47,11 @@ func TestNoAssignmentContradictsATag(t *testing.T) {
 				books = append(books, succession.Told{Requester: r.Requester, ID: r.ID, Outpoint: a.Payment})
 			}
 		}
-		if err := salvage.CheckAssigned(t.Context(), g, g.Group.Charter, d, books, test.list); (err == nil) != test.sound {
+		if left, err := salvage.CheckAssigned(t.Context(), g, g.Group.Charter, d, books, test.list); (err == nil) != test.sound || len(left) > 0 {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+	if left := must(salvage.CheckAssigned(t.Context(), next, next.Group.Charter, d, nil, []charter.Assignment{{Payment: june}})); len(left) != 1 {
+		t.Error("another group's payment passes for checked")
 	}
 }
