@@ -8,7 +8,7 @@
 
 **Fix.** It names the key, and the event at which the back end began. Under another key, each unseen treasury begins there.
 
-**A wrong guess.** At first a file of 0.5.0 was taken to have begun at 0. A tester of the change showed that this posts deposits from before `--webhook-after`, and that 0 can have expired. Such a file now begins where it stands (`TestACursorOf050GoesBackForNoTreasury`).
+**Two wrong guesses,** both shown by a tester of the change. A file of 0.5.0 doesn't say where it began. Taking 0 posted deposits from before `--webhook-after`. Taking its cursor skipped a deposit when a rotation spanned the upgrade. It now takes that flag. If the flag is gone, a back end gets repeats, or the gateway stops at events that an earlier release dropped (`TestACursorOf050GoesBackToItsFirstEventForAnUnseenTreasury`).
 
 **Elsewhere.** The clients leave their cursors to the caller. The manual now says that one for all treasuries holds only for its key.
 

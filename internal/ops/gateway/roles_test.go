@@ -95,14 +95,15 @@ func TestATreasuryThatListedOnlyTheNextKeyLosesNoWebhook(t *testing.T) {
 	b.wantDeposits(1001, 1002, 1003)
 }
 
-func TestACursorOf050GoesBackForNoTreasury(t *testing.T) {
+func TestACursorOf050GoesBackToItsFirstEventForAnUnseenTreasury(t *testing.T) {
 	w := newWorld(t)
 	b, state := w.backEnd(), openState(t)
-	stored := fmt.Sprintf(`{"fingerprint":"%x","treasury":"all","cursor":20,"followed":[1]}`, w.group.Charter().Fingerprint())
+	stored := fmt.Sprintf(`{"fingerprint":"%x","treasury":"all","cursor":21,"followed":[1]}`, w.group.Charter().Fingerprint())
 	w.must(replace(state.Path(CursorFile), []byte(stored)))
-	b.follow(state, client.All, 0, 0)
 	w.group.DepositTo(0, 0, 1, 1001)
-	b.wantDeposits(1001)
+	b.follow(state, client.All, 20, 0)
+	w.group.DepositTo(0, 0, 1, 1002)
+	b.wantDeposits(1001, 1002)
 }
 
 func TestAnOperatorsKeyThatIsARequestersTooLosesNoWebhook(t *testing.T) {

@@ -136,8 +136,8 @@ func (s *State) Cursor(c *client.Client, first uint64) (*Cursor, error) {
 		return nil, fmt.Errorf("%s follows treasury %s of the group %.16s, and not treasury %s of %.16s: give this gateway its own --state",
 			fresh.path, stored.Treasury, stored.Fingerprint, fresh.Treasury, fresh.Fingerprint)
 	}
-	if stored.Key == "" { // nothing says where such a file began, and earlier events may be gone
-		stored.First = stored.At
+	if stored.Key == "" { // such a file doesn't say where it began
+		stored.First = min(first, stored.At)
 	}
 	return stored, nil
 }
