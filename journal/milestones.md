@@ -17,7 +17,7 @@ One of a milestone's three signers is honest, so with one history neither can ha
 | Halt on a milestone beyond a `ready` signer | A ready signer may trail. It runs rounds instead, until it reaches the epoch or the second proof holds. |
 | Compare with the chain's links, or the history | Links last 30 s, and a unanimous group spares its history. The signer keeps 16 bytes for each of the first 16,384 trees after a start. |
 | Skip peers that have attested the milestone | Tried, and the lone newer disk stayed silent: its stored blocks attest for them. Only a present status counts. |
-| A quarantine, as for an unknown spend | A signer that alone has diverged needs its peers to tell it so. |
+| Halt as soon as a proof holds | Tried. In seed 26 a signer that alone had gone wrong stored the halt, and kept it with a sound state. It now only stops answering, until five have attested its own epoch too. |
 | A spend for each change of rules | Not built. It costs a fee, fails in an empty treasury, and misses refusals. |
 
 Two further rules keep a second history from spreading:

@@ -120,11 +120,11 @@ func (r *running) Apply(now time.Time, e order.Epoch, replayed bool) (group.Resu
 	if facts == nil && marksRules && len(outcome.Amended)+len(outcome.Amendments) > 0 {
 		facts = receipt.NewTree([]receipt.Hash{receipt.RulesLeaf})
 	}
-	r.passMilestones(e, facts.Root())
 	r.confirmations.applied(now, outcome.Entries, !r.standing.Behind() || r.standing.Stage() == group.Sound)
 	if r.Err() != nil {
 		return group.Result{}, r.Err()
 	}
+	r.passMilestones(e, facts.Root())
 	r.balances.note(now)
 	r.transit.ordered(e.Round)
 	r.keepPledge(e.Round)

@@ -21,6 +21,8 @@ import (
 //   - An epoch up to that number orders a block that it signed after it saw the milestone.
 //
 // An honest signer has derived each milestone's epoch, so neither can happen in a group with one history, whoever shows what.
+// But the signer alone may have diverged, and will then get a sound state. So it only doubts, and answers nobody, until a
+// quorum has attested its own epoch too.
 
 const (
 	factMilestone store.Fact = "replica/milestone" // the signer's latest
@@ -39,6 +41,8 @@ const (
 type milestones struct {
 	latest    *receipt.Milestone // the signer's own, or nil
 	forgotten *receipt.Milestone // the one on which it has halted in this run, or nil
+	doubt     *receipt.Milestone // one that its epoch doubtedIn contradicts, or nil
+	doubtedIn uint64
 	givenUp   uint64
 	sought    uint64 // no later milestone than latest lies at or below this epoch
 
@@ -69,7 +73,7 @@ func newMilestones(facts store.Facts, size int, epoch uint64) *milestones {
 
 // awaitsRounds reports whether some milestone can be judged only once the order moves.
 func (ms *milestones) awaitsRounds() bool {
-	return slices.ContainsFunc(ms.ahead, func(s sighting) bool { return s.Milestone != nil })
+	return ms.doubt != nil || slices.ContainsFunc(ms.ahead, func(s sighting) bool { return s.Milestone != nil })
 }
 
 // lacks reports whether the trail covers a milestone's epoch, and has no such tree there.
@@ -101,7 +105,7 @@ func (r *running) hearMilestone(from int, m *receipt.Milestone) (ahead bool) {
 		}
 		return true
 	case ms.lacks(m):
-		r.haltOnMilestone(m)
+		ms.noteDoubt(m, m.Height)
 	}
 	return false
 }
@@ -119,9 +123,9 @@ func (r *running) passMilestones(e order.Epoch, root receipt.Hash) {
 			continue
 		}
 		if s.Height == e.Round && s.Root != root || r.ordersOwnAbove(e, s.signed) {
-			r.haltOnMilestone(s.Milestone)
+			ms.noteDoubt(s.Milestone, e.Round)
 		}
-		if s.Height == e.Round || r.follower.Status().Halted() {
+		if s.Height == e.Round || ms.doubt != nil || r.follower.Status().Halted() {
 			ms.ahead[from] = sighting{}
 		}
 	}
@@ -137,13 +141,21 @@ func (r *running) ordersOwnAbove(e order.Epoch, round uint64) bool {
 	return false
 }
 
-// haltOnMilestone begins no quarantine. The signer alone may have diverged, and then needs its peers to tell it so.
-func (r *running) haltOnMilestone(m *receipt.Milestone) {
-	if r.follower.Status().Halted() {
+func (ms *milestones) noteDoubt(m *receipt.Milestone, epoch uint64) {
+	if ms.doubt == nil {
+		ms.doubt, ms.doubtedIn = m, epoch
+	}
+}
+
+// haltOnMilestone begins no quarantine, since the peers need the signer's rounds to find out too.
+func (r *running) haltOnMilestone(time.Time) {
+	ms, m := r.milestones, r.milestones.doubt
+	if m == nil || r.state.Outcomes().Attested() < ms.doubtedIn {
 		return
 	}
-	r.milestones.forgotten = m
-	clear(r.milestones.shownAt)
+	ms.forgotten, ms.doubt = m, nil
+	clear(ms.shownAt)
+	clear(ms.ahead)
 	r.OK(r.notes.facts.Put(store.Changes{factForgotten: binary.AppendUvarint(nil, m.Height)}))
 	r.recallForgotten()
 }

@@ -11,10 +11,11 @@ import (
 // readiness says what a running signer may do now: sign, read the ledger, take calls. It changes nothing.
 type readiness struct {
 	*env
-	order    group.Rounds
-	standing *group.Standing
-	follower feedStatus
-	monitor  *monitor
+	order      group.Rounds
+	standing   *group.Standing
+	follower   feedStatus
+	monitor    *monitor
+	milestones *milestones
 
 	contradicted bool // see [factContradicted]
 }
@@ -40,6 +41,9 @@ func (r *readiness) mayAdmit() bool {
 // mayServe keeps a group that was restored from a backup, or whose ledger was, from answering before
 // it has found out. If the ledger is out of reach, it answers with what it has, unless it had halted.
 func (r *readiness) mayServe(now time.Time) bool {
+	if r.milestones.doubt != nil {
+		return false
+	}
 	return r.follower.Status().Cleared || !r.contradicted && r.follower.Status().UnreachedFor(now, ledgerGrace)
 }
 

@@ -80,7 +80,7 @@ func (r *Replica) assemble(now time.Time, state *group.State, t *treasury.Treasu
 		env: r.env, order: s.order, treasury: t, agreement: s.agreement, timing: &r.timing,
 		cosigner: s.cosigner, roster: s.roster, follower: s.follower, traffic: s.traffic, countedAt: now,
 	}
-	s.readiness = &readiness{env: r.env, order: s.order, standing: s.standing, follower: s.follower, monitor: s.monitor}
+	s.readiness = &readiness{env: r.env, order: s.order, standing: s.standing, follower: s.follower, monitor: s.monitor, milestones: s.milestones}
 	s.readiness.contradicted = r.notes.facts.Get(factContradicted) != nil
 	s.diagnosis = &diagnosis{
 		env: r.env, order: s.order, standing: s.standing, treasury: t,
