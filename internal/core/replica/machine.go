@@ -88,7 +88,7 @@ func (r *running) Accept(b *order.Block, s *receipt.Statement) {
 	r.marks.noteBlock(b)
 	r.notePledge(b)
 	r.traffic.note(b)
-	r.transit.note(b, r.keys)
+	r.transit.note(b, r.keys, r.treasury.Recorded)
 	r.treasury.Expect(content(b).Payload)
 	r.monitor.attendance.noteBlock(b)
 	if s != nil {

@@ -5,6 +5,7 @@ import (
 
 	"quorate/internal/core/access"
 	"quorate/internal/core/order"
+	"quorate/internal/core/request"
 )
 
 // transit counts the requests in blocks whose round is not yet ordered. The plan's figures don't show them.
@@ -22,14 +23,31 @@ type load struct {
 
 func newTransit() *transit { return &transit{requests: map[access.Share]int{}} }
 
-func (t *transit) note(b *order.Block, keys *access.Keys) {
+// repeatSample is for how many of a block's requests one is looked up.
+const repeatSample = 64
+
+// note counts a block's requests, less those that are recorded already. They bring no work, and a liar could take
+// all of a requester's room with its old batches. Looking up each would repeat the plan's work, so a sample stands
+// for them. The block's hash picks it, which no requester knows beforehand.
+func (t *transit) note(b *order.Block, keys *access.Keys, recorded func(*request.Batch, int) bool) {
+	first, sample := len(t.loads), int(b.Hash[0])%repeatSample
 	for _, batch := range content(b).Payload.Batches {
 		share := keys.ShareOf(batch)
-		if n := len(t.loads); n == 0 || t.loads[n-1].round != b.Round || t.loads[n-1].share != share {
+		if n := len(t.loads); n == first || t.loads[n-1].share != share {
 			t.loads = append(t.loads, load{round: b.Round, share: share})
 		}
-		t.loads[len(t.loads)-1].requests += len(batch.Items)
-		t.requests[share] += len(batch.Items)
+		l := &t.loads[len(t.loads)-1]
+		for l.requests += len(batch.Items); sample < len(batch.Items); sample += repeatSample {
+			if recorded(batch, sample) {
+				l.requests -= repeatSample
+			}
+		}
+		sample -= len(batch.Items)
+	}
+	added := slices.DeleteFunc(t.loads[first:], func(l load) bool { return l.requests <= 0 })
+	t.loads = t.loads[:first+len(added)]
+	for _, l := range added {
+		t.requests[l.share] += l.requests
 	}
 }
 

@@ -10,48 +10,65 @@ import (
 	"quorate/internal/core/treasury"
 )
 
-// The old batch counts as in transit, and so takes all of its requester's room.
+// replays is a group whose signer 6 puts one of the requester's old batches in each of its blocks.
+type replays struct {
+	*calm
+	old  []*request.Batch
+	next uint64 // the liar's next round
+}
+
+const replayer = 6
+
+func newReplays(t *testing.T, hop time.Duration, coins, oldBatches int) *replays {
+	c := &replays{calm: newCalm(t, 1, coins)}
+	c.keepDown(replayer)
+	c.nodes[replayer].liar = newQuietLiar(c.nodes[replayer])
+	for from := range replayer {
+		for to := range replayer {
+			c.net.links[from][to].delay = hop
+		}
+	}
+	for range oldBatches {
+		c.submit(c.fullBatch(), slices.Values([]int{0}))
+		c.play(5 * time.Second)
+	}
+	c.old, c.next = c.clients.batches[:oldBatches], c.report(0).Round
+	for range 10 {
+		c.readBalance(c.nodes[1])
+		c.lie(100 * time.Millisecond)
+	}
+	return c
+}
+
+func (c *replays) fullBatch() (items []*version) {
+	for range request.MaxBatch {
+		items = append(items, c.newRequest())
+		items[len(items)-1].amount = 50_000
+	}
+	return items
+}
+
+func (c *replays) lie(d time.Duration) {
+	honest := []int{0, 1, 2, 3, 4, 5}
+	for end := c.now + d; c.now < end && c.Err == nil; c.play(time.Millisecond) {
+		if len(c.refs(c.next, honest...)) > 0 {
+			payload := &treasury.Payload{Batches: []*request.Batch{c.old[c.next%uint64(len(c.old))]}}
+			c.show(c.seal(replayer, c.next, 1, c.refs(c.next-1, honest...), payload), honest...)
+			c.next++
+		}
+	}
+}
+
 func TestALiarThatRepeatsAnOldBatchKeepsNoFullBatchOut(t *testing.T) {
 	for _, hop := range []time.Duration{10 * time.Millisecond, 60 * time.Millisecond} {
 		t.Run(fmt.Sprint(hop), func(t *testing.T) {
 			t.Parallel()
-			const liar = 6
-			honest := []int{0, 1, 2, 3, 4, 5}
-			c := newCalm(t, 1, 3000)
-			c.keepDown(liar)
-			c.nodes[liar].liar = newQuietLiar(c.nodes[liar])
-			for _, from := range honest {
-				for _, to := range honest {
-					c.net.links[from][to].delay = hop
-				}
-			}
-			fullBatch := func() (items []*version) {
-				for range request.MaxBatch {
-					items = append(items, c.newRequest())
-					items[len(items)-1].amount = 50_000
-				}
-				return items
-			}
-			c.submit(fullBatch(), slices.Values([]int{0}))
-			c.play(5 * time.Second)
-			old, next := c.clients.batches[:1], c.report(0).Round
-			lie := func(d time.Duration) {
-				for end := c.now + d; c.now < end && c.Err == nil; c.play(time.Millisecond) {
-					if len(c.refs(next, honest...)) > 0 {
-						c.show(c.seal(liar, next, 1, c.refs(next-1, honest...), &treasury.Payload{Batches: old}), honest...)
-						next++
-					}
-				}
-			}
-			for range 10 {
-				c.readBalance(c.nodes[1])
-				lie(100 * time.Millisecond)
-			}
-			items, began := fullBatch(), c.now
+			c := newReplays(t, hop, 3000, 1)
+			items, began := c.fullBatch(), c.now
 			for try := 0; try < 4 && items[0].status == request.Unknown; try++ {
 				c.submit(items, slices.Values([]int{try}))
 				for end := c.now + 5500*time.Millisecond; c.now < end && c.Err == nil && items[0].status == request.Unknown; {
-					lie(100 * time.Millisecond)
+					c.lie(100 * time.Millisecond)
 				}
 			}
 			if took := c.now - began; took > 3*time.Second || c.Err != nil {
@@ -59,4 +76,23 @@ func TestALiarThatRepeatsAnOldBatchKeepsNoFullBatchOut(t *testing.T) {
 			}
 		})
 	}
+}
+
+// If the old batches counted as in transit, they would take all of their requester's room, and each new one wait a second.
+func TestALiarThatRepeatsOldBatchesDoesNotSlowTheirRequester(t *testing.T) {
+	t.Parallel()
+	const batches = 4
+	c := newReplays(t, 10*time.Millisecond, 8000, 3)
+	began := c.now
+	for range batches {
+		items := c.fullBatch()
+		c.submit(items, slices.Values([]int{0}))
+		for c.now < began+settleLimit && c.Err == nil && items[0].status == request.Unknown {
+			c.lie(10 * time.Millisecond)
+		}
+	}
+	if each := (c.now - began) / batches; each > 600*time.Millisecond || c.Err != nil {
+		t.Errorf("a full batch took %v of simulated time (%v)", each, c.Err)
+	}
+	t.Logf("%d full batches took %v", batches, c.now-began)
 }
