@@ -15,6 +15,9 @@ const (
 	BlockEvents, blockReportBytes = treasury.MaxReportEvents - ledger.MaxEntryEvents, 176 << 10
 	maxSubmittedSpans             = treasury.MaxSpans - treasury.MaxBatches // the rest are for second looks
 	headRetry                     = 100 * time.Millisecond
+	// mostLostRates is how many blocks in a row a signer may lose before it asks for no more rounds to tell a fee
+	// rate. An old disk or a cut link loses a few. A second copy of a signer can lose all of them, to the first's twins.
+	mostLostRates = 16
 )
 
 // news is what the follower has yet to put in the signer's blocks.
@@ -23,7 +26,8 @@ type news struct {
 	submitted []uint64 // templates seen in the mempool
 	briefs    briefs
 
-	orderedRate bitcoin.Amount // in the last of its blocks that was ordered
+	orderedRate bitcoin.Amount // in the last of its blocks that was ordered, or else given up: every block repeats the rate anyway
+	lostRates   int            // blocks with another that were lost since
 
 	unread     *ledger.Blocks   // see blocks.go
 	blocks     *treasury.Blocks // the latest
@@ -95,12 +99,19 @@ func (f *Follower) TakeNews(payload *treasury.Payload) (c Carried) {
 }
 
 // NewsOrdered takes the news of one of the signer's blocks that an epoch has ordered.
-func (f *Follower) NewsOrdered(c Carried) { f.orderedRate = cmp.Or(c.rate, f.orderedRate) }
+func (f *Follower) NewsOrdered(c Carried) {
+	f.orderedRate, f.lostRates = cmp.Or(c.rate, f.orderedRate), 0
+}
 
 // RepeatNews has the news of a lost block reported again, as far as the order still lacks it.
 func (f *Follower) RepeatNews(c Carried) {
 	if c.blocks && f.blocks != nil && !f.cfg.Plan.HeardOfBlocks(f.blocks.Tip) { // or a signer whose blocks are all lost would start rounds for ever
 		f.blocksSent = false
+	}
+	if c.rate > 0 {
+		if f.lostRates++; f.lostRates == mostLostRates {
+			f.orderedRate, f.lostRates = c.rate, 0
+		}
 	}
 	if c.reports || c.View {
 		f.reported, f.viewSent = 0, f.viewSent && !f.cfg.Plan.AwaitsViews()

@@ -26,3 +26,16 @@ func TestALiarCannotKeepAnIdleGroupRunningRounds(t *testing.T) {
 		t.Errorf("the group ran %d rounds with nothing to do (%v)", rounds, c.Err)
 	}
 }
+
+// Peers get a twin of each of one signer's blocks, as they may if it runs twice. So no block of its own tells the new rate.
+func TestAFeeRateThatOneSignerCannotGetOrderedKeepsNoRoundsGoing(t *testing.T) {
+	c := newCalm(t, 1, 100)
+	c.nodes[6].corrupt([]lie{falseAttestations}, stonewall{})
+	c.ledger.advise(20)
+	c.play(5 * time.Second)
+	before := c.report(0).Round
+	c.play(5 * time.Second)
+	if rounds := c.report(0).Round - before; rounds > 0 || c.report(6).Reproposed == 0 || c.Err != nil {
+		t.Errorf("%d more rounds, after the signer lost %d blocks (%v)", rounds, c.report(6).Reproposed, c.Err)
+	}
+}
