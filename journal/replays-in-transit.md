@@ -10,6 +10,6 @@
 | Leave out the two signers that carry the most | One honest signer may take all the room in its turn. |
 | Look up the ids of each block as it comes | That repeats the plan's work for every request. |
 
-**Left as it is.** Such a liar still holds a requester to about one large batch a second at each signer.
+That still held a requester to about one large batch a second, until [ids were sampled](sampling-repeats.md).
 
 **Test.** `TestALiarThatRepeatsAnOldBatchKeepsNoFullBatchOut`.
