@@ -50,9 +50,16 @@ func printAmendment(s session, m client.Amendment, before *charter.Policy) (*cha
 	if err != nil {
 		return nil, err
 	}
+	if m.FirstPolicy != nil {
+		if before, err = review.DecodePolicy(s.Charter().Network, *m.FirstPolicy); err != nil {
+			return nil, err
+		}
+	}
 	fmt.Fprintf(stdout, "version %d at %s, voted by %s\n", m.Version, wire.TimeCell(m.Time), strings.Join(m.Voters, ", "))
 	if told.Policy != nil && before == nil {
 		fmt.Fprintf(stdout, "%v %s\n  %s\n", told.Action, told.Name(), strings.Join(review.Describe(told.Policy), "\n  "))
+	} else if m.WithheldIDs > 0 && told.Cancels != nil {
+		fmt.Fprintf(stdout, "%v %s\n  cancel %d of %s's ids, which this key may not see\n", told.Action, m.Change.Digest, m.WithheldIDs, told.Cancels.Requester)
 	} else if told.Treasury != s.Number() { // its digest covers a version of those other rules
 		fmt.Fprintf(stdout, "%v %s\n  for the whole group\n", told.Action, m.Change.Digest)
 	} else {

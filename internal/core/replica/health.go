@@ -101,7 +101,7 @@ func (h *healthCheck) watchPlan(now time.Time) {
 			l.confirmed, l.unconfirmed = s.Totals.Confirmed, spell{}
 		}
 		l.epoch, l.submitted = head, s.Totals.Submitted
-		h.OK(l.shortfall.judge(h.treasury, &s.first, bitcoin.Dust(h.cfg.Charter.Wallet().Script())))
+		h.OK(l.shortfall.judge(h.treasury.First(), &s.first, bitcoin.Dust(h.cfg.Charter.Wallet().Script())))
 	}
 	l.confirmLimit = max(unconfirmedAfter, 4*h.follower.Status().Delay, 4*h.meter.Waits.Confirm)
 	// After a lost stream the ledger may have lost them too, and gets its time afresh. With too few to report

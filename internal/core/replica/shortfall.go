@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
-	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 )
 
@@ -14,7 +13,7 @@ const refusalRun = 10
 
 const emptyReason = "the treasury can't pay the smallest amount at this fee rate, so new requests may be refused for good until it gets a deposit"
 
-// shortfall tells from the state alone whether treasury 0 is out of funds or volume, so all signers agree, also
+// shortfall tells from the state alone whether a treasury is out of funds or volume, so all signers agree, also
 // after a restart.
 type shortfall struct {
 	requests, refused uint64         // at the last look
@@ -24,16 +23,18 @@ type shortfall struct {
 }
 
 // judge looks at the treasury after an epoch. It reads records only after a refusal.
-func (f *shortfall) judge(t *treasury.Treasury, s *treasury.Summary, dust bitcoin.Amount) (err error) {
+func (f *shortfall) judge(a treasury.Account, s *treasury.Summary, dust bitcoin.Amount) (err error) {
 	if requests := s.Totals.Received + s.Totals.Committed + s.Totals.Submitted + s.Totals.Confirmed + s.Totals.Refused; requests != f.requests {
 		if f.least = 0; s.Totals.Refused != f.refused {
-			f.least, err = leastRefused(t)
+			if f.least, err = a.LeastRefused(refusalRun); isAbsent(err) { // a warning is worth neither a wait for the archive nor a stop
+				err = nil
+			}
 		}
 		f.requests, f.refused = requests, s.Totals.Refused
 	}
 	// A new group is started first and funded then, and lacks nothing until it is asked.
 	f.barred = 0
-	switch smallest, asked := max(dust, t.Policy().MinAmount), s.Waiting == 0 && f.requests > 0; {
+	switch smallest, asked := max(dust, a.Policy().MinAmount), s.Waiting == 0 && f.requests > 0; {
 	case asked && s.Spendable < smallest:
 		f.reason = emptyReason
 	case f.least > s.Spendable:
@@ -50,28 +51,16 @@ func (f *shortfall) judge(t *treasury.Treasury, s *treasury.Summary, dust bitcoi
 
 // explain returns "" while new requests can be paid. The volume window moves on while the group is idle, so
 // that goes by the signer's own clock.
-func (f *shortfall) explain(now time.Time, t *treasury.Treasury) string {
-	if f.barred > 0 && t.First().LacksVolume(f.barred, now) {
+func (f *shortfall) explain(now time.Time, account func() treasury.Account) string {
+	if f.barred > 0 && account().LacksVolume(f.barred, now) {
 		return fmt.Sprintf("the volume limit has no room for %d satoshis, so new requests as large are refused for good until it has", f.barred)
 	}
 	return f.reason
 }
 
-func leastRefused(t *treasury.Treasury) (least bitcoin.Amount, err error) {
-	if t.Requests() < refusalRun {
-		return 0, nil
-	}
-	for back := range uint64(refusalRun) {
-		r, err := t.Request(t.Requests() - back)
-		if isAbsent(err) { // a warning is worth neither a wait for the archive nor a stop
-			return 0, nil
-		}
-		if err != nil || r.Treasury() != 0 || r.Refusal != request.CodeInsufficientFunds && r.Refusal != request.CodeVolumeLimit {
-			return 0, err
-		}
-		if back == 0 || r.Amount < least {
-			least = r.Amount
-		}
-	}
-	return least, nil
+// shortfallOf judges and explains at once.
+func shortfallOf(now time.Time, a treasury.Account, s *treasury.Summary, dust bitcoin.Amount) string {
+	var f shortfall
+	_ = f.judge(a, s, dust) // whoever needs those records meets the error too, and deals with it
+	return f.explain(now, func() treasury.Account { return a })
 }

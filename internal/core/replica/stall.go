@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/cosign"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
@@ -87,7 +88,7 @@ func (r *Replica) Stalls(now time.Time) []Stall {
 
 // TreasuryStalls returns what a treasury's own state shows to keep it from paying. For [request.All] that is
 // only a pause or a close of the group.
-func (r *Replica) TreasuryStalls(n uint32) (stalls []Stall, err error) {
+func (r *Replica) TreasuryStalls(now time.Time, n uint32) (stalls []Stall, err error) {
 	t := r.Treasury()
 	if t != nil && t.Overview().GroupPaused {
 		stalls = append(stalls, groupPaused)
@@ -108,8 +109,8 @@ func (r *Replica) TreasuryStalls(n uint32) (stalls []Stall, err error) {
 	}
 	if rules.Closed {
 		stalls = append(stalls, treasuryClosed)
-	} else if r.isEmpty(&rules, &s) {
-		stalls = append(stalls, Stall{NoFunds, emptyReason})
+	} else if why := shortfallOf(now, a, &s, bitcoin.Dust(r.cfg.Charter.Wallet().Script())); why != "" {
+		stalls = append(stalls, Stall{NoFunds, why})
 	}
 	return stalls, nil
 }
@@ -172,7 +173,7 @@ func (d *diagnosis) stalls(now time.Time) (stalls []Stall) {
 	}
 	if d.treasury.Rules().Closed { // it then refuses nothing, however little it holds
 		stalls = append(stalls, treasuryClosed)
-	} else if reason := d.monitor.shortfall.explain(now, d.treasury); reason != "" {
+	} else if reason := d.monitor.shortfall.explain(now, d.treasury.First); reason != "" {
 		stalls = append(stalls, Stall{NoFunds, reason})
 	}
 	for i, s := range stalls {

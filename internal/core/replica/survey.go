@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"quorate/internal/base/bitcoin"
@@ -11,6 +12,7 @@ import (
 // A step of a survey reads at most surveyStep treasuries, so that it never holds up a turn.
 const (
 	surveyStep             = 16
+	surveyIdle             = 1024                               // how many a pass reads that no epoch has woken
 	surveyGap, surveyPause = 20 * time.Millisecond, time.Second // between steps, and between passes
 )
 
@@ -25,13 +27,14 @@ type Lack struct {
 // LackCauses lists the causes that a [Lack] can have.
 var LackCauses = []Cause{NoCoins, NoFunds}
 
-// survey finds the lacks. It reads only treasuries that an epoch has woken, so an idle one costs nothing.
+// survey finds the lacks. It reads each treasury once, and then only when an epoch has woken it or its volume comes free.
 type survey struct {
 	of     *treasury.Treasury // a state that replaces it says nothing of which treasuries have changed
 	epoch  uint64             // at which the last pass began
 	unread []uint32           // in this pass
+	swept  uint32             // the treasuries below this number have had their first turn
 	stepAt time.Time
-	ripens time.Time // when the next finding begins to count, if one has yet to
+	ripens time.Time // when the next finding begins to count or lapses, if any will
 
 	findings map[uint32]finding
 	changed  bool // since lacks was made from them
@@ -43,6 +46,7 @@ type finding struct {
 	Stall
 	from      time.Time
 	templates uint64
+	lapses    time.Time // when it may cease to be true with no epoch, if ever
 }
 
 // Survey takes a step towards [Replica.Lacks], and returns when to call it again, if ever.
@@ -51,21 +55,25 @@ func (r *Replica) Survey(now time.Time) time.Time {
 	if t == nil || t.Treasuries() == 1 || !r.Ready(now) {
 		return time.Time{}
 	}
-	s, epoch := &r.running.monitor.survey, r.running.monitor.epoch
-	if s.of != t {
-		*s = survey{of: t}
+	m, c := r.running.monitor, r.cfg.Charter
+	return m.survey.step(now, m.epoch, examiner{t, bitcoin.Dust(c.Wallet().Script()), m.heldLimit(c.OnBitcoin())})
+}
+
+func (s *survey) step(now time.Time, epoch uint64, e examiner) time.Time {
+	if s.of != e.Treasury {
+		*s = survey{of: e.Treasury}
 	}
 	switch ripe := !s.ripens.IsZero() && !now.Before(s.ripens); {
-	case len(s.unread) == 0 && s.epoch == epoch && !ripe:
+	case len(s.unread) == 0 && s.epoch == epoch && !ripe && s.swept == e.Treasuries():
 		return s.ripens
 	case now.Before(s.stepAt):
 		return s.stepAt
 	case len(s.unread) == 0:
-		s.unread, s.epoch, s.changed = t.TakeWoken(), epoch, ripe
+		s.unread, s.epoch, s.changed = s.due(now), epoch, ripe
 	}
 	step := min(surveyStep, len(s.unread))
 	for _, n := range s.unread[:step] {
-		s.note(n, r.examine(now, n))
+		s.note(n, e.examine(now, n))
 	}
 	if s.unread, s.stepAt = s.unread[step:], now.Add(surveyGap); len(s.unread) == 0 {
 		s.stepAt = now.Add(surveyPause)
@@ -74,29 +82,45 @@ func (r *Replica) Survey(now time.Time) time.Time {
 	return s.stepAt
 }
 
-func (r *Replica) examine(now time.Time, n uint32) finding {
-	a, err := r.Treasury().Account(n)
+// due returns the treasuries of a new pass.
+func (s *survey) due(now time.Time) []uint32 {
+	due := s.of.TakeWoken()
+	for end := min(s.swept+surveyIdle, s.of.Treasuries()); s.swept < end; s.swept++ {
+		due = append(due, s.swept)
+	}
+	for n, f := range s.findings {
+		if !f.lapses.IsZero() && !now.Before(f.lapses) {
+			due = append(due, n)
+		}
+	}
+	slices.Sort(due)
+	return slices.Compact(due)
+}
+
+// An examiner judges one treasury at a time.
+type examiner struct {
+	*treasury.Treasury
+	dust      bitcoin.Amount
+	heldLimit time.Duration
+}
+
+func (e examiner) examine(now time.Time, n uint32) finding {
+	a, err := e.Account(n)
 	if err != nil || n == 0 { // whoever needs the treasury meets the error too, and deals with it
 		return finding{}
 	}
-	switch rules, s := a.Rules(), a.Summary(); {
-	case r.isEmpty(&rules, &s):
-		return finding{Stall: Stall{NoFunds, emptyReason}}
-	case a.Holdup() != "" && !rules.Paused && !r.Treasury().Overview().GroupPaused:
-		limit := r.running.monitor.heldLimit(r.cfg.Charter.OnBitcoin())
-		return finding{Stall{NoCoins, "the next request has to wait: " + a.Holdup()}, now.Add(limit), s.Totals.Templates}
+	rules, s := a.Rules(), a.Summary()
+	switch why := shortfallOf(now, a, &s, e.dust); {
+	case why != "" && !rules.Closed:
+		return finding{Stall: Stall{NoFunds, why}, lapses: a.VolumeFrees(now)}
+	case a.Holdup() != "" && !rules.Paused && !e.Overview().GroupPaused:
+		return finding{Stall: Stall{NoCoins, "the next request has to wait: " + a.Holdup()}, from: now.Add(e.heldLimit), templates: s.Totals.Templates}
 	}
 	return finding{}
 }
 
-// isEmpty reports whether an open treasury that has been asked before can't pay the smallest amount.
-func (r *Replica) isEmpty(rules *treasury.Rules, s *treasury.Summary) bool {
-	asked := s.Waiting == 0 && s.Totals.Confirmed+s.Totals.Refused > 0
-	return asked && !rules.Closed && s.Spendable < max(bitcoin.Dust(r.cfg.Charter.Wallet().Script()), rules.Policy.MinAmount)
-}
-
 func (s *survey) note(n uint32, f finding) {
-	if old := s.findings[n]; old.Cause == f.Cause && old.templates == f.templates {
+	if old := s.findings[n]; old == f || old.Cause == NoCoins && f.Cause == NoCoins && old.templates == f.templates {
 		return
 	}
 	if s.changed = true; s.findings == nil {
@@ -119,7 +143,7 @@ func (s *survey) count(now time.Time) {
 			if f.Cause != cause {
 				continue
 			}
-			if now.Before(f.from) {
+			if s.ripens = order.Earliest(s.ripens, f.lapses); now.Before(f.from) {
 				s.ripens = order.Earliest(s.ripens, f.from)
 			} else if l.Count++; l.Count == 1 || n < l.Lowest {
 				l.Stall, l.Lowest = f.Stall, n
@@ -131,7 +155,7 @@ func (s *survey) count(now time.Time) {
 	}
 }
 
-// Lacks returns those of the treasuries that were used since the signer took up its state. It is for operators only.
+// Lacks returns those that the survey has found. It is for operators only.
 func (r *Replica) Lacks() []Lack {
 	if r.running == nil {
 		return nil

@@ -1,9 +1,17 @@
 package replica
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/treasurytest"
 )
 
 func TestAWaitForCoinsCountsOnlyOnceItHasLasted(t *testing.T) {
@@ -18,13 +26,53 @@ func TestAWaitForCoinsCountsOnlyOnceItHasLasted(t *testing.T) {
 	}
 	s.note(9, finding{Stall: empty})
 	s.note(4, finding{Stall: empty})
-	s.note(7, finding{waits, now.Add(time.Second), 1})
-	s.note(7, finding{waits, now.Add(2 * time.Second), 2}) // it has planned a template
-	s.note(7, finding{waits, now.Add(3 * time.Second), 2})
+	s.note(7, finding{waits, now.Add(time.Second), 1, time.Time{}})
+	s.note(7, finding{waits, now.Add(2 * time.Second), 2, time.Time{}}) // it has planned a template
+	s.note(7, finding{waits, now.Add(3 * time.Second), 2, time.Time{}})
 	expect(time.Second, Lack{empty, 4, 2})
 	s.note(4, finding{})
 	expect(2*time.Second, Lack{waits, 7, 1}, Lack{empty, 9, 1})
 	if !s.ripens.IsZero() {
 		t.Error("an idle group would be woken again")
 	}
+}
+
+func TestASurveyAfterARestartFindsIdleTreasuriesThatLackFundsOrVolume(t *testing.T) {
+	const refusing, limited, empty = 5, 6, 2500
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e6))
+	w.ConfirmAfter = 5
+	policy := *w.Policy()
+	policy.VolumeLimit, policy.VolumeWindow, policy.MinAmount = 100_000, time.Hour, 10_000
+	w.Create(3000, &policy)
+	w.DepositTo(refusing, 30_000)
+	w.DepositTo(limited, 1e6)
+	ask := func(n uint32, id int, amount bitcoin.Amount) {
+		for range 3 {
+			w.Send(request.Withdrawal{Treasury: n, ID: fmt.Sprint(id), Script: treasurytest.Payee, Amount: amount})
+			w.Step()
+		}
+	}
+	for id := range refusalRun {
+		ask(refusing, id, 50_000)
+	}
+	ask(limited, 0, 95_000)
+	ask(empty, 0, 50_000)
+	require.True(t, w.Settle(100))
+	require.NoError(t, w.Flush(nil))
+	w.Reopen()
+
+	var s survey
+	next := w.Time()
+	expect := func(until time.Duration, count int) {
+		t.Helper()
+		for steps := 0; !next.IsZero() && next.Before(w.Time().Add(until)); steps++ {
+			require.Less(t, steps, 200)
+			next = s.step(next, w.Epoch, examiner{w.Treasury, 330, time.Second})
+		}
+		require.Len(t, s.lacks, 1)
+		require.Equal(t, []any{NoFunds, uint32(refusing), count}, []any{s.lacks[0].Cause, s.lacks[0].Lowest, s.lacks[0].Count})
+	}
+	expect(time.Minute, 3)
+	expect(2*time.Hour, 2)
+	require.Zero(t, next)
 }

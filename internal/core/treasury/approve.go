@@ -120,6 +120,7 @@ func (t *Treasury) enact(change charter.Change, out *Outcome) {
 	if a != nil {
 		if change.Action == charter.SetPolicy {
 			t.recordRemoved(book, change)
+			t.keepFirstPolicy(a.number, book)
 		}
 		watched := book.Policy().Addresses
 		if a.enact(change); book.Policy().Addresses > watched {

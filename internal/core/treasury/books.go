@@ -12,7 +12,7 @@ import (
 //	dates.go      when each request was received
 //	settled.go    each confirmed template's kind, fee and time
 //	statement.go  a treasury's movements of money over a period
-//	history.go    the changes of rules
+//	history.go    the changes of rules, and firstpolicy.go what they began from
 //	removed.go    the keys that they removed
 
 // The parts of [spaceBooks].
@@ -24,6 +24,7 @@ const (
 	partHistory
 	partBooks
 	partRemoved
+	partFirstPolicies
 )
 
 var booksKey = paged.Key{Space: spaceBooks, Part: partBooks}

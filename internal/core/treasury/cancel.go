@@ -208,12 +208,17 @@ func makesRoom(old, next *charter.Policy) bool {
 
 // eases is [makesRoom] for what concerns one request's requester, address or fees.
 func (a *account) eases(next *rules.Book, r *record) bool {
-	if a.agreed.since(6) && r.reason() == forFees && next.Policy().FeeBound() > a.rules.Policy().FeeBound() {
+	if a.agreed.since(6) && r.reason() == forFees && cheapens(a.rules.Policy(), next.Policy()) {
 		return true
 	}
 	old, quota := a.rules.Quota(r.requester), next.Quota(r.requester)
 	moreQuota := quota == 0 || quota > old || next.Policy().VolumeWindow < a.rules.Policy().VolumeWindow
 	return old > 0 && moreQuota || next.Exempts(r.script) && !a.rules.Exempts(r.script)
+}
+
+// cheapens reports whether a new policy could bring a request's fees within their bound. See [account.mayRelyOnCoins].
+func cheapens(old, next *charter.Policy) bool {
+	return next.FeeBound() > old.FeeBound() || old.ShareWait > 0 && next.ShareWait == 0
 }
 
 // hastens reports whether a new policy would pay a pending request sooner than the old, with no approval.

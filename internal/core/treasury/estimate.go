@@ -1,11 +1,15 @@
 package treasury
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/paged"
+	"quorate/internal/core/treasury/pool"
+	"quorate/internal/core/treasury/wallet"
 )
 
 // Estimate is what a new request is expected to cost.
@@ -26,7 +30,8 @@ type Earlier struct {
 }
 
 // Estimate judges a requester's valid withdrawals as if they were sent at a time and in order, after some others.
-// One that is short or not allowed takes no coins and no volume from those behind it.
+// One that is short or not allowed takes no coins and no volume from those behind it. The others are assumed to take the
+// most that they can, at whatever pace they come.
 func (a Account) Estimate(name string, items []request.Withdrawal, after Earlier, at time.Time) (_ []Estimate, err error) {
 	defer paged.Catch(&err)
 	requester, known := a.rules.Number(name)
@@ -35,18 +40,20 @@ func (a Account) Estimate(name string, items []request.Withdrawal, after Earlier
 	}
 	list, before := make([]Estimate, len(items)), load{amount: after.Amount, exempt: after.Uncounted, requests: after.Requests}
 	now := max(at.UnixMilli(), a.agreed.market.now) // the group's time stands still while it is idle
+	least, most := after.Amount/bitcoin.Amount(max(after.Requests, 1)), after.Amount
 	for i := range items {
 		w, e := &items[i], &list[i]
 		if e.Refusal = a.rules.Forbids(requester, w); e.Refusal != "" {
 			continue
 		}
-		*e = a.price(w, before)
+		worn := a.wearOf(before, least, most)
+		*e = a.price(w, before, worn)
 		e.Uncounted = a.rules.Exempts(w.Script) || a.rules.Reviews(w)
 		c := a.candidateAfter(requester, w, before, now)
 		if a.rules.Reviews(w) { // it is judged only after that
 			c.more.exempt += w.Amount
 		} else if e.Allowed {
-			switch lack, _ := a.lackOf(&c); lack {
+			switch lack, _ := a.lackOf(new(worn.on(c))); lack {
 			case forFees:
 				e.Allowed = false
 			case forQuota, forVolume:
@@ -56,7 +63,7 @@ func (a Account) Estimate(name string, items []request.Withdrawal, after Earlier
 			}
 		}
 		if e.Allowed && !e.Short {
-			before = c.more
+			before, least, most = c.more, min(cmp.Or(least, w.Amount), w.Amount), max(most, w.Amount)
 		}
 	}
 	return list, nil
@@ -76,10 +83,69 @@ func (a Account) candidateAfter(requester int, w *request.Withdrawal, before loa
 	return c
 }
 
-func (a Account) price(w *request.Withdrawal, before load) Estimate {
-	rate, b := a.wantedRate(), a.newBill(w)
+// wear is the most that the plan may do to the coins while it pays a list's earlier requests. It doesn't know that more
+// are coming.
+type wear struct {
+	pieces bitcoin.Amount // the coins that it splits off
+	cost   bitcoin.Amount // of those
+	haste  bitcoin.Amount // the fees for small coins, which a payment takes sooner than wait for a large one
+}
+
+// wearOf needs the smallest and the largest of the requests.
+func (a Account) wearOf(before load, least, most bitcoin.Amount) (w wear) {
+	if before.requests == 0 {
+		return w
+	}
+	rate, requests := a.wantedRate(), bitcoin.Amount(before.requests)+bitcoin.Amount(a.backlog.waiting)
+	splittable := a.pool.WorthAt(pool.Price{Dust: minPieces * piecePayments * (least + a.wallet.Price(rate).Fee)})
+	w.pieces, w.cost = mostFanOuts(a.wallet, rate, splittable, requests, bitcoin.Amount(a.flying.templates), least)
+	if a.flights.onBitcoin() { // see [account.splitChange]
+		kept := a.keptForChild(a.childSize(1))
+		splits := min(requests, a.pool.WorthAt(pool.Price{Dust: kept})/kept)
+		w.pieces, w.cost = w.pieces+splits, w.cost+splits*a.wallet.Piece(rate)
+	}
+	if a.limited() && a.pool.Count(most+a.wallet.Margin(rate), pool.Confirmed, uint64(requests)) < uint64(requests) {
+		price := a.wallet.Price(rate)
+		count := func(least bitcoin.Amount) bitcoin.Amount {
+			return bitcoin.Amount(a.pool.Count(least, pool.Planned, math.MaxUint64))
+		}
+		small := max(count(price.MinCoin())-count(a.pool.Largest(pool.Planned)), 0) + requests
+		afforded := requests*boundInputs + a.rules.Policy().FeeBound().Of(min(before.amount+a.backlog.owed, bitcoin.MaxAmount))/price.Fee
+		w.haste = min(small, afforded, requests*wallet.MaxInputs) * price.Cost
+	}
+	return w
+}
+
+func (w wear) on(c candidate) candidate {
+	c.funds, c.room = c.funds-w.cost, c.room-w.cost-w.haste
+	return c
+}
+
+// inputsAfter is [account.expectedInputs] behind a list's earlier requests. Those take whole coins, and each may leave
+// change that is too small for this bill, which can afford only so many inputs.
+func (a Account) inputsAfter(b bill, before load, worn wear) int {
+	rate, requests := a.wantedRate(), bitcoin.Amount(before.requests)
 	reserve := a.wallet.Reserve(rate)
-	expected := a.expectedInputs(b, a.backlog.claim(reserve)+before.amount+bitcoin.Amount(before.requests)*reserve, rate)
+	ahead := a.backlog.claim(reserve) + before.amount + requests*reserve + worn.cost
+	inputs := a.expectedInputs(b, ahead, rate)
+	if requests == 0 || inputs == 0 || mostFees(a.wallet, b, rate, inputs) > b.allowance {
+		return inputs
+	}
+	price, need := a.wallet.Price(rate), a.termsAt(b, rate, 0).need
+	most := (b.allowance - mostFees(a.wallet, b, rate, 0)) / price.Fee
+	useful := need/most + price.Fee
+	_, least := a.pool.InputsAt(ahead+need, price)
+	coins := bitcoin.Amount(a.pool.Count(min(useful, least), pool.Planned, math.MaxUint64)) + worn.pieces
+	ahead += max(min(requests, coins-most+1), 0) * (useful - price.Fee)
+	if worst := a.pool.MostInputsBehind(ahead, need, price); worst == pool.Unpayable || mostFees(a.wallet, b, rate, worst) > b.allowance {
+		return int(most) + 1
+	}
+	return inputs
+}
+
+func (a Account) price(w *request.Withdrawal, before load, worn wear) Estimate {
+	rate, b := a.wantedRate(), a.newBill(w)
+	expected := a.inputsAfter(b, before, worn)
 	inputs := max(expected, 1)
 	e := Estimate{Fee: fees(a.wallet, b, rate, inputs), Limit: b.allowance, Allowed: mostFees(a.wallet, b, rate, inputs) <= b.allowance, Short: expected == 0}
 	if joins := before.requests%a.shareUpTo() != 0; joins && e.Allowed { // it spends the change of the one before

@@ -91,7 +91,8 @@ func (a *account) fewestInputs(need, rate bitcoin.Amount) int {
 func (a *account) expectedInputs(b bill, ahead, rate bitcoin.Amount) int {
 	if inputs := a.inputsBehind(ahead, a.termsAt(b, rate, 0).need, rate); inputs > 0 {
 		if ahead == 0 && mostFees(a.wallet, b, rate, inputs) > b.allowance && a.mayRelyOnCoins(b) {
-			return cmp.Or(a.countedInputs(b, rate), inputs)
+			counted, _ := a.countedInputs(b, rate)
+			return cmp.Or(counted, inputs)
 		}
 		return inputs
 	}
@@ -99,14 +100,18 @@ func (a *account) expectedInputs(b bill, ahead, rate bitcoin.Amount) int {
 	return cmp.Or(a.inputsBehind(ahead, need+b.allowance, relayRate), a.inputsBehind(ahead, need, relayRate))
 }
 
-// countedInputs reads the confirmed coins that a bill would take now, which can have an eighth more than their shelves
-// promise. It returns how many pay it within its allowance, or 0.
-func (a *account) countedInputs(b bill, rate bitcoin.Amount) int {
+// countedInputs reads the coins that a bill would take now, which can have an eighth more than their shelves
+// promise. It returns how many pay it within its allowance, or 0, and up to which stage.
+func (a *account) countedInputs(b bill, rate bitcoin.Amount) (int, pool.Stage) {
 	if !a.agreed.since(6) {
-		return 0
+		return 0, pool.Confirmed
 	}
 	most := min((b.allowance-mostFees(a.wallet, b, rate, 0))/(rate*a.wallet.Input), wallet.MaxInputs)
-	return a.pool.CountInputs(a.termsAt(b, rate, 0).need, a.wallet.Price(rate), int(most))
+	need, price := a.termsAt(b, rate, 0).need, a.wallet.Price(rate)
+	if inputs := a.pool.CountInputs(need, pool.Confirmed, price, int(most), a.flights.value); inputs > 0 {
+		return inputs, pool.Confirmed
+	}
+	return a.pool.CountInputs(need, pool.Submitted, price, int(most), a.flights.value), pool.Submitted
 }
 
 // mayRelyOnCoins reports whether [account.countedInputs] may admit a bill. A deposit can change which coins come first.

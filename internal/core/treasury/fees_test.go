@@ -13,6 +13,7 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
+	"quorate/internal/lab/knownbug"
 )
 
 // anyFees lifts the bound on fees.
@@ -197,4 +198,30 @@ func TestARequestThatFourCoinsBarelyPayIsAdmitted(t *testing.T) {
 		t.Fatalf("it got %s", code(a))
 	}
 	wantFees(t, w, 100*850, feeBound(w.Group.Charter, 100, treasurytest.Payee, 0))
+}
+
+func TestARequestThatFourUnconfirmedCoinsBarelyPayIsAdmitted(t *testing.T) {
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(10, 1_000_000), latestPlan)
+	w.FeeRate = 100
+	w.Step()
+	for i := range 10 {
+		w.Withdraw(fmt.Sprint(i), 907_500)
+	}
+	runFor(w, 10)
+	s := w.Summary()
+	if a := answer(w, "a", 4*s.Pending/10-100*860-1000); code(a) != "" || s.Available > 0 {
+		t.Fatalf("it got %q, with %d confirmed", code(a), s.Available)
+	}
+	wantFees(t, w, s.Totals.Fees+100*850, s.Totals.Fees+feeBound(w.Group.Charter, 100, treasurytest.Payee, 0))
+}
+
+// Its 246 coins would cost less than the 5 percent that it may pay. By their shelf, they seem to be over 270.
+func TestARequestThatManyCoinsBarelyPayIsAdmitted(t *testing.T) {
+	knownbug.Expect(t, "it got fee_limit")
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(2000, 4600), latestPlan, func(c *charter.Charter) { c.Policy.MaxFee = 500 })
+	w.FeeRate = 1
+	w.Step()
+	if a := answer(w, "a", 1_080_000); code(a) != "" {
+		t.Fatalf("it got %s", code(a))
+	}
 }

@@ -292,6 +292,11 @@ func outputRef(template uint64, output int) pool.Ref {
 	return pool.Ref(template*maxOutputs + uint64(output))
 }
 
+// value returns that of an unspent output.
+func (fs *flights) value(ref pool.Ref) bitcoin.Amount {
+	return fs.get(uint64(ref / maxOutputs)).coin(int(ref % maxOutputs)).Amount
+}
+
 // Unspent implements [pool.Outputs].
 func (fs *flights) Unspent(ref pool.Ref) bool {
 	n := uint64(ref / maxOutputs)

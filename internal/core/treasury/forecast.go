@@ -61,6 +61,14 @@ func (a Account) LacksVolume(amount bitcoin.Amount, at time.Time) bool {
 	return a.lacksForNew(one(amount, false), a.rules.Room(max(at.UnixMilli(), a.agreed.market.now))) == request.CodeVolumeLimit
 }
 
+// VolumeFrees returns when the next amount after a time leaves the volume limit's window, or zero if none has a date.
+func (a Account) VolumeFrees(after time.Time) time.Time {
+	if at := a.rules.VolumeFreesAfter(after.UnixMilli()); at != 0 {
+		return time.UnixMilli(at)
+	}
+	return time.Time{}
+}
+
 // Overhead returns what n new requests need besides their amounts, of which least is the smallest.
 // If the amounts and funds fit in s.Spendable, and under a volume limit the amounts and volume fit
 // in s.Admissible, all are admitted, when they are sent from the largest down.
@@ -74,15 +82,21 @@ func Overhead(w *bitcoin.Wallet, s Summary, n int, least bitcoin.Amount) (funds,
 	sizes, later := wallet.New(w), bitcoin.Amount(n-1)
 	price, earlier := sizes.Price(s.FeeRate), later+bitcoin.Amount(s.Waiting)
 
-	// Fan-outs stop at twice the demand, and each payment may take a coin from that stock. A piece
-	// is worth about piecePayments requests. For each three coins gained, four may have been made.
-	demand := min(earlier+bitcoin.Amount(s.InFlight), maxStock)
-	gained := min(2*demand+minPieces+earlier, (s.Available+s.Pending)/((piecePayments-1)*(least+price.Fee)))
-	pieces := gained * minPieces / (minPieces - 1)
-	fanOuts := pieces*(s.FeeRate*sizes.Own+price.Cost) + pieces/minPieces*s.FeeRate*sizes.Frame
+	_, fanOuts := mostFanOuts(sizes, s.FeeRate, s.Available+s.Pending, earlier, bitcoin.Amount(s.InFlight), least)
 	funds = later*sizes.Margin(s.FeeRate) + fanOuts
 
 	// A payment takes many small coins sooner than wait for a large one. Each coin is spent once.
 	inputs := min(earlier*wallet.MaxInputs, bitcoin.Amount(s.Coins+s.InFlight*maxOutputs))
 	return funds, funds + (later+inputs)*price.Cost
+}
+
+// mostFanOuts returns how many coins the plan may split off a treasury's funds for some requests, and what that costs.
+//
+// Fan-outs stop at twice the demand, and each payment may take a coin from that stock. A piece
+// is worth about piecePayments requests. For each three coins gained, four may have been made.
+func mostFanOuts(w *wallet.Wallet, rate, funds, requests, inFlight, least bitcoin.Amount) (gained, cost bitcoin.Amount) {
+	demand := min(requests+inFlight, maxStock)
+	gained = min(2*demand+minPieces+requests, funds/((piecePayments-1)*(least+w.Price(rate).Fee)))
+	pieces := gained * minPieces / (minPieces - 1)
+	return gained, pieces*w.Piece(rate) + pieces/minPieces*rate*w.Frame
 }

@@ -155,13 +155,21 @@ func (a *account) reasonFor(c *candidate) (reason, guard) {
 	switch why, g := a.lackOf(c); {
 	case why == forCoins:
 		return forFees, g
+	case why == forFees && a.agreed.since(6) && a.rate != a.wantedRate():
+		// The backlog holds the rate down, so it lacks funds or volume too. Only those lines notice when the market comes back.
+		return a.reasonForRoom(c), g
 	case why != forFunds && why != forVolume:
 		return why, g
-	case c.more.lastExempt:
-		return forRoom, g
 	default:
-		return a.reasonForAmount(c.Amount), g
+		return a.reasonForRoom(c), g
 	}
+}
+
+func (a *account) reasonForRoom(c *candidate) reason {
+	if c.more.lastExempt {
+		return forRoom
+	}
+	return a.reasonForAmount(c.Amount)
 }
 
 func (a *account) reasonForAmount(amount bitcoin.Amount) reason {

@@ -290,3 +290,33 @@ func TestExemptPaymentsLeaveAHeldRequestItsVolume(t *testing.T) {
 	wantStatus(t, w, "large", request.Confirmed)
 	wantAnswer(t, sendCold(w, "afterwards", 1e6), request.Received, "")
 }
+
+// The backlog keeps the treasury at its rate throughout.
+func TestARequestIsReleasedOnceASpikeOfFeesIsOver(t *testing.T) {
+	w := groupUnder(treasury.Version, 1, reviewing(time.Hour), exempting, sharing(50, time.Minute), func(c *charter.Charter) { c.Policy.MaxFee = 200 })
+	w.FeeRate = 1
+	depositCoins(w, 0, 200, 30_000)
+	wantAnswer(t, sendCold(w, "a", 3_000_000), request.Received, "")
+	w.FeeRate = 100
+	if sendApproved(w, 0, "b", 500_000); w.Summary().HeldRequests != 1 || w.Summary().FeeRate != 1 {
+		t.Fatalf("in the spike: %+v", w.Summary())
+	}
+	w.FeeRate = 1
+	if runFor(w, 5); w.Summary().HeldRequests > 0 {
+		t.Fatal("the request is still held")
+	}
+}
+
+func TestAPolicyThatEndsTheWaitToShareSaysWhatItReleases(t *testing.T) {
+	w := groupUnder(treasury.Version, 1, reviewing(time.Hour), sharing(50, time.Second))
+	w.FeeRate = 1
+	depositCoins(w, 0, 200, 2800)
+	wantHeldFor(t, sendApproved(w, 0, "a", 4*2800-900), request.CodeFeeLimit)
+	next := *w.Policy()
+	next.ShareWait = 0
+	if carryOut(w, charter.Change{Action: charter.SetPolicy, Policy: &next}); w.Summary().HeldRequests == 0 {
+		t.Fatal("the policy need not say what it releases")
+	}
+	setPolicy(w, func(p *charter.Policy) { *p = next })
+	wantAllPaid(t, w)
+}

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"slices"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/paged"
@@ -172,4 +173,20 @@ func (a Account) candidates(status request.Status) func(from uint64) uint64 {
 		}
 		return afterGap(max(from, first))
 	}
+}
+
+// LeastRefused returns the smallest of the treasury's last so many requests, if all were refused for funds or volume, or else 0.
+func (a Account) LeastRefused(run int) (least bitcoin.Amount, err error) {
+	defer paged.Catch(&err)
+	smallest := bitcoin.MaxAmount
+	for number := range a.requestsBelow(a.records.count + 1) {
+		r := a.describe(a.records.get(number), "")
+		if r.Refusal != request.CodeInsufficientFunds && r.Refusal != request.CodeVolumeLimit {
+			break
+		}
+		if smallest, run = min(smallest, r.Amount), run-1; run == 0 {
+			return smallest, nil
+		}
+	}
+	return 0, nil
 }

@@ -163,10 +163,11 @@ func (a *account) openAlone(r *record, b bill, p *pass) way {
 		return a.open(r, b, terms, p)
 	}
 	counted := a.termsAt(b, a.rate, 0)
-	if counted.inputs = a.countedInputs(b, a.rate); counted.inputs == 0 {
+	var upTo pool.Stage
+	if counted.inputs, upTo = a.countedInputs(b, a.rate); counted.inputs == 0 {
 		return a.open(r, b, terms, p)
 	}
-	p.open = payment{append(p.open.requests, *r), b, counted, pool.Confirmed, pool.NoCeiling, nil}
+	p.open = payment{append(p.open.requests, *r), b, counted, upTo, pool.NoCeiling, nil}
 	return payNow
 }
 

@@ -19,8 +19,8 @@ import (
 	"quorate/internal/server/api/wire"
 )
 
-// decodePolicy turns a signer's account of a policy back into one, and checks it.
-func decodePolicy(network bitcoin.Network, told client.Policy) (*charter.Policy, error) {
+// DecodePolicy turns a signer's account of a policy back into one, and checks it.
+func DecodePolicy(network bitcoin.Network, told client.Policy) (*charter.Policy, error) {
 	p := &charter.Policy{
 		MaxAmount: bitcoin.Amount(told.MaxAmount), MinAmount: bitcoin.Amount(told.MinAmount), VolumeLimit: bitcoin.Amount(told.VolumeLimit),
 		VolumeWindow: time.Duration(told.VolumeWindowMS) * time.Millisecond, Allow: told.Allow, Deny: told.Deny,
@@ -92,7 +92,7 @@ func Decode(network bitcoin.Network, told client.Rules) (s Rules, err error) {
 		GroupPaused: told.GroupPaused, Treasuries: told.Treasuries, Created: told.Created,
 	}
 	if told.Treasuries == 0 {
-		if s.Policy, err = decodePolicy(network, told.Policy); err != nil {
+		if s.Policy, err = DecodePolicy(network, told.Policy); err != nil {
 			return Rules{}, err
 		}
 	}
@@ -134,7 +134,7 @@ func DecodeChange(network bitcoin.Network, version uint64, waiting wire.PendingC
 	case waiting.Action == charter.SetPolicy.String() && waiting.Policy != nil:
 		change.Action = charter.SetPolicy
 		change.Releases = charter.Sum{Requests: waiting.Releases.Requests, Amount: bitcoin.Amount(waiting.Releases.Amount)}
-		if change.Policy, err = decodePolicy(network, *waiting.Policy); err != nil {
+		if change.Policy, err = DecodePolicy(network, *waiting.Policy); err != nil {
 			return Pending{}, err
 		}
 		informed := change // only the digest shows that mark, and an operator approves by a digest from elsewhere

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
 	"quorate/internal/server/api/wire"
 )
 
@@ -192,8 +193,12 @@ func rulesHistory(c *call, who reader) error {
 		return err
 	}
 	var more bool
+	var first *charter.Policy
 	list, err := view(c, func(t *treasury.Treasury) (list []treasury.Amendment, err error) {
 		list, more, err = t.History(c.treasury, after, limit)
+		if err == nil && len(list) > 0 && list[0].Version == 1 && c.treasury != 0 && c.treasury != request.All {
+			first, err = t.FirstPolicy(c.treasury)
+		}
 		return list, err
 	})
 	if err != nil {
@@ -202,11 +207,14 @@ func rulesHistory(c *call, who reader) error {
 	out := wire.RulesHistory{Next: after, More: more}
 	for _, m := range list {
 		change := c.changeOf(m.Change, m.Voters)
+		told := wire.Amendment{Version: m.Version, Time: m.Time.UTC(), Voters: change.ApprovedBy, Voided: m.Voided, Change: change}
 		if namesOthersIDs(m.Change, who) {
-			change.Cancels = &wire.Selection{Requester: m.Change.Cancels.Requester}
+			told.Change.Cancels, told.WithheldIDs = &wire.Selection{Requester: m.Change.Cancels.Requester}, len(m.Change.Cancels.IDs)
 		}
-		out.Next = m.Version
-		out.Changes = append(out.Changes, wire.Amendment{Version: out.Next, Time: m.Time.UTC(), Voters: change.ApprovedBy, Voided: m.Voided, Change: change})
+		if m.Version == 1 {
+			told.FirstPolicy = policyOf(first)
+		}
+		out.Next, out.Changes = m.Version, append(out.Changes, told)
 	}
 	return c.answer(out)
 }

@@ -954,12 +954,15 @@ components:
         balance: { type: integer, format: int64, description: After it. }
     Amendment:
       type: object
+      description: Version 1 of a treasury after the first also has the policy that it began with.
       required: [version, time, voters, change]
       properties:
         version: { type: integer, format: int64, description: That of the rules after it. }
         time: { type: string, format: date-time }
         voters: { type: array, items: { type: string } }
         voided: { type: boolean, description: "It had its approvals, but could no longer take effect." }
+        withheld_ids: { type: integer, description: "How many ids of a cancel are left out, because they are another requester's." }
+        first_policy: { $ref: "#/components/schemas/Policy" }
         change: { $ref: "#/components/schemas/PendingChange" }
     Event:
       type: object
@@ -985,7 +988,7 @@ components:
         successor: { type: string, description: The address that a closed treasury's funds go to. }
         group_closed: { type: boolean, description: "All of the group's several treasuries are closed, and its ids go to a successor." }
         one_of_several: { type: boolean, description: The group has other treasuries. }
-        circular: { type: boolean, description: "The treasury keeps its funds, since it has swept such a sum 16 times after the last vote." }
+        circular: { type: boolean, description: "The treasury keeps its funds, since it has swept such a sum 16 times after the last vote. Unless the sum shrank each time, it is swept within a day." }
         former_successors: { type: array, description: The addresses that they went to before., items: { type: string } }
         policy: { $ref: "#/components/schemas/Policy" }
         pending: { type: array, description: Changes of the rules that wait for approvals., items: { $ref: "#/components/schemas/PendingChange" } }

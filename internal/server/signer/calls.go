@@ -151,8 +151,8 @@ func (s *Signer) KeepFigures(ctx context.Context, n uint32) error {
 func (s *Signer) TreasuryStalls(ctx context.Context, n uint32) ([]replica.Stall, error) {
 	ctx, cancel := context.WithTimeout(ctx, longestTurn)
 	defer cancel()
-	return ask(ctx, s, func(l *loop, _ time.Time, answer func([]replica.Stall, error)) {
-		answer(l.replica.TreasuryStalls(n))
+	return ask(ctx, s, func(l *loop, now time.Time, answer func([]replica.Stall, error)) {
+		answer(l.replica.TreasuryStalls(now, n))
 	})
 }
 

@@ -7,16 +7,16 @@ import (
 	"quorate/internal/base/bitcoin"
 )
 
-// CountInputs is [Pool.Inputs] for the confirmed coins at a price, by their own values and not their shelves'. It reads up
-// to most of them, and returns 0 if those don't raise need. It changes nothing.
-func (p *Pool) CountInputs(need bitcoin.Amount, price Price, most int) (inputs int) {
-	set := &p.stocked[Confirmed]
+// CountInputs is [Pool.Inputs] for the coins up to a stage, at a price, by their own values and not their shelves'. It
+// reads up to most of them, and returns 0 if those don't raise need. It changes nothing.
+func (p *Pool) CountInputs(need bitcoin.Amount, upTo Stage, price Price, most int, valueOf func(Ref) bitcoin.Amount) (inputs int) {
+	set := &p.stocked[upTo]
 	for i := set.below(shelves); i >= price.lowestShelf(); i = set.below(i) {
 		hopeless := func() bool { return bitcoin.Amount(max(most-inputs, 0))*(floor(i+1)-price.Fee) < need }
 		if hopeless() {
 			return 0
 		}
-		for value := range p.values(i) {
+		for value := range p.values(i, upTo, valueOf) {
 			if need, inputs = need-(value-price.Fee), inputs+1; need <= 0 {
 				return inputs
 			} else if hopeless() {
@@ -27,8 +27,29 @@ func (p *Pool) CountInputs(need bitcoin.Amount, price Price, most int) (inputs i
 	return 0
 }
 
-// values yields those of a shelf's confirmed coins, in the order of [Pool.pop]. The shelf must have one.
-func (p *Pool) values(i int) iter.Seq[bitcoin.Amount] {
+// values yields those of a shelf's coins up to a stage, in the order of [Pool.pop].
+func (p *Pool) values(i int, upTo Stage, valueOf func(Ref) bitcoin.Amount) iter.Seq[bitcoin.Amount] {
+	return func(yield func(bitcoin.Amount) bool) {
+		if p.stocked[Confirmed].has(i) {
+			for value := range p.confirmedValues(i) {
+				if !yield(value) {
+					return
+				}
+			}
+		}
+		if upTo == Confirmed || !p.unconfirmed.set.has(i) {
+			return
+		}
+		for _, ref := range p.unconfirmed.peek(i).submitted {
+			if p.outputs.Unspent(ref) && !yield(valueOf(ref)) {
+				return
+			}
+		}
+	}
+}
+
+// confirmedValues is for a shelf that has a confirmed coin.
+func (p *Pool) confirmedValues(i int) iter.Seq[bitcoin.Amount] {
 	return func(yield func(bitcoin.Amount) bool) {
 		first, number := slices.Values(p.till.Peek()), p.shelves.peek(i).tray
 		if p.queued() {

@@ -22,8 +22,8 @@ func TestCountInputsForeseesAPick(t *testing.T) {
 			}
 			p.Stow()
 			need := 1 + bitcoin.Amount(rng.IntN(4_000_000))
-			inputs := p.CountInputs(need, price, 128)
-			fewer := p.CountInputs(need, price, inputs-1)
+			inputs := p.CountInputs(need, pool.Confirmed, price, 128, nil)
+			fewer := p.CountInputs(need, pool.Confirmed, price, inputs-1, nil)
 			if taken := len(p.Take(nil, need, pool.Confirmed, pool.NoCeiling)); taken != inputs || fewer != 0 {
 				t.Fatalf("pool %d takes %d coins for %d, and has counted %d, or %d at the least", number, taken, need, inputs, fewer)
 			}

@@ -30,6 +30,27 @@ func (p *Pool) InputsAt(need bitcoin.Amount, price Price) (inputs int, least bit
 	return inputs, floor(last)
 }
 
+// MostInputsBehind returns at most how many coins [Pool.InputsAt] will count for need, once the largest have raised an amount.
+func (p *Pool) MostInputsBehind(ahead, need bitcoin.Amount, price Price) int {
+	set := &p.stocked[Planned]
+	for i := set.below(shelves); i >= price.lowestShelf(); i = set.below(i) {
+		s := p.stock(i, Planned)
+		if ahead -= s.net(price.Cost); ahead >= 0 {
+			continue
+		}
+		each := floor(i) - price.Cost
+		here := int(min(s.count, uint64((min(-ahead, need)+each-1)/each)))
+		if need <= -ahead {
+			return here
+		}
+		if lower, _ := p.reach(need+ahead, Planned, price.Cost, price.lowestShelf(), i); lower != Unpayable {
+			return here + lower
+		}
+		break
+	}
+	return Unpayable
+}
+
 // WorthOfLargest returns at least how much of [Pool.WorthAt] the first n coins of a pick make up.
 func (p *Pool) WorthOfLargest(n int, price Price) (worth bitcoin.Amount) {
 	set, lowest := &p.stocked[Planned], price.lowestShelf()

@@ -55,6 +55,12 @@ func (b *Book) Room(at int64) bitcoin.Amount {
 // VolumeFrees returns when the oldest amount leaves the window, or 0 if none has a date.
 func (b *Book) VolumeFrees() int64 { return b.volume.frees(b.window()) }
 
+// VolumeFreesAfter is [Book.VolumeFrees] for the amounts that are still in the window at a time.
+func (b *Book) VolumeFreesAfter(at int64) int64 {
+	gone, _ := b.volume.expired(at, b.window())
+	return (&volume{slices: b.volume.slices[gone:]}).frees(b.window())
+}
+
 func (v *volume) frees(window int64) int64 {
 	if len(v.slices) == 0 {
 		return 0

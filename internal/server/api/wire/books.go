@@ -59,6 +59,11 @@ type Amendment struct {
 	Voters  []string      `json:"voters"`
 	Voided  bool          `json:"voided,omitzero"` // it could no longer take effect
 	Change  PendingChange `json:"change"`
+
+	// WithheldIDs counts the ids of a cancel that are left out of Change, because they are another requester's.
+	WithheldIDs int `json:"withheld_ids,omitzero"`
+	// FirstPolicy is the one that the treasury began with. Only version 1 has it, and not in the charter's own treasury.
+	FirstPolicy *Policy `json:"first_policy,omitempty"`
 }
 
 // ParseTime reads a time as in RFC 3339, or a date, which means its start in UTC.
