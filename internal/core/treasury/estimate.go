@@ -40,13 +40,16 @@ func (a Account) Estimate(name string, items []request.Withdrawal, after Earlier
 	}
 	list, before := make([]Estimate, len(items)), load{amount: after.Amount, exempt: after.Uncounted, requests: after.Requests}
 	now := max(at.UnixMilli(), a.agreed.market.now) // the group's time stands still while it is idle
-	least, most := after.Amount/bitcoin.Amount(max(after.Requests, 1)), after.Amount
+	var seen sizes
+	if after.Requests > 0 {
+		seen = sizes{after.Amount / bitcoin.Amount(after.Requests), after.Amount, after.Amount}
+	}
 	for i := range items {
 		w, e := &items[i], &list[i]
 		if e.Refusal = a.rules.Forbids(requester, w); e.Refusal != "" {
 			continue
 		}
-		worn := a.wearOf(before, least, most)
+		worn := a.wearOf(before, seen)
 		*e = a.price(w, before, worn)
 		e.Uncounted = a.rules.Exempts(w.Script) || a.rules.Reviews(w)
 		c := a.candidateAfter(requester, w, before, now)
@@ -63,7 +66,7 @@ func (a Account) Estimate(name string, items []request.Withdrawal, after Earlier
 			}
 		}
 		if e.Allowed && !e.Short {
-			before, least, most = c.more, min(cmp.Or(least, w.Amount), w.Amount), max(most, w.Amount)
+			before, seen = c.more, seen.with(w.Amount, before.requests)
 		}
 	}
 	return list, nil
@@ -86,30 +89,52 @@ func (a Account) candidateAfter(requester int, w *request.Withdrawal, before loa
 // wear is the most that the plan may do to the coins while it pays a list's earlier requests. It doesn't know that more
 // are coming.
 type wear struct {
-	pieces bitcoin.Amount // the coins that it splits off
-	cost   bitcoin.Amount // of those
+	large  bitcoin.Amount // how many coins can each bear several of those payments
+	usedUp bitcoin.Amount // how many of those, and of the coins that it splits off, the payments use up
+	spare  bitcoin.Amount // and how many they don't
+	cost   bitcoin.Amount // of all splits
 	haste  bitcoin.Amount // the fees for small coins, which a payment takes sooner than wait for a large one
 }
 
-// wearOf needs the smallest and the largest of the requests.
-func (a Account) wearOf(before load, least, most bitcoin.Amount) (w wear) {
+// sizes describes a list's earlier requests.
+type sizes struct {
+	least, most bitcoin.Amount
+	drawn       bitcoin.Amount // no less than their sum, if none counts for more than [piecePayments] times the least
+}
+
+// with adds one more to so many.
+func (s sizes) with(amount bitcoin.Amount, earlier int) sizes {
+	least := min(cmp.Or(s.least, amount), amount)
+	if earlier > 0 && s.drawn/bitcoin.Amount(earlier) > piecePayments*least {
+		s.drawn = piecePayments * least * bitcoin.Amount(earlier)
+	}
+	return sizes{least, max(s.most, amount), s.drawn + min(amount, piecePayments*least)}
+}
+
+// coinsFrom returns how many coins surely have a value.
+func (a Account) coinsFrom(value bitcoin.Amount) bitcoin.Amount {
+	return bitcoin.Amount(a.pool.Count(min(value, bitcoin.MaxAmount), pool.Planned, math.MaxUint64))
+}
+
+func (a Account) wearOf(before load, seen sizes) (w wear) {
 	if before.requests == 0 {
 		return w
 	}
 	rate, requests := a.wantedRate(), bitcoin.Amount(before.requests)+bitcoin.Amount(a.backlog.waiting)
-	splittable := a.pool.WorthAt(pool.Price{Dust: minPieces * piecePayments * (least + a.wallet.Price(rate).Fee)})
-	w.pieces, w.cost = mostFanOuts(a.wallet, rate, splittable, requests, bitcoin.Amount(a.flying.templates), least)
+	piece := piecePayments * (seen.least + a.wallet.Price(rate).Fee)
+	splittable := a.pool.WorthAt(pool.Price{Dust: min(minPieces*piece, bitcoin.MaxAmount)})
+	pieces, cost := mostFanOuts(a.wallet, rate, splittable, requests, bitcoin.Amount(a.flying.templates), seen.least)
+	w.large, w.cost = a.coinsFrom(piece), cost
+	w.usedUp = min(w.large+pieces, seen.drawn/((piecePayments-1)*max(seen.least, 1))+bitcoin.Amount(a.backlog.waiting))
+	w.spare = w.large + pieces - w.usedUp
 	if a.flights.onBitcoin() { // see [account.splitChange]
 		kept := a.keptForChild(a.childSize(1))
 		splits := min(requests, a.pool.WorthAt(pool.Price{Dust: kept})/kept)
-		w.pieces, w.cost = w.pieces+splits, w.cost+splits*a.wallet.Piece(rate)
+		w.usedUp, w.cost = w.usedUp+splits, w.cost+splits*a.wallet.Piece(rate)
 	}
-	if a.limited() && a.pool.Count(most+a.wallet.Margin(rate), pool.Confirmed, uint64(requests)) < uint64(requests) {
+	if a.limited() && a.pool.Count(min(seen.most+a.wallet.Margin(rate), bitcoin.MaxAmount), pool.Confirmed, uint64(requests)) < uint64(requests) {
 		price := a.wallet.Price(rate)
-		count := func(least bitcoin.Amount) bitcoin.Amount {
-			return bitcoin.Amount(a.pool.Count(least, pool.Planned, math.MaxUint64))
-		}
-		small := max(count(price.MinCoin())-count(a.pool.Largest(pool.Planned)), 0) + requests
+		small := max(a.coinsFrom(price.MinCoin())-a.coinsFrom(max(a.pool.Largest(pool.Planned), 1)), 0) + requests
 		afforded := requests*boundInputs + a.rules.Policy().FeeBound().Of(min(before.amount+a.backlog.owed, bitcoin.MaxAmount))/price.Fee
 		w.haste = min(small, afforded, requests*wallet.MaxInputs) * price.Cost
 	}
@@ -135,9 +160,13 @@ func (a Account) inputsAfter(b bill, before load, worn wear) int {
 	most := (b.allowance - mostFees(a.wallet, b, rate, 0)) / price.Fee
 	useful := need/most + price.Fee
 	_, least := a.pool.InputsAt(ahead+need, price)
-	coins := bitcoin.Amount(a.pool.Count(min(useful, least), pool.Planned, math.MaxUint64)) + worn.pieces
-	ahead += max(min(requests, coins-most+1), 0) * (useful - price.Fee)
-	if worst := a.pool.MostInputsBehind(ahead, need, price); worst == pool.Unpayable || mostFees(a.wallet, b, rate, worst) > b.allowance {
+	scraps := max(a.coinsFrom(min(useful, least))-worn.large, 0) + worn.usedUp
+	beyond := scraps + worn.spare - most + 1 // it can afford all coins but these
+	ahead += max(min(requests, scraps, beyond), 0) * (useful - price.Fee)
+	switch worst := a.pool.MostInputsBehind(ahead, need, price); {
+	case worst == pool.Unpayable:
+		return 0
+	case mostFees(a.wallet, b, rate, worst) > b.allowance:
 		return int(most) + 1
 	}
 	return inputs
@@ -148,6 +177,9 @@ func (a Account) price(w *request.Withdrawal, before load, worn wear) Estimate {
 	expected := a.inputsAfter(b, before, worn)
 	inputs := max(expected, 1)
 	e := Estimate{Fee: fees(a.wallet, b, rate, inputs), Limit: b.allowance, Allowed: mostFees(a.wallet, b, rate, inputs) <= b.allowance, Short: expected == 0}
+	if !e.Allowed && e.Fee <= e.Limit { // it is change that would be dust which takes it past the bound
+		e.Fee = mostFees(a.wallet, b, rate, inputs)
+	}
 	if joins := before.requests%a.shareUpTo() != 0; joins && e.Allowed { // it spends the change of the one before
 		e.Fee -= rate * (a.wallet.Frame + a.wallet.Own + a.wallet.Input)
 	} else if second := rate * a.wallet.Own; mostFees(a.wallet, b, rate, inputs)+second <= b.allowance && a.maySplitChange(&payment{terms: a.termsAt(b, rate, 0)}) {

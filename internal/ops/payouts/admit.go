@@ -84,6 +84,9 @@ func (p *Plan) checkEstimates(ctx context.Context, least bitcoin.Amount, screen 
 	if err := p.checkRoom(ctx, least, screen, policy); err != nil {
 		return err
 	}
+	if i := slices.IndexFunc(estimates, func(e client.Estimate) bool { return e.Short }); i >= 0 {
+		return fmt.Errorf("nothing was sent: the other rows may leave only small change for row %d; refill the treasury, or pay fewer rows at a time", p.Rows[rows[i]].Line)
+	}
 	// A balance doesn't show how much of the requester's own volume is used.
 	if i := slices.IndexFunc(estimates, func(e client.Estimate) bool { return !e.Allowed }); i >= 0 {
 		return fmt.Errorf("nothing was sent: a volume limit leaves no room for row %d; wait for its window to roll, or pay fewer rows at a time", p.Rows[rows[i]].Line)
