@@ -13,7 +13,7 @@
 
 **Fix.** An estimate allows for the most of each. Change and splits alone left 13 failures in 2,000 seeds. With the small coins, and change counted for every coin in reach, 8 in 5,000 were left. With an upper bound on the inputs there were none. No plan changes.
 
-**Cost.** The last rows of a list near an edge can be called short or too dear, though they would be paid if all came in one epoch. In the test, the lists that pass come to 56% of the funds, where they came to 57%. A single row is judged as before.
+**Cost.** The last rows of a list near an edge can be called short or too dear, though they would be paid if all came in one epoch. In the test, the lists that pass come to 56% of the funds, where they came to 57%. The tester's treasury passes 5,333 rows, and could pay about 6,030. Coins of 100,000 and of 103,500 share a shelf, and only the second leave useless change from rows of 100,000. So `afford.txtar` now searches for its largest file. A single row is judged as before.
 
 **What is not proved.** The bounds are tested, and not derived. Past the first call of a long list, a signer knows only the mean of the earlier amounts, and takes that for their least.
 

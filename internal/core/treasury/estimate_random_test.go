@@ -152,3 +152,19 @@ func TestAListThatItsEstimateAllowsIsPaidFromSmallCoins(t *testing.T) {
 		t.Errorf("%d of %d allowed rows are not admitted", limited, len(rows))
 	}
 }
+
+// Coins of 100,000 would leave no such change, but they lie on the same shelf.
+func TestAnEstimateCountsNoChangeThatLaterRowsCannotAfford(t *testing.T) {
+	w := groupUnder(treasury.Version, 1)
+	depositCoins(w, 0, 500, 103_500)
+	rows := make([]request.Withdrawal, 505)
+	for i := range rows {
+		rows[i] = request.Withdrawal{ID: fmt.Sprint(i), Script: treasurytest.Payee, Amount: 100_000}
+	}
+	allowed, paid := len(passed(w, slices.Clone(rows))), 0
+	for ; paid < len(rows) && code(sendUntilDecided(w, rows[paid:paid+1])[0]) == ""; paid++ {
+	}
+	if paid != 500 || allowed > paid || allowed < 480 {
+		t.Errorf("%d rows are allowed, and %d can be paid", allowed, paid)
+	}
+}
