@@ -193,7 +193,11 @@ func (f *remainsFlags) readPayments(ctx context.Context, nodes *ledgerNodes, dis
 	if err != nil {
 		return nil, err
 	}
-	return paid, paid.ReadLate(ctx, func() (ledger.History, error) { return nodes.ofPredecessor(ctx, c, f.known) }, disk)
+	var before *charter.Charter
+	if i := nodes.find(c.Predecessor.Address); i >= 0 {
+		before = nodes.listed[i].Charter
+	}
+	return paid, paid.ReadLate(ctx, func() (ledger.History, error) { return nodes.ofPredecessor(ctx, c, f.known) }, before, disk)
 }
 
 func (f *remainsFlags) write(ctx context.Context, path string, e evidence) error {

@@ -21,7 +21,7 @@ _KEYS = {
     "member.": "name identity wallet",
     "opening.": "position digest",
     "bitcoin.": "start_height start_hash confirmations cluster_count cluster_vsize",
-    "predecessor.": "address requests digest treasuries salvage earlier",
+    "predecessor.": "address requests digest treasuries salvage earlier unproven",
     "policy.": "max_amount min_amount volume_limit volume_window min_fee_rate max_fee_rate"
     " max_fee_percent child_fee_budget share_up_to share_wait share_backlog addresses allow deny"
     " review_above approvals delay expiry if_short exempt max_coins merge_fee_rate"
@@ -47,6 +47,8 @@ def fingerprint_of(charter: dict[str, Any]) -> bytes:
         _uvarint(plan) if plan > 1 else b"",
     ]
     if before := charter.get("predecessor"):
+        if unproven := before.get("unproven"):
+            parts += [_text("unproven"), _uvarint(unproven)]
         if earlier := before.get("earlier"):
             parts += [_text("earlier"), _text(earlier)]
         if salvage := before.get("salvage"):

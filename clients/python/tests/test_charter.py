@@ -75,7 +75,7 @@ class CharterTest(ClusterCase):
         on_bitcoin = whole.partition("[opening]")[0] + BITCOIN
         backlog = full.replace("share_wait = '1.25s'", "share_backlog = 300")
         short = f"{terse}\n{requesters}"
-        of_many = successor + "treasuries = 300\nsalvage = 'in-doubt'\n"
+        of_many = successor + "treasuries = 300\nsalvage = 'in-doubt'\nunproven = 1\n"
         of_many += f"earlier = '{tomllib.loads(successor)['predecessor']['address']}'\n"
         with self.assertRaisesRegex(ValueError, r"predecessor\.later"):
             fingerprint_of(tomllib.loads(successor + "later = 1\n"))

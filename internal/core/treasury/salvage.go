@@ -126,7 +126,7 @@ func (r Remains) AddRequester(requester string) (err error) {
 func (r Remains) Header(requests uint64) (h handover.Header, err error) {
 	defer paged.Catch(&err)
 	h = handover.Header{Fingerprint: r.t.charter.Fingerprint(), Address: r.t.charter.Address(), Requests: requests, Earlier: r.t.charter.Predecessor.Lineage()}
-	if r.treasuries > 1 {
+	if h.Unproven = r.unproven(); r.treasuries > 1 {
 		h.Treasuries = r.treasuries
 	} else {
 		h.Names = r.book(0).AppendNames(nil)
@@ -135,6 +135,18 @@ func (r Remains) Header(requests uint64) (h handover.Header, err error) {
 		h.Unassigned = append(h.Unassigned, r.t.peek(n).unassigned.all()...)
 	}
 	return h, nil
+}
+
+// unproven returns [handover.Header.Unproven]. Only a successor's resume proves that a salvaged predecessor can pay
+// no more, and the next group's looks at this one's coins alone. On the simulated ledger only signers hold a signed
+// payment, so there a lost folder is no cause for doubt.
+func (r Remains) unproven() uint64 {
+	c := r.t.charter
+	closed := c.Predecessor.Salvage == "" && c.PlanVersion >= charter.FirstSalvagePlan
+	if closed || r.lost && !c.OnBitcoin() || r.t.first().wasResumed() {
+		return c.Unproven()
+	}
+	return c.Predecessor.Requests
 }
 
 // Bequest returns a treasury's rules, with no funds, and their version.

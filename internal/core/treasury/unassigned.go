@@ -26,7 +26,7 @@ var errUnassigned = request.Errorf(request.CodeAmbiguous, "id",
 		"ask the operators to settle that with 'quorate succession assign', and then send the same id again")
 
 var errUnproven = request.Errorf(request.CodeAmbiguous, "id",
-	"an earlier group, whose last records were lost, may have signed this from a deposit that is not on the chain now and can still be mined; "+
+	"an earlier group, whose last records were lost or whose coins were not seen to move, may have signed a payment for this that can still be mined; "+
 		"this group never pays it, and a new id is safe only once the operators have ruled that out")
 
 // unassigned is those payments, of one treasury. They stay in the pages in which they were inherited, so a page may
@@ -188,12 +188,11 @@ func (a *account) inDoubt(r record) bool {
 	return a.inherited(r) && a.status(r) == request.Received && a.doubtAbout(r) != nil
 }
 
-// doubtAbout returns why such a request may have a payment. On Bitcoin, a payment from an undone deposit stays valid
-// though the old addresses are empty, and only a data folder shows that deposit.
+// doubtAbout returns why such a request may have a payment.
 func (a *account) doubtAbout(r record) *request.Error {
 	if a.unassigned.fits(r.script, r.amount) {
 		return errUnassigned
-	} else if a.charter.Predecessor.Salvage == charter.InDoubt && a.charter.OnBitcoin() {
+	} else if r.number <= a.charter.Unproven() {
 		return errUnproven
 	}
 	return nil

@@ -53,6 +53,7 @@ type predecessorTable struct {
 	Treasuries uint32  `toml:"treasuries,omitempty"`
 	Salvage    Salvage `toml:"salvage,omitempty"`
 	Earlier    string  `toml:"earlier,omitempty"`
+	Unproven   uint64  `toml:"unproven,omitempty"`
 }
 
 type policyTable struct {
@@ -102,7 +103,7 @@ func Load(path string) (*Charter, error) {
 		c.Opening = Opening{f.Opening.Position, f.Opening.Digest}
 	}
 	if p := f.Predecessor; p != nil {
-		c.Predecessor = Predecessor{p.Address, p.Requests, p.Digest, p.Treasuries, p.Salvage, p.Earlier}
+		c.Predecessor = Predecessor{p.Address, p.Requests, p.Digest, p.Treasuries, p.Salvage, p.Earlier, p.Unproven}
 	}
 	if b := f.Bitcoin; b != nil {
 		if c.Chain = (Chain{b.StartHeight, b.StartHash, b.Confirmations, b.ClusterCount, b.ClusterVSize}); !c.OnBitcoin() {
@@ -150,7 +151,7 @@ func (c *Charter) Save(path string) error {
 		f.Bitcoin = &chainTable{b.StartHeight, b.StartHash, b.Confirmations, b.ClusterCount, b.ClusterVSize}
 	}
 	if p := c.Predecessor; c.IsSuccessor() {
-		f.Predecessor = &predecessorTable{p.Address, p.Requests, p.Digest, p.Treasuries, p.Salvage, p.Earlier}
+		f.Predecessor = &predecessorTable{p.Address, p.Requests, p.Digest, p.Treasuries, p.Salvage, p.Earlier, p.Unproven}
 	}
 	return tomlfile.Write(path, f)
 }

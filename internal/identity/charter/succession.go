@@ -26,6 +26,17 @@ type Predecessor struct {
 	// Earlier is the addresses of the groups before it, latest first and separated by spaces. Their sweeps may be
 	// redirected to this one, and bring no new money.
 	Earlier string
+	// Unproven is the number of the last request that one of those may still pay, unless it has an outcome.
+	Unproven uint64
+}
+
+// Unproven is [Predecessor.Unproven] for all earlier groups, the predecessor too. On Bitcoin, a payment from an undone
+// deposit stays valid though the old addresses are empty, and only a data folder shows that deposit.
+func (c *Charter) Unproven() uint64 {
+	if c.Predecessor.Salvage == InDoubt && c.OnBitcoin() {
+		return c.Predecessor.Requests
+	}
+	return c.Predecessor.Unproven
 }
 
 // Lineage returns the [Predecessor.Earlier] of the next group.
@@ -72,6 +83,9 @@ func (c *Charter) CheckSucceeds(old *Charter) error {
 }
 
 func (p Predecessor) append(dst []byte) []byte {
+	if p.Unproven != 0 {
+		dst = binary.AppendUvarint(codec.AppendBytes(dst, "unproven"), p.Unproven)
+	}
 	if p.Earlier != "" {
 		dst = codec.AppendBytes(codec.AppendBytes(dst, "earlier"), p.Earlier)
 	}
@@ -100,6 +114,9 @@ func (c *Charter) checkPredecessor() error {
 		return badKey("predecessor.earlier", "must be addresses on %v, separated by spaces", c.Network)
 	} else if c.Predecessor.Earlier != "" && c.PlanVersion < FirstSalvagePlan {
 		return badKey("predecessor.earlier", "needs a plan_version of %d or later", FirstSalvagePlan)
+	}
+	if p := c.Predecessor; p.Unproven > p.Requests || p.Unproven > 0 && p.Earlier == "" {
+		return badKey("predecessor.unproven", "must be the number of a request of an earlier group")
 	}
 	switch s := c.Predecessor.Salvage; {
 	case s == "":

@@ -58,7 +58,7 @@ func (s *Summary) Counter(c *charter.Charter, h handover.Header) func(*request.R
 			s.Confirmed++
 		case r.Status == request.Refused:
 			s.Refused++
-		case unassigned.Fits(r) || unproven:
+		case unassigned.Fits(r) || unproven || r.Number <= h.Unproven:
 			s.Ambiguous++
 		default:
 			s.Unpaid++
@@ -101,6 +101,7 @@ func export(ctx context.Context, g Closing, earlier string, to io.Writer, progre
 		return s, fmt.Errorf("%d admitted requests are not confirmed yet; 'quorate health' says if something holds them up", told.Unsettled)
 	}
 	header := handover.Header{Fingerprint: c.Fingerprint(), Address: c.Address(), Requests: told.Requests, Names: told.Names, Treasuries: told.Treasuries, Earlier: earlier}
+	header.Unproven = c.Unproven()
 	if header.Unassigned, err = readUnassigned(ctx, g); err != nil {
 		return s, err
 	}
@@ -168,7 +169,7 @@ func Check(ctx context.Context, g Closing, successor *charter.Charter, progress 
 		return s, err
 	}
 	earlier := g.Charter().Predecessor.Lineage()
-	if successor.PlanVersion < charter.FirstSalvagePlan { // an earlier release wrote its handover
+	if successor.Predecessor.Earlier == "" && g.Charter().PlanVersion < charter.FirstSalvagePlan { // an earlier release wrote its handover
 		earlier = ""
 	}
 	s, err = export(ctx, g, earlier, io.Discard, progress)

@@ -25,7 +25,7 @@ import (
 const Magic = "quorate handover "
 
 // Format 2 has [Header.Unassigned]. A file with none is in format 1, so that every release exports the same bytes.
-// Format 3 is that of several treasuries. Format 4 adds [Header.Salvage], [Header.Earlier] and each payment's treasury.
+// Format 3 is that of several treasuries. Format 4 adds the fields from [Header.Salvage] on, and each payment's treasury.
 const format1, format2, format3, format4 = Magic + "1\n", Magic + "2\n", Magic + "3\n", Magic + "4\n"
 
 const (
@@ -47,7 +47,8 @@ type Header struct {
 	// Unassigned is the payments for which a salvage could prove no id. The successor pays nothing that fits one.
 	Unassigned []Payment
 	Salvage    charter.Salvage
-	Earlier    string // as in [charter.Predecessor]
+	Earlier    string // these are as in [charter.Predecessor]
+	Unproven   uint64
 }
 
 // NeedsSalvagePlan reports whether a successor must begin under [charter.FirstSalvagePlan] or later. An earlier
@@ -62,7 +63,7 @@ func (h Header) encode() (format string, part []byte) {
 	switch {
 	case h.NeedsSalvagePlan():
 		format, part = format4, codec.AppendBytes(binary.AppendUvarint(AppendPayments(part, h.Unassigned), uint64(h.Treasuries)), h.Salvage)
-		part = codec.AppendBytes(part, h.Earlier)
+		part = binary.AppendUvarint(codec.AppendBytes(part, h.Earlier), h.Unproven)
 		for _, p := range h.Unassigned {
 			part = binary.AppendUvarint(part, uint64(p.Treasury))
 		}
@@ -89,6 +90,7 @@ func (h *Header) read(format string, part *codec.Reader) {
 	}
 	if format == format4 {
 		h.Salvage, h.Earlier = charter.Salvage(part.Bytes(part.Len())), string(part.Bytes(part.Len()))
+		h.Unproven = part.Uvarint()
 		for i := range h.Unassigned {
 			h.Unassigned[i].Treasury = uint32(part.Int(int(max(h.Treasuries, 1) - 1)))
 		}
@@ -99,7 +101,10 @@ func (h *Header) read(format string, part *codec.Reader) {
 }
 
 func (h Header) predecessor(sum hash.Hash) charter.Predecessor {
-	return charter.Predecessor{Address: h.Address, Requests: h.Requests, Digest: [32]byte(sum.Sum(nil)), Treasuries: h.Treasuries, Salvage: h.Salvage, Earlier: h.Earlier}
+	return charter.Predecessor{
+		Address: h.Address, Requests: h.Requests, Digest: [32]byte(sum.Sum(nil)), Treasuries: h.Treasuries,
+		Salvage: h.Salvage, Earlier: h.Earlier, Unproven: h.Unproven,
+	}
 }
 
 // Writer writes a file. It keeps its first error for [Writer.Close].

@@ -103,6 +103,10 @@ func newChecker(in *handover.Reader, disk treasury.Remains, paid *Payments, reco
 		return nil, err
 	case h.Fingerprint != own.Fingerprint || h.Address != own.Address:
 		return nil, errors.New("the handover is another group's")
+	case h.Earlier != own.Earlier || h.Unproven < disk.Charter().Unproven():
+		return nil, errors.New("the handover lacks what the charter says of earlier groups; salvage again")
+	case h.Unproven < own.Unproven && disk.Original:
+		return nil, errors.New("the handover takes the group for resumed, and this data folder never saw that; salvage this folder if it is the newer, and otherwise check with --without-data")
 	case h.Requests < own.Requests:
 		return nil, fmt.Errorf("the handover has %d requests, and this data folder has %d: salvage this one", h.Requests, own.Requests)
 	}
@@ -232,8 +236,10 @@ func (c *checker) checkUnassigned(list []handover.Payment) error {
 		listed[p] = true
 	}
 	earlier := slices.DeleteFunc(c.earlier, func(p handover.Payment) bool { return !c.free[p] })
-	if omitted := slices.DeleteFunc(c.paid.unassigned(earlier), func(p handover.Payment) bool { return listed[p] }); len(omitted) > 0 {
-		return c.noteLacked(omitted)
+	if omitted := slices.DeleteFunc(c.paid.unassigned(earlier), func(p handover.Payment) bool { return listed[p] }); c.paid.Final {
+		c.noteLacked(omitted)
+	} else if len(omitted) > 0 {
+		return Omitted(omitted)
 	}
 	return nil
 }
@@ -250,16 +256,18 @@ func keep(r *request.Record) request.Record {
 	return kept
 }
 
-// noteLacked fails unless the handover is final. Funds may then lie at addresses that follow from it, so it can't
+// noteLacked is for a final handover. Funds may lie at addresses that follow from it, so it can't
 // be made anew, and the successor must be told of these payments instead.
-func (c *checker) noteLacked(omitted Omitted) error {
-	if !c.paid.Final {
-		return omitted
-	}
+func (c *checker) noteLacked(omitted []handover.Payment) {
 	proven := c.paid.prove(c.open)
 	for _, r := range c.open {
 		if at, found := proven[withdrawalOf(&r)]; found && r.Status == request.Received {
 			c.planned[at] = cmp.Or(c.planned[at], r.Number)
+		}
+	}
+	for at := range c.planned { // one to the treasury's own home has passed for change
+		if tx := c.paid.byID[at.TxID]; tx.outputs[at.Index].Script == c.paid.homes[tx.treasury] {
+			omitted = append(omitted, handover.Payment{Outpoint: at, Content: tx.outputs[at.Index].Content, Treasury: tx.treasury})
 		}
 	}
 	for _, p := range omitted {
@@ -268,5 +276,4 @@ func (c *checker) noteLacked(omitted Omitted) error {
 			tx.outputs[p.Index].lacked = true
 		}
 	}
-	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"testing"
 
+	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
@@ -96,6 +97,35 @@ func TestAnUnpaidIDCanBeCancelledAtAResumedSuccessor(t *testing.T) {
 			if r := at.recordIn(n, "in doubt"); r.Ambiguous == nil {
 				t.Errorf("in treasury %d: %+v", n, r)
 			}
+		}
+	}
+}
+
+func TestALatePaymentToTheTreasurysOwnHomeIsNoChange(t *testing.T) {
+	g := newGroup(latest)
+	g.Send(request.Withdrawal{ID: "home", Script: g.Group.Charter.Wallet().Script(), Amount: 5000})
+	g.Step()
+	paid := g.payments()
+	g.spends, paid.Final = nil, true
+	var file bytes.Buffer
+	must(salvage.Write(&file, g.original(), g.payments(), from(nil)))
+	if late := salvage.Found(g.original(), paid, must(salvage.Check(&file, g.original(), paid, from(nil))), nil).Late; len(late) != 1 || late[0].Request != 1 {
+		t.Errorf("it finds %+v", late)
+	}
+}
+
+func TestAnIDThatNoResumeHasProvedUnpaidStaysAmbiguous(t *testing.T) {
+	first := newGroup(latest)
+	var file bytes.Buffer
+	s := must(salvage.Write(&file, first.original(), first.payments(), from(sent(5000, "open"))))
+	next := newGroup(func(d *memstore.Disk) *treasurytest.World {
+		return treasurytest.Successor(d.State, treasurytest.Coins(1, 1e6), &file, func(c *charter.Charter) { c.Threshold, c.Predecessor = 4, s.Predecessor })
+	})
+	for range 2 {
+		next = next.succeed(t, next.original(), nil)
+		next.Send(request.Withdrawal{ID: "open", Cancel: true})
+		if a := next.Step().Answers[0][0]; !isAmbiguous(a) {
+			t.Errorf("its cancel gets %+v", a)
 		}
 	}
 }

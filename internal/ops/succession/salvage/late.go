@@ -10,12 +10,14 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/handover"
 	"quorate/internal/core/treasury/tag"
+	"quorate/internal/identity/charter"
 )
 
 // ReadLate finds the tagged payments of a group's predecessor that it did not inherit, so that they are handed on as
 // unassigned. The next group checks only this one's address, and would make them again. A group that has paid needs
-// none of this, since its resume has looked. open returns the predecessor's node.
-func (p *Payments) ReadLate(ctx context.Context, open func() (ledger.History, error), disk treasury.Remains) error {
+// none of this, since its resume has looked. open returns the predecessor's node, and before is its
+// charter, or nil if that is not at hand.
+func (p *Payments) ReadLate(ctx context.Context, open func() (ledger.History, error), before *charter.Charter, disk treasury.Remains) error {
 	c := disk.Charter()
 	if !c.IsSuccessor() {
 		return nil
@@ -45,12 +47,21 @@ func (p *Payments) ReadLate(ctx context.Context, open func() (ledger.History, er
 		if err != nil || !tag.IsOn(tx) {
 			return err
 		}
-		if t.Treasury > 0 && known[bitcoin.Outpoint{TxID: tx.TxID}] { // its home is unknown here, so its change would pass for a payment
+		home := script
+		switch {
+		case t.Treasury == 0:
+		case known[bitcoin.Outpoint{TxID: tx.TxID}]:
 			return nil
+		case t.Treasury >= charter.MaxTreasuries:
+			return fmt.Errorf("%w, in the predecessor's transaction %v", ErrUnknownAddress, tx.TxID)
+		case before == nil:
+			return fmt.Errorf("it takes the predecessor's charter to tell a payment from its change; list the treasury %s in the directory", c.Predecessor.Address)
+		default:
+			home = before.Deriver().Script(bitcoin.Place{Treasury: t.Treasury})
 		}
 		disk.AddTreasuries(t.Treasury + 1)
 		for i, out := range tx.Outputs {
-			if at := (bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)}); !known[at] && !out.Pays(script) {
+			if at := (bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)}); !known[at] && !out.Pays(home) {
 				p.late = append(p.late, handover.Payment{Outpoint: at, Content: handover.Content{Script: string(out.Script), Amount: out.Amount}, Treasury: t.Treasury})
 			}
 		}

@@ -22,7 +22,7 @@ func TestASecondSalvageHandsOnWhatTheFirstGroupPaidLate(t *testing.T) {
 	disk := second.Remains()
 	payments := func() *salvage.Payments {
 		paid := second.payments()
-		must(0, paid.ReadLate(t.Context(), func() (ledger.History, error) { return first, nil }, disk))
+		must(0, paid.ReadLate(t.Context(), func() (ledger.History, error) { return first, nil }, nil, disk))
 		return paid
 	}
 	var whole, short bytes.Buffer
@@ -34,5 +34,17 @@ func TestASecondSalvageHandsOnWhatTheFirstGroupPaidLate(t *testing.T) {
 	must(salvage.Write(&short, disk, second.payments(), from(nil)))
 	if _, err := salvage.Check(&short, disk, payments(), from(nil)); err == nil {
 		t.Error("a handover that lacks the late payment passed")
+	}
+}
+
+func TestAFurtherTreasurysChangeIsNoLatePayment(t *testing.T) {
+	first := newGroup(latest)
+	first.grow(1)
+	second := first.succeed(t, first.original(), nil)
+	first.payIn(1, "late", 7000)
+	disk, paid := second.original(), second.payments()
+	must(0, paid.ReadLate(t.Context(), func() (ledger.History, error) { return first, nil }, first.Group.Charter, disk))
+	if s := must(salvage.Write(new(bytes.Buffer), disk, paid, from(nil))); s.Unassigned != 1 {
+		t.Errorf("it hands on %d payments", s.Unassigned)
 	}
 }
