@@ -18,6 +18,7 @@ const askAgain = 50 * time.Millisecond
 
 // call is one of [Notary.Prove], or a part of one.
 type call struct {
+	began    time.Time
 	ended    <-chan struct{}
 	records  []request.Record
 	notaries order.Set

@@ -18,24 +18,23 @@ import (
 	"time"
 
 	"quorate/internal/base/invariant"
+	"quorate/internal/core/access"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
+	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
 )
 
 const (
 	// MaxRecords bounds one call of [Notary.Prove], and all the calls that share a query.
 	MaxRecords = 4096
-	maxOpen    = 4    // queries under way; calls that come meanwhile share the next
+	maxOpen    = 4    // queries under way, besides one of bulk; calls that come meanwhile share the next
 	maxWaiting = 1024 // calls that wait for that
 	// timeout is well below the time that clients give a signer, so that they still get the answer itself.
 	timeout = time.Second
 )
 
-var (
-	errBusy   = errors.New("notary: too many calls wait for receipts")
-	errTooFew = errors.New("notary: too few signers are in touch")
-)
+var errTooFew = errors.New("notary: too few signers are in touch")
 
 // Host is the signer that a notary works for. Its methods must be safe for concurrent use.
 type Host interface {
@@ -60,8 +59,10 @@ type Notary struct {
 	key      ed25519.PrivateKey
 	host     Host
 
+	bulk    bulk
 	calls   chan *call
-	queries []chan query // by the member that asks
+	queries []chan asked // by the member that asks
+	queued  sync.Map     // of each [question] in those
 
 	mu   sync.Mutex
 	open map[*gathering]bool
@@ -70,8 +71,9 @@ type Notary struct {
 // New returns a notary that does nothing until it is started.
 func New(v *receipt.Verifier, self int, key ed25519.PrivateKey, host Host) *Notary {
 	n := &Notary{verifier: v, self: self, key: key, host: host, calls: make(chan *call, maxWaiting), open: map[*gathering]bool{}}
+	n.bulk.prompt, n.bulk.added = map[access.Key]int{}, make(chan struct{}, 1)
 	for range v.Keys {
-		n.queries = append(n.queries, make(chan query, 2*maxOpen))
+		n.queries = append(n.queries, make(chan asked, 2*maxOpen))
 	}
 	return n
 }
@@ -81,6 +83,7 @@ func (n *Notary) Start() (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	var work sync.WaitGroup
 	work.Go(func() { n.dispatch(ctx, &work) })
+	work.Go(func() { n.gatherBulk(ctx) })
 	for member := range n.queries {
 		work.Go(func() { n.serve(ctx, member) })
 	}
@@ -92,19 +95,15 @@ func (n *Notary) Start() (stop func()) {
 
 // Prove returns a proof of each record's status. The statuses must be ones that have a chain, and the records
 // at most [MaxRecords].
-func (n *Notary) Prove(ctx context.Context, records []request.Record) ([]receipt.Proof, error) {
+func (n *Notary) Prove(ctx context.Context, caller replica.Caller, records []request.Record) ([]receipt.Proof, error) {
 	invariant.Assert(len(records) <= MaxRecords, "a call fits one query")
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	c := &call{ended: ctx.Done(), records: slices.Clone(records), notaries: n.host.Notaries(), proofs: make(chan []receipt.Proof, 1)}
+	c := &call{began: time.Now(), ended: ctx.Done(), records: slices.Clone(records), notaries: n.host.Notaries(), proofs: make(chan []receipt.Proof, 1)}
 	if c.notaries.Len() < n.verifier.WeakQuorum {
 		return nil, errTooFew
 	}
-	select {
-	case n.calls <- c:
-	default:
-		return nil, errBusy
-	}
+	defer n.enqueue(caller, c)()
 	select {
 	case proofs := <-c.proofs:
 		return proofs, nil
@@ -114,13 +113,18 @@ func (n *Notary) Prove(ctx context.Context, records []request.Record) ([]receipt
 }
 
 // Receive takes a member's message, of which [IsMessage] holds. It never blocks. It drops one that is
-// malformed or finds no room, and the member asks again.
+// malformed, is waiting already, or finds no room. The member asks again.
 func (n *Notary) Receive(from int, data []byte) {
 	switch m := decode(data).(type) {
 	case query:
+		q := asked{m, question{from, string(data)}}
+		if _, repeated := n.queued.LoadOrStore(q.question, nil); repeated {
+			return
+		}
 		select {
-		case n.queries[from] <- m:
+		case n.queries[from] <- q:
 		default:
+			n.queued.Delete(q.question)
 		}
 	case *receipt.Statement:
 		n.hear(from, m)

@@ -11,6 +11,7 @@ import (
 
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
+	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter/chartertest"
 )
@@ -104,7 +105,7 @@ func run(t *testing.T, notaries, mute order.Set, test func(*group)) {
 
 // prove asks member 0, and checks whatever receipts come.
 func (g *group) prove(list []request.Record) error {
-	proofs, err := g.members[0].Prove(g.Context(), list)
+	proofs, err := g.members[0].Prove(g.Context(), replica.Caller{}, list)
 	if err != nil {
 		return err
 	}

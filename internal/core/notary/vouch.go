@@ -17,18 +17,31 @@ const (
 	rest = 9
 )
 
+// asked is a query that waits for its answer.
+type asked struct {
+	query    query
+	question question
+}
+
+// question is the same for each repeat of a member's query.
+type question struct {
+	member int
+	data   string
+}
+
 // serve answers one member's queries. It says nothing to one that it can't bear out: it may be behind.
 func (n *Notary) serve(ctx context.Context, member int) {
 	for {
 		select {
 		case q := <-n.queries[member]:
 			var spent time.Duration
-			if facts, ok := n.read(ctx, q, &spent); ok {
+			if facts, ok := n.read(ctx, q.query, &spent); ok {
 				began := time.Now()
 				_, heads := facts.links()
 				n.send(member, encodeStatement(n.verifier.Sign(n.self, n.key, heads)))
 				spent += time.Since(began)
 			}
+			n.queued.Delete(q.question)
 			sleep.For(ctx, rest*spent)
 		case <-ctx.Done():
 			return

@@ -5,13 +5,14 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/core/access"
 	"quorate/internal/core/treasury"
 )
 
 const (
 	// watchFor is how long a treasury's figures are kept for each epoch, after a read of its balance.
 	watchFor = 5 * time.Second
-	// maxWatched bounds the work of an epoch, whoever reads. The treasury that was read longest ago gives way.
+	// maxWatched bounds the work of an epoch, whoever reads. The key that has the most gives way.
 	maxWatched = 64
 	keptEpochs = 512 // of each: half a second of the shortest rounds
 )
@@ -28,18 +29,27 @@ type balances struct {
 
 type watched struct {
 	treasury uint32
+	key      access.Key // of those that read it, the one with the fewest others
 	until    time.Time
 	past     []treasury.Summary // by ascending epoch
 }
 
 // watch keeps a treasury's figures from now on.
-func (bs *balances) watch(now time.Time, n uint32) {
-	w := &watched{treasury: n}
+func (bs *balances) watch(now time.Time, key access.Key, n uint32) {
+	places, most := map[access.Key]int{key: 1}, 0
+	for _, w := range bs.watched {
+		places[w.key]++
+		most = max(most, places[w.key])
+	}
+	w := &watched{treasury: n, key: key}
 	if i := bs.find(n); i >= 0 {
-		w = bs.watched[i]
+		if w = bs.watched[i]; places[key] < places[w.key] {
+			w.key = key
+		}
 		bs.watched = slices.Delete(bs.watched, i, i+1)
 	} else if len(bs.watched) == maxWatched {
-		bs.watched = slices.Delete(bs.watched, 0, 1)
+		oldest := slices.IndexFunc(bs.watched, func(w *watched) bool { return places[w.key] == most })
+		bs.watched = slices.Delete(bs.watched, oldest, oldest+1)
 	}
 	w.until, bs.watched = now.Add(watchFor), append(bs.watched, w)
 	if w.past == nil {

@@ -72,7 +72,7 @@ func (c *call) finish(err error) {
 // Submit orders a batch whose signature the caller has checked. done gets an answer for each item
 // once a quorum has derived them, or a *request.Error after which the outcome is unknown.
 func (r *Replica) Submit(now time.Time, b *request.Batch, done func([]request.Answer, error)) {
-	c := &call{batch: b, share: r.Keys().ShareOf(b)}
+	c := &call{batch: b, share: shareOf(b, r.Keys(), r.Treasury(), uint64(shortLine*r.cfg.cores()/2))}
 	c.caller = Caller{b.Key, c.share.Requester}
 	c.done = func(err error) {
 		if err != nil {

@@ -142,14 +142,14 @@ func (r *Replica) Await(now time.Time, refs []request.Ref, want request.Status, 
 }
 
 // KeepFigures has a treasury's figures kept for each epoch of the next few seconds.
-func (r *Replica) KeepFigures(now time.Time, n uint32) {
+func (r Reader) KeepFigures(now time.Time, n uint32) {
 	if r.running != nil && n != 0 {
-		r.running.balances.watch(now, n)
+		r.running.balances.watch(now, r.caller.Key, n)
 	}
 }
 
 // SummaryAt gives done a treasury's figures after a recent epoch. Unless it is treasury 0, the signer has them
-// only after [Replica.KeepFigures].
+// only after [Reader.KeepFigures].
 func (r Reader) SummaryAt(now time.Time, n uint32, epoch uint64, done func(treasury.Summary, error)) {
 	var summary treasury.Summary
 	// After a barrier the signer has every epoch that an honest one had when the call began.

@@ -280,7 +280,7 @@ type standing struct {
 	shareBacklog int
 }
 
-// standingOf needn't count the requests that come in batches that span treasuries, since the plan itself bounds those.
+// standingOf counts no line for batches that span treasuries: see [shareOf].
 func (a *admission) standingOf(treasury uint32) standing {
 	s := standing{cores: a.cfg.cores()}
 	if treasury == request.All {

@@ -32,7 +32,7 @@ type audience struct {
 
 func newGate() *gate {
 	return &gate{
-		submissions: room{size: submissionRoom}, reads: room{size: readRoom}, streams: room{size: streamRoom, sure: sureStreams},
+		submissions: room{size: submissionRoom}, reads: room{size: readRoom}, streams: room{size: streamRoom, sure: sureStreams, first: sureShare},
 		approvals: desk{queues: make(map[queueKey][]*delivery)},
 	}
 }

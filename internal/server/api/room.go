@@ -38,11 +38,13 @@ var errNoRoom = &request.Error{
 // Nobody may hold more than is left free. So one holder alone gets half, any number of floods
 // settle at equal shares, and there is always room for a newcomer.
 type room struct {
-	size int64
-	sure int64 // takes the place of sureInAll, unless it is 0
+	size  int64
+	sure  int64 // takes the place of sureInAll, unless it is 0
+	first int64 // of each key, which only the number of listed keys bounds
 
 	mu         sync.Mutex
 	used       int64
+	usedFirst  int64 // the part of that which is the keys' first
 	byShare    tally[access.Share]
 	byTreasury tally[uint32]
 	byKey      tally[access.Key]
@@ -78,8 +80,8 @@ func (t *tally[K]) add(k K, weight int64) {
 }
 
 func (r *room) fits(h holder, weight int64) bool {
-	own := r.byShare[h.Share]
-	if own < sureShare && r.byKey[h.key] < cmp.Or(r.sure, sureInAll)-r.used {
+	own, free := r.byShare[h.Share], cmp.Or(r.sure, sureInAll)-r.used+r.usedFirst
+	if own < sureShare && r.byKey[h.key] < max(free, r.first) {
 		return true
 	}
 	return access.Held(own, r.byTreasury[h.Treasury])+weight <= r.size-r.used-weight
@@ -105,6 +107,7 @@ func (r *room) add(h holder, weight int64) {
 	r.used += weight
 	r.byShare.add(h.Share, weight)
 	r.byTreasury.add(h.Treasury, weight)
+	r.usedFirst += min(r.byKey[h.key]+weight, r.first) - min(r.byKey[h.key], r.first)
 	r.byKey.add(h.key, weight)
 }
 

@@ -29,8 +29,21 @@ func TestKeysInManyTreasuriesOpenBoundedStreamsAndLeaveRoomForAnother(t *testing
 				break
 			}
 		}
-		if taken < 4096>>key || r.used > sureStreams {
+		if taken < 4096>>key || r.used > sureStreams+int64(key+1)*sureShare {
 			t.Fatalf("key %d opened %d, and all have %d", key, taken, r.used/callWeight)
+		}
+	}
+}
+
+func TestEachOfManyKeysGetsFourStreams(t *testing.T) {
+	r := &newGate().streams
+	for n := range uint32(10_000) {
+		h, taken := holderIn(n, 0), 0
+		for h.key[0], h.key[1] = byte(n), byte(n>>8); taken < 5 && r.take(h, callWeight); {
+			taken++
+		}
+		if taken < 4 || taken > 4 && r.used > streamRoom {
+			t.Fatalf("key %d opened %d", n, taken)
 		}
 	}
 }

@@ -81,6 +81,28 @@ func TestOneCharterHoldsAnAddress(t *testing.T) {
 	}
 }
 
+// The node loses its notes, so the group is like one that an earlier release founded.
+func TestASignerThatStartsClaimsItsAddress(t *testing.T) {
+	c := start(t, local.Options{Binary: binary})
+	group := c.Directory().Treasuries[0]
+	for _, p := range append(c.Signers(), c.Ledger(0)) {
+		must(t, p.Kill())
+	}
+	must(t, os.RemoveAll(c.Ledger(0).DataDir()))
+	must(t, c.Ledger(0).Restart())
+	node := remote.New(group.Ledger.Address, group.Ledger.Key)
+	defer node.Close()
+	holderIs := func(want [32]byte) func() bool {
+		return func() bool {
+			holder, err := node.Holder(c.ctx, group.Charter.Wallet().Script())
+			return err == nil && holder == want
+		}
+	}
+	c.eventually("the address is free", holderIs([32]byte{}))
+	must(t, c.Signer(0).Restart())
+	c.eventually("it has claimed the address", holderIs(group.Charter.Fingerprint()))
+}
+
 func TestOfRacingChartersOneIsFounded(t *testing.T) {
 	c := start(t, local.Options{Binary: binary})
 	var founded atomic.Int32

@@ -138,10 +138,10 @@ func (s *Signer) Await(ctx context.Context, refs []request.Ref, want request.Sta
 	return records, err
 }
 
-// KeepFigures is [replica.Replica.KeepFigures].
+// KeepFigures is [replica.Reader.KeepFigures].
 func (s *Signer) KeepFigures(ctx context.Context, n uint32) error {
 	_, err := ask(ctx, s, func(l *loop, now time.Time, answer func(struct{}, error)) {
-		l.replica.KeepFigures(now, n)
+		l.replica.For(callerOf(ctx)).KeepFigures(now, n)
 		answer(struct{}{}, nil)
 	})
 	return err

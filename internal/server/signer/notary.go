@@ -16,7 +16,7 @@ var errNoOrderedState = &request.Error{Code: request.CodeRecovering, Message: "t
 // Prove returns a proof for each record, of any age, which this signer has given as received, refused or
 // confirmed. It takes one exchange with the peers, and no round.
 func (s *Signer) Prove(ctx context.Context, records []request.Record) ([]receipt.Proof, error) {
-	return s.notary.Prove(ctx, records)
+	return s.notary.Prove(ctx, callerOf(ctx), records)
 }
 
 // notaryHost is the signer, as its notary sees it.

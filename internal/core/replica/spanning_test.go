@@ -1,0 +1,44 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/access"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/treasurytest"
+)
+
+func TestABatchThatSpansTreasuriesWaitsWithTheLongLineThatItAddsTo(t *testing.T) {
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e6))
+	policy := w.Group.Charter.Policy
+	w.Create(3, &policy)
+	w.DepositTo(1, 1e9)
+	w.Settle(50)
+	w.LedgerDown = true
+	for i := range 900 {
+		w.Send(request.Withdrawal{Treasury: 1, ID: fmt.Sprint(i), Script: treasurytest.Payee, Amount: 5000})
+	}
+	w.Step()
+	keys, err := access.Load(w.Treasury)
+	must(t, err)
+	for _, c := range []struct {
+		treasuries []uint32
+		want       uint32
+	}{
+		{[]uint32{2, 1}, 1},
+		{[]uint32{0, 1, 2, 3}, 1},
+		{[]uint32{2, 3}, request.All},
+		{append(slices.Repeat([]uint32{2, 3}, 50), 1), request.All},
+	} {
+		b := &request.Batch{Key: [32]byte(policy.Requesters[0].Key)}
+		for _, n := range c.treasuries {
+			b.Items = append(b.Items, request.Withdrawal{Treasury: n})
+		}
+		if got := shareOf(b, keys, w.Treasury, 100); got.Treasury != c.want {
+			t.Errorf("with a line of %d in treasury 1, a batch for %v takes the share of %d", lineOf(w.Treasury, 1), c.treasuries, got.Treasury)
+		}
+	}
+}
