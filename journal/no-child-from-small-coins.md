@@ -9,3 +9,5 @@
 **Cost.** Such a child spends small coins at a high rate, and so uses more of that budget.
 
 **Test.** `TestAPaymentFromSmallCoinsGetsAChild`.
+
+**Still open: chains that a reorganisation joins.** I let the root of a cluster that is already past its limit have a child. In the simulation, whose nodes enforce the limit, no child was accepted, so I took that out. `TestChainsThatAReorganisationJoinsGetAChild` is still expected to fail.
