@@ -80,7 +80,9 @@ func backupCommand(act backupAction, cmd *cobra.Command) *cobra.Command {
 
 func describeBackup(c backup.Contents) string {
 	text := fmt.Sprintf("up to round %d, in %d segments and %d entries (%.1f MiB)", c.Round, c.Segments, c.Entries, float64(c.Bytes)/(1<<20))
-	if c.Copy {
+	if c.Left {
+		text += ". The signer had left this backup for another place, so it doesn't count as current"
+	} else if c.Copy {
 		text += ". It is a copy of a backup that was written elsewhere, so it doesn't count as current"
 	}
 	return text

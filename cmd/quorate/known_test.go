@@ -17,5 +17,5 @@ func TestRootRestoresAFolderForItsOwner(t *testing.T) {
 	if os.Geteuid() != 0 {
 		t.Skip("it needs root")
 	}
-	knownScript(t, "restore-as-root", "unexpected match for `data/main`")
+	runScripts(t, "", "../../test/cli/root/restore.txtar")
 }

@@ -163,17 +163,21 @@ func TestBackupsThatLapsedNeverPassForCurrent(t *testing.T) {
 	g.wipe(g.All...)
 	plugIn()
 	plugInMore()
-	g.restore(rig.Five...)
-	g.awaitHealth("went on without that backup", 2)
-	for _, member := range rig.Five {
-		if g.Ready(member) {
-			t.Errorf("signer %d is ready among two old backups", member)
-		}
-	}
+	g.restoreFiveInVain(2)
 	g.restore(5, 6)
 	g.AwaitReady(g.All...)
 	g.Finish()
 	g.Await("health", g.healthy)
+}
+
+func (g group) restoreFiveInVain(lapsed int) {
+	g.restore(rig.Five...)
+	g.awaitHealth("went on without that backup", lapsed)
+	for _, member := range rig.Five {
+		if g.Ready(member) {
+			g.T.Errorf("signer %d is ready among %d old backups", member, lapsed)
+		}
+	}
 }
 
 func TestFourCurrentBackupsLeaveItToTheOperators(t *testing.T) {
@@ -184,7 +188,8 @@ func TestFourCurrentBackupsLeaveItToTheOperators(t *testing.T) {
 	g.awaitHealth("it goes on without a backup", 3)
 	g.wipe(g.All...)
 	plugIn()
-	g.restore(g.All...)
+	g.restoreFiveInVain(3)
+	g.restore(5, 6)
 	g.awaitHealth("went on without that backup", 3)
 	g.awaitHealth("counts as current once 1 more", 4)
 	g.awaitHealth("are copies", 7)
@@ -359,9 +364,23 @@ func TestCopiesOfBackupsFromOneMomentDoNotPassForCurrent(t *testing.T) {
 	g.AwaitReady(g.All...)
 }
 
-// They are byte for byte those of a group that waited for them, and then lost its disks.
 func TestBackupsThatWereLeftAndNeverReachedAgainDoNotPassForCurrent(t *testing.T) {
+	leaveUnreached(t).wantNoReturnFrom(inFolder)
+}
+
+// Backups and keys are then byte for byte those of a group that waited for its backups, and lost its hosts.
+func TestLeftBackupsDoNotPassForCurrentBesideBareKeys(t *testing.T) {
 	knownbug.Expect(t, "backups that were behind passed for current")
+	g := leaveUnreached(t)
+	for _, member := range g.All {
+		marks, _ := filepath.Glob(g.Key(member) + ".LEFT-*")
+		g.Must(os.Remove(marks[0]))
+	}
+	g.wantNoReturnFrom(inFolder)
+}
+
+// leaveUnreached returns a stopped group that has moved all its backups while the old ones were out of reach.
+func leaveUnreached(t *testing.T) group {
 	g := found(t, inFolder)
 	g.Await("health", g.healthy)
 	g.Kill(g.All...)
@@ -370,7 +389,8 @@ func TestBackupsThatWereLeftAndNeverReachedAgainDoNotPassForCurrent(t *testing.T
 	g.Start(present, g.All...)
 	g.AwaitReady(g.All...)
 	g.Pause(present)
+	g.awaitHealth("under an old name", 7)
 	g.Kill(g.All...)
 	plugIn()
-	g.wantNoReturnFrom(inFolder)
+	return g
 }

@@ -99,7 +99,7 @@ func (d *disk) answer(t trap, ended <-chan struct{}) trapReply {
 	}
 	if d.exhausted.Load() {
 		if path, err := os.Readlink(fmt.Sprintf("/proc/%d/fd/%d", t.pid, t.args[0])); err == nil && !strings.Contains(path, storeSuffix) {
-			d.failed.Store(true)
+			d.failed.CompareAndSwap(nil, &path)
 		}
 		return trapReply{id: t.id, errno: -int32(unix.ENOSPC)}
 	}

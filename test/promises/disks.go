@@ -13,17 +13,17 @@ var errNoTraps = errors.New("--disks needs the seccomp notifications of Linux 5.
 
 // A disk is how a signer's storage, backup folder included, behaves for now.
 type disk struct {
-	delay     atomic.Int64 // of each sync, in nanoseconds
-	full      atomic.Bool  // it says that it is
-	exhausted atomic.Bool  // syncs fail for lack of space
-	failed    atomic.Bool  // one has, outside the backup
+	delay     atomic.Int64           // of each sync, in nanoseconds
+	full      atomic.Bool            // it says that it is
+	exhausted atomic.Bool            // syncs fail for lack of space
+	failed    atomic.Pointer[string] // the first file for which one has, outside the backup
 }
 
 func (d *disk) mend() {
 	d.delay.Store(0)
 	d.full.Store(false)
 	d.exhausted.Store(false)
-	d.failed.Store(false)
+	d.failed.Store(nil)
 }
 
 // diskEpisodes take the place of the others with --disks. The first three come first, whatever the seed.
@@ -114,14 +114,14 @@ func (f *faults) fill(victims []int) {
 func (f *faults) exhaust(victims []int) {
 	f.each("fail syncs", victims, func(node int) error { f.cluster.disks[node].exhausted.Store(true); return nil })
 	f.hold()
-	stopped := slices.DeleteFunc(slices.Clone(victims), func(node int) bool { return !f.cluster.disks[node].failed.Load() })
+	stopped := slices.DeleteFunc(slices.Clone(victims), func(node int) bool { return f.cluster.disks[node].failed.Load() == nil })
 	f.each("await the end of", stopped, func(node int) error {
 		p := f.cluster.running[node]
-		f.await(fmt.Sprintf("signer %d runs on with a failed sync", node), func() bool { return p == nil || closed(p.ended) })
+		f.await(fmt.Sprintf("signer %d runs on with a failed sync of %s", node, *f.cluster.disks[node].failed.Load()), func() bool { return p == nil || closed(p.ended) })
 		return nil
 	})
 	for _, node := range victims {
-		if err := f.cluster.kill(node); !f.cluster.disks[node].failed.Load() {
+		if err := f.cluster.kill(node); f.cluster.disks[node].failed.Load() == nil {
 			f.must(err) // nothing else excuses an end
 		}
 		f.cluster.disks[node].mend()

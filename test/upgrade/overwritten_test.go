@@ -9,7 +9,6 @@ import (
 	"testing"
 	"time"
 
-	"quorate/internal/lab/knownbug"
 	"quorate/test/rig"
 )
 
@@ -52,13 +51,21 @@ func TestFoldersFromBeforeTheCutFoundNoSecondHistory(t *testing.T) {
 		return g.Ready(0) || strings.Count(g.Health(present, "--json"), `"phase":"restored"`) == len(g.All)
 	})
 	if g.Ready(0) {
-		t.Error("the group has forgotten all since its upgrade")
+		t.Fatal("the group has forgotten all since its upgrade")
 	}
+
+	g.Kill(g.All...) // the upgrade was a rehearsal
+	for _, i := range g.All {
+		marks, _ := filepath.Glob(g.Key(i) + ".UPGRADED-*")
+		g.Must(os.Remove(marks[0]))
+	}
+	g.Start(present, g.All...)
+	g.AwaitReady(g.All...)
 }
 
-func TestNewerFoldersCanBePutBackAfterAnUpgradeFromOlderOnes(t *testing.T) {
+// withOlderFolders returns a stopped group of 0.4.0. swap exchanges a signer's folder for another, such as "older".
+func withOlderFolders(t *testing.T) (g *rig.Group, swap func(out, in string, members ...int)) {
 	t.Parallel()
-	knownbug.Expect(t, "the newer folders count as copies")
 	g, aside := rig.FoundOfSize(t, rig.V040, 5, 7), t.TempDir()
 	at := func(name string, i int) string { return filepath.Join(aside, fmt.Sprint(name, i)) }
 	g.Kill(g.All...)
@@ -68,21 +75,41 @@ func TestNewerFoldersCanBePutBackAfterAnUpgradeFromOlderOnes(t *testing.T) {
 	g.Start(rig.V040, g.All...)
 	g.AwaitReady(g.All...)
 	g.Pause(rig.V040)
-	swap := func(out, in string) {
-		g.Kill(g.All...)
-		for _, i := range g.All {
+	for range 20 { // more rounds than a cut takes
+		g.Do(rig.V040, "balance")
+	}
+	g.Kill(g.All...)
+	return g, func(out, in string, members ...int) {
+		g.Kill(members...)
+		for _, i := range members {
 			g.Must(os.Rename(g.Data(i), at(out, i)))
 			g.Must(os.Rename(at(in, i), g.Data(i)))
 		}
-		g.Start(present, g.All...)
+		g.Start(present, members...)
 	}
-	swap("newer", "older")
+}
+
+func TestNewerFoldersCanBePutBackAfterAnUpgradeFromOlderOnes(t *testing.T) {
+	g, swap := withOlderFolders(t)
+	swap("newer", "older", g.All...)
 	g.AwaitReady(g.All...)
-	swap("mistaken", "newer")
+	swap("mistaken", "newer", g.All...)
 	g.Await("a verdict", func() bool {
 		return g.Ready(0) || strings.Count(g.Health(present, "--json"), `"phase":"restored"`) == len(g.All)
 	})
 	if !g.Ready(0) {
 		t.Error("the newer folders count as copies")
 	}
+}
+
+func TestAHaltOnAMistakenUpgradeEndsOnceTheNewerFoldersAreBack(t *testing.T) {
+	g, swap := withOlderFolders(t)
+	swap("newer", "older", rig.Five...)
+	g.AwaitReady(rig.Five...)
+	g.Start(present, 5, 6)
+	for halted, i := range rig.Five {
+		g.Await("a halt", func() bool { return strings.Count(g.Health(present, "--json"), `"phase":"halted"`) >= 2+halted })
+		swap("mistaken", "newer", i)
+	}
+	g.AwaitReady(g.All...)
 }

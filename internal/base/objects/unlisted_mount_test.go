@@ -18,3 +18,11 @@ func TestAnUnlistedMountThatIsMissingBesideTheDataIsNoticed(t *testing.T) {
 		t.Error("the backup was made on the data's own disk")
 	}
 }
+
+// A folder that its operator has just made for a trial on one disk looks the same.
+func TestAnUnlistedMountPointThatIsTheBackupsFolderIsNoticed(t *testing.T) {
+	knownbug.Expect(t, "the backup was made on the data's own disk")
+	if objects.NewFolder(t.TempDir(), "group/1", objects.Host{Data: t.TempDir()}).Prepare(t.Context(), false, "log") == nil {
+		t.Error("the backup was made on the data's own disk")
+	}
+}

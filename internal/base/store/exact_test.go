@@ -11,8 +11,6 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"quorate/internal/lab/knownbug"
 )
 
 // Each file of a state is harmed in turn. With churn, the first volumes have been freed.
@@ -152,7 +150,6 @@ func TestAnExactRebuildLosesNothingToAWeakSector(t *testing.T) {
 // Pebble searches a bad block for a flipped bit at each read, which takes seconds in all.
 func TestASurveyReadsABadBlockOnlyAFewTimes(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `it takes \d+ reads`)
 	disk := vfs.NewCrashableMem()
 	f, err := Open("/data", small(t, disk))
 	check(t, err)

@@ -247,7 +247,7 @@ func (f *Folder) openParts(o Options) error {
 	}
 	history.Note(0) // so that its mark bounds its keys
 	if f.seal != nil {
-		blocks.grew = f.seal.renewSoon
+		blocks.grew = f.seal.moveOn
 	}
 	f.State, f.Blocks, f.History = state, blocks, history
 	return nil
@@ -260,6 +260,19 @@ func (f *Folder) openLog(name string) (*segmentLog, error) {
 	}
 	f.parts = append(f.parts, l)
 	return l, nil
+}
+
+// Err returns a failure that the disk's background work has met. An owner that writes nothing would never hear of it.
+func (f *Folder) Err() (err error) {
+	for _, part := range f.parts {
+		switch part := part.(type) {
+		case *segmentLog:
+			err = cmp.Or(err, part.fail(nil))
+		case interface{ err() error }:
+			err = cmp.Or(err, part.err())
+		}
+	}
+	return err
 }
 
 // Dir is like [DiskDir] for the disk that is open, which may be a draft.

@@ -241,7 +241,7 @@ func TestEveryBlockOfATableIsCheckedAndABadFilterLosesNothing(t *testing.T) {
 	path := lastFile(t, disk, ".sst")
 	o := small(t, disk)
 	defer o.fillIn()()
-	check(t, useTable(o, path, func(r *sstable.Reader) error {
+	check(t, useTable(o, path, func(r *sstable.Reader, _ *probedFile) error {
 		layout, err := r.Layout()
 		check(t, err)
 		flip(t, disk, path, int(layout.Filter[0].Offset))

@@ -80,7 +80,7 @@ func openSoundKV(dir string, o Options) (*diskKV, error) {
 	// No scan reads a table's filter.
 	if err := peekIndex(dir, o, func(_ *view, listed map[string]keyRange) (err error) {
 		for name := range listed {
-			err = cmp.Or(err, useTable(o, filepath.Join(dir, name), (*sstable.Reader).ValidateBlockChecksums))
+			err = cmp.Or(err, useTable(o, filepath.Join(dir, name), func(r *sstable.Reader, _ *probedFile) error { return r.ValidateBlockChecksums() }))
 		}
 		return err
 	}); err != nil {

@@ -5,6 +5,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,14 +19,14 @@ import (
 //   - The seal is a file that holds its own birthmark, and is replaced whenever the disk moves on. That shows files
 //     that were put back over the present ones: the old text is then in a later file. The log of blocks has a seal
 //     too, since the parts may lie on disks of their own, and be put back without the rest.
+//     In between, each sync of blocks makes the seals a byte longer, and notes that outside their text: see [notchSeal].
 //
 // An image of a whole file system has both as they were, and so has an original that is put back after its copy has run.
 const factFolder Fact = "store/folder"
 
 const (
 	sealFile = "SEAL"
-	// resealEvery bounds the cost, which is two new files and two fsyncs. A copy can go unnoticed only if it was taken
-	// within this time before a crash, and is put back in place.
+	// resealEvery bounds the cost, which is two new files and two fsyncs. A power loss can undo this much of the notches.
 	resealEvery = time.Second
 )
 
@@ -34,6 +35,7 @@ type seal struct {
 	paths   [2]string
 	renewer chore
 	closing chan struct{}
+	failure atomic.Pointer[error] // of a sync
 }
 
 // openSeal sets [Copied] if a disk is a copy. From then on the disk is an original, whose own copies show in turn.
@@ -75,7 +77,7 @@ func (s *seal) broken() (bool, error) {
 
 func (s *seal) renew() error {
 	for _, path := range s.paths {
-		if err := writeSeal(path); err != nil && !errors.Is(err, fs.ErrNotExist) { // opening a missing part shows the damage
+		if err := s.write(path); err != nil && !errors.Is(err, fs.ErrNotExist) { // opening a missing part shows the damage
 			return err
 		}
 	}
@@ -89,11 +91,32 @@ func isBrokenSeal(path string) (bool, error) {
 		return false, err
 	}
 	text, err := readFile(vfs.Default, path)
-	return isAnothers(text, own), err
+	notched, notchErr := notchedLength(path)
+	for _, size := range [...]int{stampSize(2), stampSize(3)} {
+		if size <= len(text) && isZeros(text[size:]) && isAnothers(text[:size], birth.Mark{}) { // it is sound
+			return isAnothers(text[:size], own) || len(text) < notched, errors.Join(err, notchErr)
+		}
+	}
+	return false, err
 }
 
-// writeSeal doesn't sync the folder. If a power loss undoes the rename, the last seal is back, and it is as true of itself.
-func writeSeal(path string) error {
+// synced keeps a sync's failure, and returns it.
+func (s *seal) synced(err error) error {
+	if err != nil {
+		s.failure.CompareAndSwap(nil, &err)
+	}
+	return err
+}
+
+func (s *seal) err() error {
+	if failure := s.failure.Load(); failure != nil {
+		return *failure
+	}
+	return nil
+}
+
+// write doesn't sync the folder. If a power loss undoes the rename, the last seal is back, and it is as true of itself.
+func (s *seal) write(path string) error {
 	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
@@ -102,16 +125,19 @@ func writeSeal(path string) error {
 	if err == nil {
 		_, err = file.Write(own)
 	}
-	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+	if err := errors.Join(err, s.synced(file.Sync()), file.Close()); err != nil {
 		return err
 	}
 	return os.Rename(file.Name(), path)
 }
 
-// renewSoon is for when the disk has moved on.
-func (s *seal) renewSoon() {
+// moveOn comes before new blocks are synced.
+func (s *seal) moveOn() {
+	for _, path := range s.paths {
+		notchSeal(path)
+	}
 	s.renewer.soon(func() {
-		_ = s.renew() // the last seal stays, and a failing disk shows in the owner's own writes
+		_ = s.renew() // the last seal stays, and [Folder.Err] has a failed sync
 		select {
 		case <-time.After(resealEvery):
 		case <-s.closing:

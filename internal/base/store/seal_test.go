@@ -91,7 +91,7 @@ func TestTheSealOfARunningFolderMovesOnWithItsBlocks(t *testing.T) {
 	defer release(f)
 	saved := contentOf(t, vfs.Default, f.seal.paths[0])
 	check(t, errors.Join(f.Blocks.Append(1, recordFor(1)), f.Blocks.Sync()))
-	for deadline := time.Now().Add(time.Minute); bytes.Equal(saved, contentOf(t, vfs.Default, f.seal.paths[0])); time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(time.Minute); bytes.HasPrefix(contentOf(t, vfs.Default, f.seal.paths[0]), saved); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
 			t.Fatal("the seal stays")
 		}
@@ -123,7 +123,7 @@ func TestAGenerationTellsACopyWhereThereIsNoTimeOfBirth(t *testing.T) {
 
 func TestACopyFromJustBeforeACrashKnowsThatItIsOne(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "the copy's seal still fits")
+	needNotches(t)
 	f, err := Open(t.TempDir(), small(t, vfs.Default))
 	check(t, err)
 	defer release(f)
@@ -132,5 +132,71 @@ func TestACopyFromJustBeforeACrashKnowsThatItIsOne(t *testing.T) {
 	check(t, errors.Join(f.Blocks.Append(1, recordFor(1)), f.Blocks.Sync(), os.WriteFile(f.seal.paths[0], saved, 0o600)))
 	if broken, err := f.seal.broken(); !broken {
 		t.Errorf("a later block is synced, and the copy's seal still fits: %v", err)
+	}
+}
+
+// passesAfterACrash takes a copy between two blocks with no renewal, and reports whether the seals fit once it is put back.
+func passesAfterACrash(t *testing.T, save, restore string) bool {
+	home := t.TempDir()
+	f, err := Open(home+"/data", small(t, vfs.Default))
+	check(t, err)
+	defer release(f)
+	f.seal.renewer.soon(func() { <-f.seal.closing })
+	for key, script := range []string{save, restore} {
+		check(t, errors.Join(f.Blocks.Append(uint64(key), recordFor(1)), f.Blocks.Sync()))
+		shell(t, home, script)
+	}
+	broken, err := f.seal.broken()
+	check(t, err)
+	return !broken
+}
+
+func needNotches(t *testing.T) {
+	path := t.TempDir() + "/file"
+	check(t, os.WriteFile(path, nil, 0o600))
+	notchSeal(path)
+	if length, _ := notchedLength(path); length == 0 {
+		t.Skip("the file system keeps no extended attributes")
+	}
+}
+
+func TestEachBlockMovesTheSealOn(t *testing.T) {
+	t.Parallel()
+	needNotches(t)
+	if !passesAfterACrash(t, "cp -a data backup", "chmod -R g+r data; chown -R $(id -u) data") {
+		t.Error("the original passes for a copy")
+	}
+	for restore, save := range map[string]string{
+		"cp -a backup/. data": "cp -a data backup", "tar xf backup --overwrite": "tar cf backup data",
+		"rsync -aX --delete backup/ data": "rsync -aX data/ backup", "rsync -a --inplace backup/ data": "rsync -a data/ backup",
+	} {
+		t.Run(restore, func(t *testing.T) {
+			if passesAfterACrash(t, save, restore) {
+				t.Error("the copy passes for the original")
+			}
+		})
+	}
+}
+
+// A power loss that undoes the last notches has the same effect.
+func TestACopyThatIsPutBackWithItsAttributesKnowsThatItIsOne(t *testing.T) {
+	t.Parallel()
+	shell(t, t.TempDir(), "rsync --version")
+	needNotches(t)
+	knownbug.Expect(t, "the copy passes for the original")
+	if passesAfterACrash(t, "rsync -aX data/ backup", "rsync -aX --inplace backup/ data") {
+		t.Error("the copy passes for the original")
+	}
+}
+
+// A device takes writes, but no sync.
+func TestAFailedSyncOfASealIsKept(t *testing.T) {
+	t.Parallel()
+	f, err := Open(t.TempDir(), small(t, vfs.Default))
+	check(t, err)
+	defer release(f)
+	check(t, errors.Join(f.Err(), os.Symlink(os.DevNull, f.seal.paths[0]+".tmp"), f.Blocks.Append(1, recordFor(1)), f.Blocks.Sync()))
+	if f.seal.renewer.Wait(); f.Err() == nil {
+		t.Error("the failure is dropped")
 	}
 }

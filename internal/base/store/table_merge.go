@@ -40,7 +40,7 @@ func mergeTables(o Options, tables []*table, each func(key, entry []byte) error)
 			continue
 		}
 		next, stop := iter.Pull(func(yield func(version) bool) {
-			failed := useTable(o, t.path, func(r *sstable.Reader) error { return readAround(r, t.lose, yield) })
+			failed := useTable(o, t.path, func(r *sstable.Reader, f *probedFile) error { return readAround(r, f, t.lose, yield) })
 			err = cmp.Or(err, failed)
 		})
 		defer stop()

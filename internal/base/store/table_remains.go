@@ -36,12 +36,13 @@ type rangeDeletion struct {
 	number   uint64
 }
 
-func useTable(o Options, path string, use func(*sstable.Reader) error) error {
+func useTable(o Options, path string, use func(*sstable.Reader, *probedFile) error) error {
 	file, err := o.FS.Open(path)
 	if err != nil {
 		return classify(err)
 	}
-	readable, err := sstable.NewSimpleReadable(file)
+	probed := &probedFile{File: file}
+	readable, err := sstable.NewSimpleReadable(probed)
 	if err != nil {
 		release(file)
 		return classify(err)
@@ -54,13 +55,13 @@ func useTable(o Options, path string, use func(*sstable.Reader) error) error {
 		return classify(err)
 	}
 	defer release(r)
-	return classify(use(r))
+	return classify(use(r, probed))
 }
 
 // survey reads all of the table that can be read.
 func (t *table) survey(o Options) error {
-	err := useTable(o, t.path, func(r *sstable.Reader) error {
-		if err := readAround(r, t.lose, func(v version) bool {
+	err := useTable(o, t.path, func(r *sstable.Reader, f *probedFile) error {
+		if err := readAround(r, f, t.lose, func(v version) bool {
 			if t.first == nil {
 				t.first = append([]byte{}, v.key...)
 			}
@@ -120,7 +121,7 @@ func scanTable(r *sstable.Reader, from []byte, each func(version) bool) error {
 }
 
 // readAround is like scanTable for all that can be read. It finds the end of each damaged stretch by bisecting the keys.
-func readAround(r *sstable.Reader, lose func(keyRange), each func(version) bool) error {
+func readAround(r *sstable.Reader, f *probedFile, lose func(keyRange), each func(version) bool) error {
 	const precision = 96 // bytes of a key
 	for from := []byte(nil); ; {
 		reached := slices.Clone(from)
@@ -134,8 +135,9 @@ func readAround(r *sstable.Reader, lose func(keyRange), each func(version) bool)
 		key, end := make([]byte, precision), bytes.Repeat([]byte{0xff}, precision)
 		copy(key, reached)
 		bad, good, middle := new(big.Int).SetBytes(key), new(big.Int).SetBytes(end), new(big.Int)
+		f.beginSearch()
 		for middle.Rsh(middle.Add(bad, good), 1).Cmp(bad) > 0 {
-			if scanTable(r, middle.FillBytes(key), func(version) bool { return false }) == nil {
+			if f.probe(func() error { return scanTable(r, middle.FillBytes(key), func(version) bool { return false }) }) {
 				good.Set(middle)
 			} else {
 				bad.Set(middle)

@@ -28,6 +28,7 @@ type Contents struct {
 	Entries  int    `json:"entries"`
 	Bytes    uint64 `json:"bytes"`
 	Copy     bool   `json:"copy"` // it was written to another store, so it never counts as current
+	Left     bool   `json:"-"`    // set by a caller that knows that the signer went on elsewhere
 }
 
 // Restore fills an empty disk from a backup. What is in the archive stays there. After an error the disk is of no use.

@@ -79,6 +79,13 @@ func (m *Member) NextEra() (Era, bool) {
 	return *m.ending.certified, true
 }
 
+// ForgetDesertedEra drops what [Member.NextEra] returns, unless a peer that the member hears is in another era.
+func (m *Member) ForgetDesertedEra() {
+	if m.strangers&^m.unlinked == 0 {
+		m.ending.certified = nil
+	}
+}
+
 // Strangers returns the peers whose last status was from another era.
 func (m *Member) Strangers() order.Set { return m.strangers }
 

@@ -85,6 +85,9 @@ func (rc *recovery) survey(e *env) (c Copies) {
 // NeedOperators reports whether the group can't go on from these copies by itself.
 func (c Copies) NeedOperators() bool { return c.Restored && !c.Hopeful }
 
+// TakeForOriginal is for an owner that has called the disk a copy, and finds on opening it that it was wrong.
+func (m *Member) TakeForOriginal() { m.recovery.copied = !m.put(store.Copied, nil) }
+
 // Vouch takes the word of the member's operator that the copies were only moved.
 func (m *Member) Vouch(now time.Time) {
 	m.recovery.vouches = m.put(factMoved, []byte{})

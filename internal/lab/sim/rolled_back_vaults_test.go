@@ -14,6 +14,22 @@ import (
 func TestARestoreWithoutTwoSignersNoticesALapseAndTwoRollbacks(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "the restored group is ready, and has forgotten an acknowledged request")
+	if c := restoreWithoutTheWitnesses(t); c.report(0).Ready && c.having(request.Unknown) > 0 {
+		t.Error("the restored group is ready, and has forgotten an acknowledged request")
+	}
+}
+
+func TestTheAbsentSignersHaltARestoreThatHasForgotten(t *testing.T) {
+	t.Parallel()
+	c := restoreWithoutTheWitnesses(t)
+	c.check.restored = true
+	c.outgrow(c.report(0).Epoch + 100)
+	c.nodes[3].diverged, c.nodes[4].diverged = true, true // they may give way
+	c.bringUp(3, 4)
+	c.wantHaltOnMilestone(0, 1, 2, 5, 6)
+}
+
+func restoreWithoutTheWitnesses(t *testing.T) *calm {
 	c := newBacked(t)
 	c.payNew(1)
 	c.keepDown(5, 6)
@@ -44,7 +60,5 @@ func TestARestoreWithoutTwoSignersNoticesALapseAndTwoRollbacks(t *testing.T) {
 	if c.play(10 * time.Second); c.Err != nil {
 		t.Fatal(c.Err)
 	}
-	if c.report(0).Ready && c.having(request.Unknown) > 0 {
-		t.Error("the restored group is ready, and has forgotten an acknowledged request")
-	}
+	return c
 }

@@ -34,7 +34,7 @@ type vault struct {
 	harmed           bool              // objects were lost or changed
 	sent             uint64            // the round of the last block that its signer has sent
 	lacked           uint64            // see [node.noteLapse]
-	lapse, claim     uint64            // the last lapse that its signer has sent, and that it had made up for when it was restored
+	lapse, claim     uint64            // its signer's last lapse that anyone has sent since the restore, and that it had made up for by then
 }
 
 func (w *world) backed() bool { return w.Seed >= firstBacked && w.Seed < firstUpgraded }
@@ -90,8 +90,8 @@ func (n *node) checkBacked(peer int, sent replica.Message) {
 		}
 	case group.PeerStatus:
 		for _, l := range m.Backup.Lapses {
-			if l.Member == n.member {
-				v.lapse = max(v.lapse, l.Number)
+			for _, of := range n.w.nodesWhere(func(of *node) bool { return of.member == l.Member && of.vault != nil }) {
+				of.vault.lapse = max(of.vault.lapse, l.Number)
 			}
 			if l.Member == peer && l.Number == m.Backup.Recorded && !v.harmed && !v.holds(l.Signature[:]) {
 				n.w.fail("backup: %v calls a lapse recorded that its backup lacks", n)
@@ -226,7 +226,7 @@ func (w *world) loseEveryDisk() bool {
 	behind = slices.DeleteFunc(behind, (*node).harmedUnseen)
 	lapsed := w.nodesWhere(func(n *node) bool { return !n.vault.harmed && slices.Contains(behind, n) })
 	for _, n := range w.nodes {
-		n.keptDown = false
+		n.keptDown, n.vault.lapse = false, 0
 		n.restartSoon()
 	}
 	back := w.playUntil(haltLimit+w.rounds(100), func() bool {
@@ -247,7 +247,7 @@ func (w *world) loseEveryDisk() bool {
 	return back && w.Err == nil
 }
 
-// enoughUnlapsed counts any lapse that was sent. A restored group can't tell one that freed nobody from one whose
+// enoughUnlapsed counts any lapse that a restored disk knows. The group can't tell one that freed nobody from one whose
 // records were lost.
 func (w *world) enoughUnlapsed() bool {
 	return len(w.nodesWhere(func(n *node) bool { return n.vault.claim >= n.vault.lapse })) >= w.quorum

@@ -8,6 +8,7 @@ import (
 	"quorate/internal/base/objects/objectstest"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
+	"quorate/internal/lab/knownbug"
 )
 
 // newBacked returns a group in which every signer has a backup.
@@ -28,6 +29,15 @@ func TestOneCurrentBackupOfAQuorumKeepsARequestFromBeingForgotten(t *testing.T) 
 	restoreAfterARequest(t, 2, 2)
 	if c := restoreAfterARequest(t, 2, 0); !c.report(6).Ready {
 		t.Errorf("five current backups don't bring the group back:\n%s", c.describe())
+	}
+}
+
+// The next test shows why no rule that sees only the backups may allow this.
+func TestFourCurrentBackupsBringTheGroupBack(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "four current backups don't bring the group back")
+	if c := restoreAfterARequest(t, 3, 0); !c.report(6).Ready {
+		t.Errorf("four current backups don't bring the group back:\n%s", c.describe())
 	}
 }
 

@@ -60,8 +60,7 @@ func (s *Signer) halt() string {
 	}
 	if era, ok := s.NextEra(); ok && s.lostIn(era) {
 		return fmt.Sprintf("this folder has epochs up to %d, but its peers have upgraded from epoch %d: were they restored from backups? "+
-			"Put their newer folders back, and before they start delete their files UPGRADED-…, beside the key and in the data folder. "+
-			"Or move this one away to follow them", s.app.machine.last, era.Base)
+			"Put their newer folders back, or move this one away to follow them", s.app.machine.last, era.Base)
 	}
 	return ""
 }

@@ -44,11 +44,12 @@ type Config struct {
 // Signer is one member's part in the cut. It is for use by one goroutine.
 type Signer struct {
 	*group.Member
-	app         *application
-	draft       bool
-	incarnation uint64
-	doubt       doubt
-	halted      order.Set // the peers whose last status said so
+	app             *application
+	draft           bool
+	incarnation     uint64
+	doubt           doubt
+	suspect, spared bool      // see [Suspect]
+	halted          order.Set // the peers whose last status said so
 }
 
 // Open continues from what disk holds, which may be nothing.
@@ -68,6 +69,12 @@ func Open(now time.Time, cfg Config, disk store.Disk) (*Signer, error) {
 		return nil, err
 	}
 	s := &Signer{Member: member, app: app, draft: cfg.Draft, incarnation: cfg.Incarnation, doubt: doubt}
+	if base, suspect := suspectedAt(disk); suspect && s.goesBeyond(base) {
+		s.spared = true
+		s.TakeForOriginal()
+	} else {
+		s.suspect = suspect
+	}
 	s.tellTrouble()
 	return s, nil
 }
@@ -84,6 +91,9 @@ func (s *Signer) Receive(now time.Time, from int, m group.Message) {
 
 // Advance does all the work that the events so far allow. An error is final.
 func (s *Signer) Advance(now time.Time) (group.Effects, error) {
+	if era, ok := s.NextEra(); ok && s.lostIn(era) {
+		s.ForgetDesertedEra()
+	}
 	s.Decide(now)
 	s.tellTrouble()
 	if state := s.State(); state != nil {
@@ -173,14 +183,21 @@ func (s *Signer) level() order.Set {
 
 // lostIn reports whether an era lacks epochs that this signer has planned. Only a quorum that was restored from
 // older backups signs such an era. Following it would drop the one record of those epochs.
-func (s *Signer) lostIn(era group.Era) bool {
-	return s.app.machine != nil && s.app.machine.last > era.Base
+func (s *Signer) lostIn(era group.Era) bool { return s.goesBeyond(era.Base) }
+
+func (s *Signer) goesBeyond(epoch uint64) bool {
+	return s.app.machine != nil && s.app.machine.last > epoch
 }
 
 // Begin is [group.Begin] for the era that the signer has found certified.
 func (s *Signer) Begin(disk store.Disk) error {
 	era, ok := s.NextEra()
 	invariant.Assert(ok, "an era begins only with its certificate")
+	if s.spared { // each opening of the disk suspects it anew
+		if err := Acquit(disk); err != nil {
+			return err
+		}
+	}
 	if s.forgotSigning(era) {
 		if err := disk.Facts.Put(store.Changes{store.Copied: {}}); err != nil {
 			return err

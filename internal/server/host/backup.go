@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"errors"
 
 	"quorate/internal/base/store"
 	"quorate/internal/core/backup"
@@ -19,7 +20,7 @@ func BackupPlace(c *config.Config, seat config.Seat, member int) backup.Place {
 }
 
 func backupOf(c *config.Config, seat config.Seat, member int, folder string) signer.Backup {
-	places := &backupPlaces{folder: folder, within: backup.Path(seat.Charter, member), present: c.Backup.Address}
+	places := &backupPlaces{data: c.Data, seat: seat, folder: folder, within: backup.Path(seat.Charter, member), present: c.Backup.Address}
 	return signer.Backup{Store: BackupPlace(c, seat, member).Store, Optional: c.Backup.Optional, Leave: places.leave}
 }
 
@@ -29,9 +30,16 @@ func Restore(ctx context.Context, c *config.Config, seat config.Seat, from backu
 	if err != nil {
 		return "", backup.Contents{}, err
 	}
-	contents, err := signer.Restore(ctx, folder, from, store.Changes{factMoves: encodeMoves(seat.Moves())})
-	if err == nil {
+	facts := store.Changes{factMoves: encodeMoves(seat.Moves())}
+	_, wasLeft, err := left(c.Backup.Address).read(c.Data, seat)
+	if err != nil {
+		return "", backup.Contents{}, err
+	} else if wasLeft {
+		facts[store.Copied] = []byte{}
+	}
+	contents, err := signer.Restore(ctx, folder, from, facts)
+	if contents.Left = wasLeft; err == nil {
 		err = (&backupPlaces{folder: folder, present: c.Backup.Address}).note()
 	}
-	return folder, contents, err
+	return folder, contents, errors.Join(err, handToOwner(c.Data, folder))
 }

@@ -11,7 +11,7 @@ import (
 	"quorate/internal/server/config"
 )
 
-// A mark is an empty file. It says something of a seat that must hold whichever folder its signer is started on.
+// A mark is a small file. It says something of a seat that must hold whichever folder its signer is started on.
 type mark string
 
 const (
@@ -28,9 +28,9 @@ func (m mark) files(data string, seat config.Seat) []string {
 }
 
 // write returns the files that it has written, and fails if there are none.
-func (m mark) write(data string, seat config.Seat) (written []string, err error) {
+func (m mark) write(data string, seat config.Seat, text ...byte) (written []string, err error) {
 	for _, path := range m.files(data, seat) {
-		if failure := writeMark(path); failure != nil {
+		if failure := writeMark(path, text...); failure != nil {
 			err = errors.Join(err, failure)
 		} else {
 			written = append(written, path)
@@ -42,13 +42,23 @@ func (m mark) write(data string, seat config.Seat) (written []string, err error)
 	return written, nil
 }
 
-func (m mark) isSet(data string, seat config.Seat) (bool, error) {
+func (m mark) read(data string, seat config.Seat) (text []byte, set bool, _ error) {
 	for _, path := range m.files(data, seat) {
-		if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
-			return err == nil, err
+		if text, err := os.ReadFile(path); !errors.Is(err, fs.ErrNotExist) {
+			return text, err == nil, err
 		}
 	}
-	return false, nil
+	return nil, false, nil
+}
+
+// remove looks first, since a read-only folder refuses even to remove what it lacks.
+func (m mark) remove(data string, seat config.Seat) (err error) {
+	for _, path := range m.files(data, seat) {
+		if _, absent := os.Stat(path); absent == nil {
+			err = errors.Join(err, os.Remove(path), durable.SyncName(path))
+		}
+	}
+	return err
 }
 
 // CopyMarks puts a seat's marks beside the file to which its key is moving.
@@ -56,9 +66,9 @@ func CopyMarks(data string, seat config.Seat, keyFile string) error {
 	moved := seat
 	moved.KeyFile = keyFile
 	for _, m := range []mark{ended, upgraded} {
-		set, err := m.isSet(data, seat)
+		text, set, err := m.read(data, seat)
 		if set {
-			err = writeMark(m.files(data, moved)[0])
+			err = writeMark(m.files(data, moved)[0], text...)
 		}
 		if err != nil {
 			return err
@@ -67,10 +77,11 @@ func CopyMarks(data string, seat config.Seat, keyFile string) error {
 	return nil
 }
 
-func writeMark(path string) error {
-	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY, 0o600)
+func writeMark(path string, text ...byte) error {
+	file, err := os.OpenFile(path, os.O_CREATE|os.O_WRONLY, 0o644)
 	if err != nil {
 		return err
 	}
-	return errors.Join(file.Sync(), file.Close(), durable.SyncName(path))
+	_, err = file.Write(text)
+	return errors.Join(err, file.Sync(), file.Close(), durable.SyncName(path))
 }

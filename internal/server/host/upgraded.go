@@ -1,6 +1,9 @@
 package host
 
 import (
+	"math"
+	"strconv"
+
 	"quorate/internal/base/store"
 	core "quorate/internal/core/group"
 	"quorate/internal/past/cut"
@@ -14,17 +17,23 @@ func noteCut(data string, seat config.Seat, disk store.Disk) error {
 	if err != nil || !cut.Pending(seat.Charter, core.Era{}) { // a later charter has no cut
 		return err
 	}
-	marked, err := upgraded.isSet(data, seat)
-	if pending := cut.Pending(seat.Charter, era); err != nil || pending != marked {
+	text, marked, err := upgraded.read(data, seat)
+	base, unreadable := strconv.ParseUint(string(text), 10, 64) // the last epoch before the latest cut
+	switch pending := cut.Pending(seat.Charter, era); {
+	case err != nil, !pending && unreadable == nil && base >= era.Base:
 		return err
-	} else if !pending {
-		_, err := upgraded.write(data, seat)
+	case !pending:
+		_, err := upgraded.write(data, seat, strconv.AppendUint(nil, era.Base, 10)...)
 		return err
+	case !marked:
+		return cut.Acquit(disk)
+	case unreadable != nil:
+		base = math.MaxUint64
 	}
 	if used, err := core.Used(disk); !used && err == nil { // a disk that can't be read is not empty
 		return nil
 	}
-	return disk.Facts.Put(store.Changes{store.Copied: {}})
+	return cut.Suspect(disk, base)
 }
 
 // noteCopies returns what finds the copies that a folder's own seals don't show.

@@ -158,3 +158,17 @@ func TestAGroupThatSetItsSoundDisksAsideTakesThemBack(t *testing.T) {
 	}
 	g.Pay("and on")
 }
+
+// A device takes writes, but no sync. No block waits for that of a seal.
+func TestASignerStopsOnASyncThatFailsInTheBackground(t *testing.T) {
+	g := signertest.Start(t)
+	for os.Symlink(os.DevNull, filepath.Join(store.DiskDir(g.Dirs[0]), "SEAL.tmp")) != nil { // a renewal is under way
+		g.Pay("first")
+	}
+	g.Pay("second")
+	select {
+	case <-g.Signer(0).Done():
+	case <-g.Context().Done():
+		t.Error("it runs on")
+	}
+}

@@ -98,6 +98,7 @@ func (l *loop) run(ctx context.Context, work *crew) {
 		if l.replica.Restored() && l.operatorVouches() {
 			l.replica.Vouch(now)
 		}
+		l.replica.OK(l.folder.Err())
 		l.takeCalls(now)
 		advanced := time.Now()
 		out, err := l.replica.Advance(advanced)

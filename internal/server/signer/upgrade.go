@@ -132,7 +132,7 @@ func (u *upgrade) publish(report cut.Report) {
 	if copies := u.cut.Copies(); r.Halted {
 		r.cause = replica.Halted
 	} else if copies.Restored {
-		r.cause, r.Detail = replica.Restored, replica.ExplainRestored(u.cfg.Charter, copies)
+		r.cause, r.Detail = replica.Restored, replica.ExplainRestored(u.cfg.Charter, copies)+u.cut.Advice()
 	}
 	u.report.Store(&r)
 	if r.Detail != u.logged && time.Since(u.loggedAt) >= progressInterval {
