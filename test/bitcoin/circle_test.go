@@ -23,6 +23,9 @@ func TestSweepsDontGoRoundACircle(t *testing.T) {
 		w.enact(charter.Change{Action: charter.Retire, Treasury: uint32(n), Version: uint64(1 - n), Successor: bitcoin.FormatAddress(bitcoin.Regtest, script)})
 	}
 	w.must(regtest.Await(w.ctx, func() error {
+		if b, err := w.Client.Balance(w.ctx); err != nil || int64(b.Height) <= w.tip().Height-depth { // or a busy machine's signers fall ever further behind
+			return errors.Join(err, errors.New("the group has yet to read the last blocks"))
+		}
 		w.mine(depth)
 		rules, err := w.Client.Rules(w.ctx)
 		if err == nil && !rules.Circular {
