@@ -11,6 +11,7 @@ import (
 	"slices"
 	"strings"
 
+	"quorate/client"
 	"quorate/internal/base/bitcoin"
 )
 
@@ -18,13 +19,13 @@ import (
 // payout file can, so each row is in one of them from before it is sent:
 //
 //	NAME.results.csv              the outcomes of the last run that ended
-//	NAME.results.sending-WHO.csv  the rows of a [Sender]'s run, until each has had an answer
+//	NAME.results.sending-WHO.csv  the rows of a [Sender]'s run, until each has had an answer; WHO+1 beside another
 //	NAME.results.1.csv            results that a later run could not take over
 
 var (
 	// tableExtension is no part of a file's name. Any other may be all that tells two files apart, as in payouts.jan.
 	tableExtension = regexp.MustCompile(`(?i)\.(?:csv|tsv|txt)$`)
-	recordEnding   = regexp.MustCompile(`^\.(?:\d+|sending-(.+))\.csv$`)
+	recordEnding   = regexp.MustCompile(`^\.(?:\d+|sending-(.+?)(?:\+\d+)?)\.csv$`)
 	recordName     = regexp.MustCompile(`^(.*\.results)(?:\.\d+|\.sending-[^/]+)?\.csv$`)
 )
 
@@ -50,6 +51,8 @@ type Records struct {
 	recalled map[string]fs.FileInfo // the results that Recall read, by path
 	turn     []*os.File             // see [Records.TakeTurn]
 	lists    int                    // how many of those, at its start, are the locks of the sender's lists
+	slot     int                    // which of the sender's lists is this run's
+	ownLists []string               // the paths of those that Recall found
 }
 
 // RecordsOf returns the records of a payout file whose results are wanted at a path. They are kept beside the
@@ -123,7 +126,11 @@ func (r *Records) recallCompanion(f *File, network bitcoin.Network, path, sender
 		if sender == "" {
 			rows = sentOf(rows)
 		}
-		f.companions = append(f.companions, record{rows: rows, unfinished: sender != "", intended: sender != "" && r.Sender.knows(sender)})
+		own := sender != "" && r.Sender.knows(sender)
+		if own {
+			r.ownLists = append(r.ownLists, path)
+		}
+		f.companions = append(f.companions, record{rows: rows, unfinished: sender != "", intended: own})
 		return err
 	})
 }
@@ -149,7 +156,10 @@ func withRecord(path string, read func(io.Reader) error) error {
 // can write both. If earlier results had to make way, it returns where they are now.
 func (r *Records) Keep(p *Plan, pay func()) (moved string, err error) {
 	defer r.EndTurn()
-	return r.keepAt(r.Places(), p, pay)
+	if moved, err = r.keepAt(r.Places(), p, pay); err == nil && p.Tally().Unknown == 0 {
+		r.removeFinished(p)
+	}
+	return moved, err
 }
 
 // keepAt is Keep for the first of some places, around that for the rest.
@@ -185,7 +195,39 @@ func (r *Records) keepAt(places []string, p *Plan, pay func()) (moved string, er
 }
 
 func (r *Records) listStem(results string) string {
-	return stem(results) + ".sending-" + r.Sender.label()
+	name := stem(results) + ".sending-" + r.Sender.label()
+	if r.slot > 0 {
+		name += fmt.Sprint("+", r.slot)
+	}
+	return name
+}
+
+// removeFinished removes the sender's other lists whose runs were interrupted, if a plan has all their rows.
+func (r *Records) removeFinished(p *Plan) {
+	for _, path := range r.ownLists {
+		lock, _ := tryLock(stem(path) + ".lock")
+		if lock == nil {
+			continue
+		}
+		_ = withRecord(path, func(in io.Reader) error { // one that stays only raises a question
+			rows, err := Read(in, r.Sender.Charter.Network)
+			left := map[client.Withdrawal]bool{}
+			for _, row := range rows {
+				left[row.Withdrawal] = true
+			}
+			for _, row := range p.Rows {
+				delete(left, row.Withdrawal)
+			}
+			for _, row := range p.kept {
+				delete(left, row.Withdrawal)
+			}
+			if err != nil || len(left) > 0 {
+				return err
+			}
+			return ResultFile.Remove(path)
+		})
+		unlock(lock)
+	}
 }
 
 // mayReplace reports whether the results can make way for a plan's with no loss.

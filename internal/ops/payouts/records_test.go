@@ -253,18 +253,24 @@ func TestARefusedRowInResultsThatWereSetAsideIsNoPayment(t *testing.T) {
 	a.pays(fileOf("rent-b"), hearAll)
 }
 
-func TestASendersSecondRunWaitsForItsFirst(t *testing.T) {
-	a, _ := twoClerks(t)
+func TestASendersRunsSideBySideKeepTheirOwnLists(t *testing.T) {
+	a, b := twoClerks(t)
 	hurried, cancel := context.WithCancel(t.Context())
 	cancel()
-	second := &Records{Results: a.results, Sender: a.sender}
-	defer second.EndTurn()
 	a.pays(fileOf("jan-1"), func(*Plan) {
-		if second.TakeTurn(hurried) == nil {
-			t.Error("it may replace, and then remove, the list of a run that is sending")
+		second := &Records{Results: a.results, Sender: a.sender}
+		if err := second.TakeTurn(hurried); err != nil {
+			t.Fatal(err)
 		}
+		second.EndTurn()
+		delete(a.known, "jan-1") // it is still on its way
+		a.pays(otherPayee, hearAll)
+		b.findsOneRepeat(fileOf("jan-1"))
+		a.pays(otherPayee, hearNothing)
 	})
-	if err := second.TakeTurn(hurried); err != nil {
-		t.Error(err)
+	b.findsOneRepeat(otherPayee)
+	a.pays(otherPayee, hearAll)
+	if lists, _ := filepath.Glob(stem(a.results) + ".sending-*"); len(lists) > 0 {
+		t.Errorf("finished runs left %v", lists)
 	}
 }

@@ -13,12 +13,10 @@ import (
 
 // TakeTurn waits until no other run is between reading the records and listing its rows in them. Two that both
 // read before either wrote would both pay. Call it before [Records.Recall]. [Records.Keep] ends the turn.
-//
-// It also waits for the end of the sender's own last run, whose list this one would replace and then remove.
 func (r *Records) TakeTurn(ctx context.Context) error {
 	for {
-		held, err := r.tryLocks(r.listStem)
-		if r.lists = len(r.turn); err == nil && held == "" {
+		held, err := "", r.lockFreeList()
+		if err == nil {
 			held, err = r.tryLocks(stem)
 		}
 		if err == nil && held == "" {
@@ -33,6 +31,17 @@ func (r *Records) TakeTurn(ctx context.Context) error {
 			return fmt.Errorf("another run of this file holds %s: %w", held, context.Cause(ctx))
 		case <-time.After(20 * time.Millisecond):
 		}
+	}
+}
+
+// lockFreeList picks the first of the sender's lists that no other run has. This one will replace it, and then remove it.
+func (r *Records) lockFreeList() error {
+	for r.slot = 0; ; r.slot++ {
+		held, err := r.tryLocks(r.listStem)
+		if r.lists = len(r.turn); held == "" {
+			return err
+		}
+		r.EndTurn()
 	}
 }
 
@@ -62,10 +71,14 @@ func (r *Records) EndTurn() { r.unlockAfter(0) }
 
 func (r *Records) unlockAfter(kept int) {
 	for _, lock := range r.turn[kept:] {
-		_ = os.Remove(lock.Name()) // one that stays, as after a kill, holds nobody up
-		_ = lock.Close()
+		unlock(lock)
 	}
 	r.turn = r.turn[:kept]
+}
+
+func unlock(lock *os.File) {
+	_ = os.Remove(lock.Name()) // one that stays, as after a kill, holds nobody up
+	_ = lock.Close()
 }
 
 func isAt(file *os.File, path string) bool {
