@@ -129,7 +129,7 @@ paths:
     get:
       operationId: treasuries
       summary: List treasuries, by ascending number
-      description: An operator gets all with a credential for /all, and otherwise the path's alone. A requester gets those that list its key at ADDRESS.all, and the path's alone elsewhere.
+      description: An operator gets all, and needs a credential for /all if there are several. A requester gets those that list its key at ADDRESS.all, and the path's alone elsewhere.
       parameters:
         - name: from
           in: query
@@ -517,7 +517,7 @@ paths:
                         limit: { type: integer, format: int64, description: The bound that its fees would get. }
                         allowed: { type: boolean, description: False if it would be answered with fee_limit or has a refusal. }
                         refusal: { type: string, description: "The code with which the policy would refuse it. Unless that is volume_limit, it has no fee." }
-                        uncounted: { type: boolean, description: "It uses no volume, being exempt or pending." }
+                        uncounted: { type: boolean, description: "Its amount uses no volume, being exempt or pending." }
                         short: { type: boolean, description: "The funds don't cover it, so the fee is that of one input." }
         default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/preview:
@@ -659,7 +659,8 @@ components:
         In hex, the Ed25519 signature of `quorate withdrawals v1`, a newline, the audience, a
         newline, and the exact bytes of the body. The audience is the group's address. If the
         charter's plan_version is 3 or more, add `/` and its fingerprint in hex, so that the
-        signature is good under no other charter. Under an earlier charter, end the body with its
+        signature is good under no other charter. (On regtest, a key's first charter takes the address alone too.)
+        Under an earlier charter, end the body with its
         tag: see docs/upgrading.md. At `ADDRESS.N`, with N above 0, the audience ends in `/N`.
     credential:
       type: http
@@ -1022,7 +1023,7 @@ components:
         amount: { type: integer, format: int64 }
     Policy:
       type: object
-      description: A limit of 0 means none.
+      description: A limit of 0 means none. With no max_coins there are no merges, and merge_fee_rate is 0.
       required: [requesters, max_amount, min_amount, volume_limit, volume_window_ms, allow, deny, min_fee_rate, max_fee_rate, max_fee_percent, share_up_to, share_wait_ms]
       properties:
         requesters:
