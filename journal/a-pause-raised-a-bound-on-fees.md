@@ -6,6 +6,8 @@
 
 **Fix.** Such a request keeps its bound, and pays the highest rate that this covers. Only a vote for a higher `max_fee_percent` raises it.
 
+**The first fix missed a case,** which a tester of the change showed: a request that was approved and released before the pause still got a new bound, and paid 11,120 in place of 2,502. A record has no bit left to say that it was once released, so the pause gives it a page of charges.
+
 **Test.** `TestARequestThatAPauseHeldKeepsItsBoundOnFees`.
 
 **A wrong check in the same run.** Eight of 4,000 seeds said that a request was cancelled with no cause. Each was held, in a group of several treasuries that had just closed. The check looked for the close in treasury 0's rules, at whichever signer it came to last. It now asks the signer that told of the cancel whether its group is closed.

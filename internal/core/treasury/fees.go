@@ -222,11 +222,16 @@ func (a *account) charge(number uint64, fee bitcoin.Amount) {
 		a.records.setAllowance(number, max(left-fee, 1)) // zero would exempt it
 	}
 	if a.agreed.since(6) {
-		a.records.store.Set(chargedKey(number), appendNumbers(nil, uint64(a.charged(number)+fee)))
+		a.noteCharge(number, fee)
 	}
 }
 
-// chargedKey is that of a page with [account.charged], unless that is 0. Few requests have one, so it is kept for ever.
+func (a *account) noteCharge(number uint64, fee bitcoin.Amount) {
+	a.records.store.Set(chargedKey(number), appendNumbers(nil, uint64(a.charged(number)+fee)))
+}
+
+// chargedKey is that of a page with [account.charged]. A request has one once it is charged, and a reviewed one also once
+// it is held after its release. Few have one, so it is kept for ever.
 func chargedKey(number uint64) paged.Key {
 	return paged.Key{Space: spaceBacklog, Part: partCharged, Page: number}
 }
@@ -237,9 +242,11 @@ func (a *account) charged(number uint64) (sum bitcoin.Amount) {
 	return sum
 }
 
-// keepsBound reports whether a held request's fees were judged when it arrived. It is then paid as any other whose
+// keepsBound reports whether a held request's fees have been judged before. It is then paid as any other whose
 // fees have risen since: at the highest rate that its bound covers.
-func (a *account) keepsBound(r *record) bool { return !a.agreed.since(6) || !r.marked(markReviewed) }
+func (a *account) keepsBound(r *record) bool {
+	return !a.agreed.since(6) || !r.marked(markReviewed) || a.records.store.Find(chargedKey(r.number)) != nil
+}
 
 // renewedBill is the bill that a held request would have if it were released now: a new one's, less what it has spent.
 func (a *account) renewedBill(r *record) bill {

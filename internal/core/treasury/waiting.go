@@ -228,6 +228,9 @@ func (a *account) move(r *record, to reason) {
 	if a.forgetPassing(r.reason(), to); r.reason().isServed() && !to.isServed() {
 		a.endPassing(r)
 	}
+	if r.reason().isServed() && to == forKey && !a.keepsBound(r) {
+		a.noteCharge(r.number, 0)
+	}
 	last := a.backlog.guard.last
 	if a.leave(r); to.isServed() && a.agreed.since(6) { // it is still in the backlog, and must not take the others' coins
 		a.backlog.guard.last = last
