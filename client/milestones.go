@@ -39,7 +39,7 @@ func (ms *milestones) show(signer int, h http.Header) {
 	ms.mu.Lock()
 	defer ms.mu.Unlock()
 	if time.Since(ms.shownAt[signer]) >= showEvery {
-		h.Set(wire.HeaderMilestone, wire.FormatMilestone(ms.latest))
+		wire.ShowMilestone(h, ms.latest)
 	}
 }
 
@@ -47,11 +47,10 @@ func (ms *milestones) show(signer int, h http.Header) {
 func (ms *milestones) hear(signer int, answer *http.Response) {
 	var shownAt time.Time
 	if answer != nil && answer.StatusCode < http.StatusInternalServerError {
-		value := answer.Header.Get(wire.HeaderMilestone)
-		if value == "" {
+		if answer.Header.Get(wire.HeaderMilestone) == "" && !refusedByProxy(answer) {
 			return
 		}
-		if m := wire.ParseMilestone(value, ms.verifier); m != nil {
+		if m := wire.ReadMilestone(answer.Header, ms.verifier); m != nil {
 			ms.keep(m.Height, func() *receipt.Milestone { return m })
 		}
 		shownAt = time.Now()
@@ -59,4 +58,9 @@ func (ms *milestones) hear(signer int, answer *http.Response) {
 	ms.mu.Lock()
 	defer ms.mu.Unlock()
 	ms.shownAt[signer] = shownAt
+}
+
+// refusedByProxy reports whether a call's headers may have been too long. Its retry then goes without the milestone.
+func refusedByProxy(answer *http.Response) bool {
+	return answer.StatusCode >= http.StatusBadRequest && answer.Header.Get("Content-Type") != "application/json"
 }

@@ -26,7 +26,6 @@ _ON_DEMAND = 0  # a height
 _OUTCOMES, _CONFIRMATIONS = 0, 1
 _HASH, _HEAD, _SIGNATURE = 32, 40, 64
 _STATEMENT = 1 + _HASH + 2 * _HEAD + _SIGNATURE
-_MAX_MILESTONE = 7 << 10  # common proxies pass no longer header on
 _MAX_LINKS = 1 << 18  # in all that one receipt is split into; a liar can add any number
 
 #: A tree's nodes, by level from the leaves up, and by index.
@@ -230,8 +229,7 @@ class Verifier:
     def milestone(self) -> str:
         """Proof of the latest epoch of which it has checked a receipt, or "". Signers halt on it if
         they have gone back in time."""
-        text = _Receipt.milestone(*self._latest) if self._latest else ""
-        return text if len(text) <= _MAX_MILESTONE else ""
+        return _Receipt.milestone(*self._latest) if self._latest else ""
 
     @classmethod
     def from_directory(cls, path: str | Path, treasury: str, name: str | None = None) -> Self:

@@ -5,7 +5,7 @@ import math
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import AbstractAsyncContextManager
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Any
 
 import aiohttp
@@ -18,6 +18,8 @@ MAX_ANSWER = 8 << 20
 MAX_VALUES = 1 << 18  # a list of tiny ones takes many times its size once decoded
 
 _MILESTONE = "Quorate-Milestone"
+_MILESTONE_PARTS = [_MILESTONE + suffix for suffix in ("", "-2", "-3", "-4")]
+_PART = 7 << 10  # common proxies pass no longer header on
 _SHOW_EVERY = 1.0  # seconds, for each signer that answers
 
 _CALL_TIMEOUT = aiohttp.ClientTimeout()  # none: the caller sets one
@@ -57,8 +59,12 @@ class Transport:
     async def call(self, signer: Signer, m: Message) -> Any:
         """Returns the answer's JSON, whatever its HTTP status."""
         text = bytearray()
+        if shown := self._milestone_for(signer):
+            m = replace(m, headers=m.headers | shown)
         async with self._request(signer, m, _CALL_TIMEOUT) as answer:
-            if answer.ok and _MILESTONE in answer.headers:
+            # A proxy may find the headers too long. The retry then goes without the milestone.
+            refused = answer.status // 100 == 4 and answer.content_type != "application/json"
+            if refused or (answer.ok and _MILESTONE in answer.headers):
                 self._shown_at[signer.url] = time.monotonic()
             async for piece in answer.content.iter_any():
                 text += piece
@@ -86,7 +92,9 @@ class Transport:
 
     def _milestone_for(self, signer: Signer) -> dict[str, str]:
         due = time.monotonic() - self._shown_at.get(signer.url, -math.inf) >= _SHOW_EVERY
-        return {_MILESTONE: text} if due and (text := self._milestone()) else {}
+        text = self._milestone() if due else ""
+        parts = (text[at : at + _PART] for at in range(0, len(text), _PART))
+        return dict(zip(_MILESTONE_PARTS, parts, strict=False))
 
     def _request(
         self, signer: Signer, m: Message, timeout: aiohttp.ClientTimeout
@@ -108,7 +116,7 @@ class Transport:
         return self._session.request(
             "POST" if m.body else "GET",
             signer.url.rstrip("/") + f"{self._prefix}{m.place}/{m.path}",
-            headers=m.headers | length | self._milestone_for(signer),
+            headers=m.headers | length,
             data=_while_wanted(m.body, m.withdrawn) if m.body else None,
             allow_redirects=False,
             timeout=timeout,

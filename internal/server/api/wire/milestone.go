@@ -2,6 +2,7 @@ package wire
 
 import (
 	"encoding/base64"
+	"net/http"
 
 	"quorate/internal/core/receipt"
 )
@@ -12,24 +13,46 @@ const (
 	HeaderMilestone = "Quorate-Milestone"
 	// NoMilestone only asks for the signer's.
 	NoMilestone = "none"
-	// maxMilestone keeps the header within what common proxies pass on.
-	maxMilestone = 7 << 10
+
+	// By default nginx passes on four lines of 8 KB in a call, and 4 KB of headers in all in an answer.
+	maxShownPart, maxAnswered = 7 << 10, 3300
 )
 
-// FormatMilestone returns the value of [HeaderMilestone]. m may be nil.
-func FormatMilestone(m *receipt.Milestone) string {
+// milestoneParts are the headers over which a call spreads a long milestone.
+var milestoneParts = [...]string{HeaderMilestone, HeaderMilestone + "-2", HeaderMilestone + "-3", HeaderMilestone + "-4"}
+
+// ShowMilestone puts m, which may be nil, in a call's header.
+func ShowMilestone(h http.Header, m *receipt.Milestone) {
+	for i, rest := 0, formatMilestone(m, len(milestoneParts)*maxShownPart); rest != ""; i++ {
+		size := min(len(rest), maxShownPart)
+		h.Set(milestoneParts[i], rest[:size])
+		rest = rest[size:]
+	}
+}
+
+// AnswerMilestone puts m, which may be nil, in an answer's header.
+func AnswerMilestone(h http.Header, m *receipt.Milestone) {
+	h.Set(HeaderMilestone, formatMilestone(m, maxAnswered))
+}
+
+func formatMilestone(m *receipt.Milestone, limit int) string {
 	if m == nil {
 		return NoMilestone
 	}
-	if value := base64.StdEncoding.EncodeToString(m.Append(nil)); len(value) <= maxMilestone {
+	if value := base64.StdEncoding.EncodeToString(m.Append(nil)); len(value) <= limit {
 		return value
 	}
 	return NoMilestone
 }
 
-// ParseMilestone reads and checks the value of [HeaderMilestone]. It returns nil unless that holds.
-func ParseMilestone(value string, v *receipt.Verifier) *receipt.Milestone {
-	data, err := base64.StdEncoding.DecodeString(value[:min(len(value), maxMilestone)])
+// ReadMilestone returns a header's milestone if that holds, and otherwise nil.
+func ReadMilestone(h http.Header, v *receipt.Verifier) *receipt.Milestone {
+	var value []byte
+	for _, name := range milestoneParts {
+		part := h.Get(name)
+		value = append(value, part[:min(len(part), maxShownPart)]...)
+	}
+	data, err := base64.StdEncoding.AppendDecode(nil, value)
 	if err != nil {
 		return nil
 	}
