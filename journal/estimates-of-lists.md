@@ -15,6 +15,8 @@
 
 **Cost.** The last rows of a list near an edge can be called short or too dear, though they would be paid if all came in one epoch. In the test, the lists that pass come to 56% of the funds, where they came to 57%. The tester's treasury passes 5,333 rows, and could pay about 6,030. Coins of 100,000 and of 103,500 share a shelf, and only the second leave useless change from rows of 100,000. So `afford.txtar` now searches for its largest file. A single row is judged as before.
 
+**A second round.** An independent tester found a large row, behind thousands of small ones, called `short` with two thirds of the funds to spare. What such a row risks is `fee_limit`, and the estimate now says that. My test for it then showed the opposite fault: with a slow ledger, 3,000 small rows have one coin split so finely that a large row does get `fee_limit`, and the estimate had allowed it. It now counts those pieces as too small: `TestALargeRowBehindManySmallOnesLacksCoinsAndNotFunds`. So in an unsorted list, a large row can be turned down far from any edge, though a quick ledger would let it be paid.
+
 **What is not proved.** The bounds are tested, and not derived. Past the first call of a long list, a signer knows only the mean of the earlier amounts, and takes that for their least.
 
 **Tests.** `TestWhateverAnEstimatePassesIsPaid` and `TestAListThatItsEstimateAllowsIsPaidFromSmallCoins`.

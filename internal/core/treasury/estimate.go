@@ -93,6 +93,8 @@ type wear struct {
 	usedUp bitcoin.Amount // how many of those, and of the coins that it splits off, the payments use up
 	spare  bitcoin.Amount // and how many they don't
 	cost   bitcoin.Amount // of all splits
+	pieces bitcoin.Amount // that its fan-outs make
+	piece  bitcoin.Amount // the least value of those
 	haste  bitcoin.Amount // the fees for small coins, which a payment takes sooner than wait for a large one
 }
 
@@ -124,7 +126,7 @@ func (a Account) wearOf(before load, seen sizes) (w wear) {
 	piece := piecePayments * (seen.least + a.wallet.Price(rate).Fee)
 	splittable := a.pool.WorthAt(pool.Price{Dust: min(minPieces*piece, bitcoin.MaxAmount)})
 	pieces, cost := mostFanOuts(a.wallet, rate, splittable, requests, bitcoin.Amount(a.flying.templates), seen.least)
-	w.large, w.cost = a.coinsFrom(piece), cost
+	w.large, w.cost, w.pieces, w.piece = a.coinsFrom(piece), cost, pieces, piece
 	w.usedUp = min(w.large+pieces, seen.drawn/((piecePayments-1)*max(seen.least, 1))+bitcoin.Amount(a.backlog.waiting))
 	w.spare = w.large + pieces - w.usedUp
 	if a.flights.onBitcoin() { // see [account.splitChange]
@@ -161,12 +163,12 @@ func (a Account) inputsAfter(b bill, before load, worn wear) int {
 	useful := need/most + price.Fee
 	_, least := a.pool.InputsAt(ahead+need, price)
 	scraps := max(a.coinsFrom(min(useful, least))-worn.large, 0) + worn.usedUp
-	beyond := scraps + worn.spare - most + 1 // it can afford all coins but these
-	ahead += max(min(requests, scraps, beyond), 0) * (useful - price.Fee)
-	switch worst := a.pool.MostInputsBehind(ahead, need, price); {
-	case worst == pool.Unpayable:
-		return 0
-	case mostFees(a.wallet, b, rate, worst) > b.allowance:
+	beyond := scraps + worn.spare - most + 1                 // it can afford all coins but these
+	if scraps = min(scraps, requests); worn.piece < useful { // they were made for far smaller requests
+		scraps += worn.pieces
+	}
+	ahead += max(min(scraps, beyond), 0) * min(useful-price.Fee, bitcoin.MaxAmount/(scraps+1))
+	if worst := a.pool.MostInputsBehind(ahead, need, price); worst == pool.Unpayable || mostFees(a.wallet, b, rate, worst) > b.allowance {
 		return int(most) + 1
 	}
 	return inputs

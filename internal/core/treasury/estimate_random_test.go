@@ -168,3 +168,24 @@ func TestAnEstimateCountsNoChangeThatLaterRowsCannotAfford(t *testing.T) {
 		t.Errorf("%d rows are allowed, and %d can be paid", allowed, paid)
 	}
 }
+
+// While the ledger is slow, the small rows have the one coin split into thousands.
+func TestALargeRowBehindManySmallOnesLacksCoinsAndNotFunds(t *testing.T) {
+	w := groupUnder(treasury.Version, 1, func(c *charter.Charter) { c.Policy.MaxFee = 100 })
+	w.FeeRate, w.ConfirmAfter = 30, 10_000
+	depositCoins(w, 0, 1, 1e9)
+	rows := make([]request.Withdrawal, 3001)
+	for i := range rows {
+		rows[i] = request.Withdrawal{ID: fmt.Sprint(i), Script: treasurytest.Payee, Amount: 2000}
+	}
+	rows[3000].Amount = 2_500_000
+	e := must(w.First().Estimate(requester, rows, treasury.Earlier{}, w.Time()))[3000]
+	var last request.Answer
+	for batch := range slices.Chunk(rows, 100) {
+		last = sendUntilDecided(w, batch)[0]
+		runFor(w, 10)
+	}
+	if e.Short || e.Allowed || code(last) != request.CodeFeeLimit {
+		t.Errorf("the estimate is %+v, and the answer %q", e, code(last))
+	}
+}

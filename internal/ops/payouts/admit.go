@@ -71,6 +71,10 @@ func (p *Plan) checkEstimates(ctx context.Context, least bitcoin.Amount, screen 
 	if err != nil {
 		return err
 	}
+	// The funds come first: as they run out, the last rows are left with small change, and seem too dear.
+	if err := p.checkRoom(ctx, least, screen, policy); err != nil {
+		return err
+	}
 	var problems Problems
 	for i, e := range estimates {
 		if p.Fees += e.Fee; !e.Allowed && e.Refusal != client.CodeVolumeLimit {
@@ -81,11 +85,8 @@ func (p *Plan) checkEstimates(ctx context.Context, least bitcoin.Amount, screen 
 	if err := problems.err(); err != nil {
 		return err
 	}
-	if err := p.checkRoom(ctx, least, screen, policy); err != nil {
-		return err
-	}
 	if i := slices.IndexFunc(estimates, func(e client.Estimate) bool { return e.Short }); i >= 0 {
-		return fmt.Errorf("nothing was sent: the other rows may leave only small change for row %d; refill the treasury, or pay fewer rows at a time", p.Rows[rows[i]].Line)
+		return fmt.Errorf("nothing was sent: the funds may not last until row %d; refill the treasury, or pay fewer rows at a time", p.Rows[rows[i]].Line)
 	}
 	// A balance doesn't show how much of the requester's own volume is used.
 	if i := slices.IndexFunc(estimates, func(e client.Estimate) bool { return !e.Allowed }); i >= 0 {
