@@ -1,13 +1,16 @@
 package sim
 
 import (
+	"encoding/binary"
 	"strings"
 	"testing"
 	"time"
 
+	"quorate/internal/base/store"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/request"
+	"quorate/internal/lab/knownbug"
 )
 
 // refuse has the group record a request that leaves no trace on the ledger, and returns the milestone of that.
@@ -115,5 +118,21 @@ func TestNoMilestoneOfItsOwnHaltsASoundGroup(t *testing.T) {
 				t.Fatalf("in world %d, signer %d is %s: %s (%v)", seed, i, r.Phase, r.Detail, c.Err)
 			}
 		}
+	}
+}
+
+func TestAnEmptiedDiskIgnoresAMilestoneThatItsGroupHasGivenUp(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `it is halted, and its peers are ready \(<nil>\)`)
+	c, forgotten, _ := forgetARefusal(t)
+	for _, n := range c.nodes {
+		must(n.disk.Facts.Put(store.Changes{"replica/given-up": binary.AppendUvarint(nil, forgotten.Height)}))
+	}
+	c.nodes[6].wipe()
+	c.bringUp(0, 1, 2, 3, 4, 5, 6)
+	c.play(3 * time.Second)
+	c.showMilestone(forgotten, 6)
+	if c.play(5 * time.Second); !c.report(6).Ready {
+		t.Errorf("it is %s, and its peers are %s (%v)", c.report(6).Phase, c.report(0).Phase, c.Err)
 	}
 }
