@@ -86,6 +86,8 @@ func TestChecksCountOnlyWhileTheLedgerShowsNothingNew(t *testing.T) {
 	}
 	other := chartertest.New(4, 4).Charter.Wallet().Script()
 	theft, late, move := spend(other, 1e6), spend(other, 5000), spend(c.Wallet().Of(1, false).Script(), 1e6)
+	merge, home := spend(salvaged.Charter.Wallet().Script(), 5000), spend(salvaged.Charter.Wallet().Script(), 5000)
+	home.Sequence = 0x80000007
 	seen := Statement{OnLedger: true, Last: theft.ID(), Treasuries: []Checked{{Unpaid: 5000}}}
 	type spends = []bitcoin.Template
 	for name, test := range map[string]struct {
@@ -99,6 +101,8 @@ func TestChecksCountOnlyWhileTheLedgerShowsNothingNew(t *testing.T) {
 		"it never paid":         {Statement{OnLedger: true}, ledger.Totals{Head: 9}, spends{move}, ""},
 		"a first payment since": {Statement{OnLedger: true}, ledger.Totals{Head: 9}, spends{late, move}, "check again"},
 		"a payment since":       {seen, ledger.Totals{Head: 9}, spends{theft, late, move}, late.ID().String()},
+		"one to its own home":   {seen, ledger.Totals{Head: 9}, spends{theft, home, move}, home.ID().String()},
+		"a merge since":         {seen, ledger.Totals{Head: 9}, spends{theft, merge, move}, ""},
 		"one on its way":        {seen, ledger.Totals{Head: 9, Mempool: 1}, spends{theft}, "unconfirmed"},
 		"enough is left":        {seen, ledger.Totals{Head: 9, Unspent: 5000}, spends{theft}, "move the funds"},
 		"another node":          {seen, ledger.Totals{}, nil, "no history"},

@@ -168,8 +168,10 @@ func Check(ctx context.Context, g Closing, successor *charter.Charter, progress 
 	if err != nil {
 		return s, err
 	}
-	earlier := g.Charter().Predecessor.Lineage()
-	if successor.Predecessor.Earlier == "" && g.Charter().PlanVersion < charter.FirstSalvagePlan { // an earlier release wrote its handover
+	before := g.Charter().Predecessor
+	earlier := before.Lineage()
+	// Earlier releases leave those groups out, and can export any group whose charter has no key that is new to them.
+	if successor.Predecessor.Earlier == "" && before.Earlier == "" && before.Salvage == "" {
 		earlier = ""
 	}
 	s, err = export(ctx, g, earlier, io.Discard, progress)

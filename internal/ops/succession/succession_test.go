@@ -32,10 +32,15 @@ func (closed) HandoverRequests(context.Context, uint64) (client.Page, error) {
 
 func TestOnlyAnEarlierReleasesExportMayLackTheEarlierGroups(t *testing.T) {
 	header, _ := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e6)).Remains().Header(0)
-	for _, old := range []bool{true, false} {
+	for _, test := range []struct {
+		older   bool
+		salvage charter.Salvage
+		earlier string
+	}{{older: true}, {}, {salvage: charter.FromFolders}, {earlier: chartertest.New(4, 4).Charter.Address()}} {
 		g := closed{names: header.Names}
 		g.charter = chartertest.New(3, 3, func(c *charter.Charter) {
-			if c.PlanVersion, c.Predecessor.Address = charter.FirstSalvagePlan, salvaged.Charter.Address(); old {
+			c.Predecessor.Salvage, c.Predecessor.Earlier = test.salvage, test.earlier
+			if c.PlanVersion, c.Predecessor.Address = charter.FirstSalvagePlan, salvaged.Charter.Address(); test.older {
 				c.PlanVersion--
 			}
 		}).Charter
@@ -44,8 +49,8 @@ func TestOnlyAnEarlierReleasesExportMayLackTheEarlierGroups(t *testing.T) {
 			t.Fatal(err)
 		}
 		next := chartertest.New(2, 2, func(c *charter.Charter) { c.PlanVersion, c.Predecessor = charter.FirstSalvagePlan, s.Predecessor }).Charter
-		if _, err := Check(t.Context(), g, next, func(int64) {}); (err == nil) != old {
-			t.Errorf("under plan %d: %v", g.charter.PlanVersion, err)
+		if _, err := Check(t.Context(), g, next, func(int64) {}); (err == nil) != (test.salvage == "" && test.earlier == "") {
+			t.Errorf("%+v: %v", test, err)
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/handover"
+	"quorate/internal/identity/charter"
 	"quorate/internal/ops/succession"
 )
 
@@ -47,7 +48,7 @@ func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Record
 		return c.check(r)
 	})
 	if err == nil {
-		err = cmp.Or(c.checkIDs(), c.checkTags(), c.checkUnassigned(in.Unassigned), c.checkRefusals())
+		err = cmp.Or(c.checkResumed(in.Header), c.checkIDs(), c.checkTags(), c.checkUnassigned(in.Unassigned), c.checkRefusals())
 	}
 	for n, book := range paid.books {
 		if least := paid.unpaid[uint32(n)]; least > 0 && least <= book.Unspent {
@@ -93,6 +94,10 @@ type checker struct {
 
 	open    []request.Record            // those that a final handover has as unpaid
 	planned map[bitcoin.Outpoint]uint64 // the numbers of those whose templates are on the ledger
+
+	unproven uint64 // the signer's [handover.Header.Unproven]
+	lastOpen uint64 // the number of the last inherited request that the handover gives no outcome
+	ahead    bool   // the handover has a request, or an inherited one's outcome, that the signer lacks
 }
 
 func newChecker(in *handover.Reader, disk treasury.Remains, paid *Payments, records Records) (*checker, error) {
@@ -105,8 +110,6 @@ func newChecker(in *handover.Reader, disk treasury.Remains, paid *Payments, reco
 		return nil, errors.New("the handover is another group's")
 	case h.Earlier != own.Earlier || h.Unproven < disk.Charter().Unproven():
 		return nil, errors.New("the handover lacks what the charter says of earlier groups; salvage again")
-	case h.Unproven < own.Unproven && disk.Original:
-		return nil, errors.New("the handover takes the group for resumed, and this data folder never saw that; salvage this folder if it is the newer, and otherwise check with --without-data")
 	case h.Requests < own.Requests:
 		return nil, fmt.Errorf("the handover has %d requests, and this data folder has %d: salvage this one", h.Requests, own.Requests)
 	}
@@ -115,7 +118,10 @@ func newChecker(in *handover.Reader, disk treasury.Remains, paid *Payments, reco
 	if err = cmp.Or(err, paid.cover(disk)); err != nil {
 		return nil, err
 	}
-	c := &checker{disk, paid, sent, map[name]bool{}, slices.Concat(own.Unassigned, paid.late), map[handover.Payment]bool{}, map[uint64]name{}, nil, nil, map[bitcoin.Outpoint]uint64{}}
+	c := &checker{
+		disk: disk, paid: paid, sent: sent, missing: map[name]bool{}, earlier: slices.Concat(own.Unassigned, paid.late),
+		free: map[handover.Payment]bool{}, added: map[uint64]name{}, planned: map[bitcoin.Outpoint]uint64{}, unproven: own.Unproven,
+	}
 	for _, p := range c.earlier {
 		c.free[p] = true
 	}
@@ -147,6 +153,10 @@ func (c *checker) check(r *request.Record) (err error) {
 				"if this folder has recorded more requests or payments than the one that was salvaged, salvage this one", r.Requester, r.ID, r.Status, own.ID, own.Status)
 		}
 	}
+	c.ahead = c.ahead || r.Number > c.disk.Requests() || c.inherited(r) && r.Status != own.Status
+	if c.inherited(r) && r.Status == request.Received {
+		c.lastOpen = r.Number
+	}
 	if r.Status != request.Confirmed && !c.inherited(r) && (own.Status == request.Refused || r.Status == request.Refused) {
 		c.refusals = append(c.refusals, keep(r))
 	}
@@ -160,6 +170,16 @@ func (c *checker) check(r *request.Record) (err error) {
 		return fmt.Errorf("this data folder has refused it, and %v has no tag to prove otherwise", r.TxID)
 	case !known:
 		c.added[r.Number] = nameOf(r)
+	}
+	return nil
+}
+
+// checkResumed follows the last request. It fails if the handover calls an inherited id unpaid on the strength of a
+// resume that an original folder never saw, unless a payment or a later original shows this folder to be behind.
+func (c *checker) checkResumed(h handover.Header) error {
+	behind := len(c.added) > 0 || c.ahead && h.Salvage == charter.FromFolders
+	if c.disk.Original && h.Unproven < min(c.unproven, c.lastOpen) && !behind {
+		return errors.New("the handover takes the group for resumed, and neither this data folder nor a payment shows that; salvage this folder")
 	}
 	return nil
 }

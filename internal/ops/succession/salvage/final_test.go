@@ -114,13 +114,49 @@ func TestALatePaymentToTheTreasurysOwnHomeIsNoChange(t *testing.T) {
 	}
 }
 
-func TestAnIDThatNoResumeHasProvedUnpaidStaysAmbiguous(t *testing.T) {
+// unresumed returns a successor that has inherited some ids unpaid.
+func unresumed(ids ...string) *group {
 	first := newGroup(latest)
 	var file bytes.Buffer
-	s := must(salvage.Write(&file, first.original(), first.payments(), from(sent(5000, "open"))))
-	next := newGroup(func(d *memstore.Disk) *treasurytest.World {
+	s := must(salvage.Write(&file, first.original(), first.payments(), from(sent(5000, ids...))))
+	return newGroup(func(d *memstore.Disk) *treasurytest.World {
 		return treasurytest.Successor(d.State, treasurytest.Coins(1, 1e6), &file, func(c *charter.Charter) { c.Threshold, c.Predecessor = 4, s.Predecessor })
 	})
+}
+
+func TestAnOriginalFromBeforeTheResumeCanCheck(t *testing.T) {
+	for _, open := range [][]string{nil, {"open"}} {
+		g := unresumed(open...)
+		older := g.original()
+		g.enact(charter.Change{Action: charter.Resume})
+		if err := g.checkAt(older, g.original(), nil); open != nil {
+			wantAdvice(t, err, "salvage this folder")
+			must(0, g.checkAt(g.original(), older, nil))
+		} else if err != nil {
+			t.Errorf("with no open id: %v", err)
+		}
+		g.pay("own", 6000)
+		for _, salvaged := range []treasury.Remains{g.original(), g.backup()} {
+			if err := g.checkAt(older, salvaged, nil); err != nil {
+				t.Errorf("after a payment, with %q open: %v", open, err)
+			}
+		}
+	}
+}
+
+func TestAnOriginalFromBeforeTheResumeTakesALaterCancel(t *testing.T) {
+	g := unresumed("open", "cancelled")
+	older := g.original()
+	g.enact(charter.Change{Action: charter.Resume})
+	g.Send(request.Withdrawal{ID: "cancelled", Cancel: true})
+	g.Step()
+	if err := g.checkAt(older, g.original(), nil); err != nil {
+		t.Error(err)
+	}
+}
+
+func TestAnIDThatNoResumeHasProvedUnpaidStaysAmbiguous(t *testing.T) {
+	next := unresumed("open")
 	for range 2 {
 		next = next.succeed(t, next.original(), nil)
 		next.Send(request.Withdrawal{ID: "open", Cancel: true})

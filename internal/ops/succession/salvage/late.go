@@ -11,6 +11,7 @@ import (
 	"quorate/internal/core/treasury/handover"
 	"quorate/internal/core/treasury/tag"
 	"quorate/internal/identity/charter"
+	"quorate/internal/ops/succession"
 )
 
 // ReadLate finds the tagged payments of a group's predecessor that it did not inherit, so that they are handed on as
@@ -28,7 +29,7 @@ func (p *Payments) ReadLate(ctx context.Context, open func() (ledger.History, er
 	if err != nil {
 		return err
 	}
-	known, err := inheritedPayments(disk)
+	known, asked, err := inheritedPayments(disk)
 	if err != nil {
 		return err
 	}
@@ -61,8 +62,10 @@ func (p *Payments) ReadLate(ctx context.Context, open func() (ledger.History, er
 		}
 		disk.AddTreasuries(t.Treasury + 1)
 		for i, out := range tx.Outputs {
-			if at := (bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)}); !known[at] && !out.Pays(home) {
-				p.late = append(p.late, handover.Payment{Outpoint: at, Content: handover.Content{Script: string(out.Script), Amount: out.Amount}, Treasury: t.Treasury})
+			payment := handover.Payment{Content: handover.Content{Script: string(out.Script), Amount: out.Amount}, Treasury: t.Treasury}
+			change := out.Pays(home) && (i > 0 || !asked[payment]) // a payment to the home comes first
+			if payment.Outpoint = (bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)}); !known[payment.Outpoint] && !change {
+				p.late = append(p.late, payment)
 			}
 		}
 		return nil
@@ -77,9 +80,10 @@ func hasPaid(disk treasury.Remains) (paid bool, err error) {
 	return paid, err
 }
 
-func inheritedPayments(disk treasury.Remains) (map[bitcoin.Outpoint]bool, error) {
+// inheritedPayments also returns what the inherited requests that may yet be paid ask for.
+func inheritedPayments(disk treasury.Remains) (map[bitcoin.Outpoint]bool, succession.Contents, error) {
 	header, err := disk.Header(disk.Requests())
-	known := map[bitcoin.Outpoint]bool{}
+	known, asked := map[bitcoin.Outpoint]bool{}, succession.Contents{}
 	for _, payment := range header.Unassigned {
 		known[payment.Outpoint] = true
 	}
@@ -87,7 +91,9 @@ func inheritedPayments(disk treasury.Remains) (map[bitcoin.Outpoint]bool, error)
 		var r request.Record
 		if r, err = disk.Request(number); r.Status == request.Confirmed {
 			known[paymentOf(&r).Outpoint] = true
+		} else if mayBePaid(&r) {
+			asked[handover.Payment{Content: handover.ContentOf(&r), Treasury: r.Treasury()}] = true
 		}
 	}
-	return known, err
+	return known, asked, err
 }

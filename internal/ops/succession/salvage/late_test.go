@@ -5,7 +5,9 @@ import (
 	"testing"
 
 	"quorate/internal/core/ledger"
+	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/handover"
+	"quorate/internal/identity/charter"
 	"quorate/internal/ops/succession/salvage"
 )
 
@@ -46,5 +48,31 @@ func TestAFurtherTreasurysChangeIsNoLatePayment(t *testing.T) {
 	must(0, paid.ReadLate(t.Context(), func() (ledger.History, error) { return first, nil }, first.Group.Charter, disk))
 	if s := must(salvage.Write(new(bytes.Buffer), disk, paid, from(nil))); s.Unassigned != 1 {
 		t.Errorf("it hands on %d payments", s.Unassigned)
+	}
+}
+
+func TestALatePaymentToTheHomeIsKnownAtTheNextSalvage(t *testing.T) {
+	first := newGroup(latest)
+	home := first.Group.Charter.Wallet().Script()
+	first.Send(request.Withdrawal{ID: "home", Script: home, Amount: 5000})
+	first.Step()
+	late := first.spends
+	first.spends = nil
+	second := first.succeed(t, first.original(), nil)
+	first.spends = late
+	older := second.backup()
+	payments := func() *salvage.Payments {
+		paid := second.payments()
+		must(0, paid.ReadLate(t.Context(), func() (ledger.History, error) { return first, nil }, nil, older))
+		return paid
+	}
+	second.vote(charter.Change{Action: charter.Assign, Assigns: &charter.Assignments{{Payment: first.output(0, 0), Request: 1, Script: string(home), Amount: 5000}}})
+	var file bytes.Buffer
+	must(salvage.Write(&file, second.original(), second.payments(), from(nil)))
+	if s, err := salvage.Check(&file, older, payments(), from(nil)); err != nil || s.Confirmed != 1 {
+		t.Errorf("a folder from before the vote finds %d confirmed: %v", s.Confirmed, err)
+	}
+	if s := must(salvage.Write(new(bytes.Buffer), older, payments(), from(nil))); s.Unassigned != 1 || s.Unpaid != 0 {
+		t.Errorf("its own salvage has %+v", s)
 	}
 }
