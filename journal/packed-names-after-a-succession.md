@@ -8,6 +8,6 @@
 
 **Fix.** A name goes to the last listed group that has inherited its number. A group with a successor takes no new rows, and a successor's new numbers begin after the inherited ones. `place` refuses to choose between two successors.
 
-**Cost.** Clients need the new `packed.csv`. A name whose treasury was never created stays with the closed group, since the successor may have used its number. Names don't come back from a successor that is abandoned: that takes an edit of the file.
+**Cost.** Clients need the new `packed.csv`. A name whose treasury was never created stays with the closed group, since the successor may have used its number. Names come back from [an abandoned successor](names-of-an-abandoned-successor.md) once it is marked.
 
 **Test.** `TestPackedNamesFollowTheirGroupsSuccessors`.

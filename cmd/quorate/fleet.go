@@ -38,7 +38,8 @@ The hosts' columns are name, role, operator, site, cores, address and port.
 The treasuries' are name, load, ledger and charter, or with --test in place of
 charter: coins, threshold and size. If some groups have a pack_from, which is
 their first free number, the other rows are packed onto those by load.
-Run again with longer lists, it moves nothing.`,
+Run again with longer lists, it moves nothing, but packed rows pass to their
+group's successor, unless that has yes in the column abandoned.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			hosts, hostsErr := fleet.ReadHosts(hostsFile)

@@ -53,12 +53,12 @@ func ReadHosts(path string) ([]Host, error) {
 	return hosts, err
 }
 
-// ReadTreasuries reads a CSV list with the columns name, load, ledger, charter, pack_from, coins,
+// ReadTreasuries reads a CSV list with the columns name, load, ledger, charter, pack_from, abandoned, coins,
 // threshold and size. Only name is required. The last three describe a test
 // treasury, so they can't be combined with an existing charter.
 func ReadTreasuries(path string) ([]Treasury, error) {
 	var treasuries []Treasury
-	err := readRows(path, []string{"name", "load", "ledger", "charter", "pack from", "coins", "threshold", "size"}, func(r *row) {
+	err := readRows(path, []string{"name", "load", "ledger", "charter", "pack from", "abandoned", "coins", "threshold", "size"}, func(r *row) {
 		t := Treasury{
 			Name:      r.name("name"),
 			Load:      r.number("load", 0, 0, 10_000_000),
@@ -78,6 +78,15 @@ func ReadTreasuries(path string) ([]Treasury, error) {
 			} else if err := t.adopt(filepath.Dir(path)); err != nil {
 				r.fail("charter", err)
 			}
+		}
+		switch mark := strings.ToLower(r.cells["abandoned"]); {
+		case mark == "" || mark == "no":
+		case mark != "yes":
+			r.fail("abandoned", fmt.Errorf("want yes or no, not %q", r.cells["abandoned"]))
+		case t.predecessor.Address == "":
+			r.fail("abandoned", errors.New("only a row with a successor's charter can be"))
+		default:
+			t.abandoned = true
 		}
 		treasuries = append(treasuries, t)
 	})

@@ -25,7 +25,8 @@ type Packing struct {
 	Packed   []directory.Packed // the earlier ones first
 	unfunded bool               // one of those asks for opening coins
 	bins     []*bin
-	heirs    map[string][]*bin // by the address of their predecessor
+	heirs    map[string]*bin // by the address of their predecessor; none is abandoned
+	stranded []*Treasury     // those whose numbers only an abandoned group had
 	plan     *Plan
 }
 
@@ -40,7 +41,7 @@ func (b *bin) weight() int { return b.Load*treasuriesPerLoad + int(b.next) }
 // Pack gives each new row that is no group the next number of the least loaded group, busiest first.
 // Those that the folder has packed keep their place, or their number in a listed successor. It writes nothing.
 func (p *Plan) Pack(dir string, hosts []Host, rows []Treasury) (*Packing, error) {
-	k, listed := &Packing{plan: p, heirs: map[string][]*bin{}}, map[string]*Treasury{}
+	k, listed := &Packing{plan: p, heirs: map[string]*bin{}}, map[string]*Treasury{}
 	for old, err := range directory.ReadPacked(dir) {
 		if err != nil {
 			return nil, err
@@ -71,7 +72,7 @@ func (p *Plan) Pack(dir string, hosts []Host, rows []Treasury) (*Packing, error)
 	if err := k.fillBins(listed); err != nil {
 		return nil, err
 	}
-	return k, k.add(fresh)
+	return k, k.add(append(fresh, k.stranded...))
 }
 
 // chooseTestGroups opens a long list's first rows for packing, one for each set of signer hosts, unless the list chooses.
@@ -93,21 +94,27 @@ func (k *Packing) fillBins(listed map[string]*Treasury) error {
 	for i := range k.Groups {
 		b := &bin{Treasury: &k.Groups[i], next: max(uint32(k.Groups[i].PackFrom), k.Groups[i].predecessor.Treasuries)}
 		k.bins, byName[b.Name] = append(k.bins, b), b
-		if before := b.predecessor.Address; before != "" {
-			k.heirs[before] = append(k.heirs[before], b)
-		}
 	}
-	for i, old := range k.Packed {
+	if err := k.findHeirs(); err != nil && len(listed) > 0 {
+		return err
+	}
+	kept := k.Packed[:0]
+	for _, old := range k.Packed {
 		t, b := listed[old.Name], byName[old.Group]
 		if t == nil || b == nil {
 			return fmt.Errorf("treasury %s, or its group %s, is no longer listed; it may hold money, so it is never dropped silently", old.Name, old.Group)
 		}
-		b, err := k.heirOf(b, old.Number)
-		if err != nil {
-			return err
+		if b = k.holderOf(b, old.Number); b.abandoned {
+			if old.Number < b.predecessor.Treasuries {
+				return fmt.Errorf("treasury %s must go back from the abandoned group %s, so list that one's predecessor, %s", old.Name, b.Name, b.predecessor.Address)
+			}
+			k.stranded = append(k.stranded, t)
+			continue
 		}
-		k.Packed[i].Group, b.Load, b.next = b.Name, b.Load+t.Load, max(b.next, old.Number+1)
+		old.Group, b.Load, b.next = b.Name, b.Load+t.Load, max(b.next, old.Number+1)
+		kept = append(kept, old)
 	}
+	k.Packed = kept
 	for name := range listed {
 		if dot := strings.LastIndexByte(name, '.'); dot >= 0 && byName[name[:dot]] != nil {
 			return fmt.Errorf("treasury %s would be taken for one of %s's numbers; give it another name", name, name[:dot])
@@ -119,23 +126,8 @@ func (k *Packing) fillBins(listed map[string]*Treasury) error {
 	return nil
 }
 
-// heirOf returns the last group that has inherited one of b's treasuries, or else b.
-func (k *Packing) heirOf(b *bin, number uint32) (*bin, error) {
-	for range k.bins { // charters can name each other in a circle
-		switch heirs := k.heirs[b.address]; {
-		case len(heirs) > 1:
-			return nil, fmt.Errorf("groups %s and %s both succeed %s, so put the one that has its funds in its place in %s", heirs[0].Name, heirs[1].Name, b.Name, directory.PackedFile)
-		case len(heirs) == 0 || number >= heirs[0].predecessor.Treasuries:
-			return b, nil
-		default:
-			b = heirs[0]
-		}
-	}
-	return b, nil
-}
-
 func (k *Packing) add(fresh []*Treasury) error {
-	open := slices.DeleteFunc(slices.Clone(k.bins), func(b *bin) bool { return b.PackFrom == 0 || k.heirs[b.address] != nil })
+	open := slices.DeleteFunc(slices.Clone(k.bins), func(b *bin) bool { return b.PackFrom == 0 || b.abandoned || k.heirs[b.address] != nil })
 	for _, b := range open {
 		same := slices.Equal(slices.Sorted(slices.Values(b.Operators)), slices.Sorted(slices.Values(open[0].Operators)))
 		if !same || b.Threshold != open[0].Threshold || b.Size != open[0].Size {
@@ -145,7 +137,7 @@ func (k *Packing) add(fresh []*Treasury) error {
 	slices.SortStableFunc(fresh, func(a, b *Treasury) int { return cmp.Compare(b.Load, a.Load) })
 	for _, t := range fresh {
 		if open = slices.DeleteFunc(open, func(b *bin) bool { return b.next >= charter.MaxTreasuries }); len(open) == 0 {
-			return errors.New("the groups that have a pack_from are full, or have a successor; add one")
+			return errors.New("the groups that have a pack_from are full or abandoned, or have a successor; add one")
 		}
 		b := slices.MinFunc(open, func(a, b *bin) int { return cmp.Compare(a.weight(), b.weight()) })
 		k.Packed = append(k.Packed, directory.Packed{Name: t.Name, Group: b.Name, Number: b.next})
@@ -177,6 +169,9 @@ func (k *Packing) Summary() string {
 		if b.next > b.first {
 			fmt.Fprintf(&s, "to create in %s: treasuries %d to %d, for %d withdrawals a second in all\n", b.Name, b.first, b.next-1, b.Load)
 		}
+	}
+	for _, t := range k.stranded {
+		fmt.Fprintf(&s, "note: %s has a new number, since only an abandoned group had its old one\n", t.Name)
 	}
 	if k.unfunded {
 		s.WriteString("note: only groups get opening coins; fund the others with 'quorate faucet' or 'quorate bench --treasuries'\n")
