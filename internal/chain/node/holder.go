@@ -7,9 +7,9 @@ package node
 // signs a claim, and the node follows more of them than can be faulty. That makes the note firm. Signers of any other charter
 // then get no feed, since the node doesn't watch their addresses.
 //
-// A firm note, or that of a group with watched addresses, yields to as many claims that name it, or to a quorum's. So a few
-// stray signers can't take the address back, and operators who give up a new founding can. It never yields to a charter
-// whose group would halt on a spend that has been made.
+// A note yields to as many claims that name it, or to a quorum's. So a few stray signers can't take the address back, and
+// operators who give up a new founding can. No charter shuts out another if its own group would halt on a spend that has been
+// made: see [Node.checkAccountsForSpends].
 
 import (
 	"cmp"
@@ -46,7 +46,6 @@ type holders struct {
 type note struct {
 	holder [32]byte // zero if nobody does
 	firm   bool
-	since  uint64        // the head when it became firm
 	claims []memberClaim // that too few have made so far
 }
 
@@ -84,9 +83,6 @@ func (n *Node) readNote(script []byte) (o note, err error) {
 	stored, err := n.kv.Get(holderKey(script))
 	in := codec.NewReader(stored[copy(o.holder[:], stored):])
 	o.firm = in.Len() > 0 && in.Bool() // earlier releases stored only the holder
-	if o.firm {
-		o.since = in.Uvarint()
-	}
 	for in.Len() > 0 && in.Err() == nil {
 		var c memberClaim
 		in.Fill(c.key[:])
@@ -100,9 +96,6 @@ func (n *Node) readNote(script []byte) (o note, err error) {
 // writeNote durably stores a note, along with a batch.
 func (n *Node) writeNote(script []byte, o note, batch *store.Batch) error {
 	stored := codec.AppendBool(o.holder[:], o.firm)
-	if o.firm {
-		stored = codec.AppendUvarint(stored, o.since)
-	}
 	for _, c := range o.claims {
 		stored = codec.AppendBool(slices.Concat(stored, c.key[:], c.charter[:]), c.direct)
 	}
@@ -175,39 +168,36 @@ func (n *Node) serveClaimHolder(c *call) error {
 
 // noteClaim puts a member's claim in place of its last, and follows it once enough have made it.
 func (n *Node) noteClaim(a *account, o *note, claim protocol.Holding, v *protocol.Voucher) error {
-	var batch store.Batch
-	if withdrawn := o.withdraw(v.Key); o.firm && o.holder == claim.To {
-		if !withdrawn {
-			return nil
-		}
-		return n.writeNote(a.script, *o, &batch)
-	}
-	chainCode, direct := bitcoin.MarkerChainCode(claim.To), true
-	if n.isAnothers(a.script, o, chainCode) {
-		known := claim.Opening // the position up to which the claimant's group can account for the spends
-		if direct = claim.From == o.holder; !direct {
-			known = max(known, o.since)
-		}
-		if err := n.checkNoSpendAfter(a, known); err != nil {
-			return err
-		}
-	}
 	if o.holder == [32]byte{} {
 		if err := n.noteUnsigned(a, o, claim.To); err != nil {
 			return err
 		}
 	}
+	var batch store.Batch
+	chainCode, withdrawn := bitcoin.MarkerChainCode(claim.To), o.withdraw(v.Key)
+	holds := o.holder == claim.To && !n.isAnothers(a.script, o, chainCode)
+	if err := n.checkAccountsForSpends(a, claim.Known); holds && (o.firm || errors.Is(err, errSpentSince)) {
+		if !withdrawn { // the note stays as firm as it was
+			return nil
+		}
+		return n.writeNote(a.script, *o, &batch)
+	} else if err != nil {
+		return err
+	}
+	direct := o.holder == claim.From || o.holder == claim.To
 	if o.claims = append(o.claims, memberClaim{v.Key, claim.To, direct}); o.carries(claim.To, v.Group()) {
 		if err := n.replaceWatcher(a, chainCode, &batch); err != nil {
 			return err
 		}
-		*o = note{holder: claim.To, firm: true, since: a.state().Head}
+		*o = note{holder: claim.To, firm: true}
 		defer n.holders.changes.Add(1)
 	}
 	return n.writeNote(a.script, *o, &batch)
 }
 
-func (n *Node) checkNoSpendAfter(a *account, position uint64) error {
+// checkAccountsForSpends fails if an address has spent after the position up to which a group knows its feed. A charter must
+// pass it before either step that shuts others out: a firm note, and watched addresses under another's note.
+func (n *Node) checkAccountsForSpends(a *account, position uint64) error {
 	totals := a.state()
 	spent := totals.Mempool > 0
 	from, to := positionKey(bodySpace, a.number, min(position, totals.Head)+1), positionKey(bodySpace, a.number+1, 0)
@@ -231,6 +221,21 @@ func (n *Node) charterCheck(c *call) func() error {
 		}
 		return nil
 	}
+}
+
+// mayWatch reports whether a charter's further addresses may be watched, which shuts out every other charter.
+func (n *Node) mayWatch(script []byte, chainCode [32]byte) bool {
+	o, _ := n.readNote(script) // a damaged note stops no deposits
+	w, _ := n.addresses.watcherOf(script)
+	switch {
+	case n.isAnothers(script, &o, chainCode):
+		return false
+	case o.holder == [32]byte{}, bitcoin.MarkerChainCode(o.holder) == chainCode, w != nil && w.chainCode == chainCode:
+		return true
+	}
+	a, err := n.hold(script)
+	defer n.letGo(a)
+	return err == nil && n.checkAccountsForSpends(a, 0) == nil // otherwise its members' claims must come first
 }
 
 // isAnothers reports whether the members have given an address to a charter with another chain code.

@@ -96,7 +96,7 @@ func TestFewMembersReplaceAFirmHolderOnlyByNamingIt(t *testing.T) {
 	t.Parallel()
 	r, g := run(t, Config{}), newGroup(t, 1)
 	r.swap(t, g, [32]byte{}, thirdCharter) // a stranger came first
-	r.mustClaim(t, g, firstCharter, firstCharter)
+	r.mustClaim(t, g, thirdCharter, firstCharter)
 	r.mustClaim(t, g, firstCharter, secondCharter)
 	for _, from := range [][32]byte{firstCharter, thirdCharter, {}} {
 		if holder, err := r.claimAs(t, g, g.keys[:4], from, firstCharter); err != nil || holder != secondCharter {
@@ -237,4 +237,83 @@ func TestAReplacedGroupRefusesNothingAndAQuorumCanGoBackToIt(t *testing.T) {
 	}
 	r.widen(t, g, ranges)
 	wantArrivals(t, r.arrivals(t, g.Script()), "50000 at 0/3 from outside")
+}
+
+// The notes are those that release 0.5.0 left, and those that members have claimed before or after the payment.
+func TestNoAddressPassesToACharterThatWouldHalt(t *testing.T) {
+	t.Parallel()
+	for _, claimed := range []string{"never", "before", "after"} {
+		r, g := run(t, Config{}), newGroup(t, 1)
+		if r.swap(t, g, [32]byte{}, firstCharter); claimed == "before" {
+			r.mustClaim(t, g, firstCharter, firstCharter)
+		}
+		if r.send(t, g.treasury, r.fund(t, g.treasury, 1)[0], payee); claimed == "after" {
+			r.claimAtHead(t, g, firstCharter)
+		}
+		for _, from := range [][32]byte{firstCharter, secondCharter} {
+			if _, err := r.claimAs(t, g, g.keys, from, secondCharter); err == nil {
+				t.Errorf("claimed %s: the node takes the claims of a group that knows nothing of the payment", claimed)
+			}
+		}
+		if r.vouch(t.Context(), g.under(t, secondCharter), g.keys, ledger.Range{Addresses: 1}) == nil {
+			t.Errorf("claimed %s: the node watches that group's addresses", claimed)
+		}
+		if r.swap(t, g, firstCharter, secondCharter) != firstCharter {
+			t.Fatalf("claimed %s: the group that paid has lost its address", claimed)
+		}
+		r.mustClaim(t, g, firstCharter, firstCharter)
+		r.widen(t, g, ledger.Range{Addresses: 1})
+	}
+}
+
+// claimAtHead has a quorum claim the address for a group that has applied the whole feed.
+func (r *running) claimAtHead(t *testing.T, g *group, to [32]byte) {
+	t.Helper()
+	totals, err := r.client.Totals(t.Context(), g.Script())
+	must(t, err)
+	for _, key := range g.keys[:5] {
+		_, err := r.client.ClaimHolder(t.Context(), ledger.Member{Witness: g.WitnessScript(), Key: key}, to, to, totals.Head)
+		must(t, err)
+	}
+}
+
+// settleAs fails if a group's signers get no feed.
+func (r *running) settleAs(t *testing.T, g *group) error {
+	l := r.client.Watch(g.Script())
+	l.(ledger.Vouching).VouchAs(ledger.Member{Witness: g.WitnessScript(), ChainCode: g.chainCode, Key: g.keys[0]})
+	_, err := l.Settle(t.Context())
+	return err
+}
+
+func TestAnUnsignedNoteYieldsToNoFewStraySigners(t *testing.T) {
+	t.Parallel()
+	r, g := run(t, Config{}), newGroup(t, 1)
+	r.swap(t, g, [32]byte{}, firstCharter)
+	if holder, err := r.claimAs(t, g, g.keys[:4], secondCharter, secondCharter); err != nil || holder != firstCharter {
+		t.Errorf("the holder is %x: %v", holder, err)
+	}
+}
+
+// Under release 0.5.0, a founding took the note even if it was then given up.
+func TestAGroupThatPaidUnderAnothersNoteKeepsItsFeed(t *testing.T) {
+	t.Parallel()
+	r, g := run(t, Config{}), newGroup(t, 1)
+	r.swap(t, g, [32]byte{}, secondCharter)
+	r.send(t, g.treasury, r.fund(t, g.treasury, 1)[0], payee)
+	r.mustClaim(t, g, secondCharter, secondCharter)
+	must(t, r.settleAs(t, g))
+	r.claimAtHead(t, g, firstCharter)
+	r.widen(t, g, ledger.Range{Addresses: 1})
+}
+
+// With no feed, the group can't apply the payment, and so can't say that it was its own.
+func TestAGroupThatPaysAfterItWasReplacedCanGoBack(t *testing.T) {
+	knownbug.Expect(t, "it can't go back: .*has spent from it")
+	r, g := run(t, Config{}), newGroup(t, 1)
+	r.mustClaim(t, g, firstCharter, firstCharter)
+	r.mustClaim(t, g, firstCharter, secondCharter)
+	r.send(t, g.treasury, r.fund(t, g.treasury, 1)[0], payee)
+	if _, err := r.claimAs(t, g, g.keys, firstCharter, firstCharter); err != nil {
+		t.Errorf("it can't go back: %v", err)
+	}
 }

@@ -59,7 +59,7 @@ func (n *Node) serveWatch(c *call) error {
 	if err != nil {
 		return refusal(err.Error())
 	}
-	if o, _ := n.readNote(c.script); n.isAnothers(c.script, &o, w.ChainCode) { // a damaged note stops no deposits
+	if !n.mayWatch(c.script, w.ChainCode) {
 		return errOtherChainCode
 	}
 	known, err := n.hasLink(c.script, w.After)
@@ -211,7 +211,7 @@ func (n *Node) enrol(witness []byte, chainCode [32]byte) (*watcher, error) {
 	script := bitcoin.P2WSH(witness)
 	if held, _ := n.addresses.watcherOf(script); held != nil && held.chainCode == chainCode {
 		return held, nil
-	} else if o, _ := n.readNote(script); n.isAnothers(script, &o, chainCode) {
+	} else if !n.mayWatch(script, chainCode) {
 		return nil, nil
 	}
 	var batch store.Batch

@@ -24,18 +24,18 @@ func (s *Swap) Read(r *codec.Reader) {
 // Holding is a member's claim of an address.
 type Holding struct {
 	Swap
-	Opening uint64 // the position from which the new holder's group follows the feed
+	Known uint64 // the position up to which the new holder's group has imported or applied the feed
 }
 
 // Append appends the claim.
 func (h *Holding) Append(dst []byte) []byte {
-	return codec.AppendUvarint(h.Swap.Append(dst), h.Opening)
+	return codec.AppendUvarint(h.Swap.Append(dst), h.Known)
 }
 
 // Read reads what Append wrote.
 func (h *Holding) Read(r *codec.Reader) {
 	h.Swap.Read(r)
-	h.Opening = r.Uvarint()
+	h.Known = r.Uvarint()
 }
 
 // Note returns what a member signs.

@@ -20,8 +20,8 @@ func (c *Client) SwapHolder(ctx context.Context, script []byte, from, to [32]byt
 }
 
 // ClaimHolder implements [ledger.Claiming].
-func (c *Client) ClaimHolder(ctx context.Context, member ledger.Member, from, to [32]byte, opening uint64) ([32]byte, error) {
-	claim := protocol.Holding{Swap: protocol.Swap{From: from, To: to}, Opening: opening}
+func (c *Client) ClaimHolder(ctx context.Context, member ledger.Member, from, to [32]byte, known uint64) ([32]byte, error) {
+	claim := protocol.Holding{Swap: protocol.Swap{From: from, To: to}, Known: known}
 	voucher := protocol.Vouch(member.Witness, member.Key, claim.Note())
 	return c.callHolder(ctx, bitcoin.P2WSH(member.Witness), protocol.Hold, voucher.Append(claim.Append(nil)))
 }

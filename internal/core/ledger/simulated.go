@@ -91,8 +91,8 @@ type Vouching interface {
 type Claiming interface {
 	// ClaimHolder is a member's word that it runs the charter to, in place of from. That is to as well, if its founding
 	// replaced no other. It returns the holder, which changes once more members have said so than can be faulty.
-	// opening is the position of that charter's.
-	ClaimHolder(ctx context.Context, member Member, from, to [32]byte, opening uint64) ([32]byte, error)
+	// known is the position up to which that charter's group has imported or applied the feed.
+	ClaimHolder(ctx context.Context, member Member, from, to [32]byte, known uint64) ([32]byte, error)
 }
 
 // Member is what one of a group's signers needs, to speak for the group's addresses.

@@ -10,6 +10,7 @@ import (
 	"quorate/internal/base/sleep"
 	"quorate/internal/base/store"
 	"quorate/internal/core/ledger"
+	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 	"quorate/internal/server/signer"
 )
@@ -123,6 +124,10 @@ func (c *claimant) claim(ctx context.Context, s *signer.Signer) error {
 	}
 	from, member := *c.replaced.Load(), ledger.Member{Witness: own.Wallet().WitnessScript(), Key: c.config.Keys.Wallet}
 	holder, err := node.ClaimHolder(ctx, member, from, own.Fingerprint(), own.Opening.Position)
+	if err != nil && !errors.Is(err, ledger.ErrNotFound) && !errors.Is(err, ledger.ErrNoAnswer) { // the spends may be the group's own
+		c.config.Log.Info("the ledger node refused this charter's claim; it is made again once a quorum runs", "error", err)
+		holder, err = node.ClaimHolder(ctx, member, from, own.Fingerprint(), appliedPosition(ctx, s))
+	}
 	switch {
 	case errors.Is(err, ledger.ErrNotFound): // a node of release 0.5.0
 		return unsigned
@@ -133,4 +138,16 @@ func (c *claimant) claim(ctx context.Context, s *signer.Signer) error {
 	}
 	c.config.Log.Info("the address passes to this charter once enough of its signers have started", "signers", own.WeakQuorum())
 	return nil
+}
+
+// appliedPosition waits for a quorum, and returns how far the group has applied the feed, or 0 if ctx ends. No group gets
+// past another's spend.
+func appliedPosition(ctx context.Context, s *signer.Signer) uint64 {
+	var position atomic.Uint64 // a read that has failed may still run
+	for s.View(ctx, func(t *treasury.Treasury) error { position.Store(t.Position()); return nil }) != nil {
+		if !sleep.For(ctx, claimRetry) {
+			return 0
+		}
+	}
+	return position.Load()
 }

@@ -16,6 +16,7 @@ import (
 	"quorate/internal/chain/remote"
 	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
+	"quorate/internal/identity/keys"
 	"quorate/internal/lab/local"
 	"quorate/internal/ops/fleet"
 	"quorate/internal/server/api/apitest"
@@ -101,6 +102,31 @@ func TestASignerThatStartsClaimsItsAddress(t *testing.T) {
 	c.eventually("the address is free", holderIs([32]byte{}))
 	must(t, c.Signer(0).Restart())
 	c.eventually("it has claimed the address", holderIs(group.Charter.Fingerprint()))
+}
+
+func TestAGroupThatHasPaidGetsItsAddressBack(t *testing.T) {
+	c := start(t, local.Options{Binary: binary})
+	c.pay("t0", "first")
+	group, other := c.Directory().Treasuries[0], [32]byte{1}
+	node, wallet := remote.New(group.Ledger.Address, group.Ledger.Key), group.Charter.Wallet()
+	defer node.Close()
+	totals, err := node.Totals(c.ctx, wallet.Script())
+	must(t, err)
+	for _, p := range c.Signers() {
+		must(t, p.Kill())
+		secrets, err := keys.Load(fleet.KeyFile(c.dir, p.Name(), "t0"), keys.Plain())
+		must(t, err)
+		_, err = node.ClaimHolder(c.ctx, ledger.Member{Witness: wallet.WitnessScript(), Key: secrets.Wallet}, group.Charter.Fingerprint(), other, totals.Head)
+		must(t, err)
+	}
+	if err := host.CheckAddress(c.ctx, node, group.Charter); !errors.Is(err, host.ErrAddressTaken) {
+		t.Fatalf("the address has not passed: %v", err)
+	}
+	for _, p := range c.Signers() {
+		must(t, p.Restart())
+	}
+	c.eventually("it holds the address", func() bool { return host.CheckAddress(c.ctx, node, group.Charter) == nil })
+	c.pay("t0", "second")
 }
 
 func TestOfRacingChartersOneIsFounded(t *testing.T) {
