@@ -38,9 +38,13 @@ func shareOf(b *request.Batch, keys *access.Keys, t *treasury.Treasury, long uin
 	return crowded
 }
 
+// lineOf returns the length of the line that a new request would join.
 func lineOf(t *treasury.Treasury, n uint32) uint64 {
 	account, err := t.Account(n)
 	if err != nil { // the epoch that orders the batch meets the same damage, and deals with it
+		return 0
+	}
+	if !account.Admits() {
 		return 0
 	}
 	return account.Waiting()

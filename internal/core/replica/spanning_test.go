@@ -9,6 +9,7 @@ import (
 	"quorate/internal/core/access"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/identity/charter"
 )
 
 func TestABatchThatSpansTreasuriesWaitsWithTheLongLineThatItAddsTo(t *testing.T) {
@@ -40,5 +41,15 @@ func TestABatchThatSpansTreasuriesWaitsWithTheLongLineThatItAddsTo(t *testing.T)
 		if got := shareOf(b, keys, w.Treasury, 100); got.Treasury != c.want {
 			t.Errorf("with a line of %d in treasury 1, a batch for %v takes the share of %d", lineOf(w.Treasury, 1), c.treasuries, got.Treasury)
 		}
+	}
+
+	w.Carry(w.Inform(charter.Change{Action: charter.Pause, Treasury: 1}))
+	w.Settle(50)
+	if o := w.Overview(); o.Paused != 1 || o.Waiting < 100 {
+		t.Fatalf("no paused treasury has a long line: %+v", o)
+	}
+	b := &request.Batch{Key: [32]byte(policy.Requesters[0].Key), Items: []request.Withdrawal{{Treasury: 2}, {Treasury: 1}}}
+	if got := shareOf(b, keys, w.Treasury, 100); got.Treasury != request.All {
+		t.Error("a batch waits with the line of a paused treasury, to which it can't add")
 	}
 }

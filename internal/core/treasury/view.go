@@ -84,6 +84,9 @@ func (a Account) Policy() *charter.Policy { return a.rules.Policy() }
 // RulesVersion likewise returns [Rules.Version].
 func (a Account) RulesVersion() uint64 { return a.rules.Version() }
 
+// Admits reports whether the treasury is neither paused nor closed.
+func (a Account) Admits() bool { return !a.paused() && !a.rules.Closed() && !a.roster.closed() }
+
 // Waiting is [Treasury.Waiting] for one treasury. It leaves out those that wait for a block, which hold up nobody.
 func (a Account) Waiting() uint64 {
 	waiting := a.backlog.waiting - a.gathering()
