@@ -86,7 +86,7 @@ func TestChecksCountOnlyWhileTheLedgerShowsNothingNew(t *testing.T) {
 	}
 	other := chartertest.New(4, 4).Charter.Wallet().Script()
 	theft, late, move := spend(other, 1e6), spend(other, 5000), spend(c.Wallet().Of(1, false).Script(), 1e6)
-	merge, home := spend(salvaged.Charter.Wallet().Script(), 5000), spend(salvaged.Charter.Wallet().Script(), 5000)
+	untagged, home := spend(salvaged.Charter.Wallet().Script(), 5000), spend(salvaged.Charter.Wallet().Script(), 5000)
 	home.Sequence = 0x80000007
 	seen := Statement{OnLedger: true, Last: theft.ID(), Treasuries: []Checked{{Unpaid: 5000}}}
 	type spends = []bitcoin.Template
@@ -102,7 +102,7 @@ func TestChecksCountOnlyWhileTheLedgerShowsNothingNew(t *testing.T) {
 		"a first payment since": {Statement{OnLedger: true}, ledger.Totals{Head: 9}, spends{late, move}, "check again"},
 		"a payment since":       {seen, ledger.Totals{Head: 9}, spends{theft, late, move}, late.ID().String()},
 		"one to its own home":   {seen, ledger.Totals{Head: 9}, spends{theft, home, move}, home.ID().String()},
-		"a merge since":         {seen, ledger.Totals{Head: 9}, spends{theft, merge, move}, ""},
+		"one there with no tag": {seen, ledger.Totals{Head: 9}, spends{theft, untagged, move}, untagged.ID().String()},
 		"one on its way":        {seen, ledger.Totals{Head: 9, Mempool: 1}, spends{theft}, "unconfirmed"},
 		"enough is left":        {seen, ledger.Totals{Head: 9, Unspent: 5000}, spends{theft}, "move the funds"},
 		"another node":          {seen, ledger.Totals{}, nil, "no history"},
