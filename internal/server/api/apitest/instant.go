@@ -40,6 +40,7 @@ func (g *Instant) Submit(_ context.Context, b *request.Batch) ([]request.Answer,
 	answers, records := make([]request.Answer, len(b.Items)), make([]request.Record, len(b.Items))
 	for i, w := range b.Items {
 		records[i] = request.Record{Requester: chartertest.RequesterName, ID: w.ID, Script: w.Script, Amount: w.Amount, Status: request.Received}
+		records[i].Itemized = true // no plan will ever give it figures, so none are to be awaited
 	}
 	Prove(g.Secrets, receipt.Outcomes, 1, records, b)
 	for i := range records {
