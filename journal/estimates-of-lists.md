@@ -17,6 +17,8 @@
 
 **A second round.** An independent tester found a large row, behind thousands of small ones, called `short` with two thirds of the funds to spare. What such a row risks is `fee_limit`, and the estimate now says that. My test for it then showed the opposite fault: with a slow ledger, 3,000 small rows have one coin split so finely that a large row does get `fee_limit`, and the estimate had allowed it. It now counts those pieces as too small: `TestALargeRowBehindManySmallOnesLacksCoinsAndNotFunds`. So in an unsorted list, a large row can be turned down far from any edge, though a quick ledger would let it be paid.
 
+That change also blamed fees for the last of many equal rows, as the funds ran out. `TestTwoLiarsCannotMoveAnEstimate` showed it. Fees are now blamed only where the pieces are too small for the row.
+
 **What is not proved.** The bounds are tested, and not derived. Past the first call of a long list, a signer knows only the mean of the earlier amounts, and takes that for their least.
 
 **Tests.** `TestWhateverAnEstimatePassesIsPaid` and `TestAListThatItsEstimateAllowsIsPaidFromSmallCoins`.

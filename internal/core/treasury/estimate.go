@@ -168,7 +168,10 @@ func (a Account) inputsAfter(b bill, before load, worn wear) int {
 		scraps += worn.pieces
 	}
 	ahead += max(min(scraps, beyond), 0) * min(useful-price.Fee, bitcoin.MaxAmount/(scraps+1))
-	if worst := a.pool.MostInputsBehind(ahead, need, price); worst == pool.Unpayable || mostFees(a.wallet, b, rate, worst) > b.allowance {
+	switch worst := a.pool.MostInputsBehind(ahead, need, price); {
+	case worst == pool.Unpayable && worn.piece >= useful: // the pieces would serve, so it is the funds that run out
+		return 0
+	case worst == pool.Unpayable, mostFees(a.wallet, b, rate, worst) > b.allowance:
 		return int(most) + 1
 	}
 	return inputs
