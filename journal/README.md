@@ -59,6 +59,10 @@ In each subject, read the entries in bold first.
 - [Rounds that only many treasuries paid](pledges.md)
 - [Tills and trays: coins for 10,000 treasuries](tills-and-trays.md)
 - [Votes in a group of many treasuries](treasuries-in-votes.md)
+- [Each block stopped a group of many treasuries](each-block-cost-the-square.md)
+- [Long policies filled the memory](long-policies-filled-the-memory.md)
+- [One requester held up the others in three queues](one-requester-held-up-others.md)
+- [A paused treasury slowed its key's other treasuries](paused-line-slowed-batches.md)
 
 ## Backups and room
 
@@ -85,6 +89,11 @@ In each subject, read the entries in bold first.
 - [A signer without its backup couldn't be moved](switched-off-and-moved.md)
 - [A bucket that lists in no order](unsorted-listing.md)
 - [Old records counted as held before they were synced](unsynced-old-records.md)
+- [A large block's books could not be read from the archive](a-large-block-in-the-archive.md)
+- [events hung while no archive could be read](events-without-an-archive.md)
+- [Backups that were left and never reached again passed for current](marks-of-left-backups.md)
+- [A restore by root left a folder that the service couldn't open](restore-as-root.md)
+- [Cases that no signer can tell from a sound one](what-no-signer-can-tell.md)
 
 ## Books, control and the gateway
 
@@ -105,6 +114,11 @@ In each subject, read the entries in bold first.
 - [One webhook that was always rejected stopped every treasury's](rejected-webhook-held-up-all.md)
 - [Events ended for good when their key gained a role](stream-ended-at-a-new-role.md)
 - [Webhooks of all treasuries skipped deposits for good](webhooks-skipped-a-dropped-treasury.md)
+- [A gateway's new key skipped deposits](a-new-key-skipped-deposits.md)
+- [A treasury that listed the key again waited for the next event](a-relisted-treasury-waited.md)
+- [The history of rules omitted and misstated](history-omitted-and-misstated.md)
+- [The gateway hung up on a burst of calls](the-gateway-hung-up-on-a-burst.md)
+- [Lists and results lacked times in silence](times-on-slow-links.md)
 
 ## Bitcoin
 
@@ -123,6 +137,11 @@ In each subject, read the entries in bold first.
 - [An audit accused a sound treasury](spends-of-no-treasury.md)
 - [Ids were refused while the nodes were syncing](syncing-nodes.md)
 - [A stranger's mempool transactions slowed every payment](a-strangers-mempool.md)
+- [ledger deposits --after skipped a deposit on Bitcoin](cursor-of-another-cache.md)
+- [Sweeps that no node takes blocked all later ones](dead-sweeps-blocked-the-next.md)
+- [A bad bit in the index's manifest hid deposits](index-lost-its-middle.md)
+- [A payment from small coins got no child](no-child-from-small-coins.md)
+- [`ledger deposits` listed change as deposits](two-searches.md)
 
 ## Ordering
 
@@ -138,6 +157,9 @@ In each subject, read the entries in bold first.
 - [Two stalls behind single seeds](two-stalls.md)
 - [An n-of-n group stopped after one old or empty disk](unanimous-groups.md)
 - [A step of the wall clock could stop an idle signer's timers](wall-clock-step.md)
+- [One liar's large blocks left an honest signer out](chain-for-one-signer.md)
+- [A signer keeps an idle group busy](idle-rounds-and-twins.md)
+- [A few cut links made rounds 80 times longer](lingering-for-skipped-rounds.md)
 
 ## Links between signers
 
@@ -189,6 +211,12 @@ In each subject, read the entries in bold first.
 - [The request that must be paid last lost its place](last-request-lost-its-place.md)
 - **[Held requests were judged by another rule than new ones](one-rule-of-admission.md)**
 - [Three wrong forecasts](wrong-forecasts.md)
+- [A batch needed a third look](a-batch-needed-a-third-look.md)
+- [A pause raised a request's bound on fees](a-pause-raised-a-bound-on-fees.md)
+- [An unfunded request held up its batch for a whole outage](an-unfunded-request-held-up-its-batch.md)
+- [Unconfirmed coins counted at their shelf's least value](counting-unconfirmed-coins.md)
+- [An estimate passed a list that was paid only in part](estimates-of-lists.md)
+- [Two more faults of requests that are held for fees](held-for-fees-twice-more.md)
 
 ## The volume limit and clocks
 
@@ -202,6 +230,8 @@ In each subject, read the entries in bold first.
 - [Clocks that leap one after another](staggered-leaps.md)
 - [One stuck template kept all later volume from expiring](stuck-template-volume.md)
 - [Twice the volume limit could leave after an outage](volume-after-an-outage.md)
+- [Exempt payments were refused too early](exempt-payments-counted-at-their-most.md)
+- [Three fast clocks misdated the books](three-fast-clocks.md)
 
 ## Rules, keys and held requests
 
@@ -226,6 +256,8 @@ In each subject, read the entries in bold first.
 - [Treasury 0's pause, taken for the group's](pause-of-treasury-zero.md)
 - [A pause that voided no vote](pause-voids-votes.md)
 - [A requester approved its own request](self-approval.md)
+- [Small late deposits stayed for good](late-deposits-at-a-pace.md)
+- [A resume after a close cancelled requests that lacked only time](resume-cancelled-what-needed-time.md)
 
 ## Reads and receipts
 
@@ -244,6 +276,9 @@ In each subject, read the entries in bold first.
 - [Look-ups that repeat one id froze the group](repeated-id-waits.md)
 - [A batch that was signed for a trial was paid in production](trial-batches.md)
 - [Statuses waited for a backlog of deposits](unsure-behind-deposits.md)
+- [Regtest groups took each other's signatures](first-regtest-charter.md)
+- [Why the charter still confirms a guessed id](guessed-ids-stay-testable.md)
+- [The operator's credential for all broke two reads](operators-credential-and-old-signers.md)
 
 ## The API, fairness and overload
 
@@ -272,6 +307,8 @@ In each subject, read the entries in bold first.
 - [A full batch never got its turn](turn-of-a-full-batch.md)
 - [One key's reads stopped all payments](views-take-turns.md)
 - [A removed key saw a later transaction](waiting-submission-outlived-its-key.md)
+- [Past 8,192 streams, a key with none was turned away](later-keys-got-no-stream.md)
+- [One liar held a requester to a large batch a second](sampling-repeats.md)
 
 ## The Go client
 
@@ -317,6 +354,8 @@ In each subject, read the entries in bold first.
 - [Python turned new calls away just after an outage](python-sheds-after-an-outage.md)
 - [Python's status dropped the receipt of received](python-status-receipt.md)
 - [Python couldn't use the successor of a group of several treasuries](python-and-a-successor-of-many.md)
+- [Python signed an approval of its own request](python-approved-its-own.md)
+- [Python couldn't open a key with a post-quantum lock](python-post-quantum.md)
 
 ## Payout files and commands
 
@@ -349,6 +388,15 @@ In each subject, read the entries in bold first.
 - [An interrupted run's results were paid again](results-paid-as-a-file.md)
 - [Saved results stopped their file, with harmful advice](results-that-a-spreadsheet-saved.md)
 - [A large file's own results stopped it](results-that-were-too-large.md)
+- [An audit failed a sound group after a long scan](audit-during-a-long-scan.md)
+- [list and events widened for a former requester's key](commands-widened-a-former-key.md)
+- [A large file timed out during its estimates](estimates-as-progress.md)
+- [The audit didn't follow further treasuries' sweeps](further-sweeps-unaudited.md)
+- [Results that were set aside were compared badly](kept-results-compared.md)
+- [The audit counted a payment as a sweep](payment-as-sweep.md)
+- [A file that ran with --results was paid again](results-elsewhere.md)
+- [A file of too many rows for review was taken in part](too-many-rows-for-review.md)
+- [Two runs of one sender shared a list](two-runs-one-list.md)
 
 ## Storage and recovery
 
@@ -370,6 +418,8 @@ In each subject, read the entries in bold first.
 - [Storage on one core](storage-tuning.md)
 - [A list spoilt a line of waiting requests](a-list-spoilt-a-line.md)
 - [All signers crashed at request 2,097,152](the-horizon-trimmed-the-cache.md)
+- [A signer ran on with a failed sync](dropped-syncs.md)
+- [A copy from the last second before a crash passed for the original](notched-seals.md)
 
 ## Damaged disks
 
@@ -405,6 +455,7 @@ In each subject, read the entries in bold first.
 - [A panic ended every group, and could lose its trace](a-panic-lost-its-trace.md)
 - [Damage in a replay was blamed on the program](damage-in-a-replay.md)
 - **[A mistake of the program cost every signer its disk](who-is-to-blame.md)**
+- [A damaged block of the index added seconds to a start](probing-a-bad-block.md)
 
 ## Restored groups and wrong ledgers
 
@@ -423,6 +474,8 @@ In each subject, read the entries in bold first.
 - [A restored ledger went unnoticed while the state had no hash of it](unnamed-position.md)
 - [What a restart during an outage of the ledger stops](waiting-for-the-ledger.md)
 - [Copied folders that went unnoticed](unsealed-copies.md)
+- [Long milestones were dropped, or stopped a proxy](long-milestones.md)
+- [Rolled-back disk images went on as if whole](milestones.md)
 
 ## Succession and salvage
 
@@ -479,6 +532,16 @@ In each subject, read the entries in bold first.
 - [A sweep to an address with no meaning](sweep-to-undefined-address.md)
 - [The seventeenth late deposit stayed](the-seventeenth-late-deposit.md)
 - [A wallet's sequence passed for a tag](wallets-sequence-as-a-tag.md)
+- [What a wrong `succession assign` can still do](assign-on-the-operators-word.md)
+- [A repeated `treasury create` counted as new at a successor](create-again-at-a-successor.md)
+- [An inherited unpaid id could be neither paid nor cancelled](inherited-ids-without-an-end.md)
+- [A redirected sweep arrived as new money](redirected-sweep.md)
+- [A salvage took copies of folders for originals](salvage-copies-as-originals.md)
+- [A late payment left a salvage with its funds split](salvage-late-payment.md)
+- [Older originals, older exports and payments to a home](salvage-older-originals-and-homes.md)
+- [Steady deposits kept a successor paused](salvage-steady-deposits.md)
+- [A stray row gave the successor treasuries that never existed](salvage-stray-treasury.md)
+- [Four faults in the fixes to salvages](salvage-third-generation.md)
 
 ## Upgrades and releases
 
@@ -507,6 +570,8 @@ In each subject, read the entries in bold first.
 - **[Freezing plan 5](freezing-plan-5.md)**
 - [Newer folders count as copies after a mistaken cut](newer-folders-after-a-mistaken-cut.md)
 - [An old program's vote removed safeguards unseen](old-programs-votes.md)
+- [The manual contradicted itself, and had dropped promises](contradictions-in-the-manual.md)
+- [A halt in an upgrade outlasted its remedy](halt-outlasted-its-remedy.md)
 
 ## The ledger
 
@@ -533,6 +598,9 @@ In each subject, read the entries in bold first.
 - [A weak sector made the ledger lose accounts, and say that it had lost nothing](weak-sector.md)
 - [A restored ledger node swallowed a payment](a-payment-to-an-old-copy.md)
 - **[One bad bit cost the simulated ledger confirmed data](a-second-copy-of-the-ledger.md)**
+- [An abandoned founding ended a live group's deposits](abandoned-claims.md)
+- [Anyone could replace an address's holder](anyone-replaces-a-holder.md)
+- [Three leftover signers took an upgraded group's address](leftover-signers-and-unsigned-notes.md)
 
 ## Health and monitoring
 
@@ -552,6 +620,10 @@ In each subject, read the entries in bold first.
 - [No documented alert fired for dead signers](silent-alerts.md)
 - [Health passed while a signer's feed showed no entries](stuck-feed.md)
 - [A signer far from the ledger stayed `recovering` under load](trailing-feed.md)
+- [The page showed treasury 0 as any other](page-showed-treasury-0.md)
+- [Signers were ready in a halted group](ready-in-a-halted-group.md)
+- [Health missed stalled treasuries](survey-missed-idle-treasuries.md)
+- [Two alerts stayed silent, and one fired falsely](three-misleading-alerts.md)
 
 ## Set-up, processes and fleets
 
@@ -576,6 +648,9 @@ In each subject, read the entries in bold first.
 - [A new group took a treasury's name](a-name-with-two-meanings.md)
 - [A reload ignored a first certificate](first-certificate.md)
 - [A fleet's move revived an ended signer](fleet-move-ended.md)
+- [A charter for Bitcoin spoilt a fleet's folder](bitcoin-charter-in-a-fleet.md)
+- [Packed names stayed with an abandoned successor](names-of-an-abandoned-successor.md)
+- [A fleet's packed names stayed with the closed group](packed-names-after-a-succession.md)
 
 ## Speed
 
@@ -629,3 +704,5 @@ In each subject, read the entries in bold first.
 - [An earlier release's `dev` failed now and then in the upgrade tests](taken-port.md)
 - [Keeping `make test` to a few minutes](test-time.md)
 - [Three failing seeds, and checks that were too weak](three-seeds-and-weak-checks.md)
+- [A stand-in's missing figures made a test of hedging fail](a-stand-in-without-figures.md)
+- [A test of the listener timed the processor](a-test-timed-the-processor.md)

@@ -15,3 +15,12 @@ bin/quorate bench --signer-cores 1 --answers=false --duration 12s --rate 38000 -
 | bytes that the ledger then wrote for each payment | 300, 300, 300 | 603, 604, 603 |
 
 The one clear cost is the ledger's [second copy](a-second-copy-of-the-ledger.md). The higher rate was not sought, and its cause was not traced. Backups, Bitcoin, many treasuries and payments between ledger nodes were not timed.
+
+Commit 8955e0c6, with [milestones](milestones.md), was timed in the same way:
+
+| | 0.5.0 | 8955e0c6 |
+|---|---|---|
+| p99 at 2,000/s, ms | 41.5, 35.9, 39.9 | 34.3, 37.9, 198.3 |
+| confirmed a second, overloaded | 24,415; 28,588; 17,914 | 28,072; 27,184; 16,537 |
+
+In the third pair the machine's host was busy: its processors waited 114 and 207 s in all, against 0.1 s in the other runs. The first two pairs show no cost.
