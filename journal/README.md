@@ -356,6 +356,7 @@ In each subject, read the entries in bold first.
 - [Python couldn't use the successor of a group of several treasuries](python-and-a-successor-of-many.md)
 - [Python signed an approval of its own request](python-approved-its-own.md)
 - [Python couldn't open a key with a post-quantum lock](python-post-quantum.md)
+- [Python blamed the ledger for a halt](python-blamed-the-ledger.md)
 
 ## Payout files and commands
 

@@ -11,6 +11,7 @@ from .model import Error, take
 
 # No receipt covers a signer's own words, so these are the client's. The first that holds is given.
 _STALLS = {
+    "halted": "the group has halted, and needs its operators",
     "no-ledger": "the ledger is down, or the signers can't reach it",
     "no-quorum": "too few signers are in touch to order anything",
     "too-few-signers": "too few signers are able to sign",
@@ -45,5 +46,7 @@ async def survey(group: Group, seconds: float, treasury: int = 0) -> Survey:
 
 
 def _causes(health: Any) -> set[str]:
+    if take(health, "phase", str, "") == "halted":  # which also ends its reading of the ledger
+        return {"halted"}
     causes = {take(stall, "cause", str) for stall in take(health, "stalls", list, [])}
     return causes if take(health, "ledger_connected", bool) else {*causes, "no-ledger"}

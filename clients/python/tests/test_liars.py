@@ -265,7 +265,14 @@ class LiarsTest(ClusterCase):
 
     def test_two_signers_cannot_plant_a_reason(self) -> None:
         down = {"ledger_connected": False, "ledger_position": 1, "stalls": [{"cause": "no-ledger"}]}
-        for liars, want in (2, None), (3, "no_ledger"):
+        self.want_reason(down, "no_ledger")
+
+    def test_a_halt_is_not_blamed_on_the_ledger(self) -> None:
+        halted = {"phase": "halted", "ledger_connected": False, "ledger_position": 1}
+        self.want_reason(halted, "halted")
+
+    def want_reason(self, down: Any, code: str) -> None:
+        for liars, want in (2, None), (3, code):
 
             async def call(_: Transport, signer: Signer, m: Message, liars: int = liars) -> Any:
                 return down if signer in self.real.signers[:liars] else self.ask(m.path)
