@@ -9,7 +9,9 @@ import (
 
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/handover"
 	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/lab/knownbug"
 	"quorate/internal/ops/succession/salvage"
 )
 
@@ -105,5 +107,18 @@ func TestTheCheckFindsAPaymentThatTheSalvagesLedgerLacked(t *testing.T) {
 		if omitted, _ := errors.AsType[salvage.Omitted](err); len(omitted) != 1 {
 			t.Errorf("at a folder with %d requests: %v", disk.Requests(), err)
 		}
+	}
+}
+
+func TestTheCheckTakesASuccessorsSalvageByRelease050(t *testing.T) {
+	knownbug.Expect(t, "the check refuses it: the handover lacks what the charter says of earlier groups")
+	g := unresumed()
+	var file, old bytes.Buffer
+	must(salvage.Write(&file, g.original(), g.payments(), from(nil)))
+	h := must(handover.NewReader(&file)).Header
+	h.Salvage, h.Earlier, h.Unproven = "", "", 0 // 0.5.0 writes none of these
+	must(handover.NewWriter(&old, h).Close())
+	if _, err := salvage.Check(&old, g.original(), g.payments(), from(nil)); err != nil {
+		t.Errorf("the check refuses it: %v", err)
 	}
 }

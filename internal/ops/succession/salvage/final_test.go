@@ -10,6 +10,7 @@ import (
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/lab/knownbug"
 	"quorate/internal/ops/succession/salvage"
 )
 
@@ -163,5 +164,17 @@ func TestAnIDThatNoResumeHasProvedUnpaidStaysAmbiguous(t *testing.T) {
 		if a := next.Step().Answers[0][0]; !isAmbiguous(a) {
 			t.Errorf("its cancel gets %+v", a)
 		}
+	}
+}
+
+func TestOriginalsFromBeforeAndAfterAResumeAndACreationAgreeOnAHandover(t *testing.T) {
+	knownbug.Expect(t, "neither handover passes: treasury 0 of the handover: it has other rules than this data folder")
+	g := unresumed("open")
+	older := g.original()
+	g.enact(charter.Change{Action: charter.Resume})
+	g.grow(1)
+	atOlder, atNewer := g.checkAt(older, g.original(), nil), g.checkAt(g.original(), older, nil)
+	if atOlder != nil && atNewer != nil {
+		t.Errorf("neither handover passes: %v; %v", atOlder, atNewer)
 	}
 }

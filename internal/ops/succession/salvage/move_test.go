@@ -9,6 +9,7 @@ import (
 	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/lab/knownbug"
 	"quorate/internal/ops/succession/salvage"
 )
 
@@ -145,5 +146,18 @@ func TestEachTreasurysCoinsMoveToItsOwnNumber(t *testing.T) {
 		if len(tx.Inputs) != 2 || int(tx.Inputs[0].Index) != from || !tx.Outputs[0].Pays(successor.Wallet().Of(to, false).Script()) {
 			t.Errorf("treasury %d's coins go in %+v", from, tx)
 		}
+	}
+}
+
+// The coins of several treasuries move only to a group that runs, which a salvaged successor never does again.
+func TestFundsCanMovePastADeadSuccessor(t *testing.T) {
+	knownbug.Expect(t, "the funds stay behind: the charter does not name this group as its predecessor")
+	first := newGroup(latest)
+	first.grow(1)
+	second := first.succeed(t, first.original(), nil)
+	third := second.succeed(t, second.original(), nil)
+	must(salvage.NewMove(first.Group.Charter, second.Group.Charter, 1))
+	if _, err := salvage.NewMove(first.Group.Charter, third.Group.Charter, 1); err != nil {
+		t.Errorf("the funds stay behind: %v", err)
 	}
 }
