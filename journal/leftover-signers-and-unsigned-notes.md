@@ -10,9 +10,11 @@
 |---|---|
 | Check only claims against another's note | On paper. Under 0.5.0 an abandoned founding kept the note. Its signers could make that firm, and shut out the group that pays. |
 | Trust only the opening | On paper. That group could never get the note, and so no deposit addresses. |
-| Claim again when the node is upgraded | Not needed: an unsigned note is now as hard to take as a firm one. |
+| Claim again when the node is upgraded | Not needed under the group's own note, which is now as hard to take as a firm one. Wrongly left out under another's: see below. |
 
 **Cost.** The note of a group that paid under 0.5.0 stays unsigned. Unless it has deposit addresses, stray signers get its feed, as under 0.5.0.
+
+**A claim that never came.** An independent tester upgraded the signers and then the node, under an abandoned founding's note. Deposits to further addresses didn't arrive until another restart: the node wanted claims first, and the signers had given up on the old node. A signer that finds another's note at a node of 0.5.0 now warns once, and claims until the node is upgraded. That costs such a signer two calls every 2 s (`TestASignerUnderAnothersNoteClaimsOnceTheNodeIsUpgraded`).
 
 **Still open.** A replaced group can't go back if a payment of its own reaches the ledger after the last entry that it applied. With no feed, it can't recognize the payment. It would have to show the node its templates.
 

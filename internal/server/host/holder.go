@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/base/sleep"
 	"quorate/internal/base/store"
+	"quorate/internal/core/access"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -99,18 +100,32 @@ func newClaimant(node ledger.Node, config *signer.Config) *claimant {
 	return c
 }
 
-// renew returns once the node has answered, or ctx ends. The signer runs whatever the answer is.
-func (c *claimant) renew(ctx context.Context, s *signer.Signer) {
-	err := c.claim(ctx, s)
-	for errors.Is(err, ledger.ErrNoAnswer) && sleep.For(ctx, claimRetry) {
-		err = c.claim(ctx, s)
-	}
-	if err != nil && ctx.Err() == nil {
-		c.config.Log.Warn("the ledger node doesn't note this charter as the holder of its address", "error", err)
+// running is what a claim needs of a [signer.Signer].
+type running interface {
+	Keys() *access.Keys
+	View(ctx context.Context, read func(*treasury.Treasury) error) error
+}
+
+// errTakesNoClaims means that a node of release 0.5.0 notes another charter. Once upgraded, it watches none of the group's
+// deposit addresses until it has their claims.
+var errTakesNoClaims = errors.New("this signer claims the address once the node is upgraded")
+
+// renew returns once the node has judged the claim, or ctx ends. The signer runs whatever the answer is.
+func (c *claimant) renew(ctx context.Context, s running) {
+	for warned := false; ; {
+		err := c.claim(ctx, s)
+		silent, old := errors.Is(err, ledger.ErrNoAnswer), errors.Is(err, errTakesNoClaims)
+		if repeated := old && warned; err != nil && !silent && !repeated && ctx.Err() == nil {
+			c.config.Log.Warn("the ledger node doesn't note this charter as the holder of its address", "error", err)
+			warned = true
+		}
+		if again := silent || old; !again || !sleep.For(ctx, claimRetry) {
+			return
+		}
 	}
 }
 
-func (c *claimant) claim(ctx context.Context, s *signer.Signer) error {
+func (c *claimant) claim(ctx context.Context, s running) error {
 	own := c.config.Charter
 	unsigned := claimAddress(ctx, c.node, own, false, nil) // the group may be older than the node's notes
 	node, claiming := c.node.(ledger.Claiming)
@@ -130,6 +145,9 @@ func (c *claimant) claim(ctx context.Context, s *signer.Signer) error {
 	}
 	switch {
 	case errors.Is(err, ledger.ErrNotFound): // a node of release 0.5.0
+		if errors.Is(unsigned, ErrAddressTaken) {
+			return fmt.Errorf("%w; %w", unsigned, errTakesNoClaims)
+		}
 		return unsigned
 	case err != nil || holder == own.Fingerprint():
 		return err
@@ -142,7 +160,7 @@ func (c *claimant) claim(ctx context.Context, s *signer.Signer) error {
 
 // appliedPosition waits for a quorum, and returns how far the group has applied the feed, or 0 if ctx ends. No group gets
 // past another's spend.
-func appliedPosition(ctx context.Context, s *signer.Signer) uint64 {
+func appliedPosition(ctx context.Context, s running) uint64 {
 	var position atomic.Uint64 // a read that has failed may still run
 	for s.View(ctx, func(t *treasury.Treasury) error { position.Store(t.Position()); return nil }) != nil {
 		if !sleep.For(ctx, claimRetry) {
