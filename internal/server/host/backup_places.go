@@ -38,8 +38,10 @@ func placeName(at config.BackupAddress) string {
 	return hex.EncodeToString(hash[:8])
 }
 
+const leftPrefix = "LEFT-"
+
 // left marks a place that the signer has gone on without, and could not tell so. It outlasts the data folder.
-func left(at config.BackupAddress) mark { return mark("LEFT-" + placeName(at)) }
+func left(at config.BackupAddress) mark { return mark(leftPrefix + placeName(at)) }
 
 // leftHangs is how long an old place may take to answer before it gets that mark.
 const leftHangs = 2 * time.Second
@@ -68,8 +70,10 @@ func (p *backupPlaces) leave(end func(objects.Store) error) error {
 	for _, file := range files {
 		if path := filepath.Join(p.folder, file.Name()); strings.HasPrefix(file.Name(), placePrefix) && path != p.presentFile() {
 			if failure := p.leaveOne(path, end); failure != nil {
+				marks := mark(leftPrefix+strings.TrimPrefix(file.Name(), placePrefix)).files(p.data, p.seat)
 				err = fmt.Errorf("the earlier backup that %s names could still pass for current: bring it back, or destroy it and delete that file. "+
-					"If it is the present backup under an old name, only delete that file (%w)", path, failure)
+					"If it is the present backup under an old name, stop the signer, and delete only that file, %s (%w)",
+					path, strings.Join(marks, " and "), failure)
 			}
 		}
 	}
