@@ -398,6 +398,7 @@ In each subject, read the entries in bold first.
 - [A file that ran with --results was paid again](results-elsewhere.md)
 - [A file of too many rows for review was taken in part](too-many-rows-for-review.md)
 - [Two runs of one sender shared a list](two-runs-one-list.md)
+- [Two runs that ended together lost one's results](two-runs-ended-together.md)
 
 ## Storage and recovery
 

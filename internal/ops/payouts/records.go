@@ -85,6 +85,12 @@ func (r *Records) Places() []string {
 
 // Recall gives a file all that earlier runs have recorded, also at other places, of which any may be "".
 func (r *Records) Recall(f *File, network bitcoin.Network, others ...string) error {
+	if len(r.turn) > 0 { // a dry run takes no lock
+		defer r.unlockAfter(len(r.turn))
+		if err := r.holdStill(); err != nil {
+			return err
+		}
+	}
 	r.recalled = map[string]fs.FileInfo{}
 	places := append(r.Places(), others...)
 	for i, results := range places {
@@ -167,7 +173,7 @@ func (r *Records) keepAt(places []string, p *Plan, pay func()) (moved string, er
 	if len(places) == 0 {
 		r.unlockAfter(r.lists)
 		pay()
-		return "", nil
+		return "", r.holdStill()
 	}
 	results := places[0]
 	sending := r.listStem(results) + ".csv"

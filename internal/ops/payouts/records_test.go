@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -272,5 +273,20 @@ func TestASendersRunsSideBySideKeepTheirOwnLists(t *testing.T) {
 	a.pays(otherPayee, hearAll)
 	if lists, _ := filepath.Glob(stem(a.results) + ".sending-*"); len(lists) > 0 {
 		t.Errorf("finished runs left %v", lists)
+	}
+}
+
+func TestRunsThatEndTogetherLoseNoResults(t *testing.T) {
+	for range 30 {
+		a, b := twoClerks(t)
+		twin := clerk{newFakeGroup(), t, a.sender, a.results}
+		var paid, ended sync.WaitGroup
+		paid.Add(2)
+		together := func(*Plan) { paid.Done(); paid.Wait() }
+		ended.Go(func() { a.pays(fileOf("jan-1"), together) })
+		ended.Go(func() { twin.pays(otherPayee, together) })
+		ended.Wait()
+		b.findsOneRepeat(fileOf("jan-1"))
+		b.findsOneRepeat(otherPayee)
 	}
 }

@@ -11,6 +11,8 @@ import (
 	"time"
 )
 
+const lockPause = 20 * time.Millisecond // between tries
+
 // TakeTurn waits until no other run is between reading the records and listing its rows in them. Two that both
 // read before either wrote would both pay. Call it before [Records.Recall]. [Records.Keep] ends the turn.
 func (r *Records) TakeTurn(ctx context.Context) error {
@@ -29,8 +31,20 @@ func (r *Records) TakeTurn(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return fmt.Errorf("another run of this file holds %s: %w", held, context.Cause(ctx))
-		case <-time.After(20 * time.Millisecond):
+		case <-time.After(lockPause):
 		}
+	}
+}
+
+// holdStill waits until no other run reads the records, or moves its rows from its list to the results. It is a lock
+// apart from the turn, which lasts through a file's whole check, so that a run can always end at once.
+func (r *Records) holdStill() error {
+	for before := len(r.turn); ; time.Sleep(lockPause) {
+		held, err := r.tryLocks(func(results string) string { return stem(results) + ".still" })
+		if held == "" {
+			return err
+		}
+		r.unlockAfter(before)
 	}
 }
 
