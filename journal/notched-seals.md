@@ -18,3 +18,5 @@
 **What remains.** `rsync -X --inplace` removes the attribute. A power loss can undo the last second's notches, since syncing them would add a commit of the file system's journal to each round. A file system without extended attributes shows only replaced files. [Milestones](milestones.md) cover these cases where there is a witness.
 
 **Tests.** `TestACopyFromJustBeforeACrashKnowsThatItIsOne` and `TestEachBlockMovesTheSealOn`. `TestACopyThatIsPutBackWithItsAttributesKnowsThatItIsOne` is expected to fail.
+
+**A false alarm, still open.** An independent tester cut the power on ext4 with `fast_commit`. Two of 37 cuts made copies of six folders, against none of 46 under 0.5.0, none of 70 on plain ext4 and none of 61 on XFS. A true seal of 22 bytes bore a stale attribute for 82, probably from its inode's last file. Once the attribute was one byte ahead, so that option doesn't keep the two steps in order. A birthmark in the attribute's name should cure the first form, and was not tried. `TestAnEarlierSealsAttributeMakesNoCopy` is expected to fail.

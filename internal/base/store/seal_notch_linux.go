@@ -14,8 +14,8 @@ import (
 // because a program that copies attributes puts old values back, but leaves a new name alone.
 const notchPrefix = "user.quorate.length."
 
-// notchSeal makes a seal unlike all its copies so far, without a sync. A file system keeps these steps in order, so a
-// power loss never leaves the attribute ahead of the length. After a failure the seal only says less.
+// notchSeal makes a seal unlike all its copies so far, without a sync. It needs a file system that keeps these steps in
+// order, or a power loss could leave the attribute ahead of the length. After a failure the seal only says less.
 func notchSeal(path string) {
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
 	if err != nil {
