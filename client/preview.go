@@ -28,7 +28,7 @@ func (c *Client) Preview(ctx context.Context, change charter.Change) (Preview, e
 	return agreed[Preview](ctx, c.at(0), message{path: "preview", body: body})
 }
 
-// Estimate returns what each withdrawal would cost if they were sent now, in this order. It sends none,
+// Estimate returns what each withdrawal would cost if they were sent now, together and in this order. It sends none,
 // and ignores their ids. Each figure lies between those of two honest signers.
 func (c *Client) Estimate(ctx context.Context, withdrawals []Withdrawal) ([]Estimate, error) {
 	all := make([]Estimate, 0, len(withdrawals))
@@ -108,6 +108,7 @@ func (c *Client) estimate(ctx context.Context, asked wire.Outlays) ([]Estimate, 
 type estimates struct {
 	fee, limit                spans[int64]
 	allowed, short, uncounted tally[bool]
+	waits, tight              tally[bool]
 	refusal                   tally[request.Code]
 }
 
@@ -117,6 +118,8 @@ func (s *estimates) add(signer int, e Estimate) {
 	s.allowed.add(signer, e.Allowed)
 	s.short.add(signer, e.Short)
 	s.uncounted.add(signer, e.Uncounted)
+	s.waits.add(signer, e.Waits)
+	s.tight.add(signer, e.Tight)
 	s.refusal.add(signer, e.Refusal)
 }
 
@@ -135,5 +138,6 @@ func (s *estimates) middle(n counts) (Estimate, bool) {
 		refusal, found = "", found && len(s.refusal) >= n.panel
 	}
 	e := Estimate{Fee: fee, Limit: limit, Refusal: refusal, Allowed: vouched(s.allowed) && refusal == "", Short: vouched(s.short), Uncounted: vouched(s.uncounted)}
+	e.Waits, e.Tight = vouched(s.waits), vouched(s.tight)
 	return e, found
 }

@@ -19,6 +19,8 @@
 
 That change also blamed fees for the last of many equal rows, as the funds ran out. `TestTwoLiarsCannotMoveAnEstimate` showed it. Fees are now blamed only where the pieces are too small for the row.
 
+These bounds [no longer turn a row down](estimates-that-turned-rows-down.md), and that test has a new name.
+
 **What is not proved.** The bounds are tested, and not derived. Past the first call of a long list, a signer knows only the mean of the earlier amounts, and takes that for their least.
 
 **Tests.** `TestWhateverAnEstimatePassesIsPaid` and `TestAListThatItsEstimateAllowsIsPaidFromSmallCoins`.

@@ -56,15 +56,33 @@ func atTheEdge(rng *rand.Rand) (*treasurytest.World, []request.Withdrawal) {
 	return w, rows
 }
 
-// passed returns the rows that their estimate allows. It raises the last as far as it still does.
+func estimate(w *treasurytest.World, rows []request.Withdrawal) []treasury.Estimate {
+	return must(must(w.Account(w.Treasuries()-1)).Estimate(requester, rows, treasury.Earlier{}, w.Time()))
+}
+
+func mayFail(e treasury.Estimate) bool { return !e.Allowed || e.Short || e.Tight }
+
+// verdict returns the code that an estimate foretells.
+func verdict(e treasury.Estimate) request.Code {
+	switch {
+	case !e.Allowed:
+		return cmp.Or(e.Refusal, request.CodeFeeLimit)
+	case e.Short:
+		return request.CodeInsufficientFunds
+	}
+	return ""
+}
+
+// passed returns the rows that their estimate allows at any pace. It raises the last as far as it still does.
 func passed(w *treasurytest.World, rows []request.Withdrawal) []request.Withdrawal {
-	filter := func(rows []request.Withdrawal) (kept []request.Withdrawal) {
-		for i, e := range must(must(w.Account(w.Treasuries()-1)).Estimate(requester, rows, treasury.Earlier{}, w.Time())) {
-			if e.Allowed && !e.Short {
-				kept = append(kept, rows[i])
+	filter := func(rows []request.Withdrawal) []request.Withdrawal {
+		for rows = slices.Clone(rows); ; {
+			i := slices.IndexFunc(estimate(w, rows), mayFail)
+			if i < 0 {
+				return rows
 			}
+			rows = slices.Delete(rows, i, i+1)
 		}
-		return kept
 	}
 	rows = filter(rows)
 	for step := bitcoin.Amount(1 << 40); step > 0 && len(rows) > 0; step /= 2 {
@@ -102,6 +120,59 @@ func TestWhateverAnEstimatePassesIsPaid(t *testing.T) {
 	}
 }
 
+// turnedDownLast returns the rows that pass, up to some row that doesn't. That is often by one satoshi.
+func turnedDownLast(rng *rand.Rand, w *treasurytest.World, rows []request.Withdrawal) (list []request.Withdrawal) {
+	last := rng.IntN(len(rows))
+	for i, e := range estimate(w, rows[:last+1]) {
+		if verdict(e) == "" || i == last {
+			list = append(list, rows[i])
+		}
+	}
+	last = len(list) - 1
+	for step := bitcoin.Amount(1 << 45); step > 0; step /= 2 {
+		if list[last].Amount += step; verdict(estimate(w, list)[last]) != "" {
+			list[last].Amount -= step
+		}
+	}
+	list[last].Amount++
+	return list
+}
+
+// Half of the lists pass whole, and the rest but for their last row. Admission must agree at once, both ways. What it
+// leaves undecided may end otherwise only if the estimate said so.
+func TestAnEstimateIsWhatAdmissionDoes(t *testing.T) {
+	ends := map[request.Code]bool{}
+	for seed := range uint64(*seeds * 10) {
+		rng := rand.New(rand.NewPCG(seed, 4))
+		w, rows := atTheEdge(rng)
+		rows = turnedDownLast(rng, w, rows)
+		rows[len(rows)-1].Amount -= bitcoin.Amount(rng.IntN(2))
+		foretold := estimate(w, rows)
+		for _, row := range rows {
+			w.Send(row)
+		}
+		first, final, admitted := w.Step().Answers[0], sendUntilDecided(w, rows), uint64(0)
+		for i, e := range foretold {
+			passes := verdict(e) == ""
+			if (code(first[i]) == "") != (passes && !e.Waits) {
+				t.Errorf("seed %d: row %d first gets %q, and its estimate is %+v", seed, i, code(first[i]), e)
+			}
+			if (code(final[i]) == "") != passes && !e.Tight {
+				t.Errorf("seed %d: row %d ends with %q, and its estimate is %+v", seed, i, code(final[i]), e)
+			}
+			if ends[code(final[i])] = true; code(final[i]) == "" {
+				admitted++
+			}
+		}
+		if w.Settle(20_000); w.Overview().Totals.Confirmed != admitted {
+			t.Errorf("seed %d: %d of %d rows are paid", seed, w.Overview().Totals.Confirmed, admitted)
+		}
+	}
+	if len(ends) != 4 {
+		t.Errorf("the answers were only %v", ends)
+	}
+}
+
 func sendUntilDecided(w *treasurytest.World, batch []request.Withdrawal) (answers []request.Answer) {
 	for turn := 0; turn == 0 || turn < 5000 && slices.ContainsFunc(answers, undecided); turn++ {
 		for _, row := range batch {
@@ -125,7 +196,7 @@ func TestAListThatItsEstimateAllowsIsPaidFromSmallCoins(t *testing.T) {
 	}
 	a := must(w.Account(1))
 	estimates := must(a.Estimate(requester, rows, treasury.Earlier{}, w.Time()))
-	rows = rows[:slices.IndexFunc(estimates, func(e treasury.Estimate) bool { return !e.Allowed || e.Short })]
+	rows = rows[:slices.IndexFunc(estimates, mayFail)]
 	for s := a.Summary(); ; rows = rows[:len(rows)-1] {
 		if fees, _ := treasury.Overhead(w.Group.Charter.Wallet().Of(1, false), s, len(rows), 50_000); bitcoin.Amount(len(rows))*50_000+fees <= s.Spendable {
 			break
@@ -169,23 +240,25 @@ func TestAnEstimateCountsNoChangeThatLaterRowsCannotAfford(t *testing.T) {
 	}
 }
 
-// While the ledger is slow, the small rows have the one coin split into thousands.
-func TestALargeRowBehindManySmallOnesLacksCoinsAndNotFunds(t *testing.T) {
-	w := groupUnder(treasury.Version, 1, func(c *charter.Charter) { c.Policy.MaxFee = 100 })
-	w.FeeRate, w.ConfirmAfter = 30, 10_000
-	depositCoins(w, 0, 1, 1e9)
-	rows := make([]request.Withdrawal, 3001)
-	for i := range rows {
-		rows[i] = request.Withdrawal{ID: fmt.Sprint(i), Script: treasurytest.Payee, Amount: 2000}
-	}
-	rows[3000].Amount = 2_500_000
-	e := must(w.First().Estimate(requester, rows, treasury.Earlier{}, w.Time()))[3000]
-	var last request.Answer
-	for batch := range slices.Chunk(rows, 100) {
-		last = sendUntilDecided(w, batch)[0]
-		runFor(w, 10)
-	}
-	if e.Short || e.Allowed || code(last) != request.CodeFeeLimit {
-		t.Errorf("the estimate is %+v, and the answer %q", e, code(last))
+// While the ledger is slow, the small rows have the one coin split into thousands. So no answer holds at every pace.
+func TestALargeRowBehindManySmallOnesPassesAndIsTight(t *testing.T) {
+	for pause, want := range map[int]request.Code{0: "", 10: request.CodeFeeLimit} {
+		w := groupUnder(treasury.Version, 1, func(c *charter.Charter) { c.Policy.MaxFee = 100 })
+		w.FeeRate, w.ConfirmAfter = 30, 10_000
+		depositCoins(w, 0, 1, 1e9)
+		rows := make([]request.Withdrawal, 3001)
+		for i := range rows {
+			rows[i] = request.Withdrawal{ID: fmt.Sprint(i), Script: treasurytest.Payee, Amount: 2000}
+		}
+		rows[3000].Amount = 2_500_000
+		e := estimate(w, rows)[3000]
+		var last request.Answer
+		for batch := range slices.Chunk(rows, request.MaxBatch/max(pause, 1)) {
+			last = sendUntilDecided(w, batch)[0]
+			runFor(w, pause)
+		}
+		if verdict(e) != "" || !e.Tight || code(last) != want {
+			t.Errorf("the estimate is %+v, and with pauses of %d epochs the answer is %q", e, pause, code(last))
+		}
 	}
 }

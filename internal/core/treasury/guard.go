@@ -44,11 +44,11 @@ func guardedInputs(w *wallet.Wallet, b bill) int {
 
 // guardWith returns the guard once a request has joined the backlog, and whether it may: its allowance covers
 // a rate on the coins that the others leave, and the invariant holds. A new request gives its number, and a held one 0.
-func (a *account) guardWith(b bill, rate bitcoin.Amount, number uint64) (g guard, ok bool) {
-	reserve, inputs := a.wallet.Reserve(a.rate), guardedInputs(a.wallet, b)
-	ahead := a.backlog.claim(reserve)
+func (a *account) guardWith(c *candidate, rate bitcoin.Amount, number uint64) (g guard, ok bool) {
+	b, reserve := c.bill, a.wallet.Reserve(a.rate)
+	ahead, inputs := a.claimAhead(c, reserve), guardedInputs(a.wallet, b)
 	if ahead > 0 {
-		g = guard{coin: a.backlog.guard.coin, inputs: a.backlog.guard.inputs}
+		g = guard{coin: c.guard.coin, inputs: c.guard.inputs}
 	}
 	if b.allowance != unbounded {
 		each := (b.amount + mostFees(a.wallet, b, relayRate, 0)) / bitcoin.Amount(inputs)
@@ -56,7 +56,7 @@ func (a *account) guardWith(b bill, rate bitcoin.Amount, number uint64) (g guard
 	}
 	claim := ahead + b.amount + reserve
 	ok = ahead == 0 || a.guards(g, claim)
-	if !ok && number != 0 && a.backlog.guard.last.number == 0 {
+	if !ok && number != 0 && c.guard.last.number == 0 {
 		g.last = excepted{number, b.amount, inputs}
 		ok = a.guards(g, claim)
 	}

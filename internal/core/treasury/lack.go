@@ -16,12 +16,18 @@ type candidate struct {
 	funds bitcoin.Amount // the most that those may come to
 	room  bitcoin.Amount // what the volume limit leaves
 	quota bitcoin.Amount // what else to count towards its requester's own limit
+	guard guard          // of those before it
+}
+
+// claimAhead is [backlog.claim] for all that come before a candidate.
+func (a *account) claimAhead(c *candidate, reserve bitcoin.Amount) bitcoin.Amount {
+	return a.backlog.claim(reserve) + c.more.amount - c.Amount + bitcoin.Amount(c.more.requests-1)*reserve
 }
 
 // newCandidate returns that of a request which arrives now.
 func (a *account) newCandidate(requester int, w *request.Withdrawal) candidate {
 	return candidate{
-		Withdrawal: w, requester: requester, bill: a.newBill(w),
+		Withdrawal: w, requester: requester, bill: a.newBill(w), guard: a.backlog.guard,
 		more: one(w.Amount, a.rules.Exempts(w.Script)), funds: a.spendable(), room: a.room(), quota: a.quotaClaims().of(requester),
 	}
 }
@@ -29,7 +35,7 @@ func (a *account) newCandidate(requester int, w *request.Withdrawal) candidate {
 // heldCandidate returns that of a held request, which is out of its line.
 func (a *account) heldCandidate(r *record) candidate {
 	return candidate{
-		Withdrawal: r.withdrawal(), requester: r.requester, bill: a.renewedBill(r), held: r,
+		Withdrawal: r.withdrawal(), requester: r.requester, bill: a.renewedBill(r), held: r, guard: a.backlog.guard,
 		more: one(r.amount, a.rules.Exempts(r.script)), funds: a.releasable(), room: a.room(),
 	}
 }
@@ -62,7 +68,7 @@ func (a *account) lackOf(c *candidate) (reason, guard) {
 	case request.CodeVolumeLimit:
 		return forVolume, guard{}
 	}
-	if g, fits := a.guardWith(c.bill, rate, number); fits {
+	if g, fits := a.guardWith(c, rate, number); fits {
 		return forRelease, g
 	}
 	return forCoins, guard{}

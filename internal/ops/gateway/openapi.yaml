@@ -145,6 +145,8 @@ paths:
                         allowed: { type: boolean, description: False if it would be answered with `fee_limit` or has a refusal. }
                         refusal: { type: string, description: "The code with which the policy would refuse it. Unless that is volume_limit, it has no fee." }
                         uncounted: { type: boolean, description: "Its amount uses no volume, being exempt or pending." }
+                        tight: { type: boolean, description: "The answer is for one batch with the rows that pass before it. It may be the opposite once those are paid." }
+                        waits: { type: boolean, description: "Even in one batch, it is judged only after a review or a wait for coins." }
                         short: { type: boolean, description: The funds don't cover it. }
         default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/balance:

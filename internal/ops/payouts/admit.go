@@ -92,6 +92,10 @@ func (p *Plan) checkEstimates(ctx context.Context, least bitcoin.Amount, screen 
 	if i := slices.IndexFunc(estimates, func(e client.Estimate) bool { return !e.Allowed }); i >= 0 {
 		return fmt.Errorf("nothing was sent: a volume limit leaves no room for row %d; wait for its window to roll, or pay fewer rows at a time", p.Rows[rows[i]].Line)
 	}
+	if i := slices.IndexFunc(estimates, func(e client.Estimate) bool { return e.Tight && (e.Waits || !fitOneBatch(rows)) }); i >= 0 {
+		return fmt.Errorf("nothing was sent: whether row %d can be paid depends on the fees and the change of the %d rows that go first, from the largest down; "+
+			"pay those first, or refill the treasury", p.Rows[rows[i]].Line, i)
+	}
 	return nil
 }
 

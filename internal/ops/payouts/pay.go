@@ -34,11 +34,22 @@ func (p *Plan) Pay(ctx context.Context, until client.Status, progress func(done 
 	acknowledged := make([]bool, len(p.Rows))
 	unsent := p.due(until)
 	open, unfinished, done := 0, 0, len(p.Rows)-len(unsent)
+	answerTo := func(row int) func(client.Result, error) {
+		open, unfinished = open+1, unfinished+1
+		return func(r client.Result, err error) { answers <- answer{row, r, err} }
+	}
+	if fresh := p.due(client.Pending); fitOneBatch(fresh) && ctx.Err() == nil {
+		list := make([]client.Sending, len(fresh))
+		for i, row := range fresh {
+			list[i] = client.Sending{Withdrawal: p.Rows[row].Withdrawal, Treasury: p.client.Number(), Progress: answerTo(row)}
+		}
+		p.client.SendTogether(ctx, list)
+		unsent = slices.DeleteFunc(unsent, func(row int) bool { return p.isDue(row, client.Pending) })
+	}
 	for len(unsent)+unfinished > 0 && ctx.Err() == nil {
 		if len(unsent) > 0 && open < window {
-			row := unsent[0]
-			unsent, open, unfinished = unsent[1:], open+1, unfinished+1
-			p.client.Send(ctx, p.Rows[row].Withdrawal, func(r client.Result, err error) { answers <- answer{row, r, err} })
+			p.client.Send(ctx, p.Rows[unsent[0]].Withdrawal, answerTo(unsent[0]))
+			unsent = unsent[1:]
 			continue
 		}
 		select {
@@ -62,10 +73,17 @@ func (p *Plan) Pay(ctx context.Context, until client.Status, progress func(done 
 	progress(done)
 }
 
+// fitOneBatch reports whether these new rows are sent together, and so are judged just as they were estimated.
+func fitOneBatch(rows []int) bool { return len(rows) > 0 && len(rows) <= client.MaxTogether }
+
+func (p *Plan) isDue(row int, until client.Status) bool {
+	return p.Results[row].Status < until && p.Results[row].Status != client.Refused
+}
+
 // due returns the rows to send, from the largest amount down, as [treasury.Overhead] assumes.
 func (p *Plan) due(until client.Status) (rows []int) {
-	for row, r := range p.Results {
-		if r.Status < until && r.Status != client.Refused {
+	for row := range p.Results {
+		if p.isDue(row, until) {
 			rows = append(rows, row)
 		}
 	}

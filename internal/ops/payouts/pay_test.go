@@ -31,6 +31,9 @@ type fakeGroup struct {
 	balance   client.Balance
 	revoked   bool // the key no longer belongs to a requester
 	overLimit bool // the requester's own volume has no room for the row that is sent last
+	tight     bool // that row's estimate
+	waits     bool // likewise
+	together  int  // rows that were sent so
 }
 
 func newFakeGroup() *fakeGroup {
@@ -53,6 +56,9 @@ func (g *fakeGroup) Rules(context.Context) (client.Rules, error) { return g.rule
 
 func (g *fakeGroup) EstimateInParts(_ context.Context, ws []client.Withdrawal, each func([]client.Estimate)) error {
 	list := slices.Repeat([]client.Estimate{{Fee: 556, Limit: 2050, Allowed: true}}, len(ws))
+	if g.tight {
+		list[len(list)-1].Tight, list[len(list)-1].Waits = true, g.waits
+	}
 	if g.overLimit {
 		list[len(list)-1].Allowed, list[len(list)-1].Refusal = false, client.CodeVolumeLimit
 	}
@@ -68,6 +74,13 @@ func (g *fakeGroup) Status(_ context.Context, ids ...string) ([]client.Result, e
 		results[i] = g.known[id]
 	}
 	return results, nil
+}
+
+func (g *fakeGroup) SendTogether(ctx context.Context, list []client.Sending) {
+	g.together += len(list)
+	for _, s := range list {
+		g.Send(ctx, s.Withdrawal, s.Progress)
+	}
 }
 
 func (g *fakeGroup) Send(_ context.Context, w client.Withdrawal, progress func(client.Result, error)) {

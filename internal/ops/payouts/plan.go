@@ -30,6 +30,7 @@ type Client interface {
 	Balance(ctx context.Context) (client.Balance, error)
 	EstimateInParts(ctx context.Context, withdrawals []client.Withdrawal, each func([]client.Estimate)) error
 	Send(ctx context.Context, w client.Withdrawal, progress func(client.Result, error))
+	SendTogether(ctx context.Context, list []client.Sending)
 }
 
 // Plan is a file's rows beside what the treasury knows of each.

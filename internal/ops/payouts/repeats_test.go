@@ -123,6 +123,12 @@ func (closedGroup) Send(_ context.Context, w client.Withdrawal, progress func(cl
 	progress(client.Result{ID: w.ID}, &client.Error{Code: client.CodeClosed})
 }
 
+func (g closedGroup) SendTogether(ctx context.Context, list []client.Sending) {
+	for _, s := range list {
+		g.Send(ctx, s.Withdrawal, s.Progress)
+	}
+}
+
 func TestAnAnswerThatIsNotFinalLeavesARowOpenAndSaysWhy(t *testing.T) {
 	g := newFakeGroup()
 	file, _ := load(fileOf("a"), Statement{})

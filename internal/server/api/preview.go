@@ -83,7 +83,10 @@ func estimates(a treasury.Account, requester string, items []request.Withdrawal,
 	list := make([]wire.Estimate, len(items))
 	judged, err := a.Estimate(requester, items, after, time.Now())
 	for i, e := range judged {
-		list[i] = wire.Estimate{Fee: int64(e.Fee), Limit: int64(e.Limit), Allowed: e.Allowed, Short: e.Short, Uncounted: e.Uncounted, Refusal: e.Refusal}
+		list[i] = wire.Estimate{
+			Fee: int64(e.Fee), Limit: int64(e.Limit), Allowed: e.Allowed, Short: e.Short,
+			Uncounted: e.Uncounted, Waits: e.Waits, Tight: e.Tight, Refusal: e.Refusal,
+		}
 	}
 	return list, err
 }

@@ -42,6 +42,8 @@ type Estimate struct {
 	Short   bool  `json:"short,omitzero"` // the funds don't cover it, so the fee is that of one input
 
 	Uncounted bool `json:"uncounted,omitzero"` // it uses no volume, being exempt or pending
+	Waits     bool `json:"waits,omitzero"`     // even in one batch, it is judged only after a review or a wait for coins
+	Tight     bool `json:"tight,omitzero"`     // the answer may be the opposite if it is judged after earlier ones are paid
 
 	Refusal request.Code `json:"refusal,omitzero"` // why the policy would refuse it; unless for volume, it has no fee
 }

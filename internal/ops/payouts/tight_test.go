@@ -1,0 +1,35 @@
+package payouts
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/client"
+)
+
+func TestATightRowIsSentOnlyIfItIsJudgedWithThoseBeforeIt(t *testing.T) {
+	for _, c := range []struct {
+		rows        int
+		waits, sent bool
+	}{{client.MaxTogether, false, true}, {client.MaxTogether, true, false}, {client.MaxTogether + 1, false, false}} {
+		var text strings.Builder
+		for i := range c.rows {
+			fmt.Fprintf(&text, "pay-%d,$B,%d\n", i, 1000+i)
+		}
+		file, err := load("id,address,amount\n"+text.String(), Statement{})
+		require.NoError(t, err)
+		g := newFakeGroup()
+		g.tight, g.waits = true, c.waits
+		plan, err := Prepare(t.Context(), g, file, func(int64) {})
+		if !c.sent {
+			require.ErrorContains(t, err, "nothing was sent: whether row 2 can be paid depends on")
+			continue
+		}
+		require.NoError(t, err)
+		plan.Pay(t.Context(), client.Confirmed, func(int) {})
+		require.Equal(t, []int{c.rows, c.rows, c.rows}, []int{g.together, g.sends, plan.Tally().Confirmed})
+	}
+}
