@@ -95,6 +95,9 @@ func (check *backupCheck) verify(ctx context.Context, c *config.Config, seat con
 		fmt.Fprintf(stdout, "%s: warning: %s.\n", seat.Name, signer.BackupSharedWarning)
 	}
 	contents, err := backup.Verify(ctx, at, check.all)
+	if err == nil {
+		contents.Left, err = host.WasLeft(ctx, c, seat, at)
+	}
 	if errors.Is(err, backup.ErrDamaged) || errors.Is(err, backup.ErrCut) {
 		err = fmt.Errorf("%w. If the signer still has its disk, delete any damaged object and restart the signer, which writes what is missing", err)
 	}

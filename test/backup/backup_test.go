@@ -351,9 +351,9 @@ func TestCopiesOfBackupsFromOneMomentDoNotPassForCurrent(t *testing.T) {
 	g.Kill(g.All...)
 	for _, member := range g.All {
 		g.Must(os.CopyFS(g.path(member, "copy"), os.DirFS(g.path(member, "backup"))))
-		g.Must(os.Symlink("backup", g.path(member, "link")))
 	}
-	g.set(`backup = "link"`, g.All...) // the place that this leaves is still the one in use
+	g.link()
+	g.set(throughLink, g.All...) // the place that this leaves is still the one in use
 	g.Start(present, g.All...)
 	g.Await("health", g.healthy)
 	g.wantNoReturnFrom(`backup = "copy"`)
@@ -365,7 +365,56 @@ func TestCopiesOfBackupsFromOneMomentDoNotPassForCurrent(t *testing.T) {
 }
 
 func TestBackupsThatWereLeftAndNeverReachedAgainDoNotPassForCurrent(t *testing.T) {
-	leaveUnreached(t).wantNoReturnFrom(inFolder)
+	g := leaveUnreached(t)
+	g.wantNoReturnFrom(inFolder)
+	g.link()
+	g.wantNoReturnFrom(throughLink)
+}
+
+const throughLink = `backup = "link"`
+
+// link gives each backup a second name.
+func (g group) link() (undo func()) {
+	for _, member := range g.All {
+		g.Must(os.Symlink("backup", g.path(member, "link")))
+	}
+	return func() {
+		for _, member := range g.All {
+			g.Must(os.Remove(g.path(member, "link")))
+		}
+	}
+}
+
+// The old name stays out of reach for as long as the signers run: it is a link to itself.
+func TestLiveBackupsPassForCurrentUnderANameThatWasLeft(t *testing.T) {
+	g := found(t, inFolder)
+	g.Await("health", g.healthy)
+	unlink := g.link()
+	g.configure(throughLink, g.All...)
+	g.Await("the new name's note", func() bool {
+		return !slices.ContainsFunc(g.All, func(member int) bool {
+			notes, _ := filepath.Glob(filepath.Join(g.Data(member), "*", "BACKUP-*"))
+			return !slices.ContainsFunc(notes, func(note string) bool {
+				text, _ := os.ReadFile(note) // the old name's may have just gone
+				return bytes.Contains(text, []byte(`/link"`))
+			})
+		})
+	})
+	g.Kill(g.All...)
+	unlink()
+	for _, member := range g.All {
+		g.Must(os.Symlink("link", g.path(member, "link")))
+	}
+	g.set(inFolder, g.All...)
+	g.Start(present, g.All...)
+	g.awaitHealth(stillClaims, 7)
+	g.Await("health", g.healthy)
+	g.wipe(g.All...)
+	unlink()
+	g.link()
+	g.set(throughLink, g.All...)
+	g.restore(g.All...)
+	g.AwaitReady(g.All...)
 }
 
 // Backups and keys are then byte for byte those of a group that waited for its backups, and lost its hosts.

@@ -16,6 +16,14 @@ import (
 // also syncs the folders above the place that they lead to.
 func SyncName(path string) error { return syncName(path, syncFolder) }
 
+// Remove removes a file for good.
+func Remove(path string) error {
+	if err := os.Remove(path); err != nil {
+		return err
+	}
+	return SyncAbove(path, syncFolder)
+}
+
 func syncName(path string, sync func(folder string) error) error {
 	path, err := filepath.Abs(path)
 	if err != nil {

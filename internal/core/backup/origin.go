@@ -24,6 +24,18 @@ const factOrigin store.Fact = "backup/origin"
 // factOriginAt is the factPlace for which a disk's factOrigin holds. Release 0.5.0 changes the place alone.
 const factOriginAt store.Fact = "backup/origin-at"
 
+// FactName is in an entry. It says what the writer's settings called the store.
+const FactName store.Fact = "backup/name"
+
+// Name returns the last entry's [FactName]. Those of release 0.5.0 have none.
+func (p Place) Name(ctx context.Context) (string, error) {
+	last, err := p.newest(ctx)
+	if err != nil {
+		return "", err
+	}
+	return string(last.facts[FactName]), nil
+}
+
 func originOf(disk store.Disk) []byte {
 	if !bytes.Equal(disk.Facts.Get(factOriginAt), disk.Facts.Get(factPlace)) {
 		return nil

@@ -34,6 +34,7 @@ var errBackupSlow = errors.New("it doesn't answer in time")
 // Backup says how a member is backed up.
 type Backup struct {
 	Store objects.Store // nil for none; see [backup.Path]
+	Name  string        // what the owner calls it: see [backup.FactName]
 	// Optional lets the member go on without its backup even if too few peers can record that. The backup then never
 	// passes for current, so it is off by default. It takes effect once the backup has recorded it. See
 	// journal/backup-never-behind.md.
@@ -324,6 +325,9 @@ func (s backupSource) Describe() (store.Changes, uint64) {
 		b.claim = b.lapses.own()
 	}
 	facts := store.Changes{store.Copied: {}, factRun: b.run()}
+	if name := b.cfg.Backup.Name; name != "" {
+		facts[backup.FactName] = []byte(name)
+	}
 	if !b.cfg.Backup.Optional {
 		facts[store.Copied] = claim{lapse: b.claim, round: s.order.Last()}.encode()
 	}

@@ -27,7 +27,8 @@ type leaving struct {
 }
 
 var errLeftHangs = errors.New("an earlier backup doesn't answer, and could still pass for current: " +
-	"bring it back, or destroy it, delete the file BACKUP-… that names it, and restart")
+	"bring it back, or destroy it, delete the file BACKUP-… that names it, and restart. " +
+	"If it is the present backup under an old name, destroy nothing")
 
 // leave waits until the member no longer needs the old backup: it has a whole new one, or may go on with none.
 func (m *Member) leave(now time.Time) {

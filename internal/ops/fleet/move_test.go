@@ -54,3 +54,13 @@ func TestAnEndedSignerStaysEndedOnItsNewHost(t *testing.T) {
 		require.Equal(t, []string{filepath.Join(HostFolder(dir, "h7"), filepath.Base(marks[0]))}, carried)
 	}
 }
+
+func TestALeftBackupStaysLeftOnTheNewHost(t *testing.T) {
+	dir, move := movable(t)
+	c, err := config.Load(ConfigFile(dir, "h0"), "")
+	must(t, err)
+	const mark = ".LEFT-0123456789abcdef-0123456789abcdef"
+	must(t, os.WriteFile(c.Seats[0].KeyFile+mark, nil, 0o600))
+	must(t, move())
+	require.FileExists(t, KeyFile(dir, "h7", c.Seats[0].Name)+mark)
+}

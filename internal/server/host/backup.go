@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
@@ -20,8 +21,19 @@ func BackupPlace(c *config.Config, seat config.Seat, member int) backup.Place {
 }
 
 func backupOf(c *config.Config, seat config.Seat, member int, folder string) signer.Backup {
-	places := &backupPlaces{data: c.Data, seat: seat, folder: folder, within: backup.Path(seat.Charter, member), present: c.Backup.Address}
-	return signer.Backup{Store: BackupPlace(c, seat, member).Store, Optional: c.Backup.Optional, Leave: places.leave}
+	places := &backupPlaces{marks: marks{c.Data, seat}, folder: folder, within: backup.Path(seat.Charter, member), present: c.Backup.Address}
+	return signer.Backup{Store: BackupPlace(c, seat, member).Store, Name: placeName(c.Backup.Address), Optional: c.Backup.Optional, Leave: places.leave}
+}
+
+// WasLeft reports whether a seat's signer went on without a backup, and could not tell it so. One store can have many
+// names, so it goes by the one under which the signer last wrote there.
+func WasLeft(ctx context.Context, c *config.Config, seat config.Seat, at backup.Place) (bool, error) {
+	name, err := at.Name(ctx)
+	if err != nil {
+		return false, err
+	}
+	_, set, err := marks{c.Data, seat}.left(cmp.Or(name, placeName(c.Backup.Address))).read()
+	return set, err
 }
 
 // Restore is [signer.Restore] for a seat. It also returns the data folder.
@@ -31,7 +43,10 @@ func Restore(ctx context.Context, c *config.Config, seat config.Seat, from backu
 		return "", backup.Contents{}, err
 	}
 	facts := store.Changes{factMoves: encodeMoves(seat.Moves())}
-	_, wasLeft, err := left(c.Backup.Address).read(c.Data, seat)
+	wasLeft, err := WasLeft(ctx, c, seat, from)
+	if err == nil {
+		err = makeForOwner(c.Data, seat.KeyFile)
+	}
 	if err != nil {
 		return "", backup.Contents{}, err
 	} else if wasLeft {

@@ -15,15 +15,15 @@ import (
 const endedInterval = time.Second
 
 // End keeps a seat's signer from running, for good. It returns the files that say so, and fails if it could write none.
-func End(c *config.Config, seat config.Seat) (marks []string, err error) {
-	if marks, err = ended.write(c.Data, seat); err != nil {
+func End(c *config.Config, seat config.Seat) (files []string, err error) {
+	if files, err = (marks{c.Data, seat}).ofCharter(ended).write(nil); err != nil {
 		return nil, fmt.Errorf("ending the old signer: %w", err)
 	}
-	return marks, nil
+	return files, nil
 }
 
 func checkNotEnded(data string, seat config.Seat) error {
-	for _, path := range ended.files(data, seat) {
+	for _, path := range (marks{data, seat}).ofCharter(ended) {
 		if _, err := os.Stat(path); err == nil {
 			return fmt.Errorf("the group was salvaged, and its operator has ended this signer for good (%s); use its successor", path)
 		}

@@ -1,8 +1,7 @@
 package host
 
 import (
-	"fmt"
-	"os"
+	"log/slog"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/identity/charter"
@@ -12,17 +11,21 @@ import (
 // servedCharter returns a seat's charter, made strict if its key has served another at the same address.
 //
 // On regtest a client may sign for the address alone, and nothing in such a signature tells two charters apart. So only
-// the first may take it. A file beside the key names that one.
-func servedCharter(seat config.Seat) *charter.Charter {
+// the first may take it. A [mark] names that one.
+func servedCharter(data string, seat config.Seat, log *slog.Logger) *charter.Charter {
 	c := seat.Charter
 	if c.Network != bitcoin.Regtest {
 		return c
 	}
-	script, own := c.Wallet().Script(), fmt.Sprintf("%x\n", c.Fingerprint())
-	path := fmt.Sprintf("%s.FIRST-%x", seat.KeyFile, script[len(script)-8:])
-	if first, _ := os.ReadFile(path); len(first) == 0 {
-		_ = os.WriteFile(path, []byte(own), 0o600) // test coins are not worth a signer that won't start
-	} else if string(first) != own {
+	mark := marks{data, seat}.ofAddress(firstAt)
+	first, err := mark.other(c.Fingerprint())
+	if first != c.Fingerprint() {
+		return c.Strict()
+	} else if err == nil {
+		err = mark.name(first)
+	}
+	if err != nil {
+		log.Warn("the key's first charter can't be noted, so clients must name the charter", "treasury", seat.Name, "error", err)
 		return c.Strict()
 	}
 	return c

@@ -1,12 +1,42 @@
 package host
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
+	"os/user"
 	"path/filepath"
+	"strconv"
 	"syscall"
 )
+
+// makeForOwner has root make a missing data folder for the service's user. That is whoever may read the key: its owner, or
+// else the user who is named like its group.
+func makeForOwner(data, keyFile string) error {
+	if _, err := os.Lstat(data); os.Geteuid() != 0 || !errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	key, err := os.Stat(keyFile)
+	if err != nil {
+		return err
+	}
+	uid, gid := int(ownerOf(key).Uid), int(ownerOf(key).Gid)
+	if err := cmp.Or(os.MkdirAll(filepath.Dir(filepath.Clean(data)), 0o755), os.Mkdir(data, 0o700)); err != nil {
+		return err
+	}
+	return os.Lchown(data, cmp.Or(uid, userNamedLike(gid)), gid)
+}
+
+// userNamedLike returns root if a group has no user of its name.
+func userNamedLike(gid int) (uid int) {
+	if group, err := user.LookupGroupId(strconv.Itoa(gid)); err == nil {
+		if u, err := user.Lookup(group.Name); err == nil {
+			uid, _ = strconv.Atoi(u.Uid)
+		}
+	}
+	return uid
+}
 
 // handToOwner gives what root has made in a group's folder to the owner of the data, whose service could not open it
 // otherwise. It follows no link, since that owner could point one anywhere.

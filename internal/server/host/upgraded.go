@@ -17,13 +17,14 @@ func noteCut(data string, seat config.Seat, disk store.Disk) error {
 	if err != nil || !cut.Pending(seat.Charter, core.Era{}) { // a later charter has no cut
 		return err
 	}
-	text, marked, err := upgraded.read(data, seat)
+	mark := marks{data, seat}.ofCharter(upgraded)
+	text, marked, err := mark.read()
 	base, unreadable := strconv.ParseUint(string(text), 10, 64) // the last epoch before the latest cut
 	switch pending := cut.Pending(seat.Charter, era); {
 	case err != nil, !pending && unreadable == nil && base >= era.Base:
 		return err
 	case !pending:
-		_, err := upgraded.write(data, seat, strconv.AppendUint(nil, era.Base, 10)...)
+		_, err := mark.write(strconv.AppendUint(nil, era.Base, 10))
 		return err
 	case !marked:
 		return cut.Acquit(disk)

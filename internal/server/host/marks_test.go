@@ -1,0 +1,75 @@
+package host
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/base/objects"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/identity/directory"
+	"quorate/internal/server/config"
+)
+
+func testMarks(t *testing.T) marks {
+	seat := config.Seat{Treasury: &directory.Treasury{Charter: chartertest.New(2, 3).Charter}, KeyFile: filepath.Join(t.TempDir(), "key")}
+	return marks{t.TempDir(), seat}
+}
+
+// A place on a hung mount never answers.
+func TestALeftPlaceIsMarkedFromBeforeItIsAskedUntilItIsTold(t *testing.T) {
+	p := backupPlaces{marks: testMarks(t), folder: t.TempDir(), present: config.BackupAddress{Place: t.TempDir()}}
+	require.NoError(t, p.note())
+	mark := p.marks.left(placeName(p.present))
+	p.present = config.BackupAddress{Place: t.TempDir()}
+	for _, answer := range []error{errors.New("down"), nil} {
+		require.ErrorIs(t, p.leave(func(objects.Store) error {
+			require.FileExists(t, mark[0])
+			return answer
+		}), answer)
+		_, set, err := mark.read()
+		require.NoError(t, err)
+		require.Equal(t, answer != nil, set)
+	}
+}
+
+func TestEveryMarkMovesWithItsKey(t *testing.T) {
+	for lost := range 2 { // either file is enough
+		from := testMarks(t)
+		var want []string
+		for _, m := range []mark{from.ofCharter(ended), from.ofCharter(upgraded), from.left("0123"), from.ofAddress(heldBy + "testnet4"), from.ofAddress(firstAt)} {
+			_, err := m.write([]byte(filepath.Base(m[0])))
+			require.NoError(t, errors.Join(err, os.Remove(m[lost])))
+			want = append(want, filepath.Base(m[0]))
+		}
+		for _, anothers := range []string{from.seat.KeyFile + ".key.ENDED-0123456789abcdef", from.data + "/ENDED-0123456789abcdef"} {
+			require.NoError(t, os.WriteFile(anothers, nil, 0o600))
+		}
+		to := t.TempDir()
+		require.NoError(t, CopyMarks(from.data, from.seat, filepath.Join(to, "key")))
+		for _, name := range want {
+			text, _ := os.ReadFile(filepath.Join(to, name))
+			require.Equal(t, name, string(text))
+		}
+		carried, _ := os.ReadDir(to)
+		require.Len(t, carried, len(want))
+	}
+}
+
+func TestAKeyWhoseFolderTakesNoMarkHasOneFirstCharter(t *testing.T) {
+	ms, log := testMarks(t), slog.New(slog.DiscardHandler)
+	ms.seat.KeyFile = filepath.Join(t.TempDir(), "absent", "key") // root can write in any folder that exists
+	first, draft := ms.seat.Charter, *ms.seat.Charter
+	require.NoError(t, os.WriteFile(ms.ofAddress(firstAt)[1], []byte("damaged"), 0o600))
+	require.Same(t, first, servedCharter(ms.data, ms.seat, log))
+	draft.Policy.MinAmount++
+	second, err := charter.New(draft)
+	require.NoError(t, err)
+	ms.seat.Charter = second
+	require.NotSame(t, second, servedCharter(ms.data, ms.seat, log))
+}
