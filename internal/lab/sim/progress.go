@@ -124,7 +124,8 @@ func (w *world) keep(v *vigil) {
 	if w.vigil != v {
 		return
 	}
-	v.owed = slices.DeleteFunc(v.owed, w.controlled)
+	// The operators may cancel a request during the vigil. Other checks judge each refusal.
+	v.owed = slices.DeleteFunc(v.owed, func(r *withdrawal) bool { return w.controlled(r) || r.refusal == request.CodeCancelled })
 	paying := len(w.ledger.accepted) > v.accepted || !slices.ContainsFunc(v.owed, func(r *withdrawal) bool { return !r.paid })
 	took, limit := w.now-v.began-slices.Max(v.copying), max(resumeLimit, resumeHops*v.hop)
 	answering := v.served.Len() == len(v.quorum)
