@@ -93,7 +93,7 @@ func carriesNews(b *order.Block) bool {
 
 // awaited reports whether a payment or a client may be waiting for the background work.
 func (d *demand) awaited() bool {
-	return d.treasury.Vote().Epoch > d.agreement.agreed() || d.confirmations.owesProofs(0) ||
+	return d.treasury.Vote().Epoch > d.agreement.agreed() || d.confirmations.owesProofs(0) || d.treasury.ChecksTime() ||
 		d.treasury.Waiting() > 0 || d.treasury.AwaitsViews() || d.follower.Status().Events > follow.BlockEvents || d.follower.Status().Skimming || !d.follower.Status().Connected ||
 		d.intake.batches.queued > 0 || len(d.answerer.gates)+len(d.answerer.undecided) > 0 || d.waiters.awaitEvents()
 }

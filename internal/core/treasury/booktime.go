@@ -15,6 +15,9 @@ import (
 // have voted again. So while most clocks are right, the rest can put the time ahead by no more than clocksApart.
 const clocksApart = int64(time.Minute / time.Millisecond)
 
+// voteEpochs is twice what a running member's vote takes to be ordered.
+const voteEpochs = 8
+
 // A timeCheck is a call for fresh clocks. It is zero while the clocks agree.
 type timeCheck struct {
 	epoch uint64 // whose votes are awaited, or 0 once they have come
@@ -26,7 +29,7 @@ func (g *group) keepBooksTime() {
 	now, disputed := g.leadingClock()
 	if check := &g.roster.check; !disputed {
 		*check = timeCheck{}
-	} else if check.epoch != 0 && g.allVotedOn(check.epoch) {
+	} else if check.epoch != 0 && g.enoughVotedOn(check.epoch) {
 		*check = timeCheck{lead: now}
 	}
 	if disputed {
@@ -38,12 +41,15 @@ func (g *group) keepBooksTime() {
 // awaitsTime reports whether the books can date nothing yet. It begins a check if the leading clock has moved on since the last.
 func (g *group) awaitsTime() bool {
 	check := &g.roster.check
-	if lead, disputed := g.leadingClock(); disputed && check.epoch == 0 && max(lead, check.lead)-min(lead, check.lead) > clocksApart {
+	if lead, disputed := g.leadingClock(); disputed && check.epoch == 0 && farApart(lead, check.lead) {
 		*check = timeCheck{g.epoch, lead}
 		g.note(noteDoubt)
 	}
 	return check.epoch != 0
 }
+
+// ChecksTime reports whether the ledger's entries, and so every read, wait for the members' clocks. Only epochs end that.
+func (t *Treasury) ChecksTime() bool { return t.group().roster.check.epoch != 0 }
 
 func (g *group) leadingClock() (lead int64, disputed bool) {
 	lead = charter.NthHighest(g.market.clocks, g.charter.WeakQuorum())
@@ -51,20 +57,33 @@ func (g *group) leadingClock() (lead int64, disputed bool) {
 }
 
 // majorityClock returns the time that over half of the members who are not silent have reached.
-func (g *group) majorityClock() int64 {
-	clocks := g.market.heardClocks(g.epoch)
+func (g *group) majorityClock() int64 { return g.reachedByMost(g.market.heardClocks(g.epoch)) }
+
+func (g *group) reachedByMost(clocks []int64) int64 {
 	if rank := max(len(clocks)/2+1, g.charter.WeakQuorum()); rank <= len(clocks) {
 		return charter.NthHighest(clocks, rank)
 	}
 	return 0
 }
 
-// allVotedOn reports whether each member has voted on an epoch, or has had its time.
-func (g *group) allVotedOn(epoch uint64) bool {
+// enoughVotedOn reports whether each member has voted on an epoch, or has had its time. That is long only if the
+// voters alone would give another time, so that it matters whether the rest are late or dead.
+func (g *group) enoughVotedOn(epoch uint64) bool {
+	fresh, awaited := make([]int64, 0, charter.MaxSize), false
 	for member, voted := range g.chain.votes {
-		if voted < epoch && !g.market.silent(member, g.epoch) {
-			return g.epoch-epoch >= silentEpochs
+		switch {
+		case g.market.silent(member, g.epoch):
+		case voted < epoch:
+			awaited = true
+		default:
+			fresh = append(fresh, g.market.clocks[member])
 		}
 	}
-	return true
+	patience := uint64(voteEpochs)
+	if farApart(g.reachedByMost(fresh), g.majorityClock()) {
+		patience = silentEpochs
+	}
+	return !awaited || g.epoch-epoch >= patience
 }
+
+func farApart(a, b int64) bool { return max(a, b)-min(a, b) > clocksApart }
