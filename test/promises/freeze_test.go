@@ -18,7 +18,7 @@ import (
 func TestASignerThatFrozeWhileIdleGivesNoStaleAnswer(t *testing.T) {
 	const sleeper = 6
 	ctx, others := t.Context(), []int{0, 1, 2, 3, 4, 5, ledgerNode}
-	program := buildProgram(t)
+	program := presentProgram(t)
 	err := withCluster(ctx, options{program: program, out: t.TempDir(), coins: 100}, func(c *cluster) error {
 		g, err := readGroup(c.dir, "")
 		admin, err2 := c.serveAdmin(sleeper)

@@ -4,13 +4,14 @@ import (
 	"cmp"
 	"errors"
 	"os"
-	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
-	"quorate/internal/lab/testbin"
+	"quorate/test/rig"
 )
+
+func TestMain(m *testing.M) { rig.Main(m) }
 
 // TestPromisesHoldUnderFaults is the whole check in small. A failure keeps its record and logs.
 func TestPromisesHoldUnderFaults(t *testing.T) {
@@ -52,25 +53,26 @@ func TestPromisesHoldOnLostFullAndSlowDisks(t *testing.T) {
 	checkLocally(t, options{treasuries: 6, disks: true, duration: 12 * time.Second})
 }
 
-func buildProgram(t *testing.T) string {
+// This seed upgrades one signer at a time, with no outage.
+func TestPromisesHoldAcrossAnUpgradeFrom050(t *testing.T) {
+	checkLocally(t, options{upgradeFrom: rig.V050.Program(t), seed: 3, duration: 20 * time.Second})
+}
+
+func presentProgram(t *testing.T) string {
 	if testing.Short() {
 		t.Skip("it runs a group of real processes")
 	}
-	program := filepath.Join(t.TempDir(), "quorate")
-	if err := testbin.Build(program); err != nil {
-		t.Fatal(err)
-	}
-	return program
+	return rig.Present.Program(t)
 }
 
 func checkLocally(t *testing.T, o options) *verdict {
-	program := buildProgram(t)
+	program := presentProgram(t)
 	out, err := os.MkdirTemp("", "promises")
 	if err != nil {
 		t.Fatal(err)
 	}
 	v, err := check(t.Context(), options{
-		program: program, out: out, seed: cmp.Or(o.seed, 1), rate: 100, coins: 5000, flips: 4, shareUpTo: o.shareUpTo, liars: o.liars, logFlips: o.logFlips,
+		program: program, upgradeFrom: o.upgradeFrom, out: out, seed: cmp.Or(o.seed, 1), rate: 100, coins: 5000, flips: 4, shareUpTo: o.shareUpTo, liars: o.liars, logFlips: o.logFlips,
 		copies: o.copies, disks: o.disks, treasuries: o.treasuries, duration: o.duration, faultLength: cmp.Or(o.faultLength, time.Second),
 		// A pause's time includes starting three commands, while other packages' tests have the processors.
 		terms: terms{within: promisedWait, pauseWithin: promisedWait, noticeWithin: promisedNotice},

@@ -143,7 +143,7 @@ type header struct {
 	Requester listedKey `json:"requester"`
 
 	Fingerprint []byte `json:"fingerprint"`        // the charter's
-	Upgrades    bool   `json:"upgrades,omitempty"` // the group begins with an older program
+	Upgrades    bool   `json:"upgrades,omitempty"` // the group begins with 0.4.0 or earlier
 
 	Addresses [][]string `json:"addresses,omitempty"` // by treasury and index, in a run with many
 

@@ -31,6 +31,7 @@ type session struct {
 	tenants *tenants // with --treasuries, they make the load
 
 	startCursor, startOfList uint64
+	cuts                     bool // the older program is 0.4.0 or earlier: it has no statement, fee bounds or events of transactions, and upgrades with a stop
 	upgraded                 atomic.Bool
 	replaced                 [nodes]atomic.Bool // by the program under test
 
@@ -55,6 +56,7 @@ func run(ctx context.Context, o options, c *cluster) (err error) {
 		}
 	}
 	s := &session{options: o, api: newAPI(g), ledger: newLedger(g), tag: runTag(rand.Uint32()), slots: newSlots(len(g.signers))}
+	s.cuts = o.upgradeFrom != "" && quorate(ctx, o.upgradeFrom, "statement", "--help") != nil
 	opening, err := s.prepare(ctx)
 	if err != nil {
 		return err
@@ -69,7 +71,7 @@ func run(ctx context.Context, o options, c *cluster) (err error) {
 	s.rec, err = newRecorder(filepath.Join(o.out, recordFile), header{
 		Version: recordVersion, Start: time.Now(), Tag: s.tag, Script: g.script, Threshold: g.threshold,
 		Opening: opening, Cursor: s.startCursor, Address: g.address, Members: g.members, Requester: g.listed, Addresses: addresses,
-		Fingerprint: fingerprint, Upgrades: o.upgradeFrom != "", VectorSigners: o.vectorSigners, Liars: len(g.members) - len(g.signers),
+		Fingerprint: fingerprint, Upgrades: s.cuts, VectorSigners: o.vectorSigners, Liars: len(g.members) - len(g.signers),
 	})
 	if err != nil {
 		return err

@@ -55,7 +55,7 @@ func (s *session) visit(ctx context.Context, blank entry, path string, read func
 func (s *session) follow(ctx context.Context, stream int, cursor *uint64) {
 	blank := entry{Kind: kindEvents, Signer: s.anySigner(), Reader: stream, After: *cursor}
 	path := fmt.Sprintf("events?after=%d%s", *cursor, streamFilters[stream])
-	if stream != confirmedOnly && (s.current() || s.replaced[blank.Signer].Load()) { // an older program has no such events
+	if stream != confirmedOnly && (!s.cuts || s.replaced[blank.Signer].Load()) {
 		path += "&transactions=true"
 	}
 	s.visit(ctx, blank, path, readEvents, func(e entry) {

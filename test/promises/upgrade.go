@@ -8,14 +8,7 @@ import (
 
 // upgrades are the ways in which the first five of s come to run the new program. The seed picks one.
 var upgrades = []episode{
-	func(f *faults, s []int) { // the runbook: the old five pay beside two new ones, and nobody pays beside three or four
-		f.replace(s[:2])
-		f.resume()
-		f.outage()
-		f.replace(s[2:4])
-		f.noQuorum()
-		f.replace(s[4:5])
-	},
+	(*faults).followRunbook,
 	func(f *faults, s []int) { // two of the five are far behind, and the mempool is lost
 		f.kill(s[:2])
 		f.hold()
@@ -36,26 +29,55 @@ var upgrades = []episode{
 	},
 }
 
-// upgradeSome upgrades the group, with the ledger first. Five must pay before the last two come.
+// followRunbook allows no outage but the cut's: the old five pay beside two new ones, and nobody pays beside three or four.
+func (f *faults) followRunbook(s []int) {
+	if !f.cuts {
+		for i := range 5 {
+			f.replace(s[i : i+1])
+			f.awaitReady(s[i])
+			f.resume()
+		}
+		return
+	}
+	f.replace(s[:2])
+	f.resume()
+	f.outage()
+	f.replace(s[2:4])
+	f.noQuorum()
+	f.replace(s[4:5])
+}
+
+// upgradeSome upgrades the group, with the ledger first or last as the manual has it. Five must pay before the last two come.
 // The first episode is the older program's.
 func (f *faults) upgradeSome() {
 	if f.steps++; f.current() || f.steps == 1 {
 		return
 	}
-	f.outage()
-	f.replace(theLedger)
-	f.await("the upgraded ledger gives no totals", func() bool { _, ok := f.totals(); return ok })
-	f.resume()
+	if f.cuts {
+		f.replaceLedger()
+	}
 	s := f.random.Perm(signers)
 	upgrades[f.seed%uint64(len(upgrades))](f, s)
 	f.resume()
 	f.replace(s[5:])
 	for _, signer := range s {
 		f.awaitReady(signer)
-		f.must(os.RemoveAll(f.cluster.backup(signer))) // the manual forbids its use from now on
+		if f.cuts {
+			f.must(os.RemoveAll(f.cluster.backup(signer))) // the manual forbids its use from now on
+		}
+	}
+	if !f.cuts {
+		f.replaceLedger()
 	}
 	f.upgraded.Store(true)
 	f.rec.note(kindUpgraded, fmt.Sprint("all signers run ", f.program))
+}
+
+func (f *faults) replaceLedger() {
+	f.outage()
+	f.replace(theLedger)
+	f.await("the upgraded ledger gives no totals", func() bool { _, ok := f.totals(); return ok })
+	f.resume()
 }
 
 func (f *faults) replace(victims []int) {
