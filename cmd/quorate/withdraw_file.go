@@ -67,17 +67,20 @@ func withdrawFile(ctx context.Context, s session, f withdrawFlags, until client.
 	if err != nil {
 		return err
 	}
+	records.Timeout = s.timeout
 	records.Sender = payouts.Sender{Charter: s.Charter(), Treasury: s.config.Treasury}
 	if records.Sender.Requester, err = requesterName(ctx, s); err != nil {
 		return beforeSending(err)
 	}
 	if !f.dryRun {
-		if _, err := ask(ctx, s, func(ctx context.Context) (any, error) { return nil, records.TakeTurn(ctx) }); err != nil {
-			return fmt.Errorf("nothing was sent: %w", err)
+		if err := records.TakeTurn(ctx); err != nil {
+			return fmt.Errorf("nothing was sent: %w", classify(err))
 		}
 		defer records.EndTurn()
 	}
-	if err := records.Recall(file, s.Charter().Network, beside, payouts.ResultsBehind(f.file)); err != nil {
+	if err := records.Recall(ctx, file, s.Charter().Network, beside, payouts.ResultsBehind(f.file)); errors.Is(err, payouts.ErrHeld) {
+		return fmt.Errorf("nothing was sent: %w", classify(err))
+	} else if err != nil {
 		return fmt.Errorf("can't compare the file with its earlier results: %w\n%s", err, keepResults)
 	}
 	plan, err := prepare(ctx, s, file)
@@ -182,7 +185,7 @@ func beforeSending(err error) error {
 
 func payAndRecord(ctx context.Context, s session, plan *payouts.Plan, until client.Status, records *payouts.Records) error {
 	sent := false
-	moved, err := records.Keep(plan, func() {
+	moved, err := records.Keep(ctx, plan, func() {
 		sent = true
 		ctx, alive, stop := s.patient(ctx)
 		defer stop()
@@ -200,7 +203,7 @@ func payAndRecord(ctx context.Context, s session, plan *payouts.Plan, until clie
 	case sent:
 		return exitError{fmt.Errorf("rows were sent, so run the same file again: %w", err), exitUnknown}
 	}
-	return fmt.Errorf("nothing was sent: %w", err)
+	return fmt.Errorf("nothing was sent: %w", classify(err))
 }
 
 func (f fileSummary) report(asJSON bool, until client.Status) error {

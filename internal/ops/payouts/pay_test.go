@@ -68,6 +68,10 @@ func (g *fakeGroup) EstimateInParts(_ context.Context, ws []client.Withdrawal, e
 	return nil
 }
 
+func (*fakeGroup) Repeats(_ context.Context, ws []client.Withdrawal) ([]bool, error) {
+	return make([]bool, len(ws)), nil
+}
+
 func (g *fakeGroup) Status(_ context.Context, ids ...string) ([]client.Result, error) {
 	results := make([]client.Result, len(ids))
 	for i, id := range ids {

@@ -1,6 +1,7 @@
 package payouts
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -10,6 +11,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"time"
 
 	"quorate/client"
 	"quorate/internal/base/bitcoin"
@@ -46,11 +48,13 @@ func stem(path string) string { return tableExtension.ReplaceAllString(path, "")
 type Records struct {
 	Results string // a path
 	Sender  Sender
+	Timeout time.Duration // of each wait for another run; 0 is none
 
 	beside   string                 // the usual results, if Results are others
 	recalled map[string]fs.FileInfo // the results that Recall read, by path
-	turn     []*os.File             // see [Records.TakeTurn]
-	lists    int                    // how many of those, at its start, are the locks of the sender's lists
+	turn     lock                   // from before the records are read until the rows are listed
+	still    lock                   // while the records are read or changed
+	list     lock                   // of the run's own list, until the run ends
 	slot     int                    // which of the sender's lists is this run's
 	ownLists []string               // the paths of those that Recall found
 }
@@ -84,12 +88,12 @@ func (r *Records) Places() []string {
 }
 
 // Recall gives a file all that earlier runs have recorded, also at other places, of which any may be "".
-func (r *Records) Recall(f *File, network bitcoin.Network, others ...string) error {
-	if len(r.turn) > 0 { // a dry run takes no lock
-		defer r.unlockAfter(len(r.turn))
-		if err := r.holdStill(); err != nil {
+func (r *Records) Recall(ctx context.Context, f *File, network bitcoin.Network, others ...string) error {
+	if r.turn != nil { // a dry run takes no lock
+		if err := r.holdStill(ctx); err != nil {
 			return err
 		}
+		defer r.still.release()
 	}
 	r.recalled = map[string]fs.FileInfo{}
 	places := append(r.Places(), others...)
@@ -160,20 +164,27 @@ func withRecord(path string, read func(io.Reader) error) error {
 
 // Keep records a plan's rows, calls pay, and records their outcomes. It doesn't call pay unless it
 // can write both. If earlier results had to make way, it returns where they are now.
-func (r *Records) Keep(p *Plan, pay func()) (moved string, err error) {
+func (r *Records) Keep(ctx context.Context, p *Plan, pay func()) (moved string, err error) {
 	defer r.EndTurn()
-	if moved, err = r.keepAt(r.Places(), p, pay); err == nil && p.Tally().Unknown == 0 {
+	if err := r.holdStill(ctx); err != nil {
+		return "", err
+	}
+	moved, err = r.keepAt(r.Places(), p, func() error {
+		r.still.release()
+		r.turn.release()
+		pay()
+		return r.holdStill(context.WithoutCancel(ctx)) // also after Ctrl-C; if this fails, the rows stay in the list
+	})
+	if err == nil && p.Tally().Unknown == 0 {
 		r.removeFinished(p)
 	}
 	return moved, err
 }
 
 // keepAt is Keep for the first of some places, around that for the rest.
-func (r *Records) keepAt(places []string, p *Plan, pay func()) (moved string, err error) {
+func (r *Records) keepAt(places []string, p *Plan, pay func() error) (moved string, err error) {
 	if len(places) == 0 {
-		r.unlockAfter(r.lists)
-		pay()
-		return "", r.holdStill()
+		return "", pay()
 	}
 	results := places[0]
 	sending := r.listStem(results) + ".csv"
@@ -211,8 +222,8 @@ func (r *Records) listStem(results string) string {
 // removeFinished removes the sender's other lists whose runs were interrupted, if a plan has all their rows.
 func (r *Records) removeFinished(p *Plan) {
 	for _, path := range r.ownLists {
-		lock, _ := tryLock(stem(path) + ".lock")
-		if lock == nil {
+		file, _ := tryLock(stem(path) + ".lock")
+		if file == nil {
 			continue
 		}
 		_ = withRecord(path, func(in io.Reader) error { // one that stays only raises a question
@@ -232,7 +243,7 @@ func (r *Records) removeFinished(p *Plan) {
 			}
 			return ResultFile.Remove(path)
 		})
-		unlock(lock)
+		unlock(file)
 	}
 }
 

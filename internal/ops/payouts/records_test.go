@@ -41,7 +41,7 @@ func (c clerk) prepare(text string) (*Records, *Plan, error) {
 	}
 	file, err := load(text, Statement{})
 	if err == nil {
-		err = records.Recall(file, fakeCharter.Network)
+		err = records.Recall(c.t.Context(), file, fakeCharter.Network)
 	}
 	if err != nil {
 		c.t.Fatal(err)
@@ -58,7 +58,7 @@ func (c clerk) pays(text string, then func(*Plan)) {
 	c.t.Helper()
 	records, plan, err := c.prepare(text)
 	if err == nil {
-		_, err = records.Keep(plan, func() {
+		_, err = records.Keep(c.t.Context(), plan, func() {
 			plan.Pay(c.t.Context(), client.Confirmed, func(int) {})
 			then(plan)
 		})
@@ -133,7 +133,7 @@ func TestNoRunChecksAFileThatAnotherIsAboutToSend(t *testing.T) {
 	if err := (&Records{Results: b.results, Sender: b.sender}).TakeTurn(ctx); !errors.Is(err, context.DeadlineExceeded) {
 		t.Fatalf("the second run did not wait: %v", err)
 	}
-	if _, err := records.Keep(plan, func() { b.findsOneRepeat(fileOf("jan-1")) }); err != nil {
+	if _, err := records.Keep(t.Context(), plan, func() { b.findsOneRepeat(fileOf("jan-1")) }); err != nil {
 		t.Error(err)
 	}
 }
@@ -201,7 +201,7 @@ func TestResultsThatCannotBeReadAreNotTakenForNone(t *testing.T) {
 	if err := os.Symlink(loop, loop); err != nil {
 		t.Fatal(err)
 	}
-	if err := (&Records{Results: a.results, Sender: a.sender}).Recall(&File{}, fakeCharter.Network); !errors.Is(err, syscall.ELOOP) {
+	if err := (&Records{Results: a.results, Sender: a.sender}).Recall(t.Context(), &File{}, fakeCharter.Network); !errors.Is(err, syscall.ELOOP) {
 		t.Errorf("got %v", err)
 	}
 }

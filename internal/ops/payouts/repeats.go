@@ -2,12 +2,14 @@ package payouts
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
 	"quorate/client"
+	"quorate/internal/server/api/wire"
 )
 
 // A repeat is a new row that may have been paid already, under another id or by another requester.
@@ -30,8 +32,9 @@ type recalled struct {
 
 // original is what a row may repeat: another row, or with no line, a request or a row of the results.
 type original struct {
-	id   string
-	line int
+	id     string
+	line   int
+	theirs bool // the group has it under another requester
 }
 
 // search looks for a file's repeats.
@@ -59,6 +62,9 @@ func (p *Plan) checkRepeats(ctx context.Context, f *File, count func(read int)) 
 	}
 	s.compareRows()
 	if err := s.compareHistory(ctx, gone); err != nil {
+		return err
+	}
+	if err := s.compareRequesters(ctx); err != nil {
 		return err
 	}
 	if len(s.found) == 0 || len(s.found) == f.repeats {
@@ -277,6 +283,29 @@ func (s *search) compareHistory(ctx context.Context, gone []client.Result) error
 	return nil
 }
 
+// compareRequesters suspects each new row that another requester has sent. A copy of a file has no results to show that.
+func (s *search) compareRequesters(ctx context.Context) error {
+	for rows := range slices.Chunk(s.fresh, wire.MaxIDs) {
+		withdrawals := make([]client.Withdrawal, len(rows))
+		for i, row := range rows {
+			withdrawals[i] = s.Rows[row].Withdrawal
+		}
+		repeats, err := s.client.Repeats(ctx, withdrawals)
+		if no, ok := errors.AsType[*client.Error](err); ok && no.Code == client.CodeNotFound {
+			return nil // the signers are not upgraded yet
+		} else if err != nil {
+			return err
+		}
+		for i, row := range rows {
+			if repeats[i] {
+				s.suspect(row, original{id: s.Rows[row].ID, theirs: true})
+			}
+		}
+		s.count(len(rows))
+	}
+	return nil
+}
+
 func (s *search) refusal(ctx context.Context) error {
 	var b strings.Builder
 	b.WriteString("nothing was sent, because these rows may have been paid already:")
@@ -293,6 +322,8 @@ func (s *search) refusal(ctx context.Context) error {
 		fmt.Fprintf(&b, "\n  row %d: the id %q ", s.Rows[i].Line, s.Rows[i].ID)
 		const foreign = "was sent, as the results show, but with another requester's key or to another treasury"
 		switch o := s.found[i]; {
+		case o.theirs:
+			b.WriteString("was sent by another requester, with the same address and amount")
 		case o.line > 0:
 			fmt.Fprintf(&b, "may be %q of row %d, which has the same address and amount", o.id, o.line)
 		case known[n].Status != client.Unknown:

@@ -9,90 +9,100 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"quorate/internal/base/sleep"
 )
 
 const lockPause = 20 * time.Millisecond // between tries
 
+// ErrHeld marks the error of a wait for another run that was given up.
+var ErrHeld = errors.New("another run of this file holds")
+
+// A lock is held at each of the records' places, or at none.
+type lock []*os.File
+
+func (l *lock) release() {
+	for _, file := range *l {
+		unlock(file)
+	}
+	*l = nil
+}
+
 // TakeTurn waits until no other run is between reading the records and listing its rows in them. Two that both
 // read before either wrote would both pay. Call it before [Records.Recall]. [Records.Keep] ends the turn.
-func (r *Records) TakeTurn(ctx context.Context) error {
-	for {
-		held, err := "", r.lockFreeList()
-		if err == nil {
-			held, err = r.tryLocks(stem)
-		}
-		if err == nil && held == "" {
+func (r *Records) TakeTurn(ctx context.Context) (err error) {
+	if r.turn, err = r.await(ctx, stem); err != nil {
+		return err
+	}
+	for r.slot = 0; ; r.slot++ { // the first of the sender's lists that no other run has
+		if r.list, _, err = r.try(r.listStem); err != nil {
+			r.EndTurn()
+			return err
+		} else if r.list != nil {
 			return nil
 		}
-		r.EndTurn() // or two runs could each wait for the other's lock
-		if err != nil {
-			return err
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("another run of this file holds %s: %w", held, context.Cause(ctx))
-		case <-time.After(lockPause):
-		}
 	}
 }
 
-// holdStill waits until no other run reads the records, or moves its rows from its list to the results. It is a lock
-// apart from the turn, which lasts through a file's whole check, so that a run can always end at once.
-func (r *Records) holdStill() error {
-	for before := len(r.turn); ; time.Sleep(lockPause) {
-		held, err := r.tryLocks(func(results string) string { return stem(results) + ".still" })
+// EndTurn gives up whatever the run holds.
+func (r *Records) EndTurn() {
+	r.list.release()
+	r.still.release()
+	r.turn.release()
+}
+
+// holdStill waits until no other run reads or changes the records. It is a lock apart from the turn, which lasts
+// through a file's whole check, so that another run's check doesn't keep this one from ending.
+func (r *Records) holdStill(ctx context.Context) (err error) {
+	r.still, err = r.await(ctx, func(results string) string { return stem(results) + ".still" })
+	return err
+}
+
+// await waits for a lock, within the records' timeout.
+func (r *Records) await(ctx context.Context, stemOf func(results string) string) (lock, error) {
+	if r.Timeout > 0 {
+		var cancel func()
+		ctx, cancel = context.WithTimeout(ctx, r.Timeout)
+		defer cancel()
+	}
+	for {
+		l, held, err := r.try(stemOf)
 		if held == "" {
-			return err
+			return l, err
 		}
-		r.unlockAfter(before)
+		if !sleep.For(ctx, lockPause) {
+			return nil, fmt.Errorf("%w %s: %w", ErrHeld, held, context.Cause(ctx))
+		}
 	}
 }
 
-// lockFreeList picks the first of the sender's lists that no other run has. This one will replace it, and then remove it.
-func (r *Records) lockFreeList() error {
-	for r.slot = 0; ; r.slot++ {
-		held, err := r.tryLocks(r.listStem)
-		if r.lists = len(r.turn); held == "" {
-			return err
-		}
-		r.EndTurn()
-	}
-}
-
-// tryLocks takes a lock at each place, or else returns the lock that another run holds.
-func (r *Records) tryLocks(stemOf func(results string) string) (held string, err error) {
+// try takes a lock, or else returns the path of the part that another run holds.
+func (r *Records) try(stemOf func(results string) string) (l lock, held string, err error) {
 	for _, results := range r.Places() {
 		path := stemOf(results) + ".lock"
-		if slices.ContainsFunc(r.turn, func(own *os.File) bool { return isAt(own, path) }) {
+		if slices.ContainsFunc(l, func(own *os.File) bool { return isAt(own, path) }) {
 			continue
 		}
-		switch lock, err := tryLock(path); {
-		case err != nil && results == r.beside:
-			return "", fmt.Errorf("can't write %s: %w\nA record beside the payout file stops a second payment, so pay it from a folder that you can write", results, err)
-		case err != nil:
-			return "", fmt.Errorf("can't write %s: %w", results, err)
-		case lock == nil:
-			return path, nil
-		default:
-			r.turn = append(r.turn, lock)
+		file, err := tryLock(path)
+		if file != nil {
+			l = append(l, file)
+			continue
 		}
+		l.release() // or two runs could each wait for the other's part
+		switch {
+		case err == nil:
+			return nil, path, nil
+		case results == r.beside:
+			return nil, "", fmt.Errorf("can't write %s: %w\nA record beside the payout file stops a second payment, so pay it from a folder that you can write", results, err)
+		}
+		return nil, "", fmt.Errorf("can't write %s: %w", results, err)
 	}
-	return "", nil
+	return l, "", nil
 }
 
-// EndTurn does nothing unless the run has the turn.
-func (r *Records) EndTurn() { r.unlockAfter(0) }
-
-func (r *Records) unlockAfter(kept int) {
-	for _, lock := range r.turn[kept:] {
-		unlock(lock)
-	}
-	r.turn = r.turn[:kept]
-}
-
-func unlock(lock *os.File) {
-	_ = os.Remove(lock.Name()) // one that stays, as after a kill, holds nobody up
-	_ = lock.Close()
+func unlock(file *os.File) {
+	_ = os.Remove(file.Name()) // one that stays, as after a kill, holds nobody up
+	_ = file.Close()
 }
 
 func isAt(file *os.File, path string) bool {

@@ -522,6 +522,49 @@ paths:
                         waits: { type: boolean, description: "Even in one batch, it is judged only after a review or a wait for coins." }
                         short: { type: boolean, description: "The funds don't cover it, so the fee is that of one input." }
         default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/repeats:
+    parameters:
+      - $ref: "#/components/parameters/treasury"
+    post:
+      operationId: repeats
+      summary: Read which withdrawals another requester has sent, with the same id, address and amount
+      description: It sends nothing. A refused request doesn't count. A page covers some of the treasury's past and present requesters.
+      parameters:
+        - { name: after, in: query, schema: { type: integer, minimum: 0 }, description: The `next` of the page before. }
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [withdrawals]
+              properties:
+                withdrawals:
+                  type: array
+                  minItems: 1
+                  maxItems: 1000
+                  items:
+                    type: object
+                    additionalProperties: false
+                    required: [id, address, amount]
+                    properties:
+                      id: { type: string }
+                      address: { type: string }
+                      amount: { type: integer, format: int64 }
+      responses:
+        "200":
+          description: Go on while `more` is true.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [repeats, next, more]
+                properties:
+                  repeats: { type: array, items: { type: integer }, description: "Places among the withdrawals, from 0." }
+                  next: { type: integer }
+                  more: { type: boolean }
+        default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/preview:
     parameters:
       - $ref: "#/components/parameters/treasury"

@@ -1,0 +1,69 @@
+package api
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/server/api/wire"
+)
+
+// repeats says which withdrawals another requester has sent, unless they were refused. It shows no more than that,
+// and only to a caller who knows all of the id, the address and the amount.
+func repeats(c *call, who reader) error {
+	after, err := c.number("after", 0, 0, math.MaxInt32)
+	if err != nil {
+		return err
+	}
+	ids, items, err := c.drafts()
+	if err != nil {
+		return err
+	}
+	if err := c.expect(wire.MaxIDs); err != nil {
+		return err
+	}
+	others, err := viewAccount(c, func(a treasury.Account) ([]string, error) { return a.Requesters(), nil })
+	if err != nil {
+		return err
+	}
+	_, own := request.SplitRequester(who.requester)
+	others = slices.DeleteFunc(others, func(name string) bool { return name == own })
+	out := wire.Repeats{Next: after}
+	var refs []request.Ref
+	for ; int(out.Next) < len(others) && len(refs)+len(ids) <= wire.MaxIDs; out.Next++ {
+		refs = append(refs, request.Refs(request.Qualify(c.treasury, others[out.Next]), ids...)...)
+	}
+	if out.More = int(out.Next) < len(others); len(refs) == 0 {
+		return c.answer(out)
+	}
+	records, err := c.records(refs)
+	if err != nil {
+		return err
+	}
+	for i, r := range records {
+		if w := items[i%len(ids)]; r.Status != request.Refused && r.Amount == w.Amount && bytes.Equal(r.Script, w.Script) {
+			out.Repeats = append(out.Repeats, i%len(ids))
+		}
+	}
+	slices.Sort(out.Repeats)
+	out.Repeats = slices.Compact(out.Repeats)
+	return c.answer(out)
+}
+
+func (c *call) drafts() (ids []string, items []request.Withdrawal, err error) {
+	var body wire.Drafts
+	if err := c.decodeBody(&body); err != nil {
+		return nil, nil, err
+	}
+	var outlays wire.Outlays
+	for _, d := range body.Withdrawals {
+		ids, outlays.Withdrawals = append(ids, d.ID), append(outlays.Withdrawals, d.Outlay)
+	}
+	if err := checkIDs("withdrawals", ids); err != nil {
+		return nil, nil, err
+	}
+	items, err = readOutlays(c.charter.Network, outlays)
+	return ids, items, err
+}

@@ -1,0 +1,11 @@
+# The outside check failed across an upgrade from 0.5.0
+
+**Found by** a last run of the check before a landing: seed 530002 gave `api/events-differ` 69,229 times, from 0.23 s on.
+
+**Cause.** The check's own. It asked no older program for the events of transactions, since 0.4.0 has none. 0.5.0 has them and numbers them, so its streams had gaps where the check allows none. Its runbook also vouched that nobody pays beside four upgraded signers, which holds only for the cut.
+
+**Fix.** The check asks the older program whether it has statements, and so is 0.5.0 or later. Then every stream has all events, the signers are replaced one at a time with no outage excused, the ledger comes last, and old backups stay in use. Fees, receipts, health and the opening balance are judged from the start, where they were excused until the upgrade's end. No rule of the judge changed.
+
+**Runs.** Seed 530002 (2 minutes) has no differing event. It broke two other rules long after its upgrade, on an overloaded machine: see the known issues. Seed 530003 from 0.5.0 and seed 3 from 0.4.0 pass (30 s each).
+
+**Test.** `TestPromisesHoldAcrossAnUpgradeFrom050`, among the long ones.
