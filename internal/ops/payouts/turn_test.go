@@ -1,12 +1,14 @@
 package payouts
 
 import (
+	"context"
 	"errors"
 	"path/filepath"
 	"testing"
 	"time"
 
 	"quorate/client"
+	"quorate/internal/lab/knownbug"
 )
 
 // suspend stands for another run that was stopped while it wrote the results.
@@ -55,5 +57,42 @@ func TestDroppedRowsTakeNoNameWhileAnotherRunEnds(t *testing.T) {
 	_, err := records.Keep(t.Context(), plan, func() { t.Error("it paid") })
 	if taken, _ := filepath.Glob(stem(a.results) + ".1.csv"); !errors.Is(err, ErrHeld) || taken != nil {
 		t.Errorf("it wrote %v: %v", taken, err)
+	}
+}
+
+// colleague is a clerk whose group also has another requester's requests.
+type colleague struct {
+	*fakeGroup
+	other *fakeGroup
+}
+
+func (c colleague) Repeats(_ context.Context, ws []client.Withdrawal) (repeats []bool, _ error) {
+	for _, w := range ws {
+		repeats = append(repeats, pays(c.other.known[w.ID]))
+	}
+	return repeats, nil
+}
+
+// Copies share no lock, and the group checks nothing as the rows arrive.
+func TestTwoCopiesThatAreCheckedAtOnceArePaidOnce(t *testing.T) {
+	knownbug.Expect(t, "both requesters paid")
+	a, b := newFakeGroup(), newFakeGroup()
+	var plans []*Plan
+	for _, c := range []colleague{{a, b}, {b, a}} {
+		file, err := load(fileOf("jan-1"), Statement{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		plan, err := Prepare(t.Context(), c, file, func(int64) {})
+		if err != nil {
+			t.Fatal(err)
+		}
+		plans = append(plans, plan)
+	}
+	for _, plan := range plans {
+		plan.Pay(t.Context(), client.Confirmed, func(int) {})
+	}
+	if a.sends+b.sends > 1 {
+		t.Error("both requesters paid")
 	}
 }
