@@ -1,103 +1,123 @@
 package node
 
 // An address's holder is the fingerprint of the charter whose group spends its coins. The node keeps the note so that
-// set-up can tell a live treasury that has yet to spend from coins that wait to be imported.
+// set-up can tell a live treasury that has yet to spend from coins that wait to be imported. And since an address has one
+// feed, the node watches only the holder's further addresses.
 //
-// Founding takes no keys, so anyone may write the first note. Only the address's members can change it: each running signer
-// signs a claim, and the node follows more of them than can be faulty. That makes the note firm. Signers of any other charter
-// then get no feed, since the node doesn't watch their addresses.
-//
-// A note yields to as many claims that name it, or to a quorum's. So a few stray signers can't take the address back, and
-// operators who give up a new founding can. No charter shuts out another if its own group would halt on a spend that has been
-// made: see [Node.checkAccountsForSpends].
+//   - Founding takes no keys, so the first note needs only the address's witness script, which strangers lack.
+//   - Only a quorum of members who claim it together can replace it. A signer claims only once its group has applied the
+//     whole feed, so the address never passes to a group that would halt on a spend.
+//   - It never passes while a coin lies at a further address, since no other charter could spend that.
+//   - No signer is shown a deposit to another charter's addresses, or takes its feed for current while those are watched.
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/hex"
 	"errors"
 	"slices"
 	"sync"
-	"sync/atomic"
+	"time"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/base/store"
 	"quorate/internal/chain/protocol"
-	"quorate/internal/identity/charter"
 )
 
-// maxHolders bounds the notes on addresses that have no history here, and that the directory lacks.
-const maxHolders = 100_000
+const (
+	// maxHolders bounds the notes on addresses that have no history here, and that the directory lacks.
+	maxHolders = 100_000
+	// claimLife is how long a claim counts. A signer that runs repeats it.
+	claimLife = 10 * time.Second
+	// sharedAtOnce is how many entries one call gets from [Node.sendShared].
+	sharedAtOnce = 64
+)
 
 const (
 	errTooManyHolders = refusal("this node has too many treasuries; list this one in its directory")
-	errSpentSince     = refusal("another charter holds this address, and has spent from it; this group would halt on that, so it needs new keys")
 	errFurtherCoins   = refusal("the charter that holds this address has coins at further addresses, or a payment under way. " +
 		"No other charter could spend those coins, so a new group needs new keys")
 )
 
+// errNotWatched is no refusal, since the members' claims may end it.
+var errNotWatched = errors.New(string(errOtherChainCode))
+
+// unknownHolder is no charter's fingerprint. It stands for the holder where the note is damaged or wrong.
+var unknownHolder = [32]byte(bytes.Repeat([]byte{0xff}, 32))
+
 type holders struct {
-	mu      sync.Mutex    // also held to give a group a watcher
-	changes atomic.Uint64 // of a firm holder
-	count   int           // of the stored notes, or 0 until they have been counted
+	mu    sync.Mutex // also held to give a group a watcher
+	count int        // of the stored notes, or 0 until they have been counted
 }
 
 // note says who holds an address.
 type note struct {
-	holder [32]byte // zero if nobody does
-	firm   bool
-	claims []memberClaim // that too few have made so far
+	holder  [32]byte // zero if nobody does
+	hearsay bool     // it came with no witness script: from a program of release 0.5.0, or from a stranger
+	claims  []memberClaim
 }
 
 // memberClaim is the charter that one member has last claimed an address for.
 type memberClaim struct {
 	key     bitcoin.PublicKey
 	charter [32]byte
-	direct  bool // it needs no quorum
+	at      time.Time
 }
 
-// withdraw drops a member's claim, and reports whether it had one.
-func (o *note) withdraw(key bitcoin.PublicKey) bool {
-	before := len(o.claims)
-	o.claims = slices.DeleteFunc(o.claims, func(c memberClaim) bool { return c.key == key })
-	return len(o.claims) < before
+// sureHolder returns zero for hearsay, unless the address has spent. Then some group runs, and nothing shows a better one.
+func (o *note) sureHolder(a *account) [32]byte {
+	if o.hearsay && a.state().Spends == 0 {
+		return [32]byte{}
+	}
+	return o.holder
 }
 
-// carries reports whether enough of a group's members claim the address for a charter.
-func (o *note) carries(fingerprint [32]byte, group *charter.Charter) bool {
-	all, direct := 0, 0
+// count puts a member's claim in place of its last, and returns how many have lately made the same.
+func (o *note) count(claim memberClaim) (members int) {
+	over := func(c memberClaim) bool { return c.key == claim.key || claim.at.Sub(c.at).Abs() > claimLife }
+	o.claims = append(slices.DeleteFunc(o.claims, over), claim)
 	for _, c := range o.claims {
-		if c.charter != fingerprint {
-			continue
-		}
-		if all++; c.direct {
-			direct++
+		if c.charter == claim.charter {
+			members++
 		}
 	}
-	return direct >= group.WeakQuorum() || all >= group.Quorum()
+	return members
 }
 
 func holderKey(script []byte) []byte { return append([]byte{holderSpace}, script...) }
 
 func (n *Node) readNote(script []byte) (o note, err error) {
 	stored, err := n.kv.Get(holderKey(script))
-	in := codec.NewReader(stored[copy(o.holder[:], stored):])
-	o.firm = in.Len() > 0 && in.Bool() // earlier releases stored only the holder
+	if stored == nil && !store.IsBadValue(err) {
+		return o, err
+	}
+	in := codec.NewReader(stored)
+	in.Fill(o.holder[:])
+	o.hearsay = in.Len() > 0 && in.Bool() // earlier releases stored only the holder
 	for in.Len() > 0 && in.Err() == nil {
 		var c memberClaim
 		in.Fill(c.key[:])
 		in.Fill(c.charter[:])
-		c.direct = in.Bool()
+		c.at = time.Unix(int64(in.Uvarint()), 0)
 		o.claims = append(o.claims, c)
 	}
-	return o, cmp.Or(err, in.Close())
+	if cmp.Or(err, in.Close()) != nil {
+		return note{holder: unknownHolder}, nil
+	}
+	if watched, vouched := n.watchedChain(script); vouched { // under release 0.5.0 the two could differ
+		if o.hearsay = false; watched != bitcoin.MarkerChainCode(o.holder) {
+			o.holder = unknownHolder
+		}
+	}
+	return o, nil
 }
 
 // writeNote durably stores a note, along with a batch.
 func (n *Node) writeNote(script []byte, o note, batch *store.Batch) error {
-	stored := codec.AppendBool(o.holder[:], o.firm)
+	stored := codec.AppendBool(o.holder[:], o.hearsay)
 	for _, c := range o.claims {
-		stored = codec.AppendBool(slices.Concat(stored, c.key[:], c.charter[:]), c.direct)
+		stored = codec.AppendUvarint(slices.Concat(stored, c.key[:], c.charter[:]), uint64(c.at.Unix()))
 	}
 	batch.Set(holderKey(script), stored)
 	return n.fatal(cmp.Or(n.kv.Write(batch), n.kv.Sync()))
@@ -108,7 +128,7 @@ func (n *Node) serveHolder(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.answer(o.holder[:])
+	return c.answer(new(o.sureHolder(c.account))[:])
 }
 
 // changeNote lets change work on a call's note, and answers with the holder afterwards.
@@ -129,24 +149,38 @@ func (n *Node) serveSwapHolder(c *call) error {
 	if err := c.decode(swap.Read); err != nil {
 		return err
 	}
-	return n.changeNote(c, func(o *note) error { return n.noteUnsigned(c.account, o, swap.To) })
+	return n.changeNote(c, func(o *note) error { return n.noteFirst(c.account, o, note{holder: swap.To, hearsay: true}) })
 }
 
-// noteUnsigned makes a charter the holder if there is none, or if the members have vouched for that charter's further
-// addresses. It fails if not even their claims could make it the holder.
-func (n *Node) noteUnsigned(a *account, o *note, to [32]byte) error {
-	w, addresses := n.addresses.watcherOf(a.script)
-	switch {
-	case addresses > 0 && w.chainCode != bitcoin.MarkerChainCode(to):
+func (n *Node) serveFounding(c *call) error {
+	var f protocol.Founding
+	if err := c.decode(f.Read); err != nil {
+		return err
+	}
+	if !bytes.Equal(bitcoin.P2WSH(f.Witness), c.account.script) {
+		return refusal("the witness script is another address's")
+	}
+	return n.changeNote(c, func(o *note) error { return n.noteFirst(c.account, o, note{holder: f.Charter}) })
+}
+
+// noteFirst takes a note that nobody has signed, if it is better than the present one. It fails if not even the members'
+// claims could give that charter the address.
+func (n *Node) noteFirst(a *account, o *note, first note) error {
+	switch watched, vouched := n.watchedChain(a.script); {
+	case vouched && watched != bitcoin.MarkerChainCode(first.holder):
 		return a.checkNoFurtherCoins()
-	case o.holder == to, addresses == 0 && o.holder != [32]byte{}:
+	case o.sureHolder(a) == first.holder:
 		return nil
 	case o.holder == [32]byte{}:
 		if err := n.countHolder(a); err != nil {
 			return err
 		}
+	case vouched:
+		first.hearsay = false
+	case first.hearsay, o.sureHolder(a) != [32]byte{}:
+		return nil
 	}
-	o.holder = to
+	*o = first
 	return n.writeNote(a.script, *o, new(store.Batch))
 }
 
@@ -155,102 +189,103 @@ func (n *Node) serveClaimHolder(c *call) error {
 		claim protocol.Holding
 		v     protocol.Voucher
 	)
-	if err := c.decode(func(r *codec.Reader) { claim.Read(r); v.Read(r) }); err != nil {
+	if err := c.decode(func(r *codec.Reader) { r.Fill(claim[:]); v.Read(r) }); err != nil {
 		return err
 	}
 	if _, err := v.Check(c.account.script, claim.Note()); err != nil {
 		return refusal(err.Error())
-	} else if claim.To == [32]byte{} {
+	} else if claim == [32]byte{} {
 		return refusal("the claim names no charter")
 	}
-	return n.changeNote(c, func(o *note) error { return n.noteClaim(c.account, o, claim, &v) })
+	return n.changeNote(c, func(o *note) error {
+		return n.noteClaim(c.account, o, memberClaim{v.Key, claim, time.Now()}, v.Group().Quorum())
+	})
 }
 
-// noteClaim puts a member's claim in place of its last, and follows it once enough have made it.
-func (n *Node) noteClaim(a *account, o *note, claim protocol.Holding, v *protocol.Voucher) error {
-	if o.holder == [32]byte{} {
-		if err := n.noteUnsigned(a, o, claim.To); err != nil {
+// noteClaim stores a member's claim, and follows it once a quorum has made it.
+func (n *Node) noteClaim(a *account, o *note, claim memberClaim, quorum int) error {
+	switch o.holder {
+	case claim.charter:
+		return nil
+	case [32]byte{}:
+		if err := n.countHolder(a); err != nil {
 			return err
 		}
+		o.holder, o.hearsay = unknownHolder, true
 	}
 	var batch store.Batch
-	chainCode, withdrawn := bitcoin.MarkerChainCode(claim.To), o.withdraw(v.Key)
-	holds := o.holder == claim.To && !n.isAnothers(a.script, o, chainCode)
-	if err := n.checkAccountsForSpends(a, claim.Known); holds && (o.firm || errors.Is(err, errSpentSince)) {
-		if !withdrawn { // the note stays as firm as it was
-			return nil
-		}
-		return n.writeNote(a.script, *o, &batch)
-	} else if err != nil {
-		return err
-	}
-	direct := o.holder == claim.From || o.holder == claim.To
-	if o.claims = append(o.claims, memberClaim{v.Key, claim.To, direct}); o.carries(claim.To, v.Group()) {
-		if err := n.replaceWatcher(a, chainCode, &batch); err != nil {
+	if o.count(claim) >= quorum {
+		if err := n.replaceWatcher(a, bitcoin.MarkerChainCode(claim.charter), &batch); err != nil {
 			return err
 		}
-		*o = note{holder: claim.To, firm: true}
-		defer n.holders.changes.Add(1)
+		*o = note{holder: claim.charter}
 	}
 	return n.writeNote(a.script, *o, &batch)
 }
 
-// checkAccountsForSpends fails if an address has spent after the position up to which a group knows its feed. A charter must
-// pass it before either step that shuts others out: a firm note, and watched addresses under another's note.
-func (n *Node) checkAccountsForSpends(a *account, position uint64) error {
-	totals := a.state()
-	spent := totals.Mempool > 0
-	from, to := positionKey(bodySpace, a.number, min(position, totals.Head)+1), positionKey(bodySpace, a.number+1, 0)
-	if err := n.kv.Scan(from, to, func(_, _ []byte) bool { spent = true; return false }); err != nil || !spent {
-		return n.unreadable(err)
+// watchedChain returns the chain code of the further addresses that the members have had the node watch, if they have.
+func (n *Node) watchedChain(script []byte) (chainCode [32]byte, found bool) {
+	w, addresses := n.addresses.watcherOf(script)
+	if w == nil || addresses == 0 && w.since == 0 {
+		return chainCode, false
 	}
-	return errSpentSince
+	return w.chainCode, true
 }
 
-// charterCheck returns a check that fails while a call's chain code is not that of the address's charter. Such a caller would
-// take another's deposits for its own, and miss its own. A call that names none always passes.
+// checkMayWatch fails unless a charter's further addresses may be watched, which shuts out every other charter.
+func (n *Node) checkMayWatch(script []byte, chainCode [32]byte) error {
+	held, found := n.watchedChain(script)
+	if !found {
+		a, err := n.hold(script)
+		defer n.letGo(a)
+		o, unread := n.readNote(script)
+		if err = cmp.Or(err, unread); err != nil || o.sureHolder(a) == [32]byte{} {
+			return err
+		}
+		held = bitcoin.MarkerChainCode(o.holder)
+	}
+	if held != chainCode {
+		return errOtherChainCode
+	}
+	return nil
+}
+
+// charterCheck returns a check that fails while the node watches the addresses of another chain code than a call's. Such a
+// caller would take another's deposits for its own, and miss its own. A call that names none always passes.
 func (n *Node) charterCheck(c *call) func() error {
-	chainCode, _ := hex.DecodeString(c.URL.Query().Get(protocol.ChainCode))
-	var passed uint64 // one more than the changes at that time
+	own, _ := hex.DecodeString(c.URL.Query().Get(protocol.ChainCode))
 	return func() error {
-		if now := n.holders.changes.Load() + 1; len(chainCode) == 32 && passed != now {
-			if o, _ := n.readNote(c.account.script); n.isAnothers(c.account.script, &o, [32]byte(chainCode)) {
-				return errors.New(errOtherChainCode.Error()) // no refusal, since the members' claims may end it
-			}
-			passed = now
+		if watched, found := n.watchedChain(c.account.script); found && len(own) > 0 && !bytes.Equal(own, watched[:]) {
+			return errNotWatched
 		}
 		return nil
 	}
 }
 
-// mayWatch reports whether a charter's further addresses may be watched, which shuts out every other charter.
-func (n *Node) mayWatch(script []byte, chainCode [32]byte) bool {
-	o, _ := n.readNote(script) // a damaged note stops no deposits
-	w, _ := n.addresses.watcherOf(script)
-	switch {
-	case n.isAnothers(script, &o, chainCode):
-		return false
-	case o.holder == [32]byte{}, bitcoin.MarkerChainCode(o.holder) == chainCode, w != nil && w.chainCode == chainCode:
-		return true
+// sendShared sends some entries to a follower that fails [Node.charterCheck], up to the first that has a deposit to a
+// further address. From those its group learns whether the spends are its own. It always fails.
+func (n *Node) sendShared(a *account, after uint64, send func(frames []byte) error) error {
+	for position := after + 1; position <= min(a.state().Head, after+sharedAtOnce); position++ {
+		entry, err := loadEntry(n.kv, a.number, position)
+		if err != nil {
+			return n.unreadable(err)
+		} else if slices.ContainsFunc(entry.Labels, isFurther) {
+			break
+		}
+		if err := send(n.appendUpdates(nil, false, nil, protocol.AppendEntry(nil, &entry))); err != nil {
+			return err
+		}
 	}
-	a, err := n.hold(script)
-	defer n.letGo(a)
-	return err == nil && n.checkAccountsForSpends(a, 0) == nil // otherwise its members' claims must come first
+	return errNotWatched
 }
 
-// isAnothers reports whether the members have given an address to a charter with another chain code.
-func (n *Node) isAnothers(script []byte, o *note, chainCode [32]byte) bool {
-	w, addresses := n.addresses.watcherOf(script)
-	vouched := addresses > 0 || w != nil && w.since > 0 // a watcher is replaced a moment before the note
-	return vouched && w.chainCode != chainCode || o.firm && bitcoin.MarkerChainCode(o.holder) != chainCode
-}
+func isFurther(l protocol.Label) bool { return l.Place != protocol.Place{} }
 
 // checkNoFurtherCoins fails if a coin lies at another address than the charter's, or may be about to.
 func (a *account) checkNoFurtherCoins() error {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	further := func(l protocol.Label) bool { return l.Place != protocol.Place{} }
-	if len(a.mempool) > 0 || slices.ContainsFunc(a.deposits, func(d *deposit) bool { return slices.ContainsFunc(d.labels, further) }) {
+	if len(a.mempool) > 0 || slices.ContainsFunc(a.deposits, func(d *deposit) bool { return slices.ContainsFunc(d.labels, isFurther) }) {
 		return errFurtherCoins
 	}
 	for _, p := range a.coins.pages {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
@@ -26,18 +27,49 @@ func (r *running) swap(t *testing.T, g *group, from, to [32]byte) [32]byte {
 	return holder
 }
 
+func (r *running) found(t *testing.T, g *group, charter [32]byte) [32]byte {
+	t.Helper()
+	holder, err := r.client.NoteHolder(t.Context(), g.WitnessScript(), charter)
+	must(t, err)
+	return holder
+}
+
+func (r *running) storeNote(t *testing.T, g *group, stored []byte) {
+	var batch store.Batch
+	batch.Set(holderKey(g.Script()), stored)
+	must(t, r.kv.Write(&batch))
+}
+
+// signerOf returns the ledger as one of a group's signers sees it.
+func (r *running) signerOf(g *group) ledger.Ledger {
+	l := r.client.Watch(g.Script())
+	l.(ledger.Vouching).VouchAs(ledger.Member{Witness: g.WitnessScript(), ChainCode: g.chainCode, Key: g.keys[0]})
+	return l
+}
+
+// shownTo returns the entries that a group's signer gets, until its feed is current or fails.
+func (r *running) shownTo(t *testing.T, g *group) (entries []ledger.Entry, err error) {
+	err = r.signerOf(g).Follow(t.Context(), ledger.Point{}, func(u ledger.Update) error {
+		if entries = append(entries, u.Entries...); u.Current {
+			return errEnough
+		}
+		return nil
+	})
+	return entries, err
+}
+
 // claimAs returns the answer to the last key.
-func (r *running) claimAs(t *testing.T, g *group, keys []bitcoin.PrivateKey, from, to [32]byte) (holder [32]byte, err error) {
+func (r *running) claimAs(t *testing.T, g *group, keys []bitcoin.PrivateKey, to [32]byte) (holder [32]byte, err error) {
 	for _, key := range keys {
-		holder, err = r.client.ClaimHolder(t.Context(), ledger.Member{Witness: g.WitnessScript(), Key: key}, from, to, 0)
+		holder, err = r.client.ClaimHolder(t.Context(), ledger.Member{Witness: g.WitnessScript(), Key: key}, to)
 	}
 	return holder, err
 }
 
-func (r *running) mustClaim(t *testing.T, g *group, from, to [32]byte) {
+func (r *running) mustClaim(t *testing.T, g *group, to [32]byte) {
 	t.Helper()
-	if holder, err := r.claimAs(t, g, g.keys[:3], from, to); err != nil || holder != to {
-		t.Fatalf("after three members' claims, the holder is %x: %v", holder, err)
+	if holder, err := r.claimAs(t, g, g.keys[:5], to); err != nil || holder != to {
+		t.Fatalf("after a quorum's claims, the holder is %x: %v", holder, err)
 	}
 }
 
@@ -71,37 +103,32 @@ func TestAQuorumOfAnyThresholdGetsAddressesWatched(t *testing.T) {
 
 func TestACallerWithNoKeyCannotReplaceAHolder(t *testing.T) {
 	t.Parallel()
-	kv, g := memstore.New().State, newGroup(t, 1)
-	r := runOn(t, Config{}, kv)
-	var earlier store.Batch // as release 0.5.0 wrote it
-	earlier.Set(holderKey(g.Script()), firstCharter[:])
-	must(t, kv.Write(&earlier))
+	r, g := run(t, Config{}), newGroup(t, 1)
+	r.storeNote(t, g, firstCharter[:]) // as release 0.5.0 wrote it
 	for range 2 {
 		for _, to := range [][32]byte{secondCharter, {}} {
-			if holder := r.swap(t, g, firstCharter, to); holder != firstCharter {
+			if holder := r.swap(t, g, firstCharter, to); holder != firstCharter || r.found(t, g, to) != firstCharter {
 				t.Fatal("a call that no member signed has replaced the holder")
 			}
 		}
-		if _, err := r.claimAs(t, g, newGroup(t, 2).keys, firstCharter, secondCharter); err == nil {
+		if _, err := r.claimAs(t, g, newGroup(t, 2).keys, secondCharter); err == nil {
 			t.Fatal("the node takes strangers' claims")
 		}
-		if holder, err := r.claimAs(t, g, slices.Repeat(g.keys[5:], 3), firstCharter, secondCharter); err != nil || holder != firstCharter {
+		if holder, err := r.claimAs(t, g, slices.Repeat(g.keys[5:], 3), secondCharter); err != nil || holder != firstCharter {
 			t.Fatalf("after two members' claims, the holder is %x: %v", holder, err)
 		}
-		r.mustClaim(t, g, firstCharter, firstCharter)
+		r.mustClaim(t, g, firstCharter)
 	}
 }
 
-func TestFewMembersReplaceAFirmHolderOnlyByNamingIt(t *testing.T) {
+func TestOnlyAQuorumReplacesAHolder(t *testing.T) {
 	t.Parallel()
 	r, g := run(t, Config{}), newGroup(t, 1)
-	r.swap(t, g, [32]byte{}, thirdCharter) // a stranger came first
-	r.mustClaim(t, g, thirdCharter, firstCharter)
-	r.mustClaim(t, g, firstCharter, secondCharter)
-	for _, from := range [][32]byte{firstCharter, thirdCharter, {}} {
-		if holder, err := r.claimAs(t, g, g.keys[:4], from, firstCharter); err != nil || holder != secondCharter {
-			t.Errorf("four of the replaced charter's signers start again, and the holder is %x: %v", holder, err)
-		}
+	r.found(t, g, thirdCharter)
+	r.mustClaim(t, g, firstCharter)
+	r.mustClaim(t, g, secondCharter)
+	if holder, err := r.claimAs(t, g, g.keys[:4], firstCharter); err != nil || holder != secondCharter {
+		t.Errorf("four of the replaced charter's signers start again, and the holder is %x: %v", holder, err)
 	}
 	if r.vouch(t.Context(), g, g.keys, ledger.Range{Addresses: 1}) == nil {
 		t.Error("the node watches the replaced charter's addresses")
@@ -115,15 +142,15 @@ func TestAGroupWithDepositAddressesCanBeFoundedAnew(t *testing.T) {
 		kv, g, payer, ranges := memstore.New().State, newGroup(t, 1), newTreasury(t, 2), []ledger.Range{{Addresses: 10}, {Treasury: 1}}
 		r := runOn(t, Config{}, kv)
 		restart := func() { r.halt(); r = runOn(t, Config{}, kv) }
-		holder, old := r.swap(t, g, [32]byte{}, firstCharter), g
+		holder, old := r.found(t, g, firstCharter), g
 		r.widen(t, g, ranges...)
 		for _, next := range charters {
 			old, g = g, g.under(t, next)
-			r.swap(t, g, holder, next)
-			_, err := r.claimAs(t, g, g.keys[:2], holder, next)
+			r.found(t, g, next)
+			_, err := r.claimAs(t, g, g.keys[:4], next)
 			must(t, err)
 			restart()
-			if holder, err = r.claimAs(t, g, g.keys[2:3], holder, next); err != nil || holder != next {
+			if holder, err = r.claimAs(t, g, g.keys, next); err != nil || holder != next {
 				t.Fatalf("the holder is %x: %v", holder, err)
 			}
 			if len(charters) > 1 {
@@ -152,9 +179,9 @@ func TestAGroupWithDepositAddressesCanBeFoundedAnew(t *testing.T) {
 // paidAtADepositAddress returns a node on which a second founding has begun, and the first charter has then been paid.
 func paidAtADepositAddress(t *testing.T) (*running, *group) {
 	r, g, payer := run(t, Config{}), newGroup(t, 1), newTreasury(t, 2)
-	r.swap(t, g, [32]byte{}, firstCharter)
+	r.found(t, g, firstCharter)
 	r.widen(t, g, ledger.Range{Addresses: 10})
-	r.swap(t, g, firstCharter, secondCharter)
+	r.found(t, g, secondCharter)
 	r.send(t, payer, r.fund(t, payer, 1)[0], g.at(0, 3))
 	r.widen(t, g, ledger.Range{Addresses: 10})
 	return r, g
@@ -164,15 +191,14 @@ func TestNoCharterIsShownAnothersDeposits(t *testing.T) {
 	t.Parallel()
 	r, g := paidAtADepositAddress(t)
 	_, unsigned := r.client.SwapHolder(t.Context(), g.Script(), firstCharter, secondCharter)
-	_, signed := r.claimAs(t, g, g.keys, firstCharter, secondCharter)
-	for _, err := range []error{unsigned, signed} {
+	_, founded := r.client.NoteHolder(t.Context(), g.WitnessScript(), secondCharter)
+	_, signed := r.claimAs(t, g, g.keys, secondCharter)
+	for _, err := range []error{unsigned, founded, signed} {
 		if err == nil || !strings.Contains(err.Error(), errFurtherCoins.Error()) {
 			t.Errorf("the second charter gets: %v", err)
 		}
 	}
-	l := r.client.Watch(g.Script())
-	l.(ledger.Vouching).VouchAs(ledger.Member{Witness: g.WitnessScript(), ChainCode: bitcoin.MarkerChainCode(secondCharter), Key: g.keys[0]})
-	if err := l.Follow(t.Context(), ledger.Point{}, func(ledger.Update) error { return errEnough }); !errors.Is(err, ledger.ErrNoAnswer) {
+	if entries, err := r.shownTo(t, g.under(t, secondCharter)); len(entries) > 0 || !errors.Is(err, ledger.ErrNoAnswer) {
 		t.Errorf("its signer follows the feed: %v", err)
 	}
 }
@@ -180,48 +206,91 @@ func TestNoCharterIsShownAnothersDeposits(t *testing.T) {
 func TestAGroupWhoseDepositAddressWasPaidCanBeFoundedAnew(t *testing.T) {
 	knownbug.Expect(t, "the second charter is refused: .*has coins at further addresses")
 	r, g := paidAtADepositAddress(t)
-	if _, err := r.claimAs(t, g, g.keys, firstCharter, secondCharter); err != nil {
+	if _, err := r.claimAs(t, g, g.keys, secondCharter); err != nil {
 		t.Errorf("the second charter is refused: %v", err)
 	}
 }
 
-// A founding has no key, so its call looks like the stranger's.
 func TestAStrangerCannotClaimAnAddressBeforeItsFounding(t *testing.T) {
-	knownbug.Expect(t, "the stranger's note stands")
+	t.Parallel()
 	r, g := run(t, Config{}), newGroup(t, 1)
-	if r.swap(t, g, [32]byte{}, thirdCharter); r.swap(t, g, [32]byte{}, firstCharter) != firstCharter {
+	r.swap(t, g, [32]byte{}, thirdCharter)
+	if holder, err := r.client.Holder(t.Context(), g.Script()); err != nil || holder != [32]byte{} {
+		t.Errorf("a sweep is told that the holder is %x: %v", holder, err)
+	}
+	if r.found(t, g, firstCharter) != firstCharter || r.swap(t, g, firstCharter, thirdCharter) != firstCharter {
 		t.Error("the stranger's note stands")
+	}
+}
+
+// Its programs send no witness script.
+func TestAGroupOfRelease050KeepsItsAddressOnceItHasPaidOrHasAddresses(t *testing.T) {
+	t.Parallel()
+	for _, goOn := range []func(*running, *group){
+		func(r *running, g *group) { r.widen(t, g, ledger.Range{Addresses: 1}) },
+		func(r *running, g *group) { r.send(t, g.treasury, r.fund(t, g.treasury, 1)[0], payee) },
+	} {
+		r, g := run(t, Config{}), newGroup(t, 1)
+		r.swap(t, g, [32]byte{}, firstCharter)
+		if goOn(r, g); r.found(t, g, secondCharter) != firstCharter {
+			t.Error("a second founding took the address")
+		}
 	}
 }
 
 func TestAnAbandonedFoundingTakesNoAddressLater(t *testing.T) {
 	t.Parallel()
-	for name, goOn := range map[string]func(*running, *group){
-		"its signers start again": func(r *running, g *group) { r.mustClaim(t, g, firstCharter, firstCharter) },
-		"it pays":                 func(r *running, g *group) { r.send(t, g.treasury, r.fund(t, g.treasury, 1)[0], payee) },
-	} {
-		r, g := run(t, Config{}), newGroup(t, 1)
-		r.mustClaim(t, g, firstCharter, firstCharter)
-		_, err := r.claimAs(t, g, g.keys[:2], firstCharter, secondCharter)
-		must(t, err)
-		goOn(r, g)
-		if holder, _ := r.claimAs(t, g, g.keys[2:3], firstCharter, secondCharter); holder == secondCharter {
-			t.Errorf("one signer takes the address from a group after %s", name)
-		}
+	r, g := run(t, Config{}), newGroup(t, 1)
+	abandoned := note{holder: firstCharter}
+	for _, key := range g.keys[:4] {
+		abandoned.count(memberClaim{key.Public(), secondCharter, time.Now().Add(-2 * claimLife)})
 	}
+	must(t, r.writeNote(g.Script(), abandoned, new(store.Batch)))
+	if holder, err := r.claimAs(t, g, g.keys[4:], secondCharter); err != nil || holder != firstCharter {
+		t.Errorf("three signers start later, and the holder is %x: %v", holder, err)
+	}
+}
+
+func TestADamagedNoteFavoursNoCharter(t *testing.T) {
+	t.Parallel()
+	r, g, ranges := run(t, Config{}), newGroup(t, 1), ledger.Range{Addresses: 1}
+	r.storeNote(t, g, firstCharter[1:])
+	if r.vouch(t.Context(), g.under(t, secondCharter), g.keys[:3], ranges) == nil {
+		t.Fatal("three signers of another charter get its addresses watched")
+	}
+	r.mustClaim(t, g, firstCharter)
+	r.widen(t, g, ranges)
+	r.mustClaim(t, g, secondCharter)
+	r.storeNote(t, g, secondCharter[1:])
+	if _, err := r.shownTo(t, g); !errors.Is(err, ledger.ErrNoAnswer) {
+		t.Errorf("the replaced charter's signer follows the feed: %v", err)
+	}
+	if _, err := r.shownTo(t, g.under(t, secondCharter)); !errors.Is(err, errEnough) {
+		t.Errorf("the holder's signer doesn't: %v", err)
+	}
+}
+
+// Release 0.5.0 watched one charter's addresses under another's note.
+func TestACharterThatHasOnlyTheNoteMustClaimTheAddress(t *testing.T) {
+	t.Parallel()
+	r, g, ranges := run(t, Config{}), newGroup(t, 1), ledger.Range{Addresses: 1}
+	r.widen(t, g, ranges)
+	if r.storeNote(t, g, secondCharter[:]); r.found(t, g, secondCharter) == secondCharter {
+		t.Fatal("its signers are told that they hold the address")
+	}
+	r.mustClaim(t, g, secondCharter)
+	r.widen(t, g.under(t, secondCharter), ranges)
 }
 
 func TestAReplacedGroupRefusesNothingAndAQuorumCanGoBackToIt(t *testing.T) {
 	t.Parallel()
 	r, g, payer, ranges := run(t, Config{}), newGroup(t, 1), newTreasury(t, 2), ledger.Range{Addresses: 10}
-	r.mustClaim(t, g, firstCharter, firstCharter)
+	r.mustClaim(t, g, firstCharter)
 	r.widen(t, g, ranges)
-	l := r.client.Watch(g.Script())
-	l.(ledger.Vouching).VouchAs(ledger.Member{Witness: g.WitnessScript(), ChainCode: g.chainCode, Key: g.keys[0]})
-	updates := 0
+	l, updates := r.signerOf(g), 0
 	err := l.Follow(t.Context(), ledger.Point{}, func(ledger.Update) error {
 		if updates++; updates == 1 {
-			r.mustClaim(t, g, firstCharter, secondCharter)
+			r.mustClaim(t, g, secondCharter)
 		} else if updates > 60 {
 			return errEnough
 		}
@@ -232,88 +301,33 @@ func TestAReplacedGroupRefusesNothingAndAQuorumCanGoBackToIt(t *testing.T) {
 	}
 
 	r.send(t, payer, r.fund(t, payer, 1)[0], g.at(0, 3))
-	if holder, err := r.claimAs(t, g, g.keys[:5], firstCharter, firstCharter); err != nil || holder != firstCharter {
+	if holder, err := r.claimAs(t, g, g.keys[:5], firstCharter); err != nil || holder != firstCharter {
 		t.Fatalf("the holder is %x: %v", holder, err)
 	}
 	r.widen(t, g, ranges)
 	wantArrivals(t, r.arrivals(t, g.Script()), "50000 at 0/3 from outside")
 }
 
-// The notes are those that release 0.5.0 left, and those that members have claimed before or after the payment.
-func TestNoAddressPassesToACharterThatWouldHalt(t *testing.T) {
-	t.Parallel()
-	for _, claimed := range []string{"never", "before", "after"} {
-		r, g := run(t, Config{}), newGroup(t, 1)
-		if r.swap(t, g, [32]byte{}, firstCharter); claimed == "before" {
-			r.mustClaim(t, g, firstCharter, firstCharter)
-		}
-		if r.send(t, g.treasury, r.fund(t, g.treasury, 1)[0], payee); claimed == "after" {
-			r.claimAtHead(t, g, firstCharter)
-		}
-		for _, from := range [][32]byte{firstCharter, secondCharter} {
-			if _, err := r.claimAs(t, g, g.keys, from, secondCharter); err == nil {
-				t.Errorf("claimed %s: the node takes the claims of a group that knows nothing of the payment", claimed)
-			}
-		}
-		if r.vouch(t.Context(), g.under(t, secondCharter), g.keys, ledger.Range{Addresses: 1}) == nil {
-			t.Errorf("claimed %s: the node watches that group's addresses", claimed)
-		}
-		if r.swap(t, g, firstCharter, secondCharter) != firstCharter {
-			t.Fatalf("claimed %s: the group that paid has lost its address", claimed)
-		}
-		r.mustClaim(t, g, firstCharter, firstCharter)
-		r.widen(t, g, ledger.Range{Addresses: 1})
-	}
-}
-
-// claimAtHead has a quorum claim the address for a group that has applied the whole feed.
-func (r *running) claimAtHead(t *testing.T, g *group, to [32]byte) {
-	t.Helper()
-	totals, err := r.client.Totals(t.Context(), g.Script())
-	must(t, err)
-	for _, key := range g.keys[:5] {
-		_, err := r.client.ClaimHolder(t.Context(), ledger.Member{Witness: g.WitnessScript(), Key: key}, to, to, totals.Head)
-		must(t, err)
-	}
-}
-
-// settleAs fails if a group's signers get no feed.
-func (r *running) settleAs(t *testing.T, g *group) error {
-	l := r.client.Watch(g.Script())
-	l.(ledger.Vouching).VouchAs(ledger.Member{Witness: g.WitnessScript(), ChainCode: g.chainCode, Key: g.keys[0]})
-	_, err := l.Settle(t.Context())
-	return err
-}
-
-func TestAnUnsignedNoteYieldsToNoFewStraySigners(t *testing.T) {
-	t.Parallel()
-	r, g := run(t, Config{}), newGroup(t, 1)
-	r.swap(t, g, [32]byte{}, firstCharter)
-	if holder, err := r.claimAs(t, g, g.keys[:4], secondCharter, secondCharter); err != nil || holder != firstCharter {
-		t.Errorf("the holder is %x: %v", holder, err)
-	}
-}
-
 // Under release 0.5.0, a founding took the note even if it was then given up.
 func TestAGroupThatPaidUnderAnothersNoteKeepsItsFeed(t *testing.T) {
 	t.Parallel()
 	r, g := run(t, Config{}), newGroup(t, 1)
-	r.swap(t, g, [32]byte{}, secondCharter)
+	r.storeNote(t, g, secondCharter[:])
 	r.send(t, g.treasury, r.fund(t, g.treasury, 1)[0], payee)
-	r.mustClaim(t, g, secondCharter, secondCharter)
-	must(t, r.settleAs(t, g))
-	r.claimAtHead(t, g, firstCharter)
+	r.mustClaim(t, g, secondCharter)
+	_, err := r.signerOf(g).Settle(t.Context())
+	must(t, err)
+	r.mustClaim(t, g, firstCharter)
 	r.widen(t, g, ledger.Range{Addresses: 1})
 }
 
-// With no feed, the group can't apply the payment, and so can't say that it was its own.
-func TestAGroupThatPaysAfterItWasReplacedCanGoBack(t *testing.T) {
-	knownbug.Expect(t, "it can't go back: .*has spent from it")
+func TestAReplacedGroupIsShownThePaymentsThatFollow(t *testing.T) {
+	t.Parallel()
 	r, g := run(t, Config{}), newGroup(t, 1)
-	r.mustClaim(t, g, firstCharter, firstCharter)
-	r.mustClaim(t, g, firstCharter, secondCharter)
+	r.widen(t, g, ledger.Range{Addresses: 1})
+	r.mustClaim(t, g, secondCharter)
 	r.send(t, g.treasury, r.fund(t, g.treasury, 1)[0], payee)
-	if _, err := r.claimAs(t, g, g.keys, firstCharter, firstCharter); err != nil {
-		t.Errorf("it can't go back: %v", err)
+	if entries, err := r.shownTo(t, g); len(entries) != 2 || len(entries[1].Spends) != 1 || !errors.Is(err, ledger.ErrNoAnswer) {
+		t.Errorf("it gets %v, and then %v", entries, err)
 	}
 }

@@ -104,6 +104,7 @@ func (n *Node) handler(loopback bool) http.Handler {
 	handle(http.MethodGet, protocol.Totals, n.serveTotals)
 	handle(http.MethodGet, protocol.Holder, n.serveHolder)
 	handle(http.MethodPost, protocol.Holder, n.serveSwapHolder)
+	handle(http.MethodPost, protocol.Found, n.serveFounding)
 	handle(http.MethodPost, protocol.Hold, n.serveClaimHolder)
 	handle(http.MethodGet, protocol.Transactions, n.serveTransactions)
 	handle(http.MethodGet, protocol.Transactions+"/{txid}", n.serveTransaction)
@@ -189,10 +190,6 @@ func (n *Node) serveFeed(c *call) error {
 	if err != nil {
 		return err
 	}
-	checkCharter := n.charterCheck(c)
-	if err := checkCharter(); err != nil {
-		return err
-	}
 	found, err := n.pointAt(c.account, after)
 	if err != nil {
 		return err
@@ -204,6 +201,10 @@ func (n *Node) serveFeed(c *call) error {
 	}
 	if c.Method == http.MethodHead { // its body is thrown away, so no write would ever fail
 		return nil
+	}
+	checkCharter := n.charterCheck(c)
+	if checkCharter() != nil {
+		return n.sendShared(c.account, after, c.sendHeld)
 	}
 	// The feed has no orderly end to mark, and without chunks an update takes one write.
 	c.writer.Header().Set("Transfer-Encoding", "identity")

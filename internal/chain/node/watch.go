@@ -59,8 +59,8 @@ func (n *Node) serveWatch(c *call) error {
 	if err != nil {
 		return refusal(err.Error())
 	}
-	if !n.mayWatch(c.script, w.ChainCode) {
-		return errOtherChainCode
+	if err := n.checkMayWatch(c.script, w.ChainCode); err != nil {
+		return err
 	}
 	known, err := n.hasLink(c.script, w.After)
 	taken := 0
@@ -211,7 +211,7 @@ func (n *Node) enrol(witness []byte, chainCode [32]byte) (*watcher, error) {
 	script := bitcoin.P2WSH(witness)
 	if held, _ := n.addresses.watcherOf(script); held != nil && held.chainCode == chainCode {
 		return held, nil
-	} else if !n.mayWatch(script, chainCode) {
+	} else if n.checkMayWatch(script, chainCode) != nil { // the members' next calls get the error
 		return nil, nil
 	}
 	var batch store.Batch

@@ -8,7 +8,7 @@ import (
 
 // Swap asks that the charter with the fingerprint To hold an address.
 type Swap struct {
-	// From is the holder that it replaces, which may be zero. A member's claim that replaces nobody repeats To.
+	// From is the holder that it replaces, which may be zero. Only a node of release 0.5.0 replaces one.
 	From, To [32]byte
 }
 
@@ -21,22 +21,25 @@ func (s *Swap) Read(r *codec.Reader) {
 	r.Fill(s.To[:])
 }
 
-// Holding is a member's claim of an address.
-type Holding struct {
-	Swap
-	Known uint64 // the position up to which the new holder's group has imported or applied the feed
+// Founding asks that a charter be the first to hold an address.
+type Founding struct {
+	Charter [32]byte // its fingerprint
+	Witness []byte   // the address's witness script, which only its first spend makes public
 }
 
-// Append appends the claim.
-func (h *Holding) Append(dst []byte) []byte {
-	return codec.AppendUvarint(h.Swap.Append(dst), h.Known)
+// Append appends the founding.
+func (f *Founding) Append(dst []byte) []byte {
+	return codec.AppendBytes(append(dst, f.Charter[:]...), f.Witness)
 }
 
 // Read reads what Append wrote.
-func (h *Holding) Read(r *codec.Reader) {
-	h.Swap.Read(r)
-	h.Known = r.Uvarint()
+func (f *Founding) Read(r *codec.Reader) {
+	r.Fill(f.Charter[:])
+	f.Witness = slices.Clone(r.Bytes(maxWitnessScript))
 }
 
+// Holding is a member's claim of an address: the fingerprint of the charter that it runs.
+type Holding [32]byte
+
 // Note returns what a member signs.
-func (h *Holding) Note() []byte { return h.Append([]byte(Hold)) }
+func (h Holding) Note() []byte { return append([]byte(Hold), h[:]...) }

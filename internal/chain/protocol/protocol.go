@@ -32,6 +32,7 @@ const (
 	Deposit      = "/deposit"
 	Delivered    = "/delivered"
 	Holder       = "/holder"
+	Found        = "/found"
 	Hold         = "/hold"
 	Books        = "/books"
 	Watch        = "/watch"

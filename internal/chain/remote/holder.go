@@ -19,11 +19,15 @@ func (c *Client) SwapHolder(ctx context.Context, script []byte, from, to [32]byt
 	return c.callHolder(ctx, script, protocol.Holder, (&protocol.Swap{From: from, To: to}).Append(nil))
 }
 
+// NoteHolder implements [ledger.Claiming].
+func (c *Client) NoteHolder(ctx context.Context, witness []byte, charter [32]byte) ([32]byte, error) {
+	return c.callHolder(ctx, bitcoin.P2WSH(witness), protocol.Found, (&protocol.Founding{Charter: charter, Witness: witness}).Append(nil))
+}
+
 // ClaimHolder implements [ledger.Claiming].
-func (c *Client) ClaimHolder(ctx context.Context, member ledger.Member, from, to [32]byte, known uint64) ([32]byte, error) {
-	claim := protocol.Holding{Swap: protocol.Swap{From: from, To: to}, Known: known}
-	voucher := protocol.Vouch(member.Witness, member.Key, claim.Note())
-	return c.callHolder(ctx, bitcoin.P2WSH(member.Witness), protocol.Hold, voucher.Append(claim.Append(nil)))
+func (c *Client) ClaimHolder(ctx context.Context, member ledger.Member, charter [32]byte) ([32]byte, error) {
+	voucher := protocol.Vouch(member.Witness, member.Key, protocol.Holding(charter).Note())
+	return c.callHolder(ctx, bitcoin.P2WSH(member.Witness), protocol.Hold, voucher.Append(charter[:]))
 }
 
 func (c *Client) callHolder(ctx context.Context, script []byte, path string, body []byte) (holder [32]byte, err error) {

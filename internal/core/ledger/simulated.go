@@ -87,12 +87,14 @@ type Vouching interface {
 	VouchAs(Member)
 }
 
-// Claiming is a [Node] on which only an address's members can replace its holder.
+// Claiming is a [Node] on which only an address's members can replace its holder. Both methods return the holder
+// afterwards. On a node of release 0.5.0, their errors wrap [ErrNotFound].
 type Claiming interface {
-	// ClaimHolder is a member's word that it runs the charter to, in place of from. That is to as well, if its founding
-	// replaced no other. It returns the holder, which changes once more members have said so than can be faulty.
-	// known is the position up to which that charter's group has imported or applied the feed.
-	ClaimHolder(ctx context.Context, member Member, from, to [32]byte, known uint64) ([32]byte, error)
+	// NoteHolder makes a charter the holder of the address with a witness script, if that has none.
+	NoteHolder(ctx context.Context, witness []byte, charter [32]byte) ([32]byte, error)
+	// ClaimHolder is a member's word that its group runs a charter, and has applied the whole feed. The address passes to
+	// that charter when a quorum says so within a few seconds.
+	ClaimHolder(ctx context.Context, member Member, charter [32]byte) ([32]byte, error)
 }
 
 // Member is what one of a group's signers needs, to speak for the group's addresses.

@@ -3,51 +3,87 @@ package host
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
-	"quorate/internal/core/access"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/ledger"
+	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter/chartertest"
 	"quorate/internal/server/signer"
 )
 
-// upgradingNode is of release 0.5.0 for its first few claims.
+// upgradingNode is of release 0.5.0 for as many calls as it has old holders to name.
 type upgradingNode struct {
 	ledger.Node
-	holder   [32]byte
-	oldCalls int
+	old    [][32]byte
+	holder [32]byte
+	head   uint64
+}
+
+func (n *upgradingNode) Totals(context.Context, []byte) (ledger.Totals, error) {
+	return ledger.Totals{Head: n.head}, nil
 }
 
 func (n *upgradingNode) SwapHolder(context.Context, []byte, [32]byte, [32]byte) ([32]byte, error) {
+	n.holder, n.old = n.old[0], n.old[1:]
 	return n.holder, nil
 }
 
-func (n *upgradingNode) ClaimHolder(_ context.Context, _ ledger.Member, _, to [32]byte, _ uint64) ([32]byte, error) {
-	if n.oldCalls--; n.oldCalls >= 0 {
+func (n *upgradingNode) NoteHolder(context.Context, []byte, [32]byte) ([32]byte, error) {
+	if len(n.old) > 0 {
 		return [32]byte{}, ledger.ErrNotFound
 	}
+	return n.holder, nil
+}
+
+func (n *upgradingNode) ClaimHolder(_ context.Context, _ ledger.Member, to [32]byte) ([32]byte, error) {
 	n.holder = to
 	return to, nil
 }
 
-type foundedSigner struct{ running }
+// newGroup is a signer whose group has applied nothing.
+type newGroup struct{ state *treasury.Treasury }
 
-func (foundedSigner) Keys() *access.Keys { return new(access.Keys) }
+func (g newGroup) View(_ context.Context, read func(*treasury.Treasury) error) error {
+	return read(g.state)
+}
+
+// claimForAMinute returns the log.
+func claimForAMinute(t *testing.T, g *chartertest.Group, node ledger.Node) string {
+	var log strings.Builder
+	world := treasurytest.New(memstore.New().State, slices.Values([]bitcoin.Amount{}))
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		config := signer.Config{Charter: g.Charter, Keys: g.Keys[0], Log: slog.New(slog.NewTextHandler(&log, nil))}
+		renewClaim(ctx, node, &config, newGroup{world.Treasury})
+	})
+	return log.String()
+}
 
 func TestASignerUnderAnothersNoteClaimsOnceTheNodeIsUpgraded(t *testing.T) {
 	g := chartertest.New(2, 3)
-	synctest.Test(t, func(t *testing.T) {
-		var log strings.Builder
-		node := &upgradingNode{holder: [32]byte{1}, oldCalls: 3}
-		config := signer.Config{Charter: g.Charter, Keys: g.Keys[0], Log: slog.New(slog.NewTextHandler(&log, nil))}
-		newClaimant(node, &config).renew(t.Context(), foundedSigner{})
-		if node.holder != g.Charter.Fingerprint() {
+	own, other := g.Charter.Fingerprint(), [32]byte{1}
+	for _, old := range [][][32]byte{{other, other, other}, {own, other}} {
+		node := &upgradingNode{old: old}
+		if log := claimForAMinute(t, g, node); strings.Count(log, "WARN") != 1 {
+			t.Errorf("want one warning:\n%s", log)
+		}
+		if node.holder != own {
 			t.Error("the upgraded node got no claim")
 		}
-		if strings.Count(log.String(), "WARN") != 1 {
-			t.Errorf("want one warning:\n%s", &log)
-		}
-	})
+	}
+}
+
+func TestASignerClaimsNothingUntilItsGroupHasAppliedTheFeed(t *testing.T) {
+	node := &upgradingNode{holder: [32]byte{1}, head: 1000}
+	if claimForAMinute(t, chartertest.New(2, 3), node); node.holder != [32]byte{1} {
+		t.Error("it claimed the address")
+	}
 }

@@ -78,7 +78,7 @@ func found(ctx context.Context, folder string, seat config.Seat, log *slog.Logge
 		}
 	}
 	facts := store.Changes{factMoves: encodeMoves(seat.Moves())}
-	if err := claimAddress(ctx, client, seat.Charter, seat.OtherGroupEnded, facts); err != nil {
+	if err := claimAddress(ctx, client, seat.Charter, seat.OtherGroupEnded); err != nil {
 		return err
 	}
 	due := every(progressInterval)

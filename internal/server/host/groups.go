@@ -86,7 +86,6 @@ func (h *host) start(groups []group, found bool) {
 			Room:          h.room,
 			BackupShared:  &h.backupShared,
 		}
-		claimant := newClaimant(node, &c)
 		starting.Go(func() error {
 			if g.err == nil && found && checkBlank(folder) == nil {
 				g.founding, g.err = h.beginFounding(folder, g.seat, c.Log), errFounding
@@ -100,7 +99,7 @@ func (h *host) start(groups []group, found bool) {
 			if g.err != nil {
 				c.Log.Error("the group could not start", "error", g.err)
 			} else {
-				go h.watch(g, func(ctx context.Context) { claimant.renew(ctx, g.signer) })
+				go h.watch(g, func(ctx context.Context) { renewClaim(ctx, node, &c, g.signer) })
 			}
 			h.groups.put(g)
 			return nil

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"quorate/client"
 	"quorate/internal/base/bitcoin"
@@ -29,22 +30,44 @@ type noteless struct{ ledger.Node }
 
 func (noteless) Holder(context.Context, []byte) (none [32]byte, _ error) { return none, nil }
 
-func TestOneCharterHoldsAnAddress(t *testing.T) {
-	c := start(t, local.Options{Binary: binary, Addresses: 10})
-	first := c.Directory().Treasuries[0]
-	draft := *first.Charter
+// secondCharter returns another one on the keys of the cluster's group.
+func (c *cluster) secondCharter() *charter.Charter {
+	draft := *c.Directory().Treasuries[0].Charter
 	draft.Policy.MinAmount++
 	second, err := charter.New(draft)
-	must(t, err)
+	must(c.t, err)
+	return second
+}
+
+func (c *cluster) foundAnew(second *charter.Charter, p *local.Process, data string, otherEnded bool) error {
+	loaded, err := config.Load(fleet.ConfigFile(c.dir, p.Name()), data)
+	must(c.t, err)
+	seat := loaded.Seats[0]
+	seat.Charter, seat.OtherGroupEnded = second, otherEnded
+	return host.Found(c.ctx, loaded, seat, slog.New(slog.DiscardHandler))
+}
+
+// restartUnder stops each signer, has fill make its data folder anew, and starts them all under another charter.
+func (c *cluster) restartUnder(second *charter.Charter, fill func(*local.Process) error) {
+	for _, p := range c.Signers() {
+		must(c.t, errors.Join(p.Kill(), os.RemoveAll(p.DataDir()), fill(p)))
+	}
+	must(c.t, filepath.WalkDir(c.dir, func(path string, _ fs.DirEntry, _ error) error {
+		if filepath.Base(path) == filepath.Base(c.Directory().Treasuries[0].CharterFile) {
+			return errors.Join(os.Remove(path), second.Save(path))
+		}
+		return nil
+	}))
+	for _, p := range c.Signers() {
+		must(c.t, p.Restart())
+	}
+}
+
+func TestOneCharterHoldsAnAddress(t *testing.T) {
+	c := start(t, local.Options{Binary: binary, Addresses: 10})
+	first, second := c.Directory().Treasuries[0], c.secondCharter()
 	node := remote.New(first.Ledger.Address, first.Ledger.Key)
 	defer node.Close()
-	found := func(p *local.Process, data string, otherEnded bool) error {
-		loaded, err := config.Load(fleet.ConfigFile(c.dir, p.Name()), data)
-		must(t, err)
-		seat := loaded.Seats[0]
-		seat.Charter, seat.OtherGroupEnded = second, otherEnded
-		return host.Found(c.ctx, loaded, seat, slog.New(slog.DiscardHandler))
-	}
 
 	// A refusal for funds waits until the deposit addresses are watched.
 	tooMuch := client.Withdrawal{ID: "much", Address: apitest.Address(1), Amount: 1e9}
@@ -53,33 +76,37 @@ func TestOneCharterHoldsAnAddress(t *testing.T) {
 	}
 	must(t, c.Ledger(0).Kill())
 	must(t, c.Ledger(0).Restart())
-	if err := found(c.Signer(0), t.TempDir(), false); !errors.Is(err, host.ErrAddressTaken) {
+	if err := c.foundAnew(second, c.Signer(0), t.TempDir(), false); !errors.Is(err, host.ErrAddressTaken) {
 		t.Fatalf("before the live group has spent: %v", err)
 	}
-	must(t, found(c.Signer(0), t.TempDir(), true))
+	must(t, c.foundAnew(second, c.Signer(0), t.TempDir(), true))
 	if err := host.CheckAddress(c.ctx, node, first.Charter); err != nil {
 		t.Fatalf("a founding, which has no key, took the address: %v", err)
 	}
 
-	for _, p := range c.Signers() {
-		must(t, p.Kill())
-		must(t, os.RemoveAll(p.DataDir()))
-		must(t, found(p, "", true))
-	}
-	must(t, filepath.WalkDir(c.dir, func(path string, _ fs.DirEntry, _ error) error {
-		if filepath.Base(path) == filepath.Base(first.CharterFile) {
-			return errors.Join(os.Remove(path), second.Save(path))
-		}
-		return nil
-	}))
-	for _, p := range c.Signers() {
-		must(t, p.Restart())
-	}
+	c.restartUnder(second, func(p *local.Process) error { return c.foundAnew(second, p, "", true) })
 	c.pay("t0", "first")
 	must(t, host.CheckAddress(c.ctx, node, second))
 	if err := host.CheckAddress(c.ctx, noteless{node}, first.Charter); !errors.Is(err, host.ErrAddressTaken) {
 		t.Errorf("an address that has spent is free: %v", err)
 	}
+}
+
+func TestNoAddressPassesToACharterThatWouldHalt(t *testing.T) {
+	c := start(t, local.Options{Binary: binary, Addresses: 10})
+	first, second, leftovers := c.Directory().Treasuries[0], c.secondCharter(), map[*local.Process]string{}
+	node := remote.New(first.Ledger.Address, first.Ledger.Key)
+	defer node.Close()
+	for _, p := range c.Signers() {
+		leftovers[p] = filepath.Join(t.TempDir(), "data")
+		must(t, c.foundAnew(second, p, leftovers[p], true))
+	}
+	c.pay("t0", "first")
+	c.restartUnder(second, func(p *local.Process) error { return os.Rename(leftovers[p], p.DataDir()) })
+	for _, p := range c.Signers() {
+		c.eventually("it halts", func() bool { return logged(p, "halted") > 0 })
+	}
+	must(t, host.CheckAddress(c.ctx, node, first.Charter))
 }
 
 // The node loses its notes, so the group is like one that an earlier release founded.
@@ -104,19 +131,26 @@ func TestASignerThatStartsClaimsItsAddress(t *testing.T) {
 	c.eventually("it has claimed the address", holderIs(group.Charter.Fingerprint()))
 }
 
-func TestAGroupThatHasPaidGetsItsAddressBack(t *testing.T) {
-	c := start(t, local.Options{Binary: binary})
+// Its second payment is in the mempool when its signers stop, so it has yet to apply that when it is replaced.
+func TestAGroupThatPaysAfterItWasReplacedCanGoBack(t *testing.T) {
+	c := start(t, local.Options{Binary: binary, Addresses: 10, LedgerDelay: time.Second})
 	c.pay("t0", "first")
 	group, other := c.Directory().Treasuries[0], [32]byte{1}
 	node, wallet := remote.New(group.Ledger.Address, group.Ledger.Key), group.Charter.Wallet()
 	defer node.Close()
-	totals, err := node.Totals(c.ctx, wallet.Script())
+	_, err := c.connect("t0").Withdraw(c.ctx, client.Withdrawal{ID: "late", Address: apitest.Address(1), Amount: 10_000}, client.Submitted)
 	must(t, err)
 	for _, p := range c.Signers() {
 		must(t, p.Kill())
+	}
+	c.eventually("it is confirmed", func() bool {
+		totals, err := node.Totals(c.ctx, wallet.Script())
+		return err == nil && totals.Mempool == 0
+	})
+	for _, p := range c.Signers() {
 		secrets, err := keys.Load(fleet.KeyFile(c.dir, p.Name(), "t0"), keys.Plain())
 		must(t, err)
-		_, err = node.ClaimHolder(c.ctx, ledger.Member{Witness: wallet.WitnessScript(), Key: secrets.Wallet}, group.Charter.Fingerprint(), other, totals.Head)
+		_, err = node.ClaimHolder(c.ctx, ledger.Member{Witness: wallet.WitnessScript(), Key: secrets.Wallet}, other)
 		must(t, err)
 	}
 	if err := host.CheckAddress(c.ctx, node, group.Charter); !errors.Is(err, host.ErrAddressTaken) {
