@@ -142,7 +142,8 @@ func TestAGroupWithDepositAddressesCanBeFoundedAnew(t *testing.T) {
 		kv, g, payer, ranges := memstore.New().State, newGroup(t, 1), newTreasury(t, 2), []ledger.Range{{Addresses: 10}, {Treasury: 1}}
 		r := runOn(t, Config{}, kv)
 		restart := func() { r.halt(); r = runOn(t, Config{}, kv) }
-		holder, old := r.found(t, g, firstCharter), g
+		r.found(t, g, firstCharter)
+		old := g
 		r.widen(t, g, ranges...)
 		for _, next := range charters {
 			old, g = g, g.under(t, next)
@@ -150,7 +151,7 @@ func TestAGroupWithDepositAddressesCanBeFoundedAnew(t *testing.T) {
 			_, err := r.claimAs(t, g, g.keys[:4], next)
 			must(t, err)
 			restart()
-			if holder, err = r.claimAs(t, g, g.keys, next); err != nil || holder != next {
+			if holder, err := r.claimAs(t, g, g.keys, next); err != nil || holder != next {
 				t.Fatalf("the holder is %x: %v", holder, err)
 			}
 			if len(charters) > 1 {
