@@ -288,7 +288,7 @@ func (b *batch) hear(signer int, a answers, n counts) {
 }
 
 // needPerson lists the answers that are not final, and that waiting won't change.
-var needPerson = []Code{CodeClosed, CodeAmbiguous, CodeFeeLimit, CodeShortOfFunds, CodeKeyNotListed, CodeUnknownTreasury}
+var needPerson = []Code{CodeClosed, CodeAmbiguous, CodeFeeLimit, CodeShortOfFunds, CodeShortOfVolume, CodeKeyNotListed, CodeUnknownTreasury}
 
 // act acts on a word that is believed. The caller holds the book's lock.
 func (b *batch) act(c *call, w *word, now time.Time) {

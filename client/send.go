@@ -36,7 +36,7 @@ func (c *Client) canonical(w Withdrawal) (Withdrawal, error) {
 // the end is known first, there is only that call. With a conflict, the result describes the
 // earlier request, which stands. While payouts are paused it keeps trying, and if ctx ends first, the
 // error has CodePaused; likewise CodeUndecided. That is the group's last answer: a resend may still be
-// admitted. CodeClosed, CodeAmbiguous, CodeFeeLimit and CodeShortOfFunds end it at once. The acknowledgement
+// admitted. CodeClosed, CodeAmbiguous, CodeFeeLimit, CodeShortOfFunds and CodeShortOfVolume end it at once. The acknowledgement
 // may be Pending. After it, a request can end as Refused only with CodeCancelled or CodeExpired.
 //
 // Progress calls come one at a time from a goroutine of the client, and should be quick. A

@@ -94,6 +94,7 @@ const (
 	CodeExpired           = request.CodeExpired
 	CodeTooLate           = request.CodeTooLate
 	CodeShortOfFunds      = request.CodeShortOfFunds
+	CodeShortOfVolume     = request.CodeShortOfVolume
 )
 
 // Query selects requests to list.

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -113,7 +114,7 @@ func withdrawOne(ctx context.Context, s session, f withdrawFlags, until client.S
 		return fmt.Errorf("%w\nIt may still be paid. Use the same id, never a new one, with a key that the policy lists", err)
 	case result.Error != nil && result.Error.Code == client.CodeClosed:
 		return fmt.Errorf("%w\nGet the successor's charter and directory from the operators. Use the same id there, never a new one", err)
-	case result.Error != nil && (result.Error.Code == client.CodeFeeLimit || result.Error.Code == client.CodeShortOfFunds):
+	case result.Error != nil && slices.Contains([]client.Code{client.CodeFeeLimit, client.CodeShortOfFunds, client.CodeShortOfVolume}, result.Error.Code):
 		return fmt.Errorf("%w\nUse the same id, never a new one", err)
 	case exit.code == exitUnknown && result.Status == client.Pending:
 		return fmt.Errorf("%w\nIt was saved as pending, and is paid if it passes its review. 'quorate status' says what it waits for", err)

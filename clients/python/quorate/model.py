@@ -131,6 +131,7 @@ NOT_RETRIED = {
     "ambiguous": "an id is ambiguous",
     "fee_limit": "a withdrawal's fees would be above the policy's bound",
     "short_of_funds": "the treasury lacks the funds for now",
+    "short_of_volume": "the volume limit has no room for now",
     "key_not_listed": "a treasury's policy doesn't list the key",
     "unknown_treasury": "the group has no such treasury",
 }

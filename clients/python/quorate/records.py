@@ -128,6 +128,10 @@ class Estimate(_Record):
     short: bool = False
     #: Why the policy forbids its address or amount. It then has no fee.
     refusal: str = ""
+    #: The answer may be the opposite if it is judged after earlier ones are paid.
+    tight: bool = False
+    #: Even in one batch, it is judged only after a review or a wait for coins.
+    waits: bool = False
 
 
 @dataclass(frozen=True)

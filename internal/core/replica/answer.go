@@ -20,17 +20,24 @@ const (
 // clocks to agree, and rounds bring neither.
 const lookPause = lookTime / 2
 
+// tieShown is for how long health names the clocks that left one of the signer's calls without a verdict.
+const tieShown = time.Minute
+
 // ordered moves on the calls of one of the signer's own blocks, which an epoch has ordered.
 func (a *answerer) ordered(now time.Time, p *proposal, epoch uint64, answers [][]request.Answer) {
 	var ready []*call
 	for i, c := range p.batches {
-		c.merge(answers[i])
+		// Liars can tie the clocks until the slower signers' are in, so a tie counts only if the next look finds it too.
+		wasTied, tie := treasury.TiedClocks(c.answers) != "", treasury.TiedClocks(answers[i])
+		if c.merge(answers[i]); wasTied && tie != "" {
+			a.tie, a.tiedAt = tie, now
+		}
 		again := now.Add(lookPause)
 		if c.lookBy.IsZero() { // counted from here, or a long queue would leave no time for a second look
 			c.lookBy = order.Earliest(now.Add(a.lookSpan()), c.deadline.Add(-lookTime/2))
 			c.firstLook, again = epoch, now
 		}
-		if slices.ContainsFunc(c.answers, undecided) && now.Before(c.lookBy) {
+		if open := slices.ContainsFunc(c.answers, undecided) || tie != "" && !wasTied; open && now.Before(c.lookBy) {
 			a.undecided = append(a.undecided, secondLook{c, epoch, again})
 		} else {
 			ready = append(ready, c)

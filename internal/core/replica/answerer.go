@@ -46,6 +46,8 @@ type answerer struct {
 	due       Turns[*call] // their gates have opened, and their views have yet to run
 	held      []heldCall   // by ascending epoch
 	parked    []*call      // early ones that lack only the signer's readiness
+	tie       string       // the last of [treasury.TiedClocks]
+	tiedAt    time.Time
 }
 
 // secondLook is a batch with requests that can't be refused until the treasury knows more.

@@ -33,11 +33,12 @@ const (
 	NoRoom        Cause = "no-room"
 	Unbacked      Cause = "unbacked"     // the signer may be paying all the same
 	Misread       Cause = "misread"      // likewise
+	Clocks        Cause = "clocks"       // likewise
 	Unresponsive  Cause = "unresponsive" // its disk hangs, or its caller does
 )
 
 // Causes lists them all.
-var Causes = []Cause{Halted, Restored, Recovering, NoQuorum, NoLedger, NoLedgerHere, Rejected, TooFewSigners, Paused, Closed, NoCoins, NoFunds, NoRoom, Unbacked, Misread, Unresponsive}
+var Causes = []Cause{Halted, Restored, Recovering, NoQuorum, NoLedger, NoLedgerHere, Rejected, TooFewSigners, Paused, Closed, NoCoins, NoFunds, NoRoom, Unbacked, Misread, Clocks, Unresponsive}
 
 // OfTreasury reports whether one treasury can be stalled for this cause while others pay.
 func (c Cause) OfTreasury() bool {
@@ -82,6 +83,9 @@ func (r *Replica) Stalls(now time.Time) []Stall {
 	stalls := append(r.running.diagnosis.stalls(now), r.backupStalls()...)
 	if dispute := r.running.follower.Status().Dispute; dispute != "" {
 		stalls = append(stalls, Stall{Misread, dispute})
+	}
+	if a := r.running.answerer; a.tie != "" && now.Sub(a.tiedAt).Abs() < tieShown {
+		stalls = append(stalls, Stall{Clocks, a.tie})
 	}
 	return stalls
 }

@@ -32,8 +32,9 @@ const (
 	CodeClosed       Code = "closed"         // the id is new, and the group has closed: its successor can pay it
 	CodeUndecided    Code = "undecided"      // it waits for news of the ledger or the time, or for earlier requests' coins
 	CodeFeeLimit     Code = "fee_limit"      // the id is new, and its fees would be above the policy's bound
-	CodeShortOfFunds Code = "short_of_funds" // in place of CodeInsufficientFunds, if the batch or the policy asks
+	CodeShortOfFunds Code = "short_of_funds" // in place of CodeInsufficientFunds, if the batch or the policy asks, or its own batch overtook it
 
+	CodeShortOfVolume   Code = "short_of_volume"  // in place of CodeVolumeLimit, where a refusal could be wrong
 	CodeUnknownTreasury Code = "unknown_treasury" // the group has no treasury with that number yet
 	CodeUnknownRequest  Code = "unknown_request"  // an approval is for a request that has not come yet
 )

@@ -30,7 +30,8 @@ type look struct {
 	open  map[openID]*request.Error // the ids that it has left open so far
 	// The treasuries in which an item awaits the second look. Those behind it wait too, or they would take its funds and
 	// volume, and it would be refused for good.
-	awaiting map[uint32]bool
+	awaiting  map[uint32]bool
+	unchecked []unchecked // see overtaken.go
 
 	taken          bool // see [account.doubt]; the next three are set
 	second         bool // its call has had it ordered before
@@ -85,6 +86,7 @@ func (t *Treasury) admitBatch(l *look) (answers []request.Answer) {
 			}
 		}
 	}
+	l.noteOvertaken()
 	return answers
 }
 
@@ -207,11 +209,11 @@ func (a *account) decide(l *look, hash uint64, requester int, w *request.Withdra
 	if why == nil {
 		refusal, why = a.judge(l, requester, w)
 	}
-	if a.agreed.since(6) && l.holdsUp(why) {
-		if l.awaiting == nil {
-			l.awaiting = map[uint32]bool{}
+	if a.agreed.since(6) {
+		if why == nil {
+			why = a.errOvertaken(refusal, hash, requester, w)
 		}
-		l.awaiting[a.number] = true
+		a.keepOrder(l, hash, w, refusal, why)
 	}
 	switch {
 	case why == nil:
@@ -222,6 +224,21 @@ func (a *account) decide(l *look, hash uint64, requester int, w *request.Withdra
 		l.open[openID{requester, w.ID}] = why
 	}
 	return why
+}
+
+// keepOrder notes what a verdict means for the rest of its batch.
+func (a *account) keepOrder(l *look, hash uint64, w *request.Withdrawal, refusal request.Code, why *request.Error) {
+	switch {
+	case l.holdsUp(why):
+		if l.awaiting == nil {
+			l.awaiting = map[uint32]bool{}
+		}
+		l.awaiting[a.number] = true
+	case why == errAwaitsLedger && refusal != request.CodeVolumeLimit:
+		l.unchecked = append(l.unchecked, unchecked{account: a, hash: hash})
+	case len(l.unchecked) > 0 && why == nil && refusal == "":
+		l.overtake(a, w.Amount+a.wallet.Margin(a.rate))
+	}
 }
 
 // judge returns why a new request is refused, or why it is left open, or else takes it under the guard.

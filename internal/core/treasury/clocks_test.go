@@ -3,6 +3,7 @@ package treasury_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,7 +12,6 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
-	"quorate/internal/lab/knownbug"
 )
 
 // clockwork is a group whose limit lets one payment through in a second, and whose members' clocks can be wrong.
@@ -107,14 +107,15 @@ func TestASlowClockThatMissedAPaymentCountsFromItsReturn(t *testing.T) {
 
 // The window passes in an idle spell. Member 4 has no reading of its own from before that.
 func TestASlowClockThatMissedAPaymentLeavesNoRequestUndecided(t *testing.T) {
-	knownbug.Expect(t, `after the window, .*"undecided" instead of ""`)
 	c := newClockwork()
 	c.set(-10*time.Minute, 4)
 	c.down = []int{4}
 	c.pay()
 	c.idle(time.Minute)
 	c.down = []int{5, 6}
-	c.want(t, "after the window", "")
+	c.want(t, "after the window", request.CodeShortOfVolume)
+	c.run(perSecond)
+	c.want(t, "a window after its return", "")
 }
 
 // jumped has five signers up, of whose clocks three leap a window ahead just after a payment.
@@ -128,8 +129,32 @@ func jumped() *clockwork {
 
 // The same blocks would come if an hour had passed, and members 3 and 4 were liars. A refusal would then be false.
 func TestThreeClocksOfFiveThatLeapLeaveNoRequestUndecided(t *testing.T) {
-	knownbug.Expect(t, `"undecided" instead of "volume_limit"`)
-	jumped().want(t, "within the window", request.CodeVolumeLimit)
+	c := jumped()
+	a, m := c.pay(), c.Group.Charter.Members
+	sides := fmt.Sprintf("it has for %s, %s, %s, and not for %s, %s", m[0].Name, m[1].Name, m[2].Name, m[3].Name, m[4].Name)
+	if code(a) != request.CodeShortOfVolume || a.Err.Final() || !strings.HasSuffix(treasury.TiedClocks([]request.Answer{a}), sides) {
+		t.Errorf("the answer is %v", a.Err)
+	}
+	wantStatus(t, c.World, a.ID, request.Unknown)
+}
+
+func TestTiedClocksLeaveNoRequestUndecidedForItsRequestersLimit(t *testing.T) {
+	c := &clockwork{World: newWorld(latestPlan, func(c *charter.Charter) {
+		c.Policy.Requesters[0].Limits.VolumeLimit, c.Policy.VolumeWindow = 550_000, time.Second
+	}), down: []int{5, 6}}
+	c.SubmitAfter, c.ConfirmAfter = 3, 4
+	c.pay()
+	c.set(time.Hour, 0, 1, 2)
+	c.want(t, "within the window", request.CodeShortOfVolume)
+}
+
+// Right clocks are not all read at once, and a client tries again by itself only if it is told to.
+func TestABriefTieLeavesARequestUndecided(t *testing.T) {
+	c := newClockwork()
+	c.down = []int{5, 6}
+	c.pay()
+	c.set(2*time.Second, 0, 1, 2)
+	c.want(t, "within the window", request.CodeUndecided)
 }
 
 func TestTheTieBetweenClocksEnds(t *testing.T) {
@@ -142,7 +167,7 @@ func TestTheTieBetweenClocksEnds(t *testing.T) {
 		"with one clock mended": {func(c *clockwork) { c.set(0, 0) }, request.CodeVolumeLimit},
 	} {
 		c := jumped()
-		c.want(t, "at first", request.CodeUndecided)
+		c.want(t, "at first", request.CodeShortOfVolume)
 		end.do(c)
 		c.want(t, name, end.want)
 	}
@@ -158,17 +183,15 @@ func twoJumped() *clockwork {
 
 // Its quorum is all three, so it has no spare signer to end the tie.
 func TestTwoClocksOfThreeThatLeapLeaveNoRequestUndecided(t *testing.T) {
-	knownbug.Expect(t, `"undecided" instead of "volume_limit"`)
-	twoJumped().want(t, "within the window", request.CodeVolumeLimit)
+	twoJumped().want(t, "within the window", request.CodeShortOfVolume)
 }
 
 // All five are up. It takes four to admit a request, and three to refuse it.
 func TestThreeClocksThatLeapInThreeOfFiveLeaveNoRequestUndecided(t *testing.T) {
-	knownbug.Expect(t, `"undecided" instead of "volume_limit"`)
 	c := newClockwork(func(c *charter.Charter) { c.Threshold, c.Members = 3, c.Members[:5] })
 	c.pay()
 	c.set(time.Hour, 0, 1, 2)
-	c.want(t, "within the window", request.CodeVolumeLimit)
+	c.want(t, "within the window", request.CodeShortOfVolume)
 }
 
 func TestTheTieAmongThreeClocksEnds(t *testing.T) {
@@ -191,7 +214,7 @@ func TestAClockThatWasMendedBacksNoRefusal(t *testing.T) {
 	c.run(15)
 	c.set(time.Hour, 2)
 	c.run(5)
-	c.want(t, "while two are slow", request.CodeUndecided)
+	c.want(t, "while two are slow", request.CodeShortOfVolume)
 	c.down = nil
 	c.want(t, "with the others back", "")
 }

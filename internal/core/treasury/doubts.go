@@ -172,8 +172,11 @@ func (a *account) doubt(l *look, refusal request.Code, more load) (why *request.
 	switch a.take(l); {
 	case !l.ledger && a.restsOnCoins(refusal, more.amount-more.exempt):
 		why, a.doubts.wanted = errAwaitsLedger, a.agreed.epoch
-	case refusal == request.CodeVolumeLimit && (!l.clocks || a.lacksForNew(more, a.mostRoom()) != refusal):
+	case refusal == request.CodeVolumeLimit && !l.clocks:
 		why = errAwaitsClocks
+	case refusal == request.CodeVolumeLimit && a.lacksForNew(more, a.mostRoom()) != refusal:
+		lasting := a.lacksForNew(more, a.rules.MostRoom(a.agreed.votersBeforeTie())) != refusal
+		why = a.errTie(lasting, a.rules.Behind(a.agreed.clocksOf(a.agreed.voted)))
 	default:
 		return nil
 	}
@@ -182,10 +185,12 @@ func (a *account) doubt(l *look, refusal request.Code, more load) (why *request.
 
 // doubtQuota is [account.doubt] for a request that exceeds its requester's own volume limit.
 func (a *account) doubtQuota(l *look, requester int, w *request.Withdrawal) *request.Error {
-	if a.take(l); l.clocks && a.lacksQuota(requester, w, a.agreed.clocksOf(a.agreed.voted)) {
+	voters := a.agreed.clocksOf(a.agreed.voted)
+	if a.take(l); l.clocks && a.lacksQuota(requester, w, voters) {
 		return nil
 	}
-	return a.leaveUndecided(l, errAwaitsClocks)
+	lasting := l.clocks && !a.lacksQuota(requester, w, a.agreed.votersBeforeTie())
+	return a.leaveUndecided(l, a.errTie(lasting, a.rules.BehindOnQuota(requester, voters)))
 }
 
 // take works out what the treasury knows as of after a batch was first seen.

@@ -147,7 +147,7 @@ func TestLiarsCannotHaveARequestJudgedInThePast(t *testing.T) {
 	w.Settle(1000)
 	for range 5 {
 		w.Withdraw("second", 500_000)
-		if a := afterIdling(w).Answers[0][0]; !undecided(a) {
+		if a := afterIdling(w).Answers[0][0]; !undecided(a) && code(a) != request.CodeShortOfVolume {
 			t.Fatalf("%+v", a)
 		}
 	}

@@ -4,13 +4,14 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/lab/knownbug"
 )
 
 func TestABatchKeepsItsOrderThroughAnOutageOfTheLedger(t *testing.T) {
-	knownbug.Expect(t, "the first was overtaken")
+	knownbug.Expect(t, "the first was overtaken, and got short_of_funds")
 	w := groupUnder(treasury.Version, 1)
 	depositCoins(w, 0, 1, 600_000)
 	ask := func() request.Code {
@@ -23,8 +24,41 @@ func TestABatchKeepsItsOrderThroughAnOutageOfTheLedger(t *testing.T) {
 	w.LedgerDown = false
 	w.Deposit(500_000)
 	ask()
-	if code := ask(); code != "" {
-		t.Errorf("the first was overtaken, and got %s", code)
+	if got := code(answer(w, "first", 1_000_000)); got != "" {
+		t.Errorf("the first was overtaken, and got %s", got)
+	}
+}
+
+func TestARequestIsNotRefusedForWhatOvertookItInAnOutage(t *testing.T) {
+	for name, c := range map[string]struct {
+		limit, deposit bitcoin.Amount
+		want           request.Code
+	}{
+		"funds":           {1e9, 500_000, request.CodeShortOfFunds},
+		"volume":          {1_200_000, 5e6, request.CodeShortOfVolume},
+		"unfunded anyway": {1e9, 300_000, request.CodeInsufficientFunds},
+	} {
+		w := groupUnder(treasury.Version, 1, limitTo(c.limit, time.Second))
+		depositCoins(w, 0, 1, 600_000)
+		w.LedgerDown = true
+		for _, second := range []request.Code{request.CodeUndecided, ""} {
+			w.Withdraw("first", 1_000_000)
+			wantCodes(t, askEach(w, "second", 0), request.CodeUndecided, second)
+		}
+		restart(w)
+		w.LedgerDown = false
+		w.Deposit(c.deposit)
+		if got := code(answer(w, "first", 1_000_000)); got != c.want {
+			t.Errorf("%s: it gets %q", name, got)
+		}
+		if other := answer(w, "another", 1_000_000); other.Status != request.Refused {
+			t.Errorf("%s: another id gets %q", name, code(other))
+		}
+		w.Deposit(1e6)
+		runFor(w, 3*perSecond)
+		if got := code(answer(w, "first", 1_000_000)); (got == "") != (c.want != request.CodeInsufficientFunds) {
+			t.Errorf("%s: after a refill and a window it gets %q", name, got)
+		}
 	}
 }
 

@@ -92,10 +92,13 @@ func (m *model) recorded(w request.Withdrawal, a request.Answer) bool {
 	switch c := code(a); {
 	case m.paused != (c == request.CodePaused):
 		m.t.Fatalf("paused: %v, and %q got %+v", m.paused, w.ID, a)
+	case (c == request.CodeShortOfFunds || c == request.CodeShortOfVolume) && !seen:
+		m.t.Fatalf("%q gets %s at its first look", w.ID, c)
 	case c == request.CodeInsufficientFunds && (!seen || m.after.Position < uint64(head)):
 		m.t.Fatalf("%q came at position %d, and is refused at %d", w.ID, head, m.after.Position)
 	}
-	return code(a) != request.CodePaused && code(a) != request.CodeFeeLimit && !undecided(a)
+	return code(a) != request.CodePaused && code(a) != request.CodeFeeLimit && !undecided(a) &&
+		code(a) != request.CodeShortOfVolume && code(a) != request.CodeShortOfFunds
 }
 
 // spend checks the volume limit, by the true time.

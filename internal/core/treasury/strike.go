@@ -16,8 +16,9 @@ const (
 	partDockets
 	partStruck // and one more for each further line
 
-	partCounted uint16 = 0x200
-	partCharged uint16 = 0x201
+	partCounted   uint16 = 0x200
+	partCharged   uint16 = 0x201
+	partOvertaken uint16 = 0x202
 )
 
 func (l *line) struckKey(number uint64) paged.Key {

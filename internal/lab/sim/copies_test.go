@@ -2,7 +2,6 @@ package sim
 
 import (
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -16,9 +15,6 @@ func TestAGroupThatIsMovedWaitsForAQuorumsWordAndLosesNothing(t *testing.T) {
 	moved := 0
 	for seed := uint64(3005); seed < 3100; seed += 10 {
 		w := seededWorld(seed, nil)
-		if seed == 3045 {
-			w.remedy = w.endTieBetweenClocks
-		}
 		w.playSeed()
 		if moved += w.Reached["fault: most of the group moved"]; w.Err != nil {
 			t.Errorf("seed %d: %v", seed, w.Err)
@@ -26,22 +22,6 @@ func TestAGroupThatIsMovedWaitsForAQuorumsWordAndLosesNothing(t *testing.T) {
 	}
 	if moved == 0 {
 		t.Error("no group was moved")
-	}
-}
-
-// endTieBetweenClocks is the manual's remedy for a known issue: wrong clocks split a bare quorum over the volume's
-// window. It excuses no other delay, and lets the run go on to its audit.
-func (w *world) endTieBetweenClocks() {
-	const sign = "the volume limit seems used up, and the group has yet to check the time"
-	other := func(r *withdrawal) bool {
-		return !r.status.Final() && (r.status != request.Unknown || !strings.Contains(r.leftOpen, sign))
-	}
-	if w.check.clockError == 0 || slices.ContainsFunc(w.clients.requests, other) {
-		w.fail("promise 5: requests are overdue, and not for a tie between clocks\n%s", w.describe())
-	}
-	for _, n := range w.nodes[:w.size] {
-		n.keptDown = false
-		n.start()
 	}
 }
 

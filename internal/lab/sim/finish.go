@@ -72,8 +72,9 @@ func (w *world) settle() {
 	for !paid && w.outwaitVolume() {
 		start, paid = w.now, w.payEverything()
 	}
-	if !paid && w.remedy != nil {
-		w.remedy()
+	if !paid && w.toldToOutwaitWindow() {
+		w.count("client: waited for the window, as told")
+		w.play(w.group.Charter.Policy.VolumeWindow)
 		start, paid = w.now, w.payEverything()
 	}
 	if !paid {
@@ -81,6 +82,15 @@ func (w *world) settle() {
 	}
 	w.Settled = max(w.Settled, w.now-start)
 	w.playUntil(settleLimit, func() bool { return w.vigil == nil })
+}
+
+// toldToOutwaitWindow reports whether every open request is unrecorded, and was last answered with short_of_volume. Right
+// clocks are no reason for that.
+func (w *world) toldToOutwaitWindow() bool {
+	return w.open() > 0 && !slices.ContainsFunc(w.clients.requests, func(r *withdrawal) bool {
+		told := strings.Contains(r.leftOpen, volumeTaken) || w.check.clockError > 0 && strings.Contains(r.leftOpen, clocksTied)
+		return !r.status.Final() && (r.status != request.Unknown || !told)
+	})
 }
 
 // idle leaves the group alone for long enough that its time, fee rates and links are stale. Then any

@@ -7,7 +7,7 @@ import (
 )
 
 // checkHealth runs on a group that is whole and silent. Whatever was lost or late before, each honest
-// signer must be ready, name no peer, and give no stall but for a pause or a want of funds. If the group
+// signer must be ready, name no peer, and give no stall but for a pause, a want of funds or wrong clocks. If the group
 // has closed, it must say that.
 func (w *world) checkHealth() {
 	for _, n := range w.nodesWhere(func(n *node) bool { return n.liar == nil && n.process != nil }) {
@@ -17,7 +17,8 @@ func (w *world) checkHealth() {
 			w.fail("health: %v gives %v, and the group is closed: %v", n, stalls, w.closes())
 		}
 		for _, s := range stalls {
-			if s.Cause != replica.Paused && s.Cause != replica.NoFunds && s.Cause != replica.Closed {
+			tied := s.Cause == replica.Clocks && w.check.clockError > 0
+			if s.Cause != replica.Paused && s.Cause != replica.NoFunds && s.Cause != replica.Closed && !tied {
 				w.fail("health: %v still gives %v\n%s", n, s, w.describe())
 			}
 		}

@@ -67,7 +67,6 @@ type world struct {
 	upgrade    upgrade
 	notarized  map[notarized]bool
 	outbreaks  []*outbreak
-	remedy     func() // if set, what the operators do about requests that are overdue; nil in [Run]
 	lost       [maxNodes]losses
 	rotten     bool // disks may have bad pages
 	stormy     bool // faults may strike, and clients make new requests

@@ -26,7 +26,7 @@ func TestARequestThatTheClocksLeaveUndecidedCostsFewRounds(t *testing.T) {
 	})
 	c.play(3 * time.Second)
 	epochs := c.report(0).Epoch - before
-	if len(answers) != 1 || answers[0].Err == nil || answers[0].Err.Code != request.CodeUndecided || epochs > 40 {
+	if len(answers) != 1 || answers[0].Err == nil || answers[0].Err.Code != request.CodeShortOfVolume || epochs > 40 {
 		t.Errorf("after %d epochs the answer is %+v (%v)", epochs, answers, c.Err)
 	}
 }

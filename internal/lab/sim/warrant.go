@@ -34,6 +34,13 @@ func (p *process) checkLeftOpen(b *request.Batch, items []*version, answers []re
 	}
 }
 
+// Signs in the reasons for leaving a request open.
+const (
+	fundsTaken  = "its batch took the funds"
+	volumeTaken = "its batch took the volume"
+	clocksTied  = "clocks disagree"
+)
+
 func warrants(rules *treasury.Rules, b *request.Batch, why *request.Error) bool {
 	if rules == nil {
 		return why.Code == request.CodeUnknownTreasury
@@ -48,6 +55,10 @@ func warrants(rules *treasury.Rules, b *request.Batch, why *request.Error) bool 
 		return listed && rules.Closed
 	case request.CodeFeeLimit:
 		return listed
+	case request.CodeShortOfFunds:
+		return listed && strings.Contains(why.Message, fundsTaken)
+	case request.CodeShortOfVolume:
+		return listed && rules.Policy.VolumeWindow > 0
 	case request.CodeUndecided:
 		return listed && (!forVolume(why) || rules.Policy.VolumeLimit > 0)
 	}

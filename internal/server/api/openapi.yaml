@@ -910,7 +910,7 @@ components:
           type: string
           description: Later versions may add codes. Go by `final` for one that you don't know.
           enum: [
-            overloaded, no_quorum, recovering, halted, timeout, unavailable, paused, closed, undecided, fee_limit, short_of_funds, key_not_listed, unknown_treasury, unknown_request, ambiguous,
+            overloaded, no_quorum, recovering, halted, timeout, unavailable, paused, closed, undecided, fee_limit, short_of_funds, short_of_volume, key_not_listed, unknown_treasury, unknown_request, ambiguous,
             malformed, too_large, invalid_id, invalid_address, invalid_amount, invalid_approval,
             bad_signature, bad_credential, unknown_requester, forbidden, not_found, cursor_expired, cursor_ahead, conflict, too_late,
             insufficient_funds, amount_limit, amount_too_small, volume_limit, address_denied, cancelled, expired,

@@ -150,6 +150,26 @@ func (b *Book) doubtful(v *volume, voters Clocks) (room bitcoin.Amount) {
 	return room
 }
 
+// Behind returns the voters by whose clocks the oldest amount has not left the volume's window.
+func (b *Book) Behind(voters Clocks) []int { return b.behind(&b.volume, voters) }
+
+// BehindOnQuota is [Book.Behind] for a requester's own limit.
+func (b *Book) BehindOnQuota(requester int, voters Clocks) []int {
+	if i := b.findQuota(requester); i >= 0 {
+		return b.behind(&b.quotas[i].volume, voters)
+	}
+	return nil
+}
+
+func (b *Book) behind(v *volume, voters Clocks) (members []int) {
+	for member, clock := range voters {
+		if len(v.slices) > 0 && clock != Unread && !passed(v.slices[0].began(member), clock, b.window()) {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
 // saveClocks stores nothing while all clocks are steady.
 func (b *Book) saveClocks() {
 	v := &b.volume

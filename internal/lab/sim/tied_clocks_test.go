@@ -1,0 +1,42 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/core/replica"
+	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
+)
+
+func TestTiedClocksAreNamedInTheAnswerAndInHealth(t *testing.T) {
+	t.Parallel()
+	c := newCalm(t, 1, 100, func(c *charter.Charter) { c.Policy.VolumeLimit, c.Policy.VolumeWindow = 100_000, 2*time.Minute })
+	c.keepDown(5, 6)
+	c.sendAmounts(60_000)
+	c.play(5 * time.Second)
+	for _, n := range c.nodes[:3] {
+		n.setClock(time.Hour)
+		c.play(5 * time.Second)
+	}
+	v, n := c.newRequest(), c.nodes[4]
+	v.amount = 60_000
+	send := func() []replica.Stall {
+		c.submit([]*version{v}, slices.Values([]int{n.index}))
+		c.play(time.Second)
+		return n.process.replica.Stalls(n.clock())
+	}
+	stalls, m := send(), c.group.Charter.Members
+	require.Len(t, stalls, 1)
+	require.Equal(t, replica.Clocks, stalls[0].Cause)
+	require.Contains(t, stalls[0].Reason, "and not for "+m[3].Name+", "+m[4].Name)
+	require.Contains(t, v.leftOpen, stalls[0].Reason)
+
+	c.play(2 * time.Minute)
+	require.Empty(t, send())
+	require.NotContains(t, []request.Status{request.Unknown, request.Refused}, v.status)
+	require.NoError(t, c.Err)
+}
