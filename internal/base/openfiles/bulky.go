@@ -22,10 +22,10 @@ func (r Room) longHead() int64 {
 	return longHead
 }
 
-// strangerRoom returns how many strangers fit beside the bulky ones and the known.
+// strangerRoom returns how many strangers fit beside the bulky ones, the reserved and the known.
 func (l *Listener) strangerRoom() int {
 	lent := max(0, min(l.room.Lent, l.room.Known-l.idle.size-l.busy.size))
-	return max(1, l.room.Strangers+lent-l.bulky.size)
+	return max(1, l.room.Strangers+lent-l.bulky.size-l.reserved.size)
 }
 
 func (c *conn) Read(p []byte) (int, error) {
@@ -33,7 +33,7 @@ func (c *conn) Read(p []byte) (int, error) {
 	if head := c.head.Add(int64(n)); head > c.longHead && head-int64(n) <= c.longHead {
 		l := c.listener
 		l.mu.Lock()
-		if c.crowd == &l.strangers {
+		if c.crowd == &l.strangers || c.crowd == &l.reserved {
 			c.leave()
 			l.bulky.add(c)
 		}

@@ -27,6 +27,8 @@ type Listener struct {
 	mu                           sync.Mutex // guards the rest, and each connection's place
 	room                         Room
 	strangers, bulky, idle, busy crowd
+	reserved                     crowd // strangers from the hosts, whom no newcomer displaces
+	hosts                        *Hosts
 	familiar                     map[netip.Addr]bool // calls from these have proved a key
 	warnedAt                     time.Time
 }
@@ -58,8 +60,7 @@ func (l *Listener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
-		from := accepted.RemoteAddr().(*net.TCPAddr)
-		c := &conn{TCPConn: sched.NewTCPConn(accepted.(*net.TCPConn)), listener: l, source: sourceOf(from), address: from.AddrPort().Addr()}
+		c := l.newConn(accepted)
 		kept, decided := l.admit(c)
 		for ; !decided; kept, decided = l.admit(c) {
 			time.Sleep(time.Millisecond)
@@ -70,10 +71,20 @@ func (l *Listener) Accept() (net.Conn, error) {
 	}
 }
 
+func (l *Listener) newConn(accepted net.Conn) *conn {
+	from := accepted.RemoteAddr().(*net.TCPAddr)
+	return &conn{TCPConn: sched.NewTCPConn(accepted.(*net.TCPConn)), listener: l, source: sourceOf(from), address: from.AddrPort().Addr()}
+}
+
 // admit keeps a newcomer or closes it, unless it must wait.
 func (l *Listener) admit(c *conn) (kept, decided bool) {
 	l.mu.Lock()
 	c.accepted, c.familiar, c.longHead = time.Now(), l.familiar[c.address], l.room.longHead()
+	if l.reserves(c) {
+		l.reserved.add(c)
+		l.trimAndUnlock()
+		return true, true
+	}
 	var dropped []*conn
 	if l.strangers.size >= l.strangerRoom() {
 		victim := l.wayFor(c)
@@ -110,7 +121,7 @@ func (l *Listener) trimAndUnlock(dropped ...*conn) {
 	if warn {
 		l.warnedAt = time.Now()
 	}
-	strangers, known := l.strangers.size+l.bulky.size, l.idle.size+l.busy.size
+	strangers, known := l.strangers.size+l.reserved.size+l.bulky.size, l.idle.size+l.busy.size
 	l.mu.Unlock()
 
 	for _, c := range dropped {

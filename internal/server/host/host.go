@@ -102,6 +102,7 @@ func run(ctx context.Context, configFile, data string, sink *logsink.Sink, found
 		h.web.close()
 		return fmt.Errorf("peer.listen: %w", err)
 	}
+	h.web.api.Reserve(h.network.Hosts())
 	h.room = room.Watch(c.Data, c.MinFreeBytes, h.log) // before any folder opens
 	defer h.room.Close()
 	if c.Backup.Folder != "" {

@@ -73,6 +73,7 @@ func (l *link) start() {
 		links[0].close(errors.New("it opened too many links"))
 	}
 	n.links[l.pair] = append(n.links[l.pair], l)
+	n.hosts.Add(l.socket)
 	for _, r := range n.routes[l.pair] {
 		l.offer(r)
 	}
@@ -107,6 +108,7 @@ func (l *link) close(reason error) {
 	// Not the TLS connection, whose farewell could block; and not here, since it waits for the reader.
 	n.running.Go(func() { _ = l.socket.Close() })
 	unlist(n.links, l.pair, l)
+	n.hosts.Remove(l.socket)
 	for _, o := range l.offers {
 		if o.route != nil {
 			o.route.choose()

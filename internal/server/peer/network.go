@@ -64,6 +64,7 @@ type Network struct {
 	stop     context.CancelFunc
 	running  sync.WaitGroup
 	pulse    pulse
+	hosts    openfiles.Hosts
 
 	mu         sync.Mutex
 	now        int    // in ticks
@@ -105,6 +106,9 @@ func listen(addr string, log *slog.Logger, version uint32) (*Network, error) {
 
 // Addr returns the address of the port.
 func (n *Network) Addr() string { return n.listener.Addr().String() }
+
+// Hosts follows the addresses at the ends of the links.
+func (n *Network) Hosts() *openfiles.Hosts { return &n.hosts }
 
 // Close ends all links, and returns once no handler is being called.
 func (n *Network) Close() error {
