@@ -1,6 +1,9 @@
 package sched
 
-import "time"
+import (
+	"sync/atomic"
+	"time"
+)
 
 // quickSync is the longest sync that is cheaper to sit through than to change threads for.
 const quickSync = 300 * time.Microsecond
@@ -15,7 +18,13 @@ type File interface {
 //
 // A goroutine in a system call keeps its P until the monitor thread notices, and with one P nothing else
 // runs meanwhile. So unless the last sync was quick, the next gives the P away first.
-type Syncer struct{ quick bool }
+type Syncer struct {
+	quick bool
+	spent int64 // read and changed atomically
+}
+
+// Spent returns how long the disk has taken so far, without the waits for a P. Any goroutine may call it.
+func (s *Syncer) Spent() time.Duration { return time.Duration(atomic.LoadInt64(&s.spent)) }
 
 // SyncData does what f.SyncData does.
 func (s *Syncer) SyncData(f File) error {
@@ -25,6 +34,7 @@ func (s *Syncer) SyncData(f File) error {
 	}
 	took, err := sync(f)
 	s.quick = took < quickSync
+	atomic.AddInt64(&s.spent, int64(took))
 	return err
 }
 

@@ -24,10 +24,10 @@ func TestASyncReportsItsErrorEitherWay(t *testing.T) {
 	}
 	defer func() { _, _, _ = file.Close(), r.Close(), pipe.Close() }()
 	for _, quick := range []bool{false, true} {
-		if err := (&Syncer{quick}).SyncData(osFile{file}); err != nil {
+		if err := (&Syncer{quick: quick}).SyncData(osFile{file}); err != nil {
 			t.Errorf("quick %v: %v", quick, err)
 		}
-		if err := (&Syncer{quick}).SyncData(osFile{pipe}); !errors.Is(err, syscall.EINVAL) {
+		if err := (&Syncer{quick: quick}).SyncData(osFile{pipe}); !errors.Is(err, syscall.EINVAL) {
 			t.Errorf("quick %v: got %v for a pipe", quick, err)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime"
 	"strings"
+	"time"
 
 	"quorate/internal/base/invariant"
 	"quorate/internal/base/store"
@@ -40,6 +41,14 @@ type disk struct {
 	options store.Options
 	filters *ids.Cache
 	lifted  string // see liftHalt
+}
+
+// timeSync returns the disk's own time for the logs while a sync ran, which is never 0. On a full core the
+// sync takes many times that, since it waits for the processor after each step.
+func (d *disk) timeSync(run func() error) (time.Duration, error) {
+	before := d.folder.LogSyncTime()
+	err := run()
+	return max(d.folder.LogSyncTime()-before, 1), err
 }
 
 // storeOptions depend on the folder's era, which says whose blocks are genuine. They are tentative before the cut.

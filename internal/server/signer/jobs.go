@@ -47,9 +47,8 @@ func (l *loop) startJobs(out replica.Effects) {
 	}
 	for _, sync := range out.Sync {
 		l.work.Go(func() {
-			began := time.Now()
-			err := sync.Run()
-			sync.Took = time.Since(began)
+			var err error
+			sync.Took, err = l.timeSync(sync.Run)
 			l.postBack(func(now time.Time) {
 				l.replica.Synced(now, sync, err)
 				l.sendOwnBlock(now)
