@@ -76,6 +76,7 @@ func (b ballot) believed(n counts) (best word, ok bool) {
 	}
 	if ok {
 		b.vouchForWording(&best, weakQuorum)
+		best.undated = b.count(func(w *word) bool { return w.undated }) > 0
 		best.figures, ok = b.vouchedFigures(&best, n)
 	}
 	return best, ok

@@ -56,6 +56,7 @@ func (c *Client) RulesHistory(ctx context.Context, after uint64, limit int) (Rul
 
 // Itemize gives results their fees and times, by a look-up of those that lack any. [Client.Withdraw] and [Client.Send]
 // take a receipt from one signer, which doesn't cover those, so they leave them out. Other calls include them.
+// A result that still lacks one, though the group will have it, is marked Undated.
 func (c *Client) Itemize(ctx context.Context, results []Result) error {
 	type owner struct {
 		treasury  uint32
@@ -64,7 +65,7 @@ func (c *Client) Itemize(ctx context.Context, results []Result) error {
 	lacking := map[owner][]*Result{} // the zero owner is the client itself, whose ids share look-ups across treasuries
 	for i := range results {
 		r, of := &results[i], owner{}
-		if r.Number == 0 || !lacksFigures(r) {
+		if r.Undated = r.LacksFigures(); !r.Undated {
 			continue
 		}
 		if c.whose == "" && c.identity.in(r.Treasury) == "" && lacking[owner{r.Treasury, r.Requester}] == nil {
@@ -88,10 +89,6 @@ func (c *Client) Itemize(ctx context.Context, results []Result) error {
 	return failed
 }
 
-func lacksFigures(r *Result) bool {
-	return r.ReceivedAt.IsZero() || r.TxID != "" && r.Fee == 0 || r.Status == Confirmed && r.ConfirmedAt.IsZero()
-}
-
 func (c *Client) itemize(ctx context.Context, lacking []*Result) error {
 	var undated error
 	for part := range slices.Chunk(lacking, maxBatch) {
@@ -109,7 +106,7 @@ func (c *Client) itemize(ctx context.Context, lacking []*Result) error {
 			}
 			// A request from before the books has no figure at all.
 			if r.Status == Confirmed && r.ConfirmedAt.IsZero() && r.Fee != 0 && !r.ReceivedAt.IsZero() {
-				undated = request.Errorf(CodeUnavailable, "", "the group has yet to agree on when %q was confirmed", r.ID)
+				r.Undated, undated = true, request.Errorf(CodeUnavailable, "", "the group has yet to agree on when %q was confirmed", r.ID)
 			}
 		}
 	}
@@ -164,9 +161,11 @@ func (f figures) at(status Status) figures {
 	return f
 }
 
-func (f figures) fill(r *Result) {
-	f = f.at(r.Status)
+// fill gives a result the word's figures.
+func (w *word) fill(r *Result) {
+	f := w.at(r.Status)
 	r.Fee, r.ReceivedAt, r.ConfirmedAt = f.fee, f.received.UTC(), f.confirmed.UTC()
+	r.Undated = w.undated && r.LacksFigures()
 }
 
 // vouchedFigures returns each figure that enough signers gave for a believed word. It reports false unless as many

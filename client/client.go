@@ -60,6 +60,9 @@ type Config struct {
 	// MaxPending bounds a treasury's withdrawals that haven't had their last answer. All treasuries
 	// together may have twice as many. Zero means DefaultMaxPending.
 	MaxPending int
+	// MaxReads bounds the reads in progress at each signer, for a process with few open files. Each takes a connection, and
+	// further ones wait. Streams and waits for a status don't count. Zero means 512, which is the most.
+	MaxReads int
 }
 
 // Load reads one treasury's charter and URLs from a directory file. The treasury is a group's name or
@@ -156,7 +159,7 @@ func New(cfg Config) (*Client, error) {
 	}
 	c.router, c.milestones.verifier = newRouter(c.charter, c.probe), c.checker.verifier
 	for i, member := range cfg.Charter.Members {
-		e, err := newEndpoint(i, cfg.URLs[i], member, cfg.RootCAs, credentials, c.router)
+		e, err := newEndpoint(i, cfg, member, credentials, c.router)
 		if err != nil {
 			return nil, err
 		}
@@ -194,6 +197,8 @@ func (cfg Config) check() error {
 		return errors.New("client: Config.Key is not an Ed25519 private key")
 	case cfg.MaxPending < 0:
 		return errors.New("client: Config.MaxPending is negative")
+	case cfg.MaxReads < 0:
+		return errors.New("client: Config.MaxReads is negative")
 	}
 	return nil
 }

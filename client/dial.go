@@ -16,12 +16,12 @@ import (
 type dialer = func(ctx context.Context, network, address string) (net.Conn, error)
 
 // newTransport accepts the signer's identity key, or else a certificate for host from roots.
-func newTransport(dial dialer, identity ed25519.PublicKey, roots *x509.CertPool, host string) *http.Transport {
+func newTransport(dial dialer, identity ed25519.PublicKey, roots *x509.CertPool, host string, idle int) *http.Transport {
 	t := &http.Transport{
 		DialContext:         dial,
 		TLSClientConfig:     tlsid.Client(identity),
 		TLSHandshakeTimeout: dialTimeout,
-		MaxIdleConnsPerHost: maxCalls,
+		MaxIdleConnsPerHost: idle,
 		IdleConnTimeout:     time.Minute,
 		DisableCompression:  true,
 		WriteBufferSize:     16 << 10, // a record of TLS, which holds the usual batch

@@ -2,9 +2,9 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
-	"crypto/x509"
 	"errors"
 	"fmt"
 	"io"
@@ -44,6 +44,7 @@ type endpoint struct {
 	// HTTP/1.1 with a connection for each call in progress: it costs a signer less than HTTP/2,
 	// and one lost packet holds up one call.
 	transport transport
+	reads     chan struct{} // see [Config.MaxReads]
 }
 
 type transport interface {
@@ -51,7 +52,8 @@ type transport interface {
 	CloseIdleConnections()
 }
 
-func newEndpoint(signer int, rawURL string, member charter.Member, roots *x509.CertPool, cred credentials, r *router) (*endpoint, error) {
+func newEndpoint(signer int, cfg Config, member charter.Member, cred credentials, r *router) (*endpoint, error) {
+	rawURL, reads := cfg.URLs[signer], min(cmp.Or(cfg.MaxReads, maxCalls), maxCalls)
 	u, err := url.Parse(rawURL)
 	if err != nil || u.Host == "" || u.Scheme != "https" && u.Scheme != "http" {
 		return nil, fmt.Errorf("client: signer %s: %q is not an http or https URL", member.Name, rawURL)
@@ -65,7 +67,8 @@ func newEndpoint(signer int, rawURL string, member charter.Member, roots *x509.C
 		root:        strings.TrimSuffix(rawURL, "/"),
 		suspects:    r.suspects,
 		credentials: cred,
-		transport:   newTransport(timedDial(signer, r), member.Identity, roots, u.Hostname()),
+		transport:   newTransport(timedDial(signer, r), member.Identity, cfg.RootCAs, u.Hostname(), reads),
+		reads:       make(chan struct{}, reads),
 	}, nil
 }
 
@@ -191,6 +194,14 @@ func fetch[T any](ctx context.Context, e *endpoint, m message) (T, error) {
 }
 
 func fetchInto(ctx context.Context, e *endpoint, m message, answer any) error {
+	if m.header == nil && !m.query.Has("wait") {
+		select {
+		case e.reads <- struct{}{}:
+			defer func() { <-e.reads }()
+		case <-ctx.Done():
+			return broken(ctx.Err())
+		}
+	}
 	body, err := e.open(ctx, m)
 	if err != nil {
 		return err

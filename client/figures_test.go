@@ -1,6 +1,32 @@
 package client
 
-import "testing"
+import (
+	"context"
+	"regexp"
+	"testing"
+)
+
+func TestAResultThatLacksATimeSaysSo(t *testing.T) {
+	confirmedAt := regexp.MustCompile(`"confirmed_at":"[^"]*"`)
+	stopped := func(_ string, rank int, line []byte) []byte {
+		if rank == 0 { // a liar
+			return confirmedAt.ReplaceAll(line, []byte(`"undated":false`))
+		}
+		return confirmedAt.ReplaceAll(line, []byte(`"undated":true`))
+	}
+	calmly(t, stopped, func(w *world) {
+		c := w.connect(Config{Key: w.group.Secrets.Requester})
+		results, err := c.Status(w.Context(), "paid", "no", "never")
+		if w.must(err); !results[0].Undated || results[1].Undated || results[2].Undated {
+			w.Errorf("statuses: %+v", results)
+		}
+		ended, cancel := context.WithCancel(w.Context())
+		cancel()
+		if results[0].Undated = false; c.Itemize(ended, results) == nil || !results[0].Undated || results[1].Undated {
+			w.Errorf("after a look-up that failed: %+v", results)
+		}
+	})
+}
 
 func TestSignersThatTrailDoNotHelpALiarBlankATime(t *testing.T) {
 	dated := word{content: content{id: "a", number: 1}, status: Confirmed, txid: "t", figures: figures{300, 10, 20}}

@@ -130,9 +130,9 @@ func (w *world) expect(got, want Result) {
 	if got.Status == Committed && strings.HasPrefix(got.Waiting, "its transaction is being signed") {
 		got.Waiting = ""
 	}
-	figuresOf(&want).fill(&want)        // those of its status
-	if figuresOf(&got) == (figures{}) { // it rests on a receipt
-		figures{}.fill(&want)
+	(&word{figures: figuresOf(&want)}).fill(&want) // those of its status
+	if figuresOf(&got) == (figures{}) {            // it rests on a receipt
+		new(word).fill(&want)
 	}
 	if got.Receipt, got.Retry = "", false; !reflect.DeepEqual(got, want) {
 		w.Errorf("got %+v %+v, want %+v %+v", got, got.Error, want, want.Error)

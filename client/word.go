@@ -25,6 +25,7 @@ type word struct {
 	objection *Error // only with Unknown: why a submitted item was not recorded, or that an id is ambiguous
 
 	waiting string
+	undated bool // it lacks figures for now. One signer's word will do, since it only has the caller ask again
 	retry   bool // a hint, which no number of signers could bear out: the client's own tries make it true
 
 	proved  bool   // a receipt bears it out, under the client's own name
@@ -46,7 +47,7 @@ func wordOf(r *Result) word {
 	case r.Status >= Committed:
 		w.txid, w.vout = r.TxID, r.Vout
 	}
-	w.figures = figuresOf(r)
+	w.figures, w.undated = figuresOf(r), r.Undated
 	if !r.Status.Final() {
 		w.waiting = r.Waiting
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/client"
+	"quorate/internal/base/openfiles"
 	"quorate/internal/chain"
 	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
@@ -159,7 +160,7 @@ func (f *clientFlags) connect(keyFiles []string) (session, error) {
 	if err != nil {
 		return session{}, err
 	}
-	config.KeepReceipts = f.receipts
+	config.KeepReceipts, config.MaxReads = f.receipts, openfiles.ReadsPerSigner(openfiles.Limit(), config.Charter.Size())
 	if f.key == "" {
 		found := slices.IndexFunc(keyFiles, func(name string) bool { return exists(filepath.Join(f.dir, name)) })
 		if found < 0 {

@@ -117,5 +117,8 @@ func describeFigures(r client.Result) (text string) {
 			text += ", " + []string{"fee ", "recorded ", "settled "}[i] + cell
 		}
 	}
+	if r.Undated {
+		text += ", ask again for its times"
+	}
 	return text
 }

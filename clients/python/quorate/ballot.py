@@ -59,6 +59,8 @@ def itemized_result(said: Collection[Result], vouchers: int, panel: int) -> Resu
     for a `panel` of signers, and for enough that lack the rest, or one liar could blank a fee."""
     if not (truth := believed_result(said, vouchers)):
         return None
+    if any(r.undated for r in said):  # one will do, since it only has the caller ask again
+        truth = replace(truth, undated=True)
     told = [r.figures for r in said if r.status == truth.status]
     for figures in told:
         if told.count(figures) >= vouchers:

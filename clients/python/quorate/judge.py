@@ -82,10 +82,12 @@ class Judge:
         """Is `look_up` for callers, who might take an ambiguous id for one that was never sent."""
         results = await self.look_up(refs)
         if any(r.status for r in results):
-            with suppress(TimeoutError, Rejected):
+            try:
                 async with asyncio.timeout(_FIGURES_WAIT):
-                    pairs = zip(results, await self._itemize(refs), strict=True)
-                results = [_with_figures(r, now) for r, now in pairs]
+                    later = await self._itemize(refs)
+            except (TimeoutError, Rejected):
+                later = [replace(r, undated=True) for r in results]
+            results = [_with_figures(r, now) for r, now in zip(results, later, strict=True)]
         return settled(results)
 
     async def _itemize(self, refs: Sequence[Ref]) -> list[Result]:
@@ -265,7 +267,9 @@ def _with_figures(r: Result, later: Result) -> Result:
     """Takes those that r's status gives a meaning to."""
     confirmed_at = later.confirmed_at if r.status == Status.CONFIRMED else None
     fee, received_at = later.fee if r.txid else 0, later.received_at if r.status else None
-    return replace(r, fee=fee, received_at=received_at, confirmed_at=confirmed_at)
+    lacks = not received_at or (r.status == Status.CONFIRMED and not confirmed_at)
+    undated = later.undated and bool(r.status) and lacks
+    return replace(r, fee=fee, received_at=received_at, confirmed_at=confirmed_at, undated=undated)
 
 
 def _only_name(v: Any) -> tuple[str, ...]:

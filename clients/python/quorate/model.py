@@ -184,6 +184,8 @@ class Result:
     fee: int = dataclasses.field(default=0, compare=False)
     received_at: datetime | None = dataclasses.field(default=None, compare=False)
     confirmed_at: datetime | None = dataclasses.field(default=None, compare=False)
+    #: Whether `status` lacks figures that asking again will give.
+    undated: bool = dataclasses.field(default=False, compare=False)
 
     @property
     def figures(self) -> dict[str, Any]:
@@ -228,6 +230,7 @@ class Result:
             take(v, "fee", int, 0),
             take_time(v, "received_at"),
             take_time(v, "confirmed_at"),
+            take(v, "undated", bool, False),
         )
 
     @classmethod
@@ -260,6 +263,7 @@ class Result:
             confirmed_at=take_time(v, "confirmed_at")
             if itemized and status == Status.CONFIRMED
             else None,
+            undated=itemized and take(v, "undated", bool, False),
         )
 
     def to_json(self) -> dict[str, Any]:

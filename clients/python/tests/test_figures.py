@@ -17,3 +17,9 @@ class FiguresTest(unittest.TestCase):
         trailing = replace(blanked, status=Status.SUBMITTED)
         self.assertIsNone(itemized_result([blanked, dated, dated, trailing, trailing], 3, 5))
         self.assertEqual(itemized_result([blanked, dated, dated, dated, trailing], 3, 5), dated)
+
+    def test_a_liar_cannot_hide_that_a_time_is_to_come(self) -> None:
+        silent = Result("a", Status.CONFIRMED, txid="t", fee=300, received_at=NOW)
+        undated = replace(silent, undated=True)
+        believed = itemized_result([silent, undated, undated], 3, 5)
+        self.assertTrue(believed and Result.from_json(believed.to_json()).undated)

@@ -21,8 +21,11 @@ type bill struct {
 	filled  chan []client.Result
 }
 
-// itemize returns the results as they are if time runs out. An error would hide them, and they are true without figures.
+// itemize returns the results marked as undated if time runs out. An error would hide them, and they are true without figures.
 func (s *server) itemize(ctx context.Context, results []client.Result) []client.Result {
+	for i := range results {
+		results[i].Undated = results[i].LacksFigures()
+	}
 	b := bill{results, make(chan []client.Result, 1)}
 	for queue := s.bills; ; queue = nil {
 		select {

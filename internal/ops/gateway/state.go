@@ -1,16 +1,15 @@
 package gateway
 
 import (
+	"bytes"
 	"crypto/rand"
 	"encoding/base64"
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 	"syscall"
 
@@ -20,6 +19,7 @@ import (
 	"quorate/client"
 	"quorate/internal/base/durable"
 	"quorate/internal/base/infile"
+	"quorate/internal/base/invariant"
 	"quorate/internal/core/request"
 )
 
@@ -142,13 +142,21 @@ func (s *State) Cursor(c *client.Client, first uint64) (*Cursor, error) {
 	return stored, nil
 }
 
+// text is the same for equal cursors.
+func (c *Cursor) text() []byte {
+	text, err := json.Marshal(c, json.Deterministic(true))
+	invariant.Assert(err == nil, "a cursor has only numbers and names")
+	return append(text, '\n')
+}
+
 func (c *Cursor) store(p progress) error {
-	if p.At == c.At && p.Key == c.Key && slices.Equal(p.Followed, c.Followed) && maps.Equal(p.Behind, c.Behind) && maps.Equal(p.Names, c.Names) {
-		return nil
-	}
 	next := *c
 	next.progress = p
-	if err := replace(c.path, line(next)); err != nil {
+	text := next.text()
+	if bytes.Equal(text, c.text()) {
+		return nil
+	}
+	if err := replace(c.path, text); err != nil {
 		return fmt.Errorf("storing the webhooks' cursor: %w", err)
 	}
 	*c = next

@@ -76,3 +76,15 @@ func TestReadsWaitForTimesThatTakeSeveralViews(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAnswerThatLacksATimeSaysSo(t *testing.T) {
+	h := undated(t)
+	h.served = unordered{h.Group}
+	if r := ok[wire.Results](h, h.read(shop, "status?id=a&id=b", "")).Results; !r[0].Undated || r[1].Undated {
+		t.Errorf("while the order stands still: %+v", r)
+	}
+	h.Deposit(0, 0)
+	if r := ok[wire.Results](h, h.read(shop, "status?id=a", "")).Results[0]; r.Undated || r.LacksFigures() {
+		t.Errorf("afterwards: %+v", r)
+	}
+}

@@ -21,7 +21,7 @@ func (c *call) results(answers []request.Answer, receipts bool) error {
 	for i := range answers {
 		answers[i].Waiting = c.discreet(answers[i].Waiting)
 	}
-	out := appendResults(append(*room, '{'), c.charter.Network, answers)
+	out := appendResults(append(*room, '{'), c.charter.Network, answers, !receipts)
 	if receipts {
 		c.prove(answers)
 		out = c.appendReceipts(out, answers)
@@ -39,7 +39,7 @@ func label(a *request.Answer, treasury uint32, id string) {
 
 // openResults returns an object with the field "results", and leaves it open.
 func (c *call) openResults(answers []request.Answer) []byte {
-	return appendResults(append(make([]byte, 0, (len(answers)+1)*resultSize), '{'), c.charter.Network, answers)
+	return appendResults(append(make([]byte, 0, (len(answers)+1)*resultSize), '{'), c.charter.Network, answers, false)
 }
 
 func appendAnswers(dst []request.Answer, records []request.Record) []request.Answer {
@@ -50,16 +50,24 @@ func appendAnswers(dst []request.Answer, records []request.Record) []request.Ans
 	return dst
 }
 
-// appendResults appends the field "results".
-func appendResults(out []byte, n bitcoin.Network, answers []request.Answer) []byte {
+// appendResults appends the field "results". If the caller expects times, it marks those that lack one for now.
+func appendResults(out []byte, n bitcoin.Network, answers []request.Answer, dated bool) []byte {
 	out = append(out, `"results":[`...)
 	for i := range answers {
 		if i > 0 {
 			out = append(out, ',')
 		}
 		out = appendResult(out, n, &answers[i])
+		if dated && lacksTime(&answers[i].Record) {
+			out = append(out[:len(out)-1], `,"undated":true}`...)
+		}
 	}
 	return append(out, ']')
+}
+
+func lacksTime(r *request.Record) bool {
+	lacks := r.ReceivedAt == 0 || r.Status == request.Confirmed && r.ConfirmedAt == 0
+	return lacks && r.Status != request.Unknown && !r.Itemized
 }
 
 // appendResult appends a [wire.Result]. It is written out by hand because it runs twice for

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/base/sheet"
+	"quorate/internal/core/request"
 )
 
 // StatementColumns head a statement as CSV.
@@ -54,6 +55,12 @@ func (c *StatementCSV) balance(kind string, at time.Time, balance int64) {
 
 // FigureColumns name a result's [Result.FigureCells].
 var FigureColumns = []string{"fee", "received_at", "confirmed_at"}
+
+// LacksFigures reports whether a recorded request lacks a fee or a time that goes with its status.
+func (r *Result) LacksFigures() bool {
+	undated := r.ReceivedAt.IsZero() || r.Status == request.Confirmed && r.ConfirmedAt.IsZero()
+	return r.Number != 0 && (undated || r.TxID != "" && r.Fee == 0)
+}
 
 // FigureCells returns the fee and the times for an export, each empty if it is not known.
 func (r *Result) FigureCells() []string {

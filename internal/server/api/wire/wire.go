@@ -41,6 +41,7 @@ type Result struct {
 	Fee         int64          `json:"fee,omitzero"`    // its share of its transaction's; no receipt covers this or the times
 	ReceivedAt  time.Time      `json:"received_at,omitzero"`
 	ConfirmedAt time.Time      `json:"confirmed_at,omitzero"`
+	Undated     bool           `json:"undated,omitzero"`  // it lacks figures that asking again will give
 	Waiting     string         `json:"waiting,omitempty"` // why it hasn't moved on, for people
 	Retry       bool           `json:"retry,omitzero"`    // the signer knew the id, perhaps from the client's own try at another
 	// Error is why the request was refused or the item invalid. With a conflict, the other fields
