@@ -13,6 +13,13 @@ type Mark struct {
 	Born  uint64 // in nanoseconds; zero if the file system keeps no such time
 	// Generation then stands in for it, if there is one. An inode's number alone is soon given to another file.
 	Generation uint64
+	// Renumbered says that Born alone counts. Overlayfs may number its folders anew at each mount.
+	Renumbered bool
+}
+
+// Is reports whether an earlier mark was of the same file.
+func (m Mark) Is(was Mark) bool {
+	return (m.Inode == was.Inode || m.Renumbered) && m.Born == was.Born && m.Generation == was.Generation
 }
 
 // Of returns the mark of the file or folder at a path.
@@ -24,6 +31,8 @@ func Of(path string) (Mark, error) {
 	m := Mark{Inode: info.Sys().(*syscall.Stat_t).Ino}
 	if m.Born, _, err = statx(path); err == nil && m.Born == 0 {
 		m.Generation, err = generation(path)
+	} else if err == nil && info.IsDir() {
+		m.Renumbered, err = isOverlay(path)
 	}
 	return m, err
 }

@@ -45,9 +45,16 @@ func generation(path string) (uint64, error) {
 // NumbersLast reports whether the file system at a path keeps its inode numbers from one mount to the next.
 // One in user space, such as sshfs, may give them out in the order of look-ups.
 func NumbersLast(path string) (bool, error) {
+	fuse, err := isOfType(path, unix.FUSE_SUPER_MAGIC)
+	return !fuse, err
+}
+
+func isOverlay(path string) (bool, error) { return isOfType(path, unix.OVERLAYFS_SUPER_MAGIC) }
+
+func isOfType(path string, magic uint32) (bool, error) {
 	var s unix.Statfs_t
 	if err := unix.Statfs(path, &s); err != nil {
 		return false, &fs.PathError{Op: "statfs", Path: path, Err: err}
 	}
-	return s.Type != unix.FUSE_SUPER_MAGIC, nil
+	return uint32(s.Type) == magic, nil
 }

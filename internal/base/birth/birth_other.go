@@ -9,3 +9,5 @@ func generation(string) (uint64, error) { return 0, nil }
 
 // NumbersLast takes every file system here to keep its inode numbers from one mount to the next.
 func NumbersLast(string) (bool, error) { return true, nil }
+
+func isOverlay(string) (bool, error) { return false, nil }

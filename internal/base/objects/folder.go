@@ -91,6 +91,9 @@ func identify(dir string, numbersLast bool) (Identity, error) {
 		return Identity{Name: dir}, nil
 	}
 	mark, err := birth.Of(dir)
+	if mark.Renumbered {
+		return Identity{"overlay", mark.Born}, err
+	}
 	return Identity{fmt.Sprint("inode ", mark.Inode), mark.Born}, err
 }
 

@@ -27,7 +27,7 @@ func stampOf(m birth.Mark) []byte {
 func isAnothers(stored []byte, own birth.Mark) bool {
 	m := own
 	sound := parseStamp(stored, "", &m.Inode, &m.Born) == nil || parseStamp(stored, "", &m.Inode, &m.Born, &m.Generation) == nil
-	return sound && m != own
+	return sound && !own.Is(m)
 }
 
 // isAnchor reports whether an operator has put a folder on a disk of its own, by a mount or a symbolic link.

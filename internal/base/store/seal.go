@@ -1,11 +1,14 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"io/fs"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,15 +22,22 @@ import (
 //   - The seal is a file that holds its own birthmark, and is replaced whenever the disk moves on. That shows files
 //     that were put back over the present ones: the old text is then in a later file. The log of blocks has a seal
 //     too, since the parts may lie on disks of their own, and be put back without the rest.
-//     In between, each sync of blocks makes the seals a byte longer, and notes that outside their text: see [notchSeal].
+//
+// A copy from just before a crash has the text of the present seals. So an open disk's seal has room beyond its end, and its
+// text says so. A program that writes a copy into it frees that room, and none reserves it again. The room is synced
+// with the text, so a power loss can't part them.
 //
 // An image of a whole file system has both as they were, and so has an original that is put back after its copy has run.
 const factFolder Fact = "store/folder"
 
 const (
 	sealFile = "SEAL"
-	// resealEvery bounds the cost, which is two new files and two fsyncs. A power loss can undo this much of the notches.
+	// resealEvery bounds the cost, which is two new files and two fsyncs.
 	resealEvery = time.Second
+	sealRoom    = 32 << 10
+	roomSuffix  = "+room" // ends the text of a seal that has it
+	// sealAges is how far back a seal's time of modification may be set: see [redate].
+	sealAges = 365 * 24 * time.Hour
 )
 
 // seal keeps an open disk's seal fresh.
@@ -91,14 +101,21 @@ func isBrokenSeal(path string) (bool, error) {
 		return false, err
 	}
 	text, err := readFile(vfs.Default, path)
-	notched, notchErr := notchedLength(path)
-	for _, size := range [...]int{stampSize(2), stampSize(3)} {
-		if size <= len(text) && isZeros(text[size:]) && isAnothers(text[:size], birth.Mark{}) { // it is sound
-			return isAnothers(text[:size], own) || len(text) < notched, errors.Join(err, notchErr)
-		}
+	stamp, hadRoom := bytes.CutSuffix(text, []byte(roomSuffix))
+	if err != nil || !hadRoom || !bytes.Equal(stamp, stampOf(own)) {
+		return isAnothers(stamp, own), err
 	}
-	return false, err
+	kept, err := hasRoom(path)
+	return !kept, err
 }
+
+func hasRoom(path string) (bool, error) {
+	info, err := os.Stat(path)
+	return err == nil && info.Sys().(*syscall.Stat_t).Blocks*512 >= sealRoom, err
+}
+
+// redate gives a seal a time of modification that no copy has, or rsync would skip it. After a failure the seal only says less.
+func redate(path string) { _ = os.Chtimes(path, time.Time{}, time.Now().Add(-rand.N(sealAges))) }
 
 // synced keeps a sync's failure, and returns it.
 func (s *seal) synced(err error) error {
@@ -123,18 +140,32 @@ func (s *seal) write(path string) error {
 	}
 	own, err := birthmark(file.Name())
 	if err == nil {
-		_, err = file.Write(own)
+		_, err = file.Write(append(own, s.giveRoom(file)...))
 	}
+	redate(file.Name())
 	if err := errors.Join(err, s.synced(file.Sync()), file.Close()); err != nil {
 		return err
 	}
 	return os.Rename(file.Name(), path)
 }
 
+// giveRoom returns the end of a new seal's text. The last one needs none, since no block follows it.
+func (s *seal) giveRoom(file *os.File) string {
+	select {
+	case <-s.closing:
+	default:
+		reserveRoom(file)
+		if ok, _ := hasRoom(file.Name()); ok {
+			return roomSuffix
+		}
+	}
+	return ""
+}
+
 // moveOn comes before new blocks are synced.
 func (s *seal) moveOn() {
 	for _, path := range s.paths {
-		notchSeal(path)
+		redate(path)
 	}
 	s.renewer.soon(func() {
 		_ = s.renew() // the last seal stays, and [Folder.Err] has a failed sync

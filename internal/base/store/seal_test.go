@@ -123,7 +123,7 @@ func TestAGenerationTellsACopyWhereThereIsNoTimeOfBirth(t *testing.T) {
 
 func TestACopyFromJustBeforeACrashKnowsThatItIsOne(t *testing.T) {
 	t.Parallel()
-	needNotches(t)
+	needRoom(t)
 	f, err := Open(t.TempDir(), small(t, vfs.Default))
 	check(t, err)
 	defer release(f)
@@ -151,18 +151,40 @@ func passesAfterACrash(t *testing.T, save, restore string) bool {
 	return !broken
 }
 
-func needNotches(t *testing.T) {
-	path := t.TempDir() + "/file"
-	check(t, os.WriteFile(path, nil, 0o600))
-	notchSeal(path)
-	if length, _ := notchedLength(path); length == 0 {
-		t.Skip("the file system keeps no extended attributes")
+func needRoom(t *testing.T) {
+	file, err := os.Create(t.TempDir() + "/file")
+	check(t, err)
+	defer release(file)
+	if new(seal).giveRoom(file) == "" {
+		t.Skip("the file system reserves no room")
+	}
+}
+
+// Damage that shortens a seal frees its room too.
+func TestASealThatIsCutShortMakesNoCopy(t *testing.T) {
+	t.Parallel()
+	needRoom(t)
+	path := t.TempDir() + "/" + sealFile
+	check(t, new(seal).write(path))
+	for size := len(contentOf(t, vfs.Default, path)) - 1; size >= 0; size-- {
+		check(t, os.Truncate(path, int64(size)))
+		if broken, err := isBrokenSeal(path); broken || err != nil {
+			t.Errorf("with %d bytes it is broken: %v (%v)", size, broken, err)
+		}
+	}
+}
+
+func TestARenumberedFolderIsKnownByItsBirth(t *testing.T) {
+	t.Parallel()
+	own := birth.Mark{Inode: 12, Born: 5, Renumbered: true}
+	if isAnothers(stampOf(birth.Mark{Inode: 13, Born: 5}), own) || !isAnothers(stampOf(birth.Mark{Inode: 12, Born: 4}), own) {
+		t.Error("it is known by its number")
 	}
 }
 
 func TestEachBlockMovesTheSealOn(t *testing.T) {
 	t.Parallel()
-	needNotches(t)
+	needRoom(t)
 	if !passesAfterACrash(t, "cp -a data backup", "chmod -R g+r data; chown -R $(id -u) data") {
 		t.Error("the original passes for a copy")
 	}
@@ -178,12 +200,35 @@ func TestEachBlockMovesTheSealOn(t *testing.T) {
 	}
 }
 
-// A power loss that undoes the last notches has the same effect.
+// A power loss can undo all that a seal has not synced, so here it never moves on.
+func TestACopyFromJustBeforeAPowerLossKnowsThatItIsOne(t *testing.T) {
+	t.Parallel()
+	needRoom(t)
+	home := t.TempDir()
+	f, err := Open(home+"/data", small(t, vfs.Default))
+	check(t, err)
+	defer release(f)
+	shell(t, home, "cp -a data/current/SEAL copy; cp -a copy data/current/SEAL")
+	if broken, err := f.seal.broken(); !broken {
+		t.Errorf("the copy passes for the original: %v", err)
+	}
+}
+
+// The power loss undoes the seals' new dates, and so rsync skips them.
+func TestACopyThatRsyncPutsBackAfterAPowerLossKnowsThatItIsOne(t *testing.T) {
+	t.Parallel()
+	shell(t, t.TempDir(), "rsync --version")
+	knownbug.Expect(t, "the copy passes for the original")
+	const undo = "for seal in current/SEAL current/blocks/SEAL; do touch -r backup/$seal data/$seal; done; "
+	if passesAfterACrash(t, "rsync -a data/ backup", undo+"rsync -a --inplace backup/ data") {
+		t.Error("the copy passes for the original")
+	}
+}
+
 func TestACopyThatIsPutBackWithItsAttributesKnowsThatItIsOne(t *testing.T) {
 	t.Parallel()
 	shell(t, t.TempDir(), "rsync --version")
-	needNotches(t)
-	knownbug.Expect(t, "the copy passes for the original")
+	needRoom(t)
 	if passesAfterACrash(t, "rsync -aX data/ backup", "rsync -aX --inplace backup/ data") {
 		t.Error("the copy passes for the original")
 	}
