@@ -20,6 +20,6 @@
 
 **What is left.** If a payment reached only the wrong node, and two others are down, the signer halts and nobody can sign it again. No rule can mend that. The signer sees the same if the ledger was restored, and a client was told `confirmed` by it, the two absent signers and two liars. A point that 0.3.0 stored has no templates, and doesn't give way either. Both of the [runbook's](../docs/operations.md#a-halted-group) ways out were tried on real processes, and each ended with 602 spends for 602 ids.
 
-**Tests.** `TestANoticeFromAnotherLedgerGivesWayOnceItsPaymentsAreConfirmed` and `TestANoticeIsNotReplacedBeforeTheLedgerHasShownIt` each fail without their fix. `TestANoticeHaltsItsSignerAtEveryStartWhileOneOfItsPaymentsIsUndone` fails if the point always gives way. `TestANoticeFromAnotherLedgerStopsNoPaymentThatOnlyThatLedgerHas` is expected to fail. The tester's script passes, and so do 480 seeds.
+**Tests.** `TestANoticeFromAnotherLedgerGivesWayOnceItsPaymentsAreConfirmed` and `TestANoticeIsNotReplacedBeforeTheLedgerHasShownIt` each fail without their fix. `TestANoticeHaltsItsSignerAtEveryStartWhileOneOfItsPaymentsIsUndone` fails if the point always gives way. `TestANoticeFromAnotherLedgerStopsNoPaymentThatOnlyThatLedgerHas` takes [the operator's word](lifting-a-stray-notice.md). The tester's script passes, and so do 480 seeds.
 
 **Cost.** Sixteen bytes for each run of templates, in a write that was made anyway. Speed was not measured. If a restored ledger confirms all of a notice's payments again in fewer entries, and the order applies those, a restart now ends that signer's halt. It used to once the order had passed the position.

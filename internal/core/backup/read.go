@@ -74,13 +74,30 @@ func Verify(ctx context.Context, p Place, all bool) (Contents, error) {
 	return Contents{}, err
 }
 
-// Round returns the last round in which the signer may have signed a block, as far as the backup knows.
-func (p Place) Round(ctx context.Context) (uint64, error) {
+// Blocks returns the last round in which the signer may have signed a block, as far as the backup knows, and the stored
+// blocks of some rounds. It leaves out those of entries that are lost.
+func (p Place) Blocks(ctx context.Context, from, to uint64) (round uint64, blocks [][]byte, _ error) {
 	last, err := p.newest(ctx)
 	if err != nil {
-		return 0, err
+		return 0, nil, err
 	}
-	return last.round, nil
+	take := func(_ string, e *entry) error {
+		return e.each(func(log int, key uint64, record []byte) error {
+			if log == blocksLog && from <= key && key <= to {
+				blocks = append(blocks, slices.Clone(record))
+			}
+			return nil
+		})
+	}
+	err = readAhead(ctx, last.earlier(), func(ctx context.Context, name string) (*entry, error) {
+		e, err := p.readEntry(ctx, name)
+		if Lacks(err) {
+			return new(entry), nil
+		}
+		return e, err
+	}, take)
+	err = cmp.Or(err, take("", last))
+	return last.round, blocks, err
 }
 
 // newest returns the last whole entry. That is the head, unless a crash or a late write has left the head behind.
@@ -245,26 +262,34 @@ func (r *reader) readSegments(ctx context.Context, each func(checkpoint.Segment,
 	}, each)
 }
 
-func (r *reader) readLog(ctx context.Context, each func(log int, key uint64, record []byte) error) error {
-	var names []string
-	for number := r.last.first; number < r.last.number; number++ {
+// earlier returns the names of the entries that a whole one rests on.
+func (e *entry) earlier() (names []string) {
+	for number := e.first; number < e.number; number++ {
 		names = append(names, entryName(number))
 	}
+	return names
+}
+
+func (e *entry) each(take func(log int, key uint64, record []byte) error) (err error) {
+	records := codec.NewReader(e.records)
+	for records.Len() > 0 && err == nil {
+		err = take(records.Int(logCount-1), records.Uvarint(), records.Bytes(store.MaxRecord))
+	}
+	return cmp.Or(err, records.Close())
+}
+
+func (r *reader) readLog(ctx context.Context, each func(log int, key uint64, record []byte) error) error {
 	var previous [32]byte
-	take := func(name string, e *entry) (err error) {
+	take := func(name string, e *entry) error {
 		if e.number > r.last.first && e.previous != previous {
 			return fmt.Errorf("%w: %s doesn't follow the entry before it", ErrDamaged, name)
 		}
 		previous, r.contents.Round = e.hash, e.round
 		r.contents.Entries++
 		r.contents.Bytes += uint64(len(e.records))
-		records := codec.NewReader(e.records)
-		for records.Len() > 0 && err == nil {
-			err = each(records.Int(logCount-1), records.Uvarint(), records.Bytes(store.MaxRecord))
-		}
-		return cmp.Or(err, records.Close())
+		return e.each(each)
 	}
-	if err := readAhead(ctx, names, r.readEntry, take); err != nil {
+	if err := readAhead(ctx, r.last.earlier(), r.readEntry, take); err != nil {
 		return err
 	}
 	return take(entryName(r.last.number), r.last)

@@ -34,6 +34,9 @@ func (f *Follower) lastPaid(upTo uint64) (last Noticed) {
 	return last
 }
 
+// Name is what an operator gives to have the signer forget the point.
+func (p Noticed) Name() string { return fmt.Sprintf("%d-%x", p.Position, p.Hash[:8]) }
+
 // superseded reports whether the order has confirmed every payment that the notice attested. A ledger that has the
 // applied point then has them all, even if the notice was read from another. The peers' word would not do:
 // those that attested the same may be down or lying, or have done so in blocks too few to be applied.
@@ -75,5 +78,5 @@ func (f *Follower) haltOnNoticed(err error) {
 		return
 	}
 	f.halt(fmt.Sprintf("%v: before its start this signer read a payment there, ahead of its group. Either it followed another "+
-		"ledger node then, or this one was restored from a backup, so confirmed payments may be undone", err))
+		"ledger node then, or this one was restored from a backup, so confirmed payments may be undone (point %s)", err, f.noticed.Name()))
 }

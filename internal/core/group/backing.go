@@ -285,7 +285,7 @@ func (m *Member) backUp(now time.Time) {
 	if m.leave(now); b.stream == nil {
 		return
 	} else if b.spares() {
-		b.inspect(now)
+		m.inspect(now)
 		return
 	}
 	jobs, err := b.stream.Advance(now, backupSource{m.State(), b})

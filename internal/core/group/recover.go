@@ -13,7 +13,7 @@ func (s *State) Recover(now time.Time) {
 		return
 	}
 	rc := s.recovery
-	if rc.gaps != nil && rc.gaps.madeUp(s.order) {
+	if rc.gaps != nil && rc.gaps.madeUp(s.order) && !s.awaitsInspection() {
 		if s.storeIntegrity(rc.gaps.integrity); s.err != nil {
 			return
 		}

@@ -84,6 +84,12 @@ func (s *Standing) Gaps() string {
 // Holding reports whether the member's last block waits for its disk or its backup.
 func (s *Standing) Holding() bool { return s.unsent.signed != nil }
 
+// Stranded reports whether the member can neither send its last block nor make another, for want of a parent of that.
+func (s *Standing) Stranded() bool {
+	last := s.order.Last()
+	return last > s.order.Latest(s.transfer.self) && !s.Holding() && last >= s.order.Frontier().Reach()
+}
+
 // Matched returns with how many intact peers a member that is [Levelling] is level.
 func (s *Standing) Matched() int { return s.recovery.questions.matched() }
 

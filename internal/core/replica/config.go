@@ -23,7 +23,7 @@ type Config struct {
 	Backup      group.Backup
 	Filters     *ids.Cache // nil keeps the id index's filters in memory only
 	Log         *slog.Logger
-	LiftHalt    string // the id of a transaction, or an epoch: a stored halt on it is dropped
+	LiftHalt    string // the id of a transaction, an epoch, or the name of a point: a halt on it is dropped
 	// PaceViews runs clients' reads for a part of a turn, by calling next at least once. That runs one, and reports
 	// whether more wait. The rest wait for later turns. If it is nil, each turn runs them all.
 	PaceViews func(next func() (more bool))

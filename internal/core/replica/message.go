@@ -11,7 +11,7 @@ import (
 	"quorate/internal/identity/charter"
 )
 
-// Message is what signers send each other: a [group.Message], [Shares], [Notice], [Poll], [Index] or *receipt.Milestone.
+// Message is what signers send each other: a [group.Message], [Shares], [Notice], [Poll], [Index], [GivenUp] or *receipt.Milestone.
 type Message = group.Message
 
 // Shares carries the sender's own signatures.
@@ -24,6 +24,7 @@ const (
 	tagPoll
 	tagIndex
 	tagMilestone
+	tagGivenUp
 )
 
 // Encode returns a message's bytes.
@@ -35,6 +36,8 @@ func Encode(m Message) []byte {
 		return (*receipt.Statement)(&m).Append([]byte{tagNotice})
 	case *receipt.Milestone:
 		return m.Append([]byte{tagMilestone})
+	case GivenUp:
+		return binary.AppendUvarint([]byte{tagGivenUp}, uint64(m))
 	case Poll:
 		return binary.AppendUvarint([]byte{tagPoll}, uint64(m))
 	case Index:
@@ -87,6 +90,8 @@ func (p *Parser) Decode(data []byte) (Message, error) {
 		if m, err = receipt.DecodeMilestone(r.Take(r.Len())); err != nil {
 			return nil, err
 		}
+	case tagGivenUp:
+		m = GivenUp(r.Uvarint())
 	case tagPoll:
 		m = Poll(r.Uvarint())
 	case tagIndex:

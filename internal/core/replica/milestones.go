@@ -12,6 +12,7 @@ import (
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
+	"quorate/internal/identity/charter"
 )
 
 // A group whose disks have all gone back in time looks to itself as after a power loss. Only those who knew it later can
@@ -51,6 +52,7 @@ type milestones struct {
 
 	ahead   []sighting  // by peer, and the clients' in the signer's own place: the highest that it has yet to reach
 	shownAt []time.Time // by peer
+	gaveUp  []uint64    // by peer: see [GivenUp]
 }
 
 type footmark struct{ epoch, root uint64 }
@@ -65,7 +67,7 @@ type sighting struct {
 }
 
 func newMilestones(facts store.Facts, size int, epoch uint64) *milestones {
-	ms := &milestones{from: epoch, to: epoch, ahead: make([]sighting, size), shownAt: make([]time.Time, size)}
+	ms := &milestones{from: epoch, to: epoch, ahead: make([]sighting, size), shownAt: make([]time.Time, size), gaveUp: make([]uint64, size)}
 	ms.latest, _ = receipt.DecodeMilestone(facts.Get(factMilestone))
 	ms.givenUp, _ = binary.Uvarint(facts.Get(factGivenUp))
 	return ms
@@ -176,6 +178,29 @@ func giveUpMilestones(facts store.Facts, word string) error {
 	return nil
 }
 
+// GivenUp is the epoch up to which its sender ignores milestones.
+type GivenUp uint64
+
+// hearGivenUp follows the rest of a quorum, since an emptied disk has forgotten its operator's word. It lifts no halt.
+func (r *running) hearGivenUp(from int, epoch GivenUp) {
+	ms := r.milestones
+	ms.gaveUp[from] = uint64(epoch)
+	agreed := charter.NthHighest(slices.Clone(ms.gaveUp), max(r.cfg.Charter.Quorum()-1, 1))
+	if agreed <= ms.givenUp || r.follower.Status().Halted() {
+		return
+	}
+	ms.givenUp = agreed
+	r.OK(r.notes.facts.Put(store.Changes{factGivenUp: binary.AppendUvarint(nil, agreed)}))
+	for peer, s := range ms.ahead {
+		if s.Milestone != nil && s.Height <= agreed {
+			ms.ahead[peer] = sighting{}
+		}
+	}
+	if ms.doubt != nil && ms.doubt.Height <= agreed {
+		ms.doubt = nil
+	}
+}
+
 // keepMilestone finds the signer's latest. That goes to the disk with the next checkpoint, until which a start finds it again.
 func (r *running) keepMilestone(time.Time) {
 	ms, outcomes := r.milestones, r.state.Outcomes()
@@ -194,7 +219,13 @@ func (r *running) keepMilestone(time.Time) {
 // showMilestone gives a peer the signer's own until its status attests that, and any on which the signer has halted.
 func (r *running) showMilestone(now time.Time, peer int, s group.PeerStatus) {
 	ms := r.milestones
-	if s.Frontier.Next == 0 || r.treasury.Version() < milestonePlan || now.Sub(ms.shownAt[peer]) < repeatEvery {
+	if s.Frontier.Next == 0 || r.treasury.Version() < milestonePlan {
+		return
+	}
+	if ms.givenUp > 0 {
+		r.send(peer, GivenUp(ms.givenUp))
+	}
+	if now.Sub(ms.shownAt[peer]) < repeatEvery {
 		return
 	}
 	for _, m := range [...]*receipt.Milestone{ms.forgotten, ms.latest} {

@@ -1,7 +1,10 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/binary"
+	"regexp"
+	"strings"
 	"time"
 
 	"quorate/internal/base/store"
@@ -105,7 +108,35 @@ func encodeNoticed(p follow.Noticed) []byte {
 	return stored
 }
 
-func (n notes) readNoticed() follow.Noticed { return decodeNoticed(n.facts.Get(factNoticed)) }
+func (n notes) readNoticed() follow.Noticed { return n.unlessDisowned(n.facts.Get(factNoticed)) }
+
+// factDisowned lists the last points that the operator has said were read from a wrong ledger node. A pledge comes
+// back with the stored blocks at each start, so the word must last too.
+const factDisowned store.Fact = "replica/disowned"
+
+const maxDisowned = 4
+
+var pointName = regexp.MustCompile(`^\d{1,20}-[0-9a-f]{16}$`)
+
+// disownPoint takes the operator's word, if that is a point: see [Config.LiftHalt].
+func disownPoint(facts store.Facts, word string) error {
+	if !pointName.MatchString(word) {
+		return nil
+	}
+	names := append(strings.Fields(string(facts.Get(factDisowned))), word)
+	return facts.Put(store.Changes{factDisowned: []byte(strings.Join(names[max(len(names)-maxDisowned, 0):], " "))})
+}
+
+// unlessDisowned decodes a notice's point or a pledge.
+func (n notes) unlessDisowned(stored []byte) follow.Noticed {
+	p := decodeNoticed(stored)
+	for name := range bytes.FieldsSeq(n.facts.Get(factDisowned)) {
+		if string(name) == p.Name() {
+			return follow.Noticed{}
+		}
+	}
+	return p
+}
 
 func decodeNoticed(stored []byte) (p follow.Noticed) {
 	if len(stored) < 40 {

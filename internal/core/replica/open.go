@@ -32,9 +32,9 @@ func Open(now time.Time, cfg Config, disk store.Disk) (*Replica, error) {
 	}
 	parser, member := NewParser(cfg.Charter).In(era), cfg.Member()
 	member.Parser, member.Backup = parser.Parser, cfg.Backup
-	member.Backup.Facts = []store.Fact{factNoticed, factPledge, factForgotten, factGivenUp}
+	member.Backup.Facts = []store.Fact{factNoticed, factPledge, factForgotten, factGivenUp, factDisowned}
 	self, err := member.Self()
-	if err := errors.Join(err, treasury.CheckCharter(cfg.Charter), giveUpMilestones(disk.Facts, cfg.LiftHalt)); err != nil {
+	if err := errors.Join(err, treasury.CheckCharter(cfg.Charter), giveUpMilestones(disk.Facts, cfg.LiftHalt), disownPoint(disk.Facts, cfg.LiftHalt)); err != nil {
 		return nil, err
 	}
 	e := &env{outbox: new(outbox), cfg: &cfg, self: self, peers: order.Everyone(cfg.Charter.Size()).Without(self)}

@@ -33,9 +33,9 @@ func (r *running) notePledge(b *order.Block) {
 	*latest = pledged{b.Round, c.Pledge, c.Unsure}
 	switch {
 	case b.Author == r.self:
-		r.follower.Recall(decodeNoticed(c.Pledge))
+		r.follower.Recall(r.notes.unlessDisowned(c.Pledge))
 	case c.Unsure && len(c.Pledge) > 0 && r.pledgers(c.Pledge) >= r.cfg.Charter.WeakQuorum():
-		r.follower.Adopt(decodeNoticed(c.Pledge))
+		r.follower.Adopt(r.notes.unlessDisowned(c.Pledge))
 	}
 }
 

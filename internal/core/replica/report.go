@@ -85,8 +85,8 @@ func (d *diagnosis) phase(now time.Time) (phase, detail string) {
 
 // stranded says so if the signer can neither send its last block nor make another.
 func (d *diagnosis) stranded() string {
-	if last := d.order.Last(); last > d.order.Latest(d.self) && !d.standing.Holding() && last >= d.order.Frontier().Reach() {
-		return fmt.Sprintf("; this signer waits for a parent of its own block of round %d, which its damaged log has lost", last)
+	if d.standing.Stranded() {
+		return fmt.Sprintf("; this signer waits for a parent of its own block of round %d, which its damaged log has lost", d.order.Last())
 	}
 	return ""
 }

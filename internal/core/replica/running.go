@@ -112,7 +112,7 @@ func (r *running) assemblePayments(v *receipt.Verifier) {
 		MaxEntries: r.cfg.Limits.FeedEntries, Plan: r.treasury, Signing: r.cosigner, Turn: r.outbox, Carries: r.carries, Recognised: recognised,
 		Attest: r.confirmations.read, EndStream: func() { r.out.EndStream = true }, Store: r.stageNoticed, Noticed: r.notes.readNoticed(),
 	})
-	r.follower.Recall(decodeNoticed(r.notes.facts.Get(factPledge)))
+	r.follower.Recall(r.notes.unlessDisowned(r.notes.facts.Get(factPledge)))
 	if spend, ok := r.state.Halted(); ok {
 		r.follower.HaltOn(spend)
 	}
@@ -164,6 +164,8 @@ func (r *running) receive(now time.Time, from int, m Message) {
 		r.showMilestone(now, from, m)
 	case *receipt.Milestone:
 		r.hearMilestone(from, m)
+	case GivenUp:
+		r.hearGivenUp(from, m)
 	case Shares:
 		r.cosigner.Receive(now, from, m)
 	case Notice:

@@ -16,11 +16,10 @@ import (
 // loseLastBlock has signer 0 lose a block that has left it and reached nobody, while the signers in down are down.
 // If wanted, the others have begun its round. The signer is then down too.
 func loseLastBlock(t *testing.T, wanted bool, down ...int) *calm {
-	return harmLastBlock(t, (*memstore.Disk).LoseBlocks, wanted, down...)
+	return newCalm(t, 1, 1000).harmLastBlock((*memstore.Disk).LoseBlocks, wanted, down...)
 }
 
-func harmLastBlock(t *testing.T, harm func(d *memstore.Disk, from, to int) error, wanted bool, down ...int) *calm {
-	c := newCalm(t, 1, 1000)
+func (c *calm) harmLastBlock(harm func(d *memstore.Disk, from, to int) error, wanted bool, down ...int) *calm {
 	c.pay()
 	c.play(time.Second)
 	n := c.nodes[0]
@@ -59,17 +58,24 @@ func TestASignerDoesNotSignAgainARoundThatDamageHasTaken(t *testing.T) {
 func TestFiveSignersPayThoughOneHasLostItsLastBlock(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, `waits for its own block.* \(error: <nil>\)`)
-	payAmongFive(t, (*memstore.Disk).LoseBlocks)
+	payAmongFive(t, newUnbacked, (*memstore.Disk).LoseBlocks)
 }
 
 func TestFiveSignersPayThoughOneHasLostOneCopyOfItsLastBlock(t *testing.T) {
 	t.Parallel()
-	payAmongFive(t, (*memstore.Disk).DamageBlocks)
+	payAmongFive(t, newUnbacked, (*memstore.Disk).DamageBlocks)
 }
 
-func payAmongFive(t *testing.T, harm func(d *memstore.Disk, from, to int) error) {
+func TestFiveSignersPayThoughOneHasItsLastBlockOnlyInItsBackup(t *testing.T) {
+	t.Parallel()
+	payAmongFive(t, newBacked, (*memstore.Disk).LoseBlocks)
+}
+
+func newUnbacked(t *testing.T) *calm { return newCalm(t, 1, 1000) }
+
+func payAmongFive(t *testing.T, found func(*testing.T) *calm, harm func(d *memstore.Disk, from, to int) error) {
 	for _, restart := range []bool{false, true} { // after a restart the others can't even level without it
-		c := harmLastBlock(t, harm, restart, 5, 6)
+		c := found(t).harmLastBlock(harm, restart, 5, 6)
 		for _, n := range c.nodes[:5] {
 			if restart {
 				n.kill()

@@ -13,10 +13,14 @@ import (
 
 // atRest returns a group that has paid once, and the round that it will run next.
 func atRest(t *testing.T) (*calm, uint64) {
-	c := newCalm(t, 1, 1000)
+	c := newUnbacked(t)
+	return c, c.comeToRest()
+}
+
+func (c *calm) comeToRest() (nextRound uint64) {
 	c.pay()
 	c.play(time.Second)
-	return c, c.report(0).Round + 1
+	return c.report(0).Round + 1
 }
 
 // withhold keeps blocks from some signers, whoever sends them.
@@ -127,19 +131,24 @@ func TestASignerWithGapsWaitsForThePeersThatKnowMore(t *testing.T) {
 func TestFiveSignersPayThoughOneHasLostAParentOfItsLastBlock(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, `paid: false \(<nil>\)\n.*waits for a parent of its own block`)
-	withoutAParent(t, func(c *calm, parent place) { c.loseRecord(0, parent) }).expectPayment()
+	newUnbacked(t).withoutAParent(func(c *calm, parent place) { c.loseRecord(0, parent) }).expectPayment()
 }
 
 func TestFiveSignersPayThoughOneHasLostOneCopyOfAParentOfItsLastBlock(t *testing.T) {
 	t.Parallel()
-	withoutAParent(t, func(c *calm, parent place) {
+	newUnbacked(t).withoutAParent(func(c *calm, parent place) {
 		at, _ := c.recordOf(0, parent)
 		must(c.nodes[0].disk.DamageBlocks(at, at+1))
 	}).expectPayment()
 }
 
-func withoutAParent(t *testing.T, harm func(c *calm, parent place)) *calm {
-	c, round := atRest(t)
+func TestFiveSignersPayThoughOneHasAParentOfItsLastBlockOnlyInItsBackup(t *testing.T) {
+	t.Parallel()
+	newBacked(t).withoutAParent(func(c *calm, parent place) { c.loseRecord(0, parent) }).expectPayment()
+}
+
+func (c *calm) withoutAParent(harm func(c *calm, parent place)) *calm {
+	round := c.comeToRest()
 	c.keepDown(6)
 	c.withhold(func(b *order.Block, signer int) bool {
 		if b.Round > round {
@@ -166,7 +175,7 @@ func (c *calm) expectPayment() {
 // The runbook's last resort, with no sixth signer.
 func TestEmptyingTheWaitingSignerFreesFive(t *testing.T) {
 	t.Parallel()
-	for _, c := range []*calm{loseLastBlock(t, true, 5, 6), withoutAParent(t, func(c *calm, parent place) { c.loseRecord(0, parent) })} {
+	for _, c := range []*calm{loseLastBlock(t, true, 5, 6), newUnbacked(t).withoutAParent(func(c *calm, parent place) { c.loseRecord(0, parent) })} {
 		n := c.nodes[0]
 		n.start()
 		c.play(5 * time.Second)

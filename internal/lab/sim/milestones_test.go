@@ -10,7 +10,6 @@ import (
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/request"
-	"quorate/internal/lab/knownbug"
 )
 
 // refuse has the group record a request that leaves no trace on the ledger, and returns the milestone of that.
@@ -123,7 +122,6 @@ func TestNoMilestoneOfItsOwnHaltsASoundGroup(t *testing.T) {
 
 func TestAnEmptiedDiskIgnoresAMilestoneThatItsGroupHasGivenUp(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `it is halted, and its peers are ready \(<nil>\)`)
 	c, forgotten, _ := forgetARefusal(t)
 	for _, n := range c.nodes {
 		must(n.disk.Facts.Put(store.Changes{"replica/given-up": binary.AppendUvarint(nil, forgotten.Height)}))

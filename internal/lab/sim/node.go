@@ -57,6 +57,8 @@ type node struct {
 	badPages   bool          // some went bad in this storm
 	badStatus  bool          // and so did a certificate or a hint
 	servedAt   time.Duration // when it last read its disk for a peer
+
+	liftHalt string // its operator's word at each start
 }
 
 // process is one run of a signer. Events for a process that has ended are dropped.
@@ -136,7 +138,7 @@ func (p *process) config() replica.Config {
 	w, n := p.w, p.node
 	return replica.Config{
 		Charter: w.group.Charter, Identity: w.group.Keys[n.member].Identity, Incarnation: p.life,
-		Workers: 1, Limits: w.limits, Backup: n.backupConfig(), Log: slog.New(slog.DiscardHandler),
+		Workers: 1, Limits: w.limits, Backup: n.backupConfig(), LiftHalt: n.liftHalt, Log: slog.New(slog.DiscardHandler),
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"regexp"
 	"slices"
 	"testing"
 	"time"
@@ -9,7 +10,6 @@ import (
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
-	"quorate/internal/lab/knownbug"
 )
 
 const stray = 6
@@ -97,14 +97,25 @@ func TestANoticeFromAnotherLedgerGivesWayOnceItsPaymentsAreConfirmed(t *testing.
 }
 
 // The signer can't tell this from a restored ledger, whose lost entry the absent signers and two liars have attested too.
+// So it halts until its operator says which it was.
 func TestANoticeFromAnotherLedgerStopsNoPaymentThatOnlyThatLedgerHas(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `the stray signer is halted: .* Either it followed another ledger node .*\(<nil>\)`)
 	c := newUnconfirmed(t)
 	c.noticeAlone(t, 30)
 	c.keepDown(0, 1, 2, 3, 4, 5)
 	c.ledger.restart(true)
 	c.bringUp(2, 3, 4, 5)
+	n := c.nodes[stray]
+	n.liftHalt = "31-0123456789abcdef"
+	c.restartStray()
+	point := regexp.MustCompile(`Either it followed another ledger node .*\(point (\S+)\)`).FindStringSubmatch(c.report(stray).Detail)
+	if point == nil {
+		t.Fatalf("the word for another point has lifted the halt:\n%s", c.describe())
+	}
+	c.keepDown(stray)
+	n.liftHalt = point[1]
+	c.bringUp(stray)
+	n.liftHalt = "" // the word outlasts a restart
 	c.wantFivePay(t)
 }
 
