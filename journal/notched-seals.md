@@ -1,5 +1,7 @@
 # A copy from the last second before a crash passed for the original
 
+[Room beyond the seal](room-beyond-the-seal.md) has replaced this fix.
+
 **Found by** a review of `seal.go`. Put back in place, such a copy had the harm of a rolled-back image.
 
 **Cause.** The seals were replaced only once a second, so the copy's were still the present ones.
@@ -19,4 +21,4 @@
 
 **Tests.** `TestACopyFromJustBeforeACrashKnowsThatItIsOne` and `TestEachBlockMovesTheSealOn`. `TestACopyThatIsPutBackWithItsAttributesKnowsThatItIsOne` is expected to fail.
 
-**A false alarm, still open.** An independent tester cut the power on ext4 with `fast_commit`. Two of 37 cuts made copies of six folders, against none of 46 under 0.5.0, none of 70 on plain ext4 and none of 61 on XFS. A true seal of 22 bytes bore a stale attribute for 82, probably from its inode's last file. Once the attribute was one byte ahead, so that option doesn't keep the two steps in order. A birthmark in the attribute's name should cure the first form, and was not tried. `TestAnEarlierSealsAttributeMakesNoCopy` is expected to fail.
+**A false alarm.** An independent tester cut the power on ext4 with `fast_commit`. Two of 37 cuts made copies of six folders, against none of 46 under 0.5.0, none of 70 on plain ext4 and none of 61 on XFS. A true seal of 22 bytes bore a stale attribute for 82, probably from its inode's last file. Once the attribute was one byte ahead, so that option doesn't keep the two steps in order. A birthmark in the attribute's name should cure the first form, and was not tried.
