@@ -167,6 +167,12 @@ func (d *dag) Settled(ref Ref) bool {
 	return ref.Round < d.Floor() || d.peek(ref.Round).ordered.Has(ref.Author)
 }
 
+// stranded reports whether an unsettled block has outlasted the signer's own that linked it. It then lies behind a
+// place that a twin has settled. That is never so of a block that this run made.
+func (d *dag) stranded(v *vertex) bool {
+	return v.linked && d.Settled(Ref{Round: v.linkedIn, Author: d.self})
+}
+
 // closed reports whether ref's place is settled for every peer, or can be from history or evidence: by an epoch before
 // the horizon. Only then may a block do without a parent there. Otherwise liars could have a few signers
 // decide an epoch, and build on a block that is whole only after it. The rest would need those signers'

@@ -136,14 +136,8 @@ func (p *pacer) Unordered(kind func(*Block) bool) bool {
 	return slices.ContainsFunc(p.loose, func(v *vertex) bool { return !p.passedOver(v) && (v.stowed() || kind(v.Block)) })
 }
 
-// passedOver reports whether the signer's own blocks won't get v ordered. One that outlasts the block that
-// linked it lies behind a place that a twin has settled. That is never so of a block that this run made.
-func (p *pacer) passedOver(v *vertex) bool {
-	if v.linked {
-		return p.Settled(Ref{Round: v.linkedIn, Author: p.self})
-	}
-	return v.Round < p.last
-}
+// passedOver reports whether one of the signer's own blocks has had its chance to get v ordered.
+func (p *pacer) passedOver(v *vertex) bool { return p.stranded(v) || !v.linked && v.Round < p.last }
 
 // ownRound is the round of the signer's next block. It jumps over round r only if r-2 is decided:
 // if honest signers skipped rounds freely, liars could keep every slot short of certifiers.

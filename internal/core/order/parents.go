@@ -25,7 +25,8 @@ const (
 
 // proposer picks the references of the signer's own blocks, and signs them.
 //
-// Invariant: it references only accepted blocks, and only the first of each place. So its blocks are complete.
+// Invariant: it references only accepted blocks, so its own are complete. Of the round before, it references only
+// the first of each place.
 type proposer struct {
 	*dag
 	key ed25519.PrivateKey
@@ -112,8 +113,8 @@ func (p *proposer) crowded() bool {
 }
 
 // chooseParents picks one block of each author in the round before r, and then the late blocks that
-// no block of this signer reaches yet, as far as the allowances go. It names only the first block of a
-// place, and walks in vain a few times for each author at most.
+// no block of this signer reaches yet, as far as the allowances go. It walks in vain a few times for
+// each author at most.
 func (p *proposer) chooseParents(r uint64) *choice {
 	p.visit++
 	c := &choice{proposer: p, round: r, stamp: p.visit, used: make([]int, p.group.size()), barred: p.overdrawn()}
@@ -134,6 +135,7 @@ func (p *proposer) chooseParents(r uint64) *choice {
 	heavy := c.addLate(late, Everyone(p.group.size()))
 	slices.Reverse(late)
 	c.addLate(late, heavy)
+	c.addStranded()
 	return c
 }
 
@@ -175,6 +177,18 @@ func (c *choice) addLate(late []*vertex, authors Set) (heavy Set) {
 		}
 	}
 	return heavy
+}
+
+// addStranded references the [dag.stranded] blocks, the latest first. Until they are ordered they take up their author's
+// allowance, which keeps out its later blocks and all that build on those. They are linked, so they add no history.
+func (c *choice) addStranded() {
+	c.steps += len(c.loose)
+	for _, v := range slices.Backward(c.loose) {
+		taken := func(parent *vertex) bool { return parent.place() == v.place() }
+		if v.Round < c.round-1 && c.stranded(v) && !slices.ContainsFunc(c.parents, taken) {
+			c.add(v, false)
+		}
+	}
 }
 
 // add references v if it fits the allowances, or regardless, and reports whether it did.
@@ -241,7 +255,7 @@ func (c *choice) link() []Ref {
 	}
 	var refs []Ref
 	for _, v := range c.parents {
-		invariant.Assert(v.accepted && !v.twin, "a signer references only the first accepted block of a place")
+		invariant.Assert(v.accepted && (!v.twin || v.Round < c.round-1), "a signer supports only the first accepted block of a place")
 		refs = append(refs, v.Ref)
 	}
 	slices.SortFunc(refs, compareRefs)
