@@ -74,7 +74,9 @@ func (c *Client) ApproveWithdrawal(ctx context.Context, requester string, w With
 
 func (c *Client) checkApprovable(ctx context.Context, id string) error {
 	own, err := c.Name(ctx)
-	if err != nil {
+	if no := finalError(err); no != nil && no.Code == CodeNotFound { // it may yet be created
+		return request.ErrUnknownTreasury
+	} else if err != nil {
 		return err
 	}
 	if own.Name == c.whose {

@@ -46,7 +46,7 @@ func TestAPauseIsNotTheReasonOnceAResendGoesUnanswered(t *testing.T) {
 			if w.truth("new").Status == Unknown {
 				w.Fatal("it was not admitted")
 			}
-			if codeOf(err) != want || !strings.Contains(err.Error(), "the outcome is unknown") {
+			if codeOf(err) != want || !strings.Contains(err.Error(), "the outcome is unknown") || !strings.Contains(err.Error(), "paused") {
 				w.Errorf("%v after the resume: got %v", wait, err)
 			}
 		})

@@ -73,6 +73,8 @@ func (b *book) reapSome(s *scope, err error) (more bool) {
 		c := s.calls[len(s.calls)-1]
 		if reason := c.standingReason(); reason != nil {
 			b.abandon(c, fmt.Errorf("%w: %w", reason, s.ctx.Err()))
+		} else if c.reason != nil {
+			b.abandon(c, fmt.Errorf("%w; an earlier try got %s: %s", err, c.reason.Code, c.reason.Message))
 		} else {
 			b.abandon(c, err)
 		}

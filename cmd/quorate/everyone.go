@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
+	"errors"
 	"fmt"
 	"os"
 
@@ -36,22 +37,41 @@ func (s session) forEveryone(ctx context.Context) (session, error) {
 	return s, err
 }
 
-// forReading is [session.forEveryone] for a command that prints ids, unless it names a requester. A requester's key that has
-// become a reader's keeps to its old name, or its scripts would take another requester's ids for their own.
+// forReading is [session.forEveryone] for a command that prints ids, unless it names a requester. A reader's key that is or
+// was a requester's keeps to that name, or its scripts would take another requester's ids for their own.
 func (s session) forReading(ctx context.Context, named string) (session, error) {
 	if named != "" {
 		return s, nil
 	}
 	wide, err := s.forEveryone(ctx)
-	if _, operator := s.Charter().Member(s.PublicKey()); err != nil || operator || wide.whose == "" {
+	if _, operator := s.Charter().Member(s.PublicKey()); err != nil || operator || wide.whose == "" && s.Number() != client.All {
 		return wide, err
 	}
-	own, err := ask(ctx, s, s.Name)
-	if err != nil || own.Former == "" {
+	own, err := ask(ctx, s, s.ownName)
+	if err != nil || own == "" {
 		return wide, err
 	}
-	fmt.Fprintf(os.Stderr, "This key was a requester's, so these are only %s's requests. For everyone's, give --requester '*'.\n", own.Former)
+	fmt.Fprintf(os.Stderr, "Where this key is or was a requester's, these are only %s's requests. For all that it may read, give --requester '*'.\n", own)
 	return s, nil
+}
+
+// ownName returns the name that the session's key has or had as a requester, or among all treasuries
+// the first where it could read more.
+func (s session) ownName(ctx context.Context) (string, error) {
+	if s.Number() != client.All {
+		own, err := s.Name(ctx)
+		return cmp.Or(own.Name, own.Former), err
+	}
+	all, err := s.Listings(ctx)
+	if no, ok := errors.AsType[*client.Error](err); ok && no.Code == client.CodeNotFound { // from signers of 0.5.0
+		return "", nil
+	}
+	for _, l := range all.Listings {
+		if l.Requester != "" && l.Reads {
+			return l.Requester, nil
+		}
+	}
+	return "", err
 }
 
 // List is the client's, for the requesters that the session speaks of.

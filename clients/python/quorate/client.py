@@ -150,11 +150,12 @@ class _Base:
         status: Status | None = None,
         since: date | None = None,
         newest: bool = False,
+        requester: str = "",
     ) -> _Read[Page[Result]]:
-        """Returns a page of requests. `after` is the `next` of the page before."""
-        listing = lists.Listing(
-            check_treasury(treasury), _whole(after), _whole(limit), status, since, newest
-        )
+        """Returns a page of requests. `after` is the `next` of the page before. A key that may
+        read everyone's can name a `requester`, or "*" for all, here and in `events`."""
+        asked = check_treasury(treasury), _whole(after), _whole(limit)
+        listing = lists.Listing(*asked, status, since, newest, requester)
         return listing.ask, timeout
 
     def _deposits(
@@ -291,13 +292,14 @@ class Client(_Base):
         deposits: bool = True,
         transactions: bool = False,
         without: Collection[int] = (),
+        requester: str = "",
     ) -> Generator[Event, None, None]:
         """Yields every event after a cursor, once and in order, without end. 0 is the beginning,
         and `treasury` may be `ALL`. Empty events come about ten times a second while nothing
         happens. It raises `UnknownOutcome` if the signers agree on nothing for `timeout`.
         With `ALL`, a treasury that has dropped the key ends it, unless that is in `without`."""
         engine = self._engine()
-        stream = _stream(treasury, statuses, deposits, transactions, without)
+        stream = _stream(treasury, statuses, deposits, transactions, without, requester)
         with engine.events(*stream, _whole(after)) as matcher:
             while True:
                 yield from _run(partial(engine.run, matcher.next, timeout))
@@ -353,9 +355,10 @@ class AsyncClient(_Base):
         deposits: bool = True,
         transactions: bool = False,
         without: Collection[int] = (),
+        requester: str = "",
     ) -> AsyncGenerator[Event, None]:
         engine = self._engine()
-        stream = _stream(treasury, statuses, deposits, transactions, without)
+        stream = _stream(treasury, statuses, deposits, transactions, without, requester)
         with engine.events(*stream, _whole(after)) as matcher:
             while True:
                 for event in await asyncio.wrap_future(engine.run(matcher.next, timeout)):
@@ -389,11 +392,13 @@ def _stream(
     deposits: bool,
     transactions: bool,
     without: Collection[int],
+    requester: str,
 ) -> tuple[int, str]:
     """Returns the treasury and the query of a stream of events."""
     query = f"numbered=true&deposits={'true' if deposits else 'false'}"
     query += "&transactions=true" if transactions else ""
     query += "&without=" + ",".join(f"{n:d}" for n in without) if without else ""
+    query += lists.whose(requester)
     if statuses is not None:
         query += "&status=" + (",".join(Status(s).name.lower() for s in statuses) or "none")
     return treasury if treasury == ALL else check_treasury(treasury), query

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 from dataclasses import replace
 
 from .judge import Judge, settled
-from .model import Error, Ref, Result, Status, Withdrawal
+from .model import Error, Ref, Rejected, Result, Status, Withdrawal
 from .testimony import conflicts
 
 _LOOK_UPS = 16  # at once
@@ -14,6 +14,8 @@ _ID = re.compile("[ -~]{1,128}")  # any other is no request's, and would fail a 
 _UNSIGNED = Error(
     "not_found", "that requester has no request with this id, so no approval was signed", final=True
 )
+_INVALID = Error("invalid_id", "an id is 1 to 128 printable ASCII characters", "id", final=True)
+_NO_TREASURY = Error("unknown_treasury", "the group has no such treasury", "treasury", final=False)
 _OWN = Error("forbidden", "a requester can't approve its own request", final=True)
 #: These depend on the group's state, so they are not final for an approval that has been signed.
 _UNCOUNTED = {"not_found": "unknown_request", "forbidden": "key_not_listed"}
@@ -41,7 +43,7 @@ async def approve(
         if w.treasury in own:
             return Result(w.id, Status.UNKNOWN, treasury=w.treasury, error=_OWN)
         if (w.treasury, w.id) in absent:
-            return Result(w.id, Status.UNKNOWN, treasury=w.treasury, error=_UNSIGNED)
+            return Result(w.id, Status.UNKNOWN, treasury=w.treasury, error=absent[w.treasury, w.id])
         r = next(answers)
         if conflicts(r, w):
             return replace(r, error=Error.of_refusal("conflict"))
@@ -52,21 +54,27 @@ async def approve(
     return settled([result(w) for w in asked])
 
 
-async def _absent(judge: Judge, requester: str, asked: Sequence[Withdrawal]) -> set[Ref]:
+async def _absent(judge: Judge, requester: str, asked: Sequence[Withdrawal]) -> dict[Ref, Error]:
+    """Says why each request that can't be seen gets no approval."""
     by_treasury: dict[int, list[Ref]] = {}
     for w in asked:
         by_treasury.setdefault(w.treasury, []).append((w.treasury, w.id))
     turns = asyncio.Semaphore(_LOOK_UPS)
 
-    async def known(refs: list[Ref]) -> list[Ref]:
-        refs = [ref for ref in refs if isinstance(ref[1], str) and _ID.fullmatch(ref[1])]
-        async with turns:
-            found = await judge.look_up(refs, requester) if refs else []
-        return [r.ref for r in found if r.status or r.error]
+    async def look_up(refs: list[Ref]) -> dict[Ref, Error]:
+        sound = [ref for ref in refs if isinstance(ref[1], str) and _ID.fullmatch(ref[1])]
+        invalid = dict.fromkeys(set(refs).difference(sound), _INVALID)
+        try:
+            async with turns:
+                found = await judge.look_up(sound, requester) if sound else []
+        except Rejected as no:  # which says nothing of the other treasuries
+            error = _NO_TREASURY if no.error.code == "not_found" else no.error
+            return invalid | dict.fromkeys(sound, error)
+        return invalid | {r.ref: _UNSIGNED for r in found if not r.status and not r.error}
 
-    tasks = [asyncio.create_task(known(refs)) for refs in by_treasury.values()]
+    tasks = [asyncio.create_task(look_up(refs)) for refs in by_treasury.values()]
     try:
-        return {(w.treasury, w.id) for w in asked}.difference(*await asyncio.gather(*tasks))
+        return {ref: e for part in await asyncio.gather(*tasks) for ref, e in part.items()}
     finally:
         for task in tasks:
             task.cancel()

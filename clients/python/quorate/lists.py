@@ -6,6 +6,7 @@ from collections.abc import Callable, Collection, Iterable, Sequence
 from dataclasses import fields, replace
 from datetime import date
 from typing import Any, TypeVar
+from urllib.parse import quote
 
 from .ballot import itemized_result
 from .judge import Judge
@@ -100,6 +101,10 @@ async def estimate(judge: Judge, withdrawals: Sequence[Withdrawal]) -> list[Esti
     return await judge.merged("estimate", withdrawals[0].treasury, read, merge, body)
 
 
+def whose(requester: str) -> str:
+    return "&requester=" + quote(requester, safe="") if requester else ""
+
+
 class Listing:
     """A page of requests speaks of every number up to its `next`: that request is listed, or is
     not. So pages are compared number by number."""
@@ -112,6 +117,7 @@ class Listing:
         status: Status | None,
         since: date | None,
         newest: bool,
+        requester: str,
     ) -> None:
         self._treasury, self._status, self._limit = treasury, status, limit
         # With the newest first, numbers are negated, so that one way of merging serves both orders.
@@ -122,6 +128,7 @@ class Listing:
         self._path += f"&status={status.name.lower()}" if status else ""
         self._path += f"&since={format_time(since)}" if since else ""
         self._path += "&order=newest" if newest else ""
+        self._path += whose(requester)
 
     async def ask(self, judge: Judge) -> Page[Result]:
         self._vouchers, self._panel = judge.vouchers, judge.panel

@@ -9,7 +9,7 @@ from cluster import PAYEE
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from test_cancel import OperatedCase
 
-from quorate import Signer, Status, UnknownOutcome, Withdrawal
+from quorate import ALL, Signer, Status, UnknownOutcome, Withdrawal
 from quorate.transport import Message, Transport
 
 DESK = Ed25519PrivateKey.generate()
@@ -45,6 +45,24 @@ class ApproveTest(OperatedCase):
             early, due = self.desk.approve("test", asked)
         self.assertEqual((getattr(early.error, "code", ""), due.error), ("not_found", None))
         self.assertEqual(set(signed), {"due"})
+
+    def test_an_item_that_cannot_be_looked_up_fails_alone(self) -> None:
+        asked = [self.pending("sound"), Withdrawal("far", PAYEE, 1, 7), Withdrawal("", PAYEE, 1)]
+        with self.assertRaises(UnknownOutcome) as caught:
+            self.desk.approve("test", asked)
+        results = caught.exception.results
+        codes = [r.error and r.error.code for r in results]
+        self.assertEqual(codes, [None, "unknown_treasury", "invalid_id"])
+        self.assertGreater(results[0].status, Status.PENDING)
+
+    def test_a_requester_that_approves_can_ask_for_everyones(self) -> None:
+        before, w = self.shop.balance().cursor, self.pending("theirs")
+        self.assertNotIn(w.id, [r.id for r in self.desk.requests().items])
+        self.assertIn(w.id, [r.id for r in self.desk.requests(requester="*").items])
+        for treasury in 0, ALL:
+            events = self.desk.events(before, treasury=treasury, requester="*")
+            self.assertIn(w.id, (e.request.id for e in events if e.request))
+            events.close()
 
     def test_none_is_signed_for_the_approvers_own_request(self) -> None:
         w = Withdrawal("own", PAYEE, 50_000)

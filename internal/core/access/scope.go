@@ -11,6 +11,7 @@ type Scope struct {
 	Treasury  uint32 // or [request.All]
 	Requester string // qualified; "" is any
 	Key       *Key   // if set: only the treasuries that list it, and only its own requests where it is or was a requester
+	Wide      bool   // with Key: everyone's requests wherever it may read them
 	Whole     *Whole // if set, with Key: see [Scope.CheckWhole]
 }
 
@@ -42,6 +43,9 @@ func (s Scope) Shows(keys *Keys, requester string) bool {
 	}
 	if s.Key == nil {
 		return s.Requester == "" || s.Requester == requester
+	}
+	if s.Wide && keys.Reads(*s.Key, treasury) {
+		return true
 	}
 	if own := keys.Requester(*s.Key, treasury); own != "" {
 		return own == requester

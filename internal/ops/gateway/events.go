@@ -17,6 +17,7 @@ func events(c *call) error {
 	if c.bad != nil {
 		return c.bad
 	}
+	filter.Requester = c.params.Get("requester")
 	var err error
 	if filter.Without, err = c.params.Treasuries("without"); err != nil {
 		return err

@@ -58,7 +58,7 @@ var routes = []route{
 	{http.MethodGet, "balance", nil, false, balance},
 	{http.MethodGet, "addresses", []string{"index", "count"}, false, addresses},
 	{http.MethodGet, "deposits", []string{"after", "limit"}, false, listDeposits},
-	{http.MethodGet, "events", []string{"after", "status", "deposits", "transactions", "without"}, true, events},
+	{http.MethodGet, "events", []string{"after", "status", "deposits", "transactions", "requester", "without"}, true, events},
 	{http.MethodGet, "treasuries", []string{"from", "limit"}, true, listTreasuries},
 	{http.MethodGet, "rules", nil, false, rules},
 	{http.MethodGet, "rules/history", []string{"after", "limit"}, false, rulesHistory},

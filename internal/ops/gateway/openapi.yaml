@@ -219,6 +219,7 @@ paths:
         - { name: status, in: query, description: "A list such as `confirmed,refused`, or `none`.", schema: { type: string } }
         - { name: deposits, in: query, schema: { type: boolean, default: true } }
         - { name: transactions, in: query, schema: { type: boolean, default: false } }
+        - $ref: "#/components/parameters/requester"
         - { name: without, in: query, description: "At `all`, the stream ends with `conflict` while a treasury has dropped the key. To pass over such treasuries, list them, as in `3,7`.", schema: { type: string } }
       responses:
         "200":

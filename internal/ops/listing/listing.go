@@ -4,6 +4,7 @@ package listing
 import (
 	"context"
 	"iter"
+	"sync"
 
 	"quorate/client"
 	"quorate/internal/server/api/wire"
@@ -13,7 +14,7 @@ import (
 const pagesAhead = 8
 
 // Pages yields every page of the list, in order, up to its [End], and stops at an error. It calls list
-// from several goroutines at once.
+// from several goroutines at once, none of which outlives the loop.
 //
 // Each read waits some rounds for the group, so it pays to ask ahead. Requests are numbered without
 // gaps, which makes the cursors after a full page predictable. A wrong guess is thrown away.
@@ -30,6 +31,8 @@ func PagesAfter(ctx context.Context, list func(context.Context, client.Query) (c
 		done  chan struct{}
 	}
 	return func(yield func(client.Page, error) bool) {
+		var readers sync.WaitGroup
+		defer readers.Wait()
 		ctx, cancel := context.WithCancel(ctx)
 		defer cancel()
 		var reads []*read
@@ -41,10 +44,10 @@ func PagesAfter(ctx context.Context, list func(context.Context, client.Query) (c
 			for len(reads) < ahead {
 				r := &read{after: next + uint64(len(reads))*wire.MaxPage, done: make(chan struct{})}
 				reads = append(reads, r)
-				go func() {
+				readers.Go(func() {
 					defer close(r.done)
 					r.page, r.err = list(ctx, client.Query{After: r.after, Limit: wire.MaxPage})
-				}()
+				})
 			}
 			r := reads[0]
 			<-r.done

@@ -27,7 +27,8 @@ func listings(c *call, who reader) error {
 	out := wire.Listings{Digest: digest, Next: uint32(from), More: len(standings) > limit}
 	for _, s := range standings[:min(limit, len(standings))] {
 		_, name := request.SplitRequester(s.Requester)
-		out.Listings, out.Next = append(out.Listings, wire.Listing{Treasury: s.Treasury, Requester: name, Dropped: s.Dropped}), s.Treasury+1
+		l := wire.Listing{Treasury: s.Treasury, Requester: name, Dropped: s.Dropped, Reads: keys.Reads(c.credential.Key, s.Treasury)}
+		out.Listings, out.Next = append(out.Listings, l), s.Treasury+1
 	}
 	return c.answerAlone(out)
 }

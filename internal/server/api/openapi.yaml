@@ -305,6 +305,7 @@ paths:
                         treasury: { type: integer, format: int64 }
                         requester: { type: string, description: The name that the key has or once had there. }
                         dropped: { type: boolean, description: It no longer lists the key. }
+                        reads: { type: boolean, description: The key is a reader's or an approver's there. }
                   digest: { type: string, description: Of all pages. Start again if it changes between two. }
                   next: { type: integer, format: int64 }
                   more: { type: boolean }

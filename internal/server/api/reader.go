@@ -172,6 +172,8 @@ func (c *call) scope(who reader) (access.Scope, error) {
 	switch {
 	case asked == "" && c.treasury == request.All && (who.listed || c.group.Keys().EverNamed(c.credential.Key)):
 		s.Key = &c.credential.Key
+	case asked == wire.Everyone && c.treasury == request.All && who.operator == "" && c.group.Keys().Reads(c.credential.Key, request.All):
+		s.Key, s.Wide = &c.credential.Key, true
 	case asked == "" || asked == own:
 		s.Requester = qualified
 	case !who.seesAll():

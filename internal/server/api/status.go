@@ -32,7 +32,7 @@ func (c *call) lookup(who reader, field string, asked wire.Lookup) error {
 	if err != nil {
 		return err
 	}
-	if scope.Requester == "" && scope.Key == nil {
+	if scope.Requester == "" && scope.Key == nil || scope.Wide {
 		return request.Errorf(request.CodeMalformed, "requester", "ids belong to a requester, so an operator or a reader must name one, at its treasury's path")
 	}
 	if err := cmp.Or(checkIDs(field, asked.IDs), c.checkTreasuries(asked)); err != nil {

@@ -315,3 +315,23 @@ func TestAVoteForFewerAddressesIsRefused(t *testing.T) {
 	change := charter.Change{Action: charter.SetPolicy, Treasury: 1, Version: h.Keys().RulesVersion(1), Policy: &fewer}
 	h.refused(h.approval(0, change, time.Now().Add(time.Hour)), http.StatusBadRequest, request.CodeInvalidApproval, "change")
 }
+
+func TestAReaderAsksForEveryonesOnlyWhereItReads(t *testing.T) {
+	h := many(t)
+	sharing, reading := policyFor("shop", shop, h.Charter().Policy), policyFor("shop", shop, h.Charter().Policy)
+	sharing.Requesters = append(sharing.Requesters, policyFor("one", backEnd, *sharing).Requesters...)
+	reading.Readers = []charter.Reader{{Name: "one", Key: backEnd.Public().(ed25519.PublicKey)}}
+	h.Create(sharing, reading)
+	for n := uint32(3); n <= 5; n++ {
+		h.DepositTo(n, 0, 1, 100_000)
+		ok[wire.Results](h, h.submissionAt(n, shop, "", pay("a", 1000)))
+	}
+	next := h.follow(h.readAt(request.All, backEnd, "events?after=0&deposits=false&requester=*", ""))
+	e := next()
+	for e.Request == nil {
+		e = next()
+	}
+	if e.Request.Treasury != 5 {
+		t.Errorf("it is shown %+v", e.Request)
+	}
+}

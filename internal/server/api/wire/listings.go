@@ -13,4 +13,5 @@ type Listing struct {
 	Treasury  uint32 `json:"treasury"`
 	Requester string `json:"requester,omitempty"` // the name that the key has or once had there
 	Dropped   bool   `json:"dropped,omitzero"`    // the treasury no longer lists the key
+	Reads     bool   `json:"reads,omitzero"`      // as a reader or an approver
 }
