@@ -190,9 +190,15 @@ func exists(path string) bool {
 
 // patient returns a context that ends when --timeout passes with no call of alive.
 func (s session) patient(parent context.Context) (ctx context.Context, alive, stop func()) {
+	ctx, timer, stop := s.timed(parent)
+	return ctx, func() { timer.Reset(s.timeout) }, stop
+}
+
+// timed returns a context that its timer ends.
+func (s session) timed(parent context.Context) (ctx context.Context, timer *time.Timer, stop func()) {
 	ctx, cancel := context.WithCancelCause(parent)
-	timer := time.AfterFunc(s.timeout, func() { cancel(fmt.Errorf("no progress in %v: %w", s.timeout, context.DeadlineExceeded)) })
-	return ctx, func() { timer.Reset(s.timeout) }, func() { timer.Stop(); cancel(nil) }
+	timer = time.AfterFunc(s.timeout, func() { cancel(fmt.Errorf("no progress in %v: %w", s.timeout, context.DeadlineExceeded)) })
+	return ctx, timer, func() { timer.Stop(); cancel(nil) }
 }
 
 // ask makes one call within --timeout. An error that is not a definite no becomes exitUnknown.

@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -32,5 +33,24 @@ func TestEventsGivesUpOnHeartbeatsFromThePast(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	s := session{Client: c, clientFlags: &clientFlags{timeout: 500 * time.Millisecond}}
-	require.ErrorContains(t, s.printEvents(ctx, client.Filter{}, 0, 5, false), "after cursor 0 did not come")
+	require.ErrorContains(t, s.printEvents(ctx, s.Events, client.Filter{}, 0, 5, false), "after cursor 0 did not come")
+}
+
+// lingering holds the command up at the end of each run of events, as a slow reader of its output would.
+type lingering struct{ context.Context }
+
+func (lingering) Err() error {
+	time.Sleep(time.Hour)
+	return nil
+}
+
+func TestEventsDoesNotCountItsOwnWaitAgainstTheSigners(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		events := func(ctx context.Context, after uint64, _ client.Filter, each func(client.Event) error) error {
+			require.NoError(t, each(client.Event{Cursor: &after}))
+			return ctx.Err()
+		}
+		s := session{clientFlags: &clientFlags{timeout: time.Second}}
+		require.NoError(t, s.printEvents(lingering{context.Background()}, events, client.Filter{}, 0, 0, true))
+	})
 }

@@ -175,18 +175,21 @@ func eventsCommand() *cobra.Command {
 		if !cmd.Flags().Changed("after") {
 			*after = now.Cursor
 		}
-		return s.printEvents(parent, filter, *after, now.Cursor, *follow)
+		return s.printEvents(parent, s.Events, filter, *after, now.Cursor, *follow)
 	})
 }
 
+type eventStream func(ctx context.Context, after uint64, f client.Filter, each func(client.Event) error) error
+
 // printEvents prints those between two cursors, and all later ones if it is to follow.
-func (s session) printEvents(parent context.Context, filter client.Filter, after, present uint64, follow bool) error {
-	ctx, alive, stop := s.patient(parent)
+func (s session) printEvents(parent context.Context, events eventStream, filter client.Filter, after, present uint64, follow bool) error {
+	ctx, silence, stop := s.timed(parent)
 	defer stop()
-	err := s.Events(ctx, after, filter, func(e client.Event) error {
+	err := events(ctx, after, filter, func(e client.Event) error {
 		heartbeat := e.Cursor != nil && *e.Cursor == after
 		if !heartbeat || after >= present { // a signer that can't read old events still sends heartbeats
-			alive()
+			silence.Stop() // the output's reader may take its time
+			defer silence.Reset(s.timeout)
 		}
 		if !heartbeat {
 			if err := printEvent(s, e); err != nil || e.Cursor == nil {

@@ -35,6 +35,7 @@ func events(c *call) error {
 	silence, begun := time.AfterFunc(c.timeout, cancel), false
 	defer silence.Stop()
 	err = c.client.NumberedEvents(ctx, after, filter, func(e client.NumberedEvent) error {
+		silence.Stop() // a slow reader has its own limit
 		defer silence.Reset(c.timeout)
 		if !begun {
 			begun = true

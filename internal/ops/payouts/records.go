@@ -56,7 +56,7 @@ type Records struct {
 	still    lock                   // while the records are read or changed
 	list     lock                   // of the run's own list, until the run ends
 	slot     int                    // which of the sender's lists is this run's
-	ownLists []string               // the paths of those that Recall found
+	ownLists map[string][]string    // the paths of those that Recall found, by their results
 }
 
 // RecordsOf returns the records of a payout file whose results are wanted at a path. They are kept beside the
@@ -95,7 +95,7 @@ func (r *Records) Recall(ctx context.Context, f *File, network bitcoin.Network, 
 		}
 		defer r.still.release()
 	}
-	r.recalled = map[string]fs.FileInfo{}
+	r.recalled, r.ownLists = map[string]fs.FileInfo{}, map[string][]string{}
 	places := append(r.Places(), others...)
 	for i, results := range places {
 		if results == "" || slices.ContainsFunc(places[:i], func(read string) bool { return samePlace(read, results) }) {
@@ -121,7 +121,7 @@ func (r *Records) recallAt(f *File, network bitcoin.Network, results string) err
 	for _, entry := range entries {
 		ending, ok := strings.CutPrefix(entry.Name(), name)
 		if found := recordEnding.FindStringSubmatch(ending); ok && found != nil {
-			if err := r.recallCompanion(f, network, folder+entry.Name(), found[1]); err != nil {
+			if err := r.recallCompanion(f, network, results, folder+entry.Name(), found[1]); err != nil {
 				return err
 			}
 		}
@@ -130,7 +130,7 @@ func (r *Records) recallAt(f *File, network bitcoin.Network, results string) err
 }
 
 // recallCompanion reads the list of a sender, or with none, results that were set aside.
-func (r *Records) recallCompanion(f *File, network bitcoin.Network, path, sender string) error {
+func (r *Records) recallCompanion(f *File, network bitcoin.Network, results, path, sender string) error {
 	return withRecord(path, func(in io.Reader) error {
 		rows, err := Read(in, network)
 		if sender == "" {
@@ -138,7 +138,7 @@ func (r *Records) recallCompanion(f *File, network bitcoin.Network, path, sender
 		}
 		own := sender != "" && r.Sender.knows(sender)
 		if own {
-			r.ownLists = append(r.ownLists, path)
+			r.ownLists[results] = append(r.ownLists[results], path)
 		}
 		f.companions = append(f.companions, record{rows: rows, unfinished: sender != "", intended: own})
 		return err
@@ -170,13 +170,14 @@ func (r *Records) Keep(ctx context.Context, p *Plan, pay func()) (moved string, 
 		return "", err
 	}
 	moved, err = r.keepAt(r.Places(), p, func() error {
+		r.trimLists(p)
 		r.still.release()
 		r.turn.release()
 		pay()
 		return r.holdStill(context.WithoutCancel(ctx)) // also after Ctrl-C; if this fails, the rows stay in the list
 	})
 	if err == nil && p.Tally().Unknown == 0 {
-		r.removeFinished(p)
+		r.trimLists(p) // of runs that were interrupted meanwhile
 	}
 	return moved, err
 }
@@ -189,9 +190,6 @@ func (r *Records) keepAt(places []string, p *Plan, pay func() error) (moved stri
 	results := places[0]
 	sending := r.listStem(results) + ".csv"
 	err = ResultFile.Write(results, func(out io.Writer) (err error) {
-		if err := keepDropped(results, sending, p); err != nil {
-			return err
-		}
 		if err := ResultFile.Write(sending, p.WriteResults); err != nil {
 			return err
 		}
@@ -219,32 +217,45 @@ func (r *Records) listStem(results string) string {
 	return name
 }
 
-// removeFinished removes the sender's other lists whose runs were interrupted, if a plan has all their rows.
-func (r *Records) removeFinished(p *Plan) {
-	for _, path := range r.ownLists {
-		file, _ := tryLock(stem(path) + ".lock")
-		if file == nil {
-			continue
+// trimLists leaves in the lists of the sender's interrupted runs only those rows that no other record has. The
+// plan's must be on record. A list that stays as it is only raises a question.
+func (r *Records) trimLists(p *Plan) {
+	for _, results := range r.Places() {
+		for _, path := range r.ownLists[results] {
+			if file, _ := tryLock(stem(path) + ".lock"); file != nil {
+				_ = withRecord(path, func(in io.Reader) error { return r.trimList(results, path, in, p) })
+				unlock(file)
+			}
 		}
-		_ = withRecord(path, func(in io.Reader) error { // one that stays only raises a question
-			rows, err := Read(in, r.Sender.Charter.Network)
-			left := map[client.Withdrawal]bool{}
-			for _, row := range rows {
-				left[row.Withdrawal] = true
-			}
-			for _, row := range p.Rows {
-				delete(left, row.Withdrawal)
-			}
-			for _, row := range p.kept {
-				delete(left, row.Withdrawal)
-			}
-			if err != nil || len(left) > 0 {
-				return err
-			}
-			return ResultFile.Remove(path)
-		})
-		unlock(file)
 	}
+}
+
+func (r *Records) trimList(results, path string, in io.Reader, p *Plan) error {
+	rows, err := Read(in, r.Sender.Charter.Network)
+	if err != nil {
+		return err
+	}
+	open := make(map[string]bool, len(rows))
+	for _, row := range rows {
+		open[row.ID] = true
+	}
+	dropped := slices.DeleteFunc(slices.Clone(p.dropped), func(d recalled) bool {
+		defer delete(open, d.ID) // each place's list has given it once
+		return !open[d.ID]
+	})
+	if err := keepDropped(results, dropped); err != nil {
+		return err
+	}
+	for _, row := range p.Rows {
+		delete(open, row.ID)
+	}
+	for _, row := range p.kept {
+		delete(open, row.ID)
+	}
+	if rows = slices.DeleteFunc(rows, func(row Row) bool { return !open[row.ID] }); len(rows) == 0 {
+		return ResultFile.Remove(path)
+	}
+	return ResultFile.Write(path, (&Plan{Rows: rows, Results: make([]client.Result, len(rows))}).WriteResults)
 }
 
 // mayReplace reports whether the results can make way for a plan's with no loss.
@@ -258,16 +269,16 @@ func (r *Records) hasRecalled(results string, now fs.FileInfo) bool {
 	return os.SameFile(r.recalled[results], now) && r.recalled[results].ModTime().Equal(now.ModTime())
 }
 
-// keepDropped records the sent rows that only the list of an unfinished run has, before a plan's takes its place.
-func keepDropped(results, list string, p *Plan) error {
-	if _, err := os.Stat(list); len(p.dropped) == 0 || errors.Is(err, fs.ErrNotExist) {
+// keepDropped records answered rows that only the list of an unfinished run has.
+func keepDropped(results string, dropped []recalled) error {
+	if len(dropped) == 0 {
 		return nil
 	}
 	path, err := freeName(results)
 	if err != nil {
 		return err
 	}
-	return ResultFile.Write(path, (&Plan{kept: p.dropped}).WriteResults)
+	return ResultFile.Write(path, (&Plan{kept: dropped}).WriteResults)
 }
 
 // setAside renames the results, and returns their new path.

@@ -290,3 +290,38 @@ func TestRunsThatEndTogetherLoseNoResults(t *testing.T) {
 		b.findsOneRepeat(otherPayee)
 	}
 }
+
+func TestARowThatMayBeOnItsWayStaysOnRecordUntilItHasAnAnswer(t *testing.T) {
+	a, b := twoClerks(t)
+	for range 3 {
+		a.pays(fileOf("000456"), hearNothing)
+		delete(a.known, "000456")
+		a.recorded = nil
+	}
+	if lists, _ := filepath.Glob(stem(a.results) + ".sending-*"); len(lists) != 1 {
+		t.Errorf("interrupted runs of one file left %v", lists)
+	}
+	a.findsOneRepeat(fileOf("456"))
+	a.pays(otherPayee, hearAll)
+	a.findsOneRepeat(fileOf("456"))
+	b.findsOneRepeat(fileOf("000456"))
+
+	a.known["000456"] = client.Result{ID: "000456", Status: client.Refused} // it is cancelled
+	a.pays(fileOf("456"), hearAll)
+	if lists, _ := filepath.Glob(stem(a.results) + ".sending-*"); lists != nil {
+		t.Errorf("answered rows stay in %v", lists)
+	}
+}
+
+func TestALockTakesNoFileOfTheUsers(t *testing.T) {
+	a, _ := twoClerks(t)
+	a.results = filepath.Join(t.TempDir(), "march.csv")
+	theirs := stem(a.results) + ".lock"
+	if err := os.WriteFile(theirs, []byte("mine"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	a.pays(fileOf("rent"), hearAll)
+	if _, err := os.Stat(theirs); err != nil {
+		t.Error(err)
+	}
+}

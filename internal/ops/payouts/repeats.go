@@ -21,7 +21,7 @@ const maxRepeatsShown = 1000
 type record struct {
 	rows       []Row
 	unfinished bool // the run has not heard of every row
-	intended   bool // this requester meant to send them, so the group can say which it did
+	intended   bool // this requester meant to send them, so it is safe to send them again
 }
 
 // recalled is a row of earlier results, with what the group now says of its id.
@@ -46,10 +46,11 @@ type search struct {
 	fresh []int            // the new rows
 	asked map[payment]int  // how many rows ask for each payment that a new row does
 	found map[int]original // by row
+	open  map[string]bool  // the ids that an unfinished run of this sender may still bring to the group
 }
 
 func (p *Plan) checkRepeats(ctx context.Context, f *File, count func(read int)) error {
-	s := search{Plan: p, file: f, count: count, rowOf: make(map[string]int, len(p.Rows)), asked: map[payment]int{}, found: map[int]original{}}
+	s := search{Plan: p, file: f, count: count, rowOf: make(map[string]int, len(p.Rows)), asked: map[payment]int{}, found: map[int]original{}, open: map[string]bool{}}
 	for i, row := range p.Rows {
 		if s.rowOf[row.ID] = i; p.Results[i].Status == client.Unknown {
 			s.fresh = append(s.fresh, i)
@@ -162,14 +163,16 @@ func (s *search) compareRecord(ctx context.Context, c record) (gone []client.Res
 	for i, row := range absent {
 		r := results[i]
 		if r.Status == client.Unknown && c.intended {
-			continue
+			s.open[row.ID] = true
 		}
 		foreign = foreign || r.Status == client.Unknown
 		if row.Line = s.file.leftOut[row.ID]; row.Line > 0 && r.Status != client.Unknown {
 			s.kept = append(s.kept, recalled{row, r})
-		} else if row.Line == 0 && r.Status != client.Refused {
-			gone = append(gone, row.withStatus(r.Status))
-			if c.intended {
+		} else if row.Line == 0 {
+			if r.Status != client.Refused {
+				gone = append(gone, row.withStatus(r.Status))
+			}
+			if c.intended && r.Status != client.Unknown {
 				s.dropped = append(s.dropped, recalled{absent[i], r})
 			}
 		}
@@ -328,6 +331,8 @@ func (s *search) refusal(ctx context.Context) error {
 			fmt.Fprintf(&b, "may be %q of row %d, which has the same address and amount", o.id, o.line)
 		case known[n].Status != client.Unknown:
 			fmt.Fprintf(&b, "may be %q, which has the same address and amount, and is %v", o.id, known[n].Status)
+		case s.open[o.id]:
+			fmt.Fprintf(&b, "may be %q of an unfinished run, which may still be on its way; 'quorate cancel' would stop that", o.id)
 		case o.id != s.Rows[i].ID:
 			fmt.Fprintf(&b, "may be %q, which %s", o.id, foreign)
 		default:

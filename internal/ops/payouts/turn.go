@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -31,10 +32,13 @@ func (l *lock) release() {
 // TakeTurn waits until no other run is between reading the records and listing its rows in them. Two that both
 // read before either wrote would both pay. Call it before [Records.Recall]. [Records.Keep] ends the turn.
 func (r *Records) TakeTurn(ctx context.Context) (err error) {
-	if r.turn, err = r.await(ctx, stem); err != nil {
+	if r.turn, err = r.await(ctx, lockStem); err != nil {
 		return err
 	}
-	for r.slot = 0; ; r.slot++ { // the first of the sender's lists that no other run has
+	for r.slot = 0; ; r.slot++ { // the first of the sender's lists that no other run has, or has left
+		if slices.ContainsFunc(r.Places(), r.hasList) {
+			continue
+		}
 		if r.list, _, err = r.try(r.listStem); err != nil {
 			r.EndTurn()
 			return err
@@ -42,6 +46,16 @@ func (r *Records) TakeTurn(ctx context.Context) (err error) {
 			return nil
 		}
 	}
+}
+
+func (r *Records) hasList(results string) bool {
+	_, err := os.Lstat(r.listStem(results) + ".csv")
+	return err == nil
+}
+
+// lockStem is never a bare name of the user's choice, since a lock is removed after use.
+func lockStem(results string) string {
+	return strings.TrimSuffix(stem(results), ".results") + ".results"
 }
 
 // EndTurn gives up whatever the run holds.
@@ -54,7 +68,7 @@ func (r *Records) EndTurn() {
 // holdStill waits until no other run reads or changes the records. It is a lock apart from the turn, which lasts
 // through a file's whole check, so that another run's check doesn't keep this one from ending.
 func (r *Records) holdStill(ctx context.Context) (err error) {
-	r.still, err = r.await(ctx, func(results string) string { return stem(results) + ".still" })
+	r.still, err = r.await(ctx, func(results string) string { return lockStem(results) + ".still" })
 	return err
 }
 

@@ -74,7 +74,7 @@ func TestListingsAreTheSameAfterARestart(t *testing.T) {
 	require.Len(t, seen, 3)
 	first := ok[wire.Listings](h, h.readAt(request.All, backEnd, "listings?limit=2", ""))
 	last := ok[wire.Listings](h, h.readAt(request.All, backEnd, fmt.Sprint("listings?from=", first.Next), ""))
-	require.Equal(t, []wire.Listing{{}, {Treasury: 1, Requester: "one", Dropped: true}, {Treasury: 2, Requester: "two"}}, append(first.Listings, last.Listings...))
+	require.Equal(t, []wire.Listing{{Reads: true}, {Treasury: 1, Requester: "one", Dropped: true}, {Treasury: 2, Requester: "two", Reads: true}}, append(first.Listings, last.Listings...))
 	require.True(t, first.More && !last.More)
 	h.must(h.View(t.Context(), func(plan *treasury.Treasury) error {
 		keys, err := access.Load(plan)
