@@ -7,7 +7,6 @@ import (
 	"os"
 	"slices"
 	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -157,31 +156,23 @@ func chooseAssignments(ctx context.Context, s session, records *recordFlags, for
 
 // checkTags holds assignments against the earlier groups' transactions. Only a group's charter has the key of their tags.
 func checkTags(ctx context.Context, s session, doubts succession.Doubts, books []succession.Told, list []charter.Assignment) error {
-	before := s.Charter().Predecessor
-	if before.Salvage == "" && before.Earlier == "" {
-		return nil
-	}
 	nodes, err := s.openLedgers()
 	if err != nil {
 		return err
 	}
 	defer nodes.close()
-	for address := range strings.FieldsSeq(before.Lineage()) {
-		i := nodes.find(address)
-		if i < 0 {
-			return fmt.Errorf("it takes an earlier group's charter to check its payments' tags; list the treasury %s in the directory", address)
+	for old, err := range succession.Forebears(s.Charter(), nodes.charterOf) {
+		if err != nil {
+			return fmt.Errorf("the payments' tags must be checked: %w", err)
 		}
-		old := nodes.listed[i].Charter
-		if err := nodes.search(ctx, address, make(ledger.Extent, before.Treasuries)); err != nil {
+		if err := nodes.search(ctx, old.Address(), make(ledger.Extent, s.Charter().Predecessor.Treasuries)); err != nil {
 			return err
 		}
 		if list, err = salvage.CheckAssigned(ctx, nodes.of(old.Wallet().Script()), old, doubts, books, list); err != nil || len(list) == 0 {
 			return err
-		} else if !old.IsSuccessor() {
-			return fmt.Errorf("no earlier group's ledger has the payment %s; check the directory's ledgers", list[0].Payment.Text())
 		}
 	}
-	return nil // a charter of an earlier release ends the lineage
+	return fmt.Errorf("no earlier group's ledger has the payment %s; check the directory's ledgers", list[0].Payment.Text())
 }
 
 func printAssignments(list charter.Assignments) {

@@ -72,6 +72,14 @@ func (n *ledgerNodes) find(address string) int {
 	return slices.IndexFunc(n.listed, func(t *directory.Treasury) bool { return t.Charter.Address() == address })
 }
 
+// charterOf returns that of the listed group with an address, or nil.
+func (n *ledgerNodes) charterOf(address string) *charter.Charter {
+	if i := n.find(address); i >= 0 {
+		return n.listed[i].Charter
+	}
+	return nil
+}
+
 // search has the node of a stopped group find that group's addresses. It does nothing if the directory lacks the group.
 func (n *ledgerNodes) search(ctx context.Context, address string, known ledger.Extent) error {
 	i := n.find(address)

@@ -193,11 +193,7 @@ func (f *remainsFlags) readPayments(ctx context.Context, nodes *ledgerNodes, dis
 	if err != nil {
 		return nil, err
 	}
-	var before *charter.Charter
-	if i := nodes.find(c.Predecessor.Address); i >= 0 {
-		before = nodes.listed[i].Charter
-	}
-	return paid, paid.ReadLate(ctx, func() (ledger.History, error) { return nodes.ofPredecessor(ctx, c, f.known) }, before, disk)
+	return paid, paid.ReadLate(ctx, func() (ledger.History, error) { return nodes.ofPredecessor(ctx, c, f.known) }, nodes.charterOf(c.Predecessor.Address), disk)
 }
 
 func (f *remainsFlags) write(ctx context.Context, path string, e evidence) error {
@@ -271,6 +267,8 @@ func printSalvage(e evidence, sum succession.Summary) {
 	printHandover(sum, "unpaid")
 	if sum.Salvage == charter.InDoubt {
 		fmt.Fprintln(stdout, "salvage   in doubt, since the group's last decisions may be lost; if an original or a newer data folder is left, salvage that")
+	} else if sum.Salvage == "" && !e.disk.Closed() {
+		fmt.Fprintln(stdout, "salvage   by an earlier release; unless that release has made the successor's charter too, salvage again")
 	}
 	fmt.Fprintf(stdout, "unspent   %d satoshis at the old address\n", e.paid.Unspent)
 }

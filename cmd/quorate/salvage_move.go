@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
+	"quorate/internal/ops/succession"
 	"quorate/internal/ops/succession/salvage"
 	"quorate/internal/server/host"
 )
@@ -38,7 +40,8 @@ Compare the successor's fingerprint with its operators first. The old signer mus
 and signing ends it for good.
 
 Each treasury's coins go to the successor's treasury with the same number. If there are several, that
-needs the signed checks first. MOVE_FILE.deposits.csv lists every deposit so far, for the back end.`,
+needs the signed checks first. MOVE_FILE.deposits.csv lists every deposit so far, for the back end.
+If the successor has ended too, name a later group, and give the checks of each salvage in between.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return f.run(cmd.Context(), args[0], args[1])
@@ -82,7 +85,7 @@ func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
 		return err
 	}
 	defer nodes.close()
-	if err := checkHeir(ctx, &nodes, successor, checks); err != nil {
+	if err := f.checkHeir(ctx, &nodes, successor, checks); err != nil {
 		return err
 	}
 	if err := checkFounded(ctx, f.config.Directory, successor, charterPath); err != nil {
@@ -94,13 +97,47 @@ func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
 // checkHeir fails unless the successor can keep the funds. Its further treasuries' addresses follow from its charter, and
 // so from the handover, which must be final before they are paid. Treasury 0's follows from the keys alone, so a
 // successor of one treasury can still be founded anew.
-func checkHeir(ctx context.Context, nodes *ledgerNodes, successor *charter.Charter, checks statements) error {
-	if p := successor.Predecessor; p.Salvage != "" && p.Treasuries > 0 {
-		if _, err := checks.against(ctx, nodes.own); err != nil {
+func (f *moveFlags) checkHeir(ctx context.Context, nodes *ledgerNodes, successor *charter.Charter, checks statements) error {
+	if needsChecks(successor) {
+		if err := f.checkFinal(ctx, nodes, successor, checks); err != nil {
 			return fmt.Errorf("the move would make this handover final: %w", err)
 		}
 	}
+	if err := f.checkBetween(nodes, successor); err != nil {
+		return err
+	}
 	return host.CheckAddress(ctx, nodes.of(successor.Wallet().Script()), successor)
+}
+
+func needsChecks(c *charter.Charter) bool {
+	return c.Predecessor.Salvage != "" && c.Predecessor.Treasuries > 0
+}
+
+func (f *moveFlags) checkFinal(ctx context.Context, nodes *ledgerNodes, successor *charter.Charter, checks statements) (err error) {
+	old := nodes.own
+	if successor.Predecessor.Address != f.seat.Charter.Address() {
+		old, err = nodes.ofPredecessor(ctx, successor, f.known)
+	}
+	if err == nil {
+		_, err = checks.against(ctx, old)
+	}
+	return err
+}
+
+// checkBetween demands the checks that a move to each group on the way to the successor would have.
+func (f *moveFlags) checkBetween(nodes *ledgerNodes, successor *charter.Charter) error {
+	for between, err := range succession.Forebears(successor, nodes.charterOf) {
+		if err != nil || between.Address() == f.seat.Charter.Address() {
+			return err
+		} else if !needsChecks(between) {
+			continue
+		}
+		checks, err := readStatements(f.checks, between)
+		if err = cmp.Or(err, checks.enough()); err != nil {
+			return fmt.Errorf("the move would pass over the group %s, so its handover must have been checked: %w", between.Address(), err)
+		}
+	}
+	return nil
 }
 
 func (f *moveFlags) sign(ctx context.Context, node ledger.Node, move *salvage.Move, successor *charter.Charter, path string) error {

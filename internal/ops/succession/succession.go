@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"regexp"
 
 	"quorate/client"
@@ -168,16 +169,35 @@ func Check(ctx context.Context, g Closing, successor *charter.Charter, progress 
 	if err != nil {
 		return s, err
 	}
-	before := g.Charter().Predecessor
-	earlier := before.Lineage()
-	// Earlier releases leave those groups out, and can export any group whose charter has no key that is new to them.
-	if successor.Predecessor.Earlier == "" && before.Earlier == "" && before.Salvage == "" {
-		earlier = ""
-	}
-	s, err = export(ctx, g, earlier, io.Discard, progress)
+	s, err = export(ctx, g, LineageFor(g.Charter(), successor.Predecessor.Earlier), io.Discard, progress)
 	if err == nil && s.Predecessor != successor.Predecessor {
 		return s, fmt.Errorf("the charter begins with %d requests and the digest %x, but this group's handover has %d and %x: don't accept it",
 			successor.Predecessor.Requests, successor.Predecessor.Digest, s.Requests, s.Digest)
 	}
 	return s, err
+}
+
+// LineageFor returns the earlier groups that a group's handover must name, given those that it does. Releases up to 0.5.0
+// name none, and can hand over any group whose charter has no key that is new to them.
+func LineageFor(c *charter.Charter, named string) string {
+	if before := c.Predecessor; named != "" || before.Earlier != "" || before.Salvage != "" {
+		return before.Lineage()
+	}
+	return ""
+}
+
+// Forebears yields the charters of a group's predecessor, of that one's, and so on. listed returns the charter with an
+// address, or nil. It goes by those, since a charter of release 0.5.0 names only its own predecessor.
+func Forebears(c *charter.Charter, listed func(address string) *charter.Charter) iter.Seq2[*charter.Charter, error] {
+	return func(yield func(*charter.Charter, error) bool) {
+		for at, seen := c, map[string]bool{}; at.IsSuccessor() && !seen[at.Predecessor.Address]; {
+			address := at.Predecessor.Address
+			if at, seen[address] = listed(address), true; at == nil {
+				yield(nil, fmt.Errorf("it takes an earlier group's charter; list the treasury %s in the directory", address))
+				return
+			} else if !yield(at, nil) {
+				return
+			}
+		}
+	}
 }

@@ -66,8 +66,9 @@ func checkRules(in *handover.Reader, disk treasury.Remains) error {
 
 func checkBequest(h handover.Header, disk treasury.Remains, n uint32, left *handover.Bequest) error {
 	if n >= disk.KnownTreasuries() {
-		if len(left.Policy.Requesters) > 0 || left.RetiredTo != "" {
-			return errors.New("this data folder is older than that treasury, so it can't vouch for its rules; check with --without-data")
+		if !left.Paused && (len(left.Policy.Requesters) > 0 || left.RetiredTo != "") {
+			return errors.New("this data folder is older than that treasury, so it can't vouch for its rules; check with --without-data, " +
+				"or if too few newer originals are left, salvage one of those with --few-folders, so that the treasury begins paused")
 		}
 		return nil
 	}
@@ -75,6 +76,7 @@ func checkBequest(h handover.Header, disk treasury.Remains, n uint32, left *hand
 	if err != nil {
 		return err
 	}
+	own.Paused = own.Paused && (disk.KnownTreasuries() > 1 || own.RetiredTo != "") // an only treasury's pause is the group's, and a successor begins paused
 	if !bytes.Equal(own.Policy.Append(nil), left.Policy.Append(nil)) || own.RetiredTo != left.RetiredTo || own.Paused && !left.Paused {
 		return fmt.Errorf("it has other rules than this data folder, where they have the version %d; salvage this folder if it is the newer, "+
 			"and otherwise check with --without-data", version)

@@ -108,7 +108,7 @@ func newChecker(in *handover.Reader, disk treasury.Remains, paid *Payments, reco
 		return nil, err
 	case h.Fingerprint != own.Fingerprint || h.Address != own.Address:
 		return nil, errors.New("the handover is another group's")
-	case h.Earlier != own.Earlier || h.Unproven < disk.Charter().Unproven():
+	case h.Earlier != succession.LineageFor(disk.Charter(), h.Earlier) || h.Unproven < disk.Charter().Unproven():
 		return nil, errors.New("the handover lacks what the charter says of earlier groups; salvage again")
 	case h.Requests < own.Requests:
 		return nil, fmt.Errorf("the handover has %d requests, and this data folder has %d: salvage this one", h.Requests, own.Requests)

@@ -11,7 +11,6 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/handover"
 	"quorate/internal/core/treasury/treasurytest"
-	"quorate/internal/lab/knownbug"
 	"quorate/internal/ops/succession/salvage"
 )
 
@@ -111,7 +110,6 @@ func TestTheCheckFindsAPaymentThatTheSalvagesLedgerLacked(t *testing.T) {
 }
 
 func TestTheCheckTakesASuccessorsSalvageByRelease050(t *testing.T) {
-	knownbug.Expect(t, "the check refuses it: the handover lacks what the charter says of earlier groups")
 	g := unresumed()
 	var file, old bytes.Buffer
 	must(salvage.Write(&file, g.original(), g.payments(), from(nil)))

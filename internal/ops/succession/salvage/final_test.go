@@ -168,7 +168,7 @@ func TestAnIDThatNoResumeHasProvedUnpaidStaysAmbiguous(t *testing.T) {
 }
 
 func TestOriginalsFromBeforeAndAfterAResumeAndACreationAgreeOnAHandover(t *testing.T) {
-	knownbug.Expect(t, "neither handover passes: treasury 0 of the handover: it has other rules than this data folder")
+	knownbug.Expect(t, "neither handover passes: treasury 1 of the handover: this data folder is older than that treasury")
 	g := unresumed("open")
 	older := g.original()
 	g.enact(charter.Change{Action: charter.Resume})
@@ -176,5 +176,19 @@ func TestOriginalsFromBeforeAndAfterAResumeAndACreationAgreeOnAHandover(t *testi
 	atOlder, atNewer := g.checkAt(older, g.original(), nil), g.checkAt(g.original(), older, nil)
 	if atOlder != nil && atNewer != nil {
 		t.Errorf("neither handover passes: %v; %v", atOlder, atNewer)
+	}
+}
+
+func TestAnOriginalFromBeforeACreationTakesThatTreasuryPaused(t *testing.T) {
+	g := unresumed("open")
+	older := g.original()
+	g.enact(charter.Change{Action: charter.Resume})
+	g.grow(1)
+	var file bytes.Buffer
+	few := from(nil)
+	few.FewFolders = true
+	must(salvage.Write(&file, g.original(), g.payments(), few))
+	if _, err := salvage.Check(&file, older, g.payments(), from(nil)); err != nil {
+		t.Error(err)
 	}
 }

@@ -31,7 +31,7 @@ const (
 // MoveFile is the kind of file that holds [Move.Bytes].
 var MoveFile = outfile.StartingWith("a move of funds", moveMagic)
 
-// Move sends the coins of a group that can't vote to its successor: each treasury's to the one with its number, or to
+// Move sends the coins of a group that can't vote to its successor, or a later one: each treasury's to the one with its number, or to
 // treasury 0 if there is none, as when a stranger has paid a treasury that was never created.
 //
 // It is a file that the operators sign in turn.
@@ -46,7 +46,11 @@ type Move struct {
 
 // NewMove returns a move of no coins. Go on with [Move.Choose] or [Move.Read].
 func NewMove(from, successor *charter.Charter, rate bitcoin.Amount) (*Move, error) {
-	if err := successor.CheckSucceeds(from); err != nil {
+	heir := *successor
+	if slices.Contains(strings.Fields(heir.Predecessor.Earlier), from.Address()) { // the groups between have handed on every id and number
+		heir.Predecessor.Address = from.Address()
+	}
+	if err := heir.CheckSucceeds(from); err != nil {
 		return nil, err
 	}
 	if most := successor.Policy.MaxFeeRate; rate < 1 || rate > most {

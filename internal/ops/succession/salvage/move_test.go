@@ -9,7 +9,6 @@ import (
 	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
-	"quorate/internal/lab/knownbug"
 	"quorate/internal/ops/succession/salvage"
 )
 
@@ -151,7 +150,6 @@ func TestEachTreasurysCoinsMoveToItsOwnNumber(t *testing.T) {
 
 // The coins of several treasuries move only to a group that runs, which a salvaged successor never does again.
 func TestFundsCanMovePastADeadSuccessor(t *testing.T) {
-	knownbug.Expect(t, "the funds stay behind: the charter does not name this group as its predecessor")
 	first := newGroup(latest)
 	first.grow(1)
 	second := first.succeed(t, first.original(), nil)
@@ -159,5 +157,8 @@ func TestFundsCanMovePastADeadSuccessor(t *testing.T) {
 	must(salvage.NewMove(first.Group.Charter, second.Group.Charter, 1))
 	if _, err := salvage.NewMove(first.Group.Charter, third.Group.Charter, 1); err != nil {
 		t.Errorf("the funds stay behind: %v", err)
+	}
+	if _, err := salvage.NewMove(third.Group.Charter, second.Group.Charter, 1); err == nil {
+		t.Error("they can move to an earlier group")
 	}
 }
