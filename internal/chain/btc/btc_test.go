@@ -23,6 +23,7 @@ import (
 	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/lab/knownbug"
 )
 
 const depth = 2
@@ -295,6 +296,19 @@ func TestAParentBelowTheFloorGoesWithItsChild(t *testing.T) {
 	}
 	s.node.mine(1)
 	must(t, s.follow(func(u ledger.Update) bool { return u.Blocks != nil && len(u.Blocks.Mined) == 2 }))
+}
+
+// Such a node judges the parent alone, and a request has only one signed template.
+func TestAnEvictedPaymentReturnsToANodeWithoutPackages(t *testing.T) {
+	knownbug.Expect(t, "the child is refused")
+	s := newSigner(t)
+	must(t, s.follow(scanned(10)))
+	parent := s.spendOf(s.deposit)
+	s.node.change(func() { s.node.floor, s.node.noPairs = parent.TxOut[0].Value, true })
+	results, err := s.Submit(t.Context(), [][]byte{index.Serialize(parent), index.Serialize(s.spendOf(parent))})
+	if must(t, err); results[1].Verdict != ledger.Accepted {
+		t.Errorf("the child is refused: %+v", results)
+	}
 }
 
 // The child of a large payment can itself pay over 10,000 satoshis a vbyte.

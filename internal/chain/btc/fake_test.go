@@ -39,10 +39,18 @@ type fake struct {
 	missing  int           // blocks of which it has only the headers
 	initial  bool          // it says that it is in its initial download
 	age      time.Duration // of its last blocks
+	peers    []fakePeer    // if it is not nil, the node is like btcd: it says nothing of syncing
+	noPairs  bool          // it lacks submitpackage
 	password string
 	fetched  int // blocks
 	listings int // of the mempool
 	nonce    uint32
+}
+
+type fakePeer struct {
+	inbound bool
+	ahead   int           // by so many blocks
+	offset  time.Duration // of its clock
 }
 
 func newFake(t testing.TB) *fake {
@@ -115,10 +123,22 @@ func (f *fake) answer(method string, param any) (any, *btcjson.RPCError) {
 	height := slices.IndexFunc(f.blocks, func(b *wire.MsgBlock) bool { return b.BlockHash().String() == param })
 	switch method {
 	case "getblockchaininfo":
-		return map[string]any{
+		info := map[string]any{
 			"chain": f.chain, "pruneheight": f.pruned, "blocks": len(f.blocks) - 1, "headers": len(f.blocks) - 1 + f.missing,
 			"initialblockdownload": f.initial, "mediantime": time.Now().Add(-f.age).Unix(),
-		}, nil
+		}
+		if f.peers != nil {
+			delete(info, "initialblockdownload")
+		}
+		return info, nil
+	case "getpeerinfo":
+		var peers []btcjson.GetPeerInfoResult
+		for _, p := range f.peers {
+			peers = append(peers, btcjson.GetPeerInfoResult{
+				Inbound: p.inbound, CurrentHeight: int32(len(f.blocks) - 1 + p.ahead), LastRecv: time.Now().Unix(), TimeOffset: int64(p.offset.Seconds()),
+			})
+		}
+		return peers, nil
 	case "getbestblockhash":
 		return f.blocks[len(f.blocks)-1].BlockHash().String(), nil
 	case "getblockheader":
@@ -160,6 +180,9 @@ func (f *fake) answerOfMempool(method string, param any) (any, *btcjson.RPCError
 		f.mempool = append(f.mempool, tx)
 		return tx.TxID(), nil
 	case "submitpackage":
+		if f.noPairs {
+			return nil, btcjson.ErrRPCMethodNotFound
+		}
 		f.floor = 0
 		for _, raw := range param.([]any) {
 			_, _ = f.answerOfMempool("sendrawtransaction", raw)

@@ -105,21 +105,43 @@ func TestADamagedBlockIsNotScanned(t *testing.T) {
 	}
 }
 
+// onTestnet returns a signer on a public network.
+func onTestnet(t *testing.T, show func(*fake)) *signer {
+	s := newSigner(t)
+	s.cfg.Charter = chartertest.New(5, 7, func(c *charter.Charter) { c.PlanVersion, c.Chain, c.Network = 5, s.cfg.Charter.Chain, bitcoin.Testnet }).Charter
+	s.open()
+	s.node.change(func() { s.node.chain = "testnet4"; show(s.node) })
+	return s
+}
+
+func TestALevelNodeIsNotTakenForASyncingOne(t *testing.T) {
+	for name, show := range map[string]func(*fake){
+		"this host's clock is fast": func(f *fake) { f.age, f.peers = 30*time.Hour, []fakePeer{{offset: -30 * time.Hour}} },
+		"and the node is Core":      func(f *fake) { f.age = 30 * time.Hour },
+		"one peer lies":             func(f *fake) { f.peers = []fakePeer{{}, {ahead: 30, offset: 30 * time.Hour}, {ahead: -5}} },
+		"strangers connect":         func(f *fake) { f.peers = []fakePeer{{}, {inbound: true, ahead: 30}, {inbound: true, ahead: 30}} },
+	} {
+		t.Run(name, func(t *testing.T) {
+			_, err := onTestnet(t, show).Settle(t.Context())
+			must(t, err)
+		})
+	}
+}
+
 func TestASyncingNodeIsBehind(t *testing.T) {
 	for sign, show := range map[string]func(*fake){
-		"it says so":      func(f *fake) { f.initial = true },
-		"it has headers":  func(f *fake) { f.missing = 30 },
-		"its tip is aged": func(f *fake) { f.age = 30 * time.Hour },
+		"it says so":          func(f *fake) { f.initial = true },
+		"it has headers":      func(f *fake) { f.missing = 30 },
+		"its tip is aged":     func(f *fake) { f.age, f.peers = 30*time.Hour, []fakePeer{{}} },
+		"its peers are ahead": func(f *fake) { f.peers = []fakePeer{{}, {ahead: 30}} },
+		"it has no peer":      func(f *fake) { f.peers = []fakePeer{} },
 	} {
 		t.Run(sign, func(t *testing.T) {
-			s := newSigner(t)
-			s.cfg.Charter = chartertest.New(5, 7, func(c *charter.Charter) { c.PlanVersion, c.Chain, c.Network = 5, s.cfg.Charter.Chain, bitcoin.Testnet }).Charter
-			s.open()
-			s.node.change(func() { s.node.chain = "testnet4"; show(s.node) })
+			s := onTestnet(t, show)
 			if _, err := s.Settle(t.Context()); !errors.Is(err, ledger.ErrBehind) || !errors.Is(s.follow(current), ledger.ErrBehind) {
 				t.Errorf("got %v", err)
 			}
-			s.node.change(func() { s.node.initial, s.node.missing, s.node.age = false, 0, 0 })
+			s.node.change(func() { s.node.initial, s.node.missing, s.node.age, s.node.peers = false, 0, 0, []fakePeer{{}} })
 			must(t, s.follow(current))
 		})
 	}

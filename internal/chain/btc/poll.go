@@ -98,7 +98,7 @@ func (p *poller) poll(w wishes, v *view) (more bool, err error) {
 		return false, err
 	}
 	if info.Syncing { // only now, since a node may prune blocks while it syncs
-		return more, fmt.Errorf("%w: it is still syncing, and has reached height %d; or else this host's clock is a day fast", ledger.ErrBehind, p.tip.Height)
+		return more, fmt.Errorf("%w: it is still syncing, or has no peer, and has reached height %d", ledger.ErrBehind, p.tip.Height)
 	}
 	if err := p.compared.run(p.index, w.order); err != nil {
 		return false, err

@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"math"
 	"strings"
-	"time"
 
 	"github.com/btcsuite/btcd/btcjson"
 	"github.com/btcsuite/btcd/chainhash/v2"
@@ -23,41 +22,6 @@ import (
 type Block struct {
 	Height int64
 	Hash   chainhash.Hash
-}
-
-// Info is what a node says of itself.
-type Info struct {
-	Network bitcoin.Network
-	Oldest  int64 // the first height that is not pruned
-	Missing int64 // blocks of which it has only the headers
-	// Syncing says that its chain is far from the network's, so what it lacks proves nothing.
-	Syncing bool
-}
-
-const (
-	// mostMissing allows for new blocks, whose headers come a moment before them.
-	mostMissing = 2
-	// mostTipAge is how old the blocks of a public network's tip can be. btcd gives no other sign that it is syncing.
-	mostTipAge = 24 * time.Hour
-)
-
-// Info returns what the node says of itself.
-func (c *Client) Info(ctx context.Context) (Info, error) {
-	var info struct {
-		Chain                                    string
-		PruneHeight, Blocks, Headers, MedianTime int64
-		InitialBlockDownload                     bool
-	}
-	err := c.Call(ctx, &info, "getblockchaininfo")
-	network := bitcoin.Network(info.Chain)
-	if info.Chain == "main" {
-		network = bitcoin.Mainnet
-	} else if strings.HasPrefix(info.Chain, "test") {
-		network = bitcoin.Testnet
-	}
-	missing := info.Headers - info.Blocks
-	old := network != bitcoin.Regtest && time.Since(time.Unix(info.MedianTime, 0)) > mostTipAge
-	return Info{network, info.PruneHeight, missing, info.InitialBlockDownload || missing > mostMissing || old}, err
 }
 
 // Tip returns the last block of the node's best chain. It takes one call if that is still known.
