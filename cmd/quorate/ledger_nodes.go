@@ -86,7 +86,7 @@ func (n *ledgerNodes) search(ctx context.Context, address string, known ledger.E
 	if i < 0 {
 		return nil
 	}
-	node, searched, err := chain.Search(ctx, n.listed[i], n.bitcoin, chain.Sought{Treasury: request.All, Known: known})
+	node, searched, err := chain.Search(ctx, n.listed[i], n.bitcoin, chain.Sought{Treasury: request.All, Known: known, Salvage: true})
 	if err != nil {
 		return err
 	} else if searched != nil {

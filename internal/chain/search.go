@@ -9,6 +9,7 @@ import (
 	"quorate/internal/chain/btc/rpc"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/tag"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
 )
@@ -18,6 +19,9 @@ const (
 	leastGap, mostGap, searchBudget = 100, 10_000, 1_000_000
 	// It looks at the first addresses of so many treasuries past the last that it knows of. They are numbered in order.
 	treasuryGap = 20
+	// It grows by at most mostGrowth addresses, and by mostGap for each coin that it finds. Whoever has the charter can pay
+	// any index, and could otherwise double the search with each coin of dust.
+	mostGrowth = 1_000_000
 )
 
 // Sought says where a [Search] begins.
@@ -25,6 +29,8 @@ type Sought struct {
 	Treasury uint32        // or [request.All]
 	Known    ledger.Extent // the group has watched at least these
 	Least    uint32        // addresses to look at in each treasury that is sought
+	// Salvage says that the caller has the operators account for any spend from beyond the search. Otherwise its change widens that.
+	Salvage bool
 }
 
 // Search is [ForCommand] for a group that can't be asked what it watches, or is being checked. The simulated ledger remembers that.
@@ -41,21 +47,30 @@ func Search(ctx context.Context, t *directory.Treasury, own rpc.Endpoint, s Soug
 	if s.Known.Cover(0, c.Policy.Addresses); s.Treasury != request.All {
 		s.Known.Cover(s.Treasury, 0)
 	}
-	for atFirst := len(s.Known); ; {
+	searched := s.beyond(0)
+	for atFirst, allowed := len(s.Known), size(searched)+mostGrowth; ; {
 		node, err := btc.Open(cfg) // anew for each extent, since only that corrects the spends from outside the last
 		if err != nil {
 			return nil, nil, err
 		}
-		searched := s.beyond(len(s.Known) - atFirst)
 		node.Ordered(0, func(int) []ledger.Range { return searched.Ranges() })
-		grown, err := s.coverDeposits(ctx, node)
-		if err == nil && !grown {
+		coins, grown, err := s.coverDeposits(ctx, node, c, searched)
+		wider := s.beyond(len(s.Known) - atFirst)
+		if err == nil && (!grown || size(wider) > allowed+coins*mostGap) {
 			return node, searched, nil
 		}
 		if node.Close(); err != nil {
 			return nil, nil, err
 		}
+		searched = wider
 	}
+}
+
+func size(e ledger.Extent) (addresses uint64) {
+	for _, count := range e {
+		addresses += uint64(count)
+	}
+	return addresses
 }
 
 func (s *Sought) has(treasury uint32) bool {
@@ -81,18 +96,43 @@ func (s *Sought) beyond(found int) ledger.Extent {
 }
 
 // coverDeposits widens what is known to every address that has had a deposit, and reports whether it lacked any. It doubles
-// a count that it raises, so that few passes are needed.
-func (s *Sought) coverDeposits(ctx context.Context, l ledger.Ledger) (grown bool, err error) {
-	head, err := l.Settle(ctx)
+// a count that it raises, so that few passes are needed. Change from a coin beyond the search shows that its treasury has more.
+func (s *Sought) coverDeposits(ctx context.Context, node *btc.Node, c *charter.Charter, searched ledger.Extent) (coins uint64, grown bool, err error) {
+	head, err := node.Settle(ctx)
 	if err != nil {
-		return false, err
+		return 0, false, err
 	}
-	err = ledger.EachDeposit(ctx, l, head, func(d ledger.Deposit) {
+	var change map[bitcoin.Outpoint]bool
+	if !s.Salvage {
+		if change, err = changeOfUnsearched(ctx, node, c, head); err != nil {
+			return 0, false, err
+		}
+	}
+	err = ledger.EachDeposit(ctx, node, head, func(d ledger.Deposit) {
 		index := bitcoin.Place{Treasury: d.Treasury, Index: d.Index}.Needs()
-		if s.has(d.Treasury) && !s.Known.Covers(d.Treasury, index) {
+		if d.Index == 0 && int(d.Treasury) < len(searched) && slices.ContainsFunc(d.Coins, func(c bitcoin.Coin) bool { return change[c.Outpoint] }) {
+			index = searched[d.Treasury]
+		}
+		if coins += uint64(len(d.Coins)); s.has(d.Treasury) && !s.Known.Covers(d.Treasury, index) {
 			s.Known.Cover(d.Treasury, min(2*index, charter.MaxAddresses))
 			grown = true
 		}
 	})
-	return grown, err
+	return coins, grown, err
+}
+
+// changeOfUnsearched returns where the change would be in each of the group's spends from addresses that are not searched.
+// That is the last output, unless it is the only one of a payment or a sweep.
+func changeOfUnsearched(ctx context.Context, record ledger.History, c *charter.Charter, head uint64) (map[bitcoin.Outpoint]bool, error) {
+	change := map[bitcoin.Outpoint]bool{}
+	return change, record.Transactions(ctx, c.Wallet().Script(), 0, head, func(t ledger.Transaction) error {
+		if !t.Unwatched {
+			return nil
+		}
+		tx, err := bitcoin.ParseTx(t.Raw)
+		if err == nil && (len(tx.Outputs) > 1 || !tag.IsOn(tx) && ledger.HopsOf(tx.Sequence(0)) == 0) {
+			change[bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(len(tx.Outputs) - 1)}] = true
+		}
+		return err
+	})
 }

@@ -7,11 +7,9 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"quorate/internal/identity/charter"
-	"quorate/internal/lab/knownbug"
 )
 
 func TestTheChangeOfAnUnsearchedCoinIsListedAsNoDeposit(t *testing.T) {
-	knownbug.Expect(t, "change is listed")
 	w := start(t)
 	policy := w.Charter.Policy
 	policy.Addresses = 20_000
@@ -22,5 +20,20 @@ func TestTheChangeOfAnUnsearchedCoinIsListedAsNoDeposit(t *testing.T) {
 	w.pay("a")
 	if out := w.run("ledger", "deposits", "--treasury", "main.all", "--node", w.File(0, "signer.toml")); strings.Contains(out, "address 0 of treasury 1") {
 		t.Errorf("change is listed:\n%s", out)
+	} else if !strings.Contains(out, "address 20000 of treasury 1") {
+		t.Errorf("the coin that was spent is not:\n%s", out)
+	}
+}
+
+func TestDustCannotWidenASearchWithoutEnd(t *testing.T) {
+	w := start(t)
+	var ladder []*wire.TxOut
+	for k := 1; k <= 8; k++ {
+		ladder = append(ladder, wire.NewTxOut(330, w.Script(0, 10_000*(1<<k-1))))
+	}
+	w.deposit(ladder...)
+	w.awaitLevel()
+	if out := w.run("ledger", "deposits", "--node", w.File(0, "signer.toml")); strings.Contains(out, "at address 2550000 ") || !strings.Contains(out, "at address 310000 ") {
+		t.Errorf("it lists:\n%s", out)
 	}
 }
