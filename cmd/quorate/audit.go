@@ -164,6 +164,9 @@ unspent       %d satoshis
 		for _, d := range r.Forged {
 			fmt.Fprintf(stdout, "forged        %d satoshis in %s:%d, counted at address %d of treasury %d\n", d.Amount, d.TxID, d.Index, d.AddressIndex, d.Treasury)
 		}
+		for _, why := range r.Unchecked {
+			fmt.Fprintf(stdout, "unchecked     whether payments reached deposit addresses on this node: %s\n", why)
+		}
 		for _, example := range r.Examples {
 			fmt.Fprintln(stdout, example)
 		}

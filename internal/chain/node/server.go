@@ -98,6 +98,7 @@ func (n *Node) handler(loopback bool) http.Handler {
 	}
 	handle := func(method, path string, serve func(*call) error) { route(method, path, n.withAccount(serve)) }
 	route(http.MethodGet, protocol.Delivered, n.serveDelivered)
+	route(http.MethodPost, protocol.Groups, n.serveGroups)
 	handle(http.MethodPost, protocol.Submit, n.serveSubmit)
 	handle(http.MethodGet, protocol.Feed, n.serveFeed)
 	handle(http.MethodGet, protocol.Coins, n.serveCoins)
@@ -158,6 +159,21 @@ func (n *Node) serveDelivered(c *call) error {
 		return err
 	}
 	return c.answerJSON(delivery)
+}
+
+func (n *Node) serveGroups(c *call) error {
+	var scripts, pairs []string
+	if c.ContentLength > protocol.MaxAsked*protocol.ScriptSize {
+		return refusal("the call has too many scripts")
+	} else if err := c.decode(func(r *codec.Reader) { scripts = protocol.ReadScripts(r) }); err != nil {
+		return err
+	}
+	for _, script := range scripts {
+		if w, _ := n.watcherAt([]byte(script)); w != nil {
+			pairs = append(pairs, script, string(w.script))
+		}
+	}
+	return c.answer(protocol.AppendScripts(nil, pairs))
 }
 
 func (n *Node) serveSubmit(c *call) error {

@@ -345,3 +345,13 @@ func TestTheDescriptorsFirstAddressIsWatched(t *testing.T) {
 	wantArrivals(t, coins, fmt.Sprintf("%d at 0/%d from outside", testCoin, bitcoin.ChildZero))
 	r.expect(t, g.treasury, ledger.Accepted, g.spend(nil, coins...))
 }
+
+func TestANodeSaysWhoseAWatchedAddressIs(t *testing.T) {
+	t.Parallel()
+	r, g := run(t, Config{}), newGroup(t, 1)
+	r.widen(t, g, ledger.Range{Addresses: 3})
+	asked := append(slices.Repeat([]string{string(g.at(0, 4))}, protocol.MaxAsked), string(g.at(0, 3)))
+	if groups, err := r.client.GroupsAt(t.Context(), asked); err != nil || len(groups) != 1 || groups[string(g.at(0, 3))] != string(g.Script()) {
+		t.Errorf("got %x, %v", groups, err)
+	}
+}

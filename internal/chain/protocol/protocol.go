@@ -36,6 +36,7 @@ const (
 	Hold         = "/hold"
 	Books        = "/books"
 	Watch        = "/watch"
+	Groups       = "/groups"
 	Unclaimed    = "/unclaimed"
 	Claim        = "/claim"
 	Bookmarks    = "/bookmark"

@@ -149,3 +149,6 @@ func ReadScripts(r *codec.Reader) (scripts []string) {
 	}
 	return scripts
 }
+
+// MaxAsked is how many scripts one call of [Groups] may have.
+const MaxAsked = 4096

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
@@ -22,6 +23,29 @@ func (c *Client) Totals(ctx context.Context, script []byte) (totals ledger.Total
 func (c *Client) Delivered(ctx context.Context, script []byte) (d ledger.Delivery, err error) {
 	err = c.callJSON(ctx, script, protocol.Delivered, &d)
 	return d, err
+}
+
+// Endpoint implements [ledger.Watching].
+func (c *Client) Endpoint() string { return c.endpoint }
+
+// GroupsAt implements [ledger.Watching].
+func (c *Client) GroupsAt(ctx context.Context, scripts []string) (map[string]string, error) {
+	groups := map[string]string{}
+	for some := range slices.Chunk(scripts, protocol.MaxAsked) {
+		limited, cancel := context.WithTimeout(ctx, protocol.Silence)
+		answer, err := c.call(limited, noScript, protocol.Groups, protocol.AppendScripts(nil, some))
+		if cancel(); err != nil {
+			return nil, err
+		}
+		r := codec.NewReader(answer)
+		for pairs := protocol.ReadScripts(r); len(pairs) >= 2; pairs = pairs[2:] {
+			groups[pairs[0]] = pairs[1]
+		}
+		if err := r.Close(); err != nil {
+			return nil, c.wrap(err)
+		}
+	}
+	return groups, nil
 }
 
 func (c *Client) callJSON(ctx context.Context, script []byte, call string, into any) error {

@@ -66,6 +66,14 @@ type Courier interface {
 	Delivered(ctx context.Context, script []byte) (Delivery, error)
 }
 
+// Watching is a [Node] that knows which group each of its further addresses belongs to.
+type Watching interface {
+	// Endpoint is the same for all clients of one node.
+	Endpoint() string
+	// GroupsAt returns the script of its group's charter for each of these P2WSH scripts that the node watches.
+	GroupsAt(ctx context.Context, scripts []string) (map[string]string, error)
+}
+
 // Delivery is a node's word that all its confirmed payments to an address are in that address's feed.
 type Delivery struct {
 	// Node is the other node that has the feed, or "" if it is this one.

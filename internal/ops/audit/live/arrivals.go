@@ -19,24 +19,77 @@ type arrivals struct {
 	nodes  map[string]ledger.Node           // of the treasuries, by script; nil where only the payer's node knows
 	sent   map[string]map[bitcoin.Coin]bool // by the group's script
 	groups map[string]string                // that script, for each home that is swept to
+
+	// Only a group's own node knows its further addresses, so every node is asked about each other output that may pay one.
+	watching map[string]ledger.Node // by endpoint
+	unplaced map[string][]bitcoin.Coin
+	unasked  []string // why some nodes could not be
+}
+
+// maxUnplaced is how many addresses wait until the nodes are asked about them, and how many coins of one.
+const maxUnplaced = 1024
+
+func newArrivals(from ledger.Node, others map[string]ledger.Node) *arrivals {
+	a := &arrivals{
+		from: from, nodes: map[string]ledger.Node{}, sent: map[string]map[bitcoin.Coin]bool{},
+		watching: map[string]ledger.Node{}, unplaced: map[string][]bitcoin.Coin{},
+	}
+	for _, node := range append(slices.Collect(maps.Values(others)), from) {
+		if w, ok := node.(ledger.Watching); ok {
+			a.watching[w.Endpoint()] = node
+		}
+	}
+	return a
 }
 
 // note takes one of the payer's confirmed transactions.
-func (a *arrivals) note(tx *bitcoin.Tx, home []byte) {
+func (a *arrivals) note(ctx context.Context, tx *bitcoin.Tx, home []byte) {
 	for i, out := range tx.Outputs {
-		group, swept := a.groups[string(out.Script)]
-		if _, known := a.nodes[string(out.Script)]; !known && !swept || out.Pays(home) {
-			continue
+		script, coin := string(out.Script), bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)}, Amount: out.Amount}
+		switch _, known := a.nodes[script]; {
+		case out.Pays(home):
+		case known || a.groups[script] != "":
+			a.expect(cmp.Or(a.groups[script], script), coin)
+		case len(a.watching) > 0 && bitcoin.IsP2WSH(out.Script):
+			if a.unplaced[script] = append(a.unplaced[script], coin); max(len(a.unplaced), len(a.unplaced[script])) >= maxUnplaced {
+				a.place(ctx)
+			}
 		}
-		if group = cmp.Or(group, string(out.Script)); a.sent[group] == nil {
-			a.sent[group] = map[bitcoin.Coin]bool{}
-		}
-		a.sent[group][bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)}, Amount: out.Amount}] = true
 	}
 }
 
+func (a *arrivals) expect(group string, coins ...bitcoin.Coin) {
+	if a.sent[group] == nil {
+		a.sent[group] = map[bitcoin.Coin]bool{}
+	}
+	for _, coin := range coins {
+		a.sent[group][coin] = true
+	}
+}
+
+// place empties unplaced. A node that fails is asked no more, and stops no audit: it may have nothing to do with the payer.
+func (a *arrivals) place(ctx context.Context) {
+	scripts := slices.Collect(maps.Keys(a.unplaced))
+	for _, endpoint := range slices.Sorted(maps.Keys(a.watching)) {
+		groups, err := a.watching[endpoint].(ledger.Watching).GroupsAt(ctx, scripts)
+		for script, group := range groups {
+			a.nodes[group] = cmp.Or(a.nodes[group], a.watching[endpoint])
+			a.expect(group, a.unplaced[script]...)
+		}
+		if err != nil {
+			a.unasked = append(a.unasked, err.Error())
+			delete(a.watching, endpoint)
+		}
+	}
+	clear(a.unplaced)
+}
+
 // check reports each output that its payee was never given.
-func (a *arrivals) check(ctx context.Context, network bitcoin.Network, report *audit.Report, alive func()) error {
+func (a *arrivals) check(ctx context.Context, network bitcoin.Network, report *Report, alive func()) error {
+	if a.place(ctx); ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	report.Unchecked = a.unasked
 	for _, script := range slices.Sorted(maps.Keys(a.sent)) {
 		address := bitcoin.FormatAddress(network, []byte(script))
 		if err := a.tickOff(ctx, []byte(script), alive); err != nil {

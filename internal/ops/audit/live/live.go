@@ -65,6 +65,8 @@ type Report struct {
 	Inherited  uint64         `json:"inherited,omitzero"` // a predecessor's requests, which are in no other figure
 
 	Forged []client.Deposit `json:"forged_deposits,omitempty"` // all of them, since each is a credit to take back
+	// Unchecked has the error of each ledger node that could not say which deposit addresses are its groups'.
+	Unchecked []string `json:"unchecked_ledgers,omitempty"`
 }
 
 var exportColumns = []string{"number", "requester", "id", "address", "amount", "status", "txid", "error", "vout", "fee", "received_at", "confirmed_at", "treasury"}
@@ -108,7 +110,7 @@ func Run(ctx context.Context, from Sources, export io.Writer, progress func(read
 	if err := r.checkLookalikes(ctx, func() { progress(read) }); err != nil {
 		return Report{}, err
 	}
-	err = sent.check(ctx, from.Charter.Network, &r.report.Report, func() { progress(read) })
+	err = sent.check(ctx, from.Charter.Network, &r.report, func() { progress(read) })
 	return r.report, err
 }
 
@@ -134,7 +136,7 @@ func (r *run) readLedger(ctx context.Context, each func()) (*arrivals, error) {
 		return nil, err
 	}
 	r.report.Treasuries, r.report.Position, r.lateUpTo = len(r.successors), books.Head(), books.Head()
-	sent := &arrivals{from: r.Ledger, nodes: map[string]ledger.Node{}, sent: map[string]map[bitcoin.Coin]bool{}}
+	sent := newArrivals(r.Ledger, r.Others)
 	for treasury := range r.successors {
 		r.report.Unspent += books[treasury].Unspent
 	}
@@ -155,7 +157,7 @@ func (r *run) readLedger(ctx context.Context, each func()) (*arrivals, error) {
 		return audit.Account{
 			Treasury: int(treasury), Script: home, Opening: r.Charter.Opening.Position, Successors: successors,
 			ShareUpTo: charter.MaxShare, // past policies are not kept
-			Seen:      func(tx *bitcoin.Tx) { sent.note(tx, home) }, Keep: keep,
+			Seen:      func(tx *bitcoin.Tx) { sent.note(ctx, tx, home) }, Keep: keep,
 		}, covered
 	})
 	if err != nil {

@@ -137,6 +137,38 @@ func TestWhatLeftForATreasuryMustHaveArrived(t *testing.T) {
 	}
 }
 
+// watching is another group's node, which has the payee's address among that group's.
+type watching struct {
+	*world
+	failure error
+}
+
+func (watching) Endpoint() string { return "other" }
+
+func (n watching) GroupsAt(_ context.Context, scripts []string) (map[string]string, error) {
+	if n.failure != nil {
+		return nil, n.failure
+	}
+	return map[string]string{scripts[0]: string(bitcoin.P2WSH(nil))}, nil
+}
+
+func TestWhatLeftForAnotherGroupsDepositAddressMustHaveArrived(t *testing.T) {
+	w := new(world)
+	from, first, second := w.sources(), w.pay(), w.pay()
+	w.list(client.Confirmed, first)
+	w.list(client.Confirmed, second)
+	w.arrive(first)
+	from.Others = map[string]ledger.Node{string(bitcoin.P2WSH(nil)): watching{world: w}}
+	report, err := Run(t.Context(), from, nil, func(int64) {})
+	if err != nil || report.Violations[audit.LostFunds] != 1 || !strings.Contains(report.Examples[0], second) {
+		t.Errorf("%+v, %v", report, err)
+	}
+	from.Others[string(bitcoin.P2WSH(nil))] = watching{w, ledger.ErrNoAnswer}
+	if report, err = Run(t.Context(), from, nil, func(int64) {}); err != nil || len(report.Unchecked) != 1 {
+		t.Errorf("with that node down: %+v, %v", report, err)
+	}
+}
+
 func TestASweepToAnOutsideNodeMustHaveLeftThePayers(t *testing.T) {
 	for _, kept := range []bool{false, true} {
 		w := &world{successor: payee.Address, delivery: ledger.Delivery{Node: "outside:7400", Kept: kept}}
