@@ -17,3 +17,13 @@
 **Cost.** One more column. `place` asks no group, so names stay with a lone successor that was given up until it is marked.
 
 **Test.** `TestPackedNamesLeaveAnAbandonedSuccessor`.
+
+## A lone successor
+
+`place` reads only files, and those are the same for a successor that will be founded and one that was given up. So it can't tell them apart. It now says when it moves names to a successor, and what to do if that is given up.
+
+| option | why not |
+|---|---|
+| Move the names only once a column says that the funds have moved | Whoever forgets the mark has the [first bug](packed-names-after-a-succession.md) again, in every succession. |
+| Ask the ledger whether the successor has the funds | `place` runs where it need reach no host, and on Bitcoin it would need a node and a scan. |
+| Ask the successor's signers | One that ran, and was then given up, would pass. |

@@ -25,6 +25,7 @@ func TestPackedNamesFollowTheirGroupsSuccessors(t *testing.T) {
 	k, err = plan.Pack(dir, nil, rows)
 	require.NoError(t, err)
 	require.Equal(t, []directory.Packed{{Name: "alice", Group: "third", Number: 1}, {Name: "bob", Group: "third", Number: 3}}, k.Packed)
+	require.Contains(t, k.Summary(), "names now lead to the successor third")
 
 	require.NoError(t, k.Save(dir))
 

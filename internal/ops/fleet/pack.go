@@ -34,6 +34,7 @@ type Packing struct {
 type bin struct {
 	*Treasury
 	first, next uint32 // the numbers that this packing gives out
+	inherits    bool   // this packing gives it names of an earlier group
 }
 
 func (b *bin) weight() int { return b.Load*treasuriesPerLoad + int(b.next) }
@@ -111,6 +112,7 @@ func (k *Packing) fillBins(listed map[string]*Treasury) error {
 			k.stranded = append(k.stranded, t)
 			continue
 		}
+		b.inherits = b.inherits || old.Group != b.Name && b.predecessor.Address != ""
 		old.Group, b.Load, b.next = b.Name, b.Load+t.Load, max(b.next, old.Number+1)
 		kept = append(kept, old)
 	}
@@ -168,6 +170,10 @@ func (k *Packing) Summary() string {
 	for _, b := range k.bins {
 		if b.next > b.first {
 			fmt.Fprintf(&s, "to create in %s: treasuries %d to %d, for %d withdrawals a second in all\n", b.Name, b.first, b.next-1, b.Load)
+		}
+		if b.inherits {
+			fmt.Fprintf(&s, "note: names now lead to the successor %s; give clients %s only once it has the funds, and if you give it up, mark it as abandoned\n",
+				b.Name, directory.PackedFile)
 		}
 	}
 	for _, t := range k.stranded {
