@@ -36,3 +36,9 @@ What remains is a successor that is resumed before any coin has moved, and an ea
 | A fact in the data folder | The mark lies there already. Whatever loses both marks is an older copy of both. |
 
 `TestASalvagedGroupWithNoCoinsStaysEndedWithoutItsMarks` is expected to fail.
+
+## Why no program can end the rest
+
+Copy five signers' keys and folders just before the checks. Run the salvage on the originals, with no coin to move, and start the copies where they reach only each other and the ledger. In a second history no salvage happens, and the same files start after a power cut. Every byte that they read is the same in both. In the second they must serve, so they serve in the first.
+
+Only the ledger can tell them, and on Bitcoin that takes a coin and five keys. `resume` could demand a move just where five members have signed checks and a coin is worth moving. I didn't build that. Operators who give three checks pass it, a later deposit funds a group that had no coin, and it would refuse a resume before the move, which 0.5.0 allows. A note at the simulated ledger would cover that ledger alone.

@@ -79,3 +79,15 @@ func TestALatePaymentHasARequestOnlyIfAllChecksProveIt(t *testing.T) {
 		}
 	}
 }
+
+func TestDustThatCanPayNoIDHoldsUpNoSuccessor(t *testing.T) {
+	input := bitcoin.Amount(salvaged.Charter.Wallet().InputVSize())
+	for amount, settled := range map[bitcoin.Amount]bool{330: true, 330 + input: false} {
+		ss := NewStatements(successorOf(charter.FromFolders))
+		ss.addFrom(t, Statement{Original: true, Treasuries: []Checked{{Unpaid: 600}}}, 0, 1, 2)
+		coins := []bitcoin.Coin{{Amount: amount}, {Outpoint: bitcoin.Outpoint{Index: 1}, Amount: amount}}
+		if err := checkSettled(t, ss, fed{heir: heir{totals: ledger.Totals{Head: 9, Unspent: 2 * amount}}, deposits: coins}); (err == nil) != settled {
+			t.Errorf("two coins of %d: %v", amount, err)
+		}
+	}
+}

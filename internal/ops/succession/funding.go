@@ -114,17 +114,21 @@ func (s *Statement) KeepFunding(file []byte, member bitcoin.PublicKey) {
 	}
 }
 
-// CheckSpent fails while a treasury has enough coins from before the statement to pay one of its unpaid ids.
+// CheckSpent fails while a treasury has enough coins from before the statement to pay one of its unpaid ids. A deposit
+// counts for what it leaves after the least fee of its input, since no move takes one that leaves nothing.
 func (s *Statement) CheckSpent(h Holdings) error {
-	later := map[uint32]bitcoin.Amount{}
+	later, fees := map[uint32]bitcoin.Amount{}, map[uint32]bitcoin.Amount{}
 	for at, d := range h.deposits {
 		if s.Funding != nil && !s.Funding[shortID(at.TxID)] {
 			later[d.treasury] += d.amount
+		} else {
+			fees[d.treasury] += min(d.amount, s.InputFee)
 		}
 	}
 	for n, t := range s.Treasuries[:min(len(s.Treasuries), len(h.books))] {
-		if left := h.books[n].Unspent - later[uint32(n)]; t.Unpaid > 0 && left >= t.Unpaid {
-			return fmt.Errorf("in treasury %d, the predecessor's address still has %d satoshis from before the checks; move the funds first", n, left)
+		if left := h.books[n].Unspent - later[uint32(n)]; t.Unpaid > 0 && left-fees[uint32(n)] >= t.Unpaid {
+			return fmt.Errorf("in treasury %d, the predecessor's address still has %d satoshis from before the checks; move the funds first, "+
+				"and if they are too small to move, pay that treasury more", n, left)
 		}
 	}
 	return nil

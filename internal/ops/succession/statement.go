@@ -33,6 +33,8 @@ type Statement struct {
 	// Funding has the deposits that were unspent when the signer ended, in the treasuries with unpaid ids. If it is
 	// nil, any coin may be one of them.
 	Funding Funding
+	// InputFee is what [LeastInputFee] returns. The file has only the script that it follows from.
+	InputFee bitcoin.Amount
 
 	Treasuries []Checked
 	key        bitcoin.PublicKey
@@ -99,9 +101,16 @@ func readStatement(file []byte) (s Statement, witness []byte, err error) {
 	var signature bitcoin.Signature
 	signed := file[:len(file)-r.Len()]
 	r.Fill(signature[:])
-	_, keys, _ := bitcoin.ParseMultisig(witness)
+	threshold, keys, _ := bitcoin.ParseMultisig(witness)
 	if r.Close() != nil || !slices.Contains(keys, s.key) || !s.key.VerifyNote(noteOf(signed), signature) {
 		return s, nil, errors.New("it is damaged, or no member has signed it")
 	}
-	return s, witness, nil
+	wallet, err := bitcoin.NewWallet(bitcoin.Regtest, threshold, keys) // sizes are the same on every network
+	if err == nil {
+		s.InputFee = LeastInputFee(wallet)
+	}
+	return s, witness, err
 }
+
+// LeastInputFee returns what each input adds to the fee of any payment of a group's. No policy allows under a satoshi a vbyte.
+func LeastInputFee(w *bitcoin.Wallet) bitcoin.Amount { return bitcoin.Amount(w.InputVSize() - 1) }

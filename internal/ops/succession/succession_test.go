@@ -54,3 +54,25 @@ func TestOnlyAnEarlierReleasesExportMayLackTheEarlierGroups(t *testing.T) {
 		}
 	}
 }
+
+func TestForebearsAreFoundThoughEachCharterNamesOnlyOne(t *testing.T) {
+	listed, last := map[string]*charter.Charter{}, salvaged.Charter
+	for size := 2; size <= 4; size++ {
+		listed[last.Address()] = last
+		last = chartertest.New(size, size, func(c *charter.Charter) { c.PlanVersion, c.Predecessor.Address = 5, last.Address() }).Charter
+	}
+	for _, want := range []int{3, 2} {
+		found, failures := 0, 0
+		for _, err := range Forebears(last, func(address string) *charter.Charter { return listed[address] }) {
+			if err != nil {
+				failures++
+			} else {
+				found++
+			}
+		}
+		if found != want || failures != 3-want {
+			t.Errorf("of %d that are listed it finds %d, with %d errors", want, found, failures)
+		}
+		delete(listed, salvaged.Charter.Address())
+	}
+}

@@ -61,6 +61,7 @@ func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Record
 // Found returns what a [Check] that agreed has found, from its arguments and its summary. known is the addresses that were searched.
 func Found(disk treasury.Remains, paid *Payments, s succession.Summary, known ledger.Extent) succession.Statement {
 	found := succession.Statement{Digest: s.Digest, Original: disk.Original, OnLedger: paid.head > 0, After: disk.Charter().Opening.Position, Late: paid.lacked}
+	found.InputFee = succession.LeastInputFee(disk.Charter().Wallet())
 	if n := len(paid.order); n > 0 {
 		found.Last = paid.order[n-1].id
 	}
@@ -175,9 +176,9 @@ func (c *checker) check(r *request.Record) (err error) {
 }
 
 // checkResumed follows the last request. It fails if the handover calls an inherited id unpaid on the strength of a
-// resume that an original folder never saw, unless a payment or a later original shows this folder to be behind.
+// resume that an original folder never saw, unless a payment, a treasury or a later original shows this folder to be behind.
 func (c *checker) checkResumed(h handover.Header) error {
-	behind := len(c.added) > 0 || c.ahead && h.Salvage == charter.FromFolders
+	behind := len(c.added) > 0 || c.ahead && h.Salvage == charter.FromFolders || h.Treasuries > c.disk.KnownTreasuries()
 	if c.disk.Original && h.Unproven < min(c.unproven, c.lastOpen) && !behind {
 		return errors.New("the handover takes the group for resumed, and neither this data folder nor a payment shows that; salvage this folder")
 	}

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/handover"
 	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/identity/charter"
 	"quorate/internal/ops/succession/salvage"
 )
 
@@ -109,14 +110,23 @@ func TestTheCheckFindsAPaymentThatTheSalvagesLedgerLacked(t *testing.T) {
 	}
 }
 
+// That release can't read a charter that names a salvage, so no file of such a group is its own.
 func TestTheCheckTakesASuccessorsSalvageByRelease050(t *testing.T) {
-	g := unresumed()
-	var file, old bytes.Buffer
-	must(salvage.Write(&file, g.original(), g.payments(), from(nil)))
-	h := must(handover.NewReader(&file)).Header
-	h.Salvage, h.Earlier, h.Unproven = "", "", 0 // 0.5.0 writes none of these
-	must(handover.NewWriter(&old, h).Close())
-	if _, err := salvage.Check(&old, g.original(), g.payments(), from(nil)); err != nil {
-		t.Errorf("the check refuses it: %v", err)
+	asRelease050 := func(g *group) (*bytes.Buffer, charter.Predecessor) {
+		var file, old bytes.Buffer
+		must(salvage.Write(&file, g.original(), g.payments(), from(nil)))
+		h := must(handover.NewReader(&file)).Header
+		h.Salvage, h.Earlier, h.Unproven = "", "", 0 // 0.5.0 writes none of these
+		return &old, must(handover.NewWriter(&old, h).Close())
+	}
+	inherited, first := asRelease050(newGroup(latest))
+	second := newGroup(func(d *memstore.Disk) *treasurytest.World {
+		return treasurytest.Successor(d.State, treasurytest.Coins(1, 1e6), inherited, func(c *charter.Charter) { c.Threshold, c.PlanVersion, c.Predecessor = 4, 5, first })
+	})
+	for g, taken := range map[*group]bool{second: true, unresumed(): false} {
+		old, _ := asRelease050(g)
+		if _, err := salvage.Check(old, g.original(), g.payments(), from(nil)); (err == nil) != taken {
+			t.Errorf("a successor of plan %d: %v", g.Group.Charter.PlanVersion, err)
+		}
 	}
 }
