@@ -25,11 +25,24 @@ func (a *account) raiseFees(p *pass) {
 		if lifts || !a.awaits(l) || !a.flights.nodes.overdue(l.number, a.charter.WeakQuorum()) {
 			continue
 		}
-		own, _ := l.withChildren()
+		own, last := l.withChildren()
+		if a.lineIsEvicted(l, last) {
+			own, last = l.cost, l
+		}
 		if above, ready := a.burdenOf(l, rate, map[*link]bool{}); ready && a.underpays(l, own.plus(above), rate) {
-			a.addChild(l, own.plus(above), rate, p)
+			a.addChild(l, last, own.plus(above), rate, p)
 		}
 	}
+}
+
+// lineIsEvicted reports whether a template should begin a new line of children, on another output. Nodes take a
+// package of only two generations, so a grandchild that none has taken can't bring back its parents.
+func (a *account) lineIsEvicted(l, last *link) bool {
+	if !a.agreed.since(6) || last == l || last == l.child || a.flights.isSubmitted(last.number) {
+		return false
+	}
+	_, _, outputs := a.largestOutput(l, kindChild)
+	return outputs > 0 && a.flights.nodes.overdue(last.number, a.charter.WeakQuorum())
 }
 
 // awaits reports whether a request or a sweep may be waiting for a template.
@@ -90,9 +103,8 @@ func (a *account) childRates(l *link, market bitcoin.Amount) []bitcoin.Amount {
 	return slices.Insert(rates, 0, max(min(market*bitcoin.Amount(l.cluster().count), most), rates[0]))
 }
 
-// addChild lifts a package to the best rate that the treasury can pay for.
-func (a *account) addChild(l *link, paid cost, market bitcoin.Amount, p *pass) {
-	_, last := l.withChildren()
+// addChild lifts a package to the best rate that the treasury can pay for, with an output of its last template.
+func (a *account) addChild(l, last *link, paid cost, market bitcoin.Amount, p *pass) {
 	ref, change, outputs := a.largestOutput(last, kindChild)
 	kept := min(len(l.parents), 1) // a cluster's last place is for its root, whose mining makes room for the rest
 	if outputs == 0 || a.full() {

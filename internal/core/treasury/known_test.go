@@ -3,11 +3,15 @@ package treasury_test
 import (
 	"testing"
 
+	"quorate/internal/core/ledger"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
 	"quorate/internal/lab/knownbug"
 )
 
-// The ledger's entries are applied in order, and an epoch takes only so many deposits.
+// The ledger's entries are applied in order, and a block reports only so many deposits.
 func TestANeighboursDepositsDelayNoConfirmation(t *testing.T) {
 	knownbug.Expect(t, "epochs beside the flood")
 	epochs := func(deposits int) (n int) {
@@ -16,8 +20,17 @@ func TestANeighboursDepositsDelayNoConfirmation(t *testing.T) {
 		for range deposits {
 			w.DepositTo(1, 10_000)
 		}
-		for askEach(w, "a", 2); w.Overview().Totals.Confirmed == 0; n++ {
-			if w.Step(); n == 100 {
+		w.Send(request.Withdrawal{Treasury: 2, ID: "a", Script: treasurytest.Payee, Amount: 400_000})
+		var unreported []treasury.Report
+		for ; w.Overview().Totals.Confirmed == 0; n++ {
+			in := w.Next()
+			unreported = append(unreported, in[0].Payload.Reports...)
+			fit := min(len(unreported), treasury.MaxReportEvents/ledger.MaxEntryEvents)
+			for _, block := range in {
+				block.Payload.Reports = unreported[:fit]
+			}
+			unreported = unreported[fit:]
+			if w.Run(in); n == 100 {
 				t.Fatal("it is never confirmed")
 			}
 		}

@@ -19,11 +19,11 @@ import (
 // dust: to have a sum held back, a stranger must first give the operators about eight times as much.
 //
 // Past those, a sum that goes round stays until the next vote. It shows by shrinking, each time by a fee or more. Any
-// other balance is swept once in roundsApart. Late deposits of one size look just like a wallet that refills the
+// other balance regains its leastRounds in a day. Late deposits of one size look just like a wallet that refills the
 // treasury after each sweep, so nothing but a pace can both sweep the first and spare the second.
 const (
 	leastRounds, balanceForFee = 16, 1000
-	roundsApart                = int64(24 * time.Hour / time.Millisecond)
+	roundRegained              = int64(24*time.Hour/time.Millisecond) / leastRounds
 	never                      = math.MaxInt64
 )
 
@@ -35,9 +35,8 @@ type rounds struct {
 }
 
 type roundsOfSize struct {
-	begun  uint64
 	fees   bitcoin.Amount
-	at     int64          // when the last began, by the group's time
+	rested int64          // when all its rounds are regained, by the group's time
 	sent   bitcoin.Amount // its balance, less its fees
 	shrunk uint64         // see [roundsOfSize.shrunkWith]
 }
@@ -56,7 +55,7 @@ func (a *account) rounds() (rs rounds) {
 	a.flights.store.ReadIfAny(a.roundsKey(), func(r *codec.Reader) {
 		rs.left, rs.size = bitcoin.ReadSum(r), r.Int(len(rs.sizes)-1)
 		for size := range rs.sizes {
-			rs.sizes[size] = roundsOfSize{r.Uvarint(), bitcoin.ReadSum(r), int64(r.Uvarint()), bitcoin.ReadSum(r), r.Uvarint()}
+			rs.sizes[size] = roundsOfSize{bitcoin.ReadSum(r), int64(r.Uvarint()), bitcoin.ReadSum(r), r.Uvarint()}
 		}
 	})
 	return rs
@@ -84,15 +83,23 @@ func (a *account) roundDue() int64 {
 	rs, now := a.rounds(), a.agreed.market.now
 	balance, size := a.nextRound()
 	switch of := &rs.sizes[size]; {
-	case rs.left > 0 || of.begun < leastRounds || of.fees < balance/balanceForFee:
+	case rs.left > 0 || of.fees < balance/balanceForFee:
 		return 0
 	case of.shrunkWith(balance) > leastRounds:
 		return never
-	case now >= of.at+roundsApart || now < of.at-misdated:
+	case of.restedAsOf(now)-now <= (leastRounds-1)*roundRegained:
 		return 0
 	default:
-		return of.at + roundsApart
+		return of.rested - (leastRounds-1)*roundRegained
 	}
+}
+
+// restedAsOf is never before now. It forgets rounds that clocks which ran far ahead have dated.
+func (of *roundsOfSize) restedAsOf(now int64) int64 {
+	if of.rested < now || of.rested-now > leastRounds*roundRegained+misdated {
+		return now
+	}
+	return of.rested
 }
 
 // takeToSweep takes the n largest confirmed coins, in the present round or else in a new one.
@@ -106,14 +113,14 @@ func (a *account) takeToSweep(n uint64, overhead bitcoin.Amount) []bitcoin.Coin 
 		rs := a.rounds()
 		if of := &rs.sizes[size]; rs.left == 0 {
 			rs.left, rs.size = balance, size
-			*of = roundsOfSize{of.begun + 1, of.fees, a.agreed.market.now, balance, of.shrunkWith(balance)}
+			*of = roundsOfSize{of.fees, of.restedAsOf(a.agreed.market.now) + roundRegained, balance, of.shrunkWith(balance)}
 		}
 		swept, last := netValue(inputs, pool.Price{}), &rs.sizes[rs.size]
 		fee := swept - netValue(inputs, a.wallet.Price(a.rate)) + overhead
 		rs.left, last.fees, last.sent = max(rs.left-swept, 0), last.fees+fee, max(last.sent-fee, 0)
 		page := appendNumbers(nil, uint64(rs.left), uint64(rs.size))
 		for _, of := range rs.sizes {
-			page = appendNumbers(page, of.begun, uint64(of.fees), uint64(of.at), uint64(of.sent), of.shrunk)
+			page = appendNumbers(page, uint64(of.fees), uint64(of.rested), uint64(of.sent), of.shrunk)
 		}
 		a.flights.store.Set(a.roundsKey(), page)
 	}

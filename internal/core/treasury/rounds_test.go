@@ -13,6 +13,7 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
+	"quorate/internal/lab/knownbug"
 )
 
 func TestFundsThatComeBackAreSweptOnlySoOften(t *testing.T) {
@@ -84,8 +85,27 @@ func TestLargeLateDepositsAreSweptWhileTheirFeesAreSlight(t *testing.T) {
 	wantLateDepositsSwept(t, 200, 1e8)
 }
 
-// Each deposit follows the last one's sweep, so a wallet that refills the treasury would look the same.
 func TestAnyNumberOfLateDepositsIsSwept(t *testing.T) {
+	knownbug.Expect(t, "late deposit 17 stays")
+	wantLateDepositsSwept(t, 200, 100_000)
+}
+
+func TestSixteenLateDepositsADayAreEachSweptAtOnce(t *testing.T) {
+	c := &clockwork{World: groupUnder(treasury.Version, 1)}
+	carryOut(c.World, charter.Change{Action: charter.Retire, Successor: elsewhere[0]})
+	for day := range 5 {
+		for i := range 16 {
+			c.Deposit(100_000)
+			if c.run(20); c.Summary().Balance > 0 {
+				t.Fatalf("deposit %d of day %d stays", i+1, day+1)
+			}
+		}
+		c.idle(24 * time.Hour)
+	}
+}
+
+// Each deposit follows the last one's sweep, so a wallet that refills the treasury would look the same.
+func TestLateDepositsPastSixteenADayAreSweptAtThatPace(t *testing.T) {
 	rng := rand.New(rand.NewPCG(1, 2))
 	for name, amount := range map[string]func(i int) bitcoin.Amount{
 		"equal":   func(int) bitcoin.Amount { return 100_000 },
@@ -94,19 +114,19 @@ func TestAnyNumberOfLateDepositsIsSwept(t *testing.T) {
 	} {
 		c := &clockwork{World: groupUnder(treasury.Version, 1)}
 		carryOut(c.World, charter.Change{Action: charter.Retire, Successor: elsewhere[0]})
-		var last time.Time // about when the last sweep began
+		began := c.Time().Add(24 * time.Hour) // as the clockwork's clocks read
 		for i := range 200 {
 			c.Deposit(amount(i))
 			c.run(20)
 			if due, waits := c.AwaitsClock(0); waits != (i >= 16) || c.Busy() {
 				t.Fatalf("%s: deposit %d waits: %t, and the group is busy: %t", name, i+1, waits, c.Busy())
 			} else if waits {
-				require.WithinDuration(t, last.Add(24*time.Hour), due, time.Second)
+				require.WithinDuration(t, began.Add(time.Duration(i-15)*90*time.Minute), due, time.Second)
 				require.Positive(t, c.Summary().Balance)
 				c.idle(due.Sub(c.Time()))
 				c.run(20)
 			}
-			if last = c.Time(); c.Summary().Balance > 0 || c.Summary().InFlight > 0 {
+			if c.Summary().Balance > 0 || c.Summary().InFlight > 0 {
 				t.Fatalf("%s: late deposit %d stays", name, i+1)
 			}
 		}

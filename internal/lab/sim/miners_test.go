@@ -173,16 +173,29 @@ func TestEveryPaymentConfirmsAfterASpikeThatComesInSteps(t *testing.T) {
 	}
 }
 
-// Nodes take a package of only two generations, and no child is ever replaced.
-func TestAPaymentThatIsEvictedWithItsChildConfirms(t *testing.T) {
-	knownbug.Expect(t, "0 of 1 requests are confirmed")
-	c := newMined(t, 1e8, 1e8)
+// evictedWithChild returns a group whose one payment and its child have fallen below the nodes' floor. They take a
+// package of only two generations, and no child is ever replaced.
+func evictedWithChild(t *testing.T, coins int) *calm {
+	c := newMined(t, 1e8, slices.Repeat([]bitcoin.Amount{1e8}, coins)...)
 	c.sendEach(1, 1, 100_000)
 	c.ledger.setMarket(20, 1)
 	c.nextBlock()
 	c.nextBlock()
 	c.ledger.setMarket(spikeRate, 100)
+	return c
+}
+
+func TestAPaymentThatIsEvictedWithItsChildConfirms(t *testing.T) {
+	c := evictedWithChild(t, 1)
 	c.wantConfirmed(1, 9)
+	c.sendEach(1, 1, 9e7) // which needs the change that went to the first child
+	c.wantConfirmed(2, 4)
+}
+
+// With ample coins, it has no second output of change.
+func TestAPaymentWithOneChangeThatIsEvictedWithItsChildConfirms(t *testing.T) {
+	knownbug.Expect(t, "0 of 1 requests are confirmed")
+	evictedWithChild(t, 100).wantConfirmed(1, 9)
 }
 
 func TestAChildAddsAMinedCoinToSmallChange(t *testing.T) {

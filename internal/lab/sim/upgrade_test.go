@@ -135,6 +135,17 @@ func TestFourUpgradedSignersKeepTheirOldFolders(t *testing.T) {
 // Four old signers can begin a round, but not end it. On slow links each upgraded one could go on from theirs and its own.
 func TestCallsThatTooFewOldSignersTookAreNotJudgedByTheOldRules(t *testing.T) {
 	t.Parallel()
+	wantLastCallsPassedOver(t, func(_, to int) bool { return to < 3 }, 0, 1, 2, 3, 4)
+}
+
+// The four make a quorum with either of the other two, so neither block of the cut need commit.
+func TestSuchCallsAreNotJudgedByTheOldRulesIfSixStartTogether(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `group \d+: \S+ is (received|committed|submitted|confirmed|refused): <nil>`)
+	wantLastCallsPassedOver(t, func(from, to int) bool { return to < 3 || from%2 != to%2 }, 0, 1, 3, 4, 5, 6)
+}
+
+func wantLastCallsPassedOver(t *testing.T, slow func(from, to int) bool, upgraded ...int) {
 	for nth := range 12 {
 		w := oldGroup(nth, 1+nth%4, 10)
 		for from := range w.size {
@@ -144,7 +155,7 @@ func TestCallsThatTooFewOldSignersTookAreNotJudgedByTheOldRules(t *testing.T) {
 		}
 		slowUntil := w.now + 15*time.Second
 		w.net.script = func(_ *node, to int, m replica.Message) replica.Message {
-			if b, ok := m.(*order.Block); ok && b.Round > 10 && b.Author < 3 && to < 3 && w.now < slowUntil {
+			if b, ok := m.(*order.Block); ok && b.Round > 10 && b.Author < 3 && slow(b.Author, to) && w.now < slowUntil {
 				return nil
 			}
 			return m
@@ -155,7 +166,7 @@ func TestCallsThatTooFewOldSignersTookAreNotJudgedByTheOldRules(t *testing.T) {
 		for _, s := range old.signers {
 			s.take(slices.Concat(old.rounds[10:]...)...)
 		}
-		w.upgradeSigners(0, 1, 2, 3, 4)
+		w.upgradeSigners(upgraded...)
 		if !w.playUntil(2*settleLimit, func() bool { return w.rules().Policy != nil }) {
 			t.Fatalf("no era begins: %v\n%s", w.Err, w.describe())
 		}
