@@ -1036,7 +1036,7 @@ components:
         successor: { type: string, description: The address that a closed treasury's funds go to. }
         group_closed: { type: boolean, description: "All of the group's several treasuries are closed, and its ids go to a successor." }
         one_of_several: { type: boolean, description: The group has other treasuries. }
-        circular: { type: boolean, description: "The treasury keeps its funds, since it has swept such a sum 16 times after the last vote. Unless the sum shrank each time, it is swept within a day." }
+        circular: { type: boolean, description: "The treasury keeps its funds, since it has swept such a sum 16 times after the last vote. Unless the sum shrank each time, it is swept within 90 minutes." }
         former_successors: { type: array, description: The addresses that they went to before., items: { type: string } }
         policy: { $ref: "#/components/schemas/Policy" }
         pending: { type: array, description: Changes of the rules that wait for approvals., items: { $ref: "#/components/schemas/PendingChange" } }
