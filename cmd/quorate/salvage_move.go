@@ -44,7 +44,7 @@ needs the signed checks first. MOVE_FILE.deposits.csv lists every deposit so far
 If the successor has ended too, name a later group, and give the checks of each salvage in between.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			return f.run(cmd.Context(), args[0], args[1])
+			return classify(f.run(cmd.Context(), args[0], args[1]))
 		},
 	}
 	f.bind(cmd)
@@ -85,11 +85,20 @@ func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
 		return err
 	}
 	defer nodes.close()
-	if err := f.checkHeir(ctx, &nodes, successor, checks); err != nil {
+	begun, err := readMove(move, path)
+	if err == nil && !move.Complete() { // or its own transactions, in the mempool, would keep it from being submitted again
+		err = f.checkHeir(ctx, &nodes, successor, checks)
+	}
+	if err != nil {
 		return err
 	}
 	if err := checkFounded(ctx, f.config.Directory, successor, charterPath); err != nil {
 		return err
+	}
+	if !begun {
+		if err := move.Choose(ctx, salvage.Unspent(nodes.own, f.seat.Charter)); err != nil {
+			return err
+		}
 	}
 	return f.sign(ctx, nodes.own, move, successor, path)
 }
@@ -143,9 +152,6 @@ func (f *moveFlags) checkBetween(nodes *ledgerNodes, successor *charter.Charter)
 func (f *moveFlags) sign(ctx context.Context, node ledger.Node, move *salvage.Move, successor *charter.Charter, path string) error {
 	old := f.seat.Charter
 	coins := salvage.Unspent(node, old)
-	if err := readOrChoose(ctx, move, path, coins); err != nil {
-		return err
-	}
 	printCharter(successor)
 	n, received, fees := move.Figures()
 	fmt.Fprintf(stdout, "\nThe move sends %d satoshis from %d coins to %s, and pays %d in fees.\n", received, n, successor.Address(), fees)
@@ -165,17 +171,18 @@ func (f *moveFlags) sign(ctx context.Context, node ledger.Node, move *salvage.Mo
 	return passOn(ctx, move, path, node.Watch(old.Wallet().Script()), old.Threshold)
 }
 
-func readOrChoose(ctx context.Context, move *salvage.Move, path string, coins salvage.Coins) error {
+// readMove reports whether the file exists.
+func readMove(move *salvage.Move, path string) (bool, error) {
 	file, err := infile.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
-		return move.Choose(ctx, coins)
+		return false, nil
 	} else if err != nil {
-		return err
+		return false, err
 	}
 	if err := move.Read(file); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+		return true, fmt.Errorf("%s: %w", path, err)
 	}
-	return nil
+	return true, nil
 }
 
 // checkFolder fails if the signer runs, since the move would halt a live group, or if it has run on after the salvage.

@@ -31,6 +31,8 @@ type Sought struct {
 	Least    uint32        // addresses to look at in each treasury that is sought
 	// Salvage says that the caller has the operators account for any spend from beyond the search. Otherwise its change widens that.
 	Salvage bool
+	// Uncached is for a [charter.Charter.StandIn], whose index may not be that of the charter with its fingerprint.
+	Uncached bool
 }
 
 // Search is [ForCommand] for a group that can't be asked what it watches, or is being checked. The simulated ledger remembers that.
@@ -43,6 +45,9 @@ func Search(ctx context.Context, t *directory.Treasury, own rpc.Endpoint, s Soug
 		return node, nil, err
 	}
 	cfg := commandConfig(c, own, "-search") // an index never stops watching, so a search has its own
+	if s.Uncached {
+		cfg.Dir = ""
+	}
 	s.Known = slices.Clone(s.Known)
 	if s.Known.Cover(0, c.Policy.Addresses); s.Treasury != request.All {
 		s.Known.Cover(s.Treasury, 0)

@@ -43,15 +43,22 @@ func TestTheLedgerCommandsFindWhatVotesAdded(t *testing.T) {
 	}
 }
 
-func TestInitRefusesASecondCharterOnTheSameKeys(t *testing.T) {
-	w := start(t)
-	w.stop()
+// replaceCharter gives the signers another one on the same keys.
+func (w *world) replaceCharter() {
 	draft := *w.Charter
 	draft.Policy.Addresses++
 	second, err := charter.New(draft)
 	w.must(err)
 	w.must(os.Remove(w.File(0, "../charter.toml")))
 	w.must(second.Save(w.File(0, "../charter.toml")))
+}
+
+func TestInitRefusesASecondCharterOnTheSameKeys(t *testing.T) {
+	w := start(t)
+	w.Group = w.found(regtest.Options{Name: "new", Nodes: w.Nodes})
+	w.deposit(wire.NewTxOut(coin, w.Script(0, 0)))
+	w.stop()
+	w.replaceCharter()
 	for range 2 { // a refusal leaves the mark as it was
 		w.must(os.RemoveAll(w.File(0, "data")))
 		w.refuses("needs new keys", "init", "--config", w.File(0, "signer.toml"))
@@ -59,6 +66,16 @@ func TestInitRefusesASecondCharterOnTheSameKeys(t *testing.T) {
 	w.run("init", "--config", w.File(0, "signer.toml"), "--other-group-ended")
 	w.must(os.RemoveAll(w.File(0, "data")))
 	w.run("init", "--config", w.File(0, "signer.toml"))
+}
+
+func TestInitLeavesNoDepositOfTheReplacedCharterBehind(t *testing.T) {
+	w := start(t)
+	w.stop()
+	w.replaceCharter()
+	for range 2 { // a refusal leaves the mark as it was
+		w.must(os.RemoveAll(w.File(0, "data")))
+		w.refuses("satoshis at its deposit addresses", "init", "--config", w.File(0, "signer.toml"), "--other-group-ended")
+	}
 }
 
 func TestACursorOfTheLedgersDepositsSkipsNoneOnceItsCacheIsRebuilt(t *testing.T) {

@@ -72,10 +72,13 @@ func found(ctx context.Context, folder string, seat config.Seat, log *slog.Logge
 	if err := checkUnspent(ctx, pool, position, log); err != nil {
 		return err
 	}
-	if !seat.OtherGroupEnded {
-		if err := CheckAddress(ctx, client, seat.Charter); err != nil {
-			return err
-		}
+	if seat.OtherGroupEnded {
+		err = checkNothingStranded(ctx, client, seat)
+	} else {
+		err = CheckAddress(ctx, client, seat.Charter)
+	}
+	if err != nil {
+		return err
 	}
 	facts := store.Changes{factMoves: encodeMoves(seat.Moves())}
 	if err := claimAddress(ctx, client, seat.Charter, seat.OtherGroupEnded); err != nil {

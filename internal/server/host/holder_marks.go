@@ -3,9 +3,14 @@ package host
 import (
 	"bytes"
 	"context"
+	"fmt"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/invariant"
+	"quorate/internal/chain"
 	"quorate/internal/core/ledger"
+	"quorate/internal/core/request"
+	"quorate/internal/identity/directory"
 	"quorate/internal/server/config"
 )
 
@@ -46,4 +51,38 @@ func (m holderMarks) SwapHolder(ctx context.Context, script []byte, from, to [32
 		return holder, err
 	}
 	return m.mark.other(to)
+}
+
+// checkNothingStranded fails if the charter that a founding replaces has coins that no other could spend. The simulated
+// ledger sees to that itself. On Bitcoin this searches from the new charter's starting block.
+func checkNothingStranded(ctx context.Context, node ledger.Node, seat config.Seat) error {
+	c := seat.Charter
+	if !c.OnBitcoin() {
+		return nil
+	}
+	holder, err := holderOf(ctx, node, c)
+	if err != nil || holder == c.Fingerprint() {
+		return err
+	}
+	old, _, err := chain.Search(ctx, &directory.Treasury{Charter: c.StandIn(holder)}, seat.Bitcoin, chain.Sought{Treasury: request.All, Uncached: true})
+	if err != nil {
+		return err
+	}
+	defer old.Close()
+	totals, err := old.Totals(ctx, c.Wallet().Script())
+	if err != nil {
+		return err
+	}
+	further := totals.Unspent
+	err = old.Watch(c.Wallet().Script()).Coins(ctx, totals.Head, func(atHome []bitcoin.Coin) error {
+		for _, coin := range atHome {
+			further -= coin.Amount
+		}
+		return nil
+	})
+	if err != nil || further == 0 {
+		return err
+	}
+	return fmt.Errorf("the charter %x has coins of %d satoshis at its deposit addresses, which no group with another charter would see. "+
+		"Replace that group by one with new keys; or to give those coins up, delete the %s files beside the key and in the data folder", holder, further, heldBy)
 }

@@ -25,7 +25,7 @@ const (
 
 	moveMagic  = "quorate move 2\n"
 	moveInputs = 128 // in a transaction
-	submitted  = 256 // transactions in one call
+	submitted  = 4   // transactions in one call, whose signatures a node on one core must check before that times out
 )
 
 // MoveFile is the kind of file that holds [Move.Bytes].

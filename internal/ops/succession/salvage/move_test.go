@@ -65,6 +65,35 @@ func TestAMoveSpendsEachCoinThatIsWorthItOnce(t *testing.T) {
 	}
 }
 
+// slowNode gives no answer to a call with many inputs.
+type slowNode struct{ ledger.Ledger }
+
+func (slowNode) Submit(_ context.Context, txs [][]byte) ([]ledger.Result, error) {
+	inputs := 0
+	for _, raw := range txs {
+		inputs += len(must(bitcoin.ParseTx(raw)).Inputs)
+	}
+	if inputs > 1000 {
+		return nil, ledger.ErrNoAnswer
+	}
+	return make([]ledger.Result, len(txs)), nil
+}
+
+func TestALargeMoveGoesToTheNodeInSmallCalls(t *testing.T) {
+	g, p, empty := moving()
+	for i := range uint32(800) {
+		p.coins = append(p.coins, salvage.Coin{Coin: bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{2}, Index: i}, Amount: 1e5}})
+	}
+	move := empty(2)
+	must(0, move.Choose(t.Context(), p.unspent))
+	for member := range 2 {
+		must(0, move.Sign(t.Context(), p.unspent, member, g.Keys[member].Wallet))
+	}
+	if err := move.Submit(t.Context(), slowNode{}); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestNoOperatorSignsAMoveOnTheFilesWord(t *testing.T) {
 	g, p, empty := moving()
 	move := empty(2)
