@@ -15,6 +15,7 @@ import (
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/handover"
 	"quorate/internal/identity/charter"
+	"quorate/internal/identity/directory"
 	"quorate/internal/ops/payouts"
 	"quorate/internal/ops/review"
 	"quorate/internal/ops/succession"
@@ -136,7 +137,11 @@ func chooseAssignments(ctx context.Context, s session, records *recordFlags, for
 		}
 		scripts[string(script)] = true
 	}
-	books, err := records.readTold(network)
+	listed, _, err := s.loadDirectory()
+	if err != nil {
+		return nil, err
+	}
+	books, err := records.readTold(listed, network)
 	if err != nil {
 		return nil, err
 	}
@@ -203,8 +208,8 @@ func allAssigned(ctx context.Context, s session, list charter.Assignments) (bool
 }
 
 // readTold returns the rows that have a txid.
-func (f *recordFlags) readTold(network bitcoin.Network) (books []succession.Told, err error) {
-	err = f.eachRow(network, func(requester string, row payouts.Row) error {
+func (f *recordFlags) readTold(listed *directory.Directory, network bitcoin.Network) (books []succession.Told, err error) {
+	err = f.eachRow(listed, network, func(requester string, row payouts.Row) error {
 		if row.TxID == "" {
 			return nil
 		}

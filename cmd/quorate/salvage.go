@@ -112,7 +112,7 @@ func (f *remainsFlags) run(ctx context.Context, path string, work func(context.C
 		return usageError("without data folders, nothing on Bitcoin proves how many treasuries the group had; " +
 			"ask every operator whether 'quorate treasury create' was ever run, and give --treasuries")
 	}
-	records, err := f.records.read(f.seat.Charter.Network)
+	records, err := f.records.read(f.config.Directory, f.seat.Charter.Network)
 	if err == nil {
 		err = f.addRequesters(&records)
 	}

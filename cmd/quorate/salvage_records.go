@@ -14,6 +14,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
+	"quorate/internal/identity/directory"
 	"quorate/internal/ops/payouts"
 	"quorate/internal/ops/succession/salvage"
 )
@@ -27,7 +28,7 @@ func (f *recordFlags) bind(cmd *cobra.Command, columns string) {
 	flags.StringArrayVar(&f.ids, "ids", nil, "`NAME=FORM`, for a requester or one file: whether its ids are \"exact\", or marked and padded as in a \"payout\" file; needed only where the two differ")
 }
 
-func (f *recordFlags) read(network bitcoin.Network) (records salvage.Records, err error) {
+func (f *recordFlags) read(listed *directory.Directory, network bitcoin.Network) (records salvage.Records, err error) {
 	for _, value := range f.requests {
 		who, _, _ := strings.Cut(value, "=")
 		if n, name, _ := cutRequester(who); n == request.All { // eachRow has the error
@@ -36,7 +37,7 @@ func (f *recordFlags) read(network bitcoin.Network) (records salvage.Records, er
 			records.From = append(records.From, request.Qualify(n, name))
 		}
 	}
-	err = f.eachRow(network, func(requester string, row payouts.Row) error {
+	err = f.eachRow(listed, network, func(requester string, row payouts.Row) error {
 		records.Sent = append(records.Sent, salvage.Sent{Requester: requester, Withdrawal: row.Withdrawal})
 		return nil
 	})
@@ -51,13 +52,15 @@ func cutRequester(value string) (n uint32, name string, err error) {
 	return n, name, err
 }
 
-// treasuryOf returns that of a row, in a file that was given for treasury n or for all. Its cell is a number, or as
-// --treasury takes it. Under the wrong treasury, the id would be free to be paid again.
-func treasuryOf(row payouts.Row, n uint32, name string) (uint32, error) {
-	stated, ok := request.ParseTreasury(row.Treasury[strings.LastIndex(row.Treasury, ".")+1:])
+// treasuryOf returns that of a row, in a file that was given for treasury n or for all. Its cell is a number, or
+// a listed group's name and a number. Under the wrong treasury, the id would be free to be paid again.
+func treasuryOf(row payouts.Row, n uint32, name string, groups map[string]bool) (uint32, error) {
+	dot := strings.LastIndex(row.Treasury, ".")
+	stated, ok := request.ParseTreasury(row.Treasury[dot+1:])
+	numbered := dot < 0 || groups[row.Treasury[:dot]] // a packed name may end in a number too
 	switch ok = ok && stated < charter.MaxTreasuries; {
-	case n == request.All && !ok:
-		return 0, fmt.Errorf("the column treasury must have a number, such as 3 or main.3, and has %q", row.Treasury)
+	case n == request.All && (!ok || !numbered):
+		return 0, fmt.Errorf("the column treasury must have a number, such as 3, or main.3 if the directory lists the group main, and has %q", row.Treasury)
 	case n == request.All:
 		return stated, nil
 	case ok && stated != n:
@@ -67,8 +70,11 @@ func treasuryOf(row payouts.Row, n uint32, name string) (uint32, error) {
 }
 
 // eachRow passes each row with its requester, as [request.Qualify] names it.
-func (f *recordFlags) eachRow(network bitcoin.Network, each func(requester string, row payouts.Row) error) error {
-	forms := map[string]string{}
+func (f *recordFlags) eachRow(listed *directory.Directory, network bitcoin.Network, each func(requester string, row payouts.Row) error) error {
+	forms, groups := map[string]string{}, map[string]bool{}
+	for _, t := range listed.Treasuries {
+		groups[t.Name], groups[t.Charter.Address()] = true, true
+	}
 	for _, value := range f.ids {
 		cut := strings.LastIndex(value, "=")
 		name, form := value[:max(cut, 0)], value[cut+1:]
@@ -91,7 +97,7 @@ func (f *recordFlags) eachRow(network bitcoin.Network, each func(requester strin
 			return fmt.Errorf("%s: %w", path, err)
 		}
 		for _, row := range rows {
-			treasury, err := treasuryOf(row, n, bare)
+			treasury, err := treasuryOf(row, n, bare, groups)
 			if err == nil {
 				err = each(request.Qualify(treasury, bare), row)
 			}
