@@ -10,6 +10,9 @@ import (
 // firstBound is the first version of the plan whose programs know an audience other than the address.
 const firstBound = 3
 
+// firstStrict is the first whose groups take no signature for their address alone, even on regtest.
+const firstStrict = 6
+
 // Bound reports whether the audience names the charter. It does unless the group began under an earlier
 // version of the plan: any of its signers and clients may then run a program that knows only the address.
 // A batch for such a group names the charter by a tag in its body instead.
@@ -21,10 +24,10 @@ func (c *Charter) Bound() bool { return c.PlanVersion >= firstBound }
 // trial is then worth nothing in production. It never changes, since a block's validity depends on it.
 func (c *Charter) Audience() string { return c.audience }
 
-// Audiences returns all that are valid in a block, [Charter.Audience] first. Regtest's coins are worth nothing, so
-// there the address alone will do too, which is what earlier releases' clients sign for.
+// Audiences returns all that are valid in a block, [Charter.Audience] first. In the regtest groups of
+// earlier releases the address alone will do too, which is what the oldest clients sign for.
 func (c *Charter) Audiences() []string {
-	if c.Bound() && c.Network == bitcoin.Regtest {
+	if c.Bound() && c.lenient() {
 		return []string{c.audience, c.address}
 	}
 	return []string{c.audience}
@@ -39,7 +42,9 @@ func (c *Charter) Strict() *Charter {
 }
 
 // TakesAddress reports whether a caller may name the group by its address alone.
-func (c *Charter) TakesAddress() bool { return c.Network == bitcoin.Regtest && !c.strict }
+func (c *Charter) TakesAddress() bool { return c.lenient() && !c.strict }
+
+func (c *Charter) lenient() bool { return c.Network == bitcoin.Regtest && c.PlanVersion < firstStrict }
 
 // CallAudiences is [Charter.Audiences] for a batch that a caller brings.
 func (c *Charter) CallAudiences() []string {

@@ -19,11 +19,22 @@ import (
 	"quorate/internal/server/api/wire"
 )
 
-// The oldest clients sign for the address alone, which two charters on the same keys share. Hosts whose
-// keys were copied before either ran know of no other charter, so neither is strict.
+// Two charters on the same keys share an address, so a signature must name the charter.
 func TestACredentialHoldsInOnlyOneOfTwoRegtestGroups(t *testing.T) {
+	c := tryTwoGroups(t, treasury.Version)
+	require.NotContains(t, c.Audiences(), c.Address(), "a lying signer could pass a batch on")
+}
+
+// Those of earlier releases take the address alone, as the oldest clients need. Hosts whose
+// keys were copied before either ran know of no other charter, so neither is strict.
+func TestACredentialHoldsInOnlyOneOfTwoOldRegtestGroups(t *testing.T) {
 	knownbug.Expect(t, "both groups accept one credential")
-	a, b := apitest.New(30), apitest.New(30, func(c *charter.Charter) { c.Policy.MinAmount = 1000 })
+	tryTwoGroups(t, 5)
+}
+
+func tryTwoGroups(t *testing.T, version int) *charter.Charter {
+	plan := func(c *charter.Charter) { c.PlanVersion = version }
+	a, b := apitest.New(30, plan), apitest.New(30, plan, func(c *charter.Charter) { c.Policy.MinAmount = 1000 })
 	require.NotEqual(t, a.Charter().Fingerprint(), b.Charter().Fingerprint())
 	address := a.Charter().Address()
 	credential := wire.NewCredential(a.Secrets.Requester, address, time.Now().Add(time.Minute)).Header()
@@ -36,6 +47,7 @@ func TestACredentialHoldsInOnlyOneOfTwoRegtestGroups(t *testing.T) {
 	if accepts(a) && accepts(b) {
 		t.Error("both groups accept one credential")
 	}
+	return a.Charter()
 }
 
 type strict struct{ api.Group }
@@ -43,7 +55,7 @@ type strict struct{ api.Group }
 func (g strict) Charter() *charter.Charter { return g.Group.Charter().Strict() }
 
 func TestAStrictSignerTakesNoBatchForTheAddressAlone(t *testing.T) {
-	for _, version := range []int{1, treasury.Version} {
+	for _, version := range []int{1, 5} {
 		g := apitest.New(30, func(c *charter.Charter) { c.PlanVersion = version })
 		c, key := g.Charter(), g.Secrets.Requester
 		status := func(at api.Group, audience string, body []byte) int {

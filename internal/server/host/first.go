@@ -3,18 +3,17 @@ package host
 import (
 	"log/slog"
 
-	"quorate/internal/base/bitcoin"
 	"quorate/internal/identity/charter"
 	"quorate/internal/server/config"
 )
 
 // servedCharter returns a seat's charter, made strict if its key has served another at the same address.
 //
-// On regtest a client may sign for the address alone, and nothing in such a signature tells two charters apart. So only
+// In an earlier release's regtest group a client may sign for the address alone, and nothing in such a signature tells two charters apart. So only
 // the first may take it. A [mark] names that one.
 func servedCharter(data string, seat config.Seat, log *slog.Logger) *charter.Charter {
 	c := seat.Charter
-	if c.Network != bitcoin.Regtest {
+	if !c.TakesAddress() {
 		return c
 	}
 	mark := marks{data, seat}.ofAddress(firstAt)

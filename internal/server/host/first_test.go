@@ -16,7 +16,10 @@ import (
 func TestOnlyAKeysFirstRegtestCharterTakesTheAddressAlone(t *testing.T) {
 	c := start(t, local.Options{Binary: binary})
 	entry, path := c.Directory().Treasuries[0], fleet.CharterFile(c.dir, "t0")
-	first, draft := entry.Charter, *entry.Charter
+	draft := *entry.Charter
+	draft.PlanVersion = 5 // the last whose groups take it at all
+	first, err := charter.New(draft)
+	must(t, err)
 	draft.Policy.MinAmount = 1000
 	second, err := charter.New(draft)
 	must(t, err)
@@ -37,7 +40,7 @@ func TestOnlyAKeysFirstRegtestCharterTakesTheAddressAlone(t *testing.T) {
 	for _, run := range []struct {
 		*charter.Charter
 		want int
-	}{{second, http.StatusUnauthorized}, {first, http.StatusOK}} {
+	}{{first, http.StatusOK}, {second, http.StatusUnauthorized}, {first, http.StatusOK}} {
 		must(t, c.Signer(0).Kill())
 		must(t, os.RemoveAll(c.Signer(0).DataDir()))
 		must(t, os.Remove(path))
