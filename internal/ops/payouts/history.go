@@ -2,6 +2,7 @@ package payouts
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"strings"
 
@@ -123,7 +124,22 @@ func likelyOriginals(id string, cuttable bool) []string {
 	for number := strings.TrimLeft(id, "0"); isDigits(id) && len(number) <= widestPadding; number = "0" + number {
 		ids = append(ids, number)
 	}
+	if isDigits(id) {
+		ids = append(ids, notationsOf(id)...)
+	}
 	ids = append(ids, formOf(id).rounded()...)
 	slices.Sort(ids)
 	return slices.DeleteFunc(slices.Compact(ids), func(other string) bool { return other == id || request.CheckID(other) != nil })
+}
+
+// notationsOf returns the usual other ways to write a whole number, which a spreadsheet doesn't keep.
+func notationsOf(number string) []string {
+	ids := []string{"+" + number, number + ".0", number + ".00"}
+	for zeros := 0; ; zeros++ {
+		ids = append(ids, fmt.Sprint(number, "e", zeros), fmt.Sprint(number, "E", zeros))
+		var round bool
+		if number, round = strings.CutSuffix(number, "0"); !round {
+			return ids
+		}
+	}
 }

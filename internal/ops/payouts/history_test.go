@@ -41,3 +41,17 @@ func TestReadingBackGoesJustTheStatedDepth(t *testing.T) {
 		}
 	}
 }
+
+func TestASpreadsheetsSpellingIsFoundBehindAnyHistory(t *testing.T) {
+	for was, now := range map[string]string{
+		"000456": "456", " 456 ": "456", "+456": "456", "456.00": "456", "1e5": "100000", "120E3": "120000",
+		"true": "TRUE", "2027-01-31": "1/31/2027", "12345678901234567": "12345678901234500",
+	} {
+		t.Run(was, func(t *testing.T) {
+			g := newFakeGroup()
+			g.resultsOf(t, fileOf(was), Statement{}, "")
+			g.recorded, g.long = append(g.recorded, make([]client.Result, 2*ownRecent)...), !hasManyOriginals(now)
+			g.expectRepeats(t, 1, fileOf(now), "")
+		})
+	}
+}

@@ -26,8 +26,8 @@ func (h *harness) readItems(path string) *http.Request {
 func TestAnAmbiguousIDIsNeverPlainlyUnknown(t *testing.T) {
 	h := renamed(t)
 	const both = "status?id=a&id=b&id=c&receipts=true"
-	h.refused(h.read(exchange, both, ""), http.StatusForbidden, request.CodeForbidden, "id")
-	h.refused(h.read(exchange, "status", `{"ids":["b"]}`), http.StatusForbidden, request.CodeForbidden, "ids")
+	h.leftOpen(h.read(exchange, both, ""), http.StatusServiceUnavailable, request.CodeAmbiguous, "id")
+	h.leftOpen(h.read(exchange, "status", `{"ids":["b"]}`), http.StatusServiceUnavailable, request.CodeAmbiguous, "ids")
 	first := h.expect(h.readItems(both), "a unknown ambiguous", "b unknown ambiguous", "c unknown")[0]
 	if first.Error.Final || first.Address != "" {
 		t.Errorf("%+v, with %+v", first, first.Error)

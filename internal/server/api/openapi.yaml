@@ -89,7 +89,7 @@ paths:
       - $ref: "#/components/parameters/receipts"
       - name: Quorate-Item-Errors
         in: header
-        description: With true, an id that is `ambiguous` has that error in its own result. Otherwise the call is `forbidden`.
+        description: With true, an id that is `ambiguous` has that error in its own result. Otherwise the whole call has it.
         schema: { type: boolean, default: false }
     get:
       operationId: status

@@ -55,8 +55,8 @@ func (c *call) lookup(who reader, field string, asked wire.Lookup) error {
 	answers := appendAnswers(nil, records)
 	for i, r := range records {
 		if r.Ambiguous != nil && c.r.Header.Get(wire.HeaderItemErrors) != wire.WithItemErrors {
-			// Earlier clients take an error beside unknown for a lie, and go on asking after a code that they don't know.
-			return request.Errorf(request.CodeForbidden, field, "%q is ambiguous: %s", asked.IDs[i], r.Ambiguous.Message)
+			// Earlier clients take an error beside unknown for a lie.
+			return request.Errorf(request.CodeAmbiguous, field, "%q is ambiguous: %s", asked.IDs[i], r.Ambiguous.Message)
 		}
 		label(&answers[i], c.treasury, asked.IDs[i])
 	}
