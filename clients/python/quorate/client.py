@@ -55,6 +55,7 @@ class _Base:
         """`signers` are all the charter's members, in the order of its file. `patience` is the
         most seconds given to each, and a batch gets five more. Another is asked as soon as one is
         late. Without `charter` no receipt can be checked, so every answer takes several signers.
+        Only a regtest group that release 0.5.0 or earlier founded accepts such a client.
         """
         self.treasury = treasury
         self.verifier = Verifier(treasury, [s.identity for s in signers], threshold, charter)
