@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
+	"quorate/internal/lab/knownbug"
 )
 
 // resend submits one request at a signer, and returns where its answer will be.
@@ -104,5 +105,24 @@ func TestWhatASlowGroupTakesIsPaidWithinSeconds(t *testing.T) {
 	}
 	if rate := (s.count(request.Confirmed) - before) / seconds; rate < capacity*9/10 {
 		t.Errorf("it pays %d of %d a second", rate, capacity)
+	}
+}
+
+// While the ledger is away, only a count bounds what the group takes, however slowly it pays.
+func TestWhatASlowGroupTakesInAnOutageIsPaidWithinSeconds(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `acknowledged requests are unpaid 10 s after the outage \(<nil>\)`)
+	const slower, size = 4, 100
+	c := newCrowd(t, 20_000)
+	c.signTime *= slower
+	s := c.send(loud, size, size*time.Second/(capacity/slower*9/10), 5000)
+	c.play(time.Second)
+	resume := c.stopLedger()
+	c.play(15 * time.Second)
+	resume()
+	backlog := sender{slices.DeleteFunc(slices.Clone(s.sent), func(v *version) bool { return v.status == request.Unknown })}
+	c.play(10 * time.Second)
+	if unpaid := len(backlog.sent) - backlog.count(request.Confirmed); unpaid > 0 {
+		t.Errorf("%d of %d acknowledged requests are unpaid 10 s after the outage (%v)", unpaid, len(backlog.sent), c.Err)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
+	"quorate/internal/lab/knownbug"
 )
 
 // replays is a group whose signer 6 puts one of the requester's old batches in each of its blocks.
@@ -81,8 +82,24 @@ func TestALiarThatRepeatsAnOldBatchKeepsNoFullBatchOut(t *testing.T) {
 // If the old batches counted as in transit, they would take all of their requester's room, and each new one wait a second.
 func TestALiarThatRepeatsOldBatchesDoesNotSlowTheirRequester(t *testing.T) {
 	t.Parallel()
+	newReplays(t, 10*time.Millisecond, 8000, 3).wantFullBatchesPrompt(t)
+}
+
+// A batch that recorded nothing looks like a new one, each time that it comes.
+func TestALiarThatRepeatsAnUnrecordedBatchDoesNotSlowItsRequester(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `a full batch took \S+ of simulated time \(<nil>\)`)
+	c := newReplays(t, 10*time.Millisecond, 5000, 1)
+	var body request.Body
+	for i := range request.MaxBatch {
+		body.Add(fmt.Sprint("mistaken", i), "no address", 50_000)
+	}
+	c.old = []*request.Batch{c.signBody(c.group.Requester, body.Bytes())}
+	c.wantFullBatchesPrompt(t)
+}
+
+func (c *replays) wantFullBatchesPrompt(t *testing.T) {
 	const batches = 4
-	c := newReplays(t, 10*time.Millisecond, 8000, 3)
 	began := c.now
 	for range batches {
 		items := c.fullBatch()

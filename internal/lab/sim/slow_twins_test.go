@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/core/order"
 	"quorate/internal/lab/knownbug"
 )
 
@@ -72,7 +73,7 @@ func TestTwinsOnSlowAndUnevenLinksStopTheEpochsOnlyBriefly(t *testing.T) {
 	var sum time.Duration
 	var gaps error
 	worlds, all := 0, uint64(0)
-	seeds := []uint64{171, 296, 297, 324, 428, 431}
+	seeds := []uint64{45, 108, 135, 165, 171, 324}
 	for seed := range *slowWorlds {
 		seeds = append(seeds, seed)
 	}
@@ -89,4 +90,44 @@ func TestTwinsOnSlowAndUnevenLinksStopTheEpochsOnlyBriefly(t *testing.T) {
 		t.Error(gaps)
 	}
 	t.Logf("%d worlds: %d epochs and a longest gap of %v on average", worlds, int(all)/worlds, sum/time.Duration(worlds))
+}
+
+// A refusal takes two looks within one call, and the next call begins afresh. Twins make rounds too long for that.
+func TestTwinsOnSlowLinksLeaveNoRequestUndecided(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "beside twins, the refusals took")
+	if took := slowRefusal(t, 1); took > 2*resumeLimit {
+		t.Fatalf("with no liar, the refusal took %v", took)
+	}
+	var took []time.Duration
+	for seed := range uint64(8) {
+		took = append(took, slowRefusal(t, seed, 5, 6))
+	}
+	if slices.Max(took) > 2*resumeLimit {
+		t.Errorf("beside twins, the refusals took %v", took)
+	}
+}
+
+// slowRefusal times a request that lacks funds, on links of 500 ms. The liars run twice, and are near everybody.
+func slowRefusal(t *testing.T, seed uint64, liars ...int) time.Duration {
+	const hop = 500 * time.Millisecond
+	c := newCalm(t, seed, 100)
+	c.pay()
+	c.setDelay(hop)
+	camps := []order.Set{0b00011, 0b01110, 0b10101, 0b11000}
+	for _, member := range liars {
+		for _, n := range []*node{c.nodes[member], c.addNode(member, c.nodes[member].disk.Clone())} {
+			n.corrupt([]lie{twinBlocks, falseViews}, stonewall{}).favoured, camps = camps[0], camps[1:]
+			for peer := range maxNodes {
+				c.net.links[n.index][peer].delay, c.net.links[peer][n.index].delay = hop/10, hop/10
+			}
+		}
+	}
+	c.pay()
+	began := c.now
+	c.newRequest().amount = 1e13
+	if c.payEverything(); c.Err != nil {
+		t.Fatal(c.Err)
+	}
+	return c.now - began
 }

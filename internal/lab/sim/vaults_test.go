@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/base/objects/objectstest"
+	"quorate/internal/core/group"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
 	"quorate/internal/lab/knownbug"
@@ -38,6 +39,36 @@ func TestFourCurrentBackupsBringTheGroupBack(t *testing.T) {
 	knownbug.Expect(t, "four current backups don't bring the group back")
 	if c := restoreAfterARequest(t, 3, 0); !c.report(6).Ready {
 		t.Errorf("four current backups don't bring the group back:\n%s", c.describe())
+	}
+}
+
+// An objection needs no proof, since an honest objector may have dropped the block that it remembers.
+func TestALiarCannotHoldUpARestoreOfTheWholeGroup(t *testing.T) {
+	t.Parallel()
+	for name, claimed := range map[string]uint64{"control": 0, "lie": 1000} {
+		t.Run(name, func(t *testing.T) {
+			if claimed > 0 {
+				knownbug.Expect(t, `six current backups pay nothing \(<nil>\)`)
+			}
+			c := newBacked(t)
+			c.payNew(1)
+			c.keepDown(0, 1, 2, 3, 4, 5, 6)
+			c.play(time.Second)
+			for _, n := range c.nodes {
+				n.restoreVault()
+			}
+			c.setScript(func(from *node, _ int, m replica.Message) replica.Message {
+				if s, ok := m.(group.PeerStatus); ok && from.member == 6 {
+					s.Yours += claimed
+					return s
+				}
+				return m
+			})
+			c.bringUp(0, 1, 2, 3, 4, 5, 6)
+			if _, paid := c.pay(); !paid {
+				t.Errorf("six current backups pay nothing (%v):\n%s", c.Err, c.describe())
+			}
+		})
 	}
 }
 

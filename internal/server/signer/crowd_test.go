@@ -3,6 +3,8 @@ package signer
 import (
 	"testing"
 	"time"
+
+	"quorate/internal/lab/knownbug"
 )
 
 // playCrowd has groups make rounds for five seconds on one core, and returns the last pace.
@@ -34,5 +36,17 @@ func TestGroupsThatFillACoreLengthenTheirRoundsUntilTheLoadEnds(t *testing.T) {
 func TestAFloodAmongFewGroupsLengthensNoRounds(t *testing.T) {
 	if pace := playCrowd(newCrowd(nil, 1), fewGroups, func(time.Duration) float64 { return 1 }); pace != 0 {
 		t.Errorf("the pace is %v", pace)
+	}
+}
+
+// The costs are those of a real signer that shared two cores with eight other processes.
+func TestGroupsOnSharedCoresLeaveTimeForMoreThanRounds(t *testing.T) {
+	knownbug.Expect(t, "rounds alone want")
+	const groups, roundCost, share = 20, 2 * time.Millisecond, 0.2
+	wanted := func(pace time.Duration) float64 {
+		return float64(groups*roundCost) / float64(max(pace, 4*time.Millisecond)) / share
+	}
+	if pace := playCrowd(newCrowd(nil, 2), groups, wanted); wanted(pace) > 1 {
+		t.Errorf("at a pace of %v, rounds alone want %.1f times the process's share", pace, wanted(pace))
 	}
 }
