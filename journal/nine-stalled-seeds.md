@@ -1,6 +1,6 @@
 # Nine stalled seeds, and the stalls that liars still cause
 
-The seeds failed at 620ca09f. Each was replayed with the signers' state, or their reasons for each block, printed at chosen times. Those with liars were also replayed with the liars stopped as the failing wait began.
+The seeds failed at 620ca09f. Most were replayed with the signers' state, or their reasons for each block, printed at chosen times. The five open ones were also replayed with their liars stopped.
 
 | seeds | cause | state |
 |---|---|---|

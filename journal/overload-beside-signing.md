@@ -20,7 +20,7 @@ In a profile of the collapse a signer had 0.21 of a core, and signing was under 
 
 **The crowded pace has a ceiling that assumes whole cores.** For 20 groups on two cores that is 96 ms, at which rounds alone want twice what this signer got. A higher ceiling helped, but was no cure, and would slow a few groups beside one flood. It was not kept.
 
-With all on one core, a signer had 0.12 of it. Under 3% of the requests were finished in four minutes, and nearly all the rest in the last 50 s of five and a half. The audit passed.
+With all on one core, a signer had 0.12 of it. Under 3% of the requests were finished in four minutes, and most of the rest in the last 50 s of five and a half. The audit passed.
 
 **A wrong guess.** The estimate of a signature's time stops at 1 ms. In the simulation, with 40 ms for each, every batch times out and all seven sign it: 25 are paid a second, of a possible 35. But the real signer counted only four timeouts.
 
