@@ -1,8 +1,9 @@
 package replica
 
 import (
-	"cmp"
+	"maps"
 	"slices"
+	"sort"
 	"time"
 
 	"quorate/internal/core/access"
@@ -10,11 +11,16 @@ import (
 )
 
 const (
-	// watchFor is how long a treasury's figures are kept for each epoch, after a read of its balance.
-	watchFor = 5 * time.Second
+	// A treasury's figures are kept for each epoch, for leastWatch after a read of its balance. That is long enough for
+	// a client's second question. For slower ones, watches go on until watchFor if they are among the lastingWatches that
+	// were read last, or within their key's equal share of as many.
+	leastWatch, watchFor = time.Second, 5 * time.Second
+	lastingWatches       = 64
 	// maxWatched bounds the work of an epoch, whoever reads. The key that has the most gives way.
-	maxWatched = 64
-	keptEpochs = 512 // of each: half a second of the shortest rounds
+	maxWatched = 1024
+	keptEpochs = 512 // half a second of the shortest rounds
+	// keptChanges bounds the memory. The watches share it equally.
+	keptChanges = lastingWatches * keptEpochs
 )
 
 // balances keeps the recent figures of the treasuries whose balance is being read.
@@ -24,37 +30,60 @@ const (
 // Those of treasury 0 are in the chain of outcomes.
 type balances struct {
 	treasury *treasury.Treasury
-	watched  []*watched // by ascending until
+	watched  []*watched // by ascending readAt
+	places   map[access.Key]int
+	moments  []moment // of the latest epochs with a watch, ascending
 }
 
 type watched struct {
 	treasury uint32
 	key      access.Key // of those that read it, the one with the fewest others
-	until    time.Time
-	past     []treasury.Summary // by ascending epoch
+	readAt   time.Time
+	changes  []treasury.Summary // by ascending epoch; each holds until the next, but for its moment
+}
+
+// moment is the part of a summary that moves with the group, whatever the treasury does.
+type moment struct {
+	epoch, position, cursor uint64
+	time                    time.Time
+}
+
+func (m moment) of(s treasury.Summary) treasury.Summary {
+	s.Epoch, s.Position, s.Cursor, s.Time = m.epoch, m.position, m.cursor, m.time
+	return s
 }
 
 // watch keeps a treasury's figures from now on.
 func (bs *balances) watch(now time.Time, key access.Key, n uint32) {
-	places, most := map[access.Key]int{key: 1}, 0
-	for _, w := range bs.watched {
-		places[w.key]++
-		most = max(most, places[w.key])
-	}
 	w := &watched{treasury: n, key: key}
 	if i := bs.find(n); i >= 0 {
-		if w = bs.watched[i]; places[key] < places[w.key] {
+		if w = bs.remove(i); bs.places[key] < bs.places[w.key] {
 			w.key = key
 		}
-		bs.watched = slices.Delete(bs.watched, i, i+1)
-	} else if len(bs.watched) == maxWatched {
-		oldest := slices.IndexFunc(bs.watched, func(w *watched) bool { return places[w.key] == most })
-		bs.watched = slices.Delete(bs.watched, oldest, oldest+1)
+	} else if !bs.extend(w) { // the reader gets the error itself
+		return
 	}
-	w.until, bs.watched = now.Add(watchFor), append(bs.watched, w)
-	if w.past == nil {
-		bs.extend(w)
+	w.readAt, bs.watched = now, append(bs.watched, w)
+	if bs.count(w.key, +1); len(bs.watched) > maxWatched {
+		most := slices.Max(slices.Collect(maps.Values(bs.places)))
+		bs.remove(slices.IndexFunc(bs.watched, func(w *watched) bool { return bs.places[w.key] == most }))
 	}
+}
+
+func (bs *balances) count(key access.Key, sign int) {
+	if bs.places == nil {
+		bs.places = map[access.Key]int{}
+	}
+	if bs.places[key] += sign; bs.places[key] == 0 {
+		delete(bs.places, key)
+	}
+}
+
+func (bs *balances) remove(i int) *watched {
+	w := bs.watched[i]
+	bs.watched = slices.Delete(bs.watched, i, i+1)
+	bs.count(w.key, -1)
+	return w
 }
 
 func (bs *balances) find(n uint32) int {
@@ -63,10 +92,11 @@ func (bs *balances) find(n uint32) int {
 
 // at returns a watched treasury's figures after an epoch.
 func (bs *balances) at(n uint32, epoch uint64) (treasury.Summary, error) {
-	if i := bs.find(n); i >= 0 {
-		past := bs.watched[i].past
-		if at, found := slices.BinarySearchFunc(past, epoch, func(s treasury.Summary, e uint64) int { return cmp.Compare(s.Epoch, e) }); found {
-			return past[at], nil
+	i, m := bs.find(n), slices.IndexFunc(bs.moments, func(m moment) bool { return m.epoch == epoch })
+	if i >= 0 && m >= 0 {
+		changes := bs.watched[i].changes
+		if next := sort.Search(len(changes), func(c int) bool { return changes[c].Epoch > epoch }); next > 0 {
+			return bs.moments[m].of(changes[next-1]), nil
 		}
 	}
 	return treasury.Summary{}, errEpochGone
@@ -74,14 +104,34 @@ func (bs *balances) at(n uint32, epoch uint64) (treasury.Summary, error) {
 
 // note runs after each epoch.
 func (bs *balances) note(now time.Time) {
-	bs.watched = slices.DeleteFunc(bs.watched, func(w *watched) bool { return now.After(w.until) })
-	for _, w := range bs.watched {
-		bs.extend(w)
-	}
+	left, share := len(bs.watched), lastingWatches/max(len(bs.places), 1)
+	bs.watched = slices.DeleteFunc(bs.watched, func(w *watched) bool {
+		age, lasting := now.Sub(w.readAt), left <= lastingWatches || bs.places[w.key] <= share
+		left--
+		// So many accounts may not fit in memory, and each epoch would then load them all.
+		goesOn := lasting && age <= watchFor || age <= leastWatch && bs.treasury.InMemory(w.treasury)
+		if goesOn && bs.extend(w) {
+			return false
+		}
+		bs.count(w.key, -1)
+		return true
+	})
 }
 
-func (bs *balances) extend(w *watched) {
-	if a, err := bs.treasury.Account(w.treasury); err == nil { // otherwise the reader gets the error itself
-		w.past = append(w.past[max(len(w.past)+1-keptEpochs, 0):], a.Summary())
+// extend takes the present figures. If it can't, the watch must end, or its last ones would pass for these.
+func (bs *balances) extend(w *watched) bool {
+	a, err := bs.treasury.Account(w.treasury)
+	if err != nil {
+		return false
 	}
+	s := a.Summary()
+	now := moment{s.Epoch, s.Position, s.Cursor, s.Time}
+	if n := len(bs.moments); n == 0 || bs.moments[n-1].epoch != now.epoch {
+		bs.moments = append(bs.moments[max(n+1-keptEpochs, 0):], now)
+	}
+	if n := len(w.changes); n == 0 || now.of(w.changes[n-1]) != s {
+		kept := keptChanges / max(len(bs.watched), lastingWatches)
+		w.changes = append(w.changes[max(n+1-kept, 0):], s)
+	}
+	return true
 }

@@ -189,3 +189,6 @@ func (t *Treasury) parkFlights() {
 		}
 	}
 }
+
+// InMemory reports whether [Treasury.Account] would read nothing from the disk.
+func (t *Treasury) InMemory(n uint32) bool { return t.accounts.cached[n] != nil }
