@@ -1,11 +1,14 @@
 package bitcoin
 
 import (
+	"fmt"
 	"io"
 	"net"
 	"testing"
 
 	"github.com/btcsuite/btcd/wire/v2"
+
+	"quorate/internal/lab/regtest"
 )
 
 // announce greets one node as a peer whose chain has a height, and sends it no block.
@@ -23,7 +26,7 @@ func announce(listener net.Listener, height int32) {
 	_, _ = io.Copy(io.Discard, conn) // until the node stops
 }
 
-func TestANodeThatTrailsItsPeersCountsAsSyncing(t *testing.T) {
+func TestANodeThatTrailsItsPeersCountsTheirBlocksAsMissing(t *testing.T) {
 	w := start(t)
 	node := w.chain.Nodes[2]
 	w.must(w.chain.Isolate(w.ctx, node))
@@ -32,5 +35,21 @@ func TestANodeThatTrailsItsPeersCountsAsSyncing(t *testing.T) {
 	defer func() { _ = listener.Close() }()
 	go announce(listener, int32(w.tip().Height)+30)
 	w.must(node.Call(w.ctx, nil, "node", "connect", listener.Addr().String(), "temp"))
-	w.awaitStall(6, "still syncing")
+	w.must(regtest.Await(w.ctx, func() error { return w.lacks(node, 30) }))
+}
+
+func (w *world) lacks(node *regtest.Node, blocks int64) error {
+	info, err := node.Info(w.ctx)
+	if err == nil && info.Missing != blocks {
+		err = fmt.Errorf("the node lacks %d blocks, not %d", info.Missing, blocks)
+	}
+	return err
+}
+
+func TestAChainThatGotShorterLacksNothing(t *testing.T) {
+	w := start(t)
+	w.mine(1)
+	node := w.chain.Nodes[2]
+	w.must(node.Call(w.ctx, nil, "invalidateblock", w.tip().Hash.String()))
+	w.must(w.lacks(node, 0))
 }

@@ -131,6 +131,8 @@ func (f *fake) answer(method string, param any) (any, *btcjson.RPCError) {
 			delete(info, "initialblockdownload")
 		}
 		return info, nil
+	case "getchaintips":
+		return []btcjson.GetChainTipsResult{{Height: int32(len(f.blocks) - 1), Status: "active"}}, nil
 	case "getpeerinfo":
 		var peers []btcjson.GetPeerInfoResult
 		for _, p := range f.peers {

@@ -130,11 +130,10 @@ func TestALevelNodeIsNotTakenForASyncingOne(t *testing.T) {
 
 func TestASyncingNodeIsBehind(t *testing.T) {
 	for sign, show := range map[string]func(*fake){
-		"it says so":          func(f *fake) { f.initial = true },
-		"it has headers":      func(f *fake) { f.missing = 30 },
-		"its tip is aged":     func(f *fake) { f.age, f.peers = 30*time.Hour, []fakePeer{{}} },
-		"its peers are ahead": func(f *fake) { f.peers = []fakePeer{{}, {ahead: 30}} },
-		"it has no peer":      func(f *fake) { f.peers = []fakePeer{} },
+		"it says so":      func(f *fake) { f.initial = true },
+		"it has headers":  func(f *fake) { f.missing = 30 },
+		"its tip is aged": func(f *fake) { f.age, f.peers = 30*time.Hour, []fakePeer{{}} },
+		"it has no peer":  func(f *fake) { f.peers = []fakePeer{} },
 	} {
 		t.Run(sign, func(t *testing.T) {
 			s := onTestnet(t, show)
@@ -148,12 +147,19 @@ func TestASyncingNodeIsBehind(t *testing.T) {
 }
 
 func TestABlockOnItsWayDelaysARefusalAndEndsNoStream(t *testing.T) {
-	s := newSigner(t)
-	s.node.change(func() { s.node.missing = 1 })
-	must(t, s.follow(current))
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
-	defer cancel()
-	if _, err := s.Settle(ctx); !errors.Is(err, ledger.ErrNoAnswer) {
-		t.Errorf("got %v", err)
+	for sign, show := range map[string]func(*fake){
+		"its header has come": func(f *fake) { f.missing = 1 },
+		"the peers are ahead": func(f *fake) { f.peers = []fakePeer{{}, {ahead: 30}} },
+	} {
+		t.Run(sign, func(t *testing.T) {
+			s := newSigner(t)
+			s.node.change(func() { show(s.node) })
+			must(t, s.follow(current))
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
+			defer cancel()
+			if _, err := s.Settle(ctx); !errors.Is(err, ledger.ErrNoAnswer) {
+				t.Errorf("got %v", err)
+			}
+		})
 	}
 }

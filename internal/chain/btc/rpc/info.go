@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/btcsuite/btcd/btcjson"
+
 	"quorate/internal/base/bitcoin"
 )
 
@@ -40,16 +42,34 @@ func (c *Client) Info(ctx context.Context) (Info, error) {
 		info.Network = bitcoin.Testnet
 	}
 	if told.InitialBlockDownload != nil {
-		info.Syncing = *told.InitialBlockDownload
-	} else if err == nil { // btcd has no such flag, and counts only the headers of the blocks that it has
-		var peers []peer
-		err = c.Call(ctx, &peers, "getpeerinfo")
-		info.Missing = median(peers, peer.height) - told.Blocks
-		aged := time.Unix(median(peers, peer.clock), 0).Sub(time.Unix(told.MedianTime, 0)) > mostTipAge
-		info.Syncing = info.Network != bitcoin.Regtest && (aged || len(peers) == 0)
+		info.Syncing = *told.InitialBlockDownload || info.Missing > mostMissing
+	} else if err == nil {
+		err = c.askPeers(ctx, &info, told.Blocks, time.Unix(told.MedianTime, 0))
 	}
-	info.Syncing = info.Syncing || info.Missing > mostMissing
 	return info, err
+}
+
+// askPeers completes the info of btcd, which never says that it is syncing, and counts only the headers of blocks that it has.
+// Nothing proves a peer's height, so that only makes blocks count as missing.
+func (c *Client) askPeers(ctx context.Context, info *Info, height int64, mined time.Time) error {
+	var peers []peer
+	if err := c.Call(ctx, &peers, "getpeerinfo"); err != nil {
+		return err
+	}
+	theirs, aged := median(peers, peer.height), time.Unix(median(peers, peer.clock), 0).Sub(mined) > mostTipAge
+	if info.Syncing = info.Network != bitcoin.Regtest && (aged || len(peers) == 0); info.Syncing || theirs <= height {
+		return nil
+	}
+	// btcd never lowers a peer's height, so that may be of a branch which both have left. This call is too dear for every poll.
+	var tips []btcjson.GetChainTipsResult
+	err := c.Call(ctx, &tips, "getchaintips")
+	isLeft := func(tip btcjson.GetChainTipsResult) bool {
+		return int64(tip.Height) >= theirs && (tip.Status == "invalid" || tip.Status == "valid-fork")
+	}
+	if !slices.ContainsFunc(tips, isLeft) {
+		info.Missing = theirs - height
+	}
+	return err
 }
 
 // peer is what btcd knows of another node.
