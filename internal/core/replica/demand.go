@@ -71,7 +71,7 @@ func (d *demand) endsGathering(now time.Time) bool {
 // endsReview is the same for the wait of a pending request.
 func (d *demand) endsReview(now time.Time) bool {
 	at, awaited := d.treasury.AwaitsClock(d.self)
-	return awaited && d.Reached(now, at)
+	return awaited && d.Reached(now, at) || d.treasury.AwaitsSetBack(d.self, now)
 }
 
 // awaitsSightings reports whether it is time to fetch the peers' news for a waiter. They have none, and

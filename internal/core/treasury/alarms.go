@@ -10,7 +10,7 @@ import (
 	"quorate/internal/identity/charter"
 )
 
-// alarms wakes treasuries at moments of the group's time, so one with pending requests sleeps like any other. The
+// alarms wakes treasuries at moments of [agreement.alarmClock], so one with pending requests sleeps like any other. The
 // group's time stands still while it is idle, so each member makes a block when its own clock reaches the first alarm.
 type alarms struct {
 	list    []alarm // ascending, with at most one for each treasury
@@ -40,10 +40,29 @@ func (as *alarms) replace(old alarm, at int64) {
 	}
 }
 
+func (as *alarms) has(a alarm) bool {
+	_, found := slices.BinarySearchFunc(as.list, a, alarm.compare)
+	return found
+}
+
+// ringsNow is the time of an alarm that its treasury must set anew.
+const ringsNow = 1
+
+// ringAll follows a fall of the clock by which they were set.
+func (as *alarms) ringAll() {
+	for i := range as.list {
+		as.list[i].at, as.changed = ringsNow, true
+	}
+	slices.SortFunc(as.list, alarm.compare)
+}
+
 // ringing returns the first alarms that the time has reached. Each stays until its treasury replaces it.
 func (g *group) ringing() []alarm {
 	list, n := g.alarms.Peek().list, 0
-	for n < min(len(list), planBudget) && list[n].at <= g.market.now {
+	if len(list) == 0 {
+		return nil
+	}
+	for now := g.alarmClock(); n < min(len(list), planBudget) && list[n].at <= now; {
 		n++
 	}
 	return list[:n]

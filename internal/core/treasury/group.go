@@ -49,12 +49,16 @@ func newGroup(s *paged.Store, c *charter.Charter) group {
 
 // begin starts an epoch, and returns the templates that its votes commit.
 func (g *group) begin(epoch uint64, in []Input) Span {
+	alarmClock, wasPlan5 := g.alarmClock(), !g.since(6)
 	g.epoch, g.events.outcomes = epoch, g.records.count
 	g.adoptPlan()
 	g.gate.observe(in)
 	advice := g.market.advice
 	if g.observe(in); g.market.advice != advice && g.since(6) {
 		g.roster.unrated = g.roster.work[later].Len()
+	}
+	if g.since(6) && (wasPlan5 || g.alarmClock() < alarmClock-misdated) { // that plan could leave one in a false future
+		g.alarms.Get().ringAll()
 	}
 	committed := g.countVotes(in)
 	g.openBooks()

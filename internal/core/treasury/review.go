@@ -21,7 +21,7 @@ import (
 // The policy in force governs every pending request. All therefore wait equally long, and only the first needs an alarm.
 //
 // The time of a request's own epoch may be from before an idle spell, which would skip its delay. So its wait
-// begins by the clocks of the votes on that epoch, and ends when a quorum's clocks are past it.
+// begins by the clocks of the votes on that epoch, and ends when a quorum has seen it pass: see stopwatch.go.
 
 const (
 	// MaxInReview is how many requests may be pending in a treasury. A change of policy reads them all.
@@ -44,6 +44,7 @@ type docket struct {
 	epoch     uint64 // that recorded it
 	since     int64  // when its wait began, or 0 until that epoch is committed
 	approvals [][32]byte
+	began     []int64 // see [agreement.startsOf]
 }
 
 func docketKey(number uint64) paged.Key {
@@ -62,6 +63,9 @@ func (a *account) docket(number uint64) (d docket, pending bool) {
 			r.Fill(key[:])
 			return key
 		})
+		for member := 0; member < a.charter.Size() && (member > 0 || r.Len() > 0); member++ {
+			d.began = append(d.began, int64(r.Uvarint()))
+		}
 	})
 	return d, true
 }
@@ -70,6 +74,9 @@ func (a *account) setDocket(number uint64, d docket) {
 	page := appendNumbers(nil, d.epoch, uint64(d.since), uint64(len(d.approvals)))
 	for _, key := range d.approvals {
 		page = append(page, key[:]...)
+	}
+	for _, clock := range d.began {
+		page = appendNumbers(page, uint64(clock))
 	}
 	a.records.store.Set(docketKey(number), page)
 }
@@ -178,7 +185,7 @@ func (a *account) followPolicy() {
 func (a *account) timeReviews(budget uint64) {
 	a.dateReviews()
 	for l := a.backlog.line(forReview); l.Len() > 0 && budget > 0; budget-- {
-		if end := a.reviewEnds(l.Peek()); end == 0 || end > a.agreed.market.now {
+		if at := a.reviewAlarm(l.Peek()); at == 0 || at > a.agreed.alarmClock() {
 			return
 		}
 		if r := a.records.get(l.Peek()); a.rules.Policy().Delay > 0 {
@@ -196,7 +203,7 @@ func (a *account) dateReviews() {
 		return
 	}
 	now := max(a.agreed.latest(), 1)
-	if first, _ := a.docket(q.Peek()); first.since-misdated > now { // it would hold up all behind it
+	if first, _ := a.docket(q.Peek()); a.agreed.misdates(first, now) { // it would hold up all behind it
 		b.undated = q.Len()
 	}
 	for number := range q.From(q.Len() - b.undated) {
@@ -204,14 +211,14 @@ func (a *account) dateReviews() {
 		if d.epoch > a.agreed.committed().Epoch {
 			return
 		}
-		if b.undated--; pending && (d.since == 0 || d.since-misdated > now) {
-			d.since = now
+		if b.undated--; pending && (d.since == 0 || a.agreed.misdates(d, now)) {
+			d.since, d.began = now, a.agreed.startsOf(d, now)
 			a.setDocket(number, d)
 		}
 	}
 }
 
-// reviewEnds returns when a pending request's wait is over, or 0 if it has yet to begin.
+// reviewEnds returns when a pending request's wait is over by right clocks, or 0 if it has yet to begin.
 func (a *account) reviewEnds(number uint64) int64 {
 	d, _ := a.docket(number)
 	if d.since == 0 {
@@ -225,10 +232,13 @@ func (a *account) reviewEnds(number uint64) int64 {
 func (a *account) setAlarm(all *paged.Box[alarms]) {
 	at := a.volumeFrees()
 	if l := a.backlog.line(forReview); l.Len() > 0 {
-		at = sooner(at, a.reviewEnds(l.Peek()))
+		at = sooner(at, a.reviewAlarm(l.Peek()))
 	}
 	if due := a.roundDue(); due != never {
 		at = sooner(at, due)
+	}
+	if all.Peek().has(alarm{ringsNow, a.number}) {
+		a.backlog.alarm = ringsNow
 	}
 	if at != a.backlog.alarm {
 		all.Get().replace(alarm{a.backlog.alarm, a.number}, at)

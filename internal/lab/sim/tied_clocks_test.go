@@ -40,3 +40,26 @@ func TestTiedClocksAreNamedInTheAnswerAndInHealth(t *testing.T) {
 	require.NotContains(t, []request.Status{request.Unknown, request.Refused}, v.status)
 	require.NoError(t, c.Err)
 }
+
+func TestAnIdleGroupEndsAReviewAfterAllItsClocksAreSetBack(t *testing.T) {
+	t.Parallel()
+	c := newCalm(t, 1, 100, func(c *charter.Charter) {
+		c.Policy.Controls = charter.Controls{ReviewAbove: 10_000, Delay: time.Minute}
+	})
+	c.Seed = 4e6 // so that the checks expect reviews
+	setClocks := func(skew time.Duration) {
+		for _, n := range c.nodes {
+			n.setClock(skew)
+		}
+		c.play(5 * time.Second)
+	}
+	setClocks(time.Hour)
+	c.sendAmounts(60_000)
+	c.play(5 * time.Second)
+	setClocks(0)
+	c.play(45 * time.Second)
+	require.Equal(t, 1, c.having(request.Pending))
+	c.play(30 * time.Second)
+	require.Equal(t, 1, c.having(request.Confirmed), "%v\n%s", c.Err, c.describe())
+	require.NoError(t, c.Err)
+}

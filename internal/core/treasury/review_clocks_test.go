@@ -1,0 +1,80 @@
+package treasury_test
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/treasurytest"
+)
+
+// awaitReview lets time pass as in an idle group, which runs epochs only when a member's alarm is due. It returns how
+// long request 1 stays pending.
+func (c *clockwork) awaitReview(t *testing.T) (passed time.Duration) {
+	t.Helper()
+	for alarms := 0; must(c.Request(1)).Status == request.Pending; alarms++ {
+		var spells []time.Duration
+		for member, off := range c.off {
+			if at, awaited := c.AwaitsClock(member); awaited && !slices.Contains(c.down, member) {
+				clock := time.UnixMilli(int64(c.Epoch * treasurytest.EpochMillis)).Add(24*time.Hour + off)
+				spells = append(spells, max(at.Sub(clock), 0))
+			}
+		}
+		if len(spells) == 0 || alarms == 50 || c.Busy() {
+			t.Fatalf("after %d alarms, %d members have one, and the group is busy: %t", alarms, len(spells), c.Busy())
+		}
+		passed += slices.Min(spells)
+		c.idle(slices.Min(spells))
+		c.run(5)
+	}
+	return passed
+}
+
+// Some clocks are wrong when a request becomes pending, and any of them are set right later. Five that leap forward
+// can't be told from time passing. A clock that is set back may have to see the wait once more.
+func TestAReviewTakesItsTimeWhicheverClocksAreMended(t *testing.T) {
+	const wait, right = 24 * time.Hour, 500 * 24 * time.Hour
+	for seed := range uint64(*seeds * 5) {
+		rng := rand.New(rand.NewPCG(seed, 5))
+		c := &clockwork{World: groupUnder(6, 1, reviewing(wait*time.Duration(rng.IntN(2))))}
+		wrong, off := rng.Perm(7)[:1+rng.IntN(7)], []time.Duration{time.Hour, 2 * wait, 400 * wait}[rng.IntN(3)]
+		if rng.IntN(2) == 0 {
+			wrong, off = wrong[:min(len(wrong), 4)], -off
+		}
+		c.idle(right)
+		c.set(right+off, wrong...)
+		c.run(3)
+		c.down = []int{5, 6}[:rng.IntN(3)]
+		c.Withdraw("a", 20_000)
+		c.run(70) // after which the absent are silent
+		c.down = c.down[:rng.IntN(len(c.down)+1)]
+		before, mended := time.Duration(rng.IntN(3))*wait/4, wrong[:rng.IntN(len(wrong)+1)]
+		c.set(right, mended...)
+		c.idle(before)
+		c.run(5)
+		most := wait
+		if off > 0 && len(mended) > 0 {
+			most = 2 * wait
+		}
+		if passed := before + c.awaitReview(t); passed < wait-time.Second || passed > most+time.Minute {
+			t.Errorf("seed %d: with clocks %v off by %v, %v mended and %v down, the wait takes %v", seed, wrong, off, mended, c.down, passed)
+		}
+	}
+}
+
+func TestTheUpgradeRestartsAReviewThatFastClocksMisdated(t *testing.T) {
+	w := groupUnder(5, 1, reviewing(time.Second))
+	depositCoins(w, 0, 1, 1e6)
+	w.Withdraw("a", 20_000)
+	for range 5 {
+		ahead(w, time.Hour, 7)
+	}
+	runFor(w, 2*perSecond)
+	wantStatus(t, w, "a", request.Pending)
+	switchPlan(w)
+	runFor(w, 2*perSecond)
+	wantAllPaid(t, w)
+	wantStatus(t, w, "a", request.Confirmed)
+}
