@@ -3,36 +3,64 @@ package client
 import (
 	"context"
 	"net/url"
-	"slices"
 	"strconv"
+	"sync"
 
 	"github.com/go-json-experiment/json"
+	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/server/api/wire"
 )
 
-// Repeats reports, for each of up to 1,000 withdrawals, whether another requester of the treasury has sent one with its id,
-// address and amount, which was not refused. Ids belong to a requester, so sending it would pay again. It sends nothing.
+const repeatsAtOnce = 8
+
+// Repeats finds the withdrawals that another requester of the treasury has sent, with the same id, address and amount, and
+// that were not refused. Ids belong to a requester, so sending those would pay again. It sends nothing.
+//
+// After each read it calls found with some places among the withdrawals, or none, one call at a time.
 // Signers of release 0.5.0 answer [CodeNotFound].
-func (c *Client) Repeats(ctx context.Context, withdrawals []Withdrawal) ([]bool, error) {
+func (c *Client) Repeats(ctx context.Context, withdrawals []Withdrawal, found func(places []int)) error {
+	if len(withdrawals) == 0 {
+		return nil
+	}
+	opening, err := c.repeats(ctx, withdrawals, 0, 0)
+	if err != nil {
+		return err
+	}
+	found(opening.Repeats)
+	var mu sync.Mutex
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(repeatsAtOnce)
+	// A last, shorter part needs no more pages than the first.
+	parts := (len(withdrawals) + wire.MaxDrafts - 1) / wire.MaxDrafts
+	for i := 1; i < parts*opening.Pages; i++ {
+		reads.Go(func() error {
+			told, err := c.repeats(ctx, withdrawals, i%parts*wire.MaxDrafts, i/parts)
+			mu.Lock()
+			defer mu.Unlock()
+			found(told.Repeats)
+			return err
+		})
+	}
+	return reads.Wait()
+}
+
+// repeats reads one page for the withdrawals from a place on.
+func (c *Client) repeats(ctx context.Context, withdrawals []Withdrawal, from, page int) (wire.Repeats, error) {
+	if ctx.Err() != nil {
+		return wire.Repeats{}, interrupted(ctx.Err(), c.router.lastProblem())
+	}
 	var asked wire.Drafts
-	for _, w := range withdrawals {
+	for _, w := range withdrawals[from:min(from+wire.MaxDrafts, len(withdrawals))] {
 		asked.Withdrawals = append(asked.Withdrawals, wire.Draft{ID: w.ID, Outlay: wire.Outlay{Address: w.Address, Amount: w.Amount}})
 	}
 	body, err := json.Marshal(asked)
 	if err != nil {
-		return nil, err
+		return wire.Repeats{}, err
 	}
-	repeats := make([]bool, len(withdrawals))
-	for page := (wire.Repeats{More: len(withdrawals) > 0}); page.More; {
-		query := url.Values{"after": {strconv.FormatUint(page.Next, 10)}}
-		if page, err = agreed[wire.Repeats](ctx, c, message{path: "repeats", query: query, body: body}); err != nil {
-			return nil, err
-		}
-		for i := range repeats {
-			_, found := slices.BinarySearch(page.Repeats, i)
-			repeats[i] = repeats[i] || found
-		}
+	told, err := agreed[wire.Repeats](ctx, c, message{path: "repeats", query: url.Values{"page": {strconv.Itoa(page)}}, body: body})
+	for i := range told.Repeats {
+		told.Repeats[i] += from
 	}
-	return repeats, nil
+	return told, err
 }

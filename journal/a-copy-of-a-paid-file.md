@@ -14,6 +14,8 @@ It was a known issue. A copy, a hard link or a pipe has no results beside it, an
 
 **Cost.** One more read for each 1,000 new rows, times the number of other requesters. A requester who knows the address and amount of another's payment in its own treasury can test guesses at the id. It learns no name or status.
 
+**The first version** read one page after another, and showed no progress meanwhile. An independent tester timed a sound file out with 200 past requesters, and overfilled a body with 1,000 long ids. A call now has 500 rows, eight run at once, and each counts as progress (`TestRepeatsOfTheLongestIDsAreFoundAmongManyRequesters`).
+
 **What remains.** Two runs of different copies that both check before either sends. A copy that is paid from another treasury, which no key of this one may read. A copy whose ids were changed too. Signers of 0.5.0 can't answer, and the command then goes on as it did.
 
 **Tests.** `test/cli/another-requester.txtar` and `TestRepeatsShowOnlyAWholeMatchInTheCallersTreasury`.

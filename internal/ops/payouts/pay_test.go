@@ -68,9 +68,7 @@ func (g *fakeGroup) EstimateInParts(_ context.Context, ws []client.Withdrawal, e
 	return nil
 }
 
-func (*fakeGroup) Repeats(_ context.Context, ws []client.Withdrawal) ([]bool, error) {
-	return make([]bool, len(ws)), nil
-}
+func (*fakeGroup) Repeats(context.Context, []client.Withdrawal, func([]int)) error { return nil }
 
 func (g *fakeGroup) Status(_ context.Context, ids ...string) ([]client.Result, error) {
 	results := make([]client.Result, len(ids))

@@ -26,7 +26,7 @@ type Client interface {
 	PublicKey() ed25519.PublicKey
 	Status(ctx context.Context, ids ...string) ([]client.Result, error)
 	List(ctx context.Context, q client.Query) (client.Page, error)
-	Repeats(ctx context.Context, withdrawals []client.Withdrawal) ([]bool, error)
+	Repeats(ctx context.Context, withdrawals []client.Withdrawal, found func(places []int)) error
 	Rules(ctx context.Context) (client.Rules, error)
 	Balance(ctx context.Context) (client.Balance, error)
 	EstimateInParts(ctx context.Context, withdrawals []client.Withdrawal, each func([]client.Estimate)) error

@@ -288,25 +288,20 @@ func (s *search) compareHistory(ctx context.Context, gone []client.Result) error
 
 // compareRequesters suspects each new row that another requester has sent. A copy of a file has no results to show that.
 func (s *search) compareRequesters(ctx context.Context) error {
-	for rows := range slices.Chunk(s.fresh, wire.MaxIDs) {
-		withdrawals := make([]client.Withdrawal, len(rows))
-		for i, row := range rows {
-			withdrawals[i] = s.Rows[row].Withdrawal
-		}
-		repeats, err := s.client.Repeats(ctx, withdrawals)
-		if no, ok := errors.AsType[*client.Error](err); ok && no.Code == client.CodeNotFound {
-			return nil // the signers are not upgraded yet
-		} else if err != nil {
-			return err
-		}
-		for i, row := range rows {
-			if repeats[i] {
-				s.suspect(row, original{id: s.Rows[row].ID, theirs: true})
-			}
-		}
-		s.count(len(rows))
+	withdrawals := make([]client.Withdrawal, len(s.fresh))
+	for i, row := range s.fresh {
+		withdrawals[i] = s.Rows[row].Withdrawal
 	}
-	return nil
+	err := s.client.Repeats(ctx, withdrawals, func(places []int) {
+		for _, i := range places {
+			s.suspect(s.fresh[i], original{id: withdrawals[i].ID, theirs: true})
+		}
+		s.count(min(len(withdrawals), wire.MaxDrafts))
+	})
+	if no, ok := errors.AsType[*client.Error](err); ok && no.Code == client.CodeNotFound {
+		return nil // the signers are not upgraded yet
+	}
+	return err
 }
 
 func (s *search) refusal(ctx context.Context) error {

@@ -66,11 +66,13 @@ type colleague struct {
 	other *fakeGroup
 }
 
-func (c colleague) Repeats(_ context.Context, ws []client.Withdrawal) (repeats []bool, _ error) {
-	for _, w := range ws {
-		repeats = append(repeats, pays(c.other.known[w.ID]))
+func (c colleague) Repeats(_ context.Context, ws []client.Withdrawal, found func([]int)) error {
+	for i, w := range ws {
+		if pays(c.other.known[w.ID]) {
+			found([]int{i})
+		}
 	}
-	return repeats, nil
+	return nil
 }
 
 // Copies share no lock, and the group checks nothing as the rows arrive.

@@ -79,7 +79,7 @@ var routes = []route{
 	{http.MethodGet, "handover/requests", []string{"after"}, overseeing(handoverRequests)},
 	{http.MethodGet, "unassigned", []string{"page"}, reading(unassigned)},
 	{http.MethodPost, "estimate", nil, reading(estimate)},
-	{http.MethodPost, "repeats", []string{"after"}, reading(repeats)},
+	{http.MethodPost, "repeats", []string{"page"}, reading(repeats)},
 	{http.MethodPost, "preview", nil, reading(preview)},
 	{http.MethodGet, "charter", []string{"fingerprint"}, compareCharter},
 	{http.MethodPost, "approvals", nil, approve},

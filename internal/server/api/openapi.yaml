@@ -531,7 +531,7 @@ paths:
       summary: Read which withdrawals another requester has sent, with the same id, address and amount
       description: It sends nothing. A refused request doesn't count. A page covers some of the treasury's past and present requesters.
       parameters:
-        - { name: after, in: query, schema: { type: integer, minimum: 0 }, description: The `next` of the page before. }
+        - { name: page, in: query, schema: { type: integer, minimum: 0, default: 0 } }
       requestBody:
         required: true
         content:
@@ -555,16 +555,15 @@ paths:
                       amount: { type: integer, format: int64 }
       responses:
         "200":
-          description: Go on while `more` is true.
+          description: One page's answer.
           content:
             application/json:
               schema:
                 type: object
-                required: [repeats, next, more]
+                required: [repeats, pages]
                 properties:
                   repeats: { type: array, items: { type: integer }, description: "Places among the withdrawals, from 0." }
-                  next: { type: integer }
-                  more: { type: boolean }
+                  pages: { type: integer, description: "How many there are for so many withdrawals, or 0 with no other requester." }
         default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/preview:
     parameters:

@@ -13,7 +13,7 @@ import (
 // repeats says which withdrawals another requester has sent, unless they were refused. It shows no more than that,
 // and only to a caller who knows all of the id, the address and the amount.
 func repeats(c *call, who reader) error {
-	after, err := c.number("after", 0, 0, math.MaxInt32)
+	page, err := c.number("page", 0, 0, math.MaxInt32)
 	if err != nil {
 		return err
 	}
@@ -30,12 +30,13 @@ func repeats(c *call, who reader) error {
 	}
 	_, own := request.SplitRequester(who.requester)
 	others = slices.DeleteFunc(others, func(name string) bool { return name == own })
-	out := wire.Repeats{Next: after}
+	inPage := wire.MaxIDs / len(ids)
+	out := wire.Repeats{Pages: (len(others) + inPage - 1) / inPage}
 	var refs []request.Ref
-	for ; int(out.Next) < len(others) && len(refs)+len(ids) <= wire.MaxIDs; out.Next++ {
-		refs = append(refs, request.Refs(request.Qualify(c.treasury, others[out.Next]), ids...)...)
+	for i := int(page) * inPage; i < min(int(page+1)*inPage, len(others)); i++ {
+		refs = append(refs, request.Refs(request.Qualify(c.treasury, others[i]), ids...)...)
 	}
-	if out.More = int(out.Next) < len(others); len(refs) == 0 {
+	if len(refs) == 0 {
 		return c.answer(out)
 	}
 	records, err := c.records(refs)

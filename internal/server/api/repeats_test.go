@@ -36,8 +36,9 @@ func TestRepeatsShowOnlyAWholeMatchInTheCallersTreasury(t *testing.T) {
 	ok[wire.Results](h, h.submissionAt(1, last, "", body(apitest.MaxAmount+1, "refused")))
 	ok[wire.Results](h, h.submissionAt(1, shop, "", body(50_000, "own")))
 	ask := func(treasury uint32, body string) (found []int) {
-		for page := (wire.Repeats{More: true}); page.More; found = append(found, page.Repeats...) {
-			page = ok[wire.Repeats](h, h.readAt(treasury, shop, fmt.Sprint("repeats?after=", page.Next), body))
+		for page, pages := 0, 1; page < pages; page++ {
+			told := ok[wire.Repeats](h, h.readAt(treasury, shop, fmt.Sprint("repeats?page=", page), body))
+			found, pages = append(found, told.Repeats...), told.Pages
 		}
 		return found
 	}

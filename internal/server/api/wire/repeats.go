@@ -1,5 +1,8 @@
 package wire
 
+// MaxDrafts is how many withdrawals fit the body of [Drafts], whatever their ids.
+const MaxDrafts = 500
+
 // Drafts asks which withdrawals another requester of the treasury has sent.
 type Drafts struct {
 	Withdrawals []Draft `json:"withdrawals"`
@@ -13,7 +16,6 @@ type Draft struct {
 
 // Repeats answers [Drafts], for a page of the requesters.
 type Repeats struct {
-	Repeats []int  `json:"repeats"` // places among the withdrawals, ascending from 0
-	Next    uint64 `json:"next"`
-	More    bool   `json:"more"`
+	Repeats []int `json:"repeats"` // places among the withdrawals, ascending from 0
+	Pages   int   `json:"pages"`   // none if the treasury has had no other requester
 }
