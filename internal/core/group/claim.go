@@ -22,8 +22,6 @@ const objectWithin = 2 * time.Second
 type claim struct {
 	lapse uint64 // the backup has made up for those up to this one
 	round uint64 // the member had signed no block above this
-
-	madeAt time.Time // in this run
 }
 
 func (c claim) encode() []byte {
@@ -32,10 +30,10 @@ func (c claim) encode() []byte {
 
 func readCopying(now time.Time, stored []byte) copying {
 	r := codec.NewReader(stored)
-	if c := (claim{r.Uvarint(), r.Uvarint(), now}); r.Close() == nil {
-		return copying{copied: true, claim: &c}
+	if c := (claim{r.Uvarint(), r.Uvarint()}); r.Close() == nil {
+		return copying{copied: true, claim: &c, openedAt: now}
 	}
-	return copying{copied: stored != nil}
+	return copying{copied: stored != nil, openedAt: now}
 }
 
 // Hearing is what the peers have said of the backup from which a member was restored.
@@ -82,7 +80,7 @@ func (m *Member) weighClaim(now time.Time) {
 	if !h.hopeful() || h.Lacking > 0 {
 		return
 	}
-	if (h.unheard == 0 || m.Reached(now, rc.claim.madeAt.Add(objectWithin))) && m.put(store.Copied, nil) {
+	if (h.unheard == 0 || m.Reached(now, rc.openedAt.Add(objectWithin))) && m.put(store.Copied, nil) {
 		rc.copied = false
 		m.counts.Upheld++
 		m.cfg.Log.Info("the peers confirm that the backup was current")
