@@ -117,15 +117,19 @@ func (e entry) hasOwnDevice() bool {
 	return err == nil && !Shared(e.point, filepath.Dir(filepath.Join(resolve(e.point))))
 }
 
-// Stray reports whether a path is on the root file system, though it seems to be meant for a mount that no table
-// lists. That is so if the host keeps its data on another file system, or the path alone is under /mnt or /media.
+// Stray reports whether a path seems to be meant for a mount that is missing, and that no table lists. That is so if it is
+// on the root's file system or the data's. But a trial on one disk keeps it in the same tree as the data, or in a temporary one.
 func Stray(path, data string) bool {
-	meant := func(path string) bool {
-		path = filepath.Join(resolve(path))
-		return under("/mnt", path) || under("/media", path)
+	if !Shared(path, data) {
+		return Shared(path, "/")
 	}
-	return Shared(path, "/") && (!Shared(data, "/") || meant(path) && !meant(data))
+	return !slices.Contains([]string{tree(data), tree("/tmp"), tree("/var/tmp")}, tree(path))
 }
+
+// tree returns the top folder above a path. All kinds of things lie in /var, so there it is the next one.
+func tree(path string) string { return trees.FindString(filepath.Join(resolve(path))) }
+
+var trees = regexp.MustCompile(`^(/var)?/[^/]*`)
 
 // Shared reports whether two paths are on one file system, or would be once they were made.
 func Shared(a, b string) bool {

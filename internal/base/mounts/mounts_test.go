@@ -92,6 +92,10 @@ func TestAPathOnTheRootIsStrayUnlessAllIsThere(t *testing.T) {
 		{"/mnt/absent", "/absent/data"}:            Shared("/mnt", "/"),
 		{"/mnt/absent/backup", "/mnt/absent/data"}: false,
 		{"/absent/backup", "/absent/data"}:         false,
+		{"/absent", "/missing/data"}:               true,
+		{"/absent/backup", "/var/lib/absent"}:      true,
+		{"/var/absent/backup", "/var/lib/absent"}:  Shared("/var", "/") || Shared("/var", "/var/lib"),
+		{"/tmp/absent", "/absent/data"}:            false,
 		{mountedPoint, "/absent/data"}:             false,
 	} {
 		if got := Stray(paths[0], paths[1]); got != want {

@@ -69,7 +69,7 @@ func (f *Folder) checkMounted(used bool) error {
 	case used:
 		return fmt.Errorf("%w (mount it again; only if it is lost for good, make that folder anew)", fs.ErrNotExist)
 	case f.host.Data != "" && mounts.Stray(f.dir, f.host.Data):
-		return errors.New("it would lie on this host's root file system (mount its disk; only if the root is meant, make that folder yourself)")
+		return errors.New("it would lie on this host's root file system, or its data's (mount its disk; only if that is meant, make that folder yourself)")
 	}
 	return nil
 }
