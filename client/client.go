@@ -49,6 +49,9 @@ type Config struct {
 	// RootCAs, if set, lets a signer present a certificate from these authorities. Otherwise
 	// it must prove that it holds its identity key from the charter.
 	RootCAs *x509.CertPool
+	// MilestoneFile, if set, keeps the proof of how far the group has got from Close until the next New. A group whose
+	// disks were rolled back meanwhile then halts. A file that can't be read or written is passed over.
+	MilestoneFile string
 	// Unbatched makes every withdrawal its own signed HTTP call, which costs every signer a
 	// signature check.
 	Unbatched bool
@@ -158,6 +161,8 @@ func New(cfg Config) (*Client, error) {
 		credentials.operator = true // its previews, lists and handovers cover the group, at any path
 	}
 	c.router, c.milestones.verifier = newRouter(c.charter, c.probe), c.checker.verifier
+	c.milestones.file, c.milestones.proxied = cfg.MilestoneFile, cfg.RootCAs != nil
+	c.milestones.latest = c.milestones.stored()
 	for i, member := range cfg.Charter.Members {
 		e, err := newEndpoint(i, cfg, member, credentials, c.router)
 		if err != nil {
@@ -210,6 +215,7 @@ func (c *Client) Close() {
 	c.cancel()
 	c.confirming.Do(func() {}) // from here on, no worker starts
 	c.workers.Wait()
+	c.milestones.save()
 	for _, e := range c.signers {
 		e.transport.CloseIdleConnections()
 	}

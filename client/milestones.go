@@ -2,8 +2,12 @@ package client
 
 import (
 	"net/http"
+	"os"
+	"path/filepath"
 	"sync"
 	"time"
+
+	"github.com/google/renameio/v2"
 
 	"quorate/internal/core/receipt"
 	"quorate/internal/identity/charter"
@@ -16,10 +20,33 @@ const showEvery = time.Second
 // milestones keeps the latest proof of how far the group had got. Signers halt on it if they have gone back in time.
 type milestones struct {
 	verifier *receipt.Verifier
+	file     string // see [Config.MilestoneFile]
 
 	mu      sync.Mutex
 	latest  *receipt.Milestone
 	shownAt [charter.MaxSize]time.Time
+	proxied bool // a proxy may be in the way, and fail on a long one in an answer
+}
+
+// stored returns the file's milestone, or nil.
+func (ms *milestones) stored() *receipt.Milestone {
+	data, _ := os.ReadFile(ms.file)
+	if m, err := receipt.DecodeMilestone(data); err == nil && ms.verifier.CheckMilestone(m) == nil {
+		return m
+	}
+	return nil
+}
+
+// save leaves the file alone if another client has put a later one there.
+func (ms *milestones) save() {
+	ms.mu.Lock()
+	defer ms.mu.Unlock()
+	if ms.file == "" || ms.latest == nil {
+		return
+	}
+	if m := ms.stored(); m == nil || m.Height < ms.latest.Height {
+		_ = renameio.WriteFile(ms.file, ms.latest.Append(nil), 0o644, renameio.WithTempDir(filepath.Dir(ms.file)))
+	}
 }
 
 // keep takes a checked milestone of an epoch, or nil. It has that made only if it is of use.
@@ -39,7 +66,9 @@ func (ms *milestones) show(signer int, h http.Header) {
 	ms.mu.Lock()
 	defer ms.mu.Unlock()
 	if time.Since(ms.shownAt[signer]) >= showEvery {
-		wire.ShowMilestone(h, ms.latest)
+		if wire.ShowMilestone(h, ms.latest); !ms.proxied {
+			h.Set(wire.HeaderLongMilestone, "true")
+		}
 	}
 }
 
@@ -58,9 +87,10 @@ func (ms *milestones) hear(signer int, answer *http.Response) {
 	ms.mu.Lock()
 	defer ms.mu.Unlock()
 	ms.shownAt[signer] = shownAt
+	ms.proxied = ms.proxied || answer != nil && refusedByProxy(answer)
 }
 
-// refusedByProxy reports whether a call's headers may have been too long. Its retry then goes without the milestone.
+// refusedByProxy reports whether a call's headers, or its answer's, may have been too long. Its retry then has shorter ones.
 func refusedByProxy(answer *http.Response) bool {
 	return answer.StatusCode >= http.StatusBadRequest && answer.Header.Get("Content-Type") != "application/json"
 }

@@ -4,6 +4,8 @@ import (
 	"net/http"
 	"testing"
 	"testing/synctest"
+
+	"quorate/internal/server/api/wire"
 )
 
 func TestACallGoesWithoutTheMilestoneThatAProxyHasRefused(t *testing.T) {
@@ -16,4 +18,15 @@ func TestACallGoesWithoutTheMilestoneThatAProxyHasRefused(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAClientAsksForLongMilestonesUntilAProxyFails(t *testing.T) {
+	ms := new(milestones)
+	for _, kind := range []string{"application/json", "text/html"} {
+		next := http.Header{}
+		ms.hear(0, &http.Response{StatusCode: http.StatusBadGateway, Header: http.Header{"Content-Type": {kind}}})
+		if ms.show(1, next); (next.Get(wire.HeaderLongMilestone) == "") != (kind == "text/html") {
+			t.Errorf("after an error in %s, the next call has %v", kind, next)
+		}
+	}
 }

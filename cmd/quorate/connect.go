@@ -171,6 +171,8 @@ func (f *clientFlags) connect(keyFiles []string) (session, error) {
 	if config.Key, err = keys.LoadKey(f.key, &f.lock); err != nil {
 		return session{}, err
 	}
+	fingerprint := config.Charter.Fingerprint()
+	config.MilestoneFile = fmt.Sprintf("%s.MILESTONE-%x", f.key, fingerprint[:8])
 	c, err := client.New(config)
 	return session{Client: c, clientFlags: f, config: config}, err
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"testing"
 	"time"
 
@@ -78,4 +79,15 @@ func TestAClientThatOnlyReadsHaltsImagesThatHaveForgottenAPause(t *testing.T) {
 	g.Must(err)
 	rollBack()
 	g.awaitHaltBy(c)
+}
+
+func TestALaterCommandHaltsImagesThatHaveForgottenARefusal(t *testing.T) {
+	g := found(t, "")
+	rollBack := g.image()
+	g.Withdraw(present, "large", 2000e8, client.Refused)
+	rollBack()
+	if out, err := g.Run(present, g.Withdrawal("large", 50_000, "--timeout", "3s")...); err == nil {
+		t.Errorf("a refused id was taken anew: %s", out)
+	}
+	g.Await("a halt", func() bool { return strings.Contains(g.Health(present), "certified an epoch") })
 }

@@ -27,9 +27,7 @@ class Engine:
 
     def __init__(self, loop: Loop, requester: Requester) -> None:
         self.loop, self._tasks = loop, Tasks()
-        self._transport = Transport(
-            loop, requester.verifier.treasury, lambda: requester.verifier.milestone
-        )
+        self._transport = Transport(loop, requester.verifier.treasury, requester.verifier)
         self._group = Group(requester, self._transport, self._tasks)
         self._judge = Judge(self._group)
         self._reads = asyncio.Semaphore(_MAX_READS)

@@ -10,6 +10,7 @@ import io
 import struct
 from binascii import b2a_base64
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Self
@@ -227,7 +228,7 @@ class Verifier:
 
     @property
     def milestone(self) -> str:
-        """Proof of the latest epoch of which it has checked a receipt, or "". Signers halt on it if
+        """The latest proof of an epoch that it has checked, or "". Signers halt on it if
         they have gone back in time."""
         return _Receipt.milestone(*self._latest) if self._latest else ""
 
@@ -255,12 +256,26 @@ class Verifier:
         if len(receipt.links) * len(results) > _MAX_LINKS:
             raise ValueError("the receipt has too many links to keep")
         levels = receipt.rebuild([self._leaf(receipt.chain, r) for r in results])
-        self._check_certificate(receipt, levels[-1][0])
-        self._check_charter(receipt)
-        latest = self._latest[0].height if self._latest else _ON_DEMAND
-        if receipt.chain == _OUTCOMES and receipt.height > latest:
-            self._latest = receipt, levels[-1][0]
+        self._check_root(receipt, levels[-1][0])
         return receipt.singles(levels)
+
+    def learn(self, milestone: str) -> None:
+        """Takes a signer's milestone, if that holds and is later than its own."""
+        with suppress(ValueError):
+            receipt = _Receipt.decode(milestone)
+            [root] = receipt.siblings
+            if any(root) and self._is_later(receipt):  # an epoch with no tree is no milestone
+                self._check_root(receipt, root)
+
+    def _is_later(self, receipt: _Receipt) -> bool:
+        latest = self._latest[0].height if self._latest else _ON_DEMAND
+        return receipt.chain == _OUTCOMES and receipt.height > latest
+
+    def _check_root(self, receipt: _Receipt, root: bytes) -> None:
+        self._check_certificate(receipt, root)
+        self._check_charter(receipt)
+        if self._is_later(receipt):
+            self._latest = receipt, root
 
     def orders(self, text: str, signature: bytes, path: str) -> bool:
         """Whether `path` shows that the epoch of a receipt, which has passed `split`, ordered the

@@ -12,6 +12,7 @@ import aiohttp
 
 from .loop import Loop
 from .pinning import PinnedConnector
+from .receipt import Verifier
 from .signer import Signer, server_name
 
 MAX_ANSWER = 8 << 20
@@ -50,8 +51,9 @@ class Message:
 
 
 class Transport:
-    def __init__(self, loop: Loop, treasury: str, milestone: Callable[[], str] = str) -> None:
-        self._milestone = milestone
+    def __init__(self, loop: Loop, treasury: str, verifier: Verifier | None = None) -> None:
+        self._verifier = verifier  # it keeps the milestone
+        self._proxied = False  # a proxy has failed, perhaps on a long milestone in an answer
         self._shown_at: dict[str, float] = {}
         self._loop, self._prefix = loop, f"/v1/treasuries/{treasury}"
         self._session: aiohttp.ClientSession | None = None
@@ -62,10 +64,7 @@ class Transport:
         if shown := self._milestone_for(signer):
             m = replace(m, headers=m.headers | shown)
         async with self._request(signer, m, _CALL_TIMEOUT) as answer:
-            # A proxy may find the headers too long. The retry then goes without the milestone.
-            refused = answer.status // 100 == 4 and answer.content_type != "application/json"
-            if refused or (answer.ok and _MILESTONE in answer.headers):
-                self._shown_at[signer.url] = time.monotonic()
+            self._hear_milestone(signer, answer)
             async for piece in answer.content.iter_any():
                 text += piece
                 _check_size(text)
@@ -92,9 +91,22 @@ class Transport:
 
     def _milestone_for(self, signer: Signer) -> dict[str, str]:
         due = time.monotonic() - self._shown_at.get(signer.url, -math.inf) >= _SHOW_EVERY
-        text = self._milestone() if due else ""
+        if not (due and self._verifier):
+            return {}
+        text = self._verifier.milestone or "none"
         parts = (text[at : at + _PART] for at in range(0, len(text), _PART))
-        return dict(zip(_MILESTONE_PARTS, parts, strict=False))
+        long = {} if self._proxied else {"Quorate-Long-Milestone": "true"}
+        return dict(zip(_MILESTONE_PARTS, parts, strict=False)) | long
+
+    def _hear_milestone(self, signer: Signer, answer: aiohttp.ClientResponse) -> None:
+        by_proxy = not answer.ok and answer.content_type != "application/json"
+        self._proxied |= by_proxy
+        text = "".join(answer.headers.get(name, "") for name in _MILESTONE_PARTS)
+        if text and self._verifier:
+            self._verifier.learn(text)
+        # A proxy may find the call's headers too long. The retry then goes without the milestone.
+        if (by_proxy and answer.status < 500) or (answer.ok and text):
+            self._shown_at[signer.url] = time.monotonic()
 
     def _request(
         self, signer: Signer, m: Message, timeout: aiohttp.ClientTimeout

@@ -28,3 +28,10 @@ class MilestoneTest(ClusterCase):
             client.withdraw([Withdrawal("after", PAYEE, 50_000)])
         shown = [call.kwargs["headers"].get("Quorate-Milestone") for call in spy.call_args_list]
         self.assertIn(text, shown)
+
+    def test_a_client_that_only_reads_learns_one(self) -> None:
+        writer, reader = self.client(), self.client()
+        [refused] = writer.withdraw([Withdrawal("far-too-large", PAYEE, 10**15)])
+        writer.balance()  # its rounds bring every signer the attestations
+        reader.balance()
+        self.assertEqual(height_of(reader.verifier.milestone), height_of(refused.receipt))

@@ -13,5 +13,5 @@ func (c *call) exchangeMilestones() {
 		defer cancel()
 		c.group.Show(ctx, m)
 	}
-	wire.AnswerMilestone(c.w.Header(), c.group.Milestone())
+	wire.AnswerMilestone(c.w.Header(), c.r.Header, c.group.Milestone())
 }

@@ -13,6 +13,8 @@ const (
 	HeaderMilestone = "Quorate-Milestone"
 	// NoMilestone only asks for the signer's.
 	NoMilestone = "none"
+	// HeaderLongMilestone is "true" in a call whose answer may spread a milestone over several headers, as a call may.
+	HeaderLongMilestone = "Quorate-Long-Milestone"
 
 	// By default nginx passes on four lines of 8 KB in a call, and 4 KB of headers in all in an answer.
 	maxShownPart, maxAnswered = 7 << 10, 3300
@@ -30,9 +32,13 @@ func ShowMilestone(h http.Header, m *receipt.Milestone) {
 	}
 }
 
-// AnswerMilestone puts m, which may be nil, in an answer's header.
-func AnswerMilestone(h http.Header, m *receipt.Milestone) {
-	h.Set(HeaderMilestone, formatMilestone(m, maxAnswered))
+// AnswerMilestone puts m, which may be nil, in the header of a call's answer.
+func AnswerMilestone(answer, call http.Header, m *receipt.Milestone) {
+	if call.Get(HeaderLongMilestone) == "true" {
+		ShowMilestone(answer, m)
+	} else {
+		answer.Set(HeaderMilestone, formatMilestone(m, maxAnswered))
+	}
 }
 
 func formatMilestone(m *receipt.Milestone, limit int) string {

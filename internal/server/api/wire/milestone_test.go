@@ -29,8 +29,12 @@ func TestALongMilestonePassesCommonProxies(t *testing.T) {
 				t.Errorf("with %d links, %s is too long", links, name)
 			}
 		}
-		if AnswerMilestone(answer, m); len(answer.Get(HeaderMilestone)) > 3500 || links == 0 && ReadMilestone(answer, v) == nil {
+		if AnswerMilestone(answer, call, m); len(answer.Get(HeaderMilestone)) > 3500 || links == 0 && ReadMilestone(answer, v) == nil {
 			t.Errorf("with %d links, an answer has %d bytes of it", links, len(answer.Get(HeaderMilestone)))
+		}
+		call.Set(HeaderLongMilestone, "true")
+		if AnswerMilestone(answer, call, m); ReadMilestone(answer, v) == nil {
+			t.Errorf("with %d links, a long answer lacks it", links)
 		}
 	}
 }
