@@ -9,8 +9,6 @@
 
 The preimages are most of the size, but none can go: any one may be the honest signer's, and only that shows the charter.
 
-**What remains.** In groups larger than 5-of-7, or with a higher threshold, a client mostly knows only the milestones of its own receipts. Signers show each other any.
-
-The tester also found that an emptied disk forgets that its halt was lifted, and halts again on the same client's milestone. The manual now says to restart the clients.
+That left clients of larger groups with only the milestones of their own receipts, [until they could ask](milestones-between-commands.md). The tester also found that [an emptied disk halted again](emptied-disk-halted-again.md).
 
 **Tests.** `TestALongMilestonePassesCommonProxies` and `TestACallGoesWithoutTheMilestoneThatAProxyHasRefused`.

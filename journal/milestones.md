@@ -27,6 +27,6 @@ Two further rules keep a second history from spreading:
 
 **Cost.** About 3 KB each way and three signature checks, a second, for each client and signer. A call waits three rounds if its signer trails the client's milestone. Whoever holds a milestone from a second founding or a rehearsal with the same keys and charter can halt the real group, until its operators lift that.
 
-**What remains.** With no witness, the images are byte for byte the disks of a group that lost power when they were taken. That group must go on, so no rule can stop this one. The same holds until a witness first calls, and a command keeps nothing between runs. A witness also comes too late once the images have passed its epoch and then restarted, or passed it with over 16,384 trees.
+**What remains.** With no witness, the images are byte for byte the disks of a group that lost power when they were taken. That group must go on, so no rule can stop this one. The same holds until a witness first calls. [Commands are witnesses too](milestones-between-commands.md). A witness also comes too late once the images have passed its epoch and then restarted, or passed it with over 16,384 trees.
 
 **Tests.** Those in `sim/milestones_test.go`, `test/backup/images_test.go`, `receipt/milestone_test.go` and `test_milestones.py`. `TestASignerThatCatchesUpDoesNotFollowARolledBackImage` and `TestALiarWithARolledBackImagesBlocksSplitsNoNewerDisks` were expected to fail.

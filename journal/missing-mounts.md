@@ -15,3 +15,15 @@ Refusing every folder on the data's file system [was tried before](operators-mis
 **What remains.** A mount that nothing lists, over a folder on the data's file system or a third local one, looks exactly like an intended local folder at the first save.
 
 **Tests.** Those in `objects/mount_test.go` and `mounts/mounts_test.go`, and `TestAnEarlierBackupBeneathAMountIsNotTheBackup`.
+
+## Outside the data's tree
+
+The usual host has its data in `/var/lib/quorate`, on the root. An unlisted `/backup`, `/srv/backup` or `/var/backups` still took the first save there.
+
+A first save on the data's file system is now refused, unless it lies under the same top folder as the data, or in a temporary one. In `/var` the second folder counts. That replaces the rule for `/mnt` and `/media`. A trial that keeps both in one tree goes on as before, and so does a backup that exists.
+
+**Cost.** An operator who means such a folder makes it by hand, once for each group.
+
+**What remains.** An unlisted mount in the data's own tree, such as `/srv/backup` beside `/srv/data`, gets only health's warning. One over a third local file system gets none.
+
+**Test.** `TestAPathOnTheRootIsStrayUnlessAllIsThere`.

@@ -16,14 +16,16 @@ An empty mount point that no table lists is an empty folder on the data's file s
 
 | rule | why not |
 |---|---|
-| Refuse the data's file system | [Tried](operators-mistakes.md). It stopped sound groups on one disk. |
+| Refuse the data's file system | [Tried](operators-mistakes.md). It stopped sound groups on one disk. Built again: new groups that were set up as the manual of 0.5.0 allows stayed `recovering` at all seven signers. |
 | Make no folder within an empty one | It misses `backup = "/backup"`, where the mount point is the folder. It also refuses the first of several signers under a new `backups/`. |
-| Refuse under `/mnt` and `/media` | [In force](missing-mounts.md). |
+| Refuse outside the data's own tree | [In force](missing-mounts.md#outside-the-datas-tree). |
 
 `health` warns. A restore from the real mount finds no backup, and says so. The tests are in `objects/unlisted_mount_test.go`.
 
-## Five signers, two of them on copies
+## Left backups beside bare keys
 
-Let 0 and 1 run on old copies, with 5 and 6 down. A request was acknowledged by 0, 1, 2, 5 and 6, so of the five only 2 has it. Levelling with the three originals finds it, and two copies use up the two faults, so within the model that would be safe.
+Let all backups go out of reach at one moment. In one run the hosts are lost then. In another the signers move to new places, refuse a request, and are lost before the old places return. Both are restored from the old places, with keys from a safe.
 
-But the five can't see whether they are within it. If 2 lies, or is on a rolled-back image, they see an idle group with two copies, and would forget the request. Today's rule waits for a fourth original, which is 5 or 6, and so survives that third fault. Copies are the one fault that is known for certain, and with two no margin is left. So the wait stays, and its cost is `TestFivePayThoughTwoOfThemRunOnCopies`.
+A restore reads the backups, the keys, the ledger and the peers. Nothing wrote to the old places or the safe after that moment, a refusal leaves nothing on the ledger, and the peers are restored alike. So both restores read the same bytes, and the first must come back. Only a [mark](one-kind-of-mark.md) or a client's milestone differs (`TestLeftBackupsDoNotPassForCurrentBesideBareKeys`).
+
+An image of all backups is the same case. So is a copy in a bucket of the same name at another server, since S3 gives a bucket no identity, and one server has many names.

@@ -9,7 +9,7 @@ import (
 	"quorate/internal/lab/knownbug"
 )
 
-// The empty mount point lies on the data's own file system, and no table lists it.
+// The empty mount point lies in the data's own tree, and no table lists it.
 func TestAnUnlistedMountThatIsMissingBesideTheDataIsNoticed(t *testing.T) {
 	knownbug.Expect(t, "the backup was made on the data's own disk")
 	mount, host := t.TempDir(), objects.Host{Data: t.TempDir()}
