@@ -20,7 +20,7 @@ The simulated ledger's notes of holders had three rounds of bugs: [one](anyone-r
 
 ## The mechanism
 
-For 1 and 2, a first note needs the witness script, and only a quorum's claims within 10 s replace one. For 3, the feed asks only whose addresses are watched, which is in memory. For 4, the signers judge, since only they can tell whose a spend is: each claims once its group has applied the whole feed. For 5, a charter that is shut out gets the stored entries up to the first further deposit, and never a current feed. For 6, a signer keeps asking an old node until it is upgraded.
+For 1 and 2, anyone may write the first note, and only a quorum's claims within 10 s replace it. For 3, the feed asks only whose addresses are watched, which is in memory. For 4, the signers judge, since only they can tell whose a spend is: each claims once its group has applied the whole feed. For 5, a charter that is shut out gets the stored entries up to the first further deposit, and never a current feed. For 6, a signer keeps asking an old node until it is upgraded.
 
 A group that holds its address now signs no claim. Firm notes, claims that name a holder, the two thresholds, the fact in the data folder, the counter of changes and the node's scan for spends are gone.
 
@@ -34,7 +34,15 @@ A group that holds its address now signs no claim. Firm notes, claims that name 
 
 My first wait for the feed returned an error from the view while the group was behind. That stops a signer, as the test with real processes showed.
 
-**Cost.** A founding anew takes five running signers, where it took three, and up to 2 s more. Each group asks a node of 0.5.0 twice every 15 s. A group that 0.5.0 founds at an upgraded node bars no second founding until it has paid, has deposit addresses or is upgraded, because its note looks like a stranger's. Whoever has the members' cards can still write the first note.
+**Cost.** A founding anew takes five running signers, where it took three, and up to 2 s more. Each group asks a node of 0.5.0 twice every 15 s.
+
+## What an independent tester then found
+
+| how it showed | outcome |
+|---|---|
+| I had let a note without the witness script bar no founding, to end the stranger's claim. A second charter then halted a group that 0.5.0 had founded at an upgraded node. | **Undone, so the stranger's claim stays open.** That release's founding makes the same call as the stranger, byte for byte. While it is served, one of the two faults must stay, and the stranger's costs only a flag. |
+| Two running quorums traded the address without end, since each winner looked again only after it had lost. | A signer whose claim carries makes no other (`TestASignerWhoseClaimHasCarriedMakesNoOther`). So each trade uses up a signer. |
+| A ledger that was restored to before a founding anew shut out the running group, until its signers restarted. | Open (`TestASignerClaimsAgainAtARestoredLedger`). To a signer that looks like a rival's quorum, and claiming again brings back the trading. |
 
 ## Still open: a coin at a deposit address
 
@@ -43,4 +51,4 @@ No other charter can take the address then. I worked through two ways round that
 - End the account, as for a stray, and deliver the coins anew. The old group would halt on the new feed, and no running group could spend its customers' deposits. Five leftover signers could do that to a live group that has yet to pay, so a refusal would become a loss.
 - Hide the coin from the new charter. The feed's hashes, the totals, the books and the audit all count it, so each would need a copy for each charter.
 
-**Tests.** `TestADamagedNoteFavoursNoCharter`, `TestAStrangerCannotClaimAnAddressBeforeItsFounding`, `TestASignerUnderAnothersNoteClaimsOnceTheNodeIsUpgraded`, and with real processes `TestAGroupThatPaysAfterItWasReplacedCanGoBack` and `TestNoAddressPassesToACharterThatWouldHalt`. `TestAGroupWhoseDepositAddressWasPaidCanBeFoundedAnew` is expected to fail.
+**Tests.** `TestADamagedNoteFavoursNoCharter`, `TestAGroupOfRelease050KeepsItsAddress`, `TestASignerUnderAnothersNoteClaimsOnceTheNodeIsUpgraded`, and with real processes `TestAGroupThatPaysAfterItWasReplacedCanGoBack` and `TestNoAddressPassesToACharterThatWouldHalt`. `TestAGroupWhoseDepositAddressWasPaidCanBeFoundedAnew` is expected to fail.

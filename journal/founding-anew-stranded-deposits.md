@@ -9,3 +9,5 @@
 **Cost.** Such a founding scans the chain once more. The search begins at the new charter's starting block, since the mark has no other, and misses what is unconfirmed or comes later.
 
 **Test.** `TestInitLeavesNoDepositOfTheReplacedCharterBehind`. `TestInitRefusesASecondCharterOnTheSameKeys` had itself left nine coins behind, and now has one at the home.
+
+**Still open.** A second tester passed it with a group that only 0.5.0 had run, which leaves no mark, and with a coin at index 15,000 after a vote for more addresses. It now searches 110,000, and warns of what it couldn't check. With the old charter and folders gone, nothing that `init` reads has the fingerprint or the count. Demanding the old charter's file would not help where nothing shows that there was one. `TestInitLeavesNoDepositBehindWithoutAHoldersMark` is expected to fail.

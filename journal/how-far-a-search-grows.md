@@ -12,6 +12,6 @@
 | Never double | A million addresses would take a hundred passes, and a pass may scan the chain again. |
 | Ignore small deposits | The same ladder costs little more with larger ones. |
 
-**Cost.** The `ledger` commands read the group's spends once more in each pass. A coin beyond the bound is still missed, and its change listed, until `--addresses` reaches it.
+**Cost.** The `ledger` commands read the group's spends once more in each pass. At the bound they fail, unless `--addresses` was given. A salvage warns. My first version stopped in silence, and an independent tester used dust to hide 27 of 40 deposits.
 
 **Tests.** `TestTheChangeOfAnUnsearchedCoinIsListedAsNoDeposit` and `TestDustCannotWidenASearchWithoutEnd`, on btcd.

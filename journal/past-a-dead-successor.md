@@ -10,4 +10,8 @@ Moving to the dead B was the other option. But only running signers can show tha
 
 **Cost.** A's directory must list B, and both sets of checks must lie in or under `--checks`.
 
+**What stays.** An independent tester had a payment of A's mined after C's founding. Its id stays `ambiguous` at C, which takes late payments only from B's checks. Nothing is paid twice.
+
 **Test.** `TestFundsCanMovePastADeadSuccessor`. With real processes, either set alone was refused, and with both C paid from the funds.
+
+That tester also found that `move` refused if B had closed, since it took C's handover for A's. It now judges only its own by that. Only the tester's script shows this one.

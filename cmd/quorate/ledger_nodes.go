@@ -86,7 +86,7 @@ func (n *ledgerNodes) search(ctx context.Context, address string, known ledger.E
 	if i < 0 {
 		return nil
 	}
-	node, searched, err := chain.Search(ctx, n.listed[i], n.bitcoin, chain.Sought{Treasury: request.All, Known: known, Salvage: true})
+	node, searched, err := chain.Search(ctx, n.listed[i], n.bitcoin, chain.Sought{Treasury: request.All, Known: known, Salvage: true, CutShort: warnCutShort})
 	if err != nil {
 		return err
 	} else if searched != nil {
@@ -111,3 +111,6 @@ func (n *ledgerNodes) close() {
 		node.Close()
 	}
 }
+
+// warnCutShort is for a search that has covered the counts which operators or data folders gave. Dust must not stop that.
+func warnCutShort(err error) { fmt.Fprintf(os.Stderr, "Warning: %v.\n", err) }

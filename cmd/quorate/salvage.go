@@ -158,7 +158,7 @@ func (f *remainsFlags) addSuccessor(handover string) error {
 	for _, home := range succession.Homes(c, c.Predecessor.Treasuries) {
 		f.foreign = append(f.foreign, bitcoin.FormatAddress(c.Network, []byte(home)))
 	}
-	if err := c.CheckSucceeds(f.seat.Charter); err != nil || !f.checks {
+	if err := salvage.CheckFollows(c, f.seat.Charter); err != nil || !f.checks {
 		return err
 	}
 	return readingFile(handover, func(file io.Reader) error {

@@ -196,6 +196,7 @@ func (f *moveFlags) checkFolder(successor *charter.Charter) error {
 			return fmt.Errorf("the successor begins with %d requests, and this data folder has %d: salvage this one", p.Requests, disk.Requests())
 		case disk.Treasuries() > max(p.Treasuries, 1):
 			return fmt.Errorf("the successor begins with %d treasuries, and the group had %d: salvage this folder", max(p.Treasuries, 1), disk.Treasuries())
+		case p.Address != disk.Charter().Address(): // the rest is about another handover
 		case p.Salvage == "" && successor.PlanVersion >= charter.FirstSalvagePlan && !disk.Closed():
 			return errors.New("the successor takes this group for closed, and would ask for no checks; an earlier release wrote its handover, so salvage again")
 		}

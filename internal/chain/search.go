@@ -2,6 +2,7 @@ package chain
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"quorate/internal/base/bitcoin"
@@ -24,6 +25,8 @@ const (
 	mostGrowth = 1_000_000
 )
 
+var errCutShort = errors.New("the search has reached its bound, though it found coins near its end; give --addresses with the most that any treasury has")
+
 // Sought says where a [Search] begins.
 type Sought struct {
 	Treasury uint32        // or [request.All]
@@ -33,6 +36,8 @@ type Sought struct {
 	Salvage bool
 	// Uncached is for a [charter.Charter.StandIn], whose index may not be that of the charter with its fingerprint.
 	Uncached bool
+	// CutShort, if set, is told that the search ends at its bound on growth. Otherwise that is an error, unless Least is set.
+	CutShort func(error)
 }
 
 // Search is [ForCommand] for a group that can't be asked what it watches, or is being checked. The simulated ledger remembers that.
@@ -61,7 +66,10 @@ func Search(ctx context.Context, t *directory.Treasury, own rpc.Endpoint, s Soug
 		node.Ordered(0, func(int) []ledger.Range { return searched.Ranges() })
 		coins, grown, err := s.coverDeposits(ctx, node, c, searched)
 		wider := s.beyond(len(s.Known) - atFirst)
-		if err == nil && (!grown || size(wider) > allowed+coins*mostGap) {
+		if err == nil && grown && size(wider) > allowed+coins*mostGap {
+			grown, err = false, s.cutShort()
+		}
+		if err == nil && !grown {
 			return node, searched, nil
 		}
 		if node.Close(); err != nil {
@@ -69,6 +77,15 @@ func Search(ctx context.Context, t *directory.Treasury, own rpc.Endpoint, s Soug
 		}
 		searched = wider
 	}
+}
+
+func (s *Sought) cutShort() error {
+	if s.CutShort != nil {
+		s.CutShort(errCutShort)
+	} else if s.Least == 0 {
+		return errCutShort
+	}
+	return nil
 }
 
 func size(e ledger.Extent) (addresses uint64) {

@@ -13,6 +13,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/identity/charter"
+	"quorate/internal/lab/knownbug"
 	"quorate/internal/lab/regtest"
 )
 
@@ -76,6 +77,19 @@ func TestInitLeavesNoDepositOfTheReplacedCharterBehind(t *testing.T) {
 		w.must(os.RemoveAll(w.File(0, "data")))
 		w.refuses("satoshis at its deposit addresses", "init", "--config", w.File(0, "signer.toml"), "--other-group-ended")
 	}
+}
+
+// Release 0.5.0 wrote none.
+func TestInitLeavesNoDepositBehindWithoutAHoldersMark(t *testing.T) {
+	knownbug.Expect(t, "gave <nil>, without")
+	w := start(t)
+	w.stop()
+	w.replaceCharter()
+	marks, _ := filepath.Glob(w.File(0, "*HOLDER-*"))
+	for _, path := range append(marks, w.File(0, "data")) {
+		w.must(os.RemoveAll(path))
+	}
+	w.refuses("satoshis at its deposit addresses", "init", "--config", w.File(0, "signer.toml"), "--other-group-ended")
 }
 
 func TestACursorOfTheLedgersDepositsSkipsNoneOnceItsCacheIsRebuilt(t *testing.T) {

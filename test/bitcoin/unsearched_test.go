@@ -32,7 +32,9 @@ func TestDustCannotWidenASearchWithoutEnd(t *testing.T) {
 		ladder = append(ladder, wire.NewTxOut(330, w.Script(0, 10_000*(1<<k-1))))
 	}
 	w.deposit(ladder...)
-	if out := w.run("ledger", "deposits", "--node", w.File(0, "signer.toml")); strings.Contains(out, "at address 2550000 ") || !strings.Contains(out, "at address 310000 ") {
+	list := []string{"ledger", "deposits", "--node", w.File(0, "signer.toml")}
+	w.refuses("has reached its bound", list...)
+	if out := w.run(append(list, "--addresses", "100")...); strings.Contains(out, "at address 2550000 ") || !strings.Contains(out, "at address 310000 ") {
 		t.Errorf("it lists:\n%s", out)
 	}
 }

@@ -4,7 +4,7 @@ package node
 // set-up can tell a live treasury that has yet to spend from coins that wait to be imported. And since an address has one
 // feed, the node watches only the holder's further addresses.
 //
-//   - Founding takes no keys, so the first note needs only the address's witness script, which strangers lack.
+//   - Founding takes no keys, so anyone may write the first note.
 //   - Only a quorum of members who claim it together can replace it. A signer claims only once its group has applied the
 //     whole feed, so the address never passes to a group that would halt on a spend.
 //   - It never passes while a coin lies at a further address, since no other charter could spend that.
@@ -53,8 +53,10 @@ type holders struct {
 
 // note says who holds an address.
 type note struct {
-	holder  [32]byte // zero if nobody does
-	hearsay bool     // it came with no witness script: from a program of release 0.5.0, or from a stranger
+	holder [32]byte // zero if nobody does
+	// hearsay came with no witness script: from a program of release 0.5.0, or from a stranger. Until the address has spent,
+	// it keeps no members from having their addresses watched.
+	hearsay bool
 	claims  []memberClaim
 }
 
@@ -63,14 +65,6 @@ type memberClaim struct {
 	key     bitcoin.PublicKey
 	charter [32]byte
 	at      time.Time
-}
-
-// sureHolder returns zero for hearsay, unless the address has spent. Then some group runs, and nothing shows a better one.
-func (o *note) sureHolder(a *account) [32]byte {
-	if o.hearsay && a.state().Spends == 0 {
-		return [32]byte{}
-	}
-	return o.holder
 }
 
 // count puts a member's claim in place of its last, and returns how many have lately made the same.
@@ -128,7 +122,7 @@ func (n *Node) serveHolder(c *call) error {
 	if err != nil {
 		return err
 	}
-	return c.answer(new(o.sureHolder(c.account))[:])
+	return c.answer(o.holder[:])
 }
 
 // changeNote lets change work on a call's note, and answers with the holder afterwards.
@@ -169,7 +163,7 @@ func (n *Node) noteFirst(a *account, o *note, first note) error {
 	switch watched, vouched := n.watchedChain(a.script); {
 	case vouched && watched != bitcoin.MarkerChainCode(first.holder):
 		return a.checkNoFurtherCoins()
-	case o.sureHolder(a) == first.holder:
+	case o.holder == first.holder && (first.hearsay || !o.hearsay):
 		return nil
 	case o.holder == [32]byte{}:
 		if err := n.countHolder(a); err != nil {
@@ -177,7 +171,7 @@ func (n *Node) noteFirst(a *account, o *note, first note) error {
 		}
 	case vouched:
 		first.hearsay = false
-	case first.hearsay, o.sureHolder(a) != [32]byte{}:
+	case o.holder != first.holder:
 		return nil
 	}
 	*o = first
@@ -239,7 +233,7 @@ func (n *Node) checkMayWatch(script []byte, chainCode [32]byte) error {
 		a, err := n.hold(script)
 		defer n.letGo(a)
 		o, unread := n.readNote(script)
-		if err = cmp.Or(err, unread); err != nil || o.sureHolder(a) == [32]byte{} {
+		if err = cmp.Or(err, unread); err != nil || o.holder == [32]byte{} || o.hearsay && a.state().Spends == 0 {
 			return err
 		}
 		held = bitcoin.MarkerChainCode(o.holder)

@@ -38,7 +38,7 @@ type Node interface {
 
 	// Holder returns the fingerprint of the charter that is noted as spending script's coins, or zero. SwapHolder
 	// replaces it if it is from, and returns the holder either way. The note is the node's own, and not on the chain.
-	// On a [Claiming] node SwapHolder replaces nothing, and its note bars no founding.
+	// On a [Claiming] node SwapHolder writes only the first note.
 	Holder(ctx context.Context, script []byte) ([32]byte, error)
 	SwapHolder(ctx context.Context, script []byte, from, to [32]byte) ([32]byte, error)
 

@@ -15,6 +15,7 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/lab/knownbug"
 	"quorate/internal/server/signer"
 )
 
@@ -85,5 +86,45 @@ func TestASignerClaimsNothingUntilItsGroupHasAppliedTheFeed(t *testing.T) {
 	node := &upgradingNode{holder: [32]byte{1}, head: 1000}
 	if claimForAMinute(t, chartertest.New(2, 3), node); node.holder != [32]byte{1} {
 		t.Error("it claimed the address")
+	}
+}
+
+// contestedNode gives the address to another charter right after each claim.
+type contestedNode struct {
+	upgradingNode
+	claims int
+}
+
+func (n *contestedNode) ClaimHolder(_ context.Context, _ ledger.Member, to [32]byte) ([32]byte, error) {
+	n.claims++
+	return to, nil
+}
+
+func TestASignerWhoseClaimHasCarriedMakesNoOther(t *testing.T) {
+	node := &contestedNode{upgradingNode: upgradingNode{holder: [32]byte{1}}}
+	if claimForAMinute(t, chartertest.New(2, 3), node); node.claims != 1 {
+		t.Errorf("it took the address %d times", node.claims)
+	}
+}
+
+// restoredNode goes back to an earlier holder after its first answer.
+type restoredNode struct {
+	upgradingNode
+	restored bool
+}
+
+func (n *restoredNode) NoteHolder(_ context.Context, _ []byte, own [32]byte) ([32]byte, error) {
+	if !n.restored {
+		n.restored, n.holder = true, [32]byte{1}
+		return own, nil
+	}
+	return n.holder, nil
+}
+
+func TestASignerClaimsAgainAtARestoredLedger(t *testing.T) {
+	knownbug.Expect(t, "it makes no claim")
+	g, node := chartertest.New(2, 3), new(restoredNode)
+	if claimForAMinute(t, g, node); node.holder != g.Charter.Fingerprint() {
+		t.Error("it makes no claim")
 	}
 }

@@ -73,7 +73,7 @@ func found(ctx context.Context, folder string, seat config.Seat, log *slog.Logge
 		return err
 	}
 	if seat.OtherGroupEnded {
-		err = checkNothingStranded(ctx, client, seat)
+		err = checkNothingStranded(ctx, client, seat, log)
 	} else {
 		err = CheckAddress(ctx, client, seat.Charter)
 	}

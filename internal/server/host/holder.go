@@ -114,9 +114,11 @@ func renewClaim(ctx context.Context, node ledger.Node, c *signer.Config, s runni
 			continue
 		case guarded && !errors.Is(err, ledger.ErrNoAnswer):
 			if err = awaitApplied(ctx, node, own, s); err == nil {
-				_, err = claiming.ClaimHolder(ctx, ledger.Member{Witness: own.Wallet().WitnessScript(), Key: c.Keys.Wallet}, own.Fingerprint())
+				holder, err = claiming.ClaimHolder(ctx, ledger.Member{Witness: own.Wallet().WitnessScript(), Key: c.Keys.Wallet}, own.Fingerprint())
 			}
-			warn(err)
+			if warn(err); err == nil && holder == own.Fingerprint() { // by the next look, a rival may have taken it
+				return
+			}
 		}
 		sleep.For(ctx, claimRetry)
 	}

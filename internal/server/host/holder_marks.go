@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"log/slog"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/invariant"
@@ -53,22 +54,31 @@ func (m holderMarks) SwapHolder(ctx context.Context, script []byte, from, to [32
 	return m.mark.other(to)
 }
 
+// replacedAddresses is how many deposit addresses a replaced group is taken to have had. Only its data folders could tell.
+const replacedAddresses = 100_000
+
 // checkNothingStranded fails if the charter that a founding replaces has coins that no other could spend. The simulated
 // ledger sees to that itself. On Bitcoin this searches from the new charter's starting block.
-func checkNothingStranded(ctx context.Context, node ledger.Node, seat config.Seat) error {
+func checkNothingStranded(ctx context.Context, node ledger.Node, seat config.Seat, log *slog.Logger) error {
 	c := seat.Charter
 	if !c.OnBitcoin() {
 		return nil
 	}
 	holder, err := holderOf(ctx, node, c)
-	if err != nil || holder == c.Fingerprint() {
+	if err != nil {
 		return err
+	} else if holder == c.Fingerprint() {
+		log.Warn("no " + heldBy + " file names an earlier charter, so nothing was searched for coins at its deposit addresses; keep that charter")
+		return nil
 	}
-	old, _, err := chain.Search(ctx, &directory.Treasury{Charter: c.StandIn(holder)}, seat.Bitcoin, chain.Sought{Treasury: request.All, Uncached: true})
+	// A search that is cut short has found coins, which is all that matters here.
+	sought := chain.Sought{Treasury: request.All, Known: ledger.Extent{replacedAddresses}, Uncached: true, CutShort: func(error) {}}
+	old, searched, err := chain.Search(ctx, &directory.Treasury{Charter: c.StandIn(holder)}, seat.Bitcoin, sought)
 	if err != nil {
 		return err
 	}
 	defer old.Close()
+	log.Warn("searched the earlier charter's deposit addresses; keep that charter, for any coin beyond them", "addresses", searched[0])
 	totals, err := old.Totals(ctx, c.Wallet().Script())
 	if err != nil {
 		return err

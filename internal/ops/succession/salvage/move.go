@@ -46,17 +46,22 @@ type Move struct {
 
 // NewMove returns a move of no coins. Go on with [Move.Choose] or [Move.Read].
 func NewMove(from, successor *charter.Charter, rate bitcoin.Amount) (*Move, error) {
-	heir := *successor
-	if slices.Contains(strings.Fields(heir.Predecessor.Earlier), from.Address()) { // the groups between have handed on every id and number
-		heir.Predecessor.Address = from.Address()
-	}
-	if err := heir.CheckSucceeds(from); err != nil {
+	if err := CheckFollows(successor, from); err != nil {
 		return nil, err
 	}
 	if most := successor.Policy.MaxFeeRate; rate < 1 || rate > most {
 		return nil, fmt.Errorf("the fee rate must be from 1 to the successor's max_fee_rate, %d", most)
 	}
 	return &Move{from: from, to: succession.Homes(successor, successor.Predecessor.Treasuries), rate: rate, signatures: make([][]bitcoin.Signature, from.Size())}, nil
+}
+
+// CheckFollows is [charter.Charter.CheckSucceeds], but passes a later group too. Those between have handed on every id and number.
+func CheckFollows(later, old *charter.Charter) error {
+	heir := *later
+	if slices.Contains(strings.Fields(heir.Predecessor.Earlier), old.Address()) {
+		heir.Predecessor.Address = old.Address()
+	}
+	return heir.CheckSucceeds(old)
 }
 
 // worthMoving reports whether a coin pays for its input. Enough such coins could pay a request, so none may stay behind.
