@@ -64,7 +64,8 @@ type Config struct {
 	// together may have twice as many. Zero means DefaultMaxPending.
 	MaxPending int
 	// MaxReads bounds the reads in progress at each signer, for a process with few open files. Each takes a connection, and
-	// further ones wait. Streams and waits for a status don't count. Zero means 512, which is the most.
+	// further ones wait. As many again may be overdue.
+	// Streams and waits for a status don't count. Zero means 512, which is the most.
 	MaxReads int
 }
 

@@ -44,7 +44,7 @@ type endpoint struct {
 	// HTTP/1.1 with a connection for each call in progress: it costs a signer less than HTTP/2,
 	// and one lost packet holds up one call.
 	transport transport
-	reads     chan struct{} // see [Config.MaxReads]
+	reads     places
 }
 
 type transport interface {
@@ -68,7 +68,7 @@ func newEndpoint(signer int, cfg Config, member charter.Member, cred credentials
 		suspects:    r.suspects,
 		credentials: cred,
 		transport:   newTransport(timedDial(signer, r), member.Identity, cfg.RootCAs, u.Hostname(), reads),
-		reads:       make(chan struct{}, reads),
+		reads:       newPlaces(reads),
 	}, nil
 }
 
@@ -195,12 +195,11 @@ func fetch[T any](ctx context.Context, e *endpoint, m message) (T, error) {
 
 func fetchInto(ctx context.Context, e *endpoint, m message, answer any) error {
 	if m.header == nil && !m.query.Has("wait") {
-		select {
-		case e.reads <- struct{}{}:
-			defer func() { <-e.reads }()
-		case <-ctx.Done():
-			return broken(ctx.Err())
+		leave, err := e.reads.enter(ctx)
+		if err != nil {
+			return broken(err)
 		}
+		defer leave()
 	}
 	body, err := e.open(ctx, m)
 	if err != nil {

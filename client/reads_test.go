@@ -1,9 +1,12 @@
 package client
 
 import (
+	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 )
 
 func TestReadsBeyondTheBoundWaitTheirTurn(t *testing.T) {
@@ -25,5 +28,22 @@ func TestReadsBeyondTheBoundWaitTheirTurn(t *testing.T) {
 		}
 		close(slow)
 		readers.Wait()
+	})
+}
+
+func TestReadsOnDeadConnectionsMakeWay(t *testing.T) {
+	calmly(t, nil, func(w *world) {
+		c := w.connect(Config{Key: w.group.Secrets.Requester, MaxReads: 1})
+		for _, e := range c.signers {
+			idle := new(atomic.Int64)
+			idle.Store(1)
+			e.transport = deadPool{e.transport, idle}
+			go func() { _, _ = fetch[Balance](w.Context(), e, askBalance) }()
+		}
+		synctest.Wait()
+		ctx, cancel := context.WithTimeout(w.Context(), 5*time.Second)
+		defer cancel()
+		_, err := c.Balance(ctx)
+		w.must(err)
 	})
 }

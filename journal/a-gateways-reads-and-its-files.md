@@ -4,9 +4,11 @@
 
 **Cause.** The gateway kept a quarter of its files for calls to signers, and nothing held the client to that.
 
-**Fix.** The commands give the client a bound on reads at each signer, from an eighth of the limit. Further reads wait in order. A bound on all connections was rejected on paper: a few dozen streams would take them for good, and stop the payments.
+**Fix.** The commands give the client a bound on reads at each signer, from a sixth of the limit. Further reads wait in order. A bound on all connections was rejected on paper: a few dozen streams would take them for good, and stop the payments.
 
-**Cost.** With 1,024 files, 18 reads run at once at each of seven signers. Streams of events are outside the bound.
+An independent tester then filled every place with calls on connections that a firewall had forgotten, and reads stopped for 13 s. So half of the places are for calls that have taken over a second, which make way (`TestReadsOnDeadConnectionsMakeWay`). Ending such calls would starve a group that is merely slow.
+
+**Cost.** With 1,024 files, 12 reads run at once at each of seven signers. Streams of events are outside the bound.
 
 **Test.** `TestReadsBeyondTheBoundWaitTheirTurn`.
 

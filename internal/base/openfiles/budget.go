@@ -100,9 +100,9 @@ func ForLedger(limit int) (Room, error) {
 	return roomOf(files), nil
 }
 
-// ReadsPerSigner returns how many reads a client may have in progress at each signer. They take half of the
-// quarter that [ForGateway] keeps.
-func ReadsPerSigner(limit, signers int) int { return max(1, limit/8/signers) }
+// ReadsPerSigner returns how many reads a client may have in progress at each signer. With as many that are overdue,
+// they take two thirds of the quarter that [ForGateway] keeps.
+func ReadsPerSigner(limit, signers int) int { return max(1, limit/12/signers) }
 
 // ForGateway returns the room of a gateway's port. A quarter of the limit is kept for its calls to signers, and its own files.
 func ForGateway(limit int) Room {

@@ -1,6 +1,7 @@
 package sched
 
 import (
+	"io"
 	"sync/atomic"
 	"time"
 )
@@ -25,6 +26,14 @@ type Syncer struct {
 
 // Spent returns how long the disk has taken so far, without the waits for a P. Any goroutine may call it.
 func (s *Syncer) Spent() time.Duration { return time.Duration(atomic.LoadInt64(&s.spent)) }
+
+// WriteAt does what f.WriteAt does, and counts that as spent. A quick write ends before it can lose its P.
+func (s *Syncer) WriteAt(f io.WriterAt, data []byte, at int64) (int, error) {
+	start := time.Now()
+	n, err := f.WriteAt(data, at)
+	atomic.AddInt64(&s.spent, int64(time.Since(start)))
+	return n, err
+}
 
 // SyncData does what f.SyncData does.
 func (s *Syncer) SyncData(f File) error {

@@ -164,7 +164,7 @@ func openMark(files vfs.FS, dir string, numbers ...*uint64) (mark, error) {
 }
 
 func (m *mark) set(stamps []byte) error {
-	if _, err := m.WriteAt(stamps, 0); err != nil {
+	if _, err := m.syncer.WriteAt(m, stamps, 0); err != nil {
 		return err
 	}
 	return m.syncer.SyncData(m.File)

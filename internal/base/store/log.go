@@ -160,7 +160,7 @@ func (l *segmentLog) flush() error {
 	}
 	stored := l.packer.pack(records)
 	l.ended = false
-	if _, err := l.file.WriteAt(stored, int64(l.last.size)); err != nil {
+	if _, err := l.syncer.WriteAt(l.file, stored, int64(l.last.size)); err != nil {
 		return err
 	}
 	l.copies.add(stored)

@@ -50,7 +50,7 @@ func (c *copies) write(to *mark) error {
 	c.fresh = slices.Insert(c.fresh, 0, c.tail...)
 	start, end := c.offset-len(c.tail), len(c.fresh)
 	c.fresh = wholeSectors(c.fresh)
-	_, err := to.WriteAt(c.fresh, int64(copiesFrom+start))
+	_, err := to.syncer.WriteAt(to, c.fresh, int64(copiesFrom+start))
 	c.tail = append(c.tail[:0], c.fresh[end-end%pageSize:end]...)
 	c.offset, c.syncs, c.fresh = c.offset+n, c.syncs+1, c.fresh[:0]
 	if cap(c.fresh) > max(keptBuffer, 8*n) {

@@ -15,7 +15,7 @@ func (l *segmentLog) writeEnd() error {
 	if l.ended || !noted || l.last.size >= l.segmentSize {
 		return nil
 	}
-	_, err := l.file.WriteAt(stamp(l.first, l.last.number, l.last.size, b.Key, b.Note), int64(l.last.size))
+	_, err := l.syncer.WriteAt(l.file, stamp(l.first, l.last.number, l.last.size, b.Key, b.Note), int64(l.last.size))
 	l.ended = err == nil
 	return err
 }

@@ -2,7 +2,7 @@ package store
 
 import "time"
 
-// LogSyncTime returns how long the disk has taken over the logs' syncs so far. It may be called during one.
+// LogSyncTime returns how long the disk has taken over the logs' writes and syncs so far. It may be called during one.
 func (f *Folder) LogSyncTime() (spent time.Duration) {
 	for _, log := range []Log{f.Blocks, f.History} {
 		if l, ok := log.(*segmentLog); ok {
