@@ -3,6 +3,7 @@ package main
 import (
 	"net/http"
 	"slices"
+	"time"
 )
 
 // passingErrors has the HTTP status of each error that a sound call may get from a sound group.
@@ -155,7 +156,7 @@ func (j *judge) addOpenAnswer(e *entry, it item, res result) {
 	if code != "key_not_listed" { // which says nothing of the id
 		j.observe(e, res)
 	}
-	if code != "undecided" || !it.mayLackFunds() && !e.firstAwaitsFunds(it.N) {
+	if code != "undecided" || !it.mayLackFunds() && !e.firstAwaitsFunds(it.N) && !e.ranOutBehindUnfunded(it) {
 		j.rules.note(e, code)
 	}
 }
@@ -166,6 +167,20 @@ func (it item) mayLackFunds() bool { return it.Form == unpayable || it.Form == r
 func (e *entry) firstAwaitsFunds(n int) bool {
 	first := slices.IndexFunc(e.Items, func(it item) bool { return it.N == n && it.Form.valid() })
 	return e.Items[first].mayLackFunds() && e.Results[first].code() == "undecided"
+}
+
+// lastLook is how far into a call a signer, which has 5 s for it, still orders its batch a second time.
+const lastLook = 4500 * time.Millisecond
+
+// ranOutBehindUnfunded reports whether an item waited behind one that is undecided for funds, and the call had
+// no time left to judge it, as when a quorum returns just before its end.
+func (e *entry) ranOutBehindUnfunded(it item) bool {
+	for i, earlier := range e.Items[:slices.Index(e.Items, it)] {
+		if earlier.mayLackFunds() && e.Results[i].code() == "undecided" {
+			return e.Return-e.Call >= lastLook
+		}
+	}
+	return false
 }
 
 // observe takes what any result says about its request. It returns nil for a senseless one.

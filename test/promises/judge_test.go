@@ -62,6 +62,8 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		"payable is undecided":    {wrongAnswer, func(s story) { s["open"] = leftOpen(0, item{}, "undecided") }},
 		"payable first is open":   {wrongAnswer, func(s story) { s["id twice"] = leftOpenTogether(92*ms, item{1, plain}, item{1, unpayable}) }},
 		"another id is open":      {wrongAnswer, func(s story) { s["id twice"] = leftOpenTogether(92*ms, item{1, unpayable}, item{}) }},
+		"open before, at length":  {wrongAnswer, func(s story) { e := s["ran out"]; slices.Reverse(e.Items); slices.Reverse(e.Results) }},
+		"open with time left":     {wrongAnswer, func(s story) { s["ran out"].Return-- }},
 		"paused by nobody":        {wrongAnswer, func(s story) { s["open"] = leftOpen(0, item{}, "paused") }},
 		"listed key is not":       {wrongAnswer, func(s story) { s["open"] = leftOpen(0, item{}, "key_not_listed") }},
 		"retry called new":        {wrongRetry, func(s story) { s["again"] = callOf(kindSubmit, 130*ms, 140*ms, item{}, said(received)) }},

@@ -85,6 +85,11 @@ func leftOpenTogether(call time.Duration, first, second item) *entry {
 	return e
 }
 
+func lasting(d time.Duration, e *entry) *entry {
+	e.Return = e.Call + d
+	return e
+}
+
 // A story is a record with named entries, so that a test can spoil one.
 type story map[string]*entry
 
@@ -117,6 +122,7 @@ func trueStory() story {
 		"refusal":       callOf(kindSubmit, 100*ms, 120*ms, item{1, unpayable}, said(refused)),
 		"undecided":     leftOpen(90*ms, item{1, unpayable}, "undecided"),
 		"id twice":      leftOpenTogether(92*ms, item{1, unpayable}, item{1, plain}),
+		"ran out":       lasting(lastLook, leftOpenTogether(93*ms, item{1, unpayable}, item{})),
 		"early read":    readOf(110*ms, 400*ms, unknown), // it overlaps the acknowledgement
 		"slow read":     readOf(299*ms, 500*ms, committed),
 		"stream 0":      events(0, all...),

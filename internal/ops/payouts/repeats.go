@@ -288,13 +288,15 @@ func (s *search) compareHistory(ctx context.Context, gone []client.Result) error
 
 // compareRequesters suspects each new row that another requester has sent. A copy of a file has no results to show that.
 func (s *search) compareRequesters(ctx context.Context) error {
-	withdrawals := make([]client.Withdrawal, len(s.fresh))
-	for i, row := range s.fresh {
+	ambiguous := func(row int) bool { return s.Results[row].Error != nil } // the group itself guards those
+	rows := slices.DeleteFunc(slices.Clone(s.fresh), ambiguous)
+	withdrawals := make([]client.Withdrawal, len(rows))
+	for i, row := range rows {
 		withdrawals[i] = s.Rows[row].Withdrawal
 	}
 	err := s.client.Repeats(ctx, withdrawals, func(places []int) {
 		for _, i := range places {
-			s.suspect(s.fresh[i], original{id: withdrawals[i].ID, theirs: true})
+			s.suspect(rows[i], original{id: withdrawals[i].ID, theirs: true})
 		}
 		s.count(min(len(withdrawals), wire.MaxDrafts))
 	})
