@@ -1,14 +1,12 @@
 package store
 
 import (
-	"bytes"
 	"errors"
 	"io/fs"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,9 +21,7 @@ import (
 //     that were put back over the present ones: the old text is then in a later file. The log of blocks has a seal
 //     too, since the parts may lie on disks of their own, and be put back without the rest.
 //
-// A copy from just before a crash has the text of the present seals. So an open disk's seal has room beyond its end, and its
-// text says so. A program that writes a copy into it frees that room, and none reserves it again. The room is synced
-// with the text, so a power loss can't part them.
+// A [tripwire] covers the time between two seals.
 //
 // An image of a whole file system has both as they were, and so has an original that is put back after its copy has run.
 const factFolder Fact = "store/folder"
@@ -34,9 +30,7 @@ const (
 	sealFile = "SEAL"
 	// resealEvery bounds the cost, which is two new files and two fsyncs.
 	resealEvery = time.Second
-	sealRoom    = 32 << 10
-	roomSuffix  = "+room" // ends the text of a seal that has it
-	// sealAges is how far back a seal's time of modification may be set: see [redate].
+	// sealAges is how far back a file's time of modification may be set: see [redate].
 	sealAges = 365 * 24 * time.Hour
 )
 
@@ -58,7 +52,7 @@ func openSeal(disk string, facts Facts) (*seal, error) {
 	}
 	changes := Changes{factFolder: stampOf(folder)}
 	if was := facts.Get(factFolder); was == nil { // a seal comes first, or a crash would leave the fact with none
-		if err := errors.Join(s.renew(), syncDir(vfs.Default, disk)); err != nil {
+		if err := errors.Join(s.arm(), s.renew(), syncDir(vfs.Default, disk)); err != nil {
 			return nil, err
 		}
 		return s, facts.Put(changes)
@@ -68,14 +62,17 @@ func openSeal(disk string, facts Facts) (*seal, error) {
 	if err := facts.Put(changes); err != nil {
 		return nil, err
 	}
-	return s, s.renew()
+	return s, errors.Join(s.arm(), s.renew())
 }
 
-// broken reports whether a seal is another file's, or both are gone, as when a copy that left them out is put back. One
-// that is missing or damaged says nothing, since otherwise a bad bit on each of four disks would stop the group.
+// broken reports whether a tripwire was put back, a seal is another file's, or both seals are gone, as when a copy that
+// left them out is put back. One that is missing or damaged says nothing, since otherwise a bad bit on each of four disks would stop the group.
 func (s *seal) broken() (bool, error) {
 	gone := 0
 	for _, path := range s.paths {
+		if tripped, err := isTripped(path + tripwireSuffix); tripped || err != nil {
+			return tripped, err
+		}
 		if broken, err := isBrokenSeal(path); errors.Is(err, fs.ErrNotExist) {
 			gone++
 		} else if broken || err != nil {
@@ -85,9 +82,15 @@ func (s *seal) broken() (bool, error) {
 	return gone == len(s.paths), nil
 }
 
+func (s *seal) arm() error { return s.writeBoth(tripwireSuffix, armTripwire) }
+
 func (s *seal) renew() error {
+	return s.writeBoth("", func(file *os.File) ([]byte, error) { return birthmark(file.Name()) })
+}
+
+func (s *seal) writeBoth(suffix string, textOf func(*os.File) ([]byte, error)) error {
 	for _, path := range s.paths {
-		if err := s.write(path); err != nil && !errors.Is(err, fs.ErrNotExist) { // opening a missing part shows the damage
+		if err := s.write(path+suffix, textOf); err != nil && !errors.Is(err, fs.ErrNotExist) { // opening a missing part shows the damage
 			return err
 		}
 	}
@@ -101,20 +104,10 @@ func isBrokenSeal(path string) (bool, error) {
 		return false, err
 	}
 	text, err := readFile(vfs.Default, path)
-	stamp, hadRoom := bytes.CutSuffix(text, []byte(roomSuffix))
-	if err != nil || !hadRoom || !bytes.Equal(stamp, stampOf(own)) {
-		return isAnothers(stamp, own), err
-	}
-	kept, err := hasRoom(path)
-	return !kept, err
+	return isAnothers(text, own), err
 }
 
-func hasRoom(path string) (bool, error) {
-	info, err := os.Stat(path)
-	return err == nil && info.Sys().(*syscall.Stat_t).Blocks*512 >= sealRoom, err
-}
-
-// redate gives a seal a time of modification that no copy has, or rsync would skip it. After a failure the seal only says less.
+// redate gives a file a time of modification that no copy has, or rsync would skip it. After a failure the file only says less.
 func redate(path string) { _ = os.Chtimes(path, time.Time{}, time.Now().Add(-rand.N(sealAges))) }
 
 // synced keeps a sync's failure, and returns it.
@@ -133,14 +126,14 @@ func (s *seal) err() error {
 }
 
 // write doesn't sync the folder. If a power loss undoes the rename, the last seal is back, and it is as true of itself.
-func (s *seal) write(path string) error {
+func (s *seal) write(path string, textOf func(*os.File) ([]byte, error)) error {
 	file, err := os.OpenFile(path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	own, err := birthmark(file.Name())
+	text, err := textOf(file)
 	if err == nil {
-		_, err = file.Write(append(own, s.giveRoom(file)...))
+		_, err = file.Write(text)
 	}
 	redate(file.Name())
 	if err := errors.Join(err, s.synced(file.Sync()), file.Close()); err != nil {
@@ -149,23 +142,10 @@ func (s *seal) write(path string) error {
 	return os.Rename(file.Name(), path)
 }
 
-// giveRoom returns the end of a new seal's text. The last one needs none, since no block follows it.
-func (s *seal) giveRoom(file *os.File) string {
-	select {
-	case <-s.closing:
-	default:
-		reserveRoom(file)
-		if ok, _ := hasRoom(file.Name()); ok {
-			return roomSuffix
-		}
-	}
-	return ""
-}
-
 // moveOn comes before new blocks are synced.
 func (s *seal) moveOn() {
 	for _, path := range s.paths {
-		redate(path)
+		stirTripwire(path + tripwireSuffix)
 	}
 	s.renewer.soon(func() {
 		_ = s.renew() // the last seal stays, and [Folder.Err] has a failed sync
@@ -180,5 +160,11 @@ func (s *seal) moveOn() {
 func (s *seal) Close() error {
 	close(s.closing)
 	s.renewer.Wait()
-	return s.renew()
+	if err := s.renew(); err != nil {
+		return err
+	}
+	for _, path := range s.paths {
+		_ = os.Remove(path + tripwireSuffix) // one that stays is true of itself
+	}
+	return nil
 }

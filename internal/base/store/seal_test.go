@@ -128,8 +128,9 @@ func TestACopyFromJustBeforeACrashKnowsThatItIsOne(t *testing.T) {
 	check(t, err)
 	defer release(f)
 	f.seal.renewer.soon(func() { <-f.seal.closing }) // the rest after a renewal
-	saved := contentOf(t, vfs.Default, f.seal.paths[0])
-	check(t, errors.Join(f.Blocks.Append(1, recordFor(1)), f.Blocks.Sync(), os.WriteFile(f.seal.paths[0], saved, 0o600)))
+	path := f.seal.paths[0] + tripwireSuffix
+	saved := contentOf(t, vfs.Default, path)
+	check(t, errors.Join(f.Blocks.Append(1, recordFor(1)), f.Blocks.Sync(), os.WriteFile(path, saved, 0o600)))
 	if broken, err := f.seal.broken(); !broken {
 		t.Errorf("a later block is synced, and the copy's seal still fits: %v", err)
 	}
@@ -155,20 +156,21 @@ func needRoom(t *testing.T) {
 	file, err := os.Create(t.TempDir() + "/file")
 	check(t, err)
 	defer release(file)
-	if new(seal).giveRoom(file) == "" {
+	reserve(file, tripwireRoom)
+	if w, _ := findTripwire(file.Name()); w.space == 0 {
 		t.Skip("the file system reserves no room")
 	}
 }
 
-// Damage that shortens a seal frees its room too.
-func TestASealThatIsCutShortMakesNoCopy(t *testing.T) {
+// Damage that shortens a tripwire frees its room too.
+func TestATripwireThatIsCutShortMakesNoCopy(t *testing.T) {
 	t.Parallel()
 	needRoom(t)
 	path := t.TempDir() + "/" + sealFile
-	check(t, new(seal).write(path))
+	check(t, new(seal).write(path, armTripwire))
 	for size := len(contentOf(t, vfs.Default, path)) - 1; size >= 0; size-- {
 		check(t, os.Truncate(path, int64(size)))
-		if broken, err := isBrokenSeal(path); broken || err != nil {
+		if broken, err := isTripped(path); broken || err != nil {
 			t.Errorf("with %d bytes it is broken: %v (%v)", size, broken, err)
 		}
 	}
@@ -191,6 +193,7 @@ func TestEachBlockMovesTheSealOn(t *testing.T) {
 	for restore, save := range map[string]string{
 		"cp -a backup/. data": "cp -a data backup", "tar xf backup --overwrite": "tar cf backup data",
 		"rsync -aX --delete backup/ data": "rsync -aX data/ backup", "rsync -a --inplace backup/ data": "rsync -a data/ backup",
+		"rsync -ac --delete backup/ data": "rsync -a data/ backup",
 	} {
 		t.Run(restore, func(t *testing.T) {
 			if passesAfterACrash(t, save, restore) {
@@ -208,18 +211,18 @@ func TestACopyFromJustBeforeAPowerLossKnowsThatItIsOne(t *testing.T) {
 	f, err := Open(home+"/data", small(t, vfs.Default))
 	check(t, err)
 	defer release(f)
-	shell(t, home, "cp -a data/current/SEAL copy; cp -a copy data/current/SEAL")
+	shell(t, home, "mkdir copy; cp -a data/current/SEAL* copy; cp -a copy/* data/current")
 	if broken, err := f.seal.broken(); !broken {
 		t.Errorf("the copy passes for the original: %v", err)
 	}
 }
 
-// The power loss undoes the seals' new dates, and so rsync skips them.
+// The power loss undoes the tripwires' new dates, and so rsync skips them.
 func TestACopyThatRsyncPutsBackAfterAPowerLossKnowsThatItIsOne(t *testing.T) {
 	t.Parallel()
 	shell(t, t.TempDir(), "rsync --version")
 	knownbug.Expect(t, "the copy passes for the original")
-	const undo = "for seal in current/SEAL current/blocks/SEAL; do touch -r backup/$seal data/$seal; done; "
+	const undo = "for seal in current/SEAL-OPEN current/blocks/SEAL-OPEN; do touch -r backup/$seal data/$seal; done; "
 	if passesAfterACrash(t, "rsync -a data/ backup", undo+"rsync -a --inplace backup/ data") {
 		t.Error("the copy passes for the original")
 	}
@@ -243,5 +246,20 @@ func TestAFailedSyncOfASealIsKept(t *testing.T) {
 	check(t, errors.Join(f.Err(), os.Symlink(os.DevNull, f.seal.paths[0]+".tmp"), f.Blocks.Append(1, recordFor(1)), f.Blocks.Sync()))
 	if f.seal.renewer.Wait(); f.Err() == nil {
 		t.Error("the failure is dropped")
+	}
+}
+
+// A signer may go back to that release, which takes any other text for damage.
+func TestARunningFoldersSealsAreAsRelease050ReadsThem(t *testing.T) {
+	t.Parallel()
+	f, err := Open(t.TempDir(), small(t, vfs.Default))
+	check(t, err)
+	defer release(f)
+	f.seal.renewer.soon(func() { <-f.seal.closing })
+	check(t, errors.Join(f.Blocks.Append(1, recordFor(1)), f.Blocks.Sync()))
+	for _, path := range f.seal.paths {
+		if own, err := birthmark(path); !bytes.Equal(contentOf(t, vfs.Default, path), own) {
+			t.Errorf("%s holds more than its birthmark (%v)", path, err)
+		}
 	}
 }

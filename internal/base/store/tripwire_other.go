@@ -4,4 +4,4 @@ package store
 
 import "os"
 
-func reserveRoom(*os.File) {}
+func reserve(*os.File, int64) {}
