@@ -28,3 +28,7 @@ I didn't try a mend. It would have a signer believe a lower mark with no ledger 
 |---|---|
 | A hash in each mark | A reader can compare hashes only at positions that it has reached, and the harmful mark is beyond those. |
 | Pinning the ledger's identity | The wrong node is a copy of the right one, and so has its identity. If copies got new identities, a restored ledger would get one too, and signers must halt on that. An unrelated ledger already fails on the hash of the last applied entry. For the same reason an identity doesn't mend [the notice from another ledger](notice-from-another-ledger.md). |
+
+## A block that was on its way to the disk
+
+An independent tester of the disks saw the reads hang again, in two of four runs. The signer signed a block with the old mark, then cut its mark, and then accepted that block, whose sync had ended. That raised the mark again. After the cut, an own block now counts only up to the ledger's end that the cut saw (`TestAnOwnBlockFromBeforeTheCapDoesNotBringItsMarkBack`).
