@@ -15,7 +15,7 @@ Each round also gives the seals a random time of modification, or `rsync` would 
 | A new seal in each round, synced with its folder | 44, 55, 45 | 125, 98, 150 | It should leave no gap, but nearly doubles the tail, and a tool that copies a running folder would keep meeting a replaced file. |
 | The birthmark in the attribute's name | | | Not built. The tester also saw a true attribute one byte ahead. |
 | The room in the log's `SYNCED` file | | | Not built. `rsync` can't skip that one, but a truncated mark on four disks would stop the group. |
-| **The room in the seal** | | | Chosen. It adds no sync. |
+| **The room in the seal** | | | Chosen. It adds no sync. It then moved to [a file of its own](tripwires.md). |
 
 The figures are of three runs each of `quorate bench --rate 200 --duration 8s`, on four cores of a busy virtual machine with ext4. The extra syncs were of one seal, and ran beside the log's.
 
@@ -25,7 +25,7 @@ The figures are of three runs each of `quorate bench --rate 200 --duration 8s`, 
 
 **What remains.** A power loss can undo the last second's times. If a seal then has its copy's time, `rsync` skips it. A file system that reserves no room shows only replaced files.
 
-**Tests.** `TestACopyThatIsPutBackWithItsAttributesKnowsThatItIsOne` was expected to fail. Also `TestACopyFromJustBeforeAPowerLossKnowsThatItIsOne` and `TestASealThatIsCutShortMakesNoCopy`. `TestACopyThatRsyncPutsBackAfterAPowerLossKnowsThatItIsOne` is expected to fail.
+**Tests.** `TestACopyThatIsPutBackWithItsAttributesKnowsThatItIsOne` was expected to fail. Also `TestACopyFromJustBeforeAPowerLossKnowsThatItIsOne` and `TestATripwireThatIsCutShortMakesNoCopy`. `TestACopyThatRsyncPutsBackAfterAPowerLossKnowsThatItIsOne` is expected to fail.
 
 ## Overlayfs
 

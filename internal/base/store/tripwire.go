@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"errors"
 	"io/fs"
 	"math/rand/v2"
@@ -30,10 +29,10 @@ type tripwire struct {
 	space  uint64 // the file takes no fewer bytes while it has its room; zero if it got none
 }
 
-// The text is a stamp, and then so many random bytes.
-const tripwireNumbers, tripwireNoise = 5, 8
+// The text is a stamp of so many numbers, and then one of noise.
+const tripwireNumbers = 5
 
-func newNoise() []byte { return binary.LittleEndian.AppendUint64(nil, rand.Uint64()) }
+func newNoise() []byte { return stamp(rand.Uint64()) }
 
 // findTripwire returns what is true of a file now.
 func findTripwire(path string) (tripwire, error) {
@@ -69,7 +68,9 @@ func isTripped(path string) (bool, error) {
 	}
 	text, readErr := readFile(vfs.Default, path)
 	var w tripwire
-	sound := parseStamp(text[:max(len(text)-tripwireNoise, 0)], path, &w.own.Inode, &w.own.Born, &w.own.Generation, &w.folder, &w.space) == nil
+	noiseAt := min(len(text), stampSize(tripwireNumbers))
+	sound := parseStamp(text[noiseAt:], path, new(uint64)) == nil &&
+		parseStamp(text[:noiseAt], path, &w.own.Inode, &w.own.Born, &w.own.Generation, &w.folder, &w.space) == nil
 	return sound && w.folder == now.folder && (!now.own.Is(w.own) || now.space < w.space), errors.Join(err, readErr)
 }
 
