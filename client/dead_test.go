@@ -41,3 +41,22 @@ func TestPoolsOfDeadConnectionsCostNoTimeout(t *testing.T) {
 		w.must(err)
 	})
 }
+
+func TestSteadyReadsKeepNoSignerDown(t *testing.T) {
+	calmly(t, nil, func(w *world) {
+		r := w.client.router
+		for signer := range r.signers {
+			r.failed(signer, broken(context.DeadlineExceeded))
+		}
+		for range 20 {
+			for signer := range r.signers {
+				r.begin(signer, &r.reads, 1)(nil)
+			}
+			time.Sleep(probeEvery / 2)
+			if _, ok := r.pick(&w.client.anyBatcher.kind, 0, leastBusy); ok {
+				return
+			}
+		}
+		w.Error("every signer answers reads, and none gets a batch")
+	})
+}

@@ -245,7 +245,9 @@ func (r *router) begin(signer int, k *kind, weight int) (end func(error)) {
 		s.ahead += (ahead - s.ahead) / 4
 		s.answered = began
 		room.withheld = max(room.withheld-1, 0)
-		s.nextProbe = now.Add(probeEvery)
+		if !s.down { // only a probe ends that, since some reads need no quorum
+			s.nextProbe = now.Add(probeEvery)
+		}
 		r.budget = min(r.budget+hedgeShare*float64(weight), hedgeBudget)
 	}
 }

@@ -734,7 +734,8 @@ components:
       name: requester
       in: query
       description: |
-        Whose requests. A requester reads only its own. An operator may name any, must name one to
+        Whose requests. A requester reads only its own, though `repeats` and `statement` tell it a little of
+        others'. An operator may name any, must name one to
         read a status, and otherwise gets all. So may a reader or an approver. If the key is or ever was
         a requester's too, it gets that name's, and all with `*`.
       schema: { type: string }
