@@ -272,11 +272,17 @@ func (o *operators) awaitBalance(want func(balance) bool) (b balance) {
 	return b
 }
 
-// until gives each try half a second, since its signer may be frozen.
+// until gives a try half a second at first, since its signer may be frozen.
 func (o *operators) until(failure string, try func(context.Context) bool) {
+	wait := retryAfter
 	done := o.failed || eventually(o.ctx, func() bool {
-		ctx, cancel := context.WithTimeout(o.ctx, retryAfter)
+		ctx, cancel := context.WithTimeout(o.ctx, wait)
 		defer cancel()
+		defer func() {
+			if ctx.Err() != nil { // or it would never hear a group that is slower than that
+				wait *= 2
+			}
+		}()
 		return try(ctx)
 	})
 	if !done {
