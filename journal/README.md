@@ -63,6 +63,8 @@ In each subject, read the entries in bold first.
 - [Long policies filled the memory](long-policies-filled-the-memory.md)
 - [One requester held up the others in three queues](one-requester-held-up-others.md)
 - [A paused treasury slowed its key's other treasuries](paused-line-slowed-batches.md)
+- [A neighbour's deposits still delay confirmations](deposits-before-confirmations.md)
+- [Late deposits waited a day each](late-deposits-waited-a-day.md)
 
 ## Backups and room
 
@@ -94,6 +96,7 @@ In each subject, read the entries in bold first.
 - [Backups that were left and never reached again passed for current](marks-of-left-backups.md)
 - [A restore by root left a folder that the service couldn't open](restore-as-root.md)
 - [Cases that no signer can tell from a sound one](what-no-signer-can-tell.md)
+- [A moved key lost the marks of its left backups](one-kind-of-mark.md)
 
 ## Books, control and the gateway
 
@@ -119,6 +122,9 @@ In each subject, read the entries in bold first.
 - [The history of rules omitted and misstated](history-omitted-and-misstated.md)
 - [The gateway hung up on a burst of calls](the-gateway-hung-up-on-a-burst.md)
 - [Lists and results lacked times in silence](times-on-slow-links.md)
+- [A gateway's reads used up its files](a-gateways-reads-and-its-files.md)
+- [The audit passed a payment that never reached a deposit address](audit-of-deposit-addresses.md)
+- [An answer lacked its times in silence](undated-answers.md)
 
 ## Bitcoin
 
@@ -142,6 +148,10 @@ In each subject, read the entries in bold first.
 - [A bad bit in the index's manifest hid deposits](index-lost-its-middle.md)
 - [A payment from small coins got no child](no-child-from-small-coins.md)
 - [`ledger deposits` listed change as deposits](two-searches.md)
+- [A payment that was evicted with its child waited until fees fell](evicted-with-its-child.md)
+- [On Bitcoin, a founding anew left deposits behind](founding-anew-stranded-deposits.md)
+- [A search of Bitcoin grew too little, and too much](how-far-a-search-grows.md)
+- [btcd's peers say whether it is syncing](syncing-by-the-peers.md)
 
 ## Ordering
 
@@ -160,6 +170,8 @@ In each subject, read the entries in bold first.
 - [One liar's large blocks left an honest signer out](chain-for-one-signer.md)
 - [A signer keeps an idle group busy](idle-rounds-and-twins.md)
 - [A few cut links made rounds 80 times longer](lingering-for-skipped-rounds.md)
+- [Nine stalled seeds, and the stalls that liars still cause](nine-stalled-seeds.md)
+- [Blocks behind a twin kept two signers out for 256 rounds](stranded-behind-a-twin.md)
 
 ## Links between signers
 
@@ -217,6 +229,8 @@ In each subject, read the entries in bold first.
 - [Unconfirmed coins counted at their shelf's least value](counting-unconfirmed-coins.md)
 - [An estimate passed a list that was paid only in part](estimates-of-lists.md)
 - [Two more faults of requests that are held for fees](held-for-fees-twice-more.md)
+- [An estimate turned down rows that were then paid](estimates-that-turned-rows-down.md)
+- [An id was refused for the funds that its own batch had taken](refused-for-what-overtook-it.md)
 
 ## The volume limit and clocks
 
@@ -232,6 +246,9 @@ In each subject, read the entries in bold first.
 - [Twice the volume limit could leave after an outage](volume-after-an-outage.md)
 - [Exempt payments were refused too early](exempt-payments-counted-at-their-most.md)
 - [Three fast clocks misdated the books](three-fast-clocks.md)
+- [The books waited half a minute for a dead signer's clock](dead-signers-clock.md)
+- [Mending a clock skipped a review, or stopped it](reviews-by-own-clocks.md)
+- [Tied clocks left a request `undecided` for a whole window](tied-clocks-get-an-answer.md)
 
 ## Rules, keys and held requests
 
@@ -309,6 +326,10 @@ In each subject, read the entries in bold first.
 - [A removed key saw a later transaction](waiting-submission-outlived-its-key.md)
 - [Past 8,192 streams, a key with none was turned away](later-keys-got-no-stream.md)
 - [One liar held a requester to a large batch a second](sampling-repeats.md)
+- [A flood could turn away every vote to pause](a-vote-from-a-signers-host.md)
+- [Over 64 readers of balances crowded each other out](balances-of-many-keys.md)
+- [What slows an overloaded group, beside signing](overload-beside-signing.md)
+- [New regtest groups demand the charter's name](strict-regtest-groups.md)
 
 ## The Go client
 
@@ -340,6 +361,7 @@ In each subject, read the entries in bold first.
 - [The list of deposits ended after 128](deposits-list-ended-early.md)
 - [Estimates and payout files hung in other thresholds](estimates-in-other-thresholds.md)
 - [One signer could answer an approval](liar-answered-an-approval.md)
+- [Steady reads kept every signer marked down](reads-kept-signers-down.md)
 
 ## The Python client
 
@@ -357,6 +379,7 @@ In each subject, read the entries in bold first.
 - [Python signed an approval of its own request](python-approved-its-own.md)
 - [Python couldn't open a key with a post-quantum lock](python-post-quantum.md)
 - [Python blamed the ledger for a halt](python-blamed-the-ledger.md)
+- [One item failed all of Python's approvals](one-item-failed-all-approvals.md)
 
 ## Payout files and commands
 
@@ -399,6 +422,11 @@ In each subject, read the entries in bold first.
 - [A file of too many rows for review was taken in part](too-many-rows-for-review.md)
 - [Two runs of one sender shared a list](two-runs-one-list.md)
 - [Two runs that ended together lost one's results](two-runs-ended-together.md)
+- [Another requester paid a copy of a paid file](a-copy-of-a-paid-file.md)
+- [The commands widened for a requester who also approves](a-key-in-two-roles.md)
+- [A suspended run held up a payout file's other runs](a-suspended-run.md)
+- [events blamed the signers for its own reader](events-and-a-slow-reader.md)
+- [A row that was still on its way counted as never sent](rows-on-their-way.md)
 
 ## Storage and recovery
 
@@ -458,6 +486,7 @@ In each subject, read the entries in bold first.
 - [Damage in a replay was blamed on the program](damage-in-a-replay.md)
 - **[A mistake of the program cost every signer its disk](who-is-to-blame.md)**
 - [A damaged block of the index added seconds to a start](probing-a-bad-block.md)
+- [Five signers waited for a block that lay in a backup](blocks-from-the-backup.md)
 
 ## Restored groups and wrong ledgers
 
@@ -478,6 +507,12 @@ In each subject, read the entries in bold first.
 - [Copied folders that went unnoticed](unsealed-copies.md)
 - [Long milestones were dropped, or stopped a proxy](long-milestones.md)
 - [Rolled-back disk images went on as if whole](milestones.md)
+- [An emptied disk halted on a milestone that its group had given up](emptied-disk-halted-again.md)
+- [Five honest signers paid nothing if two ran on copies](five-with-two-copies.md)
+- [A halt on the wrong ledger's payment could not be lifted](lifting-a-stray-notice.md)
+- [Commands and readers were no witnesses of a rollback](milestones-between-commands.md)
+- [The seals' notches made copies of sound folders](room-beyond-the-seal.md)
+- [Three kinds of copy got past the seal's room](tripwires.md)
 
 ## Succession and salvage
 
@@ -544,6 +579,13 @@ In each subject, read the entries in bold first.
 - [Steady deposits kept a successor paused](salvage-steady-deposits.md)
 - [A stray row gave the successor treasuries that never existed](salvage-stray-treasury.md)
 - [Four faults in the fixes to salvages](salvage-third-generation.md)
+- [A salvage read a packed name as a number](a-packed-name-as-a-number.md)
+- [The check refused a successor's salvage by 0.5.0](check-of-an-older-salvage.md)
+- [Dust kept a successor paused](dust-kept-a-successor-paused.md)
+- [A full move timed out, and couldn't be repeated](full-move-timed-out.md)
+- [Two originals sent each other away](originals-of-two-ages.md)
+- [Funds stayed behind a dead successor](past-a-dead-successor.md)
+- [Assignments were not checked against older groups' tags](tags-of-unnamed-groups.md)
 
 ## Upgrades and releases
 
@@ -574,6 +616,7 @@ In each subject, read the entries in bold first.
 - [An old program's vote removed safeguards unseen](old-programs-votes.md)
 - [The manual contradicted itself, and had dropped promises](contradictions-in-the-manual.md)
 - [A halt in an upgrade outlasted its remedy](halt-outlasted-its-remedy.md)
+- [Two wrong answers of the cut, and an attempt at each](two-attempts-at-the-cut.md)
 
 ## The ledger
 
@@ -603,6 +646,7 @@ In each subject, read the entries in bold first.
 - [An abandoned founding ended a live group's deposits](abandoned-claims.md)
 - [Anyone could replace an address's holder](anyone-replaces-a-holder.md)
 - [Three leftover signers took an upgraded group's address](leftover-signers-and-unsigned-notes.md)
+- [Only a running quorum takes an address](a-running-quorum-holds-an-address.md)
 
 ## Health and monitoring
 
@@ -626,6 +670,7 @@ In each subject, read the entries in bold first.
 - [Signers were ready in a halted group](ready-in-a-halted-group.md)
 - [Health missed stalled treasuries](survey-missed-idle-treasuries.md)
 - [Two alerts stayed silent, and one fired falsely](three-misleading-alerts.md)
+- [Health called a quick disk slow](a-quick-disk-on-a-full-core.md)
 
 ## Set-up, processes and fleets
 
@@ -708,3 +753,7 @@ In each subject, read the entries in bold first.
 - [Three failing seeds, and checks that were too weak](three-seeds-and-weak-checks.md)
 - [A stand-in's missing figures made a test of hedging fail](a-stand-in-without-figures.md)
 - [A test of the listener timed the processor](a-test-timed-the-processor.md)
+- [Tests that could fail now and then](a-timeout-without-its-reason.md)
+- [The simulation waited for a cancelled request's payment](owed-after-a-cancel.md)
+- [Where the manual had only been reworded](stronger-statements.md)
+- [The outside check failed across an upgrade from 0.5.0](the-outside-check-from-050.md)
