@@ -1,19 +1,19 @@
-# Five honest signers paid nothing if two ran on copies
+# Five honest signers pay nothing if two run on copies
 
-**Found by** an independent tester of regressions. Release 0.4.0 paid. One copy beside one empty disk stopped them too.
+**Found by** an independent tester of regressions. Release 0.4.0 paid. One copy beside one empty disk stops them too. This is still open: a fix was built, and undone.
 
-**Cause.** A copy was nobody's intact peer, and needed four. With three originals, nobody could go first.
+**Cause.** A copy is nobody's intact peer, and needs four. With three originals, nobody can go first.
 
-**A wrong answer first.** The wait was kept once, since a third fault would make paying unsafe. But the promises allow two, and within two it is safe: the five then do just what they do on two old disks that nobody has noticed, which the models cover.
+**The fix that was tried.** A signer on a copy or an empty disk counted another copy as one of its four peers, if all such signers that it had heard were no more than the two faults. Three sound originals meet every quorum, so within the fault model that loses nothing. The five then paid, in the simulation and on real processes.
 
-**Fix.** A signer on a copy or an empty disk counts another copy as one of its four peers, if:
+**Why it was undone.** An independent tester of that fix lost a refusal with it, on real processes, in two of two runs:
 
-- it hears a quorum, with fewer than four originals;
-- it and all the copies and empty disks that it hears, or has counted in this run, are no more than the faults that the charter allows; and
-- it has run for two seconds, as a restored backup does, so that all peers have had time to answer.
+1. Signers 0, 1, 2, 5 and 6 refuse an id for good, while 3 and 4 are down.
+2. 5 and 6 go down. 0 and 1 come back on older copies, and 2 on an original whose copy has run.
+3. No client shows a milestone. Signers 0 to 4 go on with no operator's word, and pay the id.
 
-Three of its peers are then on originals, and those meet every quorum. So copies alone lose nothing, however many there are. Once it is level, it is the fourth original that the others need. No message changes.
+That takes three old disks, which is one more than the promises allow. But 0.5.0 waits there, and loses nothing. The five can't tell this run from one with a sound signer 2, so any rule that pays in one pays in both. With the fix, one unnoticed old folder could do the harm that otherwise takes three.
 
-**Cost.** Margin beyond the promises. Two old copies and a liar, with the other two signers away, used to wait. They can now forget a request that only those five had. Copies that are started two at a time beside three originals now join without the operators' word.
+The tester also found that the fix missed a current backup beside an empty disk, and made upgraded signers refuse `quorate moved` beside copies that ran 0.5.0.
 
-**Tests.** `TestFivePayThoughTwoOfThemRunOnCopies` was expected to fail. It now also uses old copies, an empty disk and backups, and demands a refusal that only one original knows. `TestFiveWaitIfThreeOfThemRunOnCopiesOrAreEmpty` is the bound.
+**Tests.** `TestAnUnnoticedOldDiskBesideTwoCopiesForgetsNoRefusal` is that run, and fails with the fix. `TestFivePayThoughTwoOfThemRunOnCopies` is expected to fail.

@@ -15,3 +15,11 @@ The user's cache folder was not chosen: it may be cleared, and all trials of one
 **What remains.** A command that is killed, or can't write beside its key, keeps nothing.
 
 **Tests.** `TestALaterCommandHaltsImagesThatHaveForgottenARefusal`, `TestALongMilestonePassesCommonProxies`, `TestAClientAsksForLongMilestonesUntilAProxyFails` and `test_a_client_that_only_reads_learns_one`.
+
+## A rehearsal halted the live group
+
+An independent tester rehearsed a restore on copies, with the same key files. One command then showed the rehearsal's milestone to the live group, which halted.
+
+The file's name now covers the signers' addresses too (`TestARehearsalAtOtherAddressesKeepsItsOwnMilestone`). So a change of the directory's addresses starts a new file.
+
+A rehearsal at the same addresses, as in the tester's script, still does it. Copies have run there and changed the rules, and the originals are then put back. That is exactly the rollback which the file is to show, so the manual says to delete the files.

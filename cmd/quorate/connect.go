@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -171,10 +172,15 @@ func (f *clientFlags) connect(keyFiles []string) (session, error) {
 	if config.Key, err = keys.LoadKey(f.key, &f.lock); err != nil {
 		return session{}, err
 	}
-	fingerprint := config.Charter.Fingerprint()
-	config.MilestoneFile = fmt.Sprintf("%s.MILESTONE-%x", f.key, fingerprint[:8])
+	config.MilestoneFile = milestoneFile(f.key, config)
 	c, err := client.New(config)
 	return session{Client: c, clientFlags: f, config: config}, err
+}
+
+// milestoneFile goes by the signers' addresses too, or a rehearsal elsewhere with the same charter would halt the live group.
+func milestoneFile(key string, config client.Config) string {
+	place := sha256.Sum256(fmt.Append(nil, config.Charter.Fingerprint(), config.URLs))
+	return fmt.Sprintf("%s.MILESTONE-%x", key, place[:8])
 }
 
 // usualKey returns the one to name if none is there. A voter's key is only a copy of another.

@@ -12,6 +12,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/base/store"
+	"quorate/internal/lab/knownbug"
 	"quorate/test/rig"
 )
 
@@ -90,4 +91,22 @@ func TestALaterCommandHaltsImagesThatHaveForgottenARefusal(t *testing.T) {
 		t.Errorf("a refused id was taken anew: %s", out)
 	}
 	g.Await("a halt", func() bool { return strings.Contains(g.Health(present), "certified an epoch") })
+}
+
+// To the signers and the command, this is the run of the test above.
+func TestARehearsalAtTheSameAddressesHaltsNoLiveGroup(t *testing.T) {
+	knownbug.Expect(t, "the live group has halted")
+	g := found(t, "")
+	endRehearsal := g.image()
+	g.Withdraw(present, "trial", 2000e8, client.Refused)
+	endRehearsal()
+	halted := false
+	g.Await("a verdict", func() bool {
+		_, err := g.Run(present, "balance", "--timeout", "1s")
+		halted = strings.Contains(g.Health(present), "certified an epoch")
+		return err == nil || halted
+	})
+	if halted {
+		t.Error("the live group has halted")
+	}
 }

@@ -22,6 +22,8 @@ const objectWithin = 2 * time.Second
 type claim struct {
 	lapse uint64 // the backup has made up for those up to this one
 	round uint64 // the member had signed no block above this
+
+	madeAt time.Time // in this run
 }
 
 func (c claim) encode() []byte {
@@ -30,10 +32,10 @@ func (c claim) encode() []byte {
 
 func readCopying(now time.Time, stored []byte) copying {
 	r := codec.NewReader(stored)
-	if c := (claim{r.Uvarint(), r.Uvarint()}); r.Close() == nil {
-		return copying{copied: true, claim: &c, openedAt: now}
+	if c := (claim{r.Uvarint(), r.Uvarint(), now}); r.Close() == nil {
+		return copying{copied: true, claim: &c}
 	}
-	return copying{copied: stored != nil, openedAt: now}
+	return copying{copied: stored != nil}
 }
 
 // Hearing is what the peers have said of the backup from which a member was restored.
@@ -80,7 +82,7 @@ func (m *Member) weighClaim(now time.Time) {
 	if !h.hopeful() || h.Lacking > 0 {
 		return
 	}
-	if (h.unheard == 0 || m.Reached(now, rc.openedAt.Add(objectWithin))) && m.put(store.Copied, nil) {
+	if (h.unheard == 0 || m.Reached(now, rc.claim.madeAt.Add(objectWithin))) && m.put(store.Copied, nil) {
 		rc.copied = false
 		m.counts.Upheld++
 		m.cfg.Log.Info("the peers confirm that the backup was current")

@@ -165,7 +165,7 @@ func (m *Member) Decide(now time.Time) {
 	if m.state != nil {
 		m.Run(now, m.state.releaseBlock, m.releaseStatement, m.state.Execute)
 	}
-	m.Run(now, m.weighClaim, m.weighFaults)
+	m.Run(now, m.weighClaim)
 	m.weighWords()
 	m.Run(now, m.catchUp)
 }

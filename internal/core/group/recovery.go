@@ -80,7 +80,7 @@ func (rc *recovery) hear(from int, s PeerStatus) {
 	}
 	rc.peerStatuses[from], rc.backfill.unused = s, rc.backfill.unused.With(from)
 	counts := s.Integrity == Intact || s.Integrity == Provisional && rc.integrity != NotIntact
-	original := !s.Copied || rc.excused || rc.faults.Has(from)
+	original := !s.Copied || rc.excused
 	if counts && original && !s.Ask && rc.stage <= Levelling {
 		rc.questions.answer(from, s)
 	}

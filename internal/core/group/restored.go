@@ -11,10 +11,7 @@ import (
 // disks look like a sound group, and would pay what that had refused, paused or paid. So a member on a copy
 // makes no block, and is nobody's intact peer, until it is level with enough peers that are on originals.
 //
-// A quorum may lack so many. If its copies and empty disks are no more than the group's faults, they count a copy
-// among them as they would an old disk that nobody had noticed. The originals then still meet every earlier quorum.
-//
-// If fewer originals are left, only the operators know whether the copies lack anything. Once a quorum of them has
+// If too few originals are left, only the operators know whether the copies lack anything. Once a quorum of them has
 // said that the folders were only moved, copies count as originals. Each gives its word to its own member. The word
 // lasts for that run alone and is never stored, so no backup can bring it back.
 type copying struct {
@@ -22,9 +19,6 @@ type copying struct {
 	claim   *claim // if that came from a backup which may be current
 	vouches bool   // its operator has given the word
 	excused bool   // a quorum has
-
-	openedAt time.Time
-	faults   order.Set // this member, and the peers that it takes for the group's other faults; it only grows
 }
 
 // factMoved is set from an operator's or a quorum's word until the owner has acted on it: see [State.Moved].
@@ -39,8 +33,6 @@ type Copies struct {
 	// Hopeful says that restored backups may yet supply those, so that the operators have nothing to decide.
 	Hopeful bool
 	Hearing *Hearing // nil unless the member's own copy came from a backup which may be current
-
-	faults order.Set // none, unless the originals are too few and the others few enough
 }
 
 // witnesses returns with how many intact peers the signer must be level.
@@ -63,7 +55,6 @@ func (s *Standing) Copies() Copies { return s.recovery.survey(s.transfer.env) }
 func (rc *recovery) survey(e *env) (c Copies) {
 	c.Hearing = rc.hearing(e)
 	heard, originals, hopeful, needed := 0, 0, 0, rc.originalsNeeded()
-	faults := rc.faults
 	for member, s := range rc.peerStatuses {
 		if member == e.self {
 			s = PeerStatus{Integrity: rc.integrity, Copied: rc.copied, Vouches: rc.vouches, Backup: BackupStatus{Hopeful: c.Hearing.hopeful()}}
@@ -75,10 +66,7 @@ func (rc *recovery) survey(e *env) (c Copies) {
 		}
 		if s.Copied {
 			c.Members = c.Members.With(member)
-		}
-		if s.Copied || s.Integrity == NotIntact {
-			faults = faults.With(member)
-		} else {
+		} else if s.Integrity != NotIntact {
 			originals++
 		}
 		if s.Copied && s.Backup.Hopeful && s.Integrity != NotIntact {
@@ -91,20 +79,7 @@ func (rc *recovery) survey(e *env) (c Copies) {
 		hopeful += rc.charter.Size() - heard
 	}
 	c.Hopeful = c.Restored && originals+hopeful > needed
-	if c.NeedOperators() && heard >= rc.charter.Quorum() && faults.Len() <= rc.charter.Liars() {
-		c.Restored, c.faults = false, faults
-	}
 	return c
-}
-
-// weighFaults lets a member that is itself a fault count the other copies. It first gives all peers time to answer,
-// since those may be originals, or copies too.
-func (m *Member) weighFaults(now time.Time) {
-	if rc := &m.recovery; rc.stage == Levelling {
-		if faults := m.Copies().faults; faults.Has(m.self) && m.Reached(now, rc.openedAt.Add(objectWithin)) {
-			rc.faults = faults
-		}
-	}
 }
 
 // NeedOperators reports whether the group can't go on from these copies by itself.

@@ -4,9 +4,11 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/base/store"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
+	"quorate/internal/lab/knownbug"
 )
 
 // refuseBeyondCopies has 0, 1, 2, 5 and 6 refuse a request, which leaves no trace on the ledger. All are then down.
@@ -27,23 +29,19 @@ func (c *calm) refuseBeyondCopies() (v *version, copies []*memstore.Disk) {
 	return v, copies
 }
 
-// Of the five, only signer 2 knows of the refusal.
+// A copy waits for four originals, and an empty disk for four intact peers. Here there are three.
 func TestFivePayThoughTwoOfThemRunOnCopies(t *testing.T) {
 	t.Parallel()
-	for _, found := range []func(*testing.T) *calm{newUnbacked, newBacked} {
-		for _, empty := range []bool{false, true} {
-			c := found(t)
-			v, copies := c.refuseBeyondCopies()
-			c.nodes[0].replaceDisk(copies[0])
-			if c.nodes[1].replaceDisk(copies[1]); empty {
-				c.nodes[1].wipe()
-			}
-			c.bringUp(0, 1, 2, 3, 4)
-			c.expectPayment()
-			if status, _, _ := c.lookUp(0, v.id); status != request.Refused {
-				t.Errorf("with an empty disk: %v; the refused request is %v", empty, status)
-			}
-		}
+	knownbug.Expect(t, `nothing is paid, and a copy says "restored" \(<nil>\)`)
+	c := newCalm(t, 1, 100)
+	c.expectPayment()
+	c.keepDown(0, 1, 5, 6)
+	for _, n := range c.nodes[:2] {
+		n.disk = n.disk.Copy()
+	}
+	c.bringUp(0, 1)
+	if _, paid := c.pay(); !paid {
+		t.Errorf("nothing is paid, and a copy says %q (%v)", c.report(0).Phase, c.Err)
 	}
 }
 
@@ -62,5 +60,20 @@ func TestFiveWaitIfThreeOfThemRunOnCopiesOrAreEmpty(t *testing.T) {
 		if c.play(10 * time.Second); c.report(0).Phase != string(replica.Restored) || c.Err != nil {
 			t.Errorf("with an empty disk: %v (%v)\n%s", empty, c.Err, c.describe())
 		}
+	}
+}
+
+// The five see just what they see if signer 2 is sound and nothing was refused. So they must wait in both cases.
+func TestAnUnnoticedOldDiskBesideTwoCopiesForgetsNoRefusal(t *testing.T) {
+	t.Parallel()
+	c := newUnbacked(t)
+	_, copies := c.refuseBeyondCopies()
+	must(copies[2].Facts.Put(store.Changes{store.Copied: nil}))
+	for i, n := range c.nodes[:3] {
+		n.replaceDisk(copies[i])
+	}
+	c.bringUp(0, 1, 2, 3, 4)
+	if c.play(10 * time.Second); c.report(0).Phase != string(replica.Restored) || c.Err != nil {
+		t.Errorf("the five go on without the refusal (%v)\n%s", c.Err, c.describe())
 	}
 }

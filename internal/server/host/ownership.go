@@ -22,10 +22,21 @@ func makeForOwner(data, keyFile string) error {
 		return err
 	}
 	uid, gid := int(ownerOf(key).Uid), int(ownerOf(key).Gid)
-	if err := cmp.Or(os.MkdirAll(filepath.Dir(filepath.Clean(data)), 0o755), os.Mkdir(data, 0o700)); err != nil {
+	if err := cmp.Or(makePassable(filepath.Dir(filepath.Clean(data))), os.Mkdir(data, 0o700)); err != nil {
 		return err
 	}
 	return os.Lchown(data, cmp.Or(uid, userNamedLike(gid)), gid)
+}
+
+// makePassable makes the missing folders of a path so that anyone may pass through them, whatever the umask.
+func makePassable(dir string) error {
+	if _, err := os.Stat(dir); !errors.Is(err, fs.ErrNotExist) || dir == filepath.Dir(dir) {
+		return err
+	}
+	if err := cmp.Or(makePassable(filepath.Dir(dir)), os.Mkdir(dir, 0o755)); err != nil {
+		return err
+	}
+	return os.Chmod(dir, 0o755)
 }
 
 // userNamedLike returns root if a group has no user of its name.
