@@ -1,6 +1,8 @@
 package treasury_test
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 
 	"quorate/internal/core/ledger"
@@ -38,5 +40,31 @@ func TestANeighboursDepositsDelayNoConfirmation(t *testing.T) {
 	}
 	if alone, beside := epochs(0), epochs(200_000); beside > alone+1 {
 		t.Errorf("it takes %d epochs beside the flood, and %d alone", beside, alone)
+	}
+}
+
+// A payout file of several batches is not sent if it has a tight row.
+func TestALongListThatIsPaidWithRoomToSpareHasNoTightRow(t *testing.T) {
+	knownbug.Expect(t, "all are admitted, but")
+	const listed, spare = 5500, 300
+	w := emptyWorld()
+	w.FeeRate, w.ConfirmAfter = 20, 2
+	w.Create(1, w.Policy())
+	depositCoins(w, 1, 12_000, 35_000)
+	depositCoins(w, 1, 12_000, 14_000)
+	rows := make([]request.Withdrawal, listed+spare)
+	for i := range rows {
+		rows[i] = request.Withdrawal{Treasury: 1, ID: fmt.Sprint(i), Script: treasurytest.Payee, Amount: 50_000}
+	}
+	estimates := must(must(w.Account(1)).Estimate(requester, rows[:listed], treasury.Earlier{}, w.Time()))
+	for batch := range slices.Chunk(rows, 1000) {
+		for _, answer := range sendUntilDecided(w, batch) {
+			if code(answer) != "" {
+				t.Fatalf("a row gets %q", code(answer))
+			}
+		}
+	}
+	if first := slices.IndexFunc(estimates, mayFail); first >= 0 {
+		t.Errorf("all are admitted, but row %d has the estimate %+v", first, estimates[first])
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/lab/knownbug"
 )
 
 // awaitReview lets time pass as in an idle group, which runs epochs only when a member's alarm is due. It returns how
@@ -61,6 +62,52 @@ func TestAReviewTakesItsTimeWhicheverClocksAreMended(t *testing.T) {
 		if passed := before + c.awaitReview(t); passed < wait-time.Second || passed > most+time.Minute {
 			t.Errorf("seed %d: with clocks %v off by %v, %v mended and %v down, the wait takes %v", seed, wrong, off, mended, c.down, passed)
 		}
+	}
+}
+
+// reviewAfterMending returns how long a review of an hour takes, if it begins with clocks that are off by so many hours.
+// Those who are away have been so for days. Then all clocks are mended, they return, and others leave.
+func reviewAfterMending(t *testing.T, hours [7]time.Duration, away, leaving []int) time.Duration {
+	t.Helper()
+	const right = 100 * time.Hour
+	c := &clockwork{World: groupUnder(6, 1, reviewing(time.Hour))}
+	c.run(3)
+	c.down = away
+	for member, off := range hours {
+		c.set(right+off*time.Hour, member)
+	}
+	c.run(3)
+	c.Withdraw("a", 20_000)
+	c.run(5)
+	c.set(right, 0, 1, 2, 3, 4, 5, 6)
+	c.down = leaving
+	c.run(5)
+	return c.awaitReview(t).Round(time.Minute)
+}
+
+func TestOneRightClockAtItsStartKeepsAReviewWhole(t *testing.T) {
+	for name, c := range map[string]struct {
+		hours         [7]time.Duration
+		away, leaving []int
+	}{
+		"three slow, two away":           {[7]time.Duration{-2, -2, -2}, []int{5, 6}, nil},
+		"and the right ones leave":       {[7]time.Duration{-2, -2, -2}, []int{5, 6}, []int{3, 4}},
+		"four slow, one away":            {[7]time.Duration{-2, -2, -2, -2}, []int{6}, nil},
+		"three slow, two fast":           {[7]time.Duration{-2, -2, -2, 5, 5}, nil, nil},
+		"three slow, one fast, two away": {[7]time.Duration{-2, -2, -2, 5}, []int{5, 6}, nil},
+		"two fast ones leave":            {[7]time.Duration{5, 9000}, []int{5, 6}, []int{0, 1}},
+		"right ones change places":       {[7]time.Duration{}, []int{5, 6}, []int{0, 1}},
+	} {
+		if took := reviewAfterMending(t, c.hours, c.away, c.leaving); took != time.Hour {
+			t.Errorf("%s: the wait takes %v", name, took)
+		}
+	}
+}
+
+func TestAReviewThatOnlySlowClocksBeganTakesItsTime(t *testing.T) {
+	knownbug.Expect(t, "the wait takes only")
+	if took := reviewAfterMending(t, [7]time.Duration{-2, -2, -2, -2, -2}, []int{5, 6}, []int{3, 4}); took < time.Hour {
+		t.Errorf("the wait takes only %v", took)
 	}
 }
 

@@ -15,16 +15,19 @@ import (
 const slightError = 1000
 
 // startsOf returns what each member's clock reads as a wait begins at a time, or nil if all are near that. Only a voter's
-// reading is sure to be fresh, so the others count from no earlier than that time. A wait that is dated again keeps what
-// each has seen of it.
+// reading is sure to be fresh, so the others count from no earlier than that time. That may be a slow clock's, so the
+// absent count from the latest voter's. A wait that is dated again keeps what each has seen of it.
 func (g *agreement) startsOf(d docket, since int64) []int64 {
 	if !g.since(6) {
 		return nil
 	}
-	began := slices.Clone(g.market.clocks)
+	began, latest := slices.Clone(g.market.clocks), slices.Max(g.clocksOf(g.voted))
 	for member := range began {
 		if !g.voted(member) {
 			began[member] = max(began[member], since)
+			if g.market.heard[member] <= g.committed().Epoch {
+				began[member] = max(began[member], latest)
+			}
 		}
 		if d.since != 0 {
 			began[member] = min(began[member], d.start(member))
@@ -41,6 +44,21 @@ func (d docket) start(member int) int64 {
 		return d.since
 	}
 	return d.began[member]
+}
+
+// countsFrom returns where a member's wait began, given its present reading. If that is before its start, the start was a
+// fast clock's. It then takes the latest that it has reached, which is no earlier than any right clock's.
+func (d docket) countsFrom(member int, clock int64) int64 {
+	if start := d.start(member); clock >= start {
+		return start
+	}
+	reached := d.since
+	for _, start := range d.began {
+		if start <= clock {
+			reached = max(reached, start)
+		}
+	}
+	return reached
 }
 
 // misdates reports whether a wait must be dated again, since it began in the future of too many clocks for a quorum to end it.
@@ -68,10 +86,7 @@ func (a *account) reviewAlarm(number uint64) int64 {
 	now, wait := g.alarmClock(), a.rules.Policy().ReviewWait().Milliseconds()
 	seen, left := make([]int64, len(g.market.clocks)), wait
 	for member, clock := range g.market.clocks {
-		start := d.start(member)
-		if clock < start { // it was fast, and has been mended
-			start = d.since
-		}
+		start := d.countsFrom(member, clock)
 		if clock < start || g.market.silent(member, g.epoch) {
 			continue
 		}
