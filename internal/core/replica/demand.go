@@ -43,11 +43,13 @@ type demand struct {
 	follower      *follow.Follower
 	confirmations *confirmations
 	milestones    *milestones
+
+	silentBy uint64 // [treasury.Treasury.SilentBy], as of when the signer's clock last reached an alarm
 }
 
 // wantsRound reports whether the signer should make a block. When nothing is pending, the group falls silent.
 func (d *demand) wantsRound(now time.Time) bool {
-	if d.pressed() || d.endsGathering(now) || d.endsReview(now) || d.awaitsSightings(now) {
+	if d.endsReview(now) || d.pressed() || d.endsGathering(now) || d.awaitsSightings(now) {
 		return true
 	}
 	d.meter.background.note(now, d.hasBackgroundWork())
@@ -68,11 +70,20 @@ func (d *demand) endsGathering(now time.Time) bool {
 	return awaited && d.Reached(now, at)
 }
 
-// endsReview is the same for the wait of a pending request.
+// endsReview is the same for the wait of a pending request. An alarm that then fails to ring may be held back by a
+// stopped signer's last reading, which lapses only as epochs pass.
 func (d *demand) endsReview(now time.Time) bool {
-	at, awaited := d.treasury.AwaitsClock(d.self)
-	return awaited && d.Reached(now, at) || d.treasury.AwaitsSetBack(d.self, now)
+	if at, awaited := d.treasury.AwaitsClock(d.self); awaited && d.Reached(now, at) {
+		d.silentBy = d.treasury.SilentBy()
+		return true
+	}
+	at, set := d.treasury.FirstAlarm()
+	heldBack := set && d.treasury.Vote().Epoch < d.silentBy && d.Reached(now, at.Add(alarmRingsWithin))
+	return heldBack || d.treasury.AwaitsSetBack(d.self, now)
 }
+
+// alarmRingsWithin is how long an alarm takes to ring if a quorum's clocks are right.
+const alarmRingsWithin = time.Second
 
 // awaitsSightings reports whether it is time to fetch the peers' news for a waiter. They have none, and
 // would bring it only after their idle delay.

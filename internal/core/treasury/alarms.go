@@ -71,8 +71,21 @@ func (g *group) ringing() []alarm {
 // AwaitsClock reports whether a pending or held request needs a block from a member, once that one's clock shows a time.
 func (t *Treasury) AwaitsClock(member int) (at time.Time, awaited bool) {
 	g := t.group()
-	list := g.alarms.Peek().list
-	if len(list) == 0 || g.market.clocks[member] >= list[0].at && !g.market.silent(member, g.epoch) {
+	at, set := t.FirstAlarm()
+	if !set || g.market.clocks[member] >= at.UnixMilli() && !g.market.silent(member, g.epoch) {
+		return time.Time{}, false
+	}
+	return at, true
+}
+
+// SilentBy returns an epoch by which the clock of a member that has now stopped no longer counts. Its last blocks may
+// have yet to be ordered.
+func (t *Treasury) SilentBy() uint64 { return t.group().epoch + 2*silentEpochs }
+
+// FirstAlarm returns the time of the next alarm, if any is set.
+func (t *Treasury) FirstAlarm() (at time.Time, set bool) {
+	list := t.group().alarms.Peek().list
+	if len(list) == 0 {
 		return at, false
 	}
 	return time.UnixMilli(list[0].at), true

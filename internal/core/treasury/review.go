@@ -44,7 +44,8 @@ type docket struct {
 	epoch     uint64 // that recorded it
 	since     int64  // when its wait began, or 0 until that epoch is committed
 	approvals [][32]byte
-	began     []int64 // see [agreement.startsOf]
+	began     []int64 // see [agreement.starts]; nil if all are near since
+	restarts  []restart
 }
 
 func docketKey(number uint64) paged.Key {
@@ -66,6 +67,9 @@ func (a *account) docket(number uint64) (d docket, pending bool) {
 		for member := 0; member < a.charter.Size() && (member > 0 || r.Len() > 0); member++ {
 			d.began = append(d.began, int64(r.Uvarint()))
 		}
+		for i := 0; i < maxRestarts*a.charter.Size() && r.Len() > 0; i++ {
+			d.restarts = append(d.restarts, restart{r.Int(a.charter.Size() - 1), int64(r.Uvarint())})
+		}
 	})
 	return d, true
 }
@@ -77,6 +81,9 @@ func (a *account) setDocket(number uint64, d docket) {
 	}
 	for _, clock := range d.began {
 		page = appendNumbers(page, uint64(clock))
+	}
+	for _, r := range d.restarts {
+		page = appendNumbers(page, uint64(r.member), uint64(r.clock))
 	}
 	a.records.store.Set(docketKey(number), page)
 }
@@ -212,7 +219,7 @@ func (a *account) dateReviews() {
 			return
 		}
 		if b.undated--; pending && (d.since == 0 || a.agreed.misdates(d, now)) {
-			d.since, d.began = now, a.agreed.startsOf(d, now)
+			a.agreed.startWait(&d, now)
 			a.setDocket(number, d)
 		}
 	}
@@ -223,6 +230,13 @@ func (a *account) reviewEnds(number uint64) int64 {
 	d, _ := a.docket(number)
 	if d.since == 0 {
 		return 0
+	}
+	if d.restarts != nil { // the clocks may have returned to their earlier starts
+		starts := make([]int64, len(d.began))
+		for member := range starts {
+			starts[member] = d.countsFrom(member, max(a.agreed.market.now, d.since))
+		}
+		d.since = charter.NthHighest(starts, a.charter.WeakQuorum())
 	}
 	return d.since + a.rules.Policy().ReviewWait().Milliseconds()
 }

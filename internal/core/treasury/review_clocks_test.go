@@ -57,7 +57,9 @@ func TestAReviewTakesItsTimeWhicheverClocksAreMended(t *testing.T) {
 		c.run(5)
 		most := wait
 		if off > 0 && len(mended) > 0 {
-			most = 2 * wait
+			if most = 2 * wait; off <= most { // reaching its first start looks like the end of a dip
+				most = max(most, off+wait)
+			}
 		}
 		if passed := before + c.awaitReview(t); passed < wait-time.Second || passed > most+time.Minute {
 			t.Errorf("seed %d: with clocks %v off by %v, %v mended and %v down, the wait takes %v", seed, wrong, off, mended, c.down, passed)
@@ -124,4 +126,31 @@ func TestTheUpgradeRestartsAReviewThatFastClocksMisdated(t *testing.T) {
 	runFor(w, 2*perSecond)
 	wantAllPaid(t, w)
 	wantStatus(t, w, "a", request.Confirmed)
+}
+
+// The clocks may have been fast at first. They then fall behind and return, some at a time or all together.
+func TestClocksThatDipAndReturnShortenNoReview(t *testing.T) {
+	const right = 1000 * time.Hour
+	all := []int{0, 1, 2, 3, 4, 5, 6}
+	for seed := range uint64(*seeds) {
+		rng := rand.New(rand.NewPCG(seed, 6))
+		c := &clockwork{World: groupUnder(6, 1, reviewing(time.Hour))}
+		c.set(right+time.Duration(rng.IntN(2))*right, all...)
+		c.Withdraw("a", 20_000)
+		c.run(5)
+		for range 8 {
+			c.set(right, all...)
+			c.run(3)
+			for steps, dip := 1+rng.IntN(6), time.Duration(0); steps > 0; steps-- {
+				dip += time.Duration(2+rng.IntN(100)) * time.Hour
+				c.set(right-dip, rng.Perm(7)[rng.IntN(5):]...)
+				c.run(3)
+			}
+		}
+		c.set(right, all...)
+		c.run(3)
+		if took := c.awaitReview(t).Round(time.Minute); took != time.Hour {
+			t.Errorf("seed %d: the wait takes %v", seed, took)
+		}
+	}
 }

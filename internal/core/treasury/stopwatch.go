@@ -14,13 +14,18 @@ import (
 // slightError is how far a clock may be off, in milliseconds, and not be worth a reading of its own in each docket.
 const slightError = 1000
 
-// startsOf returns what each member's clock reads as a wait begins at a time, or nil if all are near that. Only a voter's
-// reading is sure to be fresh, so the others count from no earlier than that time. That may be a slow clock's, so the
-// absent count from the latest voter's. A wait that is dated again keeps what each has seen of it.
-func (g *agreement) startsOf(d docket, since int64) []int64 {
-	if !g.since(6) {
-		return nil
-	}
+// A restart is a further start of one member's wait, after its clock was set back. The earlier ones stay, since it may
+// return to them. Past maxRestarts of a member, a new one replaces its last.
+type restart struct {
+	member int
+	clock  int64
+}
+
+const maxRestarts = 4
+
+// starts returns what each member's clock reads as a wait begins at a time. Only a voter's reading is sure to be fresh, so
+// the others count from no earlier than that time. That may be a slow clock's, so the absent count from the latest voter's.
+func (g *agreement) starts(since int64) []int64 {
 	began, latest := slices.Clone(g.market.clocks), slices.Max(g.clocksOf(g.voted))
 	for member := range began {
 		if !g.voted(member) {
@@ -29,50 +34,106 @@ func (g *agreement) startsOf(d docket, since int64) []int64 {
 				began[member] = max(began[member], latest)
 			}
 		}
-		if d.since != 0 {
-			began[member] = min(began[member], d.start(member))
-		}
-	}
-	if slices.Min(began) > since-slightError && slices.Max(began) < since+slightError {
-		return nil
 	}
 	return began
 }
 
-func (d docket) start(member int) int64 {
+// startWait dates a wait. If it is dated again, each member keeps what it has seen of it.
+func (g *agreement) startWait(d *docket, since int64) {
+	switch {
+	case !g.since(6):
+	case d.since != 0:
+		d.restarts = slices.DeleteFunc(slices.Clone(d.restarts), func(r restart) bool { return g.outgrew(d, r) })
+		d.restart(g.starts(since))
+	default:
+		if began := g.starts(since); slices.Min(began) <= since-slightError || slices.Max(began) >= since+slightError {
+			d.began = began
+		}
+	}
+	d.since = since
+}
+
+// outgrew reports whether a clock has returned to an earlier start. Its next dip must not count from this one.
+func (g *agreement) outgrew(d *docket, r restart) bool {
+	start, reached := d.ownStart(r.member, g.market.clocks[r.member])
+	return reached && start > r.clock
+}
+
+func (d *docket) restart(clocks []int64) {
+	if d.began == nil {
+		d.began = slices.Repeat([]int64{d.since}, len(clocks))
+	}
+	for member, clock := range clocks {
+		if _, running := d.ownStart(member, clock); running {
+			continue
+		}
+		count, last := 0, 0
+		for i, r := range d.restarts {
+			if r.member == member {
+				count, last = count+1, i
+			}
+		}
+		if count == maxRestarts {
+			d.restarts = slices.Delete(d.restarts, last, last+1)
+		}
+		d.restarts = append(d.restarts, restart{member, clock})
+	}
+}
+
+func (d *docket) firstStart(member int) int64 {
 	if d.began == nil {
 		return d.since
 	}
 	return d.began[member]
 }
 
-// countsFrom returns where a member's wait began, given its present reading. If that is before its start, the start was a
-// fast clock's. It then takes the latest that it has reached, which is no earlier than any right clock's.
-func (d docket) countsFrom(member int, clock int64) int64 {
-	if start := d.start(member); clock >= start {
-		return start
+// ownStart returns the latest of a member's starts that its clock has reached.
+func (d *docket) ownStart(member int, clock int64) (start int64, reached bool) {
+	if first := d.firstStart(member); clock >= first {
+		return first, true
 	}
-	reached := d.since
-	for _, start := range d.began {
-		if start <= clock {
-			reached = max(reached, start)
+	for _, r := range d.restarts { // each member's descend
+		if r.member == member && clock >= r.clock {
+			return r.clock, true
 		}
 	}
-	return reached
+	return 0, false
 }
 
-// misdates reports whether a wait must be dated again, since it began in the future of too many clocks for a quorum to end it.
+// countsFrom returns where a member's wait began, given its present reading. If that is before its first start, it takes
+// the latest of anyone's that it has reached. A right clock thus counts from no earlier than any other right one.
+func (d *docket) countsFrom(member int, clock int64) int64 {
+	start, reached := d.ownStart(member, clock)
+	if clock >= d.firstStart(member) {
+		return start
+	}
+	if !reached {
+		start = d.since
+	}
+	for other := range d.began {
+		if theirs, reached := d.ownStart(other, clock); reached {
+			start = max(start, theirs)
+		}
+	}
+	return start
+}
+
+// misdates reports whether a wait must be dated again, since it began in the future of too many clocks for a quorum to end it,
+// or more clocks than liars have are back from a dip.
 func (g *agreement) misdates(d docket, now int64) bool {
 	if !g.since(6) {
 		return d.since-misdated > now
 	}
-	running := 0
+	running, returned := 0, 0
 	for member, clock := range g.market.clocks {
-		if !g.market.silent(member, g.epoch) && (clock >= d.start(member) || clock >= d.since-misdated) {
+		if _, reached := d.ownStart(member, clock); !g.market.silent(member, g.epoch) && (reached || clock >= d.since-misdated) {
 			running++
 		}
+		if slices.ContainsFunc(d.restarts, func(r restart) bool { return r.member == member && g.outgrew(&d, r) }) {
+			returned++
+		}
 	}
-	return d.since != 0 && running < g.charter.Quorum()
+	return d.since != 0 && running < g.charter.Quorum() || returned > g.charter.Liars()
 }
 
 // reviewAlarm returns when to look at a pending request again, by [agreement.alarmClock], or 0 if its wait has yet to

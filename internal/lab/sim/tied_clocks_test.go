@@ -63,3 +63,27 @@ func TestAnIdleGroupEndsAReviewAfterAllItsClocksAreSetBack(t *testing.T) {
 	require.Equal(t, 1, c.having(request.Confirmed), "%v\n%s", c.Err, c.describe())
 	require.NoError(t, c.Err)
 }
+
+func TestAStoppedSignersLastReadingHoldsUpNoReview(t *testing.T) {
+	t.Parallel()
+	for slow := 1; slow <= 2; slow++ {
+		c := newCalm(t, 1, 100, func(c *charter.Charter) {
+			c.Policy.Controls = charter.Controls{ReviewAbove: 10_000, Delay: time.Minute}
+		})
+		c.Seed = 4e6 // so that the checks expect reviews
+		for _, n := range c.nodes[:slow] {
+			n.setClock(-time.Hour)
+		}
+		c.play(5 * time.Second)
+		c.sendAmounts(60_000)
+		c.play(5 * time.Second)
+		for _, n := range c.nodes[4+slow:] {
+			n.kill()
+		}
+		c.play(50 * time.Second)
+		require.Equal(t, 1, c.having(request.Pending))
+		c.play(20 * time.Second)
+		require.Equal(t, 1, c.having(request.Confirmed), "%v\n%s", c.Err, c.describe())
+		require.NoError(t, c.Err)
+	}
+}
