@@ -39,11 +39,14 @@ func (s *Screen) Add(w *request.Withdrawal) request.Code {
 	if !s.book.Exempts(w.Script) {
 		s.Volume = min(s.Volume+w.Amount, bitcoin.MaxAmount+1)
 	}
-	if s.book.Reviews(w) {
+	if s.NeedsReview(w) {
 		s.Reviews++
 	}
 	return s.book.Forbids(s.requester, w)
 }
+
+// NeedsReview reports whether a withdrawal would be pending at first.
+func (s *Screen) NeedsReview(w *request.Withdrawal) bool { return s.book.Reviews(w) }
 
 // admissible is the largest amount that the funds and the volume limit allow a new request.
 func (a *account) admissible() bitcoin.Amount {

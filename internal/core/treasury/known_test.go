@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
@@ -67,4 +68,15 @@ func TestALongListThatIsPaidWithRoomToSpareHasNoTightRow(t *testing.T) {
 	if first := slices.IndexFunc(estimates, mayFail); first >= 0 {
 		t.Errorf("all are admitted, but row %d has the estimate %+v", first, estimates[first])
 	}
+}
+
+func TestClocksThatDipAndReturnFreeNoVolume(t *testing.T) {
+	knownbug.Expect(t, "after the dip")
+	c := newClockwork()
+	c.want(t, "at first", "")
+	for _, off := range []time.Duration{-time.Hour, 0} {
+		c.set(off, 0, 1, 2, 3, 4, 5, 6)
+		c.run(3)
+	}
+	c.want(t, "after the dip", request.CodeVolumeLimit)
 }

@@ -92,9 +92,21 @@ func (p *Plan) checkEstimates(ctx context.Context, least bitcoin.Amount, screen 
 	if i := slices.IndexFunc(estimates, func(e client.Estimate) bool { return !e.Allowed }); i >= 0 {
 		return fmt.Errorf("nothing was sent: a volume limit leaves no room for row %d; wait for its window to roll, or pay fewer rows at a time", p.Rows[rows[i]].Line)
 	}
-	if i := slices.IndexFunc(estimates, func(e client.Estimate) bool { return e.Tight && (e.Waits || !fitOneBatch(rows)) }); i >= 0 {
-		return fmt.Errorf("nothing was sent: whether row %d can be paid depends on the fees and the change of the %d rows that go first, from the largest down; "+
-			"pay those first, or refill the treasury", p.Rows[rows[i]].Line, i)
+	return p.checkTight(rows, estimates, screen)
+}
+
+// checkTight fails if a row may be turned down once others are paid. One that passes a review never is: it is held
+// until it can be paid.
+func (p *Plan) checkTight(rows []int, estimates []client.Estimate, screen *treasury.Screen) error {
+	for i, e := range estimates {
+		if !e.Tight || !e.Waits && fitOneBatch(rows) {
+			continue
+		}
+		row := p.Rows[rows[i]]
+		if w := request.NewWithdrawal(p.client.Charter().Network, row.ID, row.Address, bitcoin.Amount(row.Amount)); !screen.NeedsReview(&w) {
+			return fmt.Errorf("nothing was sent: whether row %d can be paid depends on the fees and the change of the %d rows that go first, from the largest down; "+
+				"pay those first, or refill the treasury", row.Line, i)
+		}
 	}
 	return nil
 }

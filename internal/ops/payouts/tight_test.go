@@ -33,3 +33,13 @@ func TestATightRowIsSentOnlyIfItIsJudgedWithThoseBeforeIt(t *testing.T) {
 		require.Equal(t, []int{c.rows, c.rows, c.rows}, []int{g.together, g.sends, plan.Tally().Confirmed})
 	}
 }
+
+func TestATightRowUnderReviewIsSent(t *testing.T) {
+	file, err := load("id,address,amount\npay-1,$A,2000\npay-2,$B,20000\n", Statement{})
+	require.NoError(t, err)
+	g := newFakeGroup()
+	g.tight, g.waits = true, true
+	g.rules.Policy.ReviewAbove, g.rules.Policy.DelayMS = 1000, 2000
+	_, err = Prepare(t.Context(), g, file, func(int64) {})
+	require.NoError(t, err)
+}

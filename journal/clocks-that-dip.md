@@ -1,0 +1,15 @@
+# Clocks that went back and returned skipped every review
+
+**Found by** an independent tester, on real processes. All clocks went back two hours for 4 s. A delay of an hour then ended, and another request expired. [Timing by each signer's clock](reviews-by-own-clocks.md) caused it: release 0.5.0 didn't notice the dip.
+
+**Cause.** Dating a wait again overwrote its starts, so the return counted as time seen.
+
+**Fix,** in plan 6. The first starts stay, and each member may have four lower ones. A clock counts from the latest that it has reached.
+
+**A wrong guess.** Keeping all starts was not enough: a second, shallower dip counted from the bottom of the first. Lower starts are dropped once more clocks than liars have left them.
+
+**Cost.** A fast clock that was mended reaches its first start in the end, which looks like the end of a dip. The wait can then last until the time that its status first named. In 4 of the default seeds that was three times its length, so `TestAReviewTakesItsTimeWhicheverClocksAreMended` now allows it.
+
+**Test.** `TestClocksThatDipAndReturnShortenNoReview`.
+
+**Still open: the volume's window** has the same fault (`TestClocksThatDipAndReturnFreeNoVolume`). It takes blocks during the dip, and a group with any alarm now makes those even when idle. The same remedy would let mended clocks back [a false refusal](staggered-leaps.md). Each slice needs a second start for each member, with `short_of_volume` as the answer between the two. That was not built.
