@@ -69,14 +69,14 @@ func TestAReviewTakesItsTimeWhicheverClocksAreMended(t *testing.T) {
 
 // reviewAfterMending returns how long a review of an hour takes, if it begins with clocks that are off by so many hours.
 // Those who are away have been so for days. Then all clocks are mended, they return, and others leave.
-func reviewAfterMending(t *testing.T, hours [7]time.Duration, away, leaving []int) time.Duration {
+func reviewAfterMending(t *testing.T, hours [7]int, away, leaving []int) time.Duration {
 	t.Helper()
 	const right = 100 * time.Hour
 	c := &clockwork{World: groupUnder(6, 1, reviewing(time.Hour))}
 	c.run(3)
 	c.down = away
 	for member, off := range hours {
-		c.set(right+off*time.Hour, member)
+		c.set(right+time.Duration(off)*time.Hour, member)
 	}
 	c.run(3)
 	c.Withdraw("a", 20_000)
@@ -89,16 +89,16 @@ func reviewAfterMending(t *testing.T, hours [7]time.Duration, away, leaving []in
 
 func TestOneRightClockAtItsStartKeepsAReviewWhole(t *testing.T) {
 	for name, c := range map[string]struct {
-		hours         [7]time.Duration
+		hours         [7]int
 		away, leaving []int
 	}{
-		"three slow, two away":           {[7]time.Duration{-2, -2, -2}, []int{5, 6}, nil},
-		"and the right ones leave":       {[7]time.Duration{-2, -2, -2}, []int{5, 6}, []int{3, 4}},
-		"four slow, one away":            {[7]time.Duration{-2, -2, -2, -2}, []int{6}, nil},
-		"three slow, two fast":           {[7]time.Duration{-2, -2, -2, 5, 5}, nil, nil},
-		"three slow, one fast, two away": {[7]time.Duration{-2, -2, -2, 5}, []int{5, 6}, nil},
-		"two fast ones leave":            {[7]time.Duration{5, 9000}, []int{5, 6}, []int{0, 1}},
-		"right ones change places":       {[7]time.Duration{}, []int{5, 6}, []int{0, 1}},
+		"three slow, two away":           {[7]int{-2, -2, -2}, []int{5, 6}, nil},
+		"and the right ones leave":       {[7]int{-2, -2, -2}, []int{5, 6}, []int{3, 4}},
+		"four slow, one away":            {[7]int{-2, -2, -2, -2}, []int{6}, nil},
+		"three slow, two fast":           {[7]int{-2, -2, -2, 5, 5}, nil, nil},
+		"three slow, one fast, two away": {[7]int{-2, -2, -2, 5}, []int{5, 6}, nil},
+		"two fast ones leave":            {[7]int{5, 9000}, []int{5, 6}, []int{0, 1}},
+		"right ones change places":       {[7]int{}, []int{5, 6}, []int{0, 1}},
 	} {
 		if took := reviewAfterMending(t, c.hours, c.away, c.leaving); took != time.Hour {
 			t.Errorf("%s: the wait takes %v", name, took)
@@ -108,7 +108,7 @@ func TestOneRightClockAtItsStartKeepsAReviewWhole(t *testing.T) {
 
 func TestAReviewThatOnlySlowClocksBeganTakesItsTime(t *testing.T) {
 	knownbug.Expect(t, "the wait takes only")
-	if took := reviewAfterMending(t, [7]time.Duration{-2, -2, -2, -2, -2}, []int{5, 6}, []int{3, 4}); took < time.Hour {
+	if took := reviewAfterMending(t, [7]int{-2, -2, -2, -2, -2}, []int{5, 6}, []int{3, 4}); took < time.Hour {
 		t.Errorf("the wait takes only %v", took)
 	}
 }
