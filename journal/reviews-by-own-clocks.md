@@ -17,6 +17,6 @@ One running time for the whole group was not built. It must forget each mended c
 
 **Cost.** About 40 bytes for each pending request while a clock is off. A wait can take up to twice its time if fast clocks are mended during it. The end that a status names still assumes right clocks.
 
-**What remains.** Five clocks that leap forward are time passing. A signer that was down at the start counts from its last reading, or from the common start if that is later. So two long absences and three slow clocks, all mended, can still shorten a wait. The same blocks would come from three right clocks and two liars.
+**What remains.** Five clocks that leap forward are time passing. A signer that was down at the start counts from its last reading, or from the common start if that is later. So two long absences and three slow clocks, all mended, can still shorten a wait. The same blocks would come from three right clocks and two liars. [A later fix](reviews-from-a-slow-start.md) narrows that.
 
 **Tests.** `TestAReviewTakesItsTimeWhicheverClocksAreMended`, which passed 10,000 seeds, `TestAnIdleGroupEndsAReviewAfterAllItsClocksAreSetBack` and `TestTheUpgradeRestartsAReviewThatFastClocksMisdated`.
