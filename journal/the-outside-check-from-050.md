@@ -12,10 +12,10 @@
 
 ## Undecided with no cause
 
-That run, and later `TestPromisesHoldWithoutAQuorum` on a busy machine, had funded items answered `undecided`. Each such call that I looked at had waited about 5 s for a quorum. In the test's record, an unfunded item came just before each. Under plan 6 the later items wait for its check, and such a call has no time left to order its batch again. The answer is true, records nothing and is in the manual, but the judge didn't know that cause. It now accepts exactly that: an earlier unfunded item that is `undecided` in the same answer, and a call of at least 4.5 s.
+That run, and later `TestPromisesHoldWithoutAQuorum` on a busy machine, had funded items answered `undecided`. Each such call that I looked at had waited about 5 s for a quorum. In the test's record, an unfunded item came just before each. Under plan 6 the later items wait for its check, and such a call has no time left to order its batch again. The answer is true, records nothing and is in the manual, but the judge didn't know that cause. It now accepts that only behind an unfunded item that is `undecided` in the same answer, in a call of at least 4.5 s that met an outage. A second reader asked for the outage, without which a slow ledger would have been excused too.
 
 The first run also had 96 requests that took up to 10.44 s outside two outages, against a limit of 10 s. I have not traced those. They look like the known slow backlog after an outage, at 2,000 a second on four busy cores. A second run, on later code, passed with a longest wait of 9.23 s.
 
 ## A late key's batch that was too slow
 
-Beside three other test runs on its four cores, the new test failed: two requests took 11.8 s. They were the batch that the operators send before they list its key. The check hung up on each try after 500 ms, 14 times in a row, and began to list the key only once it had heard a refusal. The group paid 1.6 s after the listing. A try that runs out now doubles the next one's time. The judge and its limit are as before.
+Beside three other test runs on its four cores, the new test failed: two requests took 11.8 s. They were the batch that the operators send before they list its key. The check hung up on each try after 500 ms, 14 times in a row, and began to list the key only once it had heard a refusal. The group paid 1.6 s after the listing. A try that runs out now doubles the next one's time, up to 2 s, so that frozen signers cost little. The judge and its limit are as before.

@@ -156,9 +156,13 @@ func (j *judge) addOpenAnswer(e *entry, it item, res result) {
 	if code != "key_not_listed" { // which says nothing of the id
 		j.observe(e, res)
 	}
-	if code != "undecided" || !it.mayLackFunds() && !e.firstAwaitsFunds(it.N) && !e.ranOutBehindUnfunded(it) {
-		j.rules.note(e, code)
+	if code == "undecided" && (it.mayLackFunds() || e.firstAwaitsFunds(it.N)) {
+		return
 	}
+	if code == "undecided" && e.ranOutBehindUnfunded(it) {
+		code = ranOut
+	}
+	j.rules.note(e, code)
 }
 
 func (it item) mayLackFunds() bool { return it.Form == unpayable || it.Form == refilled }

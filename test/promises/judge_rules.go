@@ -20,6 +20,7 @@ const (
 const (
 	served  = "served"  // a call with the late key got a status
 	ordered = "ordered" // the group took a new id, so it had a quorum
+	ranOut  = "undecided behind an unfunded item"
 )
 
 const never = time.Duration(math.MaxInt64)
@@ -97,6 +98,7 @@ func (j *judge) checkRules() {
 		case s.what == "paused" && !l.maybe[paused].touch(s.window),
 			s.what == "unavailable" && !j.filled.touch(s.window),
 			s.what == "undecided" && !l.maybe[limited].touch(s.window),
+			s.what == ranOut && !l.maybe[limited].touch(s.window) && !j.outages.touch(s.window),
 			s.what == "key_not_listed" && l.surely[listed].cover(s.window):
 			j.violate(wrongAnswer, "signer %d answered %s with no cause, in a call from %v to %v", s.signer, s.what, s.from, s.to)
 		}

@@ -64,6 +64,7 @@ func TestPlantedViolationsAreCaught(t *testing.T) {
 		"another id is open":      {wrongAnswer, func(s story) { s["id twice"] = leftOpenTogether(92*ms, item{1, unpayable}, item{}) }},
 		"open before, at length":  {wrongAnswer, func(s story) { e := s["ran out"]; slices.Reverse(e.Items); slices.Reverse(e.Results) }},
 		"open with time left":     {wrongAnswer, func(s story) { s["ran out"].Return-- }},
+		"ran out with a quorum":   {wrongAnswer, func(s story) { delete(s, "its outage") }},
 		"paused by nobody":        {wrongAnswer, func(s story) { s["open"] = leftOpen(0, item{}, "paused") }},
 		"listed key is not":       {wrongAnswer, func(s story) { s["open"] = leftOpen(0, item{}, "key_not_listed") }},
 		"retry called new":        {wrongRetry, func(s story) { s["again"] = callOf(kindSubmit, 130*ms, 140*ms, item{}, said(received)) }},

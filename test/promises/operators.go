@@ -280,7 +280,7 @@ func (o *operators) until(failure string, try func(context.Context) bool) {
 		defer cancel()
 		defer func() {
 			if ctx.Err() != nil { // or it would never hear a group that is slower than that
-				wait *= 2
+				wait = min(2*wait, 4*retryAfter)
 			}
 		}()
 		return try(ctx)

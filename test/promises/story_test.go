@@ -123,6 +123,7 @@ func trueStory() story {
 		"undecided":     leftOpen(90*ms, item{1, unpayable}, "undecided"),
 		"id twice":      leftOpenTogether(92*ms, item{1, unpayable}, item{1, plain}),
 		"ran out":       lasting(lastLook, leftOpenTogether(93*ms, item{1, unpayable}, item{})),
+		"its outage":    {Kind: kindOutage, Call: 93 * ms, Return: 93 * ms},
 		"early read":    readOf(110*ms, 400*ms, unknown), // it overlaps the acknowledgement
 		"slow read":     readOf(299*ms, 500*ms, committed),
 		"stream 0":      events(0, all...),
