@@ -36,7 +36,7 @@ type Sought struct {
 	Salvage bool
 	// Uncached is for a [charter.Charter.StandIn], whose index may not be that of the charter with its fingerprint.
 	Uncached bool
-	// CutShort, if set, is told that the search ends at its bound on growth. Otherwise that is an error, unless Least is set.
+	// CutShort, if set, is told that the search ends at its bound on growth. Otherwise that is an error, unless Least covers the rest.
 	CutShort func(error)
 }
 
@@ -66,8 +66,12 @@ func Search(ctx context.Context, t *directory.Treasury, own rpc.Endpoint, s Soug
 		node.Ordered(0, func(int) []ledger.Range { return searched.Ranges() })
 		coins, grown, err := s.coverDeposits(ctx, node, c, searched)
 		wider := s.beyond(len(s.Known) - atFirst)
-		if err == nil && grown && size(wider) > allowed+coins*mostGap {
-			grown, err = false, s.cutShort()
+		perCoin, moreTreasuries := uint64(mostGap), len(wider) > len(searched)
+		if moreTreasuries { // one that has a coin may double, and adds two more
+			perCoin += 3 * uint64(s.Least)
+		}
+		if err == nil && grown && size(wider) > allowed+coins*perCoin {
+			grown, err = false, s.cutShort(moreTreasuries)
 		}
 		if err == nil && !grown {
 			return node, searched, nil
@@ -79,11 +83,14 @@ func Search(ctx context.Context, t *directory.Treasury, own rpc.Endpoint, s Soug
 	}
 }
 
-func (s *Sought) cutShort() error {
-	if s.CutShort != nil {
+func (s *Sought) cutShort(moreTreasuries bool) error {
+	switch {
+	case s.CutShort != nil:
 		s.CutShort(errCutShort)
-	} else if s.Least == 0 {
+	case s.Least == 0:
 		return errCutShort
+	case moreTreasuries:
+		return errors.New("the search has reached its bound, though more treasuries may follow; give fewer --addresses, or name one treasury at a time")
 	}
 	return nil
 }

@@ -79,17 +79,60 @@ func TestInitLeavesNoDepositOfTheReplacedCharterBehind(t *testing.T) {
 	}
 }
 
-// Release 0.5.0 wrote none.
-func TestInitLeavesNoDepositBehindWithoutAHoldersMark(t *testing.T) {
-	knownbug.Expect(t, "gave <nil>, without")
+// wantNoFoundingOver pays one address of a new group, and wants its founding anew refused.
+func wantNoFoundingOver(t *testing.T, treasury, index uint32) {
 	w := start(t)
+	w.stop()
+	w.Group = w.found(regtest.Options{Name: "new", Nodes: w.Nodes})
+	w.deposit(wire.NewTxOut(coin, w.Script(treasury, index)))
+	w.stop()
+	w.replaceCharter()
+	w.must(os.RemoveAll(w.File(0, "data")))
+	w.refuses("satoshis at its deposit addresses", "init", "--config", w.File(0, "signer.toml"), "--other-group-ended")
+}
+
+func TestInitLeavesNoDepositOfAFurtherTreasuryBehind(t *testing.T) { wantNoFoundingOver(t, 1, 9000) }
+
+func TestInitLeavesNoDepositAtAHighIndexBehind(t *testing.T) {
+	knownbug.Expect(t, "gave <nil>, without")
+	wantNoFoundingOver(t, 0, 500_000)
+}
+
+func TestMoreAddressesHideNoTreasuryFromTheLedgersDeposits(t *testing.T) {
+	w := start(t)
+	deposits := []string{"ledger", "deposits", "--node", w.File(0, "signer.toml"), "--treasury", "main.all", "--addresses", "31000"}
+	w.deposit(wire.NewTxOut(coin, w.Script(20, 5)), wire.NewTxOut(coin, w.Script(21, 0)))
+	w.refuses("more treasuries may follow", deposits...)
+}
+
+// replaceUnmarked leaves no mark of the holder, as release 0.5.0 didn't. It returns the earlier charter's file.
+func (w *world) replaceUnmarked() string {
+	earlier := w.File(0, "earlier.toml")
+	w.must(w.Charter.Save(earlier))
 	w.stop()
 	w.replaceCharter()
 	marks, _ := filepath.Glob(w.File(0, "*HOLDER-*"))
 	for _, path := range append(marks, w.File(0, "data")) {
 		w.must(os.RemoveAll(path))
 	}
-	w.refuses("satoshis at its deposit addresses", "init", "--config", w.File(0, "signer.toml"), "--other-group-ended")
+	return earlier
+}
+
+func TestInitLeavesNoDepositBehindWithoutAHoldersMark(t *testing.T) {
+	w := start(t)
+	anew := func(flags ...string) []string {
+		return append([]string{"init", "--config", w.File(0, "signer.toml"), "--other-group-ended"}, flags...)
+	}
+	funded := w.replaceUnmarked()
+	w.refuses("Give its file with --earlier-charter", anew()...)
+	w.refuses("is not an earlier charter", anew("--earlier-charter", w.File(0, "../charter.toml"))...)
+	w.refuses("satoshis at its deposit addresses", anew("--earlier-charter", funded)...)
+
+	w.Group = w.found(regtest.Options{Name: "new", Nodes: w.Nodes})
+	w.deposit(wire.NewTxOut(coin, w.Script(0, 0)))
+	atHome := w.replaceUnmarked()
+	w.refuses("is not an earlier charter", anew("--earlier-charter", funded)...)
+	w.run(anew("--earlier-charter", atHome)...)
 }
 
 func TestACursorOfTheLedgersDepositsSkipsNoneOnceItsCacheIsRebuilt(t *testing.T) {

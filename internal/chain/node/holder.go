@@ -192,15 +192,20 @@ func (n *Node) serveClaimHolder(c *call) error {
 		return refusal("the claim names no charter")
 	}
 	return n.changeNote(c, func(o *note) error {
-		return n.noteClaim(c.account, o, memberClaim{v.Key, claim, time.Now()}, v.Group().Quorum())
+		return n.noteClaim(c.account, o, memberClaim{v.Key, claim, n.claimTime()}, v.Group().Quorum())
 	})
 }
 
 // noteClaim stores a member's claim, and follows it once a quorum has made it.
 func (n *Node) noteClaim(a *account, o *note, claim memberClaim, quorum int) error {
 	switch o.holder {
-	case claim.charter:
-		return nil
+	case claim.charter: // which withdraws the member's claim for another
+		i := slices.IndexFunc(o.claims, func(c memberClaim) bool { return c.key == claim.key })
+		if i < 0 {
+			return nil
+		}
+		o.claims = slices.Delete(o.claims, i, i+1)
+		return n.writeNote(a.script, *o, new(store.Batch))
 	case [32]byte{}:
 		if err := n.countHolder(a); err != nil {
 			return err

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -151,7 +152,7 @@ func TestAGroupWithDepositAddressesCanBeFoundedAnew(t *testing.T) {
 			_, err := r.claimAs(t, g, g.keys[:4], next)
 			must(t, err)
 			restart()
-			if holder, err := r.claimAs(t, g, g.keys, next); err != nil || holder != next {
+			if holder, err := r.claimAs(t, g, g.keys[4:5], next); err != nil || holder != next {
 				t.Fatalf("the holder is %x: %v", holder, err)
 			}
 			if len(charters) > 1 {
@@ -237,16 +238,65 @@ func TestAGroupOfRelease050KeepsItsAddress(t *testing.T) {
 	}
 }
 
+// Four members have claimed it, so one more claim would carry.
 func TestAnAbandonedFoundingTakesNoAddressLater(t *testing.T) {
 	t.Parallel()
-	r, g := run(t, Config{}), newGroup(t, 1)
-	abandoned := note{holder: firstCharter}
-	for _, key := range g.keys[:4] {
-		abandoned.count(memberClaim{key.Public(), secondCharter, time.Now().Add(-2 * claimLife)})
+	var clock atomic.Int64
+	lapse := func() { clock.Add(int64(claimLife + time.Second)) }
+	for name, goOn := range map[string]func(*running, *group){
+		"the claims lapse":         func(*running, *group) { lapse() },
+		"its signers claim it":     func(r *running, g *group) { r.mustClaim(t, g, firstCharter) },
+		"its signers start again":  func(r *running, g *group) { lapse(); r.found(t, g, firstCharter) },
+		"the founding is repeated": func(r *running, g *group) { lapse(); r.found(t, g, secondCharter) },
+		"it pays":                  func(r *running, g *group) { lapse(); r.send(t, g.treasury, r.fund(t, g.treasury, 1)[0], payee) },
+	} {
+		r, g := run(t, Config{claimTime: func() time.Time { return time.Unix(0, clock.Load()) }}), newGroup(t, 1)
+		r.mustClaim(t, g, firstCharter)
+		_, err := r.claimAs(t, g, g.keys[:4], secondCharter)
+		must(t, err)
+		goOn(r, g)
+		if holder, err := r.claimAs(t, g, g.keys[3:], secondCharter); err != nil || holder != firstCharter {
+			t.Errorf("four signers start after %s, and the holder is %x: %v", name, holder, err)
+		}
 	}
-	must(t, r.writeNote(g.Script(), abandoned, new(store.Batch)))
-	if holder, err := r.claimAs(t, g, g.keys[4:], secondCharter); err != nil || holder != firstCharter {
-		t.Errorf("three signers start later, and the holder is %x: %v", holder, err)
+}
+
+func TestAnUnsignedNoteYieldsToNoFewStraySigners(t *testing.T) {
+	t.Parallel()
+	r, old, g := run(t, Config{}), newGroup(t, 1), newGroup(t, 2)
+	r.swap(t, old, [32]byte{}, firstCharter)
+	r.found(t, g, firstCharter)
+	for _, g := range []*group{old, g} {
+		if holder, err := r.claimAs(t, g, g.keys[:4], secondCharter); err != nil || holder != firstCharter {
+			t.Errorf("the holder is %x: %v", holder, err)
+		}
+	}
+}
+
+// Its signers make no claim, but may ask for their addresses. A watch on those would shut out the group that paid.
+func TestNoAddressesAreWatchedForACharterThatWouldHalt(t *testing.T) {
+	t.Parallel()
+	for _, noted := range []string{"by release 0.5.0", "by a founding", "by claims before", "by claims after"} {
+		r, g := run(t, Config{}), newGroup(t, 1)
+		switch noted {
+		case "by release 0.5.0":
+			r.swap(t, g, [32]byte{}, firstCharter)
+		case "by a founding":
+			r.found(t, g, firstCharter)
+		case "by claims before":
+			r.mustClaim(t, g, firstCharter)
+		}
+		if r.send(t, g.treasury, r.fund(t, g.treasury, 1)[0], payee); noted == "by claims after" {
+			r.mustClaim(t, g, firstCharter)
+		}
+		err := r.vouch(t.Context(), g.under(t, secondCharter), g.keys, ledger.Range{Addresses: 1})
+		if err == nil || !strings.Contains(err.Error(), errOtherChainCode.Error()) {
+			t.Errorf("noted %s: the watch on that charter's addresses gets %v", noted, err)
+		}
+		if r.swap(t, g, firstCharter, secondCharter) != firstCharter || r.found(t, g, secondCharter) != firstCharter {
+			t.Fatalf("noted %s: the group that paid has lost its address", noted)
+		}
+		r.widen(t, g, ledger.Range{Addresses: 1})
 	}
 }
 

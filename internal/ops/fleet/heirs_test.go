@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
+	"quorate/internal/lab/knownbug"
 )
 
 func group(name, before string) Treasury {
@@ -60,6 +61,19 @@ func TestPackedNamesLeaveAnAbandonedSuccessor(t *testing.T) {
 	require.ErrorContains(t, err, "third succeeds it")
 	for range 2 {
 		require.Equal(t, []directory.Packed{{Name: "alice", Group: "second", Number: 1}, {Name: "bob", Group: "second", Number: 7}}, place())
+	}
+}
+
+func TestPackedNamesDoNotLeadToASuccessorThatNeverRan(t *testing.T) {
+	knownbug.Expect(t, "alice leads to given-up")
+	dir, plan, rows := t.TempDir(), &Plan{}, []Treasury{{Name: "first", PackFrom: 1, address: "first"}, {Name: "alice"}}
+	k, err := plan.Pack(dir, nil, rows)
+	require.NoError(t, err)
+	require.NoError(t, k.Save(dir))
+	k, err = plan.Pack(dir, nil, append(rows, group("given-up", "first")))
+	require.NoError(t, err)
+	if got := k.Packed[0].Group; got != "first" {
+		t.Errorf("alice leads to %s", got)
 	}
 }
 

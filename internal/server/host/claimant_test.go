@@ -89,6 +89,22 @@ func TestASignerClaimsNothingUntilItsGroupHasAppliedTheFeed(t *testing.T) {
 	}
 }
 
+// payingNode has a holder that pays right after a claim which doesn't carry.
+type payingNode struct{ contestedNode }
+
+func (n *payingNode) ClaimHolder(context.Context, ledger.Member, [32]byte) ([32]byte, error) {
+	n.claims, n.head = n.claims+1, 1000
+	return n.holder, nil
+}
+
+func TestASignerLetsItsClaimLapseOnceTheHolderPays(t *testing.T) {
+	node := new(payingNode)
+	node.holder = [32]byte{1}
+	if claimForAMinute(t, chartertest.New(2, 3), node); node.claims != 1 {
+		t.Errorf("it made %d claims", node.claims)
+	}
+}
+
 // contestedNode gives the address to another charter right after each claim.
 type contestedNode struct {
 	upgradingNode

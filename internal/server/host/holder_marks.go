@@ -11,6 +11,7 @@ import (
 	"quorate/internal/chain"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
 	"quorate/internal/server/config"
 )
@@ -54,31 +55,68 @@ func (m holderMarks) SwapHolder(ctx context.Context, script []byte, from, to [32
 	return m.mark.other(to)
 }
 
-// replacedAddresses is how many deposit addresses a replaced group is taken to have had. Only its data folders could tell.
-const replacedAddresses = 100_000
+// A replaced group is taken to have had so many deposit addresses in its first treasury, and in each further one.
+// Only its data folders could tell.
+const replacedAddresses, replacedFurtherAddresses = 100_000, 10_000
 
 // checkNothingStranded fails if the charter that a founding replaces has coins that no other could spend. The simulated
-// ledger sees to that itself. On Bitcoin this searches from the new charter's starting block.
+// ledger sees to that itself.
 func checkNothingStranded(ctx context.Context, node ledger.Node, seat config.Seat, log *slog.Logger) error {
-	c := seat.Charter
-	if !c.OnBitcoin() {
+	if !seat.Charter.OnBitcoin() || seat.Charter.Deriver() == nil {
 		return nil
 	}
-	holder, err := holderOf(ctx, node, c)
+	replaced, err := replacedCharters(ctx, node, seat)
 	if err != nil {
 		return err
-	} else if holder == c.Fingerprint() {
-		log.Warn("no " + heldBy + " file names an earlier charter, so nothing was searched for coins at its deposit addresses; keep that charter")
-		return nil
 	}
+	for _, c := range replaced {
+		if err := checkNoDeposits(ctx, c, seat, log); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// replacedCharters returns the one that the operator gives, and the one that the mark names. It fails if there is neither.
+// A mark has only the fingerprint, so the new charter's starting block stands in.
+func replacedCharters(ctx context.Context, node ledger.Node, seat config.Seat) (replaced []*charter.Charter, _ error) {
+	c := seat.Charter
+	holder, err := holderOf(ctx, node, c)
+	if err != nil {
+		return nil, err
+	}
+	given := c
+	if seat.EarlierCharter != "" {
+		if given, err = charter.Load(seat.EarlierCharter); err != nil {
+			return nil, err
+		} else if !given.OnBitcoin() || given.Network != c.Network || given.Address() != c.Address() || given.Fingerprint() == c.Fingerprint() {
+			return nil, fmt.Errorf("%s is not an earlier charter of %s on this network", seat.EarlierCharter, c.Address())
+		}
+		replaced = append(replaced, given)
+	}
+	if holder != c.Fingerprint() && holder != given.Fingerprint() {
+		replaced = append(replaced, c.StandIn(holder))
+	}
+	if replaced == nil {
+		return nil, fmt.Errorf("no %s file names an earlier charter, so its deposit addresses can't be searched for coins. "+
+			"Give its file with --earlier-charter. If only a wallet has used these keys, and no group, leave out --other-group-ended", heldBy)
+	}
+	return replaced, nil
+}
+
+func checkNoDeposits(ctx context.Context, c *charter.Charter, seat config.Seat, log *slog.Logger) error {
 	// A search that is cut short has found coins, which is all that matters here.
-	sought := chain.Sought{Treasury: request.All, Known: ledger.Extent{replacedAddresses}, Uncached: true, CutShort: func(error) {}}
-	old, searched, err := chain.Search(ctx, &directory.Treasury{Charter: c.StandIn(holder)}, seat.Bitcoin, sought)
+	sought := chain.Sought{
+		Treasury: request.All, Known: ledger.Extent{replacedAddresses}, Least: replacedFurtherAddresses,
+		Uncached: true, CutShort: func(error) {},
+	}
+	old, searched, err := chain.Search(ctx, &directory.Treasury{Charter: c}, seat.Bitcoin, sought)
 	if err != nil {
 		return err
 	}
 	defer old.Close()
-	log.Warn("searched the earlier charter's deposit addresses; keep that charter, for any coin beyond them", "addresses", searched[0])
+	log.Warn("searched the earlier charter's deposit addresses; keep that charter, for any coin beyond them",
+		"addresses", searched[0], "further_treasuries", len(searched)-1, "addresses_in_each", sought.Least)
 	totals, err := old.Totals(ctx, c.Wallet().Script())
 	if err != nil {
 		return err
@@ -94,5 +132,6 @@ func checkNothingStranded(ctx context.Context, node ledger.Node, seat config.Sea
 		return err
 	}
 	return fmt.Errorf("the charter %x has coins of %d satoshis at its deposit addresses, which no group with another charter would see. "+
-		"Replace that group by one with new keys; or to give those coins up, delete the %s files beside the key and in the data folder", holder, further, heldBy)
+		"Replace that group by one with new keys; or to give those coins up, delete the %s files beside the key and in the data folder, "+
+		"and leave out --other-group-ended", c.Fingerprint(), further, heldBy)
 }

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -92,7 +93,32 @@ func TestOneCharterHoldsAnAddress(t *testing.T) {
 	}
 }
 
+// member returns a signer of the cluster's group, as the ledger knows it.
+func (c *cluster) member(p *local.Process) ledger.Member {
+	secrets, err := keys.Load(fleet.KeyFile(c.dir, p.Name(), "t0"), keys.Plain())
+	must(c.t, err)
+	return ledger.Member{Witness: c.Directory().Treasuries[0].Charter.Wallet().WitnessScript(), Key: secrets.Wallet}
+}
+
+// claimFor repeats the members' claims until they carry, as signers do.
+func (c *cluster) claimFor(node ledger.Claiming, fingerprint [32]byte) {
+	c.eventually("the claims carry", func() bool {
+		return slices.ContainsFunc(c.Signers(), func(p *local.Process) bool {
+			holder, err := node.ClaimHolder(c.ctx, c.member(p), fingerprint)
+			must(c.t, err)
+			return holder == fingerprint
+		})
+	})
+}
+
+// The note is the founding's, or the members have claimed it before or after the payment.
 func TestNoAddressPassesToACharterThatWouldHalt(t *testing.T) {
+	for _, claimed := range []string{"never", "before", "after"} {
+		t.Run(claimed, func(t *testing.T) { startACharterThatWouldHalt(t, claimed) })
+	}
+}
+
+func startACharterThatWouldHalt(t *testing.T, claimed string) {
 	c := start(t, local.Options{Binary: binary, Addresses: 10})
 	first, second, leftovers := c.Directory().Treasuries[0], c.secondCharter(), map[*local.Process]string{}
 	node := remote.New(first.Ledger.Address, first.Ledger.Key)
@@ -101,10 +127,25 @@ func TestNoAddressPassesToACharterThatWouldHalt(t *testing.T) {
 		leftovers[p] = filepath.Join(t.TempDir(), "data")
 		must(t, c.foundAnew(second, p, leftovers[p], true))
 	}
+	claim := func(when string) {
+		if claimed == when {
+			c.claimFor(node, [32]byte{1})
+			c.claimFor(node, first.Charter.Fingerprint())
+		}
+	}
+	claim("before")
 	c.pay("t0", "first")
+	claim("after")
 	c.restartUnder(second, func(p *local.Process) error { return os.Rename(leftovers[p], p.DataDir()) })
 	for _, p := range c.Signers() {
 		c.eventually("it halts", func() bool { return logged(p, "halted") > 0 })
+		l, member := node.Watch(second.Wallet().Script()), c.member(p)
+		member.ChainCode = second.ChainCode()
+		l.(ledger.Vouching).VouchAs(member)
+		l.(ledger.Paced).Ordered(0, func(from int) []ledger.Range { return []ledger.Range{{Addresses: 10}}[from:] })
+		if _, err := l.Settle(c.ctx); err == nil {
+			t.Error("the node watches that group's addresses")
+		}
 	}
 	must(t, host.CheckAddress(c.ctx, node, first.Charter))
 }
@@ -147,12 +188,7 @@ func TestAGroupThatPaysAfterItWasReplacedCanGoBack(t *testing.T) {
 		totals, err := node.Totals(c.ctx, wallet.Script())
 		return err == nil && totals.Mempool == 0
 	})
-	for _, p := range c.Signers() {
-		secrets, err := keys.Load(fleet.KeyFile(c.dir, p.Name(), "t0"), keys.Plain())
-		must(t, err)
-		_, err = node.ClaimHolder(c.ctx, ledger.Member{Witness: wallet.WitnessScript(), Key: secrets.Wallet}, other)
-		must(t, err)
-	}
+	c.claimFor(node, other)
 	if err := host.CheckAddress(c.ctx, node, group.Charter); !errors.Is(err, host.ErrAddressTaken) {
 		t.Fatalf("the address has not passed: %v", err)
 	}
