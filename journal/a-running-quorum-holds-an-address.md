@@ -42,7 +42,8 @@ My first wait for the feed returned an error from the view while the group was b
 |---|---|
 | I had let a note without the witness script bar no founding, to end the stranger's claim. A second charter then halted a group that 0.5.0 had founded at an upgraded node. | **Undone, so the stranger's claim stays open.** That release's founding makes the same call as the stranger, byte for byte. While it is served, one of the two faults must stay, and the stranger's costs only a flag. |
 | Two running quorums traded the address without end, since each winner looked again only after it had lost. | A signer whose claim carries makes no other (`TestASignerWhoseClaimHasCarriedMakesNoOther`). So each trade uses up a signer. |
-| A ledger that was restored to before a founding anew shut out the running group, until its signers restarted. | Open (`TestASignerClaimsAgainAtARestoredLedger`). To a signer that looks like a rival's quorum, and claiming again brings back the trading. |
+| A ledger that was restored to before a founding anew shut out the running group, until its signers restarted. | To a signer that looked like a rival's quorum. So the note counts takeovers: a rival raises the count, and a restore lowers it. A signer looks every 15 s, and claims again only at a lower count (`TestASignerClaimsAgainAtARestoredLedger`). That costs each signer one call every 15 s for each group. |
+| Four tests had become weaker. Made strict again, one showed that a member's claim for another charter outlived its later claim for the holder. | The later claim withdraws it (`TestAnAbandonedFoundingTakesNoAddressLater`). A payment voids no claim, so one that was made before it counts for up to 10 s. |
 
 ## Still open: a coin at a deposit address
 

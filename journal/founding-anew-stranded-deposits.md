@@ -10,4 +10,12 @@
 
 **Test.** `TestInitLeavesNoDepositOfTheReplacedCharterBehind`. `TestInitRefusesASecondCharterOnTheSameKeys` had itself left nine coins behind, and now has one at the home.
 
-**Still open.** A second tester passed it with a group that only 0.5.0 had run, which leaves no mark, and with a coin at index 15,000 after a vote for more addresses. It now searches 110,000, and warns of what it couldn't check. With the old charter and folders gone, nothing that `init` reads has the fingerprint or the count. Demanding the old charter's file would not help where nothing shows that there was one. `TestInitLeavesNoDepositBehindWithoutAHoldersMark` is expected to fail.
+## What independent testers then got past it
+
+| how | outcome |
+|---|---|
+| A coin at index 15,000, after a vote for more addresses | It searches 110,000. |
+| A coin at index 500 of treasury 1, where it searched 100 | It searches 10,000 in each further treasury, which triples its addresses (`TestInitLeavesNoDepositOfAFurtherTreasuryBehind`). |
+| A group that only 0.5.0 had run, which leaves no mark | At first it only warned. But the flag itself says that there was a group, so it now refuses without `--earlier-charter`. That file also has the right starting block (`TestInitLeavesNoDepositBehindWithoutAHoldersMark`). A founding that is repeated needs the file too, since the first has replaced the mark. |
+
+**Still open.** Only the old data folders have the counts that votes gave, so a coin far beyond the search is missed (`TestInitLeavesNoDepositAtAHighIndexBehind`). With neither a mark nor the flag, nothing shows that there was a group.

@@ -15,3 +15,7 @@
 **Cost.** The `ledger` commands read the group's spends once more in each pass. At the bound they fail, unless `--addresses` was given. A salvage warns. My first version stopped in silence, and an independent tester used dust to hide 27 of 40 deposits.
 
 **Tests.** `TestTheChangeOfAnUnsearchedCoinIsListedAsNoDeposit` and `TestDustCannotWidenASearchWithoutEnd`, on btcd.
+
+## More addresses hid treasuries
+
+An independent tester listed the deposits of 30 treasuries, and got 21 with `--addresses 40000`. Each further treasury's addresses counted as growth, and with that flag the bound gave no error. Now a pass that adds treasuries may grow by three times the flag's count for each coin, and fails if that is too little. So dust buys more work under that flag, but still can't double it (`TestMoreAddressesHideNoTreasuryFromASearch`).

@@ -66,12 +66,8 @@ func Search(ctx context.Context, t *directory.Treasury, own rpc.Endpoint, s Soug
 		node.Ordered(0, func(int) []ledger.Range { return searched.Ranges() })
 		coins, grown, err := s.coverDeposits(ctx, node, c, searched)
 		wider := s.beyond(len(s.Known) - atFirst)
-		perCoin, moreTreasuries := uint64(mostGap), len(wider) > len(searched)
-		if moreTreasuries { // one that has a coin may double, and adds two more
-			perCoin += 3 * uint64(s.Least)
-		}
-		if err == nil && grown && size(wider) > allowed+coins*perCoin {
-			grown, err = false, s.cutShort(moreTreasuries)
+		if err == nil && grown {
+			grown, err = s.mayGrow(searched, wider, allowed, coins)
 		}
 		if err == nil && !grown {
 			return node, searched, nil
@@ -83,16 +79,23 @@ func Search(ctx context.Context, t *directory.Treasury, own rpc.Endpoint, s Soug
 	}
 }
 
-func (s *Sought) cutShort(moreTreasuries bool) error {
+// mayGrow reports whether a search that has found so many coins may widen. allowed is its size with none.
+func (s *Sought) mayGrow(searched, wider ledger.Extent, allowed, coins uint64) (bool, error) {
+	perCoin, moreTreasuries := uint64(mostGap), len(wider) > len(searched)
+	if moreTreasuries { // one that has a coin may double, and adds two more
+		perCoin += 3 * uint64(s.Least)
+	}
 	switch {
+	case size(wider) <= allowed+coins*perCoin:
+		return true, nil
 	case s.CutShort != nil:
 		s.CutShort(errCutShort)
 	case s.Least == 0:
-		return errCutShort
+		return false, errCutShort
 	case moreTreasuries:
-		return errors.New("the search has reached its bound, though more treasuries may follow; give fewer --addresses, or name one treasury at a time")
+		return false, errors.New("the search has reached its bound, though more treasuries may follow; give fewer --addresses, or name one treasury at a time")
 	}
-	return nil
+	return false, nil
 }
 
 func size(e ledger.Extent) (addresses uint64) {

@@ -98,13 +98,6 @@ func TestInitLeavesNoDepositAtAHighIndexBehind(t *testing.T) {
 	wantNoFoundingOver(t, 0, 500_000)
 }
 
-func TestMoreAddressesHideNoTreasuryFromTheLedgersDeposits(t *testing.T) {
-	w := start(t)
-	deposits := []string{"ledger", "deposits", "--node", w.File(0, "signer.toml"), "--treasury", "main.all", "--addresses", "31000"}
-	w.deposit(wire.NewTxOut(coin, w.Script(20, 5)), wire.NewTxOut(coin, w.Script(21, 0)))
-	w.refuses("more treasuries may follow", deposits...)
-}
-
 // replaceUnmarked leaves no mark of the holder, as release 0.5.0 didn't. It returns the earlier charter's file.
 func (w *world) replaceUnmarked() string {
 	earlier := w.File(0, "earlier.toml")

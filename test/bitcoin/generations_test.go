@@ -7,6 +7,7 @@ import (
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"quorate/client"
 	"quorate/internal/lab/knownbug"
 	"quorate/internal/lab/regtest"
 )
@@ -24,8 +25,9 @@ func TestAMovePassesOverASuccessorThatWasClosed(t *testing.T) {
 	w.run(w.salvaging()...)
 	w.check()
 	second := w.succeed("second")
-	w.vote("succession", "close")
-	w.as(0, "succession", "export", "handover")
+	w.must(w.List(first))
+	w.vote("succession", "close", "--treasury", "second", "--checks", first.Dir)
+	w.as(0, "succession", "export", "--treasury", "second", "handover")
 	third := w.succeed("third")
 
 	w.Group = first
@@ -37,18 +39,22 @@ func TestAMovePassesOverASuccessorThatWasClosed(t *testing.T) {
 	}
 }
 
-func TestAPaymentThatIsMinedAfterASecondSalvageCanBeAssigned(t *testing.T) {
+func TestTheChecksConfirmAPaymentThatIsMinedAfterASecondSalvage(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "the checks list no late payment")
+	knownbug.Expect(t, `late-0 is unknown, not confirmed.*\(ambiguous\)`)
 	w, asked := startOn(t, [7]int{}), regtest.Withdrawals("late", 1)
-	first, payment := w.Group, w.signUnseen(asked)
-	w.record(0, asked[0])
-	w.run(w.salvaging("--requests", "exchange=sent-0.csv")...)
+	first := w.Group
+	w.fundSecond()
+	payment := w.signUnseen(asked)
+	w.record(1, asked[0])
+	w.run(w.salvagingUncounted("--requests", "1/exchange=sent-1.csv")...)
 	w.checkUnpaid()
 	second := w.succeed("second")
 	w.must(w.List(first))
+	w.deposit(wire.NewTxOut(coin, w.Script(0, 0)))
+	w.must(w.AwaitBalance(w.ctx, coin))
 	w.stop()
-	w.run(w.salvaging()...)
+	w.run(w.salvagingUncounted("--requests", "all/exchange=sent.csv")...)
 	w.checkUnpaid()
 	third := w.succeed("third")
 	w.must(third.List(first, second))
@@ -56,9 +62,14 @@ func TestAPaymentThatIsMinedAfterASecondSalvageCanBeAssigned(t *testing.T) {
 	w.must(err)
 	w.mine(depth)
 
-	for _, w.Group = range []*regtest.Group{first, second} {
-		w.checkUnpaid("--successor", filepath.Join(third.Dir, "charter.toml"))
-	}
+	w.Group = first
+	w.checkUnpaid("--successor", filepath.Join(second.Dir, "charter.toml"))
+	w.Group = second
+	w.checkUnpaid("--successor", filepath.Join(third.Dir, "charter.toml"))
 	w.Group = third
-	w.vote("succession", "assign", "--treasury", "third", "--checks", filepath.Dir(first.Dir))
+	w.vote("succession", "assign", "--treasury", "third.1", "--checks", filepath.Dir(first.Dir))
+	w.useSecond()
+	results, err := w.Withdraw(w.ctx, asked, client.Confirmed)
+	w.must(err)
+	w.must(w.miner.CheckPaidOnce(w.ctx, results))
 }

@@ -57,6 +57,7 @@ type note struct {
 	// hearsay came with no witness script: from a program of release 0.5.0, or from a stranger. Until the address has spent,
 	// it keeps no members from having their addresses watched.
 	hearsay bool
+	turn    uint64 // how often claims have carried
 	claims  []memberClaim
 }
 
@@ -88,7 +89,9 @@ func (n *Node) readNote(script []byte) (o note, err error) {
 	}
 	in := codec.NewReader(stored)
 	in.Fill(o.holder[:])
-	o.hearsay = in.Len() > 0 && in.Bool() // earlier releases stored only the holder
+	if in.Len() > 0 { // earlier releases stored only the holder
+		o.hearsay, o.turn = in.Bool(), in.Uvarint()
+	}
 	for in.Len() > 0 && in.Err() == nil {
 		var c memberClaim
 		in.Fill(c.key[:])
@@ -109,7 +112,7 @@ func (n *Node) readNote(script []byte) (o note, err error) {
 
 // writeNote durably stores a note, along with a batch.
 func (n *Node) writeNote(script []byte, o note, batch *store.Batch) error {
-	stored := codec.AppendBool(o.holder[:], o.hearsay)
+	stored := codec.AppendUvarint(codec.AppendBool(o.holder[:], o.hearsay), o.turn)
 	for _, c := range o.claims {
 		stored = codec.AppendUvarint(slices.Concat(stored, c.key[:], c.charter[:]), uint64(c.at.Unix()))
 	}
@@ -126,7 +129,7 @@ func (n *Node) serveHolder(c *call) error {
 }
 
 // changeNote lets change work on a call's note, and answers with the holder afterwards.
-func (n *Node) changeNote(c *call, change func(*note) error) error {
+func (n *Node) changeNote(c *call, withTurn bool, change func(*note) error) error {
 	n.holders.mu.Lock()
 	o, err := n.readNote(c.account.script)
 	if err == nil {
@@ -134,6 +137,8 @@ func (n *Node) changeNote(c *call, change func(*note) error) error {
 	}
 	if n.holders.mu.Unlock(); err != nil {
 		return err
+	} else if withTurn {
+		return c.answer(codec.AppendUvarint(o.holder[:], o.turn))
 	}
 	return c.answer(o.holder[:])
 }
@@ -143,7 +148,7 @@ func (n *Node) serveSwapHolder(c *call) error {
 	if err := c.decode(swap.Read); err != nil {
 		return err
 	}
-	return n.changeNote(c, func(o *note) error { return n.noteFirst(c.account, o, note{holder: swap.To, hearsay: true}) })
+	return n.changeNote(c, false, func(o *note) error { return n.noteFirst(c.account, o, note{holder: swap.To, hearsay: true}) })
 }
 
 func (n *Node) serveFounding(c *call) error {
@@ -154,7 +159,7 @@ func (n *Node) serveFounding(c *call) error {
 	if !bytes.Equal(bitcoin.P2WSH(f.Witness), c.account.script) {
 		return refusal("the witness script is another address's")
 	}
-	return n.changeNote(c, func(o *note) error { return n.noteFirst(c.account, o, note{holder: f.Charter}) })
+	return n.changeNote(c, true, func(o *note) error { return n.noteFirst(c.account, o, note{holder: f.Charter}) })
 }
 
 // noteFirst takes a note that nobody has signed, if it is better than the present one. It fails if not even the members'
@@ -174,6 +179,7 @@ func (n *Node) noteFirst(a *account, o *note, first note) error {
 	case o.holder != first.holder:
 		return nil
 	}
+	first.turn = o.turn
 	*o = first
 	return n.writeNote(a.script, *o, new(store.Batch))
 }
@@ -191,7 +197,7 @@ func (n *Node) serveClaimHolder(c *call) error {
 	} else if claim == [32]byte{} {
 		return refusal("the claim names no charter")
 	}
-	return n.changeNote(c, func(o *note) error {
+	return n.changeNote(c, false, func(o *note) error {
 		return n.noteClaim(c.account, o, memberClaim{v.Key, claim, n.claimTime()}, v.Group().Quorum())
 	})
 }
@@ -217,7 +223,7 @@ func (n *Node) noteClaim(a *account, o *note, claim memberClaim, quorum int) err
 		if err := n.replaceWatcher(a, bitcoin.MarkerChainCode(claim.charter), &batch); err != nil {
 			return err
 		}
-		*o = note{holder: claim.charter}
+		*o = note{holder: claim.charter, turn: o.turn + 1}
 	}
 	return n.writeNote(a.script, *o, &batch)
 }

@@ -30,7 +30,7 @@ func (r *running) swap(t *testing.T, g *group, from, to [32]byte) [32]byte {
 
 func (r *running) found(t *testing.T, g *group, charter [32]byte) [32]byte {
 	t.Helper()
-	holder, err := r.client.NoteHolder(t.Context(), g.WitnessScript(), charter)
+	holder, _, err := r.client.NoteHolder(t.Context(), g.WitnessScript(), charter)
 	must(t, err)
 	return holder
 }
@@ -193,7 +193,7 @@ func TestNoCharterIsShownAnothersDeposits(t *testing.T) {
 	t.Parallel()
 	r, g := paidAtADepositAddress(t)
 	_, unsigned := r.client.SwapHolder(t.Context(), g.Script(), firstCharter, secondCharter)
-	_, founded := r.client.NoteHolder(t.Context(), g.WitnessScript(), secondCharter)
+	_, _, founded := r.client.NoteHolder(t.Context(), g.WitnessScript(), secondCharter)
 	_, signed := r.claimAs(t, g, g.keys, secondCharter)
 	for _, err := range []error{unsigned, founded, signed} {
 		if err == nil || !strings.Contains(err.Error(), errFurtherCoins.Error()) {
@@ -378,5 +378,17 @@ func TestAReplacedGroupIsShownThePaymentsThatFollow(t *testing.T) {
 	r.send(t, g.treasury, r.fund(t, g.treasury, 1)[0], payee)
 	if entries, err := r.shownTo(t, g); len(entries) != 2 || len(entries[1].Spends) != 1 || !errors.Is(err, ledger.ErrNoAnswer) {
 		t.Errorf("it gets %v, and then %v", entries, err)
+	}
+}
+
+func TestEachTakeoverOfAnAddressIsCounted(t *testing.T) {
+	t.Parallel()
+	r, g := run(t, Config{}), newGroup(t, 1)
+	r.storeNote(t, g, firstCharter[:])
+	for want, holder := range [][32]byte{firstCharter, secondCharter, firstCharter} {
+		r.mustClaim(t, g, holder)
+		if _, turn, err := r.client.NoteHolder(t.Context(), g.WitnessScript(), firstCharter); err != nil || turn != uint64(want) {
+			t.Errorf("takeover %d has turn %d: %v", want, turn, err)
+		}
 	}
 }

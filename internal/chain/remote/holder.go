@@ -20,8 +20,15 @@ func (c *Client) SwapHolder(ctx context.Context, script []byte, from, to [32]byt
 }
 
 // NoteHolder implements [ledger.Claiming].
-func (c *Client) NoteHolder(ctx context.Context, witness []byte, charter [32]byte) ([32]byte, error) {
-	return c.callHolder(ctx, bitcoin.P2WSH(witness), protocol.Found, (&protocol.Founding{Charter: charter, Witness: witness}).Append(nil))
+func (c *Client) NoteHolder(ctx context.Context, witness []byte, charter [32]byte) (holder [32]byte, turn uint64, _ error) {
+	answer, err := c.call(ctx, bitcoin.P2WSH(witness), protocol.Found, (&protocol.Founding{Charter: charter, Witness: witness}).Append(nil))
+	if err != nil {
+		return holder, 0, err
+	}
+	r := codec.NewReader(answer)
+	r.Fill(holder[:])
+	turn = r.Uvarint()
+	return holder, turn, c.wrap(r.Close())
 }
 
 // ClaimHolder implements [ledger.Claiming].

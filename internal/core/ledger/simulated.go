@@ -99,7 +99,8 @@ type Vouching interface {
 // afterwards. On a node of release 0.5.0, their errors wrap [ErrNotFound].
 type Claiming interface {
 	// NoteHolder makes a charter the holder of the address with a witness script, if that has none.
-	NoteHolder(ctx context.Context, witness []byte, charter [32]byte) ([32]byte, error)
+	// turn counts the times that claims have passed the address on.
+	NoteHolder(ctx context.Context, witness []byte, charter [32]byte) (holder [32]byte, turn uint64, err error)
 	// ClaimHolder is a member's word that its group runs a charter, and has applied the whole feed. The address passes to
 	// that charter when a quorum says so within a few seconds.
 	ClaimHolder(ctx context.Context, member Member, charter [32]byte) ([32]byte, error)

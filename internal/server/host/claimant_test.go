@@ -15,7 +15,6 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter/chartertest"
-	"quorate/internal/lab/knownbug"
 	"quorate/internal/server/signer"
 )
 
@@ -24,6 +23,7 @@ type upgradingNode struct {
 	ledger.Node
 	old    [][32]byte
 	holder [32]byte
+	turn   uint64
 	head   uint64
 }
 
@@ -36,15 +36,15 @@ func (n *upgradingNode) SwapHolder(context.Context, []byte, [32]byte, [32]byte) 
 	return n.holder, nil
 }
 
-func (n *upgradingNode) NoteHolder(context.Context, []byte, [32]byte) ([32]byte, error) {
+func (n *upgradingNode) NoteHolder(context.Context, []byte, [32]byte) ([32]byte, uint64, error) {
 	if len(n.old) > 0 {
-		return [32]byte{}, ledger.ErrNotFound
+		return [32]byte{}, 0, ledger.ErrNotFound
 	}
-	return n.holder, nil
+	return n.holder, n.turn, nil
 }
 
 func (n *upgradingNode) ClaimHolder(_ context.Context, _ ledger.Member, to [32]byte) ([32]byte, error) {
-	n.holder = to
+	n.holder, n.turn = to, n.turn+1
 	return to, nil
 }
 
@@ -112,7 +112,7 @@ type contestedNode struct {
 }
 
 func (n *contestedNode) ClaimHolder(_ context.Context, _ ledger.Member, to [32]byte) ([32]byte, error) {
-	n.claims++
+	n.claims, n.turn = n.claims+1, n.turn+2
 	return to, nil
 }
 
@@ -129,18 +129,24 @@ type restoredNode struct {
 	restored bool
 }
 
-func (n *restoredNode) NoteHolder(_ context.Context, _ []byte, own [32]byte) ([32]byte, error) {
+func (n *restoredNode) NoteHolder(_ context.Context, _ []byte, own [32]byte) ([32]byte, uint64, error) {
 	if !n.restored {
 		n.restored, n.holder = true, [32]byte{1}
-		return own, nil
+		return own, 1, nil
 	}
-	return n.holder, nil
+	return n.holder, n.turn, nil
 }
 
 func TestASignerClaimsAgainAtARestoredLedger(t *testing.T) {
-	knownbug.Expect(t, "it makes no claim")
 	g, node := chartertest.New(2, 3), new(restoredNode)
 	if claimForAMinute(t, g, node); node.holder != g.Charter.Fingerprint() {
 		t.Error("it makes no claim")
+	}
+}
+
+func TestASignerThatHeldItsAddressYieldsToALaterQuorum(t *testing.T) {
+	node := &restoredNode{upgradingNode: upgradingNode{turn: 2}}
+	if claimForAMinute(t, chartertest.New(2, 3), node); node.holder != [32]byte{1} {
+		t.Error("it took the address back")
 	}
 }

@@ -25,8 +25,8 @@ var ErrAddressTaken = errors.New("two groups on one address halt each other for 
 const (
 	// claimRetry is how often a running signer claims its address, until it has it.
 	claimRetry = 2 * time.Second
-	// oldNodeRetry is how often it asks whether it still has it, at a node that lets anyone replace the holder.
-	oldNodeRetry = 15 * time.Second
+	// holderRecheck is how often it asks whether it still has it.
+	holderRecheck = 15 * time.Second
 )
 
 // CheckAddress fails if another charter holds c's address, or if none does and it has spent.
@@ -61,24 +61,24 @@ func errHeldBy(holder [32]byte, c *charter.Charter) error {
 
 // noteHolder makes c the holder of its address if that has none, and returns the holder. guarded says that only the members'
 // claims can replace that. Where it is not, this does, if the other's group has ended.
-func noteHolder(ctx context.Context, node ledger.Node, c *charter.Charter, otherEnded bool) (holder [32]byte, guarded bool, err error) {
+func noteHolder(ctx context.Context, node ledger.Node, c *charter.Charter, otherEnded bool) (holder [32]byte, turn uint64, guarded bool, err error) {
 	if claiming, ok := node.(ledger.Claiming); ok {
-		if holder, err = claiming.NoteHolder(ctx, c.Wallet().WitnessScript(), c.Fingerprint()); !errors.Is(err, ledger.ErrNotFound) {
-			return holder, true, err
+		if holder, turn, err = claiming.NoteHolder(ctx, c.Wallet().WitnessScript(), c.Fingerprint()); !errors.Is(err, ledger.ErrNotFound) {
+			return holder, turn, true, err
 		}
 	}
 	if otherEnded {
 		if holder, err = holderOf(ctx, node, c); err != nil {
-			return holder, false, err
+			return holder, 0, false, err
 		}
 	}
 	holder, err = node.SwapHolder(ctx, c.Wallet().Script(), holder, c.Fingerprint())
-	return holder, false, err
+	return holder, 0, false, err
 }
 
 // claimAddress is for a founding. It fails unless c holds its address, or its signers may take it from a group that has ended.
 func claimAddress(ctx context.Context, node ledger.Node, c *charter.Charter, otherEnded bool) error {
-	holder, guarded, err := noteHolder(ctx, node, c, otherEnded)
+	holder, _, guarded, err := noteHolder(ctx, node, c, otherEnded)
 	if err != nil || holder == c.Fingerprint() || guarded && otherEnded {
 		return err
 	}
@@ -90,8 +90,8 @@ type running interface {
 	View(ctx context.Context, read func(*treasury.Treasury) error) error
 }
 
-// renewClaim returns once a running signer's charter holds its address for sure, or ctx ends. The signer runs meanwhile.
-// It claims nothing later, so two groups that both run don't take the address from each other for ever.
+// renewClaim has a running signer claim its address until it holds it, and again if the ledger is restored to an earlier turn.
+// It returns once another quorum has taken the address, so two groups that both run don't trade it for ever.
 func renewClaim(ctx context.Context, node ledger.Node, c *signer.Config, s running) {
 	own, warned := c.Charter, map[string]bool{}
 	warn := func(err error) {
@@ -101,23 +101,26 @@ func renewClaim(ctx context.Context, node ledger.Node, c *signer.Config, s runni
 		}
 	}
 	claiming, simulated := node.(ledger.Claiming)
+	held, heldAt := false, uint64(0)
 	for ctx.Err() == nil {
-		holder, guarded, err := noteHolder(ctx, node, own, false) // the group may be older than the node's notes
+		holder, turn, guarded, err := noteHolder(ctx, node, own, false) // the group may be older than the node's notes
 		if err == nil && holder != own.Fingerprint() {
 			err = errHeldBy(holder, own)
 		}
 		switch warn(err); {
-		case !simulated, guarded && err == nil:
+		case !simulated, held && errors.Is(err, ErrAddressTaken) && turn >= heldAt:
 			return
 		case err == nil:
-			sleep.For(ctx, oldNodeRetry)
+			held, heldAt = guarded, turn
+			sleep.For(ctx, holderRecheck)
 			continue
+		case held && !errors.Is(err, ErrAddressTaken): // the turn is unknown
 		case guarded && !errors.Is(err, ledger.ErrNoAnswer):
 			if err = awaitApplied(ctx, node, own, s); err == nil {
 				holder, err = claiming.ClaimHolder(ctx, ledger.Member{Witness: own.Wallet().WitnessScript(), Key: c.Keys.Wallet}, own.Fingerprint())
 			}
 			if warn(err); err == nil && holder == own.Fingerprint() { // by the next look, a rival may have taken it
-				return
+				held, heldAt = true, turn+1
 			}
 		}
 		sleep.For(ctx, claimRetry)
