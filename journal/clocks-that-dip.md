@@ -12,4 +12,12 @@
 
 **Test.** `TestClocksThatDipAndReturnShortenNoReview`.
 
-**Still open: the volume's window** has the same fault (`TestClocksThatDipAndReturnFreeNoVolume`). It takes blocks during the dip, and a group with any alarm now makes those even when idle. The same remedy would let mended clocks back [a false refusal](staggered-leaps.md). Each slice needs a second start for each member, with `short_of_volume` as the answer between the two. That was not built.
+**Still open: the volume's window** has the same fault (`TestClocksThatDipAndReturnFreeNoVolume`). It takes blocks during the dip. The same remedy would let mended clocks back [a false refusal](staggered-leaps.md). Each slice needs a second start for each member, with `short_of_volume` as the answer between the two. That was not built.
+
+## The first fix was not enough
+
+The same tester then showed two more holes that release 0.5.0 lacks in an idle group. A dip freed the volume limit, and one that returned 20 s short still skipped a review.
+
+A signer no longer makes a block because its clock went back, so an idle group records no dip. In a busy one, a clock that is over halfway back to an earlier start counts as returned (`TestClocksThatReturnShortOfTheirStartShortenNoReview`). A smaller rise is still five clocks that leap.
+
+**Cost.** If fast clocks are mended in an idle group, a review lasts until the end that its status named, or for another wait after the next traffic (`TestAnIdleGroupNoticesThatItsFastClocksWereMended`, expected to fail).

@@ -78,8 +78,7 @@ func (d *demand) endsReview(now time.Time) bool {
 		return true
 	}
 	at, set := d.treasury.FirstAlarm()
-	heldBack := set && d.treasury.Vote().Epoch < d.silentBy && d.Reached(now, at.Add(alarmRingsWithin))
-	return heldBack || d.treasury.AwaitsSetBack(d.self, now)
+	return set && d.treasury.Vote().Epoch < d.silentBy && d.Reached(now, at.Add(alarmRingsWithin))
 }
 
 // alarmRingsWithin is how long an alarm takes to ring if a quorum's clocks are right.

@@ -154,3 +154,17 @@ func TestClocksThatDipAndReturnShortenNoReview(t *testing.T) {
 		}
 	}
 }
+
+func TestClocksThatReturnShortOfTheirStartShortenNoReview(t *testing.T) {
+	for _, short := range []time.Duration{20 * time.Second, 50 * time.Minute} {
+		c := &clockwork{World: groupUnder(6, 1, reviewing(time.Hour))}
+		c.Withdraw("a", 20_000)
+		for _, off := range []time.Duration{0, -2 * time.Hour, -short} {
+			c.set(off, 0, 1, 2, 3, 4, 5, 6)
+			c.run(5)
+		}
+		if took := c.awaitReview(t).Round(time.Minute); took < time.Hour || took > time.Hour+short {
+			t.Errorf("%v short, the wait takes %v", short, took)
+		}
+	}
+}

@@ -2,7 +2,6 @@ package treasury
 
 import (
 	"slices"
-	"time"
 
 	"quorate/internal/identity/charter"
 )
@@ -87,13 +86,21 @@ func (d *docket) firstStart(member int) int64 {
 	return d.began[member]
 }
 
-// ownStart returns the latest of a member's starts that its clock has reached.
+// ownStart returns the latest of a member's starts that its clock has reached. One that is over halfway to the next
+// may have returned from a dip, and takes that.
 func (d *docket) ownStart(member int, clock int64) (start int64, reached bool) {
-	if first := d.firstStart(member); clock >= first {
-		return first, true
+	next := d.firstStart(member)
+	if clock >= next {
+		return next, true
 	}
 	for _, r := range d.restarts { // each member's descend
-		if r.member == member && clock >= r.clock {
+		switch {
+		case r.member != member:
+		case clock < r.clock:
+			next = r.clock
+		case uint64(clock-r.clock) > uint64(next-clock):
+			return next, true
+		default:
 			return r.clock, true
 		}
 	}
@@ -168,10 +175,4 @@ func (g *agreement) alarmClock() int64 {
 		return max(charter.NthHighest(clocks, g.charter.Quorum()), 0)
 	}
 	return g.market.now
-}
-
-// AwaitsSetBack reports whether alarms may be set by a reading of a member's clock, which has since been set far back.
-func (t *Treasury) AwaitsSetBack(member int, now time.Time) bool {
-	g := t.group()
-	return len(g.alarms.Peek().list) > 0 && max(now.UnixMilli(), 0)+misdated < g.market.clocks[member]
 }
