@@ -105,6 +105,13 @@ func restartAll(t *testing.T, g *signertest.Group, harm func(member int)) {
 	}
 }
 
+// dropCachedRecords has a member read its old records from the disk again. A restart doesn't do that, since it looks up
+// the requests in its log of blocks. A save with nothing in flight does, but signers save at times of their own.
+func dropCachedRecords(t *testing.T, g *signertest.Group, member int) {
+	g.Await("nothing is in flight", order.Set(0).With(member), func(h signer.Health) bool { return h.Ready && h.Summary.InFlight == 0 })
+	check(t, g.Signer(member).View(g.Context(), (*treasury.Treasury).Presave))
+}
+
 // One group meets each kind of damage in turn, at all seven at once, since filling it takes seconds.
 func TestAGroupOutlivesDamageAtEverySigner(t *testing.T) {
 	g := rottenGroup(t, everyone)
@@ -144,10 +151,11 @@ func TestAGroupOutlivesDamageAtEverySigner(t *testing.T) {
 	}
 
 	t.Log("the plan finds it, when the requests are sent again")
-	restartAll(t, g, func(int) {}) // so that no page is cached
+	restartAll(t, g, func(int) {})
 	g.Await("all are well", everyone, well)
 	for i := range signertest.Size {
 		rot(i)
+		dropCachedRecords(t, g, i)
 	}
 	for i := range signertest.Size {
 		for _, amount := range []int64{1e15, 1e15 + 1} { // only the conflict is sure to be read by every signer
