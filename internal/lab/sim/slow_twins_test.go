@@ -70,13 +70,23 @@ func slowTwins(t *testing.T, seed uint64) (longest time.Duration, epochs uint64)
 // About one world in 25 has such a gap. If a change makes these pass, look for others with -slow.
 func TestTwinsOnSlowAndUnevenLinksStopTheEpochsOnlyBriefly(t *testing.T) {
 	knownbug.Expect(t, "no epoch for")
-	var sum time.Duration
-	var gaps error
-	worlds, all := 0, uint64(0)
 	seeds := []uint64{45, 108, 135, 165, 171, 324}
 	for seed := range *slowWorlds {
 		seeds = append(seeds, seed)
 	}
+	wantBriefGaps(t, seeds...)
+}
+
+// These worlds have had such a gap, and must not get it back.
+func TestTwinsOnSomeSlowAndUnevenLinksStopTheEpochsOnlyBriefly(t *testing.T) {
+	t.Parallel()
+	wantBriefGaps(t, 296, 297, 428, 431)
+}
+
+func wantBriefGaps(t *testing.T, seeds ...uint64) {
+	var sum time.Duration
+	var gaps error
+	worlds, all := 0, uint64(0)
 	for _, seed := range seeds {
 		gap, epochs := slowTwins(t, seed)
 		if epochs > 0 {
