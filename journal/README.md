@@ -249,6 +249,9 @@ In each subject, read the entries in bold first.
 - [The books waited half a minute for a dead signer's clock](dead-signers-clock.md)
 - [Mending a clock skipped a review, or stopped it](reviews-by-own-clocks.md)
 - [Tied clocks left a request `undecided` for a whole window](tied-clocks-get-an-answer.md)
+- [A stopped signer's last reading held back an alarm](alarm-held-by-a-stopped-signer.md)
+- [Three slow clocks could still skip a review](reviews-from-a-slow-start.md)
+- [Clocks that went back and returned skipped every review](clocks-that-dip.md)
 
 ## Rules, keys and held requests
 
@@ -427,6 +430,7 @@ In each subject, read the entries in bold first.
 - [A suspended run held up a payout file's other runs](a-suspended-run.md)
 - [events blamed the signers for its own reader](events-and-a-slow-reader.md)
 - [A row that was still on its way counted as never sent](rows-on-their-way.md)
+- [A small file was turned away for a row under review](tight-rows-under-review.md)
 
 ## Storage and recovery
 
@@ -757,3 +761,4 @@ In each subject, read the entries in bold first.
 - [The simulation waited for a cancelled request's payment](owed-after-a-cancel.md)
 - [Where the manual had only been reworded](stronger-statements.md)
 - [The outside check failed across an upgrade from 0.5.0](the-outside-check-from-050.md)
+- [Why the store's tests got slower under the race detector](store-tests-under-the-race-detector.md)
