@@ -762,3 +762,5 @@ In each subject, read the entries in bold first.
 - [Where the manual had only been reworded](stronger-statements.md)
 - [The outside check failed across an upgrade from 0.5.0](the-outside-check-from-050.md)
 - [Why the store's tests got slower under the race detector](store-tests-under-the-race-detector.md)
+- [A test took a restart for an empty cache](a-restart-fills-the-cache.md)
+- [Four more seeds, with known causes](four-more-seeds.md)
