@@ -18,6 +18,6 @@
 
 The same tester then showed two more holes that release 0.5.0 lacks in an idle group. A dip freed the volume limit, and one that returned 20 s short still skipped a review.
 
-A signer no longer makes a block because its clock went back, so an idle group records no dip. In a busy one, a clock that is over halfway back to an earlier start counts as returned (`TestClocksThatReturnShortOfTheirStartShortenNoReview`). A smaller rise is still five clocks that leap.
+A signer no longer makes a block because its clock went back, so an idle group records no dip. In a busy one, a clock that is over halfway back to an earlier start counts as returned (`TestClocksThatReturnShortOfTheirStartShortenNoReview`). A smaller rise still counts as time passing. A further tester showed that on real processes, where 0.5.0 keeps the wait (`TestClocksThatReturnLessThanHalfwayShortenNoReview`, expected to fail). The change stays, since 0.5.0 skips a review with only three wrong clocks.
 
 **Cost.** If fast clocks are mended in an idle group, a review lasts until the end that its status named, or for another wait after the next traffic (`TestAnIdleGroupNoticesThatItsFastClocksWereMended`, expected to fail).

@@ -11,3 +11,5 @@
 **Test.** `TestOneRightClockAtItsStartKeepsAReviewWhole`. Five of its seven cases took 0 s before.
 
 **Still open.** All five running clocks are slow, three are mended, and the two absent signers return (`TestAReviewThatOnlySlowClocksBeganTakesItsTime`). If the other two have left, right clocks give the same blocks after an idle spell. Counting every absent signer from its return would close it, but would lengthen waits when signers with right clocks change places. That was not built.
+
+An independent tester of the core met the same fault with three slow clocks and two that were only 30 s fast. That script passed twice after this fix (`TestMendingSlowClocksAndSlightlyFastOnesShortensNoReview`).

@@ -12,6 +12,7 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
+	"quorate/internal/lab/knownbug"
 )
 
 // clockwork is a group whose limit lets one payment through in a second, and whose members' clocks can be wrong.
@@ -93,6 +94,20 @@ func TestMendingASlowClockOpensNoWindow(t *testing.T) {
 	c.pay()
 	c.set(0, 4)
 	c.want(t, "within the window", request.CodeVolumeLimit)
+}
+
+func TestMendingThreeSlowClocksOpensNoWindowWithTwoSignersDown(t *testing.T) {
+	knownbug.Expect(t, "within the window")
+	c := newClockwork()
+	c.run(5)
+	c.down = []int{5, 6}
+	c.set(-10*time.Minute, 0, 1, 2)
+	c.run(5)
+	c.want(t, "at first", "")
+	c.set(0, 0, 1, 2)
+	if code(c.pay()) == "" {
+		t.Error("a second payment is admitted within the window")
+	}
 }
 
 func TestASlowClockThatMissedAPaymentCountsFromItsReturn(t *testing.T) {

@@ -113,6 +113,47 @@ func TestAReviewThatOnlySlowClocksBeganTakesItsTime(t *testing.T) {
 	}
 }
 
+// wantWholeReview begins a review with three slow clocks and some that are slightly fast, and then mends them all.
+func wantWholeReview(t *testing.T, fast ...int) {
+	t.Helper()
+	const right = 100 * time.Hour
+	c := &clockwork{World: groupUnder(6, 1, reviewing(time.Hour))}
+	c.set(right, 3, 4, 5, 6)
+	c.set(right-2*time.Hour, 0, 1, 2)
+	c.set(right+30*time.Second, fast...)
+	c.run(3)
+	c.Withdraw("a", 20_000)
+	c.run(5)
+	c.set(right, 0, 1, 2, 3, 4, 5, 6)
+	c.run(5)
+	if took := c.awaitReview(t).Round(time.Minute); took < time.Hour {
+		t.Errorf("the wait takes only %v", took)
+	}
+}
+
+func TestMendingSlowClocksAndSlightlyFastOnesShortensNoReview(t *testing.T) { wantWholeReview(t, 3, 4) }
+
+func TestMendingClocksOfWhichNoneWasRightShortensNoReview(t *testing.T) {
+	knownbug.Expect(t, "the wait takes only")
+	wantWholeReview(t, 3, 4, 5, 6)
+}
+
+func TestClocksThatReturnLessThanHalfwayShortenNoReview(t *testing.T) {
+	knownbug.Expect(t, "the wait takes only")
+	const right = 100 * time.Hour
+	all := []int{0, 1, 2, 3, 4, 5, 6}
+	c := &clockwork{World: groupUnder(6, 1, reviewing(time.Hour))}
+	c.set(right, all...)
+	c.Withdraw("a", 20_000)
+	for _, behind := range []time.Duration{0, 24 * time.Hour, 17 * time.Hour} {
+		c.set(right-behind, all...)
+		c.run(5)
+	}
+	if took := c.awaitReview(t).Round(time.Minute); took < time.Hour {
+		t.Errorf("the wait takes only %v", took)
+	}
+}
+
 func TestTheUpgradeRestartsAReviewThatFastClocksMisdated(t *testing.T) {
 	w := groupUnder(5, 1, reviewing(time.Second))
 	depositCoins(w, 0, 1, 1e6)
