@@ -251,8 +251,8 @@ func (w *world) moved(n *node, r *withdrawal, record request.Record) {
 	if r.status == request.Unknown && w.oneIn(8) {
 		w.checkDurable(r)
 	}
-	if r.status <= request.Pending && record.Status > request.Pending { // its allowance dates from its admission
-		r.rate = w.ledger.highestRate()
+	if r.status <= request.Pending && record.Status > request.Pending && !r.bound.released {
+		r.bound.rate = w.ledger.highestRate()
 	}
 	r.status, r.number, r.refusal = record.Status, record.Number, record.Refusal
 	if r.status == request.Refused {

@@ -41,8 +41,8 @@ type withdrawal struct {
 	output    bitcoin.Outpoint // likewise
 	number    uint64           // likewise
 	refusal   request.Code
-	rate      bitcoin.Amount // no fee rate was higher before it was first told of; 0 until then
-	leftOpen  string         // the last reason given for not deciding it
+	bound     feeBound
+	leftOpen  string // the last reason given for not deciding it
 	signed    bool
 	paid      bool     // the ledger holds a payment
 	late      bool     // it was made, or turned away, after the group closed

@@ -3,6 +3,7 @@ package sim
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"quorate/internal/base/bitcoin"
@@ -92,6 +93,27 @@ func (w *world) checkVolume() {
 	}
 }
 
+// feeBound dates a request's bound on fees: from its admission, or from its first release if it was reviewed.
+type feeBound struct {
+	rate     bitcoin.Amount // no fee rate was higher until then; 0 before it is told of
+	released bool           // an honest signer has had it past its review, and not held
+}
+
+// noteReleases dates the bounds of the reviewed requests that this signer is the first to release.
+func (p *process) noteReleases(t *treasury.Treasury) {
+	p.peek(func() {
+		for _, r := range p.w.clients.requests {
+			if r.bound.released || !p.w.reviewed(r) {
+				continue
+			}
+			record, _ := t.Lookup(r.requester, r.id) // a bad page excuses nothing
+			if record.Reviewed && record.Status > request.Pending && !strings.HasPrefix(record.Waiting, treasury.HeldPrefix) {
+				r.bound = feeBound{p.w.ledger.highestRate(), true}
+			}
+		}
+	})
+}
+
 // checkFee checks that t pays no rate above any that the ledger has advised, and gives up no change
 // that would be worth spending at the policy's lowest. A payment must also keep within its requests' bounds.
 func (w *world) checkFee(t *bitcoin.Template) {
@@ -105,7 +127,7 @@ func (w *world) checkFee(t *bitcoin.Template) {
 	var bound bitcoin.Amount
 	for _, v := range w.payees(t) {
 		fourInputs := bitcoin.Amount(wallet.VSize(4, []bitcoin.Output{change, {Script: v.script}}) + 4)
-		bound += max(v.amount/10, fourInputs*cmp.Or(v.rate, w.ledger.highestRate())+bitcoin.Dust(change.Script))
+		bound += max(v.amount/10, fourInputs*cmp.Or(v.bound.rate, w.ledger.highestRate())+bitcoin.Dust(change.Script))
 	}
 	if bound > 0 && fee > bound && !slices.ContainsFunc(w.payees(t), w.predatesCut) {
 		w.fail("fees: %v pays %d, and its requests' bounds come to %d", t.ID(), fee, bound)

@@ -264,6 +264,7 @@ func (p *process) advance(now time.Time) {
 		p.w.notePlanned(t)
 		p.w.notePause(t)
 		p.noteHeldByReview(t)
+		p.noteReleases(t)
 	}
 	p.sendAll(out.Send)
 	p.work(out)

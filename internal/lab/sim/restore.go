@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/ledger"
 )
@@ -23,14 +22,14 @@ func (w *world) restoreWholeGroup() {
 	for _, n := range w.nodes {
 		backups = append(backups, n.disk.Clone())
 	}
-	rates := map[*withdrawal]bitcoin.Amount{}
+	bounds := map[*withdrawal]feeBound{}
 	for _, r := range w.clients.requests {
-		rates[r] = r.rate
+		bounds[r] = r.bound
 	}
 	w.play(w.between(w.rounds(10), w.rounds(100)))
 	// A request that the backups may lack is admitted anew, and its bound on fees then dates from that admission.
 	for _, r := range w.clients.requests {
-		r.rate = rates[r]
+		r.bound = bounds[r]
 	}
 
 	w.logf("the whole group is restored")
