@@ -19,13 +19,16 @@ const repeatsAtOnce = 8
 //
 // After each read it calls found with some places among the withdrawals, or none, one call at a time.
 // Signers of release 0.5.0 answer [CodeNotFound].
-func (c *Client) Repeats(ctx context.Context, withdrawals []Withdrawal, found func(places []int)) error {
+//
+// Another requester may send the same withdrawals after this call. It reports whether to guard against that with
+// [Sending.StopIfRepeat]: the group knows that field, and the treasury has had other requesters.
+func (c *Client) Repeats(ctx context.Context, withdrawals []Withdrawal, found func(places []int)) (guard bool, _ error) {
 	if len(withdrawals) == 0 {
-		return nil
+		return false, nil
 	}
 	opening, err := c.repeats(ctx, withdrawals, 0, 0)
 	if err != nil {
-		return err
+		return false, err
 	}
 	found(opening.Repeats)
 	var mu sync.Mutex
@@ -42,7 +45,7 @@ func (c *Client) Repeats(ctx context.Context, withdrawals []Withdrawal, found fu
 			return err
 		})
 	}
-	return reads.Wait()
+	return opening.Stops && opening.Pages > 0, reads.Wait()
 }
 
 // repeats reads one page for the withdrawals from a place on.

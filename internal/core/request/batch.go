@@ -34,6 +34,8 @@ type Withdrawal struct {
 	Amount   bitcoin.Amount
 	// RetryIfShort is as in [Batch], for this withdrawal alone.
 	RetryIfShort bool
+	// StopIfRepeat leaves the id open if another of the treasury's requesters has sent the same withdrawal.
+	StopIfRepeat bool
 	// An item may be about a request, and ask for no payment. With Cancel it has only an ID. With Approves, it
 	// consents to the request of the requester with that name, if that has this very content.
 	Cancel   bool
@@ -87,6 +89,23 @@ func (b *Batch) Append(dst []byte) []byte {
 func (b *Batch) AppendSingle(dst []byte) []byte {
 	dst = append(append(dst, b.Key[:]...), b.Signature[:]...)
 	return codec.AppendBytes(dst, b.Body)
+}
+
+var errBeforePlan6 = Errorf(CodeMalformed, "if_repeat", "the group doesn't know this field until its signers are upgraded from 0.5.0")
+
+// UnderPlan5 returns the batch as release 0.5.0 reads it, to which "if_repeat" is an unknown field.
+func (b *Batch) UnderPlan5() *Batch {
+	if !slices.ContainsFunc(b.Items, func(w Withdrawal) bool { return w.StopIfRepeat }) {
+		return b
+	}
+	old := *b
+	old.Items = slices.Clone(b.Items)
+	for i, w := range b.Items {
+		if w.StopIfRepeat {
+			old.Items[i] = Withdrawal{Treasury: w.Treasury, ID: w.ID, Invalid: errBeforePlan6}
+		}
+	}
+	return &old
 }
 
 // ReadBatch reads what Append wrote, or fails r and returns nil. The body aliases r's input.

@@ -31,7 +31,10 @@ func TestItemsAboutRequests(t *testing.T) {
 
 // Each of these would be a payment if its fault were overlooked.
 func TestAMiswordedCancelOrApprovalPaysNothing(t *testing.T) {
-	for _, more := range []string{`"cancel":true`, `"cancel":false`, `"cancel":"true"`, `"approve":""`, `"approve":true`, `"approve":null`, `"if_short":"wait"`} {
+	for _, more := range []string{
+		`"cancel":true`, `"cancel":false`, `"cancel":"true"`, `"approve":""`, `"approve":true`, `"approve":null`, `"if_short":"wait"`,
+		`"if_repeat":true`, `"if_repeat":"pay"`, `"if_repeat":"stop","approve":"shop"`,
+	} {
 		if b, err := parse(list(item(`"x"`, quoted(address), "1000,"+more))); err != nil || b.Items[0].Invalid == nil {
 			t.Errorf("%s: %+v, %v", more, b, err)
 		}

@@ -18,7 +18,7 @@ import (
 //	{"withdrawals": [{"id": "…", "address": "…", "amount": 1000, "treasury": 7}, …]}
 //
 // for treasury 0. "treasury" may be left out. An item may instead be {"id": "…", "cancel": true}, or add
-// "approve": "REQUESTER". The body or an item may add "if_short": "retry".
+// "approve": "REQUESTER". The body or an item may add "if_short": "retry", and a withdrawal "if_repeat": "stop".
 //
 // It returns an [*Error] if the body as a whole is unsound, and marks a bad item as Invalid.
 // Nothing is guessed: an unknown or repeated field makes its item invalid. It doesn't check the
@@ -194,13 +194,14 @@ type fields struct {
 	treasury    uint32
 	cancel      bool
 	retry       bool
+	stop        bool
 	approve     string
 	known       []string // the names that it may have
 	seen        [len(fieldNames)]bool
 	bad         *Error // the first objection
 }
 
-var fieldNames = [...]string{"id", "address", "amount", "treasury", "cancel", "approve", "if_short"}
+var fieldNames = [...]string{"id", "address", "amount", "treasury", "cancel", "approve", "if_short", "if_repeat"}
 
 const requiredFields = 3 // the first of fieldNames
 
@@ -238,6 +239,10 @@ func (p *parser) field(f *fields) error {
 		if f.retry = isText && string(p.unquote(value)) == "retry"; !f.retry {
 			f.object(errIfShort)
 		}
+	case name == "if_repeat":
+		if f.stop = isText && string(p.unquote(value)) == "stop"; !f.stop {
+			f.object(Errorf(CodeMalformed, name, `it must be "stop", or be left out`))
+		}
 	case name == "cancel":
 		if f.cancel = value.Kind() == 't'; !f.cancel {
 			f.object(Errorf(CodeMalformed, name, "it must be true, or be left out"))
@@ -270,7 +275,7 @@ func (f *fields) claim(name []byte) string {
 		return known
 	}
 	shown := string(bytes.ToValidUTF8(name[:min(len(name), 32)], []byte{'?'}))
-	f.object(Errorf(CodeMalformed, shown, "unknown field: an item has only id, address, amount, treasury, if_short, cancel and approve"))
+	f.object(Errorf(CodeMalformed, shown, "unknown field: an item has only id, address, amount, treasury, if_short, if_repeat, cancel and approve"))
 	return ""
 }
 
@@ -282,6 +287,9 @@ func (f *fields) withdrawal(n bitcoin.Network) Withdrawal {
 			f.object(Errorf(CodeMalformed, "cancel", "a cancel has no other fields than id and treasury"))
 		}
 	}
+	if f.stop && (f.cancel || f.approve != "") {
+		f.object(Errorf(CodeMalformed, "if_repeat", "only a withdrawal has this field"))
+	}
 	if f.cancel {
 		f.object(CheckID(f.id))
 	}
@@ -292,7 +300,7 @@ func (f *fields) withdrawal(n bitcoin.Network) Withdrawal {
 		return Withdrawal{ID: f.id, Cancel: true}
 	}
 	w := NewWithdrawal(n, f.id, f.address, bitcoin.Amount(f.amount))
-	w.Approves, w.RetryIfShort = f.approve, f.retry
+	w.Approves, w.RetryIfShort, w.StopIfRepeat = f.approve, f.retry, f.stop
 	return w
 }
 

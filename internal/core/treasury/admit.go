@@ -56,6 +56,9 @@ func (t *Treasury) admitAll(in []Input) (wanted [][]request.Answer) {
 	t.group().doubts.observe(in, t.group().epoch, t.group().feed.position)
 	for _, block := range in {
 		for place, batch := range block.Payload.Batches {
+			if !t.group().since(6) {
+				batch = batch.UnderPlan5()
+			}
 			answers := t.admitBatch(&look{Input: block, batch: batch, place: place})
 			if block.Answer {
 				wanted = append(wanted, answers)
@@ -205,7 +208,7 @@ func (a *account) decide(l *look, hash uint64, requester int, w *request.Withdra
 		return why
 	}
 	var refusal request.Code
-	why := a.errMayBePaid(requester, w)
+	why := cmp.Or(a.errMayBePaid(requester, w), a.errRepeat(requester, w))
 	if why == nil {
 		refusal, why = a.judge(l, requester, w)
 	}

@@ -150,7 +150,7 @@ func (c *call) start(s *stage, item request.Withdrawal, until client.Status, fin
 	default:
 		w := c.withdrawalOf(item)
 		progress := follow(c.ctx, treasury, w, until, answered, finish)
-		s.withdrawals = append(s.withdrawals, client.Sending{Withdrawal: w, Treasury: item.Treasury, RetryIfShort: item.RetryIfShort, Progress: progress, Postponed: judged})
+		s.withdrawals = append(s.withdrawals, client.Sending{Withdrawal: w, Treasury: item.Treasury, RetryIfShort: item.RetryIfShort, StopIfRepeat: item.StopIfRepeat, Progress: progress, Postponed: judged})
 	}
 }
 

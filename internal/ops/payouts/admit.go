@@ -59,12 +59,8 @@ func (p *Plan) checkAdmission(ctx context.Context, count func(rows int)) error {
 // checkEstimates adds up the new rows' expected fees, and fails if any would pass its bound, or lack funds or volume.
 func (p *Plan) checkEstimates(ctx context.Context, least bitcoin.Amount, screen *treasury.Screen, policy *charter.Policy, count func(rows int)) error {
 	rows := p.due(client.Pending)
-	withdrawals := make([]client.Withdrawal, len(rows))
-	for i, row := range rows {
-		withdrawals[i] = p.Rows[row].Withdrawal
-	}
 	estimates := make([]client.Estimate, 0, len(rows))
-	err := p.client.EstimateInParts(ctx, withdrawals, func(part []client.Estimate) {
+	err := p.client.EstimateInParts(ctx, p.withdrawals(rows), func(part []client.Estimate) {
 		estimates = append(estimates, part...)
 		count(len(part))
 	})

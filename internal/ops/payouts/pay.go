@@ -34,21 +34,21 @@ func (p *Plan) Pay(ctx context.Context, until client.Status, progress func(done 
 	acknowledged := make([]bool, len(p.Rows))
 	unsent := p.due(until)
 	open, unfinished, done := 0, 0, len(p.Rows)-len(unsent)
-	answerTo := func(row int) func(client.Result, error) {
-		open, unfinished = open+1, unfinished+1
-		return func(r client.Result, err error) { answers <- answer{row, r, err} }
+	send := func(rows []int) {
+		list := make([]client.Sending, len(rows))
+		for i, row := range rows {
+			list[i] = p.sending(row, answers)
+		}
+		open, unfinished = open+len(rows), unfinished+len(rows)
+		p.client.SendTogether(ctx, list)
 	}
 	if fresh := p.due(client.Pending); fitOneBatch(fresh) && ctx.Err() == nil {
-		list := make([]client.Sending, len(fresh))
-		for i, row := range fresh {
-			list[i] = client.Sending{Withdrawal: p.Rows[row].Withdrawal, Treasury: p.client.Number(), Progress: answerTo(row)}
-		}
-		p.client.SendTogether(ctx, list)
+		send(fresh)
 		unsent = slices.DeleteFunc(unsent, func(row int) bool { return p.isDue(row, client.Pending) })
 	}
 	for len(unsent)+unfinished > 0 && ctx.Err() == nil {
 		if len(unsent) > 0 && open < window {
-			p.client.Send(ctx, p.Rows[unsent[0]].Withdrawal, answerTo(unsent[0]))
+			send(unsent[:1])
 			unsent = unsent[1:]
 			continue
 		}
@@ -71,6 +71,22 @@ func (p *Plan) Pay(ctx context.Context, until client.Status, progress func(done 
 		}
 	}
 	progress(done)
+}
+
+func (p *Plan) sending(row int, answers chan<- answer) client.Sending {
+	_, further := p.repeats[row]
+	return client.Sending{
+		Withdrawal: p.Rows[row].Withdrawal, Treasury: p.client.Number(), StopIfRepeat: p.guarded && !further,
+		Progress: func(r client.Result, err error) { answers <- answer{row, r, err} },
+	}
+}
+
+func (p *Plan) withdrawals(rows []int) []client.Withdrawal {
+	list := make([]client.Withdrawal, len(rows))
+	for i, row := range rows {
+		list[i] = p.Rows[row].Withdrawal
+	}
+	return list
 }
 
 // fitOneBatch reports whether these new rows are sent together, and so are judged just as they were estimated.

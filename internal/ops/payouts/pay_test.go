@@ -68,7 +68,13 @@ func (g *fakeGroup) EstimateInParts(_ context.Context, ws []client.Withdrawal, e
 	return nil
 }
 
-func (*fakeGroup) Repeats(context.Context, []client.Withdrawal, func([]int)) error { return nil }
+func (*fakeGroup) Repeats(context.Context, []client.Withdrawal, func([]int)) (bool, error) {
+	return false, nil
+}
+
+func (*fakeGroup) SentElsewhere(context.Context, []client.Withdrawal, func(map[int]uint32)) error {
+	return nil
+}
 
 func (g *fakeGroup) Status(_ context.Context, ids ...string) ([]client.Result, error) {
 	results := make([]client.Result, len(ids))

@@ -26,11 +26,11 @@ type Client interface {
 	PublicKey() ed25519.PublicKey
 	Status(ctx context.Context, ids ...string) ([]client.Result, error)
 	List(ctx context.Context, q client.Query) (client.Page, error)
-	Repeats(ctx context.Context, withdrawals []client.Withdrawal, found func(places []int)) error
+	Repeats(ctx context.Context, withdrawals []client.Withdrawal, found func(places []int)) (guard bool, _ error)
+	SentElsewhere(ctx context.Context, withdrawals []client.Withdrawal, found func(treasuries map[int]uint32)) error
 	Rules(ctx context.Context) (client.Rules, error)
 	Balance(ctx context.Context) (client.Balance, error)
 	EstimateInParts(ctx context.Context, withdrawals []client.Withdrawal, each func([]client.Estimate)) error
-	Send(ctx context.Context, w client.Withdrawal, progress func(client.Result, error))
 	SendTogether(ctx context.Context, list []client.Sending)
 }
 
@@ -54,6 +54,9 @@ type Plan struct {
 	earlier []Row      // what the last results show as sent
 	dropped []recalled // rows that an unfinished run sent, and that the file now lacks
 	kept    []recalled // rows that were sent before, and are now left out
+
+	repeats map[int]original // by row: those that the payer has said are further payments
+	guarded bool             // the group is to stop any other row that another requester sends first
 }
 
 // Prepare looks every row up, and sends nothing. It refuses a file that contradicts earlier

@@ -12,7 +12,7 @@ import (
 	"quorate/internal/server/api/wire"
 )
 
-// A repeat is a new row that may have been paid already, under another id or by another requester.
+// A repeat is a new row that may have been paid already, under another id, by another requester or from another treasury.
 // The group would pay it again, so the payer must first say how many there are.
 
 const maxRepeatsShown = 1000
@@ -34,7 +34,7 @@ type recalled struct {
 type original struct {
 	id     string
 	line   int
-	theirs bool // the group has it under another requester
+	sender string // as in "by another requester", if the group has the very same row
 }
 
 // search looks for a file's repeats.
@@ -65,10 +65,11 @@ func (p *Plan) checkRepeats(ctx context.Context, f *File, count func(read int)) 
 	if err := s.compareHistory(ctx, gone); err != nil {
 		return err
 	}
-	if err := s.compareRequesters(ctx); err != nil {
+	if err := s.compareSenders(ctx); err != nil {
 		return err
 	}
 	if len(s.found) == 0 || len(s.found) == f.repeats {
+		p.repeats = s.found
 		return nil
 	}
 	return s.refusal(ctx)
@@ -286,20 +287,26 @@ func (s *search) compareHistory(ctx context.Context, gone []client.Result) error
 	return nil
 }
 
-// compareRequesters suspects each new row that another requester has sent. A copy of a file has no results to show that.
-func (s *search) compareRequesters(ctx context.Context) error {
+// compareSenders suspects each new row that another requester has sent, or this key in another treasury. A copy of a file has
+// no results to show that.
+func (s *search) compareSenders(ctx context.Context) (err error) {
 	ambiguous := func(row int) bool { return s.Results[row].Error != nil } // the group itself guards those
-	rows := slices.DeleteFunc(slices.Clone(s.fresh), ambiguous)
-	withdrawals := make([]client.Withdrawal, len(rows))
-	for i, row := range rows {
-		withdrawals[i] = s.Rows[row].Withdrawal
-	}
-	err := s.client.Repeats(ctx, withdrawals, func(places []int) {
+	rows := slices.DeleteFunc(s.due(client.Pending), ambiguous)
+	withdrawals := s.withdrawals(rows)
+	s.guarded, err = s.client.Repeats(ctx, withdrawals, func(places []int) {
 		for _, i := range places {
-			s.suspect(rows[i], original{id: withdrawals[i].ID, theirs: true})
+			s.suspect(rows[i], original{id: withdrawals[i].ID, sender: "by another requester"})
 		}
 		s.count(min(len(withdrawals), wire.MaxDrafts))
 	})
+	if err == nil {
+		err = s.client.SentElsewhere(ctx, withdrawals, func(treasuries map[int]uint32) {
+			for i, n := range treasuries {
+				s.suspect(rows[i], original{id: withdrawals[i].ID, sender: fmt.Sprint("from treasury ", n)})
+			}
+			s.count(min(len(withdrawals), wire.MaxDrafts))
+		})
+	}
 	if no, ok := errors.AsType[*client.Error](err); ok && no.Code == client.CodeNotFound {
 		return nil // the signers are not upgraded yet
 	}
@@ -322,8 +329,8 @@ func (s *search) refusal(ctx context.Context) error {
 		fmt.Fprintf(&b, "\n  row %d: the id %q ", s.Rows[i].Line, s.Rows[i].ID)
 		const foreign = "was sent, as the results show, but with another requester's key or to another treasury"
 		switch o := s.found[i]; {
-		case o.theirs:
-			b.WriteString("was sent by another requester, with the same address and amount")
+		case o.sender != "":
+			fmt.Fprintf(&b, "was sent %s, with the same address and amount", o.sender)
 		case o.line > 0:
 			fmt.Fprintf(&b, "may be %q of row %d, which has the same address and amount", o.id, o.line)
 		case known[n].Status != client.Unknown:

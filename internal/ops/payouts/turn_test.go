@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"quorate/client"
-	"quorate/internal/lab/knownbug"
 )
 
 // suspend stands for another run that was stopped while it wrote the results.
@@ -66,18 +65,27 @@ type colleague struct {
 	other *fakeGroup
 }
 
-func (c colleague) Repeats(_ context.Context, ws []client.Withdrawal, found func([]int)) error {
+func (c colleague) Repeats(_ context.Context, ws []client.Withdrawal, found func([]int)) (bool, error) {
 	for i, w := range ws {
 		if pays(c.other.known[w.ID]) {
 			found([]int{i})
 		}
 	}
-	return nil
+	return true, nil
 }
 
-// Copies share no lock, and the group checks nothing as the rows arrive.
+func (c colleague) SendTogether(ctx context.Context, list []client.Sending) {
+	for _, s := range list {
+		if s.StopIfRepeat && pays(c.other.known[s.ID]) {
+			s.Progress(client.Result{ID: s.ID}, &client.Error{Code: client.CodeAmbiguous})
+		} else {
+			c.Send(ctx, s.Withdrawal, s.Progress)
+		}
+	}
+}
+
+// Copies share no lock, so only the group can tell, as the rows arrive.
 func TestTwoCopiesThatAreCheckedAtOnceArePaidOnce(t *testing.T) {
-	knownbug.Expect(t, "both requesters paid")
 	a, b := newFakeGroup(), newFakeGroup()
 	var plans []*Plan
 	for _, c := range []colleague{{a, b}, {b, a}} {
@@ -94,7 +102,7 @@ func TestTwoCopiesThatAreCheckedAtOnceArePaidOnce(t *testing.T) {
 	for _, plan := range plans {
 		plan.Pay(t.Context(), client.Confirmed, func(int) {})
 	}
-	if a.sends+b.sends > 1 {
-		t.Error("both requesters paid")
+	if a.sends+b.sends != 1 {
+		t.Errorf("%d requesters paid", a.sends+b.sends)
 	}
 }

@@ -24,14 +24,18 @@ func repeats(c *call, who reader) error {
 	if err := c.expect(wire.MaxIDs); err != nil {
 		return err
 	}
-	others, err := viewAccount(c, func(a treasury.Account) ([]string, error) { return a.Requesters(), nil })
+	type roll struct {
+		names []string
+		stops bool
+	}
+	all, err := viewAccount(c, func(a treasury.Account) (roll, error) { return roll{a.Requesters(), a.StopsRepeats()}, nil })
 	if err != nil {
 		return err
 	}
 	_, own := request.SplitRequester(who.requester)
-	others = slices.DeleteFunc(others, func(name string) bool { return name == own })
+	others := slices.DeleteFunc(all.names, func(name string) bool { return name == own })
 	inPage := wire.MaxIDs / len(ids)
-	out := wire.Repeats{Pages: (len(others) + inPage - 1) / inPage}
+	out := wire.Repeats{Pages: (len(others) + inPage - 1) / inPage, Stops: all.stops}
 	var refs []request.Ref
 	for i := int(page) * inPage; i < min(int(page+1)*inPage, len(others)); i++ {
 		refs = append(refs, request.Refs(request.Qualify(c.treasury, others[i]), ids...)...)

@@ -11,6 +11,7 @@ import (
 
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
+	"quorate/internal/lab/knownbug"
 	"quorate/internal/server/api/apitest"
 	"quorate/internal/server/api/wire"
 )
@@ -53,4 +54,19 @@ func TestRepeatsShowOnlyAWholeMatchInTheCallersTreasury(t *testing.T) {
 	}
 	require.Equal(t, []int{1}, ask(1, body(50_000, ids...)))
 	h.refused(h.readAt(1, shop, "repeats", body(50_000)), 400, request.CodeMalformed, "withdrawals")
+}
+
+// The holder of a paid file of one row knows no more than this caller does, and must be stopped before it sends.
+func TestARequesterCannotConfirmAGuessAtAnothersRequest(t *testing.T) {
+	knownbug.Expect(t, "the guess is confirmed")
+	h := start(t)
+	policy, other := policyFor("shop", shop, h.Charter().Policy), ed25519.NewKeyFromSeed(bytes.Repeat([]byte{200}, 32))
+	policy.Requesters = append(policy.Requesters, charter.Requester{Name: "till", Key: other.Public().(ed25519.PublicKey)})
+	h.Create(policy)
+	h.DepositTo(1, 0, 10, 1_000_000)
+	body := fmt.Sprintf(`{"withdrawals":[{"id":"order-1","address":%q,"amount":50000}]}`, apitest.Address(1))
+	ok[wire.Results](h, h.submissionAt(1, other, "", body))
+	if told := ok[wire.Repeats](h, h.readAt(1, shop, "repeats", body)); len(told.Repeats) > 0 {
+		t.Error("the guess is confirmed")
+	}
 }

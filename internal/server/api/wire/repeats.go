@@ -18,4 +18,5 @@ type Draft struct {
 type Repeats struct {
 	Repeats []int `json:"repeats"` // places among the withdrawals, ascending from 0
 	Pages   int   `json:"pages"`   // none if the treasury has had no other requester
+	Stops   bool  `json:"stops"`   // the group knows a withdrawal's field "if_repeat"
 }
