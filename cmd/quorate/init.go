@@ -14,7 +14,7 @@ import (
 )
 
 func init() {
-	var file, data, only, handover, earlier string
+	var file, data, only, handover, earlier, earlierData string
 	var otherEnded bool
 	cmd := &cobra.Command{
 		Use:   "init --config FILE",
@@ -29,14 +29,14 @@ NEVER run it to replace a lost or damaged disk. Just start the signer on the emp
 recovers from its peers. After init it would instead vouch to them that nothing has ever happened.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if earlier != "" && !otherEnded {
-				return usageError("--earlier-charter needs --other-group-ended")
+			if earlier+earlierData != "" && !otherEnded {
+				return usageError("--earlier-charter and --earlier-data need --other-group-ended")
 			}
 			c, seat, err := loadSeat(file, data, only)
 			if err != nil {
 				return err
 			}
-			seat.Handover, seat.OtherGroupEnded, seat.EarlierCharter = handover, otherEnded, earlier
+			seat.Handover, seat.OtherGroupEnded, seat.EarlierCharter, seat.EarlierData = handover, otherEnded, earlier, earlierData
 			err = host.Found(cmd.Context(), c, seat, slog.New(slog.NewTextHandler(os.Stderr, nil)))
 			if errors.Is(err, store.ErrLocked) {
 				return fmt.Errorf("%w; if the group is new and has never been ready, stop that signer and run init again", err)
@@ -59,6 +59,7 @@ recovers from its peers. After init it would instead vouch to them that nothing 
 	cmd.Flags().StringVar(&handover, "handover", "", "the predecessor's handover `file`, if the charter names one")
 	otherEndedFlag(cmd, &otherEnded)
 	cmd.Flags().StringVar(&earlier, "earlier-charter", "", "on Bitcoin, the ended group's charter `file`, to search its deposit addresses for coins")
+	cmd.Flags().StringVar(&earlierData, "earlier-data", "", "on Bitcoin, the ended group's data `folder`, renamed and not copied, which shows what addresses it had")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	root.AddCommand(cmd)
 }

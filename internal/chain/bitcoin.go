@@ -4,8 +4,12 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quorate/internal/chain/btc"
+	"quorate/internal/chain/btc/index"
 	"quorate/internal/chain/btc/rpc"
 	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
@@ -35,7 +39,23 @@ func ForSigner(c *charter.Charter, own rpc.Endpoint, data string) (ledger.Node, 
 	return btc.Open(btc.Config{Charter: c, Endpoint: own, Dir: filepath.Join(data, "."+indexName(c)), Paced: true})
 }
 
+// OtherIndexes returns the folders, among a host's data and in the user's cache, in which another charter's index watches c's address.
+func OtherIndexes(c *charter.Charter, data string) (dirs []string) {
+	for _, parent := range []string{data, filepath.Dir(commandConfig(c, rpc.Endpoint{}, "").Dir)} {
+		entries, _ := os.ReadDir(parent) // either may be absent
+		for _, entry := range entries {
+			dir, name := filepath.Join(parent, entry.Name()), strings.TrimPrefix(entry.Name(), ".")
+			if strings.HasPrefix(name, indexPrefix) && !strings.HasPrefix(name, indexName(c)) && index.Has(vfs.Default, dir, c.Wallet().Script()) {
+				dirs = append(dirs, dir)
+			}
+		}
+	}
+	return dirs
+}
+
+const indexPrefix = "bitcoin-"
+
 func indexName(c *charter.Charter) string {
 	fingerprint := c.Fingerprint()
-	return fmt.Sprintf("bitcoin-%x", fingerprint[:16])
+	return fmt.Sprintf("%s%x", indexPrefix, fingerprint[:16])
 }

@@ -34,8 +34,6 @@ type Sought struct {
 	Least    uint32        // addresses to look at in each treasury that is sought
 	// Salvage says that the caller has the operators account for any spend from beyond the search. Otherwise its change widens that.
 	Salvage bool
-	// Uncached is for a [charter.Charter.StandIn], whose index may not be that of the charter with its fingerprint.
-	Uncached bool
 	// CutShort, if set, is told that the search ends at its bound on growth. Otherwise that is an error, unless Least covers the rest.
 	CutShort func(error)
 }
@@ -49,10 +47,15 @@ func Search(ctx context.Context, t *directory.Treasury, own rpc.Endpoint, s Soug
 		node, err := ForCommand(t, own)
 		return node, nil, err
 	}
-	cfg := commandConfig(c, own, "-search") // an index never stops watching, so a search has its own
-	if s.Uncached {
-		cfg.Dir = ""
+	node, searched, err := s.search(ctx, c, own)
+	if err != nil {
+		return nil, nil, err
 	}
+	return node, searched, nil
+}
+
+func (s *Sought) search(ctx context.Context, c *charter.Charter, own rpc.Endpoint) (*btc.Node, ledger.Extent, error) {
+	cfg := commandConfig(c, own, "-search") // an index never stops watching, so a search has its own
 	s.Known = slices.Clone(s.Known)
 	if s.Known.Cover(0, c.Policy.Addresses); s.Treasury != request.All {
 		s.Known.Cover(s.Treasury, 0)

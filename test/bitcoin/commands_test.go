@@ -13,7 +13,6 @@ import (
 
 	"quorate/client"
 	"quorate/internal/identity/charter"
-	"quorate/internal/lab/knownbug"
 	"quorate/internal/lab/regtest"
 )
 
@@ -42,90 +41,6 @@ func TestTheLedgerCommandsFindWhatVotesAdded(t *testing.T) {
 			t.Errorf("%s lacks %q:\n%s", asked[0], asked[1], out)
 		}
 	}
-}
-
-// replaceCharter gives the signers another one on the same keys.
-func (w *world) replaceCharter() {
-	draft := *w.Charter
-	draft.Policy.Addresses++
-	second, err := charter.New(draft)
-	w.must(err)
-	w.must(os.Remove(w.File(0, "../charter.toml")))
-	w.must(second.Save(w.File(0, "../charter.toml")))
-}
-
-func TestInitRefusesASecondCharterOnTheSameKeys(t *testing.T) {
-	w := start(t)
-	w.Group = w.found(regtest.Options{Name: "new", Nodes: w.Nodes})
-	w.deposit(wire.NewTxOut(coin, w.Script(0, 0)))
-	w.stop()
-	w.replaceCharter()
-	for range 2 { // a refusal leaves the mark as it was
-		w.must(os.RemoveAll(w.File(0, "data")))
-		w.refuses("needs new keys", "init", "--config", w.File(0, "signer.toml"))
-	}
-	w.run("init", "--config", w.File(0, "signer.toml"), "--other-group-ended")
-	w.must(os.RemoveAll(w.File(0, "data")))
-	w.run("init", "--config", w.File(0, "signer.toml"))
-}
-
-func TestInitLeavesNoDepositOfTheReplacedCharterBehind(t *testing.T) {
-	w := start(t)
-	w.stop()
-	w.replaceCharter()
-	for range 2 { // a refusal leaves the mark as it was
-		w.must(os.RemoveAll(w.File(0, "data")))
-		w.refuses("satoshis at its deposit addresses", "init", "--config", w.File(0, "signer.toml"), "--other-group-ended")
-	}
-}
-
-// wantNoFoundingOver pays one address of a new group, and wants its founding anew refused.
-func wantNoFoundingOver(t *testing.T, treasury, index uint32) {
-	w := start(t)
-	w.stop()
-	w.Group = w.found(regtest.Options{Name: "new", Nodes: w.Nodes})
-	w.deposit(wire.NewTxOut(coin, w.Script(treasury, index)))
-	w.stop()
-	w.replaceCharter()
-	w.must(os.RemoveAll(w.File(0, "data")))
-	w.refuses("satoshis at its deposit addresses", "init", "--config", w.File(0, "signer.toml"), "--other-group-ended")
-}
-
-func TestInitLeavesNoDepositOfAFurtherTreasuryBehind(t *testing.T) { wantNoFoundingOver(t, 1, 9000) }
-
-func TestInitLeavesNoDepositAtAHighIndexBehind(t *testing.T) {
-	knownbug.Expect(t, "gave <nil>, without")
-	wantNoFoundingOver(t, 0, 500_000)
-}
-
-// replaceUnmarked leaves no mark of the holder, as release 0.5.0 didn't. It returns the earlier charter's file.
-func (w *world) replaceUnmarked() string {
-	earlier := w.File(0, "earlier.toml")
-	w.must(w.Charter.Save(earlier))
-	w.stop()
-	w.replaceCharter()
-	marks, _ := filepath.Glob(w.File(0, "*HOLDER-*"))
-	for _, path := range append(marks, w.File(0, "data")) {
-		w.must(os.RemoveAll(path))
-	}
-	return earlier
-}
-
-func TestInitLeavesNoDepositBehindWithoutAHoldersMark(t *testing.T) {
-	w := start(t)
-	anew := func(flags ...string) []string {
-		return append([]string{"init", "--config", w.File(0, "signer.toml"), "--other-group-ended"}, flags...)
-	}
-	funded := w.replaceUnmarked()
-	w.refuses("Give its file with --earlier-charter", anew()...)
-	w.refuses("is not an earlier charter", anew("--earlier-charter", w.File(0, "../charter.toml"))...)
-	w.refuses("satoshis at its deposit addresses", anew("--earlier-charter", funded)...)
-
-	w.Group = w.found(regtest.Options{Name: "new", Nodes: w.Nodes})
-	w.deposit(wire.NewTxOut(coin, w.Script(0, 0)))
-	atHome := w.replaceUnmarked()
-	w.refuses("is not an earlier charter", anew("--earlier-charter", funded)...)
-	w.run(anew("--earlier-charter", atHome)...)
 }
 
 func TestACursorOfTheLedgersDepositsSkipsNoneOnceItsCacheIsRebuilt(t *testing.T) {

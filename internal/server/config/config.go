@@ -134,8 +134,8 @@ type Seat struct {
 	Handover  string       // the predecessor's handover file; only founding needs it, and no setting names it
 	// OtherGroupEnded is the operator's word to a founding that whatever used the address before is stopped for good.
 	OtherGroupEnded bool
-	// EarlierCharter is the file of the charter that a founding replaces, if the operator gives it.
-	EarlierCharter string
+	// EarlierCharter and EarlierData are the charter's file and the data folder of that group, if the operator gives them.
+	EarlierCharter, EarlierData string
 
 	moves   []int  // by member
 	setting string // where the file names KeyFile, for errors

@@ -39,11 +39,11 @@ func Found(ctx context.Context, c *config.Config, seat config.Seat, log *slog.Lo
 	if err != nil {
 		return err
 	}
-	return found(ctx, folder, seat, log, new(sync.Mutex))
+	return found(ctx, c, folder, seat, log, new(sync.Mutex))
 }
 
 // found holds importing for the part that takes memory, and not while it waits for the ledger.
-func found(ctx context.Context, folder string, seat config.Seat, log *slog.Logger, importing *sync.Mutex) error {
+func found(ctx context.Context, c *config.Config, folder string, seat config.Seat, log *slog.Logger, importing *sync.Mutex) error {
 	log = log.With("treasury", seat.Name)
 	if err := checkBlank(folder); err != nil {
 		return err
@@ -73,9 +73,9 @@ func found(ctx context.Context, folder string, seat config.Seat, log *slog.Logge
 		return err
 	}
 	if seat.OtherGroupEnded {
-		err = checkNothingStranded(ctx, client, seat, log)
-	} else {
-		err = CheckAddress(ctx, client, seat.Charter)
+		err = checkNothingStranded(ctx, client, c, seat)
+	} else if err = CheckAddress(ctx, client, seat.Charter); err == nil {
+		err = checkNoOtherIndex(client, c.Data, seat.Charter)
 	}
 	if err != nil {
 		return err

@@ -27,7 +27,7 @@ func (h *host) beginFounding(folder string, seat config.Seat, log *slog.Logger) 
 		defer h.reapSoon()
 		defer close(f.done)
 		for {
-			f.err = found(ctx, folder, seat, h.log, &h.importing)
+			f.err = found(ctx, h.config, folder, seat, h.log, &h.importing)
 			if !errors.Is(f.err, ledger.ErrNoAnswer) || !sleep.For(ctx, ledgerRetry) {
 				break
 			}
