@@ -1,6 +1,7 @@
 package bitcoin
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -51,37 +52,42 @@ func TestABurstDrainsFromOneRefillWithinTheLimits(t *testing.T) {
 	w.as(0, "audit")
 }
 
-// btcd has no fee market, so blocks are forged without the payment, and the operators raise the rate.
-func TestAPaymentThatBlocksPassOverGetsAChild(t *testing.T) {
-	const rate = 50
+func TestAPaymentThatBlocksPassOverGetsAChild(t *testing.T) { wantChildren(t, 50) }
+
+func TestASecondRiseOfFeesBringsASecondChild(t *testing.T) { wantChildren(t, 20, 100) }
+
+// wantChildren wants one for each rate. btcd has no fee market, so blocks are forged without the payment, and the operators raise the rate.
+func wantChildren(t *testing.T, rates ...int64) {
 	w := start(t)
 	asked := regtest.Withdrawals("stuck", 1)
 	before, err := w.Withdraw(w.ctx, asked, client.Submitted)
 	w.must(err)
-	policy := w.Charter.Policy
-	policy.MinFeeRate = rate
-	w.enact(charter.Change{Action: charter.SetPolicy, Policy: &policy})
-	for range 2 {
-		_, err := w.miner.Forge(w.ctx, w.tip(), wire.NewTxOut(0, []byte{0x51}))
+	for i, rate := range rates {
+		policy := w.Charter.Policy
+		policy.MinFeeRate = bitcoin.Amount(rate)
+		w.enact(charter.Change{Action: charter.SetPolicy, Version: uint64(i), Policy: &policy})
+		for range 2 {
+			_, err := w.miner.Forge(w.ctx, w.tip(), wire.NewTxOut(0, []byte{0x51}))
+			w.must(err)
+		}
+		var held []bitcoin.TxID
+		w.must(regtest.Await(w.ctx, func() error {
+			held, err = w.miner.Mempool(w.ctx)
+			return w.has(func(b client.Balance) bool { return err == nil && len(held) == 2+i && int(b.InFlight) == 2+i })
+		}))
+		txs, err := w.miner.Transactions(w.ctx, held)
 		w.must(err)
+		var weight int64
+		for _, tx := range txs {
+			weight += int64(3*tx.SerializeSizeStripped() + tx.SerializeSize())
+		}
+		w.must(w.has(func(b client.Balance) bool { return 10*coin-asked[0].Amount-b.Balance >= rate*weight/4 }))
 	}
-	var held []bitcoin.TxID
-	w.must(regtest.Await(w.ctx, func() error {
-		held, err = w.miner.Mempool(w.ctx)
-		return w.has(func(b client.Balance) bool { return err == nil && len(held) == 2 && b.InFlight == 2 })
-	}))
-	txs, err := w.miner.Transactions(w.ctx, held)
-	w.must(err)
-	var weight int64
-	for _, tx := range txs {
-		weight += int64(3*tx.SerializeSizeStripped() + tx.SerializeSize())
-	}
-	w.must(w.has(func(b client.Balance) bool { return 10*coin-asked[0].Amount-b.Balance >= rate*weight/4 }))
 	w.mine(depth)
 	after, err := w.Withdraw(w.ctx, asked, client.Confirmed)
 	w.must(err)
 	w.must(w.miner.CheckPaidOnce(w.ctx, append(before, after...)))
-	if out := w.as(0, "audit"); !strings.Contains(out, "1 payments in 1, and 1 internal") {
+	if out := w.as(0, "audit"); !strings.Contains(out, fmt.Sprintf("1 payments in 1, and %d internal", len(rates))) {
 		t.Error(out)
 	}
 }

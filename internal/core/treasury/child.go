@@ -97,7 +97,7 @@ func (a *account) burdenOf(l *link, rate bitcoin.Amount, met map[*link]bool) (al
 func (a *account) childRates(l *link, market bitcoin.Amount) []bitcoin.Amount {
 	most := a.rules.Policy().MaxFeeRate
 	rates := []bitcoin.Amount{min(market+market/2, most), market}
-	if len(l.parents) > 0 || a.fits(l, 2, 2*a.childSize(1+fewInputs)) {
+	if len(l.parents) > 0 || a.fitsChildren(l, 2, 2*a.childSize(1+fewInputs)) {
 		return rates
 	}
 	return slices.Insert(rates, 0, max(min(market*bitcoin.Amount(l.cluster().count), most), rates[0]))
@@ -116,7 +116,7 @@ func (a *account) addChild(l, last *link, paid cost, market bitcoin.Amount, p *p
 		if lacking > 0 {
 			a.pickingAt(rate, func() { more = a.pool.Inputs(lacking, pool.Submitted) })
 		}
-		if more > a.mostForChild() || !a.fits(l, uint32(1+kept), a.childSize(1+more)+bitcoin.Amount(kept)*a.childSize(1+fewInputs)) {
+		if more > a.mostForChild() || !a.fitsChildren(l, uint32(1+kept), a.childSize(1+more)+bitcoin.Amount(kept)*a.childSize(1+fewInputs)) {
 			continue
 		}
 		if fee(1+more) > a.childBudgetLeft() || !a.spares(fee(1+more), 0) {

@@ -25,9 +25,10 @@ type link struct {
 	child   *link // the one that raises its fee
 	needed  bool  // it or a descendant pays a request
 
-	joined *link // towards the link that stands for its cluster, which has the next two
-	count  uint32
-	vbytes bitcoin.Amount
+	joined   *link // towards the link that stands for its cluster, which has the next three
+	count    uint32
+	children uint32 // a part of count
+	vbytes   bitcoin.Amount
 }
 
 // cost is what some transactions pay, and at most how many vbytes they have.
@@ -63,7 +64,9 @@ func (m *mempool) add(w *wallet.Wallet, n uint64, f *flight) {
 	for _, o := range f.Outputs {
 		l.cost = l.plus(cost{-o.Amount, wallet.OutputSize(len(o.Script))})
 	}
-	l.vbytes = l.size
+	if l.vbytes = l.size; f.kind == kindChild {
+		l.children = 1
+	}
 	for _, in := range f.Inputs {
 		if parent := m.byID[in.TxID]; parent != nil && !slices.Contains(l.parents, parent) {
 			l.parents = append(l.parents, parent)
@@ -91,6 +94,7 @@ func (l *link) cluster() *link {
 func (l *link) join(parent *link) {
 	if own, other := l.cluster(), parent.cluster(); own != other {
 		own.joined, other.count, other.vbytes = other, other.count+own.count, other.vbytes+own.vbytes
+		other.children += own.children
 	}
 }
 
@@ -115,6 +119,16 @@ func (l *link) withChildren() (all cost, last *link) {
 func (a *account) fits(l *link, count uint32, vbytes bitcoin.Amount) bool {
 	c, limits := l.cluster(), &a.charter.Chain
 	return c.count+count <= limits.ClusterCount && c.vbytes+vbytes <= bitcoin.Amount(limits.ClusterVSize)
+}
+
+// fitsChildren is [account.fits] for children. A reorganisation can join chains, whose payments then fill the places that
+// were kept for children. Those places still count. A node with no more room refuses such a child until its parents are mined.
+func (a *account) fitsChildren(l *link, count uint32, vbytes bitcoin.Amount) bool {
+	c := l.cluster()
+	if chained := c.count-c.children > 1; chained && a.agreed.since(6) && c.children+count <= spareChildren {
+		return c.vbytes+vbytes <= bitcoin.Amount(a.charter.Chain.ClusterVSize)
+	}
+	return a.fits(l, count, vbytes)
 }
 
 // largestOutput returns the largest of a template's unspent outputs to the treasury, and how many those are.

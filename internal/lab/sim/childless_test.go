@@ -1,11 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"quorate/internal/base/bitcoin"
-	"quorate/internal/lab/knownbug"
 )
 
 // wantChild raises the market's rate, and mines until a child pays for what is stuck.
@@ -30,11 +30,16 @@ func TestAPaymentFromSmallCoinsGetsAChild(t *testing.T) {
 
 // Together, the two chains pass the limit on a cluster.
 func TestChainsThatAReorganisationJoinsGetAChild(t *testing.T) {
-	knownbug.Expect(t, `none of \d\d stuck transactions got a child, and [1-9]`)
-	c := newMined(t, 1e8, 2e8)
-	c.sendEach(15, 1, 1_000_000)
-	c.nextBlock()
-	c.sendEach(15, 1, 1_000_000)
-	c.ledger.replaceBlocks()
-	c.wantChild(50)
+	t.Parallel()
+	for _, chains := range [][2]int{{15, 15}, {22, 22}, {21, 3}, {3, 21}} {
+		t.Run(fmt.Sprint(chains), func(t *testing.T) {
+			c := newMined(t, 1e8, 2e8)
+			c.sendEach(chains[0], 1, 1_000_000)
+			c.nextBlock()
+			c.sendEach(chains[1], 1, 1_000_000)
+			c.ledger.replaceBlocks()
+			c.wantChild(50)
+			c.wantConfirmed(chains[0]+chains[1], 30)
+		})
+	}
 }
