@@ -17,3 +17,5 @@
 Nor can the command find a group that no later charter names, as under 0.5.0.
 
 **Test.** `TestNoAssignmentContradictsATag`.
+
+`TestWrongBooksLeaveNoPaidIDUnpaid` stages the two histories' common part, and is expected to fail.

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -155,16 +156,29 @@ func (f *remainsFlags) addSuccessor(handover string) error {
 	if err != nil {
 		return err
 	}
-	for _, home := range succession.Homes(c, c.Predecessor.Treasuries) {
-		f.foreign = append(f.foreign, bitcoin.FormatAddress(c.Network, []byte(home)))
-	}
-	if err := salvage.CheckFollows(c, f.seat.Charter); err != nil || !f.checks {
+	if err := salvage.CheckFollows(c, f.seat.Charter); err != nil {
 		return err
+	}
+	heirs := []*charter.Charter{c}
+	for _, t := range f.config.Directory.Treasuries { // those between
+		if salvage.CheckFollows(c, t.Charter) == nil && salvage.CheckFollows(t.Charter, f.seat.Charter) == nil {
+			heirs = append(heirs, t.Charter)
+		}
+	}
+	for _, heir := range heirs {
+		for _, home := range succession.Homes(heir, heir.Predecessor.Treasuries) {
+			f.foreign = append(f.foreign, bitcoin.FormatAddress(heir.Network, []byte(home)))
+		}
+	}
+	if !f.checks {
+		return nil
 	}
 	return readingFile(handover, func(file io.Reader) error {
 		sum := sha256.New()
 		_, err := io.Copy(sum, file)
-		f.final = c.Predecessor.Salvage != "" && c.Predecessor.Digest == [32]byte(sum.Sum(nil))
+		f.final = slices.ContainsFunc(heirs, func(heir *charter.Charter) bool {
+			return heir.Predecessor.Salvage != "" && heir.Predecessor.Digest == [32]byte(sum.Sum(nil))
+		})
 		return err
 	})
 }

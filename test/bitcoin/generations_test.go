@@ -8,7 +8,6 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"quorate/client"
-	"quorate/internal/lab/knownbug"
 	"quorate/internal/lab/regtest"
 )
 
@@ -41,7 +40,6 @@ func TestAMovePassesOverASuccessorThatWasClosed(t *testing.T) {
 
 func TestTheChecksConfirmAPaymentThatIsMinedAfterASecondSalvage(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `late-0 is unknown, not confirmed.*\(ambiguous\)`)
 	w, asked := startOn(t, [7]int{}), regtest.Withdrawals("late", 1)
 	first := w.Group
 	w.fundSecond()
@@ -64,6 +62,8 @@ func TestTheChecksConfirmAPaymentThatIsMinedAfterASecondSalvage(t *testing.T) {
 
 	w.Group = first
 	w.checkUnpaid("--successor", filepath.Join(second.Dir, "charter.toml"))
+	w.must(w.List(second, third))
+	w.checkUnpaid("--successor", filepath.Join(third.Dir, "charter.toml"))
 	w.Group = second
 	w.checkUnpaid("--successor", filepath.Join(third.Dir, "charter.toml"))
 	w.Group = third

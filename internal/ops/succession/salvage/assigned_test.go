@@ -7,7 +7,9 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
+	"quorate/internal/lab/knownbug"
 	"quorate/internal/ops/succession"
 	"quorate/internal/ops/succession/salvage"
 )
@@ -53,5 +55,27 @@ func TestNoAssignmentContradictsATag(t *testing.T) {
 	}
 	if left := must(salvage.CheckAssigned(t.Context(), next, next.Group.Charter, d, nil, []charter.Assignment{{Payment: june}})); len(left) != 1 {
 		t.Error("another group's payment passes for checked")
+	}
+}
+
+// A wallet has paid "may". The books give that payment to "june", which has the same address and amount.
+func TestWrongBooksLeaveNoPaidIDUnpaid(t *testing.T) {
+	knownbug.Expect(t, "the paid id passes for unpaid")
+	g := newGroup(latest)
+	g.spendElsewhere(treasurytest.Payee, 5000)
+	next := g.succeed(t, g.backup(), sent(5000, "may", "june"))
+	d := succession.Doubts{Requests: []request.Record{must(next.Remains().Request(1)), must(next.Remains().Request(2))}}
+	d.Payments, _, _ = next.Unassigned(0)
+	books := []succession.Told{{Requester: d.Requests[1].Requester, ID: "june", Outpoint: g.output(0, 0)}}
+	list, err := d.Settle(books, nil)
+	if err == nil {
+		_, err = salvage.CheckAssigned(t.Context(), g, g.Group.Charter, d, books, list)
+	}
+	if err != nil {
+		return
+	}
+	next.assign(list[0].Payment, list[0].Request)
+	if left, _, _ := next.Unassigned(0); len(left) == 0 && !next.paid("may") {
+		t.Error("the paid id passes for unpaid")
 	}
 }

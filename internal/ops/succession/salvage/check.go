@@ -43,8 +43,8 @@ func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Record
 		count(r)
 		if mayBePaid(r) && !c.inherited(r) {
 			paid.ask(r)
-			c.noteOpen(r)
 		}
+		c.noteOpen(r)
 		return c.check(r)
 	})
 	if err == nil {
@@ -94,6 +94,7 @@ type checker struct {
 	refusals []request.Record          // the unconfirmed requests that the signer or the handover has as refused
 
 	open    []request.Record            // those that a final handover has as unpaid
+	passed  []request.Record            // likewise, but inherited
 	planned map[bitcoin.Outpoint]uint64 // the numbers of those whose templates are on the ledger
 
 	unproven uint64 // the signer's [handover.Header.Unproven]
@@ -266,7 +267,11 @@ func (c *checker) checkUnassigned(list []handover.Payment) error {
 }
 
 func (c *checker) noteOpen(r *request.Record) {
-	if c.paid.Final {
+	switch {
+	case !c.paid.Final || !mayBePaid(r):
+	case c.inherited(r):
+		c.passed = append(c.passed, keep(r))
+	default:
 		c.open = append(c.open, keep(r))
 	}
 }
@@ -280,21 +285,29 @@ func keep(r *request.Record) request.Record {
 // noteLacked is for a final handover. Funds may lie at addresses that follow from it, so it can't
 // be made anew, and the successor must be told of these payments instead.
 func (c *checker) noteLacked(omitted []handover.Payment) {
-	proven := c.paid.prove(c.open)
-	for _, r := range c.open {
-		if at, found := proven[withdrawalOf(&r)]; found && r.Status == request.Received {
-			c.planned[at] = cmp.Or(c.planned[at], r.Number)
-		}
-	}
+	c.noteProven(c.paid, c.open)
 	for at := range c.planned { // one to the treasury's own home has passed for change
 		if tx := c.paid.byID[at.TxID]; tx.outputs[at.Index].Script == c.paid.homes[tx.treasury] {
 			omitted = append(omitted, handover.Payment{Outpoint: at, Content: tx.outputs[at.Index].Content, Treasury: tx.treasury})
 		}
 	}
+	if c.paid.before != nil {
+		c.noteProven(c.paid.before, c.passed)
+	}
 	for _, p := range omitted {
 		c.paid.lacked = append(c.paid.lacked, succession.Late{Payment: p, Request: c.planned[p.Outpoint]})
 		if tx := c.paid.byID[p.TxID]; tx != nil { // or it is an earlier group's
 			tx.outputs[p.Index].lacked = true
+		}
+	}
+}
+
+// noteProven adds to planned what a group's tags prove of its unpaid requests.
+func (c *checker) noteProven(by *Payments, unpaid []request.Record) {
+	proven := by.prove(unpaid)
+	for _, r := range unpaid {
+		if at, found := proven[withdrawalOf(&r)]; found && r.Status == request.Received {
+			c.planned[at] = cmp.Or(c.planned[at], r.Number)
 		}
 	}
 }

@@ -43,10 +43,16 @@ func (p *Payments) ReadLate(ctx context.Context, open func() (ledger.History, er
 	} else if totals.Head == 0 {
 		return nil
 	}
+	if before != nil {
+		p.before = &Payments{byID: map[bitcoin.TxID]*transaction{}, tagKey: before.TagKey(), homes: succession.Homes(before, c.Predecessor.Treasuries)}
+	}
 	return old.Transactions(ctx, script, 0, totals.Head, func(t ledger.Transaction) error {
 		tx, err := bitcoin.ParseTx(t.Raw)
 		if err != nil || !tag.IsOn(tx) {
 			return err
+		}
+		if before != nil && int(t.Treasury) < len(p.before.homes) { // no other has an inherited request
+			p.before.add(tx, t)
 		}
 		home := script
 		switch {

@@ -35,6 +35,7 @@ type Payments struct {
 	asked   map[handover.Content][]uint32 // the treasuries in which a request for that may have been paid without proof
 	unpaid  map[uint32]bitcoin.Amount     // by treasury, the least that such a request asks for
 	late    []handover.Payment            // see [Payments.ReadLate]
+	before  *Payments                     // the predecessor's tagged transactions, if ReadLate had its charter
 	undone  Undone
 	lacked  []succession.Late // by a final handover
 }
