@@ -67,10 +67,10 @@ func (s *Sought) search(ctx context.Context, c *charter.Charter, own rpc.Endpoin
 			return nil, nil, err
 		}
 		node.Ordered(0, func(int) []ledger.Range { return searched.Ranges() })
-		coins, grown, err := s.coverDeposits(ctx, node, c, searched)
-		wider := s.beyond(len(s.Known) - atFirst)
+		found, err := s.coverDeposits(ctx, node, c, searched)
+		wider, grown := s.beyond(len(s.Known)-atFirst), found.more
 		if err == nil && grown {
-			grown, err = s.mayGrow(searched, wider, allowed, coins)
+			grown, err = s.mayGrow(searched, wider, allowed, found)
 		}
 		if err == nil && !grown {
 			return node, searched, nil
@@ -82,17 +82,20 @@ func (s *Sought) search(ctx context.Context, c *charter.Charter, own rpc.Endpoin
 	}
 }
 
-// mayGrow reports whether a search that has found so many coins may widen. allowed is its size with none.
-func (s *Sought) mayGrow(searched, wider ledger.Extent, allowed, coins uint64) (bool, error) {
+// mayGrow reports whether a search may widen. allowed is its size if it has found no coin.
+func (s *Sought) mayGrow(searched, wider ledger.Extent, allowed uint64, found finds) (bool, error) {
 	perCoin, moreTreasuries := uint64(mostGap), len(wider) > len(searched)
 	if moreTreasuries { // one that has a coin may double, and adds two more
 		perCoin += 3 * uint64(s.Least)
 	}
 	switch {
-	case size(wider) <= allowed+coins*perCoin:
+	case size(wider) <= allowed+found.coins*perCoin:
 		return true, nil
 	case s.CutShort != nil:
 		s.CutShort(errCutShort)
+	case found.change:
+		return false, errors.New("the search has reached its bound, and the group has spent from an address beyond it, whose change would pass for a deposit; " +
+			"give --addresses with the most that any treasury has, and if need be ask for all treasuries")
 	case s.Least == 0:
 		return false, errCutShort
 	case moreTreasuries:
@@ -130,30 +133,38 @@ func (s *Sought) beyond(found int) ledger.Extent {
 	return wider
 }
 
-// coverDeposits widens what is known to every address that has had a deposit, and reports whether it lacked any. It doubles
+// finds are those of one pass of a search.
+type finds struct {
+	coins  uint64
+	more   bool // some show addresses that were not known
+	change bool // one of those is the change of a coin beyond the search
+}
+
+// coverDeposits widens what is known to every address that has had a deposit. It doubles
 // a count that it raises, so that few passes are needed. Change from a coin beyond the search shows that its treasury has more.
-func (s *Sought) coverDeposits(ctx context.Context, node *btc.Node, c *charter.Charter, searched ledger.Extent) (coins uint64, grown bool, err error) {
+func (s *Sought) coverDeposits(ctx context.Context, node *btc.Node, c *charter.Charter, searched ledger.Extent) (found finds, err error) {
 	head, err := node.Settle(ctx)
 	if err != nil {
-		return 0, false, err
+		return found, err
 	}
 	var change map[bitcoin.Outpoint]bool
 	if !s.Salvage {
 		if change, err = changeOfUnsearched(ctx, node, c, head); err != nil {
-			return 0, false, err
+			return found, err
 		}
 	}
 	err = ledger.EachDeposit(ctx, node, head, func(d ledger.Deposit) {
 		index := bitcoin.Place{Treasury: d.Treasury, Index: d.Index}.Needs()
-		if d.Index == 0 && int(d.Treasury) < len(searched) && slices.ContainsFunc(d.Coins, func(c bitcoin.Coin) bool { return change[c.Outpoint] }) {
+		isChange := d.Index == 0 && int(d.Treasury) < len(searched) && slices.ContainsFunc(d.Coins, func(c bitcoin.Coin) bool { return change[c.Outpoint] })
+		if isChange {
 			index = searched[d.Treasury]
 		}
-		if coins += uint64(len(d.Coins)); s.has(d.Treasury) && !s.Known.Covers(d.Treasury, index) {
+		if found.coins += uint64(len(d.Coins)); s.has(d.Treasury) && !s.Known.Covers(d.Treasury, index) {
 			s.Known.Cover(d.Treasury, min(2*index, charter.MaxAddresses))
-			grown = true
+			found.more, found.change = true, found.change || isChange
 		}
 	})
-	return coins, grown, err
+	return found, err
 }
 
 // changeOfUnsearched returns where the change would be in each of the group's spends from addresses that are not searched.

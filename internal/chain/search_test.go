@@ -13,7 +13,7 @@ func TestMoreAddressesHideNoTreasuryFromASearch(t *testing.T) {
 		s := Sought{Treasury: request.All, Known: ledger.Extent{10}, Least: 40_000}
 		searched := s.beyond(0)
 		s.Known.Cover(treasuryGap, 10)
-		grows, err := s.mayGrow(searched, s.beyond(treasuryGap), size(searched)+mostGrowth, coins)
+		grows, err := s.mayGrow(searched, s.beyond(treasuryGap), size(searched)+mostGrowth, finds{coins: coins})
 		if grows != want || grows != (err == nil) {
 			t.Errorf("with %d coins, it grows: %v, %v", coins, grows, err)
 		}

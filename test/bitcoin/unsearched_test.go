@@ -1,11 +1,13 @@
 package bitcoin
 
 import (
+	"encoding/hex"
 	"strings"
 	"testing"
 
 	"github.com/btcsuite/btcd/wire/v2"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/identity/charter"
 )
 
@@ -37,4 +39,27 @@ func TestDustCannotWidenASearchWithoutEnd(t *testing.T) {
 	if out := w.run(append(list, "--addresses", "100")...); strings.Contains(out, "at address 2550000 ") || !strings.Contains(out, "at address 310000 ") {
 		t.Errorf("it lists:\n%s", out)
 	}
+}
+
+// spendByWallet confirms a coin at one of treasury 0's addresses, and has five keys spend it, with change.
+func (w *world) spendByWallet(index uint32) {
+	paid, err := w.chain.Pay(w.ctx, wire.NewTxOut(coin, w.Script(0, index)))
+	w.must(err)
+	spend := &bitcoin.Template{
+		Inputs:  []bitcoin.Coin{{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID(paid.TxHash())}, Amount: coin, Address: index}},
+		Outputs: []bitcoin.Output{{Script: bitcoin.P2WSH(nil), Amount: coin / 2}, {Script: w.Script(0, 0), Amount: coin/2 - 5000}},
+	}
+	signatures := make([][]bitcoin.Signature, len(w.Keys))
+	for i, k := range w.Keys[:5] {
+		signatures[i] = w.Charter.Wallet().Sign(k.Wallet, spend)
+	}
+	w.must(w.miner.Call(w.ctx, nil, "sendrawtransaction", hex.EncodeToString(w.Charter.Wallet().Assemble(spend, signatures))))
+	w.mine(depth)
+}
+
+func TestChangeIsListedAsNoDepositWhenTooFewAddressesAreGiven(t *testing.T) {
+	w := start(t)
+	w.stop()
+	w.spendByWallet(5_000_000)
+	w.refuses("whose change would pass for a deposit", "ledger", "deposits", "--addresses", "100", "--node", w.File(0, "signer.toml"))
 }
