@@ -16,6 +16,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/base/codec"
@@ -42,6 +43,7 @@ type Client struct {
 	key       ed25519.PublicKey
 	transport *http.Transport
 	streams   *http.Transport // the same, unless calls are limited
+	feeds     atomic.Uint64
 }
 
 // New returns a client of the node at endpoint, a host and port, which must prove that it holds

@@ -37,6 +37,9 @@ func (c *Client) ClaimHolder(ctx context.Context, member ledger.Member, charter 
 	return c.callHolder(ctx, bitcoin.P2WSH(member.Witness), protocol.Hold, voucher.Append(charter[:]))
 }
 
+// Feeds implements [ledger.Claiming].
+func (c *Client) Feeds() uint64 { return c.feeds.Load() }
+
 func (c *Client) callHolder(ctx context.Context, script []byte, path string, body []byte) (holder [32]byte, err error) {
 	answer, err := c.call(ctx, script, path, body)
 	if err != nil {

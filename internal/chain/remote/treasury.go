@@ -63,6 +63,7 @@ func (t *treasury) Follow(ctx context.Context, after ledger.Point, each func(led
 		terms ledger.Terms // a treasury has one node, so that can't lag
 	)
 	accept := func(answer *http.Response) (err error) {
+		t.client.feeds.Add(1)
 		terms.Delay, _ = time.ParseDuration(answer.Header.Get(protocol.DelayHeader) + "ms") // only advice
 		at, err = feedStart(answer, after)
 		return err

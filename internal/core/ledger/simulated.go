@@ -95,7 +95,7 @@ type Vouching interface {
 	VouchAs(Member)
 }
 
-// Claiming is a [Node] on which only an address's members can replace its holder. Both methods return the holder
+// Claiming is a [Node] on which only an address's members can replace its holder. Both calls return the holder
 // afterwards. On a node of release 0.5.0, their errors wrap [ErrNotFound].
 type Claiming interface {
 	// NoteHolder makes a charter the holder of the address with a witness script, if that has none.
@@ -104,6 +104,8 @@ type Claiming interface {
 	// ClaimHolder is a member's word that its group runs a charter, and has applied the whole feed. The address passes to
 	// that charter when a quorum says so within a few seconds.
 	ClaimHolder(ctx context.Context, member Member, charter [32]byte) ([32]byte, error)
+	// Feeds counts the node's answers to calls for any feed, and makes no call. A node that restarts must answer each again.
+	Feeds() uint64
 }
 
 // Member is what one of a group's signers needs, to speak for the group's addresses.

@@ -25,7 +25,11 @@ type upgradingNode struct {
 	holder [32]byte
 	turn   uint64
 	head   uint64
+	feeds  uint64
+	looks  int
 }
+
+func (n *upgradingNode) Feeds() uint64 { return n.feeds }
 
 func (n *upgradingNode) Totals(context.Context, []byte) (ledger.Totals, error) {
 	return ledger.Totals{Head: n.head}, nil
@@ -37,7 +41,7 @@ func (n *upgradingNode) SwapHolder(context.Context, []byte, [32]byte, [32]byte) 
 }
 
 func (n *upgradingNode) NoteHolder(context.Context, []byte, [32]byte) ([32]byte, uint64, error) {
-	if len(n.old) > 0 {
+	if n.looks++; len(n.old) > 0 {
 		return [32]byte{}, 0, ledger.ErrNotFound
 	}
 	return n.holder, n.turn, nil
@@ -131,7 +135,7 @@ type restoredNode struct {
 
 func (n *restoredNode) NoteHolder(_ context.Context, _ []byte, own [32]byte) ([32]byte, uint64, error) {
 	if !n.restored {
-		n.restored, n.holder = true, [32]byte{1}
+		n.restored, n.holder, n.feeds = true, [32]byte{1}, n.feeds+1
 		return own, 1, nil
 	}
 	return n.holder, n.turn, nil
@@ -148,5 +152,13 @@ func TestASignerThatHeldItsAddressYieldsToALaterQuorum(t *testing.T) {
 	node := &restoredNode{upgradingNode: upgradingNode{turn: 2}}
 	if claimForAMinute(t, chartertest.New(2, 3), node); node.holder != [32]byte{1} {
 		t.Error("it took the address back")
+	}
+}
+
+func TestAHolderAsksNothingWhileItsFeedLasts(t *testing.T) {
+	g := chartertest.New(2, 3)
+	node := &upgradingNode{holder: g.Charter.Fingerprint(), feeds: 1}
+	if claimForAMinute(t, g, node); node.looks != 2 { // at its start, and after the feed's
+		t.Errorf("it asked %d times", node.looks)
 	}
 }

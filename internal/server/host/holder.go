@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -25,7 +26,7 @@ var ErrAddressTaken = errors.New("two groups on one address halt each other for 
 const (
 	// claimRetry is how often a running signer claims its address, until it has it.
 	claimRetry = 2 * time.Second
-	// holderRecheck is how often it asks whether it still has it.
+	// holderRecheck is the least time between its looks at whether it still has it.
 	holderRecheck = 15 * time.Second
 )
 
@@ -93,37 +94,44 @@ type running interface {
 // renewClaim has a running signer claim its address until it holds it, and again if the ledger is restored to an earlier turn.
 // It returns once another quorum has taken the address, so two groups that both run don't trade it for ever.
 func renewClaim(ctx context.Context, node ledger.Node, c *signer.Config, s running) {
-	own, warned := c.Charter, map[string]bool{}
-	warn := func(err error) {
-		if err != nil && !errors.Is(err, ledger.ErrNoAnswer) && ctx.Err() == nil && !warned[err.Error()] {
-			c.Log.Warn("the ledger node doesn't note this charter as the holder of its address; a quorum of running signers can claim it", "error", err)
-			warned[err.Error()] = true
-		}
-	}
+	own, warnOfLook, warnOfClaim := c.Charter, claimWarner(ctx, c.Log), claimWarner(ctx, c.Log)
 	claiming, simulated := node.(ledger.Claiming)
-	held, heldAt := false, uint64(0)
+	held, heldAt, feeds := false, uint64(0), uint64(0)
 	for ctx.Err() == nil {
 		holder, turn, guarded, err := noteHolder(ctx, node, own, false) // the group may be older than the node's notes
 		if err == nil && holder != own.Fingerprint() {
 			err = errHeldBy(holder, own)
 		}
-		switch warn(err); {
+		switch warnOfLook(err); {
 		case !simulated, held && errors.Is(err, ErrAddressTaken) && turn >= heldAt:
 			return
 		case err == nil:
 			held, heldAt = guarded, turn
-			sleep.For(ctx, holderRecheck)
+			for sleep.For(ctx, holderRecheck) && held && claiming.Feeds() == feeds { // so the node has not been restored
+			}
+			feeds = claiming.Feeds()
 			continue
 		case held && !errors.Is(err, ErrAddressTaken): // the turn is unknown
 		case guarded && !errors.Is(err, ledger.ErrNoAnswer):
 			if err = awaitApplied(ctx, node, own, s); err == nil {
 				holder, err = claiming.ClaimHolder(ctx, ledger.Member{Witness: own.Wallet().WitnessScript(), Key: c.Keys.Wallet}, own.Fingerprint())
 			}
-			if warn(err); err == nil && holder == own.Fingerprint() { // by the next look, a rival may have taken it
+			if warnOfClaim(err); err == nil && holder == own.Fingerprint() { // by the next look, a rival may have taken it
 				held, heldAt = true, turn+1
 			}
 		}
 		sleep.For(ctx, claimRetry)
+	}
+}
+
+// claimWarner returns a function that logs an error, unless that repeats the last.
+func claimWarner(ctx context.Context, log *slog.Logger) func(error) {
+	last := ""
+	return func(err error) {
+		if err != nil && !errors.Is(err, ledger.ErrNoAnswer) && ctx.Err() == nil && err.Error() != last {
+			log.Warn("the ledger node doesn't note this charter as the holder of its address; a quorum of running signers can claim it", "error", err)
+			last = err.Error()
+		}
 	}
 }
 
