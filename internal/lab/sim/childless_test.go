@@ -4,8 +4,11 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/identity/charter"
+	"quorate/internal/lab/knownbug"
 )
 
 // wantChild raises the market's rate, and mines until a child pays for what is stuck.
@@ -42,4 +45,22 @@ func TestChainsThatAReorganisationJoinsGetAChild(t *testing.T) {
 			c.wantConfirmed(chains[0]+chains[1], 30)
 		})
 	}
+}
+
+func TestChainsThatAReorganisationJoinsPastTheNodesLimitGetAChild(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `none of \d+ stuck transactions got a child, and [1-9]`)
+	c := newCalm(t, 1, 0, func(c *charter.Charter) {
+		c.Chain = bitcoinChain(minedDepth, coreClusterCount)
+		c.Policy.SetChildBudget(1e8)
+	})
+	c.ledger.interval = 1000 * time.Hour
+	c.ledger.deposit(c.mint(1, 2e8, 2e8))
+	c.ledger.setMarket(2, 1)
+	for range 2 {
+		c.nextBlock()
+		c.sendEach(40, 1, 1_000_000)
+	}
+	c.ledger.replaceBlocks()
+	c.wantChild(50)
 }
