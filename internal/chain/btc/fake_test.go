@@ -27,24 +27,25 @@ import (
 type fake struct {
 	endpoint rpc.Endpoint
 
-	mu       sync.Mutex
-	chain    string
-	blocks   []*wire.MsgBlock
-	mempool  []*wire.MsgTx
-	pruned   int           // the blocks below this height
-	refusal  string        // of every transaction
-	floor    int64         // if set, only a package may have a transaction whose first output is this large
-	dear     bool          // every transaction pays more than a call allows by default
-	oldCalls bool          // submitpackage has no such limit, and no argument for it
-	missing  int           // blocks of which it has only the headers
-	initial  bool          // it says that it is in its initial download
-	age      time.Duration // of its last blocks
-	peers    []fakePeer    // if it is not nil, the node is like btcd: it says nothing of syncing
-	noPairs  bool          // it lacks submitpackage
-	password string
-	fetched  int // blocks
-	listings int // of the mempool
-	nonce    uint32
+	mu        sync.Mutex
+	chain     string
+	blocks    []*wire.MsgBlock
+	mempool   []*wire.MsgTx
+	pruned    int           // the blocks below this height
+	refusal   string        // of every transaction
+	floor     int64         // if set, only a package may have a transaction whose first output is this large
+	dear      bool          // every transaction pays more than a call allows by default
+	oldCalls  bool          // submitpackage has no such limit, and no argument for it
+	missing   int           // blocks of which it has only the headers
+	initial   bool          // it says that it is in its initial download
+	age       time.Duration // of its last blocks
+	peers     []fakePeer    // if it is not nil, the node is like btcd: it says nothing of syncing
+	noPairs   bool          // it lacks submitpackage
+	mostCalls int           // if set, a larger batch gets no answer
+	password  string
+	fetched   int // blocks
+	listings  int // of the mempool
+	nonce     uint32
 }
 
 type fakePeer struct {
@@ -95,6 +96,9 @@ func (f *fake) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	if _, password, _ := r.BasicAuth(); password != f.password || json.NewDecoder(r.Body).Decode(&calls) != nil {
 		w.WriteHeader(http.StatusUnauthorized)
+		return
+	}
+	if f.mostCalls > 0 && len(calls) > f.mostCalls {
 		return
 	}
 	var answers []map[string]any

@@ -170,7 +170,7 @@ func (u *unburied) readMempool(ctx context.Context) error {
 		}
 		for i, tx := range txs {
 			if tx != nil {
-				mempool[some[i]] = true
+				mempool[some[i]], u.mempool[some[i]] = true, true // the latter outlasts an error
 				u.note(tx)
 			}
 		}

@@ -56,3 +56,15 @@ func TestAChainIsFoundThoughItsChildrenComeFirst(t *testing.T) {
 		}
 	}
 }
+
+func TestAMempoolIsReadThoughOneCallCannotCarryIt(t *testing.T) {
+	s := newSigner(t)
+	var mempool []*wire.MsgTx
+	for i := range uint32(250) {
+		mempool = append(mempool, &wire.MsgTx{TxIn: []*wire.TxIn{{}}, LockTime: i})
+	}
+	s.node.change(func() { s.node.mempool, s.node.mostCalls = append(mempool, s.spendOf(s.deposit)), 10 })
+	if got := s.waiting(); got != 1 {
+		t.Errorf("%d spends were found", got)
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/btcsuite/btcd/btcjson"
@@ -74,8 +75,27 @@ func (c *Client) Mempool(ctx context.Context) (ids []bitcoin.TxID, err error) {
 	return ids, err
 }
 
-// Transactions returns transactions of the mempool, with nil for each that has left it.
+// txsOfABlock is how many of the largest standard transactions make a block, which any link to a node must carry in one call.
+const txsOfABlock = 10
+
+// Transactions returns transactions of the mempool, with nil for each that has left it. Their ids don't show their
+// sizes, so if one call for all gets no answer, it asks for a block's worth at a time.
 func (c *Client) Transactions(ctx context.Context, ids []bitcoin.TxID) ([]*wire.MsgTx, error) {
+	if all, err := c.transactions(ctx, ids); !errors.Is(err, ledger.ErrNoAnswer) || len(ids) <= txsOfABlock {
+		return all, err
+	}
+	var all []*wire.MsgTx
+	for some := range slices.Chunk(ids, txsOfABlock) {
+		txs, err := c.transactions(ctx, some)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, txs...)
+	}
+	return all, nil
+}
+
+func (c *Client) transactions(ctx context.Context, ids []bitcoin.TxID) ([]*wire.MsgTx, error) {
 	params := make([][]any, len(ids))
 	for i, id := range ids {
 		params[i] = []any{id}
