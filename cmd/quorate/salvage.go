@@ -200,12 +200,16 @@ func (f *remainsFlags) readPayments(ctx context.Context, nodes *ledgerNodes, dis
 	c := f.seat.Charter
 	show, finish := newProgress("transactions read", -1)
 	defer finish()
-	paid, err := salvage.ReadPayments(ctx, nodes.own, c, f.foreign, show)
+	read := salvage.ReadPayments
+	if f.stuck {
+		read = salvage.ReadConfirmed
+	}
+	paid, err := read(ctx, nodes.own, c, f.foreign, show)
 	if err == nil {
 		paid.Trusted, paid.Final, err = f.ledgerLost, f.final, paid.ReadUndone(ctx, nodes.own, disk)
 	}
 	if err != nil {
-		return nil, err
+		return nil, f.adviseOnStuck(err)
 	}
 	return paid, paid.ReadLate(ctx, func() (ledger.History, error) { return nodes.ofPredecessor(ctx, c, f.known) }, nodes.charterOf(c.Predecessor.Address), disk)
 }

@@ -127,10 +127,10 @@ func (f *moveFlags) checkFinal(ctx context.Context, nodes *ledgerNodes, successo
 	if successor.Predecessor.Address != f.seat.Charter.Address() {
 		old, err = nodes.ofPredecessor(ctx, successor, f.known)
 	}
-	if err == nil {
+	if checks.Stuck = f.stuck; err == nil {
 		_, err = checks.against(ctx, old)
 	}
-	return err
+	return f.adviseOnStuck(err)
 }
 
 // checkBetween demands the checks that a move to each group on the way to the successor would have.

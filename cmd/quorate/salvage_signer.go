@@ -20,6 +20,7 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/keys"
+	"quorate/internal/ops/succession"
 	"quorate/internal/ops/succession/salvage"
 	"quorate/internal/server/config"
 	"quorate/internal/server/host"
@@ -36,6 +37,7 @@ type stoppedSigner struct {
 	treasuries  uint32 // or 0 if the operator has not said
 	addresses   []string
 	wait        time.Duration
+	stuck       bool
 
 	config  *config.Config
 	seat    config.Seat
@@ -55,6 +57,7 @@ func (f *stoppedSigner) bind(cmd *cobra.Command) {
 	flags.Uint32Var(&f.treasuries, "treasuries", 0, "the `count` of treasuries that the group has ever had, if the data folder may have missed some")
 	flags.StringSliceVar(&f.addresses, "addresses", nil, "the `counts` of deposit addresses that the data folder may have missed: 500 for treasury 0, 3/500 or all/500")
 	flags.DurationVar(&f.wait, "wait", 10*time.Second, "how long the simulated ledger may take to watch all of the group's addresses")
+	flags.BoolVar(&f.stuck, "stuck", false, "on Bitcoin, go on beside unconfirmed transactions that blocks pass over; one that is mined after all is a late payment")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 }
 
@@ -63,6 +66,16 @@ func (f *stoppedSigner) load() (err error) {
 		return usageError("--treasuries: a group has at most %d", charter.MaxTreasuries)
 	}
 	f.config, f.seat, err = loadSeat(f.configPath, f.data, f.treasury)
+	if err == nil && f.stuck && !f.seat.Charter.OnBitcoin() {
+		return usageError("--stuck is for a group on Bitcoin")
+	}
+	return err
+}
+
+func (f *stoppedSigner) adviseOnStuck(err error) error {
+	if errors.Is(err, succession.ErrUnconfirmed) && f.seat.Charter.OnBitcoin() {
+		return fmt.Errorf("%w, or give --stuck if they pay too little to be mined", err)
+	}
 	return err
 }
 

@@ -19,11 +19,17 @@ import (
 // original folder, since a copy may be from before any decision. A salvage [charter.InDoubt] may instead have checks
 // from as many members as can spend, with whatever folders those have.
 type Statements struct {
+	// Stuck has [Statements.CheckCurrent] pass over unconfirmed transactions. It is for a move, and never for a resume.
+	Stuck bool
+
 	successor *charter.Charter
 	all       []Statement
 
 	folders, spenders int // how many are enough; known from the first statement on
 }
+
+// ErrUnconfirmed means that a stopped group has transactions that are on their way.
+var ErrUnconfirmed = errors.New("unconfirmed")
 
 // NewStatements returns none, for a salvaged group's successor.
 func NewStatements(successor *charter.Charter) *Statements { return &Statements{successor: successor} }
@@ -100,8 +106,8 @@ func (ss *Statements) CheckCurrent(ctx context.Context, old OldLedger, progress 
 		return now, err
 	case totals.Head == 0 && slices.ContainsFunc(ss.all, func(s Statement) bool { return s.OnLedger }):
 		return now, fmt.Errorf("the ledger has no history of the predecessor, %s; list that treasury in the directory", c.Predecessor.Address)
-	case totals.Mempool > 0:
-		return now, fmt.Errorf("the predecessor has %d unconfirmed transactions; wait for those", totals.Mempool)
+	case totals.Mempool > 0 && !ss.Stuck:
+		return now, fmt.Errorf("the predecessor has %d %w transactions; wait for those", totals.Mempool, ErrUnconfirmed)
 	case totals.Head == 0:
 		now.checks = ss.all
 		return now, nil

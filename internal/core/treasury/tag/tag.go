@@ -53,6 +53,9 @@ func (s Subject) LockTime() uint32 {
 	return binary.LittleEndian.Uint32(hash[:])
 }
 
+// Replaceable is a sequence that is no tag, and lets nodes take a dearer transaction in its place.
+const Replaceable = noRelativeLock
+
 // IsSequence reports whether this may be a [Subject.Sequence]. The bit alone is some wallets' default, so it counts as
 // none. One tag in 2^31 is that too, and its payment then proves nothing, like any that has no tag.
 func IsSequence(sequence uint32) bool { return sequence > noRelativeLock && sequence <= maxSequence }

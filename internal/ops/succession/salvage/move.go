@@ -15,6 +15,7 @@ import (
 	"quorate/internal/base/codec"
 	"quorate/internal/base/outfile"
 	"quorate/internal/core/ledger"
+	"quorate/internal/core/treasury/tag"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/succession"
 )
@@ -40,6 +41,7 @@ type Move struct {
 	from       *charter.Charter
 	to         []string // the scripts of the successor's homes
 	rate       bitcoin.Amount
+	sequence   uint32
 	coins      []Coin                // by treasury
 	signatures [][]bitcoin.Signature // by member: none, or one for each coin
 }
@@ -52,7 +54,11 @@ func NewMove(from, successor *charter.Charter, rate bitcoin.Amount) (*Move, erro
 	if most := successor.Policy.MaxFeeRate; rate < 1 || rate > most {
 		return nil, fmt.Errorf("the fee rate must be from 1 to the successor's max_fee_rate, %d", most)
 	}
-	return &Move{from: from, to: succession.Homes(successor, successor.Predecessor.Treasuries), rate: rate, signatures: make([][]bitcoin.Signature, from.Size())}, nil
+	m := &Move{from: from, to: succession.Homes(successor, successor.Predecessor.Treasuries), rate: rate, signatures: make([][]bitcoin.Signature, from.Size())}
+	if from.OnBitcoin() && successor.Predecessor.Salvage != "" { // otherwise release 0.5.0 may sign the same file
+		m.sequence = tag.Replaceable
+	}
+	return m, nil
 }
 
 // CheckFollows is [charter.Charter.CheckSucceeds], but passes a later group too. Those between have handed on every id and number.
@@ -117,7 +123,7 @@ func byTreasury(a, b Coin) int { return cmp.Compare(a.Treasury, b.Treasury) }
 // templates returns the move's transactions, whose inputs are its coins in order. Each spends one treasury's.
 func (m *Move) templates() (all []*bitcoin.Template) {
 	for rest := m.coins; len(rest) > 0; {
-		t, sum, to := &bitcoin.Template{Treasury: rest[0].Treasury}, bitcoin.Amount(0), m.to[0]
+		t, sum, to := &bitcoin.Template{Treasury: rest[0].Treasury, Sequence: m.sequence}, bitcoin.Amount(0), m.to[0]
 		for _, c := range rest[:min(len(rest), moveInputs)] {
 			if c.Treasury != t.Treasury || sum+c.Amount > bitcoin.MaxAmount {
 				break

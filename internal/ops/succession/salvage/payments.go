@@ -55,9 +55,19 @@ type output struct {
 	lacked   bool   // by a final handover
 }
 
-// ReadPayments reads a group's history from the ledger. Untagged payments to the foreign addresses need no request.
-// It calls progress with the number of transactions read so far.
+// ReadPayments is [ReadConfirmed], but fails while a transaction is unconfirmed, since that would become a late payment.
 func ReadPayments(ctx context.Context, record ledger.History, c *charter.Charter, foreign []string, progress func(read int64)) (*Payments, error) {
+	if totals, err := record.Totals(ctx, c.Wallet().Script()); err != nil {
+		return nil, fmt.Errorf("reading the ledger: %w", err)
+	} else if totals.Mempool > 0 {
+		return nil, fmt.Errorf("%d of the group's transactions are %w; stop its signers, and wait for those", totals.Mempool, succession.ErrUnconfirmed)
+	}
+	return ReadConfirmed(ctx, record, c, foreign, progress)
+}
+
+// ReadConfirmed reads a group's history from the ledger. Untagged payments to the foreign addresses need no request.
+// It calls progress with the number of transactions read so far.
+func ReadConfirmed(ctx context.Context, record ledger.History, c *charter.Charter, foreign []string, progress func(read int64)) (*Payments, error) {
 	script := c.Wallet().Script()
 	p := &Payments{
 		byID: map[bitcoin.TxID]*transaction{}, tagKey: c.TagKey(), foreign: map[string]bool{},
@@ -71,9 +81,6 @@ func ReadPayments(ctx context.Context, record ledger.History, c *charter.Charter
 		p.foreign[string(script)] = true
 	}
 	totals, err := record.Totals(ctx, script)
-	if err == nil && totals.Mempool > 0 {
-		return nil, fmt.Errorf("%d of the group's transactions are unconfirmed; stop its signers, and wait for those", totals.Mempool)
-	}
 	if err == nil {
 		p.books, err = succession.ReadBooks(ctx, record, script)
 		p.homes = succession.Homes(c, uint32(len(p.books)))
