@@ -9,6 +9,7 @@ import (
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/treasury/handover"
 	"quorate/internal/identity/charter"
+	"quorate/internal/lab/knownbug"
 )
 
 // fed is a predecessor's ledger whose last entry has all its deposits.
@@ -89,5 +90,16 @@ func TestDustThatCanPayNoIDHoldsUpNoSuccessor(t *testing.T) {
 		if err := checkSettled(t, ss, fed{heir: heir{totals: ledger.Totals{Head: 9, Unspent: 2 * amount}}, deposits: coins}); (err == nil) != settled {
 			t.Errorf("two coins of %d: %v", amount, err)
 		}
+	}
+}
+
+func TestTheTheftOfALaterDepositHoldsUpNoSuccessor(t *testing.T) {
+	knownbug.Expect(t, "have the old operators check again")
+	ss := NewStatements(successorOf(charter.FromFolders))
+	ss.addFrom(t, Statement{Original: true, Treasuries: []Checked{{}}, Funding: Funding{}}, 0, 1, 2)
+	late := []bitcoin.Coin{{Amount: 1000}}
+	theft := []bitcoin.Template{{Inputs: late, Outputs: []bitcoin.Output{{Script: bitcoin.P2WSH(nil), Amount: 700}}}}
+	if err := checkSettled(t, ss, fed{heir: heir{totals: ledger.Totals{Head: 9}, spends: theft}, deposits: late}); err != nil {
+		t.Error(err)
 	}
 }
