@@ -118,8 +118,8 @@ func (m *matcher) match() error {
 			return err
 		}
 	}
-	alive := m.count(func(s *source) bool { return s.spoke && s.clear(m.cursor) >= m.cursor })
-	if m.cursor == m.told && alive < m.weakQuorum {
+	idle := m.count(func(s *source) bool { return s.idle(m.cursor) })
+	if m.cursor == m.told && idle < m.weakQuorum {
 		return nil
 	}
 	return m.tell()

@@ -96,14 +96,14 @@ func (f *fake) Lookup(ctx context.Context, refs []request.Ref) ([]request.Record
 	return records, err
 }
 
-func (f *fake) Follow(ctx context.Context, after uint64, filter treasury.Filter, scope access.Scope, each func([]treasury.Event, uint64) error) error {
+func (f *fake) Follow(ctx context.Context, after uint64, filter treasury.Filter, scope access.Scope, each func([]treasury.Event, uint64, bool) error) error {
 	f.streams.Add(1)
 	defer f.streams.Add(-1)
-	return f.Group.Follow(ctx, after, filter, scope, func(events []treasury.Event, cursor uint64) error {
+	return f.Group.Follow(ctx, after, filter, scope, func(events []treasury.Event, cursor uint64, behind bool) error {
 		if now := f.stall(ctx); now.events != nil {
 			events, cursor = now.events(events, cursor)
 		}
-		return each(events, cursor)
+		return each(events, cursor, behind)
 	})
 }
 

@@ -41,7 +41,14 @@ func (h *happening) event() Event {
 type item struct {
 	at      uint64
 	what    *happening // nil for a cursor
+	behind  bool       // a cursor after which the signer has yet to read old events
 	arrived time.Time
+}
+
+// eventLine is a line as a signer sends it.
+type eventLine struct {
+	wire.NumberedEvent
+	Behind bool `json:"behind"`
 }
 
 // pending reports whether the item is an event after the cursor.
@@ -52,13 +59,13 @@ func (it item) same(event item) bool {
 }
 
 // itemOf reads a line that follows the number after.
-func itemOf(line *wire.NumberedEvent, after uint64) (item, error) {
+func itemOf(line *eventLine, after uint64) (item, error) {
 	it := item{at: line.Sequence, arrived: time.Now()}
 	switch {
 	case line.Error != nil:
 		return it, tame(line.Error)
 	case line.Cursor != nil:
-		it.at = max(*line.Cursor, after)
+		it.at, it.behind = max(*line.Cursor, after), line.Behind
 	case it.at <= after:
 		return it, errMisfit
 	case line.Deposit != nil:
@@ -95,7 +102,7 @@ func (m *matcher) open(signer int) *source {
 		defer close(s.items)
 		busy := false
 		s.err = listen(ctx, m.c, signer, question, maxEventLine, func(text []byte, p *pulse) error {
-			line := new(wire.NumberedEvent)
+			line := new(eventLine)
 			if err := unmarshal(text, line); err != nil {
 				return broken(err)
 			}
@@ -143,6 +150,11 @@ func (s *source) advance(cursor uint64) bool {
 		s.claim = s.last
 	}
 	return true
+}
+
+// idle reports whether the source has just said that it is at the cursor or past it, and has nothing more.
+func (s *source) idle(cursor uint64) bool {
+	return s.spoke && s.last.at >= cursor && !s.last.pending(cursor) && !s.last.behind
 }
 
 // clear returns the number up to which the source has no event after the cursor.

@@ -32,10 +32,15 @@ class _Source:
     events: deque[Event] = field(default_factory=deque)
     has_room: asyncio.Event = field(default_factory=asyncio.Event)
     spoke: bool = False  # since the caller was last told the cursor
+    behind: bool = False  # it has yet to read the next events from its archive
 
     def clear(self) -> int:
         """Returns the number up to which it has no further event."""
         return self.events[0].cursor - 1 if self.events else self.at
+
+    def idle(self) -> bool:
+        """Returns whether it has just said that it has nothing more."""
+        return self.spoke and not self.events and not self.behind
 
 
 class Matcher:
@@ -53,7 +58,7 @@ class Matcher:
         self._resized = 0.0
 
     async def next(self) -> list[Event]:
-        """Returns the next events, or an empty one as soon as enough streams show life."""
+        """Returns the next events, or an empty one as soon as enough streams are idle."""
         while True:
             self._news.clear()
             self._connect()
@@ -96,7 +101,9 @@ class Matcher:
                 count = 0
                 async for line in lines:
                     raise_objection(line)
-                    await self._put(source, Event.from_signer(line, source.at))
+                    event = Event.from_signer(line, source.at)
+                    source.behind = line.get("behind") is True
+                    await self._put(source, event)
                     if (count := count + 1) % _TURN == 0:
                         await asyncio.sleep(0)
         except Rejected as no:
@@ -131,8 +138,8 @@ class Matcher:
                 self._advance(clear)
             else:
                 break
-        alive = sum(s.spoke for s in sources) >= self._vouchers
-        if not alive and self._cursor == before:
+        idle = sum(s.idle() for s in sources) >= self._vouchers
+        if not idle and self._cursor == before:
             return []
         for source in sources:
             source.spoke = False

@@ -1,5 +1,6 @@
 """A signer that streams confirmations late, or never, must cost a bounded time."""
 
+import asyncio
 import time
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Callable
@@ -9,7 +10,7 @@ from unittest import mock
 
 from cluster import PAYEE, ClusterCase
 
-from quorate import Signer, Status, Withdrawal
+from quorate import Signer, Status, UnknownOutcome, Withdrawal
 from quorate.call import Call
 from quorate.follower import Follower
 from quorate.transport import Message, Transport
@@ -70,3 +71,32 @@ class StreamsTest(ClusterCase):
         call = [Withdrawal("beside", PAYEE, 50_000), Withdrawal("float", PAYEE, bad)]
         with mock.patch("quorate.follower.Follower._overdue", return_value=[]):
             self.assertEqual(client.withdraw(call, timeout=10)[0].status, Status.CONFIRMED)
+
+    def assert_stuck(self, first: Callable[[int], Any], heartbeat: Any) -> None:
+        streams: list[Signer] = []
+
+        async def lines(_: Transport, signer: Signer, __: Message) -> AsyncIterator[Any]:
+            streams.append(signer)
+            yield first(len(streams))
+            while True:
+                await asyncio.sleep(0.01)
+                yield heartbeat
+
+        with mock.patch.object(Transport, "lines", lines), self.assertRaises(UnknownOutcome):
+            next(self.client().events(0, 1))
+
+    def test_events_end_while_signers_cannot_read_old_ones(self) -> None:
+        behind = {"cursor": 0, "behind": True}
+        self.assert_stuck(lambda _: behind, behind)
+
+    def test_events_end_while_signers_differ_on_the_next(self) -> None:
+        deposit = {
+            "txid": "00" * 32,
+            "index": 0,
+            "address": PAYEE,
+            "address_index": 0,
+            "origin": "outside",
+        }
+        self.assert_stuck(
+            lambda n: {"sequence": 1, "deposit": {**deposit, "amount": n}}, {"cursor": 1}
+        )

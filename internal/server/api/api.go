@@ -37,7 +37,7 @@ type Group interface {
 	View(ctx context.Context, read func(*treasury.Treasury) error) error
 	ViewRules(ctx context.Context, n uint32, read func(*treasury.Treasury) error) error
 	ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error
-	Follow(ctx context.Context, after uint64, f treasury.Filter, s access.Scope, each func(events []treasury.Event, cursor uint64) error) error
+	Follow(ctx context.Context, after uint64, f treasury.Filter, s access.Scope, each func(events []treasury.Event, cursor uint64, behind bool) error) error
 	Confirmations(ctx context.Context, after uint64, s access.Scope, each func(position uint64, records []request.Record, more bool) error) error
 	KeepFigures(ctx context.Context, n uint32) error
 	SummaryAt(ctx context.Context, n uint32, epoch uint64) (treasury.Summary, error)

@@ -192,11 +192,11 @@ func rulesHistory(c *call, who reader) error {
 	if err := c.expect(listWeight); err != nil {
 		return err
 	}
-	var more bool
+	var more, upgraded bool // until then, the answer must equal that of release 0.5.0
 	var first *charter.Policy
 	list, err := view(c, func(t *treasury.Treasury) (list []treasury.Amendment, err error) {
 		list, more, err = t.History(c.treasury, after, limit)
-		if err == nil && len(list) > 0 && list[0].Version == 1 && c.treasury != 0 && c.treasury != request.All {
+		if upgraded = t.Version() >= 6; upgraded && err == nil && len(list) > 0 && list[0].Version == 1 && c.treasury != 0 && c.treasury != request.All {
 			first, err = t.FirstPolicy(c.treasury)
 		}
 		return list, err
@@ -209,7 +209,10 @@ func rulesHistory(c *call, who reader) error {
 		change := c.changeOf(m.Change, m.Voters)
 		told := wire.Amendment{Version: m.Version, Time: m.Time.UTC(), Voters: change.ApprovedBy, Voided: m.Voided, Change: change}
 		if namesOthersIDs(m.Change, who) {
-			told.Change.Cancels, told.WithheldIDs = &wire.Selection{Requester: m.Change.Cancels.Requester}, len(m.Change.Cancels.IDs)
+			told.Change.Cancels = &wire.Selection{Requester: m.Change.Cancels.Requester}
+			if upgraded {
+				told.WithheldIDs = len(m.Change.Cancels.IDs)
+			}
 		}
 		if m.Version == 1 {
 			told.FirstPolicy = policyOf(first)

@@ -36,7 +36,7 @@ func events(s *stream) error {
 	if err != nil {
 		return err
 	}
-	return s.group.Follow(s.ctx, after, filter, scope, func(events []treasury.Event, cursor uint64) error {
+	return s.group.Follow(s.ctx, after, filter, scope, func(events []treasury.Event, cursor uint64, behind bool) error {
 		out, addresses := s.buffer(len(events)), s.addressesOf(depositsAmong(events))
 		for i := range events {
 			if e := &events[i]; e.Transaction != nil {
@@ -52,6 +52,9 @@ func events(s *stream) error {
 			out = append(out, "}\n"...)
 		}
 		out = strconv.AppendUint(append(out, `{"cursor":`...), cursor, 10)
+		if behind && numbered {
+			out = append(out, `,"behind":true`...)
+		}
 		s.lines = append(out, "}\n"...)
 		return s.flush()
 	})

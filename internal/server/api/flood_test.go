@@ -59,7 +59,7 @@ func (g *jammed) Lookup(ctx context.Context, refs []request.Ref) ([]request.Reco
 	return make([]request.Record, len(refs)), g.keep(ctx)
 }
 
-func (g *jammed) Follow(ctx context.Context, _ uint64, _ treasury.Filter, _ access.Scope, _ func([]treasury.Event, uint64) error) error {
+func (g *jammed) Follow(ctx context.Context, _ uint64, _ treasury.Filter, _ access.Scope, _ func([]treasury.Event, uint64, bool) error) error {
 	return g.keep(ctx)
 }
 

@@ -1017,13 +1017,14 @@ components:
     Event:
       type: object
       minProperties: 1
-      description: It has one field, apart from `sequence`.
+      description: It has one field, apart from `sequence` and `behind`, which only a numbered stream has.
       properties:
         request: { $ref: "#/components/schemas/Result" }
         deposit: { $ref: "#/components/schemas/Deposit" }
         transaction: { $ref: "#/components/schemas/Transaction" }
         sequence: { type: integer, format: int64, description: The cursor just after this event. }
         cursor: { type: integer, format: int64, description: Every event up to here has been sent. }
+        behind: { type: boolean, description: "Beside a cursor: the signer has yet to read the next events from its archive." }
         error: { $ref: "#/components/schemas/Error" }
     Rules:
       type: object

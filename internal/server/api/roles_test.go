@@ -44,11 +44,11 @@ type flickering struct {
 	drop, list func()
 }
 
-func (g flickering) Follow(ctx context.Context, after uint64, f treasury.Filter, s access.Scope, each func([]treasury.Event, uint64) error) error {
+func (g flickering) Follow(ctx context.Context, after uint64, f treasury.Filter, s access.Scope, each func([]treasury.Event, uint64, bool) error) error {
 	g.drop()
-	return g.Group.Follow(ctx, after, f, s, func(events []treasury.Event, cursor uint64) error {
+	return g.Group.Follow(ctx, after, f, s, func(events []treasury.Event, cursor uint64, behind bool) error {
 		g.list()
-		return each(events, cursor)
+		return each(events, cursor, behind)
 	})
 }
 

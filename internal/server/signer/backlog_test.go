@@ -29,7 +29,8 @@ func TestOneKeysStalledStreamsHoldBoundedPagesAndStopNoOther(t *testing.T) {
 			}}
 			var last uint64
 			go func() {
-				_ = st.run(WithCaller(ctx, replica.Caller{Key: access.Key{key}}), l.Signer, func(items []struct{}, cursor uint64, _ bool) error {
+				_ = st.run(WithCaller(ctx, replica.Caller{Key: access.Key{key}}), l.Signer, func(p page[struct{}], _ bool) error {
+					items, cursor := p.items, p.cursor
 					given.Add(int64(len(items)))
 					write()
 					if last++; cursor != last {

@@ -53,16 +53,17 @@ type stream[T any] struct {
 type page[T any] struct {
 	items  []T
 	cursor uint64
+	behind bool // the next items await old records
 }
 
 // Follow calls each with a scope's events after a cursor, as they happen, and with none ten times a
-// second for as long as the signer is in step with its group.
-func (s *Signer) Follow(ctx context.Context, after uint64, f treasury.Filter, scope access.Scope, each func([]treasury.Event, uint64) error) error {
+// second for as long as the signer is in step with its group. Its last argument says that the next ones await old records.
+func (s *Signer) Follow(ctx context.Context, after uint64, f treasury.Filter, scope access.Scope, each func([]treasury.Event, uint64, bool) error) error {
 	read := func(r *replica.Replica, after uint64) ([]treasury.Event, uint64, bool, error) {
 		return r.Events(after, f, scope)
 	}
-	return (&stream[treasury.Event]{read: read, reader: readerOf(scope), cursor: after}).run(ctx, s, func(events []treasury.Event, cursor uint64, _ bool) error {
-		return each(events, cursor)
+	return (&stream[treasury.Event]{read: read, reader: readerOf(scope), cursor: after}).run(ctx, s, func(p page[treasury.Event], _ bool) error {
+		return each(p.items, p.cursor, p.behind)
 	})
 }
 
@@ -73,12 +74,12 @@ func (s *Signer) Confirmations(ctx context.Context, after uint64, scope access.S
 	read := func(r *replica.Replica, after uint64) ([]request.Record, uint64, bool, error) {
 		return r.Confirmations(after, scope)
 	}
-	return (&stream[request.Record]{read: read, reader: readerOf(scope), cursor: after}).run(ctx, s, func(records []request.Record, position uint64, more bool) error {
-		return each(position, records, more)
+	return (&stream[request.Record]{read: read, reader: readerOf(scope), cursor: after}).run(ctx, s, func(p page[request.Record], more bool) error {
+		return each(p.cursor, p.items, more)
 	})
 }
 
-func (st *stream[T]) run(ctx context.Context, s *Signer, each func(items []T, cursor uint64, more bool) error) error {
+func (st *stream[T]) run(ctx context.Context, s *Signer, each func(p page[T], more bool) error) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	st.pages, st.gone = make(chan page[T], pagesQueued), ctx.Done()
@@ -98,7 +99,7 @@ func (st *stream[T]) run(ctx context.Context, s *Signer, each func(items []T, cu
 			if n := int64(len(p.items)); st.queued.Add(-n)+n >= itemsQueued || len(st.pages) >= pagesQueued-1 {
 				s.inbox.poke()
 			}
-			if err := each(p.items, p.cursor, len(st.pages) > 0); err != nil {
+			if err := each(p, len(st.pages) > 0); err != nil {
 				return err
 			}
 			if st.room.add(-len(p.items)) {
@@ -141,7 +142,7 @@ func (st *stream[T]) feed(now time.Time, r *replica.Replica) (again time.Time, o
 			if len(items) > 0 || r.InStep(now) {
 				st.queued.Add(int64(len(items)))
 				st.room.add(len(items))
-				st.pages <- page[T]{items, next}
+				st.pages <- page[T]{items, next, st.recalling}
 			}
 		}
 		if !more {

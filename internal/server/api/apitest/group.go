@@ -314,7 +314,7 @@ func (g *Group) Await(ctx context.Context, refs []request.Ref, want request.Stat
 }
 
 // Follow streams events, with a heartbeat.
-func (g *Group) Follow(ctx context.Context, after uint64, f treasury.Filter, s access.Scope, each func([]treasury.Event, uint64) error) error {
+func (g *Group) Follow(ctx context.Context, after uint64, f treasury.Filter, s access.Scope, each func([]treasury.Event, uint64, bool) error) error {
 	for ctx.Err() == nil {
 		g.mu.Lock()
 		events, next, err := g.treasury.Events(after, g.treasury.Cursor(), f, perEntry)
@@ -328,7 +328,7 @@ func (g *Group) Follow(ctx context.Context, after uint64, f treasury.Filter, s a
 		changed, more := g.changed, next < g.treasury.Cursor()
 		g.mu.Unlock()
 		if err == nil {
-			err = each(events, next)
+			err = each(events, next, false)
 		}
 		if err != nil {
 			return err

@@ -1,0 +1,22 @@
+package client
+
+import (
+	"context"
+	"testing"
+	"time"
+)
+
+func TestACursorIsRepeatedOnlyIfNothingIsOutstanding(t *testing.T) {
+	for line, idle := range map[string]bool{`{"cursor":0}`: true, `{"cursor":0,"behind":true}`: false} {
+		stuck := func(string, int, []byte) []byte { return []byte(line + "\n") }
+		calmly(t, stuck, func(w *world) {
+			ctx, cancel := context.WithTimeout(w.Context(), 5*time.Second)
+			defer cancel()
+			told := 0
+			_ = w.client.Events(ctx, 0, Filter{}, func(Event) error { told++; return nil })
+			if (told > 0) != idle {
+				w.Errorf("after %s it told its cursor %d times", line, told)
+			}
+		})
+	}
+}
