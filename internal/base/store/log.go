@@ -42,7 +42,7 @@ type segmentLog struct {
 	dir         string
 	segmentSize uint64
 	background  chore
-	grew        func() // if set, it is told of each sync of new records
+	grew        func(last segment) (wait func()) // if set, it is told of newly durable records, and may work beside the mark's sync
 
 	writing   sync.Mutex
 	file      vfs.File // of the last segment
@@ -199,14 +199,15 @@ func (l *segmentLog) syncLast() error {
 	if l.synced.size == l.last.size {
 		return nil
 	}
-	if l.grew != nil {
-		l.grew()
-	}
 	if err := l.writeEnd(); err != nil {
 		return err
 	}
 	if err := l.syncer.SyncData(l.file); err != nil {
 		return err
+	}
+	if l.grew != nil {
+		wait := l.grew(l.last)
+		defer wait()
 	}
 	return l.markSynced()
 }

@@ -6,12 +6,14 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quorate/internal/base/birth"
+	"quorate/internal/base/sched"
 )
 
 // A disk knows that it is a copy by two birthmarks: see [birth.Mark].
@@ -38,6 +40,7 @@ const (
 type seal struct {
 	paths   [2]string
 	renewer chore
+	syncer  sched.Syncer // of the log's tripwire
 	closing chan struct{}
 	failure atomic.Pointer[error] // of a sync
 }
@@ -142,11 +145,13 @@ func (s *seal) write(path string, textOf func(*os.File) ([]byte, error)) error {
 	return os.Rename(file.Name(), path)
 }
 
-// moveOn comes before new blocks are synced.
-func (s *seal) moveOn() {
-	for _, path := range s.paths {
-		stirTripwire(path + tripwireSuffix)
-	}
+// moveOn comes once new blocks are durable. Nobody may hear of those until wait has returned.
+func (s *seal) moveOn(last segment) (wait func()) {
+	var stirring sync.WaitGroup
+	stirring.Go(func() {
+		stirTripwire(s.paths[0]+tripwireSuffix, last, nil)
+		_ = s.synced(stirTripwire(s.paths[1]+tripwireSuffix, last, &s.syncer))
+	})
 	s.renewer.soon(func() {
 		_ = s.renew() // the last seal stays, and [Folder.Err] has a failed sync
 		select {
@@ -154,6 +159,7 @@ func (s *seal) moveOn() {
 		case <-s.closing:
 		}
 	})
+	return stirring.Wait
 }
 
 // Close must follow the disk's last write.

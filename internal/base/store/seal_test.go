@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quorate/internal/base/birth"
-	"quorate/internal/lab/knownbug"
 )
 
 func shell(t *testing.T, dir, script string) {
@@ -221,10 +220,21 @@ func TestACopyFromJustBeforeAPowerLossKnowsThatItIsOne(t *testing.T) {
 func TestACopyThatRsyncPutsBackAfterAPowerLossKnowsThatItIsOne(t *testing.T) {
 	t.Parallel()
 	shell(t, t.TempDir(), "rsync --version")
-	knownbug.Expect(t, "the copy passes for the original")
 	const undo = "for seal in current/SEAL-OPEN current/blocks/SEAL-OPEN; do touch -r backup/$seal data/$seal; done; "
-	if passesAfterACrash(t, "rsync -a data/ backup", undo+"rsync -a --inplace backup/ data") {
-		t.Error("the copy passes for the original")
+	for _, flags := range []string{"--inplace", "--delete"} { // the older date keeps it from skipping the log too
+		if passesAfterACrash(t, "touch -d 2001-01-01 data/current/blocks/*; rsync -a data/ backup", undo+"rsync -a "+flags+" backup/ data") {
+			t.Errorf("with %s the copy passes for the original", flags)
+		}
+	}
+}
+
+// The tripwire's sync may end before the mark's. Lost records beneath a sound mark are damage, which peers can mend.
+func TestAnOlderMarkOrLostRecordsAloneMakeNoCopy(t *testing.T) {
+	t.Parallel()
+	for _, files := range []string{markFile, "*" + segmentSuffix} {
+		if !passesAfterACrash(t, "cp -a data backup", "cp backup/current/blocks/"+files+" data/current/blocks") {
+			t.Errorf("with an older %s the original passes for a copy", files)
+		}
 	}
 }
 

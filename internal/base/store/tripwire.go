@@ -1,9 +1,10 @@
 package store
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -11,12 +12,16 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quorate/internal/base/birth"
+	"quorate/internal/base/sched"
 )
 
 // A copy from just before a crash has the present seals. So while a disk is open, a tripwire lies beside each: a file that
 // can't be put back unnoticed, however new its copy is. A program that replaces it gives it another birthmark. One that
 // writes into it frees the room that is reserved beyond its end. Its text has both, and is synced with them, so a power
 // loss can't part them.
+//
+// A program may also skip it, as rsync does if a power loss has undone its new time. So its text ends with how far the log
+// of blocks is durable. The one beside that log is synced with the log's mark, and then outlasts what is put back.
 const (
 	tripwireSuffix = "-OPEN" // after the seal's name
 	tripwireRoom   = 32 << 10
@@ -29,10 +34,8 @@ type tripwire struct {
 	space  uint64 // the file takes no fewer bytes while it has its room; zero if it got none
 }
 
-// The text is a stamp of so many numbers, and then one of noise.
+// The text is a stamp of so many numbers, and then one of the log's last segment: its number and size.
 const tripwireNumbers = 5
-
-func newNoise() []byte { return stamp(rand.Uint64()) }
 
 // findTripwire returns what is true of a file now.
 func findTripwire(path string) (tripwire, error) {
@@ -57,10 +60,10 @@ func armTripwire(file *os.File) ([]byte, error) {
 		space = bare.space + tripwireRoom/2 // a block of attributes may come or go
 	}
 	text := stamp(w.own.Inode, w.own.Born, w.own.Generation, w.folder, space)
-	return append(text, newNoise()...), errors.Join(bareErr, err)
+	return append(text, stamp(0, 0)...), errors.Join(bareErr, err)
 }
 
-// isTripped reports whether a tripwire was put back. One that is missing or damaged says nothing.
+// isTripped reports whether a tripwire was put back, or the log beside it. One that is missing or damaged says nothing.
 func isTripped(path string) (bool, error) {
 	now, err := findTripwire(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -68,18 +71,42 @@ func isTripped(path string) (bool, error) {
 	}
 	text, readErr := readFile(vfs.Default, path)
 	var w tripwire
-	noiseAt := min(len(text), stampSize(tripwireNumbers))
-	sound := parseStamp(text[noiseAt:], path, new(uint64)) == nil &&
-		parseStamp(text[:noiseAt], path, &w.own.Inode, &w.own.Born, &w.own.Generation, &w.folder, &w.space) == nil
-	return sound && w.folder == now.folder && (!now.own.Is(w.own) || now.space < w.space), errors.Join(err, readErr)
+	var last segment
+	lastAt := min(len(text), stampSize(tripwireNumbers))
+	sound := parseStamp(text[lastAt:], path, &last.number, &last.size) == nil &&
+		parseStamp(text[:lastAt], path, &w.own.Inode, &w.own.Born, &w.own.Generation, &w.folder, &w.space) == nil
+	if err = errors.Join(err, readErr); !sound || w.folder != now.folder {
+		return false, err
+	}
+	return !now.own.Is(w.own) || now.space < w.space || wentBack(filepath.Dir(path), last), err
 }
 
-// stirTripwire gives the file an end and a time that no copy has, or rsync would skip it. Nothing reads those, so after a
-// failure it only says less.
-func stirTripwire(path string) {
-	if file, err := os.OpenFile(path, os.O_WRONLY, 0); err == nil {
-		_, _ = file.WriteAt(newNoise(), int64(stampSize(tripwireNumbers)))
-		release(file)
+// wentBack reports whether a folder has a log that ends before a segment did. Both its mark and its records must: a crash
+// can leave the mark behind, and damage can take records.
+func wentBack(dir string, was segment) bool {
+	var marked extent
+	err := readStamp(vfs.Default, filepath.Join(dir, markFile), &marked.first, &marked.last, &marked.size)
+	if err != nil || cmp.Or(cmp.Compare(marked.last, was.number), cmp.Compare(marked.size, was.size)) >= 0 {
+		return false
 	}
-	redate(path)
+	content, err := readFile(vfs.Default, segmentPath(dir, was.number))
+	if err != nil {
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	records := content[min(segmentHeaderSize, uint64(len(content))):]
+	sound, _ := scanRecords(bytes.NewReader(records), uint64(len(records)), func(uint64, []byte) bool { return true })
+	return segmentHeaderSize+sound < was.size
+}
+
+// stirTripwire notes the log's last segment in the file, and syncs that if it is given a syncer. Only a failed sync is an
+// error: after any other failure the file just says less.
+func stirTripwire(path string, last segment, syncer *sched.Syncer) (err error) {
+	if file, openErr := vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified); openErr == nil {
+		defer release(file)
+		_, _ = file.WriteAt(stamp(last.number, last.size), int64(stampSize(tripwireNumbers)))
+		if redate(path); syncer != nil {
+			err = syncer.SyncData(file)
+		}
+	}
+	return err
 }
