@@ -118,12 +118,12 @@ func (e entry) hasOwnDevice() bool {
 }
 
 // Stray reports whether a path seems to be meant for a mount that is missing, and that no table lists. That is so if it is
-// on the root's file system or the data's. But a trial on one disk keeps it in the same tree as the data, or in a temporary one.
-func Stray(path, data string) bool {
+// on the root's file system or the data's. But a trial on one disk may keep it in the same tree as the data, or in a temporary one.
+func Stray(path, data string, trial bool) bool {
 	if !Shared(path, data) {
 		return Shared(path, "/")
 	}
-	return !slices.Contains([]string{tree(data), tree("/tmp"), tree("/var/tmp")}, tree(path))
+	return !trial || !slices.Contains([]string{tree(data), tree("/tmp"), tree("/var/tmp")}, tree(path))
 }
 
 // tree returns the top folder above a path. All kinds of things lie in /var, so there it is the next one.

@@ -98,7 +98,7 @@ func TestAPathOnTheRootIsStrayUnlessAllIsThere(t *testing.T) {
 		{"/tmp/absent", "/absent/data"}:            false,
 		{mountedPoint, "/absent/data"}:             false,
 	} {
-		if got := Stray(paths[0], paths[1]); got != want {
+		if got := Stray(paths[0], paths[1], true); got != want {
 			t.Errorf("%s beside data in %s: got %v", paths[0], paths[1], got)
 		}
 	}

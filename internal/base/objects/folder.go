@@ -28,6 +28,7 @@ type Folder struct {
 type Host struct {
 	Mounts mounts.Table
 	Data   string // the folder that the store is to outlast, if any
+	Trial  bool   // the group's coins are worth nothing, so it may well run on one disk
 }
 
 // NewFolder returns the store at a path within a folder. It touches neither.
@@ -68,7 +69,7 @@ func (f *Folder) checkMounted(used bool) error {
 		return err
 	case used:
 		return fmt.Errorf("%w (mount it again; only if it is lost for good, make that folder anew)", fs.ErrNotExist)
-	case f.host.Data != "" && mounts.Stray(f.dir, f.host.Data):
+	case f.host.Data != "" && mounts.Stray(f.dir, f.host.Data, f.host.Trial):
 		return errors.New("it would lie on this host's root file system, or its data's (mount its disk; only if that is meant, make that folder yourself)")
 	}
 	return nil

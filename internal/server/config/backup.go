@@ -22,8 +22,8 @@ import (
 
 // Backup is where the process keeps its groups' backups.
 type Backup struct {
-	// Open returns the store at a path within that place. It is nil if there is none.
-	Open     func(within string) objects.Store
+	// Open returns the store at a path within that place. It is nil if there is none. For trial, see [objects.Host].
+	Open     func(within string, trial bool) objects.Store
 	Address  BackupAddress
 	Folder   string // "" unless the place is one
 	Optional bool   // backup_required = false
@@ -81,8 +81,10 @@ func (l *loader) backup(raw File) {
 		l.fail("backup", "%s is within the data folder, and would be lost with it", root)
 	default:
 		b.Folder, b.Address.Place = root, l.absolute("backup", raw.Backup)
-		host := objects.Host{Mounts: mounts.System(), Data: l.c.Data}
-		b.Open = func(path string) objects.Store { return objects.NewFolder(root, path, host) }
+		table := mounts.System()
+		b.Open = func(path string, trial bool) objects.Store {
+			return objects.NewFolder(root, path, objects.Host{Mounts: table, Data: l.c.Data, Trial: trial})
+		}
 	}
 }
 
@@ -106,7 +108,7 @@ func (l *loader) bucket(raw File) {
 	if err != nil {
 		l.fail("backup_endpoint", "%w", err)
 	}
-	l.c.Backup.Open = func(path string) objects.Store { return server.Store(at, path) }
+	l.c.Backup.Open = func(path string, _ bool) objects.Store { return server.Store(at, path) }
 	l.c.Backup.Address = BackupAddress{raw.Backup, raw.BackupEndpoint, l.absolute("backup_credentials_file", raw.BackupCredentialsFile)}
 	l.c.Backup.Settings += fmt.Sprint(sha256.Sum256(fmt.Append(nil, key)))
 }

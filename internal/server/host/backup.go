@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
 	"quorate/internal/core/backup"
 	"quorate/internal/server/config"
@@ -15,7 +16,7 @@ import (
 func BackupPlace(c *config.Config, seat config.Seat, member int) backup.Place {
 	p := backup.Place{Charter: seat.Charter, Member: member}
 	if c.Backup.Open != nil {
-		p.Store = c.Backup.Open(backup.Path(seat.Charter, member))
+		p.Store = c.Backup.Open(backup.Path(seat.Charter, member), seat.Charter.Network == bitcoin.Regtest)
 	}
 	return p
 }
