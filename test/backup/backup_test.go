@@ -339,6 +339,11 @@ func (g group) wantNoReturnFrom(settings string) {
 	g.wipe(g.All...)
 	g.set(settings, g.All...)
 	g.restore(g.All...)
+	g.wantCopies()
+}
+
+func (g group) wantCopies() {
+	g.T.Helper()
 	g.Await("a verdict", func() bool { return g.Ready(0) || strings.Count(g.Health(present), "are copies") == 7 })
 	if g.Ready(0) {
 		g.T.Fatal("backups that were behind passed for current")

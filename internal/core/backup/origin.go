@@ -27,13 +27,28 @@ const factOriginAt store.Fact = "backup/origin-at"
 // FactName is in an entry. It says what the writer's settings called the store.
 const FactName store.Fact = "backup/name"
 
-// Name returns the last entry's [FactName]. Those of release 0.5.0 have none.
-func (p Place) Name(ctx context.Context) (string, error) {
+// Latest is what a backup's last entry says of it.
+type Latest struct {
+	Name   string           // see [FactName]; release 0.5.0 wrote none
+	Origin objects.Identity // of the store that it was written to
+	Claim  []byte           // the [store.Copied] of a disk that is restored from it
+}
+
+// Latest reads the last entry.
+func (p Place) Latest(ctx context.Context) (Latest, error) {
 	last, err := p.newest(ctx)
 	if err != nil {
-		return "", err
+		return Latest{}, err
 	}
-	return string(last.facts[FactName]), nil
+	here, copied, err := p.isCopy(ctx, last)
+	l := Latest{Name: string(last.facts[FactName]), Origin: here}
+	if origin := last.facts[factOrigin]; origin != nil {
+		l.Origin = decodeOrigin(origin)
+	}
+	if !copied {
+		l.Claim = last.facts[store.Copied]
+	}
+	return l, err
 }
 
 func originOf(disk store.Disk) []byte {
@@ -67,20 +82,19 @@ func (s *Stream) notePlace(r *run) error {
 	if s.used && decodeOrigin(s.origin) == r.store {
 		return nil
 	}
-	if !s.used && decodeOrigin(s.origin).Is(r.store) {
-		s.renamed = s.disk.Facts.Get(factPlace)
-	}
 	s.used, s.origin = true, encodeOrigin(r.store)
 	return s.disk.Facts.Put(s.place.facts(r.store))
 }
 
-// WasAt reports whether the stream's store is the one that the disk last knew at another place, under a new name.
-// Once the stream has been whole, any goroutine may ask.
-func (s *Stream) WasAt(p Place) bool { return bytes.Equal(s.renamed, p.hash()) }
+// Origin returns the identity of the store to which the stream last wrote a whole entry, or is about to.
+func (s *Stream) Origin() objects.Identity { return decodeOrigin(s.origin) }
 
-// Disclaim adds an entry to a backup, after which that restores as a plain copy. It leaves the backup alone if inUse
-// says so of the last entry's facts, and refuses one that goes beyond a round: see [Source.Reach].
-func (p Place) Disclaim(ctx context.Context, key ed25519.PrivateKey, reach uint64, inUse func(store.Changes) bool) error {
+// Disclaim adds an entry to the backup with an identity, which then restores as a plain copy. It leaves that alone if
+// inUse says so of the last entry's facts, and refuses one that goes beyond a round: see [Source.Reach].
+func (p Place) Disclaim(ctx context.Context, id objects.Identity, key ed25519.PrivateKey, reach uint64, inUse func(store.Changes) bool) error {
+	if err := p.checkIdentity(ctx, id); err != nil {
+		return err
+	}
 	if err := p.Store.Prepare(ctx, true); err != nil {
 		return err
 	}

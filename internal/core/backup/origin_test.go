@@ -40,11 +40,11 @@ func TestACopyOfABackupClaimsNothing(t *testing.T) {
 	require.False(t, claims(t, s.at(root+".copy")))
 	require.True(t, claims(t, s.at(root+".renamed")))
 
+	before := s.stream.Origin()
 	s.place = s.at(root + ".renamed")
 	s.restart()
 	s.play(1)
-	require.True(t, s.stream.WasAt(s.at(root)))
-	require.False(t, s.stream.WasAt(s.at(root+".copy")))
+	require.Equal(t, before, s.stream.Origin())
 }
 
 // The backup began in a local folder, and went on in a copy that was mounted over that.
@@ -78,7 +78,7 @@ func TestADisclaimedBackupRestoresAsACopy(t *testing.T) {
 			s.store.Objects[entryName(s.stream.run.next)] = make([]byte, 100)
 		}
 		disclaim := func(reach uint64, inUse bool) error {
-			return s.place.Disclaim(t.Context(), s.stream.key, reach, func(store.Changes) bool { return inUse })
+			return s.place.Disclaim(t.Context(), s.stream.Origin(), s.stream.key, reach, func(store.Changes) bool { return inUse })
 		}
 		require.Error(t, disclaim(s.round-1, false), "the disk is older")
 		require.NoError(t, disclaim(s.round, true))

@@ -40,9 +40,7 @@ type Backup struct {
 	// journal/backup-never-behind.md.
 	Optional bool
 	Facts    []store.Fact // the owner's own
-	// Leave, if set, remembers Store, and calls end for each other store that the member has had. It forgets those for
-	// which that succeeds. It runs in a job, and again after an error.
-	Leave func(end func(objects.Store) error) error
+	Places   Places       // nil if the owner keeps no record of them
 }
 
 // backing decides whether the member waits for its backup.

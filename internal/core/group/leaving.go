@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
-	"io/fs"
 	"time"
 
 	"quorate/internal/base/objects"
@@ -18,10 +17,23 @@ const factRun store.Fact = "group/run"
 // leaveEvery is how often a member tries again to reach a backup that it has left.
 const leaveEvery = 2 * time.Second
 
+// Places is the owner's record of the stores that the member has had. Its methods run in jobs, and again after an error.
+// Each gets the identity of the present store, if there is one.
+type Places interface {
+	// Adopt comes before the present store counts as the backup. It fails if another could then pass for current.
+	Adopt(context.Context, objects.Identity, Disclaimer) error
+	// Leave disclaims every other store, and forgets those for which that succeeds.
+	Leave(context.Context, objects.Identity, Disclaimer) error
+}
+
+// A Disclaimer tells a store that the member has left it. It fails if the store has another identity.
+type Disclaimer func(context.Context, objects.Store, objects.Identity) error
+
 // leaving ends the claims of the backups that the member has left. No lapse does that: if the peers have left theirs
 // too, the old backups know of none, and together would pass for current.
 type leaving struct {
-	busy, done bool // a job runs; one has succeeded
+	busy, done bool             // a job runs; one has succeeded
+	present    objects.Identity // of the store in use at the last job
 	problem    error
 	againAt    time.Time // when the next job is due, or the running one overdue
 }
@@ -36,27 +48,41 @@ func (m *Member) leave(now time.Time) {
 	if l.busy && l.problem == nil && m.Reached(now, l.againAt) { // on a hung mount a job never returns
 		l.problem = errLeftHangs
 	}
-	if m.cfg.Backup.Leave == nil || l.busy || l.done || b.spares() {
+	var present objects.Identity
+	if b.stream != nil {
+		present = b.stream.Origin()
+	}
+	if m.cfg.Backup.Places == nil || l.busy || l.done && l.present == present || b.spares() {
 		return
 	}
 	if movedOn := b.stream == nil && !b.bound || b.stream != nil && b.stream.Whole(); !movedOn || !m.Reached(now, l.againAt) {
 		return
 	}
 	l.busy, l.againAt = true, now.Add(leaveEvery)
-	reach := backupSource{m.State(), b}.Reach()
-	inUse := func(facts store.Changes) bool { return bytes.Equal(facts[factRun], b.run()) }
+	disclaim := backupSource{m.State(), b}.disclaimer()
 	m.archivist.aside(func(ctx context.Context, _ func()) error {
-		return m.cfg.Backup.Leave(func(old objects.Store) error {
-			err := b.placeIn(old).Disclaim(ctx, m.cfg.Identity, reach, inUse)
-			// Folders on two file systems can have one identity, so only one that has vanished can have been renamed.
-			if errors.Is(err, fs.ErrNotExist) && b.stream != nil && b.stream.WasAt(b.placeIn(old)) {
-				return nil
-			}
-			return err
-		})
+		return m.cfg.Backup.Places.Leave(ctx, present, disclaim)
 	}, func(now time.Time, err error) {
-		*l = leaving{done: err == nil, problem: err, againAt: now.Add(leaveEvery)}
+		*l = leaving{done: err == nil, present: present, problem: err, againAt: now.Add(leaveEvery)}
 	})
+}
+
+func (s backupSource) disclaimer() Disclaimer {
+	b, reach := s.b, s.Reach()
+	inUse := func(facts store.Changes) bool { return bytes.Equal(facts[factRun], b.run()) }
+	return func(ctx context.Context, old objects.Store, id objects.Identity) error {
+		return b.placeIn(old).Disclaim(ctx, id, b.cfg.Identity, reach, inUse)
+	}
+}
+
+func (s backupSource) Adopter() func(context.Context, objects.Identity) error {
+	places, disclaim := s.b.cfg.Backup.Places, s.disclaimer()
+	return func(ctx context.Context, present objects.Identity) error {
+		if places == nil {
+			return nil
+		}
+		return places.Adopt(ctx, present, disclaim)
+	}
 }
 
 func (b *backing) run() []byte { return binary.AppendUvarint(nil, b.cfg.Incarnation) }

@@ -21,6 +21,9 @@ type copying struct {
 	excused bool   // a quorum has
 }
 
+// IsClaim reports whether a value of [store.Copied] says that the disk came from a backup which may be current.
+func IsClaim(copied []byte) bool { return readCopying(time.Time{}, copied).claim != nil }
+
 // factMoved is set from an operator's or a quorum's word until the owner has acted on it: see [State.Moved].
 const factMoved store.Fact = "group/moved"
 

@@ -1,13 +1,16 @@
 package host
 
 import (
-	"cmp"
+	"bytes"
 	"context"
 	"errors"
+	"log/slog"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/objects"
 	"quorate/internal/base/store"
 	"quorate/internal/core/backup"
+	core "quorate/internal/core/group"
 	"quorate/internal/server/config"
 	"quorate/internal/server/signer"
 )
@@ -21,20 +24,55 @@ func BackupPlace(c *config.Config, seat config.Seat, member int) backup.Place {
 	return p
 }
 
-func backupOf(c *config.Config, seat config.Seat, member int, folder string) signer.Backup {
-	places := &backupPlaces{marks: marks{c.Data, seat}, folder: folder, within: backup.Path(seat.Charter, member), present: c.Backup.Address}
-	return signer.Backup{Store: BackupPlace(c, seat, member).Store, Name: placeName(c.Backup.Address), Optional: c.Backup.Optional, Leave: places.leave}
+func placesOf(c *config.Config, seat config.Seat, member int, folder string) *backupPlaces {
+	return &backupPlaces{marks: marks{c.Data, seat}, folder: folder, within: backup.Path(seat.Charter, member), present: c.Backup.Address}
 }
 
-// WasLeft reports whether a seat's signer went on without a backup, and could not tell it so. One store can have many
-// names, so it goes by the one under which the signer last wrote there.
-func WasLeft(ctx context.Context, c *config.Config, seat config.Seat, at backup.Place) (bool, error) {
-	name, err := at.Name(ctx)
-	if err != nil {
-		return false, err
+func backupOf(c *config.Config, seat config.Seat, member int, folder string) signer.Backup {
+	return signer.Backup{
+		Store: BackupPlace(c, seat, member).Store, Name: addressName(c.Backup.Address), Optional: c.Backup.Optional, Places: placesOf(c, seat, member, folder),
 	}
-	_, set, err := marks{c.Data, seat}.left(cmp.Or(name, placeName(c.Backup.Address))).read()
-	return set, err
+}
+
+// WasLeft reports whether a seat's signer went on without a backup, and could not tell it so.
+func WasLeft(ctx context.Context, c *config.Config, seat config.Seat, at backup.Place) (bool, error) {
+	_, wasLeft, err := placesOf(c, seat, at.Member, "").read(ctx, at)
+	return wasLeft, err
+}
+
+func (p *backupPlaces) read(ctx context.Context, at backup.Place) (last backup.Latest, wasLeft bool, err error) {
+	if last, err = at.Latest(ctx); err == nil {
+		_, wasLeft, err = p.marks.left(p.at(last).name).read()
+	}
+	return last, wasLeft, err
+}
+
+// confirmClaim makes a plain copy of a restored disk, unless a restore from its source would still give the same claim.
+// The signer may have gone on from another disk since.
+func (p *backupPlaces) confirmClaim(disk store.Disk, present backup.Place, log *slog.Logger) error {
+	claim := disk.Facts.Get(store.Copied)
+	if !core.IsClaim(claim) {
+		return nil
+	}
+	confirms := func(source objects.Store) bool {
+		ctx, cancel := context.WithTimeout(context.Background(), answerWithin)
+		defer cancel()
+		last, wasLeft, err := p.read(ctx, backup.Place{Store: source, Charter: present.Charter, Member: present.Member})
+		return err == nil && !wasLeft && bytes.Equal(last.Claim, claim)
+	}
+	confirmed := present.Store != nil && confirms(present.Store)
+	_ = p.eachBut(place{}, func(at place) error { // the settings may have changed since the restore
+		if source, err := p.open(at); err == nil && at.BackupAddress != p.present {
+			confirmed = confirmed || confirms(source)
+		}
+		return nil
+	})
+	if confirmed {
+		return nil
+	}
+	log.Warn("this folder counts as a plain copy: the backup that it was restored from has gone on, or is out of reach. " +
+		"If too few originals are left, move the folder away, and restore it again")
+	return disk.Facts.Put(store.Changes{store.Copied: {}})
 }
 
 // Restore is [signer.Restore] for a seat. It also returns the data folder.
@@ -44,7 +82,8 @@ func Restore(ctx context.Context, c *config.Config, seat config.Seat, from backu
 		return "", backup.Contents{}, err
 	}
 	facts := store.Changes{factMoves: encodeMoves(seat.Moves())}
-	wasLeft, err := WasLeft(ctx, c, seat, from)
+	places := placesOf(c, seat, from.Member, folder)
+	last, wasLeft, err := places.read(ctx, from)
 	if err == nil {
 		err = makeForOwner(c.Data, seat.KeyFile)
 	}
@@ -55,7 +94,7 @@ func Restore(ctx context.Context, c *config.Config, seat config.Seat, from backu
 	}
 	contents, err := signer.Restore(ctx, folder, from, facts)
 	if contents.Left = wasLeft; err == nil {
-		err = (&backupPlaces{folder: folder, present: c.Backup.Address}).note()
+		err = places.note(places.at(last))
 	}
 	return folder, contents, errors.Join(err, handToOwner(c.Data, folder))
 }

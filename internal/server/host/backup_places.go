@@ -2,96 +2,150 @@ package host
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
+	"time"
 
 	"quorate/internal/base/objects"
+	"quorate/internal/core/backup"
+	core "quorate/internal/core/group"
 	"quorate/internal/server/config"
 )
 
-// placePrefix begins the name of a file that holds a [config.BackupAddress].
+// placePrefix begins the name of a file that holds a [place]. Its [storeName] follows.
 const placePrefix = "BACKUP-"
 
-// backupPlaces keeps a file in a group's folder for each place where its backup may claim to be current. An operator
-// deletes one to have the signer stop looking there.
+// answerWithin bounds a start's wait for an earlier store.
+const answerWithin = 20 * time.Second
+
+// backupPlaces is the [core.Places]. It keeps a file in a group's folder for each store whose backup may claim to be
+// current. An operator deletes one to say that the store is destroyed.
 //
-// A place that the signer has gone on without has a [mark] too, until it has been told so. That outlasts the data folder.
+// Invariant: before a store counts as the backup, each earlier one has been told so, or has a [mark] beside the key.
+// Nothing else outlasts the data folder.
 type backupPlaces struct {
 	folder, within string
 	marks          marks
 	present        config.BackupAddress
-	opened         map[config.BackupAddress]objects.Store // so that each try doesn't leave a connection open
+	opened         sync.Map // stores by address, so that each try doesn't leave a connection open
 }
 
-func placeName(at config.BackupAddress) string {
-	hash := sha256.Sum256([]byte(at.Endpoint + " " + at.Place))
+// place is a store, and where it was last seen.
+type place struct {
+	config.BackupAddress
+	Identity objects.Identity `json:"identity"`
+	name     string
+}
+
+func addressName(at config.BackupAddress) string { return shortHash(at.Endpoint + " " + at.Place) }
+
+// storeName takes both, since disks can follow each other at one address, and buckets at two servers have one identity.
+func storeName(addressName string, id objects.Identity) string {
+	return shortHash(fmt.Sprintln(addressName, id.Name, id.Born))
+}
+
+func shortHash(text string) string {
+	hash := sha256.Sum256([]byte(text))
 	return hex.EncodeToString(hash[:8])
 }
 
-func (ms marks) left(place string) mark { return ms.ofCharter(left + place) }
+func (ms marks) left(storeName string) mark { return ms.ofCharter(left + storeName) }
 
-func (p *backupPlaces) presentFile() string {
-	return filepath.Join(p.folder, placePrefix+placeName(p.present))
+func (p *backupPlaces) file(name string) string { return filepath.Join(p.folder, placePrefix+name) }
+
+// at returns the place of a backup at the present address. Its store keeps the name under which it was last written.
+func (p *backupPlaces) at(last backup.Latest) place {
+	return place{p.present, last.Origin, storeName(cmp.Or(last.Name, addressName(p.present)), last.Origin)}
 }
 
-// note writes the file of the present place, if there is one.
-func (p *backupPlaces) note() error {
-	text, err := json.Marshal(p.present)
-	if err != nil || p.present.Place == "" {
+func (p *backupPlaces) note(at place) error {
+	text, err := json.Marshal(at)
+	if err != nil || at.Place == "" {
 		return err
 	}
-	return writeSmall(p.presentFile(), text)
+	return writeSmall(p.file(at.name), text)
 }
 
-// leave is for [signer.Backup].
-func (p *backupPlaces) leave(end func(objects.Store) error) error {
+// eachBut visits the noted places but one, and returns the last failure.
+func (p *backupPlaces) eachBut(but place, visit func(place) error) error {
 	files, err := os.ReadDir(p.folder)
-	err = cmp.Or(err, p.note(), p.marks.left(placeName(p.present)).remove())
 	for _, file := range files {
-		if path := filepath.Join(p.folder, file.Name()); strings.HasPrefix(file.Name(), placePrefix) && path != p.presentFile() {
-			if failure := p.leaveOne(path, end); failure != nil {
-				err = fmt.Errorf("the earlier backup that %s names could still pass for current: bring it back, or destroy it and delete that file. "+
-					"If it is the present backup under an old name, only delete the file (%w)", path, failure)
-			}
+		name, noted := strings.CutPrefix(file.Name(), placePrefix)
+		if !noted || name == but.name {
+			continue
+		}
+		at := place{name: name}
+		text, failure := os.ReadFile(p.file(name))
+		if failure = cmp.Or(failure, json.Unmarshal(text, &at)); failure == nil {
+			failure = visit(at)
+		}
+		if failure != nil {
+			err = fmt.Errorf("the earlier backup that %s names could still pass for current: bring it back, or destroy it and delete that file. "+
+				"If it is the present backup under an old name, only delete the file (%w)", p.file(name), failure)
 		}
 	}
 	return err
 }
 
-func (p *backupPlaces) leaveOne(path string, end func(objects.Store) error) error {
-	var at config.BackupAddress
-	text, err := os.ReadFile(path)
-	if err := cmp.Or(err, json.Unmarshal(text, &at)); err != nil {
+// Adopt asks an earlier store only if it can't be marked, since it may never answer.
+func (p *backupPlaces) Adopt(ctx context.Context, id objects.Identity, disclaim core.Disclaimer) error {
+	ctx, cancel := context.WithTimeout(ctx, answerWithin)
+	defer cancel()
+	present := p.at(backup.Latest{Origin: id})
+	if err := p.eachBut(present, func(old place) error {
+		unmarked := p.marks.left(old.name).setBesideKey()
+		if unmarked == nil {
+			return nil
+		}
+		if err := p.end(ctx, old, present, disclaim); err != nil {
+			return fmt.Errorf("%w; %w", err, unmarked)
+		}
+		return nil
+	}); err != nil {
 		return err
 	}
-	mark := p.marks.left(placeName(at))
-	var unmarked error
-	if _, set, _ := mark.read(); !set { // first, since the place may never answer
-		_, unmarked = mark.write(nil)
-	}
-	if err := p.end(at, end); err != nil {
-		return errors.Join(err, unmarked)
-	}
-	return errors.Join(mark.remove(), os.Remove(path))
+	return p.note(present)
 }
 
-func (p *backupPlaces) end(at config.BackupAddress, end func(objects.Store) error) (err error) {
-	if p.opened == nil {
-		p.opened = map[config.BackupAddress]objects.Store{}
+// Leave marks too, since a backup that is switched off has none to follow it.
+func (p *backupPlaces) Leave(ctx context.Context, id objects.Identity, disclaim core.Disclaimer) error {
+	present := p.at(backup.Latest{Origin: id})
+	return errors.Join(p.note(present), p.marks.left(present.name).remove(), p.eachBut(present, func(old place) error {
+		_ = p.marks.left(old.name).setBesideKey() // without it, a lapse or the choice of progress voids that one
+		return p.end(ctx, old, present, disclaim)
+	}))
+}
+
+// end tells an earlier store that it was left, and forgets it.
+func (p *backupPlaces) end(ctx context.Context, old, present place, disclaim core.Disclaimer) error {
+	store, err := p.open(old)
+	if err != nil {
+		return err
 	}
-	if p.opened[at] == nil {
-		if p.opened[at], err = at.Open(p.within); err != nil {
-			return err
-		}
+	err = disclaim(ctx, store, old.Identity)
+	// Folders on two file systems can have one identity, so only one that has vanished can have been renamed.
+	if renamed := errors.Is(err, fs.ErrNotExist) && old.Identity.Is(present.Identity); err != nil && !renamed {
+		return fmt.Errorf("%s: %w", store, err)
 	}
-	if err := end(p.opened[at]); err != nil {
-		return fmt.Errorf("%s: %w", p.opened[at], err)
+	return errors.Join(p.marks.left(old.name).remove(), os.Remove(p.file(old.name)))
+}
+
+func (p *backupPlaces) open(at place) (objects.Store, error) {
+	if store, ok := p.opened.Load(at.BackupAddress); ok {
+		return store.(objects.Store), nil
 	}
-	return nil
+	store, err := at.Open(p.within)
+	if err == nil {
+		p.opened.Store(at.BackupAddress, store)
+	}
+	return store, err
 }

@@ -72,7 +72,7 @@ func (h *host) start(groups []group, found bool) {
 			Charter:   servedCharter(h.config.Data, g.seat, h.log),
 			Keys:      g.keys,
 			Dir:       folder,
-			Accept:    noteCopies(h.config.Data, folder, g.seat, member),
+			Accept:    noteCopies(h.config, g.seat, member, folder, h.log.With("treasury", g.seat.Name)),
 			Backup:    backupOf(h.config, g.seat, member, folder),
 			Network:   h.network,
 			Endpoints: g.seat.Endpoints,

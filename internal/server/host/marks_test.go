@@ -9,7 +9,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/base/objects"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
 	"quorate/internal/identity/directory"
@@ -19,23 +18,6 @@ import (
 func testMarks(t *testing.T) marks {
 	seat := config.Seat{Treasury: &directory.Treasury{Charter: chartertest.New(2, 3).Charter}, KeyFile: filepath.Join(t.TempDir(), "key")}
 	return marks{t.TempDir(), seat}
-}
-
-// A place on a hung mount never answers.
-func TestALeftPlaceIsMarkedFromBeforeItIsAskedUntilItIsTold(t *testing.T) {
-	p := backupPlaces{marks: testMarks(t), folder: t.TempDir(), present: config.BackupAddress{Place: t.TempDir()}}
-	require.NoError(t, p.note())
-	mark := p.marks.left(placeName(p.present))
-	p.present = config.BackupAddress{Place: t.TempDir()}
-	for _, answer := range []error{errors.New("down"), nil} {
-		require.ErrorIs(t, p.leave(func(objects.Store) error {
-			require.FileExists(t, mark[0])
-			return answer
-		}), answer)
-		_, set, err := mark.read()
-		require.NoError(t, err)
-		require.Equal(t, answer != nil, set)
-	}
 }
 
 func TestEveryMarkMovesWithItsKey(t *testing.T) {

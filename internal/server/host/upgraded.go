@@ -1,6 +1,8 @@
 package host
 
 import (
+	"errors"
+	"log/slog"
 	"math"
 	"strconv"
 
@@ -38,11 +40,9 @@ func noteCut(data string, seat config.Seat, disk store.Disk) error {
 }
 
 // noteCopies returns what finds the copies that a folder's own seals don't show.
-func noteCopies(data, folder string, seat config.Seat, member int) func(store.Disk) error {
+func noteCopies(c *config.Config, seat config.Seat, member int, folder string, log *slog.Logger) func(store.Disk) error {
+	places, present := placesOf(c, seat, member, folder), BackupPlace(c, seat, member)
 	return func(disk store.Disk) error {
-		if err := noteCut(data, seat, disk); err != nil {
-			return err
-		}
-		return noteMoves(folder, seat, member)(disk)
+		return errors.Join(noteCut(c.Data, seat, disk), noteMoves(folder, seat, member)(disk), places.confirmClaim(disk, present, log))
 	}
 }

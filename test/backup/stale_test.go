@@ -1,0 +1,58 @@
+package backup
+
+import (
+	"os"
+	"testing"
+
+	"quorate/client"
+)
+
+func TestDisksThatWereReplacedAtTheSamePathDoNotPassForCurrent(t *testing.T) {
+	g := found(t, inFolder)
+	g.Await("health", g.healthy)
+	g.Kill(g.All...)
+	g.unplug(g.All...)
+	for _, member := range g.All {
+		g.Must(os.CopyFS(g.path(member, "backup"), os.DirFS(g.path(member, "away"))))
+	}
+	g.Start(present, g.All...)
+	g.awaitHealth(stillClaims, 7)
+	g.Await("health", g.healthy)
+	g.wantNoReturnFrom(`backup = "away"`)
+
+	g.wipe(g.All...)
+	g.set(inFolder, g.All...)
+	g.restore(g.All...)
+	g.AwaitReady(g.All...)
+}
+
+func TestRestoredFoldersAreCurrentOnlyWhileTheirBackupsEndThere(t *testing.T) {
+	g := found(t, inFolder)
+	g.Await("health", g.healthy)
+	g.Kill(g.All...)
+	for _, member := range g.All {
+		_, err := g.Run(present, "backup", "restore", "--config", g.path(member, "signer.toml"), "--data", g.path(member, "standby"))
+		g.Must(err)
+	}
+	g.Start(present, g.All...)
+	g.Await("health", g.healthy)
+	g.Withdraw(present, "refused", 2000e8, client.Refused)
+	g.Await("health", g.healthy)
+	g.wipe(g.All...)
+	for _, member := range g.All {
+		g.Must(os.Rename(g.path(member, "standby"), g.Data(member)))
+	}
+	const elsewhere = `backup = "other"`
+	g.set(elsewhere, g.All...)
+	g.Start(present, g.All...)
+	g.wantCopies()
+
+	g.wipe(g.All...)
+	g.set(inFolder, g.All...)
+	for _, member := range g.All {
+		g.Must(g.backup("restore", member))
+	}
+	g.set(elsewhere, g.All...)
+	g.Start(present, g.All...)
+	g.AwaitReady(g.All...)
+}
