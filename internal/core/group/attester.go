@@ -20,7 +20,8 @@ type attester struct {
 	statement *receipt.Statement
 	unsent    held[receipt.Statement]
 	statedAt  time.Time
-	owed      []*PeerStatus // by peer: the last that went out while a statement was held
+	seconded  *receipt.Statement // see [State.Second]
+	owed      []*PeerStatus      // by peer: the last that went out while a statement was held
 }
 
 func newAttester(e *env, o *order.Orderer, outcomes *Outcomes, st *storage) *attester {
@@ -55,10 +56,21 @@ func (a *attester) proven() (uint64, bool) {
 	return a.storage.stored.Epoch, a.storage.stored.certified()
 }
 
+// Second has the member's statuses attest a head that it has not derived, until it gets there. The caller must know that
+// an honest member has.
+func (s *State) Second(head receipt.Head) {
+	if a := s.attester; a.seconded == nil {
+		a.seconded = a.parser.Verifier.Sign(a.self, a.cfg.Identity, receipt.Heads{receipt.Outcomes: head})
+	}
+}
+
 // attestation returns the signer's statement of a recent epoch, outside any block. Like a block it
 // stands for all that came before being on the disk, so it costs a sync, and is seldom renewed.
 func (a *attester) attestation(now time.Time) *receipt.Statement {
 	head := a.outcomes.Head()
+	if a.seconded != nil && a.seconded.Heads[receipt.Outcomes].Height > head.Height {
+		return a.seconded
+	}
 	recent := a.statement != nil && (a.statement.Heads[receipt.Outcomes] == head || now.Sub(a.statedAt) < probeInterval/2)
 	if !recent && a.unsent.signed == nil && a.err == nil {
 		a.unsent = hold(a.parser.Verifier.Sign(a.self, a.cfg.Identity, receipt.Heads{receipt.Outcomes: head}), a.storage)

@@ -69,7 +69,7 @@ type cutter struct {
 
 func (n *node) cutConfig(life uint64, draft bool) cut.Config {
 	w := n.w
-	return cut.Config{Draft: draft, Config: group.Config{
+	return cut.Config{Draft: draft, Word: n.liftHalt, Config: group.Config{
 		Charter: w.group.Charter, Identity: w.group.Keys[n.member].Identity, Incarnation: life, Limits: w.limits.Limits, Log: slog.New(slog.DiscardHandler),
 	}}
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -223,8 +224,23 @@ func TestTwoSignersAtTheFrontBringThreeThroughTheCut(t *testing.T) {
 // Release 0.1.0 signed nothing about its state, and two signers' word on it could be two liars'.
 func TestTwoSignersAtTheFrontBringThreeThroughTheCutFromPlan1(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `waiting for 5 signers to reach epoch`)
-	twoAtTheFront(1).wantAllPaidAfterTheCut(t)
+	w := twoAtTheFront(1)
+	w.play(5 * time.Second)
+	name := regexp.MustCompile(`state-\S+`).FindString(w.nodes[4].cutter.signer.Report(order.Everyone(w.size)).Detail)
+	vouch := func(word string, members ...int) {
+		for _, member := range members {
+			w.nodes[member].liftHalt = word
+			w.nodes[member].kill()
+			w.upgradeSigners(member)
+		}
+	}
+	vouch(name, 0, 1, 2, 3)
+	vouch(name+"0", 4)
+	if w.play(10 * time.Second); name == "" || w.nodes[0].draft == nil {
+		t.Fatalf("four operators' word on %q was enough:\n%s", name, w.describe())
+	}
+	vouch(name, 4)
+	w.wantAllPaidAfterTheCut(t)
 }
 
 func TestSignersOfPlan1ThatWaitForAThirdCanStillGoBack(t *testing.T) {

@@ -45,6 +45,8 @@ func (s *Signer) tellTrouble() {
 		s.SetTrouble(abstains)
 	} else if _, halted := s.storedHalt(); halted {
 		s.SetTrouble(group.HasHalted)
+	} else if _, named := s.named(); named {
+		s.SetTrouble(believes)
 	} else {
 		s.SetTrouble(0)
 	}

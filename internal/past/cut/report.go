@@ -77,7 +77,7 @@ func (s *Signer) awaited(present order.Set) string {
 		return fmt.Sprintf("waiting for %d signers to sign the converted state; these have not: %s", quorum, s.allBut(s.Endorsers()))
 	case s.level().Len() < quorum:
 		return fmt.Sprintf("waiting for %d signers to reach epoch %d; these are behind, empty or away: %s",
-			quorum, state.Rounds().Next()-1, s.allBut(s.level()))
+			quorum, state.Rounds().Next()-1, s.allBut(s.level())) + s.tooFewHolders()
 	}
 	return cmp.Or(state.Standing().Gaps(), state.Standing().Copying(), "finishing the old release's order with its peers")
 }

@@ -39,6 +39,7 @@ type Config struct {
 	// Draft says that the disk is a copy of a folder on which an old release could still be started. That one
 	// would not know of the signer's blocks, and sign their rounds again. So a draft signs none.
 	Draft bool
+	Word  string // the name of a state that the operator believes, if any: see second.go
 }
 
 // Signer is one member's part in the cut. It is for use by one goroutine.
@@ -48,6 +49,7 @@ type Signer struct {
 	draft           bool
 	incarnation     uint64
 	doubt           doubt
+	word            string
 	suspect, spared bool      // see [Suspect]
 	halted          order.Set // the peers whose last status said so
 }
@@ -68,7 +70,7 @@ func Open(now time.Time, cfg Config, disk store.Disk) (*Signer, error) {
 	if err != nil {
 		return nil, err
 	}
-	s := &Signer{Member: member, app: app, draft: cfg.Draft, incarnation: cfg.Incarnation, doubt: doubt}
+	s := &Signer{Member: member, app: app, draft: cfg.Draft, incarnation: cfg.Incarnation, doubt: doubt, word: cfg.Word}
 	if base, suspect := suspectedAt(disk); suspect && s.goesBeyond(base) {
 		s.spared = true
 		s.TakeForOriginal()
@@ -97,6 +99,7 @@ func (s *Signer) Advance(now time.Time) (group.Effects, error) {
 	s.Decide(now)
 	s.tellTrouble()
 	if state := s.State(); state != nil {
+		s.second(state)
 		if state.Due(now, s.wantsRound()) {
 			c := &Content{Incarnation: s.incarnation}
 			state.Propose(now, group.Proposal{Payload: c.Append(nil), Content: c})

@@ -43,7 +43,7 @@ func newUpgrade(s *Signer, d *disk) (*upgrade, error) {
 	u.events = make(chan func(time.Time), eventsPerPeer*size)
 	cfg := s.replicaConfig(d)
 	var err error
-	if u.cut, err = cut.Open(time.Now(), cut.Config{Config: cfg.Member(), Filters: d.filters, Draft: d.folder.Draft()}, d.folder.Disk); err != nil {
+	if u.cut, err = cut.Open(time.Now(), cut.Config{Config: cfg.Member(), Filters: d.filters, Draft: d.folder.Draft(), Word: cfg.LiftHalt}, d.folder.Disk); err != nil {
 		return nil, err
 	}
 	u.report.Store(&progress{cut.Report{Detail: "upgrading: looking for its peers"}, replica.Recovering})
