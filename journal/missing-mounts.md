@@ -24,6 +24,16 @@ A first save on the data's file system is now refused, unless it lies under the 
 
 **Cost.** An operator who means such a folder makes it by hand, once for each group.
 
-**What remains.** An unlisted mount in the data's own tree, such as `/srv/backup` beside `/srv/data`, gets only health's warning. One over a third local file system gets none.
-
 **Test.** `TestAPathOnTheRootIsStrayUnlessAllIsThere`.
+
+## Within the data's tree
+
+An unlisted `/srv/backup` beside `/srv/data` still took the first save, since a trial on one disk looks the same. But the charter tells them apart well enough. The exception now holds only on regtest, whose coins are worth nothing.
+
+Failing `health` for such a backup was not chosen: an upgrade from 0.5.0 waits for that to pass. On real processes, a testnet group of 0.5.0 with such backups upgraded one signer at a time, and paid throughout. A new one waited until the folders that `health` names were made.
+
+**Cost.** Off regtest, a trial on one disk makes those folders by hand.
+
+**What remains.** On regtest such a mount gets only health's warning. One over a third local file system gets none, on any network.
+
+**Tests.** `objects/unlisted_mount_test.go` and `TestOnlyARegtestGroupsBackupIsATrials`.

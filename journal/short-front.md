@@ -14,3 +14,5 @@
 **What changed.** Each waiting signer's health names those at the front, and asks for another that was level. The runbook says the same. `TestThreeSignersAtTheFrontBringLaggardsThroughAnUpgradeFromRules1` checks the words, and that a sixth ends the wait. The tester's script shows both on real processes, and still reports the stall. `TestTwoSignersAtTheFront...` is expected to fail.
 
 **Cost.** None.
+
+Five operators can now [vouch for the state](vouching-for-a-state.md).

@@ -16,6 +16,6 @@ Keeping the room in just one seal was not chosen: 0.5.0 would miss a part that w
 
 **Cost.** Two more small files, two more syncs at a start, and two unsynced writes a round.
 
-**What remains.** As before, a power loss can undo what makes `rsync` see a change. `rsync --size-only` sees none either.
+**What remains.** As before, a power loss can undo what makes `rsync` see a change. `rsync --size-only` sees none either. [The log's length](a-skipped-tripwire.md) now shows a skipped tripwire.
 
 **Tests.** `TestARunningFoldersSealsAreAsRelease050ReadsThem`, and a case of `TestEachBlockMovesTheSealOn`. Large clusters have no test in the repository, since that takes a mount.

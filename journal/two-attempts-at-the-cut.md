@@ -19,3 +19,11 @@ Four old signers have begun a round, with calls that they took without a quorum.
 **Result.** The new test passed. But two fixed seeds, 800000000019 and 800000000034, then paid nothing within their 30 s. Any peer that is heard from and signs no block can stop the upgrade so. A limit on that wait would bring the bug back on a slower link, and would do nothing against liars.
 
 Looking ahead in the order was not built. It also fails with liars: a quorum of old blocks that an old signer decided on may show as one honest block to the others, which liars can imitate.
+
+## Why no rule mends either in full
+
+**The lookalike.** Take a group at some backup. In one run it pays X, is restored, plans Y with the same address and amount, and stops before it reads the ledger. In another it plans Y, pays that, and stops before it reads the ledger. With no tag the two transactions are one, so the ledger and the ordered blocks are the same in both. Y is paid in the second run, and nobody can pay it again.
+
+**The calls.** Let one honest block of the old release lie two rounds above such a call. With two liars' blocks and those of two absent signers, that made a quorum, and one of the absent may have decided the epoch by the old rules. The five that upgrade see the same if the liars have only just signed theirs. So they must plan it by the old rules in both runs.
+
+With six honest signers and no liar, looking ahead would do. It needs epochs that are attested only two rounds after they are decided, in the code that the live order shares. That was not built. Upgrading exactly five first avoids the case.

@@ -149,7 +149,7 @@ func (s *seal) write(path string, textOf func(*os.File) ([]byte, error)) error {
 func (s *seal) moveOn(last segment) (wait func()) {
 	var stirring sync.WaitGroup
 	stirring.Go(func() {
-		stirTripwire(s.paths[0]+tripwireSuffix, last, nil)
+		_ = stirTripwire(s.paths[0]+tripwireSuffix, last, nil)
 		_ = s.synced(stirTripwire(s.paths[1]+tripwireSuffix, last, &s.syncer))
 	})
 	s.renewer.soon(func() {

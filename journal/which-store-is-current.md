@@ -1,0 +1,24 @@
+# Three more old backups that passed for current
+
+**Found by** an independent tester of the operators' tools. In each a restored group went on by itself, called an acknowledged id `unknown`, and paid a cancelled one.
+
+| trigger | cause | fix |
+|---|---|---|
+| New backup disks are mounted at the same path, and the old ones are later restored. | `BACKUP-` and `LEFT-` files were named for the setting, so no move showed. | They are named for the store's identity too. A store counts as told only if it has that identity. |
+| Unreachable backups are moved, and the keys' folder is read-only, as under the shipped unit. | The mark went only among the data, which is lost before any restore. | A store counts as the backup only once each earlier one is told, or marked beside the key. |
+| Folders from a drill of `backup restore` are started later, with a new backup. | A restored folder kept its claim for ever. | Each start reads the source again. Unless a restore would give the same claim now, the folder is a plain copy. |
+
+A store that doesn't count yet is a backup that fails. So the rule for lapses holds: the signer goes on if four peers record that, and waits otherwise. The mark also comes before the first whole entry now, where it used to follow it.
+
+| not chosen | why |
+|---|---|
+| Let the unit write to `/etc/quorate` | The service could replace its own charter and settings, and containers would gain nothing. |
+| Only warn of a mark that is missing | The group would go on. |
+| Mark the present store | A key with an older mark would void the true backup. |
+| Keep the claim while the source is out of reach | A source that is lost for good looks the same. |
+
+**Cost.** With read-only keys and an old store that is gone, the operator deletes or makes one file, which `health` names. That holds for a backup's folder that was deleted and made anew, too. If the backup is out of reach at a restored folder's start, that needs four originals or a second restore. Such a start can wait 20 s for each store.
+
+**What remains.** [Keys that come back without their marks](what-no-signer-can-tell.md#left-backups-beside-bare-keys).
+
+**Tests.** `test/backup/stale_test.go` and `host/backup_places_test.go`.
