@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"quorate/internal/base/uptime"
 	"quorate/internal/core/group"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/ids"
@@ -24,9 +25,18 @@ type Config struct {
 	Filters     *ids.Cache // nil keeps the id index's filters in memory only
 	Log         *slog.Logger
 	LiftHalt    string // the id of a transaction, an epoch, or the name of a point: a halt on it is dropped
+	// Uptime reads the host's clock that nobody can set. If it is nil, waits go by the wall clock.
+	Uptime func() uptime.Reading
 	// PaceViews runs clients' reads for a part of a turn, by calling next at least once. That runs one, and reports
 	// whether more wait. The rest wait for later turns. If it is nil, each turn runs them all.
 	PaceViews func(next func() (more bool))
+}
+
+func (c *Config) uptime() uptime.Reading {
+	if c.Uptime == nil {
+		return uptime.Reading{}
+	}
+	return c.Uptime()
 }
 
 // cores returns how many cores the pace and the limit on intake allow for.

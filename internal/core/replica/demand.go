@@ -44,12 +44,12 @@ type demand struct {
 	confirmations *confirmations
 	milestones    *milestones
 
-	silentBy uint64 // [treasury.Treasury.SilentBy], as of when the signer's clock last reached an alarm
+	setting treasury.ClockSetting // the signer's last that the order is known to have
 }
 
 // wantsRound reports whether the signer should make a block. When nothing is pending, the group falls silent.
 func (d *demand) wantsRound(now time.Time) bool {
-	if d.endsReview(now) || d.pressed() || d.endsGathering(now) || d.awaitsSightings(now) {
+	if d.endsReview(now) || d.clockWasSet(now) || d.pressed() || d.endsGathering(now) || d.awaitsSightings(now) {
 		return true
 	}
 	d.meter.background.note(now, d.hasBackgroundWork())
@@ -70,19 +70,24 @@ func (d *demand) endsGathering(now time.Time) bool {
 	return awaited && d.Reached(now, at)
 }
 
-// endsReview is the same for the wait of a pending request. An alarm that then fails to ring may be held back by a
-// stopped signer's last reading, which lapses only as epochs pass.
+// endsReview is the same for the wait of a pending or held request.
 func (d *demand) endsReview(now time.Time) bool {
-	if at, awaited := d.treasury.AwaitsClock(d.self); awaited && d.Reached(now, at) {
-		d.silentBy = d.treasury.SilentBy()
-		return true
-	}
-	at, set := d.treasury.FirstAlarm()
-	return set && d.treasury.Vote().Epoch < d.silentBy && d.Reached(now, at.Add(alarmRingsWithin))
+	at, awaited := d.treasury.AwaitsClock(d.self, now, d.cfg.uptime())
+	return awaited && d.Reached(now, at)
 }
 
-// alarmRingsWithin is how long an alarm takes to ring if a quorum's clocks are right.
-const alarmRingsWithin = time.Second
+// clockWasSet reports whether the order has yet to hear of a step of the wall clock. At the next reboot, that would pass
+// for time. Once is enough, or a signer that runs on two hosts would never rest.
+func (d *demand) clockWasSet(now time.Time) bool {
+	if d.cfg.Uptime == nil || !d.treasury.TakesUptime() {
+		return false
+	}
+	setting := treasury.SettingOf(max(now.UnixMilli(), 0), d.cfg.Uptime())
+	if ordered := d.treasury.ClockSetting(d.self); setting.Near(ordered) {
+		d.setting = ordered
+	}
+	return !setting.Near(d.setting)
+}
 
 // awaitsSightings reports whether it is time to fetch the peers' news for a waiter. They have none, and
 // would bring it only after their idle delay.

@@ -176,7 +176,7 @@ func (r *running) inputs(e order.Epoch) (inputs []treasury.Input, own []*proposa
 }
 
 func inputOf(b *order.Block, answer bool) treasury.Input {
-	return treasury.Input{Author: b.Author, Payload: content(b).Payload, Answer: answer}
+	return treasury.Input{Author: b.Author, Round: b.Round, Payload: content(b).Payload, Answer: answer}
 }
 
 // outcomesAfter returns the tree over the requests with numbers above the given one, and over the

@@ -59,6 +59,9 @@ func (r *running) propose(now time.Time) bool {
 func (pr *proposer) fill(now time.Time, own []*charter.Approval) (*proposal, *Content, receipt.Head) {
 	p := &proposal{at: now}
 	payload := &treasury.Payload{Speaks: treasury.Version, Clock: max(now.UnixMilli(), 0), Vote: pr.treasury.Vote(), Approvals: own}
+	if pr.treasury.TakesUptime() {
+		payload.Uptime = pr.cfg.uptime()
+	}
 	payload.Full = pr.isFull(pr.follower)
 	p.batches = pr.admission.takeBatches(now)
 	for _, c := range p.batches {

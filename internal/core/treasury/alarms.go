@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"quorate/internal/base/codec"
+	"quorate/internal/base/uptime"
 	"quorate/internal/core/treasury/paged"
 	"quorate/internal/identity/charter"
 )
 
-// alarms wakes treasuries at moments of [agreement.alarmClock], so one with pending requests sleeps like any other. The
-// group's time stands still while it is idle, so each member makes a block when its own clock reaches the first alarm.
+// alarms wakes treasuries at moments of the group's time, so one that waits sleeps like any other. That
+// time stands still while the group is idle, so each member makes a block when its own clock reaches the first alarm.
 type alarms struct {
 	list    []alarm // ascending, with at most one for each treasury
 	changed bool    // the list differs from its page
@@ -59,36 +60,42 @@ func (as *alarms) ringAll() {
 // ringing returns the first alarms that the time has reached. Each stays until its treasury replaces it.
 func (g *group) ringing() []alarm {
 	list, n := g.alarms.Peek().list, 0
-	if len(list) == 0 {
-		return nil
-	}
-	for now := g.alarmClock(); n < min(len(list), planBudget) && list[n].at <= now; {
+	for n < min(len(list), planBudget) && list[n].at <= g.market.now {
 		n++
 	}
 	return list[:n]
 }
 
-// AwaitsClock reports whether a pending or held request needs a block from a member, once that one's clock shows a time.
-func (t *Treasury) AwaitsClock(member int) (at time.Time, awaited bool) {
-	g := t.group()
-	at, set := t.FirstAlarm()
-	if !set || g.market.clocks[member] >= at.UnixMilli() && !g.market.silent(member, g.epoch) {
-		return time.Time{}, false
+// setAlarm has the account woken when a sweep is due. Plan 5 has no [deadlines], and uses it for those waits too.
+func (a *account) setAlarm(all *paged.Box[alarms]) {
+	var at int64
+	if !a.agreed.since(6) {
+		d, _ := a.firstWait()
+		at = sooner(a.volumeFrees(), a.reviewEnds(d))
 	}
-	return at, true
+	if due := a.roundDue(); due != never {
+		at = sooner(at, due)
+	}
+	if all.Peek().has(alarm{ringsNow, a.number}) {
+		a.backlog.alarm = ringsNow
+	}
+	if at != a.backlog.alarm {
+		all.Get().replace(alarm{a.backlog.alarm, a.number}, at)
+		a.backlog.alarm = at
+	}
 }
 
-// SilentBy returns an epoch by which the clock of a member that has now stopped no longer counts. Its last blocks may
-// have yet to be ordered.
-func (t *Treasury) SilentBy() uint64 { return t.group().epoch + 2*silentEpochs }
-
-// FirstAlarm returns the time of the next alarm, if any is set.
-func (t *Treasury) FirstAlarm() (at time.Time, set bool) {
-	list := t.group().alarms.Peek().list
-	if len(list) == 0 {
-		return at, false
+// AwaitsClock reports whether a request or a sweep waits for a block from a member, whose clocks read now and up.
+// It returns when that block is due.
+func (t *Treasury) AwaitsClock(member int, now time.Time, up uptime.Reading) (at time.Time, awaited bool) {
+	g := t.group()
+	if list := g.alarms.Peek().list; len(list) > 0 && (g.market.clocks[member] < list[0].at || g.market.silent(member, g.epoch)) {
+		at, awaited = time.UnixMilli(list[0].at), true
 	}
-	return time.UnixMilli(list[0].at), true
+	if left, set := g.untilDeadline(member, now, up); set && (!awaited || left < at.Sub(now)) {
+		return now.Add(left), true
+	}
+	return at, awaited
 }
 
 func (as *alarms) save(s *paged.Store) {

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/uptime"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
-	"quorate/internal/lab/knownbug"
 )
 
 // clockwork is a group whose limit lets one payment through in a second, and whose members' clocks can be wrong.
@@ -20,6 +20,11 @@ type clockwork struct {
 	*treasurytest.World
 	off  [7]time.Duration
 	down []int
+	lie  func(member int, p *treasury.Payload) // or nil
+
+	idled   time.Duration
+	reboots [7]uint32
+	booted  [7]time.Duration
 }
 
 func newClockwork(edits ...func(*charter.Charter)) *clockwork {
@@ -39,12 +44,41 @@ func (c *clockwork) idle(spell time.Duration) {
 	for member := range c.off {
 		c.off[member] += spell
 	}
+	c.idled += spell
+}
+
+// elapsed returns the true time.
+func (c *clockwork) elapsed() time.Duration {
+	return time.Duration(c.Epoch*treasurytest.EpochMillis)*time.Millisecond + c.idled
+}
+
+func (c *clockwork) reboot(members ...int) {
+	for _, member := range members {
+		c.reboots[member], c.booted[member] = c.reboots[member]+1, c.elapsed()
+	}
+}
+
+// leap sets clocks while their hosts reboot, which looks like time passing.
+func (c *clockwork) leap(off time.Duration, members ...int) {
+	c.set(off, members...)
+	c.reboot(members...)
+}
+
+func (c *clockwork) uptime(member int) uptime.Reading {
+	return uptime.Reading{Boot: 1 + c.reboots[member], Millis: (c.elapsed() - c.booted[member]).Milliseconds()}
+}
+
+func (c *clockwork) wall(member int) time.Time {
+	return time.UnixMilli(int64(c.Epoch * treasurytest.EpochMillis)).Add(24*time.Hour + c.off[member])
 }
 
 func (c *clockwork) run(epochs int) (out treasury.Outcome) {
 	for range epochs {
 		out = must(step(c.World, func(member int, p *treasury.Payload) bool {
-			p.Clock += (24*time.Hour + c.off[member]).Milliseconds()
+			p.Clock, p.Uptime = c.wall(member).UnixMilli(), c.uptime(member)
+			if c.lie != nil {
+				c.lie(member, p)
+			}
 			return !slices.Contains(c.down, member)
 		}))
 		restart(c.World)
@@ -97,7 +131,6 @@ func TestMendingASlowClockOpensNoWindow(t *testing.T) {
 }
 
 func TestMendingThreeSlowClocksOpensNoWindowWithTwoSignersDown(t *testing.T) {
-	knownbug.Expect(t, "within the window")
 	c := newClockwork()
 	c.run(5)
 	c.down = []int{5, 6}
@@ -105,9 +138,7 @@ func TestMendingThreeSlowClocksOpensNoWindowWithTwoSignersDown(t *testing.T) {
 	c.run(5)
 	c.want(t, "at first", "")
 	c.set(0, 0, 1, 2)
-	if code(c.pay()) == "" {
-		t.Error("a second payment is admitted within the window")
-	}
+	c.want(t, "within the window", request.CodeVolumeLimit)
 }
 
 func TestASlowClockThatMissedAPaymentCountsFromItsReturn(t *testing.T) {
@@ -128,18 +159,35 @@ func TestASlowClockThatMissedAPaymentLeavesNoRequestUndecided(t *testing.T) {
 	c.pay()
 	c.idle(time.Minute)
 	c.down = []int{5, 6}
-	c.want(t, "after the window", request.CodeShortOfVolume)
-	c.run(perSecond)
-	c.want(t, "a window after its return", "")
+	c.want(t, "after the window", "")
 }
 
 // jumped has five signers up, of whose clocks three leap a window ahead just after a payment.
 func jumped() *clockwork {
 	c := newClockwork()
+	c.run(1)
 	c.down = []int{5, 6}
 	c.pay()
-	c.set(time.Hour, 0, 1, 2)
+	c.leap(time.Hour, 0, 1, 2)
 	return c
+}
+
+func TestClocksThatAreSetAheadLeaveNoRequestWithoutAVerdict(t *testing.T) {
+	size := func(threshold, members int) func(*charter.Charter) {
+		return func(c *charter.Charter) { c.Threshold, c.Members = threshold, c.Members[:members] }
+	}
+	for ahead := 1; ahead <= 7; ahead++ {
+		for name, c := range map[string]*clockwork{
+			"5-of-7": newClockwork(), "2-of-3": newClockwork(size(2, 3)), "3-of-5": newClockwork(size(3, 5)), "a requester's limit": quotaClockwork(),
+		} {
+			c.down = []int{5, 6}
+			c.want(t, name+" at first", "")
+			c.set(time.Hour, []int{0, 1, 2, 3, 4, 5, 6}[:ahead]...)
+			c.want(t, name+" within the window", request.CodeVolumeLimit)
+			c.idle(time.Second)
+			c.want(t, name+" after it", "")
+		}
+	}
 }
 
 // The same blocks would come if an hour had passed, and members 3 and 4 were liars. A refusal would then be false.
@@ -153,13 +201,18 @@ func TestThreeClocksOfFiveThatLeapLeaveNoRequestUndecided(t *testing.T) {
 	wantStatus(t, c.World, a.ID, request.Unknown)
 }
 
-func TestTiedClocksLeaveNoRequestUndecidedForItsRequestersLimit(t *testing.T) {
+func quotaClockwork() *clockwork {
 	c := &clockwork{World: newWorld(latestPlan, func(c *charter.Charter) {
 		c.Policy.Requesters[0].Limits.VolumeLimit, c.Policy.VolumeWindow = 550_000, time.Second
 	}), down: []int{5, 6}}
 	c.SubmitAfter, c.ConfirmAfter = 3, 4
+	return c
+}
+
+func TestTiedClocksLeaveNoRequestUndecidedForItsRequestersLimit(t *testing.T) {
+	c := quotaClockwork()
 	c.pay()
-	c.set(time.Hour, 0, 1, 2)
+	c.leap(time.Hour, 0, 1, 2)
 	c.want(t, "within the window", request.CodeShortOfVolume)
 }
 
@@ -168,7 +221,7 @@ func TestABriefTieLeavesARequestUndecided(t *testing.T) {
 	c := newClockwork()
 	c.down = []int{5, 6}
 	c.pay()
-	c.set(2*time.Second, 0, 1, 2)
+	c.leap(2*time.Second, 0, 1, 2)
 	c.want(t, "within the window", request.CodeUndecided)
 }
 
@@ -179,7 +232,6 @@ func TestTheTieBetweenClocksEnds(t *testing.T) {
 	}{
 		"with a sixth signer":   {func(c *clockwork) { c.down = c.down[1:] }, request.CodeVolumeLimit},
 		"with the window's end": {func(c *clockwork) { c.run(perSecond) }, ""},
-		"with one clock mended": {func(c *clockwork) { c.set(0, 0) }, request.CodeVolumeLimit},
 	} {
 		c := jumped()
 		c.want(t, "at first", request.CodeShortOfVolume)
@@ -192,7 +244,7 @@ func TestTheTieBetweenClocksEnds(t *testing.T) {
 func twoJumped() *clockwork {
 	c := newClockwork(func(c *charter.Charter) { c.Threshold, c.Members = 2, c.Members[:3] })
 	c.pay()
-	c.set(time.Hour, 0, 1)
+	c.leap(time.Hour, 0, 1)
 	return c
 }
 
@@ -205,7 +257,7 @@ func TestTwoClocksOfThreeThatLeapLeaveNoRequestUndecided(t *testing.T) {
 func TestThreeClocksThatLeapInThreeOfFiveLeaveNoRequestUndecided(t *testing.T) {
 	c := newClockwork(func(c *charter.Charter) { c.Threshold, c.Members = 3, c.Members[:5] })
 	c.pay()
-	c.set(time.Hour, 0, 1, 2)
+	c.leap(time.Hour, 0, 1, 2)
 	c.want(t, "within the window", request.CodeShortOfVolume)
 }
 
@@ -213,25 +265,20 @@ func TestTheTieAmongThreeClocksEnds(t *testing.T) {
 	c := twoJumped()
 	c.run(perSecond)
 	c.want(t, "with the window's end", "")
-	c = twoJumped()
-	c.set(0, 0)
-	c.want(t, "with one clock mended", request.CodeVolumeLimit)
 }
 
-// An hour passes in an idle spell, and the clocks of members 2 to 4 lose it. These are also the blocks of three clocks
-// that leap one after another, so a rule that refuses there would here refuse a request that the limit allows.
+// An hour passes in an idle spell, and the wall clocks of members 2 to 4 lose it.
 func TestAClockThatWasMendedBacksNoRefusal(t *testing.T) {
 	c := newClockwork()
 	c.down = []int{5, 6}
 	c.pay()
-	c.set(time.Hour, 0, 1, 5, 6)
+	c.idle(time.Hour)
+	c.set(0, 2, 3, 4)
 	c.Withdraw("small", 10_000) // so that the clocks come with votes
 	c.run(15)
 	c.set(time.Hour, 2)
 	c.run(5)
-	c.want(t, "while two are slow", request.CodeShortOfVolume)
-	c.down = nil
-	c.want(t, "with the others back", "")
+	c.want(t, "while two are slow", "")
 }
 
 // Never more than one clock is wrong.
@@ -270,4 +317,33 @@ func TestAMemberThatMissedAnAmountDatedByFastClocksCountsFromItsReturn(t *testin
 	c.down = []int{5, 6}
 	c.run(perSecond + 5)
 	c.want(t, "a window after its return", "")
+}
+
+func TestClocksThatDipAndReturnFreeNoVolume(t *testing.T) {
+	c := newClockwork()
+	c.want(t, "at first", "")
+	for _, off := range []time.Duration{-time.Hour, 0} {
+		c.set(off, 0, 1, 2, 3, 4, 5, 6)
+		c.run(3)
+	}
+	c.want(t, "after the dip", request.CodeVolumeLimit)
+}
+
+func TestAnIdleGroupNoticesThatItsFastClocksWereMended(t *testing.T) {
+	c := &clockwork{World: groupUnder(6, 1, reviewing(time.Hour))}
+	c.idle(100 * time.Hour)
+	c.Withdraw("a", 20_000)
+	c.run(5)
+	c.set(0, 0, 1, 2, 3, 4, 5, 6)
+	if took := c.awaitReview(t); took > 3*time.Hour {
+		t.Errorf("the wait takes %v", took)
+	}
+}
+
+func TestTiedClocksGiveAVerdict(t *testing.T) {
+	c := newClockwork()
+	c.down = []int{5, 6}
+	c.want(t, "at first", "")
+	c.set(time.Hour, 0, 1, 2)
+	c.want(t, "after three leaps", request.CodeVolumeLimit)
 }

@@ -6,6 +6,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/paged"
+	"quorate/internal/core/treasury/rules"
 )
 
 // Estimate is what a new request is expected to cost.
@@ -40,7 +41,7 @@ func (a Account) Estimate(name string, items []request.Withdrawal, after Earlier
 	}
 	r := rehearsal{
 		Account: a, requester: requester, guard: a.backlog.guard,
-		now:    max(at.UnixMilli(), a.agreed.market.now), // the group's time stands still while it is idle
+		now:    a.agreed.ownClocksAt(at.UnixMilli()),
 		before: load{amount: after.Amount, exempt: after.Uncounted, requests: after.Requests},
 	}
 	if after.Requests > 0 {
@@ -61,7 +62,7 @@ func (a Account) Estimate(name string, items []request.Withdrawal, after Earlier
 type rehearsal struct {
 	Account
 	requester int
-	now       int64
+	now       rules.Clocks
 
 	// Of the rows that have passed so far.
 	before load
@@ -120,8 +121,7 @@ func (r *rehearsal) candidate(w *request.Withdrawal) candidate {
 	c.more.requests += r.before.requests
 	c.funds -= bitcoin.Amount(r.before.requests) * r.wallet.Margin(r.rate)
 	if c.room, c.guard = r.rules.Room(r.now), r.guard; r.rules.Quota(r.requester) > 0 {
-		freed := r.rules.QuotaRoom(r.requester, r.now) - r.rules.QuotaRoom(r.requester, 0)
-		c.quota += r.before.amount - r.before.exempt - freed
+		c.quota += r.before.amount - r.before.exempt - r.rules.QuotaFreed(r.requester, r.now)
 	}
 	return c
 }

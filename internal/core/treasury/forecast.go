@@ -61,13 +61,13 @@ func (a *account) admissible() bitcoin.Amount {
 
 // LacksVolume reports whether the volume limit would refuse a new request at a time, or at the group's if that is later.
 func (a Account) LacksVolume(amount bitcoin.Amount, at time.Time) bool {
-	return a.lacksForNew(one(amount, false), a.rules.Room(max(at.UnixMilli(), a.agreed.market.now))) == request.CodeVolumeLimit
+	return a.lacksForNew(one(amount, false), a.rules.Room(a.agreed.ownClocksAt(at.UnixMilli()))) == request.CodeVolumeLimit
 }
 
 // VolumeFrees returns when the next amount after a time leaves the volume limit's window, or zero if none has a date.
 func (a Account) VolumeFrees(after time.Time) time.Time {
-	if at := a.rules.VolumeFreesAfter(after.UnixMilli()); at != 0 {
-		return time.UnixMilli(at)
+	if left, dated := a.rules.VolumeFreesIn(a.agreed.ownClocksAt(after.UnixMilli())); dated {
+		return time.UnixMilli(max(after.UnixMilli(), a.agreed.market.now) + left)
 	}
 	return time.Time{}
 }

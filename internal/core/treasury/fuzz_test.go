@@ -17,6 +17,7 @@ import (
 	"quorate/internal/base/codec"
 	"quorate/internal/base/store"
 	"quorate/internal/base/store/memstore"
+	"quorate/internal/base/uptime"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
@@ -29,6 +30,7 @@ func fullPayload(g *chartertest.Group) *treasury.Payload {
 	body.Add("a", bitcoin.FormatAddress(bitcoin.Regtest, treasurytest.Payee), 5000)
 	signature := request.Sign(g.Requester, g.Charter.Address(), body.Bytes())
 	return &treasury.Payload{
+		Uptime: uptime.Reading{Boot: 7, Millis: 1e9},
 		Speaks: treasury.Version, View: treasury.View{Epoch: 1, Head: 8}, Clock: 1e12, FeeRate: 3, Vote: treasury.Vote{Epoch: 4, Hash: [32]byte{5}},
 		Batches:     []*request.Batch{must(request.ParseFor(0, bitcoin.Regtest, [32]byte(g.Requester[32:]), signature, body.Bytes()))},
 		SecondLooks: []treasury.SecondLook{{Batch: 0, First: 3}},

@@ -17,7 +17,9 @@ type group struct {
 	events  eventLog
 	books   books
 	roster  roster
-	alarms  *paged.Box[alarms]
+
+	alarms    *paged.Box[alarms]
+	deadlines *paged.Box[deadlines]
 }
 
 // agreement is how far the signers have come together: the plan, the epoch, the time, and the outcomes that they have voted for.
@@ -26,6 +28,7 @@ type agreement struct {
 	gate       gate
 	epoch      uint64
 	market     market
+	steady     steady
 	chain      chain
 	transcript []byte // what the present epoch adds to the chain
 }
@@ -43,21 +46,26 @@ func newGroup(s *paged.Store, c *charter.Charter) group {
 		events:  eventLog{store: s},
 		books:   newBooks(s, c.Predecessor.Requests, 0),
 		roster:  newRoster(s, c),
-		alarms:  paged.NewBox[alarms](s),
+
+		alarms:    paged.NewBox[alarms](s),
+		deadlines: paged.NewBox[deadlines](s),
 	}
 }
 
 // begin starts an epoch, and returns the templates that its votes commit.
 func (g *group) begin(epoch uint64, in []Input) Span {
-	alarmClock, wasPlan5 := g.alarmClock(), !g.since(6)
+	before, wasPlan5 := g.market.now, !g.since(6)
 	g.epoch, g.events.outcomes = epoch, g.records.count
 	g.adoptPlan()
 	g.gate.observe(in)
+	if g.since(6) {
+		g.steady.observe(in, g.market.clocks)
+	}
 	advice := g.market.advice
 	if g.observe(in); g.market.advice != advice && g.since(6) {
 		g.roster.unrated = g.roster.work[later].Len()
 	}
-	if g.since(6) && (wasPlan5 || g.alarmClock() < alarmClock-misdated) { // that plan could leave one in a false future
+	if g.since(6) && (wasPlan5 || g.market.now < before-misdated) { // that plan could leave one in a false future
 		g.alarms.Get().ringAll()
 	}
 	committed := g.countVotes(in)
@@ -67,6 +75,9 @@ func (g *group) begin(epoch uint64, in []Input) Span {
 
 // end closes an epoch.
 func (g *group) end() {
+	if !g.deadlines.Peek().indexed() {
+		g.deadlines.Get().index()
+	}
 	g.extendChain()
 	g.closeBooks()
 	g.gate.agree(g.charter, &g.market, g.epoch)
@@ -74,13 +85,16 @@ func (g *group) end() {
 
 // busy is the group's part of [Treasury.Busy].
 func (g *group) busy() bool {
-	return len(g.chain.marks) > 1 || g.feed.more || g.gate.version < g.gate.agreed || len(g.ringing()) > 0 || g.spreadsEnding() || g.roster.busy()
+	return len(g.chain.marks) > 1 || g.feed.more || g.gate.version < g.gate.agreed ||
+		len(g.ringing()) > 0 || g.anyOverdue() || g.spreadsEnding() || g.roster.busy()
 }
 
 // save writes the pages that have changed, and appends the rest of the state to the head page.
 func (g *group) save(head []byte) []byte {
 	g.records.save()
 	g.alarms.Get().save(g.records.store)
+	g.deadlines.Get().save(g.records.store)
+	g.steady.save(g.records.store)
 	g.books.save(g.records.store)
 	head = appendNumbers(head, g.records.count, g.flights.next, g.flights.paid, g.epoch)
 	head = g.gate.append(g.chain.append(g.market.append(head)))
@@ -104,5 +118,7 @@ func (g *group) load(head *codec.Reader) {
 		fs.mined = fs.nodes.minedAt(g.charter.WeakQuorum())
 	}
 	g.alarms.Get().load(g.records.store)
+	g.deadlines.Get().load(g.records.store, g.charter.Size())
+	g.steady.load(g.records.store, g.charter.Size())
 	g.loadBooks()
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"testing"
-	"time"
 
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
@@ -68,37 +67,4 @@ func TestALongListThatIsPaidWithRoomToSpareHasNoTightRow(t *testing.T) {
 	if first := slices.IndexFunc(estimates, mayFail); first >= 0 {
 		t.Errorf("all are admitted, but row %d has the estimate %+v", first, estimates[first])
 	}
-}
-
-func TestClocksThatDipAndReturnFreeNoVolume(t *testing.T) {
-	knownbug.Expect(t, "after the dip")
-	c := newClockwork()
-	c.want(t, "at first", "")
-	for _, off := range []time.Duration{-time.Hour, 0} {
-		c.set(off, 0, 1, 2, 3, 4, 5, 6)
-		c.run(3)
-	}
-	c.want(t, "after the dip", request.CodeVolumeLimit)
-}
-
-// An idle group makes no block when its clocks go back, since that would record every dip.
-func TestAnIdleGroupNoticesThatItsFastClocksWereMended(t *testing.T) {
-	knownbug.Expect(t, "the wait takes")
-	c := &clockwork{World: groupUnder(6, 1, reviewing(time.Hour))}
-	c.idle(100 * time.Hour)
-	c.Withdraw("a", 20_000)
-	c.run(5)
-	c.set(0, 0, 1, 2, 3, 4, 5, 6)
-	if took := c.awaitReview(t); took > 3*time.Hour {
-		t.Errorf("the wait takes %v", took)
-	}
-}
-
-func TestTiedClocksGiveAVerdict(t *testing.T) {
-	knownbug.Expect(t, "short_of_volume")
-	c := newClockwork()
-	c.down = []int{5, 6}
-	c.want(t, "at first", "")
-	c.set(time.Hour, 0, 1, 2)
-	c.want(t, "after three leaps", request.CodeVolumeLimit)
 }

@@ -37,7 +37,7 @@ func newMarket(members int) market {
 
 func (m *market) silent(member int, epoch uint64) bool { return epoch-m.heard[member] >= silentEpochs }
 
-// A setBack is a member's clock going back. Were every treasury told at once, a liar's clock could wake them all in
+// A setBack is a member's clock going back, under plan 5. Were every treasury told at once, a liar's clock could wake them all in
 // each epoch. So the group keeps each member's last few, and a treasury reads them when it is next woken.
 type setBack struct {
 	epoch  uint64
@@ -81,7 +81,7 @@ func (g *agreement) observe(in []Input) {
 		if block.Payload.Vote.Epoch < votes[block.Author] {
 			continue
 		}
-		if rules.IsSetBack(m.clocks[block.Author], block.Payload.Clock) {
+		if !g.since(6) && rules.IsSetBack(m.clocks[block.Author], block.Payload.Clock) {
 			m.noteSetBack(g.epoch, block.Author, block.Payload.Clock)
 		}
 		votes[block.Author], m.clocks[block.Author] = block.Payload.Vote.Epoch, block.Payload.Clock
@@ -154,6 +154,8 @@ func (g *agreement) votersTime() int64 {
 	return charter.NthHighest(clocks, len(clocks)-g.charter.Liars())
 }
 
+func (g *agreement) heard(member int) bool { return !g.market.silent(member, g.epoch) }
+
 func (g *agreement) voted(member int) bool { return g.chain.votes[member] >= g.committed().Epoch }
 
 // advanceRules tells the rules of the epoch's time.
@@ -162,11 +164,15 @@ func (a *account) advanceRules() {
 	if a.rules.AwaitsVotes() {
 		a.dated = a.agreed.committed().Epoch
 	}
-	if a.rules.CountsVolume() {
-		heard := func(member int) bool { return !a.agreed.market.silent(member, a.agreed.epoch) }
-		if a.rules.AdvanceBy(a.agreed.votersTime(), a.agreed.committed().Epoch, a.agreed.clocksOf(a.agreed.voted), a.agreed.clocksOf(heard)) {
-			a.backlog.line(forQuota).reviewAll()
-		}
+	if a.rules.CountsVolume() && a.rules.AdvanceBy(a.agreed.readings()) {
+		a.backlog.line(forQuota).reviewAll()
+	}
+}
+
+func (g *agreement) readings() rules.Readings {
+	counts := func(member int) bool { return g.since(6) || g.heard(member) }
+	return rules.Readings{
+		Committed: g.committed().Epoch, Start: g.start(), Voters: g.clocksOf(g.voted), All: g.clocksOf(counts), Steady: g.since(6),
 	}
 }
 
@@ -177,7 +183,7 @@ func (a *account) awaitsClock() bool {
 }
 
 func (g *agreement) clocksOf(counts func(member int) bool) rules.Clocks {
-	clocks := slices.Clone(g.market.clocks)
+	clocks := slices.Clone(g.ownClocks())
 	for member := range clocks {
 		if !counts(member) {
 			clocks[member] = rules.Unread
@@ -195,10 +201,7 @@ func (m *market) append(dst []byte) []byte {
 	}
 	dst = codec.AppendInt(appendNumbers(dst, uint64(m.now), uint64(m.advice)), len(m.setBacks))
 	for _, s := range m.setBacks {
-		dst = appendNumbers(dst, s.epoch, uint64(s.member), uint64(s.to))
-		for _, clock := range s.clocks {
-			dst = appendNumbers(dst, uint64(clock))
-		}
+		dst = s.clocks.Append(appendNumbers(dst, s.epoch, uint64(s.member), uint64(s.to)))
 	}
 	return dst
 }
@@ -209,11 +212,7 @@ func (m *market) read(r *codec.Reader) {
 	}
 	m.now, m.advice = int64(r.Uvarint()), bitcoin.Amount(r.Uvarint())
 	m.setBacks = readList(r, keptSetBacks*len(m.clocks), 1, func(r *codec.Reader) setBack {
-		s := setBack{epoch: r.Uvarint(), member: r.Int(len(m.clocks) - 1), to: int64(r.Uvarint())}
-		for range m.clocks {
-			s.clocks = append(s.clocks, int64(r.Uvarint()))
-		}
-		return s
+		return setBack{r.Uvarint(), r.Int(len(m.clocks) - 1), int64(r.Uvarint()), rules.ReadClocks(r, len(m.clocks))}
 	})
 }
 

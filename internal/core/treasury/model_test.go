@@ -29,6 +29,8 @@ type model struct {
 	logged    [request.Refused + 1]uint64 // the requests that have each status, by the events
 	firstSeen map[string]int              // by id: the ledger's head when it was first ordered
 	outflows  []modelOutflow
+	undecided []string // the ids that the present batch has left so
+	overtaken []string // those behind which their batch had a request admitted
 
 	// Of the epoch being judged.
 	now    int64
@@ -94,6 +96,12 @@ func (m *model) recorded(w request.Withdrawal, a request.Answer) bool {
 		m.t.Fatalf("paused: %v, and %q got %+v", m.paused, w.ID, a)
 	case (c == request.CodeShortOfFunds || c == request.CodeShortOfVolume) && !seen:
 		m.t.Fatalf("%q gets %s at its first look", w.ID, c)
+	case (c == request.CodeShortOfFunds || c == request.CodeShortOfVolume) && !slices.Contains(m.overtaken, w.ID):
+		m.t.Fatalf("nothing has overtaken %q, and the honest clocks are right, yet it gets %v", w.ID, a.Err)
+	case undecided(a):
+		m.undecided = append(m.undecided, w.ID)
+	case c == "":
+		m.overtaken, m.undecided = append(m.overtaken, m.undecided...), nil
 	case c == request.CodeInsufficientFunds && (!seen || m.after.Position < uint64(head)):
 		m.t.Fatalf("%q came at position %d, and is refused at %d", w.ID, head, m.after.Position)
 	}

@@ -3,9 +3,11 @@ package treasury
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
+	"quorate/internal/base/uptime"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
@@ -47,6 +49,7 @@ type Report struct {
 type Payload struct {
 	Speaks      int            // the latest plan that the author's program knows
 	Clock       int64          // the author's time, in Unix milliseconds
+	Uptime      uptime.Reading // of its host, if [Treasury.TakesUptime]; it counts towards MaxSpans
 	FeeRate     bitcoin.Amount // the ledger's advice, for each vbyte; 0 if unknown
 	Full        bool           // the author has no room for new requests
 	Vote        Vote
@@ -71,7 +74,7 @@ func (p *Payload) Append(dst []byte) []byte {
 	for _, l := range p.SecondLooks {
 		dst = appendNumbers(dst, uint64(l.Batch), l.First)
 	}
-	dst = p.Blocks.append(appendSpans(dst, p.Submitted))
+	dst = p.Blocks.append(appendSpans(dst, withUptime(p.Submitted, p.Uptime)))
 	dst = codec.AppendInt(dst, len(p.Reports))
 	for i := range p.Reports {
 		if r := &p.Reports[i]; r.isBrief() {
@@ -105,7 +108,8 @@ func ReadPayload(r *codec.Reader, c *charter.Charter) *Payload {
 	p.SecondLooks = readList(r, len(p.Batches), 2, func(r *codec.Reader) SecondLook {
 		return SecondLook{r.Int(len(p.Batches) - 1), r.Uvarint()}
 	})
-	p.Submitted, p.Blocks = readSpans(r, MaxSpans), readBlocks(r)
+	p.Submitted, p.Uptime = cutUptime(readSpans(r, MaxSpans))
+	p.Blocks = readBlocks(r)
 	p.Reports = readList(r, MaxReports, 1, func(r *codec.Reader) (report Report) {
 		if r.Bool() {
 			report.Position = r.Uvarint()
@@ -122,6 +126,25 @@ func ReadPayload(r *codec.Reader, c *charter.Charter) *Payload {
 	})
 	p.Approvals = readList(r, MaxApprovals, 1, charter.ReadApproval)
 	return p
+}
+
+// An uptime is encoded as a last span of templates from here on. None has such a number, so every plan ignores it. With
+// a field of its own, a liar could make blocks that only the upgraded half of a group accepts.
+const uptimeSpans = 1 << 55
+
+func withUptime(spans []Span, up uptime.Reading) []Span {
+	if up.Boot == 0 {
+		return spans
+	}
+	from := uptimeSpans + uint64(up.Boot)
+	return append(slices.Clip(spans), Span{from, from + uint64(up.Millis)})
+}
+
+func cutUptime(spans []Span) ([]Span, uptime.Reading) {
+	if n := len(spans) - 1; n >= 0 && spans[n].From > uptimeSpans && spans[n].From < uptimeSpans+1<<32 {
+		return spans[:n], uptime.Reading{Boot: uint32(spans[n].From), Millis: int64(spans[n].To - spans[n].From)}
+	}
+	return spans, uptime.Reading{}
 }
 
 // Footprint returns about how many bytes the decoded payload takes, beside its encoding. That can

@@ -83,13 +83,26 @@ func (a *account) beyondLimits(r *record) bool {
 	return (above(a.rules.Quota(r.requester)) || above(a.rules.Policy().VolumeLimit)) && !a.rules.Exempts(r.script)
 }
 
-// volumeFrees returns when the next amount leaves a window that a held request waits for, or 0.
-func (a *account) volumeFrees() (at int64) {
+// awaitedVolume returns the start of the oldest amount in each window that a held request waits for.
+func (a *account) awaitedVolume() (starts []rules.Start) {
+	add := func(start rules.Start, dated bool) {
+		if dated {
+			starts = append(starts, start)
+		}
+	}
 	if b := &a.backlog; b.held > 0 && a.limited() && b.line(forVolume).Len()+b.line(forRoom).Len() > 0 {
-		at = a.rules.VolumeFrees()
+		add(a.rules.OldestVolume())
 	}
 	for _, c := range a.quotaClaims() {
-		at = sooner(at, a.rules.QuotaFrees(c.requester))
+		add(a.rules.OldestOfQuota(c.requester))
+	}
+	return starts
+}
+
+// volumeFrees returns the group's time at which plan 5 expects the first of those to leave, or 0.
+func (a *account) volumeFrees() (at int64) {
+	for _, start := range a.awaitedVolume() {
+		at = sooner(at, start.Time+a.rules.Policy().VolumeWindow.Milliseconds())
 	}
 	if now := a.agreed.market.now; at != 0 && at <= now { // an alarm in the past would hide every later one
 		return now + recheckAfter

@@ -35,12 +35,12 @@ func eachLimit(t *testing.T, large bitcoin.Amount, test func(*testing.T, *treasu
 
 func TestAnIdleGroupWakesForARequestThatLacksVolume(t *testing.T) {
 	eachLimit(t, 45_000, func(t *testing.T, w *treasurytest.World) {
-		at, awaited := w.AwaitsClock(0)
+		at, awaited := w.BlockDue(0)
 		if wait := at.Sub(w.Time()); !awaited || wait < 59*time.Minute || wait > time.Hour {
 			t.Fatalf("a block is due in %v: %t", wait, awaited)
 		}
 		ahead(w, at.Sub(w.Time()), 7)
-		if _, awaited := w.AwaitsClock(0); awaited || w.Summary().HeldRequests > 0 {
+		if _, awaited := w.BlockDue(0); awaited || w.Summary().HeldRequests > 0 {
 			t.Fatal("at that time the request is still held, or an alarm is left")
 		}
 	})
@@ -59,7 +59,7 @@ func TestARequestAboveAWholeLimitIsPromisedNothing(t *testing.T) {
 		if why := answer(w, "large", 50_001).Waiting; !strings.HasPrefix(why, treasury.HeldPrefix) || strings.HasPrefix(why, treasury.ReturningPrefix) {
 			t.Errorf("it waits since %q", why)
 		}
-		if _, awaited := w.AwaitsClock(0); awaited {
+		if _, awaited := w.BlockDue(0); awaited {
 			t.Error("it has an alarm")
 		}
 		wantAnswer(t, answer(w, "next", 9000), request.Received, "")

@@ -220,6 +220,7 @@ func (h *history) apply(in []treasury.Input) {
 	h.model.paused = h.main.Rules().Paused
 	for _, block := range in {
 		for _, batch := range block.Payload.Batches {
+			h.model.undecided = nil
 			for i, w := range batch.Items {
 				h.model.answered(w, out.Answers[0][i])
 			}

@@ -18,10 +18,10 @@ import (
 // for it. Once it passes, by approvals or by the delay, it is judged as a held request is: released if the rules
 // would admit it now, and otherwise held. So no approval is spent on a refusal.
 //
-// The policy in force governs every pending request. All therefore wait equally long, and only the first needs an alarm.
+// The policy in force governs every pending request. All therefore wait equally long, and only the first needs a deadline.
 //
 // The time of a request's own epoch may be from before an idle spell, which would skip its delay. So its wait
-// begins by the clocks of the votes on that epoch, and ends when a quorum has seen it pass: see stopwatch.go.
+// begins by the clocks of the votes on that epoch, and ends when a quorum has seen it pass: see steady.go.
 
 const (
 	// MaxInReview is how many requests may be pending in a treasury. A change of policy reads them all.
@@ -41,11 +41,9 @@ var (
 
 // A docket is the page of a pending request.
 type docket struct {
-	epoch     uint64 // that recorded it
-	since     int64  // when its wait began, or 0 until that epoch is committed
+	epoch     uint64      // that recorded it
+	start     rules.Start // of its wait; the time is 0 until that epoch is committed
 	approvals [][32]byte
-	began     []int64 // see [agreement.starts]; nil if all are near since
-	restarts  []restart
 }
 
 func docketKey(number uint64) paged.Key {
@@ -59,33 +57,24 @@ func (a *account) docket(number uint64) (d docket, pending bool) {
 		return d, false
 	}
 	paged.Decode(docketKey(number), page, func(r *codec.Reader) {
-		d.epoch, d.since = r.Uvarint(), int64(r.Uvarint())
+		d.epoch, d.start.Time = r.Uvarint(), int64(r.Uvarint())
 		d.approvals = readList(r, charter.MaxApprovers, 32, func(r *codec.Reader) (key [32]byte) {
 			r.Fill(key[:])
 			return key
 		})
-		for member := 0; member < a.charter.Size() && (member > 0 || r.Len() > 0); member++ {
-			d.began = append(d.began, int64(r.Uvarint()))
-		}
-		for i := 0; i < maxRestarts*a.charter.Size() && r.Len() > 0; i++ {
-			d.restarts = append(d.restarts, restart{r.Int(a.charter.Size() - 1), int64(r.Uvarint())})
+		if r.Len() > 0 {
+			d.start.Clocks = rules.ReadClocks(r, a.charter.Size())
 		}
 	})
 	return d, true
 }
 
 func (a *account) setDocket(number uint64, d docket) {
-	page := appendNumbers(nil, d.epoch, uint64(d.since), uint64(len(d.approvals)))
+	page := appendNumbers(nil, d.epoch, uint64(d.start.Time), uint64(len(d.approvals)))
 	for _, key := range d.approvals {
 		page = append(page, key[:]...)
 	}
-	for _, clock := range d.began {
-		page = appendNumbers(page, uint64(clock))
-	}
-	for _, r := range d.restarts {
-		page = appendNumbers(page, uint64(r.member), uint64(r.clock))
-	}
-	a.records.store.Set(docketKey(number), page)
+	a.records.store.Set(docketKey(number), d.start.Clocks.Append(page))
 }
 
 // errNoReview returns an error if no more may be pending. No funds bound these amounts, so this keeps all sums
@@ -192,7 +181,7 @@ func (a *account) followPolicy() {
 func (a *account) timeReviews(budget uint64) {
 	a.dateReviews()
 	for l := a.backlog.line(forReview); l.Len() > 0 && budget > 0; budget-- {
-		if at := a.reviewAlarm(l.Peek()); at == 0 || at > a.agreed.alarmClock() {
+		if d, begun := a.firstWait(); !begun || !a.waitedOut(d) {
 			return
 		}
 		if r := a.records.get(l.Peek()); a.rules.Policy().Delay > 0 {
@@ -209,8 +198,7 @@ func (a *account) dateReviews() {
 	if b.undated = min(b.undated, q.Len()); q.Len() == 0 {
 		return
 	}
-	now := max(a.agreed.latest(), 1)
-	if first, _ := a.docket(q.Peek()); a.agreed.misdates(first, now) { // it would hold up all behind it
+	if first, _ := a.docket(q.Peek()); a.agreed.misdates(first) { // it would hold up all behind it
 		b.undated = q.Len()
 	}
 	for number := range q.From(q.Len() - b.undated) {
@@ -218,52 +206,66 @@ func (a *account) dateReviews() {
 		if d.epoch > a.agreed.committed().Epoch {
 			return
 		}
-		if b.undated--; pending && (d.since == 0 || a.agreed.misdates(d, now)) {
-			a.agreed.startWait(&d, now)
+		if b.undated--; pending && (d.start.Time == 0 || a.agreed.misdates(d)) {
+			d.start = a.agreed.reviewStart()
 			a.setDocket(number, d)
 		}
 	}
 }
 
-// reviewEnds returns when a pending request's wait is over by right clocks, or 0 if it has yet to begin.
-func (a *account) reviewEnds(number uint64) int64 {
-	d, _ := a.docket(number)
-	if d.since == 0 {
-		return 0
+func (g *agreement) reviewStart() rules.Start {
+	start := rules.Start{Time: g.latest()}
+	if g.since(6) {
+		start = g.start()
 	}
-	if d.restarts != nil { // the clocks may have returned to their earlier starts
-		starts := make([]int64, len(d.began))
-		for member := range starts {
-			starts[member] = d.countsFrom(member, max(a.agreed.market.now, d.since))
-		}
-		d.since = charter.NthHighest(starts, a.charter.WeakQuorum())
-	}
-	return d.since + a.rules.Policy().ReviewWait().Milliseconds()
+	start.Time = max(start.Time, 1)
+	return start
 }
 
-// setAlarm has the account woken when its first pending request's wait is over, volume comes free for a held one, or
-// a sweep is due.
-func (a *account) setAlarm(all *paged.Box[alarms]) {
-	at := a.volumeFrees()
+// misdates reports whether a wait must begin again, because fast clocks dated it. Only plan 5 lets them.
+func (g *agreement) misdates(d docket) bool {
+	if !g.since(6) {
+		return d.start.Time-misdated > max(g.latest(), 1)
+	}
+	return d.start.Clocks == nil && d.start.Time-misdated > charter.NthHighest(g.clocksOf(g.heard), g.charter.Quorum())
+}
+
+// firstWait returns the docket of the oldest pending request, and reports whether there is one whose wait has begun.
+func (a *account) firstWait() (d docket, begun bool) {
 	if l := a.backlog.line(forReview); l.Len() > 0 {
-		at = sooner(at, a.reviewAlarm(l.Peek()))
+		d, _ = a.docket(l.Peek())
 	}
-	if due := a.roundDue(); due != never {
-		at = sooner(at, due)
+	return d, d.start.Time != 0
+}
+
+// waitedOut reports whether a wait that has begun is over.
+func (a *account) waitedOut(d docket) bool { return a.waitLeft(d) <= 0 }
+
+func (a *account) waitLeft(d docket) (millis int64) {
+	seen := a.agreed.market.now - d.start.Time
+	if a.agreed.since(6) {
+		seen = d.start.Seen(a.agreed.ownClocks(), a.charter.Quorum())
 	}
-	if all.Peek().has(alarm{ringsNow, a.number}) {
-		a.backlog.alarm = ringsNow
+	return a.rules.Policy().ReviewWait().Milliseconds() - seen
+}
+
+// reviewEnds returns the group's time at which a wait is over, or 0 if it has yet to begin. That stays the same
+// unless the clocks are set.
+func (a *account) reviewEnds(d docket) int64 {
+	if d.start.Time == 0 {
+		return 0
 	}
-	if at != a.backlog.alarm {
-		all.Get().replace(alarm{a.backlog.alarm, a.number}, at)
-		a.backlog.alarm = at
+	named := d.start.Time + a.rules.Policy().ReviewWait().Milliseconds()
+	if end := a.agreed.market.now + a.waitLeft(d); farApart(end, named) {
+		return end
 	}
+	return named
 }
 
 func (a *account) explainReview(r *record) string {
 	p, text := a.rules.Policy(), "it is under review"
+	d, _ := a.docket(r.number)
 	if p.Approvals > 0 {
-		d, _ := a.docket(r.number)
 		_, names := a.counted(r, d.approvals, p)
 		if text = fmt.Sprintf("it has %d of %d approvals", len(names), p.Approvals); names != nil {
 			text += ", from " + strings.Join(names, ", ")
@@ -273,7 +275,7 @@ func (a *account) explainReview(r *record) string {
 	if p.Delay > 0 {
 		then = "goes on by itself"
 	}
-	if end := a.reviewEnds(r.number); end != 0 {
+	if end := a.reviewEnds(d); end != 0 {
 		return fmt.Sprintf("%s, and %s at %s", text, then, time.UnixMilli(end).UTC().Format(time.RFC3339))
 	}
 	return fmt.Sprintf("%s, and %s in %v", text, then, p.ReviewWait())

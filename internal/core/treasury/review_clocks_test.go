@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury/treasurytest"
-	"quorate/internal/lab/knownbug"
 )
 
 // awaitReview lets time pass as in an idle group, which runs epochs only when a member's alarm is due. It returns how
@@ -17,10 +15,9 @@ func (c *clockwork) awaitReview(t *testing.T) (passed time.Duration) {
 	t.Helper()
 	for alarms := 0; must(c.Request(1)).Status == request.Pending; alarms++ {
 		var spells []time.Duration
-		for member, off := range c.off {
-			if at, awaited := c.AwaitsClock(member); awaited && !slices.Contains(c.down, member) {
-				clock := time.UnixMilli(int64(c.Epoch * treasurytest.EpochMillis)).Add(24*time.Hour + off)
-				spells = append(spells, max(at.Sub(clock), 0))
+		for member := range c.Group.Charter.Size() {
+			if at, awaited := c.AwaitsClock(member, c.wall(member), c.uptime(member)); awaited && !slices.Contains(c.down, member) {
+				spells = append(spells, max(at.Sub(c.wall(member)), 0))
 			}
 		}
 		if len(spells) == 0 || alarms == 50 || c.Busy() {
@@ -33,8 +30,7 @@ func (c *clockwork) awaitReview(t *testing.T) (passed time.Duration) {
 	return passed
 }
 
-// Some clocks are wrong when a request becomes pending, and any of them are set right later. Five that leap forward
-// can't be told from time passing. A clock that is set back may have to see the wait once more.
+// Some clocks are wrong when a request becomes pending, and any of them are set right later.
 func TestAReviewTakesItsTimeWhicheverClocksAreMended(t *testing.T) {
 	const wait, right = 24 * time.Hour, 500 * 24 * time.Hour
 	for seed := range uint64(*seeds * 5) {
@@ -42,7 +38,7 @@ func TestAReviewTakesItsTimeWhicheverClocksAreMended(t *testing.T) {
 		c := &clockwork{World: groupUnder(6, 1, reviewing(wait*time.Duration(rng.IntN(2))))}
 		wrong, off := rng.Perm(7)[:1+rng.IntN(7)], []time.Duration{time.Hour, 2 * wait, 400 * wait}[rng.IntN(3)]
 		if rng.IntN(2) == 0 {
-			wrong, off = wrong[:min(len(wrong), 4)], -off
+			off = -off
 		}
 		c.idle(right)
 		c.set(right+off, wrong...)
@@ -55,13 +51,7 @@ func TestAReviewTakesItsTimeWhicheverClocksAreMended(t *testing.T) {
 		c.set(right, mended...)
 		c.idle(before)
 		c.run(5)
-		most := wait
-		if off > 0 && len(mended) > 0 {
-			if most = 2 * wait; off <= most { // reaching its first start looks like the end of a dip
-				most = max(most, off+wait)
-			}
-		}
-		if passed := before + c.awaitReview(t); passed < wait-time.Second || passed > most+time.Minute {
+		if passed := before + c.awaitReview(t); passed < wait-time.Second || passed > wait+time.Second {
 			t.Errorf("seed %d: with clocks %v off by %v, %v mended and %v down, the wait takes %v", seed, wrong, off, mended, c.down, passed)
 		}
 	}
@@ -107,9 +97,8 @@ func TestOneRightClockAtItsStartKeepsAReviewWhole(t *testing.T) {
 }
 
 func TestAReviewThatOnlySlowClocksBeganTakesItsTime(t *testing.T) {
-	knownbug.Expect(t, "the wait takes only")
-	if took := reviewAfterMending(t, [7]int{-2, -2, -2, -2, -2}, []int{5, 6}, []int{3, 4}); took < time.Hour {
-		t.Errorf("the wait takes only %v", took)
+	if took := reviewAfterMending(t, [7]int{-2, -2, -2, -2, -2}, []int{5, 6}, []int{3, 4}); took != time.Hour {
+		t.Errorf("the wait takes %v", took)
 	}
 }
 
@@ -126,20 +115,18 @@ func wantWholeReview(t *testing.T, fast ...int) {
 	c.run(5)
 	c.set(right, 0, 1, 2, 3, 4, 5, 6)
 	c.run(5)
-	if took := c.awaitReview(t).Round(time.Minute); took < time.Hour {
-		t.Errorf("the wait takes only %v", took)
+	if took := c.awaitReview(t).Round(time.Minute); took != time.Hour {
+		t.Errorf("the wait takes %v", took)
 	}
 }
 
 func TestMendingSlowClocksAndSlightlyFastOnesShortensNoReview(t *testing.T) { wantWholeReview(t, 3, 4) }
 
 func TestMendingClocksOfWhichNoneWasRightShortensNoReview(t *testing.T) {
-	knownbug.Expect(t, "the wait takes only")
 	wantWholeReview(t, 3, 4, 5, 6)
 }
 
 func TestClocksThatReturnLessThanHalfwayShortenNoReview(t *testing.T) {
-	knownbug.Expect(t, "the wait takes only")
 	const right = 100 * time.Hour
 	all := []int{0, 1, 2, 3, 4, 5, 6}
 	c := &clockwork{World: groupUnder(6, 1, reviewing(time.Hour))}
@@ -149,8 +136,8 @@ func TestClocksThatReturnLessThanHalfwayShortenNoReview(t *testing.T) {
 		c.set(right-behind, all...)
 		c.run(5)
 	}
-	if took := c.awaitReview(t).Round(time.Minute); took < time.Hour {
-		t.Errorf("the wait takes only %v", took)
+	if took := c.awaitReview(t).Round(time.Minute); took != time.Hour {
+		t.Errorf("the wait takes %v", took)
 	}
 }
 
@@ -204,7 +191,7 @@ func TestClocksThatReturnShortOfTheirStartShortenNoReview(t *testing.T) {
 			c.set(off, 0, 1, 2, 3, 4, 5, 6)
 			c.run(5)
 		}
-		if took := c.awaitReview(t).Round(time.Minute); took < time.Hour || took > time.Hour+short {
+		if took := c.awaitReview(t).Round(time.Minute); took != time.Hour {
 			t.Errorf("%v short, the wait takes %v", short, took)
 		}
 	}

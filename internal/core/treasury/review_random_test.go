@@ -105,7 +105,7 @@ func TestRandomCancelsAndReviews(t *testing.T) {
 				w.Send(request.Withdrawal{ID: item.ID, Cancel: true})
 			}
 			wantAllPaid(t, w)
-			if _, awaited := w.AwaitsClock(0); awaited {
+			if _, awaited := w.BlockDue(0); awaited {
 				t.Error("an alarm is left")
 			}
 		})

@@ -133,14 +133,14 @@ func TestAWaitEndsByAQuorumsClocks(t *testing.T) {
 		answer(w, "a", 20_000)
 		w.Settle(10)
 		restart(w)
-		at, awaited := w.AwaitsClock(0)
+		at, awaited := w.BlockDue(0)
 		if w.Step(); !awaited || at.Sub(w.Time()) > 24*time.Hour || at.Sub(w.Time()) < 23*time.Hour || w.Woken() > 0 {
 			t.Fatalf("a block is due at %v (%v), and %d treasuries are awake", at, awaited, w.Woken())
 		}
 		ahead(w, 23*time.Hour, 7)
 		ahead(w, 24*time.Hour, 4)
 		wantStatus(t, w, "a", request.Pending)
-		if _, awaited := w.AwaitsClock(0); awaited {
+		if _, awaited := w.BlockDue(0); awaited {
 			t.Fatal("a member with a fast clock would make blocks without end")
 		}
 		ahead(w, 24*time.Hour, 5)

@@ -28,7 +28,7 @@ func TestFundsThatComeBackAreSweptOnlySoOften(t *testing.T) {
 			t.Fatalf("after %d sweeps, %d satoshis are left", s.sweeps, s.balance(1))
 		}
 		(&clockwork{World: s.World}).run(5) // a day later
-		if _, waits := s.AwaitsClock(0); waits || !s.circular(1) {
+		if _, waits := s.BlockDue(0); waits || !s.circular(1) {
 			t.Fatal("the funds would go round again")
 		}
 		if s.retire(1, 2); s.circular(1) || s.balance(2) < 1_950_000 {
@@ -118,7 +118,7 @@ func TestLateDepositsPastSixteenADayAreSweptAtThatPace(t *testing.T) {
 		for i := range 200 {
 			c.Deposit(amount(i))
 			c.run(20)
-			if due, waits := c.AwaitsClock(0); waits != (i >= 16) || c.Busy() {
+			if due, waits := c.BlockDue(0); waits != (i >= 16) || c.Busy() {
 				t.Fatalf("%s: deposit %d waits: %t, and the group is busy: %t", name, i+1, waits, c.Busy())
 			} else if waits {
 				require.WithinDuration(t, began.Add(time.Duration(i-15)*90*time.Minute), due, time.Second)

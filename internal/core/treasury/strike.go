@@ -19,6 +19,8 @@ const (
 	partCounted   uint16 = 0x200
 	partCharged   uint16 = 0x201
 	partOvertaken uint16 = 0x202
+	partSteady    uint16 = 0x210
+	partDeadlines uint16 = 0x211
 )
 
 func (l *line) struckKey(number uint64) paged.Key {

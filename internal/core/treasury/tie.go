@@ -11,8 +11,8 @@ import (
 
 // An amount leaves the volume's window once a quorum has seen the window pass, and backs a refusal only while more
 // signers than may lie have not. In between the clocks are tied, and either verdict could be false: see
-// journal/staggered-leaps.md. Right clocks are tied for a moment, and the request is then undecided. Wrong ones can be
-// for a whole window, so its sender is told not to wait.
+// journal/staggered-leaps.md. Right clocks are tied for a moment, and the request is then undecided. Liars, or clocks
+// that were set during a reboot, can tie them for a whole window, so its sender is told not to wait.
 
 // briefTie is how long, in milliseconds, right clocks can be tied, since they are not all read at once.
 const briefTie = 10_000

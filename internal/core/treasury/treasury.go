@@ -5,6 +5,7 @@
 //
 //	version.go   the plan that the last epoch agreed on takes effect
 //	market.go    the authors' clocks and fee rates set the time and the fee rate
+//	steady.go    their uptimes move the clocks that time reviews and the volume's window
 //	votes.go     matching votes commit earlier epochs
 //	wake.go      the treasuries that have work are woken, and later those that the input names
 //	approve.go   the operators' approvals change the rules, or create treasuries (create.go)
@@ -12,7 +13,7 @@
 //	mined.go     on Bitcoin, what they saw in later blocks frees coins from the limits in relay.go
 //	held.go      a removed key's requests are held in a pause, and released when it is listed again
 //	cancel.go    a requester or the operators cancel a request, and a policy says how many it releases
-//	review.go    a large request is pending until it is approved, or its wait is over (alarms.go)
+//	review.go    a large request is pending until it is approved, or its wait is over (deadlines.go)
 //	admit.go     each new request is admitted or refused, by funds.go and the volume in limit.go
 //	fees.go      a request's fees have a bound, and guard.go keeps the coins that it takes to meet it
 //	doubts.go    a refusal waits until the ledger and the time are known as of the request
@@ -52,6 +53,7 @@ import (
 // Input is one ordered block's payload. The treasury does not change it.
 type Input struct {
 	Author  int
+	Round   uint64
 	Payload *Payload
 	Answer  bool // the caller wants answers to its batches
 }

@@ -55,6 +55,9 @@ func (t *Treasury) wakeListed(in []Input, out *Outcome) {
 	for _, ringing := range t.group().ringing() {
 		t.wake(ringing.treasury)
 	}
+	for _, n := range t.group().overdue() {
+		t.wake(n)
+	}
 	for list := range workLists {
 		t.wakeFrom(list, turns[list])
 	}
@@ -112,7 +115,9 @@ func (t *Treasury) rest() {
 	r := &t.group().roster
 	for _, a := range t.awake {
 		a.followOutflow()
-		a.setAlarm(t.group().alarms)
+		if a.setAlarm(t.group().alarms); a.agreed.since(6) {
+			a.setDeadline(t.group().deadlines)
+		}
 		r.sums.add(a, +1)
 		switch {
 		case a.busy() || a.rules.AwaitsVotes() || a.backlog.undated > 0:

@@ -125,7 +125,7 @@ func (w *world) reviewed(r *withdrawal) bool {
 
 // waitedOut reports whether a request's review can have run its course, in real time.
 func (w *world) waitedOut(r *withdrawal) bool {
-	return w.now-r.madeAt >= w.group.Charter.Policy.ReviewWait()-2*w.check.clockError-time.Millisecond
+	return w.now-r.madeAt >= w.group.Charter.Policy.ReviewWait()-w.waitError()-time.Millisecond
 }
 
 // checkPassed checks a request that is admitted or signed against what was really sent, and the real time.
@@ -173,9 +173,9 @@ func (w *world) toldBarred(n *node, record request.Record) {
 }
 
 // giveUp cancels a request that has passed its review and is held, as for funds. It does the same for one whose
-// wait a slow clock may be drawing out.
+// wait a clock that was set back during a reboot may be drawing out.
 func (w *world) giveUp(r *withdrawal) {
-	if r.status == request.Pending && w.check.clockError > 0 || r.status == request.Received && w.heldAfterReview(r) {
+	if r.status == request.Pending && w.waitError() > 0 || r.status == request.Received && w.heldAfterReview(r) {
 		w.count("control: requester gives up")
 		w.cancelOwn(r.chosen)
 	}

@@ -163,6 +163,7 @@ func (n *node) setClock(skew time.Duration) {
 	running := n.process != nil
 	n.kill()
 	n.w.logf("%v has its clock off by %v", n, skew)
+	n.w.check.clockSteps += (skew - n.skew).Abs()
 	n.skew, n.w.check.clockError = skew, max(n.w.check.clockError, skew.Abs())
 	if running {
 		n.start()

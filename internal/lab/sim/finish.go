@@ -84,11 +84,11 @@ func (w *world) settle() {
 	w.playUntil(settleLimit, func() bool { return w.vigil == nil })
 }
 
-// toldToOutwaitWindow reports whether every open request is unrecorded, and was last answered with short_of_volume. Right
-// clocks are no reason for that.
+// toldToOutwaitWindow reports whether every open request is unrecorded, and was last answered with short_of_volume. Clocks
+// are a reason for that only if one was set during a reboot.
 func (w *world) toldToOutwaitWindow() bool {
 	return w.open() > 0 && !slices.ContainsFunc(w.clients.requests, func(r *withdrawal) bool {
-		told := strings.Contains(r.leftOpen, volumeTaken) || w.check.clockError > 0 && strings.Contains(r.leftOpen, clocksTied)
+		told := strings.Contains(r.leftOpen, volumeTaken) || w.waitError() > 0 && strings.Contains(r.leftOpen, clocksTied)
 		return !r.status.Final() && (r.status != request.Unknown || !told)
 	})
 }

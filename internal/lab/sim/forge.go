@@ -154,10 +154,10 @@ func (l *liar) falsify(c *replica.Content) {
 	}
 	if l.tells(falseClocks) {
 		p.Clock, p.FeeRate = pick(w, 0, -1, 1<<62, p.Clock+1e9), pick(w, 0, bitcoin.MaxAmount)
-		c.Backlog = pick(w, 0, cosign.MaxReported)
+		p.Uptime.Millis, c.Backlog = p.Clock, pick(w, 0, cosign.MaxReported)
 	}
 	if l.tells(steadyLies) {
-		p.Clock, p.FeeRate = pick(w, p.Clock, firstDay.UnixMilli()), spikeRate
+		p.Clock, p.Uptime.Millis, p.FeeRate = pick(w, p.Clock, firstDay.UnixMilli()), 0, spikeRate
 	}
 	if l.tells(falseMarks) {
 		c.Mark = pick(w, 0, c.Mark+1, 1<<60, c.Mark|1<<62)

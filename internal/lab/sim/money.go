@@ -24,6 +24,7 @@ const (
 type books struct {
 	outflows   []outflow      // by template, if the charter has a volume limit or the group closes
 	clockError time.Duration  // the most that an honest clock has been wrong
+	clockSteps time.Duration  // the sum of what clocks have been set by
 	reports    map[int]report // by honest signer: its latest ordered block
 	events     []treasury.Event
 	summaries  []treasury.Summary // that clients were told
@@ -77,7 +78,7 @@ func (w *world) notePlanned(t *treasury.Treasury) {
 // checkVolume checks that no window of real time lets more than the limit out, fees included.
 func (w *world) checkVolume() {
 	policy, b := &w.group.Charter.Policy, &w.check.books
-	window := policy.VolumeWindow - 2*b.clockError - time.Millisecond
+	window := policy.VolumeWindow - w.waitError() - time.Millisecond
 	if window <= 0 {
 		return
 	}

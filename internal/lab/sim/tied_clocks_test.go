@@ -15,6 +15,7 @@ import (
 func TestTiedClocksAreNamedInTheAnswerAndInHealth(t *testing.T) {
 	t.Parallel()
 	c := newCalm(t, 1, 100, func(c *charter.Charter) { c.Policy.VolumeLimit, c.Policy.VolumeWindow = 100_000, 2*time.Minute })
+	c.Seed = 23 // so that the clocks are set during reboots
 	c.keepDown(5, 6)
 	c.sendAmounts(60_000)
 	c.play(5 * time.Second)
@@ -47,6 +48,7 @@ func TestAnIdleGroupEndsAReviewAfterAllItsClocksAreSetBack(t *testing.T) {
 		c.Policy.Controls = charter.Controls{ReviewAbove: 10_000, Delay: time.Minute}
 	})
 	c.Seed = 4e6 // so that the checks expect reviews
+	require.False(t, c.reboots())
 	setClocks := func(skew time.Duration) {
 		for _, n := range c.nodes {
 			n.setClock(skew)
@@ -86,4 +88,34 @@ func TestAStoppedSignersLastReadingHoldsUpNoReview(t *testing.T) {
 		require.Equal(t, 1, c.having(request.Confirmed), "%v\n%s", c.Err, c.describe())
 		require.NoError(t, c.Err)
 	}
+}
+
+// Were the step not ordered before the reboots, it would pass for the time that those took.
+func TestAnIdleGroupNotesAStepOfItsClocksBeforeItsHostsReboot(t *testing.T) {
+	t.Parallel()
+	c := newCalm(t, 1, 100, func(c *charter.Charter) {
+		c.Policy.Controls = charter.Controls{ReviewAbove: 10_000, Delay: time.Minute}
+	})
+	c.Seed = 4e6 // so that the checks expect reviews
+	c.sendAmounts(60_000)
+	c.play(5 * time.Second)
+	for _, n := range c.nodes {
+		n.skew = time.Hour
+	}
+	c.play(20 * time.Second)
+	for !c.reboots() {
+		c.Seed++
+	}
+	for _, n := range c.nodes {
+		n.kill()
+	}
+	c.play(20 * time.Second)
+	for _, n := range c.nodes {
+		n.start()
+	}
+	c.play(10 * time.Second)
+	require.Equal(t, 1, c.having(request.Pending))
+	c.play(15 * time.Second)
+	require.Equal(t, 1, c.having(request.Confirmed), "%v\n%s", c.Err, c.describe())
+	require.NoError(t, c.Err)
 }

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"quorate/internal/core/request"
@@ -28,7 +29,7 @@ func (p *process) checkLeftOpen(b *request.Batch, items []*version, answers []re
 			p.w.count("no room")
 			continue
 		}
-		if a.Err != nil && !a.Err.Final() && !warrants(first, b, a.Err) && !warrants(last, b, a.Err) {
+		if a.Err != nil && !a.Err.Final() && (!warrants(first, b, a.Err) && !warrants(last, b, a.Err) || !p.w.hasCause(b.Items[i], a.Err)) {
 			p.w.fail("%v leaves %s open for no good reason: %v", p.node, a.ID, a.Err)
 		}
 	}
@@ -40,6 +41,20 @@ const (
 	volumeTaken = "its batch took the volume"
 	clocksTied  = "clocks disagree"
 )
+
+// hasCause reports whether what a request is said to be short for can have happened.
+func (w *world) hasCause(item request.Withdrawal, why *request.Error) bool {
+	switch {
+	case strings.Contains(why.Message, clocksTied):
+		return w.waitError() > 0 || slices.ContainsFunc(w.nodes, func(n *node) bool { return n.liar != nil })
+	case strings.Contains(why.Message, fundsTaken), strings.Contains(why.Message, volumeTaken):
+		return slices.ContainsFunc(w.clients.batches, func(b *request.Batch) bool {
+			i := slices.IndexFunc(b.Items, func(it request.Withdrawal) bool { return it.ID == item.ID })
+			return i >= 0 && slices.ContainsFunc(b.Items[i+1:], func(it request.Withdrawal) bool { return it.Treasury == item.Treasury })
+		})
+	}
+	return why.Code != request.CodeShortOfVolume
+}
 
 func warrants(rules *treasury.Rules, b *request.Batch, why *request.Error) bool {
 	if rules == nil {

@@ -13,6 +13,7 @@ import (
 
 	"quorate/internal/base/invariant"
 	"quorate/internal/base/store"
+	"quorate/internal/base/uptime"
 	"quorate/internal/core/checkpoint"
 	"quorate/internal/core/group"
 	"quorate/internal/core/replica"
@@ -119,7 +120,7 @@ func (s *Signer) lifeOn(d *disk) (life, error) {
 
 func (s *Signer) replicaConfig(d *disk) replica.Config {
 	return replica.Config{
-		Charter: s.cfg.Charter, Identity: s.cfg.Keys.Identity, Incarnation: rand.Uint64(), Backup: s.cfg.Backup,
+		Charter: s.cfg.Charter, Identity: s.cfg.Keys.Identity, Incarnation: rand.Uint64(), Backup: s.cfg.Backup, Uptime: uptime.Now,
 		Workers: runtime.NumCPU(), Limits: replica.DefaultLimits(), Filters: d.filters, Log: s.cfg.Log, LiftHalt: d.lifted,
 	}
 }

@@ -14,6 +14,8 @@ import (
 // The group's time is one member's clock or another's. A few slow ones hold it back, and it leaps when one is
 // mended. So the volume's window doesn't go by it. Each member is compared with itself instead,
 // and an amount leaves the window once a quorum has each seen that much time pass.
+//
+// From plan 6 on those clocks are steady, and never go back. What follows a clock that does is for plan 5.
 
 // Clocks has a reading of each member's own clock, or [Unread]. It is never changed, only replaced.
 type Clocks []int64
@@ -33,6 +35,60 @@ func (c Clocks) ifAnyOff(time int64) Clocks {
 		return c
 	}
 	return nil
+}
+
+// Append encodes the readings, but not their number.
+func (c Clocks) Append(dst []byte) []byte {
+	for _, clock := range c {
+		dst = binary.AppendUvarint(dst, uint64(clock))
+	}
+	return dst
+}
+
+// ReadClocks decodes so many readings.
+func ReadClocks(r *codec.Reader, n int) (c Clocks) {
+	for range n {
+		c = append(c, int64(r.Uvarint()))
+	}
+	return c
+}
+
+// A Start is the beginning of a wait.
+type Start struct {
+	Time   int64
+	Clocks Clocks `state:"shared"` // nil if all count from Time
+}
+
+// WallStart returns a start of plan 5, from the voters' wall clocks and a time among those.
+func WallStart(time int64, voters Clocks) Start { return Start{time, voters.ifAnyOff(time)} }
+
+// SteadyStart returns a start from every member's steady clock. If all are near the time, the latest stands for them.
+func SteadyStart(time int64, all Clocks) Start {
+	if all.ifAnyOff(time) == nil {
+		return Start{Time: slices.Max(all)}
+	}
+	return Start{time, all}
+}
+
+// Of returns what a member's clock read at the start. If that isn't known, it was like the others.
+func (s Start) Of(member int) int64 {
+	if s.Clocks == nil || s.Clocks[member] == Unread {
+		return s.Time
+	}
+	return s.Clocks[member]
+}
+
+// Seen returns how much time so many members have each seen pass. It is negative if too few have reached the start.
+func (s Start) Seen(now Clocks, members int) int64 {
+	seen := make([]int64, 0, charter.MaxSize)
+	for member, clock := range now {
+		if began := s.Of(member); clock == Unread || clock < began {
+			seen = append(seen, -1)
+		} else {
+			seen = append(seen, int64(min(uint64(clock-began), math.MaxInt64)))
+		}
+	}
+	return charter.NthHighest(seen, members)
 }
 
 // passed reports whether to is at least span after from. A liar's clock can be any number.
@@ -56,79 +112,82 @@ func (b *Book) setBack(v *volume, clocks Clocks, member int, to int64) {
 	for i := range v.slices {
 		s := &v.slices[i]
 		for m, clock := range clocks {
-			seen[m] = uint64(clock - min(s.began(m), clock))
+			seen[m] = uint64(clock - min(s.Of(m), clock))
 		}
 		kept := min(seen[member], charter.NthHighest(seen, b.charter.Quorum()), uint64(b.window()))
-		s.setBegan(member, len(clocks), min(s.began(member), to-int64(kept)))
+		s.setBegan(member, len(clocks), min(s.Of(member), to-int64(kept)))
 	}
-}
-
-// began returns what a member's clock read at the slice's time. If that isn't known, it was like the others.
-func (s *slice) began(member int) int64 {
-	if s.clocks == nil || s.clocks[member] == Unread {
-		return s.last
-	}
-	return s.clocks[member]
 }
 
 func (s *slice) setBegan(member, members int, clock int64) {
-	if s.clocks = slices.Clone(s.clocks); s.clocks == nil {
-		s.clocks = slices.Repeat(Clocks{Unread}, members)
+	if s.Clocks = slices.Clone(s.Clocks); s.Clocks == nil {
+		s.Clocks = slices.Repeat(Clocks{Unread}, members)
 	}
-	s.clocks[member] = clock
+	s.Clocks[member] = clock
 }
 
-// AdvanceBy moves the volume's window to an epoch's clocks. Voters has the clocks that were read after the
-// commit point, and time is among theirs. All has every member's that counts. It reports whether a requester has more room.
-func (b *Book) AdvanceBy(time int64, committed uint64, voters, all Clocks) (freed bool) {
-	if b.date(&b.volume, time, committed, voters); b.policy.VolumeLimit > 0 {
-		b.expire(&b.volume, all)
+// Readings is what an epoch knows of the time.
+type Readings struct {
+	Committed uint64 // the commit point
+	Start     Start  // for the amounts up to there
+	Voters    Clocks // those that were read after it
+	All       Clocks // every member's that counts
+	Steady    bool   // they are not wall clocks
+}
+
+// AdvanceBy moves the volume's window to an epoch's clocks. It reports whether a requester has more room.
+func (b *Book) AdvanceBy(now Readings) (freed bool) {
+	if b.date(&b.volume, now); b.policy.VolumeLimit > 0 {
+		b.expire(&b.volume, now.All)
 	}
 	for i := range b.quotas {
 		before := b.quotas[i].sum
-		b.advanceQuota(&b.quotas[i], time, committed, voters, all)
+		b.advanceQuota(&b.quotas[i], now)
 		freed = freed || b.quotas[i].sum < before
 	}
 	b.quotas = slices.DeleteFunc(b.quotas, func(q quota) bool { return q.sum == 0 })
 	return freed
 }
 
-func (b *Book) date(v *volume, time int64, committed uint64, voters Clocks) {
-	for member, clock := range voters {
+func (b *Book) date(v *volume, now Readings) {
+	for member, clock := range now.Voters {
 		// One that missed a slice's vote, and turns out to be slow, counts from now. The newest slice need not
 		// have the latest date, since the others' clocks may have been set back.
-		ahead := func(s slice) bool { return passed(clock, s.began(member), steadyWithin) }
+		ahead := func(s slice) bool { return passed(clock, s.Of(member), steadyWithin) }
 		if clock == Unread || !slices.ContainsFunc(v.slices, ahead) {
 			continue
 		}
 		for i := range v.slices {
-			v.slices[i].setBegan(member, len(voters), min(v.slices[i].began(member), clock))
+			v.slices[i].setBegan(member, len(now.Voters), min(v.slices[i].Of(member), clock))
 		}
 	}
-	v.date(time, committed, b.window(), voters.ifAnyOff(time))
+	// Wall clocks that were set back can come to the time of an old slice again.
+	width, n := b.window()/windowSlices+1, len(v.slices)
+	aged := now.Steady && n > 0 && v.slices[n-1].Seen(now.All, b.charter.Quorum()) > width
+	v.date(now, width, aged)
 }
 
 func (b *Book) expire(v *volume, all Clocks) {
-	for len(v.slices) > 0 {
-		if gone, _ := b.witnesses(&v.slices[0], all); gone < b.charter.Quorum() {
-			return
-		}
-		v.slices, v.sum = v.slices[1:], v.sum-v.slices[0].amount
-	}
+	n, sum := b.expired(v, all)
+	v.slices, v.sum = v.slices[n:], v.sum-sum
 }
 
-// witnesses returns by how many of the clocks a slice has left the window, and by how many it has not.
-func (b *Book) witnesses(s *slice, clocks Clocks) (gone, staying int) {
+// expired returns how many slices have left the window, and their sum.
+func (b *Book) expired(v *volume, all Clocks) (n int, sum bitcoin.Amount) {
+	for ; n < len(v.slices) && v.slices[n].Seen(all, b.charter.Quorum()) >= b.window(); n++ {
+		sum += v.slices[n].amount
+	}
+	return n, sum
+}
+
+// staying returns the members by whose clocks a slice has not left the window.
+func (b *Book) staying(s *slice, clocks Clocks) (members []int) {
 	for member, clock := range clocks {
-		switch {
-		case clock == Unread:
-		case passed(s.began(member), clock, b.window()):
-			gone++
-		default:
-			staying++
+		if clock != Unread && !passed(s.Of(member), clock, b.window()) {
+			members = append(members, member)
 		}
 	}
-	return gone, staying
+	return members
 }
 
 // RoomLeft returns what the policy's volume limit leaves. There must be a limit.
@@ -142,7 +201,7 @@ func (b *Book) MostRoom(voters Clocks) bitcoin.Amount {
 // doubtful returns the sum of those amounts.
 func (b *Book) doubtful(v *volume, voters Clocks) (room bitcoin.Amount) {
 	for i := range v.slices {
-		if _, staying := b.witnesses(&v.slices[i], voters); staying > b.charter.Liars() {
+		if len(b.staying(&v.slices[i], voters)) > b.charter.Liars() {
 			break
 		}
 		room += v.slices[i].amount
@@ -161,20 +220,18 @@ func (b *Book) BehindOnQuota(requester int, voters Clocks) []int {
 	return nil
 }
 
-func (b *Book) behind(v *volume, voters Clocks) (members []int) {
-	for member, clock := range voters {
-		if len(v.slices) > 0 && clock != Unread && !passed(v.slices[0].began(member), clock, b.window()) {
-			members = append(members, member)
-		}
+func (b *Book) behind(v *volume, voters Clocks) []int {
+	if len(v.slices) == 0 {
+		return nil
 	}
-	return members
+	return b.staying(&v.slices[0], voters)
 }
 
-// saveClocks stores nothing while all clocks are steady.
+// saveClocks stores nothing while all clocks agree.
 func (b *Book) saveClocks() {
 	v := &b.volume
 	was := v.timed
-	if v.timed = slices.ContainsFunc(v.slices, func(s slice) bool { return s.clocks != nil }); !v.timed {
+	if v.timed = slices.ContainsFunc(v.slices, func(s slice) bool { return s.Clocks != nil }); !v.timed {
 		if was {
 			b.store.Delete(b.clocksKey())
 		}
@@ -185,10 +242,7 @@ func (b *Book) saveClocks() {
 
 func (v *volume) appendClocks(dst []byte) []byte {
 	for _, s := range v.slices {
-		dst = codec.AppendInt(dst, len(s.clocks))
-		for _, clock := range s.clocks {
-			dst = binary.AppendUvarint(dst, uint64(clock))
-		}
+		dst = s.Clocks.Append(codec.AppendInt(dst, len(s.Clocks)))
 	}
 	return dst
 }
@@ -208,9 +262,7 @@ func (v *volume) readClocks(r *codec.Reader, members int) {
 		if n != 0 && n != members {
 			r.Fail("%d clocks for %d members", n, members)
 		}
-		for range n {
-			s.clocks = append(s.clocks, int64(r.Uvarint()))
-		}
+		s.Clocks = ReadClocks(r, n)
 	}
 }
 

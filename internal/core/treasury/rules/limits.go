@@ -93,22 +93,20 @@ func (b *Book) ExceedsQuota(requester int, script []byte, amount bitcoin.Amount,
 	return amount > room
 }
 
-// QuotaRoom is [Book.Room] for a requester's own limit. There must be one.
-func (b *Book) QuotaRoom(requester int, at int64) bitcoin.Amount {
-	i := b.findQuota(requester)
-	if i < 0 {
-		return b.Quota(requester)
+// QuotaFreed returns how much more room a requester's own limit has when the clocks read so.
+func (b *Book) QuotaFreed(requester int, at Clocks) (freed bitcoin.Amount) {
+	if i := b.findQuota(requester); i >= 0 {
+		_, freed = b.expired(&b.quotas[i].volume, at)
 	}
-	_, expired := b.quotas[i].expired(at, b.window())
-	return b.Quota(requester) - (b.quotas[i].sum - expired)
+	return freed
 }
 
-// QuotaFrees is [Book.VolumeFrees] for a requester's own limit.
-func (b *Book) QuotaFrees(requester int) int64 {
+// OldestOfQuota is [Book.OldestVolume] for a requester's own limit.
+func (b *Book) OldestOfQuota(requester int) (_ Start, dated bool) {
 	if i := b.findQuota(requester); i >= 0 {
-		return b.quotas[i].frees(b.window())
+		return b.quotas[i].oldest()
 	}
-	return 0
+	return Start{}, false
 }
 
 // UseQuota counts an amount that this epoch admits, and that is not exempt.
@@ -146,17 +144,17 @@ func (q *quota) partOf(epoch uint64) *bitcoin.Amount {
 }
 
 // advanceQuota is [Book.AdvanceBy] for one requester.
-func (b *Book) advanceQuota(q *quota, time int64, committed uint64, voters, all Clocks) {
+func (b *Book) advanceQuota(q *quota, now Readings) {
 	dated := uint64(0)
 	for _, u := range q.undated {
-		if u.epoch <= committed {
+		if u.epoch <= now.Committed {
 			dated = u.epoch
 		}
 	}
-	if b.date(&q.volume, time, committed, voters); dated != 0 { // all get one time, and so join the last slice
+	if b.date(&q.volume, now); dated != 0 { // all get one time, and so join the last slice
 		q.epochs = append(slices.Clone(q.epochs[:len(q.slices)]), dated)
 	}
-	b.expire(&q.volume, all)
+	b.expire(&q.volume, now.All)
 	q.epochs = q.epochs[len(q.epochs)-len(q.slices)-1:]
 }
 

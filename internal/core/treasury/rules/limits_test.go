@@ -20,7 +20,7 @@ func TestAQuotaCountsWhatIsInTheWindowAndNotCancelled(t *testing.T) {
 	for epoch := uint64(40); epoch < 3000; epoch++ {
 		now := int64(epoch) * 1000
 		clocks := slices.Repeat(Clocks{now}, 7)
-		b.AdvanceBy(now, epoch&^1-2, clocks, clocks)
+		b.AdvanceBy(Readings{Committed: epoch&^1 - 2, Start: WallStart(now, clocks), Voters: clocks, All: clocks})
 		if epoch%100 < 60 && random.IntN(3) > 0 {
 			counted[epoch] = 1 + bitcoin.Amount(random.IntN(1000))
 			b.UseQuota(0, counted[epoch], epoch)
@@ -35,8 +35,8 @@ func TestAQuotaCountsWhatIsInTheWindowAndNotCancelled(t *testing.T) {
 				want -= amount
 			}
 		}
-		if got := b.QuotaRoom(0, now); got != want {
-			t.Fatalf("at epoch %d there is room for %d, want %d", epoch, got, want)
+		if b.ExceedsQuota(0, nil, want, nil) || !b.ExceedsQuota(0, nil, want+1, nil) || b.QuotaFreed(0, clocks) != 0 {
+			t.Fatalf("at epoch %d the room is not %d", epoch, want)
 		}
 	}
 }

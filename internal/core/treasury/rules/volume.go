@@ -28,9 +28,8 @@ type volume struct {
 }
 
 type slice struct {
-	last   int64 // the time of its last amount
+	Start  // of its last amount
 	amount bitcoin.Amount
-	clocks Clocks `state:"shared"` // at that time, or nil
 }
 
 // undated is what an epoch spent. The time of that epoch can be long past, since time stands still
@@ -46,26 +45,29 @@ type undated struct {
 
 func (b *Book) window() int64 { return b.policy.VolumeWindow.Milliseconds() }
 
-// Room returns what the policy's volume limit leaves at a time. There must be a limit.
-func (b *Book) Room(at int64) bitcoin.Amount {
-	_, expired := b.volume.expired(at, b.window())
-	return b.policy.VolumeLimit - (b.volume.sum - expired)
+// Room returns what the policy's volume limit leaves when the clocks read so. There must be a limit.
+func (b *Book) Room(at Clocks) bitcoin.Amount {
+	_, expired := b.expired(&b.volume, at)
+	return b.RoomLeft() + expired
 }
 
-// VolumeFrees returns when the oldest amount leaves the window, or 0 if none has a date.
-func (b *Book) VolumeFrees() int64 { return b.volume.frees(b.window()) }
+// OldestVolume returns when the oldest amount entered the window, if any has a date.
+func (b *Book) OldestVolume() (_ Start, dated bool) { return b.volume.oldest() }
 
-// VolumeFreesAfter is [Book.VolumeFrees] for the amounts that are still in the window at a time.
-func (b *Book) VolumeFreesAfter(at int64) int64 {
-	gone, _ := b.volume.expired(at, b.window())
-	return (&volume{slices: b.volume.slices[gone:]}).frees(b.window())
-}
-
-func (v *volume) frees(window int64) int64 {
-	if len(v.slices) == 0 {
-		return 0
+// VolumeFreesIn returns how long after these readings the next amount leaves the window, if any has a date.
+func (b *Book) VolumeFreesIn(at Clocks) (millis int64, dated bool) {
+	gone, _ := b.expired(&b.volume, at)
+	if gone == len(b.volume.slices) {
+		return 0, false
 	}
-	return v.slices[0].last + window
+	return b.window() - b.volume.slices[gone].Seen(at, b.charter.Quorum()), true
+}
+
+func (v *volume) oldest() (_ Start, dated bool) {
+	if len(v.slices) == 0 {
+		return Start{}, false
+	}
+	return v.slices[0].Start, true
 }
 
 // CountsVolume reports whether any amount counts towards a limit, or would if there were one.
@@ -156,47 +158,34 @@ func (b *Book) Detach() {
 
 func (v *volume) detach() { v.slices, v.undated = slices.Clone(v.slices), slices.Clone(v.undated) }
 
-// expired returns how many slices have left the window that ends at a time, and their sum.
-func (v *volume) expired(at, window int64) (n int, sum bitcoin.Amount) {
-	for ; n < len(v.slices) && at-v.slices[n].last >= window; n++ {
-		sum += v.slices[n].amount
-	}
-	return n, sum
-}
-
-// date starts the expiry of what is committed.
-func (v *volume) date(latest int64, committed uint64, window int64, clocks Clocks) {
+// date starts the expiry of what is committed. That joins the last slice if their times are alike, unless the slice has aged.
+func (v *volume) date(now Readings, width int64, aged bool) {
 	waiting := v.undated[:0]
 	for _, u := range v.undated {
-		if u.epoch <= committed {
-			v.add(u.amount, latest, window, clocks)
-		} else {
+		if u.epoch > now.Committed {
 			waiting = append(waiting, u)
+			continue
 		}
+		if n := len(v.slices); n == 0 || n < maxSlices && (aged || v.slices[n-1].Time/width != now.Start.Time/width) {
+			v.slices, aged = append(v.slices, slice{}), false
+		}
+		s := &v.slices[len(v.slices)-1]
+		*s = slice{now.Start, s.amount + u.amount}
 	}
 	v.undated = waiting
-}
-
-func (v *volume) add(amount bitcoin.Amount, at, window int64, clocks Clocks) {
-	width, n := window/windowSlices+1, len(v.slices)
-	if n == 0 || n < maxSlices && v.slices[n-1].last/width != at/width {
-		v.slices = append(v.slices, slice{})
-	}
-	s := &v.slices[len(v.slices)-1]
-	s.last, s.amount, s.clocks = at, s.amount+amount, clocks
 }
 
 func (v *volume) append(dst []byte) []byte {
 	dst = codec.AppendInt(dst, len(v.slices))
 	for _, s := range v.slices {
-		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(s.last)), uint64(s.amount))
+		dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(s.Time)), uint64(s.amount))
 	}
 	return dst
 }
 
 func (v *volume) read(r *codec.Reader) {
 	for range r.Count(maxSlices, 2) {
-		s := slice{last: int64(r.Uvarint()), amount: bitcoin.ReadSum(r)}
+		s := slice{Start{Time: int64(r.Uvarint())}, bitcoin.ReadSum(r)}
 		v.slices, v.sum = append(v.slices, s), v.sum+s.amount
 	}
 }

@@ -14,6 +14,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
+	"quorate/internal/base/uptime"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
@@ -201,6 +202,11 @@ func (w *World) Create(n int, p *charter.Policy) {
 		w.Step()
 		w.Step()
 	}
+}
+
+// BlockDue is [treasury.Treasury.AwaitsClock] for a member whose clock is right.
+func (w *World) BlockDue(member int) (at time.Time, awaited bool) {
+	return w.AwaitsClock(member, w.Time(), uptime.Reading{})
 }
 
 // Approve puts an approval in the next epoch.

@@ -1,0 +1,5 @@
+//go:build !linux
+
+package uptime
+
+func ofHost() (Reading, bool) { return Reading{}, false }

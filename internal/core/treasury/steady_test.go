@@ -1,0 +1,291 @@
+package treasury_test
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"quorate/internal/base/uptime"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/identity/charter"
+	"quorate/internal/lab/knownbug"
+)
+
+// A tempest is a group in which anything happens to the clocks, except that one is set during its host's reboot.
+type tempest struct {
+	*clockwork
+	rng             *rand.Rand
+	liars           []int
+	wasSet, wasDown [7]bool // since the member's last block: its clock, and its host
+}
+
+// lateBy is how long after its time a wait may end: nearly equal clocks share a start, and the tests run epochs in fives.
+const lateBy = 3 * time.Second
+
+func newTempest(seed uint64, policy func(*charter.Charter)) *tempest {
+	rng := rand.New(rand.NewPCG(seed, 7))
+	size := [][2]int{{5, 7}, {5, 7}, {4, 7}, {6, 7}, {3, 5}, {2, 3}}[rng.IntN(6)]
+	w := newWorld(latestPlan, policy, func(c *charter.Charter) { c.Threshold, c.Members = size[0], c.Members[:size[1]] })
+	w.SubmitAfter, w.ConfirmAfter = 3, 4
+	s := &tempest{clockwork: &clockwork{World: w}, rng: rng}
+	s.liars = s.others(w.Group.Charter.Liars())
+	s.lie = func(member int, p *treasury.Payload) {
+		if wild := []int64{0, -1, math.MinInt64, math.MaxInt64, p.Clock, rng.Int64N(1e10)}; slices.Contains(s.liars, member) {
+			p.Clock, p.Uptime = wild[rng.IntN(6)], uptime.Reading{Boot: rng.Uint32N(3), Millis: wild[rng.IntN(6)]}
+		}
+	}
+	s.idle(1000 * 24 * time.Hour)
+	s.run(3)
+	return s
+}
+
+// others picks up to so many members, but not member 0, which brings the requests.
+func (s *tempest) others(most int) []int {
+	return slices.DeleteFunc(s.rng.Perm(s.Group.Charter.Size()), func(member int) bool { return member == 0 })[:s.rng.IntN(most+1)]
+}
+
+// disturb sets clocks, reboots hosts, and changes who is away.
+func (s *tempest) disturb() {
+	c := s.Group.Charter
+	step := time.Duration(s.rng.NormFloat64() * float64([]time.Duration{time.Second, time.Hour, 1000 * time.Hour}[s.rng.IntN(3)]))
+	reboots := s.rng.IntN(3) == 0
+	for _, member := range s.rng.Perm(c.Size())[:s.rng.IntN(c.Size()+1)] {
+		if reboots && !s.wasSet[member] {
+			s.reboot(member)
+			s.wasDown[member] = true
+		} else if !s.wasDown[member] {
+			s.off[member], s.wasSet[member] = s.idled+step, true
+		}
+	}
+	if s.rng.IntN(2) == 0 {
+		s.down = s.others(c.Absentees())
+	}
+}
+
+// heard follows any epochs.
+func (s *tempest) heard() {
+	for member := range s.wasSet {
+		if !slices.Contains(s.down, member) {
+			s.wasSet[member], s.wasDown[member] = false, false
+		}
+	}
+}
+
+func (s *tempest) honest() (up []int) {
+	for member := range s.Group.Charter.Size() {
+		if !slices.Contains(s.down, member) && !slices.Contains(s.liars, member) {
+			up = append(up, member)
+		}
+	}
+	return up
+}
+
+func (s *tempest) quorate() bool { return len(s.honest()) >= s.Group.Charter.Quorum() }
+
+// pass lets some time go by. It often stops just before or after a moment. Epochs then run if an honest member
+// asks for them, and otherwise only by chance.
+func (s *tempest) pass(moment time.Duration) {
+	left := moment - s.elapsed()
+	s.idle(max([]time.Duration{left - lateBy, left + lateBy, 0, time.Duration(s.rng.IntN(1200)) * time.Second}[min(s.rng.IntN(8), 3)], 0))
+	due := func(member int) bool {
+		at, awaited := s.AwaitsClock(member, s.wall(member), s.uptime(member))
+		return awaited && !at.After(s.wall(member))
+	}
+	if slices.ContainsFunc(s.honest(), due) || s.rng.IntN(2) == 0 {
+		s.run(5)
+		s.heard()
+	}
+}
+
+func TestEveryReviewTakesItsTrueTimeWhateverTheClocksDo(t *testing.T) {
+	for seed := range uint64(*seeds * 2) {
+		s := newTempest(seed, reviewing(time.Hour))
+		var sent []time.Duration
+		for over := 0; over < 4; {
+			if s.disturb(); len(sent) == over || s.rng.IntN(5) == 0 {
+				s.Withdraw(fmt.Sprint(len(sent)), 20_000)
+				sent = append(sent, s.elapsed())
+				s.run(1)
+				s.heard()
+				s.disturb()
+				s.run(3)
+				s.heard()
+			}
+			for s.pass(sent[over] + time.Hour); over < len(sent); over++ {
+				age, pending := s.elapsed()-sent[over], must(s.Request(uint64(over+1))).Status == request.Pending
+				if !pending && age < time.Hour || pending && age >= time.Hour+lateBy && s.quorate() {
+					t.Fatalf("seed %d: after %v, request %d is pending: %t", seed, age, over, pending)
+				}
+				if pending {
+					break
+				}
+			}
+			if s.Epoch > 300 { // liars that the quorum needs can hold it up
+				break
+			}
+		}
+	}
+}
+
+func TestEveryWindowTakesItsTrueTimeWhateverTheClocksDo(t *testing.T) {
+	quota := func(c *charter.Charter) {
+		c.Policy.Requesters[0].Limits.VolumeLimit, c.Policy.VolumeWindow = 550_000, time.Hour
+	}
+	for seed := range uint64(*seeds * 2) {
+		s := newTempest(seed, []func(*charter.Charter){limitTo(550_000, time.Hour), quota}[seed%2])
+		var paid time.Duration
+		for range 8 {
+			for range s.rng.IntN(4) {
+				s.disturb()
+				s.pass(paid + time.Hour)
+			}
+			sent := s.elapsed()
+			got := code(s.pay())
+			for s.Busy() { // its confirmation may wait for the books to check the time
+				s.run(1)
+			}
+			s.heard()
+			early, late := s.elapsed()-paid < time.Hour, sent-paid >= time.Hour+lateBy
+			if got == "" && early || got == request.CodeVolumeLimit && late || s.quorate() && (early && got != request.CodeVolumeLimit || late && got != "") {
+				t.Fatalf("seed %d: %v after a payment, the next gets %q", seed, sent-paid, got)
+			}
+			if got == "" {
+				paid = sent
+			}
+		}
+	}
+}
+
+var allSeven = []int{0, 1, 2, 3, 4, 5, 6}
+
+func pendingForAnHour(plan int) *clockwork {
+	c := &clockwork{World: groupUnder(plan, 1, reviewing(time.Hour))}
+	c.Withdraw("a", 20_000)
+	c.run(5)
+	return c
+}
+
+func limitedForAnHour(plan int) *clockwork {
+	c := &clockwork{World: groupUnder(plan, 1, limitTo(550_000, time.Hour))}
+	c.SubmitAfter, c.ConfirmAfter = 3, 4
+	depositCoins(c.World, 0, 4, 1e6)
+	return c
+}
+
+// Otherwise the time between the two would count twice.
+func TestABlockThatIsOrderedAfterALaterOneMovesNoClock(t *testing.T) {
+	c := pendingForAnHour(6)
+	for round, minutes := range []int64{40, 0, 41} {
+		in := c.Next()
+		for member := range in {
+			p := *in[member].Payload
+			p.Clock, p.Uptime = c.wall(member).UnixMilli()+minutes*60_000, c.uptime(member)
+			p.Uptime.Millis += minutes * 60_000
+			in[member].Payload, in[member].Round = &p, []uint64{2, 1, 3}[round]
+		}
+		c.Run(in)
+		restart(c.World)
+	}
+	wantStatus(t, c.World, "a", request.Pending)
+}
+
+func TestAReviewRunsOnThroughTheUpgrade(t *testing.T) {
+	c := pendingForAnHour(5)
+	c.idle(20 * time.Minute)
+	c.Speaks = 6
+	c.run(5)
+	c.set(5*time.Hour, allSeven...)
+	c.run(5)
+	if took := c.awaitReview(t).Round(time.Minute); took != 40*time.Minute {
+		t.Errorf("the rest of the wait takes %v", took)
+	}
+}
+
+func TestAWindowRunsOnThroughTheUpgrade(t *testing.T) {
+	c := limitedForAnHour(5)
+	c.set(-3*time.Hour, 0, 1, 2)
+	c.want(t, "at first", "")
+	c.idle(20 * time.Minute)
+	c.Speaks = 6
+	c.run(5)
+	c.set(5*time.Hour, allSeven...)
+	c.idle(39 * time.Minute)
+	c.want(t, "within the window", request.CodeVolumeLimit)
+	c.idle(time.Minute)
+	c.want(t, "after it", "")
+}
+
+func TestReadsFollowTheSteadyClocks(t *testing.T) {
+	for _, off := range []time.Duration{-5 * time.Hour, 5 * time.Hour} {
+		c := limitedForAnHour(6)
+		c.pay()
+		c.set(off, allSeven...)
+		c.run(3)
+		a, now := c.First(), c.wall(0)
+		frees := a.VolumeFrees(now).Sub(now).Round(time.Minute)
+		if frees != time.Hour || !a.LacksVolume(500_000, now.Add(59*time.Minute)) || a.LacksVolume(500_000, now.Add(time.Hour)) {
+			t.Errorf("off by %v, the volume seems to come free at another time, and is said to in %v", off, frees)
+		}
+
+		c = pendingForAnHour(6)
+		c.set(off, allSeven...)
+		c.run(3)
+		want := time.UnixMilli(treasurytest.EpochMillis).Add(25*time.Hour + off).UTC().Format("at 2006-01-02T15:04")
+		if why := must(c.Request(1)).Waiting; !strings.Contains(why, want) {
+			t.Errorf("%q lacks %q", why, want)
+		}
+	}
+}
+
+func TestPlan5UndoesLeapsAndKeepsTheTimeThatHasPassed(t *testing.T) {
+	c := limitedForAnHour(5)
+	c.want(t, "at first", "")
+	c.idle(30 * time.Minute)
+	for member := range 7 {
+		for _, step := range []time.Duration{time.Hour, -3 * time.Hour} {
+			c.off[member] += step
+			c.run(2)
+		}
+	}
+	c.want(t, "within the window", request.CodeVolumeLimit)
+	c.idle(30 * time.Minute)
+	c.want(t, "after it", "")
+}
+
+// Each host in turn boots with a fast clock, which is then mended. The others run on, and could tell.
+func TestHostsThatBootWithFastClocksInTurnShortenNoReview(t *testing.T) {
+	knownbug.Expect(t, "the wait takes only")
+	c := pendingForAnHour(6)
+	for member := range 5 {
+		c.leap(time.Hour, member)
+		c.run(2)
+		c.set(0, member)
+		c.run(2)
+	}
+	if took := c.awaitReview(t).Round(time.Minute); took < time.Hour {
+		t.Errorf("the wait takes only %v", took)
+	}
+}
+
+func TestAClockThatHasLiedCanCountAgain(t *testing.T) {
+	c := &clockwork{World: groupUnder(6, 1, reviewing(time.Hour)), down: []int{5, 6}}
+	c.lie = func(member int, p *treasury.Payload) {
+		if member == 1 {
+			p.Uptime.Millis = int64(c.Epoch%2) * math.MaxInt64
+		}
+	}
+	c.run(5)
+	c.Withdraw("a", 20_000)
+	c.run(5)
+	c.lie = nil
+	c.run(1)
+	if took := c.awaitReview(t).Round(time.Minute); took != time.Hour {
+		t.Errorf("the wait takes %v", took)
+	}
+}
