@@ -8,6 +8,9 @@ import (
 // there is room for. Signing needs only its spends. So the stream goes on, and the follower skims those from the entries
 // that it can't keep. A second stream brings the entries again as room comes free.
 
+// SetMaxEntries changes [Config.MaxEntries]. Entries that are kept already stay.
+func (f *Follower) SetMaxEntries(n int) { f.cfg.MaxEntries = n }
+
 // hasRoom reports whether less than a part of the room for entries is taken: 1 for all of it, 2 for half.
 func (f *Follower) hasRoom(part int) bool {
 	return part*(len(f.reports)+len(f.entries)) < f.cfg.MaxEntries && part*f.events < maxFeedEvents

@@ -55,6 +55,13 @@ func (r *Replica) LedgerLost(cause error) {
 	}
 }
 
+// SetFeedEntries changes [Limits.FeedEntries], for the state that is loaded.
+func (r *Replica) SetFeedEntries(n int) {
+	if r.running != nil {
+		r.running.follower.SetMaxEntries(n)
+	}
+}
+
 // RefillFrom is [follow.Follower.RefillFrom].
 func (r *Replica) RefillFrom() (after ledger.Point, ok bool) {
 	if r.running == nil {

@@ -3,6 +3,7 @@ package sim
 import (
 	"crypto/ed25519"
 	"slices"
+	"time"
 
 	"quorate/internal/core/catchup"
 	"quorate/internal/core/cosign"
@@ -128,6 +129,22 @@ func (w *world) reform() {
 			n.disk = n.disk.Clone() // faults still strike its machine
 			first.start()
 		}
+	}
+}
+
+// blameLife is for how long health names a signer after its last bad signature: a minute, and the time to its next review.
+const blameLife = 63 * time.Second
+
+// outwaitBlame waits, in a group that has been silent for [quietFor], until no liar may be named for its signatures any more.
+func (w *world) outwaitBlame() {
+	named := func(l *node) bool {
+		return l.liar != nil && slices.ContainsFunc(w.nodes, func(n *node) bool {
+			return n.process != nil && slices.Contains(n.process.replica.Neglected(l.member), replica.Signatures)
+		})
+	}
+	if slices.ContainsFunc(w.nodes, named) {
+		w.count("liar: still named for its signatures")
+		w.play(blameLife - quietFor)
 	}
 }
 

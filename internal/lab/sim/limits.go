@@ -38,8 +38,8 @@ func (w *world) drawLimits() {
 	if w.backed() {
 		w.limits.BackupLogBytes = pick(w, 32<<10, w.scaled(standard.BackupLogBytes))
 	}
-	if w.Seed >= 5_000_000 && w.Seed < firstRestored && w.Seed%5 == 0 { // other seeds are on record
-		w.limits.FeedEntries = 2
+	if w.hasSmallFeed() {
+		w.limits.FeedEntries = smallFeed
 	}
 	if w.Seed >= 5_000_000 && w.Seed < firstRestored && w.Seed%3 == 0 || w.drawsWide() {
 		w.limits.BriefFrom = 16

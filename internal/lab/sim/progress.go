@@ -57,6 +57,7 @@ func (w *world) watchProgress() {
 		return r.status == request.Unknown || r.status == request.Refused || r.paid
 	})
 	w.vigil = v
+	w.widenFeedsWhile(func() bool { return w.vigil == v })
 	w.keep(v)
 }
 

@@ -129,6 +129,7 @@ func (w *world) playSeed() (result Result) {
 		w.auditSuccession()
 		w.auditNotaries()
 	}
+	w.outwaitBlame()
 	w.checkHealth()
 	w.audit()
 	return

@@ -80,6 +80,7 @@ func (w *world) storm(epochs int) {
 	for _, o := range w.outbreaks {
 		w.end(o)
 	}
+	w.widenFeedsWhile(func() bool { return !w.stormy && w.open() > 0 })
 }
 
 // longAbsence reports whether some signers miss nearly all of each storm. Faults of a random length seldom
