@@ -8,10 +8,14 @@ import (
 	"quorate/internal/base/codec"
 	"quorate/internal/base/store"
 	"quorate/internal/core/order"
+	"quorate/internal/identity/charter"
 )
 
 // objectWithin is how long a restored member waits for more than a quorum. Any peer may know that its backup was put back in time.
 const objectWithin = 2 * time.Second
+
+// An objector is asked for the block that it says it holds, at this interval and for this long.
+const askObjectorEvery, proveWithin = time.Second, 10 * time.Second
 
 // A claim says that a copy came from a backup which its member always waited for. It is the value of [store.Copied],
 // so whatever finds the disk to have been copied again voids it.
@@ -23,8 +27,14 @@ type claim struct {
 	lapse uint64 // the backup has made up for those up to this one
 	round uint64 // the member had signed no block above this
 
-	madeAt time.Time // in this run
+	// These are of this run.
+	madeAt     time.Time
+	disproved  bool // a peer has shown a block of the member's above round
+	objections [charter.MaxSize]objection
+	unproved   order.Set // the objectors whose time to show one is over
 }
+
+type objection struct{ heardAt, askedAt time.Time }
 
 func (c claim) encode() []byte {
 	return binary.AppendUvarint(binary.AppendUvarint(nil, c.lapse), c.round)
@@ -32,7 +42,7 @@ func (c claim) encode() []byte {
 
 func readCopying(now time.Time, stored []byte) copying {
 	r := codec.NewReader(stored)
-	if c := (claim{r.Uvarint(), r.Uvarint(), now}); r.Close() == nil {
+	if c := (claim{lapse: r.Uvarint(), round: r.Uvarint(), madeAt: now}); r.Close() == nil {
 		return copying{copied: true, claim: &c}
 	}
 	return copying{copied: stored != nil}
@@ -43,6 +53,7 @@ type Hearing struct {
 	Lapsed    bool      // the member went on without it
 	Objectors order.Set // who holds a block of the member that it lacks
 	Lacking   int       // how many more peers must answer from an original or a current backup
+	alleging  order.Set // the objectors, with those that have lost their say
 	unheard   order.Set
 }
 
@@ -64,6 +75,9 @@ func (rc *recovery) hearing(e *env) *Hearing {
 			current++
 		}
 	}
+	if h.alleging = h.Objectors; !rc.claim.disproved && h.Objectors.Len() < rc.enough() {
+		h.Objectors &^= rc.claim.unproved
+	}
 	h.Lapsed, h.Lacking = e.backing.lapses.own() > rc.claim.lapse, max(rc.charter.Quorum()-1-current, 0)
 	return h
 }
@@ -75,10 +89,41 @@ func (s *PeerStatus) current(last Lapse) bool {
 	return s.Backup.Witness && s.Integrity != NotIntact && (!s.Copied || s.Backup.Hopeful && knows)
 }
 
+// challenge asks each objector for the block, since liars could otherwise hold up the restore of a whole group for ever. A
+// few that show none count as absent. An honest one drops a member's last block only long after a quorum has gone on
+// without that member, and can then show the blocks of that quorum.
+func (m *Member) challenge(now time.Time, objectors order.Set) {
+	c := m.recovery.claim
+	for peer := range objectors.All() {
+		o := &c.objections[peer]
+		if o.heardAt.IsZero() {
+			o.heardAt = now
+		}
+		if m.Reached(now, o.heardAt.Add(proveWithin)) {
+			c.unproved = c.unproved.With(peer)
+		}
+		if m.Reached(now, o.askedAt.Add(askObjectorEvery)) {
+			o.askedAt = now
+			m.send(peer, FetchSince(m.recovery.peerStatuses[peer].Yours))
+		}
+	}
+}
+
+// hearProof takes a message from a peer, whether the member has a state or not.
+func (m *Member) hearProof(message Message) {
+	if b, ok := message.(*order.Block); ok && m.recovery.claim != nil && b.Author == m.self {
+		m.recovery.claim.disproved = m.recovery.claim.disproved || b.Round > m.recovery.claim.round
+	}
+}
+
 // weighClaim makes an original of a restored disk that has proved to be current.
 func (m *Member) weighClaim(now time.Time) {
 	rc := &m.recovery
 	h := rc.hearing(m.env)
+	if h != nil && !rc.claim.disproved {
+		m.challenge(now, h.alleging)
+		h = rc.hearing(m.env)
+	}
 	if !h.hopeful() || h.Lacking > 0 {
 		return
 	}

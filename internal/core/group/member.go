@@ -130,6 +130,7 @@ func (m *Member) Receive(now time.Time, from int, message Message) {
 		m.repairer.mender.Receive(now, from, message)
 		m.archivist.recaller.Receive(now, from, message)
 	default:
+		m.hearProof(message)
 		m.mode().receive(now, from, message)
 	}
 }

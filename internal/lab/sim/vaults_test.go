@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/base/objects/objectstest"
 	"quorate/internal/core/group"
+	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
 	"quorate/internal/lab/knownbug"
@@ -42,14 +43,10 @@ func TestFourCurrentBackupsBringTheGroupBack(t *testing.T) {
 	}
 }
 
-// An objection needs no proof, since an honest objector may have dropped the block that it remembers.
 func TestALiarCannotHoldUpARestoreOfTheWholeGroup(t *testing.T) {
 	t.Parallel()
-	for name, claimed := range map[string]uint64{"control": 0, "lie": 1000} {
+	for name, claimed := range map[string][7]uint64{"control": {}, "lie": {6: 1000}, "two small lies": {2: 1, 6: 2}} {
 		t.Run(name, func(t *testing.T) {
-			if claimed > 0 {
-				knownbug.Expect(t, `six current backups pay nothing \(<nil>\)`)
-			}
 			c := newBacked(t)
 			c.payNew(1)
 			c.keepDown(0, 1, 2, 3, 4, 5, 6)
@@ -58,8 +55,8 @@ func TestALiarCannotHoldUpARestoreOfTheWholeGroup(t *testing.T) {
 				n.restoreVault()
 			}
 			c.setScript(func(from *node, _ int, m replica.Message) replica.Message {
-				if s, ok := m.(group.PeerStatus); ok && from.member == 6 {
-					s.Yours += claimed
+				if s, ok := m.(group.PeerStatus); ok {
+					s.Yours += claimed[from.member]
 					return s
 				}
 				return m
@@ -69,6 +66,44 @@ func TestALiarCannotHoldUpARestoreOfTheWholeGroup(t *testing.T) {
 				t.Errorf("six current backups pay nothing (%v):\n%s", c.Err, c.describe())
 			}
 		})
+	}
+}
+
+// Each gets only its own blocks, and those late, so that none becomes a further objector.
+func TestOneHonestObjectorKeepsSixRolledBackBackupsFromPassing(t *testing.T) {
+	t.Parallel()
+	for _, rounds := range []uint64{1, 100} {
+		c := newBacked(t)
+		c.payNew(1)
+		for _, n := range c.nodes {
+			n.vault.earlier = maps.Clone(n.vault.Objects)
+		}
+		c.outgrow(c.report(0).Epoch + rounds)
+		c.keepDown(0, 1, 2, 3, 4, 5)
+		c.play(time.Second)
+		for _, n := range c.nodes[:6] {
+			n.vault.Objects, n.vault.harmed = n.vault.earlier, true
+			n.restoreVault()
+		}
+		late := c.now + 8*time.Second
+		c.setScript(func(_ *node, to int, m replica.Message) replica.Message {
+			switch m := m.(type) {
+			case group.PeerStatus, group.FetchSince:
+				return m
+			case *order.Block:
+				if m.Author == to && c.now > late {
+					return m
+				}
+			}
+			return nil
+		})
+		c.bringUp(0, 1, 2, 3, 4, 5)
+		c.play(15 * time.Second)
+		for i := range 6 {
+			if r := c.report(i); r.Upheld > 0 || r.Ready || c.Err != nil {
+				t.Fatalf("%d rounds behind, the backup of signer %d passes (%v):\n%s", rounds, i, c.Err, c.describe())
+			}
+		}
 	}
 }
 
