@@ -43,6 +43,7 @@ type Rounds interface {
 	Decidable() uint64
 	Frontier() order.Frontier
 	Settled(ref order.Ref) bool
+	Lost(own order.Ref) bool
 	Active() bool
 	Unordered(kind func(*order.Block) bool) bool
 	Twins(author int) (pair [2]*order.Block, ok bool)

@@ -90,6 +90,7 @@ type vertex struct {
 	linked     bool          // in the history of one of this signer's own blocks
 	free       bool          // and linking it took none of its author's allowance
 	linkedIn   uint64        // if it is linked: the round of the first such block
+	disowned   bool          // it was linked, and the signer has let go of it
 	settledIn  uint64        // the epoch by which its place was settled, if it was accepted before
 	parents    []*vertex     // those not in settled places
 	certifies  []*vertex     // blocks two rounds back that a quorum of its parents support

@@ -128,7 +128,10 @@ func (p *pacer) TransitTime() time.Duration {
 
 func (p *pacer) Active() bool {
 	// Having missed a round is no reason to begin the next: somebody would miss that one in turn.
-	joinable := p.top >= p.last && p.peek(p.ownRound()).authors != 0
+	// A block that waits for its parents counts too, since only rounds may end that wait.
+	row := p.peek(p.ownRound())
+	waits := func(v *vertex) bool { return v != nil && v.waiting != nil }
+	joinable := p.top >= p.last && (row.authors != 0 || slices.ContainsFunc(row.holders, waits))
 	return joinable || slices.ContainsFunc(p.loose, func(v *vertex) bool { return v.Urgent })
 }
 

@@ -30,6 +30,8 @@ const (
 type proposer struct {
 	*dag
 	key ed25519.PrivateKey
+
+	disownedFrom, disownedTo uint64 // the rounds of the own blocks that it has last let go of
 }
 
 // sign gives b its references, and seals it.
@@ -83,7 +85,8 @@ func (p *proposer) burden(v *vertex) int {
 
 // overdrawn returns the peers that have more than an allowance in this signer's history which the epochs of its own
 // rounds have left out. Blocks that are punctual only here are late for everyone else. If they stayed free, this signer's
-// history would grow faster than its peers take it in. Nobody is overdrawn while the order is stuck, since only an epoch would end that.
+// history would grow faster than its peers take it in. It also returns the [proposer.hoarders].
+// Nobody is overdrawn while the order is stuck, since only an epoch would end that.
 func (p *proposer) overdrawn() (s Set) {
 	if p.top > p.next+usualLag {
 		return 0
@@ -97,7 +100,7 @@ func (p *proposer) overdrawn() (s Set) {
 			}
 		}
 	}
-	return s.Without(p.self)
+	return (s | p.hoarders()).Without(p.self)
 }
 
 // crowded reports whether the allowances could matter.
@@ -125,7 +128,7 @@ func (p *proposer) chooseParents(r uint64) *choice {
 			c.used[v.Author] += p.burden(v)
 		}
 		previous := v.Author == p.self && v.Round == p.latest[p.self] // it may have reached nobody
-		if (!v.linked || previous) && !v.twin && v.Round < r-1 {
+		if unfit := v.twin || v.disowned; (!v.linked || previous) && !unfit && v.Round < r-1 {
 			late = append(late, v)
 		}
 	}

@@ -1,6 +1,9 @@
 package order
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A fetch costs a round trip, and across a cut link it costs one in every round. So a signer that
 // keeps getting an author's blocks only by fetching them takes a lease: the peer that delivered one
@@ -16,10 +19,12 @@ const (
 	silence = 60 * time.Millisecond
 	// staleRounds is how far below the top a block says nothing about the links any more.
 	staleRounds = 2
+	// twinRounds is short, since an old disk signs a few twins too, and passing its blocks on only adds to the load.
+	twinRounds = 16
 )
 
-// relays holds the leases that this signer has taken and given. It passes on at most one block of an author in
-// each round to each peer, and takes at most one lease for an author in each round.
+// relays holds the leases that this signer has taken and given. For those it passes on at most one block of an author in
+// each round to each peer. It takes at most one lease for an author in each round.
 type relays struct {
 	*dag
 	fetcher *fetcher
@@ -123,6 +128,39 @@ func (rs *relays) passTo(peer int, r *route) {
 	if g := &r.given[peer]; g.passed < r.direct && r.direct <= g.until {
 		g.passed, rs.passing = r.direct, append(rs.passing, Relay{peer, r.latest})
 	}
+}
+
+// passTwins follows one of the signer's own blocks with those that it links of the [relays.twinners], as far as their
+// allowances go. Peers may have been shown twins of those. A fetch would make every honest block a round trip
+// late, while the liars' own filled the quorums, and few slots would be decided.
+func (rs *relays) passTwins(own *Block) {
+	authors := rs.twinners()
+	if authors == 0 {
+		return
+	}
+	passed := make([]int, rs.group.size())
+	rs.steps += len(rs.loose)
+	for _, v := range slices.Backward(rs.loose) { // children first, since a peer keeps only a twin that it wants
+		if v.linkedIn != own.Round || !authors.Has(v.Author) || v.stowed() {
+			continue
+		}
+		if passed[v.Author] += v.budgetCost(); passed[v.Author] > allowance {
+			continue
+		}
+		for peer := range (Everyone(rs.group.size()) &^ authors).Without(rs.self).All() {
+			rs.passing = append(rs.passing, Relay{peer, v.Block})
+		}
+	}
+}
+
+// twinners returns the peers that have signed twins in the last [twinRounds].
+func (rs *relays) twinners() (s Set) {
+	for author, pair := range rs.twins {
+		if pair[0] != nil && pair[0].Round+twinRounds > rs.top {
+			s = s.With(author)
+		}
+	}
+	return s.Without(rs.self)
 }
 
 func (rs *relays) Grant(l Lease) {

@@ -73,11 +73,11 @@ func (in *intake) find(ref order.Ref) int {
 }
 
 // takeLost queues the open calls again whose block the order has passed by or left out, and returns their
-// proposals. If such a block was in fact ordered, in an adopted epoch, the repeat is harmless.
+// proposals. If such a block was in fact ordered, in an adopted epoch, or is yet, the repeat is harmless.
 // A call that has ended is dropped, or a signer that keeps losing its blocks would ask for rounds for ever.
 func (in *intake) takeLost(rounds group.Rounds, t *treasury.Treasury) (lost []*proposal) {
 	in.proposals = slices.DeleteFunc(in.proposals, func(p *proposal) bool {
-		if !rounds.Settled(p.ref) {
+		if !rounds.Lost(p.ref) {
 			return false
 		}
 		for _, c := range slices.DeleteFunc(slices.Concat(p.batches, p.controlCalls), (*call).finished) {

@@ -10,7 +10,6 @@ import (
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/treasury"
-	"quorate/internal/lab/knownbug"
 )
 
 // A liar skips many rounds. While one honest signer restarts, it shows another a chain of the largest
@@ -77,9 +76,21 @@ func (c *calm) showChain(liar int, life, from, until uint64, to ...int) {
 }
 
 // The others have a quorum without the signer that built on the hoard. So their rounds never stand still, they
-// get no more room, and they can't accept its blocks until most of the hoard has fallen below the floor.
+// get no more room, and they accept no block that descends from the hoard.
 func TestASignerThatBuiltOnAHoardIsNotLeftOut(t *testing.T) {
-	knownbug.Expect(t, `its request is unpaid \(<nil>\)`)
+	t.Parallel()
+	for _, h := range []hoard{{rounds: 200, twins: true}, {rounds: 200}, {rounds: 100, twins: true}, {rounds: 120, twins: true, goesOn: true}} {
+		t.Run(fmt.Sprintf("%+v", h), h.play)
+	}
+}
+
+type hoard struct {
+	rounds uint64
+	twins  bool // the others are shown other blocks for those rounds
+	goesOn bool // the liar then shows the signer a twin in every round
+}
+
+func (h hoard) play(t *testing.T) {
 	c := newCalm(t, 1, 100)
 	const liar, shown = 6, 0
 	c.keepDown(liar)
@@ -87,7 +98,7 @@ func TestASignerThatBuiltOnAHoardIsNotLeftOut(t *testing.T) {
 	c.nodes[liar].corrupt([]lie{}, stonewall{})
 	c.pay()
 	from := c.report(0).Round + 1
-	for c.report(0).Round < from+200 {
+	for c.report(0).Round < from+h.rounds {
 		c.readBalance(c.nodes[0])
 		c.play(50 * time.Millisecond)
 	}
@@ -109,18 +120,46 @@ func TestASignerThatBuiltOnAHoardIsNotLeftOut(t *testing.T) {
 		c.show(c.rounds[top][author], shown)
 	}
 	c.showChain(liar, 1, from, top, shown)
-	c.showChain(liar, 2, from, top-1, 1, 2, 3, 4, 5)
+	if h.twins {
+		c.showChain(liar, 2, from, top-1, 1, 2, 3, 4, 5)
+	}
 	c.play(700 * time.Millisecond)
 	if c.report(shown).Latest[shown] != top+1 {
 		t.Fatalf("signer 0 has not built on the hoard (%v):\n%s", c.Err, c.describe())
 	}
 	delay(0)
+	c.setScript(func(_ *node, _ int, m replica.Message) replica.Message {
+		if honest, ok := m.(*order.Block); h.goesOn && ok && honest.Author == 1 && honest.Round > top {
+			top = honest.Round
+			for life, to := range [][]int{{shown}, {1, 2, 3, 4, 5}} {
+				b := c.seal(liar, top, uint64(life), honest.Parents, &treasury.Payload{})
+				c.weigh(b)
+				c.show(b, to...)
+			}
+		}
+		return m
+	})
 	c.play(time.Second)
 	v = c.newRequest()
 	v.amount = 50_000
 	c.submit([]*version{v}, func(yield func(int) bool) { yield(shown) })
 	if !c.playUntil(resumeLimit, func() bool { return v.paid }) {
 		t.Errorf("six honest signers are connected, and its request is unpaid (%v):\n%s", c.Err, c.describe())
+	}
+}
+
+// Peers may be unable to accept a block until the order has passed one of its ancestors, as if that is of an abandoned history.
+func TestAnIdleGroupJoinsTheRoundOfABlockThatWaitsForAParent(t *testing.T) {
+	c := newCalm(t, 1, 100)
+	const played = 6
+	c.keepDown(played)
+	c.nodes[played].liar = newQuietLiar(c.nodes[played])
+	c.payNew(1)
+	top := c.report(0).Round
+	missing := order.Ref{Round: top, Author: played, Hash: [32]byte{1}}
+	c.show(c.sealEmpty(played, top+1, append(c.refs(top, 0, 1, 2, 3, 4, 5), missing)), 0, 1, 2, 3, 4, 5)
+	if c.play(3 * time.Second); c.report(0).Round != top+1 || c.Err != nil {
+		t.Errorf("the group is not at round %d (%v):\n%s", top+1, c.Err, c.describe())
 	}
 }
 

@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"quorate/internal/core/order"
-	"quorate/internal/lab/knownbug"
 )
 
 var slowWorlds = flag.Uint64("slow", 0, "how many more slow and uneven networks to draw for twins")
@@ -67,9 +66,9 @@ func slowTwins(t *testing.T, seed uint64) (longest time.Duration, epochs uint64)
 	return longest, epochs
 }
 
-// About one world in 25 has such a gap. If a change makes these pass, look for others with -slow.
+// These worlds have long gaps if each twin takes a fetch. Look for others with -slow.
 func TestTwinsOnSlowAndUnevenLinksStopTheEpochsOnlyBriefly(t *testing.T) {
-	knownbug.Expect(t, "no epoch for")
+	t.Parallel()
 	seeds := []uint64{45, 108, 135, 165, 171, 324}
 	for seed := range *slowWorlds {
 		seeds = append(seeds, seed)
@@ -102,10 +101,9 @@ func wantBriefGaps(t *testing.T, seeds ...uint64) {
 	t.Logf("%d worlds: %d epochs and a longest gap of %v on average", worlds, int(all)/worlds, sum/time.Duration(worlds))
 }
 
-// A refusal takes two looks within one call, and the next call begins afresh. Twins make rounds too long for that.
+// A refusal takes two looks within one call, and the next call begins afresh. Twins must not make rounds too long for that.
 func TestTwinsOnSlowLinksLeaveNoRequestUndecided(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "beside twins, the refusals took")
 	if took := slowRefusal(t, 1); took > 2*resumeLimit {
 		t.Fatalf("with no liar, the refusal took %v", took)
 	}
