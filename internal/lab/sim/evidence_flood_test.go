@@ -78,7 +78,8 @@ func (c *calm) pad(twins int) {
 
 // leavePeersBehind starts five honest signers, whose next round is r. A block of signer 4 is held back until the script
 // is replaced. A second later, the liars show signer 0 the block that decides epoch r, and one whose parent that excuses.
-func (c *calm) leavePeersBehind(r uint64, excused order.Ref, meanwhile func()) {
+// The deciding block also references those behind, which only signer 0 is shown.
+func (c *calm) leavePeersBehind(r uint64, excused order.Ref, meanwhile func(), behind ...*order.Block) {
 	const liar = 6
 	honest, empty := []int{0, 1, 2, 3, 4}, &treasury.Payload{}
 	c.bringUp(honest...)
@@ -100,7 +101,12 @@ func (c *calm) leavePeersBehind(r uint64, excused order.Ref, meanwhile func()) {
 	})
 	c.play(time.Second)
 	meanwhile()
-	c.show(c.seal(liar, r+2, 1, append(c.refs(r+1, honest...), last...), empty), 0)
+	for _, b := range behind {
+		last = append(last, b.Ref)
+	}
+	for _, b := range append([]*order.Block{c.seal(liar, r+2, 1, append(c.refs(r+1, honest...), last...), empty)}, behind...) {
+		c.show(b, 0)
+	}
 	c.show(c.seal(liar, r+2, 2, c.refs(r+1, honest...), empty), honest[1:]...)
 	c.play(2 * time.Millisecond)
 	c.show(c.seal(5, r+3, 1, append(c.refs(r+2, honest...), excused), empty), 0)
@@ -132,14 +138,18 @@ func TestUselessTwinsCannotCrowdOutTheEvidenceInTheCutFromPlan1(t *testing.T) {
 
 // floodDuringTheCut makes the parent that signer 0 has done without a real one, with a tree of twins behind it. Its
 // peers take those on its budget, among others, while its evidence is late. Then the liars fall silent.
-func floodDuringTheCut(t *testing.T, fan int) {
+func floodDuringTheCut(t *testing.T, fan int, twinBehind bool) {
 	const r = 41
 	c := calmOfPlan1(t, r-1)
 	tree := c.twinTree(r, fan, new(uint64(2)))
 	for _, b := range tree {
 		b.Decoded += order.MaxPayload // it only counts as large
 	}
-	c.leavePeersBehind(r, tree[0].Ref, func() {})
+	var behind []*order.Block
+	if twinBehind {
+		behind = append(behind, c.seal(6, r, 1<<20, c.refs(r-1, 0, 1, 2, 3, 4), nil))
+	}
+	c.leavePeersBehind(r, tree[0].Ref, func() {}, behind...)
 	c.setScript(func(_ *node, _ int, m replica.Message) replica.Message {
 		b, isBlock := m.(*order.Block)
 		if _, isEvidence := m.(group.Evidence); isEvidence || isBlock && b.Author == 6 && b.Round == r+2 {
@@ -159,11 +169,19 @@ func floodDuringTheCut(t *testing.T, fan int) {
 
 func TestAFewHundredTwinsCannotStopTheCutFromPlan1(t *testing.T) {
 	t.Parallel()
-	floodDuringTheCut(t, 7)
+	floodDuringTheCut(t, 7, false)
+	floodDuringTheCut(t, 7, true)
 }
 
 func TestAFloodOfTwinsCannotStopTheCutFromPlan1(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, `five honest signers are connected, and paid is .* \(<nil>\)`)
-	floodDuringTheCut(t, 13)
+	floodDuringTheCut(t, 13, false)
+}
+
+// The deciding twin rests on one that bears on no slot. This stall lasts until the signers restart.
+func TestAFloodOfTwinsCannotKeepOutTheEvidencesHistory(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `five honest signers are connected, and paid is .* \(<nil>\)`)
+	floodDuringTheCut(t, 13, true)
 }
