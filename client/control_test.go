@@ -151,3 +151,31 @@ func TestAnApproversOwnRequestDoesNotPassForTheApprovedOne(t *testing.T) {
 		}
 	}
 }
+
+func TestTheReceiptOfALateCancelHolds(t *testing.T) {
+	calmly(t, nil, func(w *world) {
+		r, err := w.client.Cancel(w.Context(), "paid")
+		if codeOf(err) != CodeTooLate || r.Error == nil {
+			w.Fatalf("%+v, %v", r, err)
+		}
+		w.must(CheckReceipt(w.group.Charter(), r))
+	})
+}
+
+func TestAFormerRequesterThatStillReadsGetsReceipts(t *testing.T) {
+	for _, spanning := range []bool{false, true} {
+		calmly(t, nil, func(w *world) {
+			policy := w.group.Charter().Policy
+			policy.Readers = []charter.Reader{{Name: "audit", Key: policy.Requesters[0].Key}}
+			policy.Requesters = policy.Requesters[1:]
+			w.group.Change(charter.Change{Action: charter.SetPolicy, Policy: &policy})
+			c := w.connect(Config{Key: w.group.Secrets.Requester, KeepReceipts: true})
+			if spanning {
+				c.Treasury(All)
+			}
+			results, err := c.Status(w.Context(), "paid")
+			w.must(err)
+			w.must(CheckReceipt(w.group.Charter(), results[0]))
+		})
+	}
+}

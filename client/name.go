@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"net/url"
 	"strconv"
@@ -70,12 +71,17 @@ func (c *Client) learnName(treasury uint32) (attempt <-chan struct{}) {
 func (c *Client) askNames(treasury uint32) (first uint32, names []string) {
 	if c.reach() != All {
 		told, _ := agreed[wire.Name](c.ctx, c.at(treasury), askName)
-		return treasury, []string{told.Name}
+		return treasury, []string{cmp.Or(told.Name, told.Former)}
 	}
 	m, page := askName, treasury/wire.NamesPage
 	m.query = url.Values{"page": {strconv.Itoa(int(page))}}
 	told, _ := agreed[wire.Name](c.ctx, c.at(All), m)
-	return page * wire.NamesPage, told.Names
+	names = make([]string, max(len(told.Names), len(told.FormerNames)))
+	copy(names, told.FormerNames)
+	for i, name := range told.Names {
+		names[i] = cmp.Or(name, names[i])
+	}
+	return page * wire.NamesPage, names
 }
 
 // awaitNames waits, for about the time of a call, until the names are known that results must bear.

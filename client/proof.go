@@ -39,7 +39,7 @@ func CheckReceipt(group *Charter, r Result) error {
 	}
 	words := []word{wordOf(&r)}
 	if words[0].txid != r.TxID || words[0].vout != r.Vout || r.Refusal != "" && r.Refusal != words[0].refusal ||
-		r.Error != nil && r.Error.Code != CodeConflict && (r.Status != Refused || r.Error.Code != words[0].refusal) {
+		r.Error != nil && !words[0].mayHave(r.Error.Code) {
 		return fmt.Errorf("a request that is %v has no such txid, vout or error", r.Status)
 	}
 	_, _, err = checker{group.NewVerifier(), group.Network}.check(wire.Receipt{Receipt: data, Results: []int{0}}, words)
@@ -47,6 +47,14 @@ func CheckReceipt(group *Charter, r Result) error {
 		return ErrConflictingReceipt
 	}
 	return err
+}
+
+// mayHave reports whether a result with this word can carry an error.
+func (w *word) mayHave(code Code) bool {
+	if w.status == Refused {
+		return code == CodeConflict || code == w.refusal
+	}
+	return code == CodeConflict || code == CodeTooLate
 }
 
 // checker checks one group's receipts against the words that they come with.

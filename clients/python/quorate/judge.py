@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from dataclasses import replace
+from itertools import zip_longest
 from typing import Any, TypeVar
 from urllib.parse import quote
 
@@ -273,14 +274,14 @@ def _with_figures(r: Result, later: Result) -> Result:
 
 
 def _only_name(v: Any) -> tuple[str, ...]:
-    return (take(v, "name", str),)
+    return (take(v, "name", str) or take(v, "former", str, ""),)
 
 
 def _names(v: Any) -> tuple[str, ...]:
-    names = take(v, "names", list, [])
-    if len(names) > _NAMES_PAGE or any(type(name) is not str for name in names):
+    lists = [take(v, field, list, []) for field in ("names", "former_names")]
+    if any(len(names) > _NAMES_PAGE or any(type(n) is not str for n in names) for names in lists):
         raise ValueError("the field names is wrong")
-    return tuple(names)
+    return tuple(name or former for name, former in zip_longest(*lists, fillvalue=""))
 
 
 def _commonest(said: dict[int, T]) -> T:

@@ -244,7 +244,7 @@ class Verifier:
         raises `ConflictingReceipt`."""
         if not result.receipt:
             raise ValueError("the result has no receipt")
-        if result.error and result.error.code not in ("conflict", result.refusal):
+        if result.error and result.error.code not in ("conflict", result.refusal or "too_late"):
             raise ValueError("the result's error is not its refusal")
         self.split(result.receipt, [result])
         if result.error and result.error.code == "conflict":

@@ -8,6 +8,7 @@ import unittest
 from dataclasses import replace
 
 from cluster import PAYEE, ClusterCase
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from quorate import Result, Status, UnknownOutcome, Withdrawal
 from quorate.ballot import contradicts
@@ -68,3 +69,16 @@ class BallotTest(unittest.TestCase):
         for refusal, lied in ("cancelled", False), ("amount_limit", True):
             refused = replace(received, status=Status.REFUSED, refusal=refusal)
             self.assertEqual(contradicts(received, refused), lied)
+
+
+class LateCancelTest(OperatedCase):
+    def test_its_receipt_holds_and_a_former_requester_gets_one(self) -> None:
+        client, (_, key) = self.client(), self.listed()
+        client.withdraw([Withdrawal("paid", PAYEE, 50_000)])
+        [late] = client.cancel(["paid"])
+        self.assertEqual(late.error and late.error.code, "too_late")
+        client.verifier.check(late)
+
+        other = Ed25519PrivateKey.generate().public_key().public_bytes_raw().hex()
+        self.adopt(f"[[reader]]\nname = 'audit'\nkey = '{key}'", "desk", other)
+        client.verifier.check(self.client().status(["paid"])[0])

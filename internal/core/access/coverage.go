@@ -31,10 +31,15 @@ func (k *Keys) toggleCoverage(treasury uint32, e entry) {
 func (k *Keys) noteListed(key Key, treasury uint32) {
 	_, requests := search(k.listings[key], treasury)
 	_, reads := search(k.readers[key], treasury)
-	if !requests && !reads {
-		k.dropped.list(key, Listing{Treasury: treasury})
-	} else if _, found := search(k.dropped[key], treasury); found {
-		k.dropped.unlist(key, treasury)
+	k.dropped.listIf(!requests && !reads, key, treasury)
+	k.ownOnly.listIf(requests && !reads, key, treasury)
+}
+
+func (x index) listIf(listed bool, key Key, treasury uint32) {
+	if listed {
+		x.list(key, Listing{Treasury: treasury})
+	} else if _, found := search(x[key], treasury); found {
+		x.unlist(key, treasury)
 	}
 }
 
@@ -47,9 +52,15 @@ var (
 // CheckWhole returns an error unless a key's treasuries are as its reader expects. One cursor serves them all, so it
 // would pass over any other's events for good. The keys must not change between this check and the choice of events.
 func (s Scope) CheckWhole(keys *Keys) (err error) {
-	switch w := s.Whole; {
-	case s.Key == nil || w == nil:
+	if s.Key == nil || s.Whole == nil {
 		return nil
+	}
+	if s.Wide {
+		keys.read(func() { err = s.errMissed(keys.ownOnly, "doesn't let this key read everyone's requests") })
+	}
+	switch w := s.Whole; {
+	case err != nil:
+		return err
 	case w.Digest != nil && *w.Digest != keys.Digest(*s.Key):
 		return ErrOtherListings
 	case w.Digest != nil:
@@ -59,14 +70,17 @@ func (s Scope) CheckWhole(keys *Keys) (err error) {
 	case w.Covers != 0:
 		return nil
 	}
-	keys.read(func() {
-		for _, l := range keys.dropped[*s.Key] {
-			if _, spared := slices.BinarySearch(s.Whole.Without, l.Treasury); !spared {
-				err = request.Errorf(request.CodeConflict, "without", "treasury %d no longer lists this key, so its events would be missed: "+
-					"go on from the same cursor once it does, or name it in `without`", l.Treasury)
-				return
-			}
-		}
-	})
+	keys.read(func() { err = s.errMissed(keys.dropped, "no longer lists this key") })
 	return err
+}
+
+// errMissed names the first of the key's treasuries in an index that its reader hasn't spared.
+func (s Scope) errMissed(x index, why string) error {
+	for _, l := range x[*s.Key] {
+		if _, spared := slices.BinarySearch(s.Whole.Without, l.Treasury); !spared {
+			return request.Errorf(request.CodeConflict, "without", "treasury %d %s, so its events would be missed: "+
+				"go on from the same cursor once it does, or name it in `without`", l.Treasury, why)
+		}
+	}
+	return nil
 }

@@ -24,6 +24,27 @@ type record struct {
 	intended   bool // this requester meant to send them, so it is safe to send them again
 }
 
+// own returns what the group says of a recorded row's id, unless that can't be the row's request. It is then unknown: the
+// row was another sender's, and results don't say whose.
+func (c record) own(row Row, r client.Result) client.Result {
+	other := r.Address != "" && paymentOf(row.Address, row.Amount) != paymentOf(r.Address, r.Amount)
+	if r.Status == client.Refused {
+		other = other || !row.refused && !row.mayEndAs(r)
+	} else if len(row.TxID) == len(r.TxID) { // a spreadsheet may have rounded the cell
+		other = other || !strings.EqualFold(row.TxID, r.TxID)
+	}
+	if other && !c.intended {
+		return client.Result{}
+	}
+	return r
+}
+
+// mayEndAs reports whether a row that was not refused when it was recorded can have come to a refusal since.
+func (r Row) mayEndAs(refused client.Result) bool {
+	waited := r.sent && r.TxID == "" && refused.Address != ""
+	return waited && refused.Error != nil && (refused.Error.Code == client.CodeCancelled || refused.Error.Code == client.CodeExpired)
+}
+
 // recalled is a row of earlier results, with what the group now says of its id.
 type recalled struct {
 	Row
@@ -131,8 +152,8 @@ func (s *search) samePayments(ctx context.Context, c record) (same []client.Resu
 	}
 	results, err := lookUp(ctx, s.client, idsOf(unsure), s.count)
 	for i, row := range unsure {
-		if results[i].Status != client.Refused {
-			same = append(same, row.withStatus(results[i].Status))
+		if r := c.own(row, results[i]); r.Status != client.Refused {
+			same = append(same, row.withStatus(r.Status))
 		}
 	}
 	return same, err
@@ -155,6 +176,8 @@ func (s *search) compareRecord(ctx context.Context, c record) (gone []client.Res
 		} else if r := s.Results[i]; r.Status == client.Unknown && r.Error == nil && !c.intended { // the group itself guards an ambiguous id
 			foreign = true
 			s.suspect(i, original{id: row.ID})
+		} else if c.own(row, r).Status != r.Status {
+			foreign = true
 		}
 	}
 	results, err := lookUp(ctx, s.client, idsOf(absent), s.count)
@@ -162,7 +185,7 @@ func (s *search) compareRecord(ctx context.Context, c record) (gone []client.Res
 		return nil, false, err
 	}
 	for i, row := range absent {
-		r := results[i]
+		r := c.own(row, results[i])
 		if r.Status == client.Unknown && c.intended {
 			s.open[row.ID] = true
 		}
@@ -333,7 +356,7 @@ func (s *search) refusal(ctx context.Context) error {
 			fmt.Fprintf(&b, "was sent %s, with the same address and amount", o.sender)
 		case o.line > 0:
 			fmt.Fprintf(&b, "may be %q of row %d, which has the same address and amount", o.id, o.line)
-		case known[n].Status != client.Unknown:
+		case pays(known[n]) && paymentOf(known[n].Address, known[n].Amount) == s.payment(i):
 			fmt.Fprintf(&b, "may be %q, which has the same address and amount, and is %v", o.id, known[n].Status)
 		case s.open[o.id]:
 			fmt.Fprintf(&b, "may be %q of an unfinished run, which may still be on its way; 'quorate cancel' would stop that", o.id)

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"quorate/client"
+	"quorate/internal/core/request"
+	"quorate/internal/server/api/wire"
 )
 
 // resultsOf pays a file, and returns its results.
@@ -162,5 +164,40 @@ func TestARowThatRespellsAPaidOneThatIsLeftOutIsARepeat(t *testing.T) {
 	const text = "id,address,amount,paid\n000456,$A,1000,x\nrent,$A,1000,x\n456,$A,1000,\nrent-2,$A,1000,\n"
 	if _, err := g.run(t, text, Statement{Only: []string{"paid="}}, ""); err == nil || !strings.HasSuffix(err.Error(), "--repeats 1") {
 		t.Error(err)
+	}
+}
+
+func TestARefusalHereHidesNoPaymentElsewhere(t *testing.T) {
+	paid := newFakeGroup().resultsOf(t, fileOf("000456"), Statement{}, "")
+	waiting := strings.Replace(paid, "confirmed,tx-000456", "received,", 1)
+	for _, c := range []struct {
+		results, address string
+		code             client.Code
+		repeats          int
+	}{
+		{paid, addressA, client.CodeCancelled, 1},
+		{waiting, "", client.CodeCancelled, 1},
+		{waiting, addressA, client.CodeInsufficientFunds, 1},
+		{waiting, addressA, client.CodeCancelled, 0}, // as when this sender's own row is cancelled
+	} {
+		g := newFakeGroup()
+		g.known["000456"] = client.Result{ID: "000456", Status: client.Refused, Address: c.address, Amount: 1000, Error: wire.NewError(request.Refusal(c.code))}
+		g.expectRepeats(t, c.repeats, fileOf("456"), c.results)
+	}
+}
+
+func TestARecordedRowNeverTakesAnotherRequestsOutcome(t *testing.T) {
+	theirs := newFakeGroup().resultsOf(t, fileOf("a"), Statement{}, "")
+	for _, own := range []client.Result{
+		{Status: client.Confirmed, Address: addressB, Amount: 1000, TxID: "another"},
+		{Status: client.Confirmed, Address: addressA, Amount: 1000, TxID: "tx-z"},
+		{Status: client.Refused, Address: addressA, Amount: 9e9},
+	} {
+		g := newFakeGroup()
+		g.known["a"] = own
+		plan, err := g.run(t, "id,address,amount,from\na,$A,1000,0\nb,$A,2000,1\n", Statement{Only: []string{"from=1"}}, theirs)
+		if err != nil || !plan.Foreign || len(plan.kept) > 0 {
+			t.Errorf("the other treasury's result gives way to %+v (%v)", own, err)
+		}
 	}
 }

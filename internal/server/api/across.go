@@ -94,12 +94,19 @@ func names(c *call) error {
 	if err != nil {
 		return err
 	}
-	first, list := uint32(page)*wire.NamesPage, make([]string, 0, wire.NamesPage)
-	for _, l := range c.group.Keys().Listings(c.credential.Key, first, wire.NamesPage) {
-		if i := l.Treasury - first; i < wire.NamesPage {
-			list = list[:i+1]
-			_, list[i] = request.SplitRequester(l.Requester)
+	var out wire.Name
+	keys, first := c.group.Keys(), uint32(page)*wire.NamesPage
+	standings, _ := keys.Standings(c.credential.Key, first, wire.NamesPage)
+	for _, s := range standings {
+		i, list := int(s.Treasury-first), &out.Names
+		if i >= wire.NamesPage || s.Requester == "" {
+			continue
 		}
+		if keys.Requester(c.credential.Key, s.Treasury) == "" {
+			list = &out.FormerNames
+		}
+		_, name := request.SplitRequester(s.Requester)
+		*list = append(append(*list, make([]string, i-len(*list))...), name)
 	}
-	return c.answerAlone(wire.Name{Names: list})
+	return c.answerAlone(out)
 }

@@ -333,6 +333,7 @@ paths:
                   name: { type: string, description: Empty for an operator's key. }
                   former: { type: string, description: The name of a key that is no longer a requester's. }
                   names: { type: array, items: { type: string }, description: "At ADDRESS.all, its name in each treasury of the page, or an empty one. It ends at the last name." }
+                  former_names: { type: array, items: { type: string }, description: "Likewise, where it is no longer a requester's." }
         default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/statement:
     parameters:

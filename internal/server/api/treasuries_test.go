@@ -326,7 +326,9 @@ func TestAReaderAsksForEveryonesOnlyWhereItReads(t *testing.T) {
 		h.DepositTo(n, 0, 1, 100_000)
 		ok[wire.Results](h, h.submissionAt(n, shop, "", pay("a", 1000)))
 	}
-	next := h.follow(h.readAt(request.All, backEnd, "events?after=0&deposits=false&requester=*", ""))
+	const everyones = "events?after=0&deposits=false&requester=*&without=1,2"
+	h.refused(h.readAt(request.All, backEnd, everyones, ""), http.StatusBadRequest, request.CodeConflict, "without")
+	next := h.follow(h.readAt(request.All, backEnd, everyones+",4", ""))
 	e := next()
 	for e.Request == nil {
 		e = next()

@@ -82,6 +82,8 @@ type Name struct {
 	Former string `json:"former,omitempty"`
 	// Names, at [request.All], has the key's name in each treasury of a page, or "". It ends at the last name.
 	Names []string `json:"names,omitempty"`
+	// FormerNames is to Names as Former is to Name.
+	FormerNames []string `json:"former_names,omitempty"`
 }
 
 // NamesPage is how many treasuries a page of [Name.Names] covers.
