@@ -16,3 +16,14 @@
 **Cost.** One more read for each refusal for funds or volume. A treasury keeps only about its last 16,000 overtaken ids, in 256 KiB at most. A request that was undecided for volume is not covered: a deposit could have saved it only some fees.
 
 **Tests.** `TestARequestIsNotRefusedForWhatOvertookItInAnOutage`. `TestABatchKeepsItsOrderThroughAnOutageOfTheLedger` is still expected to fail.
+
+## A second look
+
+A new field of an item [turns out to be possible](two-copies-at-once.md), so a sender could say whether order matters. Neither default helps, and neither was built:
+
+| default | why not |
+|---|---|
+| In order, unless an item says otherwise | Clients of 0.5.0 batch independent requests, so one unfunded request would again hold those up for a whole outage. |
+| As now, unless an item says otherwise | It mends nothing for a sender who follows the present manual. |
+
+Holding the batch would not keep the funds for its first request either, since any other batch may take them meanwhile.

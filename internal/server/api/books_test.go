@@ -2,6 +2,7 @@ package api
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -66,5 +67,24 @@ func TestOnlyTheLastPageOfCSVCloses(t *testing.T) {
 	}
 	if pages != 3 {
 		t.Errorf("100 deposits took %d pages of 40", pages)
+	}
+}
+
+func TestARequestersStatementNamesNoOther(t *testing.T) {
+	h := start(t)
+	h.expect(h.submission(shop, "?wait=confirmed", pay("theirs", 1000)), "theirs confirmed")
+	address := ok[wire.Results](h, h.read(shop, "status?id=theirs", "")).Results[0].Address
+	for _, call := range []string{"statement", "statement?format=csv"} {
+		for own, key := range map[bool]ed25519.PrivateKey{true: shop, false: exchange} {
+			answer, err := http.DefaultClient.Do(h.read(key, call, ""))
+			h.must(err)
+			text, err := io.ReadAll(answer.Body)
+			h.must(errors.Join(err, answer.Body.Close()))
+			for _, secret := range []string{"shop", "theirs", address} {
+				if strings.Contains(string(text), secret) != own || !strings.Contains(string(text), "payment") {
+					t.Errorf("%s, looking for %q in: %s", call, secret, text)
+				}
+			}
+		}
 	}
 }
