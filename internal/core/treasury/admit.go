@@ -43,7 +43,7 @@ type look struct {
 // still lacks may stay out for as long as some node of the ledger does, so the others don't wait for that.
 func (l *look) holdsUp(why *request.Error) bool {
 	unchecked := why == errAwaitsLedger || why == errAwaitsClocks && !l.clocks
-	return why == errAwaitsCoins || unchecked && !l.second
+	return why == errAwaitsCoins || why == errAwaitsHeld || unchecked && !l.second
 }
 
 type openID struct {
@@ -191,6 +191,7 @@ func (a *account) actOn(r *record, key [32]byte, w *request.Withdrawal) (why *re
 	case w.Cancel:
 		a.cancel(r)
 	case w.Approves != "":
+		a.renewClaims()
 		why = a.approve(r, key)
 	default:
 		return nil
@@ -259,6 +260,7 @@ func (a *account) judge(l *look, requester int, w *request.Withdrawal) (request.
 		a.doubts.wanted = a.agreed.epoch // the second look must be able to judge this one too
 		return "", a.leaveUndecided(l, errAwaitsEarlier)
 	}
+	a.renewClaims()
 	c := a.newCandidate(requester, w)
 	switch lack, g := a.lackOf(&c); lack {
 	case forFees: // like a lack of funds, a deposit may have cured it
@@ -277,6 +279,9 @@ func (a *account) judge(l *look, requester int, w *request.Withdrawal) (request.
 		a.endGather() // or it would be left open for as long as the others gather
 		return "", errAwaitsCoins
 	default:
+		if a.claimInDoubt(requester, w) {
+			return "", errAwaitsHeld
+		}
 		a.backlog.guard = g
 		return "", nil
 	}

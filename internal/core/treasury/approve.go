@@ -140,8 +140,7 @@ func (t *Treasury) enact(change charter.Change, out *Outcome) {
 			t.wake(uint32(n))
 		}
 		for _, a := range t.awake {
-			closed := a.roster.closed() || a.agreed.since(6) && a.rules.Closed()
-			if a.holdUnlisted(); closed && !a.paused() {
+			if a.holdUnlisted(); (a.roster.closed() || a.agreed.since(6)) && !a.paused() {
 				a.followChange(charter.Resume)
 			}
 		}

@@ -26,7 +26,7 @@ func (a *account) endQuota(r *record, why reason) {
 		var epoch uint64
 		a.records.store.Read(countedKey(r.number), func(page *codec.Reader) { epoch = page.Uvarint() })
 		a.rules.ReturnQuota(r.requester, r.amount, epoch)
-		a.backlog.line(forQuota).reviewAll()
+		a.reviewAll(forQuota)
 	}
 	a.records.store.Delete(countedKey(r.number))
 	a.records.setMark(r.number, markCounted, false)

@@ -28,7 +28,7 @@ func (a *account) setRate() {
 	}
 	if !a.limited() || rate < a.rate || a.backlog.waiting == 0 || a.headroom(load{}, rate) >= 0 {
 		if a.useRate(rate); a.backlog.held > 0 && a.agreed.since(6) {
-			a.backlog.line(forFees).reviewAll()
+			a.reviewAll(forFees)
 		}
 	}
 }

@@ -30,7 +30,7 @@ func (a *account) followChange(action charter.Action) {
 		a.followPolicy()
 	}
 	for _, why := range held {
-		a.backlog.line(why).reviewAll()
+		a.reviewAll(why)
 	}
 	switch {
 	case action == charter.Close:
@@ -60,7 +60,15 @@ func (a *account) holdUnlisted() {
 	}
 }
 
-func (l *line) reviewAll() { l.unseen, l.least, l.most, l.claims = l.Len(), 0, 0, nil }
+// reviewAll has each request of a line looked at again. Meanwhile its claims are in doubt: see claims.go.
+func (a *account) reviewAll(why reason) {
+	l := a.backlog.line(why)
+	var claims quotaClaims
+	if why == forQuota && a.agreed.since(6) {
+		claims = a.claimants()
+	}
+	l.unseen, l.least, l.most, l.claims = l.Len(), 0, 0, claims
+}
 
 // reviewing reports whether some held requests have yet to be looked at.
 func (b *backlog) reviewing() bool {
@@ -69,8 +77,8 @@ func (b *backlog) reviewing() bool {
 
 // reviewHeld releases the held requests that can now be paid, ahead of the epoch's new ones. None holds up another.
 func (a *account) reviewHeld(coinsChanged bool, budget uint64) {
-	if l := a.backlog.line(forFees); coinsChanged && l.unseen == 0 {
-		l.reviewAll()
+	if coinsChanged && a.backlog.line(forFees).unseen == 0 {
+		a.reviewAll(forFees)
 	}
 	a.review(budget)
 }
@@ -81,7 +89,7 @@ func (a *account) review(budget uint64) {
 	for b := &a.backlog; b.held > 0; {
 		for _, why := range held {
 			if l := b.line(why); l.Len() > 0 && l.unseen == 0 && a.outdated(why, l) {
-				l.reviewAll()
+				a.reviewAll(why)
 			}
 		}
 		if budget == 0 || !b.reviewing() {
@@ -123,9 +131,12 @@ func (a *account) reconsider(r *record) {
 		a.agreed.note(noteMoved, r.number, uint64(why))
 		a.countVolume(r)
 	}
+	claims := a.quotaClaims()
+	if r.reason() == forQuota { // its line is not empty, though it is out of the queue
+		claims = a.backlog.line(forQuota).claims
+	}
 	if a.enter(r, why); why == forQuota && !a.beyondLimits(r) {
-		l := a.backlog.line(why)
-		l.claims = l.claims.with(r)
+		a.backlog.line(why).claims = claims.with(r)
 	}
 }
 

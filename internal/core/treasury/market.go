@@ -165,7 +165,7 @@ func (a *account) advanceRules() {
 		a.dated = a.agreed.committed().Epoch
 	}
 	if a.rules.CountsVolume() && a.rules.AdvanceBy(a.agreed.readings()) {
-		a.backlog.line(forQuota).reviewAll()
+		a.reviewAll(forQuota)
 	}
 }
 

@@ -94,7 +94,9 @@ func (a *account) awaitedVolume() (starts []rules.Start) {
 		add(a.rules.OldestVolume())
 	}
 	for _, c := range a.quotaClaims() {
-		add(a.rules.OldestOfQuota(c.requester))
+		if c.amount > 0 {
+			add(a.rules.OldestOfQuota(c.requester))
+		}
 	}
 	return starts
 }

@@ -66,6 +66,6 @@ func (a *account) takeOut(r *record) {
 		l.struck++
 	}
 	if l.unseen = min(l.unseen, l.Len()); why == forVolume || why == forQuota { // or its amount would still be kept from new requests
-		l.reviewAll()
+		a.reviewAll(why)
 	}
 }

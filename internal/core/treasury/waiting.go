@@ -212,7 +212,7 @@ func (a *account) leave(r *record) {
 		a.records.store.Delete(docketKey(r.number))
 	case why != givenUp:
 		if b.held--; (why == forVolume || why == forQuota) && b.line(forOlder).Len() > 0 {
-			b.line(forOlder).reviewAll()
+			a.reviewAll(forOlder)
 		}
 	}
 }
@@ -222,8 +222,8 @@ func (a *account) move(r *record, to reason) {
 	if from := r.reason(); from.isServed() != to.isServed() || to == givenUp || to.refuses() != "" {
 		a.agreed.note(noteMoved, r.number, uint64(to))
 	}
-	if l := a.backlog.line(forFees); r.reason().isServed() && !to.isServed() && l.Len() > 0 && a.agreed.since(6) {
-		l.reviewAll() // the coins that it claimed are free again
+	if r.reason().isServed() && !to.isServed() && a.agreed.since(6) {
+		a.reviewAll(forFees) // the coins that it claimed are free again
 	}
 	if a.forgetPassing(r.reason(), to); r.reason().isServed() && !to.isServed() {
 		a.endPassing(r)

@@ -114,6 +114,9 @@ func (t *Treasury) planAll() {
 func (t *Treasury) rest() {
 	r := &t.group().roster
 	for _, a := range t.awake {
+		if a.agreed.since(6) {
+			a.review(0) // the epoch's cancels and payments may have made room, which then keeps it busy
+		}
 		a.followOutflow()
 		if a.setAlarm(t.group().alarms); a.agreed.since(6) {
 			a.setDeadline(t.group().deadlines)

@@ -1,0 +1,48 @@
+package treasury
+
+import (
+	"slices"
+
+	"quorate/internal/core/request"
+)
+
+// A review of a held line works out anew what volume its requests claim, and a long one takes several epochs.
+// From plan 6 on, a request that such a claim could stop is not admitted until the claim is known.
+
+var errAwaitsHeld = request.Errorf(request.CodeUndecided, "",
+	"held requests may have a claim to the volume, and are being looked at again; send the same id again")
+
+// renewClaims goes on with a review that the epoch's cancels have begun, so that short lines keep no request waiting.
+func (a *account) renewClaims() {
+	if a.backlog.held > 0 && a.agreed.since(6) && (a.backlog.line(forVolume).unseen > 0 || a.reviewsQuotas()) {
+		a.review(leastShare)
+	}
+}
+
+func (a *account) reviewsQuotas() bool {
+	return a.backlog.line(forQuota).unseen+a.backlog.line(forOlder).unseen > 0
+}
+
+// claimants returns a claim with no amount for each requester that may have one under its own limit.
+func (a *account) claimants() (doubted quotaClaims) {
+	for _, c := range a.quotaClaims() {
+		if c.amount > 0 || a.reviewsQuotas() {
+			doubted = append(doubted, quotaClaim{requester: c.requester})
+		}
+	}
+	return doubted
+}
+
+// quotaInDoubt reports whether a requester had a claim under its own limit, which the review has yet to reach.
+func (a *account) quotaInDoubt(requester int) bool {
+	return slices.Contains(a.quotaClaims(), quotaClaim{requester: requester}) && a.reviewsQuotas()
+}
+
+// claimInDoubt reports whether a held request may have a claim, not yet known, to the volume that a new one would use.
+func (a *account) claimInDoubt(requester int, w *request.Withdrawal) bool {
+	if a.backlog.held == 0 || !a.agreed.since(6) {
+		return false
+	}
+	l := a.backlog.line(forVolume)
+	return l.unseen > 0 && l.least == 0 || a.quotaInDoubt(requester) && !a.rules.Exempts(w.Script)
+}

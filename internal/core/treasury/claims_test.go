@@ -1,0 +1,150 @@
+package treasury_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/identity/charter"
+	"quorate/internal/lab/knownbug"
+)
+
+func payout(id string, amount bitcoin.Amount) request.Withdrawal {
+	return request.Withdrawal{ID: id, Script: treasurytest.Payee, Amount: amount}
+}
+
+// batchAs has a key's batch ordered once, for a second look.
+func batchAs(w *treasurytest.World, label string, items ...request.Withdrawal) []request.Answer {
+	for _, item := range items {
+		w.Send(item)
+	}
+	in := w.Next()
+	in[0].Payload.Batches[0].Key = [32]byte(publicOf(label))
+	in[0].Payload.MarkSecondLook(0, 0)
+	return w.Run(in).Answers[0]
+}
+
+// behindHeld runs a test with so many requests held for volume, under the policy's limit and under the requester's own.
+func behindHeld(t *testing.T, held int, test func(*testing.T, *treasurytest.World)) {
+	for name, limit := range map[string]func(*charter.Charter){
+		"policy":    func(c *charter.Charter) { c.Policy.VolumeLimit = 50_000 },
+		"requester": func(c *charter.Charter) { c.Policy.Requesters[0].Limits.VolumeLimit = 50_000 },
+	} {
+		t.Run(fmt.Sprint(name, held), func(t *testing.T) { test(t, holding(held, limit)) })
+	}
+}
+
+func holding(held int, limit func(*charter.Charter)) *treasurytest.World {
+	w := groupUnder(6, 1, reviewing(0), limit, func(c *charter.Charter) { c.Policy.VolumeWindow = time.Hour })
+	depositCoins(w, 0, 4, 1e9)
+	answer(w, "small", 9000)
+	var items, approvals []request.Withdrawal
+	for i := range held {
+		items, approvals = append(items, payout(fmt.Sprint(i), 45_000)), append(approvals, approval(fmt.Sprint(i), 45_000))
+	}
+	batchAs(w, requester, items...)
+	batchAs(w, "ann", approvals...)
+	batchAs(w, "bob", approvals...)
+	w.Settle(2000)
+	return w
+}
+
+func holdAs(t *testing.T, w *treasurytest.World, name string, amount bitcoin.Amount, ids ...string) {
+	t.Helper()
+	for _, id := range ids {
+		item := payout(id, amount)
+		sendAs(w, name, item)
+		item.Approves = name
+		sendAs(w, "ann", item)
+		wantHeldFor(t, sendAs(w, "bob", item), request.CodeVolumeLimit)
+	}
+}
+
+// An epoch looks at up to 4,096 held requests.
+func TestACancelLetsNoRequestPassAHeldOne(t *testing.T) {
+	for _, held := range []int{2, 5000} {
+		behindHeld(t, held, func(t *testing.T, w *treasurytest.World) {
+			if a := batchAs(w, requester, request.Withdrawal{ID: "0", Cancel: true}, payout("next", 9000))[1]; a.Status == request.Received {
+				t.Fatalf("it took the volume that this waits for: %+v", must(w.Lookup(requester, "1")))
+			}
+			restart(w)
+			wantAnswer(t, answer(w, "next", 9000), request.Refused, request.CodeVolumeLimit)
+		})
+	}
+}
+
+func TestACancelOfTheLastHeldRequestFreesItsVolumeAtOnce(t *testing.T) {
+	behindHeld(t, 1, func(t *testing.T, w *treasurytest.World) {
+		wantAnswer(t, batchAs(w, requester, request.Withdrawal{ID: "0", Cancel: true}, payout("next", 9000))[1], request.Received, "")
+	})
+}
+
+func TestALongReviewDropsNoRequestersClaimAndDelaysNoOther(t *testing.T) {
+	w := holding(10_000, func(c *charter.Charter) {
+		for _, name := range []string{"behind", "free"} {
+			c.Policy.Requesters = append(c.Policy.Requesters, charter.Requester{Name: name, Key: publicOf(name)})
+		}
+		for i := range c.Policy.Requesters {
+			c.Policy.Requesters[i].Limits.VolumeLimit = 50_000
+		}
+	})
+	sendAs(w, "behind", payout("small", 9000))
+	holdAs(t, w, "behind", 45_000, "first", "second")
+
+	sendAs(w, "behind", request.Withdrawal{ID: "first", Cancel: true})
+	restart(w)
+	wantAnswer(t, batchAs(w, "free", payout("a", 9000))[0], request.Received, "")
+	wantAnswer(t, batchAs(w, "behind", payout("next", 9000))[0], request.Unknown, request.CodeUndecided)
+	w.Settle(100)
+	wantAnswer(t, sendAs(w, "behind", payout("next", 9000)), request.Refused, request.CodeVolumeLimit)
+}
+
+func TestACancelLetsNonePassAHeldRequestThatIsBehindManyOthers(t *testing.T) {
+	knownbug.Expect(t, "it took the volume")
+	w := holding(100, func(c *charter.Charter) {
+		c.Policy.VolumeLimit, c.Policy.Requesters[0].Limits.VolumeLimit = 1e6, 50_000
+		c.Policy.Requesters = append(c.Policy.Requesters, charter.Requester{Name: "behind", Key: publicOf("behind")})
+	})
+	sendAs(w, "behind", payout("small", 9000))
+	holdAs(t, w, "behind", 985_000, "first", "second")
+	if a := batchAs(w, "behind", request.Withdrawal{ID: "first", Cancel: true}, payout("next", 9000))[1]; a.Status == request.Received {
+		t.Fatal("it took the volume that a held request waits for")
+	}
+}
+
+// The neighbours stand before it in the list of those that time could help.
+func TestACancelReleasesAHeldRequestBeforeTheGroupIsIdle(t *testing.T) {
+	fromEitherPlan(t, func(t *testing.T, plan int) {
+		w := groupUnder(plan, 400, reviewing(time.Hour), func(c *charter.Charter) {
+			c.Policy.ShareUpTo, c.Policy.ShareWait, c.Policy.ReviewAbove = 100, time.Minute, 900_000
+		})
+		for n := range uint32(399) {
+			sendApproved(w, n+1, "unfunded", 1e6)
+		}
+		depositCoins(w, 0, 1, 1.5e6)
+		switchPlan(w)
+		answer(w, "first", 900_000)
+		wantHeldFor(t, sendApproved(w, 0, "second", 1e6), request.CodeInsufficientFunds)
+		for cancelOwn(w, "first"); w.Busy(); w.Step() {
+			restart(w)
+		}
+		if w.Summary().Held > 0 {
+			t.Fatalf("the group is idle, and the request is %+v", must(w.Lookup(requester, "second")))
+		}
+	})
+}
+
+func TestTheGroupsResumeReleasesARequestThatItsCoinsBarelyPay(t *testing.T) {
+	w := groupUnder(6, 2, reviewing(time.Hour), func(c *charter.Charter) { c.Policy.MaxFee = 100 })
+	w.FeeRate = 1
+	depositCoins(w, 0, 10, 10_200)
+	answer(w, "a", 39_000)
+	carryOut(w, charter.Change{Action: charter.Pause, Treasury: charter.Group})
+	wantHeldFor(t, sendApproved(w, 0, "a", 39_000), request.CodeFeeLimit)
+	carryOut(w, charter.Change{Action: charter.Resume, Treasury: charter.Group})
+	w.Settle(100)
+	wantStatus(t, w, "a", request.Confirmed)
+}
