@@ -148,3 +148,34 @@ func TestTheGroupsResumeReleasesARequestThatItsCoinsBarelyPay(t *testing.T) {
 	w.Settle(100)
 	wantStatus(t, w, "a", request.Confirmed)
 }
+
+// heldBehindAnother has a request of "behind" wait for the requester's, and returns a policy that removes the requester's key.
+func heldBehindAnother(t *testing.T) (*treasurytest.World, charter.Change) {
+	w := holding(1, func(c *charter.Charter) {
+		c.Policy.VolumeLimit = 50_000
+		c.Policy.Requesters = append(c.Policy.Requesters, charter.Requester{Name: "behind", Key: publicOf("behind")})
+	})
+	holdAs(t, w, "behind", 11_000, "first")
+	stricter := *w.Policy()
+	stricter.Requesters = stricter.Requesters[1:]
+	return w, charter.Change{Action: charter.SetPolicy, Policy: &stricter, Version: w.Rules().Version}
+}
+
+func TestAStricterPolicyCountsTheRequestsThatItStopsHoldingUp(t *testing.T) {
+	knownbug.Expect(t, "released 1, and its preview counted 0")
+	w, change := heldBehindAnother(t)
+	change.Releases = must(w.Preview(change)).Sum
+	carryOut(w, change)
+	if released := 2 - w.Summary().HeldRequests; released > change.Releases.Requests {
+		t.Fatalf("it released %d, and its preview counted %d", released, change.Releases.Requests)
+	}
+}
+
+func TestOthersRequestsCannotVoidTheRemovalOfAKey(t *testing.T) {
+	w, change := heldBehindAnother(t)
+	change.Releases = must(w.Preview(change)).Sum
+	holdAs(t, w, "behind", 11_000, "second")
+	if carryOut(w, change); len(w.Policy().Requesters) > 1 {
+		t.Fatal("the key is still listed")
+	}
+}
