@@ -15,3 +15,9 @@
 **Cost.** A move must outbid all that it replaces, and nothing warns of a rate below the market's. A move to a successor that release 0.5.0 can read keeps its final sequence, since that release may sign the same file. btcd replaces no transaction with a final sequence.
 
 **Tests.** `TestAMoveReplacesAStuckPaymentAndThenAStuckMove` and `TestAStuckPaymentThatIsMinedAfterAllIsLate`.
+
+## What an independent tester then found
+
+**A second payment, which this fix had caused.** If no folder and no records had the stuck payment's id, no id was unpaid, so `resume` demanded no move. Once the node had dropped the payment, a successor with other funds paid that id again. A check now counts a treasury with an unconfirmed transaction as having an unpaid id of one satoshi. So all its coins must move first (`TestAStuckPaymentOfAnUnknownIDHoldsUpAResumeUntilTheMove`).
+
+**Still open.** No move replaces over 100 transactions, a split at btcd, or a move of coins that are too small for a higher rate. `resume` then waits until fees fall (`TestAStuckMoveOfDustHoldsUpNoResume`). To pass over a move it would need a list of the unconfirmed spends, which the ledger only counts.

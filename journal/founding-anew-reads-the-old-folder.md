@@ -27,3 +27,9 @@ My first look into an old index used the present key space. Release 0.5.0 has an
 **Still open.** A deposit that reaches an old address after the founding is unseen (`TestADepositToTheEarlierCharterCountsAfterAFoundingAnew`). The manual said that wallets could spend it. I tried that on btcd, and **it halted the new group,** whose keys those are. The manual now says so. A founding anew over a paid address stays refused, since passing it would lose the coin.
 
 **Tests.** All of `test/bitcoin/anew_test.go`.
+
+## What an independent tester then found
+
+**A later starting block** hid the earlier group's coins at its home, and its payments, so a paid id was paid again. `init` had both charters, and didn't compare their blocks. It now refuses (`TestAFoundingAnewStartsAtNoLaterBlock`).
+
+**A first founding that starts after its funds** misses those too, as when wallets have moved them from a thief. Not mended. The starting block is the operators' word that nothing came before, and a node may have pruned the rest. `resume` could notice a predecessor's payment, but further treasuries may have funds by then. A founding anew would be refused, and so would every resume.

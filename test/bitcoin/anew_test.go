@@ -135,6 +135,21 @@ func TestAFoundingAnewTakesTheEarlierGroupsOwnFolder(t *testing.T) {
 	w.refuses("last used with the charter", w.anew("--earlier-charter", w.File(0, "unused.toml"))...)
 }
 
+func TestAFoundingAnewStartsAtNoLaterBlock(t *testing.T) {
+	w := startUnfunded(t)
+	w.deposit(wire.NewTxOut(coin, w.Script(0, 0)))
+	w.replaceCharter()
+	draft, tip := *w.Charter, w.tip()
+	var err error
+	draft.Chain, err = charter.ParseChain(fmt.Sprintf("%d:%s", tip.Height, tip.Hash), depth)
+	w.must(err)
+	later, err := charter.New(draft)
+	w.must(err)
+	w.must(os.Remove(w.File(0, "../charter.toml")))
+	w.must(later.Save(w.File(0, "../charter.toml")))
+	w.refuses("starts at a later block", w.anew()...)
+}
+
 func TestInitLeavesNoDepositBehindWithoutAHoldersMark(t *testing.T) {
 	w := start(t)
 	funded := w.File(0, "../earlier.toml")

@@ -7,6 +7,7 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"quorate/client"
+	"quorate/internal/lab/knownbug"
 	"quorate/internal/lab/regtest"
 )
 
@@ -84,4 +85,39 @@ func TestAStuckPaymentThatIsMinedAfterAllIsLate(t *testing.T) {
 	results, err := s.Withdraw(s.ctx, s.asked, client.Confirmed)
 	s.must(err)
 	s.must(s.miner.CheckPaidOnce(s.ctx, results))
+}
+
+func TestAStuckPaymentOfAnUnknownIDHoldsUpAResumeUntilTheMove(t *testing.T) {
+	t.Parallel()
+	w := startOn(t, [7]int{})
+	old := w.Group
+	for _, node := range w.chain.Nodes[1:] {
+		w.must(w.chain.Isolate(w.ctx, node))
+	}
+	w.submit("unrecorded")
+	w.stop()
+	w.run(w.salvaging("--stuck", "--without-data")...)
+	for operator := range 5 {
+		w.refuses("can be resumed once they are moved", "succession", "check", "--stuck", "--without-data", "--treasuries", "1", "--config", w.File(operator, "signer.toml"), "handover")
+	}
+	w.emptyMempool()
+	s := stuckSalvage{world: w, old: old, successor: w.succeed("successor")}
+	w.must(w.List(old))
+	s.wantNoResume("move the funds first")
+}
+
+func TestAStuckMoveOfDustHoldsUpNoResume(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "the predecessor has 1 unconfirmed")
+	w := startOn(t, [7]int{})
+	old := w.Group
+	w.stop()
+	w.run(w.salvaging()...)
+	w.checkUnpaid()
+	s := stuckSalvage{world: w, old: old, successor: w.succeed("successor")}
+	w.must(w.List(old))
+	s.moveAt("2")
+	w.deposit(wire.NewTxOut(900, old.Script(0, 0)))
+	s.moveAt("1")
+	s.vote(s.resume()...)
 }

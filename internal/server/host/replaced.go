@@ -53,6 +53,9 @@ func replacedSeat(ctx context.Context, node ledger.Node, seat config.Seat) (conf
 		return seat, err
 	} else if !given.OnBitcoin() || given.Network != c.Network || given.Address() != c.Address() || given.Fingerprint() == c.Fingerprint() {
 		return seat, fmt.Errorf("%s is not an earlier charter of %s on this network", seat.EarlierCharter, c.Address())
+	} else if start := given.Chain; c.Chain.StartHeight > start.StartHeight {
+		return seat, fmt.Errorf("this charter starts at a later block than the earlier one, so it would miss that group's coins and payments; "+
+			"make it with --start-block %d:%x", start.StartHeight, start.StartHash)
 	}
 	holder, err := holderOf(ctx, node, c)
 	if err == nil && holder != c.Fingerprint() && holder != given.Fingerprint() {
