@@ -29,7 +29,7 @@ All but the built one were only reasoned through, except the first encoding.
 | **Count the absent from their last block** | Built. They finish early, but any quorum has an honest voter. |
 | End a wait at three members, since steady clocks don't leap | Three reboots with wrong clocks would skip it. |
 | Count nothing for a reboot | A group that is off overnight would lack its next day's volume. |
-| Cap a reboot's gain by the group's time | It would mend the open case below, but one slow clock in a bare quorum would lose whole idle spells. |
+| Cap a reboot's gain by the group's time | One slow clock in a bare quorum would lose whole idle spells. |
 | A new field in the block | A liar could make blocks that only upgraded signers accept. |
 | Encode it as an ignored report, in 34 bytes | Tried. A copy over 2 Mbit/s under load was not ready after 20.8 s, where it took 16.5. One world of slow twins failed too. |
 | **As an ignored span, in about 13 bytes** | Built. That copy takes 15.3 s. |
@@ -38,7 +38,11 @@ All but the built one were only reasoned through, except the first encoding.
 
 ## What remains
 
-Only the wall clock spans a reboot, from the member's last block to its first new one. A signer makes a block when its clock is set by over 5 s, so earlier steps stay out of that. A clock that is ahead after the reboot gains the error, even if it is mended later. Five such members end a wait early, less one for each liar or signer that was long away at its start. Release 0.5.0 undid such a leap (`TestHostsThatBootWithFastClocksInTurnShortenNoReview`, expected to fail). If all hosts reboot at once, nothing can tell.
+Only the wall clock spans a reboot, from the member's last block to its first new one. A signer makes a block when its clock is set by over 5 s, so earlier steps stay out of that.
+
+My first version kept such a gain for good, so five hosts that booted fast one after another skipped a wait, where release 0.5.0 didn't. The plan now keeps each member's last 64 reboots, and takes off them whatever its wall clock is set back by later (`TestHostsThatBootWithFastClocksInTurnShortenNoWait`). That only subtracts, so the argument stands. A wait that spans a reboot can be longer by such a step.
+
+Five hosts that are fast at once after a reboot look like time passing, and nothing can tell. Three suffice if two signers were long away at the start, which release 0.5.0 bore (`TestThreeHostsThatBootFastShortenNoReviewThatTwoSignersMissed`, expected to fail). Untried: count reboots only as far as the group's wall time has also moved since the start. That needs a third deadline for each member.
 
 A clock that is behind after a reboot loses up to the time since the last block, and a frozen virtual machine loses its pause if its uptime stops.
 
@@ -46,7 +50,7 @@ A clock that is behind after a reboot loses up to the time since the last block,
 
 ## Tests
 
-`TestEveryReviewTakesItsTrueTimeWhateverTheClocksDo` and `TestEveryWindowTakesItsTrueTimeWhateverTheClocksDo` mix steps, reboots, absences and liars in five thresholds. No wait ends early, and with an honest quorum none is 3 s late. Each passed 1,000 seeds. Seven expected failures are plain tests now.
+`TestEveryReviewTakesItsTrueTimeWhateverTheClocksDo` and `TestEveryWindowTakesItsTrueTimeWhateverTheClocksDo` mix steps, reboots, absences and liars in five thresholds. No wait ends early, and with an honest quorum none is 3 s late, beyond what a clock was set back by after a reboot. Each passed 1,000 seeds. Seven expected failures are plain tests now.
 
 The simulation allows no error in a wait, except under earlier plans and in the third of its seeds where every restart is a reboot.
 

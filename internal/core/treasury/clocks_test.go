@@ -232,6 +232,7 @@ func TestTheTieBetweenClocksEnds(t *testing.T) {
 	}{
 		"with a sixth signer":   {func(c *clockwork) { c.down = c.down[1:] }, request.CodeVolumeLimit},
 		"with the window's end": {func(c *clockwork) { c.run(perSecond) }, ""},
+		"with one clock mended": {func(c *clockwork) { c.set(0, 0) }, request.CodeVolumeLimit},
 	} {
 		c := jumped()
 		c.want(t, "at first", request.CodeShortOfVolume)
@@ -265,6 +266,9 @@ func TestTheTieAmongThreeClocksEnds(t *testing.T) {
 	c := twoJumped()
 	c.run(perSecond)
 	c.want(t, "with the window's end", "")
+	c = twoJumped()
+	c.set(0, 0)
+	c.want(t, "with one clock mended", request.CodeVolumeLimit)
 }
 
 // An hour passes in an idle spell, and the wall clocks of members 2 to 4 lose it.

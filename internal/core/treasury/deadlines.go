@@ -34,10 +34,10 @@ func (a *account) setDeadline(all *paged.Box[deadlines]) {
 	now := a.agreed.ownClocks()
 	await := func(start rules.Start, wait time.Duration) {
 		if at == nil {
-			at = slices.Repeat(rules.Clocks{noDeadline}, len(now))
+			at = slices.Repeat(rules.Clocks{noDeadline}, len(now.Clocks))
 		}
-		for member, clock := range now {
-			if end := start.Of(member) + wait.Milliseconds(); end > clock {
+		for member, clock := range now.Clocks {
+			if end := start.CountsFrom(now, member) + wait.Milliseconds(); end > clock {
 				at[member] = min(at[member], end)
 			}
 		}
@@ -46,7 +46,7 @@ func (a *account) setDeadline(all *paged.Box[deadlines]) {
 		await(start, a.rules.Policy().VolumeWindow)
 	}
 	if d, begun := a.firstWait(); begun && (a.waitedOut(d) || a.agreed.misdates(d)) {
-		at = slices.Clone(now) // the epoch left it over
+		at = slices.Clone(now.Clocks) // the epoch left it over
 	} else if begun {
 		await(d.start, a.rules.Policy().ReviewWait())
 	}

@@ -62,7 +62,7 @@ func (a Account) Estimate(name string, items []request.Withdrawal, after Earlier
 type rehearsal struct {
 	Account
 	requester int
-	now       rules.Clocks
+	now       rules.Now
 
 	// Of the rows that have passed so far.
 	before load

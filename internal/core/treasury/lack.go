@@ -3,6 +3,7 @@ package treasury
 import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/rules"
 )
 
 // A candidate is a request that would join the backlog: a new one, a held one, or one that is only estimated.
@@ -53,7 +54,7 @@ func (a *account) lackOf(c *candidate) (reason, guard) {
 	case !a.affordable(c.bill, 0, a.wantedRate()):
 		return forFees, guard{}
 	}
-	if a.rules.ExceedsQuota(c.requester, c.Script, c.Amount+c.quota, nil) {
+	if a.rules.ExceedsQuota(c.requester, c.Script, c.Amount+c.quota, rules.Now{}) {
 		return forQuota, guard{}
 	}
 	var short request.Code

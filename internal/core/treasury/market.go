@@ -182,14 +182,14 @@ func (a *account) awaitsClock() bool {
 	return a.rules.CountsVolume() && slices.Min(a.agreed.chain.votes) < a.dated
 }
 
-func (g *agreement) clocksOf(counts func(member int) bool) rules.Clocks {
-	clocks := slices.Clone(g.ownClocks())
-	for member := range clocks {
+func (g *agreement) clocksOf(counts func(member int) bool) rules.Now {
+	now := g.ownClocksAt(g.market.now)
+	for member := range now.Clocks {
 		if !counts(member) {
-			clocks[member] = rules.Unread
+			now.Clocks[member] = rules.Unread
 		}
 	}
-	return clocks
+	return now
 }
 
 // Time returns the group's time.

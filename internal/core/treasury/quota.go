@@ -64,7 +64,7 @@ func (a *account) quotaClaims() quotaClaims {
 }
 
 // lacksQuota is [rules.Book.ExceedsQuota] for a new request.
-func (a *account) lacksQuota(requester int, w *request.Withdrawal, voters rules.Clocks) bool {
+func (a *account) lacksQuota(requester int, w *request.Withdrawal, voters rules.Now) bool {
 	return a.rules.ExceedsQuota(requester, w.Script, w.Amount+a.quotaClaims().of(requester), voters)
 }
 

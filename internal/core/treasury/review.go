@@ -227,7 +227,7 @@ func (g *agreement) misdates(d docket) bool {
 	if !g.since(6) {
 		return d.start.Time-misdated > max(g.latest(), 1)
 	}
-	return d.start.Clocks == nil && d.start.Time-misdated > charter.NthHighest(g.clocksOf(g.heard), g.charter.Quorum())
+	return d.start.Clocks == nil && d.start.Time-misdated > charter.NthHighest(g.clocksOf(g.heard).Clocks, g.charter.Quorum())
 }
 
 // firstWait returns the docket of the oldest pending request, and reports whether there is one whose wait has begun.

@@ -18,11 +18,16 @@ import (
 //  5. The two quorums share an honest member, so that much time has truly passed.
 //
 // The others' readings may be older, so they only finish sooner, and any quorum ends a wait on time.
-// Only the wall clock spans a reboot. If it is also stepped then, that member's gain is off by the step.
+// Only the wall clock spans a reboot. It may have come back fast, so whatever it is set back by later is taken off again.
 
 // A liar's clock gains at most maxGain, some centuries, in a block. At steadyRange it begins again from 0. Were it to stop
 // there, the member would end no wait once it is honest again.
 const maxGain, steadyRange = 1 << 43, 1 << 62
+
+const (
+	keptReboots = 64   // for each member: one a day outlasts the longest review
+	slightStep  = 5000 // the two clocks aren't read at once, so a smaller difference is no step
+)
 
 // A stamp is what a block says of the time.
 type stamp struct {
@@ -42,47 +47,75 @@ func (s stamp) gainSince(last stamp) int64 {
 
 // steady has each member's steady clock, and the stamp at which it read so. It is empty until the first epoch of plan 6.
 type steady struct {
-	clocks rules.Clocks
-	stamps []stamp
+	clocks  rules.Clocks
+	stamps  []stamp
+	reboots [][]rules.Reboot `state:"shared"` // never changed, only replaced
 }
 
 // observe takes in an epoch's stamps. The steady clocks begin at the last wall clocks, so the waits of plan 5 run on.
 func (s *steady) observe(in []Input, walls []int64) {
 	for _, clock := range walls[len(s.clocks):] {
 		s.clocks, s.stamps = append(s.clocks, min(max(clock, 0), maxGain)), append(s.stamps, stamp{clock: clock})
+		s.reboots = append(slices.Clip(s.reboots), nil)
 	}
 	for _, block := range in {
-		last, next := &s.stamps[block.Author], stamp{block.Round, block.Payload.Clock, block.Payload.Uptime}
-		if next.round >= last.round { // liars can have an honest block ordered after a later one
-			s.clocks[block.Author] = (s.clocks[block.Author] + next.gainSince(*last)) % steadyRange
-			*last = next
+		if block.Round >= s.stamps[block.Author].round { // liars can have an honest block ordered after a later one
+			s.advance(block.Author, stamp{block.Round, block.Payload.Clock, block.Payload.Uptime})
 		}
 	}
 }
 
-// ownClocks returns the last readings by which the members time a wait. The caller must not keep or change them.
-func (g *agreement) ownClocks() rules.Clocks {
-	if len(g.steady.clocks) == 0 {
-		return g.market.clocks
+func (s *steady) advance(member int, next stamp) {
+	last, from, reboots := s.stamps[member], s.clocks[member], s.reboots[member]
+	gain := next.gainSince(last)
+	s.stamps[member], s.clocks[member] = next, from+gain
+	switch setBack := gain - (next.clock - last.clock); {
+	case from+gain >= steadyRange:
+		s.clocks[member], reboots = 0, nil
+	case setBack >= slightStep:
+		reboots = undo(slices.Clone(reboots), setBack)
+	case next.uptime.Boot != last.uptime.Boot:
+		reboots = append(slices.Clip(reboots[max(len(reboots)+1-keptReboots, 0):]), rules.Reboot{From: from, To: from + gain})
+	default:
+		return
 	}
-	return g.steady.clocks
+	s.reboots = slices.Clone(s.reboots)
+	s.reboots[member] = reboots
 }
 
-// ownClocksAt guesses what they read at a time, which may be after an idle spell. It is for reads only.
-func (g *agreement) ownClocksAt(time int64) rules.Clocks {
-	clocks := slices.Clone(g.ownClocks())
-	for member := range clocks {
-		clocks[member] += max(time-g.market.now, 0)
+// undo takes up to so many milliseconds off the reboots, the latest first.
+func undo(reboots []rules.Reboot, millis int64) []rules.Reboot {
+	for i, r := range slices.Backward(reboots) {
+		more := min(millis, r.To-r.From-r.Undone)
+		reboots[i].Undone, millis = r.Undone+more, millis-more
 	}
-	return clocks
+	return reboots
+}
+
+// ownClocks returns the last readings by which the members time a wait. The caller must not keep or change them.
+func (g *agreement) ownClocks() rules.Now {
+	if len(g.steady.clocks) == 0 {
+		return rules.Now{Clocks: g.market.clocks}
+	}
+	return rules.Now{Clocks: g.steady.clocks, Reboots: g.steady.reboots}
+}
+
+// ownClocksAt returns a copy. For a time after the group's, as in an idle spell, that is a guess which only reads may use.
+func (g *agreement) ownClocksAt(time int64) rules.Now {
+	now := g.ownClocks()
+	now.Clocks = slices.Clone(now.Clocks)
+	for member := range now.Clocks {
+		now.Clocks[member] += max(time-g.market.now, 0)
+	}
+	return now
 }
 
 // start returns the start of a wait whose cause is committed.
 func (g *agreement) start() rules.Start {
 	if !g.since(6) {
-		return rules.WallStart(g.votersTime(), g.clocksOf(g.voted))
+		return rules.WallStart(g.votersTime(), g.clocksOf(g.voted).Clocks)
 	}
-	return rules.SteadyStart(g.votersTime(), slices.Clone(g.ownClocks()))
+	return rules.SteadyStart(g.votersTime(), slices.Clone(g.ownClocks().Clocks))
 }
 
 // TakesUptime reports whether blocks should have a [Payload.Uptime]. An earlier program would take it for news, and never rest.
@@ -101,7 +134,6 @@ func SettingOf(clock int64, up uptime.Reading) ClockSetting {
 
 // Near reports whether no reboot lies between two settings, and no step that matters.
 func (s ClockSetting) Near(other ClockSetting) bool {
-	const slightStep = 5000
 	return s.boot == other.boot && max(s.booted-other.booted, other.booted-s.booted) < slightStep
 }
 
@@ -121,6 +153,10 @@ func (s *steady) save(store *paged.Store) {
 	var page []byte
 	for member, last := range s.stamps {
 		page = appendNumbers(page, uint64(s.clocks[member]), last.round, uint64(last.clock), uint64(last.uptime.Boot), uint64(last.uptime.Millis))
+		page = codec.AppendInt(page, len(s.reboots[member]))
+		for _, r := range s.reboots[member] {
+			page = appendNumbers(page, uint64(r.From), uint64(r.To), uint64(r.Undone))
+		}
 	}
 	if page != nil {
 		store.Set(steadyKey, page)
@@ -132,6 +168,9 @@ func (s *steady) load(store *paged.Store, members int) {
 		for range members {
 			s.clocks = append(s.clocks, int64(r.Int(steadyRange)))
 			s.stamps = append(s.stamps, stamp{r.Uvarint(), int64(r.Uvarint()), uptime.Reading{Boot: uint32(r.Uvarint()), Millis: int64(r.Uvarint())}})
+			s.reboots = append(s.reboots, readList(r, keptReboots, 3, func(r *codec.Reader) rules.Reboot {
+				return rules.Reboot{From: int64(r.Uvarint()), To: int64(r.Uvarint()), Undone: int64(r.Uvarint())}
+			}))
 		}
 	})
 }

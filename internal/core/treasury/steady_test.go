@@ -22,7 +22,9 @@ type tempest struct {
 	*clockwork
 	rng             *rand.Rand
 	liars           []int
-	wasSet, wasDown [7]bool // since the member's last block: its clock, and its host
+	wasSet, wasDown [7]bool          // since the member's last block: its clock, and its host
+	lost            [7]time.Duration // what its clock was set back by after a reboot
+	mayReboot       bool
 }
 
 // lateBy is how long after its time a wait may end: nearly equal clocks share a start, and the tests run epochs in fives.
@@ -33,7 +35,7 @@ func newTempest(seed uint64, policy func(*charter.Charter)) *tempest {
 	size := [][2]int{{5, 7}, {5, 7}, {4, 7}, {6, 7}, {3, 5}, {2, 3}}[rng.IntN(6)]
 	w := newWorld(latestPlan, policy, func(c *charter.Charter) { c.Threshold, c.Members = size[0], c.Members[:size[1]] })
 	w.SubmitAfter, w.ConfirmAfter = 3, 4
-	s := &tempest{clockwork: &clockwork{World: w}, rng: rng}
+	s := &tempest{clockwork: &clockwork{World: w}, rng: rng, mayReboot: rng.IntN(2) == 0}
 	s.liars = s.others(w.Group.Charter.Liars())
 	s.lie = func(member int, p *treasury.Payload) {
 		if wild := []int64{0, -1, math.MinInt64, math.MaxInt64, p.Clock, rng.Int64N(1e10)}; slices.Contains(s.liars, member) {
@@ -54,12 +56,15 @@ func (s *tempest) others(most int) []int {
 func (s *tempest) disturb() {
 	c := s.Group.Charter
 	step := time.Duration(s.rng.NormFloat64() * float64([]time.Duration{time.Second, time.Hour, 1000 * time.Hour}[s.rng.IntN(3)]))
-	reboots := s.rng.IntN(3) == 0
+	reboots := s.mayReboot && s.rng.IntN(3) == 0
 	for _, member := range s.rng.Perm(c.Size())[:s.rng.IntN(c.Size()+1)] {
 		if reboots && !s.wasSet[member] {
 			s.reboot(member)
 			s.wasDown[member] = true
 		} else if !s.wasDown[member] {
+			if s.reboots[member] > 0 {
+				s.lost[member] += max(s.off[member]-s.idled-step, 0)
+			}
 			s.off[member], s.wasSet[member] = s.idled+step, true
 		}
 	}
@@ -85,6 +90,9 @@ func (s *tempest) honest() (up []int) {
 	}
 	return up
 }
+
+// longest returns how long a wait of an hour may take.
+func (s *tempest) longest() time.Duration { return time.Hour + lateBy + slices.Max(s.lost[:]) }
 
 func (s *tempest) quorate() bool { return len(s.honest()) >= s.Group.Charter.Quorum() }
 
@@ -119,7 +127,7 @@ func TestEveryReviewTakesItsTrueTimeWhateverTheClocksDo(t *testing.T) {
 			}
 			for s.pass(sent[over] + time.Hour); over < len(sent); over++ {
 				age, pending := s.elapsed()-sent[over], must(s.Request(uint64(over+1))).Status == request.Pending
-				if !pending && age < time.Hour || pending && age >= time.Hour+lateBy && s.quorate() {
+				if !pending && age < time.Hour || pending && age >= s.longest() && s.quorate() {
 					t.Fatalf("seed %d: after %v, request %d is pending: %t", seed, age, over, pending)
 				}
 				if pending {
@@ -151,7 +159,7 @@ func TestEveryWindowTakesItsTrueTimeWhateverTheClocksDo(t *testing.T) {
 				s.run(1)
 			}
 			s.heard()
-			early, late := s.elapsed()-paid < time.Hour, sent-paid >= time.Hour+lateBy
+			early, late := s.elapsed()-paid < time.Hour, sent-paid >= s.longest()
 			if got == "" && early || got == request.CodeVolumeLimit && late || s.quorate() && (early && got != request.CodeVolumeLimit || late && got != "") {
 				t.Fatalf("seed %d: %v after a payment, the next gets %q", seed, sent-paid, got)
 			}
@@ -258,16 +266,45 @@ func TestPlan5UndoesLeapsAndKeepsTheTimeThatHasPassed(t *testing.T) {
 	c.want(t, "after it", "")
 }
 
-// Each host in turn boots with a fast clock, which is then mended. The others run on, and could tell.
-func TestHostsThatBootWithFastClocksInTurnShortenNoReview(t *testing.T) {
-	knownbug.Expect(t, "the wait takes only")
-	c := pendingForAnHour(6)
-	for member := range 5 {
-		c.leap(time.Hour, member)
-		c.run(2)
+// bootFastInTurn has each host boot with a fast clock, three times. That is mended as it runs, during another reboot, or after one.
+func (c *clockwork) bootFastInTurn() {
+	for turn := range 21 {
+		member := turn % 7
+		c.leap(2*time.Hour, member)
+		if c.run(2); turn >= 7 {
+			c.reboot(member)
+		}
+		c.run(turn / 14)
 		c.set(0, member)
 		c.run(2)
 	}
+}
+
+func TestHostsThatBootWithFastClocksInTurnShortenNoWait(t *testing.T) {
+	c := pendingForAnHour(6)
+	c.bootFastInTurn()
+	if took := c.awaitReview(t).Round(time.Minute); took != time.Hour {
+		t.Errorf("the wait takes %v", took)
+	}
+	c = limitedForAnHour(6)
+	c.want(t, "at first", "")
+	c.bootFastInTurn()
+	c.want(t, "within the window", request.CodeVolumeLimit)
+	c.idle(time.Hour)
+	c.want(t, "after it", "")
+}
+
+func TestThreeHostsThatBootFastShortenNoReviewThatTwoSignersMissed(t *testing.T) {
+	knownbug.Expect(t, "the wait takes only")
+	c := &clockwork{World: groupUnder(6, 1, reviewing(time.Hour))}
+	c.run(3)
+	c.down = []int{5, 6}
+	c.idle(time.Hour)
+	c.Withdraw("a", 20_000)
+	c.run(5)
+	c.down = nil
+	c.leap(2*time.Hour, 0, 1, 2)
+	c.run(5)
 	if took := c.awaitReview(t).Round(time.Minute); took < time.Hour {
 		t.Errorf("the wait takes only %v", took)
 	}

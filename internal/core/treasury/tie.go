@@ -20,14 +20,14 @@ const briefTie = 10_000
 const tieMessage = "the signers' clocks disagree on whether the volume limit's window has passed"
 
 // votersBeforeTie returns what the voters' clocks read briefTie ago.
-func (g *agreement) votersBeforeTie() rules.Clocks {
-	clocks := g.clocksOf(g.voted)
-	for member, clock := range clocks {
+func (g *agreement) votersBeforeTie() rules.Now {
+	voters := g.clocksOf(g.voted)
+	for member, clock := range voters.Clocks {
 		if clock > math.MinInt64+briefTie {
-			clocks[member] -= briefTie
+			voters.Clocks[member] -= briefTie
 		}
 	}
-	return clocks
+	return voters
 }
 
 // errTie returns the answer to a request whose volume hangs on a tie. The members that are behind have not seen the window pass.

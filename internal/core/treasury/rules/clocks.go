@@ -78,11 +78,36 @@ func (s Start) Of(member int) int64 {
 	return s.Clocks[member]
 }
 
+// A Reboot is a stretch of a steady clock for which only the wall clock vouches.
+type Reboot struct {
+	From, To int64
+	Undone   int64 // so much of it doesn't count, since the wall clock was set back later
+}
+
+// Now is the members' present clocks.
+type Now struct {
+	Clocks  Clocks
+	Reboots [][]Reboot // by member, oldest first; nil for wall clocks
+}
+
+// CountsFrom is [Start.Of], plus what the member's clock has gained since then that doesn't count.
+func (s Start) CountsFrom(now Now, member int) int64 {
+	began, undone := s.Of(member), int64(0)
+	if now.Reboots != nil {
+		for _, r := range now.Reboots[member] {
+			if began < r.To {
+				undone += r.To - max(r.To-r.Undone, began)
+			}
+		}
+	}
+	return began + undone
+}
+
 // Seen returns how much time so many members have each seen pass. It is negative if too few have reached the start.
-func (s Start) Seen(now Clocks, members int) int64 {
+func (s Start) Seen(now Now, members int) int64 {
 	seen := make([]int64, 0, charter.MaxSize)
-	for member, clock := range now {
-		if began := s.Of(member); clock == Unread || clock < began {
+	for member, clock := range now.Clocks {
+		if began := s.CountsFrom(now, member); clock == Unread || clock < began {
 			seen = append(seen, -1)
 		} else {
 			seen = append(seen, int64(min(uint64(clock-began), math.MaxInt64)))
@@ -130,8 +155,8 @@ func (s *slice) setBegan(member, members int, clock int64) {
 type Readings struct {
 	Committed uint64 // the commit point
 	Start     Start  // for the amounts up to there
-	Voters    Clocks // those that were read after it
-	All       Clocks // every member's that counts
+	Voters    Now    // those that were read after it
+	All       Now    // every member's that counts
 	Steady    bool   // they are not wall clocks
 }
 
@@ -150,7 +175,7 @@ func (b *Book) AdvanceBy(now Readings) (freed bool) {
 }
 
 func (b *Book) date(v *volume, now Readings) {
-	for member, clock := range now.Voters {
+	for member, clock := range now.Voters.Clocks {
 		// One that missed a slice's vote, and turns out to be slow, counts from now. The newest slice need not
 		// have the latest date, since the others' clocks may have been set back.
 		ahead := func(s slice) bool { return passed(clock, s.Of(member), steadyWithin) }
@@ -158,7 +183,7 @@ func (b *Book) date(v *volume, now Readings) {
 			continue
 		}
 		for i := range v.slices {
-			v.slices[i].setBegan(member, len(now.Voters), min(v.slices[i].Of(member), clock))
+			v.slices[i].setBegan(member, len(now.Voters.Clocks), min(v.slices[i].Of(member), clock))
 		}
 	}
 	// Wall clocks that were set back can come to the time of an old slice again.
@@ -167,13 +192,13 @@ func (b *Book) date(v *volume, now Readings) {
 	v.date(now, width, aged)
 }
 
-func (b *Book) expire(v *volume, all Clocks) {
+func (b *Book) expire(v *volume, all Now) {
 	n, sum := b.expired(v, all)
 	v.slices, v.sum = v.slices[n:], v.sum-sum
 }
 
 // expired returns how many slices have left the window, and their sum.
-func (b *Book) expired(v *volume, all Clocks) (n int, sum bitcoin.Amount) {
+func (b *Book) expired(v *volume, all Now) (n int, sum bitcoin.Amount) {
 	for ; n < len(v.slices) && v.slices[n].Seen(all, b.charter.Quorum()) >= b.window(); n++ {
 		sum += v.slices[n].amount
 	}
@@ -181,9 +206,9 @@ func (b *Book) expired(v *volume, all Clocks) (n int, sum bitcoin.Amount) {
 }
 
 // staying returns the members by whose clocks a slice has not left the window.
-func (b *Book) staying(s *slice, clocks Clocks) (members []int) {
-	for member, clock := range clocks {
-		if clock != Unread && !passed(s.Of(member), clock, b.window()) {
+func (b *Book) staying(s *slice, now Now) (members []int) {
+	for member, clock := range now.Clocks {
+		if clock != Unread && !passed(s.CountsFrom(now, member), clock, b.window()) {
 			members = append(members, member)
 		}
 	}
@@ -194,12 +219,12 @@ func (b *Book) staying(s *slice, clocks Clocks) (members []int) {
 func (b *Book) RoomLeft() bitcoin.Amount { return b.policy.VolumeLimit - b.volume.sum }
 
 // MostRoom is like [Book.RoomLeft], but counts no amount that only liars may be keeping in the window.
-func (b *Book) MostRoom(voters Clocks) bitcoin.Amount {
+func (b *Book) MostRoom(voters Now) bitcoin.Amount {
 	return b.RoomLeft() + b.doubtful(&b.volume, voters)
 }
 
 // doubtful returns the sum of those amounts.
-func (b *Book) doubtful(v *volume, voters Clocks) (room bitcoin.Amount) {
+func (b *Book) doubtful(v *volume, voters Now) (room bitcoin.Amount) {
 	for i := range v.slices {
 		if len(b.staying(&v.slices[i], voters)) > b.charter.Liars() {
 			break
@@ -210,17 +235,17 @@ func (b *Book) doubtful(v *volume, voters Clocks) (room bitcoin.Amount) {
 }
 
 // Behind returns the voters by whose clocks the oldest amount has not left the volume's window.
-func (b *Book) Behind(voters Clocks) []int { return b.behind(&b.volume, voters) }
+func (b *Book) Behind(voters Now) []int { return b.behind(&b.volume, voters) }
 
 // BehindOnQuota is [Book.Behind] for a requester's own limit.
-func (b *Book) BehindOnQuota(requester int, voters Clocks) []int {
+func (b *Book) BehindOnQuota(requester int, voters Now) []int {
 	if i := b.findQuota(requester); i >= 0 {
 		return b.behind(&b.quotas[i].volume, voters)
 	}
 	return nil
 }
 
-func (b *Book) behind(v *volume, voters Clocks) []int {
+func (b *Book) behind(v *volume, voters Now) []int {
 	if len(v.slices) == 0 {
 		return nil
 	}

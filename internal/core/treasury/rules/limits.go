@@ -80,13 +80,13 @@ func (b *Book) findQuota(requester int) int {
 
 // ExceedsQuota reports whether a withdrawal would take a requester past its own volume limit. With the voters'
 // clocks, it counts as [Book.MostRoom] does.
-func (b *Book) ExceedsQuota(requester int, script []byte, amount bitcoin.Amount, voters Clocks) bool {
+func (b *Book) ExceedsQuota(requester int, script []byte, amount bitcoin.Amount, voters Now) bool {
 	room := b.Quota(requester)
 	if room == 0 || b.Exempts(script) {
 		return false
 	}
 	if i := b.findQuota(requester); i >= 0 {
-		if room -= b.quotas[i].sum; voters != nil {
+		if room -= b.quotas[i].sum; voters.Clocks != nil {
 			room += b.doubtful(&b.quotas[i].volume, voters)
 		}
 	}
@@ -94,7 +94,7 @@ func (b *Book) ExceedsQuota(requester int, script []byte, amount bitcoin.Amount,
 }
 
 // QuotaFreed returns how much more room a requester's own limit has when the clocks read so.
-func (b *Book) QuotaFreed(requester int, at Clocks) (freed bitcoin.Amount) {
+func (b *Book) QuotaFreed(requester int, at Now) (freed bitcoin.Amount) {
 	if i := b.findQuota(requester); i >= 0 {
 		_, freed = b.expired(&b.quotas[i].volume, at)
 	}

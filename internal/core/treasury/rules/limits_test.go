@@ -20,7 +20,7 @@ func TestAQuotaCountsWhatIsInTheWindowAndNotCancelled(t *testing.T) {
 	for epoch := uint64(40); epoch < 3000; epoch++ {
 		now := int64(epoch) * 1000
 		clocks := slices.Repeat(Clocks{now}, 7)
-		b.AdvanceBy(Readings{Committed: epoch&^1 - 2, Start: WallStart(now, clocks), Voters: clocks, All: clocks})
+		b.AdvanceBy(Readings{Committed: epoch&^1 - 2, Start: WallStart(now, clocks), Voters: Now{Clocks: clocks}, All: Now{Clocks: clocks}})
 		if epoch%100 < 60 && random.IntN(3) > 0 {
 			counted[epoch] = 1 + bitcoin.Amount(random.IntN(1000))
 			b.UseQuota(0, counted[epoch], epoch)
@@ -35,7 +35,7 @@ func TestAQuotaCountsWhatIsInTheWindowAndNotCancelled(t *testing.T) {
 				want -= amount
 			}
 		}
-		if b.ExceedsQuota(0, nil, want, nil) || !b.ExceedsQuota(0, nil, want+1, nil) || b.QuotaFreed(0, clocks) != 0 {
+		if b.ExceedsQuota(0, nil, want, Now{}) || !b.ExceedsQuota(0, nil, want+1, Now{}) || b.QuotaFreed(0, Now{Clocks: clocks}) != 0 {
 			t.Fatalf("at epoch %d the room is not %d", epoch, want)
 		}
 	}

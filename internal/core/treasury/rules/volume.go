@@ -46,7 +46,7 @@ type undated struct {
 func (b *Book) window() int64 { return b.policy.VolumeWindow.Milliseconds() }
 
 // Room returns what the policy's volume limit leaves when the clocks read so. There must be a limit.
-func (b *Book) Room(at Clocks) bitcoin.Amount {
+func (b *Book) Room(at Now) bitcoin.Amount {
 	_, expired := b.expired(&b.volume, at)
 	return b.RoomLeft() + expired
 }
@@ -55,7 +55,7 @@ func (b *Book) Room(at Clocks) bitcoin.Amount {
 func (b *Book) OldestVolume() (_ Start, dated bool) { return b.volume.oldest() }
 
 // VolumeFreesIn returns how long after these readings the next amount leaves the window, if any has a date.
-func (b *Book) VolumeFreesIn(at Clocks) (millis int64, dated bool) {
+func (b *Book) VolumeFreesIn(at Now) (millis int64, dated bool) {
 	gone, _ := b.expired(&b.volume, at)
 	if gone == len(b.volume.slices) {
 		return 0, false
