@@ -12,6 +12,23 @@ It was what remained of [the long backlog](long-backlog.md). An operator's addre
 
 **Fix.** Both ends of each link between signers are such hosts, for as long as it is up. Each has four of the strangers' places, which it gets at once and which no newcomer can take. Together they have at most a quarter.
 
-**What remains.** A first call from any other address can't be told from the flood. The kernel's backlog and the turns for TLS handshakes are still shared, so the command may need several tries, which it makes by itself.
+**What remains.** A first call from any other address can't be told from the flood. The kernel's backlog is still shared, so the command may need several tries, which it makes by itself.
 
 **Tests.** `TestNoFloodTakesThePlacesOfAMembersHost` and `TestHostsAreThoseOfTheLinks`.
+
+## With TLS the places were of little use
+
+**Found by** a trial on real processes. Five signers ran on four cores of a busy machine. Three each had 9,000 connections from 4,000 addresses, which sent half a call or a TLS hello, and were made again when dropped. The table counts first calls that were answered, of 30.
+
+| from | plain | TLS | TLS, mended |
+|---|---|---|---|
+| a signer's host | 30 | 7 | 30 |
+| another new address | 10 | 4 | 3 |
+
+**Cause.** A connection kept its place, and then waited among the flood for a turn to shake hands. The newest go first there.
+
+**Fix.** Such a connection waits for no turn. Each host has only four.
+
+Three votes to pause then took 0.9 to 1.3 s each, against 0.2 to 0.5 s without TLS.
+
+**Test.** `TestAFloodOfHandshakesPushesOutNoneFromAMembersHost`.

@@ -14,3 +14,5 @@
 **Cost.** The signer has attested two histories of the ledger, so it is one of the two faults, as an emptied one is.
 
 **Test.** `TestANoticeFromAnotherLedgerStopsNoPaymentThatOnlyThatLedgerHas` was expected to fail. It now gives the word, and checks that another point's name lifts nothing.
+
+**Tried on real processes,** 25 ms apart. The wrong node got two large deposits just before the payment, so that the signer pledged its point. With five up, it halted in three runs of three. One lift ended that each time, and held through three kills of all signers. In one run it was restored from its backup after each. Every id was paid once. No run made a notice.

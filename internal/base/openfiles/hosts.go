@@ -55,3 +55,11 @@ func (l *Listener) reserves(c *conn) bool {
 	free := l.reserved.size < l.room.Strangers/4 && l.reserved.bySource[c.source].Len() < perHost
 	return free && l.hosts != nil && l.hosts.Has(c.address)
 }
+
+// Reserved reports whether a connection that a [Listener] returned, or a wrapper of one, has such a place.
+func Reserved(accepted net.Conn) bool {
+	c := underlying(accepted)
+	c.listener.mu.Lock()
+	defer c.listener.mu.Unlock()
+	return c.crowd == &c.listener.reserved
+}

@@ -109,7 +109,7 @@ func (p Place) Disclaim(ctx context.Context, id objects.Identity, key ed25519.Pr
 	case err != nil || inUse(last.facts):
 		return err
 	case last.round > reach:
-		return fmt.Errorf("it goes up to round %d, and this data folder ends before %d", last.round, reach)
+		return fmt.Errorf("it goes up to round %d, and this data folder ends before %d: keep it, since it may have the only record of a request", last.round, reach)
 	}
 	last.number, last.previous, last.records, last.facts[store.Copied] = last.number+1, last.hash, nil, []byte{}
 	if slices.Contains(numbers, last.number) { // torn, or of a run that never became whole

@@ -254,7 +254,8 @@ func (s *Stream) open(now time.Time, src Source) error {
 	r := s.run
 	if reach := src.Reach(); r.replaces > reach {
 		s.fail(now, logLane, fmt.Errorf("it goes up to round %d, and this data folder ends before %d. "+
-			"If the folder is an old one and no peer is further on, move it away and run 'quorate backup restore'", r.replaces, reach))
+			"If the folder is an old one and no peer is further on, move it away and run 'quorate backup restore'. "+
+			"Do not name another backup then: the group would forget what only this one has", r.replaces, reach))
 		return nil
 	}
 	var from [logCount]uint64

@@ -166,7 +166,7 @@ func (r *running) haltOnMilestone(time.Time) {
 func (r *running) recallForgotten() {
 	if epoch, _ := binary.Uvarint(r.notes.facts.Get(factForgotten)); epoch > r.milestones.givenUp {
 		r.follower.Halt(fmt.Sprintf("the group has certified an epoch %d that this signer's history lacks: "+
-			"disks were restored from a backup or rolled back, so requests or changes of rules are forgotten", epoch))
+			"disks were restored from a backup or rolled back, so requests or changes of rules are forgotten; or the proof is from a rehearsal", epoch))
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"syscall"
 
+	"quorate/internal/base/openfiles"
 	"quorate/internal/base/sched"
 )
 
@@ -34,9 +35,10 @@ var processHandshakes = sync.OnceValues(func() (*handshakes, error) {
 	return &handshakes{yielder: y}, err
 })
 
-// await is for [tls.Config.GetConfigForClient], which runs before any of a handshake's arithmetic.
+// await is for [tls.Config.GetConfigForClient], which runs before any of a handshake's arithmetic. The few places that
+// are kept for members' hosts wait for no turn, or a flood would push them out here.
 func (h *handshakes) await(hello *tls.ClientHelloInfo) (*tls.Config, error) {
-	if !<-h.join() || hungUp(hello.Conn.(syscall.Conn)) {
+	if mayGo := openfiles.Reserved(hello.Conn) || <-h.join(); !mayGo || hungUp(hello.Conn.(syscall.Conn)) {
 		return nil, errNoHandshake
 	}
 	return nil, nil //nolint:nilnil // which keeps the configuration

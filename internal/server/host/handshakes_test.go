@@ -1,8 +1,14 @@
 package host
 
 import (
+	"crypto/tls"
+	"log/slog"
 	"net"
 	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/base/openfiles"
 )
 
 func TestTheNewestHandshakesGoFirstAndTheOldestGiveWay(t *testing.T) {
@@ -56,4 +62,27 @@ func TestAHangUpIsSeenWithoutTakingAnyData(t *testing.T) {
 	if _, err := server.Read(got); err == nil || !hungUp(server) {
 		t.Errorf("the hang-up is not seen: %v", err)
 	}
+}
+
+func TestAFloodOfHandshakesPushesOutNoneFromAMembersHost(t *testing.T) {
+	tcp, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	l, hosts := openfiles.Listen(tcp, openfiles.Room{Strangers: 32, Known: 1}, slog.New(slog.DiscardHandler)), new(openfiles.Hosts)
+	client, err := net.Dial("tcp", l.Addr().String())
+	require.NoError(t, err)
+	hosts.Add(client)
+	l.Reserve(hosts)
+	accepted, err := l.Accept()
+	require.NoError(t, err)
+	defer func() { _, _, _ = accepted.Close(), client.Close(), l.Close() }()
+
+	h, done := &handshakes{dealing: true}, make(chan error, 1) // nobody gets a turn
+	go func() {
+		_, err := h.await(&tls.ClientHelloInfo{Conn: accepted})
+		done <- err
+	}()
+	for len(done) == 0 {
+		h.join()
+	}
+	require.NoError(t, <-done)
 }
