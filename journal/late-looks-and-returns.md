@@ -27,3 +27,5 @@ The simulation paid 500 a second, and brought two signers back after 2 s. A furt
 | Get the feed 1.5 s late | 20 ms |
 
 So that guess was wrong. Those 22 runs had one treasury, and no cost for loading a state.
+
+My next guess was that their deposit addresses keep the ledger busy. On real processes, with 10,000 treasuries, 300,000 addresses and 1,500 requests a second, two signers returned five times. The longest pauses were 119, 99, 112, 88 and 176 ms. So there is no test, and no cause.

@@ -7,7 +7,7 @@
 **Causes.**
 
 1. Each of the signer's blocks referenced its last, and so the hoard. Peers that have a quorum get no more room for that, and would link only an allowance of it at a time.
-2. An idle group ran no round for a block that it could not accept, though only rounds would end the wait. Seed 950031930091 had this cause alone: a signer had built on a rolled-back disk's blocks, and said `no-quorum` until the next request.
+2. An idle group ran no round for a block that it could not accept, though only rounds would end the wait. The hoard's test passes without mending that. It showed in seed 950031930091, where a signer had built on a rolled-back disk's blocks, and said `no-quorum` until the next request.
 
 **Fix.**
 
@@ -19,7 +19,7 @@
 | other way | verdict |
 |---|---|
 | Let go of any block that is left behind, whatever its weight | Built first. By reading, two distant signers would do that all the time, since their blocks are always late. |
-| Let go, but neither repeat calls nor join such rounds | Built. The first request was still unpaid after 5 s, and the next seven took 0.34 to 0.56 s. Without any change, all eight were unpaid after 5 s each. |
+| Let go, but repeat no calls | Built. The first request was still unpaid after 5 s, and the next seven took 0.34 to 0.56 s. Without any change, all eight were unpaid after 5 s each. |
 | Give peers more room | On paper. Their allowances would still take hundreds of rounds. |
 
 **Cost.** The signer's calls wait for about a dozen rounds, once. A liar can begin a round with a block whose parents don't exist, as it could with any other.

@@ -20,19 +20,19 @@ func (w *world) hasSmallFeed() bool {
 	return w.Seed >= 5_000_000 && w.Seed < firstRestored && w.Seed%5 == 0
 }
 
-// widenFeedsWhile gives the signers the program's room for the rest of a long wait. The order must first apply a
-// whole small feed in that wait, so signers that a full feed brings to a stop still fail the run.
+// widenFeedsWhile gives the signers the program's room for the rest of a long wait. The order must first apply more
+// than a small feed in that wait, so signers that a full feed brings to a stop still fail the run.
 func (w *world) widenFeedsWhile(waiting func() bool) {
 	if !w.hasSmallFeed() {
 		return
 	}
-	earnedAt := w.applied() + smallFeed
+	held := w.applied() + smallFeed
 	var look func()
 	look = func() {
 		if !waiting() {
 			return
 		}
-		if w.applied() >= earnedAt {
+		if w.applied() > held {
 			w.setFeeds(replica.DefaultLimits().FeedEntries)
 		}
 		w.after(20*time.Millisecond, func() {

@@ -267,8 +267,8 @@ func (w *world) describe() string {
 	for _, r := range open[:min(len(open), 3)] {
 		fmt.Fprintf(&b, ", %s %v", r.id, r.status)
 	}
-	if w.limits.FeedEntries == 2 {
-		b.WriteString("\n  signers keep only 2 of the ledger's entries, so the order applies at most 2 in a commit's time")
+	if w.limits.FeedEntries == smallFeed {
+		b.WriteString("\n  signers keep only 2 of the ledger's entries, unless a long wait has widened their feeds")
 	}
 	reasons := map[string]int{}
 	for _, r := range open {
