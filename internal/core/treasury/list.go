@@ -83,13 +83,19 @@ func (a Account) appendIf(page []request.Record, number uint64, requester string
 // Before returns the number after which requests were received at a time or later. Those without a time come before any.
 func (a Account) Before(time request.Time) (_ uint64, err error) {
 	defer paged.Catch(&err)
-	switch {
-	case time == 0:
+	if time == 0 {
 		return 0, nil
-	case time > a.books.now:
-		return a.records.count, nil
 	}
 	return a.books.received.before(time), nil
+}
+
+// Unplaced returns the group's newest request, if it has yet to be dated and may fall on either side of a time. So may all
+// after [Account.Before] then.
+func (a Account) Unplaced(time request.Time) (newest []request.Record) {
+	if time > a.books.now && a.books.received.count < a.records.count {
+		newest = append(newest, request.Record{Number: a.records.count, Status: request.Received})
+	}
+	return newest
 }
 
 // requestsBelow yields the numbers of the treasury's requests that are less than one, from the highest down.

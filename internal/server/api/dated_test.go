@@ -88,3 +88,25 @@ func TestAnAnswerThatLacksATimeSaysSo(t *testing.T) {
 		t.Errorf("afterwards: %+v", r)
 	}
 }
+
+func TestAListSinceATimeSkipsNoRequestThatHasNoneYet(t *testing.T) {
+	for _, order := range []string{"oldest", "newest"} {
+		path := "withdrawals?since=2100-01-01&order=" + order
+		h := undated(t)
+		h.served = unordered{h.Group}
+		answer, err := http.DefaultClient.Do(h.read(shop, path, ""))
+		h.must(err)
+		if h.must(answer.Body.Close()); answer.StatusCode < http.StatusInternalServerError {
+			t.Errorf("%s first: while the order stands still, the list has status %d", order, answer.StatusCode)
+		}
+
+		h = undated(t)
+		h.served = hurried{h.Group, func() {
+			h.Deposit(0, 0)
+			h.orderUndated("later")
+		}}
+		if p := ok[wire.Page](h, h.read(shop, path, "")); len(p.Results) > 0 || p.Next != 1 || p.More {
+			t.Errorf("%s first: once one of two requests is dated, the page is %+v", order, p)
+		}
+	}
+}

@@ -121,19 +121,32 @@ func listRequests(c *call, who reader) error {
 		return err
 	}
 	type page struct {
-		records []request.Record
-		next    uint64
-		more    bool
+		records  []request.Record
+		next     uint64
+		more     bool
+		unplaced []request.Record
 	}
-	p, err := viewBy(c, c.group.ViewStatuses, inAccount(c.treasury, func(a treasury.Account) (p page, err error) {
+	read := inAccount(c.treasury, func(a treasury.Account) (p page, err error) {
 		earlier, err := a.Before(since)
-		if err == nil && order == "newest" {
+		switch p.unplaced = a.Unplaced(since); {
+		case err != nil:
+		case p.unplaced != nil && order == "newest":
+			p.next = 1
+		case p.unplaced != nil:
+			p.next = max(after, earlier)
+		case order == "newest":
 			p.records, p.next, p.more, err = a.ListNewest(scope.Requester, status, earlier, cmp.Or(after, math.MaxUint64), limit)
-		} else if err == nil {
+		default:
 			p.records, p.next, p.more, err = a.List(scope.Requester, status, max(after, earlier), limit)
 		}
 		return p, err
-	}))
+	})
+	p, err := viewBy(c, c.group.ViewStatuses, read)
+	if p.unplaced != nil { // those that the second read can't place are newer than the call
+		if err = c.awaitFigures(appendAnswers(nil, p.unplaced), request.Pending, orderTimeout); err == nil {
+			p, err = viewBy(c, c.group.ViewStatuses, read)
+		}
+	}
 	if err != nil {
 		return err
 	}
