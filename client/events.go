@@ -35,7 +35,7 @@ func (c *Client) NumberedEvents(ctx context.Context, after uint64, f Filter, eac
 	defer cancel()
 	m := &matcher{
 		c: c, ctx: ctx, filter: f, each: each, weakQuorum: c.charter.WeakQuorum(), wanted: c.charter.WeakQuorum(),
-		cursor: after, told: after, news: make(chan struct{}, 1),
+		cursor: after, told: after, toldAt: time.Now(), news: make(chan struct{}, 1),
 	}
 	ticker := time.NewTicker(tendEvery)
 	defer ticker.Stop()
@@ -68,7 +68,8 @@ type matcher struct {
 
 	cursor uint64 // every event up to here has been passed on
 	told   uint64 // the last cursor that was
-	run    int    // events since then
+	toldAt time.Time
+	run    int // events since then
 
 	sources []*source
 	news    chan struct{} // a source has more to say
@@ -197,14 +198,14 @@ func (m *matcher) pass(next item) error {
 }
 
 func (m *matcher) tell() error {
-	m.told, m.run, m.noes = m.cursor, 0, objections{}
+	m.told, m.toldAt, m.run, m.noes = m.cursor, time.Now(), 0, objections{}
 	for _, s := range m.sources {
 		s.spoke = false
 	}
 	return m.each(NumberedEvent{Event: Event{Cursor: new(m.cursor)}})
 }
 
-// tend opens one more stream if a source has long said more than the others bear out. It can't know
+// tend opens one more stream if a source has long said more than the others bear out, or held them up. It can't know
 // who is wrong, but among 2*weakQuorum-1 there are enough honest ones. In calm times it closes spares.
 func (m *matcher) tend() {
 	if len(m.sources) < m.wanted {
@@ -212,7 +213,9 @@ func (m *matcher) tend() {
 		return
 	}
 	limit := quietLimit + m.c.router.patience()
-	stuck := m.count(func(s *source) bool { return s.claim.at > m.cursor && time.Since(s.claim.arrived) > limit }) > 0
+	stuck := slices.ContainsFunc(m.sources, func(s *source) bool {
+		return s.claim.at > m.cursor && time.Since(s.claim.arrived) > limit || s.last.behind && time.Since(m.toldAt) > limit
+	})
 	switch since := time.Since(m.resized); {
 	case stuck && m.wanted < min(2*m.weakQuorum-1, m.c.charter.Size()) && since > limit/2:
 		m.wanted, m.resized = m.wanted+1, time.Now()

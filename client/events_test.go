@@ -20,3 +20,24 @@ func TestACursorIsRepeatedOnlyIfNothingIsOutstanding(t *testing.T) {
 		})
 	}
 }
+
+func TestTwoLiarsThatSayTheyAreBehindSilenceNoStream(t *testing.T) {
+	lie := func(path string, rank int, line []byte) []byte {
+		if path == "events" && rank < 2 {
+			return []byte(`{"cursor":0,"behind":true}` + "\n")
+		}
+		return []byte(`{"cursor":0}` + "\n")
+	}
+	calmly(t, lie, func(w *world) {
+		ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
+		defer cancel()
+		last, longest := time.Now(), time.Duration(0)
+		_ = w.client.Events(ctx, 0, Filter{}, func(Event) error {
+			last, longest = time.Now(), max(longest, time.Since(last))
+			return nil
+		})
+		if longest = max(longest, time.Since(last)); longest > 3*time.Second {
+			w.Errorf("it was silent for %v", longest)
+		}
+	})
+}

@@ -20,8 +20,8 @@ const repeatsAtOnce = 8
 // After each read it calls found with some places among the withdrawals, or none, one call at a time.
 // Signers of release 0.5.0 answer [CodeNotFound].
 //
-// Another requester may send the same withdrawals after this call. It reports whether to guard against that with
-// [Sending.StopIfRepeat]: the group knows that field, and the treasury has had other requesters.
+// Another requester may send the same withdrawals after this call. It reports whether the group knows
+// [Sending.StopIfRepeat], which guards against that.
 func (c *Client) Repeats(ctx context.Context, withdrawals []Withdrawal, found func(places []int)) (guard bool, _ error) {
 	if len(withdrawals) == 0 {
 		return false, nil
@@ -45,7 +45,7 @@ func (c *Client) Repeats(ctx context.Context, withdrawals []Withdrawal, found fu
 			return err
 		})
 	}
-	return opening.Stops && opening.Pages > 0, reads.Wait()
+	return opening.Stops, reads.Wait()
 }
 
 // repeats reads one page for the withdrawals from a place on.

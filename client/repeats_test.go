@@ -68,6 +68,31 @@ func TestAGuardedWithdrawalStopsAtAnothersThatCameAfterTheSearch(t *testing.T) {
 	})
 }
 
+func TestAGuardOutlastsChangesOfRequesters(t *testing.T) {
+	calmly(t, nil, func(w *world) {
+		alone, key := w.group.Charter().Policy, chartertest.Key("clerk")
+		alone.Requesters = alone.Requesters[:1:1]
+		both := alone
+		both.Requesters = append(both.Requesters, charter.Requester{Name: "clerk", Key: key.Public().(ed25519.PublicKey)})
+		w.group.Create(&alone)
+		w.group.DepositTo(1, 0, 3, 1e8)
+		rent := withdrawal("rent", 1000)
+		guard, err := w.client.Treasury(1).Repeats(w.Context(), []Withdrawal{rent}, func([]int) {})
+		w.must(err)
+
+		w.group.Change(charter.Change{Action: charter.SetPolicy, Treasury: 1, Policy: &both})
+		_, err = w.connect(Config{Key: key, Treasury: 1}).Withdraw(w.Context(), rent, Received)
+		w.must(err)
+		w.group.Change(charter.Change{Action: charter.SetPolicy, Treasury: 1, Policy: &alone})
+
+		answers := make(chan error, 2)
+		w.client.SendTogether(w.Context(), []Sending{{Withdrawal: rent, Treasury: 1, StopIfRepeat: guard, Progress: func(_ Result, err error) { answers <- err }}})
+		if err := <-answers; codeOf(err) != CodeAmbiguous {
+			w.Errorf("the copy gets %v", err)
+		}
+	})
+}
+
 func TestWhatTheKeyHasSentInOtherTreasuriesIsFound(t *testing.T) {
 	const others = 40
 	h := startMany(t, others)
@@ -104,10 +129,13 @@ func TestACopyThatAnotherKeyPaidFromAnotherTreasuryIsFound(t *testing.T) {
 	h.group.Create(&policy)
 	h.pay(0, "rent")
 	clerk, list, found := h.another(func(c *Config) { c.Key, c.Treasury = key, 1 }), []Withdrawal{withdrawal("rent", 50_000)}, 0
+	h.group.DepositTo(1, 0, 3, 1e8)
 	guard, err := clerk.Repeats(h.ctx, list, func(places []int) { found += len(places) })
 	h.must(err)
 	h.must(clerk.SentElsewhere(h.ctx, list, func(treasuries map[int]uint32) { found += len(treasuries) }))
-	if found == 0 && !guard {
+	answers := make(chan error, 2)
+	clerk.SendTogether(h.ctx, []Sending{{Withdrawal: list[0], Treasury: 1, StopIfRepeat: guard, Progress: func(_ Result, err error) { answers <- err }}})
+	if found == 0 && <-answers == nil {
 		t.Error("nothing stops the copy")
 	}
 }

@@ -9,3 +9,5 @@
 **Cost.** A timeout must now cover one read of the archive. Signers of 0.5.0 don't send the field, so the command keeps its own check.
 
 **Tests.** `TestACursorIsRepeatedOnlyIfNothingIsOutstanding`, and the two `test_events_end_while_…` in Python. That a real signer sets the field was checked only with the tester's script.
+
+**A fault of this fix.** An independent tester silenced Go's idle streams with one liar that always said `behind`. The client opened another stream only if one was ahead. It now also does if one is behind, and no cursor has come for a while (`TestTwoLiarsThatSayTheyAreBehindSilenceNoStream`).

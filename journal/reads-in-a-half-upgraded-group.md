@@ -7,6 +7,8 @@
 | read | outcome |
 |---|---|
 | A history of rules, with `first_policy` or `withheld_ids` | **Mended.** Those fields wait for plan 6. |
+| A page of names, with `former_names`, which another tester found | **Mended** likewise (`TestFormerNamesWaitForPlan6`). |
+| The new command's check for copies of a payout file | Left. Commands come after the signers, and going on without the answer could pay twice. |
 | An estimate on which the releases differ | Left. Clients of 0.5.0 get no estimate from such a group at all, and new ones come after the signers. |
 | The requests and events of a reader's key that was a requester's | Left. The old answer shows a back end everyone's requests as its own. Waiting is safer than agreeing on that. |
 

@@ -9,13 +9,13 @@ var errSentByAnother = request.Errorf(request.CodeAmbiguous, "if_repeat",
 func (a Account) Requesters() []string { return a.rules.Requesters() }
 
 // errRepeat carries out [request.Withdrawal.StopIfRepeat]. It closes the gap between a sender's search for repeats and its
-// batch, so it needs neither former requesters nor old records.
+// batch, so it needs no old records.
 func (a *account) errRepeat(requester int, w *request.Withdrawal) *request.Error {
 	if !w.StopIfRepeat {
 		return nil
 	}
-	for _, listed := range a.rules.Policy().Requesters {
-		other, _ := a.rules.Number(listed.Name)
+	for n := range a.rules.Requesters() {
+		other := a.rules.Nth(n)
 		if other == requester {
 			continue
 		}

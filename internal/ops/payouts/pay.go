@@ -113,8 +113,11 @@ func (p *Plan) record(a answer) {
 			a.result.Waiting = cmp.Or(a.result.Waiting, known.Waiting)
 		}
 		p.Results[a.row] = a.result
-	} else if no, ok := errors.AsType[*client.Error](a.err); ok && (a.result.Status == client.Refused || no.Code == client.CodeConflict) {
+	} else if no, ok := errors.AsType[*client.Error](a.err); ok && no.Code == client.CodeConflict { // the result is another payment's
 		p.Results[a.row] = client.Result{Status: client.Refused, Error: wire.NewError(no)}
+	} else if ok && a.result.Status == client.Refused {
+		a.result.Error = wire.NewError(no)
+		p.Results[a.row] = a.result
 	} else if ok && p.Results[a.row].Status == client.Unknown {
 		p.Results[a.row].Error = wire.NewError(no) // why the row is still open
 	}

@@ -286,3 +286,14 @@ func TestAPauseIsNoAnswerForRowsOnTheirWay(t *testing.T) {
 		}
 	}
 }
+
+// Its times are then looked up by that id.
+func TestARowThatIsRefusedInItsRunKeepsItsRequest(t *testing.T) {
+	plan, err := newFakeGroup().pay(t, "id,address,amount\nbig,$A,2000000")
+	if err != nil {
+		t.Fatal(err)
+	}
+	if r := plan.Results[0]; r.ID != "big" || r.Status != client.Refused || r.Error == nil {
+		t.Errorf("got %+v", r)
+	}
+}

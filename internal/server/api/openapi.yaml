@@ -853,7 +853,7 @@ components:
           description: Digits only, and not below the address's dust limit.
         treasury: { type: integer, format: int64, minimum: 0, maximum: 4294967294, description: The treasury that pays it. The default is the path's. }
         if_short: { type: string, enum: [retry], description: "As in the body, for this item alone." }
-        if_repeat: { type: string, enum: [stop], description: "A new id gets `ambiguous`, and stays free, if another requester in the policy has it with the same address and amount. A refused request doesn't count, nor one from over 2,097,152 requests back." }
+        if_repeat: { type: string, enum: [stop], description: "A new id gets `ambiguous`, and stays free, if another past or present requester of the treasury has it with the same address and amount. A refused request doesn't count, nor one from over 2,097,152 requests back." }
         approve: { type: string, description: "A requester's name. The item then asks for no payment: the batch's key approves that requester's pending request, if it has this very content." }
     Cancel:
       type: object
