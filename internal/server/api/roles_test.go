@@ -13,6 +13,7 @@ import (
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
+	"quorate/internal/server/api/apitest"
 	"quorate/internal/server/api/wire"
 	"quorate/internal/server/signer"
 )
