@@ -18,6 +18,8 @@
 
 ## What an independent tester then found
 
-**A second payment, which this fix had caused.** If no folder and no records had the stuck payment's id, no id was unpaid, so `resume` demanded no move. Once the node had dropped the payment, a successor with other funds paid that id again. A check now counts a treasury with an unconfirmed transaction as having an unpaid id of one satoshi. So all its coins must move first (`TestAStuckPaymentOfAnUnknownIDHoldsUpAResumeUntilTheMove`).
+**A second payment, which this fix had caused.** If no folder and no records had the stuck payment's id, no id was unpaid, so `resume` demanded no move. Once the node had dropped the payment, a successor with other funds paid that id again.
 
-**Still open.** No move replaces over 100 transactions, a split at btcd, or a move of coins that are too small for a higher rate. `resume` then waits until fees fall (`TestAStuckMoveOfDustHoldsUpNoResume`). To pass over a move it would need a list of the unconfirmed spends, which the ledger only counts.
+My first repair counted such a treasury as having an unpaid id of one satoshi. The tester broke it twice: a second check forgot the count, and one small coin held up an honest salvage. So that is gone. `--stuck` now passes over a payment only if the folder has its template. Its id is then unpaid in the handover, and the usual rule holds up the resume. Any other payment must be waited for (`TestNoSalvagePassesOverAStuckPaymentOfAnUnknownID`).
+
+**Still open.** No move replaces over 100 transactions, a split at btcd, or a move of coins that are too small for a higher rate. `resume` then waits until fees fall (`TestAStuckMoveOfDustHoldsUpNoResume`). If it passed over unconfirmed moves, a successor could begin without its funds, and refuse ids for good.

@@ -9,7 +9,7 @@
 | option | why not |
 |---|---|
 | Pass over a spend of a coin from after the checks | That spend is the only sign of [a group that runs again](ending-a-salvaged-group.md), or of a wallet that pays an unpaid id. The successor would pay again. |
-| Pass over it only if it has no tag, and no id is unpaid | A thief can imitate a tag. The ledger also only counts the unconfirmed spends, and those alone hold up a resume. |
+| Pass over it only if it has no tag, and no id is unpaid | A thief can imitate a tag. And a wallet can pay an id that no records have. |
 | A flag that skips the check | Operators can't tell the two cases apart either. |
 
 So the resume waits. `TestTheTheftOfALaterDepositHoldsUpNoSuccessor` is expected to fail.

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/chain"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
@@ -200,11 +201,7 @@ func (f *remainsFlags) readPayments(ctx context.Context, nodes *ledgerNodes, dis
 	c := f.seat.Charter
 	show, finish := newProgress("transactions read", -1)
 	defer finish()
-	read := salvage.ReadPayments
-	if f.stuck {
-		read = salvage.ReadConfirmed
-	}
-	paid, err := read(ctx, nodes.own, c, f.foreign, show)
+	paid, err := f.readOwn(ctx, nodes.own, disk, show)
 	if err == nil {
 		paid.Trusted, paid.Final, err = f.ledgerLost, f.final, paid.ReadUndone(ctx, nodes.own, disk)
 	}
@@ -212,6 +209,21 @@ func (f *remainsFlags) readPayments(ctx context.Context, nodes *ledgerNodes, dis
 		return nil, f.adviseOnStuck(err)
 	}
 	return paid, paid.ReadLate(ctx, func() (ledger.History, error) { return nodes.ofPredecessor(ctx, c, f.known) }, nodes.charterOf(c.Predecessor.Address), disk)
+}
+
+func (f *remainsFlags) readOwn(ctx context.Context, node ledger.Node, disk treasury.Remains, progress func(int64)) (*salvage.Payments, error) {
+	if !f.stuck {
+		return salvage.ReadPayments(ctx, node, f.seat.Charter, f.foreign, progress)
+	}
+	stuck, err := chain.Unconfirmed(ctx, node) // first, so that none is confirmed unseen
+	if err != nil {
+		return nil, err
+	}
+	paid, err := salvage.ReadConfirmed(ctx, node, f.seat.Charter, f.foreign, progress)
+	if err != nil {
+		return nil, err
+	}
+	return paid, paid.CheckStuck(stuck, disk)
 }
 
 func (f *remainsFlags) write(ctx context.Context, path string, e evidence) error {

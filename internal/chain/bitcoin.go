@@ -1,6 +1,8 @@
 package chain
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -37,6 +39,14 @@ func commandConfig(c *charter.Charter, own rpc.Endpoint, suffix string) btc.Conf
 // ForSigner returns a signer's ledger on Bitcoin. The index goes in the host's data folder, under a name that no treasury can have.
 func ForSigner(c *charter.Charter, own rpc.Endpoint, data string) (ledger.Node, error) {
 	return btc.Open(btc.Config{Charter: c, Endpoint: own, Dir: filepath.Join(data, "."+indexName(c)), Paced: true})
+}
+
+// Unconfirmed lists a group's spends that are on their way. Only a node on Bitcoin can.
+func Unconfirmed(ctx context.Context, node ledger.Node) ([]ledger.Transaction, error) {
+	if n, ok := node.(*btc.Node); ok {
+		return n.Unconfirmed(ctx)
+	}
+	return nil, errors.ErrUnsupported
 }
 
 // OtherIndexes returns the folders, among a host's data and in the user's cache, in which another charter's index watches c's address.

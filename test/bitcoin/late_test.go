@@ -37,18 +37,13 @@ func (w *world) signUnseen(asked []client.Withdrawal) *wire.MsgTx {
 	raw, tx := "", new(wire.MsgTx)
 	w.must(w.miner.Call(w.ctx, &raw, "getrawtransaction", results[0].TxID))
 	w.must(tx.Deserialize(hex.NewDecoder(strings.NewReader(raw))))
-	w.emptyMempool()
-	return tx
-}
-
-// emptyMempool restarts the miner.
-func (w *world) emptyMempool() {
 	blocks := w.blocks()
 	w.must(w.miner.Kill())
 	w.must(w.miner.Start(w.ctx))
 	for _, block := range blocks[w.tip().Height:] { // that it had not stored yet
 		w.must(w.miner.Submit(w.ctx, block))
 	}
+	return tx
 }
 
 // record writes a requester's records for a treasury.

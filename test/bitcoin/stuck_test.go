@@ -23,6 +23,9 @@ func salvageBesideAStuckPayment(t *testing.T) stuckSalvage {
 	w, asked := startOn(t, [7]int{}), regtest.Withdrawals("stuck", 1)
 	old := w.Group
 	w.fundSecond()
+	for _, signer := range w.Signers[5:] { // so that each folder that is checked has the template
+		w.must(signer.Kill())
+	}
 	results, err := w.Withdraw(w.ctx, asked, client.Submitted)
 	w.must(err)
 	w.must(w.miner.AwaitMempool(w.ctx, results))
@@ -87,23 +90,11 @@ func TestAStuckPaymentThatIsMinedAfterAllIsLate(t *testing.T) {
 	s.must(s.miner.CheckPaidOnce(s.ctx, results))
 }
 
-func TestAStuckPaymentOfAnUnknownIDHoldsUpAResumeUntilTheMove(t *testing.T) {
-	t.Parallel()
-	w := startOn(t, [7]int{})
-	old := w.Group
-	for _, node := range w.chain.Nodes[1:] {
-		w.must(w.chain.Isolate(w.ctx, node))
-	}
+func TestNoSalvagePassesOverAStuckPaymentOfAnUnknownID(t *testing.T) {
+	w := start(t)
 	w.submit("unrecorded")
 	w.stop()
-	w.run(w.salvaging("--stuck", "--without-data")...)
-	for operator := range 5 {
-		w.refuses("can be resumed once they are moved", "succession", "check", "--stuck", "--without-data", "--treasuries", "1", "--config", w.File(operator, "signer.toml"), "handover")
-	}
-	w.emptyMempool()
-	s := stuckSalvage{world: w, old: old, successor: w.succeed("successor")}
-	w.must(w.List(old))
-	s.wantNoResume("move the funds first")
+	w.refuses("has no request for the unconfirmed payment", w.salvaging("--stuck", "--without-data")...)
 }
 
 func TestAStuckMoveOfDustHoldsUpNoResume(t *testing.T) {

@@ -159,6 +159,18 @@ func (n *Node) Transactions(ctx context.Context, script []byte, after, upTo uint
 	return n.mend(v, n.index.Spends(after, upTo, each))
 }
 
+// Unconfirmed returns the group's spends that the node has, and that are in no entry.
+func (n *Node) Unconfirmed(ctx context.Context) (all []ledger.Transaction, _ error) {
+	v, err := n.fresh(ctx, isLevel)
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range v.pending {
+		all = append(all, s.Transaction(s.tx))
+	}
+	return all, nil
+}
+
 // Transaction implements [ledger.Node].
 func (n *Node) Transaction(ctx context.Context, script []byte, id bitcoin.TxID) (ledger.Transaction, error) {
 	v, err := n.history(ctx, script)

@@ -65,7 +65,8 @@ func ReadPayments(ctx context.Context, record ledger.History, c *charter.Charter
 	return ReadConfirmed(ctx, record, c, foreign, progress)
 }
 
-// ReadConfirmed reads a group's history from the ledger. Untagged payments to the foreign addresses need no request.
+// ReadConfirmed reads a group's history from the ledger; [Payments.CheckStuck] judges the rest.
+// Untagged payments to the foreign addresses need no request.
 // It calls progress with the number of transactions read so far.
 func ReadConfirmed(ctx context.Context, record ledger.History, c *charter.Charter, foreign []string, progress func(read int64)) (*Payments, error) {
 	script := c.Wallet().Script()
@@ -86,9 +87,6 @@ func ReadConfirmed(ctx context.Context, record ledger.History, c *charter.Charte
 		p.homes = succession.Homes(c, uint32(len(p.books)))
 	}
 	if err == nil {
-		err = p.noteUnconfirmed(totals)
-	}
-	if err == nil {
 		err = record.Transactions(ctx, script, c.Opening.Position, totals.Head, func(t ledger.Transaction) error {
 			tx, err := bitcoin.ParseTx(t.Raw)
 			if err != nil {
@@ -107,20 +105,6 @@ func ReadConfirmed(ctx context.Context, record ledger.History, c *charter.Charte
 	}
 	p.Unspent, p.head = totals.Unspent, totals.Head
 	return p, nil
-}
-
-// noteUnconfirmed counts a treasury with an unconfirmed transaction as having an unpaid id of any amount, since the
-// handover may lack that id. No successor is then resumed before the treasury's coins have moved.
-func (p *Payments) noteUnconfirmed(all ledger.Totals) error {
-	for n, book := range p.books {
-		if all.Mempool -= book.Mempool; book.Mempool > 0 {
-			p.unpaid[uint32(n)] = 1
-		}
-	}
-	if all.Mempool > 0 {
-		return fmt.Errorf("%w, or a transaction was confirmed just now", ErrUnknownAddress)
-	}
-	return nil
 }
 
 // ErrUnknownAddress means that a payment may be that of a treasury which the handover would lack.
