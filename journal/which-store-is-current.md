@@ -22,3 +22,9 @@ A store that doesn't count yet is a backup that fails. So the rule for lapses ho
 **What remains.** [Keys that come back without their marks](what-no-signer-can-tell.md#left-backups-beside-bare-keys).
 
 **Tests.** `test/backup/stale_test.go` and `host/backup_places_test.go`.
+
+## A second name broke the backup
+
+An independent tester of this fix gave seven backups a second name, beside read-only keys. Health passed, and none of them could be restored.
+
+The signer told the old name that it was left, before the new run had a whole entry to show that the store was in use. That replaced the run's first entry, if the logs were long enough to have made one. A run that has told an earlier store now ends, and the next begins from what the store holds. That costs a second pass over the state (`TestAStoreCountsOnlyOnceTheLastIsMarkedBesideTheKeyOrTold`).

@@ -96,11 +96,14 @@ func (p *backupPlaces) eachBut(but place, visit func(place) error) error {
 	return err
 }
 
-// Adopt asks an earlier store only if it can't be marked, since it may never answer.
+var errBeginAgain = errors.New("it begins again, now that the earlier backup was told")
+
+// Adopt asks an earlier store only if it can't be marked, since it may never answer. That may be the present store under
+// an old name, and telling it then breaks the run's chain of entries. So a call that has told one fails the run.
 func (p *backupPlaces) Adopt(ctx context.Context, id objects.Identity, disclaim core.Disclaimer) error {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
-	present := p.at(backup.Latest{Origin: id})
+	present, told := p.at(backup.Latest{Origin: id}), false
 	if err := p.eachBut(present, func(old place) error {
 		unmarked := p.marks.left(old.name).setBesideKey()
 		if unmarked == nil {
@@ -109,9 +112,12 @@ func (p *backupPlaces) Adopt(ctx context.Context, id objects.Identity, disclaim 
 		if err := p.end(ctx, old, present, disclaim); err != nil {
 			return fmt.Errorf("%w; %w", err, unmarked)
 		}
+		told = true
 		return nil
 	}); err != nil {
 		return err
+	} else if told {
+		return errBeginAgain
 	}
 	return p.note(present)
 }

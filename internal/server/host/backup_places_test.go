@@ -58,7 +58,9 @@ func TestAStoreCountsOnlyOnceTheLastIsMarkedBesideTheKeyOrTold(t *testing.T) {
 		p, name := onOldDisk(t)
 		require.NoError(t, os.Remove(filepath.Dir(p.marks.seat.KeyFile))) // even root can't write there
 		require.ErrorContains(t, p.Adopt(t.Context(), newDisk, storeAnswers(errStoreDown)), p.marks.left(name)[0])
-		require.NoError(t, p.Adopt(t.Context(), newDisk, storeAnswers(mend(p, name))), way)
+		want := map[string]error{"told": errBeginAgain}[way] // it may have written to the present store
+		require.ErrorIs(t, p.Adopt(t.Context(), newDisk, storeAnswers(mend(p, name))), want, way)
+		require.NoError(t, p.Adopt(t.Context(), newDisk, storeAnswers(errStoreDown)), way)
 	}
 }
 
