@@ -2,8 +2,14 @@ package client
 
 import (
 	"context"
+	"crypto/ed25519"
+	"slices"
 	"testing"
 	"time"
+
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/lab/knownbug"
 )
 
 func TestACursorIsRepeatedOnlyIfNothingIsOutstanding(t *testing.T) {
@@ -38,6 +44,32 @@ func TestTwoLiarsThatSayTheyAreBehindSilenceNoStream(t *testing.T) {
 		})
 		if longest = max(longest, time.Since(last)); longest > 3*time.Second {
 			w.Errorf("it was silent for %v", longest)
+		}
+	})
+}
+
+func TestAReadersStreamDoesNotNarrowInSilence(t *testing.T) {
+	knownbug.Expect(t, "it went on without the payment")
+	calmly(t, nil, func(w *world) {
+		policy, key := w.group.Charter().Policy, chartertest.Key("desk")
+		public := key.Public().(ed25519.PublicKey)
+		policy.Readers = []charter.Reader{{Name: "desk", Key: public}}
+		w.group.Change(charter.Change{Action: charter.SetPolicy, Policy: &policy})
+		requesting := policy
+		requesting.Readers, requesting.Requesters = nil, append(slices.Clip(policy.Requesters), charter.Requester{Name: "desk", Key: public})
+		time.AfterFunc(time.Second, func() {
+			w.group.Change(charter.Change{Action: charter.SetPolicy, Policy: &requesting, Informed: true})
+			w.submit(withdrawal("later", 1000))
+		})
+		ctx, cancel := context.WithTimeout(w.Context(), 10*time.Second)
+		defer cancel()
+		seen := false
+		_ = w.connect(Config{Key: key}).Events(ctx, 0, Filter{}, func(e Event) error {
+			seen = seen || e.Request != nil && e.Request.ID == "later"
+			return nil
+		})
+		if !seen && ctx.Err() != nil {
+			w.Error("it went on without the payment")
 		}
 	})
 }

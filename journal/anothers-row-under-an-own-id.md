@@ -14,3 +14,5 @@
 **What remains.** A row that was recorded with no txid yet passes for the sender's own, if that sender cancelled the same id with the same address and amount. A later run of the file, by the one who paid, records the txid.
 
 **Tests.** `TestARefusalHereHidesNoPaymentElsewhere` and `TestARecordedRowNeverTakesAnotherRequestsOutcome`.
+
+**Another input.** A second tester kept the other sender's row in the file, left out by `--only` or cancelled here, and added it again without its zeros. Nothing compared spellings with such a row. It is now treated like the sender's own left-out rows (`TestARowThatRespellsAnotherSendersInTheFileIsARepeat`).

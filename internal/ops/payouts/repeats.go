@@ -68,6 +68,8 @@ type search struct {
 	asked map[payment]int  // how many rows ask for each payment that a new row does
 	found map[int]original // by row
 	open  map[string]bool  // the ids that an unfinished run of this sender may still bring to the group
+
+	elsewhere []Row // recorded rows that the file still has, and that may be paid though the group shows this sender no such request
 }
 
 func (p *Plan) checkRepeats(ctx context.Context, f *File, count func(read int)) error {
@@ -177,7 +179,7 @@ func (s *search) compareRecord(ctx context.Context, c record) (gone []client.Res
 			foreign = true
 			s.suspect(i, original{id: row.ID})
 		} else if c.own(row, r).Status != r.Status {
-			foreign = true
+			foreign, s.elsewhere = true, append(s.elsewhere, row)
 		}
 	}
 	results, err := lookUp(ctx, s.client, idsOf(absent), s.count)
@@ -192,7 +194,9 @@ func (s *search) compareRecord(ctx context.Context, c record) (gone []client.Res
 		foreign = foreign || r.Status == client.Unknown
 		if row.Line = s.file.leftOut[row.ID]; row.Line > 0 && r.Status != client.Unknown {
 			s.kept = append(s.kept, recalled{row, r})
-		} else if row.Line == 0 {
+		} else if row.Line > 0 {
+			s.elsewhere = append(s.elsewhere, row)
+		} else {
 			if r.Status != client.Refused {
 				gone = append(gone, row.withStatus(r.Status))
 			}
@@ -260,18 +264,26 @@ func (s *search) compareHistory(ctx context.Context, gone []client.Result) error
 	var payments []payment
 	olds, leftOut, news := newIndex(), newIndex(), newIndex()
 	seen := map[string]bool{}
+	add := func(id string, p payment) {
+		into := olds
+		if s.has(id) {
+			into = leftOut
+		}
+		into.add(p, formOf(id), len(originals))
+		originals, payments = append(originals, original{id: id}), append(payments, p)
+	}
 	see := func(results []client.Result) {
 		for _, r := range results { // one with a payment and no status is another sender's
 			_, chosen := s.rowOf[r.ID]
 			if p := paymentOf(r.Address, r.Amount); r.Status != client.Refused && s.asked[p] > 0 && !chosen && !seen[r.ID] {
 				seen[r.ID] = true
-				into := olds
-				if s.has(r.ID) {
-					into = leftOut
-				}
-				into.add(p, formOf(r.ID), len(originals))
-				originals, payments = append(originals, original{id: r.ID}), append(payments, p)
+				add(r.ID, p)
 			}
+		}
+	}
+	for _, row := range s.elsewhere {
+		if p := paymentOf(row.Address, row.Amount); !row.refused && s.asked[p] > 0 {
+			add(row.ID, p)
 		}
 	}
 	if err := s.readHistory(ctx, see); err != nil {

@@ -201,3 +201,17 @@ func TestARecordedRowNeverTakesAnotherRequestsOutcome(t *testing.T) {
 		}
 	}
 }
+
+func TestARowThatRespellsAnotherSendersInTheFileIsARepeat(t *testing.T) {
+	theirs := newFakeGroup().resultsOf(t, fileOf("000456", "rent"), Statement{}, "")
+	const text = "id,address,amount,week\n000456,$A,1000,1\nrent,$A,1000,1\n456,$A,1000,2\nrent-2,$A,1000,2\n"
+	for _, s := range []Statement{{Only: []string{"week=2"}}, {Ignore: []string{"week"}}} {
+		g := newFakeGroup()
+		if s.Only == nil {
+			g.known["000456"], g.known["rent"] = client.Result{Status: client.Refused}, client.Result{Status: client.Refused}
+		}
+		if _, err := g.run(t, text, s, theirs); err == nil || !strings.HasSuffix(err.Error(), "--repeats 1") {
+			t.Errorf("%+v: %v", s, err)
+		}
+	}
+}
