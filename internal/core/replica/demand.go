@@ -44,7 +44,8 @@ type demand struct {
 	confirmations *confirmations
 	milestones    *milestones
 
-	setting treasury.ClockSetting // the signer's last that the order is known to have
+	setting  treasury.ClockSetting // the signer's
+	setAfter uint64                // its last round before that
 }
 
 // wantsRound reports whether the signer should make a block. When nothing is pending, the group falls silent.
@@ -83,10 +84,11 @@ func (d *demand) clockWasSet(now time.Time) bool {
 		return false
 	}
 	setting := treasury.SettingOf(max(now.UnixMilli(), 0), d.cfg.Uptime())
-	if ordered := d.treasury.ClockSetting(d.self); setting.Near(ordered) {
-		d.setting = ordered
+	if !setting.Near(d.setting) {
+		d.setting, d.setAfter = setting, d.order.Last()
 	}
-	return !setting.Near(d.setting)
+	ordered, round := d.treasury.ClockSetting(d.self)
+	return round <= d.setAfter && !setting.Near(ordered)
 }
 
 // awaitsSightings reports whether it is time to fetch the peers' news for a waiter. They have none, and

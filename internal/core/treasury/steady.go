@@ -139,12 +139,12 @@ func (s ClockSetting) Near(other ClockSetting) bool {
 
 // ClockSetting returns that of a member's last ordered block. Its next reboot is measured from that block, so the
 // member must make another if its clock has been set since.
-func (t *Treasury) ClockSetting(member int) ClockSetting {
+func (t *Treasury) ClockSetting(member int) (_ ClockSetting, round uint64) {
 	stamps := t.group().steady.stamps
 	if len(stamps) == 0 {
-		return ClockSetting{}
+		return ClockSetting{}, 0
 	}
-	return SettingOf(stamps[member].clock, stamps[member].uptime)
+	return SettingOf(stamps[member].clock, stamps[member].uptime), stamps[member].round
 }
 
 var steadyKey = paged.Key{Space: spaceBacklog, Part: partSteady}
