@@ -32,4 +32,6 @@ My first look into an old index used the present key space. Release 0.5.0 has an
 
 **A later starting block** hid the earlier group's coins at its home, and its payments, so a paid id was paid again. `init` had both charters, and didn't compare their blocks. It now refuses (`TestAFoundingAnewStartsAtNoLaterBlock`).
 
-**A first founding that starts after its funds** misses those too, as when wallets have moved them from a thief. Not mended. The starting block is the operators' word that nothing came before, and a node may have pruned the rest. `resume` could notice a predecessor's payment, but further treasuries may have funds by then. A founding anew would be refused, and so would every resume.
+**A successor that starts after its funds** missed those too, as when wallets have moved them from a thief, and then refused requests for good. `move` and `resume` now fail unless the successor's ledger has each transaction that moved the predecessor's coins to its home. `move` does so while the successor can still be founded anew. `close` doesn't, so that no group is left with no way out. That costs another pass over the old history, and a scan for the successor (`TestNoSuccessorGoesOnThatStartsAfterItsFunds`). Nothing can show other payers' coins from before the starting block, since a node may have pruned those blocks.
+
+**A coin far past every vote** is still missed. No group has counted it, but a later vote could have (`TestInitLeavesNoDepositFarPastEveryVoteBehind`). No search covers all 10^14 addresses.

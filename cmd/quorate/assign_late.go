@@ -11,6 +11,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
+	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/succession"
 	"quorate/internal/server/api/wire"
@@ -30,7 +31,7 @@ func chooseLate(cmd *cobra.Command, s session) (list charter.Assignments, err er
 	if s.Charter().Predecessor.Salvage == "" {
 		return nil, usageError("--%s is for the successor of a salvaged group", checksFlag)
 	}
-	err = withCurrentChecks(cmd.Context(), cmd, s, func(checks succession.Current) error {
+	err = withCurrentChecks(cmd.Context(), cmd, s, func(checks succession.Current, _, _ ledger.Node) error {
 		list, err = untold(cmd.Context(), s, s.Number(), checks.Late()[s.Number()])
 		return err
 	})

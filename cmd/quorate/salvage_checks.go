@@ -122,7 +122,7 @@ func (v *vote) checkSuccessor(ctx context.Context) error {
 func checkInherited(ctx context.Context, cmd *cobra.Command, s session, command string) (err error) {
 	switch c := s.Charter(); {
 	case c.Predecessor.Salvage != "":
-		err = checkSalvaged(ctx, cmd, s)
+		err = checkSalvaged(ctx, cmd, s, command == "resume")
 	case c.IsSuccessor() && c.PlanVersion < charter.FirstSalvagePlan && c.Predecessor.Treasuries == 0 && s.Number() == 0:
 		err = checkUnmarked(ctx, cmd, s, command)
 	}
@@ -132,20 +132,24 @@ func checkInherited(ctx context.Context, cmd *cobra.Command, s session, command 
 	return nil
 }
 
-func checkSalvaged(ctx context.Context, cmd *cobra.Command, s session) error {
+// checkSalvaged lets a successor that has missed its funds close, which may be its only way out.
+func checkSalvaged(ctx context.Context, cmd *cobra.Command, s session, resumes bool) error {
 	if begun, err := wasResumed(ctx, s); begun || err != nil {
 		return err
 	}
-	return withCurrentChecks(ctx, cmd, s, func(checks succession.Current) error {
+	return withCurrentChecks(ctx, cmd, s, func(checks succession.Current, old, own ledger.Node) error {
 		if err := checkLateAssigned(ctx, s, checks.Late()); err != nil {
 			return err
 		}
-		return checks.CheckSettled(ctx)
+		if err := checks.CheckSettled(ctx); err != nil || !resumes {
+			return err
+		}
+		return succession.CheckArrived(ctx, old, own, s.Charter())
 	})
 }
 
 // withCurrentChecks keeps the predecessor's node open during use.
-func withCurrentChecks(ctx context.Context, cmd *cobra.Command, s session, use func(succession.Current) error) error {
+func withCurrentChecks(ctx context.Context, cmd *cobra.Command, s session, use func(checks succession.Current, old, own ledger.Node) error) error {
 	folder, _ := cmd.Flags().GetString(checksFlag)
 	checks, err := readStatements(folder, s.Charter())
 	if err = cmp.Or(err, checks.enough()); err != nil {
@@ -166,7 +170,7 @@ func withCurrentChecks(ctx context.Context, cmd *cobra.Command, s session, use f
 	if err != nil {
 		return err
 	}
-	return use(current)
+	return use(current, old, nodes.own)
 }
 
 // wasResumed reports whether a quorum has ended the pause under which a successor begins.

@@ -115,7 +115,13 @@ func (f *moveFlags) checkHeir(ctx context.Context, nodes *ledgerNodes, successor
 	if err := f.checkBetween(nodes, successor); err != nil {
 		return err
 	}
-	return host.CheckAddress(ctx, nodes.of(successor.Wallet().Script()), successor)
+	heir := nodes.of(successor.Wallet().Script())
+	if successor.Predecessor.Address == f.seat.Charter.Address() { // now, while it can still be founded anew
+		if err := succession.CheckArrived(ctx, nodes.own, heir, successor); err != nil {
+			return err
+		}
+	}
+	return host.CheckAddress(ctx, heir, successor)
 }
 
 func needsChecks(c *charter.Charter) bool {

@@ -211,3 +211,36 @@ func TestADepositToTheEarlierCharterCountsAfterAFoundingAnew(t *testing.T) {
 		t.Errorf("the balance lacks the late deposit: %v", err)
 	}
 }
+
+func TestInitLeavesNoDepositFarPastEveryVoteBehind(t *testing.T) {
+	knownbug.Expect(t, "gave <nil>, without")
+	w := startUnfunded(t)
+	w.deposit(wire.NewTxOut(coin, w.Script(0, 500_000)))
+	w.replaceCharter()
+	w.refuses(stranded, w.anew()...)
+}
+
+func TestNoSuccessorGoesOnThatStartsAfterItsFunds(t *testing.T) {
+	w := start(t)
+	old := w.Group
+	w.kill()
+	w.run(w.salvaging()...)
+	w.check()
+	successor := w.succeed("successor")
+	w.must(w.List(old))
+	w.stop()
+	founded := w.File(0, "../charter.toml")
+	w.Group = old
+	w.moveTo(successor)
+	w.deposit(wire.NewTxOut(coin, w.Script(0, 0)))
+
+	draft, tip := *successor.Charter, w.tip()
+	var err error
+	draft.Chain, err = charter.ParseChain(fmt.Sprintf("%d:%s", tip.Height, tip.Hash), depth)
+	w.must(err)
+	later, err := charter.New(draft)
+	w.must(err)
+	w.must(os.Remove(founded))
+	w.must(later.Save(founded))
+	w.refuses("with an earlier --start-block", "succession", "move", "--config", w.File(0, "signer.toml"), "--fee-rate", "1", founded, "rest")
+}

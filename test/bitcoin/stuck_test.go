@@ -91,10 +91,16 @@ func TestAStuckPaymentThatIsMinedAfterAllIsLate(t *testing.T) {
 }
 
 func TestNoSalvagePassesOverAStuckPaymentOfAnUnknownID(t *testing.T) {
-	w := start(t)
+	t.Parallel()
+	w := startOn(t, [7]int{})
+	w.must(w.Signers[6].Kill()) // so its folder lags, and each of the first five has the templates
+	w.must(w.Signers[5].Kill())
 	w.submit("unrecorded")
 	w.stop()
 	w.refuses("has no request for the unconfirmed payment", w.salvaging("--stuck", "--without-data")...)
+	w.run(w.salvaging("--stuck")...)
+	w.refuses("has no request for the unconfirmed payment", "succession", "check", "--stuck", "--config", w.File(6, "signer.toml"), "handover")
+	w.checkUnpaid("--stuck")
 }
 
 func TestAStuckMoveOfDustHoldsUpNoResume(t *testing.T) {
