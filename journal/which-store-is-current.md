@@ -28,3 +28,9 @@ A store that doesn't count yet is a backup that fails. So the rule for lapses ho
 An independent tester of this fix gave seven backups a second name, beside read-only keys. Health passed, and none of them could be restored.
 
 The signer told the old name that it was left, before the new run had a whole entry to show that the store was in use. That replaced the run's first entry, if the logs were long enough to have made one. A run that has told an earlier store now ends, and the next begins from what the store holds. That costs a second pass over the state (`TestAStoreCountsOnlyOnceTheLastIsMarkedBesideTheKeyOrTold`).
+
+## Out of reach since before the upgrade
+
+The same tester upgraded from 0.5.0 while all backups were away, and then moved them. The old ones got no mark, since a place was noted only once it had answered.
+
+A start now notes the place that 0.5.0 last used, with no identity, if the setting still names it. Its mark voids only a backup that 0.5.0 wrote last, restored under that setting (`TestBackupsOf050ThatThisReleaseNeverReachedDoNotPassForCurrent`). A move in the very restart that upgrades still leaves no mark: that release stored only a hash of the place.

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"quorate/client"
+	"quorate/internal/lab/knownbug"
+	"quorate/test/rig"
 )
 
 func TestDisksThatWereReplacedAtTheSamePathDoNotPassForCurrent(t *testing.T) {
@@ -55,4 +57,35 @@ func TestRestoredFoldersAreCurrentOnlyWhileTheirBackupsEndThere(t *testing.T) {
 	g.set(elsewhere, g.All...)
 	g.Start(present, g.All...)
 	g.AwaitReady(g.All...)
+}
+
+func TestBackupsOf050ThatThisReleaseNeverReachedDoNotPassForCurrent(t *testing.T) {
+	wantNoReturnFromBackupsOf050(t, func(g group) {
+		g.Start(present, g.All...)
+		g.awaitHealth("mount it again", 7)
+	})
+}
+
+func TestBackupsThatAreLeftInTheRestartThatUpgradesDoNotPassForCurrent(t *testing.T) {
+	knownbug.Expect(t, "backups that were behind passed for current")
+	wantNoReturnFromBackupsOf050(t, func(group) {})
+}
+
+func wantNoReturnFromBackupsOf050(t *testing.T, beforeTheMove func(group)) {
+	t.Parallel()
+	g := group{rig.Found(t, rig.V050)}
+	g.set(inFolder, g.All...)
+	g.Replace(rig.V050, g.All...)
+	g.AwaitReady(g.All...)
+	for _, member := range g.All {
+		g.Await("a whole backup", func() bool { return g.backup("verify", member) == nil })
+	}
+	g.Kill(g.All...)
+	plugIn := g.unplug(g.All...)
+	beforeTheMove(g)
+	g.configure(`backup = "other"`, g.All...)
+	g.Await("health", g.healthy)
+	g.Kill(g.All...)
+	plugIn()
+	g.wantNoReturnFrom(inFolder)
 }

@@ -58,6 +58,11 @@ func originOf(disk store.Disk) []byte {
 	return disk.Facts.Get(factOrigin)
 }
 
+// LastUsedUnidentified reports whether a disk last wrote to the place under release 0.5.0, which kept no identity.
+func (p Place) LastUsedUnidentified(disk store.Disk) bool {
+	return p.Store != nil && bytes.Equal(disk.Facts.Get(factPlace), p.hash()) && originOf(disk) == nil
+}
+
 var errEarlierFolder = errors.New("an earlier backup lies there in place of the one that was last in use " +
 	"(mount that again; only if it is lost for good, delete the folder log/ of this one)")
 
@@ -92,7 +97,7 @@ func (s *Stream) Origin() objects.Identity { return decodeOrigin(s.origin) }
 // Disclaim adds an entry to the backup with an identity, which then restores as a plain copy. It leaves that alone if
 // inUse says so of the last entry's facts, and refuses one that goes beyond a round: see [Source.Reach].
 func (p Place) Disclaim(ctx context.Context, id objects.Identity, key ed25519.PrivateKey, reach uint64, inUse func(store.Changes) bool) error {
-	if err := p.checkIdentity(ctx, id); err != nil {
+	if err := p.checkIdentity(ctx, id); err != nil && id != (objects.Identity{}) { // zero if it is unknown
 		return err
 	}
 	if err := p.Store.Prepare(ctx, true); err != nil {

@@ -44,7 +44,18 @@ func (p *backupPlaces) read(ctx context.Context, at backup.Place) (last backup.L
 	if last, err = at.Latest(ctx); err == nil {
 		_, wasLeft, err = p.marks.left(p.at(last).name).read()
 	}
+	if err == nil && !wasLeft && last.Name == "" {
+		_, wasLeft, err = p.marks.left(p.unidentified().name).read()
+	}
 	return last, wasLeft, err
+}
+
+// noteEarlierRelease records the place that release 0.5.0 has used, which may never answer this one.
+func (p *backupPlaces) noteEarlierRelease(disk store.Disk, present backup.Place) error {
+	if !present.LastUsedUnidentified(disk) {
+		return nil
+	}
+	return p.note(p.unidentified())
 }
 
 // confirmClaim makes a plain copy of a restored disk, unless a restore from its source would still give the same claim.

@@ -75,6 +75,9 @@ func (p *backupPlaces) note(at place) error {
 	return writeSmall(p.file(at.name), text)
 }
 
+// unidentified is the place of whichever store release 0.5.0 has used at the present address.
+func (p *backupPlaces) unidentified() place { return p.at(backup.Latest{}) }
+
 // eachBut visits the noted places but one, and returns the last failure.
 func (p *backupPlaces) eachBut(but place, visit func(place) error) error {
 	files, err := os.ReadDir(p.folder)
@@ -103,6 +106,9 @@ var errBeginAgain = errors.New("it begins again, now that the earlier backup was
 func (p *backupPlaces) Adopt(ctx context.Context, id objects.Identity, disclaim core.Disclaimer) error {
 	ctx, cancel := context.WithTimeout(ctx, answerWithin)
 	defer cancel()
+	if err := p.forget(p.unidentified()); err != nil {
+		return err
+	}
 	present, told := p.at(backup.Latest{Origin: id}), false
 	if err := p.eachBut(present, func(old place) error {
 		unmarked := p.marks.left(old.name).setBesideKey()
@@ -142,8 +148,10 @@ func (p *backupPlaces) end(ctx context.Context, old, present place, disclaim cor
 	if renamed := errors.Is(err, fs.ErrNotExist) && old.Identity.Is(present.Identity); err != nil && !renamed {
 		return fmt.Errorf("%s: %w", store, err)
 	}
-	return errors.Join(p.marks.left(old.name).remove(), os.Remove(p.file(old.name)))
+	return errors.Join(p.marks.left(old.name).remove(), p.forget(old))
 }
+
+func (p *backupPlaces) forget(at place) error { return unlessAbsent(os.Remove(p.file(at.name))) }
 
 func (p *backupPlaces) open(at place) (objects.Store, error) {
 	if store, ok := p.opened.Load(at.BackupAddress); ok {

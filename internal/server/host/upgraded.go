@@ -43,6 +43,7 @@ func noteCut(data string, seat config.Seat, disk store.Disk) error {
 func noteCopies(c *config.Config, seat config.Seat, member int, folder string, log *slog.Logger) func(store.Disk) error {
 	places, present := placesOf(c, seat, member, folder), BackupPlace(c, seat, member)
 	return func(disk store.Disk) error {
-		return errors.Join(noteCut(c.Data, seat, disk), noteMoves(folder, seat, member)(disk), places.confirmClaim(disk, present, log))
+		return errors.Join(noteCut(c.Data, seat, disk), noteMoves(folder, seat, member)(disk),
+			places.noteEarlierRelease(disk, present), places.confirmClaim(disk, present, log))
 	}
 }
