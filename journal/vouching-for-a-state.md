@@ -14,6 +14,6 @@
 | One operator's word | Two liars would need to deceive only one. |
 | A certificate of two | Every check of a certificate would need the exception. |
 
-**Cost.** Five operators restart their signers. They trust the holders with the funds, so a salvage is still the way if they doubt them. Only a signer with a state of its own can attest, so three folders must be left.
+**Cost.** Five operators restart their signers. They trust the holders with the funds, so a salvage is still the way if they doubt them. Four folders must be left, since an empty signer needs four intact peers.
 
 **Test.** `TestTwoSignersAtTheFrontBringThreeThroughTheCutFromPlan1` was expected to fail. It now gives the word, and checks that four words and a wrong one do nothing. On real processes of 0.1.0, the tester's script pays once it gives the fifth. Unchanged, it gives none, and still waits.
