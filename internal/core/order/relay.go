@@ -21,6 +21,9 @@ const (
 	staleRounds = 2
 	// twinRounds is short, since an old disk signs a few twins too, and passing its blocks on only adds to the load.
 	twinRounds = 16
+	// maxPassed is in bytes of one author, for each own block. More would hold up the signer's next block on a narrow link.
+	// No block so small is stowed.
+	maxPassed = minCharge / 8
 )
 
 // relays holds the leases that this signer has taken and given. For those it passes on at most one block of an author in
@@ -130,8 +133,8 @@ func (rs *relays) passTo(peer int, r *route) {
 	}
 }
 
-// passTwins follows one of the signer's own blocks with those that it links of the [relays.twinners], as far as their
-// allowances go. Peers may have been shown twins of those. A fetch would make every honest block a round trip
+// passTwins follows one of the signer's own blocks with those that it links of the [relays.twinners], if they are
+// small. Peers may have been shown twins of those. A fetch would make every honest block a round trip
 // late, while the liars' own filled the quorums, and few slots would be decided.
 func (rs *relays) passTwins(own *Block) {
 	authors := rs.twinners()
@@ -141,10 +144,10 @@ func (rs *relays) passTwins(own *Block) {
 	passed := make([]int, rs.group.size())
 	rs.steps += len(rs.loose)
 	for _, v := range slices.Backward(rs.loose) { // children first, since a peer keeps only a twin that it wants
-		if v.linkedIn != own.Round || !authors.Has(v.Author) || v.stowed() {
+		if v.linkedIn != own.Round || !authors.Has(v.Author) {
 			continue
 		}
-		if passed[v.Author] += v.budgetCost(); passed[v.Author] > allowance {
+		if passed[v.Author] += v.weight(); passed[v.Author] > maxPassed {
 			continue
 		}
 		for peer := range (Everyone(rs.group.size()) &^ authors).Without(rs.self).All() {

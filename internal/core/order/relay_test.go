@@ -54,3 +54,18 @@ func TestALeaseIsShortAndPassesOnOneBlockARound(t *testing.T) {
 		t.Errorf("%d blocks are passed on; cut off: %07b", len(relays), o.CutOff())
 	}
 }
+
+func TestOnlySmallTwinsArePassedOn(t *testing.T) {
+	for size, want := range map[int]int{0: 5, maxPassed: 0} {
+		s := newStranding(10)
+		n := s.honest[0]
+		s.show(s.honest[:1], s.seal(8, size), s.seal(8, size, n.peek(6).vertices[0].Ref))
+		for _, peer := range s.honest[1:] {
+			n.Add(s.now, peer.self, peer.peek(10).holders[peer.self].Block)
+		}
+		n.Propose(s.now, nil, nil, nil, false)
+		if passed := len(n.Relays()); passed != want {
+			t.Errorf("a block of %d more bytes is passed to %d peers", size, passed)
+		}
+	}
+}

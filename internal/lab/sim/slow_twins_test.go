@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"quorate/internal/core/order"
+	"quorate/internal/core/replica"
+	"quorate/internal/lab/knownbug"
 )
 
 var slowWorlds = flag.Uint64("slow", 0, "how many more slow and uneven networks to draw for twins")
@@ -104,12 +106,23 @@ func wantBriefGaps(t *testing.T, seeds ...uint64) {
 // A refusal takes two looks within one call, and the next call begins afresh. Twins must not make rounds too long for that.
 func TestTwinsOnSlowLinksLeaveNoRequestUndecided(t *testing.T) {
 	t.Parallel()
-	if took := slowRefusal(t, 1); took > 2*resumeLimit {
+	if took := slowRefusal(t, 1, false); took > 2*resumeLimit {
 		t.Fatalf("with no liar, the refusal took %v", took)
 	}
+	wantPromptRefusals(t, false)
+}
+
+// Large ones are not passed on, so each still costs a fetch.
+func TestLargeTwinsOnSlowLinksLeaveNoRequestUndecided(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "beside twins, the refusals took")
+	wantPromptRefusals(t, true)
+}
+
+func wantPromptRefusals(t *testing.T, large bool) {
 	var took []time.Duration
 	for seed := range uint64(8) {
-		took = append(took, slowRefusal(t, seed, 5, 6))
+		took = append(took, slowRefusal(t, seed, large, 5, 6))
 	}
 	if slices.Max(took) > 2*resumeLimit {
 		t.Errorf("beside twins, the refusals took %v", took)
@@ -117,11 +130,18 @@ func TestTwinsOnSlowLinksLeaveNoRequestUndecided(t *testing.T) {
 }
 
 // slowRefusal times a request that lacks funds, on links of 500 ms. The liars run twice, and are near everybody.
-func slowRefusal(t *testing.T, seed uint64, liars ...int) time.Duration {
+func slowRefusal(t *testing.T, seed uint64, large bool, liars ...int) time.Duration {
 	const hop = 500 * time.Millisecond
 	c := newCalm(t, seed, 100)
 	c.pay()
-	c.setDelay(hop)
+	if c.setDelay(hop); large {
+		c.setScript(func(_ *node, _ int, m replica.Message) replica.Message {
+			if b, ok := m.(*order.Block); ok && slices.Contains(liars, b.Author) {
+				b.Decoded = max(b.Decoded, 16<<10) // it only counts as large
+			}
+			return m
+		})
+	}
 	camps := []order.Set{0b00011, 0b01110, 0b10101, 0b11000}
 	for _, member := range liars {
 		for _, n := range []*node{c.nodes[member], c.addNode(member, c.nodes[member].disk.Clone())} {
