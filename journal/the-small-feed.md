@@ -20,4 +20,4 @@
 
 ## Health
 
-A collector shuns a signer after a bad signature, and health names that signer for a minute. The check came after 20 s of silence. If a former liar is still named for its signatures, the run now waits out that minute, and then checks as before. Seed 1100031700166 fails at 8c9610c5, and passes there with this change.
+A collector shuns a signer after a bad signature, and health names that signer for a minute. The check came after 20 s of silence. If a former liar is still named for its signatures, the run checks all else at once, waits out that minute, and checks everything. Seed 1100031700166 fails at 8c9610c5, and passes there with this change.

@@ -26,13 +26,26 @@ func (w *world) widenFeedsWhile(waiting func() bool) {
 	if !w.hasSmallFeed() {
 		return
 	}
-	held := w.applied() + smallFeed
+	held := map[*process]uint64{} // how far each could get without a refill, when this wait first saw its state
+	earned := func() bool {
+		var furthest uint64
+		for _, n := range w.nodesWhere(func(n *node) bool { return n.process != nil && n.process.replica.Treasury() != nil }) {
+			if held[n.process] == 0 {
+				held[n.process] = n.process.replica.Treasury().Position() + smallFeed
+			}
+		}
+		for _, position := range held {
+			furthest = max(furthest, position)
+		}
+		return w.applied() > furthest
+	}
+	earned()
 	var look func()
 	look = func() {
 		if !waiting() {
 			return
 		}
-		if w.applied() > held {
+		if earned() {
 			w.setFeeds(replica.DefaultLimits().FeedEntries)
 		}
 		w.after(20*time.Millisecond, func() {

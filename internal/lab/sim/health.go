@@ -9,7 +9,10 @@ import (
 // checkHealth runs on a group that is whole and silent. Whatever was lost or late before, each honest
 // signer must be ready, name no peer, and give no stall but for a pause, a want of funds or wrong clocks. If the group
 // has closed, it must say that.
-func (w *world) checkHealth() {
+func (w *world) checkHealth() { w.checkHealthBut("") }
+
+// checkHealthBut lets former liars be named for one duty.
+func (w *world) checkHealthBut(duty replica.Duty) {
 	for _, n := range w.nodesWhere(func(n *node) bool { return n.liar == nil && n.process != nil }) {
 		r := n.process.replica
 		stalls := r.Stalls(n.clock())
@@ -23,7 +26,8 @@ func (w *world) checkHealth() {
 			}
 		}
 		for peer := range w.size {
-			if duties := r.Neglected(peer); duties != nil && !w.nodes[peer].diverged {
+			excused := func(d replica.Duty) bool { return d == duty && w.nodes[peer].liar != nil }
+			if duties := slices.DeleteFunc(r.Neglected(peer), excused); len(duties) > 0 && !w.nodes[peer].diverged {
 				w.fail("health: %v still misses %v from %v\n%s", n, duties, w.nodes[peer], w.describe())
 			}
 		}

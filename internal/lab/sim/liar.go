@@ -144,6 +144,7 @@ func (w *world) outwaitBlame() {
 	}
 	if slices.ContainsFunc(w.nodes, named) {
 		w.count("liar: still named for its signatures")
+		w.checkHealthBut(replica.Signatures)
 		w.play(blameLife - quietFor)
 	}
 }
