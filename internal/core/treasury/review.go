@@ -2,6 +2,7 @@ package treasury
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -256,7 +257,7 @@ func (a *account) reviewEnds(d docket) int64 {
 		return 0
 	}
 	named := d.start.Time + a.rules.Policy().ReviewWait().Milliseconds()
-	if end := a.agreed.market.now + a.waitLeft(d); farApart(end, named) {
+	if end := a.agreed.lastHeardBy(math.MaxInt64) + a.waitLeft(d); a.agreed.since(6) && farApart(end, named) {
 		return end
 	}
 	return named

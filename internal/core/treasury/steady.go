@@ -7,6 +7,7 @@ import (
 	"quorate/internal/base/uptime"
 	"quorate/internal/core/treasury/paged"
 	"quorate/internal/core/treasury/rules"
+	"quorate/internal/identity/charter"
 )
 
 // From plan 6 on, a review's wait and the volume's window go by steady clocks. No wait ends early:
@@ -19,6 +20,7 @@ import (
 //
 // The others' readings may be older, so they only finish sooner, and any quorum ends a wait on time.
 // Only the wall clock spans a reboot. It may have come back fast, so whatever it is set back by later is taken off again.
+// What it is set ahead by ends no wait, but keeps the member from backing a refusal.
 
 // A liar's clock gains at most maxGain, some centuries, in a block. At steadyRange it begins again from 0. Were it to stop
 // there, the member would end no wait once it is honest again.
@@ -69,14 +71,19 @@ func (s *steady) advance(member int, next stamp) {
 	last, from, reboots := s.stamps[member], s.clocks[member], s.reboots[member]
 	gain := next.gainSince(last)
 	s.stamps[member], s.clocks[member] = next, from+gain
-	switch setBack := gain - (next.clock - last.clock); {
+	step, rebooted := next.clock-last.clock-gain, last.uptime.Boot != 0 && next.uptime.Boot != last.uptime.Boot
+	if rebooted {
+		reboots = append(slices.Clip(reboots[max(len(reboots)+1-keptReboots, 0):]), rules.Reboot{From: from, To: from + gain})
+	}
+	switch n := len(reboots); {
 	case from+gain >= steadyRange:
 		s.clocks[member], reboots = 0, nil
-	case setBack >= slightStep:
-		reboots = undo(slices.Clone(reboots), setBack)
-	case next.uptime.Boot != last.uptime.Boot:
-		reboots = append(slices.Clip(reboots[max(len(reboots)+1-keptReboots, 0):]), rules.Reboot{From: from, To: from + gain})
-	default:
+	case step <= -slightStep:
+		reboots = undo(slices.Clone(reboots), -max(step, -maxGain))
+	case step >= slightStep && n > 0:
+		reboots = slices.Clone(reboots)
+		reboots[n-1].Missed = min(reboots[n-1].Missed+min(step, maxGain), maxGain)
+	case !rebooted:
 		return
 	}
 	s.reboots = slices.Clone(s.reboots)
@@ -102,12 +109,23 @@ func (g *agreement) ownClocks() rules.Now {
 
 // ownClocksAt returns a copy. For a time after the group's, as in an idle spell, that is a guess which only reads may use.
 func (g *agreement) ownClocksAt(time int64) rules.Now {
-	now := g.ownClocks()
+	now, idle := g.ownClocks(), max(time-g.lastHeardBy(time), 0)
 	now.Clocks = slices.Clone(now.Clocks)
 	for member := range now.Clocks {
-		now.Clocks[member] += max(time-g.market.now, 0)
+		now.Clocks[member] += idle
 	}
 	return now
+}
+
+// lastHeardBy returns when the last epoch was, by a wall clock that now shows a time. The group's time is no later, and
+// one slow clock can hold it back.
+func (g *agreement) lastHeardBy(time int64) (last int64) {
+	for _, clock := range g.market.clocks {
+		if clock <= time {
+			last = max(last, clock)
+		}
+	}
+	return max(min(last, charter.NthHighest(g.market.clocks, g.charter.WeakQuorum())), g.market.now)
 }
 
 // start returns the start of a wait whose cause is committed.
@@ -155,7 +173,7 @@ func (s *steady) save(store *paged.Store) {
 		page = appendNumbers(page, uint64(s.clocks[member]), last.round, uint64(last.clock), uint64(last.uptime.Boot), uint64(last.uptime.Millis))
 		page = codec.AppendInt(page, len(s.reboots[member]))
 		for _, r := range s.reboots[member] {
-			page = appendNumbers(page, uint64(r.From), uint64(r.To), uint64(r.Undone))
+			page = appendNumbers(page, uint64(r.From), uint64(r.To), uint64(r.Undone), uint64(r.Missed))
 		}
 	}
 	if page != nil {
@@ -168,8 +186,8 @@ func (s *steady) load(store *paged.Store, members int) {
 		for range members {
 			s.clocks = append(s.clocks, int64(r.Int(steadyRange)))
 			s.stamps = append(s.stamps, stamp{r.Uvarint(), int64(r.Uvarint()), uptime.Reading{Boot: uint32(r.Uvarint()), Millis: int64(r.Uvarint())}})
-			s.reboots = append(s.reboots, readList(r, keptReboots, 3, func(r *codec.Reader) rules.Reboot {
-				return rules.Reboot{From: int64(r.Uvarint()), To: int64(r.Uvarint()), Undone: int64(r.Uvarint())}
+			s.reboots = append(s.reboots, readList(r, keptReboots, 4, func(r *codec.Reader) rules.Reboot {
+				return rules.Reboot{From: int64(r.Uvarint()), To: int64(r.Uvarint()), Undone: int64(r.Uvarint()), Missed: int64(r.Uvarint())}
 			}))
 		}
 	})

@@ -160,7 +160,8 @@ func TestEveryWindowTakesItsTrueTimeWhateverTheClocksDo(t *testing.T) {
 			}
 			s.heard()
 			early, late := s.elapsed()-paid < time.Hour, sent-paid >= s.longest()
-			if got == "" && early || got == request.CodeVolumeLimit && late || s.quorate() && (early && got != request.CodeVolumeLimit || late && got != "") {
+			mayTie := s.mayReboot && got != "" && early // a clock that is set ahead after a reboot backs no refusal
+			if got == "" && early || got == request.CodeVolumeLimit && late || s.quorate() && !mayTie && (early && got != request.CodeVolumeLimit || late && got != "") {
 				t.Fatalf("seed %d: %v after a payment, the next gets %q", seed, sent-paid, got)
 			}
 			if got == "" {
@@ -325,4 +326,51 @@ func TestAClockThatHasLiedCanCountAgain(t *testing.T) {
 	if took := c.awaitReview(t).Round(time.Minute); took != time.Hour {
 		t.Errorf("the wait takes %v", took)
 	}
+}
+
+func TestASlowClockInABareQuorumMisleadsNoRead(t *testing.T) {
+	slowed := func(c *clockwork) *clockwork {
+		c.down = []int{5, 6}
+		c.run(1)
+		c.set(-5*time.Hour, 4)
+		c.idle(2 * time.Hour)
+		return c
+	}
+	c := slowed(limitedForAnHour(6))
+	c.want(t, "at first", "")
+	c.run(70) // its confirmation may wait for the absent clocks
+	if a, now := c.First(), c.wall(0); !a.LacksVolume(500_000, now.Add(59*time.Minute)) || a.LacksVolume(500_000, now.Add(time.Hour)) {
+		t.Error("the volume seems to come free at another time")
+	}
+	c = slowed(&clockwork{World: groupUnder(6, 1, reviewing(time.Hour))})
+	c.Withdraw("a", 20_000)
+	c.run(5)
+	if why, want := must(c.Request(1)).Waiting, c.wall(0).Add(time.Hour).UTC().Format("2006-01-02T15:04"); !strings.Contains(why, want) {
+		t.Errorf("%q lacks %q", why, want)
+	}
+}
+
+// bootedSlow is a group whose window passed in an idle spell. Three hosts then booted with slow clocks, which were mended.
+func bootedSlow() *clockwork {
+	c := limitedForAnHour(6)
+	c.pay()
+	c.idle(90 * time.Minute)
+	for member, behind := range []time.Duration{time.Hour, 2 * time.Hour, 20 * time.Hour} {
+		c.leap(c.idled-behind, member)
+	}
+	c.run(2)
+	c.set(c.idled, 0, 1, 2)
+	c.run(2)
+	return c
+}
+
+func TestHostsThatBootedWithSlowClocksBackNoRefusal(t *testing.T) {
+	if a := bootedSlow().pay(); a.Status == request.Refused {
+		t.Errorf("a request within the limit gets %q", code(a))
+	}
+}
+
+func TestHostsThatBootedWithSlowClocksHoldUpNoPayment(t *testing.T) {
+	knownbug.Expect(t, "short_of_volume")
+	bootedSlow().want(t, "after the window", "")
 }

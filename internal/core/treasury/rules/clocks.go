@@ -82,6 +82,7 @@ func (s Start) Of(member int) int64 {
 type Reboot struct {
 	From, To int64
 	Undone   int64 // so much of it doesn't count, since the wall clock was set back later
+	Missed   int64 // it may have been so much longer, since that clock was set ahead later
 }
 
 // Now is the members' present clocks.
@@ -90,17 +91,32 @@ type Now struct {
 	Reboots [][]Reboot // by member, oldest first; nil for wall clocks
 }
 
+func (n Now) rebootsOf(member int) []Reboot {
+	if n.Reboots == nil {
+		return nil
+	}
+	return n.Reboots[member]
+}
+
 // CountsFrom is [Start.Of], plus what the member's clock has gained since then that doesn't count.
 func (s Start) CountsFrom(now Now, member int) int64 {
 	began, undone := s.Of(member), int64(0)
-	if now.Reboots != nil {
-		for _, r := range now.Reboots[member] {
-			if began < r.To {
-				undone += r.To - max(r.To-r.Undone, began)
-			}
+	for _, r := range now.rebootsOf(member) {
+		if began < r.To {
+			undone += r.To - max(r.To-r.Undone, began)
 		}
 	}
 	return began + undone
+}
+
+// mayHaveMissed returns how much more time a member may have seen, if it came back from reboots with a slow clock.
+func (s Start) mayHaveMissed(now Now, member int) (millis int64) {
+	for _, r := range now.rebootsOf(member) {
+		if s.Of(member) < r.To+2*steadyWithin { // a shared start is a little late
+			millis += r.Missed
+		}
+	}
+	return millis
 }
 
 // Seen returns how much time so many members have each seen pass. It is negative if too few have reached the start.
@@ -226,10 +242,14 @@ func (b *Book) MostRoom(voters Now) bitcoin.Amount {
 // doubtful returns the sum of those amounts.
 func (b *Book) doubtful(v *volume, voters Now) (room bitcoin.Amount) {
 	for i := range v.slices {
-		if len(b.staying(&v.slices[i], voters)) > b.charter.Liars() {
+		s := &v.slices[i]
+		unsure := func(member int) bool {
+			return passed(s.CountsFrom(voters, member)-s.mayHaveMissed(voters, member), voters.Clocks[member], b.window())
+		}
+		if len(slices.DeleteFunc(b.staying(s, voters), unsure)) > b.charter.Liars() {
 			break
 		}
-		room += v.slices[i].amount
+		room += s.amount
 	}
 	return room
 }
