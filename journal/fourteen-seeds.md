@@ -17,3 +17,7 @@ None broke a promise of safety.
 ## After the mends
 
 1,008 new seeds of all 31 kinds ran with the changes to the order, the restore and the feed. Two failed, 77940042 and 790031940026. In both, liars kept an idle group busy, with the same evidence as above.
+
+1,681 more ran after those had landed. Four were busy in that way, and 500031950061 used up 14 GB. The simulated ledger kept a map by process, and so held on to 12 GB of dead signers. That count is now the process's own.
+
+641 ran once only small twins were passed on. One failed: in 450031960018, three liars of ten delayed reads with large twins, which is listed. It passes without them.

@@ -83,7 +83,7 @@ func newChain(w *world, opening []bitcoin.Coin) *chain {
 		held: map[bitcoin.TxID]bool{}, seen: map[bitcoin.TxID]bool{}, confirmed: map[bitcoin.TxID]bool{},
 	}
 	c.vouched, c.watched, c.places = map[int]int{}, map[string]bitcoin.Place{}, map[bitcoin.Outpoint]bitcoin.Place{}
-	c.deposits, c.sent = opening, map[*process]int{}
+	c.deposits = opening
 	c.mine()
 	return c
 }

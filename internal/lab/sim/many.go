@@ -59,7 +59,7 @@ func (w *world) grow() bool {
 	}
 	ranges := 0 // one for each treasury, and then one for each that was widened
 	for _, p := range w.honestPlans() {
-		ranges = max(ranges, w.ledger.sent[p])
+		ranges = max(ranges, p.rangesSent)
 	}
 	policy := w.createdPolicy()
 	w.drawSharing(policy)

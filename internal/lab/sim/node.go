@@ -73,6 +73,7 @@ type process struct {
 	wake         time.Duration
 	stream       *stream // of the ledger's feed; nil once it may open another
 	refilling    bool    // it has a second one
+	rangesSent   int     // to the ledger
 	cursor       uint64  // of its stream of events
 	position     uint64  // and of confirmations
 	recalling    bool    // the first waits for old records

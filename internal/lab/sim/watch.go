@@ -11,10 +11,9 @@ import (
 // watch is the ledger's knowledge of the group's addresses.
 type watch struct {
 	scripts map[bitcoin.Place][]byte
-	ranges  []ledger.Range   // the longest list that a signer has had
-	vouched map[int]int      // by member: for how many of those
-	sent    map[*process]int // and how many each has sent
-	taken   int              // how many are watched
+	ranges  []ledger.Range // the longest list that a signer has had
+	vouched map[int]int    // by member: for how many of those
+	taken   int            // how many are watched
 	watched map[string]bitcoin.Place
 	early   []payment                          // to scripts that are not watched
 	due     []ledger.Deposit                   // to those that are, and in no entry yet; each has one coin
@@ -79,15 +78,15 @@ func (c *chain) vouch(p *process) {
 	if plan == nil || p.liar != nil {
 		return
 	}
-	fresh, _ := plan.Ranges(c.sent[p]) // the signer meets a disk's error itself
+	fresh, _ := plan.Ranges(p.rangesSent) // the signer meets a disk's error itself
 	for _, r := range fresh {
-		if c.sent[p]++; c.sent[p] > len(c.ranges) {
+		if p.rangesSent++; p.rangesSent > len(c.ranges) {
 			c.ranges = append(c.ranges, r)
-		} else if r != c.ranges[c.sent[p]-1] && !c.w.check.restored {
-			c.w.fail("ledger: member %d has the range %+v, where another has %+v", p.member, r, c.ranges[c.sent[p]-1])
+		} else if r != c.ranges[p.rangesSent-1] && !c.w.check.restored {
+			c.w.fail("ledger: member %d has the range %+v, where another has %+v", p.member, r, c.ranges[p.rangesSent-1])
 		}
 	}
-	if count := c.sent[p]; len(fresh) > 0 {
+	if count := p.rangesSent; len(fresh) > 0 {
 		c.w.after(c.delay(), func() { c.widen(p.member, count) })
 	}
 }
@@ -115,4 +114,4 @@ func (c *chain) widen(member, count int) {
 }
 
 // settled reports whether the feed has all that was paid to the addresses that a signer knows.
-func (c *chain) settled(p *process) bool { return c.sent[p] <= c.taken && len(c.due) == 0 }
+func (c *chain) settled(p *process) bool { return p.rangesSent <= c.taken && len(c.due) == 0 }
