@@ -22,4 +22,4 @@ Those figures are of the first version, which passed on a suspect's blocks for 2
 
 **Still open.** Liars that pad their twins still cause the old delay, and `TestLargeTwinsOnSlowLinksLeaveNoRequestUndecided` is expected to fail. An author's first twins after 16 clean rounds also cost a fetch. Liars that have controlled the network still cost 12 s, which takes no twins.
 
-**Tests.** `TestTwinsOnSlowAndUnevenLinksStopTheEpochsOnlyBriefly` and `TestTwinsOnSlowLinksLeaveNoRequestUndecided` were expected to fail. `TestATwinBehindATwinKeepsNothingOut` now shows its decoy sooner, since the other block is passed on. It still fails without its own fix. In the scenario `twins.txt`, the ledger now has the payment just before the acknowledgement.
+**Tests.** `TestTwinsOnSlowAndUnevenLinksStopTheEpochsOnlyBriefly` and `TestTwinsOnSlowLinksLeaveNoRequestUndecided` were expected to fail. In the scenario `twins.txt`, the ledger now has the payment just before the acknowledgement.

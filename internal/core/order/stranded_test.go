@@ -108,7 +108,8 @@ func TestATwinBehindATwinKeepsNothingOut(t *testing.T) {
 	s.show(s.honest[:1], decoy, child, hidden)
 	s.show(s.honest[1:], twin)
 	s.runTo(11)
-	s.show(s.honest[1:], decoy) // just before the first signer passes the others on
+	s.run(2 * time.Millisecond)
+	s.show(s.honest[1:], decoy, child, hidden)
 	s.runTo(13)
 	for _, n := range s.honest {
 		if v := n.blocks[hidden.Ref]; v == nil || !v.twin || !v.linked || n.blocks[decoy.Ref].linked {
