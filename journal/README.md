@@ -97,6 +97,8 @@ In each subject, read the entries in bold first.
 - [A restore by root left a folder that the service couldn't open](restore-as-root.md)
 - [Cases that no signer can tell from a sound one](what-no-signer-can-tell.md)
 - [A moved key lost the marks of its left backups](one-kind-of-mark.md)
+- [One liar held up the restore of a whole group](unproved-objections.md)
+- [Three more old backups that passed for current](which-store-is-current.md)
 
 ## Books, control and the gateway
 
@@ -125,6 +127,7 @@ In each subject, read the entries in bold first.
 - [A gateway's reads used up its files](a-gateways-reads-and-its-files.md)
 - [The audit passed a payment that never reached a deposit address](audit-of-deposit-addresses.md)
 - [An answer lacked its times in silence](undated-answers.md)
+- [A statement shows what its key may read](a-statement-follows-the-role.md)
 
 ## Bitcoin
 
@@ -152,6 +155,10 @@ In each subject, read the entries in bold first.
 - [On Bitcoin, a founding anew left deposits behind](founding-anew-stranded-deposits.md)
 - [A search of Bitcoin grew too little, and too much](how-far-a-search-grows.md)
 - [btcd's peers say whether it is syncing](syncing-by-the-peers.md)
+- [`ledger deposits` listed change](change-beyond-the-given-addresses.md)
+- [A founding anew no longer guesses where to search](founding-anew-reads-the-old-folder.md)
+- [Chains that a reorganisation joined got no child](children-after-a-reorganisation.md)
+- [Large transactions in the mempool kept signers from their nodes](large-transactions-in-the-mempool.md)
 
 ## Ordering
 
@@ -172,6 +179,9 @@ In each subject, read the entries in bold first.
 - [A few cut links made rounds 80 times longer](lingering-for-skipped-rounds.md)
 - [Nine stalled seeds, and the stalls that liars still cause](nine-stalled-seeds.md)
 - [Blocks behind a twin kept two signers out for 256 rounds](stranded-behind-a-twin.md)
+- [A signer that built on a hoard was left out](letting-go-of-a-hoard.md)
+- [Each twin cost a fetch](passing-twins-on.md)
+- [Attempts at three things that liars can still do](three-stalls-that-stay.md)
 
 ## Links between signers
 
@@ -252,6 +262,7 @@ In each subject, read the entries in bold first.
 - [A stopped signer's last reading held back an alarm](alarm-held-by-a-stopped-signer.md)
 - [Three slow clocks could still skip a review](reviews-from-a-slow-start.md)
 - [Clocks that went back and returned skipped every review](clocks-that-dip.md)
+- [Waits go by uptime, not by the time of day](steady-clocks.md)
 
 ## Rules, keys and held requests
 
@@ -278,6 +289,8 @@ In each subject, read the entries in bold first.
 - [A requester approved its own request](self-approval.md)
 - [Small late deposits stayed for good](late-deposits-at-a-pace.md)
 - [A resume after a close cancelled requests that lacked only time](resume-cancelled-what-needed-time.md)
+- [Held requests were looked at only as an epoch began](held-requests-between-reviews.md)
+- [A stricter policy can release a request that it didn't count](a-stricter-policy-releases-a-request.md)
 
 ## Reads and receipts
 
@@ -299,6 +312,11 @@ In each subject, read the entries in bold first.
 - [Regtest groups took each other's signatures](first-regtest-charter.md)
 - [Why the charter still confirms a guessed id](guessed-ids-stay-testable.md)
 - [The operator's credential for all broke two reads](operators-credential-and-old-signers.md)
+- [A former requester got no receipts](a-former-requesters-receipts.md)
+- [The receipt of a late cancel was "not proved"](receipt-of-a-late-cancel.md)
+- [A list with `since` skipped requests that had no time yet](a-list-skipped-undated-requests.md)
+- [A stream of everyone's events narrowed in silence](everyones-events-narrowed.md)
+- [A stream that was stuck looked idle](idle-or-behind.md)
 
 ## The API, fairness and overload
 
@@ -431,6 +449,11 @@ In each subject, read the entries in bold first.
 - [events blamed the signers for its own reader](events-and-a-slow-reader.md)
 - [A row that was still on its way counted as never sent](rows-on-their-way.md)
 - [A small file was turned away for a row under review](tight-rows-under-review.md)
+- [A copy of a paid file was paid again from another treasury](a-copy-at-another-treasury.md)
+- [Why a requester can still confirm a guess at another's request](repeats-confirm-a-guess.md)
+- [Two requesters paid two copies of a file at once](two-copies-at-once.md)
+- [A row that was refused during its run had no time](a-refused-row-lost-its-time.md)
+- [A recorded row took the outcome of another request with its id](anothers-row-under-an-own-id.md)
 
 ## Storage and recovery
 
@@ -454,6 +477,7 @@ In each subject, read the entries in bold first.
 - [All signers crashed at request 2,097,152](the-horizon-trimmed-the-cache.md)
 - [A signer ran on with a failed sync](dropped-syncs.md)
 - [A copy from the last second before a crash passed for the original](notched-seals.md)
+- [A copy was put back around its tripwire](a-skipped-tripwire.md)
 
 ## Damaged disks
 
@@ -590,6 +614,10 @@ In each subject, read the entries in bold first.
 - [Two originals sent each other away](originals-of-two-ages.md)
 - [Funds stayed behind a dead successor](past-a-dead-successor.md)
 - [Assignments were not checked against older groups' tags](tags-of-unnamed-groups.md)
+- [A payment that was mined after a second salvage left its id ambiguous](late-payment-after-a-second-salvage.md)
+- [Root's salvage left a folder that the signer couldn't open](roots-salvage-locked-the-signer-out.md)
+- [One cheap transaction blocked a whole salvage](a-stuck-transaction-blocked-a-salvage.md)
+- [Stolen keys can keep a successor paused](stolen-keys-hold-up-a-resume.md)
 
 ## Upgrades and releases
 
@@ -621,6 +649,8 @@ In each subject, read the entries in bold first.
 - [The manual contradicted itself, and had dropped promises](contradictions-in-the-manual.md)
 - [A halt in an upgrade outlasted its remedy](halt-outlasted-its-remedy.md)
 - [Two wrong answers of the cut, and an attempt at each](two-attempts-at-the-cut.md)
+- [Some reads hung in a half-upgraded group of 6-of-7](reads-in-a-half-upgraded-group.md)
+- [An upgrade from 0.1.0 stalled with two signers at the front](vouching-for-a-state.md)
 
 ## The ledger
 
@@ -651,6 +681,7 @@ In each subject, read the entries in bold first.
 - [Anyone could replace an address's holder](anyone-replaces-a-holder.md)
 - [Three leftover signers took an upgraded group's address](leftover-signers-and-unsigned-notes.md)
 - [Only a running quorum takes an address](a-running-quorum-holds-an-address.md)
+- [Every group asked the ledger for its holder every 15 s](holders-polled-for-ever.md)
 
 ## Health and monitoring
 
@@ -764,3 +795,7 @@ In each subject, read the entries in bold first.
 - [Why the store's tests got slower under the race detector](store-tests-under-the-race-detector.md)
 - [A test took a restart for an empty cache](a-restart-fills-the-cache.md)
 - [Four more seeds, with known causes](four-more-seeds.md)
+- [The simulation's own limits failed its seeds](the-small-feed.md)
+- [Fourteen failing seeds](fourteen-seeds.md)
+- [Five seeds in which a fee seemed to pass its bound](five-seeds-whose-fees-seemed-too-high.md)
+- [Two slow cases that had no test](late-looks-and-returns.md)
