@@ -46,12 +46,13 @@ Five hosts that are fast at once after a reboot look like time passing, and noth
 
 A clock that is behind after a reboot loses up to the time since the last block, and a frozen virtual machine loses its pause if its uptime stops.
 
-An independent tester of this change found two wrong answers in it, on real processes:
+An independent tester of this change found three bugs in it, on real processes:
 
 | how it showed | cause | fix |
 |---|---|---|
 | Three hosts booted slow and were mended. A request within the limit was refused for good. | They had lost the idle spell, and still backed the refusal. | A step ahead after a reboot counts against refusals, but ends no wait (`TestHostsThatBootedWithSlowClocksBackNoRefusal`). The request gets `short_of_volume`, where release 0.5.0 pays. Giving the time back would let a mended clock skip a wait again. |
 | With one slow clock in a bare quorum, estimates ignored the limit. | Reads took the idle spell to begin at the group's time, which stood still. | They go by the leading clocks (`TestASlowClockInABareQuorumMisleadsNoRead`). |
+| A clock that was slow at the upgrade held up an older review, though it was mended. | Plan 5's docket has one time for all, which that steady clock had yet to reach. | The plan keeps the clocks as of the upgrade, and credits those that trailed the quorum (`TestAClockThatIsSlowAtTheUpgradeHoldsUpNoReview`). |
 
 **Cost.** 13 bytes a block. Once a steady clock is over a second from the time of day, which mending no longer undoes, each pending request and each slice of volume stores about 42 bytes more. So do those that begin while a signer is down. A signer that was away for over a window before a payment backs no refusal for it.
 

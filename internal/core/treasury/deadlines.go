@@ -48,7 +48,7 @@ func (a *account) setDeadline(all *paged.Box[deadlines]) {
 	if d, begun := a.firstWait(); begun && (a.waitedOut(d) || a.agreed.misdates(d)) {
 		at = slices.Clone(now.Clocks) // the epoch left it over
 	} else if begun {
-		await(d.start, a.rules.Policy().ReviewWait())
+		await(a.agreed.startOf(d), a.rules.Policy().ReviewWait())
 	}
 	if i, found := all.Peek().find(a.number); found && !slices.Equal(all.Peek().list[i].at, at) || !found && at != nil {
 		all.Get().replace(deadline{a.number, at})

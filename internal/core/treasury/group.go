@@ -59,7 +59,7 @@ func (g *group) begin(epoch uint64, in []Input) Span {
 	g.adoptPlan()
 	g.gate.observe(in)
 	if g.since(6) {
-		g.steady.observe(in, g.market.clocks)
+		g.steady.observe(epoch, in, g.market.clocks)
 	}
 	advice := g.market.advice
 	if g.observe(in); g.market.advice != advice && g.since(6) {

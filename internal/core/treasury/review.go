@@ -228,7 +228,26 @@ func (g *agreement) misdates(d docket) bool {
 	if !g.since(6) {
 		return d.start.Time-misdated > max(g.latest(), 1)
 	}
-	return d.start.Clocks == nil && d.start.Time-misdated > charter.NthHighest(g.clocksOf(g.heard).Clocks, g.charter.Quorum())
+	start, reached := g.startOf(d), 0
+	for member, clock := range g.ownClocks().Clocks {
+		if g.heard(member) && clock >= start.Of(member)-misdated {
+			reached++
+		}
+	}
+	return d.start.Time != 0 && d.start.Clocks == nil && reached < g.charter.Quorum()
+}
+
+// startOf returns the start of a docket's wait. Plan 5 stored only the group's time. So a member whose clock trailed
+// the quorum's at the upgrade counts from so much earlier, and has seen as much as they had.
+func (g *agreement) startOf(d docket) rules.Start {
+	if d.start.Clocks != nil || d.epoch >= g.steady.began {
+		return d.start
+	}
+	reached := charter.NthHighest(g.steady.first, g.charter.Quorum())
+	for _, clock := range g.steady.first {
+		d.start.Clocks = append(d.start.Clocks, d.start.Time-max(reached-clock, 0))
+	}
+	return d.start
 }
 
 // firstWait returns the docket of the oldest pending request, and reports whether there is one whose wait has begun.
@@ -245,7 +264,7 @@ func (a *account) waitedOut(d docket) bool { return a.waitLeft(d) <= 0 }
 func (a *account) waitLeft(d docket) (millis int64) {
 	seen := a.agreed.market.now - d.start.Time
 	if a.agreed.since(6) {
-		seen = d.start.Seen(a.agreed.ownClocks(), a.charter.Quorum())
+		seen = a.agreed.startOf(d).Seen(a.agreed.ownClocks(), a.charter.Quorum())
 	}
 	return a.rules.Policy().ReviewWait().Milliseconds() - seen
 }

@@ -52,13 +52,19 @@ type steady struct {
 	clocks  rules.Clocks
 	stamps  []stamp
 	reboots [][]rules.Reboot `state:"shared"` // never changed, only replaced
+
+	began uint64       // that epoch
+	first rules.Clocks `state:"shared"` // the clocks before it
 }
 
 // observe takes in an epoch's stamps. The steady clocks begin at the last wall clocks, so the waits of plan 5 run on.
-func (s *steady) observe(in []Input, walls []int64) {
+func (s *steady) observe(epoch uint64, in []Input, walls []int64) {
 	for _, clock := range walls[len(s.clocks):] {
 		s.clocks, s.stamps = append(s.clocks, min(max(clock, 0), maxGain)), append(s.stamps, stamp{clock: clock})
 		s.reboots = append(slices.Clip(s.reboots), nil)
+	}
+	if s.began == 0 {
+		s.began, s.first = epoch, slices.Clone(s.clocks)
 	}
 	for _, block := range in {
 		if block.Round >= s.stamps[block.Author].round { // liars can have an honest block ordered after a later one
@@ -177,7 +183,7 @@ func (s *steady) save(store *paged.Store) {
 		}
 	}
 	if page != nil {
-		store.Set(steadyKey, page)
+		store.Set(steadyKey, s.first.Append(appendNumbers(page, s.began)))
 	}
 }
 
@@ -190,5 +196,6 @@ func (s *steady) load(store *paged.Store, members int) {
 				return rules.Reboot{From: int64(r.Uvarint()), To: int64(r.Uvarint()), Undone: int64(r.Uvarint()), Missed: int64(r.Uvarint())}
 			}))
 		}
+		s.began, s.first = r.Uvarint(), rules.ReadClocks(r, members)
 	})
 }

@@ -374,3 +374,19 @@ func TestHostsThatBootedWithSlowClocksHoldUpNoPayment(t *testing.T) {
 	knownbug.Expect(t, "short_of_volume")
 	bootedSlow().want(t, "after the window", "")
 }
+
+func TestAClockThatIsSlowAtTheUpgradeHoldsUpNoReview(t *testing.T) {
+	for _, epochs := range []int{1, 70} { // after which the absent are silent
+		c := pendingForAnHour(5)
+		c.set(-2*time.Hour, 4)
+		c.idle(20 * time.Minute)
+		c.Speaks = 6
+		c.run(5)
+		c.set(c.idled, 4)
+		c.down = []int{5, 6}
+		c.run(epochs)
+		if took := c.awaitReview(t).Round(time.Minute); took != 40*time.Minute {
+			t.Errorf("after %d epochs, the rest of the wait takes %v", epochs, took)
+		}
+	}
+}
