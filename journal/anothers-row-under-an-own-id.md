@@ -11,7 +11,7 @@
 
 **Cost.** None measured.
 
-**What remains.** A row that was recorded with no txid yet passes for the sender's own, if that sender cancelled the same id with the same address and amount. A later run of the file, by the one who paid, records the txid.
+**What remains.** A row that was recorded with no txid yet passes for the sender's own, if that sender cancelled the same id with the same address and amount. A later run of the file, by the one who paid, records the txid. It is a known issue (`TestACancelHereHidesNoWaitingPaymentElsewhere`).
 
 **Tests.** `TestARefusalHereHidesNoPaymentElsewhere` and `TestARecordedRowNeverTakesAnotherRequestsOutcome`.
 

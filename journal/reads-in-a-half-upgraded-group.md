@@ -14,4 +14,4 @@
 
 **Cost.** Until plan 6 begins, `rules history` prints what 0.5.0 did.
 
-**Test.** `TestAHalfUpgradedGroupAgreesOnTheHistoryOfItsRules`.
+**Tests.** `TestAHalfUpgradedGroupAgreesOnTheHistoryOfItsRules`. `TestAHalfUpgradedSixOfSevenAnswersTheCheckOfAFile` is expected to fail.

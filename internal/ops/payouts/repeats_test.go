@@ -8,6 +8,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/core/request"
+	"quorate/internal/lab/knownbug"
 	"quorate/internal/server/api/wire"
 )
 
@@ -183,6 +184,22 @@ func TestARefusalHereHidesNoPaymentElsewhere(t *testing.T) {
 		g := newFakeGroup()
 		g.known["000456"] = client.Result{ID: "000456", Status: client.Refused, Address: c.address, Amount: 1000, Error: wire.NewError(request.Refusal(c.code))}
 		g.expectRepeats(t, c.repeats, fileOf("456"), c.results)
+	}
+}
+
+// Results name no sender, so a row with no txid passes for the equal one that this sender cancelled.
+func TestACancelHereHidesNoWaitingPaymentElsewhere(t *testing.T) {
+	knownbug.Expect(t, "both treasuries pay the row")
+	here, there := newFakeGroup(), newFakeGroup()
+	there.number = 1
+	waiting := strings.Replace(there.resultsOf(t, fileOf("000456"), Statement{}, ""), "confirmed,tx-000456", "received,", 1)
+	if _, err := here.run(t, fileOf("456"), Statement{}, waiting); err == nil {
+		t.Fatal("the results stop nothing, even without the cancel")
+	}
+	cancelled := wire.NewError(request.Refusal(client.CodeCancelled))
+	here.known["000456"] = client.Result{ID: "000456", Status: client.Refused, Address: addressA, Amount: 1000, Error: cancelled}
+	if _, err := here.run(t, fileOf("456"), Statement{}, waiting); here.sends > 0 {
+		t.Errorf("both treasuries pay the row (%v)", err)
 	}
 }
 
