@@ -28,3 +28,14 @@ No false copy showed in 40 power losses under load on ext4, or in 40 on XFS. A r
 **What remains.** A file system that reserves no room doesn't show a tripwire that was written into. `rsync --size-only` can skip the seals of a stopped folder, which has no tripwire.
 
 **Tests.** `TestACopyThatRsyncPutsBackAfterAPowerLossKnowsThatItIsOne` was expected to fail. It now dates the copied log back, or `rsync` might skip that too and lose nothing. Also `TestAnOlderMarkOrLostRecordsAloneMakeNoCopy`.
+
+## What remains is a known issue
+
+It was listed as a limit, but nothing shows that no fix is possible, and none was tried. Two expected failures now show it on ordinary file systems.
+
+- `TestACopyThatIsPutBackWhereNoRoomIsReservedKnowsThatItIsOne` arms the tripwires through a read-only descriptor, so they get no room. `cp -a` then undoes a synced block, and the seals fit. ZFS itself was not run.
+- `TestACopyThatIsPutBackBySizeKnowsThatItIsOne` puts back only the files whose sizes differ, and the folder stays an original.
+
+The second is milder than it seemed. The real `rsync -a --delete --size-only` skipped the superblock and the logs' marks as well as the seals. After one more block it put back only the state's files, and the folder opened. After 30 it put back the log too, which showed as damage. Neither folder knew itself for a copy, but neither lost a block in silence.
+
+A file system with neither times of birth nor inode generations has no test of its own.

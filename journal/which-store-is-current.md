@@ -34,3 +34,14 @@ The signer told the old name that it was left, before the new run had a whole en
 The same tester upgraded from 0.5.0 while all backups were away, and then moved them. The old ones got no mark, since a place was noted only once it had answered.
 
 A start now notes the place that 0.5.0 last used, with no identity, if the setting still names it. Its mark voids only a backup that 0.5.0 wrote last, restored under that setting (`TestBackupsOf050ThatThisReleaseNeverReachedDoNotPassForCurrent`). A move in the very restart that upgrades still leaves no mark: that release stored only a hash of the place.
+
+## Still open: two more ways for backups of 0.5.0
+
+An independent tester of that last fix found it incomplete. All backups are away from before the upgrade, new ones take over, and the old ones are later restored. No file is lost. In both ways the group forgot an acknowledged id, which then paid another address. Release 0.5.0 has no marks, so this is no regression.
+
+| trigger | cause | expected failure |
+|---|---|---|
+| New disks take the old ones' paths. | `Adopt` forgets the note with no identity once any store answers there, even an empty one. There is no mark and no warning. | `TestAnUnreachedDiskOf050IsMarkedWhenAnotherTakesItsPath` |
+| The old disks return at other paths. | The mark is named for the old address, and `read` looks only for that of the present one. | `TestUnreachedBackupsOf050DoNotPassForCurrentAtAnotherPath` |
+
+No fix was tried: they were found too near the release to test one. One for the first must also keep `Leave` from removing the mark. With no identity to check, it would find the new store in use, and take the old one for told. The test checks both steps.

@@ -60,10 +60,18 @@ func TestRestoredFoldersAreCurrentOnlyWhileTheirBackupsEndThere(t *testing.T) {
 }
 
 func TestBackupsOf050ThatThisReleaseNeverReachedDoNotPassForCurrent(t *testing.T) {
-	wantNoReturnFromBackupsOf050(t, func(g group) {
-		g.Start(present, g.All...)
-		g.awaitHealth("mount it again", 7)
-	})
+	wantNoReturnFromBackupsOf050(t, upgradeUnplugged)
+}
+
+func upgradeUnplugged(g group) {
+	g.Start(present, g.All...)
+	g.awaitHealth("mount it again", 7)
+}
+
+func TestUnreachedBackupsOf050DoNotPassForCurrentAtAnotherPath(t *testing.T) {
+	knownbug.Expect(t, "backups that were behind passed for current")
+	g, _ := leaveBackupsOf050(t, upgradeUnplugged)
+	g.wantNoReturnFrom(`backup = "away"`)
 }
 
 func TestBackupsThatAreLeftInTheRestartThatUpgradesDoNotPassForCurrent(t *testing.T) {
@@ -73,7 +81,13 @@ func TestBackupsThatAreLeftInTheRestartThatUpgradesDoNotPassForCurrent(t *testin
 
 func wantNoReturnFromBackupsOf050(t *testing.T, beforeTheMove func(group)) {
 	t.Parallel()
-	g := group{rig.Found(t, rig.V050)}
+	g, plugIn := leaveBackupsOf050(t, beforeTheMove)
+	plugIn()
+	g.wantNoReturnFrom(inFolder)
+}
+
+func leaveBackupsOf050(t *testing.T, beforeTheMove func(group)) (g group, plugIn func()) {
+	g = group{rig.Found(t, rig.V050)}
 	g.set(inFolder, g.All...)
 	g.Replace(rig.V050, g.All...)
 	g.AwaitReady(g.All...)
@@ -81,11 +95,10 @@ func wantNoReturnFromBackupsOf050(t *testing.T, beforeTheMove func(group)) {
 		g.Await("a whole backup", func() bool { return g.backup("verify", member) == nil })
 	}
 	g.Kill(g.All...)
-	plugIn := g.unplug(g.All...)
+	plugIn = g.unplug(g.All...)
 	beforeTheMove(g)
 	g.configure(`backup = "other"`, g.All...)
 	g.Await("health", g.healthy)
 	g.Kill(g.All...)
-	plugIn()
-	g.wantNoReturnFrom(inFolder)
+	return g, plugIn
 }

@@ -12,6 +12,7 @@ import (
 
 	"quorate/internal/base/objects"
 	core "quorate/internal/core/group"
+	"quorate/internal/lab/knownbug"
 	"quorate/internal/server/config"
 )
 
@@ -62,6 +63,19 @@ func TestAStoreCountsOnlyOnceTheLastIsMarkedBesideTheKeyOrTold(t *testing.T) {
 		require.ErrorIs(t, p.Adopt(t.Context(), newDisk, storeAnswers(mend(p, name))), want, way)
 		require.NoError(t, p.Adopt(t.Context(), newDisk, storeAnswers(errStoreDown)), way)
 	}
+}
+
+// The old disk has been away since before the upgrade, so only the mark can make its backup a copy.
+func TestAnUnreachedDiskOf050IsMarkedWhenAnotherTakesItsPath(t *testing.T) {
+	const unmarked = "the old disk has no mark"
+	knownbug.Expect(t, unmarked)
+	p := &backupPlaces{marks: testMarks(t), folder: t.TempDir(), present: config.BackupAddress{Place: t.TempDir()}}
+	old := p.unidentified()
+	require.NoError(t, p.note(old))
+	require.NoError(t, p.Adopt(t.Context(), newDisk, storeAnswers(errStoreDown)))
+	require.FileExists(t, p.marks.left(old.name)[0], unmarked)
+	_ = p.Leave(t.Context(), newDisk, storeAnswers(nil)) // the new disk answers for it; a warning would be right
+	require.FileExists(t, p.marks.left(old.name)[0], unmarked)
 }
 
 func TestOnlyAVanishedStoreWithThePresentIdentityWasRenamed(t *testing.T) {
