@@ -18,6 +18,7 @@ type readiness struct {
 	milestones *milestones
 
 	contradicted bool // see [factContradicted]
+	pausing      bool // its last block had its own vote to pause: see [running.pauseAfterMove]
 }
 
 // signing reports whether the signer may work on templates: it is level with its peers, and has made
@@ -90,7 +91,7 @@ func (r *readiness) unavailable(now time.Time) *request.Error {
 		return errRecovering
 	case r.standing.StalledFor(now) >= noQuorumAfter:
 		return errNoQuorum
-	case r.standing.Stage() < group.Sound || !r.mayServe(now):
+	case r.standing.Stage() < group.Sound || !r.mayServe(now) || r.pausing:
 		return errRecovering
 	}
 	return nil
