@@ -34,15 +34,13 @@ type proposer struct {
 
 // propose makes the signer's next block if one is wanted and due, and reports whether it did.
 func (r *running) propose(now time.Time) bool {
-	if !r.state.Due(now, r.standing.Stage() >= group.Settling && (r.readiness.pausing || r.demand.wantsRound(now))) {
+	if !r.state.Due(now, r.standing.Stage() >= group.Settling && r.demand.wantsRound(now)) {
 		return false
 	}
 	if r.Err() != nil {
 		return false
 	}
-	pause := r.pauseAfterMove(now)
-	r.readiness.pausing = pause != nil
-	p, c, confirmed := r.proposer.fill(now, pause)
+	p, c, confirmed := r.proposer.fill(now, r.pauseAfterMove(now))
 	urgent := len(p.batches)+len(p.controlCalls) > 0 || p.news.View || r.demand.endsGathering(now)
 	ref, ok := r.state.Propose(now, group.Proposal{Payload: c.Append(nil), Content: c, Confirmed: confirmed, Urgent: urgent})
 	if !ok {

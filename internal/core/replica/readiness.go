@@ -18,7 +18,6 @@ type readiness struct {
 	milestones *milestones
 
 	contradicted bool // see [factContradicted]
-	pausing      bool // its last block had its own vote to pause: see [running.pauseAfterMove]
 }
 
 // signing reports whether the signer may work on templates: it is level with its peers, and has made
@@ -91,7 +90,7 @@ func (r *readiness) unavailable(now time.Time) *request.Error {
 		return errRecovering
 	case r.standing.StalledFor(now) >= noQuorumAfter:
 		return errNoQuorum
-	case r.standing.Stage() < group.Sound || !r.mayServe(now) || r.pausing:
+	case r.standing.Stage() < group.Sound || !r.mayServe(now):
 		return errRecovering
 	}
 	return nil

@@ -20,7 +20,7 @@ func (r *Replica) Vouch(now time.Time) { r.member.Vouch(now) }
 // pauseAfterMove returns the signer's own vote to pause, if its next block must carry one.
 //
 // The operators may be wrong that the copies lack nothing, and a lost change of the rules leaves no trace. So the group
-// starts paused. A signer takes no call until its vote has counted, since a change from before the move can void the first.
+// starts paused. The votes are in the signers' first blocks, which are ordered before any of them takes a request.
 func (r *running) pauseAfterMove(now time.Time) []*charter.Approval {
 	if !r.state.Moved() {
 		return nil
