@@ -541,6 +541,7 @@ In each subject, read the entries in bold first.
 - [Commands and readers were no witnesses of a rollback](milestones-between-commands.md)
 - [The seals' notches made copies of sound folders](room-beyond-the-seal.md)
 - [Three kinds of copy got past the seal's room](tripwires.md)
+- [A moved group was ready before its pause](a-moved-group-was-ready-before-its-pause.md)
 
 ## Succession and salvage
 
@@ -799,3 +800,5 @@ In each subject, read the entries in bold first.
 - [Fourteen failing seeds](fourteen-seeds.md)
 - [Five seeds in which a fee seemed to pass its bound](five-seeds-whose-fees-seemed-too-high.md)
 - [Two slow cases that had no test](late-looks-and-returns.md)
+- [Clients' records after the last fix](the-closing-check.md)
+- [10,012 seeds after the last fix](the-last-ten-thousand-seeds.md)
