@@ -3,6 +3,7 @@ package follow
 import (
 	"testing"
 
+	"quorate/internal/core/plan"
 	"quorate/internal/core/treasury"
 )
 
@@ -12,7 +13,7 @@ type planThatHeard struct {
 }
 
 func (p planThatHeard) HeardOfBlocks(tip uint64) bool { return tip <= p.upTo }
-func (planThatHeard) Position() uint64                { return 0 }
+func (planThatHeard) Status() *plan.Status            { return new(plan.Status) }
 
 func TestLostNewsOfBlocksIsRepeatedOnlyWhileThePlanLacksIt(t *testing.T) {
 	for heard, repeats := range map[uint64]bool{8: true, 9: false} {

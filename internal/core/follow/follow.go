@@ -15,6 +15,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/treasury"
 )
@@ -41,17 +42,13 @@ type Config struct {
 
 // Plan is what the follower reads of a [treasury.Treasury].
 type Plan interface {
-	Position() uint64
-	LedgerHash() [32]byte
-	Vote() treasury.Vote
+	Status() *plan.Status
 	InFlight() iter.Seq[uint64]
 	Template(number uint64) (*bitcoin.Template, bool)
 	TemplateByID(bitcoin.TxID) (uint64, bool)
 	Confirmed(number uint64) bool
 	Ranges(from int) ([]ledger.Range, error)
 	HeardOfBlocks(tip uint64) bool
-	AwaitsViews() bool
-	WantsView() uint64
 }
 
 // Signing gets templates to the ledger. The follower says which are owed to it.

@@ -68,7 +68,7 @@ var noHash [32]byte
 func (f *Follower) connected() bool { return f.state >= listing && f.state != halted }
 
 func (f *Follower) appliedPoint() ledger.Point {
-	applied := ledger.Point{Position: f.cfg.Plan.Position(), Hash: f.cfg.Plan.LedgerHash()}
+	applied := ledger.Point{Position: f.cfg.Plan.Status().Position, Hash: f.cfg.Plan.Status().LedgerHash}
 	if applied.Hash == noHash && applied.Position == f.noticed.Position {
 		return f.noticed.Point
 	}
@@ -104,7 +104,7 @@ func (f *Follower) Open() ledger.Point {
 		f.state = opening
 	}
 	if f.seen = f.point; !f.caughtUp {
-		f.owedMark = max(f.owedMark, f.cfg.Plan.Position())
+		f.owedMark = max(f.owedMark, f.cfg.Plan.Status().Position)
 	}
 	return f.point
 }

@@ -40,13 +40,13 @@ func (p Noticed) Name() string { return fmt.Sprintf("%d-%x", p.Position, p.Hash[
 // superseded reports whether the order has confirmed every payment that the notice attested. A ledger that has the
 // applied point then has them all, even if the notice was read from another. The peers' word would not do:
 // those that attested the same may be down or lying, or have done so in blocks too few to be applied.
-func (p Noticed) superseded(plan Plan) bool {
+func (p Noticed) superseded(planned Plan) bool {
 	for n := range numbers(p.Paid...) {
-		if !plan.Confirmed(n) {
+		if !planned.Confirmed(n) {
 			return false
 		}
 	}
-	return p.Paid != nil && plan.LedgerHash() != noHash
+	return p.Paid != nil && planned.Status().LedgerHash != noHash
 }
 
 // passNoticed takes the entry at the noticed position.
@@ -73,7 +73,7 @@ func (f *Follower) reachesNoticed() bool {
 }
 
 func (f *Follower) haltOnNoticed(err error) {
-	if f.noticed.Position <= f.cfg.Plan.Position() {
+	if f.noticed.Position <= f.cfg.Plan.Status().Position {
 		f.haltForked(err)
 		return
 	}

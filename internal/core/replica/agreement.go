@@ -5,6 +5,7 @@ import (
 
 	"quorate/internal/core/attest"
 	"quorate/internal/core/group"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
@@ -12,7 +13,7 @@ import (
 
 // agreement says how much of the plan a quorum is known to derive as this signer does.
 type agreement struct {
-	treasury  *treasury.Treasury
+	plan      *plan.Runner
 	outcomes  *group.Outcomes
 	forecasts *group.Forecasts
 
@@ -31,12 +32,14 @@ func figuresOf(l *attest.Link[group.Link]) *figures { return l.Data.Figures.(*fi
 
 // agreed returns the last epoch that a quorum is known to derive as this signer does. Attestations show
 // that first. The treasury's commit point rests on ordered votes, and shows it after a restart.
-func (a *agreement) agreed() uint64 { return max(a.outcomes.Attested(), a.treasury.Committed().Epoch) }
+func (a *agreement) agreed() uint64 {
+	return max(a.outcomes.Attested(), a.plan.Status().Committed.Epoch)
+}
 
 // signable returns how many templates a quorum has derived.
 func (a *agreement) signable() uint64 {
-	templates := a.treasury.Committed().Templates
-	if attested := a.outcomes.Attested(); attested > a.treasury.Committed().Epoch && a.outcomes.At(attested) != nil {
+	templates := a.plan.Status().Committed.Templates
+	if attested := a.outcomes.Attested(); attested > a.plan.Status().Committed.Epoch && a.outcomes.At(attested) != nil {
 		templates = figuresOf(a.outcomes.At(attested)).Totals.Templates
 	}
 	if foreseen, ok := a.forecasts.Agreed().(*figures); ok {
@@ -48,8 +51,8 @@ func (a *agreement) signable() uint64 {
 // cursor returns the cursor after the events that a quorum has derived.
 func (a *agreement) cursor() uint64 {
 	agreed := a.agreed()
-	if agreed >= a.treasury.Vote().Epoch {
-		a.shown = a.treasury.Cursor()
+	if agreed >= a.plan.Status().Vote.Epoch {
+		a.shown = a.plan.Status().Cursor
 	} else if l := a.outcomes.At(agreed); l != nil {
 		a.shown = max(a.shown, figuresOf(l).first.Cursor)
 	}

@@ -45,10 +45,10 @@ func (a *answerer) ordered(now time.Time, p *proposal, epoch uint64, answers [][
 	}
 	for _, c := range p.controlCalls {
 		switch left := c.approval != nil && !c.carried && !c.finished(); {
-		case left && a.treasury.Wants(c.approval):
-			a.intake.enqueue(a.treasury, c) // the signer was behind
-		case c.approval != nil && !c.finished() && a.treasury.ChangeIsDue():
-			a.intake.enqueue(a.treasury, c) // its caller will look whether the change is in force
+		case left && a.plan.Treasury().Wants(c.approval):
+			a.intake.enqueue(a.plan.Treasury(), c) // the signer was behind
+		case c.approval != nil && !c.finished() && a.plan.Status().ChangeIsDue:
+			a.intake.enqueue(a.plan.Treasury(), c) // its caller will look whether the change is in force
 		default:
 			ready = append(ready, c)
 		}
@@ -62,8 +62,8 @@ func (a *answerer) lookAgain(now time.Time) {
 	a.undecided = slices.DeleteFunc(a.undecided, func(l secondLook) bool {
 		switch {
 		case l.finished():
-		case a.treasury.Decidable(l.epoch, l.answers) && a.Reached(now, l.notBefore), a.lastChance(now, l):
-			a.intake.enqueue(a.treasury, l.call)
+		case a.plan.Treasury().Decidable(l.epoch, l.answers) && a.Reached(now, l.notBefore), a.lastChance(now, l):
+			a.intake.enqueue(a.plan.Treasury(), l.call)
 		case a.Reached(now, a.lookEnds(l)):
 			a.take([]*call{l.call}, l.epoch)
 		default:
@@ -83,7 +83,7 @@ func (a *answerer) lastChance(now time.Time, l secondLook) bool {
 // lookEnds returns when a call stops waiting for its second look. A later call would begin afresh, so
 // one that lacks only the answers of a slow ledger waits for as long as it can.
 func (a *answerer) lookEnds(l secondLook) time.Time {
-	if a.follower.Status().Connected && a.treasury.AwaitsViews() {
+	if a.follower.Status().Connected && a.plan.Status().AwaitsViews {
 		return l.deadline.Add(-lookTime / 2)
 	}
 	return l.lookBy

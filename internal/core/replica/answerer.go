@@ -9,6 +9,7 @@ import (
 	"quorate/internal/base/store"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 )
@@ -34,7 +35,7 @@ type answerer struct {
 	*outbox
 	order     group.Rounds
 	outcomes  *group.Outcomes
-	treasury  *treasury.Treasury
+	plan      *plan.Runner
 	agreement *agreement
 	marks     *marks
 	intake    *intake
@@ -128,13 +129,13 @@ func (a *answerer) take(calls []*call, epoch uint64) {
 		// A quorum of round epoch+1 supports the slot that ordered the block, so those blocks were made
 		// after it. Every block of the round after that references an honest one of them.
 		a.gates = append(a.gates, &gate{
-			calls: gated, round: epoch + 2, epoch: a.treasury.NearlyCommitted(), marks: make([]uint64, len(a.marks.of)),
+			calls: gated, round: epoch + 2, epoch: a.plan.Status().NearlyCommitted, marks: make([]uint64, len(a.marks.of)),
 		})
 	}
 }
 
 func (a *answerer) hold(c *call) {
-	epoch := a.treasury.Vote().Epoch
+	epoch := a.plan.Status().Vote.Epoch
 	invariant.Assert(len(a.held) == 0 || a.held[len(a.held)-1].epoch <= epoch, "calls are held by ascending epoch")
 	a.held = append(a.held, heldCall{c, epoch})
 }
@@ -178,7 +179,7 @@ func (a *answerer) release(now time.Time, ready, ledgerless bool) {
 // pass queues the views of g's calls if it has opened, and reports whether g is done with.
 func (a *answerer) pass(now time.Time, g *gate, ledgerless bool) bool {
 	a.takeMarks(g)
-	open, sure := a.opens(g, a.treasury.Position())
+	open, sure := a.opens(g, a.plan.Status().Position)
 	g.calls = slices.DeleteFunc(g.calls, func(c *call) bool {
 		switch {
 		case c.finished():
@@ -203,8 +204,8 @@ func (a *answerer) opens(g *gate, position uint64) (open, sure bool) {
 			covered = covered.With(signer)
 		}
 	}
-	open = covered.Len() >= a.quorum && a.treasury.Committed().Epoch >= g.epoch
-	return open, open && ((covered&g.sure).Len() >= a.quorum || a.treasury.Overview().InFlight == 0)
+	open = covered.Len() >= a.quorum && a.plan.Status().Committed.Epoch >= g.epoch
+	return open, open && ((covered&g.sure).Len() >= a.quorum || a.plan.Status().Overview.InFlight == 0)
 }
 
 // takeMarks gives g the marks of the signers that have made fresh blocks.
@@ -246,7 +247,7 @@ func (a *answerer) runViews(now time.Time) {
 }
 
 func (a *answerer) look(now time.Time, c *call) {
-	err := c.view(now, a.treasury)
+	err := c.view(now, a.plan.Treasury())
 	if err == nil {
 		a.hold(c)
 		return

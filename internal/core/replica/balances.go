@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quorate/internal/core/access"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/treasury"
 )
 
@@ -29,10 +30,10 @@ const (
 // they must agree. To keep every treasury's for every epoch would cost each request as much as its record does.
 // Those of treasury 0 are in the chain of outcomes.
 type balances struct {
-	treasury *treasury.Treasury
-	watched  []*watched // by ascending readAt
-	places   map[access.Key]int
-	moments  []moment // of the latest epochs with a watch, ascending
+	plan    *plan.Runner
+	watched []*watched // by ascending readAt
+	places  map[access.Key]int
+	moments []moment // of the latest epochs with a watch, ascending
 }
 
 type watched struct {
@@ -109,7 +110,7 @@ func (bs *balances) note(now time.Time) {
 		age, lasting := now.Sub(w.readAt), left <= lastingWatches || bs.places[w.key] <= share
 		left--
 		// So many accounts may not fit in memory, and each epoch would then load them all.
-		goesOn := lasting && age <= watchFor || age <= leastWatch && bs.treasury.InMemory(w.treasury)
+		goesOn := lasting && age <= watchFor || age <= leastWatch && bs.plan.Treasury().InMemory(w.treasury)
 		if goesOn && bs.extend(w) {
 			return false
 		}
@@ -120,7 +121,7 @@ func (bs *balances) note(now time.Time) {
 
 // extend takes the present figures. If it can't, the watch must end, or its last ones would pass for these.
 func (bs *balances) extend(w *watched) bool {
-	a, err := bs.treasury.Account(w.treasury)
+	a, err := bs.plan.Treasury().Account(w.treasury)
 	if err != nil {
 		return false
 	}

@@ -108,7 +108,7 @@ func (r Reader) ReadStatuses(now time.Time, view func(*treasury.Treasury) error,
 // ReadRules is like [Reader.Read] for a view of the rules of a treasury, or of [request.All]. Each vote begins with
 // this, so it takes no block of its own, unless an approval has expired and only a new epoch can show the plan that.
 func (r Reader) ReadRules(now time.Time, n uint32, view func(*treasury.Treasury) error, done func(error)) {
-	current := r.running != nil && !r.running.treasury.CountsExpiredVote(n, now)
+	current := r.running != nil && !r.running.plan.Treasury().CountsExpiredVote(n, now)
 	r.admit(now, &call{caller: r.caller, view: func(_ time.Time, t *treasury.Treasury) error { return view(t) }, planned: current, done: done})
 }
 

@@ -9,6 +9,7 @@ import (
 	"quorate/internal/base/invariant"
 	"quorate/internal/core/access"
 	"quorate/internal/core/attest"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
@@ -22,7 +23,7 @@ import (
 // that the follower has read.
 type confirmations struct {
 	*outbox
-	treasury  *treasury.Treasury
+	plan      *plan.Runner
 	keys      *access.Keys
 	chain     *attest.Chain[[]payment]
 	paid      paidIndex
@@ -42,14 +43,14 @@ const noTemplate = math.MaxUint64
 var errPositionExpired = request.Errorf(request.CodeCursorExpired, "after",
 	"this signer can no longer prove the confirmations after that position; look the requests up")
 
-func newConfirmations(o *outbox, v *receipt.Verifier, t *treasury.Treasury, keys *access.Keys) *confirmations {
-	c := &confirmations{outbox: o, treasury: t, keys: keys}
+func newConfirmations(o *outbox, v *receipt.Verifier, runner *plan.Runner, keys *access.Keys) *confirmations {
+	c := &confirmations{outbox: o, plan: runner, keys: keys}
 	c.chain = attest.NewChain[[]payment](receipt.Confirmations, v, c.appliedHead(), nil)
 	return c
 }
 
 func (c *confirmations) appliedHead() receipt.Head {
-	return receipt.Head{Height: c.treasury.Position(), Hash: c.treasury.Confirmations()}
+	return receipt.Head{Height: c.plan.Status().Position, Hash: c.plan.Status().Confirmations}
 }
 
 // read adds the link of the next entry, which confirms templates in flight, and returns its digest.
@@ -57,9 +58,9 @@ func (c *confirmations) read(now time.Time, position uint64, templates []uint64)
 	invariant.Assert(position == c.chain.Head().Height+1, "the follower reads the entry after the chain's head")
 	payments := make([]payment, 0, len(templates))
 	for _, n := range templates {
-		payer, _ := c.treasury.Payer(n)
+		payer, _ := c.plan.Treasury().Payer(n)
 		paidBy, _ := request.SplitRequester(payer)
-		for vout, number := range c.treasury.Pays(n) {
+		for vout, number := range c.plan.Treasury().Pays(n) {
 			payments = append(payments, payment{number, n, vout, paidBy})
 		}
 	}
@@ -70,7 +71,7 @@ func (c *confirmations) extend(now time.Time, payments []payment) receipt.Hash {
 	slices.SortFunc(payments, func(a, b payment) int { return cmp.Compare(a.request, b.request) })
 	leaves := make([]receipt.Hash, len(payments))
 	shalanes.Sum(leaves, func(b []byte, i int) []byte {
-		b, inFlight := c.treasury.AppendPayment(b, payments[i].template, payments[i].vout)
+		b, inFlight := c.plan.Treasury().AppendPayment(b, payments[i].template, payments[i].vout)
 		if inFlight {
 			return b
 		}
@@ -89,10 +90,10 @@ func (c *confirmations) extend(now time.Time, payments []payment) receipt.Hash {
 // record returns a paid request as confirmed, though the order may not have got that far. The record is empty if
 // it has left the disk, and its link then counts as expired.
 func (c *confirmations) record(p payment) request.Record {
-	record, inFlight := c.treasury.Payment(p.template, p.vout)
+	record, inFlight := c.plan.Treasury().Payment(p.template, p.vout)
 	if !inFlight {
 		var err error
-		if record, err = c.treasury.Request(p.request); isAbsent(err) {
+		if record, err = c.plan.Treasury().Request(p.request); isAbsent(err) {
 			return request.Record{}
 		}
 		c.OK(err)
@@ -113,13 +114,13 @@ func (c *confirmations) applied(now time.Time, entries []treasury.Applied, prove
 			c.extend(now, payments)
 		}
 	}
-	if own := c.chain.At(c.treasury.Position()); own == nil || own.Head != c.appliedHead() {
+	if own := c.chain.At(c.plan.Status().Position); own == nil || own.Head != c.appliedHead() {
 		c.chain.Rebase(c.appliedHead(), nil)
 	}
 }
 
 // unattested reports whether rounds must go on, so that what was applied gets its receipts.
-func (c *confirmations) unattested() bool { return c.chain.Attested() < c.treasury.Position() }
+func (c *confirmations) unattested() bool { return c.chain.Attested() < c.plan.Status().Position }
 
 // owesProofs reports whether an entry after a position paid requests, and has yet to be attested.
 func (c *confirmations) owesProofs(after uint64) bool {
@@ -189,19 +190,19 @@ func (c *confirmations) find(number, after uint64) (request.Record, bool) {
 }
 
 // shown returns the position up to which [confirmations.lookUp] shows payments as confirmed.
-func (c *confirmations) shown() uint64 { return max(c.treasury.Position(), c.chain.Attested()) }
+func (c *confirmations) shown() uint64 { return max(c.plan.Status().Position, c.chain.Attested()) }
 
 // lookUp reads the records of requests, except those that are confirmed already. It also shows the payments that
 // a quorum has attested, and the order has yet to apply.
 func (c *confirmations) lookUp(refs []request.Ref, records []request.Record) error {
-	if err := lookUp(c.treasury, refs, records); err != nil {
+	if err := lookUp(c.plan.Treasury(), refs, records); err != nil {
 		return err
 	}
 	for i, record := range records {
 		if record.Status == request.Unknown || record.Status.Final() {
 			continue
 		}
-		if paid, _ := c.find(record.Number, c.treasury.Position()); paid.Proof.Source != nil {
+		if paid, _ := c.find(record.Number, c.plan.Status().Position); paid.Proof.Source != nil {
 			paid.Figures = record.Figures
 			records[i] = paid
 		}
@@ -211,6 +212,6 @@ func (c *confirmations) lookUp(refs []request.Ref, records []request.Record) err
 
 // trim doesn't wait for attestations, which liars can withhold while the order goes on.
 func (c *confirmations) trim(now time.Time) {
-	c.chain.Trim(now, c.treasury.Position())
+	c.chain.Trim(now, c.plan.Status().Position)
 	c.paid.forget(c.chain.Links()[0].Height)
 }

@@ -6,6 +6,7 @@ import (
 	"quorate/internal/core/follow"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/treasury"
 )
 
@@ -31,7 +32,7 @@ type demand struct {
 	*env
 	order         group.Rounds
 	standing      *group.Standing
-	treasury      *treasury.Treasury
+	plan          *plan.Runner
 	agreement     *agreement
 	meter         *meter
 	timing        *timing
@@ -61,46 +62,46 @@ func (d *demand) wantsRound(now time.Time) bool {
 // pressed reports whether something that can't wait needs a round.
 func (d *demand) pressed() bool {
 	return d.admission.takesRequests() || d.order.Active() || d.intake.hasControlCalls() || d.answerer.awaitsBlocks() || d.index.awaitsRounds() ||
-		d.standing.Stage() == group.Settling || d.treasury.Speaks(d.self) < treasury.Version || d.milestones.awaitsRounds()
+		d.standing.Stage() == group.Settling || d.plan.Status().Members[d.self].Speaks < treasury.Version || d.milestones.awaitsRounds()
 }
 
 // endsGathering reports whether requests have waited long enough to share a transaction, by this
 // signer's clock, and the order has yet to hear that.
 func (d *demand) endsGathering(now time.Time) bool {
-	at, awaited := d.treasury.GatherEnds(d.self, now)
+	at, awaited := d.plan.Treasury().GatherEnds(d.self, now)
 	return awaited && d.Reached(now, at)
 }
 
 // endsReview is the same for the wait of a pending or held request.
 func (d *demand) endsReview(now time.Time) bool {
-	at, awaited := d.treasury.AwaitsClock(d.self, now, d.cfg.uptime())
+	at, awaited := d.plan.Treasury().AwaitsClock(d.self, now, d.cfg.uptime())
 	return awaited && d.Reached(now, at)
 }
 
 // clockWasSet reports whether the order has yet to hear of a step of the wall clock. At the next reboot, that would pass
 // for time. Once is enough, or a signer that runs on two hosts would never rest.
 func (d *demand) clockWasSet(now time.Time) bool {
-	if d.cfg.Uptime == nil || !d.treasury.TakesUptime() {
+	if d.cfg.Uptime == nil || !d.plan.Status().TakesUptime {
 		return false
 	}
 	setting := treasury.SettingOf(max(now.UnixMilli(), 0), d.cfg.Uptime())
 	if !setting.Near(d.setting) {
 		d.setting, d.setAfter = setting, d.order.Last()
 	}
-	ordered, round := d.treasury.ClockSetting(d.self)
-	return round <= d.setAfter && !setting.Near(ordered)
+	ordered := d.plan.Status().Members[d.self]
+	return ordered.ClockRound <= d.setAfter && !setting.Near(ordered.Clock)
 }
 
 // awaitsSightings reports whether it is time to fetch the peers' news for a waiter. They have none, and
 // would bring it only after their idle delay.
 func (d *demand) awaitsSightings(now time.Time) bool {
-	return d.waiters.awaitEvents() && d.treasury.Overview().Totals.Committed > 0 && d.Reached(now, d.standing.MovedAt().Add(MinIdleDelay))
+	return d.waiters.awaitEvents() && d.plan.Status().Overview.Totals.Committed > 0 && d.Reached(now, d.standing.MovedAt().Add(MinIdleDelay))
 }
 
 // hasBackgroundWork reports whether votes, what the ledger has shown, or a change of room, have yet to be ordered or attested.
 func (d *demand) hasBackgroundWork() bool {
-	return d.treasury.Busy() || d.follower.HasNews() || d.order.Unordered(carriesNews) || d.confirmations.unattested() ||
-		d.treasury.Full(d.self) != d.isFull(d.follower)
+	return d.plan.Status().Busy || d.follower.HasNews() || d.order.Unordered(carriesNews) || d.confirmations.unattested() ||
+		d.plan.Status().Members[d.self].Full != d.isFull(d.follower)
 }
 
 func carriesNews(b *order.Block) bool {
@@ -110,7 +111,7 @@ func carriesNews(b *order.Block) bool {
 
 // awaited reports whether a payment or a client may be waiting for the background work.
 func (d *demand) awaited() bool {
-	return d.treasury.Vote().Epoch > d.agreement.agreed() || d.confirmations.owesProofs(0) || d.treasury.ChecksTime() ||
-		d.treasury.Waiting() > 0 || d.treasury.AwaitsViews() || d.follower.Status().Events > follow.BlockEvents || d.follower.Status().Skimming || !d.follower.Status().Connected ||
+	return d.plan.Status().Vote.Epoch > d.agreement.agreed() || d.confirmations.owesProofs(0) || d.plan.Status().ChecksTime ||
+		d.plan.Status().Waiting > 0 || d.plan.Status().AwaitsViews || d.follower.Status().Events > follow.BlockEvents || d.follower.Status().Skimming || !d.follower.Status().Connected ||
 		d.intake.batches.queued > 0 || len(d.answerer.gates)+len(d.answerer.undecided) > 0 || d.waiters.awaitEvents()
 }

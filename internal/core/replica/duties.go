@@ -169,7 +169,7 @@ func (a *attendance) judge(now time.Time, h *healthCheck, linked order.Set, stal
 }
 
 func (p *conduct) judge(now time.Time, h *healthCheck, peer int, stalled bool) {
-	top, position := h.order.Frontier().Top, h.treasury.Position()
+	top, position := h.order.Frontier().Top, h.plan.Status().Position
 	if stalled {
 		top += recentRounds + 1 // every signer is needed for the next round
 	}

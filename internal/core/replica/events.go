@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"quorate/internal/core/access"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 )
@@ -17,9 +18,9 @@ const farBehind = 1 << 14
 // eventPages lets streams share the reading of events. Those that keep up all ask for the same page, in the
 // same turn, and each record is then read once however many streams there are.
 type eventPages struct {
-	treasury *treasury.Treasury
-	keys     *access.Keys
-	kept     []*eventPage // oldest first
+	plan *plan.Runner
+	keys *access.Keys
+	kept []*eventPage // oldest first
 }
 
 // eventPage is a run of the whole group's events. What an event says never changes.
@@ -35,7 +36,7 @@ func (ps *eventPages) read(after, until uint64, f treasury.Filter, s access.Scop
 	if err := s.CheckWhole(ps.keys); err != nil || after >= until { // a change of policy is no event
 		return nil, after, err
 	}
-	if until-after > farBehind && s.Treasury != request.All && ps.treasury.Treasuries() > 1 {
+	if until-after > farBehind && s.Treasury != request.All && ps.plan.Status().Treasuries > 1 {
 		f.Sifted, f.Treasury = true, s.Treasury
 	}
 	p, err := ps.page(after, until, f)
@@ -57,7 +58,7 @@ func (ps *eventPages) page(after, until uint64, f treasury.Filter) (p *eventPage
 		}
 	}
 	p = &eventPage{after: after, filter: f}
-	if p.events, p.next, err = ps.treasury.Events(after, until, f, pageEvents); err != nil {
+	if p.events, p.next, err = ps.plan.Treasury().Events(after, until, f, pageEvents); err != nil {
 		return nil, err
 	}
 	p.treasuries = make([]uint32, len(p.events))

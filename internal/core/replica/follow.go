@@ -7,6 +7,7 @@ import (
 	"quorate/internal/core/follow"
 	"quorate/internal/core/group"
 	"quorate/internal/core/ledger"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/treasury"
 )
 
@@ -19,6 +20,14 @@ const factContradicted store.Fact = "replica/contradicted"
 
 // feedStatus is the follower, for a part that only reads it.
 type feedStatus interface{ Status() follow.Status }
+
+// followed is the plan, as the follower reads it.
+type followed struct {
+	*treasury.Treasury
+	runner *plan.Runner
+}
+
+func (f followed) Status() *plan.Status { return f.runner.Status() }
 
 // FollowFrom reports whether the caller should connect to the ledger's feed, and after which point.
 func (r *Replica) FollowFrom() (after ledger.Point, ok bool) {
@@ -43,7 +52,7 @@ func (r *running) observe(now time.Time, u ledger.Update) bool {
 	before := r.follower.Status()
 	follows := r.follower.Observe(now, u)
 	if after := r.follower.Status(); after.CaughtUp && !before.CaughtUp {
-		r.marks.capOwn(max(after.Seen, r.treasury.Position()))
+		r.marks.capOwn(max(after.Seen, r.plan.Status().Position))
 	}
 	return follows
 }

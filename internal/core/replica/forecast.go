@@ -27,18 +27,18 @@ func (r *running) forecast(time.Time) {
 // Trial tries a small epoch that may give templates.
 func (r *running) Trial(e order.Epoch) (receipt.Hash, bool) {
 	requests := requestsIn(e)
-	if requests > forecastRequests || requests == 0 && r.treasury.Waiting() == 0 {
+	if requests > forecastRequests || requests == 0 && r.plan.Status().Waiting == 0 {
 		return receipt.Hash{}, false
 	}
-	if r.treasury.Active() > forecastTreasuries {
+	if r.plan.Status().Active > forecastTreasuries {
 		return receipt.Hash{}, false
 	}
 	inputs := make([]treasury.Input, 0, len(e.Blocks))
 	for b := range e.Kept() {
 		inputs = append(inputs, inputOf(b, r.intake.find(b.Ref) >= 0))
 	}
-	vote, ok := r.treasury.Foresee(e.Round, inputs)
-	return vote.Hash, r.OK(r.treasury.Err()) && ok
+	vote, ok, err := r.plan.Try(e.Round, inputs)
+	return vote, r.OK(err) && ok
 }
 
 func requestsIn(e order.Epoch) (requests int) {

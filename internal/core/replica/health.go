@@ -7,6 +7,7 @@ import (
 	"quorate/internal/core/cosign"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/treasury"
 )
 
@@ -16,7 +17,7 @@ type healthCheck struct {
 	order     group.Rounds
 	outcomes  *group.Outcomes
 	standing  *group.Standing
-	treasury  *treasury.Treasury
+	plan      *plan.Runner
 	readiness *readiness
 	monitor   *monitor
 	meter     *meter
@@ -101,7 +102,7 @@ func (h *healthCheck) watchPlan(now time.Time) {
 			l.confirmed, l.unconfirmed = s.Totals.Confirmed, spell{}
 		}
 		l.epoch, l.submitted = head, s.Totals.Submitted
-		h.OK(l.shortfall.judge(h.treasury.First(), &s.first, bitcoin.Dust(h.cfg.Charter.Wallet().Script())))
+		h.OK(l.shortfall.judge(h.plan.Treasury().First(), &s.first, bitcoin.Dust(h.cfg.Charter.Wallet().Script())))
 	}
 	l.confirmLimit = max(unconfirmedAfter, 4*h.follower.Status().Delay, 4*h.meter.Waits.Confirm)
 	// After a lost stream the ledger may have lost them too, and gets its time afresh. With too few to report
@@ -111,7 +112,7 @@ func (h *healthCheck) watchPlan(now time.Time) {
 	if !l.unconfirmed.since.IsZero() {
 		h.Reached(now, l.unconfirmed.since.Add(l.confirmLimit))
 	}
-	l.held.note(now, h.treasury.First().Holdup() != "")
+	l.held.note(now, h.plan.Status().First.Holdup != "")
 	if !l.held.since.IsZero() {
 		h.Reached(now, l.held.since.Add(l.heldLimit(h.cfg.Charter.OnBitcoin())))
 	}

@@ -7,10 +7,10 @@ import (
 
 	"quorate/internal/base/invariant"
 	"quorate/internal/base/store"
-	"quorate/internal/core/access"
 	"quorate/internal/core/checkpoint"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
@@ -26,19 +26,12 @@ type application struct{ *Replica }
 
 func (a application) Open(now time.Time, s *group.State, pages *checkpoint.Store) (group.Machine, error) {
 	invariant.Assert(a.running == nil, "one state at a time is open")
-	t, err := treasury.Open(pages, a.cfg.Charter)
-	if err != nil {
-		return nil, err
-	}
-	if a.cfg.Filters != nil {
-		t.KeepFilters(a.cfg.Filters)
-	}
-	keys, err := access.Load(t)
+	runner, err := plan.Open(pages, a.cfg.Charter, a.cfg.Filters)
 	if err != nil {
 		return nil, err
 	}
 	s.SetPace(minPace)
-	a.running = a.assemble(now, s, t, keys)
+	a.running = a.assemble(now, s, runner)
 	return a.running, nil
 }
 
@@ -62,19 +55,17 @@ func (r *running) Close() {
 
 func (r *running) Mark() uint64 { return r.marks.own() }
 
-func (r *running) Flush(b *store.Batch) error {
-	checkpoint.Settled(r.treasury.Settled()).Declare(b)
-	return r.treasury.Flush(b)
-}
+func (r *running) Flush(b *store.Batch) error { return r.plan.Flush(b) }
 
-func (r *running) Presave() error { return r.treasury.Presave() }
+func (r *running) Presave() error { return r.plan.Presave() }
 
 // stretch makes checkpoints rarer among many treasuries. Each stores every treasury that was used since the last, however
 // little, so at full load one costs about the same whenever it comes.
-func (r *running) stretch() int { return min(int(r.treasury.Treasuries())/512, 3) }
+func (r *running) stretch() int { return min(int(r.plan.Status().Treasuries)/512, 3) }
 
 func (r *running) Figures() any {
-	return &figures{Overview: r.treasury.Overview(), first: r.treasury.Summary(), extent: r.treasury.Extent(), requests: r.treasury.Requests()}
+	s := r.plan.Status()
+	return &figures{Overview: s.Overview, first: s.First.Summary, extent: s.Extent, requests: s.Requests}
 }
 
 func (r *running) KeptBy(later store.KV) (bool, error) {
@@ -88,8 +79,8 @@ func (r *running) Accept(b *order.Block, s *receipt.Statement) {
 	r.marks.noteBlock(b)
 	r.notePledge(b)
 	r.traffic.note(b)
-	r.transit.note(b, r.keys, r.treasury.Recorded)
-	r.treasury.Expect(content(b).Payload)
+	r.transit.note(b, r.keys, r.plan.Treasury().Recorded)
+	r.plan.Treasury().Expect(content(b).Payload)
 	r.monitor.attendance.noteBlock(b)
 	if s != nil {
 		r.confirmations.chain.Hear(s)
@@ -100,41 +91,30 @@ func (r *running) Accept(b *order.Block, s *receipt.Statement) {
 func (r *running) Apply(now time.Time, e order.Epoch, replayed bool) (group.Result, error) {
 	if replayed {
 		for b := range e.Kept() {
-			r.treasury.Expect(content(b).Payload)
+			r.plan.Treasury().Expect(content(b).Payload)
 		}
 	}
 	inputs, own := r.inputs(e)
-	recorded, marksRules := r.treasury.Requests(), r.treasury.Version() >= milestonePlan
-	outcome, err := r.treasury.Apply(e.Round, inputs)
-	if err == nil {
-		err = r.keys.Follow(r.treasury, &outcome)
-	}
+	result, err := r.plan.Apply(e.Round, inputs)
 	if err != nil {
 		return group.Result{}, err
 	}
-	r.logAmendments(outcome.Amendments)
-	facts, err := outcomesAfter(r.treasury, recorded, inputs)
-	if err != nil {
-		return group.Result{}, err
-	}
-	if facts == nil && marksRules && len(outcome.Amended)+len(outcome.Amendments) > 0 {
-		facts = receipt.NewTree([]receipt.Hash{receipt.RulesLeaf})
-	}
-	r.confirmations.applied(now, outcome.Entries, !r.standing.Behind() || r.standing.Stage() == group.Sound)
+	r.logAmendments(result.Amendments)
+	r.confirmations.applied(now, result.Entries, !r.standing.Behind() || r.standing.Stage() == group.Sound)
 	if r.Err() != nil {
 		return group.Result{}, r.Err()
 	}
-	r.passMilestones(e, facts.Root())
+	r.passMilestones(e, result.Facts.Root())
 	r.balances.note(now)
 	r.transit.ordered(e.Round)
 	r.keepPledge(e.Round)
-	r.follower.Planned(now, outcome)
-	for i := 0; i < len(outcome.Entries) && r.cfg.Charter.OnBitcoin(); i++ {
-		r.out.Applied = append(r.out.Applied, outcome.Entries[i].Summary)
+	r.follower.Planned(now, result.Outcome)
+	for i := 0; i < len(result.Entries) && r.cfg.Charter.OnBitcoin(); i++ {
+		r.out.Applied = append(r.out.Applied, result.Entries[i].Summary)
 	}
-	r.settleProposals(now, e.Round, own, outcome.Answers)
-	r.state.SetPace(r.meter.measure(now, outcome.Planned))
-	return group.Result{Vote: r.treasury.Vote().Hash, Facts: facts, Stretch: r.stretch()}, nil
+	r.settleProposals(now, e.Round, own, result.Answers)
+	r.state.SetPace(r.meter.measure(now, result.Planned))
+	return group.Result{Vote: result.Status.Vote.Hash, Facts: result.Facts, Stretch: r.stretch()}, nil
 }
 
 // settleProposals moves on what rode on the signer's own blocks, which an epoch has ordered or passed by.
@@ -145,7 +125,7 @@ func (r *running) settleProposals(now time.Time, epoch uint64, ordered []*propos
 		r.answerer.ordered(now, p, epoch, answers[:len(p.batches)])
 		answers = answers[len(p.batches):]
 	}
-	for _, p := range r.intake.takeLost(r.order, r.treasury) {
+	for _, p := range r.intake.takeLost(r.order, r.plan.Treasury()) {
 		*r.reproposed++
 		r.follower.RepeatNews(p.news)
 	}
@@ -177,21 +157,4 @@ func (r *running) inputs(e order.Epoch) (inputs []treasury.Input, own []*proposa
 
 func inputOf(b *order.Block, answer bool) treasury.Input {
 	return treasury.Input{Author: b.Author, Round: b.Round, Payload: content(b).Payload, Answer: answer}
-}
-
-// outcomesAfter returns the tree over the requests with numbers above the given one, and over the
-// batches of the epoch that recorded them.
-func outcomesAfter(t *treasury.Treasury, number uint64, inputs []treasury.Input) (receipt.Tree, error) {
-	const usualBatches = 16
-	recorded := t.Requests() - number
-	leaves := make([]receipt.Hash, recorded, recorded+min(recorded, usualBatches))
-	err := t.OutcomeLeaves(leaves, number)
-	if len(leaves) > 0 {
-		for _, in := range inputs {
-			for _, b := range in.Payload.Batches {
-				leaves = append(leaves, receipt.BatchLeaf(b.Signature))
-			}
-		}
-	}
-	return receipt.NewTree(leaves), err
 }

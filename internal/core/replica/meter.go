@@ -5,6 +5,7 @@ import (
 
 	"quorate/internal/core/cosign"
 	"quorate/internal/core/group"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/treasury"
 )
 
@@ -18,7 +19,7 @@ const (
 type meter struct {
 	*env
 	order     group.Rounds
-	treasury  *treasury.Treasury
+	plan      *plan.Runner
 	agreement *agreement
 	cosigner  *cosign.Cosigner
 	roster    *cosign.Roster
@@ -76,8 +77,8 @@ func (m *meter) measure(now time.Time, planned treasury.Span) time.Duration {
 	backlog := max(m.cosigner.Backlog(now), m.roster.Backlog(m.cosigner.Threshold))
 	m.backlog += (backlog - m.backlog) / 16
 	m.pace = workload{
-		rate: m.rate / m.cfg.cores() / groupGain(m.treasury), quorumTime: m.order.QuorumTime(), backlog: m.backlog,
-		events: m.follower.Status().Events, shared: m.traffic.hurried(m.order.Latest(m.self)) || groupGain(m.treasury) > 1, absent: m.roster.Absent(), speedup: m.speedup,
+		rate: m.rate / m.cfg.cores() / groupGain(m.plan.Status()), quorumTime: m.order.QuorumTime(), backlog: m.backlog,
+		events: m.follower.Status().Events, shared: m.traffic.hurried(m.order.Latest(m.self)) || groupGain(m.plan.Status()) > 1, absent: m.roster.Absent(), speedup: m.speedup,
 		crowded: m.timing.crowded,
 	}.pace()
 	if m.stage == 0 && planned.To > planned.From {
@@ -100,10 +101,10 @@ func (r *Replica) LedgerRoundTrip(d time.Duration) {
 
 // watch times one template at a time through the stages after the order.
 func (m *meter) watch(now time.Time) {
-	if !m.plannedAt.IsZero() && m.unvoted < m.treasury.Committed().Templates {
+	if !m.plannedAt.IsZero() && m.unvoted < m.plan.Status().Committed.Templates {
 		m.Waits.Vote, m.plannedAt = smooth(m.Waits.Vote, now.Sub(m.plannedAt)), time.Time{}
 	}
-	_, inFlight := m.treasury.Template(m.sample)
+	_, inFlight := m.plan.Treasury().Template(m.sample)
 	stages := [...]struct {
 		over bool
 		wait *time.Duration

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/base/store"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/receipt"
 	"quorate/internal/identity/charter"
 )
@@ -30,8 +31,6 @@ const (
 	factForgotten store.Fact = "replica/forgotten" // the epoch of the milestone on which it has halted
 	factGivenUp   store.Fact = "replica/given-up"  // the epoch up to which its operator has it ignore milestones
 
-	// milestonePlan is the first whose signers know milestones, and in which a change of rules makes one.
-	milestonePlan = 6
 	// maxTrail bounds the trees that are remembered. It keeps the first after a start, since that is where histories part.
 	maxTrail = 1 << 14
 	// maxStoredMilestone is in bytes. One of 5-of-7 has about 2,000.
@@ -219,7 +218,7 @@ func (r *running) keepMilestone(time.Time) {
 // showMilestone gives a peer the signer's own until its status attests that, and any on which the signer has halted.
 func (r *running) showMilestone(now time.Time, peer int, s group.PeerStatus) {
 	ms := r.milestones
-	if s.Frontier.Next == 0 || r.treasury.Version() < milestonePlan {
+	if s.Frontier.Next == 0 || r.plan.Status().Version < plan.MilestoneVersion {
 		return
 	}
 	if ms.givenUp > 0 {

@@ -9,7 +9,7 @@ func (d *diagnosis) turnedAway() string {
 	}
 	const since = "; too few signers have read it since they started, so until it is back "
 	const statuses = "the statuses of unconfirmed requests can't be read"
-	unread := sure.Len() < d.cfg.Charter.Quorum() && d.treasury.Overview().InFlight > 0
+	unread := sure.Len() < d.cfg.Charter.Quorum() && d.plan.Status().Overview.InFlight > 0
 	switch {
 	case !d.readiness.mayAdmit() && unread:
 		return since + "no new request is taken, and " + statuses

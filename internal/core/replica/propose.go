@@ -6,6 +6,7 @@ import (
 	"quorate/internal/core/cosign"
 	"quorate/internal/core/follow"
 	"quorate/internal/core/group"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -16,7 +17,7 @@ type proposer struct {
 	*env
 	order         group.Rounds
 	standing      *group.Standing
-	treasury      *treasury.Treasury
+	plan          *plan.Runner
 	verifier      *receipt.Verifier
 	notes         notes
 	readiness     *readiness
@@ -58,8 +59,8 @@ func (r *running) propose(now time.Time) bool {
 // that the block attests. That is no entry that it has yet to report, because reads wait until the order has applied it.
 func (pr *proposer) fill(now time.Time, own []*charter.Approval) (*proposal, *Content, receipt.Head) {
 	p := &proposal{at: now}
-	payload := &treasury.Payload{Speaks: treasury.Version, Clock: max(now.UnixMilli(), 0), Vote: pr.treasury.Vote(), Approvals: own}
-	if pr.treasury.TakesUptime() {
+	payload := &treasury.Payload{Speaks: treasury.Version, Clock: max(now.UnixMilli(), 0), Vote: pr.plan.Status().Vote, Approvals: own}
+	if pr.plan.Status().TakesUptime {
 		payload.Uptime = pr.cfg.uptime()
 	}
 	payload.Full = pr.isFull(pr.follower)
@@ -67,7 +68,7 @@ func (pr *proposer) fill(now time.Time, own []*charter.Approval) (*proposal, *Co
 	for _, c := range p.batches {
 		payload.Batches = append(payload.Batches, c.batch)
 	}
-	pr.intake.takeControlCalls(pr.treasury, p, payload)
+	pr.intake.takeControlCalls(pr.plan.Treasury(), p, payload)
 	p.news = pr.follower.TakeNews(payload)
 	for place, c := range p.batches {
 		if c.firstLook != 0 {

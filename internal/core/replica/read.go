@@ -7,6 +7,7 @@ import (
 	"quorate/internal/base/store"
 	"quorate/internal/core/access"
 	"quorate/internal/core/group"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 )
@@ -19,7 +20,15 @@ func (r *Replica) Treasury() *treasury.Treasury {
 	if r.running == nil {
 		return nil
 	}
-	return r.running.treasury
+	return r.running.plan.Treasury()
+}
+
+// Status is like [Replica.Treasury], for the part of that state which any goroutine may keep.
+func (r *Replica) Status() *plan.Status {
+	if r.running == nil {
+		return nil
+	}
+	return r.running.plan.Status()
 }
 
 // Keys returns the index of that state's policies, or nil. Other goroutines may read it.
@@ -37,7 +46,7 @@ func (r *Replica) OrderedState(now time.Time) *treasury.Treasury {
 	if s == nil || s.standing.Stage() < group.Settling || s.follower.Status().Halted() || !s.readiness.mayServe(now) {
 		return nil
 	}
-	return s.treasury
+	return s.plan.Treasury()
 }
 
 // prove adds the proof of a record's status, if there is one.
@@ -123,7 +132,7 @@ func (r *Replica) Await(now time.Time, refs []request.Ref, want request.Status, 
 			fail(err)
 			return
 		}
-		if err := lookUp(r.running.treasury, refs, w.records); err != nil {
+		if err := lookUp(r.running.plan.Treasury(), refs, w.records); err != nil {
 			r.Reread(now, ReadBy(refs[0].Requester, err), begin, fail)
 			return
 		}
@@ -166,7 +175,7 @@ func (r Reader) SummaryAt(now time.Time, n uint32, epoch uint64, done func(treas
 // Events returns a page of a scope's events after a cursor that a quorum has derived, and the cursor to go on
 // from. more says that there are further ones already. The signer must be available. Pass an error to [Replica.Reread].
 func (r *Replica) Events(after uint64, f treasury.Filter, s access.Scope) (events []treasury.Event, next uint64, more bool, err error) {
-	until := min(r.running.agreement.cursor(), r.running.treasury.DatedCursor())
+	until := min(r.running.agreement.cursor(), r.running.plan.Status().DatedCursor)
 	events, next, err = r.running.events.read(after, until, f, s)
 	if err != nil {
 		return nil, after, false, err

@@ -7,7 +7,7 @@ import (
 	"quorate/internal/core/follow"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
-	"quorate/internal/core/treasury"
+	"quorate/internal/core/plan"
 )
 
 const (
@@ -45,7 +45,7 @@ type Index struct {
 type readIndex struct {
 	*env
 	order         group.Rounds
-	treasury      *treasury.Treasury
+	plan          *plan.Runner
 	marks         *marks
 	answerer      *answerer
 	intake        *intake
@@ -74,7 +74,7 @@ func (x *readIndex) own(number Poll) Index {
 // take takes charge of a lookup at a sound signer, unless requests are held. Those may be
 // waiting for the time to pass, which only an epoch shows the plan, so then lookups go through the order.
 func (x *readIndex) take(c *call) bool {
-	if c.lookup && x.treasury.Overview().Held > 0 {
+	if c.lookup && x.plan.Status().Overview.Held > 0 {
 		return false
 	}
 	x.queued = append(x.queued, c)
@@ -112,7 +112,7 @@ func (x *readIndex) advance(now time.Time) {
 			if passed {
 				x.answerer.queueView(c)
 			} else {
-				x.intake.enqueue(x.treasury, c)
+				x.intake.enqueue(x.plan.Treasury(), c)
 				x.Wake(now)
 			}
 		}
@@ -153,7 +153,7 @@ func (x *readIndex) answered(p *poll) bool { return p.fresh.Len() >= x.cfg.Chart
 
 // doubtful reports whether too many signers are unsure of their marks, for statuses to rest on the rest.
 func (x *readIndex) doubtful(p *poll) bool {
-	return x.cfg.Charter.Size()-(p.fresh&^p.sure).Len() < x.cfg.Charter.Quorum() && x.treasury.Overview().InFlight > 0
+	return x.cfg.Charter.Size()-(p.fresh&^p.sure).Len() < x.cfg.Charter.Quorum() && x.plan.Status().Overview.InFlight > 0
 }
 
 // passed reports whether the signer has got as far as p's answers demand.
@@ -165,7 +165,7 @@ func (x *readIndex) passed(p *poll) bool {
 				covered = covered.With(signer)
 			}
 		}
-		p.executed, p.epoch = covered.Len() >= x.cfg.Charter.Quorum(), x.treasury.NearlyCommitted()
+		p.executed, p.epoch = covered.Len() >= x.cfg.Charter.Quorum(), x.plan.Status().NearlyCommitted
 	}
 	_, sure := x.answerer.opens(&p.gate, x.confirmations.shown())
 	return p.executed && sure

@@ -58,7 +58,7 @@ func recovered(t *testing.T, g *chartertest.Group) *Replica {
 	return signers[0]
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
@@ -86,14 +86,14 @@ func TestAReadWaitsForWhatADivergedSignerMayHaveCommitted(t *testing.T) {
 		for _, author := range authors {
 			in = append(in, treasury.Input{Author: author, Payload: p})
 		}
-		if _, err := r.running.treasury.Apply(epoch, in); err != nil {
+		if _, err := r.running.plan.Apply(epoch, in); err != nil {
 			t.Fatal(err)
 		}
 	}
 	b := blockWith(t, seven.Charter.Address())
 	must(t, contents{seven.Charter}.Decode(b))
 	apply(1, content(b).Payload, 2)
-	vote := &treasury.Payload{Vote: r.running.treasury.Vote()}
+	vote := &treasury.Payload{Vote: r.Status().Vote}
 	apply(2, vote, 0, 1, 2)
 
 	read := &call{view: func(time.Time, *treasury.Treasury) error { return nil }, done: func(error) {}}
@@ -126,7 +126,7 @@ func TestAnUnknownSpendCannotSlipPastTheBarrier(t *testing.T) {
 		r.running.follow(start)
 		meanwhile(r)
 		r.running.follow(start)
-		if err := r.running.intake.reads[0].view(start, r.running.treasury); err != nil || r.running.readiness.signing() {
+		if err := r.running.intake.reads[0].view(start, r.Treasury()); err != nil || r.running.readiness.signing() {
 			t.Errorf("%s: signing is %v (error: %v)", name, r.running.readiness.signing(), err)
 		}
 	}

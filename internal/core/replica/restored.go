@@ -25,13 +25,13 @@ func (r *running) pauseAfterMove(now time.Time) []*charter.Approval {
 	if !r.state.Moved() {
 		return nil
 	}
-	pause, rules := charter.Change{Action: charter.Pause}, r.treasury.Rules()
-	if r.treasury.Treasuries() > 1 {
-		pause.Treasury, rules = charter.Group, r.treasury.GroupRules()
+	pause, rules := charter.Change{Action: charter.Pause}, r.plan.Status().First.Rules
+	if r.plan.Status().Treasuries > 1 {
+		pause.Treasury, rules = charter.Group, r.plan.Status().GroupRules
 	}
 	pause.Version = rules.Version
 	vote, err := r.cfg.Charter.Approve(r.cfg.Identity, pause, now.Add(24*time.Hour))
-	if r.OK(err) && !rules.Paused && r.treasury.Wants(vote) {
+	if r.OK(err) && !rules.Paused && r.plan.Treasury().Wants(vote) {
 		return []*charter.Approval{vote}
 	}
 	if r.standing.Stage() == group.Sound { // until then a resume may be among the blocks that the copies left unordered

@@ -24,7 +24,7 @@ func (d *diagnosis) noRoom() Stall {
 	}
 	var full order.Set
 	for member := range d.cfg.Charter.Size() {
-		if d.treasury.Full(member) {
+		if d.plan.Status().Members[member].Full {
 			full = full.With(member)
 		}
 	}

@@ -9,8 +9,8 @@ import (
 	"quorate/internal/core/follow"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/receipt"
-	"quorate/internal/core/treasury"
 )
 
 // running is a signer with a state. It owns all that rests on that state, and goes when a copy replaces it
@@ -21,7 +21,7 @@ type running struct {
 	order    group.Rounds
 	standing *group.Standing
 
-	treasury      *treasury.Treasury
+	plan          *plan.Runner
 	keys          *access.Keys
 	events        *eventPages
 	balances      *balances
@@ -62,33 +62,33 @@ type running struct {
 }
 
 // assemble builds the parts around a state, and gives each what it works with.
-func (r *Replica) assemble(now time.Time, state *group.State, t *treasury.Treasury, keys *access.Keys) *running {
-	c := r.cfg.Charter
+func (r *Replica) assemble(now time.Time, state *group.State, runner *plan.Runner) *running {
+	c, keys := r.cfg.Charter, runner.Keys()
 	s := &running{
-		env: r.env, state: state, order: state.Rounds(), standing: state.Standing(), treasury: t,
-		keys: keys, events: &eventPages{treasury: t, keys: keys}, balances: &balances{treasury: t},
+		env: r.env, state: state, order: state.Rounds(), standing: state.Standing(), plan: runner,
+		keys: keys, events: &eventPages{plan: runner, keys: keys}, balances: &balances{plan: runner},
 		roster: cosign.NewRoster(c.Size()), intake: newIntake(c.Size()), traffic: new(traffic), transit: newTransit(),
 		monitor: &r.monitor, notes: r.notes, reproposed: &r.reproposed, drop: r.dropState,
 	}
-	s.agreement = &agreement{treasury: t, outcomes: state.Outcomes(), forecasts: state.Forecasts()}
+	s.agreement = &agreement{plan: runner, outcomes: state.Outcomes(), forecasts: state.Forecasts()}
 	s.marks = &marks{self: r.self, order: s.order, of: make([]uint64, c.Size()), sureIn: make([]uint64, c.Size())}
 	s.pledged = make([]pledged, c.Size())
 	s.marks.of[r.self] = state.StoredMark()
 	s.milestones = newMilestones(r.notes.facts, c.Size(), s.order.Next()-1)
 	s.assemblePayments(r.parser.Verifier)
 	s.meter = &meter{
-		env: r.env, order: s.order, treasury: t, agreement: s.agreement, timing: &r.timing,
+		env: r.env, order: s.order, plan: runner, agreement: s.agreement, timing: &r.timing,
 		cosigner: s.cosigner, roster: s.roster, follower: s.follower, traffic: s.traffic, countedAt: now,
 	}
 	s.readiness = &readiness{env: r.env, order: s.order, standing: s.standing, follower: s.follower, monitor: s.monitor, milestones: s.milestones}
 	s.readiness.contradicted = r.notes.facts.Get(factContradicted) != nil
 	s.diagnosis = &diagnosis{
-		env: r.env, order: s.order, standing: s.standing, treasury: t,
+		env: r.env, order: s.order, standing: s.standing, plan: runner,
 		readiness: s.readiness, monitor: s.monitor, follower: s.follower, cosigner: s.cosigner,
 	}
 	s.assembleCalls(&r.lastPoll)
 	s.health = &healthCheck{
-		env: r.env, order: s.order, outcomes: state.Outcomes(), standing: s.standing, treasury: t,
+		env: r.env, order: s.order, outcomes: state.Outcomes(), standing: s.standing, plan: runner,
 		readiness: s.readiness, monitor: s.monitor, meter: s.meter, follower: s.follower, cosigner: s.cosigner, calls: s.calls,
 	}
 	s.assembleRounds(&r.timing, r.parser.Verifier)
@@ -101,15 +101,15 @@ func (r *running) assemblePayments(v *receipt.Verifier) {
 	var inFlight func(uint64) (*bitcoin.Template, bool)
 	var recognised func(bitcoin.TxID)
 	if c.OnBitcoin() { // each signer has its own node
-		inFlight, recognised = r.treasury.Template, func(id bitcoin.TxID) { r.out.Recognised = append(r.out.Recognised, id) }
+		inFlight, recognised = r.plan.Treasury().Template, func(id bitcoin.TxID) { r.out.Recognised = append(r.out.Recognised, id) }
 	}
 	r.cosigner = cosign.New(cosign.Config{
 		Self: r.self, Size: c.Size(), Threshold: c.Threshold, Liars: c.Liars(), Workers: r.cfg.Workers,
-		Owner: r.treasury.Payer, WasSubmitted: r.treasury.WasSubmitted, InFlight: inFlight,
+		Owner: r.plan.Treasury().Payer, WasSubmitted: r.plan.Treasury().WasSubmitted, InFlight: inFlight,
 	}, r.roster)
-	r.confirmations = newConfirmations(r.outbox, v, r.treasury, r.keys)
+	r.confirmations = newConfirmations(r.outbox, v, r.plan, r.keys)
 	r.follower = follow.New(follow.Config{
-		MaxEntries: r.cfg.Limits.FeedEntries, Plan: r.treasury, Signing: r.cosigner, Turn: r.outbox, Carries: r.carries, Recognised: recognised,
+		MaxEntries: r.cfg.Limits.FeedEntries, Plan: followed{r.plan.Treasury(), r.plan}, Signing: r.cosigner, Turn: r.outbox, Carries: r.carries, Recognised: recognised,
 		Attest: r.confirmations.read, EndStream: func() { r.out.EndStream = true }, Store: r.stageNoticed, Noticed: r.notes.readNoticed(),
 	})
 	r.follower.Recall(r.notes.unlessDisowned(r.notes.facts.Get(factPledge)))
@@ -122,20 +122,20 @@ func (r *running) assemblePayments(v *receipt.Verifier) {
 // assembleCalls builds the parts that take and answer clients' calls.
 func (r *running) assembleCalls(lastPoll *Poll) {
 	r.answerer = &answerer{
-		outbox: r.outbox, order: r.order, outcomes: r.state.Outcomes(), treasury: r.treasury, agreement: r.agreement,
+		outbox: r.outbox, order: r.order, outcomes: r.state.Outcomes(), plan: r.plan, agreement: r.agreement,
 		marks: r.marks, intake: r.intake, follower: r.follower, quorum: r.cfg.Charter.Quorum(), pace: r.cfg.PaceViews,
 	}
 	r.index = &readIndex{
-		env: r.env, order: r.order, treasury: r.treasury, marks: r.marks, answerer: r.answerer, intake: r.intake, follower: r.follower,
+		env: r.env, order: r.order, plan: r.plan, marks: r.marks, answerer: r.answerer, intake: r.intake, follower: r.follower,
 		confirmations: r.confirmations, last: lastPoll,
 	}
-	r.waiters = &waiters{outbox: r.outbox, treasury: r.treasury, agreement: r.agreement, confirmations: r.confirmations}
+	r.waiters = &waiters{outbox: r.outbox, plan: r.plan, agreement: r.agreement, confirmations: r.confirmations}
 	r.admission = &admission{
-		env: r.env, order: r.order, treasury: r.treasury, intake: r.intake, cosigner: r.cosigner, follower: r.follower,
+		env: r.env, order: r.order, plan: r.plan, intake: r.intake, cosigner: r.cosigner, follower: r.follower,
 		meter: r.meter, traffic: r.traffic, transit: r.transit,
 	}
 	r.calls = &calls{
-		outbox: r.outbox, standing: r.standing, treasury: r.treasury, readiness: r.readiness,
+		outbox: r.outbox, standing: r.standing, plan: r.plan, readiness: r.readiness,
 		diagnosis: r.diagnosis, admission: r.admission, intake: r.intake, index: r.index, waiters: r.waiters,
 	}
 }
@@ -143,12 +143,12 @@ func (r *running) assembleCalls(lastPoll *Poll) {
 // assembleRounds builds the parts that ask for the signer's blocks, and fill them.
 func (r *running) assembleRounds(t *timing, v *receipt.Verifier) {
 	r.demand = &demand{
-		env: r.env, order: r.order, standing: r.standing, treasury: r.treasury, agreement: r.agreement, meter: r.meter, timing: t,
+		env: r.env, order: r.order, standing: r.standing, plan: r.plan, agreement: r.agreement, meter: r.meter, timing: t,
 		admission: r.admission, intake: r.intake, answerer: r.answerer, index: r.index, waiters: r.waiters,
 		follower: r.follower, confirmations: r.confirmations, milestones: r.milestones,
 	}
 	r.proposer = &proposer{
-		env: r.env, order: r.order, standing: r.standing, treasury: r.treasury, verifier: v, notes: r.notes, readiness: r.readiness,
+		env: r.env, order: r.order, standing: r.standing, plan: r.plan, verifier: v, notes: r.notes, readiness: r.readiness,
 		monitor: r.monitor, meter: r.meter, follower: r.follower, marks: r.marks, timing: t,
 		admission: r.admission, intake: r.intake, confirmations: r.confirmations, cosigner: r.cosigner, roster: r.roster,
 	}

@@ -9,8 +9,8 @@ import (
 	"quorate/internal/core/cosign"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 )
 
@@ -112,7 +112,7 @@ func (t *throughput) inSpan() int { return max(t.steady.Sum(), (quickPart-1)*t.q
 type admission struct {
 	*env
 	order    group.Rounds
-	treasury *treasury.Treasury
+	plan     *plan.Runner
 	intake   *intake
 	cosigner *cosign.Cosigner
 	follower feedStatus
@@ -126,7 +126,7 @@ type admission struct {
 func (a *admission) hasRoom(now time.Time, c *call, open int) bool {
 	switch {
 	case c.approval != nil:
-		return a.intake.approvals.hasRoom(a.treasury, c.approval)
+		return a.intake.approvals.hasRoom(a.plan.Treasury(), c.approval)
 	case c.batch == nil:
 		return open < maxCalls
 	}
@@ -145,7 +145,7 @@ func (a *admission) hasRoom(now time.Time, c *call, open int) bool {
 
 // takeBatches returns the batches for the signer's next block.
 func (a *admission) takeBatches(now time.Time) []*call {
-	totals := a.treasury.Overview().Totals
+	totals := a.plan.Status().Overview.Totals
 	a.intake.throughput.note(now, a.span(), totals.Submitted+totals.Confirmed)
 	return a.intake.batches.take(now, a.cfg.Limits.QueuedFor, a.allowance())
 }
@@ -166,11 +166,11 @@ func (t *traffic) hurried(round uint64) bool { return t.shared(round) || round <
 func gain(shareUpTo int) int { return min(shareUpTo, 4) }
 
 // groupGain is the gain of all the group's requests. Treasuries may differ, so only one alone has any.
-func groupGain(t *treasury.Treasury) int {
-	if t.Treasuries() > 1 {
+func groupGain(s *plan.Status) int {
+	if s.Treasuries > 1 {
 		return 1
 	}
-	return gain(t.First().ShareUpTo())
+	return gain(s.First.ShareUpTo)
 }
 
 // spare returns how much more one requester may add to a queue. Nobody may hold more than is left free
@@ -195,7 +195,7 @@ func (a *admission) takesRequests() bool {
 // It shrinks as the stages after the order fill. So a flood enters in a steady stream, and not in bursts
 // whose blocks and epochs would hold up everyone.
 func (a *admission) allowance() func(access.Share) grant {
-	s, limits, feed := a.treasury.Overview(), &a.cfg.Limits, a.follower.Status()
+	s, limits, feed := a.plan.Status().Overview, &a.cfg.Limits, a.follower.Status()
 	total := max(int(max(s.Totals.Received+s.Totals.Committed-s.Held, s.Waiting)-s.Waiting), a.cosigner.Unsubmitted())
 	most := int(limits.Parked)
 	events := max(feed.Events-feedBacklog, 0) // short rounds get the first try
@@ -286,11 +286,11 @@ func (a *admission) standingOf(treasury uint32) standing {
 	if treasury == request.All {
 		return s
 	}
-	account, err := a.treasury.Account(treasury)
+	account, err := a.plan.Treasury().Account(treasury)
 	if err != nil { // the epoch that orders the batch meets the same damage, and deals with it
 		return s
 	}
-	if a.treasury.Overview().Waiting >= a.cfg.Limits.Parked { // otherwise no treasury has so many
+	if a.plan.Status().Overview.Waiting >= a.cfg.Limits.Parked { // otherwise no treasury has so many
 		s.parked = account.Summary().Waiting
 	}
 	s.lined, s.cores, s.shareBacklog = account.Waiting(), s.cores*gain(account.ShareUpTo()), account.ShareBacklog()

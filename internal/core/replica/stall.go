@@ -9,8 +9,8 @@ import (
 	"quorate/internal/core/cosign"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 )
 
 // Cause names a reason why payments stand still.
@@ -93,17 +93,20 @@ func (r *Replica) Stalls(now time.Time) []Stall {
 // TreasuryStalls returns what a treasury's own state shows to keep it from paying. For [request.All] that is
 // only a pause or a close of the group.
 func (r *Replica) TreasuryStalls(now time.Time, n uint32) (stalls []Stall, err error) {
-	t := r.Treasury()
-	if t != nil && t.Overview().GroupPaused {
+	status := r.Status()
+	if status == nil {
+		return nil, nil
+	}
+	if status.Overview.GroupPaused {
 		stalls = append(stalls, groupPaused)
 	}
-	if t != nil && n == request.All && t.Rules().Closed && !goesOnWithoutFirst(t) {
+	if n == request.All && status.First.Rules.Closed && !goesOnWithoutFirst(status) {
 		stalls = append(stalls, treasuryClosed)
 	}
-	if t == nil || n == request.All {
+	if n == request.All {
 		return stalls, nil
 	}
-	a, err := t.Account(n)
+	a, err := r.Treasury().Account(n)
 	if err != nil {
 		return nil, r.ReadFailed(err)
 	}
@@ -143,7 +146,7 @@ type diagnosis struct {
 	*env
 	order     group.Rounds
 	standing  *group.Standing
-	treasury  *treasury.Treasury
+	plan      *plan.Runner
 	readiness *readiness
 	monitor   *monitor
 	follower  feedStatus
@@ -160,28 +163,28 @@ func (d *diagnosis) stalls(now time.Time) (stalls []Stall) {
 		}
 		stalls = append(stalls, s)
 	}
-	if d.treasury.LacksRoom() {
+	if d.plan.Status().LacksRoom {
 		stalls = append(stalls, d.noRoom())
 	}
 	switch {
-	case d.treasury.Overview().GroupPaused:
+	case d.plan.Status().Overview.GroupPaused:
 		stalls = append(stalls, groupPaused)
-	case goesOnWithoutFirst(d.treasury):
-	case d.treasury.Rules().Paused:
+	case goesOnWithoutFirst(d.plan.Status()):
+	case d.plan.Status().First.Rules.Paused:
 		stalls = append(stalls, treasuryPaused)
 	case len(stalls) == 0 && !d.monitor.paying(now) && d.monitor.held.exceeds(now, d.monitor.heldLimit(d.cfg.Charter.OnBitcoin())): // coins come back by way of the ledger
-		stalls = append(stalls, Stall{NoCoins, "the next request has to wait: " + d.treasury.First().Holdup()})
+		stalls = append(stalls, Stall{NoCoins, "the next request has to wait: " + d.plan.Status().First.Holdup})
 	}
-	if goesOnWithoutFirst(d.treasury) {
+	if goesOnWithoutFirst(d.plan.Status()) {
 		return stalls
 	}
-	if d.treasury.Rules().Closed { // it then refuses nothing, however little it holds
+	if d.plan.Status().First.Rules.Closed { // it then refuses nothing, however little it holds
 		stalls = append(stalls, treasuryClosed)
-	} else if reason := d.monitor.shortfall.explain(now, d.treasury.First); reason != "" {
+	} else if reason := d.monitor.shortfall.explain(now, d.plan.Treasury().First); reason != "" {
 		stalls = append(stalls, Stall{NoFunds, reason})
 	}
 	for i, s := range stalls {
-		if s.Cause.OfTreasury() && s != groupPaused && d.treasury.Treasuries() > 1 {
+		if s.Cause.OfTreasury() && s != groupPaused && d.plan.Status().Treasuries > 1 {
 			stalls[i].Reason = "in treasury 0, " + s.Reason
 		}
 	}
@@ -283,14 +286,14 @@ func (d *diagnosis) explain(now time.Time, records []request.Record) {
 }
 
 func (d *diagnosis) paused(treasury uint32) bool {
-	a, err := d.treasury.Account(treasury)
-	return d.treasury.Overview().GroupPaused || err == nil && a.Rules().Paused
+	a, err := d.plan.Treasury().Account(treasury)
+	return d.plan.Status().Overview.GroupPaused || err == nil && a.Rules().Paused
 }
 
 // overloaded is the error for a call that found no room. Queues also fill because nothing leaves them.
 func (d *diagnosis) overloaded(now time.Time) *request.Error {
 	for _, s := range d.stalls(now) {
-		anothers := s.Cause.OfTreasury() && d.treasury.Treasuries() > 1
+		anothers := s.Cause.OfTreasury() && d.plan.Status().Treasuries > 1
 		if s.Cause != NoLedgerHere && s.Cause != NoFunds && !anothers {
 			return unknownOutcome(request.CodeOverloaded, "the group's queues are full, and payments are stalled: "+s.Reason)
 		}

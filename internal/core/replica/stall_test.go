@@ -75,7 +75,7 @@ func TestAPlanThatWaitsForCoinsIsAStallOnlyIfItLasts(t *testing.T) {
 	for author := range 3 {
 		in = append(in, treasury.Input{Author: author, Payload: &treasury.Payload{Reports: []treasury.Report{deposit}, Batches: []*request.Batch{batch}}})
 	}
-	if _, err := r.running.treasury.Apply(r.running.order.Next(), in); err != nil {
+	if _, err := r.running.plan.Apply(r.running.order.Next(), in); err != nil {
 		t.Fatal(err)
 	}
 	r.checkHealth(start)

@@ -6,6 +6,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/order"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/treasury"
 )
 
@@ -164,8 +165,8 @@ func (r *Replica) Lacks() []Lack {
 }
 
 // FirstRetired reports whether [Replica.Stalls] has ceased to speak for treasury 0.
-func (r *Replica) FirstRetired() bool { return r.Treasury() != nil && goesOnWithoutFirst(r.Treasury()) }
+func (r *Replica) FirstRetired() bool { return r.Status() != nil && goesOnWithoutFirst(r.Status()) }
 
-func goesOnWithoutFirst(t *treasury.Treasury) bool {
-	return t.Treasuries() > 1 && t.Rules().Closed && !t.Overview().GroupClosed
+func goesOnWithoutFirst(s *plan.Status) bool {
+	return s.Treasuries > 1 && s.First.Rules.Closed && !s.Overview.GroupClosed
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"quorate/internal/core/access"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 )
@@ -18,7 +19,7 @@ const pageEvents = 2000
 // serves all waiters.
 type waiters struct {
 	*outbox
-	treasury      *treasury.Treasury
+	plan          *plan.Runner
 	agreement     *agreement
 	confirmations *confirmations
 
@@ -69,12 +70,12 @@ func (ws *waiters) add(w *waiter) {
 	}
 	if len(ws.waiting) == 0 {
 		chain := ws.confirmations.chain
-		ws.waiting, ws.cursor, ws.position = map[uint64]*list.List{}, ws.treasury.Cursor(), max(chain.Attested(), chain.Links()[0].Height)
+		ws.waiting, ws.cursor, ws.position = map[uint64]*list.List{}, ws.plan.Status().Cursor, max(chain.Attested(), chain.Links()[0].Height)
 	}
 	w.places = make([]*list.Element, len(w.records))
 	for i := range w.records {
 		record := &w.records[i]
-		paid, found := ws.confirmations.find(record.Number, min(ws.position, ws.treasury.Position()))
+		paid, found := ws.confirmations.find(record.Number, min(ws.position, ws.plan.Status().Position))
 		if paid.Proof.Source != nil {
 			*record = paid
 		}
@@ -153,11 +154,11 @@ func (ws *waiters) tellEvents() error {
 	if ws.reviewed > 0 { // to select admissions costs a read of every new request
 		filter.Statuses |= 1 << request.Received
 	}
-	if refusals := ws.treasury.Refusals(); refusals != ws.refusals { // a cancel is one; to select them costs a read of every new request
+	if refusals := ws.plan.Status().Refusals; refusals != ws.refusals { // a cancel is one; to select them costs a read of every new request
 		ws.refusals, filter.Statuses = refusals, filter.Statuses|1<<request.Refused
 	}
-	for ws.cursor < ws.treasury.Cursor() {
-		events, next, err := ws.treasury.Events(ws.cursor, ws.treasury.Cursor(), filter, pageEvents)
+	for ws.cursor < ws.plan.Status().Cursor {
+		events, next, err := ws.plan.Treasury().Events(ws.cursor, ws.plan.Status().Cursor, filter, pageEvents)
 		if err != nil {
 			return err
 		}
@@ -192,7 +193,7 @@ func (ws *waiters) tellConfirmations() error {
 // lookUp makes up for entries that the chain has no links for.
 func (ws *waiters) lookUp() error {
 	for _, number := range slices.Sorted(maps.Keys(ws.waiting)) {
-		record, err := ws.treasury.Request(number)
+		record, err := ws.plan.Treasury().Request(number)
 		if err != nil {
 			return err
 		}

@@ -7,24 +7,25 @@ import (
 
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/access"
+	"quorate/internal/core/plan/plantest"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/lab/knownbug"
 )
 
-func manyBalances(treasuries int) (*treasurytest.World, *balances) {
+func manyBalances(t testing.TB, treasuries int) (*treasurytest.World, *balances) {
 	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1_000_000))
 	for ; treasuries > 0; treasuries -= 100 {
 		w.Create(100, w.First().Policy())
 	}
-	return w, &balances{treasury: w.Treasury}
+	return w, &balances{plan: plantest.Runner(t, w)}
 }
 
 func readerKey(n uint32) access.Key { return access.Key{1, byte(n), byte(n >> 8)} }
 
 // crowdBalances reads further treasuries' balances, and fails if that ends another key's watch on treasury 1.
 func crowdBalances(t *testing.T, treasuries, keys uint32) {
-	w, bs := manyBalances(int(treasuries) + 1)
+	w, bs := manyBalances(t, int(treasuries)+1)
 	bs.watch(start, access.Key{}, 1)
 	epoch := w.Summary().Epoch
 	for n := range treasuries {
@@ -61,7 +62,7 @@ func TestReadsByThousandsOfKeysLeaveAnothersFigures(t *testing.T) {
 
 func TestKeptFiguresAreThoseOfTheirEpoch(t *testing.T) {
 	const treasuries = 200
-	w, bs := manyBalances(treasuries)
+	w, bs := manyBalances(t, treasuries)
 	random, now, found := rand.New(rand.NewPCG(1, 2)), start, 0
 	truth := map[uint32][]treasury.Summary{}
 	for range 60 {
@@ -91,7 +92,7 @@ func TestKeptFiguresAreThoseOfTheirEpoch(t *testing.T) {
 }
 
 func BenchmarkAnEpochWithAllBalancesWatched(b *testing.B) {
-	_, bs := manyBalances(maxWatched)
+	_, bs := manyBalances(b, maxWatched)
 	for n := range uint32(maxWatched) {
 		bs.watch(start, readerKey(n), 1+n)
 	}
@@ -101,7 +102,7 @@ func BenchmarkAnEpochWithAllBalancesWatched(b *testing.B) {
 }
 
 func TestASlowReaderKeepsItsFiguresBesideAnotherKeysMany(t *testing.T) {
-	w, bs := manyBalances(500)
+	w, bs := manyBalances(t, 500)
 	for n := range uint32(500) {
 		bs.watch(start, readerKey(min(n, 1)), 1+n)
 	}

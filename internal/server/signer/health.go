@@ -166,11 +166,11 @@ func (l *loop) describe(now time.Time) Health {
 			Sent: link.Sent, Received: link.Received, Neglects: l.replica.Neglected(i), Unable: l.replica.Unable().Has(i),
 		})
 	}
-	if t := l.replica.Treasury(); t != nil {
-		h.Summary, h.Overview = t.Summary(), t.Overview()
-		h.Paused = t.Rules().Paused || h.Overview.GroupPaused
+	if status := l.replica.Status(); status != nil {
+		h.Summary, h.Overview = status.First.Summary, status.Overview
+		h.Paused = status.First.Rules.Paused || h.Overview.GroupPaused
 		for i := range h.Peers {
-			h.Peers[i].Speaks = t.Speaks(i)
+			h.Peers[i].Speaks = status.Members[i].Speaks
 		}
 	}
 	return h

@@ -47,7 +47,7 @@ func newLoop(s *Signer, d *disk) (*loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.replica, l.beganEmpty = r, r.Treasury() == nil
+	l.replica, l.beganEmpty = r, r.Status() == nil
 	l.publishPolicy()
 	return l, nil
 }
@@ -182,8 +182,8 @@ func (s *Signer) unheard() (unheard order.Set) {
 
 // keepUp keeps the log.
 func (l *loop) keepUp(now time.Time) {
-	if t := l.replica.Treasury(); t != nil {
-		l.diary.noteRefusals(now, t.Refusals())
+	if status := l.replica.Status(); status != nil {
+		l.diary.noteRefusals(now, status.Refusals)
 	}
 	l.farBehind.Store(l.replica.FarBehind())
 	if !l.replica.Ready(now) || l.diary.phase != "ready" {

@@ -20,7 +20,7 @@ func (l *loop) paceLedger() {
 	})
 	// A horizon vouches for every range before it. While a page of those is unreadable, the feed must wait.
 	if err == nil {
-		paced.Ordered(plan.Horizon(), func(int) []ledger.Range { return nil })
+		paced.Ordered(l.replica.Status().Horizon, func(int) []ledger.Range { return nil })
 	}
 }
 

@@ -53,6 +53,9 @@ func (w *World) cut() {
 }
 
 func (w *World) apply(in []treasury.Input) (treasury.Outcome, error) {
+	if w.Applier != nil {
+		return w.Applier(w.Epoch, in)
+	}
 	if w.old == nil || w.Speaks > plan.Version {
 		w.old = nil
 		return w.Apply(w.Epoch, in)

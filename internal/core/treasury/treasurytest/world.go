@@ -44,6 +44,8 @@ type World struct {
 	NewCalls bool
 	// Planned, if set, is shown each new template.
 	Planned func(n uint64, t *bitcoin.Template)
+	// Applier, if set, takes the place of the treasury's own Apply. It must call that.
+	Applier func(epoch uint64, in []treasury.Input) (treasury.Outcome, error)
 
 	items     []request.Withdrawal
 	deposits  []ledger.Deposit // of one coin each

@@ -1,0 +1,55 @@
+package plan
+
+import (
+	"quorate/internal/core/receipt"
+	"quorate/internal/core/treasury"
+)
+
+// MilestoneVersion is the first plan in which a change of rules has a leaf among an epoch's facts, and so makes a milestone.
+const MilestoneVersion = 6
+
+// Result is what one epoch did. The plan keeps no part of it that it could change.
+type Result struct {
+	treasury.Outcome
+	Facts  receipt.Tree // what clients can get receipts for; nil if there is nothing
+	Status *Status      // after the epoch
+}
+
+// Apply plans the next epoch. Its errors are those of [treasury.Treasury.Apply].
+func (r *Runner) Apply(epoch uint64, in []treasury.Input) (Result, error) {
+	before := r.status
+	outcome, err := r.treasury.Apply(epoch, in)
+	if err != nil {
+		return Result{}, err
+	}
+	if err := r.keys.Follow(r.treasury, &outcome); err != nil {
+		return Result{}, err
+	}
+	facts, err := outcomesAfter(r.treasury, before.Requests, in)
+	if err != nil {
+		return Result{}, err
+	}
+	amended := len(outcome.Amended)+len(outcome.Amendments) > 0
+	if facts == nil && amended && before.Version >= MilestoneVersion {
+		facts = receipt.NewTree([]receipt.Hash{receipt.RulesLeaf})
+	}
+	r.status = statusOf(r.treasury, r.members)
+	return Result{Outcome: outcome, Facts: facts, Status: r.status}, nil
+}
+
+// outcomesAfter returns the tree over the requests with numbers above the given one, and over the
+// batches of the epoch that recorded them.
+func outcomesAfter(t *treasury.Treasury, number uint64, inputs []treasury.Input) (receipt.Tree, error) {
+	const usualBatches = 16
+	recorded := t.Requests() - number
+	leaves := make([]receipt.Hash, recorded, recorded+min(recorded, usualBatches))
+	err := t.OutcomeLeaves(leaves, number)
+	if len(leaves) > 0 {
+		for _, in := range inputs {
+			for _, b := range in.Payload.Batches {
+				leaves = append(leaves, receipt.BatchLeaf(b.Signature))
+			}
+		}
+	}
+	return receipt.NewTree(leaves), err
+}

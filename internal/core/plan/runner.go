@@ -1,0 +1,67 @@
+// Package plan is the border around a running signer's [treasury.Treasury]: values go in, and values come out.
+package plan
+
+import (
+	"quorate/internal/base/store"
+	"quorate/internal/core/access"
+	"quorate/internal/core/checkpoint"
+	"quorate/internal/core/receipt"
+	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/ids"
+	"quorate/internal/identity/charter"
+)
+
+// Runner holds the plan, and runs one job on it at a time. It is for use by one goroutine.
+//
+// Invariant: status is that of the last epoch that was applied whole.
+type Runner struct {
+	treasury *treasury.Treasury
+	members  int
+	keys     *access.Keys
+	status   *Status
+}
+
+// Open loads the plan from a state. filters may be nil: see [treasury.Treasury.KeepFilters].
+func Open(state store.KV, c *charter.Charter, filters *ids.Cache) (*Runner, error) {
+	t, err := treasury.Open(state, c)
+	if err != nil {
+		return nil, err
+	}
+	if filters != nil {
+		t.KeepFilters(filters)
+	}
+	return Over(t, c)
+}
+
+// Over takes over a plan that is open already.
+func Over(t *treasury.Treasury, c *charter.Charter) (*Runner, error) {
+	keys, err := access.Load(t)
+	if err != nil {
+		return nil, err
+	}
+	return &Runner{treasury: t, members: c.Size(), keys: keys, status: statusOf(t, c.Size())}, nil
+}
+
+// Status returns that of the last [Result], or of the state that was opened.
+func (r *Runner) Status() *Status { return r.status }
+
+// Keys returns the index of the policies, which follows each epoch. Other goroutines may read it.
+func (r *Runner) Keys() *access.Keys { return r.keys }
+
+// Treasury returns the plan itself.
+func (r *Runner) Treasury() *treasury.Treasury { return r.treasury }
+
+// Try returns the vote that [Runner.Apply] would give, and changes nothing. It may decline: see [treasury.Treasury.Foresee].
+func (r *Runner) Try(epoch uint64, in []treasury.Input) (vote receipt.Hash, ok bool, err error) {
+	foreseen, ok := r.treasury.Foresee(epoch, in)
+	return foreseen.Hash, ok, r.treasury.Err()
+}
+
+// Flush writes the plan's changes to its state, together with b.
+func (r *Runner) Flush(b *store.Batch) error {
+	checkpoint.Settled(r.treasury.Settled()).Declare(b)
+	return r.treasury.Flush(b)
+}
+
+// Presave does a part of the next flush's work.
+func (r *Runner) Presave() error { return r.treasury.Presave() }
