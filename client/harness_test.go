@@ -16,6 +16,7 @@ import (
 
 	"quorate/internal/base/sleep"
 	"quorate/internal/core/access"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -69,18 +70,18 @@ func (f *fake) Submit(ctx context.Context, b *request.Batch) ([]request.Answer, 
 	return f.Group.Submit(ctx, b)
 }
 
-func (f *fake) View(ctx context.Context, read func(*treasury.Treasury) error) error {
+func (f *fake) View(ctx context.Context, read func(*plan.View) error) error {
 	if now := f.stall(ctx); now.viewed != nil {
 		return now.viewed.View(ctx, read)
 	}
 	return f.Group.View(ctx, read)
 }
 
-func (f *fake) ViewRules(ctx context.Context, _ uint32, read func(*treasury.Treasury) error) error {
+func (f *fake) ViewRules(ctx context.Context, _ uint32, read func(*plan.View) error) error {
 	return f.View(ctx, read)
 }
 
-func (f *fake) ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error {
+func (f *fake) ViewStatuses(ctx context.Context, read func(*plan.View) error) error {
 	return f.View(ctx, read)
 }
 

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -224,7 +225,7 @@ func readStatuses(ctx context.Context, w *world) {
 }
 
 func (w *world) summary() (s treasury.Summary) {
-	w.must(w.group.View(w.Context(), func(t *treasury.Treasury) error { s = t.Summary(); return nil }))
+	w.must(w.group.View(w.Context(), func(t *plan.View) error { s = t.Summary(); return nil }))
 	return s
 }
 
@@ -295,7 +296,7 @@ func readStatement(ctx context.Context, w *world) {
 func readEvents(ctx context.Context, w *world) {
 	const after = 28 // the last two of the first deposits, and all since
 	var due []treasury.Event
-	w.must(w.group.View(ctx, func(t *treasury.Treasury) (err error) {
+	w.must(w.group.View(ctx, func(t *plan.View) (err error) {
 		due, _, err = t.Events(after, t.Cursor(), treasury.Filter{Statuses: 1<<Confirmed | 1<<Refused, Deposits: true}, math.MaxInt)
 		return err
 	}))

@@ -11,8 +11,8 @@ import (
 
 	"quorate/internal/base/sleep"
 	"quorate/internal/core/access"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 	"quorate/internal/server/api"
 	"quorate/internal/server/api/apitest"
 )
@@ -60,12 +60,12 @@ func (g *busy) count() int64 {
 	return int64(len(g.taken))
 }
 
-func (g *busy) View(ctx context.Context, read func(*treasury.Treasury) error) error {
+func (g *busy) View(ctx context.Context, read func(*plan.View) error) error {
 	time.Sleep(g.slow)
 	return g.Instant.View(ctx, read)
 }
 
-func (g *busy) ViewRules(ctx context.Context, _ uint32, read func(*treasury.Treasury) error) error {
+func (g *busy) ViewRules(ctx context.Context, _ uint32, read func(*plan.View) error) error {
 	return g.View(ctx, read)
 }
 

@@ -13,8 +13,8 @@ import (
 	"time"
 
 	"quorate/internal/base/sleep"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 	"quorate/internal/server/api"
 	"quorate/internal/server/api/apitest"
 )
@@ -146,11 +146,11 @@ func TestCallersThatWaitForSubmittedShareLookUps(t *testing.T) {
 // quorumless answers only what needs no quorum.
 type quorumless struct{ *apitest.Group }
 
-func (quorumless) View(context.Context, func(*treasury.Treasury) error) error {
+func (quorumless) View(context.Context, func(*plan.View) error) error {
 	return &Error{Code: CodeNoQuorum, RetryAfter: 200 * time.Millisecond}
 }
 
-func (g quorumless) ViewRules(ctx context.Context, _ uint32, read func(*treasury.Treasury) error) error {
+func (g quorumless) ViewRules(ctx context.Context, _ uint32, read func(*plan.View) error) error {
 	return g.View(ctx, read)
 }
 

@@ -14,8 +14,8 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/sleep"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 	"quorate/internal/server/api"
 	"quorate/internal/server/api/apitest"
 )
@@ -56,16 +56,16 @@ type restless struct {
 	w *world
 }
 
-func (g restless) View(ctx context.Context, read func(*treasury.Treasury) error) error {
+func (g restless) View(ctx context.Context, read func(*plan.View) error) error {
 	g.w.beforeView()
 	return g.Group.View(ctx, read)
 }
 
-func (g restless) ViewRules(ctx context.Context, _ uint32, read func(*treasury.Treasury) error) error {
+func (g restless) ViewRules(ctx context.Context, _ uint32, read func(*plan.View) error) error {
 	return g.View(ctx, read)
 }
 
-func (g restless) ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error {
+func (g restless) ViewStatuses(ctx context.Context, read func(*plan.View) error) error {
 	return g.View(ctx, read)
 }
 

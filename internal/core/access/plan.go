@@ -1,9 +1,24 @@
 package access
 
-import "quorate/internal/core/treasury"
+import (
+	"crypto/ed25519"
+
+	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
+)
+
+// Policies is what the index reads of a [treasury.Treasury].
+type Policies interface {
+	Treasuries() uint32
+	GroupRules() treasury.Rules
+	GroupPauses() uint64
+	PolicyOf(n uint32) (p *charter.Policy, version uint64, err error)
+	RemovedKeys(n uint32, version uint64) ([]ed25519.PublicKey, error)
+	FormerRequesters(n uint32, version uint64) (map[[32]byte]string, error)
+}
 
 // Load indexes every treasury of a plan.
-func Load(t *treasury.Treasury) (*Keys, error) {
+func Load(t Policies) (*Keys, error) {
 	k := new(Keys)
 	k.followGroup(t)
 	for n := range t.Treasuries() {
@@ -15,7 +30,7 @@ func Load(t *treasury.Treasury) (*Keys, error) {
 }
 
 // Follow takes an epoch that the plan has just applied.
-func (k *Keys) Follow(t *treasury.Treasury, out *treasury.Outcome) error {
+func (k *Keys) Follow(t Policies, out *treasury.Outcome) error {
 	k.followGroup(t)
 	for _, n := range out.Amended {
 		if err := k.index(t, n); err != nil {
@@ -25,12 +40,12 @@ func (k *Keys) Follow(t *treasury.Treasury, out *treasury.Outcome) error {
 	return nil
 }
 
-func (k *Keys) followGroup(t *treasury.Treasury) {
+func (k *Keys) followGroup(t Policies) {
 	k.groupVersion.Store(t.GroupRules().Version)
 	k.groupPauses.Store(t.GroupPauses())
 }
 
-func (k *Keys) index(t *treasury.Treasury, n uint32) error {
+func (k *Keys) index(t Policies, n uint32) error {
 	policy, version, err := t.PolicyOf(n)
 	if err != nil {
 		return err

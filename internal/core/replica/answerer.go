@@ -91,7 +91,7 @@ func mayBeStale(a request.Answer) bool { return (a.Retry || a.Conflict) && !a.St
 // old reports whether the plan has left a to this signer, which can read the record.
 func old(a request.Answer) bool { return a.Err == treasury.ErrOld }
 
-func (c *call) refresh(_ time.Time, t *treasury.Treasury) error {
+func (c *call) refresh(_ time.Time, t *plan.View) error {
 	var misses store.Misses
 	for i, a := range c.answers {
 		var err error
@@ -247,7 +247,7 @@ func (a *answerer) runViews(now time.Time) {
 }
 
 func (a *answerer) look(now time.Time, c *call) {
-	err := c.view(now, a.plan.Treasury())
+	err := plan.Look(a.plan.Treasury(), func(v *plan.View) error { return c.view(now, v) })
 	if err == nil {
 		a.hold(c)
 		return

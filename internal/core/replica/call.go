@@ -5,8 +5,8 @@ import (
 
 	"quorate/internal/core/access"
 	"quorate/internal/core/group"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 )
 
@@ -44,8 +44,8 @@ type call struct {
 	share     access.Share // of the batch
 	approval  *charter.Approval
 	answers   []request.Answer
-	view      func(time.Time, *treasury.Treasury) error // runs when the state is recent enough for this call
-	done      func(error)                               // nil once it has been called
+	view      func(time.Time, *plan.View) error // runs when the state is recent enough for this call
+	done      func(error)                       // nil once it has been called
 	deadline  time.Time
 	statuses  bool // the view shows requests' present statuses
 	lookup    bool // it shows only records, and reads unsettled ones through [confirmations.lookUp]
@@ -96,20 +96,20 @@ func (r *Replica) Approve(now time.Time, a *charter.Approval, done func(error)) 
 // Read runs view on a state that holds everything that any signer has told any client before now.
 // done follows once a quorum has derived that state; only then may the client see it. A view that shows
 // requests' present statuses needs [Reader.ReadStatuses].
-func (r Reader) Read(now time.Time, view func(*treasury.Treasury) error, done func(error)) {
-	r.admit(now, &call{caller: r.caller, view: func(_ time.Time, t *treasury.Treasury) error { return view(t) }, done: done})
+func (r Reader) Read(now time.Time, view func(*plan.View) error, done func(error)) {
+	r.admit(now, &call{caller: r.caller, view: func(_ time.Time, t *plan.View) error { return view(t) }, done: done})
 }
 
 // ReadStatuses is like [Reader.Read], but may also wait until a quorum has read the ledger.
-func (r Reader) ReadStatuses(now time.Time, view func(*treasury.Treasury) error, done func(error)) {
-	r.admit(now, &call{caller: r.caller, view: func(_ time.Time, t *treasury.Treasury) error { return view(t) }, statuses: true, done: done})
+func (r Reader) ReadStatuses(now time.Time, view func(*plan.View) error, done func(error)) {
+	r.admit(now, &call{caller: r.caller, view: func(_ time.Time, t *plan.View) error { return view(t) }, statuses: true, done: done})
 }
 
 // ReadRules is like [Reader.Read] for a view of the rules of a treasury, or of [request.All]. Each vote begins with
 // this, so it takes no block of its own, unless an approval has expired and only a new epoch can show the plan that.
-func (r Reader) ReadRules(now time.Time, n uint32, view func(*treasury.Treasury) error, done func(error)) {
+func (r Reader) ReadRules(now time.Time, n uint32, view func(*plan.View) error, done func(error)) {
 	current := r.running != nil && !r.running.plan.Treasury().CountsExpiredVote(n, now)
-	r.admit(now, &call{caller: r.caller, view: func(_ time.Time, t *treasury.Treasury) error { return view(t) }, planned: current, done: done})
+	r.admit(now, &call{caller: r.caller, view: func(_ time.Time, t *plan.View) error { return view(t) }, planned: current, done: done})
 }
 
 // CheckLevel calls done once the signer has got as far as a quorum had after now. Nothing else tells an idle signer

@@ -8,7 +8,6 @@ import (
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/plan"
-	"quorate/internal/core/treasury"
 )
 
 // healthCheck gives the monitor those facts that take a state.
@@ -143,7 +142,7 @@ func (h *healthCheck) testQuorum(now time.Time, wantsRounds bool) {
 	l.testing = true
 	top := h.order.Frontier().Top + 1 // a peer may have begun that one before it was lost
 	h.calls.begin(now, &call{
-		view: func(now time.Time, _ *treasury.Treasury) error {
+		view: func(now time.Time, _ *plan.View) error {
 			l.tested, l.testedAt, l.testedTop = doubted, now, top
 			return nil
 		},

@@ -107,7 +107,7 @@ func (r Reader) lookUp(now, deadline time.Time, refs []request.Ref, records []re
 			return
 		}
 	}
-	r.admit(now, &call{caller: r.caller, done: finish, statuses: true, lookup: true, view: func(now time.Time, _ *treasury.Treasury) error {
+	r.admit(now, &call{caller: r.caller, done: finish, statuses: true, lookup: true, view: func(now time.Time, _ *plan.View) error {
 		err := r.running.confirmations.lookUp(refs, records)
 		r.running.diagnosis.explain(now, records)
 		if err != nil {
@@ -162,7 +162,7 @@ func (r Reader) KeepFigures(now time.Time, n uint32) {
 func (r Reader) SummaryAt(now time.Time, n uint32, epoch uint64, done func(treasury.Summary, error)) {
 	var summary treasury.Summary
 	// After a barrier the signer has every epoch that an honest one had when the call began.
-	r.Read(now, func(*treasury.Treasury) (err error) {
+	r.Read(now, func(*plan.View) (err error) {
 		if l := r.running.agreement.outcomes.At(epoch); l != nil && n == 0 {
 			summary = figuresOf(l).first
 		} else {

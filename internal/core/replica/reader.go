@@ -3,8 +3,8 @@ package replica
 import (
 	"time"
 
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 )
 
 // Reader is a replica whose reads wait in one caller's turn.
@@ -17,17 +17,17 @@ type Reader struct {
 func (r *Replica) For(c Caller) Reader { return Reader{r, c} }
 
 // Read is [Reader.Read] for the signer itself.
-func (r *Replica) Read(now time.Time, view func(*treasury.Treasury) error, done func(error)) {
+func (r *Replica) Read(now time.Time, view func(*plan.View) error, done func(error)) {
 	r.For(Caller{}).Read(now, view, done)
 }
 
 // ReadStatuses is [Reader.ReadStatuses] for the signer itself.
-func (r *Replica) ReadStatuses(now time.Time, view func(*treasury.Treasury) error, done func(error)) {
+func (r *Replica) ReadStatuses(now time.Time, view func(*plan.View) error, done func(error)) {
 	r.For(Caller{}).ReadStatuses(now, view, done)
 }
 
 // ReadRules is [Reader.ReadRules] for the signer itself.
-func (r *Replica) ReadRules(now time.Time, n uint32, view func(*treasury.Treasury) error, done func(error)) {
+func (r *Replica) ReadRules(now time.Time, n uint32, view func(*plan.View) error, done func(error)) {
 	r.For(Caller{}).ReadRules(now, n, view, done)
 }
 

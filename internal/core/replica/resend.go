@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/core/access"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 )
@@ -53,7 +54,7 @@ func (r *Replica) answerRepeats(now time.Time, c *call) bool {
 	b := c.batch
 	c.batch, c.answers, c.statuses = nil, answers, slices.ContainsFunc(answers, mayBeStale)
 	c.lookup = !c.statuses
-	c.view = func(now time.Time, t *treasury.Treasury) error {
+	c.view = func(now time.Time, t *plan.View) error {
 		for i, w := range b.Items {
 			if w.Invalid == nil && r.Keys().Requester(b.Key, w.Treasury) == "" {
 				c.answers[i] = request.Answer{Record: request.Record{ID: w.ID}, Err: treasury.ErrKeyNotListed}

@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 )
 
 // In the seeds from firstRestored up to firstClosing, operators restore a group from backups, and then think better of it.
@@ -95,7 +95,7 @@ func (w *world) outgrow(epoch uint64) {
 			return false
 		}
 		p.call(func(p *process, now time.Time) {
-			p.replica.Read(now, func(*treasury.Treasury) error { return nil }, func(error) {})
+			p.replica.Read(now, func(*plan.View) error { return nil }, func(error) {})
 		})
 		return p.replica.Treasury().Summary().Epoch > epoch
 	})

@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/order"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 )
@@ -316,7 +317,7 @@ func buildOnAbandonedBlocks(t *testing.T, seed uint64) error {
 				return c.Err
 			}
 			c.nodes[0].call(func(p *process, now time.Time) {
-				p.replica.Read(now, func(*treasury.Treasury) error { return nil }, func(error) {})
+				p.replica.Read(now, func(*plan.View) error { return nil }, func(error) {})
 			})
 		}
 		parents := append(c.refs(round, 0, 1, 2, 3, 4), abandoned[round][stillRestored].Ref)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter/chartertest"
@@ -279,7 +280,7 @@ func (w *world) read(n *node, requests ...*withdrawal) {
 // readBalance asks a signer for the treasury's figures. Unlike a lookup, that always takes rounds.
 func (w *world) readBalance(n *node) {
 	var summary treasury.Summary
-	view := func(t *treasury.Treasury) error {
+	view := func(t *plan.View) error {
 		summary = t.Summary()
 		return nil
 	}

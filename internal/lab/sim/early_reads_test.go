@@ -6,6 +6,7 @@ import (
 	"time"
 	"weak"
 
+	"quorate/internal/core/plan"
 	"quorate/internal/core/treasury"
 )
 
@@ -21,7 +22,7 @@ func TestASignerThatCannotGetLevelForgetsTheReadsThatItTurnedAway(t *testing.T) 
 		reads = append(reads, weak.Make(summary))
 		p := c.nodes[0].process
 		p.handle(func(now time.Time) {
-			p.replica.Read(now, func(t *treasury.Treasury) error {
+			p.replica.Read(now, func(t *plan.View) error {
 				*summary = t.Summary()
 				return nil
 			}, func(error) {})

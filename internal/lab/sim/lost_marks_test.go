@@ -10,9 +10,9 @@ import (
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/order"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter/chartertest"
 )
 
@@ -81,7 +81,7 @@ func (s *lostMarks) lose(signer int, others ...int) bool {
 func (s *lostMarks) runRounds() {
 	for range 50 {
 		s.nodes[5].call(func(p *process, now time.Time) {
-			p.replica.Read(now, func(*treasury.Treasury) error { return nil }, func(error) {})
+			p.replica.Read(now, func(*plan.View) error { return nil }, func(error) {})
 		})
 		s.play(20 * time.Millisecond)
 	}
@@ -154,7 +154,7 @@ func TestAGroupThatStartsWithoutTheLedgerShowsNoStatusOfAPaymentInFlight(t *test
 		status, rules = errLedger, errLedger
 		c.nodes[0].call(func(p *process, now time.Time) {
 			p.replica.Lookup(now, request.Refs(v.requester, v.id), func(_ []request.Record, err error) { status = err })
-			p.replica.Read(now, func(*treasury.Treasury) error { return nil }, func(err error) { rules = err })
+			p.replica.Read(now, func(*plan.View) error { return nil }, func(err error) { rules = err })
 		})
 		c.play(200 * time.Millisecond)
 		return status, rules
@@ -227,7 +227,7 @@ func expectReads(t *testing.T, c *calm) {
 		status, rules := errLedger, errLedger
 		n.call(func(p *process, now time.Time) {
 			p.replica.Lookup(now, request.Refs(chartertest.RequesterName, "none"), func(_ []request.Record, err error) { status = err })
-			p.replica.Read(now, func(*treasury.Treasury) error { return nil }, func(err error) { rules = err })
+			p.replica.Read(now, func(*plan.View) error { return nil }, func(err error) { rules = err })
 		})
 		if c.play(time.Second); status != nil || rules != nil || c.Err != nil {
 			t.Errorf("at %v a status gives %v, and the rules %v (%v)", n, status, rules, c.Err)

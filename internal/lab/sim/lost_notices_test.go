@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/core/plan"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 )
 
 // confirmAndLosePower has a busy group in two regions tell a client of a confirmation, and at once lose power.
@@ -77,7 +77,7 @@ func TestAReadShowsNoPositionBeforeOneThatAStreamHasShown(t *testing.T) {
 			var shown uint64
 			answered := false
 			c.nodes[0].call(func(p *process, now time.Time) {
-				p.replica.ReadStatuses(now, func(t *treasury.Treasury) error {
+				p.replica.ReadStatuses(now, func(t *plan.View) error {
 					shown = t.Position()
 					return nil
 				}, func(err error) {

@@ -6,9 +6,9 @@ import (
 
 	"quorate/internal/core/catchup"
 	"quorate/internal/core/order"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter/chartertest"
 )
 
@@ -173,7 +173,7 @@ func (v *vigil) probe(p *process) {
 	}
 	p.after(0, func(now time.Time) {
 		p.replica.Lookup(now, request.Refs(chartertest.RequesterName, "probe"), func(_ []request.Record, err error) { done(err) })
-		p.replica.Read(now, func(*treasury.Treasury) error { return nil }, done)
+		p.replica.Read(now, func(*plan.View) error { return nil }, done)
 	})
 }
 

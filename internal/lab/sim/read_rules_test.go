@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quorate/internal/core/order"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -20,7 +21,7 @@ type rulesRead struct {
 func (c *calm) readRules(signer int) *rulesRead {
 	r, start := &rulesRead{}, c.now
 	c.nodes[signer].call(func(p *process, now time.Time) {
-		view := func(t *treasury.Treasury) error { r.Rules = t.Rules(); return nil }
+		view := func(t *plan.View) error { r.Rules = t.Rules(); return nil }
 		p.replica.ReadRules(now, 0, view, func(err error) { r.answered, r.took = err == nil, c.now-start })
 	})
 	return r

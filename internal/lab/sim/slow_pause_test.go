@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"quorate/internal/core/treasury"
+	"quorate/internal/core/plan"
 	"quorate/internal/identity/charter"
 	"quorate/internal/lab/knownbug"
 )
@@ -21,7 +21,7 @@ func (c *calm) setDelay(d time.Duration) {
 // readsPaused reads the rules at a signer, as an operator's command does.
 func (c *calm) readsPaused(n *node) (paused bool) {
 	ended := false
-	view := func(t *treasury.Treasury) error {
+	view := func(t *plan.View) error {
 		paused = t.Rules().Paused
 		return nil
 	}

@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/handover"
@@ -173,7 +174,7 @@ func (w *world) heldForEver(id string) bool {
 // readHandover asks a signer for the handover as an operator would, and calls given if there is one.
 func (w *world) readHandover(n *node, given func()) {
 	var file []byte
-	view := func(t *treasury.Treasury) (err error) {
+	view := func(t *plan.View) (err error) {
 		file, err = w.exportFrom(n, t)
 		return err
 	}
@@ -188,7 +189,7 @@ func (w *world) readHandover(n *node, given func()) {
 }
 
 // exportFrom returns nothing until the signer says that its list is final. An error is the disk's.
-func (w *world) exportFrom(n *node, t *treasury.Treasury) ([]byte, error) {
+func (w *world) exportFrom(n *node, t *plan.View) ([]byte, error) {
 	header, unsettled := t.Handover()
 	if !t.Closed() || unsettled > 0 {
 		return nil, nil

@@ -17,9 +17,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 	"quorate/internal/server/signer"
 )
@@ -30,7 +30,7 @@ type Signer interface {
 	Health() signer.Health
 	TreasuryStalls(ctx context.Context, n uint32) ([]replica.Stall, error)
 	Lookup(ctx context.Context, refs []request.Ref) ([]request.Record, error)
-	View(ctx context.Context, read func(*treasury.Treasury) error) error
+	View(ctx context.Context, read func(*plan.View) error) error
 }
 
 // Group is one of the groups that the process is meant to serve.

@@ -17,9 +17,9 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/room"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 	"quorate/internal/server/api/apitest"
 	"quorate/internal/server/signer"
@@ -54,7 +54,7 @@ func (f *fake) Health() signer.Health {
 	}
 	h.Peers[5].Neglects = f.neglects
 	h.Peers[6] = signer.PeerHealth{Name: "signer6", Problem: "its charter <differs>", Lag: 1234}
-	_ = f.View(context.Background(), func(t *treasury.Treasury) error {
+	_ = f.View(context.Background(), func(t *plan.View) error {
 		h.Summary, h.Overview = t.Summary(), t.Overview()
 		return nil
 	})

@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 )
 
@@ -129,7 +129,7 @@ func (g *groupDetail) ask(ctx context.Context) {
 		return
 	}
 	read, n := make(chan treasuryPage, 1), g.Shown.Number // the read may still run after View has given up
-	g.ReadError = g.Signer.View(ctx, func(t *treasury.Treasury) error {
+	g.ReadError = g.Signer.View(ctx, func(t *plan.View) error {
 		p, err := readTreasuries(t, n)
 		read <- p
 		return err

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 )
@@ -22,7 +23,7 @@ type treasuryRow struct {
 	Summary treasury.Summary
 }
 
-func readTreasuries(t *treasury.Treasury, shown uint32) (p treasuryPage, _ error) {
+func readTreasuries(t *plan.View, shown uint32) (p treasuryPage, _ error) {
 	first := shown - shown%pageRows
 	if shown >= t.Treasuries() {
 		return p, request.ErrUnknownTreasury

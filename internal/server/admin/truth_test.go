@@ -13,7 +13,7 @@ import (
 
 	"github.com/chromedp/chromedp"
 
-	"quorate/internal/core/treasury"
+	"quorate/internal/core/plan"
 	"quorate/internal/identity/charter"
 	"quorate/internal/server/api/apitest"
 	"quorate/internal/server/signer"
@@ -39,7 +39,7 @@ func (f *failing) Health() signer.Health {
 	return h
 }
 
-func (f *failing) View(ctx context.Context, read func(*treasury.Treasury) error) error {
+func (f *failing) View(ctx context.Context, read func(*plan.View) error) error {
 	if f.silent {
 		return context.DeadlineExceeded
 	}

@@ -4,8 +4,8 @@ import (
 	"slices"
 
 	"quorate/internal/core/access"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 	"quorate/internal/server/api/wire"
 )
 
@@ -78,7 +78,7 @@ func progress(c *call) error {
 	if c.query.Has("epoch") {
 		return request.Errorf(request.CodeMalformed, "epoch", "only one treasury's balance can be read at an epoch")
 	}
-	out, err := view(c, func(t *treasury.Treasury) (wire.Balance, error) {
+	out, err := view(c, func(t *plan.View) (wire.Balance, error) {
 		s := t.Summary()
 		return wire.Balance{Epoch: s.Epoch, Position: s.Position, Height: s.Height, Cursor: s.Cursor}, nil
 	})

@@ -17,6 +17,7 @@ import (
 
 	"quorate/internal/core/access"
 	"quorate/internal/core/order"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
@@ -34,9 +35,9 @@ type Group interface {
 	Lookup(ctx context.Context, refs []request.Ref) ([]request.Record, error)
 	Await(ctx context.Context, refs []request.Ref, want request.Status) ([]request.Record, error)
 	Prove(ctx context.Context, records []request.Record) ([]receipt.Proof, error)
-	View(ctx context.Context, read func(*treasury.Treasury) error) error
-	ViewRules(ctx context.Context, n uint32, read func(*treasury.Treasury) error) error
-	ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error
+	View(ctx context.Context, read func(*plan.View) error) error
+	ViewRules(ctx context.Context, n uint32, read func(*plan.View) error) error
+	ViewStatuses(ctx context.Context, read func(*plan.View) error) error
 	Follow(ctx context.Context, after uint64, f treasury.Filter, s access.Scope, each func(events []treasury.Event, cursor uint64, behind bool) error) error
 	Confirmations(ctx context.Context, after uint64, s access.Scope, each func(position uint64, records []request.Record, more bool) error) error
 	KeepFigures(ctx context.Context, n uint32) error

@@ -10,8 +10,8 @@ import (
 	"quorate/internal/base/codec"
 	"quorate/internal/base/openfiles"
 	"quorate/internal/core/access"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 	"quorate/internal/server/api/wire"
 )
@@ -178,7 +178,7 @@ func (d *desk) serve(g Group, key queueKey, a *charter.Approval) {
 // has passed: that may be the very change that took effect.
 func whyIgnored(ctx context.Context, g Group, change charter.Change) error {
 	var why error
-	err := g.View(ctx, func(t *treasury.Treasury) error {
+	err := g.View(ctx, func(t *plan.View) error {
 		if g.Keys().RulesVersion(change.Treasury) == change.Version {
 			why = t.Objection(change)
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
@@ -19,8 +20,8 @@ type slowTime struct {
 	state *treasury.Treasury
 }
 
-func (g slowTime) View(_ context.Context, read func(*treasury.Treasury) error) error {
-	return read(g.state)
+func (g slowTime) View(_ context.Context, read func(*plan.View) error) error {
+	return plan.Look(g.state, read)
 }
 
 func TestOneSignersClockRefusesNoApproval(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"quorate/internal/core/access"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 )
 
 // Limits on what calls with unknown keys can cost a group. Anyone can make such a call.
@@ -113,7 +113,7 @@ func (b *barrier) read(g Group) {
 	ctx, cancel := context.WithTimeout(context.Background(), barrierTimeout)
 	defer cancel()
 	var now time.Time
-	err := g.View(ctx, func(t *treasury.Treasury) error {
+	err := g.View(ctx, func(t *plan.View) error {
 		now = t.Time()
 		return nil
 	})

@@ -16,8 +16,8 @@ import (
 
 	"quorate/internal/base/sleep"
 	"quorate/internal/core/access"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 )
 
@@ -40,10 +40,10 @@ func (g *lagging) Keys() *access.Keys {
 	return keys
 }
 
-func (g *lagging) View(ctx context.Context, read func(*treasury.Treasury) error) error {
+func (g *lagging) View(ctx context.Context, read func(*plan.View) error) error {
 	g.barriers.Add(1)
 	var keys *access.Keys
-	err := g.Group.View(ctx, func(t *treasury.Treasury) (err error) {
+	err := g.Group.View(ctx, func(t *plan.View) (err error) {
 		keys, err = access.Load(t)
 		return errors.Join(err, read(t))
 	})
@@ -57,7 +57,7 @@ func (g *lagging) View(ctx context.Context, read func(*treasury.Treasury) error)
 	return g.err
 }
 
-func (g *lagging) ViewRules(ctx context.Context, _ uint32, read func(*treasury.Treasury) error) error {
+func (g *lagging) ViewRules(ctx context.Context, _ uint32, read func(*plan.View) error) error {
 	return g.View(ctx, read)
 }
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -42,7 +43,7 @@ func (c *call) awaitFigures(answers []request.Answer, from request.Status, wait 
 			return errUndated
 		}
 		filled := slices.Clone(answers) // the read may outlast the call
-		err := c.group.View(ctx, func(t *treasury.Treasury) (err error) {
+		err := c.group.View(ctx, func(t *plan.View) (err error) {
 			now := t.Summary().Epoch
 			epoch, moving = now, now > epoch
 			for i := 0; i < len(filled) && err == nil; i++ {
@@ -118,7 +119,7 @@ func statement(c *call, who reader) error {
 	if err := c.expect(listWeight); err != nil {
 		return err
 	}
-	s, err := view(c, func(t *treasury.Treasury) (treasury.Statement, error) {
+	s, err := view(c, func(t *plan.View) (treasury.Statement, error) {
 		if !c.query.Has("until") {
 			p.Until = t.Cursor()
 		}
@@ -194,7 +195,7 @@ func rulesHistory(c *call, who reader) error {
 	}
 	var more, upgraded bool // until then, the answer must equal that of release 0.5.0
 	var first *charter.Policy
-	list, err := view(c, func(t *treasury.Treasury) (list []treasury.Amendment, err error) {
+	list, err := view(c, func(t *plan.View) (list []treasury.Amendment, err error) {
 		list, more, err = t.History(c.treasury, after, limit)
 		if upgraded = t.Version() >= 6; upgraded && err == nil && len(list) > 0 && list[0].Version == 1 && c.treasury != 0 && c.treasury != request.All {
 			first, err = t.FirstPolicy(c.treasury)

@@ -6,8 +6,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 	"quorate/internal/server/api/wire"
 )
 
@@ -20,7 +20,7 @@ func confirmations(s *stream) error {
 	if err != nil {
 		return err
 	}
-	after, err := s.start((*treasury.Treasury).Position)
+	after, err := s.start((*plan.View).Position)
 	if err != nil {
 		return err
 	}
@@ -31,7 +31,7 @@ func confirmations(s *stream) error {
 	var checked, held bool // held: the first line waits
 	work, ctx := errgroup.WithContext(s.ctx)
 	work.Go(func() error {
-		err := s.checkStart(after, (*treasury.Treasury).Position)
+		err := s.checkStart(after, (*plan.View).Position)
 		writing.Lock()
 		defer writing.Unlock()
 		checked = err == nil

@@ -6,8 +6,8 @@ import (
 	"net/http"
 	"testing"
 
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 	"quorate/internal/server/api/wire"
 )
 
@@ -17,7 +17,7 @@ type hurried struct {
 	settle func()
 }
 
-func (g hurried) View(ctx context.Context, read func(*treasury.Treasury) error) error {
+func (g hurried) View(ctx context.Context, read func(*plan.View) error) error {
 	g.settle()
 	return g.Group.View(ctx, read)
 }
@@ -46,7 +46,7 @@ func TestAListWaitsForItsRequestsTimes(t *testing.T) {
 // unordered is a signer whose order stands still, though it can show statuses.
 type unordered struct{ Group }
 
-func (unordered) View(context.Context, func(*treasury.Treasury) error) error {
+func (unordered) View(context.Context, func(*plan.View) error) error {
 	return context.DeadlineExceeded
 }
 

@@ -5,8 +5,8 @@ import (
 	"testing"
 
 	"quorate/internal/core/access"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 	"quorate/internal/server/api/wire"
 )
@@ -41,7 +41,7 @@ func TestAStreamOfAllTreasuriesPassesOverNoneUnasked(t *testing.T) {
 	}
 
 	key := access.Key(backEnd[32:])
-	err := h.View(t.Context(), func(t *treasury.Treasury) error {
+	err := h.View(t.Context(), func(t *plan.View) error {
 		keys, err := access.Load(t)
 		return errors.Join(err, access.Scope{Treasury: request.All, Key: &key, Whole: &access.Whole{}}.CheckWhole(keys))
 	})

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"quorate/internal/core/access"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/server/api/wire"
@@ -29,9 +30,9 @@ func events(s *stream) error {
 	if scope.Whole, err = s.whole(scope); err != nil {
 		return err
 	}
-	after, err := s.start((*treasury.Treasury).Cursor)
+	after, err := s.start((*plan.View).Cursor)
 	if err == nil {
-		err = s.checkStart(after, (*treasury.Treasury).Cursor)
+		err = s.checkStart(after, (*plan.View).Cursor)
 	}
 	if err != nil {
 		return err

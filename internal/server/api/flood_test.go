@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"quorate/internal/core/access"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -43,15 +44,15 @@ func (g *jammed) Submit(ctx context.Context, b *request.Batch) ([]request.Answer
 	return make([]request.Answer, len(b.Items)), g.keep(ctx)
 }
 
-func (g *jammed) View(ctx context.Context, _ func(*treasury.Treasury) error) error {
+func (g *jammed) View(ctx context.Context, _ func(*plan.View) error) error {
 	return g.keep(ctx)
 }
 
-func (g *jammed) ViewRules(ctx context.Context, _ uint32, read func(*treasury.Treasury) error) error {
+func (g *jammed) ViewRules(ctx context.Context, _ uint32, read func(*plan.View) error) error {
 	return g.View(ctx, read)
 }
 
-func (g *jammed) ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error {
+func (g *jammed) ViewStatuses(ctx context.Context, read func(*plan.View) error) error {
 	return g.View(ctx, read)
 }
 

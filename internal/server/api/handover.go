@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/server/api/wire"
@@ -15,7 +16,7 @@ func handover(c *call, who reader) error {
 	if who.operator == "" {
 		return errHandoverKey
 	}
-	out, err := view(c, func(t *treasury.Treasury) (wire.Handover, error) {
+	out, err := view(c, func(t *plan.View) (wire.Handover, error) {
 		h, unsettled := t.Handover()
 		if !t.Closed() { // figures that move would keep signers from agreeing
 			return wire.Handover{}, nil
@@ -33,7 +34,7 @@ func handoverTreasuries(c *call, who reader) error {
 	if err != nil {
 		return err
 	}
-	page, err := view(c, func(t *treasury.Treasury) ([]treasury.Bequest, error) { return t.Bequests(uint32(from)) })
+	page, err := view(c, func(t *plan.View) ([]treasury.Bequest, error) { return t.Bequests(uint32(from)) })
 	if err != nil {
 		return err
 	}
@@ -49,7 +50,7 @@ func handoverRequests(c *call, who reader) error {
 	if err != nil {
 		return err
 	}
-	records, err := viewBy(c, c.group.ViewStatuses, func(t *treasury.Treasury) (page []request.Record, _ error) {
+	records, err := viewBy(c, c.group.ViewStatuses, func(t *plan.View) (page []request.Record, _ error) {
 		for n := after + 1; n <= min(t.Requests(), after+wire.MaxPage); n++ {
 			r, err := t.Request(n)
 			if err != nil {
@@ -86,7 +87,7 @@ func unassigned(c *call, who reader) error {
 	if err != nil {
 		return err
 	}
-	out, err := view(c, func(t *treasury.Treasury) (out wire.Unassigned, _ error) {
+	out, err := view(c, func(t *plan.View) (out wire.Unassigned, _ error) {
 		payments, more, err := t.Unassigned(page)
 		for _, p := range payments {
 			out.Payments = append(out.Payments, wire.Payment{TxID: p.TxID.String(), Vout: p.Index, Script: []byte(p.Script), Amount: int64(p.Amount), Treasury: p.Treasury})

@@ -5,6 +5,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -37,7 +38,7 @@ func preview(c *call, who reader) error {
 	if err := c.checkExists(change.Treasury); err != nil {
 		return err
 	}
-	p, err := view(c, func(t *treasury.Treasury) (treasury.Preview, error) { return t.Preview(change) })
+	p, err := view(c, func(t *plan.View) (treasury.Preview, error) { return t.Preview(change) })
 	if err != nil {
 		return err
 	}

@@ -8,9 +8,9 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/access"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 	"quorate/internal/server/api/apitest"
 	"quorate/internal/server/api/wire"
 )
@@ -90,7 +90,7 @@ func (g eager) Confirmations(ctx context.Context, after uint64, _ access.Scope, 
 	return err
 }
 
-func (g eager) View(ctx context.Context, read func(*treasury.Treasury) error) error {
+func (g eager) View(ctx context.Context, read func(*plan.View) error) error {
 	<-g.given
 	return g.Group.View(ctx, read)
 }
@@ -161,7 +161,7 @@ func TestAnEventsSequenceResumesJustAfterIt(t *testing.T) {
 // unsure is a signer that has started without the ledger, and may have streamed more than it now shows.
 type unsure struct{ Group }
 
-func (unsure) ViewStatuses(context.Context, func(*treasury.Treasury) error) error {
+func (unsure) ViewStatuses(context.Context, func(*plan.View) error) error {
 	return request.Errorf(request.CodeUnavailable, "", "the ledger is out of reach")
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math"
 
+	"quorate/internal/core/plan"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
@@ -13,7 +14,7 @@ import (
 )
 
 // view reads the treasury as it is after everything that was answered before the call.
-func view[T any](c *call, read func(*treasury.Treasury) (T, error)) (T, error) {
+func view[T any](c *call, read func(*plan.View) (T, error)) (T, error) {
 	return viewBy(c, c.group.View, read)
 }
 
@@ -22,8 +23,8 @@ func viewAccount[T any](c *call, read func(treasury.Account) (T, error)) (T, err
 	return view(c, inAccount(c.treasury, read))
 }
 
-func inAccount[T any](n uint32, read func(treasury.Account) (T, error)) func(*treasury.Treasury) (T, error) {
-	return func(t *treasury.Treasury) (none T, _ error) {
+func inAccount[T any](n uint32, read func(treasury.Account) (T, error)) func(*plan.View) (T, error) {
+	return func(t *plan.View) (none T, _ error) {
 		a, err := t.Account(n)
 		if err != nil {
 			return none, err
@@ -32,12 +33,12 @@ func inAccount[T any](n uint32, read func(treasury.Account) (T, error)) func(*tr
 	}
 }
 
-func viewBy[T any](c *call, by func(context.Context, func(*treasury.Treasury) error) error, read func(*treasury.Treasury) (T, error)) (T, error) {
+func viewBy[T any](c *call, by func(context.Context, func(*plan.View) error) error, read func(*plan.View) (T, error)) (T, error) {
 	ctx, cancel := c.ordering()
 	defer cancel()
 	var got, none T
 	reader := c.share().Requester
-	err := by(ctx, func(t *treasury.Treasury) (err error) {
+	err := by(ctx, func(t *plan.View) (err error) {
 		got, err = read(t)
 		return replica.ReadBy(reader, err)
 	})

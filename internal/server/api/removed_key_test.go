@@ -8,8 +8,8 @@ import (
 	"testing"
 
 	"quorate/internal/core/access"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 	"quorate/internal/server/api/wire"
 )
@@ -20,16 +20,16 @@ type trailing struct {
 	catchUp func()
 }
 
-func (g *trailing) View(ctx context.Context, read func(*treasury.Treasury) error) error {
+func (g *trailing) View(ctx context.Context, read func(*plan.View) error) error {
 	g.catchUp()
 	return g.Group.View(ctx, read)
 }
 
-func (g *trailing) ViewRules(ctx context.Context, _ uint32, read func(*treasury.Treasury) error) error {
+func (g *trailing) ViewRules(ctx context.Context, _ uint32, read func(*plan.View) error) error {
 	return g.View(ctx, read)
 }
 
-func (g *trailing) ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error {
+func (g *trailing) ViewStatuses(ctx context.Context, read func(*plan.View) error) error {
 	return g.View(ctx, read)
 }
 

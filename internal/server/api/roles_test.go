@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/core/access"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -78,8 +79,8 @@ func TestListingsAreTheSameAfterARestart(t *testing.T) {
 	last := ok[wire.Listings](h, h.readAt(request.All, backEnd, fmt.Sprint("listings?from=", first.Next), ""))
 	require.Equal(t, []wire.Listing{{Reads: true}, {Treasury: 1, Requester: "one", Dropped: true}, {Treasury: 2, Requester: "two", Reads: true}}, append(first.Listings, last.Listings...))
 	require.True(t, first.More && !last.More)
-	h.must(h.View(t.Context(), func(plan *treasury.Treasury) error {
-		keys, err := access.Load(plan)
+	h.must(h.View(t.Context(), func(v *plan.View) error {
+		keys, err := access.Load(v)
 		require.Equal(t, first.Digest, keys.Digest(key))
 		return err
 	}))
@@ -89,8 +90,8 @@ func TestTheIndexOfKeysKeepsVersionsThroughAPauseOfTheGroup(t *testing.T) {
 	h := many(t)
 	h.Change(charter.Change{Action: charter.Pause, Treasury: charter.Group})
 	h.adopt(1, policyFor("zoo", stranger, h.Charter().Policy))
-	h.must(h.View(t.Context(), func(plan *treasury.Treasury) error {
-		_, version, err := plan.PolicyOf(1)
+	h.must(h.View(t.Context(), func(v *plan.View) error {
+		_, version, err := v.PolicyOf(1)
 		require.Equal(t, version, h.Keys().RulesVersion(1))
 		return err
 	}))

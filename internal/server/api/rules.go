@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -16,7 +17,7 @@ func rules(c *call, who reader) error {
 	}
 	var group treasury.Overview
 	var circular bool
-	r, err := viewRules(c, func(t *treasury.Treasury) (treasury.Rules, error) {
+	r, err := viewRules(c, func(t *plan.View) (treasury.Rules, error) {
 		group = t.Overview()
 		return inAccount(c.treasury, func(a treasury.Account) (_ treasury.Rules, err error) {
 			circular, err = a.Circular()
@@ -33,8 +34,8 @@ func rules(c *call, who reader) error {
 	return c.answer(out)
 }
 
-func viewRules(c *call, read func(*treasury.Treasury) (treasury.Rules, error)) (treasury.Rules, error) {
-	return viewBy(c, func(ctx context.Context, view func(*treasury.Treasury) error) error {
+func viewRules(c *call, read func(*plan.View) (treasury.Rules, error)) (treasury.Rules, error) {
+	return viewBy(c, func(ctx context.Context, view func(*plan.View) error) error {
 		return c.group.ViewRules(ctx, c.treasury, view)
 	}, read)
 }
@@ -46,7 +47,7 @@ func groupRules(c *call, who reader) error {
 		return errGroupRules
 	}
 	var out wire.Rules
-	r, err := viewRules(c, func(t *treasury.Treasury) (treasury.Rules, error) {
+	r, err := viewRules(c, func(t *plan.View) (treasury.Rules, error) {
 		out.Treasuries = t.Treasuries()
 		for _, created := range t.Created() {
 			out.Created = append(out.Created, *createdOf(created))

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"quorate/internal/base/scratch"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 	"quorate/internal/server/api/wire"
 )
 
@@ -78,19 +78,19 @@ func (s *stream) flush() error {
 }
 
 // start returns the point that the call gives, or else the present one.
-func (c *call) start(present func(*treasury.Treasury) uint64) (uint64, error) {
+func (c *call) start(present func(*plan.View) uint64) (uint64, error) {
 	if c.query.Has("after") {
 		return c.number("after", 0, 0, math.MaxInt64)
 	}
-	return view(c, func(t *treasury.Treasury) (uint64, error) { return present(t), nil })
+	return view(c, func(t *plan.View) (uint64, error) { return present(t), nil })
 }
 
 // checkStart refuses a given start that is beyond the present, which would skip all until then.
-func (c *call) checkStart(after uint64, present func(*treasury.Treasury) uint64) error {
+func (c *call) checkStart(after uint64, present func(*plan.View) uint64) error {
 	if !c.query.Has("after") || after == 0 {
 		return nil
 	}
-	beyond := func(t *treasury.Treasury) (bool, error) { return after > present(t), nil }
+	beyond := func(t *plan.View) (bool, error) { return after > present(t), nil }
 	ahead, err := view(c, beyond)
 	if ahead { // a stream may have shown a position that only the signers' marks cover
 		ahead, err = viewBy(c, c.group.ViewStatuses, beyond)

@@ -1,8 +1,8 @@
 package api
 
 import (
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 	"quorate/internal/server/api/wire"
 )
@@ -24,7 +24,7 @@ func listTreasuries(c *call, who reader) error {
 	out := wire.Treasuries{Next: uint32(from), More: true}
 	for out.More && len(out.Treasuries) < limit {
 		page := out // the read may outlast a view that has given up
-		out, err = view(c, func(t *treasury.Treasury) (wire.Treasuries, error) {
+		out, err = view(c, func(t *plan.View) (wire.Treasuries, error) {
 			return c.extend(t, page, who, min(limit-len(page.Treasuries), treasuriesInTurn))
 		})
 		if err != nil {
@@ -38,7 +38,7 @@ func listTreasuries(c *call, who reader) error {
 const treasuriesInTurn = 128
 
 // extend adds up to n treasuries to a page.
-func (c *call) extend(t *treasury.Treasury, page wire.Treasuries, who reader, n int) (wire.Treasuries, error) {
+func (c *call) extend(t *plan.View, page wire.Treasuries, who reader, n int) (wire.Treasuries, error) {
 	numbers := c.readable(page.Next, t.Treasuries(), n+1)
 	page.More = len(numbers) > n
 	if c.overseesAmong(t.Treasuries()) {

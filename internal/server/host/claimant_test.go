@@ -12,6 +12,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/ledger"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter/chartertest"
@@ -55,8 +56,8 @@ func (n *upgradingNode) ClaimHolder(_ context.Context, _ ledger.Member, to [32]b
 // newGroup is a signer whose group has applied nothing.
 type newGroup struct{ state *treasury.Treasury }
 
-func (g newGroup) View(_ context.Context, read func(*treasury.Treasury) error) error {
-	return read(g.state)
+func (g newGroup) View(_ context.Context, read func(*plan.View) error) error {
+	return plan.Look(g.state, read)
 }
 
 // claimForAMinute returns the log.

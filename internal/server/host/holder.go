@@ -10,7 +10,7 @@ import (
 
 	"quorate/internal/base/sleep"
 	"quorate/internal/core/ledger"
-	"quorate/internal/core/treasury"
+	"quorate/internal/core/plan"
 	"quorate/internal/identity/charter"
 	"quorate/internal/server/signer"
 )
@@ -88,7 +88,7 @@ func claimAddress(ctx context.Context, node ledger.Node, c *charter.Charter, oth
 
 // running is what a claim needs of a [signer.Signer].
 type running interface {
-	View(ctx context.Context, read func(*treasury.Treasury) error) error
+	View(ctx context.Context, read func(*plan.View) error) error
 }
 
 // renewClaim has a running signer claim its address until it holds it, and again if the ledger is restored to an earlier turn.
@@ -142,7 +142,7 @@ func awaitApplied(ctx context.Context, node ledger.Node, c *charter.Charter, s r
 		return err
 	}
 	var position atomic.Uint64 // a read that has failed may still run
-	read := func(t *treasury.Treasury) error { position.Store(t.Position()); return nil }
+	read := func(t *plan.View) error { position.Store(t.Position()); return nil }
 	for s.View(ctx, read) != nil || position.Load() < totals.Head {
 		if !sleep.For(ctx, ledgerRetry) {
 			return ctx.Err()

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quorate/internal/core/access"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
@@ -95,7 +96,7 @@ func (s *Signer) Approve(ctx context.Context, a *charter.Approval) error {
 
 // View runs read on a state that holds all that any signer has told any client so far. It runs on
 // the loop, so it must be quick. What it read may be used only if View returns nil.
-func (s *Signer) View(ctx context.Context, read func(*treasury.Treasury) error) error {
+func (s *Signer) View(ctx context.Context, read func(*plan.View) error) error {
 	_, err := ask(ctx, s, func(l *loop, now time.Time, answer func(struct{}, error)) {
 		l.replica.For(callerOf(ctx)).Read(now, read, func(err error) { answer(struct{}{}, err) })
 	})
@@ -103,7 +104,7 @@ func (s *Signer) View(ctx context.Context, read func(*treasury.Treasury) error) 
 }
 
 // ViewStatuses is like [Signer.View] for a read that shows requests' present statuses.
-func (s *Signer) ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error {
+func (s *Signer) ViewStatuses(ctx context.Context, read func(*plan.View) error) error {
 	_, err := ask(ctx, s, func(l *loop, now time.Time, answer func(struct{}, error)) {
 		l.replica.For(callerOf(ctx)).ReadStatuses(now, read, func(err error) { answer(struct{}{}, err) })
 	})
@@ -111,7 +112,7 @@ func (s *Signer) ViewStatuses(ctx context.Context, read func(*treasury.Treasury)
 }
 
 // ViewRules is like [Signer.View] for a read that shows only the rules of a treasury, or of [request.All].
-func (s *Signer) ViewRules(ctx context.Context, n uint32, read func(*treasury.Treasury) error) error {
+func (s *Signer) ViewRules(ctx context.Context, n uint32, read func(*plan.View) error) error {
 	_, err := ask(ctx, s, func(l *loop, now time.Time, answer func(struct{}, error)) {
 		l.replica.For(callerOf(ctx)).ReadRules(now, n, read, func(err error) { answer(struct{}{}, err) })
 	})

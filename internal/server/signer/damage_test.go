@@ -109,7 +109,7 @@ func restartAll(t *testing.T, g *signertest.Group, harm func(member int)) {
 // the requests in its log of blocks. A save with nothing in flight does, but signers save at times of their own.
 func dropCachedRecords(t *testing.T, g *signertest.Group, member int) {
 	g.Await("nothing is in flight", order.Set(0).With(member), func(h signer.Health) bool { return h.Ready && h.Summary.InFlight == 0 })
-	check(t, g.Signer(member).View(g.Context(), (*treasury.Treasury).Presave))
+	check(t, g.Signer(member).Presave(g.Context()))
 }
 
 // One group meets each kind of damage in turn, at all seven at once, since filling it takes seconds.

@@ -10,15 +10,15 @@ import (
 	"quorate/client"
 	"quorate/internal/base/store"
 	"quorate/internal/core/order"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/replica"
-	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/paged"
 	"quorate/internal/server/signer"
 	"quorate/internal/server/signer/signertest"
 )
 
 // spoiltPage fails as a read does that meets a page which the program has spoilt in memory.
-func spoiltPage(*treasury.Treasury) (err error) {
+func spoiltPage(*plan.View) (err error) {
 	defer paged.Catch(&err)
 	paged.Corrupt("a page has lost its items")
 	return nil
@@ -66,7 +66,7 @@ func TestAFaultInMemoryCostsNoSignerItsDisk(t *testing.T) {
 func TestAPanicStopsOnlyItsSignerAndLeavesItsTrace(t *testing.T) {
 	g := signertest.Start(t)
 	g.Pay("first")
-	if g.Signer(0).View(g.Context(), func(*treasury.Treasury) error { panic("a slip") }) == nil {
+	if g.Signer(0).View(g.Context(), func(*plan.View) error { panic("a slip") }) == nil {
 		t.Error("the read succeeded")
 	}
 	wantStopped(t, g, 0, "panic: a slip")

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"quorate/internal/core/plan"
 	"quorate/internal/core/receipt"
-	"quorate/internal/core/treasury"
 )
 
 // Milestone returns the signer's latest, or nil.
@@ -19,6 +19,6 @@ func (s *Signer) Show(ctx context.Context, m *receipt.Milestone) {
 	}
 	ahead, _ := ask(ctx, s, func(l *loop, _ time.Time, answer func(bool, error)) { answer(l.replica.Show(m), nil) })
 	if ahead {
-		_ = s.View(ctx, func(*treasury.Treasury) error { return nil })
+		_ = s.View(ctx, func(*plan.View) error { return nil })
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/core/order"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -171,7 +172,7 @@ func TestAStuckLoopIsNotReadyAndItsPeersNameIt(t *testing.T) {
 	hang, release := context.WithCancel(ctx)
 	defer release()
 	go func() {
-		_ = g.Signer(stuck).View(ctx, func(*treasury.Treasury) error {
+		_ = g.Signer(stuck).View(ctx, func(*plan.View) error {
 			close(entered)
 			<-hang.Done()
 			return nil

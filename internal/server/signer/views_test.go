@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"quorate/internal/core/access"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 	"quorate/internal/server/signer"
 	"quorate/internal/server/signer/signertest"
 )
@@ -30,7 +30,7 @@ func TestOneKeysCostlyViewsHoldUpNeitherTheRoundsNorAnotherKey(t *testing.T) {
 	for i := range views {
 		ctx := signer.WithCaller(g.Context(), replica.Caller{Key: access.Key{1}, Name: fmt.Sprint(i, "/bulk")})
 		flood.Go(func() {
-			_ = g.Signer(0).View(ctx, func(*treasury.Treasury) error { // a flood may time out
+			_ = g.Signer(0).View(ctx, func(*plan.View) error { // a flood may time out
 				if ran.Add(1) == 20 {
 					close(underWay)
 				}
@@ -49,7 +49,7 @@ func TestOneKeysCostlyViewsHoldUpNeitherTheRoundsNorAnotherKey(t *testing.T) {
 
 	var before int64
 	ctx := signer.WithCaller(g.Context(), replica.Caller{Key: access.Key{2}})
-	check(t, g.Signer(0).View(ctx, func(*treasury.Treasury) error { // it takes several rounds
+	check(t, g.Signer(0).View(ctx, func(*plan.View) error { // it takes several rounds
 		before = ran.Load()
 		return nil
 	}))

@@ -14,6 +14,7 @@ import (
 	"quorate/internal/core/access"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/order"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
@@ -228,19 +229,19 @@ func (g *Group) Approve(_ context.Context, a *charter.Approval) error {
 }
 
 // View reads the treasury.
-func (g *Group) View(_ context.Context, read func(*treasury.Treasury) error) error {
+func (g *Group) View(_ context.Context, read func(*plan.View) error) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return read(g.treasury)
+	return plan.Look(g.treasury, read)
 }
 
 // ViewRules is View.
-func (g *Group) ViewRules(ctx context.Context, _ uint32, read func(*treasury.Treasury) error) error {
+func (g *Group) ViewRules(ctx context.Context, _ uint32, read func(*plan.View) error) error {
 	return g.View(ctx, read)
 }
 
 // ViewStatuses is View.
-func (g *Group) ViewStatuses(ctx context.Context, read func(*treasury.Treasury) error) error {
+func (g *Group) ViewStatuses(ctx context.Context, read func(*plan.View) error) error {
 	return g.View(ctx, read)
 }
 
