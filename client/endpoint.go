@@ -97,15 +97,6 @@ type message struct {
 
 // open returns the body of a successful answer.
 func (e *endpoint) open(ctx context.Context, m message) (io.ReadCloser, error) {
-	body, err := e.openWith(ctx, m, e.credentials.of(e.treasury))
-	// A signer of 0.4.0 or earlier knows no credential for all, and operators must watch it through an upgrade.
-	if no, ok := errors.AsType[*Error](err); ok && no.Code == request.CodeBadCredential && e.credentials.narrows(e.treasury) && m.header == nil {
-		return e.openWith(ctx, m, e.credentials.home)
-	}
-	return body, err
-}
-
-func (e *endpoint) openWith(ctx context.Context, m message, reader *credential) (io.ReadCloser, error) {
 	method, target := http.MethodGet, e.root+wire.Prefix+wire.Place(e.credentials.home.charter.Address(), e.treasury)+"/"+m.path
 	if m.body != nil {
 		method = http.MethodPost
@@ -120,11 +111,10 @@ func (e *endpoint) openWith(ctx context.Context, m message, reader *credential) 
 	if m.header != nil {
 		r.Header = m.header.Clone()
 	} else {
-		reader.addTo(r.Header)
+		e.credentials.of(e.treasury).addTo(r.Header)
 		r.Header.Set(wire.HeaderItemErrors, wire.WithItemErrors)
 	}
 	r.Header.Set("Content-Type", "application/json")
-	r.Header.Set(wire.HeaderReceiptFormat, wire.BoundReceipts)
 	r.Header["Idempotency-Key"] = nil // not sent; lets net/http retry on a connection that had gone stale
 	e.milestones.show(e.signer, r.Header)
 	gate := gateBody(r, m)
@@ -251,9 +241,6 @@ func (c credentials) of(treasury uint32) *credential {
 	}
 	return c.all
 }
-
-// narrows reports whether the credential for the first treasury is another that may serve at a path.
-func (c credentials) narrows(treasury uint32) bool { return c.operator && treasury == c.home.treasury }
 
 // credential keeps a read credential good. It stays between a quarter and a half of the longest
 // lifetime from expiry, so clocks may differ by hours.

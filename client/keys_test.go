@@ -3,7 +3,6 @@ package client
 import (
 	"crypto/tls"
 	"crypto/x509"
-	"net/http"
 	"net/http/httptest"
 	"path/filepath"
 	"slices"
@@ -14,7 +13,6 @@ import (
 	"quorate/internal/identity/keys"
 	"quorate/internal/identity/tlsid"
 	"quorate/internal/server/api"
-	"quorate/internal/server/api/wire"
 )
 
 func TestASecondGroupOfAProcessIsReachedWithRootsSet(t *testing.T) {
@@ -46,21 +44,4 @@ func TestAnEncryptedKeyLoads(t *testing.T) {
 	if key, err := LoadKey(file); err != nil || !key.Equal(shop) {
 		t.Fatal(err)
 	}
-}
-
-func TestAnOperatorReadsASignerThatKnowsNoCredentialForAll(t *testing.T) {
-	h := start(t)
-	signer := api.Handler(func(string) (api.Group, bool) { return h.group, true })
-	old := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if c, _ := wire.ParseCredential(r.Header.Get("Authorization")); !c.Verify(h.group.Charter().ReadAudience()) {
-			r.Header.Del("Authorization")
-		}
-		signer.ServeHTTP(w, r)
-	}))
-	defer old.Close()
-	operator := h.another(func(c *Config) { c.URLs, c.Key = slices.Repeat([]string{old.URL}, 7), h.group.Secrets.Keys[0].Identity })
-	_, err := operator.Health(h.ctx, 0)
-	h.must(err)
-	_, err = operator.Rules(h.ctx)
-	h.must(err)
 }

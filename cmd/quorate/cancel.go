@@ -119,12 +119,7 @@ func cancelOwn(ctx context.Context, s session, ids []string) (problems error) {
 func isUnknown(r client.Result) bool { return r.Status == client.Unknown }
 
 func readPreview(ctx context.Context, s session, change charter.Change) (client.Preview, error) {
-	held, err := ask(ctx, s, func(ctx context.Context) (client.Preview, error) { return s.Preview(ctx, change) })
-	if no, answered := errors.AsType[*client.Error](err); answered && no.Code == client.CodeNotFound {
-		err = errors.New("the signers run an earlier release, which can't show what this does to held requests; " +
-			"finish the upgrade first, or vote with their release's program")
-	}
-	return held, err
+	return ask(ctx, s, func(ctx context.Context) (client.Preview, error) { return s.Preview(ctx, change) })
 }
 
 func sumOf(p client.Preview) charter.Sum {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/ed25519"
-	"errors"
 	"fmt"
 	"os"
 
@@ -63,9 +62,6 @@ func (s session) ownName(ctx context.Context) (string, error) {
 		return cmp.Or(own.Name, own.Former), err
 	}
 	all, err := s.Listings(ctx)
-	if no, ok := errors.AsType[*client.Error](err); ok && no.Code == client.CodeNotFound { // from signers of 0.5.0
-		return "", nil
-	}
 	for _, l := range all.Listings {
 		if l.Requester != "" && l.Reads {
 			return l.Requester, nil

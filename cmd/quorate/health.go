@@ -90,8 +90,6 @@ func (s session) healthOf(ctx context.Context, signer int) (client.Health, error
 func (r healthReport) notes() (notes []string) {
 	if r.TimeMS > 0 {
 		notes = append(notes, fmt.Sprintf("epoch %d at %s", r.Epoch, time.UnixMilli(r.TimeMS).UTC().Format(time.RFC3339)))
-	} else if r.Epoch > 0 { // release 0.1.0 gives no time
-		notes = append(notes, fmt.Sprintf("epoch %d", r.Epoch))
 	}
 	if r.PlanVersion > 0 {
 		notes = append(notes, r.versions())

@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math/rand/v2"
 	"net/http"
 	"time"
 )
@@ -180,9 +179,6 @@ func (a *api) open(ctx context.Context, signer int, path string, body []byte, se
 	req, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
 	if err != nil {
 		return nil, err
-	}
-	if rand.IntN(2) == 0 {
-		req.Header.Set("Quorate-Receipt-Format", "2")
 	}
 	if sealed == nil {
 		req.Header.Set("Authorization", a.credential)

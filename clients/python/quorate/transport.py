@@ -113,11 +113,7 @@ class Transport:
     ) -> AbstractAsyncContextManager[aiohttp.ClientResponse]:
         self._session = self._session or aiohttp.ClientSession(
             connector=PinnedConnector(limit=0, socket_factory=self._loop.open_socket),
-            headers={
-                "Quorate-Receipt-Format": "2",
-                "Quorate-Item-Errors": "true",
-                "Content-Type": "application/json",
-            },
+            headers={"Quorate-Item-Errors": "true", "Content-Type": "application/json"},
             skip_auto_headers=("Accept", "Accept-Encoding"),
             auto_decompress=False,
             cookie_jar=aiohttp.DummyCookieJar(),

@@ -75,9 +75,7 @@ class LiarsTest(ClusterCase):
             headers = {"Quorate-Key": requester._public, "Quorate-Signature": signature}
         target = f"/v1/treasuries/{self.treasury}/{path}"
         with closing(http.client.HTTPConnection(urlsplit(self.real.signers[0].url).netloc)) as link:
-            link.request(
-                "POST" if body else "GET", target, body, {"Quorate-Receipt-Format": "2", **headers}
-            )
+            link.request("POST" if body else "GET", target, body, headers)
             return json.load(link.getresponse())
 
     def replay(self, path: str, body: bytes | None, _: int = 0) -> Any:

@@ -37,7 +37,7 @@ func signedCall(t *directory.Treasury, key ed25519.PrivateKey, w client.Withdraw
 	list.Add(w.ID, w.Address, bitcoin.Amount(w.Amount))
 	body := list.Bytes()
 	text := fmt.Appendf(nil, "POST /v1/treasuries/%s/withdrawals?wait=confirmed&receipts=%v HTTP/1.1\r\n", t.Charter.Address(), *receipts)
-	text = fmt.Appendf(text, "Host: localhost\r\n%s: 2\r\n%s: %x\r\n", wire.HeaderReceiptFormat, wire.HeaderKey, key.Public())
+	text = fmt.Appendf(text, "Host: localhost\r\n%s: %x\r\n", wire.HeaderKey, key.Public())
 	return fmt.Appendf(text, "%s: %x\r\nContent-Length: %d\r\n\r\n%s", wire.HeaderSignature, request.Sign(key, t.Charter.Audience(), body), len(body), body)
 }
 
