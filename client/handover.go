@@ -9,8 +9,8 @@ import (
 	"quorate/internal/server/api/wire"
 )
 
-// CodeClosed answers a new id at a group that has closed for good. Nothing is recorded, and the same
-// id goes to the group's successor.
+// CodeClosed answers a new id at a treasury that has closed for good. Nothing is recorded. If the whole group has a
+// successor, the same id goes there. A retired treasury has none: any other would pay its ids again.
 const CodeClosed = request.CodeClosed
 
 // Handover says whether the group is closed, and what it has yet to pay.

@@ -167,6 +167,7 @@ func printChange(now review.Rules, change charter.Change) {
 		fmt.Fprintln(stdout, "  "+strings.Join(review.DescribeCreation(change.Creates), "\n  "))
 	case charter.Retire:
 		fmt.Fprintln(stdout, "  admit no request ever again, and send all funds, now and later, to", change.Successor)
+		fmt.Fprintln(stdout, "  its ids stay here: any other treasury, even the one that gets the funds, would pay them again")
 	case charter.SetPolicy:
 		fmt.Fprintln(stdout, "  "+strings.Join(review.Diff(now.Policy, change.Policy), "\n  "))
 		if r := change.Releases; r.Requests > 0 {

@@ -53,7 +53,8 @@ func treasuryRetireCommand() *cobra.Command {
 		Use:   "retire --treasury NAME.N --to ADDRESS",
 		Short: "Vote to close a treasury for good, and to send its funds to an address",
 		Long: `Vote to close a treasury for good, and to send its funds, now and later, to an address.
-Its ids still answer, and its number is never used again. Another vote can change the address.`,
+Its ids still answer, and its number is never used again. Another vote can change the address.
+The ids don't move with the funds: any other treasury that is sent a paid id pays it again.`,
 		Args: cobra.NoArgs,
 	}
 	to := cmd.Flags().String("to", "", "`address` that gets the funds")

@@ -113,7 +113,8 @@ func withdrawOne(ctx context.Context, s session, f withdrawFlags, until client.S
 	case result.Error != nil && result.Error.Code == client.CodeKeyNotListed:
 		return fmt.Errorf("%w\nIt may still be paid. Use the same id, never a new one, with a key that the policy lists", err)
 	case result.Error != nil && result.Error.Code == client.CodeClosed:
-		return fmt.Errorf("%w\nGet the successor's charter and directory from the operators. Use the same id there, never a new one", err)
+		rules, _ := ask(ctx, s, s.Rules) // without them, the advice is the one that holds for any closed treasury
+		return fmt.Errorf("%w\n%s", err, rules.WhereIDsGo())
 	case result.Error != nil && slices.Contains([]client.Code{client.CodeFeeLimit, client.CodeShortOfFunds, client.CodeShortOfVolume}, result.Error.Code):
 		return fmt.Errorf("%w\nUse the same id, never a new one", err)
 	case exit.code == exitUnknown && result.Status == client.Pending:

@@ -127,7 +127,7 @@ class Error:
 
 #: Answers that record nothing, and that a prompt retry would only get again.
 NOT_RETRIED = {
-    "closed": "the group is closed",
+    "closed": "the treasury is closed",
     "ambiguous": "an id is ambiguous",
     "fee_limit": "a withdrawal's fees would be above the policy's bound",
     "short_of_funds": "the treasury lacks the funds for now",

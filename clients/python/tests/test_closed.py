@@ -18,6 +18,6 @@ class ClosedTest(ClusterCase):
         with self.assertRaises(UnknownOutcome) as caught:
             client.withdraw([Withdrawal("new", PAYEE, 50_000), known])
         self.assertEqual(getattr(caught.exception.error, "code", None), "closed")
-        self.assertEqual(str(caught.exception.__cause__), "the group is closed")
+        self.assertEqual(str(caught.exception.__cause__), "the treasury is closed")
         statuses = [r.status for r in caught.exception.results]
         self.assertEqual(statuses, [Status.UNKNOWN, Status.CONFIRMED])

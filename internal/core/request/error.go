@@ -29,7 +29,7 @@ const (
 const (
 	CodePaused       Code = "paused"         // the id is new, and payouts are paused
 	CodeKeyNotListed Code = "key_not_listed" // the policy in force doesn't list the batch's key
-	CodeClosed       Code = "closed"         // the id is new, and the group has closed: its successor can pay it
+	CodeClosed       Code = "closed"         // the id is new, and the treasury is retired or its group has closed
 	CodeUndecided    Code = "undecided"      // it waits for news of the ledger or the time, or for earlier requests' coins
 	CodeFeeLimit     Code = "fee_limit"      // the id is new, and its fees would be above the policy's bound
 	CodeShortOfFunds Code = "short_of_funds" // in place of CodeInsufficientFunds, if the batch or the policy asks, or its own batch overtook it

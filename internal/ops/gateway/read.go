@@ -121,7 +121,7 @@ func addresses(c *call) error {
 	case err != nil:
 		return err
 	case now.Closed:
-		return request.Errorf(request.CodeClosed, "", "the treasury has closed: take addresses from its successor")
+		return request.Errorf(request.CodeClosed, "", "the treasury is closed for good: ask the operators which one takes deposits now")
 	case first+count-1 > now.Policy.Addresses:
 		return request.Errorf(request.CodeNotFound, "index", "the group watches %d addresses of this treasury: have the operators raise the policy's addresses", now.Policy.Addresses)
 	}

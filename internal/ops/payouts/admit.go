@@ -44,11 +44,8 @@ func (p *Plan) checkAdmission(ctx context.Context, count func(rows int)) error {
 	if screen.Quota > 0 && screen.Volume > screen.Quota {
 		return fmt.Errorf("nothing was sent: the new rows come to %d satoshis, but the volume limit of %s is %d; pay fewer rows at a time", screen.Volume, name, screen.Quota)
 	}
-	if told.Closed && told.OneOfSeveral && !told.GroupClosed {
-		return errors.New("nothing was sent: the treasury is retired; give another only the rows that were never sent, since it would pay the rest again")
-	}
 	if told.Closed {
-		return errors.New("nothing was sent: the group is closed for good; send the same file to its successor")
+		return fmt.Errorf("nothing was sent: the treasury is closed for good.\n%s", told.WhereIDsGo())
 	}
 	if told.Paused || told.GroupPaused {
 		return errors.New("nothing was sent: the operators have paused payouts")

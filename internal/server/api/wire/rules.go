@@ -35,6 +35,16 @@ func (r Rules) Successors() []string {
 	return append(slices.Clip(r.FormerSuccessors), r.Successor)
 }
 
+// WhereIDsGo tells the requester of a closed treasury which other one may be sent its ids.
+func (r Rules) WhereIDsGo() string {
+	if r.Closed && r.OneOfSeveral && !r.GroupClosed {
+		return "The treasury is retired. Only its funds have moved, and its ids stay here. " +
+			"Give another treasury only the ids that were never sent here, since it would pay the rest again"
+	}
+	return "If the operators have founded a successor from this group's handover, get its charter and directory, and use the same ids there, never new ones. " +
+		"No other treasury knows this one's ids, so it would pay them again, even if it got the funds"
+}
+
 // Created names the treasuries that one vote creates.
 type Created struct {
 	First  uint32 `json:"first"`
