@@ -35,6 +35,7 @@ const (
 	eraSpace       = 'V' // script: the number of the first address that is not a replaced watcher's
 	tagSpace       = 'k' // the number of its first address: a shipment
 	unclaimedSpace = 'l' // the outbox's sequence after a write: the scripts that it has kept coins for
+	reloggedSpace  = 'L' // nothing: the sequences between which a start last put the strays in that log
 	collectedSpace = 'j' // another node's address, or nothing: the progress of its collector
 	bookSpace      = 'z' // number, treasury: its totals
 

@@ -100,7 +100,7 @@ func (n ownKeeper) Claim(ctx context.Context, group []byte, scripts []string) er
 
 // surrender moves the coins of a script's own account, if it has one, to the outbox. It reports false if that is in use.
 func (n *Node) surrender(script []byte) bool {
-	if totals, err := n.totalsOf(script); err != nil || totals.Head == 0 {
+	if made, err := n.hasBlocks(script); err != nil || !made { // its first block will put it in the log
 		return err == nil
 	}
 	n.placing.Lock()
@@ -108,6 +108,16 @@ func (n *Node) surrender(script []byte) bool {
 	a, err := n.hold(script)
 	defer n.letGo(a)
 	return err == nil && n.retire(a)
+}
+
+// hasBlocks reports whether a block has been made for a script's own account. The log names the script as soon as that
+// is durable, which is before it is shown, so the totals that calls see can't tell.
+func (n *Node) hasBlocks(script []byte) (bool, error) {
+	a, err := n.hold(script)
+	defer n.letGo(a)
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.tip.totals.Head > 0, err
 }
 
 func (n *Node) serveUnclaimed(c *call) error {

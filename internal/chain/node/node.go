@@ -7,6 +7,7 @@
 //
 // A group's further addresses belong to the account of its charter's. Its signers have them watched in
 // watch.go, addresses.go finds them, and collect.go fetches what was paid to them earlier or on other nodes.
+// stranded.go has a start offer those coins again, and lists them for an audit.
 //
 // The unspent coins are in memory (coins.go), and a start reads them from disk (load.go). The
 // history is only on disk (disk.go), where archive.go finds any txid in it.
@@ -182,8 +183,11 @@ func start(c Config, kv store.KV) (*Node, error) {
 	if n.outbox, err = loadOutbox(n); err != nil {
 		return nil, err
 	}
-	n.archive.keepFilters(c)
 	n.ctx, n.stop = context.WithCancelCause(context.Background())
+	if err := n.logStrays(); err != nil {
+		return nil, err
+	}
+	n.archive.keepFilters(c)
 	n.workers.Go(n.writeBlocks)
 	n.workers.Go(func() { n.collector.run(n.ctx) })
 	return n, nil

@@ -99,6 +99,8 @@ func (n *Node) handler(loopback bool) http.Handler {
 	handle := func(method, path string, serve func(*call) error) { route(method, path, n.withAccount(serve)) }
 	route(http.MethodGet, protocol.Delivered, n.serveDelivered)
 	route(http.MethodPost, protocol.Groups, n.serveGroups)
+	route(http.MethodGet, protocol.Strays, n.serveStrays)
+	route(http.MethodGet, protocol.StrayCoins, n.serveStrayCoins)
 	handle(http.MethodPost, protocol.Submit, n.serveSubmit)
 	handle(http.MethodGet, protocol.Feed, n.serveFeed)
 	handle(http.MethodGet, protocol.Coins, n.serveCoins)

@@ -11,6 +11,7 @@ import (
 	"slices"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/invariant"
 	"quorate/internal/base/sleep"
 	"quorate/internal/base/store"
 	"quorate/internal/chain/protocol"
@@ -60,10 +61,14 @@ func (n *Node) retire(a *account) bool {
 	n.mu.Lock()
 	inUse, last := a.holders > 1 || len(a.pending)+len(a.deposits) > 0, n.last
 	n.mu.Unlock()
-	totals, pages := a.totals, a.coins.freeze(a.totals.Head)
+	totals, made, pages := a.totals, a.tip.totals.Head, a.coins.freeze(a.totals.Head)
 	a.mu.Unlock()
-	if inUse || totals.Head == 0 {
-		return !inUse
+	if inUse {
+		return false
+	}
+	invariant.Assert(made == totals.Head, "an account with nothing pending has shown all its blocks")
+	if made == 0 {
+		return true
 	}
 	payers := map[bitcoin.TxID]protocol.Payer{}
 	for position := uint64(1); position <= totals.Head; position++ {

@@ -38,6 +38,8 @@ const (
 	Watch        = "/watch"
 	Groups       = "/groups"
 	Unclaimed    = "/unclaimed"
+	Strays       = "/strays"
+	StrayCoins   = "/strays/coins"
 	Claim        = "/claim"
 	Bookmarks    = "/bookmark"
 )

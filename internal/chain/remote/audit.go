@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -46,6 +47,30 @@ func (c *Client) GroupsAt(ctx context.Context, scripts []string) (map[string]str
 		}
 	}
 	return groups, nil
+}
+
+// Strays implements [ledger.Keeping].
+func (c *Client) Strays(ctx context.Context, each func([]string) error) error {
+	err := c.stream(ctx, noScript, protocol.Strays, listingPatience, succeeded, func(r *codec.Reader) error {
+		scripts := protocol.ReadScripts(r)
+		if err := r.Close(); err != nil {
+			return c.wrap(err)
+		}
+		return each(scripts)
+	})
+	if errors.Is(err, ledger.ErrNotFound) {
+		return fmt.Errorf("%w: the node can't list them; upgrade it, which also brings them to their groups", err)
+	}
+	return err
+}
+
+// StrayCoins implements [ledger.Keeping].
+func (c *Client) StrayCoins(ctx context.Context, script []byte) (all []bitcoin.Coin, _ error) {
+	err := c.streamCoins(ctx, script, protocol.StrayCoins, func(coins []bitcoin.Coin) error {
+		all = append(all, coins...)
+		return nil
+	})
+	return all, err
 }
 
 func (c *Client) callJSON(ctx context.Context, script []byte, call string, into any) error {

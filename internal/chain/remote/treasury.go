@@ -105,11 +105,14 @@ func feedStart(answer *http.Response, after ledger.Point) (ledger.Point, error) 
 }
 
 func (t *treasury) Coins(ctx context.Context, upTo uint64, each func([]bitcoin.Coin) error) error {
-	call := fmt.Sprintf("%s?upto=%d", protocol.Coins, upTo)
-	return t.client.stream(ctx, t.script, call, listingPatience, succeeded, func(r *codec.Reader) error {
+	return t.client.streamCoins(ctx, t.script, fmt.Sprintf("%s?upto=%d", protocol.Coins, upTo), each)
+}
+
+func (c *Client) streamCoins(ctx context.Context, script []byte, call string, each func([]bitcoin.Coin) error) error {
+	return c.stream(ctx, script, call, listingPatience, succeeded, func(r *codec.Reader) error {
 		coins := bitcoin.ReadCoins(r, protocol.MaxList)
 		if err := r.Close(); err != nil || len(coins) == 0 {
-			return t.client.wrap(err)
+			return c.wrap(err)
 		}
 		return each(coins)
 	})

@@ -74,6 +74,14 @@ type Watching interface {
 	GroupsAt(ctx context.Context, scripts []string) (map[string]string, error)
 }
 
+// Keeping is a [Node] that keeps the coins of an address apart, in a stray account, until a group that watches it claims them.
+type Keeping interface {
+	// Strays lists the scripts of those accounts, in bounded chunks.
+	Strays(ctx context.Context, each func(scripts []string) error) error
+	// StrayCoins returns the confirmed coins in one.
+	StrayCoins(ctx context.Context, script []byte) ([]bitcoin.Coin, error)
+}
+
 // Delivery is a node's word that all its confirmed payments to an address are in that address's feed.
 type Delivery struct {
 	// Node is the other node that has the feed, or "" if it is this one.

@@ -110,6 +110,7 @@ func Run(ctx context.Context, from Sources, export io.Writer, progress func(read
 	if err := r.checkLookalikes(ctx, func() { progress(read) }); err != nil {
 		return Report{}, err
 	}
+	sent.expectStrays(ctx, string(from.Charter.Wallet().Script()))
 	err = sent.check(ctx, from.Charter.Network, &r.report, func() { progress(read) })
 	return r.report, err
 }
