@@ -3,6 +3,7 @@
 // One goroutine polls the node (poll.go). It gives the blocks at the charter's depth to package index, which derives
 // the feed, and looks for the group's spends in the later blocks and the mempool (unburied.go). It publishes what it
 // found as a [view], from which streams (follow.go) and other calls (calls.go) are answered.
+// What the following of the chain doesn't need is done beside the polls (errand.go), such as sending templates again (resend.go).
 // A signer's index is held against what its group has applied (compare.go).
 //
 // Nothing above the charter's depth is stored, so a shallower reorganisation undoes nothing.
@@ -145,6 +146,10 @@ func (n *Node) note(change func(*wishes)) {
 // wish changes the wishes, and has the node polled soon.
 func (n *Node) wish(change func(*wishes)) {
 	n.note(change)
+	n.pollSoon()
+}
+
+func (n *Node) pollSoon() {
 	select {
 	case n.wake <- struct{}{}:
 	default:

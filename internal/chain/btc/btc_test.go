@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -109,6 +110,7 @@ func TestAnUnfitNodeIsNamedAndGetsNothing(t *testing.T) {
 		`on the network "testnet"`: func(f *fake) { f.chain = "testnet4" },
 		"has pruned block 1,":      func(f *fake) { f.pruned = 2 },
 		"refuses the credentials":  func(f *fake) { f.password = "second" },
+		"forbids getblockhash":     func(f *fake) { f.statuses = map[string]int{"getblockhash": http.StatusForbidden} },
 		"is on another chain":      func(f *fake) { f.blocks = f.blocks[:1:1]; f.extend(20) },
 	} {
 		t.Run(words, func(t *testing.T) {
@@ -122,7 +124,7 @@ func TestAnUnfitNodeIsNamedAndGetsNothing(t *testing.T) {
 				}
 			}
 			f.change(func() {
-				if f.chain, f.pruned, f.password, f.blocks = "regtest", 0, "first", blocks; f.mempool != nil {
+				if f.chain, f.pruned, f.password, f.blocks, f.statuses = "regtest", 0, "first", blocks, nil; f.mempool != nil {
 					t.Error("the node was sent a transaction")
 				}
 			})
@@ -375,11 +377,9 @@ func TestReachingAHeightAgainListsNoMempool(t *testing.T) {
 	for range calls {
 		must(t, s.Reach(t.Context(), 10, func() {}))
 	}
-	s.node.change(func() {
-		if s.node.listings >= calls { // the poller also lists it by the clock
-			t.Errorf("the mempool was listed %d times", s.node.listings)
-		}
-	})
+	if listings := s.node.count("getrawmempool"); listings >= calls { // the poller also lists it by the clock
+		t.Errorf("the mempool was listed %d times", listings)
+	}
 }
 
 // A group on older copies must hear of its forgotten payment before it signs, though it has forgotten the deposit too.

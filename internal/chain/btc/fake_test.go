@@ -2,6 +2,7 @@ package btc_test
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/hex"
 	"encoding/json"
 	"net/http"
@@ -39,12 +40,17 @@ type fake struct {
 	missing   int           // blocks of which it has only the headers
 	initial   bool          // it says that it is in its initial download
 	age       time.Duration // of its last blocks
-	peers     []fakePeer    // if it is not nil, the node is like btcd: it says nothing of syncing
-	noPairs   bool          // it lacks submitpackage
-	mostCalls int           // if set, a larger batch gets no answer
+	peers     []fakePeer
+	likeBtcd  bool                         // it says nothing of syncing
+	mostBytes int64                        // if set, a larger post gets 413
+	statuses  map[string]int               // by method: the HTTP status that it gets in place of an answer
+	errors    map[string]*btcjson.RPCError // likewise, its refusal
+	hung      map[string]bool              // the methods that never get an answer
+	calls     map[string]int               // by method
+	noPairs   bool                         // it lacks submitpackage
+	mostCalls int                          // if set, a larger batch gets no answer
 	password  string
 	fetched   int // blocks
-	listings  int // of the mempool
 	nonce     uint32
 }
 
@@ -55,7 +61,7 @@ type fakePeer struct {
 }
 
 func newFake(t testing.TB) *fake {
-	f := &fake{chain: "regtest", password: "first", blocks: []*wire.MsgBlock{{}}}
+	f := &fake{chain: "regtest", password: "first", blocks: []*wire.MsgBlock{{}}, peers: []fakePeer{{}}, calls: map[string]int{}}
 	server := httptest.NewServer(f)
 	t.Cleanup(server.Close)
 	f.endpoint = rpc.Endpoint{URL: server.URL, CookieFile: filepath.Join(t.TempDir(), ".cookie")}
@@ -68,6 +74,12 @@ func (f *fake) change(edit func()) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	edit()
+}
+
+// count returns how often a method has been called.
+func (f *fake) count(method string) (n int) {
+	f.change(func() { n = f.calls[method] })
+	return n
 }
 
 // mine adds blocks, the first with the mempool and txs.
@@ -98,12 +110,25 @@ func (f *fake) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		w.WriteHeader(http.StatusUnauthorized)
 		return
 	}
-	if f.mostCalls > 0 && len(calls) > f.mostCalls {
+	f.calls[calls[0].Method] += len(calls)
+	switch method := calls[0].Method; {
+	case f.mostCalls > 0 && len(calls) > f.mostCalls:
+		return
+	case f.mostBytes > 0 && r.ContentLength > f.mostBytes:
+		w.WriteHeader(http.StatusRequestEntityTooLarge)
+		return
+	case f.statuses[method] != 0:
+		w.WriteHeader(f.statuses[method])
+		return
+	case f.hung[method]:
+		f.mu.Unlock()
+		defer f.mu.Lock()
+		<-r.Context().Done()
 		return
 	}
 	var answers []map[string]any
 	for _, call := range calls {
-		result, refusal := any(nil), f.checkFeeLimit(call.Method, call.Params)
+		result, refusal := any(nil), cmp.Or(f.errors[call.Method], f.checkFeeLimit(call.Method, call.Params))
 		if refusal == nil {
 			result, refusal = f.answer(call.Method, append(call.Params, nil)[0])
 		}
@@ -131,7 +156,7 @@ func (f *fake) answer(method string, param any) (any, *btcjson.RPCError) {
 			"chain": f.chain, "pruneheight": f.pruned, "blocks": len(f.blocks) - 1, "headers": len(f.blocks) - 1 + f.missing,
 			"initialblockdownload": f.initial, "mediantime": time.Now().Add(-f.age).Unix(),
 		}
-		if f.peers != nil {
+		if f.likeBtcd {
 			delete(info, "initialblockdownload")
 		}
 		return info, nil
@@ -172,7 +197,6 @@ func (f *fake) answerOfMempool(method string, param any) (any, *btcjson.RPCError
 	}
 	switch method {
 	case "getrawmempool":
-		f.listings++
 		return ids, nil
 	case "sendrawtransaction":
 		raw, _ := hex.DecodeString(param.(string))
@@ -183,7 +207,9 @@ func (f *fake) answerOfMempool(method string, param any) (any, *btcjson.RPCError
 		if f.floor > 0 && len(f.mempool) == 0 {
 			return nil, btcjson.NewRPCError(-26, map[bool]string{true: "mempool min fee not met", false: "bad-txns-inputs-missingorspent"}[tx.TxOut[0].Value >= f.floor])
 		}
-		f.mempool = append(f.mempool, tx)
+		if !slices.Contains(ids, tx.TxID()) {
+			f.mempool = append(f.mempool, tx)
+		}
 		return tx.TxID(), nil
 	case "submitpackage":
 		if f.noPairs {

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/btcsuite/btcd/btcjson"
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"quorate/internal/base/bitcoin"
@@ -105,6 +106,16 @@ func TestADamagedBlockIsNotScanned(t *testing.T) {
 	}
 }
 
+func TestABlockThatANodeLacksIsNotCalledPruned(t *testing.T) {
+	s := newSigner(t)
+	s.node.change(func() {
+		s.node.errors = map[string]*btcjson.RPCError{"getblock": {Code: -5, Message: "Block not found"}}
+	})
+	if err := s.follow(current); !errors.Is(err, ledger.ErrNoAnswer) || !strings.Contains(err.Error(), "share one url") {
+		t.Errorf("got %v", err)
+	}
+}
+
 // onTestnet returns a signer on a public network.
 func onTestnet(t *testing.T, show func(*fake)) *signer {
 	s := newSigner(t)
@@ -116,10 +127,14 @@ func onTestnet(t *testing.T, show func(*fake)) *signer {
 
 func TestALevelNodeIsNotTakenForASyncingOne(t *testing.T) {
 	for name, show := range map[string]func(*fake){
-		"this host's clock is fast": func(f *fake) { f.age, f.peers = 30*time.Hour, []fakePeer{{offset: -30 * time.Hour}} },
-		"and the node is Core":      func(f *fake) { f.age = 30 * time.Hour },
-		"one peer lies":             func(f *fake) { f.peers = []fakePeer{{}, {ahead: 30, offset: 30 * time.Hour}, {ahead: -5}} },
-		"strangers connect":         func(f *fake) { f.peers = []fakePeer{{}, {inbound: true, ahead: 30}, {inbound: true, ahead: 30}} },
+		"this host's clock is fast": func(f *fake) { f.likeBtcd, f.age, f.peers = true, 30*time.Hour, []fakePeer{{offset: -30 * time.Hour}} },
+		"and the node is Core":      func(f *fake) { f.age, f.peers = 30*time.Hour, []fakePeer{{offset: -30 * time.Hour}} },
+		"one peer lies": func(f *fake) {
+			f.likeBtcd, f.peers = true, []fakePeer{{}, {ahead: 30, offset: 30 * time.Hour}, {ahead: -5}}
+		},
+		"strangers connect": func(f *fake) {
+			f.likeBtcd, f.peers = true, []fakePeer{{}, {inbound: true, ahead: 30}, {inbound: true, ahead: 30}}
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			_, err := onTestnet(t, show).Settle(t.Context())
@@ -130,10 +145,12 @@ func TestALevelNodeIsNotTakenForASyncingOne(t *testing.T) {
 
 func TestASyncingNodeIsBehind(t *testing.T) {
 	for sign, show := range map[string]func(*fake){
-		"it says so":      func(f *fake) { f.initial = true },
-		"it has headers":  func(f *fake) { f.missing = 30 },
-		"its tip is aged": func(f *fake) { f.age, f.peers = 30*time.Hour, []fakePeer{{}} },
-		"it has no peer":  func(f *fake) { f.peers = []fakePeer{} },
+		"it says so":         func(f *fake) { f.initial = true },
+		"it has headers":     func(f *fake) { f.missing = 30 },
+		"btcd's tip is aged": func(f *fake) { f.likeBtcd, f.age = true, 30*time.Hour },
+		"btcd has no peer":   func(f *fake) { f.likeBtcd, f.peers = true, nil },
+		"Core's tip is aged": func(f *fake) { f.age = 30 * time.Hour },
+		"Core has no peer":   func(f *fake) { f.peers = nil },
 	} {
 		t.Run(sign, func(t *testing.T) {
 			s := onTestnet(t, show)
@@ -149,7 +166,7 @@ func TestASyncingNodeIsBehind(t *testing.T) {
 func TestABlockOnItsWayDelaysARefusalAndEndsNoStream(t *testing.T) {
 	for sign, show := range map[string]func(*fake){
 		"its header has come": func(f *fake) { f.missing = 1 },
-		"the peers are ahead": func(f *fake) { f.peers = []fakePeer{{}, {ahead: 30}} },
+		"the peers are ahead": func(f *fake) { f.likeBtcd, f.peers = true, []fakePeer{{}, {ahead: 30}} },
 	} {
 		t.Run(sign, func(t *testing.T) {
 			s := newSigner(t)

@@ -43,6 +43,7 @@ func (f *fork) Error() string {
 type poller struct {
 	*Node
 	unburied *unburied
+	resender errand[resent]
 	compared comparison
 	era      int
 	tip      rpc.Block // the index is on its chain; zero until the node has been checked, and after any error
@@ -98,7 +99,7 @@ func (p *poller) poll(w wishes, v *view) (more bool, err error) {
 		return false, err
 	}
 	if info.Syncing { // only now, since a node may prune blocks while it syncs
-		return more, fmt.Errorf("%w: it is still syncing, or has no peer, and has reached height %d", ledger.ErrBehind, p.tip.Height)
+		return more, fmt.Errorf("%w: it is still syncing, has no peer, or has had no block for a day, and has reached height %d", ledger.ErrBehind, p.tip.Height)
 	}
 	if err := p.compared.run(p.index, w.order); err != nil {
 		return false, err
@@ -109,7 +110,10 @@ func (p *poller) poll(w wishes, v *view) (more bool, err error) {
 		err = p.unburied.read(p.ctx, p.tip)
 	}
 	if err == nil {
-		v.pending, err = p.unburied.pending(p.ctx, w.streams > 0)
+		err = p.resend(w.streams > 0)
+	}
+	if err == nil {
+		v.pending, err = p.unburied.pending()
 		v.mined = p.unburied.mined
 	}
 	return more && err == nil, err
@@ -121,7 +125,7 @@ func (p *poller) prepare(w wishes) error {
 		if err := p.openIndex(); err != nil {
 			return fmt.Errorf("%w: %v", ledger.ErrUnfit, err)
 		}
-		p.unburied = newUnburied(p.sender, p.index, p.cfg.Charter.Members[0].Wallet)
+		p.unburied = newUnburied(p.rpc, p.index, p.cfg.Charter.Members[0].Wallet)
 	}
 	p.unburied.recognise(w.templates)
 	if p.unburied.accept(w.accepted); !p.cfg.Paced && w.reads > p.latest().reads {

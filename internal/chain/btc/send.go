@@ -24,16 +24,17 @@ type sender struct {
 }
 
 // send returns a result for each transaction, and all that the node took, which may include parents from earlier calls.
+// After an error it returns those so far.
 func (s *sender) send(ctx context.Context, txs [][]byte) (results []ledger.Result, taken []*wire.MsgTx, err error) {
 	results, err = s.rpc.Send(ctx, txs)
-	for i := 0; i < len(results) && err == nil; i++ {
+	for i := range results {
 		tx := new(wire.MsgTx)
 		if tx.Deserialize(bytes.NewReader(txs[i])) != nil || len(tx.TxIn) == 0 {
 			continue
 		}
-		if parent, paired := s.note(tx, results[i].Verdict); paired {
-			var both bool
-			if both, err = s.rpc.SendPackage(ctx, index.Serialize(parent), txs[i]); both {
+		if parent, paired := s.note(tx, results[i].Verdict); paired && err == nil {
+			// If this call fails, the child keeps its own verdict, and is offered again.
+			if both, _ := s.rpc.SendPackage(ctx, index.Serialize(parent), txs[i]); both {
 				s.note(parent, ledger.Accepted)
 				results[i], taken = ledger.Result{}, append(taken, parent)
 			}

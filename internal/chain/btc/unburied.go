@@ -20,14 +20,11 @@ const (
 	txsInCall = 200
 	// Listing a full mempool takes megabytes, so the pause after it is this many times as long as it took.
 	listingRest = 10
-	// The pause before a vanished spend is sent again doubles with each rejection, between these.
-	firstResend, lastResend = time.Second, time.Minute
 )
 
 // unburied finds the group's spends that are in no entry yet: in the blocks above the index, and in the mempool.
-// It sends the group's templates again if they vanish, which takes no other signer. Any other spend may be a thief's.
 type unburied struct {
-	*sender
+	rpc   *rpc.Client
 	index *index.Index
 	key   bitcoin.PublicKey // one of the wallet's
 
@@ -41,7 +38,7 @@ type unburied struct {
 	fresh      []bitcoin.TxID          // the candidates that have come since, which may be others' parents
 	held       map[bitcoin.TxID]*spend // the last result of pending; nil if that is out of date
 	mined      []bitcoin.TxID          // those of held that are in blocks, sorted
-	resendAt   time.Time               // when held will be out of date, unless this is zero
+	unmined    []*candidate            // the templates that are in no block, whether or not the node holds them
 }
 
 type shallowBlock struct {
@@ -52,6 +49,7 @@ type shallowBlock struct {
 // candidate is a transaction with the wallet's key in a witness. Every spend of the group's coins is one. Anybody
 // can make others, so only its outpoints decide.
 type candidate struct {
+	id       bitcoin.TxID
 	tx       *wire.MsgTx
 	template bool // by the signer's word
 	judged   bool
@@ -59,8 +57,7 @@ type candidate struct {
 	spend    *spend // nil unless it spends the group's coins
 	depth    int    // above that of each of its parents
 
-	resendAt time.Time
-	pause    time.Duration
+	offers
 }
 
 // spend is one of the group's. It never changes.
@@ -69,8 +66,8 @@ type spend struct {
 	index.Spent
 }
 
-func newUnburied(s *sender, ix *index.Index, key bitcoin.PublicKey) *unburied {
-	return &unburied{sender: s, index: ix, key: key, mempool: map[bitcoin.TxID]bool{}, candidates: map[bitcoin.TxID]*candidate{}}
+func newUnburied(node *rpc.Client, ix *index.Index, key bitcoin.PublicKey) *unburied {
+	return &unburied{rpc: node, index: ix, key: key, mempool: map[bitcoin.TxID]bool{}, candidates: map[bitcoin.TxID]*candidate{}}
 }
 
 // note keeps a transaction if it is a candidate.
@@ -82,19 +79,20 @@ func (u *unburied) note(tx *wire.MsgTx) (id bitcoin.TxID, kept bool) {
 		return id, false
 	}
 	if id = bitcoin.TxID(tx.TxHash()); u.candidates[id] == nil {
-		u.candidates[id], u.fresh = &candidate{tx: tx}, append(u.fresh, id)
+		u.candidates[id], u.fresh = &candidate{id: id, tx: tx, offers: offers{height: u.tip.Height}}, append(u.fresh, id)
 	}
 	u.held = nil
 	return id, true
 }
 
 // accept takes transactions that the node has accepted, so that they show before the mempool is next listed.
-func (u *unburied) accept(txs []*wire.MsgTx) {
+func (u *unburied) accept(txs []*wire.MsgTx) (accepted []*candidate) {
 	for _, tx := range txs {
 		if id, kept := u.note(tx); kept {
-			u.mempool[id] = true
+			u.mempool[id], accepted = true, append(accepted, u.candidates[id])
 		}
 	}
+	return accepted
 }
 
 // recognise marks candidates as the group's templates.
@@ -184,9 +182,8 @@ func (u *unburied) readMempool(ctx context.Context) error {
 	return nil
 }
 
-// pending returns the spends that the node holds, once it has been offered the templates that it lost.
-// It is offered none unless a signer follows it: one that has halted would get in the way of its operators' rescue.
-func (u *unburied) pending(ctx context.Context, followed bool) (map[bitcoin.TxID]*spend, error) {
+// pending returns the spends that the node holds.
+func (u *unburied) pending() (held map[bitcoin.TxID]*spend, err error) {
 	if head := u.index.Head(); head != u.judgedAt {
 		for _, c := range u.candidates {
 			c.judged = false
@@ -195,21 +192,10 @@ func (u *unburied) pending(ctx context.Context, followed bool) (map[bitcoin.TxID
 	} else if len(u.fresh) > 0 {
 		u.reopenDescendants()
 	}
-	if u.held != nil && (u.resendAt.IsZero() || time.Now().Before(u.resendAt)) {
-		return u.held, nil
+	if u.held == nil {
+		u.held, err = u.sort()
 	}
-	held, lost, err := u.sort()
-	if u.resendAt = (time.Time{}); len(lost) > 0 {
-		u.resendAt = time.Now()
-	}
-	if err == nil && followed {
-		err = u.resend(ctx, lost, held)
-	}
-	if err != nil {
-		held = nil
-	}
-	u.held = held
-	return held, err
+	return u.held, err
 }
 
 // reopenDescendants withdraws the verdicts that the fresh candidates can change. A stranger's candidates are always
@@ -236,31 +222,33 @@ func (u *unburied) reopenDescendants() {
 	u.fresh, u.held = nil, nil
 }
 
-// sort returns the spends that the node holds, and the templates that it lost. It forgets what is gone and was no spend.
-func (u *unburied) sort() (held map[bitcoin.TxID]*spend, lost []*candidate, err error) {
+// sort returns the spends that the node holds. It forgets what is gone and was no spend.
+func (u *unburied) sort() (map[bitcoin.TxID]*spend, error) {
 	mined := map[bitcoin.TxID]bool{}
 	for _, b := range u.blocks {
 		for _, id := range b.candidates {
 			mined[id] = true
 		}
 	}
-	held = make(map[bitcoin.TxID]*spend, len(u.candidates))
+	held := make(map[bitcoin.TxID]*spend, len(u.candidates))
+	u.unmined = nil
 	for id, c := range u.candidates {
 		if err := u.judge(c); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		switch present := mined[id] || u.mempool[id]; {
 		case c.spend != nil && present:
 			held[id] = c.spend
-		case c.spend != nil && c.template:
-			lost = append(lost, c)
 		case c.spend == nil && !present:
 			delete(u.candidates, id)
+		}
+		if c.spend != nil && c.template && !mined[id] {
+			u.unmined = append(u.unmined, c)
 		}
 	}
 	maps.DeleteFunc(mined, func(id bitcoin.TxID, _ bool) bool { return held[id] == nil })
 	u.mined = slices.SortedFunc(maps.Keys(mined), func(a, b bitcoin.TxID) int { return bytes.Compare(a[:], b[:]) })
-	return held, lost, nil
+	return held, nil
 }
 
 // judge decides whether a candidate spends the group's unspent coins. One that is in an entry no longer does.
@@ -301,35 +289,4 @@ func (u *unburied) outputOf(c *candidate, output uint32) (coin index.Coin, ours 
 	coin.Amount = bitcoin.Amount(c.tx.TxOut[output].Value)
 	coin.Owner, ours, err = u.index.OwnerOf(c.tx.TxOut[output].PkScript)
 	return coin, ours, err
-}
-
-// resend offers the node the lost spends that are due, parents first, and adds to held those that it takes.
-func (u *unburied) resend(ctx context.Context, lost []*candidate, held map[bitcoin.TxID]*spend) error {
-	now := time.Now()
-	if len(lost) > 0 {
-		u.resendAt = now.Add(firstResend)
-	}
-	due := slices.DeleteFunc(lost, func(c *candidate) bool { return now.Before(c.resendAt) })
-	slices.SortFunc(due, func(a, b *candidate) int { return cmp.Compare(a.depth, b.depth) })
-	for some := range slices.Chunk(due, txsInCall) {
-		raw := make([][]byte, len(some))
-		for i, c := range some {
-			raw[i] = index.Serialize(c.tx)
-		}
-		_, taken, err := u.send(ctx, raw)
-		if err != nil {
-			return err
-		}
-		for _, c := range some {
-			c.pause = min(max(2*c.pause, firstResend), lastResend)
-			c.resendAt = now.Add(c.pause)
-		}
-		for _, tx := range taken {
-			id := bitcoin.TxID(tx.TxHash())
-			if c := u.candidates[id]; c != nil && c.spend != nil {
-				held[id], u.mempool[id], c.pause, c.resendAt = c.spend, true, 0, now
-			}
-		}
-	}
-	return nil
 }

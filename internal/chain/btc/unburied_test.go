@@ -10,10 +10,8 @@ import (
 
 // waiting returns how many spends the node holds, once its mempool has been listed anew.
 func (s *signer) waiting() int {
-	var before, now int
-	s.node.change(func() { before = s.node.listings })
-	for {
-		s.node.change(func() { now = s.node.listings })
+	for before := s.node.count("getrawmempool"); ; {
+		now := s.node.count("getrawmempool")
 		totals, err := s.Totals(s.Context(), s.cfg.Charter.Wallet().Script())
 		if must(s.T, err); now > before {
 			return totals.Mempool

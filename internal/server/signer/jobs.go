@@ -187,8 +187,12 @@ func (l *loop) check(job *cosign.Job) {
 
 func (l *loop) submit(job *cosign.Job) {
 	transactions := l.cfg.Charter.Wallet().AssembleAll(templatesOf(job), func(i int) [][]bitcoin.Signature { return job.Items[i].Signatures })
-	ctx, cancel := context.WithTimeout(l.ctx, submitTimeout)
-	defer cancel()
+	ctx := l.ctx
+	if !l.cfg.Charter.OnBitcoin() { // a Bitcoin node's link may be slow, and its client gives a call up once that falls silent
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, submitTimeout)
+		defer cancel()
+	}
 	results, err := l.cfg.Ledger.Submit(ctx, transactions)
 	if err != nil {
 		results = nil

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 
 	"github.com/btcsuite/btcd/btcjson"
@@ -52,8 +51,8 @@ func (b *hexBytes) UnmarshalText(text []byte) (err error) {
 func (c *Client) Block(ctx context.Context, at Block) (*wire.MsgBlock, error) {
 	var raw hexBytes
 	err := c.Call(ctx, &raw, "getblock", at.Hash.String(), 0)
-	if refusal, ok := errors.AsType[*btcjson.RPCError](err); ok && (refusal.Code == btcjson.ErrRPCBlockNotFound || strings.Contains(refusal.Message, "pruned")) {
-		return nil, c.Pruned(at.Height)
+	if refusal, refused := errors.AsType[*btcjson.RPCError](err); refused {
+		return nil, c.explainLack(ctx, at, refusal)
 	} else if err != nil {
 		return nil, fmt.Errorf("block %d: %w", at.Height, err)
 	}
@@ -62,6 +61,21 @@ func (c *Client) Block(ctx context.Context, at Block) (*wire.MsgBlock, error) {
 		return nil, c.noAnswer(fmt.Sprintf("what it sent is not block %s", at.Hash))
 	}
 	return block, nil
+}
+
+// explainLack says why a node gave no block. Core says so if it has pruned one. btcd says only that it prunes.
+func (c *Client) explainLack(ctx context.Context, at Block, refusal *btcjson.RPCError) error {
+	if strings.Contains(refusal.Message, "pruned") {
+		return c.Pruned(at.Height)
+	}
+	var told struct {
+		Pruned      bool
+		PruneHeight *int64
+	}
+	if refusal.Code == btcjson.ErrRPCBlockNotFound && c.Call(ctx, &told, "getblockchaininfo") == nil && told.Pruned && told.PruneHeight == nil {
+		return c.Pruned(at.Height)
+	}
+	return c.noAnswer(fmt.Sprintf("it named block %d and then lacked it, as when several nodes share one url: %s", at.Height, refusal.Message))
 }
 
 // Pruned returns the error of a node that has deleted a block.
@@ -75,27 +89,8 @@ func (c *Client) Mempool(ctx context.Context) (ids []bitcoin.TxID, err error) {
 	return ids, err
 }
 
-// txsOfABlock is how many of the largest standard transactions make a block, which any link to a node must carry in one call.
-const txsOfABlock = 10
-
-// Transactions returns transactions of the mempool, with nil for each that has left it. Their ids don't show their
-// sizes, so if one call for all gets no answer, it asks for a block's worth at a time.
+// Transactions returns transactions of the mempool, with nil for each that has left it.
 func (c *Client) Transactions(ctx context.Context, ids []bitcoin.TxID) ([]*wire.MsgTx, error) {
-	if all, err := c.transactions(ctx, ids); !errors.Is(err, ledger.ErrNoAnswer) || len(ids) <= txsOfABlock {
-		return all, err
-	}
-	var all []*wire.MsgTx
-	for some := range slices.Chunk(ids, txsOfABlock) {
-		txs, err := c.transactions(ctx, some)
-		if err != nil {
-			return nil, err
-		}
-		all = append(all, txs...)
-	}
-	return all, nil
-}
-
-func (c *Client) transactions(ctx context.Context, ids []bitcoin.TxID) ([]*wire.MsgTx, error) {
 	params := make([][]any, len(ids))
 	for i, id := range ids {
 		params[i] = []any{id}
@@ -103,12 +98,14 @@ func (c *Client) transactions(ctx context.Context, ids []bitcoin.TxID) ([]*wire.
 	answers, err := c.batch(ctx, "getrawtransaction", params)
 	txs := make([]*wire.MsgTx, len(answers))
 	for i, a := range answers {
-		if a.Error != nil {
+		if a.Error != nil && a.Error.Code == btcjson.ErrRPCNoTxInfo {
 			continue
+		} else if a.Error != nil { // it may be a spend of the group's coins, so it must not pass for gone
+			return nil, c.noAnswer(fmt.Errorf("getrawtransaction: %w", a.Error))
 		}
 		var raw hexBytes
 		txs[i] = new(wire.MsgTx)
-		if json.Unmarshal(a.Result, &raw) != nil || txs[i].Deserialize(bytes.NewReader(raw)) != nil {
+		if json.Unmarshal(a.Result, &raw) != nil || txs[i].Deserialize(bytes.NewReader(raw)) != nil || bitcoin.TxID(txs[i].TxHash()) != ids[i] {
 			return nil, c.noAnswer(fmt.Sprintf("what it sent is not transaction %s", ids[i]))
 		}
 	}
@@ -119,7 +116,7 @@ func (c *Client) transactions(ctx context.Context, ids []bitcoin.TxID) ([]*wire.
 // plan has bounded the fee, and a template that no node takes would hold its coins for ever.
 const anyFeeRate = 0
 
-// Send offers transactions to the node, in order.
+// Send offers transactions to the node, in order. After an error it returns the results so far.
 func (c *Client) Send(ctx context.Context, txs [][]byte) ([]ledger.Result, error) {
 	params := make([][]any, len(txs))
 	for i, raw := range txs {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/btcsuite/btcd/btcjson"
@@ -25,6 +26,8 @@ const (
 	mostMissing = 2
 	// mostTipAge is how old the blocks of a public network's tip can be.
 	mostTipAge = 24 * time.Hour
+	// peersLife is how long Core's list of its peers is used.
+	peersLife = 3 * time.Second
 )
 
 // Info returns what the node says of itself.
@@ -41,38 +44,65 @@ func (c *Client) Info(ctx context.Context) (Info, error) {
 	} else if strings.HasPrefix(told.Chain, "test") {
 		info.Network = bitcoin.Testnet
 	}
-	if told.InitialBlockDownload != nil {
-		info.Syncing = *told.InitialBlockDownload || info.Missing > mostMissing
-	} else if err == nil {
-		err = c.askPeers(ctx, &info, told.Blocks, time.Unix(told.MedianTime, 0))
+	if err != nil {
+		return info, err
+	}
+	isCore := told.InitialBlockDownload != nil
+	info.Syncing = isCore && (*told.InitialBlockDownload || info.Missing > mostMissing)
+	if info.Syncing || isCore && info.Network == bitcoin.Regtest {
+		return info, nil
+	}
+	// Once Core has left its initial download it never says so again, and with no peer it hears of no further header.
+	peers, err := c.askPeers(ctx, isCore)
+	if err != nil {
+		return info, err
+	}
+	aged := time.Unix(median(peers, peer.clock), 0).Sub(time.Unix(told.MedianTime, 0)) > mostTipAge
+	info.Syncing = info.Network != bitcoin.Regtest && (aged || len(peers) == 0)
+	if theirs := median(peers, peer.height); !isCore && !info.Syncing && theirs > told.Blocks {
+		info.Missing, err = c.missingFrom(ctx, told.Blocks, theirs)
 	}
 	return info, err
 }
 
-// askPeers completes the info of btcd, which never says that it is syncing, and counts only the headers of blocks that it has.
-// Nothing proves a peer's height, so that only makes blocks count as missing.
-func (c *Client) askPeers(ctx context.Context, info *Info, height int64, mined time.Time) error {
+// recentPeers is a node's last list of its peers.
+type recentPeers struct {
+	mu    sync.Mutex
+	list  []peer
+	until time.Time
+}
+
+// askPeers returns the peers that have said anything. Core's list is long, and shows nothing urgent, so it may be a little old.
+func (c *Client) askPeers(ctx context.Context, mayBeOld bool) ([]peer, error) {
+	c.peers.mu.Lock()
+	defer c.peers.mu.Unlock()
+	if mayBeOld && len(c.peers.list) > 0 && time.Now().Before(c.peers.until) {
+		return c.peers.list, nil
+	}
 	var peers []peer
 	if err := c.Call(ctx, &peers, "getpeerinfo"); err != nil {
-		return err
+		return nil, err
 	}
-	theirs, aged := median(peers, peer.height), time.Unix(median(peers, peer.clock), 0).Sub(mined) > mostTipAge
-	if info.Syncing = info.Network != bitcoin.Regtest && (aged || len(peers) == 0); info.Syncing || theirs <= height {
-		return nil
-	}
+	c.peers.list, c.peers.until = slices.DeleteFunc(peers, func(p peer) bool { return p.LastRecv <= 0 }), time.Now().Add(peersLife)
+	return c.peers.list, nil
+}
+
+// missingFrom is for btcd, which never says that it is syncing, and counts only the headers of blocks that it has.
+// Nothing proves a peer's height, so that only makes blocks count as missing.
+func (c *Client) missingFrom(ctx context.Context, height, theirs int64) (int64, error) {
 	// btcd never lowers a peer's height, so that may be of a branch which both have left. This call is too dear for every poll.
 	var tips []btcjson.GetChainTipsResult
 	err := c.Call(ctx, &tips, "getchaintips")
 	isLeft := func(tip btcjson.GetChainTipsResult) bool {
 		return int64(tip.Height) >= theirs && (tip.Status == "invalid" || tip.Status == "valid-fork")
 	}
-	if !slices.ContainsFunc(tips, isLeft) {
-		info.Missing = theirs - height
+	if slices.ContainsFunc(tips, isLeft) {
+		return 0, err
 	}
-	return err
+	return theirs - height, err
 }
 
-// peer is what btcd knows of another node.
+// peer is what a node knows of another. Only btcd has CurrentHeight.
 type peer struct {
 	Inbound                             bool
 	CurrentHeight, LastRecv, TimeOffset int64

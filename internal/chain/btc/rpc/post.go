@@ -1,0 +1,105 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"quorate/internal/base/sleep"
+)
+
+const (
+	// silence is how long a post may go without a byte in either direction. Its whole time has no bound, since links differ.
+	silence = 15 * time.Second
+	// The pause before a post that was turned away is repeated doubles, between these.
+	firstBusyPause, lastBusyPause = 10 * time.Millisecond, time.Second
+)
+
+var errSilent = fmt.Errorf("it was silent for %v", silence)
+
+// post returns the status and body of the answer. It repeats what a busy node turned away unread.
+func (c *Client) post(ctx context.Context, body []byte, limit int64) (status int, answer []byte, err error) {
+	giveUp := time.Now().Add(silence)
+	for pause := firstBusyPause; ; pause = min(2*pause, lastBusyPause) {
+		status, answer, err = c.postOnce(ctx, body, limit)
+		if status != http.StatusServiceUnavailable || time.Now().After(giveUp) || !sleep.For(ctx, pause) {
+			return status, answer, err
+		}
+	}
+}
+
+func (c *Client) postOnce(ctx context.Context, body []byte, limit int64) (status int, answer []byte, err error) {
+	select { // here and not in the transport, where the wait behind slow answers would pass for silence
+	case c.turns <- struct{}{}:
+		defer func() { <-c.turns }()
+	case <-ctx.Done():
+		return 0, nil, c.noAnswer(context.Cause(ctx))
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(silence, func() { cancel(errSilent) })
+	defer watchdog.Stop()
+
+	call, err := c.request(ctx, body, watchdog)
+	if err != nil {
+		return 0, nil, err
+	}
+	response, err := c.http.Do(call)
+	if err != nil {
+		return 0, nil, c.broken(ctx, errors.Unwrap(err))
+	}
+	watchdog.Reset(silence)
+	answer, err = io.ReadAll(io.LimitReader(watched{response.Body, watchdog}, limit+1))
+	if err = errors.Join(err, response.Body.Close()); err != nil {
+		return 0, nil, c.broken(ctx, err)
+	} else if int64(len(answer)) > limit {
+		return 0, nil, c.broken(ctx, fmt.Errorf("its answer has over %d bytes", limit))
+	}
+	return response.StatusCode, answer, nil
+}
+
+func (c *Client) request(ctx context.Context, body []byte, watchdog *time.Timer) (*http.Request, error) {
+	user, password, err := c.endpoint.credentials()
+	if err != nil {
+		return nil, c.Unfit("needs credentials: %v", err)
+	}
+	open := func() io.ReadCloser { return io.NopCloser(watched{bytes.NewReader(body), watchdog}) }
+	call, err := http.NewRequestWithContext(ctx, http.MethodPost, c.endpoint.URL, open())
+	if err != nil {
+		return nil, err
+	}
+	call.ContentLength, call.GetBody = int64(len(body)), func() (io.ReadCloser, error) { return open(), nil }
+	call.SetBasicAuth(user, password)
+	call.Header.Set("Content-Type", "application/json")
+	call.Header["Idempotency-Key"] = nil // not sent, but net/http then retries on a connection that the node had closed
+	return call, nil
+}
+
+// broken returns the error of a post that got no whole answer.
+func (c *Client) broken(ctx context.Context, err error) error {
+	if bad, ok := errors.AsType[*tls.CertificateVerificationError](err); ok {
+		return c.Unfit("has a certificate that is not trusted: %v", bad.Err)
+	} else if ctx.Err() != nil {
+		return c.noAnswer(context.Cause(ctx))
+	}
+	return perhapsTooLarge{c.noAnswer(err)}
+}
+
+// watched puts a watchdog off whenever bytes pass.
+type watched struct {
+	io.Reader
+	watchdog *time.Timer
+}
+
+func (w watched) Read(p []byte) (int, error) {
+	n, err := w.Reader.Read(p)
+	if n > 0 {
+		w.watchdog.Reset(silence)
+	}
+	return n, err
+}
