@@ -31,7 +31,7 @@ func chooseLate(cmd *cobra.Command, s session) (list charter.Assignments, err er
 	if s.Charter().Predecessor.Salvage == "" {
 		return nil, usageError("--%s is for the successor of a salvaged group", checksFlag)
 	}
-	err = withCurrentChecks(cmd.Context(), cmd, s, func(checks succession.Current, _, _ ledger.Node) error {
+	err = withCurrentChecks(cmd.Context(), cmd, s, func(checks succession.Current, _ *ledgerNodes, _ ledger.Node) error {
 		list, err = untold(cmd.Context(), s, s.Number(), checks.Late()[s.Number()])
 		return err
 	})

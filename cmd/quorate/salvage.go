@@ -40,7 +40,7 @@ HANDOVER.deposits.csv lists the ledger's deposits, also those that came while th
 		RunE: func(cmd *cobra.Command, args []string) error { return f.run(cmd.Context(), args[0], f.write) },
 	}
 	f.bind(cmd)
-	cmd.Flags().BoolVar(&f.fewFolders, "few-folders", false, "too few original data folders are left for the checks, so make a salvage in doubt")
+	cmd.Flags().BoolVar(&f.fewFolders, "few-folders", false, "too few original data folders are left for the checks (five in a group of 5-of-7), so make a salvage in doubt")
 	return cmd
 }
 
@@ -245,6 +245,9 @@ func (f *remainsFlags) write(ctx context.Context, path string, e evidence) error
 		return err
 	}
 	printSalvage(e, sum)
+	if sum.Salvage == charter.FromFolders {
+		fmt.Fprintf(stdout, "checks    it takes %d from operators with original data folders; if fewer are left, salvage again with --few-folders\n", succession.Originals(f.seat.Charter))
+	}
 	return f.saveDeposits(ctx, e.node, path)
 }
 

@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -24,6 +25,7 @@ const (
 	checksFlag      = "checks"
 	checksUsage     = "`folder` with a salvaged group's signed checks: the files *.check in it, or one level down"
 	unpaidFinalFlag = "unpaid-is-final"
+	destroyedFlag   = "keys-destroyed"
 )
 
 func (f *stoppedSigner) saveStatement(handover string, found *succession.Statement) error {
@@ -99,6 +101,7 @@ func (n *ledgerNodes) ofPredecessor(ctx context.Context, c *charter.Charter, kno
 // withInheritedChecks gives the flags of [checkInherited] to a vote's command.
 func withInheritedChecks(cmd *cobra.Command) *cobra.Command {
 	cmd.Flags().String(checksFlag, ".", checksUsage)
+	cmd.Flags().StringSlice(destroyedFlag, nil, "the `address` of a salvaged group that can't move its funds: you attest that every copy of so many keys is destroyed that the rest can't sign")
 	cmd.Flags().Bool(unpaidFinalFlag, false, "in a successor that was founded before plan 6, vote without the ledger's proof")
 	cobra.CheckErr(cmd.Flags().MarkHidden(unpaidFinalFlag))
 	return cmd
@@ -137,19 +140,45 @@ func checkSalvaged(ctx context.Context, cmd *cobra.Command, s session, resumes b
 	if begun, err := wasResumed(ctx, s); begun || err != nil {
 		return err
 	}
-	return withCurrentChecks(ctx, cmd, s, func(checks succession.Current, old, own ledger.Node) error {
+	return withCurrentChecks(ctx, cmd, s, func(checks succession.Current, nodes *ledgerNodes, old ledger.Node) error {
 		if err := checkLateAssigned(ctx, s, checks.Late()); err != nil {
 			return err
 		}
-		if err := checks.CheckSettled(ctx); err != nil || !resumes {
+		if err := checks.CheckSettled(ctx); err != nil {
 			return err
 		}
-		return succession.CheckArrived(ctx, old, own, s.Charter())
+		destroyed, _ := cmd.Flags().GetStringSlice(destroyedFlag)
+		if err := checkEnded(ctx, nodes, s.Charter(), old, destroyed); err != nil || !resumes {
+			return err
+		}
+		return succession.CheckArrived(ctx, old, nodes.own, s.Charter())
 	})
 }
 
+// checkEnded fails while a salvaged group could run beside c. old is the node of c's predecessor. The groups with
+// the destroyed addresses need no move, since keys that are too few to sign one are no quorum either.
+func checkEnded(ctx context.Context, nodes *ledgerNodes, c *charter.Charter, old ledger.Node, destroyed []string) error {
+	err := succession.Salvaged(c, nodes.charterOf, func(heir *charter.Charter, homes []string) (err error) {
+		if slices.Contains(destroyed, heir.Predecessor.Address) {
+			return nil
+		}
+		if heir != c {
+			if old, err = nodes.ofPredecessor(ctx, heir, make(ledger.Extent, max(heir.Predecessor.Treasuries, 1))); err != nil {
+				return err
+			}
+		}
+		return succession.CheckMoved(ctx, old, heir, homes)
+	})
+	if unmoved, ok := errors.AsType[succession.Unmoved](err); ok {
+		return fmt.Errorf("%w.\nHave its operators run 'quorate succession move', and wait until that is confirmed; the directory must list that group. "+
+			"If it has no coin to move, pay one to its address first.\nOnly if too few of its keys are left to sign, and every copy of the others is destroyed, give --%s %s",
+			err, destroyedFlag, string(unmoved))
+	}
+	return err
+}
+
 // withCurrentChecks keeps the predecessor's node open during use.
-func withCurrentChecks(ctx context.Context, cmd *cobra.Command, s session, use func(checks succession.Current, old, own ledger.Node) error) error {
+func withCurrentChecks(ctx context.Context, cmd *cobra.Command, s session, use func(checks succession.Current, nodes *ledgerNodes, old ledger.Node) error) error {
 	folder, _ := cmd.Flags().GetString(checksFlag)
 	checks, err := readStatements(folder, s.Charter())
 	if err = cmp.Or(err, checks.enough()); err != nil {
@@ -170,7 +199,7 @@ func withCurrentChecks(ctx context.Context, cmd *cobra.Command, s session, use f
 	if err != nil {
 		return err
 	}
-	return use(current, old, nodes.own)
+	return use(current, &nodes, old)
 }
 
 // wasResumed reports whether a quorum has ended the pause under which a successor begins.

@@ -37,10 +37,11 @@ func moveFundsCommand() *cobra.Command {
 The first operator's call writes MOVE_FILE, with up to 10,000 of the largest coins. Pass that file on:
 each call adds a signature, and the one that reaches the threshold gives the transactions to the ledger.
 Compare the successor's fingerprint with its operators first. The old signer must be stopped,
-and signing ends it for good.
+and signing ends it for good. It needs the signed checks first. The successor can't be resumed
+until a move is confirmed, so if the old group has no coin, pay it one.
 
-Each treasury's coins go to the successor's treasury with the same number. If there are several, that
-needs the signed checks first. MOVE_FILE.deposits.csv lists every deposit so far, for the back end.
+Each treasury's coins go to the successor's treasury with the same number.
+MOVE_FILE.deposits.csv lists every deposit so far, for the back end.
 If the successor has ended too, name a later group, and give the checks of each salvage in between.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -103,9 +104,8 @@ func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
 	return f.sign(ctx, nodes.own, move, successor, path)
 }
 
-// checkHeir fails unless the successor can keep the funds. Its further treasuries' addresses follow from its charter, and
-// so from the handover, which must be final before they are paid. Treasury 0's follows from the keys alone, so a
-// successor of one treasury can still be founded anew.
+// checkHeir fails unless the successor can keep the funds. A handover can't be replaced once its group has them, so it
+// must have the checks that the resume will ask for.
 func (f *moveFlags) checkHeir(ctx context.Context, nodes *ledgerNodes, successor *charter.Charter, checks statements) error {
 	if needsChecks(successor) {
 		if err := f.checkFinal(ctx, nodes, successor, checks); err != nil {
@@ -116,7 +116,7 @@ func (f *moveFlags) checkHeir(ctx context.Context, nodes *ledgerNodes, successor
 		return err
 	}
 	heir := nodes.of(successor.Wallet().Script())
-	if successor.Predecessor.Address == f.seat.Charter.Address() { // now, while it can still be founded anew
+	if successor.Predecessor.Address == f.seat.Charter.Address() { // before more funds go to a group that must be given up
 		if err := succession.CheckArrived(ctx, nodes.own, heir, successor); err != nil {
 			return err
 		}
@@ -124,9 +124,7 @@ func (f *moveFlags) checkHeir(ctx context.Context, nodes *ledgerNodes, successor
 	return host.CheckAddress(ctx, heir, successor)
 }
 
-func needsChecks(c *charter.Charter) bool {
-	return c.Predecessor.Salvage != "" && c.Predecessor.Treasuries > 0
-}
+func needsChecks(c *charter.Charter) bool { return c.Predecessor.Salvage != "" }
 
 func (f *moveFlags) checkFinal(ctx context.Context, nodes *ledgerNodes, successor *charter.Charter, checks statements) (err error) {
 	old := nodes.own

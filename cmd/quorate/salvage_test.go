@@ -7,10 +7,6 @@ import (
 	"quorate/internal/ops/payouts"
 )
 
-func TestASalvagedGroupWithNoCoinsStaysEndedWithoutItsMarks(t *testing.T) {
-	knownScript(t, "unmoved-and-unmarked", "unexpected match for `insufficient_funds`")
-}
-
 func TestAPackedNameInTheRecordsIsNoTreasurysNumber(t *testing.T) {
 	for cell, numbered := range map[string]bool{"12": true, "main.12": true, "customer.12": false} {
 		if n, err := treasuryOf(payouts.Row{Treasury: cell}, request.All, "shop", map[string]bool{"main": true}); (err == nil) != numbered || numbered && n != 12 {

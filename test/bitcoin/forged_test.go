@@ -95,10 +95,8 @@ func TestASalvageFreesWhatAForgedCoinFroze(t *testing.T) {
 		t.Error(out)
 	}
 	successor := w.found(regtest.Options{Name: "successor", Nodes: w.Nodes, Handover: filepath.Join(w.Dir, "handover")})
+	w.checkUnpaid("--treasuries", "1")
 	w.moveTo(successor)
-	for operator := range 3 {
-		w.run("succession", "check", "--treasuries", "1", "--config", w.File(operator, "signer.toml"), "--foreign", successor.Charter.Address(), "handover")
-	}
 	w.Group = successor
 	w.must(w.List(old))
 	const fees = coin / 100

@@ -1,6 +1,7 @@
 package bitcoin
 
 import (
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -25,7 +26,14 @@ func TestAMovePassesOverASuccessorThatWasClosed(t *testing.T) {
 	w.check()
 	second := w.succeed("second")
 	w.must(w.List(first))
-	w.vote("succession", "close", "--treasury", "second", "--checks", first.Dir)
+	closing := []string{"succession", "close", "--treasury", "second", "--checks", first.Dir}
+	w.refuses("no confirmed move", append(closing, "--key", w.File(0, "signer.key"), "--node", w.File(0, "signer.toml"))...)
+	w.Group = first
+	w.moveTo(second)
+	w.must(os.Remove(filepath.Join(first.Dir, "move")))
+	w.deposit(wire.NewTxOut(coin, first.Script(0, 7)))
+	w.Group = second
+	w.vote(closing...)
 	w.as(0, "succession", "export", "--treasury", "second", "handover")
 	third := w.succeed("third")
 

@@ -14,9 +14,9 @@ import (
 	"quorate/internal/lab/regtest"
 )
 
-// checkUnpaid has three operators sign for a handover, whether or not its unpaid ids can still be paid.
+// checkUnpaid has five operators sign for a handover, whether or not its unpaid ids can still be paid.
 func (w *world) checkUnpaid(flags ...string) {
-	for operator := range 3 {
+	for operator := range 5 {
 		args := append([]string{"succession", "check", "--config", w.File(operator, "signer.toml"), "handover"}, flags...)
 		if out, err := w.Run(w.ctx, args...); !strings.Contains(out, "signed    ") {
 			w.Fatal(out, err)

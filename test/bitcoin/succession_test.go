@@ -55,9 +55,9 @@ func (w *world) salvagingUncounted(flags ...string) []string {
 	return append([]string{"succession", "salvage", "--config", w.File(0, "signer.toml"), "--requests", "exchange=sent.csv", "handover"}, flags...)
 }
 
-// check has three operators sign for a handover that has no unpaid id.
+// check has five operators sign for a handover that has no unpaid id.
 func (w *world) check() {
-	for operator := range 3 {
+	for operator := range 5 {
 		w.run("succession", "check", "--config", w.File(operator, "signer.toml"), "handover")
 	}
 }
@@ -80,7 +80,7 @@ func TestADeadGroupIsSalvagedFromTheChain(t *testing.T) {
 	w.check()
 	successor := w.found(regtest.Options{Name: "successor", Nodes: w.Nodes, Handover: filepath.Join(w.Dir, "handover")})
 	w.moveTo(successor)
-	if out := w.run("succession", "check", "--treasuries", "1", "--config", w.File(1, "signer.toml"), "--foreign", successor.Charter.Address(), "handover"); !strings.Contains(out, "unspent   0 ") {
+	if out := w.run("succession", "check", "--treasuries", "1", "--config", w.File(1, "signer.toml"), "--successor", filepath.Join(successor.Dir, "charter.toml"), "handover"); !strings.Contains(out, "unspent   0 ") {
 		t.Error(out)
 	}
 	w.Group = successor

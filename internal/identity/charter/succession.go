@@ -57,7 +57,7 @@ type Salvage string
 
 // The kinds of salvage.
 const (
-	// FromFolders holds once so many data folders have been checked that one of them has each of the group's decisions.
+	// FromFolders holds once so many data folders have been checked that an honest one has each of the group's decisions.
 	FromFolders Salvage = "from-folders"
 	// InDoubt may lack a decision, so the successor takes less for granted.
 	InDoubt Salvage = "in-doubt"

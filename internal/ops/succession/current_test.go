@@ -56,9 +56,9 @@ func TestOnlyCoinsThatASignedPaymentCanSpendHoldUpASuccessor(t *testing.T) {
 		"its own deposit since":        {listed, coins{early, coinOf(merge[0].ID())}, merge, false},
 	} {
 		ss, found := NewStatements(c), Statement{Original: true, Treasuries: []Checked{{Unpaid: 5000}}, Funding: test.funding}
-		ss.addFrom(t, found, 0, 1, 2)
+		ss.addFrom(t, found, 0, 1, 2, 3, 4)
 		found.Funding = Funding{shortID(late.TxID): true}
-		ss.addFrom(t, found, 3, 4) // too few to decide either way
+		ss.addFrom(t, found, 5, 6) // too few to decide either way
 		if err := checkSettled(t, ss, fed{heir: heir{totals: ledger.Totals{Head: 9, Unspent: 1e6}, spends: test.spends}, deposits: test.deposits}); (err == nil) != test.settled {
 			t.Errorf("%s: %v", name, err)
 		}
@@ -73,7 +73,7 @@ func TestALatePaymentHasARequestOnlyIfAllChecksProveIt(t *testing.T) {
 	}{"all": {[]Late{{p, 7}}, 7}, "another": {[]Late{{p, 8}}, 0}, "no proof": {[]Late{{p, 0}}, 0}, "unlisted": {nil, 0}} {
 		ss := NewStatements(successorOf(charter.FromFolders))
 		ss.addFrom(t, Statement{Original: true, Late: test.first}, 0)
-		ss.addFrom(t, Statement{Original: true, Late: []Late{{p, 7}, {p, 7}}}, 1, 2)
+		ss.addFrom(t, Statement{Original: true, Late: []Late{{p, 7}, {p, 7}}}, 1, 2, 3, 4)
 		current, err := ss.CheckCurrent(t.Context(), fed{}, func(int64) {})
 		if got := current.Late()[1]; err != nil || !slices.Equal(got, charter.Assignments{{Request: test.want, Script: "payee", Amount: 5000}}) {
 			t.Errorf("%s: %+v, %v", name, got, err)
@@ -85,7 +85,7 @@ func TestDustThatCanPayNoIDHoldsUpNoSuccessor(t *testing.T) {
 	input := bitcoin.Amount(salvaged.Charter.Wallet().InputVSize())
 	for amount, settled := range map[bitcoin.Amount]bool{330: true, 330 + input: false} {
 		ss := NewStatements(successorOf(charter.FromFolders))
-		ss.addFrom(t, Statement{Original: true, Treasuries: []Checked{{Unpaid: 600}}}, 0, 1, 2)
+		ss.addFrom(t, Statement{Original: true, Treasuries: []Checked{{Unpaid: 600}}}, 0, 1, 2, 3, 4)
 		coins := []bitcoin.Coin{{Amount: amount}, {Outpoint: bitcoin.Outpoint{Index: 1}, Amount: amount}}
 		if err := checkSettled(t, ss, fed{heir: heir{totals: ledger.Totals{Head: 9, Unspent: 2 * amount}}, deposits: coins}); (err == nil) != settled {
 			t.Errorf("two coins of %d: %v", amount, err)
@@ -96,7 +96,7 @@ func TestDustThatCanPayNoIDHoldsUpNoSuccessor(t *testing.T) {
 func TestTheTheftOfALaterDepositHoldsUpNoSuccessor(t *testing.T) {
 	knownbug.Expect(t, "have the old operators check again")
 	ss := NewStatements(successorOf(charter.FromFolders))
-	ss.addFrom(t, Statement{Original: true, Treasuries: []Checked{{}}, Funding: Funding{}}, 0, 1, 2)
+	ss.addFrom(t, Statement{Original: true, Treasuries: []Checked{{}}, Funding: Funding{}}, 0, 1, 2, 3, 4)
 	late := []bitcoin.Coin{{Amount: 1000}}
 	theft := []bitcoin.Template{{Inputs: late, Outputs: []bitcoin.Output{{Script: bitcoin.P2WSH(nil), Amount: 700}}}}
 	if err := checkSettled(t, ss, fed{heir: heir{totals: ledger.Totals{Head: 9}, spends: theft}, deposits: late}); err != nil {

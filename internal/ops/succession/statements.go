@@ -15,9 +15,11 @@ import (
 // Statements is the signed checks of one successor's handover.
 //
 // Every decision of the old group is on a quorum's disks. So among more members than a quorum leaves out, one has each
-// decision in its folder, and with those ended the rest are no quorum. That many checks are enough if each had its
-// original folder, since a copy may be from before any decision. A salvage [charter.InDoubt] may instead have checks
-// from as many members as can spend, with whatever folders those have.
+// decision in its folder, and with those ended the rest are no quorum. But that one may lie, so it takes as many more
+// as may: see [Originals]. Each must have its original folder, since a copy may be from before any decision.
+//
+// A salvage [charter.InDoubt] doesn't count on having every decision. It needs no originals to spare for the liars, or may
+// instead have checks from as many members as can spend, with whatever folders those have.
 type Statements struct {
 	// Stuck has [Statements.CheckCurrent] pass over unconfirmed transactions. It is for a move, and never for a resume.
 	Stuck bool
@@ -30,6 +32,9 @@ type Statements struct {
 
 // ErrUnconfirmed means that a stopped group has transactions that are on their way.
 var ErrUnconfirmed = errors.New("unconfirmed")
+
+// Originals returns how many of a group's original folders must be checked, for an honest one to have each decision.
+func Originals(c *charter.Charter) int { return c.Absentees() + c.WeakQuorum() }
 
 // NewStatements returns none, for a salvaged group's successor.
 func NewStatements(successor *charter.Charter) *Statements { return &Statements{successor: successor} }
@@ -47,8 +52,11 @@ func (ss *Statements) Add(file []byte) error {
 	}
 	threshold, keys, _ := bitcoin.ParseMultisig(witness)
 	old := charter.Charter{Threshold: threshold, Members: make([]charter.Member, len(keys))}
-	ss.folders = max(old.Absentees()+1, 1)
-	ss.all, ss.spenders = append(ss.all, s), max(threshold, ss.folders)
+	ss.folders, ss.spenders = Originals(&old), max(threshold, old.Absentees()+1)
+	if ss.successor.Predecessor.Salvage == charter.InDoubt {
+		ss.folders = max(old.Absentees()+1, 1)
+	}
+	ss.all = append(ss.all, s)
 	return nil
 }
 
@@ -71,7 +79,7 @@ func (ss *Statements) enough(some []Statement) error {
 	if len(withFolder) >= ss.folders || inDoubt && len(members) >= ss.spenders {
 		return nil
 	}
-	otherwise := "; if fewer originals are left, salvage again with --few-folders"
+	otherwise := "; if fewer originals are left, salvage again with --few-folders, and found the successor from that handover, with keys that no group has used"
 	if inDoubt {
 		otherwise = fmt.Sprintf(", or %d in all", ss.spenders)
 	}

@@ -40,9 +40,9 @@ func TestHowManyChecksAreEnough(t *testing.T) {
 		enough        bool
 	}{
 		"none":                       {charter.InDoubt, nil, nil, false},
-		"three folders":              {charter.FromFolders, []int{0, 3, 6}, nil, true},
-		"one member twice":           {charter.FromFolders, []int{0, 3, 3}, nil, false},
-		"all seven, with two":        {charter.FromFolders, []int{0, 1}, []int{2, 3, 4, 5, 6}, false},
+		"five folders":               {charter.FromFolders, []int{0, 1, 3, 4, 6}, nil, true},
+		"one member twice":           {charter.FromFolders, []int{0, 1, 3, 4, 4}, nil, false},
+		"all seven, with four":       {charter.FromFolders, []int{0, 1, 2, 3}, []int{4, 5, 6}, false},
 		"in doubt, three folders":    {charter.InDoubt, []int{0, 1, 2}, nil, true},
 		"in doubt, five with none":   {charter.InDoubt, nil, []int{0, 1, 2, 3, 4}, true},
 		"in doubt, four of any sort": {charter.InDoubt, []int{0, 1}, []int{1, 2, 3}, false},
@@ -52,6 +52,24 @@ func TestHowManyChecksAreEnough(t *testing.T) {
 		ss.addFrom(t, Statement{}, test.without...)
 		if err := ss.Enough(); (err == nil) != test.enough {
 			t.Errorf("%s: %v", name, err)
+		}
+	}
+}
+
+// Whichever quorum took a decision, and whoever lies, checks that are enough include an honest member of that quorum.
+func TestNoLiarsCanHideADecisionFromEnoughChecks(t *testing.T) {
+	for _, shape := range [][2]int{{2, 3}, {3, 4}, {3, 5}, {5, 7}, {6, 7}, {7, 10}} {
+		old := chartertest.New(shape[0], shape[1])
+		c := *successorOf(charter.FromFolders)
+		c.Predecessor.Address = old.Charter.Address()
+		ss, checkers := NewStatements(&c), 0
+		for ; ss.Enough() != nil; checkers++ {
+			if err := ss.Add(Statement{Original: true}.Sign(old.Charter.Wallet(), old.Keys[checkers].Wallet)); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if honest := checkers + old.Charter.Quorum() - old.Charter.Size() - old.Charter.Liars(); honest != 1 {
+			t.Errorf("in %d-of-%d, %d checks are enough, of which %d must be honest and have a decision", shape[0], shape[1], checkers, honest)
 		}
 	}
 }
@@ -110,7 +128,7 @@ func TestChecksCountOnlyWhileTheLedgerShowsNothingNew(t *testing.T) {
 	} {
 		ss := NewStatements(c)
 		test.found.Original = true
-		ss.addFrom(t, test.found, 0, 1, 2)
+		ss.addFrom(t, test.found, 0, 1, 2, 3, 4)
 		err := checkSettled(t, ss, fed{heir: heir{totals: test.totals, spends: test.spends}})
 		if (err == nil) != (test.want == "") || err != nil && !strings.Contains(err.Error(), test.want) {
 			t.Errorf("%s: %v", name, err)

@@ -1,0 +1,67 @@
+package succession
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/ledger"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
+)
+
+func TestOnlyASpendThatTheGroupCannotHavePlannedIsAMove(t *testing.T) {
+	c := successorOf(charter.FromFolders)
+	homes := Homes(c, 2)
+	for name, test := range map[string]struct {
+		to       string
+		sequence uint32
+		moved    bool
+	}{
+		"a move":                     {homes[0], 0, true},
+		"a move of treasury 1":       {homes[1], 0, true},
+		"a wallet's move":            {homes[0], 0xfffffffd, true},
+		"a request that paid a home": {homes[0], 0x80000007, false},
+		"the group's own sweep":      {homes[0], ledger.Hops(1).Sequence(), false},
+		"a payment with no tag":      {string(bitcoin.P2WSH(nil)), 0, false},
+	} {
+		spend := bitcoin.Template{Inputs: make([]bitcoin.Coin, 1), Outputs: []bitcoin.Output{{Script: []byte(test.to), Amount: 5000}}, Sequence: test.sequence}
+		err := CheckMoved(t.Context(), heir{totals: ledger.Totals{Head: 9}, spends: []bitcoin.Template{spend}}, c, homes)
+		if _, unmoved := errors.AsType[Unmoved](err); unmoved == test.moved || !unmoved && err != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	require.Equal(t, Unmoved(salvaged.Charter.Address()), CheckMoved(t.Context(), heir{}, c, homes), "a group that never had a coin")
+}
+
+func TestEveryGroupInARowOfSalvagesMustHaveMoved(t *testing.T) {
+	listed := map[string]*charter.Charter{}
+	line := []*charter.Charter{chartertest.New(2, 2).Charter}
+	for i, kind := range []charter.Salvage{charter.InDoubt, "", charter.FromFolders, charter.InDoubt} {
+		before := line[i]
+		listed[before.Address()] = before
+		line = append(line, chartertest.New(3+i, 3+i, func(c *charter.Charter) {
+			c.PlanVersion = charter.FirstSalvagePlan
+			c.Predecessor = charter.Predecessor{Address: before.Address(), Salvage: kind, Earlier: before.Predecessor.Lineage()}
+		}).Charter)
+	}
+	homesBy := func(c *charter.Charter) (map[*charter.Charter]int, error) {
+		found := map[*charter.Charter]int{}
+		return found, Salvaged(c, func(address string) *charter.Charter { return listed[address] }, func(heir *charter.Charter, homes []string) error {
+			found[heir] = len(homes)
+			return nil
+		})
+	}
+	found, err := homesBy(line[4])
+	require.NoError(t, err)
+	require.Equal(t, map[*charter.Charter]int{line[4]: 1, line[3]: 2}, found)
+
+	clear(listed)
+	_, err = homesBy(line[4])
+	require.ErrorContains(t, err, "list the treasury "+line[3].Address())
+	found, err = homesBy(line[1])
+	require.NoError(t, err, "a first successor needs no other charter")
+	require.Len(t, found, 1)
+}
