@@ -95,14 +95,14 @@ func assignCommand() *cobra.Command {
 		Long: `Vote to give a salvage's unassigned payments to the requests that they paid. It can't be undone.
 
 Those requests become confirmed. An address and amount are paid again once no such payment is left.
-Only a tag can check the records, so give only what a requester was told, and never a guess: if the
-payment was really another id's, that id can be paid again. A vote is about the one treasury in --treasury.
+A payment is assigned only if its transaction's tag proves the records right. One with no tag, such as a
+wallet's, stays unassigned for good. A vote is about the one treasury in --treasury.
 
 With --checks it instead adds the payments that the old operators' checks list as late.`,
 		Args: cobra.NoArgs,
 	}
 	records.bind(cmd, "id, address, amount, txid and vout")
-	cmd.Flags().StringSliceVar(&foreign, "foreign", nil, "`addresses` whose payments were for no request; never name a payee")
+	cmd.Flags().StringSliceVar(&foreign, "foreign", nil, "`addresses` whose payments were for no request; only while unassigned payments fill over half of a handover, and never a payee's")
 	cmd.Flags().String(checksFlag, "", checksUsage)
 	cmd.MarkFlagsOneRequired("requests", "foreign", checksFlag)
 	cmd.MarkFlagsMutuallyExclusive("requests", checksFlag)
@@ -156,28 +156,49 @@ func chooseAssignments(ctx context.Context, s session, records *recordFlags, for
 	if err != nil {
 		return nil, err
 	}
-	return list, checkTags(ctx, s, doubts, books, list)
+	return keepProven(ctx, s, doubts, books, list)
+}
+
+// keepProven leaves out the assignments that no tag can prove, and says so.
+func keepProven(ctx context.Context, s session, doubts succession.Doubts, books []succession.Told, list []charter.Assignment) ([]charter.Assignment, error) {
+	unprovable, err := checkTags(ctx, s, doubts, books, list)
+	if err != nil || unprovable == nil {
+		return list, err
+	}
+	if len(unprovable) == len(list) {
+		return nil, unprovable
+	}
+	fmt.Fprintf(os.Stderr, "Note: %v.\n", unprovable)
+	dropped := map[charter.Assignment]bool{}
+	for _, a := range unprovable {
+		dropped[a] = true
+	}
+	return slices.DeleteFunc(list, func(a charter.Assignment) bool { return dropped[a] }), nil
 }
 
 // checkTags holds assignments against the earlier groups' transactions. Only a group's charter has the key of their tags.
-func checkTags(ctx context.Context, s session, doubts succession.Doubts, books []succession.Told, list []charter.Assignment) error {
+func checkTags(ctx context.Context, s session, doubts succession.Doubts, books []succession.Told, list []charter.Assignment) (all salvage.Unprovable, _ error) {
 	nodes, err := s.openLedgers()
 	if err != nil {
-		return err
+		return nil, err
 	}
 	defer nodes.close()
 	for old, err := range succession.Forebears(s.Charter(), nodes.charterOf) {
 		if err != nil {
-			return fmt.Errorf("the payments' tags must be checked: %w", err)
+			return nil, fmt.Errorf("the payments' tags must be checked: %w", err)
 		}
 		if err := nodes.search(ctx, old.Address(), make(ledger.Extent, s.Charter().Predecessor.Treasuries)); err != nil {
-			return err
+			return nil, err
 		}
-		if list, err = salvage.CheckAssigned(ctx, nodes.of(old.Wallet().Script()), old, doubts, books, list); err != nil || len(list) == 0 {
-			return err
+		list, err = salvage.CheckAssigned(ctx, nodes.of(old.Wallet().Script()), old, doubts, books, list)
+		if some, ok := errors.AsType[salvage.Unprovable](err); ok {
+			all, err = append(all, some...), nil
+		}
+		if err != nil || len(list) == 0 {
+			return all, err
 		}
 	}
-	return fmt.Errorf("no earlier group's ledger has the payment %s; check the directory's ledgers", list[0].Payment.Text())
+	return nil, fmt.Errorf("no earlier group's ledger has the payment %s; check the directory's ledgers", list[0].Payment.Text())
 }
 
 func printAssignments(list charter.Assignments) {

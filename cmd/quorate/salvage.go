@@ -31,7 +31,8 @@ func salvageCommand() *cobra.Command {
 A request is confirmed in it if the folder or a transaction's tag proves its payment, and is otherwise
 never paid. It needs every requester's own records, in --requests. Any other payment on the ledger is
 handed over as unassigned: its treasury answers "ambiguous" to whatever has its address and amount,
-until 'quorate succession assign' settles it. Leave out a thief's payments with --foreign.
+until 'quorate succession assign' settles it. That goes for a thief's payments too: those to the
+addresses in --foreign are left out only if the handover could not hold them all.
 
 It also writes treasury 0's policy, for the successor's charter, to HANDOVER.policy.toml.
 The folder may have missed a change, so every line of that is commented out, for the operators to confirm.
@@ -80,6 +81,7 @@ type remainsFlags struct {
 	stoppedSigner
 	foreign, requesters    []string
 	successor              string
+	homes                  []string // the scripts of the later groups
 	records                recordFlags
 	ledgerLost, fewFolders bool
 	checks                 bool // the handover exists
@@ -97,8 +99,8 @@ type evidence struct {
 func (f *remainsFlags) bind(cmd *cobra.Command) {
 	f.stoppedSigner.bind(cmd)
 	flags := cmd.Flags()
-	flags.StringSliceVar(&f.foreign, "foreign", nil, "`addresses` whose payments were for no request, such as a thief's")
-	flags.StringVar(&f.successor, "successor", "", "its `charter`, once it is founded or funded; all its treasuries are then foreign")
+	flags.StringSliceVar(&f.foreign, "foreign", nil, "`addresses` whose payments were for no request, such as a thief's; they are still listed unless the handover would overflow")
+	flags.StringVar(&f.successor, "successor", "", "its `charter`, once it is founded or funded; the moves to it are then not taken for payments")
 	flags.StringSliceVar(&f.requesters, "new-requester", nil, "`names` of requesters that were first listed after the data folder's last epoch, such as shop or 3/shop")
 	flags.BoolVar(&f.ledgerLost, "ledger-lost-history", false, "the ledger is the right one, and what it lacks was undone for good")
 	f.records.bind(cmd, "id, address and amount")
@@ -168,6 +170,7 @@ func (f *remainsFlags) addSuccessor(handover string) error {
 	}
 	for _, heir := range heirs {
 		for _, home := range succession.Homes(heir, heir.Predecessor.Treasuries) {
+			f.homes = append(f.homes, home)
 			f.foreign = append(f.foreign, bitcoin.FormatAddress(heir.Network, []byte(home)))
 		}
 	}
@@ -203,6 +206,7 @@ func (f *remainsFlags) readPayments(ctx context.Context, nodes *ledgerNodes, dis
 	defer finish()
 	paid, err := f.readOwn(ctx, nodes.own, disk, show)
 	if err == nil {
+		paid.MovedTo(f.homes)
 		paid.Trusted, paid.Final, err = f.ledgerLost, f.final, paid.ReadUndone(ctx, nodes.own, disk)
 	}
 	if err != nil {
@@ -312,7 +316,7 @@ func listObstacles(err error, network bitcoin.Network) error {
 		for _, p := range omitted {
 			fmt.Fprintln(stdout, "left out ", describePayment(network, p))
 		}
-		return fmt.Errorf("%w; if the successor is founded, name it with --successor, and otherwise salvage again; --foreign names an address that no request paid", err)
+		return fmt.Errorf("%w; if the successor is founded, name it with --successor, and otherwise salvage again", err)
 	}
 	if errors.Is(err, salvage.ErrUnknownAddress) {
 		return fmt.Errorf("%w; if the group had more treasuries or addresses, give --treasuries or --addresses, and if a wallet made it, name its payees with --foreign", err)

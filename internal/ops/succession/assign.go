@@ -15,6 +15,9 @@ import (
 type Doubts struct {
 	Payments []handover.Payment // those with no id, by treasury and then in the ledger's order
 	Requests []request.Record   // the inherited ones that have no payment, and fit one of those
+	// Crowded says that the whole group's fill over half of a handover. Only then may operators call some foreign on their
+	// word alone, or the next handover might not hold its own.
+	Crowded bool
 }
 
 // ReadDoubts returns those of one treasury, or of [request.All]. first is the client of treasury 0, and of returns any other's.
@@ -23,6 +26,7 @@ func ReadDoubts(ctx context.Context, first Group, of func(uint32) (Group, error)
 	if d.Payments, err = readUnassigned(ctx, first); err != nil {
 		return d, err
 	}
+	d.Crowded = len(d.Payments) > handover.MaxUnassigned/2
 	d.Payments = slices.DeleteFunc(d.Payments, func(p handover.Payment) bool { return treasury != request.All && p.Treasury != treasury })
 	unassigned, read := ContentsOf(d.Payments), 0
 	step := func(more int) { read += more; progress(int64(read)) }

@@ -17,8 +17,18 @@ type Spends interface {
 	Transaction(ctx context.Context, script []byte, id bitcoin.TxID) (ledger.Transaction, error)
 }
 
-// CheckAssigned fails if a transaction's tag contradicts what operators say of its payments, which are among d's. A tag covers
-// all of a transaction's ids, so the books must have each. It returns the entries whose transactions are not old's.
+// Unprovable is the entries whose transactions have no tag. Nothing on the ledger says whose those were, and if an entry
+// is wrong, the id that was really paid passes for unpaid. So they stay unassigned.
+type Unprovable []charter.Assignment
+
+func (u Unprovable) Error() string {
+	return fmt.Sprintf("%d payments, such as %s, have no tag, so nothing can prove whose they were and they stay unassigned; "+
+		"a further payment to such an address must have another amount, if only by a satoshi", len(u), u[0].Payment.Text())
+}
+
+// CheckAssigned fails unless a transaction's tag proves what operators say of its payments, which are among d's. A tag covers
+// all of a transaction's ids, so the books must have each. It returns the entries whose transactions are not old's, also
+// with an [Unprovable].
 func CheckAssigned(ctx context.Context, node Spends, old *charter.Charter, d succession.Doubts, books []succession.Told, list []charter.Assignment) ([]charter.Assignment, error) {
 	names, owners, treasuries := map[bitcoin.Outpoint]name{}, map[bitcoin.Outpoint]uint64{}, uint32(1)
 	for _, told := range books {
@@ -50,7 +60,19 @@ func CheckAssigned(ctx context.Context, node Spends, old *charter.Charter, d suc
 			return nil, err
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(list), func(a charter.Assignment) bool { return p.byID[a.Payment.TxID] != nil }), nil
+	var elsewhere, unprovable []charter.Assignment
+	for _, a := range list {
+		switch tx := p.byID[a.Payment.TxID]; {
+		case tx == nil:
+			elsewhere = append(elsewhere, a)
+		case tx.tag == shownTag{} && (a.Request != 0 || !d.Crowded):
+			unprovable = append(unprovable, a)
+		}
+	}
+	if unprovable != nil {
+		return elsewhere, Unprovable(unprovable)
+	}
+	return elsewhere, nil
 }
 
 func (p *Payments) checkOwners(tx *transaction, owners map[bitcoin.Outpoint]uint64, names map[bitcoin.Outpoint]name) error {

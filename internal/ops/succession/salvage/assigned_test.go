@@ -2,6 +2,7 @@ package salvage_test
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"quorate/internal/base/bitcoin"
@@ -9,7 +10,6 @@ import (
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
-	"quorate/internal/lab/knownbug"
 	"quorate/internal/ops/succession"
 	"quorate/internal/ops/succession/salvage"
 )
@@ -37,10 +37,11 @@ func TestNoAssignmentContradictsATag(t *testing.T) {
 		list  []charter.Assignment
 		sound bool
 	}{
-		"the truth":            {[]charter.Assignment{{Payment: may, Request: 1}, {Payment: june, Request: 2}, {Payment: theft}}, true},
-		"swapped ids":          {[]charter.Assignment{{Payment: may, Request: 2}, {Payment: june, Request: 1}}, false},
-		"a wrong part":         {[]charter.Assignment{{Payment: may, Request: 2}}, false},
-		"a payee as a foreign": {[]charter.Assignment{{Payment: june}}, false},
+		"the truth":                {[]charter.Assignment{{Payment: may, Request: 1}, {Payment: june, Request: 2}}, true},
+		"a theft, on a word alone": {[]charter.Assignment{{Payment: theft}}, false},
+		"swapped ids":              {[]charter.Assignment{{Payment: may, Request: 2}, {Payment: june, Request: 1}}, false},
+		"a wrong part":             {[]charter.Assignment{{Payment: may, Request: 2}}, false},
+		"a payee as a foreign":     {[]charter.Assignment{{Payment: june}}, false},
 	} {
 		var books []succession.Told
 		for _, a := range test.list {
@@ -53,6 +54,12 @@ func TestNoAssignmentContradictsATag(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+	d.Crowded = true
+	for payment, dropped := range map[bitcoin.Outpoint]bool{theft: true, june: false} {
+		if _, err := salvage.CheckAssigned(t.Context(), g, g.Group.Charter, d, nil, []charter.Assignment{{Payment: payment}}); (err == nil) != dropped {
+			t.Errorf("to make room, %s gives %v", payment.Text(), err)
+		}
+	}
 	if left := must(salvage.CheckAssigned(t.Context(), next, next.Group.Charter, d, nil, []charter.Assignment{{Payment: june}})); len(left) != 1 {
 		t.Error("another group's payment passes for checked")
 	}
@@ -60,22 +67,17 @@ func TestNoAssignmentContradictsATag(t *testing.T) {
 
 // A wallet has paid "may". The books give that payment to "june", which has the same address and amount.
 func TestWrongBooksLeaveNoPaidIDUnpaid(t *testing.T) {
-	knownbug.Expect(t, "the paid id passes for unpaid")
 	g := newGroup(latest)
 	g.spendElsewhere(treasurytest.Payee, 5000)
 	next := g.succeed(t, g.backup(), sent(5000, "may", "june"))
 	d := succession.Doubts{Requests: []request.Record{must(next.Remains().Request(1)), must(next.Remains().Request(2))}}
 	d.Payments, _, _ = next.Unassigned(0)
 	books := []succession.Told{{Requester: d.Requests[1].Requester, ID: "june", Outpoint: g.output(0, 0)}}
-	list, err := d.Settle(books, nil)
-	if err == nil {
-		_, err = salvage.CheckAssigned(t.Context(), g, g.Group.Charter, d, books, list)
+	for _, d.Crowded = range []bool{false, true} {
+		_, err := salvage.CheckAssigned(t.Context(), g, g.Group.Charter, d, books, must(d.Settle(books, nil)))
+		if refused, _ := errors.AsType[salvage.Unprovable](err); len(refused) != 1 {
+			t.Errorf("the paid id can pass for unpaid: %v", err)
+		}
 	}
-	if err != nil {
-		return
-	}
-	next.assign(list[0].Payment, list[0].Request)
-	if left, _, _ := next.Unassigned(0); len(left) == 0 && !next.paid("may") {
-		t.Error("the paid id passes for unpaid")
-	}
+	next.wantAmbiguous(t, 5000, "may", "june", "may again")
 }

@@ -248,7 +248,7 @@ func (c *checker) checkTags() error {
 	return nil
 }
 
-// checkUnassigned follows the last request. The list may have foreign payments, and needn't.
+// checkUnassigned follows the last request. The list may have payments that it could have left out.
 func (c *checker) checkUnassigned(list []handover.Payment) error {
 	listed := map[handover.Payment]bool{}
 	for _, p := range list {
@@ -258,6 +258,7 @@ func (c *checker) checkUnassigned(list []handover.Payment) error {
 		listed[p] = true
 	}
 	earlier := slices.DeleteFunc(c.earlier, func(p handover.Payment) bool { return !c.free[p] })
+	c.paid.makeRoom(earlier)
 	if omitted := slices.DeleteFunc(c.paid.unassigned(earlier), func(p handover.Payment) bool { return listed[p] }); c.paid.Final {
 		c.noteLacked(omitted)
 	} else if len(omitted) > 0 {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"quorate/internal/base/bitcoin"
@@ -31,7 +32,8 @@ type Payments struct {
 	order   []*transaction
 	byID    map[bitcoin.TxID]*transaction
 	tagKey  [32]byte
-	foreign map[string]bool               // the scripts that no request paid
+	foreign map[string]bool               // the scripts that no request paid, by an operator's word
+	leftOut map[string]bool               // those whose payments the handover needn't list: see [Payments.makeRoom]
 	asked   map[handover.Content][]uint32 // the treasuries in which a request for that may have been paid without proof
 	unpaid  map[uint32]bitcoin.Amount     // by treasury, the least that such a request asks for
 	late    []handover.Payment            // see [Payments.ReadLate]
@@ -66,12 +68,12 @@ func ReadPayments(ctx context.Context, record ledger.History, c *charter.Charter
 }
 
 // ReadConfirmed reads a group's history from the ledger; [Payments.CheckStuck] judges the rest.
-// Untagged payments to the foreign addresses need no request.
+// The foreign addresses are those that an operator says no request paid.
 // It calls progress with the number of transactions read so far.
 func ReadConfirmed(ctx context.Context, record ledger.History, c *charter.Charter, foreign []string, progress func(read int64)) (*Payments, error) {
 	script := c.Wallet().Script()
 	p := &Payments{
-		byID: map[bitcoin.TxID]*transaction{}, tagKey: c.TagKey(), foreign: map[string]bool{},
+		byID: map[bitcoin.TxID]*transaction{}, tagKey: c.TagKey(), foreign: map[string]bool{}, leftOut: map[string]bool{},
 		asked: map[handover.Content][]uint32{}, unpaid: map[uint32]bitcoin.Amount{},
 	}
 	for _, address := range foreign {
@@ -105,6 +107,22 @@ func ReadConfirmed(ctx context.Context, record ledger.History, c *charter.Charte
 	}
 	p.Unspent, p.head = totals.Unspent, totals.Head
 	return p, nil
+}
+
+// MovedTo names a later group's homes. A payment to those that has no tag is a move, and was for no request.
+func (p *Payments) MovedTo(homes []string) {
+	for _, home := range homes {
+		p.leftOut[home] = true
+	}
+}
+
+// makeRoom takes the operator's word on the foreign addresses only if no handover could be written otherwise. Nothing
+// can check that word, and if it is wrong, the successor pays again. To list a thief's payment only blocks its
+// address and amount. It must follow the last claim.
+func (p *Payments) makeRoom(earlier []handover.Payment) {
+	if len(p.unassigned(earlier)) > handover.MaxUnassigned {
+		maps.Copy(p.leftOut, p.foreign)
+	}
 }
 
 // ErrUnknownAddress means that a payment may be that of a treasury which the handover would lack.
@@ -188,8 +206,8 @@ func (p *Payments) ask(r *request.Record) {
 }
 
 // payers returns the treasuries in which an output may have paid a request that has not claimed it. One to the
-// treasury's own home is taken for change. A payment that has a tag, or fits an unpaid id, counts even if an operator
-// calls its address foreign: left out, its id would pass for unpaid.
+// treasury's own home is taken for change. A payment that has a tag, or fits an unpaid id, counts whatever its
+// address: left out, its id would pass for unpaid.
 func (p *Payments) payers(tx *transaction, out output) []uint32 {
 	if out.claimant != 0 || out.lacked || out.Script == p.homes[tx.treasury] {
 		return nil
@@ -198,7 +216,7 @@ func (p *Payments) payers(tx *transaction, out output) []uint32 {
 	switch _, asked := slices.BinarySearch(askers, tx.treasury); {
 	case tx.mixed && askers != nil:
 		return askers
-	case (p.foreign[out.Script] || tx.sweep) && tx.tag == shownTag{} && !asked:
+	case (p.leftOut[out.Script] || tx.sweep) && tx.tag == shownTag{} && !asked:
 		return nil
 	}
 	return []uint32{tx.treasury}

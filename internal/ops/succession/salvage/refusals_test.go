@@ -57,7 +57,7 @@ func TestAWalletsDefaultSequenceIsNoTag(t *testing.T) {
 	g := newGroup(latest)
 	g.spendElsewhere(thief, 900_000)
 	g.spends[0].Sequence = 0x80000000
-	if s := must(salvage.Write(new(bytes.Buffer), g.original(), g.payments(address(thief)), from(nil))); s.Unassigned != 0 || s.Salvage != charter.FromFolders {
+	if s := must(salvage.Write(new(bytes.Buffer), g.original(), g.payments(address(thief)), from(nil))); s.Unassigned != 1 || s.Salvage != charter.FromFolders {
 		t.Errorf("%+v", s)
 	}
 }

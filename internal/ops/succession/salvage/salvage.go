@@ -45,8 +45,9 @@ func Write(to io.Writer, disk treasury.Remains, paid *Payments, records Records)
 	if header.Salvage = charter.InDoubt; disk.Original && !records.FewFolders && !paid.forgotten() {
 		header.Salvage = charter.FromFolders
 	}
-	outcomes := judge(disk, paid, open, sent)
-	header.Unassigned = paid.unassigned(slices.Concat(header.Unassigned, paid.late))
+	earlier := slices.Concat(header.Unassigned, paid.late)
+	outcomes := judge(disk, paid, open, sent, earlier)
+	header.Unassigned = paid.unassigned(earlier)
 	w := handover.NewWriter(to, header)
 	if err := bequeath(w, header, disk, paid); err != nil {
 		return s, err
@@ -59,8 +60,8 @@ func Write(to io.Writer, disk treasury.Remains, paid *Payments, records Records)
 	})
 }
 
-// judge returns the outcomes of the requests that no template has paid, by number.
-func judge(disk treasury.Remains, paid *Payments, open []request.Record, sent heard) map[uint64]request.Record {
+// judge returns the outcomes of the requests that no template has paid, by number. earlier is what earlier groups left unassigned.
+func judge(disk treasury.Remains, paid *Payments, open []request.Record, sent heard, earlier []handover.Payment) map[uint64]request.Record {
 	unproven := slices.Concat(open, slices.Concat(sent.forgotten...))
 	for i := range unproven {
 		if mayBePaid(&unproven[i]) {
@@ -68,6 +69,7 @@ func judge(disk treasury.Remains, paid *Payments, open []request.Record, sent he
 		}
 	}
 	outcomes := settle(disk, paid, paid.prove(unproven), open, sent.forgotten)
+	paid.makeRoom(earlier)
 	doubts := paid.doubts(sent)
 	for number, r := range outcomes {
 		outcomes[number], _ = doubts.reopen(r)
@@ -145,7 +147,9 @@ func settle(disk treasury.Remains, paid *Payments, proofs proofs, open []request
 // Behind reports whether a handover has a request or a payment that the signer never saw. The group may then have
 // gone on, and changed its policy too. Call it after [Write] or [Check], with their paid and their summary.
 func Behind(disk treasury.Remains, paid *Payments, s succession.Summary) (bool, error) {
-	if s.Requests > disk.Requests() || len(paid.unassigned(nil)) > 0 {
+	trusting := *paid // this only words a warning, so the operator's word will do
+	trusting.leftOut = paid.foreign
+	if s.Requests > disk.Requests() || len(trusting.unassigned(nil)) > 0 {
 		return true, nil
 	}
 	for _, tx := range paid.order {

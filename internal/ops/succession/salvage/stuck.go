@@ -12,7 +12,7 @@ import (
 // CheckStuck fails if an unconfirmed transaction makes a payment that the folder has no template of. A handover has the id
 // of each that it has as unpaid, so no successor is resumed while that can be mined. Any other's id may be missing.
 func (p *Payments) CheckStuck(unconfirmed []ledger.Transaction, disk treasury.Remains) error {
-	stuck := &Payments{byID: map[bitcoin.TxID]*transaction{}, homes: p.homes, foreign: p.foreign}
+	stuck := &Payments{byID: map[bitcoin.TxID]*transaction{}, homes: p.homes, leftOut: p.foreign} // one that is mined is listed after all
 	for _, t := range unconfirmed {
 		parsed, err := bitcoin.ParseTx(t.Raw)
 		if err != nil {

@@ -1,6 +1,8 @@
 package salvage_test
 
 import (
+	"bytes"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -11,6 +13,7 @@ import (
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/handover"
 	"quorate/internal/core/treasury/tag"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
@@ -308,5 +311,46 @@ func TestAPaymentThatFitsAnUnpaidIDIsNeverForeign(t *testing.T) {
 	g.spendElsewhere(treasurytest.Payee, 6000)
 	next := g.succeed(t, backup, sent(5000, "may"), address(treasurytest.Payee))
 	next.wantAmbiguous(t, 5000, "may", "may again")
-	next.resend(t, 6000, map[string]request.Status{"new": request.Confirmed}, 1)
+	next.resend(t, 6001, map[string]request.Status{"new": request.Confirmed}, 1)
+}
+
+// The records lack "may", and an operator takes its payee for a thief.
+func TestAWrongWordOnAForeignAddressLetsNoIDBePaidAgain(t *testing.T) {
+	g := newGroup(untagged)
+	backup := g.backup()
+	g.pay("may", 5000)
+	g.succeed(t, backup, nil, address(treasurytest.Payee)).wantAmbiguous(t, 5000, "may")
+}
+
+func TestACheckLetsAHandoverOmitMovesButNoForeignPayment(t *testing.T) {
+	g := newGroup(latest)
+	var file bytes.Buffer
+	must(salvage.Write(&file, g.Remains(), g.payments(), from(nil)))
+	g.spendElsewhere(thief, 9000)
+	_, err := salvage.Check(bytes.NewReader(file.Bytes()), g.Remains(), g.payments(address(thief)), from(nil))
+	if _, omits := errors.AsType[salvage.Omitted](err); !omits {
+		t.Errorf("as a foreign payment: %v", err)
+	}
+	paid := g.payments()
+	paid.MovedTo([]string{string(thief)})
+	if _, err := salvage.Check(&file, g.Remains(), paid, from(nil)); err != nil {
+		t.Errorf("as a move: %v", err)
+	}
+}
+
+func TestForeignPaymentsAreLeftOutOfAHandoverThatWouldOverflow(t *testing.T) {
+	g := newGroup(latest)
+	g.spendElsewhere(treasurytest.Payee, 5000)
+	for range handover.MaxUnassigned / 2000 {
+		g.spendElsewhere(thief, 330)
+		last := g.spends[len(g.spends)-1]
+		last.Outputs = slices.Repeat(last.Outputs, 2000)
+	}
+	if _, err := salvage.Write(new(bytes.Buffer), g.Remains(), g.payments(), from(nil)); err == nil {
+		t.Fatal("the handover holds them all")
+	}
+	next := g.succeed(t, g.Remains(), nil, address(thief))
+	if left, _, _ := next.Unassigned(0); len(left) != 1 {
+		t.Errorf("%d payments are unassigned", len(left))
+	}
 }
