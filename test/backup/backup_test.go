@@ -109,11 +109,7 @@ func TestAWipedGroupComesBackFromFolders(t *testing.T) { wipeUnderLoad(found(t, 
 
 func TestAWipedGroupComesBackFromS3(t *testing.T) {
 	endpoint, location := s3test.Place(t)
-	key := filepath.Join(t.TempDir(), "s3.key")
-	if err := os.WriteFile(key, []byte(s3test.Key.ID+"\n"+s3test.Key.Secret+"\n"), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	wipeUnderLoad(found(t, fmt.Sprintf("backup = %q\nbackup_endpoint = %q\nbackup_credentials_file = %q", location, endpoint, key)))
+	wipeUnderLoad(found(t, inBucket(t, endpoint, location)))
 }
 
 // wipeUnderLoad loses every disk twice. The second time only five are restored, just after a pause.

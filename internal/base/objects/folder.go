@@ -124,9 +124,13 @@ func (f *Folder) Put(ctx context.Context, name string, data []byte) error {
 	})
 }
 
-// Create names the file before it syncs it. The file system then commits its journal once and not twice, and
+func (f *Folder) Create(ctx context.Context, name string, data []byte) error {
+	return f.CreateLinked(ctx, name, "", data)
+}
+
+// CreateLinked names the file before it syncs it. The file system then commits its journal once and not twice, and
 // every round of a group waits for that.
-func (f *Folder) Create(ctx context.Context, name, alias string, data []byte) error {
+func (f *Folder) CreateLinked(ctx context.Context, name, alias string, data []byte) error {
 	return f.write(ctx, name, data, func(dir, draft *os.File) error {
 		if err := os.Link(draft.Name(), f.path(name)); errors.Is(err, fs.ErrExist) {
 			return fmt.Errorf("%s: %w", name, ErrExists)

@@ -19,21 +19,24 @@ var (
 	ErrMissing = errors.New("no such object")
 	// ErrExists means that a name was taken.
 	ErrExists = errors.New("the object exists already")
+	// ErrSilent means that a call was given up, since no byte came or went.
+	ErrSilent = errors.New("the store has stopped answering")
+	// ErrTooLarge means that a write was refused for its size.
+	ErrTooLarge = errors.New("the store, or a proxy before it, takes no write of that size; raise its limit")
 )
 
 // Store holds objects under names of the form KIND/NAME. It is safe for concurrent use.
 //
-// A write is atomic, and durable once it returns. One that fails may still take effect, at any later time.
+// A write is atomic, and durable once it returns. Whether it fails or not, it may take effect again at any later time.
+// Some stores take only one write a second for a name.
 type Store interface {
 	// Prepare makes the store ready for writes of some kinds. If the caller has used the store before, it makes
 	// no new one in its place.
 	Prepare(ctx context.Context, used bool, kinds ...string) error
 	// Put writes an object, in place of any with its name.
 	Put(ctx context.Context, name string, data []byte) error
-	// Create writes an object, or returns [ErrExists]. Unless alias is empty, it also puts the data under
-	// that name, which is of the same kind. That costs no more time. If the store loses power, an object that
-	// was still being created may be torn, and the alias may have the data of the one before.
-	Create(ctx context.Context, name, alias string, data []byte) error
+	// Create writes an object, or returns [ErrExists].
+	Create(ctx context.Context, name string, data []byte) error
 	// Get returns an object, or [ErrMissing].
 	Get(ctx context.Context, name string) ([]byte, error)
 	// List returns the whole names of all objects of a kind, in order.
@@ -44,6 +47,14 @@ type Store interface {
 	Identify(ctx context.Context, kind string) (Identity, error)
 	// String says where the store is. It is the same in any working folder.
 	String() string
+}
+
+// A Linker is a [Store] that can give an object a second name at no cost. If it loses power, an object that was still
+// being created may be torn.
+type Linker interface {
+	// CreateLinked is [Store.Create], and then puts the data under an alias of the same kind. After a loss of power the
+	// alias may have the data of the object before, but is never torn.
+	CreateLinked(ctx context.Context, name, alias string, data []byte) error
 }
 
 // An Identity is the same on any host, and differs for a copy at another place.

@@ -169,8 +169,12 @@ func (s *signer) checkRestores() {
 
 func TestABackupRestoresAtEveryMoment(t *testing.T) {
 	g, failure := chartertest.New(5, 7), errors.New("out of reach")
-	for seed := range uint64(6) {
+	for seed := range uint64(12) {
 		s, rng := newSigner(t, g, 0), rand.New(rand.NewPCG(seed, 0))
+		if seed%2 == 1 {
+			s.place.Store = objectstest.Unlinked(s.store)
+			s.restart()
+		}
 		for range 800 {
 			s.now = s.now.Add(300 * time.Millisecond)
 			switch s.advance(); {

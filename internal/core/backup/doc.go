@@ -6,7 +6,7 @@
 // One signer's objects lie under FINGERPRINT/MEMBER:
 //
 //	log/N             an entry: what the two logs have gained, the signer's facts, and which checkpoint is in force
-//	log/head          the last entry again, so that the loss of the newest ones shows
+//	log/head          the last entry again, so that the loss of the newest ones shows; in a bucket, see head.go
 //	checkpoints/HASH  the root of a state, with its certificate
 //	branches/HASH     a branch of its manifest
 //	segments/HASH     a segment, under the hash by which the manifest lists it

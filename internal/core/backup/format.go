@@ -83,6 +83,24 @@ const (
 
 func logsOf(disk store.Disk) [logCount]store.Log { return [...]store.Log{disk.Blocks, disk.History} }
 
+// splitRecords returns as many whole records as fit in some bytes, but at least one, and the others.
+func splitRecords(records []byte, limit int) (some, rest []byte) {
+	if len(records) <= limit {
+		return records, nil
+	}
+	end := 0
+	for r := codec.NewReader(records); ; end = len(records) - r.Len() {
+		readRecord(r)
+		if end > 0 && len(records)-r.Len() > limit || end == len(records) {
+			return records[:end:end], records[end:]
+		}
+	}
+}
+
+func readRecord(r *codec.Reader) (log int, key uint64, record []byte) {
+	return r.Int(logCount - 1), r.Uvarint(), r.Bytes(store.MaxRecord)
+}
+
 func appendRecord(dst []byte, log int, key uint64, record []byte) []byte {
 	return codec.AppendBytes(binary.AppendUvarint(codec.AppendInt(dst, log), key), record)
 }

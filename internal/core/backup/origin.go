@@ -122,5 +122,6 @@ func (p Place) Disclaim(ctx context.Context, id objects.Identity, key ed25519.Pr
 			return err
 		}
 	}
-	return p.create(ctx, last, p.seal(last, key))
+	_, err = p.create(ctx, last, p.seal(last, key), true)
+	return err
 }

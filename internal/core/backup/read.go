@@ -100,8 +100,7 @@ func (p Place) Blocks(ctx context.Context, from, to uint64) (round uint64, block
 	return last.round, blocks, err
 }
 
-// newest returns the last whole entry. That is the head, unless a crash or a late write has left the head behind.
-// An entry that can't be read, and never became the head, was torn before anything could rest on it.
+// newest returns the last whole entry.
 func (p Place) newest(ctx context.Context) (*entry, error) {
 	numbers, err := p.entryNumbers(ctx)
 	if err != nil {
@@ -118,12 +117,19 @@ func (p Place) newest(ctx context.Context) (*entry, error) {
 	case !head.whole():
 		return nil, fmt.Errorf("%w: %s names no checkpoint", ErrDamaged, headName)
 	}
+	return p.newestFrom(ctx, head, numbers)
+}
+
+// newestFrom looks past the head, which lags in a bucket. In a folder only a crash leaves it behind. An entry there
+// that can't be read, and never became the head, was torn before anything could rest on it.
+func (p Place) newestFrom(ctx context.Context, head *entry, numbers []uint64) (*entry, error) {
+	_, tears := p.Store.(objects.Linker)
 	for _, number := range slices.Backward(numbers) {
 		if number < head.number {
 			break
 		}
 		e, err := p.readEntry(ctx, entryName(number))
-		if torn := errors.Is(err, ErrDamaged) && number > head.number; !torn && (err != nil || e.whole()) {
+		if torn := tears && errors.Is(err, ErrDamaged) && number > head.number; !torn && (err != nil || e.whole()) {
 			return e, err
 		}
 	}
@@ -273,7 +279,7 @@ func (e *entry) earlier() (names []string) {
 func (e *entry) each(take func(log int, key uint64, record []byte) error) (err error) {
 	records := codec.NewReader(e.records)
 	for records.Len() > 0 && err == nil {
-		err = take(records.Int(logCount-1), records.Uvarint(), records.Bytes(store.MaxRecord))
+		err = take(readRecord(records))
 	}
 	return cmp.Or(err, records.Close())
 }

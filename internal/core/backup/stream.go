@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/binary"
@@ -19,11 +20,13 @@ import (
 
 const (
 	// After a failure the stream rests for between these, longer the more often it has failed within forgetFailures.
-	shortestRest, longestRest, forgetFailures = 100 * time.Millisecond, 3 * time.Second, time.Minute
+	shortestRest, longestRest, forgetFailures = 100 * time.Millisecond, time.Second, time.Minute
 	// A stream saves its state at least every saveEvery, which reads some old objects back.
 	saveEvery = time.Hour
 	// lazyBytes of records are worth an entry though nothing waits for it.
 	lazyBytes = 1 << 20
+	// maxEntry bounds the bytes of records in an entry, unless it has only one. A store may lower that: see [Stream.Done].
+	maxEntry = 8 << 20
 	// maxQueued bounds the bytes of records that gather behind a write that hangs.
 	maxQueued = 64 << 20
 	// entryCost is what an entry counts for beside its records, so that a log's objects are bounded as well as its bytes.
@@ -52,12 +55,13 @@ type Source interface {
 // later one is written. At most one job works on the log, and one on the state, or a sweep could delete what a
 // save counts on.
 type Stream struct {
-	place    Place
-	key      ed25519.PrivateKey
-	disk     store.Disk
-	logBytes int
-	used     bool   // the place is the one in the disk's factPlace
-	origin   []byte // the disk's factOrigin
+	place      Place
+	key        ed25519.PrivateKey
+	disk       store.Disk
+	logBytes   int
+	entryBytes int    // see maxEntry
+	used       bool   // the place is the one in the disk's factPlace
+	origin     []byte // the disk's factOrigin
 
 	run        *run // nil between runs
 	busy       [lanes]*Job
@@ -66,6 +70,7 @@ type Stream struct {
 
 	archived []checkpoint.Segment // see [Stream.TakeArchived]
 
+	headAt   time.Time // when the head may last have been written
 	failedAt time.Time
 	rest     time.Duration
 }
@@ -89,6 +94,7 @@ type run struct {
 	savedAt    time.Time
 	logged     int // the cost of the entries since the last save began
 	whole      bool
+	head       nextHead
 
 	written             uint64 // the number of the last entry that the store has
 	checked             uint64 // the same, at the last check
@@ -106,6 +112,7 @@ type lane int
 const (
 	logLane lane = iota
 	stateLane
+	headLane
 	lanes
 )
 
@@ -116,6 +123,7 @@ type Job struct {
 
 	run  *run
 	lane lane
+	size int // of the records that it writes
 	work func(ctx context.Context, rest func()) error
 	done func(now time.Time)    // after a success, if the run has not ended
 	end  func(time.Time, error) // see [Aside]
@@ -134,12 +142,12 @@ func (j *Job) Run(ctx context.Context, rest func()) error {
 }
 
 // Appends reports whether the job works on the log. Such a job doesn't read the disk.
-func (j *Job) Appends() bool { return j.lane == logLane }
+func (j *Job) Appends() bool { return j.lane == logLane || j.lane == headLane }
 
 // NewStream returns a stream, and the disk to use from then on. The stream saves a checkpoint after logBytes of
 // entries, or up to four times as many while checkpoints cost more than that.
 func NewStream(p Place, key ed25519.PrivateKey, disk store.Disk, logBytes int) (*Stream, store.Disk) {
-	s := &Stream{place: p, key: key, disk: disk, logBytes: logBytes}
+	s := &Stream{place: p, key: key, disk: disk, logBytes: logBytes, entryBytes: maxEntry}
 	s.used, s.origin = bytes.Equal(disk.Facts.Get(factPlace), p.hash()), originOf(disk)
 	disk.Blocks, disk.History = tap{disk.Blocks, s, blocksLog}, tap{disk.History, s, historyLog}
 	return s, disk
@@ -183,10 +191,7 @@ func (s *Stream) Whole() bool { return s.run != nil && s.run.whole }
 
 // Problem returns the last failure that no success has made up for.
 func (s *Stream) Problem() error {
-	if err := s.problems[logLane]; err != nil {
-		return err
-	}
-	return s.problems[stateLane]
+	return cmp.Or(s.problems[:]...)
 }
 
 // Break ends the run, because the logs no longer lead on from the backup's state to the disk's.
@@ -198,7 +203,14 @@ func (s *Stream) Abandon(now time.Time, cause error) { s.fail(now, logLane, caus
 // Done takes the result of [Job.Run].
 func (s *Stream) Done(now time.Time, j *Job, err error) {
 	invariant.Assert(s.busy[j.lane] == j, "a job is handed back once")
-	switch s.busy[j.lane] = nil; {
+	s.busy[j.lane] = nil
+	if j.lane == headLane {
+		s.headAt = now
+	}
+	if j.size > 0 && errors.Is(err, objects.ErrTooLarge) {
+		s.entryBytes = j.size / 2
+	}
+	switch {
 	case j.run != s.run:
 	case err != nil:
 		s.fail(now, j.lane, err)
@@ -231,7 +243,7 @@ func (s *Stream) Advance(now time.Time, src Source) (jobs []*Job, err error) {
 			return nil, err
 		}
 	}
-	for l, next := range [lanes]func(time.Time, Source) *Job{s.logJob, s.stateJob} {
+	for l, next := range [lanes]func(time.Time, Source) *Job{s.logJob, s.stateJob, s.headJob} {
 		if s.busy[l] != nil {
 			continue
 		}
@@ -278,8 +290,8 @@ func (s *Stream) logJob(now time.Time, src Source) *Job {
 	case r == nil || !r.open:
 	case len(r.queue) >= lazyBytes || r.checkpoint != nil && s.has < s.asked:
 		return s.entryJob(r, src)
-	case r.whole && src.Reached(now, r.idleFrom.Add(checkEvery)):
-		head := r.previous
+	case r.whole && r.head.sealed == nil && src.Reached(now, r.idleFrom.Add(checkEvery)):
+		head := r.head.hash
 		return &Job{work: func(ctx context.Context, _ func()) error { return s.place.checkHead(ctx, head) }, done: func(now time.Time) { r.idleFrom = now }}
 	}
 	return nil
@@ -293,30 +305,42 @@ func (s *Stream) surveyJob(r *run) *Job {
 			found, err = s.place.survey(ctx, used, origin)
 			return err
 		},
-		done: func(time.Time) { r.surveyed = found },
+		done: func(now time.Time) { r.surveyed, s.headAt = found, now },
 	}
 }
 
+// entryJob writes the queue, or as much as an entry may hold. Only the entry that empties the queue can be whole.
 func (s *Stream) entryJob(r *run, src Source) *Job {
-	e := &entry{number: r.next, previous: r.previous, records: r.queue}
-	if r.checkpoint != nil {
+	e := &entry{number: r.next, previous: r.previous}
+	e.records, r.queue = splitRecords(r.queue, s.entryBytes)
+	r.spans, r.logged = append(r.spans, span{r.next, r.queued.ends}), r.logged+entryCost+len(e.records)
+	r.next++
+	if len(r.queue) == 0 {
+		r.queue, r.queued, r.limit = nil, span{}, maxQueued
+	}
+	if len(r.queue) == 0 && r.checkpoint != nil {
 		e.checkpoint, e.first = r.checkpoint.hash, r.first
 		e.facts, e.round = src.Describe()
 		e.facts[factOrigin] = encodeOrigin(r.store)
 	}
-	r.spans, r.logged = append(r.spans, span{r.next, r.queued.ends}), r.logged+entryCost+len(r.queue)
-	r.next, r.queue, r.queued, r.limit = r.next+1, nil, span{}, maxQueued
-	asked, to := s.asked, r.store
+	var sealed []byte
+	var headed bool
+	asked, to, mustHead := s.asked, r.store, !r.headed
 	return &Job{
+		size: len(e.records),
 		work: func(ctx context.Context, _ func()) error {
-			if err := s.place.checkIdentity(ctx, to); err != nil {
-				return err
+			err := s.place.checkIdentity(ctx, to)
+			if err == nil {
+				sealed = s.place.seal(e, s.key)
+				headed, err = s.place.create(ctx, e, sealed, mustHead)
 			}
-			return s.place.create(ctx, e, s.place.seal(e, s.key))
+			return err
 		},
 		done: func(now time.Time) {
-			if r.previous, r.written, r.idleFrom = e.hash, e.number, now; e.whole() {
+			r.previous, r.written, r.idleFrom = e.hash, e.number, now
+			if e.whole() {
 				s.has, r.whole, s.problems[logLane] = asked, true, nil
+				s.noteWhole(now, e, sealed, headed)
 			}
 		},
 	}

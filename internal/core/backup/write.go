@@ -29,7 +29,8 @@ var errOtherWriter = errors.New("something else writes to it; does this signer r
 type surveyed struct {
 	store    objects.Identity
 	next     uint64 // the number of the next entry; zero until the survey ends
-	replaces uint64 // the round of the head, if that could be read
+	replaces uint64 // the round of the last whole entry, if that or the head could be read
+	headed   bool   // there is a head
 }
 
 // survey takes the disk's factOrigin. Another store may have taken that one's place only if it is new, or a copy of it.
@@ -40,20 +41,33 @@ func (p Place) survey(ctx context.Context, used bool, origin []byte) (s surveyed
 	if s.store, err = p.Store.Identify(ctx, logKind); err != nil {
 		return s, err
 	}
-	data, err := p.Store.Get(ctx, headName)
-	if err != nil && !errors.Is(err, objects.ErrMissing) {
+	head, err := p.readEntry(ctx, headName)
+	if err != nil && !unusable(err) {
 		return s, err
 	}
-	if head, err := p.unseal(headName, data); err == nil {
-		if last := decodeOrigin(origin); used && origin != nil && !last.Is(s.store) && !last.Is(decodeOrigin(head.facts[factOrigin])) {
+	numbers, err := p.entryNumbers(ctx)
+	if err != nil {
+		return s, err
+	}
+	var top uint64
+	if s.headed = head != nil && head.whole(); s.headed {
+		last, err := p.newestFrom(ctx, head, numbers)
+		if unusable(err) {
+			last = head
+		} else if err != nil {
+			return s, err
+		}
+		if was := decodeOrigin(origin); used && origin != nil && !was.Is(s.store) && !was.Is(decodeOrigin(last.facts[factOrigin])) {
 			return s, errEarlierFolder
 		}
-		s.next, s.replaces = head.number, head.round
+		top, s.replaces = head.number, last.round
 	}
-	numbers, err := p.entryNumbers(ctx)
-	s.next = slices.Max(append(numbers, s.next)) + 1
-	return s, err
+	s.next = slices.Max(append(numbers, top)) + 1
+	return s, nil
 }
+
+// unusable reports whether an error means that the store was reached, and has no such entry of this signer's.
+func unusable(err error) bool { return Lacks(err) || errors.Is(err, ErrForeign) }
 
 // checkIdentity shows a mount that has come or gone since the survey.
 func (p Place) checkIdentity(ctx context.Context, want objects.Identity) error {
@@ -74,16 +88,22 @@ func (p Place) entryNumbers(ctx context.Context) (numbers []uint64, err error) {
 	return numbers, err
 }
 
-func (p Place) create(ctx context.Context, e *entry, sealed []byte) error {
-	alias := ""
-	if e.whole() {
-		alias = headName
+// create writes an entry, and reports whether that has become the head. A whole one does if that costs nothing, or
+// must be: there is no backup without a head.
+func (p Place) create(ctx context.Context, e *entry, sealed []byte, mustHead bool) (headed bool, err error) {
+	linker, links := p.Store.(objects.Linker)
+	if links && e.whole() {
+		headed, err = true, linker.CreateLinked(ctx, entryName(e.number), headName, sealed)
+	} else {
+		err = p.Store.Create(ctx, entryName(e.number), sealed)
 	}
-	err := p.Store.Create(ctx, entryName(e.number), alias, sealed)
-	if errors.Is(err, objects.ErrExists) {
-		return errOtherWriter
+	switch {
+	case errors.Is(err, objects.ErrExists):
+		return false, errOtherWriter
+	case err == nil && e.whole() && mustHead && !headed:
+		return true, p.Store.Put(ctx, headName, sealed)
 	}
-	return err
+	return headed, err
 }
 
 // checkHead makes sure that the head is still the entry with a hash.

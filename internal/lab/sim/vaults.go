@@ -10,6 +10,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/base/objects"
 	"quorate/internal/base/objects/objectstest"
 	"quorate/internal/base/store"
 	"quorate/internal/base/store/memstore"
@@ -28,6 +29,7 @@ var errVault = errors.New("simulated failure of the backup")
 // vault is the store of a signer's backup.
 type vault struct {
 	*objectstest.Memory
+	bucket           bool // or a folder
 	stalls, failures int
 	stalled          []func()          // the jobs that wait for the end of a stall
 	earlier          map[string][]byte // its objects at some earlier time
@@ -44,14 +46,21 @@ func (w *world) choosesProgress() bool { return w.backed() && w.Seed%7 == 6 }
 
 func (v *vault) reachable() bool { return v == nil || v.stalls+v.failures == 0 }
 
+func (v *vault) store() objects.Store {
+	if v.bucket {
+		return objectstest.Unlinked(v.Memory)
+	}
+	return v.Memory
+}
+
 func (n *node) backupConfig() group.Backup {
 	if n.vault == nil && n.w.backed() {
-		n.vault = &vault{Memory: objectstest.NewMemory()}
+		n.vault = &vault{Memory: objectstest.NewMemory(), bucket: (n.w.Seed+uint64(n.member))%2 == 0}
 	}
 	if n.vault == nil {
 		return group.Backup{}
 	}
-	return group.Backup{Store: n.vault, Optional: n.w.choosesProgress()}
+	return group.Backup{Store: n.vault.store(), Optional: n.w.choosesProgress()}
 }
 
 // backUp runs a job after a delay. A write may outlive its process, and land long after the next has started.
@@ -296,7 +305,7 @@ func (n *node) restoreVault() (current bool) {
 }
 
 func (n *node) readVault(into *memstore.Disk) (backup.Contents, error) {
-	return backup.Restore(context.Background(), backup.Place{Store: n.vault, Charter: n.w.group.Charter, Member: n.member}, into.Disk)
+	return backup.Restore(context.Background(), backup.Place{Store: n.vault.store(), Charter: n.w.group.Charter, Member: n.member}, into.Disk)
 }
 
 // noteLapse records the signer's last round if a backup that nobody has harmed lacks it. The signer has then gone on

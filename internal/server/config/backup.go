@@ -3,13 +3,14 @@ package config
 import (
 	"bytes"
 	"cmp"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 	"strings"
 	"unicode/utf8"
 
@@ -27,7 +28,7 @@ type Backup struct {
 	Address  BackupAddress
 	Folder   string // "" unless the place is one
 	Optional bool   // backup_required = false
-	Settings string // differs whenever the settings or the key do, and shows no secret
+	Settings string // differs whenever the settings do
 }
 
 // BackupAddress is how a place is found again once the configuration names another. It holds no secret.
@@ -35,6 +36,17 @@ type BackupAddress struct {
 	Place           string `json:"backup"`
 	Endpoint        string `json:"backup_endpoint,omitempty"`
 	CredentialsFile string `json:"backup_credentials_file,omitempty"`
+	Region          string `json:"backup_region,omitempty"`
+	UseRole         bool   `json:"backup_use_role,omitempty"`
+}
+
+func (a BackupAddress) credentials() (s3.Credentials, error) {
+	if a.UseRole {
+		return s3.Role(a.Region), nil
+	}
+	read := func() (s3.Key, error) { return readKey(a.CredentialsFile) }
+	key, err := read()
+	return s3.Reread(key, read), err
 }
 
 // Open returns the store at a path within the place.
@@ -43,8 +55,8 @@ func (a BackupAddress) Open(within string) (objects.Store, error) {
 		return objects.NewFolder(a.Place, within, objects.Host{Mounts: mounts.System()}), nil
 	}
 	at, atErr := s3.ParseLocation(a.Place)
-	key, keyErr := readKey(a.CredentialsFile)
-	server, err := s3.NewServer(a.Endpoint, key)
+	from, keyErr := a.credentials()
+	server, err := s3.NewServer(a.Endpoint, a.Region, from)
 	if err := cmp.Or(atErr, keyErr, err); err != nil {
 		return nil, err
 	}
@@ -62,16 +74,21 @@ func (l *loader) absolute(setting, path string) string {
 func (l *loader) backup(raw File) {
 	b := &l.c.Backup
 	b.Optional = raw.BackupRequired != nil && !*raw.BackupRequired
-	b.Settings = fmt.Sprintln(raw.Backup, raw.BackupEndpoint, b.Optional)
+	b.Settings = fmt.Sprintln(raw.Backup, raw.BackupEndpoint, raw.BackupRegion, raw.BackupCredentialsFile, raw.BackupUseRole, b.Optional)
 	if strings.HasPrefix(raw.Backup, s3.Scheme) {
 		l.bucket(raw)
 		return
 	}
-	if raw.BackupEndpoint != "" {
-		l.fail("backup_endpoint", `it goes only with backup = "s3://BUCKET"`)
-	}
-	if raw.BackupCredentialsFile != "" {
-		l.fail("backup_credentials_file", `it goes only with backup = "s3://BUCKET"`)
+	for _, setting := range []struct {
+		name string
+		set  bool
+	}{
+		{"backup_endpoint", raw.BackupEndpoint != ""}, {"backup_region", raw.BackupRegion != ""},
+		{"backup_credentials_file", raw.BackupCredentialsFile != ""}, {"backup_use_role", raw.BackupUseRole},
+	} {
+		if setting.set {
+			l.fail(setting.name, `it goes only with backup = "s3://BUCKET"`)
+		}
 	}
 	switch root := l.f.Resolve(raw.Backup); {
 	case raw.Backup == "":
@@ -100,23 +117,36 @@ func (l *loader) bucket(raw File) {
 	if err != nil {
 		l.fail("backup", "%w", err)
 	}
-	key, err := readKey(l.f.Resolve(raw.BackupCredentialsFile))
+	address := BackupAddress{Place: raw.Backup, Endpoint: raw.BackupEndpoint, Region: raw.BackupRegion, UseRole: raw.BackupUseRole}
+	if !regionName.MatchString(address.Region) {
+		l.fail("backup_region", "want a region's name, such as eu-central-1 or auto")
+	}
+	switch {
+	case raw.BackupCredentialsFile == "":
+	case address.UseRole:
+		l.fail("backup_use_role", "set either this or backup_credentials_file, and not both")
+	default:
+		address.CredentialsFile = l.absolute("backup_credentials_file", raw.BackupCredentialsFile)
+	}
+	from, err := address.credentials()
 	if err != nil {
 		l.fail("backup_credentials_file", "%w", err)
 	}
-	server, err := s3.NewServer(raw.BackupEndpoint, key)
+	server, err := s3.NewServer(address.Endpoint, address.Region, from)
 	if err != nil {
 		l.fail("backup_endpoint", "%w", err)
 	}
 	l.c.Backup.Open = func(path string, _ bool) objects.Store { return server.Store(at, path) }
-	l.c.Backup.Address = BackupAddress{raw.Backup, raw.BackupEndpoint, l.absolute("backup_credentials_file", raw.BackupCredentialsFile)}
-	l.c.Backup.Settings += fmt.Sprint(sha256.Sum256(fmt.Append(nil, key)))
+	l.c.Backup.Address = address
 }
 
-// readKey reads an access key's id and its secret, either bare and in that order, or as AWS's tools write one profile.
+var regionName = regexp.MustCompile(`^[\w.-]*$`)
+
+// readKey reads an access key's id, its secret and any session token, either bare and in that order, or as AWS's tools
+// write one profile.
 // No error shows the file's text.
 func readKey(path string) (s3.Key, error) {
-	const want = "want a file with the access key's id on one line, and its secret on the next"
+	const want = "want a file with the access key's id on one line, its secret on the next, and any session token on a third"
 	if path == "" {
 		return s3.Key{}, errors.New("missing: " + want)
 	}
@@ -128,24 +158,26 @@ func readKey(path string) (s3.Key, error) {
 		return s3.Key{}, err
 	}
 	var key s3.Key
-	values := 0
+	named := map[string]*string{"aws_access_key_id": &key.ID, "aws_secret_access_key": &key.Secret, "aws_session_token": &key.Token}
+	bare := []*string{&key.ID, &key.Secret, &key.Token}
 	for line := range strings.Lines(string(text)) {
 		line = strings.TrimSpace(line)
-		switch name, value, _ := strings.Cut(line, "="); {
-		case line == "" || line[0] == '#' || line[0] == '[':
+		if line == "" || line[0] == '#' || line[0] == '[' {
 			continue
-		case strings.EqualFold(strings.TrimSpace(name), "aws_access_key_id"):
-			key.ID = strings.TrimSpace(value)
-		case strings.EqualFold(strings.TrimSpace(name), "aws_secret_access_key"):
-			key.Secret = strings.TrimSpace(value)
-		case values == 0:
-			key.ID = line
-		default:
-			key.Secret = line
 		}
-		values++
+		name, value, _ := strings.Cut(line, "=")
+		field := named[strings.ToLower(strings.TrimSpace(name))]
+		if field != nil {
+			bare = bare[:2] // another setting of the profile's must not pass for a token
+		} else if next := slices.IndexFunc(bare, func(f *string) bool { return *f == "" }); next >= 0 {
+			field, value = bare[next], line
+		}
+		if field == nil || *field != "" {
+			return s3.Key{}, fmt.Errorf("%s: %s", path, want)
+		}
+		*field = strings.TrimSpace(value)
 	}
-	if values != 2 || key.ID == "" || key.Secret == "" {
+	if key.ID == "" || key.Secret == "" {
 		return s3.Key{}, fmt.Errorf("%s: %s", path, want)
 	}
 	return key, nil
@@ -160,6 +192,7 @@ func (f *File) KeepBackup(path string) error {
 	var old File
 	_, err := tomlfile.Read(path, version, &old)
 	f.Backup, f.BackupEndpoint, f.BackupCredentialsFile, f.BackupRequired = old.Backup, old.BackupEndpoint, old.BackupCredentialsFile, old.BackupRequired
+	f.BackupRegion, f.BackupUseRole = old.BackupRegion, old.BackupUseRole
 	return err
 }
 

@@ -42,6 +42,10 @@ type File struct {
 	Backup                string `toml:"backup,omitempty"`
 	BackupEndpoint        string `toml:"backup_endpoint,omitempty"`
 	BackupCredentialsFile string `toml:"backup_credentials_file,omitempty"`
+	BackupRegion          string `toml:"backup_region,omitempty"`
+	// BackupUseRole takes the bucket's key from the host's role at AWS, so that no file holds one. It is off by default,
+	// because the signer then asks a metadata service. See journal/real-buckets.md.
+	BackupUseRole bool `toml:"backup_use_role,omitempty"`
 	// BackupRequired is true unless it is set. False keeps the group paying while most backups are out of reach, but
 	// the backups can then never bring it back by themselves. Set it only if an outage costs more than a salvage. See
 	// journal/backup-never-behind.md.

@@ -183,7 +183,7 @@ func (h *host) reload(configFile, data string) error {
 		return errors.New("the data folder changes only with a restart")
 	}
 	if c.Backup.Settings != h.config.Backup.Settings {
-		return errors.New("the backup's settings and its key change only with a restart")
+		return errors.New("the backup's settings change only with a restart")
 	}
 	if err := cmp.Or(checkSameTLS("api", h.config.API, c.API), checkSameTLS("admin", h.config.Admin, c.Admin)); err != nil {
 		return err

@@ -2,7 +2,6 @@ package objectstest
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -40,9 +39,14 @@ func Check(t *testing.T, s objects.Store, many int) {
 		t.Fatalf("a missing object gives %v", err)
 	}
 	large := bytes.Repeat([]byte("large"), 4<<20)
-	must(s.Create(ctx, "a/1", "a/last", []byte("one")))
-	must(s.Create(ctx, "a/2", "a/last", large))
-	holds("a/last", large)
+	must(s.Create(ctx, "a/1", []byte("one")))
+	must(s.Put(ctx, "a/last", []byte("one")))
+	if linker, ok := s.(objects.Linker); ok {
+		must(linker.CreateLinked(ctx, "a/2", "a/last", large))
+		holds("a/last", large)
+	} else {
+		must(s.Create(ctx, "a/2", large))
+	}
 	must(s.Put(ctx, "a/last", []byte("other")))
 	holds("a/2", large)
 	holds("a/3", []byte{race(t, s, "a/3", 3, 1)})
@@ -72,7 +76,7 @@ func race(t *testing.T, s objects.Store, name string, count, tries int) (winner 
 	for i := range errs {
 		writers.Go(func() {
 			for range tries {
-				if errs[i] = s.Create(t.Context(), name, "", []byte{byte(i)}); !errors.Is(errs[i], context.DeadlineExceeded) {
+				if errs[i] = s.Create(t.Context(), name, []byte{byte(i)}); !errors.Is(errs[i], objects.ErrSilent) {
 					return
 				}
 			}

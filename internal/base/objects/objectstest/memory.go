@@ -49,7 +49,11 @@ func (m *Memory) Put(_ context.Context, name string, data []byte) error {
 	})
 }
 
-func (m *Memory) Create(_ context.Context, name, alias string, data []byte) error {
+func (m *Memory) Create(ctx context.Context, name string, data []byte) error {
+	return m.CreateLinked(ctx, name, "", data)
+}
+
+func (m *Memory) CreateLinked(_ context.Context, name, alias string, data []byte) error {
 	return m.do(func() error {
 		if _, taken := m.Objects[name]; taken {
 			return fmt.Errorf("%s: %w", name, objects.ErrExists)
@@ -88,6 +92,9 @@ func (m *Memory) Delete(_ context.Context, names ...string) error {
 		return nil
 	})
 }
+
+// Unlinked returns a store that is no [objects.Linker], like a bucket.
+func Unlinked(s objects.Store) objects.Store { return struct{ objects.Store }{s} }
 
 // Names returns those of all objects, in order.
 func (m *Memory) Names() []string { return slices.Sorted(maps.Keys(m.Objects)) }

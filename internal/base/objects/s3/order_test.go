@@ -20,7 +20,7 @@ func TestAListIsInOrderThoughTheServersIsNot(t *testing.T) {
 		_, _ = io.WriteString(w, answer)
 	}))
 	defer bucket.Close()
-	server, err := s3.NewServer(bucket.URL, s3.Key{ID: "id", Secret: "secret"})
+	server, err := s3.NewServer(bucket.URL, "", s3.Fixed(s3.Key{ID: "id", Secret: "secret"}))
 	require.NoError(t, err)
 	names, err := server.Store(s3.Location{Bucket: "backups"}, "q").List(t.Context(), "a")
 	require.NoError(t, err)

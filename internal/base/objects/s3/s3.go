@@ -1,13 +1,15 @@
 // Package s3 provides an [objects.Store] from a bucket of any server that speaks S3 and honours If-None-Match.
 //
-// It talks only to the endpoint that it is given, with the key that it is given. It looks for neither in the
-// environment, in a home folder or at a metadata service, and it uses no proxy.
+// It talks only to the endpoint that it is given, and uses no proxy. It looks for a key in the environment or at a
+// metadata service only if its caller chooses [Role].
 package s3
 
 import (
 	"bytes"
 	"context"
+	"crypto/md5"
 	"crypto/sha256"
+	"encoding/base64"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -16,12 +18,12 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
 	"github.com/minio/minio-go/v7/pkg/credentials"
 	"github.com/minio/minio-go/v7/pkg/s3utils"
-	"golang.org/x/sync/errgroup"
 
 	"quorate/internal/base/objects"
 )
@@ -30,21 +32,24 @@ import (
 const Scheme = "s3://"
 
 const (
-	// A write is given up after answerWithin, and the time that its bytes take at slowestRate a second.
-	answerWithin, slowestRate = 10 * time.Second, 64 << 10
-	// longestCall bounds the calls whose size is not known ahead.
-	longestCall = 10 * time.Minute
-	tries       = 3
+	tries = 3
+	// probeName is the object with which a store is tested.
+	probeName = "probes/if-none-match"
 )
 
-// Key is a static credential.
-type Key struct{ ID, Secret string }
+// ErrOverwrites means that a server can't be a store: two writers could each take one name for their own.
+var ErrOverwrites = errors.New("the server ignores If-None-Match, so it can't keep one writer from overwriting another; use a store that honours it")
+
+var errBusy = errors.New("the server asks for another try later")
 
 // Server is a connection to an endpoint. Many stores may share it.
-type Server struct{ core *minio.Core }
+type Server struct {
+	core      *minio.Core
+	transport *http.Transport
+}
 
-// NewServer checks an endpoint's URL, and sends nothing.
-func NewServer(endpoint string, key Key) (*Server, error) {
+// NewServer checks an endpoint's URL, and sends nothing. Without a region, that comes from the URL or the server.
+func NewServer(endpoint, region string, from Credentials) (*Server, error) {
 	u, err := url.Parse(endpoint)
 	if err != nil || u.Host == "" || strings.TrimSuffix(endpoint, "/") != u.Scheme+"://"+u.Host || u.Scheme != "http" && u.Scheme != "https" {
 		return nil, errors.New("want https://HOST or http://HOST, with a port if need be, and nothing else")
@@ -53,11 +58,16 @@ func NewServer(endpoint string, key Key) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	transport.Proxy, transport.ResponseHeaderTimeout = nil, answerWithin
+	transport.Proxy, transport.ResponseHeaderTimeout = nil, 0 // see [patiently]
 	core, err := minio.NewCore(u.Host, &minio.Options{
-		Creds: credentials.NewStaticV4(key.ID, key.Secret, ""), Secure: u.Scheme == "https", Transport: transport, MaxRetries: tries,
+		Creds: credentials.New(from.provider), Region: region, Secure: u.Scheme == "https", Transport: watched{transport}, MaxRetries: tries,
 	})
-	return &Server{core}, err
+	if err != nil {
+		return nil, err
+	}
+	// The library would replace any host of AWS's by the dual-stack one, which a firewall may not expect.
+	core.SetS3EnableDualstack(strings.Contains(u.Host, ".dualstack."))
+	return &Server{core, transport}, nil
 }
 
 // Location is a place in a bucket.
@@ -74,17 +84,51 @@ func ParseLocation(text string) (Location, error) {
 
 // Store returns the store at a path within a location. The bucket must exist by the time that it is used.
 func (s *Server) Store(at Location, within string) objects.Store {
-	return &store{s.core, at.Bucket, path.Join(at.Prefix, within) + "/"}
+	return &store{Server: s, bucket: at.Bucket, prefix: path.Join(at.Prefix, within) + "/"}
 }
 
 type store struct {
-	core           *minio.Core
+	*Server
 	bucket, prefix string
+	probed         atomic.Bool
 }
 
 func (s *store) String() string { return Scheme + path.Join(s.bucket, s.prefix) }
 
-func (s *store) Prepare(context.Context, bool, ...string) error { return nil }
+// Prepare makes sure, once, that the server refuses to create an object which it has.
+func (s *store) Prepare(ctx context.Context, _ bool, _ ...string) error {
+	for created := 0; !s.probed.Load(); created++ {
+		if created == 2 {
+			return ErrOverwrites
+		}
+		err := s.probe(ctx)
+		if errors.Is(err, objects.ErrExists) {
+			s.probed.Store(true)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// probe tries to create the probe's object. Some servers take only one write a second for a name.
+func (s *store) probe(ctx context.Context) error {
+	err := s.put(ctx, probeName, []byte{0}, ifAbsent())
+	if !errors.Is(err, errBusy) {
+		return err
+	}
+	select {
+	case <-time.After(time.Second):
+		return s.put(ctx, probeName, []byte{0}, ifAbsent())
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+func ifAbsent() (options minio.PutObjectOptions) {
+	options.SetMatchETagExcept("*")
+	return options
+}
 
 // Identify leaves out the endpoint, since one server can have many names.
 func (s *store) Identify(context.Context, string) (objects.Identity, error) {
@@ -95,28 +139,23 @@ func (s *store) Put(ctx context.Context, name string, data []byte) error {
 	return s.put(ctx, name, data, minio.PutObjectOptions{})
 }
 
+// put sends the MD5 too, since a bucket with Object Lock takes no write without a checksum.
 func (s *store) put(ctx context.Context, name string, data []byte, options minio.PutObjectOptions) error {
-	ctx, cancel := context.WithTimeout(ctx, answerWithin+time.Duration(len(data)/slowestRate)*time.Second)
-	defer cancel()
 	options.DisableContentSha256 = true // the signature then covers the given hash, and the body is not sent in signed chunks
-	hash := sha256.Sum256(data)
-	_, err := s.core.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)), "", hex.EncodeToString(hash[:]), options)
-	return explain(name, err)
-}
-
-func (s *store) Create(ctx context.Context, name, alias string, data []byte) error {
-	var both errgroup.Group
-	if alias != "" {
-		both.Go(func() error { return s.Put(ctx, alias, data) })
+	hash, sum := sha256.Sum256(data), md5.Sum(data)
+	_, err := patiently(ctx, s.Server, call{sent: len(data)}, func(ctx context.Context) (minio.UploadInfo, error) {
+		info, err := s.core.PutObject(ctx, s.bucket, s.prefix+name, bytes.NewReader(data), int64(len(data)),
+			base64.StdEncoding.EncodeToString(sum[:]), hex.EncodeToString(hash[:]), options)
+		return info, explain(err)
+	})
+	if errors.Is(err, objects.ErrTooLarge) {
+		return fmt.Errorf("%s has %d bytes: %w", name, len(data), err)
 	}
-	both.Go(func() error { return s.create(ctx, name, data) })
-	return both.Wait()
+	return about(name, err)
 }
 
-func (s *store) create(ctx context.Context, name string, data []byte) error {
-	var options minio.PutObjectOptions
-	options.SetMatchETagExcept("*")
-	err := s.put(ctx, name, data, options)
+func (s *store) Create(ctx context.Context, name string, data []byte) error {
+	err := s.put(ctx, name, data, ifAbsent())
 	if errors.Is(err, objects.ErrExists) { // an earlier try may have lost only its answer
 		if there, getErr := s.Get(ctx, name); getErr == nil && bytes.Equal(there, data) {
 			return nil
@@ -126,54 +165,66 @@ func (s *store) create(ctx context.Context, name string, data []byte) error {
 }
 
 func (s *store) Get(ctx context.Context, name string) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, longestCall)
-	defer cancel()
-	body, info, _, err := s.core.GetObject(ctx, s.bucket, s.prefix+name, minio.GetObjectOptions{})
-	if err != nil {
-		return nil, explain(name, err)
-	}
-	defer func() { _ = body.Close() }()
-	return objects.Read(name, body, info.Size)
+	data, err := patiently(ctx, s.Server, call{}, func(ctx context.Context) ([]byte, error) {
+		body, info, _, err := s.core.GetObject(ctx, s.bucket, s.prefix+name, minio.GetObjectOptions{})
+		if err != nil {
+			return nil, explain(err)
+		}
+		defer func() { _ = body.Close() }()
+		return objects.Read("it", body, info.Size)
+	})
+	return data, about(name, err)
 }
 
-func (s *store) List(ctx context.Context, kind string) (names []string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, longestCall)
-	defer cancel()
-	for object := range s.core.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + kind + "/", Recursive: true}) {
-		if object.Err != nil {
-			return nil, explain(kind, object.Err)
+func (s *store) List(ctx context.Context, kind string) ([]string, error) {
+	names, err := patiently(ctx, s.Server, call{}, func(ctx context.Context) (names []string, _ error) {
+		for object := range s.core.ListObjectsIter(ctx, s.bucket, minio.ListObjectsOptions{Prefix: s.prefix + kind + "/", Recursive: true}) {
+			if object.Err != nil {
+				return nil, explain(object.Err)
+			}
+			if !strings.HasSuffix(object.Key, "/") { // some servers list folders
+				names = append(names, strings.TrimPrefix(object.Key, s.prefix))
+			}
 		}
-		if !strings.HasSuffix(object.Key, "/") { // some servers list folders
-			names = append(names, strings.TrimPrefix(object.Key, s.prefix))
-		}
-	}
+		return names, ctx.Err()
+	})
 	slices.Sort(names) // some kinds of bucket list in no order
-	return names, ctx.Err()
+	return names, about(kind, err)
 }
 
+// Delete has no second try, which could land after one of the objects was written again.
 func (s *store) Delete(ctx context.Context, names ...string) error {
-	ctx, cancel := context.WithTimeout(ctx, longestCall)
-	defer cancel()
 	doomed := make(chan minio.ObjectInfo, len(names))
 	for _, name := range names {
 		doomed <- minio.ObjectInfo{Key: s.prefix + name}
 	}
 	close(doomed)
-	var err error
-	for failed := range s.core.RemoveObjects(ctx, s.bucket, doomed, minio.RemoveObjectsOptions{}) {
-		err = explain(failed.ObjectName, failed.Err)
-	}
-	return errors.Join(err, ctx.Err())
+	_, err := patiently(ctx, s.Server, call{once: true}, func(ctx context.Context) (none struct{}, err error) {
+		for failed := range s.core.RemoveObjects(ctx, s.bucket, doomed, minio.RemoveObjectsOptions{}) {
+			err = about(failed.ObjectName, explain(failed.Err))
+		}
+		return none, errors.Join(err, ctx.Err())
+	})
+	return err
 }
 
-func explain(name string, err error) error {
+func explain(err error) error {
 	switch answer := minio.ToErrorResponse(err); {
-	case err == nil:
-		return nil
 	case answer.Code == minio.NoSuchKey:
-		err = objects.ErrMissing
+		return objects.ErrMissing
 	case answer.StatusCode == http.StatusPreconditionFailed:
-		err = objects.ErrExists
+		return objects.ErrExists
+	case answer.StatusCode == http.StatusRequestEntityTooLarge || answer.Code == minio.EntityTooLarge:
+		return objects.ErrTooLarge
+	case answer.StatusCode == http.StatusTooManyRequests || answer.Code == "SlowDown":
+		return fmt.Errorf("%w: %w", errBusy, err)
+	}
+	return err
+}
+
+func about(name string, err error) error {
+	if err == nil {
+		return nil
 	}
 	return fmt.Errorf("%s: %w", name, err)
 }

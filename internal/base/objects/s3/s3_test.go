@@ -11,7 +11,7 @@ import (
 )
 
 func open(t *testing.T, endpoint, location string, key s3.Key) objects.Store {
-	server, serverErr := s3.NewServer(endpoint, key)
+	server, serverErr := s3.NewServer(endpoint, "", s3.Fixed(key))
 	at, err := s3.ParseLocation(location)
 	if err := errors.Join(serverErr, err); err != nil {
 		t.Fatal(err)
@@ -38,7 +38,7 @@ func TestS3RefusalsAreNotTakenForMissingObjects(t *testing.T) {
 
 func TestBadPlacesAreRefused(t *testing.T) {
 	for _, endpoint := range []string{"", "127.0.0.1:1", "ftp://127.0.0.1", "http://", "http://127.0.0.1/bucket", "http://id:secret@127.0.0.1"} {
-		if _, err := s3.NewServer(endpoint, s3test.Key); err == nil {
+		if _, err := s3.NewServer(endpoint, "", s3.Fixed(s3test.Key)); err == nil {
 			t.Errorf("the endpoint %q was taken", endpoint)
 		}
 	}

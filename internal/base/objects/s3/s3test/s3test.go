@@ -1,4 +1,4 @@
-// Package s3test finds the real server that scripts/with-s3 has started.
+// Package s3test finds the real server that scripts/with-s3 has started, and has a [Fake] one.
 package s3test
 
 import (
