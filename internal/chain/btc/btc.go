@@ -1,7 +1,7 @@
 // Package btc is the ledger on a real Bitcoin node, for one group.
 //
 // One goroutine polls the node (poll.go). It gives the blocks at the charter's depth to package index, which derives
-// the feed, and looks for the group's spends in the later blocks and the mempool (unburied.go). It publishes what it
+// the feed, and looks for the group's spends in the later blocks and the mempool (unburied.go, mempool.go). It publishes what it
 // found as a [view], from which streams (follow.go) and other calls (calls.go) are answered.
 // What the following of the chain doesn't need is done beside the polls (errand.go), such as sending templates again (resend.go).
 // A signer's index is held against what its group has applied (compare.go).
@@ -74,22 +74,24 @@ type wishes struct {
 type view struct {
 	outdated chan struct{} // closed once there is a later one
 
-	reads uint64 // the fresh reads that it answers
-	era   int    // counts the times that the index was opened again
-	err   error  // why the poll failed; the rest is then of no use
+	reads   uint64 // the fresh reads that it answers
+	era     int    // counts the times that the index was opened again
+	err     error  // why the poll failed; the rest is then of no use, except as scanned says
+	scanned bool   // the poll got as far as the spends in no entry, so the entries are of use
 
 	order     index.Order
 	head      index.Head
 	tip       int64
-	level     bool                    // the node has every block that it knows of, and the index every buried one and every range
+	level     bool                    // the node has every block that it knows of, the index every buried one and every range, and all is accounted
 	unscanned int64                   // buried blocks that the index lacks
 	pending   map[bitcoin.TxID]*spend // the group's spends that the node holds, and that are in no entry
+	accounted bool                    // pending has all of them that the mempool had when it was last listed
 	mined     []bitcoin.TxID          // those of them that are in its blocks, sorted
 	feeRate   bitcoin.Amount
 	dispute   string
 }
 
-// searched reports whether pending has all spends of the index's coins, up to the tip and in the mempool.
+// searched reports whether pending has all spends of the index's coins, up to the tip.
 func (v *view) searched() bool { return v.unscanned <= maxUnscanned }
 
 var errNotPolled = fmt.Errorf("%w: the node has not been asked yet", ledger.ErrNoAnswer)

@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"encoding/hex"
 	"encoding/json"
+	"fmt"
+	"maps"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -28,30 +30,33 @@ import (
 type fake struct {
 	endpoint rpc.Endpoint
 
-	mu        sync.Mutex
-	chain     string
-	blocks    []*wire.MsgBlock
-	mempool   []*wire.MsgTx
-	pruned    int           // the blocks below this height
-	refusal   string        // of every transaction
-	floor     int64         // if set, only a package may have a transaction whose first output is this large
-	dear      bool          // every transaction pays more than a call allows by default
-	oldCalls  bool          // submitpackage has no such limit, and no argument for it
-	missing   int           // blocks of which it has only the headers
-	initial   bool          // it says that it is in its initial download
-	age       time.Duration // of its last blocks
-	peers     []fakePeer
-	likeBtcd  bool                         // it says nothing of syncing
-	mostBytes int64                        // if set, a larger post gets 413
-	statuses  map[string]int               // by method: the HTTP status that it gets in place of an answer
-	errors    map[string]*btcjson.RPCError // likewise, its refusal
-	hung      map[string]bool              // the methods that never get an answer
-	calls     map[string]int               // by method
-	noPairs   bool                         // it lacks submitpackage
-	mostCalls int                          // if set, a larger batch gets no answer
-	password  string
-	fetched   int // blocks
-	nonce     uint32
+	mu         sync.Mutex
+	chain      string
+	blocks     []*wire.MsgBlock
+	mempool    []*wire.MsgTx
+	crowd      map[string]string // strangers' transactions, in hex by id. They are listed first, and never mined.
+	crowdHangs bool              // a call for any of those gets no answer
+	slow       bool              // it takes a while over each post of transactions
+	pruned     int               // the blocks below this height
+	refusal    string            // of every transaction
+	floor      int64             // if set, only a package may have a transaction whose first output is this large
+	dear       bool              // every transaction pays more than a call allows by default
+	oldCalls   bool              // submitpackage has no such limit, and no argument for it
+	missing    int               // blocks of which it has only the headers
+	initial    bool              // it says that it is in its initial download
+	age        time.Duration     // of its last blocks
+	peers      []fakePeer
+	likeBtcd   bool                         // it says nothing of syncing
+	mostBytes  int64                        // if set, a larger post gets 413
+	statuses   map[string]int               // by method: the HTTP status that it gets in place of an answer
+	errors     map[string]*btcjson.RPCError // likewise, its refusal
+	hung       map[string]bool              // the methods that never get an answer
+	calls      map[string]int               // by method
+	noPairs    bool                         // it lacks submitpackage
+	mostCalls  int                          // if set, a larger batch gets no answer
+	password   string
+	fetched    int // blocks
+	nonce      uint32
 }
 
 type fakePeer struct {
@@ -120,11 +125,15 @@ func (f *fake) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case f.statuses[method] != 0:
 		w.WriteHeader(f.statuses[method])
 		return
-	case f.hung[method]:
+	case f.hung[method], f.crowdHangs && method == "getrawtransaction" && f.crowd[calls[0].Params[0].(string)] != "":
 		f.mu.Unlock()
 		defer f.mu.Lock()
 		<-r.Context().Done()
 		return
+	case f.slow && method == "getrawtransaction":
+		f.mu.Unlock()
+		time.Sleep(400 * time.Millisecond)
+		f.mu.Lock()
 	}
 	var answers []map[string]any
 	for _, call := range calls {
@@ -189,6 +198,9 @@ func (f *fake) answer(method string, param any) (any, *btcjson.RPCError) {
 }
 
 func (f *fake) answerOfMempool(method string, param any) (any, *btcjson.RPCError) {
+	if id, _ := param.(string); f.crowd[id] != "" {
+		return f.crowd[id], nil
+	}
 	var ids []string
 	for _, tx := range f.mempool {
 		if ids = append(ids, tx.TxID()); tx.TxID() == param {
@@ -197,7 +209,9 @@ func (f *fake) answerOfMempool(method string, param any) (any, *btcjson.RPCError
 	}
 	switch method {
 	case "getrawmempool":
-		return ids, nil
+		return append(slices.Collect(maps.Keys(f.crowd)), ids...), nil
+	case "gettxspendingprevout":
+		return f.spenders(param.([]any)), nil
 	case "sendrawtransaction":
 		raw, _ := hex.DecodeString(param.(string))
 		tx := new(wire.MsgTx)
@@ -222,4 +236,16 @@ func (f *fake) answerOfMempool(method string, param any) (any, *btcjson.RPCError
 		return map[string]any{"package_msg": "success"}, nil
 	}
 	return nil, btcjson.NewRPCError(-5, "No such mempool transaction")
+}
+
+func (f *fake) spenders(outputs []any) []any {
+	for _, output := range outputs {
+		told := output.(map[string]any)
+		for _, tx := range f.mempool {
+			if tx.TxIn[0].PreviousOutPoint.String() == fmt.Sprint(told["txid"], ":", told["vout"]) {
+				told["spendingtxid"] = tx.TxID()
+			}
+		}
+	}
+	return outputs
 }

@@ -1,6 +1,7 @@
 package btc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -38,6 +39,9 @@ func (n *Node) Follow(ctx context.Context, after ledger.Point, each func(ledger.
 	v, err := n.fresh(ctx, func(v *view) bool { return n.cfg.Paced || v.level })
 	if err == nil {
 		err = s.checkStart(v)
+	} else if v.err != nil && v.scanned && n.cfg.Paced {
+		// Without the mempool a signer must not sign, but it still reports deposits and confirmations.
+		err = cmp.Or(s.sendOnlyEntries(v), err)
 	}
 	for era := v.era; err == nil; {
 		if err = s.send(v); err == nil {
@@ -88,14 +92,22 @@ func (s *stream) judgeFork(v *view, f *fork) error {
 	return s.rebuild(v, f)
 }
 
-// send tells the follower what is new in a view.
-func (s *stream) send(v *view) error {
+func (s *stream) sendOnlyEntries(v *view) error {
+	if err := s.checkStart(v); err != nil {
+		return err
+	}
+	if err := s.sendEntries(v); err != nil || v.unscanned <= 0 && s.at.Position >= v.head.Position {
+		return err
+	}
+	return s.sendBlocks(v, ledger.Blocks{Tip: uint64(v.tip)}) // which raises the plan's horizon
+}
+
+// sendEntries stops short of the view's head if the index is past the plan's horizon.
+func (s *stream) sendEntries(v *view) error {
 	for s.at.Position < v.head.Position {
 		entries, err := s.index.Entries(v.order, s.at.Position, v.head.Position)
-		if err != nil {
+		if err != nil || len(entries) == 0 {
 			return err
-		} else if len(entries) == 0 { // the index is past the plan's horizon, which only reports of the tip can raise
-			return s.sendBlocks(v, ledger.Blocks{Tip: uint64(v.tip)})
 		}
 		for _, e := range entries {
 			for _, id := range e.Spends {
@@ -107,6 +119,17 @@ func (s *stream) send(v *view) error {
 			return err
 		}
 	}
+	return nil
+}
+
+// send tells the follower what is new in a view.
+func (s *stream) send(v *view) error {
+	if err := s.sendEntries(v); err != nil {
+		return err
+	}
+	if s.at.Position < v.head.Position { // only reports of the tip can raise the plan's horizon
+		return s.sendBlocks(v, ledger.Blocks{Tip: uint64(v.tip)})
+	}
 	if s.at.Position > v.head.Position { // the view is older than the start, and may list what is confirmed
 		return nil
 	}
@@ -117,7 +140,7 @@ func (s *stream) send(v *view) error {
 		return err
 	}
 	// The group may have spent any buried deposit, and a spend shows only once the index has its coin.
-	becomesCurrent := !s.current && v.unscanned <= 0
+	becomesCurrent := !s.current && v.unscanned <= 0 && v.accounted
 	if s.current = s.current || becomesCurrent; becomesCurrent || s.feeRate != v.feeRate || s.dispute != v.dispute {
 		return s.tell(v, ledger.Update{Current: becomesCurrent})
 	}

@@ -71,6 +71,9 @@ func (p *poller) run() {
 			p.rest()
 		}
 	}
+	if u := p.unburied; u != nil {
+		u.save(u.mempool.saveAt)
+	}
 }
 
 func (p *poller) rest() {
@@ -105,18 +108,32 @@ func (p *poller) poll(w wishes, v *view) (more bool, err error) {
 		return false, err
 	}
 	v.head, v.tip, v.feeRate, v.dispute = p.index.Head(), p.tip.Height, p.feeRate, p.compared.dispute
-	v.level = info.Missing <= 0 && v.head.Height >= buried && v.head.Watches(w.order)
-	if v.unscanned = buried - v.head.Height; v.searched() {
-		err = p.unburied.read(p.ctx, p.tip)
+	v.unscanned, v.scanned = buried-v.head.Height, true
+	if err := p.findSpends(v, w.streams > 0); err != nil {
+		return false, err
 	}
-	if err == nil {
-		err = p.resend(w.streams > 0)
+	v.level = info.Missing <= 0 && v.unscanned <= 0 && v.head.Watches(w.order) && v.accounted
+	return more, nil
+}
+
+// findSpends adds to a view the spends that are in no entry.
+func (p *poller) findSpends(v *view, followed bool) (err error) {
+	u := p.unburied
+	if v.searched() {
+		if err := u.readBlocks(p.ctx, p.tip); err != nil {
+			return err
+		}
+		if err := u.readMempool(p.Node); err != nil {
+			return err
+		}
+		v.accounted = u.mempool.accounted()
 	}
-	if err == nil {
-		v.pending, err = p.unburied.pending()
-		v.mined = p.unburied.mined
+	if err := p.resend(followed); err != nil {
+		return err
 	}
-	return more && err == nil, err
+	v.pending, err = u.pending()
+	v.mined = u.mined
+	return err
 }
 
 func (p *poller) prepare(w wishes) error {
@@ -129,7 +146,7 @@ func (p *poller) prepare(w wishes) error {
 	}
 	p.unburied.recognise(w.templates)
 	if p.unburied.accept(w.accepted); !p.cfg.Paced && w.reads > p.latest().reads {
-		p.unburied.doubt() // a command asks seldom, and acts on the answer
+		p.unburied.mempool.doubt() // a command asks seldom, and acts on the answer
 	}
 	if w.era > p.era {
 		open := p.index.Reopen
@@ -151,7 +168,7 @@ func (p *poller) readTip(info rpc.Info) error {
 		return err
 	}
 	if p.tip == (rpc.Block{}) || tip.Height < p.tip.Height {
-		p.unburied.doubt()
+		p.unburied.mempool.doubt()
 		if err := p.checkNode(info, tip); err != nil {
 			return err
 		}

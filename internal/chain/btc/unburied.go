@@ -2,11 +2,9 @@ package btc
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/btcsuite/btcd/chainhash/v2"
 	"github.com/btcsuite/btcd/wire/v2"
@@ -16,13 +14,7 @@ import (
 	"quorate/internal/chain/btc/rpc"
 )
 
-const (
-	txsInCall = 200
-	// Listing a full mempool takes megabytes, so the pause after it is this many times as long as it took.
-	listingRest = 10
-)
-
-// unburied finds the group's spends that are in no entry yet: in the blocks above the index, and in the mempool.
+// unburied finds the group's spends that are in no entry yet: in the blocks above the index, and in the mempool (mempool.go).
 type unburied struct {
 	rpc   *rpc.Client
 	index *index.Index
@@ -30,8 +22,7 @@ type unburied struct {
 
 	blocks  map[chainhash.Hash]shallowBlock // from the index's head up to tip
 	tip     rpc.Block
-	mempool map[bitcoin.TxID]bool // all of it, so that each transaction is fetched once
-	listAt  time.Time             // when the mempool is next listed
+	mempool mempool
 
 	candidates map[bitcoin.TxID]*candidate
 	judgedAt   index.Head              // the head that their verdicts hold for
@@ -67,15 +58,22 @@ type spend struct {
 }
 
 func newUnburied(node *rpc.Client, ix *index.Index, key bitcoin.PublicKey) *unburied {
-	return &unburied{rpc: node, index: ix, key: key, mempool: map[bitcoin.TxID]bool{}, candidates: map[bitcoin.TxID]*candidate{}}
+	u := &unburied{rpc: node, index: ix, key: key, candidates: map[bitcoin.TxID]*candidate{}}
+	u.mempool.has = map[bitcoin.TxID]standing{}
+	u.load()
+	return u
+}
+
+// namesKey reports whether a transaction is a candidate.
+func namesKey(tx *wire.MsgTx, key bitcoin.PublicKey) bool {
+	return slices.ContainsFunc(tx.TxIn, func(in *wire.TxIn) bool {
+		return len(in.Witness) > 0 && bytes.Contains(in.Witness[len(in.Witness)-1], key[:])
+	})
 }
 
 // note keeps a transaction if it is a candidate.
 func (u *unburied) note(tx *wire.MsgTx) (id bitcoin.TxID, kept bool) {
-	namesKey := func(in *wire.TxIn) bool {
-		return len(in.Witness) > 0 && bytes.Contains(in.Witness[len(in.Witness)-1], u.key[:])
-	}
-	if !slices.ContainsFunc(tx.TxIn, namesKey) {
+	if !namesKey(tx, u.key) {
 		return id, false
 	}
 	if id = bitcoin.TxID(tx.TxHash()); u.candidates[id] == nil {
@@ -89,7 +87,7 @@ func (u *unburied) note(tx *wire.MsgTx) (id bitcoin.TxID, kept bool) {
 func (u *unburied) accept(txs []*wire.MsgTx) (accepted []*candidate) {
 	for _, tx := range txs {
 		if id, kept := u.note(tx); kept {
-			u.mempool[id], accepted = true, append(accepted, u.candidates[id])
+			u.mempool.has[id], accepted = read, append(accepted, u.candidates[id])
 		}
 	}
 	return accepted
@@ -104,23 +102,11 @@ func (u *unburied) recognise(templates []bitcoin.TxID) {
 	}
 }
 
-// doubt has the mempool listed at the next read.
-func (u *unburied) doubt() { u.listAt = time.Time{} }
-
-// read brings the blocks up to date, and the mempool if that is due.
-func (u *unburied) read(ctx context.Context, tip rpc.Block) error {
-	if tip != u.tip || int64(len(u.blocks)) != tip.Height-u.index.Head().Height {
-		if err := u.readBlocks(ctx, tip); err != nil {
-			return err
-		}
-	}
-	if time.Now().Before(u.listAt) {
+// readBlocks brings the blocks up to date.
+func (u *unburied) readBlocks(ctx context.Context, tip rpc.Block) error {
+	if tip == u.tip && int64(len(u.blocks)) == tip.Height-u.index.Head().Height {
 		return nil
 	}
-	return u.readMempool(ctx)
-}
-
-func (u *unburied) readBlocks(ctx context.Context, tip rpc.Block) error {
 	head, at, blocks := u.index.Head(), tip, map[chainhash.Hash]shallowBlock{}
 	for at.Height > head.Height {
 		b, known := u.blocks[at.Hash]
@@ -140,45 +126,6 @@ func (u *unburied) readBlocks(ctx context.Context, tip rpc.Block) error {
 		at = rpc.Block{Height: at.Height - 1, Hash: b.parent}
 	}
 	u.blocks, u.tip, u.held = blocks, tip, nil
-	return nil
-}
-
-func (u *unburied) readMempool(ctx context.Context) error {
-	began := time.Now()
-	ids, err := u.rpc.Mempool(ctx)
-	if err != nil {
-		return err
-	}
-	// What a new block has taken from the mempool would pass for lost.
-	if tip, err := u.rpc.Tip(ctx, u.tip); err != nil || tip != u.tip {
-		return cmp.Or(err, errMoved)
-	}
-	u.listAt = time.Now().Add(max(pollEvery, listingRest*time.Since(began)))
-	mempool := make(map[bitcoin.TxID]bool, len(ids))
-	var unknown []bitcoin.TxID
-	for _, id := range ids {
-		if mempool[id] = u.mempool[id] || u.candidates[id] != nil; !mempool[id] {
-			unknown = append(unknown, id)
-		}
-	}
-	for some := range slices.Chunk(unknown, txsInCall) {
-		txs, err := u.rpc.Transactions(ctx, some)
-		if err != nil {
-			return err
-		}
-		for i, tx := range txs {
-			if tx != nil {
-				mempool[some[i]], u.mempool[some[i]] = true, true // the latter outlasts an error
-				u.note(tx)
-			}
-		}
-	}
-	for id := range u.candidates {
-		if mempool[id] != u.mempool[id] {
-			u.held = nil
-		}
-	}
-	u.mempool = mempool
 	return nil
 }
 
@@ -236,7 +183,7 @@ func (u *unburied) sort() (map[bitcoin.TxID]*spend, error) {
 		if err := u.judge(c); err != nil {
 			return nil, err
 		}
-		switch present := mined[id] || u.mempool[id]; {
+		switch present := mined[id] || u.mempool.has[id] != 0; {
 		case c.spend != nil && present:
 			held[id] = c.spend
 		case c.spend == nil && !present:

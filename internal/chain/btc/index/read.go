@@ -113,6 +113,20 @@ func (ix *Index) Coins(of Owner, upTo uint64, each func([]bitcoin.Coin) error) e
 	}
 }
 
+// Outpoints returns every output that [Index.Coin] can find, watched or not. It reports false if there are over limit.
+func (ix *Index) Outpoints(limit int) (all []bitcoin.Outpoint, complete bool, err error) {
+	for _, space := range []byte{spaceCoin, spaceUnclaimed} {
+		err := ix.page(within([]byte{space}, []byte{space + 1}), limit+1-len(all), func(key []byte, value *codec.Reader) {
+			all = append(all, outpointIn(key))
+			value.Take(value.Len())
+		})
+		if err != nil || len(all) > limit {
+			return nil, false, err
+		}
+	}
+	return all, true, nil
+}
+
 // Books returns the confirmed figures, as of one position, of treasury 0 and of each other that has had a coin.
 // That may include [ledger.NoTreasury].
 func (ix *Index) Books() (map[uint32]ledger.Totals, error) {

@@ -7,7 +7,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/btcsuite/btcd/btcjson"
@@ -110,6 +112,44 @@ func (c *Client) Transactions(ctx context.Context, ids []bitcoin.TxID) ([]*wire.
 		}
 	}
 	return txs, err
+}
+
+// outputsInCall keeps one call small, since only batches can be split.
+const outputsInCall = 50
+
+// Spenders returns the transactions in the mempool that spend any of some outputs, each once. Core has this call since 24.0.
+func (c *Client) Spenders(ctx context.Context, outputs []bitcoin.Outpoint) ([]bitcoin.TxID, error) {
+	type output struct {
+		TxID bitcoin.TxID `json:"txid"`
+		Vout uint32       `json:"vout"`
+	}
+	var params [][]any
+	for some := range slices.Chunk(outputs, outputsInCall) {
+		asked := make([]output, len(some))
+		for i, at := range some {
+			asked[i] = output{at.TxID, at.Index}
+		}
+		params = append(params, []any{asked})
+	}
+	answers, err := c.batch(ctx, "gettxspendingprevout", params)
+	if err != nil {
+		return nil, err
+	}
+	spenders := map[bitcoin.TxID]bool{}
+	for i, a := range answers {
+		var told []struct{ SpendingTxID *bitcoin.TxID }
+		if a.Error != nil {
+			return nil, fmt.Errorf("gettxspendingprevout: %w", a.Error)
+		} else if json.Unmarshal(a.Result, &told) != nil || len(told) != min(outputsInCall, len(outputs)-i*outputsInCall) {
+			return nil, c.noAnswer("gettxspendingprevout: it did not answer for each output")
+		}
+		for _, t := range told {
+			if t.SpendingTxID != nil {
+				spenders[*t.SpendingTxID] = true
+			}
+		}
+	}
+	return slices.Collect(maps.Keys(spenders)), nil
 }
 
 // anyFeeRate lifts Core's limit of 10,000 satoshis a vbyte, which the small child of a large payment can pass. The
