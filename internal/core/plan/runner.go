@@ -19,6 +19,10 @@ type Runner struct {
 	members  int
 	keys     *access.Keys
 	status   *Status
+
+	schedule Schedule // may be nil
+	waiting  []*read  // oldest first
+	closed   error    // why reads fail, once they do
 }
 
 // Open loads the plan from a state. filters may be nil: see [treasury.Treasury.KeepFilters].

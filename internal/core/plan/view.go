@@ -30,6 +30,7 @@ type queries interface {
 	// Its treasuries.
 	access.Policies
 	Account(n uint32) (treasury.Account, error)
+	First() treasury.Account
 	Summary() treasury.Summary
 	Created() []charter.Created
 
@@ -37,6 +38,7 @@ type queries interface {
 	Requests() uint64
 	Request(number uint64) (request.Record, error)
 	Lookup(requester, id string) (request.Record, error)
+	Recorded(b *request.Batch, item int) bool
 	AnswerOld(number uint64, w *request.Withdrawal) (request.Answer, error)
 	Itemize(*request.Record) error
 	Cursor() uint64
@@ -46,6 +48,7 @@ type queries interface {
 	Rules() treasury.Rules
 	History(n uint32, from uint64, limit int) (list []treasury.Amendment, more bool, err error)
 	FirstPolicy(n uint32) (*charter.Policy, error)
+	CountsExpiredVote(n uint32, now time.Time) bool
 	Objection(charter.Change) error
 	Preview(charter.Change) (treasury.Preview, error)
 

@@ -91,7 +91,7 @@ func mayBeStale(a request.Answer) bool { return (a.Retry || a.Conflict) && !a.St
 // old reports whether the plan has left a to this signer, which can read the record.
 func old(a request.Answer) bool { return a.Err == treasury.ErrOld }
 
-func (c *call) refresh(_ time.Time, t *plan.View) error {
+func (c *call) refresh(t *plan.View) error {
 	var misses store.Misses
 	for i, a := range c.answers {
 		var err error
@@ -115,11 +115,11 @@ func (a *answerer) take(calls []*call, epoch uint64) {
 	var gated []*call
 	for _, c := range calls {
 		if slices.ContainsFunc(c.answers, mayBeStale) {
-			c.view, c.statuses = c.refresh, true
+			c.job, c.statuses = c.refresh, true
 		} else if slices.ContainsFunc(c.answers, old) {
-			c.view = c.refresh
+			c.job = c.refresh
 		}
-		if c.view != nil {
+		if c.reads() {
 			gated = append(gated, c)
 		} else {
 			a.hold(c)
@@ -247,7 +247,21 @@ func (a *answerer) runViews(now time.Time) {
 }
 
 func (a *answerer) look(now time.Time, c *call) {
-	err := plan.Look(a.plan.Treasury(), func(v *plan.View) error { return c.view(now, v) })
+	if c.job == nil {
+		a.looked(now, c, nil)
+	} else {
+		a.plan.Read(now, c.job, func(now time.Time, err error) { a.looked(now, c, err) })
+	}
+}
+
+// looked takes the end of a call's job. The answer is held for the epoch that the job saw, and not the one that it was asked in.
+func (a *answerer) looked(now time.Time, c *call, err error) {
+	if c.finished() {
+		return
+	}
+	if err == nil && c.view != nil {
+		err = c.view(now)
+	}
 	if err == nil {
 		a.hold(c)
 		return

@@ -44,11 +44,12 @@ type call struct {
 	share     access.Share // of the batch
 	approval  *charter.Approval
 	answers   []request.Answer
-	view      func(time.Time, *plan.View) error // runs when the state is recent enough for this call
-	done      func(error)                       // nil once it has been called
+	job       plan.Job              // runs when the state is recent enough for this call; may be nil
+	view      func(time.Time) error // follows any job, on the same state, and reads the replica's own parts; may be nil
+	done      func(error)           // nil once it has been called
 	deadline  time.Time
 	statuses  bool // the view shows requests' present statuses
-	lookup    bool // it shows only records, and reads unsettled ones through [confirmations.lookUp]
+	lookup    bool // it shows only records, and reads unsettled ones through [confirmations.showPaid]
 	planned   bool // it shows only what executed epochs hold, so the marks and the commit point don't bear on it
 	queued    bool
 	tried     bool      // it has been in a block
@@ -62,6 +63,9 @@ type call struct {
 
 func (c *call) finished() bool { return c.done == nil }
 
+// reads reports whether the call shows some of the state, and so must wait at a gate.
+func (c *call) reads() bool { return c.job != nil || c.view != nil }
+
 func (c *call) finish(err error) {
 	if done := c.done; done != nil {
 		c.done = nil
@@ -72,20 +76,42 @@ func (c *call) finish(err error) {
 // Submit orders a batch whose signature the caller has checked. done gets an answer for each item
 // once a quorum has derived them, or a *request.Error after which the outcome is unknown.
 func (r *Replica) Submit(now time.Time, b *request.Batch, done func([]request.Answer, error)) {
-	c := &call{batch: b, share: shareOf(b, r.Keys(), r.Treasury(), uint64(shortLine*r.cfg.cores()/2))}
-	c.caller = Caller{b.Key, c.share.Requester}
+	s := r.running
+	if s == nil {
+		done(nil, errRecovering)
+		return
+	}
+	c := &call{batch: b}
 	c.done = func(err error) {
 		if err != nil {
-			c.answers = nil
+			done(nil, err)
+			return
 		}
 		for i := range c.answers {
-			r.running.prove(&c.answers[i].Record)
+			s.prove(&c.answers[i].Record)
 		}
-		done(c.answers, err)
+		done(c.answers, nil)
 	}
-	if !r.answerRepeats(now, c) {
-		r.admit(now, c)
+	keys, long := s.keys, uint64(shortLine*r.cfg.cores()/2)
+	mayRepeat := r.Ordered(now) && keys.Listed(b.Key)
+	screen := func(v *plan.View) (err error) {
+		c.share = shareOf(b, keys, v, long)
+		if mayRepeat {
+			c.answers, err = repeats(v, keys, b)
+		}
+		return err
 	}
+	s.plan.Read(now, screen, func(now time.Time, err error) {
+		if err != nil && !isAbsent(err) { // the batch may have new ids too, which mustn't wait for old records
+			c.finish(r.ReadFailed(err))
+			return
+		}
+		c.caller = Caller{b.Key, c.share.Requester}
+		if c.answers != nil {
+			c.becomeRead(keys)
+		}
+		s.calls.admit(now, c)
+	})
 }
 
 // Approve orders an approval whose signature the caller has checked.
@@ -93,23 +119,37 @@ func (r *Replica) Approve(now time.Time, a *charter.Approval, done func(error)) 
 	r.admit(now, &call{approval: a, done: done})
 }
 
-// Read runs view on a state that holds everything that any signer has told any client before now.
-// done follows once a quorum has derived that state; only then may the client see it. A view that shows
+// Read runs a job on a state that holds everything that any signer has told any client before now.
+// done follows once a quorum has derived that state; only then may the client see it. A job that shows
 // requests' present statuses needs [Reader.ReadStatuses].
-func (r Reader) Read(now time.Time, view func(*plan.View) error, done func(error)) {
-	r.admit(now, &call{caller: r.caller, view: func(_ time.Time, t *plan.View) error { return view(t) }, done: done})
+func (r Reader) Read(now time.Time, job plan.Job, done func(error)) {
+	r.admit(now, &call{caller: r.caller, job: job, done: done})
 }
 
 // ReadStatuses is like [Reader.Read], but may also wait until a quorum has read the ledger.
-func (r Reader) ReadStatuses(now time.Time, view func(*plan.View) error, done func(error)) {
-	r.admit(now, &call{caller: r.caller, view: func(_ time.Time, t *plan.View) error { return view(t) }, statuses: true, done: done})
+func (r Reader) ReadStatuses(now time.Time, job plan.Job, done func(error)) {
+	r.admit(now, &call{caller: r.caller, job: job, statuses: true, done: done})
 }
 
-// ReadRules is like [Reader.Read] for a view of the rules of a treasury, or of [request.All]. Each vote begins with
+// ReadRules is like [Reader.Read] for a job that shows the rules of a treasury, or of [request.All]. Each vote begins with
 // this, so it takes no block of its own, unless an approval has expired and only a new epoch can show the plan that.
-func (r Reader) ReadRules(now time.Time, n uint32, view func(*plan.View) error, done func(error)) {
-	current := r.running != nil && !r.running.plan.Treasury().CountsExpiredVote(n, now)
-	r.admit(now, &call{caller: r.caller, view: func(_ time.Time, t *plan.View) error { return view(t) }, planned: current, done: done})
+func (r Reader) ReadRules(now time.Time, n uint32, job plan.Job, done func(error)) {
+	if r.running == nil {
+		done(errRecovering)
+		return
+	}
+	c := &call{caller: r.caller, job: job, done: done}
+	check := func(v *plan.View) error {
+		c.planned = !v.CountsExpiredVote(n, now)
+		return nil
+	}
+	r.running.plan.Read(now, check, func(now time.Time, err error) {
+		if err != nil {
+			c.finish(err)
+		} else {
+			r.admit(now, c)
+		}
+	})
 }
 
 // CheckLevel calls done once the signer has got as far as a quorum had after now. Nothing else tells an idle signer

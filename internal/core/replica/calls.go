@@ -57,7 +57,7 @@ func (cs *calls) admit(now time.Time, c *call) {
 func (cs *calls) askPeers(now time.Time) {
 	if !cs.asking {
 		cs.asking = true
-		cs.begin(now, &call{view: func(time.Time, *plan.View) error { return nil }, done: func(error) { cs.asking = false }})
+		cs.begin(now, &call{view: func(time.Time) error { return nil }, done: func(error) { cs.asking = false }})
 	}
 }
 

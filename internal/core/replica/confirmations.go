@@ -189,15 +189,12 @@ func (c *confirmations) find(number, after uint64) (request.Record, bool) {
 	return record, true
 }
 
-// shown returns the position up to which [confirmations.lookUp] shows payments as confirmed.
+// shown returns the position up to which [confirmations.showPaid] shows payments as confirmed.
 func (c *confirmations) shown() uint64 { return max(c.plan.Status().Position, c.chain.Attested()) }
 
-// lookUp reads the records of requests, except those that are confirmed already. It also shows the payments that
-// a quorum has attested, and the order has yet to apply.
-func (c *confirmations) lookUp(refs []request.Ref, records []request.Record) error {
-	if err := lookUp(c.plan.Treasury(), refs, records); err != nil {
-		return err
-	}
+// showPaid takes records that were just read from the plan. It shows the payments among them that a quorum has
+// attested, and the order has yet to apply.
+func (c *confirmations) showPaid(records []request.Record) error {
 	for i, record := range records {
 		if record.Status == request.Unknown || record.Status.Final() {
 			continue

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"quorate/internal/core/access"
 	"quorate/internal/core/plan"
@@ -23,25 +24,43 @@ type eventPages struct {
 	kept []*eventPage // oldest first
 }
 
+// EventStream is one reader of [Replica.Events].
+type EventStream struct {
+	Filter treasury.Filter
+	Scope  access.Scope
+
+	awaited *eventPage // it may have left [eventPages.kept] by the time that it is read
+}
+
 // eventPage is a run of the whole group's events. What an event says never changes.
 type eventPage struct {
-	after, next uint64
+	after, next uint64 // until the page is read, next is as far as it may go
 	filter      treasury.Filter
+	isRead      bool
+	err         error
 	events      []treasury.Event
 	treasuries  []uint32 // of each
 }
 
-// read returns a scope's part of the next events between two cursors, and the cursor to go on from.
-func (ps *eventPages) read(after, until uint64, f treasury.Filter, s access.Scope) (events []treasury.Event, next uint64, err error) {
+// read returns a stream's part of the next events between two cursors, and the cursor to go on from.
+func (ps *eventPages) read(now time.Time, stream *EventStream, after, until uint64) (events []treasury.Event, next uint64, err error) {
+	p, f, s := stream.awaited, stream.Filter, stream.Scope
+	stream.awaited = nil
 	if err := s.CheckWhole(ps.keys); err != nil || after >= until { // a change of policy is no event
 		return nil, after, err
 	}
 	if until-after > farBehind && s.Treasury != request.All && ps.plan.Status().Treasuries > 1 {
 		f.Sifted, f.Treasury = true, s.Treasury
 	}
-	p, err := ps.page(after, until, f)
-	if err != nil {
-		return nil, after, err
+	if p == nil || p.after != after {
+		p = ps.page(now, after, until, f)
+	}
+	if !p.isRead {
+		stream.awaited = p
+		return nil, after, nil
+	}
+	if p.err != nil {
+		return nil, after, p.err
 	}
 	for i, n := range p.treasuries {
 		if e := &p.events[i]; s.Reaches(n) && s.ShowsEvent(ps.keys, e) {
@@ -51,23 +70,35 @@ func (ps *eventPages) read(after, until uint64, f treasury.Filter, s access.Scop
 	return events, p.next, nil
 }
 
-func (ps *eventPages) page(after, until uint64, f treasury.Filter) (p *eventPage, err error) {
+// page returns one that is kept, or else has a new one read.
+func (ps *eventPages) page(now time.Time, after, until uint64, f treasury.Filter) *eventPage {
 	for _, p := range ps.kept {
-		if p.after == after && p.next <= until && p.filter == f {
-			return p, nil
+		if p.after == after && p.next <= until && p.filter == f && p.err == nil {
+			return p
 		}
 	}
-	p = &eventPage{after: after, filter: f}
-	if p.events, p.next, err = ps.plan.Treasury().Events(after, until, f, pageEvents); err != nil {
-		return nil, err
+	p := &eventPage{after: after, next: until, filter: f}
+	var events []treasury.Event
+	var next uint64
+	job := func(v *plan.View) (err error) {
+		events, next, err = v.Events(after, until, f, pageEvents)
+		return err
 	}
-	p.treasuries = make([]uint32, len(p.events))
-	for i := range p.events {
-		p.treasuries[i] = access.TreasuryOf(&p.events[i])
-	}
+	ps.plan.Read(now, job, func(_ time.Time, err error) { p.fill(events, next, err) })
 	if len(ps.kept) == keptPages {
 		ps.kept = slices.Delete(ps.kept, 0, 1)
 	}
 	ps.kept = append(ps.kept, p)
-	return p, nil
+	return p
+}
+
+func (p *eventPage) fill(events []treasury.Event, next uint64, err error) {
+	p.isRead, p.err = true, err
+	if err != nil {
+		return
+	}
+	p.events, p.next, p.treasuries = events, next, make([]uint32, len(events))
+	for i := range events {
+		p.treasuries[i] = access.TreasuryOf(&events[i])
+	}
 }

@@ -97,7 +97,7 @@ func (r *running) follow(now time.Time) {
 	f.Advance(now, r.readiness.wantsFeed())
 	if r.standing.Stage() >= group.Settling && f.Vet(now) {
 		r.calls.begin(now, &call{
-			view: func(now time.Time, _ *plan.View) error {
+			view: func(now time.Time) error {
 				f.BarrierPassed(now)
 				return nil
 			},

@@ -101,7 +101,7 @@ func (h *healthCheck) watchPlan(now time.Time) {
 			l.confirmed, l.unconfirmed = s.Totals.Confirmed, spell{}
 		}
 		l.epoch, l.submitted = head, s.Totals.Submitted
-		h.OK(l.shortfall.judge(h.plan.Treasury().First(), &s.first, bitcoin.Dust(h.cfg.Charter.Wallet().Script())))
+		h.judgeFunds(now)
 	}
 	l.confirmLimit = max(unconfirmedAfter, 4*h.follower.Status().Delay, 4*h.meter.Waits.Confirm)
 	// After a lost stream the ledger may have lost them too, and gets its time afresh. With too few to report
@@ -118,6 +118,24 @@ func (h *healthCheck) watchPlan(now time.Time) {
 	if l.unlinked|l.board.troubled() != 0 || !l.held.since.IsZero() {
 		h.Reached(now, l.paidAt.Add(stillAfter))
 	}
+}
+
+// judgeFunds brings the monitor's shortfall up to date.
+func (h *healthCheck) judgeFunds(now time.Time) {
+	var damage error
+	judged, dust := h.monitor.shortfall, bitcoin.Dust(h.cfg.Charter.Wallet().Script())
+	judge := func(v *plan.View) error {
+		first := v.First()
+		summary := first.Summary()
+		damage = judged.judge(first, &summary, dust)
+		return nil
+	}
+	h.plan.Read(now, judge, func(_ time.Time, closed error) {
+		if closed == nil {
+			h.monitor.shortfall = judged
+			h.OK(damage)
+		}
+	})
 }
 
 // testEvery is the pause between reads that are made only to bring rounds about.
@@ -142,7 +160,7 @@ func (h *healthCheck) testQuorum(now time.Time, wantsRounds bool) {
 	l.testing = true
 	top := h.order.Frontier().Top + 1 // a peer may have begun that one before it was lost
 	h.calls.begin(now, &call{
-		view: func(now time.Time, _ *plan.View) error {
+		view: func(now time.Time) error {
 			l.tested, l.testedAt, l.testedTop = doubted, now, top
 			return nil
 		},

@@ -30,6 +30,7 @@ func (a application) Open(now time.Time, s *group.State, pages *checkpoint.Store
 	if err != nil {
 		return nil, err
 	}
+	runner.SetSchedule(a.cfg.Reads)
 	s.SetPace(minPace)
 	a.running = a.assemble(now, s, runner)
 	return a.running, nil
@@ -44,8 +45,14 @@ func (a application) Distrust(segment string) error {
 
 // dropState lets go of all that rests on the state. The next one has to hear of the whole mempool.
 func (r *Replica) dropState() {
-	r.running.calls.fail(errRecovering)
+	r.running.failCalls(errRecovering)
 	r.running, r.out = nil, Effects{EndStream: true}
+}
+
+// failCalls ends all that clients wait for, for good.
+func (r *running) failCalls(cause error) {
+	r.plan.Close(cause)
+	r.calls.fail(cause)
 }
 
 func (r *running) Close() {
@@ -79,8 +86,8 @@ func (r *running) Accept(b *order.Block, s *receipt.Statement) {
 	r.marks.noteBlock(b)
 	r.notePledge(b)
 	r.traffic.note(b)
-	r.transit.note(b, r.keys, r.plan.Treasury().Recorded)
-	r.plan.Treasury().Expect(content(b).Payload)
+	r.transit.note(b, r.plan)
+	r.plan.Expect(content(b).Payload)
 	r.monitor.attendance.noteBlock(b)
 	if s != nil {
 		r.confirmations.chain.Hear(s)
@@ -91,7 +98,7 @@ func (r *running) Accept(b *order.Block, s *receipt.Statement) {
 func (r *running) Apply(now time.Time, e order.Epoch, replayed bool) (group.Result, error) {
 	if replayed {
 		for b := range e.Kept() {
-			r.plan.Treasury().Expect(content(b).Payload)
+			r.plan.Expect(content(b).Payload)
 		}
 	}
 	inputs, own := r.inputs(e)

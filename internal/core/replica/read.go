@@ -12,6 +12,9 @@ import (
 	"quorate/internal/core/treasury"
 )
 
+// ErrUnordered is the error of [Replica.ReadOrdered].
+var ErrUnordered = &request.Error{Code: request.CodeRecovering, Message: "this signer is catching up with its group"}
+
 var errEpochGone = unknownOutcome(request.CodeUnavailable, "this signer has no figures for that epoch")
 
 // Treasury returns the planned state as it is here and now, or nil while there is none. That may
@@ -39,14 +42,25 @@ func (r *Replica) Keys() *access.Keys {
 	return r.running.keys
 }
 
-// OrderedState returns the planned state if what it shows as past may be told without a round, and
-// otherwise nil. It may trail other signers.
-func (r *Replica) OrderedState(now time.Time) *treasury.Treasury {
+// Ordered reports whether what the planned state shows as past may be told without a round. It may trail other signers.
+func (r *Replica) Ordered(now time.Time) bool {
 	s := r.running
-	if s == nil || s.standing.Stage() < group.Settling || s.follower.Status().Halted() || !s.readiness.mayServe(now) {
-		return nil
+	return s != nil && s.standing.Stage() >= group.Settling && !s.follower.Status().Halted() && s.readiness.mayServe(now)
+}
+
+// ReadOrdered is [plan.Runner.Read] on that state. done gets [ErrUnordered] unless the signer is [Replica.Ordered] both
+// before and after the job. Pass any error to [Replica.Reread].
+func (r *Replica) ReadOrdered(now time.Time, job plan.Job, done func(time.Time, error)) {
+	if !r.Ordered(now) {
+		done(now, ErrUnordered)
+		return
 	}
-	return s.plan.Treasury()
+	r.running.plan.Read(now, job, func(now time.Time, err error) {
+		if err == nil && !r.Ordered(now) {
+			err = ErrUnordered
+		}
+		done(now, err)
+	})
 }
 
 // prove adds the proof of a record's status, if there is one.
@@ -62,18 +76,23 @@ func (r *running) prove(record *request.Record) {
 
 func unconfirmed(r request.Record) bool { return r.Status != request.Confirmed }
 
-// lookUp reads the records of requests, except those that are confirmed already.
-func lookUp(t *treasury.Treasury, refs []request.Ref, records []request.Record) (err error) {
-	var misses store.Misses
-	for i, ref := range refs {
-		if !unconfirmed(records[i]) {
-			continue
+// lookUp returns the job that reads the records of requests, except those that are confirmed already.
+func lookUp(refs []request.Ref, records []request.Record) plan.Job {
+	return func(v *plan.View) (err error) {
+		var misses store.Misses
+		for i, ref := range refs {
+			if !unconfirmed(records[i]) {
+				continue
+			}
+			if records[i], err = v.Lookup(ref.Requester, ref.ID); !misses.Note(err) {
+				break
+			}
 		}
-		if records[i], err = t.Lookup(ref.Requester, ref.ID); !misses.Note(err) {
-			break
+		if err := misses.Err(); err != nil {
+			return ReadBy(refs[0].Requester, err)
 		}
+		return nil
 	}
-	return misses.Err()
 }
 
 // Lookup gives done the records of requests, never older than any signer has shown before.
@@ -85,36 +104,51 @@ func (r Reader) Lookup(now time.Time, refs []request.Ref, done func([]request.Re
 func (r Reader) lookUp(now, deadline time.Time, refs []request.Ref, records []request.Record, done func([]request.Record, error)) {
 	finish := func(err error) {
 		if err != nil {
-			records = nil
+			done(nil, err)
+			return
 		}
 		for i := range records {
 			r.running.prove(&records[i])
 		}
-		done(records, err)
+		done(records, nil)
 	}
 	if now.After(deadline) {
 		finish(errNotRecalled)
 		return
 	}
 	// Nothing follows confirmed, so that needs no barrier, and no quorum.
-	if r.OrderedState(now) != nil {
-		if err := r.running.confirmations.lookUp(refs, records); err != nil {
-			r.Reread(now, ReadBy(refs[0].Requester, err), func(now time.Time) { r.lookUp(now, deadline, refs, records, done) }, finish)
-			return
+	r.ReadOrdered(now, lookUp(refs, records), func(now time.Time, err error) {
+		if err == nil {
+			err = r.running.confirmations.showPaid(records)
 		}
-		if !slices.ContainsFunc(records, unconfirmed) {
+		switch {
+		case err == ErrUnordered || err == nil && slices.ContainsFunc(records, unconfirmed):
+			r.lookUpLevel(now, refs, records, finish)
+		case err != nil:
+			r.Reread(now, err, func(now time.Time) { r.lookUp(now, deadline, refs, records, done) }, finish)
+		default:
 			finish(nil)
-			return
 		}
-	}
-	r.admit(now, &call{caller: r.caller, done: finish, statuses: true, lookup: true, view: func(now time.Time, _ *plan.View) error {
-		err := r.running.confirmations.lookUp(refs, records)
-		r.running.diagnosis.explain(now, records)
-		if err != nil {
-			return ReadBy(refs[0].Requester, err)
+	})
+}
+
+// lookUpLevel reads the records again once the state is recent enough, and says why each unfinished request waits.
+func (r Reader) lookUpLevel(now time.Time, refs []request.Ref, records []request.Record, done func(error)) {
+	var paused map[uint32]bool
+	c := &call{caller: r.caller, done: done, statuses: true, lookup: true}
+	c.job = func(v *plan.View) error {
+		if err := lookUp(refs, records)(v); err != nil {
+			return err
 		}
+		paused = pausedAmong(v, records)
 		return nil
-	}})
+	}
+	c.view = func(now time.Time) error {
+		err := r.running.confirmations.showPaid(records)
+		r.running.diagnosis.explain(now, records, paused)
+		return err
+	}
+	r.admit(now, c)
 }
 
 // Await gives done the records of requests once each has reached want, or is refused. The caller must have
@@ -124,16 +158,22 @@ func (r *Replica) Await(now time.Time, refs []request.Ref, want request.Status, 
 	var ws *waiters
 	var begin func(time.Time)
 	wanted, fail := true, func(err error) { done(nil, err) }
-	begin = func(now time.Time) {
+	goesOn := func(now time.Time) bool {
 		if !wanted {
-			return
+			return false
 		}
-		if err := r.Unavailable(now); err != nil {
+		err := r.Unavailable(now)
+		if err != nil {
 			fail(err)
+		}
+		return err == nil
+	}
+	join := func(now time.Time, err error) {
+		if !goesOn(now) {
 			return
 		}
-		if err := lookUp(r.running.plan.Treasury(), refs, w.records); err != nil {
-			r.Reread(now, ReadBy(refs[0].Requester, err), begin, fail)
+		if err != nil {
+			r.Reread(now, err, begin, fail)
 			return
 		}
 		for i := range w.records {
@@ -142,9 +182,15 @@ func (r *Replica) Await(now time.Time, refs []request.Ref, want request.Status, 
 		ws = r.running.waiters
 		ws.add(w)
 	}
+	begin = func(now time.Time) {
+		if goesOn(now) {
+			r.running.plan.Read(now, lookUp(refs, w.records), join)
+		}
+	}
 	begin(now)
 	return func() {
-		if wanted = false; ws != nil {
+		wanted = false
+		if ws != nil {
 			ws.remove(w)
 		}
 	}
@@ -162,25 +208,28 @@ func (r Reader) KeepFigures(now time.Time, n uint32) {
 func (r Reader) SummaryAt(now time.Time, n uint32, epoch uint64, done func(treasury.Summary, error)) {
 	var summary treasury.Summary
 	// After a barrier the signer has every epoch that an honest one had when the call began.
-	r.Read(now, func(*plan.View) (err error) {
+	view := func(time.Time) (err error) {
 		if l := r.running.agreement.outcomes.At(epoch); l != nil && n == 0 {
 			summary = figuresOf(l).first
 		} else {
 			summary, err = r.running.balances.at(n, epoch)
 		}
 		return err
-	}, func(err error) { done(summary, err) })
+	}
+	r.admit(now, &call{caller: r.caller, view: view, done: func(err error) { done(summary, err) }})
 }
 
 // Events returns a page of a scope's events after a cursor that a quorum has derived, and the cursor to go on
 // from. more says that there are further ones already. The signer must be available. Pass an error to [Replica.Reread].
-func (r *Replica) Events(after uint64, f treasury.Filter, s access.Scope) (events []treasury.Event, next uint64, more bool, err error) {
+//
+// While the page is being read there are no events, and the cursor stays. Ask again in a later turn.
+func (r *Replica) Events(now time.Time, stream *EventStream, after uint64) (events []treasury.Event, next uint64, more bool, err error) {
 	until := min(r.running.agreement.cursor(), r.running.plan.Status().DatedCursor)
-	events, next, err = r.running.events.read(after, until, f, s)
+	events, next, err = r.running.events.read(now, stream, after, until)
 	if err != nil {
 		return nil, after, false, err
 	}
-	return events, next, next < until, nil
+	return events, next, next < until && stream.awaited == nil, nil
 }
 
 // Confirmations is like Events for the requests of one ledger entry, by position, each with its proof.

@@ -17,18 +17,18 @@ type Reader struct {
 func (r *Replica) For(c Caller) Reader { return Reader{r, c} }
 
 // Read is [Reader.Read] for the signer itself.
-func (r *Replica) Read(now time.Time, view func(*plan.View) error, done func(error)) {
-	r.For(Caller{}).Read(now, view, done)
+func (r *Replica) Read(now time.Time, job plan.Job, done func(error)) {
+	r.For(Caller{}).Read(now, job, done)
 }
 
 // ReadStatuses is [Reader.ReadStatuses] for the signer itself.
-func (r *Replica) ReadStatuses(now time.Time, view func(*plan.View) error, done func(error)) {
-	r.For(Caller{}).ReadStatuses(now, view, done)
+func (r *Replica) ReadStatuses(now time.Time, job plan.Job, done func(error)) {
+	r.For(Caller{}).ReadStatuses(now, job, done)
 }
 
 // ReadRules is [Reader.ReadRules] for the signer itself.
-func (r *Replica) ReadRules(now time.Time, n uint32, view func(*plan.View) error, done func(error)) {
-	r.For(Caller{}).ReadRules(now, n, view, done)
+func (r *Replica) ReadRules(now time.Time, n uint32, job plan.Job, done func(error)) {
+	r.For(Caller{}).ReadRules(now, n, job, done)
 }
 
 // Lookup is [Reader.Lookup] for the signer itself.

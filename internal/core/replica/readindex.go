@@ -127,7 +127,7 @@ func (x *readIndex) advance(now time.Time) {
 func (x *readIndex) answerPlanned(c *call) bool {
 	switch {
 	case !c.planned || c.finished():
-	case c.view == nil:
+	case !c.reads():
 		c.finish(nil)
 	default:
 		x.answerer.queueView(c)

@@ -32,7 +32,7 @@ type Replica struct {
 // Close fails the open calls and syncs the disk, so that the next start has little to redo.
 func (r *Replica) Close() error {
 	if r.running != nil {
-		r.running.calls.fail(errStopping)
+		r.running.failCalls(errStopping)
 	}
 	return r.member.Close()
 }

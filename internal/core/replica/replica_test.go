@@ -12,7 +12,6 @@ import (
 	"quorate/internal/core/group"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/order"
-	"quorate/internal/core/plan"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter/chartertest"
 )
@@ -97,7 +96,7 @@ func TestAReadWaitsForWhatADivergedSignerMayHaveCommitted(t *testing.T) {
 	vote := &treasury.Payload{Vote: r.Status().Vote}
 	apply(2, vote, 0, 1, 2)
 
-	read := &call{view: func(time.Time, *plan.View) error { return nil }, done: func(error) {}}
+	read := &call{view: func(time.Time) error { return nil }, done: func(error) {}}
 	r.running.answerer.ordered(start, &proposal{controlCalls: []*call{read}}, 2, nil)
 	g := r.running.answerer.gates[0]
 	if g.fresh = order.Everyone(7); r.running.answerer.pass(start, g, false) {
@@ -127,7 +126,7 @@ func TestAnUnknownSpendCannotSlipPastTheBarrier(t *testing.T) {
 		r.running.follow(start)
 		meanwhile(r)
 		r.running.follow(start)
-		if err := r.running.intake.reads[0].view(start, nil); err != nil || r.running.readiness.signing() {
+		if err := r.running.intake.reads[0].view(start); err != nil || r.running.readiness.signing() {
 			t.Errorf("%s: signing is %v (error: %v)", name, r.running.readiness.signing(), err)
 		}
 	}

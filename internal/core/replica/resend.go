@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"slices"
-	"time"
 
 	"quorate/internal/core/access"
 	"quorate/internal/core/plan"
@@ -16,7 +15,7 @@ import (
 
 // repeats returns the answers to a batch if the state holds each of its valid withdrawals, and otherwise nil.
 // A conflict, a cancel or an approval is left to the order, and so is a request under a name that the requester once had.
-func repeats(t *treasury.Treasury, keys *access.Keys, b *request.Batch) (answers []request.Answer, err error) {
+func repeats(t *plan.View, keys *access.Keys, b *request.Batch) (answers []request.Answer, err error) {
 	for i := range b.Items {
 		w := &b.Items[i]
 		a := request.Answer{Record: request.Record{ID: w.ID}, Err: w.Invalid}
@@ -36,32 +35,18 @@ func repeats(t *treasury.Treasury, keys *access.Keys, b *request.Batch) (answers
 	return answers, nil
 }
 
-// answerRepeats takes charge of a call whose batch is all repeats, and reports whether it did. It becomes a
-// read, even if they are all settled: the signer may have missed the removal of the batch's key.
-func (r *Replica) answerRepeats(now time.Time, c *call) bool {
-	t := r.OrderedState(now)
-	if t == nil || !r.Keys().Listed(c.batch.Key) {
-		return false
-	}
-	answers, err := repeats(t, r.Keys(), c.batch)
-	if err != nil && !isAbsent(err) { // the batch may have new ids too, which mustn't wait for old records
-		c.finish(r.ReadFailed(err))
-		return true
-	}
-	if answers == nil {
-		return false
-	}
+// becomeRead is for a call whose batch is all repeats, and that has their answers. It is a read even if they are all
+// settled: the signer may have missed the removal of the batch's key.
+func (c *call) becomeRead(keys *access.Keys) {
 	b := c.batch
-	c.batch, c.answers, c.statuses = nil, answers, slices.ContainsFunc(answers, mayBeStale)
+	c.batch, c.statuses = nil, slices.ContainsFunc(c.answers, mayBeStale)
 	c.lookup = !c.statuses
-	c.view = func(now time.Time, t *plan.View) error {
+	c.job = func(v *plan.View) error {
 		for i, w := range b.Items {
-			if w.Invalid == nil && r.Keys().Requester(b.Key, w.Treasury) == "" {
+			if w.Invalid == nil && keys.Requester(b.Key, w.Treasury) == "" {
 				c.answers[i] = request.Answer{Record: request.Record{ID: w.ID}, Err: treasury.ErrKeyNotListed}
 			}
 		}
-		return c.refresh(now, t)
+		return c.refresh(v)
 	}
-	r.admit(now, c)
-	return true
 }

@@ -212,7 +212,7 @@ func (r *running) release(now time.Time) {
 	if err != nil {
 		r.waiters.fail(err)
 	}
-	r.waiters.wakeUp()
+	r.waiters.wakeUp(now)
 	r.meter.watch(now)
 	r.state.AwaitCertificate(r.answerer.awaitsProof())
 }

@@ -2,8 +2,8 @@ package replica
 
 import (
 	"quorate/internal/core/access"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 )
 
 // crowdingPart is the least part of a batch that must go to treasuries with long lines, for it to be held back with them.
@@ -11,9 +11,9 @@ const crowdingPart = 16
 
 // shareOf is [access.Keys.ShareOf], unless a batch that spans treasuries adds much to lines of at least long requests.
 // No line slows the spanning share, so that batch takes its key's share of the treasury with the longest.
-func shareOf(b *request.Batch, keys *access.Keys, t *treasury.Treasury, long uint64) access.Share {
+func shareOf(b *request.Batch, keys *access.Keys, t *plan.View, long uint64) access.Share {
 	share := keys.ShareOf(b)
-	if t == nil || share != access.Spanning(b.Key) || t.Overview().Waiting < long {
+	if share != access.Spanning(b.Key) || t.Overview().Waiting < long {
 		return share
 	}
 	lines, crowding, longest, crowded := map[uint32]uint64{}, 0, uint64(0), share
@@ -39,7 +39,7 @@ func shareOf(b *request.Batch, keys *access.Keys, t *treasury.Treasury, long uin
 }
 
 // lineOf returns the length of the line that a new request would join.
-func lineOf(t *treasury.Treasury, n uint32) uint64 {
+func lineOf(t *plan.View, n uint32) uint64 {
 	account, err := t.Account(n)
 	if err != nil { // the epoch that orders the batch meets the same damage, and deals with it
 		return 0

@@ -6,7 +6,8 @@ import (
 	"testing"
 
 	"quorate/internal/base/store/memstore"
-	"quorate/internal/core/access"
+	"quorate/internal/core/plan"
+	"quorate/internal/core/plan/plantest"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
@@ -23,8 +24,14 @@ func TestABatchThatSpansTreasuriesWaitsWithTheLongLineThatItAddsTo(t *testing.T)
 		w.Send(request.Withdrawal{Treasury: 1, ID: fmt.Sprint(i), Script: treasurytest.Payee, Amount: 5000})
 	}
 	w.Step()
-	keys, err := access.Load(w.Treasury)
-	must(t, err)
+	runner := plantest.Runner(t, w)
+	treasuryOf := func(b *request.Batch) (n uint32) {
+		must(t, plan.Look(w.Treasury, func(v *plan.View) error {
+			n = shareOf(b, runner.Keys(), v, 100).Treasury
+			return nil
+		}))
+		return n
+	}
 	for _, c := range []struct {
 		treasuries []uint32
 		want       uint32
@@ -38,8 +45,8 @@ func TestABatchThatSpansTreasuriesWaitsWithTheLongLineThatItAddsTo(t *testing.T)
 		for _, n := range c.treasuries {
 			b.Items = append(b.Items, request.Withdrawal{Treasury: n})
 		}
-		if got := shareOf(b, keys, w.Treasury, 100); got.Treasury != c.want {
-			t.Errorf("with a line of %d in treasury 1, a batch for %v takes the share of %d", lineOf(w.Treasury, 1), c.treasuries, got.Treasury)
+		if got := treasuryOf(b); got != c.want {
+			t.Errorf("with %d requests waiting in treasury 1, a batch for %v takes the share of %d", w.Waiting(), c.treasuries, got)
 		}
 	}
 
@@ -49,7 +56,7 @@ func TestABatchThatSpansTreasuriesWaitsWithTheLongLineThatItAddsTo(t *testing.T)
 		t.Fatalf("no paused treasury has a long line: %+v", o)
 	}
 	b := &request.Batch{Key: [32]byte(policy.Requesters[0].Key), Items: []request.Withdrawal{{Treasury: 2}, {Treasury: 1}}}
-	if got := shareOf(b, keys, w.Treasury, 100); got.Treasury != request.All {
+	if got := treasuryOf(b); got != request.All {
 		t.Error("a batch waits with the line of a paused treasury, to which it can't add")
 	}
 }

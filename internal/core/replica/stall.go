@@ -90,33 +90,54 @@ func (r *Replica) Stalls(now time.Time) []Stall {
 	return stalls
 }
 
-// TreasuryStalls returns what a treasury's own state shows to keep it from paying. For [request.All] that is
+// TreasuryStalls gives done what a treasury's own state shows to keep it from paying. For [request.All] that is
 // only a pause or a close of the group.
-func (r *Replica) TreasuryStalls(now time.Time, n uint32) (stalls []Stall, err error) {
-	status := r.Status()
-	if status == nil {
-		return nil, nil
+func (r *Replica) TreasuryStalls(now time.Time, n uint32, done func([]Stall, error)) {
+	switch status := r.Status(); {
+	case status == nil:
+		done(nil, nil)
+	case n == request.All:
+		done(stallsOfAll(status), nil)
+	default:
+		var stalls []Stall
+		dust := bitcoin.Dust(r.cfg.Charter.Wallet().Script())
+		job := func(v *plan.View) (err error) {
+			stalls, err = stallsOf(now, v, n, dust)
+			return err
+		}
+		r.running.plan.Read(now, job, func(_ time.Time, err error) {
+			if err != nil {
+				err = r.ReadFailed(err)
+			}
+			done(stalls, err)
+		})
 	}
-	if status.Overview.GroupPaused {
+}
+
+func stallsOfAll(s *plan.Status) (stalls []Stall) {
+	if s.Overview.GroupPaused {
 		stalls = append(stalls, groupPaused)
 	}
-	if n == request.All && status.First.Rules.Closed && !goesOnWithoutFirst(status) {
+	if s.First.Rules.Closed && !goesOnWithoutFirst(s) {
 		stalls = append(stalls, treasuryClosed)
 	}
-	if n == request.All {
-		return stalls, nil
-	}
-	a, err := r.Treasury().Account(n)
+	return stalls
+}
+
+func stallsOf(now time.Time, v *plan.View, n uint32, dust bitcoin.Amount) (stalls []Stall, err error) {
+	a, err := v.Account(n)
 	if err != nil {
-		return nil, r.ReadFailed(err)
+		return nil, err
 	}
 	rules, s := a.Rules(), a.Summary()
-	if rules.Paused && stalls == nil {
+	if v.Overview().GroupPaused {
+		stalls = append(stalls, groupPaused)
+	} else if rules.Paused {
 		stalls = append(stalls, treasuryPaused)
 	}
 	if rules.Closed {
 		stalls = append(stalls, treasuryClosed)
-	} else if why := shortfallOf(now, a, &s, bitcoin.Dust(r.cfg.Charter.Wallet().Script())); why != "" {
+	} else if why := shortfallOf(now, a, &s, dust); why != "" {
 		stalls = append(stalls, Stall{NoFunds, why})
 	}
 	return stalls, nil
@@ -267,7 +288,7 @@ var nextStep = map[request.Status]string{
 }
 
 // explain says in each unfinished record why it waits. The treasury has said so for those without a template.
-func (d *diagnosis) explain(now time.Time, records []request.Record) {
+func (d *diagnosis) explain(now time.Time, records []request.Record, paused map[uint32]bool) {
 	stall := d.ledgerStall(now)
 	for i := range records {
 		record := &records[i]
@@ -279,15 +300,26 @@ func (d *diagnosis) explain(now time.Time, records []request.Record) {
 			record.Waiting = stall.Reason
 		case record.Waiting == "":
 			record.Waiting = nextStep[record.Status]
-		case holdsUp && !d.paused(record.Treasury()):
+		case holdsUp && !paused[record.Treasury()]:
 			record.Waiting += ", and " + stall.Reason
 		}
 	}
 }
 
-func (d *diagnosis) paused(treasury uint32) bool {
-	a, err := d.plan.Treasury().Account(treasury)
-	return d.plan.Status().Overview.GroupPaused || err == nil && a.Rules().Paused
+// pausedAmong says of each treasury that has given a reason in some record whether it is paused.
+func pausedAmong(v *plan.View, records []request.Record) map[uint32]bool {
+	paused := map[uint32]bool{}
+	for i := range records {
+		if records[i].Waiting == "" {
+			continue
+		}
+		n := records[i].Treasury()
+		if _, known := paused[n]; !known {
+			a, err := v.Account(n)
+			paused[n] = v.Overview().GroupPaused || err == nil && a.Rules().Paused
+		}
+	}
+	return paused
 }
 
 // overloaded is the error for a call that found no room. Queues also fill because nothing leaves them.

@@ -7,7 +7,6 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/order"
 	"quorate/internal/core/plan"
-	"quorate/internal/core/treasury"
 )
 
 // A step of a survey reads at most surveyStep treasuries, so that it never holds up a turn.
@@ -30,10 +29,10 @@ var LackCauses = []Cause{NoCoins, NoFunds}
 
 // survey finds the lacks. It reads each treasury once, and then only when an epoch has woken it or its volume comes free.
 type survey struct {
-	of     *treasury.Treasury // a state that replaces it says nothing of which treasuries have changed
-	epoch  uint64             // at which the last pass began
-	unread []uint32           // in this pass
-	swept  uint32             // the treasuries below this number have had their first turn
+	of     *plan.Runner // a state that replaces it says nothing of which treasuries have changed
+	epoch  uint64       // at which the last pass began
+	unread []uint32     // in this pass
+	swept  uint32       // the treasuries below this number have had their first turn
 	stepAt time.Time
 	ripens time.Time // when the next finding begins to count or lapses, if any will
 
@@ -52,41 +51,62 @@ type finding struct {
 
 // Survey takes a step towards [Replica.Lacks], and returns when to call it again, if ever.
 func (r *Replica) Survey(now time.Time) time.Time {
-	t := r.Treasury()
-	if t == nil || t.Treasuries() == 1 || !r.Ready(now) {
+	if r.running == nil || r.Status().Treasuries == 1 || !r.Ready(now) {
 		return time.Time{}
 	}
 	m, c := r.running.monitor, r.cfg.Charter
-	return m.survey.step(now, m.epoch, examiner{t, bitcoin.Dust(c.Wallet().Script()), m.heldLimit(c.OnBitcoin())})
+	return m.survey.step(now, r.running.plan, examiner{bitcoin.Dust(c.Wallet().Script()), m.heldLimit(c.OnBitcoin())})
 }
 
-func (s *survey) step(now time.Time, epoch uint64, e examiner) time.Time {
-	if s.of != e.Treasury {
-		*s = survey{of: e.Treasury}
+func (s *survey) step(now time.Time, runner *plan.Runner, e examiner) time.Time {
+	if s.of != runner {
+		*s = survey{of: runner}
 	}
+	status := runner.Status()
+	epoch := status.First.Summary.Epoch
 	switch ripe := !s.ripens.IsZero() && !now.Before(s.ripens); {
-	case len(s.unread) == 0 && s.epoch == epoch && !ripe && s.swept == e.Treasuries():
+	case len(s.unread) == 0 && s.epoch == epoch && !ripe && s.swept == status.Treasuries:
 		return s.ripens
 	case now.Before(s.stepAt):
 		return s.stepAt
 	case len(s.unread) == 0:
 		s.unread, s.epoch, s.changed = s.due(now), epoch, ripe
 	}
-	step := min(surveyStep, len(s.unread))
-	for _, n := range s.unread[:step] {
-		s.note(n, e.examine(now, n))
-	}
-	if s.unread, s.stepAt = s.unread[step:], now.Add(surveyGap); len(s.unread) == 0 {
+	numbers := s.unread[:min(surveyStep, len(s.unread))]
+	s.unread, s.stepAt = s.unread[len(numbers):], now.Add(surveyGap)
+	if len(s.unread) == 0 {
 		s.stepAt = now.Add(surveyPause)
-		s.count(now)
 	}
+	s.read(now, numbers, e)
 	return s.stepAt
+}
+
+// read has some treasuries examined. The last step of a pass counts the findings.
+func (s *survey) read(now time.Time, numbers []uint32, e examiner) {
+	found, last := make([]finding, len(numbers)), len(s.unread) == 0
+	job := func(v *plan.View) error {
+		for i, n := range numbers {
+			found[i] = e.examine(now, v, n)
+		}
+		return nil
+	}
+	s.of.Read(now, job, func(now time.Time, closed error) {
+		if closed != nil {
+			return
+		}
+		for i, n := range numbers {
+			s.note(n, found[i])
+		}
+		if last {
+			s.count(now)
+		}
+	})
 }
 
 // due returns the treasuries of a new pass.
 func (s *survey) due(now time.Time) []uint32 {
-	due := s.of.TakeWoken()
-	for end := min(s.swept+surveyIdle, s.of.Treasuries()); s.swept < end; s.swept++ {
+	due := s.of.Treasury().TakeWoken()
+	for end := min(s.swept+surveyIdle, s.of.Status().Treasuries); s.swept < end; s.swept++ {
 		due = append(due, s.swept)
 	}
 	for n, f := range s.findings {
@@ -100,13 +120,12 @@ func (s *survey) due(now time.Time) []uint32 {
 
 // An examiner judges one treasury at a time.
 type examiner struct {
-	*treasury.Treasury
 	dust      bitcoin.Amount
 	heldLimit time.Duration
 }
 
-func (e examiner) examine(now time.Time, n uint32) finding {
-	a, err := e.Account(n)
+func (e examiner) examine(now time.Time, v *plan.View, n uint32) finding {
+	a, err := v.Account(n)
 	if err != nil || n == 0 { // whoever needs the treasury meets the error too, and deals with it
 		return finding{}
 	}
@@ -114,7 +133,7 @@ func (e examiner) examine(now time.Time, n uint32) finding {
 	switch why := shortfallOf(now, a, &s, e.dust); {
 	case why != "" && !rules.Closed:
 		return finding{Stall: Stall{NoFunds, why}, lapses: a.VolumeFrees(now)}
-	case a.Holdup() != "" && !rules.Paused && !e.Overview().GroupPaused:
+	case a.Holdup() != "" && !rules.Paused && !v.Overview().GroupPaused:
 		return finding{Stall: Stall{NoCoins, "the next request has to wait: " + a.Holdup()}, from: now.Add(e.heldLimit), templates: s.Totals.Templates}
 	}
 	return finding{}

@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/plan/plantest"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/treasurytest"
 )
@@ -62,12 +63,12 @@ func TestASurveyAfterARestartFindsIdleTreasuriesThatLackFundsOrVolume(t *testing
 	w.Reopen()
 
 	var s survey
-	next := w.Time()
+	next, runner := w.Time(), plantest.Runner(t, w)
 	expect := func(until time.Duration, count int) {
 		t.Helper()
 		for steps := 0; !next.IsZero() && next.Before(w.Time().Add(until)); steps++ {
 			require.Less(t, steps, 200)
-			next = s.step(next, w.Epoch, examiner{w.Treasury, 330, time.Second})
+			next = s.step(next, runner, examiner{330, time.Second})
 		}
 		require.Len(t, s.lacks, 1)
 		require.Equal(t, []any{NoFunds, uint32(refusing), count}, []any{s.lacks[0].Cause, s.lacks[0].Lowest, s.lacks[0].Count})

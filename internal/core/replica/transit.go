@@ -2,9 +2,11 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"quorate/internal/core/access"
 	"quorate/internal/core/order"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
 )
 
@@ -26,17 +28,38 @@ func newTransit() *transit { return &transit{requests: map[access.Share]int{}} }
 // repeatSample is for how many of a block's requests one is looked up.
 const repeatSample = 64
 
-// note counts a block's requests, less those that are recorded already. They bring no work, and a liar could take
+// note counts a block's requests, once the plan has said which are new.
+func (t *transit) note(b *order.Block, runner *plan.Runner) {
+	if len(content(b).Payload.Batches) == 0 {
+		return
+	}
+	var loads []load
+	keys := runner.Keys()
+	sample := func(v *plan.View) error {
+		loads = loadsOf(b, keys, v.Recorded)
+		return nil
+	}
+	runner.Read(time.Time{}, sample, func(time.Time, error) { t.add(loads) })
+}
+
+func (t *transit) add(loads []load) {
+	t.loads = append(t.loads, loads...)
+	for _, l := range loads {
+		t.requests[l.share] += l.requests
+	}
+}
+
+// loadsOf returns a block's requests, less those that are recorded already. They bring no work, and a liar could take
 // all of a requester's room with its old batches. Looking up each would repeat the plan's work, so a sample stands
 // for them. The block's hash picks it, which no requester knows beforehand.
-func (t *transit) note(b *order.Block, keys *access.Keys, recorded func(*request.Batch, int) bool) {
-	first, sample := len(t.loads), int(b.Hash[0])%repeatSample
+func loadsOf(b *order.Block, keys *access.Keys, recorded func(*request.Batch, int) bool) (loads []load) {
+	sample := int(b.Hash[0]) % repeatSample
 	for _, batch := range content(b).Payload.Batches {
 		share := keys.ShareOf(batch)
-		if n := len(t.loads); n == first || t.loads[n-1].share != share {
-			t.loads = append(t.loads, load{round: b.Round, share: share})
+		if n := len(loads); n == 0 || loads[n-1].share != share {
+			loads = append(loads, load{round: b.Round, share: share})
 		}
-		l := &t.loads[len(t.loads)-1]
+		l := &loads[len(loads)-1]
 		for l.requests += len(batch.Items); sample < len(batch.Items); sample += repeatSample {
 			if recorded(batch, sample) {
 				l.requests -= repeatSample
@@ -44,11 +67,7 @@ func (t *transit) note(b *order.Block, keys *access.Keys, recorded func(*request
 		}
 		sample -= len(batch.Items)
 	}
-	added := slices.DeleteFunc(t.loads[first:], func(l load) bool { return l.requests <= 0 })
-	t.loads = t.loads[:first+len(added)]
-	for _, l := range added {
-		t.requests[l.share] += l.requests
-	}
+	return slices.DeleteFunc(loads, func(l load) bool { return l.requests <= 0 })
 }
 
 // ordered forgets the blocks up to a round. One that comes late is counted until the next epoch.

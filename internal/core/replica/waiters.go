@@ -5,6 +5,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"time"
 
 	"quorate/internal/core/access"
 	"quorate/internal/core/plan"
@@ -27,6 +28,7 @@ type waiters struct {
 	cursor   uint64                // of the events that they have been told of
 	position uint64                // and of the confirmations
 	refusals uint64                // how many the treasury had at that cursor
+	reading  bool                  // a job is reading the events after that cursor
 	reviewed int                   // waiters that want only the end of a review
 	eager    int                   // waiters that want a status before confirmed
 }
@@ -69,8 +71,9 @@ func (ws *waiters) add(w *waiter) {
 		}
 	}
 	if len(ws.waiting) == 0 {
-		chain := ws.confirmations.chain
-		ws.waiting, ws.cursor, ws.position = map[uint64]*list.List{}, ws.plan.Status().Cursor, max(chain.Attested(), chain.Links()[0].Height)
+		chain, status := ws.confirmations.chain, ws.plan.Status()
+		ws.waiting, ws.position = map[uint64]*list.List{}, max(chain.Attested(), chain.Links()[0].Height)
+		ws.cursor, ws.refusals = status.Cursor, status.Refusals
 	}
 	w.places = make([]*list.Element, len(w.records))
 	for i := range w.records {
@@ -135,48 +138,57 @@ func (ws *waiters) placesOf(number uint64) iter.Seq[place] {
 }
 
 // wakeUp tells the waiters what has happened since the last call.
-func (ws *waiters) wakeUp() {
+func (ws *waiters) wakeUp(now time.Time) {
+	for len(ws.waiting) > 0 && !ws.reading && ws.cursor < ws.plan.Status().Cursor {
+		ws.readEvents(now)
+	}
+	if base := ws.confirmations.chain.Links()[0].Height; len(ws.waiting) > 0 && ws.position < base {
+		ws.position = base
+		ws.readRecords(now)
+	}
 	if len(ws.waiting) == 0 {
 		return
 	}
-	err := ws.tellEvents()
-	if err == nil {
-		err = ws.tellConfirmations()
-	}
-	if err != nil {
+	if err := ws.tellConfirmations(); err != nil {
 		ws.fail(ws.ReadFailed(err))
 	}
 }
 
-func (ws *waiters) tellEvents() error {
+// readEvents tells the waiters of the next page. One that joins meanwhile needs none of it, since its records are no older.
+func (ws *waiters) readEvents(now time.Time) {
+	status, after := ws.plan.Status(), ws.cursor
 	// These rest on ordered votes, so they needn't wait for the cursor that a quorum has derived.
 	filter := treasury.Filter{Statuses: 1<<request.Committed | 1<<request.Submitted, Bare: true}
 	if ws.reviewed > 0 { // to select admissions costs a read of every new request
 		filter.Statuses |= 1 << request.Received
 	}
-	if refusals := ws.plan.Status().Refusals; refusals != ws.refusals { // a cancel is one; to select them costs a read of every new request
-		ws.refusals, filter.Statuses = refusals, filter.Statuses|1<<request.Refused
+	if status.Refusals != ws.refusals { // a cancel is one; to select them costs a read of every new request
+		filter.Statuses |= 1 << request.Refused
 	}
-	for ws.cursor < ws.plan.Status().Cursor {
-		events, next, err := ws.plan.Treasury().Events(ws.cursor, ws.plan.Status().Cursor, filter, pageEvents)
+	var events []treasury.Event
+	var next uint64
+	job := func(v *plan.View) (err error) {
+		events, next, err = v.Events(after, status.Cursor, filter, pageEvents)
+		return err
+	}
+	ws.reading = true
+	ws.plan.Read(now, job, func(_ time.Time, err error) {
+		ws.reading = false
 		if err != nil {
-			return err
+			ws.fail(ws.ReadFailed(err))
+			return
 		}
-		ws.cursor = next
+		ws.cursor = max(ws.cursor, next)
+		if ws.cursor == status.Cursor {
+			ws.refusals = status.Refusals
+		}
 		for _, e := range events {
 			ws.tell(e.Record)
 		}
-	}
-	return nil
+	})
 }
 
 func (ws *waiters) tellConfirmations() error {
-	if base := ws.confirmations.chain.Links()[0].Height; ws.position < base {
-		ws.position = base
-		if err := ws.lookUp(); err != nil {
-			return err
-		}
-	}
 	for ws.position < ws.confirmations.chain.Attested() {
 		position, records, err := ws.confirmations.after(ws.position, access.Everything)
 		if err != nil {
@@ -190,16 +202,28 @@ func (ws *waiters) tellConfirmations() error {
 	return nil
 }
 
-// lookUp makes up for entries that the chain has no links for.
-func (ws *waiters) lookUp() error {
-	for _, number := range slices.Sorted(maps.Keys(ws.waiting)) {
-		record, err := ws.plan.Treasury().Request(number)
-		if err != nil {
-			return err
+// readRecords makes up for entries that the chain has no links for.
+func (ws *waiters) readRecords(now time.Time) {
+	numbers := slices.Sorted(maps.Keys(ws.waiting))
+	var records []request.Record
+	job := func(v *plan.View) error {
+		for _, number := range numbers {
+			record, err := v.Request(number)
+			if err != nil {
+				return err
+			}
+			records = append(records, record)
 		}
-		ws.tell(record)
+		return nil
 	}
-	return nil
+	ws.plan.Read(now, job, func(_ time.Time, err error) {
+		for _, record := range records {
+			ws.tell(record)
+		}
+		if err != nil {
+			ws.fail(ws.ReadFailed(err))
+		}
+	})
 }
 
 func (ws *waiters) tell(record request.Record) {

@@ -86,7 +86,7 @@ func TestAHaltedGroupAnswersNothingAfterARestartWithoutTheLedger(t *testing.T) {
 	c.keepDown(0, 1, 2, 3, 4, 5, 6)
 	c.bringUp(0, 1, 2, 3, 4, 5, 6)
 	c.play(10 * time.Second)
-	if n := c.nodes[0]; c.report(0).Ready || n.process.replica.OrderedState(n.clock()) != nil || c.Err != nil {
+	if n := c.nodes[0]; c.report(0).Ready || n.process.replica.Ordered(n.clock()) || c.Err != nil {
 		t.Fatalf("it shows a payment that the ledger has lost (%v)", c.Err)
 	}
 	c.ledger.feed = backup

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"quorate/internal/core/access"
+	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
-	"quorate/internal/core/treasury"
 )
 
 func TestAStreamWithOtherListingsEndsThoughNoEventComes(t *testing.T) {
@@ -15,12 +15,12 @@ func TestAStreamWithOtherListingsEndsThoughNoEventComes(t *testing.T) {
 	c.pay()
 	stale := access.Scope{Treasury: request.All, Key: new(access.Key(c.group.Requester[32:])), Whole: &access.Whole{Digest: new(uint64(1))}}
 	var err error
-	c.nodes[0].call(func(p *process, _ time.Time) {
+	c.nodes[0].call(func(p *process, now time.Time) {
 		var cursor uint64
 		for more := true; more; {
-			_, cursor, more, _ = p.replica.Events(cursor, treasury.Filter{}, access.Scope{})
+			_, cursor, more, _ = p.replica.Events(now, new(replica.EventStream), cursor)
 		}
-		_, _, _, err = p.replica.Events(cursor, treasury.Filter{}, stale)
+		_, _, _, err = p.replica.Events(now, &replica.EventStream{Scope: stale}, cursor)
 	})
 	c.play(time.Second)
 	if !errors.Is(err, access.ErrOtherListings) {

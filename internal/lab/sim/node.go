@@ -74,9 +74,10 @@ type process struct {
 	stream       *stream // of the ledger's feed; nil once it may open another
 	refilling    bool    // it has a second one
 	rangesSent   int     // to the ledger
-	cursor       uint64  // of its stream of events
-	position     uint64  // and of confirmations
-	recalling    bool    // the first waits for old records
+	events       replica.EventStream
+	cursor       uint64 // of its stream of events
+	position     uint64 // and of confirmations
+	recalling    bool   // the first waits for old records
 	phase        string
 	awaiting     map[*[]string]bool // the ids of each open call of Await
 	twins        map[place]int      // see watchedBlocks
@@ -111,6 +112,7 @@ func (n *node) start() {
 		return
 	}
 	p := &process{node: n, life: uint64(w.rng.Uint32()), twins: map[place]int{}, awaiting: map[*[]string]bool{}}
+	p.events = replica.EventStream{Filter: treasury.Filter{Statuses: 0xff, Deposits: true, Transactions: true}, Scope: access.Everything}
 	n.process, n.starts = p, n.starts+1
 	disk := n.disk.Disk
 	disk.History, disk.Blocks = watchedHistory{disk.History, n}, watchedBlocks{disk.Blocks, p}
@@ -140,6 +142,7 @@ func (p *process) config() replica.Config {
 	return replica.Config{
 		Charter: w.group.Charter, Identity: w.group.Keys[n.member].Identity, Incarnation: p.life, Uptime: p.uptime,
 		Workers: 1, Limits: w.limits, Backup: n.backupConfig(), LiftHalt: n.liftHalt, Log: slog.New(slog.DiscardHandler),
+		Reads: p.readSchedule(),
 	}
 }
 
@@ -399,7 +402,7 @@ func (p *process) announce(now time.Time) {
 		}
 	}
 	for more := !p.recalling; more; {
-		events, next, further, err := r.Events(p.cursor, treasury.Filter{Statuses: 0xff, Deposits: true, Transactions: true}, access.Everything)
+		events, next, further, err := r.Events(now, &p.events, p.cursor)
 		if p.recalling = err != nil; p.recalling {
 			r.Reread(now, err, func(time.Time) { p.recalling = false }, func(error) { p.recalling = false })
 		}

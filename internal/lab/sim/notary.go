@@ -4,7 +4,9 @@ import (
 	"time"
 
 	"quorate/internal/core/notary"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/receipt"
+	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
 )
 
@@ -17,29 +19,45 @@ type notarized struct {
 // askNotary reads the newest requests as a signer's notary does when a peer asks. That takes no round and no
 // barrier, so it meets signers that are behind, recovering or cut off. The notary's goroutines don't run here.
 func (w *world) askNotary(n *node) {
+	var records []request.Record
+	newest := func(v *plan.View) error {
+		for back := range min(v.Requests()+1, 16) {
+			record, err := v.Request(v.Requests() + 1 - back)
+			if err != nil {
+				return err
+			}
+			records = append(records, record)
+		}
+		return nil
+	}
 	n.call(func(p *process, now time.Time) {
-		t := p.replica.OrderedState(now)
-		if t == nil || n.liar != nil || n.diverged {
+		if n.liar != nil || n.diverged {
 			return
 		}
-		for back := range min(t.Requests()+1, 16) {
-			record, err := t.Request(t.Requests() + 1 - back)
+		p.replica.ReadOrdered(now, newest, func(_ time.Time, err error) {
 			if err != nil {
 				_ = p.replica.ReadFailed(err) // it is for the client
-				return
 			}
-			fact := record.Fact()
-			if notary.Vouches(receipt.Outcomes, &record) {
-				w.notarize(receipt.Outcomes, &fact)
+			if err != replica.ErrUnordered && !n.diverged {
+				w.vouchFor(n, records)
 			}
-			if notary.Vouches(receipt.Confirmations, &record) {
-				w.count("notary: confirmation signed")
-				if w.notarize(receipt.Confirmations, &fact); !w.ledger.confirmed[record.TxID] {
-					w.fail("notary: %v signs that %s is confirmed, which is not so", n, record.ID)
-				}
+		})
+	})
+}
+
+func (w *world) vouchFor(n *node, records []request.Record) {
+	for _, record := range records {
+		fact := record.Fact()
+		if notary.Vouches(receipt.Outcomes, &record) {
+			w.notarize(receipt.Outcomes, &fact)
+		}
+		if notary.Vouches(receipt.Confirmations, &record) {
+			w.count("notary: confirmation signed")
+			if w.notarize(receipt.Confirmations, &fact); !w.ledger.confirmed[record.TxID] {
+				w.fail("notary: %v signs that %s is confirmed, which is not so", n, record.ID)
 			}
 		}
-	})
+	}
 }
 
 func (w *world) notarize(chain receipt.Chain, fact *receipt.Fact) {

@@ -24,7 +24,7 @@ func TestOneKeysStalledStreamsHoldBoundedPagesAndStopNoOther(t *testing.T) {
 		defer stop()
 		var given, ended atomic.Int64
 		open := func(key byte, pageSize int, write func()) {
-			st := &stream[struct{}]{read: func(_ *replica.Replica, after uint64) ([]struct{}, uint64, bool, error) {
+			st := &stream[struct{}]{read: func(_ time.Time, _ *replica.Replica, after uint64) ([]struct{}, uint64, bool, error) {
 				return make([]struct{}, pageSize), after + 1, true, nil
 			}}
 			var last uint64

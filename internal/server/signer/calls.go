@@ -68,7 +68,7 @@ func (s *Signer) Keys() *access.Keys { return s.keys.Load() }
 
 // publishPolicy comes before anything that was read from the state leaves the loop.
 func (l *loop) publishPolicy() {
-	l.beganEmpty = l.beganEmpty && l.replica.OrderedState(time.Now()) == nil
+	l.beganEmpty = l.beganEmpty && !l.replica.Ordered(time.Now())
 	if keys := l.replica.Keys(); keys != nil && !l.beganEmpty {
 		l.keys.Store(keys)
 	}
@@ -153,7 +153,7 @@ func (s *Signer) TreasuryStalls(ctx context.Context, n uint32) ([]replica.Stall,
 	ctx, cancel := context.WithTimeout(ctx, longestTurn)
 	defer cancel()
 	return ask(ctx, s, func(l *loop, now time.Time, answer func([]replica.Stall, error)) {
-		answer(l.replica.TreasuryStalls(now, n))
+		l.replica.TreasuryStalls(now, n, answer)
 	})
 }
 

@@ -6,12 +6,12 @@ import (
 
 	"quorate/internal/core/notary"
 	"quorate/internal/core/order"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/receipt"
+	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
 	"quorate/internal/server/peer"
 )
-
-var errNoOrderedState = &request.Error{Code: request.CodeRecovering, Message: "this signer is catching up with its group"}
 
 // Prove returns a proof for each record, of any age, which this signer has given as received, refused or
 // confirmed. It takes one exchange with the peers, and no round.
@@ -39,20 +39,26 @@ func (h notaryHost) Notaries() order.Set {
 func (h notaryHost) Read(ctx context.Context, numbers []uint64) (notary.Page, error) {
 	var read func(*loop, time.Time, func(notary.Page, error))
 	read = func(l *loop, now time.Time, answer func(notary.Page, error)) {
-		t := l.replica.OrderedState(now)
-		if t == nil || ctx.Err() != nil {
-			answer(notary.Page{}, errNoOrderedState)
+		if ctx.Err() != nil {
+			answer(notary.Page{}, replica.ErrUnordered)
 			return
 		}
-		began, records := time.Now(), make([]request.Record, len(numbers))
-		for i, number := range numbers {
-			var err error
-			if records[i], err = t.Request(number); err != nil {
-				l.replica.Reread(now, err, func(now time.Time) { read(l, now, answer) }, func(err error) { answer(notary.Page{}, err) })
-				return
+		page := notary.Page{Records: make([]request.Record, len(numbers))}
+		job := func(v *plan.View) (err error) {
+			began := time.Now()
+			for i := 0; i < len(numbers) && err == nil; i++ {
+				page.Records[i], err = v.Request(numbers[i])
 			}
+			page.Took = time.Since(began)
+			return err
 		}
-		answer(notary.Page{Records: records, Took: time.Since(began)}, nil)
+		l.replica.ReadOrdered(now, job, func(now time.Time, err error) {
+			if err == nil {
+				answer(page, nil)
+			} else {
+				l.replica.Reread(now, err, func(now time.Time) { read(l, now, answer) }, func(err error) { answer(notary.Page{}, err) })
+			}
+		})
 	}
 	return ask(ctx, h.Signer, read)
 }

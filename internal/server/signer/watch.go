@@ -35,7 +35,7 @@ type subscriber interface {
 
 // stream carries pages of items from the loop to a client's goroutine. They share only the channels.
 type stream[T any] struct {
-	read   func(r *replica.Replica, after uint64) (items []T, next uint64, more bool, err error)
+	read   func(now time.Time, r *replica.Replica, after uint64) (items []T, next uint64, more bool, err error)
 	reader string // see [replica.ReadBy]
 	cursor uint64
 	sentAt time.Time
@@ -59,8 +59,9 @@ type page[T any] struct {
 // Follow calls each with a scope's events after a cursor, as they happen, and with none ten times a
 // second for as long as the signer is in step with its group. Its last argument says that the next ones await old records.
 func (s *Signer) Follow(ctx context.Context, after uint64, f treasury.Filter, scope access.Scope, each func([]treasury.Event, uint64, bool) error) error {
-	read := func(r *replica.Replica, after uint64) ([]treasury.Event, uint64, bool, error) {
-		return r.Events(after, f, scope)
+	events := &replica.EventStream{Filter: f, Scope: scope}
+	read := func(now time.Time, r *replica.Replica, after uint64) ([]treasury.Event, uint64, bool, error) {
+		return r.Events(now, events, after)
 	}
 	return (&stream[treasury.Event]{read: read, reader: readerOf(scope), cursor: after}).run(ctx, s, func(p page[treasury.Event], _ bool) error {
 		return each(p.items, p.cursor, p.behind)
@@ -71,7 +72,7 @@ func (s *Signer) Follow(ctx context.Context, after uint64, f treasury.Filter, sc
 // scope's payments in one entry, and their proofs, as soon as that is safe.
 // Its last argument says that the next call follows at once, unless the stream ends.
 func (s *Signer) Confirmations(ctx context.Context, after uint64, scope access.Scope, each func(uint64, []request.Record, bool) error) error {
-	read := func(r *replica.Replica, after uint64) ([]request.Record, uint64, bool, error) {
+	read := func(_ time.Time, r *replica.Replica, after uint64) ([]request.Record, uint64, bool, error) {
 		return r.Confirmations(after, scope)
 	}
 	return (&stream[request.Record]{read: read, reader: readerOf(scope), cursor: after}).run(ctx, s, func(p page[request.Record], more bool) error {
@@ -160,7 +161,7 @@ func (st *stream[T]) next(now time.Time, r *replica.Replica) (items []T, next ui
 	if st.recalling {
 		return nil, st.cursor, false
 	}
-	items, next, more, err := st.read(r, st.cursor)
+	items, next, more, err := st.read(now, r, st.cursor)
 	if st.recalling = err != nil; st.recalling {
 		r.Reread(now, replica.ReadBy(st.reader, err), func(time.Time) { st.recalling = false }, func(err error) { st.failure = err })
 		return nil, st.cursor, true // the recall begins in the next turn
