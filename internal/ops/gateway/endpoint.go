@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -19,9 +20,12 @@ import (
 )
 
 const (
-	postTimeout = 15 * time.Second
-	maxReply    = 64 << 10 // read from the back end, to keep its connection
+	postTimeout      = 15 * time.Second // from the last byte that was sent
+	longestAskedWait = time.Minute      // since every later event waits too
+	maxReply         = 64 << 10         // read from the back end, to keep its connection
 )
+
+var errSilent = fmt.Errorf("the back end was silent for %v", postTimeout)
 
 // Endpoint is a back end's URL. Its messages are signed as Standard Webhooks 1.0 says, with HMAC-SHA256.
 type Endpoint struct {
@@ -51,21 +55,44 @@ func NewEndpoint(address string, secrets [][]byte) *Endpoint {
 	return &Endpoint{url: address, secrets: secrets, transport: http.Transport{HTTP2: pings}}
 }
 
-// rejection is an HTTP status with which the back end did not take a message.
-type rejection int
+// rejection is an answer with which the back end did not take a message.
+type rejection struct {
+	status int
+	wait   time.Duration // that it asks for
+}
 
 func (r rejection) Error() string {
-	return fmt.Sprintf("the back end answered %d %s", int(r), http.StatusText(int(r)))
+	return fmt.Sprintf("the back end answered %d %s", r.status, http.StatusText(r.status))
+}
+
+// rejectionOf reads Retry-After, which is in seconds or a date.
+func rejectionOf(reply *http.Response) rejection {
+	r, after := rejection{status: reply.StatusCode}, reply.Header.Get("Retry-After")
+	if seconds, err := strconv.ParseUint(after, 10, 32); err == nil {
+		r.wait = time.Duration(seconds) * time.Second
+	} else if date, err := http.ParseTime(after); err == nil {
+		r.wait = time.Until(date)
+	}
+	return r
+}
+
+// askedWait returns how long the back end wants to be left alone after a failed try.
+func askedWait(err error) time.Duration {
+	refused, _ := errors.AsType[rejection](err)
+	return min(refused.wait, longestAskedWait)
 }
 
 // post tries once. Only a status from 200 to 299 means that the back end has taken the message.
 func (e *Endpoint) post(ctx context.Context, id string, body []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, postTimeout)
-	defer cancel()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	silence := time.AfterFunc(postTimeout, func() { cancel(errSilent) })
+	defer silence.Stop()
 	r, err := http.NewRequestWithContext(ctx, http.MethodPost, e.url, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
+	r.Body = io.NopCloser(io.TeeReader(r.Body, postponing{silence}))
 	now := strconv.FormatInt(time.Now().Unix(), 10)
 	r.Header.Set("Content-Type", contentJSON)
 	r.Header.Set("Webhook-Id", id)
@@ -73,14 +100,22 @@ func (e *Endpoint) post(ctx context.Context, id string, body []byte) error {
 	r.Header.Set("Webhook-Signature", e.sign(id, now, body))
 	reply, err := e.transport.RoundTrip(r)
 	if err != nil {
-		return err
+		return cmp.Or(context.Cause(ctx), err)
 	}
 	_, _ = io.CopyN(io.Discard, reply.Body, maxReply) // the status says all
 	_ = reply.Body.Close()
 	if reply.StatusCode/100 != 2 {
-		return rejection(reply.StatusCode)
+		return rejectionOf(reply)
 	}
 	return nil
+}
+
+// postponing starts a timeout afresh for each piece of a body.
+type postponing struct{ timeout *time.Timer }
+
+func (p postponing) Write(piece []byte) (int, error) {
+	p.timeout.Reset(postTimeout)
+	return len(piece), nil
 }
 
 func (e *Endpoint) sign(id, timestamp string, body []byte) string {

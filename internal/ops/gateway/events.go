@@ -39,6 +39,7 @@ func events(c *call) error {
 		defer silence.Reset(c.timeout)
 		if !begun {
 			begun = true
+			wire.Unbuffered(c.w.Header())
 			begin(c.w, http.StatusOK, "application/x-ndjson")
 		}
 		if err := send(c.w, line(e)); err != nil || e.Cursor == nil {

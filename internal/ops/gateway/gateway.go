@@ -32,6 +32,10 @@ const (
 	drainTimeout    = 5 * time.Second  // for the calls in progress at a stop
 )
 
+// livePath is for load balancers and supervisors, which must not hold a token that can spend. It tells only that the
+// gateway takes calls: a restart or another gateway would mend neither the group nor the back end.
+const livePath = "/v1/live"
+
 // Gateway serves the treasury of its client, or every treasury if that is [client.All].
 type Gateway struct {
 	Client  *client.Client
@@ -135,10 +139,13 @@ func (s *server) handler() http.Handler {
 			// Set before any refusal, because the server reads a refused call's body too.
 			_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(transferTimeout))
 		}
-		if s.admits(r) {
+		switch {
+		case r.URL.Path == livePath && (r.Method == http.MethodGet || r.Method == http.MethodHead):
+			write(w, http.StatusOK, contentJSON, []byte(`{"live":true}`+"\n"))
+		case s.admits(r):
 			openfiles.Trust(r.Context())
 			mux.ServeHTTP(w, r)
-		} else {
+		default:
 			fail(w, errBadToken)
 		}
 	})

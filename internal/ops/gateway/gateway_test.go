@@ -31,6 +31,7 @@ func TestDescriptionListsEveryRouteAndParameter(t *testing.T) {
 			described = append(described, fmt.Sprint(method, path, params))
 		}
 	}
+	served = append(served, fmt.Sprint(http.MethodGet, livePath, []string{}))
 	for _, rt := range routes {
 		served = append(served, fmt.Sprint(rt.method, wire.Prefix+"{treasury}/"+rt.path, rt.params))
 	}

@@ -314,6 +314,15 @@ paths:
           description: One doesn't.
           content: { application/json: { schema: { $ref: "#/components/schemas/GatewayHealth" } } }
         default: { $ref: "#/components/responses/Failure" }
+  /v1/live:
+    get:
+      operationId: live
+      summary: Say that the gateway takes calls, whatever the group and the back end do. It needs no token.
+      security: []
+      responses:
+        "200":
+          description: It does.
+          content: { application/json: { schema: { type: object, required: [live], properties: { live: { type: boolean } } } } }
 components:
   securitySchemes:
     token: { type: http, scheme: bearer, description: The contents of the file `token` in the gateway's state folder. }

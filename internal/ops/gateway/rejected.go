@@ -22,16 +22,16 @@ const (
 
 var errUnparked = request.Errorf(request.CodeConflict, "", "a treasury can go on from its own cursor")
 
-// parked is the first message of a treasury that the back end has not taken.
+// parked is the first events of a treasury that the back end has not taken.
 type parked struct {
-	message
-	err   error
-	tried time.Time
+	events []event
+	err    error
+	tried  time.Time
 }
 
 // blamesMessage reports whether failed tries suggest that other messages would be taken.
 func blamesMessage(err error, tries int, since time.Duration) bool {
-	switch status, _ := errors.AsType[rejection](err); status {
+	switch refused, _ := errors.AsType[rejection](err); refused.status {
 	case http.StatusBadRequest, http.StatusConflict, http.StatusRequestEntityTooLarge, http.StatusUnprocessableEntity:
 		return tries >= patientTries
 	case 0, http.StatusRequestTimeout, http.StatusTooManyRequests, http.StatusBadGateway, http.StatusServiceUnavailable, http.StatusGatewayTimeout:
@@ -40,15 +40,10 @@ func blamesMessage(err error, tries int, since time.Duration) bool {
 	return since >= patientTime
 }
 
-// postOrPark posts some events. If they are rejected, it posts each treasury's apart, and parks those that still are.
-func (w *Webhook) postOrPark(ctx context.Context, events []message) error {
-	m := w.pack(events)
-	err := w.post(ctx, m)
-	if err == nil || ctx.Err() != nil {
-		return err
-	}
+// parkRejected follows the rejection of some events. It posts each treasury's apart, and parks those that are rejected alone.
+func (w *Webhook) parkRejected(ctx context.Context, events []event, rejected error) error {
 	var order []uint32
-	parts := map[uint32][]message{}
+	parts := map[uint32][]event{}
 	for _, e := range events {
 		if parts[e.treasury] == nil {
 			order = append(order, e.treasury)
@@ -56,12 +51,12 @@ func (w *Webhook) postOrPark(ctx context.Context, events []message) error {
 		parts[e.treasury] = append(parts[e.treasury], e)
 	}
 	if len(order) == 1 {
-		w.parked = append(w.parked, parked{w.pack(parts[m.treasury]), err, time.Now()})
-		w.delivered.Store(new(w.delivered.Load().parking(m.treasury)))
+		w.parked = append(w.parked, parked{parts[order[0]], rejected, time.Now()})
+		w.delivered.Store(new(w.delivered.Load().parking(order[0])))
 		return nil
 	}
 	for _, treasury := range order {
-		if err := w.postOrPark(ctx, parts[treasury]); err != nil {
+		if err := w.postAll(ctx, parts[treasury]); err != nil {
 			return err
 		}
 	}
@@ -72,17 +67,23 @@ func (w *Webhook) postOrPark(ctx context.Context, events []message) error {
 func (w *Webhook) retryParked(ctx context.Context) (unparked error) {
 	for len(w.parked) > 0 && time.Since(w.parked[0].tried) >= retryParkedEvery {
 		p := w.parked[0]
-		if w.parked, p.err = w.parked[1:], w.try(ctx, p.message); p.err != nil {
+		w.parked = w.parked[1:]
+		p.err = w.try(ctx, w.pack(p.events))
+		if tooMuch(p.events, p.err) { // the rest come again once these are taken
+			p.events = halfOf(p.events).fitting(p.events)
+		}
+		if p.err != nil {
 			w.parked = append(w.parked, p)
 			w.parked[0].tried = time.Now() // so failures cost the other treasuries one try at a time
 			break
 		}
-		w.delivered.Store(new(w.delivered.Load().passing(p.treasury, p.Sequence)))
+		last := p.events[len(p.events)-1]
+		w.delivered.Store(new(w.delivered.Load().passing(last.treasury, last.Sequence)))
 		unparked = errUnparked
 	}
 	return unparked
 }
 
 func (w *Webhook) isParked(treasury uint32) bool {
-	return slices.ContainsFunc(w.parked, func(p parked) bool { return p.treasury == treasury })
+	return slices.ContainsFunc(w.parked, func(p parked) bool { return p.events[0].treasury == treasury })
 }

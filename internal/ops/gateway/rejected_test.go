@@ -95,8 +95,8 @@ func TestAParkedTreasuryCatchesUpInOrder(t *testing.T) {
 
 // A back end may discard a whole batch whose id it has seen.
 func TestAPartOfABatchHasItsOwnID(t *testing.T) {
-	w, events := &Webhook{Batch: 3}, []message{{ID: "evt_1", Sequence: 1}, {ID: "evt_2", Sequence: 2}, {ID: "evt_3", Sequence: 3}}
-	if whole, part := w.pack(events), w.pack([]message{events[0], events[2]}); whole.ID == part.ID {
+	w, events := &Webhook{Batch: 3}, []event{encode(message{ID: "evt_1", Sequence: 1}), encode(message{Sequence: 2}), encode(message{Sequence: 3})}
+	if whole, part := w.pack(events), w.pack([]event{events[0], events[2]}); whole.ID == part.ID {
 		t.Errorf("both are %s", whole.ID)
 	}
 }

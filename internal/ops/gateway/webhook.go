@@ -3,7 +3,6 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -74,7 +73,7 @@ type message struct {
 	Sequence uint64 `json:"sequence"` // a batch has its last event's
 	Data     any    `json:"data"`
 
-	treasury uint32 // a batch has its first event's
+	treasury uint32 // of an event
 }
 
 // Webhook posts a client's events to one endpoint, in order and at least once.
@@ -86,8 +85,9 @@ type Webhook struct {
 	Batch    int // the most events in a message of the type "batch", or 0 for a message each
 	Log      *slog.Logger
 
-	waiting   []message // fewer than a batch
-	parked    []parked  // the next to be tried is first
+	waiting   []event // fewer than a batch
+	room      room
+	parked    []parked // the next to be tried is first
 	storedAt  time.Time
 	delivered atomic.Pointer[progress]
 	problem   atomic.Pointer[string] // nil unless the last try failed
@@ -95,6 +95,7 @@ type Webhook struct {
 
 // run returns an error only if the cursor is not one of the group's. Going on from another would skip events.
 func (w *Webhook) run(ctx context.Context) error {
+	w.room = maxBatchBytes
 	for {
 		err, pause := w.follow(ctx), lastRetry
 		switch explain(err).Code {
@@ -155,7 +156,8 @@ func (w *Webhook) follow(ctx context.Context) error {
 		if e.Sequence <= from.of(m.treasury) || w.delivered.Load().waits(m.treasury) { // the stream went back, or goes on, for another treasury
 			return nil
 		}
-		if w.waiting = append(w.waiting, m); len(w.waiting) < w.Batch {
+		w.waiting = append(w.waiting, encode(m))
+		if len(w.waiting) < w.Batch {
 			return nil
 		}
 		return w.deliver(ctx, e.Sequence)
@@ -178,7 +180,7 @@ func messageOf(prefix string, e client.NumberedEvent) message {
 // deliver posts the events that wait, which are all that there are up to the cursor.
 func (w *Webhook) deliver(ctx context.Context, cursor uint64) error {
 	if len(w.waiting) > 0 {
-		if err := w.postOrPark(ctx, w.waiting); err != nil {
+		if err := w.postAll(ctx, w.waiting); err != nil {
 			return err
 		}
 		w.waiting = w.waiting[:0]
@@ -192,44 +194,54 @@ func (w *Webhook) deliver(ctx context.Context, cursor uint64) error {
 		w.storedAt = time.Now()
 	}
 	if len(w.parked) > 0 {
-		w.complain(ctx, slices.MinFunc(w.parked, func(a, b parked) int { return cmp.Compare(a.Sequence, b.Sequence) }).err)
+		w.complain(ctx, slices.MinFunc(w.parked, func(a, b parked) int { return cmp.Compare(a.events[0].Sequence, b.events[0].Sequence) }).err)
 	} else if w.problem.Swap(nil) != nil {
 		w.Log.Info("webhooks are being delivered again", "cursor", cursor)
 	}
 	return w.retryParked(ctx)
 }
 
-// pack returns the message that carries some events. Without batches there is only one.
-func (w *Webhook) pack(events []message) message {
-	first, last := events[0], events[len(events)-1].Sequence
-	if w.Batch == 0 {
-		return first
+// postAll posts some events in as many messages as their size takes, but for those of a treasury that it has to park.
+func (w *Webhook) postAll(ctx context.Context, events []event) error {
+	for len(events) > 0 {
+		part := w.room.fitting(events)
+		switch err := w.post(ctx, part); {
+		case err == nil && len(part) < len(events):
+			w.room = w.room.grown()
+		case err == nil || ctx.Err() != nil:
+			return err
+		case tooMuch(part, err):
+			w.room = halfOf(part)
+			continue
+		default:
+			if err := w.parkRejected(ctx, part, err); err != nil {
+				return err
+			}
+		}
+		events = slices.DeleteFunc(events[len(part):], func(e event) bool { return w.delivered.Load().waits(e.treasury) })
 	}
-	sequences := sha256.New() // a part of a batch may begin and end as the whole does
-	for _, e := range events {
-		fmt.Fprintln(sequences, e.Sequence)
-	}
-	return message{ID: fmt.Sprintf("%s_%d_%.8x", first.ID, last, sequences.Sum(nil)), Type: typeBatch, Sequence: last, Data: events, treasury: first.treasury}
+	return nil
 }
 
-// post tries until the back end takes the message, or ctx ends. For all treasuries, it also gives up on one that is at fault.
-func (w *Webhook) post(ctx context.Context, m message) error {
-	began, pause := time.Now(), firstRetry
+// post tries until the back end takes the events, they are too much for it, or ctx ends. For all treasuries, it also
+// gives up on a message that is at fault.
+func (w *Webhook) post(ctx context.Context, events []event) error {
+	m, began, pause := w.pack(events), time.Now(), firstRetry
 	for tries := 1; ; tries++ {
 		err := w.try(ctx, m)
-		if err == nil || w.Client.Number() == client.All && blamesMessage(err, tries, time.Since(began)) {
+		if err == nil || tooMuch(events, err) || w.Client.Number() == client.All && blamesMessage(err, tries, time.Since(began)) {
 			return err
 		}
-		if w.complain(ctx, err); !sleep.For(ctx, pause) {
+		w.complain(ctx, err)
+		if !sleep.For(ctx, max(pause, askedWait(err))) {
 			return ctx.Err()
 		}
 		pause = min(2*pause, lastRetry)
 	}
 }
 
-func (w *Webhook) try(ctx context.Context, m message) error {
-	body := line(m)
-	if err := w.Endpoint.post(ctx, m.ID, body[:len(body)-1]); err != nil {
+func (w *Webhook) try(ctx context.Context, m event) error {
+	if err := w.Endpoint.post(ctx, m.ID, m.text); err != nil {
 		return fmt.Errorf("%s was not taken: %w", m.ID, err)
 	}
 	return nil

@@ -67,6 +67,7 @@ func (s *stream) flush() error {
 	}
 	if !s.begun {
 		s.begun = true
+		wire.Unbuffered(s.w.Header())
 		s.begin(http.StatusOK, "application/x-ndjson")
 	}
 	lines := s.lines

@@ -99,3 +99,6 @@ func FailureHead(h http.Header, e *request.Error) int {
 	}
 	return http.StatusServiceUnavailable
 }
+
+// Unbuffered asks a proxy to pass a stream's lines on as they come. By default nginx holds them until it has 4 KiB.
+func Unbuffered(h http.Header) { h.Set("X-Accel-Buffering", "no") }
