@@ -35,9 +35,10 @@ var (
 	V030    = &Release{Name: "v0.3.0", commit: "36f56d3", Holds: true, Receipts: true}
 	V040    = &Release{Name: "v0.4.0", commit: "01c4113", Holds: true, Receipts: true}
 	V050    = &Release{Name: "v0.5.0", commit: "683b6bd7", Holds: true, Receipts: true}
+	V060    = &Release{Name: "v0.6.0", commit: "ab7d5f07", Holds: true, Receipts: true}
 	Present = &Release{Name: "present", Holds: true, Receipts: true}
 
-	Releases = []*Release{V010, V020, V030, V040, V050}
+	Releases = []*Release{V010, V020, V030, V040, V050, V060}
 	// Earlier are those that upgrade through the cut.
 	Earlier = Releases[:4]
 )
