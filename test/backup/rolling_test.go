@@ -12,9 +12,9 @@ import (
 )
 
 // The group has many treasuries and backups, and its load never stops. Afterwards it loses every disk.
-func TestAGroupOf050UpgradesOneSignerAtATime(t *testing.T) {
+func TestAGroupOf060UpgradesOneSignerAtATime(t *testing.T) {
 	t.Parallel()
-	old := rig.V050
+	old := rig.V060
 	g := group{rig.Found(t, old)}
 	g.set(inFolder, g.All...)
 	g.Replace(old, g.All...)

@@ -17,13 +17,13 @@ import (
 )
 
 // The group has many treasuries and backups. Each signer is replaced with payments in flight.
-func TestAGroupOf050UpgradesOneSignerAtATime(t *testing.T) {
+func TestAGroupOf060UpgradesOneSignerAtATime(t *testing.T) {
 	t.Parallel()
-	old, installed := rig.V050.Program(t), filepath.Join(t.TempDir(), "quorate")
+	old, installed := rig.V060.Program(t), filepath.Join(t.TempDir(), "quorate")
 	if err := os.Symlink(old, installed); err != nil {
 		t.Fatal(err)
 	}
-	w := startWith(t, regtest.QuickRelay, regtest.Options{Name: "main", Nodes: [7]int{0, 0, 0, 1, 1, 2, 2}, Program: installed, PlanVersion: 5})
+	w := startWith(t, regtest.QuickRelay, regtest.Options{Name: "main", Nodes: [7]int{0, 0, 0, 1, 1, 2, 2}, Program: installed, PlanVersion: 6})
 	restart := func(signer int) {
 		w.must(w.Signers[signer].Kill())
 		w.must(w.Signers[signer].Restart())

@@ -54,8 +54,8 @@ func TestPromisesHoldOnLostFullAndSlowDisks(t *testing.T) {
 }
 
 // This seed upgrades one signer at a time, with no outage.
-func TestPromisesHoldAcrossAnUpgradeFrom050(t *testing.T) {
-	checkLocally(t, options{upgradeFrom: rig.V050.Program(t), seed: 3, duration: 20 * time.Second})
+func TestPromisesHoldAcrossAnUpgradeFrom060(t *testing.T) {
+	checkLocally(t, options{upgradeFrom: rig.V060.Program(t), seed: 3, duration: 20 * time.Second})
 }
 
 func presentProgram(t *testing.T) string {

@@ -9,7 +9,7 @@ import (
 // In 3-of-3, as in 6-of-7, neither release's signers are enough for an answer.
 func TestAHalfUpgradedGroupAgreesOnTheHistoryOfItsRules(t *testing.T) {
 	t.Parallel()
-	old := rig.V050
+	old := rig.V060
 	g := rig.FoundOfSize(t, old, 3, 3)
 	policy := g.Do(old, "rules", "show", "--toml")
 	g.Vote(old, g.All, "treasury", "create", g.Write(policy))

@@ -270,8 +270,8 @@ func (a *account) judge(l *look, requester int, w *request.Withdrawal) (request.
 	case forVolume:
 		return request.CodeVolumeLimit, a.doubt(l, request.CodeVolumeLimit, c.more)
 	case forFunds:
-		why, retries := a.doubt(l, request.CodeInsufficientFunds, c.more), w.RetryIfShort || l.batch.RetryIfShort || a.rules.Policy().RetryIfShort
-		if why == nil && (retries || a.awaitsFunds()) {
+		why := a.doubt(l, request.CodeInsufficientFunds, c.more)
+		if why == nil && (w.RetryIfShort || l.batch.RetryIfShort || a.retriesIfShort()) {
 			why = errShort
 		}
 		return request.CodeInsufficientFunds, why
@@ -285,6 +285,12 @@ func (a *account) judge(l *look, requester int, w *request.Withdrawal) (request.
 		a.backlog.guard = g
 		return "", nil
 	}
+}
+
+// retriesIfShort reports whether a lack of funds leaves an id free, whatever its sender asks. The simulated ledger says
+// where its feed ends. A Bitcoin node that is cut off can't know that it lacks the block with a deposit.
+func (a *account) retriesIfShort() bool {
+	return a.rules.Policy().RetryIfShort || a.charter.OnBitcoin() && a.agreed.has(fundsNeverFinal) || a.awaitsFunds()
 }
 
 // record uses up an id.

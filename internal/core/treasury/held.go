@@ -9,7 +9,8 @@ import (
 )
 
 // A stolen key may have had requests admitted that have no template yet. So whenever payouts are paused, no
-// served line has a request whose key the policy lacks. Those are held: they stay received, but are not owed.
+// served line has a request whose key the policy lacks. Those are held: they stay received, but are not owed. So are
+// those whose address or amount a new policy forbids.
 //
 // A held request is released once the rules would admit it as a new one, key and all. Until then it stands in the
 // line of the first thing that it lacks. It is refused only if the operators cancel it.
@@ -27,6 +28,7 @@ func (a *account) followChange(action charter.Action) {
 	}
 	a.holdUnlisted()
 	if action == charter.SetPolicy {
+		a.holdForbidden()
 		a.followPolicy()
 	}
 	for _, why := range held {
@@ -57,6 +59,14 @@ func (a *account) needsOnlyTime(r *record) bool {
 func (a *account) holdUnlisted() {
 	if a.paused() {
 		a.sift(served[:], forKey, func(r *record) bool { return !a.rules.Lists(r.requester, r.key()) })
+	}
+}
+
+// holdForbidden follows a new policy. A request can wait for minutes, for coins or for others to share its transaction,
+// and operators who deny its address meanwhile mean it.
+func (a *account) holdForbidden() {
+	if a.agreed.has(policyHoldsForbidden) {
+		a.sift(served[:], forPolicy, func(r *record) bool { return a.forbids(r) != "" })
 	}
 }
 

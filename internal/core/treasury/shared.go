@@ -49,8 +49,12 @@ func (a *account) paymentsWaiting() uint64 {
 }
 
 // shares reports whether a request may be in a transaction with others. Some nodes reject a payment to
-// a witness version that has no meaning yet, and one to the treasury would pass for change.
+// a witness version that has no meaning yet, and one to the treasury would pass for change. One to
+// cold storage would show that address to customers, and have them pay for its many inputs.
 func (a *account) shares(r *record) bool {
+	if a.agreed.has(exemptPaidAlone) && a.rules.Exempts(r.script) {
+		return false
+	}
 	return !bitcoin.IsFutureWitness(r.script) && !a.wallet.Owns(r.script)
 }
 

@@ -13,9 +13,23 @@ import (
 //
 // An epoch must give the same templates whichever program applies it, however much later. So a later
 // plan begins only at an epoch that the order names. A released plan never changes what it derives or stores:
-// branch on [agreement.since] at the smallest decision that differs, and keep new state in new pages, whose
+// give each change a [rule] below, branch on [agreement.has] once, and keep new state in new pages, whose
 // absence means the earlier plan's value. A new charter begins under its plan without [group.adoptPlan].
-const Version = 6
+const Version = 7
+
+// A rule is one thing that a plan does otherwise than the plan before it. Its value is the first plan that has it.
+type rule int
+
+const (
+	// fundsNeverFinal: on Bitcoin a lack of funds uses up no id, since nodes can trail without knowing it.
+	fundsNeverFinal rule = 7
+
+	// policyHoldsForbidden: a new policy holds each request that it forbids, and that has no template yet.
+	policyHoldsForbidden rule = 7
+
+	// exemptPaidAlone: a payment to an exempt address shares no transaction.
+	exemptPaidAlone rule = 7
+)
 
 const (
 	// firstVersion is the earliest plan that this package runs, whichever a charter names.
@@ -55,6 +69,9 @@ func (t *Treasury) Version() int { return t.group().gate.version }
 
 // since reports whether the present epoch runs under that plan or a later one. Between epochs it speaks of the last.
 func (g *agreement) since(plan int) bool { return g.gate.version >= plan }
+
+// has is [agreement.since] for the plan that brought a rule.
+func (g *agreement) has(r rule) bool { return g.since(int(r)) }
 
 // Speaks returns the latest plan that a member's program knows, by its last ordered block, or 0 if it has none.
 func (t *Treasury) Speaks(member int) int { return int(t.group().gate.speaks[member]) }

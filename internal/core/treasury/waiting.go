@@ -228,7 +228,7 @@ func (a *account) move(r *record, to reason) {
 	if a.forgetPassing(r.reason(), to); r.reason().isServed() && !to.isServed() {
 		a.endPassing(r)
 	}
-	if r.reason().isServed() && to == forKey && !a.keepsBound(r) {
+	if r.reason().isServed() && (to == forKey || to == forPolicy) && !a.keepsBound(r) {
 		a.noteCharge(r.number, 0)
 	}
 	last := a.backlog.guard.last
