@@ -30,7 +30,6 @@ func init() {
 type charterFlags struct {
 	network, policy, out string
 	threshold            int
-	otherEnded           bool
 	ledger, ledgerKey    string
 	handover             string
 	startBlock           string
@@ -98,7 +97,7 @@ The members' cards and the threshold make the address, so each treasury needs ne
 	flags.Uint32Var(&f.clusterCount, "cluster-count", charter.DefaultClusterCount, "with --start-block, the most unmined `transactions` that may hang together")
 	flags.Uint32Var(&f.clusterVSize, "cluster-vsize", charter.DefaultClusterVSize, "and their most `vbytes`")
 	cmd.MarkFlagsMutuallyExclusive("start-block", "ledger")
-	otherEndedFlag(cmd, &f.otherEnded)
+	refuseFoundingAnew(cmd)
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("network"), cmd.MarkFlagRequired("threshold")))
 	return cmd
 }
@@ -166,10 +165,10 @@ func (f charterFlags) addOpening(ctx context.Context, c *charter.Charter) (*char
 	if err != nil {
 		return nil, err
 	}
-	if c, err = charter.New(opened); err != nil || f.otherEnded {
+	if c, err = charter.New(opened); err != nil {
 		return c, err
 	}
-	return c, adviseOnAddress(host.CheckAddress(ctx, node, c))
+	return c, host.CheckUnused(ctx, node, c)
 }
 
 func charterShowCommand() *cobra.Command {

@@ -5,8 +5,10 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"slices"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"quorate/internal/base/store"
 	"quorate/internal/server/config"
@@ -14,8 +16,7 @@ import (
 )
 
 func init() {
-	var file, data, only, handover, earlier, earlierData string
-	var otherEnded bool
+	var file, data, only, handover string
 	cmd := &cobra.Command{
 		Use:   "init --config FILE",
 		Short: "Prepare a signer's data folder for a NEW group",
@@ -23,27 +24,24 @@ func init() {
 and its predecessor's ids from the --handover file.
 Every operator runs it once, before the group's first start. It refuses a folder that has
 held a history, and waits until the ledger has shown that the treasury has spent nothing. It also refuses
-an address that another charter holds.
+keys that another charter has used. On the simulated ledger, it unlocks the key to sign a note of the charter.
 
 NEVER run it to replace a lost or damaged disk. Just start the signer on the empty folder, and it
 recovers from its peers. After init it would instead vouch to them that nothing has ever happened.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			if earlier+earlierData != "" && !otherEnded {
-				return usageError("--earlier-charter and --earlier-data need --other-group-ended")
-			}
 			c, seat, err := loadSeat(file, data, only)
 			if err != nil {
 				return err
 			}
-			seat.Handover, seat.OtherGroupEnded, seat.EarlierCharter, seat.EarlierData = handover, otherEnded, earlier, earlierData
+			seat.Handover = handover
 			err = host.Found(cmd.Context(), c, seat, slog.New(slog.NewTextHandler(os.Stderr, nil)))
 			if errors.Is(err, store.ErrLocked) {
 				return fmt.Errorf("%w; if the group is new and has never been ready, stop that signer and run init again", err)
 			} else if errors.Is(err, host.ErrFounded) {
 				return fmt.Errorf("%w; just start the signer", err)
 			} else if err != nil {
-				return adviseOnAddress(err)
+				return err
 			}
 			folder, err := host.Folder(c, seat)
 			if err != nil {
@@ -57,9 +55,7 @@ recovers from its peers. After init it would instead vouch to them that nothing 
 	cmd.Flags().StringVar(&data, "data", "", "use this data `folder` instead of the file's")
 	cmd.Flags().StringVar(&only, "treasury", "", "`name` of the new group, if the signer serves several")
 	cmd.Flags().StringVar(&handover, "handover", "", "the predecessor's handover `file`, if the charter names one")
-	otherEndedFlag(cmd, &otherEnded)
-	cmd.Flags().StringVar(&earlier, "earlier-charter", "", "on Bitcoin, the ended group's charter `file`, to search its deposit addresses for coins")
-	cmd.Flags().StringVar(&earlierData, "earlier-data", "", "on Bitcoin, the ended group's data `folder`, renamed and not copied, which shows what addresses it had")
+	refuseFoundingAnew(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	root.AddCommand(cmd)
 }
@@ -87,14 +83,14 @@ func chooseSeat(c *config.Config, file, name string) (config.Seat, error) {
 	return config.Seat{}, usageError("%s has no group for the treasury %q", file, name)
 }
 
-func otherEndedFlag(cmd *cobra.Command, ended *bool) {
-	cmd.Flags().BoolVar(ended, "other-group-ended", false, "whatever group or wallet has used this address before is stopped FOR GOOD; a live group would halt")
-}
-
-// adviseOnAddress is for the commands that have [otherEndedFlag].
-func adviseOnAddress(err error) error {
-	if errors.Is(err, host.ErrAddressTaken) {
-		return fmt.Errorf("%w. Give --other-group-ended only if whatever used this address is stopped for good, and its ids won't be sent again", err)
-	}
-	return err
+// refuseFoundingAnew has a command say what to do in place of the flags with which earlier releases reused keys.
+func refuseFoundingAnew(cmd *cobra.Command) {
+	cmd.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		if unknown, is := errors.AsType[*pflag.NotExistError](err); is {
+			if name := unknown.GetSpecifiedName(); slices.Contains([]string{"other-group-ended", "earlier-charter", "earlier-data"}, name) {
+				return usageError("--%s is gone, and a group can no longer be founded anew: %v", name, host.ErrAddressTaken)
+			}
+		}
+		return cmd.Root().FlagErrorFunc()(cmd, err)
+	})
 }

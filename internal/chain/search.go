@@ -47,14 +47,6 @@ func Search(ctx context.Context, t *directory.Treasury, own rpc.Endpoint, s Soug
 		node, err := ForCommand(t, own)
 		return node, nil, err
 	}
-	node, searched, err := s.search(ctx, c, own)
-	if err != nil {
-		return nil, nil, err
-	}
-	return node, searched, nil
-}
-
-func (s *Sought) search(ctx context.Context, c *charter.Charter, own rpc.Endpoint) (*btc.Node, ledger.Extent, error) {
 	cfg := commandConfig(c, own, "-search") // an index never stops watching, so a search has its own
 	s.Known = slices.Clone(s.Known)
 	if s.Known.Cover(0, c.Policy.Addresses); s.Treasury != request.All {

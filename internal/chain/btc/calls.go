@@ -95,11 +95,6 @@ func (n *Node) Holder(context.Context, []byte) ([32]byte, error) {
 	return n.cfg.Charter.Fingerprint(), nil
 }
 
-// SwapHolder implements [ledger.Node].
-func (n *Node) SwapHolder(ctx context.Context, script []byte, _, _ [32]byte) ([32]byte, error) {
-	return n.Holder(ctx, script)
-}
-
 // history brings the index up to date, if script is the group's.
 func (n *Node) history(ctx context.Context, script []byte) (*view, error) {
 	if c := n.cfg.Charter; !bytes.Equal(script, c.Wallet().Script()) {

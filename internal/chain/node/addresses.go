@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"quorate/internal/base/codec"
+	"quorate/internal/base/invariant"
 	"quorate/internal/base/store"
 	"quorate/internal/chain/protocol"
 )
@@ -109,7 +110,7 @@ func (b *addressBook) add(s *shipment) {
 	}
 }
 
-// enrol gives a group a new watcher, with no addresses, and notes that in a batch. Any earlier one's are watched no more.
+// enrol gives a group a new watcher, with no addresses, and notes that in a batch. An earlier one must have had none.
 func (b *addressBook) enrol(witness []byte, chainCode [32]byte, batch *store.Batch) (*watcher, error) {
 	stored := slices.Concat(chainCode[:], witness)
 	w, err := decodeWatcher(stored)
@@ -118,10 +119,8 @@ func (b *addressBook) enrol(witness []byte, chainCode [32]byte, batch *store.Bat
 	}
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if old := b.watchers[string(w.script)]; old != nil {
-		old.replaced, w.since = true, b.count
-		batch.Set(append([]byte{eraSpace}, w.script...), w.era())
-	}
+	old := b.watchers[string(w.script)]
+	invariant.Assert(old == nil || old.count == 0 && old.since == 0, "a watcher that has had addresses is never replaced")
 	b.watchers[string(w.script)] = w
 	batch.Set(append([]byte{watcherSpace}, w.script...), stored)
 	return w, nil
@@ -151,7 +150,7 @@ func (b *addressBook) tagged(script []byte, wanted func(*watcher, protocol.Place
 		number := uint32(b.slots[i]) - 1
 		at, _ := slices.BinarySearchFunc(b.spans, number, func(sp span, number uint32) int { return cmp.Compare(sp.first+sp.count-1, number) })
 		sp := b.spans[at]
-		if sp.place.Index += number - sp.first; !sp.watcher.replaced && wanted(sp.watcher, sp.place) {
+		if sp.place.Index += number - sp.first; wanted(sp.watcher, sp.place) {
 			return sp.watcher, sp.place
 		}
 	}

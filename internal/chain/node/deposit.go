@@ -149,9 +149,6 @@ func (d *deposit) narrow(lots []lot) {
 func (n *Node) queue(a *account, d *deposit) error {
 	a.depositing.Lock()
 	defer a.depositing.Unlock()
-	if !n.stillWatches(a.script, d) {
-		return errors.New("the group has just stopped watching this address")
-	}
 	lots := d.divide()
 	n.archive.expect(a.number, lots)
 	fresh, amount := lots[:0], bitcoin.Amount(0)

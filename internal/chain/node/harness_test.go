@@ -74,9 +74,6 @@ func serveOn(t testing.TB, n *Node, listener net.Listener, addr string) *running
 
 func runOn(t testing.TB, c Config, kv store.KV) *running {
 	t.Helper()
-	if c.claimTime == nil { // no claim lapses, however slow the machine
-		c.claimTime = func() time.Time { return time.Unix(0, 0) }
-	}
 	n, err := start(c, kv)
 	must(t, err)
 	return serve(t, n, "127.0.0.1:0")

@@ -1,11 +1,13 @@
 package node
 
 import (
+	"bytes"
+	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,24 +17,41 @@ import (
 	"quorate/internal/chain/protocol"
 	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter/chartertest"
-	"quorate/internal/lab/knownbug"
 )
 
 // The fingerprints of three charters. The first has the chain code of newGroup(t, 1).
 var firstCharter, secondCharter, thirdCharter = [32]byte{1}, [32]byte{2}, [32]byte{3}
 
-func (r *running) swap(t *testing.T, g *group, from, to [32]byte) [32]byte {
+// found reports whether the node takes a charter's note. key is nil for a founding that signs nothing.
+func (r *running) found(t *testing.T, g *group, charter [32]byte, key *bitcoin.PrivateKey) bool {
 	t.Helper()
-	holder, err := r.client.SwapHolder(t.Context(), g.Script(), from, to)
-	must(t, err)
-	return holder
+	holder, err := r.client.NoteHolder(t.Context(), g.WitnessScript(), charter, key)
+	if err != nil && !isOtherCharter(err) || err == nil && holder != charter {
+		t.Fatalf("the holder is %x: %v", holder, err)
+	}
+	return err == nil
 }
 
-func (r *running) found(t *testing.T, g *group, charter [32]byte) [32]byte {
+func isOtherCharter(err error) bool {
+	return err != nil && strings.Contains(err.Error(), errOtherCharter.Error())
+}
+
+func (r *running) wantHolder(t *testing.T, g *group, shown, signed [32]byte) {
 	t.Helper()
-	holder, _, err := r.client.NoteHolder(t.Context(), g.WitnessScript(), charter)
+	holder, err := r.client.Holder(t.Context(), g.Script())
 	must(t, err)
-	return holder
+	firm, err := r.client.SignedHolder(t.Context(), g.Script())
+	must(t, err)
+	if holder != shown || firm != signed {
+		t.Errorf("the holder is %x, and by a signed note %x", holder, firm)
+	}
+}
+
+// watches reports whether some members soon get a group's first deposit address watched.
+func (r *running) watches(t *testing.T, g *group, members []bitcoin.PrivateKey) bool {
+	soon, cancel := context.WithTimeout(t.Context(), 300*time.Millisecond)
+	defer cancel()
+	return r.vouch(soon, g, members, ledger.Range{Addresses: 1}) == nil
 }
 
 func (r *running) storeNote(t *testing.T, g *group, stored []byte) {
@@ -59,21 +78,6 @@ func (r *running) shownTo(t *testing.T, g *group) (entries []ledger.Entry, err e
 	return entries, err
 }
 
-// claimAs returns the answer to the last key.
-func (r *running) claimAs(t *testing.T, g *group, keys []bitcoin.PrivateKey, to [32]byte) (holder [32]byte, err error) {
-	for _, key := range keys {
-		holder, err = r.client.ClaimHolder(t.Context(), ledger.Member{Witness: g.WitnessScript(), Key: key}, to)
-	}
-	return holder, err
-}
-
-func (r *running) mustClaim(t *testing.T, g *group, to [32]byte) {
-	t.Helper()
-	if holder, err := r.claimAs(t, g, g.keys[:5], to); err != nil || holder != to {
-		t.Fatalf("after a quorum's claims, the holder is %x: %v", holder, err)
-	}
-}
-
 // under returns the group that another charter makes of the same keys.
 func (g group) under(t *testing.T, fingerprint [32]byte) *group {
 	var err error
@@ -93,8 +97,8 @@ func TestAQuorumOfAnyThresholdGetsAddressesWatched(t *testing.T) {
 			wallet, err := bitcoin.NewWallet(bitcoin.Regtest, m, public)
 			must(t, err)
 			voucher := protocol.Vouch(wallet.WitnessScript(), keys[0], note)
-			enough, err := voucher.Check(wallet.Script(), note)
-			must(t, err)
+			must(t, voucher.Check(wallet.Script(), note))
+			enough := voucher.Group().WeakQuorum()
 			if c := chartertest.New(m, n).Charter; enough > min(c.Quorum(), m) || enough <= c.Liars() {
 				t.Errorf("%d of %d: it takes %d members; the quorum is %d, and %d may lie", m, n, enough, c.Quorum(), c.Liars())
 			}
@@ -102,62 +106,188 @@ func TestAQuorumOfAnyThresholdGetsAddressesWatched(t *testing.T) {
 	}
 }
 
-func TestACallerWithNoKeyCannotReplaceAHolder(t *testing.T) {
+func TestNobodyReplacesAHolder(t *testing.T) {
 	t.Parallel()
-	r, g := run(t, Config{}), newGroup(t, 1)
-	r.storeNote(t, g, firstCharter[:]) // as release 0.5.0 wrote it
-	for range 2 {
-		for _, to := range [][32]byte{secondCharter, {}} {
-			if holder := r.swap(t, g, firstCharter, to); holder != firstCharter || r.found(t, g, to) != firstCharter {
-				t.Fatal("a call that no member signed has replaced the holder")
+	turnAndClaim := slices.Concat([]byte{0, 2}, make([]byte, 33), secondCharter[:], []byte{9})
+	for noted, note := range map[string]func(*running, *group){
+		"by a member":      func(r *running, g *group) { r.found(t, g, firstCharter, &g.keys[6]) },
+		"by release 0.5.0": func(r *running, g *group) { r.storeNote(t, g, firstCharter[:]) },
+		"by release 0.6.0": func(r *running, g *group) { r.storeNote(t, g, slices.Concat(firstCharter[:], turnAndClaim)) },
+		"and then watched": func(r *running, g *group) {
+			r.found(t, g, firstCharter, nil)
+			r.widen(t, g, ledger.Range{Addresses: 1})
+		},
+	} {
+		kv, g := memstore.New().State, newGroup(t, 1)
+		r := runOn(t, Config{}, kv)
+		note(r, g)
+		r.halt()
+		r = runOn(t, Config{}, kv)
+		for i := range g.keys {
+			if r.found(t, g, secondCharter, &g.keys[i]) || r.found(t, g, secondCharter, nil) {
+				t.Fatalf("noted %s: a second charter is founded", noted)
 			}
 		}
-		if _, err := r.claimAs(t, g, newGroup(t, 2).keys, secondCharter); err == nil {
-			t.Fatal("the node takes strangers' claims")
+		if !r.found(t, g, firstCharter, nil) || !r.found(t, g, firstCharter, &g.keys[0]) {
+			t.Errorf("noted %s: the holder's signers are refused", noted)
 		}
-		if holder, err := r.claimAs(t, g, slices.Repeat(g.keys[5:], 3), secondCharter); err != nil || holder != firstCharter {
-			t.Fatalf("after two members' claims, the holder is %x: %v", holder, err)
-		}
-		r.mustClaim(t, g, firstCharter)
+		r.wantHolder(t, g, firstCharter, firstCharter)
 	}
 }
 
-func TestOnlyAQuorumReplacesAHolder(t *testing.T) {
+// This stranger has the charter, and so the witness script.
+func TestAStrangerCannotClaimAnAddressBeforeItsFounding(t *testing.T) {
 	t.Parallel()
 	r, g := run(t, Config{}), newGroup(t, 1)
-	r.found(t, g, thirdCharter)
-	r.mustClaim(t, g, firstCharter)
-	r.mustClaim(t, g, secondCharter)
-	if holder, err := r.claimAs(t, g, g.keys[:4], firstCharter); err != nil || holder != secondCharter {
-		t.Errorf("four of the replaced charter's signers start again, and the holder is %x: %v", holder, err)
+	if _, err := r.client.NoteHolder(t.Context(), g.WitnessScript(), thirdCharter, &newGroup(t, 2).keys[0]); err == nil {
+		t.Error("the node takes a stranger's signature")
 	}
-	if r.vouch(t.Context(), g, g.keys, ledger.Range{Addresses: 1}) == nil {
-		t.Error("the node watches the replaced charter's addresses")
+	replayed := protocol.Founding{Charter: firstCharter, Witness: g.WitnessScript()}
+	forged := protocol.Founding{Charter: thirdCharter, Witness: g.WitnessScript()}
+	for call, body := range map[string][]byte{
+		protocol.Holder: slices.Concat(make([]byte, 32), thirdCharter[:]),
+		protocol.Found + "?signed=" + replayed.Sign(g.keys[0]): forged.Append(nil),
+		protocol.Found + "?signed=zz":                          forged.Append(nil),
+		protocol.Found:                                         (&protocol.Founding{Charter: thirdCharter}).Append(nil),
+	} {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, fmt.Sprintf("http://%s/v1/%x%s", r.addr, g.Script(), call), bytes.NewReader(body))
+		must(t, err)
+		answer, err := http.DefaultClient.Do(request)
+		must(t, err)
+		must(t, answer.Body.Close())
+		if answer.StatusCode/100 != 4 {
+			t.Errorf("%s gets %s", call, answer.Status)
+		}
 	}
+	r.wantHolder(t, g, [32]byte{}, [32]byte{})
+	r.found(t, g, thirdCharter, nil)
+	r.wantHolder(t, g, thirdCharter, [32]byte{})
+	if !r.found(t, g, firstCharter, &g.keys[0]) {
+		t.Error("the stranger's note stands")
+	}
+	r.wantHolder(t, g, firstCharter, firstCharter)
+}
+
+// Release 0.6.0 signs no founding, and nor does an operator without the passphrase.
+func TestAnUnsignedNoteBarsOtherUnsignedFoundingsUntilASignerSignsIt(t *testing.T) {
+	t.Parallel()
+	r, g := run(t, Config{}), newGroup(t, 1)
+	if !r.found(t, g, firstCharter, nil) || r.found(t, g, secondCharter, nil) {
+		t.Error("the first founding is not the one that stands")
+	}
+	if !r.found(t, g, firstCharter, &g.keys[0]) || r.found(t, g, secondCharter, &g.keys[1]) {
+		t.Error("its signer's note is not the one that stands")
+	}
+}
+
+func TestAStrangersNoteKeepsNoGroupFromItsDeposits(t *testing.T) {
+	t.Parallel()
+	r, g := run(t, Config{}), newGroup(t, 1)
+	r.send(t, g.treasury, r.fund(t, g.treasury, 1)[0], payee) // which shows the witness script to all
+	r.found(t, g, thirdCharter, nil)
+	r.widen(t, g, ledger.Range{Addresses: 1})
+	if r.found(t, g, thirdCharter, nil) || !r.found(t, g, firstCharter, nil) {
+		t.Error("the charter whose addresses are watched is not the one that can be noted")
+	}
+	r.wantHolder(t, g, firstCharter, firstCharter)
+}
+
+// A liar may have signed the note, or release 0.5.0 took it for a founding that was given up. Or the note is right, and the
+// callers are a few signers that a second charter has left behind.
+func TestItTakesAQuorumToHaveAddressesWatchedAgainstANote(t *testing.T) {
+	for noted, note := range map[string]func(*testing.T, *running, *group){
+		"by a member":      func(t *testing.T, r *running, g *group) { r.found(t, g, secondCharter, &g.keys[6]) },
+		"by release 0.5.0": func(t *testing.T, r *running, g *group) { r.storeNote(t, g, secondCharter[:]) },
+		"and damaged":      func(t *testing.T, r *running, g *group) { r.storeNote(t, g, firstCharter[1:]) },
+	} {
+		t.Run(noted, func(t *testing.T) {
+			t.Parallel()
+			r, g := run(t, Config{}), newGroup(t, 1)
+			note(t, r, g)
+			r.send(t, g.treasury, r.fund(t, g.treasury, 1)[0], payee)
+			if r.watches(t, g, g.keys[:4]) || r.addresses.size() > 0 {
+				t.Fatal("four members are enough")
+			}
+			_, err := r.signerOf(g).Settle(t.Context())
+			must(t, err)
+			must(t, r.vouch(t.Context(), g, g.keys[:5], ledger.Range{Addresses: 1}))
+			if r.found(t, g, secondCharter, &g.keys[6]) || !r.found(t, g, firstCharter, &g.keys[0]) {
+				t.Error("the charter whose addresses are watched is not the one that can be noted")
+			}
+			r.widen(t, g, ledger.Range{Addresses: 1}, ledger.Range{Addresses: 2})
+		})
+	}
+}
+
+func TestNoSecondCharterGetsAnAddressWhoseDepositAddressesAreWatched(t *testing.T) {
+	t.Parallel()
+	for _, stored := range [][]byte{nil, firstCharter[:], secondCharter[:], secondCharter[1:]} {
+		r, g, payer := run(t, Config{}), newGroup(t, 1), newTreasury(t, 2)
+		second := g.under(t, secondCharter)
+		r.widen(t, g, ledger.Range{Addresses: 10})
+		if stored != nil {
+			r.storeNote(t, g, stored)
+		}
+		if r.found(t, g, secondCharter, &g.keys[0]) {
+			t.Error("it is founded")
+		}
+		if err := r.vouch(t.Context(), second, g.keys, ledger.Range{Addresses: 10}); !isOtherCharter(err) {
+			t.Errorf("the watch on its addresses gets %v", err)
+		}
+		r.send(t, payer, r.fund(t, payer, 1)[0], g.at(0, 3))
+		r.widen(t, g, ledger.Range{Addresses: 10})
+		if entries, err := r.shownTo(t, second); len(entries) > 0 || !errors.Is(err, ledger.ErrNoAnswer) {
+			t.Errorf("its signer follows the feed: %v", err)
+		}
+		if _, err := r.signerOf(second).Settle(t.Context()); err == nil {
+			t.Error("its signer settles, and so may refuse an id")
+		}
+		if entries, err := r.shownTo(t, g); len(entries) != 1 || !errors.Is(err, errEnough) {
+			t.Errorf("the first charter's signer gets %v, and then %v", entries, err)
+		}
+	}
+}
+
+func TestAFeedEndsOnceAnotherChartersAddressesAreWatched(t *testing.T) {
+	t.Parallel()
+	r, g, updates := run(t, Config{}), newGroup(t, 1), 0
+	err := r.signerOf(g.under(t, secondCharter)).Follow(t.Context(), ledger.Point{}, func(ledger.Update) error {
+		if updates++; updates == 1 {
+			r.widen(t, g, ledger.Range{Addresses: 1})
+		} else if updates > 60 {
+			return errEnough
+		}
+		return nil
+	})
+	if !errors.Is(err, ledger.ErrNoAnswer) {
+		t.Errorf("the feed ends with %v", err)
+	}
+}
+
+// passAsRelease060Did stores what that release did when a quorum's claims passed an address to another charter.
+func passAsRelease060Did(t *testing.T, r *running, to *group, charter [32]byte) {
+	var batch store.Batch
+	batch.Set(append([]byte{watcherSpace}, to.Script()...), slices.Concat(to.chainCode[:], to.WitnessScript()))
+	batch.Set(append([]byte{eraSpace}, to.Script()...), (&watcher{since: uint32(r.addresses.size())}).era())
+	batch.Set(holderKey(to.Script()), append(charter[:], 0, 1))
+	must(t, r.kv.Write(&batch))
 }
 
 // The last founding is of the first charter again. The node restarts at each step.
-func TestAGroupWithDepositAddressesCanBeFoundedAnew(t *testing.T) {
+func TestAGroupThatRelease060FoundedAnewGoesOn(t *testing.T) {
 	t.Parallel()
 	for _, charters := range [][][32]byte{{secondCharter}, {secondCharter, firstCharter}} {
 		kv, g, payer, ranges := memstore.New().State, newGroup(t, 1), newTreasury(t, 2), []ledger.Range{{Addresses: 10}, {Treasury: 1}}
 		r := runOn(t, Config{}, kv)
 		restart := func() { r.halt(); r = runOn(t, Config{}, kv) }
-		r.found(t, g, firstCharter)
 		old := g
 		r.widen(t, g, ranges...)
 		for _, next := range charters {
 			old, g = g, g.under(t, next)
-			r.found(t, g, next)
-			_, err := r.claimAs(t, g, g.keys[:4], next)
-			must(t, err)
+			passAsRelease060Did(t, r, g, next)
 			restart()
-			if holder, err := r.claimAs(t, g, g.keys[4:5], next); err != nil || holder != next {
-				t.Fatalf("the holder is %x: %v", holder, err)
-			}
-			if len(charters) > 1 {
-				restart()
-				r.settle(t, payer)
+			if err := r.vouch(t.Context(), old, g.keys, ranges...); !isOtherCharter(err) || !r.found(t, g, next, &g.keys[0]) {
+				t.Fatalf("the replaced charter's signers get %v, or the holder's are refused", err)
 			}
 			r.widen(t, g, ranges...)
 		}
@@ -175,220 +305,5 @@ func TestAGroupWithDepositAddressesCanBeFoundedAnew(t *testing.T) {
 			restart()
 		}
 		r.expect(t, g.treasury, ledger.Accepted, g.spend(nil, r.arrivals(t, g.Script())...))
-	}
-}
-
-// paidAtADepositAddress returns a node on which a second founding has begun, and the first charter has then been paid.
-func paidAtADepositAddress(t *testing.T) (*running, *group) {
-	r, g, payer := run(t, Config{}), newGroup(t, 1), newTreasury(t, 2)
-	r.found(t, g, firstCharter)
-	r.widen(t, g, ledger.Range{Addresses: 10})
-	r.found(t, g, secondCharter)
-	r.send(t, payer, r.fund(t, payer, 1)[0], g.at(0, 3))
-	r.widen(t, g, ledger.Range{Addresses: 10})
-	return r, g
-}
-
-func TestNoCharterIsShownAnothersDeposits(t *testing.T) {
-	t.Parallel()
-	r, g := paidAtADepositAddress(t)
-	_, unsigned := r.client.SwapHolder(t.Context(), g.Script(), firstCharter, secondCharter)
-	_, _, founded := r.client.NoteHolder(t.Context(), g.WitnessScript(), secondCharter)
-	_, signed := r.claimAs(t, g, g.keys, secondCharter)
-	for _, err := range []error{unsigned, founded, signed} {
-		if err == nil || !strings.Contains(err.Error(), errFurtherCoins.Error()) {
-			t.Errorf("the second charter gets: %v", err)
-		}
-	}
-	if entries, err := r.shownTo(t, g.under(t, secondCharter)); len(entries) > 0 || !errors.Is(err, ledger.ErrNoAnswer) {
-		t.Errorf("its signer follows the feed: %v", err)
-	}
-}
-
-func TestAGroupWhoseDepositAddressWasPaidCanBeFoundedAnew(t *testing.T) {
-	knownbug.Expect(t, "the second charter is refused: .*has coins at further addresses")
-	r, g := paidAtADepositAddress(t)
-	if _, err := r.claimAs(t, g, g.keys, secondCharter); err != nil {
-		t.Errorf("the second charter is refused: %v", err)
-	}
-}
-
-// A founding by release 0.5.0 makes the very call that the stranger does.
-func TestAStrangerCannotClaimAnAddressBeforeItsFounding(t *testing.T) {
-	knownbug.Expect(t, "the stranger's note stands")
-	r, g := run(t, Config{}), newGroup(t, 1)
-	if r.swap(t, g, [32]byte{}, thirdCharter); r.found(t, g, firstCharter) != firstCharter {
-		t.Error("the stranger's note stands")
-	}
-}
-
-// Its programs send no witness script.
-func TestAGroupOfRelease050KeepsItsAddress(t *testing.T) {
-	t.Parallel()
-	for _, goOn := range []func(*running, *group){
-		func(*running, *group) {},
-		func(r *running, g *group) { r.widen(t, g, ledger.Range{Addresses: 1}) },
-		func(r *running, g *group) { r.send(t, g.treasury, r.fund(t, g.treasury, 1)[0], payee) },
-	} {
-		r, g := run(t, Config{}), newGroup(t, 1)
-		r.swap(t, g, [32]byte{}, firstCharter)
-		if goOn(r, g); r.found(t, g, secondCharter) != firstCharter {
-			t.Error("a second founding took the address")
-		}
-	}
-}
-
-// Four members have claimed it, so one more claim would carry.
-func TestAnAbandonedFoundingTakesNoAddressLater(t *testing.T) {
-	t.Parallel()
-	var clock atomic.Int64
-	lapse := func() { clock.Add(int64(claimLife + time.Second)) }
-	for name, goOn := range map[string]func(*running, *group){
-		"the claims lapse":         func(*running, *group) { lapse() },
-		"its signers claim it":     func(r *running, g *group) { r.mustClaim(t, g, firstCharter) },
-		"its signers start again":  func(r *running, g *group) { lapse(); r.found(t, g, firstCharter) },
-		"the founding is repeated": func(r *running, g *group) { lapse(); r.found(t, g, secondCharter) },
-		"it pays":                  func(r *running, g *group) { lapse(); r.send(t, g.treasury, r.fund(t, g.treasury, 1)[0], payee) },
-	} {
-		r, g := run(t, Config{claimTime: func() time.Time { return time.Unix(0, clock.Load()) }}), newGroup(t, 1)
-		r.mustClaim(t, g, firstCharter)
-		_, err := r.claimAs(t, g, g.keys[:4], secondCharter)
-		must(t, err)
-		goOn(r, g)
-		if holder, err := r.claimAs(t, g, g.keys[3:], secondCharter); err != nil || holder != firstCharter {
-			t.Errorf("four signers start after %s, and the holder is %x: %v", name, holder, err)
-		}
-	}
-}
-
-func TestAnUnsignedNoteYieldsToNoFewStraySigners(t *testing.T) {
-	t.Parallel()
-	r, old, g := run(t, Config{}), newGroup(t, 1), newGroup(t, 2)
-	r.swap(t, old, [32]byte{}, firstCharter)
-	r.found(t, g, firstCharter)
-	for _, g := range []*group{old, g} {
-		if holder, err := r.claimAs(t, g, g.keys[:4], secondCharter); err != nil || holder != firstCharter {
-			t.Errorf("the holder is %x: %v", holder, err)
-		}
-	}
-}
-
-// Its signers make no claim, but may ask for their addresses. A watch on those would shut out the group that paid.
-func TestNoAddressesAreWatchedForACharterThatWouldHalt(t *testing.T) {
-	t.Parallel()
-	for _, noted := range []string{"by release 0.5.0", "by a founding", "by claims before", "by claims after"} {
-		r, g := run(t, Config{}), newGroup(t, 1)
-		switch noted {
-		case "by release 0.5.0":
-			r.swap(t, g, [32]byte{}, firstCharter)
-		case "by a founding":
-			r.found(t, g, firstCharter)
-		case "by claims before":
-			r.mustClaim(t, g, firstCharter)
-		}
-		if r.send(t, g.treasury, r.fund(t, g.treasury, 1)[0], payee); noted == "by claims after" {
-			r.mustClaim(t, g, firstCharter)
-		}
-		err := r.vouch(t.Context(), g.under(t, secondCharter), g.keys, ledger.Range{Addresses: 1})
-		if err == nil || !strings.Contains(err.Error(), errOtherChainCode.Error()) {
-			t.Errorf("noted %s: the watch on that charter's addresses gets %v", noted, err)
-		}
-		if r.swap(t, g, firstCharter, secondCharter) != firstCharter || r.found(t, g, secondCharter) != firstCharter {
-			t.Fatalf("noted %s: the group that paid has lost its address", noted)
-		}
-		r.widen(t, g, ledger.Range{Addresses: 1})
-	}
-}
-
-func TestADamagedNoteFavoursNoCharter(t *testing.T) {
-	t.Parallel()
-	r, g, ranges := run(t, Config{}), newGroup(t, 1), ledger.Range{Addresses: 1}
-	r.storeNote(t, g, firstCharter[1:])
-	if r.vouch(t.Context(), g.under(t, secondCharter), g.keys[:3], ranges) == nil {
-		t.Fatal("three signers of another charter get its addresses watched")
-	}
-	r.mustClaim(t, g, firstCharter)
-	r.widen(t, g, ranges)
-	r.mustClaim(t, g, secondCharter)
-	r.storeNote(t, g, secondCharter[1:])
-	if _, err := r.shownTo(t, g); !errors.Is(err, ledger.ErrNoAnswer) {
-		t.Errorf("the replaced charter's signer follows the feed: %v", err)
-	}
-	if _, err := r.shownTo(t, g.under(t, secondCharter)); !errors.Is(err, errEnough) {
-		t.Errorf("the holder's signer doesn't: %v", err)
-	}
-}
-
-// Release 0.5.0 watched one charter's addresses under another's note.
-func TestACharterThatHasOnlyTheNoteMustClaimTheAddress(t *testing.T) {
-	t.Parallel()
-	r, g, ranges := run(t, Config{}), newGroup(t, 1), ledger.Range{Addresses: 1}
-	r.widen(t, g, ranges)
-	if r.storeNote(t, g, secondCharter[:]); r.found(t, g, secondCharter) == secondCharter {
-		t.Fatal("its signers are told that they hold the address")
-	}
-	r.mustClaim(t, g, secondCharter)
-	r.widen(t, g.under(t, secondCharter), ranges)
-}
-
-func TestAReplacedGroupRefusesNothingAndAQuorumCanGoBackToIt(t *testing.T) {
-	t.Parallel()
-	r, g, payer, ranges := run(t, Config{}), newGroup(t, 1), newTreasury(t, 2), ledger.Range{Addresses: 10}
-	r.mustClaim(t, g, firstCharter)
-	r.widen(t, g, ranges)
-	l, updates := r.signerOf(g), 0
-	err := l.Follow(t.Context(), ledger.Point{}, func(ledger.Update) error {
-		if updates++; updates == 1 {
-			r.mustClaim(t, g, secondCharter)
-		} else if updates > 60 {
-			return errEnough
-		}
-		return nil
-	})
-	if _, unsettled := l.Settle(t.Context()); !errors.Is(err, ledger.ErrNoAnswer) || unsettled == nil {
-		t.Fatalf("the replaced group's feed ends with %v, and it settles with %v", err, unsettled)
-	}
-
-	r.send(t, payer, r.fund(t, payer, 1)[0], g.at(0, 3))
-	if holder, err := r.claimAs(t, g, g.keys[:5], firstCharter); err != nil || holder != firstCharter {
-		t.Fatalf("the holder is %x: %v", holder, err)
-	}
-	r.widen(t, g, ranges)
-	wantArrivals(t, r.arrivals(t, g.Script()), "50000 at 0/3 from outside")
-}
-
-// Under release 0.5.0, a founding took the note even if it was then given up.
-func TestAGroupThatPaidUnderAnothersNoteKeepsItsFeed(t *testing.T) {
-	t.Parallel()
-	r, g := run(t, Config{}), newGroup(t, 1)
-	r.storeNote(t, g, secondCharter[:])
-	r.send(t, g.treasury, r.fund(t, g.treasury, 1)[0], payee)
-	r.mustClaim(t, g, secondCharter)
-	_, err := r.signerOf(g).Settle(t.Context())
-	must(t, err)
-	r.mustClaim(t, g, firstCharter)
-	r.widen(t, g, ledger.Range{Addresses: 1})
-}
-
-func TestAReplacedGroupIsShownThePaymentsThatFollow(t *testing.T) {
-	t.Parallel()
-	r, g := run(t, Config{}), newGroup(t, 1)
-	r.widen(t, g, ledger.Range{Addresses: 1})
-	r.mustClaim(t, g, secondCharter)
-	r.send(t, g.treasury, r.fund(t, g.treasury, 1)[0], payee)
-	if entries, err := r.shownTo(t, g); len(entries) != 2 || len(entries[1].Spends) != 1 || !errors.Is(err, ledger.ErrNoAnswer) {
-		t.Errorf("it gets %v, and then %v", entries, err)
-	}
-}
-
-func TestEachTakeoverOfAnAddressIsCounted(t *testing.T) {
-	t.Parallel()
-	r, g := run(t, Config{}), newGroup(t, 1)
-	r.storeNote(t, g, firstCharter[:])
-	for want, holder := range [][32]byte{firstCharter, secondCharter, firstCharter} {
-		r.mustClaim(t, g, holder)
-		if _, turn, err := r.client.NoteHolder(t.Context(), g.WitnessScript(), firstCharter); err != nil || turn != uint64(want) {
-			t.Errorf("takeover %d has turn %d: %v", want, turn, err)
-		}
 	}
 }

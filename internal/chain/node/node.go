@@ -70,8 +70,6 @@ type Config struct {
 	MinFree int64               // bytes; with less, the disk is full. 0 stands for the default.
 	room    func() room.Reading // nil if there always is
 
-	claimTime func() time.Time // dates the members' claims; nil stands for [time.Now]
-
 	Key        ed25519.PrivateKey  // turns on TLS, which listening beyond loopback needs
 	FaucetKeys []ed25519.PublicKey // who, besides ledger nodes, may mint beyond loopback
 	Log        *slog.Logger
@@ -150,9 +148,6 @@ func openFolder(c Config) (*Node, error) {
 }
 
 func start(c Config, kv store.KV) (*Node, error) {
-	if c.claimTime == nil {
-		c.claimTime = time.Now
-	}
 	c.BlockInterval = cmp.Or(c.BlockInterval, DefaultBlockInterval)
 	c.FeeRate = cmp.Or(c.FeeRate, DefaultFeeRate)
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))

@@ -106,9 +106,7 @@ func (n *Node) handler(loopback bool) http.Handler {
 	handle(http.MethodGet, protocol.Coins, n.serveCoins)
 	handle(http.MethodGet, protocol.Totals, n.serveTotals)
 	handle(http.MethodGet, protocol.Holder, n.serveHolder)
-	handle(http.MethodPost, protocol.Holder, n.serveSwapHolder)
 	handle(http.MethodPost, protocol.Found, n.serveFounding)
-	handle(http.MethodPost, protocol.Hold, n.serveClaimHolder)
 	handle(http.MethodGet, protocol.Transactions, n.serveTransactions)
 	handle(http.MethodGet, protocol.Transactions+"/{txid}", n.serveTransaction)
 	handle(http.MethodGet, protocol.Books, n.serveBooks)
@@ -221,8 +219,8 @@ func (n *Node) serveFeed(c *call) error {
 		return nil
 	}
 	checkCharter := n.charterCheck(c)
-	if checkCharter() != nil {
-		return n.sendShared(c.account, after, c.sendHeld)
+	if err := checkCharter(); err != nil {
+		return err
 	}
 	// The feed has no orderly end to mark, and without chunks an update takes one write.
 	c.writer.Header().Set("Transfer-Encoding", "identity")

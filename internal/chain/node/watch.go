@@ -25,8 +25,6 @@ const (
 	maxAddresses = 250_000_000
 	// shipmentSize is how many are derived and stored at a time.
 	shipmentSize = protocol.MaxList / 4
-
-	errOtherChainCode = refusal("this address belongs to a group with another charter; a new group needs new keys, and one that was founded anew needs more of its signers to start")
 )
 
 // watching is the votes for ranges. A vote lasts as long as its call, so none is stored, and strangers' need no limit.
@@ -34,7 +32,7 @@ type watching struct {
 	mu      sync.Mutex
 	votes   map[string][]*vote // by group
 	taking  map[string]bool    // the groups whose ranges are being derived
-	storing sync.Mutex         // held to number addresses, or to replace a watcher
+	storing sync.Mutex         // held to number addresses
 	widened beacon
 }
 
@@ -52,14 +50,15 @@ func (n *Node) serveWatch(c *call) error {
 	if err := c.decode(func(r *codec.Reader) { w.Read(r); v.Read(r) }); err != nil {
 		return err
 	}
-	enough, err := v.Check(c.script, w.Note())
+	err := v.Check(c.script, w.Note())
 	if err == nil {
 		_, err = bitcoin.NewDeriver(v.Witness, w.ChainCode)
 	}
 	if err != nil {
 		return refusal(err.Error())
 	}
-	if err := n.checkMayWatch(c.script, w.ChainCode); err != nil {
+	enough, err := n.vouchersNeeded(c.script, w.ChainCode, &v)
+	if err != nil {
 		return err
 	}
 	known, err := n.hasLink(c.script, w.After)
@@ -192,7 +191,7 @@ func (n *Node) take(witness []byte, chainCode [32]byte, ranges []ledger.Range, l
 			deriving.Go(func() { round[i].tags = w.tags(round[i].spans) })
 		}
 		deriving.Wait()
-		if shipped, err := n.ship(w, round); !shipped || n.ctx.Err() != nil {
+		if err := n.ship(round); err != nil || n.ctx.Err() != nil {
 			return err
 		}
 		clear(round)
@@ -204,14 +203,12 @@ func (n *Node) take(witness []byte, chainCode [32]byte, ranges []ledger.Range, l
 	return n.kv.Write(&batch)
 }
 
-// enrol returns a group's watcher, or nil if its address is another charter's.
+// enrol returns a group's watcher, or nil if its address is another charter's. Only one call runs for a group at a time.
 func (n *Node) enrol(witness []byte, chainCode [32]byte) (*watcher, error) {
-	n.holders.mu.Lock()
-	defer n.holders.mu.Unlock()
 	script := bitcoin.P2WSH(witness)
 	if held, _ := n.addresses.watcherOf(script); held != nil && held.chainCode == chainCode {
 		return held, nil
-	} else if n.checkMayWatch(script, chainCode) != nil { // the members' next calls get the error
+	} else if _, taken := n.watchedChain(script); taken { // the members' next calls get the error
 		return nil, nil
 	}
 	var batch store.Batch
@@ -222,32 +219,10 @@ func (n *Node) enrol(witness []byte, chainCode [32]byte) (*watcher, error) {
 	return w, n.kv.Write(&batch)
 }
 
-// replaceWatcher ends the watch on addresses from another chain code, unless they have coins. Later payments to them wait
-// like those to any unknown address. The caller holds n.holders.mu until it has written the batch.
-func (n *Node) replaceWatcher(a *account, chainCode [32]byte, batch *store.Batch) error {
-	old, _ := n.addresses.watcherOf(a.script)
-	if old == nil || old.chainCode == chainCode {
-		return nil
-	}
-	n.watching.storing.Lock()
-	defer n.watching.storing.Unlock()
-	a.depositing.Lock()
-	defer a.depositing.Unlock()
-	if err := a.checkNoFurtherCoins(); err != nil {
-		return err
-	}
-	_, err := n.addresses.enrol(old.witness, chainCode, batch)
-	return err
-}
-
 // ship puts addresses in the book. They are durable first: no other node keeps a coin that was claimed for one.
-// It does nothing if their watcher has been replaced.
-func (n *Node) ship(w *watcher, shipments []shipment) (shipped bool, err error) {
+func (n *Node) ship(shipments []shipment) error {
 	n.watching.storing.Lock()
 	defer n.watching.storing.Unlock()
-	if present, _ := n.addresses.watcherOf(w.script); present != w {
-		return false, nil
-	}
 	var batch store.Batch
 	first := n.addresses.size()
 	for _, s := range shipments {
@@ -255,13 +230,13 @@ func (n *Node) ship(w *watcher, shipments []shipment) (shipped bool, err error) 
 		first += uint64(len(s.tags))
 	}
 	if err := cmp.Or(n.kv.Write(&batch), n.kv.Sync()); err != nil {
-		return false, err
+		return err
 	}
 	for i := range shipments {
 		n.addresses.add(&shipments[i])
 	}
 	n.watching.widened.raise()
-	return true, nil
+	return nil
 }
 
 // pack cuts spans into shipments, which lack their tags.
@@ -301,14 +276,4 @@ func (n *Node) skipWatched(group []byte, labels protocol.Labels) protocol.Labels
 		labels = labels[1:]
 	}
 	return labels
-}
-
-// stillWatches reports whether a deposit's labels hold, since its group's watcher may have been replaced.
-func (n *Node) stillWatches(group []byte, d *deposit) bool {
-	if w, _ := n.addresses.watcherOf(group); w == nil || w.since == 0 {
-		return true
-	} else if d.single {
-		return n.addresses.resembles(d.script, w, d.labels[0].Place)
-	}
-	return len(n.skipWatched(group, d.labels)) == 0
 }

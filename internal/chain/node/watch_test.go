@@ -193,21 +193,6 @@ func TestARangeNeedsThreeMembersWhoAgree(t *testing.T) {
 	}
 }
 
-func TestOnlyTheCharterThatWatchesCanHoldTheAddress(t *testing.T) {
-	t.Parallel()
-	r, g := run(t, Config{}), newGroup(t, 1)
-	none, own, other := [32]byte{}, [32]byte{1}, [32]byte{2}
-	_, err := r.client.SwapHolder(t.Context(), g.Script(), none, other)
-	must(t, err)
-	r.widen(t, g, ledger.Range{Addresses: 1})
-	if holder, err := r.client.SwapHolder(t.Context(), g.Script(), none, own); holder != own {
-		t.Errorf("a stranger's note stands: %x, %v", holder, err)
-	}
-	if r.swap(t, g, own, other) != own {
-		t.Error("a stranger took the address")
-	}
-}
-
 func TestAFollowerThatAsksForNoLabelsGetsPlainEntries(t *testing.T) {
 	t.Parallel()
 	r, payer, paid := run(t, Config{}), newTreasury(t, 1), newTreasury(t, 2)

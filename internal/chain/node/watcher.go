@@ -16,13 +16,12 @@ type watcher struct {
 	witness   []byte // likewise
 	chainCode [32]byte
 	deriver   *bitcoin.Deriver
-	since     uint32   // the group's addresses with lower numbers are those of charters that it has replaced
+	since     uint32   // the group's addresses with lower numbers are those of charters that it replaced under release 0.6.0
 	homes     sync.Map // their scripts, by the first treasury of each [homesAtOnce]: nearly every spend has change
 
 	// The address book's lock guards these.
-	extents  map[uint32]uint32 // by treasury: the first index that is not watched
-	count    uint64
-	replaced bool
+	extents map[uint32]uint32 // by treasury: the first index that is not watched
+	count   uint64
 }
 
 func decodeWatcher(stored []byte) (w *watcher, err error) {

@@ -1,30 +1,23 @@
 package protocol
 
 import (
+	"bytes"
+	"encoding/hex"
+	"errors"
 	"slices"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 )
 
-// Swap asks that the charter with the fingerprint To hold an address.
-type Swap struct {
-	// From is the holder that it replaces, which may be zero. Only a node of release 0.5.0 replaces one.
-	From, To [32]byte
-}
+// Signed, as a parameter of [Found], has the result of [Founding.Sign]. It is not in the body, so that a node of
+// release 0.6.0 takes the same call. As a parameter of [Holder], it leaves out a note that no member has signed.
+const Signed = "signed"
 
-// Append appends the swap.
-func (s *Swap) Append(dst []byte) []byte { return slices.Concat(dst, s.From[:], s.To[:]) }
-
-// Read reads what Append wrote.
-func (s *Swap) Read(r *codec.Reader) {
-	r.Fill(s.From[:])
-	r.Fill(s.To[:])
-}
-
-// Founding asks that a charter be the first to hold an address.
+// Founding asks that a charter be the one to hold an address.
 type Founding struct {
 	Charter [32]byte // its fingerprint
-	Witness []byte   // the address's witness script, which only its first spend makes public
+	Witness []byte   // the address's witness script
 }
 
 // Append appends the founding.
@@ -38,8 +31,27 @@ func (f *Founding) Read(r *codec.Reader) {
 	f.Witness = slices.Clone(r.Bytes(maxWitnessScript))
 }
 
-// Holding is a member's claim of an address: the fingerprint of the charter that it runs.
-type Holding [32]byte
+func (f *Founding) note() []byte { return append([]byte(Found), f.Charter[:]...) }
 
-// Note returns what a member signs.
-func (h Holding) Note() []byte { return append([]byte(Hold), h[:]...) }
+// Sign returns a member's public key and its signature of the founding, in hex.
+func (f *Founding) Sign(key bitcoin.PrivateKey) string {
+	v := Vouch(f.Witness, key, f.note())
+	return hex.EncodeToString(slices.Concat(v.Key[:], v.Signature[:]))
+}
+
+// Check fails unless the founding is of the address at script, and the signature is empty or a member's.
+func (f *Founding) Check(script []byte, signature string) (signed bool, _ error) {
+	if !bytes.Equal(bitcoin.P2WSH(f.Witness), script) {
+		return false, errors.New("the witness script is another address's")
+	} else if signature == "" {
+		return false, nil
+	}
+	raw, err := hex.DecodeString(signature)
+	v, in := Voucher{Witness: f.Witness}, codec.NewReader(raw)
+	in.Fill(v.Key[:])
+	in.Fill(v.Signature[:])
+	if err != nil || in.Close() != nil {
+		return false, errors.New(Signed + ": not a public key and a signature in hexadecimal")
+	}
+	return true, v.Check(script, f.note())
+}

@@ -33,7 +33,6 @@ const (
 	Delivered    = "/delivered"
 	Holder       = "/holder"
 	Found        = "/found"
-	Hold         = "/hold"
 	Books        = "/books"
 	Watch        = "/watch"
 	Groups       = "/groups"

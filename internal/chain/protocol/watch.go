@@ -34,17 +34,16 @@ func Vouch(witness []byte, key bitcoin.PrivateKey, note []byte) Voucher {
 	return Voucher{witness, key.Public(), key.SignNote(slices.Concat(bitcoin.P2WSH(witness), note))}
 }
 
-// Check fails unless one of an address's keys has signed the note. It returns how many keys it
-// takes to be sure of an honest one, which is never more than can spend, or than a quorum.
-func (v *Voucher) Check(script, note []byte) (enough int, err error) {
+// Check fails unless one of an address's keys has signed the note.
+func (v *Voucher) Check(script, note []byte) error {
 	_, keys, ok := bitcoin.ParseMultisig(v.Witness)
 	switch {
 	case !ok || !bytes.Equal(bitcoin.P2WSH(v.Witness), script):
-		return 0, errors.New("the witness script is not this address's")
+		return errors.New("the witness script is not this address's")
 	case !slices.Contains(keys, v.Key) || !v.Key.VerifyNote(slices.Concat(script, note), v.Signature):
-		return 0, errors.New("none of this address's keys has signed the call")
+		return errors.New("none of this address's keys has signed the call")
 	}
-	return v.Group().WeakQuorum(), nil
+	return nil
 }
 
 // Group returns a charter with only the size and the threshold of the witness script, for its counts of members.

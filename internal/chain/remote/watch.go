@@ -57,7 +57,7 @@ func (t *treasury) Ordered(_ uint64, ranges func(from int) []ledger.Range) {
 
 // keepWatching sends the node each new range until stop is called. If the node refuses one, the feed
 // goes on without it, and Settle fails: the addresses that are watched stay of use, and no request is refused for funds.
-// It goes on asking, since a refusal can end: a group that was founded anew gets its address only once enough signers have started.
+// It goes on asking, since a refusal can end, as when the node's directory comes to list the group.
 func (t *treasury) keepWatching(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	w := t.watch

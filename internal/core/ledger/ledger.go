@@ -36,11 +36,9 @@ type Node interface {
 	// Transaction looks up one of a treasury's spends, confirmed or not. The error wraps [ErrNotFound] if there is none.
 	Transaction(ctx context.Context, script []byte, id bitcoin.TxID) (Transaction, error)
 
-	// Holder returns the fingerprint of the charter that is noted as spending script's coins, or zero. SwapHolder
-	// replaces it if it is from, and returns the holder either way. The note is the node's own, and not on the chain.
-	// On a [Claiming] node SwapHolder writes only the first note.
+	// Holder returns the fingerprint of the charter that is noted as spending script's coins, or zero.
+	// The note is the node's own, and not on the chain.
 	Holder(ctx context.Context, script []byte) ([32]byte, error)
-	SwapHolder(ctx context.Context, script []byte, from, to [32]byte) ([32]byte, error)
 
 	// Close drops the connections that no call is using.
 	Close()

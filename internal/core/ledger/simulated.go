@@ -103,15 +103,13 @@ type Vouching interface {
 	VouchAs(Member)
 }
 
-// Claiming is a [Node] on which only an address's members can replace its holder. Both calls return the holder
-// afterwards. On a node of release 0.5.0, their errors wrap [ErrNotFound].
-type Claiming interface {
-	// NoteHolder makes a charter the holder of the address with a witness script, if that has none.
-	// turn counts the times that claims have passed the address on.
-	NoteHolder(ctx context.Context, witness []byte, charter [32]byte) (holder [32]byte, turn uint64, err error)
-	// ClaimHolder is a member's word that its group runs a charter, and has applied the whole feed. The address passes to
-	// that charter when a quorum says so within a few seconds.
-	ClaimHolder(ctx context.Context, member Member, charter [32]byte) ([32]byte, error)
+// Noting is a [Node] that keeps the note of each address's holder itself. The first note that a member signs stands.
+type Noting interface {
+	// NoteHolder makes a charter the holder of the address with a witness script. If another holds it, the call fails
+	// or returns that one. key is a member's, or nil for a note that yields to any member's.
+	NoteHolder(ctx context.Context, witness []byte, charter [32]byte, key *bitcoin.PrivateKey) (holder [32]byte, err error)
+	// SignedHolder is [Node.Holder], but returns zero for a note that would yield.
+	SignedHolder(ctx context.Context, script []byte) ([32]byte, error)
 	// Feeds counts the node's answers to calls for any feed, and makes no call. A node that restarts must answer each again.
 	Feeds() uint64
 }

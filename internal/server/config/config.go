@@ -136,10 +136,6 @@ type Seat struct {
 	KeyFile   string
 	Bitcoin   rpc.Endpoint // the operator's own node, if the charter is for Bitcoin
 	Handover  string       // the predecessor's handover file; only founding needs it, and no setting names it
-	// OtherGroupEnded is the operator's word to a founding that whatever used the address before is stopped for good.
-	OtherGroupEnded bool
-	// EarlierCharter and EarlierData are the charter's file and the data folder of that group, if the operator gives them.
-	EarlierCharter, EarlierData string
 
 	moves   []int  // by member
 	setting string // where the file names KeyFile, for errors

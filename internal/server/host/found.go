@@ -12,10 +12,12 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/sleep"
 	"quorate/internal/base/store"
 	"quorate/internal/chain"
 	"quorate/internal/core/ledger"
+	"quorate/internal/identity/charter"
 	"quorate/internal/server/config"
 	"quorate/internal/server/signer"
 )
@@ -39,11 +41,41 @@ func Found(ctx context.Context, c *config.Config, seat config.Seat, log *slog.Lo
 	if err != nil {
 		return err
 	}
-	return found(ctx, c, folder, seat, log, new(sync.Mutex))
+	return found(ctx, c, folder, seat, func() *bitcoin.PrivateKey { return foundingKey(c, seat, log) }, log, new(sync.Mutex))
+}
+
+// foundingKey returns the key that signs the simulated ledger's note, or nil if it can't be unlocked. An operator may
+// have left the passphrase to the service alone.
+func foundingKey(c *config.Config, seat config.Seat, log *slog.Logger) *bitcoin.PrivateKey {
+	k, err := c.Unlock(seat, c.Lock())
+	if err != nil {
+		log.Warn("going on without the key, so the ledger's note of this charter stays unsigned until a signer starts", "treasury", seat.Name, "error", err)
+		return nil
+	}
+	return &k.Wallet
+}
+
+// holdAddress fails if another charter has used a seat's address, and otherwise makes sure that none will.
+func holdAddress(ctx context.Context, node ledger.Node, data string, c *charter.Charter, unlock func() *bitcoin.PrivateKey) error {
+	if err := CheckUnused(ctx, node, c); err != nil {
+		return err
+	}
+	if c.OnBitcoin() {
+		if err := checkNoOtherIndex(node, data, c); err != nil {
+			return err
+		}
+		return noteHolder(ctx, node, c, nil)
+	}
+	key := unlock()
+	err := noteHolder(ctx, node, c, key)
+	if key == nil && errors.Is(err, ErrAddressTaken) {
+		return fmt.Errorf("%w. But no member has signed the ledger's note of that charter. If it is a stranger's, run this again with the key's passphrase", err)
+	}
+	return err
 }
 
 // found holds importing for the part that takes memory, and not while it waits for the ledger.
-func found(ctx context.Context, c *config.Config, folder string, seat config.Seat, log *slog.Logger, importing *sync.Mutex) error {
+func found(ctx context.Context, c *config.Config, folder string, seat config.Seat, unlock func() *bitcoin.PrivateKey, log *slog.Logger, importing *sync.Mutex) error {
 	log = log.With("treasury", seat.Name)
 	if err := checkBlank(folder); err != nil {
 		return err
@@ -69,21 +101,15 @@ func found(ctx context.Context, c *config.Config, folder string, seat config.Sea
 			return err
 		}
 	}
-	if err := checkUnspent(ctx, pool, position, log); err != nil {
+	if err := checkUnspent(ctx, pool, position, log); errors.Is(err, ErrUnderWay) {
+		return adviseOnSpent(ctx, client, seat.Charter)
+	} else if err != nil {
 		return err
 	}
-	if seat.OtherGroupEnded {
-		err = checkNothingStranded(ctx, client, c, seat)
-	} else if err = CheckAddress(ctx, client, seat.Charter); err == nil {
-		err = checkNoOtherIndex(client, c.Data, seat.Charter)
-	}
-	if err != nil {
+	if err := holdAddress(ctx, client, c.Data, seat.Charter, unlock); err != nil {
 		return err
 	}
 	facts := store.Changes{factMoves: encodeMoves(seat.Moves())}
-	if err := claimAddress(ctx, client, seat.Charter, seat.OtherGroupEnded); err != nil {
-		return err
-	}
 	due := every(progressInterval)
 	importing.Lock()
 	err = signer.Found(ctx, folder, seat.Charter, signer.Founding{
@@ -102,6 +128,14 @@ func found(ctx context.Context, c *config.Config, folder string, seat config.Sea
 		err = ErrUnderWay // just now, which is why the coins lacked the opening's digest
 	}
 	return fmt.Errorf("found treasury %s: %w", seat.Name, err)
+}
+
+// adviseOnSpent returns [ErrUnderWay], and says so if the spends seem to be another charter's.
+func adviseOnSpent(ctx context.Context, node ledger.Node, c *charter.Charter) error {
+	if taken := CheckAddress(ctx, node, c); errors.Is(taken, ErrAddressTaken) {
+		return fmt.Errorf("%w. But if this charter is new, it can't be founded: %w", ErrUnderWay, taken)
+	}
+	return ErrUnderWay
 }
 
 // checkBlank returns an error unless a folder has never held a history.

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"log/slog"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/sleep"
 	"quorate/internal/core/ledger"
-	"quorate/internal/server/config"
 )
 
 var errFounding = errors.New("it is being founded, or waits for its ledger node before that")
@@ -20,14 +20,14 @@ type founding struct {
 }
 
 // beginFounding has the host reap once the founding is over.
-func (h *host) beginFounding(folder string, seat config.Seat, log *slog.Logger) *founding {
+func (h *host) beginFounding(folder string, g group, log *slog.Logger) *founding {
 	ctx, cancel := context.WithCancel(context.Background())
 	f := &founding{cancel: cancel, done: make(chan struct{})}
 	go func() {
 		defer h.reapSoon()
 		defer close(f.done)
 		for {
-			f.err = found(ctx, h.config, folder, seat, h.log, &h.importing)
+			f.err = found(ctx, h.config, folder, g.seat, func() *bitcoin.PrivateKey { return &g.keys.Wallet }, h.log, &h.importing)
 			if !errors.Is(f.err, ledger.ErrNoAnswer) || !sleep.For(ctx, ledgerRetry) {
 				break
 			}

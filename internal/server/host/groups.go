@@ -88,7 +88,7 @@ func (h *host) start(groups []group, found bool) {
 		}
 		starting.Go(func() error {
 			if g.err == nil && found && checkBlank(folder) == nil {
-				g.founding, g.err = h.beginFounding(folder, g.seat, c.Log), errFounding
+				g.founding, g.err = h.beginFounding(folder, g, c.Log), errFounding
 				h.groups.put(g)
 				return nil
 			}
@@ -99,7 +99,7 @@ func (h *host) start(groups []group, found bool) {
 			if g.err != nil {
 				c.Log.Error("the group could not start", "error", g.err)
 			} else {
-				go h.watch(g, func(ctx context.Context) { renewClaim(ctx, node, &c, g.signer) })
+				go h.watch(g, func(ctx context.Context) { keepNoted(ctx, node, c.Charter, c.Keys.Wallet, c.Log) })
 			}
 			h.groups.put(g)
 			return nil

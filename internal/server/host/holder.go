@@ -5,38 +5,50 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"sync/atomic"
 	"time"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/sleep"
 	"quorate/internal/core/ledger"
-	"quorate/internal/core/plan"
 	"quorate/internal/identity/charter"
-	"quorate/internal/server/signer"
 )
 
 // An address depends only on the wallet keys and the threshold, so two charters from the same cards share their
 // coins. Each group then halts for good on the other's first payment, and two closed ones sweep the funds to each other
-// until fees have taken them. So one charter holds an address, and the ledger node notes which. On Bitcoin each
-// operator does: see [holderMarks].
+// until fees have taken them. Nor would either see what is paid to the other's deposit addresses. So the first charter holds
+// an address for good, and the ledger node notes which. On Bitcoin each operator does: see [holderMarks].
 
-// ErrAddressTaken means that another group may be spending an address's coins.
-var ErrAddressTaken = errors.New("two groups on one address halt each other for good, so a new treasury or a successor needs new keys")
+// ErrAddressTaken means that another group has used an address.
+var ErrAddressTaken = errors.New("keys serve one charter only, even after its group has ended, so a new treasury or a successor needs new keys; " +
+	"have each operator make them with 'quorate keygen signer'")
 
 const (
-	// claimRetry is how often a running signer claims its address, until it has it.
-	claimRetry = 2 * time.Second
-	// holderRecheck is the least time between its looks at whether it still has it.
+	// noteRetry is how soon a running signer asks again, after a node has not taken its note.
+	noteRetry = 2 * time.Second
+	// holderRecheck is the least time between its notes otherwise.
 	holderRecheck = 15 * time.Second
 )
 
 // CheckAddress fails if another charter holds c's address, or if none does and it has spent.
 func CheckAddress(ctx context.Context, node ledger.Node, c *charter.Charter) error {
+	return checkHolder(ctx, node, c, node.Holder)
+}
+
+// CheckUnused is [CheckAddress] for a charter that has yet to be founded. It overlooks a note that no member has signed,
+// since a founding replaces that.
+func CheckUnused(ctx context.Context, node ledger.Node, c *charter.Charter) error {
+	if noting, simulated := node.(ledger.Noting); simulated {
+		return checkHolder(ctx, node, c, noting.SignedHolder)
+	}
+	return CheckAddress(ctx, node, c)
+}
+
+func checkHolder(ctx context.Context, node ledger.Node, c *charter.Charter, holderOf func(context.Context, []byte) ([32]byte, error)) error {
 	totals, err := node.Totals(ctx, c.Wallet().Script()) // first, since a group holds its address before it spends
 	if err != nil {
 		return err
 	}
-	holder, err := holderOf(ctx, node, c)
+	holder, err := holderOf(ctx, c.Wallet().Script())
 	switch {
 	case err != nil || holder == c.Fingerprint():
 		return err
@@ -48,105 +60,53 @@ func CheckAddress(ctx context.Context, node ledger.Node, c *charter.Charter) err
 	return nil
 }
 
-func holderOf(ctx context.Context, node ledger.Node, c *charter.Charter) ([32]byte, error) {
-	holder, err := node.Holder(ctx, c.Wallet().Script())
-	if errors.Is(err, ledger.ErrNotFound) {
-		err = fmt.Errorf("%w: the node can't say which charter holds an address; upgrade it", err)
-	}
-	return holder, err
-}
-
 func errHeldBy(holder [32]byte, c *charter.Charter) error {
 	return fmt.Errorf("%s is the address of the group with the charter %x: %w", c.Address(), holder, ErrAddressTaken)
 }
 
-// noteHolder makes c the holder of its address if that has none, and returns the holder. guarded says that only the members'
-// claims can replace that. Where it is not, this does, if the other's group has ended.
-func noteHolder(ctx context.Context, node ledger.Node, c *charter.Charter, otherEnded bool) (holder [32]byte, turn uint64, guarded bool, err error) {
-	if claiming, ok := node.(ledger.Claiming); ok {
-		if holder, turn, err = claiming.NoteHolder(ctx, c.Wallet().WitnessScript(), c.Fingerprint()); !errors.Is(err, ledger.ErrNotFound) {
-			return holder, turn, true, err
+// noteHolder makes c the holder of its address, and fails if another charter is. key is a member's, or nil.
+func noteHolder(ctx context.Context, node ledger.Node, c *charter.Charter, key *bitcoin.PrivateKey) (err error) {
+	var holder [32]byte
+	switch node := node.(type) {
+	case holderMarks:
+		holder, err = node.note(c.Fingerprint())
+	case ledger.Noting:
+		holder, err = node.NoteHolder(ctx, c.Wallet().WitnessScript(), c.Fingerprint(), key)
+	default:
+		return errors.New("this kind of ledger notes no holders")
+	}
+	switch {
+	case errors.Is(err, ledger.ErrNotFound):
+		return fmt.Errorf("%w: the node can't note which charter holds an address; upgrade it", err)
+	case err == nil && holder != c.Fingerprint():
+		return errHeldBy(holder, c)
+	case err != nil && !errors.Is(err, ledger.ErrNoAnswer):
+		if taken := CheckAddress(ctx, node, c); errors.Is(taken, ErrAddressTaken) { // which names the holder
+			return taken
 		}
 	}
-	if otherEnded {
-		if holder, err = holderOf(ctx, node, c); err != nil {
-			return holder, 0, false, err
-		}
-	}
-	holder, err = node.SwapHolder(ctx, c.Wallet().Script(), holder, c.Fingerprint())
-	return holder, 0, false, err
+	return err
 }
 
-// claimAddress is for a founding. It fails unless c holds its address, or its signers may take it from a group that has ended.
-func claimAddress(ctx context.Context, node ledger.Node, c *charter.Charter, otherEnded bool) error {
-	holder, _, guarded, err := noteHolder(ctx, node, c, otherEnded)
-	if err != nil || holder == c.Fingerprint() || guarded && otherEnded {
-		return err
-	}
-	return errHeldBy(holder, c)
-}
-
-// running is what a claim needs of a [signer.Signer].
-type running interface {
-	View(ctx context.Context, read func(*plan.View) error) error
-}
-
-// renewClaim has a running signer claim its address until it holds it, and again if the ledger is restored to an earlier turn.
-// It returns once another quorum has taken the address, so two groups that both run don't trade it for ever.
-func renewClaim(ctx context.Context, node ledger.Node, c *signer.Config, s running) {
-	own, warnOfLook, warnOfClaim := c.Charter, claimWarner(ctx, c.Log), claimWarner(ctx, c.Log)
-	claiming, simulated := node.(ledger.Claiming)
-	held, heldAt, feeds := false, uint64(0), uint64(0)
-	for ctx.Err() == nil {
-		holder, turn, guarded, err := noteHolder(ctx, node, own, false) // the group may be older than the node's notes
-		if err == nil && holder != own.Fingerprint() {
-			err = errHeldBy(holder, own)
-		}
-		switch warnOfLook(err); {
-		case !simulated, held && errors.Is(err, ErrAddressTaken) && turn >= heldAt:
-			return
-		case err == nil:
-			held, heldAt = guarded, turn
-			for sleep.For(ctx, holderRecheck) && held && claiming.Feeds() == feeds { // so the node has not been restored
-			}
-			feeds = claiming.Feeds()
+// keepNoted has a running signer note its charter, which its founding may have left unsigned or undone. It does so again
+// whenever the node may have restarted, since that may have been on other data.
+func keepNoted(ctx context.Context, node ledger.Node, c *charter.Charter, key bitcoin.PrivateKey, log *slog.Logger) {
+	noting, simulated := node.(ledger.Noting)
+	for warned, feeds := "", uint64(0); ctx.Err() == nil; {
+		err := noteHolder(ctx, node, c, &key)
+		if errors.Is(err, ledger.ErrNoAnswer) {
+			sleep.For(ctx, noteRetry)
 			continue
-		case held && !errors.Is(err, ErrAddressTaken): // the turn is unknown
-		case guarded && !errors.Is(err, ledger.ErrNoAnswer):
-			if err = awaitApplied(ctx, node, own, s); err == nil {
-				holder, err = claiming.ClaimHolder(ctx, ledger.Member{Witness: own.Wallet().WitnessScript(), Key: c.Keys.Wallet}, own.Fingerprint())
-			}
-			if warnOfClaim(err); err == nil && holder == own.Fingerprint() { // by the next look, a rival may have taken it
-				held, heldAt = true, turn+1
-			}
 		}
-		sleep.For(ctx, claimRetry)
-	}
-}
-
-// claimWarner returns a function that logs an error, unless that repeats the last.
-func claimWarner(ctx context.Context, log *slog.Logger) func(error) {
-	last := ""
-	return func(err error) {
-		if err != nil && !errors.Is(err, ledger.ErrNoAnswer) && ctx.Err() == nil && err.Error() != last {
-			log.Warn("the ledger node doesn't note this charter as the holder of its address; a quorum of running signers can claim it", "error", err)
-			last = err.Error()
+		if err != nil && ctx.Err() == nil && err.Error() != warned {
+			log.Warn("this charter is not noted as the holder of its address; make sure that no other group uses its keys", "error", err)
+			warned = err.Error()
 		}
-	}
-}
-
-// awaitApplied returns once a quorum runs, and has applied all that the feed had at the call. No group gets past another's spend.
-func awaitApplied(ctx context.Context, node ledger.Node, c *charter.Charter, s running) error {
-	totals, err := node.Totals(ctx, c.Wallet().Script())
-	if err != nil {
-		return err
-	}
-	var position atomic.Uint64 // a read that has failed may still run
-	read := func(t *plan.View) error { position.Store(t.Position()); return nil }
-	for s.View(ctx, read) != nil || position.Load() < totals.Head {
-		if !sleep.For(ctx, ledgerRetry) {
-			return ctx.Err()
+		if !simulated {
+			return
 		}
+		for sleep.For(ctx, holderRecheck) && noting.Feeds() == feeds {
+		}
+		feeds = noting.Feeds()
 	}
-	return nil
 }

@@ -40,16 +40,13 @@ func (m holderMarks) Holder(ctx context.Context, script []byte) ([32]byte, error
 	return m.mark.other(own)
 }
 
-// SwapHolder returns the old holder if a file that names it can't be replaced.
-func (m holderMarks) SwapHolder(ctx context.Context, script []byte, from, to [32]byte) ([32]byte, error) {
-	holder, err := m.Holder(ctx, script)
-	if err != nil || holder != from && holder != to {
+// note names a charter in the mark, unless that names another. It returns the holder afterwards.
+func (m holderMarks) note(charter [32]byte) ([32]byte, error) {
+	holder, err := m.mark.other(charter)
+	if err != nil || holder != charter {
 		return holder, err
 	}
-	if err := m.mark.name(to); err != nil {
-		return holder, err
-	}
-	return m.mark.other(to)
+	return holder, m.mark.name(charter)
 }
 
 // checkNoOtherIndex is for an address that no mark has a holder of. Release 0.5.0 wrote none, but its init and its signer
@@ -62,7 +59,7 @@ func checkNoOtherIndex(node ledger.Node, data string, c *charter.Charter) error 
 		return err
 	}
 	if dirs := chain.OtherIndexes(c, data); dirs != nil {
-		return fmt.Errorf("another charter has used %s here. If no group ran it on this network, or to give up that group's deposits, delete %s. Otherwise: %w",
+		return fmt.Errorf("another charter has used %s here. If no group ever ran it on this network, delete %s. Otherwise: %w",
 			c.Address(), strings.Join(dirs, " and "), ErrAddressTaken)
 	}
 	return nil
