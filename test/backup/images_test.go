@@ -18,22 +18,30 @@ import (
 
 // image stops the group for an image of its disks. rollBack stops it again, and starts it on those.
 func (g group) image() (rollBack func()) {
-	g.Kill(g.All...)
-	for _, member := range g.All {
+	putBack := g.takeImages(g.All...)
+	return func() {
+		putBack()
+		g.Start(present, g.All...)
+		g.AwaitReady(g.All...)
+	}
+}
+
+// takeImages restarts some signers, and takes images of their disks. putBack leaves them stopped on those.
+func (g group) takeImages(members ...int) (putBack func()) {
+	g.Kill(members...)
+	for _, member := range members {
 		g.Must(os.CopyFS(g.path(member, "image"), os.DirFS(g.Data(member))))
 	}
-	g.Start(present, g.All...)
-	g.AwaitReady(g.All...)
+	g.Start(present, members...)
+	g.AwaitReady(members...)
 	return func() {
-		g.wipe(g.All...)
-		for _, member := range g.All {
+		g.wipe(members...)
+		for _, member := range members {
 			g.Must(os.Rename(g.path(member, "image"), g.Data(member)))
 			folder, err := store.Open(filepath.Join(g.Data(member), "t0"), store.Options{})
 			g.Must(err)
 			g.Must(errors.Join(folder.Facts.Put(store.Changes{store.Copied: nil}), folder.Close())) // an image can't tell
 		}
-		g.Start(present, g.All...)
-		g.AwaitReady(g.All...)
 	}
 }
 

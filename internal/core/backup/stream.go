@@ -67,6 +67,7 @@ type Stream struct {
 	busy       [lanes]*Job
 	problems   [lanes]error
 	asked, has uint64 // see [Stream.Ask]
+	spared     uint64 // see [Stream.Spared]
 
 	archived []checkpoint.Segment // see [Stream.TakeArchived]
 
@@ -189,6 +190,12 @@ func (s *Stream) Has() uint64 { return s.has }
 // Whole reports whether the present run has written a whole entry.
 func (s *Stream) Whole() bool { return s.run != nil && s.run.whole }
 
+// Spared returns the round of a backup that the stream has refused to replace, because that is ahead of the disk.
+// It is zero once a run has begun. Until the store has answered or failed for the first time, it is not known.
+func (s *Stream) Spared() (round uint64, known bool) {
+	return s.spared, s.run != nil && s.run.open || s.Problem() != nil
+}
+
 // Problem returns the last failure that no success has made up for.
 func (s *Stream) Problem() error {
 	return cmp.Or(s.problems[:]...)
@@ -265,11 +272,13 @@ func (s *Stream) saveAfter() int { return min(max(s.run.checkpoint.written, s.lo
 func (s *Stream) open(now time.Time, src Source) error {
 	r := s.run
 	if reach := src.Reach(); r.replaces > reach {
+		s.spared = r.replaces
 		s.fail(now, logLane, fmt.Errorf("it goes up to round %d, and this data folder ends before %d. "+
 			"If the folder is an old one and no peer is further on, move it away and run 'quorate backup restore'. "+
 			"Do not name another backup then: the group would forget what only this one has", r.replaces, reach))
 		return nil
 	}
+	s.spared = 0
 	var from [logCount]uint64
 	from[blocksLog], from[historyLog] = src.Needs()
 	for log, l := range logsOf(s.disk) {

@@ -66,8 +66,9 @@ type backing struct {
 	awaitedAt time.Time // since when the member has waited for that; zero if it waits for none
 	slow      bool
 
-	spared  inspection
-	leaving leaving
+	spared   inspection
+	rollback rollbackCheck
+	leaving  leaving
 }
 
 // record is a stored lapse, and the ask with which it reaches the backup.
@@ -83,6 +84,7 @@ func newBacking(e *env, rc *recovery) *backing {
 	// for a new one to be recorded, since peers that have switched theirs off record none.
 	copied, off := e.disk.Facts.Get(store.Copied) != nil, b.stream == nil
 	lapsed := bytes.Equal(e.disk.Facts.Get(factBacked), backedLapsed)
+	b.rollback.heard = off
 	if b.owesLapse = lapsed && copied && off; !b.never() && (!lapsed || copied && !off) {
 		b.bind()
 	}
@@ -130,7 +132,7 @@ func (b *backing) ask() uint64 {
 func (b *backing) has(ask uint64) bool { return b.stream != nil && ask <= b.stream.Has() }
 
 // allows reports whether what rests on an ask may be sent and counted.
-func (b *backing) allows(ask uint64) bool { return !b.bound || b.has(ask) }
+func (b *backing) allows(ask uint64) bool { return !b.rollback.ahead && (!b.bound || b.has(ask)) }
 
 // spares reports whether the member leaves its backup alone, because that may know more than its disk: one that is
 // empty, a copy, or has gaps. It makes no block then, so it has no need to write or to lapse.
@@ -192,7 +194,7 @@ func (b *backing) weigh(now time.Time) {
 	}
 	b.noteWaiver()
 	b.watch(now)
-	if !b.slow || !b.Reached(now, b.awaitedAt.Add(backupOverdue)) {
+	if b.rollback.ahead || !b.slow || !b.Reached(now, b.awaitedAt.Add(backupOverdue)) {
 		return
 	}
 	// A lapse that too few can record would free nobody, and would still void a backup that is current.
@@ -268,6 +270,7 @@ func (m *Member) Unbacked() string {
 		problem = fmt.Sprintf("its backup at %s fails: %v", at, errBackupSlow)
 	}
 	switch {
+	case b.rollback.ahead:
 	case !b.bound:
 		return problem + "; it goes on without a backup"
 	case b.slow:
@@ -289,6 +292,7 @@ func (m *Member) backUp(now time.Time) {
 	jobs, err := b.stream.Advance(now, backupSource{m.State(), b})
 	m.out.Backup = append(m.out.Backup, jobs...)
 	m.OK(err)
+	b.checkRollback(now, backupSource{m.State(), b}.Reach())
 }
 
 // BackedUp takes the result of [backup.Job.Run].
