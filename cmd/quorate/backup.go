@@ -31,8 +31,8 @@ may be running. It shows that the backup is whole. 'quorate health' shows whethe
 		Short: "Fill a stopped signer's empty data folder from its backup",
 		Long: `Fill a stopped signer's empty data folder from its backup. If that fails, the folder stays empty.
 
-Then start the signer. It asks its peers whether the backup was current. Once a quorum is up, each on its own disk
-or a current backup, the group goes on with nothing lost. Until then 'quorate health' says what it waits for.`,
+Then start the signer. It catches up by itself from enough peers that still have their disks. If too few do,
+'quorate health' says restored, and the operators run 'quorate moved'.`,
 	}))
 	root.AddCommand(cmd)
 }
@@ -80,10 +80,8 @@ func backupCommand(act backupAction, cmd *cobra.Command) *cobra.Command {
 
 func describeBackup(c backup.Contents) string {
 	text := fmt.Sprintf("up to round %d, in %d segments and %d entries (%.1f MiB)", c.Round, c.Segments, c.Entries, float64(c.Bytes)/(1<<20))
-	if c.Left {
-		text += ". The signer had left this backup for another place, so it doesn't count as current"
-	} else if c.Copy {
-		text += ". It is a copy of a backup that was written elsewhere, so it doesn't count as current"
+	if c.Copy {
+		text += ". It is a copy of a backup that was written elsewhere, so the signer may have gone further there"
 	}
 	return text
 }
@@ -95,9 +93,6 @@ func (check *backupCheck) verify(ctx context.Context, c *config.Config, seat con
 		fmt.Fprintf(stdout, "%s: warning: %s.\n", seat.Name, signer.BackupSharedWarning)
 	}
 	contents, err := backup.Verify(ctx, at, check.all)
-	if err == nil {
-		contents.Left, err = host.WasLeft(ctx, c, seat, at)
-	}
 	if errors.Is(err, backup.ErrDamaged) || errors.Is(err, backup.ErrCut) {
 		err = fmt.Errorf("%w. If the signer still has its disk, delete any damaged object and restart the signer, which writes what is missing", err)
 	}

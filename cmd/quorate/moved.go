@@ -20,17 +20,21 @@ import (
 )
 
 func init() {
-	var file, data, only, passphraseFile string
+	var file, data, only, passphraseFile, to string
 	var timeout time.Duration
 	cmd := &cobra.Command{
-		Use:   "moved --config FILE",
-		Short: "Say that a restored group's data folders were only moved",
-		Long: `Say that a group's copied data folders were only moved: each was copied from a stopped signer, and
-no original has run since. Run it beside your running signer, when 'quorate health' says restored. Once a
-quorum of operators has, the group starts paused. Check its rules, and then resume.
+		Use:   "moved --config FILE [--to POINT]",
+		Short: "Name the point from which a restored or moved group goes on",
+		Long: `Let a group go on from copied data folders, or from its backups. Run it beside your running signer, when
+'quorate health' says restored.
 
-NEVER run it for backups. The group would forget all that came after them: it could pay a refused
-request, or a removed key's. See 'quorate succession salvage' for those.`,
+Without --to it shows the point that the copies lead to, with its time and its last request, and records nothing.
+Compare those with the requesters' records, and with when the signers stopped. With --to you attest that the group
+acknowledged NOTHING after that point: no request, refusal, cancel or change of rules. Once a quorum of operators
+has, the group starts paused. Check its rules, and then resume.
+
+If you are unsure, see 'quorate succession salvage' instead. A group that goes on from too early a point forgets
+all that came after it: it could pay a refused request, or a removed key's.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if timeout <= 0 {
@@ -40,18 +44,22 @@ request, or a removed key's. See 'quorate succession salvage' for those.`,
 			if err != nil {
 				return err
 			}
+			if to == "" {
+				return offerPoint(cmd.Context(), c, seat, timeout)
+			}
 			s, err := operatorSession(c, seat, passphraseFile, timeout)
 			if err != nil {
 				return err
 			}
 			defer s.Close()
-			if err := vouch(cmd.Context(), c, seat, timeout); err != nil {
+			if _, err := showPoint(cmd.Context(), c, seat, to, timeout); err != nil {
 				return err
 			}
 			return showMoved(cmd.Context(), s)
 		},
 	}
 	cmd.Flags().StringVar(&file, "config", "", "the signer's configuration `file`")
+	cmd.Flags().StringVar(&to, "to", "", "the `point` after which nothing was acknowledged")
 	cmd.Flags().StringVar(&data, "data", "", "use this data `folder` instead of the file's")
 	cmd.Flags().StringVar(&only, "treasury", "", "`name` of the group, if the signer serves several")
 	cmd.Flags().StringVar(&passphraseFile, "passphrase-file", "", "use this `file` instead of the configuration's passphrase_file")
@@ -76,17 +84,50 @@ func operatorSession(c *config.Config, seat config.Seat, passphraseFile string, 
 	return s, err
 }
 
-func vouch(ctx context.Context, c *config.Config, seat config.Seat, timeout time.Duration) error {
-	folder, err := host.Folder(c, seat)
+// offerPoint fails in any case, so that no script takes the showing for the word.
+func offerPoint(ctx context.Context, c *config.Config, seat config.Seat, timeout time.Duration) error {
+	name, err := showPoint(ctx, c, seat, "", timeout)
 	if err != nil {
 		return err
 	}
+	return fmt.Errorf("nothing was recorded. If you are sure that the group acknowledged nothing later, run this again with --to %s. "+
+		"If you are unsure, salvage the group: see 'quorate succession salvage --help'", name)
+}
+
+// showPoint prints the signer's point, and returns its name. Unless to is empty, it gives the operator's word for that one.
+func showPoint(ctx context.Context, c *config.Config, seat config.Seat, to string, timeout time.Duration) (string, error) {
+	folder, err := host.Folder(c, seat)
+	if err != nil {
+		return "", err
+	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if err = signer.Vouch(ctx, folder); errors.Is(err, signer.ErrNotRestored) {
-		return fmt.Errorf("%w, so nothing was recorded; start the signers, and see 'quorate health'", err)
+	p, err := signer.Vouch(ctx, folder, to)
+	if p.Name != "" {
+		fmt.Fprint(stdout, describePoint(p))
 	}
-	return err
+	switch {
+	case errors.Is(err, signer.ErrNotRestored):
+		return "", fmt.Errorf("%w, so nothing was recorded; start the signers, and see 'quorate health'", err)
+	case err != nil:
+		return "", fmt.Errorf("nothing was recorded: %w", err)
+	}
+	return p.Name, nil
+}
+
+func describePoint(p replica.Point) string {
+	at, last := "none: the group has yet to run", "none"
+	if !p.Time.IsZero() {
+		at = p.Time.UTC().Format(time.RFC3339)
+	}
+	if r := p.Last; r != nil {
+		last = printable(fmt.Sprintf("number %d, id %s from %s: %s", r.Number, r.ID, r.Requester, r.Summary))
+	}
+	text := fmt.Sprintf("point         %s\ntime          %s\nlast request  %s\n", p.Name, at, last)
+	if p.Further != "" {
+		text += fmt.Sprintf("These peers say that they are further on, so the point may yet move: %s.\n", p.Further)
+	}
+	return text
 }
 
 // showMoved says whose word is still needed, or else shows the rules with which the group has started.

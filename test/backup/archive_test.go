@@ -66,7 +66,7 @@ func TestOldRecordsOutliveEveryDisk(t *testing.T) {
 
 	g.wipe(g.All...)
 	g.Must(os.RemoveAll(g.path(0, "backup")))
-	g.restore(1, 2, 3, 4, 5, 6)
+	g.comeBack(1, 2, 3, 4, 5, 6)
 	g.Start(present, 0)
 	g.AwaitReady(g.All...)
 	g.Await("health", g.healthy)

@@ -16,7 +16,6 @@ import (
 	"quorate/client"
 	"quorate/internal/base/objects/s3/s3test"
 	"quorate/internal/identity/keys"
-	"quorate/internal/lab/knownbug"
 	"quorate/test/rig"
 )
 
@@ -79,6 +78,55 @@ func (g group) restore(members ...int) {
 	g.Start(present, members...)
 }
 
+var pointLine = regexp.MustCompile(`(?m)^point +(\S+)$`)
+
+func (g group) moved(member int, args ...string) (string, error) {
+	return g.Run(present, append([]string{"moved", "--config", g.path(member, "signer.toml")}, args...)...)
+}
+
+// agreeOnPoint waits until some restored signers show one point. It returns its name, and what the operators read.
+func (g group) agreeOnPoint(members ...int) (point, shown string) {
+	g.T.Helper()
+	g.Await("one point", func() bool {
+		points := map[string]bool{}
+		for _, member := range members {
+			shown, _ = g.moved(member)
+			found := pointLine.FindStringSubmatch(shown)
+			if found == nil || strings.Contains(shown, "further on") {
+				return false
+			}
+			point, points[found[1]] = found[1], true
+		}
+		return len(points) == 1
+	})
+	return point, shown
+}
+
+// namePoint has five operators name the point that their signers show, and checks that the group starts paused.
+func (g group) namePoint(five ...int) {
+	g.T.Helper()
+	point, _ := g.agreeOnPoint(five...)
+	for _, member := range five {
+		if slices.ContainsFunc(five, g.Ready) {
+			g.T.Fatalf("the group has gone on before the word of operator %d", member)
+		}
+		out, err := g.moved(member, "--to", point, "--timeout", "1m")
+		if g.Must(err); strings.Contains(out, "has started") && !strings.Contains(strings.ToLower(out), "paused") {
+			g.T.Errorf("the group has started without a pause: %s", out)
+		}
+	}
+	g.AwaitReady(five...)
+}
+
+// comeBack follows the runbook for a lost group that was not paused. Its pause and resume change the rules' version.
+func (g group) comeBack(members ...int) {
+	g.T.Helper()
+	g.restore(members...)
+	g.namePoint(members[:5]...)
+	g.Resume(present, members[:5]...)
+	g.NoteRules(present)
+}
+
 // unplug leaves empty folders in place of some backups, as unmounting them would.
 func (g group) unplug(members ...int) (undo func()) {
 	for _, member := range members {
@@ -119,7 +167,9 @@ func wipeUnderLoad(g group) {
 	load.AwaitPayments()
 	g.Must(g.backup("verify", 0))
 	g.wipe(g.All...)
-	g.restore(g.All...)
+	load.Kill()
+	g.comeBack(g.All...)
+	load = g.StartLoad(present)
 	load.AwaitPayments()
 
 	g.Await("health", g.healthy)
@@ -127,12 +177,8 @@ func wipeUnderLoad(g group) {
 	g.Pause(present)
 	g.wipe(g.All...)
 	load.Kill()
-	before := len(g.Log(2))
 	g.restore(2, 3, 4, 5, 6)
-	g.AwaitReady(2, 3, 4, 5, 6)
-	if strings.Contains(g.Log(2)[before:], "are copies") {
-		g.T.Error("a signer has called for its operators in a sound restore")
-	}
+	g.namePoint(2, 3, 4, 5, 6)
 	g.Start(present, 0, 1)
 	g.AwaitReady(g.All...)
 	g.Finish()
@@ -161,22 +207,37 @@ func TestBackupsThatLapsedNeverPassForCurrent(t *testing.T) {
 	plugInMore()
 	g.restoreFiveInVain(2)
 	g.restore(5, 6)
+	g.namePoint(2, 3, 4, 5, 6)
 	g.AwaitReady(g.All...)
 	g.Finish()
 	g.Await("health", g.healthy)
 }
 
-func (g group) restoreFiveInVain(lapsed int) {
+const lapsed = "went on without the backup"
+
+// restoreFiveInVain restores the first five signers, of which the first few have lapsed.
+func (g group) restoreFiveInVain(few int) {
 	g.restore(rig.Five...)
-	g.awaitHealth("went on without that backup", lapsed)
-	for _, member := range rig.Five {
-		if g.Ready(member) {
-			g.T.Errorf("signer %d is ready among %d old backups", member, lapsed)
+	g.awaitHealth(lapsed, few)
+	g.wantVetoes(rig.Five, few)
+}
+
+// wantVetoes has some operators name the point. The first few must be refused, and told to salvage.
+func (g group) wantVetoes(members []int, few int) {
+	g.T.Helper()
+	point, _ := g.agreeOnPoint(members[few:]...)
+	for i, member := range members {
+		_, err := g.moved(member, "--to", point)
+		if refused := err != nil && strings.Contains(err.Error(), "word doesn't count") && strings.Contains(err.Error(), "salvage"); refused != (i < few) {
+			g.T.Errorf("the word of operator %d gives %v", member, err)
 		}
+	}
+	if g.awaitHealth("are copies", len(members)); slices.ContainsFunc(members, g.Ready) {
+		g.T.Errorf("a signer is ready among %d old backups", few)
 	}
 }
 
-func TestFourCurrentBackupsLeaveItToTheOperators(t *testing.T) {
+func TestThreeLapsedBackupsVetoARestore(t *testing.T) {
 	g := found(t, inFolder)
 	g.Await("health", g.healthy)
 	plugIn := g.unplug(0, 1, 2)
@@ -184,11 +245,9 @@ func TestFourCurrentBackupsLeaveItToTheOperators(t *testing.T) {
 	g.awaitHealth("it goes on without a backup", 3)
 	g.wipe(g.All...)
 	plugIn()
-	g.restoreFiveInVain(3)
-	g.restore(5, 6)
-	g.awaitHealth("went on without that backup", 3)
-	g.awaitHealth("counts as current once 1 more", 4)
-	g.awaitHealth("are copies", 7)
+	g.restore(g.All...)
+	g.awaitHealth(lapsed, 3)
+	g.wantVetoes(g.All, 3)
 }
 
 func TestAGroupWithoutItsBackupsWaitsUnlessItChoosesProgress(t *testing.T) {
@@ -235,8 +294,7 @@ func TestOldFoldersAndEmptyOnesLeaveTheBackupsAlone(t *testing.T) {
 	g.awaitHealth("are copies", 7)
 	time.Sleep(2 * time.Second) // long enough for a lapse
 	g.wipe(g.All...)
-	g.restore(g.All...)
-	g.AwaitReady(g.All...)
+	g.comeBack(g.All...)
 	g.Finish()
 }
 
@@ -249,6 +307,7 @@ func TestAGroupThatGetsItsBackupsWithAnUpgradeComesBack(t *testing.T) {
 	g.awaitHealth("unbacked", 0)
 	g.wipe(g.All...)
 	g.restore(g.All...)
+	g.namePoint(rig.Five...)
 	g.AwaitReady(g.All...)
 	g.Finish()
 }
@@ -301,34 +360,36 @@ func (g group) wantNoKeyIn(member int) {
 	}))
 }
 
-// The way on from backups that are all out of reach is a new place. The old ones are told so once they are back.
-func TestBackupsThatWereAllLeftBehindKeepAPause(t *testing.T) {
+// The operators see that the old backups end before the last request. The new ones bring the group back.
+func TestBackupsThatWereLeftBehindDoNotPassForCurrent(t *testing.T) {
 	g := found(t, inFolder)
+	g.Withdraw(present, "earlier", 50_000, client.Confirmed)
 	g.Await("health", g.healthy)
+	g.Kill(g.All...)
 	plugIn := g.unplug(g.All...)
-	g.configure(inFolder+"\nbackup_required = false", g.All...)
-	g.awaitHealth("name another", 7)
-	if out, err := g.Run(present, g.Withdrawal("waits", 50_000, "--timeout", "4s")...); err == nil {
-		t.Fatalf("the group went on, and its backups would pass for current: %s", out)
-	}
-	g.configure(`backup = "other"`, g.All...)
-	g.AwaitReady(g.All...)
-	g.Withdraw(present, "waits", 50_000, client.Confirmed)
-	g.Await("health", g.healthy)
+	g.set(elsewhere, g.All...)
+	g.Start(present, g.All...)
+	g.Withdraw(present, "later", 2000e8, client.Refused)
 	g.Pause(present)
-	g.awaitHealth(stillClaims, 7)
+	g.Kill(g.All...)
 	plugIn()
-	g.awaitHealth(stillClaims, 0)
 	g.wantNoReturnFrom(inFolder)
+	if _, shown := g.agreeOnPoint(g.All...); !strings.Contains(shown, "id earlier ") {
+		t.Errorf("the old backups show %s", shown)
+	}
 
 	g.wipe(g.All...)
-	g.set(`backup = "other"`, g.All...)
+	g.set(elsewhere, g.All...)
 	g.restore(g.All...)
+	if _, shown := g.agreeOnPoint(g.All...); !strings.Contains(shown, "id later ") {
+		t.Errorf("the new backups show %s", shown)
+	}
+	g.namePoint(rig.Five...)
 	g.AwaitReady(g.All...)
-	g.awaitHealth("have paused", 7)
+	g.Finish()
 }
 
-const stillClaims = "could still pass for current"
+const elsewhere = `backup = "other"`
 
 func (g group) wantNoReturnFrom(settings string) {
 	g.T.Helper()
@@ -353,94 +414,15 @@ func TestCopiesOfBackupsFromOneMomentDoNotPassForCurrent(t *testing.T) {
 	for _, member := range g.All {
 		g.Must(os.CopyFS(g.path(member, "copy"), os.DirFS(g.path(member, "backup"))))
 	}
-	g.link()
-	g.set(throughLink, g.All...) // the place that this leaves is still the one in use
 	g.Start(present, g.All...)
+	g.Withdraw(present, "refused", 2000e8, client.Refused)
 	g.Await("health", g.healthy)
 	g.wantNoReturnFrom(`backup = "copy"`)
 
-	g.wipe(g.All...)
-	g.set(inFolder, g.All...)
-	g.restore(g.All...)
-	g.AwaitReady(g.All...)
-}
-
-func TestBackupsThatWereLeftAndNeverReachedAgainDoNotPassForCurrent(t *testing.T) {
-	g := leaveUnreached(t)
-	g.wantNoReturnFrom(inFolder)
-	g.link()
-	g.wantNoReturnFrom(throughLink)
-}
-
-const throughLink = `backup = "link"`
-
-// link gives each backup a second name.
-func (g group) link() (undo func()) {
-	for _, member := range g.All {
-		g.Must(os.Symlink("backup", g.path(member, "link")))
-	}
-	return func() {
-		for _, member := range g.All {
-			g.Must(os.Remove(g.path(member, "link")))
-		}
-	}
-}
-
-// The old name stays out of reach for as long as the signers run: it is a link to itself.
-func TestLiveBackupsPassForCurrentUnderANameThatWasLeft(t *testing.T) {
-	g := found(t, inFolder)
-	g.Await("health", g.healthy)
-	unlink := g.link()
-	g.configure(throughLink, g.All...)
-	g.Await("the new name's note", func() bool {
-		return !slices.ContainsFunc(g.All, func(member int) bool {
-			notes, _ := filepath.Glob(filepath.Join(g.Data(member), "*", "BACKUP-*"))
-			return !slices.ContainsFunc(notes, func(note string) bool {
-				text, _ := os.ReadFile(note) // the old name's may have just gone
-				return bytes.Contains(text, []byte(`/link"`))
-			})
-		})
-	})
-	g.Kill(g.All...)
-	unlink()
-	for _, member := range g.All {
-		g.Must(os.Symlink("link", g.path(member, "link")))
-	}
-	g.set(inFolder, g.All...)
-	g.Start(present, g.All...)
-	g.awaitHealth(stillClaims, 7)
-	g.Await("health", g.healthy)
-	g.wipe(g.All...)
-	unlink()
-	g.link()
-	g.set(throughLink, g.All...)
-	g.restore(g.All...)
-	g.AwaitReady(g.All...)
-}
-
-// Backups and keys are then byte for byte those of a group that waited for its backups, and lost its hosts.
-func TestLeftBackupsDoNotPassForCurrentBesideBareKeys(t *testing.T) {
-	knownbug.Expect(t, "backups that were behind passed for current")
-	g := leaveUnreached(t)
-	for _, member := range g.All {
-		marks, _ := filepath.Glob(g.Key(member) + ".LEFT-*")
-		g.Must(os.Remove(marks[0]))
-	}
-	g.wantNoReturnFrom(inFolder)
-}
-
-// leaveUnreached returns a stopped group that has moved all its backups while the old ones were out of reach.
-func leaveUnreached(t *testing.T) group {
-	g := found(t, inFolder)
-	g.Await("health", g.healthy)
-	g.Kill(g.All...)
-	plugIn := g.unplug(g.All...)
-	g.set(`backup = "other"`, g.All...)
-	g.Start(present, g.All...)
-	g.AwaitReady(g.All...)
-	g.Pause(present)
-	g.awaitHealth("under an old name", 7)
-	g.Kill(g.All...)
-	plugIn()
-	return g
+	// One backup that went on has later blocks of the other six.
+	g.wipe(6)
+	g.set(inFolder, 6)
+	g.restore(6)
+	g.awaitHealth("has signed later blocks", 6)
+	g.wantVetoes(g.All, 6)
 }

@@ -58,9 +58,8 @@ func TestAGroupOf060UpgradesOneSignerAtATime(t *testing.T) {
 	g.WantNothingSetAside(g.All...)
 
 	g.wipe(g.All...)
-	g.restore(g.All...)
-	load.AwaitPayments()
-	load.Finish()
+	load.Kill()
+	g.comeBack(g.All...)
 	for round := range steps {
 		payFromOthers(round)
 	}

@@ -2,10 +2,10 @@ package backup
 
 import (
 	"os"
+	"slices"
 	"testing"
 
 	"quorate/client"
-	"quorate/internal/lab/knownbug"
 	"quorate/test/rig"
 )
 
@@ -18,17 +18,16 @@ func TestDisksThatWereReplacedAtTheSamePathDoNotPassForCurrent(t *testing.T) {
 		g.Must(os.CopyFS(g.path(member, "backup"), os.DirFS(g.path(member, "away"))))
 	}
 	g.Start(present, g.All...)
-	g.awaitHealth(stillClaims, 7)
 	g.Await("health", g.healthy)
 	g.wantNoReturnFrom(`backup = "away"`)
 
 	g.wipe(g.All...)
 	g.set(inFolder, g.All...)
-	g.restore(g.All...)
-	g.AwaitReady(g.All...)
+	g.comeBack(g.All...)
 }
 
-func TestRestoredFoldersAreCurrentOnlyWhileTheirBackupsEndThere(t *testing.T) {
+// Even a wrong word is caught here, since each signer reads its backup before it signs.
+func TestRestoredFoldersWaitIfTheirBackupsHaveGoneOn(t *testing.T) {
 	g := found(t, inFolder)
 	g.Await("health", g.healthy)
 	g.Kill(g.All...)
@@ -44,19 +43,19 @@ func TestRestoredFoldersAreCurrentOnlyWhileTheirBackupsEndThere(t *testing.T) {
 	for _, member := range g.All {
 		g.Must(os.Rename(g.path(member, "standby"), g.Data(member)))
 	}
-	const elsewhere = `backup = "other"`
-	g.set(elsewhere, g.All...)
 	g.Start(present, g.All...)
 	g.wantCopies()
+	point, _ := g.agreeOnPoint(g.All...)
+	for _, member := range rig.Five {
+		_, _ = g.moved(member, "--to", point, "--timeout", "1s") // the last waits in vain for the group's rules
+	}
+	if g.awaitHealth("this data folder ends before", 7); slices.ContainsFunc(g.All, g.Ready) {
+		t.Error("a signer is ready")
+	}
 
 	g.wipe(g.All...)
-	g.set(inFolder, g.All...)
-	for _, member := range g.All {
-		g.Must(g.backup("restore", member))
-	}
-	g.set(elsewhere, g.All...)
-	g.Start(present, g.All...)
-	g.AwaitReady(g.All...)
+	g.comeBack(g.All...)
+	g.Finish()
 }
 
 func TestBackupsOf050ThatThisReleaseNeverReachedDoNotPassForCurrent(t *testing.T) {
@@ -69,13 +68,11 @@ func upgradeUnplugged(g group) {
 }
 
 func TestUnreachedBackupsOf050DoNotPassForCurrentAtAnotherPath(t *testing.T) {
-	knownbug.Expect(t, "backups that were behind passed for current")
 	g, _ := leaveBackupsOf050(t, upgradeUnplugged)
 	g.wantNoReturnFrom(`backup = "away"`)
 }
 
 func TestBackupsThatAreLeftInTheRestartThatUpgradesDoNotPassForCurrent(t *testing.T) {
-	knownbug.Expect(t, "backups that were behind passed for current")
 	wantNoReturnFromBackupsOf050(t, func(group) {})
 }
 
@@ -97,7 +94,7 @@ func leaveBackupsOf050(t *testing.T, beforeTheMove func(group)) (g group, plugIn
 	g.Kill(g.All...)
 	plugIn = g.unplug(g.All...)
 	beforeTheMove(g)
-	g.configure(`backup = "other"`, g.All...)
+	g.configure(elsewhere, g.All...)
 	g.Await("health", g.healthy)
 	g.Kill(g.All...)
 	return g, plugIn

@@ -78,20 +78,18 @@ func (f *faults) movedGroup() {
 	o, s := f.operators(), f.random.Perm(signers)
 	f.move(s)
 	f.start(s)
-	vouch := func(signer int) {
-		f.awaitStall(signer, "restored")
-		f.must(quorate(f.ctx, f.program, "moved", "--config", f.cluster.config(signer)))
-	}
 	from := f.rec.now()
-	for _, signer := range s[1:o.quorum()] {
-		vouch(signer)
+	point, agreeing := f.agreeOnPoint(s)
+	if f.err != nil {
+		return
 	}
+	f.name(point, agreeing[1:])
 	f.hold()
 	for _, signer := range s {
 		f.awaitStall(signer, "restored")
 	}
 	f.rec.add(entry{Kind: kindNoQuorum, Call: from, Return: f.rec.now()})
-	vouch(s[0])
+	f.name(point, agreeing[:1])
 	f.repair()
 	for _, signer := range s {
 		f.awaitStall(signer, "paused")

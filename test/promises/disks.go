@@ -28,7 +28,7 @@ func (d *disk) mend() {
 
 // diskEpisodes take the place of the others with --disks. The first three come first, whatever the seed.
 var diskEpisodes = []episode{
-	func(f *faults, s []int) { f.outage(); f.recover(s); f.start(s[:5]); f.resume() },
+	restoring(func(f *faults, s []int) { f.outage(); f.loseGroup(s); f.start(s[:5]); f.goOn(s[:5]); f.resume() }),
 	func(f *faults, s []int) { f.outage(); f.fill(s[:3+f.random.IntN(5)]); f.noRoom() },
 	func(f *faults, s []int) { f.slow(s[:1], 100*time.Millisecond); f.slow(s[1:2], time.Hour); f.resume() },
 
@@ -37,34 +37,49 @@ var diskEpisodes = []episode{
 	func(f *faults, s []int) { f.slow(s, 20*time.Millisecond); f.resume() },
 	func(f *faults, s []int) { f.kill(s[:2]); f.slow(s[2:3], 50*time.Millisecond); f.resume() },
 	func(f *faults, s []int) { f.outage(); f.slow(s[:3], time.Hour); f.noQuorum() }, // no acknowledgement precedes the sync
-	func(f *faults, s []int) { // two lapsed backups are among the first five to return
+	restoring(func(f *faults, s []int) { // two lapsed backups are among the first five to return
 		f.unmount(s[:2])
 		f.resume()
 		f.outage()
-		f.recover(s)
+		f.loseGroup(s)
 		f.start(s[:5])
 		f.hold()
-	},
-	func(f *faults, s []int) { f.outage(); f.unmount(s[:4]); f.hold(); f.recover(s) }, // too few are left to record a lapse
-	func(f *faults, s []int) { // two are lost for good, and of the rest two are far behind
+		f.start(s[5:])
+		f.goOn(s)
+	}),
+	restoring(func(f *faults, s []int) { // too few are left to record a lapse
+		f.outage()
+		f.unmount(s[:4])
+		f.hold()
+		f.loseGroup(s)
+		f.start(s)
+		f.goOn(s)
+	}),
+	restoring(func(f *faults, s []int) { // two are lost for good, and of the rest two are far behind
 		f.kill(s[:2])
 		f.hold()
 		f.outage()
 		f.kill(s)
-		f.recover(s[1:5])
+		f.loseGroup(s[1:5])
 		f.start(s[:5])
+		f.goOn(s[:5])
 		f.resume()
 		f.wipe(s[5:])
-	},
-	func(f *faults, s []int) { // all is lost amid slow writes, and again during each recovery
+	}),
+	restoring(func(f *faults, s []int) { // all is lost amid slow writes, and again after each start
 		f.outage()
 		f.slow(s[:3], 30*time.Millisecond)
-		for range 3 {
-			sleep(f.ctx, time.Duration(f.random.Int64N(int64(f.faultLength))))
-			f.recover(s)
+		sleep(f.ctx, time.Duration(f.random.Int64N(int64(f.faultLength))))
+		f.loseGroup(s)
+		for range 2 {
 			f.start(s)
+			f.name(f.agreeOnPoint(s))
+			f.moment()
+			f.recover(s)
 		}
-	},
+		f.start(s)
+		f.goOn(s)
+	}),
 	func(f *faults, s []int) { f.outage(); f.exhaust(s); f.fill(s); f.start(s); f.noRoom() },
 }
 

@@ -155,7 +155,10 @@ func (j *judge) addOutcome(e *entry, o order, c *claim, res result, proved bool)
 			c.approvedBy[e.Key] = true
 		}
 	case st == unknown:
-		ok = code == "paused" && o.Treasury == pausing && !res.Error.Final || code == "unavailable" && !res.Error.Final
+		ok = code == "paused" && !res.Error.Final || code == "unavailable" && !res.Error.Final
+		if code == "paused" && o.Treasury != pausing {
+			code = groupPaused
+		}
 		j.rules.note(e, code)
 	case o.Cancel && code == "too_late":
 		ok = st >= received && st <= confirmed
@@ -243,6 +246,9 @@ func (j *judge) checkClaim(c *claim) (wait time.Duration) {
 		j.violate(withoutQuorum, "%v was sent at %v and known by %v", c.key, c.sent, known)
 	}
 	j.checkNoRoom(c.key, c.sent, known)
+	if c.content.amount > 0 && c.sent.seen() && known.seen() && j.rules.surely[restored].cover(window{c.sent.at, known.at}) {
+		j.violate(takenInPause, "%v was first sent at %v, and known by %v, before a restored group was resumed", c.key, c.sent, known)
+	}
 	excused := j.outages
 	if c.key.treasury == pausing {
 		excused = j.rules.excused

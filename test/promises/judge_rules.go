@@ -10,6 +10,7 @@ import (
 // The states that operators bring about and lift.
 const (
 	paused   = "pause"
+	restored = "pause after a restore"
 	listed   = "late key"
 	limited  = "volume limit"
 	sharing  = "sharing"
@@ -18,6 +19,8 @@ const (
 
 // Beside the codes of open answers, these say what an answer showed.
 const (
+	groupPaused = "paused, in a treasury that only a restore pauses"
+
 	served  = "served"  // a call with the late key got a status
 	ordered = "ordered" // the group took a new id, so it had a quorum
 	ranOut  = "undecided behind an unfunded item"
@@ -95,7 +98,8 @@ func (j *judge) checkRules() {
 		switch {
 		case s.what == served && !l.maybe[listed].touch(s.window):
 			j.violate(unlistedKey, "signer %d served it in a call from %v to %v", s.signer, s.from, s.to)
-		case s.what == "paused" && !l.maybe[paused].touch(s.window),
+		case s.what == "paused" && !l.maybe[paused].touch(s.window) && !l.maybe[restored].touch(s.window),
+			s.what == groupPaused && !l.maybe[restored].touch(s.window),
 			s.what == "unavailable" && !j.filled.touch(s.window),
 			s.what == "undecided" && !l.maybe[limited].touch(s.window),
 			s.what == ranOut && !l.maybe[limited].touch(s.window) && !j.outages.touch(s.window),
@@ -139,7 +143,7 @@ func (j *judge) checkChange(e entry) {
 // checkPaused checks that a request that was first sent in a pause stayed unknown throughout.
 func (j *judge) checkPaused(n int, r *request) {
 	known := r.first(received, refused)
-	if r.sent.seen() && known.seen() && j.rules.surely[paused].cover(window{r.sent.at, known.at}) {
+	if w := (window{r.sent.at, known.at}); r.sent.seen() && known.seen() && (j.rules.surely[paused].cover(w) || j.rules.surely[restored].cover(w)) {
 		j.violate(takenInPause, "%s was first sent at %v, and known by %v", j.Tag.id(n), r.sent, known)
 	}
 }

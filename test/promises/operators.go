@@ -59,6 +59,8 @@ func (s *session) operate(ctx context.Context) {
 	}
 	upTo := cmp.Or(s.shareUpTo, o.shares)
 	for turn := 0; o.rest() && s.rec.now() < s.duration; turn++ {
+		s.changing.RLock()
+		o.catchUp()
 		if turn%3 == 2 {
 			o.share(0)
 		} else {
@@ -74,6 +76,14 @@ func (s *session) operate(ctx context.Context) {
 			sleep(ctx, s.faultLength/3)
 			o.resume()
 		}
+		s.changing.RUnlock()
+	}
+}
+
+// catchUp takes note of a restore's pause and resume.
+func (o *operators) catchUp() {
+	if o.disks {
+		o.version = o.awaitRules(o.version).Version
 	}
 }
 

@@ -35,7 +35,8 @@ type session struct {
 	upgraded                 atomic.Bool
 	replaced                 [nodes]atomic.Bool // by the program under test
 
-	unlimited sync.Mutex // keeps a refill's request from a volume limit, which would leave its money behind
+	changing  sync.RWMutex // read while operators change the rules: see [restoring]
+	unlimited sync.Mutex   // keeps a refill's request from a volume limit, which would leave its money behind
 }
 
 // run loads the fleet in o.dir and writes the record. If the fleet is the cluster c, it gets faults.

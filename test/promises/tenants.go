@@ -181,9 +181,12 @@ func (t *tenants) pauseOne(ctx context.Context) {
 	o := t.operatorsOf(ctx, pausing)
 	defer o.tasks.Wait()
 	for o.version = o.awaitRules(0).Version; !o.failed && sleep(ctx, 2*t.faultLength) && t.rec.now() < t.duration; {
+		t.changing.RLock()
+		o.catchUp()
 		o.pause()
 		sleep(ctx, reviewDelay)
 		o.resume()
+		t.changing.RUnlock()
 	}
 }
 
@@ -192,5 +195,8 @@ func (t *tenants) raiseAddresses(ctx context.Context) {
 	defer o.tasks.Wait()
 	o.version = o.awaitRules(0).Version
 	sleep(ctx, t.duration/2)
+	t.changing.RLock()
+	defer t.changing.RUnlock()
+	o.catchUp()
 	o.change(entry{Kind: kindBegin, Note: watching}, o.quorum(), "rules", "propose", filepath.Join(t.dir, "raised.toml"))
 }

@@ -75,10 +75,6 @@ func (s *signer) restart() {
 func (s *signer) Needs() (round, epoch uint64) { return s.stored, s.stored }
 func (s *signer) Reach() uint64                { return s.round }
 
-func (s *signer) Adopter() func(context.Context, objects.Identity) error {
-	return func(context.Context, objects.Identity) error { return nil }
-}
-
 func (s *signer) Reached(now, at time.Time) bool { return !now.Before(at) }
 func (s *signer) Describe() (store.Changes, uint64) {
 	return store.Changes{factRound: fmt.Append(nil, s.round), store.Copied: []byte("a claim")}, s.round

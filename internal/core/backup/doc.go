@@ -1,7 +1,7 @@
 // Package backup keeps a copy of a signer's disk in an object store, and makes a disk of it again.
 //
 // Start with format.go. A [Stream] writes a backup, and [Restore] and [Verify] read one. When a signer may go on,
-// and whether a restored disk is current, is for package group to say.
+// and what a restored disk counts for, is for package group to say.
 //
 // One signer's objects lie under FINGERPRINT/MEMBER:
 //

@@ -26,25 +26,25 @@ func inFolder(t *testing.T) (s *signer, root string) {
 	return s, root
 }
 
-func claims(t *testing.T, p Place) bool {
+func isCopy(t *testing.T, p Place) bool {
 	disk := memstore.New()
-	_, err := Restore(t.Context(), p, disk.Disk)
+	contents, err := Restore(t.Context(), p, disk.Disk)
 	require.NoError(t, err)
-	require.NotNil(t, disk.Facts.Get(store.Copied))
-	return len(disk.Facts.Get(store.Copied)) > 0
+	require.Equal(t, "a claim", string(disk.Facts.Get(store.Copied)), "peers could not refute it")
+	return contents.Copy
 }
 
-func TestACopyOfABackupClaimsNothing(t *testing.T) {
+func TestACopyOfABackupIsCalledOneAndKeepsItsClaim(t *testing.T) {
 	s, root := inFolder(t)
 	s.must(errors.Join(os.CopyFS(root+".copy", os.DirFS(root)), os.Rename(root, root+".renamed")))
-	require.False(t, claims(t, s.at(root+".copy")))
-	require.True(t, claims(t, s.at(root+".renamed")))
+	require.True(t, isCopy(t, s.at(root+".copy")))
+	require.False(t, isCopy(t, s.at(root+".renamed")))
 
-	before := s.stream.Origin()
+	before := s.stream.origin
 	s.place = s.at(root + ".renamed")
 	s.restart()
 	s.play(1)
-	require.Equal(t, before, s.stream.Origin())
+	require.Equal(t, before, s.stream.origin)
 }
 
 // The backup began in a local folder, and went on in a copy that was mounted over that.
@@ -54,7 +54,7 @@ func TestAnEarlierBackupBeneathAMountIsNotTheBackup(t *testing.T) {
 		s.must(errors.Join(os.Rename(root, root+".beneath"), os.CopyFS(root, os.DirFS(root+".beneath"))))
 		s.restart()
 		s.play(1)
-		require.True(t, claims(t, s.place))
+		require.False(t, isCopy(t, s.place))
 
 		if s.must(errors.Join(os.Rename(root, root+".away"), os.Rename(root+".beneath", root))); restarts {
 			s.restart()
@@ -67,24 +67,6 @@ func TestAnEarlierBackupBeneathAMountIsNotTheBackup(t *testing.T) {
 		s.must(os.RemoveAll(filepath.Join(s.place.Store.String(), logKind)))
 		s.wait(longestRest)
 		require.Equal(t, s.round, s.backed)
-		s.checkRestores()
-	}
-}
-
-func TestADisclaimedBackupRestoresAsACopy(t *testing.T) {
-	for _, torn := range []bool{false, true} {
-		s := backedUp(t, chartertest.New(5, 7), 0)
-		if torn {
-			s.store.Objects[entryName(s.stream.run.next)] = make([]byte, 100)
-		}
-		disclaim := func(reach uint64, inUse bool) error {
-			return s.place.Disclaim(t.Context(), s.stream.Origin(), s.stream.key, reach, func(store.Changes) bool { return inUse })
-		}
-		require.Error(t, disclaim(s.round-1, false), "the disk is older")
-		require.NoError(t, disclaim(s.round, true))
-		require.True(t, claims(t, s.place))
-		require.NoError(t, disclaim(s.round, false))
-		require.False(t, claims(t, s.place))
 		s.checkRestores()
 	}
 }

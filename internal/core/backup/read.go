@@ -27,8 +27,7 @@ type Contents struct {
 	Segments int    `json:"segments"`
 	Entries  int    `json:"entries"`
 	Bytes    uint64 `json:"bytes"`
-	Copy     bool   `json:"copy"` // it was written to another store, so it never counts as current
-	Left     bool   `json:"-"`    // set by a caller that knows that the signer went on elsewhere
+	Copy     bool   `json:"copy"` // it was written to another store, so the signer may have gone on there
 }
 
 // Restore fills an empty disk from a backup. What is in the archive stays there. After an error the disk is of no use.
@@ -40,8 +39,6 @@ func Restore(ctx context.Context, p Place, disk store.Disk) (Contents, error) {
 	here, copied, err := p.isCopy(ctx, last)
 	if err != nil {
 		return Contents{}, err
-	} else if copied {
-		last.facts[store.Copied] = []byte{}
 	}
 	r, logs := reader{Place: p, last: last, contents: Contents{Copy: copied}}, logsOf(disk)
 	if err := r.readLog(ctx, func(log int, key uint64, record []byte) error { return logs[log].Append(key, record) }); err != nil {

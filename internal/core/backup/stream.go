@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"quorate/internal/base/invariant"
-	"quorate/internal/base/objects"
 	"quorate/internal/base/store"
 	"quorate/internal/core/checkpoint"
 )
@@ -39,8 +38,6 @@ type Source interface {
 	Needs() (round, epoch uint64)
 	// Reach returns a round above which the signer can't have made a block, unless its disk has gone back.
 	Reach() uint64
-	// Adopter returns what a job must call with a run's store before its first whole entry. An error fails the run.
-	Adopter() func(context.Context, objects.Identity) error
 	// Describe is called for each whole entry. It returns the facts of a disk that is restored from that, and the
 	// last round in which the signer may have signed a block.
 	Describe() (facts store.Changes, round uint64)
@@ -380,18 +377,15 @@ func (s *Stream) saveJob(r *run, src Source) *Job {
 	}
 	var result *saved
 	used, seed := s.used, uint64(binary.BigEndian.Uint32(r.previous[:]))
-	opening, adopt, to := r.checkpoint == nil, src.Adopter(), r.store
-	if r.logged = 0; opening { // members that start together then save in turn
+	r.logged = 0
+	if r.checkpoint == nil { // members that start together then save in turn
 		r.logged = -s.place.Member * s.logBytes / s.place.Charter.Size()
 	}
 	return &Job{
 		work: func(ctx context.Context, rest func()) (err error) {
 			frozen := s.disk.State.Snapshot()
 			result, err = s.place.save(ctx, frozen, used, seed, rest)
-			if err := errors.Join(err, frozen.Close()); err != nil || !opening {
-				return err
-			}
-			return adopt(ctx, to)
+			return errors.Join(err, frozen.Close())
 		},
 		done: func(now time.Time) {
 			r.checkpoint, r.first, r.named, r.swept, r.savedAt = result, first, s.Ask(), false, now

@@ -14,13 +14,11 @@ import (
 
 const (
 	// backupSlow is the wait for its backup after which a member asks who could record a lapse. After backupOverdue
-	// it signs one. If it has waived its backup, it goes on after backupGivenUp in any case.
+	// it signs one. If it has chosen progress, it goes on after backupGivenUp in any case.
 	backupSlow, backupOverdue, backupGivenUp = 600 * time.Millisecond, 1200 * time.Millisecond, 1700 * time.Millisecond
 
-	// factBacked is absent if the member has never had a backup. Otherwise it says whether that may pass for current.
+	// factBacked says whether the member waits for its backup. It is absent if the member has had none since its last lapse.
 	factBacked store.Fact = "group/backed"
-	// factWaived is set while the member knows that its backup makes no claim: see [backing.noteWaiver].
-	factWaived store.Fact = "group/waived"
 )
 
 // The values of factBacked.
@@ -34,18 +32,16 @@ var errBackupSlow = errors.New("it doesn't answer in time")
 // Backup says how a member is backed up.
 type Backup struct {
 	Store objects.Store // nil for none; see [backup.Path]
-	Name  string        // what the owner calls it: see [backup.FactName]
-	// Optional lets the member go on without its backup even if too few peers can record that. The backup then never
-	// passes for current, so it is off by default. It takes effect once the backup has recorded it. See
+	// Optional lets the member go on without its backup even if too few peers can record that. It keeps a trial running
+	// when its stores fail. It is off by default, since such a backup falls behind unseen, and then shows no rollback. See
 	// journal/backup-never-behind.md.
 	Optional bool
 	Facts    []store.Fact // the owner's own
-	Places   Places       // nil if the owner keeps no record of them
 }
 
 // backing decides whether the member waits for its backup.
 //
-// Invariant: if the backup could pass for current, it has all that the member's messages rest on. While the member is
+// Invariant: unless a lapse is known, the backup has all that the member's messages rest on. While the member is
 // bound, it sends nothing before the backup has that. To get free, it has enough peers record a [Lapse] that any
 // quorum which comes back knows of it. It is bound again before its backup claims that lapse's number.
 type backing struct {
@@ -56,9 +52,8 @@ type backing struct {
 	records  []record // by member
 
 	bound     bool
-	waived    bool   // see factWaived
 	pleading  bool   // it has signed a lapse, and waits for that to be recorded
-	owesLapse bool   // it signs one once it is level, and waits for nobody
+	owesLapse bool   // its backup was switched off: it signs one once it is level, and waits for nobody
 	claim     uint64 // the number of the last lapse that the backup has made up for
 
 	first     uint64    // the ask with which the loaded state reaches the backup
@@ -68,7 +63,6 @@ type backing struct {
 
 	spared   inspection
 	rollback rollbackCheck
-	leaving  leaving
 }
 
 // record is a stored lapse, and the ask with which it reaches the backup.
@@ -80,19 +74,12 @@ func newBacking(e *env, rc *recovery) *backing {
 	if to := e.cfg.Backup.Store; to != nil {
 		b.stream, e.disk = backup.NewStream(b.placeIn(to), e.cfg.Identity, e.disk, e.cfg.Limits.BackupLogBytes)
 	}
-	// A copy's lapse may be over: its original may have been bound again. With the backup switched off it can't wait
-	// for a new one to be recorded, since peers that have switched theirs off record none.
-	copied, off := e.disk.Facts.Get(store.Copied) != nil, b.stream == nil
-	lapsed := bytes.Equal(e.disk.Facts.Get(factBacked), backedLapsed)
-	b.rollback.heard = off
-	if b.owesLapse = lapsed && copied && off; !b.never() && (!lapsed || copied && !off) {
+	backed, copied := e.disk.Facts.Get(factBacked), e.disk.Facts.Get(store.Copied) != nil
+	switch {
+	case b.stream == nil:
+		b.owesLapse, b.rollback.heard = backed != nil, true
+	case copied || !bytes.Equal(backed, backedLapsed): // a copy's lapse may be over: its original may have been bound again
 		b.bind()
-	}
-	// A copy's original may have made a claim since. Without the choice of progress, this run's first entry will.
-	if e.disk.Facts.Get(factWaived) != nil {
-		if b.waived = (e.cfg.Backup.Optional || off) && !copied; !b.waived {
-			b.put(factWaived, nil)
-		}
 	}
 	b.noteRecords()
 	b.reload()
@@ -112,9 +99,6 @@ func (b *backing) rebase() {
 		b.stream.Break()
 	}
 }
-
-// never reports whether the member has never had a backup.
-func (b *backing) never() bool { return b.stream == nil && b.disk.Facts.Get(factBacked) == nil }
 
 func (b *backing) bind() {
 	b.bound = true
@@ -151,15 +135,13 @@ func (b *backing) noteRecords() {
 }
 
 func (b *backing) describe(peer int) BackupStatus {
-	rc, never := b.recovery, b.never()
+	off := b.stream == nil
 	s := BackupStatus{
 		Lapses:  b.lapses.list(),
 		Knew:    b.lapses.latest[peer].Number,
-		Records: never || b.stream != nil && b.stream.Whole() && !b.slow,
-		Witness: rc.integrity != NotIntact && (!rc.copied || rc.claim != nil),
-		Hopeful: rc.hearing(b.env).hopeful(),
+		Records: off || b.stream.Whole() && !b.slow,
 	}
-	if r := b.records[peer]; never || b.has(r.ask) {
+	if r := b.records[peer]; off || b.has(r.ask) {
 		s.Recorded = r.number
 	}
 	return s
@@ -188,32 +170,24 @@ func (b *backing) weigh(now time.Time) {
 	if b.owesLapse && !b.spares() {
 		b.owesLapse = false
 		b.lapses.sign(now)
+		b.OK(b.disk.Facts.Put(store.Changes{factLapses: appendLapses(nil, b.lapses.list()), factBacked: nil}))
 	}
 	if b.lapses.store(now) {
 		b.noteRecords()
 	}
-	b.noteWaiver()
 	b.watch(now)
 	if b.rollback.ahead || !b.slow || !b.Reached(now, b.awaitedAt.Add(backupOverdue)) {
 		return
 	}
 	// A lapse that too few can record would free nobody, and would still void a backup that is current.
 	able := func(peer int, s *BackupStatus) bool { return s.Records && !b.unlinked.Has(peer) }
-	if !b.pleading && (b.waived || b.enoughPeers(able)) {
+	if !b.pleading && (b.cfg.Backup.Optional || b.enoughPeers(able)) {
 		b.lapses.sign(now)
 		b.pleading = true
 	}
 	recorded := b.pleading && b.enoughPeers(func(_ int, s *BackupStatus) bool { return s.Recorded == b.lapses.own() })
-	if recorded || b.waived && b.Reached(now, b.awaitedAt.Add(backupGivenUp)) {
+	if recorded || b.cfg.Backup.Optional && b.Reached(now, b.awaitedAt.Add(backupGivenUp)) {
 		b.free(now, recorded)
-	}
-}
-
-// noteWaiver lets the choice of progress take effect once an entry without a claim is in the backup. Any earlier, the
-// backup could fall behind with nothing to say so but a setting, which is lost with the host.
-func (b *backing) noteWaiver() {
-	if b.cfg.Backup.Optional && !b.waived && b.has(b.first) {
-		b.waived = b.put(factWaived, []byte{})
 	}
 }
 
@@ -226,26 +200,19 @@ func (b *backing) watch(now time.Time) {
 			b.ask() // for the claim
 		}
 	}
-	if waits && b.awaitedAt.IsZero() && !b.has(b.asked()) {
-		b.awaited, b.awaitedAt = b.asked(), now
+	if waits && b.awaitedAt.IsZero() && !b.has(b.stream.Asked()) {
+		b.awaited, b.awaitedAt = b.stream.Asked(), now
 	}
 	b.slow = !b.awaitedAt.IsZero() && b.Reached(now, b.awaitedAt.Add(backupSlow))
 }
 
-func (b *backing) asked() uint64 {
-	if b.stream == nil {
-		return 1
-	}
-	return b.stream.Asked()
-}
-
-// free lets the member go on without its backup. That outlasts a restart only if the lapse is recorded, or the backup
-// was switched off: the next run may not have chosen progress.
+// free lets the member go on without its backup. That outlasts a restart only if the lapse is recorded: the next run may
+// not have chosen progress.
 func (b *backing) free(now time.Time, recorded bool) {
-	if (recorded || b.stream == nil) && !b.put(factBacked, backedLapsed) {
+	if recorded && !b.put(factBacked, backedLapsed) {
 		return
 	}
-	if b.stream != nil && b.stream.Whole() {
+	if b.stream.Whole() {
 		b.stream.Abandon(now, errBackupSlow)
 	}
 	b.bound, b.pleading, b.slow = false, false, false
@@ -255,11 +222,10 @@ func (b *backing) free(now time.Time, recorded bool) {
 
 // Unbacked says what is wrong with the member's backup, or returns "".
 func (m *Member) Unbacked() string {
-	b, problem := m.backing, "the setting 'backup' was removed"
+	b, problem := m.backing, ""
 	switch s, at := b.stream, b.cfg.Backup.Store; {
-	case b.spares() || s == nil && !b.bound:
+	case b.spares() || s == nil:
 		return ""
-	case s == nil:
 	case s.Problem() != nil:
 		problem = fmt.Sprintf("its backup at %s fails: %v", at, s.Problem())
 	case b.bound && !b.slow:
@@ -283,7 +249,7 @@ func (m *Member) Unbacked() string {
 func (m *Member) backUp(now time.Time) {
 	b := m.backing
 	b.watch(now)
-	if m.leave(now); b.stream == nil {
+	if b.stream == nil {
 		return
 	} else if b.spares() {
 		m.inspect(now)
@@ -323,16 +289,10 @@ func (s backupSource) Describe() (store.Changes, uint64) {
 		b.bind()
 		b.cfg.Log.Info("waiting for the backup again")
 	}
-	if !b.pleading { // or this entry could land after the member got free, and pass for current
+	if !b.pleading { // or this entry could land after the member got free, and hide the lapse
 		b.claim = b.lapses.own()
 	}
-	facts := store.Changes{store.Copied: {}, factRun: b.run()}
-	if name := b.cfg.Backup.Name; name != "" {
-		facts[backup.FactName] = []byte(name)
-	}
-	if !b.cfg.Backup.Optional {
-		facts[store.Copied] = claim{lapse: b.claim, round: s.order.Last()}.encode()
-	}
+	facts := store.Changes{store.Copied: claim{lapse: b.claim, round: s.order.Last()}.encode()}
 	for _, fact := range slices.Concat(backedFacts, b.cfg.Backup.Facts) {
 		if value := b.disk.Facts.Get(fact); value != nil {
 			facts[fact] = value

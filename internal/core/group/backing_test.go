@@ -87,7 +87,7 @@ func (b *backed) needsBackup() (allowed func() bool) {
 	return func() bool { return b.backing.allows(ask) }
 }
 
-var witness = PeerStatus{Integrity: Intact, Backup: BackupStatus{Witness: true, Records: true}}
+var witness = PeerStatus{Integrity: Intact, Backup: BackupStatus{Records: true}}
 
 func (b *backed) recorded() PeerStatus {
 	s := witness
@@ -142,9 +142,6 @@ func TestAPeerCallsALapseRecordedOnlyIfItWouldSurviveARestore(t *testing.T) {
 	}
 	if b.stalled = false; !records() || len(b.restored().backing.lapses.list()) != 1 {
 		t.Error("its backup doesn't get it")
-	}
-	if b.open(1, Backup{}); records() {
-		t.Error("it does though a backup that it switched off could still be restored")
 	}
 	b.bare = memstore.New()
 	if b.open(1, Backup{}); !records() {
@@ -220,20 +217,34 @@ func TestNoPeerCanForgeALapse(t *testing.T) {
 	}
 }
 
-func TestARestoredDiskIsACopyUntilItsBackupProvesCurrent(t *testing.T) {
+// takesWord reports whether the member takes its operator's word, and then tells its peers so.
+func (b *backed) takesWord() bool {
+	err := b.Vouch(b.now, b.Point())
+	s := PeerStatus{Integrity: Intact}
+	b.recovery.describeCopy(b.env, &s)
+	if s.Vouches != (err == nil) || s.Vouches != (s.Integrity == Intact) {
+		b.t.Errorf("the word gives %v, and the status is %+v", err, s)
+	}
+	return err == nil
+}
+
+func TestARestoredDiskStaysACopyAndTakesNoWordAgainstEvidence(t *testing.T) {
 	later := witness
 	later.Yours = 1
 	for name, c := range map[string]struct {
-		before   func(*backed)
-		fifth    func(original *backed) PeerStatus // beside three witnesses that know nothing
-		original bool
+		before func(*backed)
+		fifth  func(original *backed) PeerStatus // beside three witnesses that know nothing
+		takes  bool
 	}{
-		"four witnesses":      {fifth: (*backed).recorded, original: true},
-		"three and a copy":    {fifth: func(*backed) PeerStatus { return PeerStatus{Integrity: Intact, Copied: true} }},
-		"a later block":       {fifth: func(*backed) PeerStatus { return later }},
-		"a lapse":             {before: (*backed).lapse, fifth: (*backed).recorded},
-		"progress was chosen": {before: func(b *backed) { b.open(0, Backup{Store: b.objects, Optional: true}) }, fifth: (*backed).recorded},
-		"a lapse that is over": {fifth: (*backed).recorded, original: true, before: func(b *backed) {
+		"nothing is known": {fifth: (*backed).recorded, takes: true},
+		"a later block":    {fifth: func(*backed) PeerStatus { return later }},
+		"a lapse":          {before: (*backed).lapse, fifth: (*backed).recorded},
+		"a lapse by the choice of progress": {fifth: (*backed).recorded, before: func(b *backed) {
+			b.open(0, Backup{Store: b.objects, Optional: true}).objects.Err = errUnplugged
+			b.needsBackup()
+		}},
+		"the backup was switched off": {before: func(b *backed) { b.open(0, Backup{}) }, fifth: (*backed).recorded},
+		"a lapse that is over": {fifth: (*backed).recorded, takes: true, before: func(b *backed) {
 			b.lapse()
 			b.objects.Err = nil
 			b.play(5 * time.Second)
@@ -260,8 +271,8 @@ func TestARestoredDiskIsACopyUntilItsBackupProvesCurrent(t *testing.T) {
 		r := b.restored()
 		r.hear(witness, 4, 5, 6)
 		r.hear(c.fifth(b), 3)
-		if r.play(objectWithin); (r.bare.Facts.Get(store.Copied) == nil) != c.original {
-			t.Errorf("%s: it has heard %+v, and the copies are %b", name, r.Copies().Hearing, r.Copies().Members)
+		if r.play(5 * time.Second); r.bare.Facts.Get(store.Copied) == nil || r.takesWord() != c.takes {
+			t.Errorf("%s: the copies are %+v", name, r.Copies())
 		}
 	}
 }
@@ -274,69 +285,9 @@ func TestALapseCountsHoweverFewPeersKnowOfIt(t *testing.T) {
 		r, peers := b.restored(), []int{1, 2, 3, 4, 5, 6}
 		r.hear(b.recorded(), peers[:recorders]...)
 		r.hear(witness, peers[recorders:]...)
-		if r.play(objectWithin); r.Counts().Upheld != 0 {
+		if r.takesWord() {
 			t.Errorf("a lapse that %d peers know of was dismissed", recorders)
 		}
-	}
-}
-
-func TestABackupIsUpheldOnlyAmongAQuorumOfCurrentOnes(t *testing.T) {
-	lapsed := foundedBacked(t, 4)
-	lapsed.backing.lapses.sign(lapsed.now)
-	lapse := lapsed.backing.lapses.list()
-	for name, c := range map[string]struct {
-		fifth  BackupStatus
-		upheld uint64
-	}{
-		"has lapsed":                   {BackupStatus{Witness: true, Lapses: lapse}, 0},
-		"has yet to hear of its lapse": {BackupStatus{Witness: true, Hopeful: true}, 0},
-		"has made up for its lapse":    {BackupStatus{Witness: true, Hopeful: true, Lapses: lapse}, 1},
-	} {
-		r := foundedBacked(t, 0).restored()
-		r.hear(lapsed.recorded(), 1, 2, 3)
-		r.hear(PeerStatus{Integrity: Intact, Copied: true, Backup: c.fifth}, 4)
-		if r.play(objectWithin); r.Counts().Upheld != c.upheld {
-			t.Errorf("beside three originals and a backup that %s, it has heard %+v", name, r.Copies().Hearing)
-		}
-	}
-}
-
-func TestALatePeerCanStillObjectToABackup(t *testing.T) {
-	r, later := foundedBacked(t, 0).restored(), witness
-	later.Yours = 1
-	r.hear(witness, 1, 2, 3, 4)
-	r.hear(later, 5)
-	if r.play(objectWithin); r.Counts().Upheld != 0 {
-		t.Fatal("four witnesses have outvoted a peer that holds a later block")
-	}
-	r.Unlinked(order.Set(0).With(5))
-	if r.play(probeInterval); r.Counts().Upheld != 1 {
-		t.Fatal("a peer that was stopped still holds the member up")
-	}
-}
-
-func TestOnlyOriginalsAndRestoredBackupsAreWitnesses(t *testing.T) {
-	b := foundedBacked(t, 0)
-	r := b.restored()
-	if !b.backing.describe(1).Witness || !r.backing.describe(1).Witness {
-		t.Error("one of them isn't")
-	}
-	for _, disk := range []*memstore.Disk{b.bare.Copy(), r.bare.Copy(), memstore.New()} {
-		b.bare, b.stalled = disk, true
-		if b.open(0, Backup{Store: b.objects}); b.backing.describe(1).Witness || b.jobs != nil {
-			t.Errorf("a copied or empty disk is a witness, or touches its backup in %d jobs", len(b.jobs))
-		}
-	}
-}
-
-func TestSwitchingABackupOffIsALapse(t *testing.T) {
-	b := foundedBacked(t, 0)
-	if b.open(0, Backup{}); b.needsBackup()() || b.Unbacked() == "" {
-		t.Fatal("it goes on, or doesn't say why not")
-	}
-	b.lapse()
-	if b.open(0, Backup{}); !b.needsBackup()() || b.Unbacked() != "" {
-		t.Fatalf("after the lapse it says %q", b.Unbacked())
 	}
 }
 
@@ -353,45 +304,68 @@ func TestAnUnrecordedLapseEndsWithTheChoiceOfProgress(t *testing.T) {
 	}
 }
 
-func TestAChoiceOfProgressCountsOnlyWhileTheBackupHasIt(t *testing.T) {
-	for name, before := range map[string]func(*backed){
-		"chosen in the outage": func(*backed) {},
-		"taken back before it": func(b *backed) { b.open(0, Backup{Store: b.objects, Optional: true}).open(0, Backup{Store: b.objects}) },
-	} {
+func TestALatePeerCanStillVoidAWord(t *testing.T) {
+	r, later := foundedBacked(t, 0).restored(), witness
+	later.Yours = 1
+	if r.hear(witness, 1, 2, 3); !r.takesWord() {
+		t.Fatal("nothing is known, and it takes no word")
+	}
+	if r.hear(later, 5); r.Copies().Vouched != 0 {
+		t.Fatal("the word outweighs a peer that holds a later block")
+	}
+	r.Unlinked(order.Set(0).With(5))
+	if r.play(probeInterval); r.Copies().Vouched == 0 {
+		t.Fatal("a peer that showed nothing, and was stopped, still holds the member up")
+	}
+}
+
+func TestALaterBlockVetoesAnyCopyForGood(t *testing.T) {
+	for _, ofBackup := range []bool{true, false} {
 		b := foundedBacked(t, 0)
-		before(b)
-		b.objects.Err = errUnplugged
-		for _, to := range []Backup{{Store: b.objects, Optional: true}, {Optional: true}} {
-			allowed := b.open(0, to).needsBackup()
-			if b.play(time.Minute); allowed() {
-				t.Errorf("%s: it goes on, and its backup would pass for current", name)
-			}
+		r := b.restored()
+		if !ofBackup {
+			r.bare = b.bare.Copy()
+			r.open(0, Backup{})
+		}
+		b.recovery.stage = Settling
+		b.State().Propose(b.now, Proposal{Payload: []byte{1}, Content: addend(1)})
+		r.Receive(r.now, 5, b.State().unsent.signed)
+		r.Unlinked(order.Set(0).With(5))
+		if r.play(probeInterval); r.takesWord() {
+			t.Errorf("from a backup: %v; it takes the word", ofBackup)
 		}
 	}
 }
 
-func TestABackupThatHasTheChoiceOfProgressCanBeSwitchedOffAlone(t *testing.T) {
+func TestAWordCountsOnlyForTheMembersOwnPoint(t *testing.T) {
+	r := foundedBacked(t, 0).restored()
+	for _, point := range []string{"", "0", "1" + r.Point()} {
+		if r.Vouch(r.now, point) == nil || r.Copies().Vouched != 0 || r.State().Moved() {
+			t.Errorf("it takes a word for %q", point)
+		}
+	}
+}
+
+func TestACopiedOrEmptyDiskLeavesItsBackupAlone(t *testing.T) {
 	b := foundedBacked(t, 0)
-	b.open(0, Backup{Store: b.objects, Optional: true}).open(0, Backup{Optional: true}).play(2 * backupGivenUp)
-	if !b.open(0, Backup{}).needsBackup()() {
-		t.Errorf("it says %q", b.Unbacked())
+	for _, disk := range []*memstore.Disk{b.bare.Copy(), b.restored().bare, memstore.New()} {
+		b.bare, b.stalled = disk, true
+		if b.open(0, Backup{Store: b.objects}); b.jobs != nil {
+			t.Errorf("it touches its backup in %d jobs", len(b.jobs))
+		}
 	}
 }
 
-func TestASwitchedOffBackupHoldsNobodyUp(t *testing.T) {
-	for name, then := range map[string]func(*backed){
-		"both settings were removed at once": func(*backed) {},
-		"the disk was moved": func(b *backed) {
-			b.open(0, Backup{Optional: true}).play(2 * backupGivenUp)
-			b.bare = b.bare.Copy()
-		},
-	} {
-		b := foundedBacked(t, 0)
-		then(b.open(0, Backup{Store: b.objects, Optional: true}))
-		before := b.open(0, Backup{}).backing.lapses.own()
-		b.recovery.excused = true
-		if b.play(2 * backupGivenUp); !b.needsBackup()() || b.backing.lapses.own() == before {
-			t.Errorf("%s: it has signed no new lapse, or says %q", name, b.Unbacked())
-		}
+func TestSwitchingABackupOffIsALapseThatHoldsNobodyUp(t *testing.T) {
+	b := foundedBacked(t, 0)
+	if !b.open(0, Backup{}).needsBackup()() || b.Unbacked() != "" {
+		t.Fatalf("it waits, or says %q", b.Unbacked())
+	}
+	signed := b.backing.lapses.own()
+	if now := b.open(0, Backup{}).backing.lapses.own(); signed == 0 || now != signed {
+		t.Errorf("its lapse was %d, and after a restart is %d", signed, now)
+	}
+	if b.stalled = true; b.open(0, Backup{Store: b.objects}).needsBackup()() {
+		t.Error("it doesn't wait for a backup that is switched on again")
 	}
 }

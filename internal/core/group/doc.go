@@ -1,4 +1,4 @@
-// Package group keeps one member's copy of a memberted state machine: it orders opaque payloads with its
+// Package group keeps one member's copy of a replicated state machine: it orders opaque payloads with its
 // peers, has the machine apply each epoch, and attests, stores, serves and repairs the result.
 //
 // Start with machine.go, which says what the group asks of its owner, and member.go, which says how the owner
@@ -18,7 +18,7 @@
 //	fetcher   gets and serves single blocks
 //	transfer  gets and serves history and copies of the state, as catchUp chooses
 //	repairer  mends what the disk has damaged, which the scrubber looks for
-//	backing   has the member wait for its backup, or lapse; claim.go judges a disk that was restored from one
+//	backing   has the member wait for its backup, or lapse; restored.go and claim.go judge a disk that is a copy
 //	archivist moves old records to that backup, and recalls them; custody.go refills what is lacking
 //
 // The package reads no clock and starts no goroutine. It reads and writes its [store.Disk], and has the

@@ -70,7 +70,7 @@ func (b *backing) covers() bool { return b.rollback.heard && b.allows(b.first) |
 func (b *backing) stops(m Outgoing) bool {
 	if rc := b.recovery; b.allows(b.first) || !order.IsBlock(m.Data) {
 		return false
-	} else if moved := rc.copied && rc.claim == nil; moved || !b.spares() {
+	} else if moved := rc.copied && !rc.fromBackup(); moved || !b.spares() {
 		return b.parser.BlocksOf(b.self)(m.Data)
 	}
 	return b.withholds(m.Data)

@@ -50,17 +50,18 @@ type BackupStatus struct {
 	Recorded uint64  // the peer's last lapse that the sender would still know after a restore
 	Knew     uint64  // the peer's last lapse that it knows of; only release 0.5.0 reads it
 	Records  bool    // it expects to record another in time
-	Witness  bool    // it still knows all that it has ever called recorded
-	Hopeful  bool    // it was restored, and no peer has spoken against its backup
 }
 
 func (s BackupStatus) append(dst []byte) []byte {
 	dst = binary.AppendUvarint(binary.AppendUvarint(appendLapses(dst, s.Lapses), s.Recorded), s.Knew)
-	return codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, s.Records), s.Witness), s.Hopeful)
+	// With the last two, earlier releases let a restored backup pass for current.
+	return codec.AppendBool(codec.AppendBool(codec.AppendBool(dst, s.Records), false), false)
 }
 
 func readBackupStatus(r *codec.Reader, size int) BackupStatus {
-	return BackupStatus{Lapses: readLapses(r, size), Recorded: r.Uvarint(), Knew: r.Uvarint(), Records: r.Bool(), Witness: r.Bool(), Hopeful: r.Bool()}
+	s := BackupStatus{Lapses: readLapses(r, size), Recorded: r.Uvarint(), Knew: r.Uvarint(), Records: r.Bool()}
+	_, _ = r.Bool(), r.Bool()
+	return s
 }
 
 // lapses keeps every member's latest lapse.

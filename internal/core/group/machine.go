@@ -44,7 +44,7 @@ type Application interface {
 // AllSegments stands for a whole state.
 const AllSegments = ""
 
-// Machine is the memberted state. An error from it stops the member, unless it is a [store.BadValue]. The
+// Machine is the replicated state. An error from it stops the member, unless it is a [store.BadValue]. The
 // member then closes the machine, has the page mended, and opens another.
 type Machine interface {
 	// Accept shows a block that is stored and not yet ordered, with what it attests, if anything.

@@ -47,8 +47,8 @@ type Member struct {
 }
 
 // Counts says how often a member has caught up in this run, by epochs of history and by copies of a state.
-// Upheld is 1 once the backup from which it was restored has proved current. Evicted counts segments.
-type Counts struct{ Replayed, Snapshots, Upheld, Evicted uint64 }
+// Evicted counts segments.
+type Counts struct{ Replayed, Snapshots, Evicted uint64 }
 
 // State returns the state that is loaded, or nil while the disk holds no whole one. It changes only in
 // [Member.Decide] and [Member.Finish].
@@ -166,7 +166,7 @@ func (m *Member) Decide(now time.Time) {
 	if m.state != nil {
 		m.Run(now, m.state.releaseBlock, m.releaseStatement, m.state.Execute)
 	}
-	m.Run(now, m.weighClaim)
+	m.Run(now, m.challenge)
 	m.weighWords()
 	m.Run(now, m.catchUp)
 }

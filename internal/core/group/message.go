@@ -43,7 +43,7 @@ type PeerStatus struct {
 	Incarnation uint64   // the sender's
 	Integrity   Integrity
 	Copied      bool // its disk is a copy: see [copying]
-	Vouches     bool // its operator says that the copies were only moved
+	Vouches     bool // its operator says that the copies lack nothing
 	Backup      BackupStatus
 	Trouble     Trouble
 	Frontier    order.Frontier

@@ -89,7 +89,7 @@ func Open(now time.Time, cfg Config, disk store.Disk, app Application, out *Outb
 	m.OK(e.reviewDamage())
 	e.quarantine = e.readQuarantine()
 	m.recovery = newRecovery(cfg.Charter, self, disk.Facts.Get(factIntegrity), cfg.Incarnation)
-	m.recovery.copying = readCopying(now, disk.Facts.Get(store.Copied))
+	m.recovery.copying = readCopying(disk.Facts.Get(store.Copied))
 	m.repairer = repairer{
 		env: e, recovery: &m.recovery, damaged: map[string]checkpoint.Harm{},
 		mender: catchup.NewMender(catching, disk.State, cfg.Incarnation+1<<61),
@@ -173,6 +173,7 @@ func (m *Member) load(now time.Time) {
 	if m.err == nil {
 		m.disk.Blocks.Note(s.order.Last())
 		m.backing.spared.last = s.order.Last()
+		m.recovery.noteExtent(s.order)
 	}
 }
 

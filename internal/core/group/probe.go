@@ -39,8 +39,9 @@ func (p *prober) query(now time.Time, m mode, peer int) {
 func (p *prober) tell(now time.Time, m mode, peer int, ask bool, question uint64) {
 	s := PeerStatus{Era: p.parser.eraName(), Ask: ask, Question: question, Incarnation: p.cfg.Incarnation, Trouble: p.trouble}
 	if !p.shuns(peer) {
-		s.Copied, s.Vouches, s.Backup = p.recovery.copied, p.recovery.vouches, p.backing.describe(peer)
+		s.Backup = p.backing.describe(peer)
 		m.describe(now, peer, &s)
+		p.recovery.describeCopy(p.env, &s)
 	}
 	p.send(peer, s)
 }

@@ -1,6 +1,8 @@
 package group
 
 import (
+	"errors"
+	"fmt"
 	"time"
 
 	"quorate/internal/base/store"
@@ -11,18 +13,18 @@ import (
 // disks look like a sound group, and would pay what that had refused, paused or paid. So a member on a copy
 // makes no block, and is nobody's intact peer, until it is level with enough peers that are on originals.
 //
-// If too few originals are left, only the operators know whether the copies lack anything. Once a quorum of them has
-// said that the folders were only moved, copies count as originals. Each gives its word to its own member. The word
-// lasts for that run alone and is never stored, so no backup can bring it back.
+// If too few originals are left, only the operators know whether the copies lack anything: no backup shows that it is
+// the latest. Each operator tells its own member that nothing later than its [Member.Point] was acknowledged. Once a
+// quorum has, copies count as originals, unless a [Veto] stands against them. Any quorum that then gets level includes an
+// honest member whose operator has spoken, so it gets at least to that one's point.
+//
+// The word lasts for that run alone and is never stored, so no backup can bring it back.
 type copying struct {
 	copied  bool   // this member's disk: see [store.Copied]
-	claim   *claim // if that came from a backup which may be current
+	claim   *claim // nil if that says nothing of how far it goes
 	vouches bool   // its operator has given the word
 	excused bool   // a quorum has
 }
-
-// IsClaim reports whether a value of [store.Copied] says that the disk came from a backup which may be current.
-func IsClaim(copied []byte) bool { return readCopying(time.Time{}, copied).claim != nil }
 
 // factMoved is set from an operator's or a quorum's word until the owner has acted on it: see [State.Moved].
 const factMoved store.Fact = "group/moved"
@@ -30,12 +32,10 @@ const factMoved store.Fact = "group/moved"
 // Copies is what a member knows of copies among itself and the peers that it hears.
 type Copies struct {
 	Members order.Set // whose disks are copies
-	Vouched order.Set // whose operators have said that those were only moved
+	Vouched order.Set // whose operators have given their word
 	// Restored says that too few originals are there for the copies to get level with.
 	Restored bool
-	// Hopeful says that restored backups may yet supply those, so that the operators have nothing to decide.
-	Hopeful bool
-	Hearing *Hearing // nil unless the member's own copy came from a backup which may be current
+	Veto     Veto // against the member's own copy
 }
 
 // witnesses returns with how many intact peers the signer must be level.
@@ -56,11 +56,12 @@ func (m *Member) Copies() Copies { return m.recovery.survey(m.env) }
 func (s *Standing) Copies() Copies { return s.recovery.survey(s.transfer.env) }
 
 func (rc *recovery) survey(e *env) (c Copies) {
-	c.Hearing = rc.hearing(e)
-	heard, originals, hopeful, needed := 0, 0, 0, rc.originalsNeeded()
+	c.Veto = rc.veto(e)
+	heard, originals, needed := 0, 0, rc.originalsNeeded()
 	for member, s := range rc.peerStatuses {
 		if member == e.self {
-			s = PeerStatus{Integrity: rc.integrity, Copied: rc.copied, Vouches: rc.vouches, Backup: BackupStatus{Hopeful: c.Hearing.hopeful()}}
+			s = PeerStatus{Integrity: rc.integrity}
+			rc.describeCopy(e, &s)
 		} else if s.Incarnation == 0 || e.unlinked.Has(member) {
 			continue
 		}
@@ -72,29 +73,54 @@ func (rc *recovery) survey(e *env) (c Copies) {
 		} else if s.Integrity != NotIntact {
 			originals++
 		}
-		if s.Copied && s.Backup.Hopeful && s.Integrity != NotIntact {
-			hopeful++
-		}
 	}
 	tooMany := rc.charter.Size()-c.Members.Len() < needed
 	c.Restored = c.Members != 0 && !rc.excused && originals < needed && (tooMany || heard >= rc.charter.Quorum())
-	if hopeful == c.Members.Len() { // nothing is amiss so far, so the same is expected of the absent
-		hopeful += rc.charter.Size() - heard
-	}
-	c.Hopeful = c.Restored && originals+hopeful > needed
 	return c
 }
 
-// NeedOperators reports whether the group can't go on from these copies by itself.
-func (c Copies) NeedOperators() bool { return c.Restored && !c.Hopeful }
+// describeCopy completes the member's own status.
+func (rc *recovery) describeCopy(e *env, s *PeerStatus) {
+	s.Copied, s.Vouches = rc.copied, rc.vouches
+	if rc.veto(e).Stands() {
+		s.Integrity, s.Vouches = NotIntact, false
+	}
+}
 
 // TakeForOriginal is for an owner that has called the disk a copy, and finds on opening it that it was wrong.
 func (m *Member) TakeForOriginal() { m.recovery.copied = !m.put(store.Copied, nil) }
 
-// Vouch takes the word of the member's operator that the copies were only moved.
-func (m *Member) Vouch(now time.Time) {
+// Point names the member's state by its epoch and outcome, or is "" if it has none. Copies that hear each other fetch
+// what they lack, so they soon have one point.
+func (m *Member) Point() string {
+	if m.state == nil {
+		return ""
+	}
+	head := m.state.outcomes.Head()
+	return fmt.Sprintf("%d-%x", head.Height, head.Hash[:4])
+}
+
+// Further returns the peers that say that they are past the member's point. It must have one.
+func (m *Member) Further() (peers order.Set) {
+	for peer := range (m.peers &^ m.unlinked).All() {
+		if m.recovery.peerStatuses[peer].Frontier.Next > m.state.order.Next() {
+			peers = peers.With(peer)
+		}
+	}
+	return peers
+}
+
+// Vouch takes the word of the member's operator that nothing later than a point was acknowledged.
+func (m *Member) Vouch(now time.Time, point string) error {
+	if point == "" || point != m.Point() {
+		return fmt.Errorf("this signer stands at another point than %q", point)
+	} else if m.Copies().Veto.Stands() {
+		return errors.New("this signer's copy is out of date")
+	}
+	m.cfg.Log.Warn("the operator says that nothing later was acknowledged", "point", point)
 	m.recovery.vouches = m.put(factMoved, []byte{})
 	m.Wake(now)
+	return m.err
 }
 
 // weighWords excuses the copies on a quorum's word. It forgets all words once they have served, so that none
@@ -106,7 +132,7 @@ func (m *Member) weighWords() {
 		rc.copying = copying{}
 	case !rc.excused && c.Members != 0 && c.Vouched.Len() >= rc.charter.Quorum():
 		rc.excused = m.put(factMoved, []byte{})
-		m.cfg.Log.Warn("a quorum of operators says that the copied data folders were only moved; going on")
+		m.cfg.Log.Warn("a quorum of operators says that the copied data folders lack nothing; going on")
 	}
 }
 

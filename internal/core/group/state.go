@@ -9,7 +9,7 @@ import (
 	"quorate/internal/core/receipt"
 )
 
-// State owns all that rests on the memberted state. Its own methods pass things from one part to the next.
+// State owns all that rests on the replicated state. Its own methods pass things from one part to the next.
 //
 // Invariant: the order, the machine and the chain of outcomes are all at the same epoch, unless the member has failed.
 type State struct {

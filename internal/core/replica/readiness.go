@@ -84,7 +84,7 @@ func (r *readiness) unavailable(now time.Time) *request.Error {
 	switch {
 	case r.halted(now) != "":
 		return unknownOutcome(request.CodeHalted, r.halted(now))
-	case r.standing.Stage() < group.Settling && r.standing.Copies().NeedOperators():
+	case r.standing.Stage() < group.Settling && r.standing.Copies().Restored:
 		return errRestored
 	case r.standing.Stage() < group.Settling || r.standing.Behind() || r.standing.AwaitsBackup(now):
 		return errRecovering

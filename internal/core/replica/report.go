@@ -56,10 +56,8 @@ func (d *diagnosis) phase(now time.Time) (phase, detail string) {
 		return "halted", d.readiness.halted(now)
 	case s.SyncTimes(now).Hung():
 		return string(Unresponsive), s.SyncTimes(now).Warning()
-	case s.Copies().Hopeful && !d.readiness.ready(now):
-		return "recovering", "the group is coming back from its backups" + explainHearing(d.cfg.Charter, s.Copies().Hearing)
-	case s.Copies().NeedOperators() && !d.readiness.ready(now):
-		return string(Restored), ExplainRestored(d.cfg.Charter, s.Copies()) + explainHearing(d.cfg.Charter, s.Copies().Hearing)
+	case s.Copies().Restored && !d.readiness.ready(now):
+		return string(Restored), ExplainRestored(d.cfg.Charter, s.Copies())
 	case s.Copying() != "" && d.readiness.unavailable(now) != nil:
 		return "snapshot", s.Copying()
 	case s.Behind():

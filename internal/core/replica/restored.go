@@ -14,8 +14,8 @@ var errRestored = unknownOutcome(request.CodeRecovering, "the group was restored
 // Restored reports whether too many of the group's folders are copies for it to go on by itself.
 func (r *Replica) Restored() bool { return r.member.Copies().Restored }
 
-// Vouch takes the word of the signer's operator that those folders were only moved.
-func (r *Replica) Vouch(now time.Time) { r.member.Vouch(now) }
+// Vouch is [group.Member.Vouch].
+func (r *Replica) Vouch(now time.Time, point string) error { return r.member.Vouch(now, point) }
 
 // pauseAfterMove returns the signer's own vote to pause, if its next block must carry one.
 //
@@ -43,10 +43,13 @@ func (r *running) pauseAfterMove(now time.Time) []*charter.Approval {
 // ExplainRestored says what a restored group waits for.
 func ExplainRestored(ch *charter.Charter, c group.Copies) string {
 	text := fmt.Sprintf("the data folders of %s are copies, and too few signers on originals are here to bring them up to date. "+
-		"Start any that still have theirs, or a current backup. If the copies were only moved, %d operators run 'quorate moved'. "+
-		"If they may be behind, salvage the group", namesIn(ch, c.Members), ch.Quorum())
+		"Start any that still have theirs. Otherwise %d operators run 'quorate moved', which shows the point that the copies lead to. "+
+		"If anything later may have been acknowledged, salvage the group", namesIn(ch, c.Members), ch.Quorum())
+	if c.Veto.Stands() {
+		text += "; " + explainVeto(ch, c.Veto)
+	}
 	if c.Vouched != 0 {
-		text += "; these have said that they were moved: " + namesIn(ch, c.Vouched)
+		text += "; these have named their point: " + namesIn(ch, c.Vouched)
 	}
 	return text
 }

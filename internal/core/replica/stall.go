@@ -148,7 +148,7 @@ func (r *Replica) stateless() (phase, detail string) {
 	if why := r.monitor.groupHalt(); why != "" {
 		return string(Halted), why
 	}
-	if c := r.member.Copies(); c.NeedOperators() {
+	if c := r.member.Copies(); c.Restored {
 		return string(Restored), ExplainRestored(r.cfg.Charter, c)
 	}
 	return r.member.Stateless()

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
 )
 
@@ -16,13 +17,52 @@ func (w *world) movesHouse() bool {
 	return w.copiesFolders() && w.Seed%5 == 0 && !w.closes() && !w.upgrades()
 }
 
-// vouch is the operator's word that the copies were only moved. A signer takes it only while it waits for that.
+// vouch is the operator's word for the point that its signer shows. A signer takes it only while it waits for that.
 func (n *node) vouch() {
 	n.call(func(p *process, now time.Time) {
-		if p.replica.Restored() {
-			p.replica.Vouch(now)
+		if !p.replica.Restored() {
+			return
+		}
+		if point, err := p.replica.Point(); err == nil && p.replica.Vouch(now, point.Name) == nil {
+			n.vouchedIn = p
 		}
 	})
+}
+
+// checkPoint checks that a restored signer shows its operator all that was acknowledged, if it shows a point at all.
+func (n *node) checkPoint() {
+	point, err := n.process.replica.Point()
+	if err != nil {
+		return
+	}
+	n.w.count("backup: point shown")
+	for _, r := range n.w.clients.requests {
+		if r.status == request.Unknown {
+			continue
+		}
+		// A record that has left the disk is an old one.
+		if record, err := n.process.replica.Treasury().Lookup(r.requester, r.id); err == nil && record.Status == request.Unknown {
+			n.w.fail("restore: %v shows the point %s, which lacks %s, though that was %v", n, point.Name, r.id, r.status)
+		}
+	}
+}
+
+// resumeAfterWords checks that a group which has gone on from copies is paused, and resumes it.
+func (w *world) resumeAfterWords() {
+	for _, n := range w.nodes {
+		if !n.process.replica.Ready(n.clock()) || !n.process.paused() {
+			w.fail("progress: after a quorum's word, %v is not ready and paused\n%s", n, w.describe())
+		}
+	}
+	change := charter.Change{Action: charter.Resume, Version: w.rules().Version}
+	if t := w.nodes[0].process.replica.Treasury(); t.GroupRules().Paused {
+		change.Treasury, change.Version = charter.Group, t.GroupRules().Version
+	}
+	w.putToOperators(change)
+}
+
+func (p *process) paused() bool {
+	return p.rulesOf(0).Paused || p.replica.Treasury().GroupRules().Paused
 }
 
 // moveHouse cuts the power under load, and starts so many signers on copies that the originals are too few. No copy may
@@ -56,10 +96,5 @@ func (w *world) moveHouse() {
 	}
 	unready := func(n *node) bool { return !n.process.replica.Ready(n.clock()) }
 	w.playUntil(settleLimit, func() bool { return !slices.ContainsFunc(w.nodes, unready) })
-	for _, n := range w.nodes {
-		if unready(n) || !n.process.rulesOf(0).Paused {
-			w.fail("progress: after a quorum's word, %v is not ready and paused\n%s", n, w.describe())
-		}
-	}
-	w.changeRules(charter.Resume)
+	w.resumeAfterWords()
 }

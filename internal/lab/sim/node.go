@@ -37,6 +37,7 @@ type node struct {
 	index, member int
 	disk, backup  *memstore.Disk
 	vault         *vault         // nil without a backup
+	vouchedIn     *process       // the last run that took its operator's word
 	process       *process       // nil while it is down
 	cutter        *cutter        // runs in place of a process until the cut
 	draft         *memstore.Disk // of an old release's disk

@@ -18,6 +18,7 @@ func TestAYoungGroupThatWasJustRestoredOutlivesDamagedCertificates(t *testing.T)
 		n.restoreVault()
 	}
 	c.bringUp(0, 1, 2, 3, 4, 5, 6)
+	c.comeBack()
 	c.awaitVaults()
 	c.keepDown(0, 1, 2, 3)
 	for _, n := range c.nodes[:4] {

@@ -6,22 +6,23 @@ import (
 	"time"
 
 	"quorate/internal/core/request"
-	"quorate/internal/lab/knownbug"
 )
 
 // Signers 0 to 4 acknowledge a request. The backup of 0 has lapsed before it, and those of 1 and 2 are rolled back to
-// before the lapse. Only 3 and 4 could tell, and they stay away.
+// before the lapse. Only 3 and 4 could tell, and they stay away. So it is for the operators to notice.
 func TestARestoreWithoutTwoSignersNoticesALapseAndTwoRollbacks(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, "the restored group is ready, and has forgotten an acknowledged request")
-	if c := restoreWithoutTheWitnesses(t); c.report(0).Ready && c.having(request.Unknown) > 0 {
-		t.Error("the restored group is ready, and has forgotten an acknowledged request")
+	c := restoreWithoutTheWitnesses(t)
+	c.wantPhase("without its operators", "restored", 0, 1, 2, 5, 6)
+	if point, err := c.nodes[0].process.replica.Point(); err != nil || point.Last.Number != 1 || point.Last.ID != c.clients.requests[0].id {
+		t.Errorf("the operators can't see that the second request is missing: %+v, %v", point, err)
 	}
 }
 
 func TestTheAbsentSignersHaltARestoreThatHasForgotten(t *testing.T) {
 	t.Parallel()
 	c := restoreWithoutTheWitnesses(t)
+	c.vouch(0, 1, 2, 5, 6) // wrongly
 	c.check.restored = true
 	c.outgrow(c.report(0).Epoch + 100)
 	c.nodes[3].diverged, c.nodes[4].diverged = true, true // they may give way

@@ -213,8 +213,8 @@ func (w *world) harmedVaults() []*node {
 }
 
 // loseEveryDisk wipes the whole group under load, while its backups are in trouble, and restores it. No check is
-// relaxed: the group must have forgotten nothing. It reports whether the group came back, which it must unless
-// backups were harmed, lapses left fewer than a quorum of them, or the operators chose progress.
+// relaxed: the group must have forgotten nothing. It reports whether the group came back. It must not before its operators
+// have spoken, and must then, unless backups were harmed or lapses left fewer than a quorum of them.
 func (w *world) loseEveryDisk() bool {
 	w.awaitVaults()
 	w.troubleVaults()
@@ -232,28 +232,47 @@ func (w *world) loseEveryDisk() bool {
 		w.harmVault()
 	}
 	behind := w.nodesWhere(func(n *node) bool { return !n.restoreVault() })
-	behind = slices.DeleteFunc(behind, (*node).harmedUnseen)
+	behind = slices.DeleteFunc(behind, func(n *node) bool { return n.disk.Facts.Get(store.Copied) == nil || n.harmedUnseen() }) // or empty
 	lapsed := w.nodesWhere(func(n *node) bool { return !n.vault.harmed && slices.Contains(behind, n) })
 	for _, n := range w.nodes {
 		n.keptDown, n.vault.lapse = false, 0
 		n.restartSoon()
 	}
+	w.awaitOperators()
+	if w.choosesProgress() { // their backups may be behind with no trace, so they don't dare
+		return false
+	}
 	back := w.playUntil(haltLimit+w.rounds(100), func() bool {
-		return !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.process == nil || !n.process.replica.Ready(n.clock()) })
+		unready := w.nodesWhere(func(n *node) bool { return n.process == nil || !n.process.replica.Ready(n.clock()) })
+		for _, n := range w.nodesWhere(func(n *node) bool { return n.vouchedIn != n.process }) {
+			n.vouch() // rashly: only the signers' vetoes keep them from a wrong word
+		}
+		return len(unready) == 0
 	})
 	switch {
 	case w.Err != nil:
-	case back && w.choosesProgress():
-		w.fail("promise 3: a group that chose progress came back without its operators' word")
 	case back && len(lapsed) > w.size-w.quorum:
 		w.fail("promise 3: the group came back from fewer than a quorum of current backups")
-	case !back && !w.choosesProgress() && len(w.harmedVaults()) == 0 && w.enoughUnlapsed():
+	case !back && len(w.harmedVaults()) == 0 && w.enoughUnlapsed():
 		w.fail("promise 5: the group doesn't come back from its backups\n%s", w.describe())
 	case back:
 		w.count("backup: group came back")
 		w.checkRestored(behind)
 	}
 	return back && w.Err == nil
+}
+
+// awaitOperators lets restored signers hear each other. None may go on by itself.
+func (w *world) awaitOperators() {
+	w.playUntil(haltLimit, func() bool { return !slices.ContainsFunc(w.nodes, func(n *node) bool { return n.process == nil }) })
+	w.play(3*time.Second + w.rounds(100))
+	for _, n := range w.nodesWhere(func(n *node) bool { return n.process != nil }) {
+		if n.process.replica.Ready(n.clock()) {
+			w.fail("promise 3: %v came back from the backups without its operators' word", n)
+		} else if !w.choosesProgress() && len(w.harmedVaults()) == 0 {
+			n.checkPoint()
+		}
+	}
 }
 
 // enoughUnlapsed counts any lapse that a restored disk knows. The group can't tell one that freed nobody from one whose
@@ -348,10 +367,11 @@ func (n *node) harmedUnseen() bool {
 
 func (w *world) checkRestored(behind []*node) {
 	for _, n := range behind {
-		if n.process.replica.Report(n.clock()).Upheld > 0 {
+		if n.vouchedIn == n.process {
 			w.fail("promise 3: the backup of %v passed for current, though it lacked blocks that the signer had sent", n)
 		}
 	}
+	w.resumeAfterWords()
 	for _, n := range w.nodes {
 		w.read(n, slices.DeleteFunc(slices.Clone(w.clients.requests), func(r *withdrawal) bool { return r.status == request.Unknown })...)
 	}

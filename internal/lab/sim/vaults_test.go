@@ -25,6 +25,15 @@ func newBacked(t *testing.T) *calm {
 	return c
 }
 
+// comeBack has the operators of a restored group name their point, and resume.
+func (c *calm) comeBack() {
+	c.play(3 * time.Second)
+	c.vouch(0, 1, 2, 3, 4, 5, 6)
+	c.play(3 * time.Second)
+	c.resumeAfterWords()
+	c.play(2 * time.Second)
+}
+
 func TestOneCurrentBackupOfAQuorumKeepsARequestFromBeingForgotten(t *testing.T) {
 	t.Parallel()
 	restoreAfterARequest(t, 3, 1)
@@ -34,7 +43,7 @@ func TestOneCurrentBackupOfAQuorumKeepsARequestFromBeingForgotten(t *testing.T) 
 	}
 }
 
-// The next test shows why no rule that sees only the backups may allow this.
+// With two more rolled back, four such backups would lack a request and look just the same.
 func TestFourCurrentBackupsBringTheGroupBack(t *testing.T) {
 	t.Parallel()
 	knownbug.Expect(t, "four current backups don't bring the group back")
@@ -62,6 +71,8 @@ func TestALiarCannotHoldUpARestoreOfTheWholeGroup(t *testing.T) {
 				return m
 			})
 			c.bringUp(0, 1, 2, 3, 4, 5, 6)
+			c.play(group.ProveWithin)
+			c.comeBack()
 			if _, paid := c.pay(); !paid {
 				t.Errorf("six current backups pay nothing (%v):\n%s", c.Err, c.describe())
 			}
@@ -98,9 +109,12 @@ func TestOneHonestObjectorKeepsSixRolledBackBackupsFromPassing(t *testing.T) {
 			return nil
 		})
 		c.bringUp(0, 1, 2, 3, 4, 5)
-		c.play(15 * time.Second)
+		c.play(time.Second)
+		for range 8 {
+			c.vouch(0, 1, 2, 3, 4, 5, 6)
+		}
 		for i := range 6 {
-			if r := c.report(i); r.Upheld > 0 || r.Ready || c.Err != nil {
+			if r := c.report(i); c.nodes[i].vouchedIn != nil || r.Ready || c.Err != nil {
 				t.Fatalf("%d rounds behind, the backup of signer %d passes (%v):\n%s", rounds, i, c.Err, c.describe())
 			}
 		}
@@ -149,7 +163,9 @@ func restoreAfterARequest(t *testing.T, lapsed, rolledBack int) *calm {
 	}
 	c.bringUp(0, 1, 2, 3, 4, 5, 6)
 	c.check = newChecker() // so that a second history runs on until a client sees it
-	c.play(10 * time.Second)
+	c.play(3 * time.Second)
+	c.vouch(0, 1, 2, 3, 4, 5, 6) // rashly
+	c.play(5 * time.Second)
 	c.read(c.nodes[6], v.withdrawal)
 	if c.play(5 * time.Second); c.Err != nil {
 		t.Errorf("with %d lapsed and %d rolled back: %v", lapsed, rolledBack, c.Err)

@@ -2,7 +2,6 @@ package config
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -25,50 +24,9 @@ import (
 type Backup struct {
 	// Open returns the store at a path within that place. It is nil if there is none. For trial, see [objects.Host].
 	Open     func(within string, trial bool) objects.Store
-	Address  BackupAddress
 	Folder   string // "" unless the place is one
 	Optional bool   // backup_required = false
 	Settings string // differs whenever the settings do
-}
-
-// BackupAddress is how a place is found again once the configuration names another. It holds no secret.
-type BackupAddress struct {
-	Place           string `json:"backup"`
-	Endpoint        string `json:"backup_endpoint,omitempty"`
-	CredentialsFile string `json:"backup_credentials_file,omitempty"`
-	Region          string `json:"backup_region,omitempty"`
-	UseRole         bool   `json:"backup_use_role,omitempty"`
-}
-
-func (a BackupAddress) credentials() (s3.Credentials, error) {
-	if a.UseRole {
-		return s3.Role(a.Region), nil
-	}
-	read := func() (s3.Key, error) { return readKey(a.CredentialsFile) }
-	key, err := read()
-	return s3.Reread(key, read), err
-}
-
-// Open returns the store at a path within the place.
-func (a BackupAddress) Open(within string) (objects.Store, error) {
-	if a.Endpoint == "" {
-		return objects.NewFolder(a.Place, within, objects.Host{Mounts: mounts.System()}), nil
-	}
-	at, atErr := s3.ParseLocation(a.Place)
-	from, keyErr := a.credentials()
-	server, err := s3.NewServer(a.Endpoint, a.Region, from)
-	if err := cmp.Or(atErr, keyErr, err); err != nil {
-		return nil, err
-	}
-	return server.Store(at, within), nil
-}
-
-func (l *loader) absolute(setting, path string) string {
-	path, err := filepath.Abs(l.f.Resolve(path))
-	if err != nil {
-		l.fail(setting, "%w", err)
-	}
-	return path
 }
 
 func (l *loader) backup(raw File) {
@@ -97,7 +55,7 @@ func (l *loader) backup(raw File) {
 	case l.c.Data != "" && within(l.c.Data, root):
 		l.fail("backup", "%s is within the data folder, and would be lost with it", root)
 	default:
-		b.Folder, b.Address.Place = root, l.absolute("backup", raw.Backup)
+		b.Folder = root
 		table := mounts.System()
 		b.Open = func(path string, trial bool) objects.Store {
 			return objects.NewFolder(root, path, objects.Host{Mounts: table, Data: l.c.Data, Trial: trial})
@@ -117,27 +75,30 @@ func (l *loader) bucket(raw File) {
 	if err != nil {
 		l.fail("backup", "%w", err)
 	}
-	address := BackupAddress{Place: raw.Backup, Endpoint: raw.BackupEndpoint, Region: raw.BackupRegion, UseRole: raw.BackupUseRole}
-	if !regionName.MatchString(address.Region) {
+	if !regionName.MatchString(raw.BackupRegion) {
 		l.fail("backup_region", "want a region's name, such as eu-central-1 or auto")
 	}
-	switch {
-	case raw.BackupCredentialsFile == "":
-	case address.UseRole:
+	if raw.BackupUseRole && raw.BackupCredentialsFile != "" {
 		l.fail("backup_use_role", "set either this or backup_credentials_file, and not both")
-	default:
-		address.CredentialsFile = l.absolute("backup_credentials_file", raw.BackupCredentialsFile)
 	}
-	from, err := address.credentials()
+	from, err := l.credentials(raw)
 	if err != nil {
 		l.fail("backup_credentials_file", "%w", err)
 	}
-	server, err := s3.NewServer(address.Endpoint, address.Region, from)
+	server, err := s3.NewServer(raw.BackupEndpoint, raw.BackupRegion, from)
 	if err != nil {
 		l.fail("backup_endpoint", "%w", err)
 	}
 	l.c.Backup.Open = func(path string, _ bool) objects.Store { return server.Store(at, path) }
-	l.c.Backup.Address = address
+}
+
+func (l *loader) credentials(raw File) (s3.Credentials, error) {
+	if raw.BackupUseRole {
+		return s3.Role(raw.BackupRegion), nil
+	}
+	read := func() (s3.Key, error) { return readKey(l.f.Resolve(raw.BackupCredentialsFile)) }
+	key, err := read()
+	return s3.Reread(key, read), err
 }
 
 var regionName = regexp.MustCompile(`^[\w.-]*$`)

@@ -10,7 +10,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strings"
 
 	"github.com/google/renameio/v2"
@@ -30,7 +29,6 @@ type mark [2]string
 const (
 	ended    = "ENDED"    // of a charter: see [End]
 	upgraded = "UPGRADED" // of a charter: see [noteCut]
-	left     = "LEFT-"    // and a [storeName]; of a charter: see [backupPlaces]
 	heldBy   = "HOLDER-"  // and a network; of an address: see [holderMarks]
 	firstAt  = "FIRST"    // of an address: see [servedCharter]
 )
@@ -113,17 +111,6 @@ func (m mark) write(text []byte) (written []string, err error) {
 		return nil, err
 	}
 	return written, nil
-}
-
-// setBesideKey writes a mark with no text, and fails unless that then lies beside the key.
-func (m mark) setBesideKey() error {
-	if _, err := os.Stat(m[0]); err == nil {
-		return nil
-	}
-	if written, _ := m.write(nil); !slices.Contains(written, m[0]) {
-		return fmt.Errorf("to keep it, make the empty file %s, which the signer can't", m[0])
-	}
-	return nil
 }
 
 func (m mark) read() (text []byte, set bool, _ error) {

@@ -24,7 +24,7 @@ func TestEveryMarkMovesWithItsKey(t *testing.T) {
 	for lost := range 2 { // either file is enough
 		from := testMarks(t)
 		var want []string
-		for _, m := range []mark{from.ofCharter(ended), from.ofCharter(upgraded), from.left("0123"), from.ofAddress(heldBy + "testnet4"), from.ofAddress(firstAt)} {
+		for _, m := range []mark{from.ofCharter(ended), from.ofCharter(upgraded), from.ofAddress(heldBy + "testnet4"), from.ofAddress(firstAt)} {
 			_, err := m.write([]byte(filepath.Base(m[0])))
 			require.NoError(t, errors.Join(err, os.Remove(m[lost])))
 			want = append(want, filepath.Base(m[0]))

@@ -2,7 +2,6 @@ package host
 
 import (
 	"errors"
-	"log/slog"
 	"math"
 	"strconv"
 
@@ -40,10 +39,8 @@ func noteCut(data string, seat config.Seat, disk store.Disk) error {
 }
 
 // noteCopies returns what finds the copies that a folder's own seals don't show.
-func noteCopies(c *config.Config, seat config.Seat, member int, folder string, log *slog.Logger) func(store.Disk) error {
-	places, present := placesOf(c, seat, member, folder), BackupPlace(c, seat, member)
+func noteCopies(data string, seat config.Seat, member int, folder string) func(store.Disk) error {
 	return func(disk store.Disk) error {
-		return errors.Join(noteCut(c.Data, seat, disk), noteMoves(folder, seat, member)(disk),
-			places.noteEarlierRelease(disk, present), places.confirmClaim(disk, present, log))
+		return errors.Join(noteCut(data, seat, disk), noteMoves(folder, seat, member)(disk))
 	}
 }

@@ -88,7 +88,7 @@ func (s *Signer) newLife() (life, error) {
 	fingerprint := s.cfg.Charter.Fingerprint()
 	d.filters = s.cfg.Filters.NewCache(d.folder.Dir(), fingerprint[:], d.folder.State, s.cfg.Log)
 	var l life
-	if _, err = takeMoved(s.cfg.Dir); err == nil {
+	if err = forgetQuestion(s.cfg.Dir); err == nil {
 		err = invariant.Contain(func() (err error) { // it replays the last epochs
 			l, err = s.lifeOn(d)
 			return err

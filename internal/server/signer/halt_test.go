@@ -29,7 +29,10 @@ func TestAHaltOnAnUnknownSpendLastsUntilTheOperatorsLiftIt(t *testing.T) {
 	})
 	g.Await("they know that they are copies", everyone, stalled(replica.Restored, ""))
 	for _, dir := range g.Dirs[:g.Charter.Quorum()] { // wrongly
-		check(t, signer.Vouch(t.Context(), dir))
+		point, err := signer.Vouch(t.Context(), dir, "")
+		check(t, err)
+		_, err = signer.Vouch(t.Context(), dir, point.Name)
+		check(t, err)
 	}
 	g.Await("they halt", everyone, stalled(replica.Halted, ""))
 	for i := range signertest.Size {

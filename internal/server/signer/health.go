@@ -152,9 +152,6 @@ func (l *loop) describe(now time.Time) Health {
 	if shared := l.cfg.BackupShared; shared != nil && shared.Load() {
 		h.DiskWarning = strings.TrimPrefix(h.DiskWarning+"; "+BackupSharedWarning, "; ")
 	}
-	if err := l.replica.LeftBackups(); err != nil {
-		h.DiskWarning = strings.TrimPrefix(h.DiskWarning+"; "+err.Error(), "; ")
-	}
 	h.VectorSigning, h.VectorSignatures = l.wallet.Vector(), l.wallet.VectorSignatures()
 	if cause := l.cfg.SigningAlarm.Cause(); cause != nil {
 		h.SigningAlarm = cause.Error()

@@ -95,8 +95,8 @@ func (l *loop) run(ctx context.Context, work *crew) {
 		for _, e := range events {
 			e(l, now)
 		}
-		if l.replica.Restored() && l.operatorVouches() {
-			l.replica.Vouch(now)
+		if l.replica.Restored() {
+			l.answerOperator(now, l.replica)
 		}
 		l.replica.OK(l.folder.Err())
 		l.takeCalls(now)

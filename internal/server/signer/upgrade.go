@@ -89,8 +89,8 @@ func (u *upgrade) run(ctx context.Context, work *crew) {
 			(<-u.events)(now)
 		}
 		u.cut.Unlinked(unheard)
-		if u.cut.Copies().Restored && u.operatorVouches() {
-			u.cut.Vouch(now)
+		if u.cut.Copies().Restored {
+			u.answerOperator(now, u)
 		}
 		out, err := u.cut.Advance(now)
 		if err != nil {
@@ -104,6 +104,23 @@ func (u *upgrade) run(ctx context.Context, work *crew) {
 		}
 	}
 }
+
+// Point implements [restoredMember].
+func (u *upgrade) Point() (replica.Point, error) {
+	if u.cut.State() == nil {
+		return replica.Point{}, replica.ErrNoPoint
+	} else if old := u.cut.Plan(); old != nil {
+		return replica.ReadPoint(u.cfg.Charter, u.cut.Member, old)
+	}
+	converted, err := u.cut.Convert() // past the cut, that only reads
+	if err != nil {
+		return replica.Point{}, err
+	}
+	return replica.ReadPoint(u.cfg.Charter, u.cut.Member, converted)
+}
+
+// Vouch implements [restoredMember].
+func (u *upgrade) Vouch(now time.Time, point string) error { return u.cut.Vouch(now, point) }
 
 func (u *upgrade) startJobs(ctx context.Context, work *crew, out group.Effects) {
 	handBack := func(event func(time.Time)) {
