@@ -118,13 +118,13 @@ func (g group) namePoint(five ...int) {
 	g.AwaitReady(five...)
 }
 
-// comeBack follows the runbook for a lost group that was not paused. Its pause and resume change the rules' version.
+// comeBack follows the runbook for a lost group that was not paused.
 func (g group) comeBack(members ...int) {
 	g.T.Helper()
 	g.restore(members...)
 	g.namePoint(members[:5]...)
 	g.Resume(present, members[:5]...)
-	g.NoteRules(present)
+	g.NoteVersion(present)
 }
 
 // unplug leaves empty folders in place of some backups, as unmounting them would.

@@ -71,6 +71,13 @@ func (g *Group) InFlight() (n int) {
 // NoteRules records the rules and the waiting votes.
 func (g *Group) NoteRules(r *Release) { g.record.Rules = &Ask[client.Rules](g, r, "rules", "show")[0] }
 
+// NoteVersion is for a pause and a resume since [Group.NoteRules]. They change only the rules' version.
+func (g *Group) NoteVersion(r *Release) {
+	if g.record.Rules != nil {
+		g.record.Rules.Version = Ask[client.Rules](g, r, "rules", "show")[0].Version
+	}
+}
+
 // describe leaves out cursors, and the words for people.
 func describe(events []client.Event) (lines []string) {
 	for _, e := range events {

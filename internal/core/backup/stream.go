@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"quorate/internal/base/invariant"
+	"quorate/internal/base/objects"
 	"quorate/internal/base/store"
 	"quorate/internal/core/checkpoint"
 )

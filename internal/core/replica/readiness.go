@@ -17,6 +17,7 @@ type readiness struct {
 	monitor    *monitor
 	milestones *milestones
 
+	caution      caution
 	contradicted bool // see [factContradicted]
 }
 
@@ -90,7 +91,7 @@ func (r *readiness) unavailable(now time.Time) *request.Error {
 		return errRecovering
 	case r.standing.StalledFor(now) >= noQuorumAfter:
 		return errNoQuorum
-	case r.standing.Stage() < group.Sound || !r.mayServe(now):
+	case r.standing.Stage() < group.Sound || !r.caution.over || !r.mayServe(now):
 		return errRecovering
 	}
 	return nil

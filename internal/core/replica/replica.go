@@ -114,7 +114,7 @@ func (r *Replica) Advance(now time.Time) (Effects, error) {
 	r.member.Decide(now)
 	invariant.Assert((r.running == nil) == (r.member.State() == nil), "a signer runs exactly while its member has a state")
 	if s := r.running; s != nil {
-		r.Run(now, s.follow, s.answerer.lookAgain, s.makeRound, s.notify, s.state.Recover)
+		r.Run(now, s.follow, s.answerer.lookAgain, s.makeRound, s.notify, s.state.Recover, s.keepCaution)
 		r.Run(now, s.keepMilestone, s.haltOnMilestone, s.release, s.noteContradiction, s.storeHalt, s.cosign, s.confirmations.trim, s.calls.expire)
 	}
 	r.Run(now, r.checkHealth)

@@ -73,6 +73,8 @@ func (d *diagnosis) phase(now time.Time) (phase, detail string) {
 		return "no-quorum", d.noQuorumReason(now) + d.stranded()
 	case s.Stage() == group.Settling:
 		return "recovering", fmt.Sprintf("waiting for the group to pass epoch %d", s.SettledBy())
+	case !d.readiness.caution.over:
+		return "recovering", "waiting for the pause with which a restored group starts"
 	case !d.readiness.mayServe(now):
 		return "recovering", "reading the ledger"
 	case d.monitor.lag.trailing:

@@ -8,6 +8,7 @@ import (
 	"quorate/internal/core/group"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
 )
 
 func TestAGroupThatIsMovedWaitsForAQuorumsWordAndLosesNothing(t *testing.T) {
@@ -117,5 +118,46 @@ func TestAGroupThatWasMovedTakesNoRequestBeforeItsPause(t *testing.T) {
 		if c.wantPhase("on five words", "ready", 0, 6); v.status != request.Unknown || !c.rules().Paused {
 			t.Errorf("seed %d: the request is %v", seed, v.status)
 		}
+	}
+}
+
+// The power fails at each moment of a change of rules. That can void the first votes to pause.
+func TestNoSignerIsReadyBeforeThePauseThoughAChangeWasUnderWay(t *testing.T) {
+	t.Parallel()
+	all := []int{0, 1, 2, 3, 4, 5, 6}
+	for moment := range uint64(40) {
+		c := newCalm(t, moment, 100)
+		c.changeRules(charter.SetPolicy)
+		c.play(time.Duration(moment) * 500 * time.Microsecond)
+		c.startOnCopies(all...)
+		c.vouch(0, 1, 2, 3)
+		c.nodes[4].vouch()
+		for range 5000 {
+			c.play(200 * time.Microsecond)
+			for _, n := range c.nodes {
+				if n.process.replica.Ready(n.clock()) && !n.process.paused() {
+					t.Fatalf("at moment %d, %v is ready before the pause", moment, n)
+				}
+			}
+		}
+		c.wantPhase("on five words", "ready", all...)
+	}
+}
+
+func TestALoneWordHoldsUpNoSignerOnceTheOriginalsAreBack(t *testing.T) {
+	t.Parallel()
+	c := newCalm(t, 1, 100)
+	c.keepDown(0, 1, 2, 3, 4, 5, 6)
+	for _, n := range c.nodes[:2] {
+		n.disk = n.disk.Copy()
+	}
+	c.bringUp(0, 1, 2, 3, 4)
+	c.play(2 * time.Second)
+	c.vouch(0)
+	c.bringUp(5, 6)
+	c.play(2 * time.Second)
+	c.wantPhase("beside five originals", "ready", 0, 1)
+	if _, paid := c.pay(); c.nodes[0].vouchedIn == nil || !paid {
+		t.Errorf("the word was not taken, or nothing is paid (%v)", c.Err)
 	}
 }

@@ -15,7 +15,6 @@ func wantSeedPasses(t *testing.T, seed uint64) {
 
 // A vote to cancel is under way at the move, and voids the signers' first votes to pause.
 func TestAMovedGroupIsPausedBeforeItIsReadyThoughAChangeWasUnderWay(t *testing.T) {
-	knownbug.Expect(t, "is not ready and paused")
 	wantSeedPasses(t, firstBacked+4_970_105)
 }
 
