@@ -104,7 +104,7 @@ type Query struct {
 	After     uint64 // the Next of the page before; 0 at first
 	Limit     int    // at most 1,000; 0 for 100
 
-	Since  time.Time // only those that were received then or later
+	Since  time.Time // only those that were received then or later, and those with no ReceivedAt that may have been
 	Newest bool      // newest first; After then goes on with lower numbers
 }
 

@@ -100,7 +100,7 @@ func listCommand() *cobra.Command {
 	cmd.Flags().Lookup("status").DefValue = ""
 	cmd.Flags().StringVar(&query.Requester, "requester", "", "with an operator's key, only this requester's")
 	cmd.Flags().Uint64Var(&query.After, "after", 0, "begin after the request with this `number`")
-	timeFlag(cmd, &query.Since, "since", "only requests received at this `time` or date, or later")
+	timeFlag(cmd, &query.Since, "since", "only requests received at this `time` or date or later, and those with no time that may have been")
 	cmd.Flags().BoolVar(&query.Newest, "newest", false, "list the newest first")
 	limit := cmd.Flags().Uint("limit", 100, "the most to list; 0 lists all")
 	return withSession(cmd, asReader, func(ctx context.Context, s session, _ []string) error {
@@ -113,7 +113,12 @@ func listCommand() *cobra.Command {
 		list := func(ctx context.Context, q client.Query) (client.Page, error) {
 			return ask(ctx, s, func(ctx context.Context) (client.Page, error) { return s.List(ctx, q) })
 		}
-		last := listing.End(ctx, list)
+		last, timeless := listing.End(ctx, list), 0
+		defer func() {
+			if timeless > 0 && !query.Since.IsZero() {
+				fmt.Fprintf(os.Stderr, "%d of these may be older than --since. They have no time, because they were inherited or are from before release 0.5.0.\n", timeless)
+			}
+		}()
 		for listed := uint(0); *limit == 0 || listed < *limit; {
 			if query.Limit = wire.MaxPage; *limit > 0 {
 				query.Limit = int(min(*limit-listed, wire.MaxPage))
@@ -121,6 +126,9 @@ func listCommand() *cobra.Command {
 			page, err := list(ctx, query)
 			for _, r := range page.Results {
 				err = errors.Join(err, printResult(s, r))
+				if r.ReceivedAt.IsZero() {
+					timeless++
+				}
 			}
 			if err != nil || !page.More || *limit == 0 && !query.Newest && last(page) {
 				return err

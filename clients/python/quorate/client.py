@@ -154,7 +154,8 @@ class _Base:
         requester: str = "",
     ) -> _Read[Page[Result]]:
         """Returns a page of requests. `after` is the `next` of the page before. A key that may
-        read everyone's can name a `requester`, or "*" for all, here and in `events`."""
+        read everyone's can name a `requester`, or "*" for all, here and in `events`. `since`
+        keeps the requests that have no time, unless they are known to be earlier."""
         asked = check_treasury(treasury), _whole(after), _whole(limit)
         listing = lists.Listing(*asked, status, since, newest, requester)
         return listing.ask, timeout

@@ -198,6 +198,33 @@ func TestListsStartAtATimeOrAtTheNewest(t *testing.T) {
 	}
 }
 
+func TestAListSinceATimeHasTheRequestsThatMayBeThatLateThoughTheyHaveNoTime(t *testing.T) {
+	old := newWorld()
+	answer(old, "inherited", 5000)
+	w := succeed(t, old, 4, newKey)
+	answer(w, "own", 5000)
+	w.Settle(5000)
+	a := must(w.Account(0))
+	since := func(time request.Time) (ids []string) {
+		page, _, _, err := a.List("", request.Unknown, must(a.Before(time)), 10)
+		check(err)
+		for _, r := range page {
+			ids = append(ids, r.ID)
+		}
+		return ids
+	}
+	resumed, _, err := w.History(0, 0, 1)
+	check(err)
+	for _, time := range []request.Time{1, resumed[0].Time} {
+		if ids := since(time); !slices.Equal(ids, []string{"inherited", "own"}) {
+			t.Errorf("since %d, it lists %q", time, ids)
+		}
+	}
+	if ids := since(resumed[0].Time + 1); slices.Contains(ids, "inherited") {
+		t.Errorf("since a time after the successor's resume, it lists %q", ids)
+	}
+}
+
 func TestARequestAfterAnIdleSpellIsDatedByItsVotes(t *testing.T) {
 	const day = 24 * 3600
 	w := treasurytest.New(memstore.New().State, treasurytest.Coins(3, 1_000_000))

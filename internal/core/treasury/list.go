@@ -80,13 +80,22 @@ func (a Account) appendIf(page []request.Record, number uint64, requester string
 	return page
 }
 
-// Before returns the number after which requests were received at a time or later. Those without a time come before any.
+// Before returns how many of the group's first requests are known to have been received before a time.
+//
+// Inherited requests, and those from before the books, have no time. They precede all that has one, so they count only
+// if the books have an earlier time than that given. A list shows them otherwise, since they may be what it asks for.
 func (a Account) Before(time request.Time) (_ uint64, err error) {
 	defer paged.Catch(&err)
-	if time == 0 {
+	if time == 0 || a.books.received.first > 0 && time <= a.books.earliest() {
 		return 0, nil
 	}
 	return a.books.received.before(time), nil
+}
+
+// earliest returns the first time that the books have given anything, or else their present one. Their own beginning
+// won't do: the first epoch may have too few clocks.
+func (b *books) earliest() request.Time {
+	return min(cmp.Or(b.received.of(b.received.first), b.now), cmp.Or(b.changed.of(0), b.now))
 }
 
 // Unplaced returns the group's newest request, if it has yet to be dated and may fall on either side of a time. So may all

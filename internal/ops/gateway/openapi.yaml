@@ -51,7 +51,7 @@ paths:
         - { name: status, in: query, schema: { type: string, enum: [pending, received, committed, submitted, confirmed, refused] } }
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
-        - { name: since, in: query, description: Only those received then or later., schema: { $ref: "#/components/schemas/Moment" } }
+        - { name: since, in: query, description: "Only those received then or later. Those with no `received_at` are listed too, unless they are known to be earlier.", schema: { $ref: "#/components/schemas/Moment" } }
         - { name: order, in: query, schema: { type: string, enum: [oldest, newest], default: oldest } }
         - $ref: "#/components/parameters/requester"
       responses:

@@ -57,7 +57,7 @@ paths:
       parameters:
         - name: since
           in: query
-          description: Only requests that were received at this time or later.
+          description: Only requests that were received at this time or later. Those with no `received_at` are listed too, unless they are known to be earlier.
           schema: { $ref: "#/components/schemas/Moment" }
         - name: order
           in: query
