@@ -9,7 +9,6 @@ import (
 
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
-	"quorate/internal/lab/knownbug"
 )
 
 func TestACursorIsRepeatedOnlyIfNothingIsOutstanding(t *testing.T) {
@@ -49,27 +48,29 @@ func TestTwoLiarsThatSayTheyAreBehindSilenceNoStream(t *testing.T) {
 }
 
 func TestAReadersStreamDoesNotNarrowInSilence(t *testing.T) {
-	knownbug.Expect(t, "it went on without the payment")
-	calmly(t, nil, func(w *world) {
-		policy, key := w.group.Charter().Policy, chartertest.Key("desk")
-		public := key.Public().(ed25519.PublicKey)
-		policy.Readers = []charter.Reader{{Name: "desk", Key: public}}
-		w.group.Change(charter.Change{Action: charter.SetPolicy, Policy: &policy})
-		requesting := policy
-		requesting.Readers, requesting.Requesters = nil, append(slices.Clip(policy.Requesters), charter.Requester{Name: "desk", Key: public})
-		time.AfterFunc(time.Second, func() {
-			w.group.Change(charter.Change{Action: charter.SetPolicy, Policy: &requesting, Informed: true})
-			w.submit(withdrawal("later", 1000))
+	for _, whose := range []string{"", "*"} {
+		calmly(t, nil, func(w *world) {
+			policy, key := w.group.Charter().Policy, chartertest.Key("desk")
+			public := key.Public().(ed25519.PublicKey)
+			policy.Readers = []charter.Reader{{Name: "desk", Key: public}}
+			w.group.Change(charter.Change{Action: charter.SetPolicy, Policy: &policy})
+			w.submit(withdrawal("earlier", 1000))
+			requesting := policy
+			requesting.Readers, requesting.Requesters = nil, append(slices.Clip(policy.Requesters), charter.Requester{Name: "desk", Key: public})
+			defer time.AfterFunc(time.Second, func() {
+				w.group.Change(charter.Change{Action: charter.SetPolicy, Policy: &requesting, Informed: true})
+				w.submit(withdrawal("later", 1000))
+			}).Stop()
+			ctx, cancel := context.WithTimeout(w.Context(), 10*time.Second)
+			defer cancel()
+			seen := false
+			err := w.connect(Config{Key: key}).Events(ctx, 0, Filter{Requester: whose}, func(e Event) error {
+				seen = seen || e.Request != nil && e.Request.ID == "earlier"
+				return nil
+			})
+			if codeOf(err) != CodeForbidden || seen != (whose == "*") {
+				w.Errorf("with the requester %q, the stream ends with %v; it had another's request: %v", whose, err, seen)
+			}
 		})
-		ctx, cancel := context.WithTimeout(w.Context(), 10*time.Second)
-		defer cancel()
-		seen := false
-		_ = w.connect(Config{Key: key}).Events(ctx, 0, Filter{}, func(e Event) error {
-			seen = seen || e.Request != nil && e.Request.ID == "later"
-			return nil
-		})
-		if !seen && ctx.Err() != nil {
-			w.Error("it went on without the payment")
-		}
-	})
+	}
 }

@@ -99,7 +99,7 @@ const (
 
 // Query selects requests to list.
 type Query struct {
-	Requester string // for an operator's key: whose requests; "" for all
+	Requester string // whose requests: "" for the key's own, or with an operator's or a reader's key, a name or "*" for all
 	Status    Status // Unknown for any
 	After     uint64 // the Next of the page before; 0 at first
 	Limit     int    // at most 1,000; 0 for 100

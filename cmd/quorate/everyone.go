@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"os"
+	"slices"
 
 	"quorate/client"
 	"quorate/internal/server/api/wire"
@@ -14,24 +15,16 @@ import (
 // forEveryone returns a session in which an operator's or a reader's key lists all requesters' requests, even if it is or was one of them.
 func (s session) forEveryone(ctx context.Context) (session, error) {
 	key := s.config.Key.Public().(ed25519.PublicKey)
-	_, operator := s.Charter().Member(key)
+	if _, operator := s.Charter().Member(key); operator {
+		s.whose = wire.Everyone
+		return s, nil
+	}
 	if s.Number() == client.All {
-		if operator {
-			s.whose = wire.Everyone
-		}
 		return s, nil
 	}
 	_, now, err := readRules(ctx, s, s.RulesInForce)
-	if err != nil || now.Policy == nil {
-		return s, err
-	}
-	if _, listed := now.Policy.Requester(key); listed && operator || now.Policy.Reads(key) {
+	if err == nil && now.Policy != nil && now.Policy.Reads(key) {
 		s.whose = wire.Everyone
-	} else if operator {
-		var own client.Name
-		if own, err = ask(ctx, s, s.Name); own.Former != "" {
-			s.whose = wire.Everyone
-		}
 	}
 	return s, err
 }
@@ -46,28 +39,26 @@ func (s session) forReading(ctx context.Context, named string) (session, error) 
 	if _, operator := s.Charter().Member(s.PublicKey()); err != nil || operator || wide.whose == "" && s.Number() != client.All {
 		return wide, err
 	}
-	own, err := ask(ctx, s, s.ownName)
-	if err != nil || own == "" {
-		return wide, err
+	listings, err := ask(ctx, s, s.ownListings)
+	if err != nil {
+		return s, err
 	}
-	fmt.Fprintf(os.Stderr, "Where this key is or was a requester's, these are only %s's requests. For all that it may read, give --requester '*'.\n", own)
+	if !slices.ContainsFunc(listings, func(l wire.Listing) bool { return l.Requester != "" }) {
+		s.whose = wire.Everyone
+	} else if i := slices.IndexFunc(listings, func(l wire.Listing) bool { return l.Requester != "" && l.Reads }); i >= 0 {
+		fmt.Fprintf(os.Stderr, "Where this key is or was a requester's, these are only %s's requests. For all that it may read, give --requester '*'.\n", listings[i].Requester)
+	}
 	return s, nil
 }
 
-// ownName returns the name that the session's key has or had as a requester, or among all treasuries
-// the first where it could read more.
-func (s session) ownName(ctx context.Context) (string, error) {
-	if s.Number() != client.All {
-		own, err := s.Name(ctx)
-		return cmp.Or(own.Name, own.Former), err
+// ownListings returns the places of the session's key in all treasuries, or in the one that it reads.
+func (s session) ownListings(ctx context.Context) ([]wire.Listing, error) {
+	if s.Number() == client.All {
+		all, err := s.Listings(ctx)
+		return all.Listings, err
 	}
-	all, err := s.Listings(ctx)
-	for _, l := range all.Listings {
-		if l.Requester != "" && l.Reads {
-			return l.Requester, nil
-		}
-	}
-	return "", err
+	own, err := s.Name(ctx)
+	return []wire.Listing{{Treasury: s.Number(), Requester: cmp.Or(own.Name, own.Former), Reads: true}}, err
 }
 
 // List is the client's, for the requesters that the session speaks of.

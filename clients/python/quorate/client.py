@@ -299,7 +299,8 @@ class Client(_Base):
         """Yields every event after a cursor, once and in order, without end. 0 is the beginning,
         and `treasury` may be `ALL`. Empty events come about ten times a second while nothing
         happens. It raises `UnknownOutcome` if the signers agree on nothing for `timeout`.
-        With `ALL`, a treasury that has dropped the key ends it, unless that is in `without`."""
+        With `ALL`, a treasury that has dropped the key ends it, unless that is in `without`.
+        Without a `requester` it has the key's own requests, so a reader must give "*"."""
         engine = self._engine()
         stream = _stream(treasury, statuses, deposits, transactions, without, requester)
         with engine.events(*stream, _whole(after)) as matcher:

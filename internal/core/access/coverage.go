@@ -33,6 +33,7 @@ func (k *Keys) noteListed(key Key, treasury uint32) {
 	_, reads := search(k.readers[key], treasury)
 	k.dropped.listIf(!requests && !reads, key, treasury)
 	k.ownOnly.listIf(requests && !reads, key, treasury)
+	k.nameless.listIf(reads && k.named(key, treasury) == "", key, treasury)
 }
 
 func (x index) listIf(listed bool, key Key, treasury uint32) {
@@ -57,6 +58,10 @@ func (s Scope) CheckWhole(keys *Keys) (err error) {
 	}
 	if s.Wide {
 		keys.read(func() { err = s.errMissed(keys.ownOnly, "doesn't let this key read everyone's requests") })
+	} else if s.Whole.Own && s.Whole.Digest == nil {
+		keys.read(func() {
+			err = s.errMissed(keys.nameless, "lists this key only as a reader, and the stream doesn't ask for requester=*")
+		})
 	}
 	switch w := s.Whole; {
 	case err != nil:

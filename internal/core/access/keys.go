@@ -26,6 +26,7 @@ type Keys struct {
 	readers    index
 	dropped    index // the treasuries that have listed a key as either, and no longer do
 	ownOnly    index // those that list it as a requester, and not as a reader
+	nameless   index // those that list it as a reader, and never have as a requester
 	former     index // the names of keys that have left the requesters; some may have returned
 	treasuries []entry
 	approving  map[Key]int // in how many treasuries; none has 0
@@ -68,7 +69,7 @@ func (k *Keys) Set(treasury uint32, version uint64, policy *charter.Policy) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	if k.listings == nil {
-		k.listings, k.readers, k.dropped, k.ownOnly, k.former = index{}, index{}, index{}, index{}, index{}
+		k.listings, k.readers, k.dropped, k.ownOnly, k.nameless, k.former = index{}, index{}, index{}, index{}, index{}, index{}
 		k.approving, k.coverage, k.digests = map[Key]int{}, map[Key]request.Coverage{}, map[Key]uint64{}
 	}
 	invariant.Assert(int(treasury) <= len(k.treasuries), "treasuries are numbered without gaps")

@@ -20,6 +20,8 @@ type Whole struct {
 	Digest  *uint64          // of the key's standings: see [Keys.Digest]
 	Covers  request.Coverage // of the treasuries that list it
 	Without []uint32         // ascending: all that ever listed it still do, but for these
+
+	Own bool // unless Digest is set: it expects its own requests, so each treasury that it doesn't spare must name the key
 }
 
 // Everything is an operator's view of the whole group.

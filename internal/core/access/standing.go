@@ -93,6 +93,7 @@ func (k *Keys) remember(treasury uint32, removed []Key, former map[Key]string) {
 		}
 		for key, name := range former {
 			k.former.list(key, Listing{treasury, request.Qualify(treasury, name)})
+			k.nameless.listIf(false, key, treasury)
 		}
 	})
 }

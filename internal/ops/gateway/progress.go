@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 
@@ -17,7 +18,7 @@ type progress struct {
 	Key      string            `json:"key,omitempty"`      // whose listings the cursor has moved under; empty for a gateway of one treasury
 	Followed []uint32          `json:"followed,omitempty"` // ascending; empty for a gateway of one treasury
 	Behind   map[uint32]uint64 `json:"behind,omitempty"`   // the cursors of the treasuries that left, until they are level again
-	Names    map[uint32]string `json:"names,omitempty"`    // whose requests the back end has been told of, where that is one requester
+	Names    map[uint32]string `json:"names,omitempty"`    // whose requests the back end has been told of: see [whose]
 }
 
 func (p progress) follows(treasury uint32) bool {
@@ -59,15 +60,18 @@ func (p progress) waits(treasury uint32) bool {
 // requester may use the same ids, and its refusal would be taken for a reason to refund.
 func (p progress) fits(l wire.Listing) bool {
 	name, known := p.Names[l.Treasury]
-	return !known || name == l.Requester
+	return !known || name == whose(l)
 }
+
+// whose returns the requester whose events a key with this listing is shown, or [wire.Everyone].
+func whose(l wire.Listing) string { return cmp.Or(l.Requester, wire.Everyone) }
 
 // naming returns the progress with the names that are new among some listings.
 func (p progress) naming(listings ...wire.Listing) progress {
 	names := map[uint32]string{}
 	for _, l := range listings {
-		if l.Requester != "" {
-			names[l.Treasury] = l.Requester
+		if l.Requester != "" || !l.Dropped {
+			names[l.Treasury] = whose(l)
 		}
 	}
 	maps.Copy(names, p.Names)

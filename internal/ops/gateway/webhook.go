@@ -124,7 +124,7 @@ func (w *Webhook) survey(ctx context.Context) (progress, client.Filter, error) {
 		if err == nil && !from.fits(l) {
 			err = fmt.Errorf("%s follows the requester %q, and this key is not that one's: use its key, or give this gateway its own --state", w.Cursor.path, from.Names[n])
 		}
-		filter.Requester = l.Requester
+		filter.Requester = whose(l)
 		return from.naming(l), filter, err
 	}
 	all, err := w.Client.Listings(ctx)

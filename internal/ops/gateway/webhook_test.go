@@ -21,6 +21,7 @@ import (
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
 	"quorate/internal/server/api/apitest"
+	"quorate/internal/server/api/wire"
 )
 
 // backEnd takes webhooks until it has limit of them, and then redirects to a page that says 200.
@@ -241,5 +242,31 @@ func TestATreasuryThatListsTheKeyAgainLosesNoWebhook(t *testing.T) {
 		if got := b.await(i + 1); !strings.Contains(got[i], fmt.Sprint(`"amount":`, 1001+i)) {
 			t.Fatalf("the back end took %q", got)
 		}
+	}
+}
+
+func TestAReadersWebhooksWaitOnceItsKeyIsARequesters(t *testing.T) {
+	reader, requester := wire.Listing{Treasury: 1, Reads: true}, wire.Listing{Treasury: 1, Requester: "desk"}
+	p := progress{}.following("key", []wire.Listing{reader})
+	if !p.follows(1) || p.fits(requester) {
+		t.Fatalf("a reader's progress is %+v", p)
+	}
+	if p = p.following("key", []wire.Listing{requester}); !p.waits(1) {
+		t.Errorf("the cursor would pass over the other requesters' events: %+v", p)
+	}
+}
+
+func TestAReadersWebhooksHaveEveryonesRequests(t *testing.T) {
+	w := newWorld(t)
+	b, policy, reader := w.backEnd(), w.group.Charter().Policy, chartertest.Key("desk")
+	policy.Readers = []charter.Reader{{Name: "desk", Key: reader.Public().(ed25519.PublicKey)}}
+	w.group.Change(charter.Change{Action: charter.SetPolicy, Policy: &policy})
+	payer := w.client(0)
+	w.key = reader
+	b.follow(openState(t), 0, 20, 0)
+	_, err := payer.Withdraw(w.Context(), client.Withdrawal{ID: "theirs", Address: apitest.Address(1), Amount: 5000}, client.Confirmed)
+	w.must(err)
+	if got := b.await(1); !strings.Contains(got[0], `"theirs"`) {
+		t.Errorf("the back end took %q", got)
 	}
 }

@@ -168,7 +168,7 @@ func TestEvents(t *testing.T) {
 	}
 	from := fmt.Sprintf("events?after=%d", before.Cursor)
 	check(live, "a received", "a committed", "a submitted", "a confirmed", "777777")
-	check(h.follow(h.read(operator, from+"&status=confirmed&deposits=false", "")), "other confirmed", "a confirmed")
+	check(h.follow(h.read(operator, from+"&status=confirmed&deposits=false&requester=*", "")), "other confirmed", "a confirmed")
 	check(h.follow(h.read(shop, from+"&status=none", "")), "777777")
 	h.refused(h.read(exchange, fmt.Sprintf("events?after=%d", end+1), ""), 400, request.CodeCursorAhead, "after")
 	h.Expire()
@@ -207,7 +207,7 @@ func TestAStreamEndsWhenItsReaderBecomesSomeoneElse(t *testing.T) {
 	h := start(t)
 	policy := h.Charter().Policy
 	policy.Requesters = append(slices.Clone(policy.Requesters), charter.Requester{Name: "zoo", Key: operator.Public().(ed25519.PublicKey)})
-	next := h.follow(h.read(operator, "events", ""))
+	next := h.follow(h.read(operator, "events?requester=*", ""))
 	if e := next(); e.Error != nil {
 		t.Fatalf("the stream began with %+v", e.Error)
 	}

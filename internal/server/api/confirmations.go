@@ -16,7 +16,7 @@ const fullRun = 128 << 10
 
 // confirmations streams lines of [wire.Confirmations].
 func confirmations(s *stream) error {
-	scope, err := s.scope(s.who)
+	scope, err := s.ownOrNamed()
 	if err != nil {
 		return err
 	}

@@ -1,8 +1,11 @@
 package api
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"quorate/internal/core/access"
 	"quorate/internal/core/plan"
@@ -53,5 +56,31 @@ func TestAStreamOfAllTreasuriesPassesOverNoneUnasked(t *testing.T) {
 	h.DepositTo(1, 0, 1, 7000)
 	if seen, code := upTo(open(""), 7000); !seen || code != "" {
 		t.Errorf("with the key back: saw the deposit: %t, %q", seen, code)
+	}
+}
+
+// Such a stream would have everyone's requests there, and only the key's own once a policy gave it a name.
+func TestAStreamOfAKeysOwnRequestsStopsAtATreasuryThatItOnlyReads(t *testing.T) {
+	h := many(t)
+	end := func(next func() wire.Event) request.Code {
+		for {
+			if e := next(); e.Error != nil {
+				return e.Error.Code
+			} else if e.Deposit != nil && e.Deposit.Amount == 6000 {
+				return ""
+			}
+		}
+	}
+	open := func(query string) func() wire.Event {
+		return h.follow(h.readAt(request.All, backEnd, "events?after=0"+query, ""))
+	}
+	live, policy := open(""), h.Charter().Policy
+	policy.Readers = []charter.Reader{{Name: "desk", Key: backEnd.Public().(ed25519.PublicKey)}}
+	h.Change(charter.Change{Action: charter.SetPolicy, Policy: &policy})
+	h.DepositTo(2, 0, 1, 6000)
+	require.Equal(t, request.CodeConflict, end(live))
+	h.refused(h.readAt(request.All, backEnd, "events?after=0", ""), 400, request.CodeConflict, "without")
+	for _, query := range []string{"&without=0", "&status=none", "&requester=*&without=1,2"} {
+		require.Empty(t, end(open(query)), query)
 	}
 }

@@ -15,19 +15,16 @@ import (
 
 // events streams lines of [wire.NumberedEvent]: runs of events, each with the cursor after it.
 func events(s *stream) error {
-	scope, err := s.scope(s.who)
+	filter, err := s.filter()
 	if err != nil {
 		return err
 	}
-	filter, err := s.filter()
+	scope, err := s.eventScope(filter)
 	if err != nil {
 		return err
 	}
 	numbered, err := s.flag("numbered", false)
 	if err != nil {
-		return err
-	}
-	if scope.Whole, err = s.whole(scope); err != nil {
 		return err
 	}
 	after, err := s.start((*plan.View).Cursor)
@@ -59,6 +56,27 @@ func events(s *stream) error {
 		s.lines = append(out, "}\n"...)
 		return s.flush()
 	})
+}
+
+// noStatuses selects no request's events, since none has that status.
+const noStatuses = 1 << request.Unknown
+
+// eventScope returns whose events the stream has. Deposits and transactions are the same for every reader, so a stream
+// of those alone need name no requester.
+func (s *stream) eventScope(f treasury.Filter) (scope access.Scope, err error) {
+	if f.Statuses == noStatuses {
+		scope, err = s.scope(s.who)
+	} else {
+		scope, err = s.ownOrNamed()
+	}
+	if err != nil {
+		return scope, err
+	}
+	if scope.Whole, err = s.whole(scope); err != nil {
+		return scope, err
+	}
+	scope.Whole.Own = f.Statuses != noStatuses && !scope.Wide
+	return scope, nil
 }
 
 // whole reads which treasuries the call expects its scope to have.
@@ -94,7 +112,7 @@ func (c *call) filter() (f treasury.Filter, err error) {
 	case "":
 		f.Statuses = math.MaxUint8
 	case "none":
-		f.Statuses = 1 << request.Unknown // which no event has
+		f.Statuses = noStatuses
 	default:
 		for name := range strings.SplitSeq(names, ",") {
 			s, err := parseStatus("status", name)

@@ -739,7 +739,8 @@ components:
         Whose requests. A requester reads only its own, though `repeats` and `statement` tell it a little of
         others'. An operator may name any, must name one to
         read a status, and otherwise gets all. So may a reader or an approver. If the key is or ever was
-        a requester's too, it gets that name's, and all with `*`.
+        a requester's too, it gets that name's, and all with `*`. A stream that names no requester has only the key's
+        own requests, and is `forbidden` if the key has never been a requester's, unless it has `status=none`.
       schema: { type: string }
     wait:
       name: wait

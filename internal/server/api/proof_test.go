@@ -72,7 +72,7 @@ func TestConfirmations(t *testing.T) {
 	h.same(line.Results.Results, "a confirmed", "b confirmed")
 	h.proved(line.Results, 0, 1)
 	from := fmt.Sprintf("confirmations?after=%d", first)
-	h.same(lines[wire.Confirmations](h, h.read(operator, from, ""), "Confirmations")().Results.Results, "other confirmed")
+	h.same(lines[wire.Confirmations](h, h.read(operator, from+"&requester=*", ""), "Confirmations")().Results.Results, "other confirmed")
 	h.Forget()
 	h.refused(h.read(exchange, from, ""), 410, request.CodeCursorExpired, "after")
 }

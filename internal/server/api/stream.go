@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"quorate/internal/base/scratch"
+	"quorate/internal/core/access"
 	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
 	"quorate/internal/server/api/wire"
@@ -103,3 +104,22 @@ func (c *call) checkStart(after uint64, present func(*plan.View) uint64) error {
 }
 
 var errAhead = request.Errorf(request.CodeCursorAhead, "after", "the group has not come so far: take the present point from the balance")
+
+var errNoneOfItsOwn = request.Errorf(request.CodeForbidden, "requester",
+	"a stream that names no requester has only the key's own requests, and this key is no requester's: ask for requester=* or a name")
+
+// ownOrNamed is [call.scope] for a stream of requests. One that names no requester is always the key's own. If it were
+// everyone's for some keys, it would narrow once a policy made such a key a requester's, and its cursor would pass over the rest.
+func (s *stream) ownOrNamed() (access.Scope, error) {
+	key := s.credential.Key
+	named := func(keys *access.Keys) bool {
+		return keys.Named(key, s.treasury) != "" || s.treasury == request.All && keys.EverNamed(key)
+	}
+	pinned := s.treasury == request.All && s.query.Has("listings") // that digest changes with the key's names
+	if s.query.Get("requester") == "" && !pinned {
+		if err := s.require(named, errNoneOfItsOwn); err != nil {
+			return access.Scope{}, err
+		}
+	}
+	return s.scope(s.who)
+}

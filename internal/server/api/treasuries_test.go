@@ -159,7 +159,13 @@ func TestStreamsAndListsShowOnlyTheirTreasuries(t *testing.T) {
 		{operator, 0, []uint32{0, 0}}, {operator, 3, []uint32{3}}, {operator, request.All, []uint32{0, 3, 0, 1, 2}},
 	} {
 		var events, deposits, confirmed, listed []uint32
-		next := h.follow(h.readAt(c.at, c.key, "events?after=0&status=received", ""))
+		query := "?after=0"
+		if c.key.Equal(operator) {
+			h.refused(h.readAt(c.at, c.key, "events"+query, ""), 403, request.CodeForbidden, "requester")
+			h.refused(h.readAt(c.at, c.key, "confirmations"+query, ""), 403, request.CodeForbidden, "requester")
+			query += "&requester=*"
+		}
+		next := h.follow(h.readAt(c.at, c.key, "events"+query+"&status=received", ""))
 		for e := next(); e.Cursor == nil || *e.Cursor < end.Cursor; e = next() {
 			if e.Request != nil {
 				events = append(events, e.Request.Treasury)
@@ -167,7 +173,7 @@ func TestStreamsAndListsShowOnlyTheirTreasuries(t *testing.T) {
 				deposits = append(deposits, e.Deposit.Treasury)
 			}
 		}
-		line := lines[wire.Confirmations](h, h.readAt(c.at, c.key, "confirmations?after=0", ""), "Confirmations")
+		line := lines[wire.Confirmations](h, h.readAt(c.at, c.key, "confirmations"+query, ""), "Confirmations")
 		for l := (wire.Confirmations{}); l.Position < end.Position; {
 			l = line()
 			confirmed = append(confirmed, treasuriesOf(l.Results.Results)...)
