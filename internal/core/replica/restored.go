@@ -6,6 +6,7 @@ import (
 
 	"quorate/internal/core/group"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 )
 
@@ -29,15 +30,23 @@ func (r *running) pauseAfterMove(now time.Time) []*charter.Approval {
 	if r.plan.Status().Treasuries > 1 {
 		pause.Treasury, rules = charter.Group, r.plan.Status().GroupRules
 	}
-	pause.Version = rules.Version
-	vote, err := r.cfg.Charter.Approve(r.cfg.Identity, pause, now.Add(24*time.Hour))
-	if r.OK(err) && !rules.Paused && r.plan.Treasury().Wants(vote) {
-		return []*charter.Approval{vote}
-	}
-	if r.standing.Stage() == group.Sound { // until then a resume may be among the blocks that the copies left unordered
+	if rules.Paused && r.standing.Stage() == group.Sound { // until then a resume may be among the blocks that the copies left unordered
 		r.state.Cautioned()
+		return nil
 	}
-	return nil
+	switch {
+	case treasury.TakesCaution(r.plan.Status().Version):
+		pause = treasury.Caution
+	case rules.Paused:
+		return nil
+	default: // an earlier plan has only the vote that a change of rules can void
+		pause.Version = rules.Version
+	}
+	vote, err := r.cfg.Charter.Approve(r.cfg.Identity, pause, now.Add(24*time.Hour))
+	if !r.OK(err) {
+		return nil
+	}
+	return []*charter.Approval{vote}
 }
 
 // ExplainRestored says what a restored group waits for.

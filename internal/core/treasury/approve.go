@@ -188,8 +188,9 @@ func (t *Treasury) ChangeIsDue() bool {
 
 // Wants reports whether ordering an approval could change anything. It could not if the approval is for an earlier
 // version or an unknown treasury, has expired, is pointless, meets an objection or is counted already.
+// Nobody may have a [Caution] ordered: only its own signer decides when it holds.
 func (t *Treasury) Wants(approval *charter.Approval) bool {
-	if !t.has(approval.Change.Treasury) {
+	if !t.has(approval.Change.Treasury) || approval.Change == Caution {
 		return false
 	}
 	defer paged.Catch(&t.failed)

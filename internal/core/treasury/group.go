@@ -18,6 +18,8 @@ type group struct {
 	books   books
 	roster  roster
 
+	cautious cautious
+
 	alarms    *paged.Box[alarms]
 	deadlines *paged.Box[deadlines]
 }
@@ -120,5 +122,6 @@ func (g *group) load(head *codec.Reader) {
 	g.alarms.Get().load(g.records.store)
 	g.deadlines.Get().load(g.records.store, g.charter.Size())
 	g.steady.load(g.records.store, g.charter.Size())
+	g.cautious.load(g.records.store)
 	g.loadBooks()
 }

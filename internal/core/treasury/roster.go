@@ -39,6 +39,7 @@ const (
 	partBirths   = partArrivals + 5
 	partRounds   = partArrivals + 6
 	partPassed   = partArrivals + 7
+	partCautious = partArrivals + 8
 )
 
 var rosterKey = paged.Key{Space: spaceRoster, Part: partRoster}

@@ -9,6 +9,7 @@
 //	votes.go     matching votes commit earlier epochs
 //	wake.go      the treasuries that have work are woken, and later those that the input names
 //	approve.go   the operators' approvals change the rules, or create treasuries (create.go)
+//	caution.go   signers that go on from copies of their data pause the group
 //	reports.go   what enough signers saw in the ledger confirms templates and adds deposits
 //	mined.go     on Bitcoin, what they saw in later blocks frees coins from the limits in relay.go
 //	held.go      a removed key's requests are held in a pause, and released when it is listed again
@@ -137,6 +138,9 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 			t.group().feed.note(block.Author, &block.Payload.Reports[i])
 		}
 		t.takeApprovals(block.Payload.Approvals, &out)
+	}
+	if t.group().has(standingCaution) {
+		t.heedCautions(in, &out)
 	}
 	t.followFeed(&out)
 	t.followBlocks(in)

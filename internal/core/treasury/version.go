@@ -29,6 +29,9 @@ const (
 
 	// exemptPaidAlone: a payment to an exempt address shares no transaction.
 	exemptPaidAlone rule = 7
+
+	// standingCaution: no change of rules voids the vote to pause of a signer that goes on from a copy.
+	standingCaution rule = 7
 )
 
 const (
