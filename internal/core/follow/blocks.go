@@ -15,7 +15,7 @@ func (f *Follower) translateBlocks() {
 	var mined []uint64
 	known := len(f.entries) == 0 && f.point == f.seen
 	for _, id := range f.unread.Mined {
-		if n, inFlight := f.cfg.Plan.TemplateByID(id); inFlight {
+		if n, inFlight := f.cfg.Flights.TemplateByID(id); inFlight {
 			mined = append(mined, n)
 		} else if _, unknown := f.unknownSpends[id]; unknown {
 			known = false

@@ -33,7 +33,7 @@ func (b *briefs) after(position uint64) []uint64 {
 // Whole reports see to that, since the blocks that attested the payment suffice to apply it. Past a brief report they don't.
 // The block then pledges the payment's point: after a restart, its author halts unless the ledger has that.
 func (f *Follower) Attestable() (position uint64, pledge Noticed) {
-	applied, whole := f.cfg.Plan.Status().Position, f.reported
+	applied, whole := f.cfg.Status().Position, f.reported
 	if open := f.briefs.after(applied); len(open) > 0 {
 		whole = min(whole, open[0]-1)
 	}
@@ -64,7 +64,7 @@ func (f *Follower) Recall(pledge Noticed) {
 // Adopt takes a pledge that an honest peer made before its restart. If the feed hasn't come so far, a new stream
 // checks it: the present one may merely be late.
 func (f *Follower) Adopt(pledge Noticed) {
-	if f.state != halted && pledge.Position > max(f.seen.Position, f.noticed.Position, f.cfg.Plan.Status().Position) && !pledge.superseded(f.cfg.Plan) {
+	if f.state != halted && pledge.Position > max(f.seen.Position, f.noticed.Position, f.cfg.Status().Position) && !f.superseded(pledge) {
 		f.noticed = pledge
 		f.cfg.EndStream()
 		f.close()
@@ -72,11 +72,11 @@ func (f *Follower) Adopt(pledge Noticed) {
 }
 
 // awaitsWhole reports whether rounds must go on, so that a missing whole report is noticed.
-func (f *Follower) awaitsWhole() bool { return len(f.briefs.after(f.cfg.Plan.Status().Position)) > 0 }
+func (f *Follower) awaitsWhole() bool { return len(f.briefs.after(f.cfg.Status().Position)) > 0 }
 
 // checkBriefs comes before each of the signer's blocks.
 func (f *Follower) checkBriefs() {
-	b, applied := &f.briefs, f.cfg.Plan.Status().Position
+	b, applied := &f.briefs, f.cfg.Status().Position
 	if b.positions = b.after(applied); len(b.positions) == 0 || applied != b.applied {
 		b.applied, b.waited = applied, 0
 	} else if b.waited++; b.waited == briefPatience {

@@ -23,9 +23,13 @@ import (
 // Config is all that a follower knows of the signer.
 type Config struct {
 	MaxEntries int // kept and not yet applied
-	Plan       Plan
 	Signing    Signing
 	Turn       Turn
+
+	// Status and Flights are those of the plan after its last epoch. Ranges is [treasury.Treasury.Ranges].
+	Status  func() *plan.Status
+	Flights *treasury.Flights
+	Ranges  func(from int) ([]ledger.Range, error)
 
 	// Attest is given each entry once its spends are known, and returns what receipts say of it.
 	Attest func(now time.Time, position uint64, templates []uint64) receipt.Hash
@@ -38,17 +42,6 @@ type Config struct {
 	// Store makes a point durable, and reports whether it did. Noticed is the last one from before the start.
 	Store   func(Noticed) bool
 	Noticed Noticed
-}
-
-// Plan is what the follower reads of a [treasury.Treasury].
-type Plan interface {
-	Status() *plan.Status
-	InFlight() iter.Seq[uint64]
-	Template(number uint64) (*bitcoin.Template, bool)
-	TemplateByID(bitcoin.TxID) (uint64, bool)
-	Confirmed(number uint64) bool
-	Ranges(from int) ([]ledger.Range, error)
-	HeardOfBlocks(tip uint64) bool
 }
 
 // Signing gets templates to the ledger. The follower says which are owed to it.

@@ -68,7 +68,7 @@ var noHash [32]byte
 func (f *Follower) connected() bool { return f.state >= listing && f.state != halted }
 
 func (f *Follower) appliedPoint() ledger.Point {
-	applied := ledger.Point{Position: f.cfg.Plan.Status().Position, Hash: f.cfg.Plan.Status().LedgerHash}
+	applied := ledger.Point{Position: f.cfg.Status().Position, Hash: f.cfg.Status().LedgerHash}
 	if applied.Hash == noHash && applied.Position == f.noticed.Position {
 		return f.noticed.Point
 	}
@@ -79,10 +79,10 @@ func (f *Follower) appliedPoint() ledger.Point {
 func (f *Follower) Open() ledger.Point {
 	f.close()
 	invariant.Assert(f.state == closed, "a halted signer opens no stream")
-	if f.noticed.superseded(f.cfg.Plan) {
+	if f.superseded(f.noticed) {
 		f.noticed = Noticed{}
 	}
-	if f.pledge.superseded(f.cfg.Plan) {
+	if f.superseded(f.pledge) {
 		f.pledge = Noticed{}
 	}
 	if f.opened = true; !f.cleared && f.pledge.Position > f.noticed.Position {
@@ -104,7 +104,7 @@ func (f *Follower) Open() ledger.Point {
 		f.state = opening
 	}
 	if f.seen = f.point; !f.caughtUp {
-		f.owedMark = max(f.owedMark, f.cfg.Plan.Status().Position)
+		f.owedMark = max(f.owedMark, f.cfg.Status().Position)
 	}
 	return f.point
 }
@@ -140,7 +140,7 @@ func (f *Follower) Observe(now time.Time, u ledger.Update) bool {
 	if f.state == opening {
 		// The mempool may be gone, so every template in flight is owed to the ledger until shown.
 		f.state, f.terms, f.unknownSpends = listing, u.Terms, map[bitcoin.TxID]uint64{}
-		f.cfg.Signing.Plan(now, f.inFlight(f.cfg.Plan.InFlight()))
+		f.cfg.Signing.Plan(now, f.inFlight(f.cfg.Flights.InFlight()))
 		for _, report := range f.reports {
 			f.settle(report.Confirmed)
 		}
@@ -166,7 +166,7 @@ func (f *Follower) followsOn(u ledger.Update) bool {
 }
 
 func (f *Follower) isTemplate(id bitcoin.TxID) bool {
-	_, known := f.cfg.Plan.TemplateByID(id)
+	_, known := f.cfg.Flights.TemplateByID(id)
 	return known
 }
 
@@ -198,7 +198,7 @@ func (f *Follower) sightAll(spends []bitcoin.TxID) {
 
 // sight notes a transaction in the mempool, and reports whether it is a template in flight.
 func (f *Follower) sight(id bitcoin.TxID) bool {
-	n, known := f.cfg.Plan.TemplateByID(id)
+	n, known := f.cfg.Flights.TemplateByID(id)
 	if known {
 		f.cfg.Signing.Seen(n)
 		if f.submitted = append(f.submitted, n); f.cfg.Recognised != nil {
@@ -274,7 +274,7 @@ func (f *Follower) translate(now time.Time, e *ledger.Entry) bool {
 	}
 	templates := make([]uint64, len(e.Spends))
 	for i, id := range e.Spends {
-		n, known := f.cfg.Plan.TemplateByID(id)
+		n, known := f.cfg.Flights.TemplateByID(id)
 		if !known {
 			return false
 		}
@@ -317,7 +317,7 @@ func numbers(spans ...treasury.Span) iter.Seq[uint64] {
 func (f *Follower) inFlight(numbers iter.Seq[uint64]) iter.Seq2[uint64, *bitcoin.Template] {
 	return func(yield func(uint64, *bitcoin.Template) bool) {
 		for n := range numbers {
-			if template, ok := f.cfg.Plan.Template(n); ok && !yield(n, template) {
+			if template, ok := f.cfg.Flights.Template(n); ok && !yield(n, template) {
 				return
 			}
 		}

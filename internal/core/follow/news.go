@@ -86,7 +86,7 @@ func (f *Follower) TakeNews(payload *treasury.Payload) (c Carried) {
 	}
 
 	f.checkBriefs()
-	events, size, last := 0, 0, f.cfg.Plan.Status().Position+treasury.ReportWindow
+	events, size, last := 0, 0, f.cfg.Status().Position+treasury.ReportWindow
 	for _, report := range f.unreported() {
 		if events >= BlockEvents || size >= blockReportBytes || len(payload.Reports) == treasury.MaxReports || report.Position > last {
 			break
@@ -105,7 +105,7 @@ func (f *Follower) NewsOrdered(c Carried) {
 
 // RepeatNews has the news of a lost block reported again, as far as the order still lacks it.
 func (f *Follower) RepeatNews(c Carried) {
-	if c.blocks && f.blocks != nil && !f.cfg.Plan.HeardOfBlocks(f.blocks.Tip) { // or a signer whose blocks are all lost would start rounds for ever
+	if c.blocks && f.blocks != nil && f.blocks.Tip >= f.cfg.Status().Unsearched { // or a signer whose blocks are all lost would start rounds for ever
 		f.blocksSent = false
 	}
 	if c.rate > 0 {
@@ -114,7 +114,7 @@ func (f *Follower) RepeatNews(c Carried) {
 		}
 	}
 	if c.reports || c.View {
-		f.reported, f.viewSent = 0, f.viewSent && !f.cfg.Plan.Status().AwaitsViews
+		f.reported, f.viewSent = 0, f.viewSent && !f.cfg.Status().AwaitsViews
 	}
 	for n := range f.inFlight(numbers(c.submitted...)) {
 		f.submitted = append(f.submitted, n)
@@ -123,7 +123,7 @@ func (f *Follower) RepeatNews(c Carried) {
 
 // AsksHead reports whether the caller must now ask the ledger where its feed ends, since a refusal waits for that.
 func (f *Follower) AsksHead(now time.Time) bool {
-	if f.cfg.Plan.Status().WantsView <= f.view.Epoch || f.state != vetted || f.asking || !f.cfg.Turn.Reached(now, f.askedAt.Add(headRetry)) {
+	if f.cfg.Status().WantsView <= f.view.Epoch || f.state != vetted || f.asking || !f.cfg.Turn.Reached(now, f.askedAt.Add(headRetry)) {
 		return false
 	}
 	f.asking, f.askedAt = true, now

@@ -18,7 +18,7 @@ type Noticed struct {
 func (f *Follower) HasReports() bool { return len(f.reports) > 0 }
 
 // Notice stores the point of the last report that confirms a template, so that the signer may attest it before any block
-// has. It goes no further, so that all it tells a client is about payments: see [Noticed.superseded].
+// has. It goes no further, so that all it tells a client is about payments: see [Follower.superseded].
 func (f *Follower) Notice() (position uint64, ok bool) {
 	last := f.lastPaid(f.point.Position)
 	return last.Position, last.Paid != nil && f.cfg.Store(last)
@@ -40,13 +40,13 @@ func (p Noticed) Name() string { return fmt.Sprintf("%d-%x", p.Position, p.Hash[
 // superseded reports whether the order has confirmed every payment that the notice attested. A ledger that has the
 // applied point then has them all, even if the notice was read from another. The peers' word would not do:
 // those that attested the same may be down or lying, or have done so in blocks too few to be applied.
-func (p Noticed) superseded(planned Plan) bool {
+func (f *Follower) superseded(p Noticed) bool {
 	for n := range numbers(p.Paid...) {
-		if !planned.Confirmed(n) {
+		if !f.cfg.Flights.Confirmed(n) {
 			return false
 		}
 	}
-	return p.Paid != nil && planned.Status().LedgerHash != noHash
+	return p.Paid != nil && f.cfg.Status().LedgerHash != noHash
 }
 
 // passNoticed takes the entry at the noticed position.
@@ -73,7 +73,7 @@ func (f *Follower) reachesNoticed() bool {
 }
 
 func (f *Follower) haltOnNoticed(err error) {
-	if f.noticed.Position <= f.cfg.Plan.Status().Position {
+	if f.noticed.Position <= f.cfg.Status().Position {
 		f.haltForked(err)
 		return
 	}

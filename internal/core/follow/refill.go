@@ -28,7 +28,7 @@ func (f *Follower) keep(e ledger.Entry) bool {
 
 // skim takes an entry's spends as if they were in the mempool.
 func (f *Follower) skim(e ledger.Entry) {
-	if e.Position > f.cfg.Plan.Status().Position {
+	if e.Position > f.cfg.Status().Position {
 		f.sightAll(e.Spends)
 	}
 }

@@ -39,7 +39,7 @@ type Status struct {
 func (f *Follower) Status() Status {
 	return Status{
 		Connected: f.connected(), Vetted: f.state == vetted, CaughtUp: f.caughtUp, Cleared: f.cleared,
-		LeftBehind: !f.cleared || f.point.Position < f.cfg.Plan.Status().Position,
+		LeftBehind: !f.cleared || f.point.Position < f.cfg.Status().Position,
 		Stuck:      f.stuck(), LedgerLow: f.room >= room.Low, LedgerFull: f.room == room.Full,
 		Full: len(f.unknownSpends) >= maxUnknownSpends, Dispute: f.dispute,
 		Halt: f.reason, Unexplained: f.unexplained, Behind: cmp.Or(f.behind, f.watched.stray), Unreached: f.unreached, Suspicious: f.suspicious,

@@ -71,7 +71,7 @@ func (f *Follower) Halt(reason string) { f.halt(reason) }
 // HaltOn halts the signer on a spend that the group has no record of.
 func (f *Follower) HaltOn(id bitcoin.TxID) {
 	if f.state != halted {
-		f.unexplained = &Unexplained{id, f.cfg.Plan.Status().Vote.Epoch}
+		f.unexplained = &Unexplained{id, f.cfg.Status().Vote.Epoch}
 	}
 	f.halt(fmt.Sprintf("the ledger holds transaction %s, which spends this treasury's coins, but the group has no "+
 		"record of it: either the whole group was restored from a backup, or its keys were used elsewhere", id))
@@ -100,7 +100,7 @@ func (f *Follower) compare(read ledger.Entry, applied ledger.Point) {
 // them, the feed may be stuck. So every other stream starts one entry earlier, until one delivers.
 func (f *Follower) recheck(now time.Time) {
 	switch {
-	case f.state < vetting || f.state == halted || f.point.Position >= f.cfg.Plan.Status().Position && f.starved == 0:
+	case f.state < vetting || f.state == halted || f.point.Position >= f.cfg.Status().Position && f.starved == 0:
 		f.trailing = time.Time{}
 	case f.trailing.IsZero() || f.trailsAt != f.point.Position:
 		f.trailing, f.trailsAt = now, f.point.Position
@@ -153,7 +153,7 @@ func (f *Follower) BarrierPassed(now time.Time) {
 		}
 	}
 	if f.accountFor(unknown) && !f.rejectStrays(f.barrier.position) {
-		f.passed, f.barrier.applied = f.barrier, f.cfg.Plan.Status().Position
+		f.passed, f.barrier.applied = f.barrier, f.cfg.Status().Position
 		f.judgeMempool()
 	}
 }

@@ -28,7 +28,7 @@ func (f *Follower) unwatched(d ledger.Deposit) bool {
 	if w.has(d) {
 		return false
 	}
-	ranges, _ := f.cfg.Plan.Ranges(w.read) // the signer meets a disk's error itself
+	ranges, _ := f.cfg.Ranges(w.read) // the signer meets a disk's error itself
 	for _, r := range ranges {
 		w.extents = append(w.extents, make([]uint32, max(int(r.Treasury)+1-len(w.extents), 0))...)
 		w.extents[r.Treasury] = r.Addresses + 1

@@ -11,13 +11,24 @@ const MilestoneVersion = 6
 // Result is what one epoch did. The plan keeps no part of it that it could change.
 type Result struct {
 	treasury.Outcome
-	Facts  receipt.Tree // what clients can get receipts for; nil if there is nothing
-	Status *Status      // after the epoch
+	Facts   receipt.Tree        // what clients can get receipts for; nil if there is nothing
+	Flights treasury.FlightNews // the new templates, and those that are confirmed
+	Status  *Status             // after the epoch
 }
 
 // Apply plans the next epoch. Its errors are those of [treasury.Treasury.Apply].
 func (r *Runner) Apply(epoch uint64, in []treasury.Input) (Result, error) {
-	before := r.status
+	result, err := r.apply(epoch, in)
+	if err == nil {
+		r.status = result.Status
+		r.flights.Follow(result.Flights)
+	}
+	return result, err
+}
+
+// apply is the part that touches the plan.
+func (r *Runner) apply(epoch uint64, in []treasury.Input) (Result, error) {
+	recorded, version := r.treasury.Requests(), r.treasury.Version()
 	outcome, err := r.treasury.Apply(epoch, in)
 	if err != nil {
 		return Result{}, err
@@ -25,16 +36,15 @@ func (r *Runner) Apply(epoch uint64, in []treasury.Input) (Result, error) {
 	if err := r.keys.Follow(r.treasury, &outcome); err != nil {
 		return Result{}, err
 	}
-	facts, err := outcomesAfter(r.treasury, before.Requests, in)
+	facts, err := outcomesAfter(r.treasury, recorded, in)
 	if err != nil {
 		return Result{}, err
 	}
 	amended := len(outcome.Amended)+len(outcome.Amendments) > 0
-	if facts == nil && amended && before.Version >= MilestoneVersion {
+	if facts == nil && amended && version >= MilestoneVersion {
 		facts = receipt.NewTree([]receipt.Hash{receipt.RulesLeaf})
 	}
-	r.status = statusOf(r.treasury, r.members)
-	return Result{Outcome: outcome, Facts: facts, Status: r.status}, nil
+	return Result{Outcome: outcome, Facts: facts, Flights: r.treasury.FlightNews(&outcome), Status: statusOf(r.treasury, r.members)}, nil
 }
 
 // outcomesAfter returns the tree over the requests with numbers above the given one, and over the

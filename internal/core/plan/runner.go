@@ -1,4 +1,3 @@
-// Package plan is the border around a running signer's [treasury.Treasury]: values go in, and values come out.
 package plan
 
 import (
@@ -13,12 +12,14 @@ import (
 
 // Runner holds the plan, and runs one job on it at a time. It is for use by one goroutine.
 //
-// Invariant: status is that of the last epoch that was applied whole.
+// Invariant: status and flights are those after the last epoch that was applied whole.
 type Runner struct {
 	treasury *treasury.Treasury
 	members  int
 	keys     *access.Keys
-	status   *Status
+
+	status  *Status
+	flights *treasury.FlightsCopy
 
 	schedule Schedule // may be nil
 	waiting  []*read  // oldest first
@@ -43,16 +44,20 @@ func Over(t *treasury.Treasury, c *charter.Charter) (*Runner, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Runner{treasury: t, members: c.Size(), keys: keys, status: statusOf(t, c.Size())}, nil
+	return &Runner{treasury: t, members: c.Size(), keys: keys, status: statusOf(t, c.Size()), flights: t.CopyFlights()}, nil
 }
 
 // Status returns that of the last [Result], or of the state that was opened.
 func (r *Runner) Status() *Status { return r.status }
 
+// Flights returns the templates in flight, as the results so far have left them. Reading them doesn't touch the plan.
+func (r *Runner) Flights() *treasury.Flights { return &r.flights.Flights }
+
 // Keys returns the index of the policies, which follows each epoch. Other goroutines may read it.
 func (r *Runner) Keys() *access.Keys { return r.keys }
 
-// Treasury returns the plan itself.
+// Treasury returns the plan itself, to one who runs no jobs meanwhile: the salvage of a stopped signer, or a check in the
+// simulation. test/layout bars all other callers.
 func (r *Runner) Treasury() *treasury.Treasury { return r.treasury }
 
 // Try returns the vote that [Runner.Apply] would give, and changes nothing. It may decline: see [treasury.Treasury.Foresee].

@@ -17,6 +17,7 @@ type Status struct {
 	LedgerHash    [32]byte
 	Confirmations [32]byte
 	Horizon       uint64
+	Unsearched    uint64
 
 	Cursor      uint64
 	DatedCursor uint64
@@ -34,6 +35,7 @@ type Status struct {
 	LacksRoom   bool
 	AwaitsViews bool
 	WantsView   uint64
+	Learnt      treasury.Learnt
 
 	GroupRules treasury.Rules
 	First      First
@@ -62,11 +64,11 @@ func statusOf(t *treasury.Treasury, members int) *Status {
 	s := &Status{
 		Version: t.Version(), TakesUptime: t.TakesUptime(),
 		Vote: t.Vote(), Committed: t.Committed(), NearlyCommitted: t.NearlyCommitted(),
-		Position: t.Position(), LedgerHash: t.LedgerHash(), Confirmations: t.Confirmations(), Horizon: t.Horizon(),
+		Position: t.Position(), LedgerHash: t.LedgerHash(), Confirmations: t.Confirmations(), Horizon: t.Horizon(), Unsearched: t.Unsearched(),
 		Cursor: t.Cursor(), DatedCursor: t.DatedCursor(), Requests: t.Requests(), Refusals: t.Refusals(), Waiting: t.Waiting(),
 		Treasuries: t.Treasuries(), Active: t.Active(), Overview: t.Overview(), Extent: t.Extent(),
 		Busy: t.Busy(), ChangeIsDue: t.ChangeIsDue(), ChecksTime: t.ChecksTime(), LacksRoom: t.LacksRoom(),
-		AwaitsViews: t.AwaitsViews(), WantsView: t.WantsView(),
+		AwaitsViews: t.AwaitsViews(), WantsView: t.WantsView(), Learnt: t.Learnt(),
 		GroupRules: t.GroupRules(),
 		First:      First{Summary: first.Summary(), Rules: t.Rules(), Holdup: first.Holdup(), ShareUpTo: first.ShareUpTo()},
 		Members:    make([]Member, members),

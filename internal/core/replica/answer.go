@@ -45,10 +45,10 @@ func (a *answerer) ordered(now time.Time, p *proposal, epoch uint64, answers [][
 	}
 	for _, c := range p.controlCalls {
 		switch left := c.approval != nil && !c.carried && !c.finished(); {
-		case left && a.plan.Treasury().Wants(c.approval):
-			a.intake.enqueue(a.plan.Treasury(), c) // the signer was behind
+		case left && a.intake.approvals.wanted(c.approval):
+			a.intake.enqueue(c) // the signer was behind
 		case c.approval != nil && !c.finished() && a.plan.Status().ChangeIsDue:
-			a.intake.enqueue(a.plan.Treasury(), c) // its caller will look whether the change is in force
+			a.intake.enqueue(c) // its caller will look whether the change is in force
 		default:
 			ready = append(ready, c)
 		}
@@ -62,8 +62,8 @@ func (a *answerer) lookAgain(now time.Time) {
 	a.undecided = slices.DeleteFunc(a.undecided, func(l secondLook) bool {
 		switch {
 		case l.finished():
-		case a.plan.Treasury().Decidable(l.epoch, l.answers) && a.Reached(now, l.notBefore), a.lastChance(now, l):
-			a.intake.enqueue(a.plan.Treasury(), l.call)
+		case a.plan.Status().Learnt.Decidable(l.epoch, l.answers) && a.Reached(now, l.notBefore), a.lastChance(now, l):
+			a.intake.enqueue(l.call)
 		case a.Reached(now, a.lookEnds(l)):
 			a.take([]*call{l.call}, l.epoch)
 		default:

@@ -20,18 +20,19 @@ const (
 // is in neither, and takes no room in a block. Its call still waits for a block to be ordered, since
 // it may be this signer's state that is behind.
 type approvals struct {
-	pauses, others [][]*call // by member
+	wanted         func(*charter.Approval) bool // see [treasury.Treasury.Wants]
+	pauses, others [][]*call                    // by member
 	idle           []*call
 	turn           int // the member that goes first in the next block
 }
 
-func newApprovals(members int) approvals {
-	return approvals{pauses: make([][]*call, members), others: make([][]*call, members)}
+func newApprovals(members int, wanted func(*charter.Approval) bool) approvals {
+	return approvals{wanted: wanted, pauses: make([][]*call, members), others: make([][]*call, members)}
 }
 
-func (as *approvals) queueOf(t *treasury.Treasury, a *charter.Approval) (queue *[]*call, limit int) {
+func (as *approvals) queueOf(a *charter.Approval) (queue *[]*call, limit int) {
 	switch {
-	case !t.Wants(a):
+	case !as.wanted(a):
 		return &as.idle, maxIdleApprovals
 	case a.Change.Action == charter.Pause:
 		return &as.pauses[a.Member], maxMemberApprovals
@@ -39,14 +40,14 @@ func (as *approvals) queueOf(t *treasury.Treasury, a *charter.Approval) (queue *
 	return &as.others[a.Member], maxMemberApprovals
 }
 
-func (as *approvals) hasRoom(t *treasury.Treasury, a *charter.Approval) bool {
-	queue, limit := as.queueOf(t, a)
+func (as *approvals) hasRoom(a *charter.Approval) bool {
+	queue, limit := as.queueOf(a)
 	*queue = slices.DeleteFunc(*queue, (*call).finished) // a signer that makes no blocks drops them only here
 	return len(*queue) < limit
 }
 
-func (as *approvals) add(t *treasury.Treasury, c *call) {
-	queue, _ := as.queueOf(t, c.approval)
+func (as *approvals) add(c *call) {
+	queue, _ := as.queueOf(c.approval)
 	c.carried, *queue = false, append(*queue, c)
 }
 
@@ -57,16 +58,16 @@ func (as *approvals) any() bool {
 
 // take puts pauses in the payload, and then other approvals up to the first large one. It returns
 // the calls that ride on the block.
-func (as *approvals) take(t *treasury.Treasury, payload *treasury.Payload) (controlCalls []*call) {
+func (as *approvals) take(payload *treasury.Payload) (controlCalls []*call) {
 	controlCalls, as.idle = as.idle, nil
 	members := len(as.pauses)
 	as.turn = (as.turn + 1) % members
 	for i := 0; i < members && len(payload.Approvals) < treasury.MaxApprovals-1; i++ {
-		controlCalls = takeFirst(t, &as.pauses[(as.turn+i)%members], payload, controlCalls)
+		controlCalls = as.takeFirst(&as.pauses[(as.turn+i)%members], payload, controlCalls)
 	}
 	for i := 0; i < members*treasury.MaxApprovals && len(payload.Approvals) < treasury.MaxApprovals; i++ {
 		before := len(payload.Approvals)
-		controlCalls = takeFirst(t, &as.others[(as.turn+i)%members], payload, controlCalls)
+		controlCalls = as.takeFirst(&as.others[(as.turn+i)%members], payload, controlCalls)
 		if len(payload.Approvals) > before && len(payload.Approvals[before].Append(nil)) > smallApproval {
 			break
 		}
@@ -76,10 +77,10 @@ func (as *approvals) take(t *treasury.Treasury, payload *treasury.Payload) (cont
 
 // takeFirst moves a queue's first approval that is still wanted into the payload. Its copies, and
 // those that are no longer wanted, ride along.
-func takeFirst(t *treasury.Treasury, queue *[]*call, payload *treasury.Payload, controlCalls []*call) []*call {
+func (as *approvals) takeFirst(queue *[]*call, payload *treasury.Payload, controlCalls []*call) []*call {
 	var taken *charter.Approval
 	*queue = slices.DeleteFunc(*queue, func(c *call) bool {
-		wanted := !c.finished() && t.Wants(c.approval)
+		wanted := !c.finished() && as.wanted(c.approval)
 		if wanted && taken == nil {
 			taken, payload.Approvals = c.approval, append(payload.Approvals, c.approval)
 		}

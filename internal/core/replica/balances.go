@@ -110,7 +110,7 @@ func (bs *balances) note(now time.Time) {
 		age, lasting := now.Sub(w.readAt), left <= lastingWatches || bs.places[w.key] <= share
 		left--
 		// So many accounts may not fit in memory, and each epoch would then load them all.
-		goesOn := lasting && age <= watchFor || age <= leastWatch && bs.plan.Treasury().InMemory(w.treasury)
+		goesOn := lasting && age <= watchFor || age <= leastWatch && bs.plan.Direct().InMemory(w.treasury)
 		if goesOn && bs.extend(w) {
 			return false
 		}
@@ -121,7 +121,7 @@ func (bs *balances) note(now time.Time) {
 
 // extend takes the present figures. If it can't, the watch must end, or its last ones would pass for these.
 func (bs *balances) extend(w *watched) bool {
-	a, err := bs.plan.Treasury().Account(w.treasury)
+	a, err := bs.plan.Direct().Account(w.treasury)
 	if err != nil {
 		return false
 	}

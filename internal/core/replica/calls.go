@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"quorate/internal/core/group"
-	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
 )
 
@@ -16,7 +15,6 @@ var errUnvetted = unknownOutcome(request.CodeUnavailable,
 type calls struct {
 	*outbox
 	standing  *group.Standing
-	plan      *plan.Runner
 	readiness *readiness
 	diagnosis *diagnosis
 	admission *admission
@@ -65,7 +63,7 @@ func (cs *calls) begin(now time.Time, c *call) {
 	c.deadline = now.Add(callLife)
 	cs.open = append(cs.open, c)
 	if indexed := c.lookup || c.planned; !indexed || !cs.readiness.ready(now) || !cs.index.take(c) {
-		cs.intake.enqueue(cs.plan.Treasury(), c)
+		cs.intake.enqueue(c)
 	}
 }
 

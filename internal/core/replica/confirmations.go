@@ -58,9 +58,9 @@ func (c *confirmations) read(now time.Time, position uint64, templates []uint64)
 	invariant.Assert(position == c.chain.Head().Height+1, "the follower reads the entry after the chain's head")
 	payments := make([]payment, 0, len(templates))
 	for _, n := range templates {
-		payer, _ := c.plan.Treasury().Payer(n)
+		payer, _ := c.plan.Flights().Payer(n)
 		paidBy, _ := request.SplitRequester(payer)
-		for vout, number := range c.plan.Treasury().Pays(n) {
+		for vout, number := range c.plan.Flights().Pays(n) {
 			payments = append(payments, payment{number, n, vout, paidBy})
 		}
 	}
@@ -71,7 +71,7 @@ func (c *confirmations) extend(now time.Time, payments []payment) receipt.Hash {
 	slices.SortFunc(payments, func(a, b payment) int { return cmp.Compare(a.request, b.request) })
 	leaves := make([]receipt.Hash, len(payments))
 	shalanes.Sum(leaves, func(b []byte, i int) []byte {
-		b, inFlight := c.plan.Treasury().AppendPayment(b, payments[i].template, payments[i].vout)
+		b, inFlight := c.plan.Flights().AppendPayment(b, payments[i].template, payments[i].vout)
 		if inFlight {
 			return b
 		}
@@ -90,10 +90,10 @@ func (c *confirmations) extend(now time.Time, payments []payment) receipt.Hash {
 // record returns a paid request as confirmed, though the order may not have got that far. The record is empty if
 // it has left the disk, and its link then counts as expired.
 func (c *confirmations) record(p payment) request.Record {
-	record, inFlight := c.plan.Treasury().Payment(p.template, p.vout)
+	record, inFlight := c.plan.Flights().Payment(p.template, p.vout)
 	if !inFlight {
 		var err error
-		if record, err = c.plan.Treasury().Request(p.request); isAbsent(err) {
+		if record, err = c.plan.Direct().Request(p.request); isAbsent(err) {
 			return request.Record{}
 		}
 		c.OK(err)

@@ -3,13 +3,14 @@
 //
 // A [Replica] runs a treasury as the state machine of a [group.Member] (machine.go), which owns the order, the disk
 // and catch-up. While the member has a state, running.go shows the parts that rest on it, and what each is given.
+// None of them holds the treasury. They know it through a [plan.Runner]: by its status, and by read jobs.
 //
 // A request passes through these, each a type that owns its state:
 //
 //	calls          lets it in, if readiness and admission allow that
 //	intake         it waits in its requester's lane
 //	proposer       it joins one of the signer's blocks, for which demand has asked
-//	group          orders an epoch, has package treasury plan it, and attests the result
+//	group          orders an epoch, has the runner plan it, and attests the result
 //	answerer       once a quorum has derived that epoch, the client gets its answer
 //	cosign         gathers signatures, and submits the transaction
 //	follower       the ledger's feed shows it, and the signer reports that in a block

@@ -7,7 +7,6 @@ import (
 	"quorate/internal/core/follow"
 	"quorate/internal/core/group"
 	"quorate/internal/core/ledger"
-	"quorate/internal/core/plan"
 	"quorate/internal/core/treasury"
 )
 
@@ -21,13 +20,10 @@ const factContradicted store.Fact = "replica/contradicted"
 // feedStatus is the follower, for a part that only reads it.
 type feedStatus interface{ Status() follow.Status }
 
-// followed is the plan, as the follower reads it.
-type followed struct {
-	*treasury.Treasury
-	runner *plan.Runner
+// Ranges is [treasury.Treasury.Ranges]. The signer must have a state.
+func (r *Replica) Ranges(from int) ([]ledger.Range, error) {
+	return r.running.plan.Direct().Ranges(from)
 }
-
-func (f followed) Status() *plan.Status { return f.runner.Status() }
 
 // FollowFrom reports whether the caller should connect to the ledger's feed, and after which point.
 func (r *Replica) FollowFrom() (after ledger.Point, ok bool) {

@@ -8,6 +8,7 @@ import (
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
 )
 
 // intake holds the calls on their way into the order.
@@ -28,12 +29,14 @@ type proposal struct {
 	news         follow.Carried
 }
 
-func newIntake(members int) *intake { return &intake{approvals: newApprovals(members)} }
+func newIntake(members int, wanted func(*charter.Approval) bool) *intake {
+	return &intake{approvals: newApprovals(members, wanted)}
+}
 
-func (in *intake) enqueue(t *treasury.Treasury, c *call) {
+func (in *intake) enqueue(c *call) {
 	switch {
 	case c.approval != nil:
-		in.approvals.add(t, c)
+		in.approvals.add(c)
 	case c.batch == nil:
 		in.reads = append(in.reads, c)
 	default:
@@ -51,8 +54,8 @@ func (in *intake) dropEndedReads() {
 }
 
 // takeControlCalls adds all reads, and as many approvals as fit.
-func (in *intake) takeControlCalls(t *treasury.Treasury, p *proposal, payload *treasury.Payload) {
-	p.controlCalls = append(slices.DeleteFunc(in.reads, (*call).finished), in.approvals.take(t, payload)...)
+func (in *intake) takeControlCalls(p *proposal, payload *treasury.Payload) {
+	p.controlCalls = append(slices.DeleteFunc(in.reads, (*call).finished), in.approvals.take(payload)...)
 	in.reads = nil
 }
 
@@ -75,13 +78,13 @@ func (in *intake) find(ref order.Ref) int {
 // takeLost queues the open calls again whose block the order has passed by or left out, and returns their
 // proposals. If such a block was in fact ordered, in an adopted epoch, or is yet, the repeat is harmless.
 // A call that has ended is dropped, or a signer that keeps losing its blocks would ask for rounds for ever.
-func (in *intake) takeLost(rounds group.Rounds, t *treasury.Treasury) (lost []*proposal) {
+func (in *intake) takeLost(rounds group.Rounds) (lost []*proposal) {
 	in.proposals = slices.DeleteFunc(in.proposals, func(p *proposal) bool {
 		if !rounds.Lost(p.ref) {
 			return false
 		}
 		for _, c := range slices.DeleteFunc(slices.Concat(p.batches, p.controlCalls), (*call).finished) {
-			in.enqueue(t, c)
+			in.enqueue(c)
 		}
 		lost = append(lost, p)
 		return true

@@ -132,7 +132,7 @@ func (r *running) settleProposals(now time.Time, epoch uint64, ordered []*propos
 		r.answerer.ordered(now, p, epoch, answers[:len(p.batches)])
 		answers = answers[len(p.batches):]
 	}
-	for _, p := range r.intake.takeLost(r.order, r.plan.Treasury()) {
+	for _, p := range r.intake.takeLost(r.order) {
 		*r.reproposed++
 		r.follower.RepeatNews(p.news)
 	}

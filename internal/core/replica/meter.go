@@ -104,7 +104,7 @@ func (m *meter) watch(now time.Time) {
 	if !m.plannedAt.IsZero() && m.unvoted < m.plan.Status().Committed.Templates {
 		m.Waits.Vote, m.plannedAt = smooth(m.Waits.Vote, now.Sub(m.plannedAt)), time.Time{}
 	}
-	_, inFlight := m.plan.Treasury().Template(m.sample)
+	_, inFlight := m.plan.Flights().Template(m.sample)
 	stages := [...]struct {
 		over bool
 		wait *time.Duration

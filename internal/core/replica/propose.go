@@ -68,7 +68,7 @@ func (pr *proposer) fill(now time.Time, own []*charter.Approval) (*proposal, *Co
 	for _, c := range p.batches {
 		payload.Batches = append(payload.Batches, c.batch)
 	}
-	pr.intake.takeControlCalls(pr.plan.Treasury(), p, payload)
+	pr.intake.takeControlCalls(p, payload)
 	p.news = pr.follower.TakeNews(payload)
 	for place, c := range p.batches {
 		if c.firstLook != 0 {

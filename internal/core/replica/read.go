@@ -17,21 +17,21 @@ var ErrUnordered = &request.Error{Code: request.CodeRecovering, Message: "this s
 
 var errEpochGone = unknownOutcome(request.CodeUnavailable, "this signer has no figures for that epoch")
 
-// Treasury returns the planned state as it is here and now, or nil while there is none. That may
+// Status returns that of the planned state as it is here and now, or nil while there is none. That may
 // trail other signers, and a quorum may not have derived its latest outcomes: it is not for clients.
-func (r *Replica) Treasury() *treasury.Treasury {
-	if r.running == nil {
-		return nil
-	}
-	return r.running.plan.Treasury()
-}
-
-// Status is like [Replica.Treasury], for the part of that state which any goroutine may keep.
 func (r *Replica) Status() *plan.Status {
 	if r.running == nil {
 		return nil
 	}
 	return r.running.plan.Status()
+}
+
+// Treasury is [plan.Runner.Treasury], or nil while there is no state.
+func (r *Replica) Treasury() *treasury.Treasury {
+	if r.running == nil {
+		return nil
+	}
+	return r.running.plan.Treasury()
 }
 
 // Keys returns the index of that state's policies, or nil. Other goroutines may read it.

@@ -112,7 +112,7 @@ func (x *readIndex) advance(now time.Time) {
 			if passed {
 				x.answerer.queueView(c)
 			} else {
-				x.intake.enqueue(x.plan.Treasury(), c)
+				x.intake.enqueue(c)
 				x.Wake(now)
 			}
 		}

@@ -67,7 +67,7 @@ func (r *Replica) assemble(now time.Time, state *group.State, runner *plan.Runne
 	s := &running{
 		env: r.env, state: state, order: state.Rounds(), standing: state.Standing(), plan: runner,
 		keys: keys, events: &eventPages{plan: runner, keys: keys}, balances: &balances{plan: runner},
-		roster: cosign.NewRoster(c.Size()), intake: newIntake(c.Size()), traffic: new(traffic), transit: newTransit(),
+		roster: cosign.NewRoster(c.Size()), intake: newIntake(c.Size(), runner.Direct().Wants), traffic: new(traffic), transit: newTransit(),
 		monitor: &r.monitor, notes: r.notes, reproposed: &r.reproposed, drop: r.dropState,
 	}
 	s.agreement = &agreement{plan: runner, outcomes: state.Outcomes(), forecasts: state.Forecasts()}
@@ -101,15 +101,16 @@ func (r *running) assemblePayments(v *receipt.Verifier) {
 	var inFlight func(uint64) (*bitcoin.Template, bool)
 	var recognised func(bitcoin.TxID)
 	if c.OnBitcoin() { // each signer has its own node
-		inFlight, recognised = r.plan.Treasury().Template, func(id bitcoin.TxID) { r.out.Recognised = append(r.out.Recognised, id) }
+		inFlight, recognised = r.plan.Flights().Template, func(id bitcoin.TxID) { r.out.Recognised = append(r.out.Recognised, id) }
 	}
 	r.cosigner = cosign.New(cosign.Config{
 		Self: r.self, Size: c.Size(), Threshold: c.Threshold, Liars: c.Liars(), Workers: r.cfg.Workers,
-		Owner: r.plan.Treasury().Payer, WasSubmitted: r.plan.Treasury().WasSubmitted, InFlight: inFlight,
+		Owner: r.plan.Flights().Payer, WasSubmitted: r.plan.Direct().WasSubmitted, InFlight: inFlight,
 	}, r.roster)
 	r.confirmations = newConfirmations(r.outbox, v, r.plan, r.keys)
 	r.follower = follow.New(follow.Config{
-		MaxEntries: r.cfg.Limits.FeedEntries, Plan: followed{r.plan.Treasury(), r.plan}, Signing: r.cosigner, Turn: r.outbox, Carries: r.carries, Recognised: recognised,
+		MaxEntries: r.cfg.Limits.FeedEntries, Status: r.plan.Status, Flights: r.plan.Flights(), Ranges: r.plan.Direct().Ranges,
+		Signing: r.cosigner, Turn: r.outbox, Carries: r.carries, Recognised: recognised,
 		Attest: r.confirmations.read, EndStream: func() { r.out.EndStream = true }, Store: r.stageNoticed, Noticed: r.notes.readNoticed(),
 	})
 	r.follower.Recall(r.notes.unlessDisowned(r.notes.facts.Get(factPledge)))
@@ -135,7 +136,7 @@ func (r *running) assembleCalls(lastPoll *Poll) {
 		meter: r.meter, traffic: r.traffic, transit: r.transit,
 	}
 	r.calls = &calls{
-		outbox: r.outbox, standing: r.standing, plan: r.plan, readiness: r.readiness,
+		outbox: r.outbox, standing: r.standing, readiness: r.readiness,
 		diagnosis: r.diagnosis, admission: r.admission, intake: r.intake, index: r.index, waiters: r.waiters,
 	}
 }

@@ -126,7 +126,7 @@ type admission struct {
 func (a *admission) hasRoom(now time.Time, c *call, open int) bool {
 	switch {
 	case c.approval != nil:
-		return a.intake.approvals.hasRoom(a.plan.Treasury(), c.approval)
+		return a.intake.approvals.hasRoom(c.approval)
 	case c.batch == nil:
 		return open < maxCalls
 	}
@@ -286,7 +286,7 @@ func (a *admission) standingOf(treasury uint32) standing {
 	if treasury == request.All {
 		return s
 	}
-	account, err := a.plan.Treasury().Account(treasury)
+	account, err := a.plan.Direct().Account(treasury)
 	if err != nil { // the epoch that orders the batch meets the same damage, and deals with it
 		return s
 	}

@@ -201,7 +201,7 @@ func (d *diagnosis) stalls(now time.Time) (stalls []Stall) {
 	}
 	if d.plan.Status().First.Rules.Closed { // it then refuses nothing, however little it holds
 		stalls = append(stalls, treasuryClosed)
-	} else if reason := d.monitor.shortfall.explain(now, d.plan.Treasury().First); reason != "" {
+	} else if reason := d.monitor.shortfall.explain(now, d.plan.Direct().First); reason != "" {
 		stalls = append(stalls, Stall{NoFunds, reason})
 	}
 	for i, s := range stalls {

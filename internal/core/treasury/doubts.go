@@ -113,10 +113,16 @@ func (t *Treasury) WantsView() uint64 { return t.group().doubts.wanted }
 // AwaitsViews reports whether that epoch still lacks the views of a quorum.
 func (t *Treasury) AwaitsViews() bool { return t.group().doubts.viewed() < t.group().doubts.wanted }
 
+// Learnt says up to which epochs the treasury knows what a refusal needs: where the ledger ended, and the time.
+type Learnt struct{ ledger, clocks uint64 }
+
+// Learnt returns how far that is now.
+func (t *Treasury) Learnt() Learnt { return Learnt{t.group().doubts.viewed(), t.Committed().Epoch} }
+
 // Decidable reports whether a batch that got these answers in that epoch is worth ordering again:
 // the treasury has learnt what its undecided requests were waiting for.
-func (t *Treasury) Decidable(epoch uint64, answers []request.Answer) bool {
-	ledger, clocks := t.group().doubts.viewed() >= epoch, t.Committed().Epoch >= epoch
+func (l Learnt) Decidable(epoch uint64, answers []request.Answer) bool {
+	ledger, clocks := l.ledger >= epoch, l.clocks >= epoch
 	return !slices.ContainsFunc(answers, func(a request.Answer) bool {
 		return a.Err == errAwaitsLedger && !ledger || a.Err == errAwaitsClocks && !clocks || a.Err == errAwaitsEarlier && (!ledger || !clocks)
 	})

@@ -31,7 +31,7 @@ func TestNoRefusalForFundsWhileTheLedgerIsOutOfReach(t *testing.T) {
 			}
 			return true
 		}))
-		if a := out.Answers[0][0]; !undecided(a) || a.Err.Final() || w.Decidable(first, out.Answers[0]) {
+		if a := out.Answers[0][0]; !undecided(a) || a.Err.Final() || w.Learnt().Decidable(first, out.Answers[0]) {
 			t.Fatalf("at epoch %d: %+v", w.Epoch, a)
 		}
 		restart(w)
@@ -62,7 +62,7 @@ func TestRefusalForFundsWaitsForTheHeadOfAView(t *testing.T) {
 			first = out.Answers[0]
 		}
 		a, due := out.Answers[0][0], turn == lag+1
-		if undecided(a) == due || w.Decidable(w.Epoch-uint64(turn), first) != due || due && a.Refusal != request.CodeInsufficientFunds {
+		if undecided(a) == due || w.Learnt().Decidable(w.Epoch-uint64(turn), first) != due || due && a.Refusal != request.CodeInsufficientFunds {
 			t.Fatalf("turn %d: %+v", turn, a)
 		}
 		restart(w)
@@ -180,7 +180,7 @@ func TestNoRefusalForVolumeRestsOnOldCoins(t *testing.T) {
 	w.Deposit(5e6)
 	w.LedgerDown = true
 	for range 10 {
-		if a := ask(w, "a", 990_000); !undecided(a) || w.Decidable(w.Epoch-1, []request.Answer{a}) {
+		if a := ask(w, "a", 990_000); !undecided(a) || w.Learnt().Decidable(w.Epoch-1, []request.Answer{a}) {
 			t.Fatalf("with a large coin that the signers have yet to see: %+v", a)
 		}
 	}

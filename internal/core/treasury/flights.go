@@ -98,46 +98,6 @@ type flights struct {
 	visits *int `state:"shared"` // if a test has set it, counts what [flights.unmined] yields
 }
 
-// Template returns a template that is planned and not yet confirmed. Any goroutine may read it.
-func (t *Treasury) Template(n uint64) (*bitcoin.Template, bool) {
-	if f := t.group().flights.get(n); f != nil {
-		return &f.Template, true
-	}
-	return nil, false
-}
-
-// TemplateID returns the txid of a template that is planned and not yet confirmed.
-func (t *Treasury) TemplateID(n uint64) (bitcoin.TxID, bool) {
-	if f := t.group().flights.get(n); f != nil {
-		return f.txid, true
-	}
-	return bitcoin.TxID{}, false
-}
-
-// Confirmed reports whether the order has applied an entry of the ledger that confirms a template.
-func (t *Treasury) Confirmed(n uint64) bool {
-	return n < t.group().flights.next && t.group().flights.get(n) == nil
-}
-
-// TemplateByID undoes [Treasury.TemplateID].
-func (t *Treasury) TemplateByID(txid bitcoin.TxID) (n uint64, ok bool) {
-	return t.byID.find(&t.group().flights, txid)
-}
-
-// InFlight yields the templates that are planned and not yet confirmed, in ascending order.
-// Don't apply an epoch meanwhile.
-func (t *Treasury) InFlight() iter.Seq[uint64] {
-	return func(yield func(uint64) bool) {
-		for p, members := range t.group().flights.pagesOf(Span{0, t.group().flights.next}) {
-			for i := range uint64(flightsInPage) {
-				if (members&^p.confirmed)>>i&1 == 1 && !yield(p.first+i) {
-					return
-				}
-			}
-		}
-	}
-}
-
 // page returns nil if all of that page's templates are confirmed.
 func (fs *flights) page(n uint64) *flightPage {
 	if i, found := fs.search(n); found {
@@ -181,7 +141,7 @@ func (fs *flights) build(n uint64, k kind, requests []record, inputs []bitcoin.C
 		box := paged.NewBox[flightPage](fs.store)
 		p = box.Get()
 		p.box, p.flightList, p.first, p.oldest = box, new(flightList), n, math.MaxUint64
-		fs.pages, fs.order = append(fs.pages, p), append(fs.order, n)
+		fs.addPage(p)
 	}
 	f := &p.flights[n%flightsInPage]
 	*f = flight{}
@@ -194,6 +154,10 @@ func (fs *flights) build(n uint64, k kind, requests []record, inputs []bitcoin.C
 		f.Outputs = append(f.Outputs, bitcoin.Output{Script: script, Amount: amount})
 	}
 	return f
+}
+
+func (fs *flights) addPage(p *flightPage) {
+	fs.pages, fs.order = append(fs.pages, p), append(fs.order, p.first)
 }
 
 // addPayees adds an output for each request. Their scripts share an allocation. Their ids share
@@ -251,12 +215,17 @@ func (fs *flights) remove(n uint64) {
 	}
 }
 
-// without removes an item by moving those before it. Mostly one of the first few goes, and thousands may follow.
+// without is [shiftOut] for a list that a trial must leave as it was.
 func without[T any](s *paged.Store, list []T, i int) []T {
 	if i > 0 {
 		list = paged.Writable(s, list)
-		copy(list[1:], list[:i])
 	}
+	return shiftOut(list, i)
+}
+
+// shiftOut removes an item by moving those before it. Mostly one of the first few goes, and thousands may follow.
+func shiftOut[T any](list []T, i int) []T {
+	copy(list[1:], list[:i])
 	return list[1:]
 }
 

@@ -50,23 +50,24 @@ type nodeReport struct {
 // Horizon returns the first height that the group doesn't know to be buried. It only rises.
 func (t *Treasury) Horizon() uint64 { return t.group().flights.nodes.horizon(t.charter) }
 
+// Unsearched returns the first height of which no quorum has said what its block holds. Those below need no other report.
+func (t *Treasury) Unsearched() uint64 {
+	searched := make([]uint64, 0, charter.MaxSize)
+	for _, said := range t.group().flights.nodes.said {
+		searched = append(searched, said.searched)
+	}
+	if len(searched) < t.charter.Quorum() {
+		return 0
+	}
+	return charter.NthHighest(searched, t.charter.Quorum()) + 1
+}
+
 func (ns *nodes) horizon(c *charter.Charter) uint64 {
 	if ns.tip == 0 {
 		return 0
 	}
 	depth := uint64(c.Chain.Confirmations)
 	return max(ns.tip+2, depth) - depth
-}
-
-// HeardOfBlocks reports whether a quorum has said what the blocks up to a height hold. No other report is then needed.
-func (t *Treasury) HeardOfBlocks(tip uint64) bool {
-	missing := t.charter.Quorum()
-	for _, said := range t.group().flights.nodes.said {
-		if said.searched >= tip {
-			missing--
-		}
-	}
-	return missing <= 0
 }
 
 // followBlocks takes an epoch's reports, and wakes the treasuries whose templates may need a child.

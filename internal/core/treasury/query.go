@@ -1,8 +1,6 @@
 package treasury
 
 import (
-	"iter"
-
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/paged"
@@ -63,54 +61,6 @@ func (t *Treasury) OutcomeLeaves(leaves []receipt.Hash, after uint64) (err error
 	return nil
 }
 
-// Payment returns the request that an output of a template in flight pays, without reading the disk. It
-// has the txid whatever its status. An output to the treasury alone has no request.
-func (t *Treasury) Payment(n uint64, vout uint32) (request.Record, bool) {
-	f := t.group().flights.get(n)
-	if f == nil || int(vout) >= len(f.payees) {
-		return request.Record{}, false
-	}
-	return request.Record{
-		Number: f.payees[vout].request, Requester: f.payer, ID: f.payees[vout].id,
-		Script: f.Outputs[vout].Script, Amount: f.Outputs[vout].Amount, Status: t.first().templateStatus(n), TxID: f.txid, Vout: vout,
-	}, true
-}
-
-// AppendPayment appends the fact of [Treasury.Payment] for the chain of confirmations.
-func (t *Treasury) AppendPayment(dst []byte, n uint64, vout uint32) ([]byte, bool) {
-	f := t.group().flights.get(n)
-	if f == nil || int(vout) >= len(f.payees) {
-		return dst, false
-	}
-	fact := receipt.Fact{
-		Number: f.payees[vout].request, Requester: f.payer, ID: f.payees[vout].id,
-		Script: f.Outputs[vout].Script, Amount: int64(f.Outputs[vout].Amount), TxID: f.txid, Vout: vout,
-	}
-	return fact.Append(dst, receipt.Confirmations), true
-}
-
-// Pays yields the vout and the number of each request that a template in flight pays, in ascending order.
-func (t *Treasury) Pays(n uint64) iter.Seq2[uint32, uint64] {
-	return func(yield func(uint32, uint64) bool) {
-		if f := t.group().flights.get(n); f != nil {
-			for vout, p := range f.payees {
-				if !yield(uint32(vout), p.request) {
-					return
-				}
-			}
-		}
-	}
-}
-
-// Payer returns for whom a template in flight pays, and how many requests. An internal one pays none.
-func (t *Treasury) Payer(n uint64) (requester string, requests int) {
-	f := t.group().flights.get(n)
-	if f == nil || f.kind != kindPayment {
-		return "", 0
-	}
-	return f.payer, len(f.payees)
-}
-
 func (a *account) status(r record) request.Status {
 	switch {
 	case r.refusal != "" || r.reason().refuses() != "":
@@ -161,4 +111,13 @@ func (a *account) describeAt(r record, id string, status request.Status) request
 		d.TxID, d.Vout = r.txid(), r.vout()
 	}
 	return d
+}
+
+// Payment is [Flights.Payment], with the request's status.
+func (t *Treasury) Payment(n uint64, vout uint32) (request.Record, bool) {
+	record, inFlight := t.Flights.Payment(n, vout)
+	if inFlight {
+		record.Status = t.first().templateStatus(n)
+	}
+	return record, inFlight
 }

@@ -55,6 +55,7 @@ func withoutAccounts(kv store.KV, c *charter.Charter) *Treasury {
 	s := paged.New(kv)
 	t := &Treasury{charter: c, store: s, groupBox: paged.NewBox[group](s), accounts: newAccounts()}
 	*t.group() = newGroup(s, c)
+	t.flights = &t.group().flights
 	return t
 }
 

@@ -90,7 +90,7 @@ type Treasury struct {
 	groupBox *paged.Box[group]
 	accounts accounts
 
-	byID     txidIndex
+	Flights             // reads those of the group
 	awake    []*account // those that the present epoch has woken
 	pass     pass
 	foreseen foreseen

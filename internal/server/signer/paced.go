@@ -9,18 +9,18 @@ import (
 // so that an answer which may lead to a refusal covers every range that was ordered before the request.
 func (l *loop) paceLedger() {
 	paced, ok := l.cfg.Ledger.(ledger.Paced)
-	plan := l.replica.Treasury()
-	if !ok || plan == nil {
+	status := l.replica.Status()
+	if !ok || status == nil {
 		return
 	}
 	var err error
 	paced.Ordered(0, func(from int) (fresh []ledger.Range) {
-		fresh, err = plan.Ranges(from)
+		fresh, err = l.replica.Ranges(from)
 		return fresh
 	})
 	// A horizon vouches for every range before it. While a page of those is unreadable, the feed must wait.
 	if err == nil {
-		paced.Ordered(l.replica.Status().Horizon, func(int) []ledger.Range { return nil })
+		paced.Ordered(status.Horizon, func(int) []ledger.Range { return nil })
 	}
 }
 
