@@ -1,4 +1,5 @@
-// Package layout checks that imports follow the map of the code in internal/README.md.
+// Package layout checks that imports follow the map of the code in internal/README.md, and that nothing new goes round
+// the border of package plan.
 package layout
 
 import (

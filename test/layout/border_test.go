@@ -1,0 +1,111 @@
+package layout
+
+import (
+	"go/ast"
+	"go/types"
+	"maps"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/tools/go/packages"
+)
+
+// direct lists the calls that still read a running signer's plan outside any job, by file and method of plan.Direct.
+// The plan can't leave the signer's loop until it is empty. Take calls off it, and add none: see package plan.
+var direct = map[string]string{
+	"replica/balances.go Account":      "an epoch's result could have the figures of the treasuries that are watched",
+	"replica/balances.go InMemory":     "likewise",
+	"replica/share.go Account":         "an epoch's result could have the lines of the treasuries that it woke",
+	"replica/survey.go TakeWoken":      "an epoch's result could list them",
+	"replica/stall.go First":           "the job that judges the funds could say when the volume comes free",
+	"replica/confirmations.go Request": "a link could keep its templates, and a job read the requests of any other",
+	"replica/running.go WasSubmitted":  "the news of the flights could have the marks",
+	"replica/running.go Ranges":        "an epoch's result could have the new ranges",
+	"replica/follow.go Ranges":         "likewise",
+	"replica/running.go Wants":         "a job could judge the queued approvals after each epoch",
+	"replica/demand.go AwaitsClock":    "the status could have each member's first deadline",
+	"replica/demand.go GatherEnds":     "the status could have each member's first timer",
+}
+
+// holders lists the files of a signer that may have the plan itself, and why no job can be running then.
+var holders = map[string]string{
+	"replica/read.go":   "Replica.Treasury hands it to the files below, and to the simulation's checks",
+	"signer/remains.go": "the signer has stopped, and is being salvaged",
+	"signer/disk.go":    "it declares the method of remains.go",
+}
+
+const (
+	planPackage     = "quorate/internal/core/plan"
+	treasuryPackage = "quorate/internal/core/treasury"
+)
+
+// signerCode loads the packages that run beside a signer's plan, without their tests.
+func signerCode(t *testing.T) []*packages.Package {
+	mode := packages.NeedName | packages.NeedFiles | packages.NeedSyntax | packages.NeedTypes | packages.NeedTypesInfo
+	all, err := packages.Load(&packages.Config{Mode: mode}, "quorate/internal/core/...", "quorate/internal/server/...")
+	require.NoError(t, err)
+	require.Zero(t, packages.PrintErrors(all))
+	return slices.DeleteFunc(all, func(p *packages.Package) bool {
+		return p.PkgPath == planPackage || strings.HasPrefix(p.PkgPath, treasuryPackage) || tier(p.PkgPath) == tiers["lab"]
+	})
+}
+
+// fileOf names the file that has a node, with its folder.
+func fileOf(p *packages.Package, n ast.Node) string {
+	path := p.Fset.Position(n.Pos()).Filename
+	return filepath.Base(filepath.Dir(path)) + "/" + filepath.Base(path)
+}
+
+// is reports whether a type, or one that it points to, has a name in a package.
+func is(t types.Type, pkg, name string) bool {
+	if pointer, ok := types.Unalias(t).(*types.Pointer); ok {
+		t = pointer.Elem()
+	}
+	named, ok := types.Unalias(t).(*types.Named)
+	return ok && named.Obj().Name() == name && named.Obj().Pkg() != nil && named.Obj().Pkg().Path() == pkg
+}
+
+func TestNothingNewGoesRoundThePlansBorder(t *testing.T) {
+	code := signerCode(t)
+
+	t.Run("direct calls", func(t *testing.T) {
+		var calls []string
+		for _, p := range code {
+			for selector, selection := range p.TypesInfo.Selections {
+				if method, ok := selection.Obj().(*types.Func); ok && is(method.Signature().Recv().Type(), planPackage, "Direct") {
+					calls = append(calls, fileOf(p, selector)+" "+method.Name())
+				}
+			}
+		}
+		require.ElementsMatch(t, slices.Collect(maps.Keys(direct)), calls, "use the runner's status or a read job")
+	})
+
+	t.Run("holders of the plan", func(t *testing.T) {
+		files := map[string]bool{}
+		for _, p := range code {
+			for expression, found := range p.TypesInfo.Types {
+				if is(found.Type, treasuryPackage, "Treasury") {
+					files[fileOf(p, expression)] = true
+				}
+			}
+		}
+		require.ElementsMatch(t, slices.Collect(maps.Keys(holders)), slices.Collect(maps.Keys(files)), "only a plan.Runner holds a *treasury.Treasury")
+	})
+
+	t.Run("keepers of a view", func(t *testing.T) {
+		for _, p := range code {
+			for name, object := range p.TypesInfo.Defs {
+				v, ok := object.(*types.Var)
+				if !ok || !v.IsField() && v.Parent() != p.Types.Scope() {
+					continue
+				}
+				if is(v.Type(), planPackage, "View") || is(v.Type(), planPackage, "Direct") || is(v.Type(), treasuryPackage, "Account") {
+					t.Errorf("%s keeps a %v in %s, which would outlast its job", fileOf(p, name), v.Type(), name)
+				}
+			}
+		}
+	})
+}
