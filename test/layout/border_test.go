@@ -22,6 +22,7 @@ var direct = map[string]string{
 	"replica/survey.go TakeWoken":      "an epoch's result could list them",
 	"replica/stall.go First":           "the job that judges the funds could say when the volume comes free",
 	"replica/confirmations.go Request": "a link could keep its templates, and a job read the requests of any other",
+	"replica/point.go Request":         "Replica.Point could give its answer after a job",
 	"replica/running.go WasSubmitted":  "the news of the flights could have the marks",
 	"replica/running.go Ranges":        "an epoch's result could have the new ranges",
 	"replica/follow.go Ranges":         "likewise",
@@ -34,6 +35,7 @@ var direct = map[string]string{
 var holders = map[string]string{
 	"replica/read.go":   "Replica.Treasury hands it to the files below, and to the simulation's checks",
 	"signer/remains.go": "the signer has stopped, and is being salvaged",
+	"signer/upgrade.go": "an old release's signer has no runner until its cut is over",
 	"signer/disk.go":    "it declares the method of remains.go",
 }
 
@@ -73,14 +75,20 @@ func TestNothingNewGoesRoundThePlansBorder(t *testing.T) {
 
 	t.Run("direct calls", func(t *testing.T) {
 		var calls []string
+		var got int
 		for _, p := range code {
 			for selector, selection := range p.TypesInfo.Selections {
-				if method, ok := selection.Obj().(*types.Func); ok && is(method.Signature().Recv().Type(), planPackage, "Direct") {
+				switch method, ok := selection.Obj().(*types.Func); {
+				case !ok:
+				case is(method.Signature().Recv().Type(), planPackage, "Direct"):
 					calls = append(calls, fileOf(p, selector)+" "+method.Name())
+				case method.FullName() == "(*"+planPackage+".Runner).Direct":
+					got++
 				}
 			}
 		}
 		require.ElementsMatch(t, slices.Collect(maps.Keys(direct)), calls, "use the runner's status or a read job")
+		require.Equal(t, len(calls), got, "a plan.Direct is passed on, where its calls can't be listed")
 	})
 
 	t.Run("holders of the plan", func(t *testing.T) {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/core/group"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
 )
@@ -39,7 +40,17 @@ func (r *Replica) Point() (Point, error) {
 	if r.running == nil {
 		return Point{}, ErrNoPoint
 	}
-	return ReadPoint(r.cfg.Charter, r.member, r.Treasury())
+	return ReadPoint(r.cfg.Charter, r.member, planBooks{r.running.plan})
+}
+
+// planBooks are the [Books] of a running plan.
+type planBooks struct{ plan *plan.Runner }
+
+func (b planBooks) Time() time.Time  { return b.plan.Status().First.Summary.Time }
+func (b planBooks) Requests() uint64 { return b.plan.Status().Requests }
+
+func (b planBooks) Request(number uint64) (request.Record, error) {
+	return b.plan.Direct().Request(number)
 }
 
 // ReadPoint describes the state of a member that has one. It fails if something speaks against the member's copy.
