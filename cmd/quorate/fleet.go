@@ -29,6 +29,7 @@ func fleetPlace(dir *string) *cobra.Command {
 	var hostsFile, treasuriesFile string
 	var busy int
 	var fresh fleet.Plan
+	var counts countFlags
 	cmd := &cobra.Command{
 		Use:   "place --dir DIR --hosts FILE --treasuries FILE",
 		Short: "Choose hosts for each treasury, and write every host's configuration",
@@ -39,7 +40,8 @@ The treasuries' are name, load, ledger and charter, or with --test in place of
 charter: coins, threshold and size. If some groups have a pack_from, which is
 their first free number, the other rows are packed onto those by load.
 Run again with longer lists, it moves nothing, but packed rows pass to their
-group's successor, unless that has yes in the column abandoned.`,
+group's successor once that has yes in the column funded. Before it gives out
+numbers of a group that it placed earlier, it asks that group how many it has.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			hosts, hostsErr := fleet.ReadHosts(hostsFile)
@@ -64,7 +66,7 @@ group's successor, unless that has yes in the column abandoned.`,
 				}
 				plan.VectorSigning = fresh.VectorSigning
 			}
-			packing, err := plan.Pack(*dir, hosts, treasuries)
+			packing, err := plan.Pack(*dir, hosts, treasuries, func(group *fleet.Treasury) (uint32, error) { return counts.ask(cmd.Context(), *dir, group) })
 			if err != nil {
 				return err
 			}
@@ -87,6 +89,7 @@ group's successor, unless that has yes in the column abandoned.`,
 	f.IntVar(&busy, "busy", fleet.DefaultBusy, "withdrawals a second from which a treasury gets hosts to itself")
 	f.BoolVar(&fresh.Test, "test", false, "make all keys, unencrypted, and regtest charters")
 	f.Uint64Var(&fresh.Seed, "seed", 1, "chooses the opening coins of a new test fleet")
+	counts.bind(cmd)
 	declareSharing(f, &fresh.ShareUpTo, &fresh.ShareWait, &fresh.ShareBacklog)
 	declareVectorSigning(f, &fresh.VectorSigning)
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("hosts"), cmd.MarkFlagRequired("treasuries")))

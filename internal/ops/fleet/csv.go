@@ -58,7 +58,7 @@ func ReadHosts(path string) ([]Host, error) {
 // treasury, so they can't be combined with an existing charter.
 func ReadTreasuries(path string) ([]Treasury, error) {
 	var treasuries []Treasury
-	err := readRows(path, []string{"name", "load", "ledger", "charter", "pack from", "abandoned", "coins", "threshold", "size"}, func(r *row) {
+	err := readRows(path, []string{"name", "load", "ledger", "charter", "pack from", "funded", "coins", "threshold", "size"}, func(r *row) {
 		t := Treasury{
 			Name:      r.name("name"),
 			Load:      r.number("load", 0, 0, 10_000_000),
@@ -79,14 +79,16 @@ func ReadTreasuries(path string) ([]Treasury, error) {
 				r.fail("charter", err)
 			}
 		}
-		switch mark := strings.ToLower(r.cells["abandoned"]); {
-		case mark == "" || mark == "no":
-		case mark != "yes":
-			r.fail("abandoned", fmt.Errorf("want yes or no, not %q", r.cells["abandoned"]))
+		switch mark := strings.ToLower(r.cells["funded"]); {
+		case mark == "":
+		case mark != "yes" && mark != "no":
+			r.fail("funded", fmt.Errorf("want yes or no, not %q", r.cells["funded"]))
+		case mark == "no":
+			t.funding = unfunded
 		case t.predecessor.Address == "":
-			r.fail("abandoned", errors.New("only a row with a successor's charter can be"))
+			r.fail("funded", errors.New("only a row with a successor's charter can be"))
 		default:
-			t.abandoned = true
+			t.funding = funded
 		}
 		treasuries = append(treasuries, t)
 	})
@@ -179,6 +181,9 @@ func readRows(path string, known []string, each func(*row)) error {
 // checkHeader refuses a column that would be lost, and a title that may be a row of the list.
 func checkHeader(t *table.Table, known []string) (line int, err error) {
 	for i, name := range t.Names {
+		if name == "abandoned" && slices.Contains(known, "funded") {
+			return t.Header.Line, errors.New("replace the column abandoned by one named funded, with yes for each successor that has got its funds, and no for one that was given up")
+		}
 		if name != "" && (!slices.Contains(known, name) || slices.Contains(t.Names[:i], name)) {
 			return t.Header.Line, fmt.Errorf("unknown or repeated column %q; the columns are %s", t.Header.Cell(i), strings.Join(known, ", "))
 		}

@@ -23,10 +23,10 @@ const (
 type Packing struct {
 	Groups   []Treasury         // each with the load of all its treasuries
 	Packed   []directory.Packed // the earlier ones first
-	unfunded bool               // one of those asks for opening coins
+	coinless bool               // one of those asks for opening coins
 	bins     []*bin
-	heirs    map[string]*bin // by the address of their predecessor; none is abandoned
-	stranded []*Treasury     // those whose numbers only an abandoned group had
+	heirs    map[string]*bin // those that got its funds, by the address of their predecessor
+	stranded []*Treasury     // those whose numbers only a successor without funds had
 	plan     *Plan
 }
 
@@ -39,9 +39,12 @@ type bin struct {
 
 func (b *bin) weight() int { return b.Load*treasuriesPerLoad + int(b.next) }
 
+// A Counter asks a group that the fleet has placed how many treasuries it has. It returns zero for one that was never founded.
+type Counter func(placed *Treasury) (uint32, error)
+
 // Pack gives each new row that is no group the next number of the least loaded group, busiest first.
-// Those that the folder has packed keep their place, or their number in a listed successor. It writes nothing.
-func (p *Plan) Pack(dir string, hosts []Host, rows []Treasury) (*Packing, error) {
+// Those that the folder has packed keep their place, or their number in a funded successor. It writes nothing.
+func (p *Plan) Pack(dir string, hosts []Host, rows []Treasury, count Counter) (*Packing, error) {
 	k, listed := &Packing{plan: p, heirs: map[string]*bin{}}, map[string]*Treasury{}
 	for old, err := range directory.ReadPacked(dir) {
 		if err != nil {
@@ -68,12 +71,12 @@ func (p *Plan) Pack(dir string, hosts []Host, rows []Treasury) (*Packing, error)
 		default:
 			fresh = append(fresh, t)
 		}
-		listed[t.Name], k.unfunded = t, k.unfunded || t.Coins > 0
+		listed[t.Name], k.coinless = t, k.coinless || t.Coins > 0
 	}
 	if err := k.fillBins(listed); err != nil {
 		return nil, err
 	}
-	return k, k.add(append(fresh, k.stranded...))
+	return k, k.add(append(fresh, k.stranded...), count)
 }
 
 // chooseTestGroups opens a long list's first rows for packing, one for each set of signer hosts, unless the list chooses.
@@ -105,14 +108,17 @@ func (k *Packing) fillBins(listed map[string]*Treasury) error {
 		if t == nil || b == nil {
 			return fmt.Errorf("treasury %s, or its group %s, is no longer listed; it may hold money, so it is never dropped silently", old.Name, old.Group)
 		}
-		if b = k.holderOf(b, old.Number); b.abandoned {
+		if k.lacksFunds(b) && b.funding == unstated { // to take its names back in silence could lead them to a closed group
+			return fmt.Errorf("treasury %s leads to the successor %s; in that group's column funded, put yes if it has got its funds, and otherwise no", old.Name, b.Name)
+		}
+		if b = k.holderOf(b, old.Number); k.lacksFunds(b) {
 			if old.Number < b.predecessor.Treasuries {
-				return fmt.Errorf("treasury %s must go back from the abandoned group %s, so list that one's predecessor, %s", old.Name, b.Name, b.predecessor.Address)
+				return fmt.Errorf("treasury %s must go back from the group %s, which has no funds, so list that one's predecessor, %s", old.Name, b.Name, b.predecessor.Address)
 			}
 			k.stranded = append(k.stranded, t)
 			continue
 		}
-		b.inherits = b.inherits || old.Group != b.Name && b.predecessor.Address != ""
+		b.inherits = b.inherits || old.Group != b.Name && b.isSuccessor()
 		old.Group, b.Load, b.next = b.Name, b.Load+t.Load, max(b.next, old.Number+1)
 		kept = append(kept, old)
 	}
@@ -122,24 +128,31 @@ func (k *Packing) fillBins(listed map[string]*Treasury) error {
 			return fmt.Errorf("treasury %s would be taken for one of %s's numbers; give it another name", name, name[:dot])
 		}
 	}
-	for _, b := range k.bins {
-		b.first = b.next
-	}
 	return nil
 }
 
-func (k *Packing) add(fresh []*Treasury) error {
-	open := slices.DeleteFunc(slices.Clone(k.bins), func(b *bin) bool { return b.PackFrom == 0 || b.abandoned || k.heirs[b.address] != nil })
+func (k *Packing) add(fresh []*Treasury, count Counter) error {
+	open := slices.DeleteFunc(slices.Clone(k.bins), func(b *bin) bool { return b.PackFrom == 0 || k.lacksFunds(b) || k.isSucceeded(b) })
 	for _, b := range open {
 		same := slices.Equal(slices.Sorted(slices.Values(b.Operators)), slices.Sorted(slices.Values(open[0].Operators)))
 		if !same || b.Threshold != open[0].Threshold || b.Size != open[0].Size {
 			return fmt.Errorf("groups %s and %s both have a pack_from, but other operators or thresholds; load must not choose who guards a treasury", open[0].Name, b.Name)
 		}
+		if placed := k.plan.Treasury(b.Name); placed != nil && len(fresh) > 0 { // its operators may have created treasuries that the list lacks
+			created, err := count(placed)
+			if err != nil {
+				return fmt.Errorf("a new name must get none of the numbers that the group %s has used: %w", b.Name, err)
+			}
+			b.next = max(b.next, created)
+		}
+	}
+	for _, b := range k.bins {
+		b.first = b.next
 	}
 	slices.SortStableFunc(fresh, func(a, b *Treasury) int { return cmp.Compare(b.Load, a.Load) })
 	for _, t := range fresh {
 		if open = slices.DeleteFunc(open, func(b *bin) bool { return b.next >= charter.MaxTreasuries }); len(open) == 0 {
-			return errors.New("the groups that have a pack_from are full or abandoned, or have a successor; add one")
+			return errors.New("the groups that have a pack_from are full, have a successor, or are successors with no yes in the column funded; add or mark one")
 		}
 		b := slices.MinFunc(open, func(a, b *bin) int { return cmp.Compare(a.weight(), b.weight()) })
 		k.Packed = append(k.Packed, directory.Packed{Name: t.Name, Group: b.Name, Number: b.next})
@@ -172,14 +185,16 @@ func (k *Packing) Summary() string {
 			fmt.Fprintf(&s, "to create in %s: treasuries %d to %d, for %d withdrawals a second in all\n", b.Name, b.first, b.next-1, b.Load)
 		}
 		if b.inherits {
-			fmt.Fprintf(&s, "note: names now lead to the successor %s; give clients %s only once it has the funds, and if you give it up, mark it as abandoned\n",
-				b.Name, directory.PackedFile)
+			fmt.Fprintf(&s, "note: names now lead to the successor %s; give clients the new %s\n", b.Name, directory.PackedFile)
+		}
+		if len(k.Packed) > 0 && k.lacksFunds(b) && b.funding == unstated {
+			fmt.Fprintf(&s, "note: no name leads to the successor %s; once it has the funds, put yes in its column funded and place again\n", b.Name)
 		}
 	}
 	for _, t := range k.stranded {
-		fmt.Fprintf(&s, "note: %s has a new number, since only an abandoned group had its old one\n", t.Name)
+		fmt.Fprintf(&s, "note: %s has a new number, since only a successor without funds had its old one\n", t.Name)
 	}
-	if k.unfunded {
+	if k.coinless {
 		s.WriteString("note: only groups get opening coins; fund the others with 'quorate faucet' or 'quorate bench --treasuries'\n")
 	}
 	return s.String()

@@ -95,7 +95,7 @@ type Treasury struct {
 
 	address     string // as that charter has them
 	predecessor charter.Predecessor
-	abandoned   bool // it is a successor that will never get the funds
+	funding     funding
 
 	Signers []string `toml:"signers"` // hosts, by member
 	Ledger  string   `toml:"ledger"`
