@@ -307,6 +307,9 @@ func printSalvage(e evidence, sum succession.Summary) {
 	} else if sum.Salvage == "" && !e.disk.Closed() {
 		fmt.Fprintln(stdout, "salvage   by an earlier release; unless that release has made the successor's charter too, salvage again")
 	}
+	for _, d := range e.paid.Forged {
+		fmt.Fprintf(stdout, "forged    %d satoshis in %s, counted at address %d of treasury %d; take that credit back\n", d.Amount, d.Text(), d.Address, d.Treasury)
+	}
 	fmt.Fprintf(stdout, "unspent   %d satoshis at the old address\n", e.paid.Unspent)
 }
 

@@ -27,12 +27,13 @@ func startOld(t *testing.T) *world {
 	return w
 }
 
-func (w *world) upgrade(signers ...int) {
-	w.Helper()
-	for _, i := range signers {
-		w.must(w.Signers[i].Kill())
-		w.must(w.Signers[i].Restart())
-		w.must(w.AwaitSigning(w.ctx, i))
+// restartAll stops every signer, and then starts them with the present program.
+func (w *world) restartAll() {
+	for _, signer := range w.Signers {
+		w.must(signer.Kill())
+	}
+	for _, signer := range w.Signers {
+		w.must(signer.Restart())
 	}
 }
 
@@ -43,34 +44,35 @@ func (w *world) lookalike(amount int64, index uint32) *wire.TxOut {
 	return wire.NewTxOut(amount, script)
 }
 
-// Either release's reports may win while each has three signers. The audit must name just what was counted.
-func TestLookalikesStopNoRollingUpgrade(t *testing.T) {
-	const dust = 1000
+// Anyone can send a lookalike, so one that the group didn't count must stop no signer.
+func TestALookalikeThatWasNotCountedHaltsNobody(t *testing.T) {
 	w := startOld(t)
-	var counted []int64
-	for step := range 8 {
-		addresses := uint32(101 + step)
-		w.deposit(w.lookalike(dust, 42), w.lookalike(dust, addresses))
-		w.watch(uint64(step), addresses)
-		w.deposit(wire.NewTxOut(coin, w.Script(0, addresses)))
-		genuine, forged := int64(11+step)*coin, int64(0)
-		w.must(regtest.Await(w.ctx, func() error {
-			return w.has(func(b client.Balance) bool { forged = (b.Balance - genuine) / dust; return forged >= 0 })
-		}))
-		if counted = append(counted, forged); step < 7 {
-			w.upgrade(step)
-		}
-	}
-	out, err := w.Run(w.ctx, "audit", "--node", w.File(0, "signer.toml"))
-	if counted[2] != 6 || counted[7] != counted[4] || err == nil || int64(strings.Count(out, "forged  ")) != counted[7] {
-		t.Errorf("by the number of upgraded signers, it had counted %v, and the audit says:\n%s", counted, out)
-	}
+	w.restartAll()
+	w.deposit(w.lookalike(1000, 42), wire.NewTxOut(coin, w.Script(0, 42)))
+	w.must(w.AwaitBalance(w.ctx, 11*coin))
+	w.restartAll()
+	w.pay("a")
 	w.run("health", "--wait")
+	w.run("audit", "--node", w.File(0, "signer.toml"))
 	for i := range w.Signers {
 		if log, _ := os.ReadFile(w.File(i, "log")); strings.Contains(string(log), "read the chain differently") {
 			t.Errorf("signer %d took a lookalike for damage", i)
 		}
 	}
+}
+
+// awaitHaltsOn fails if a signer is able to sign before all have halted.
+func (w *world) awaitHaltsOn(deposit string) {
+	w.must(regtest.Await(w.ctx, func() error {
+		out, _ := w.Run(w.ctx, "health", "--json")
+		if strings.Contains(out, `"signing":true`) {
+			w.Fatalf("a signer goes on with the forged coin: %s", out)
+		}
+		if strings.Count(out, `"phase":"halted"`) < len(w.Signers) || !strings.Contains(out, deposit) {
+			return fmt.Errorf("not all have halted: %s", out)
+		}
+		return nil
+	}))
 }
 
 func TestASalvageFreesWhatAForgedCoinFroze(t *testing.T) {
@@ -87,11 +89,15 @@ func TestASalvageFreesWhatAForgedCoinFroze(t *testing.T) {
 	_, err = w.Withdraw(w.ctx, stuck, client.Committed)
 	w.must(err)
 
-	w.upgrade(0, 1, 2, 3, 4, 5, 6)
-	w.refuses(fmt.Sprintf("%d satoshis in %s:0, counted at address 42", 20*coin, forged.TxHash()), "audit", "--node", w.File(0, "signer.toml"))
+	named := fmt.Sprintf("%d satoshis in %s:0", 20*coin, forged.TxHash())
+	w.refuses(named+", counted at address 42", "audit", "--node", w.File(0, "signer.toml"))
+	for range 2 {
+		w.restartAll()
+		w.awaitHaltsOn(named)
+	}
 	w.kill()
 	old := w.Group
-	if out := w.run(w.salvaging()...); !strings.Contains(out, "15 confirmed, 0 refused, 1 unpaid") {
+	if out := w.run(w.salvaging()...); !strings.Contains(out, "15 confirmed, 0 refused, 1 unpaid") || !strings.Contains(out, "forged    "+named+", counted at address 42") {
 		t.Error(out)
 	}
 	successor := w.found(regtest.Options{Name: "successor", Nodes: w.Nodes, Handover: filepath.Join(w.Dir, "handover")})

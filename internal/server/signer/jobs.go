@@ -231,7 +231,8 @@ func (l *loop) startFollowing() {
 	if after, ok := l.replica.FollowFrom(); ok {
 		ctx, drop := context.WithCancelCause(l.ctx)
 		l.dropFeed = drop
-		l.work.Go(func() { l.follow(ctx, drop, after) })
+		check := l.forgeryCheck(after.Position)
+		l.work.Go(func() { l.follow(ctx, drop, after, check) })
 	}
 }
 
@@ -244,7 +245,7 @@ func (l *loop) startRefilling() {
 	l.refilling = true
 	l.work.Go(func() {
 		ctx, drop := context.WithCancelCause(l.ctx)
-		_, _ = l.read(ctx, drop, after, l.replica.Refill) // whatever is wrong with the ledger shows in the first stream
+		_, _ = l.read(ctx, drop, after, nil, l.replica.Refill) // whatever is wrong with the ledger shows in the first stream
 		drop(nil)
 		sleep.For(l.ctx, ledgerRetry)
 		l.postBack(func(time.Time) { l.refilling = false })
@@ -252,11 +253,17 @@ func (l *loop) startRefilling() {
 }
 
 // read gives take one stream, until it reports false. It runs a few updates ahead of the loop at most.
+// first, unless it is nil, runs once the ledger has shown that it has after, and must pass before take gets anything.
 func (l *loop) read(
-	ctx context.Context, drop context.CancelCauseFunc, after ledger.Point, take func(time.Time, ledger.Update) bool,
+	ctx context.Context, drop context.CancelCauseFunc, after ledger.Point, first func(context.Context) error, take func(time.Time, ledger.Update) bool,
 ) (delivered bool, err error) {
 	ahead := make(chan struct{}, 64)
 	err = l.cfg.Ledger.Follow(ctx, after, func(u ledger.Update) error {
+		if first != nil && !delivered {
+			if err := first(ctx); err != nil {
+				return err
+			}
+		}
 		select {
 		case ahead <- struct{}{}:
 		case <-ctx.Done():
@@ -273,9 +280,9 @@ func (l *loop) read(
 	return delivered, err
 }
 
-func (l *loop) follow(ctx context.Context, drop context.CancelCauseFunc, after ledger.Point) {
+func (l *loop) follow(ctx context.Context, drop context.CancelCauseFunc, after ledger.Point, first func(context.Context) error) {
 	defer drop(nil)
-	delivered, err := l.read(ctx, drop, after, l.replica.Observe)
+	delivered, err := l.read(ctx, drop, after, first, l.replica.Observe)
 	lost := ctx.Err() == nil
 	l.postBack(func(time.Time) {
 		l.replica.LedgerLost(err)

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"quorate/client"
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
 	"quorate/internal/ops/audit"
 )
@@ -17,31 +18,24 @@ func (r *run) checkLookalikes(ctx context.Context, progress func()) error {
 	if !r.Charter.OnBitcoin() {
 		return nil
 	}
-	type outpoint struct {
-		txid  string
-		index uint32
-	}
-	lookalikes, imitated := map[outpoint]bool{}, map[uint32]bool{}
-	err := ledger.EachEntry(ctx, r.Ledger.Watch(r.Charter.Wallet().Script()), r.report.Position, func(e ledger.Entry) {
-		progress()
-		for _, d := range e.Lookalikes {
-			if _, audited := r.successors[d.Treasury]; audited {
-				for _, c := range d.Coins {
-					lookalikes[outpoint{c.TxID.String(), c.Index}], imitated[d.Treasury] = true, true
-				}
-			}
-		}
-	})
+	lookalikes, err := ledger.ReadLookalikes(ctx, r.Ledger.Watch(r.Charter.Wallet().Script()), r.report.Position, progress)
 	if err != nil {
 		return fmt.Errorf("reading the ledger: %w", err)
 	}
-	for _, treasury := range slices.Sorted(maps.Keys(imitated)) {
+	for _, treasury := range slices.Sorted(maps.Keys(lookalikes)) {
+		if _, audited := r.successors[treasury]; !audited {
+			continue
+		}
 		for page := (client.Deposits{More: true}); page.More; progress() {
 			if page, err = r.Deposits(ctx, treasury, page.Next); err != nil {
 				return fmt.Errorf("listing deposits: %w", err)
 			}
 			for _, d := range page.Deposits {
-				if lookalikes[outpoint{d.TxID, d.Index}] {
+				txid, err := bitcoin.ParseTxID(d.TxID)
+				if err != nil {
+					return fmt.Errorf("listing deposits: %w", err)
+				}
+				if lookalikes[treasury][bitcoin.Outpoint{TxID: txid, Index: d.Index}] {
 					r.report.Forged = append(r.report.Forged, d)
 					r.report.Fail(audit.ForgedDeposit, "%s:%d pays a script that only begins like %s, and nobody can spend it", d.TxID, d.Index, d.Address)
 				}

@@ -25,6 +25,8 @@ type Payments struct {
 	Trusted bool
 	// Final says that a successor has been founded with the handover. [Check] then notes the payments that it lacks.
 	Final bool
+	// Forged is the deposits that the signer had counted, and that nobody can spend. Each is a credit to take back.
+	Forged []treasury.Deposit
 
 	head    uint64
 	books   []ledger.Totals // by treasury, as far as the ledger knows them
