@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 )
 
@@ -88,6 +89,17 @@ func (f *faults) replace(victims []int) {
 		if node != ledgerNode {
 			f.must(f.cluster.writeConfig(node))
 		}
+		if node != ledgerNode && f.cuts {
+			f.sayNeverRestored(node)
+		}
 		return f.cluster.start(node)
 	})
+}
+
+// sayNeverRestored gives the word that the cut asks for while a payment of 0.3.0 or earlier is in flight.
+func (f *faults) sayNeverRestored(signer int) {
+	folder := filepath.Join(f.cluster.data(signer), "main")
+	if _, err := os.Stat(folder); err == nil {
+		f.must(os.WriteFile(filepath.Join(folder, "LIFT_HALT"), []byte("never-restored\n"), 0o600))
+	}
 }

@@ -31,6 +31,8 @@ type Group struct {
 	Ctx context.Context // only turns a hang into a failure
 	Dir string
 	All []int // the members
+	// Unvouched keeps the operators from saying at each start that the group was never restored.
+	Unvouched bool
 
 	running map[string]*local.Process // by host
 
@@ -164,7 +166,19 @@ func (g *Group) start(host string, r *Release, args ...string) {
 // Start starts signers, and doesn't wait for them.
 func (g *Group) Start(r *Release, members ...int) {
 	for _, member := range members {
+		if r == Present && !g.Unvouched {
+			g.sayNeverRestored(member)
+		}
 		g.start(host(member), r, "signer", "--config", g.path(host(member), "signer.toml"))
+	}
+}
+
+// sayNeverRestored follows the manual for a group whose first payments had no tags.
+func (g *Group) sayNeverRestored(member int) {
+	const firstTaggedPlan = 4
+	folder := filepath.Join(g.Data(member), "t0")
+	if _, err := os.Stat(folder); err == nil && g.Charter().PlanVersion < firstTaggedPlan {
+		g.Must(os.WriteFile(filepath.Join(folder, "LIFT_HALT"), []byte("never-restored\n"), 0o600))
 	}
 }
 

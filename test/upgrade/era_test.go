@@ -10,7 +10,6 @@ import (
 	"quorate/client"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/keys"
-	"quorate/internal/lab/knownbug"
 	"quorate/internal/server/signer"
 	"quorate/test/rig"
 )
@@ -121,15 +120,34 @@ func TestALookalikeThat040DoubtedIsNotConfirmedByTheUpgrade(t *testing.T) {
 // Release 0.3.0 noted no doubt.
 func TestALookalikeThat030PlannedIsNotConfirmedByTheUpgrade(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `the lookalike is confirmed`)
 	g := restored(t, rig.V030)
 	g.KillLedger()
 	g.Start(rig.V030, g.All...)
 	g.AwaitReady(g.All...)
 	g.Do(rig.V030, "withdraw", "--id", "lookalike", "--to", rig.Payee("forgotten"), "--amount", "7000")
-	upgrade(g, g.All...)
+	g.Replace(present, g.All...)
 	g.StartLedger(present, 0)
 	awaitHaltOnLookalike(g)
+	if health := g.Health(present, "--json"); !strings.Contains(health, "If the group was ever restored") {
+		t.Errorf("health doesn't say what to do: %s", health)
+	}
+}
+
+func TestAnUntaggedPaymentInFlightCrossesTheCutOnTheOperatorsWord(t *testing.T) {
+	t.Parallel()
+	g := rig.Found(t, rig.V030)
+	g.KillLedger()
+	g.Withdraw(rig.V030, "in-flight", 7000, client.Received)
+	g.Unvouched = true
+	g.Replace(present, g.All...)
+	g.Await("wait for the word", func() bool { return halted(g, present) >= 5 })
+	if health := g.Health(present, "--json"); !strings.Contains(health, "the old release can still be started") {
+		t.Errorf("the signers can't go back: %s", health)
+	}
+	g.Unvouched = false
+	g.StartLedger(present, 0)
+	upgrade(g, g.All...)
+	finish(g)
 }
 
 func awaitHaltOnLookalike(g *rig.Group) {

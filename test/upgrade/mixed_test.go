@@ -147,6 +147,7 @@ func restored(t *testing.T, old *rig.Release) *rig.Group {
 		g.Must(os.RemoveAll(g.Data(i)))
 		g.Must(os.Rename(filepath.Join(backups, fmt.Sprint(i)), g.Data(i)))
 	}
+	g.Unvouched = true
 	return g
 }
 

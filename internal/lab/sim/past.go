@@ -74,7 +74,9 @@ func (p *past) live() {
 
 func (p *past) open(member int, disk *memstore.Disk) *oldSigner {
 	n := &node{w: p.w, index: member, member: member, disk: disk, keptDown: true}
-	s, err := cut.Open(n.clock(), n.cutConfig(0, true), disk.Disk)
+	cfg := n.cutConfig(0, true)
+	cfg.Word = "" // no old release stores it
+	s, err := cut.Open(n.clock(), cfg, disk.Disk)
 	must(err)
 	return &oldSigner{Signer: s, n: n}
 }

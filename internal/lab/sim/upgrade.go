@@ -37,6 +37,7 @@ type upgrade struct {
 	blocks    map[place]made       // of the old order
 	era       *group.Era           // the one that has begun
 	inherited map[*withdrawal]bool // the requests in its first state, once a signer has that
+	unvouched bool                 // no operator says that the group was never restored
 	// onWrite, if set, sees each change that a signer of the cut is about to make to its disk.
 	onWrite func(c *cutter, op string)
 }
@@ -68,8 +69,11 @@ type cutter struct {
 }
 
 func (n *node) cutConfig(life uint64, draft bool) cut.Config {
-	w := n.w
-	return cut.Config{Draft: draft, Word: n.liftHalt, Config: group.Config{
+	w, word := n.w, n.liftHalt
+	if !w.upgrade.unvouched {
+		word += " " + cut.NeverRestored
+	}
+	return cut.Config{Draft: draft, Word: word, Config: group.Config{
 		Charter: w.group.Charter, Identity: w.group.Keys[n.member].Identity, Incarnation: life, Limits: w.limits.Limits, Log: slog.New(slog.DiscardHandler),
 	}}
 }

@@ -133,6 +133,32 @@ func TestFourUpgradedSignersKeepTheirOldFolders(t *testing.T) {
 	w.wantAllPaidAfterTheCut(t)
 }
 
+// The last old blocks can plan a payment after the signers have left their drafts. Here they have none to begin with.
+func TestNoEraBeginsOverAnUntaggedPaymentWithoutTheOperatorsWord(t *testing.T) {
+	w := oldGroup(0, 3, 10)
+	w.upgrade.past.odds, w.upgrade.unvouched = 1, true
+	w.playOld(5)
+	for _, n := range w.nodes[:5] {
+		must(n.disk.Facts.Put(store.Changes{factOld: nil}))
+	}
+	for range 2 { // a restart forgets nothing
+		w.upgradeSigners(0, 1, 2, 3, 4)
+		w.play(5 * time.Second)
+		if w.upgrade.era != nil {
+			t.Fatal("the era has begun")
+		}
+		for _, n := range w.nodes[:5] {
+			if r := n.cutter.signer.Report(0b11111); n.cutter.signer.Plan() != nil || !r.Halted || !strings.Contains(r.Detail, "never-restored") {
+				t.Errorf("%v: %+v", n, r)
+			}
+			n.losePower()
+		}
+	}
+	w.upgrade.unvouched = false
+	w.upgradeSigners(0, 1, 2, 3, 4)
+	w.wantAllPaidAfterTheCut(t)
+}
+
 // Four old signers can begin a round, but not end it. On slow links each upgraded one could go on from theirs and its own.
 func TestCallsThatTooFewOldSignersTookAreNotJudgedByTheOldRules(t *testing.T) {
 	t.Parallel()

@@ -31,6 +31,7 @@ type application struct {
 	charter *charter.Charter
 	self    int
 	filters *ids.Cache
+	facts   store.Facts
 	machine *machine // nil while no state is loaded
 	mark    uint64   // the highest in the signer's own blocks
 }
@@ -100,6 +101,9 @@ func (m *machine) Apply(_ time.Time, e order.Epoch, _ bool) (group.Result, error
 	var inputs []plan.Input
 	for b := range e.Kept() {
 		if content(b).Payload == nil {
+			if err := m.noteUntagged(); err != nil {
+				return group.Result{}, err
+			}
 			return group.Result{Checkpoint: true}, m.cut()
 		}
 		inputs = append(inputs, plan.Input{Author: b.Author, Payload: content(b).Payload})

@@ -58,6 +58,10 @@ func (s *Signer) halt() string {
 		return fmt.Sprintf("release 0.4.0 had yet to check payment %s against the ledger, where it may be a forgotten request's. "+
 			"Run that release with the ledger until the payment is confirmed, and then upgrade. If it halts instead, salvage the group", id)
 	}
+	if _, certified := s.NextEra(); !certified && s.awaitsWord() {
+		return "a payment that has no tag is in flight. If the group was ever restored from backups, that may be a forgotten request's, so salvage the group. " +
+			"If it never was, run 'echo " + NeverRestored + " > data/TREASURY/LIFT_HALT', and restart this signer"
+	}
 	if era, ok := s.NextEra(); ok && s.lostIn(era) {
 		return fmt.Sprintf("this folder has epochs up to %d, but its peers have upgraded from epoch %d: were they restored from backups? "+
 			"Put their newer folders back, or move this one away to follow them", s.app.machine.last, era.Base)

@@ -39,7 +39,7 @@ type Config struct {
 	// Draft says that the disk is a copy of a folder on which an old release could still be started. That one
 	// would not know of the signer's blocks, and sign their rounds again. So a draft signs none.
 	Draft bool
-	Word  string // the name of a state that the operator believes, if any: see second.go
+	Word  string // the operator's: [NeverRestored], the name of a state that it believes (see second.go), both or neither
 }
 
 // Signer is one member's part in the cut. It is for use by one goroutine.
@@ -64,13 +64,17 @@ func Open(now time.Time, cfg Config, disk store.Disk) (*Signer, error) {
 	if err != nil {
 		return nil, err
 	}
+	word, err := takeWord(disk.Facts, cfg.Word)
+	if err != nil {
+		return nil, err
+	}
 	cfg.Parser = NewParser(cfg.Charter)
-	app := &application{charter: cfg.Charter, self: self, filters: cfg.Filters}
+	app := &application{charter: cfg.Charter, self: self, filters: cfg.Filters, facts: disk.Facts}
 	member, err := group.Open(now, cfg.Config, disk, app, new(group.Outbox))
 	if err != nil {
 		return nil, err
 	}
-	s := &Signer{Member: member, app: app, draft: cfg.Draft, incarnation: cfg.Incarnation, doubt: doubt, word: cfg.Word}
+	s := &Signer{Member: member, app: app, draft: cfg.Draft, incarnation: cfg.Incarnation, doubt: doubt, word: word}
 	if base, suspect := suspectedAt(disk); suspect && s.goesBeyond(base) {
 		s.spared = true
 		s.TakeForOriginal()
@@ -104,7 +108,8 @@ func (s *Signer) Advance(now time.Time) (group.Effects, error) {
 			c := &Content{Incarnation: s.incarnation}
 			state.Propose(now, group.Proposal{Payload: c.Append(nil), Content: c})
 		}
-		if state.Recover(now); !s.draft && s.Plan() == nil {
+		state.Recover(now)
+		if !s.draft && s.Plan() == nil && !s.awaitsWord() {
 			s.Endorse()
 		}
 	}
@@ -163,7 +168,7 @@ func (s *Signer) Step() Step {
 		return Begin
 	}
 	state := s.State()
-	if _, doubts := s.doubted(); doubts || !s.draft || state == nil {
+	if s.holdsBack() || !s.draft || state == nil {
 		return Wait
 	}
 	if s.Plan() == nil || state.Standing().Stage() >= group.Settling && s.level().Len() >= s.app.charter.Quorum() {
