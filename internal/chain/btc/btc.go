@@ -87,7 +87,7 @@ type view struct {
 	pending   map[bitcoin.TxID]*spend // the group's spends that the node holds, and that are in no entry
 	accounted bool                    // pending has all of them that the mempool had when it was last listed
 	mined     []bitcoin.TxID          // those of them that are in its blocks, sorted
-	feeRate   bitcoin.Amount
+	fees      rpc.Fees                // its floor is 0 until the node has been asked
 	dispute   string
 }
 

@@ -30,33 +30,35 @@ import (
 type fake struct {
 	endpoint rpc.Endpoint
 
-	mu         sync.Mutex
-	chain      string
-	blocks     []*wire.MsgBlock
-	mempool    []*wire.MsgTx
-	crowd      map[string]string // strangers' transactions, in hex by id. They are listed first, and never mined.
-	crowdHangs bool              // a call for any of those gets no answer
-	slow       bool              // it takes a while over each post of transactions
-	pruned     int               // the blocks below this height
-	refusal    string            // of every transaction
-	floor      int64             // if set, only a package may have a transaction whose first output is this large
-	dear       bool              // every transaction pays more than a call allows by default
-	oldCalls   bool              // submitpackage has no such limit, and no argument for it
-	missing    int               // blocks of which it has only the headers
-	initial    bool              // it says that it is in its initial download
-	age        time.Duration     // of its last blocks
-	peers      []fakePeer
-	likeBtcd   bool                         // it says nothing of syncing
-	mostBytes  int64                        // if set, a larger post gets 413
-	statuses   map[string]int               // by method: the HTTP status that it gets in place of an answer
-	errors     map[string]*btcjson.RPCError // likewise, its refusal
-	hung       map[string]bool              // the methods that never get an answer
-	calls      map[string]int               // by method
-	noPairs    bool                         // it lacks submitpackage
-	mostCalls  int                          // if set, a larger batch gets no answer
-	password   string
-	fetched    int // blocks
-	nonce      uint32
+	mu               sync.Mutex
+	chain            string
+	blocks           []*wire.MsgBlock
+	mempool          []*wire.MsgTx
+	crowd            map[string]string // strangers' transactions, in hex by id. They are listed first, and never mined.
+	crowdHangs       bool              // a call for any of those gets no answer
+	slow             bool              // it takes a while over each post of transactions
+	estimate, minFee float64           // in satoshis a vbyte; it may have no estimate
+	coinless         bool              // it finds the inputs of no transaction
+	pruned           int               // the blocks below this height
+	refusal          string            // of every transaction
+	floor            int64             // if set, only a package may have a transaction whose first output is this large
+	dear             bool              // every transaction pays more than a call allows by default
+	oldCalls         bool              // submitpackage has no such limit, and no argument for it
+	missing          int               // blocks of which it has only the headers
+	initial          bool              // it says that it is in its initial download
+	age              time.Duration     // of its last blocks
+	peers            []fakePeer
+	likeBtcd         bool                         // it says nothing of syncing
+	mostBytes        int64                        // if set, a larger post gets 413
+	statuses         map[string]int               // by method: the HTTP status that it gets in place of an answer
+	errors           map[string]*btcjson.RPCError // likewise, its refusal
+	hung             map[string]bool              // the methods that never get an answer
+	calls            map[string]int               // by method
+	noPairs          bool                         // it lacks submitpackage
+	mostCalls        int                          // if set, a larger batch gets no answer
+	password         string
+	fetched          int // blocks
+	nonce            uint32
 }
 
 type fakePeer struct {
@@ -66,7 +68,7 @@ type fakePeer struct {
 }
 
 func newFake(t testing.TB) *fake {
-	f := &fake{chain: "regtest", password: "first", blocks: []*wire.MsgBlock{{}}, peers: []fakePeer{{}}, calls: map[string]int{}}
+	f := &fake{chain: "regtest", password: "first", blocks: []*wire.MsgBlock{{}}, peers: []fakePeer{{}}, estimate: 12.3, minFee: 1, calls: map[string]int{}}
 	server := httptest.NewServer(f)
 	t.Cleanup(server.Close)
 	f.endpoint = rpc.Endpoint{URL: server.URL, CookieFile: filepath.Join(t.TempDir(), ".cookie")}
@@ -192,7 +194,17 @@ func (f *fake) answer(method string, param any) (any, *btcjson.RPCError) {
 		}
 		return hex.EncodeToString(raw.Bytes()), nil
 	case "estimatesmartfee":
-		return map[string]any{"feerate": 0.00012001}, nil
+		if f.estimate == 0 {
+			return map[string]any{"errors": []string{"no data"}}, nil
+		}
+		return map[string]any{"feerate": f.estimate / 1e5}, nil
+	case "getmempoolinfo":
+		if f.likeBtcd {
+			return map[string]any{"size": len(f.mempool)}, nil
+		}
+		return map[string]any{"mempoolminfee": f.minFee / 1e5, "minrelaytxfee": 1e-6}, nil
+	case "getinfo":
+		return map[string]any{"relayfee": f.minFee / 1e5}, nil
 	}
 	return f.answerOfMempool(method, param)
 }
@@ -217,6 +229,9 @@ func (f *fake) answerOfMempool(method string, param any) (any, *btcjson.RPCError
 		tx := new(wire.MsgTx)
 		if tx.Deserialize(bytes.NewReader(raw)) != nil || f.refusal != "" {
 			return nil, btcjson.NewRPCError(-26, f.refusal)
+		}
+		if f.coinless {
+			return nil, btcjson.NewRPCError(-25, "bad-txns-inputs-missingorspent")
 		}
 		if f.floor > 0 && len(f.mempool) == 0 {
 			return nil, btcjson.NewRPCError(-26, map[bool]string{true: "mempool min fee not met", false: "bad-txns-inputs-missingorspent"}[tx.TxOut[0].Value >= f.floor])

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/chain/btc/rpc"
 	"quorate/internal/core/ledger"
 )
 
@@ -25,7 +26,7 @@ type stream struct {
 	each    func(ledger.Update) error
 	at      ledger.Point
 	listed  map[bitcoin.TxID]bool
-	feeRate bitcoin.Amount
+	fees    rpc.Fees
 	blocks  ledger.Blocks
 	dispute string
 	current bool
@@ -140,8 +141,9 @@ func (s *stream) send(v *view) error {
 		return err
 	}
 	// The group may have spent any buried deposit, and a spend shows only once the index has its coin.
-	becomesCurrent := !s.current && v.unscanned <= 0 && v.accounted
-	if s.current = s.current || becomesCurrent; becomesCurrent || s.feeRate != v.feeRate || s.dispute != v.dispute {
+	// And a new group that took requests before it had heard of fees would pay too little.
+	becomesCurrent := !s.current && v.unscanned <= 0 && v.accounted && v.fees.Floor > 0
+	if s.current = s.current || becomesCurrent; becomesCurrent || s.fees != v.fees || s.dispute != v.dispute {
 		return s.tell(v, ledger.Update{Current: becomesCurrent})
 	}
 	return nil
@@ -181,7 +183,7 @@ func (s *stream) sendPending(v *view) error {
 }
 
 func (s *stream) tell(v *view, u ledger.Update) error {
-	u.FeeRate, u.Terms, s.feeRate = v.feeRate, s.terms(), v.feeRate
+	u.FeeRate, u.FeeFloor, u.Terms, s.fees = v.fees.Estimate, v.fees.Floor, s.terms(), v.fees
 	u.Dispute, s.dispute = v.dispute, v.dispute
 	return s.each(u)
 }

@@ -2,6 +2,7 @@ package btc
 
 import (
 	"cmp"
+	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -47,7 +48,7 @@ type poller struct {
 	compared comparison
 	era      int
 	tip      rpc.Block // the index is on its chain; zero until the node has been checked, and after any error
-	feeRate  bitcoin.Amount
+	adviser  adviser
 	shown    bool // some poll has succeeded
 }
 
@@ -107,7 +108,8 @@ func (p *poller) poll(w wishes, v *view) (more bool, err error) {
 	if err := p.compared.run(p.index, w.order); err != nil {
 		return false, err
 	}
-	v.head, v.tip, v.feeRate, v.dispute = p.index.Head(), p.tip.Height, p.feeRate, p.compared.dispute
+	p.adviser.refresh(p.Node)
+	v.head, v.tip, v.fees, v.dispute = p.index.Head(), p.tip.Height, p.adviser.fees, p.compared.dispute
 	v.unscanned, v.scanned = buried-v.head.Height, true
 	if err := p.findSpends(v, w.streams > 0); err != nil {
 		return false, err
@@ -169,7 +171,7 @@ func (p *poller) readTip(info rpc.Info) error {
 	}
 	if p.tip == (rpc.Block{}) || tip.Height < p.tip.Height {
 		p.unburied.mempool.doubt()
-		if err := p.checkNode(info, tip); err != nil {
+		if err := p.checkNode(p.ctx, info, tip, p.index.Head().Height+1); err != nil {
 			return err
 		}
 	}
@@ -177,33 +179,33 @@ func (p *poller) readTip(info rpc.Info) error {
 		return err
 	}
 	p.tip = tip
-	p.feeRate, err = p.rpc.FeeRate(p.ctx, feeTarget)
-	return err
+	p.adviser.askAt = time.Time{}
+	return nil
 }
 
-func (p *poller) start() int64 { return int64(p.cfg.Charter.Chain.StartHeight) }
+func (n *Node) start() int64 { return int64(n.cfg.Charter.Chain.StartHeight) }
 
-func (p *poller) isStart(hash chainhash.Hash) bool {
-	return hash.String() == hex.EncodeToString(p.cfg.Charter.Chain.StartHash[:])
+func (n *Node) isStart(hash chainhash.Hash) bool {
+	return hash.String() == hex.EncodeToString(n.cfg.Charter.Chain.StartHash[:])
 }
 
-// checkNode fails unless the node is on the charter's chain, and has the blocks that are yet to be scanned.
-func (p *poller) checkNode(info rpc.Info, tip rpc.Block) error {
-	c, next := p.cfg.Charter, p.index.Head().Height+1
+// checkNode fails unless the node is on the charter's chain, and has the blocks from next on.
+func (n *Node) checkNode(ctx context.Context, info rpc.Info, tip rpc.Block, next int64) error {
+	c := n.cfg.Charter
 	switch {
-	case info.Network == bitcoin.Mainnet && c.Network == bitcoin.Mainnet && !p.cfg.Endpoint.Mainnet:
-		return p.rpc.Unfit("is on mainnet, and Quorate was never tried with Bitcoin Core or on a public network; " +
+	case info.Network == bitcoin.Mainnet && c.Network == bitcoin.Mainnet && !n.cfg.Endpoint.Mainnet:
+		return n.rpc.Unfit("is on mainnet, and Quorate was never tried with Bitcoin Core or on a public network; " +
 			"to accept that risk, set mainnet_though_core_was_never_tried = true in [bitcoin]")
 	case info.Network != c.Network:
-		return p.rpc.Unfit("is on the network %q, and the charter is for %s", info.Network, c.Network)
+		return n.rpc.Unfit("is on the network %q, and the charter is for %s", info.Network, c.Network)
 	case info.Oldest > next:
-		return p.rpc.Pruned(next)
-	case tip.Height < p.start():
-		return fmt.Errorf("%w: it is at height %d, and the charter starts at %d", ledger.ErrBehind, tip.Height, p.start())
+		return n.rpc.Pruned(next)
+	case tip.Height < n.start():
+		return fmt.Errorf("%w: it is at height %d, and the charter starts at %d", ledger.ErrBehind, tip.Height, n.start())
 	}
-	hash, err := p.rpc.HashAt(p.ctx, p.start())
-	if err == nil && !p.isStart(hash) {
-		return p.rpc.Unfit("is on another chain: its block at height %d is %s, and the charter starts at %x", p.start(), hash, c.Chain.StartHash)
+	hash, err := n.rpc.HashAt(ctx, n.start())
+	if err == nil && !n.isStart(hash) {
+		return n.rpc.Unfit("is on another chain: its block at height %d is %s, and the charter starts at %x", n.start(), hash, c.Chain.StartHash)
 	}
 	return err
 }

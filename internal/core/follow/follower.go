@@ -145,7 +145,8 @@ func (f *Follower) Observe(now time.Time, u ledger.Update) bool {
 			f.settle(report.Confirmed)
 		}
 	}
-	if f.feeRate = u.FeeRate; f.stuck() && len(u.Entries) == 0 {
+	f.feeRate = cmp.Or(u.FeeRate, treasury.OnlyFloor(u.FeeFloor))
+	if f.stuck() && len(u.Entries) == 0 {
 		f.feeRate = 0 // peers judge a feed by it
 	}
 	f.room, f.dispute, f.unread = u.Room, u.Dispute, cmp.Or(u.Blocks, f.unread)

@@ -50,7 +50,7 @@ type Carried struct {
 
 // Any reports whether there is news.
 func (c Carried) Any() bool {
-	return len(c.submitted) > 0 || c.reports || c.blocks || c.View || c.rate > 0
+	return len(c.submitted) > 0 || c.reports || c.blocks || c.View || c.rate != 0
 }
 
 // unreported returns the reports that are in no block yet.
@@ -64,7 +64,7 @@ func (f *Follower) unreported() []treasury.Report {
 // HasNews reports whether [Follower.TakeNews] has anything to tell.
 func (f *Follower) HasNews() bool {
 	return f.blocks != nil && !f.blocksSent || f.awaitsWhole() ||
-		len(f.submitted) > 0 || len(f.unreported()) > 0 || f.view.Epoch > 0 && !f.viewSent || f.connected() && f.feeRate > 0 && f.feeRate != f.orderedRate
+		len(f.submitted) > 0 || len(f.unreported()) > 0 || f.view.Epoch > 0 && !f.viewSent || f.connected() && f.feeRate != 0 && f.feeRate != f.orderedRate
 }
 
 // TakeNews puts what the ledger has shown into the signer's next block.
@@ -108,7 +108,7 @@ func (f *Follower) RepeatNews(c Carried) {
 	if c.blocks && f.blocks != nil && f.blocks.Tip >= f.cfg.Status().Unsearched { // or a signer whose blocks are all lost would start rounds for ever
 		f.blocksSent = false
 	}
-	if c.rate > 0 {
+	if c.rate != 0 {
 		if f.lostRates++; f.lostRates == mostLostRates {
 			f.orderedRate, f.lostRates = c.rate, 0
 		}

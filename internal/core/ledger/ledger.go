@@ -149,8 +149,10 @@ type Update struct {
 	Current bool
 	// Room is that on the node's disk. A full one can only finish the payments that are under way.
 	Room room.Level
-	// FeeRate is the ledger's advice, in satoshis for each vbyte.
+	// FeeRate is the ledger's advice, in satoshis for each vbyte. A Bitcoin node may have none, which is 0.
 	FeeRate bitcoin.Amount
+	// FeeFloor is the least rate that a Bitcoin node takes. No advice is below it.
+	FeeFloor bitcoin.Amount
 	// Dispute says, unless it is empty, how an entry differs from the one that the group applied: see [Informed].
 	Dispute string
 	Terms

@@ -21,7 +21,7 @@ const silentEpochs = 64
 type market struct {
 	heard  []uint64         // the epoch of each author's latest block
 	clocks []int64          // each author's latest
-	rates  []bitcoin.Amount // each author's latest, or 0
+	rates  []bitcoin.Amount // each author's latest, or 0; see [OnlyFloor]
 	full   []bool           // likewise; see room.go
 	now    int64            // the treasury's time, in Unix milliseconds
 	advice bitcoin.Amount   // the median rate, or 0 until enough have given one
@@ -85,7 +85,7 @@ func (g *agreement) observe(in []Input) {
 			m.noteSetBack(g.epoch, block.Author, block.Payload.Clock)
 		}
 		votes[block.Author], m.clocks[block.Author] = block.Payload.Vote.Epoch, block.Payload.Clock
-		m.rates[block.Author], m.full[block.Author] = max(block.Payload.FeeRate, 0), block.Payload.Full
+		m.rates[block.Author], m.full[block.Author] = g.rateIn(block.Payload), block.Payload.Full
 	}
 	m.keepTime(c, m.heardClocks(g.epoch))
 	for member, clock := range m.clocks {
@@ -94,6 +94,9 @@ func (g *agreement) observe(in []Input) {
 		}
 	}
 	m.advise(c)
+	if g.has(floorsCount) {
+		m.raiseToFloors(c)
+	}
 }
 
 // heardClocks returns those of the members who are not silent.

@@ -4,7 +4,7 @@
 // Start with [Treasury.Apply]. An epoch goes through these steps, a file each:
 //
 //	version.go   the plan that the last epoch agreed on takes effect
-//	market.go    the authors' clocks and fee rates set the time and the fee rate
+//	market.go    the authors' clocks and fee rates set the time and the fee rate, which floors.go keeps above their nodes' floors
 //	steady.go    their uptimes move the clocks that time reviews and the volume's window
 //	votes.go     matching votes commit earlier epochs
 //	wake.go      the treasuries that have work are woken, and later those that the input names

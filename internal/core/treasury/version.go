@@ -24,6 +24,9 @@ const (
 	// fundsNeverFinal: on Bitcoin a lack of funds uses up no id, since nodes can trail without knowing it.
 	fundsNeverFinal rule = 7
 
+	// floorsCount: a Bitcoin node that has no estimate of the fee rate still keeps it from lying below the node's floor.
+	floorsCount rule = 7
+
 	// policyHoldsForbidden: a new policy holds each request that it forbids, and that has no template yet.
 	policyHoldsForbidden rule = 7
 

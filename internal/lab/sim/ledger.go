@@ -57,6 +57,7 @@ type chain struct {
 	streams   []*stream
 	feeRate   bitcoin.Amount
 	peakRate  bitcoin.Amount
+	floors    map[int]bitcoin.Amount         // of the members whose nodes have no estimate
 	deposited [manyTreasuries]bitcoin.Amount // in the feed
 
 	terms   ledger.Terms
@@ -118,6 +119,14 @@ func (c *chain) delay() time.Duration { return c.w.upTo(c.w.net.hop + c.slowness
 func (c *chain) advise(rate bitcoin.Amount) {
 	c.feeRate, c.peakRate = rate, max(c.peakRate, rate)
 	c.publish(ledger.Update{})
+}
+
+// forgetEstimates leaves the nodes of the first members with only a floor. The streams hear of it with the next advice.
+func (c *chain) forgetEstimates(members int, floor bitcoin.Amount) {
+	c.floors, c.peakRate = map[int]bitcoin.Amount{}, max(c.peakRate, floor)
+	for member := range members {
+		c.floors[member] = floor
+	}
 }
 
 // highestRate returns the highest that the ledger or a policy has called for.
@@ -425,6 +434,9 @@ func (c *chain) publish(u ledger.Update) {
 func (c *chain) update(s *stream, u ledger.Update) {
 	if u.FeeRate, u.Terms = c.feeRate, c.terms; s.feedStuck {
 		u.Entries = nil
+	}
+	if floor, only := c.floors[s.member]; only {
+		u.FeeRate, u.FeeFloor = 0, floor
 	}
 	c.deliver(s, func(now time.Time) {
 		if !s.replica.Observe(now, u) {

@@ -27,6 +27,11 @@ type perhapsTooLarge struct{ error }
 
 func (e perhapsTooLarge) Unwrap() error { return e.error }
 
+// forbidden marks the failure of a call that the node doesn't allow this user, who may be allowed others.
+type forbidden struct{ error }
+
+func (e forbidden) Unwrap() error { return e.error }
+
 // batch calls a method with each list of parameters, in order, and returns an answer for each. After an error it returns
 // the answers so far. A post that may have been too large is made again with half its calls, since each is safe to repeat.
 func (c *Client) batch(ctx context.Context, method string, params [][]any) (answers []btcjson.Response, _ error) {
@@ -86,7 +91,7 @@ func (c *Client) exchange(ctx context.Context, method string, calls [][]byte, fi
 	case status == http.StatusUnauthorized:
 		return nil, c.Unfit("refuses the credentials of %s (HTTP %d)", c.endpoint.secretFile(), status)
 	case status == http.StatusForbidden:
-		return nil, c.Unfit("forbids %s (HTTP %d): add that call to the node's rpcwhitelist, and see that rpcallowip and any proxy admit this host", method, status)
+		return nil, forbidden{c.Unfit("forbids %s (HTTP %d): add that call to the node's rpcwhitelist, and see that rpcallowip and any proxy admit this host", method, status)}
 	case status == http.StatusServiceUnavailable:
 		return nil, c.noAnswer(fmt.Sprintf("HTTP %d: the node is busy, or down behind its proxy", status))
 	case status == http.StatusRequestEntityTooLarge && len(calls) == 1:

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 
@@ -175,18 +174,23 @@ func (c *Client) Send(ctx context.Context, txs [][]byte) ([]ledger.Result, error
 // SendPackage offers a parent together with its child, and reports whether the node took both. One that lacks the
 // call, as btcd does, takes neither.
 func (c *Client) SendPackage(ctx context.Context, parent, child []byte) (bool, error) {
+	message, err := c.submitPackage(ctx, parent, child)
+	if _, refused := errors.AsType[*btcjson.RPCError](err); refused {
+		return false, nil
+	}
+	return message == "success", err
+}
+
+func (c *Client) submitPackage(ctx context.Context, parent, child []byte) (message string, err error) {
 	var answer struct {
 		Message string `json:"package_msg"`
 	}
 	both := []string{hex.EncodeToString(parent), hex.EncodeToString(child)}
-	err := c.Call(ctx, &answer, "submitpackage", both, anyFeeRate)
+	err = c.Call(ctx, &answer, "submitpackage", both, anyFeeRate)
 	if _, refused := errors.AsType[*btcjson.RPCError](err); refused { // the call's first releases have no limit to lift
 		err = c.Call(ctx, &answer, "submitpackage", both)
 	}
-	if _, refused := errors.AsType[*btcjson.RPCError](err); refused {
-		return false, nil
-	}
-	return answer.Message == "success", err
+	return answer.Message, err
 }
 
 // verdictOf goes by words, btcd's first and then Core's, since each node has one code for many reasons.
@@ -204,19 +208,4 @@ func verdictOf(refusal *btcjson.RPCError) ledger.Verdict {
 		return ledger.BadSignature
 	}
 	return ledger.Rejected
-}
-
-// FeeRate returns the node's advice for confirming within some blocks, in satoshis a vbyte. A node that has seen
-// too little to estimate advises 1, the least that both kinds relay.
-func (c *Client) FeeRate(ctx context.Context, blocks int) (bitcoin.Amount, error) {
-	var estimate struct{ FeeRate float64 } // in bitcoin for 1,000 vbytes
-	err := c.Call(ctx, &estimate, "estimatesmartfee", blocks)
-	if _, refused := errors.AsType[*btcjson.RPCError](err); refused {
-		err = c.Call(ctx, &estimate.FeeRate, "estimatefee", blocks)
-	}
-	if _, refused := errors.AsType[*btcjson.RPCError](err); refused {
-		err = nil
-	}
-	perThousand := bitcoin.Amount(math.Round(min(max(estimate.FeeRate, 0), 1) * 1e8))
-	return max(1, (perThousand+999)/1000), err
 }
