@@ -31,6 +31,10 @@ func (f *treasuryFlags) bitcoinNode(c *charter.Charter) (rpc.Endpoint, error) {
 	if !c.OnBitcoin() {
 		return rpc.Endpoint{}, nil
 	}
+	return f.ownNode()
+}
+
+func (f *treasuryFlags) ownNode() (rpc.Endpoint, error) {
 	path := cmp.Or(f.node, filepath.Join(f.dir, "signer.toml"))
 	if !exists(path) {
 		return rpc.Endpoint{}, usageError("%s does not exist: with --node, name a file whose [bitcoin] table names your own node", path)
