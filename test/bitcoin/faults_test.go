@@ -103,7 +103,7 @@ func TestTwoSignersWithANodeThatIsDownStopNobody(t *testing.T) {
 	node := w.chain.Nodes[2]
 	w.must(node.Kill())
 	w.pay("a")
-	w.awaitStall(6, "no-ledger-here")
+	w.awaitStall(6, "no-ledger-here", "connection refused")
 	w.must(node.Start(w.ctx))
 	w.awaitStall(6, "behind", "height 0")
 	w.must(w.chain.Join(w.ctx, node))

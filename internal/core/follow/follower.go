@@ -111,12 +111,14 @@ func (f *Follower) Open() ledger.Point {
 
 // Lost notes that the stream has ended, and why. Signing stops until the next one is vetted.
 func (f *Follower) Lost(cause error) {
-	f.behind = nil
+	f.behind, f.unanswered = nil, nil
 	switch {
 	case errors.Is(cause, ledger.ErrForked):
 		f.haltForked(cause)
 	case errors.Is(cause, ledger.ErrBehind), errors.Is(cause, ledger.ErrUnfit):
 		f.behind = cause
+	case errors.Is(cause, ledger.ErrNoAnswer):
+		f.unanswered = cause
 	}
 	f.close()
 }

@@ -22,6 +22,7 @@ type Status struct {
 	Halt        string       // why the ledger contradicts the group's records, if it does
 	Unexplained *Unexplained // if that is why
 	Behind      error        // if the signer's node lags, or shows addresses that the plan lacks
+	Unanswered  error        // if the last stream ended on a call that failed
 	Dispute     string       // see [ledger.Update]
 
 	// Each of these is since when something has been so without a break, or zero.
@@ -43,7 +44,7 @@ func (f *Follower) Status() Status {
 		Stuck:      f.stuck(), LedgerLow: f.room >= room.Low, LedgerFull: f.room == room.Full,
 		Full: len(f.unknownSpends) >= maxUnknownSpends, Dispute: f.dispute,
 		Halt: f.reason, Unexplained: f.unexplained, Behind: cmp.Or(f.behind, f.watched.stray), Unreached: f.unreached, Suspicious: f.suspicious,
-		Seen: f.seen.Position, Events: f.events, Skimming: f.skimming(), FeeRate: f.feeRate, Delay: f.terms.Delay,
+		Seen: f.seen.Position, Events: f.events, Skimming: f.skimming(), FeeRate: f.feeRate, Delay: f.terms.Delay, Unanswered: f.unanswered,
 	}
 }
 

@@ -34,6 +34,7 @@ type vetter struct {
 	cleared       bool                    // some stream was vetted
 	unreached     time.Time               // since when a stream has been wanted, and none has been of use
 	behind        error                   // why not, if the node lags or is unfit
+	unanswered    error                   // or else, if a call to it failed
 
 	awaited  ledger.Point // an applied point that the feed has yet to pass
 	compared uint64       // the last position that it did

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -65,7 +66,16 @@ func (d *diagnosis) noLedgerHere() Stall {
 	if feed.Stuck {
 		return Stall{NoLedgerHere, "this signer's feed from the ledger shows none of the entries that its peers report"}
 	}
-	return Stall{NoLedgerHere, "the ledger is out of this signer's reach, so it signs nothing"}
+	return Stall{NoLedgerHere, "the ledger is out of this signer's reach, so it signs nothing" + d.ledgerFault()}
+}
+
+// ledgerFault returns a clause that says what is wrong with the signer's own node, if that is known.
+func (d *diagnosis) ledgerFault() string {
+	feed := d.follower.Status()
+	if why := cmp.Or(feed.Behind, feed.Unanswered); why != nil {
+		return "; here, " + why.Error()
+	}
+	return ""
 }
 
 // Ready reports whether the signer takes clients' calls, and is level with its group.
@@ -230,11 +240,7 @@ func (d *diagnosis) ledgerStall(now time.Time) Stall {
 		return d.noLedgerHere()
 	case d.monitor.paying(now):
 	case unreached.Len() > max(c.Size()-c.Threshold, c.Liars()):
-		reason := "the ledger is out of reach of " + d.names(unreached)
-		if why := d.follower.Status().Behind; why != nil {
-			reason += "; here, " + why.Error()
-		}
-		return Stall{NoLedger, reason}
+		return Stall{NoLedger, "the ledger is out of reach of " + d.names(unreached) + d.ledgerFault()}
 	case unable.Len() > max(c.Size()-c.Threshold, c.Liars()):
 		return Stall{TooFewSigners, fmt.Sprintf("a payment needs %d signers%s", c.Threshold, d.absentees(unable))}
 	case unreached.Has(d.self):
