@@ -56,6 +56,7 @@ type Member struct {
 	Full       bool // it has no room for new requests
 	Clock      treasury.ClockSetting
 	ClockRound uint64 // of the block that showed that setting
+	Reading    treasury.LastReading
 }
 
 // statusOf reads no disk, and takes the same time however many treasuries there are.
@@ -77,6 +78,7 @@ func statusOf(t *treasury.Treasury, members int) *Status {
 		m := &s.Members[seat]
 		m.Speaks, m.Full = t.Speaks(seat), t.Full(seat)
 		m.Clock, m.ClockRound = t.ClockSetting(seat)
+		m.Reading = t.LastReading(seat)
 	}
 	return s
 }

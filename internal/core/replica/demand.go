@@ -51,7 +51,7 @@ type demand struct {
 
 // wantsRound reports whether the signer should make a block. When nothing is pending, the group falls silent.
 func (d *demand) wantsRound(now time.Time) bool {
-	if d.endsReview(now) || d.clockWasSet(now) || d.pressed() || d.endsGathering(now) || d.awaitsSightings(now) {
+	if d.endsReview(now) || d.owesReading(now) || d.clockWasSet(now) || d.pressed() || d.endsGathering(now) || d.awaitsSightings(now) {
 		return true
 	}
 	d.meter.background.note(now, d.hasBackgroundWork())
@@ -75,6 +75,12 @@ func (d *demand) endsGathering(now time.Time) bool {
 // endsReview is the same for the wait of a pending or held request.
 func (d *demand) endsReview(now time.Time) bool {
 	at, awaited := d.plan.Direct().AwaitsClock(d.self, now, d.cfg.uptime())
+	return awaited && d.Reached(now, at)
+}
+
+// owesReading reports whether the order has not heard the signer's clocks for a while, though they time a wait.
+func (d *demand) owesReading(now time.Time) bool {
+	at, awaited := d.plan.Status().Members[d.self].Reading.NextDue(now, d.cfg.uptime())
 	return awaited && d.Reached(now, at)
 }
 

@@ -58,10 +58,17 @@ func (c *clockwork) reboot(members ...int) {
 	}
 }
 
-// leap sets clocks while their hosts reboot, which looks like time passing.
+// leap sets clocks while their hosts reboot, which looks to plan 6 like time passing.
 func (c *clockwork) leap(off time.Duration, members ...int) {
 	c.set(off, members...)
 	c.reboot(members...)
+}
+
+// rush puts uptimes ahead, as liars can. So it seems to members whose virtual machines were frozen, too.
+func (c *clockwork) rush(by time.Duration, members ...int) {
+	for _, member := range members {
+		c.booted[member] -= by
+	}
 }
 
 func (c *clockwork) uptime(member int) uptime.Reading {
@@ -168,7 +175,7 @@ func jumped() *clockwork {
 	c.run(1)
 	c.down = []int{5, 6}
 	c.pay()
-	c.leap(time.Hour, 0, 1, 2)
+	c.rush(time.Hour, 0, 1, 2)
 	return c
 }
 
@@ -212,7 +219,7 @@ func quotaClockwork() *clockwork {
 func TestTiedClocksLeaveNoRequestUndecidedForItsRequestersLimit(t *testing.T) {
 	c := quotaClockwork()
 	c.pay()
-	c.leap(time.Hour, 0, 1, 2)
+	c.rush(time.Hour, 0, 1, 2)
 	c.want(t, "within the window", request.CodeShortOfVolume)
 }
 
@@ -221,7 +228,7 @@ func TestABriefTieLeavesARequestUndecided(t *testing.T) {
 	c := newClockwork()
 	c.down = []int{5, 6}
 	c.pay()
-	c.leap(2*time.Second, 0, 1, 2)
+	c.rush(2*time.Second, 0, 1, 2)
 	c.want(t, "within the window", request.CodeUndecided)
 }
 
@@ -232,7 +239,6 @@ func TestTheTieBetweenClocksEnds(t *testing.T) {
 	}{
 		"with a sixth signer":   {func(c *clockwork) { c.down = c.down[1:] }, request.CodeVolumeLimit},
 		"with the window's end": {func(c *clockwork) { c.run(perSecond) }, ""},
-		"with one clock mended": {func(c *clockwork) { c.set(0, 0) }, request.CodeVolumeLimit},
 	} {
 		c := jumped()
 		c.want(t, "at first", request.CodeShortOfVolume)
@@ -245,7 +251,7 @@ func TestTheTieBetweenClocksEnds(t *testing.T) {
 func twoJumped() *clockwork {
 	c := newClockwork(func(c *charter.Charter) { c.Threshold, c.Members = 2, c.Members[:3] })
 	c.pay()
-	c.leap(time.Hour, 0, 1)
+	c.rush(time.Hour, 0, 1)
 	return c
 }
 
@@ -258,7 +264,7 @@ func TestTwoClocksOfThreeThatLeapLeaveNoRequestUndecided(t *testing.T) {
 func TestThreeClocksThatLeapInThreeOfFiveLeaveNoRequestUndecided(t *testing.T) {
 	c := newClockwork(func(c *charter.Charter) { c.Threshold, c.Members = 3, c.Members[:5] })
 	c.pay()
-	c.leap(time.Hour, 0, 1, 2)
+	c.rush(time.Hour, 0, 1, 2)
 	c.want(t, "within the window", request.CodeShortOfVolume)
 }
 
@@ -266,9 +272,18 @@ func TestTheTieAmongThreeClocksEnds(t *testing.T) {
 	c := twoJumped()
 	c.run(perSecond)
 	c.want(t, "with the window's end", "")
-	c = twoJumped()
-	c.set(0, 0)
-	c.want(t, "with one clock mended", request.CodeVolumeLimit)
+}
+
+func TestUnderPlan6AMendedClockEndsATie(t *testing.T) {
+	for _, size := range [][3]int{{5, 7, 3}, {2, 3, 2}} {
+		c := limitedForAnHour(6, func(c *charter.Charter) { c.Threshold, c.Members = size[0], c.Members[:size[1]] })
+		c.down = []int{5, 6}
+		c.pay()
+		c.leap(2*time.Hour, allSeven[:size[2]]...)
+		c.want(t, "at first", request.CodeShortOfVolume)
+		c.set(0, 0)
+		c.want(t, "with one clock mended", request.CodeVolumeLimit)
+	}
 }
 
 // An hour passes in an idle spell, and the wall clocks of members 2 to 4 lose it.
@@ -334,7 +349,7 @@ func TestClocksThatDipAndReturnFreeNoVolume(t *testing.T) {
 }
 
 func TestAnIdleGroupNoticesThatItsFastClocksWereMended(t *testing.T) {
-	c := &clockwork{World: groupUnder(6, 1, reviewing(time.Hour))}
+	c := &clockwork{World: groupUnder(treasury.Version, 1, reviewing(time.Hour))}
 	c.idle(100 * time.Hour)
 	c.Withdraw("a", 20_000)
 	c.run(5)

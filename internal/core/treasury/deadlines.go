@@ -115,7 +115,7 @@ func (g *group) untilDeadline(member int, now time.Time, up uptime.Reading) (lef
 	if first == nil || first[member] == noDeadline {
 		return 0, false
 	}
-	clock := g.steady.clocks[member] + stamp{clock: now.UnixMilli(), uptime: up}.gainSince(g.steady.stamps[member])
+	clock := g.steadyAt(member, now, up)
 	return time.UnixMilli(first[member]).Sub(time.UnixMilli(clock)), true
 }
 

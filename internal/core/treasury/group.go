@@ -19,6 +19,7 @@ type group struct {
 	roster  roster
 
 	cautious cautious
+	windows  windows
 
 	alarms    *paged.Box[alarms]
 	deadlines *paged.Box[deadlines]
@@ -61,7 +62,7 @@ func (g *group) begin(epoch uint64, in []Input) Span {
 	g.adoptPlan()
 	g.gate.observe(in)
 	if g.since(6) {
-		g.steady.observe(epoch, in, g.market.clocks)
+		g.observeUptimes(in)
 	}
 	advice := g.market.advice
 	if g.observe(in); g.market.advice != advice && g.since(6) {
@@ -88,7 +89,7 @@ func (g *group) end() {
 // busy is the group's part of [Treasury.Busy].
 func (g *group) busy() bool {
 	return len(g.chain.marks) > 1 || g.feed.more || g.gate.version < g.gate.agreed ||
-		len(g.ringing()) > 0 || g.anyOverdue() || g.spreadsEnding() || g.roster.busy()
+		len(g.ringing()) > 0 || g.anyOverdue() || g.spreadsEnding() || g.roster.busy() || g.windows.unseen > 0
 }
 
 // save writes the pages that have changed, and appends the rest of the state to the head page.
@@ -97,6 +98,9 @@ func (g *group) save(head []byte) []byte {
 	g.alarms.Get().save(g.records.store)
 	g.deadlines.Get().save(g.records.store)
 	g.steady.save(g.records.store)
+	if g.has(uptimeOnly) {
+		g.windows.save(g.records.store)
+	}
 	g.books.save(g.records.store)
 	head = appendNumbers(head, g.records.count, g.flights.next, g.flights.paid, g.epoch)
 	head = g.gate.append(g.chain.append(g.market.append(head)))
@@ -122,6 +126,7 @@ func (g *group) load(head *codec.Reader) {
 	g.alarms.Get().load(g.records.store)
 	g.deadlines.Get().load(g.records.store, g.charter.Size())
 	g.steady.load(g.records.store, g.charter.Size())
+	g.windows.load(g.records.store, g.charter.Size())
 	g.cautious.load(g.records.store)
 	g.loadBooks()
 }

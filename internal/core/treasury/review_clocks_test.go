@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
 )
 
 // awaitReview lets time pass as in an idle group, which runs epochs only when a member's alarm is due. It returns how
@@ -35,7 +36,7 @@ func TestAReviewTakesItsTimeWhicheverClocksAreMended(t *testing.T) {
 	const wait, right = 24 * time.Hour, 500 * 24 * time.Hour
 	for seed := range uint64(*seeds * 5) {
 		rng := rand.New(rand.NewPCG(seed, 5))
-		c := &clockwork{World: groupUnder(6, 1, reviewing(wait*time.Duration(rng.IntN(2))))}
+		c := &clockwork{World: groupUnder(treasury.Version, 1, reviewing(wait*time.Duration(rng.IntN(2))))}
 		wrong, off := rng.Perm(7)[:1+rng.IntN(7)], []time.Duration{time.Hour, 2 * wait, 400 * wait}[rng.IntN(3)]
 		if rng.IntN(2) == 0 {
 			off = -off
@@ -62,7 +63,7 @@ func TestAReviewTakesItsTimeWhicheverClocksAreMended(t *testing.T) {
 func reviewAfterMending(t *testing.T, hours [7]int, away, leaving []int) time.Duration {
 	t.Helper()
 	const right = 100 * time.Hour
-	c := &clockwork{World: groupUnder(6, 1, reviewing(time.Hour))}
+	c := &clockwork{World: groupUnder(treasury.Version, 1, reviewing(time.Hour))}
 	c.run(3)
 	c.down = away
 	for member, off := range hours {
@@ -106,7 +107,7 @@ func TestAReviewThatOnlySlowClocksBeganTakesItsTime(t *testing.T) {
 func wantWholeReview(t *testing.T, fast ...int) {
 	t.Helper()
 	const right = 100 * time.Hour
-	c := &clockwork{World: groupUnder(6, 1, reviewing(time.Hour))}
+	c := &clockwork{World: groupUnder(treasury.Version, 1, reviewing(time.Hour))}
 	c.set(right, 3, 4, 5, 6)
 	c.set(right-2*time.Hour, 0, 1, 2)
 	c.set(right+30*time.Second, fast...)
@@ -129,7 +130,7 @@ func TestMendingClocksOfWhichNoneWasRightShortensNoReview(t *testing.T) {
 func TestClocksThatReturnLessThanHalfwayShortenNoReview(t *testing.T) {
 	const right = 100 * time.Hour
 	all := []int{0, 1, 2, 3, 4, 5, 6}
-	c := &clockwork{World: groupUnder(6, 1, reviewing(time.Hour))}
+	c := &clockwork{World: groupUnder(treasury.Version, 1, reviewing(time.Hour))}
 	c.set(right, all...)
 	c.Withdraw("a", 20_000)
 	for _, behind := range []time.Duration{0, 24 * time.Hour, 17 * time.Hour} {
@@ -162,7 +163,7 @@ func TestClocksThatDipAndReturnShortenNoReview(t *testing.T) {
 	all := []int{0, 1, 2, 3, 4, 5, 6}
 	for seed := range uint64(*seeds) {
 		rng := rand.New(rand.NewPCG(seed, 6))
-		c := &clockwork{World: groupUnder(6, 1, reviewing(time.Hour))}
+		c := &clockwork{World: groupUnder(treasury.Version, 1, reviewing(time.Hour))}
 		c.set(right+time.Duration(rng.IntN(2))*right, all...)
 		c.Withdraw("a", 20_000)
 		c.run(5)
@@ -185,7 +186,7 @@ func TestClocksThatDipAndReturnShortenNoReview(t *testing.T) {
 
 func TestClocksThatReturnShortOfTheirStartShortenNoReview(t *testing.T) {
 	for _, short := range []time.Duration{20 * time.Second, 50 * time.Minute} {
-		c := &clockwork{World: groupUnder(6, 1, reviewing(time.Hour))}
+		c := &clockwork{World: groupUnder(treasury.Version, 1, reviewing(time.Hour))}
 		c.Withdraw("a", 20_000)
 		for _, off := range []time.Duration{0, -2 * time.Hour, -short} {
 			c.set(off, 0, 1, 2, 3, 4, 5, 6)

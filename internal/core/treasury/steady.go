@@ -2,6 +2,7 @@ package treasury
 
 import (
 	"slices"
+	"time"
 
 	"quorate/internal/base/codec"
 	"quorate/internal/base/uptime"
@@ -19,17 +20,20 @@ import (
 //  5. The two quorums share an honest member, so that much time has truly passed.
 //
 // The others' readings may be older, so they only finish sooner, and any quorum ends a wait on time.
-// Only the wall clock spans a reboot. It may have come back fast, so whatever it is set back by later is taken off again.
-// What it is set ahead by ends no wait, but keeps the member from backing a refusal.
+//
+// Only the wall clock spans a reboot, and it may come back fast or slow. So from plan 7 on, a reboot gains no time. The
+// member then knows only the least that has passed: it can still end a wait, but backs no refusal for an amount from
+// before the reboot. readings.go keeps the time that it loses short. Plan 6 went by the wall clock: see wall_reboots.go.
 
 // A liar's clock gains at most maxGain, some centuries, in a block. At steadyRange it begins again from 0. Were it to stop
 // there, the member would end no wait once it is honest again.
 const maxGain, steadyRange = 1 << 43, 1 << 62
 
-const (
-	keptReboots = 64   // for each member: one a day outlasts the longest review
-	slightStep  = 5000 // the two clocks aren't read at once, so a smaller difference is no step
-)
+// keptReboots is how many of plan 6's are kept for each member: one a day outlasts the longest review.
+const keptReboots = 64
+
+// slightStep is the least step of a wall clock, in milliseconds, since the two clocks aren't read at once.
+const slightStep = 5000
 
 // A stamp is what a block says of the time.
 type stamp struct {
@@ -38,13 +42,17 @@ type stamp struct {
 	uptime uptime.Reading
 }
 
-// gainSince returns how much time passed between two of a member's stamps.
-func (s stamp) gainSince(last stamp) int64 {
-	gain, sameBoot := s.uptime.Since(last.uptime)
-	if !sameBoot {
-		gain = s.clock - last.clock
+// uptimeSince returns how much time passed between two of a member's stamps, or reports that its uptime doesn't span
+// them. A member that has yet to show an uptime, as after plan 5, has only its wall clock.
+func (s stamp) uptimeSince(last stamp) (gain int64, spans bool) {
+	if last.uptime.Boot == 0 {
+		return s.gainSince(last), true
 	}
-	return min(max(gain, 0), maxGain)
+	gain, sameBoot := s.uptime.Since(last.uptime)
+	if !sameBoot || gain < 0 {
+		return 0, false
+	}
+	return min(gain, maxGain), true
 }
 
 // steady has each member's steady clock, and the stamp at which it read so. It is empty until the first epoch of plan 6.
@@ -58,7 +66,7 @@ type steady struct {
 }
 
 // observe takes in an epoch's stamps. The steady clocks begin at the last wall clocks, so the waits of plan 5 run on.
-func (s *steady) observe(epoch uint64, in []Input, walls []int64) {
+func (s *steady) observe(epoch uint64, in []Input, walls []int64, advance func(member int, next stamp)) {
 	for _, clock := range walls[len(s.clocks):] {
 		s.clocks, s.stamps = append(s.clocks, min(max(clock, 0), maxGain)), append(s.stamps, stamp{clock: clock})
 		s.reboots = append(slices.Clip(s.reboots), nil)
@@ -68,41 +76,52 @@ func (s *steady) observe(epoch uint64, in []Input, walls []int64) {
 	}
 	for _, block := range in {
 		if block.Round >= s.stamps[block.Author].round { // liars can have an honest block ordered after a later one
-			s.advance(block.Author, stamp{block.Round, block.Payload.Clock, block.Payload.Uptime})
+			advance(block.Author, stamp{block.Round, block.Payload.Clock, block.Payload.Uptime})
 		}
 	}
 }
 
+// observeUptimes moves the steady clocks by the rule of the present plan.
+func (g *agreement) observeUptimes(in []Input) {
+	advance := g.steady.advanceAcrossReboots
+	if g.has(uptimeOnly) {
+		advance = g.steady.advance
+	}
+	g.steady.observe(g.epoch, in, g.market.clocks, advance)
+}
+
 func (s *steady) advance(member int, next stamp) {
-	last, from, reboots := s.stamps[member], s.clocks[member], s.reboots[member]
-	gain := next.gainSince(last)
-	s.stamps[member], s.clocks[member] = next, from+gain
-	step, rebooted := next.clock-last.clock-gain, last.uptime.Boot != 0 && next.uptime.Boot != last.uptime.Boot
-	if rebooted {
-		reboots = append(slices.Clip(reboots[max(len(reboots)+1-keptReboots, 0):]), rules.Reboot{From: from, To: from + gain})
+	gain, spans := next.uptimeSince(s.stamps[member])
+	s.stamps[member] = next
+	s.clocks[member] += gain
+	switch clock := s.clocks[member]; {
+	case clock >= steadyRange:
+		s.clocks[member] = 0
+		s.setReboots(member, nil)
+	case !spans: // the last one stands for all, so only plan 6 has left any others
+		earlier := slices.DeleteFunc(slices.Clone(s.reboots[member]), func(r rules.Reboot) bool { return r.From == r.To })
+		s.setReboots(member, append(earlier[max(len(earlier)+1-keptReboots, 0):], unmeasured(clock, clock)))
 	}
-	switch n := len(reboots); {
-	case from+gain >= steadyRange:
-		s.clocks[member], reboots = 0, nil
-	case step <= -slightStep:
-		reboots = undo(slices.Clone(reboots), -max(step, -maxGain))
-	case step >= slightStep && n > 0:
-		reboots = slices.Clone(reboots)
-		reboots[n-1].Missed = min(reboots[n-1].Missed+min(step, maxGain), maxGain)
-	case !rebooted:
-		return
-	}
+}
+
+// unmeasured returns a reboot that counts for nothing, and may have taken any time.
+func unmeasured(from, to int64) rules.Reboot {
+	return rules.Reboot{From: from, To: to, Undone: to - from, Missed: maxGain}
+}
+
+func (s *steady) setReboots(member int, reboots []rules.Reboot) {
 	s.reboots = slices.Clone(s.reboots)
 	s.reboots[member] = reboots
 }
 
-// undo takes up to so many milliseconds off the reboots, the latest first.
-func undo(reboots []rules.Reboot, millis int64) []rules.Reboot {
-	for i, r := range slices.Backward(reboots) {
-		more := min(millis, r.To-r.From-r.Undone)
-		reboots[i].Undone, millis = r.Undone+more, millis-more
+// steadyAt returns what a member's steady clock would read after a block with these clocks.
+func (g *agreement) steadyAt(member int, now time.Time, up uptime.Reading) int64 {
+	next, last := stamp{clock: now.UnixMilli(), uptime: up}, g.steady.stamps[member]
+	if !g.has(uptimeOnly) {
+		return g.steady.clocks[member] + next.gainSince(last)
 	}
-	return reboots
+	gain, _ := next.uptimeSince(last)
+	return g.steady.clocks[member] + gain
 }
 
 // ownClocks returns the last readings by which the members time a wait. The caller must not keep or change them.
@@ -161,8 +180,8 @@ func (s ClockSetting) Near(other ClockSetting) bool {
 	return s.boot == other.boot && max(s.booted-other.booted, other.booted-s.booted) < slightStep
 }
 
-// ClockSetting returns that of a member's last ordered block. Its next reboot is measured from that block, so the
-// member must make another if its clock has been set since.
+// ClockSetting returns that of a member's last ordered block. The member must make another after a reboot, to count time
+// again. Plan 6 measures its next reboot from that block, so it must also if its clock has been set since.
 func (t *Treasury) ClockSetting(member int) (_ ClockSetting, round uint64) {
 	stamps := t.group().steady.stamps
 	if len(stamps) == 0 {

@@ -14,17 +14,23 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
-	"quorate/internal/lab/knownbug"
 )
 
-// A tempest is a group in which anything happens to the clocks, except that one is set during its host's reboot.
+// A tempest is a group in which anything happens to the clocks.
 type tempest struct {
 	*clockwork
-	rng             *rand.Rand
-	liars           []int
-	wasSet, wasDown [7]bool          // since the member's last block: its clock, and its host
-	lost            [7]time.Duration // what its clock was set back by after a reboot
-	mayReboot       bool
+	rng       *rand.Rand
+	liars     []int
+	mayReboot bool
+	heardAt   [7]time.Duration // the true time of the member's last block
+	rebooted  [7]bool          // since then
+	gaps      []gap
+}
+
+// A gap is the time between a member's two blocks around a reboot.
+type gap struct {
+	member   int
+	from, to time.Duration
 }
 
 // lateBy is how long after its time a wait may end: nearly equal clocks share a start, and the tests run epochs in fives.
@@ -58,15 +64,11 @@ func (s *tempest) disturb() {
 	step := time.Duration(s.rng.NormFloat64() * float64([]time.Duration{time.Second, time.Hour, 1000 * time.Hour}[s.rng.IntN(3)]))
 	reboots := s.mayReboot && s.rng.IntN(3) == 0
 	for _, member := range s.rng.Perm(c.Size())[:s.rng.IntN(c.Size()+1)] {
-		if reboots && !s.wasSet[member] {
+		if reboots {
 			s.reboot(member)
-			s.wasDown[member] = true
-		} else if !s.wasDown[member] {
-			if s.reboots[member] > 0 {
-				s.lost[member] += max(s.off[member]-s.idled-step, 0)
-			}
-			s.off[member], s.wasSet[member] = s.idled+step, true
+			s.rebooted[member] = true
 		}
+		s.off[member] = s.idled + step
 	}
 	if s.rng.IntN(2) == 0 {
 		s.down = s.others(c.Absentees())
@@ -75,10 +77,14 @@ func (s *tempest) disturb() {
 
 // heard follows any epochs.
 func (s *tempest) heard() {
-	for member := range s.wasSet {
-		if !slices.Contains(s.down, member) {
-			s.wasSet[member], s.wasDown[member] = false, false
+	for member := range s.heardAt {
+		if slices.Contains(s.down, member) {
+			continue
 		}
+		if s.rebooted[member] {
+			s.gaps = append(s.gaps, gap{member, s.heardAt[member], s.elapsed()})
+		}
+		s.heardAt[member], s.rebooted[member] = s.elapsed(), false
 	}
 }
 
@@ -91,8 +97,25 @@ func (s *tempest) honest() (up []int) {
 	return up
 }
 
+// lostSince returns the most that reboots have cost a member since about a moment.
+func (s *tempest) lostSince(moment time.Duration) time.Duration {
+	var lost [7]time.Duration
+	gaps := slices.Clone(s.gaps)
+	for member, rebooted := range s.rebooted {
+		if rebooted {
+			gaps = append(gaps, gap{member, s.heardAt[member], s.elapsed()})
+		}
+	}
+	for _, g := range gaps {
+		lost[g.member] += max(g.to-max(g.from, moment-lateBy), 0)
+	}
+	return slices.Max(lost[:])
+}
+
 // longest returns how long a wait of an hour may take.
-func (s *tempest) longest() time.Duration { return time.Hour + lateBy + slices.Max(s.lost[:]) }
+func (s *tempest) longest(began time.Duration) time.Duration {
+	return time.Hour + lateBy + s.lostSince(began)
+}
 
 func (s *tempest) quorate() bool { return len(s.honest()) >= s.Group.Charter.Quorum() }
 
@@ -127,7 +150,7 @@ func TestEveryReviewTakesItsTrueTimeWhateverTheClocksDo(t *testing.T) {
 			}
 			for s.pass(sent[over] + time.Hour); over < len(sent); over++ {
 				age, pending := s.elapsed()-sent[over], must(s.Request(uint64(over+1))).Status == request.Pending
-				if !pending && age < time.Hour || pending && age >= s.longest() && s.quorate() {
+				if !pending && age < time.Hour || pending && age >= s.longest(sent[over]) && s.quorate() {
 					t.Fatalf("seed %d: after %v, request %d is pending: %t", seed, age, over, pending)
 				}
 				if pending {
@@ -159,9 +182,10 @@ func TestEveryWindowTakesItsTrueTimeWhateverTheClocksDo(t *testing.T) {
 				s.run(1)
 			}
 			s.heard()
-			early, late := s.elapsed()-paid < time.Hour, sent-paid >= s.longest()
-			mayTie := s.mayReboot && got != "" && early // a clock that is set ahead after a reboot backs no refusal
-			if got == "" && early || got == request.CodeVolumeLimit && late || s.quorate() && !mayTie && (early && got != request.CodeVolumeLimit || late && got != "") {
+			early, over, late := s.elapsed()-paid < time.Hour, sent-paid >= time.Hour+lateBy, sent-paid >= s.longest(paid)
+			wrong := got == "" && early || got == request.CodeVolumeLimit && over
+			mustRefuse := early && s.lostSince(paid) == 0 // a member backs no refusal across a reboot
+			if wrong || s.quorate() && (mustRefuse && got != request.CodeVolumeLimit || late && got != "") {
 				t.Fatalf("seed %d: %v after a payment, the next gets %q", seed, sent-paid, got)
 			}
 			if got == "" {
@@ -180,8 +204,8 @@ func pendingForAnHour(plan int) *clockwork {
 	return c
 }
 
-func limitedForAnHour(plan int) *clockwork {
-	c := &clockwork{World: groupUnder(plan, 1, limitTo(550_000, time.Hour))}
+func limitedForAnHour(plan int, edits ...func(*charter.Charter)) *clockwork {
+	c := &clockwork{World: groupUnder(plan, 1, append([]func(*charter.Charter){limitTo(550_000, time.Hour)}, edits...)...)}
 	c.SubmitAfter, c.ConfirmAfter = 3, 4
 	depositCoins(c.World, 0, 4, 1e6)
 	return c
@@ -189,7 +213,7 @@ func limitedForAnHour(plan int) *clockwork {
 
 // Otherwise the time between the two would count twice.
 func TestABlockThatIsOrderedAfterALaterOneMovesNoClock(t *testing.T) {
-	c := pendingForAnHour(6)
+	c := pendingForAnHour(treasury.Version)
 	for round, minutes := range []int64{40, 0, 41} {
 		in := c.Next()
 		for member := range in {
@@ -207,7 +231,7 @@ func TestABlockThatIsOrderedAfterALaterOneMovesNoClock(t *testing.T) {
 func TestAReviewRunsOnThroughTheUpgrade(t *testing.T) {
 	c := pendingForAnHour(5)
 	c.idle(20 * time.Minute)
-	c.Speaks = 6
+	c.Speaks = treasury.Version
 	c.run(5)
 	c.set(5*time.Hour, allSeven...)
 	c.run(5)
@@ -221,7 +245,7 @@ func TestAWindowRunsOnThroughTheUpgrade(t *testing.T) {
 	c.set(-3*time.Hour, 0, 1, 2)
 	c.want(t, "at first", "")
 	c.idle(20 * time.Minute)
-	c.Speaks = 6
+	c.Speaks = treasury.Version
 	c.run(5)
 	c.set(5*time.Hour, allSeven...)
 	c.idle(39 * time.Minute)
@@ -232,7 +256,7 @@ func TestAWindowRunsOnThroughTheUpgrade(t *testing.T) {
 
 func TestReadsFollowTheSteadyClocks(t *testing.T) {
 	for _, off := range []time.Duration{-5 * time.Hour, 5 * time.Hour} {
-		c := limitedForAnHour(6)
+		c := limitedForAnHour(treasury.Version)
 		c.pay()
 		c.set(off, allSeven...)
 		c.run(3)
@@ -242,7 +266,7 @@ func TestReadsFollowTheSteadyClocks(t *testing.T) {
 			t.Errorf("off by %v, the volume seems to come free at another time, and is said to in %v", off, frees)
 		}
 
-		c = pendingForAnHour(6)
+		c = pendingForAnHour(treasury.Version)
 		c.set(off, allSeven...)
 		c.run(3)
 		want := time.UnixMilli(treasurytest.EpochMillis).Add(25*time.Hour + off).UTC().Format("at 2006-01-02T15:04")
@@ -282,22 +306,21 @@ func (c *clockwork) bootFastInTurn() {
 }
 
 func TestHostsThatBootWithFastClocksInTurnShortenNoWait(t *testing.T) {
-	c := pendingForAnHour(6)
+	c := pendingForAnHour(treasury.Version)
 	c.bootFastInTurn()
 	if took := c.awaitReview(t).Round(time.Minute); took != time.Hour {
 		t.Errorf("the wait takes %v", took)
 	}
-	c = limitedForAnHour(6)
+	c = limitedForAnHour(treasury.Version)
 	c.want(t, "at first", "")
 	c.bootFastInTurn()
-	c.want(t, "within the window", request.CodeVolumeLimit)
+	c.want(t, "within the window", request.CodeShortOfVolume)
 	c.idle(time.Hour)
 	c.want(t, "after it", "")
 }
 
 func TestThreeHostsThatBootFastShortenNoReviewThatTwoSignersMissed(t *testing.T) {
-	knownbug.Expect(t, "the wait takes only")
-	c := &clockwork{World: groupUnder(6, 1, reviewing(time.Hour))}
+	c := &clockwork{World: groupUnder(treasury.Version, 1, reviewing(time.Hour))}
 	c.run(3)
 	c.down = []int{5, 6}
 	c.idle(time.Hour)
@@ -312,7 +335,7 @@ func TestThreeHostsThatBootFastShortenNoReviewThatTwoSignersMissed(t *testing.T)
 }
 
 func TestAClockThatHasLiedCanCountAgain(t *testing.T) {
-	c := &clockwork{World: groupUnder(6, 1, reviewing(time.Hour)), down: []int{5, 6}}
+	c := &clockwork{World: groupUnder(treasury.Version, 1, reviewing(time.Hour)), down: []int{5, 6}}
 	c.lie = func(member int, p *treasury.Payload) {
 		if member == 1 {
 			p.Uptime.Millis = int64(c.Epoch%2) * math.MaxInt64
@@ -336,13 +359,13 @@ func TestASlowClockInABareQuorumMisleadsNoRead(t *testing.T) {
 		c.idle(2 * time.Hour)
 		return c
 	}
-	c := slowed(limitedForAnHour(6))
+	c := slowed(limitedForAnHour(treasury.Version))
 	c.want(t, "at first", "")
 	c.run(70) // its confirmation may wait for the absent clocks
 	if a, now := c.First(), c.wall(0); !a.LacksVolume(500_000, now.Add(59*time.Minute)) || a.LacksVolume(500_000, now.Add(time.Hour)) {
 		t.Error("the volume seems to come free at another time")
 	}
-	c = slowed(&clockwork{World: groupUnder(6, 1, reviewing(time.Hour))})
+	c = slowed(&clockwork{World: groupUnder(treasury.Version, 1, reviewing(time.Hour))})
 	c.Withdraw("a", 20_000)
 	c.run(5)
 	if why, want := must(c.Request(1)).Waiting, c.wall(0).Add(time.Hour).UTC().Format("2006-01-02T15:04"); !strings.Contains(why, want) {
@@ -350,37 +373,12 @@ func TestASlowClockInABareQuorumMisleadsNoRead(t *testing.T) {
 	}
 }
 
-// bootedSlow is a group whose window passed in an idle spell. Three hosts then booted with slow clocks, which were mended.
-func bootedSlow() *clockwork {
-	c := limitedForAnHour(6)
-	c.pay()
-	c.idle(90 * time.Minute)
-	for member, behind := range []time.Duration{time.Hour, 2 * time.Hour, 20 * time.Hour} {
-		c.leap(c.idled-behind, member)
-	}
-	c.run(2)
-	c.set(c.idled, 0, 1, 2)
-	c.run(2)
-	return c
-}
-
-func TestHostsThatBootedWithSlowClocksBackNoRefusal(t *testing.T) {
-	if a := bootedSlow().pay(); a.Status == request.Refused {
-		t.Errorf("a request within the limit gets %q", code(a))
-	}
-}
-
-func TestHostsThatBootedWithSlowClocksHoldUpNoPayment(t *testing.T) {
-	knownbug.Expect(t, "short_of_volume")
-	bootedSlow().want(t, "after the window", "")
-}
-
 func TestAClockThatIsSlowAtTheUpgradeHoldsUpNoReview(t *testing.T) {
 	for _, epochs := range []int{1, 70} { // after which the absent are silent
 		c := pendingForAnHour(5)
 		c.set(-2*time.Hour, 4)
 		c.idle(20 * time.Minute)
-		c.Speaks = 6
+		c.Speaks = treasury.Version
 		c.run(5)
 		c.set(c.idled, 4)
 		c.down = []int{5, 6}

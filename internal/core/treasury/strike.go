@@ -21,6 +21,7 @@ const (
 	partOvertaken uint16 = 0x202
 	partSteady    uint16 = 0x210
 	partDeadlines uint16 = 0x211
+	partWindows   uint16 = 0x212
 )
 
 func (l *line) struckKey(number uint64) paged.Key {

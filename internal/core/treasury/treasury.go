@@ -5,7 +5,7 @@
 //
 //	version.go   the plan that the last epoch agreed on takes effect
 //	market.go    the authors' clocks and fee rates set the time and the fee rate, which floors.go keeps above their nodes' floors
-//	steady.go    their uptimes move the clocks that time reviews and the volume's window
+//	steady.go    their uptimes move the clocks that time reviews and the volume's window (readings.go)
 //	votes.go     matching votes commit earlier epochs
 //	wake.go      the treasuries that have work are woken, and later those that the input names
 //	approve.go   the operators' approvals change the rules, or create treasuries (create.go)

@@ -35,6 +35,9 @@ const (
 
 	// standingCaution: no change of rules voids the vote to pause of a signer that goes on from a copy.
 	standingCaution rule = 7
+
+	// uptimeOnly: a reboot gains no time, and its member backs no refusal across it.
+	uptimeOnly rule = 7
 )
 
 const (
@@ -126,6 +129,10 @@ func (g *group) adoptPlan() {
 	if g.gate.version != g.gate.agreed {
 		if !g.since(6) {
 			g.roster.leavePlan5()
+		}
+		if !g.has(uptimeOnly) && g.gate.agreed >= int(uptimeOnly) {
+			g.steady.disownReboots()
+			g.windows.unseen = g.roster.count
 		}
 		g.gate.version = g.gate.agreed
 		g.note(notePlan, uint64(g.gate.version))

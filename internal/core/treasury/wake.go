@@ -63,6 +63,7 @@ func (t *Treasury) wakeListed(in []Input, out *Outcome) {
 	}
 	t.wakeFrom(later, min(r.unrated, ratingTurn))
 	t.mendStranded()
+	t.seeWindows()
 	t.enactDue(r.rules.Get(), out)
 	t.spreadEnding()
 	for _, a := range t.awake {
@@ -120,6 +121,9 @@ func (t *Treasury) rest() {
 		a.followOutflow()
 		if a.setAlarm(t.group().alarms); a.agreed.since(6) {
 			a.setDeadline(t.group().deadlines)
+		}
+		if a.agreed.has(uptimeOnly) {
+			t.group().windows.cover(a)
 		}
 		r.sums.add(a, +1)
 		switch {

@@ -173,7 +173,7 @@ func (w *world) toldBarred(n *node, record request.Record) {
 }
 
 // giveUp cancels a request that has passed its review and is held, as for funds. It does the same for one whose
-// wait a clock that was set back during a reboot may be drawing out.
+// wait a clock that was set back under an earlier plan may be drawing out.
 func (w *world) giveUp(r *withdrawal) {
 	if r.status == request.Pending && w.waitError() > 0 || r.status == request.Received && w.heldAfterReview(r) {
 		w.count("control: requester gives up")

@@ -3,6 +3,8 @@ package sim
 import (
 	"testing"
 	"time"
+
+	"quorate/internal/lab/knownbug"
 )
 
 // Clocks that disagree have the books wait for each member's vote, and signers that have just died give none.
@@ -14,21 +16,29 @@ func TestSignersThatDieWhileClocksDisagreeHoldUpNoDeposit(t *testing.T) {
 		"their clocks can't matter, on slow links": {fast: []int{0, 1, 6}, down: []int{6}, hop: 100 * time.Millisecond},
 		"their clocks decide, and nobody calls":    {fast: []int{0, 1, 2}, down: []int{5, 6}, hop: time.Millisecond},
 	} {
-		t.Run(name, func(t *testing.T) {
-			c := newUnhurried(t, 100)
-			c.setDelay(group.hop)
-			for _, member := range group.fast {
-				c.nodes[member].skew = time.Hour
-			}
-			c.readBalance(c.nodes[0]) // the order reads the clocks, and has nothing to date
-			c.play(5 * time.Second)
-			c.keepDown(group.down...)
-			plan := c.nodes[0].process.replica.Treasury()
-			before := plan.Position()
-			c.ledger.deposit(c.mint(1, 1e5, 1e6))
-			if !c.playUntil(resumeLimit, func() bool { return plan.Position() > before }) {
-				t.Errorf("the deposit is not applied after %v (%v)", resumeLimit, c.Err)
-			}
-		})
+		t.Run(name, func(t *testing.T) { wantDepositAfterDeaths(t, group.fast, group.down, group.hop) })
+	}
+}
+
+// The books wait 64 epochs for the dead signers' clocks, and so do reads.
+func TestWrongClocksAndADeathHoldUpNoReadOnSlowLinks(t *testing.T) {
+	knownbug.Expect(t, "the deposit is not applied")
+	wantDepositAfterDeaths(t, []int{0, 1, 2}, []int{5, 6}, 140*time.Millisecond)
+}
+
+func wantDepositAfterDeaths(t *testing.T, fast, down []int, hop time.Duration) {
+	c := newUnhurried(t, 100)
+	c.setDelay(hop)
+	for _, member := range fast {
+		c.nodes[member].skew = time.Hour
+	}
+	c.readBalance(c.nodes[0]) // the order reads the clocks, and has nothing to date
+	c.play(5 * time.Second)
+	c.keepDown(down...)
+	plan := c.nodes[0].process.replica.Treasury()
+	before := plan.Position()
+	c.ledger.deposit(c.mint(1, 1e5, 1e6))
+	if !c.playUntil(resumeLimit, func() bool { return plan.Position() > before }) {
+		t.Errorf("the deposit is not applied after %v (%v)", resumeLimit, c.Err)
 	}
 }

@@ -21,7 +21,7 @@ const (
 	// settleLimit is how long the group gets to pay everything once the faults end. It has to cover
 	// messages that a fault is still holding back, and several of the ledger's blocks.
 	settleLimit = 30 * time.Second
-	// quietFor is longer than any timer that could start rounds again.
+	// quietFor is longer than any timer that could start rounds again, but for the reading of clocks in an open wait.
 	quietFor = 20 * time.Second
 )
 
@@ -85,10 +85,10 @@ func (w *world) settle() {
 }
 
 // toldToOutwaitWindow reports whether every open request is unrecorded, and was last answered with short_of_volume. Clocks
-// are a reason for that only if one was set during a reboot.
+// are a reason for that only after a reboot, or if one was set under an earlier plan.
 func (w *world) toldToOutwaitWindow() bool {
 	return w.open() > 0 && !slices.ContainsFunc(w.clients.requests, func(r *withdrawal) bool {
-		told := strings.Contains(r.leftOpen, volumeTaken) || w.waitError() > 0 && strings.Contains(r.leftOpen, clocksTied)
+		told := strings.Contains(r.leftOpen, volumeTaken) || w.mayTie() && (strings.Contains(r.leftOpen, clocksTied) || strings.Contains(r.leftOpen, hostsRebooted))
 		return !r.status.Final() && (r.status != request.Unknown || !told)
 	})
 }

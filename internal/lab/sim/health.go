@@ -20,7 +20,7 @@ func (w *world) checkHealthBut(duty replica.Duty) {
 			w.fail("health: %v gives %v, and the group is closed: %v", n, stalls, w.closes())
 		}
 		for _, s := range stalls {
-			tied := s.Cause == replica.Clocks && w.waitError() > 0
+			tied := s.Cause == replica.Clocks && w.mayTie()
 			if s.Cause != replica.Paused && s.Cause != replica.NoFunds && s.Cause != replica.Closed && !tied {
 				w.fail("health: %v still gives %v\n%s", n, s, w.describe())
 			}

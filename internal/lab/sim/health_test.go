@@ -305,14 +305,14 @@ func TestATreasuryThatRefusesEverythingIsStalled(t *testing.T) {
 
 func TestAVolumeLimitThatRefusesEverythingIsAStallUntilItsWindowMovesOn(t *testing.T) {
 	for _, first := range []bitcoin.Amount{98_500, 60_000} {
-		c := newCalm(t, 1, 100, func(c *charter.Charter) { c.Policy.VolumeLimit, c.Policy.VolumeWindow = 100_000, time.Minute })
+		c := newCalm(t, 1, 100, func(c *charter.Charter) { c.Policy.VolumeLimit, c.Policy.VolumeWindow = 100_000, 30*time.Second })
 		c.sendAmounts(first)
 		c.play(time.Second)
 		c.sendAmounts(slices.Repeat([]bitcoin.Amount{50_000}, 10)...)
 		c.play(5 * time.Second)
 		c.wantCause("no-funds")
 		round := c.report(0).Round
-		c.play(time.Minute)
+		c.play(30 * time.Second) // no reading of the clocks is due yet
 		if c.wantWell("once the window has moved on"); c.report(0).Round != round {
 			t.Error("the group was not idle")
 		}

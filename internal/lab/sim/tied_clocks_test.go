@@ -15,14 +15,14 @@ import (
 func TestTiedClocksAreNamedInTheAnswerAndInHealth(t *testing.T) {
 	t.Parallel()
 	c := newCalm(t, 1, 100, func(c *charter.Charter) { c.Policy.VolumeLimit, c.Policy.VolumeWindow = 100_000, 2*time.Minute })
-	c.Seed = 23 // so that the clocks are set during reboots
+	c.Seed = 23 // so that each restart is a reboot
 	c.keepDown(5, 6)
 	c.sendAmounts(60_000)
 	c.play(5 * time.Second)
-	for _, n := range c.nodes[:3] {
-		n.setClock(time.Hour)
-		c.play(5 * time.Second)
-	}
+	c.keepDown(3, 4)
+	c.play(2 * time.Minute)
+	c.bringUp(3, 4)
+	c.play(5 * time.Second)
 	v, n := c.newRequest(), c.nodes[4]
 	v.amount = 60_000
 	send := func() []replica.Stall {
@@ -90,32 +90,35 @@ func TestAStoppedSignersLastReadingHoldsUpNoReview(t *testing.T) {
 	}
 }
 
-// Were the step not ordered before the reboots, it would pass for the time that those took.
-func TestAnIdleGroupNotesAStepOfItsClocksBeforeItsHostsReboot(t *testing.T) {
+// The hosts come back an hour fast. Were its clocks not read while it is idle, the group would also lose the time before.
+func TestARebootOfAnIdleGroupProlongsAReviewByLittleMoreThanItsDowntime(t *testing.T) {
 	t.Parallel()
 	c := newCalm(t, 1, 100, func(c *charter.Charter) {
-		c.Policy.Controls = charter.Controls{ReviewAbove: 10_000, Delay: time.Minute}
+		c.Policy.Controls = charter.Controls{ReviewAbove: 10_000, Delay: 4 * time.Minute}
 	})
 	c.Seed = 4e6 // so that the checks expect reviews
 	c.sendAmounts(60_000)
-	c.play(5 * time.Second)
-	for _, n := range c.nodes {
-		n.skew = time.Hour
-	}
-	c.play(20 * time.Second)
+	c.play(3*time.Minute + 10*time.Second)
+	require.Less(t, c.report(0).Epoch, uint64(50))
 	for !c.reboots() {
 		c.Seed++
 	}
 	for _, n := range c.nodes {
 		n.kill()
+		n.skew = time.Hour
 	}
 	c.play(20 * time.Second)
 	for _, n := range c.nodes {
 		n.start()
 	}
-	c.play(10 * time.Second)
+	c.play(55 * time.Second)
 	require.Equal(t, 1, c.having(request.Pending))
-	c.play(15 * time.Second)
+	c.play(10 * time.Second)
 	require.Equal(t, 1, c.having(request.Confirmed), "%v\n%s", c.Err, c.describe())
+
+	c.play(10 * time.Second)
+	epoch := c.report(0).Epoch
+	c.play(3 * time.Minute)
+	require.Equal(t, epoch, c.report(0).Epoch, "no wait is open")
 	require.NoError(t, c.Err)
 }

@@ -8,10 +8,10 @@ import (
 	"quorate/internal/identity/charter"
 )
 
-// The window has passed by three of the five clocks that run, and no number of rounds changes that.
+// Three of the five hosts that run have rebooted, so too few know that the window has not passed. No number of rounds changes that.
 func TestARequestThatTheClocksLeaveUndecidedCostsFewRounds(t *testing.T) {
 	c := newCalm(t, 1, 100, func(c *charter.Charter) { c.Policy.VolumeLimit, c.Policy.VolumeWindow = 80_000, time.Minute })
-	c.Seed = 23 // so that the clocks are set during reboots
+	c.Seed = 23 // so that each restart is a reboot
 	c.pay()
 	c.keepDown(5, 6)
 	for _, n := range c.nodes[:3] {

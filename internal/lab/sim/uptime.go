@@ -1,12 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"time"
 
 	"quorate/internal/base/uptime"
 )
 
-// reboots reports whether each start of a signer is a new boot of its host. Only the wall clock then spans its restarts.
+// reboots reports whether each start of a signer is a new boot of its host. Its waits then gain nothing while it is down.
 func (w *world) reboots() bool { return w.Seed/11%3 == 2 }
 
 func (p *process) uptime() uptime.Reading {
@@ -18,10 +19,15 @@ func (p *process) uptime() uptime.Reading {
 }
 
 // waitError returns by how much a review or the volume's window may be off in real time. Setting a clock matters
-// only during a reboot, or under an earlier plan.
+// only under an earlier plan.
 func (w *world) waitError() time.Duration {
-	if w.reboots() || w.upgrades() {
+	if w.upgrades() {
 		return w.check.clockSteps
 	}
 	return 0
+}
+
+// mayTie reports whether the honest signers can disagree on whether a window has passed.
+func (w *world) mayTie() bool {
+	return w.waitError() > 0 || w.reboots() && slices.ContainsFunc(w.nodes, func(n *node) bool { return n.starts > 1 })
 }

@@ -37,16 +37,19 @@ func (p *process) checkLeftOpen(b *request.Batch, items []*version, answers []re
 
 // Signs in the reasons for leaving a request open.
 const (
-	fundsTaken  = "its batch took the funds"
-	volumeTaken = "its batch took the volume"
-	clocksTied  = "clocks disagree"
+	fundsTaken    = "its batch took the funds"
+	volumeTaken   = "its batch took the volume"
+	clocksTied    = "clocks disagree"
+	hostsRebooted = "hosts have rebooted"
 )
 
 // hasCause reports whether what a request is said to be short for can have happened.
 func (w *world) hasCause(item request.Withdrawal, why *request.Error) bool {
 	switch {
 	case strings.Contains(why.Message, clocksTied):
-		return w.waitError() > 0 || slices.ContainsFunc(w.nodes, func(n *node) bool { return n.liar != nil })
+		return w.mayTie() || slices.ContainsFunc(w.nodes, func(n *node) bool { return n.liar != nil })
+	case strings.Contains(why.Message, hostsRebooted):
+		return w.mayTie()
 	case strings.Contains(why.Message, fundsTaken), strings.Contains(why.Message, volumeTaken):
 		return slices.ContainsFunc(w.clients.batches, func(b *request.Batch) bool {
 			i := slices.IndexFunc(b.Items, func(it request.Withdrawal) bool { return it.ID == item.ID })

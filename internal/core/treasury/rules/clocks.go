@@ -78,7 +78,7 @@ func (s Start) Of(member int) int64 {
 	return s.Clocks[member]
 }
 
-// A Reboot is a stretch of a steady clock for which only the wall clock vouches.
+// A Reboot is a stretch of a steady clock for which only the wall clock vouches. From plan 7 on, all of it is undone.
 type Reboot struct {
 	From, To int64
 	Undone   int64 // so much of it doesn't count, since the wall clock was set back later
@@ -117,6 +117,15 @@ func (s Start) mayHaveMissed(now Now, member int) (millis int64) {
 		}
 	}
 	return millis
+}
+
+// atMost returns the clocks as they would read with all that their members may have missed since the start.
+func (s Start) atMost(now Now) Now {
+	most := Now{slices.Clone(now.Clocks), now.Reboots}
+	for member := range most.Clocks {
+		most.Clocks[member] += s.mayHaveMissed(now, member)
+	}
+	return most
 }
 
 // Seen returns how much time so many members have each seen pass. It is negative if too few have reached the start.
@@ -174,6 +183,7 @@ type Readings struct {
 	Voters    Now    // those that were read after it
 	All       Now    // every member's that counts
 	Steady    bool   // they are not wall clocks
+	Lossy     bool   // they lose the time of a reboot
 }
 
 // AdvanceBy moves the volume's window to an epoch's clocks. It reports whether a requester has more room.
@@ -205,6 +215,9 @@ func (b *Book) date(v *volume, now Readings) {
 	// Wall clocks that were set back can come to the time of an old slice again.
 	width, n := b.window()/windowSlices+1, len(v.slices)
 	aged := now.Steady && n > 0 && v.slices[n-1].Seen(now.All, b.charter.Quorum()) > width
+	if now.Lossy && n > 0 { // a slice from before the reboots may be far older than it seems, and must not get a new start
+		aged = v.slices[n-1].Seen(v.slices[n-1].atMost(now.All), b.charter.Quorum()) > width
+	}
 	v.date(now, width, aged)
 }
 

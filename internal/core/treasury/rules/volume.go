@@ -2,6 +2,7 @@ package rules
 
 import (
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	"quorate/internal/base/bitcoin"
@@ -53,6 +54,17 @@ func (b *Book) Room(at Now) bitcoin.Amount {
 
 // OldestVolume returns when the oldest amount entered the window, if any has a date.
 func (b *Book) OldestVolume() (_ Start, dated bool) { return b.volume.oldest() }
+
+// NewestAmounts yields when the newest dated amount entered the window, for each limit that counts any.
+func (b *Book) NewestAmounts() iter.Seq[Start] {
+	return func(yield func(Start) bool) {
+		newest := func(v *volume) bool { return len(v.slices) == 0 || yield(v.slices[len(v.slices)-1].Start) }
+		more := b.policy.VolumeLimit == 0 || newest(&b.volume)
+		for i := 0; more && i < len(b.quotas); i++ {
+			more = newest(&b.quotas[i].volume)
+		}
+	}
+}
 
 // VolumeFreesIn returns how long after these readings the next amount leaves the window, if any has a date.
 func (b *Book) VolumeFreesIn(at Now) (millis int64, dated bool) {
