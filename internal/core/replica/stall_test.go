@@ -72,7 +72,7 @@ func TestAPlanThatWaitsForCoinsIsAStallOnlyIfItLasts(t *testing.T) {
 		batch.Items = append(batch.Items, request.Withdrawal{ID: id, Script: append([]byte{0, 20}, make([]byte, 20)...), Amount: 1e4})
 	}
 	var in []treasury.Input
-	for author := range 3 {
+	for author := range 5 {
 		in = append(in, treasury.Input{Author: author, Payload: &treasury.Payload{Reports: []treasury.Report{deposit}, Batches: []*request.Batch{batch}}})
 	}
 	if _, err := r.running.plan.Apply(r.running.order.Next(), in); err != nil {

@@ -9,6 +9,7 @@ import (
 // The books say when things happened and what they cost. No outcome or template depends on them.
 //
 //	booktime.go   the time that they go by
+//	witnesses.go  the clocks that an entry of the ledger waits for
 //	dates.go      when each request was received
 //	settled.go    each confirmed template's kind, fee and time
 //	statement.go  a treasury's movements of money over a period
@@ -25,6 +26,7 @@ const (
 	partBooks
 	partRemoved
 	partFirstPolicies
+	partRollCall
 )
 
 var booksKey = paged.Key{Space: spaceBooks, Part: partBooks}

@@ -49,7 +49,10 @@ func (g *group) awaitsTime() bool {
 }
 
 // ChecksTime reports whether the ledger's entries, and so every read, wait for the members' clocks. Only epochs end that.
-func (t *Treasury) ChecksTime() bool { return t.group().roster.check.epoch != 0 }
+func (t *Treasury) ChecksTime() bool {
+	g := t.group()
+	return g.roster.check.epoch != 0 || g.rollCall.epoch > g.committed().Epoch
+}
 
 func (g *group) leadingClock() (lead int64, disputed bool) {
 	lead = charter.NthHighest(g.market.clocks, g.charter.WeakQuorum())

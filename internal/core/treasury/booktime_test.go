@@ -56,3 +56,67 @@ func TestTheBooksGoByMostClocks(t *testing.T) {
 		})
 	}
 }
+
+// wantDated checks that the only deposit was dated when the clocks were right, within a few seconds.
+func (c *clockwork) wantDated(t *testing.T) {
+	t.Helper()
+	rows := must(c.First().Statement(treasury.Period{Until: c.Cursor()}, 10)).Rows
+	require.Len(t, rows, 1)
+	require.InDelta(t, int(request.TimeOf(time.UnixMilli(0).Add(24*time.Hour+c.elapsed()))), int(rows[0].ConfirmedAt), 5)
+	require.False(t, c.Busy() || c.ChecksTime())
+}
+
+// reportedByThree has a deposit's reports be the only blocks after an idle spell, in which some clocks have stood still.
+func reportedByThree(plan int, stopped ...int) *clockwork {
+	c := &clockwork{World: groupUnder(plan, 1)}
+	c.run(5)
+	c.idle(time.Hour)
+	c.set(0, stopped...)
+	c.Deposit(1e6)
+	c.down = []int{3, 4, 5, 6}
+	c.run(1)
+	return c
+}
+
+func TestSlowReportersDateNoDepositBeforeAnIdleSpell(t *testing.T) {
+	for name, group := range map[string]struct{ stopped, down []int }{
+		"one":               {stopped: []int{2}},
+		"all three":         {stopped: []int{0, 1, 2}},
+		"two, with two off": {stopped: []int{1, 2}, down: []int{5, 6}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := reportedByThree(treasury.Version, group.stopped...)
+			require.True(t, c.Busy() && c.ChecksTime())
+			c.down = group.down
+			c.run(70)
+			c.wantDated(t)
+		})
+	}
+}
+
+func TestAnEntryThatAQuorumReportsNeedsNoVotes(t *testing.T) {
+	c := &clockwork{World: groupUnder(treasury.Version, 1), down: []int{5, 6}}
+	c.run(5)
+	before := c.Vote()
+	c.Deposit(1e6)
+	c.run(1)
+	require.Equal(t, before, c.Vote())
+	c.wantDated(t)
+}
+
+// Plan 6 keeps no reporters' names once it has vouched for an entry.
+func TestAnEntryThatWaitedUnderPlan6IsDatedAfterTheUpgrade(t *testing.T) {
+	c := reportedByThree(6)
+	require.True(t, c.ChecksTime())
+	c.Speaks, c.down = treasury.Version, nil
+	c.lie = func(member int, p *treasury.Payload) {
+		if member > 2 { // its block is from before the idle spell
+			p.Vote, p.Clock = treasury.Vote{}, p.Clock-time.Hour.Milliseconds()
+		}
+	}
+	c.run(1)
+	c.lie = nil
+	require.Empty(t, must(c.First().Statement(treasury.Period{Until: c.Cursor()}, 10)).Rows)
+	c.upgrade()
+	c.wantDated(t)
+}

@@ -20,6 +20,7 @@ type group struct {
 
 	cautious cautious
 	windows  windows
+	rollCall rollCall
 
 	alarms    *paged.Box[alarms]
 	deadlines *paged.Box[deadlines]
@@ -127,6 +128,7 @@ func (g *group) load(head *codec.Reader) {
 	g.deadlines.Get().load(g.records.store, g.charter.Size())
 	g.steady.load(g.records.store, g.charter.Size())
 	g.windows.load(g.records.store, g.charter.Size())
+	g.rollCall.load(g.records.store)
 	g.cautious.load(g.records.store)
 	g.loadBooks()
 }

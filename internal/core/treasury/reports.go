@@ -39,7 +39,7 @@ type feed struct {
 type tally struct {
 	claims  []claim  // one for each author that has reported
 	stored  [32]byte // the digest of the whole report in the store, or zero
-	vouched bool
+	vouched bool // from then on, the claims have no digests, and only say who has reported: see witnesses.go
 }
 
 type claim struct {
@@ -61,11 +61,26 @@ func newFeed(s *paged.Store, c *charter.Charter) feed {
 	return feed{store: s, vouchers: c.WeakQuorum(), position: c.Opening.Position, tallies: paged.NewTable[tally](s), changed: paged.NewTable[struct{}](s)}
 }
 
-func (f *feed) note(author int, r *Report) {
+// noteReport counts a report, and from plan 7 on its author as a witness.
+func (g *group) noteReport(author int, r *Report) {
+	f := &g.feed
 	if r.Position <= f.position || r.Position-f.position > ReportWindow || !r.wellFormed() {
 		return
 	}
-	if tl := f.tallies.Peek(r.Position); tl != nil && tl.vouched {
+	if g.has(freshEntryDates) {
+		f.noteWitnessed(author, r)
+	} else {
+		f.note(author, r)
+	}
+}
+
+func (f *feed) isVouched(position uint64) bool {
+	tl := f.tallies.Peek(position)
+	return tl != nil && tl.vouched
+}
+
+func (f *feed) note(author int, r *Report) {
+	if f.isVouched(r.Position) {
 		return
 	}
 	f.changed.Get(r.Position)
@@ -115,10 +130,13 @@ func (t *Treasury) followFeed(out *Outcome) {
 	f.more = false
 	for budget := feedBudget; ; {
 		next := f.position + 1
-		if tl := f.tallies.Peek(next); tl == nil || !tl.vouched {
+		if !f.isVouched(next) {
 			return
 		}
 		if f.more = budget <= 0 || t.group().awaitsTime(); f.more {
+			return
+		}
+		if f.more = t.group().has(freshEntryDates) && t.group().awaitsWitnesses(next); f.more {
 			return
 		}
 		var entry Report

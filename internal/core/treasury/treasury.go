@@ -135,7 +135,7 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 	for _, block := range in {
 		t.noteSubmitted(block.Author, block.Payload.Submitted)
 		for i := range block.Payload.Reports {
-			t.group().feed.note(block.Author, &block.Payload.Reports[i])
+			t.group().noteReport(block.Author, &block.Payload.Reports[i])
 		}
 		t.takeApprovals(block.Payload.Approvals, &out)
 	}

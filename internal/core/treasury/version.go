@@ -38,6 +38,9 @@ const (
 
 	// uptimeOnly: a reboot gains no time, and its member backs no refusal across it.
 	uptimeOnly rule = 7
+
+	// freshEntryDates: an entry of the ledger is applied once a quorum's clocks have been read after it.
+	freshEntryDates rule = 7
 )
 
 const (

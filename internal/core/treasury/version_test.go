@@ -102,7 +102,7 @@ func TestEntriesCarryTheLedgersHashAndFacts(t *testing.T) {
 		len(out.Entries) != 1 || out.Entries[0].Facts != entry.Facts || !slices.Equal(out.Entries[0].Requests, []uint64{1, 2}) {
 		t.Fatalf("%+v leaves %x and %x", out.Entries, w.LedgerHash(), w.Confirmations())
 	}
-	say(w, treasury.Payload{Reports: []treasury.Report{{Position: 3}}}, 0, 1, 2)
+	say(w, treasury.Payload{Reports: []treasury.Report{{Position: 3}}}, 0, 1, 2, 3, 4)
 	if w.LedgerHash() != [32]byte{} || w.Confirmations() != receipt.Link(chain, 3, [32]byte{}) {
 		t.Errorf("an entry without hashes leaves %x and %x", w.LedgerHash(), w.Confirmations())
 	}
