@@ -7,7 +7,9 @@ import (
 )
 
 // A review of a held line works out anew what volume its requests claim, and a long one takes several epochs.
-// From plan 6 on, a request that such a claim could stop is not admitted until the claim is known.
+// From plan 6 on, a request that such a claim could stop is not admitted until the claim is known. From plan 7
+// on, that includes the claims of the line forOlder, whose requests take the place of one that has gone, and a request
+// that passes its review waits for them too.
 
 var errAwaitsHeld = request.Errorf(request.CodeUndecided, "",
 	"held requests may have a claim to the volume, and are being looked at again; send the same id again")
@@ -44,5 +46,22 @@ func (a *account) claimInDoubt(requester int, w *request.Withdrawal) bool {
 		return false
 	}
 	l := a.backlog.line(forVolume)
-	return l.unseen > 0 && l.least == 0 || a.quotaInDoubt(requester) && !a.rules.Exempts(w.Script)
+	if l.unseen > 0 && l.least == 0 || a.quotaInDoubt(requester) && !a.rules.Exempts(w.Script) {
+		return true
+	}
+	return a.agreed.has(olderClaims) && a.olderMayClaim(requester, w)
+}
+
+// olderMayClaim reports whether a limit that a request falls under has no known claim, while the line forOlder has yet to
+// be looked at.
+func (a *account) olderMayClaim(requester int, w *request.Withdrawal) bool {
+	l := a.backlog.line(forVolume)
+	shared := a.limited() && (l.Len() == 0 || l.least == 0)
+	own := a.rules.Quota(requester) > 0 && a.quotaClaims().of(requester) == 0 && !a.rules.Exempts(w.Script)
+	return a.backlog.line(forOlder).unseen > 0 && (shared || own)
+}
+
+// joinsDoubted reports whether a request that has just passed its review must queue behind claims that are not yet known.
+func (a *account) joinsDoubted(r *record) bool {
+	return a.agreed.has(olderClaims) && r.reason() == forReview && a.claimInDoubt(r.requester, r.withdrawal())
 }

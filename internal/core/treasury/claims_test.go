@@ -5,8 +5,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
 	"quorate/internal/lab/knownbug"
@@ -38,7 +41,7 @@ func behindHeld(t *testing.T, held int, test func(*testing.T, *treasurytest.Worl
 }
 
 func holding(held int, limit func(*charter.Charter)) *treasurytest.World {
-	w := groupUnder(6, 1, reviewing(0), limit, func(c *charter.Charter) { c.Policy.VolumeWindow = time.Hour })
+	w := groupUnder(treasury.Version, 1, reviewing(0), limit, func(c *charter.Charter) { c.Policy.VolumeWindow = time.Hour })
 	depositCoins(w, 0, 4, 1e9)
 	answer(w, "small", 9000)
 	var items, approvals []request.Withdrawal
@@ -82,12 +85,12 @@ func TestACancelOfTheLastHeldRequestFreesItsVolumeAtOnce(t *testing.T) {
 	})
 }
 
-func TestALongReviewDropsNoRequestersClaimAndDelaysNoOther(t *testing.T) {
+func TestALongReviewDropsNoRequestersClaimAndDelaysNoneWithoutALimit(t *testing.T) {
 	w := holding(10_000, func(c *charter.Charter) {
-		for _, name := range []string{"behind", "free"} {
+		for _, name := range []string{"behind", "limited", "free"} {
 			c.Policy.Requesters = append(c.Policy.Requesters, charter.Requester{Name: name, Key: publicOf(name)})
 		}
-		for i := range c.Policy.Requesters {
+		for i := range c.Policy.Requesters[:3] {
 			c.Policy.Requesters[i].Limits.VolumeLimit = 50_000
 		}
 	})
@@ -100,19 +103,58 @@ func TestALongReviewDropsNoRequestersClaimAndDelaysNoOther(t *testing.T) {
 	wantAnswer(t, batchAs(w, "behind", payout("next", 9000))[0], request.Unknown, request.CodeUndecided)
 	w.Settle(100)
 	wantAnswer(t, sendAs(w, "behind", payout("next", 9000)), request.Refused, request.CodeVolumeLimit)
+	wantAnswer(t, batchAs(w, "limited", payout("a", 9000))[0], request.Received, "")
+}
+
+// behindManyOthers runs a test in which "behind" has two held requests, after 100 of another requester. The first has the
+// claim to the volume that the second needs, under the policy's limit or under its requester's own. The test can order a
+// key's item right after each requester has cancelled its first.
+func behindManyOthers(t *testing.T, test func(t *testing.T, w *treasurytest.World, afterCancels func(string, request.Withdrawal) request.Answer)) {
+	for name, limits := range map[string]struct{ policy, own bitcoin.Amount }{"policy": {policy: 1e6}, "requester": {own: 995_000}} {
+		t.Run(name, func(t *testing.T) {
+			w := holding(100, func(c *charter.Charter) {
+				c.Policy.VolumeLimit, c.Policy.Requesters[0].Limits.VolumeLimit = limits.policy, 50_000
+				c.Policy.Requesters = append(c.Policy.Requesters, charter.Requester{Name: "behind", Key: publicOf("behind")})
+				c.Policy.Requesters[1].Limits.VolumeLimit = limits.own
+			})
+			sendAs(w, "behind", payout("small", 9000))
+			holdAs(t, w, "behind", 990_000, "first", "second")
+			test(t, w, func(key string, item request.Withdrawal) request.Answer {
+				defer restart(w)
+				batch := func(key string, item request.Withdrawal) *request.Batch {
+					return &request.Batch{Key: [32]byte(publicOf(key)), Items: []request.Withdrawal{item}}
+				}
+				in := w.Next()
+				in[0].Payload.Batches = []*request.Batch{
+					batch(requester, request.Withdrawal{ID: "0", Cancel: true}), batch("behind", request.Withdrawal{ID: "first", Cancel: true}), batch(key, item),
+				}
+				return w.Run(in).Answers[2][0]
+			})
+		})
+	}
 }
 
 func TestACancelLetsNonePassAHeldRequestThatIsBehindManyOthers(t *testing.T) {
-	knownbug.Expect(t, "it took the volume")
-	w := holding(100, func(c *charter.Charter) {
-		c.Policy.VolumeLimit, c.Policy.Requesters[0].Limits.VolumeLimit = 1e6, 50_000
-		c.Policy.Requesters = append(c.Policy.Requesters, charter.Requester{Name: "behind", Key: publicOf("behind")})
+	behindManyOthers(t, func(t *testing.T, w *treasurytest.World, afterCancels func(string, request.Withdrawal) request.Answer) {
+		wantAnswer(t, afterCancels("behind", payout("next", 9000)), request.Unknown, request.CodeUndecided)
+		w.Settle(100)
+		wantAnswer(t, sendAs(w, "behind", payout("next", 9000)), request.Refused, request.CodeVolumeLimit)
 	})
-	sendAs(w, "behind", payout("small", 9000))
-	holdAs(t, w, "behind", 985_000, "first", "second")
-	if a := batchAs(w, "behind", request.Withdrawal{ID: "first", Cancel: true}, payout("next", 9000))[1]; a.Status == request.Received {
-		t.Fatal("it took the volume that a held request waits for")
-	}
+}
+
+func TestACancelLetsNoApprovedRequestPassAHeldOne(t *testing.T) {
+	behindManyOthers(t, func(t *testing.T, w *treasurytest.World, afterCancels func(string, request.Withdrawal) request.Answer) {
+		item := payout("next", 11_000)
+		sendAs(w, "behind", item)
+		item.Approves = "behind"
+		sendAs(w, "ann", item)
+		wantHeldFor(t, afterCancels("bob", item), request.CodeVolumeLimit)
+		w.Settle(100)
+		wantHeldFor(t, sendAs(w, "bob", item), request.CodeVolumeLimit)
+		sendAs(w, "behind", request.Withdrawal{ID: "second", Cancel: true})
+		w.Settle(100)
+		require.Equal(t, request.Confirmed, must(w.Lookup("behind", "next")).Status)
+	})
 }
 
 // The neighbours stand before it in the list of those that time could help.
@@ -138,7 +180,7 @@ func TestACancelReleasesAHeldRequestBeforeTheGroupIsIdle(t *testing.T) {
 }
 
 func TestTheGroupsResumeReleasesARequestThatItsCoinsBarelyPay(t *testing.T) {
-	w := groupUnder(6, 2, reviewing(time.Hour), func(c *charter.Charter) { c.Policy.MaxFee = 100 })
+	w := groupUnder(treasury.Version, 2, reviewing(time.Hour), func(c *charter.Charter) { c.Policy.MaxFee = 100 })
 	w.FeeRate = 1
 	depositCoins(w, 0, 10, 10_200)
 	answer(w, "a", 39_000)

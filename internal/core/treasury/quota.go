@@ -74,7 +74,7 @@ func (a *account) yieldsToOlder(r *record) bool {
 	if from := r.reason(); from != forReview && from != forOlder || a.rules.Exempts(r.script) || a.beyondLimits(r) {
 		return false
 	}
-	return a.backlog.line(forVolume).Len() > 0 || a.quotaClaims().of(r.requester) > 0
+	return a.backlog.line(forVolume).Len() > 0 || a.quotaClaims().of(r.requester) > 0 || a.joinsDoubted(r)
 }
 
 // beyondLimits reports whether no wait could make room for a request's amount.

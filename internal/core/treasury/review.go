@@ -106,7 +106,11 @@ func (a *account) passReview(r *record) {
 	a.records.setAllowance(r.number, a.newBill(r.withdrawal()).allowance)
 	a.agreed.note(noteMoved, r.number, uint64(forReview))
 	a.log(admission, r.number)
+	doubted := a.joinsDoubted(r)
 	a.reconsider(new(a.records.get(r.number)))
+	if doubted { // no claim may turn up, and then nothing else would have it looked at
+		a.reviewAll(forOlder)
+	}
 }
 
 // approved is [account.sender] for an item with which a key approves the request of a name.

@@ -41,6 +41,9 @@ const (
 
 	// freshEntryDates: an entry of the ledger is applied once a quorum's clocks have been read after it.
 	freshEntryDates rule = 7
+
+	// olderClaims: no request takes volume while one that waits behind others may have a claim to it.
+	olderClaims rule = 7
 )
 
 const (
