@@ -13,12 +13,13 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/review"
+	"quorate/internal/server/api/wire"
 )
 
 // A held request leaves its hold in one of two ways: operators cancel it, or a policy releases it. Each
 // operator is shown the requests before voting for either.
 
-const releaseFlag = "release-held"
+const releaseFlag, behindFlag = "release-held", "release-behind"
 
 // errNoneHeld answers a cancel that names no ids and would touch nothing. Only ids can show that it has been done already.
 var errNoneHeld = errors.New("nothing was approved: no such request is held. Any that were have been cancelled or released since, " +
@@ -144,6 +145,22 @@ func checkRelease(change charter.Change, held client.Preview) error {
 		held.Touches.Requests, released(held), held.Touches.Amount, releaseFlag)
 }
 
+// withBehindFlag lets a command that votes on a policy take the operator's consent for [checkBehind].
+func withBehindFlag(cmd *cobra.Command) *cobra.Command {
+	cmd.Flags().Bool(behindFlag, false, "agree that held requests may be paid once the policy stops those that they wait for")
+	return cmd
+}
+
+// checkBehind fails if a policy may let requests go on that wait for others, unless the operator has agreed.
+func checkBehind(cmd *cobra.Command, held client.Preview) error {
+	if agreed, _ := cmd.Flags().GetBool(behindFlag); agreed || held.Behind.Requests == 0 {
+		return nil
+	}
+	return fmt.Errorf("nothing was approved: this policy can stop requests that %d held ones wait for, which may then be paid, for %d satoshis. "+
+		"If they must never be paid, run 'quorate cancel ID' first. To let them go on, run this command again with --%s",
+		held.Behind.Requests, held.Behind.Amount, behindFlag)
+}
+
 // checkCancel fails if an id that a cancel names is neither refused, nor would be.
 func checkCancel(held client.Preview) error {
 	var problems []error
@@ -190,16 +207,21 @@ func printHeld(action charter.Action, held client.Preview) {
 			fmt.Fprintf(stdout, "  uses up %q, since %s has no request with that id\n", r.ID, r.Requester)
 		}
 	}
-	if held.Touches.Requests == 0 {
-		return
-	}
 	verb, kind := "would pay", released(held)
 	if action != charter.SetPolicy {
 		verb, kind = "refuses for good", "waiting"
 	}
-	fmt.Fprintf(stdout, "  %s %d %s requests, for %d satoshis\n", verb, held.Touches.Requests, kind, held.Touches.Amount)
-	printDue(held.Largest)
-	if rest := held.Touches.Requests - uint64(len(held.Largest)); rest > 0 {
+	printRequests(verb, kind, held.Touches, held.Largest)
+	printRequests("by stopping others, may pay", "held", held.Behind, held.LargestBehind)
+}
+
+func printRequests(verb, kind string, all wire.Sum, largest []client.Result) {
+	if all.Requests == 0 {
+		return
+	}
+	fmt.Fprintf(stdout, "  %s %d %s requests, for %d satoshis\n", verb, all.Requests, kind, all.Amount)
+	printDue(largest)
+	if rest := all.Requests - uint64(len(largest)); rest > 0 {
 		fmt.Fprintf(stdout, "    and %d more; see 'quorate list', with --status received and pending\n", rest)
 	}
 }

@@ -18,11 +18,11 @@ func init() {
 	cmd := &cobra.Command{Use: "rules", Short: "Show and change the policy"}
 	cmd.AddCommand(rulesShowCommand(), rulesHistoryCommand(),
 		proposeCommand(),
-		approvalCommand(withInheritedChecks(&cobra.Command{
+		approvalCommand(withBehindFlag(withInheritedChecks(&cobra.Command{
 			Use:   "approve DIGEST",
 			Short: "Approve a change that another operator proposed",
 			Args:  cobra.ExactArgs(1),
-		}), choosePending))
+		})), choosePending))
 	root.AddCommand(cmd,
 		pauseCommand(), resumeCommand(), cancelCommand())
 }
@@ -44,7 +44,7 @@ The file replaces the whole policy, requesters included. Begin from 'quorate rul
 		Args: cobra.ExactArgs(1),
 	}
 	cmd.Flags().Uint64(releaseFlag, 0, "the number of held requests that the policy is meant to have paid")
-	return approvalCommand(cmd, proposePolicy)
+	return approvalCommand(withBehindFlag(cmd), proposePolicy)
 }
 
 func rulesShowCommand() *cobra.Command {

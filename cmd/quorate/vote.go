@@ -173,7 +173,7 @@ func (v *vote) show(ctx context.Context) (err error) {
 	}
 	switch v.change.Action {
 	case charter.SetPolicy:
-		return checkRelease(v.change, v.held)
+		return errors.Join(checkRelease(v.change, v.held), checkBehind(v.cmd, v.held))
 	case charter.Resume:
 		if v.change.Treasury == charter.Group { // each treasury's own pause stays
 			v.due, err = showGroupDue(ctx, v.session)
@@ -239,7 +239,7 @@ func (v *vote) report() error {
 		if v.due != nil {
 			report["due"] = v.due
 		}
-		if v.held.Touches.Requests > 0 {
+		if v.held.Touches.Requests+v.held.Behind.Requests > 0 {
 			report["held"] = v.held
 		}
 		return printJSON(report)

@@ -103,6 +103,27 @@ type Preview struct {
 	Largest     []request.Record // of those
 	Missed      []request.Record // the ids that a cancel names, and that have ended or are unknown
 	Cancelled   uint64           // so far
+
+	// The further held requests that a policy may let go on, by stopping those that they wait for: see behind.go.
+	Behind        charter.Sum
+	LargestBehind []request.Record
+}
+
+// A ranking keeps the [MaxPreviewed] largest of some requests.
+type ranking []record
+
+func (list *ranking) add(r record) {
+	at, _ := slices.BinarySearchFunc(*list, r, func(a, b record) int {
+		return cmp.Or(cmp.Compare(b.amount, a.amount), cmp.Compare(a.number, b.number))
+	})
+	*list = slices.Insert(*list, at, r)[:min(len(*list)+1, MaxPreviewed)]
+}
+
+func (list ranking) describe(a *account) (described []request.Record) {
+	for _, r := range list {
+		described = append(described, a.describe(r, string(r.id)))
+	}
+	return described
 }
 
 // Preview judges a change that has passed [charter.Charter.CheckChange]. It reads every request that the change may touch.
@@ -113,19 +134,17 @@ func (t *Treasury) Preview(change charter.Change) (p Preview, err error) {
 	}
 	a := t.peek(change.Treasury)
 	p.Cancelled = a.totals.Cancelled
-	var largest []record
+	var largest ranking
 	touched := map[string]bool{}
 	p.Sum = a.sumTouched(change, func(r record) {
-		at, _ := slices.BinarySearchFunc(largest, r, func(a, b record) int {
-			return cmp.Or(cmp.Compare(b.amount, a.amount), cmp.Compare(a.number, b.number))
-		})
-		largest = slices.Insert(largest, at, r)[:min(len(largest)+1, MaxPreviewed)]
+		largest.add(r)
 		if change.Cancels != nil && len(change.Cancels.IDs) > 0 {
 			touched[string(r.id)] = true
 		}
 	})
-	for _, r := range largest {
-		p.Largest = append(p.Largest, a.describe(r, string(r.id)))
+	p.Largest = largest.describe(a)
+	if change.Action == charter.SetPolicy && a.agreed.has(previewsBehind) { // until then, older signers must give equal answers
+		p.Behind, p.LargestBehind = a.previewBehind(change)
 	}
 	if change.Cancels == nil {
 		return p, nil
@@ -167,11 +186,9 @@ func (a *account) sumTouched(change charter.Change, visit func(record)) (sum cha
 	if change.Action != charter.Cancel {
 		lines = append(lines, forReview)
 	}
-	for _, why := range lines {
-		for number := range a.backlog.line(why).All() {
-			if r := a.records.get(number); touched(&r) {
-				count(&r)
-			}
+	for r := range a.inLines(lines...) {
+		if touched(&r) {
+			count(&r)
 		}
 	}
 	return sum

@@ -2,6 +2,7 @@ package treasury_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +13,6 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
-	"quorate/internal/lab/knownbug"
 )
 
 func payout(id string, amount bitcoin.Amount) request.Withdrawal {
@@ -204,13 +204,47 @@ func heldBehindAnother(t *testing.T) (*treasurytest.World, charter.Change) {
 }
 
 func TestAStricterPolicyCountsTheRequestsThatItStopsHoldingUp(t *testing.T) {
-	knownbug.Expect(t, "released 1, and its preview counted 0")
-	w, change := heldBehindAnother(t)
-	change.Releases = must(w.Preview(change)).Sum
-	carryOut(w, change)
-	if released := 2 - w.Summary().HeldRequests; released > change.Releases.Requests {
-		t.Fatalf("it released %d, and its preview counted %d", released, change.Releases.Requests)
+	for name, c := range map[string]struct {
+		edit     func(*charter.Policy)
+		released uint64
+	}{
+		"the key is removed":       {func(p *charter.Policy) { p.Requesters = p.Requesters[1:] }, 1},
+		"the amount is forbidden":  {func(p *charter.Policy) { p.MaxAmount = 40_000 }, 1},
+		"the limit is below it":    {func(p *charter.Policy) { p.VolumeLimit = 40_000 }, 1},
+		"its own limit is":         {func(p *charter.Policy) { p.Requesters[0].Limits.VolumeLimit = 40_000 }, 1},
+		"both are forbidden":       {func(p *charter.Policy) { p.MaxAmount = 10_500 }, 0},
+		"neither of them is":       {func(p *charter.Policy) { p.MaxAmount = 45_000 }, 0},
+		"only the one that yields": {func(p *charter.Policy) { p.Requesters = p.Requesters[:1] }, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w, change := heldBehindAnother(t)
+			change.Policy.Requesters = slices.Clone(w.Policy().Requesters)
+			c.edit(change.Policy)
+			p := must(w.Preview(change))
+			require.Zero(t, p.Sum)
+			carryOut(w, change)
+			require.Equal(t, c.released, 2-w.Summary().HeldRequests)
+			require.Equal(t, charter.Sum{Requests: c.released, Amount: 11_000 * bitcoin.Amount(c.released)}, p.Behind)
+			require.Len(t, p.LargestBehind, int(c.released))
+		})
 	}
+}
+
+func TestAPolicyThatStopsAnAdmittedRequestListsThoseThatWaitForItsFunds(t *testing.T) {
+	w := groupUnder(treasury.Version, 1, reviewing(0), sharing(100, time.Hour), func(c *charter.Charter) {
+		c.Policy.Requesters = append(c.Policy.Requesters, charter.Requester{Name: "ahead", Key: publicOf("ahead")})
+	})
+	depositCoins(w, 0, 1, 25_000)
+	wantAnswer(t, sendAs(w, "ahead", payout("gathering", 9000)), request.Received, "")
+	wantHeldFor(t, sendApproved(w, 0, "unfunded", 20_000), request.CodeInsufficientFunds)
+	carryOut(w, charter.Change{Action: charter.Pause})
+	stricter := *w.Policy()
+	stricter.Requesters = stricter.Requesters[:1]
+	change := charter.Change{Action: charter.SetPolicy, Policy: &stricter}
+	require.Equal(t, "unfunded", must(w.Preview(change)).LargestBehind[0].ID)
+	carryOut(w, change)
+	carryOut(w, charter.Change{Action: charter.Resume})
+	require.NotContains(t, must(w.Lookup(requester, "unfunded")).Waiting, treasury.HeldPrefix)
 }
 
 func TestOthersRequestsCannotVoidTheRemovalOfAKey(t *testing.T) {

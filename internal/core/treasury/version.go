@@ -44,6 +44,9 @@ const (
 
 	// olderClaims: no request takes volume while one that waits behind others may have a claim to it.
 	olderClaims rule = 7
+
+	// previewsBehind: a policy's preview lists the held requests that wait for those which it stops.
+	previewsBehind rule = 7
 )
 
 const (

@@ -596,6 +596,8 @@ paths:
                   largest: { type: array, maxItems: 20, items: { $ref: "#/components/schemas/Result" } }
                   missed: { type: array, description: "The ids that a cancel names, and would leave as they are.", items: { $ref: "#/components/schemas/Result" } }
                   cancelled: { type: integer, description: "How many requests of the treasury have been cancelled so far." }
+                  behind: { $ref: "#/components/schemas/Sum", description: "The further held requests that a policy may let go on, by stopping those that they wait for. Absent if there are none." }
+                  largest_behind: { type: array, maxItems: 20, items: { $ref: "#/components/schemas/Result" } }
         default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/unassigned:
     parameters:

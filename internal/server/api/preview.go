@@ -42,7 +42,10 @@ func preview(c *call, who reader) error {
 	if err != nil {
 		return err
 	}
-	return c.answer(wire.Preview{Touches: sumOf(p.Sum), Largest: c.outline(p.Largest), Missed: c.outline(p.Missed), Cancelled: p.Cancelled})
+	return c.answer(wire.Preview{
+		Touches: sumOf(p.Sum), Largest: c.outline(p.Largest), Missed: c.outline(p.Missed), Cancelled: p.Cancelled,
+		Behind: sumOf(p.Behind), LargestBehind: c.outline(p.LargestBehind),
+	})
 }
 
 // outline leaves out of records what changes while they wait, so that signers agree on the rest.

@@ -14,6 +14,10 @@ type Preview struct {
 	Missed  []Result `json:"missed"`  // the ids that a cancel names, and that have ended or are unknown
 
 	Cancelled uint64 `json:"cancelled"` // how many requests of the treasury have been so far
+
+	// The further held requests that a policy may let go on, by stopping those that they wait for, and up to 20 of them.
+	Behind        Sum      `json:"behind,omitzero"`
+	LargestBehind []Result `json:"largest_behind,omitempty"`
 }
 
 // Outlays asks what withdrawals would cost, if they were sent in this order.
