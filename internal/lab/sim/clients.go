@@ -332,7 +332,8 @@ func (w *world) chase() bool {
 // makeAffordable deposits a coin for a request that was left open for its fees or funds, once the faults are over.
 // Its id must then be decided like any other.
 func (w *world) makeAffordable(r *withdrawal) {
-	if !w.stormy && (strings.Contains(r.leftOpen, "max_fee_percent") || strings.Contains(r.leftOpen, fundsTaken)) {
+	short := strings.Contains(r.leftOpen, fundsTaken) || strings.Contains(r.leftOpen, fundsShort)
+	if !w.stormy && (short || strings.Contains(r.leftOpen, "max_fee_percent")) {
 		w.count("money: deposit made for a dear request")
 		amount := time.Duration(r.versions[0].amount)
 		if coins := w.mint(1, amount+1e6, amount+2e6); r.treasury == 0 {

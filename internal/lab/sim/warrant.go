@@ -38,6 +38,7 @@ func (p *process) checkLeftOpen(b *request.Batch, items []*version, answers []re
 // Signs in the reasons for leaving a request open.
 const (
 	fundsTaken    = "its batch took the funds"
+	fundsShort    = "can't pay this after the requests before it"
 	volumeTaken   = "its batch took the volume"
 	clocksTied    = "clocks disagree"
 	hostsRebooted = "hosts have rebooted"
@@ -48,6 +49,8 @@ func (w *world) hasCause(item request.Withdrawal, why *request.Error) bool {
 	switch {
 	case strings.Contains(why.Message, clocksTied):
 		return w.mayTie() || slices.ContainsFunc(w.nodes, func(n *node) bool { return n.liar != nil })
+	case strings.Contains(why.Message, fundsShort):
+		return w.group.Charter.OnBitcoin()
 	case strings.Contains(why.Message, hostsRebooted):
 		return w.mayTie()
 	case strings.Contains(why.Message, fundsTaken), strings.Contains(why.Message, volumeTaken):
@@ -74,7 +77,7 @@ func warrants(rules *treasury.Rules, b *request.Batch, why *request.Error) bool 
 	case request.CodeFeeLimit:
 		return listed
 	case request.CodeShortOfFunds:
-		return listed && strings.Contains(why.Message, fundsTaken)
+		return listed && (strings.Contains(why.Message, fundsTaken) || strings.Contains(why.Message, fundsShort))
 	case request.CodeShortOfVolume:
 		return listed && rules.Policy.VolumeWindow > 0
 	case request.CodeUndecided:
