@@ -17,7 +17,7 @@ import (
 )
 
 func init() {
-	cmd := &cobra.Command{Use: "backup", Short: "Check a signer's backup, or restore its data folder from that"}
+	cmd := &cobra.Command{Use: "backup", Short: "Make or check a signer's backup, or restore its data folder from that"}
 	var check backupCheck
 	verify := backupCommand(check.verify, &cobra.Command{
 		Use:   "verify --config FILE",
@@ -26,6 +26,14 @@ func init() {
 may be running. It shows that the backup is whole. 'quorate health' shows whether it is current.`,
 	})
 	verify.Flags().BoolVar(&check.all, "all", true, "read the state's segments; with --all=false, only see that they exist")
+	cmd.AddCommand(backupCommand(initBackup, &cobra.Command{
+		Use:   "init --config FILE",
+		Short: "Make the folder for a signer's backup",
+		Long: `Make the folder in which a signer keeps its backup, for each of its groups that has none. The signer never
+makes one itself, since a folder that is missing may be on a disk that is not mounted. So mount that disk first.
+
+Run it once for each new group or place. The signer may be running. A bucket needs no such step.`,
+	}))
 	cmd.AddCommand(verify, backupCommand(restoreBackup, &cobra.Command{
 		Use:   "restore --config FILE",
 		Short: "Fill a stopped signer's empty data folder from its backup",
@@ -84,6 +92,27 @@ func describeBackup(c backup.Contents) string {
 		text += ". It is a copy of a backup that was written elsewhere, so the signer may have gone further there"
 	}
 	return text
+}
+
+func initBackup(_ context.Context, c *config.Config, seat config.Seat, at backup.Place) error {
+	if c.Backup.Folder == "" {
+		fmt.Fprintf(stdout, "%s: the backup is in a bucket, which needs no folder.\n", seat.Name)
+		return nil
+	}
+	dir := at.Store.String()
+	switch made, err := host.MakeBackupFolder(c, seat, dir); {
+	case err != nil:
+		return fmt.Errorf("%s: %s was not made: %w", seat.Name, dir, err)
+	case made:
+		fmt.Fprintf(stdout, "%s: made %s.\n", seat.Name, dir)
+	default:
+		fmt.Fprintf(stdout, "%s: %s is there already.\n", seat.Name, dir)
+	}
+	if mounts.Shared(dir, c.Data) || mounts.Shared(dir, "/") {
+		fmt.Fprintf(stdout, "%s: warning: that is on this host's root file system, or its data's. "+
+			"If another disk was meant, delete the folder, mount that disk, and run this again.\n", seat.Name)
+	}
+	return nil
 }
 
 type backupCheck struct{ all bool }

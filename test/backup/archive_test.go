@@ -61,7 +61,7 @@ func TestOldRecordsOutliveEveryDisk(t *testing.T) {
 	load.Finish()
 	g.age()
 	g.Withdraw(present, "last", 50_000, client.Confirmed) // or health says that funds are lacking
-	g.configure(inFolder, g.All...)
+	g.switchOn(inFolder, g.All...)
 	g.Await("health", g.healthy)
 
 	g.wipe(g.All...)

@@ -29,7 +29,7 @@ type group struct{ *rig.Group }
 func found(t *testing.T, settings string) group {
 	t.Parallel()
 	g := group{rig.Found(t, present)}
-	g.configure(settings, g.All...)
+	g.switchOn(settings, g.All...)
 	g.AwaitReady(g.All...)
 	return g
 }
@@ -50,6 +50,21 @@ func (g group) set(settings string, members ...int) {
 func (g group) configure(settings string, members ...int) {
 	g.set(settings, members...)
 	g.Replace(present, members...)
+}
+
+// switchOn names a new place for some signers' backups, and restarts them.
+func (g group) switchOn(settings string, members ...int) {
+	g.set(settings, members...)
+	if settings != "" {
+		g.makeFolders(members...)
+	}
+	g.Replace(present, members...)
+}
+
+func (g group) makeFolders(members ...int) {
+	for _, member := range members {
+		g.Must(g.backup("init", member))
+	}
 }
 
 func (g group) backup(command string, member int) error {
@@ -302,7 +317,7 @@ func TestAGroupThatGetsItsBackupsWithAnUpgradeComesBack(t *testing.T) {
 	t.Parallel()
 	g := group{rig.Unpack(t, "../stored/testdata/v0.4.0.zip.zst")}
 	g.StartLedger(present, rig.Delay)
-	g.configure(inFolder, g.All...)
+	g.switchOn(inFolder, g.All...)
 	g.AwaitReady(g.All...)
 	g.awaitHealth("unbacked", 0)
 	g.wipe(g.All...)
@@ -367,8 +382,7 @@ func TestBackupsThatWereLeftBehindDoNotPassForCurrent(t *testing.T) {
 	g.Await("health", g.healthy)
 	g.Kill(g.All...)
 	plugIn := g.unplug(g.All...)
-	g.set(elsewhere, g.All...)
-	g.Start(present, g.All...)
+	g.switchOn(elsewhere, g.All...)
 	g.Withdraw(present, "later", 2000e8, client.Refused)
 	g.Pause(present)
 	g.Kill(g.All...)

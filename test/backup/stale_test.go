@@ -94,7 +94,7 @@ func leaveBackupsOf050(t *testing.T, beforeTheMove func(group)) (g group, plugIn
 	g.Kill(g.All...)
 	plugIn = g.unplug(g.All...)
 	beforeTheMove(g)
-	g.configure(elsewhere, g.All...)
+	g.switchOn(elsewhere, g.All...)
 	g.Await("health", g.healthy)
 	g.Kill(g.All...)
 	return g, plugIn

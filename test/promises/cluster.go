@@ -135,6 +135,12 @@ func (c *cluster) found(ctx context.Context, coins int) error {
 		if err := quorate(ctx, c.programs[signer], "init", "--config", c.config(signer)); err != nil {
 			return err
 		}
+		if c.disks == nil {
+			continue
+		}
+		if err := quorate(ctx, c.program, "backup", "init", "--config", c.config(signer)); err != nil {
+			return err
+		}
 	}
 	if c.liars {
 		err = c.foundTwins()
@@ -216,9 +222,6 @@ func (c *cluster) writeConfig(signer int) error {
 	}
 	if c.disks != nil {
 		config = fmt.Sprintf("backup = %q\n", filepath.Base(c.store(signer))) + config
-		if err := os.MkdirAll(c.store(signer), 0o700); err != nil {
-			return err
-		}
 	}
 	if signer < c.vectorSigners && c.programs[signer] == c.program {
 		config = "vector_signing = true\n" + config

@@ -1,14 +1,17 @@
 package upgrade
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
 
+	"quorate/client"
 	"quorate/test/rig"
 )
 
@@ -30,6 +33,37 @@ func TestOldBackupsThatArePutBackOverUpgradedFoldersSayRestored(t *testing.T) {
 			t.Fatal(g.Health(present))
 		}
 	}
+}
+
+func TestCopiesOfAnOldReleasesFoldersGoThroughTheCutOnceTheirPointIsNamed(t *testing.T) {
+	t.Parallel()
+	g := rig.FoundOfSize(t, rig.V040, 3, 4)
+	g.Withdraw(rig.V040, "last", 50_000, client.Confirmed)
+	g.Kill(g.All...)
+	for _, i := range g.All {
+		g.Must(os.CopyFS(g.Data(i)+".old", os.DirFS(g.Data(i))))
+	}
+	g.Start(present, g.All...) // only an upgrade makes them known as copies
+	g.AwaitReady(g.All...)
+	g.Kill(g.All...)
+	for _, i := range g.All {
+		g.Must(errors.Join(os.RemoveAll(g.Data(i)), os.Rename(g.Data(i)+".old", g.Data(i))))
+	}
+	g.Start(present, g.All...)
+	shown := regexp.MustCompile(`point +(\S+)\n.*\nlast request +number 1, id last .*\n$`)
+	for _, i := range g.All[:3] {
+		moved := []string{"moved", "--config", filepath.Join(filepath.Dir(g.Data(i)), "signer.toml")}
+		var found []string
+		g.Await("a point", func() bool {
+			out, _ := g.Run(present, moved...)
+			found = shown.FindStringSubmatch(out)
+			return found != nil
+		})
+		g.Do(present, append(moved, "--to", found[1], "--timeout", "1m")...)
+	}
+	g.AwaitReady(g.All...)
+	g.Vote(present, g.All[:3], "resume")
+	g.Withdraw(present, "next", 50_000, client.Confirmed)
 }
 
 func TestFoldersFromBeforeTheCutFoundNoSecondHistory(t *testing.T) {

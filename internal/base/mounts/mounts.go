@@ -117,20 +117,6 @@ func (e entry) hasOwnDevice() bool {
 	return err == nil && !Shared(e.point, filepath.Dir(filepath.Join(resolve(e.point))))
 }
 
-// Stray reports whether a path seems to be meant for a mount that is missing, and that no table lists. That is so if it is
-// on the root's file system or the data's. But a trial on one disk may keep it in the same tree as the data, or in a temporary one.
-func Stray(path, data string, trial bool) bool {
-	if !Shared(path, data) {
-		return Shared(path, "/")
-	}
-	return !trial || !slices.Contains([]string{tree(data), tree("/tmp"), tree("/var/tmp")}, tree(path))
-}
-
-// tree returns the top folder above a path. All kinds of things lie in /var, so there it is the next one.
-func tree(path string) string { return trees.FindString(filepath.Join(resolve(path))) }
-
-var trees = regexp.MustCompile(`^(/var)?/[^/]*`)
-
 // Shared reports whether two paths are on one file system, or would be once they were made.
 func Shared(a, b string) bool {
 	a, _ = resolve(a)

@@ -85,21 +85,3 @@ func TestAMountUnitCountsAsALine(t *testing.T) {
 		}
 	}
 }
-
-func TestAPathOnTheRootIsStrayUnlessAllIsThere(t *testing.T) {
-	for paths, want := range map[[2]string]bool{
-		{"/absent/backup", mountedPoint}:           true,
-		{"/mnt/absent", "/absent/data"}:            Shared("/mnt", "/"),
-		{"/mnt/absent/backup", "/mnt/absent/data"}: false,
-		{"/absent/backup", "/absent/data"}:         false,
-		{"/absent", "/missing/data"}:               true,
-		{"/absent/backup", "/var/lib/absent"}:      true,
-		{"/var/absent/backup", "/var/lib/absent"}:  Shared("/var", "/") || Shared("/var", "/var/lib"),
-		{"/tmp/absent", "/absent/data"}:            false,
-		{mountedPoint, "/absent/data"}:             false,
-	} {
-		if got := Stray(paths[0], paths[1], true); got != want {
-			t.Errorf("%s beside data in %s: got %v", paths[0], paths[1], got)
-		}
-	}
-}

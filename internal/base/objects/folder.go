@@ -21,31 +21,24 @@ const draftPrefix = ".draft-"
 // Folder is a [Store] with a file for each object. Its file system must have hard links.
 type Folder struct {
 	root, dir string
-	host      Host
+	mounts    mounts.Table
 }
 
-// Host is what shows that a folder's disk is missing.
-type Host struct {
-	Mounts mounts.Table
-	Data   string // the folder that the store is to outlast, if any
-	Trial  bool   // the group's coins are worth nothing, so it may well run on one disk
-}
-
-// NewFolder returns the store at a path within a folder. It touches neither.
-func NewFolder(root, within string, host Host) *Folder {
+// NewFolder returns the store at a path within a folder. It touches neither. The table shows a disk that is not mounted.
+func NewFolder(root, within string, table mounts.Table) *Folder {
 	if absolute, err := filepath.Abs(root); err == nil {
 		root = absolute
 	}
-	return &Folder{root: root, dir: filepath.Join(root, within), host: host}
+	return &Folder{root: root, dir: filepath.Join(root, within), mounts: table}
 }
 
 func (f *Folder) String() string { return f.dir }
 
 func (f *Folder) path(name string) string { return filepath.Join(f.dir, name) }
 
-// Prepare doesn't make a used folder again. If that has vanished, its disk was probably unmounted. A new one would
-// lie on the very disk that it is to stand in for, while the real one fell behind unseen. One that is there
-// proves nothing, since an older backup may lie beneath the mount.
+// Prepare never makes the store's own folder. If that is missing, so may its disk be. A new one would lie on the very
+// disk that it is to stand in for, or on one that a later mount hides. One that is there proves nothing, since an older
+// backup may lie beneath the mount.
 func (f *Folder) Prepare(ctx context.Context, used bool, kinds ...string) error {
 	return do(ctx, func() error {
 		if err := f.checkMounted(used); err != nil {
@@ -61,18 +54,16 @@ func (f *Folder) Prepare(ctx context.Context, used bool, kinds ...string) error 
 }
 
 func (f *Folder) checkMounted(used bool) error {
-	if err := f.host.Mounts.Check(f.dir); err != nil {
+	if err := f.mounts.Check(f.dir); err != nil {
 		return err
 	}
 	switch _, err := os.Stat(f.dir); {
 	case !errors.Is(err, fs.ErrNotExist):
 		return err
 	case used:
-		return fmt.Errorf("%w (mount it again; only if it is lost for good, make that folder anew)", fs.ErrNotExist)
-	case f.host.Data != "" && mounts.Stray(f.dir, f.host.Data, f.host.Trial):
-		return errors.New("it would lie on this host's root file system, or its data's (mount its disk; only if that is meant, make that folder yourself)")
+		return fmt.Errorf("%w (mount it again; only if it is lost for good, run 'quorate backup init')", fs.ErrNotExist)
 	}
-	return nil
+	return fmt.Errorf("%w (mount its disk, and run 'quorate backup init' once)", fs.ErrNotExist)
 }
 
 // Identify goes by the kind's folder.
@@ -100,7 +91,7 @@ func identify(dir string, numbersLast bool) (Identity, error) {
 
 // prepare makes a folder, and removes the drafts that a crash has left in it.
 func prepare(dir string) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if err := os.Mkdir(dir, 0o700); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
 	files, err := os.ReadDir(dir)

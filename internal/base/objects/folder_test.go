@@ -11,15 +11,15 @@ import (
 )
 
 func TestAFolderIsAStore(t *testing.T) {
-	objectstest.Check(t, objects.NewFolder(filepath.Join(t.TempDir(), "new"), "group/1", objects.Host{}), 3)
+	objectstest.Check(t, objects.NewFolder(t.TempDir(), "", ""), 3)
 }
 
 func TestMemoryIsAStore(t *testing.T) { objectstest.Check(t, objectstest.NewMemory(), 3) }
 
 func TestAFolderThatVanishesIsNotMadeAgain(t *testing.T) {
 	root := filepath.Join(t.TempDir(), "mounted")
-	f := objects.NewFolder(root, "group/1", objects.Host{})
-	if err := f.Prepare(t.Context(), false, "a"); err != nil {
+	f := objects.NewFolder(root, "group/1", "")
+	if err := errors.Join(os.MkdirAll(f.String(), 0o700), f.Prepare(t.Context(), false, "a")); err != nil {
 		t.Fatal(err)
 	}
 	if err := os.RemoveAll(root); err != nil {

@@ -16,28 +16,17 @@ func TestAMountThatIsMissingAtTheFirstSaveIsNoticed(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, root := range []string{mount, filepath.Join(mount, "backups")} {
-		err := objects.NewFolder(root, "group/1", objects.Host{Mounts: mounts.Table(table)}).Prepare(t.Context(), false, "log")
+		err := objects.NewFolder(root, "group/1", mounts.Table(table)).Prepare(t.Context(), false, "log")
 		if made, _ := os.ReadDir(mount); err == nil || len(made) > 0 {
 			t.Errorf("the backup was made on the disk beneath: %v, %v", made, err)
 		}
 	}
 }
 
-// No kind is prepared, so nothing is made outside the test's folders even if it fails.
-func TestAMissingMountThatNoTableListsIsNoticed(t *testing.T) {
-	host := objects.Host{Data: "/dev"} // a file system of its own
-	if objects.NewFolder("/absent/backups", "group/1", host).Prepare(t.Context(), false) == nil {
-		t.Error("the backup would be made on the disk beneath")
-	}
-	if err := objects.NewFolder("/", "", host).Prepare(t.Context(), false); err != nil {
-		t.Errorf("a folder that its operator has made gives %v", err)
-	}
-}
-
 func TestAnOlderBackupBeneathAListedMountIsNotUsed(t *testing.T) {
 	mount, table := t.TempDir(), filepath.Join(t.TempDir(), "fstab")
-	f := objects.NewFolder(mount, "group/1", objects.Host{Mounts: mounts.Table(table)})
-	if err := errors.Join(f.Prepare(t.Context(), false, "log"), os.WriteFile(table, []byte("nas:/ "+mount+" nfs\n"), 0o600)); err != nil {
+	f := objects.NewFolder(mount, "group/1", mounts.Table(table))
+	if err := errors.Join(os.MkdirAll(f.String(), 0o700), f.Prepare(t.Context(), false, "log"), os.WriteFile(table, []byte("nas:/ "+mount+" nfs\n"), 0o600)); err != nil {
 		t.Fatal(err)
 	}
 	if f.Prepare(t.Context(), true, "log") == nil {

@@ -405,7 +405,8 @@ func TestAnEmptyMountPointIsNotTheBackup(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, mount := newSigner(t, chartertest.New(5, 7), 0), filepath.Join(t.TempDir(), "mount")
-			s.place.Store = objects.NewFolder(mount, "group/1", objects.Host{})
+			s.place.Store = objects.NewFolder(mount, "group/1", "")
+			s.must(os.MkdirAll(s.place.Store.String(), 0o700))
 			s.restart()
 			s.play(1)
 			restored := memstore.New()

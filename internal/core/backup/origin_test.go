@@ -15,12 +15,13 @@ import (
 )
 
 func (s *signer) at(root string) Place {
-	return Place{objects.NewFolder(root, "group/1", objects.Host{}), s.place.Charter, s.place.Member}
+	return Place{objects.NewFolder(root, "group/1", ""), s.place.Charter, s.place.Member}
 }
 
 func inFolder(t *testing.T) (s *signer, root string) {
 	s, root = newSigner(t, chartertest.New(5, 7), 0), filepath.Join(t.TempDir(), "backup")
 	s.place = s.at(root)
+	s.must(os.MkdirAll(s.place.Store.String(), 0o700))
 	s.restart()
 	s.play(2)
 	return s, root

@@ -20,7 +20,7 @@ func (c *Cluster) BackUp() error {
 		if err == nil {
 			err = os.WriteFile(configBeside(p.dataDir), append([]byte("backup = 'backup'\n"), text...), 0o600)
 		}
-		if err = errors.Join(err, p.Restart()); err != nil {
+		if err = errors.Join(err, p.backup("init"), p.Restart()); err != nil {
 			return err
 		}
 	}
@@ -28,8 +28,10 @@ func (c *Cluster) BackUp() error {
 }
 
 // Recover gives a stopped signer whose data folder is empty the disk that its backup stands for.
-func (p *Process) Recover() error {
-	if out, err := exec.Command(p.argv[0], "backup", "restore", "--config", configBeside(p.dataDir)).CombinedOutput(); err != nil {
+func (p *Process) Recover() error { return p.backup("restore") }
+
+func (p *Process) backup(command string) error {
+	if out, err := exec.Command(p.argv[0], "backup", command, "--config", configBeside(p.dataDir)).CombinedOutput(); err != nil {
 		return fmt.Errorf("%s: %w: %s", p.name, err, out)
 	}
 	return nil

@@ -22,8 +22,8 @@ import (
 
 // Backup is where the process keeps its groups' backups.
 type Backup struct {
-	// Open returns the store at a path within that place. It is nil if there is none. For trial, see [objects.Host].
-	Open     func(within string, trial bool) objects.Store
+	// Open returns the store at a path within that place. It is nil if there is none.
+	Open     func(within string) objects.Store
 	Folder   string // "" unless the place is one
 	Optional bool   // backup_required = false
 	Settings string // differs whenever the settings do
@@ -57,8 +57,8 @@ func (l *loader) backup(raw File) {
 	default:
 		b.Folder = root
 		table := mounts.System()
-		b.Open = func(path string, trial bool) objects.Store {
-			return objects.NewFolder(root, path, objects.Host{Mounts: table, Data: l.c.Data, Trial: trial})
+		b.Open = func(path string) objects.Store {
+			return objects.NewFolder(root, path, table)
 		}
 	}
 }
@@ -89,7 +89,7 @@ func (l *loader) bucket(raw File) {
 	if err != nil {
 		l.fail("backup_endpoint", "%w", err)
 	}
-	l.c.Backup.Open = func(path string, _ bool) objects.Store { return server.Store(at, path) }
+	l.c.Backup.Open = func(path string) objects.Store { return server.Store(at, path) }
 }
 
 func (l *loader) credentials(raw File) (s3.Credentials, error) {

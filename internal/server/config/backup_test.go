@@ -32,7 +32,7 @@ func TestBackupSettings(t *testing.T) {
 		if c, err := check(t, dir, "[peer]", settings+"\n[peer]"); err != nil {
 			got = err.Error()
 		} else if !c.Backup.Optional {
-			got = c.Backup.Open("group", false).String()
+			got = c.Backup.Open("group").String()
 		}
 		if !strings.Contains(got, want) {
 			t.Errorf("with %q: got %q, want %q", settings, got, want)

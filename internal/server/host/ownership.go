@@ -11,8 +11,8 @@ import (
 	"syscall"
 )
 
-// makeForOwner has root make a missing data folder for the service's user. That is whoever may read the key: its owner, or
-// else the user who is named like its group.
+// makeForOwner has root make a missing folder for the service's user. That is whoever may read a file such as the key: its
+// owner, or else the user who is named like its group.
 func makeForOwner(data, keyFile string) error {
 	if _, err := os.Lstat(data); os.Geteuid() != 0 || !errors.Is(err, fs.ErrNotExist) {
 		return nil
