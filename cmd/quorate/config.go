@@ -38,7 +38,7 @@ func checkConfig(path string, skipKeys bool) (string, error) {
 		return "", err
 	}
 	var report strings.Builder
-	var problems []error
+	problems := []error{c.CheckBackup()}
 	lock := c.Lock()
 	for _, seat := range c.Seats {
 		who := "keys not checked"

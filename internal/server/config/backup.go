@@ -13,6 +13,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/infile"
 	"quorate/internal/base/mounts"
 	"quorate/internal/base/objects"
@@ -61,6 +62,23 @@ func (l *loader) backup(raw File) {
 			return objects.NewFolder(root, path, table)
 		}
 	}
+}
+
+// CheckBackup fails if a signer may not run with these settings. Off regtest it needs a backup that it waits for, since
+// nothing else shows that its disk was rolled back. Other commands need none.
+func (c *Config) CheckBackup() error {
+	for _, seat := range c.Seats {
+		switch network := seat.Charter.Network; {
+		case network == bitcoin.Regtest:
+		case c.Backup.Open == nil:
+			return c.file.Errorf("backup", "missing: treasury %s is on %s, where a signer needs a backup to notice that its disk was rolled back. "+
+				"Name a folder on another disk and run 'quorate backup init', or name a bucket: see docs/backup.md", seat.Name, network)
+		case c.Backup.Optional:
+			return c.file.Errorf("backup_required", "treasury %s is on %s, where a signer must wait for its backup: "+
+				"one that it may skip shows no rollback of its disk. So remove this line", seat.Name, network)
+		}
+	}
+	return nil
 }
 
 func within(folder, path string) bool {

@@ -185,7 +185,7 @@ func (h *host) reload(configFile, data string) error {
 	if c.Backup.Settings != h.config.Backup.Settings {
 		return errors.New("the backup's settings change only with a restart")
 	}
-	if err := cmp.Or(checkSameTLS("api", h.config.API, c.API), checkSameTLS("admin", h.config.Admin, c.Admin)); err != nil {
+	if err := cmp.Or(c.CheckBackup(), checkSameTLS("api", h.config.API, c.API), checkSameTLS("admin", h.config.Admin, c.Admin)); err != nil {
 		return err
 	}
 	files, err := divideFiles(c)

@@ -83,6 +83,9 @@ func run(ctx context.Context, configFile, data string, sink *logsink.Sink, found
 	if err != nil {
 		return err
 	}
+	if err := c.CheckBackup(); err != nil { // before anything is written, so that the last release still runs here
+		return err
+	}
 	h := &host{config: c, directory: c.Directory, sink: sink, log: sink.Logger(c.LogLevel, c.LogJSON), lock: c.Lock(), ledgers: map[string]ledger.Node{}, ended: make(chan struct{}, 1)}
 	// All that an operator can get wrong fails here, before any group has started.
 	first, err := h.unlock(c, c.Seats)
