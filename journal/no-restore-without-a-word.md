@@ -22,6 +22,7 @@ All the detectors above went, with the waiver. Switching a backup off no longer 
 |---|---|
 | Another detector | See above. |
 | Statuses carry the point, and five must be equal | The format of a status is frozen while signers of 0.6.0 can connect, and equality adds nothing. Any quorum that gets level includes three signers whose operators have spoken, and each holds its own point. Equality could also block: a moved folder can hold an own block that it may not send yet. |
+| Only the signer's present point counts | Tried first. In a test, a signer decided one more epoch from its peers' blocks between the two commands, and refused a true word. Any point that it has shown in this run now counts. |
 | The point in `health` | Requesters read that, and the last request may be another's. |
 | Ask through the old file `MOVED` | A signer of 0.6.0 that still runs under a new command would take the question for a word. The files have new names. |
 | An emptied signer's word doesn't count | Four reinstated disks beside three empty ones need it. So operators can get past three lapses by emptying those folders. That leaves four backups that nothing speaks against, which share two signers with any quorum, and the operators' word. |

@@ -67,6 +67,7 @@ func TestOldRecordsOutliveEveryDisk(t *testing.T) {
 	g.wipe(g.All...)
 	g.Must(os.RemoveAll(g.path(0, "backup")))
 	g.comeBack(1, 2, 3, 4, 5, 6)
+	g.makeFolders(0)
 	g.Start(present, 0)
 	g.AwaitReady(g.All...)
 	g.Await("health", g.healthy)

@@ -327,6 +327,20 @@ func TestAGroupThatGetsItsBackupsWithAnUpgradeComesBack(t *testing.T) {
 	g.Finish()
 }
 
+func TestBackupsOf060BringTheirGroupBackPaused(t *testing.T) {
+	t.Parallel()
+	g := group{rig.Found(t, rig.V060)}
+	g.set(inFolder, g.All...)
+	g.Replace(rig.V060, g.All...)
+	g.AwaitReady(g.All...)
+	g.MakeHistory(rig.V060)
+	g.Await("health", g.healthy)
+	g.wipe(g.All...)
+	g.ReplaceLedger(present)
+	g.comeBack(g.All...)
+	g.Finish()
+}
+
 func TestBadBackupsAreRefusedClearly(t *testing.T) {
 	g := found(t, inFolder)
 	g.Withdraw(present, "paid", 50_000, client.Confirmed)

@@ -1,7 +1,6 @@
 package upgrade
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -40,14 +39,19 @@ func TestCopiesOfAnOldReleasesFoldersGoThroughTheCutOnceTheirPointIsNamed(t *tes
 	g := rig.FoundOfSize(t, rig.V040, 3, 4)
 	g.Withdraw(rig.V040, "last", 50_000, client.Confirmed)
 	g.Kill(g.All...)
+	g.ReplaceLedger(present)
 	for _, i := range g.All {
 		g.Must(os.CopyFS(g.Data(i)+".old", os.DirFS(g.Data(i))))
 	}
-	g.Start(present, g.All...) // only an upgrade makes them known as copies
+	g.Start(present, g.All...)
 	g.AwaitReady(g.All...)
 	g.Kill(g.All...)
 	for _, i := range g.All {
-		g.Must(errors.Join(os.RemoveAll(g.Data(i)), os.Rename(g.Data(i)+".old", g.Data(i))))
+		g.Must(exec.Command("cp", "-a", g.Data(i)+".old/.", g.Data(i)).Run())
+		for _, pattern := range []string{g.Key(i) + ".UPGRADED-*", g.Data(i) + "/UPGRADED-*"} { // that upgrade was a mistake
+			marks, _ := filepath.Glob(pattern)
+			g.Must(os.Remove(marks[0]))
+		}
 	}
 	g.Start(present, g.All...)
 	shown := regexp.MustCompile(`point +(\S+)\n.*\nlast request +number 1, id last .*\n$`)
@@ -59,7 +63,7 @@ func TestCopiesOfAnOldReleasesFoldersGoThroughTheCutOnceTheirPointIsNamed(t *tes
 			found = shown.FindStringSubmatch(out)
 			return found != nil
 		})
-		g.Do(present, append(moved, "--to", found[1], "--timeout", "1m")...)
+		g.Do(present, append(moved, "--to", found[1], "--timeout", "30s")...)
 	}
 	g.AwaitReady(g.All...)
 	g.Vote(present, g.All[:3], "resume")

@@ -337,12 +337,18 @@ func TestALaterBlockVetoesAnyCopyForGood(t *testing.T) {
 	}
 }
 
-func TestAWordCountsOnlyForTheMembersOwnPoint(t *testing.T) {
+func TestAWordCountsOnlyForAPointThatTheMemberHasShown(t *testing.T) {
 	r := foundedBacked(t, 0).restored()
 	for _, point := range []string{"", "0", "1" + r.Point()} {
 		if r.Vouch(r.now, point) == nil || r.Copies().Vouched != 0 || r.State().Moved() {
 			t.Errorf("it takes a word for %q", point)
 		}
+	}
+	shown, o := r.Point(), r.State().order
+	o.Adopt(order.Epoch{Round: o.Next()})
+	r.State().apply(r.now, order.Epoch{Round: o.Next() - 1}, true)
+	if err := r.Vouch(r.now, shown); r.Point() == shown || err != nil {
+		t.Errorf("at %s, the word for %s gives %v", r.Point(), shown, err)
 	}
 }
 

@@ -24,6 +24,8 @@ type copying struct {
 	claim   *claim // nil if that says nothing of how far it goes
 	vouches bool   // its operator has given the word
 	excused bool   // a quorum has
+
+	shown map[string]uint64 // the epoch of each point that its operator has seen
 }
 
 // factMoved is set from an operator's or a quorum's word until the owner has acted on it: see [State.Moved].
@@ -90,14 +92,19 @@ func (rc *recovery) describeCopy(e *env, s *PeerStatus) {
 // TakeForOriginal is for an owner that has called the disk a copy, and finds on opening it that it was wrong.
 func (m *Member) TakeForOriginal() { m.recovery.copied = !m.put(store.Copied, nil) }
 
-// Point names the member's state by its epoch and outcome, or is "" if it has none. Copies that hear each other fetch
-// what they lack, so they soon have one point.
+// Point names the member's state to its operator, by its epoch and outcome, or is "" if it has none. Copies that hear
+// each other fetch what they lack, so they soon have one point.
 func (m *Member) Point() string {
 	if m.state == nil {
 		return ""
 	}
-	head := m.state.outcomes.Head()
-	return fmt.Sprintf("%d-%x", head.Height, head.Hash[:4])
+	rc, head := &m.recovery, m.state.outcomes.Head()
+	name := fmt.Sprintf("%d-%x", head.Height, head.Hash[:4])
+	if rc.shown == nil {
+		rc.shown = map[string]uint64{}
+	}
+	rc.shown[name] = head.Height
+	return name
 }
 
 // Further returns the peers that say that they are past the member's point. It must have one.
@@ -110,9 +117,10 @@ func (m *Member) Further() (peers order.Set) {
 	return peers
 }
 
-// Vouch takes the word of the member's operator that nothing later than a point was acknowledged.
+// Vouch takes the word of the member's operator that nothing later than a point was acknowledged. The member may have
+// fetched more since it showed that point, which only adds to what it keeps.
 func (m *Member) Vouch(now time.Time, point string) error {
-	if point == "" || point != m.Point() {
+	if epoch, shown := m.recovery.shown[point]; !shown || m.state == nil || m.state.order.Next() <= epoch {
 		return fmt.Errorf("this signer stands at another point than %q", point)
 	} else if m.Copies().Veto.Stands() {
 		return errors.New("this signer's copy is out of date")

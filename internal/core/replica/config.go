@@ -49,6 +49,7 @@ func (c *Config) cores() int { return min(c.Workers, 4) }
 type Limits struct {
 	group.Limits
 
+	Speaks      int           // the latest plan that it asks for; the simulation lowers it to keep a group on an earlier one
 	FeedEntries int           // of the ledger, kept and not yet applied
 	BriefFrom   int           // bytes of deposits, from which only some signers report an entry whole
 	Queued      int           // one requester's requests waiting for a block; more are turned away
@@ -64,7 +65,7 @@ type Limits struct {
 // DefaultLimits returns the limits of a real signer.
 func DefaultLimits() Limits {
 	return Limits{
-		Limits: group.DefaultLimits(), FeedEntries: treasury.ReportWindow, BriefFrom: 1 << 10,
+		Limits: group.DefaultLimits(), Speaks: treasury.Version, FeedEntries: treasury.ReportWindow, BriefFrom: 1 << 10,
 		Queued: 16_000, QueuedFor: 500 * time.Millisecond, Unsubmitted: 30_000, Parked: 300_000,
 	}
 }

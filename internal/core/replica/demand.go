@@ -62,7 +62,7 @@ func (d *demand) wantsRound(now time.Time) bool {
 // pressed reports whether something that can't wait needs a round.
 func (d *demand) pressed() bool {
 	return d.admission.takesRequests() || d.order.Active() || d.intake.hasControlCalls() || d.answerer.awaitsBlocks() || d.index.awaitsRounds() ||
-		d.standing.Stage() == group.Settling || d.plan.Status().Members[d.self].Speaks < treasury.Version || d.milestones.awaitsRounds()
+		d.standing.Stage() == group.Settling || d.plan.Status().Members[d.self].Speaks < d.cfg.Limits.Speaks || d.milestones.awaitsRounds()
 }
 
 // endsGathering reports whether requests have waited long enough to share a transaction, by this

@@ -59,7 +59,7 @@ func (r *running) propose(now time.Time) bool {
 // that the block attests. That is no entry that it has yet to report, because reads wait until the order has applied it.
 func (pr *proposer) fill(now time.Time, own []*charter.Approval) (*proposal, *Content, receipt.Head) {
 	p := &proposal{at: now}
-	payload := &treasury.Payload{Speaks: treasury.Version, Clock: max(now.UnixMilli(), 0), Vote: pr.plan.Status().Vote, Approvals: own}
+	payload := &treasury.Payload{Speaks: pr.cfg.Limits.Speaks, Clock: max(now.UnixMilli(), 0), Vote: pr.plan.Status().Vote, Approvals: own}
 	if pr.plan.Status().TakesUptime {
 		payload.Uptime = pr.cfg.uptime()
 	}

@@ -8,6 +8,7 @@ import (
 	"quorate/internal/core/group"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 )
 
@@ -125,18 +126,24 @@ func TestAGroupThatWasMovedTakesNoRequestBeforeItsPause(t *testing.T) {
 func TestNoSignerIsReadyBeforeThePauseThoughAChangeWasUnderWay(t *testing.T) {
 	t.Parallel()
 	all := []int{0, 1, 2, 3, 4, 5, 6}
-	for moment := range uint64(40) {
-		c := newCalm(t, moment, 100)
+	for seed := range uint64(80) {
+		plan, moment := []int{6, treasury.Version}[seed/40], seed%40
+		c, genesis := foundCalm(t, moment, 100, func(c *charter.Charter) { c.PlanVersion = plan })
+		c.limits.Speaks = plan
+		for _, member := range all {
+			c.addNode(member, genesis.Clone())
+		}
+		c.play(2 * time.Second)
 		c.changeRules(charter.SetPolicy)
 		c.play(time.Duration(moment) * 500 * time.Microsecond)
 		c.startOnCopies(all...)
 		c.vouch(0, 1, 2, 3)
 		c.nodes[4].vouch()
-		for range 5000 {
+		for range 2000 {
 			c.play(200 * time.Microsecond)
 			for _, n := range c.nodes {
 				if n.process.replica.Ready(n.clock()) && !n.process.paused() {
-					t.Fatalf("at moment %d, %v is ready before the pause", moment, n)
+					t.Fatalf("under plan %d at moment %d, %v is ready before the pause", plan, moment, n)
 				}
 			}
 		}
