@@ -1,5 +1,7 @@
 # A backup that is never behind
 
+Rule 5 no longer holds: [a restore now needs its operators](no-restore-without-a-word.md). The other rules stand.
+
 ## The problem
 
 Losing most disks meant a salvage and a new address. A copy of a folder can't prevent that. It lacks whatever came
