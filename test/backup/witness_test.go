@@ -29,6 +29,28 @@ func TestImagesThatWereRolledBackWaitBesideTheirBackups(t *testing.T) {
 	}
 }
 
+// Three folders go back in a way that no seal shows, and run beside the two signers that missed the refusal.
+func TestThreeUnnoticedOldFoldersWaitBesideTheirBackups(t *testing.T) {
+	g := found(t, inFolder)
+	g.Await("health", g.healthy)
+	putBack := g.takeImages(0, 1, 2)
+	g.Kill(5, 6)
+	g.Withdraw(present, "large", 2000e8, client.Refused)
+	g.Withdraw(present, "later", 2000e8, client.Refused)
+	g.Kill(3, 4)
+	putBack()
+	g.forgetMilestones()
+	g.Start(present, 0, 1, 2, 5, 6)
+	g.awaitHealth("this data folder ends before", 3)
+	if out, err := g.Run(present, g.Withdrawal("large", 50_000, "--timeout", "5s")...); err == nil {
+		t.Fatalf("a refused id was taken anew: %s", out)
+	}
+
+	g.Start(present, 3, 4) // they bring the three as far as their backups
+	g.Await("health", g.healthy)
+	g.Withdraw(present, "large", 2000e8, client.Refused)
+}
+
 func (g group) forgetMilestones() {
 	g.Must(filepath.WalkDir(g.Dir, func(path string, file os.DirEntry, err error) error {
 		if err == nil && strings.Contains(file.Name(), "MILESTONE-") {

@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quorate/internal/base/birth"
-	"quorate/internal/lab/knownbug"
 )
 
 func shell(t *testing.T, dir, script string) {
@@ -247,41 +246,6 @@ func TestACopyThatIsPutBackWithItsAttributesKnowsThatItIsOne(t *testing.T) {
 	shell(t, t.TempDir(), "rsync --version")
 	needRoom(t)
 	if passesAfterACrash(t, "rsync -aX data/ backup", "rsync -aX --inplace backup/ data") {
-		t.Error("the copy passes for the original")
-	}
-}
-
-// No file system reserves room through a read-only descriptor, so these tripwires are armed as on one that never does.
-func TestACopyThatIsPutBackWhereNoRoomIsReservedKnowsThatItIsOne(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "the copy passes for the original")
-	armWithoutRoom := func(s *seal) {
-		check(t, s.writeBoth(tripwireSuffix, func(file *os.File) ([]byte, error) {
-			readOnly, err := os.Open(file.Name())
-			check(t, err)
-			defer release(readOnly)
-			return armTripwire(readOnly)
-		}))
-	}
-	if passesAfterACrash(t, "cp -a data backup", "cp -a backup/. data", armWithoutRoom) {
-		t.Error("the copy passes for the original")
-	}
-}
-
-// The script stands for rsync --size-only --delete, which may not be installed. A seal's size never changes.
-func TestACopyThatIsPutBackBySizeKnowsThatItIsOne(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "the copy passes for the original")
-	home := t.TempDir()
-	runOn(t, home+"/data")
-	shell(t, home, "cp -a data backup")
-	runOn(t, home+"/data")
-	shell(t, home+"/data", `
-		for file in $(find . -type f); do [ -e ../backup/$file ] && [ $(wc -c <$file) = $(wc -c <../backup/$file) ] || rm $file; done
-		for file in $(cd ../backup; find . -type f); do [ -e $file ] || { cp -p ../backup/$file $file; copied=$file; }; done
-		test "$copied"`)
-	_, err := Salvage(home+"/data", Options{}, func(Facts) uint64 { return 0 }) // it is a mixture of old and new
-	if check(t, err); !runOn(t, home+"/data") {
 		t.Error("the copy passes for the original")
 	}
 }
