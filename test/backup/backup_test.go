@@ -131,6 +131,7 @@ func (g group) namePoint(five ...int) {
 		}
 	}
 	g.AwaitReady(five...)
+	g.NoteRestore(present)
 }
 
 // comeBack follows the runbook for a lost group that was not paused.
@@ -139,7 +140,7 @@ func (g group) comeBack(members ...int) {
 	g.restore(members...)
 	g.namePoint(members[:5]...)
 	g.Resume(present, members[:5]...)
-	g.NoteVersion(present)
+	g.NoteRestore(present)
 }
 
 // unplug leaves empty folders in place of some backups, as unmounting them would.

@@ -71,11 +71,18 @@ func (g *Group) InFlight() (n int) {
 // NoteRules records the rules and the waiting votes.
 func (g *Group) NoteRules(r *Release) { g.record.Rules = &Ask[client.Rules](g, r, "rules", "show")[0] }
 
-// NoteVersion is for a pause and a resume since [Group.NoteRules]. They change only the rules' version.
-func (g *Group) NoteVersion(r *Release) {
-	if g.record.Rules != nil {
-		g.record.Rules.Version = Ask[client.Rules](g, r, "rules", "show")[0].Version
+// NoteRestore is for a group that has gone on from copies since [Group.NoteRules]. Its pause has raised the rules'
+// version, and voided the vote that [Group.Pause] left, which is given again. All else must be as it was.
+func (g *Group) NoteRestore(r *Release) {
+	was := g.record.Rules
+	if was == nil {
+		return
 	}
+	if was.Paused {
+		g.Resume(r, 0)
+	}
+	now := Ask[client.Rules](g, r, "rules", "show")[0]
+	was.Version, was.Pending = now.Version, now.Pending
 }
 
 // describe leaves out cursors, and the words for people.
