@@ -13,6 +13,8 @@
 
 At a successor, `assign --foreign` works only while the unassigned payments fill over half of a handover. With the bound at the full 500,000, a group that inherited just under that would have no room for its own salvage.
 
-**A wrong guess.** I took `--foreign` for one thing. It was two: `--successor` filled the same set with the later groups' homes, and those must be left out, or every move would be a late payment. They now have a set of their own. So a check after the move needs `--successor`, where `--foreign NEW_ADDRESS` used to do.
+**A wrong guess.** I took `--foreign` for one thing. It was two: `--successor` filled the same set with the later groups' homes, and those must be left out, or every move would be a late payment. They now have a set of their own.
 
-**Tests.** `TestWrongBooksLeaveNoPaidIDUnpaid`, `TestAWrongWordOnAForeignAddressLetsNoIDBePaidAgain`, `TestACheckLetsAHandoverOmitMovesButNoForeignPayment` and `TestForeignPaymentsAreLeftOutOfAHandoverThatWouldOverflow`.
+That first broke `check --foreign NEW_ADDRESS` after a move, which the manual had allowed. Such a check passes again, but its statement ends before the first payment that it passed over. The resume judges every later transaction itself, and accepts only payments to the successor. So the word still decides nothing.
+
+**Tests.** `TestWrongBooksLeaveNoPaidIDUnpaid`, `TestAWrongWordOnAForeignAddressLetsNoIDBePaidAgain`, `TestACheckVouchesForAnOmittedMoveButNoOmittedForeignPayment` and `TestForeignPaymentsAreLeftOutOfAHandoverThatWouldOverflow`.

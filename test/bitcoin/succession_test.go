@@ -80,7 +80,7 @@ func TestADeadGroupIsSalvagedFromTheChain(t *testing.T) {
 	w.check()
 	successor := w.found(regtest.Options{Name: "successor", Nodes: w.Nodes, Handover: filepath.Join(w.Dir, "handover")})
 	w.moveTo(successor)
-	if out := w.run("succession", "check", "--treasuries", "1", "--config", w.File(1, "signer.toml"), "--successor", filepath.Join(successor.Dir, "charter.toml"), "handover"); !strings.Contains(out, "unspent   0 ") {
+	if out := w.run("succession", "check", "--treasuries", "1", "--config", w.File(1, "signer.toml"), "--foreign", successor.Charter.Address(), "handover"); !strings.Contains(out, "unspent   0 ") {
 		t.Error(out)
 	}
 	w.Group = successor

@@ -62,8 +62,11 @@ func Check(file io.Reader, disk treasury.Remains, paid *Payments, records Record
 func Found(disk treasury.Remains, paid *Payments, s succession.Summary, known ledger.Extent) succession.Statement {
 	found := succession.Statement{Digest: s.Digest, Original: disk.Original, OnLedger: paid.head > 0, After: disk.Charter().Opening.Position, Late: paid.lacked}
 	found.InputFee = succession.LeastInputFee(disk.Charter().Wallet())
-	if n := len(paid.order); n > 0 {
-		found.Last = paid.order[n-1].id
+	for _, tx := range paid.order {
+		if tx.excused {
+			break
+		}
+		found.Last = tx.id
 	}
 	known.Cover(max(s.Treasuries, 1)-1, 0)
 	for n, addresses := range known {
@@ -261,10 +264,24 @@ func (c *checker) checkUnassigned(list []handover.Payment) error {
 	c.paid.makeRoom(earlier)
 	if omitted := slices.DeleteFunc(c.paid.unassigned(earlier), func(p handover.Payment) bool { return listed[p] }); c.paid.Final {
 		c.noteLacked(omitted)
-	} else if len(omitted) > 0 {
+	} else if omitted = c.paid.excuse(omitted); len(omitted) > 0 {
 		return Omitted(omitted)
 	}
 	return nil
+}
+
+// excuse returns the omitted payments that an operator can't call foreign. The check passes over the others, but vouches
+// for no transaction from the first of them on. So the resume judges those itself, and passes only the successor's own moves.
+func (p *Payments) excuse(omitted []handover.Payment) (rest []handover.Payment) {
+	trusting := p.trusting()
+	for _, payment := range omitted {
+		if tx := p.byID[payment.TxID]; tx != nil && trusting.payers(tx, tx.outputs[payment.Index]) == nil {
+			tx.excused = true
+		} else {
+			rest = append(rest, payment)
+		}
+	}
+	return rest
 }
 
 func (c *checker) noteOpen(r *request.Record) {

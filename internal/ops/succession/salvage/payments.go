@@ -51,6 +51,7 @@ type transaction struct {
 	mixed    bool     // a wallet made it from the coins of several treasuries
 	sweep    bool     // it has a sweep's sequence, which no payment of a request has
 	outputs  []output // at least one
+	excused  bool     // see [Payments.excuse]
 }
 
 type output struct {
@@ -127,6 +128,13 @@ func (p *Payments) makeRoom(earlier []handover.Payment) {
 	}
 }
 
+// trusting returns the same payments, as they are if the operator's word on the foreign addresses is right.
+func (p *Payments) trusting() *Payments {
+	view := *p
+	view.leftOut = p.foreign
+	return &view
+}
+
 // ErrUnknownAddress means that a payment may be that of a treasury which the handover would lack.
 var ErrUnknownAddress = errors.New("the group's keys have paid from an address that was not searched")
 
@@ -135,7 +143,7 @@ func (p *Payments) mayBeRequested(out bitcoin.Output) bool {
 }
 
 func (p *Payments) add(parsed *bitcoin.Tx, from ledger.Transaction) {
-	tx := &transaction{parsed.TxID, tagShownBy(parsed), from.Treasury, from.Mixed, ledger.HopsOf(parsed.Sequence(0)) > 0, make([]output, len(parsed.Outputs))}
+	tx := &transaction{parsed.TxID, tagShownBy(parsed), from.Treasury, from.Mixed, ledger.HopsOf(parsed.Sequence(0)) > 0, make([]output, len(parsed.Outputs)), false}
 	for i, out := range parsed.Outputs {
 		script := p.homes[tx.treasury] // all change shares one string
 		if string(out.Script) != script {

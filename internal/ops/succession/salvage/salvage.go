@@ -147,9 +147,7 @@ func settle(disk treasury.Remains, paid *Payments, proofs proofs, open []request
 // Behind reports whether a handover has a request or a payment that the signer never saw. The group may then have
 // gone on, and changed its policy too. Call it after [Write] or [Check], with their paid and their summary.
 func Behind(disk treasury.Remains, paid *Payments, s succession.Summary) (bool, error) {
-	trusting := *paid // this only words a warning, so the operator's word will do
-	trusting.leftOut = paid.foreign
-	if s.Requests > disk.Requests() || len(trusting.unassigned(nil)) > 0 {
+	if s.Requests > disk.Requests() || len(paid.trusting().unassigned(nil)) > 0 { // this only words a warning
 		return true, nil
 	}
 	for _, tx := range paid.order {

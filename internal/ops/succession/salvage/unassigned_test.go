@@ -322,19 +322,27 @@ func TestAWrongWordOnAForeignAddressLetsNoIDBePaidAgain(t *testing.T) {
 	g.succeed(t, backup, nil, address(treasurytest.Payee)).wantAmbiguous(t, 5000, "may")
 }
 
-func TestACheckLetsAHandoverOmitMovesButNoForeignPayment(t *testing.T) {
+func TestACheckVouchesForAnOmittedMoveButNoOmittedForeignPayment(t *testing.T) {
 	g := newGroup(latest)
+	g.pay("paid", 5000)
 	var file bytes.Buffer
 	must(salvage.Write(&file, g.Remains(), g.payments(), from(nil)))
+	listed := g.spends[len(g.spends)-1].ID()
 	g.spendElsewhere(thief, 9000)
-	_, err := salvage.Check(bytes.NewReader(file.Bytes()), g.Remains(), g.payments(address(thief)), from(nil))
-	if _, omits := errors.AsType[salvage.Omitted](err); !omits {
-		t.Errorf("as a foreign payment: %v", err)
+	lastVouchedFor := func(paid *salvage.Payments) (bitcoin.TxID, error) {
+		s, err := salvage.Check(bytes.NewReader(file.Bytes()), g.Remains(), paid, from(nil))
+		return salvage.Found(g.Remains(), paid, s, nil).Last, err
+	}
+	if _, err := lastVouchedFor(g.payments()); !errors.As(err, new(salvage.Omitted)) {
+		t.Errorf("with no word on it: %v", err)
+	}
+	if last, err := lastVouchedFor(g.payments(address(thief))); err != nil || last != listed {
+		t.Errorf("as a foreign payment, the check vouches up to %v: %v", last, err)
 	}
 	paid := g.payments()
 	paid.MovedTo([]string{string(thief)})
-	if _, err := salvage.Check(&file, g.Remains(), paid, from(nil)); err != nil {
-		t.Errorf("as a move: %v", err)
+	if last, err := lastVouchedFor(paid); err != nil || last != g.spends[len(g.spends)-1].ID() {
+		t.Errorf("as a move, the check vouches up to %v: %v", last, err)
 	}
 }
 
