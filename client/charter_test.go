@@ -117,8 +117,7 @@ func TestWhatIsSignedForATrialIsRefusedInProduction(t *testing.T) {
 	}
 }
 
-// Signers of 0.3.0 read only Authorization, and take only the address there under such a charter.
-func TestACredentialNamesAnEarlyCharterAndStillSuitsEarlierSigners(t *testing.T) {
+func TestTheOneCredentialNamesAnEarlyCharter(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		under := func(depth uint64) *world {
 			return (&world{T: t}).beside(apitest.New(1, func(c *charter.Charter) { c.Network, c.PlanVersion, c.Depth = bitcoin.Testnet, 2, depth }))
@@ -129,8 +128,8 @@ func TestACredentialNamesAnEarlyCharterAndStillSuitsEarlierSigners(t *testing.T)
 		trial.must(err)
 		serve := production.handler
 		production.handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if old, _ := wire.ParseCredential(r.Header.Get("Authorization")); !old.Verify(trial.group.Charter().Address()) {
-				t.Error("Authorization is not for the address")
+			if sent, _ := wire.ParseCredential(r.Header.Get("Authorization")); !sent.Verify(trial.group.Charter().ReadAudience()) || r.Header.Get(wire.HeaderCredential) != "" {
+				t.Error("the call has a credential that doesn't name the charter, or two")
 			}
 			serve.ServeHTTP(w, r)
 		})

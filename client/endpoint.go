@@ -251,7 +251,6 @@ type credential struct {
 
 	mu    sync.Mutex
 	value string
-	named string // with the fingerprint, if value has only the address, as earlier signers need
 	made  time.Time
 }
 
@@ -259,13 +258,8 @@ func (c *credential) addTo(h http.Header) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if now := time.Now().Round(0); now.Sub(c.made).Abs() > wire.MaxLifetime/4 { // by the wall clock, which signers use
-		c.value = wire.NewCredential(c.key, request.Audience(c.charter.Audience(), c.treasury), now.Add(wire.MaxLifetime/2)).Header()
-		if !c.charter.Bound() {
-			c.named = wire.NewCredential(c.key, request.Audience(c.charter.ReadAudience(), c.treasury), now.Add(wire.MaxLifetime/2)).Header()
-		}
+		c.value = wire.NewCredential(c.key, request.Audience(c.charter.ReadAudience(), c.treasury), now.Add(wire.MaxLifetime/2)).Header()
 		c.made = now
 	}
-	if h.Set("Authorization", c.value); c.named != "" {
-		h.Set(wire.HeaderCredential, c.named)
-	}
+	h.Set("Authorization", c.value)
 }

@@ -54,8 +54,7 @@ class _Base:
     ) -> None:
         """`signers` are all the charter's members, in the order of its file. `patience` is the
         most seconds given to each, and a batch gets five more. Another is asked as soon as one is
-        late. Without `charter` no receipt can be checked, so every answer takes several signers.
-        Only a regtest group that release 0.5.0 or earlier founded accepts such a client.
+        late. `charter` is required, since every signature names it.
         """
         self.treasury = treasury
         self.verifier = Verifier(treasury, [s.identity for s in signers], threshold, charter)

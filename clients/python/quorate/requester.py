@@ -26,31 +26,31 @@ class Requester:
         self.order = random.SystemRandom().sample(range(len(signers)), len(signers))
         self.names: dict[int, str] = {}  # by treasury, once enough signers have given them
         charter, treasury = verifier.charter, verifier.treasury
-        self._audience = charter.audience(treasury) if charter else treasury
-        self._tag = charter.tag() if charter else b""
+        if charter is None:
+            raise ValueError(
+                "signers take no call that doesn't name the charter: use from_directory, or give "
+                "charter=Charter(fingerprint, plan_version), as 'quorate charter show' prints them"
+            )
+        self._audience, self._tag = charter.audience(treasury), charter.tag()
         self._key, self._public = key, key.public_key().public_bytes_raw().hex()
-        self._credentials: dict[bool, tuple[int, dict[str, str]]] = {}
-        self._group = f"{treasury}/{charter.fingerprint.hex()}" if charter else treasury
-        # Under an early charter, signers of 0.3.0 take only the address, and later ones need more.
-        self._read_audiences = {"Authorization": self._audience}
-        if charter and self._tag:
-            self._read_audiences["Quorate-Credential"] = self._group
+        self._credentials: dict[bool, tuple[int, str]] = {}
+        self._group = f"{treasury}/{charter.fingerprint.hex()}"
 
     def read(self, path: str, body: bytes | None = None, treasury: int = 0) -> Message:
         place = ".all" if treasury == ALL else f".{treasury}" if treasury else ""
-        return Message(path, dict(self._credential(for_all=treasury != 0)), body, place=place)
+        headers = {"Authorization": self._credential(for_all=treasury != 0)}
+        return Message(path, headers, body, place=place)
 
-    def _credential(self, for_all: bool) -> dict[str, str]:
+    def _credential(self, for_all: bool) -> str:
         now = int(time.time())
-        signed, headers = self._credentials.get(for_all, (0, {}))
+        signed, credential = self._credentials.get(for_all, (0, ""))
         if abs(now - signed) > _CREDENTIAL_USE:
-            expires, headers = str(now + _CREDENTIAL_LIFE), {}
-            audiences = {"Authorization": f"{self._group}/all"} if for_all else self._read_audiences
-            for header, audience in audiences.items():
-                signature = self._sign("read", audience, expires.encode()).hex()
-                headers[header] = f"Bearer {self._public}.{expires}.{signature}"
-            self._credentials[for_all] = now, headers
-        return headers
+            expires = str(now + _CREDENTIAL_LIFE)
+            audience = f"{self._group}/all" if for_all else self._group
+            signature = self._sign("read", audience, expires.encode()).hex()
+            credential = f"Bearer {self._public}.{expires}.{signature}"
+            self._credentials[for_all] = now, credential
+        return credential
 
     def batch(self, items: Iterable[str], withdrawn: Callable[[], bool]) -> tuple[Message, bytes]:
         """Returns a batch of withdrawals that are in JSON, and its signature. The salt makes it one

@@ -14,7 +14,7 @@ from urllib.parse import urlsplit
 
 from cluster import PAYEE, ClusterCase
 
-from quorate import Charter, Signer, Status, UnboundReceipt, Verifier, Withdrawal
+from quorate import Charter, Client, Signer, Status, UnboundReceipt, Verifier, Withdrawal
 from quorate.charter import load_group
 from quorate.fingerprint import fingerprint_of
 from quorate.receipt import _Receipt
@@ -131,6 +131,22 @@ class CharterTest(ClusterCase):
             signer.request("POST", f"/v1/treasuries/{own.treasury}/{m.path}", m.body, m.headers)
             self.assertIn(why, signer.getresponse().read().decode())
         self.assertEqual(client.status(["replayed"])[0].status, Status.UNKNOWN)
+
+    def test_a_client_needs_the_charter(self) -> None:
+        client = self.client()
+        own, key = client.verifier, client._requester._key
+        with self.assertRaisesRegex(ValueError, "from_directory"):
+            Client(own.treasury, client.signers, own.quorum, key)
+
+    def test_the_one_credential_names_even_an_early_charter(self) -> None:
+        client = self.client()
+        own, key = client.verifier, client._requester._key
+        early = Verifier(own.treasury, own.identities, own.quorum, Charter(bytes(32), 2))
+        headers = Requester(early, client.signers, key, 1).read("balance").headers
+        self.assertEqual(list(headers), ["Authorization"])
+        _, expires, signature = headers["Authorization"].split(".")
+        signed = f"quorate read v1\n{own.treasury}/{bytes(32).hex()}\n{expires}"
+        key.public_key().verify(bytes.fromhex(signature), signed.encode())
 
     def test_receipts_that_name_no_charter_are_believed_only_together(self) -> None:
         client, call, lines = self.client(), Transport.call, Transport.lines

@@ -24,6 +24,10 @@ var ErrNoTag = Errorf(CodeBadSignature, "signature",
 	"the batch names no charter, so it may be meant for another group with this address; "+
 		"upgrade a client of 0.2.0 or earlier and give it the charter, or end the body with the charter's tag")
 
+// ErrAddressAlone is the answer to a batch in a block whose signature should have named the charter, and doesn't.
+var ErrAddressAlone = Errorf(CodeBadSignature, "signature",
+	"the batch was signed for the address alone, so it may be meant for another group with this address; give the client the charter")
+
 // AppendTag ends a body with the tag of the charter that has this fingerprint.
 func AppendTag(body []byte, fingerprint [32]byte) []byte {
 	body = append(body, tagStart...)

@@ -75,8 +75,9 @@ func (t *Treasury) admitBatch(l *look) (answers []request.Answer) {
 		answers = make([]request.Answer, 0, len(l.batch.Items))
 	}
 	var senders senders
+	foreign := cmp.Or(t.errForeign(l.batch), t.errAddressAlone(l.batch))
 	for items := range slices.Chunk(l.batch.Items, admitGroup) {
-		t.findSenders(&senders, l.batch, items, func(n uint32) *account { return t.prepare(t.wake(n), false) })
+		t.findSenders(&senders, l.batch, foreign, items, func(n uint32) *account { return t.prepare(t.wake(n), false) })
 		hashes := hashIDs(&senders, items)
 		t.group().records.ids.Prefetch(hashes[:len(items)])
 		for i, from := range senders[:len(items)] {
@@ -102,9 +103,8 @@ type sender struct {
 
 type senders [admitGroup]sender
 
-// findSenders gets an account once for each run of withdrawals from it.
-func (t *Treasury) findSenders(found *senders, b *request.Batch, items []request.Withdrawal, get func(uint32) *account) {
-	foreign := t.errForeign(b)
+// findSenders gets an account once for each run of withdrawals from it. foreign, if set, is why the whole batch is passed over.
+func (t *Treasury) findSenders(found *senders, b *request.Batch, foreign *request.Error, items []request.Withdrawal, get func(uint32) *account) {
 	for i := range items {
 		switch n := items[i].Treasury; {
 		case i > 0 && n == items[i-1].Treasury && items[i].Approves == items[i-1].Approves:
@@ -127,6 +127,19 @@ func (t *Treasury) errForeign(b *request.Batch) *request.Error {
 	}
 	if t.charter.NeedsTag() && !b.Names(t.charter.Fingerprint()) {
 		return request.ErrNoTag
+	}
+	return nil
+}
+
+// errAddressAlone returns an error for a batch from a valid block that would be as valid under another charter on the
+// same keys. A stored block doesn't say which audience a signature matched, so this may check it again.
+func (t *Treasury) errAddressAlone(b *request.Batch) *request.Error {
+	c := t.charter
+	if !t.group().has(batchesNameCharter) || !slices.Contains(c.Audiences(), c.Address()) {
+		return nil
+	}
+	if !b.Names(c.Fingerprint()) && b.Verify(c.Address()) == nil {
+		return request.ErrAddressAlone
 	}
 	return nil
 }

@@ -61,3 +61,35 @@ func TestAnOrderedBatchThatNamesNoCharterIsPassedOver(t *testing.T) {
 		}
 	}
 }
+
+// A lying signer can take such a batch from a trial on the same keys, and no block is invalid for it.
+func TestFromPlan7AnOldRegtestGroupPassesOverABatchForItsAddressAlone(t *testing.T) {
+	for _, founded := range []int{1, 3, 5} {
+		for _, plan := range []int{6, 7} {
+			w := treasurytest.Speaking(plan).New(memstore.New().State, treasurytest.Coins(10, 1e8), func(c *charter.Charter) { c.PlanVersion = founded })
+			for w.Version() < plan {
+				w.Run(w.Next())
+			}
+			c := w.Group.Charter
+			for _, id := range []string{"alone", "named"} {
+				audience, body := c.Address(), []byte("{}")
+				if id == "named" && c.Bound() {
+					audience = c.Audience()
+				} else if id == "named" {
+					body = request.AppendTag(body, c.Fingerprint())
+				}
+				w.Withdraw(id, 5000)
+				in := w.Next()
+				batch := in[0].Payload.Batches[0]
+				batch.Body, batch.Signature = body, request.Sign(w.Group.Requester, audience, body)
+				if err := in[0].Payload.Verify(c); err != nil {
+					t.Fatal(err)
+				}
+				answer, passed := w.Run(in).Answers[0][0], id == "alone" && plan == 7
+				if unknown := must(w.Lookup(requester, id)).Status == request.Unknown; unknown != passed || (code(answer) == request.CodeBadSignature) != passed {
+					t.Errorf("founded under %d, in plan %d, %s: %+v", founded, plan, id, answer)
+				}
+			}
+		}
+	}
+}

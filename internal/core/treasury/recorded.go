@@ -10,7 +10,7 @@ import (
 func (t *Treasury) Recorded(b *request.Batch, i int) bool {
 	defer paged.Catch(new(error))
 	var from senders
-	if t.findSenders(&from, b, b.Items[i:i+1], t.peek); from[0].err != nil {
+	if t.findSenders(&from, b, t.errForeign(b), b.Items[i:i+1], t.peek); from[0].err != nil {
 		return false
 	}
 	requester, id := from[0].requester, b.Items[i].ID

@@ -21,6 +21,9 @@ const Version = 7
 type rule int
 
 const (
+	// batchesNameCharter: a batch that was signed for the address alone is ignored, even in an old regtest group.
+	batchesNameCharter rule = 7
+
 	// fundsNeverFinal: on Bitcoin a lack of funds uses up no id, since nodes can trail without knowing it.
 	fundsNeverFinal rule = 7
 

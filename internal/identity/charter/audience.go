@@ -2,7 +2,6 @@ package charter
 
 import (
 	"encoding/hex"
-	"slices"
 
 	"quorate/internal/base/bitcoin"
 )
@@ -10,7 +9,7 @@ import (
 // firstBound is the first version of the plan whose programs know an audience other than the address.
 const firstBound = 3
 
-// firstStrict is the first whose groups take no signature for their address alone, even on regtest.
+// firstStrict is the first whose groups' blocks can hold no signature for their address alone, even on regtest.
 const firstStrict = 6
 
 // Bound reports whether the audience names the charter. It does unless the group began under an earlier
@@ -24,8 +23,9 @@ func (c *Charter) Bound() bool { return c.PlanVersion >= firstBound }
 // trial is then worth nothing in production. It never changes, since a block's validity depends on it.
 func (c *Charter) Audience() string { return c.audience }
 
-// Audiences returns all that are valid in a block, [Charter.Audience] first. In the regtest groups of
-// earlier releases the address alone will do too, which is what the oldest clients sign for.
+// Audiences returns all that are valid in a block, [Charter.Audience] first. In the regtest groups of earlier releases
+// the address alone is valid too, since their logs may hold such batches.
+// No signer takes a new one, and from plan 7 on they are ignored.
 func (c *Charter) Audiences() []string {
 	if c.Bound() && c.lenient() {
 		return []string{c.audience, c.address}
@@ -33,26 +33,7 @@ func (c *Charter) Audiences() []string {
 	return []string{c.audience}
 }
 
-// Strict returns a copy under which a caller must name the charter on regtest too. It is one signer's choice, and
-// changes nothing that signers must agree on.
-func (c *Charter) Strict() *Charter {
-	strict := *c
-	strict.strict = true
-	return &strict
-}
-
-// TakesAddress reports whether a caller may name the group by its address alone.
-func (c *Charter) TakesAddress() bool { return c.lenient() && !c.strict }
-
 func (c *Charter) lenient() bool { return c.Network == bitcoin.Regtest && c.PlanVersion < firstStrict }
-
-// CallAudiences is [Charter.Audiences] for a batch that a caller brings.
-func (c *Charter) CallAudiences() []string {
-	if c.TakesAddress() {
-		return c.Audiences()
-	}
-	return []string{c.audience}
-}
 
 func (c *Charter) makeAudience() string {
 	if !c.Bound() {
@@ -61,37 +42,12 @@ func (c *Charter) makeAudience() string {
 	return c.ReadAudience()
 }
 
-// NeedsTag reports whether a batch must name the charter by a tag.
+// NeedsTag reports whether every plan since 4 ignores a batch that doesn't name the charter by a tag. On regtest, only
+// plan 7 and later do.
 func (c *Charter) NeedsTag() bool { return !c.Bound() && c.Network != bitcoin.Regtest }
 
 // ReadAudience returns the text by which a read credential names the group. No block holds a credential,
 // so it has the fingerprint under any charter.
 func (c *Charter) ReadAudience() string {
 	return c.address + "/" + hex.EncodeToString(c.fingerprint[:])
-}
-
-// ReadAudiences is [Charter.Audiences] for read credentials.
-func (c *Charter) ReadAudiences() []string {
-	if c.TakesAddress() {
-		return []string{c.ReadAudience(), c.address}
-	}
-	return []string{c.ReadAudience()}
-}
-
-// ReadingAdvice returns what to add to the error for a credential's bad signature.
-func (c *Charter) ReadingAdvice() string {
-	if c.Bound() || c.TakesAddress() {
-		return c.SigningAdvice()
-	}
-	return "; this group takes no credential for its address alone: upgrade a client or command line of 0.3.0 or earlier, " +
-		"or sign for ADDRESS/FINGERPRINT"
-}
-
-// SigningAdvice returns what to add to the error for a requester's bad signature.
-func (c *Charter) SigningAdvice() string {
-	if slices.Contains(c.CallAudiences(), c.address) {
-		return ""
-	}
-	return "; this group takes no signature for its address alone: upgrade a client of 0.2.0 or earlier, " +
-		"or sign for the audience that 'quorate charter show' prints"
 }

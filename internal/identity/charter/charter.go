@@ -79,7 +79,6 @@ type Charter struct {
 	wallet      *bitcoin.Wallet
 	address     string
 	audience    string
-	strict      bool // see [Charter.Strict]
 	fingerprint [32]byte
 	tagKey      [32]byte
 }

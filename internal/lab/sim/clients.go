@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -196,6 +197,9 @@ func (w *world) signBody(key ed25519.PrivateKey, text []byte) *request.Batch {
 }
 
 func (w *world) signBodyFor(number uint32, key ed25519.PrivateKey, text []byte) *request.Batch {
+	if c := w.group.Charter; !c.Bound() {
+		text = request.AppendTag(slices.Clone(text), c.Fingerprint())
+	}
 	b, err := request.ParseFor(number, bitcoin.Regtest, [32]byte(key.Public().(ed25519.PublicKey)),
 		request.Sign(key, request.Audience(w.group.Charter.Audience(), number), text), text)
 	must(err)

@@ -12,6 +12,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 	"quorate/internal/server/api"
 	"quorate/internal/server/api/apitest"
@@ -19,9 +20,9 @@ import (
 )
 
 // That is how clients of 0.2.0 sign, for a trial and for production alike.
-func TestOnlyRegtestTakesTheAddressAlone(t *testing.T) {
+func TestNoGroupTakesTheAddressAlone(t *testing.T) {
 	networks := []bitcoin.Network{bitcoin.Mainnet, bitcoin.Testnet, bitcoin.Signet, bitcoin.Regtest}
-	for i, network := range slices.Repeat(networks, 3) {
+	for i, network := range slices.Repeat(networks, treasury.Version) {
 		g := apitest.New(30, func(c *charter.Charter) { c.Network, c.PlanVersion = network, 1+i/len(networks) })
 		key, address := g.Secrets.Requester, g.Charter().Address()
 		body := []byte(`{"withdrawals":[{"id":"a","address":"nobody","amount":1000}]}`)
@@ -34,8 +35,7 @@ func TestOnlyRegtestTakesTheAddressAlone(t *testing.T) {
 		for _, r := range []*http.Request{submit, read} {
 			w := httptest.NewRecorder()
 			api.Handler(func(string) (api.Group, bool) { return g, true }).ServeHTTP(w, r)
-			refused := w.Code == http.StatusUnauthorized && strings.Contains(w.Body.String(), "upgrade a client")
-			if network == bitcoin.Regtest && w.Code != http.StatusOK || network != bitcoin.Regtest && !refused {
+			if w.Code != http.StatusUnauthorized || !strings.Contains(w.Body.String(), "the charter") {
 				t.Errorf("%s, %s: %d %s", network, r.Method, w.Code, w.Body)
 			}
 		}

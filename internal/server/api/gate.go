@@ -47,11 +47,9 @@ func (g *gate) verify(c wire.Credential, group *charter.Charter, treasury uint32
 		return known.treasury, known.treasury == treasury || known.treasury == request.All
 	}
 	for _, signedFor := range slices.Compact([]uint32{treasury, request.All}) {
-		for _, name := range group.ReadAudiences() {
-			if c.Verify(request.Audience(name, signedFor)) {
-				g.remember(c, audience{group.Fingerprint(), signedFor})
-				return signedFor, true
-			}
+		if c.Verify(request.Audience(group.ReadAudience(), signedFor)) {
+			g.remember(c, audience{group.Fingerprint(), signedFor})
+			return signedFor, true
 		}
 	}
 	return 0, false

@@ -40,6 +40,7 @@ type harness struct {
 // unserved returns a harness whose handler is on no socket.
 func unserved(t *testing.T) *harness {
 	h := &harness{T: t, Group: apitest.New(100, func(c *charter.Charter) {
+		c.PlanVersion = 3 // the first whose batches need no tag
 		c.Policy.Requesters = append(c.Policy.Requesters, charter.Requester{Name: "shop", Key: shop.Public().(ed25519.PublicKey)})
 	})}
 	h.served = h.Group
@@ -77,13 +78,16 @@ func (h *harness) plain(path, body string) *http.Request {
 
 func (h *harness) read(key ed25519.PrivateKey, path, body string) *http.Request {
 	r := h.plain(path, body)
-	r.Header.Set("Authorization", wire.NewCredential(key, h.Charter().Address(), time.Now().Add(time.Hour)).Header())
+	r.Header.Set("Authorization", wire.NewCredential(key, h.Charter().ReadAudience(), time.Now().Add(time.Hour)).Header())
 	return r
 }
 
 func (h *harness) submission(key ed25519.PrivateKey, query, body string) *http.Request {
+	if c := h.Charter(); !c.Bound() {
+		body = string(request.AppendTag([]byte(body), c.Fingerprint()))
+	}
 	r := h.plain("withdrawals"+query, body)
-	signature := request.Sign(key, h.Charter().Address(), []byte(body))
+	signature := request.Sign(key, h.Charter().Audience(), []byte(body))
 	r.Header.Set(wire.HeaderKey, hex.EncodeToString(key[32:]))
 	r.Header.Set(wire.HeaderSignature, hex.EncodeToString(signature[:]))
 	return r

@@ -708,7 +708,7 @@ components:
         In hex, the Ed25519 signature of `quorate withdrawals v1`, a newline, the audience, a
         newline, and the exact bytes of the body. The audience is the group's address. If the
         charter's plan_version is 3 or more, add `/` and its fingerprint in hex, so that the
-        signature is good under no other charter. (A regtest charter of 0.5.0 or earlier takes the address alone too, if it is its keys' first.)
+        signature is good under no other charter.
         Under an earlier charter, end the body with its
         tag: see docs/upgrading.md. At `ADDRESS.N`, with N above 0, the audience ends in `/N`.
     credential:

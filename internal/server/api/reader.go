@@ -102,7 +102,8 @@ func (c *call) authenticate() (wire.Credential, reader, error) {
 	}
 	// Only the key's owner may learn which treasuries there are, and which list it.
 	if c.signedFor, ok = c.gate.verify(credential, c.charter, c.treasury); !ok {
-		return credential, reader{}, badCredential("the signature doesn't match this key, treasury, charter and expiry" + c.charter.ReadingAdvice())
+		return credential, reader{}, badCredential("the signature doesn't match this key, treasury, charter and expiry; " +
+			"this group takes no credential for its address alone: give the client the charter, or sign for ADDRESS/FINGERPRINT")
 	}
 	openfiles.Trust(c.r.Context())
 	who, err := c.identify(credential.Key)

@@ -13,7 +13,7 @@ func TestAStreamKeepsNoLargeBufferBetweenRuns(t *testing.T) {
 	h := unserved(t)
 	s := &stream{call: newCall(httptest.NewRecorder(), h.plain("confirmations", ""))}
 	s.group, s.charter, s.who = h.Group, h.Charter(), reader{listed: true, requester: "shop"}
-	s.credential = wire.NewCredential(shop, h.Charter().Address(), time.Now().Add(time.Hour))
+	s.credential = wire.NewCredential(shop, h.Charter().ReadAudience(), time.Now().Add(time.Hour))
 	h.must(s.entry(1, make([]request.Record, wire.MaxPage), false))
 	if cap(s.lines) > callWeight || cap(s.answers) > 0 {
 		t.Errorf("it keeps %d bytes and %d answers", cap(s.lines), cap(s.answers))

@@ -111,11 +111,11 @@ func (c *call) checkSigned(b *request.Batch) error {
 	if b.NamesAnother(c.charter.Fingerprint()) {
 		return request.ErrOtherCharter
 	}
-	if err := b.Verify(c.charter.CallAudiences()...); err != nil {
+	if err := b.Verify(c.charter.Audience()); err != nil {
 		e := explain(err)
-		return request.Errorf(e.Code, e.Field, "%s%s", e.Message, c.charter.SigningAdvice())
+		return request.Errorf(e.Code, e.Field, "%s; give the client the charter, or sign for the audience that 'quorate charter show' prints", e.Message)
 	}
-	if !c.charter.Bound() && !c.charter.TakesAddress() && !b.Names(c.charter.Fingerprint()) {
+	if !c.charter.Bound() && !b.Names(c.charter.Fingerprint()) {
 		return request.ErrNoTag
 	}
 	return nil

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -55,7 +54,6 @@ func TestARenameMovesNoFolder(t *testing.T) {
 	c.pay("warm", "after a restart")
 	must(t, stop())
 	entries, err := os.ReadDir(c.load(file).Data)
-	entries = slices.DeleteFunc(entries, func(e os.DirEntry) bool { return strings.HasPrefix(e.Name(), "FIRST-") })
 	if len(entries) != 3 || entries[0].Name() != room.ReserveFile || entries[1].Name() != "admin.token" || entries[2].Name() != "t0" {
 		t.Errorf("the data folder holds %v (%v)", entries, err)
 	}

@@ -69,7 +69,7 @@ func (h *host) start(groups []group, found bool) {
 		g.err = cmp.Or(checkNotEnded(h.config.Data, g.seat), surveyErr, err)
 		member, _ := g.keys.Place(g.seat.Charter)
 		c := signer.Config{
-			Charter:   servedCharter(h.config.Data, g.seat, h.log),
+			Charter:   g.seat.Charter,
 			Keys:      g.keys,
 			Dir:       folder,
 			Accept:    noteCopies(h.config.Data, g.seat, member, folder),

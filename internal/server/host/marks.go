@@ -30,7 +30,6 @@ const (
 	ended    = "ENDED"    // of a charter: see [End]
 	upgraded = "UPGRADED" // of a charter: see [noteCut]
 	heldBy   = "HOLDER-"  // and a network; of an address: see [holderMarks]
-	firstAt  = "FIRST"    // of an address: see [servedCharter]
 )
 
 var markName = regexp.MustCompile(`^[A-Z]+(?:-\w+)*-([0-9a-f]{16})$`)

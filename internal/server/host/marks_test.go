@@ -2,14 +2,12 @@ package host
 
 import (
 	"errors"
-	"log/slog"
 	"os"
 	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
-	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
 	"quorate/internal/identity/directory"
 	"quorate/internal/server/config"
@@ -24,7 +22,7 @@ func TestEveryMarkMovesWithItsKey(t *testing.T) {
 	for lost := range 2 { // either file is enough
 		from := testMarks(t)
 		var want []string
-		for _, m := range []mark{from.ofCharter(ended), from.ofCharter(upgraded), from.ofAddress(heldBy + "testnet4"), from.ofAddress(firstAt)} {
+		for _, m := range []mark{from.ofCharter(ended), from.ofCharter(upgraded), from.ofAddress(heldBy + "testnet4")} {
 			_, err := m.write([]byte(filepath.Base(m[0])))
 			require.NoError(t, errors.Join(err, os.Remove(m[lost])))
 			want = append(want, filepath.Base(m[0]))
@@ -41,17 +39,4 @@ func TestEveryMarkMovesWithItsKey(t *testing.T) {
 		carried, _ := os.ReadDir(to)
 		require.Len(t, carried, len(want))
 	}
-}
-
-func TestAKeyWhoseFolderTakesNoMarkHasOneFirstCharter(t *testing.T) {
-	ms, log := testMarks(t), slog.New(slog.DiscardHandler)
-	ms.seat.KeyFile = filepath.Join(t.TempDir(), "absent", "key") // root can write in any folder that exists
-	first, draft := ms.seat.Charter, *ms.seat.Charter
-	require.NoError(t, os.WriteFile(ms.ofAddress(firstAt)[1], []byte("damaged"), 0o600))
-	require.Same(t, first, servedCharter(ms.data, ms.seat, log))
-	draft.Policy.MinAmount++
-	second, err := charter.New(draft)
-	require.NoError(t, err)
-	ms.seat.Charter = second
-	require.NotSame(t, second, servedCharter(ms.data, ms.seat, log))
 }

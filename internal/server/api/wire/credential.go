@@ -4,7 +4,6 @@ import (
 	"crypto/ed25519"
 	"encoding/hex"
 	"fmt"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -17,8 +16,8 @@ const MaxLifetime = 24 * time.Hour
 // policy lists that key too, since it then reads its own by default.
 const Everyone = "*"
 
-// HeaderCredential takes the place of Authorization, if a call has both. A client of a charter from before
-// version 3 of the plan needs two credentials: signers of 0.3.0 and earlier take only one for the address alone.
+// HeaderCredential takes the place of Authorization, if a call has both. Under a charter from before version 3 of
+// the plan, the clients of release 0.6.0 put the credential that has the fingerprint there.
 const HeaderCredential = "Quorate-Credential" //nolint:gosec // it is a header's name
 
 // Credential lets whoever holds it read one treasury as its key's owner, until it expires. It
@@ -36,11 +35,9 @@ func NewCredential(key ed25519.PrivateKey, audience string, expires time.Time) C
 	return c
 }
 
-// Verify reports whether the credential's key signed it for one of a group's audiences.
-func (c Credential) Verify(audiences ...string) bool {
-	return slices.ContainsFunc(audiences, func(audience string) bool {
-		return ed25519.Verify(c.Key[:], c.message(audience), c.Signature[:])
-	})
+// Verify reports whether the credential's key signed it for an audience.
+func (c Credential) Verify(audience string) bool {
+	return ed25519.Verify(c.Key[:], c.message(audience), c.Signature[:])
 }
 
 func (c Credential) message(audience string) []byte {
