@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"quorate/internal/core/plan"
 	"quorate/internal/core/treasury"
 )
 
@@ -14,21 +15,25 @@ func (r *Replica) Deposits(now time.Time, n uint32, after uint64, done func(page
 		done(nil, false, errRecovering)
 		return
 	}
-	if n >= r.Status().Treasuries {
-		done(nil, false, nil)
-		return
-	}
 	var page []treasury.Deposit
 	var more bool
-	a, err := r.Treasury().Account(n)
-	if err == nil {
-		page, more, err = a.Deposits(after, depositsInTurn)
+	list := func(v *plan.View) error {
+		if n >= v.Treasuries() {
+			return nil
+		}
+		a, err := v.Account(n)
+		if err == nil {
+			page, more, err = a.Deposits(after, depositsInTurn)
+		}
+		return err
 	}
-	if err == nil {
-		done(page, more, nil)
-		return
-	}
-	r.running.Reread(now, err, func(now time.Time) { r.Deposits(now, n, after, done) }, func(err error) { done(nil, false, err) })
+	r.running.plan.Read(now, list, func(now time.Time, err error) {
+		if err == nil {
+			done(page, more, nil)
+			return
+		}
+		r.Reread(now, err, func(now time.Time) { r.Deposits(now, n, after, done) }, func(err error) { done(nil, false, err) })
+	})
 }
 
 const depositsInTurn = 4096
