@@ -18,19 +18,15 @@ import (
 // maxSweeping is how many sweeps may be on their way to the ledger.
 const maxSweeping = 8
 
-// errClosed is the answer to a new id. It is not final: the successor may pay the same id.
+// errClosed is the answer to a new id. It is not final: a successor may pay the same id.
+//
+// It doesn't name the address that gets the funds. That may be any group's, which would pay this one's ids again.
 func (a *account) errClosed() *request.Error {
-	book := &a.rules
-	if a.roster.closed() {
-		book = a.roster.rules.Peek()
-	} else if a.roster.count > 1 {
-		return request.Errorf(request.CodeClosed, "", "this treasury is retired, and has not recorded the id")
+	if a.roster.count > 1 && !a.roster.closed() {
+		return request.Errorf(request.CodeClosed, "", "this treasury is retired, and has not recorded the id; no other treasury knows the ids that it has paid")
 	}
-	where := "its successor, once the operators name one"
-	if address, _ := book.Successor(); address != "" {
-		where = "its successor, the treasury " + address
-	}
-	return request.Errorf(request.CodeClosed, "", "this group is closed for good, and has not recorded the id; send the same id to %s", where)
+	return request.Errorf(request.CodeClosed, "", "this group is closed for good, and has not recorded the id; "+
+		"if a successor is founded from its handover, send the same id there; no other group knows the ids that it has paid")
 }
 
 // Closed reports whether the whole group is. It then has a handover, which must stay final.

@@ -111,7 +111,7 @@ func TestClosingTakesAQuorumAndIsForGood(t *testing.T) {
 	enact(w, charter.Change{Action: charter.Pause})
 	enact(w, charter.Change{Action: charter.Resume})
 	a := answer(w, "new", 5000)
-	if code(a) != request.CodeClosed || a.Err.Final() || !strings.Contains(a.Err.Message, heir.Address()) || w.Requests() != 11 {
+	if code(a) != request.CodeClosed || a.Err.Final() || !strings.Contains(a.Err.Message, "founded from its handover") || w.Requests() != 11 {
 		t.Fatalf("a closed group answers %+v", a)
 	}
 	w.Settle(2000)
