@@ -197,9 +197,6 @@ func (b *batch) sign() *signed {
 		if c.retryIfShort && !text.RetryIfShort {
 			text.RetryLastIfShort()
 		}
-		if c.stopIfRepeat {
-			text.StopLastIfRepeat()
-		}
 	}
 	return b.c.sign(treasury, &text)
 }

@@ -23,7 +23,6 @@ type call struct {
 	postponed func() // nil once it is due; guarded by the book's lock
 
 	retryIfShort bool
-	stopIfRepeat bool
 	leader       *call // the first of those that were sent together with it, or nil
 	elder        *call // of those, the one before it in its treasury, or nil
 

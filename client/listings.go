@@ -12,13 +12,9 @@ type Listings = wire.Listings
 // Listings returns all of the client's key's, as they were at one moment. That may be just before the call: a stream
 // with [Filter.Listings] ends at once if they have changed since.
 func (c *Client) Listings(ctx context.Context) (Listings, error) {
-	return c.Treasury(All).listings(ctx)
-}
-
-func (c *Client) listings(ctx context.Context) (Listings, error) {
 	all := Listings{More: true}
 	for all.More {
-		page, err := agreed[Listings](ctx, c, message{path: "listings", query: pageQuery("from", uint64(all.Next), wire.MaxPage), instant: true})
+		page, err := agreed[Listings](ctx, c.Treasury(All), message{path: "listings", query: pageQuery("from", uint64(all.Next), wire.MaxPage), instant: true})
 		switch {
 		case err != nil:
 			return Listings{}, err

@@ -17,7 +17,6 @@ type Sending struct {
 	Withdrawal
 	Treasury     uint32
 	RetryIfShort bool // see [Client.RetryingIfShort]
-	StopIfRepeat bool // it ends with CodeAmbiguous if another requester has just sent the same: see [Client.Repeats]
 	Progress     func(Result, error)
 	// Postponed, unless nil, is called like Progress when the group first says "not now", as in a pause.
 	Postponed func()
@@ -30,7 +29,7 @@ func (c *Client) SendTogether(ctx context.Context, list []Sending) {
 	for i, s := range list {
 		from := c.Treasury(s.Treasury)
 		from.retryIfShort = from.retryIfShort || s.RetryIfShort
-		calls[i] = &call{Withdrawal: s.Withdrawal, until: Confirmed, progress: s.Progress, postponed: s.Postponed, stopIfRepeat: s.StopIfRepeat}
+		calls[i] = &call{Withdrawal: s.Withdrawal, until: Confirmed, progress: s.Progress, postponed: s.Postponed}
 		if errs[i] = from.prepare(ctx, calls[i]); len(list) > MaxTogether {
 			errs[i] = errTooManyTogether
 		}

@@ -34,6 +34,7 @@ A requester's id is paid at most once, so it is safe to run the same command wit
 Exit code 1 is a no, with its reason. Exit code 3 is an unknown outcome: run it again with the SAME ids.
 
 A file has the columns id, address and amount. All of it is checked before anything is sent.
+In a group with several treasuries or requesters, it also names who pays it, in a column payer. --dry-run prints the value.
 A plain file needs no other flag. Where a file leaves a doubt, the error names the flag that settles it.`,
 		Example: `  quorate withdraw --dir DIR --id order-17 --to bcrt1q... --amount 50000 --wait
   quorate withdraw --dir DIR --file payouts.csv --dry-run

@@ -13,6 +13,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/base/outfile"
+	"quorate/internal/core/request"
 	"quorate/internal/ops/payouts"
 )
 
@@ -83,7 +84,7 @@ func withdrawFile(ctx context.Context, s session, f withdrawFlags, until client.
 	} else if err != nil {
 		return fmt.Errorf("can't compare the file with its earlier results: %w\n%s", err, keepResults)
 	}
-	plan, err := prepare(ctx, s, file)
+	plan, err := prepare(ctx, s, records.Sender, file)
 	if err != nil {
 		return fmt.Errorf("%s: %w", f.file, err)
 	}
@@ -151,25 +152,24 @@ func readPayouts(s session, f withdrawFlags, records *payouts.Records) (*payouts
 	return loaded, nil
 }
 
-// requesterName returns the name under which the policy lists the session's key, or "".
+// requesterName returns the name that the session's key has or had as a requester.
 func requesterName(ctx context.Context, s session) (string, error) {
 	ctx, _, stop := s.patient(ctx)
 	defer stop()
-	rules, err := s.Rules(ctx)
-	for _, r := range rules.Policy.Requesters {
-		if r.Key == fmt.Sprintf("%x", s.config.Key.Public()) {
-			return r.Name, err
-		}
+	own, err := s.Name(ctx)
+	name := cmp.Or(own.Name, own.Former)
+	if err == nil && name == "" {
+		err = request.Errorf(client.CodeKeyNotListed, "key", "the policy doesn't list this key as a requester's")
 	}
-	return "", err
+	return name, err
 }
 
-func prepare(ctx context.Context, s session, file *payouts.File) (*payouts.Plan, error) {
+func prepare(ctx context.Context, s session, sender payouts.Sender, file *payouts.File) (*payouts.Plan, error) {
 	ctx, alive, stop := s.patient(ctx)
 	defer stop()
 	show, finish := newProgress("rows and earlier requests checked", -1)
 	defer finish()
-	plan, err := payouts.Prepare(ctx, s, file, func(read int64) { alive(); show(read) })
+	plan, err := payouts.Prepare(ctx, s, sender, file, func(read int64) { alive(); show(read) })
 	return plan, beforeSending(err)
 }
 

@@ -42,9 +42,11 @@ PYTHONPATH=$here/../../clients/python "$here/reads/table.py" "$quorate" "$dir" "
 [ $# = 0 ] || exit 0
 
 payee=bcrt1qqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqqdku202
+printf 'id,address,amount\nprobe,%s,10000\n' "$payee" >"$scratch/probe.csv"
+payer=$("$quorate" withdraw --dir "$dir" --file "$scratch/probe.csv" --dry-run 2>&1 | sed -n 's/.*in every row: //p' || true)
 {
-	echo id,address,amount
-	seq -f "file$(date +%s)-row%.0f,$payee,10000" 100000
+	echo id,address,amount,payer
+	seq -f "file$(date +%s)-row%.0f,$payee,10000,$payer" 100000
 } >"$scratch/payouts.csv"
 timed "check a file of 100,000 payouts" "$quorate" withdraw --dir "$dir" --file "$scratch/payouts.csv" --dry-run
 timed "pay it" "$quorate" withdraw --dir "$dir" --file "$scratch/payouts.csv"

@@ -91,7 +91,11 @@ func TestWhat010PaidUnderARetiredNameIsNeverUnknown(t *testing.T) {
 		}
 	}
 	g.Sent("new", 7000)
-	out := g.Do(present, "withdraw", "--file", g.Write(fmt.Sprintf("id,address,amount\nrow,%s,7000\nnew,%s,7000\n", rig.Payee("row"), rig.Payee("new"))))
+	own, err := g.Client().Name(g.Ctx)
+	g.Must(err)
+	address := g.Charter().Address()
+	payer := own.Name + "/0/" + address[len(address)-12:] // the treasury has had two names
+	out := g.Do(present, "withdraw", "--file", g.Write(fmt.Sprintf("id,address,amount,payer\nrow,%s,7000,%s\nnew,%s,7000,%[2]s\n", rig.Payee("row"), payer, rig.Payee("new"))))
 	if !strings.Contains(out, "1 of the new rows may have been paid before") || !strings.Contains(out, "2 confirmed") {
 		t.Errorf("a payout file: %s", out)
 	}

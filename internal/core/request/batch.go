@@ -34,7 +34,8 @@ type Withdrawal struct {
 	Amount   bitcoin.Amount
 	// RetryIfShort is as in [Batch], for this withdrawal alone.
 	RetryIfShort bool
-	// StopIfRepeat leaves the id open if another of the treasury's requesters has sent the same withdrawal.
+	// StopIfRepeat is the field "if_repeat", which only plan 6 carries out. It leaves the id open if another of the
+	// treasury's requesters has sent the same withdrawal.
 	StopIfRepeat bool
 	// An item may be about a request, and ask for no payment. With Cancel it has only an ID. With Approves, it
 	// consents to the request of the requester with that name, if that has this very content.
@@ -91,7 +92,9 @@ func (b *Batch) AppendSingle(dst []byte) []byte {
 	return codec.AppendBytes(dst, b.Body)
 }
 
-var errBeforePlan6 = Errorf(CodeMalformed, "if_repeat", "the group doesn't know this field until its signers are upgraded from 0.5.0")
+// ErrIfRepeat answers a new id with that field, under any plan but 6.
+var ErrIfRepeat = Errorf(CodeMalformed, "if_repeat",
+	"this field is not supported, since it told of other requesters' ids; leave it out, and let only one requester send each payment")
 
 // UnderPlan5 returns the batch as release 0.5.0 reads it, to which "if_repeat" is an unknown field.
 func (b *Batch) UnderPlan5() *Batch {
@@ -102,7 +105,7 @@ func (b *Batch) UnderPlan5() *Batch {
 	old.Items = slices.Clone(b.Items)
 	for i, w := range b.Items {
 		if w.StopIfRepeat {
-			old.Items[i] = Withdrawal{Treasury: w.Treasury, ID: w.ID, Invalid: errBeforePlan6}
+			old.Items[i] = Withdrawal{Treasury: w.Treasury, ID: w.ID, Invalid: ErrIfRepeat}
 		}
 	}
 	return &old

@@ -275,7 +275,7 @@ func (f *fields) claim(name []byte) string {
 		return known
 	}
 	shown := string(bytes.ToValidUTF8(name[:min(len(name), 32)], []byte{'?'}))
-	f.object(Errorf(CodeMalformed, shown, "unknown field: an item has only id, address, amount, treasury, if_short, if_repeat, cancel and approve"))
+	f.object(Errorf(CodeMalformed, shown, "unknown field: an item has only id, address, amount, treasury, if_short, cancel and approve"))
 	return ""
 }
 

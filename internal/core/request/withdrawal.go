@@ -93,9 +93,6 @@ func (b *Body) AddApproval(requester, id, address string, amount bitcoin.Amount)
 // RetryLastIfShort sets [Withdrawal.RetryIfShort] in the last item.
 func (b *Body) RetryLastIfShort() { b.text = append(b.text[:len(b.text)-1], `,"if_short":"retry"}`...) }
 
-// StopLastIfRepeat sets [Withdrawal.StopIfRepeat] in the last item.
-func (b *Body) StopLastIfRepeat() { b.text = append(b.text[:len(b.text)-1], `,"if_repeat":"stop"}`...) }
-
 // AddTo is like Add, but the withdrawal names the treasury that pays it.
 func (b *Body) AddTo(treasury uint32, id, address string, amount bitcoin.Amount) {
 	b.Add(id, address, amount)

@@ -5,15 +5,22 @@ import "quorate/internal/core/request"
 var errSentByAnother = request.Errorf(request.CodeAmbiguous, "if_repeat",
 	"another requester has sent this id with the same address and amount, so it is not paid again")
 
-// Requesters returns the names of all who have ever been the treasury's requesters. A new one comes last.
-func (a Account) Requesters() []string { return a.rules.Requesters() }
+// SolePayer reports whether the group has never had another treasury, nor the treasury a second requester. A predecessor's count too.
+func (a Account) SolePayer() bool { return a.roster.count == 1 && len(a.rules.Requesters()) <= 1 }
 
-// errRepeat carries out [request.Withdrawal.StopIfRepeat]. It closes the gap between a sender's search for repeats and its
-// batch, so it needs no old records.
+// errRepeat answers a new id with [request.Withdrawal.StopIfRepeat].
 func (a *account) errRepeat(requester int, w *request.Withdrawal) *request.Error {
-	if !w.StopIfRepeat {
+	switch {
+	case !w.StopIfRepeat:
 		return nil
+	case a.agreed.has(noIfRepeat):
+		return request.ErrIfRepeat
 	}
+	return a.errSentByAnother(requester, w)
+}
+
+// errSentByAnother carries that field out, as plan 6 does. It reads no old records.
+func (a *account) errSentByAnother(requester int, w *request.Withdrawal) *request.Error {
 	for n := range a.rules.Requesters() {
 		other := a.rules.Nth(n)
 		if other == requester {
@@ -26,6 +33,3 @@ func (a *account) errRepeat(requester int, w *request.Withdrawal) *request.Error
 	}
 	return nil
 }
-
-// StopsRepeats reports whether the plan in force knows [request.Withdrawal.StopIfRepeat].
-func (a Account) StopsRepeats() bool { return a.agreed.since(6) }

@@ -1,12 +1,15 @@
 package treasury_test
 
 import (
+	"crypto/ed25519"
 	"maps"
 	"testing"
 
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
 )
 
 func TestPlan5TakesIfRepeatForAnUnknownField(t *testing.T) {
@@ -26,4 +29,26 @@ func TestPlan5TakesIfRepeatForAnUnknownField(t *testing.T) {
 	if votes[0] != votes[1] || !maps.Equal(states[0], states[1]) {
 		t.Error("the signers of release 0.5.0 derive another state")
 	}
+}
+
+func TestOnlyPlan6CarriesOutIfRepeat(t *testing.T) {
+	till := charter.Requester{Name: "till", Key: chartertest.Key("till").Public().(ed25519.PublicKey)}
+	w := groupUnder(6, 2, func(c *charter.Charter) { c.Policy.Requesters = append(c.Policy.Requesters, till) })
+	depositCoins(w, 1, 20, 100_000)
+	item := func(id string, stop bool) request.Withdrawal {
+		return request.Withdrawal{Treasury: 1, ID: id, Script: treasurytest.Payee, Amount: 5000, StopIfRepeat: stop}
+	}
+	in := w.Next()
+	in[1].Payload.Batches = []*request.Batch{{Key: [32]byte(till.Key), Items: []request.Withdrawal{item("theirs", false)}}}
+	w.Run(in)
+	ask := func(items ...request.Withdrawal) []request.Code {
+		for _, item := range items {
+			w.Send(item)
+		}
+		return askEach(w, "")
+	}
+	wantCodes(t, ask(item("theirs", true), item("own", true)), request.CodeAmbiguous, "")
+	switchPlan(w)
+	wantCodes(t, ask(item("theirs", true), item("new", true), item("own", true)), request.CodeMalformed, request.CodeMalformed, "")
+	wantCodes(t, ask(item("theirs", false), item("new", false)), "", "")
 }

@@ -24,6 +24,9 @@ const (
 	// batchesNameCharter: a batch that was signed for the address alone is ignored, even in an old regtest group.
 	batchesNameCharter rule = 7
 
+	// noIfRepeat: the field "if_repeat" admits no new id, since its answer confirmed a guess at another requester's request.
+	noIfRepeat rule = 7
+
 	// fundsNeverFinal: on Bitcoin a lack of funds uses up no id, since nodes can trail without knowing it.
 	fundsNeverFinal rule = 7
 

@@ -141,6 +141,8 @@ func (c *call) start(s *stage, item request.Withdrawal, until client.Status, fin
 		done(client.Result{ID: item.ID}, cmp.Or(item.Invalid, errNoTreasury))
 	case item.Invalid != nil:
 		done(unsent, item.Invalid)
+	case item.StopIfRepeat:
+		done(unsent, request.ErrIfRepeat)
 	case err != nil:
 		done(unsent, err)
 	case item.Cancel:
@@ -150,7 +152,7 @@ func (c *call) start(s *stage, item request.Withdrawal, until client.Status, fin
 	default:
 		w := c.withdrawalOf(item)
 		progress := follow(c.ctx, treasury, w, until, answered, finish)
-		s.withdrawals = append(s.withdrawals, client.Sending{Withdrawal: w, Treasury: item.Treasury, RetryIfShort: item.RetryIfShort, StopIfRepeat: item.StopIfRepeat, Progress: progress, Postponed: judged})
+		s.withdrawals = append(s.withdrawals, client.Sending{Withdrawal: w, Treasury: item.Treasury, RetryIfShort: item.RetryIfShort, Progress: progress, Postponed: judged})
 	}
 }
 

@@ -50,6 +50,11 @@ func (p *Plan) checkAdmission(ctx context.Context, count func(rows int)) error {
 	if told.Paused || told.GroupPaused {
 		return errors.New("nothing was sent: the operators have paused payouts")
 	}
+	if !told.SolePayer {
+		if err := p.demandPayers(); err != nil {
+			return err
+		}
+	}
 	return p.checkEstimates(ctx, least, screen, rules.Policy, count)
 }
 

@@ -2,6 +2,7 @@ package payouts
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -46,6 +47,7 @@ type layout struct {
 	*table.Table
 	columns             []column
 	id, address, amount int
+	payer               int  // or -1
 	status              int  // in a file of results; otherwise -1
 	record              bool // the file is not to be paid
 }
@@ -80,7 +82,7 @@ func open(in io.Reader, s Statement) (*layout, error) {
 			l.columns[i].role = ignored
 		}
 	}
-	if err := l.findNeeded(); err != nil {
+	if err := cmp.Or(l.findNeeded(), l.findPayer()); err != nil {
 		return nil, fmt.Errorf("row %d: %w", t.Header.Line, explain(err))
 	}
 	return l, l.test(s.Only)

@@ -105,10 +105,11 @@ func (r *reader) judgeFooter() {
 }
 
 // judgeEnd doubts a file that stops in a row, unless that has all its cells and the last is whole:
-// in quotes, or an address, which has a checksum.
+// in quotes, or an address or a payer, which is refused if it is cut.
 func (r *reader) judgeEnd() {
 	line, last := r.Unended(), len(r.Names)-1
-	whole := len(r.lastRow.Cells) > last && (strings.HasSuffix(line, `"`) || r.address == last && r.chooses(r.lastRow))
+	checked := r.address == last || r.payer == last && r.lastRow.Cell(last) != ""
+	whole := len(r.lastRow.Cells) > last && (strings.HasSuffix(line, `"`) || checked && r.chooses(r.lastRow))
 	switch {
 	case line == "" || whole:
 	case r.hasAddress(r.lastRow) && r.stopsInATest(r.lastRow): // the figures of all rows are the same either way

@@ -74,9 +74,8 @@ func (p *Plan) Pay(ctx context.Context, until client.Status, progress func(done 
 }
 
 func (p *Plan) sending(row int, answers chan<- answer) client.Sending {
-	_, further := p.repeats[row]
 	return client.Sending{
-		Withdrawal: p.Rows[row].Withdrawal, Treasury: p.client.Number(), StopIfRepeat: p.guarded && !further,
+		Withdrawal: p.Rows[row].Withdrawal, Treasury: p.client.Number(),
 		Progress: func(r client.Result, err error) { answers <- answer{row, r, err} },
 	}
 }

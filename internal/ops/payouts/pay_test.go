@@ -24,6 +24,7 @@ type fakeGroup struct {
 	long      bool            // a hundred million requests of others follow
 	pages     atomic.Int64    // read of those
 	number    uint32
+	requester string
 	sends     int
 	silentAt  int
 	interrupt func()
@@ -36,9 +37,13 @@ type fakeGroup struct {
 	together  int  // rows that were sent so
 }
 
+var fakes atomic.Int64
+
+// newFakeGroup returns a new requester's view of a group.
 func newFakeGroup() *fakeGroup {
 	return &fakeGroup{
-		known: map[string]client.Result{}, silentAt: -1, rules: client.Rules{Policy: client.Policy{MinFeeRate: 1, MaxFeeRate: 500}},
+		requester: fmt.Sprint("clerk-", fakes.Add(1)),
+		known:     map[string]client.Result{}, silentAt: -1, rules: client.Rules{SolePayer: true, Policy: client.Policy{MinFeeRate: 1, MaxFeeRate: 500}},
 		balance: client.Balance{Balance: 2e9, Available: 2e9, Spendable: 1e9, Admissible: 1e9, FeeRate: 2, Coins: 100},
 	}
 }
@@ -49,6 +54,10 @@ func (*fakeGroup) Charter() *client.Charter { return fakeCharter }
 
 func (g *fakeGroup) Balance(context.Context) (client.Balance, error) { return g.balance, nil }
 func (g *fakeGroup) PublicKey() ed25519.PublicKey                    { return nil }
+
+func (g *fakeGroup) sender() Sender { return Sender{fakeCharter, g.number, g.requester} }
+
+func (g *fakeGroup) payer() string { return g.sender().payers()[0] }
 
 func (g *fakeGroup) Number() uint32 { return g.number }
 
@@ -65,14 +74,6 @@ func (g *fakeGroup) EstimateInParts(_ context.Context, ws []client.Withdrawal, e
 	for part := range slices.Chunk(list, wire.MaxIDs) {
 		each(part)
 	}
-	return nil
-}
-
-func (*fakeGroup) Repeats(context.Context, []client.Withdrawal, func([]int)) (bool, error) {
-	return false, nil
-}
-
-func (*fakeGroup) SentElsewhere(context.Context, []client.Withdrawal, func(map[int]uint32)) error {
 	return nil
 }
 
@@ -158,7 +159,7 @@ func (g *fakeGroup) run(t *testing.T, text string, s Statement, results string) 
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()
 	g.interrupt = cancel
-	plan, err := Prepare(ctx, g, file, func(int64) {})
+	plan, err := Prepare(ctx, g, g.sender(), file, func(int64) {})
 	if err == nil {
 		plan.Pay(ctx, client.Confirmed, func(int) {})
 	}
@@ -197,7 +198,8 @@ func TestResultsCanBePaidAgain(t *testing.T) {
 	if err := plan.WriteResults(&results); err != nil {
 		t.Fatal(err)
 	}
-	want := "row,id,address,amount,status,txid,error,vout,fee,received_at,confirmed_at\n2,'007," + strings.ToUpper(addressA) + ",1000,confirmed,tx-007,,0,,,\n3,big," + addressB + ",2000000,refused,,amount_limit,,,,\n"
+	want := "row,id,address,amount,status,txid,error,vout,fee,received_at,confirmed_at,payer\n2,'007," + strings.ToUpper(addressA) + ",1000,confirmed,tx-007,,0,,,," + g.payer() +
+		"\n3,big," + addressB + ",2000000,refused,,amount_limit,,,,," + g.payer() + "\n"
 	if results.String() != want {
 		t.Errorf("got\n%swant\n%s", &results, want)
 	}

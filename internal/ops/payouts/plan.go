@@ -26,8 +26,6 @@ type Client interface {
 	PublicKey() ed25519.PublicKey
 	Status(ctx context.Context, ids ...string) ([]client.Result, error)
 	List(ctx context.Context, q client.Query) (client.Page, error)
-	Repeats(ctx context.Context, withdrawals []client.Withdrawal, found func(places []int)) (guard bool, _ error)
-	SentElsewhere(ctx context.Context, withdrawals []client.Withdrawal, found func(treasuries map[int]uint32)) error
 	Rules(ctx context.Context) (client.Rules, error)
 	Balance(ctx context.Context) (client.Balance, error)
 	EstimateInParts(ctx context.Context, withdrawals []client.Withdrawal, each func([]client.Estimate)) error
@@ -51,25 +49,25 @@ type Plan struct {
 	Foreign bool
 
 	client  Client
+	payers  []string   // see [Sender.payers]
 	earlier []Row      // what the last results show as sent
 	dropped []recalled // rows that an unfinished run sent, and that the file now lacks
 	kept    []recalled // rows that were sent before, and are now left out
-
-	repeats map[int]original // by row: those that the payer has said are further payments
-	guarded bool             // the group is to stop any other row that another requester sends first
 }
 
-// Prepare looks every row up, and sends nothing. It refuses a file that contradicts earlier
+// Prepare looks every row up, and sends nothing. It refuses a file that is another sender's, or contradicts earlier
 // requests. It also refuses one of which the treasury might refuse a row, because the refusal of a
 // request is final for its id. It calls progress with the number of requests that it has read or estimated.
-func Prepare(ctx context.Context, c Client, f *File, progress func(read int64)) (*Plan, error) {
-	var read int64
-	count := func(n int) { read += int64(n); progress(read) }
-	results, err := lookUp(ctx, c, idsOf(f.Rows), count)
-	if err != nil {
+func Prepare(ctx context.Context, c Client, sender Sender, f *File, progress func(read int64)) (_ *Plan, err error) {
+	p := &Plan{Rows: f.Rows, client: c, payers: sender.payers(), earlier: f.earlier}
+	if err := p.checkPayers(); err != nil {
 		return nil, err
 	}
-	p := &Plan{Rows: f.Rows, Results: results, client: c, earlier: f.earlier}
+	var read int64
+	count := func(n int) { read += int64(n); progress(read) }
+	if p.Results, err = lookUp(ctx, c, idsOf(f.Rows), count); err != nil {
+		return nil, err
+	}
 	if err := errors.Join(p.countNew(), p.checkRepeats(ctx, f, count)); err != nil {
 		return nil, err
 	}

@@ -11,8 +11,9 @@ const maxShown = 20 // problems in an error's text
 
 // Problems is the error of a file that must be mended before any of it is paid.
 type Problems struct {
-	shown []string
-	count int
+	shown  []string
+	count  int
+	advice string // for all of them, if the rows' own texts don't say what to do
 }
 
 func (p *Problems) add(line int, format string, args ...any) {
@@ -28,7 +29,9 @@ func (p *Problems) err() error {
 	return p
 }
 
-func (p *Problems) Error() string { return "nothing was sent, because of these rows:" + p.list() }
+func (p *Problems) Error() string {
+	return strings.TrimSuffix("nothing was sent, because of these rows:"+p.list()+"\n"+p.advice, "\n")
+}
 
 func (p *Problems) list() string {
 	text := strings.Join(p.shown, "")

@@ -31,7 +31,7 @@ func TestEachAnsweredEstimateCountsAsProgress(t *testing.T) {
 	e := &estimating{fakeGroup: newFakeGroup()}
 	file, err := load(text, Statement{})
 	if err == nil {
-		_, err = Prepare(t.Context(), e, file, func(int64) { e.rows = 0 })
+		_, err = Prepare(t.Context(), e, e.sender(), file, func(int64) { e.rows = 0 })
 	}
 	if err != nil {
 		t.Fatal(err)

@@ -1,11 +1,12 @@
 // Package payouts pays the rows of a CSV file, as a program or a spreadsheet saved it.
 //
-// It reads three columns, and doesn't guess what any other text means. What the file leaves open,
+// It reads the columns id, address, amount and payer, and doesn't guess what any other text means. What the file leaves open,
 // the payer says in a [Statement]. [Load] checks the whole file against that, [Prepare] compares it
 // with what the treasury already knows, and only then does [Plan.Pay] send anything.
 //
-// The group remembers ids, so a second run pays nothing twice while the ids and the requester are
-// the same. sheet.go keeps ids the same through a spreadsheet, and repeats.go notices when they are not.
+// The group remembers ids, so a second run pays nothing twice while the ids and the [Sender] are the same.
+// payer.go keeps the sender the same, cell.go keeps the ids the same through a spreadsheet, and repeats.go
+// notices when they are not.
 package payouts
 
 import (
@@ -36,7 +37,8 @@ var ErrEmpty = errors.New("the file has no payouts")
 type Row struct {
 	Line int
 	client.Withdrawal
-	Altered bool // the id is not its cell, letter for letter
+	Payer   string // its cell in that column, or "": see payer.go
+	Altered bool   // the id is not its cell, letter for letter
 	// TxID, Vout and Treasury are the cells of those columns, if the file has them.
 	TxID, Vout, Treasury string
 	sent                 bool  // the file is one of results, and shows that the group knew this id
@@ -221,7 +223,7 @@ func (r *reader) take(row table.Row) {
 		Line: row.Line, Withdrawal: w, Altered: w.ID != row.Cells[r.id], sent: status != "" && status != client.Unknown.String(),
 		filled: filledOf(func(column int) string { return row.Cell(slices.Index(r.Names, outcomeColumns[column])) }),
 		TxID:   row.Cell(max(slices.Index(r.Names, "txid"), slices.Index(r.Names, "tx id"))), Vout: row.Cell(slices.Index(r.Names, "vout")),
-		Treasury: treasury, refused: status == client.Refused.String(),
+		Payer: row.Cell(r.payer), Treasury: treasury, refused: status == client.Refused.String(),
 	})
 }
 

@@ -243,7 +243,7 @@ func (r *Records) trimList(results, path string, in io.Reader, p *Plan) error {
 		defer delete(open, d.ID) // each place's list has given it once
 		return !open[d.ID]
 	})
-	if err := keepDropped(results, dropped); err != nil {
+	if err := p.keepDropped(results, dropped); err != nil {
 		return err
 	}
 	for _, row := range p.Rows {
@@ -255,7 +255,7 @@ func (r *Records) trimList(results, path string, in io.Reader, p *Plan) error {
 	if rows = slices.DeleteFunc(rows, func(row Row) bool { return !open[row.ID] }); len(rows) == 0 {
 		return ResultFile.Remove(path)
 	}
-	return ResultFile.Write(path, (&Plan{Rows: rows, Results: make([]client.Result, len(rows))}).WriteResults)
+	return ResultFile.Write(path, (&Plan{Rows: rows, Results: make([]client.Result, len(rows)), payers: p.payers}).WriteResults)
 }
 
 // mayReplace reports whether the results can make way for a plan's with no loss.
@@ -270,7 +270,7 @@ func (r *Records) hasRecalled(results string, now fs.FileInfo) bool {
 }
 
 // keepDropped records answered rows that only the list of an unfinished run has.
-func keepDropped(results string, dropped []recalled) error {
+func (p *Plan) keepDropped(results string, dropped []recalled) error {
 	if len(dropped) == 0 {
 		return nil
 	}
@@ -278,7 +278,7 @@ func keepDropped(results string, dropped []recalled) error {
 	if err != nil {
 		return err
 	}
-	return ResultFile.Write(path, (&Plan{kept: dropped}).WriteResults)
+	return ResultFile.Write(path, (&Plan{kept: dropped, payers: p.payers}).WriteResults)
 }
 
 // setAside renames the results, and returns their new path.

@@ -46,7 +46,7 @@ func (c clerk) prepare(text string) (*Records, *Plan, error) {
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	plan, err := Prepare(c.t.Context(), c.fakeGroup, file, func(int64) {})
+	plan, err := Prepare(c.t.Context(), c.fakeGroup, c.sender, file, func(int64) {})
 	if err != nil {
 		records.EndTurn()
 	}

@@ -2,17 +2,15 @@ package payouts
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
 	"quorate/client"
-	"quorate/internal/server/api/wire"
 )
 
-// A repeat is a new row that may have been paid already, under another id, by another requester or from another treasury.
+// A repeat is a new row that may have been paid already, under another id, or as the file's results show, by another sender.
 // The group would pay it again, so the payer must first say how many there are.
 
 const maxRepeatsShown = 1000
@@ -24,12 +22,12 @@ type record struct {
 	intended   bool // this requester meant to send them, so it is safe to send them again
 }
 
-// own returns what the group says of a recorded row's id, unless that can't be the row's request. It is then unknown: the
-// row was another sender's, and results don't say whose.
-func (c record) own(row Row, r client.Result) client.Result {
-	other := r.Address != "" && paymentOf(row.Address, row.Amount) != paymentOf(r.Address, r.Amount)
+// answerFor returns what the group says of a recorded row's id, unless that may not be the row's request. It is then unknown.
+// Results of 0.6.0 and earlier name no payer, so a refusal here since then may be of an equal request beside another sender's.
+func (s *search) answerFor(c record, row Row, r client.Result) client.Result {
+	other := s.isAnothers(row) || r.Address != "" && paymentOf(row.Address, row.Amount) != paymentOf(r.Address, r.Amount)
 	if r.Status == client.Refused {
-		other = other || !row.refused && !row.mayEndAs(r)
+		other = other || !row.refused && (row.Payer == "" || row.TxID != "")
 	} else if len(row.TxID) == len(r.TxID) { // a spreadsheet may have rounded the cell
 		other = other || !strings.EqualFold(row.TxID, r.TxID)
 	}
@@ -37,12 +35,6 @@ func (c record) own(row Row, r client.Result) client.Result {
 		return client.Result{}
 	}
 	return r
-}
-
-// mayEndAs reports whether a row that was not refused when it was recorded can have come to a refusal since.
-func (r Row) mayEndAs(refused client.Result) bool {
-	waited := r.sent && r.TxID == "" && refused.Address != ""
-	return waited && refused.Error != nil && (refused.Error.Code == client.CodeCancelled || refused.Error.Code == client.CodeExpired)
 }
 
 // recalled is a row of earlier results, with what the group now says of its id.
@@ -53,9 +45,8 @@ type recalled struct {
 
 // original is what a row may repeat: another row, or with no line, a request or a row of the results.
 type original struct {
-	id     string
-	line   int
-	sender string // as in "by another requester", if the group has the very same row
+	id   string
+	line int
 }
 
 // search looks for a file's repeats.
@@ -88,11 +79,7 @@ func (p *Plan) checkRepeats(ctx context.Context, f *File, count func(read int)) 
 	if err := s.compareHistory(ctx, gone); err != nil {
 		return err
 	}
-	if err := s.compareSenders(ctx); err != nil {
-		return err
-	}
 	if len(s.found) == 0 || len(s.found) == f.repeats {
-		p.repeats = s.found
 		return nil
 	}
 	return s.refusal(ctx)
@@ -154,7 +141,7 @@ func (s *search) samePayments(ctx context.Context, c record) (same []client.Resu
 	}
 	results, err := lookUp(ctx, s.client, idsOf(unsure), s.count)
 	for i, row := range unsure {
-		if r := c.own(row, results[i]); r.Status != client.Refused {
+		if r := s.answerFor(c, row, results[i]); r.Status != client.Refused {
 			same = append(same, row.withStatus(r.Status))
 		}
 	}
@@ -178,7 +165,7 @@ func (s *search) compareRecord(ctx context.Context, c record) (gone []client.Res
 		} else if r := s.Results[i]; r.Status == client.Unknown && r.Error == nil && !c.intended { // the group itself guards an ambiguous id
 			foreign = true
 			s.suspect(i, original{id: row.ID})
-		} else if c.own(row, r).Status != r.Status {
+		} else if s.answerFor(c, row, r).Status != r.Status {
 			foreign, s.elsewhere = true, append(s.elsewhere, row)
 		}
 	}
@@ -187,7 +174,7 @@ func (s *search) compareRecord(ctx context.Context, c record) (gone []client.Res
 		return nil, false, err
 	}
 	for i, row := range absent {
-		r := c.own(row, results[i])
+		r := s.answerFor(c, row, results[i])
 		if r.Status == client.Unknown && c.intended {
 			s.open[row.ID] = true
 		}
@@ -322,32 +309,6 @@ func (s *search) compareHistory(ctx context.Context, gone []client.Result) error
 	return nil
 }
 
-// compareSenders suspects each new row that another requester has sent, or this key in another treasury. A copy of a file has
-// no results to show that.
-func (s *search) compareSenders(ctx context.Context) (err error) {
-	ambiguous := func(row int) bool { return s.Results[row].Error != nil } // the group itself guards those
-	rows := slices.DeleteFunc(s.due(client.Pending), ambiguous)
-	withdrawals := s.withdrawals(rows)
-	s.guarded, err = s.client.Repeats(ctx, withdrawals, func(places []int) {
-		for _, i := range places {
-			s.suspect(rows[i], original{id: withdrawals[i].ID, sender: "by another requester"})
-		}
-		s.count(min(len(withdrawals), wire.MaxDrafts))
-	})
-	if err == nil {
-		err = s.client.SentElsewhere(ctx, withdrawals, func(treasuries map[int]uint32) {
-			for i, n := range treasuries {
-				s.suspect(rows[i], original{id: withdrawals[i].ID, sender: fmt.Sprint("from treasury ", n)})
-			}
-			s.count(min(len(withdrawals), wire.MaxDrafts))
-		})
-	}
-	if no, ok := errors.AsType[*client.Error](err); ok && no.Code == client.CodeNotFound {
-		return nil // the signers are not upgraded yet
-	}
-	return err
-}
-
 func (s *search) refusal(ctx context.Context) error {
 	var b strings.Builder
 	b.WriteString("nothing was sent, because these rows may have been paid already:")
@@ -364,8 +325,6 @@ func (s *search) refusal(ctx context.Context) error {
 		fmt.Fprintf(&b, "\n  row %d: the id %q ", s.Rows[i].Line, s.Rows[i].ID)
 		const foreign = "was sent, as the results show, but with another requester's key or to another treasury"
 		switch o := s.found[i]; {
-		case o.sender != "":
-			fmt.Fprintf(&b, "was sent %s, with the same address and amount", o.sender)
 		case o.line > 0:
 			fmt.Fprintf(&b, "may be %q of row %d, which has the same address and amount", o.id, o.line)
 		case pays(known[n]) && paymentOf(known[n].Address, known[n].Amount) == s.payment(i):

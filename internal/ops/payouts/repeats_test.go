@@ -3,12 +3,12 @@ package payouts
 import (
 	"context"
 	"fmt"
+	"regexp"
 	"strings"
 	"testing"
 
 	"quorate/client"
 	"quorate/internal/core/request"
-	"quorate/internal/lab/knownbug"
 	"quorate/internal/server/api/wire"
 )
 
@@ -24,6 +24,11 @@ func (g *fakeGroup) resultsOf(t *testing.T, text string, s Statement, earlier st
 		t.Fatal(err)
 	}
 	return results.String()
+}
+
+// withoutPayers returns results as release 0.6.0 wrote them.
+func withoutPayers(results string) string {
+	return regexp.MustCompile(`(?m),[^,\n]*$`).ReplaceAllString(results, "")
 }
 
 // expectRepeats wants a file to be paid with this number of repeats, and with no other.
@@ -99,7 +104,7 @@ func TestAFileThatAnotherKeySentIsARepeat(t *testing.T) {
 	results := newFakeGroup().resultsOf(t, fileOf("a-1", "a-2"), Statement{}, "")
 	newFakeGroup().expectRepeats(t, 2, fileOf("a-1", "a-2", "a-3"), results)
 	newFakeGroup().expectRepeats(t, 2, fileOf("a-1", "done"), results)
-	newFakeGroup().expectRepeats(t, 2, results, "")
+	newFakeGroup().expectRepeats(t, 2, withoutPayers(results), "")
 	if plan, err := newFakeGroup().run(t, "id,address,amount\nb,$B,700\n", Statement{}, results); err != nil || !plan.Foreign {
 		t.Errorf("another key's results would be replaced: %v", err)
 	}
@@ -135,13 +140,13 @@ func (g closedGroup) SendTogether(ctx context.Context, list []client.Sending) {
 func TestAnAnswerThatIsNotFinalLeavesARowOpenAndSaysWhy(t *testing.T) {
 	g := newFakeGroup()
 	file, _ := load(fileOf("a"), Statement{})
-	plan, err := Prepare(t.Context(), closedGroup{g}, file, func(int64) {})
+	plan, err := Prepare(t.Context(), closedGroup{g}, g.sender(), file, func(int64) {})
 	if err != nil {
 		t.Fatal(err)
 	}
 	plan.Pay(t.Context(), client.Confirmed, func(int) {})
 	var results strings.Builder
-	if err := plan.WriteResults(&results); err != nil || !strings.HasSuffix(results.String(), ",1000,unknown,,closed,,,,\n") || plan.Tally() != (Tally{Unknown: 1}) {
+	if err := plan.WriteResults(&results); err != nil || !strings.HasSuffix(results.String(), ",1000,unknown,,closed,,,,,"+g.payer()+"\n") || plan.Tally() != (Tally{Unknown: 1}) {
 		t.Errorf("%s%v", &results, err)
 	}
 	g.expectRepeats(t, 0, fileOf("a"), results.String())
@@ -174,24 +179,31 @@ func TestARefusalHereHidesNoPaymentElsewhere(t *testing.T) {
 	for _, c := range []struct {
 		results, address string
 		code             client.Code
-		repeats          int
 	}{
-		{paid, addressA, client.CodeCancelled, 1},
-		{waiting, "", client.CodeCancelled, 1},
-		{waiting, addressA, client.CodeInsufficientFunds, 1},
-		{waiting, addressA, client.CodeCancelled, 0}, // as when this sender's own row is cancelled
+		{paid, addressA, client.CodeCancelled},
+		{waiting, "", client.CodeCancelled},
+		{waiting, addressA, client.CodeInsufficientFunds},
+		{waiting, addressA, client.CodeCancelled},
 	} {
-		g := newFakeGroup()
-		g.known["000456"] = client.Result{ID: "000456", Status: client.Refused, Address: c.address, Amount: 1000, Error: wire.NewError(request.Refusal(c.code))}
-		g.expectRepeats(t, c.repeats, fileOf("456"), c.results)
+		for _, results := range []string{c.results, withoutPayers(c.results)} {
+			g := newFakeGroup()
+			g.known["000456"] = client.Result{ID: "000456", Status: client.Refused, Address: c.address, Amount: 1000, Error: wire.NewError(request.Refusal(c.code))}
+			g.expectRepeats(t, 1, fileOf("456"), results)
+		}
 	}
 }
 
-// Results name no sender, so a row with no txid passes for the equal one that this sender cancelled.
+func TestASendersOwnCancelledRowMayBeSentUnderAChangedID(t *testing.T) {
+	g := newFakeGroup()
+	waiting := strings.Replace(g.resultsOf(t, fileOf("000456"), Statement{}, ""), "confirmed,tx-000456", "received,", 1)
+	g.recorded[0].Status, g.recorded[0].TxID, g.recorded[0].Error = client.Refused, "", wire.NewError(request.Refusal(client.CodeCancelled))
+	g.known["000456"] = g.recorded[0]
+	g.expectRepeats(t, 0, fileOf("456"), waiting)
+}
+
 func TestACancelHereHidesNoWaitingPaymentElsewhere(t *testing.T) {
-	knownbug.Expect(t, "both treasuries pay the row")
 	here, there := newFakeGroup(), newFakeGroup()
-	there.number = 1
+	there.number, there.requester = 1, here.requester
 	waiting := strings.Replace(there.resultsOf(t, fileOf("000456"), Statement{}, ""), "confirmed,tx-000456", "received,", 1)
 	if _, err := here.run(t, fileOf("456"), Statement{}, waiting); err == nil {
 		t.Fatal("the results stop nothing, even without the cancel")

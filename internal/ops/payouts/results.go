@@ -13,7 +13,7 @@ import (
 	"quorate/internal/base/table"
 )
 
-var resultColumns = []string{"row", "id", "address", "amount", "status", "txid", "error", "vout", "fee", "received_at", "confirmed_at"}
+var resultColumns = []string{"row", "id", "address", "amount", "status", "txid", "error", "vout", "fee", "received_at", "confirmed_at", payerColumn}
 
 // headBytes is how much of a file's start shows whether it has results.
 const headBytes = 64 << 10
@@ -46,7 +46,7 @@ func VoutCell(r client.Result) string {
 // isResultHeader also takes the shorter ones of earlier releases.
 func isResultHeader(names []string) bool {
 	same := func(name, column string) bool { return name == table.Name(column) }
-	return slices.Contains([]int{7, 8, len(resultColumns)}, len(names)) && slices.EqualFunc(names, resultColumns[:len(names)], same)
+	return slices.Contains([]int{7, 8, 11, len(resultColumns)}, len(names)) && slices.EqualFunc(names, resultColumns[:len(names)], same)
 }
 
 // Recall reads the results of an earlier run, with which [Prepare] then compares the file.
@@ -117,7 +117,7 @@ func (p *Plan) WriteResults(w io.Writer) error {
 			}
 		}
 		cells := []string{strconv.Itoa(row.Line), sheet.Text(row.ID), row.Address, strconv.FormatInt(row.Amount, 10), status, r.TxID, code, VoutCell(r)}
-		out.Row(append(cells, r.FigureCells()...)...)
+		out.Row(append(append(cells, r.FigureCells()...), p.payers[0])...)
 	}
 	for i, row := range p.Rows {
 		write(row, p.Results[i])

@@ -23,7 +23,7 @@ func TestATightRowIsSentOnlyIfItIsJudgedWithThoseBeforeIt(t *testing.T) {
 		require.NoError(t, err)
 		g := newFakeGroup()
 		g.tight, g.waits = true, c.waits
-		plan, err := Prepare(t.Context(), g, file, func(int64) {})
+		plan, err := Prepare(t.Context(), g, g.sender(), file, func(int64) {})
 		if !c.sent {
 			require.ErrorContains(t, err, "nothing was sent: whether row 2 can be paid depends on")
 			continue
@@ -40,6 +40,6 @@ func TestATightRowUnderReviewIsSent(t *testing.T) {
 	g := newFakeGroup()
 	g.tight, g.waits = true, true
 	g.rules.Policy.ReviewAbove, g.rules.Policy.DelayMS = 1000, 2000
-	_, err = Prepare(t.Context(), g, file, func(int64) {})
+	_, err = Prepare(t.Context(), g, g.sender(), file, func(int64) {})
 	require.NoError(t, err)
 }

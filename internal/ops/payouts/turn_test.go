@@ -1,7 +1,6 @@
 package payouts
 
 import (
-	"context"
 	"errors"
 	"path/filepath"
 	"testing"
@@ -56,53 +55,5 @@ func TestDroppedRowsTakeNoNameWhileAnotherRunEnds(t *testing.T) {
 	_, err := records.Keep(t.Context(), plan, func() { t.Error("it paid") })
 	if taken, _ := filepath.Glob(stem(a.results) + ".1.csv"); !errors.Is(err, ErrHeld) || taken != nil {
 		t.Errorf("it wrote %v: %v", taken, err)
-	}
-}
-
-// colleague is a clerk whose group also has another requester's requests.
-type colleague struct {
-	*fakeGroup
-	other *fakeGroup
-}
-
-func (c colleague) Repeats(_ context.Context, ws []client.Withdrawal, found func([]int)) (bool, error) {
-	for i, w := range ws {
-		if pays(c.other.known[w.ID]) {
-			found([]int{i})
-		}
-	}
-	return true, nil
-}
-
-func (c colleague) SendTogether(ctx context.Context, list []client.Sending) {
-	for _, s := range list {
-		if s.StopIfRepeat && pays(c.other.known[s.ID]) {
-			s.Progress(client.Result{ID: s.ID}, &client.Error{Code: client.CodeAmbiguous})
-		} else {
-			c.Send(ctx, s.Withdrawal, s.Progress)
-		}
-	}
-}
-
-// Copies share no lock, so only the group can tell, as the rows arrive.
-func TestTwoCopiesThatAreCheckedAtOnceArePaidOnce(t *testing.T) {
-	a, b := newFakeGroup(), newFakeGroup()
-	var plans []*Plan
-	for _, c := range []colleague{{a, b}, {b, a}} {
-		file, err := load(fileOf("jan-1"), Statement{})
-		if err != nil {
-			t.Fatal(err)
-		}
-		plan, err := Prepare(t.Context(), c, file, func(int64) {})
-		if err != nil {
-			t.Fatal(err)
-		}
-		plans = append(plans, plan)
-	}
-	for _, plan := range plans {
-		plan.Pay(t.Context(), client.Confirmed, func(int) {})
-	}
-	if a.sends+b.sends != 1 {
-		t.Errorf("%d requesters paid", a.sends+b.sends)
 	}
 }

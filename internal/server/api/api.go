@@ -80,7 +80,6 @@ var routes = []route{
 	{http.MethodGet, "handover/requests", []string{"after"}, overseeing(handoverRequests)},
 	{http.MethodGet, "unassigned", []string{"page"}, reading(unassigned)},
 	{http.MethodPost, "estimate", nil, reading(estimate)},
-	{http.MethodPost, "repeats", []string{"page"}, reading(repeats)},
 	{http.MethodPost, "preview", nil, reading(preview)},
 	{http.MethodGet, "charter", []string{"fingerprint"}, compareCharter},
 	{http.MethodPost, "approvals", nil, approve},
@@ -109,7 +108,7 @@ var description []byte
 func Handler(find func(treasuryAddress string) (Group, bool)) http.Handler {
 	s := &server{find: find, lobby: lobby{parties: make(map[sender]*party)}}
 	mux := http.NewServeMux()
-	for _, rt := range routes {
+	for _, rt := range append(slices.Clip(routes), formerRepeats) {
 		mux.HandleFunc(rt.method+" "+wire.Prefix+"{treasury}/"+rt.path, func(w http.ResponseWriter, r *http.Request) {
 			c := newCall(w, r)
 			if err := s.serve(c, rt); err != nil {

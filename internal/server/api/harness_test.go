@@ -38,10 +38,13 @@ type harness struct {
 }
 
 // unserved returns a harness whose handler is on no socket.
-func unserved(t *testing.T) *harness {
+func unserved(t *testing.T, edits ...func(*charter.Charter)) *harness {
 	h := &harness{T: t, Group: apitest.New(100, func(c *charter.Charter) {
 		c.PlanVersion = 3 // the first whose batches need no tag
 		c.Policy.Requesters = append(c.Policy.Requesters, charter.Requester{Name: "shop", Key: shop.Public().(ed25519.PublicKey)})
+		for _, edit := range edits {
+			edit(c)
+		}
 	})}
 	h.served = h.Group
 	h.handler = Handler(func(address string) (Group, bool) { return h.served, address == h.Charter().Address() })
@@ -49,8 +52,8 @@ func unserved(t *testing.T) *harness {
 	return h
 }
 
-func start(t *testing.T) *harness {
-	h := unserved(t)
+func start(t *testing.T, edits ...func(*charter.Charter)) *harness {
+	h := unserved(t, edits...)
 	server := httptest.NewServer(h.handler)
 	t.Cleanup(server.Close)
 	h.url = server.URL + h.url

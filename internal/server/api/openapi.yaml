@@ -524,49 +524,6 @@ paths:
                         waits: { type: boolean, description: "Even in one batch, it is judged only after a review or a wait for coins." }
                         short: { type: boolean, description: "The funds don't cover it, so the fee is that of one input." }
         default: { $ref: "#/components/responses/Failure" }
-  /v1/treasuries/{treasury}/repeats:
-    parameters:
-      - $ref: "#/components/parameters/treasury"
-    post:
-      operationId: repeats
-      summary: Read which withdrawals another requester has sent, with the same id, address and amount
-      description: It sends nothing. A refused request doesn't count. A page covers some of the treasury's past and present requesters.
-      parameters:
-        - { name: page, in: query, schema: { type: integer, minimum: 0, default: 0 } }
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              additionalProperties: false
-              required: [withdrawals]
-              properties:
-                withdrawals:
-                  type: array
-                  minItems: 1
-                  maxItems: 1000
-                  items:
-                    type: object
-                    additionalProperties: false
-                    required: [id, address, amount]
-                    properties:
-                      id: { type: string }
-                      address: { type: string }
-                      amount: { type: integer, format: int64 }
-      responses:
-        "200":
-          description: One page's answer.
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [repeats, pages, stops]
-                properties:
-                  repeats: { type: array, items: { type: integer }, description: "Places among the withdrawals, from 0." }
-                  pages: { type: integer, description: "How many there are for so many withdrawals, or 0 with no other requester." }
-                  stops: { type: boolean, description: "The group knows `if_repeat`. It does from version 6 of the plan on." }
-        default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/preview:
     parameters:
       - $ref: "#/components/parameters/treasury"
@@ -738,7 +695,7 @@ components:
       name: requester
       in: query
       description: |
-        Whose requests. A requester reads only its own, though `repeats` and `statement` tell it a little of
+        Whose requests. A requester reads only its own, though `statement` tells it a little of
         others'. An operator may name any, must name one to
         read a status, and otherwise gets all. So may a reader or an approver. If the key is or ever was
         a requester's too, it gets that name's, and all with `*`. A stream that names no requester has only the key's
@@ -856,7 +813,6 @@ components:
           description: Digits only, and not below the address's dust limit.
         treasury: { type: integer, format: int64, minimum: 0, maximum: 4294967294, description: The treasury that pays it. The default is the path's. }
         if_short: { type: string, enum: [retry], description: "As in the body, for this item alone." }
-        if_repeat: { type: string, enum: [stop], description: "A new id gets `ambiguous`, and stays free, if another past or present requester of the treasury has it with the same address and amount. A refused request doesn't count, nor one from over 2,097,152 requests back." }
         approve: { type: string, description: "A requester's name. The item then asks for no payment: the batch's key approves that requester's pending request, if it has this very content." }
     Cancel:
       type: object
@@ -1043,6 +999,7 @@ components:
         successor: { type: string, description: The address that a closed treasury's funds go to. }
         group_closed: { type: boolean, description: "All of the group's several treasuries are closed, and its ids go to a successor." }
         one_of_several: { type: boolean, description: The group has other treasuries. }
+        sole_payer: { type: boolean, description: "The group and its predecessors have had only one treasury and one requester. It is given from version 7 of the plan on." }
         circular: { type: boolean, description: "The treasury keeps its funds, since it has swept such a sum 16 times after the last vote. Unless the sum shrank each time, it is swept within 90 minutes." }
         former_successors: { type: array, description: The addresses that they went to before., items: { type: string } }
         policy: { $ref: "#/components/schemas/Policy" }

@@ -1,72 +1,65 @@
 package api
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"fmt"
-	"strings"
+	"net/http"
+	"slices"
 	"testing"
 
+	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
-	"quorate/internal/lab/knownbug"
+	"quorate/internal/identity/charter/chartertest"
 	"quorate/internal/server/api/apitest"
 	"quorate/internal/server/api/wire"
 )
 
-func TestRepeatsShowOnlyAWholeMatchInTheCallersTreasury(t *testing.T) {
-	h := start(t)
-	policy := policyFor("shop", shop, h.Charter().Policy)
-	var last ed25519.PrivateKey
-	for n := range byte(3) {
-		last = ed25519.NewKeyFromSeed(bytes.Repeat([]byte{200 + n}, 32))
-		policy.Requesters = append(policy.Requesters, charter.Requester{Name: fmt.Sprint("till-", n), Key: last.Public().(ed25519.PublicKey)})
-	}
-	h.Create(policy, policy)
-	h.DepositTo(1, 0, 10, 1_000_000)
-	body := func(amount int, ids ...string) string {
-		var items []string
-		for _, id := range ids {
-			items = append(items, fmt.Sprintf(`{"id":%q,"address":%q,"amount":%d}`, id, apitest.Address(1), amount))
-		}
-		return `{"withdrawals":[` + strings.Join(items, ",") + `]}`
-	}
-	ok[wire.Results](h, h.submissionAt(1, last, "", body(50_000, "theirs")))
-	ok[wire.Results](h, h.submissionAt(1, last, "", body(apitest.MaxAmount+1, "refused")))
-	ok[wire.Results](h, h.submissionAt(1, shop, "", body(50_000, "own")))
-	ask := func(treasury uint32, body string) (found []int) {
-		for page, pages := 0, 1; page < pages; page++ {
-			told := ok[wire.Repeats](h, h.readAt(treasury, shop, fmt.Sprint("repeats?page=", page), body))
-			found, pages = append(found, told.Repeats...), told.Pages
-		}
-		return found
-	}
-	ids := []string{"own", "theirs", "new"}
-	require.Equal(t, []int{1}, ask(1, body(50_000, ids...)))
-	require.Empty(t, ask(2, body(50_000, ids...)))
-	require.Empty(t, ask(1, body(50_001, ids...)))
-	require.Empty(t, ask(1, strings.ReplaceAll(body(50_000, ids...), apitest.Address(1), apitest.Address(2))))
-	require.Empty(t, ask(1, body(apitest.MaxAmount+1, "refused")))
-	for len(ids) < wire.MaxIDs { // a page then covers one requester
-		ids = append(ids, fmt.Sprint("new-", len(ids)))
-	}
-	require.Equal(t, []int{1}, ask(1, body(50_000, ids...)))
-	h.refused(h.readAt(1, shop, "repeats", body(50_000)), 400, request.CodeMalformed, "withdrawals")
+// search makes the call of release 0.6.0's command, which the description no longer has.
+func (h *harness) search(key ed25519.PrivateKey, body string) wire.Error {
+	answer, err := http.DefaultClient.Do(h.read(key, "repeats?page=0", body))
+	h.must(err)
+	var f wire.Failure
+	h.must(json.UnmarshalRead(answer.Body, &f))
+	h.must(answer.Body.Close())
+	require.NotNil(h, f.Error)
+	return *f.Error
 }
 
-// The holder of a paid file of one row knows no more than this caller does, and must be stopped before it sends.
 func TestARequesterCannotConfirmAGuessAtAnothersRequest(t *testing.T) {
-	knownbug.Expect(t, "the guess is confirmed")
 	h := start(t)
-	policy, other := policyFor("shop", shop, h.Charter().Policy), ed25519.NewKeyFromSeed(bytes.Repeat([]byte{200}, 32))
-	policy.Requesters = append(policy.Requesters, charter.Requester{Name: "till", Key: other.Public().(ed25519.PublicKey)})
-	h.Create(policy)
-	h.DepositTo(1, 0, 10, 1_000_000)
-	body := fmt.Sprintf(`{"withdrawals":[{"id":"order-1","address":%q,"amount":50000}]}`, apitest.Address(1))
-	ok[wire.Results](h, h.submissionAt(1, other, "", body))
-	if told := ok[wire.Repeats](h, h.readAt(1, shop, "repeats", body)); len(told.Repeats) > 0 {
-		t.Error("the guess is confirmed")
+	ok[wire.Results](h, h.submission(exchange, "", pay("order-1", 50_000)))
+	var told [][2]wire.Error
+	for _, guess := range []string{"order-1", "order-2"} {
+		stopped := fmt.Sprintf(`{"withdrawals":[{"id":%q,"address":%q,"amount":50000,"if_repeat":"stop"}]}`, guess, apitest.Address(1))
+		r := ok[wire.Results](h, h.submission(shop, "", stopped)).Results[0]
+		require.Equal(t, request.Unknown, r.Status)
+		told = append(told, [2]wire.Error{h.search(shop, pay(guess, 50_000)), *r.Error})
+	}
+	require.Equal(t, told[0], told[1])
+	require.Equal(t, request.CodeForbidden, told[0][0].Code, "the command of 0.6.0 must not take it for leave to pay")
+	require.Equal(t, request.CodeMalformed, told[0][1].Code)
+}
+
+func TestAGroupHasASolePayerOnlyIfItNeverHadAnother(t *testing.T) {
+	for name, change := range map[string]func(*harness, charter.Policy){
+		"a second treasury": func(h *harness, p charter.Policy) { h.Create(&p) },
+		"a requester that has left": func(h *harness, p charter.Policy) {
+			both := p
+			both.Requesters = append(slices.Clip(p.Requesters), charter.Requester{Name: "till", Key: chartertest.Key("till").Public().(ed25519.PublicKey)})
+			h.Change(charter.Change{Action: charter.SetPolicy, Policy: &both})
+			h.Change(charter.Change{Action: charter.SetPolicy, Policy: &p})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := start(t, func(c *charter.Charter) { c.Policy = *policyFor("shop", shop, c.Policy) })
+			require.True(t, ok[wire.Rules](h, h.read(shop, "rules", "")).SolePayer)
+			require.Equal(t, request.CodeNotFound, h.search(shop, pay("a", 1000)).Code)
+			change(h, h.Charter().Policy)
+			require.False(t, ok[wire.Rules](h, h.read(shop, "rules", "")).SolePayer)
+			require.Equal(t, request.CodeForbidden, h.search(shop, pay("a", 1000)).Code)
+		})
 	}
 }

@@ -11,16 +11,20 @@ import (
 	"quorate/internal/server/api/wire"
 )
 
+// solePayerPlan is the first under which the rules have [wire.Rules.SolePayer]. Until then they must equal those of release 0.6.0.
+const solePayerPlan = 7
+
 func rules(c *call, who reader) error {
 	if c.treasury == request.All {
 		return groupRules(c, who)
 	}
 	var group treasury.Overview
-	var circular bool
+	var circular, sole bool
 	r, err := viewRules(c, func(t *plan.View) (treasury.Rules, error) {
 		group = t.Overview()
 		return inAccount(c.treasury, func(a treasury.Account) (_ treasury.Rules, err error) {
 			circular, err = a.Circular()
+			sole = a.SolePayer() && t.Version() >= solePayerPlan
 			return a.Rules(), err
 		})(t)
 	})
@@ -29,7 +33,7 @@ func rules(c *call, who reader) error {
 	}
 	out := wire.Rules{Version: r.Version, Paused: r.Paused, GroupPaused: group.GroupPaused, Closed: r.Closed, Successor: r.Successor, Policy: *policyOf(r.Policy)}
 	out.Circular, out.FormerSuccessors, out.OneOfSeveral = circular, r.Former, group.Treasuries > 1
-	out.GroupClosed = group.GroupClosed
+	out.GroupClosed, out.SolePayer = group.GroupClosed, sole
 	c.addPending(&out, r, who)
 	return c.answer(out)
 }

@@ -15,6 +15,7 @@ type Rules struct {
 	GroupPaused  bool `json:"group_paused,omitzero"`   // every treasury of the group is paused, whatever its own rules say
 	GroupClosed  bool `json:"group_closed,omitzero"`   // every treasury of the group is closed, and its ids go to a successor
 	OneOfSeveral bool `json:"one_of_several,omitzero"` // the group has other treasuries
+	SolePayer    bool `json:"sole_payer,omitzero"`     // the group is known to have had one treasury and one requester all along
 
 	Closed    bool   `json:"closed,omitzero"`     // the group admits no request ever again
 	Successor string `json:"successor,omitempty"` // the address that its funds then go to
