@@ -7,6 +7,7 @@ import (
 	"strconv"
 	"strings"
 
+	"quorate/client"
 	"quorate/internal/base/sheet"
 	"quorate/internal/base/table"
 )
@@ -63,7 +64,8 @@ func keepDigit(r rune) rune {
 // that looks like a spreadsheet's work.
 func parseID(cell string) (string, error) {
 	cell = strings.ReplaceAll(cell, sheet.WideSemicolon, ";")
-	if id, marked := strings.CutPrefix(strings.TrimLeft(cell, " "), "'"); marked {
+	if isMarked(cell) {
+		_, id, _ := strings.Cut(cell, "'")
 		return id, nil
 	}
 	cell = strings.TrimSpace(cell)
@@ -77,6 +79,32 @@ func parseID(cell string) (string, error) {
 		return "", fmt.Errorf("%q is a formula, which a spreadsheet would replace with another id; write '%s if it is right", cell, cell)
 	}
 	return cell, nil
+}
+
+// isMarked reports whether an id's cell has the apostrophe with which it stays text.
+func isMarked(cell string) bool { return strings.HasPrefix(strings.TrimLeft(cell, " "), "'") }
+
+const fragileAdvice = "A changed id is a new request, so once a spreadsheet has saved this file, such a row would be paid again. " +
+	"Put a prefix, such as pay-, before these ids where you make the file. Leave every id that was sent before as it is"
+
+// checkNewIDs refuses the new ids that a spreadsheet would rewrite. One that may have been sent already must not change, so it passes.
+func (p *Plan) checkNewIDs(f *File) error {
+	listed := map[string]bool{}
+	for _, c := range f.companions {
+		if c.intended {
+			for _, row := range c.rows {
+				listed[row.ID] = true
+			}
+		}
+	}
+	problems := Problems{advice: fragileAdvice}
+	for i, row := range p.Rows {
+		unsent := p.Results[i].Status == client.Unknown && p.Results[i].Error == nil && !listed[row.ID]
+		if unsent && !row.marked && sheet.Rewrites(row.ID) {
+			problems.add(row.Line, "id: a spreadsheet would rewrite %q", row.ID)
+		}
+	}
+	return problems.err()
 }
 
 // spreadsheetDigits is how many digits of a number a spreadsheet keeps. The rest become zeros.

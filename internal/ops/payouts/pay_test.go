@@ -190,7 +190,7 @@ func TestInterruptedRunResumes(t *testing.T) {
 
 func TestResultsCanBePaidAgain(t *testing.T) {
 	g := newFakeGroup()
-	plan, err := g.pay(t, "id,address,amount\n007,"+strings.ToUpper(addressA)+",1000\nbig,$B,2000000\n")
+	plan, err := g.pay(t, "id,address,amount\n'007,"+strings.ToUpper(addressA)+",1000\nbig,$B,2000000\n")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -210,7 +210,7 @@ func TestResultsCanBePaidAgain(t *testing.T) {
 
 func TestFileThatContradictsThePastSendsNothing(t *testing.T) {
 	g := newFakeGroup()
-	if _, err := g.pay(t, "id,address,amount\n000123,$A,1000\n"); err != nil {
+	if _, err := g.pay(t, "id,address,amount\n'000123,$A,1000\n"); err != nil {
 		t.Fatal(err)
 	}
 	for row, want := range map[string]string{

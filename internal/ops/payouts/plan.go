@@ -71,6 +71,9 @@ func Prepare(ctx context.Context, c Client, sender Sender, f *File, progress fun
 	if err := errors.Join(p.countNew(), p.checkRepeats(ctx, f, count)); err != nil {
 		return nil, err
 	}
+	if err := p.checkNewIDs(f); err != nil {
+		return nil, err
+	}
 	if p.New > 0 {
 		err = p.checkAdmission(ctx, count)
 	}

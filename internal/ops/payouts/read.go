@@ -41,6 +41,7 @@ type Row struct {
 	Altered bool   // the id is not its cell, letter for letter
 	// TxID, Vout and Treasury are the cells of those columns, if the file has them.
 	TxID, Vout, Treasury string
+	marked               bool  // its id's cell: see [isMarked]
 	sent                 bool  // the file is one of results, and shows that the group knew this id
 	refused              bool  // and had refused it
 	filled               uint8 // see [filledOf]
@@ -223,7 +224,7 @@ func (r *reader) take(row table.Row) {
 		Line: row.Line, Withdrawal: w, Altered: w.ID != row.Cells[r.id], sent: status != "" && status != client.Unknown.String(),
 		filled: filledOf(func(column int) string { return row.Cell(slices.Index(r.Names, outcomeColumns[column])) }),
 		TxID:   row.Cell(max(slices.Index(r.Names, "txid"), slices.Index(r.Names, "tx id"))), Vout: row.Cell(slices.Index(r.Names, "vout")),
-		Payer: row.Cell(r.payer), Treasury: treasury, refused: status == client.Refused.String(),
+		Payer: row.Cell(r.payer), marked: isMarked(row.Cells[r.id]), Treasury: treasury, refused: status == client.Refused.String(),
 	})
 }
 
