@@ -12,19 +12,20 @@ import (
 	"quorate/test/rig"
 )
 
-// upgradedFrom040 returns a group that has paid "paid" and refused "beyond-the-funds", and then upgraded.
-func upgradedFrom040(t *testing.T) *rig.Group {
-	g := rig.Found(t, rig.V040)
-	g.MakeHistory(rig.V040)
+var oneRow = fmt.Sprintf("id,address,amount\nrow,%s,60000\n", rig.Payee("row"))
+
+// upgradedFrom060 returns a group that has paid "paid" and refused "beyond-the-funds", and then upgraded.
+func upgradedFrom060(t *testing.T) *rig.Group {
+	g := rig.Found(t, rig.V060)
+	g.MakeHistory(rig.V060)
 	g.ReplaceLedger(present)
 	upgrade(g, g.All...)
 	return g
 }
 
-func TestTheClientsOf040WithdrawAndRead(t *testing.T) {
+func TestTheClientsOf060WithdrawAndRead(t *testing.T) {
 	t.Parallel()
-	old, g := rig.V040, upgradedFrom040(t)
-	g.Vote(present, rig.Five[:1], "cancel", "--held") // an action that 0.4.0 doesn't know waits throughout
+	old, g := rig.V060, upgradedFrom060(t)
 	load := g.StartLoad(old)
 	load.AwaitPayments()
 	load.Finish()
@@ -33,11 +34,11 @@ func TestTheClientsOf040WithdrawAndRead(t *testing.T) {
 	g.Withdraw(old, "beyond-the-funds", 2000e8, client.Refused)
 	g.Withdraw(old, "new", 50_000, client.Confirmed)
 	g.Withdraw(old, "new-and-too-large", 301e8, client.Refused)
-	g.Sent("row", 60_000)
-	g.Do(old, "withdraw", "--file", g.Write(fmt.Sprintf("id,address,amount\npaid,%s,50000\nrow,%s,60000\n", rig.Payee("paid"), rig.Payee("row"))))
+	_, err := g.Run(old, "withdraw", "--file", g.Write(oneRow)) // the treasury has had another requester
+	wantError(t, err, `give the payout file a column "payer"`)
 	for command, want := range map[string]string{
-		"status row": "confirmed", "list --status refused": "beyond-the-limit", "balance": "20000000000 satoshis, for 1 requests",
-		"rules show": "30000000000", "events --after 0 --follow=false": "row", "health --wait": "ready",
+		"status new": "confirmed", "list --status refused": "beyond-the-limit", "balance": "20000000000 satoshis, for 1 requests",
+		"rules show": "30000000000", "events --after 0 --follow=false": "new-and-too-large", "health --wait": "ready",
 	} {
 		if out := g.Do(old, strings.Fields(command)...); !strings.Contains(out, want) {
 			t.Errorf("%s lacks %q:\n%s", command, want, out)
@@ -50,15 +51,15 @@ func TestTheClientsOf040WithdrawAndRead(t *testing.T) {
 }
 
 // "make test-python" runs this too, where the client's dependencies are installed.
-func TestThePythonClientOf040WithdrawsAndReads(t *testing.T) {
+func TestThePythonClientOf060WithdrawsAndReads(t *testing.T) {
 	t.Parallel()
 	if exec.Command("python3", "-c", "import aiohttp, base58, cryptography, pyrage").Run() != nil {
 		t.Skip("python3 lacks the client's dependencies")
 	}
-	g := upgradedFrom040(t)
+	g := upgradedFrom060(t)
 	g.Sent("new", 50_000)
 	cmd := exec.CommandContext(g.Ctx, "python3", "-B", "testdata/requester.py", g.Dir, g.Charter().Address(), "paid", rig.Payee("paid"), "new", rig.Payee("new"))
-	cmd.Env, cmd.Stderr = append(os.Environ(), "PYTHONPATH="+filepath.Join(rig.V040.Source(t), "clients/python")), t.Output()
+	cmd.Env, cmd.Stderr = append(os.Environ(), "PYTHONPATH="+filepath.Join(rig.V060.Source(t), "clients/python")), t.Output()
 	out, err := cmd.Output()
 	g.Must(err)
 	results, err := g.Client().Status(g.Ctx, "paid", "new")
@@ -70,10 +71,12 @@ func TestThePythonClientOf040WithdrawsAndReads(t *testing.T) {
 	finish(g)
 }
 
-func TestTheCommandLineOf040PaysFromANewGroup(t *testing.T) {
+func TestTheCommandLineOf060PaysFromANewGroup(t *testing.T) {
 	t.Parallel()
 	g := rig.Found(t, present)
-	g.Withdraw(rig.V040, "a", 7000, client.Confirmed)
+	g.Withdraw(rig.V060, "a", 7000, client.Confirmed)
+	g.Sent("row", 60_000)
+	g.Do(rig.V060, "withdraw", "--file", g.Write(oneRow))
 	finish(g)
 }
 
