@@ -5,8 +5,8 @@ import (
 	"quorate/internal/core/treasury"
 )
 
-// MilestoneVersion is the first plan in which a change of rules has a leaf among an epoch's facts, and so makes a milestone.
-const MilestoneVersion = 6
+// milestoneVersion is the first plan in which a change of rules has a leaf among an epoch's facts, and so makes a milestone.
+const milestoneVersion = 6
 
 // Result is what one epoch did. The plan keeps no part of it that it could change.
 type Result struct {
@@ -41,7 +41,7 @@ func (r *Runner) apply(epoch uint64, in []treasury.Input) (Result, error) {
 		return Result{}, err
 	}
 	amended := len(outcome.Amended)+len(outcome.Amendments) > 0
-	if facts == nil && amended && version >= MilestoneVersion {
+	if facts == nil && amended && version >= milestoneVersion {
 		facts = receipt.NewTree([]receipt.Hash{receipt.RulesLeaf})
 	}
 	return Result{Outcome: outcome, Facts: facts, Flights: r.treasury.FlightNews(&outcome), Status: statusOf(r.treasury, r.members)}, nil

@@ -11,7 +11,6 @@ import (
 	"quorate/internal/base/store"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
-	"quorate/internal/core/plan"
 	"quorate/internal/core/receipt"
 	"quorate/internal/identity/charter"
 )
@@ -218,7 +217,7 @@ func (r *running) keepMilestone(time.Time) {
 // showMilestone gives a peer the signer's own until its status attests that, and any on which the signer has halted.
 func (r *running) showMilestone(now time.Time, peer int, s group.PeerStatus) {
 	ms := r.milestones
-	if s.Frontier.Next == 0 || r.plan.Status().Version < plan.MilestoneVersion {
+	if s.Frontier.Next == 0 {
 		return
 	}
 	if ms.givenUp > 0 {

@@ -108,8 +108,5 @@ func names(c *call) error {
 		_, name := request.SplitRequester(s.Requester)
 		*list = append(append(*list, make([]string, i-len(*list))...), name)
 	}
-	if out.FormerNames != nil && c.group.Health().Summary.Version < 6 { // until then, the answer must equal that of release 0.5.0
-		out.FormerNames = nil
-	}
 	return c.answerAlone(out)
 }

@@ -193,11 +193,11 @@ func rulesHistory(c *call, who reader) error {
 	if err := c.expect(listWeight); err != nil {
 		return err
 	}
-	var more, upgraded bool // until then, the answer must equal that of release 0.5.0
+	var more bool
 	var first *charter.Policy
 	list, err := view(c, func(t *plan.View) (list []treasury.Amendment, err error) {
 		list, more, err = t.History(c.treasury, after, limit)
-		if upgraded = t.Version() >= 6; upgraded && err == nil && len(list) > 0 && list[0].Version == 1 && c.treasury != 0 && c.treasury != request.All {
+		if err == nil && len(list) > 0 && list[0].Version == 1 && c.treasury != 0 && c.treasury != request.All {
 			first, err = t.FirstPolicy(c.treasury)
 		}
 		return list, err
@@ -211,9 +211,7 @@ func rulesHistory(c *call, who reader) error {
 		told := wire.Amendment{Version: m.Version, Time: m.Time.UTC(), Voters: change.ApprovedBy, Voided: m.Voided, Change: change}
 		if namesOthersIDs(m.Change, who) {
 			told.Change.Cancels = &wire.Selection{Requester: m.Change.Cancels.Requester}
-			if upgraded {
-				told.WithheldIDs = len(m.Change.Cancels.IDs)
-			}
+			told.WithheldIDs = len(m.Change.Cancels.IDs)
 		}
 		if m.Version == 1 {
 			told.FirstPolicy = policyOf(first)

@@ -14,9 +14,7 @@ import (
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
-	"quorate/internal/server/api/apitest"
 	"quorate/internal/server/api/wire"
-	"quorate/internal/server/signer"
 )
 
 func withReader(p *charter.Policy, key ed25519.PrivateKey) *charter.Policy {
@@ -97,23 +95,10 @@ func TestTheIndexOfKeysKeepsVersionsThroughAPauseOfTheGroup(t *testing.T) {
 	}))
 }
 
-type underPlan5 struct{ *apitest.Group }
-
-func (g underPlan5) Health() signer.Health {
-	h := g.Group.Health()
-	h.Summary.Version = 5
-	return h
-}
-
-func TestFormerNamesWaitForPlan6(t *testing.T) {
-	for _, upgraded := range []bool{false, true} {
-		h := many(t)
-		h.adopt(1, policyFor("zoo", stranger, h.Charter().Policy))
-		if !upgraded {
-			h.served = underPlan5{h.Group}
-		}
-		told := ok[wire.Name](h, h.readAt(request.All, backEnd, "requester", ""))
-		require.Equal(t, []string{"", "", "two"}, told.Names)
-		require.Equal(t, upgraded, len(told.FormerNames) > 0)
-	}
+func TestAKeyIsToldItsFormerNames(t *testing.T) {
+	h := many(t)
+	h.adopt(1, policyFor("zoo", stranger, h.Charter().Policy))
+	told := ok[wire.Name](h, h.readAt(request.All, backEnd, "requester", ""))
+	require.Equal(t, []string{"", "", "two"}, told.Names)
+	require.Equal(t, []string{"", "one"}, told.FormerNames)
 }
