@@ -338,6 +338,7 @@ func approveAndReadRules(ctx context.Context, w *world) {
 	got, err := w.client.Rules(ctx)
 	w.must(err)
 	want := Rules{
+		SolePayer: true,
 		Policy: Policy{
 			Requesters: []wire.Requester{{Name: "exchange", Key: fmt.Sprintf("%x", w.group.Secrets.Requester.Public())}},
 			MaxAmount:  apitest.MaxAmount, Allow: []string{}, Deny: []string{},
