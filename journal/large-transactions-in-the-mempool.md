@@ -1,5 +1,7 @@
 # Large transactions in the mempool kept signers from their nodes
 
+This fix has since been replaced by [bounds in bytes](calls-to-a-node.md).
+
 **Found by** an independent tester of the operator's tools. The mempool had 70 transactions of 375 kB. Signers that started then, each 24 Mbit/s from btcd, took no request in 81 s.
 
 **Cause.** One call asked for 200 transactions, whatever their size, and has 15 s. Its failure dropped all that the poll had fetched, so each try was the same.

@@ -2,7 +2,7 @@
 
 **Found by** our own list of known issues. [The first test](syncing-nodes.md) went by the age of the tip. A btcd under a day behind passed for level, so an id could be refused for good. And a signer whose clock was a day fast signed nothing.
 
-**Fix.** A node that has no `initialblockdownload` is asked for its peers. While it lacks blocks that half of them have, refusals for funds and commands wait. Only peers that it dialled count, if there are any. The tip's age goes by their clocks. Off regtest, a node with no peer is behind. Core is taken at its word.
+**Fix.** A node that has no `initialblockdownload` is asked for its peers. While it lacks blocks that half of them have, refusals for funds and commands wait. Only peers that it dialled count, if there are any. The tip's age goes by their clocks. Off regtest, a node with no peer is behind. Core was taken at its word, [until that proved wrong](core-as-documented.md).
 
 | other sign, in btcd 0.26.2's source | why not |
 |---|---|

@@ -1,0 +1,42 @@
+# A start beside a full mempool
+
+**Found by** an independent tester. With 150,000 transactions in the mempool, and a node 30 ms away at 100 Mbit/s, a restarted signer read 137 MB before it signed. That took 36 and 52 s.
+
+**Why it read them.** A group that was rolled back may have forgotten a payment that is in the mempool. If it signed before it had looked, it could pay that request again. So the check must stay whole, and only its cost can change.
+
+| option | verdict |
+|---|---|
+| Sign at once, and read in the background | No. That is the second payment. |
+| Sign once three running peers have checked | No. Five signers check their own mempools today, and this would leave one honest one. |
+| Ask `gettxspendingprevout` about the group's coins | Not enough. A forgotten payment may spend a coin at an address whose vote was forgotten too, or the change of another unconfirmed one. |
+| Ask about every output in the index, watched or not, and then about the outputs of what that finds | Taken. It finds all that reading would. But it grows with the index: 30 million coins would take about 5 GB. So it is used only up to two outputs for each unread transaction, or 20,000. |
+| Read on three connections | Taken, for the other cases. |
+| Remember which transactions were strangers' | Taken. A txid fixes the scripts that it spends, so the verdict holds for ever, even from an old disk. The file has a checksum, and is never synced. |
+
+On mainnet the index has every stranger's unspent P2WSH output since the starting block. So I expect the last option to matter most there, though the tester's case can't show it: its mempool fills while the signer is down.
+
+## What each gains
+
+Seconds from the start until a payment was submitted, in the tester's set-up. Each is one run on a shared machine.
+
+| case | what helps | seconds | MB read by then |
+|---|---|---|---|
+| 150,000, in 0.6.0 (the tester's runs) | | 36 and 52 | 137 |
+| 150,000, and the node lacks the call | three connections | 15 | 138 |
+| 150,000 | asking for spenders | 4 | 23 |
+| 400,000 | asking for spenders | 6 | 40 |
+| 150,000 read before a kill and 3,000 new, and the node lacks the call | remembering | 3 | 13 |
+
+The list of ids alone has 10 MB for 150,000.
+
+## Traps
+
+- **An answer about spenders expires.** My first sketch marked all other transactions as read. But one may spend a deposit that is not buried yet, and becomes the group's a block later. So they are only *cleared* until the tip or the index moves, and are read at leisure meanwhile.
+- **A count is the wrong trigger.** Seventy transactions can have 50 MB. The node is asked once reading has taken a second.
+- **Any refusal of `getrawtransaction` passed for "it has left the mempool".** Only code -5 does now, and each transaction must hash to its id.
+
+A mempool that can't be read still stops signing, but the stream now delivers its entries first.
+
+**What remains.** A first start, or one after a long stop, reads the whole mempool if the index is large or the node lacks the call.
+
+**Tests.** `TestAStreamHasEverySpendBeforeAFullMempoolIsRead` fails without the unwatched outputs, without those of mined spends, and without the recursion; each was tried. Also `TestAnUnreadSpendShowsOnceItsDepositIsBuried`, `TestAMempoolIsReadWholeIfTheNodeTellsNoSpenders`, `TestARestartReadsNoStrangersTransactionAgain` and `TestWithoutItsMempoolAStreamHasEntriesButIsNeverCurrent`.
