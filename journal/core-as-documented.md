@@ -9,6 +9,8 @@ Core can't be run here. An independent tester built stand-ins from its source an
 | 403 means a wrong password. | That is 401. `rpcwhitelist` gives 403. | The error names the call. |
 | "Block not found" means pruned. | Core says "pruned" if so. Two nodes behind one URL give the other. | It is called pruned only if the node says so, or is a btcd that prunes. |
 
+My first version ignored, for both kinds of node, peers from which nothing had come. But btcd shows a peer so until its first message after the greeting, and `TestANodeThatTrailsItsPeersCountsTheirBlocksAsMissing` failed. Only Core's are ignored now.
+
 I checked the calls' fields against Core's published RPC pages, and read stored copies of `rpc/fees.cpp`, `httprpc.cpp` and `node/transaction.cpp`. Those copies were of different ages, and the whole repository was too large to fetch. The claim about the initial download is the tester's. One version of `httprpc.cpp` refuses a forbidden call inside the batch's answer, so the adapter takes no unknown refusal for an empty result where safety depends on it.
 
 ## `quorate node check`

@@ -63,6 +63,7 @@ type fake struct {
 
 type fakePeer struct {
 	inbound bool
+	mute    bool          // nothing has come from it
 	ahead   int           // by so many blocks
 	offset  time.Duration // of its clock
 }
@@ -179,6 +180,9 @@ func (f *fake) answer(method string, param any) (any, *btcjson.RPCError) {
 			peers = append(peers, btcjson.GetPeerInfoResult{
 				Inbound: p.inbound, CurrentHeight: int32(len(f.blocks) - 1 + p.ahead), LastRecv: time.Now().Unix(), TimeOffset: int64(p.offset.Seconds()),
 			})
+			if p.mute {
+				peers[len(peers)-1].LastRecv = 0
+			}
 		}
 		return peers, nil
 	case "getbestblockhash":

@@ -145,12 +145,13 @@ func TestALevelNodeIsNotTakenForASyncingOne(t *testing.T) {
 
 func TestASyncingNodeIsBehind(t *testing.T) {
 	for sign, show := range map[string]func(*fake){
-		"it says so":         func(f *fake) { f.initial = true },
-		"it has headers":     func(f *fake) { f.missing = 30 },
-		"btcd's tip is aged": func(f *fake) { f.likeBtcd, f.age = true, 30*time.Hour },
-		"btcd has no peer":   func(f *fake) { f.likeBtcd, f.peers = true, nil },
-		"Core's tip is aged": func(f *fake) { f.age = 30 * time.Hour },
-		"Core has no peer":   func(f *fake) { f.peers = nil },
+		"it says so":          func(f *fake) { f.initial = true },
+		"it has headers":      func(f *fake) { f.missing = 30 },
+		"btcd's tip is aged":  func(f *fake) { f.likeBtcd, f.age = true, 30*time.Hour },
+		"btcd has no peer":    func(f *fake) { f.likeBtcd, f.peers = true, nil },
+		"Core's tip is aged":  func(f *fake) { f.age = 30 * time.Hour },
+		"Core's peer is mute": func(f *fake) { f.peers = []fakePeer{{mute: true}} },
+		"Core has no peer":    func(f *fake) { f.peers = nil },
 	} {
 		t.Run(sign, func(t *testing.T) {
 			s := onTestnet(t, show)
