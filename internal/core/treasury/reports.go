@@ -39,7 +39,7 @@ type feed struct {
 type tally struct {
 	claims  []claim  // one for each author that has reported
 	stored  [32]byte // the digest of the whole report in the store, or zero
-	vouched bool // from then on, the claims have no digests, and only say who has reported: see witnesses.go
+	vouched bool     // from then on, the claims have no digests, and only say who has reported: see witnesses.go
 }
 
 type claim struct {
