@@ -57,6 +57,7 @@ func Judge(check, detail string, err error) Finding {
 type checker struct {
 	*Client
 	blocks  int // that an estimate aims at
+	isCore  bool
 	best    Block
 	mempool []bitcoin.TxID
 	sample  *wire.MsgTx // from the mempool
@@ -87,20 +88,23 @@ func (c *Client) Check(ctx context.Context, feeTarget int, each func(Finding)) b
 
 func (k *checker) chain(ctx context.Context) (string, error) {
 	var told struct {
-		Chain  string
-		Blocks int64
-		Pruned bool
+		Chain                string
+		Blocks               int64
+		Pruned               bool
+		InitialBlockDownload *bool
 	}
 	if err := k.Call(ctx, &told, "getblockchaininfo"); err != nil {
 		return "", err
-	} else if told.Pruned {
+	}
+	k.isCore = told.InitialBlockDownload != nil
+	if told.Pruned {
 		return "", warn("the node prunes: it must keep every block from the charter's starting block on, or a lost index can't be derived again")
 	}
 	return fmt.Sprintf("on %s, at height %d", told.Chain, told.Blocks), nil
 }
 
 func (k *checker) level(ctx context.Context) (string, error) {
-	peers, err := k.askPeers(ctx, false)
+	peers, err := k.askPeers(ctx, k.isCore)
 	if err != nil {
 		return "", err
 	}

@@ -57,9 +57,6 @@ func (c *Client) Info(ctx context.Context) (Info, error) {
 	if err != nil {
 		return info, err
 	}
-	if isCore { // it also lists connections on which nothing has come yet; btcd doesn't count a greeting as a message
-		peers = slices.DeleteFunc(slices.Clone(peers), func(p peer) bool { return p.LastRecv <= 0 })
-	}
 	aged := time.Unix(median(peers, peer.clock), 0).Sub(time.Unix(told.MedianTime, 0)) > mostTipAge
 	info.Syncing = info.Network != bitcoin.Regtest && (aged || len(peers) == 0)
 	if theirs := median(peers, peer.height); !isCore && !info.Syncing && theirs > told.Blocks {
@@ -76,15 +73,18 @@ type recentPeers struct {
 }
 
 // askPeers returns the node's peers. Core's list is long, and shows nothing urgent, so it may be a little old.
-func (c *Client) askPeers(ctx context.Context, mayBeOld bool) ([]peer, error) {
+func (c *Client) askPeers(ctx context.Context, isCore bool) ([]peer, error) {
 	c.peers.mu.Lock()
 	defer c.peers.mu.Unlock()
-	if mayBeOld && len(c.peers.list) > 0 && time.Now().Before(c.peers.until) {
+	if isCore && len(c.peers.list) > 0 && time.Now().Before(c.peers.until) {
 		return c.peers.list, nil
 	}
 	var peers []peer
 	if err := c.Call(ctx, &peers, "getpeerinfo"); err != nil {
 		return nil, err
+	}
+	if isCore { // it also lists connections on which nothing has come yet; btcd doesn't count a greeting as a message
+		peers = slices.DeleteFunc(peers, func(p peer) bool { return p.LastRecv <= 0 })
 	}
 	c.peers.list, c.peers.until = peers, time.Now().Add(peersLife)
 	return c.peers.list, nil
