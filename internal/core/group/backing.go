@@ -222,7 +222,8 @@ func (b *backing) free(now time.Time, recorded bool) {
 
 // Unbacked says what is wrong with the member's backup, or returns "".
 func (m *Member) Unbacked() string {
-	b, problem := m.backing, ""
+	b := m.backing
+	var problem string
 	switch s, at := b.stream, b.cfg.Backup.Store; {
 	case b.spares() || s == nil:
 		return ""

@@ -121,16 +121,6 @@ func (m mark) read() (text []byte, set bool, _ error) {
 	return nil, false, nil
 }
 
-// remove looks first, since a read-only folder refuses even to remove what it lacks.
-func (m mark) remove() (err error) {
-	for _, path := range m {
-		if _, absent := os.Stat(path); absent == nil {
-			err = errors.Join(err, durable.Remove(path))
-		}
-	}
-	return err
-}
-
 // name has a mark name a charter. It may come before anything else is in the data folder.
 func (m mark) name(charter [32]byte) error {
 	made := os.MkdirAll(filepath.Dir(m[1]), 0o700)
