@@ -71,6 +71,7 @@ var diskEpisodes = []episode{
 		f.slow(s[:3], 30*time.Millisecond)
 		sleep(f.ctx, time.Duration(f.random.Int64N(int64(f.faultLength))))
 		f.loseGroup(s)
+		f.slow(s[2:3], 0) // a slow first save can lapse, and three lapsed backups would call for a salvage
 		for range 2 {
 			f.start(s)
 			f.name(f.agreeOnPoint(s))

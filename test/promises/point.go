@@ -55,6 +55,9 @@ func (f *faults) loseGroup(victims []int) {
 func (f *faults) goOn(running []int) {
 	point, agreeing := f.agreeOnPoint(running)
 	f.name(point, agreeing)
+	if f.err != nil {
+		return
+	}
 	for _, signer := range agreeing {
 		f.awaitStall(signer, "paused")
 	}
