@@ -53,7 +53,7 @@ fewer than four peers' backups know. One liar could feign that, so all six must 
 | The whole backup is put back to an earlier time | It is whole, and can't tell. Any peer that holds a later block of the signer keeps it a copy. A restored signer gives all peers two seconds to say so. |
 | The backup's host loses power | The entry that was being written may be torn. It never became the head, so nothing rests on it, and it is left out. |
 | Two processes write one backup | Entries are create-only, and chained by hash, so no restore mixes the two. Whoever loses a number begins again, and its health fails. They share a key, so they are one of the two faults anyway. |
-| The signer restarts | Its disk and its backup may each have a block that the other lacks. It sends nothing of its own until it has saved its state and logs anew. Only changed segments are written. The old backup is in force until then, and still true. |
+| The signer restarts | Its disk and its backup may each have a block that the other lacks. It sends nothing of its own until it has saved its state and logs anew. Only changed segments are written. The old backup is in force until then, and still true. It now [bridges](bridge-to-the-last-checkpoint.md) that wait where it can. |
 | It installs a peer's state | The same. No mark of a gap is needed, since nothing rests on the new state before it is saved. |
 | A backup is switched on | The same. If the first upload is long, the signer lapses meanwhile. |
 | A backup is switched off | The disk remembers that it had one, so the signer lapses. It records no lapse for others, since its old backup could be restored as a witness. |

@@ -41,7 +41,7 @@ own twin reads the object back, as it already did for a lost answer. Deletes get
 object was written again. The stream's longest rest went from 3 s to 1 s.
 
 I expected that to bring payments back within 3 s of a hang. With 400,000 coins on a crowded machine it still took 4 and
-26 s: a run that fails begins with a save.
+26 s: a run that fails began with a save. [Going on from the last checkpoint](bridge-to-the-last-checkpoint.md) ended that.
 
 ## The rest
 

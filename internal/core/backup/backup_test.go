@@ -42,6 +42,7 @@ type signer struct {
 	round, stored uint64
 	asks          []uint64 // by ask of this stream: its round
 	backed        uint64   // the last round that the stream has said it has
+	refusesBridge bool
 }
 
 func newSigner(t *testing.T, g *chartertest.Group, member int) *signer {
@@ -74,6 +75,16 @@ func (s *signer) restart() {
 
 func (s *signer) Needs() (round, epoch uint64) { return s.stored, s.stored }
 func (s *signer) Reach() uint64                { return s.round }
+
+func (s *signer) Round(_ store.Changes, round uint64) uint64 { return round }
+
+func (s *signer) Bridge(facts store.Changes) (epochs []Epoch, ok bool, err error) {
+	last, err := strconv.ParseUint(string(facts[factRound]), 10, 64)
+	for epoch := last + 1; epoch <= s.stored; epoch++ {
+		epochs = append(epochs, Epoch{epoch, fmt.Append(nil, 1, epoch)})
+	}
+	return epochs, !s.refusesBridge && last <= s.round, err
+}
 
 func (s *signer) Reached(now, at time.Time) bool { return !now.Before(at) }
 func (s *signer) Describe() (store.Changes, uint64) {
@@ -148,18 +159,19 @@ func (s *signer) checkRestores() {
 	if s.must(err); contents.Round < s.backed || string(disk.Facts.Get(factRound)) != fmt.Sprint(contents.Round) || from > 0 && !bytes.Equal(certificate, stored) {
 		s.t.Fatalf("round %d was backed, and the backup has %+v, with the certificate %q", s.backed, contents, certificate)
 	}
-	for i, log := range logsOf(disk.Disk) {
+	for _, i := range []int{historyLog, blocksLog} { // a start needs no block of the epochs before the last checkpoint in history
 		next := max(from, 1)
-		s.must(log.Read(from, func(key uint64, record []byte) bool {
-			if key != next || string(record) != fmt.Sprint(i, key) {
+		s.must(logsOf(disk.Disk)[i].Read(from, func(key uint64, record []byte) bool {
+			if key > next || string(record) != fmt.Sprint(i, key) {
 				s.t.Fatalf("log %d has %q in place of round %d", i, record, next)
 			}
-			next++
+			next = max(next, key+1)
 			return true
 		}))
 		if next != contents.Round+1 {
 			s.t.Fatalf("log %d ends before round %d of %d", i, next, contents.Round)
 		}
+		from = contents.Round - contents.Round%10
 	}
 }
 
@@ -181,6 +193,7 @@ func TestABackupRestoresAtEveryMoment(t *testing.T) {
 				s.restart()
 			case rng.IntN(80) == 0:
 				s.stream.Break()
+				s.refusesBridge = rng.IntN(2) == 0
 			case rng.IntN(60) == 0:
 				s.finish(rng.IntN(len(s.jobs)), failure)
 			case rng.IntN(60) == 0:

@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -33,12 +34,21 @@ const (
 	entryCost = 4 << 10
 )
 
+// LaterEra is above every round.
+const LaterEra = math.MaxUint64
+
 // Source is what a stream asks of the signer.
 type Source interface {
 	// Needs returns the lowest keys of blocks and of history that a start from the disk's state reads.
 	Needs() (round, epoch uint64)
 	// Reach returns a round above which the signer can't have made a block, unless its disk has gone back.
 	Reach() uint64
+	// Round returns what an entry's round counts for beside that. Rounds compare only within one era, so it is zero for
+	// an entry of an earlier era than the signer's, and [LaterEra] for one of a later.
+	Round(facts store.Changes, round uint64) uint64
+	// Bridge reports whether a run may go on from an entry with some facts, and returns the epochs that lie between
+	// that and the disk's state. See bridge.go. An error is the disk's.
+	Bridge(facts store.Changes) (epochs []Epoch, ok bool, err error)
 	// Describe is called for each whole entry. It returns the facts of a disk that is restored from that, and the
 	// last round in which the signer may have signed a block.
 	Describe() (facts store.Changes, round uint64)
@@ -61,6 +71,8 @@ type Stream struct {
 	used       bool   // the place is the one in the disk's factPlace
 	origin     []byte // the disk's factOrigin
 
+	lossy bool // the store has lost an object, and no run has saved a checkpoint since
+
 	run        *run // nil between runs
 	busy       [lanes]*Job
 	problems   [lanes]error
@@ -74,7 +86,8 @@ type Stream struct {
 	rest     time.Duration
 }
 
-// run is an unbroken chain of entries. It begins with what the disk's logs hold, and saves a checkpoint of its own.
+// run is an unbroken chain of entries. It begins with what the disk's logs hold, and saves a checkpoint of its own. Until
+// then it may name an earlier run's: see bridge.go.
 type run struct {
 	surveyed
 	open     bool // the queue takes the logs' records
@@ -87,6 +100,7 @@ type run struct {
 	spans  []span // of the entries from first on
 
 	checkpoint *saved // the latest
+	bridged    bool   // that is an earlier run's
 	first      uint64 // the first entry that it needs
 	named      uint64 // the ask with which an entry names it
 	swept      bool
@@ -230,6 +244,7 @@ func (s *Stream) fail(now time.Time, l lane, err error) {
 		s.rest = 0
 	}
 	s.failedAt, s.rest = now, min(max(2*s.rest, shortestRest), longestRest)
+	s.lossy = s.lossy || Lacks(err)
 	if l == logLane || !s.run.whole || Lacks(err) {
 		s.run, s.archived, l = nil, nil, logLane // the store may have lost those segments too
 	}
@@ -269,14 +284,14 @@ func (s *Stream) saveAfter() int { return min(max(s.run.checkpoint.written, s.lo
 // open fills the queue with what a start would read from the logs.
 func (s *Stream) open(now time.Time, src Source) error {
 	r := s.run
-	if reach := src.Reach(); r.replaces > reach {
-		s.spared = r.replaces
-		s.fail(now, logLane, fmt.Errorf("it goes up to round %d, and this data folder ends before %d. "+
-			"If the folder is an old one and no peer is further on, move it away and run 'quorate backup restore'. "+
-			"Do not name another backup then: the group would forget what only this one has", r.replaces, reach))
+	if err := s.spare(src); err != nil {
+		s.fail(now, logLane, err)
 		return nil
 	}
-	s.spared = 0
+	if err := s.bridge(r, src); err != nil {
+		s.run = nil
+		return err
+	}
 	var from [logCount]uint64
 	from[blocksLog], from[historyLog] = src.Needs()
 	for log, l := range logsOf(s.disk) {
@@ -287,6 +302,26 @@ func (s *Stream) open(now time.Time, src Source) error {
 	}
 	r.open, r.limit = true, len(r.queue)+maxQueued
 	return nil
+}
+
+// spare fails if the run's store is ahead of the disk.
+func (s *Stream) spare(src Source) error {
+	const advice = "If the folder is an old one and no peer is further on, move it away and run 'quorate backup restore'. " +
+		"Do not name another backup then: the group would forget what only this one has"
+	s.spared = 0
+	last := s.run.last
+	if last == nil {
+		return nil
+	}
+	round, reach := src.Round(last.facts, last.round), src.Reach()
+	if round <= reach {
+		return nil
+	}
+	s.spared = round
+	if round == LaterEra {
+		return fmt.Errorf("it is of a later era than this data folder. %s", advice)
+	}
+	return fmt.Errorf("it goes up to round %d, and this data folder ends before %d. %s", round, reach, advice)
 }
 
 func (s *Stream) logJob(now time.Time, src Source) *Job {
@@ -347,6 +382,7 @@ func (s *Stream) entryJob(r *run, src Source) *Job {
 			r.previous, r.written, r.idleFrom = e.hash, e.number, now
 			if e.whole() {
 				s.has, r.whole, s.problems[logLane] = asked, true, nil
+				s.lossy = false // a run that follows a loss has saved its own checkpoint
 				s.noteWhole(now, e, sealed, headed)
 			}
 		},
@@ -361,7 +397,7 @@ func (s *Stream) stateJob(now time.Time, src Source) *Job {
 	case s.has < r.named: // the checkpoint before is still in force
 	case !r.swept:
 		return s.sweepJob(r)
-	case r.logged >= s.saveAfter() || s.problems[stateLane] != nil || src.Reached(now, r.savedAt.Add(saveEvery)):
+	case r.bridged || r.logged >= s.saveAfter() || s.problems[stateLane] != nil || src.Reached(now, r.savedAt.Add(saveEvery)):
 		return s.saveJob(r, src)
 	default:
 		return s.checkJob(now, r, src)
@@ -379,7 +415,7 @@ func (s *Stream) saveJob(r *run, src Source) *Job {
 	var result *saved
 	used, seed := s.used, uint64(binary.BigEndian.Uint32(r.previous[:]))
 	r.logged = 0
-	if r.checkpoint == nil { // members that start together then save in turn
+	if r.checkpoint == nil || r.bridged { // members that start together then save in turn
 		r.logged = -s.place.Member * s.logBytes / s.place.Charter.Size()
 	}
 	return &Job{
@@ -390,7 +426,7 @@ func (s *Stream) saveJob(r *run, src Source) *Job {
 		},
 		done: func(now time.Time) {
 			r.checkpoint, r.first, r.named, r.swept, r.savedAt = result, first, s.Ask(), false, now
-			s.archived = result.archived
+			r.bridged, s.archived = false, result.archived
 			r.spans, s.problems[stateLane] = slices.Delete(r.spans, 0, unneeded), nil
 		},
 	}

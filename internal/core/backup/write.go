@@ -27,10 +27,11 @@ var errOtherWriter = errors.New("something else writes to it; does this signer r
 
 // surveyed is what a run finds in the store.
 type surveyed struct {
-	store    objects.Identity
-	next     uint64 // the number of the next entry; zero until the survey ends
-	replaces uint64 // the round of the last whole entry, if that or the head could be read
-	headed   bool   // there is a head
+	store   objects.Identity
+	next    uint64 // the number of the next entry; zero until the survey ends
+	headed  bool   // there is a head
+	last    *entry // the last whole entry, or the head if that can't be read; nil without a head
+	bearing bool   // see [Place.bearsBridge]
 }
 
 // survey takes the disk's factOrigin. Another store may have taken that one's place only if it is new, or a copy of it.
@@ -49,20 +50,24 @@ func (p Place) survey(ctx context.Context, used bool, origin []byte) (s surveyed
 	if err != nil {
 		return s, err
 	}
-	var top uint64
-	if s.headed = head != nil && head.whole(); s.headed {
-		last, err := p.newestFrom(ctx, head, numbers)
-		if unusable(err) {
-			last = head
-		} else if err != nil {
-			return s, err
-		}
-		if was := decodeOrigin(origin); used && origin != nil && !was.Is(s.store) && !was.Is(decodeOrigin(last.facts[factOrigin])) {
-			return s, errEarlierFolder
-		}
-		top, s.replaces = head.number, last.round
+	s.next = slices.Max(append(numbers, 0)) + 1
+	if head == nil || !head.whole() {
+		return s, nil
 	}
-	s.next = slices.Max(append(numbers, top)) + 1
+	s.headed, s.next = true, max(s.next, head.number+1)
+	s.last, err = p.newestFrom(ctx, head, numbers)
+	if unusable(err) {
+		s.last, err = head, nil
+	} else if err == nil {
+		s.bearing, err = p.bearsBridge(ctx, s.last, numbers, s.next)
+	}
+	if err != nil {
+		return s, err
+	}
+	s.last.records = nil
+	if was := decodeOrigin(origin); used && origin != nil && !was.Is(s.store) && !was.Is(decodeOrigin(s.last.facts[factOrigin])) {
+		return s, errEarlierFolder
+	}
 	return s, nil
 }
 

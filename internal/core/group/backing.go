@@ -293,7 +293,7 @@ func (s backupSource) Describe() (store.Changes, uint64) {
 	if !b.pleading { // or this entry could land after the member got free, and hide the lapse
 		b.claim = b.lapses.own()
 	}
-	facts := store.Changes{store.Copied: claim{lapse: b.claim, round: s.order.Last()}.encode()}
+	facts := store.Changes{store.Copied: claim{lapse: b.claim, round: s.order.Last()}.encode(), factEnd: s.end()}
 	for _, fact := range slices.Concat(backedFacts, b.cfg.Backup.Facts) {
 		if value := b.disk.Facts.Get(fact); value != nil {
 			facts[fact] = value

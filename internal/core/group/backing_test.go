@@ -254,11 +254,9 @@ func TestARestoredDiskStaysACopyAndTakesNoWordAgainstEvidence(t *testing.T) {
 			b.needsBackup()
 			b.hear(witness, 1, 2, 3, 4)
 			b.objects.Err, b.stalled = nil, true
-			for range 2 { // the survey, and the save
-				b.play(5 * time.Second)
-				b.BackedUp(b.now, b.jobs[0], b.jobs[0].Run(t.Context(), func() {}))
-				b.jobs = nil
-			}
+			b.play(5 * time.Second)
+			b.BackedUp(b.now, b.jobs[0], b.jobs[0].Run(t.Context(), func() {})) // the survey, after which the first entry is due
+			b.jobs = nil
 			b.play(probeInterval)
 			b.hear(b.recorded(), 1, 2, 3, 4)
 			must(t, b.jobs[0].Run(t.Context(), func() {}))

@@ -29,6 +29,7 @@ func (s *State) storeBlock(b *order.Block) bool {
 	if b.Author == s.self {
 		s.disk.Blocks.Note(b.Round)
 	}
+	s.noteSigned(b)
 	return s.storage.addBlock(b)
 }
 

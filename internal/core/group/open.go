@@ -202,6 +202,7 @@ func (s *State) restoreBlocks(now time.Time) {
 		b, err := s.parser.decodeBlock(data)
 		if s.OK(corrupt("a stored block", err)) {
 			s.order.Restore(now, b)
+			s.noteSigned(b)
 			s.note(b)
 			s.Execute(now)
 			s.storage.awaitWrite()

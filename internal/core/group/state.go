@@ -27,6 +27,7 @@ type State struct {
 	standing  *Standing
 
 	made              order.Ref // the last block that it has made, which was stored before the order had it
+	signed            order.Ref // the last own block in the log, whether it was made in this run or not
 	unsent            held[order.Block]
 	awaitsCertificate bool // see [State.AwaitCertificate]
 

@@ -31,6 +31,7 @@ type vault struct {
 	*objectstest.Memory
 	bucket           bool // or a folder
 	stalls, failures int
+	saveStalls       int               // these hold up all but the log
 	stalled          []func()          // the jobs that wait for the end of a stall
 	earlier          map[string][]byte // its objects at some earlier time
 	harmed           bool              // objects were lost or changed
@@ -44,7 +45,7 @@ func (w *world) backed() bool { return w.Seed >= firstBacked && w.Seed < firstUp
 // choosesProgress reports whether the operators have set backup_required = false.
 func (w *world) choosesProgress() bool { return w.backed() && w.Seed%7 == 6 }
 
-func (v *vault) reachable() bool { return v == nil || v.stalls+v.failures == 0 }
+func (v *vault) reachable() bool { return v == nil || v.stalls+v.saveStalls+v.failures == 0 }
 
 func (v *vault) store() objects.Store {
 	if v.bucket {
@@ -69,7 +70,7 @@ func (p *process) backUp(job *backup.Job) {
 	var run func()
 	run = func() {
 		switch {
-		case v != nil && v.stalls > 0:
+		case v != nil && (v.stalls > 0 || v.saveStalls > 0 && !job.Appends()):
 			v.stalled = append(v.stalled, run)
 		case p.alive():
 			p.run(func(time.Time) {
@@ -124,6 +125,7 @@ func (n *node) checkRestorable(round uint64) {
 	var r *replica.Replica
 	_, err := n.readVault(disk)
 	if err == nil {
+		n.checkNoTwins(disk)
 		r, err = n.inspect(disk)
 	}
 	if err != nil {
@@ -131,6 +133,21 @@ func (n *node) checkRestorable(round uint64) {
 	} else if report := r.Report(n.clock()); max(report.Latest[n.member], report.Epoch) < round {
 		w.fail("backup: %v sends a block of round %d, and its backup leads only to round %d", n, round, report.Latest[n.member])
 	}
+}
+
+// checkNoTwins looks at a restored disk for a block that only the backup got, beside the one that was signed in its place.
+func (n *node) checkNoTwins(disk *memstore.Disk) {
+	own, isOwn := map[uint64][]byte{}, n.w.parser.BlocksOf(n.member)
+	must(disk.Blocks.Read(0, func(round uint64, data []byte) bool {
+		if !isOwn(data) {
+			return true
+		}
+		if first := own[round]; first != nil && !bytes.Equal(first, data) {
+			n.w.fail("backup: that of %v has two own blocks of round %d", n, round)
+		}
+		own[round] = data
+		return true
+	}))
 }
 
 // inspect opens a disk of the signer's in a replica that never runs.
@@ -151,14 +168,24 @@ var vaultFaults = []fault{
 }
 
 func (w *world) stallVaults() func() {
-	victims := w.victims()
+	return w.stall(w.victims(), w.oneIn(3))
+}
+
+// stall holds up the jobs of some backups. If that is only their saves, a signer that starts stays on its bridge.
+func (w *world) stall(victims []*node, onlySaves bool) func() {
+	count := func(n *node) *int {
+		if onlySaves {
+			return &n.vault.saveStalls
+		}
+		return &n.vault.stalls
+	}
 	for _, n := range victims {
-		w.logf("the backup of %v stalls", n)
-		n.vault.stalls++
+		w.logf("the backup of %v stalls (only its saves: %v)", n, onlySaves)
+		*count(n)++
 	}
 	return func() {
 		for _, n := range victims {
-			n.vault.stalls--
+			*count(n)--
 			for _, run := range n.vault.stalled {
 				w.after(w.upTo(w.net.hop), run)
 			}

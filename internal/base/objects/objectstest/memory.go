@@ -15,7 +15,8 @@ import (
 // Memory is a store whose fields a test may change between calls. An object's bytes are never changed in place.
 type Memory struct {
 	Objects map[string][]byte
-	Err     error // if set, every call fails with it
+	Err     error  // if set, every call fails with it
+	Wrote   func() // if set, it is called after each write, and may set Err
 
 	mu sync.Mutex
 }
@@ -34,6 +35,13 @@ func (m *Memory) do(op func() error) error {
 	return op()
 }
 
+func (m *Memory) wrote() error {
+	if m.Wrote != nil {
+		m.Wrote()
+	}
+	return m.Err
+}
+
 func (m *Memory) Prepare(context.Context, bool, ...string) error {
 	return m.do(func() error { return nil })
 }
@@ -45,7 +53,7 @@ func (m *Memory) Identify(context.Context, string) (objects.Identity, error) {
 func (m *Memory) Put(_ context.Context, name string, data []byte) error {
 	return m.do(func() error {
 		m.Objects[name] = slices.Clone(data)
-		return nil
+		return m.wrote()
 	})
 }
 
@@ -61,7 +69,7 @@ func (m *Memory) CreateLinked(_ context.Context, name, alias string, data []byte
 		if m.Objects[name] = slices.Clone(data); alias != "" {
 			m.Objects[alias] = m.Objects[name]
 		}
-		return nil
+		return m.wrote()
 	})
 }
 
@@ -89,7 +97,7 @@ func (m *Memory) Delete(_ context.Context, names ...string) error {
 		for _, name := range names {
 			delete(m.Objects, name)
 		}
-		return nil
+		return m.wrote()
 	})
 }
 
