@@ -184,6 +184,11 @@ func TestOneGatewayServesManyTreasuries(t *testing.T) {
 	}
 }
 
+// To pay it without the check that it asks for would be worse.
+func TestAnItemWithIfRepeatIsNotSent(t *testing.T) {
+	newWorld(t).start(0).pay("withdrawals?wait=confirmed", "unknown:malformed confirmed", item("a", 1000, `,"if_repeat":"stop"`), item("b", 1000))
+}
+
 func TestBadCallsAreRefused(t *testing.T) {
 	w := newWorld(t)
 	one, all, stranger := w.start(1), w.start(client.All), w.start(0)
