@@ -99,6 +99,10 @@ In each subject, read the entries in bold first.
 - [A moved key lost the marks of its left backups](one-kind-of-mark.md)
 - [One liar held up the restore of a whole group](unproved-objections.md)
 - [Three more old backups that passed for current](which-store-is-current.md)
+- **[A backup is the witness, and a command makes its folder](a-backup-is-the-witness.md)**
+- **[No restore without a word](no-restore-without-a-word.md)**
+- **[A start goes on from the backup's last checkpoint](bridge-to-the-last-checkpoint.md)**
+- [What real buckets do, and SeaweedFS doesn't](real-buckets.md)
 
 ## Books, control and the gateway
 
@@ -128,6 +132,7 @@ In each subject, read the entries in bold first.
 - [The audit passed a payment that never reached a deposit address](audit-of-deposit-addresses.md)
 - [An answer lacked its times in silence](undated-answers.md)
 - [A statement shows what its key may read](a-statement-follows-the-role.md)
+- [Webhooks and events behind proxies](webhooks-behind-proxies.md)
 
 ## Bitcoin
 
@@ -159,6 +164,11 @@ In each subject, read the entries in bold first.
 - [A founding anew no longer guesses where to search](founding-anew-reads-the-old-folder.md)
 - [Chains that a reorganisation joined got no child](children-after-a-reorganisation.md)
 - [Large transactions in the mempool kept signers from their nodes](large-transactions-in-the-mempool.md)
+- [A signer halts on a forged deposit](a-forged-deposit-halts.md)
+- [A start beside a full mempool](a-start-beside-a-full-mempool.md)
+- [Calls to a node are bounded by bytes and by silence](calls-to-a-node.md)
+- [What Bitcoin Core documents, and a check that operators can run](core-as-documented.md)
+- [No estimate is not a rate of 1](no-estimate.md)
 
 ## Ordering
 
@@ -263,6 +273,8 @@ In each subject, read the entries in bold first.
 - [Three slow clocks could still skip a review](reviews-from-a-slow-start.md)
 - [Clocks that went back and returned skipped every review](clocks-that-dip.md)
 - [Waits go by uptime, not by the time of day](steady-clocks.md)
+- **[A reboot gains no time](a-reboot-gains-no-time.md)**
+- [An entry of the ledger waits for five clocks](entries-wait-for-five-clocks.md)
 
 ## Rules, keys and held requests
 
@@ -291,6 +303,9 @@ In each subject, read the entries in bold first.
 - [A resume after a close cancelled requests that lacked only time](resume-cancelled-what-needed-time.md)
 - [Held requests were looked at only as an epoch began](held-requests-between-reviews.md)
 - [A stricter policy can release a request that it didn't count](a-stricter-policy-releases-a-request.md)
+- [Every signature names the charter](every-signature-names-the-charter.md)
+- [Requests behind held ones](requests-behind-held-ones.md)
+- [Three small rules of plan 7](three-small-rules-of-plan-7.md)
 
 ## Reads and receipts
 
@@ -317,6 +332,7 @@ In each subject, read the entries in bold first.
 - [A list with `since` skipped requests that had no time yet](a-list-skipped-undated-requests.md)
 - [A stream of everyone's events narrowed in silence](everyones-events-narrowed.md)
 - [A stream that was stuck looked idle](idle-or-behind.md)
+- [Two reads that left rows out](reads-that-left-rows-out.md)
 
 ## The API, fairness and overload
 
@@ -454,6 +470,8 @@ In each subject, read the entries in bold first.
 - [Two requesters paid two copies of a file at once](two-copies-at-once.md)
 - [A row that was refused during its run had no time](a-refused-row-lost-its-time.md)
 - [A recorded row took the outcome of another request with its id](anothers-row-under-an-own-id.md)
+- **[A payout file names its payer](a-file-names-its-payer.md)**
+- [Ids that a spreadsheet rewrites](ids-that-a-spreadsheet-rewrites.md)
 
 ## Storage and recovery
 
@@ -542,6 +560,7 @@ In each subject, read the entries in bold first.
 - [The seals' notches made copies of sound folders](room-beyond-the-seal.md)
 - [Three kinds of copy got past the seal's room](tripwires.md)
 - [A moved group was ready before its pause](a-moved-group-was-ready-before-its-pause.md)
+- [A vote to pause that names no version](a-vote-that-names-no-version.md)
 
 ## Succession and salvage
 
@@ -619,6 +638,9 @@ In each subject, read the entries in bold first.
 - [Root's salvage left a folder that the signer couldn't open](roots-salvage-locked-the-signer-out.md)
 - [One cheap transaction blocked a whole salvage](a-stuck-transaction-blocked-a-salvage.md)
 - [Stolen keys can keep a successor paused](stolen-keys-hold-up-a-resume.md)
+- **[A salvaged group is ended by the ledger](a-salvage-needs-a-move.md)**
+- [Three checks could share only a liar with the deciding five](five-original-folders.md)
+- [Only a tag assigns a payment](only-a-tag-assigns.md)
 
 ## Upgrades and releases
 
@@ -652,6 +674,8 @@ In each subject, read the entries in bold first.
 - [Two wrong answers of the cut, and an attempt at each](two-attempts-at-the-cut.md)
 - [Some reads hung in a half-upgraded group of 6-of-7](reads-in-a-half-upgraded-group.md)
 - [An upgrade from 0.1.0 stalled with two signers at the front](vouching-for-a-state.md)
+- **[Freezing plan 6](freezing-plan-6.md)**
+- [The cut asks whether the group was ever restored](the-cut-asks-about-restores.md)
 
 ## The ledger
 
@@ -683,6 +707,8 @@ In each subject, read the entries in bold first.
 - [Three leftover signers took an upgraded group's address](leftover-signers-and-unsigned-notes.md)
 - [Only a running quorum takes an address](a-running-quorum-holds-an-address.md)
 - [Every group asked the ledger for its holder every 15 s](holders-polled-for-ever.md)
+- [A deposit was claimed before it was shown](claimed-before-it-was-shown.md)
+- [Keys serve one charter, and nobody founds anew](keys-serve-one-charter.md)
 
 ## Health and monitoring
 
@@ -734,6 +760,7 @@ In each subject, read the entries in bold first.
 - [A charter for Bitcoin spoilt a fleet's folder](bitcoin-charter-in-a-fleet.md)
 - [Packed names stayed with an abandoned successor](names-of-an-abandoned-successor.md)
 - [A fleet's packed names stayed with the closed group](packed-names-after-a-succession.md)
+- [A fleet's names follow the funds, and get no used number](names-follow-the-funds.md)
 
 ## Speed
 
