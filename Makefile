@@ -16,7 +16,9 @@ PKGS ?= ./...
 
 # These tests start real clusters. They run after the others, whose simulations take
 # every core, and never from the cache, which doesn't know that they depend on the whole program.
-CLUSTERS := quorate/cmd/quorate quorate/internal/server/host quorate/internal/lab/local quorate/test/%
+# test runs only the first two.
+QUICK_CLUSTERS := quorate/internal/lab/local quorate/test/stored
+CLUSTERS := $(QUICK_CLUSTERS) quorate/cmd/quorate quorate/internal/server/host $(addprefix quorate/test/,backend backup bitcoin floods judge promises upgrade)
 LISTED = $(or $(shell go list $(PKGS)),$(error no packages match $(PKGS)))
 
 # The slowest packages start first, so that no core is left waiting for them at the end.
@@ -26,10 +28,10 @@ PACKAGES = $(filter $(SLOWEST),$(LISTED)) $(filter-out $(SLOWEST),$(LISTED))
 # With -trimpath the tests, and the programs that they build, share compiled packages with build. lint vets.
 go_test = $(if $2,GOFLAGS='$(GOFLAGS) -trimpath' $3 go test -vet=off -timeout 30m $1 $2)
 
-# test leaves out the tests that this file lists, and test-long runs just those.
+# test leaves out the tests that this file lists, and test-slow runs just those.
 LONG = '$(shell sed -e '/^\#/d' -e '/^$$/d' -e 's,/,$$/^,g' -e 's/.*/^&$$/' test/long.txt | paste -sd '|' -)'
 
-.PHONY: build demo demo-bitcoin test test-long test-bitcoin test-race test-portable test-python test-s3 test-release models lint release clean
+.PHONY: build demo demo-bitcoin test test-long test-slow test-clusters test-bitcoin test-race test-portable test-python test-s3 test-release models lint release clean
 
 build:
 	$(GO_BUILD) -o bin/quorate ./cmd/quorate
@@ -41,11 +43,17 @@ demo-bitcoin: build
 	GOFLAGS='$(GOFLAGS) -trimpath' go run ./cmd/demo-bitcoin bin/quorate
 
 # Collecting garbage less often saves time. Real processes keep their own setting.
-test: WHICH = -skip $(LONG)
-test-long: WHICH = -run $(LONG)
-test test-long:
-	@$(call go_test,$(WHICH),$(filter-out $(CLUSTERS),$(PACKAGES)),GOGC=400)
-	@$(call go_test,-count=1 $(WHICH),$(filter-out $(BITCOIN),$(filter $(CLUSTERS),$(PACKAGES))))
+test:
+	@$(call go_test,-skip $(LONG),$(filter-out $(CLUSTERS),$(PACKAGES)),GOGC=400)
+	@$(call go_test,-count=1,$(filter $(QUICK_CLUSTERS),$(PACKAGES)))
+
+test-long: test-slow test-clusters
+
+test-slow:
+	@$(call go_test,-run $(LONG),$(filter-out $(CLUSTERS),$(PACKAGES)),GOGC=400)
+
+test-clusters:
+	@$(call go_test,-count=1,$(filter-out $(QUICK_CLUSTERS) $(BITCOIN),$(filter $(CLUSTERS),$(PACKAGES))))
 
 # Real signers on real btcd nodes. The tests mostly wait, so more run at once than there are cores.
 BITCOIN := quorate/test/bitcoin
