@@ -113,6 +113,7 @@ type Client struct {
 // group is what the clients of a group's treasuries share.
 type group struct {
 	charter      *Charter
+	committee    *Committee
 	key          ed25519.PrivateKey
 	identity     identity
 	checker      checker
@@ -148,23 +149,24 @@ func New(cfg Config) (*Client, error) {
 	if cfg.MaxPending == 0 {
 		cfg.MaxPending = DefaultMaxPending
 	}
+	committee := trusted(cfg.Charter)
 	g := &group{
 		home: cfg.Treasury, identity: identity{names: map[uint32]string{}, attempts: map[uint32]chan struct{}{}},
-		charter: cfg.Charter, key: cfg.Key, book: newBook(cfg.MaxPending),
-		checker: checker{cfg.Charter.NewVerifier(), cfg.Charter.Network}, keepReceipts: cfg.KeepReceipts,
+		charter: cfg.Charter, committee: committee, key: cfg.Key, book: newBook(cfg.MaxPending),
+		checker: checker{committee.NewVerifier(), cfg.Charter.Network}, keepReceipts: cfg.KeepReceipts,
 	}
 	c := &Client{group: g, treasury: cfg.Treasury, retryIfShort: cfg.RetryIfShort}
 	credentials := credentials{
 		home: &credential{key: cfg.Key, charter: cfg.Charter, treasury: cfg.Treasury},
 		all:  &credential{key: cfg.Key, charter: cfg.Charter, treasury: All},
 	}
-	if _, operator := cfg.Charter.Member(cfg.Key.Public().(ed25519.PublicKey)); operator {
+	if _, operator := committee.Member(cfg.Key.Public().(ed25519.PublicKey)); operator {
 		credentials.operator = true // its previews, lists and handovers cover the group, at any path
 	}
-	c.router, c.milestones.verifier = newRouter(c.charter, c.probe), c.checker.verifier
+	c.router, c.milestones.verifier = newRouter(committee, c.probe), c.checker.verifier
 	c.milestones.file, c.milestones.proxied = cfg.MilestoneFile, cfg.RootCAs != nil
 	c.milestones.latest = c.milestones.stored()
-	for i, member := range cfg.Charter.Members {
+	for i, member := range committee.Members() {
 		e, err := newEndpoint(i, cfg, member, credentials, c.router)
 		if err != nil {
 			return nil, err
@@ -224,6 +226,12 @@ func (c *Client) Close() {
 
 // Charter returns the group's charter.
 func (c *Client) Charter() *Charter { return c.charter }
+
+// Committee returns the members whose keys the client believes.
+func (c *Client) Committee() *Committee { return c.committee }
+
+// trusted returns the committee that a client believes. It has only the charter to go by.
+func trusted(group *Charter) *Committee { return group.Founding() }
 
 // Warm connects to the signers, measures them and opens the stream of confirmations, so that the first
 // withdrawals are as quick as later ones. It is optional.

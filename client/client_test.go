@@ -187,7 +187,7 @@ func TestReadsAndApprovals(t *testing.T) {
 	rules, err := operator.Rules(h.ctx)
 	h.must(err)
 	for _, keys := range h.group.Secrets.Keys[:3] {
-		a, err := h.Charter().Approve(keys.Identity, charter.Change{Action: charter.Pause, Version: rules.Version}, time.Now().Add(time.Hour))
+		a, err := h.Committee().Approve(keys.Identity, charter.Change{Action: charter.Pause, Version: rules.Version}, time.Now().Add(time.Hour))
 		h.must(err)
 		h.must(operator.Approve(h.ctx, a))
 	}

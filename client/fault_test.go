@@ -221,7 +221,7 @@ func TestEventsOutlastTwoBadStreams(t *testing.T) {
 
 func TestTheRouterKeepsToANearSignerWhileItIsQuick(t *testing.T) {
 	submitting := new(kind)
-	r := newRouter(chartertest.New(5, 7).Charter, func(int) error { return nil })
+	r := newRouter(chartertest.New(5, 7).Committee, func(int) error { return nil })
 	for i, ms := range []int{80, 80, 1, 80, 80, 80, 80} {
 		r.dialled(i, time.Duration(ms)*time.Millisecond)
 		r.signers[i].latency, r.signers[i].nextProbe = time.Duration(200+ms)*time.Millisecond, time.Now().Add(time.Hour)
@@ -240,7 +240,7 @@ func TestTheRouterKeepsToANearSignerWhileItIsQuick(t *testing.T) {
 
 func TestRouter(t *testing.T) {
 	submitting := new(kind)
-	r := newRouter(chartertest.New(5, 7).Charter, func(int) error { return nil })
+	r := newRouter(chartertest.New(5, 7).Committee, func(int) error { return nil })
 	never := time.Now().Add(time.Hour)
 	for i, ms := range []int{10, 11, 12, 200, 10, 10, 10} {
 		r.signers[i].latency, r.signers[i].nextProbe = time.Duration(ms)*time.Millisecond, never
@@ -290,7 +290,7 @@ func TestRouter(t *testing.T) {
 
 func TestRouterChoosesAmongQuickSigners(t *testing.T) {
 	submitting := new(kind)
-	r := newRouter(chartertest.New(5, 7).Charter, func(int) error {
+	r := newRouter(chartertest.New(5, 7).Committee, func(int) error {
 		<-t.Context().Done()
 		return nil
 	})
@@ -377,7 +377,7 @@ func TestTheRulesInForceNeedNoAgreementOnVotes(t *testing.T) {
 	h := start(t)
 	for member, f := range h.fakes {
 		own := apitest.New(0)
-		vote, err := h.Charter().Approve(own.Secrets.Keys[member].Identity, charter.Change{Action: charter.Pause}, time.Now().Add(time.Hour))
+		vote, err := h.Committee().Approve(own.Secrets.Keys[member].Identity, charter.Change{Action: charter.Pause}, time.Now().Add(time.Hour))
 		h.must(errors.Join(err, own.Approve(h.ctx, vote)))
 		f.fault.Store(&fault{viewed: own})
 	}

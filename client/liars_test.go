@@ -332,7 +332,7 @@ func readEventsFromTheFuture(ctx context.Context, w *world) {
 
 func approveAndReadRules(ctx context.Context, w *world) {
 	change := charter.Change{Action: charter.Pause}
-	a, err := w.group.Charter().Approve(w.group.Secrets.Keys[4].Identity, change, time.Now().Add(time.Hour))
+	a, err := w.group.Committee().Approve(w.group.Secrets.Keys[4].Identity, change, time.Now().Add(time.Hour))
 	w.must(err)
 	w.must(w.client.Approve(ctx, a))
 	got, err := w.client.Rules(ctx)

@@ -42,7 +42,7 @@ func CheckReceipt(group *Charter, r Result) error {
 		r.Error != nil && !words[0].mayHave(r.Error.Code) {
 		return fmt.Errorf("a request that is %v has no such txid, vout or error", r.Status)
 	}
-	_, _, err = checker{group.NewVerifier(), group.Network}.check(wire.Receipt{Receipt: data, Results: []int{0}}, words)
+	_, _, err = checker{trusted(group).NewVerifier(), group.Network}.check(wire.Receipt{Receipt: data, Results: []int{0}}, words)
 	if err == nil && r.Error != nil && r.Error.Code == CodeConflict {
 		return ErrConflictingReceipt
 	}

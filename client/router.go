@@ -94,10 +94,10 @@ func (r *room) open(now time.Time) bool {
 	return !now.Before(r.restUntil) && r.calls+r.withheld < maxCalls
 }
 
-func newRouter(group *Charter, probe func(int) error) *router {
-	now := time.Now()
+func newRouter(committee *Committee, probe func(int) error) *router {
+	now, group := time.Now(), committee.Charter
 	r := &router{probe: probe, weakQuorum: group.WeakQuorum(), turn: rand.IntN(group.Size()), budget: hedgeBudget, earned: now, suspects: newSuspects(group)}
-	for _, member := range group.Members {
+	for _, member := range committee.Members() {
 		// A client that asks one thing and closes shouldn't probe at all.
 		s := standing{name: member.Name, latency: firstGuess, distance: unmeasured, nextProbe: now.Add(2 * firstGuess)}
 		r.signers = append(r.signers, s)

@@ -41,6 +41,8 @@ type (
 	Health = wire.Health
 	// Charter says who the group is.
 	Charter = charter.Charter
+	// Committee has the name and the keys of each member.
+	Committee = charter.Committee
 	// Approval is one operator's signed consent to a change of rules.
 	Approval = charter.Approval
 )

@@ -46,7 +46,7 @@ Without them, it is for those that the group has under the id. 'quorate list --s
 			}
 		}
 		if now.Policy != nil && !f.dryRun { // a signed approval would count if the key were listed later
-			if _, may := s.Charter().Approver(now.Policy, s.PublicKey()); !may || now.Policy.Approvals == 0 {
+			if _, may := s.Committee().Approver(now.Policy, s.PublicKey()); !may || now.Policy.Approvals == 0 {
 				return request.Errorf(request.CodeForbidden, "key", "the policy in force takes no approvals from this key, so none was signed")
 			}
 		}

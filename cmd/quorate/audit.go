@@ -60,7 +60,7 @@ With --treasury NAME.all and an operator's key, it audits every treasury of the 
 // checkSeesAll refuses a requester's key early, if the rules show other requesters, whose payments it can't list.
 func checkSeesAll(ctx context.Context, s session) error {
 	key := s.config.Key.Public().(ed25519.PublicKey)
-	if _, operator := s.Charter().Member(key); operator {
+	if _, operator := s.Committee().Member(key); operator {
 		return nil
 	} else if s.number == client.All {
 		return usageError("an audit of all treasuries needs an operator's key")
@@ -92,7 +92,7 @@ func reconcileLive(ctx context.Context, s session, export io.Writer) (_ live.Rep
 	for _, t := range nodes.listed[1:] {
 		sources.Listed = append(sources.Listed, t.Charter)
 	}
-	_, sources.SeesAll = s.Charter().Member(s.config.Key.Public().(ed25519.PublicKey))
+	_, sources.SeesAll = s.Committee().Member(s.config.Key.Public().(ed25519.PublicKey))
 	sources.SeesAll = sources.SeesAll || s.whose == wire.Everyone
 	sources.List = func(ctx context.Context, treasury uint32, q client.Query) (client.Page, error) {
 		one := s

@@ -71,7 +71,7 @@ func backupCommand(act backupAction, cmd *cobra.Command) *cobra.Command {
 		for _, seat := range seats {
 			keys, err := c.Unlock(seat, lock) // they say which member this is
 			if err == nil {
-				member, _ := keys.Place(seat.Charter)
+				member, _ := keys.Place(seat.Committee())
 				err = act(cmd.Context(), c, seat, host.BackupPlace(c, seat, member))
 			}
 			failures = append(failures, err)

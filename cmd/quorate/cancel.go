@@ -78,7 +78,7 @@ func votingFlag(cmd *cobra.Command) string {
 
 // cancelsByVote reports whether the key acts as an operator's, given the command's [votingFlag].
 func cancelsByVote(ctx context.Context, s session, flag string) (bool, error) {
-	switch _, operator := s.Charter().Member(s.PublicKey()); {
+	switch _, operator := s.Committee().Member(s.PublicKey()); {
 	case !operator && flag != "":
 		return false, usageError("--%s is for an operator's vote, and %s is no operator's key", flag, s.key)
 	case !operator || flag != "":

@@ -254,7 +254,7 @@ func seatOf(c *charter.Charter, keyFile string, lock *keys.Lock) (secrets *keys.
 	if secrets, err = keys.Load(keyFile, lock); err != nil {
 		return nil, "", err
 	}
-	i, ok := secrets.Place(c)
+	i, ok := secrets.Place(c.Founding())
 	if !ok {
 		return nil, "", fmt.Errorf("the charter does not hold both keys of %s: don't accept it, and send no money to its address", keyFile)
 	}

@@ -48,8 +48,8 @@ func checkConfig(path string, skipKeys bool) (string, error) {
 				problems = append(problems, err)
 				continue
 			}
-			member, _ := k.Place(seat.Charter)
-			who = "member " + seat.Charter.Members[member].Name
+			member, _ := k.Place(seat.Committee())
+			who = "member " + seat.Committee().Card(member).Name
 		}
 		fmt.Fprintf(&report, "%s: %s, %d-of-%d, %s\n", seat.Name, who, seat.Charter.Threshold, seat.Charter.Size(), seat.Charter.Address())
 	}

@@ -228,7 +228,7 @@ func classify(err error) error {
 
 // member returns the index of the member that a flag names.
 func (s session) member(name string) (int, error) {
-	i := slices.IndexFunc(s.Charter().Members, func(m charter.Member) bool { return m.Name == name })
+	i := slices.IndexFunc(s.Committee().Members(), func(m charter.Member) bool { return m.Name == name })
 	if i < 0 {
 		return 0, usageError("the charter has no member named %q", name)
 	}

@@ -15,7 +15,7 @@ import (
 // forEveryone returns a session in which an operator's or a reader's key lists all requesters' requests, even if it is or was one of them.
 func (s session) forEveryone(ctx context.Context) (session, error) {
 	key := s.config.Key.Public().(ed25519.PublicKey)
-	if _, operator := s.Charter().Member(key); operator {
+	if _, operator := s.Committee().Member(key); operator {
 		s.whose = wire.Everyone
 		return s, nil
 	}
@@ -36,7 +36,7 @@ func (s session) forReading(ctx context.Context, named string) (session, error) 
 		return s, nil
 	}
 	wide, err := s.forEveryone(ctx)
-	if _, operator := s.Charter().Member(s.PublicKey()); err != nil || operator || wide.whose == "" && s.Number() != client.All {
+	if _, operator := s.Committee().Member(s.PublicKey()); err != nil || operator || wide.whose == "" && s.Number() != client.All {
 		return wide, err
 	}
 	listings, err := ask(ctx, s, s.ownListings)

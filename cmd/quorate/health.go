@@ -35,7 +35,7 @@ while it is idle.`,
 		const pause = 100 * time.Millisecond
 		for deadline := time.Now().Add(s.timeout); ; time.Sleep(pause) {
 			reports := askHealth(ctx, s)
-			if !*wait || healthVerdict(s.Charter(), reports) == nil || ctx.Err() != nil || time.Now().After(deadline) {
+			if !*wait || healthVerdict(s.Committee(), reports) == nil || ctx.Err() != nil || time.Now().After(deadline) {
 				return printHealth(s, reports)
 			}
 		}
@@ -53,7 +53,7 @@ func askHealth(ctx context.Context, s session) []healthReport {
 	defer cancel()
 	reports := make([]healthReport, s.Charter().Size())
 	var all sync.WaitGroup
-	for i, member := range s.Charter().Members {
+	for i, member := range s.Committee().Members() {
 		all.Go(func() {
 			health, err := s.healthOf(ctx, i)
 			if err != nil && ctx.Err() != nil {
@@ -150,7 +150,7 @@ func printHealth(s session, reports []healthReport) error {
 			return err
 		}
 	}
-	return cmp.Or(table.Flush(), healthVerdict(s.Charter(), reports))
+	return cmp.Or(table.Flush(), healthVerdict(s.Committee(), reports))
 }
 
 // printable keeps a signer's words on its own line.
@@ -165,7 +165,8 @@ func printable(text string) string {
 
 // healthVerdict returns nil if all is well. It speaks of the group only on the word of more signers
 // than may lie.
-func healthVerdict(c *client.Charter, reports []healthReport) error {
+func healthVerdict(committee *client.Committee, reports []healthReport) error {
+	c := committee.Charter
 	ready, troubled, votes := 0, 0, map[string]int{}
 	for _, r := range reports {
 		if !r.Ready {
@@ -184,7 +185,7 @@ func healthVerdict(c *client.Charter, reports []healthReport) error {
 	maps.DeleteFunc(votes, func(cause string, n int) bool {
 		return n < c.WeakQuorum() || cause == string(replica.Unbacked) || cause == string(replica.Misread)
 	})
-	switch idle := neglectful(c, reports); {
+	switch idle := neglectful(committee, reports); {
 	case len(votes) > 0:
 		return fmt.Errorf("payments are stalled: %s", strings.Join(slices.Sorted(maps.Keys(votes)), ", "))
 	case len(idle) > 0:
@@ -200,15 +201,15 @@ func healthVerdict(c *client.Charter, reports []healthReport) error {
 }
 
 // neglectful returns the members that are overdue with some duty, by the word of more signers than may lie.
-func neglectful(c *client.Charter, reports []healthReport) (names []string) {
-	for i, member := range c.Members {
+func neglectful(c *client.Committee, reports []healthReport) (names []string) {
+	for i, member := range c.Members() {
 		observers := 0
 		for _, r := range reports {
 			if i < len(r.Peers) && len(r.Peers[i].Neglects) > 0 {
 				observers++
 			}
 		}
-		if observers >= c.WeakQuorum() {
+		if observers >= c.Charter.WeakQuorum() {
 			names = append(names, member.Name)
 		}
 	}

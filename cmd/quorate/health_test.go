@@ -22,7 +22,7 @@ func TestHealthBlamesTheGroupOnlyOnTheWordOfThree(t *testing.T) {
 		for i := range complaining {
 			reports[i].Stalls = slices.Repeat([]wire.Stall{{Cause: "rejected"}}, 3)
 		}
-		if got := fmt.Sprint(healthVerdict(c, reports)); got != want {
+		if got := fmt.Sprint(healthVerdict(c.Founding(), reports)); got != want {
 			t.Errorf("got %q, want %q", got, want)
 		}
 	}
@@ -39,7 +39,7 @@ func TestHealthNamesASignerThatCallsItselfReadyOnTheWordOfThree(t *testing.T) {
 				t.Errorf("an observer's line has %q", notes)
 			}
 		}
-		if got := fmt.Sprint(healthVerdict(c, reports)); got != want {
+		if got := fmt.Sprint(healthVerdict(c.Founding(), reports)); got != want {
 			t.Errorf("got %q, want %q", got, want)
 		}
 	}

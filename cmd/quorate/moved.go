@@ -133,7 +133,7 @@ func describePoint(p replica.Point) string {
 // showMoved says whose word is still needed, or else shows the rules with which the group has started.
 func showMoved(ctx context.Context, s session) error {
 	fmt.Fprintln(stdout, "Your signer has your word, until it restarts.")
-	own, _ := s.Charter().Member(s.config.Key.Public().(ed25519.PublicKey))
+	own, _ := s.Committee().Member(s.config.Key.Public().(ed25519.PublicKey))
 	health, err := ask(ctx, s, func(ctx context.Context) (client.Health, error) { return s.Health(ctx, own) })
 	if err != nil {
 		return err

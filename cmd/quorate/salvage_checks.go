@@ -30,7 +30,7 @@ const (
 
 func (f *stoppedSigner) saveStatement(handover string, found *succession.Statement) error {
 	c := f.seat.Charter
-	path := fmt.Sprintf("%s.%s.check", handover, c.Members[f.member()].Name)
+	path := fmt.Sprintf("%s.%s.check", handover, f.seat.Committee().Card(f.member()).Name)
 	if earlier, err := infile.Read(path); err == nil {
 		found.KeepFunding(earlier, f.secrets.Wallet.Public())
 	}

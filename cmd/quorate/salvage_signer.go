@@ -87,7 +87,7 @@ func (f *stoppedSigner) unlock() (err error) {
 }
 
 func (f *stoppedSigner) member() int {
-	member, _ := f.secrets.Place(f.seat.Charter)
+	member, _ := f.secrets.Place(f.seat.Committee())
 	return member
 }
 

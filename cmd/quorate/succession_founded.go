@@ -42,7 +42,7 @@ func checkFounded(ctx context.Context, own *directory.Directory, successor *char
 	defer c.Close()
 	failures := make([]error, successor.Size())
 	var asking sync.WaitGroup
-	for i, member := range successor.Members {
+	for i, member := range c.Committee().Members() {
 		asking.Go(func() {
 			same, err := c.RunsCharter(ctx, i)
 			if failures[i] = err; err == nil && !same {

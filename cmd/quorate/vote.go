@@ -185,7 +185,7 @@ func (v *vote) show(ctx context.Context) (err error) {
 }
 
 func (v *vote) sign(expires time.Time) (*charter.Approval, error) {
-	approval, err := v.Charter().Approve(v.config.Key, v.change, expires)
+	approval, err := v.Committee().Approve(v.config.Key, v.change, expires)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", v.key, err)
 	}
@@ -217,7 +217,7 @@ func (v *vote) cast(ctx context.Context, expires time.Time) error {
 		v.done, err = allAssigned(ctx, v.session, *v.change.Assigns)
 	}
 	pending, _ := v.now.Find(review.Digest(v.change))
-	if err != nil || v.done || slices.Contains(pending.ApprovedBy, v.Charter().Members[approval.Member].Name) {
+	if err != nil || v.done || slices.Contains(pending.ApprovedBy, v.Committee().Card(approval.Member).Name) {
 		return err
 	}
 	return errors.New("the approval did not count: another change took effect first, it is out of date by the group's clock, " +

@@ -13,7 +13,7 @@ import (
 func (w *world) enact(change charter.Change) {
 	w.Helper()
 	for _, operator := range w.Keys[:5] {
-		approval, err := w.Charter.Approve(operator.Identity, change, time.Now().Add(time.Hour))
+		approval, err := w.Charter.Founding().Approve(operator.Identity, change, time.Now().Add(time.Hour))
 		w.must(err)
 		w.must(w.Client.Approve(w.ctx, approval))
 	}

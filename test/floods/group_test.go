@@ -45,7 +45,7 @@ func (g *besieged) Receive(_ int, _ peer.Lane, data []byte) {
 
 func start(t *testing.T) *besieged {
 	g := &besieged{Group: signertest.Start(t, liar)}
-	g.parser = replica.NewParser(g.Charter)
-	g.links = must(g.Networks[liar].Join(g.Charter, g.Keys[liar].Identity, g.Endpoints(liar), g))
+	g.parser = replica.NewParser(g.Committee)
+	g.links = must(g.Networks[liar].Join(g.Committee, g.Keys[liar].Identity, g.Endpoints(liar), g))
 	return g
 }

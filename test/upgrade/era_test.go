@@ -65,7 +65,7 @@ func remainingIDs(g *rig.Group, member int) map[string]bool {
 	secrets, err := keys.Load(g.Key(member), keys.Plain())
 	g.Must(err)
 	ids := map[string]bool{}
-	g.Must(signer.ReadRemains(signer.Config{Dir: filepath.Join(g.Data(member), "t0"), Charter: g.Charter(), Keys: secrets}, func(r treasury.Remains) error {
+	g.Must(signer.ReadRemains(signer.Config{Dir: filepath.Join(g.Data(member), "t0"), Committee: g.Charter().Founding(), Keys: secrets}, func(r treasury.Remains) error {
 		for number := range r.Requests() {
 			record, err := r.Request(number + 1)
 			if err != nil {

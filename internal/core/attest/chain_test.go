@@ -10,7 +10,7 @@ import (
 
 var (
 	group    = chartertest.New(5, 7)
-	verifier = group.Charter.NewVerifier()
+	verifier = group.Committee.NewVerifier()
 	start    = time.Unix(1_800_000_000, 0)
 )
 

@@ -47,7 +47,7 @@ type signer struct {
 
 func newSigner(t *testing.T, g *chartertest.Group, member int) *signer {
 	s := &signer{t: t, group: g, store: objectstest.NewMemory(), bare: memstore.New(), now: time.Unix(1e9, 0)}
-	s.place = Place{s.store, g.Charter, member}
+	s.place = Place{s.store, g.Committee, member}
 	var batch store.Batch
 	batch.Set(keyRound, []byte("0"))
 	s.must(errors.Join(s.bare.State.Write(&batch), checkpoint.Index(s.bare.State)))

@@ -42,9 +42,9 @@ var (
 
 // Place is one signer's backup.
 type Place struct {
-	Store   objects.Store // at [Path]
-	Charter *charter.Charter
-	Member  int
+	Store              objects.Store // at [Path]
+	*charter.Committee               // whose member signs the entries
+	Member             int
 }
 
 // factPlace is the hash of where a disk last saved its state, or was restored from.
@@ -171,7 +171,7 @@ func (p Place) unseal(name string, data []byte) (*entry, error) {
 		return nil, fmt.Errorf("%w: %s can't be read", ErrDamaged, name)
 	case group != p.Charter.Fingerprint() || member != p.Member:
 		return nil, fmt.Errorf("%w: %s says that it belongs to member %d of group %x", ErrForeign, name, member+1, group)
-	case !edsig.Verify(p.Charter.Identities()[p.Member], e.hash[:], data[len(body):]):
+	case !edsig.Verify(p.Card(p.Member).Identity, e.hash[:], data[len(body):]):
 		return nil, fmt.Errorf("%w: %s doesn't have the signer's signature", ErrDamaged, name)
 	case name != headName && name != entryName(e.number):
 		return nil, fmt.Errorf("%w: %s holds entry %d", ErrDamaged, name, e.number)

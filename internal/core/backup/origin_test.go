@@ -15,7 +15,7 @@ import (
 )
 
 func (s *signer) at(root string) Place {
-	return Place{objects.NewFolder(root, "group/1", ""), s.place.Charter, s.place.Member}
+	return Place{objects.NewFolder(root, "group/1", ""), s.place.Committee, s.place.Member}
 }
 
 func inFolder(t *testing.T) (s *signer, root string) {

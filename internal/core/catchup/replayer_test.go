@@ -27,8 +27,8 @@ func madeUpChunk(g *order.Group) (chunk []byte) {
 func TestMadeUpHistoryCostsLessThanOneReplyASecond(t *testing.T) {
 	const liar, seconds = 6, 3
 	c := chartertest.New(5, 7).Charter
-	g := &order.Group{ID: c.Fingerprint(), Keys: c.Identities(), Depth: c.Depth}
-	r, chunk := NewReplayer(Config{Group: g, Verifier: c.NewVerifier(), ChunkSize: 2 << 20}, 1), madeUpChunk(g)
+	g := &order.Group{ID: c.Fingerprint(), Keys: c.Founding().Identities(), Depth: c.Depth}
+	r, chunk := NewReplayer(Config{Group: g, Verifier: c.Founding().NewVerifier(), ChunkSize: 2 << 20}, 1), madeUpChunk(g)
 	r.Offer(liar, 1<<40)
 
 	var before, after runtime.MemStats

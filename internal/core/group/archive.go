@@ -60,7 +60,7 @@ type recall struct {
 func newArchivist(e *env, cfg catchup.Config) archivist {
 	a := archivist{env: e, spare: math.MaxUint64, recaller: catchup.NewRecaller(cfg, e.cfg.Incarnation+1<<60), served: make([]rate.Limiter, len(cfg.Group.Keys))}
 	if to := e.cfg.Backup.Store; to != nil {
-		a.place = &backup.Place{Store: to, Charter: e.cfg.Charter, Member: e.self}
+		a.place = &backup.Place{Store: to, Committee: e.parser.Committee, Member: e.self}
 	}
 	return a
 }

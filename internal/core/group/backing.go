@@ -87,7 +87,7 @@ func newBacking(e *env, rc *recovery) *backing {
 }
 
 func (b *backing) placeIn(s objects.Store) backup.Place {
-	return backup.Place{Store: s, Charter: b.cfg.Charter, Member: b.self}
+	return backup.Place{Store: s, Committee: b.parser.Committee, Member: b.self}
 }
 
 // reload must come before the member reads its logs again. They may hold blocks that the backup lacks.

@@ -41,7 +41,7 @@ func foundedBacked(t *testing.T, member int) *backed {
 func (b *backed) open(member int, to Backup) *backed {
 	app := new(adder)
 	m, err := Open(b.now, Config{
-		Charter: seven.Charter, Identity: seven.Keys[member].Identity, Incarnation: 1, Parser: NewParser(seven.Charter, app),
+		Charter: seven.Charter, Identity: seven.Keys[member].Identity, Incarnation: 1, Parser: NewParser(seven.Committee, app),
 		Limits: DefaultLimits(), Backup: to, Log: slog.New(slog.DiscardHandler),
 	}, b.bare.Disk, app, new(Outbox))
 	must(b.t, err)
@@ -54,7 +54,7 @@ func (b *backed) open(member int, to Backup) *backed {
 func (b *backed) restored() *backed {
 	r := &backed{t: b.t, bare: memstore.New(), objects: b.objects, now: b.now}
 	b.objects.Err = nil
-	_, err := backup.Restore(b.t.Context(), backup.Place{Store: b.objects, Charter: seven.Charter, Member: b.self}, r.bare.Disk)
+	_, err := backup.Restore(b.t.Context(), backup.Place{Store: b.objects, Committee: seven.Committee, Member: b.self}, r.bare.Disk)
 	must(b.t, err)
 	return r.open(b.self, Backup{Store: b.objects})
 }

@@ -23,9 +23,9 @@ type Config struct {
 	LiftsHalt   func(cause [32]byte) bool // whether to drop a stored halt; nil for never
 }
 
-// Self returns the member's place in the charter.
+// Self returns the member's place in its era's committee.
 func (c *Config) Self() (int, error) {
-	self, ok := c.Charter.Member(c.Identity.Public().(ed25519.PublicKey))
+	self, ok := c.Parser.Committee.Member(c.Identity.Public().(ed25519.PublicKey))
 	if !ok {
 		return 0, errors.New("these keys belong to no member of the charter")
 	}

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/core/checkpoint"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
+	"quorate/internal/identity/charter"
 )
 
 // eraFormat is the first byte of an encoded era. One that names other members than the charter's needs the next.
@@ -58,16 +59,21 @@ func DecodeEra(fact []byte) (Era, error) {
 	return e, r.Close()
 }
 
+// committee returns who holds the seats in the era. A member takes every peer's key from the result. An era of
+// [eraFormat] keeps the committee of the one before.
+func (e *Era) committee(before *charter.Committee) *charter.Committee { return before }
+
 // In returns the parser for another era of the same group.
 func (p *Parser) In(e Era) *Parser {
-	in, g := *p, *p.Group
-	in.Group, in.Era = &g, e
+	in := p.under(e.committee(p.Committee))
+	in.Era = e
+	g := in.Group
 	g.ID, g.Charter, g.Base = p.Verifier.Charter, [32]byte{}, e.Base
 	if e.Number > 0 {
 		g.Charter = p.Verifier.Charter
 		g.ID = sha256.Sum256(e.appendUnsigned(append(codec.AppendBytes(nil, "quorate era"), g.Charter[:]...)))
 	}
-	return &in
+	return in
 }
 
 // eraName is what statuses call the era: its id, or zero for the first.

@@ -22,7 +22,7 @@ func signedBy(p *Parser, head receipt.Head, members ...int) (c receipt.Certifica
 }
 
 func TestAnEraTakesAQuorumsSignatures(t *testing.T) {
-	p := NewParser(seven.Charter, new(adder))
+	p := NewParser(seven.Committee, new(adder))
 	sound := signedEra(p, 9, 0, 2, 3, 5, 6)
 	if _, err := p.Parse(Encode(sound)); err != nil {
 		t.Fatal(err)
@@ -46,7 +46,7 @@ func TestAnEraTakesAQuorumsSignatures(t *testing.T) {
 }
 
 func TestACheckpointIsCertifiedOnlyInItsEra(t *testing.T) {
-	first := NewParser(seven.Charter, new(adder))
+	first := NewParser(seven.Committee, new(adder))
 	eras := []*Parser{first, first.In(signedEra(first, 9)), first.In(signedEra(first, 10))}
 	for i, made := range eras {
 		proof := &catchup.StateProof{Epoch: 20, Step: catchup.Step{Order: [32]byte{1}}}

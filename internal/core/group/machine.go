@@ -8,6 +8,7 @@ import (
 	"quorate/internal/core/checkpoint"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
+	"quorate/internal/identity/charter"
 )
 
 // Codec reads the payloads of blocks. It is used in many goroutines at once.
@@ -15,8 +16,8 @@ type Codec interface {
 	// Decode sets a block's Content, to a [Content], and its Decoded. A block from history has only a
 	// place, a format and a payload.
 	Decode(b *order.Block) error
-	// Verify checks the signatures in a decoded payload.
-	Verify(b *order.Block) error
+	// Verify checks the signatures in a decoded payload. The committee is that of the block's era.
+	Verify(b *order.Block, c *charter.Committee) error
 }
 
 // Content is a decoded payload.

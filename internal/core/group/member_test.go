@@ -14,6 +14,7 @@ import (
 	"quorate/internal/core/checkpoint"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
+	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
 )
 
@@ -61,14 +62,14 @@ func (a *adder) Flush(b *store.Batch) error {
 	return a.pages.Write(b)
 }
 
-func (a *adder) Figures() any                           { return a.sum }
-func (*adder) Verify(*order.Block) error                { return nil }
-func (*adder) Distrust(string) error                    { return nil }
-func (*adder) Accept(*order.Block, *receipt.Statement)  {}
-func (a *adder) Trial(order.Epoch) (receipt.Hash, bool) { return receipt.Hash{}, a.guesses }
-func (*adder) Mark() uint64                             { return 0 }
-func (*adder) KeptBy(store.KV) (bool, error)            { return true, nil }
-func (*adder) Close()                                   {}
+func (a *adder) Figures() any                                { return a.sum }
+func (*adder) Verify(*order.Block, *charter.Committee) error { return nil }
+func (*adder) Distrust(string) error                         { return nil }
+func (*adder) Accept(*order.Block, *receipt.Statement)       {}
+func (a *adder) Trial(order.Epoch) (receipt.Hash, bool)      { return receipt.Hash{}, a.guesses }
+func (*adder) Mark() uint64                                  { return 0 }
+func (*adder) KeptBy(store.KV) (bool, error)                 { return true, nil }
+func (*adder) Close()                                        {}
 
 func found(disk store.Disk) error {
 	return Found(disk, func(store.KV) error { return nil })
@@ -88,7 +89,7 @@ func openMember(t *testing.T, now time.Time, member int, disk store.Disk) *Membe
 	limits.CheckpointEpochs = 16
 	m, err := Open(now, Config{
 		Charter: seven.Charter, Identity: seven.Keys[member].Identity, Incarnation: uint64(now.UnixNano()),
-		Parser: NewParser(seven.Charter, app), Limits: limits, Log: slog.New(slog.DiscardHandler),
+		Parser: NewParser(seven.Committee, app), Limits: limits, Log: slog.New(slog.DiscardHandler),
 	}, disk, app, new(Outbox))
 	must(t, err)
 	return m

@@ -117,16 +117,25 @@ func encodeRefs(tag byte, refs []order.Ref) []byte {
 
 // Parser turns bytes into messages. Each link can run it in its own goroutine.
 type Parser struct {
-	Era      Era
-	Group    *order.Group
-	Verifier *receipt.Verifier
-	codec    Codec
+	Era       Era
+	Committee *charter.Committee // the era's. Group and Verifier have its keys.
+	Group     *order.Group
+	Verifier  *receipt.Verifier
+	codec     Codec
 }
 
-// NewParser returns the parser for the messages of a group's first era.
-func NewParser(c *charter.Charter, payloads Codec) *Parser {
-	g := &order.Group{ID: c.Fingerprint(), Treasury: c.Address(), Keys: c.Identities(), Quorum: c.Quorum(), Depth: c.Depth}
-	return &Parser{Group: g, Verifier: c.NewVerifier(), codec: payloads}
+// NewParser returns the parser for the messages of a group's first era, which has this committee.
+func NewParser(committee *charter.Committee, payloads Codec) *Parser {
+	c := committee.Charter
+	g := &order.Group{ID: c.Fingerprint(), Treasury: c.Address(), Quorum: c.Quorum(), Depth: c.Depth}
+	return Parser{Group: g, codec: payloads}.under(committee)
+}
+
+// under returns a copy of p that believes a committee, and nobody else.
+func (p Parser) under(c *charter.Committee) *Parser {
+	p.Committee, p.Verifier, p.Group = c, c.NewVerifier(), new(*p.Group)
+	p.Group.Keys = c.Identities()
+	return &p
 }
 
 // Parse decodes a message and checks every signature in it that can be checked cheaply: a block's
@@ -138,7 +147,7 @@ func (p *Parser) Parse(data []byte) (Message, error) {
 	case *order.Block:
 		err = p.Group.Verify(m)
 		if err == nil {
-			err = p.codec.Verify(m)
+			err = p.codec.Verify(m, p.Committee)
 		}
 	case PeerStatus:
 		if m.Statement != nil {

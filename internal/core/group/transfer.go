@@ -111,7 +111,7 @@ func (m *Member) copyState(now time.Time, next uint64, wanted bool) {
 		if !s.keptBy(m.transfer.copier.Peek()) {
 			peer := m.transfer.copier.Refuse(now)
 			m.cfg.Log.Error("refused a peer's state, which lacks requests or payments that a quorum has agreed on; was it restored from a backup?",
-				"peer", m.cfg.Charter.Members[peer].Name, "epoch", epoch)
+				"peer", m.parser.Committee.Card(peer).Name, "epoch", epoch)
 			return
 		}
 		if m.recovery.elsewhere(s.order).Len() >= m.cfg.Charter.WeakQuorum() {

@@ -96,7 +96,7 @@ func run(t *testing.T, notaries, mute order.Set, test func(*group)) {
 		g := &group{T: t, notaries: notaries, mute: mute}
 		for i := range g.members {
 			m := &member{group: g}
-			m.Notary, g.members[i] = New(secrets.Charter.NewVerifier(), i, secrets.Keys[i].Identity, m), m
+			m.Notary, g.members[i] = New(secrets.Committee.NewVerifier(), i, secrets.Keys[i].Identity, m), m
 			defer m.Start()()
 		}
 		test(g)
@@ -117,7 +117,7 @@ func (g *group) prove(list []request.Record) error {
 		}
 		r, err := receipt.Decode(covered.Receipt.Append(nil))
 		if err == nil {
-			err = secrets.Charter.NewVerifier().Check(r, facts)
+			err = secrets.Committee.NewVerifier().Check(r, facts)
 		}
 		if err != nil {
 			g.Error(err)

@@ -27,7 +27,7 @@ type Runner struct {
 }
 
 // Open loads the plan from a state. filters may be nil: see [treasury.Treasury.KeepFilters].
-func Open(state store.KV, c *charter.Charter, filters *ids.Cache) (*Runner, error) {
+func Open(state store.KV, c *charter.Committee, filters *ids.Cache) (*Runner, error) {
 	t, err := treasury.Open(state, c)
 	if err != nil {
 		return nil, err
@@ -35,7 +35,7 @@ func Open(state store.KV, c *charter.Charter, filters *ids.Cache) (*Runner, erro
 	if filters != nil {
 		t.KeepFilters(filters)
 	}
-	return Over(t, c)
+	return Over(t, c.Charter)
 }
 
 // Over takes over a plan that is open already.

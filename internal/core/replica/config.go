@@ -15,7 +15,8 @@ import (
 
 // Config says who a replica is.
 type Config struct {
-	Charter  *charter.Charter
+	// Committee is that of the first era. [Open] puts that of the disk's era in its place.
+	*charter.Committee
 	Identity ed25519.PrivateKey // a member's
 	// Incarnation must be random at every start. It tells this run's blocks and questions from those of
 	// an earlier run, which an old disk may have forgotten.

@@ -13,7 +13,7 @@ import (
 // With a signer down, two liars can keep the order going while they attest nothing.
 func TestLinksThatNoQuorumAttestsAreNotKeptForEver(t *testing.T) {
 	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e8))
-	c := newConfirmations(new(outbox), w.Group.Charter.NewVerifier(), plantest.Runner(t, w), nil)
+	c := newConfirmations(new(outbox), w.Group.Committee.NewVerifier(), plantest.Runner(t, w), nil)
 	for second := range 1000 {
 		w.Deposit(1000)
 		in := w.Next()

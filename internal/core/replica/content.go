@@ -46,7 +46,9 @@ func (c *Content) Append(dst []byte) []byte {
 // contents is the [group.Codec] of a [Content].
 type contents struct{ charter *charter.Charter }
 
-func (c contents) Verify(b *order.Block) error { return content(b).Payload.Verify(c.charter) }
+func (contents) Verify(b *order.Block, c *charter.Committee) error {
+	return content(b).Payload.Verify(c)
+}
 
 func (c contents) Decode(b *order.Block) error {
 	r := codec.NewReader(b.Payload)

@@ -22,12 +22,12 @@ func (e *env) leavesQuorum(out order.Set) bool {
 	return e.cfg.Charter.Size()-out.Len() >= e.cfg.Charter.Quorum()
 }
 
-func (e *env) names(signers order.Set) string { return namesIn(e.cfg.Charter, signers) }
+func (e *env) names(signers order.Set) string { return namesIn(e.cfg.Committee, signers) }
 
-func namesIn(c *charter.Charter, signers order.Set) string {
+func namesIn(c *charter.Committee, signers order.Set) string {
 	var names []string
 	for signer := range signers.All() {
-		names = append(names, c.Members[signer].Name)
+		names = append(names, c.Card(signer).Name)
 	}
 	return strings.Join(names, ", ")
 }

@@ -26,7 +26,7 @@ type application struct{ *Replica }
 
 func (a application) Open(now time.Time, s *group.State, pages *checkpoint.Store) (group.Machine, error) {
 	invariant.Assert(a.running == nil, "one state at a time is open")
-	runner, err := plan.Open(pages, a.cfg.Charter, a.cfg.Filters)
+	runner, err := plan.Open(pages, a.cfg.Committee, a.cfg.Filters)
 	if err != nil {
 		return nil, err
 	}

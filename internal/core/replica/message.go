@@ -50,8 +50,8 @@ func Encode(m Message) []byte {
 // Parser adds the replica's messages to those of a [group.Parser].
 type Parser struct{ *group.Parser }
 
-// NewParser returns the parser for a group's messages.
-func NewParser(c *charter.Charter) *Parser { return &Parser{group.NewParser(c, contents{c})} }
+// NewParser returns the parser for the messages of a group's first era, which has this committee.
+func NewParser(c *charter.Committee) *Parser { return &Parser{group.NewParser(c, contents{c.Charter})} }
 
 func isOwn(data []byte) bool { return len(data) > 0 && data[0] >= group.FirstFreeTag }
 

@@ -30,12 +30,12 @@ func blockWith(t testing.TB, treasuryAddress string) *order.Block {
 	}
 	c := &Content{Incarnation: 7, Mark: 3, Payload: &treasury.Payload{Speaks: treasury.Version, Batches: []*request.Batch{batch}}}
 	b := &order.Block{Ref: order.Ref{Round: 1, Author: 2}, Attested: receipt.Heads{}.Append(nil), Payload: c.Append(nil)}
-	NewParser(seven.Charter).Group.Seal(b, seven.Keys[2].Identity)
+	NewParser(seven.Committee).Group.Seal(b, seven.Keys[2].Identity)
 	return b
 }
 
 func TestABlockWithAForgedRequestIsRefused(t *testing.T) {
-	p := NewParser(seven.Charter)
+	p := NewParser(seven.Committee)
 	if _, err := p.Parse(blockWith(t, seven.Charter.Address()).Bytes); err != nil {
 		t.Fatal(err)
 	}
@@ -56,7 +56,7 @@ func TestPeersReadTheSameClaimAsItsAuthor(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	p := NewParser(seven.Charter)
+	p := NewParser(seven.Committee)
 	record := catchup.Record{Epoch: order.Epoch{Round: 1, Blocks: []*order.Block{blockWith(f, "")}}}
 	record.Order = catchup.OrderHash(record.Epoch)
 	for _, m := range []Message{

@@ -30,7 +30,8 @@ func Open(now time.Time, cfg Config, disk store.Disk) (*Replica, error) {
 	if err != nil {
 		return nil, err
 	}
-	parser, member := NewParser(cfg.Charter).In(era), cfg.Member()
+	parser, member := NewParser(cfg.Committee).In(era), cfg.Member()
+	cfg.Committee = parser.Committee
 	member.Parser, member.Backup = parser.Parser, cfg.Backup
 	member.Backup.Facts = []store.Fact{factNoticed, factPledge, factForgotten, factGivenUp, factDisowned}
 	self, err := member.Self()

@@ -40,7 +40,7 @@ func (r *Replica) Point() (Point, error) {
 	if r.running == nil {
 		return Point{}, ErrNoPoint
 	}
-	return ReadPoint(r.cfg.Charter, r.member, planBooks{r.running.plan})
+	return ReadPoint(r.cfg.Committee, r.member, planBooks{r.running.plan})
 }
 
 // planBooks are the [Books] of a running plan.
@@ -54,7 +54,7 @@ func (b planBooks) Request(number uint64) (request.Record, error) {
 }
 
 // ReadPoint describes the state of a member that has one. It fails if something speaks against the member's copy.
-func ReadPoint(ch *charter.Charter, m *group.Member, books Books) (Point, error) {
+func ReadPoint(ch *charter.Committee, m *group.Member, books Books) (Point, error) {
 	if veto := m.Copies().Veto; veto.Stands() {
 		return Point{}, errors.New(explainVeto(ch, veto))
 	}
@@ -73,9 +73,9 @@ func ReadPoint(ch *charter.Charter, m *group.Member, books Books) (Point, error)
 	return p, nil
 }
 
-func explainVeto(ch *charter.Charter, v group.Veto) string {
+func explainVeto(ch *charter.Committee, v group.Veto) string {
 	outOfDate := fmt.Sprintf(", so its operator's word doesn't count. It catches up once the group runs. "+
-		"If fewer than %d other operators can give theirs, salvage the group", ch.Quorum())
+		"If fewer than %d other operators can give theirs, salvage the group", ch.Charter.Quorum())
 	switch {
 	case v.Lapsed:
 		return "this signer went on without the backup that it was restored from" + outOfDate

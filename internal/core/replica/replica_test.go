@@ -26,7 +26,7 @@ func founded(t *testing.T, g *chartertest.Group) *Replica {
 func foundedOn(t *testing.T, g *chartertest.Group, member int, now time.Time, disk store.Disk) *Replica {
 	must(t, Found(disk, g.Charter, nil, nil))
 	r, err := Open(now, Config{
-		Charter: g.Charter, Identity: g.Keys[member].Identity, Workers: 1, Limits: DefaultLimits(), Log: slog.New(slog.DiscardHandler),
+		Committee: g.Committee, Identity: g.Keys[member].Identity, Workers: 1, Limits: DefaultLimits(), Log: slog.New(slog.DiscardHandler),
 	}, disk)
 	must(t, err)
 	return r

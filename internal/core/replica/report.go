@@ -57,7 +57,7 @@ func (d *diagnosis) phase(now time.Time) (phase, detail string) {
 	case s.SyncTimes(now).Hung():
 		return string(Unresponsive), s.SyncTimes(now).Warning()
 	case s.Copies().Restored && !d.readiness.ready(now):
-		return string(Restored), ExplainRestored(d.cfg.Charter, s.Copies())
+		return string(Restored), ExplainRestored(d.cfg.Committee, s.Copies())
 	case s.Copying() != "" && d.readiness.unavailable(now) != nil:
 		return "snapshot", s.Copying()
 	case s.Behind():

@@ -42,7 +42,7 @@ func (r *running) pauseAfterMove(now time.Time) []*charter.Approval {
 	default: // an earlier plan has only the vote that a change of rules can void
 		pause.Version = rules.Version
 	}
-	vote, err := r.cfg.Charter.Approve(r.cfg.Identity, pause, now.Add(24*time.Hour))
+	vote, err := r.cfg.Committee.Approve(r.cfg.Identity, pause, now.Add(24*time.Hour))
 	if !r.OK(err) {
 		return nil
 	}
@@ -50,10 +50,10 @@ func (r *running) pauseAfterMove(now time.Time) []*charter.Approval {
 }
 
 // ExplainRestored says what a restored group waits for.
-func ExplainRestored(ch *charter.Charter, c group.Copies) string {
+func ExplainRestored(ch *charter.Committee, c group.Copies) string {
 	text := fmt.Sprintf("the data folders of %s are copies, and too few signers on originals are here to bring them up to date. "+
 		"Start any that still have theirs. Otherwise %d operators run 'quorate moved', which shows the point that the copies lead to. "+
-		"If anything later may have been acknowledged, salvage the group", namesIn(ch, c.Members), ch.Quorum())
+		"If anything later may have been acknowledged, salvage the group", namesIn(ch, c.Members), ch.Charter.Quorum())
 	if c.Veto.Stands() {
 		text += "; " + explainVeto(ch, c.Veto)
 	}

@@ -159,7 +159,7 @@ func (r *Replica) stateless() (phase, detail string) {
 		return string(Halted), why
 	}
 	if c := r.member.Copies(); c.Restored {
-		return string(Restored), ExplainRestored(r.cfg.Charter, c)
+		return string(Restored), ExplainRestored(r.cfg.Committee, c)
 	}
 	return r.member.Stateless()
 }

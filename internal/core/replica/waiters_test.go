@@ -43,7 +43,7 @@ func TestAWaiterLeavesQuicklyHoweverManyWantItsRequests(t *testing.T) {
 
 func TestAnOldRequestIsNotSoughtInEveryLink(t *testing.T) {
 	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e8))
-	c := newConfirmations(new(outbox), w.Group.Charter.NewVerifier(), plantest.Runner(t, w), nil)
+	c := newConfirmations(new(outbox), w.Group.Committee.NewVerifier(), plantest.Runner(t, w), nil)
 	for number := range uint64(4000) {
 		payments := []payment{{request: number + 2}}
 		c.chain.Extend(start, receipt.NewTree(make([]receipt.Hash, 1)), receipt.Hash{}, payments)

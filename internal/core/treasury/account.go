@@ -67,7 +67,7 @@ func (a *account) begin(s *paged.Store, g *group, n uint32, book *rules.Book) {
 		statement: paged.NewInlineQueue(s, ownKey(spaceStatements, 0, n), &stepFormat),
 		deposits:  paged.NewInlineQueue(s, ownKey(spaceStatements, 1, n), &stepFormat),
 		booked:    paged.NewInlineQueue(s, ownKey(spaceStatements, 2, n), &stepFormat),
-		charter:   g.charter, wallet: walletOf(g.charter, n, book.Policy()),
+		charter:   g.charter, wallet: walletOf(g.committee, n, book.Policy()),
 		agreed: &g.agreement, doubts: &g.doubts, records: &g.records, flights: &g.flights, events: &g.events, books: &g.books, roster: &g.roster,
 	}
 	if n == 0 {
@@ -77,13 +77,13 @@ func (a *account) begin(s *paged.Store, g *group, n uint32, book *rules.Book) {
 }
 
 // walletOf prices all inputs alike. Treasury 0's are cheaper, until it has deposit addresses.
-func walletOf(c *charter.Charter, n uint32, p *charter.Policy) *wallet.Wallet {
+func walletOf(c *charter.Committee, n uint32, p *charter.Policy) *wallet.Wallet {
 	return wallet.New(c.Wallet().Of(n, p.Addresses > 0))
 }
 
 // bearsPricesUnder reports whether [account.slack] would hold at the prices that go with another policy.
 func (a *account) bearsPricesUnder(p *charter.Policy) bool {
-	w := walletOf(a.charter, a.number, p)
+	w := walletOf(a.agreed.committee, a.number, p)
 	return a.pool.WorthAt(w.Price(a.rate)) >= a.backlog.claim(w.Reserve(a.rate))
 }
 

@@ -105,11 +105,11 @@ func TestSignersThatStoppedWithACautionKeepNoGroupPaused(t *testing.T) {
 func TestACautionIsAnOrdinaryApprovalThatPlan6Ignores(t *testing.T) {
 	w := groupUnder(6, 1)
 	c := w.Group.Charter
-	sent := treasury.Payload{Approvals: []*charter.Approval{must(c.Approve(w.Group.Keys[0].Identity, treasury.Caution, w.Time()))}}
+	sent := treasury.Payload{Approvals: []*charter.Approval{must(c.Founding().Approve(w.Group.Keys[0].Identity, treasury.Caution, w.Time()))}}
 	r := codec.NewReader(sent.Append(nil))
 	got := treasury.ReadPayload(r, c)
 	require.NoError(t, r.Close())
-	require.NoError(t, got.Verify(c))
+	require.NoError(t, got.Verify(c.Founding()))
 	require.Equal(t, treasury.Caution, got.Approvals[0].Change)
 
 	before := w.Vote()

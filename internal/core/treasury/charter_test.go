@@ -42,7 +42,7 @@ func TestWhichSignaturesABlockMayHold(t *testing.T) {
 			c := under(version).Charter
 			for audience, valid := range map[string]bool{c.Address(): version < 3 || network == bitcoin.Regtest, bound.Charter.Audience(): version == 3} {
 				batch := &request.Batch{Key: [32]byte(bound.Requester[32:]), Signature: request.Sign(bound.Requester, audience, nil)}
-				if err := (&treasury.Payload{Batches: []*request.Batch{batch}}).Verify(c); (err == nil) != valid {
+				if err := (&treasury.Payload{Batches: []*request.Batch{batch}}).Verify(c.Founding()); (err == nil) != valid {
 					t.Errorf("%s, version %d, signed for %s: %v", network, version, audience, err)
 				}
 			}
@@ -82,7 +82,7 @@ func TestFromPlan7AnOldRegtestGroupPassesOverABatchForItsAddressAlone(t *testing
 				in := w.Next()
 				batch := in[0].Payload.Batches[0]
 				batch.Body, batch.Signature = body, request.Sign(w.Group.Requester, audience, body)
-				if err := in[0].Payload.Verify(c); err != nil {
+				if err := in[0].Payload.Verify(c.Founding()); err != nil {
 					t.Fatal(err)
 				}
 				answer, passed := w.Run(in).Answers[0][0], id == "alone" && plan == 7

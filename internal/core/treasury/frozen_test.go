@@ -71,7 +71,7 @@ func replayTape(t *testing.T, file string) string {
 	}
 	check(errors.Join(r.Err(), kv.Write(&pages)))
 
-	plan, sum := must(treasury.Open(kv, c)), sha256.New()
+	plan, sum := must(treasury.Open(kv, c.Founding())), sha256.New()
 	for n := 1; r.Len() > 0; n++ {
 		epoch, in := r.Uvarint(), make([]treasury.Input, r.Int(anySize))
 		for i := range in {
@@ -83,7 +83,7 @@ func replayTape(t *testing.T, file string) string {
 		if n%reopenEvery == 0 || r.Len() == 0 {
 			check(plan.Flush(nil))
 			fmt.Fprintln(sum, dump(t, kv))
-			plan = must(treasury.Open(kv, c))
+			plan = must(treasury.Open(kv, c.Founding()))
 		}
 	}
 	return fmt.Sprintf("%x", sum.Sum(nil)[:16])

@@ -39,7 +39,7 @@ func fullPayload(g *chartertest.Group) *treasury.Payload {
 			Position: 2, Confirmed: []treasury.Span{{From: 0, To: 1}}, Deposits: bitcoin.PackCoins(bitcoin.Coin{Amount: 7}),
 			Hash: [32]byte{9}, Facts: [32]byte{10},
 		}},
-		Approvals: []*charter.Approval{must(g.Charter.Approve(g.Keys[1].Identity, charter.Change{Action: charter.Pause}, time.UnixMilli(2e12)))},
+		Approvals: []*charter.Approval{must(g.Committee.Approve(g.Keys[1].Identity, charter.Change{Action: charter.Pause}, time.UnixMilli(2e12)))},
 	}
 }
 
@@ -48,11 +48,11 @@ func TestPayloadRoundTripAndVerify(t *testing.T) {
 	want := fullPayload(g)
 	r := codec.NewReader(want.Append(nil))
 	got := treasury.ReadPayload(r, g.Charter)
-	if err := errors.Join(r.Close(), got.Verify(g.Charter)); err != nil || !reflect.DeepEqual(got, want) {
+	if err := errors.Join(r.Close(), got.Verify(g.Committee)); err != nil || !reflect.DeepEqual(got, want) {
 		t.Fatalf("%+v: %v", got, err)
 	}
 	for _, signature := range []*[64]byte{&got.Batches[0].Signature, &got.Approvals[0].Signature} {
-		if signature[0]++; got.Verify(g.Charter) == nil {
+		if signature[0]++; got.Verify(g.Committee) == nil {
 			t.Error("a forged signature passed")
 		}
 		signature[0]--
@@ -145,7 +145,7 @@ func FuzzPages(f *testing.F) {
 		b.Set([]byte(keys[which%uint(len(keys))]), page)
 		kv := memstore.New().State
 		check(kv.Write(&b))
-		if tr, err := treasury.Open(kv, w.Group.Charter); err == nil {
+		if tr, err := treasury.Open(kv, w.Group.Committee); err == nil {
 			_, _ = tr.Lookup(requester, "1")
 			_, _, _, _ = tr.First().List("", request.Submitted, 0, 100)
 			_, _, _ = tr.Events(0, tr.Cursor(), treasury.Filter{Statuses: 0xff, Deposits: true}, 1000)

@@ -28,7 +28,8 @@ type group struct {
 
 // agreement is how far the signers have come together: the plan, the epoch, the time, and the outcomes that they have voted for.
 type agreement struct {
-	charter    *charter.Charter `state:"shared"`
+	charter    *charter.Charter   `state:"shared"`
+	committee  *charter.Committee `state:"shared"`
 	gate       gate
 	epoch      uint64
 	market     market
@@ -37,10 +38,11 @@ type agreement struct {
 	transcript []byte // what the present epoch adds to the chain
 }
 
-func newGroup(s *paged.Store, c *charter.Charter) group {
+func newGroup(s *paged.Store, committee *charter.Committee) group {
+	c := committee.Charter
 	return group{
 		agreement: agreement{
-			charter: c, gate: newGate(c), market: newMarket(c.Size()),
+			charter: c, committee: committee, gate: newGate(c), market: newMarket(c.Size()),
 			chain: chain{marks: []Mark{{Vote: Vote{Hash: c.Fingerprint()}}}, votes: make([]uint64, c.Size())},
 		},
 		feed:    newFeed(s, c),

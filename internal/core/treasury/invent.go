@@ -41,7 +41,7 @@ func InventPast(kv store.KV, count uint64) (_ uint64, err error) {
 
 // AdoptPast has a treasury that was just founded go on from what [InventPast] wrote to the same store.
 func AdoptPast(kv store.KV, c *charter.Charter, count uint64) error {
-	t, err := Open(kv, c)
+	t, err := Open(kv, c.Founding())
 	if err != nil {
 		return err
 	}
@@ -53,7 +53,7 @@ func AdoptPast(kv store.KV, c *charter.Charter, count uint64) error {
 // Age has a treasury that was just founded record some refusals, and keep only so many requests recent. A short test
 // then gets old ones. Every signer of the group must do the same.
 func Age(kv store.KV, c *charter.Charter, refusals, recent uint64) error {
-	t, err := Open(kv, c)
+	t, err := Open(kv, c.Founding())
 	if err != nil {
 		return err
 	}

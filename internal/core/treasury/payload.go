@@ -171,8 +171,8 @@ func (p *Payload) Footprint() int {
 
 // Verify checks the signatures of the payload's batches and approvals. [Treasury.Apply] relies
 // on it, and checks only that a batch's key belongs to a current requester.
-func (p *Payload) Verify(c *charter.Charter) error {
-	if err := request.VerifyAll(p.Batches, c.Audiences()...); err != nil {
+func (p *Payload) Verify(c *charter.Committee) error {
+	if err := request.VerifyAll(p.Batches, c.Charter.Audiences()...); err != nil {
 		return err
 	}
 	for i, a := range p.Approvals {

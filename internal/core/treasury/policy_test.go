@@ -29,7 +29,7 @@ func approve(w *treasurytest.World, change charter.Change, epochs uint64, member
 func approveAsItIs(w *treasurytest.World, change charter.Change, epochs uint64, members ...int) (made []*charter.Approval) {
 	expires := time.UnixMilli(int64(w.Epoch+1+epochs) * treasurytest.EpochMillis)
 	for _, m := range members {
-		a := must(w.Group.Charter.Approve(w.Group.Keys[m].Identity, w.Inform(change), expires))
+		a := must(w.Group.Committee.Approve(w.Group.Keys[m].Identity, w.Inform(change), expires))
 		w.Approve(a)
 		made = append(made, a)
 	}

@@ -156,7 +156,7 @@ func (h *history) must(err error) {
 }
 
 func (h *history) open(kv store.KV) *treasury.Treasury {
-	tr, err := treasury.Open(kv, h.group.Charter)
+	tr, err := treasury.Open(kv, h.group.Committee)
 	h.must(err)
 	return tr
 }

@@ -116,7 +116,7 @@ func (a *account) passReview(r *record) {
 // approved is [account.sender] for an item with which a key approves the request of a name.
 func (a *account) approved(key []byte, name string) sender {
 	p := a.rules.Policy()
-	if _, may := a.charter.Approver(p, key); !may || p.Approvals == 0 {
+	if _, may := a.agreed.committee.Approver(p, key); !may || p.Approvals == 0 {
 		return sender{err: errNoApprover}
 	}
 	if own, _ := p.Requester(key); own == name {
@@ -151,7 +151,7 @@ func (a *account) approve(r *record, key [32]byte) *request.Error {
 // isRequesters reports whether an approver's key belongs to a request's own requester under a policy. A requester is a
 // name, whose keys can change. So it is that name's as an approver's, or as a requester's now or in the past.
 func (a *account) isRequesters(key [32]byte, r *record, p *charter.Policy) bool {
-	approver, _ := a.charter.Approver(p, key[:])
+	approver, _ := a.agreed.committee.Approver(p, key[:])
 	requester, _ := p.Requester(key[:])
 	return a.agreed.since(6) && slices.Contains([]string{approver, requester, a.rules.BoundName(key)}, a.rules.Name(r.requester))
 }
@@ -159,7 +159,7 @@ func (a *account) isRequesters(key [32]byte, r *record, p *charter.Policy) bool 
 // counted returns the keys that may approve a request under a policy, and their names.
 func (a *account) counted(r *record, approvals [][32]byte, p *charter.Policy) (keys [][32]byte, names []string) {
 	for _, key := range approvals {
-		if name, may := a.charter.Approver(p, key[:]); may && !a.isRequesters(key, r, p) {
+		if name, may := a.agreed.committee.Approver(p, key[:]); may && !a.isRequesters(key, r, p) {
 			keys, names = append(keys, key), append(names, name)
 		}
 	}

@@ -111,7 +111,7 @@ func newCrowd(t *testing.T, seed uint64, bounded bool) *crowd {
 		t.Fatal(err)
 	}
 	c.twinKV = disk.Clone().State
-	c.twin = must(treasury.Open(c.twinKV, c.Group.Charter))
+	c.twin = must(treasury.Open(c.twinKV, c.Group.Committee))
 	return c
 }
 
@@ -177,7 +177,7 @@ func (c *crowd) run(in []treasury.Input) {
 		c.Fatalf("the twins differ at epoch %d", c.Epoch)
 	}
 	if c.oneIn(20) && c.twin.Flush(nil) == nil {
-		c.twin = must(treasury.Open(c.twinKV, c.Group.Charter))
+		c.twin = must(treasury.Open(c.twinKV, c.Group.Committee))
 	}
 	for _, a := range slices.Concat(out.Answers...) {
 		if code(a) == "" {

@@ -45,25 +45,25 @@ var (
 
 // newTreasury returns the state before any coin or epoch.
 func newTreasury(kv store.KV, c *charter.Charter) *Treasury {
-	t := withoutAccounts(kv, c)
+	t := withoutAccounts(kv, c.Founding())
 	t.accounts.cached[0] = &cachedAccount{Box: paged.NewBox[account](t.store)}
 	t.first().begin(t.store, t.group(), 0, rules.New(t.store, spaceRules, c))
 	return t
 }
 
-func withoutAccounts(kv store.KV, c *charter.Charter) *Treasury {
+func withoutAccounts(kv store.KV, c *charter.Committee) *Treasury {
 	s := paged.New(kv)
-	t := &Treasury{charter: c, store: s, groupBox: paged.NewBox[group](s), accounts: newAccounts()}
+	t := &Treasury{charter: c.Charter, store: s, groupBox: paged.NewBox[group](s), accounts: newAccounts()}
 	*t.group() = newGroup(s, c)
 	t.flights = &t.group().flights
 	return t
 }
 
 // Open resumes the treasury that kv holds. It reads the templates in flight and their treasuries, and nothing that
-// grows with the number of other treasuries, of coins or of past requests.
-func Open(kv store.KV, c *charter.Charter) (_ *Treasury, err error) {
+// grows with the number of other treasuries, of coins or of past requests. The committee is that of the state's era.
+func Open(kv store.KV, committee *charter.Committee) (_ *Treasury, err error) {
 	defer paged.Catch(&err)
-	t := withoutAccounts(kv, c)
+	t, c := withoutAccounts(kv, committee), committee.Charter
 	head := t.store.Find(headKey)
 	if head == nil {
 		return nil, ErrNotFounded

@@ -43,7 +43,7 @@ func (a *account) errTie(lasting bool, behind []int) *request.Error {
 		return errRebooted
 	}
 	var sides [2][]string
-	for member, m := range a.charter.Members {
+	for member, m := range a.agreed.committee.Members() {
 		if slices.Contains(behind, member) {
 			sides[1] = append(sides[1], m.Name)
 		} else if a.agreed.voted(member) {

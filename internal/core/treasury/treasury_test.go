@@ -254,7 +254,7 @@ func TestIdleTreasuryIsSmall(t *testing.T) {
 	}
 	before, open := heap(), make([]*treasury.Treasury, 200)
 	for i := range open {
-		open[i] = must(treasury.Open(w.KV, w.Group.Charter))
+		open[i] = must(treasury.Open(w.KV, w.Group.Committee))
 	}
 	each := (heap() - before) / uint64(len(open))
 	if t.Logf("%d bytes each", each); each > 256<<10 {
@@ -305,18 +305,18 @@ func TestFound(t *testing.T) {
 			t.Fatal("the wrong coins were imported")
 		}
 	}
-	if _, err := treasury.Open(kv, c); !errors.Is(err, treasury.ErrNotFounded) {
+	if _, err := treasury.Open(kv, c.Founding()); !errors.Is(err, treasury.ErrNotFounded) {
 		t.Fatal(err)
 	}
 	check(treasury.Found(kv, c, coins(5000), nil))
 	check(treasury.Found(clean, c, coins(5000), nil))
-	if s := must(treasury.Open(kv, c)).Summary(); s.Available != 50_000*5000 || s.Position != 9 || !reflect.DeepEqual(dump(t, kv), dump(t, clean)) {
+	if s := must(treasury.Open(kv, c.Founding())).Summary(); s.Available != 50_000*5000 || s.Position != 9 || !reflect.DeepEqual(dump(t, kv), dump(t, clean)) {
 		t.Errorf("a second try leaves another store: %+v", s)
 	}
 	if err := treasury.Found(kv, c, coins(5000), nil); !errors.Is(err, treasury.ErrFounded) {
 		t.Errorf("founding again: %v", err)
 	}
-	if _, err := treasury.Open(kv, chartertest.New(5, 7).Charter); err == nil || !strings.Contains(err.Error(), "charter") {
+	if _, err := treasury.Open(kv, chartertest.New(5, 7).Committee); err == nil || !strings.Contains(err.Error(), "charter") {
 		t.Errorf("opening with another charter: %v", err)
 	}
 	for key, head := range dump(t, kv) {
@@ -324,7 +324,7 @@ func TestFound(t *testing.T) {
 			put(kv, key, "\x05"+head[1:])
 		}
 	}
-	if _, err := treasury.Open(kv, c); !errors.Is(err, treasury.ErrUpgrade) || !strings.Contains(err.Error(), "format 5") {
+	if _, err := treasury.Open(kv, c.Founding()); !errors.Is(err, treasury.ErrUpgrade) || !strings.Contains(err.Error(), "format 5") {
 		t.Errorf("opening a later format: %v", err)
 	}
 }

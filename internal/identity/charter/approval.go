@@ -23,29 +23,29 @@ type Approval struct {
 }
 
 // Approve signs a change as the member that holds identity.
-func (c *Charter) Approve(identity ed25519.PrivateKey, ch Change, expires time.Time) (*Approval, error) {
+func (c *Committee) Approve(identity ed25519.PrivateKey, ch Change, expires time.Time) (*Approval, error) {
 	member, ok := c.Member(identity.Public().(ed25519.PublicKey))
 	if !ok {
 		return nil, errors.New("these keys belong to no member of the charter")
 	}
-	if err := c.CheckChange(ch); err != nil {
+	if err := c.Charter.CheckChange(ch); err != nil {
 		return nil, err
 	}
 	a := &Approval{Member: member, Change: ch, Expires: time.UnixMilli(expires.UnixMilli())}
-	a.Signature = [64]byte(ed25519.Sign(identity, c.statement(a)))
+	a.Signature = [64]byte(ed25519.Sign(identity, c.Charter.statement(a)))
 	return a, nil
 }
 
 // VerifyApproval checks that a member signed a for this charter, and that its change is well formed.
 // Whether it has expired or names the present version is for the treasury to say.
-func (c *Charter) VerifyApproval(a *Approval) error {
-	if a.Member < 0 || a.Member >= c.Size() {
+func (c *Committee) VerifyApproval(a *Approval) error {
+	if a.Member < 0 || a.Member >= len(c.members) {
 		return fmt.Errorf("the charter has no member %d", a.Member)
 	}
-	if err := c.CheckChange(a.Change); err != nil {
+	if err := c.Charter.CheckChange(a.Change); err != nil {
 		return err
 	}
-	if m := c.Members[a.Member]; !ed25519.Verify(m.Identity, c.statement(a), a.Signature[:]) {
+	if m := c.members[a.Member]; !ed25519.Verify(m.Identity, c.Charter.statement(a), a.Signature[:]) {
 		return fmt.Errorf("the approval was not signed by %s for this charter", m.Name)
 	}
 	return nil

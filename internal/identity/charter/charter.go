@@ -4,6 +4,8 @@
 // equals their own. Its [Policy] is only the first one. Operators replace it, and pause or resume
 // payouts, by signing an [Approval] that the group orders like a request.
 //
+// The charter also names the first [Committee]. Only a committee checks members' signatures, and each era has its own.
+//
 // Start with [New] and [Charter.Quorum].
 package charter
 
@@ -21,7 +23,6 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
-	"quorate/internal/core/receipt"
 )
 
 const (
@@ -63,7 +64,7 @@ type Charter struct {
 	Network bitcoin.Network
 	// Threshold is how many signatures a transaction holds.
 	Threshold int
-	// Members are known everywhere else by their index here.
+	// Members are the founders, who are known everywhere else by their index here. Ask a [Committee] who holds a seat.
 	Members []Member
 	Policy  Policy
 	Opening Opening
@@ -157,13 +158,23 @@ func (c *Charter) check() error {
 	case c.Opening.Position != 0 && c.Opening.Digest == [32]byte{}:
 		return badKey("opening", "a position needs a digest")
 	}
-	for i, m := range c.Members {
+	if err := checkMembers(c.Members); err != nil {
+		return err
+	}
+	if bad, ok := errors.AsType[*keyError](c.checkPolicy(&c.Policy)); ok {
+		return &keyError{"policy." + bad.key, bad.err}
+	}
+	return c.checkChain()
+}
+
+func checkMembers(members []Member) error {
+	for i, m := range members {
 		key := fmt.Sprintf("member[%d]", i)
 		if err := cmp.Or(CheckName(m.Name), checkKey(m.Identity)); err != nil {
 			return badKey(key, "%w", err)
 		}
 		// One operator in two seats would count twice toward every quorum.
-		for _, earlier := range c.Members[:i] {
+		for _, earlier := range members[:i] {
 			if earlier.Name == m.Name {
 				return badKey(key, "two members are named %q", m.Name)
 			}
@@ -172,10 +183,7 @@ func (c *Charter) check() error {
 			}
 		}
 	}
-	if bad, ok := errors.AsType[*keyError](c.checkPolicy(&c.Policy)); ok {
-		return &keyError{"policy." + bad.key, bad.err}
-	}
-	return c.checkChain()
+	return nil
 }
 
 // canonical is what the fingerprint covers. Comments and layout of the file are not in it.
@@ -230,31 +238,11 @@ func (c *Charter) Fingerprint() [32]byte { return c.fingerprint }
 // them the requesters' keys.
 func (c *Charter) TagKey() [32]byte { return c.tagKey }
 
-// Wallet returns the treasury's multisig wallet.
+// Wallet returns the founders' multisig wallet, whose script names the group. Signers use [Committee.Wallet].
 func (c *Charter) Wallet() *bitcoin.Wallet { return c.wallet }
 
 // Address returns the treasury's address.
 func (c *Charter) Address() string { return c.address }
-
-// Identities returns the members' identity keys.
-func (c *Charter) Identities() []ed25519.PublicKey {
-	keys := make([]ed25519.PublicKey, c.Size())
-	for i, m := range c.Members {
-		keys[i] = m.Identity
-	}
-	return keys
-}
-
-// NewVerifier returns a checker of the group's receipts.
-func (c *Charter) NewVerifier() *receipt.Verifier {
-	return &receipt.Verifier{Treasury: c.address, Charter: c.fingerprint, Keys: c.Identities(), WeakQuorum: c.WeakQuorum(), Quorum: c.Quorum()}
-}
-
-// Member returns the index of the member with this identity.
-func (c *Charter) Member(identity ed25519.PublicKey) (int, bool) {
-	i := slices.IndexFunc(c.Members, func(m Member) bool { return m.Identity.Equal(identity) })
-	return i, i >= 0
-}
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._-]*$`)
 

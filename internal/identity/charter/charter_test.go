@@ -213,7 +213,7 @@ func TestLoadNamesTheLine(t *testing.T) {
 func TestApprovalBindsAllThatItSays(t *testing.T) {
 	g := chartertest.New(5, 7, everyField)
 	change := charter.Change{Action: charter.SetPolicy, Version: 3, Policy: &g.Charter.Policy}
-	signed, err := g.Charter.Approve(g.Keys[2].Identity, change, time.Unix(2e9, 123456789))
+	signed, err := g.Committee.Approve(g.Keys[2].Identity, change, time.Unix(2e9, 123456789))
 	must(t, err)
 	decode := func() *charter.Approval {
 		r := codec.NewReader(signed.Append(nil))
@@ -221,7 +221,7 @@ func TestApprovalBindsAllThatItSays(t *testing.T) {
 		must(t, r.Close())
 		return a
 	}
-	must(t, g.Charter.VerifyApproval(decode()))
+	must(t, g.Committee.VerifyApproval(decode()))
 	for name, edit := range map[string]func(*charter.Approval){
 		"member":    func(a *charter.Approval) { a.Member = 3 },
 		"no member": func(a *charter.Approval) { a.Member = 7 },
@@ -232,14 +232,14 @@ func TestApprovalBindsAllThatItSays(t *testing.T) {
 		"expiry":    func(a *charter.Approval) { a.Expires = a.Expires.Add(time.Millisecond) },
 	} {
 		a := decode()
-		if edit(a); g.Charter.VerifyApproval(a) == nil {
+		if edit(a); g.Committee.VerifyApproval(a) == nil {
 			t.Errorf("an approval with another %s passed", name)
 		}
 	}
-	if chartertest.New(5, 7).Charter.VerifyApproval(signed) == nil {
+	if chartertest.New(5, 7).Committee.VerifyApproval(signed) == nil {
 		t.Error("an approval passed in another group of the same operators")
 	}
-	if _, err := g.Charter.Approve(g.Requester, change, signed.Expires); err == nil {
+	if _, err := g.Committee.Approve(g.Requester, change, signed.Expires); err == nil {
 		t.Error("a stranger approved")
 	}
 }
@@ -261,7 +261,7 @@ func TestLargestApprovalFits(t *testing.T) {
 func FuzzReadApproval(f *testing.F) {
 	g := chartertest.New(5, 7, everyField, laterFields)
 	for _, change := range []charter.Change{{Action: charter.Pause}, {Action: charter.SetPolicy, Policy: &g.Charter.Policy}} {
-		a, err := g.Charter.Approve(g.Keys[0].Identity, change, time.Unix(2e9, 0))
+		a, err := g.Committee.Approve(g.Keys[0].Identity, change, time.Unix(2e9, 0))
 		must(f, err)
 		f.Add(a.Append(nil))
 	}
@@ -271,7 +271,7 @@ func FuzzReadApproval(f *testing.F) {
 		if r.Close() != nil {
 			return
 		}
-		_ = g.Charter.VerifyApproval(a) // must not panic
+		_ = g.Committee.VerifyApproval(a) // must not panic
 		encoded := a.Append(nil)
 		if again := charter.ReadApproval(codec.NewReader(encoded)).Append(nil); !bytes.Equal(again, encoded) {
 			t.Errorf("%x became %x", encoded, again)

@@ -59,12 +59,12 @@ func (l Limits) equal(other Limits) bool {
 func (c *Controls) ReviewWait() time.Duration { return cmp.Or(c.Delay, c.Expiry, DefaultExpiry) }
 
 // Approver returns the name under which a key may approve requests, under a policy of this group.
-func (c *Charter) Approver(p *Policy, key ed25519.PublicKey) (name string, ok bool) {
+func (c *Committee) Approver(p *Policy, key ed25519.PublicKey) (name string, ok bool) {
 	if i := slices.IndexFunc(p.Approvers, func(a Approver) bool { return a.Key.Equal(key) }); i >= 0 {
 		return p.Approvers[i].Name, true
 	}
 	if member, ok := c.Member(key); ok && len(p.Approvers) == 0 {
-		return c.Members[member].Name, true
+		return c.members[member].Name, true
 	}
 	return "", false
 }

@@ -15,11 +15,11 @@ import (
 
 func TestAnApprovalCountsAtOneTreasury(t *testing.T) {
 	g := chartertest.New(5, 7)
-	a, err := g.Charter.Approve(g.Keys[0].Identity, charter.Change{Action: charter.Resume, Treasury: 3}, time.Now())
+	a, err := g.Committee.Approve(g.Keys[0].Identity, charter.Change{Action: charter.Resume, Treasury: 3}, time.Now())
 	must(t, err)
 	for _, n := range []uint32{0, 2, 3, charter.Group} {
 		a.Change.Treasury = n
-		if err := g.Charter.VerifyApproval(a); (err == nil) != (n == 3) {
+		if err := g.Committee.VerifyApproval(a); (err == nil) != (n == 3) {
 			t.Errorf("at treasury %d: %v", n, err)
 		}
 	}

@@ -42,6 +42,9 @@ type Treasury struct {
 	Signers     []Signer // in the order of the charter's members
 }
 
+// Committee returns who holds the group's seats, as far as its files tell.
+func (t *Treasury) Committee() *charter.Committee { return t.Charter.Founding() }
+
 // Endpoint is a ledger node.
 type Endpoint struct {
 	Address string            // host:port

@@ -151,7 +151,7 @@ func (d *Directory) Save(path string) error {
 	for _, t := range d.Treasuries {
 		e := entry{Name: t.Name, Charter: t.CharterFile, Ledger: t.Ledger.Address, LedgerKey: hex.EncodeToString(t.Ledger.Key)}
 		for i, s := range t.Signers {
-			e.Signers = append(e.Signers, signerEntry{Member: t.Charter.Members[i].Name, Peer: s.Peer, API: s.API})
+			e.Signers = append(e.Signers, signerEntry{Member: t.Committee().Card(i).Name, Peer: s.Peer, API: s.API})
 		}
 		raw.Treasuries = append(raw.Treasuries, e)
 	}

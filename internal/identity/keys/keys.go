@@ -49,12 +49,12 @@ func (s *Signer) Member(name string) charter.Member {
 	return charter.Member{Name: name, Identity: s.Identity.Public().(ed25519.PublicKey), Wallet: s.Wallet.Public()}
 }
 
-// Place returns the member of the charter that has both of these keys. The wallet key counts too:
+// Place returns the member of the committee that has both of these keys. The wallet key counts too:
 // an assembler who swapped only those would own the treasury.
-func (s *Signer) Place(c *charter.Charter) (member int, ok bool) {
+func (s *Signer) Place(c *charter.Committee) (member int, ok bool) {
 	own := s.Member("")
 	member, ok = c.Member(own.Identity)
-	return member, ok && c.Members[member].Wallet == own.Wallet
+	return member, ok && c.Card(member).Wallet == own.Wallet
 }
 
 // Format hides the keys from every verb of package fmt.

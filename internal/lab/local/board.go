@@ -107,7 +107,7 @@ func (b *Board) enact(ctx context.Context, change charter.Change) error {
 	var voters errgroup.Group
 	for _, key := range b.keys[:c.Charter().Needs(change.Action)] {
 		voters.Go(func() error {
-			approval, err := c.Charter().Approve(key, change, time.Now().Add(life))
+			approval, err := c.Committee().Approve(key, change, time.Now().Add(life))
 			if err != nil {
 				return err
 			}

@@ -115,7 +115,7 @@ func TestDisksAndBackupsThatAreLostInTurnKeepThePast(t *testing.T) {
 		n.process.recalling = true // so that no stream of events shows it what it lacks
 		c.awaitVaults()
 		require.NoError(t, c.Err)
-		_, err := backup.Verify(context.Background(), backup.Place{Store: n.vault, Charter: c.group.Charter, Member: n.member}, true)
+		_, err := backup.Verify(context.Background(), backup.Place{Store: n.vault, Committee: c.group.Committee, Member: n.member}, true)
 		require.NoError(t, err, "%v is healthy", n)
 	}
 	c.wantRecalled(3, old)

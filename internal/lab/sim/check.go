@@ -297,7 +297,7 @@ func (n *node) holds(r *withdrawal) bool {
 	} else if status != checkpoint.Whole {
 		return false
 	}
-	t, err := treasury.Open(disk.State, n.w.group.Charter)
+	t, err := treasury.Open(disk.State, n.w.group.Committee)
 	if errors.Is(err, treasury.ErrUnconverted) {
 		return false
 	}

@@ -88,7 +88,7 @@ func TestABadValueHidesNoFailureOfTheDisk(t *testing.T) {
 		return len(value) <= inlineValue || n.disk.Rot(key) // the certificate
 	}))
 	cfg := replica.Config{
-		Charter: c.group.Charter, Identity: c.group.Keys[0].Identity, Incarnation: 1, Workers: 1, Limits: c.limits, Log: slog.New(slog.DiscardHandler),
+		Committee: c.group.Committee, Identity: c.group.Keys[0].Identity, Incarnation: 1, Workers: 1, Limits: c.limits, Log: slog.New(slog.DiscardHandler),
 	}
 	for failing := 1; ; failing++ {
 		disk, ops, failed := n.disk.Clone(), 0, ""

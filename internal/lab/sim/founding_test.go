@@ -33,7 +33,7 @@ func TestALiarCannotHaveARequestRefusedInAGroupsFirstEpoch(t *testing.T) {
 // foundWithoutCoins gives the stopped signers the disks of a new group that imports no coins.
 func (c *calm) foundWithoutCoins() {
 	c.group = chartertest.New(5, 7, func(c *charter.Charter) { c.PlanVersion = treasury.Version })
-	c.parser, c.verifier, c.check = replica.NewParser(c.group.Charter), c.group.Charter.NewVerifier(), newChecker()
+	c.parser, c.verifier, c.check = replica.NewParser(c.group.Committee), c.group.Committee.NewVerifier(), newChecker()
 	for _, n := range c.nodes {
 		n.disk = c.newDisk()
 		must(replica.Found(n.disk.Disk, c.group.Charter, nil, nil))
@@ -54,7 +54,7 @@ func TestANewGroupsFirstEpochIsUnderThePresentRules(t *testing.T) {
 
 func TestACharterOfLaterRulesIsRefused(t *testing.T) {
 	g, disk := chartertest.New(5, 7, func(c *charter.Charter) { c.PlanVersion = treasury.Version + 1 }), memstore.New()
-	_, openErr := replica.Open(firstDay, replica.Config{Charter: g.Charter, Identity: g.Keys[0].Identity}, disk.Disk)
+	_, openErr := replica.Open(firstDay, replica.Config{Committee: g.Committee, Identity: g.Keys[0].Identity}, disk.Disk)
 	if err := replica.Found(disk.Disk, g.Charter, nil, nil); !errors.Is(err, treasury.ErrUpgrade) || !errors.Is(openErr, treasury.ErrUpgrade) {
 		t.Errorf("founding: %v; opening: %v", err, openErr)
 	}

@@ -141,7 +141,7 @@ func (n *node) start() {
 func (p *process) config() replica.Config {
 	w, n := p.w, p.node
 	return replica.Config{
-		Charter: w.group.Charter, Identity: w.group.Keys[n.member].Identity, Incarnation: p.life, Uptime: p.uptime,
+		Committee: w.group.Committee, Identity: w.group.Keys[n.member].Identity, Incarnation: p.life, Uptime: p.uptime,
 		Workers: 1, Limits: w.limits, Backup: n.backupConfig(), LiftHalt: n.liftHalt, Log: slog.New(slog.DiscardHandler),
 		Reads: p.readSchedule(),
 	}

@@ -119,7 +119,7 @@ func (w *world) unlistedKeys(policy *charter.Policy) (keys []ed25519.PublicKey) 
 
 func (w *world) approve(member int, change charter.Change) *charter.Approval {
 	expires := firstDay.Add(w.now + maxSkew + time.Hour)
-	approval, err := w.group.Charter.Approve(w.group.Keys[member].Identity, change, expires)
+	approval, err := w.group.Committee.Approve(w.group.Keys[member].Identity, change, expires)
 	must(err)
 	return approval
 }

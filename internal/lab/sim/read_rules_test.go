@@ -30,7 +30,7 @@ func (c *calm) readRules(signer int) *rulesRead {
 // castAt has a member approve an action on the first rules, for so long.
 func (c *calm) castAt(signer, member int, action charter.Action, lifetime time.Duration) {
 	c.nodes[signer].call(func(p *process, now time.Time) {
-		a, err := c.group.Charter.Approve(c.group.Keys[member].Identity, charter.Change{Action: action}, now.Add(lifetime))
+		a, err := c.group.Committee.Approve(c.group.Keys[member].Identity, charter.Change{Action: action}, now.Add(lifetime))
 		must(err)
 		p.replica.Approve(now, a, func(error) {})
 	})

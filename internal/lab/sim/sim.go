@@ -171,7 +171,7 @@ func (w *world) build() {
 	if !imported {
 		coins = nil
 	}
-	w.parser, w.verifier = replica.NewParser(w.group.Charter), w.group.Charter.NewVerifier()
+	w.parser, w.verifier = replica.NewParser(w.group.Committee), w.group.Committee.NewVerifier()
 	w.drawLimits()
 	w.clients = clients{byScript: map[string]*version{}}
 	w.ledger = newChain(w, opening)

@@ -292,7 +292,7 @@ func (w *world) foundSuccessor(file []byte) *treasury.Treasury {
 	c := chartertest.New(2, 2, func(c *charter.Charter) { c.PlanVersion, c.Predecessor = treasury.Version, predecessor }).Charter
 	state := w.newDisk().State
 	must(treasury.Found(state, c, nil, bytes.NewReader(file)))
-	t, err := treasury.Open(state, c)
+	t, err := treasury.Open(state, c.Founding())
 	must(err)
 	return t
 }

@@ -216,7 +216,7 @@ func (c *cutter) noteInherited() {
 	if must(err); w.upgrade.inherited != nil || status != checkpoint.Whole || c.disk.Facts.Get(store.Era) == nil {
 		return
 	}
-	t, err := treasury.Open(c.disk.State, w.group.Charter)
+	t, err := treasury.Open(c.disk.State, w.group.Committee)
 	must(err)
 	w.upgrade.inherited = map[*withdrawal]bool{}
 	for _, r := range w.clients.requests {

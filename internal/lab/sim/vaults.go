@@ -153,7 +153,7 @@ func (n *node) checkNoTwins(disk *memstore.Disk) {
 // inspect opens a disk of the signer's in a replica that never runs.
 func (n *node) inspect(disk *memstore.Disk) (*replica.Replica, error) {
 	return replica.Open(n.clock(), replica.Config{
-		Charter: n.w.group.Charter, Identity: n.w.group.Keys[n.member].Identity, Workers: 1, Limits: n.w.limits, Log: slog.New(slog.DiscardHandler),
+		Committee: n.w.group.Committee, Identity: n.w.group.Keys[n.member].Identity, Workers: 1, Limits: n.w.limits, Log: slog.New(slog.DiscardHandler),
 	}, disk.Disk)
 }
 
@@ -351,7 +351,7 @@ func (n *node) restoreVault() (current bool) {
 }
 
 func (n *node) readVault(into *memstore.Disk) (backup.Contents, error) {
-	return backup.Restore(context.Background(), backup.Place{Store: n.vault.store(), Charter: n.w.group.Charter, Member: n.member}, into.Disk)
+	return backup.Restore(context.Background(), backup.Place{Store: n.vault.store(), Committee: n.w.group.Committee, Member: n.member}, into.Disk)
 }
 
 // noteLapse records the signer's last round if a backup that nobody has harmed lacks it. The signer has then gone on

@@ -33,7 +33,7 @@ func seats(t *testing.T, dir string) map[string]string {
 		for _, seat := range c.Seats {
 			k, err := c.Unlock(seat, c.Lock())
 			must(t, err)
-			member, _ := seat.Charter.Member(k.Member("").Identity)
+			member, _ := seat.Committee().Member(k.Member("").Identity)
 			if seat.Endpoints[member] != h.Name+":7100" || seat.Ledger.Key == nil {
 				t.Fatalf("%s is listed at %s, with ledger %v", h.Name, seat.Endpoints[member], seat.Ledger)
 			}

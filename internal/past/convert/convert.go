@@ -34,7 +34,7 @@ var (
 //
 // Epochs and the chain of votes go on. Reports that had not taken effect are dropped, for the signers to make again.
 func State(kv store.KV, c *charter.Charter) (err error) {
-	if _, err := treasury.Open(kv, c); !errors.Is(err, treasury.ErrUnconverted) {
+	if _, err := treasury.Open(kv, c.Founding()); !errors.Is(err, treasury.ErrUnconverted) {
 		return err
 	}
 	old, err := plan.Open(kv, c)

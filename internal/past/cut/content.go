@@ -40,9 +40,9 @@ func (c *Content) Append(dst []byte) []byte {
 
 func content(b *order.Block) *Content { return b.Content.(*Content) }
 
-// NewParser returns the parser for the messages of the old order.
+// NewParser returns the parser for the messages of the old order. That is a first era, so its members are the founders.
 func NewParser(c *charter.Charter) *group.Parser {
-	p := group.NewParser(c, contents{c})
+	p := group.NewParser(c.Founding(), contents{c})
 	p.Group.Earlier = format1{}
 	return p
 }
@@ -79,7 +79,7 @@ func (cs contents) Decode(b *order.Block) error {
 	return nil
 }
 
-func (cs contents) Verify(b *order.Block) error {
+func (cs contents) Verify(b *order.Block, _ *charter.Committee) error {
 	if p := content(b).Payload; p != nil {
 		return p.Verify(cs.charter)
 	}

@@ -56,6 +56,7 @@ type Signer struct {
 
 // Open continues from what disk holds, which may be nothing.
 func Open(now time.Time, cfg Config, disk store.Disk) (*Signer, error) {
+	cfg.Parser = NewParser(cfg.Charter)
 	self, err := cfg.Self()
 	if err != nil {
 		return nil, err
@@ -68,7 +69,6 @@ func Open(now time.Time, cfg Config, disk store.Disk) (*Signer, error) {
 	if err != nil {
 		return nil, err
 	}
-	cfg.Parser = NewParser(cfg.Charter)
 	app := &application{charter: cfg.Charter, self: self, filters: cfg.Filters, facts: disk.Facts}
 	member, err := group.Open(now, cfg.Config, disk, app, new(group.Outbox))
 	if err != nil {
@@ -234,5 +234,5 @@ func (s *Signer) Convert() (*treasury.Treasury, error) {
 			return nil, err
 		}
 	}
-	return treasury.Open(m.pages, m.charter)
+	return treasury.Open(m.pages, m.charter.Founding())
 }

@@ -117,7 +117,7 @@ type Approval struct {
 
 // Sign signs a change as the member that holds identity.
 func Sign(c *charter.Charter, identity ed25519.PrivateKey, ch Change, expires time.Time) (*Approval, error) {
-	member, ok := c.Member(identity.Public().(ed25519.PublicKey))
+	member, ok := c.Founding().Member(identity.Public().(ed25519.PublicKey))
 	if !ok {
 		return nil, errors.New("these keys belong to no member of the charter")
 	}

@@ -27,6 +27,7 @@ import (
 // Signer is the part of a [signer.Signer] that is read here.
 type Signer interface {
 	Charter() *charter.Charter
+	Committee() *charter.Committee
 	Health() signer.Health
 	TreasuryStalls(ctx context.Context, n uint32) ([]replica.Stall, error)
 	Lookup(ctx context.Context, refs []request.Ref) ([]request.Record, error)

@@ -219,7 +219,7 @@ func TestMetricsAreSoundAndDocumented(t *testing.T) {
 func TestPageShowsAGroupAndItsRequests(t *testing.T) {
 	f := newFake("ready")
 	h := Handler(only(Group{Name: "a", Signer: f}))
-	approval, err := f.Charter().Approve(f.Secrets.Keys[2].Identity, charter.Change{Action: charter.Pause}, time.Now().Add(time.Hour))
+	approval, err := f.Committee().Approve(f.Secrets.Keys[2].Identity, charter.Change{Action: charter.Pause}, time.Now().Add(time.Hour))
 	check(t, err)
 	check(t, f.Approve(t.Context(), approval))
 	expect(t, h, "/", 200, f.Charter().Address(), "0.20000000", "12.0 ms", "its charter &lt;differs&gt;", "1,234",

@@ -90,7 +90,7 @@ func TestThePageShowsVotesForTheGroupsPause(t *testing.T) {
 	f, page := ofThree(t)
 	pause := charter.Change{Action: charter.Pause, Treasury: request.All, Version: f.Keys().RulesVersion(request.All)}
 	for _, keys := range f.Secrets.Keys[:2] {
-		a, err := f.Charter().Approve(keys.Identity, pause, time.Now().Add(time.Hour))
+		a, err := f.Committee().Approve(keys.Identity, pause, time.Now().Add(time.Hour))
 		check(t, err)
 		check(t, f.Approve(t.Context(), a))
 	}

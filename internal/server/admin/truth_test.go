@@ -88,7 +88,7 @@ func TestTwoProposalsCanBeToldApart(t *testing.T) {
 		policy := f.Charter().Policy
 		policy.MaxAmount += 1 << member
 		change := charter.Change{Action: charter.SetPolicy, Policy: &policy}
-		approval, err := f.Charter().Approve(f.Secrets.Keys[member].Identity, change, time.Now().Add(time.Hour))
+		approval, err := f.Committee().Approve(f.Secrets.Keys[member].Identity, change, time.Now().Add(time.Hour))
 		check(t, err)
 		check(t, f.Approve(t.Context(), approval))
 		digests = append(digests, fmt.Sprintf("%x", approval.Change.Digest()))

@@ -30,6 +30,7 @@ import (
 // Group is one signer's part in a group. [signer.Signer] documents the methods.
 type Group interface {
 	Charter() *charter.Charter
+	Committee() *charter.Committee
 	Keys() *access.Keys
 	Submit(ctx context.Context, b *request.Batch) ([]request.Answer, error)
 	Lookup(ctx context.Context, refs []request.Ref) ([]request.Record, error)

@@ -21,7 +21,7 @@ import (
 func approve(c *call) error {
 	var approval *charter.Approval
 	err := c.receive("", func(body []byte) (err error) {
-		approval, err = readApproval(c.charter, body)
+		approval, err = readApproval(c.group.Committee(), body)
 		return err
 	})
 	if err != nil {
@@ -40,7 +40,7 @@ func approve(c *call) error {
 	return c.answer(struct{}{})
 }
 
-func readApproval(group *charter.Charter, text []byte) (*charter.Approval, error) {
+func readApproval(committee *charter.Committee, text []byte) (*charter.Approval, error) {
 	var body wire.Approval
 	if err := decode(text, &body); err != nil {
 		return nil, err
@@ -49,7 +49,7 @@ func readApproval(group *charter.Charter, text []byte) (*charter.Approval, error
 	approval := charter.ReadApproval(r)
 	err := r.Close()
 	if err == nil {
-		err = group.VerifyApproval(approval)
+		err = committee.VerifyApproval(approval)
 	}
 	if err != nil {
 		return nil, request.Errorf(request.CodeInvalidApproval, "approval", "%.200v", err)

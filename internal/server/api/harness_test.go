@@ -199,7 +199,7 @@ func lines[T any](h *harness, r *http.Request, schema string) func() T {
 }
 
 func (h *harness) approval(member int, change charter.Change, expires time.Time) *http.Request {
-	a, err := h.Charter().Approve(h.Secrets.Keys[member].Identity, change, expires)
+	a, err := h.Committee().Approve(h.Secrets.Keys[member].Identity, change, expires)
 	h.must(err)
 	body, err := json.Marshal(wire.Approval{Approval: a.Append(nil)})
 	h.must(err)

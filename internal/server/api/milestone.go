@@ -8,7 +8,7 @@ func (c *call) exchangeMilestones() {
 	if c.r.Header.Get(wire.HeaderMilestone) == "" {
 		return
 	}
-	if m := wire.ReadMilestone(c.r.Header, c.charter.NewVerifier()); m != nil {
+	if m := wire.ReadMilestone(c.r.Header, c.group.Committee().NewVerifier()); m != nil {
 		ctx, cancel := c.ordering()
 		defer cancel()
 		c.group.Show(ctx, m)

@@ -34,7 +34,7 @@ func (h *harness) proved(a wire.Results, want ...int) {
 			f.Vout = result.Vout
 			facts = append(facts, f)
 		}
-		if err := h.Charter().NewVerifier().Check(r, facts); err != nil {
+		if err := h.Committee().NewVerifier().Check(r, facts); err != nil {
 			h.Fatalf("a call without the header gets a receipt that proves nothing: %v", err)
 		}
 		got = append(got, sent.Results...)

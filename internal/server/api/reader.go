@@ -112,7 +112,7 @@ func (c *call) authenticate() (wire.Credential, reader, error) {
 
 // checkKnown fails unless the key is an operator's, or some treasury lists it.
 func (c *call) checkKnown(key access.Key) error {
-	if _, isMember := c.charter.Member(key[:]); isMember {
+	if _, isMember := c.group.Committee().Member(key[:]); isMember {
 		return nil
 	}
 	return c.require(func(keys *access.Keys) bool { return keys.Listed(key) || keys.Reads(key, request.All) }, errUnknownKey)
@@ -120,8 +120,9 @@ func (c *call) checkKnown(key access.Key) error {
 
 // identify returns who holds a key now.
 func (c *call) identify(key access.Key) (who reader, err error) {
-	if member, isMember := c.charter.Member(key[:]); isMember {
-		who.operator = c.charter.Members[member].Name
+	committee := c.group.Committee()
+	if member, isMember := committee.Member(key[:]); isMember {
+		who.operator = committee.Card(member).Name
 	}
 	exists := false
 	allowed, err := c.holds(func(keys *access.Keys) bool {

@@ -104,7 +104,7 @@ func (c *call) changeOf(ch charter.Change, members []int) wire.PendingChange {
 		change.Assigns = ch.Append(nil)
 	}
 	for _, m := range members {
-		change.ApprovedBy = append(change.ApprovedBy, c.charter.Members[m].Name)
+		change.ApprovedBy = append(change.ApprovedBy, c.group.Committee().Card(m).Name)
 	}
 	return change
 }

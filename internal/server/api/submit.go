@@ -20,7 +20,7 @@ func submit(c *call) error {
 	if !wire.DecodeHex(signature[:], c.r.Header.Get(wire.HeaderSignature)) {
 		return request.Errorf(request.CodeBadSignature, wire.HeaderSignature, "the header must hold an Ed25519 signature, as 128 hex digits")
 	}
-	_, operator := c.charter.Member(key[:]) // operators approve, unless the policy names others
+	_, operator := c.group.Committee().Member(key[:]) // operators approve, unless the policy names others
 	if err := c.require(func(keys *access.Keys) bool { return keys.Listed(key) || operator || keys.Approves(key) }, errNotListed); err != nil {
 		return err
 	}
@@ -72,7 +72,7 @@ func (c *call) follow(batch *request.Batch, answers []request.Answer, w wish) {
 		return cmp.Or(keys.Requester(key, batch.Items[i].Treasury), answers[i].Requester)
 	})
 	c.itemize(answers, w, request.Committed, itemizeWait) // a first acknowledgement doesn't wait for its time
-	if _, operator := c.charter.Member(key[:]); operator {
+	if _, operator := c.group.Committee().Member(key[:]); operator {
 		return
 	}
 	keys = c.group.Keys()

@@ -84,8 +84,8 @@ func TestOneBatchSpansTreasuriesAndABadItemFailsAlone(t *testing.T) {
 	records, err := h.Lookup(t.Context(), []request.Ref{{Requester: "1/one", ID: "a"}, {Requester: "2/two", ID: "a"}})
 	h.must(err)
 	facts := []receipt.Fact{records[0].Fact(), records[1].Fact()}
-	h.must(h.Charter().NewVerifier().Check(proof, facts))
-	if facts[1].Requester = "1/two"; got.Results[2].Requester != "two" || h.Charter().NewVerifier().Check(proof, facts) == nil {
+	h.must(h.Committee().NewVerifier().Check(proof, facts))
+	if facts[1].Requester = "1/two"; got.Results[2].Requester != "two" || h.Committee().NewVerifier().Check(proof, facts) == nil {
 		t.Errorf("the receipt of %+v passes in another treasury", got.Results[2])
 	}
 	h.expect(h.submissionAt(2, backEnd, "", pay("a", 1002)), "a confirmed retry")

@@ -24,7 +24,7 @@ func (c *Config) Unlock(s Seat, lock *keys.Lock) (*keys.Signer, error) {
 	if err != nil {
 		return nil, c.file.Errorf(s.setting, "%w", err)
 	}
-	if _, ok := k.Place(s.Charter); !ok {
+	if _, ok := k.Place(s.Committee()); !ok {
 		return nil, c.file.Errorf(s.setting, "%s holds the keys of no member of treasury %s", s.KeyFile, s.Name)
 	}
 	return k, nil

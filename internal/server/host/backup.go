@@ -16,7 +16,7 @@ import (
 
 // BackupPlace returns where a member's backup lies. Its store is nil if the configuration has none.
 func BackupPlace(c *config.Config, seat config.Seat, member int) backup.Place {
-	p := backup.Place{Charter: seat.Charter, Member: member}
+	p := backup.Place{Committee: seat.Committee(), Member: member}
 	if c.Backup.Open != nil {
 		p.Store = c.Backup.Open(backup.Path(seat.Charter, member))
 	}

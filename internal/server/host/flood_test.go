@@ -106,7 +106,7 @@ func (c *cluster) pause() {
 	for member := range cl.Charter().Needs(charter.Pause) {
 		secrets, err := keys.Load(fleet.KeyFile(c.dir, c.Signer(member).Name(), "t0"), keys.Plain())
 		must(c.t, err)
-		approval, err := cl.Charter().Approve(secrets.Identity, charter.Change{Action: charter.Pause}, time.Now().Add(time.Hour))
+		approval, err := cl.Committee().Approve(secrets.Identity, charter.Change{Action: charter.Pause}, time.Now().Add(time.Hour))
 		must(c.t, err)
 		must(c.t, cl.Approve(c.ctx, approval))
 	}

@@ -67,9 +67,9 @@ func (h *host) start(groups []group, found bool) {
 		g.node = node
 		folder, err := all.find(h.config.Data, h.directory, g.seat)
 		g.err = cmp.Or(checkNotEnded(h.config.Data, g.seat), surveyErr, err)
-		member, _ := g.keys.Place(g.seat.Charter)
+		member, _ := g.keys.Place(g.seat.Committee())
 		c := signer.Config{
-			Charter:   g.seat.Charter,
+			Committee: g.seat.Committee(),
 			Keys:      g.keys,
 			Dir:       folder,
 			Accept:    noteCopies(h.config.Data, g.seat, member, folder),

@@ -35,7 +35,7 @@ func TestCreatedTreasuriesPayEachOtherAndPassTheAudit(t *testing.T) {
 	for _, file := range keyFiles[:3] {
 		secrets, err := keys.Load(file, &keys.Lock{})
 		must(t, err)
-		approval, err := group.Charter.Approve(secrets.Identity, create, time.Now().Add(time.Hour))
+		approval, err := group.Committee().Approve(secrets.Identity, create, time.Now().Add(time.Hour))
 		must(t, err)
 		must(t, cl.Treasury(client.All).Approve(c.ctx, approval))
 	}

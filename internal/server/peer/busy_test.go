@@ -50,7 +50,7 @@ func TestBacklogTakesMoreLinksThanLiarsHave(t *testing.T) {
 	reader := h.join(t, g, 0, "")
 	var writers []*Group
 	for index := 1; index <= 2; index++ {
-		w, err := newHost(t).Join(g.Charter, g.Keys[index].Identity, []string{h.Addr(), "", ""}, &member{inbox: make(chan delivery, 1)})
+		w, err := newHost(t).Join(g.Committee, g.Keys[index].Identity, []string{h.Addr(), "", ""}, &member{inbox: make(chan delivery, 1)})
 		check(t, err)
 		eventually(t, "a link", func() bool { return w.Peers()[0].Connected && reader.Peers()[index].Connected })
 		writers = append(writers, w)

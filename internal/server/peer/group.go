@@ -56,6 +56,7 @@ type Group struct {
 	net         *Network
 	channel     uint32 // stands for the group in the frames that this host sends
 	charter     *charter.Charter
+	committee   *charter.Committee
 	certificate *tls.Certificate
 	handler     Handler
 	changed     chan struct{}
@@ -87,30 +88,30 @@ type queue struct {
 	servedAt int  // the tick of its last turn
 }
 
-// Join connects a signer to the other members of its group. The endpoints are their addresses, in
+// Join connects a signer to the other members of a committee. The endpoints are their addresses, in
 // the charter's order. A member whose endpoint is empty or out of date can still dial in.
-func (n *Network) Join(c *charter.Charter, identity ed25519.PrivateKey, endpoints []string, h Handler) (*Group, error) {
-	public := identity.Public().(ed25519.PublicKey)
-	self, ok := c.Member(public)
+func (n *Network) Join(committee *charter.Committee, identity ed25519.PrivateKey, endpoints []string, h Handler) (*Group, error) {
+	c, public := committee.Charter, identity.Public().(ed25519.PublicKey)
+	self, ok := committee.Member(public)
 	if !ok {
 		return nil, errors.New("the identity key is not in the charter")
 	}
 	if len(endpoints) != c.Size() {
 		return nil, fmt.Errorf("%d peer endpoints for %d members", len(endpoints), c.Size())
 	}
-	g := &Group{net: n, charter: c, certificate: n.keys.Add(identity), handler: h, routes: make([]*route, c.Size())}
+	g := &Group{net: n, charter: c, committee: committee, certificate: n.keys.Add(identity), handler: h, routes: make([]*route, c.Size())}
 	g.changed = make(chan struct{}, 1)
 
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	for i, member := range c.Members {
+	for i, member := range committee.Members() {
 		if i == self {
 			continue
 		}
 		r := &route{group: g, member: i, pair: pair{key(public), key(member.Identity)}, endpoint: endpoints[i], connectedAt: n.now}
 		r.queues = [lanes]queue{{route: r}, {route: r}}
 		if g.routes[i] = r; n.route(r.pair, c.Fingerprint()) != nil {
-			return nil, fmt.Errorf("this process already serves %s as %s", c.Address(), c.Members[self].Name)
+			return nil, fmt.Errorf("this process already serves %s as %s", c.Address(), committee.Card(self).Name)
 		}
 	}
 	n.joined++
@@ -332,4 +333,4 @@ func (r *route) report() {
 	}
 }
 
-func (r *route) name() string { return r.group.charter.Members[r.member].Name }
+func (r *route) name() string { return r.group.committee.Card(r.member).Name }

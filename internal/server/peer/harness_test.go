@@ -115,7 +115,7 @@ func (h *host) join(t testing.TB, g *chartertest.Group, index int, other string)
 	endpoints := make([]string, g.Charter.Size())
 	endpoints[1-index] = other
 	var err error
-	m.Group, err = h.Join(g.Charter, g.Keys[index].Identity, endpoints, m)
+	m.Group, err = h.Join(g.Committee, g.Keys[index].Identity, endpoints, m)
 	check(t, err)
 	return m
 }

@@ -69,7 +69,7 @@ func TestGroupsShareOneLinkAndComeAndGoAlone(t *testing.T) {
 	if x.awaitTicks(t, 3); ends[1][0].connected.Load() != before {
 		t.Error("a neighbour was reconnected")
 	}
-	if _, err := x.Join(treasury(1).Charter, treasury(1).Keys[0].Identity, make([]string, 3), nil); err == nil {
+	if _, err := x.Join(treasury(1).Committee, treasury(1).Keys[0].Identity, make([]string, 3), nil); err == nil {
 		t.Error("joined a group twice")
 	}
 }

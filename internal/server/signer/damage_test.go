@@ -322,7 +322,7 @@ func TestAGroupThatLostFourLogsMarkAndEndWaitsAndCanBeSalvaged(t *testing.T) {
 	g.Await("all say that witnesses are lacking", everyone, stalled(replica.Recovering, "of the 4 witnesses needed"))
 	for i := range signertest.Size {
 		check(t, g.Signer(i).Stop())
-		check(t, signer.ReadRemains(signer.Config{Dir: g.Dirs[i], Charter: g.Charter, Keys: g.Keys[i]}, func(r treasury.Remains) error {
+		check(t, signer.ReadRemains(signer.Config{Dir: g.Dirs[i], Committee: g.Committee, Keys: g.Keys[i]}, func(r treasury.Remains) error {
 			first, err := r.Request(1)
 			if first.ID != "first" {
 				t.Errorf("the folder of signer %d has lost the request", i)

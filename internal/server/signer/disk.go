@@ -57,7 +57,7 @@ func (s *Signer) storeOptions() (store.Options, error) {
 	fact, readErr := store.ReadFact(s.cfg.Dir, store.Era)
 	era, err := group.DecodeEra(fact)
 	c := s.cfg.Charter
-	parser, old := replica.NewParser(c).In(era).Parser, cut.Pending(c, era)
+	parser, old := replica.NewParser(s.cfg.Committee).In(era).Parser, cut.Pending(c, era)
 	if old {
 		parser = cut.NewParser(c)
 	}
@@ -112,6 +112,7 @@ func (s *Signer) lifeOn(d *disk) (life, error) {
 	}
 	l, err := newLoop(s, d)
 	if err == nil {
+		invariant.Assert(l.replica.Parser().Committee == s.cfg.Committee, "the links, the notary and the API believe the era's committee")
 		s.parser.Store(l.replica.Parser())
 		s.upgrade.Store(nil)
 	}
@@ -120,7 +121,7 @@ func (s *Signer) lifeOn(d *disk) (life, error) {
 
 func (s *Signer) replicaConfig(d *disk) replica.Config {
 	return replica.Config{
-		Charter: s.cfg.Charter, Identity: s.cfg.Keys.Identity, Incarnation: rand.Uint64(), Backup: s.cfg.Backup, Uptime: uptime.Now,
+		Committee: s.cfg.Committee, Identity: s.cfg.Keys.Identity, Incarnation: rand.Uint64(), Backup: s.cfg.Backup, Uptime: uptime.Now,
 		Workers: runtime.NumCPU(), Limits: replica.DefaultLimits(), Filters: d.filters, Log: s.cfg.Log, LiftHalt: d.lifted,
 	}
 }

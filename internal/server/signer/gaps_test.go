@@ -87,7 +87,7 @@ func TestAGroupOutlivesDamageToLogsThatWereJustSalvaged(t *testing.T) {
 	for n := range 6 {
 		g.Pay(fmt.Sprint("before", n))
 	}
-	parser := replica.NewParser(g.Charter)
+	parser := replica.NewParser(g.Committee)
 	restartAll(t, g, func(i int) {
 		flipInRecord(t, g, i, "blocks", 2*i+2, 40)
 		_, err := store.Salvage(g.Dirs[i], store.Options{Genuine: parser.Genuine, Own: parser.BlocksOf(i)}, group.NeededHistory)
@@ -170,7 +170,7 @@ func TestTheRemainsOfAFolderAreReadPastABadBlock(t *testing.T) {
 	g.Pay("second")
 	check(t, g.Signer(0).Stop())
 	flipInRecord(t, g, 0, "blocks", 0, 40)
-	check(t, signer.ReadRemains(signer.Config{Dir: g.Dirs[0], Charter: g.Charter, Keys: g.Keys[0]}, func(r treasury.Remains) error {
+	check(t, signer.ReadRemains(signer.Config{Dir: g.Dirs[0], Committee: g.Committee, Keys: g.Keys[0]}, func(r treasury.Remains) error {
 		if r.Requests() == 0 {
 			t.Error("it has no request")
 		}

@@ -50,7 +50,7 @@ func TestAHaltOnAnUnknownSpendLastsUntilTheOperatorsLiftIt(t *testing.T) {
 	lift(spend)
 	g.Await("they are paused, as after any move", everyone, stalled(replica.Paused, ""))
 	for _, keys := range g.Keys[:g.Charter.Quorum()] {
-		vote, err := g.Charter.Approve(keys.Identity, charter.Change{Action: charter.Resume, Version: g.Signer(0).Keys().RulesVersion(0)}, time.Now().Add(time.Hour))
+		vote, err := g.Committee.Approve(keys.Identity, charter.Change{Action: charter.Resume, Version: g.Signer(0).Keys().RulesVersion(0)}, time.Now().Add(time.Hour))
 		check(t, err)
 		check(t, g.Signer(0).Approve(t.Context(), vote))
 	}

@@ -14,7 +14,7 @@ func TestAStuckSignerHoldsUpNoLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := chartertest.New(5, 7).Charter
 		h := handler{new(Signer)}
-		h.parser.Store(replica.NewParser(c))
+		h.parser.Store(replica.NewParser(c.Founding()))
 		h.inbox.init(c.Size())
 		const kept = peerBudget/minCost + 1
 		for range 2 * kept {

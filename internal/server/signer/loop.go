@@ -192,7 +192,7 @@ func (l *loop) keepUp(now time.Time) {
 	}
 	l.diary.noteStalls(l.replica.Stalls(now))
 	l.diary.noteLacks(l.replica.Lacks())
-	for peer := range l.cfg.Charter.Members {
-		l.diary.noteNeglect(peer, l.cfg.Charter.Members[peer].Name, l.replica.Neglected(peer))
+	for peer := range l.cfg.Charter.Size() {
+		l.diary.noteNeglect(peer, l.cfg.Committee.Card(peer).Name, l.replica.Neglected(peer))
 	}
 }

@@ -54,7 +54,7 @@ func TestThreeSignersGiveReceiptsWithoutAQuorum(t *testing.T) {
 	for i := range records {
 		facts[i] = records[i].Fact()
 	}
-	if err := g.Charter.NewVerifier().Check(receipt.Cover(proofs)[0].Receipt, facts); err != nil {
+	if err := g.Committee.NewVerifier().Check(receipt.Cover(proofs)[0].Receipt, facts); err != nil {
 		t.Error(err)
 	}
 }

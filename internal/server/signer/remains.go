@@ -18,12 +18,12 @@ import (
 // ReadRemains gives read what a stopped signer's data folder knows, with every epoch that its logs decide.
 // It joins no group. It rebuilds damaged files as a start does, but never sets the folder aside.
 // An earlier release's folder stays as it is: its state is converted in memory. Old records come from the signer's
-// backup, if it had one. It needs only the charter, the keys and the folder of cfg.
+// backup, if it had one. It needs only the committee, the keys and the folder of cfg.
 func ReadRemains(cfg Config, read func(treasury.Remains) error) error {
 	if _, err := os.Stat(cfg.Dir); err != nil { // opening would create it
 		return err
 	}
-	self, ok := cfg.Keys.Place(cfg.Charter)
+	self, ok := cfg.Keys.Place(cfg.Committee)
 	if !ok {
 		return errors.New("the keys are not those of any member of the charter")
 	}

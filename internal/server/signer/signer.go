@@ -32,18 +32,18 @@ import (
 
 // Config is what a signer needs to serve one group.
 type Config struct {
-	Charter   *charter.Charter
-	Keys      *keys.Signer
-	Dir       string                 // the data folder; a missing one is an empty disk
-	Accept    func(store.Disk) error // optional: see [store.Options]
-	Backup    group.Backup
-	Network   *peer.Network
-	Endpoints []string // the members' peer addresses, in the charter's order
-	Ledger    ledger.Ledger
-	Cache     *store.Cache
-	Filters   *ids.Budget // the process's; nil gives the signer its own
-	Room      *room.Gauge // of the data folder; nil if it always has room
-	Log       *slog.Logger
+	*charter.Committee // every era of the folder must have this one
+	Keys               *keys.Signer
+	Dir                string                 // the data folder; a missing one is an empty disk
+	Accept             func(store.Disk) error // optional: see [store.Options]
+	Backup             group.Backup
+	Network            *peer.Network
+	Endpoints          []string // the members' peer addresses, in the charter's order
+	Ledger             ledger.Ledger
+	Cache              *store.Cache
+	Filters            *ids.Budget // the process's; nil gives the signer its own
+	Room               *room.Gauge // of the data folder; nil if it always has room
+	Log                *slog.Logger
 
 	BackupShared  *atomic.Bool // optional: the backup's folder is on the data's file system
 	VectorSigning bool         // see config.File
@@ -79,7 +79,7 @@ type Signer struct {
 
 // Start opens the data folder and joins the group. The signer catches up by itself.
 func Start(cfg Config) (*Signer, error) {
-	self, ok := cfg.Keys.Place(cfg.Charter)
+	self, ok := cfg.Keys.Place(cfg.Committee)
 	if !ok {
 		return nil, errors.New("the keys are not those of any member of the charter")
 	}
@@ -93,18 +93,18 @@ func Start(cfg Config) (*Signer, error) {
 		return nil, err
 	}
 	s := &Signer{cfg: cfg, self: self, pools: shared, done: make(chan struct{})}
-	s.parser.Store(replica.NewParser(cfg.Charter))
+	s.parser.Store(replica.NewParser(cfg.Committee))
 	s.wallet = ecdsa.NewSigner(cfg.Keys.Wallet, cfg.VectorSigning, cfg.SigningAlarm)
 	s.vouch()
 	s.inbox.init(cfg.Charter.Size())
-	s.notary = notary.New(cfg.Charter.NewVerifier(), self, cfg.Keys.Identity, notaryHost{s})
+	s.notary = notary.New(cfg.Committee.NewVerifier(), self, cfg.Keys.Identity, notaryHost{s})
 	s.health.Store(&Health{Member: self, Phase: "recovering"})
 
 	l, err := s.open(nil)
 	if err != nil {
 		return nil, err
 	}
-	if s.links, err = cfg.Network.Join(cfg.Charter, cfg.Keys.Identity, cfg.Endpoints, handler{s}); err != nil {
+	if s.links, err = cfg.Network.Join(cfg.Committee, cfg.Keys.Identity, cfg.Endpoints, handler{s}); err != nil {
 		return nil, errors.Join(err, l.close())
 	}
 	ctx, stop := context.WithCancel(context.Background())
@@ -166,6 +166,9 @@ func (s *Signer) Err() error {
 
 // Charter returns the group's charter.
 func (s *Signer) Charter() *charter.Charter { return s.cfg.Charter }
+
+// Committee returns the members of the signer's era.
+func (s *Signer) Committee() *charter.Committee { return s.cfg.Committee }
 
 // Silent returns the peers whose blocks the signer has lately had to go on without.
 func (s *Signer) Silent() order.Set { return order.Set(s.silent.Load()) }

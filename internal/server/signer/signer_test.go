@@ -48,7 +48,7 @@ func lookUp(t *testing.T, g *signertest.Group, i int, id string) request.Record 
 
 func approve(t *testing.T, g *signertest.Group, member int, change charter.Change) *charter.Approval {
 	t.Helper()
-	a, err := g.Charter.Approve(g.Keys[member].Identity, change, time.Now().Add(time.Hour))
+	a, err := g.Committee.Approve(g.Keys[member].Identity, change, time.Now().Add(time.Hour))
 	check(t, err)
 	return a
 }

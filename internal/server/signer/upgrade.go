@@ -110,13 +110,13 @@ func (u *upgrade) Point() (replica.Point, error) {
 	if u.cut.State() == nil {
 		return replica.Point{}, replica.ErrNoPoint
 	} else if old := u.cut.Plan(); old != nil {
-		return replica.ReadPoint(u.cfg.Charter, u.cut.Member, old)
+		return replica.ReadPoint(u.cfg.Committee, u.cut.Member, old)
 	}
 	converted, err := u.cut.Convert() // past the cut, that only reads
 	if err != nil {
 		return replica.Point{}, err
 	}
-	return replica.ReadPoint(u.cfg.Charter, u.cut.Member, converted)
+	return replica.ReadPoint(u.cfg.Committee, u.cut.Member, converted)
 }
 
 // Vouch implements [restoredMember].
@@ -149,7 +149,7 @@ func (u *upgrade) publish(report cut.Report) {
 	if copies := u.cut.Copies(); r.Halted {
 		r.cause = replica.Halted
 	} else if copies.Restored {
-		r.cause, r.Detail = replica.Restored, replica.ExplainRestored(u.cfg.Charter, copies)+u.cut.Advice()
+		r.cause, r.Detail = replica.Restored, replica.ExplainRestored(u.cfg.Committee, copies)+u.cut.Advice()
 	}
 	u.report.Store(&r)
 	if r.Detail != u.logged && time.Since(u.loggedAt) >= progressInterval {
@@ -216,7 +216,7 @@ func (u *upgrade) describe() Health {
 	h := Health{Member: u.self, Phase: string(cause), Detail: r.Detail, Stalls: []replica.Stall{{Cause: cause, Reason: r.Detail}}, Epoch: r.Epoch}
 	for i, link := range u.links.Peers() {
 		h.Peers = append(h.Peers, PeerHealth{
-			Name: u.cfg.Charter.Members[i].Name, Connected: link.Heard || i == u.self, Problem: link.Problem, Sent: link.Sent, Received: link.Received,
+			Name: u.cfg.Committee.Card(i).Name, Connected: link.Heard || i == u.self, Problem: link.Problem, Sent: link.Sent, Received: link.Received,
 		})
 	}
 	return h

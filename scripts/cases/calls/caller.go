@@ -56,7 +56,7 @@ func dialAll(ctx context.Context, t *directory.Treasury, n int, first []byte) ([
 	for i := range callers {
 		dials.Go(func() error {
 			signer := i % len(t.Signers)
-			dialer := tls.Dialer{Config: tlsid.Client(t.Charter.Members[signer].Identity)}
+			dialer := tls.Dialer{Config: tlsid.Client(t.Committee().Card(signer).Identity)}
 			conn, err := dialer.DialContext(ctx, "tcp", strings.TrimPrefix(t.Signers[signer].API, "https://"))
 			if err != nil {
 				return err

@@ -89,12 +89,12 @@ func addRequester(ctx context.Context, cluster rig.Rig, t *directory.Treasury) (
 
 // enact has all operators approve a change.
 func enact(ctx context.Context, cluster rig.Rig, t *directory.Treasury, c *client.Client, change charter.Change) error {
-	for _, member := range t.Charter.Members {
+	for _, member := range t.Committee().Members() {
 		secrets, err := keys.Load(fleet.KeyFile(cluster.Dir, member.Name, t.Name), keys.Plain())
 		if err != nil {
 			return err
 		}
-		approval, err := t.Charter.Approve(secrets.Identity, change, time.Now().Add(time.Hour))
+		approval, err := t.Committee().Approve(secrets.Identity, change, time.Now().Add(time.Hour))
 		if err != nil {
 			return err
 		}

@@ -132,7 +132,7 @@ func (c *caller) call(ctx context.Context) ([]byte, error) {
 func (c *caller) dial(ctx context.Context, end time.Time) (err error) {
 	t, signer := c.treasury, rand.IntN(len(c.treasury.Signers))
 	c.url = t.Signers[signer].API + wire.Prefix + t.Charter.Address() + "/withdrawals?wait=confirmed"
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Deadline: end}, Config: tlsid.Client(t.Charter.Members[signer].Identity)}
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Deadline: end}, Config: tlsid.Client(t.Committee().Card(signer).Identity)}
 	c.conn, err = dialer.DialContext(ctx, "tcp", t.Signers[signer].API[len("https://"):])
 	return err
 }

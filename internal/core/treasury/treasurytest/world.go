@@ -142,7 +142,7 @@ func Coins(n int, amount bitcoin.Amount) iter.Seq[bitcoin.Amount] {
 // Reopen replaces the treasury with the one that KV holds. Flush first.
 func (w *World) Reopen() {
 	var err error
-	w.Treasury, err = treasury.Open(w.KV, w.Group.Charter)
+	w.Treasury, err = treasury.Open(w.KV, w.Group.Committee)
 	check(err)
 }
 

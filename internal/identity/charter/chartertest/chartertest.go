@@ -19,7 +19,8 @@ const RequesterName = "exchange"
 // Group is a regtest charter with all its secrets.
 type Group struct {
 	Charter   *charter.Charter
-	Keys      []*keys.Signer // by member
+	Committee *charter.Committee // the present one
+	Keys      []*keys.Signer     // by member of that
 	Requester ed25519.PrivateKey
 }
 
@@ -43,7 +44,20 @@ func New(m, n int, edits ...func(*charter.Charter)) *Group {
 	if g.Charter, err = charter.New(c); err != nil {
 		panic(err)
 	}
+	g.Committee = g.Charter.Founding()
 	return g
+}
+
+// Replacing returns the same group after a newcomer has taken one seat, and its wallet key.
+func (g *Group) Replacing(member int, name string) *Group {
+	next := *g
+	next.Keys = slices.Clone(g.Keys)
+	next.Keys[member] = &keys.Signer{Identity: Key(name), Wallet: g.Keys[member].Wallet}
+	var err error
+	if next.Committee, err = g.Committee.WithIdentity(member, name, next.Keys[member].Member(name).Identity); err != nil {
+		panic(err)
+	}
+	return &next
 }
 
 // derived holds each signer by name. Some tests make thousands of groups, and public keys are most of the cost.

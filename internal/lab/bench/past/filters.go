@@ -9,7 +9,7 @@ import (
 
 // writeFilters writes the file of filters that a signer would have by now.
 func (p *Past) writeFilters(c *charter.Charter, dir string, state store.KV) error {
-	t, err := treasury.Open(state, c)
+	t, err := treasury.Open(state, c.Founding())
 	if err != nil {
 		return err
 	}

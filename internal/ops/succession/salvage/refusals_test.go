@@ -75,7 +75,7 @@ func TestOnBitcoinASalvageInDoubtCallsNoIDUnpaid(t *testing.T) {
 		}).Charter
 		state := memstore.New().State
 		must(0, treasury.Found(state, c, nil, &file))
-		if got := must(must(treasury.Open(state, c)).Lookup(chartertest.RequesterName, "open")); (got.Ambiguous != nil) != few {
+		if got := must(must(treasury.Open(state, c.Founding())).Lookup(chartertest.RequesterName, "open")); (got.Ambiguous != nil) != few {
 			t.Errorf("with few folders: %v, it reads %+v", few, got)
 		}
 	}

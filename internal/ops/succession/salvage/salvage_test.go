@@ -87,7 +87,7 @@ func (g *group) pay(id string, amount bitcoin.Amount) {
 func (g *group) enact(change charter.Change) {
 	change.Version = g.Rules().Version
 	for _, keys := range g.Group.Keys[:5] {
-		g.Approve(must(g.Group.Charter.Approve(keys.Identity, change, g.Time().AddDate(0, 0, 1))))
+		g.Approve(must(g.Group.Committee.Approve(keys.Identity, change, g.Time().AddDate(0, 0, 1))))
 	}
 	for g.Step(); g.Rules().Version == change.Version; {
 		g.Step()

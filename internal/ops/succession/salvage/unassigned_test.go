@@ -32,7 +32,7 @@ func (g *group) backup() treasury.Remains {
 	must(0, g.Flush(nil))
 	kv := memstore.New().State
 	treasurytest.Copy(kv, g.KV)
-	return must(treasury.Open(kv, g.Group.Charter)).Remains()
+	return must(treasury.Open(kv, g.Group.Committee)).Remains()
 }
 
 func (g *group) lost() treasury.Remains {

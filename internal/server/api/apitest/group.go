@@ -49,7 +49,7 @@ type Group struct {
 func New(coins int, edits ...func(*charter.Charter)) *Group {
 	secrets, disk := chartertest.New(5, 7, append(edits, limit)...), memstore.New()
 	must(treasury.Found(disk.State, secrets.Charter, nil, nil))
-	t, err := treasury.Open(disk.State, secrets.Charter)
+	t, err := treasury.Open(disk.State, secrets.Committee)
 	must(err)
 	g := serve(secrets, t)
 	for ; coins > 0; coins -= perEntry {
@@ -170,7 +170,7 @@ func (g *Group) Change(change charter.Change) {
 	defer g.mu.Unlock()
 	change.Version = g.keys.RulesVersion(change.Treasury)
 	for _, keys := range g.Secrets.Keys[:g.Charter().Needs(change.Action)] {
-		a, err := g.Charter().Approve(keys.Identity, change, time.Now().Add(time.Hour))
+		a, err := g.Committee().Approve(keys.Identity, change, time.Now().Add(time.Hour))
 		must(err)
 		g.apply(treasury.Payload{Approvals: []*charter.Approval{a}})
 	}
@@ -185,6 +185,9 @@ func (g *Group) Totals() treasury.Totals {
 
 // Charter returns the charter.
 func (g *Group) Charter() *charter.Charter { return g.Secrets.Charter }
+
+// Committee returns the present members.
+func (g *Group) Committee() *charter.Committee { return g.Secrets.Committee }
 
 // Keys indexes the policies in force.
 func (g *Group) Keys() *access.Keys { return g.keys }

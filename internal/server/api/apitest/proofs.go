@@ -16,7 +16,7 @@ import (
 // Prove makes the records a link of a chain, has as many members attest it as a receipt needs, and
 // gives each record its proof. The link also stands for the batches.
 func Prove(g *chartertest.Group, chain receipt.Chain, height uint64, records []request.Record, batches ...*request.Batch) {
-	v := g.Charter.NewVerifier()
+	v := g.Committee.NewVerifier()
 	leaves := make([]receipt.Hash, len(records))
 	for i := range records {
 		fact := records[i].Fact()

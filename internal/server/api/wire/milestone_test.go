@@ -10,7 +10,7 @@ import (
 
 func TestALongMilestonePassesCommonProxies(t *testing.T) {
 	g := chartertest.New(11, 15)
-	v := g.Charter.NewVerifier()
+	v := g.Committee.NewVerifier()
 	for _, links := range []int{0, 50, 300, 550} {
 		m := &receipt.Milestone{Seal: receipt.Seal{Height: 9}, Root: receipt.RulesLeaf}
 		head := m.Head(m.Root)
