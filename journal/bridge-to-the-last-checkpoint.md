@@ -55,8 +55,12 @@ so each figure is noisy, and most are of one run. The time is from the start of 
 
 | coins | before | with the bridge | without backups |
 |---|---|---|---|
-| 2 million | 14 and 26 s | 1.2 s | 0.4 s |
-| 30 million | not run | 3.2 s | not run |
+| 2 million | 14 and 26 s | 1.2 and 1.2 s | 0.4 s |
+| 30 million | not run | 3.2 s; then 2.7, 3.6, 3.3 and 3.7 s in a row | 0.5 s |
+
+The aim was 2 s more than without backups, and at 30 million coins these runs missed it. A trace of one signer showed
+eight calls in a row before its first block, among them three pages of the log's listing and a first entry of 5.4 MB. The save
+was not among them. But each call took 100 to 200 ms, not 30: the test's bucket scans all 116,000 names for each listing, on its one thread.
 
 All buckets hung under a load of 200 requests a second, with 400,000 coins. Seconds from the repair to the next payment:
 
