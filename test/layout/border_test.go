@@ -44,12 +44,18 @@ const (
 	treasuryPackage = "quorate/internal/core/treasury"
 )
 
-// signerCode loads the packages that run beside a signer's plan, without their tests.
-func signerCode(t *testing.T) []*packages.Package {
+// load type-checks packages, without their tests.
+func load(t *testing.T, patterns ...string) []*packages.Package {
 	mode := packages.NeedName | packages.NeedFiles | packages.NeedSyntax | packages.NeedTypes | packages.NeedTypesInfo
-	all, err := packages.Load(&packages.Config{Mode: mode}, "quorate/internal/core/...", "quorate/internal/server/...")
+	all, err := packages.Load(&packages.Config{Mode: mode}, patterns...)
 	require.NoError(t, err)
 	require.Zero(t, packages.PrintErrors(all))
+	return all
+}
+
+// signerCode loads the packages that run beside a signer's plan.
+func signerCode(t *testing.T) []*packages.Package {
+	all := load(t, "quorate/internal/core/...", "quorate/internal/server/...")
 	return slices.DeleteFunc(all, func(p *packages.Package) bool {
 		return p.PkgPath == planPackage || strings.HasPrefix(p.PkgPath, treasuryPackage) || tier(p.PkgPath) == tiers["lab"]
 	})

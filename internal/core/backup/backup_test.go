@@ -301,6 +301,17 @@ func TestAnotherSignersBackupIsRefused(t *testing.T) {
 	}
 }
 
+func TestOnlyASeatsPresentHolderSignsItsBackup(t *testing.T) {
+	founders := chartertest.New(5, 7)
+	s := backedUp(t, founders.Replacing(0, "hal"), 0)
+	_, err := Verify(t.Context(), s.place, true)
+	s.must(err)
+	s.store.Objects = backedUp(t, founders, 0).store.Objects
+	if _, err := Verify(t.Context(), s.place, true); err == nil {
+		t.Error("the leaver's backup passes as the newcomer's")
+	}
+}
+
 func TestEntriesCannotBeMovedOrMixed(t *testing.T) {
 	g := chartertest.New(5, 7)
 	s, twin := backedUp(t, g, 0), backedUp(t, g, 0)

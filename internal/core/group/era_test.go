@@ -6,6 +6,7 @@ import (
 	"quorate/internal/core/catchup"
 	"quorate/internal/core/checkpoint"
 	"quorate/internal/core/receipt"
+	"quorate/internal/identity/charter/chartertest"
 )
 
 func signedEra(p *Parser, base uint64, members ...int) Era {
@@ -54,6 +55,29 @@ func TestACheckpointIsCertifiedOnlyInItsEra(t *testing.T) {
 		for j, read := range eras {
 			if passes := read.certifies(proof); passes != (i == j) {
 				t.Errorf("a checkpoint of era %d passes in era %d: %v", i, j, passes)
+			}
+		}
+	}
+}
+
+func TestCertificatesTakeTheKeysOfTheErasCommittee(t *testing.T) {
+	present := seven.Replacing(6, "hal")
+	first := NewParser(present.Committee, new(adder))
+	for _, p := range []*Parser{first, first.In(signedEra(first, 9))} {
+		for _, signers := range []*chartertest.Group{present, seven} {
+			certify := func(head receipt.Head) receipt.Certificate {
+				c := signedBy(p, head, 0, 1, 2, 3)
+				c.Statements = append(c.Statements, *p.Verifier.Sign(6, signers.Keys[6].Identity, receipt.Heads{receipt.Outcomes: head}))
+				return c
+			}
+			proof := &catchup.StateProof{Epoch: 20, Step: catchup.Step{Order: [32]byte{1}}}
+			proof.Certificate = certify(proof.Head(p.Group.ID))
+			next := Era{Number: p.Era.Number + 1, Previous: p.Group.ID, Base: 30}
+			next.Certificate = certify(p.firstHead(&next))
+			_, err := p.Parse(Encode(next))
+			if want := signers == present; p.certifies(proof) != want || (err == nil) != want {
+				t.Errorf("in era %d, with the signature of %s, a checkpoint passes: %v, and the next era gets %v",
+					p.Era.Number, signers.Committee.Card(6).Name, p.certifies(proof), err)
 			}
 		}
 	}

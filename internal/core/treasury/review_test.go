@@ -117,6 +117,17 @@ func TestARemovedApproverNoLongerCounts(t *testing.T) {
 	wantAnswer(t, sendAs(w, "bob", approval("a", 20_000)), request.Pending, "")
 }
 
+func TestOnlyThePresentOperatorsReview(t *testing.T) {
+	w := newWorld(func(c *charter.Charter) { c.Policy.Controls = charter.Controls{ReviewAbove: 10_000, Approvals: 2} })
+	answer(w, "a", 20_000)
+	wantAnswer(t, sendAs(w, "signer6", approval("a", 20_000)), request.Pending, "")
+	w.Group = w.Group.Replacing(6, "hal")
+	restart(w)
+	wantAnswer(t, sendAs(w, "signer6", approval("a", 20_000)), request.Unknown, request.CodeForbidden)
+	wantAnswer(t, sendAs(w, "hal", approval("a", 20_000)), request.Pending, "") // the leaver's word has lapsed
+	wantAnswer(t, sendAs(w, "signer0", approval("a", 20_000)), request.Received, "")
+}
+
 func TestAnApprovedRequestWaitsForARefill(t *testing.T) {
 	w := newWorld(reviewing(0))
 	answer(w, "a", 2e9)

@@ -5,6 +5,7 @@ package signertest
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"log/slog"
 	"net/http/httptest"
 	"strings"
@@ -60,8 +61,16 @@ func must[T any](v T, err error) T {
 
 // Start founds a funded group, and starts all its members but those that the test plays itself.
 // Run one group at a time: each member budgets open files as if it had the process to itself.
-func Start(t *testing.T, played ...int) *Group {
-	g := &Group{Group: chartertest.New(5, Size, func(c *charter.Charter) { c.PlanVersion = treasury.Version }), Links: faults.NewNetwork(), t: t}
+func Start(t *testing.T, played ...int) *Group { return StartAs(t, Founders(), played...) }
+
+// Founders returns the charter and the keys of the group that [Start] runs.
+func Founders() *chartertest.Group {
+	return chartertest.New(5, Size, func(c *charter.Charter) { c.PlanVersion = treasury.Version })
+}
+
+// StartAs is [Start] for other members.
+func StartAs(t *testing.T, members *chartertest.Group, played ...int) *Group {
+	g := &Group{Group: members, Links: faults.NewNetwork(), t: t}
 	t.Cleanup(g.Links.Close)
 	g.Ledger = startLedger(t, g.Charter.Wallet().Script())
 	for i := range Size {
@@ -84,9 +93,13 @@ func Start(t *testing.T, played ...int) *Group {
 }
 
 // NewClient gives the group a client that remembers nothing.
-func (g *Group) NewClient() {
-	g.Client = must(client.New(client.Config{Charter: g.Charter, URLs: g.urls, Key: g.Requester}))
-	g.t.Cleanup(g.Client.Close)
+func (g *Group) NewClient() { g.Client = g.ClientOf(g.Requester) }
+
+// ClientOf returns a new client that has a key.
+func (g *Group) ClientOf(key ed25519.PrivateKey) *client.Client {
+	c := must(client.New(client.Config{Charter: g.Charter, URLs: g.urls, Key: key}))
+	g.t.Cleanup(c.Close)
+	return c
 }
 
 // Endpoints returns the addresses that a member dials.
