@@ -42,7 +42,7 @@ func (r *running) pauseAfterMove(now time.Time) []*charter.Approval {
 	default: // an earlier plan has only the vote that a change of rules can void
 		pause.Version = rules.Version
 	}
-	vote, err := r.cfg.Committee.Approve(r.cfg.Identity, pause, now.Add(24*time.Hour))
+	vote, err := r.cfg.Approve(r.cfg.Identity, pause, now.Add(24*time.Hour))
 	if !r.OK(err) {
 		return nil
 	}

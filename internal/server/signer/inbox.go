@@ -92,7 +92,7 @@ func (h handler) Receive(from int, _ peer.Lane, data []byte) {
 			l.receive(now, from, m)
 		} else if now.Sub(l.complainedAt) > time.Minute {
 			l.complainedAt = now
-			h.cfg.Log.Warn("dropped a bad message", "from", h.cfg.Committee.Card(from).Name, "error", err)
+			h.cfg.Log.Warn("dropped a bad message", "from", h.cfg.Card(from).Name, "error", err)
 		}
 	})
 }

@@ -193,6 +193,6 @@ func (l *loop) keepUp(now time.Time) {
 	l.diary.noteStalls(l.replica.Stalls(now))
 	l.diary.noteLacks(l.replica.Lacks())
 	for peer := range l.cfg.Charter.Size() {
-		l.diary.noteNeglect(peer, l.cfg.Committee.Card(peer).Name, l.replica.Neglected(peer))
+		l.diary.noteNeglect(peer, l.cfg.Card(peer).Name, l.replica.Neglected(peer))
 	}
 }

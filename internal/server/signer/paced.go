@@ -36,7 +36,7 @@ func (l *loop) informLedger(out replica.Effects) {
 func (s *Signer) vouch() {
 	if l, ok := s.cfg.Ledger.(ledger.Vouching); ok {
 		l.VouchAs(ledger.Member{
-			Witness: s.cfg.Committee.Wallet().WitnessScript(), ChainCode: s.cfg.Charter.ChainCode(), Key: s.cfg.Keys.Wallet,
+			Witness: s.cfg.Wallet().WitnessScript(), ChainCode: s.cfg.Charter.ChainCode(), Key: s.cfg.Keys.Wallet,
 			Refused: func(err error) {
 				s.cfg.Log.Error("the ledger node won't watch the newest addresses, so their deposits and all refusals for funds wait", "error", err)
 			},

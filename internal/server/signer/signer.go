@@ -97,7 +97,7 @@ func Start(cfg Config) (*Signer, error) {
 	s.wallet = ecdsa.NewSigner(cfg.Keys.Wallet, cfg.VectorSigning, cfg.SigningAlarm)
 	s.vouch()
 	s.inbox.init(cfg.Charter.Size())
-	s.notary = notary.New(cfg.Committee.NewVerifier(), self, cfg.Keys.Identity, notaryHost{s})
+	s.notary = notary.New(cfg.NewVerifier(), self, cfg.Keys.Identity, notaryHost{s})
 	s.health.Store(&Health{Member: self, Phase: "recovering"})
 
 	l, err := s.open(nil)

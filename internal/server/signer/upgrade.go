@@ -216,7 +216,7 @@ func (u *upgrade) describe() Health {
 	h := Health{Member: u.self, Phase: string(cause), Detail: r.Detail, Stalls: []replica.Stall{{Cause: cause, Reason: r.Detail}}, Epoch: r.Epoch}
 	for i, link := range u.links.Peers() {
 		h.Peers = append(h.Peers, PeerHealth{
-			Name: u.cfg.Committee.Card(i).Name, Connected: link.Heard || i == u.self, Problem: link.Problem, Sent: link.Sent, Received: link.Received,
+			Name: u.cfg.Card(i).Name, Connected: link.Heard || i == u.self, Problem: link.Problem, Sent: link.Sent, Received: link.Received,
 		})
 	}
 	return h
