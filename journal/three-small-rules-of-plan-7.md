@@ -23,3 +23,5 @@ It covers all that `Forbids` does: the lists of addresses, and the least and lar
 ## A payment to an exempt address goes alone
 
 A drain to cold storage shared a customer's transaction. The customer saw the cold address, and bore an equal share of its inputs: 7,895 satoshis in place of 2,870. `account.shares` already kept two kinds of payment alone, and this is a third.
+
+It still waits out `share_wait` with the others, as it did. I tried ending the wait when such a payment arrives. The line is served in order, so that also sent the customers' half-filled transaction early, at a higher fee each. Putting it in an earlier line would let it overtake requests whose coins the guard keeps. Neither seemed worth a quicker drain, so the wait stays.

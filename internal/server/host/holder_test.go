@@ -14,6 +14,7 @@ import (
 	"quorate/internal/chain/remote"
 	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
+	"quorate/internal/lab/knownbug"
 	"quorate/internal/lab/local"
 	"quorate/internal/ops/fleet"
 	"quorate/internal/server/config"
@@ -93,6 +94,24 @@ func TestAStrangersNoteStopsNoFounding(t *testing.T) {
 	must(t, c.foundOther(fresh, true))
 	must(t, c.foundOther(fresh, false))
 	must(t, host.CheckAddress(c.ctx, node, fresh))
+}
+
+// The node can't tell the first founding's unsigned note from a stranger's.
+func TestAFoundingWithoutTheKeyKeepsASecondCharterOut(t *testing.T) {
+	knownbug.Expect(t, "the second charter got <nil>")
+	c := start(t, local.Options{Binary: binary})
+	draft := *c.Directory().Treasuries[0].Charter
+	draft.Threshold++ // an address that is free
+	draft.Opening = charter.Opening{}
+	first, err := charter.New(draft)
+	must(t, err)
+	draft.Depth++
+	second, err := charter.New(draft)
+	must(t, err)
+	must(t, c.foundOther(first, false))
+	if err := c.foundOther(second, true); !errors.Is(err, host.ErrAddressTaken) {
+		t.Errorf("the second charter got %v", err)
+	}
 }
 
 // The node loses its notes, so the group is like one that an earlier release founded.
