@@ -57,10 +57,13 @@ so each figure is noisy, and most are of one run. The time is from the start of 
 |---|---|---|---|
 | 2 million | 14 and 26 s | 1.2 and 1.2 s | 0.4 s |
 | 30 million | not run | 3.2 s; then 2.7, 3.6, 3.3 and 3.7 s in a row | 0.5 s |
+| 30 million, and the bucket lists from an index | not run | 1.0, 1.0, 1.0 and 1.1 s in a row | the same run as above |
 
-The aim was 2 s more than without backups, and at 30 million coins these runs missed it. A trace of one signer showed
+The aim was 2 s more than without backups, and at 30 million coins the first runs missed it. A trace of one signer showed
 eight calls in a row before its first block, among them three pages of the log's listing and a first entry of 5.4 MB. The save
 was not among them. But each call took 100 to 200 ms, not 30: the test's bucket scans all 116,000 names for each listing, on its one thread.
+With its names kept sorted, and the same program, calls took about 35 ms and the aim was met. So the wait is that of a start, and
+about fifteen of the store's answers. A store that takes 150 ms for each would miss the aim.
 
 All buckets hung under a load of 200 requests a second, with 400,000 coins. Seconds from the repair to the next payment:
 
