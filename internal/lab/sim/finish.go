@@ -74,7 +74,7 @@ func (w *world) settle() {
 	}
 	if !paid && w.toldToOutwaitWindow() {
 		w.count("client: waited for the window, as told")
-		w.play(w.group.Charter.Policy.VolumeWindow)
+		w.play(cmp.Or(w.rules().Policy, &w.group.Charter.Policy).VolumeWindow) // a vote may have brought the limit
 		start, paid = w.now, w.payEverything()
 	}
 	if !paid {
