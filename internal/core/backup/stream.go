@@ -202,10 +202,13 @@ func (s *Stream) Has() uint64 { return s.has }
 // Whole reports whether the present run has written a whole entry.
 func (s *Stream) Whole() bool { return s.run != nil && s.run.whole }
 
+// Begun reports whether the present run has read the store, and found it not to be ahead of the disk.
+func (s *Stream) Begun() bool { return s.run != nil && s.run.open }
+
 // Spared returns the round of a backup that the stream has refused to replace, because that is ahead of the disk.
 // It is zero once a run has begun. Until the store has answered or failed for the first time, it is not known.
 func (s *Stream) Spared() (round uint64, known bool) {
-	return s.spared, s.run != nil && s.run.open || s.Problem() != nil
+	return s.spared, s.Begun() || s.Problem() != nil
 }
 
 // Problem returns the last failure that no success has made up for.

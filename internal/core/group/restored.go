@@ -86,6 +86,8 @@ func (rc *recovery) describeCopy(e *env, s *PeerStatus) {
 	s.Copied, s.Vouches = rc.copied, rc.vouches
 	if rc.veto(e).Stands() {
 		s.Integrity, s.Vouches = NotIntact, false
+	} else if e.backing.unchecked() {
+		s.Integrity = NotIntact
 	}
 }
 
