@@ -279,9 +279,10 @@ func (s backupSource) Needs() (round, epoch uint64) {
 	return s.storage.stored.oldest, s.storage.stored.Epoch
 }
 
-// Reach allows for blocks that went to the backup just before a power loss, and not to the disk.
+// Reach allows for blocks that went to the backup just before a power loss, and not to the disk. One round more
+// would hide all the blocks from a request's to those that acknowledge it.
 func (s backupSource) Reach() uint64 {
-	return max(s.order.Last(), s.order.Frontier().Level()) + settlingRounds
+	return max(s.order.Last()+1, s.order.Frontier().Reach()+settlingRounds)
 }
 
 func (s backupSource) Describe() (store.Changes, uint64) {

@@ -112,3 +112,40 @@ func TestAGroupRestartsThoughThreeBackupsAreOutOfReach(t *testing.T) {
 		t.Errorf("nothing is paid (%v):\n%s", c.Err, c.describe())
 	}
 }
+
+// The images are of the moment at which each of the three has begun a round. The request is in signer 3's block of that round.
+func TestThreeImagesThatAreOnlyThreeRoundsOldForgetNoRequest(t *testing.T) {
+	t.Parallel()
+	c := newBacked(t)
+	c.payNew(1)
+	c.play(3 * time.Second)
+	resumeLedger := c.stopLedger()
+	c.play(3 * time.Second)
+	c.setScript(func(from *node, to int, m replica.Message) replica.Message {
+		if from.member > 2 || to > 2 {
+			return nil
+		}
+		return m
+	})
+	v := c.newRequest()
+	v.amount = 50_000
+	c.submit([]*version{v}, slices.Values([]int{3}))
+	for _, member := range []int{0, 1, 2, 5, 6} {
+		c.readBalance(c.nodes[member])
+	}
+	c.play(20 * time.Millisecond)
+	putBack := c.takeImages(0, 1, 2)
+	c.keepDown(5, 6)
+	c.setScript(nil)
+	for end := c.now + time.Second; v.status == request.Unknown && c.now < end; {
+		c.play(50 * time.Microsecond)
+	}
+	if v.status != request.Received {
+		t.Fatalf("the request is not acknowledged (%v)", c.Err)
+	}
+	putBack()
+	resumeLedger()
+	c.bringUp(0, 1, 2, 5, 6)
+	c.play(5 * time.Second)
+	c.wantRemembered(t, v.withdrawal)
+}
