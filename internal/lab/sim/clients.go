@@ -21,6 +21,7 @@ type clients struct {
 	byScript  map[string]*version // each version has an address of its own, so an output names its request
 	made      [manyTreasuries]int // each treasury counts its own ids, so all use the same ones
 	batches   []*request.Batch
+	shortages []shortage    // the answers that left an id open for a lack of funds
 	probedAt  time.Duration // when every signer was last asked at once
 	resumed   uint64        // the latest version of the rules for which operators have approved a resume
 	cancelled []uint64      // the versions of the rules under which operators have approved a cancel

@@ -178,7 +178,13 @@ func (w *world) checkRate(n *node, e order.Epoch) {
 	}
 }
 
-// checkRefusals checks that no request was refused for funds that the ledger had confirmed before it was
+// A shortage is an answer that a request lacks funds. No request from number on had been recorded by then.
+type shortage struct {
+	*version
+	number uint64
+}
+
+// checkRefusals checks that no request was refused, or left open, for funds that the ledger had confirmed before it was
 // made. It allows for all earlier requests, all fees, and the cost of spending every coin.
 func (w *world) checkRefusals() {
 	costs, coins := bitcoin.Amount(0), len(w.clients.requests)
@@ -190,18 +196,22 @@ func (w *world) checkRefusals() {
 		coins += e.Events() - len(e.Spends)
 	}
 	costs += bitcoin.Amount(coins*2*w.walletOf(0).InputVSize()) * w.ledger.highestRate()
+	shortages := slices.Clone(w.clients.shortages)
 	for _, r := range w.clients.requests {
-		if r.refusal != request.CodeInsufficientFunds {
-			continue
+		if r.refusal == request.CodeInsufficientFunds {
+			shortages = append(shortages, shortage{r.chosen, r.number})
 		}
-		funds := r.deposited - costs
+	}
+	for _, s := range shortages {
+		w.count("money: lack of funds checked")
+		funds := s.deposited - costs
 		for _, earlier := range w.clients.requests {
-			if earlier.treasury == r.treasury && earlier.claimsFundsAt(r.number) {
+			if earlier.treasury == s.treasury && earlier.claimsFundsAt(s.number) {
 				funds -= earlier.chosen.amount
 			}
 		}
-		if funds >= r.chosen.amount {
-			w.fail("funds: %s, of %d, was refused although the ledger had confirmed %d to spare", r.id, r.chosen.amount, funds)
+		if funds >= s.amount {
+			w.fail("funds: %s, of %d, was called short although the ledger had confirmed %d to spare", s.id, s.amount, funds)
 		}
 	}
 }

@@ -21,6 +21,9 @@ func (p *process) rulesInForce() (all []*treasury.Rules) {
 // those that were in force when the call began.
 func (p *process) checkLeftOpen(b *request.Batch, items []*version, answers []request.Answer, before []*treasury.Rules) {
 	for i, a := range answers {
+		if a.Err != nil && strings.Contains(a.Err.Message, fundsShort) && p.replica.Treasury() != nil {
+			p.w.clients.shortages = append(p.w.clients.shortages, shortage{items[i], p.replica.Treasury().Requests() + 1})
+		}
 		first, last := before[items[i].treasury], p.rulesOf(items[i].treasury)
 		if last != nil && last.Version > cmp.Or(first, new(treasury.Rules)).Version+1 { // the batch may have met those in between
 			continue
