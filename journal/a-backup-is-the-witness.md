@@ -14,7 +14,20 @@ An image of a disk has the same inodes and seals as the disk had, so it can't te
 
 The price is that a group waits while four stores are out of reach. The way out needs no switch: any one of those operators gives its signer an empty store, and then the other three can lapse. A test takes that way, and then restores the group from the new stores.
 
-What is left: a signer whose backup is out of reach at its start goes on once four peers have recorded that, or if it had lapsed before. Its disk is then unchecked. That counts as losing writes from both the disk and the backup.
+### Two ways past a current backup
+
+A review found both in the simulation, with three old disks beside the two signers that had missed a request. No backup had lost a write.
+
+**A backup that is slow at the start.** The first version let such a signer go on after 1.2 s if it had lapsed before, or once four peers had recorded a lapse, and called that a loss from both disk and backup. With backups that took two seconds to answer, the group forgot a committed request. By the time they did answer, the new history had passed their rounds.
+
+| option | verdict |
+|---|---|
+| Sign nothing until the backup has answered | Reasoned only. A signer could then never restart while its store is down. |
+| **Such a signer is nobody's intact peer until it is level** | Chosen. It needs four peers that have read their backups or recovered, as a copy does, and no new message. A group still restarts with three stores down. Five signers, of which two have started so, wait for a sixth. |
+
+**A disk that lacks only three rounds.** A backup may be a little ahead of a sound disk, since both are written at once. The allowance was two rounds past the disk's top plus one, and a request takes just three from its block to its acknowledgement. Sixteen moments of a quiet group all passed, because the old disks either held the request or were four rounds behind. It took disks that had each other's blocks of the request's round, but not that one. The allowance now counts from the top.
+
+What is left, by reading: a statement can attest an epoch a moment before the next block is signed, and so within the allowance. An exact check would have each entry name the last block that its disk had synced.
 
 ## A folder beneath a missing mount
 
