@@ -37,6 +37,16 @@ The list of ids alone has 10 MB for 150,000.
 
 A mempool that can't be read still stops signing, but the stream now delivers its entries first.
 
-**What remains.** A first start, or one after a long stop, reads the whole mempool if the index is large or the node lacks the call.
+**What remains.** A first start, or one after a long stop, reads the whole mempool if the index is large or the node lacks the call. `TestAStartBesideManyStrangersOutputsReadsLittleOfTheMempool` is its expected failure.
+
+A second look found no way to ask `gettxspendingprevout` less, and keep the check whole. Each was weighed on paper.
+
+| ask only about | what it misses |
+|---|---|
+| The watched coins | A payment of treasury 0 whose only input is at a deposit address that a forgotten vote added. Its request can be paid again from other coins. |
+| Those, and the outputs at the next 10,000 addresses | The same, after a larger vote. Until an output is spent, only deriving its address tells it from a stranger's. |
+| The outputs of recent blocks | The same: a vote also makes deposits of old payments. |
+
+Core 29 has `getdescriptoractivity`, which searches the mempool by script. Every payment has change, so it might find these by the treasury's own address. But its manual says that it may take minutes, it would miss a forgotten treasury, and btcd lacks it, so it can't be tested here.
 
 **Tests.** `TestAStreamHasEverySpendBeforeAFullMempoolIsRead` fails without the unwatched outputs, without those of mined spends, and without the recursion; each was tried. Also `TestAnUnreadSpendShowsOnceItsDepositIsBuried`, `TestAMempoolIsReadWholeIfTheNodeTellsNoSpenders`, `TestARestartReadsNoStrangersTransactionAgain` and `TestWithoutItsMempoolAStreamHasEntriesButIsNeverCurrent`.

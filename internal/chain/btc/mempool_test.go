@@ -15,6 +15,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/chain/btc/index"
 	"quorate/internal/core/ledger"
+	"quorate/internal/lab/knownbug"
 )
 
 const crowdSize = 3000
@@ -69,6 +70,23 @@ func TestAMempoolIsReadWholeIfTheNodeTellsNoSpenders(t *testing.T) {
 	s.mustListFirst(append(unmined, mined)...)
 	if s.node.count("gettxspendingprevout") == 0 {
 		t.Error("the node was never asked")
+	}
+}
+
+// Until it is spent, a stranger's output looks like one at an address whose vote was forgotten. So the node must be asked about each.
+func TestAStartBesideManyStrangersOutputsReadsLittleOfTheMempool(t *testing.T) {
+	knownbug.Expect(t, "read the whole mempool")
+	s := newSigner(t)
+	strangers := &wire.MsgTx{TxIn: s.deposit.TxIn}
+	for i := range 21_000 {
+		strangers.AddTxOut(&wire.TxOut{Value: 9000, PkScript: bitcoin.P2WSH([]byte{byte(i), byte(i >> 8)})})
+	}
+	s.node.mine(1, strangers)
+	mined, unmined := s.hiddenSpends()
+	s.node.change(func() { s.node.mempool, s.node.crowd, s.node.slow = unmined, crowd(), true })
+	s.mustListFirst(append(unmined, mined)...)
+	if s.node.count("gettxspendingprevout") == 0 && s.node.count("getrawtransaction") >= crowdSize {
+		t.Error("the signer read the whole mempool before it could sign")
 	}
 }
 
