@@ -21,9 +21,6 @@ Signers ask every two seconds. Both of the tester's cases now pay the market's r
 
 **Rounding.** Rates are whole satoshis, and were rounded up, so an estimate of 1.01 paid 2. An estimate may now lose 0.05, if the floor is known and allows it. Rounding to the nearest would pay 1 for 1.49, and a child comes only once fees rise.
 
-**What remains.**
-
-- With fewer than three estimates, a rate that a floor has raised doesn't fall again. Keeping the two apart would need new stored state.
-- The policy's `max_fee_rate` overrules the floor, since it is the operators' bound on what may be spent. Admitted requests also keep their old rate if the funds don't cover the new one. Such a payment is signed below the floor, and waits. Holding it back unsigned would need the floors of nodes that do have an estimate, which no block carries.
+**What remained.** A rate that a floor had raised never fell again with fewer than three estimates, and the policy or the funds could keep a payment below the floor. [Waiting below the floor](waiting-below-the-floor.md) mends both, and replaces the estimates that stood in for floors.
 
 **Tests.** `TestWhatANodeSaysOfFees`, `TestFeesAreFollowedBetweenBlocks`, `TestAnEstimateThatHangsHoldsUpNoBlock`, `TestNodesWithoutAnEstimateCountOnlyByTheirFloors`, and in the simulation `TestNodesWithoutAnEstimateSetAFloorAndAreNotBlamed`.

@@ -17,6 +17,7 @@ _STALLS = {
     "too-few-signers": "too few signers are able to sign",
     "rejected": "the ledger rejects the group's transactions",
     "paused": "payouts are paused",
+    "below-floor": "Bitcoin's nodes take no fee as low as the treasury may pay",
     "no-coins": "the treasury is waiting for coins that it can spend",
 }
 

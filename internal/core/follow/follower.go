@@ -39,16 +39,16 @@ const (
 type Follower struct {
 	cfg Config
 
-	terms   ledger.Terms
-	state   feedState
-	feeRate bitcoin.Amount
-	room    room.Level        // on the ledger node, when it was last heard
-	dispute string            // likewise
-	point   ledger.Point      // of the last entry kept
-	seen    ledger.Point      // of the last that the stream has shown
-	reports []treasury.Report // entries whose spends are all known
-	entries []ledger.Entry    // the entries after those
-	events  int               // in both
+	terms             ledger.Terms
+	state             feedState
+	feeRate, feeFloor bitcoin.Amount
+	room              room.Level        // on the ledger node, when it was last heard
+	dispute           string            // likewise
+	point             ledger.Point      // of the last entry kept
+	seen              ledger.Point      // of the last that the stream has shown
+	reports           []treasury.Report // entries whose spends are all known
+	entries           []ledger.Entry    // the entries after those
+	events            int               // in both
 
 	owedMark uint64  // the last entry that had a spend, or was applied, when a stream first caught up
 	caughtUp bool    // one has
@@ -147,9 +147,9 @@ func (f *Follower) Observe(now time.Time, u ledger.Update) bool {
 			f.settle(report.Confirmed)
 		}
 	}
-	f.feeRate = cmp.Or(u.FeeRate, treasury.OnlyFloor(u.FeeFloor))
+	f.feeRate, f.feeFloor = u.FeeRate, u.FeeFloor
 	if f.stuck() && len(u.Entries) == 0 {
-		f.feeRate = 0 // peers judge a feed by it
+		f.feeRate, f.feeFloor = 0, 0 // peers judge a feed by it
 	}
 	f.room, f.dispute, f.unread = u.Room, u.Dispute, cmp.Or(u.Blocks, f.unread)
 	f.sightAll(u.Mempool)

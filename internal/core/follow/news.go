@@ -64,7 +64,15 @@ func (f *Follower) unreported() []treasury.Report {
 // HasNews reports whether [Follower.TakeNews] has anything to tell.
 func (f *Follower) HasNews() bool {
 	return f.blocks != nil && !f.blocksSent || f.awaitsWhole() ||
-		len(f.submitted) > 0 || len(f.unreported()) > 0 || f.view.Epoch > 0 && !f.viewSent || f.connected() && f.feeRate != 0 && f.feeRate != f.orderedRate
+		len(f.submitted) > 0 || len(f.unreported()) > 0 || f.view.Epoch > 0 && !f.viewSent || f.quote() != 0 && f.quote() != f.orderedRate
+}
+
+// quote returns what the signer's blocks say of fees.
+func (f *Follower) quote() bitcoin.Amount {
+	if !f.connected() {
+		return 0
+	}
+	return treasury.Quote(f.cfg.Status().Version, f.feeRate, f.feeFloor)
 }
 
 // TakeNews puts what the ledger has shown into the signer's next block.
@@ -73,10 +81,7 @@ func (f *Follower) TakeNews(payload *treasury.Payload) (c Carried) {
 	for ; len(f.submitted) > 0 && len(c.submitted) < maxSubmittedSpans; f.submitted = f.submitted[1:] {
 		c.submitted = treasury.AddToSpans(c.submitted, f.submitted[0])
 	}
-	payload.Submitted, payload.FeeRate, payload.View = c.submitted, 0, f.view
-	if f.connected() {
-		payload.FeeRate = f.feeRate
-	}
+	payload.Submitted, payload.FeeRate, payload.View = c.submitted, f.quote(), f.view
 	if payload.FeeRate != f.orderedRate {
 		c.rate = payload.FeeRate
 	}

@@ -44,7 +44,7 @@ func (f *Follower) Status() Status {
 		Stuck:      f.stuck(), LedgerLow: f.room >= room.Low, LedgerFull: f.room == room.Full,
 		Full: len(f.unknownSpends) >= maxUnknownSpends, Dispute: f.dispute,
 		Halt: f.reason, Unexplained: f.unexplained, Behind: cmp.Or(f.behind, f.watched.stray), Unreached: f.unreached, Suspicious: f.suspicious,
-		Seen: f.seen.Position, Events: f.events, Skimming: f.skimming(), FeeRate: f.feeRate, Delay: f.terms.Delay, Unanswered: f.unanswered,
+		Seen: f.seen.Position, Events: f.events, Skimming: f.skimming(), FeeRate: cmp.Or(f.feeRate, f.feeFloor), Delay: f.terms.Delay, Unanswered: f.unanswered,
 	}
 }
 

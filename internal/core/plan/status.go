@@ -44,10 +44,11 @@ type Status struct {
 
 // First is treasury 0, which the charter founds. Each field is what that method of [treasury.Account] returned.
 type First struct {
-	Summary   treasury.Summary
-	Rules     treasury.Rules // its own: unlike an account's, they leave out a close of the whole group
-	Holdup    string
-	ShareUpTo int
+	Summary    treasury.Summary
+	Rules      treasury.Rules // its own: unlike an account's, they leave out a close of the whole group
+	Holdup     string
+	BelowFloor string
+	ShareUpTo  int
 }
 
 // Member is what a member said of itself in its last ordered block.
@@ -71,7 +72,7 @@ func statusOf(t *treasury.Treasury, members int) *Status {
 		Busy: t.Busy(), ChangeIsDue: t.ChangeIsDue(), ChecksTime: t.ChecksTime(), LacksRoom: t.LacksRoom(),
 		AwaitsViews: t.AwaitsViews(), WantsView: t.WantsView(), Learnt: t.Learnt(),
 		GroupRules: t.GroupRules(),
-		First:      First{Summary: first.Summary(), Rules: t.Rules(), Holdup: first.Holdup(), ShareUpTo: first.ShareUpTo()},
+		First:      First{Summary: first.Summary(), Rules: t.Rules(), Holdup: first.Holdup(), BelowFloor: first.BelowFloor(), ShareUpTo: first.ShareUpTo()},
 		Members:    make([]Member, members),
 	}
 	for seat := range s.Members {

@@ -31,6 +31,7 @@ const (
 	Closed        Cause = "closed"
 	NoCoins       Cause = "no-coins"
 	NoFunds       Cause = "no-funds"
+	BelowFloor    Cause = "below-floor"
 	NoRoom        Cause = "no-room"
 	Unbacked      Cause = "unbacked"     // the signer may be paying all the same
 	Misread       Cause = "misread"      // likewise
@@ -39,11 +40,11 @@ const (
 )
 
 // Causes lists them all.
-var Causes = []Cause{Halted, Restored, Recovering, NoQuorum, NoLedger, NoLedgerHere, Rejected, TooFewSigners, Paused, Closed, NoCoins, NoFunds, NoRoom, Unbacked, Misread, Clocks, Unresponsive}
+var Causes = []Cause{Halted, Restored, Recovering, NoQuorum, NoLedger, NoLedgerHere, Rejected, TooFewSigners, Paused, Closed, NoCoins, NoFunds, BelowFloor, NoRoom, Unbacked, Misread, Clocks, Unresponsive}
 
 // OfTreasury reports whether one treasury can be stalled for this cause while others pay.
 func (c Cause) OfTreasury() bool {
-	return slices.Contains([]Cause{Paused, Closed, NoCoins, NoFunds}, c)
+	return slices.Contains([]Cause{Paused, Closed, NoCoins, NoFunds, BelowFloor}, c)
 }
 
 var (
@@ -144,6 +145,8 @@ func stallsOf(now time.Time, v *plan.View, n uint32, dust bitcoin.Amount) (stall
 		stalls = append(stalls, groupPaused)
 	} else if rules.Paused {
 		stalls = append(stalls, treasuryPaused)
+	} else if why := a.BelowFloor(); why != "" {
+		stalls = append(stalls, Stall{BelowFloor, why})
 	}
 	if rules.Closed {
 		stalls = append(stalls, treasuryClosed)
@@ -203,6 +206,8 @@ func (d *diagnosis) stalls(now time.Time) (stalls []Stall) {
 	case goesOnWithoutFirst(d.plan.Status()):
 	case d.plan.Status().First.Rules.Paused:
 		stalls = append(stalls, treasuryPaused)
+	case d.plan.Status().First.BelowFloor != "":
+		stalls = append(stalls, Stall{BelowFloor, d.plan.Status().First.BelowFloor})
 	case len(stalls) == 0 && !d.monitor.paying(now) && d.monitor.held.exceeds(now, d.monitor.heldLimit(d.cfg.Charter.OnBitcoin())): // coins come back by way of the ledger
 		stalls = append(stalls, Stall{NoCoins, "the next request has to wait: " + d.plan.Status().First.Holdup})
 	}

@@ -25,7 +25,7 @@ type Lack struct {
 }
 
 // LackCauses lists the causes that a [Lack] can have.
-var LackCauses = []Cause{NoCoins, NoFunds}
+var LackCauses = []Cause{NoCoins, NoFunds, BelowFloor}
 
 // survey finds the lacks. It reads each treasury once, and then only when an epoch has woken it or its volume comes free.
 type survey struct {
@@ -131,6 +131,8 @@ func (e examiner) examine(now time.Time, v *plan.View, n uint32) finding {
 	}
 	rules, s := a.Rules(), a.Summary()
 	switch why := shortfallOf(now, a, &s, e.dust); {
+	case a.BelowFloor() != "":
+		return finding{Stall: Stall{BelowFloor, a.BelowFloor()}}
 	case why != "" && !rules.Closed:
 		return finding{Stall: Stall{NoFunds, why}, lapses: a.VolumeFrees(now)}
 	case a.Holdup() != "" && !rules.Paused && !v.Overview().GroupPaused:

@@ -225,7 +225,7 @@ func makesRoom(old, next *charter.Policy) bool {
 
 // eases is [makesRoom] for what concerns one request's requester, address or fees.
 func (a *account) eases(next *rules.Book, r *record) bool {
-	if a.agreed.since(6) && r.reason() == forFees && cheapens(a.rules.Policy(), next.Policy()) {
+	if a.agreed.since(6) && (r.reason() == forFees || r.reason() == forFloor) && cheapens(a.rules.Policy(), next.Policy()) {
 		return true
 	}
 	old, quota := a.rules.Quota(r.requester), next.Quota(r.requester)

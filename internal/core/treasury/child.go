@@ -16,7 +16,7 @@ import (
 
 // raiseFees plans the children that are due, for the oldest templates first.
 func (a *account) raiseFees(p *pass) {
-	if !a.flights.onBitcoin() || !a.hasStuckCoins(p) {
+	if !a.flights.onBitcoin() || !a.hasStuckCoins(p) || !a.nodesTake(a.wantedRate()) {
 		return
 	}
 	m, rate := a.mempool(p), a.wantedRate()

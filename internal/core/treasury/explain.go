@@ -18,7 +18,7 @@ const (
 // shortOf has the answer that a new request would get for the same lack.
 var shortOf = [reasons]request.Code{
 	forFunds: request.CodeInsufficientFunds, forVolume: request.CodeVolumeLimit, forLimit: request.CodeVolumeLimit, forFees: request.CodeFeeLimit,
-	forQuota: request.CodeVolumeLimit, forOlder: request.CodeVolumeLimit, forRoom: request.CodeInsufficientFunds,
+	forQuota: request.CodeVolumeLimit, forOlder: request.CodeVolumeLimit, forRoom: request.CodeInsufficientFunds, forFloor: request.CodeFeeLimit,
 }
 
 // Holdup says why the next request to be planned has to wait, or returns "" if none does.
@@ -55,6 +55,8 @@ func (a *account) explainLine(why reason) string {
 	switch {
 	case a.paused():
 		return "the operators have paused payouts"
+	case !a.nodesTake(a.rate):
+		return a.explainLowRate()
 	case a.full():
 		return "too many transactions are unconfirmed"
 	case why == forRelease:
@@ -93,6 +95,8 @@ func (a *account) explainHeld(r *record) string {
 		return HeldPrefix + "it is larger than a whole volume limit, and is not paid unless the operators raise that (" + string(request.CodeVolumeLimit) + ")"
 	case barred == "" && r.reason() == forLimit:
 		return HeldPrefix + "with its fees it is larger than the whole volume limit, and is not paid unless the operators raise that, or those fees fall (" + string(lack) + ")"
+	case barred == "" && r.reason() == forFloor:
+		return ReturningPrefix + "once its bound on fees allows, since " + a.describeFloor() + " (" + string(lack) + ")"
 	case barred == "":
 		return ReturningPrefix + "once there is room for it (" + string(lack) + ")"
 	case barred != request.CodeKeyNotListed:

@@ -16,7 +16,7 @@ import (
 // A request gets an allowance for fees when it is admitted or released, and keeps what is left of it in its record.
 // Its consolidations and its payment are charged to that. It is admitted only if the allowance covers
 // them at the present rate. If the rate rises or others take its coins, it pays a lower rate, and
-// guard.go sees to it that the lowest rate is always enough.
+// guard.go sees to it that the lowest rate is always enough. If Bitcoin's nodes don't take that, it waits: see floors.go.
 
 const (
 	// boundInputs is how many inputs any request may have, however small its amount.
@@ -117,7 +117,7 @@ func (a *account) countedInputs(b bill, rate bitcoin.Amount) (int, pool.Stage) {
 // mayRelyOnCoins reports whether [account.countedInputs] may admit a bill. A deposit can change which coins come first.
 // So it must get its template in this epoch, or else stay within its allowance on any of them at the lowest rate.
 func (a *account) mayRelyOnCoins(b bill) bool {
-	if !a.paused() && a.shareWait() == 0 && !a.full() {
+	if !a.paused() && a.nodesTake(a.rate) && a.shareWait() == 0 && !a.full() {
 		return true
 	}
 	return mostFees(a.wallet, b, relayRate, a.inputsBehind(0, a.termsAt(b, relayRate, 0).need, relayRate)) <= b.allowance

@@ -15,22 +15,32 @@ func (a *account) leastChange() bitcoin.Amount {
 // wantedRate is the signers' advice within the policy's bounds.
 func (a *account) wantedRate() bitcoin.Amount {
 	p := a.rules.Policy()
-	return min(max(a.agreed.market.advice, p.MinFeeRate), p.MaxFeeRate)
+	return min(max(a.agreed.market.advice(), p.MinFeeRate), p.MaxFeeRate)
 }
 
 // setRate follows the wanted rate, unless the waiting requests could then no longer all be paid
 // within the funds and the volume limit. They keep the old rate in that case, and nothing new is
-// admitted.
+// admitted. If nodes don't take the old rate, they get the floor once they can bear that.
 func (a *account) setRate() {
-	rate := a.wantedRate()
-	if rate == a.rate || !a.affords(rate) {
+	wanted, floor := a.wantedRate(), a.agreed.market.floor.rate
+	switch {
+	case wanted == a.rate:
+		return
+	case a.bears(wanted):
+		a.useRate(wanted)
+	case a.rate < floor && floor < wanted && a.bears(floor):
+		a.useRate(floor)
+	default:
 		return
 	}
-	if !a.limited() || rate < a.rate || a.backlog.waiting == 0 || a.headroom(load{}, rate) >= 0 {
-		if a.useRate(rate); a.backlog.held > 0 && a.agreed.since(6) {
-			a.reviewAll(forFees)
-		}
+	if a.backlog.held > 0 && a.agreed.since(6) {
+		a.reviewAll(forFees)
 	}
+}
+
+// bears reports whether the funds and the volume limit cover the waiting requests at another rate.
+func (a *account) bears(rate bitcoin.Amount) bool {
+	return a.affords(rate) && (!a.limited() || rate < a.rate || a.backlog.waiting == 0 || a.headroom(load{}, rate) >= 0)
 }
 
 func (a *account) affords(rate bitcoin.Amount) bool {
@@ -60,7 +70,7 @@ func (a *account) spendable() bitcoin.Amount {
 		return 0
 	}
 	reserve := a.wallet.Margin(a.rate)
-	return max(a.pool.Worth()-a.backlog.claim(reserve)-reserve, 0)
+	return max(a.pool.Worth()-a.backlog.claim(reserve)-a.backlog.line(forFloor).claim(reserve)-reserve, 0)
 }
 
 // releasable is that for a held request, whose reserve may have paid for a fan-out already.

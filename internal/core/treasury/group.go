@@ -67,8 +67,9 @@ func (g *group) begin(epoch uint64, in []Input) Span {
 	if g.since(6) {
 		g.observeUptimes(in)
 	}
-	advice := g.market.advice
-	if g.observe(in); g.market.advice != advice && g.since(6) {
+	advice, floor := g.market.advice(), g.market.floor
+	g.observe(in)
+	if g.since(6) && (g.market.advice() != advice || g.market.floor != floor) {
 		g.roster.unrated = g.roster.work[later].Len()
 	}
 	if g.since(6) && (wasPlan5 || g.market.now < before-misdated) { // that plan could leave one in a false future
@@ -101,6 +102,7 @@ func (g *group) save(head []byte) []byte {
 	g.alarms.Get().save(g.records.store)
 	g.deadlines.Get().save(g.records.store)
 	g.steady.save(g.records.store)
+	g.market.floor.save(g.records.store)
 	if g.has(uptimeOnly) {
 		g.windows.save(g.records.store)
 	}
@@ -117,6 +119,7 @@ func (g *group) load(head *codec.Reader) {
 	g.records.load(extent.Requests)
 	g.flights.next, g.flights.paid, g.epoch = extent.Templates, extent.Confirmed, head.Uvarint()
 	g.market.read(head)
+	g.market.floor.load(g.records.store)
 	g.chain.read(head)
 	g.gate.read(head)
 	g.feed.load(head, g.charter.Size())

@@ -87,8 +87,10 @@ func (b *backlog) reviewing() bool {
 
 // reviewHeld releases the held requests that can now be paid, ahead of the epoch's new ones. None holds up another.
 func (a *account) reviewHeld(coinsChanged bool, budget uint64) {
-	if coinsChanged && a.backlog.line(forFees).unseen == 0 {
-		a.reviewAll(forFees)
+	for _, why := range [...]reason{forFees, forFloor} {
+		if coinsChanged && a.backlog.line(why).unseen == 0 {
+			a.reviewAll(why)
+		}
 	}
 	a.review(budget)
 }
@@ -172,6 +174,8 @@ func (a *account) reasonFor(c *candidate) (reason, guard) {
 		return forPolicy, guard{}
 	case a.yieldsToOlder(r):
 		return forOlder, guard{}
+	case a.missesFloor(c):
+		return forFloor, guard{}
 	}
 	switch why, g := a.lackOf(c); {
 	case why == forCoins:

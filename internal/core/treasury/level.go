@@ -42,7 +42,7 @@ func (a *account) mayLevelLater() bool {
 // level plans one merge, if one is due and nothing else has a claim to what it takes.
 func (a *account) level() {
 	n, least := a.surplus(a.rate)
-	advice := a.agreed.market.advice
+	advice := a.agreed.market.advice()
 	if n == 0 || a.backlog.waiting > 0 || advice == 0 || a.rate < advice || a.rate > a.rules.Policy().MergeFeeRate {
 		return
 	}

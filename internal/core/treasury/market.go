@@ -21,10 +21,12 @@ const silentEpochs = 64
 type market struct {
 	heard  []uint64         // the epoch of each author's latest block
 	clocks []int64          // each author's latest
-	rates  []bitcoin.Amount // each author's latest, or 0; see [OnlyFloor]
+	rates  []bitcoin.Amount // each author's latest, or 0; see [Quote]
 	full   []bool           // likewise; see room.go
 	now    int64            // the treasury's time, in Unix milliseconds
-	advice bitcoin.Amount   // the median rate, or 0 until enough have given one
+
+	estimate bitcoin.Amount // the median one, or 0 until enough have given one
+	floor    floor
 
 	setBacks []setBack `state:"shared"` // oldest first
 }
@@ -85,7 +87,7 @@ func (g *agreement) observe(in []Input) {
 			m.noteSetBack(g.epoch, block.Author, block.Payload.Clock)
 		}
 		votes[block.Author], m.clocks[block.Author] = block.Payload.Vote.Epoch, block.Payload.Clock
-		m.rates[block.Author], m.full[block.Author] = g.rateIn(block.Payload), block.Payload.Full
+		m.rates[block.Author], m.full[block.Author] = g.quoteIn(block.Payload), block.Payload.Full
 	}
 	m.keepTime(c, m.heardClocks(g.epoch))
 	for member, clock := range m.clocks {
@@ -93,10 +95,7 @@ func (g *agreement) observe(in []Input) {
 			m.rates[member] = 0
 		}
 	}
-	m.advise(c)
-	if g.has(floorsCount) {
-		m.raiseToFloors(c)
-	}
+	m.followQuotes(c, g.epoch)
 }
 
 // heardClocks returns those of the members who are not silent.
@@ -120,25 +119,19 @@ func (m *market) keepTime(c *charter.Charter, clocks []int64) {
 	}
 }
 
-// advise takes the median of the rates. If liars could decide that, the advice moves only as far as
-// an honest signer's rate bears out, so it stands while the ledger is out of reach.
-func (m *market) advise(c *charter.Charter) {
-	switch known := countKnown(m.rates); {
-	case known > 2*c.Liars():
-		m.advice = charter.NthHighest(m.rates, known/2+1)
-	case known > c.Liars():
-		m.advice = max(m.advice, charter.NthHighest(m.rates, c.WeakQuorum()))
-		m.advice = min(m.advice, charter.NthHighest(m.rates, known-c.Liars()))
-	}
-}
+// advice returns the rate to pay, or 0 until enough members have given one.
+func (m *market) advice() bitcoin.Amount { return max(m.estimate, m.floor.rate) }
 
-func countKnown(rates []bitcoin.Amount) (known int) {
-	for _, rate := range rates {
-		if rate > 0 {
-			known++
-		}
+// median returns that of the rates that members have said. If liars could decide it, the last one moves only as far as
+// an honest signer's rate bears out, so it stands while the ledger is out of reach.
+func median(c *charter.Charter, last bitcoin.Amount, said []bitcoin.Amount) bitcoin.Amount {
+	switch known := len(said); {
+	case known > 2*c.Liars():
+		return charter.NthHighest(said, known/2+1)
+	case known > c.Liars():
+		return min(max(last, charter.NthHighest(said, c.WeakQuorum())), charter.NthHighest(said, known-c.Liars()))
 	}
-	return known
+	return last
 }
 
 // latest returns a time that no committed epoch can be later than. Liars can hold the group's time
@@ -203,7 +196,7 @@ func (m *market) append(dst []byte) []byte {
 	for i := range m.clocks {
 		dst = codec.AppendBool(appendNumbers(dst, m.heard[i], uint64(m.clocks[i]), uint64(m.rates[i])), m.full[i])
 	}
-	dst = codec.AppendInt(appendNumbers(dst, uint64(m.now), uint64(m.advice)), len(m.setBacks))
+	dst = codec.AppendInt(appendNumbers(dst, uint64(m.now), uint64(m.estimate)), len(m.setBacks))
 	for _, s := range m.setBacks {
 		dst = s.clocks.Append(appendNumbers(dst, s.epoch, uint64(s.member), uint64(s.to)))
 	}
@@ -214,7 +207,7 @@ func (m *market) read(r *codec.Reader) {
 	for i := range m.clocks {
 		m.heard[i], m.clocks[i], m.rates[i], m.full[i] = r.Uvarint(), int64(r.Uvarint()), bitcoin.Amount(r.Uvarint()), r.Bool()
 	}
-	m.now, m.advice = int64(r.Uvarint()), bitcoin.Amount(r.Uvarint())
+	m.now, m.estimate = int64(r.Uvarint()), bitcoin.Amount(r.Uvarint())
 	m.setBacks = readList(r, keptSetBacks*len(m.clocks), 1, func(r *codec.Reader) setBack {
 		return setBack{r.Uvarint(), r.Int(len(m.clocks) - 1), int64(r.Uvarint()), rules.ReadClocks(r, len(m.clocks))}
 	})

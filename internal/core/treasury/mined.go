@@ -84,8 +84,8 @@ func (t *Treasury) followBlocks(in []Input) {
 		ns.raiseTip(t.charter.WeakQuorum(), g.flights.next)
 		t.setMined(ns.minedAt(t.charter.WeakQuorum()))
 	}
-	if heard || ns.advice != g.market.advice {
-		ns.advice, ns.newsAt = g.market.advice, g.epoch
+	if heard || ns.advice != g.market.advice() {
+		ns.advice, ns.newsAt = g.market.advice(), g.epoch
 		for _, f := range g.flights.unmined(Span{0, ns.oldBefore()}) {
 			t.wake(f.Treasury)
 		}

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/invariant"
 	"quorate/internal/core/treasury/pool"
 	"quorate/internal/core/treasury/tag"
 	"quorate/internal/crypto/shalanes"
@@ -72,6 +73,7 @@ func netValue(coins []bitcoin.Coin, price pool.Price) (net bitcoin.Amount) {
 //
 // A template is for ever, so one that the ledger could reject stops the program instead.
 func (a *account) addTemplate(k kind, rate bitcoin.Amount, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) {
+	invariant.Assert(a.nodesTake(rate), "no template pays less than the nodes' floor")
 	f, n := a.flights.add(k, requests, inputs, a.scriptFor(k), own)
 	f.Treasury = a.number
 	if a.flying.add(f, +1); k == kindPayment {

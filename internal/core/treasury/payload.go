@@ -50,7 +50,7 @@ type Payload struct {
 	Speaks      int            // the latest plan that the author's program knows
 	Clock       int64          // the author's time, in Unix milliseconds
 	Uptime      uptime.Reading // of its host, if [Treasury.TakesUptime]; it counts towards MaxSpans
-	FeeRate     bitcoin.Amount // the ledger's advice, for each vbyte; 0 if unknown, or else see [OnlyFloor]
+	FeeRate     bitcoin.Amount // the ledger's advice, for each vbyte; 0 if unknown, or else see [Quote]
 	Full        bool           // the author has no room for new requests
 	Vote        Vote
 	Batches     []*request.Batch

@@ -61,6 +61,9 @@ func (a *account) plan(p *pass) {
 		return
 	}
 	a.raiseFees(p)
+	if !a.nodesTake(a.rate) {
+		return
+	}
 	for _, l := range served {
 		switch {
 		case l != forTurn:
@@ -88,7 +91,7 @@ func (a *account) outOfPatience(l reason) bool {
 }
 
 // serve pays the requests of a line in order, until one has to wait. One that needs a consolidation moves to
-// that line, so it doesn't hold up those behind it.
+// that line, and one that can't pay the nodes' floor is held, so they don't hold up those behind them.
 func (a *account) serve(l reason, p *pass) {
 	b, most := &a.backlog, 1
 	if l == forCoins {
@@ -103,8 +106,12 @@ func (a *account) serve(l reason, p *pass) {
 			return
 		}
 		q.Pop()
-		if b.moveOn(l); way == mergeFirst {
+		b.moveOn(l)
+		switch way {
+		case mergeFirst:
 			a.stepAside(&r, forMerge)
+		case awaitFloor:
+			a.move(&r, forFloor)
 		}
 	}
 	a.pay(p)
@@ -185,6 +192,9 @@ func (a *account) open(r *record, b bill, terms terms, p *pass) (way way) {
 	if a.waitsToBeLast(r, b) {
 		return awaitCoins
 	}
+	if !a.nodesTake(terms.rate) {
+		return awaitFloor
+	}
 	a.pickingAt(terms.rate, func() {
 		ceiling := a.ceiling(terms, p)
 		var upTo pool.Stage
@@ -215,6 +225,10 @@ func (a *account) holdLine(l reason, first *record, way way, p *pass) {
 		a.letOvertake(first, terms.rate, p)
 		terms, _ = a.termsOf(a.billOf(first))
 	}
+	if way == mergeFirst && !a.nodesTake(terms.rate) { // those that overtook it have left it dearer coins
+		b.more = true
+		return
+	}
 	a.pickingAt(terms.rate, func() {
 		if way == mergeFirst && a.consolidate(first.number, terms) {
 			b.line(l).stuck = 0
@@ -233,6 +247,7 @@ const (
 	payNow way = iota
 	awaitCoins
 	mergeFirst
+	awaitFloor
 )
 
 // wayToPay says how to meet terms, and for payNow from which coins. Unconfirmed coins let one stuck

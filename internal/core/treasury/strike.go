@@ -22,6 +22,7 @@ const (
 	partSteady    uint16 = 0x210
 	partDeadlines uint16 = 0x211
 	partWindows   uint16 = 0x212
+	partFloor     uint16 = 0x218
 )
 
 func (l *line) struckKey(number uint64) paged.Key {

@@ -59,11 +59,11 @@ func (a *account) fanOut(need bitcoin.Amount, p *pass) {
 }
 
 // upkeepBudget is what fan-outs may take from the pool's worth. It leaves every served request its amount and
-// reserve, and so too every held one that waits only for volume, or has yet to be reviewed.
+// reserve, and so too every held one that waits only for volume or the floor, or has yet to be reviewed.
 func (a *account) upkeepBudget() bitcoin.Amount {
 	budget := a.slack()
 	for _, why := range held {
-		if l := a.backlog.line(why); why == forVolume || l.unseen > 0 {
+		if l := a.backlog.line(why); why == forVolume || why == forFloor || l.unseen > 0 {
 			budget -= l.claim(a.wallet.Margin(a.rate))
 		}
 	}

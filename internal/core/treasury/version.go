@@ -30,7 +30,7 @@ const (
 	// fundsNeverFinal: on Bitcoin a lack of funds uses up no id, since nodes can trail without knowing it.
 	fundsNeverFinal rule = 7
 
-	// floorsCount: a Bitcoin node that has no estimate of the fee rate still keeps it from lying below the node's floor.
+	// floorsCount: no template pays less than the floor of most Bitcoin nodes. Under earlier plans that floor stays 0.
 	floorsCount rule = 7
 
 	// policyHoldsForbidden: a new policy holds each request that it forbids, and that has no template yet.

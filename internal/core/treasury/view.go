@@ -87,8 +87,11 @@ func (a Account) RulesVersion() uint64 { return a.rules.Version() }
 // Admits reports whether the treasury is neither paused nor closed.
 func (a Account) Admits() bool { return !a.paused() && !a.rules.Closed() && !a.roster.closed() }
 
-// Waiting is [Treasury.Waiting] for one treasury. It leaves out those that wait for a block, which hold up nobody.
+// Waiting is [Treasury.Waiting] for one treasury. It leaves out those that wait for a block or a lower floor, which hold up nobody.
 func (a Account) Waiting() uint64 {
+	if !a.nodesTake(a.rate) {
+		return 0
+	}
 	waiting := a.backlog.waiting - a.gathering()
 	if a.flights.onBitcoin() {
 		waiting -= a.backlog.line(forCoins).Len()

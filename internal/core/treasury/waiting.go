@@ -50,6 +50,7 @@ const (
 	forQuota                 // it would take its requester past a volume limit of its own
 	forRoom                  // its address is exempt, and it lacks funds, or volume for its fees
 	forOlder                 // it has passed its review, and an older request has a claim to the volume
+	forFloor                 // its bound on fees allows no rate that nodes take: see floors.go
 	reasons
 )
 
@@ -57,7 +58,7 @@ var (
 	// served is the lines that the plan pays, in that order. Their requests have funds and volume set aside.
 	served = [...]reason{forMerge, forRelease, forCoins, forTurn}
 	// held is the lines that the plan reviews, in that order.
-	held = [...]reason{forVolume, forFunds, forLimit, forRoom, forFees, forQuota, forOlder, forPolicy, forKey}
+	held = [...]reason{forVolume, forFunds, forLimit, forRoom, forFees, forFloor, forQuota, forOlder, forPolicy, forKey}
 )
 
 func (why reason) isServed() bool { return slices.Contains(served[:], why) }
@@ -228,7 +229,7 @@ func (a *account) move(r *record, to reason) {
 	if a.forgetPassing(r.reason(), to); r.reason().isServed() && !to.isServed() {
 		a.endPassing(r)
 	}
-	if r.reason().isServed() && (to == forKey || to == forPolicy) && !a.keepsBound(r) {
+	if r.reason().isServed() && (to == forKey || to == forPolicy || to == forFloor) && !a.keepsBound(r) {
 		a.noteCharge(r.number, 0)
 	}
 	last := a.backlog.guard.last

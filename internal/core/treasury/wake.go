@@ -39,6 +39,7 @@ func (t *Treasury) wake(n uint32) *account {
 	if a.woken != a.agreed.epoch {
 		t.group().roster.sums.add(a, -1)
 		a.followSetBacks()
+		a.followFloor()
 		a.woken, a.ready = a.agreed.epoch, false
 		t.awake = append(t.awake, a)
 		a.followEnding()

@@ -57,6 +57,7 @@ type chain struct {
 	streams   []*stream
 	feeRate   bitcoin.Amount
 	peakRate  bitcoin.Amount
+	floor     bitcoin.Amount                 // of the nodes that have an estimate
 	floors    map[int]bitcoin.Amount         // of the members whose nodes have no estimate
 	deposited [manyTreasuries]bitcoin.Amount // in the feed
 
@@ -435,6 +436,7 @@ func (c *chain) update(s *stream, u ledger.Update) {
 	if u.FeeRate, u.Terms = c.feeRate, c.terms; s.feedStuck {
 		u.Entries = nil
 	}
+	u.FeeFloor = c.floor
 	if floor, only := c.floors[s.member]; only {
 		u.FeeRate, u.FeeFloor = 0, floor
 	}

@@ -159,7 +159,7 @@ func (w *world) checkRate(n *node, e order.Epoch) {
 		}
 		// A late block may be ordered after a later one, whose word then stands.
 		if p := w.payloadIn(block); p.Vote.Epoch >= b.reports[block.Author].vote {
-			b.reports[block.Author] = report{e.Round, p.Vote.Epoch, max(p.FeeRate, -p.FeeRate)} // an estimate or a floor
+			b.reports[block.Author] = report{e.Round, p.Vote.Epoch, max(treasury.Unquote(p.FeeRate))}
 		}
 	}
 	reporters, highest := 0, bitcoin.Amount(highestMinRate)
