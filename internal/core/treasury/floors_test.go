@@ -181,6 +181,20 @@ func TestABacklogThatCannotBearTheMarketPaysTheFloor(t *testing.T) {
 	wantAllPaid(t, w)
 }
 
+func TestConsolidationsWaitForTheFloor(t *testing.T) {
+	w := smallCoins(2)
+	watchFloor(t, w)
+	answer(w, "a", 60_000_000)
+	w.FeeRate = quote(130, 130)
+	wantHeld(t, w, "a", "below 130")
+	held := w.Summary().Totals.Templates
+	w.FeeRate = quote(5, 5)
+	wantAllPaid(t, w)
+	if paid := w.Summary().Totals.Templates; held != 0 || paid < 2 {
+		t.Errorf("it had %d templates while it was held, and %d in the end", held, paid)
+	}
+}
+
 func TestTwoHighFloorsStopNoPayment(t *testing.T) {
 	high := quote(400, 400)
 	for _, said := range []quotes{{high, high, 2, 2, 2, 2, 2}, {high, high, 2, 2, 2}, {onlyFloor(400), math.MinInt64 + 1, onlyFloor(1), onlyFloor(1), onlyFloor(1)}} {
@@ -201,11 +215,13 @@ func TestASweepWaitsForTheFloor(t *testing.T) {
 	w.Settle(1000)
 	heir := succeed(t, w, 4)
 	enact(w, charter.Change{Action: charter.Sweep, Successor: heir.Group.Charter.Address()})
-	if w.Settle(1000); w.Summary().Totals.Templates != 0 || w.First().BelowFloor() == "" {
+	w.Settle(1000)
+	if w.Summary().Totals.Templates != 0 || w.First().BelowFloor() == "" {
 		t.Fatalf("%+v", w.Summary())
 	}
 	w.FeeRate = quote(60, 30)
-	if w.Settle(1000); w.Summary().Balance != 0 {
+	w.Settle(1000)
+	if w.Summary().Balance != 0 {
 		t.Fatalf("%+v", w.Summary())
 	}
 }

@@ -57,7 +57,6 @@ type chain struct {
 	streams   []*stream
 	feeRate   bitcoin.Amount
 	peakRate  bitcoin.Amount
-	floor     bitcoin.Amount                 // of the nodes that have an estimate
 	floors    map[int]bitcoin.Amount         // of the members whose nodes have no estimate
 	deposited [manyTreasuries]bitcoin.Amount // in the feed
 
