@@ -32,6 +32,10 @@ The floor could be derived in each epoch from what members last said. But signer
 
 Every template passes an assertion that it pays the floor.
 
+## What it costs
+
+I had not expected `TestEveryPaymentConfirmsDuringASpike` to fail. In two of its cases, 8 and 9 of 30 small requests get their coins only once the floor has gone from 1 to 100. They used to be signed far below it, and then got in with a child, whose fee is outside a request's bound. Now they wait out the spike, or a vote for a higher `max_fee_percent`. Signing them rests on `submitpackage`, on the children's budget and on room in the cluster, and can't be taken back. Raising their bound by itself would break the promise that it is fixed. Those cases now send amounts whose bound covers the floor, and `TestPaymentsWhoseBoundIsBelowTheFloorWaitOutASpike` has the small ones.
+
 ## What remains
 
 - If the funds cover only some admitted requests at the floor, all wait. Paying some would take what is set aside for the others.

@@ -105,24 +105,40 @@ func TestEveryPaymentConfirmsDuringASpike(t *testing.T) {
 	t.Parallel()
 	for name, s := range map[string]struct {
 		coins, atOnce int
-		floor         bitcoin.Amount
+		floor, amount bitcoin.Amount // the bound on fees of those that still wait for coins must cover the floor
 		blocks        int
 	}{
-		"kept":            {100, 30, 1, 3},
-		"evicted":         {100, 30, 100, 3},
-		"evicted chain":   {1, 1, 100, 9},
-		"evicted fan-out": {1, 30, 100, 9},
+		"kept":            {100, 30, 1, 100_000, 3},
+		"evicted":         {100, 30, 100, 100_000, 3},
+		"evicted chain":   {1, 1, 100, 400_000, 9},
+		"evicted fan-out": {1, 30, 100, 400_000, 9},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := newMined(t, 1e8, slices.Repeat([]bitcoin.Amount{1e8}, s.coins)...)
 			for range 30 / s.atOnce {
-				c.sendEach(s.atOnce, s.atOnce, 100_000)
+				c.sendEach(s.atOnce, s.atOnce, s.amount)
 			}
 			c.keepDown(5, 6)
 			c.ledger.setMarket(spikeRate, s.floor)
 			c.wantConfirmed(30, s.blocks)
 		})
 	}
+}
+
+func TestPaymentsWhoseBoundIsBelowTheFloorWaitOutASpike(t *testing.T) {
+	c := newMined(t, 1e8, 1e8)
+	c.sendEach(30, 1, 100_000)
+	unsigned := c.having(request.Received)
+	c.ledger.setMarket(spikeRate, 100)
+	c.wantConfirmed(30-unsigned, 9)
+	if has := c.having(request.Received); unsigned == 0 || has != unsigned {
+		t.Fatalf("%d requests had no template before the spike, and %d have none now", unsigned, has)
+	}
+	c.wantCause(replica.BelowFloor)
+	c.ledger.setMarket(2, 1)
+	c.play(10 * time.Second)
+	c.wantConfirmed(30, 2)
+	c.wantWell("after the spike")
 }
 
 func TestASecondChildFollowsASecondRise(t *testing.T) {
