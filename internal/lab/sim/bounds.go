@@ -1,8 +1,9 @@
 package sim
 
 import (
+	"path"
 	"reflect"
-	"strings"
+	"slices"
 
 	"quorate/internal/base/store"
 	"quorate/internal/core/catchup"
@@ -129,7 +130,7 @@ func (n *node) checkMemory() {
 	}
 }
 
-// scales sums up the memory behind a value. It lists blocks apart, and leaves out the disk.
+// scales sums up the memory behind a value. It lists blocks apart, and leaves out the disk and the backup's store.
 type scales struct {
 	seen   map[any]bool
 	bytes  int
@@ -178,7 +179,7 @@ func (s *scales) follow(pointer reflect.Value) {
 }
 
 func isSimulated(t reflect.Type) bool {
-	return strings.HasSuffix(t.PkgPath(), "/sim") || strings.HasSuffix(t.PkgPath(), "/memstore")
+	return slices.Contains([]string{"sim", "memstore", "objectstest"}, path.Base(t.PkgPath()))
 }
 
 // checkPruned checks that a signer which stopped at rest has dropped what its checkpoint replaces.
