@@ -104,15 +104,15 @@ func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
 	return f.sign(ctx, nodes.own, move, successor, path)
 }
 
-// checkHeir fails unless the successor can keep the funds. A handover can't be replaced once its group has them, so it
-// must have the checks that the resume will ask for.
+// checkHeir fails unless the successor can keep the funds. A handover can't be replaced once its group has them, so the
+// first move must have the checks that the resume will ask for.
 func (f *moveFlags) checkHeir(ctx context.Context, nodes *ledgerNodes, successor *charter.Charter, checks statements) error {
 	if needsChecks(successor) {
 		if err := f.checkFinal(ctx, nodes, successor, checks); err != nil {
 			return fmt.Errorf("the move would make this handover final: %w", err)
 		}
 	}
-	if err := f.checkBetween(nodes, successor); err != nil {
+	if err := f.checkBetween(ctx, nodes, successor); err != nil {
 		return err
 	}
 	heir := nodes.of(successor.Wallet().Script())
@@ -126,31 +126,52 @@ func (f *moveFlags) checkHeir(ctx context.Context, nodes *ledgerNodes, successor
 
 func needsChecks(c *charter.Charter) bool { return c.Predecessor.Salvage != "" }
 
-func (f *moveFlags) checkFinal(ctx context.Context, nodes *ledgerNodes, successor *charter.Charter, checks statements) (err error) {
-	old := nodes.own
-	if successor.Predecessor.Address != f.seat.Charter.Address() {
-		old, err = nodes.ofPredecessor(ctx, successor, f.known)
+func (f *moveFlags) checkFinal(ctx context.Context, nodes *ledgerNodes, successor *charter.Charter, checks statements) error {
+	old, err := f.predecessorNode(ctx, nodes, successor)
+	if err != nil {
+		return err
 	}
-	if checks.Stuck = f.stuck; err == nil {
+	checks.Stuck = f.stuck
+	checks.Final, err = succession.IsFinal(ctx, old, nodes.of(successor.Wallet().Script()), successor)
+	if err == nil {
 		_, err = checks.against(ctx, old)
 	}
 	return f.adviseOnStuck(err)
 }
 
+func (f *moveFlags) predecessorNode(ctx context.Context, nodes *ledgerNodes, heir *charter.Charter) (ledger.Node, error) {
+	if heir.Predecessor.Address == f.seat.Charter.Address() {
+		return nodes.own, nil
+	}
+	return nodes.ofPredecessor(ctx, heir, f.known)
+}
+
 // checkBetween demands the checks that a move to each group on the way to the successor would have.
-func (f *moveFlags) checkBetween(nodes *ledgerNodes, successor *charter.Charter) error {
+func (f *moveFlags) checkBetween(ctx context.Context, nodes *ledgerNodes, successor *charter.Charter) error {
 	for between, err := range succession.Forebears(successor, nodes.charterOf) {
 		if err != nil || between.Address() == f.seat.Charter.Address() {
 			return err
 		} else if !needsChecks(between) {
 			continue
 		}
-		checks, err := readStatements(f.checks, between)
-		if err = cmp.Or(err, checks.enough()); err != nil {
+		if err := f.checkPassedOver(ctx, nodes, between); err != nil {
 			return fmt.Errorf("the move would pass over the group %s, so its handover must have been checked: %w", between.Address(), err)
 		}
 	}
 	return nil
+}
+
+func (f *moveFlags) checkPassedOver(ctx context.Context, nodes *ledgerNodes, between *charter.Charter) error {
+	checks, err := readStatements(f.checks, between)
+	if err != nil || checks.Enough() == nil {
+		return err
+	}
+	old, err := f.predecessorNode(ctx, nodes, between)
+	if err != nil {
+		return err
+	}
+	checks.Final, err = succession.IsFinal(ctx, old, nodes.of(between.Wallet().Script()), between)
+	return cmp.Or(err, checks.enough())
 }
 
 func (f *moveFlags) sign(ctx context.Context, node ledger.Node, move *salvage.Move, successor *charter.Charter, path string) error {

@@ -2,6 +2,7 @@ package succession
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -49,6 +50,31 @@ func CheckMoved(ctx context.Context, old ledger.History, heir *charter.Charter, 
 		return Unmoved(heir.Predecessor.Address)
 	}
 	return err
+}
+
+// IsFinal reports whether the ledger shows that a successor can't be given up for one with another handover: its
+// predecessor has moved funds to it, or it has paid a request. A deposit shows nothing, since anyone can send one.
+func IsFinal(ctx context.Context, old, own ledger.History, heir *charter.Charter) (bool, error) {
+	moves, err := readMoves(ctx, old, heir, Homes(heir, heir.Predecessor.Treasuries))
+	if err != nil || len(moves) > 0 {
+		return err == nil, err
+	}
+	totals, err := own.Totals(ctx, heir.Wallet().Script())
+	if err != nil || totals.Head == 0 {
+		return false, err
+	}
+	errPaid := errors.New("it has paid")
+	err = own.Transactions(ctx, heir.Wallet().Script(), 0, totals.Head, func(t ledger.Transaction) error {
+		tx, err := bitcoin.ParseTx(t.Raw)
+		if err == nil && tag.IsOn(tx) {
+			return errPaid
+		}
+		return err
+	})
+	if errors.Is(err, errPaid) {
+		return true, nil
+	}
+	return false, err
 }
 
 // readMoves returns the confirmed transactions of heir's predecessor that pay one of the homes. The group's own

@@ -65,3 +65,27 @@ func TestEveryGroupInARowOfSalvagesMustHaveMoved(t *testing.T) {
 	require.NoError(t, err, "a first successor needs no other charter")
 	require.Len(t, found, 1)
 }
+
+func TestAHandoverIsFinalOnceItsGroupHasTheFundsOrHasPaid(t *testing.T) {
+	c := successorOf(charter.FromFolders)
+	spent := func(to []byte, sequence uint32) heir {
+		spend := bitcoin.Template{Inputs: make([]bitcoin.Coin, 1), Outputs: []bitcoin.Output{{Script: to, Amount: 5000}}, Sequence: sequence}
+		return heir{totals: ledger.Totals{Head: 9}, spends: []bitcoin.Template{spend}}
+	}
+	other := bitcoin.P2WSH(nil)
+	for name, test := range map[string]struct {
+		old, own heir
+		final    bool
+	}{
+		"nothing":             {heir{}, heir{}, false},
+		"a move":              {spent(c.Wallet().Script(), 0), heir{}, true},
+		"a theft":             {spent(other, 0), heir{}, false},
+		"a stranger's coin":   {heir{}, heir{totals: ledger.Totals{Head: 9, Unspent: 5000}}, false},
+		"its own payment":     {heir{}, spent(other, 0x80000007), true},
+		"a move of its coins": {heir{}, spent(other, 0), false},
+	} {
+		final, err := IsFinal(t.Context(), test.old, test.own, c)
+		require.NoError(t, err, name)
+		require.Equal(t, test.final, final, name)
+	}
+}

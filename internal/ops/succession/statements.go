@@ -23,11 +23,14 @@ import (
 type Statements struct {
 	// Stuck has [Statements.CheckCurrent] pass over unconfirmed transactions. It is for a move, and never for a resume.
 	Stuck bool
+	// Final says that the successor [IsFinal], so as few checks are enough as in a salvage in doubt. It too is only for a move:
+	// to hold coins back would no longer get anyone a better handover.
+	Final bool
 
 	successor *charter.Charter
 	all       []Statement
 
-	folders, spenders int // how many are enough; known from the first statement on
+	folders, fewFolders, spenders int // how many are enough; known from the first statement on
 }
 
 // ErrUnconfirmed means that a stopped group has transactions that are on their way.
@@ -52,10 +55,7 @@ func (ss *Statements) Add(file []byte) error {
 	}
 	threshold, keys, _ := bitcoin.ParseMultisig(witness)
 	old := charter.Charter{Threshold: threshold, Members: make([]charter.Member, len(keys))}
-	ss.folders, ss.spenders = Originals(&old), max(threshold, old.Absentees()+1)
-	if ss.successor.Predecessor.Salvage == charter.InDoubt {
-		ss.folders = max(old.Absentees()+1, 1)
-	}
+	ss.folders, ss.fewFolders, ss.spenders = Originals(&old), max(old.Absentees()+1, 1), max(threshold, old.Absentees()+1)
 	ss.all = append(ss.all, s)
 	return nil
 }
@@ -75,16 +75,17 @@ func (ss *Statements) enough(some []Statement) error {
 			withFolder[s.key] = true
 		}
 	}
-	inDoubt := ss.successor.Predecessor.Salvage == charter.InDoubt
-	if len(withFolder) >= ss.folders || inDoubt && len(members) >= ss.spenders {
+	folders, otherwise := ss.folders, "; if fewer originals are left, salvage again with --few-folders, and found the successor from that handover, "+
+		"with keys that no group has used. If this successor has funds already, keep it paused, stop it, and salvage it in turn with --few-folders"
+	fewer := ss.Final || ss.successor.Predecessor.Salvage == charter.InDoubt
+	if fewer {
+		folders, otherwise = ss.fewFolders, fmt.Sprintf(", or %d in all", ss.spenders)
+	}
+	if len(withFolder) >= folders || fewer && len(members) >= ss.spenders {
 		return nil
 	}
-	otherwise := "; if fewer originals are left, salvage again with --few-folders, and found the successor from that handover, with keys that no group has used"
-	if inDoubt {
-		otherwise = fmt.Sprintf(", or %d in all", ss.spenders)
-	}
 	return fmt.Errorf("%d old operators have signed a check of this handover, %d of them with an original data folder, and it takes %d such%s",
-		len(members), len(withFolder), ss.folders, otherwise)
+		len(members), len(withFolder), folders, otherwise)
 }
 
 // Cover widens e to all the addresses that any check knew of.
