@@ -144,10 +144,14 @@ func checkSalvaged(ctx context.Context, cmd *cobra.Command, s session, resumes b
 		if err := checkLateAssigned(ctx, s, checks.Late()); err != nil {
 			return err
 		}
-		if err := checks.CheckSettled(ctx); err != nil {
+		destroyed, _ := cmd.Flags().GetStringSlice(destroyedFlag)
+		checkUnpaid := checks.CheckSettled
+		if slices.Contains(destroyed, s.Charter().Predecessor.Address) {
+			checkUnpaid = checks.CheckUnmovable
+		}
+		if err := checkUnpaid(ctx); err != nil {
 			return err
 		}
-		destroyed, _ := cmd.Flags().GetStringSlice(destroyedFlag)
 		if err := checkEnded(ctx, nodes, s.Charter(), old, destroyed); err != nil || !resumes {
 			return err
 		}

@@ -105,6 +105,9 @@ func voting(cmd *cobra.Command, choose chooser) func(context.Context, session, [
 		if err == nil && counts {
 			err = v.show(ctx)
 		}
+		if err == nil && counts {
+			err = v.checkSuccessor(ctx)
+		}
 		if err == nil && counts && !*dryRun {
 			err = v.cast(ctx, time.Now().Add(*lifetime))
 		}
@@ -194,9 +197,6 @@ func (v *vote) sign(expires time.Time) (*charter.Approval, error) {
 
 // cast sends the approval, and fails unless it counted.
 func (v *vote) cast(ctx context.Context, expires time.Time) error {
-	if err := v.checkSuccessor(ctx); err != nil {
-		return err
-	}
 	approval, err := v.sign(expires)
 	if err != nil {
 		return err

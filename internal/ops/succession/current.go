@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"quorate/internal/core/ledger"
@@ -29,6 +31,21 @@ func (c Current) CheckSettled(ctx context.Context) error {
 	}
 	h, err := ReadHoldings(ctx, c.old, c.script, c.books)
 	return cmp.Or(err, c.checkSpent(h))
+}
+
+// CheckUnmovable takes the place of [Current.CheckSettled] if the predecessor's coins can never move. A signed payment then
+// stays valid for good, so the successor must call no inherited id unpaid: it must answer ambiguous to all that have no outcome.
+func (c Current) CheckUnmovable(ctx context.Context) error {
+	if heir := c.of.successor; heir.Unproven() >= heir.Predecessor.Requests {
+		return nil
+	}
+	err := c.CheckSettled(ctx)
+	if left, ok := errors.AsType[Unspent](err); ok {
+		return fmt.Errorf("in treasury %d, the predecessor's address still has %d satoshis that can't move, so a payment that it had signed can be mined "+
+			"at any time, and this successor would call that id unpaid. Keep it paused, stop it, and salvage it in turn from its data folders. "+
+			"The next successor answers ambiguous to those ids, and can be resumed with the same flag", left.Treasury, left.Amount)
+	}
+	return err
 }
 
 func (c Current) checkSpent(h Holdings) (objection error) {

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/treasury/handover"
@@ -101,5 +103,32 @@ func TestTheTheftOfALaterDepositHoldsUpNoSuccessor(t *testing.T) {
 	theft := []bitcoin.Template{{Inputs: late, Outputs: []bitcoin.Output{{Script: bitcoin.P2WSH(nil), Amount: 700}}}}
 	if err := checkSettled(t, ss, fed{heir: heir{totals: ledger.Totals{Head: 9}, spends: theft}, deposits: late}); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestCoinsThatCannotMoveHoldUpOnlyASuccessorThatCallsAnIDUnpaid(t *testing.T) {
+	for name, test := range map[string]struct {
+		kind            charter.Salvage
+		bitcoin, passes bool
+	}{
+		"in doubt on Bitcoin":     {charter.InDoubt, true, true},
+		"from folders on Bitcoin": {charter.FromFolders, true, false},
+		"on the simulated ledger": {charter.InDoubt, false, false},
+	} {
+		c := *successorOf(test.kind)
+		c.Predecessor.Requests = 2
+		if test.bitcoin {
+			c.Chain = charter.Chain{StartHeight: 1, StartHash: [32]byte{1}, Confirmations: 6}
+		}
+		ss := NewStatements(&c)
+		ss.addFrom(t, Statement{Original: true, Treasuries: []Checked{{Unpaid: 5000}}}, 0, 1, 2, 3, 4)
+		current, err := ss.CheckCurrent(t.Context(), fed{heir: heir{totals: ledger.Totals{Head: 9, Unspent: 1e6}}}, func(int64) {})
+		require.NoError(t, err, name)
+		require.ErrorContains(t, current.CheckSettled(t.Context()), "move the funds first", name)
+		if err := current.CheckUnmovable(t.Context()); test.passes {
+			require.NoError(t, err, name)
+		} else {
+			require.ErrorContains(t, err, "salvage it in turn", name)
+		}
 	}
 }

@@ -114,7 +114,18 @@ func (s *Statement) KeepFunding(file []byte, member bitcoin.PublicKey) {
 	}
 }
 
-// CheckSpent fails while a treasury has enough coins from before the statement to pay one of its unpaid ids. A deposit
+// Unspent is what a salvaged group's treasury has left, with which a signed payment of an unpaid id may yet be mined.
+type Unspent struct {
+	Treasury int
+	Amount   bitcoin.Amount
+}
+
+func (u Unspent) Error() string {
+	return fmt.Sprintf("in treasury %d, the predecessor's address still has %d satoshis from before the checks; move the funds first, "+
+		"and if they are too small to move, pay that treasury more", u.Treasury, u.Amount)
+}
+
+// CheckSpent returns an [Unspent] while a treasury has enough coins from before the statement to pay one of its unpaid ids. A deposit
 // counts for what it leaves after the least fee of its input, since no move takes one that leaves nothing.
 func (s *Statement) CheckSpent(h Holdings) error {
 	later, fees := map[uint32]bitcoin.Amount{}, map[uint32]bitcoin.Amount{}
@@ -127,8 +138,7 @@ func (s *Statement) CheckSpent(h Holdings) error {
 	}
 	for n, t := range s.Treasuries[:min(len(s.Treasuries), len(h.books))] {
 		if left := h.books[n].Unspent - later[uint32(n)]; t.Unpaid > 0 && left-fees[uint32(n)] >= t.Unpaid {
-			return fmt.Errorf("in treasury %d, the predecessor's address still has %d satoshis from before the checks; move the funds first, "+
-				"and if they are too small to move, pay that treasury more", n, left)
+			return Unspent{Treasury: n, Amount: left}
 		}
 	}
 	return nil
