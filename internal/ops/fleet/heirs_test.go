@@ -88,6 +88,27 @@ func TestPackedNamesDoNotLeadToASuccessorThatNeverRan(t *testing.T) {
 	require.ErrorContains(t, err, "add or mark one", "neither group may get a new name")
 }
 
+func TestANameLeavesAClosedGroupThatNeverCreatedItsNumber(t *testing.T) {
+	dir, plan := t.TempDir(), &Plan{}
+	rows := []Treasury{{Name: "first", PackFrom: 2, address: "first"}, {Name: "alice"}, {Name: "bob"}}
+	k, err := plan.Pack(dir, nil, rows, nil)
+	require.NoError(t, err)
+	require.NoError(t, k.Save(dir))
+	require.Equal(t, directory.Packed{Name: "bob", Group: "first", Number: 3}, k.Packed[1])
+
+	rows = append(rows, fundedGroup("second", "first"))
+	rows[3].Charter, rows[3].PackFrom = "second.toml", 0
+	_, err = plan.Pack(dir, nil, rows, nil)
+	require.ErrorContains(t, err, "treasury bob needs a number")
+
+	rows[3].PackFrom = 5
+	k, err = plan.Pack(dir, nil, rows, nil)
+	require.NoError(t, err)
+	require.Equal(t, []directory.Packed{{Name: "alice", Group: "second", Number: 2}, {Name: "bob", Group: "second", Number: 5}}, k.Packed)
+	require.Contains(t, k.Summary(), "bob has a new number")
+	require.Contains(t, k.Summary(), "to create in second: treasuries 5 to 5")
+}
+
 func TestOnlyASuccessorCanBeFunded(t *testing.T) {
 	for list, want := range map[string]string{
 		"name,funded\nalice,no\nbob,Yes\n":   "successor's charter",

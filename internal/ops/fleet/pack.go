@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -26,7 +25,7 @@ type Packing struct {
 	coinless bool               // one of those asks for opening coins
 	bins     []*bin
 	heirs    map[string]*bin // those that got its funds, by the address of their predecessor
-	stranded []*Treasury     // those whose numbers only a successor without funds had
+	stranded []*Treasury     // those whose numbers the group that has the funds didn't inherit
 	plan     *Plan
 }
 
@@ -111,10 +110,11 @@ func (k *Packing) fillBins(listed map[string]*Treasury) error {
 		if k.lacksFunds(b) && b.funding == unstated { // to take its names back in silence could lead them to a closed group
 			return fmt.Errorf("treasury %s leads to the successor %s; in that group's column funded, put yes if it has got its funds, and otherwise no", old.Name, b.Name)
 		}
-		if b = k.holderOf(b, old.Number); k.lacksFunds(b) {
-			if old.Number < b.predecessor.Treasuries {
-				return fmt.Errorf("treasury %s must go back from the group %s, which has no funds, so list that one's predecessor, %s", old.Name, b.Name, b.predecessor.Address)
-			}
+		b = k.holderOf(b, old.Number)
+		if k.lacksFunds(b) && old.Number < b.predecessor.Treasuries {
+			return fmt.Errorf("treasury %s must go back from the group %s, which has no funds, so list that one's predecessor, %s", old.Name, b.Name, b.predecessor.Address)
+		}
+		if k.lacksFunds(b) || k.heirs[b.address] != nil { // its heir didn't inherit the number, so it ended before it had created that
 			k.stranded = append(k.stranded, t)
 			continue
 		}
@@ -152,7 +152,8 @@ func (k *Packing) add(fresh []*Treasury, count Counter) error {
 	slices.SortStableFunc(fresh, func(a, b *Treasury) int { return cmp.Compare(b.Load, a.Load) })
 	for _, t := range fresh {
 		if open = slices.DeleteFunc(open, func(b *bin) bool { return b.next >= charter.MaxTreasuries }); len(open) == 0 {
-			return errors.New("the groups that have a pack_from are full, have a successor, or are successors with no yes in the column funded; add or mark one")
+			return fmt.Errorf("treasury %s needs a number, and the groups that have a pack_from are full, have a successor, "+
+				"or are successors with no yes in the column funded; add or mark one", t.Name)
 		}
 		b := slices.MinFunc(open, func(a, b *bin) int { return cmp.Compare(a.weight(), b.weight()) })
 		k.Packed = append(k.Packed, directory.Packed{Name: t.Name, Group: b.Name, Number: b.next})
@@ -192,7 +193,7 @@ func (k *Packing) Summary() string {
 		}
 	}
 	for _, t := range k.stranded {
-		fmt.Fprintf(&s, "note: %s has a new number, since only a successor without funds had its old one\n", t.Name)
+		fmt.Fprintf(&s, "note: %s has a new number, since the group that has the funds didn't inherit its old one; give clients the new %s\n", t.Name, directory.PackedFile)
 	}
 	if k.coinless {
 		s.WriteString("note: only groups get opening coins; fund the others with 'quorate faucet' or 'quorate bench --treasuries'\n")
