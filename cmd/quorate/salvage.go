@@ -144,7 +144,9 @@ func (f *remainsFlags) run(ctx context.Context, path string, work func(context.C
 			return err
 		}
 		fmt.Fprintf(stdout, "recorded  %d requests\n", disk.Requests())
-		if !disk.Original && !disk.Lost() {
+		if disk.Unwitnessed != nil {
+			fmt.Fprintf(stdout, "folder    no original: %v\n", disk.Unwitnessed)
+		} else if !disk.Original && !disk.Lost() {
 			fmt.Fprintln(stdout, "folder    no original: it was copied, restored, emptied or damaged, or is of an earlier release, so it may lack decisions")
 		}
 		return work(ctx, path, evidence{disk, nodes.own, paid, records})

@@ -68,3 +68,8 @@ func (o *outbox) Reread(now time.Time, err error, again func(time.Time), fail fu
 
 // RecallInPlace is [group.Member.RecallInPlace].
 func (r *Replica) RecallInPlace(ctx context.Context) { r.member.RecallInPlace(ctx) }
+
+// CheckAgainstBackup is [group.Member.CheckAgainstBackup].
+func (r *Replica) CheckAgainstBackup(ctx context.Context) error {
+	return r.member.CheckAgainstBackup(ctx)
+}

@@ -24,6 +24,8 @@ type Remains struct {
 	// Original says that the folder has shown itself to hold all that its signer ever acknowledged. Any other may be
 	// older than a decision that the signer took part in.
 	Original bool
+	// Unwitnessed says why the signer's backup doesn't bear out a folder that takes itself for an original.
+	Unwitnessed error
 
 	t    *Treasury
 	lost bool

@@ -33,7 +33,7 @@ type life interface {
 	// close returns the error that ended the life, if any.
 	close() error
 	// remains returns the state of a life that will not run, or nil if the disk has none.
-	remains() (t *treasury.Treasury, original bool, err error)
+	remains() (*treasury.Remains, error)
 }
 
 // disk is an open data folder.
