@@ -96,7 +96,8 @@ func assignCommand() *cobra.Command {
 
 Those requests become confirmed. An address and amount are paid again once no such payment is left.
 A payment is assigned only if its transaction's tag proves the records right. One with no tag, such as a
-wallet's, stays unassigned for good. A vote is about the one treasury in --treasury.
+wallet's, stays unassigned for good. So does one whose id the salvage's records lacked, but the command
+says whether the tag proves that id. A vote is about the one treasury in --treasury.
 
 With --checks it instead adds the payments that the old operators' checks list as late.`,
 		Args: cobra.NoArgs,
@@ -156,7 +157,38 @@ func chooseAssignments(ctx context.Context, s session, records *recordFlags, for
 	if err != nil {
 		return nil, err
 	}
-	return keepProven(ctx, s, doubts, books, list)
+	if list, err = keepProven(ctx, s, doubts, books, list); err != nil {
+		return nil, err
+	}
+	return keepInherited(books, list)
+}
+
+// keepInherited leaves out the proven assignments whose ids the group lacks, and says what to do about those.
+func keepInherited(books []succession.Told, proven []charter.Assignment) (list []charter.Assignment, _ error) {
+	lacking := map[bitcoin.Outpoint]bool{}
+	for _, a := range proven {
+		if a.Request == succession.Uninherited {
+			lacking[a.Payment] = true
+		} else {
+			list = append(list, a)
+		}
+	}
+	if len(lacking) == 0 {
+		return list, nil
+	}
+	for _, told := range books {
+		if lacking[told.Outpoint] {
+			fmt.Fprintf(os.Stderr, "The tag of %s proves that it paid %s's %q.\n", told.Text(), told.Requester, told.ID)
+		}
+	}
+	err := errors.New("the salvage's records lacked those requests, so no vote can confirm them. Book them as paid, and never refund them or send them "+
+		"under new ids. Their payments stay unassigned, which keeps them from being paid again; "+
+		"a further payment to such an address must have another amount, if only by a satoshi")
+	if list == nil {
+		return nil, err
+	}
+	fmt.Fprintf(os.Stderr, "Note: %v.\n", err)
+	return list, nil
 }
 
 // keepProven leaves out the assignments that no tag can prove, and says so.

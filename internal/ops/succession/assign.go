@@ -3,6 +3,7 @@ package succession
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 
 	"quorate/internal/base/bitcoin"
@@ -76,9 +77,13 @@ type Told struct {
 	bitcoin.Outpoint
 }
 
+// Uninherited stands for the number of an id that the books give a payment, and that the group didn't inherit with its address
+// and amount. Its tag can be checked like any other, but no vote can assign it.
+const Uninherited = math.MaxUint64
+
 // Settle returns the assignments that follow from the books, and from the scripts that no request paid. They are in the
 // ledger's order, so that every operator gets the same list. It passes over what the books say of other payments, and
-// fails if they contradict the ledger or themselves. The doubts must be one treasury's.
+// fails if they contradict the ledger or themselves. Some may be [Uninherited]. The doubts must be one treasury's.
 //
 // No payment is foreign while it fits a request that has none: that id would pass for unpaid, and be sent again.
 func (d Doubts) Settle(books []Told, foreign map[string]bool) (list []charter.Assignment, err error) {
@@ -115,18 +120,21 @@ func (d Doubts) owners(books []Told) (map[bitcoin.Outpoint]uint64, error) {
 	for i, r := range d.Requests {
 		requests[[2]string{r.Requester, r.ID}] = &d.Requests[i]
 	}
-	owners, paid := map[bitcoin.Outpoint]uint64{}, map[uint64]bool{}
+	owners, paid := map[bitcoin.Outpoint]uint64{}, map[[2]string]bitcoin.Outpoint{}
 	for _, told := range books {
 		content, unassigned := contents[told.Outpoint]
-		switch r := requests[[2]string{told.Requester, told.ID}]; {
-		case !unassigned:
-		case r == nil || handover.ContentOf(r) != content:
-			return nil, fmt.Errorf("%s's %q is not inherited as an unpaid request with the address and amount of %s", told.Requester, told.ID, told.Text())
-		case owners[told.Outpoint] == r.Number:
-		case owners[told.Outpoint] != 0 || paid[r.Number]:
+		id := [2]string{told.Requester, told.ID}
+		earlier, seen := paid[id]
+		switch r := requests[id]; {
+		case !unassigned, seen && earlier == told.Outpoint:
+		case r != nil && handover.ContentOf(r) != content:
+			return nil, fmt.Errorf("%s's %q is inherited with another address or amount than %s has", told.Requester, told.ID, told.Text())
+		case seen || owners[told.Outpoint] != 0:
 			return nil, fmt.Errorf("the records give %s to %s's %q, and one of the two also to another", told.Text(), told.Requester, told.ID)
+		case r == nil:
+			owners[told.Outpoint], paid[id] = Uninherited, told.Outpoint
 		default:
-			owners[told.Outpoint], paid[r.Number] = r.Number, true
+			owners[told.Outpoint], paid[id] = r.Number, told.Outpoint
 		}
 	}
 	return owners, nil

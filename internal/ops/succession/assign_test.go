@@ -28,11 +28,16 @@ func TestOnlyBooksThatAgreeWithTheLedgerAndThemselvesSettleAPayment(t *testing.T
 	if got, err := d.Settle(books[:1], map[string]bool{"landlord": true}); err == nil {
 		t.Errorf("June's payment is called foreign, so its id passes for unpaid: %v", got)
 	}
+	want = []charter.Assignment{{Payment: at(0), Request: Uninherited}}
+	if got, err := d.Settle([]Told{{"bank", "may", at(0)}}, nil); err != nil || !slices.Equal(got, want) {
+		t.Errorf("another requester's id gives %v, %v", got, err)
+	}
 	for name, books := range map[string][]Told{
 		"one payment for two ids": {{"shop", "may", at(0)}, {"shop", "june", at(0)}},
 		"two payments for one id": {{"shop", "may", at(0)}, {"shop", "may", at(1)}},
 		"another address":         {{"shop", "may", at(2)}},
-		"another requester":       {{"bank", "may", at(0)}},
+		"an unknown id too":       {{"bank", "may", at(0)}, {"shop", "may", at(0)}},
+		"an unknown id twice":     {{"bank", "may", at(0)}, {"bank", "may", at(1)}},
 	} {
 		if got, err := d.Settle(books, nil); err == nil {
 			t.Errorf("%s: got %v", name, got)

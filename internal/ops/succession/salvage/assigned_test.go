@@ -10,6 +10,7 @@ import (
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
+	"quorate/internal/lab/knownbug"
 	"quorate/internal/ops/succession"
 	"quorate/internal/ops/succession/salvage"
 )
@@ -62,6 +63,22 @@ func TestNoAssignmentContradictsATag(t *testing.T) {
 	}
 	if left := must(salvage.CheckAssigned(t.Context(), next, next.Group.Charter, d, nil, []charter.Assignment{{Payment: june}})); len(left) != 1 {
 		t.Error("another group's payment passes for checked")
+	}
+}
+
+func TestAProvenIDThatTheSalvagesRecordsLackedCanBeAssigned(t *testing.T) {
+	knownbug.Expect(t, "no vote can assign")
+	g := newGroup(latest)
+	g.pay("may", 5000)
+	next := g.succeed(t, g.lost(), nil)
+	var d succession.Doubts
+	d.Payments, _, _ = next.Unassigned(0)
+	may := g.record("may")
+	books := []succession.Told{{Requester: may.Requester, ID: may.ID, Outpoint: paymentOf(may)}}
+	list := must(d.Settle(books, nil))
+	must(salvage.CheckAssigned(t.Context(), g, g.Group.Charter, d, books, list))
+	if list[0].Request == succession.Uninherited {
+		t.Error("the tag proves the id, and no vote can assign its payment")
 	}
 }
 
