@@ -36,7 +36,6 @@ var holders = map[string]string{
 	"replica/read.go":   "Replica.Treasury hands it to the files below, and to the simulation's checks",
 	"signer/remains.go": "the signer has stopped, and is being salvaged",
 	"signer/upgrade.go": "an old release's signer has no runner until its cut is over",
-	"signer/disk.go":    "it declares the method of remains.go",
 }
 
 const (
