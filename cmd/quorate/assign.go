@@ -181,8 +181,8 @@ func keepInherited(books []succession.Told, proven []charter.Assignment) (list [
 			fmt.Fprintf(os.Stderr, "The tag of %s proves that it paid %s's %q.\n", told.Text(), told.Requester, told.ID)
 		}
 	}
-	err := errors.New("the salvage's records lacked those requests, so no vote can confirm them. Book them as paid, and never refund them or send them "+
-		"under new ids. Their payments stay unassigned, which keeps them from being paid again; "+
+	err := errors.New("the salvage's records lacked those requests, so no vote can confirm them. Book them as paid, and never refund them or send them " +
+		"under new ids. Their payments stay unassigned, which keeps them from being paid again; " +
 		"a further payment to such an address must have another amount, if only by a satoshi")
 	if list == nil {
 		return nil, err
