@@ -119,6 +119,7 @@ func TestSteadyErrorsOfAnyClocksChangeNoWindow(t *testing.T) {
 			c.run(5)
 			c.set(off, []int{6, 5, 4, 3, 2, 1}[:wrong]...)
 			c.run(5)
+			c.idle(lateBy) // a step as the window begins may have been a freeze within it
 			c.want(t, "at first", "")
 			c.want(t, "within the window", request.CodeVolumeLimit)
 			c.down = []int{1, 6}
@@ -145,7 +146,7 @@ func TestMendingThreeSlowClocksOpensNoWindowWithTwoSignersDown(t *testing.T) {
 	c.run(5)
 	c.want(t, "at first", "")
 	c.set(0, 0, 1, 2)
-	c.want(t, "within the window", request.CodeVolumeLimit)
+	c.want(t, "within the window", request.CodeShortOfVolume)
 }
 
 func TestASlowClockThatMissedAPaymentCountsFromItsReturn(t *testing.T) {
@@ -179,7 +180,8 @@ func jumped() *clockwork {
 	return c
 }
 
-func TestClocksThatAreSetAheadLeaveNoRequestWithoutAVerdict(t *testing.T) {
+// A clock that steps ahead may have been frozen, so only the others back a refusal.
+func TestClocksThatAreSetAheadLeaveNoRequestUndecided(t *testing.T) {
 	size := func(threshold, members int) func(*charter.Charter) {
 		return func(c *charter.Charter) { c.Threshold, c.Members = threshold, c.Members[:members] }
 	}
@@ -190,7 +192,11 @@ func TestClocksThatAreSetAheadLeaveNoRequestWithoutAVerdict(t *testing.T) {
 			c.down = []int{5, 6}
 			c.want(t, name+" at first", "")
 			c.set(time.Hour, []int{0, 1, 2, 3, 4, 5, 6}[:ahead]...)
-			c.want(t, name+" within the window", request.CodeVolumeLimit)
+			want, group := request.CodeVolumeLimit, c.Group.Charter
+			if min(group.Size(), 5)-ahead < group.WeakQuorum() {
+				want = request.CodeShortOfVolume
+			}
+			c.want(t, name+" within the window", want)
 			c.idle(time.Second)
 			c.want(t, name+" after it", "")
 		}
@@ -310,7 +316,7 @@ func TestLeapsThatWereUndoneOpenNoWindow(t *testing.T) {
 		c.set(0, member)
 		c.run(2)
 	}
-	c.want(t, "within the window", request.CodeVolumeLimit)
+	c.want(t, "within the window", request.CodeShortOfVolume)
 }
 
 func TestAClockThatIsSetBackKeepsTheTimeThatHasPassed(t *testing.T) {
@@ -345,7 +351,7 @@ func TestClocksThatDipAndReturnFreeNoVolume(t *testing.T) {
 		c.set(off, 0, 1, 2, 3, 4, 5, 6)
 		c.run(3)
 	}
-	c.want(t, "after the dip", request.CodeVolumeLimit)
+	c.want(t, "after the dip", request.CodeShortOfVolume)
 }
 
 func TestAnIdleGroupNoticesThatItsFastClocksWereMended(t *testing.T) {
@@ -359,10 +365,10 @@ func TestAnIdleGroupNoticesThatItsFastClocksWereMended(t *testing.T) {
 	}
 }
 
-func TestTiedClocksGiveAVerdict(t *testing.T) {
+func TestClocksThatAreSetBackStillBackARefusal(t *testing.T) {
 	c := newClockwork()
 	c.down = []int{5, 6}
 	c.want(t, "at first", "")
-	c.set(time.Hour, 0, 1, 2)
-	c.want(t, "after three leaps", request.CodeVolumeLimit)
+	c.set(-time.Hour, allSeven...)
+	c.want(t, "within the window", request.CodeVolumeLimit)
 }

@@ -24,12 +24,15 @@ import (
 // Only the wall clock spans a reboot, and it may come back fast or slow. So from plan 7 on, a reboot gains no time. The
 // member then knows only the least that has passed: it can still end a wait, but backs no refusal for an amount from
 // before the reboot. readings.go keeps the time that it loses short. Plan 6 went by the wall clock: see wall_reboots.go.
+//
+// Uptime also misses the time for which a virtual machine is frozen. Its wall clock then steps ahead, as one that is set
+// does. Such a step ends no wait either, but the member backs a refusal only while the window is open with it counted.
 
 // A liar's clock gains at most maxGain, some centuries, in a block. At steadyRange it begins again from 0. Were it to stop
 // there, the member would end no wait once it is honest again.
 const maxGain, steadyRange = 1 << 43, 1 << 62
 
-// keptReboots is how many of plan 6's are kept for each member: one a day outlasts the longest review.
+// keptReboots is how many are kept for each member: one a day outlasts the longest review.
 const keptReboots = 64
 
 // slightStep is the least step of a wall clock, in milliseconds, since the two clocks aren't read at once.
@@ -91,17 +94,29 @@ func (g *agreement) observeUptimes(in []Input) {
 }
 
 func (s *steady) advance(member int, next stamp) {
-	gain, spans := next.uptimeSince(s.stamps[member])
-	s.stamps[member] = next
-	s.clocks[member] += gain
-	switch clock := s.clocks[member]; {
-	case clock >= steadyRange:
+	last, from := s.stamps[member], s.clocks[member]
+	gain, spans := next.uptimeSince(last)
+	s.stamps[member], s.clocks[member] = next, from+gain
+	switch step := next.clock - last.clock - gain; {
+	case from+gain >= steadyRange:
 		s.clocks[member] = 0
 		s.setReboots(member, nil)
-	case !spans: // the last one stands for all, so only plan 6 has left any others
-		earlier := slices.DeleteFunc(slices.Clone(s.reboots[member]), func(r rules.Reboot) bool { return r.From == r.To })
-		s.setReboots(member, append(earlier[max(len(earlier)+1-keptReboots, 0):], unmeasured(clock, clock)))
+	case !spans: // the last one stands for all, but for those that plan 6 measured
+		measured := slices.DeleteFunc(slices.Clone(s.reboots[member]), func(r rules.Reboot) bool { return r.From == r.To })
+		s.setReboots(member, withReboot(measured, unmeasured(from, from)))
+	case step >= slightStep:
+		s.setReboots(member, withReboot(s.reboots[member], rules.Reboot{From: from, To: from, Missed: min(step, maxGain)}))
 	}
+}
+
+// withReboot returns a longer list. If that is full, the oldest goes, and the next takes on the time that it may have missed.
+func withReboot(earlier []rules.Reboot, r rules.Reboot) []rules.Reboot {
+	list := append(slices.Clone(earlier), r)
+	if len(list) <= keptReboots {
+		return list
+	}
+	list[1].Missed = min(list[0].Missed+list[1].Missed, maxGain)
+	return list[1:]
 }
 
 // unmeasured returns a reboot that counts for nothing, and may have taken any time.

@@ -20,8 +20,8 @@ const briefTie = 10_000
 const tieMessage = "the signers' clocks disagree on whether the volume limit's window has passed"
 
 var errRebooted = request.Errorf(request.CodeShortOfVolume, "amount",
-	"the volume limit seems used up, but signers' hosts have rebooted within its window, and don't count the time that took; "+
-		"nothing is recorded, so send the same id again later, or cancel it")
+	"the volume limit seems used up, but signers' hosts have rebooted, been frozen or had their clocks set ahead, "+
+		"so its window may have passed; nothing is recorded, so send the same id again later, or cancel it")
 
 // votersBeforeTie returns what the voters' clocks read briefTie ago.
 func (g *agreement) votersBeforeTie() rules.Now {
@@ -39,7 +39,7 @@ func (a *account) errTie(lasting bool, behind []int) *request.Error {
 	if !lasting || len(behind) == 0 || !a.agreed.since(6) {
 		return errAwaitsClocks
 	}
-	if a.agreed.has(uptimeOnly) && len(behind) > a.charter.Liars() { // so many would back a refusal, but for their reboots
+	if a.agreed.has(uptimeOnly) && len(behind) > a.charter.Liars() { // so many would back a refusal, but for the time that they may have missed
 		return errRebooted
 	}
 	var sides [2][]string

@@ -85,7 +85,7 @@ func (w *world) settle() {
 }
 
 // toldToOutwaitWindow reports whether every open request is unrecorded, and was last answered with short_of_volume. Clocks
-// are a reason for that only after a reboot, or if one was set under an earlier plan.
+// are a reason for that only after a reboot, or if one was set.
 func (w *world) toldToOutwaitWindow() bool {
 	return w.open() > 0 && !slices.ContainsFunc(w.clients.requests, func(r *withdrawal) bool {
 		told := strings.Contains(r.leftOpen, volumeTaken) || w.mayTie() && (strings.Contains(r.leftOpen, clocksTied) || strings.Contains(r.leftOpen, hostsRebooted))

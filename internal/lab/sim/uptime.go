@@ -27,7 +27,8 @@ func (w *world) waitError() time.Duration {
 	return 0
 }
 
-// mayTie reports whether the honest signers can disagree on whether a window has passed.
+// mayTie reports whether the honest signers can disagree on whether a window has passed. A clock that was set may
+// stand for a freeze.
 func (w *world) mayTie() bool {
-	return w.waitError() > 0 || w.reboots() && slices.ContainsFunc(w.nodes, func(n *node) bool { return n.starts > 1 })
+	return w.check.clockSteps > 0 || w.reboots() && slices.ContainsFunc(w.nodes, func(n *node) bool { return n.starts > 1 })
 }

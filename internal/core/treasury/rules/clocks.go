@@ -78,7 +78,8 @@ func (s Start) Of(member int) int64 {
 	return s.Clocks[member]
 }
 
-// A Reboot is a stretch of a steady clock for which only the wall clock vouches. From plan 7 on, all of it is undone.
+// A Reboot is a stretch of a steady clock for which only the wall clock vouches. From plan 7 on, all of it is undone,
+// and one with no length also stands for a step of the wall clock, which may have been a freeze.
 type Reboot struct {
 	From, To int64
 	Undone   int64 // so much of it doesn't count, since the wall clock was set back later
@@ -109,7 +110,7 @@ func (s Start) CountsFrom(now Now, member int) int64 {
 	return began + undone
 }
 
-// mayHaveMissed returns how much more time a member may have seen, if it came back from reboots with a slow clock.
+// mayHaveMissed returns how much more time a member may have seen, in reboots and freezes.
 func (s Start) mayHaveMissed(now Now, member int) (millis int64) {
 	for _, r := range now.rebootsOf(member) {
 		if s.Of(member) < r.To+2*steadyWithin { // a shared start is a little late
