@@ -240,7 +240,9 @@ func TestARequestAfterAnIdleSpellIsDatedByItsVotes(t *testing.T) {
 	if r, _ := w.Lookup(requester, "late"); r.ReceivedAt != 0 || r.Itemized || w.DatedCursor() == w.Cursor() {
 		t.Fatalf("before any vote it is %+v, and its event may be shown", r)
 	}
-	w.Run(at(w.Next(), 900*day, 900*day, day, day, day))
+	for range 9 { // the other two may yet show that the liars are right
+		w.Run(at(w.Next(), 900*day, 900*day, day, day, day))
+	}
 	if r, _ := w.Lookup(requester, "late"); r.ReceivedAt != day || w.DatedCursor() != w.Cursor() {
 		t.Errorf("it was received at %d", r.ReceivedAt)
 	}

@@ -13,6 +13,9 @@ import (
 // From plan 6 on, it follows them only while a majority's are near. If those are far behind, then either the leaders are
 // fast, or the others were last read before an idle spell. The books then date nothing, and apply no entry, until the others
 // have voted again. So while most clocks are right, the rest can put the time ahead by no more than clocksApart.
+//
+// Most of the first quorum to be heard may also be slow. So from plan 7 on, a check begins once as many clocks are far
+// ahead as any quorum has of a majority. It ends after voteEpochs, since the rest may be dead, and those few fast.
 const clocksApart = int64(time.Minute / time.Millisecond)
 
 // voteEpochs is twice what a running member's vote takes to be ordered.
@@ -26,12 +29,13 @@ type timeCheck struct {
 
 // keepBooksTime follows an epoch's clocks and votes. Liars can't move the time past an honest signer's clock.
 func (g *group) keepBooksTime() {
-	now, disputed := g.leadingClock()
+	lead, disputed := g.leadingClock()
 	if check := &g.roster.check; !disputed {
 		*check = timeCheck{}
 	} else if check.epoch != 0 && g.enoughVotedOn(check.epoch) {
-		*check = timeCheck{lead: now}
+		*check = timeCheck{lead: lead}
 	}
+	now := charter.NthHighest(g.market.clocks, g.charter.WeakQuorum())
 	if disputed {
 		now = g.majorityClock()
 	}
@@ -55,7 +59,12 @@ func (t *Treasury) ChecksTime() bool {
 }
 
 func (g *group) leadingClock() (lead int64, disputed bool) {
-	lead = charter.NthHighest(g.market.clocks, g.charter.WeakQuorum())
+	c := g.charter
+	leaders := c.WeakQuorum()
+	if g.has(slowClocksChecked) {
+		leaders = min(leaders, c.Size()/2+1-c.Absentees())
+	}
+	lead = charter.NthHighest(g.market.clocks, leaders)
 	return lead, g.since(6) && lead > g.majorityClock()+clocksApart
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
+	"quorate/internal/lab/knownbug"
 )
 
 func TestTheBooksRecoverFromThreeFastClocks(t *testing.T) {
@@ -118,5 +119,52 @@ func TestAnEntryThatWaitedUnderPlan6IsDatedAfterTheUpgrade(t *testing.T) {
 	c.lie = nil
 	require.Empty(t, must(c.First().Statement(treasury.Period{Until: c.Cursor()}, 10)).Rows)
 	c.upgrade()
+	c.wantDated(t)
+}
+
+// heardLate has a request and a deposit come after an idle spell, in which three clocks went wrong. Two of the four
+// right ones are heard only after so many epochs. It returns by how many seconds each is misdated.
+func heardLate(off time.Duration, epochs int) (requestOff, depositOff int) {
+	c := &clockwork{World: groupUnder(treasury.Version, 1)}
+	c.run(5)
+	c.idle(time.Hour)
+	c.set(c.idled+off, 0, 1, 2)
+	c.Deposit(1e6)
+	c.Send(request.Withdrawal{ID: "a", Cancel: true})
+	c.down = []int{5, 6}
+	c.run(epochs)
+	c.down = nil
+	c.run(10)
+	now := int(request.TimeOf(time.UnixMilli(0).Add(25 * time.Hour)))
+	rows := must(c.First().Statement(treasury.Period{Until: c.Cursor()}, 10)).Rows
+	return int(must(c.Lookup(requester, "a")).ReceivedAt) - now, int(rows[0].ConfirmedAt) - now
+}
+
+func TestThreeWrongClocksAmongTheFirstFiveMisdateNothing(t *testing.T) {
+	for _, off := range []time.Duration{-10 * time.Hour, -time.Hour, -30 * time.Minute, 10 * time.Hour} {
+		for _, epochs := range []int{1, 4, 7} {
+			requestOff, depositOff := heardLate(off, epochs)
+			require.InDelta(t, 0, requestOff, 5, "off by %v, for %d epochs", off, epochs)
+			require.InDelta(t, 0, depositOff, 5, "off by %v, for %d epochs", off, epochs)
+		}
+	}
+}
+
+// No wait can end this, but only move it: see journal/three-wrong-clocks-of-five.md.
+func TestThreeSlowClocksMisdateNothingHoweverLateTwoRightOnesAre(t *testing.T) {
+	knownbug.Expect(t, "misdated by -3[56]")
+	if requestOff, depositOff := heardLate(-time.Hour, 100); min(requestOff, depositOff) < -5 {
+		t.Errorf("they are misdated by %d and %d seconds", requestOff, depositOff)
+	}
+}
+
+// The blocks are those that three slow clocks and two right ones would send, so the wait for the others must end.
+func TestTwoFastClocksAndTwoDeathsDelayADateOnlyBriefly(t *testing.T) {
+	c := &clockwork{World: groupUnder(treasury.Version, 1)}
+	c.run(5)
+	c.set(time.Hour, 3, 4)
+	c.Deposit(1e6)
+	c.down = []int{5, 6}
+	c.run(10)
 	c.wantDated(t)
 }

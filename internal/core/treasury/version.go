@@ -42,11 +42,15 @@ const (
 	// standingCaution: no change of rules voids the vote to pause of a signer that goes on from a copy.
 	standingCaution rule = 7
 
-	// uptimeOnly: a reboot gains no time, and its member backs no refusal across it.
+	// uptimeOnly: a reboot gains no time, and its member backs no refusal across it, or after a window has
+	// passed by its wall clock.
 	uptimeOnly rule = 7
 
 	// freshEntryDates: an entry of the ledger is applied once a quorum's clocks have been read after it.
 	freshEntryDates rule = 7
+
+	// slowClocksChecked: the books wait for more clocks also where most of the first quorum's may be slow.
+	slowClocksChecked rule = 7
 
 	// olderClaims: no request takes volume while one that waits behind others may have a claim to it.
 	olderClaims rule = 7
