@@ -42,6 +42,8 @@ In each subject, read the entries in bold first.
 - [What an operator has to trust](operator-trust.md)
 - [A manual of 24,000 words](short-manual.md)
 - [Undo that belongs to the state](undo-in-boxes.md)
+- **[A border around the plan](the-plans-border.md)**
+- **[An era names its committee](committee.md)**
 
 ## Many treasuries and addresses
 
@@ -169,6 +171,7 @@ In each subject, read the entries in bold first.
 - [Calls to a node are bounded by bytes and by silence](calls-to-a-node.md)
 - [What Bitcoin Core documents, and a check that operators can run](core-as-documented.md)
 - [No estimate is not a rate of 1](no-estimate.md)
+- [Waiting below the floor](waiting-below-the-floor.md)
 
 ## Ordering
 
@@ -641,6 +644,7 @@ In each subject, read the entries in bold first.
 - **[A salvaged group is ended by the ledger](a-salvage-needs-a-move.md)**
 - [Three checks could share only a liar with the deciding five](five-original-folders.md)
 - [Only a tag assigns a payment](only-a-tag-assigns.md)
+- [What a stricter salvage stranded](what-a-stricter-salvage-stranded.md)
 
 ## Upgrades and releases
 

@@ -89,6 +89,8 @@ func (a *account) explainHeld(r *record) string {
 		return HeldPrefix + "the group has closed, and may yet pay it (" + string(cmp.Or(barred, lack)) + "); the handover waits until it is paid, or the operators cancel it"
 	case atRisk && barred == "":
 		return HeldPrefix + "the group has closed, and may yet pay it if there is room (" + string(lack) + "); the operators' next resume decides that"
+	case atRisk && barred != request.CodeKeyNotListed:
+		return HeldPrefix + "the group has closed, and the policy now forbids it (" + string(barred) + "), so it is never paid unless the operators allow it before they resume"
 	case atRisk:
 		return HeldPrefix + "the group has closed, so it is never paid unless the operators list its key again, and allow it, before they resume"
 	case barred == "" && a.beyondLimits(r):

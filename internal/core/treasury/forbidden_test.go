@@ -40,6 +40,16 @@ func TestANewPolicyHoldsTheWaitingRequestsThatItForbids(t *testing.T) {
 	}
 }
 
+func TestAClosedGroupSaysWhatItsPolicyForbids(t *testing.T) {
+	w := groupUnder(treasury.Version, 1, sharing(100, time.Hour))
+	depositCoins(w, 0, 10, 1e6)
+	wantAnswer(t, sendCold(w, "a", 70_000), request.Received, "")
+	enact(w, charter.Change{Action: charter.Pause})
+	enact(w, charter.Change{Action: charter.Close})
+	setPolicy(w, func(p *charter.Policy) { p.MaxAmount = 60_000 })
+	wantHeldFor(t, sendCold(w, "a", 70_000), request.CodeAmountLimit)
+}
+
 func TestAPaymentToAnExemptAddressGoesAlone(t *testing.T) {
 	w := groupUnder(treasury.Version, 1, exempting, sharing(100, 0))
 	depositCoins(w, 0, 10, 1e6)
