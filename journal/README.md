@@ -278,6 +278,8 @@ In each subject, read the entries in bold first.
 - [Waits go by uptime, not by the time of day](steady-clocks.md)
 - **[A reboot gains no time](a-reboot-gains-no-time.md)**
 - [An entry of the ledger waits for five clocks](entries-wait-for-five-clocks.md)
+- [A frozen host backs no refusal](frozen-hosts.md)
+- [Three wrong clocks among the first five](three-wrong-clocks-of-five.md)
 
 ## Rules, keys and held requests
 

@@ -20,3 +20,7 @@
 ## A failing seed that was the check's fault
 
 Seed 194 of the simulation ended with a request that was still told that hosts had rebooted. The suspicion was that reboots kept a window open for too long. In fact a vote had brought a limit with a window of a minute, and the client that was told to outwait it waited for the charter's window, which was zero. With the window that is in force, the first try after it is paid.
+
+## Not in the fault model
+
+The three hosts were first written into the protocol's assumptions. A second reader took that out again: the proof covers five such hosts, and three can be borne at a price. So it stands as an open wrong answer. One rule would end it whole, as for funds on Bitcoin: never make a refusal for volume final. That changes what every back end sees at a limit, and was not tried.
