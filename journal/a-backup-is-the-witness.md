@@ -27,7 +27,7 @@ A review found both in the simulation, with three old disks beside the two signe
 
 **A disk that lacks only three rounds.** A backup may be a little ahead of a sound disk, since both are written at once. The allowance was two rounds past the disk's top plus one, and a request takes just three from its block to its acknowledgement. Sixteen moments of a quiet group all passed, because the old disks either held the request or were four rounds behind. It took disks that had each other's blocks of the request's round, but not that one. The allowance now counts from the top.
 
-What is left, by reading: a statement can attest an epoch a moment before the next block is signed, and so within the allowance. An exact check would have each entry name the last block that its disk had synced.
+A statement can still attest an epoch a moment before the next block is signed, and so within the allowance. [A trace in each entry](a-backup-is-compared-by-content.md) ends that.
 
 ## A folder beneath a missing mount
 

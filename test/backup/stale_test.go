@@ -1,8 +1,10 @@
 package backup
 
 import (
+	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 
 	"quorate/client"
@@ -26,7 +28,7 @@ func TestDisksThatWereReplacedAtTheSamePathDoNotPassForCurrent(t *testing.T) {
 	g.comeBack(g.All...)
 }
 
-// Even a wrong word is caught here, since each signer reads its backup before it signs.
+// No operator is shown a point here, since each signer reads its backup first.
 func TestRestoredFoldersWaitIfTheirBackupsHaveGoneOn(t *testing.T) {
 	g := found(t, inFolder)
 	g.Await("health", g.healthy)
@@ -45,11 +47,12 @@ func TestRestoredFoldersWaitIfTheirBackupsHaveGoneOn(t *testing.T) {
 	}
 	g.Start(present, g.All...)
 	g.wantCopies()
-	point, _ := g.agreeOnPoint(g.All...)
-	for _, member := range rig.Five {
-		_, _ = g.moved(member, "--to", point, "--timeout", "1s") // the last waits in vain for the group's rules
+	for _, member := range g.All {
+		if out, err := g.moved(member); pointLine.MatchString(out) || !strings.Contains(fmt.Sprint(out, err), "own backup goes further") {
+			t.Errorf("signer %d says %s (%v)", member, out, err)
+		}
 	}
-	if g.awaitHealth("this data folder ends before", 7); slices.ContainsFunc(g.All, g.Ready) {
+	if g.awaitHealth("own backup goes further", 7); slices.ContainsFunc(g.All, g.Ready) {
 		t.Error("a signer is ready")
 	}
 

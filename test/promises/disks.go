@@ -66,12 +66,14 @@ var diskEpisodes = []episode{
 		f.resume()
 		f.wipe(s[5:])
 	}),
-	restoring(func(f *faults, s []int) { // all is lost amid slow writes, and again after each start
+	restoring(func(f *faults, s []int) { // all is lost amid slow writes, and again during each recovery
 		f.outage()
 		f.slow(s[:3], 30*time.Millisecond)
 		sleep(f.ctx, time.Duration(f.random.Int64N(int64(f.faultLength))))
 		f.loseGroup(s)
-		f.slow(s[2:3], 0) // a slow first save can lapse, and three lapsed backups would call for a salvage
+		f.start(s)
+		f.moment()
+		f.recover(s) // before any word
 		for range 2 {
 			f.start(s)
 			f.name(f.agreeOnPoint(s))

@@ -74,9 +74,13 @@ func (s *signer) restart() {
 }
 
 func (s *signer) Needs() (round, epoch uint64) { return s.stored, s.stored }
-func (s *signer) Reach() uint64                { return s.round }
 
-func (s *signer) Round(_ store.Changes, round uint64) uint64 { return round }
+func (s *signer) Admit(last *Last) error {
+	if last.Round > s.round {
+		return fmt.Errorf("it goes up to round %d", last.Round)
+	}
+	return nil
+}
 
 func (s *signer) Bridge(facts store.Changes) (epochs []Epoch, ok bool, err error) {
 	last, err := strconv.ParseUint(string(facts[factRound]), 10, 64)
@@ -353,6 +357,32 @@ func TestAnOldDiskLeavesALaterBackupAlone(t *testing.T) {
 		t.Errorf("the old disk says %v", old.stream.Problem())
 	}
 	s.checkRestores()
+}
+
+func TestABackupWithoutItsHeadIsStillAWitness(t *testing.T) {
+	for name, harm := range map[string]func(*signer){
+		"missing": func(s *signer) { delete(s.store.Objects, headName) },
+		"damaged": func(s *signer) { s.store.Objects[headName] = []byte("?") },
+		"with the last entry": func(s *signer) {
+			s.must(s.store.Delete(t.Context(), headName))
+			s.store.Flip(entryName(s.stream.run.next-1), 9)
+		},
+	} {
+		s := backedUp(t, chartertest.New(5, 7), 0)
+		old := *s
+		old.bare = s.bare.Clone()
+		s.play(20)
+		harm(s)
+		before := maps.Clone(s.store.Objects)
+		old.restart()
+		old.play(3)
+		if !strings.Contains(fmt.Sprint(old.stream.Problem()), "goes up to round 6") || !maps.EqualFunc(before, s.store.Objects, bytes.Equal) {
+			t.Errorf("%s: the old disk says %v, and leaves %q", name, old.stream.Problem(), s.store.Names())
+		}
+		s.restart()
+		s.play(3)
+		s.checkRestores()
+	}
 }
 
 func TestASignerMendsItsBackup(t *testing.T) {

@@ -3,6 +3,8 @@ package backup
 import (
 	"context"
 	"slices"
+
+	"quorate/internal/base/store"
 )
 
 // A run needn't wait for its first save. It may *bridge*: chain its entries to the last one in the store, and name that
@@ -59,4 +61,18 @@ func (s *Stream) bridge(r *run, src Source) error {
 	r.previous, r.first, r.checkpoint = last.hash, last.first, &saved{hash: last.checkpoint}
 	r.bridged, r.swept, r.named = true, true, s.Ask()
 	return nil
+}
+
+// factLossy is on the disk from when the store has lost an object until a run has saved a checkpoint of its own. A bridge
+// could rest on the lost one, so there is none meanwhile.
+const factLossy store.Fact = "backup/lossy"
+
+func (s *Stream) noteLossy() error {
+	switch stored := s.disk.Facts.Get(factLossy) != nil; {
+	case stored == s.lossy:
+		return nil
+	case stored:
+		return s.disk.Facts.Put(store.Changes{factLossy: nil})
+	}
+	return s.disk.Facts.Put(store.Changes{factLossy: {1}})
 }

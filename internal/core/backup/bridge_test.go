@@ -74,17 +74,27 @@ func TestAStartSavesFirstUnlessTheBackupBearsABridge(t *testing.T) {
 }
 
 func TestARunThatFollowsALossSavesFirst(t *testing.T) {
-	s := backedUp(t, chartertest.New(5, 7), 0)
-	for _, name := range s.store.Names() {
-		if strings.HasPrefix(name, segmentKind) {
-			delete(s.store.Objects, name)
+	for _, restarts := range []bool{false, true} {
+		s := backedUp(t, chartertest.New(5, 7), 0)
+		for _, name := range s.store.Names() {
+			if strings.HasPrefix(name, segmentKind) {
+				delete(s.store.Objects, name)
+			}
 		}
+		s.wait(listEvery)
+		require.ErrorIs(t, s.stream.Problem(), ErrCut)
+		s.now = s.now.Add(longestRest)
+		if restarts {
+			s.restart()
+		}
+		s.playWithoutSaves(1)
+		require.Less(t, s.backed, s.round, "after a restart: %v", restarts)
+
+		s.play(1)
+		s.restart()
+		s.playWithoutSaves(1)
+		require.Equal(t, s.round, s.backed, "the loss is made up for")
 	}
-	s.wait(listEvery)
-	require.ErrorIs(t, s.stream.Problem(), ErrCut)
-	s.now = s.now.Add(longestRest)
-	s.playWithoutSaves(1)
-	require.Less(t, s.backed, s.round)
 }
 
 func TestALateWriteOfAnEarlierRunFailsTheBridgeBeforeAnythingRestsOnIt(t *testing.T) {

@@ -7,8 +7,6 @@ import (
 	"crypto/ed25519"
 	"encoding/binary"
 	"errors"
-	"fmt"
-	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -34,18 +32,12 @@ const (
 	entryCost = 4 << 10
 )
 
-// LaterEra is above every round.
-const LaterEra = math.MaxUint64
-
 // Source is what a stream asks of the signer.
 type Source interface {
 	// Needs returns the lowest keys of blocks and of history that a start from the disk's state reads.
 	Needs() (round, epoch uint64)
-	// Reach returns a round above which the signer can't have made a block, unless its disk has gone back.
-	Reach() uint64
-	// Round returns what an entry's round counts for beside that. Rounds compare only within one era, so it is zero for
-	// an entry of an earlier era than the signer's, and [LaterEra] for one of a later.
-	Round(facts store.Changes, round uint64) uint64
+	// Admit says why a run must leave a backup alone, or returns nil. It gets what [Stream.Found] has returned.
+	Admit(*Last) error
 	// Bridge reports whether a run may go on from an entry with some facts, and returns the epochs that lie between
 	// that and the disk's state. See bridge.go. An error is the disk's.
 	Bridge(facts store.Changes) (epochs []Epoch, ok bool, err error)
@@ -71,13 +63,12 @@ type Stream struct {
 	used       bool   // the place is the one in the disk's factPlace
 	origin     []byte // the disk's factOrigin
 
-	lossy bool // the store has lost an object, and no run has saved a checkpoint since
+	lossy bool // see factLossy
 
 	run        *run // nil between runs
 	busy       [lanes]*Job
 	problems   [lanes]error
 	asked, has uint64 // see [Stream.Ask]
-	spared     uint64 // see [Stream.Spared]
 
 	archived []checkpoint.Segment // see [Stream.TakeArchived]
 
@@ -162,6 +153,7 @@ func (j *Job) Appends() bool { return j.lane == logLane || j.lane == headLane }
 func NewStream(p Place, key ed25519.PrivateKey, disk store.Disk, logBytes int) (*Stream, store.Disk) {
 	s := &Stream{place: p, key: key, disk: disk, logBytes: logBytes, entryBytes: maxEntry}
 	s.used, s.origin = bytes.Equal(disk.Facts.Get(factPlace), p.hash()), originOf(disk)
+	s.lossy = disk.Facts.Get(factLossy) != nil
 	disk.Blocks, disk.History = tap{disk.Blocks, s, blocksLog}, tap{disk.History, s, historyLog}
 	return s, disk
 }
@@ -204,12 +196,6 @@ func (s *Stream) Whole() bool { return s.run != nil && s.run.whole }
 
 // Begun reports whether the present run has read the store, and found it not to be ahead of the disk.
 func (s *Stream) Begun() bool { return s.run != nil && s.run.open }
-
-// Spared returns the round of a backup that the stream has refused to replace, because that is ahead of the disk.
-// It is zero once a run has begun. Until the store has answered or failed for the first time, it is not known.
-func (s *Stream) Spared() (round uint64, known bool) {
-	return s.spared, s.Begun() || s.Problem() != nil
-}
 
 // Problem returns the last failure that no success has made up for.
 func (s *Stream) Problem() error {
@@ -256,6 +242,9 @@ func (s *Stream) fail(now time.Time, l lane, err error) {
 
 // Advance returns the jobs to start. An error is the disk's.
 func (s *Stream) Advance(now time.Time, src Source) (jobs []*Job, err error) {
+	if err := s.noteLossy(); err != nil {
+		return nil, err
+	}
 	if r := s.run; r != nil && r.next > 0 && !r.open {
 		if err := s.open(now, src); err != nil {
 			return nil, err
@@ -287,9 +276,11 @@ func (s *Stream) saveAfter() int { return min(max(s.run.checkpoint.written, s.lo
 // open fills the queue with what a start would read from the logs.
 func (s *Stream) open(now time.Time, src Source) error {
 	r := s.run
-	if err := s.spare(src); err != nil {
-		s.fail(now, logLane, err)
-		return nil
+	if r.found != nil {
+		if err := src.Admit(r.found); err != nil {
+			s.fail(now, logLane, err)
+			return nil
+		}
 	}
 	if err := s.bridge(r, src); err != nil {
 		s.run = nil
@@ -305,26 +296,6 @@ func (s *Stream) open(now time.Time, src Source) error {
 	}
 	r.open, r.limit = true, len(r.queue)+maxQueued
 	return nil
-}
-
-// spare fails if the run's store is ahead of the disk.
-func (s *Stream) spare(src Source) error {
-	const advice = "If the folder is an old one and no peer is further on, move it away and run 'quorate backup restore'. " +
-		"Do not name another backup then: the group would forget what only this one has"
-	s.spared = 0
-	last := s.run.last
-	if last == nil {
-		return nil
-	}
-	round, reach := src.Round(last.facts, last.round), src.Reach()
-	if round <= reach {
-		return nil
-	}
-	s.spared = round
-	if round == LaterEra {
-		return fmt.Errorf("it is of a later era than this data folder. %s", advice)
-	}
-	return fmt.Errorf("it goes up to round %d, and this data folder ends before %d. %s", round, reach, advice)
 }
 
 func (s *Stream) logJob(now time.Time, src Source) *Job {

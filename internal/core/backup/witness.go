@@ -2,18 +2,71 @@ package backup
 
 import (
 	"context"
-	"errors"
-	"fmt"
+	"slices"
+
+	"quorate/internal/base/store"
 )
 
-// CheckNotAhead fails unless the backup can be read, and has no block that a stopped signer's disk lacks. It writes nothing.
-func (p Place) CheckNotAhead(ctx context.Context, disk Source) error {
-	last, err := p.newest(ctx)
+// Last is what a backup's last whole entry says of how far its signer had got. A run replaces a backup only if
+// [Source.Admit] finds that the disk has got as far.
+type Last struct {
+	Facts store.Changes
+	Round uint64 // the last in which the signer may have signed a block
+}
+
+func lastOf(e *entry) *Last {
+	if e == nil {
+		return nil
+	}
+	return &Last{e.facts, e.round}
+}
+
+// Last reads the backup and changes nothing. It returns nil if the store has no whole entry of this signer's.
+func (p Place) Last(ctx context.Context) (*Last, error) {
+	numbers, err := p.entryNumbers(ctx)
 	if err != nil {
-		return fmt.Errorf("its backup can't be read, and only that could show a folder that was rolled back: %w", err)
+		return nil, err
 	}
-	if disk.Round(last.facts, last.round) > disk.Reach() {
-		return errors.New("its backup is further on, so the folder is an old one, such as a disk image that was rolled back")
+	head, err := p.readHead(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	last, _, err := p.witness(ctx, head, numbers)
+	return lastOf(last), err
+}
+
+// Found returns the last entry of a backup that the stream has read and not yet taken over, or nil.
+func (s *Stream) Found() *Last {
+	if s.run == nil || s.run.open {
+		return nil
+	}
+	return s.run.found
+}
+
+// readHead returns nil if the store has no head that is of use.
+func (p Place) readHead(ctx context.Context) (*entry, error) {
+	head, err := p.readEntry(ctx, headName)
+	if unusable(err) || err == nil && !head.whole() {
+		return nil, nil
+	}
+	return head, err
+}
+
+// witness returns the last whole entry that can be read, or nil, and whether a restore would take that one. A backup
+// that damage has spoilt for a restore still shows how far its signer had got.
+func (p Place) witness(ctx context.Context, head *entry, numbers []uint64) (last *entry, sound bool, err error) {
+	if head != nil {
+		if last, err = p.newestFrom(ctx, head, numbers); !unusable(err) {
+			return last, err == nil, err
+		}
+	}
+	for _, number := range slices.Backward(numbers) {
+		if head != nil && number <= head.number {
+			break
+		}
+		if e, err := p.readEntry(ctx, entryName(number)); !unusable(err) && (err != nil || e.whole()) {
+			return e, false, err
+		}
+	}
+	return head, false, nil
 }

@@ -30,7 +30,8 @@ type surveyed struct {
 	store   objects.Identity
 	next    uint64 // the number of the next entry; zero until the survey ends
 	headed  bool   // there is a head
-	last    *entry // the last whole entry, or the head if that can't be read; nil without a head
+	last    *entry // see [Place.witness]
+	found   *Last  // of that
 	bearing bool   // see [Place.bearsBridge]
 }
 
@@ -42,8 +43,8 @@ func (p Place) survey(ctx context.Context, used bool, origin []byte) (s surveyed
 	if s.store, err = p.Store.Identify(ctx, logKind); err != nil {
 		return s, err
 	}
-	head, err := p.readEntry(ctx, headName)
-	if err != nil && !unusable(err) {
+	head, err := p.readHead(ctx)
+	if err != nil {
 		return s, err
 	}
 	numbers, err := p.entryNumbers(ctx)
@@ -51,20 +52,18 @@ func (p Place) survey(ctx context.Context, used bool, origin []byte) (s surveyed
 		return s, err
 	}
 	s.next = slices.Max(append(numbers, 0)) + 1
-	if head == nil || !head.whole() {
-		return s, nil
+	if head != nil {
+		s.headed, s.next = true, max(s.next, head.number+1)
 	}
-	s.headed, s.next = true, max(s.next, head.number+1)
-	s.last, err = p.newestFrom(ctx, head, numbers)
-	if unusable(err) {
-		s.last, err = head, nil
-	} else if err == nil {
+	var sound bool
+	s.last, sound, err = p.witness(ctx, head, numbers)
+	if sound {
 		s.bearing, err = p.bearsBridge(ctx, s.last, numbers, s.next)
 	}
-	if err != nil {
+	if err != nil || s.last == nil {
 		return s, err
 	}
-	s.last.records = nil
+	s.last.records, s.found = nil, lastOf(s.last)
 	if was := decodeOrigin(origin); used && origin != nil && !was.Is(s.store) && !was.Is(decodeOrigin(s.last.facts[factOrigin])) {
 		return s, errEarlierFolder
 	}

@@ -99,15 +99,6 @@ func (m *Member) RecallInPlace(ctx context.Context) {
 	}
 }
 
-// CheckAgainstBackup fails if the member has a backup, and that doesn't show its disk to be the latest. Like
-// [Member.RecallInPlace] it is for a member that will not run. It must have a state.
-func (m *Member) CheckAgainstBackup(ctx context.Context) error {
-	if m.archivist.place == nil {
-		return nil
-	}
-	return m.archivist.place.CheckNotAhead(ctx, backupSource{m.State(), m.backing})
-}
-
 // recall queues a segment. Readers take turns, and a full queue drops its last, which belongs to the reader with the
 // most. Otherwise one reader's backlog would make the others' recalls fail.
 func (a *archivist) recall(now time.Time, reader string, s checkpoint.Segment, waiter func(time.Time, []byte)) {

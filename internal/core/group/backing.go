@@ -63,6 +63,7 @@ type backing struct {
 
 	spared   inspection
 	rollback rollbackCheck
+	tracing  tracing
 }
 
 // record is a stored lapse, and the ask with which it reaches the backup.
@@ -116,7 +117,7 @@ func (b *backing) ask() uint64 {
 func (b *backing) has(ask uint64) bool { return b.stream != nil && ask <= b.stream.Has() }
 
 // allows reports whether what rests on an ask may be sent and counted.
-func (b *backing) allows(ask uint64) bool { return !b.rollback.ahead && (!b.bound || b.has(ask)) }
+func (b *backing) allows(ask uint64) bool { return b.rollback.ahead == nil && (!b.bound || b.has(ask)) }
 
 // spares reports whether the member leaves its backup alone, because that may know more than its disk: one that is
 // empty, a copy, or has gaps. It makes no block then, so it has no need to write or to lapse.
@@ -176,7 +177,7 @@ func (b *backing) weigh(now time.Time) {
 		b.noteRecords()
 	}
 	b.watch(now)
-	if b.rollback.ahead || !b.slow || !b.Reached(now, b.awaitedAt.Add(backupOverdue)) {
+	if b.rollback.ahead != nil || !b.slow || !b.Reached(now, b.awaitedAt.Add(backupOverdue)) {
 		return
 	}
 	// A lapse that too few can record would free nobody, and would still void a backup that is current.
@@ -225,6 +226,8 @@ func (m *Member) Unbacked() string {
 	b := m.backing
 	var problem string
 	switch s, at := b.stream, b.cfg.Backup.Store; {
+	case b.rollback.ahead != nil && (!b.spares() || b.recovery.questions.matched() >= b.recovery.witnesses()): // or it may yet catch up
+		return fmt.Sprintf("its backup at %s is ahead: %v", at, b.rollback.problem())
 	case b.spares() || s == nil:
 		return ""
 	case s.Problem() != nil:
@@ -237,7 +240,6 @@ func (m *Member) Unbacked() string {
 		problem = fmt.Sprintf("its backup at %s fails: %v", at, errBackupSlow)
 	}
 	switch {
-	case b.rollback.ahead:
 	case !b.bound:
 		return problem + "; it goes on without a backup"
 	case b.slow:
@@ -259,7 +261,6 @@ func (m *Member) backUp(now time.Time) {
 	jobs, err := b.stream.Advance(now, backupSource{m.State(), b})
 	m.out.Backup = append(m.out.Backup, jobs...)
 	m.OK(err)
-	b.checkRollback(now, backupSource{m.State(), b}.Reach())
 }
 
 // BackedUp takes the result of [backup.Job.Run].
@@ -279,12 +280,6 @@ func (s backupSource) Needs() (round, epoch uint64) {
 	return s.storage.stored.oldest, s.storage.stored.Epoch
 }
 
-// Reach allows for blocks that went to the backup just before a power loss, and not to the disk. One round more
-// would hide all the blocks from a request's to those that acknowledge it.
-func (s backupSource) Reach() uint64 {
-	return max(s.order.Last()+1, s.order.Frontier().Reach()+settlingRounds)
-}
-
 func (s backupSource) Describe() (store.Changes, uint64) {
 	b := s.b
 	if !b.bound {
@@ -295,6 +290,7 @@ func (s backupSource) Describe() (store.Changes, uint64) {
 		b.claim = b.lapses.own()
 	}
 	facts := store.Changes{store.Copied: claim{lapse: b.claim, round: s.order.Last()}.encode(), factEnd: s.end()}
+	s.describeTrace(facts)
 	for _, fact := range slices.Concat(backedFacts, b.cfg.Backup.Facts) {
 		if value := b.disk.Facts.Get(fact); value != nil {
 			facts[fact] = value

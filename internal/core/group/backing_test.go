@@ -353,9 +353,10 @@ func TestAWordCountsOnlyForAPointThatTheMemberHasShown(t *testing.T) {
 func TestACopiedOrEmptyDiskLeavesItsBackupAlone(t *testing.T) {
 	b := foundedBacked(t, 0)
 	for _, disk := range []*memstore.Disk{b.bare.Copy(), b.restored().bare, memstore.New()} {
-		b.bare, b.stalled = disk, true
-		if b.open(0, Backup{Store: b.objects}); b.jobs != nil {
-			t.Errorf("it touches its backup in %d jobs", len(b.jobs))
+		before := maps.Clone(b.objects.Objects)
+		b.bare = disk
+		if b.open(0, Backup{Store: b.objects}).play(5 * time.Second); !maps.EqualFunc(before, b.objects.Objects, bytes.Equal) {
+			t.Errorf("its backup now has %q", b.objects.Names())
 		}
 	}
 }

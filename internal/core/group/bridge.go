@@ -19,16 +19,6 @@ func (s backupSource) end() []byte {
 	return s.signed.Append(binary.AppendUvarint(nil, s.order.Next()-1))
 }
 
-func (s backupSource) Round(facts store.Changes, round uint64) uint64 {
-	switch era, err := DecodeEra(facts[store.Era]); {
-	case err != nil || era.Number > s.parser.Era.Number:
-		return backup.LaterEra
-	case era.Number < s.parser.Era.Number:
-		return 0
-	}
-	return round
-}
-
 func (s backupSource) Bridge(facts store.Changes) (epochs []backup.Epoch, ok bool, err error) {
 	r := codec.NewReader(facts[factEnd])
 	epoch, signed := order.ReadRound(r), s.parser.Group.ReadRef(r)
@@ -37,12 +27,18 @@ func (s backupSource) Bridge(facts store.Changes) (epochs []backup.Epoch, ok boo
 	case r.Close() != nil: // release 0.6.0 wrote the entry
 	case !bytes.Equal(facts[store.Era], s.disk.Facts.Get(store.Era)):
 	case unchains: // some epochs may be in no history
-	case s.Moved(): // the backup may hold epochs that the group has now forgotten
+	case s.Moved() && !s.restoredFrom(facts): // the backup may hold epochs that the group has now forgotten
 	case !s.remembers(signed):
 	default:
 		return s.historyAfter(epoch)
 	}
 	return nil, false, nil
+}
+
+// restoredFrom reports whether the disk was made from an entry that ends where this one does. Only a restore puts factEnd
+// on a disk, which has then applied all the entry's epochs itself.
+func (s *State) restoredFrom(facts store.Changes) bool {
+	return bytes.Equal(facts[factEnd], s.disk.Facts.Get(factEnd))
 }
 
 // remembers reports whether the member still has an own block. One that reached only the backup was never sent, so the

@@ -55,6 +55,17 @@ func TestNoBridgeLeadsFromAnotherEraOrReleaseOrPastAMove(t *testing.T) {
 	}
 }
 
+func TestARestoredDiskBridgesOnlyFromTheEntryThatItWasMadeFrom(t *testing.T) {
+	b := foundedBacked(t, 0)
+	earlier, _ := b.source().Describe()
+	b.propose(1)
+	facts, _ := b.source().Describe()
+	r := b.restored()
+	r.put(factMoved, []byte{})
+	require.True(t, r.bridges(facts))
+	require.False(t, r.bridges(earlier))
+}
+
 func TestABridgeNeedsEveryEpochUpToTheStoredCheckpoint(t *testing.T) {
 	for _, logged := range [][]uint64{{1, 2, 3, 4}, {1, 3, 4}, {2, 3}, {1, 2}, {}} {
 		b := foundedBacked(t, 0)
@@ -74,8 +85,9 @@ func TestABridgeNeedsEveryEpochUpToTheStoredCheckpoint(t *testing.T) {
 func TestRoundsCompareOnlyWithinAnEra(t *testing.T) {
 	b := foundedBacked(t, 0)
 	b.parser = b.parser.In(Era{Number: 1})
-	for era, want := range []uint64{0, 500, backup.LaterEra} {
+	for era, want := range [][2]bool{{false, false}, {false, true}, {true, true}} {
 		facts := store.Changes{store.Era: (&Era{Number: uint64(era)}).append(nil)}
-		require.Equal(t, want, b.source().Round(facts, 500))
+		ahead := func(round uint64) bool { return b.State().lacks(&backup.Last{Facts: facts, Round: round}) != nil }
+		require.Equal(t, want, [2]bool{ahead(0), ahead(500)})
 	}
 }

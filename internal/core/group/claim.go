@@ -57,6 +57,7 @@ func (c *copying) fromBackup() bool { return c.claim != nil && c.claim.ofBackup 
 // Veto is what speaks against a member's copy. While anything does, its operator's word doesn't count, and it is no
 // intact peer. It can still get level with others.
 type Veto struct {
+	Ahead     bool      // its backup has what its disk lacks
 	Lapsed    bool      // the member went on without the backup that it was restored from
 	Outrun    bool      // it has seen a block of its own that the copy lacked
 	Objectors order.Set // who says that it holds one
@@ -69,11 +70,11 @@ func (v Veto) Stands() bool { return v != Veto{} }
 // An honest one drops a member's last block only long after a quorum has gone on without that member, and can then
 // show the blocks of that quorum.
 func (rc *recovery) veto(e *env) Veto {
-	c := rc.claim
+	c, v := rc.claim, Veto{Ahead: e.backing.rollback.ahead != nil}
 	if !rc.copied || c == nil {
-		return Veto{}
+		return v
 	}
-	v := Veto{Lapsed: c.ofBackup && e.backing.lapses.own() > c.lapse, Outrun: c.disproved, Objectors: rc.objectors(e)}
+	v.Lapsed, v.Outrun, v.Objectors = c.ofBackup && e.backing.lapses.own() > c.lapse, c.disproved, rc.objectors(e)
 	if v.Objectors.Len() < rc.enough() {
 		v.Objectors &^= c.unproved
 	}

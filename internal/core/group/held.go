@@ -49,6 +49,7 @@ func (m *Member) releaseStatement(now time.Time) {
 func (s *State) releaseBlock(now time.Time) {
 	if b := s.unsent.release(s.backing); b != nil {
 		invariant.Assert(s.order.Block(b.Ref) == nil, "a block is in no order before it is durable")
+		s.durable = b.Ref
 		s.order.Admit(now, b)
 		s.storeAccepted()
 		if fs := s.forecasts; fs.unsent != nil {
@@ -63,7 +64,9 @@ func (s *State) releaseBlock(now time.Time) {
 //
 // Until then they may hold an own block that was never released. The order has that like any other, so the member
 // sends none of its own blocks, and doesn't settle.
-func (b *backing) covers() bool { return b.rollback.heard && b.allows(b.first) || b.spares() }
+func (b *backing) covers() bool {
+	return b.rollback.heard && b.allows(b.first) || b.spares() && b.rollback.ahead == nil
+}
 
 // stops reports whether a message must not leave. A folder that was moved or has gaps leaves its backup alone for now,
 // but it too may hold a block that was never released.
@@ -82,5 +85,5 @@ func (s *Standing) Bound() bool { return s.transfer.backing.bound }
 // AwaitsBackup reports whether the member has waited for its backup for longer than a lapse takes.
 func (s *Standing) AwaitsBackup(now time.Time) bool {
 	b := s.transfer.backing
-	return b.rollback.ahead || b.slow && now.Sub(b.awaitedAt) >= NoQuorumAfter
+	return b.rollback.ahead != nil || b.slow && now.Sub(b.awaitedAt) >= NoQuorumAfter
 }

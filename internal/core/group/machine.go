@@ -92,6 +92,14 @@ type Unchainer interface {
 	Unchained() bool
 }
 
+// Tracer is a [Machine] that can tell whether it has gone on from some state, though it may since have copied a peer's.
+type Tracer interface {
+	// Trace describes the state as it was at one of the [Outcomes].
+	Trace(of *attest.Link[Link]) ([]byte, error)
+	// Keeps reports whether the state has all that a traced one had. It must for any earlier state of its own history.
+	Keeps(trace []byte) (bool, error)
+}
+
 // Presaver is a [Machine] for which a part of [Machine.Flush] is wasted unless a checkpoint follows.
 type Presaver interface {
 	// Presave does the other part.

@@ -176,7 +176,7 @@ func (m *Member) Finish(now time.Time) (Effects, error) {
 	if s := m.state; s != nil {
 		m.Run(now, s.fetcher.fetch, s.tidy)
 	}
-	m.Run(now, m.probe)
+	m.Run(now, m.checkRollback, m.noteTrace, m.probe)
 	m.repair(now) // last, since any step of the turn may meet a bad page
 	m.Run(now, m.beginSyncs, m.backUp)
 	again, err := m.transfer.server.Expire(now)

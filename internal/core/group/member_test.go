@@ -11,6 +11,7 @@ import (
 	"quorate/internal/base/codec"
 	"quorate/internal/base/store"
 	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/attest"
 	"quorate/internal/core/checkpoint"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
@@ -60,6 +61,15 @@ func (a *adder) Apply(_ time.Time, e order.Epoch, _ bool) (Result, error) {
 func (a *adder) Flush(b *store.Batch) error {
 	b.Set(keySum, binary.AppendUvarint(nil, a.sum))
 	return a.pages.Write(b)
+}
+
+func (a *adder) Trace(of *attest.Link[Link]) ([]byte, error) {
+	return binary.AppendUvarint(nil, of.Data.Figures.(uint64)), nil
+}
+
+func (a *adder) Keeps(trace []byte) (bool, error) {
+	sum, _ := binary.Uvarint(trace)
+	return a.sum >= sum, nil
 }
 
 func (a *adder) Figures() any                                { return a.sum }

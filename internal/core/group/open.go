@@ -172,7 +172,7 @@ func (m *Member) load(now time.Time) {
 	}
 	if m.err == nil {
 		m.disk.Blocks.Note(s.order.Last())
-		m.backing.spared.last = s.order.Last()
+		m.backing.spared.last, s.durable = s.order.Last(), s.signed
 		m.recovery.noteExtent(s.order)
 	}
 }

@@ -35,6 +35,7 @@ const factMoved store.Fact = "group/moved"
 type Copies struct {
 	Members order.Set // whose disks are copies
 	Vouched order.Set // whose operators have given their word
+	Whole   order.Set // whose disks could bring others level, once copies count
 	// Restored says that too few originals are there for the copies to get level with.
 	Restored bool
 	Veto     Veto // against the member's own copy
@@ -69,6 +70,9 @@ func (rc *recovery) survey(e *env) (c Copies) {
 		}
 		if heard++; s.Vouches {
 			c.Vouched = c.Vouched.With(member)
+		}
+		if s.Integrity != NotIntact {
+			c.Whole = c.Whole.With(member)
 		}
 		if s.Copied {
 			c.Members = c.Members.With(member)
@@ -126,6 +130,8 @@ func (m *Member) Vouch(now time.Time, point string) error {
 		return fmt.Errorf("this signer stands at another point than %q", point)
 	} else if m.Copies().Veto.Stands() {
 		return errors.New("this signer's copy is out of date")
+	} else if err := m.Unwitnessed(); err != nil {
+		return err
 	}
 	m.cfg.Log.Warn("the operator says that nothing later was acknowledged", "point", point)
 	m.recovery.vouches = m.put(factMoved, []byte{})
@@ -133,14 +139,14 @@ func (m *Member) Vouch(now time.Time, point string) error {
 	return m.err
 }
 
-// weighWords excuses the copies on a quorum's word. It forgets all words once they have served, so that none
+// weighWords excuses the copies on a quorum's word, if they are enough to get level. It forgets all words once they have served, so that none
 // counts for a later restore.
 func (m *Member) weighWords() {
 	switch rc, c := &m.recovery, m.Copies(); {
 	case m.err != nil:
 	case c.Members == 0 && rc.stage == Sound:
 		rc.copying = copying{}
-	case !rc.excused && c.Members != 0 && c.Vouched.Len() >= rc.charter.Quorum():
+	case !rc.excused && c.Members != 0 && c.Vouched.Len() >= rc.charter.Quorum() && c.Whole.Len() >= rc.charter.Quorum()-1:
 		rc.excused = m.put(factMoved, []byte{})
 		m.cfg.Log.Warn("a quorum of operators says that the copied data folders lack nothing; going on")
 	}

@@ -28,6 +28,7 @@ type State struct {
 
 	made              order.Ref // the last block that it has made, which was stored before the order had it
 	signed            order.Ref // the last own block in the log, whether it was made in this run or not
+	durable           order.Ref // the last own block that a power loss can't take from there
 	unsent            held[order.Block]
 	awaitsCertificate bool // see [State.AwaitCertificate]
 

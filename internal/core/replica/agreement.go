@@ -26,6 +26,7 @@ type figures struct {
 	first    treasury.Summary // of treasury 0
 	extent   treasury.Extent
 	requests uint64
+	growing  growingFigures
 }
 
 func figuresOf(l *attest.Link[group.Link]) *figures { return l.Data.Figures.(*figures) }

@@ -72,7 +72,7 @@ func (r *running) stretch() int { return min(int(r.plan.Status().Treasuries)/512
 
 func (r *running) Figures() any {
 	s := r.plan.Status()
-	return &figures{Overview: s.Overview, first: s.First.Summary, extent: s.Extent, requests: s.Requests}
+	return &figures{Overview: s.Overview, first: s.First.Summary, extent: s.Extent, requests: s.Requests, growing: r.growingFigures()}
 }
 
 func (r *running) KeptBy(later store.KV) (bool, error) {

@@ -214,7 +214,7 @@ func (r *running) keepMilestone(time.Time) {
 	ms.sought = max(ms.sought, outcomes.Vouched())
 }
 
-// showMilestone gives a peer the signer's own until its status attests that, and any on which the signer has halted.
+// showMilestone gives a peer the signer's own and its backup's until its status attests those, and any on which the signer has halted.
 func (r *running) showMilestone(now time.Time, peer int, s group.PeerStatus) {
 	ms := r.milestones
 	if s.Frontier.Next == 0 {
@@ -226,7 +226,7 @@ func (r *running) showMilestone(now time.Time, peer int, s group.PeerStatus) {
 	if now.Sub(ms.shownAt[peer]) < repeatEvery {
 		return
 	}
-	for _, m := range [...]*receipt.Milestone{ms.forgotten, ms.latest} {
+	for _, m := range [...]*receipt.Milestone{ms.forgotten, r.lackedMilestone(), ms.latest} {
 		if m != nil && (m == ms.forgotten || !r.sharesHistory(s.Statement, m.Height)) {
 			ms.shownAt[peer] = now
 			r.send(peer, m)

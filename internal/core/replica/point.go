@@ -58,6 +58,9 @@ func ReadPoint(ch *charter.Committee, m *group.Member, books Books) (Point, erro
 	if veto := m.Copies().Veto; veto.Stands() {
 		return Point{}, errors.New(explainVeto(ch, veto))
 	}
+	if err := m.Unwitnessed(); err != nil {
+		return Point{}, err
+	}
 	p := Point{Name: m.Point(), Further: namesIn(ch, m.Further())}
 	if t := books.Time(); t.Unix() > 0 {
 		p.Time = t
@@ -77,8 +80,12 @@ func explainVeto(ch *charter.Committee, v group.Veto) string {
 	outOfDate := fmt.Sprintf(", so its operator's word doesn't count. It catches up once the group runs. "+
 		"If fewer than %d other operators can give theirs, salvage the group", ch.Charter.Quorum())
 	switch {
+	case v.Ahead:
+		return "this signer's own backup goes further than the point that the copies lead to, so that point is too early. " +
+			"Tell the other operators. Unless the point moves on, stop this signer, move its folder away, and run 'quorate backup restore'"
 	case v.Lapsed:
-		return "this signer went on without the backup that it was restored from" + outOfDate
+		return "this signer went on without the backup that it was restored from" + outOfDate +
+			". Or, if enough backups are current, start it on an empty folder, where the word counts"
 	case v.Outrun:
 		return "this signer has signed later blocks than its copy had" + outOfDate
 	}

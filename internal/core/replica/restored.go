@@ -57,6 +57,10 @@ func ExplainRestored(ch *charter.Committee, c group.Copies) string {
 	if c.Veto.Stands() {
 		text += "; " + explainVeto(ch, c.Veto)
 	}
+	if needed := ch.Charter.Quorum() - 1; c.Whole.Len() < needed {
+		text += fmt.Sprintf("; no word can start the group before %d signers run on folders that are neither emptied nor out of date, "+
+			"and %d do: restore more from their backups, or salvage the group", needed, c.Whole.Len())
+	}
 	if c.Vouched != 0 {
 		text += "; these have named their point: " + namesIn(ch, c.Vouched)
 	}

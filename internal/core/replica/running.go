@@ -42,7 +42,8 @@ type running struct {
 	marks     *marks
 	notice    heldNotice
 
-	milestones *milestones
+	milestones  *milestones
+	lastRequest requestMark // as of the last trace
 
 	owesForecast bool      // for the block that the last turn made
 	pledged      []pledged // by signer

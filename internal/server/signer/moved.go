@@ -13,6 +13,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"quorate/internal/base/sleep"
+	"quorate/internal/core/group"
 	"quorate/internal/core/replica"
 )
 
@@ -87,6 +88,9 @@ func (s *Signer) answerOperator(now time.Time, m restoredMember) {
 	}
 	var a answer
 	a.Point, err = m.Point()
+	if errors.Is(err, group.ErrEarly) { // a later turn answers
+		return
+	}
 	if err == nil && len(named) > 0 {
 		err = m.Vouch(now, string(named))
 	}
