@@ -24,6 +24,7 @@ type control struct {
 	tooLate    bool // an honest signer has said so to a cancel
 	barred     bool // one has said that it was cancelled before any use
 	seen       sighting
+	forbidden  bool // see [world.noteForbidden]
 	endedOpen  bool // it was refused while its group was open
 	approvers  map[*version]order.Set
 }
@@ -208,7 +209,7 @@ func (p *process) noteHeldByReview(t *treasury.Treasury) {
 	p.peek(func() {
 		epoch := t.Summary().Epoch
 		for _, r := range w.clients.requests {
-			if r.status.Final() || epoch < r.seen.epoch || len(r.pauses) == 0 && !w.reviewed(r) {
+			if r.status.Final() || epoch < r.seen.epoch || len(r.pauses) == 0 && !r.forbidden && !w.reviewed(r) {
 				continue
 			}
 			record, _ := t.Lookup(r.requester, r.id) // a bad page excuses nothing
@@ -223,7 +224,7 @@ func (p *process) noteHeldByReview(t *treasury.Treasury) {
 
 // mayCancelAsHeld reports whether a close, or a vote to cancel all that is held, can have taken a request.
 func (w *world) mayCancelAsHeld(teller *treasury.Treasury, r *withdrawal) bool {
-	if w.closes() && teller != nil && teller.Closed() && !r.endedOpen && (len(r.pauses) > 0 || r.seen.held) {
+	if w.closes() && teller != nil && teller.Closed() && !r.endedOpen && (len(r.pauses) > 0 || r.forbidden || r.seen.held) {
 		return true
 	}
 	votes := w.clients.cancelled

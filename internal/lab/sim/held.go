@@ -7,6 +7,7 @@ import (
 
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
 )
 
 // rightlyHeld reports whether the rules keep a request from being paid, so that promise 5 doesn't cover it. The
@@ -17,7 +18,7 @@ func (w *world) rightlyHeld(r *withdrawal, signers []*process) bool {
 		return false
 	}
 	unlisted := slices.ContainsFunc(w.unlistedKeys(policy), func(key ed25519.PublicKey) bool { return r.keys[[32]byte(key)] })
-	forbidden := r.chosen.amount < policy.MinAmount || policy.MaxAmount > 0 && r.chosen.amount > policy.MaxAmount
+	forbidden := forbids(policy, r.chosen)
 	return !slices.ContainsFunc(signers, func(p *process) bool {
 		t := p.replica.Treasury()
 		if t == nil {
@@ -30,4 +31,21 @@ func (w *world) rightlyHeld(r *withdrawal, signers []*process) bool {
 		}
 		return !strings.HasPrefix(record.Waiting, treasury.HeldPrefix) || !unlisted && !forbidden
 	})
+}
+
+func forbids(policy *charter.Policy, v *version) bool {
+	return v.amount < policy.MinAmount || policy.MaxAmount > 0 && v.amount > policy.MaxAmount
+}
+
+// noteForbidden marks the requests that a new policy may hold without a pause, so that a close may cancel them.
+func (w *world) noteForbidden(t *treasury.Treasury) {
+	if !w.closes() || t.RulesVersion() == 0 {
+		return
+	}
+	policy := t.Rules().Policy
+	for _, r := range w.clients.requests {
+		if r.treasury == 0 && !r.status.Final() && slices.ContainsFunc(r.versions, func(v *version) bool { return forbids(policy, v) }) {
+			r.forbidden = true
+		}
+	}
 }

@@ -268,6 +268,7 @@ func (p *process) advance(now time.Time) {
 	if t := p.replica.Treasury(); t != nil && !p.diverged && p.liar == nil {
 		p.w.notePlanned(t)
 		p.w.notePause(t)
+		p.w.noteForbidden(t)
 		p.noteHeldByReview(t)
 		p.noteReleases(t)
 	}
