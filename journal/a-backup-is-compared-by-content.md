@@ -11,7 +11,7 @@ The check compared round numbers, which every history has. It also ran only once
 Each entry has a trace, in a new fact that 0.6.0 carries along unread. A disk passes if its rounds do, as before, and one of these holds:
 
 - It has, by hash, the last own block that had been synced when the entry was written. It then lacks at most the block that was being written to both, on which nothing that it had sent rests.
-- It has reached the entry's epoch, has the traced request under the same number, and no smaller count of refusals, payments or changes of rules.
+- It has reached the entry's epoch or got level with intact peers, has the traced request under the same number, and no smaller count of refusals, payments or changes of rules.
 
 A signer that spares its backup now reads it all the same. Until it passes, it signs nothing, is nobody's intact peer, and takes no word. It shows its peers the milestone in the trace, so a group that has forgotten it halts.
 
@@ -23,11 +23,11 @@ A signer that spares its backup now reads it all the same. Until it passes, it s
 | Compare the hash of the outcomes at the backup's epoch | The same: links are kept for 30 s. |
 | Remember that the backup was once ahead of a level group | It misses a signer that starts after the others have passed its round. A test has that case. |
 | Trace the signer's latest state | Tried first. Seed 700000000042 has a signer derive a wrong state and start again empty. Its backup then held a state that nobody else ever had, and kept it out for good. |
-| **Trace the last epoch that enough members have attested** | Chosen. The last attestations before a lull come after the signer's last block, so they cost one more entry, 100 ms later. |
+| **Trace the last epoch that a quorum has attested** | Chosen. The last attestations before a lull come after the signer's last block, so they cost one more entry, 100 ms later. |
 
 Two histories pass for one if they have the same request, address and amount under the traced number, and the counts allow it. A signer that is more than about two million requests further can compare only the counts. The milestone makes each entry about 2 KB larger. Its cost in time was not measured.
 
-One wait is new, by reading. Only five signers run, one loses its disk, and its last two blocks reached nobody. Its backup may then have an epoch that the others can't decide without it. It waits until a sixth returns or its operator restores it.
+At first every disk had to reach the entry's epoch. I had reasoned that this could stall a bare quorum, and guessed that it was too rare to matter. One of 59 seeds, 700000000018, did it: an emptied signer had decided an epoch with a block that reached nobody, and its peers needed it to decide that again. So the epoch now counts only until the signer is level with intact peers, and the trace is of what a quorum has attested, which any other quorum has.
 
 ## Smaller mends
 

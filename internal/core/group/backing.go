@@ -226,7 +226,7 @@ func (m *Member) Unbacked() string {
 	b := m.backing
 	var problem string
 	switch s, at := b.stream, b.cfg.Backup.Store; {
-	case b.rollback.ahead != nil && (!b.spares() || b.recovery.questions.matched() >= b.recovery.witnesses()): // or it may yet catch up
+	case b.rollback.ahead != nil && (!b.spares() || b.recovery.matchesPeers()): // or it may yet catch up
 		return fmt.Sprintf("its backup at %s is ahead: %v", at, b.rollback.problem())
 	case b.spares() || s == nil:
 		return ""

@@ -138,6 +138,11 @@ func (rc *recovery) level(o *order.Orderer) bool {
 	return rc.questions.match(o) >= rc.witnesses() && rc.gaps == nil
 }
 
+// matchesPeers reports whether the signer has been found to hold what enough intact peers hold.
+func (rc *recovery) matchesPeers() bool {
+	return rc.stage >= Settling || rc.questions.matched() >= rc.witnesses()
+}
+
 // settle begins the settling. The signer stays out of the rounds below the one that it has reached,
 // where another signer may have had its turn at making twins.
 func (rc *recovery) settle(o *order.Orderer) {

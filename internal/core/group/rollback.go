@@ -85,6 +85,9 @@ func (m *Member) readBackup(now time.Time) {
 // Rounds alone can't tell, since another history has the same numbers. The state must also have all that the backup's had.
 // Only a disk that still has the last block which it had stored by then is excused: the entry and the member's next block
 // are written at the same time, and a power loss can keep just the one. Nothing that was sent rests on such an entry.
+//
+// Epochs that no quorum had attested count only until the member is level with intact peers. It may have decided them with
+// blocks that reached nobody, and the peers would need it to decide them again.
 func (s *State) lacks(last *backup.Last) error {
 	if last == nil {
 		return nil
@@ -100,12 +103,12 @@ func (s *State) lacks(last *backup.Last) error {
 	t, traces := s.machine.(Tracer)
 	tr := s.readTrace(last)
 	switch {
-	case !traces || tr.vouched == nil || tr.durable.Round > 0 && s.remembers(tr.durable):
+	case !traces || tr.attested == nil || tr.durable.Round > 0 && s.remembers(tr.durable):
 		return nil
-	case era.Number == s.parser.Era.Number && tr.next > s.order.Next():
+	case era.Number == s.parser.Era.Number && tr.next > s.order.Next() && !s.recovery.matchesPeers():
 		return fmt.Errorf("it goes up to epoch %d, and this data folder ends before that", tr.next-1)
 	}
-	kept, err := t.Keeps(tr.vouched)
+	kept, err := t.Keeps(tr.attested)
 	if s.OK(err) && kept {
 		return nil
 	}
@@ -131,7 +134,7 @@ func (m *Member) CheckAgainstBackup(ctx context.Context) error {
 // LackedTrace returns the [Tracer]'s trace in the member's backup, if that is ahead of its disk. Otherwise it returns nil.
 func (s *State) LackedTrace() (trace []byte) {
 	if c := &s.backing.rollback; c.ahead != nil {
-		trace = s.readTrace(c.last).vouched
+		trace = s.readTrace(c.last).attested
 	}
 	return trace
 }

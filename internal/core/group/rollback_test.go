@@ -71,6 +71,16 @@ func TestOnlyADiskThatHasItsLastStoredBlockMayLackWhatItsBackupHasApplied(t *tes
 		b.applyEpoch(s.order.Block(s.made))
 		b.bare = image
 		require.Equal(t, hasBlock, b.open(0, Backup{Store: b.objects}).backing.covers(), b.Unbacked())
+
+		b.hear(witness, 1, 2, 3, 4)
+		answer := witness
+		answer.Incarnation, answer.Question = 1, b.recovery.questions.latest()
+		for peer := 1; peer <= 4; peer++ {
+			b.Receive(b.now, peer, answer)
+		}
+		b.State().Recover(b.now)
+		b.play(5 * time.Second)
+		require.True(t, b.backing.covers(), "it is level with four intact peers, and says %q", b.Unbacked())
 	}
 }
 
@@ -80,7 +90,7 @@ func TestABackupHoldsAStateAgainstADiskOnlyOncePeersHaveAttestedIt(t *testing.T)
 		b := foundedBacked(t, 0)
 		image := b.bare.Clone()
 		b.applyEpoch(&order.Block{Ref: order.Ref{Round: 1, Author: 1}, Format: order.BlockFormat, Payload: []byte{1}, Content: addend(1)})
-		for peer := 1; attested && peer <= 3; peer++ {
+		for peer := 1; attested && peer <= 5; peer++ {
 			o := b.State().outcomes
 			o.Hear(b.parser.Verifier.Sign(peer, seven.Keys[peer].Identity, receipt.Heads{receipt.Outcomes: o.Head()}))
 		}

@@ -19,13 +19,13 @@ const factTrace store.Fact = "group/trace"
 type trace struct {
 	durable order.Ref // the member's last block that a power loss could not take from its disk
 	next    uint64    // the epoch after its last
-	// vouched is the [Tracer]'s, of the last epoch that an honest member has attested too. A member that has derived a
+	// attested is the [Tracer]'s, of the last epoch that a quorum has attested. A member that has derived a
 	// wrong state could never keep the trace of a later one.
-	vouched []byte
+	attested []byte
 }
 
 func (t trace) encode() []byte {
-	return append(binary.AppendUvarint(t.durable.Append(nil), t.next), t.vouched...)
+	return append(binary.AppendUvarint(t.durable.Append(nil), t.next), t.attested...)
 }
 
 func (s *State) readTrace(last *backup.Last) trace {
@@ -51,7 +51,7 @@ func (m *Member) noteTrace(now time.Time) {
 		return
 	}
 	t, traces := s.machine.(Tracer)
-	link := cmp.Or(s.outcomes.At(s.outcomes.Vouched()), s.outcomes.Links()[0])
+	link := cmp.Or(s.outcomes.At(s.outcomes.Attested()), s.outcomes.Links()[0])
 	if traces && (tr.latest == nil || link.Height > tr.of) {
 		latest, err := t.Trace(link)
 		if !m.OK(err) {
