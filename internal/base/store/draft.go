@@ -36,21 +36,31 @@ func Create(dir string, o Options, owner Owner, fill func(draft Disk) error) err
 	return replaceDisk(dir, o, func(draft string, o Options) error {
 		o.Owner = owner
 		return createDisk(draft, o)
-	}, fill)
+	}, fill, moveOut)
 }
 
 // Convert changes the disk of a closed folder, all or nothing. It lends change a draft with the same contents.
 func Convert(dir string, o Options, logs Logs, change func(draft Disk) error) error {
-	return replaceDisk(dir, o, func(draft string, o Options) error {
+	return replaceDisk(dir, o, cloneOf(dir, logs), change, moveOut)
+}
+
+// Renew is [Convert] with empty logs, but keeps nothing of the disk that it replaces. A draft takes over all that was
+// kept before, so a folder that is converted again and again would otherwise double each time.
+func Renew(dir string, o Options, change func(draft Disk) error) error {
+	return replaceDisk(dir, o, cloneOf(dir, EmptyLogs), change, giveUp)
+}
+
+func cloneOf(dir string, logs Logs) func(draft string, o Options) error {
+	return func(draft string, o Options) error {
 		facts, err := readSuperblock(o.FS, DiskDir(dir))
 		if err != nil {
 			return err
 		}
 		return cloneDisk(o.FS, DiskDir(dir), draft, logs, facts.facts.Load().With(Changes{factFolder: nil}))
-	}, change)
+	}
 }
 
-func replaceDisk(dir string, o Options, begin func(draft string, o Options) error, change func(Disk) error) error {
+func replaceDisk(dir string, o Options, begin func(draft string, o Options) error, change func(Disk) error, retire func(vfs.FS, string) error) error {
 	defer o.fillIn()()
 	f, err := claim(dir, &o)
 	if err != nil {
@@ -74,16 +84,16 @@ func replaceDisk(dir string, o Options, begin func(draft string, o Options) erro
 		_ = f.closeDisk() // it would only repeat the failure
 		return errors.Join(err, f.discardDraft())
 	}
-	return f.Switch()
+	return errors.Join(f.switchDisk(retire), f.Close())
 }
 
 // Draft reports whether the folder's own disk is still an earlier release's: see [Options.Tentative].
 func (f *Folder) Draft() bool { return filepath.Base(f.disk) == draftDir }
 
 // Switch closes the folder, and makes its draft its disk. After a crash the folder has one or the other, whole.
-func (f *Folder) Switch() error { return errors.Join(f.switchDisk(), f.Close()) }
+func (f *Folder) Switch() error { return errors.Join(f.switchDisk(moveOut), f.Close()) }
 
-func (f *Folder) switchDisk() error {
+func (f *Folder) switchDisk(retire func(vfs.FS, string) error) error {
 	if !f.Draft() || len(f.parts) == 0 {
 		panic("store: Switch without an open draft")
 	}
@@ -92,7 +102,7 @@ func (f *Folder) switchDisk() error {
 	}
 	draft := f.disk
 	f.disk = DiskDir(f.dir)
-	if err := swapIn(f.files, draft, f.disk); err != nil {
+	if err := swap(f.files, draft, f.disk, retire); err != nil {
 		return err
 	}
 	// The seal is set at once, since the disk may be copied before it is next opened.

@@ -131,6 +131,40 @@ func TestAConversionIsAllOrNothing(t *testing.T) {
 	}
 }
 
+// The process dies at each write of a renewal in turn, with and without a power loss.
+func TestARenewalIsAllOrNothingAndKeepsNoDisk(t *testing.T) {
+	t.Parallel()
+	sound := vfs.NewCrashableMem()
+	earlierFolder(t, sound, "/data")
+	check(t, Convert("/data", small(t, sound), KeepLogs, func(Disk) error { return nil }))
+	sound = sound.CrashClone(vfs.CrashCloneCfg{})
+	kept := filesUnder(t, sound, "/data/current/replaced")
+	for writes, done := 0, false; !done; writes++ {
+		disk := sound.CrashClone(vfs.CrashCloneCfg{})
+		err := Renew("/data", small(t, dieAfter(disk, writes)), func(d Disk) error {
+			return errors.Join(step(d.State, earlierSteps), d.Facts.Put(Changes{Era: {1}}))
+		})
+		if done = err == nil; !done && !errors.Is(err, syscall.EIO) {
+			t.Fatalf("after %d writes: %v", writes, err)
+		}
+		lost := disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: writes % 2 * 50, RNG: rand.New(rand.NewPCG(uint64(writes), 0))})
+		for _, left := range []*vfs.MemFS{lost, disk} {
+			f, err := Open("/data", small(t, left))
+			if err != nil {
+				t.Fatalf("after %d writes: %v", writes, err)
+			}
+			keys, err := keysIn(f.Blocks)
+			got := fmt.Sprintf("%d %d %d", len(contents(t, f.State))/keysPerStep-earlierSteps, keys, f.Facts.Get(Era))
+			if check(t, errors.Join(err, f.Close())); got != "1 [] [1]" && (done || got != "0 [1] []") {
+				t.Fatalf("after %d writes the new steps, blocks and era are %s", writes, got)
+			}
+			if !maps.Equal(kept, filesUnder(t, left, "/data/current/replaced")) {
+				t.Fatalf("after %d writes the folder keeps other disks than it did", writes)
+			}
+		}
+	}
+}
+
 // otherFileSystem returns an empty folder that no rename from the test's own can reach, if the machine has one.
 func otherFileSystem(t *testing.T) string {
 	dir, err := os.MkdirTemp("/dev/shm", "quorate-test-")

@@ -18,10 +18,15 @@ const (
 	readySuffix = ".ready" // the finished successor
 	oldSuffix   = ".old"   // all that the folder held before. It may have something that its successor lacks, so it is kept.
 	replacedDir = "replaced"
+	// discardFile is all that the old name holds, if the folder's contents are not to be kept.
+	discardFile = "DISCARD"
 )
 
 // swapIn puts a finished folder, which lies beside dir, in the place of dir.
-func swapIn(files vfs.FS, finished, dir string) error {
+func swapIn(files vfs.FS, finished, dir string) error { return swap(files, finished, dir, moveOut) }
+
+// swap has retire make the old name, which commits it.
+func swap(files vfs.FS, finished, dir string, retire func(files vfs.FS, dir string) error) error {
 	if err := files.Rename(finished, dir+readySuffix); err != nil {
 		return err
 	}
@@ -29,7 +34,7 @@ func swapIn(files vfs.FS, finished, dir string) error {
 		return err
 	}
 	if _, err := files.Stat(dir); !errors.Is(err, fs.ErrNotExist) {
-		if err := moveOut(files, dir); err != nil {
+		if err := retire(files, dir); err != nil {
 			return err
 		}
 	}
@@ -121,6 +126,17 @@ func moveOut(files vfs.FS, dir string) error {
 	return writeFormat(files, dir, formatVersion)
 }
 
+// giveUp is like [moveOut] for a disk of this format that is not to be kept. It leaves that for [refill].
+func giveUp(files vfs.FS, dir string) error {
+	if err := makeDir(files, dir+freshSuffix); err != nil {
+		return err
+	}
+	if err := cmp.Or(writeFile(files, filepath.Join(dir+freshSuffix, discardFile), nil), syncDir(files, dir+freshSuffix)); err != nil {
+		return err
+	}
+	return files.Rename(dir+freshSuffix, dir+oldSuffix)
+}
+
 // refill gives a folder its successor's files. The successor stays whole until all are there, so this can start over.
 // The format's file is replaced, never removed, since an earlier release would repair half a disk that lacks it.
 func refill(files vfs.FS, dir string) error {
@@ -153,6 +169,9 @@ func keptName(files vfs.FS, dir string) (string, error) {
 }
 
 func keepOld(files vfs.FS, dir string) error {
+	if _, err := files.Stat(filepath.Join(dir+oldSuffix, discardFile)); err == nil {
+		return files.Rename(dir+oldSuffix, dir+freshSuffix)
+	}
 	name, err := keptName(files, dir)
 	if err == nil {
 		name, err = freeName(files, name)
