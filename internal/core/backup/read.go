@@ -71,12 +71,12 @@ func Verify(ctx context.Context, p Place, all bool) (Contents, error) {
 	return Contents{}, err
 }
 
-// Blocks returns the last round in which the signer may have signed a block, as far as the backup knows, and the stored
-// blocks of some rounds. It leaves out those of entries that are lost.
-func (p Place) Blocks(ctx context.Context, from, to uint64) (round uint64, blocks [][]byte, _ error) {
+// Blocks returns the last round in which the signer may have signed a block, as far as the backup knows, with the facts
+// that name its era, and the stored blocks of some rounds. It leaves out those of entries that are lost.
+func (p Place) Blocks(ctx context.Context, from, to uint64) (round uint64, facts store.Changes, blocks [][]byte, _ error) {
 	last, err := p.newest(ctx)
 	if err != nil {
-		return 0, nil, err
+		return 0, nil, nil, err
 	}
 	take := func(_ string, e *entry) error {
 		return e.each(func(log int, key uint64, record []byte) error {
@@ -94,7 +94,7 @@ func (p Place) Blocks(ctx context.Context, from, to uint64) (round uint64, block
 		return e, err
 	}, take)
 	err = cmp.Or(err, take("", last))
-	return last.round, blocks, err
+	return last.round, last.facts, blocks, err
 }
 
 // newest returns the last whole entry.

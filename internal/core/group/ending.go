@@ -2,6 +2,7 @@ package group
 
 import (
 	"encoding/binary"
+	"time"
 
 	"quorate/internal/base/store"
 	"quorate/internal/core/checkpoint"
@@ -11,10 +12,10 @@ import (
 
 // An era ends in four steps:
 //
-//  1. In some epoch every machine calls [MarkEnd]. From then on it changes nothing, though the order may go on.
+//  1. In some epoch every machine says [Result.EndsEra], or calls [MarkEnd]. It changes no more, though the order may go on.
 //  2. Once that state is on its disk, a member signs the era that begins from it: [Member.Endorse].
 //  3. A quorum of those signatures certify the era: [Member.NextEra].
-//  4. The owner closes the member, calls [Begin], and opens another.
+//  4. The owner calls [Member.Leave], closes the member, calls [Begin], and opens another.
 //
 // A member in a later era gives the certificate to any peer that is still in an earlier one. That peer goes
 // straight to step 4, and copies the state.
@@ -34,6 +35,32 @@ func Ended(pages store.Reader) (base uint64, ended bool, err error) {
 	stored, err := pages.Get(keyEnded)
 	base, size := binary.Uvarint(stored)
 	return base, size > 0, err
+}
+
+// applyUnlessEnded has the machine apply an epoch. Those after the era's end derive nothing.
+func (s *State) applyUnlessEnded(now time.Time, e order.Epoch, replayed bool) (Result, error) {
+	if s.standing.ended {
+		return Result{}, nil
+	}
+	result, err := s.machine.Apply(now, e, replayed)
+	if err != nil || !result.EndsEra {
+		return result, err
+	}
+	s.standing.base, s.standing.ended = e.Round, true
+	return result, MarkEnd(s.storage.states, e.Round)
+}
+
+// Leave stores what would go with the logs: the member's mark, and any checkpoint that has its certificate.
+func (m *Member) Leave() {
+	s := m.state
+	if s == nil {
+		m.repairer.keepMark(0, 0)
+		return
+	}
+	s.storage.awaitWrite()
+	s.storage.hurry()
+	s.storage.commit(s.standing.movedAt, s.outcomes, s.machine.Mark())
+	m.put(factMark, binary.AppendUvarint(nil, s.machine.Mark()))
 }
 
 // Endorsement is the sender's signature on the next era.
@@ -58,8 +85,11 @@ func (m *Member) Endorse() {
 	if !m.OK(err) || !ended {
 		return
 	}
+	if !m.OK(m.disk.State.Sync()) {
+		return
+	}
 	pages, err := firstState(m.disk.State, base)
-	if !m.OK(err) || !m.OK(m.disk.State.Sync()) {
+	if !m.OK(err) {
 		return
 	}
 	n.proposed = &Era{Number: m.parser.Era.Number + 1, Previous: m.parser.Group.ID, Base: base, State: pages.Summary()}
@@ -113,25 +143,27 @@ func (n *ending) hear(from int, s *receipt.Statement) {
 	}
 }
 
-// hearEra takes an era whose certificate was checked.
+// hearEra takes an era whose certificate was checked. Every era has the charter's members, so one that lies several
+// ahead needs none of those between.
 func (n *ending) hearEra(e Era) {
-	if e.Number > n.parser.Era.Number && n.certified == nil {
+	own := n.parser.Era.Number
+	follows := e.Number > own+1 || e.Number == own+1 && e.Previous == n.parser.Group.ID
+	if follows && n.certified == nil {
 		n.certified = &e
 	}
 }
 
-// hearStatus notes a peer's era. With each of its questions the peer gets what it may have missed: the certificate
-// of this era, or the member's signature on the next.
+// hearStatus notes a peer's era. The peer gets what it may have missed: the certificate of this era, or with
+// each question the member's signature on the next. An idle peer in an earlier era only answers.
 func (n *ending) hearStatus(from int, s PeerStatus) {
 	stranger := s.Era != n.parser.eraName()
 	if n.strangers = n.strangers.Without(from); stranger {
 		n.strangers = n.strangers.With(from)
 	}
 	switch {
-	case !s.Ask:
 	case stranger && n.parser.Era.Number > 0:
 		n.send(from, n.parser.Era)
-	case !stranger && n.proposed != nil:
+	case !stranger && s.Ask && n.proposed != nil:
 		n.send(from, Endorsement(*n.endorsements[n.self]))
 	}
 }

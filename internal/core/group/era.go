@@ -84,6 +84,12 @@ func (p *Parser) eraName() (name [32]byte) {
 	return name
 }
 
+// isEra reports whether a value of [store.Era] names the parser's.
+func (p *Parser) isEra(fact []byte) bool {
+	e, err := DecodeEra(fact)
+	return err == nil && e.Number == p.Era.Number
+}
+
 // firstProof returns the proof of the state with which a later era begins.
 func (e *Era) firstProof() *catchup.StateProof {
 	return &catchup.StateProof{Epoch: e.Base, Step: catchup.Step{State: e.State}, Certificate: e.Certificate}
@@ -132,10 +138,17 @@ func Begin(disk store.Disk, e Era, mark uint64) error {
 		return err
 	}
 	stored, _ := binary.Uvarint(disk.Facts.Get(factMark))
-	return disk.Facts.Put(store.Changes{
-		store.Era: e.append(nil), factIntegrity: {byte(integrity)}, factGaps: nil, factMark: binary.AppendUvarint(nil, max(mark, stored)),
+	changes := store.Changes{
+		store.Era: e.append(nil), factGaps: nil, factMark: binary.AppendUvarint(nil, max(mark, stored)),
 		factFloor: binary.AppendUvarint(nil, e.Base), factProofs: codec.AppendBytes(nil, e.firstProof().Append(nil)),
-	})
+	}
+	if TookPart(disk) {
+		changes[factIntegrity] = []byte{byte(integrity)}
+	}
+	if c := readCopying(disk.Facts.Get(store.Copied)).claim; c != nil { // rounds above the base are used again
+		changes[store.Copied] = claim{lapse: c.lapse, round: e.Base}.encode()
+	}
+	return disk.Facts.Put(changes)
 }
 
 // beginState writes the era's first state if the disk has that, and otherwise disowns the one that it has.

@@ -117,7 +117,7 @@ func (s *State) chained() bool {
 func (s *State) apply(now time.Time, e order.Epoch, replayed bool) catchup.Step {
 	previous, chained, id := s.outcomes.Head(), s.chained(), s.parser.Group.ID
 	invariant.Assert(e.Round == previous.Height+1 && e.Round+1 == s.order.Next(), "the order, the machine and the chain are at one epoch")
-	result, err := s.machine.Apply(now, e, replayed)
+	result, err := s.applyUnlessEnded(now, e, replayed)
 	if !s.OK(err) {
 		return catchup.Step{}
 	}
@@ -135,6 +135,9 @@ func (s *State) apply(now time.Time, e order.Epoch, replayed bool) catchup.Step 
 	}
 	if s.err != nil {
 		return catchup.Step{}
+	}
+	if result.EndsEra {
+		s.storage.hurry()
 	}
 	s.outcomes.Extend(now, result.Facts, proof.Context(id), Link{s.machine.Figures(), forecastDigest(previous, proof.Order, result.Vote)})
 	s.forecasts.count(e.Round)

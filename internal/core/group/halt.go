@@ -61,6 +61,9 @@ func (m *Member) Shuns(peer int) bool { return m.shuns(peer) }
 
 func (e *env) shuns(peer int) bool { return e.quarantine.shuns(peer) || e.strangers.Has(peer) }
 
+// Quarantined reports whether the disk holds a halt.
+func (m *Member) Quarantined() bool { return m.quarantine.cause != nil }
+
 // Halted returns the cause of the halt that the disk holds, if any.
 func (s *State) Halted() (cause [32]byte, ok bool) {
 	if s.quarantine.cause == nil {

@@ -74,6 +74,7 @@ type Result struct {
 	Vote       receipt.Hash // covers every decision so far
 	Facts      receipt.Tree // what clients can get receipts for
 	Checkpoint bool         // the epoch is one, however little was ordered since the last
+	EndsEra    bool         // it is the era's last that counts: see ending.go
 	Stretch    int          // how many times more than [Limits.CheckpointBytes] it takes to call for one
 }
 

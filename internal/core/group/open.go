@@ -149,6 +149,9 @@ func (m *Member) openState(now time.Time) (*State, error) {
 	}
 	st.absences = newAbsences(m.cfg.Charter.Size(), &m.cfg.Limits)
 	s := m.assemble(now, o, st)
+	if s.standing.base, s.standing.ended, err = Ended(pages); err != nil {
+		return nil, err
+	}
 	if s.machine, err = m.app.Open(now, s, pages); err != nil {
 		return nil, err
 	}

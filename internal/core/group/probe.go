@@ -116,7 +116,7 @@ func (s *State) nextProbe(now time.Time) time.Time {
 	switch rc := s.recovery; {
 	case s.quarantine.cause != nil && s.quarantine.company == 0:
 		return rc.probedAt.Add(idleInterval)
-	case rc.stage < Settling || !s.chained() || rc.outrun || s.transfer.active || s.awaitsCertificate || s.backing.slow:
+	case rc.stage < Settling || !s.chained() || rc.outrun || s.transfer.active || s.awaitsCertificate || s.standing.ended || s.backing.slow:
 		return rc.probedAt.Add(probeInterval)
 	case s.isolated() && s.standing.StalledFor(now) >= NoQuorumAfter:
 		return OnSecond(rc.probedAt.Add(time.Second)) // what it waits for is a link

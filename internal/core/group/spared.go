@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"quorate/internal/base/store"
 	"quorate/internal/core/order"
 )
 
@@ -41,7 +42,11 @@ func (m *Member) inspect(now time.Time) {
 	}
 	m.archivist.aside(func(ctx context.Context, _ func()) (err error) {
 		var stored [][]byte
-		round, stored, err = place.Blocks(ctx, from, to)
+		var facts store.Changes
+		round, facts, stored, err = place.Blocks(ctx, from, to)
+		if !parser.isEra(facts[store.Era]) { // that round says nothing of this era's blocks
+			round = 0
+		}
 		for _, data := range stored {
 			message, _ := parser.Parse(data)
 			if block, ok := message.(*order.Block); ok && fits(block) {

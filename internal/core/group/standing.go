@@ -15,6 +15,8 @@ type Standing struct {
 	transfer *transfer
 	unsent   *held[order.Block]
 
+	base     uint64 // see [Standing.Ended]
+	ended    bool
 	movedAt  time.Time // when the last epoch was applied
 	wantedAt time.Time // since when rounds have been wanted without a break; zero while they are not
 }
@@ -45,6 +47,9 @@ func (s *Standing) Enough() int { return s.recovery.enough() }
 
 // Strangers is [Member.Strangers].
 func (s *Standing) Strangers() order.Set { return s.transfer.strangers }
+
+// Ended reports whether the member has applied the last epoch that counts in its era, and returns that.
+func (s *Standing) Ended() (base uint64, ended bool) { return s.base, s.ended }
 
 // MovedAt returns when the last epoch was applied.
 func (s *Standing) MovedAt() time.Time { return s.movedAt }

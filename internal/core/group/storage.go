@@ -90,7 +90,7 @@ func (s *storage) endsCheckpoint(e order.Epoch, limits *Limits, r Result) bool {
 	for _, b := range e.Blocks {
 		s.bytes += len(b.Payload)
 	}
-	if s.epochs < limits.CheckpointEpochs && s.bytes < limits.CheckpointBytes*(1+r.Stretch) && !r.Checkpoint {
+	if s.epochs < limits.CheckpointEpochs && s.bytes < limits.CheckpointBytes*(1+r.Stretch) && !r.Checkpoint && !r.EndsEra {
 		return false
 	}
 	s.epochs, s.bytes = 0, 0
@@ -122,6 +122,13 @@ func (s *storage) flush(now time.Time, m Machine, epoch uint64) {
 			s.OK(m.Flush(&s.batch))
 		}
 		s.flushed, s.flushedAt = epoch, now
+	}
+}
+
+// hurry has the latest checkpoint written without a wait for the signer's turn.
+func (s *storage) hurry() {
+	if n := len(s.pending); n > 0 {
+		s.pending[n-1].madeAt = time.Time{}
 	}
 }
 

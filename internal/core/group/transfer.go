@@ -135,7 +135,7 @@ func (m *Member) copyState(now time.Time, next uint64, wanted bool) {
 // ceiling keeps an empty disk from following a lone peer into a history that the rest have abandoned, since it has
 // nothing to compare that with. The wait for more peers costs nothing: it can't get level without them.
 func (m *Member) ceiling() uint64 {
-	if m.state != nil || m.repairer.floor > 0 || m.repairer.suspended() || TookPart(m.disk) {
+	if m.state != nil || m.repairer.floor > m.parser.Era.Base || m.repairer.suspended() || TookPart(m.disk) {
 		return math.MaxUint64
 	}
 	return m.recovery.vouched(func(s *PeerStatus) uint64 { return max(s.Frontier.Next, s.Offers) })

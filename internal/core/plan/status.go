@@ -36,6 +36,7 @@ type Status struct {
 	AwaitsViews bool
 	WantsView   uint64
 	Learnt      treasury.Learnt
+	Closing     treasury.Closing
 
 	GroupRules treasury.Rules
 	First      First
@@ -70,7 +71,7 @@ func statusOf(t *treasury.Treasury, members int) *Status {
 		Cursor: t.Cursor(), DatedCursor: t.DatedCursor(), Requests: t.Requests(), Refusals: t.Refusals(), Waiting: t.Waiting(),
 		Treasuries: t.Treasuries(), Active: t.Active(), Overview: t.Overview(), Extent: t.Extent(),
 		Busy: t.Busy(), ChangeIsDue: t.ChangeIsDue(), ChecksTime: t.ChecksTime(), LacksRoom: t.LacksRoom(),
-		AwaitsViews: t.AwaitsViews(), WantsView: t.WantsView(), Learnt: t.Learnt(),
+		AwaitsViews: t.AwaitsViews(), WantsView: t.WantsView(), Learnt: t.Learnt(), Closing: t.Closing(),
 		GroupRules: t.GroupRules(),
 		First:      First{Summary: first.Summary(), Rules: t.Rules(), Holdup: first.Holdup(), BelowFloor: first.BelowFloor(), ShareUpTo: first.ShareUpTo()},
 		Members:    make([]Member, members),

@@ -26,6 +26,7 @@ type queries interface {
 	Time() time.Time
 	Position() uint64
 	Overview() treasury.Overview
+	Closing() treasury.Closing
 
 	// Its treasuries.
 	access.Policies

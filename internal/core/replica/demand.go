@@ -44,6 +44,7 @@ type demand struct {
 	follower      *follow.Follower
 	confirmations *confirmations
 	milestones    *milestones
+	closing       *closing
 
 	setting  treasury.ClockSetting // the signer's
 	setAfter uint64                // its last round before that
@@ -51,6 +52,9 @@ type demand struct {
 
 // wantsRound reports whether the signer should make a block. When nothing is pending, the group falls silent.
 func (d *demand) wantsRound(now time.Time) bool {
+	if _, ended := d.standing.Ended(); ended { // its peers may need its blocks to get there
+		return d.order.Active()
+	}
 	if d.endsReview(now) || d.owesReading(now) || d.clockWasSet(now) || d.pressed() || d.endsGathering(now) || d.awaitsSightings(now) {
 		return true
 	}
@@ -62,7 +66,8 @@ func (d *demand) wantsRound(now time.Time) bool {
 // pressed reports whether something that can't wait needs a round.
 func (d *demand) pressed() bool {
 	return d.admission.takesRequests() || d.order.Active() || d.intake.hasControlCalls() || d.answerer.awaitsBlocks() || d.index.awaitsRounds() ||
-		d.standing.Stage() == group.Settling || d.plan.Status().Members[d.self].Speaks < d.cfg.Limits.Speaks || d.milestones.awaitsRounds()
+		d.standing.Stage() == group.Settling || d.plan.Status().Members[d.self].Speaks < d.cfg.Limits.Speaks || d.milestones.awaitsRounds() ||
+		d.closing.owesReady()
 }
 
 // endsGathering reports whether requests have waited long enough to share a transaction, by this

@@ -19,6 +19,8 @@
 // A lookup needs no block: the readIndex asks the peers how far the signer must have got. The meter sets
 // the pace of the rounds, and the agreement says how much a quorum has derived.
 //
+// An era ends on the operators' vote: era.go has the signer's part, and says what the caller must do then.
+//
 // The monitor holds the facts about whatever stalls payments: the peers' words (troubles.go), their deeds
 // (duties.go), the signer's own lag (lag.go) and the funds (shortfall.go). The healthCheck keeps those up
 // to date, and the diagnosis gives the reasons.

@@ -89,6 +89,9 @@ func (r *Replica) LedgerHead(asked, head uint64, err error) {
 
 // follow matches what the feed has shown with what the order has planned.
 func (r *running) follow(now time.Time) {
+	if r.readiness.ended() { // the feed may show the next era's payments
+		return
+	}
 	f := r.follower
 	f.Advance(now, r.readiness.wantsFeed())
 	if r.standing.Stage() >= group.Settling && f.Vet(now) {

@@ -121,7 +121,10 @@ func (r *running) Apply(now time.Time, e order.Epoch, replayed bool) (group.Resu
 	}
 	r.settleProposals(now, e.Round, own, result.Answers)
 	r.state.SetPace(r.meter.measure(now, result.Planned))
-	return group.Result{Vote: result.Status.Vote.Hash, Facts: result.Facts, Stretch: r.stretch()}, nil
+	if result.EndsEra {
+		r.failCalls(errEraEnded)
+	}
+	return group.Result{Vote: result.Status.Vote.Hash, Facts: result.Facts, EndsEra: result.EndsEra, Stretch: r.stretch()}, nil
 }
 
 // settleProposals moves on what rode on the signer's own blocks, which an epoch has ordered or passed by.

@@ -99,6 +99,7 @@ func (r *Replica) Show(m *receipt.Milestone) (ahead bool) {
 func (r *running) hearMilestone(from int, m *receipt.Milestone) (ahead bool) {
 	switch ms := r.milestones; {
 	case m.Height <= ms.givenUp || r.follower.Status().Halted():
+	case r.readiness.ended(): // the next era numbers its epochs from this one's end
 	case m.Height >= r.order.Next():
 		if s := &ms.ahead[from]; s.Milestone == nil || s.Height < m.Height {
 			*s = sighting{m, r.order.Last()}

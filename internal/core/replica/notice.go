@@ -53,6 +53,9 @@ func (pr *proposer) signNotice(now time.Time) *receipt.Statement {
 	if !pr.follower.Status().Vetted { // the point on the disk must not be replaced before the ledger has shown it
 		return nil
 	}
+	if pr.plan.Status().Closing.Voted || pr.readiness.ended() { // see [closing]
+		return nil
+	}
 	if pr.standing.Bound() { // a notice would have to wait for the backup, as the next block does
 		return nil
 	}

@@ -25,6 +25,7 @@ type proposer struct {
 	meter         *meter
 	follower      *follow.Follower
 	marks         *marks
+	closing       *closing
 	timing        *timing
 	admission     *admission
 	intake        *intake
@@ -42,7 +43,7 @@ func (r *running) propose(now time.Time) bool {
 		return false
 	}
 	p, c, confirmed := r.proposer.fill(now, r.pauseAfterMove(now))
-	urgent := len(p.batches)+len(p.controlCalls) > 0 || p.news.View || r.demand.endsGathering(now)
+	urgent := len(p.batches)+len(p.controlCalls) > 0 || p.news.View || c.Payload.Ready || r.demand.endsGathering(now)
 	ref, ok := r.state.Propose(now, group.Proposal{Payload: c.Append(nil), Content: c, Confirmed: confirmed, Urgent: urgent})
 	if !ok {
 		return false
@@ -63,7 +64,7 @@ func (pr *proposer) fill(now time.Time, own []*charter.Approval) (*proposal, *Co
 	if pr.plan.Status().TakesUptime {
 		payload.Uptime = pr.cfg.uptime()
 	}
-	payload.Full = pr.isFull(pr.follower)
+	payload.Full, payload.Ready = pr.isFull(pr.follower), pr.closing.owesReady()
 	p.batches = pr.admission.takeBatches(now)
 	for _, c := range p.batches {
 		payload.Batches = append(payload.Batches, c.batch)
@@ -75,7 +76,7 @@ func (pr *proposer) fill(now time.Time, own []*charter.Approval) (*proposal, *Co
 			payload.MarkSecondLook(place, c.firstLook)
 		}
 	}
-	position, pledge := pr.follower.Attestable()
+	position, pledge := pr.closing.attestable()
 	confirmed := pr.confirmations.chain.At(position).Head
 	pr.marks.raise(pr.self, confirmed.Height)
 	load := newLoadReport(pr.cosigner.Backlog(now), pr.timing.distance)

@@ -21,6 +21,12 @@ type readiness struct {
 	contradicted bool // see [factContradicted]
 }
 
+// ended reports whether the era has, so that the group may have gone on in the next.
+func (r *readiness) ended() bool {
+	_, ended := r.standing.Ended()
+	return ended
+}
+
 // signing reports whether the signer may work on templates: it is level with its peers, and has made
 // sure that the ledger holds no spend that it can't account for.
 func (r *readiness) signing() bool {
@@ -29,7 +35,7 @@ func (r *readiness) signing() bool {
 
 func (r *readiness) wantsFeed() bool {
 	feed := r.follower.Status()
-	return r.standing.Settled() && !r.standing.Behind() && !feed.Halted() && !feed.Full
+	return !r.ended() && r.standing.Settled() && !r.standing.Behind() && !feed.Halted() && !feed.Full
 }
 
 // mayAdmit reports whether the ledger is known to hold no spend that the group has forgotten. A group that was
@@ -42,7 +48,7 @@ func (r *readiness) mayAdmit() bool {
 // mayServe keeps a group that was restored from a backup, or whose ledger was, from answering before
 // it has found out. If the ledger is out of reach, it answers with what it has, unless it had halted.
 func (r *readiness) mayServe(now time.Time) bool {
-	if r.milestones.doubt != nil {
+	if r.milestones.doubt != nil || r.ended() {
 		return false
 	}
 	return r.follower.Status().Cleared || !r.contradicted && r.follower.Status().UnreachedFor(now, ledgerGrace)
@@ -85,6 +91,8 @@ func (r *readiness) unavailable(now time.Time) *request.Error {
 	switch {
 	case r.halted(now) != "":
 		return unknownOutcome(request.CodeHalted, r.halted(now))
+	case r.ended():
+		return errEraEnded
 	case r.standing.Stage() < group.Settling && r.standing.Copies().Restored:
 		return errRestored
 	case r.standing.Stage() < group.Settling || r.standing.Behind() || r.standing.AwaitsBackup(now):

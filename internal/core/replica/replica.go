@@ -31,7 +31,9 @@ type Replica struct {
 
 // Close fails the open calls and syncs the disk, so that the next start has little to redo.
 func (r *Replica) Close() error {
-	if r.running != nil {
+	if r.Leaving() {
+		r.leave()
+	} else if r.running != nil {
 		r.running.failCalls(errStopping)
 	}
 	return r.member.Close()
@@ -116,6 +118,9 @@ func (r *Replica) Advance(now time.Time) (Effects, error) {
 	if s := r.running; s != nil {
 		r.Run(now, s.follow, s.answerer.lookAgain, s.makeRound, s.notify, s.state.Recover, s.keepCaution)
 		r.Run(now, s.keepMilestone, s.haltOnMilestone, s.release, s.noteContradiction, s.storeHalt, s.cosign, s.confirmations.trim, s.calls.expire)
+	}
+	if r.running != nil && r.running.readiness.ended() {
+		r.member.Endorse()
 	}
 	r.Run(now, r.checkHealth)
 	shared, err := r.member.Finish(now)

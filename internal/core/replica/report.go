@@ -16,7 +16,7 @@ type Report struct {
 	Ready                    bool // see [Replica.Ready]
 	Signing, LedgerConnected bool
 	Intact                   bool
-	Round, Epoch             uint64
+	Era, Round, Epoch        uint64
 	Latest                   []uint64  // by signer: the round of its latest block
 	Absent, Twins            order.Set // who is not keeping up; who signed two blocks in one round
 	Queued, Unsigned         int
@@ -29,6 +29,7 @@ type Report struct {
 // Report describes the replica as it is now.
 func (r *Replica) Report(now time.Time) Report {
 	report := Report{Latest: make([]uint64, r.cfg.Charter.Size()), Counts: Counts{r.member.Counts(), r.reproposed}}
+	report.Era = r.Era()
 	report.Stalls, report.Intact = r.Stalls(now), r.member.Integrity() == group.Intact
 	if r.running == nil {
 		report.Phase, report.Detail = r.stateless()
@@ -56,6 +57,8 @@ func (d *diagnosis) phase(now time.Time) (phase, detail string) {
 		return "halted", d.readiness.halted(now)
 	case s.SyncTimes(now).Hung():
 		return string(Unresponsive), s.SyncTimes(now).Warning()
+	case d.readiness.ended():
+		return "recovering", "the era has ended; waiting for a quorum to sign the next"
 	case s.Copies().Restored && !d.readiness.ready(now):
 		return string(Restored), ExplainRestored(d.cfg.Committee, s.Copies())
 	case s.Copying() != "" && d.readiness.unavailable(now) != nil:

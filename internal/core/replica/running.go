@@ -144,14 +144,15 @@ func (r *running) assembleCalls(lastPoll *Poll) {
 
 // assembleRounds builds the parts that ask for the signer's blocks, and fill them.
 func (r *running) assembleRounds(t *timing, v *receipt.Verifier) {
+	era := &closing{self: r.self, plan: r.plan, standing: r.standing, follower: r.follower, marks: r.marks, milestones: r.milestones}
 	r.demand = &demand{
 		env: r.env, order: r.order, standing: r.standing, plan: r.plan, agreement: r.agreement, meter: r.meter, timing: t,
 		admission: r.admission, intake: r.intake, answerer: r.answerer, index: r.index, waiters: r.waiters,
-		follower: r.follower, confirmations: r.confirmations, milestones: r.milestones,
+		follower: r.follower, confirmations: r.confirmations, milestones: r.milestones, closing: era,
 	}
 	r.proposer = &proposer{
 		env: r.env, order: r.order, standing: r.standing, plan: r.plan, verifier: v, notes: r.notes, readiness: r.readiness,
-		monitor: r.monitor, meter: r.meter, follower: r.follower, marks: r.marks, timing: t,
+		monitor: r.monitor, meter: r.meter, follower: r.follower, marks: r.marks, closing: era, timing: t,
 		admission: r.admission, intake: r.intake, confirmations: r.confirmations, cosigner: r.cosigner, roster: r.roster,
 	}
 }

@@ -58,6 +58,8 @@ func (t *Treasury) objection(change charter.Change, a *account) *request.Error {
 	switch change.Action {
 	case charter.Create:
 		return t.objectionToCreate(change.Creates)
+	case charter.Amend:
+		return t.objectionToAmend()
 	case charter.Assign: // the group's close doesn't void one that is due
 		if a.roster.closed() {
 			return request.Errorf(request.CodeInvalidApproval, "change", "the group has closed, so its handover is final")
@@ -131,6 +133,8 @@ func (t *Treasury) enact(change charter.Change, out *Outcome) {
 	switch book.Enact(change); change.Action {
 	case charter.Create:
 		t.create(change.Creates, out)
+	case charter.Amend:
+		t.setClosing(Closing{Voted: true, Amended: book.Version()})
 	case charter.Close, charter.Sweep:
 		t.beginEnding(change.Heir)
 	default: // a pause or a resume concerns every treasury whose requests wait, and each is listed or has a timer

@@ -19,6 +19,7 @@ type group struct {
 	roster  roster
 
 	cautious cautious
+	closing  Closing
 	windows  windows
 	rollCall rollCall
 
@@ -135,5 +136,6 @@ func (g *group) load(head *codec.Reader) {
 	g.windows.load(g.records.store, g.charter.Size())
 	g.rollCall.load(g.records.store)
 	g.cautious.load(g.records.store)
+	g.closing.load(g.records.store)
 	g.loadBooks()
 }

@@ -52,6 +52,7 @@ type Payload struct {
 	Uptime      uptime.Reading // of its host, if [Treasury.TakesUptime]; it counts towards MaxSpans
 	FeeRate     bitcoin.Amount // the ledger's advice, for each vbyte; 0 if unknown, or else see [Quote]
 	Full        bool           // the author has no room for new requests
+	Ready       bool           // for the era to end: see era.go; it counts towards MaxSpans
 	Vote        Vote
 	Batches     []*request.Batch
 	SecondLooks []SecondLook
@@ -74,7 +75,7 @@ func (p *Payload) Append(dst []byte) []byte {
 	for _, l := range p.SecondLooks {
 		dst = appendNumbers(dst, uint64(l.Batch), l.First)
 	}
-	dst = p.Blocks.append(appendSpans(dst, withUptime(p.Submitted, p.Uptime)))
+	dst = p.Blocks.append(appendSpans(dst, withUptime(withReady(p.Submitted, p.Ready), p.Uptime)))
 	dst = codec.AppendInt(dst, len(p.Reports))
 	for i := range p.Reports {
 		if r := &p.Reports[i]; r.isBrief() {
@@ -109,6 +110,7 @@ func ReadPayload(r *codec.Reader, c *charter.Charter) *Payload {
 		return SecondLook{r.Int(len(p.Batches) - 1), r.Uvarint()}
 	})
 	p.Submitted, p.Uptime = cutUptime(readSpans(r, MaxSpans))
+	p.Submitted, p.Ready = cutReady(p.Submitted)
 	p.Blocks = readBlocks(r)
 	p.Reports = readList(r, MaxReports, 1, func(r *codec.Reader) (report Report) {
 		if r.Bool() {

@@ -40,6 +40,7 @@ const (
 	partRounds   = partArrivals + 6
 	partPassed   = partArrivals + 7
 	partCautious = partArrivals + 8
+	partClosing  = partArrivals + 9
 )
 
 var rosterKey = paged.Key{Space: spaceRoster, Part: partRoster}

@@ -7,6 +7,7 @@
 //	market.go    the authors' clocks and fee rates set the time and the fee rate, which floors.go keeps above their nodes' floors
 //	steady.go    their uptimes move the clocks that time reviews and the volume's window (readings.go)
 //	votes.go     matching votes commit earlier epochs
+//	era.go       after a vote to end the era, the signers' words that they are ready end it
 //	wake.go      the treasuries that have work are woken, and later those that the input names
 //	approve.go   the operators' approvals change the rules, or create treasuries (create.go)
 //	caution.go   signers that go on from copies of their data pause the group
@@ -69,6 +70,7 @@ type Outcome struct {
 	Entries    []Applied
 	Amended    []uint32    // the treasuries that it created, or whose rules got a new version
 	Amendments []Amendment // for the log; the books date them once the epoch is committed
+	EndsEra    bool        // the caller applies no further epoch of this era
 }
 
 // Applied is an entry of the ledger's feed that has taken effect.
@@ -131,6 +133,7 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 	defer func() { t.applying = false }() // a trial can be abandoned midway
 	recorded := t.Requests()
 	t.followVotes(t.group().begin(epoch, in))
+	out.EndsEra = t.countReady(in)
 	t.wakeListed(in, &out)
 	for _, block := range in {
 		t.noteSubmitted(block.Author, block.Payload.Submitted)

@@ -57,6 +57,8 @@ const (
 
 	// previewsBehind: a policy's preview lists the held requests that wait for those which it stops.
 	previewsBehind rule = 7
+	// endsEras: the operators' vote can end the era.
+	endsEras rule = 7
 )
 
 const (

@@ -34,6 +34,7 @@ const (
 
 	// ofTreasury begins the binary form of a change whose Treasury is not zero.
 	ofTreasury
+	Amend // end the group's era; no binary form has this value: see amend.go
 )
 
 func (a Action) String() string {
@@ -56,6 +57,8 @@ func (a Action) String() string {
 		return "create"
 	case Retire:
 		return "retire"
+	case Amend:
+		return "amend"
 	}
 	return fmt.Sprintf("action %d", uint8(a))
 }
@@ -126,6 +129,7 @@ func (c Change) Digest() [32]byte {
 
 // Append appends the change's binary form: its treasury, kind and version, and the fields of that kind.
 func (c Change) Append(dst []byte) []byte {
+	c = c.disguised()
 	if c.Treasury != 0 {
 		dst = binary.AppendUvarint(append(dst, byte(ofTreasury)), uint64(c.Treasury))
 	}
@@ -187,7 +191,7 @@ func ReadChange(r *codec.Reader) Change {
 	default:
 		r.Fail("unknown %v", c.Action)
 	}
-	return c
+	return c.undisguised()
 }
 
 // CheckChange says what is wrong with a change, whatever the rules in force.
@@ -195,7 +199,10 @@ func (c *Charter) CheckChange(ch Change) error {
 	bare := Change{Action: ch.Action, Treasury: ch.Treasury, Version: ch.Version}
 	var err error
 	switch {
-	case ch.Action == Pause, ch.Action == Resume, ch.Action == Close:
+	case ch.Action == Pause, ch.Action == Resume, ch.Action == Close, ch.Action == Amend:
+		if ch.Treasury == Group && ch.disguised().undisguised() != ch {
+			return fmt.Errorf("the rules have no version %d", ch.Version)
+		}
 	case ch.Action == SetPolicy && ch.Policy != nil:
 		bare.Policy, bare.Releases, bare.Informed, err = ch.Policy, ch.Releases, ch.Informed, c.checkPolicy(ch.Policy)
 	case ch.Action == Create && ch.Creates != nil:

@@ -318,7 +318,7 @@ func (p *process) checkState() {
 // madeBlock checks that a signer signs one block a round, unless a replaced disk made it forget,
 // and that it derives what the others do.
 func (w *world) madeBlock(n *node, b *order.Block) {
-	at := place{b.Round, b.Author}
+	at := place{n.era.offset + b.Round, b.Author}
 	earlier, again := w.check.blocks[at]
 	if earlier.hash == b.Hash || w.check.restored {
 		return
@@ -329,10 +329,10 @@ func (w *world) madeBlock(n *node, b *order.Block) {
 		w.count("order: twin made by a replaced disk")
 	}
 	w.check.blocks[at] = made{b.Hash, w.now}
-	if b.Round > w.check.top {
+	if b.Round > w.check.top && n.isLatest() {
 		w.check.top, w.check.atTop = b.Round, 0
 	}
-	if b.Round == w.check.top {
+	if b.Round == w.check.top && n.isLatest() {
 		w.check.atTop = w.check.atTop.With(b.Author)
 	}
 	if n.diverged {
@@ -350,10 +350,10 @@ func (w *world) madeBlock(n *node, b *order.Block) {
 // state and the order's progress.
 func (w *world) checkHead(n *node, b *order.Block) {
 	head := receipt.ReadHeads(codec.NewReader(b.Attested))[receipt.Outcomes]
-	if other, ok := w.check.heads[head.Height]; ok && other != head {
+	if other, ok := w.check.heads[n.era.offset+head.Height]; ok && other != head {
 		w.fail("plan: %v attests another order or state at epoch %d", n, head.Height)
 	}
-	w.check.heads[head.Height] = head
+	w.check.heads[n.era.offset+head.Height] = head
 }
 
 // watchedHistory checks that all honest signers order the same blocks in each epoch.
@@ -364,7 +364,7 @@ type watchedHistory struct {
 
 func (h watchedHistory) Append(epoch uint64, data []byte) error {
 	if w := h.n.w; h.n.liar == nil && !w.check.restored && catchup.IsRecord(data) {
-		record, err := catchup.DecodeRecord(w.parser.Group, data)
+		record, err := catchup.DecodeRecord(h.n.parser().Group, data)
 		must(err)
 		w.ordered(h.n, record)
 	}
@@ -372,14 +372,14 @@ func (h watchedHistory) Append(epoch uint64, data []byte) error {
 }
 
 func (w *world) ordered(n *node, r *catchup.Record) {
-	agreed, ok := w.check.epochs[r.Round]
+	agreed, ok := w.check.epochs[n.era.offset+r.Round]
 	if ok && agreed != r.Order {
 		w.fail("order: %v orders other blocks in epoch %d", n, r.Round)
 	}
 	if ok {
 		return
 	}
-	w.check.epochs[r.Round] = r.Order
+	w.check.epochs[n.era.offset+r.Round] = r.Order
 	w.checkRate(n, r.Epoch)
 	w.count("order: epoch")
 	w.Reached["order: slot skipped"] += w.size - r.Slots.Len()

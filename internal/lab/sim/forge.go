@@ -71,7 +71,7 @@ func (l *liar) forge(genuine *order.Block, camp, size int) *order.Block {
 	if slices.Equal(b.Payload, genuine.Payload) && slices.Equal(b.Parents, genuine.Parents) && slices.Equal(b.Attested, genuine.Attested) {
 		return genuine
 	}
-	w.parser.Group.Seal(b, l.key())
+	l.parser().Group.Seal(b, l.key())
 	l.fakes[&b.Bytes[0]] = stolen // the rest is properly signed
 	return b
 }
@@ -161,6 +161,9 @@ func (l *liar) falsify(c *replica.Content) {
 	}
 	if l.tells(falseMarks) {
 		c.Mark = pick(w, 0, c.Mark+1, 1<<60, c.Mark|1<<62)
+	}
+	if w.endsEras() && l.tells(falseStanding) {
+		p.Ready = w.oneIn(2)
 	}
 	if l.means(falsePledges) && len(c.Pledge) > 0 {
 		c.Unsure = true

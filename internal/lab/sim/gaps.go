@@ -112,7 +112,7 @@ func (p *process) checkTestimony(s group.PeerStatus) {
 		return
 	}
 	for round := s.Frontier.Level() + 1; round <= w.check.top; round++ {
-		if b, ok := w.check.blocks[place{round, p.member}]; ok && b.at > p.replacedAt {
+		if b, ok := w.check.blocks[place{p.era.offset + round, p.member}]; ok && b.at > p.replacedAt {
 			w.fail("order: %v has signed round %d, and testifies to level %d", p.node, round, s.Frontier.Level())
 		}
 	}

@@ -189,6 +189,13 @@ func (l *liar) send(out group.Outgoing) {
 		if l.means(falseAttestations) {
 			out.Data = replica.Encode(replica.Notice(l.restate(receipt.Statement(m))))
 		}
+	case group.Endorsement:
+		for _, m := range l.endorse(out.Peer, m) {
+			data := group.Encode(m)
+			l.fakes[&data[0]] = true
+			w.send(l.node, out.Peer, data)
+		}
+		return
 	case replica.Index:
 		out.Data = replica.Encode(l.index(m))
 	case replica.Shares:

@@ -30,6 +30,7 @@ type network struct {
 type wire struct {
 	first *byte
 	size  int
+	era   era // of its sender
 }
 
 // link is one direction between two nodes.
@@ -95,8 +96,15 @@ func (w *world) post(from *node, out group.Outgoing) replica.Message {
 		m = w.net.script(from, out.Peer, m)
 	}
 	for _, to := range w.nodes {
-		if m != nil && to.member == out.Peer && to.process != nil {
-			w.transmit(from, to, m, lane, len(out.Data)+w.scaled(queueOverhead))
+		if m == nil || to.member != out.Peer || to.process == nil {
+			continue
+		}
+		read := m
+		if to.era != from.era {
+			read = w.across(from, to, m)
+		}
+		if read != nil {
+			w.transmit(from, to, read, lane, len(out.Data)+w.scaled(queueOverhead))
 		}
 	}
 	return sent
@@ -108,13 +116,13 @@ func (w *world) parse(from *node, data []byte) replica.Message {
 	if len(data) == 0 {
 		return nil
 	}
-	m, known := w.net.parsed[wire{&data[0], len(data)}]
+	m, known := w.net.parsed[wire{&data[0], len(data), from.era}]
 	if known {
 		return m
 	}
-	parse := w.parser.Decode
+	parse := from.parser().Decode
 	if from.liar != nil && from.liar.forged(data) || w.oneIn(50) {
-		parse = w.parser.Parse
+		parse = from.parser().Parse
 	}
 	m, err := parse(data)
 	if err != nil && from.liar == nil {
@@ -128,7 +136,7 @@ func (w *world) parse(from *node, data []byte) replica.Message {
 	if w.net.parsed == nil || len(w.net.parsed) == 1024 {
 		w.net.parsed = map[wire]replica.Message{}
 	}
-	w.net.parsed[wire{&data[0], len(data)}] = m
+	w.net.parsed[wire{&data[0], len(data), from.era}] = m
 	return m
 }
 

@@ -41,6 +41,7 @@ type node struct {
 	process       *process       // nil while it is down
 	cutter        *cutter        // runs in place of a process until the cut
 	draft         *memstore.Disk // of an old release's disk
+	era           era            // of its last start
 	liar          *liar          // nil if it is honest
 	skew          time.Duration
 	feedLag       time.Duration // what the ledger's feed takes to reach it, on top of the usual
@@ -112,6 +113,7 @@ func (n *node) start() {
 	if w.logf("%v starts", n); n.startCut() {
 		return
 	}
+	n.readEra()
 	p := &process{node: n, life: uint64(w.rng.Uint32()), twins: map[place]int{}, awaiting: map[*[]string]bool{}}
 	p.events = replica.EventStream{Filter: treasury.Filter{Statuses: 0xff, Deposits: true, Transactions: true}, Scope: access.Everything}
 	n.process, n.starts = p, n.starts+1
@@ -273,6 +275,10 @@ func (p *process) advance(now time.Time) {
 		p.noteReleases(t)
 	}
 	p.sendAll(out.Send)
+	if p.replica.Leaving() {
+		p.leave()
+		return
+	}
 	p.work(out)
 	synced := p.sync(out.Sync)
 	if p.liar == nil {

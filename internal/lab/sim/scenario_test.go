@@ -109,6 +109,8 @@ func (s *scenario) command(verb string, args []string) {
 		s.addLiar(s.number(strings.TrimSuffix(args[0], ":")), strings.Split(strings.Join(args[1:], " "), "; "))
 	case "operators": // pause|resume
 		s.changeRules(map[string]charter.Action{"pause": charter.Pause, "resume": charter.Resume}[args[0]])
+	case "end-era":
+		s.voteToEndEra()
 	case "ledger":
 		s.commandLedger(args)
 	default:
@@ -217,6 +219,8 @@ func (s *scenario) noteEvents() {
 			r := s.report(i)
 			s.note(r.Snapshots > 0, "%v has copied a peer's state", n)
 			s.note(r.Snapshots == 0 && r.Replayed > 0, "%v has replayed a peer's history", n)
+			s.note(n.process.replica.Status() != nil && n.process.replica.Status().Closing.Voted, "era %d is closing", r.Era)
+			s.note(r.Era > 0, "era %d has begun", r.Era)
 			s.note(r.Twins != 0, "a signer holds twins")
 		}
 	}
@@ -241,6 +245,9 @@ func (s *scenario) notePhases() {
 			phase = "lying"
 		} else if n.process != nil {
 			phase = s.report(i).Phase
+		}
+		if len(s.eras) > 0 && n.liar == nil {
+			phase += fmt.Sprint(" in era ", s.eraOf(n.disk).number())
 		}
 		signers[phase] = append(signers[phase], i)
 	}

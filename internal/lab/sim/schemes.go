@@ -94,7 +94,7 @@ func (l *liar) flood(victims order.Set) {
 		c.Incarnation, c.Payload, p.Batches = c.Incarnation+uint64(life), &p, nil
 		l.pad(&c, l.largest())
 		b := &order.Block{Ref: order.Ref{Round: round, Author: l.member}, Parents: parents, Attested: last.Attested, Payload: c.Append(nil)}
-		w.parser.Group.Seal(b, l.key())
+		l.parser().Group.Seal(b, l.key())
 		w.check.flood[&b.Bytes[0]] = &flooded{place: place{round, l.member}, baits: baits}
 		return b
 	}

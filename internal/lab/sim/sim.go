@@ -65,6 +65,7 @@ type world struct {
 	vigil      *vigil
 	succession succession
 	upgrade    upgrade
+	eras       []era
 	notarized  map[notarized]bool
 	outbreaks  []*outbreak
 	lost       [maxNodes]losses

@@ -86,7 +86,7 @@ func (l *liar) answer(peer int, reply catchup.Reply) {
 }
 
 func (l *liar) fromOldDisk(q catchup.Query) (reply catchup.Reply) {
-	server := catchup.NewServer(catchup.Config{Group: l.w.parser.Group, ChunkSize: l.w.limits.ChunkSize}, l.old.Disk, nil)
+	server := catchup.NewServer(catchup.Config{Group: l.parser().Group, ChunkSize: l.w.limits.ChunkSize}, l.old.Disk, nil)
 	for _, question := range []catchup.Query{{Subject: catchup.Offer}, q} {
 		task, err := server.Ask(l.clock(), 0, question)
 		must(err)

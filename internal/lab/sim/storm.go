@@ -57,6 +57,7 @@ func (w *world) storm(epochs int) {
 			n.backup = n.disk.Clone()
 		}
 	})
+	w.keepEndingEras()
 	if w.shares {
 		w.duringStorm(60, w.changeSharing)
 	}

@@ -3,7 +3,6 @@ package sim
 import (
 	"errors"
 	"log/slog"
-	"slices"
 	"strings"
 	"time"
 
@@ -13,7 +12,6 @@ import (
 	"quorate/internal/core/checkpoint"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
-	"quorate/internal/core/receipt"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/past/cut"
@@ -307,17 +305,7 @@ func (l *liar) duringCut(to int, m group.Message) []group.Message {
 	case catchup.Reply:
 		return []group.Message{l.damage(m)}
 	case group.Endorsement:
-		if !favoured && l.tells(hoards) {
-			l.w.count("cut: endorsement withheld")
-			return nil
-		}
-		own := l.restate(receipt.Statement(m))
-		if l.tells(forgeries) {
-			l.w.count("cut: era forged")
-			forged := group.Era{Number: 1, Certificate: receipt.Certificate{Statements: slices.Repeat([]receipt.Statement{own}, l.w.quorum)}}
-			return []group.Message{forged, m}
-		}
-		return []group.Message{group.Endorsement(own)}
+		return l.endorse(to, m)
 	}
 	return []group.Message{m}
 }

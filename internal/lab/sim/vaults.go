@@ -35,7 +35,8 @@ type vault struct {
 	stalled          []func()          // the jobs that wait for the end of a stall
 	earlier          map[string][]byte // its objects at some earlier time
 	harmed           bool              // objects were lost or changed
-	sent             uint64            // the round of the last block that its signer has sent
+	sent             uint64            // the round of the last block that its signer has sent, with its era's offset
+	sentAtLoss       uint64            // the same, when its signer's disk was lost
 	lacked           uint64            // see [node.noteLapse]
 	lapse, claim     uint64            // its signer's last lapse that anyone has sent since the restore, and that it had made up for by then
 }
@@ -93,9 +94,9 @@ func (n *node) checkBacked(peer int, sent replica.Message) {
 	}
 	switch m := sent.(type) {
 	case *order.Block:
-		if m.Author == n.member && m.Round > v.sent {
-			if v.sent = m.Round; !v.harmed && n.replacedAt == 0 && !n.w.rotten && !n.diverged && n.w.oneIn(8) {
-				n.checkRestorable(m.Round)
+		if m.Author == n.member && n.era.offset+m.Round > v.sent {
+			if v.sent = n.era.offset + m.Round; !v.harmed && n.replacedAt == 0 && !n.w.rotten && !n.diverged && n.w.oneIn(8) {
+				n.checkRestorable(v.sent)
 			}
 		}
 	case group.PeerStatus:
@@ -130,7 +131,7 @@ func (n *node) checkRestorable(round uint64) {
 	}
 	if err != nil {
 		w.fail("backup: %v can't be restored: %v", n, err)
-	} else if report := r.Report(n.clock()); max(report.Latest[n.member], report.Epoch) < round {
+	} else if report := r.Report(n.clock()); w.eraOf(disk).offset+max(report.Latest[n.member], report.Epoch) < round {
 		w.fail("backup: %v sends a block of round %d, and its backup leads only to round %d", n, round, report.Latest[n.member])
 	}
 }
@@ -319,6 +320,7 @@ func (w *world) troubleVaults() {
 		}
 		w.stormy = true
 		w.startClients()
+		w.keepEndingEras()
 		w.play(w.between(w.rounds(4), w.rounds(30)))
 		if w.strike(pick(w, menu...)); w.oneIn(3) { // this one lasts
 			f := pick(w, vaultFaults[:2]...)
@@ -340,6 +342,7 @@ func (n *node) restoreVault() (current bool) {
 		n.wipe()
 		return false
 	}
+	n.vault.sentAtLoss = n.vault.sent
 	n.vault.claim, _ = binary.Uvarint(disk.Facts.Get(store.Copied))
 	replacedAt := n.replacedAt
 	if n.replaceDisk(disk); contents.Round < n.vault.sent {
@@ -350,8 +353,11 @@ func (n *node) restoreVault() (current bool) {
 	return true
 }
 
+// readVault adds its era's offset to the backup's round.
 func (n *node) readVault(into *memstore.Disk) (backup.Contents, error) {
-	return backup.Restore(context.Background(), backup.Place{Store: n.vault.store(), Committee: n.w.group.Committee, Member: n.member}, into.Disk)
+	contents, err := backup.Restore(context.Background(), backup.Place{Store: n.vault.store(), Committee: n.w.group.Committee, Member: n.member}, into.Disk)
+	contents.Round += n.w.eraOf(into).offset
+	return contents, err
 }
 
 // noteLapse records the signer's last round if a backup that nobody has harmed lacks it. The signer has then gone on
@@ -369,7 +375,7 @@ func (n *node) noteLapse() {
 }
 
 // harmedUnseen reports whether the signer was restored from a harmed backup, and no peer's restored disk has a later
-// block of it. Nothing that is left was built on the lost blocks, and nobody can know of them, so it may pass for current.
+// block of it in the latest era. Nothing that is left was built on the lost blocks, and nobody can know of them, so it may pass for current.
 // That does not excuse a lapse.
 func (n *node) harmedUnseen() bool {
 	if !n.vault.harmed {
@@ -384,7 +390,7 @@ func (n *node) harmedUnseen() bool {
 	}
 	for _, peer := range n.w.nodesWhere(func(peer *node) bool { return peer != n }) {
 		r, err := peer.inspect(peer.disk.Clone())
-		if must(err); r.Treasury() != nil && r.Report(peer.clock()).Latest[n.member] > contents.Round {
+		if must(err); r.Treasury() != nil && n.w.eraOf(peer.disk).offset+r.Report(peer.clock()).Latest[n.member] > max(contents.Round, n.w.latestEra().start()) {
 			return false
 		}
 	}
@@ -394,7 +400,9 @@ func (n *node) harmedUnseen() bool {
 
 func (w *world) checkRestored(behind []*node) {
 	for _, n := range behind {
-		if n.vouchedIn == n.process {
+		if n.vault.harmed && n.vault.sentAtLoss < n.era.offset { // that era's first state has all that rested on them
+			w.count("backup: lost only blocks of an era that has ended")
+		} else if n.vouchedIn == n.process {
 			w.fail("promise 3: the backup of %v passed for current, though it lacked blocks that the signer had sent", n)
 		}
 	}

@@ -34,16 +34,16 @@ type Health struct {
 	LedgerLow   bool   // the ledger node's disk is
 	Syncs       group.SyncTimes
 
-	Round, Epoch uint64
-	Peers        []PeerHealth      // all members, itself included, in the charter's order
-	Summary      treasury.Summary  // of treasury 0
-	Overview     treasury.Overview // of all treasuries
-	Queued       int               // requests waiting for a block
-	Unsigned     int               // planned templates that the ledger has not shown yet
-	Signatures   uint64            // inputs signed in this run
-	Widened      uint64            // signing timeouts in this run
-	Disk         group.Upkeep
-	DamagedAt    int64 // when a file was last found damaged in this run, as a Unix time, or 0
+	Era, Round, Epoch uint64
+	Peers             []PeerHealth      // all members, itself included, in the charter's order
+	Summary           treasury.Summary  // of treasury 0
+	Overview          treasury.Overview // of all treasuries
+	Queued            int               // requests waiting for a block
+	Unsigned          int               // planned templates that the ledger has not shown yet
+	Signatures        uint64            // inputs signed in this run
+	Widened           uint64            // signing timeouts in this run
+	Disk              group.Upkeep
+	DamagedAt         int64 // when a file was last found damaged in this run, as a Unix time, or 0
 	// Waits holds the recent wait of each stage: order, vote, sign and confirm.
 	Waits map[string]time.Duration
 }
@@ -139,7 +139,7 @@ func (l *loop) describe(now time.Time) Health {
 	h := Health{
 		Member: l.self, Phase: r.Phase, Detail: r.Detail, Stalls: r.Stalls, Lacks: l.replica.Lacks(), FirstRetired: l.replica.FirstRetired(),
 		Ready: r.Ready, Signing: r.Signing, LedgerConnected: r.LedgerConnected, Witness: r.Intact,
-		Round: r.Round, Epoch: r.Epoch, Queued: r.Queued, Unsigned: r.Unsigned,
+		Era: r.Era, Round: r.Round, Epoch: r.Epoch, Queued: r.Queued, Unsigned: r.Unsigned,
 		Signatures: r.Signatures, Widened: r.Widened, Disk: l.replica.Upkeep(), DamagedAt: l.damagedAt.Load(),
 		Waits: map[string]time.Duration{
 			"order": r.Waits.Order, "vote": r.Waits.Vote, "sign": r.Waits.Sign, "confirm": r.Waits.Confirm,

@@ -85,12 +85,16 @@ func (h handler) Receive(from int, _ peer.Lane, data []byte) {
 	if h.farBehind.Load() && order.IsBlock(data) {
 		return
 	}
-	m, err := h.parser.Load().Parse(data)
+	parser := h.parser.Load()
+	m, err := parser.Parse(data)
 	waiting.Add(cost)
 	h.inbox.post(func(l *loop, now time.Time) {
-		if waiting.Add(-cost); err == nil {
+		waiting.Add(-cost)
+		switch {
+		case parser.Era.Number != l.replica.Era(): // it waited while the signer began another
+		case err == nil:
 			l.receive(now, from, m)
-		} else if now.Sub(l.complainedAt) > time.Minute {
+		case now.Sub(l.complainedAt) > time.Minute:
 			l.complainedAt = now
 			h.cfg.Log.Warn("dropped a bad message", "from", h.cfg.Card(from).Name, "error", err)
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"quorate/internal/base/room"
+	"quorate/internal/base/store"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
 	"quorate/internal/core/replica"
@@ -54,13 +55,17 @@ func newLoop(s *Signer, d *disk) (*loop, error) {
 
 func (l *loop) abandon(cause error) { l.replica.Abandon(cause) }
 
-// close returns the error that ended this life, if any.
+// close returns the error that ended this life, if any. It moves the folder on to any later era that the replica knows.
 func (l *loop) close() error {
 	l.endStreams(errStopped)
-	return errors.Join(l.replica.Close(), l.filters.Close(), l.folder.Close())
+	err := errors.Join(l.replica.Close(), l.filters.Close(), l.folder.Close())
+	if err != nil || !l.replica.Leaving() {
+		return err
+	}
+	return store.Renew(l.cfg.Dir, l.options, l.replica.Begin)
 }
 
-// run returns when ctx ends or the replica fails.
+// run returns when ctx ends, or the replica fails or leaves its era.
 func (l *loop) run(ctx context.Context, work *crew) {
 	l.ctx, l.work = ctx, work
 	l.noteLinks()
@@ -108,6 +113,9 @@ func (l *loop) run(ctx context.Context, work *crew) {
 		l.silent.Store(uint32(out.Silent))
 		l.milestone.Store(l.replica.Milestone())
 		l.send(out.Send)
+		if l.replica.Leaving() {
+			return
+		}
 		if out.Rounds > 0 {
 			l.outages.round(now)
 			l.replica.SetIdleDelay(rounds.add(now, out.Rounds, runtime.NumCPU()))
