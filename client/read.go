@@ -73,7 +73,7 @@ func (c *Client) Rules(ctx context.Context) (Rules, error) {
 // since each signer may then have counted other approvals.
 func (c *Client) RulesInForce(ctx context.Context) (Rules, error) {
 	return agreedPart(ctx, c, message{path: "rules"}, func(told Rules) Rules {
-		told.Pending, told.PendingDecisions = nil, nil
+		told.Pending, told.PendingDecisions, told.PendingAmendments = nil, nil, nil
 		return told
 	})
 }

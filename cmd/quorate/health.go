@@ -42,6 +42,9 @@ while it is idle.`,
 	})
 }
 
+// noAnswer is the phase of a signer that gave none.
+const noAnswer = "no-answer"
+
 type healthReport struct {
 	Name string `json:"name"`
 	client.Health
@@ -60,7 +63,7 @@ func askHealth(ctx context.Context, s session) []healthReport {
 				err = errors.New("it did not answer in time")
 			}
 			if err != nil {
-				health = client.Health{Member: i, Phase: "no-answer", Detail: err.Error()}
+				health = client.Health{Member: i, Phase: noAnswer, Detail: err.Error()}
 			}
 			reports[i] = healthReport{member.Name, health}
 		})

@@ -165,6 +165,8 @@ func printChange(now review.Rules, change charter.Change) {
 	switch change.Action {
 	case charter.Create:
 		fmt.Fprintln(stdout, "  "+strings.Join(review.DescribeCreation(change.Creates), "\n  "))
+	case charter.Amend:
+		fmt.Fprintln(stdout, "  end the era, and begin the next with the same members")
 	case charter.Retire:
 		fmt.Fprintln(stdout, "  admit no request ever again, and send all funds, now and later, to", change.Successor)
 		fmt.Fprintln(stdout, "  its ids stay here: any other treasury, even the one that gets the funds, would pay them again")
@@ -207,6 +209,8 @@ func printApprovals(s session, p review.Pending) {
 		next = "succession assign THE_SAME_OPTIONS"
 	case charter.Create:
 		next = "treasury create THE_SAME_FILES_AND_OPTIONS"
+	case charter.Amend:
+		next = "members approve " + review.Digest(p.Change)
 	case charter.Retire:
 		next = "treasury retire --to ADDRESS"
 	}

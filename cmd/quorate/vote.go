@@ -137,7 +137,7 @@ func (v *vote) prepare(ctx context.Context) (err error) {
 		}
 	case v.change.Action == charter.SetPolicy && !v.done:
 		err = v.preparePolicy(ctx)
-	case slices.Contains([]charter.Action{charter.Create, charter.Retire, charter.Close}, v.change.Action) && !v.done:
+	case slices.Contains([]charter.Action{charter.Create, charter.Retire, charter.Close, charter.Amend}, v.change.Action) && !v.done:
 		v.held, err = readPreview(ctx, v.session, v.change) // it fails if the group would ignore the change
 	}
 	return err
@@ -247,6 +247,8 @@ func (v *vote) report() error {
 		fmt.Fprintln(stdout, "No such request is left to cancel.", headline(v.now))
 	case v.done && v.change.Creates != nil:
 		fmt.Fprintf(stdout, "In force. These treasuries exist: %s.\n", review.Numbers(v.change.Creates.First, uint32(v.change.Creates.Len())))
+	case v.done && v.change.Action == charter.Amend:
+		fmt.Fprintln(stdout, "In force. The era ends as soon as the signers are ready; see 'quorate members show'.")
 	case v.done:
 		fmt.Fprintln(stdout, "In force.", headline(v.now))
 		if v.change.Action == charter.Pause && len(pending.ApprovedBy) > 0 {

@@ -109,6 +109,8 @@ func (f *faults) awaitBlame(idler int) {
 		f.hold()
 		return
 	}
+	f.oneEra.Lock() // signers judge their peers anew in each era, as after a start
+	defer f.oneEra.Unlock()
 	_, enough := quorums(f.api.threshold, signers)
 	e := entry{Kind: kindBlame, Signer: idler, Call: f.rec.now()}
 	eventually(f.ctx, func() bool {

@@ -53,6 +53,10 @@ func TestPromisesHoldOnLostFullAndSlowDisks(t *testing.T) {
 	checkLocally(t, options{treasuries: 6, disks: true, duration: 12 * time.Second})
 }
 
+func TestPromisesHoldAcrossTwentyEras(t *testing.T) {
+	checkLocally(t, options{eras: 20, duration: 90 * time.Second})
+}
+
 // This seed upgrades one signer at a time, with no outage.
 func TestPromisesHoldAcrossAnUpgradeFrom060(t *testing.T) {
 	checkLocally(t, options{upgradeFrom: rig.V060.Program(t), seed: 3, duration: 20 * time.Second})
@@ -73,7 +77,7 @@ func checkLocally(t *testing.T, o options) *verdict {
 	}
 	v, err := check(t.Context(), options{
 		program: program, upgradeFrom: o.upgradeFrom, out: out, seed: cmp.Or(o.seed, 1), rate: 100, coins: 5000, flips: 4, shareUpTo: o.shareUpTo, liars: o.liars, logFlips: o.logFlips,
-		copies: o.copies, disks: o.disks, treasuries: o.treasuries, duration: o.duration, faultLength: cmp.Or(o.faultLength, time.Second),
+		copies: o.copies, disks: o.disks, eras: o.eras, treasuries: o.treasuries, duration: o.duration, faultLength: cmp.Or(o.faultLength, time.Second),
 		// A pause's time includes starting three commands, while other packages' tests have the processors.
 		terms: terms{within: promisedWait, pauseWithin: promisedWait, noticeWithin: promisedNotice},
 	})

@@ -34,7 +34,7 @@ type options struct {
 	liars, copies, disks          bool
 	logFlips                      int
 	rate, coins, shareUpTo, flips int
-	treasuries                    int
+	treasuries, eras              int
 	vectorSigners, linkMbits      int
 	seed                          uint64
 	duration, faultLength         time.Duration
@@ -61,6 +61,7 @@ func main() {
 	flag.BoolVar(&o.copies, "copies", false, "without --dir: in place of the usual faults, start signers on copies, backups and outdated originals")
 	flag.BoolVar(&o.disks, "disks", false, "without --dir: give the signers backups, and in place of the usual faults lose, slow and fill their disks")
 	flag.IntVar(&o.treasuries, "treasuries", 0, "in place of the usual load, race payments, cancels and approvals in this many treasuries, and check their deposits and statements")
+	flag.IntVar(&o.eras, "eras", 0, "have the operators end at least this many eras, beside the faults")
 	flag.IntVar(&o.vectorSigners, "vector-signing", 0, "how many signers use vector signing, once they run --quorate; with --dir, the first so many must")
 	flag.DurationVar(&o.absence, "absence", 0, "without --dir: in place of the usual faults, flood the group, resend known requests, and keep two signers away this long")
 	flag.Uint64Var(&o.seed, "seed", 1, "chooses the faults and the requests")
@@ -86,6 +87,10 @@ func main() {
 	}
 	if modes := []bool{o.dir != "", o.absence > 0, o.logFlips > 0, o.copies, o.disks, o.liars}; len(slices.DeleteFunc(modes, func(on bool) bool { return !on })) > 1 || (o.liars || o.disks) && o.upgradeFrom != "" {
 		fmt.Fprintln(os.Stderr, "give at most one of --dir, --absence, --log-flips, --copies, --disks and --liars, and no --upgrade-from with the last two")
+		os.Exit(2)
+	}
+	if o.eras < 0 || o.eras > 0 && (o.treasuries != 0 || o.upgradeFrom != "") {
+		fmt.Fprintln(os.Stderr, "give a positive --eras, and not with --treasuries or --upgrade-from")
 		os.Exit(2)
 	}
 	if o.treasuries != 0 && (o.treasuries < 3 || o.treasuries > 1000 || o.dir != "" || o.absence > 0 || o.copies || o.upgradeFrom != "") {

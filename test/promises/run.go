@@ -36,6 +36,7 @@ type session struct {
 	replaced                 [nodes]atomic.Bool // by the program under test
 
 	changing  sync.RWMutex // read while operators change the rules: see [restoring]
+	oneEra    sync.Mutex   // keeps the operators from ending the era
 	unlimited sync.Mutex   // keeps a refill's request from a volume limit, which would leave its money behind
 }
 
@@ -105,6 +106,7 @@ func (s *session) load(ctx context.Context, c *cluster) (err error) {
 	load.Go(func() { s.deposit(ctx) })
 	load.Go(func() { s.refill(ctx) })
 	load.Go(func() { s.operate(ctx) })
+	load.Go(func() { s.endEras(ctx) })
 	if s.liars {
 		load.Go(func() { s.feedTwins(ctx, c) })
 		for range 4 {

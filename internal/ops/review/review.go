@@ -83,20 +83,21 @@ type Rules struct {
 	GroupPaused bool
 	Treasuries  uint32 // with Created, only in the group's own rules
 	Created     []wire.Created
+	Amended     uint64
 }
 
 // Decode checks a signer's account of the rules. It trusts none of the digests that the signer gives.
 func Decode(network bitcoin.Network, told client.Rules) (s Rules, err error) {
 	s = Rules{
 		Version: told.Version, Paused: told.Paused, Closed: told.Closed, Successor: told.Successor, Circular: told.Circular,
-		GroupPaused: told.GroupPaused, Treasuries: told.Treasuries, Created: told.Created,
+		GroupPaused: told.GroupPaused, Treasuries: told.Treasuries, Created: told.Created, Amended: told.Amended,
 	}
 	if told.Treasuries == 0 {
 		if s.Policy, err = DecodePolicy(network, told.Policy); err != nil {
 			return Rules{}, err
 		}
 	}
-	for _, waiting := range slices.Concat(told.Pending, told.PendingDecisions) {
+	for _, waiting := range slices.Concat(told.Pending, told.PendingDecisions, told.PendingAmendments) {
 		p, err := DecodeChange(network, told.Version, waiting)
 		if err != nil {
 			return Rules{}, err
@@ -119,6 +120,8 @@ func DecodeChange(network bitcoin.Network, version uint64, waiting wire.PendingC
 		change.Action = charter.Pause
 	case waiting.Action == charter.Resume.String():
 		change.Action = charter.Resume
+	case waiting.Action == charter.Amend.String():
+		change.Action = charter.Amend
 	case waiting.Action == charter.Close.String():
 		change.Action = charter.Close
 	case waiting.Action == charter.Sweep.String():
@@ -166,6 +169,8 @@ func (s Rules) Satisfies(change charter.Change) bool {
 		return len(Diff(s.Policy, change.Policy)) == 0
 	case charter.Cancel, charter.Assign: // they leave no trace in the rules
 		return false
+	case charter.Amend:
+		return s.Amended == change.Version+1
 	case charter.Close:
 		return s.Closed
 	case charter.Create:

@@ -995,6 +995,9 @@ components:
         group_paused: { type: boolean, description: "The whole group is paused, whatever the treasury's own rules say." }
         treasuries: { type: integer, format: int64, description: "At ADDRESS.all, how many the group has." }
         created: { type: array, description: "At ADDRESS.all, the latest creations.", items: { $ref: "#/components/schemas/Created" } }
+        closing: { type: boolean, description: "At ADDRESS.all, the operators have voted to end the present era." }
+        amended: { type: integer, format: int64, description: "At ADDRESS.all, the version to which the last such vote raised the rules." }
+        pending_amendments: { type: array, description: "At ADDRESS.all, votes to end the era that wait for approvals.", items: { $ref: "#/components/schemas/PendingChange" } }
         closed: { type: boolean, description: The treasury admits no request ever again. }
         successor: { type: string, description: The address that a closed treasury's funds go to. }
         group_closed: { type: boolean, description: "All of the group's several treasuries are closed, and its ids go to a successor." }
@@ -1098,6 +1101,7 @@ components:
         signing: { type: boolean }
         ledger_connected: { type: boolean }
         paused: { type: boolean }
+        era: { type: integer, format: int64, description: Absent in the first. }
         round: { type: integer, format: int64 }
         epoch: { type: integer, format: int64 }
         ledger_position: { type: integer, format: int64, description: Ledger entries applied as of that epoch. }

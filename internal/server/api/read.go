@@ -166,7 +166,7 @@ func health(c *call, _ reader) error {
 	})
 	out := wire.Health{
 		Member: h.Member, Phase: h.Phase, Detail: c.discreet(h.Detail), Ready: h.Ready, Signing: h.Signing,
-		LedgerConnected: h.LedgerConnected, Paused: h.Paused, Round: h.Round, Epoch: h.Epoch, Position: h.Summary.Position,
+		LedgerConnected: h.LedgerConnected, Paused: h.Paused, Era: h.Era, Round: h.Round, Epoch: h.Epoch, Position: h.Summary.Position,
 		TimeMS: max(0, h.Summary.Time.UnixMilli()), PlanVersion: h.Summary.Version,
 		DamagedSegments: h.Disk.Damaged, ScrubbedMS: max(0, h.Disk.ScrubbedAt.UnixMilli()),
 		VectorSigning: h.VectorSigning, SigningAlarm: h.SigningAlarm, DiskWarning: h.DiskWarning,

@@ -52,7 +52,7 @@ func groupRules(c *call, who reader) error {
 	}
 	var out wire.Rules
 	r, err := viewRules(c, func(t *plan.View) (treasury.Rules, error) {
-		out.Treasuries = t.Treasuries()
+		out.Treasuries, out.Closing, out.Amended = t.Treasuries(), t.Closing().Voted, t.Closing().Amended
 		for _, created := range t.Created() {
 			out.Created = append(out.Created, *createdOf(created))
 		}
@@ -78,9 +78,12 @@ func (c *call) addPending(out *wire.Rules, r treasury.Rules, who reader) {
 			continue
 		}
 		change := c.changeOf(p.Change, p.Members)
-		if action := p.Change.Action; action == charter.Cancel || action == charter.Assign {
+		switch p.Change.Action {
+		case charter.Cancel, charter.Assign:
 			out.PendingDecisions = append(out.PendingDecisions, change)
-		} else {
+		case charter.Amend:
+			out.PendingAmendments = append(out.PendingAmendments, change)
+		default:
 			out.Pending = append(out.Pending, change)
 		}
 	}

@@ -26,6 +26,10 @@ type Rules struct {
 	// The group's own rules, at [request.All], have these and an empty policy.
 	Treasuries uint32    `json:"treasuries,omitzero"`
 	Created    []Created `json:"created,omitempty"` // the latest
+	Closing    bool      `json:"closing,omitzero"`  // the operators have voted to end the present era
+	Amended    uint64    `json:"amended,omitzero"`  // the version to which the last such vote raised the rules
+	// PendingAmendments would end the era. Release 0.6.0's commands would fail on one in the other lists, even a pause.
+	PendingAmendments []PendingChange `json:"pending_amendments,omitempty"`
 }
 
 // Successors returns every address that the treasury's funds were sent to.

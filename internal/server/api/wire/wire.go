@@ -173,6 +173,7 @@ type Health struct {
 	Signing         bool         `json:"signing"`
 	LedgerConnected bool         `json:"ledger_connected"`
 	Paused          bool         `json:"paused"`
+	Era             uint64       `json:"era,omitzero"`
 	Round           uint64       `json:"round"`
 	Epoch           uint64       `json:"epoch"`
 	Position        uint64       `json:"ledger_position"` // ledger entries applied

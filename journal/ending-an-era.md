@@ -1,0 +1,61 @@
+# A running group ends its era
+
+## The problem
+
+Members can't change, and neither can the format of blocks, because only an upgrade from the old order could end an era.
+The first step is to end one on a vote, and to begin the next with the same members. The protocol page has [the steps](../docs/protocol.md#eras).
+
+## Why an era closes before it ends
+
+A client hears `confirmed` when five signers have attested the ledger's entry, two rounds before the order applies it. The next
+era begins without the blocks that reported that entry. [The model](../models/members.pml) shows a status going back if the era
+ends at once and a member changes.
+
+With the same members the case is weaker: each signer carries its mark along, so reads in the new era would wait for the entry.
+That fails only if the ledger then loses it. So the simulation's checks of answers were not expected to notice, and it got a check
+of its own: an era's first state must have all that any client has heard.
+
+| planted bug | first caught, of the seeds from 80,000,000 on |
+|---|---|
+| The era ends at once | Seed 3: an era begins with a request as `committed`, after it was confirmed |
+| Signers attest ahead of the order while closing | Seed 0: the same, as `submitted` |
+| Epochs after the end are planned | Seed 0: a signer halts on a milestone |
+
+## Keeping blocks valid for release 0.6.0
+
+| option | verdict |
+|---|---|
+| A new kind of change, and a new field for *ready* | A liar's block would be valid only at the upgraded half of a group. |
+| Allow them once plan 7 runs | Validity would depend on a signer's state, and signers get there at different times. |
+| Have plan 7 end the first era by itself, and allow them afterwards | Sound, but every upgrade would then run the newest code in the project with no vote. |
+| **Write both in forms that 0.6.0 accepts and ignores** | Chosen. An amendment is a resume of a version that never comes, and *ready* is a span of templates that don't exist. |
+
+The disguise can't carry a lineup. It needn't: an era that plan 7 began has no signer of 0.6.0, so blocks of such an era may have new
+kinds. The API lists a waiting amendment in a field of its own, since 0.6.0's `pause` fails on an action that it doesn't know.
+
+## What went wrong
+
+- **Each era doubled the data folder.** `store.Convert` keeps the disk that it replaces inside the new one, and a draft takes over all that
+  was kept. The simulation's disk has no files, so it passed. Real signers paused for 9 s at the eighth era and 24 s at the ninth, with 9,862 files.
+  `store.Renew` keeps nothing: the new state is certified and synced, and the old logs lead nowhere.
+- **The simulation's judge of backups compared rounds across eras,** and failed five seeds. Rounds above an era's end are used again, so it now
+  adds an offset for each era. It also demanded an objection to a rolled-back backup whose missing blocks were all of an era that had ended. Nobody holds those any
+  more, and nothing rests on them but the certified state, so it now demands one only for blocks of the latest era.
+- **With an era every two seconds, health never named an idle signer.** What signers notice of their peers lasts for one run, and naming takes 5 s. The outside
+  check now ends no era during that episode.
+
+These were found by reading, before any test:
+
+- A copy's claim names a round of the old era, which could hide its original's first blocks in the new one. `Begin` lowers it to the era's base.
+- An empty disk that joined an era counted as having taken part, and would then have followed a lone peer.
+- An idle signer that missed the end only answers statuses, and got the certificate only when it asked, up to 15 s later.
+
+## What was left out
+
+- **Cancelling.** An era that stays closing costs only two rounds on each confirmation. With a newcomer who may never come, it will be needed.
+- **Statements that name their era.** With the same keys and the marks carried along, a receipt that mixes eras is as good as any.
+- **A mark beside the key for each era.** A folder from an earlier era is an old disk like any other, and its backup shows that.
+
+## The pause
+
+PAUSE
