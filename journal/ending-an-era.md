@@ -50,6 +50,21 @@ These were found by reading, before any test:
 - An empty disk that joined an era counted as having taken part, and would then have followed a lone peer.
 - An idle signer that missed the end only answers statuses, and got the certificate only when it asked, up to 15 s later.
 
+## The backup runs on
+
+A start no longer waits for a save, since it [bridges](bridge-to-the-last-checkpoint.md) to its backup's last checkpoint. At first an era's
+end did wait, and such a save has taken 14 to 26 s after two million new coins.
+
+| option | verdict |
+|---|---|
+| Save while the era is closing, and be ready only afterwards | The next save still writes all that changed meanwhile, and lists everything. An earlier trial of it gained nothing. Not tried again. |
+| Restore both eras' logs, and let the start cross | A disk would hold two orders with the same round numbers. |
+| **Bridge, and let the restore cross** | Chosen. It replays the old era's history to its end, checks the result against the signed state, and writes only the new era's logs. |
+
+A bridge needs to know that the old entries lead to the era's first state. Comparing epochs would not do, since a signer that had diverged has the
+same epochs with another outcome. So an entry names the era that its signer has endorsed, and the endorsement waits for that entry. That costs one
+write to the backup. A signer that did not endorse still saves first, but five others need not wait for it.
+
 ## What was left out
 
 - **Cancelling.** An era that stays closing costs only two rounds on each confirmation. With a newcomer who may never come, it will be needed.

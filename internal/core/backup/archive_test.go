@@ -68,7 +68,7 @@ func TestTheArchiveOutlastsSweepsAndStaysOutOfARestore(t *testing.T) {
 	_, err = Verify(t.Context(), s.place, false)
 	require.ErrorIs(t, err, ErrCut)
 	disk := memstore.New()
-	_, err = Restore(t.Context(), s.place, disk.Disk)
+	_, err = Restore(t.Context(), s.place, disk.Disk, nil)
 	require.NoError(t, err)
 	pages, err := checkpoint.Open(disk.State)
 	require.NoError(t, err)

@@ -152,7 +152,7 @@ func (s *signer) play(rounds int) {
 func (s *signer) checkRestores() {
 	s.t.Helper()
 	disk := memstore.New()
-	contents, err := Restore(s.t.Context(), s.place, disk.Disk)
+	contents, err := Restore(s.t.Context(), s.place, disk.Disk, nil)
 	if s.backed == 0 && err != nil {
 		return
 	}
@@ -227,7 +227,7 @@ func TestABackupStaysBounded(t *testing.T) {
 func (s *signer) wantError(what string, want ...error) {
 	s.t.Helper()
 	_, verifyErr := Verify(s.t.Context(), s.place, true)
-	_, restoreErr := Restore(s.t.Context(), s.place, memstore.New().Disk)
+	_, restoreErr := Restore(s.t.Context(), s.place, memstore.New().Disk, nil)
 	for _, err := range []error{verifyErr, restoreErr} {
 		if !slices.ContainsFunc(want, func(target error) bool { return errors.Is(err, target) }) {
 			s.t.Errorf("%s: got %v, want %v", what, err, want)
@@ -464,7 +464,7 @@ func TestAnEmptyMountPointIsNotTheBackup(t *testing.T) {
 			s.restart()
 			s.play(1)
 			restored := memstore.New()
-			_, err := Restore(t.Context(), s.place, restored.Disk)
+			_, err := Restore(t.Context(), s.place, restored.Disk, nil)
 			s.must(errors.Join(err, os.Rename(mount, mount+".away"), os.Mkdir(mount, 0o700)))
 
 			meanwhile(s, restored)

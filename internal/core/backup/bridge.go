@@ -21,6 +21,8 @@ import (
 //  4. The earlier entries hold no own block that the signer has forgotten, or [Source.Bridge] refuses. Whatever else they
 //     have beyond the disk are peers' blocks and decided epochs, which a peer could as well have sent.
 //
+// A run may also bridge from the end of the era before. The earlier entries are then a [Leg], which a restore replays.
+//
 // Why no earlier writer comes between: the run's first entry takes the number after the last, and only one writer can
 // create that. If a late write of an earlier run takes it, this run fails before anything rests on it, and the next one
 // judges that entry. A late sweep deletes only what the last whole entry no longer needs.

@@ -29,7 +29,7 @@ func inFolder(t *testing.T) (s *signer, root string) {
 
 func isCopy(t *testing.T, p Place) bool {
 	disk := memstore.New()
-	contents, err := Restore(t.Context(), p, disk.Disk)
+	contents, err := Restore(t.Context(), p, disk.Disk, nil)
 	require.NoError(t, err)
 	require.Equal(t, "a claim", string(disk.Facts.Get(store.Copied)), "peers could not refute it")
 	return contents.Copy

@@ -31,7 +31,7 @@ type Contents struct {
 }
 
 // Restore fills an empty disk from a backup. What is in the archive stays there. After an error the disk is of no use.
-func Restore(ctx context.Context, p Place, disk store.Disk) (Contents, error) {
+func Restore(ctx context.Context, p Place, disk store.Disk, cross Cross) (Contents, error) {
 	last, err := p.newest(ctx)
 	if err != nil {
 		return Contents{}, err
@@ -40,12 +40,17 @@ func Restore(ctx context.Context, p Place, disk store.Disk) (Contents, error) {
 	if err != nil {
 		return Contents{}, err
 	}
-	r, logs := reader{Place: p, last: last, contents: Contents{Copy: copied}}, logsOf(disk)
-	if err := r.readLog(ctx, func(log int, key uint64, record []byte) error { return logs[log].Append(key, record) }); err != nil {
+	r, sorter := reader{Place: p, last: last, contents: Contents{Copy: copied}}, legSorter{last: last.facts[store.Era], logs: logsOf(disk)}
+	if err := r.readLog(ctx, sorter.take); err != nil {
 		return Contents{}, err
 	}
 	if err := r.restoreState(ctx, disk.State); err != nil {
 		return Contents{}, err
+	}
+	if len(sorter.legs) > 0 {
+		if err := cross(disk, sorter.legs, sorter.last); err != nil {
+			return Contents{}, err
+		}
 	}
 	disk.Blocks.Note(last.round)
 	return r.contents, cmp.Or(disk.Blocks.Sync(), disk.History.Sync(), disk.Facts.Put(last.facts), disk.Facts.Put(p.facts(here)))
@@ -192,7 +197,7 @@ func (r *reader) verify(ctx context.Context, sound map[[32]byte]bool, all bool) 
 	if err := r.readManifest(ctx); err != nil {
 		return err
 	}
-	if err := r.readLog(ctx, func(int, uint64, []byte) error { return nil }); err != nil {
+	if err := r.readLog(ctx, func(e *entry) error { return e.each(func(int, uint64, []byte) error { return nil }) }); err != nil {
 		return err
 	}
 	archived, archiveErr := r.Store.List(ctx, archiveKind)
@@ -281,7 +286,7 @@ func (e *entry) each(take func(log int, key uint64, record []byte) error) (err e
 	return cmp.Or(err, records.Close())
 }
 
-func (r *reader) readLog(ctx context.Context, each func(log int, key uint64, record []byte) error) error {
+func (r *reader) readLog(ctx context.Context, each func(*entry) error) error {
 	var previous [32]byte
 	take := func(name string, e *entry) error {
 		if e.number > r.last.first && e.previous != previous {
@@ -290,7 +295,7 @@ func (r *reader) readLog(ctx context.Context, each func(log int, key uint64, rec
 		previous, r.contents.Round = e.hash, e.round
 		r.contents.Entries++
 		r.contents.Bytes += uint64(len(e.records))
-		return e.each(each)
+		return each(e)
 	}
 	if err := readAhead(ctx, r.last.earlier(), r.readEntry, take); err != nil {
 		return err

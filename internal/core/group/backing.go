@@ -61,6 +61,7 @@ type backing struct {
 	awaitedAt time.Time // since when the member has waited for that; zero if it waits for none
 	slow      bool
 
+	endorsed []byte // see factEndorsed
 	spared   inspection
 	rollback rollbackCheck
 	tracing  tracing
@@ -291,6 +292,9 @@ func (s backupSource) Describe() (store.Changes, uint64) {
 	}
 	facts := store.Changes{store.Copied: claim{lapse: b.claim, round: s.order.Last()}.encode(), factEnd: s.end()}
 	s.describeTrace(facts)
+	if b.endorsed != nil {
+		facts[factEndorsed] = b.endorsed
+	}
 	for _, fact := range slices.Concat(backedFacts, b.cfg.Backup.Facts) {
 		if value := b.disk.Facts.Get(fact); value != nil {
 			facts[fact] = value

@@ -54,7 +54,7 @@ func (b *backed) open(member int, to Backup) *backed {
 func (b *backed) restored() *backed {
 	r := &backed{t: b.t, bare: memstore.New(), objects: b.objects, now: b.now}
 	b.objects.Err = nil
-	_, err := backup.Restore(b.t.Context(), backup.Place{Store: b.objects, Committee: seven.Committee, Member: b.self}, r.bare.Disk)
+	_, err := backup.Restore(b.t.Context(), backup.Place{Store: b.objects, Committee: seven.Committee, Member: b.self}, r.bare.Disk, nil)
 	must(b.t, err)
 	return r.open(b.self, Backup{Store: b.objects})
 }

@@ -25,9 +25,11 @@ func (s backupSource) Bridge(facts store.Changes) (epochs []backup.Epoch, ok boo
 	_, unchains := s.machine.(Unchainer)
 	switch {
 	case r.Close() != nil: // release 0.6.0 wrote the entry
-	case !bytes.Equal(facts[store.Era], s.disk.Facts.Get(store.Era)):
 	case unchains: // some epochs may be in no history
 	case s.Moved() && !s.restoredFrom(facts): // the backup may hold epochs that the group has now forgotten
+	case bytes.Equal(facts[factEndorsed], s.parser.Group.ID[:]): // see cross.go
+		return s.historyAfter(s.parser.Era.Base)
+	case !bytes.Equal(facts[store.Era], s.disk.Facts.Get(store.Era)):
 	case !s.remembers(signed):
 	default:
 		return s.historyAfter(epoch)

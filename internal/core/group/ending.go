@@ -72,11 +72,25 @@ type ending struct {
 	proposed     *Era                 // what this member has signed, if anything
 	endorsements []*receipt.Statement // by member: the latest
 	certified    *Era
+
+	unsent *receipt.Statement // its own, while that waits for the backup
+	ask    uint64
 }
 
 // Endorse signs the next era, if the state with which this one ended has reached the disk. It syncs that first:
 // the peers may have nobody else to copy it from.
+// The signature counts once the backup leads to that state too, so the owner calls this in every turn.
 func (m *Member) Endorse() {
+	m.signNextEra()
+	n := &m.ending
+	if own := n.unsent; own != nil && (m.backing.allows(n.ask) || m.backing.spares()) {
+		n.unsent = nil
+		n.hear(m.self, own)
+		m.Broadcast(m.peers, Encode(Endorsement(*own)))
+	}
+}
+
+func (m *Member) signNextEra() {
 	n := &m.ending
 	if n.proposed != nil || m.state == nil || m.err != nil {
 		return
@@ -93,9 +107,9 @@ func (m *Member) Endorse() {
 		return
 	}
 	n.proposed = &Era{Number: m.parser.Era.Number + 1, Previous: m.parser.Group.ID, Base: base, State: pages.Summary()}
-	own := m.parser.Verifier.Sign(m.self, m.cfg.Identity, receipt.Heads{receipt.Outcomes: m.parser.firstHead(n.proposed)})
-	n.hear(m.self, own)
-	m.Broadcast(m.peers, Encode(Endorsement(*own)))
+	n.unsent = m.parser.Verifier.Sign(m.self, m.cfg.Identity, receipt.Heads{receipt.Outcomes: m.parser.firstHead(n.proposed)})
+	m.backing.endorsed = m.parser.In(*n.proposed).Group.ID[:]
+	n.ask = m.backing.ask()
 }
 
 // Endorsers returns who has signed the same next era as this member, itself included.
@@ -163,7 +177,7 @@ func (n *ending) hearStatus(from int, s PeerStatus) {
 	switch {
 	case stranger && n.parser.Era.Number > 0:
 		n.send(from, n.parser.Era)
-	case !stranger && s.Ask && n.proposed != nil:
+	case !stranger && s.Ask && n.endorsements[n.self] != nil:
 		n.send(from, Endorsement(*n.endorsements[n.self]))
 	}
 }

@@ -75,16 +75,23 @@ func (s *State) adopt(now time.Time, record *catchup.Record) { s.adoptOr(now, re
 
 // adoptOr applies an epoch that was not decided in this run, and fails with mismatch unless it has the record's outcome.
 func (s *State) adoptOr(now time.Time, record *catchup.Record, mismatch error) {
-	for _, b := range record.Blocks {
-		if !b.LeftOut() && !s.OK(corrupt("a block in history", s.parser.codec.Decode(b))) {
-			return
-		}
+	if !s.OK(s.parser.decodeContents(record)) {
+		return
 	}
 	s.order.Adopt(record.Epoch)
 	// An epoch that met a damaged page has no outcome. To report a mismatch would hide the damage, which a repair mends.
 	if s.apply(now, record.Epoch, true) != record.Step && s.err == nil {
 		s.OK(mismatch)
 	}
+}
+
+func (p *Parser) decodeContents(record *catchup.Record) error {
+	for b := range record.Kept() {
+		if err := p.codec.Decode(b); err != nil {
+			return corrupt("a block in history", err)
+		}
+	}
+	return nil
 }
 
 // note takes from an accepted block what counts before it is ordered.

@@ -133,14 +133,9 @@ func (m *Member) openState(now time.Time) (*State, error) {
 		return nil, err
 	}
 	pages.Recalled, m.archivist.custody.surveyed, m.archivist.custody.surveyAt = &m.archivist.recalled, false, now
-	stored, err := pages.Get(keyProgress)
+	progress, err := m.parser.readProgress(pages)
 	if err != nil {
 		return nil, err
-	}
-	reader := codec.NewReader(stored)
-	progress := m.parser.Group.ReadProgress(reader)
-	if err := reader.Close(); err != nil {
-		return nil, corrupt("the order's progress", err)
 	}
 	o := order.New(m.parser.Group, m.self, m.cfg.Identity, progress)
 	st, err := openStorage(now, m.env, pages, o)
@@ -157,6 +152,16 @@ func (m *Member) openState(now time.Time) (*State, error) {
 	}
 	s.outcomes.Links()[0].Data.Figures = s.machine.Figures()
 	return s, nil
+}
+
+func (p *Parser) readProgress(pages store.Reader) (order.Progress, error) {
+	stored, err := pages.Get(keyProgress)
+	if err != nil {
+		return order.Progress{}, err
+	}
+	reader := codec.NewReader(stored)
+	progress := p.Group.ReadProgress(reader)
+	return progress, corrupt("the order's progress", reader.Close())
 }
 
 // load opens the state, and brings it up to the stored history and blocks.

@@ -116,3 +116,26 @@ func TestABackupIsNeverBehindThoughThePowerFailsAtAnyWrite(t *testing.T) {
 		}
 	}
 }
+
+func TestErasEndWithNoWaitForASave(t *testing.T) {
+	t.Parallel()
+	c := newBacked(t)
+	c.payFor(150 * time.Millisecond)
+	c.keepDown(0, 1) // so that each of the others endorses every era
+	c.stall(c.nodes, true)
+	for era := range 2 {
+		c.retryUntil(func() bool { // some votes go to the signers that are down
+			if len(c.eras) == era {
+				c.voteToEndEra()
+			}
+			return len(c.eras) > era
+		})
+		c.payFor(100 * time.Millisecond)
+	}
+	for _, n := range c.nodes[2:] {
+		n.checkRestorable(n.vault.sent)
+	}
+	if c.Err != nil || len(c.eras) < 2 || c.Reached["backup: restored across several"] < c.quorum {
+		t.Fatal(c.Err, c.Reached)
+	}
+}

@@ -355,7 +355,14 @@ func (n *node) restoreVault() (current bool) {
 
 // readVault adds its era's offset to the backup's round.
 func (n *node) readVault(into *memstore.Disk) (backup.Contents, error) {
-	contents, err := backup.Restore(context.Background(), backup.Place{Store: n.vault.store(), Committee: n.w.group.Committee, Member: n.member}, into.Disk)
+	from := backup.Place{Store: n.vault.store(), Committee: n.w.group.Committee, Member: n.member}
+	contents, err := backup.Restore(context.Background(), from, into.Disk, func(disk store.Disk, legs []backup.Leg, last []byte) error {
+		n.w.count("backup: restored across an era's end")
+		if len(legs) > 1 {
+			n.w.count("backup: restored across several")
+		}
+		return replica.Cross(from.Committee)(disk, legs, last)
+	})
 	contents.Round += n.w.eraOf(into).offset
 	return contents, err
 }
