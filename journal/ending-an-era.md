@@ -68,6 +68,7 @@ write to the backup. A signer that did not endorse still saves first, but five o
 ## What was left out
 
 - **Cancelling.** An era that stays closing costs only two rounds on each confirmation. With a newcomer who may never come, it will be needed.
+- **Sealing the open volume while closing,** so that the conversion need not copy it. A volume has at most 32 MiB.
 - **Statements that name their era.** With the same keys and the marks carried along, a receipt that mixes eras is as good as any.
 - **A mark beside the key for each era.** A folder from an earlier era is an old disk like any other, and its backup shows that.
 

@@ -18,7 +18,7 @@ var errEraEnded = unknownOutcome(request.CodeRecovering, "the group is beginning
 // Invariant: from the epoch of the vote on, the signer attests no entry of the ledger that the order has yet to apply. A
 // block leaves only once the epochs before it are durable, so that holds across restarts too.
 type closing struct {
-	self       int
+	*env
 	plan       *plan.Runner
 	standing   *group.Standing
 	follower   *follow.Follower
@@ -41,6 +41,9 @@ func (c *closing) attestable() (position uint64, pledge follow.Noticed) {
 func (c *closing) owesReady() bool {
 	s := c.plan.Status()
 	if !s.Closing.Voted || s.Closing.HasReady(c.self) {
+		return false
+	}
+	if c.full { // beginning an era takes some room
 		return false
 	}
 	if c.standing.Stage() < group.Sound || c.follower.Status().Halted() || c.milestones.doubt != nil {

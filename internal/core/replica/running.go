@@ -144,7 +144,7 @@ func (r *running) assembleCalls(lastPoll *Poll) {
 
 // assembleRounds builds the parts that ask for the signer's blocks, and fill them.
 func (r *running) assembleRounds(t *timing, v *receipt.Verifier) {
-	era := &closing{self: r.self, plan: r.plan, standing: r.standing, follower: r.follower, marks: r.marks, milestones: r.milestones}
+	era := &closing{env: r.env, plan: r.plan, standing: r.standing, follower: r.follower, marks: r.marks, milestones: r.milestones}
 	r.demand = &demand{
 		env: r.env, order: r.order, standing: r.standing, plan: r.plan, agreement: r.agreement, meter: r.meter, timing: t,
 		admission: r.admission, intake: r.intake, answerer: r.answerer, index: r.index, waiters: r.waiters,

@@ -123,13 +123,8 @@ func TestErasEndWithNoWaitForASave(t *testing.T) {
 	c.payFor(150 * time.Millisecond)
 	c.keepDown(0, 1) // so that each of the others endorses every era
 	c.stall(c.nodes, true)
-	for era := range 2 {
-		c.retryUntil(func() bool { // some votes go to the signers that are down
-			if len(c.eras) == era {
-				c.voteToEndEra()
-			}
-			return len(c.eras) > era
-		})
+	for range 2 {
+		c.endEra()
 		c.payFor(100 * time.Millisecond)
 	}
 	for _, n := range c.nodes[2:] {

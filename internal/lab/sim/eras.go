@@ -15,10 +15,10 @@ import (
 	"quorate/internal/identity/charter"
 )
 
-// In the million seeds from firstEnding on, in any range but that of upgrades, operators keep voting to end the era.
+// In the million seeds from firstEnding on, in any range, operators keep voting to end the era.
 const firstEnding = 80_000_000
 
-func (w *world) endsEras() bool { return w.Seed%1e9/1e6 == firstEnding/1e6 && !w.upgrades() }
+func (w *world) endsEras() bool { return w.Seed%1e9/1e6 == firstEnding/1e6 }
 
 // era is one that the operators' vote began. The zero value is that in which the live plan first ran.
 type era struct {
@@ -156,8 +156,8 @@ func (v *vigil) follow(ended *process) {
 	if v == nil {
 		return
 	}
-	if i := slices.Index(v.quorum, ended); i >= 0 && ended.node.process != nil {
-		v.quorum[i], v.asking = ended.node.process, v.asking.Without(ended.member)
+	if i := slices.Index(v.quorum, ended); i >= 0 && ended.process != nil {
+		v.quorum[i], v.asking = ended.process, v.asking.Without(ended.member)
 	}
 }
 

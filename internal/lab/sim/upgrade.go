@@ -198,9 +198,15 @@ func (c *cutter) stopped(err error) {
 func (c *cutter) noteEra() {
 	w := c.w
 	era, _ := c.signer.NextEra()
-	if w.logf("%v begins era %d after epoch %d", c.node, era.Number, era.Base); w.upgrade.era == nil {
+	w.logf("%v begins era %d after epoch %d", c.node, era.Number, era.Base)
+	known := w.parser
+	if later, ok := w.eraNumbered(era.Number); ok {
+		w.count("cut: joined a later era")
+		known = later.parser
+	}
+	if w.upgrade.era == nil {
 		w.upgrade.era, w.parser = &era, w.parser.In(era)
-	} else if w.parser.In(era).Group.ID != w.parser.Group.ID {
+	} else if w.parser.In(era).Group.ID != known.Group.ID {
 		w.fail("cut: %v begins another era than its peers", c.node)
 	}
 	if !c.signer.Endorsers().Has(c.member) {
