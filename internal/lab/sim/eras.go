@@ -46,9 +46,14 @@ func (w *world) latestEra() era {
 
 // keepEndingEras lasts as long as the storm. In some runs one vote follows hard on another, so that absentees miss several eras.
 func (w *world) keepEndingEras() {
-	if w.endsEras() {
-		w.duringStorm(pick(w, 15, 40, 100), w.voteToEndEra)
+	if !w.endsEras() {
+		return
 	}
+	w.duringStorm(pick(w, 15, 40, 100), func() {
+		if !w.holding() { // each era restarts a copy of the state, so a slow one never ends while they keep coming
+			w.voteToEndEra()
+		}
+	})
 }
 
 func (w *world) voteToEndEra() {
