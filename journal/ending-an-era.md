@@ -44,6 +44,12 @@ kinds. The API lists a waiting amendment in a field of its own, since 0.6.0's `p
 - **With an era every two seconds, health never named an idle signer.** What signers notice of their peers lasts for one run, and naming takes 5 s. The outside
   check now ends no era during that episode.
 
+- **Eras that come faster than a copy of the state keep a latecomer out,** since each restarts that copy. Two seeds ended an era every few seconds while a signer
+  copied in chunks of 2 KiB. The simulation now casts no vote while it holds the faults still for a verdict.
+- **In about one seed of 200 with backups, the rounds don't stop.** In the one that was traced, two liars each ran twice. Their blocks were no longer ordered,
+  so they kept asking for rounds. All was paid, and the group fell silent when they stopped or restarted. Other seeds stay busy with no era, but this
+  very pattern could not be staged without one, so it is open whether eras make it likelier.
+
 These were found by reading, before any test:
 
 - A copy's claim names a round of the old era, which could hide its original's first blocks in the new one. `Begin` lowers it to the era's base.
@@ -74,4 +80,15 @@ write to the backup. A signer that did not endorse still saves first, but five o
 
 ## The pause
 
-PAUSE
+The aim was a pause no longer than that of a restart of all signers. **It is missed, by 0.2 to 1.1 s.** Seven signers with backups in folders took 100
+requests a second. They shared eight cores with other heavy work, so each figure is noisy. Each is the longest gap between two confirmations at
+the client. Eras and restarts took turns, and a restart was a kill of all seven, with an immediate start.
+
+| coins | end of an era, s | restart of all, s | neither, s |
+|---|---|---|---|
+| 20,000 | 1.37, 1.17, 0.97 | 0.81, 0.85, 0.74 | 0.12 |
+| 1 million | 2.19, 1.45, 1.29 | 1.10, 0.73, 1.13 | 0.20 |
+
+An era's end includes a start, and more. In one signer's log, closing took 0.17 s, endorsing and shutting the folder 0.23 s, the conversion and the
+reopening 0.20 s, and recovery 0.23 s. The conversion opens the folder twice more than a start does. Emptying the logs in place would save most of
+that, but needs its own argument for crashes. No bucket was timed, and no larger state.
