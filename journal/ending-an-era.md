@@ -92,3 +92,6 @@ the client. Eras and restarts took turns, and a restart was a kill of all seven,
 An era's end includes a start, and more. In one signer's log, closing took 0.17 s, endorsing and shutting the folder 0.23 s, the conversion and the
 reopening 0.20 s, and recovery 0.23 s. The conversion opens the folder twice more than a start does. Emptying the logs in place would save most of
 that, but needs its own argument for crashes. No bucket was timed, and no larger state.
+
+Slow disks make it much worse. In one run of the outside check with `--disks`, an era ended while one signer's syncs took 100 ms and another's hung. Payments
+stopped for 9 s, and 120 requests of that run missed the limit of 10 s, by up to 4.7 s. Promises 1 to 4 held. That run was made before the backup's log ran on.
