@@ -44,6 +44,7 @@ In each subject, read the entries in bold first.
 - [Undo that belongs to the state](undo-in-boxes.md)
 - **[A border around the plan](the-plans-border.md)**
 - **[An era names its committee](committee.md)**
+- **[A running group ends its era](ending-an-era.md)**
 
 ## Many treasuries and addresses
 
@@ -105,6 +106,7 @@ In each subject, read the entries in bold first.
 - **[No restore without a word](no-restore-without-a-word.md)**
 - **[A start goes on from the backup's last checkpoint](bridge-to-the-last-checkpoint.md)**
 - [What real buckets do, and SeaweedFS doesn't](real-buckets.md)
+- **[A backup is compared by content](a-backup-is-compared-by-content.md)**
 
 ## Books, control and the gateway
 
