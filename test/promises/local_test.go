@@ -54,7 +54,7 @@ func TestPromisesHoldOnLostFullAndSlowDisks(t *testing.T) {
 }
 
 func TestPromisesHoldAcrossTwentyEras(t *testing.T) {
-	checkLocally(t, options{eras: 20, duration: 90 * time.Second})
+	checkLocally(t, options{eras: 20, duration: 2 * time.Minute})
 }
 
 // This seed upgrades one signer at a time, with no outage.
