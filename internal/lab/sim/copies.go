@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/base/store"
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
 )
@@ -24,7 +25,7 @@ func (n *node) vouch() {
 			return
 		}
 		if point, err := p.replica.Point(); err == nil && p.replica.Vouch(now, point.Name) == nil {
-			n.vouchedIn = p
+			n.vouchedIn, n.vouchedOnCopy = p, n.disk.Facts.Get(store.Copied) != nil
 		}
 	})
 }

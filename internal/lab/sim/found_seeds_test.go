@@ -13,3 +13,8 @@ func wantSeedPasses(t *testing.T, seed uint64) {
 func TestAMovedGroupIsPausedBeforeItIsReadyThoughAChangeWasUnderWay(t *testing.T) {
 	wantSeedPasses(t, firstBacked+4_970_105)
 }
+
+// Its word is vetoed, it gets level, and the era ends while others are still on copies. Its next word is an original's.
+func TestASignerWhoseBackupHadLapsedMayVouchOnceItIsLevel(t *testing.T) {
+	wantSeedPasses(t, 750_080_370_009)
+}

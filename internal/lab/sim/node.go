@@ -38,6 +38,7 @@ type node struct {
 	disk, backup  *memstore.Disk
 	vault         *vault         // nil without a backup
 	vouchedIn     *process       // the last run that took its operator's word
+	vouchedOnCopy bool           // it had yet to get level then
 	process       *process       // nil while it is down
 	cutter        *cutter        // runs in place of a process until the cut
 	draft         *memstore.Disk // of an old release's disk
