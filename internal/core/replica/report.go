@@ -57,10 +57,10 @@ func (d *diagnosis) phase(now time.Time) (phase, detail string) {
 		return "halted", d.readiness.halted(now)
 	case s.SyncTimes(now).Hung():
 		return string(Unresponsive), s.SyncTimes(now).Warning()
-	case d.readiness.ended():
-		return "recovering", "the era has ended; waiting for a quorum to sign the next"
 	case s.Copies().Restored && !d.readiness.ready(now):
 		return string(Restored), ExplainRestored(d.cfg.Committee, s.Copies())
+	case d.readiness.ended():
+		return "recovering", "the era has ended; waiting for a quorum to sign the next"
 	case s.Copying() != "" && d.readiness.unavailable(now) != nil:
 		return "snapshot", s.Copying()
 	case s.Behind():

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -97,4 +98,24 @@ func TestAnEraStaysClosingWhileThreeDisksAreFull(t *testing.T) {
 	require.NoError(t, c.Err)
 	require.Equal(t, treasury.Closing{Amended: 1}, c.nodes[6].process.replica.Status().Closing)
 	require.Len(t, c.eras, 1)
+}
+
+func TestAGroupThatIsRestoredInTheEndOfAnEraAsksForItsOperators(t *testing.T) {
+	t.Parallel()
+	c := newBacked(t)
+	c.play(time.Second)
+	c.voteToEndEra()
+	for end := c.now + 10*time.Second; !strings.Contains(c.report(0).Detail, "the era has ended"); c.play(100 * time.Microsecond) {
+		require.Less(t, c.now, end, c.describe())
+	}
+	c.keepDown(0, 1, 2, 3, 4, 5, 6)
+	for _, n := range c.nodes {
+		n.restoreVault()
+	}
+	c.bringUp(0, 1, 2, 3, 4, 5, 6)
+	c.play(2 * time.Second)
+	require.Equal(t, "restored", c.report(0).Phase, c.report(0).Detail)
+	c.comeBack()
+	require.True(t, c.report(0).Ready, c.describe())
+	require.EqualValues(t, 1, c.report(0).Era)
 }
