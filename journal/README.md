@@ -837,3 +837,4 @@ In each subject, read the entries in bold first.
 - [Two slow cases that had no test](late-looks-and-returns.md)
 - [Clients' records after the last fix](the-closing-check.md)
 - [10,012 seeds after the last fix](the-last-ten-thousand-seeds.md)
+- [Seeds after plan 7](seeds-after-plan-7.md)

@@ -76,3 +76,21 @@ Before the runner gets a goroutine:
 - Applying, trying and flushing must be able to end late too. Only reads can now.
 - `access.Keys` is updated inside the job that applies an epoch. It is safe to read meanwhile, but would run ahead of the status.
 - Each batch passes through a read job before it is admitted, which would then add a trip between goroutines.
+
+## The whole release, on a quiet machine
+
+0.6.0 and the later code ran in turn on 32 idle AMD EPYC cores, with one core a signer, 10,000 skewed treasuries and 3 million coins. The later code has all the fixes of plan 7 too, so these figures don't isolate the border. Every audit passed.
+
+| case | 0.6.0 | 4648925b |
+|---|---|---|
+| p99 at 2,000/s, one treasury, ms | 51.1, 30.7, 32.7 | 34.3, 31.1, 35.9 |
+| p99 at 2,000/s, ms | 45.5, 44.3, 46.3 | 45.9, 47.5, 50.3 |
+| confirmed a second, of 17,000 offered | 14,985, 15,913, 15,492 | 14,408, 14,487, 15,346 |
+
+| case | 0.6.0 | a722d29f |
+|---|---|---|
+| p99 at 2,000/s, ms | 51.9, 50.3, 62.3, 45.5 | 49.5, 65.5, 61.5, 54.3 |
+| the same with backups | 83.9, 71.1, 70.3, 77.5 | 83.9, 79.1, 66.3, 77.5 |
+| confirmed a second, of 19,000 offered | 13,947, 13,995, 15,007, 15,521 | 14,296, 14,708, 14,180, 13,785 |
+
+The ranges overlap in every row. But each median of the later code is the worse one, by 2 to 6% in the rate and by up to 13% in the p99. So a small cost is likely, and it was not profiled.
