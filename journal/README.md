@@ -838,3 +838,4 @@ In each subject, read the entries in bold first.
 - [Clients' records after the last fix](the-closing-check.md)
 - [10,012 seeds after the last fix](the-last-ten-thousand-seeds.md)
 - [Seeds after plan 7](seeds-after-plan-7.md)
+- [Running the checks side by side](checks-side-by-side.md)

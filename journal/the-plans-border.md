@@ -93,4 +93,4 @@ Before the runner gets a goroutine:
 | the same with backups | 83.9, 71.1, 70.3, 77.5 | 83.9, 79.1, 66.3, 77.5 |
 | confirmed a second, of 19,000 offered | 13,947, 13,995, 15,007, 15,521 | 14,296, 14,708, 14,180, 13,785 |
 
-The ranges overlap in every row. But each median of the later code is the worse one, by 2 to 6% in the rate and by up to 13% in the p99. So a small cost is likely, and it was not profiled.
+The ranges overlap in every row. But each median of the later code is the worse one, by 2 to 7% in the rate and by up to 13% in the p99. So a small cost is likely, and it was not profiled.
