@@ -98,6 +98,7 @@ func (f *benchFlags) declare(s *pflag.FlagSet) {
 	s.IntVar(&f.spec.Burst, "burst", 0, "send this many more withdrawals at once")
 	s.DurationVar(&f.spec.BurstAt, "burst-at", 0, "when to send the burst")
 	s.Float64Var(&f.flood, "flood", 0, "treasury 0 sends this many withdrawals a second on top of --rate")
+	s.Float64Var(&f.spec.Bursty, "bursty", 0, "send this `share` of the load in bursts of up to 200, each from one treasury")
 	s.DurationVar(&f.spec.AllPayAt, "all-pay-at", 0, "every treasury pays once more, within one second from this time")
 	s.StringVar(&f.faultsFile, "faults", "", "`file` like faults.csv, for a generated load")
 	s.DurationVar(&f.randomFaults, "random-faults", 0, "draw a schedule of faults that each last about this long")

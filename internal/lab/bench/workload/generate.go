@@ -29,12 +29,15 @@ type Spec struct {
 	// With AllPay, every treasury pays once more within the second from AllPayAt.
 	AllPay   bool
 	AllPayAt time.Duration
+	// Bursty is the share of the load that comes in bursts: one treasury's withdrawals, all at one instant.
+	Bursty float64
 }
 
 // The unevenness of generated load.
 const (
 	clumpShare    = 0.1                   // of the withdrawals come in clumps, all at one instant...
 	clumpSpan     = 20 * time.Millisecond // ...of up to this much of the load
+	largestBurst  = 200                   // see [Spec.Bursty]; each doubling of the size is as likely
 	busyShare     = 0.15                  // of the withdrawals go to a few busy addresses
 	busyAddresses = 16
 	retryShare    = 0.01   // of the withdrawals are followed by a repeat of a recent one...
@@ -73,6 +76,8 @@ func Generate(s Spec) (*Workload, error) {
 		return nil, errors.New("burst: want 0 or more")
 	case s.Burst > 0 && (s.BurstAt < 0 || s.BurstAt >= s.Duration):
 		return nil, errors.New("burst-at: want a time within the duration")
+	case !(s.Bursty >= 0 && s.Bursty <= 1):
+		return nil, errors.New("bursty: want a share from 0 to 1")
 	case s.AllPay && (s.AllPayAt < 0 || s.AllPayAt >= s.Duration):
 		return nil, errors.New("all-pay-at: want a time within the duration")
 	}
@@ -162,30 +167,35 @@ func (s Spec) deposits(yield func(Coins, error) bool) {
 	}
 }
 
-// withdrawals yields Poisson arrivals, of which some are clumps.
+// withdrawals yields Poisson arrivals, of which some are clumps and some are bursts.
 func (s Spec) withdrawals(yield func(Withdrawal, error) bool) {
 	g, rate := newRequests(s, yield), s.rate()
 	largestClump := max(2, int(rate*clumpSpan.Seconds()))
-	singles, clumps := rate*(1-clumpShare), rate*clumpShare/(float64(largestClump+1)/2)
+	mixed, meanBurst := rate*(1-s.Bursty), (largestBurst-1)/math.Log(largestBurst)
+	singles, clumps, bursts := mixed*(1-clumpShare), mixed*clumpShare/(float64(largestClump+1)/2), rate*s.Bursty/meanBurst
+	arrivals := singles + clumps + bursts
 	burst, round := s.Burst, s.newRound(g)
 	for now := 0.0; ; {
-		now = min(now+g.ExpFloat64()/(singles+clumps), s.Duration.Seconds())
+		now = min(now+g.ExpFloat64()/arrivals, s.Duration.Seconds())
 		at := time.Duration(now*1000) * time.Millisecond
 		over := now == s.Duration.Seconds()
 		if burst > 0 && (over || at >= s.BurstAt) {
-			if !round(s.BurstAt) || !g.send(s.BurstAt, burst) {
+			if !round(s.BurstAt) || !g.send(s.BurstAt, burst, anyTreasury) {
 				return
 			}
 			burst = 0
 		}
-		count := 1
-		if g.Float64()*(singles+clumps) < clumps {
+		count, treasury := 1, anyTreasury
+		switch kind := g.Float64() * arrivals; {
+		case kind < clumps:
 			count += g.IntN(largestClump)
+		case kind < clumps+bursts:
+			count, treasury = int(math.Round(math.Pow(largestBurst, g.Float64()))), g.treasury()
 		}
 		if over {
 			round(math.MaxInt64)
 		}
-		if over || !round(at) || !g.send(at, count) {
+		if over || !round(at) || !g.send(at, count, treasury) {
 			return
 		}
 	}
@@ -230,10 +240,16 @@ func newRequests(s Spec, yield func(Withdrawal, error) bool) *requests {
 	return g
 }
 
-// send yields count new withdrawals, and the repeats that follow them.
-func (g *requests) send(at time.Duration, count int) bool {
+// anyTreasury lets each withdrawal draw its own.
+const anyTreasury = -1
+
+// send yields count new withdrawals from a treasury, and the repeats that follow them.
+func (g *requests) send(at time.Duration, count, treasury int) bool {
 	for range count {
 		w := g.draw(at)
+		if treasury != anyTreasury {
+			w.Treasury = treasury
+		}
 		g.recent[g.made%recentRows] = w
 		if g.made++; !g.yield(w, nil) {
 			return false
@@ -254,11 +270,16 @@ func (g *requests) send(at time.Duration, count int) bool {
 func (g *requests) draw(at time.Duration) Withdrawal {
 	var id [16]byte
 	g.fill(id[:])
-	treasury, _ := slices.BinarySearch(g.upTo, g.Float64()*g.upTo[len(g.upTo)-1])
 	return Withdrawal{
-		At: at, Treasury: treasury, ID: hex.EncodeToString(id[:]),
+		At: at, Treasury: g.treasury(), ID: hex.EncodeToString(id[:]),
 		Address: g.address(), Amount: amounts.Withdrawals.Draw(g.Rand), Via: ViaClient,
 	}
+}
+
+// treasury draws one in proportion to its rate.
+func (g *requests) treasury() int {
+	treasury, _ := slices.BinarySearch(g.upTo, g.Float64()*g.upTo[len(g.upTo)-1])
+	return treasury
 }
 
 func (g *requests) address() string {

@@ -34,3 +34,28 @@ func TestAllPayInOrderAmongOtherRows(t *testing.T) {
 		t.Errorf("%d treasuries pay", len(paying))
 	}
 }
+
+func TestBurstsComeFromOneTreasuryAndKeepItsRate(t *testing.T) {
+	const seconds = 200
+	rates := []float64{900, 100}
+	w, err := Generate(Spec{Rates: rates, Duration: seconds * time.Second, Bursty: 0.5, Seed: 3})
+	if err != nil {
+		t.Fatal(err)
+	}
+	var sent [2]float64
+	together, most := map[time.Duration]int{}, 0
+	for row := range w.Withdrawals {
+		if sent[row.Treasury]++; row.Treasury == 1 {
+			together[row.At]++
+			most = max(most, together[row.At])
+		}
+	}
+	for treasury, rate := range rates {
+		if got := sent[treasury] / seconds; got < 0.85*rate || got > 1.15*rate {
+			t.Errorf("treasury %d sends %.0f a second, want about %.0f", treasury, got, rate)
+		}
+	}
+	if most < largestBurst/2 {
+		t.Errorf("the quiet treasury sends at most %d at once", most)
+	}
+}
