@@ -16,6 +16,7 @@ import (
 	"strings"
 	"time"
 
+	"quorate/internal/base/idle"
 	"quorate/internal/identity/tlsid"
 )
 
@@ -84,15 +85,13 @@ func askedWait(err error) time.Duration {
 
 // post tries once. Only a status from 200 to 299 means that the back end has taken the message.
 func (e *Endpoint) post(ctx context.Context, id string, body []byte) error {
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	silence := time.AfterFunc(postTimeout, func() { cancel(errSilent) })
-	defer silence.Stop()
+	ctx, watch, stop := idle.Limit(ctx, postTimeout, errSilent)
+	defer stop()
 	r, err := http.NewRequestWithContext(ctx, http.MethodPost, e.url, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
-	r.Body = io.NopCloser(io.TeeReader(r.Body, postponing{silence}))
+	r.Body = watch.Body(r.Body)
 	now := strconv.FormatInt(time.Now().Unix(), 10)
 	r.Header.Set("Content-Type", contentJSON)
 	r.Header.Set("Webhook-Id", id)
@@ -108,14 +107,6 @@ func (e *Endpoint) post(ctx context.Context, id string, body []byte) error {
 		return rejectionOf(reply)
 	}
 	return nil
-}
-
-// postponing starts a timeout afresh for each piece of a body.
-type postponing struct{ timeout *time.Timer }
-
-func (p postponing) Write(piece []byte) (int, error) {
-	p.timeout.Reset(postTimeout)
-	return len(piece), nil
 }
 
 func (e *Endpoint) sign(id, timestamp string, body []byte) string {

@@ -3,11 +3,10 @@ package s3
 import (
 	"context"
 	"errors"
-	"io"
 	"net/http"
-	"sync/atomic"
 	"time"
 
+	"quorate/internal/base/idle"
 	"quorate/internal/base/objects"
 )
 
@@ -34,18 +33,11 @@ func (s silence) of(sent int) time.Duration {
 
 // try is one attempt at a call. It travels in the call's context, where [watched] finds it.
 type try struct {
-	began   time.Time
-	movedAt atomic.Int64 // since it began
-	cancel  context.CancelFunc
+	idle   *idle.Watch
+	cancel context.CancelFunc
 }
 
 type tryKey struct{}
-
-func (t *try) move() { t.movedAt.Store(int64(time.Since(t.began))) }
-
-func (t *try) silentFor() time.Duration {
-	return time.Since(t.began) - time.Duration(t.movedAt.Load())
-}
 
 // call describes what [patiently] runs.
 type call struct {
@@ -65,7 +57,7 @@ func patiently[T any](ctx context.Context, s *Server, c call, op func(context.Co
 	defer cancel()
 	results := make(chan result)
 	begin := func() *try {
-		t := &try{began: time.Now()}
+		t := &try{idle: idle.New()}
 		own, cancel := context.WithCancel(context.WithValue(ctx, tryKey{}, t))
 		t.cancel = cancel
 		go func() {
@@ -81,8 +73,8 @@ func patiently[T any](ctx context.Context, s *Server, c call, op func(context.Co
 	latest := first
 	for {
 		switch {
-		case min(first.silentFor(), latest.silentFor()) < secondTryAfter.of(c.sent):
-		case first.silentFor() >= giveUpAfter.of(c.sent):
+		case min(first.idle.Time(), latest.idle.Time()) < secondTryAfter.of(c.sent):
+		case first.idle.Time() >= giveUpAfter.of(c.sent):
 			return none, objects.ErrSilent
 		case !c.once:
 			if latest != first {
@@ -113,25 +105,12 @@ func (w watched) RoundTrip(request *http.Request) (*http.Response, error) {
 	}
 	if request.Body != nil {
 		request = request.Clone(request.Context())
-		request.Body = watchedBody{request.Body, t}
+		request.Body = t.idle.Body(request.Body)
 	}
 	answer, err := w.RoundTripper.RoundTrip(request)
 	if err == nil {
-		t.move()
-		answer.Body = watchedBody{answer.Body, t}
+		t.idle.Move()
+		answer.Body = t.idle.Body(answer.Body)
 	}
 	return answer, err
-}
-
-type watchedBody struct {
-	io.ReadCloser
-	try *try
-}
-
-func (b watchedBody) Read(p []byte) (int, error) {
-	n, err := b.ReadCloser.Read(p)
-	if n > 0 {
-		b.try.move()
-	}
-	return n, err
 }

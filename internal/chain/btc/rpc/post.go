@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"time"
 
+	"quorate/internal/base/idle"
 	"quorate/internal/base/sleep"
 )
 
@@ -40,12 +41,10 @@ func (c *Client) postOnce(ctx context.Context, body []byte, limit int64) (status
 	case <-ctx.Done():
 		return 0, nil, c.noAnswer(context.Cause(ctx))
 	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	watchdog := time.AfterFunc(silence, func() { cancel(errSilent) })
-	defer watchdog.Stop()
+	ctx, watch, stop := idle.Limit(ctx, silence, errSilent)
+	defer stop()
 
-	call, err := c.request(ctx, body, watchdog)
+	call, err := c.request(ctx, body, watch)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -53,8 +52,8 @@ func (c *Client) postOnce(ctx context.Context, body []byte, limit int64) (status
 	if err != nil {
 		return 0, nil, c.broken(ctx, errors.Unwrap(err))
 	}
-	watchdog.Reset(silence)
-	answer, err = io.ReadAll(io.LimitReader(watched{response.Body, watchdog}, limit+1))
+	watch.Move()
+	answer, err = io.ReadAll(io.LimitReader(watch.Body(response.Body), limit+1))
 	if err = errors.Join(err, response.Body.Close()); err != nil {
 		return 0, nil, c.broken(ctx, err)
 	} else if int64(len(answer)) > limit {
@@ -63,12 +62,12 @@ func (c *Client) postOnce(ctx context.Context, body []byte, limit int64) (status
 	return response.StatusCode, answer, nil
 }
 
-func (c *Client) request(ctx context.Context, body []byte, watchdog *time.Timer) (*http.Request, error) {
+func (c *Client) request(ctx context.Context, body []byte, watch *idle.Watch) (*http.Request, error) {
 	user, password, err := c.endpoint.credentials()
 	if err != nil {
 		return nil, c.Unfit("needs credentials: %v", err)
 	}
-	open := func() io.ReadCloser { return io.NopCloser(watched{bytes.NewReader(body), watchdog}) }
+	open := func() io.ReadCloser { return watch.Body(io.NopCloser(bytes.NewReader(body))) }
 	call, err := http.NewRequestWithContext(ctx, http.MethodPost, c.endpoint.URL, open())
 	if err != nil {
 		return nil, err
@@ -88,18 +87,4 @@ func (c *Client) broken(ctx context.Context, err error) error {
 		return c.noAnswer(context.Cause(ctx))
 	}
 	return perhapsTooLarge{c.noAnswer(err)}
-}
-
-// watched puts a watchdog off whenever bytes pass.
-type watched struct {
-	io.Reader
-	watchdog *time.Timer
-}
-
-func (w watched) Read(p []byte) (int, error) {
-	n, err := w.Reader.Read(p)
-	if n > 0 {
-		w.watchdog.Reset(silence)
-	}
-	return n, err
 }
