@@ -37,7 +37,9 @@ The list of ids alone has 10 MB for 150,000.
 
 A mempool that can't be read still stops signing, but the stream now delivers its entries first.
 
-**What remains.** A first start, or one after a long stop, reads the whole mempool if the index is large or the node lacks the call. `TestAStartBesideManyStrangersOutputsReadsLittleOfTheMempool` is its expected failure.
+## A large index
+
+A first start, or one after a long stop, still read the whole mempool if the index was large.
 
 A second look found no way to ask `gettxspendingprevout` less, and keep the check whole. Each was weighed on paper.
 
@@ -47,6 +49,18 @@ A second look found no way to ask `gettxspendingprevout` less, and keep the chec
 | Those, and the outputs at the next 10,000 addresses | The same, after a larger vote. Until an output is spent, only deriving its address tells it from a stranger's. |
 | The outputs of recent blocks | The same: a vote also makes deposits of old payments. |
 
-Core 29 has `getdescriptoractivity`, which searches the mempool by script. Every payment has change, so it might find these by the treasury's own address. But its manual says that it may take minutes, it would miss a forgotten treasury, and btcd lacks it, so it can't be tested here.
+With 30 million coins, even the watched ones are too many. So no question by outpoint can work, and a third look went to other questions.
+
+| option | verdict |
+|---|---|
+| Core 29's `getdescriptoractivity`, for each treasury's home | Taken, where the index is too large to ask by outpoint. On Bitcoin every payment has change, so it finds every payment of a known treasury, whatever that spends. The question has 76 bytes for a treasury, and doesn't grow with the index or the mempool. |
+| `getmempoolentry` or `gettxout`, to rule transactions out | No. Each answer has about half the bytes of an ordinary transaction, so it would gain a factor of two at most. |
+| Take the ids of strangers' transactions from three peers | Not built. It would serve btcd too, but needs a new message of 5 MB, and is of no help when the whole group starts. |
+
+The second look had turned `getdescriptoractivity` down, for three reasons. It misses a forgotten treasury: but that pays nothing until it is made again, which moves the index and withdraws the clearing. Its manual says that it may take minutes: I take that to be for lists of blocks, and we name none, but I could not measure it. And btcd lacks it, which stands. The fake's answer follows Core's own test of the call, and `quorate node check` compares a real node's answer with its mempool.
+
+A spend with no change, such as a thief's or a forgotten sweep, shows at once only if it spends from a home. Otherwise it shows when the cleared transactions have been read, at 200 a poll.
+
+**What remains.** With a large index on btcd, or on Core before 29.0, such a start reads the whole mempool. `TestALargeIndexOnAnOlderNodeReadsLittleOfTheMempool` is its expected failure.
 
 **Tests.** `TestAStreamHasEverySpendBeforeAFullMempoolIsRead` fails without the unwatched outputs, without those of mined spends, and without the recursion; each was tried. Also `TestAnUnreadSpendShowsOnceItsDepositIsBuried`, `TestAMempoolIsReadWholeIfTheNodeTellsNoSpenders`, `TestARestartReadsNoStrangersTransactionAgain` and `TestWithoutItsMempoolAStreamHasEntriesButIsNeverCurrent`.

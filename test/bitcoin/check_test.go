@@ -18,8 +18,8 @@ func TestANodeCheckPassesOnBtcdAndSpendsNothing(t *testing.T) {
 	for line := range strings.Lines(out) {
 		var found rpc.Finding
 		w.must(json.Unmarshal([]byte(line), &found))
-		// btcd has no packages, and whether it has an estimate depends on what it saw in its mempool.
-		lacks := found.Check == "submitpackage" || strings.Contains(found.Detail, "has no estimate")
+		// btcd has no packages and no search by script, and whether it has an estimate depends on what it saw in its mempool.
+		lacks := found.Check == "submitpackage" || found.Check == "getdescriptoractivity" || strings.Contains(found.Detail, "has no estimate")
 		if found.Result != map[bool]rpc.Result{false: rpc.OK, true: rpc.Warning}[lacks] {
 			t.Errorf("got %+v", found)
 		}

@@ -141,7 +141,9 @@ func (f *fake) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var answers []map[string]any
 	for _, call := range calls {
 		result, refusal := any(nil), cmp.Or(f.errors[call.Method], f.checkFeeLimit(call.Method, call.Params))
-		if refusal == nil {
+		if refusal == nil && call.Method == "getdescriptoractivity" {
+			result = f.activity(call.Params[1].([]any), call.Params[2] == true)
+		} else if refusal == nil {
 			result, refusal = f.answer(call.Method, append(call.Params, nil)[0])
 		}
 		answers = append(answers, map[string]any{"id": call.ID, "result": result, "error": refusal})
@@ -267,4 +269,17 @@ func (f *fake) spenders(outputs []any) []any {
 		}
 	}
 	return outputs
+}
+
+// activity leaves out spends, since the fake doesn't know what they spend.
+func (f *fake) activity(descriptors []any, withMempool bool) any {
+	found := []any{}
+	for _, tx := range f.mempool {
+		for vout, out := range tx.TxOut {
+			if withMempool && slices.Contains(descriptors, any(fmt.Sprintf("raw(%x)", out.PkScript))) {
+				found = append(found, map[string]any{"type": "receive", "txid": tx.TxID(), "vout": vout})
+			}
+		}
+	}
+	return map[string]any{"activity": found}
 }

@@ -19,8 +19,9 @@ import (
 //
 //  1. It is read. That goes on beside the polls, on several connections.
 //  2. It was read before a restart, and was no candidate. Its id fixes the scripts that it spends, so that holds for ever.
-//  3. If reading takes long, the node is asked which transactions spend the outputs that can be the group's (spenders.go).
-//     That clears all others, but only until the chain or the index moves. They are then read at leisure.
+//  3. If reading takes long, the node is asked which transactions spend the outputs that can be the group's, or else
+//     which pay it change (spenders.go). That clears all others, but only until the chain or the index moves. They are
+//     then read at leisure.
 
 const (
 	txsInCall = 200

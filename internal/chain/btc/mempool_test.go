@@ -3,6 +3,7 @@ package btc_test
 import (
 	"encoding/hex"
 	"errors"
+	"math"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -19,6 +20,8 @@ import (
 )
 
 const crowdSize = 3000
+
+var noSearch = map[string]*btcjson.RPCError{"gettxspendingprevout": btcjson.ErrRPCMethodNotFound, "getdescriptoractivity": btcjson.ErrRPCMethodNotFound}
 
 func crowd() map[string]string {
 	txs := map[string]string{}
@@ -65,7 +68,7 @@ func TestAMempoolIsReadWholeIfTheNodeTellsNoSpenders(t *testing.T) {
 	mined, unmined := s.hiddenSpends()
 	s.node.change(func() {
 		s.node.mempool, s.node.crowd, s.node.slow = unmined, crowd(), true
-		s.node.errors = map[string]*btcjson.RPCError{"gettxspendingprevout": btcjson.ErrRPCMethodNotFound}
+		s.node.errors = noSearch
 	})
 	s.mustListFirst(append(unmined, mined)...)
 	if s.node.count("gettxspendingprevout") == 0 {
@@ -73,18 +76,38 @@ func TestAMempoolIsReadWholeIfTheNodeTellsNoSpenders(t *testing.T) {
 	}
 }
 
-// Until it is spent, a stranger's output looks like one at an address whose vote was forgotten. So the node must be asked about each.
-func TestAStartBesideManyStrangersOutputsReadsLittleOfTheMempool(t *testing.T) {
-	knownbug.Expect(t, "read the whole mempool")
-	s := newSigner(t)
+// besideManyStrangers makes the index too large for the node to be asked about each output, and fills the mempool. It
+// returns the group's spends, of which the last pays from an address whose vote was forgotten, in a further treasury.
+func (s *signer) besideManyStrangers() (spends []*wire.MsgTx) {
 	strangers := &wire.MsgTx{TxIn: s.deposit.TxIn}
 	for i := range 21_000 {
 		strangers.AddTxOut(&wire.TxOut{Value: 9000, PkScript: bitcoin.P2WSH([]byte{byte(i), byte(i >> 8)})})
 	}
 	s.node.mine(1, strangers)
+	s.Ordered(math.MaxInt32, func(from int) []ledger.Range { return []ledger.Range{{Treasury: 9}}[from:] })
 	mined, unmined := s.hiddenSpends()
-	s.node.change(func() { s.node.mempool, s.node.crowd, s.node.slow = unmined, crowd(), true })
-	s.mustListFirst(append(unmined, mined)...)
+	unmined[len(unmined)-1].AddTxOut(&wire.TxOut{Value: 400, PkScript: s.cfg.Charter.Deriver().Script(bitcoin.Place{Treasury: 9})})
+	s.node.change(func() { s.node.mempool, s.node.crowd = unmined, crowd() })
+	return append([]*wire.MsgTx{mined}, unmined...)
+}
+
+func TestAStartBesideManyStrangersOutputsReadsLittleOfTheMempool(t *testing.T) {
+	s := newSigner(t)
+	spends := s.besideManyStrangers()
+	s.node.change(func() { s.node.crowdHangs = true })
+	s.mustListFirst(spends...)
+}
+
+// Until it is spent, a stranger's output looks like one at an address whose vote was forgotten. So a node that can't
+// search by script must be asked about each output, or for each transaction.
+func TestALargeIndexOnAnOlderNodeReadsLittleOfTheMempool(t *testing.T) {
+	knownbug.Expect(t, "read the whole mempool")
+	s := newSigner(t)
+	spends := s.besideManyStrangers()
+	s.node.change(func() {
+		s.node.slow, s.node.errors = true, map[string]*btcjson.RPCError{"getdescriptoractivity": btcjson.ErrRPCMethodNotFound}
+	})
+	s.mustListFirst(spends...)
 	if s.node.count("gettxspendingprevout") == 0 && s.node.count("getrawtransaction") >= crowdSize {
 		t.Error("the signer read the whole mempool before it could sign")
 	}
@@ -110,7 +133,7 @@ func TestARestartReadsNoStrangersTransactionAgain(t *testing.T) {
 	spend := s.spendOf(s.deposit)
 	s.node.change(func() {
 		s.node.mempool, s.node.crowd = []*wire.MsgTx{spend}, crowd()
-		s.node.errors = map[string]*btcjson.RPCError{"gettxspendingprevout": btcjson.ErrRPCMethodNotFound}
+		s.node.errors = noSearch
 	})
 	reads := func() int {
 		before := s.node.count("getrawtransaction")

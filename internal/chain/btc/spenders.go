@@ -27,32 +27,17 @@ type chainState struct {
 
 func (u *unburied) chainState() chainState { return chainState{u.tip, u.index.Head()} }
 
-// clearSuspects reads the suspects that spend any output on which [unburied.judge] could rest, and clears the others.
-// It leaves all to the readers if there are too many such outputs, or the node doesn't tell their spenders.
+// clearSuspects has the node search its mempool, reads the suspects that it finds, and clears the others. It leaves all
+// to the readers if the node can't be asked.
 func (u *unburied) clearSuspects(ctx context.Context) error {
 	m := &u.mempool
-	outputs, all, err := u.index.Outpoints(max(fewOutputs, outputsPerSuspect*len(m.suspects)))
-	if err != nil || !all {
+	limit := max(fewOutputs, outputsPerSuspect*len(m.suspects))
+	found, err := u.findByOutputs(ctx, limit)
+	if err == nil && !found {
+		found, err = u.findByChange(ctx, limit)
+	}
+	if err != nil || !found {
 		return err
-	}
-	for _, c := range u.candidates {
-		outputs = appendOutputs(outputs, c.tx)
-	}
-	for len(outputs) > 0 {
-		spenders, err := u.rpc.Spenders(ctx, outputs)
-		if err != nil {
-			return nil
-		}
-		var r reading
-		for some := range slices.Chunk(slices.DeleteFunc(spenders, func(id bitcoin.TxID) bool { return !m.isUnread(id) }), txsInCall) {
-			txs, err := u.rpc.Transactions(ctx, some)
-			if err != nil {
-				return err
-			}
-			r.add(u.key, some, txs, nil)
-		}
-		u.apply(r)
-		outputs = appendOutputs(nil, r.candidates...)
 	}
 	// A spend that was mined meanwhile would have hidden its children.
 	if err := u.checkTip(ctx); err != nil {
@@ -61,6 +46,63 @@ func (u *unburied) clearSuspects(ctx context.Context) error {
 	m.cleared, m.suspects, m.clearedAt = slices.Concat(m.cleared, m.suspects), nil, u.chainState()
 	m.change(m.cleared, suspect, cleared)
 	return nil
+}
+
+// findByOutputs reads the suspects that spend any output on which [unburied.judge] could rest. It reports false if there
+// are over limit such outputs, or the node doesn't tell their spenders.
+func (u *unburied) findByOutputs(ctx context.Context, limit int) (found bool, _ error) {
+	outputs, all, err := u.index.Outpoints(limit)
+	if err != nil || !all {
+		return false, err
+	}
+	for _, c := range u.candidates {
+		outputs = appendOutputs(outputs, c.tx)
+	}
+	for len(outputs) > 0 {
+		spenders, err := u.rpc.Spenders(ctx, outputs)
+		if err != nil {
+			return false, nil
+		}
+		candidates, err := u.readSome(ctx, spenders)
+		if err != nil {
+			return false, err
+		}
+		outputs = appendOutputs(nil, candidates...)
+	}
+	return true, nil
+}
+
+// findByChange reads the suspects that pay or spend a treasury's home, which costs the same with an index of any size.
+// It reports false if there are over limit treasuries, or the node can't search by script.
+//
+// On Bitcoin every payment has change, so this finds each that the group could make a second time, whatever coins it
+// spends. A treasury that was forgotten too pays nothing until it is made again, which moves the index. Other spends,
+// such as a thief's, may show only when the cleared transactions are read.
+func (u *unburied) findByChange(ctx context.Context, limit int) (found bool, _ error) {
+	homes, all, err := u.index.Homes(limit)
+	if err != nil || !all {
+		return false, err
+	}
+	ids, err := u.rpc.Touching(ctx, homes)
+	if err != nil {
+		return false, nil
+	}
+	_, err = u.readSome(ctx, ids)
+	return true, err
+}
+
+// readSome reads those of some transactions that are unread, and returns the candidates among them.
+func (u *unburied) readSome(ctx context.Context, ids []bitcoin.TxID) ([]*wire.MsgTx, error) {
+	var r reading
+	for some := range slices.Chunk(slices.DeleteFunc(ids, func(id bitcoin.TxID) bool { return !u.mempool.isUnread(id) }), txsInCall) {
+		txs, err := u.rpc.Transactions(ctx, some)
+		if err != nil {
+			return nil, err
+		}
+		r.add(u.key, some, txs, nil)
+	}
+	u.apply(r)
+	return r.candidates, nil
 }
 
 // suspectCleared withdraws the clearing, and has the node asked again at once.

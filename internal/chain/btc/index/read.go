@@ -127,6 +127,25 @@ func (ix *Index) Outpoints(limit int) (all []bitcoin.Outpoint, complete bool, er
 	return all, true, nil
 }
 
+// Homes returns the script that takes each watched treasury's change. It reports false if there are over limit.
+func (ix *Index) Homes(limit int) (scripts [][]byte, complete bool, err error) {
+	var further []bitcoin.Place
+	err = ix.page(within(accountKey(1), accountKey(ledger.NoTreasury)), limit, func(key []byte, value *codec.Reader) {
+		further = append(further, bitcoin.Place{Treasury: be.Uint32(key[1:])})
+		value.Take(value.Len())
+	})
+	if err != nil || len(further) == limit {
+		return nil, false, err
+	}
+	if len(further) > 0 {
+		scripts = ix.deriver.WitnessScripts(further)
+	}
+	for i, witness := range scripts {
+		scripts[i] = bitcoin.P2WSH(witness)
+	}
+	return append(scripts, ix.script), true, nil
+}
+
 // Books returns the confirmed figures, as of one position, of treasury 0 and of each other that has had a coin.
 // That may include [ledger.NoTreasury].
 func (ix *Index) Books() (map[uint32]ledger.Totals, error) {

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/hex"
 	"encoding/json"
@@ -149,6 +150,41 @@ func (c *Client) Spenders(ctx context.Context, outputs []bitcoin.Outpoint) ([]bi
 		}
 	}
 	return slices.Collect(maps.Keys(spenders)), nil
+}
+
+// scriptsInCall keeps a call under nginx's default of 1 MiB. The node goes through its whole mempool for each call.
+const scriptsInCall = 10_000
+
+// Touching returns the transactions in the mempool that pay or spend any of some scripts, each once. Core has this call
+// since 29.0, and btcd lacks it.
+func (c *Client) Touching(ctx context.Context, scripts [][]byte) ([]bitcoin.TxID, error) {
+	found := map[bitcoin.TxID]bool{}
+	for some := range slices.Chunk(scripts, scriptsInCall) {
+		descriptors := make([]string, len(some))
+		for i, script := range some {
+			descriptors[i] = fmt.Sprintf("raw(%x)", script)
+		}
+		var told struct {
+			Activity []struct {
+				Payer   *bitcoin.TxID `json:"txid"`
+				Spender *bitcoin.TxID `json:"spend_txid"`
+			}
+		}
+		const withMempool = true
+		if err := c.Call(ctx, &told, "getdescriptoractivity", []string{}, descriptors, withMempool); err != nil {
+			return nil, err
+		} else if told.Activity == nil {
+			return nil, c.noAnswer("getdescriptoractivity: it gave no list")
+		}
+		for _, a := range told.Activity {
+			id := cmp.Or(a.Spender, a.Payer)
+			if id == nil {
+				return nil, c.noAnswer("getdescriptoractivity: it named no transaction")
+			}
+			found[*id] = true
+		}
+	}
+	return slices.Collect(maps.Keys(found)), nil
 }
 
 // anyFeeRate lifts Core's limit of 10,000 satoshis a vbyte, which the small child of a large payment can pass. The

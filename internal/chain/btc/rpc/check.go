@@ -74,6 +74,7 @@ func (c *Client) Check(ctx context.Context, feeTarget int, each func(Finding)) b
 		{"getblockchaininfo", k.chain}, {"getpeerinfo", k.level},
 		{"getbestblockhash", k.bestHash}, {"getblockheader", k.header}, {"getblockhash", k.firstHash}, {"getblock", k.block},
 		{"getrawmempool", k.list}, {"getrawtransaction", k.transaction}, {"gettxspendingprevout", k.spender},
+		{"getdescriptoractivity", k.activity},
 		{"getmempoolinfo", k.feeFloor}, {"estimatesmartfee", k.feeEstimate},
 		{"sendrawtransaction", k.send}, {"submitpackage", k.sendPackage}, {"largest call", k.sendLargest},
 	} {
@@ -178,6 +179,22 @@ func (k *checker) spender(ctx context.Context) (string, error) {
 	case err != nil:
 		return "", warn("%v; without this call, which Core has from 24.0 on, a start beside a full mempool can take minutes", err)
 	case len(spenders) != len(outputs)-1:
+		return "", errors.New("its answer contradicts its mempool: check again, in case that has just changed")
+	}
+	return "its answer agrees with its mempool", nil
+}
+
+func (k *checker) activity(ctx context.Context) (string, error) {
+	unknown := randomID()
+	scripts := [][]byte{bitcoin.P2WSH(unknown[:])}
+	if k.sample != nil {
+		scripts = append(scripts, k.sample.TxOut[0].PkScript)
+	}
+	found, err := k.Touching(ctx, scripts)
+	switch {
+	case err != nil:
+		return "", warn("%v; without this call, which Core has from 29.0 on, a start with a large index beside a full mempool can take minutes", err)
+	case k.sample != nil && !slices.Contains(found, bitcoin.TxID(k.sample.TxHash())):
 		return "", errors.New("its answer contradicts its mempool: check again, in case that has just changed")
 	}
 	return "its answer agrees with its mempool", nil
