@@ -250,8 +250,12 @@ func (c *Copier) take(now time.Time, peer int, next uint64) error {
 }
 
 func (c *Copier) takeOffer(now time.Time, proof *StateProof, next uint64) error {
-	if proof.Epoch < next || proof.Epoch > c.Ceiling || proof.State.ManifestSize == 0 ||
-		c.Verifier.CheckCertificate(receipt.Outcomes, proof.Head(c.Group.ID), &proof.Certificate) != nil {
+	if proof.Epoch < next || proof.Epoch > c.Ceiling || proof.State.ManifestSize == 0 {
+		return errUseless
+	}
+	if head := proof.Head(c.Group.ID); c.First != nil && head == c.First.Head(c.Group.ID) {
+		proof = c.First // the peer's certificate is left unchecked, so it must not be kept
+	} else if c.Verifier.CheckCertificate(receipt.Outcomes, head, &proof.Certificate) != nil {
 		return errUseless
 	}
 	c.listing.summary = proof.State

@@ -25,6 +25,7 @@ const (
 type Config struct {
 	Group     *order.Group
 	Verifier  *receipt.Verifier
+	First     *StateProof // of the state with which the era began, if an earlier era's members have signed one
 	ChunkSize int
 	// CheckpointEpochs is about how far past a chunk an honest peer's certificate lies. One that lies much
 	// further is of less use: the asker's checkpoints stay in memory until it has replayed that far.

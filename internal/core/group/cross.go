@@ -34,7 +34,8 @@ func (p *Parser) Cross(open func(in *Parser, pages *checkpoint.Store) (Replayer,
 			}
 			era, eraErr := DecodeEra(leg.Era)
 			next, err := DecodeEra(following)
-			if err := cmp.Or(eraErr, err); err != nil {
+			_, chainErr := era.Committee(p.Committee)
+			if err := cmp.Or(eraErr, err, chainErr); err != nil {
 				return err
 			}
 			if err := p.In(era).cross(disk, leg.History, next, open); err != nil {

@@ -3,18 +3,17 @@ package group
 import (
 	"crypto/sha256"
 	"encoding/binary"
-	"fmt"
 
 	"quorate/internal/base/codec"
+	"quorate/internal/base/invariant"
 	"quorate/internal/base/store"
 	"quorate/internal/core/catchup"
 	"quorate/internal/core/checkpoint"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
-	"quorate/internal/identity/charter"
 )
 
-// eraFormat is the first byte of an encoded era. One that names other members than the charter's needs the next.
+// eraFormat is the first byte of an encoded era. Its chain follows its certificate, and the founders' eras have none.
 const eraFormat = 1
 
 // An Era is one order of a group's blocks. The first begins at the founding, and is the zero Era. A later one
@@ -29,6 +28,8 @@ type Era struct {
 	State    checkpoint.Summary // with which this one begins
 	// Certificate has the statements of a quorum of the previous era. An honest member signs one successor.
 	Certificate receipt.Certificate
+	// Chain leads from the founders to the era's committee: see seats.go. It is nil while they hold the seats.
+	Chain []byte
 }
 
 func (e *Era) appendUnsigned(dst []byte) []byte {
@@ -37,7 +38,9 @@ func (e *Era) appendUnsigned(dst []byte) []byte {
 	return binary.AppendUvarint(dst, e.State.ManifestSize)
 }
 
-func (e *Era) append(dst []byte) []byte { return e.Certificate.Append(e.appendUnsigned(dst)) }
+func (e *Era) append(dst []byte) []byte {
+	return append(e.Certificate.Append(e.appendUnsigned(dst)), e.Chain...)
+}
 
 func readEra(r *codec.Reader) Era {
 	if format := r.Byte(); format != eraFormat {
@@ -46,6 +49,9 @@ func readEra(r *codec.Reader) Era {
 	e := Era{Number: r.Uvarint(), Previous: receipt.ReadHash(r), Base: order.ReadRound(r)}
 	e.State = checkpoint.Summary{Digest: receipt.ReadHash(r), ManifestSize: r.Uvarint()}
 	e.Certificate = receipt.ReadCertificate(r)
+	if r.Len() > 0 {
+		e.Chain = r.Take(r.Len())
+	}
 	return e
 }
 
@@ -59,21 +65,26 @@ func DecodeEra(fact []byte) (Era, error) {
 	return e, r.Close()
 }
 
-// committee returns who holds the seats in the era. A member takes every peer's key from the result. An era of
-// [eraFormat] keeps the committee of the one before.
-func (e *Era) committee(before *charter.Committee) *charter.Committee { return before }
-
-// In returns the parser for another era of the same group.
+// In returns the parser for another era of the same group, for which [Era.Committee] has passed.
 func (p *Parser) In(e Era) *Parser {
-	in := p.under(e.committee(p.Committee))
+	c, err := e.Committee(p.Committee)
+	invariant.Assert(err == nil, "an era's chain is checked before the era is used")
+	in := p.under(c)
 	in.Era = e
 	g := in.Group
-	g.ID, g.Charter, g.Base = p.Verifier.Charter, [32]byte{}, e.Base
+	g.ID, g.Charter, g.Base = p.idOf(&e), [32]byte{}, e.Base
 	if e.Number > 0 {
 		g.Charter = p.Verifier.Charter
-		g.ID = sha256.Sum256(e.appendUnsigned(append(codec.AppendBytes(nil, "quorate era"), g.Charter[:]...)))
 	}
 	return in
+}
+
+// idOf returns the id of an era of the parser's group.
+func (p *Parser) idOf(e *Era) [32]byte {
+	if e.Number == 0 {
+		return p.Verifier.Charter
+	}
+	return sha256.Sum256(e.appendUnsigned(append(codec.AppendBytes(nil, "quorate era"), p.Verifier.Charter[:]...)))
 }
 
 // eraName is what statuses call the era: its id, or zero for the first.
@@ -96,14 +107,7 @@ func (e *Era) firstProof() *catchup.StateProof {
 }
 
 // firstHead returns what members sign to begin an era. It is also where the era's chain of outcomes starts.
-func (p *Parser) firstHead(e *Era) receipt.Head { return e.firstProof().Head(p.In(*e).Group.ID) }
-
-func (p *Parser) checkEra(e *Era) error {
-	if signed := len(e.Certificate.Statements); e.Number == 0 || signed < p.Group.Quorum {
-		return fmt.Errorf("era %d has %d signatures, and needs %d", e.Number, signed, p.Group.Quorum)
-	}
-	return p.Verifier.CheckCertificate(receipt.Outcomes, p.firstHead(e), &e.Certificate)
-}
+func (p *Parser) firstHead(e *Era) receipt.Head { return e.firstProof().Head(p.idOf(e)) }
 
 // firstState returns the disk's state as it would begin an era after epoch base. It writes nothing.
 func firstState(disk store.KV, base uint64) (*checkpoint.Store, error) {

@@ -63,7 +63,7 @@ func TestACheckpointIsCertifiedOnlyInItsEra(t *testing.T) {
 func TestCertificatesTakeTheKeysOfTheErasCommittee(t *testing.T) {
 	present := seven.Replacing(6, "hal")
 	first := NewParser(present.Committee, new(adder))
-	for _, p := range []*Parser{first, first.In(signedEra(first, 9))} {
+	for _, p := range []*Parser{first, first.In(Era{Number: 2, Chain: first.Era.Chain})} {
 		for _, signers := range []*chartertest.Group{present, seven} {
 			certify := func(head receipt.Head) receipt.Certificate {
 				c := signedBy(p, head, 0, 1, 2, 3)
@@ -72,7 +72,7 @@ func TestCertificatesTakeTheKeysOfTheErasCommittee(t *testing.T) {
 			}
 			proof := &catchup.StateProof{Epoch: 20, Step: catchup.Step{Order: [32]byte{1}}}
 			proof.Certificate = certify(proof.Head(p.Group.ID))
-			next := Era{Number: p.Era.Number + 1, Previous: p.Group.ID, Base: 30}
+			next := Era{Number: p.Era.Number + 1, Previous: p.Group.ID, Base: 30, Chain: p.Era.Chain}
 			next.Certificate = certify(p.firstHead(&next))
 			_, err := p.Parse(Encode(next))
 			if want := signers == present; p.certifies(proof) != want || (err == nil) != want {

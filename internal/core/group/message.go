@@ -124,17 +124,17 @@ type Parser struct {
 	codec     Codec
 }
 
-// NewParser returns the parser for the messages of a group's first era, which has this committee.
+// NewParser returns the parser for the messages of the era with which a committee took its seats.
 func NewParser(committee *charter.Committee, payloads Codec) *Parser {
 	c := committee.Charter
 	g := &order.Group{ID: c.Fingerprint(), Treasury: c.Address(), Quorum: c.Quorum(), Depth: c.Depth}
-	return Parser{Group: g, codec: payloads}.under(committee)
+	return Parser{Group: g, codec: payloads}.under(committee).In(FirstEra(committee))
 }
 
 // under returns a copy of p that believes a committee, and nobody else.
 func (p Parser) under(c *charter.Committee) *Parser {
 	p.Committee, p.Verifier, p.Group = c, c.NewVerifier(), new(*p.Group)
-	p.Group.Keys = c.Identities()
+	p.Group.Keys, p.Group.Seating = c.Identities(), c.Seating()
 	return &p
 }
 
@@ -156,7 +156,11 @@ func (p *Parser) Parse(data []byte) (Message, error) {
 	case Endorsement:
 		err = p.Verifier.CheckStatement((*receipt.Statement)(&m))
 	case Era:
-		err = p.checkEra(&m)
+		checked, err := p.checkEra(m)
+		if err != nil {
+			return nil, err
+		}
+		return checked, nil
 	}
 	if err != nil {
 		return nil, err

@@ -84,6 +84,9 @@ func Open(now time.Time, cfg Config, disk store.Disk, app Application, out *Outb
 	catching := catchup.Config{
 		Group: m.parser.Group, Verifier: m.parser.Verifier, ChunkSize: cfg.Limits.ChunkSize, CheckpointEpochs: cfg.Limits.CheckpointEpochs,
 	}
+	if m.parser.Era.Number > 0 {
+		catching.First = m.parser.Era.firstProof()
+	}
 	m.transfer = newTransfer(e, catching, func() catchup.Certified { return m.mode().certified() })
 
 	m.OK(e.reviewDamage())

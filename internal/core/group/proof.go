@@ -61,7 +61,7 @@ func (e *env) spareProof(state store.Reader) (*catchup.StateProof, error) {
 }
 
 func (p *Parser) certifies(proof *catchup.StateProof) bool {
-	return p.Verifier.CheckCertificate(receipt.Outcomes, proof.Head(p.Group.ID), &proof.Certificate) == nil
+	return p.isFirstProof(proof.Append(nil)) || p.Verifier.CheckCertificate(receipt.Outcomes, proof.Head(p.Group.ID), &proof.Certificate) == nil
 }
 
 // storedProof returns the proof that is stored with the disk's state, or nil if there is none that can be read.

@@ -35,8 +35,9 @@ type Group struct {
 	Depth    uint64 // how many rounds a block may trail the slot that orders it
 
 	// These are zero in a group's first era, whose ID is the charter's fingerprint.
-	Charter [32]byte // that fingerprint
-	Base    uint64   // the last epoch before the era
+	Charter [32]byte        // that fingerprint
+	Seating receipt.Seating // whose the keys are
+	Base    uint64          // the last epoch before the era
 
 	Earlier EarlierFormat // nil refuses such blocks
 }
@@ -147,7 +148,7 @@ func (g *Group) preimage(b *Block, unsigned []byte) []byte {
 		return slices.Concat(g.ID[:], header, b.PayloadHash[:])
 	}
 	// No header begins with a zero, so this is never the preimage of a block of the first era.
-	return slices.Concat(g.Charter[:], []byte{0}, g.ID[:], header, b.PayloadHash[:])
+	return slices.Concat(g.Seating.Prefix(g.Charter), []byte{0}, g.ID[:], header, b.PayloadHash[:])
 }
 
 func (g *Group) statement(b *Block) []byte {

@@ -1,6 +1,7 @@
 package receipt
 
 import (
+	"cmp"
 	"errors"
 )
 
@@ -48,7 +49,7 @@ func DecodeMilestone(data []byte) (*Milestone, error) {
 
 // CheckMilestone returns nil if members that include an honest one have signed m, under v's charter.
 func (v *Verifier) CheckMilestone(m *Milestone) error {
-	if err := v.checkCharter(m.Statements); err != nil {
+	if err := cmp.Or(v.checkCharter(m.Statements), v.checkSeating(&m.Certificate)); err != nil {
 		return err
 	}
 	return v.CheckCertificate(Outcomes, m.Head(m.Root), &m.Certificate)

@@ -52,11 +52,11 @@ type Statement struct {
 	Heads     Heads
 	Signature [ed25519.SignatureSize]byte
 	// Preimage is what Block is the hash of, or "" if that isn't known. It begins with the fingerprint of
-	// the charter under which the member signed. Peers don't send it: they have the block.
+	// the charter under which the member signed, and its [Seating]. Peers don't send it: they have the block.
 	Preimage string
 }
 
-// Sign returns a member's statement of heads outside any block. Its Block stands for the charter alone.
+// Sign returns a member's statement of heads outside any block. Its Block stands for the charter and the committee alone.
 func (v *Verifier) Sign(member int, key ed25519.PrivateKey, heads Heads) *Statement {
 	s := v.Alone(member, heads)
 	copy(s.Signature[:], ed25519.Sign(key, s.Message(v.Treasury)))
@@ -65,7 +65,8 @@ func (v *Verifier) Sign(member int, key ed25519.PrivateKey, heads Heads) *Statem
 
 // Alone is [Verifier.Sign] without the signature.
 func (v *Verifier) Alone(member int, heads Heads) *Statement {
-	return &Statement{Member: member, Block: sha256.Sum256(v.Charter[:]), Heads: heads, Preimage: string(v.Charter[:])}
+	prefix := v.Seating.Prefix(v.Charter)
+	return &Statement{Member: member, Block: sha256.Sum256(prefix), Heads: heads, Preimage: string(prefix)}
 }
 
 // Recognize fills in the Preimage of a peer's statement that [Verifier.Sign] made.

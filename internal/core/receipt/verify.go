@@ -21,6 +21,7 @@ var ErrUnbound = errors.New("receipt: the members' keys signed it, but its forma
 type Verifier struct {
 	Treasury   string              // its address
 	Charter    Hash                // its fingerprint
+	Seating    Seating             // which of its committees has the keys
 	Keys       []ed25519.PublicKey // the members' identities, in the charter's order
 	WeakQuorum int                 // the fewest members that include an honest one
 	Quorum     int
@@ -41,9 +42,13 @@ func (v *Verifier) Needs(c Chain) int {
 }
 
 // Check returns nil if r proves the facts, which are in the order of its indexes, under v's charter.
+// For a receipt of another committee it returns a [*SeatingError].
 func (v *Verifier) Check(r *Receipt, facts []Fact) error {
 	root, err := r.rebuild(facts, nil)
 	if err != nil {
+		return err
+	}
+	if err := v.checkSeating(&r.Certificate); err != nil {
 		return err
 	}
 	needs := v.Needs(r.Chain)

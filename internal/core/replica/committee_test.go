@@ -39,7 +39,7 @@ func signedForSeat(t *testing.T, p *Parser, seat int, signers *chartertest.Group
 func TestMessagesTakeTheKeysOfTheErasCommittee(t *testing.T) {
 	present := seven.Replacing(6, "hal")
 	first := NewParser(present.Committee)
-	for _, p := range []*Parser{first, first.In(group.Era{Number: 1})} {
+	for _, p := range []*Parser{first, first.In(group.Era{Number: 2, Chain: present.Committee.Chain()})} {
 		for kind, m := range signedForSeat(t, p, 6, present) {
 			_, err := p.Parse(Encode(m))
 			require.NoError(t, err, "%s by the newcomer, in era %d", kind, p.Era.Number)

@@ -15,9 +15,10 @@ import (
 
 // Config says who a replica is.
 type Config struct {
-	// Committee is that of the first era. [Open] puts that of the disk's era in its place.
+	// Committee is the latest that the caller knows. [Open] puts that of the disk's era in its place. If that is an
+	// earlier one, the replica opens [Replica.Leaving].
 	*charter.Committee
-	Identity ed25519.PrivateKey // a member's
+	Identity ed25519.PrivateKey // a member's, in the disk's era
 	// Incarnation must be random at every start. It tells this run's blocks and questions from those of
 	// an earlier run, which an old disk may have forgotten.
 	Incarnation uint64

@@ -27,9 +27,13 @@ func Found(disk store.Disk, c *charter.Charter, coins treasury.Coins, handover i
 // Open continues from what disk holds, which may be nothing.
 func Open(now time.Time, cfg Config, disk store.Disk) (*Replica, error) {
 	era, err := group.DecodeEra(disk.Facts.Get(store.Era))
+	if err == nil {
+		_, err = era.Committee(cfg.Committee)
+	}
 	if err != nil {
 		return nil, err
 	}
+	known := cfg.Committee
 	parser, member := NewParser(cfg.Committee).In(era), cfg.Member()
 	cfg.Committee = parser.Committee
 	member.Parser, member.Backup = parser.Parser, cfg.Backup
@@ -47,6 +51,7 @@ func Open(now time.Time, cfg Config, disk store.Disk) (*Replica, error) {
 		return nil, err
 	}
 	r.member.SetTrouble(r.monitor.trouble)
+	r.Learn(known)
 	return r, nil
 }
 

@@ -19,6 +19,9 @@ import (
 func (t *Treasury) takeApprovals(approvals []*charter.Approval, out *Outcome) {
 	g := t.group()
 	for _, approval := range approvals {
+		if !g.has(endsEras) && approval.Change.Treasury == charter.Group { // plan 6 wakes the treasury that an envelope names
+			approval = &charter.Approval{Member: approval.Member, Change: approval.Change.Envelope(), Expires: approval.Expires}
+		}
 		change := approval.Change
 		if !t.has(change.Treasury) {
 			continue
@@ -58,8 +61,8 @@ func (t *Treasury) objection(change charter.Change, a *account) *request.Error {
 	switch change.Action {
 	case charter.Create:
 		return t.objectionToCreate(change.Creates)
-	case charter.Amend:
-		return t.objectionToAmend()
+	case charter.Amend, charter.Repeal:
+		return t.objectionToAmend(change)
 	case charter.Assign: // the group's close doesn't void one that is due
 		if a.roster.closed() {
 			return request.Errorf(request.CodeInvalidApproval, "change", "the group has closed, so its handover is final")

@@ -8,6 +8,7 @@ import (
 	"quorate/internal/base/codec"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/paged"
+	"quorate/internal/identity/charter"
 )
 
 // An era ends on the operators' [charter.Amend], but not at once. A client hears `confirmed` when a quorum has attested
@@ -40,10 +41,12 @@ func (t *Treasury) setClosing(c Closing) {
 	t.store.Set(closingKey, appendNumbers(codec.AppendBool(nil, c.Voted), c.Amended, uint64(c.ready)))
 }
 
-func (t *Treasury) objectionToAmend() *request.Error {
+func (t *Treasury) objectionToAmend(change charter.Change) *request.Error {
 	switch g := t.group(); {
 	case !g.has(endsEras):
 		return request.Errorf(request.CodeInvalidApproval, "change", "the group runs plan %d, and an era can end only under plan %d; upgrade every signer first", g.gate.version, endsEras)
+	case change.Action == charter.Repeal || change.Replaces != nil:
+		return request.Errorf(request.CodeInvalidApproval, "change", "this program can end an era only with the same members")
 	case t.Closed():
 		return request.Errorf(request.CodeInvalidApproval, "change", "the group has closed, so it begins no further era")
 	case g.closing.Voted:

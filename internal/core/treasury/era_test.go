@@ -77,10 +77,10 @@ func TestAnAmendAndAWordOfReadinessHaveTheFormsOfRelease060(t *testing.T) {
 	g := groupUnder(6, 1).Group
 	approval := must(g.Committee.Approve(g.Keys[0].Identity, amend, time.Unix(1, 0)))
 	sent := treasury.Payload{Ready: true, Uptime: uptime.Reading{Boot: 1, Millis: 2}, Approvals: []*charter.Approval{approval}}
-	resume := charter.Change{Action: charter.Resume, Treasury: charter.Group, Version: 1 << 63}
+	envelope := charter.Change{Action: charter.Cancel, Version: 1 << 63, Cancels: &charter.Selection{Requester: "amend", IDs: []string{"000c"}}}
 	old := treasury.Payload{
 		Submitted: []treasury.Span{{From: 1 << 54, To: 1<<54 + 1}}, Uptime: sent.Uptime,
-		Approvals: []*charter.Approval{{Change: resume, Expires: approval.Expires, Signature: approval.Signature}},
+		Approvals: []*charter.Approval{{Change: envelope, Expires: approval.Expires, Signature: approval.Signature}},
 	}
 	require.Equal(t, old.Append(nil), sent.Append(nil))
 
@@ -93,7 +93,7 @@ func TestAnAmendAndAWordOfReadinessHaveTheFormsOfRelease060(t *testing.T) {
 	require.Equal(t, amend, got.Approvals[0].Change)
 
 	// An author doesn't decode its own block, so it must take no change that its peers would read as another.
-	require.Error(t, g.Charter.CheckChange(resume))
+	require.Error(t, g.Charter.CheckChange(envelope))
 	require.Error(t, g.Charter.CheckChange(charter.Change{Action: charter.Amend, Treasury: charter.Group, Version: math.MaxUint64}))
 	require.Error(t, g.Charter.CheckChange(charter.Change{Action: charter.Amend}))
 }

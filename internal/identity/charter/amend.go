@@ -1,25 +1,72 @@
 package charter
 
-// An [Amend] ends the group's era. It names no lineup, so the next era has the same members.
+import (
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	"quorate/internal/base/codec"
+	"quorate/internal/identity/requestid"
+)
+
+// An [Amend] ends the group's era, and may replace one member. A [Repeal] calls that off.
 //
 // Release 0.6.0 refuses a block with a kind of change that it doesn't know, so a liar could use a new kind to split a
-// group that is half upgraded. An Amend is therefore written as a [Resume] of the whole group, with amendBit in its
-// version. Every program accepts that, and to plan 6 it is a version that never comes. An Amend that names a lineup can
-// have a kind of its own, provided that blocks may hold it only in an era which plan 7 has begun.
-const amendBit = 1 << 63
+// group that is half upgraded. Both are therefore written inside an *envelope*: a [Cancel] with amendBit in its version,
+// whose ids spell their content. Every program accepts that, and to plan 6 it is a version that never comes.
+//
+// Invariant: every program accepts the same blocks. So an envelope that holds anything else stays a Cancel, and only the
+// plan objects to an amendment's content.
+const (
+	amendBit  = 1 << 63
+	addressee = "amend"             // in place of a requester's name
+	idBytes   = requestid.Max/2 - 1 // in each id, after the byte that keeps the ids ascending
+)
 
-// disguised returns the change that stands for c in the binary form.
-func (c Change) disguised() Change {
-	if c.Action == Amend {
-		c.Action, c.Version = Resume, c.Version|amendBit
+// Envelope returns the change that stands for c in the binary form, and so what plan 6 takes it for.
+func (c Change) Envelope() Change {
+	if c.Action != Amend && c.Action != Repeal {
+		return c
 	}
-	return c
+	content := []byte{byte(c.Action)}
+	if c.Replaces != nil {
+		content = c.Replaces.Append(content)
+	}
+	s := &Selection{Requester: addressee}
+	for part := range slices.Chunk(content, idBytes) {
+		s.IDs = append(s.IDs, fmt.Sprintf("%02x%x", len(s.IDs), part))
+	}
+	return Change{Action: Cancel, Version: c.Version | amendBit, Cancels: s}
 }
 
-// undisguised undoes [Change.disguised].
-func (c Change) undisguised() Change {
-	if c.Action == Resume && c.Treasury == Group && c.Version&amendBit != 0 {
-		c.Action, c.Version = Amend, c.Version&^amendBit
+// opened undoes [Change.Envelope], and returns any other change as it is.
+func (c Change) opened() Change {
+	if c.Action != Cancel || c.Treasury != 0 || c.Version&amendBit == 0 || c.Cancels == nil || c.Cancels.Requester != addressee {
+		return c
 	}
-	return c
+	var content []byte
+	for _, id := range c.Cancels.IDs {
+		part, _ := hex.DecodeString(id) // what fails here fails the comparison below
+		content = append(content, part[min(1, len(part)):]...)
+	}
+	r := codec.NewReader(content)
+	inner := Change{Action: Action(r.Byte()), Treasury: Group, Version: c.Version &^ amendBit}
+	if inner.Action == Amend && r.Len() > 0 {
+		inner.Replaces = ReadReplacement(r)
+	}
+	if sealed := inner.Envelope().Cancels; r.Close() != nil || sealed == nil || !slices.Equal(sealed.IDs, c.Cancels.IDs) {
+		return c
+	}
+	return inner
+}
+
+// checkEnvelope refuses a change that would be read back as another. An author doesn't decode its own blocks.
+func (c Change) checkEnvelope() error {
+	switch back := c.Envelope().opened(); {
+	case back.Version != c.Version && (back.Action == c.Action || c.Action == Cancel):
+		return fmt.Errorf("the rules have no version %d", c.Version)
+	case back.Action != c.Action, c.Replaces != nil && back.Replaces != nil && back.Replaces.Seat != c.Replaces.Seat:
+		return fmt.Errorf("the seat or the card of this %v is malformed", c.Action)
+	}
+	return nil
 }

@@ -34,7 +34,10 @@ const (
 
 	// ofTreasury begins the binary form of a change whose Treasury is not zero.
 	ofTreasury
-	Amend // end the group's era; no binary form has this value: see amend.go
+
+	// No binary form begins with these: see amend.go.
+	Amend  // end the group's era, and perhaps replace a member
+	Repeal // call off an Amend, while the era is still closing
 )
 
 func (a Action) String() string {
@@ -59,6 +62,8 @@ func (a Action) String() string {
 		return "retire"
 	case Amend:
 		return "amend"
+	case Repeal:
+		return "repeal"
 	}
 	return fmt.Sprintf("action %d", uint8(a))
 }
@@ -97,6 +102,8 @@ type Change struct {
 	Assigns *Assignments
 	// Creates is the treasuries that Create adds.
 	Creates *Creation
+	// Replaces is the seat that Amend changes, or nil if the members stay.
+	Replaces *Replacement
 }
 
 // informedBit stores Informed in the count of Releases. A kind of its own would make a block valid at some signers
@@ -129,7 +136,7 @@ func (c Change) Digest() [32]byte {
 
 // Append appends the change's binary form: its treasury, kind and version, and the fields of that kind.
 func (c Change) Append(dst []byte) []byte {
-	c = c.disguised()
+	c = c.Envelope()
 	if c.Treasury != 0 {
 		dst = binary.AppendUvarint(append(dst, byte(ofTreasury)), uint64(c.Treasury))
 	}
@@ -191,7 +198,7 @@ func ReadChange(r *codec.Reader) Change {
 	default:
 		r.Fail("unknown %v", c.Action)
 	}
-	return c.undisguised()
+	return c.opened()
 }
 
 // CheckChange says what is wrong with a change, whatever the rules in force.
@@ -199,10 +206,9 @@ func (c *Charter) CheckChange(ch Change) error {
 	bare := Change{Action: ch.Action, Treasury: ch.Treasury, Version: ch.Version}
 	var err error
 	switch {
-	case ch.Action == Pause, ch.Action == Resume, ch.Action == Close, ch.Action == Amend:
-		if ch.Treasury == Group && ch.disguised().undisguised() != ch {
-			return fmt.Errorf("the rules have no version %d", ch.Version)
-		}
+	case ch.Action == Pause, ch.Action == Resume, ch.Action == Close, ch.Action == Repeal:
+	case ch.Action == Amend:
+		bare.Replaces = ch.Replaces
 	case ch.Action == SetPolicy && ch.Policy != nil:
 		bare.Policy, bare.Releases, bare.Informed, err = ch.Policy, ch.Releases, ch.Informed, c.checkPolicy(ch.Policy)
 	case ch.Action == Create && ch.Creates != nil:
@@ -221,7 +227,7 @@ func (c *Charter) CheckChange(ch Change) error {
 	if bare != ch {
 		return fmt.Errorf("%v has a field of another action", ch.Action)
 	}
-	return cmp.Or(ch.checkScope(), err)
+	return cmp.Or(ch.checkScope(), err, ch.checkEnvelope())
 }
 
 // MaxSelected is the most ids in a [Selection]. It keeps an approval under [MaxApprovalSize].

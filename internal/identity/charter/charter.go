@@ -4,7 +4,8 @@
 // equals their own. Its [Policy] is only the first one. Operators replace it, and pause or resume
 // payouts, by signing an [Approval] that the group orders like a request.
 //
-// The charter also names the first [Committee]. Only a committee checks members' signatures, and each era has its own.
+// The charter also names the first [Committee]. Only a committee checks members' signatures, and a [Replacement]
+// of one member makes the next. A chain of [Transition]s proves to anyone which is the latest.
 //
 // Start with [New] and [Charter.Quorum].
 package charter
@@ -48,6 +49,7 @@ type Member struct {
 	Identity ed25519.PublicKey
 	// Wallet is the member's key in the treasury's multisig script.
 	Wallet bitcoin.PublicKey
+	Hints  // a founder has none
 }
 
 // Opening names the coins that the treasury held before the group was founded: those that the

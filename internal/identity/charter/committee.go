@@ -2,14 +2,14 @@ package charter
 
 import (
 	"crypto/ed25519"
-	"fmt"
 	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/receipt"
 )
 
-// A Committee is who holds a group's seats in one era: the name and the keys of each member. It never changes.
+// A Committee is who holds a group's seats, from one era until the next change of members: the name and the keys of
+// each. It never changes. It also has the proof of how it came from the founders': see [Transition].
 //
 // Whatever checks a member's signature, or asks whether a key is a member's, takes a Committee. A [Charter] can do
 // neither, so code that has only the charter can't go on trusting a key that has been replaced.
@@ -17,24 +17,37 @@ type Committee struct {
 	// Charter has what every era shares, such as the group's fingerprint, size and threshold.
 	Charter *Charter
 	members []Member
+	seating receipt.Seating
+
+	// These are zero for the founders.
+	previous *Committee
+	began    Transition
 }
 
-// Founding returns the committee with which the group began. It is right only for the first era: take any other
+// Founding returns the committee with which the group began. It is right only until a seat changes: take any other
 // from the caller. Package test/layout lists the calls.
-func (c *Charter) Founding() *Committee { return &Committee{c, c.Members} }
+func (c *Charter) Founding() *Committee { return &Committee{Charter: c, members: c.Members} }
 
-// WithIdentity returns a committee in which one seat has another name and identity. Its wallet key stays.
-func (c *Committee) WithIdentity(member int, name string, identity ed25519.PublicKey) (*Committee, error) {
-	if member < 0 || member >= len(c.members) {
-		return nil, fmt.Errorf("the charter has no member %d", member)
+// Era returns the era with which the committee took its seats, which is 0 for the founders. The group may have begun
+// later eras with the same members.
+func (c *Committee) Era() uint64 { return c.seating.Era }
+
+// Seating identifies the committee within its group. Compare that, and not pointers.
+func (c *Committee) Seating() receipt.Seating { return c.seating }
+
+// Previous returns the committee before, or nil for the founders.
+func (c *Committee) Previous() *Committee { return c.previous }
+
+// At returns the committee that held the seats in an era, as far as c knows.
+func (c *Committee) At(era uint64) *Committee {
+	for c.Era() > era {
+		c = c.previous
 	}
-	members := c.Members()
-	members[member].Name, members[member].Identity = name, identity
-	if err := checkMembers(members); err != nil {
-		return nil, err
-	}
-	return &Committee{c.Charter, members}, nil
+	return c
 }
+
+// Descends reports whether c is the committee with that seating, or has come from it.
+func (c *Committee) Descends(from receipt.Seating) bool { return c.At(from.Era).seating == from }
 
 // Members returns the members' cards, by their index.
 func (c *Committee) Members() []Member { return slices.Clone(c.members) }
@@ -48,6 +61,17 @@ func (c *Committee) Member(identity ed25519.PublicKey) (int, bool) {
 	return i, i >= 0
 }
 
+// Retired reports whether an identity has held a seat, and holds none now.
+func (c *Committee) Retired(identity ed25519.PublicKey) bool {
+	_, present := c.Member(identity)
+	for earlier := c.previous; earlier != nil && !present; earlier = earlier.previous {
+		if _, ok := earlier.Member(identity); ok {
+			return true
+		}
+	}
+	return false
+}
+
 // Identities returns the members' identity keys.
 func (c *Committee) Identities() []ed25519.PublicKey {
 	keys := make([]ed25519.PublicKey, len(c.members))
@@ -57,13 +81,46 @@ func (c *Committee) Identities() []ed25519.PublicKey {
 	return keys
 }
 
-// Wallet returns the multisig wallet of the members' wallet keys. Every committee of a group has the founders'.
+// Wallet returns the multisig wallet that holds the funds. Every committee of a group has the founders'.
 func (c *Committee) Wallet() *bitcoin.Wallet { return c.Charter.wallet }
+
+// Holds reports whether a member has its seat's key of the wallet. One that took over from a lost member has a key of
+// its own on its card. It orders, votes and attests like any other, and signs no transaction.
+func (c *Committee) Holds(member int) bool {
+	return c.members[member].Wallet == c.Charter.Members[member].Wallet
+}
+
+// Holders returns the members for which [Committee.Holds].
+func (c *Committee) Holders() (members []int) {
+	for member := range c.members {
+		if c.Holds(member) {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
+// Exposed returns how many keys of the wallet are known to operators who have left, or were lost with them.
+func (c *Committee) Exposed() int {
+	seats := map[int]bool{}
+	for ; c.previous != nil; c = c.previous {
+		if seat := c.began.Seat; c.previous.Holds(seat) && c.previous.departs(seat, c.began.Member) {
+			seats[seat] = true
+		}
+	}
+	return len(seats)
+}
+
+// departs reports whether a new card means another operator, and not only another identity.
+func (c *Committee) departs(seat int, next Member) bool {
+	return c.members[seat].Name != next.Name || c.members[seat].Wallet != next.Wallet
+}
 
 // NewVerifier returns a checker of the members' statements, and of the receipts that are made of them.
 func (c *Committee) NewVerifier() *receipt.Verifier {
 	group := c.Charter
 	return &receipt.Verifier{
-		Treasury: group.address, Charter: group.fingerprint, Keys: c.Identities(), WeakQuorum: group.WeakQuorum(), Quorum: group.Quorum(),
+		Treasury: group.address, Charter: group.fingerprint, Seating: c.seating,
+		Keys: c.Identities(), WeakQuorum: group.WeakQuorum(), Quorum: group.Quorum(),
 	}
 }

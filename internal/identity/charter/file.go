@@ -86,6 +86,14 @@ type cardFile struct {
 	Version   int             `toml:"version" comment:"A Quorate card. It is public."`
 	Member    *memberTable    `toml:"member,omitempty"`
 	Requester *requesterTable `toml:"requester,omitempty"`
+	Consent   *consentTable   `toml:"consent,omitempty"`
+}
+
+type consentTable struct {
+	Peer     string `toml:"peer,omitempty"`
+	API      string `toml:"api,omitempty"`
+	Identity hex64  `toml:"identity" comment:"The signatures of the member's two keys, on this card for one charter."`
+	Wallet   hex64  `toml:"wallet"`
 }
 
 // Load reads and checks the charter file at path.
@@ -167,6 +175,7 @@ func (p *Policy) TOML() ([]byte, error) {
 type Card struct {
 	Member    *Member
 	Requester *Requester
+	Consent   *Consent // only on the card of a member that joins a running group: see [Charter.Consent]
 }
 
 // LoadCard reads the card file at path.
@@ -178,6 +187,10 @@ func LoadCard(path string) (Card, error) {
 	switch {
 	case (f.Member == nil) == (f.Requester == nil):
 		return Card{}, fmt.Errorf("%s: a card has either a [member] or a [requester] table", path)
+	case f.Member != nil && f.Consent != nil:
+		m := f.Member.member()
+		m.Hints = Hints{f.Consent.Peer, f.Consent.API}
+		return Card{Member: &m, Consent: &Consent{f.Consent.Identity, bitcoin.Signature(f.Consent.Wallet)}}, nil
 	case f.Member != nil:
 		return Card{Member: new(f.Member.member())}, nil
 	}
@@ -192,6 +205,9 @@ func (c Card) Save(path string) error {
 	} else {
 		f.Requester = new(c.Requester.table())
 	}
+	if c.Consent != nil {
+		f.Consent = &consentTable{c.Member.Peer, c.Member.API, c.Consent.Identity, hex64(c.Consent.Wallet)}
+	}
 	return tomlfile.Write(path, f)
 }
 
@@ -200,7 +216,7 @@ func (m Member) table() memberTable {
 }
 
 func (t memberTable) member() Member {
-	return Member{t.Name.string, t.Identity[:], bitcoin.PublicKey(t.Wallet)}
+	return Member{Name: t.Name.string, Identity: t.Identity[:], Wallet: bitcoin.PublicKey(t.Wallet)}
 }
 
 func (r Requester) table() requesterTable { return requesterTable{nameText{r.Name}, hex32(r.Key)} }
@@ -263,6 +279,7 @@ func (t policyTable) policy() Policy {
 type (
 	hex32        [32]byte
 	hex33        [33]byte
+	hex64        [64]byte
 	nameText     struct{ string }
 	durationText struct{ time.Duration }
 )
@@ -271,6 +288,8 @@ func (h hex32) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, 
 func (h *hex32) UnmarshalText(text []byte) error { return decodeHex(h[:], text) }
 func (h hex33) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, h[:]), nil }
 func (h *hex33) UnmarshalText(text []byte) error { return decodeHex(h[:], text) }
+func (h hex64) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, h[:]), nil }
+func (h *hex64) UnmarshalText(text []byte) error { return decodeHex(h[:], text) }
 
 func decodeHex(dst, text []byte) error {
 	if len(text) != 2*len(dst) {

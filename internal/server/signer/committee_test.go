@@ -21,8 +21,8 @@ import (
 func TestAGroupBelievesItsCommitteeAndNotItsFounders(t *testing.T) {
 	const seat = 6
 	founders := signertest.Founders()
-	present, alone := founders.Replacing(seat, "hal"), order.Set(0).With(seat)
-	g := signertest.StartAs(t, present, seat)
+	g := signertest.StartReplaced(t, seat, "hal")
+	present, alone := g.Group, order.Set(0).With(seat)
 
 	t.Log("no peer shakes the leaver's hand")
 	g.Group = founders
@@ -35,7 +35,8 @@ func TestAGroupBelievesItsCommitteeAndNotItsFounders(t *testing.T) {
 	check(t, g.Signer(seat).Stop())
 
 	t.Log("the newcomer starts on an empty disk, and a quorum then needs it")
-	g.Group, g.Dirs[seat] = present, t.TempDir()
+	g.Group = present
+	g.Join(seat)
 	g.Run(seat)
 	g.Await("it takes part", alone, func(h signer.Health) bool { return h.Ready && h.Witness })
 	require.Equal(t, "hal", g.Signer(0).Health().Peers[seat].Name)

@@ -56,6 +56,9 @@ func (d *disk) timeSync(run func() error) (time.Duration, error) {
 func (s *Signer) storeOptions() (store.Options, error) {
 	fact, readErr := store.ReadFact(s.cfg.Dir, store.Era)
 	era, err := group.DecodeEra(fact)
+	if _, forkErr := era.Committee(s.cfg.Committee); err == nil && forkErr != nil {
+		return store.Options{}, forkErr
+	}
 	c := s.cfg.Charter
 	parser, old := replica.NewParser(s.cfg.Committee).In(era).Parser, cut.Pending(c, era)
 	if old {
@@ -112,7 +115,7 @@ func (s *Signer) lifeOn(d *disk) (life, error) {
 	}
 	l, err := newLoop(s, d)
 	if err == nil {
-		invariant.Assert(l.replica.Parser().Committee == s.cfg.Committee, "the links, the notary and the API believe the era's committee")
+		invariant.Assert(l.replica.Committee().Seating() == s.cfg.Seating(), "the links, the notary and the API believe the era's committee")
 		s.parser.Store(l.replica.Parser())
 		s.upgrade.Store(nil)
 	}

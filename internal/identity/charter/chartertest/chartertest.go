@@ -48,16 +48,49 @@ func New(m, n int, edits ...func(*charter.Charter)) *Group {
 	return g
 }
 
-// Replacing returns the same group after a newcomer has taken one seat, and its wallet key.
+// Replacing returns the same group in its committee's next era, after a newcomer has taken one seat, and its wallet key.
 func (g *Group) Replacing(member int, name string) *Group {
+	return g.Seating(charter.Transition{Era: g.Committee.Era() + 1, Seat: member}, name, g.Heir(member, name))
+}
+
+// Heir returns the keys of a newcomer to whom a member has handed its wallet key.
+func (g *Group) Heir(member int, label string) *keys.Signer {
+	return &keys.Signer{Identity: Key(label), Wallet: g.Keys[member].Wallet}
+}
+
+// Stranger returns the keys of a newcomer that has a wallet key of its own.
+func Stranger(label string) *keys.Signer {
+	s, _ := signer(label)
+	return s
+}
+
+// Replacement returns the content of the vote that gives a seat to the holder of some keys.
+func (g *Group) Replacement(member int, name string, s *keys.Signer) *charter.Replacement {
+	card := g.Charter.Consent(name, charter.Hints{}, s.Identity, s.Wallet)
+	return &charter.Replacement{Seat: member, Member: *card.Member, Consent: *card.Consent}
+}
+
+// Seating returns the same group after a transition to the holder of some keys. The first members sign it.
+func (g *Group) Seating(t charter.Transition, name string, s *keys.Signer) *Group {
+	t.Member = s.Member(name)
 	next := *g
 	next.Keys = slices.Clone(g.Keys)
-	next.Keys[member] = &keys.Signer{Identity: Key(name), Wallet: g.Keys[member].Wallet}
+	next.Keys[t.Seat] = s
 	var err error
-	if next.Committee, err = g.Committee.WithIdentity(member, name, next.Keys[member].Member(name).Identity); err != nil {
+	if next.Committee, err = g.Committee.Next(g.Signed(t)); err != nil {
 		panic(err)
 	}
 	return &next
+}
+
+// Signed returns a transition with the signatures of the first members.
+func (g *Group) Signed(t charter.Transition) charter.Transition {
+	t.Signatures = nil
+	for member := range g.Charter.Quorum() {
+		signed := ed25519.Sign(g.Keys[member].Identity, g.Committee.Endorsement(member, t).Message(g.Charter.Address()))
+		t.Signatures = append(t.Signatures, charter.Signature{Member: member, Bytes: [ed25519.SignatureSize]byte(signed)})
+	}
+	return t
 }
 
 // derived holds each signer by name. Some tests make thousands of groups, and public keys are most of the cost.

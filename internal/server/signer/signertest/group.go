@@ -61,16 +61,16 @@ func must[T any](v T, err error) T {
 
 // Start founds a funded group, and starts all its members but those that the test plays itself.
 // Run one group at a time: each member budgets open files as if it had the process to itself.
-func Start(t *testing.T, played ...int) *Group { return StartAs(t, Founders(), played...) }
+func Start(t *testing.T, played ...int) *Group { return start(t, func(*Group, int) {}, played...) }
 
 // Founders returns the charter and the keys of the group that [Start] runs.
 func Founders() *chartertest.Group {
 	return chartertest.New(5, Size, func(c *charter.Charter) { c.PlanVersion = treasury.Version })
 }
 
-// StartAs is [Start] for other members.
-func StartAs(t *testing.T, members *chartertest.Group, played ...int) *Group {
-	g := &Group{Group: members, Links: faults.NewNetwork(), t: t}
+// start calls founded for each folder, before its signer runs.
+func start(t *testing.T, founded func(g *Group, member int), played ...int) *Group {
+	g := &Group{Group: Founders(), Links: faults.NewNetwork(), t: t}
 	t.Cleanup(g.Links.Close)
 	g.Ledger = startLedger(t, g.Charter.Wallet().Script())
 	for i := range Size {
@@ -85,6 +85,7 @@ func StartAs(t *testing.T, members *chartertest.Group, played ...int) *Group {
 	}
 	for i := range honest.All() {
 		must(0, signer.Found(t.Context(), g.Dirs[i], g.Charter, signer.Founding{Ledger: g.Ledger.seenBy(i)}))
+		founded(g, i)
 		g.Run(i)
 	}
 	g.NewClient()
