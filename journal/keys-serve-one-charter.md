@@ -23,10 +23,10 @@ I first meant a signed note to forbid the watch on any other charter's addresses
 ## What it costs
 
 - A treasury can't take over a wallet that has spent on the simulated ledger. Its coins must be paid to new keys. On Bitcoin it still can.
-- An unsigned founding is open to a second charter's signed one, until one of its signers starts under this release, or it has spent or has deposit addresses.
+- An unsigned founding was at first open to a second charter's signed one. [That was mended](an-unsigned-note-stands.md).
 - Five signers of a second charter that 0.6.0 founded can still shut out a group that has never had a deposit address. Release 0.6.0 stopped them once the group had paid. Five keys can spend the treasury anyway.
 - A group can't go back to a charter that it replaced. Nor does it get its address back at a ledger that is restored to before its founding anew, if the earlier charter had deposit addresses.
 
 What 0.6.0 stored of its takeovers is still read, and a note is written so that 0.6.0 can read it.
 
-**Tests.** `TestNobodyReplacesAHolder`, `TestAStrangerCannotClaimAnAddressBeforeItsFounding`, `TestItTakesAQuorumToHaveAddressesWatchedAgainstANote` and `TestAGroupThatRelease060FoundedAnewGoesOn`. With real processes, `TestOneCharterHoldsAnAddress`, `TestAStrangersNoteStopsNoFounding` and `TestInitRefusesASecondCharterOnTheSameKeys`.
+**Tests.** `TestNobodyReplacesAHolder`, `TestAStrangerCannotClaimAnAddressBeforeItsFounding`, `TestItTakesAQuorumToHaveAddressesWatchedAgainstANote` and `TestAGroupThatRelease060FoundedAnewGoesOn`. With real processes, `TestOneCharterHoldsAnAddress`, `TestAMemberCanDisownAStrangersNote` and `TestInitRefusesASecondCharterOnTheSameKeys`.

@@ -17,6 +17,7 @@ import (
 
 func init() {
 	var file, data, only, handover string
+	var disowned []byte
 	cmd := &cobra.Command{
 		Use:   "init --config FILE",
 		Short: "Prepare a signer's data folder for a NEW group",
@@ -35,6 +36,10 @@ recovers from its peers. After init it would instead vouch to them that nothing 
 				return err
 			}
 			seat.Handover = handover
+			copy(seat.Disowned[:], disowned)
+			if cmd.Flags().Changed("disown") && len(disowned) != len(seat.Disowned) {
+				return usageError("--disown takes a charter's whole fingerprint")
+			}
 			err = host.Found(cmd.Context(), c, seat, slog.New(slog.NewTextHandler(os.Stderr, nil)))
 			if errors.Is(err, store.ErrLocked) {
 				return fmt.Errorf("%w; if the group is new and has never been ready, stop that signer and run init again", err)
@@ -55,6 +60,7 @@ recovers from its peers. After init it would instead vouch to them that nothing 
 	cmd.Flags().StringVar(&data, "data", "", "use this data `folder` instead of the file's")
 	cmd.Flags().StringVar(&only, "treasury", "", "`name` of the new group, if the signer serves several")
 	cmd.Flags().StringVar(&handover, "handover", "", "the predecessor's handover `file`, if the charter names one")
+	cmd.Flags().BytesHexVar(&disowned, "disown", nil, "replace the simulated ledger's unsigned note of the charter with this `fingerprint`, which no operator founded")
 	refuseFoundingAnew(cmd)
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	root.AddCommand(cmd)

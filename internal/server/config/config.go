@@ -136,6 +136,7 @@ type Seat struct {
 	KeyFile   string
 	Bitcoin   rpc.Endpoint // the operator's own node, if the charter is for Bitcoin
 	Handover  string       // the predecessor's handover file; only founding needs it, and no setting names it
+	Disowned  [32]byte     // likewise: a stranger's charter, whose unsigned note at the simulated ledger the founding replaces
 
 	moves   []int  // by member
 	setting string // where the file names KeyFile, for errors

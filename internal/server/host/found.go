@@ -56,7 +56,8 @@ func foundingKey(c *config.Config, seat config.Seat, log *slog.Logger) *bitcoin.
 }
 
 // holdAddress fails if another charter has used a seat's address, and otherwise makes sure that none will.
-func holdAddress(ctx context.Context, node ledger.Node, data string, c *charter.Charter, unlock func() *bitcoin.PrivateKey) error {
+func holdAddress(ctx context.Context, node ledger.Node, data string, seat config.Seat, unlock func() *bitcoin.PrivateKey) error {
+	c := seat.Charter
 	if err := CheckUnused(ctx, node, c); err != nil {
 		return err
 	}
@@ -67,9 +68,13 @@ func holdAddress(ctx context.Context, node ledger.Node, data string, c *charter.
 		return noteHolder(ctx, node, c, nil)
 	}
 	key := unlock()
+	if err := disown(ctx, node, c, seat.Disowned, key); err != nil {
+		return err
+	}
 	err := noteHolder(ctx, node, c, key)
-	if key == nil && errors.Is(err, ErrAddressTaken) {
-		return fmt.Errorf("%w. But no member has signed the ledger's note of that charter. If it is a stranger's, run this again with the key's passphrase", err)
+	if errors.Is(err, ErrAddressTaken) && CheckUnused(ctx, node, c) == nil {
+		return fmt.Errorf("%w. That charter's note is unsigned, so a stranger may have written it. Ask every operator whether they ran init with it. "+
+			"Only if none did, run 'quorate init' with the key's passphrase, and give --disown that charter's fingerprint", err)
 	}
 	return err
 }
@@ -106,7 +111,7 @@ func found(ctx context.Context, c *config.Config, folder string, seat config.Sea
 	} else if err != nil {
 		return err
 	}
-	if err := holdAddress(ctx, client, c.Data, seat.Charter, unlock); err != nil {
+	if err := holdAddress(ctx, client, c.Data, seat, unlock); err != nil {
 		return err
 	}
 	facts := store.Changes{factMoves: encodeMoves(seat.Moves())}

@@ -35,7 +35,7 @@ func CheckAddress(ctx context.Context, node ledger.Node, c *charter.Charter) err
 }
 
 // CheckUnused is [CheckAddress] for a charter that has yet to be founded. It overlooks a note that no member has signed,
-// since a founding replaces that.
+// since an operator can disown that at the founding.
 func CheckUnused(ctx context.Context, node ledger.Node, c *charter.Charter) error {
 	if noting, simulated := node.(ledger.Noting); simulated {
 		return checkHolder(ctx, node, c, noting.SignedHolder)
@@ -71,7 +71,7 @@ func noteHolder(ctx context.Context, node ledger.Node, c *charter.Charter, key *
 	case holderMarks:
 		holder, err = node.note(c.Fingerprint())
 	case ledger.Noting:
-		holder, err = node.NoteHolder(ctx, c.Wallet().WitnessScript(), c.Fingerprint(), key)
+		holder, err = noteBehindOthers(ctx, node, c, key)
 	default:
 		return errors.New("this kind of ledger notes no holders")
 	}
@@ -85,6 +85,37 @@ func noteHolder(ctx context.Context, node ledger.Node, c *charter.Charter, key *
 			return taken
 		}
 	}
+	return err
+}
+
+// noteBehindOthers replaces no other charter's note. At the node a signed note would replace an unsigned one. But that may be a
+// member's, whose init had no passphrase or was of release 0.6.0. So the charter first takes the address unsigned.
+func noteBehindOthers(ctx context.Context, node ledger.Noting, c *charter.Charter, key *bitcoin.PrivateKey) ([32]byte, error) {
+	signed, err := node.SignedHolder(ctx, c.Wallet().Script())
+	if err != nil {
+		return signed, err
+	}
+	if key != nil && signed == [32]byte{} {
+		if holder, err := node.NoteHolder(ctx, c.Wallet().WitnessScript(), c.Fingerprint(), nil); err != nil || holder != c.Fingerprint() {
+			return holder, err
+		}
+	}
+	return node.NoteHolder(ctx, c.Wallet().WitnessScript(), c.Fingerprint(), key)
+}
+
+// disown replaces the unsigned note of a charter that an operator knows to be a stranger's, if the node has that.
+func disown(ctx context.Context, node ledger.Node, c *charter.Charter, stranger [32]byte, key *bitcoin.PrivateKey) error {
+	noting, simulated := node.(ledger.Noting)
+	if !simulated || stranger == [32]byte{} {
+		return nil
+	}
+	if holder, err := node.Holder(ctx, c.Wallet().Script()); err != nil || holder != stranger {
+		return err
+	}
+	if key == nil {
+		return errors.New("only a member can disown a note, so run this again with the key's passphrase")
+	}
+	_, err := noting.NoteHolder(ctx, c.Wallet().WitnessScript(), c.Fingerprint(), key)
 	return err
 }
 

@@ -14,7 +14,6 @@ import (
 	"quorate/internal/chain/remote"
 	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
-	"quorate/internal/lab/knownbug"
 	"quorate/internal/lab/local"
 	"quorate/internal/ops/fleet"
 	"quorate/internal/server/config"
@@ -37,10 +36,14 @@ func (c *cluster) secondCharter() *charter.Charter {
 
 // foundOther runs init for a signer of the cluster on a new folder, with another charter, and perhaps without its key.
 func (c *cluster) foundOther(other *charter.Charter, withKey bool) error {
+	return c.foundDisowning(other, withKey, [32]byte{})
+}
+
+func (c *cluster) foundDisowning(other *charter.Charter, withKey bool, stranger [32]byte) error {
 	loaded, err := config.Load(fleet.ConfigFile(c.dir, c.Signer(0).Name()), c.t.TempDir())
 	must(c.t, err)
 	seat := loaded.Seats[0]
-	seat.Charter = other
+	seat.Charter, seat.Disowned = other, stranger
 	if !withKey {
 		seat.KeyFile += ".absent"
 	}
@@ -74,7 +77,7 @@ func TestOneCharterHoldsAnAddress(t *testing.T) {
 	}
 }
 
-func TestAStrangersNoteStopsNoFounding(t *testing.T) {
+func TestAMemberCanDisownAStrangersNote(t *testing.T) {
 	c := start(t, local.Options{Binary: binary})
 	group := c.Directory().Treasuries[0]
 	node := remote.New(group.Ledger.Address, group.Ledger.Key)
@@ -88,17 +91,25 @@ func TestAStrangersNoteStopsNoFounding(t *testing.T) {
 	must(t, err)
 
 	must(t, host.CheckUnused(c.ctx, node, fresh))
-	if err := c.foundOther(fresh, false); err == nil || !strings.Contains(err.Error(), "with the key's passphrase") {
+	if err := c.foundDisowning(fresh, true, [32]byte{2}); !errors.Is(err, host.ErrAddressTaken) || !strings.Contains(err.Error(), "--disown") {
+		t.Errorf("disowning another charter: %v", err)
+	}
+	if err := c.foundDisowning(fresh, false, [32]byte{1}); err == nil || !strings.Contains(err.Error(), "with the key's passphrase") {
 		t.Errorf("without the key: %v", err)
 	}
-	must(t, c.foundOther(fresh, true))
+	must(t, c.foundDisowning(fresh, true, [32]byte{1}))
+	draft.Depth++
+	second, err := charter.New(draft)
+	must(t, err)
+	if err := c.foundDisowning(second, true, fresh.Fingerprint()); !errors.Is(err, host.ErrAddressTaken) {
+		t.Errorf("disowning a signed note: %v", err)
+	}
 	must(t, c.foundOther(fresh, false))
 	must(t, host.CheckAddress(c.ctx, node, fresh))
 }
 
 // The node can't tell the first founding's unsigned note from a stranger's.
 func TestAFoundingWithoutTheKeyKeepsASecondCharterOut(t *testing.T) {
-	knownbug.Expect(t, "the second charter got <nil>")
 	c := start(t, local.Options{Binary: binary})
 	draft := *c.Directory().Treasuries[0].Charter
 	draft.Threshold++ // an address that is free

@@ -20,7 +20,10 @@ type notingNode struct {
 	answer func(n *notingNode) ([32]byte, error)
 	feeds  uint64
 	signed int
+	firm   [32]byte
 }
+
+func (n *notingNode) SignedHolder(context.Context, []byte) ([32]byte, error) { return n.firm, nil }
 
 func (n *notingNode) Feeds() uint64 { return n.feeds }
 
@@ -48,7 +51,7 @@ func TestWhenASignerNotesItsCharter(t *testing.T) {
 			return own, nil
 		}, 5, 0},
 	} {
-		node, log := &notingNode{answer: c.answer}, new(strings.Builder)
+		node, log := &notingNode{answer: c.answer, firm: own}, new(strings.Builder)
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute+time.Second)
 			defer cancel()
@@ -57,5 +60,14 @@ func TestWhenASignerNotesItsCharter(t *testing.T) {
 		if node.signed != c.notes || strings.Count(log.String(), "WARN") != c.warnings {
 			t.Errorf("%s: it sent %d notes, and logged:\n%s", name, node.signed, log)
 		}
+	}
+}
+
+// An operator whose init was refused may start the signer all the same.
+func TestASignerReplacesNoUnsignedNoteOfAnotherCharter(t *testing.T) {
+	g := chartertest.New(2, 3)
+	node := &notingNode{answer: func(*notingNode) ([32]byte, error) { return [32]byte{1}, nil }}
+	if err := noteHolder(t.Context(), node, g.Charter, &g.Keys[0].Wallet); err == nil || node.signed > 0 {
+		t.Errorf("it signed %d notes, and got %v", node.signed, err)
 	}
 }
