@@ -30,7 +30,7 @@ A dry run skipped all these checks, because they ran where the vote was sent. Th
 
 ## An id that the salvage's records lacked
 
-An assignment names a request by its number, and this id has none. To drop the payment instead would let the id be paid again. To add the request takes a new kind of change in the plan, which I didn't build (`TestAProvenIDThatTheSalvagesRecordsLackedCanBeAssigned`).
+An assignment names a request by its number, and this id has none. To drop the payment instead would let the id be paid again. To add the request takes a new kind of change in the plan, which [came later](adopted-ids.md).
 
 The old refusal also had a cost that I hadn't seen. A tag proves only all of a transaction's ids together, so one such row blocked the others, whether it was in the file or not. Now `assign` checks the tag with that row, says what it proves, and votes for the rest.
 

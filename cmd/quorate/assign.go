@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"quorate/client"
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
@@ -96,8 +97,8 @@ func assignCommand() *cobra.Command {
 
 Those requests become confirmed. An address and amount are paid again once no such payment is left.
 A payment is assigned only if its transaction's tag proves the records right. One with no tag, such as a
-wallet's, stays unassigned for good. So does one whose id the salvage's records lacked, but the command
-says whether the tag proves that id. A vote is about the one treasury in --treasury.
+wallet's, stays unassigned for good. An id that the salvage's records lacked is added, under the next number.
+A vote is about the one treasury in --treasury.
 
 With --checks it instead adds the payments that the old operators' checks list as late.`,
 		Args: cobra.NoArgs,
@@ -114,81 +115,112 @@ With --checks it instead adds the payments that the old operators' checks list a
 		}
 		var list charter.Assignments
 		var err error
-		most := charter.MaxAssignments
+		var later int
 		if cmd.Flags().Changed(checksFlag) {
-			most = charter.MaxLate
 			list, err = chooseLate(cmd, s)
+			later = max(len(list)-charter.MaxLate, 0)
+			list = list[:len(list)-later]
 		} else {
-			list, err = chooseAssignments(cmd.Context(), s, &records, foreign)
+			list, later, err = chooseAssignments(cmd.Context(), s, now, &records, foreign)
 		}
-		if later := len(list) - most; later > 0 {
-			fmt.Fprintf(os.Stderr, "One vote assigns %d payments. Run this again for the other %d once it is in force.\n", most, later)
-			list = list[:most]
+		if later > 0 {
+			fmt.Fprintf(os.Stderr, "One vote can't assign all the payments. Run this again for the other %d once it is in force.\n", later)
 		}
 		return charter.Change{Action: charter.Assign, Version: now.Version, Assigns: &list}, err
 	})
 }
 
-func chooseAssignments(ctx context.Context, s session, records *recordFlags, foreign []string) (charter.Assignments, error) {
+func chooseAssignments(ctx context.Context, s session, now review.Rules, records *recordFlags, foreign []string) (_ charter.Assignments, later int, _ error) {
 	network, scripts := s.Charter().Network, map[string]bool{}
 	for _, address := range foreign {
 		script, err := bitcoin.ParseAddress(network, address)
 		if err != nil {
-			return nil, usageError("--foreign: %v", err)
+			return nil, 0, usageError("--foreign: %v", err)
 		}
 		scripts[string(script)] = true
 	}
 	listed, _, err := s.loadDirectory()
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	books, err := records.readTold(listed, network)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	doubts, err := readDoubts(ctx, s, s.Number())
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	list, err := doubts.Settle(books, scripts)
 	if err == nil && list == nil {
 		err = errors.New("that settles no payment which is still unassigned; see 'quorate succession unassigned'")
 	}
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if list, err = keepProven(ctx, s, doubts, books, list); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return keepInherited(books, list)
+	if list, err = keepAdoptable(ctx, s, now, books, list); err != nil {
+		return nil, 0, err
+	}
+	vote, later := succession.Spell(books, list)
+	return vote, later, nil
 }
 
-// keepInherited leaves out the proven assignments whose ids the group lacks, and says what to do about those.
-func keepInherited(books []succession.Told, proven []charter.Assignment) (list []charter.Assignment, _ error) {
+// keepAdoptable leaves out the proven assignments whose ids the group lacks and can't add, and says what to do about those.
+func keepAdoptable(ctx context.Context, s session, now review.Rules, books []succession.Told, list []charter.Assignment) ([]charter.Assignment, error) {
 	lacking := map[bitcoin.Outpoint]bool{}
-	for _, a := range proven {
-		if a.Request == succession.Uninherited {
-			lacking[a.Payment] = true
-		} else {
-			list = append(list, a)
-		}
+	for _, a := range list {
+		lacking[a.Payment] = a.Request == charter.Uninherited
 	}
-	if len(lacking) == 0 {
-		return list, nil
-	}
+	var obstacles []error
 	for _, told := range books {
-		if lacking[told.Outpoint] {
-			fmt.Fprintf(os.Stderr, "The tag of %s proves that it paid %s's %q.\n", told.Text(), told.Requester, told.ID)
+		if !lacking[told.Outpoint] {
+			continue
+		}
+		lacking[told.Outpoint] = false
+		obstacle, err := obstacleToAdopting(ctx, s, now, told)
+		if err != nil {
+			return nil, err
+		} else if obstacle != "" {
+			list = slices.DeleteFunc(list, func(a charter.Assignment) bool { return a.Payment == told.Outpoint })
+			obstacles = append(obstacles, fmt.Errorf("the tag of %s proves that it paid %s's %q, so book that as paid. But it stays unassigned, since %s",
+				told.Text(), told.Requester, told.ID, obstacle))
 		}
 	}
-	err := errors.New("the salvage's records lacked those requests, so no vote can confirm them. Book them as paid, and never refund them or send them " +
-		"under new ids. Their payments stay unassigned, which keeps them from being paid again; " +
-		"a further payment to such an address must have another amount, if only by a satoshi")
-	if list == nil {
-		return nil, err
+	if len(list) == 0 {
+		return nil, errors.Join(obstacles...)
 	}
-	fmt.Fprintf(os.Stderr, "Note: %v.\n", err)
+	for _, obstacle := range obstacles {
+		fmt.Fprintf(os.Stderr, "Note: %v.\n", obstacle)
+	}
 	return list, nil
+}
+
+func obstacleToAdopting(ctx context.Context, s session, now review.Rules, told succession.Told) (string, error) {
+	_, name := request.SplitRequester(told.Requester)
+	if !runsPlan(ctx, s, charter.FirstAdoptingPlan) {
+		return "the group's plan can't add an id; upgrade every signer, and run this again", nil
+	}
+	if !slices.ContainsFunc(now.Policy.Requesters, func(r charter.Requester) bool { return r.Name == name }) {
+		return "the policy has no such requester; list it, and run this again", nil
+	}
+	results, err := ask(ctx, s, func(ctx context.Context) ([]client.Result, error) { return s.StatusOf(ctx, name, told.ID) })
+	if err != nil || results[0].Number == 0 {
+		return "", err
+	}
+	return fmt.Sprintf("that id is recorded as request %d, which is %v", results[0].Number, results[0].Status), nil
+}
+
+// runsPlan reports whether any signer says that the group has reached a plan.
+func runsPlan(ctx context.Context, s session, plan int) bool {
+	reached := s.Charter().PlanVersion >= plan
+	for signer := 0; signer < s.Charter().Size() && !reached; signer++ {
+		health, err := ask(ctx, s, func(ctx context.Context) (client.Health, error) { return s.Health(ctx, signer) })
+		reached = err == nil && health.PlanVersion >= plan
+	}
+	return reached
 }
 
 // keepProven leaves out the assignments that no tag can prove, and says so.
@@ -234,8 +266,12 @@ func checkTags(ctx context.Context, s session, doubts succession.Doubts, books [
 }
 
 func printAssignments(list charter.Assignments) {
+	for a := range list.Adoptions() {
+		fmt.Fprintf(stdout, "  %s paid %s's %q, which is added as a request\n", a.Payment.Text(), a.Requester, a.ID)
+	}
 	for _, a := range list {
 		switch {
+		case !a.Numbered():
 		case a.Request == 0 && list.Late():
 			fmt.Fprintf(stdout, "  %s paid %d satoshis for no known id, and becomes unassigned\n", a.Payment.Text(), a.Amount)
 		case a.Request == 0:

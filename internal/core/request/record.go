@@ -76,6 +76,7 @@ type Record struct {
 	Amount        bitcoin.Amount
 	Status        Status
 	Reviewed      bool         // it is or was Pending
+	Adopted       bool         // an earlier group paid it, though its number is not among those that were handed over
 	TxID          bitcoin.TxID // from Committed on
 	Vout          uint32       // with TxID: which output pays it
 	Refusal       Code         // why it was Refused

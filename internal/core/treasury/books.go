@@ -114,7 +114,7 @@ func (t *Treasury) Itemize(d *request.Record) (err error) {
 // itemize is for reads only. It may need old pages, which an epoch must not.
 func (g *group) itemize(d *request.Record, r record) {
 	d.ReceivedAt, d.Itemized = g.books.received.of(r.number-1), r.number <= g.books.received.count
-	if d.Status < request.Committed || d.Status == request.Refused || r.number <= g.charter.Predecessor.Requests {
+	if d.Status < request.Committed || d.Status == request.Refused || r.number <= g.charter.Predecessor.Requests || r.adopted() {
 		return
 	}
 	if f := g.flights.get(r.template()); f != nil {

@@ -167,7 +167,9 @@ func (a *account) inheritRecord(name string, r *request.Record) error {
 	return nil
 }
 
-func (a *account) inherited(r record) bool { return r.number <= a.charter.Predecessor.Requests }
+func (a *account) inherited(r record) bool {
+	return r.number <= a.charter.Predecessor.Requests || r.adopted()
+}
 
 var errUnresumed = request.Errorf(request.CodePaused, "",
 	"the earlier group may still pay this id, until the operators have ruled that out and resumed this one; cancel it again then")

@@ -100,7 +100,7 @@ func (a *account) describe(r record, id string) request.Record {
 func (a *account) describeAt(r record, id string, status request.Status) request.Record {
 	d := request.Record{
 		Number: r.number, Requester: a.rules.Qualified(r.requester), ID: id,
-		Script: r.script, Amount: r.amount, Status: status, Refusal: r.refusal, Reviewed: r.marked(markReviewed),
+		Script: r.script, Amount: r.amount, Status: status, Refusal: r.refusal, Reviewed: r.marked(markReviewed), Adopted: r.adopted(),
 	}
 	switch {
 	case r.refusal != "":

@@ -233,11 +233,11 @@ func (r Remains) EachDeposit(each func(Deposit)) error {
 // Position returns how far the signer had read the ledger.
 func (r Remains) Position() uint64 { return r.t.Position() }
 
-// Confirmed reports whether the signer had seen a recorded request's payment on the ledger.
+// Confirmed reports whether the signer had seen a recorded request's payment on the ledger. It never saw an adopted one's.
 func (r Remains) Confirmed(number uint64) (_ bool, err error) {
 	defer paged.Catch(&err)
 	stored := r.t.group().records.get(number)
-	return r.t.ownerOf(stored.requester).status(stored) == request.Confirmed, nil
+	return !stored.adopted() && r.t.ownerOf(stored.requester).status(stored) == request.Confirmed, nil
 }
 
 // Number returns that of the request which a retry of sent would find, or 0. Its requester must be known.

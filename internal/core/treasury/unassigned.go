@@ -204,6 +204,9 @@ func (a *account) assign(list charter.Assignments) {
 	if list.Late() {
 		list = a.addLate(list)
 	}
+	if a.agreed.has(votesAdoptIDs) {
+		a.adopt(list)
+	}
 	owners := map[bitcoin.Outpoint]uint64{}
 	for _, entry := range list {
 		owners[entry.Payment] = entry.Request

@@ -36,6 +36,9 @@ const (
 	// policyHoldsForbidden: a new policy holds each request that it forbids, and that has no template yet.
 	policyHoldsForbidden rule = 7
 
+	// votesAdoptIDs: a vote can give an unassigned payment to an id that the group didn't inherit.
+	votesAdoptIDs rule = charter.FirstAdoptingPlan
+
 	// exemptPaidAlone: a payment to an exempt address shares no transaction.
 	exemptPaidAlone rule = 7
 

@@ -3,7 +3,6 @@ package succession
 import (
 	"context"
 	"fmt"
-	"math"
 	"slices"
 
 	"quorate/internal/base/bitcoin"
@@ -77,13 +76,10 @@ type Told struct {
 	bitcoin.Outpoint
 }
 
-// Uninherited stands for the number of an id that the books give a payment, and that the group didn't inherit with its address
-// and amount. Its tag can be checked like any other, but no vote can assign it.
-const Uninherited = math.MaxUint64
-
 // Settle returns the assignments that follow from the books, and from the scripts that no request paid. They are in the
 // ledger's order, so that every operator gets the same list. It passes over what the books say of other payments, and
-// fails if they contradict the ledger or themselves. Some may be [Uninherited]. The doubts must be one treasury's.
+// fails if they contradict the ledger or themselves. One whose id the group lacks is [charter.Uninherited].
+// The doubts must be one treasury's.
 //
 // No payment is foreign while it fits a request that has none: that id would pass for unpaid, and be sent again.
 func (d Doubts) Settle(books []Told, foreign map[string]bool) (list []charter.Assignment, err error) {
@@ -132,10 +128,31 @@ func (d Doubts) owners(books []Told) (map[bitcoin.Outpoint]uint64, error) {
 		case seen || owners[told.Outpoint] != 0:
 			return nil, fmt.Errorf("the records give %s to %s's %q, and one of the two also to another", told.Text(), told.Requester, told.ID)
 		case r == nil:
-			owners[told.Outpoint], paid[id] = Uninherited, told.Outpoint
+			owners[told.Outpoint], paid[id] = charter.Uninherited, told.Outpoint
 		default:
 			owners[told.Outpoint], paid[id] = r.Number, told.Outpoint
 		}
 	}
 	return owners, nil
+}
+
+// Spell turns what [Doubts.Settle] gave into the content of one vote, with an adoption for each uninherited id. It also returns
+// how many payments are left for a later vote.
+func Spell(books []Told, settled []charter.Assignment) (list charter.Assignments, later int) {
+	owners := map[bitcoin.Outpoint]Told{}
+	for _, told := range books {
+		owners[told.Outpoint] = told
+	}
+	for i, a := range settled {
+		entries := charter.Assignments{a}
+		if told := owners[a.Payment]; a.Request == charter.Uninherited {
+			_, name := request.SplitRequester(told.Requester)
+			entries = charter.Adoption{Payment: a.Payment, Requester: name, ID: told.ID}.Entries()
+		}
+		if len(list)+len(entries) > charter.MaxAssignments {
+			return list, len(settled) - i
+		}
+		list = append(list, entries...)
+	}
+	return list, 0
 }

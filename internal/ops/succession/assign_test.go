@@ -28,7 +28,7 @@ func TestOnlyBooksThatAgreeWithTheLedgerAndThemselvesSettleAPayment(t *testing.T
 	if got, err := d.Settle(books[:1], map[string]bool{"landlord": true}); err == nil {
 		t.Errorf("June's payment is called foreign, so its id passes for unpaid: %v", got)
 	}
-	want = []charter.Assignment{{Payment: at(0), Request: Uninherited}}
+	want = []charter.Assignment{{Payment: at(0), Request: charter.Uninherited}}
 	if got, err := d.Settle([]Told{{"bank", "may", at(0)}}, nil); err != nil || !slices.Equal(got, want) {
 		t.Errorf("another requester's id gives %v, %v", got, err)
 	}

@@ -129,6 +129,7 @@ func export(ctx context.Context, g Closing, earlier string, to io.Writer, progre
 
 func recordOf(network bitcoin.Network, told *client.Result) (r request.Record, err error) {
 	r = request.Record{Number: told.Number, Requester: request.Qualify(told.Treasury, told.Requester), ID: told.ID, Amount: bitcoin.Amount(told.Amount), Status: told.Status, Vout: told.Vout}
+	r.Adopted = told.Adopted
 	if told.Error != nil {
 		r.Refusal = told.Error.Code
 	}

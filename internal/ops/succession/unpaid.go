@@ -69,7 +69,10 @@ func CheckInherited(ctx context.Context, g Group, nodeOf func(script []byte) led
 
 // HasPaid reports whether a successor has confirmed a request of its own.
 func HasPaid(ctx context.Context, g Group, progress func(read int64)) (paid bool, err error) {
-	err = eachRequest(ctx, g, request.Confirmed, g.Charter().Predecessor.Requests, math.MaxUint64, func(int) { progress(0) }, func(*request.Record) bool { paid = true; return false })
+	err = eachRequest(ctx, g, request.Confirmed, g.Charter().Predecessor.Requests, math.MaxUint64, func(int) { progress(0) }, func(r *request.Record) bool {
+		paid = !r.Adopted
+		return !paid
+	})
 	return paid, err
 }
 
@@ -133,7 +136,7 @@ func checkHandedOver(ctx context.Context, g Group, payments map[bitcoin.Outpoint
 	}
 	inherited := g.Charter().Predecessor.Requests
 	recent := inherited - min(inherited, nearTheEnd)
-	for _, span := range [][2]uint64{{recent, inherited}, {0, recent}} {
+	for _, span := range [][2]uint64{{recent, math.MaxUint64}, {0, recent}} { // with the adopted ones
 		if err != nil || len(payments) == 0 {
 			return err
 		}

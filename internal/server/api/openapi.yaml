@@ -840,6 +840,7 @@ components:
         fee: { type: integer, format: int64, description: "From `committed` on, its equal share of its transaction's fee. No receipt covers this or the times, and an answer with receipts may lack them." }
         received_at: { type: string, format: date-time, description: When a quorum had voted for its record. The first acknowledgement comes before that is known. }
         confirmed_at: { type: string, format: date-time, description: When the group agreed that the ledger had confirmed it. }
+        adopted: { type: boolean, description: "An earlier group paid it, and the operators added its id after the handover. Lists always say this, and no receipt covers it." }
         undated: { type: boolean, description: "A time is missing that a later status will have. An answer with receipts doesn't say this, and a gateway's submission does only with `itemize`." }
         waiting: { type: string, description: "Why it hasn't moved on, for people." }
         retry: { type: boolean, description: "The id was known when this call reached the signer, perhaps from the sender's own try at another. A gateway leaves it out." }

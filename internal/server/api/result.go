@@ -95,6 +95,9 @@ func appendResult(dst []byte, n bitcoin.Network, a *request.Answer) []byte {
 	if a.Waiting != "" {
 		dst, _ = jsontext.AppendQuote(append(dst, `,"waiting":`...), a.Waiting) // it repairs bad UTF-8
 	}
+	if a.Adopted {
+		dst = append(dst, `,"adopted":true`...)
+	}
 	if a.Retry {
 		dst = append(dst, `,"retry":true`...)
 	}

@@ -280,7 +280,7 @@ func (r *run) readLate(ctx context.Context) error {
 }
 
 func (r *run) claim(treasury uint32, request client.Result) (err error) {
-	if r.Charter.IsSuccessor() && request.Number <= r.Charter.Predecessor.Requests { // so a payment of it here is a stray
+	if r.Charter.IsSuccessor() && (request.Number <= r.Charter.Predecessor.Requests || request.Adopted) { // so a payment of it here is a stray
 		r.report.Inherited++
 		return nil
 	}

@@ -3,6 +3,7 @@ package salvage_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 
 	"quorate/internal/base/bitcoin"
@@ -10,7 +11,7 @@ import (
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
-	"quorate/internal/lab/knownbug"
+	"quorate/internal/identity/charter/chartertest"
 	"quorate/internal/ops/succession"
 	"quorate/internal/ops/succession/salvage"
 )
@@ -67,19 +68,51 @@ func TestNoAssignmentContradictsATag(t *testing.T) {
 }
 
 func TestAProvenIDThatTheSalvagesRecordsLackedCanBeAssigned(t *testing.T) {
-	knownbug.Expect(t, "no vote can assign")
-	g := newGroup(latest)
-	g.pay("may", 5000)
+	g, id := newGroup(latest), strings.Repeat("may", 42)
+	g.pay(id, 5000)
 	next := g.succeed(t, g.lost(), nil)
+	next.pay("own", 6000)
+	next.wantAmbiguous(t, 5000, id, "june")
 	var d succession.Doubts
 	d.Payments, _, _ = next.Unassigned(0)
-	may := g.record("may")
+	may, cursor, totals := g.record(id), next.Cursor(), next.Summary().Totals
 	books := []succession.Told{{Requester: may.Requester, ID: may.ID, Outpoint: paymentOf(may)}}
 	list := must(d.Settle(books, nil))
 	must(salvage.CheckAssigned(t.Context(), g, g.Group.Charter, d, books, list))
-	if list[0].Request == succession.Uninherited {
-		t.Error("the tag proves the id, and no vote can assign its payment")
+	vote, _ := succession.Spell(books, list)
+	next.enact(charter.Change{Action: charter.Assign, Assigns: &vote})
+	next.restart()
+	next.wantPaid(t, id, paymentOf(may))
+	if next.Cursor() != cursor || next.Summary().Totals != totals {
+		t.Errorf("it made %d events, and the totals are %+v", next.Cursor()-cursor, next.Summary().Totals)
 	}
+	next.resend(t, 5000, map[string]request.Status{id: request.Confirmed, "june": request.Confirmed}, 2)
+
+	third := next.succeed(t, next.backup(), sent(5000, id))
+	third.wantPaid(t, id, paymentOf(may))
+	third.resend(t, 5000, map[string]request.Status{id: request.Confirmed, "june": request.Confirmed}, 0)
+}
+
+func TestAnAdoptionChangesNoOutcome(t *testing.T) {
+	g := newGroup(latest)
+	g.pay("may", 5000)
+	next := g.succeed(t, g.lost(), nil)
+	next.pay("taken", 6000)
+	taken, payment := next.record("taken"), paymentOf(g.record("may"))
+	whole := charter.Adoption{Payment: payment, Requester: chartertest.RequesterName, ID: strings.Repeat("x", 100)}.Entries()
+	for name, list := range map[string]charter.Assignments{
+		"an id that is used":     charter.Adoption{Payment: payment, Requester: chartertest.RequesterName, ID: "taken"}.Entries(),
+		"an unknown requester":   charter.Adoption{Payment: payment, Requester: "nobody", ID: "may"}.Entries(),
+		"another payment":        charter.Adoption{Payment: paymentOf(taken), Requester: chartertest.RequesterName, ID: "may"}.Entries(),
+		"an empty id":            charter.Adoption{Payment: payment, Requester: chartertest.RequesterName}.Entries(),
+		"a name that is cut off": whole[:len(whole)-1],
+	} {
+		next.enact(charter.Change{Action: charter.Assign, Assigns: &list})
+		if next.Requests() != 1 || !isAmbiguous(next.send("may", 5000)) {
+			t.Errorf("%s is adopted", name)
+		}
+	}
+	next.wantPaid(t, "taken", paymentOf(taken))
 }
 
 // A wallet has paid "may". The books give that payment to "june", which has the same address and amount.

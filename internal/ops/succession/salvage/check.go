@@ -101,6 +101,7 @@ type checker struct {
 	planned map[bitcoin.Outpoint]uint64 // the numbers of those whose templates are on the ledger
 
 	unproven uint64 // the signer's [handover.Header.Unproven]
+	adopted  uint64 // the number of the last request so far that the signer has as adopted
 	lastOpen uint64 // the number of the last inherited request that the handover gives no outcome
 	ahead    bool   // the handover has a request, or an inherited one's outcome, that the signer lacks
 }
@@ -137,7 +138,7 @@ func newChecker(in *handover.Reader, disk treasury.Remains, paid *Payments, reco
 }
 
 func (c *checker) inherited(r *request.Record) bool {
-	return r.Number <= c.disk.Charter().Predecessor.Requests
+	return r.Number <= c.disk.Charter().Predecessor.Requests || r.Number == c.adopted
 }
 
 // check fails unless r is as the signer has it, or is new to it, or has been paid since.
@@ -147,6 +148,9 @@ func (c *checker) check(r *request.Record) (err error) {
 	if r.Number <= c.disk.Requests() {
 		if own, err = outcome(c.disk, c.paid, r.Number); err != nil {
 			return err
+		}
+		if own.Adopted {
+			c.adopted = own.Number
 		}
 		if c.paid.Final && own.Status == request.Confirmed && !c.inherited(r) && mayBePaid(r) {
 			if own.Status = request.Received; r.Status == request.Received {

@@ -93,11 +93,11 @@ func inheritedPayments(disk treasury.Remains) (map[bitcoin.Outpoint]bool, succes
 	for _, payment := range header.Unassigned {
 		known[payment.Outpoint] = true
 	}
-	for number := uint64(1); number <= disk.Charter().Predecessor.Requests && err == nil; number++ {
+	for number := uint64(1); number <= disk.Requests() && err == nil; number++ {
 		var r request.Record
 		if r, err = disk.Request(number); r.Status == request.Confirmed {
 			known[paymentOf(&r).Outpoint] = true
-		} else if mayBePaid(&r) {
+		} else if mayBePaid(&r) && number <= disk.Charter().Predecessor.Requests {
 			asked[handover.Payment{Content: handover.ContentOf(&r), Treasury: r.Treasury()}] = true
 		}
 	}

@@ -99,6 +99,7 @@ func claimTemplates(disk treasury.Remains, paid *Payments) (open []request.Recor
 		switch r, err := outcome(disk, paid, number); {
 		case err != nil:
 			return nil, err
+		case r.Adopted: // its payment is on an earlier group's ledger
 		case r.Status != request.Confirmed:
 			open = append(open, r)
 		case !paid.claim(&r):

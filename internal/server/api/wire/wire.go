@@ -43,6 +43,7 @@ type Result struct {
 	ConfirmedAt time.Time      `json:"confirmed_at,omitzero"`
 	Undated     bool           `json:"undated,omitzero"`  // it lacks figures that asking again will give
 	Waiting     string         `json:"waiting,omitempty"` // why it hasn't moved on, for people
+	Adopted     bool           `json:"adopted,omitzero"`  // an earlier group paid it, and the operators have added its id since
 	Retry       bool           `json:"retry,omitzero"`    // the signer knew the id, perhaps from the client's own try at another
 	// Error is why the request was refused or the item invalid. With a conflict, the other fields
 	// describe the first request under this id, which stands.
