@@ -95,12 +95,13 @@ lint: $(GOLANGCI)
 	go vet $(PKGS)
 	$(GOLANGCI) run $(PKGS)
 
+# The source goes along, since the manual links to it.
 release:
 	rm -rf dist/$(RELEASE)
 	mkdir -p dist/$(RELEASE)
 	$(GO_BUILD) -o dist/$(RELEASE)/quorate ./cmd/quorate
-	cp -R README.md CHANGELOG.md docs packaging/quorate.service dist/$(RELEASE)
-	tar -c --exclude __pycache__ examples client/README.md clients/python/README.md internal/core/receipt/README.md | tar -x -C dist/$(RELEASE)
+	cp packaging/quorate.service dist/$(RELEASE)
+	git ls-files -z -- ':!*/testdata/*' | tar -c --null -T - | tar -x -C dist/$(RELEASE)
 	cd dist && tar -czf $(RELEASE).tar.gz $(RELEASE) && sha256sum $(RELEASE).tar.gz > $(RELEASE).tar.gz.sha256
 	rm -rf dist/$(RELEASE)
 

@@ -1,5 +1,5 @@
-// Package layout checks that imports follow the map of the code in internal/README.md, and that nothing new goes round
-// the border of package plan.
+// Package layout checks that imports follow the map of the code in internal/README.md, that nothing new goes round
+// the border of package plan, and that no link in the docs is dead.
 package layout
 
 import (
