@@ -25,6 +25,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"net"
 	"sync"
 	"sync/atomic"
 
@@ -49,6 +50,9 @@ type Config struct {
 	// RootCAs, if set, lets a signer present a certificate from these authorities. Otherwise
 	// it must prove that it holds its identity key from the charter.
 	RootCAs *x509.CertPool
+	// Dial, if set, opens the connections to signers, for example through a tunnel. The client takes the time
+	// that it needs for a signer's distance.
+	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 	// MilestoneFile, if set, keeps the proof of how far the group has got from Close until the next New. A group whose
 	// disks were rolled back meanwhile then halts. A file that can't be read or written is passed over.
 	MilestoneFile string

@@ -32,10 +32,15 @@ func newTransport(dial dialer, identity ed25519.PublicKey, roots *x509.CertPool,
 	return t
 }
 
-func timedDial(signer int, r *router) dialer {
+func timedDial(dial dialer, signer int, r *router) dialer {
+	if dial == nil {
+		dial = new(net.Dialer).DialContext
+	}
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+		defer cancel()
 		began := time.Now()
-		conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
+		conn, err := dial(ctx, network, address)
 		if err == nil {
 			r.dialled(signer, time.Since(began))
 		}

@@ -67,7 +67,7 @@ func newEndpoint(signer int, cfg Config, member charter.Member, cred credentials
 		root:        strings.TrimSuffix(rawURL, "/"),
 		suspects:    r.suspects,
 		credentials: cred,
-		transport:   newTransport(timedDial(signer, r), member.Identity, cfg.RootCAs, u.Hostname(), reads),
+		transport:   newTransport(timedDial(cfg.Dial, signer, r), member.Identity, cfg.RootCAs, u.Hostname(), reads),
 		reads:       newPlaces(reads),
 	}, nil
 }

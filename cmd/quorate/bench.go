@@ -26,6 +26,7 @@ type benchFlags struct {
 	options bench.Options
 	cluster bench.Cluster
 	running runningFlags
+	layout  layoutFlags
 
 	workloadDir, faultsFile, writeTo string
 	spec                             workload.Spec
@@ -46,6 +47,7 @@ through the public client, with its faults, and audits the clients' record again
 Exits non-zero if a promise was broken. With --dir it drives a cluster that is already running.`,
 		Example: `  quorate bench --rate 2000 --duration 30s --coins 1000000
   quorate bench --treasuries 10000 --skew 10000 --total-coins 3000000 --addresses 1000000
+  quorate bench --layout four-sites --dead nearest --backup --signer-cores 1
   quorate bench --workload my-workload --out results --keep-transactions
   quorate bench --random-faults 3s --duration 2m --seed 7
   quorate bench --dir fleet --shard 0/8 --start 1800000000 --duration 2m --out results`,
@@ -56,10 +58,11 @@ Exits non-zero if a promise was broken. With --dir it drives a cluster that is a
 	for _, name := range []string{"rate", "duration", "coins", "treasuries", "skew", "seed", "burst", "burst-at", "total-coins", "coin-skew", "flood", "all-pay-at", "faults", "random-faults"} {
 		cmd.MarkFlagsMutuallyExclusive("workload", name)
 	}
-	for _, name := range []string{"groups", "faults", "random-faults", "signer-cores", "ledger-nodes", "keep-cluster", "backup", "past-ids", "past-dir", "share-up-to", "share-wait", "share-backlog", "vector-signing"} {
+	for _, name := range []string{"groups", "faults", "random-faults", "signer-cores", "ledger-nodes", "keep-cluster", "backup", "past-ids", "past-dir", "share-up-to", "share-wait", "share-backlog", "vector-signing", "layout", "program"} {
 		cmd.MarkFlagsMutuallyExclusive("dir", name)
 	}
 	cmd.MarkFlagsMutuallyExclusive("faults", "random-faults")
+	cmd.MarkFlagsMutuallyExclusive("program", "past-ids")
 	cmd.MarkFlagsMutuallyExclusive("coins", "total-coins")
 	cmd.MarkFlagsMutuallyExclusive("coins", "coin-skew")
 	cmd.MarkFlagsMutuallyExclusive("shard", "only")
@@ -73,6 +76,8 @@ func (f *benchFlags) declare(s *pflag.FlagSet) {
 	s.StringVar(&f.options.Out, "out", "", "`folder` for the results (default: a new temporary one)")
 	s.DurationVar(&f.options.LedgerDelay, "ledger-delay", time.Second, "the ledger's confirmation delay, which is taken off every wait; with --dir the default is 0")
 	s.IntVar(&f.cluster.SignerCores, "signer-cores", 0, "pin each signer to this many cores of its own")
+	f.layout.declare(s)
+	s.StringVar(&f.cluster.Binary, "program", "", "run the signers and the ledger from this quorate `program`, of release 0.6.0 or later")
 	s.IntVar(&f.cluster.Groups, "groups", 1, "groups, which divide the treasuries among them")
 	s.Int64Var(&f.cluster.Addresses, "addresses", 0, "spread the coins over this many deposit addresses in all")
 	s.IntVar(&f.cluster.LedgerNodes, "ledger-nodes", 1, "ledger processes, which divide the groups among them")
@@ -164,6 +169,12 @@ func (f *benchFlags) run(ctx context.Context) error {
 	if err != nil {
 		return exitError{err, exitUsage}
 	}
+	var outages []workload.Fault
+	if f.cluster.Layout, outages, err = f.layout.load(f.set); err != nil {
+		return err
+	}
+	w.Faults = append(w.Faults, outages...)
+	slices.SortStableFunc(w.Faults, func(a, b workload.Fault) int { return cmp.Compare(a.At, b.At) })
 	if f.writeTo != "" {
 		return w.Write(f.writeTo)
 	}

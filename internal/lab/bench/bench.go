@@ -23,6 +23,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/chain/remote"
 	"quorate/internal/lab/bench/faults"
+	"quorate/internal/lab/bench/layout"
 	"quorate/internal/lab/bench/past"
 	"quorate/internal/lab/bench/report"
 	"quorate/internal/lab/bench/usage"
@@ -43,14 +44,17 @@ type Options struct {
 	KeepTransactions bool // write transactions.hex
 	KeepAnswers      bool // write answers.csv
 	Log              *slog.Logger
+
+	dial dialer // the client's, if there is a layout
 }
 
 // Cluster describes the cluster that Run makes.
 type Cluster struct {
-	Binary        string // the quorate program
-	SignerCores   int    // 0: not pinned
-	Groups        int    // that divide the treasuries; at least 1, and no more than those
-	Addresses     int64  // deposit addresses that the coins are spread over
+	Binary        string // the quorate program, of any release from 0.6.0; default this one
+	Layout        *layout.Layout
+	SignerCores   int   // 0: not pinned
+	Groups        int   // that divide the treasuries; at least 1, and no more than those
+	Addresses     int64 // deposit addresses that the coins are spread over
 	LedgerNodes   int
 	ShareUpTo     int // with the next two, as in a policy
 	ShareBacklog  int
@@ -78,8 +82,9 @@ func Run(ctx context.Context, o Options, c Cluster) (_ *report.Report, err error
 	c.Groups = min(max(c.Groups, 1), o.Workload.Treasuries)
 	network := faults.NewNetwork()
 	defer network.Close()
+	links := &relays{network: network, layout: c.Layout, faulty: slices.ContainsFunc(o.Workload.Faults, workload.Fault.OnNetwork)}
 	o.Log.Info("starting the cluster", "treasuries", o.Workload.Treasuries, "groups", c.Groups, "results", o.Out)
-	cluster, err := startCluster(ctx, dir, o, c, network)
+	cluster, err := startCluster(ctx, dir, o, c, links)
 	if err != nil {
 		return nil, err
 	}
@@ -92,6 +97,9 @@ func Run(ctx context.Context, o Options, c Cluster) (_ *report.Report, err error
 	if err := cluster.WaitReady(ctx); err != nil {
 		return nil, err
 	}
+	if o.dial, err = links.clientDialer(cluster.Directory().Treasuries[0]); err != nil {
+		return nil, err
+	}
 	r, err := connect(ctx, o, cluster.Directory().Treasuries, cluster.Requester())
 	if err != nil {
 		return nil, err
@@ -100,12 +108,13 @@ func Run(ctx context.Context, o Options, c Cluster) (_ *report.Report, err error
 	if err := r.furnish(ctx, dir, c.founded(), c.Addresses); err != nil {
 		return nil, fmt.Errorf("before the start: %w", err)
 	}
+	if err := r.stage(ctx, cluster, links); err != nil {
+		return nil, fmt.Errorf("before the start: %w", err)
+	}
 	r.injector = faults.NewInjector(cluster, network, filepath.Join(dir, "backups"))
 	r.processes = func() []usage.Target { return processes(cluster) }
 	r.report.SignerCores = c.SignerCores
-	for _, f := range o.Workload.Faults {
-		r.marks = append(r.marks, report.Mark{At: f.At, After: f.String()})
-	}
+	r.marks = c.marks(o.Workload.Faults)
 	return r.run(ctx, time.Time{})
 }
 
@@ -139,9 +148,9 @@ func (r *run) furnish(ctx context.Context, dir string, founded int, addresses in
 	return tasks.Wait()
 }
 
-func startCluster(ctx context.Context, dir string, o Options, c Cluster, network *faults.Network) (*local.Cluster, error) {
+func startCluster(ctx context.Context, dir string, o Options, c Cluster, links *relays) (*local.Cluster, error) {
 	options := local.Options{
-		Binary: c.Binary, Treasuries: c.Groups, Size: workload.Signers, Threshold: workload.Threshold,
+		Binary: c.Binary, OtherRelease: c.Binary != "", Treasuries: c.Groups, Size: workload.Signers, Threshold: workload.Threshold,
 		LedgerDelay: o.LedgerDelay, LedgerNodes: c.LedgerNodes, KeepWitnesses: o.KeepTransactions,
 		ShareUpTo: c.ShareUpTo, ShareWait: c.ShareWait, ShareBacklog: c.ShareBacklog,
 		TLS: true, SignerCores: c.SignerCores, VectorSigning: c.VectorSigning, Log: o.Log,
@@ -160,20 +169,18 @@ func startCluster(ctx context.Context, dir string, o Options, c Cluster, network
 		}
 		options.Founded = old.Give
 	}
-	// A proxy costs time and CPU, so links go through one only when they must.
-	var routeErr error
-	if slices.ContainsFunc(o.Workload.Faults, workload.Fault.OnNetwork) {
-		options.Route = func(from, to int, endpoint string) string {
-			proxy, err := network.Route(from, to, endpoint)
-			routeErr = errors.Join(routeErr, err)
-			return proxy
-		}
+	if links.faulty || c.Layout != nil {
+		options.Route = links.route
+	}
+	if c.Layout != nil {
+		options.RouteLedger = func(from int, endpoint string) string { return links.route(from, layout.Ledger, endpoint) }
+		options.SlowDisk = local.SlowDisk{Sync: c.Layout.Sync, BackupSync: c.Layout.BackupSync}
 	}
 	cluster, err := local.Start(ctx, dir, options)
-	if err == nil && routeErr != nil {
+	if err == nil && links.err != nil {
 		err = cluster.Stop()
 	}
-	return cluster, errors.Join(routeErr, err)
+	return cluster, errors.Join(links.err, err)
 }
 
 func processes(cluster *local.Cluster) []usage.Target {

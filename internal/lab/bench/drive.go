@@ -9,6 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"quorate/internal/base/sleep"
 	"quorate/internal/identity/directory"
 	"quorate/internal/lab/bench/faults"
@@ -77,8 +79,14 @@ func AwaitReady(ctx context.Context, c Running, patience time.Duration) error {
 		return err
 	}
 	defer r.close()
-	return r.eachGroup(ctx, func(ctx context.Context, _ int, g *group) error {
-		for signer, s := range g.Signers {
+	return r.eachGroup(ctx, r.awaitSigners)
+}
+
+// awaitSigners waits until each of a group's signers serves clients, and the group has caught up.
+func (r *run) awaitSigners(ctx context.Context, _ int, g *group) error {
+	var asking errgroup.Group
+	for signer, s := range g.Signers {
+		asking.Go(func() error {
 			err := r.retry(ctx, func(ctx context.Context) error {
 				_, err := g.client.StatusVia(ctx, signer, "ready")
 				return err
@@ -86,9 +94,13 @@ func AwaitReady(ctx context.Context, c Running, patience time.Duration) error {
 			if err != nil {
 				return fmt.Errorf("signer %s: %w", s.API, err)
 			}
-		}
-		return r.retry(ctx, g.caughtUp)
-	})
+			return nil
+		})
+	}
+	if err := asking.Wait(); err != nil {
+		return err
+	}
+	return r.retry(ctx, g.caughtUp)
 }
 
 // saveEvery bounds what Measure loses if it is killed along with what it measures.

@@ -64,7 +64,7 @@ func connect(ctx context.Context, o Options, treasuries []*directory.Treasury, k
 	r := &run{Options: o, processes: func() []usage.Target { return []usage.Target{usage.Self()} }}
 	for _, t := range treasuries {
 		config := local.ClientConfig(t, key)
-		config.Unbatched = o.Unbatched
+		config.Unbatched, config.Dial = o.Unbatched, o.dial
 		c, err := client.New(config)
 		if err != nil {
 			r.close()

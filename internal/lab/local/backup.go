@@ -1,6 +1,7 @@
 package local
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -12,7 +13,11 @@ func configBeside(dataDir string) string { return filepath.Join(filepath.Dir(dat
 
 // BackUp restarts the signers, each with a backup in a folder beside its data.
 func (c *Cluster) BackUp() error {
-	if err := errors.Join(stopAll(c.signers)...); err != nil {
+	if err := c.StopSigners(); err != nil {
+		return err
+	}
+	help, err := exec.Command(c.options.Binary, "backup", "--help").Output()
+	if err != nil {
 		return err
 	}
 	for _, p := range c.signers {
@@ -20,7 +25,10 @@ func (c *Cluster) BackUp() error {
 		if err == nil {
 			err = os.WriteFile(configBeside(p.dataDir), append([]byte("backup = 'backup'\n"), text...), 0o600)
 		}
-		if err = errors.Join(err, p.backup("init"), p.Restart()); err != nil {
+		if err == nil && bytes.Contains(help, []byte("\n  init ")) { // a signer of 0.6.0 makes the folder itself
+			err = p.backup("init")
+		}
+		if err = errors.Join(err, p.Restart()); err != nil {
 			return err
 		}
 	}
@@ -31,8 +39,8 @@ func (c *Cluster) BackUp() error {
 func (p *Process) Recover() error { return p.backup("restore") }
 
 func (p *Process) backup(command string) error {
-	if out, err := exec.Command(p.argv[0], "backup", command, "--config", configBeside(p.dataDir)).CombinedOutput(); err != nil {
-		return fmt.Errorf("%s: %w: %s", p.name, err, out)
+	if err := runCommand(p.argv[0], "backup", command, "--config", configBeside(p.dataDir)); err != nil {
+		return fmt.Errorf("%s: %w", p.name, err)
 	}
 	return nil
 }

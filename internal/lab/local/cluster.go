@@ -43,6 +43,7 @@ type Options struct {
 	Addresses       uint32 // as in a policy
 
 	Binary        string // the quorate program; default this one
+	OtherRelease  bool   // Binary may have another plan and other formats, so it founds the groups itself
 	LedgerDelay   time.Duration
 	KeepWitnesses bool // the ledger stores whole transactions
 	// SignerCores pins each signer to that many cores of its own. Until Stop, the
@@ -55,8 +56,17 @@ type Options struct {
 	Founded func(c *charter.Charter, folders []string) error
 	// Route returns what signer from dials in place of signer to's endpoint.
 	Route func(from, to int, endpoint string) string
+	// RouteLedger returns what a signer dials in place of a ledger node's endpoint.
+	RouteLedger func(from int, endpoint string) string
+	SlowDisk    SlowDisk // of each signer
 	// Log receives progress. It may be nil.
 	Log *slog.Logger
+}
+
+// SlowDisk is the time that is added to each of a signer's syncs. It needs Linux, but no root.
+type SlowDisk struct {
+	Sync       time.Duration
+	BackupSync time.Duration // in place of Sync, in the folder of [Cluster.BackUp]
 }
 
 // Cluster is a running fleet. Reload and Stop must not run beside other methods.
@@ -165,6 +175,9 @@ func (c *Cluster) Stop() error {
 	c.held, c.cores = nil, nil
 	return errors.Join(errs...)
 }
+
+// StopSigners shuts the signers down. [Process.Restart] starts each again.
+func (c *Cluster) StopSigners() error { return errors.Join(stopAll(c.signers)...) }
 
 func stopAll(processes []*Process) []error {
 	errs := make([]error, len(processes))

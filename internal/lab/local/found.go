@@ -42,6 +42,14 @@ func (c *Cluster) found(ctx context.Context, plan *fleet.Plan) (err error) {
 	if err := funding.Wait(); err != nil {
 		return err
 	}
+	for name := range fresh {
+		if c.options.OtherRelease {
+			err = errors.Join(err, c.adoptProgramsPlan(name))
+		}
+	}
+	if err != nil {
+		return err
+	}
 	if c.directory, err = directory.Load(c.directoryFile()); err != nil {
 		return err
 	}
@@ -87,6 +95,9 @@ func (c *Cluster) foundSigners(ctx context.Context, fresh map[string]int) error 
 			}
 			folders[seat.Name] = append(folders[seat.Name], cfg.Folder(seat))
 			founding.Go(func() error {
+				if c.options.OtherRelease {
+					return runCommand(c.options.Binary, "init", "--config", fleet.ConfigFile(c.dir, p.name), "--treasury", seat.Name)
+				}
 				err := host.Found(ctx, cfg, seat, c.options.Log.With("host", p.name))
 				if errors.Is(err, host.ErrFounded) {
 					return nil // by an earlier start that was interrupted

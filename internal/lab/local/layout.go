@@ -1,6 +1,7 @@
 package local
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -39,6 +40,9 @@ func (c *Cluster) layOut() (*fleet.Plan, error) {
 		plan.Hosts[i].Address, plan.Hosts[i].Port = loopback, c.ports[h.Name]
 	}
 	if err := plan.Write(c.dir, c.routes(plan)); err != nil {
+		return nil, err
+	}
+	if err := c.routeLedgers(plan); err != nil {
 		return nil, err
 	}
 	if c.requester, err = fleet.Requester(c.dir); err != nil {
@@ -98,6 +102,32 @@ func (c *Cluster) routes(plan *fleet.Plan) func(fleet.Host) map[string]string {
 	}
 }
 
+// routeLedgers gives each signer a directory of its own, with the ledger nodes where Options.RouteLedger puts them.
+func (c *Cluster) routeLedgers(plan *fleet.Plan) error {
+	if c.options.RouteLedger == nil {
+		return nil
+	}
+	for i, h := range hostsOf(plan, fleet.Signer) {
+		d, err := directory.Load(c.directoryFile())
+		if err != nil {
+			return err
+		}
+		for _, t := range d.Treasuries {
+			t.Ledger.Address = c.options.RouteLedger(i, t.Ledger.Address)
+		}
+		text, err := os.ReadFile(fleet.ConfigFile(c.dir, h.Name))
+		if err != nil {
+			return err
+		}
+		own := h.Name + "-" + directory.FileName
+		text = bytes.Replace(text, []byte(directory.FileName), []byte(own), 1)
+		if err := errors.Join(d.Save(filepath.Join(c.dir, own)), os.WriteFile(fleet.ConfigFile(c.dir, h.Name), text, 0o600)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // assign gives each host that has none a process, not yet started.
 func (c *Cluster) assign(plan *fleet.Plan) error {
 	signers, ledgers := hostsOf(plan, fleet.Signer), hostsOf(plan, fleet.Ledger)
@@ -117,7 +147,7 @@ func (c *Cluster) assign(plan *fleet.Plan) error {
 			continue
 		}
 		p.argv = []string{c.options.Binary, "signer", "--config", fleet.ConfigFile(c.dir, h.Name)}
-		p.admin = "http://" + h.AdminAddress()
+		p.admin, p.disk = "http://"+h.AdminAddress(), c.options.SlowDisk
 		if !plan.OpenAdmin {
 			token, err := os.ReadFile(fleet.TokenFile(c.dir, h.Name))
 			if err != nil {

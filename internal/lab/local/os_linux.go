@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"strconv"
 	"syscall"
@@ -11,16 +12,28 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// spawn starts cmd on the given cores. The calling goroutine must live as long
-// as the child: Linux sends the death signal when the starting thread ends.
-func spawn(cmd *exec.Cmd, cores []int) error {
-	// Never unlocked, so the thread and its changed affinity end with the goroutine.
-	runtime.LockOSThread()
-	if len(cores) > 0 {
-		if err := unix.SchedSetaffinity(0, coreSet(cores)); err != nil {
-			return err
+// prepareThread gives the calling thread the process's cores and slow disk, for a child to inherit.
+// Any listener must be closed once that has ended.
+func (p *Process) prepareThread() (listener *os.File, _ error) {
+	runtime.LockOSThread() // never unlocked, so the changed thread ends with the goroutine
+	if len(p.cores) > 0 {
+		if err := unix.SchedSetaffinity(0, coreSet(p.cores)); err != nil {
+			return nil, err
 		}
 	}
+	if p.disk == (SlowDisk{}) {
+		return nil, nil
+	}
+	host, err := filepath.EvalSymlinks(filepath.Dir(p.dataDir)) // as the kernel spells it
+	if err != nil {
+		return nil, err
+	}
+	return p.disk.slowSyncs(filepath.Join(host, "backup"))
+}
+
+// spawn starts cmd. The calling goroutine must live as long as the child:
+// Linux sends the death signal when the starting thread ends.
+func spawn(cmd *exec.Cmd) error {
 	// Its own process group keeps Ctrl-C from the child, so the parent can stop things in order.
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 	return cmd.Start()

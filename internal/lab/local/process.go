@@ -22,6 +22,7 @@ type Process struct {
 	name    string
 	argv    []string
 	cores   []int // empty: wherever the parent may run
+	disk    SlowDisk
 	dataDir string
 	logFile string
 	admin   string
@@ -106,7 +107,13 @@ func (p *Process) Restart() error {
 	started := make(chan error)
 	go func() {
 		defer close(r.exited)
-		err := spawn(r.cmd, p.cores)
+		listener, err := p.prepareThread()
+		if listener != nil {
+			defer func() { _ = listener.Close() }()
+		}
+		if err == nil {
+			err = spawn(r.cmd)
+		}
 		started <- err
 		if err == nil {
 			_ = r.cmd.Wait() // the outcome stays in cmd.ProcessState

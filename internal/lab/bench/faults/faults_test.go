@@ -11,9 +11,11 @@ import (
 	"os"
 	"reflect"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"quorate/internal/identity/tlsid"
+	"quorate/internal/lab/bench/layout"
 	"quorate/internal/lab/bench/workload"
 )
 
@@ -137,4 +139,20 @@ func TestRandomSchedulesKeepToTheFaultModel(t *testing.T) {
 	if len(seen) != 11 {
 		t.Fatalf("only these actions were drawn: %v", seen)
 	}
+}
+
+func TestALayoutDelaysAndCapsItsLinks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		n := NewNetwork()
+		n.Stage(must(layout.Load("four-sites")))
+		const tenMilliseconds = 1_250_000 // bytes, at a gigabit
+		for _, c := range []struct {
+			from, to int
+			ms       int64
+		}{{0, 1, 0}, {0, 4, 45}, {0, 4, 55}, {4, 0, 45}, {6, layout.Ledger, 89}, {layout.Client, 0, 0}} {
+			if got := time.Until(n.arrival(c.from, c.to, tenMilliseconds)); got != time.Duration(c.ms)*time.Millisecond {
+				t.Errorf("from %d to %d took %v, not %d ms", c.from, c.to, got, c.ms)
+			}
+		}
+	})
 }

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/lab/bench/layout"
 	"quorate/internal/lab/bench/workload"
 )
 
@@ -16,7 +17,7 @@ const (
 	maxChunks = 512
 )
 
-// Network stands between the signers, as one TCP proxy for each ordered pair.
+// Network stands between the hosts, as one TCP proxy for each ordered pair. Its faults are between signers.
 //
 // A blocked direction delivers nothing, not even the end of its stream, and
 // reports nothing to either side. The bytes are held and not dropped: that is
@@ -28,12 +29,14 @@ type Network struct {
 	wg   sync.WaitGroup
 
 	mu      sync.Mutex
+	layout  *layout.Layout // nil until Stage
 	links   links
-	changed chan struct{} // closed and replaced whenever links changes
+	free    [layout.Hosts][layout.Hosts]time.Time // when a capped link has sent all that it was given
+	changed chan struct{}                         // closed and replaced whenever links changes
 }
 
-// links holds the condition of the traffic from one signer to another.
-type links [workload.Signers][workload.Signers]struct {
+// links holds the condition of the traffic from one host to another.
+type links [layout.Hosts][layout.Hosts]struct {
 	parted, cut bool
 	delay       time.Duration
 }
@@ -48,12 +51,12 @@ func (l *links) apply(f workload.Fault) {
 		l[f.Signers[0]][f.Signers[1]].cut = true
 	case workload.Delay:
 		for _, from := range f.Signers {
-			for to := range l[from] {
+			for to := range workload.Signers {
 				l[from][to].delay = f.Delay
 			}
 		}
 	case workload.Partition:
-		var side [workload.Signers]int
+		var side [layout.Hosts]int
 		for i, signers := range f.Sides {
 			for _, s := range signers {
 				side[s] = i + 1
@@ -81,8 +84,8 @@ func (n *Network) Close() {
 	n.wg.Wait()
 }
 
-// Route starts a proxy on loopback and returns its address, which signer from
-// must dial to reach signer to at endpoint.
+// Route starts a proxy on loopback and returns its address, which host from
+// must dial to reach host to at endpoint.
 func (n *Network) Route(from, to int, endpoint string) (string, error) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
@@ -99,6 +102,13 @@ func (n *Network) Route(from, to int, endpoint string) (string, error) {
 		}
 	})
 	return listener.Addr().String(), nil
+}
+
+// Stage gives the links their distances and caps.
+func (n *Network) Stage(l *layout.Layout) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.layout = l
 }
 
 // Apply changes the links as a network fault says.
@@ -169,11 +179,8 @@ func (n *Network) read(ctx context.Context, src net.Conn, from, to int, queue ch
 	buffer := make([]byte, chunkSize)
 	for {
 		size, _ := src.Read(buffer) // a TCP read gives bytes or an error, never both
-		n.mu.Lock()
-		delay := n.links[from][to].delay
-		n.mu.Unlock()
 		select {
-		case queue <- chunk{append([]byte(nil), buffer[:size]...), time.Now().Add(delay)}:
+		case queue <- chunk{append([]byte(nil), buffer[:size]...), n.arrival(from, to, size)}:
 		case <-ctx.Done():
 			return
 		}
@@ -181,6 +188,19 @@ func (n *Network) read(ctx context.Context, src net.Conn, from, to int, queue ch
 			return
 		}
 	}
+}
+
+// arrival returns when bytes that are sent now will have crossed a link.
+func (n *Network) arrival(from, to, size int) time.Time {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	link, sent := n.layout.Link(from, to), time.Now()
+	if link.BytesPerSecond > 0 {
+		queued := max(n.free[from][to].Sub(sent), 0)
+		sent = sent.Add(queued + time.Duration(float64(size)/link.BytesPerSecond*float64(time.Second)))
+		n.free[from][to] = sent
+	}
+	return sent.Add(link.Delay + n.links[from][to].delay)
 }
 
 func (n *Network) deliver(ctx context.Context, queue <-chan chunk, from, to int, dst net.Conn) {

@@ -17,6 +17,8 @@ type Class struct {
 	Stretches  []Histogram `json:"stretch_waits"`
 }
 
+const neighbours = "2nd to 10th" // of one that floods
+
 var classRanks = []struct {
 	name     string
 	from, to int
@@ -25,7 +27,7 @@ var classRanks = []struct {
 	{"next 90", 10, 100},
 	{"next 900", 100, 1000},
 	{"the rest", 1000, math.MaxInt},
-	{"2nd to 10th", 1, 10}, // the neighbours of one that floods
+	{neighbours, 1, 10},
 }
 
 // Rank has the tally keep classes, given each treasury's number of rows.

@@ -62,7 +62,8 @@ type Report struct {
 type Stretch struct {
 	From         Millis    `json:"from_ms"`
 	To           Millis    `json:"to_ms"`
-	After        string    `json:"after"` // the faults at From
+	After        string    `json:"after"`              // the faults at From
+	Floor        Millis    `json:"floor_ms,omitempty"` // of the layout, for the signers that are up
 	Wait         Histogram `json:"wait"`
 	Settled      Histogram `json:"wait_after_1s"` // leaves out the stretch's first second
 	Confirmed    uint64    `json:"confirmed"`

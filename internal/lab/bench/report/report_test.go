@@ -44,7 +44,7 @@ func TestHistogramAgreesWithSorting(t *testing.T) {
 // stalled returns the report of a treasury that gets a request every 10 ms for
 // 6 s, pays in 5 ms, and pays nothing from 2 s until the given time.
 func stalled(name string, until time.Duration) *Report {
-	t := NewTally([]string{name}, []Mark{{2 * time.Second, "kill 1"}, {2 * time.Second, "kill 2"}, {4 * time.Second, "heal"}})
+	t := NewTally([]string{name}, []Mark{{At: 2 * time.Second, After: "kill 1"}, {At: 2 * time.Second, After: "kill 2"}, {At: 4 * time.Second, After: "heal"}})
 	for at := time.Duration(0); at < 6*time.Second; at += 10 * ms {
 		wait := 5 * ms
 		if at >= 2*time.Second {

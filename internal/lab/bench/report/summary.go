@@ -27,6 +27,7 @@ func (r *Report) Summary() string {
 	for _, line := range slices.Concat(r.Problems, r.Audit.Examples) {
 		out.WriteString("! " + line + "\n")
 	}
+	out.WriteString(r.quietLines())
 	o := r.Outcomes
 	fmt.Fprintf(&out, "rows: %d confirmed, %d refused, %d conflict, %d unknown; sent late by %v ms at p99\n",
 		o["confirmed"], o["refused"], o["conflict"], o["unknown"], r.SendLag.Percentile(99))

@@ -14,7 +14,8 @@ const settleTime = time.Second
 // Mark is the start of a stretch.
 type Mark struct {
 	At    time.Duration
-	After string // what happened then
+	After string        // what happened then
+	Floor time.Duration // the least wait from then on, if that is known
 }
 
 // Tally computes the figures of a run from its requests.
@@ -51,7 +52,7 @@ func NewTally(treasuries []string, marks []Mark) *Tally {
 	t := &Tally{marks: []Mark{{After: "start"}}}
 	for _, m := range marks {
 		if last := &t.marks[len(t.marks)-1]; last.At == m.At {
-			last.After += ", " + m.After
+			last.After, last.Floor = last.After+", "+m.After, m.Floor
 		} else {
 			t.marks = append(t.marks, m)
 		}
@@ -133,7 +134,7 @@ func (t *Tally) Fill(r *Report) {
 		if i+1 < len(t.marks) {
 			to = t.marks[i+1].At
 		}
-		s := Stretch{From: ToMillis(m.At), To: ToMillis(to), After: m.After, Confirmed: t.confirmed[i]}
+		s := Stretch{From: ToMillis(m.At), To: ToMillis(to), After: m.After, Floor: ToMillis(m.Floor), Confirmed: t.confirmed[i]}
 		s.setRate()
 		for j := range t.treasuries {
 			g, figures := &t.treasuries[j], &r.Treasuries[j]
