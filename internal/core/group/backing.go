@@ -120,6 +120,11 @@ func (b *backing) has(ask uint64) bool { return b.stream != nil && ask <= b.stre
 // allows reports whether what rests on an ask may be sent and counted.
 func (b *backing) allows(ask uint64) bool { return b.rollback.ahead == nil && (!b.bound || b.has(ask)) }
 
+// bearsOut is like allows, for what a member may also sign while it spares its backup. That must have had its say.
+func (b *backing) bearsOut(ask uint64) bool {
+	return b.rollback.heard && (b.allows(ask) || b.spares() && b.rollback.ahead == nil)
+}
+
 // spares reports whether the member leaves its backup alone, because that may know more than its disk: one that is
 // empty, a copy, or has gaps. It makes no block then, so it has no need to write or to lapse.
 func (b *backing) spares() bool {

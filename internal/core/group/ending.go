@@ -79,11 +79,12 @@ type ending struct {
 
 // Endorse signs the next era, if the state with which this one ended has reached the disk. It syncs that first:
 // the peers may have nobody else to copy it from.
-// The signature counts once the backup leads to that state too, so the owner calls this in every turn.
+// The signature counts once the backup leads to that state too, so the owner calls this in every turn. A member that
+// spares its backup needn't wait for that, but like any other it signs nothing while the backup is ahead.
 func (m *Member) Endorse() {
 	m.signNextEra()
 	n := &m.ending
-	if own := n.unsent; own != nil && (m.backing.allows(n.ask) || m.backing.spares()) {
+	if own := n.unsent; own != nil && m.backing.bearsOut(n.ask) {
 		n.unsent = nil
 		n.hear(m.self, own)
 		m.Broadcast(m.peers, Encode(Endorsement(*own)))
@@ -121,6 +122,12 @@ func (m *Member) NextEra() (Era, bool) {
 		return Era{}, false
 	}
 	return *m.ending.certified, true
+}
+
+// Derives reports whether an era begins from the very state with which the member's own has ended.
+func (m *Member) Derives(e Era) bool {
+	own := m.ending.proposed
+	return own != nil && own.Number == e.Number && own.State == e.State
 }
 
 // ForgetDesertedEra drops what [Member.NextEra] returns, unless a peer that the member hears is in another era.

@@ -44,6 +44,9 @@ func (r *Runner) apply(epoch uint64, in []treasury.Input) (Result, error) {
 	if facts == nil && amended && version >= milestoneVersion {
 		facts = receipt.NewTree([]receipt.Hash{receipt.RulesLeaf})
 	}
+	if err := r.trail.pass(epoch, r.treasury.Version(), facts); err != nil {
+		return Result{}, err
+	}
 	return Result{Outcome: outcome, Facts: facts, Flights: r.treasury.FlightNews(&outcome), Status: statusOf(r.treasury, r.members)}, nil
 }
 

@@ -17,6 +17,7 @@ type Runner struct {
 	treasury *treasury.Treasury
 	members  int
 	keys     *access.Keys
+	trail    *trail
 
 	status  *Status
 	flights *treasury.FlightsCopy
@@ -35,16 +36,20 @@ func Open(state store.KV, c *charter.Committee, filters *ids.Cache) (*Runner, er
 	if filters != nil {
 		t.KeepFilters(filters)
 	}
-	return Over(t, c.Charter)
+	return Over(t, state, c.Charter)
 }
 
-// Over takes over a plan that is open already.
-func Over(t *treasury.Treasury, c *charter.Charter) (*Runner, error) {
+// Over takes over a plan that is open already on a state.
+func Over(t *treasury.Treasury, state store.KV, c *charter.Charter) (*Runner, error) {
 	keys, err := access.Load(t)
 	if err != nil {
 		return nil, err
 	}
-	return &Runner{treasury: t, members: c.Size(), keys: keys, status: statusOf(t, c.Size()), flights: t.CopyFlights()}, nil
+	trail, err := openTrail(state)
+	if err != nil {
+		return nil, err
+	}
+	return &Runner{treasury: t, members: c.Size(), keys: keys, trail: trail, status: statusOf(t, c.Size()), flights: t.CopyFlights()}, nil
 }
 
 // Status returns that of the last [Result], or of the state that was opened.

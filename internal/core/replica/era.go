@@ -2,12 +2,14 @@ package replica
 
 import (
 	"math"
+	"time"
 
 	"quorate/internal/base/invariant"
 	"quorate/internal/base/store"
 	"quorate/internal/core/follow"
 	"quorate/internal/core/group"
 	"quorate/internal/core/plan"
+	"quorate/internal/core/receipt"
 	"quorate/internal/core/request"
 )
 
@@ -70,7 +72,43 @@ func (r *Replica) nextEra() (group.Era, bool) {
 		return era, false
 	}
 	s := r.running
-	return era, s == nil || s.lastAgreed() <= era.Base
+	if s == nil || r.member.Derives(era) {
+		return era, true
+	}
+	own := s.milestones.latest
+	return era, s.lastAgreed() <= era.Base && (own == nil || own.Height == s.keptEpoch)
+}
+
+// Kept says that the sender's history, in a later era, has the receiver's milestone of that epoch.
+//
+// Epoch numbers can't show that, since another history has the same. One peer's word is enough: the era is certified, so a
+// lie matters only in a group that has gone back in time as well. And the signer needs one honest peer's state anyway.
+type Kept uint64
+
+// answerEra shows the signer's milestone to a peer that offers a later era. The peer then says [Kept], or finds that its
+// group has forgotten that, and halts.
+func (r *running) answerEra(from int, offered group.Era) {
+	if own := r.milestones.latest; own != nil && offered.Number > r.era {
+		r.send(from, own)
+	}
+}
+
+// receiveAcrossEras takes a message of a peer whose last status was from another era.
+func (r *running) receiveAcrossEras(now time.Time, from int, m Message) {
+	switch m := m.(type) {
+	case group.Era:
+		r.answerEra(from, m)
+	case *receipt.Milestone:
+		r.hearMilestone(now, from, m, func(v verdict) {
+			if v == kept {
+				r.send(from, Kept(m.Height))
+			}
+		})
+	case Kept:
+		if own := r.milestones.latest; own != nil && own.Height == uint64(m) {
+			r.keptEpoch = own.Height
+		}
+	}
 }
 
 // lastAgreed returns the last epoch that counts, of those that a quorum is known to derive as this signer does.

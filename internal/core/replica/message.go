@@ -11,7 +11,8 @@ import (
 	"quorate/internal/identity/charter"
 )
 
-// Message is what signers send each other: a [group.Message], [Shares], [Notice], [Poll], [Index], [GivenUp] or *receipt.Milestone.
+// Message is what signers send each other: a [group.Message], [Shares], [Notice], [Poll], [Index], [GivenUp], [Kept] or
+// *receipt.Milestone.
 type Message = group.Message
 
 // Shares carries the sender's own signatures.
@@ -25,6 +26,7 @@ const (
 	tagIndex
 	tagMilestone
 	tagGivenUp
+	tagKept
 )
 
 // Encode returns a message's bytes.
@@ -38,6 +40,8 @@ func Encode(m Message) []byte {
 		return m.Append([]byte{tagMilestone})
 	case GivenUp:
 		return binary.AppendUvarint([]byte{tagGivenUp}, uint64(m))
+	case Kept:
+		return binary.AppendUvarint([]byte{tagKept}, uint64(m))
 	case Poll:
 		return binary.AppendUvarint([]byte{tagPoll}, uint64(m))
 	case Index:
@@ -92,6 +96,8 @@ func (p *Parser) Decode(data []byte) (Message, error) {
 		}
 	case tagGivenUp:
 		m = GivenUp(r.Uvarint())
+	case tagKept:
+		m = Kept(r.Uvarint())
 	case tagPoll:
 		m = Poll(r.Uvarint())
 	case tagIndex:

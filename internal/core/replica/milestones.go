@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
@@ -18,7 +17,7 @@ import (
 // A group whose disks have all gone back in time looks to itself as after a power loss. Only those who knew it later can
 // tell: its clients, and peers with newer disks. They show a [receipt.Milestone], and a signer halts on either of two proofs:
 //
-//   - Its own epoch of that number has another tree.
+//   - Its own epoch of that number has another tree. The state keeps a mark of each: see [plan.Runner.Lacks].
 //   - An epoch up to that number orders a block that it signed after it saw the milestone.
 //
 // An honest signer has derived each milestone's epoch, so neither can happen in a group with one history, whoever shows what.
@@ -30,8 +29,6 @@ const (
 	factForgotten store.Fact = "replica/forgotten" // the epoch of the milestone on which it has halted
 	factGivenUp   store.Fact = "replica/given-up"  // the epoch up to which its operator has it ignore milestones
 
-	// maxTrail bounds the trees that are remembered. It keeps the first after a start, since that is where histories part.
-	maxTrail = 1 << 14
 	// maxStoredMilestone is in bytes. One of 5-of-7 has about 2,000.
 	maxStoredMilestone = 8 << 10
 )
@@ -45,18 +42,9 @@ type milestones struct {
 	givenUp   uint64
 	sought    uint64 // no later milestone than latest lies at or below this epoch
 
-	from, to uint64     // the trail covers the epochs above from, up to to
-	trail    []footmark // of those among them that have a tree
-
 	ahead   []sighting  // by peer, and the clients' in the signer's own place: the highest that it has yet to reach
 	shownAt []time.Time // by peer
 	gaveUp  []uint64    // by peer: see [GivenUp]
-}
-
-type footmark struct{ epoch, root uint64 }
-
-func footmarkOf(epoch uint64, root receipt.Hash) footmark {
-	return footmark{epoch, binary.BigEndian.Uint64(root[:])}
 }
 
 type sighting struct {
@@ -64,8 +52,8 @@ type sighting struct {
 	signed uint64 // the round of the signer's last block before it
 }
 
-func newMilestones(facts store.Facts, size int, epoch uint64) *milestones {
-	ms := &milestones{from: epoch, to: epoch, ahead: make([]sighting, size), shownAt: make([]time.Time, size), gaveUp: make([]uint64, size)}
+func newMilestones(facts store.Facts, size int) *milestones {
+	ms := &milestones{ahead: make([]sighting, size), shownAt: make([]time.Time, size), gaveUp: make([]uint64, size)}
 	ms.latest, _ = receipt.DecodeMilestone(facts.Get(factMilestone))
 	ms.givenUp, _ = binary.Uvarint(facts.Get(factGivenUp))
 	return ms
@@ -76,12 +64,6 @@ func (ms *milestones) awaitsRounds() bool {
 	return ms.doubt != nil || slices.ContainsFunc(ms.ahead, func(s sighting) bool { return s.Milestone != nil })
 }
 
-// lacks reports whether the trail covers a milestone's epoch, and has no such tree there.
-func (ms *milestones) lacks(m *receipt.Milestone) bool {
-	i, found := slices.BinarySearchFunc(ms.trail, m.Height, func(f footmark, epoch uint64) int { return cmp.Compare(f.epoch, epoch) })
-	return ms.from < m.Height && m.Height <= ms.to && (!found || ms.trail[i] != footmarkOf(m.Height, m.Root))
-}
-
 // Milestone returns the signer's latest, or nil. Other goroutines may read it.
 func (r *Replica) Milestone() *receipt.Milestone {
 	if r.running == nil {
@@ -90,35 +72,62 @@ func (r *Replica) Milestone() *receipt.Milestone {
 	return r.running.milestones.latest
 }
 
-// Show takes a client's milestone, which the caller has checked. It reports whether the signer has yet to reach that.
-// If so, it has judged it by the end of the next [Reader.Read].
-func (r *Replica) Show(m *receipt.Milestone) (ahead bool) {
-	return r.running != nil && r.running.hearMilestone(r.self, m)
+// verdict is what a signer finds when it is shown a milestone.
+type verdict uint8
+
+const (
+	unjudged verdict = iota // it can't say, or it doubts its own history now
+	ahead                   // it has yet to reach that epoch
+	kept                    // nothing in its history speaks against it, or its operator has given it up
+)
+
+// Show takes a client's milestone, which the caller has checked. It tells done, at once or later, whether the signer has
+// yet to reach that. If so, it has judged it by the end of the next [Reader.Read].
+func (r *Replica) Show(now time.Time, m *receipt.Milestone, done func(ahead bool)) {
+	if r.running == nil {
+		done(false)
+		return
+	}
+	r.running.hearMilestone(now, r.self, m, func(v verdict) { done(v == ahead) })
 }
 
-func (r *running) hearMilestone(from int, m *receipt.Milestone) (ahead bool) {
+// hearMilestone calls done at once or later.
+func (r *running) hearMilestone(now time.Time, from int, m *receipt.Milestone, done func(verdict)) {
+	base, ended := r.standing.Ended()
 	switch ms := r.milestones; {
-	case m.Height <= ms.givenUp || r.follower.Status().Halted():
-	case r.readiness.ended(): // the next era numbers its epochs from this one's end
+	case r.follower.Status().Halted():
+		done(unjudged)
+	case m.Height <= ms.givenUp:
+		done(kept)
+	case ended && m.Height > base: // the next era numbers its epochs from there
+		done(unjudged)
 	case m.Height >= r.order.Next():
 		if s := &ms.ahead[from]; s.Milestone == nil || s.Height < m.Height {
 			*s = sighting{m, r.order.Last()}
 		}
-		return true
-	case ms.lacks(m):
+		done(ahead)
+	default:
+		r.plan.Lacks(now, m.Height, m.Root, func(lacks bool, err error) { done(r.judgePassed(m, lacks, err)) })
+	}
+}
+
+// judgePassed takes what the state says of a milestone whose epoch the signer has passed.
+func (r *running) judgePassed(m *receipt.Milestone, lacks bool, err error) verdict {
+	switch ms := r.milestones; {
+	case err != nil:
+		_ = r.ReadFailed(err) // whoever has the milestone shows it again
+		return unjudged
+	case !lacks || m.Height <= ms.givenUp:
+		return kept
+	case !r.follower.Status().Halted():
 		ms.noteDoubt(m, m.Height)
 	}
-	return false
+	return unjudged
 }
 
 // passMilestones takes an epoch that the signer has applied, with the root of its tree.
 func (r *running) passMilestones(e order.Epoch, root receipt.Hash) {
 	ms := r.milestones
-	if len(ms.trail) < maxTrail {
-		if ms.to = e.Round; root != (receipt.Hash{}) {
-			ms.trail = append(ms.trail, footmarkOf(e.Round, root))
-		}
-	}
 	for from, s := range ms.ahead {
 		if s.Milestone == nil {
 			continue
@@ -215,7 +224,8 @@ func (r *running) keepMilestone(time.Time) {
 	ms.sought = max(ms.sought, outcomes.Vouched())
 }
 
-// showMilestone gives a peer the signer's own and its backup's until its status attests those, and any on which the signer has halted.
+// showMilestone gives a peer the signer's own until its status attests that. It always gives one that the signer lacks:
+// that of a backup which is ahead, and any on which it has halted.
 func (r *running) showMilestone(now time.Time, peer int, s group.PeerStatus) {
 	ms := r.milestones
 	if s.Frontier.Next == 0 {
@@ -228,7 +238,7 @@ func (r *running) showMilestone(now time.Time, peer int, s group.PeerStatus) {
 		return
 	}
 	for _, m := range [...]*receipt.Milestone{ms.forgotten, r.lackedMilestone(), ms.latest} {
-		if m != nil && (m == ms.forgotten || !r.sharesHistory(s.Statement, m.Height)) {
+		if m != nil && (m != ms.latest || !r.sharesHistory(s.Statement, m.Height)) {
 			ms.shownAt[peer] = now
 			r.send(peer, m)
 		}

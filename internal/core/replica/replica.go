@@ -49,8 +49,12 @@ func (r *Replica) Abandon(cause error) {
 func (r *Replica) Receive(now time.Time, from int, m Message) {
 	r.monitor.hear(now, from, m)
 	r.member.Receive(now, from, m)
-	if r.running != nil && !r.member.Shuns(from) {
+	switch {
+	case r.running == nil:
+	case !r.member.Shuns(from):
 		r.running.receive(now, from, m)
+	case r.member.Strangers().Has(from) && !r.member.Quarantined():
+		r.running.receiveAcrossEras(now, from, m)
 	}
 }
 

@@ -17,6 +17,9 @@ import (
 // absence means the earlier plan's value. A new charter begins under its plan without [group.adoptPlan].
 const Version = 7
 
+// TrailVersion is the first plan under which the state keeps a mark of each epoch's tree, for judging milestones.
+const TrailVersion = 7
+
 // A rule is one thing that a plan does otherwise than the plan before it. Its value is the first plan that has it.
 type rule int
 

@@ -40,7 +40,7 @@ func forgetARefusal(t *testing.T) (c *calm, forgotten *receipt.Milestone, newer 
 }
 
 func (c *calm) showMilestone(m *receipt.Milestone, signer int) {
-	c.nodes[signer].call(func(p *process, _ time.Time) { p.replica.Show(m) })
+	c.nodes[signer].call(func(p *process, now time.Time) { p.replica.Show(now, m, func(bool) {}) })
 }
 
 func (c *calm) wantHaltOnMilestone(signers ...int) {

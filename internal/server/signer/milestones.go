@@ -17,7 +17,9 @@ func (s *Signer) Show(ctx context.Context, m *receipt.Milestone) {
 	if own := s.Milestone(); own != nil && own.Head(own.Root) == m.Head(m.Root) {
 		return
 	}
-	ahead, _ := ask(ctx, s, func(l *loop, _ time.Time, answer func(bool, error)) { answer(l.replica.Show(m), nil) })
+	ahead, _ := ask(ctx, s, func(l *loop, now time.Time, answer func(bool, error)) {
+		l.replica.Show(now, m, func(ahead bool) { answer(ahead, nil) })
+	})
 	if ahead {
 		_ = s.View(ctx, func(*plan.View) error { return nil })
 	}

@@ -12,7 +12,7 @@ import (
 // Runner takes over a world's plan as it is now. The world's later epochs go through it.
 func Runner(t testing.TB, w *treasurytest.World) *plan.Runner {
 	t.Helper()
-	runner, err := plan.Over(w.Treasury, w.Group.Charter)
+	runner, err := plan.Over(w.Treasury, w.KV, w.Group.Charter)
 	if err != nil {
 		t.Fatal(err)
 	}
