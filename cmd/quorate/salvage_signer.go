@@ -191,7 +191,10 @@ func (f *stoppedSigner) vouch(ctx context.Context, node ledger.Node, ranges []le
 	if !vouching || len(ranges) == 0 {
 		return nil
 	}
-	l.VouchAs(ledger.Member{Witness: c.Wallet().WitnessScript(), ChainCode: c.ChainCode(), Key: f.secrets.Wallet})
+	l.VouchAs(ledger.Member{
+		Witness: c.Wallet().WitnessScript(), ChainCode: c.ChainCode(), Key: f.secrets.Wallet,
+		Era: f.seat.Committee().Era(), Identities: f.seat.Committee().Identities(), Identity: f.secrets.Identity,
+	})
 	l.Ordered(0, func(from int) []ledger.Range { return ranges[from:] })
 	waiting, cancel := context.WithTimeout(ctx, f.wait)
 	defer cancel()

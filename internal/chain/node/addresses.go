@@ -22,6 +22,7 @@ type addressBook struct {
 	slots    []uint64 // a hash table: a tag, above its address's number plus one
 	spans    []span   // by rising number
 	watchers map[string]*watcher
+	seatings map[string]*protocol.Seating
 }
 
 // span is addresses of one treasury whose indexes and numbers are consecutive.
@@ -70,7 +71,7 @@ func (b *addressBook) load(kv store.Reader) error {
 			return in.Close()
 		})
 	}
-	if err != nil {
+	if err = cmp.Or(err, b.loadSeatings(kv)); err != nil {
 		return err
 	}
 	return decodeAll(kv, []byte{tagSpace}, []byte{tagSpace + 1}, func(first uint64, in *codec.Reader) {

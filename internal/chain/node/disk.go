@@ -33,6 +33,7 @@ const (
 	watcherSpace   = 'v' // script: the group's chain code, and its witness script
 	linkSpace      = 'y' // link: the era of the watcher that has all ranges up to it
 	eraSpace       = 'V' // script: the number of the first address that is not a replaced watcher's
+	seatingSpace   = 'S' // script: who vouches for the group, once its members have changed
 	tagSpace       = 'k' // the number of its first address: a shipment
 	unclaimedSpace = 'l' // the outbox's sequence after a write: the scripts that it has kept coins for
 	reloggedSpace  = 'L' // nothing: the sequences between which a start last put the strays in that log

@@ -140,7 +140,11 @@ func (n *Node) takeNote(a *account, next note) error {
 }
 
 // watchedChain returns the chain code of the further addresses that the members have had the node watch, if they have.
+// A seating settles it too.
 func (n *Node) watchedChain(script []byte) (chainCode [32]byte, found bool) {
+	if s := n.addresses.seatingOf(script); s != nil {
+		return s.ChainCode, true
+	}
 	w, addresses := n.addresses.watcherOf(script)
 	if w == nil || addresses == 0 && w.since == 0 {
 		return chainCode, false

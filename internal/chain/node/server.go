@@ -116,14 +116,20 @@ func (n *Node) handler(loopback bool) http.Handler {
 	route(http.MethodGet, protocol.Bookmarks, n.forNodes(loopback, n.serveBookmark))
 	route(http.MethodPost, protocol.Bookmarks, n.forNodes(loopback, n.serveMoveBookmark))
 	route(http.MethodPost, protocol.Claim, n.forNodes(loopback, n.serveClaim))
-	route(http.MethodPost, protocol.Watch, func(c *call) error {
-		// Anyone has the keys of some address, and could fill the node with its ranges.
+	route(http.MethodPost, protocol.Watch, n.forGroups(loopback, n.serveWatch))
+	route(http.MethodPost, protocol.SeatedWatch, n.forGroups(loopback, n.serveWatch))
+	route(http.MethodPost, protocol.Seats, n.forGroups(loopback, n.serveSeats))
+	return mux
+}
+
+// forGroups keeps a call for the groups that the node knows. Anyone has the keys of some address, and could fill the node with its ranges.
+func (n *Node) forGroups(loopback bool, serve func(*call) error) func(*call) error {
+	return func(c *call) error {
 		if totals, err := n.totalsOf(c.script); !loopback && totals.Minted == 0 && !n.routes.Load().lists(string(c.script)) {
 			return cmp.Or(err, errUnlisted)
 		}
-		return n.serveWatch(c)
-	})
-	return mux
+		return serve(c)
+	}
 }
 
 // forNodes keeps a call for those who may create coins.

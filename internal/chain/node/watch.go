@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"runtime"
 	"slices"
+	"strings"
 	"sync"
 
 	"quorate/internal/base/bitcoin"
@@ -38,26 +39,31 @@ type watching struct {
 
 // vote is one member's word for some ranges.
 type vote struct {
-	key   bitcoin.PublicKey
-	links map[protocol.Link]bool
+	key      bitcoin.PublicKey // zero if it has none of the wallet
+	identity [32]byte          // zero for a founder's: see seats.go
+	links    map[protocol.Link]bool
 }
 
 func (n *Node) serveWatch(c *call) error {
 	var (
 		w protocol.Widening
-		v protocol.Voucher
+		v protocol.SeatedVoucher
 	)
-	if err := c.decode(func(r *codec.Reader) { w.Read(r); v.Read(r) }); err != nil {
+	read, check := v.Voucher.Read, v.Voucher.Check
+	if strings.HasSuffix(c.URL.Path, protocol.SeatedWatch) {
+		read, check = v.Read, v.Check
+	}
+	if err := c.decode(func(r *codec.Reader) { w.Read(r); read(r) }); err != nil {
 		return err
 	}
-	err := v.Check(c.script, w.Note())
+	err := check(c.script, w.Note())
 	if err == nil {
 		_, err = bitcoin.NewDeriver(v.Witness, w.ChainCode)
 	}
 	if err != nil {
 		return refusal(err.Error())
 	}
-	enough, err := n.vouchersNeeded(c.script, w.ChainCode, &v)
+	enough, err := n.electorate(c.script, w.ChainCode, &v.Voucher)
 	if err != nil {
 		return err
 	}
@@ -80,10 +86,10 @@ func (n *Node) hasLink(group []byte, link protocol.Link) (bool, error) {
 }
 
 // vote counts a member's widening, and returns how many of its ranges are watched: as soon as any is, or after a heartbeat.
-func (n *Node) vote(ctx context.Context, w *protocol.Widening, v *protocol.Voucher, enough int) (taken int, err error) {
+func (n *Node) vote(ctx context.Context, w *protocol.Widening, v *protocol.SeatedVoucher, enough carries) (taken int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, protocol.Heartbeat)
 	defer cancel()
-	group, own := bitcoin.P2WSH(v.Witness), &vote{v.Key, map[protocol.Link]bool{}}
+	group, own := bitcoin.P2WSH(v.Witness), &vote{v.Key, v.Identity, map[protocol.Link]bool{}}
 	links, link := make([]protocol.Link, len(w.Ranges)), w.After
 	for i, r := range w.Ranges {
 		link = link.Next(group, w.ChainCode, r)
@@ -137,17 +143,11 @@ func (g *watching) cast(group string, v *vote) (withdraw func()) {
 
 // carry returns how many of the links enough members vouch for, or 0 while some of the group's are being taken.
 // The caller must take those, and then call finish.
-func (g *watching) carry(group string, links []protocol.Link, enough int) int {
+func (g *watching) carry(group string, links []protocol.Link, enough carries) int {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for count := len(links); count > 0 && !g.taking[group]; count-- {
-		members := map[bitcoin.PublicKey]bool{}
-		for _, v := range g.votes[group] {
-			if v.links[links[count-1]] {
-				members[v.key] = true
-			}
-		}
-		if len(members) >= enough {
+		if enough(slices.DeleteFunc(slices.Clone(g.votes[group]), func(v *vote) bool { return !v.links[links[count-1]] })) {
 			g.taking[group] = true
 			return count
 		}
@@ -208,7 +208,7 @@ func (n *Node) enrol(witness []byte, chainCode [32]byte) (*watcher, error) {
 	script := bitcoin.P2WSH(witness)
 	if held, _ := n.addresses.watcherOf(script); held != nil && held.chainCode == chainCode {
 		return held, nil
-	} else if _, taken := n.watchedChain(script); taken { // the members' next calls get the error
+	} else if watched, found := n.watchedChain(script); found && watched != chainCode { // the members' next calls get the error
 		return nil, nil
 	}
 	var batch store.Batch

@@ -35,6 +35,8 @@ const (
 	Found        = "/found"
 	Books        = "/books"
 	Watch        = "/watch"
+	SeatedWatch  = "/seats/watch"
+	Seats        = "/seats"
 	Groups       = "/groups"
 	Unclaimed    = "/unclaimed"
 	Strays       = "/strays"

@@ -36,14 +36,19 @@ func Vouch(witness []byte, key bitcoin.PrivateKey, note []byte) Voucher {
 
 // Check fails unless one of an address's keys has signed the note.
 func (v *Voucher) Check(script, note []byte) error {
-	_, keys, ok := bitcoin.ParseMultisig(v.Witness)
-	switch {
-	case !ok || !bytes.Equal(bitcoin.P2WSH(v.Witness), script):
-		return errors.New("the witness script is not this address's")
-	case !slices.Contains(keys, v.Key) || !v.Key.VerifyNote(slices.Concat(script, note), v.Signature):
+	keys, err := v.keysOf(script)
+	if err == nil && !(slices.Contains(keys, v.Key) && v.Key.VerifyNote(slices.Concat(script, note), v.Signature)) {
 		return errors.New("none of this address's keys has signed the call")
 	}
-	return nil
+	return err
+}
+
+func (v *Voucher) keysOf(script []byte) ([]bitcoin.PublicKey, error) {
+	_, keys, ok := bitcoin.ParseMultisig(v.Witness)
+	if !ok || !bytes.Equal(bitcoin.P2WSH(v.Witness), script) {
+		return nil, errors.New("the witness script is not this address's")
+	}
+	return keys, nil
 }
 
 // Group returns a charter with only the size and the threshold of the witness script, for its counts of members.

@@ -124,6 +124,7 @@ func (t *treasury) Head(ctx context.Context) (uint64, error) {
 }
 
 func (t *treasury) Settle(ctx context.Context) (uint64, error) {
+	defer t.keepSeating(ctx)()
 	if err := t.widen(ctx); err != nil {
 		return 0, err
 	}

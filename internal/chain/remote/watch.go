@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"quorate/internal/base/codec"
-	"quorate/internal/base/sleep"
 	"quorate/internal/chain/protocol"
 	"quorate/internal/core/ledger"
 )
@@ -22,6 +21,7 @@ const widenRetry, refusedRetry = 100 * time.Millisecond, protocol.Heartbeat
 type watch struct {
 	member ledger.Member
 	stale  atomic.Bool // the node may have been put back to an older state
+	seated atomic.Bool // the node has the member's committee, or a later one
 
 	mu     sync.Mutex
 	ranges []ledger.Range
@@ -62,31 +62,26 @@ func (t *treasury) keepWatching(ctx context.Context) (stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	w := t.watch
 	w.stale.Store(true)
+	w.seated.Store(false)
+	stopSeating := t.keepSeating(ctx)
 	var sending sync.WaitGroup
 	sending.Go(func() {
-		for refusal := ""; ctx.Err() == nil; {
+		for refused := (refusals{w: w}); ctx.Err() == nil; {
 			w.mu.Lock()
 			grown := w.grown
 			w.mu.Unlock()
-			if err := t.widen(ctx); errors.Is(err, ledger.ErrNoAnswer) {
-				sleep.For(ctx, widenRetry)
-				continue
-			} else if err != nil {
-				if err.Error() != refusal && ctx.Err() == nil {
-					w.member.Refused(err)
-				}
-				refusal = err.Error()
-				sleep.For(ctx, refusedRetry)
+			if err := t.widen(ctx); err != nil {
+				refused.rest(ctx, err)
 				continue
 			}
-			refusal = ""
+			refused.last = ""
 			select {
 			case <-grown:
 			case <-ctx.Done():
 			}
 		}
 	})
-	return func() { cancel(); sending.Wait() }
+	return func() { cancel(); stopSeating(); sending.Wait() }
 }
 
 // widen returns once the node watches all the ranges that had been ordered before the call.
@@ -139,8 +134,13 @@ func (t *treasury) ask(ctx context.Context, after protocol.Link, ranges []ledger
 	defer cancel()
 	member := &t.watch.member
 	widening := protocol.Widening{ChainCode: member.ChainCode, After: after, Ranges: ranges}
-	voucher := protocol.Vouch(member.Witness, member.Key, widening.Note())
-	answer, err := t.client.call(ctx, t.script, protocol.Watch, voucher.Append(widening.Append(nil)))
+	call, body := protocol.Watch, widening.Append(nil)
+	if member.Era == 0 {
+		body = new(protocol.Vouch(member.Witness, member.Key, widening.Note())).Append(body)
+	} else {
+		call, body = protocol.SeatedWatch, new(protocol.VouchSeated(member.Witness, member.Identity, member.Key, widening.Note())).Append(body)
+	}
+	answer, err := t.client.call(ctx, t.script, call, body)
 	if errors.Is(err, ledger.ErrNotFound) {
 		err = fmt.Errorf("%w: the node can't watch further addresses; upgrade it", err)
 	}

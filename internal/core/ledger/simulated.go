@@ -4,6 +4,7 @@ package ledger
 
 import (
 	"context"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
 	"iter"
@@ -120,4 +121,9 @@ type Member struct {
 	ChainCode [32]byte // from which the others are derived
 	Key       bitcoin.PrivateKey
 	Refused   func(error) // is told if the node won't watch a range
+
+	// Once the members have changed, their identities vouch, and Key need not be the wallet's.
+	Era        uint64 // with which they took their seats; 0 for the founders
+	Identities []ed25519.PublicKey
+	Identity   ed25519.PrivateKey
 }

@@ -37,6 +37,7 @@ func (s *Signer) vouch() {
 	if l, ok := s.cfg.Ledger.(ledger.Vouching); ok {
 		l.VouchAs(ledger.Member{
 			Witness: s.cfg.Wallet().WitnessScript(), ChainCode: s.cfg.Charter.ChainCode(), Key: s.cfg.Keys.Wallet,
+			Era: s.cfg.Committee.Era(), Identities: s.cfg.Committee.Identities(), Identity: s.cfg.Keys.Identity,
 			Refused: func(err error) {
 				s.cfg.Log.Error("the ledger node won't watch the newest addresses, so their deposits and all refusals for funds wait", "error", err)
 			},
