@@ -17,6 +17,7 @@ import (
 	"quorate/internal/base/infile"
 	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
+	"quorate/internal/identity/directory"
 	"quorate/internal/ops/succession"
 	"quorate/internal/server/api/wire"
 )
@@ -29,12 +30,11 @@ const (
 )
 
 func (f *stoppedSigner) saveStatement(handover string, found *succession.Statement) error {
-	c := f.seat.Charter
 	path := fmt.Sprintf("%s.%s.check", handover, f.seat.Committee().Card(f.member()).Name)
 	if earlier, err := infile.Read(path); err == nil {
-		found.KeepFunding(earlier, f.secrets.Wallet.Public())
+		found.KeepFunding(earlier, f.secrets)
 	}
-	err := succession.StatementFile.WriteBytes(path, found.Sign(c.Wallet(), f.secrets.Wallet))
+	err := succession.StatementFile.WriteBytes(path, found.Sign(f.seat.Committee(), f.secrets))
 	if err == nil {
 		fmt.Fprintf(stdout, "signed    %s; give it to every operator of both groups\n", path)
 	}
@@ -49,8 +49,12 @@ type statements struct {
 }
 
 // readStatements passes over a file that doesn't count, since those of an earlier attempt may lie beside the right ones.
-func readStatements(folder string, successor *charter.Charter) (statements, error) {
-	found := statements{Statements: succession.NewStatements(successor), folder: folder}
+func readStatements(folder string, successor *charter.Charter, groups *directory.Directory) (statements, error) {
+	var old *charter.Committee
+	if listed, err := groups.Find(successor.Predecessor.Address); err == nil {
+		old = listed.Committee()
+	}
+	found := statements{Statements: succession.NewStatements(successor, old), folder: folder}
 	for _, pattern := range []string{"*.check", "*/*.check"} {
 		names, err := fs.Glob(os.DirFS(folder), pattern)
 		if err != nil {
@@ -184,7 +188,11 @@ func checkEnded(ctx context.Context, nodes *ledgerNodes, c *charter.Charter, old
 // withCurrentChecks keeps the predecessor's node open during use.
 func withCurrentChecks(ctx context.Context, cmd *cobra.Command, s session, use func(checks succession.Current, nodes *ledgerNodes, old ledger.Node) error) error {
 	folder, _ := cmd.Flags().GetString(checksFlag)
-	checks, err := readStatements(folder, s.Charter())
+	groups, _, err := s.loadDirectory()
+	if err != nil {
+		return err
+	}
+	checks, err := readStatements(folder, s.Charter(), groups)
 	if err = cmp.Or(err, checks.enough()); err != nil {
 		return err
 	}

@@ -64,7 +64,7 @@ func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
 	if err != nil {
 		return err
 	}
-	move, err := salvage.NewMove(f.seat.Charter, successor, bitcoin.Amount(f.rate))
+	move, err := salvage.NewMove(f.seat.Committee(), successor, bitcoin.Amount(f.rate))
 	if err == nil {
 		err = f.unlock()
 	}
@@ -74,7 +74,7 @@ func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
 	if err != nil {
 		return err
 	}
-	checks, err := readStatements(f.checks, successor)
+	checks, err := readStatements(f.checks, successor, f.config.Directory)
 	if err != nil {
 		return err
 	}
@@ -162,7 +162,7 @@ func (f *moveFlags) checkBetween(ctx context.Context, nodes *ledgerNodes, succes
 }
 
 func (f *moveFlags) checkPassedOver(ctx context.Context, nodes *ledgerNodes, between *charter.Charter) error {
-	checks, err := readStatements(f.checks, between)
+	checks, err := readStatements(f.checks, between, f.config.Directory)
 	if err != nil || checks.Enough() == nil {
 		return err
 	}

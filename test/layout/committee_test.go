@@ -26,7 +26,6 @@ var founders = map[string]string{
 	"directory/file.go": "it matches the directory's entries to seats",
 	"fleet/csv.go":      "it lists the operators of a charter that a fleet adopts",
 	"fleet/survey.go":   "it matches hosts' operators to seats",
-	"salvage/move.go":   "it names the holders of the founders' wallet keys",
 
 	// The founders stay right for these.
 	"quorate/charter.go":     "the commands that make and show a charter",

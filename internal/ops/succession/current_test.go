@@ -57,7 +57,7 @@ func TestOnlyCoinsThatASignedPaymentCanSpendHoldUpASuccessor(t *testing.T) {
 		"change since the checks":      {listed, coins{early}, merge, false},
 		"its own deposit since":        {listed, coins{early, coinOf(merge[0].ID())}, merge, false},
 	} {
-		ss, found := NewStatements(c), Statement{Original: true, Treasuries: []Checked{{Unpaid: 5000}}, Funding: test.funding}
+		ss, found := NewStatements(c, nil), Statement{Original: true, Treasuries: []Checked{{Unpaid: 5000}}, Funding: test.funding}
 		ss.addFrom(t, found, 0, 1, 2, 3, 4)
 		found.Funding = Funding{shortID(late.TxID): true}
 		ss.addFrom(t, found, 5, 6) // too few to decide either way
@@ -73,7 +73,7 @@ func TestALatePaymentHasARequestOnlyIfAllChecksProveIt(t *testing.T) {
 		first []Late
 		want  uint64
 	}{"all": {[]Late{{p, 7}}, 7}, "another": {[]Late{{p, 8}}, 0}, "no proof": {[]Late{{p, 0}}, 0}, "unlisted": {nil, 0}} {
-		ss := NewStatements(successorOf(charter.FromFolders))
+		ss := NewStatements(successorOf(charter.FromFolders), nil)
 		ss.addFrom(t, Statement{Original: true, Late: test.first}, 0)
 		ss.addFrom(t, Statement{Original: true, Late: []Late{{p, 7}, {p, 7}}}, 1, 2, 3, 4)
 		current, err := ss.CheckCurrent(t.Context(), fed{}, func(int64) {})
@@ -86,7 +86,7 @@ func TestALatePaymentHasARequestOnlyIfAllChecksProveIt(t *testing.T) {
 func TestDustThatCanPayNoIDHoldsUpNoSuccessor(t *testing.T) {
 	input := bitcoin.Amount(salvaged.Charter.Wallet().InputVSize())
 	for amount, settled := range map[bitcoin.Amount]bool{330: true, 330 + input: false} {
-		ss := NewStatements(successorOf(charter.FromFolders))
+		ss := NewStatements(successorOf(charter.FromFolders), nil)
 		ss.addFrom(t, Statement{Original: true, Treasuries: []Checked{{Unpaid: 600}}}, 0, 1, 2, 3, 4)
 		coins := []bitcoin.Coin{{Amount: amount}, {Outpoint: bitcoin.Outpoint{Index: 1}, Amount: amount}}
 		if err := checkSettled(t, ss, fed{heir: heir{totals: ledger.Totals{Head: 9, Unspent: 2 * amount}}, deposits: coins}); (err == nil) != settled {
@@ -97,7 +97,7 @@ func TestDustThatCanPayNoIDHoldsUpNoSuccessor(t *testing.T) {
 
 func TestTheTheftOfALaterDepositHoldsUpNoSuccessor(t *testing.T) {
 	knownbug.Expect(t, "have the old operators check again")
-	ss := NewStatements(successorOf(charter.FromFolders))
+	ss := NewStatements(successorOf(charter.FromFolders), nil)
 	ss.addFrom(t, Statement{Original: true, Treasuries: []Checked{{}}, Funding: Funding{}}, 0, 1, 2, 3, 4)
 	late := []bitcoin.Coin{{Amount: 1000}}
 	theft := []bitcoin.Template{{Inputs: late, Outputs: []bitcoin.Output{{Script: bitcoin.P2WSH(nil), Amount: 700}}}}
@@ -120,7 +120,7 @@ func TestCoinsThatCannotMoveHoldUpOnlyASuccessorThatCallsAnIDUnpaid(t *testing.T
 		if test.bitcoin {
 			c.Chain = charter.Chain{StartHeight: 1, StartHash: [32]byte{1}, Confirmations: 6}
 		}
-		ss := NewStatements(&c)
+		ss := NewStatements(&c, nil)
 		ss.addFrom(t, Statement{Original: true, Treasuries: []Checked{{Unpaid: 5000}}}, 0, 1, 2, 3, 4)
 		current, err := ss.CheckCurrent(t.Context(), fed{heir: heir{totals: ledger.Totals{Head: 9, Unspent: 1e6}}}, func(int64) {})
 		require.NoError(t, err, name)

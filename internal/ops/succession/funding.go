@@ -10,6 +10,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/core/ledger"
+	"quorate/internal/identity/keys"
 )
 
 // A signed payment names its coins, so a deposit that came after a signer ended can pay nothing that the signer
@@ -106,9 +107,10 @@ func (s *Statement) NoteFunding(h Holdings, undone []bitcoin.TxID) {
 }
 
 // KeepFunding takes that of a file, if it is the same member's earlier check of the handover. Its signer ended then.
-func (s *Statement) KeepFunding(file []byte, member bitcoin.PublicKey) {
+func (s *Statement) KeepFunding(file []byte, own *keys.Signer) {
 	earlier, _, err := readStatement(file)
-	same := err == nil && earlier.key == member && earlier.Digest == s.Digest
+	mine := earlier.identity.Equal(own.Identity.Public()) || earlier.identity == nil && earlier.key == own.Wallet.Public()
+	same := err == nil && mine && earlier.Digest == s.Digest
 	if same && earlier.Funding != nil && (earlier.Original || !s.Original) {
 		s.Funding = earlier.Funding
 	}

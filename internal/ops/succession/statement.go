@@ -2,6 +2,7 @@ package succession
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -12,12 +13,18 @@ import (
 	"quorate/internal/base/outfile"
 	"quorate/internal/core/treasury/handover"
 	"quorate/internal/identity/charter"
+	"quorate/internal/identity/keys"
 )
 
-const statementMagic = "quorate check 1\n"
+// A file begins with statementKind and its format. Founders sign the first format, and any later committee the second.
+const (
+	statementKind  = "quorate check "
+	statementMagic = statementKind + "1\n"
+	seatedMagic    = statementKind + "2\n"
+)
 
 // StatementFile is the kind of file that holds what [Statement.Sign] returns.
-var StatementFile = outfile.StartingWith("a signed check", statementMagic)
+var StatementFile = outfile.StartingWith("a signed check", statementKind)
 
 // Statement is the word of a salvaged group's member that its signer has ended for good, and that a handover has all
 // that its data folder and the ledger showed.
@@ -37,7 +44,8 @@ type Statement struct {
 	InputFee bitcoin.Amount
 
 	Treasuries []Checked
-	key        bitcoin.PublicKey
+	key        bitcoin.PublicKey // of the signer's seat
+	seated                       // zero if a founder has signed with that key
 }
 
 // Late is a payment that the handover lacks, since it was mined after the successor was founded.
@@ -52,11 +60,23 @@ type Checked struct {
 	Unpaid    bitcoin.Amount // the least that one of its unpaid ids asks for, or 0 if it has none
 }
 
-// Sign returns the file. It is signed with the wallet key, and holds the group's witness script, so the address in
-// the successor's charter is all that it takes to verify it.
-func (s Statement) Sign(group *bitcoin.Wallet, key bitcoin.PrivateKey) []byte {
-	public := key.Public()
-	b := slices.Concat(codec.AppendBytes([]byte(statementMagic), group.WitnessScript()), public[:], s.Digest[:], s.Last[:])
+// Sign returns the file. A founder's is signed with the wallet key, and holds the group's witness script, so the address
+// in the successor's charter is all that it takes to verify it. For later committees, see seats.go.
+func (s Statement) Sign(committee *charter.Committee, own *keys.Signer) []byte {
+	if committee.Era() == 0 {
+		b := s.append([]byte(statementMagic), committee.Wallet(), own.Wallet.Public())
+		signature := own.Wallet.SignNote(noteOf(b))
+		return append(b, signature[:]...)
+	}
+	identity := own.Identity.Public().(ed25519.PublicKey)
+	seat, _ := committee.Member(identity)
+	b := s.append([]byte(seatedMagic), committee.Wallet(), seatKey(committee, max(seat, 0)))
+	b = append(codec.AppendBytes(b, committee.Chain()), identity...)
+	return append(b, ed25519.Sign(own.Identity, noteOf(b))...)
+}
+
+func (s Statement) append(b []byte, group *bitcoin.Wallet, key bitcoin.PublicKey) []byte {
+	b = slices.Concat(codec.AppendBytes(b, group.WitnessScript()), key[:], s.Digest[:], s.Last[:])
 	b = codec.AppendInt(binary.AppendUvarint(codec.AppendBool(codec.AppendBool(b, s.Original), s.OnLedger), s.After), len(s.Treasuries))
 	for _, t := range s.Treasuries {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(t.Addresses)), uint64(t.Unpaid))
@@ -69,8 +89,7 @@ func (s Statement) Sign(group *bitcoin.Wallet, key bitcoin.PrivateKey) []byte {
 	for _, late := range s.Late {
 		b = binary.AppendUvarint(binary.AppendUvarint(b, uint64(late.Treasury)), late.Request)
 	}
-	signature := key.SignNote(noteOf(b))
-	return append(b, signature[:]...)
+	return b
 }
 
 func noteOf(content []byte) []byte {
@@ -81,6 +100,10 @@ func noteOf(content []byte) []byte {
 // readStatement also returns the witness script of the group whose member has signed.
 func readStatement(file []byte) (s Statement, witness []byte, err error) {
 	rest, ok := bytes.CutPrefix(file, []byte(statementMagic))
+	later := !ok
+	if later {
+		rest, ok = bytes.CutPrefix(file, []byte(seatedMagic))
+	}
 	if !ok {
 		return s, nil, errors.New("it is not a signed check")
 	}
@@ -98,18 +121,28 @@ func readStatement(file []byte) (s Statement, witness []byte, err error) {
 		p.Treasury = uint32(r.Int(charter.MaxTreasuries - 1))
 		s.Late = append(s.Late, Late{p, r.Uvarint()})
 	}
-	var signature bitcoin.Signature
+	if later {
+		s.seated = seated{r.Bytes(charter.MaxChainSize), r.Take(ed25519.PublicKeySize)}
+	}
+	var signature bitcoin.Signature // an identity's is as long
 	signed := file[:len(file)-r.Len()]
 	r.Fill(signature[:])
-	threshold, keys, _ := bitcoin.ParseMultisig(witness)
-	if r.Close() != nil || !slices.Contains(keys, s.key) || !s.key.VerifyNote(noteOf(signed), signature) {
+	threshold, wallets, _ := bitcoin.ParseMultisig(witness)
+	if r.Close() != nil || !slices.Contains(wallets, s.key) || !s.verify(noteOf(signed), signature) {
 		return s, nil, errors.New("it is damaged, or no member has signed it")
 	}
-	wallet, err := bitcoin.NewWallet(bitcoin.Regtest, threshold, keys) // sizes are the same on every network
+	wallet, err := bitcoin.NewWallet(bitcoin.Regtest, threshold, wallets) // sizes are the same on every network
 	if err == nil {
 		s.InputFee = LeastInputFee(wallet)
 	}
 	return s, witness, err
+}
+
+func (s *Statement) verify(note []byte, signature bitcoin.Signature) bool {
+	if s.identity != nil {
+		return ed25519.Verify(s.identity, note, signature[:])
+	}
+	return s.key.VerifyNote(note, signature)
 }
 
 // LeastInputFee returns what each input adds to the fee of any payment of a group's. No policy allows under a satoshi a vbyte.

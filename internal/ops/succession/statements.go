@@ -28,7 +28,9 @@ type Statements struct {
 	Final bool
 
 	successor *charter.Charter
-	all       []Statement
+	old       *charter.Committee // the latest that is known; nil without the old group's charter
+	all       []Statement        // that count
+	former    int                // how many don't, since former members signed them
 
 	folders, fewFolders, spenders int // how many are enough; known from the first statement on
 }
@@ -39,8 +41,11 @@ var ErrUnconfirmed = errors.New("unconfirmed")
 // Originals returns how many of a group's original folders must be checked, for an honest one to have each decision.
 func Originals(c *charter.Charter) int { return c.Absentees() + c.WeakQuorum() }
 
-// NewStatements returns none, for a salvaged group's successor.
-func NewStatements(successor *charter.Charter) *Statements { return &Statements{successor: successor} }
+// NewStatements returns none, for a salvaged group's successor. old is the salvaged group's committee, as far as the
+// reader's files tell. It may be nil if that group's members never changed.
+func NewStatements(successor *charter.Charter, old *charter.Committee) *Statements {
+	return &Statements{successor: successor, old: old}
+}
 
 // Add takes a file, or says why it doesn't count.
 func (ss *Statements) Add(file []byte) error {
@@ -52,18 +57,24 @@ func (ss *Statements) Add(file []byte) error {
 		return errors.New("it is another group's")
 	case s.Digest != c.Predecessor.Digest:
 		return errors.New("it is of another handover")
+	case s.identity != nil:
+		if err := ss.seat(&s); err != nil {
+			return err
+		}
 	}
 	threshold, keys, _ := bitcoin.ParseMultisig(witness)
 	old := charter.Charter{Threshold: threshold, Members: make([]charter.Member, len(keys))}
 	ss.folders, ss.fewFolders, ss.spenders = Originals(&old), max(old.Absentees()+1, 1), max(threshold, old.Absentees()+1)
-	ss.all = append(ss.all, s)
+	read := len(ss.all) + 1
+	ss.all = slices.DeleteFunc(append(ss.all, s), ss.byFormerMember)
+	ss.former += read - len(ss.all)
 	return nil
 }
 
 // Enough fails unless enough members have signed.
 func (ss *Statements) Enough() error {
 	if len(ss.all) == 0 {
-		return errors.New("no old operator's signed check of this handover was found")
+		return errors.New("no old operator's signed check of this handover was found" + ss.formerNote())
 	}
 	return ss.enough(ss.all)
 }
@@ -84,8 +95,8 @@ func (ss *Statements) enough(some []Statement) error {
 	if len(withFolder) >= folders || fewer && len(members) >= ss.spenders {
 		return nil
 	}
-	return fmt.Errorf("%d old operators have signed a check of this handover, %d of them with an original data folder, and it takes %d such%s",
-		len(members), len(withFolder), folders, otherwise)
+	return fmt.Errorf("%d old operators have signed a check of this handover, %d of them with an original data folder, and it takes %d such%s%s",
+		len(members), len(withFolder), folders, otherwise, ss.formerNote())
 }
 
 // Cover widens e to all the addresses that any check knew of.

@@ -21,7 +21,7 @@ func successorOf(kind charter.Salvage) *charter.Charter {
 }
 
 func signedBy(member int, s Statement) []byte {
-	return s.Sign(salvaged.Charter.Wallet(), salvaged.Keys[member].Wallet)
+	return s.Sign(salvaged.Committee, salvaged.Keys[member])
 }
 
 func (ss *Statements) addFrom(t *testing.T, s Statement, members ...int) {
@@ -47,7 +47,7 @@ func TestHowManyChecksAreEnough(t *testing.T) {
 		"in doubt, five with none":   {charter.InDoubt, nil, []int{0, 1, 2, 3, 4}, true},
 		"in doubt, four of any sort": {charter.InDoubt, []int{0, 1}, []int{1, 2, 3}, false},
 	} {
-		ss := NewStatements(successorOf(test.kind))
+		ss := NewStatements(successorOf(test.kind), nil)
 		ss.addFrom(t, Statement{Original: true}, test.with...)
 		ss.addFrom(t, Statement{}, test.without...)
 		if err := ss.Enough(); (err == nil) != test.enough {
@@ -62,9 +62,9 @@ func TestNoLiarsCanHideADecisionFromEnoughChecks(t *testing.T) {
 		old := chartertest.New(shape[0], shape[1])
 		c := *successorOf(charter.FromFolders)
 		c.Predecessor.Address = old.Charter.Address()
-		ss, checkers := NewStatements(&c), 0
+		ss, checkers := NewStatements(&c, nil), 0
 		for ; ss.Enough() != nil; checkers++ {
-			if err := ss.Add(Statement{Original: true}.Sign(old.Charter.Wallet(), old.Keys[checkers].Wallet)); err != nil {
+			if err := ss.Add(Statement{Original: true}.Sign(old.Committee, old.Keys[checkers])); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -78,15 +78,15 @@ func TestOnlyAMembersCheckOfThisHandoverCounts(t *testing.T) {
 	stranger, sound := chartertest.New(8, 8), signedBy(0, Statement{Treasuries: []Checked{{7, 5000}}})
 	bad := [][]byte{
 		signedBy(0, Statement{Digest: [32]byte{1}}),
-		Statement{}.Sign(salvaged.Charter.Wallet(), stranger.Keys[7].Wallet),
-		Statement{}.Sign(stranger.Charter.Wallet(), stranger.Keys[7].Wallet),
+		Statement{}.Sign(salvaged.Committee, stranger.Keys[7]),
+		Statement{}.Sign(stranger.Committee, stranger.Keys[7]),
 	}
 	for i := range sound {
 		altered := slices.Clone(sound)
 		altered[i] ^= 1
 		bad = append(bad, altered, sound[:i])
 	}
-	ss := NewStatements(successorOf(charter.FromFolders))
+	ss := NewStatements(successorOf(charter.FromFolders), nil)
 	for _, file := range bad {
 		if ss.Add(file) == nil {
 			t.Errorf("it counts %x", file)
@@ -126,7 +126,7 @@ func TestChecksCountOnlyWhileTheLedgerShowsNothingNew(t *testing.T) {
 		"another node":          {seen, ledger.Totals{}, nil, "no history"},
 		"an older node":         {seen, ledger.Totals{Head: 1}, nil, "lacks transactions"},
 	} {
-		ss := NewStatements(c)
+		ss := NewStatements(c, nil)
 		test.found.Original = true
 		ss.addFrom(t, test.found, 0, 1, 2, 3, 4)
 		err := checkSettled(t, ss, fed{heir: heir{totals: test.totals, spends: test.spends}})

@@ -39,6 +39,7 @@ var MoveFile = outfile.StartingWith("a move of funds", moveMagic)
 // Each states the successor and the fee rate itself and checks the coins on the ledger, so none trusts the file.
 type Move struct {
 	from       *charter.Charter
+	members    *charter.Committee
 	to         []string // the scripts of the successor's homes
 	rate       bitcoin.Amount
 	sequence   uint32
@@ -47,14 +48,15 @@ type Move struct {
 }
 
 // NewMove returns a move of no coins. Go on with [Move.Choose] or [Move.Read].
-func NewMove(from, successor *charter.Charter, rate bitcoin.Amount) (*Move, error) {
+func NewMove(members *charter.Committee, successor *charter.Charter, rate bitcoin.Amount) (*Move, error) {
+	from := members.Charter
 	if err := CheckFollows(successor, from); err != nil {
 		return nil, err
 	}
 	if most := successor.Policy.MaxFeeRate; rate < 1 || rate > most {
 		return nil, fmt.Errorf("the fee rate must be from 1 to the successor's max_fee_rate, %d", most)
 	}
-	m := &Move{from: from, to: succession.Homes(successor, successor.Predecessor.Treasuries), rate: rate, signatures: make([][]bitcoin.Signature, from.Size())}
+	m := &Move{from: from, members: members, to: succession.Homes(successor, successor.Predecessor.Treasuries), rate: rate, signatures: make([][]bitcoin.Signature, from.Size())}
 	if from.OnBitcoin() && successor.Predecessor.Salvage != "" { // otherwise release 0.5.0 may sign the same file
 		m.sequence = tag.Replaceable
 	}
@@ -152,7 +154,7 @@ func (m *Move) Figures() (coins int, received, fees bitcoin.Amount) {
 func (m *Move) SignedBy() (names []string) {
 	for member, signatures := range m.signatures {
 		if signatures != nil {
-			names = append(names, m.from.Members[member].Name)
+			names = append(names, m.members.Card(member).Name)
 		}
 	}
 	return names
@@ -165,6 +167,8 @@ func (m *Move) Complete() bool { return len(m.SignedBy()) == m.from.Threshold }
 func (m *Move) Sign(ctx context.Context, unspent Coins, member int, key bitcoin.PrivateKey) error {
 	if m.Complete() {
 		return nil
+	} else if !m.members.Holds(member) {
+		return fmt.Errorf("%s took its seat without a key of the wallet, so it can't sign; pass the file to another operator", m.members.Card(member).Name)
 	}
 	listed, found := map[Coin]bool{}, 0
 	for _, c := range m.coins {
@@ -274,7 +278,7 @@ func (m *Move) Read(file []byte) (err error) {
 	m.eachSigned(func(t *bitcoin.Template, byMember [][]bitcoin.Signature) {
 		for member, signatures := range byMember {
 			if signatures != nil && !m.from.Wallet().Verify(member, t, signatures) {
-				err = fmt.Errorf("a signature of %s is wrong; begin again with a new file", m.from.Members[member].Name)
+				err = fmt.Errorf("a signature of %s is wrong; begin again with a new file", m.members.Card(member).Name)
 			}
 		}
 	})

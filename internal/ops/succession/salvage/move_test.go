@@ -38,7 +38,7 @@ func moving() (*chartertest.Group, *purse, func(rate bitcoin.Amount) *salvage.Mo
 	for i, amount := range append(slices.Repeat([]bitcoin.Amount{1e5}, 300), 200) {
 		p.coins = append(p.coins, salvage.Coin{Coin: bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{1}, Index: uint32(i)}, Amount: amount}})
 	}
-	return g, p, func(rate bitcoin.Amount) *salvage.Move { return must(salvage.NewMove(g.Charter, successor, rate)) }
+	return g, p, func(rate bitcoin.Amount) *salvage.Move { return must(salvage.NewMove(g.Committee, successor, rate)) }
 }
 
 func TestAMoveSpendsEachCoinThatIsWorthItOnce(t *testing.T) {
@@ -161,7 +161,7 @@ func TestEachTreasurysCoinsMoveToItsOwnNumber(t *testing.T) {
 	for i := range p.coins {
 		p.coins[i].Treasury = uint32(i % 4)
 	}
-	move := must(salvage.NewMove(g.Charter, successor, 1))
+	move := must(salvage.NewMove(g.Committee, successor, 1))
 	must(0, move.Choose(t.Context(), p.unspent))
 	for member := range 2 {
 		must(0, move.Sign(t.Context(), p.unspent, member, g.Keys[member].Wallet))
@@ -183,11 +183,11 @@ func TestFundsCanMovePastADeadSuccessor(t *testing.T) {
 	first.grow(1)
 	second := first.succeed(t, first.original(), nil)
 	third := second.succeed(t, second.original(), nil)
-	must(salvage.NewMove(first.Group.Charter, second.Group.Charter, 1))
-	if _, err := salvage.NewMove(first.Group.Charter, third.Group.Charter, 1); err != nil {
+	must(salvage.NewMove(first.Group.Committee, second.Group.Charter, 1))
+	if _, err := salvage.NewMove(first.Group.Committee, third.Group.Charter, 1); err != nil {
 		t.Errorf("the funds stay behind: %v", err)
 	}
-	if _, err := salvage.NewMove(third.Group.Charter, second.Group.Charter, 1); err == nil {
+	if _, err := salvage.NewMove(third.Group.Committee, second.Group.Charter, 1); err == nil {
 		t.Error("they can move to an earlier group")
 	}
 }
