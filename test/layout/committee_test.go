@@ -48,7 +48,7 @@ var foundersWallet = []string{
 	"payouts/admit.go", "plan/pay.go", "plan/state.go", // sizes of inputs, the last two in the old releases' plan
 	"salvage/check.go", "salvage/late.go", "salvage/move.go", "succession/treasuries.go",
 	"quorate/charter.go", "quorate/descriptors.go", "quorate/ledger_read.go", "quorate/read.go",
-	"quorate/salvage_checks.go", "quorate/salvage_signer.go",
+	"quorate/salvage_signer.go",
 }
 
 // productCode loads the program and the Go client, without their tests and what only serves those.
