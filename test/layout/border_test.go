@@ -13,24 +13,6 @@ import (
 	"golang.org/x/tools/go/packages"
 )
 
-// direct lists the calls that still read a running signer's plan outside any job, by file and method of plan.Direct.
-// The plan can't leave the signer's loop until it is empty. Take calls off it, and add none: see package plan.
-var direct = map[string]string{
-	"replica/balances.go Account":      "an epoch's result could have the figures of the treasuries that are watched",
-	"replica/balances.go InMemory":     "likewise",
-	"replica/share.go Account":         "an epoch's result could have the lines of the treasuries that it woke",
-	"replica/survey.go TakeWoken":      "an epoch's result could list them",
-	"replica/stall.go First":           "the job that judges the funds could say when the volume comes free",
-	"replica/confirmations.go Request": "a link could keep its templates, and a job read the requests of any other",
-	"replica/point.go Request":         "Replica.Point could give its answer after a job",
-	"replica/running.go WasSubmitted":  "the news of the flights could have the marks",
-	"replica/running.go Ranges":        "an epoch's result could have the new ranges",
-	"replica/follow.go Ranges":         "likewise",
-	"replica/running.go Wants":         "a job could judge the queued approvals after each epoch",
-	"replica/demand.go AwaitsClock":    "the status could have each member's first deadline",
-	"replica/demand.go GatherEnds":     "the status could have each member's first timer",
-}
-
 // holders lists the files of a signer that may have the plan itself, and why no job can be running then.
 var holders = map[string]string{
 	"replica/read.go":   "Replica.Treasury hands it to the files below, and to the simulation's checks",
@@ -75,26 +57,8 @@ func is(t types.Type, pkg, name string) bool {
 	return ok && named.Obj().Name() == name && named.Obj().Pkg() != nil && named.Obj().Pkg().Path() == pkg
 }
 
-func TestNothingNewGoesRoundThePlansBorder(t *testing.T) {
+func TestNothingGoesRoundThePlansBorder(t *testing.T) {
 	code := signerCode(t)
-
-	t.Run("direct calls", func(t *testing.T) {
-		var calls []string
-		var got int
-		for _, p := range code {
-			for selector, selection := range p.TypesInfo.Selections {
-				switch method, ok := selection.Obj().(*types.Func); {
-				case !ok:
-				case is(method.Signature().Recv().Type(), planPackage, "Direct"):
-					calls = append(calls, fileOf(p, selector)+" "+method.Name())
-				case method.FullName() == "(*"+planPackage+".Runner).Direct":
-					got++
-				}
-			}
-		}
-		require.ElementsMatch(t, slices.Collect(maps.Keys(direct)), calls, "use the runner's status or a read job")
-		require.Equal(t, len(calls), got, "a plan.Direct is passed on, where its calls can't be listed")
-	})
 
 	t.Run("holders of the plan", func(t *testing.T) {
 		files := map[string]bool{}
@@ -115,7 +79,7 @@ func TestNothingNewGoesRoundThePlansBorder(t *testing.T) {
 				if !ok || !v.IsField() && v.Parent() != p.Types.Scope() {
 					continue
 				}
-				if is(v.Type(), planPackage, "View") || is(v.Type(), planPackage, "Direct") || is(v.Type(), treasuryPackage, "Account") {
+				if is(v.Type(), planPackage, "View") || is(v.Type(), treasuryPackage, "Account") {
 					t.Errorf("%s keeps a %v in %s, which would outlast its job", fileOf(p, name), v.Type(), name)
 				}
 			}

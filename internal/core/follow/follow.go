@@ -26,7 +26,8 @@ type Config struct {
 	Signing    Signing
 	Turn       Turn
 
-	// Status and Flights are those of the plan after its last epoch. Ranges is [treasury.Treasury.Ranges].
+	// Status and Flights are those of the plan after its last epoch. Ranges is [treasury.Treasury.Ranges]. It may
+	// fail for a while, but not during [Follower.BarrierPassed] unless the disk does.
 	Status  func() *plan.Status
 	Flights *treasury.Flights
 	Ranges  func(from int) ([]ledger.Range, error)

@@ -44,6 +44,7 @@ type Limits struct {
 	HistoryBytes   int64         // ordered epochs kept for peers to replay
 	BackupLogBytes int           // of a backup's log between two of its checkpoints
 	ChunkSize      int           // of history and of copies of the state; a peer's smaller chunk of a state is refused
+	LendFrom       int           // bytes of payloads from which an epoch is left to a [Loan]; 0 for never
 }
 
 // DefaultLimits returns the limits of a real signer.

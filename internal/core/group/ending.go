@@ -52,6 +52,7 @@ func (s *State) applyUnlessEnded(now time.Time, e order.Epoch, replayed bool) (R
 
 // Leave stores what would go with the logs: the member's mark, and any checkpoint that has its certificate.
 func (m *Member) Leave() {
+	m.callOff()
 	s := m.state
 	if s == nil {
 		m.repairer.keepMark(0, 0)

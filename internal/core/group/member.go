@@ -85,6 +85,7 @@ func (m *Member) mode() mode {
 
 // dropState lets go of all that rests on the state in memory.
 func (m *Member) dropState() {
+	m.callOff()
 	if m.state != nil {
 		m.state.machine.Close()
 		m.backing.reload()
@@ -94,6 +95,7 @@ func (m *Member) dropState() {
 
 // Close syncs the disk, so that the next start has little to redo.
 func (m *Member) Close() error {
+	m.callOff()
 	if m.state != nil {
 		m.state.storage.awaitWrite()
 	}
@@ -164,7 +166,7 @@ func (m *Member) Decide(now time.Time) {
 	invariant.Assert((m.state == nil) == (m.recovery.stage == Empty), "a signer recovers only with a state")
 	m.Run(now, m.backing.weigh, m.keepCustody, m.archivist.advance)
 	if m.state != nil {
-		m.Run(now, m.state.releaseBlock, m.releaseStatement, m.state.Execute)
+		m.Run(now, m.state.releaseBlock, m.releaseStatement, m.state.executeOrLend)
 	}
 	m.Run(now, m.challenge)
 	m.weighWords()
@@ -176,7 +178,10 @@ func (m *Member) Finish(now time.Time) (Effects, error) {
 	if s := m.state; s != nil {
 		m.Run(now, s.fetcher.fetch, s.tidy)
 	}
-	m.Run(now, m.checkRollback, m.noteTrace, m.probe)
+	if m.state == nil || !m.state.lent() {
+		m.Run(now, m.checkRollback, m.noteTrace)
+	}
+	m.Run(now, m.probe)
 	m.repair(now) // last, since any step of the turn may meet a bad page
 	m.Run(now, m.beginSyncs, m.backUp)
 	again, err := m.transfer.server.Expire(now)

@@ -134,7 +134,7 @@ func (g *adders) turn(self int, m *Member) Effects {
 			n := min(g.unsent[self], 1)
 			g.unsent[self] -= n
 			s.Propose(g.now, Proposal{Payload: binary.AppendUvarint(nil, uint64(n)), Content: n, Urgent: n > 0})
-			s.Execute(g.now)
+			s.executeOrLend(g.now)
 		}
 		s.Recover(g.now)
 	}

@@ -28,6 +28,9 @@ func (s *State) Due(now time.Time, wanted bool) bool {
 	if s.unsent.signed != nil || s.lanes.logs.running != nil {
 		return false
 	}
+	if s.outrunsMachine() {
+		return false
+	}
 	due, ok := s.order.Due(now)
 	return ok && s.Reached(now, due)
 }
@@ -45,5 +48,6 @@ func (s *State) Propose(now time.Time, p Proposal) (order.Ref, bool) {
 	s.storeBlock(b)
 	// A block stands for its whole history being on this disk.
 	s.made, s.unsent = b.Ref, hold(b, s.storage)
+	s.nextAt = s.order.Next()
 	return b.Ref, s.err == nil
 }

@@ -212,6 +212,7 @@ func (m *Member) noteBadKey(key []byte) {
 // suspend drops the state in memory, with all that it was about to send but for catch-up traffic. That rests on the
 // disk alone, and each lost query or reply would cost a repair a timeout.
 func (m *Member) suspend(now time.Time) {
+	m.callOff()
 	var mark, from uint64
 	if s := m.state; s != nil {
 		mark, from = s.machine.Mark(), s.storage.stored.oldest

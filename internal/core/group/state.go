@@ -25,6 +25,7 @@ type State struct {
 	fetcher   *fetcher
 	catchUp   *catchUp
 	standing  *Standing
+	lending
 
 	made              order.Ref // the last block that it has made, which was stored before the order had it
 	signed            order.Ref // the last own block in the log, whether it was made in this run or not
@@ -123,6 +124,8 @@ func (s *State) farBehind() bool              { return s.catchUp.farBehind() }
 // tidy drops what is no longer needed in memory, and does the disk work that no round waits for.
 func (s *State) tidy(now time.Time) {
 	s.attester.trim(now)
-	s.storage.flush(now, s.machine, s.order.Next()-1)
+	if !s.lent() && s.left == nil { // a loan does that too
+		s.storage.flush(now, s.machine, s.order.Next()-1)
+	}
 	s.storage.syncAtRest(now, s.order.RoundTime())
 }

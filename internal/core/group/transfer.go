@@ -77,7 +77,7 @@ func (m *Member) catchUp(now time.Time) {
 	m.copyState(now, next, wanted)
 	// Installing a copy takes so long that a query dated now would be overdue when it left.
 	s := m.state
-	if s != nil && s == before && !t.copier.Brisk(now) {
+	if s != nil && s == before && !s.lent() && !t.copier.Brisk(now) {
 		m.Run(now, s.replay, s.catchUp.fetchHistory)
 	}
 	if m.err != nil {

@@ -13,30 +13,24 @@ type Result struct {
 	treasury.Outcome
 	Facts   receipt.Tree        // what clients can get receipts for; nil if there is nothing
 	Flights treasury.FlightNews // the new templates, and those that are confirmed
-	Status  *Status             // after the epoch
+	Woken   []treasury.Line
+	Status  *Status // after the epoch
 }
 
-// Apply plans the next epoch. Its errors are those of [treasury.Treasury.Apply].
+// Apply plans the next epoch in place. Its errors are those of [treasury.Treasury.Apply].
 func (r *Runner) Apply(epoch uint64, in []treasury.Input) (Result, error) {
-	result, err := r.apply(epoch, in)
-	if err == nil {
-		r.status = result.Status
-		r.flights.Follow(result.Flights)
-	}
-	return result, err
+	r.Lend(epoch, in).Apply()
+	return r.TakeBack()
 }
 
-// apply is the part that touches the plan.
-func (r *Runner) apply(epoch uint64, in []treasury.Input) (Result, error) {
-	recorded, version := r.treasury.Requests(), r.treasury.Version()
-	outcome, err := r.treasury.Apply(epoch, in)
+// apply is the part that touches the plan, and nothing else.
+func apply(t *treasury.Treasury, trail *trail, members int, epoch uint64, in []treasury.Input) (Result, error) {
+	recorded, version := t.Requests(), t.Version()
+	outcome, err := t.Apply(epoch, in)
 	if err != nil {
 		return Result{}, err
 	}
-	if err := r.keys.Follow(r.treasury, &outcome); err != nil {
-		return Result{}, err
-	}
-	facts, err := outcomesAfter(r.treasury, recorded, in)
+	facts, err := outcomesAfter(t, recorded, in)
 	if err != nil {
 		return Result{}, err
 	}
@@ -44,10 +38,10 @@ func (r *Runner) apply(epoch uint64, in []treasury.Input) (Result, error) {
 	if facts == nil && amended && version >= milestoneVersion {
 		facts = receipt.NewTree([]receipt.Hash{receipt.RulesLeaf})
 	}
-	if err := r.trail.pass(epoch, r.treasury.Version(), facts); err != nil {
+	if err := trail.pass(epoch, t.Version(), facts); err != nil {
 		return Result{}, err
 	}
-	return Result{Outcome: outcome, Facts: facts, Flights: r.treasury.FlightNews(&outcome), Status: statusOf(r.treasury, r.members)}, nil
+	return Result{Outcome: outcome, Facts: facts, Flights: t.FlightNews(&outcome), Woken: t.WokenLines(), Status: statusOf(t, members)}, nil
 }
 
 // outcomesAfter returns the tree over the requests with numbers above the given one, and over the

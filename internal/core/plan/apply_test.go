@@ -42,9 +42,10 @@ func (b *busy) next(oneIn int) []treasury.Input {
 			report.Confirmed = treasury.AddToSpans(report.Confirmed, n)
 		}
 	}
-	in := b.Next()
+	from := b.rng.Uint64N(b.Overview().Totals.Templates + 1)
+	in, seen := b.Next(), treasury.Span{From: from, To: from + 1 + b.rng.Uint64N(100)}
 	for _, block := range in {
-		block.Payload.Reports = []treasury.Report{report}
+		block.Payload.Reports, block.Payload.Submitted = []treasury.Report{report}, []treasury.Span{seen}
 	}
 	return in
 }
@@ -59,7 +60,7 @@ func describe(f *treasury.Flights, below uint64) (lines []string) {
 		payment, _ := f.Payment(n, 0)
 		found, known := f.TemplateByID(txid)
 		if inFlight {
-			lines = append(lines, fmt.Sprint(n, template.ID(), txid, payer, requests, maps.Collect(f.Pays(n)), payment.ID, found, known))
+			lines = append(lines, fmt.Sprint(n, template.ID(), txid, payer, requests, maps.Collect(f.Pays(n)), payment.ID, found, known, f.WasSubmitted(n)))
 		} else {
 			lines = append(lines, fmt.Sprint(n, f.Confirmed(n), known))
 		}
@@ -77,6 +78,9 @@ func TestTheResultsKeepTheFlightsAsThePlanHasThem(t *testing.T) {
 				require.NoError(t, err)
 			}
 			b.Run(in)
+			if b.rng.IntN(4) == 0 {
+				require.NoError(t, b.runner.Presave())
+			}
 			if b.rng.IntN(20) == 0 {
 				require.NoError(t, b.Flush(nil))
 				b.Reopen()

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"quorate/internal/base/invariant"
 	"quorate/internal/base/store"
 	"quorate/internal/core/access"
 	"quorate/internal/core/checkpoint"
@@ -12,7 +13,7 @@ import (
 
 // Runner holds the plan, and runs one job on it at a time. It is for use by one goroutine.
 //
-// Invariant: status and flights are those after the last epoch that was applied whole.
+// Invariant: status, flights, lines and keys are those after the last epoch whose result was taken.
 type Runner struct {
 	treasury *treasury.Treasury
 	members  int
@@ -21,10 +22,11 @@ type Runner struct {
 
 	status  *Status
 	flights *treasury.FlightsCopy
+	lines   lines
 
-	schedule Schedule // may be nil
-	waiting  []*read  // oldest first
-	closed   error    // why reads fail, once they do
+	loan    *Loan  // nil while the plan is at home
+	waiting []read // oldest first
+	closed  error  // why reads fail, once they do
 }
 
 // Open loads the plan from a state. filters may be nil: see [treasury.Treasury.KeepFilters].
@@ -52,6 +54,11 @@ func Over(t *treasury.Treasury, state store.KV, c *charter.Charter) (*Runner, er
 	return &Runner{treasury: t, members: c.Size(), keys: keys, trail: trail, status: statusOf(t, c.Size()), flights: t.CopyFlights()}, nil
 }
 
+func (r *Runner) home() *treasury.Treasury {
+	invariant.Assert(!r.Lent(), "nothing but its loan touches a plan that is lent")
+	return r.treasury
+}
+
 // Status returns that of the last [Result], or of the state that was opened.
 func (r *Runner) Status() *Status { return r.status }
 
@@ -67,15 +74,17 @@ func (r *Runner) Treasury() *treasury.Treasury { return r.treasury }
 
 // Try returns the vote that [Runner.Apply] would give, and changes nothing. It may decline: see [treasury.Treasury.Foresee].
 func (r *Runner) Try(epoch uint64, in []treasury.Input) (vote receipt.Hash, ok bool, err error) {
-	foreseen, ok := r.treasury.Foresee(epoch, in)
+	foreseen, ok := r.home().Foresee(epoch, in)
 	return foreseen.Hash, ok, r.treasury.Err()
 }
 
 // Flush writes the plan's changes to its state, together with b.
-func (r *Runner) Flush(b *store.Batch) error {
-	checkpoint.Settled(r.treasury.Settled()).Declare(b)
-	return r.treasury.Flush(b)
+func (r *Runner) Flush(b *store.Batch) error { return flush(r.home(), b) }
+
+func flush(t *treasury.Treasury, b *store.Batch) error {
+	checkpoint.Settled(t.Settled()).Declare(b)
+	return t.Flush(b)
 }
 
 // Presave does a part of the next flush's work.
-func (r *Runner) Presave() error { return r.treasury.Presave() }
+func (r *Runner) Presave() error { return r.home().Presave() }

@@ -59,6 +59,8 @@ type Member struct {
 	Clock      treasury.ClockSetting
 	ClockRound uint64 // of the block that showed that setting
 	Reading    treasury.LastReading
+	Alarm      treasury.Alarm
+	Gathering  treasury.Gathering
 }
 
 // statusOf reads no disk, and takes the same time however many treasuries there are.
@@ -80,7 +82,7 @@ func statusOf(t *treasury.Treasury, members int) *Status {
 		m := &s.Members[seat]
 		m.Speaks, m.Full = t.Speaks(seat), t.Full(seat)
 		m.Clock, m.ClockRound = t.ClockSetting(seat)
-		m.Reading = t.LastReading(seat)
+		m.Reading, m.Alarm, m.Gathering = t.LastReading(seat), t.Alarm(seat), t.Gathering(seat)
 	}
 	return s
 }

@@ -119,7 +119,7 @@ func (t *trail) lacks(epoch uint64, root receipt.Hash) (_ bool, err error) {
 // been applied. It runs as a [Runner.Read] does, but also once the runner is closed: a peer that has missed an era may
 // need the answer before it can help to begin the next.
 func (r *Runner) Lacks(now time.Time, epoch uint64, root receipt.Hash, done func(lacks bool, err error)) {
-	if r.closed != nil {
+	if r.closed != nil && !r.Lent() {
 		done(r.trail.lacks(epoch, root))
 		return
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"quorate/internal/core/access"
+	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/handover"
@@ -16,7 +17,7 @@ import (
 // a later use could race with an epoch. It panics instead. All else that the methods return may be kept.
 type View struct{ queries }
 
-// A Job reads the plan. It may run later than it was asked for, and must touch nothing that its asker uses meanwhile.
+// A Job reads the plan. It runs on the goroutine that uses the runner, but may run later than it was asked for.
 type Job = func(*View) error
 
 // queries are the methods of [treasury.Treasury] that a job may call. They are documented there.
@@ -34,6 +35,8 @@ type queries interface {
 	First() treasury.Account
 	Summary() treasury.Summary
 	Created() []charter.Created
+	InMemory(n uint32) bool
+	Ranges(from int) ([]ledger.Range, error)
 
 	// Requests and events.
 	Requests() uint64
@@ -50,6 +53,7 @@ type queries interface {
 	History(n uint32, from uint64, limit int) (list []treasury.Amendment, more bool, err error)
 	FirstPolicy(n uint32) (*charter.Policy, error)
 	CountsExpiredVote(n uint32, now time.Time) bool
+	Wants(*charter.Approval) bool
 	Objection(charter.Change) error
 	Preview(charter.Change) (treasury.Preview, error)
 

@@ -45,7 +45,7 @@ func (a *answerer) ordered(now time.Time, p *proposal, epoch uint64, answers [][
 	}
 	for _, c := range p.controlCalls {
 		switch left := c.approval != nil && !c.carried && !c.finished(); {
-		case left && a.intake.approvals.wanted(c.approval):
+		case left && a.intake.approvals.wanted(c):
 			a.intake.enqueue(c) // the signer was behind
 		case c.approval != nil && !c.finished() && a.plan.Status().ChangeIsDue:
 			a.intake.enqueue(c) // its caller will look whether the change is in force

@@ -233,7 +233,8 @@ func (a *answerer) runViews(now time.Time) {
 		return !a.due.Empty()
 	}
 	switch {
-	case a.due.Empty():
+	case a.due.Empty() || a.plan.Lent():
+		return
 	case a.pace != nil:
 		a.pace(next)
 	default:

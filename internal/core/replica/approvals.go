@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"quorate/internal/core/plan"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 )
@@ -20,19 +21,29 @@ const (
 // is in neither, and takes no room in a block. Its call still waits for a block to be ordered, since
 // it may be this signer's state that is behind.
 type approvals struct {
-	wanted         func(*charter.Approval) bool // see [treasury.Treasury.Wants]
-	pauses, others [][]*call                    // by member
+	plan           *plan.Runner
+	pauses, others [][]*call // by member
 	idle           []*call
 	turn           int // the member that goes first in the next block
 }
 
-func newApprovals(members int, wanted func(*charter.Approval) bool) approvals {
-	return approvals{wanted: wanted, pauses: make([][]*call, members), others: make([][]*call, members)}
+func newApprovals(members int, runner *plan.Runner) approvals {
+	return approvals{plan: runner, pauses: make([][]*call, members), others: make([][]*call, members)}
 }
 
-func (as *approvals) queueOf(a *charter.Approval) (queue *[]*call, limit int) {
+// wanted is [treasury.Treasury.Wants]. While the plan is lent, the last verdict stands. Each call has had one, when it was let in.
+func (as *approvals) wanted(c *call) bool {
+	_ = as.plan.ReadNow(func(v *plan.View) error {
+		c.wanted = v.Wants(c.approval)
+		return nil
+	})
+	return c.wanted
+}
+
+func (as *approvals) queueOf(c *call) (queue *[]*call, limit int) {
+	a := c.approval
 	switch {
-	case !as.wanted(a):
+	case !as.wanted(c):
 		return &as.idle, maxIdleApprovals
 	case a.Change.Action == charter.Pause:
 		return &as.pauses[a.Member], maxMemberApprovals
@@ -40,14 +51,14 @@ func (as *approvals) queueOf(a *charter.Approval) (queue *[]*call, limit int) {
 	return &as.others[a.Member], maxMemberApprovals
 }
 
-func (as *approvals) hasRoom(a *charter.Approval) bool {
-	queue, limit := as.queueOf(a)
+func (as *approvals) hasRoom(c *call) bool {
+	queue, limit := as.queueOf(c)
 	*queue = slices.DeleteFunc(*queue, (*call).finished) // a signer that makes no blocks drops them only here
 	return len(*queue) < limit
 }
 
 func (as *approvals) add(c *call) {
-	queue, _ := as.queueOf(c.approval)
+	queue, _ := as.queueOf(c)
 	c.carried, *queue = false, append(*queue, c)
 }
 
@@ -80,7 +91,7 @@ func (as *approvals) take(payload *treasury.Payload) (controlCalls []*call) {
 func (as *approvals) takeFirst(queue *[]*call, payload *treasury.Payload, controlCalls []*call) []*call {
 	var taken *charter.Approval
 	*queue = slices.DeleteFunc(*queue, func(c *call) bool {
-		wanted := !c.finished() && as.wanted(c.approval)
+		wanted := !c.finished() && as.wanted(c)
 		if wanted && taken == nil {
 			taken, payload.Approvals = c.approval, append(payload.Approvals, c.approval)
 		}

@@ -6,6 +6,7 @@ import (
 	"sort"
 	"time"
 
+	"quorate/internal/base/invariant"
 	"quorate/internal/core/access"
 	"quorate/internal/core/plan"
 	"quorate/internal/core/treasury"
@@ -54,14 +55,22 @@ func (m moment) of(s treasury.Summary) treasury.Summary {
 	return s
 }
 
-// watch keeps a treasury's figures from now on.
+// watch keeps a treasury's figures from the next read on.
 func (bs *balances) watch(now time.Time, key access.Key, n uint32) {
+	begin := func(v *plan.View) error {
+		bs.begin(now, v, key, n)
+		return nil
+	}
+	bs.plan.Read(now, begin, func(time.Time, error) {})
+}
+
+func (bs *balances) begin(now time.Time, v *plan.View, key access.Key, n uint32) {
 	w := &watched{treasury: n, key: key}
 	if i := bs.find(n); i >= 0 {
 		if w = bs.remove(i); bs.places[key] < bs.places[w.key] {
 			w.key = key
 		}
-	} else if !bs.extend(w) { // the reader gets the error itself
+	} else if !bs.extend(v, w) { // the reader gets the error itself
 		return
 	}
 	w.readAt, bs.watched = now, append(bs.watched, w)
@@ -105,13 +114,24 @@ func (bs *balances) at(n uint32, epoch uint64) (treasury.Summary, error) {
 
 // note runs after each epoch.
 func (bs *balances) note(now time.Time) {
+	if len(bs.watched) == 0 {
+		return
+	}
+	err := bs.plan.ReadNow(func(v *plan.View) error {
+		bs.extendAll(now, v)
+		return nil
+	})
+	invariant.Assert(err == nil, "the watches see every epoch")
+}
+
+func (bs *balances) extendAll(now time.Time, v *plan.View) {
 	left, share := len(bs.watched), lastingWatches/max(len(bs.places), 1)
 	bs.watched = slices.DeleteFunc(bs.watched, func(w *watched) bool {
 		age, lasting := now.Sub(w.readAt), left <= lastingWatches || bs.places[w.key] <= share
 		left--
 		// So many accounts may not fit in memory, and each epoch would then load them all.
-		goesOn := lasting && age <= watchFor || age <= leastWatch && bs.plan.Direct().InMemory(w.treasury)
-		if goesOn && bs.extend(w) {
+		goesOn := lasting && age <= watchFor || age <= leastWatch && v.InMemory(w.treasury)
+		if goesOn && bs.extend(v, w) {
 			return false
 		}
 		bs.count(w.key, -1)
@@ -120,8 +140,8 @@ func (bs *balances) note(now time.Time) {
 }
 
 // extend takes the present figures. If it can't, the watch must end, or its last ones would pass for these.
-func (bs *balances) extend(w *watched) bool {
-	a, err := bs.plan.Direct().Account(w.treasury)
+func (bs *balances) extend(v *plan.View, w *watched) bool {
+	a, err := v.Account(w.treasury)
 	if err != nil {
 		return false
 	}

@@ -56,6 +56,7 @@ type call struct {
 	firstLook uint64    // the epoch that first ordered its batch
 	lookBy    time.Time // when its second looks end; zero before the first
 	early     bool      // it was taken before the signer was ready
+	wanted    bool      // see [approvals.wanted]
 	carried   bool      // its approval is in the block, and not only its place
 
 	forgoesOld bool // a recall has failed, so its other old ids stay unanswered too
@@ -116,7 +117,7 @@ func (r *Replica) Submit(now time.Time, b *request.Batch, done func([]request.An
 
 // Approve orders an approval whose signature the caller has checked.
 func (r *Replica) Approve(now time.Time, a *charter.Approval, done func(error)) {
-	r.admit(now, &call{approval: a, done: done})
+	r.admitAfter(now, &call{approval: a, done: done}, func(*plan.View) error { return nil }) // the plan must be at home to judge it
 }
 
 // Read runs a job on a state that holds everything that any signer has told any client before now.
@@ -134,16 +135,20 @@ func (r Reader) ReadStatuses(now time.Time, job plan.Job, done func(error)) {
 // ReadRules is like [Reader.Read] for a job that shows the rules of a treasury, or of [request.All]. Each vote begins with
 // this, so it takes no block of its own, unless an approval has expired and only a new epoch can show the plan that.
 func (r Reader) ReadRules(now time.Time, n uint32, job plan.Job, done func(error)) {
-	if r.running == nil {
-		done(errRecovering)
-		return
-	}
 	c := &call{caller: r.caller, job: job, done: done}
-	check := func(v *plan.View) error {
+	r.admitAfter(now, c, func(v *plan.View) error {
 		c.planned = !v.CountsExpiredVote(n, now)
 		return nil
+	})
+}
+
+// admitAfter admits a call on the state that a job has just seen.
+func (r *Replica) admitAfter(now time.Time, c *call, job plan.Job) {
+	if r.running == nil {
+		c.finish(errRecovering)
+		return
 	}
-	r.running.plan.Read(now, check, func(now time.Time, err error) {
+	r.running.plan.Read(now, job, func(now time.Time, err error) {
 		if err != nil {
 			c.finish(err)
 		} else {

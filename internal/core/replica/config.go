@@ -7,7 +7,6 @@ import (
 
 	"quorate/internal/base/uptime"
 	"quorate/internal/core/group"
-	"quorate/internal/core/plan"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/ids"
 	"quorate/internal/identity/charter"
@@ -33,8 +32,6 @@ type Config struct {
 	// PaceViews runs clients' reads for a part of a turn, by calling next at least once. That runs one, and reports
 	// whether more wait. The rest wait for later turns. If it is nil, each turn runs them all.
 	PaceViews func(next func() (more bool))
-	// Reads has reads of the plan run later, each as an event of its own. If it is nil, they run in place.
-	Reads plan.Schedule
 }
 
 func (c *Config) uptime() uptime.Reading {

@@ -73,13 +73,13 @@ func (d *demand) pressed() bool {
 // endsGathering reports whether requests have waited long enough to share a transaction, by this
 // signer's clock, and the order has yet to hear that.
 func (d *demand) endsGathering(now time.Time) bool {
-	at, awaited := d.plan.Direct().GatherEnds(d.self, now)
+	at, awaited := d.plan.Status().Members[d.self].Gathering.Ends(now)
 	return awaited && d.Reached(now, at)
 }
 
 // endsReview is the same for the wait of a pending or held request.
 func (d *demand) endsReview(now time.Time) bool {
-	at, awaited := d.plan.Direct().AwaitsClock(d.self, now, d.cfg.uptime())
+	at, awaited := d.plan.Status().Members[d.self].Alarm.Due(now, d.cfg.uptime())
 	return awaited && d.Reached(now, at)
 }
 

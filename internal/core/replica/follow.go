@@ -7,6 +7,7 @@ import (
 	"quorate/internal/core/follow"
 	"quorate/internal/core/group"
 	"quorate/internal/core/ledger"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/treasury"
 )
 
@@ -20,9 +21,15 @@ const factContradicted store.Fact = "replica/contradicted"
 // feedStatus is the follower, for a part that only reads it.
 type feedStatus interface{ Status() follow.Status }
 
-// Ranges is [treasury.Treasury.Ranges]. The signer must have a state.
-func (r *Replica) Ranges(from int) ([]ledger.Range, error) {
-	return r.running.plan.Direct().Ranges(from)
+// Ranges is [treasury.Treasury.Ranges], or fails with [plan.ErrLent]. The signer must have a state.
+func (r *Replica) Ranges(from int) ([]ledger.Range, error) { return r.running.ranges(from) }
+
+func (r *running) ranges(from int) (ranges []ledger.Range, err error) {
+	err = r.plan.ReadNow(func(v *plan.View) error {
+		ranges, err = v.Ranges(from)
+		return err
+	})
+	return ranges, err
 }
 
 // FollowFrom reports whether the caller should connect to the ledger's feed, and after which point.

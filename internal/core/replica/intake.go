@@ -7,8 +7,8 @@ import (
 	"quorate/internal/core/follow"
 	"quorate/internal/core/group"
 	"quorate/internal/core/order"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/treasury"
-	"quorate/internal/identity/charter"
 )
 
 // intake holds the calls on their way into the order.
@@ -29,8 +29,8 @@ type proposal struct {
 	news         follow.Carried
 }
 
-func newIntake(members int, wanted func(*charter.Approval) bool) *intake {
-	return &intake{approvals: newApprovals(members, wanted)}
+func newIntake(members int, runner *plan.Runner) *intake {
+	return &intake{approvals: newApprovals(members, runner)}
 }
 
 func (in *intake) enqueue(c *call) {

@@ -1,8 +1,8 @@
 package replica
 
 import (
+	"math"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -15,14 +15,14 @@ import (
 	"quorate/internal/core/treasury/treasurytest"
 )
 
-// postpone has a runner's reads wait, and returns a function that runs those that have been asked for.
-func postpone(runner *plan.Runner) (runAll func()) {
-	var runs []func(time.Time)
-	runner.SetSchedule(func(run func(time.Time)) { runs = append(runs, run) })
+// postpone has a runner's reads wait for an empty epoch, and returns a function that ends that and runs them.
+func postpone(t *testing.T, runner *plan.Runner) (runAll func()) {
+	loan := runner.Lend(math.MaxInt32, nil)
 	return func() {
-		for _, run := range runs {
-			run(start)
-		}
+		loan.Apply()
+		_, err := runner.TakeBack()
+		must(t, err)
+		runner.RunWaiting(start)
 	}
 }
 
@@ -33,7 +33,7 @@ func TestACallWhoseJobHasYetToRunEndsWithTheState(t *testing.T) {
 		errStopping:   func(r *Replica) { must(t, r.Close()) },
 	} {
 		r := recovered(t, seven)
-		runAll := postpone(r.running.plan)
+		runAll := postpone(t, r.running.plan)
 		var ends []error
 		r.Submit(start, new(request.Batch), func(_ []request.Answer, err error) { ends = append(ends, err) })
 		r.ReadRules(start, 0, func(*plan.View) error { return nil }, func(err error) { ends = append(ends, err) })
@@ -55,7 +55,7 @@ func TestEachStreamGetsItsLatePageThoughFewerAreKept(t *testing.T) {
 		w.Deposit(1000)
 	}
 	w.Step()
-	pages, runAll, until := &eventPages{plan: runner, keys: runner.Keys()}, postpone(runner), w.Cursor()
+	pages, runAll, until := &eventPages{plan: runner, keys: runner.Keys()}, postpone(t, runner), w.Cursor()
 	for i := range streams {
 		events, next, err := pages.read(start, &streams[i], uint64(i), until)
 		require.Equal(t, []any{0, uint64(i), nil}, []any{len(events), next, err})

@@ -40,17 +40,24 @@ func (r *Replica) Point() (Point, error) {
 	if r.running == nil {
 		return Point{}, ErrNoPoint
 	}
+	if r.running.plan.Lent() {
+		return Point{}, group.ErrEarly
+	}
 	return ReadPoint(r.cfg.Committee, r.member, planBooks{r.running.plan})
 }
 
-// planBooks are the [Books] of a running plan.
+// planBooks are the [Books] of a running plan, which must be at home.
 type planBooks struct{ plan *plan.Runner }
 
 func (b planBooks) Time() time.Time  { return b.plan.Status().First.Summary.Time }
 func (b planBooks) Requests() uint64 { return b.plan.Status().Requests }
 
-func (b planBooks) Request(number uint64) (request.Record, error) {
-	return b.plan.Direct().Request(number)
+func (b planBooks) Request(number uint64) (record request.Record, err error) {
+	err = b.plan.ReadNow(func(v *plan.View) error {
+		record, err = v.Request(number)
+		return err
+	})
+	return record, err
 }
 
 // ReadPoint describes the state of a member that has one. It fails if something speaks against the member's copy.

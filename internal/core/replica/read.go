@@ -69,8 +69,7 @@ func (r *running) prove(record *request.Record) {
 	case request.Pending, request.Received, request.Refused:
 		record.Proof = r.agreement.proveOutcome(record)
 	case request.Confirmed:
-		confirmed, _ := r.confirmations.find(record.Number, 0)
-		record.Proof = confirmed.Proof
+		record.Proof = r.confirmations.proof(record.Number)
 	}
 }
 
@@ -239,5 +238,6 @@ func (r *Replica) Confirmations(after uint64, s access.Scope) (records []request
 	if err != nil {
 		return nil, after, false, r.ReadFailed(err)
 	}
-	return records, next, next < r.running.confirmations.chain.Attested(), nil
+	heldUp := len(records) == 0 && r.running.plan.Lent()
+	return records, next, next < r.running.confirmations.chain.Attested() && !heldUp, nil
 }

@@ -85,6 +85,20 @@ func (r *Replica) Checked(now time.Time, job *cosign.Job, bad []order.Set) {
 // Synced is [group.Member.Synced].
 func (r *Replica) Synced(now time.Time, s *group.Sync, err error) { r.member.Synced(now, s, err) }
 
+// Lend is [group.Member.Lend].
+func (r *Replica) Lend(now time.Time) *group.Loan { return r.member.Lend(now) }
+
+// Lent reports whether the plan is lent, so that a client's call would only wait.
+func (r *Replica) Lent() bool { return r.running != nil && r.running.plan.Lent() }
+
+// Returned is [group.Member.Returned]. It also runs the reads that have waited.
+func (r *Replica) Returned(now time.Time, l *group.Loan) {
+	r.member.Returned(now, l)
+	if r.running != nil {
+		r.Run(now, r.running.plan.RunWaiting)
+	}
+}
+
 // Served is [group.Member.Served].
 func (r *Replica) Served(now time.Time, t *catchup.Task, reply catchup.Reply, err error) {
 	r.member.Served(now, t, reply, err)

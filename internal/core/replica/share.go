@@ -126,7 +126,7 @@ type admission struct {
 func (a *admission) hasRoom(now time.Time, c *call, open int) bool {
 	switch {
 	case c.approval != nil:
-		return a.intake.approvals.hasRoom(c.approval)
+		return a.intake.approvals.hasRoom(c)
 	case c.batch == nil:
 		return open < maxCalls
 	}
@@ -286,13 +286,11 @@ func (a *admission) standingOf(treasury uint32) standing {
 	if treasury == request.All {
 		return s
 	}
-	account, err := a.plan.Direct().Account(treasury)
-	if err != nil { // the epoch that orders the batch meets the same damage, and deals with it
+	line, known := a.plan.Line(treasury)
+	if !known { // it is being read, or the epoch that orders the batch meets the same damage and deals with it
 		return s
 	}
-	if a.plan.Status().Overview.Waiting >= a.cfg.Limits.Parked { // otherwise no treasury has so many
-		s.parked = account.Summary().Waiting
-	}
-	s.lined, s.cores, s.shareBacklog = account.Waiting(), s.cores*gain(account.ShareUpTo()), account.ShareBacklog()
+	s.parked, s.lined = uint64(line.Parked), uint64(line.Waiting)
+	s.cores, s.shareBacklog = s.cores*gain(int(line.ShareUpTo)), int(line.ShareBacklog)
 	return s
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/treasury"
 )
 
@@ -51,16 +52,28 @@ func (f *shortfall) judge(a treasury.Account, s *treasury.Summary, dust bitcoin.
 
 // explain returns "" while new requests can be paid. The volume window moves on while the group is idle, so
 // that goes by the signer's own clock.
-func (f *shortfall) explain(now time.Time, account func() treasury.Account) string {
-	if f.barred > 0 && account().LacksVolume(f.barred, now) {
+func (f *shortfall) explain(lacksVolume func() bool) string {
+	if f.barred > 0 && lacksVolume() {
 		return fmt.Sprintf("the volume limit has no room for %d satoshis, so new requests as large are refused for good until it has", f.barred)
 	}
 	return f.reason
+}
+
+// explainFirst explains treasury 0's. While the plan is lent the group is not idle, so the last epoch's verdict stands.
+func (f *shortfall) explainFirst(now time.Time, runner *plan.Runner) string {
+	return f.explain(func() bool {
+		lacks := true
+		_ = runner.ReadNow(func(v *plan.View) error {
+			lacks = v.First().LacksVolume(f.barred, now)
+			return nil
+		})
+		return lacks
+	})
 }
 
 // shortfallOf judges and explains at once.
 func shortfallOf(now time.Time, a treasury.Account, s *treasury.Summary, dust bitcoin.Amount) string {
 	var f shortfall
 	_ = f.judge(a, s, dust) // whoever needs those records meets the error too, and deals with it
-	return f.explain(now, func() treasury.Account { return a })
+	return f.explain(func() bool { return a.LacksVolume(f.barred, now) })
 }

@@ -216,7 +216,7 @@ func (d *diagnosis) stalls(now time.Time) (stalls []Stall) {
 	}
 	if d.plan.Status().First.Rules.Closed { // it then refuses nothing, however little it holds
 		stalls = append(stalls, treasuryClosed)
-	} else if reason := d.monitor.shortfall.explain(now, d.plan.Direct().First); reason != "" {
+	} else if reason := d.monitor.shortfall.explainFirst(now, d.plan); reason != "" {
 		stalls = append(stalls, Stall{NoFunds, reason})
 	}
 	for i, s := range stalls {

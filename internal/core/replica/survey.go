@@ -105,7 +105,7 @@ func (s *survey) read(now time.Time, numbers []uint32, e examiner) {
 
 // due returns the treasuries of a new pass.
 func (s *survey) due(now time.Time) []uint32 {
-	due := s.of.Direct().TakeWoken()
+	due := s.of.TakeWoken()
 	for end := min(s.swept+surveyIdle, s.of.Status().Treasuries); s.swept < end; s.swept++ {
 		due = append(due, s.swept)
 	}

@@ -194,6 +194,9 @@ func (ws *waiters) tellConfirmations() error {
 		if err != nil {
 			return err
 		}
+		if position == ws.position { // the rest waits for the end of a loan
+			break
+		}
 		ws.position = position
 		for _, record := range records {
 			ws.tell(record)

@@ -20,10 +20,10 @@ type accounts struct {
 	cached  map[uint32]*cachedAccount
 	limit   int
 	scratch []byte
-	trimAt  int                 // a trim costs a pass over the cache and the flights, so it waits for this size
-	unsaved []*cachedAccount    // those that differ from their stored heads, and so must stay
-	roused  [quietEpochs]int    // by epoch, wrapping around: how many it woke that no other of these counts
-	woken   map[uint32]struct{} // see [Treasury.TakeWoken]
+	trimAt  int              // a trim costs a pass over the cache and the flights, so it waits for this size
+	unsaved []*cachedAccount // those that differ from their stored heads, and so must stay
+	roused  [quietEpochs]int // by epoch, wrapping around: how many it woke that no other of these counts
+	woken   []Line           // see [Treasury.WokenLines]
 
 	lists       *rules.Lists
 	trimListsAt int // like trimAt
@@ -43,7 +43,7 @@ type cachedAccount struct {
 
 func newAccounts() accounts {
 	return accounts{
-		cached: map[uint32]*cachedAccount{}, limit: cachedAccounts, woken: map[uint32]struct{}{}, parked: map[uint32][]uint64{},
+		cached: map[uint32]*cachedAccount{}, limit: cachedAccounts, parked: map[uint32][]uint64{},
 		lists: new(rules.Lists),
 	}
 }
@@ -99,13 +99,15 @@ const quietEpochs = 8
 func (t *Treasury) saveQuiet() {
 	c, epoch := &t.accounts, t.group().epoch
 	c.roused[epoch%quietEpochs] = 0
+	c.woken = make([]Line, 0, len(t.awake))
 	for _, a := range t.awake {
 		box := c.cached[a.number]
 		if box.counted == 0 || box.counted+quietEpochs <= epoch {
 			c.roused[epoch%quietEpochs]++
 			box.counted = epoch
 		}
-		box.used, c.woken[a.number] = epoch, struct{}{}
+		box.used = epoch
+		c.woken = append(c.woken, Account{a, t.group()}.Line())
 		c.markUnsaved(box)
 	}
 	clear(t.awake)
@@ -114,11 +116,8 @@ func (t *Treasury) saveQuiet() {
 	}
 }
 
-// TakeWoken returns the treasuries that epochs have woken since the last call. No other has changed.
-func (t *Treasury) TakeWoken() []uint32 {
-	defer clear(t.accounts.woken)
-	return slices.Sorted(maps.Keys(t.accounts.woken))
-}
+// WokenLines returns those of the treasuries that the last epoch woke. No other treasury has changed.
+func (t *Treasury) WokenLines() []Line { return t.accounts.woken }
 
 // markUnsaved passes over the first account, which every flush saves.
 func (c *accounts) markUnsaved(box *cachedAccount) {

@@ -85,17 +85,38 @@ func (a *account) setAlarm(all *paged.Box[alarms]) {
 	}
 }
 
-// AwaitsClock reports whether a request or a sweep waits for a block from a member, whose clocks read now and up.
-// It returns when that block is due.
-func (t *Treasury) AwaitsClock(member int, now time.Time, up uptime.Reading) (at time.Time, awaited bool) {
-	g := t.group()
+// An Alarm says whether a request or a sweep waits for a block from one member. It never changes.
+type Alarm struct {
+	rings    bool
+	at       int64 // by the member's wall clock
+	deadline int64 // by its steady clock, or noDeadline
+	clock    steadyReading
+}
+
+// Alarm returns a member's.
+func (t *Treasury) Alarm(member int) Alarm {
+	g, a := t.group(), Alarm{deadline: noDeadline}
 	if list := g.alarms.Peek().list; len(list) > 0 && (g.market.clocks[member] < list[0].at || g.market.silent(member, g.epoch)) {
-		at, awaited = time.UnixMilli(list[0].at), true
+		a.rings, a.at = true, list[0].at
 	}
-	if left, set := g.untilDeadline(member, now, up); set && (!awaited || left < at.Sub(now)) {
-		return now.Add(left), true
+	if first := g.deadlines.Peek().first; first != nil {
+		a.deadline, a.clock = first[member], g.steadyReading(member)
 	}
-	return at, awaited
+	return a
+}
+
+// Due returns when the member, whose clocks read now and up, must make that block, if it must.
+func (a Alarm) Due(now time.Time, up uptime.Reading) (at time.Time, awaited bool) {
+	if a.rings {
+		at = time.UnixMilli(a.at)
+	}
+	if a.deadline == noDeadline {
+		return at, a.rings
+	}
+	if left := time.UnixMilli(a.deadline).Sub(time.UnixMilli(a.clock.after(now, up))); !a.rings || left < at.Sub(now) {
+		at = now.Add(left)
+	}
+	return at, true
 }
 
 func (as *alarms) save(s *paged.Store) {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"quorate/internal/base/codec"
-	"quorate/internal/base/uptime"
 	"quorate/internal/core/treasury/paged"
 	"quorate/internal/core/treasury/rules"
 	"quorate/internal/identity/charter"
@@ -107,16 +106,6 @@ func (g *group) overdue() (treasuries []uint32) {
 		}
 	}
 	return treasuries
-}
-
-// untilDeadline returns how long a member whose clocks read so has until its first deadline, if it has any.
-func (g *group) untilDeadline(member int, now time.Time, up uptime.Reading) (left time.Duration, set bool) {
-	first := g.deadlines.Peek().first
-	if first == nil || first[member] == noDeadline {
-		return 0, false
-	}
-	clock := g.steadyAt(member, now, up)
-	return time.UnixMilli(first[member]).Sub(time.UnixMilli(clock)), true
 }
 
 var deadlinesKey = paged.Key{Space: spaceBacklog, Part: partDeadlines}

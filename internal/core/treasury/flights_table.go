@@ -25,23 +25,32 @@ type FlightNews struct {
 	planned   Span
 	lists     []*flightList // that hold those
 	confirmed []Span
+	submitted []pageMarks // of at least those pages in which they have changed
 }
+
+// pageMarks is a set of the templates in the page that begins with first.
+type pageMarks struct{ first, set uint64 }
 
 // CopyFlights returns a table that keeps to the present state, until it is given the news of each later epoch.
 func (t *Treasury) CopyFlights() *FlightsCopy {
 	own := t.flights
 	copied := &flights{next: own.next, count: own.count}
 	for _, p := range own.pages {
-		copied.addPage(&flightPage{flightList: p.flightList, first: p.first, confirmed: p.confirmed})
+		copied.addPage(&flightPage{flightList: p.flightList, first: p.first, submitted: p.submitted, confirmed: p.confirmed})
 	}
 	return &FlightsCopy{Flights{flights: copied}}
 }
 
-// FlightNews is for the outcome of the last epoch.
+// FlightNews is for the outcome of the last epoch. No flush may have followed that.
 func (t *Treasury) FlightNews(out *Outcome) FlightNews {
 	news := FlightNews{planned: out.Planned, confirmed: out.Confirmed}
 	for p := range t.flights.pagesOf(out.Planned) {
 		news.lists = append(news.lists, p.flightList)
+	}
+	for _, p := range t.flights.changed {
+		if p.submitted&^p.confirmed != 0 {
+			news.submitted = append(news.submitted, pageMarks{p.first, p.submitted})
+		}
 	}
 	return news
 }
@@ -59,6 +68,9 @@ func (x *FlightsCopy) Follow(news FlightNews) {
 	}
 	fs.next = news.planned.To
 	fs.count += news.planned.To - news.planned.From
+	for _, marks := range news.submitted {
+		fs.page(marks.first).submitted = marks.set
+	}
 	for _, s := range news.confirmed {
 		x.confirm(s)
 	}
@@ -110,6 +122,11 @@ func (x *Flights) TemplateByID(txid bitcoin.TxID) (n uint64, ok bool) {
 // Confirmed reports whether the order has applied an entry of the ledger that confirms a template.
 func (x *Flights) Confirmed(n uint64) bool {
 	return n < x.flights.next && x.flights.get(n) == nil
+}
+
+// WasSubmitted reports whether the order has counted a template in flight as in the ledger's mempool. The ledger may have lost it since.
+func (x *Flights) WasSubmitted(n uint64) bool {
+	return x.flights.get(n) != nil && x.flights.isSubmitted(n)
 }
 
 // InFlight yields the templates that are planned and not yet confirmed, in ascending order.

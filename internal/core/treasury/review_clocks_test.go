@@ -17,7 +17,7 @@ func (c *clockwork) awaitReview(t *testing.T) (passed time.Duration) {
 	for alarms := 0; must(c.Request(1)).Status == request.Pending; alarms++ {
 		var spells []time.Duration
 		for member := range c.Group.Charter.Size() {
-			if at, awaited := c.AwaitsClock(member, c.wall(member), c.uptime(member)); awaited && !slices.Contains(c.down, member) {
+			if at, awaited := c.Alarm(member).Due(c.wall(member), c.uptime(member)); awaited && !slices.Contains(c.down, member) {
 				spells = append(spells, max(at.Sub(c.wall(member)), 0))
 			}
 		}

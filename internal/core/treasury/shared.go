@@ -22,9 +22,6 @@ const sharedGain = 4
 // ShareUpTo returns the most requests that a template may pay now.
 func (a Account) ShareUpTo() int { return a.shareUpTo() }
 
-// ShareBacklog returns the policy's [charter.Policy.ShareBacklog].
-func (a Account) ShareBacklog() int { return a.rules.Policy().ShareBacklog }
-
 // shareUpTo is the same throughout a pass, since planning changes no status.
 func (a *account) shareUpTo() int {
 	p := a.rules.Policy()

@@ -119,7 +119,7 @@ func (c *crowd) oneIn(n int) bool { return c.rng.IntN(n) == 0 }
 
 // wantsEpoch reports whether signers would run another round, with no more requests coming.
 func (c *crowd) wantsEpoch() bool {
-	_, timed := c.GatherEnds(0, time.Time{})
+	_, timed := c.Gathering(0).Ends(time.Time{})
 	return c.Busy() || timed || c.Summary().InFlight > 0
 }
 

@@ -127,11 +127,11 @@ func TestRequestsGatherUntilTheCountOrTheWait(t *testing.T) {
 		restart(w)
 	}
 	now := time.UnixMilli(int64(w.Epoch) * treasurytest.EpochMillis)
-	if at, ok := w.GatherEnds(0, now); !ok || at.Sub(now) != treasurytest.EpochMillis*time.Millisecond {
+	if at, ok := w.Gathering(0).Ends(now); !ok || at.Sub(now) != treasurytest.EpochMillis*time.Millisecond {
 		t.Errorf("a block is due in %v: %v", at.Sub(now), ok)
 	}
 	wantPlanned(t, w, w.Step(), "[[4 5]]")
-	if _, ok := w.GatherEnds(0, now); ok {
+	if _, ok := w.Gathering(0).Ends(now); ok {
 		t.Error("a block is still wanted")
 	}
 }

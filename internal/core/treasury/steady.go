@@ -129,14 +129,25 @@ func (s *steady) setReboots(member int, reboots []rules.Reboot) {
 	s.reboots[member] = reboots
 }
 
-// steadyAt returns what a member's steady clock would read after a block with these clocks.
-func (g *agreement) steadyAt(member int, now time.Time, up uptime.Reading) int64 {
-	next, last := stamp{clock: now.UnixMilli(), uptime: up}, g.steady.stamps[member]
-	if !g.has(uptimeOnly) {
-		return g.steady.clocks[member] + next.gainSince(last)
+// steadyReading is a member's steady clock as of its last ordered block.
+type steadyReading struct {
+	clock      int64
+	stamp      stamp
+	uptimeOnly bool
+}
+
+func (g *agreement) steadyReading(member int) steadyReading {
+	return steadyReading{g.steady.clocks[member], g.steady.stamps[member], g.has(uptimeOnly)}
+}
+
+// after returns what the clock would read after a block with these clocks.
+func (r steadyReading) after(now time.Time, up uptime.Reading) int64 {
+	next := stamp{clock: now.UnixMilli(), uptime: up}
+	if !r.uptimeOnly {
+		return r.clock + next.gainSince(r.stamp)
 	}
-	gain, _ := next.uptimeSince(last)
-	return g.steady.clocks[member] + gain
+	gain, _ := next.uptimeSince(r.stamp)
+	return r.clock + gain
 }
 
 // ownClocks returns the last readings by which the members time a wait. The caller must not keep or change them.

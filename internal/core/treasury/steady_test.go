@@ -148,7 +148,7 @@ func (s *tempest) pass(moment time.Duration) {
 	left := moment - s.elapsed()
 	s.idle(max([]time.Duration{left - lateBy, left + lateBy, 0, time.Duration(s.rng.IntN(1200)) * time.Second}[min(s.rng.IntN(8), 3)], 0))
 	due := func(member int) bool {
-		at, awaited := s.AwaitsClock(member, s.wall(member), s.uptime(member))
+		at, awaited := s.Alarm(member).Due(s.wall(member), s.uptime(member))
 		return awaited && !at.After(s.wall(member))
 	}
 	if slices.ContainsFunc(s.honest(), due) || s.rng.IntN(2) == 0 {

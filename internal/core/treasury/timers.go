@@ -13,7 +13,7 @@ import (
 
 // A timer tells when a treasury's oldest new request has gathered for long enough. The group's time won't do: it
 // stands still while the group is idle, and wrong clocks can hold it. So each member times the wait by
-// its own clock, however that is set, and makes a block when it is over. See [Treasury.GatherEnds].
+// its own clock, however that is set, and makes a block when it is over. See [Gathering].
 type timer struct {
 	epoch         uint64 // that set it
 	started, over uint32 // sets of members
@@ -22,7 +22,17 @@ type timer struct {
 
 // waited reports whether a member's wait is over at a reading of its clock. Setting that back ends it.
 func (w *timer) waited(member int, clock int64, wait time.Duration) bool {
-	return uint64(clock-w.since[member]) >= uint64(wait.Milliseconds())
+	return timed{w.since[member], wait}.overAt(clock)
+}
+
+// timed is one member's wait, from a reading of its clock.
+type timed struct {
+	since int64
+	wait  time.Duration
+}
+
+func (w timed) overAt(clock int64) bool {
+	return uint64(clock-w.since) >= uint64(w.wait.Milliseconds())
 }
 
 // timers runs them for all treasuries, so that a treasury sleeps while its requests gather.
@@ -115,40 +125,56 @@ func (ts *timers) end(l *timerLane, member int, clock int64, enough int, ended [
 	return ended
 }
 
-// due returns when a member's next block would start or end a timer of a lane.
-func (ts *timers) due(l *timerLane, member int, now time.Time) (at time.Time, awaited bool) {
+// Gathering says whether requests are waiting for a block from one member, to say that they have gathered for
+// long enough. It never changes.
+type Gathering struct {
+	waits []timed // the first of each lane that the member has yet to end
+}
+
+// Gathering returns a member's.
+func (t *Treasury) Gathering(member int) (g Gathering) {
+	r := &t.group().roster
+	if r.sums.gathering == 0 {
+		return g
+	}
+	for i := range r.timers.lanes {
+		if w, awaited := r.timers.next(&r.timers.lanes[i], member); awaited {
+			g.waits = append(g.waits, w)
+		}
+	}
+	return g
+}
+
+// next returns the wait after which a member's block would start or end a timer of a lane. To start one takes none.
+func (ts *timers) next(l *timerLane, member int) (_ timed, awaited bool) {
 	for _, s := range slices.Backward(l.set) {
 		if w := ts.get(s); w != nil && w.started>>member&1 == 0 {
-			return now, true
+			return timed{}, true
 		} else if w != nil {
 			break
 		}
 	}
 	for _, s := range l.set {
-		switch w := ts.get(s); {
-		case w == nil || w.over>>member&1 == 1:
-		case w.waited(member, now.UnixMilli(), l.wait):
-			return now, true
-		default:
-			return time.UnixMilli(w.since[member]).Add(l.wait), true
+		if w := ts.get(s); w != nil && w.over>>member&1 == 0 {
+			return timed{w.since[member], l.wait}, true
 		}
 	}
-	return now, false
+	return timed{}, false
 }
 
-// GatherEnds reports whether requests are waiting for a block from a member, to say that they have
-// gathered for long enough. It returns when that block is due, by the member's clock, which reads now.
-func (t *Treasury) GatherEnds(member int, now time.Time) (first time.Time, awaited bool) {
-	r := &t.group().roster
-	if first = now; r.sums.gathering == 0 {
-		return first, false
-	}
-	for i := range r.timers.lanes {
-		if at, ok := r.timers.due(&r.timers.lanes[i], member, now); ok && (!awaited || at.Before(first)) {
-			first, awaited = at, true
+// Ends returns when that block is due, if one is, by the member's clock, which reads now.
+func (g Gathering) Ends(now time.Time) (first time.Time, awaited bool) {
+	first = now
+	for i, w := range g.waits {
+		at := time.UnixMilli(w.since).Add(w.wait)
+		if w.overAt(now.UnixMilli()) {
+			at = now
+		}
+		if i == 0 || at.Before(first) {
+			first = at
 		}
 	}
-	return first, awaited
+	return first, len(g.waits) > 0
 }
 
 // append stores each running timer behind its wait, and ends with a wait of zero.

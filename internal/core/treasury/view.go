@@ -1,6 +1,7 @@
 package treasury
 
 import (
+	"math"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/paged"
 	"quorate/internal/core/treasury/rules"
@@ -124,3 +125,21 @@ func (t *Treasury) RulesVersion() uint64 { return t.first().rules.Version() }
 
 // Summary is [Account.Summary] for treasury 0.
 func (t *Treasury) Summary() Summary { return t.First().Summary() }
+
+// A Line is what a signer must know of a treasury, to judge how many more of its requests to let in.
+type Line struct {
+	Treasury     uint32
+	ShareUpTo    uint32 // see [Account.ShareUpTo]
+	ShareBacklog uint32 // the policy's
+	Waiting      uint32 // see [Account.Waiting]
+	Parked       uint32 // the requests that have no template, whatever they wait for
+}
+
+// Line returns the treasury's.
+func (a Account) Line() Line {
+	capped := func(n uint64) uint32 { return uint32(min(n, math.MaxUint32)) }
+	return Line{
+		Treasury: a.number, ShareUpTo: uint32(a.ShareUpTo()), ShareBacklog: capped(uint64(a.rules.Policy().ShareBacklog)),
+		Waiting: capped(a.Waiting()), Parked: capped(a.backlog.waiting),
+	}
+}

@@ -143,10 +143,11 @@ func (n *node) start() {
 
 func (p *process) config() replica.Config {
 	w, n := p.w, p.node
+	limits := w.limits
+	limits.LendFrom = p.lendFrom()
 	return replica.Config{
 		Committee: w.group.Committee, Identity: w.group.Keys[n.member].Identity, Incarnation: p.life, Uptime: p.uptime,
-		Workers: 1, Limits: w.limits, Backup: n.backupConfig(), LiftHalt: n.liftHalt, Log: slog.New(slog.DiscardHandler),
-		Reads: p.readSchedule(),
+		Workers: 1, Limits: limits, Backup: n.backupConfig(), LiftHalt: n.liftHalt, Log: slog.New(slog.DiscardHandler),
 	}
 }
 
@@ -291,6 +292,7 @@ func (p *process) advance(now time.Time) {
 	}
 	p.w.ledger.follow(p)
 	p.w.ledger.refill(p)
+	p.lend(now)
 	if synced {
 		p.advance(now)
 		return

@@ -30,7 +30,7 @@ const quickSeeds = 40
 var rare = []uint64{41, 45, 54, 105, 203, 219, 507, firstBacked + 10, firstBacked + 19, firstMany + 1, firstMany + 5, firstManyBacked + 5, firstAged + 3, firstAgedBacked + 5,
 	4_000_000, 4_000_001, 4_000_003, 4_700_392, firstMany + 4_000_002, firstClosing + 4_000_005, firstWide, firstWide + 1, firstMined + firstWide,
 	firstBehind + 1, firstMany + firstBehind + 1,
-	firstLateReads, firstLateReads + 1, firstLateReads + 2, firstLateReads + 4, firstMany + firstLateReads + 1, firstAged + firstLateReads,
+	firstLoans, firstLoans + 1, firstLoans + 2, firstLoans + 4, firstMany + firstLoans + 1, firstAged + firstLoans,
 	firstEnding, firstEnding + 3, firstEnding + 6, firstEnding + 9, firstBacked + firstEnding + 111, firstManyBacked + firstEnding + 116, firstUpgraded + firstEnding + 1}
 
 func chosenSeeds(t *testing.T) (seeds []uint64) {

@@ -208,7 +208,7 @@ func (w *World) Create(n int, p *charter.Policy) {
 
 // BlockDue is [treasury.Treasury.AwaitsClock] for a member whose clock is right.
 func (w *World) BlockDue(member int) (at time.Time, awaited bool) {
-	return w.AwaitsClock(member, w.Time(), uptime.Reading{})
+	return w.Alarm(member).Due(w.Time(), uptime.Reading{})
 }
 
 // Approve puts an approval in the next epoch.
