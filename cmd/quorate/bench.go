@@ -35,6 +35,7 @@ type benchFlags struct {
 	rate, skew                       float64
 	treasuries                       int
 	randomFaults                     time.Duration
+	backlog, backlogDeposits         int
 }
 
 func init() {
@@ -66,6 +67,10 @@ Exits non-zero if a promise was broken. With --dir it drives a cluster that is a
 	cmd.MarkFlagsMutuallyExclusive("coins", "total-coins")
 	cmd.MarkFlagsMutuallyExclusive("coins", "coin-skew")
 	cmd.MarkFlagsMutuallyExclusive("shard", "only")
+	for _, name := range []string{"workload", "dir", "faults", "random-faults", "burst", "burst-at", "dead", "drop"} {
+		cmd.MarkFlagsMutuallyExclusive("backlog", name)
+		cmd.MarkFlagsMutuallyExclusive("backlog-deposits", name)
+	}
 	cmd.AddCommand(benchReadyCommand(), benchUsageCommand(), benchMergeCommand())
 	root.AddCommand(cmd)
 }
@@ -105,6 +110,8 @@ func (f *benchFlags) declare(s *pflag.FlagSet) {
 	s.Float64Var(&f.flood, "flood", 0, "treasury 0 sends this many withdrawals a second on top of --rate")
 	s.Float64Var(&f.spec.Bursty, "bursty", 0, "send this `share` of the load in bursts of up to 200, each from one treasury")
 	s.DurationVar(&f.spec.AllPayAt, "all-pay-at", 0, "every treasury pays once more, within one second from this time")
+	s.IntVar(&f.backlog, "backlog", 0, "stage an outage that leaves this many requests waiting, and from which five signers return after 6 s")
+	s.IntVar(&f.backlogDeposits, "backlog-deposits", 0, "that outage also leaves this many more deposits")
 	s.StringVar(&f.faultsFile, "faults", "", "`file` like faults.csv, for a generated load")
 	s.DurationVar(&f.randomFaults, "random-faults", 0, "draw a schedule of faults that each last about this long")
 	s.StringVar(&f.writeTo, "write-workload", "", "write the workload into this `folder`, and do not run it")
@@ -196,6 +203,9 @@ func (f *benchFlags) run(ctx context.Context) error {
 func (f *benchFlags) workload() (*workload.Workload, error) {
 	if f.workloadDir != "" {
 		return workload.Open(f.workloadDir)
+	}
+	if f.set.Changed("backlog") || f.set.Changed("backlog-deposits") {
+		return workload.GenerateBacklog(f.spec, f.backlog, f.backlogDeposits)
 	}
 	w, err := workload.Generate(f.spec)
 	switch {

@@ -218,7 +218,11 @@ func (r *run) tally(repeats *bitset.BitSet) error {
 	}
 	t, next := report.NewTally(names, r.marks), r.record.reader()
 	t.Rank(r.rows)
+	backlog := report.BacklogTally{Returned: workload.OutageEnds}
 	add := func(a *answer, wait time.Duration) {
+		if b := r.Workload.Backlog; b != nil {
+			backlog.Add(int(a.treasury) >= b.FirstQuiet, a.at, wait)
+		}
 		t.Add(int(a.treasury)%len(r.groups), a.at, wait)
 		t.AddToClass(int(a.treasury), a.at, wait)
 	}
@@ -237,6 +241,9 @@ func (r *run) tally(repeats *bitset.BitSet) error {
 		}
 	}
 	t.Fill(&r.report)
+	if r.Workload.Backlog != nil {
+		r.report.Backlog = backlog.Backlog()
+	}
 	for i, g := range r.groups {
 		r.report.Treasuries[i].Signers = len(g.Signers)
 	}

@@ -44,6 +44,7 @@ type Report struct {
 	Treasuries []Treasury `json:"treasuries"`
 	Classes    []Class    `json:"classes,omitempty"` // not in a merged report
 	Timeline   Timeline   `json:"timeline"`
+	Backlog    *Backlog   `json:"backlog,omitempty"`
 
 	Processes []usage.Process `json:"processes"`
 	Audit     audit.Report    `json:"audit"`

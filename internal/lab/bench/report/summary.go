@@ -28,6 +28,7 @@ func (r *Report) Summary() string {
 		out.WriteString("! " + line + "\n")
 	}
 	out.WriteString(r.quietLines())
+	out.WriteString(r.Backlog.line())
 	o := r.Outcomes
 	fmt.Fprintf(&out, "rows: %d confirmed, %d refused, %d conflict, %d unknown; sent late by %v ms at p99\n",
 		o["confirmed"], o["refused"], o["conflict"], o["unknown"], r.SendLag.Percentile(99))

@@ -28,6 +28,7 @@ type Workload struct {
 	Deposits    iter.Seq2[Coins, error]                    // the later ones
 	Withdrawals iter.Seq2[Withdrawal, error]
 	Faults      []Fault
+	Backlog     *Backlog // nil unless it is from [GenerateBacklog]
 }
 
 // AllCoins yields the opening coins, and then the deposits.
