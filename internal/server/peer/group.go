@@ -91,6 +91,24 @@ type queue struct {
 // Join connects a signer to the other members of a committee. The endpoints are their addresses, in
 // the charter's order. A member whose endpoint is empty or out of date can still dial in.
 func (n *Network) Join(committee *charter.Committee, identity ed25519.PrivateKey, endpoints []string, h Handler) (*Group, error) {
+	certificate := n.keys.Add(identity)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.join(committee, identity, certificate, endpoints, h)
+}
+
+// Rejoin is [Group.Leave] and then [Network.Join], but it keeps the links to the members that stay. The old handler gets
+// whatever a former member has sent.
+func (g *Group) Rejoin(committee *charter.Committee, identity ed25519.PrivateKey, endpoints []string, h Handler) (*Group, error) {
+	n := g.net
+	certificate := n.keys.Add(identity)
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	defer n.closeUnused(g.withdraw())
+	return n.join(committee, identity, certificate, endpoints, h)
+}
+
+func (n *Network) join(committee *charter.Committee, identity ed25519.PrivateKey, certificate *tls.Certificate, endpoints []string, h Handler) (*Group, error) {
 	c, public := committee.Charter, identity.Public().(ed25519.PublicKey)
 	self, ok := committee.Member(public)
 	if !ok {
@@ -99,11 +117,8 @@ func (n *Network) Join(committee *charter.Committee, identity ed25519.PrivateKey
 	if len(endpoints) != c.Size() {
 		return nil, fmt.Errorf("%d peer endpoints for %d members", len(endpoints), c.Size())
 	}
-	g := &Group{net: n, charter: c, committee: committee, certificate: n.keys.Add(identity), handler: h, routes: make([]*route, c.Size())}
+	g := &Group{net: n, charter: c, committee: committee, certificate: certificate, handler: h, routes: make([]*route, c.Size())}
 	g.changed = make(chan struct{}, 1)
-
-	n.mu.Lock()
-	defer n.mu.Unlock()
 	for i, member := range committee.Members() {
 		if i == self {
 			continue
@@ -236,18 +251,34 @@ func (g *Group) SetEndpoints(endpoints []string) {
 
 // Leave disconnects the group, and drops what it has queued. Other groups are not disturbed.
 func (g *Group) Leave() {
-	n := g.net
-	n.mu.Lock()
-	defer n.mu.Unlock()
+	g.net.mu.Lock()
+	defer g.net.mu.Unlock()
+	g.net.closeUnused(g.withdraw())
+}
+
+// withdraw takes the group off its links, and returns their pairs.
+func (g *Group) withdraw() (pairs []pair) {
 	g.each(func(r *route) {
-		unlist(n.routes, r.pair, r)
-		for _, l := range slices.Clone(n.links[r.pair]) {
-			if l.withdraw(r); len(n.routes[r.pair]) == 0 {
-				l.close(nil)
-			}
+		unlist(g.net.routes, r.pair, r)
+		for _, l := range g.net.links[r.pair] {
+			l.withdraw(r)
 		}
+		pairs = append(pairs, r.pair)
 	})
 	clear(g.routes)
+	return pairs
+}
+
+// closeUnused closes the links of those pairs that serve no group.
+func (n *Network) closeUnused(pairs []pair) {
+	for _, p := range pairs {
+		if len(n.routes[p]) > 0 {
+			continue
+		}
+		for _, l := range slices.Clone(n.links[p]) {
+			l.close(nil)
+		}
+	}
 }
 
 // choose points each lane at the newest link that both sides have offered the group on.
