@@ -11,6 +11,7 @@ import (
 	"quorate/internal/base/mounts"
 	"quorate/internal/base/store"
 	"quorate/internal/core/backup"
+	"quorate/internal/identity/keys"
 	"quorate/internal/server/config"
 	"quorate/internal/server/host"
 	"quorate/internal/server/signer"
@@ -45,7 +46,7 @@ Then start the signer. It catches up by itself from enough peers that still have
 	root.AddCommand(cmd)
 }
 
-type backupAction func(ctx context.Context, c *config.Config, seat config.Seat, at backup.Place) error
+type backupAction func(ctx context.Context, c *config.Config, seat config.Seat, ring []*keys.Signer) error
 
 // backupCommand has cmd act on each group of a signer. One group's failure doesn't hold up the others.
 func backupCommand(act backupAction, cmd *cobra.Command) *cobra.Command {
@@ -69,10 +70,10 @@ func backupCommand(act backupAction, cmd *cobra.Command) *cobra.Command {
 		lock.File = cmp.Or(passphraseFile, lock.File)
 		var failures []error
 		for _, seat := range seats {
-			keys, err := c.Unlock(seat, lock) // they say which member this is
+			seat = host.Recall(c, seat)
+			ring, err := c.UnlockAll(seat, lock) // they say which member this is
 			if err == nil {
-				member, _ := keys.Place(seat.Committee())
-				err = act(cmd.Context(), c, seat, host.BackupPlace(c, seat, member))
+				err = act(cmd.Context(), c, seat, ring)
 			}
 			failures = append(failures, err)
 		}
@@ -94,12 +95,20 @@ func describeBackup(c backup.Contents) string {
 	return text
 }
 
-func initBackup(_ context.Context, c *config.Config, seat config.Seat, at backup.Place) error {
+func initBackup(_ context.Context, c *config.Config, seat config.Seat, ring []*keys.Signer) error {
 	if c.Backup.Folder == "" {
 		fmt.Fprintf(stdout, "%s: the backup is in a bucket, which needs no folder.\n", seat.Name)
 		return nil
 	}
-	dir := at.Store.String()
+	for _, k := range ring {
+		if err := makeBackupFolder(c, seat, host.BackupFolder(c, seat, k)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func makeBackupFolder(c *config.Config, seat config.Seat, dir string) error {
 	switch made, err := host.MakeBackupFolder(c, seat, dir); {
 	case err != nil:
 		return fmt.Errorf("%s: %s was not made: %w", seat.Name, dir, err)
@@ -117,7 +126,11 @@ func initBackup(_ context.Context, c *config.Config, seat config.Seat, at backup
 
 type backupCheck struct{ all bool }
 
-func (check *backupCheck) verify(ctx context.Context, c *config.Config, seat config.Seat, at backup.Place) error {
+func (check *backupCheck) verify(ctx context.Context, c *config.Config, seat config.Seat, ring []*keys.Signer) error {
+	at, err := host.FindBackup(ctx, c, seat, ring)
+	if err != nil {
+		return fmt.Errorf("%s: %w", seat.Name, err)
+	}
 	if c.Backup.Folder != "" && mounts.Shared(c.Backup.Folder, c.Data) {
 		fmt.Fprintf(stdout, "%s: warning: %s.\n", seat.Name, signer.BackupSharedWarning)
 	}
@@ -132,7 +145,11 @@ func (check *backupCheck) verify(ctx context.Context, c *config.Config, seat con
 	return nil
 }
 
-func restoreBackup(ctx context.Context, c *config.Config, seat config.Seat, from backup.Place) error {
+func restoreBackup(ctx context.Context, c *config.Config, seat config.Seat, ring []*keys.Signer) error {
+	from, err := host.FindBackup(ctx, c, seat, ring)
+	if err != nil {
+		return fmt.Errorf("%s: nothing was restored: %w", seat.Name, err)
+	}
 	folder, contents, err := host.Restore(ctx, c, seat, from)
 	switch {
 	case errors.Is(err, store.ErrLocked):

@@ -8,7 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/keys"
 	"quorate/internal/server/config"
+	"quorate/internal/server/host"
 )
 
 func init() {
@@ -41,20 +44,39 @@ func checkConfig(path string, skipKeys bool) (string, error) {
 	problems := []error{c.CheckBackup()}
 	lock := c.Lock()
 	for _, seat := range c.Seats {
+		seat = host.Recall(c, seat)
 		who := "keys not checked"
 		if !skipKeys {
-			k, err := c.Unlock(seat, lock)
+			ring, err := c.UnlockAll(seat, lock)
 			if err != nil {
 				problems = append(problems, err)
 				continue
 			}
-			member, _ := k.Place(seat.Committee())
-			who = "member " + seat.Committee().Card(member).Name
+			who = describeKeys(seat.Committee(), ring)
 		}
 		fmt.Fprintf(&report, "%s: %s, %d-of-%d, %s\n", seat.Name, who, seat.Charter.Threshold, seat.Charter.Size(), seat.Charter.Address())
+		for _, warning := range seat.Warnings() {
+			fmt.Fprintln(&report, "warning:", warning)
+		}
 	}
 	for _, warning := range c.Certificates().Warnings(time.Now()) {
 		fmt.Fprintln(&report, "warning:", warning)
 	}
 	return report.String() + path + " is valid\n", errors.Join(problems...)
+}
+
+// describeKeys says whose an operator's keys are, and any next ones.
+func describeKeys(c *charter.Committee, ring []*keys.Signer) string {
+	var roles []string
+	for _, k := range ring {
+		switch last, member := k.LastSeat(c); last {
+		case nil:
+			roles = append(roles, "a newcomer")
+		case c:
+			roles = append(roles, "member "+c.Card(member).Name)
+		default:
+			roles = append(roles, "the retired identity of "+last.Card(member).Name)
+		}
+	}
+	return strings.Join(roles, ", and next ")
 }

@@ -35,6 +35,9 @@ recovers from its peers. After init it would instead vouch to them that nothing 
 			if err != nil {
 				return err
 			}
+			if seat.Committee().Era() > 0 {
+				return fmt.Errorf("%s has already changed its members, so it is too late to found it; just start the signer", seat.Name)
+			}
 			seat.Handover = handover
 			copy(seat.Disowned[:], disowned)
 			if cmd.Flags().Changed("disown") && len(disowned) != len(seat.Disowned) {
@@ -66,14 +69,17 @@ recovers from its peers. After init it would instead vouch to them that nothing 
 	root.AddCommand(cmd)
 }
 
-// loadSeat is [chooseSeat] for a configuration that has yet to be read.
+// loadSeat is [chooseSeat] for a configuration that has yet to be read. The seat has the latest members that are known here.
 func loadSeat(file, data, name string) (*config.Config, config.Seat, error) {
 	c, err := config.Load(file, data)
 	if err != nil {
 		return nil, config.Seat{}, err
 	}
 	seat, err := chooseSeat(c, file, name)
-	return c, seat, err
+	if err != nil {
+		return nil, config.Seat{}, err
+	}
+	return c, host.Recall(c, seat), nil
 }
 
 // chooseSeat returns the group that --treasury names in a signer's configuration, or its only one.

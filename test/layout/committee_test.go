@@ -19,15 +19,15 @@ const charterPackage = "quorate/internal/identity/charter"
 // All other code is given a committee. Add a file only if the founders stay right for it after a change of members.
 var founders = map[string]string{
 	// Where a committee comes from. A change of members gives these two the later ones.
-	"directory/directory.go": "Treasury.Committee, which the host and the commands ask",
-	"client/client.go":       "trusted, which the client asks for its pins and its receipts",
+	"directory/members.go": "Treasury.Committee, which the host and the commands ask",
+	"client/client.go":     "trusted, which the client asks for its pins and its receipts",
 
 	// They read only names, and would have to follow a change of those.
-	"directory/file.go": "it matches the directory's entries to seats",
-	"fleet/csv.go":      "it lists the operators of a charter that a fleet adopts",
-	"fleet/survey.go":   "it matches hosts' operators to seats",
+	"fleet/csv.go":    "it lists the operators of a charter that a fleet adopts",
+	"fleet/survey.go": "it matches hosts' operators to seats",
 
 	// The founders stay right for these.
+	"backup/format.go":       "a founder's backup lies under its number",
 	"quorate/charter.go":     "the commands that make and show a charter",
 	"fleet/charters.go":      "it makes charters",
 	"treasury/state.go":      "the state before the first epoch",

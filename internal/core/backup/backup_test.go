@@ -301,7 +301,7 @@ func TestAnotherSignersBackupIsRefused(t *testing.T) {
 	s := backedUp(t, g, 0)
 	for _, other := range []*signer{backedUp(t, g, 1), backedUp(t, chartertest.New(3, 4), 0)} {
 		s.store.Objects = other.store.Objects
-		s.wantError(Path(other.place.Charter, other.place.Member), ErrForeign)
+		s.wantError(Path(other.place.Committee, other.place.Member), ErrForeign)
 	}
 }
 

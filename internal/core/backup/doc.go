@@ -3,7 +3,7 @@
 // Start with format.go. A [Stream] writes a backup, and [Restore] and [Verify] read one. When a signer may go on,
 // and what a restored disk counts for, is for package group to say.
 //
-// One signer's objects lie under FINGERPRINT/MEMBER:
+// One signer's objects lie under FINGERPRINT/MEMBER, which is a founder's number or the start of a later identity:
 //
 //	log/N             an entry: what the two logs have gained, the signer's facts, and which checkpoint is in force
 //	log/head          the last entry again, so that the loss of the newest ones shows; in a bucket, see head.go

@@ -59,9 +59,15 @@ func (p Place) facts(id objects.Identity) store.Changes {
 	return store.Changes{factPlace: p.hash(), factOrigin: encodeOrigin(id), factOriginAt: p.hash()}
 }
 
-// Path returns where a member's objects lie in a folder or a bucket. Members count from 1 there.
-func Path(c *charter.Charter, member int) string {
-	return fmt.Sprintf("%x/%d", c.Fingerprint(), member+1)
+// Path returns where a member's objects lie in a folder or a bucket. Founders count from 1 there.
+func Path(c *charter.Committee, member int) string { return PathOf(c.Charter, c.Card(member).Identity) }
+
+// PathOf is [Path] for an identity, whose seat need not be known. Each has its own, since it signs the entries.
+func PathOf(c *charter.Charter, identity ed25519.PublicKey) string {
+	if member, founder := c.Founding().Member(identity); founder {
+		return fmt.Sprintf("%x/%d", c.Fingerprint(), member+1)
+	}
+	return fmt.Sprintf("%x/%x", c.Fingerprint(), identity[:8])
 }
 
 func hashName(kind string, hash [32]byte) string { return fmt.Sprintf("%s/%x", kind, hash) }
@@ -145,8 +151,15 @@ func (p Place) seal(e *entry, key ed25519.PrivateKey) []byte {
 	return append(out, ed25519.Sign(key, e.hash[:])...)
 }
 
-// unseal undoes seal.
-func (p Place) unseal(name string, data []byte) (*entry, error) {
+// claimed is an entry whose signature has not been checked.
+type claimed struct {
+	*entry
+	group     [32]byte
+	member    int
+	signature []byte
+}
+
+func decodeEntry(name string, data []byte) (*claimed, error) {
 	if len(data) > 0 && data[0] > format {
 		return nil, fmt.Errorf("%w, or a later release wrote it: %s has format %d", ErrDamaged, name, data[0])
 	}
@@ -166,17 +179,26 @@ func (p Place) unseal(name string, data []byte) (*entry, error) {
 		e.facts[fact] = append([]byte{}, r.Bytes(r.Len())...)
 	}
 	e.records = r.Take(r.Len())
-	switch {
-	case r.Close() != nil:
+	if r.Close() != nil {
 		return nil, fmt.Errorf("%w: %s can't be read", ErrDamaged, name)
-	case group != p.Charter.Fingerprint() || member != p.Member:
-		return nil, fmt.Errorf("%w: %s says that it belongs to member %d of group %x", ErrForeign, name, member+1, group)
-	case !edsig.Verify(p.Card(p.Member).Identity, e.hash[:], data[len(body):]):
+	}
+	return &claimed{e, group, member, data[len(body):]}, nil
+}
+
+// unseal undoes seal.
+func (p Place) unseal(name string, data []byte) (*entry, error) {
+	e, err := decodeEntry(name, data)
+	switch {
+	case err != nil:
+		return nil, err
+	case e.group != p.Charter.Fingerprint() || e.member != p.Member:
+		return nil, fmt.Errorf("%w: %s says that it belongs to member %d of group %x", ErrForeign, name, e.member+1, e.group)
+	case !edsig.Verify(p.Card(p.Member).Identity, e.hash[:], e.signature):
 		return nil, fmt.Errorf("%w: %s doesn't have the signer's signature", ErrDamaged, name)
 	case name != headName && name != entryName(e.number):
 		return nil, fmt.Errorf("%w: %s holds entry %d", ErrDamaged, name, e.number)
 	}
-	return e, nil
+	return e.entry, nil
 }
 
 func encodeRoot(r checkpoint.Root) []byte {

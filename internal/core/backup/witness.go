@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 
+	"quorate/internal/base/objects"
 	"quorate/internal/base/store"
 )
 
@@ -33,6 +34,22 @@ func (p Place) Last(ctx context.Context) (*Last, error) {
 	}
 	last, _, err := p.witness(ctx, head, numbers)
 	return lastOf(last), err
+}
+
+// EraIn returns the value of [store.Era] in a store's head, or nil if it has none that can be read. No signature is
+// checked, since that takes a [Place]. The era's chain proves itself, and says who has signed.
+func EraIn(ctx context.Context, s objects.Store) ([]byte, error) {
+	data, err := Place{Store: s}.get(ctx, headName)
+	var head *claimed
+	if err == nil {
+		head, err = decodeEntry(headName, data)
+	}
+	if Lacks(err) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return head.facts[store.Era], nil
 }
 
 // Found returns the last entry of a backup that the stream has read and not yet taken over, or nil.

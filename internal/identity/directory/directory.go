@@ -39,11 +39,14 @@ type Treasury struct {
 	Charter     *charter.Charter
 	CharterFile string // absolute, or relative to the directory file
 	Ledger      Endpoint
-	Signers     []Signer // in the order of the charter's members
-}
+	Signers     []Signer // by seat of [Treasury.Committee]; zero where no address is known
+	// Listed has the file's entries by name. Those may be of past members, and of future ones.
+	Listed map[string]Signer
+	// ErasFile is where the chain of eras lies, or would. It is empty unless the directory was loaded.
+	ErasFile string
 
-// Committee returns who holds the group's seats, as far as its files tell.
-func (t *Treasury) Committee() *charter.Committee { return t.Charter.Founding() }
+	committee *charter.Committee // nil for the founders
+}
 
 // Endpoint is a ledger node.
 type Endpoint struct {

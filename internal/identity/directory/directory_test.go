@@ -7,6 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
 )
 
@@ -78,7 +81,8 @@ func TestBadDirectoriesAreRefusedWithTheLine(t *testing.T) {
 		{"127.0.0.1:9000", "127.0.0.1:0", ":5: treasury[0].ledger"},
 		{"https://b", "http://b", "must use https"},
 		{"b.example:7100", "b.example", ":6: treasury[0].signers: peer of"},
-		{last, "]", "is missing"},
+		{last, strings.Replace(last, "]", last, 1), "is listed twice"},
+		{text[strings.Index(text, "signers"):], "", "missing: want the members' addresses"},
 		{text, text + second, `:12: treasury[1].name: "main" is listed twice`},
 		{text, text + strings.Replace(second, "main", "twin", 1), ":13: treasury[1].charter: gives the same address"},
 	} {
@@ -86,4 +90,33 @@ func TestBadDirectoriesAreRefusedWithTheLine(t *testing.T) {
 			t.Errorf("with %q: got %v, want %q", c.new, err, c.want)
 		}
 	}
+}
+
+func TestADirectoryMayLackMembersAndListFutureOnes(t *testing.T) {
+	path, text := sample(t)
+	d, err := load(t, path, strings.Replace(text, "signer1", "hal", 1))
+	require.NoError(t, err)
+	require.Equal(t, []string{"127.0.0.1:7100", "", "c.example:7100"}, d.Treasuries[0].Peers())
+	require.Equal(t, []string{
+		"the directory has no address for signer1, a member of main", "the directory lists hal, who is not known as a member of main",
+	}, d.Treasuries[0].Warnings())
+	require.NoError(t, d.Save(path)) // which must keep hal
+
+	g := chartertest.New(2, 3).Replacing(1, "hal")
+	ida := g.Heir(2, "ida").Member("ida")
+	ida.Hints = charter.Hints{Peer: "ida.example:7100", API: "http://ida.example"}
+	later, err := g.Committee.Next(g.Signed(charter.Transition{Era: 2, Seat: 2, Member: ida}))
+	require.NoError(t, err)
+	require.NoError(t, later.SaveChain(filepath.Join(filepath.Dir(path), "charter.eras")))
+	d, err = Load(path)
+	require.NoError(t, err)
+	main := d.Treasuries[0]
+	require.Equal(t, later.Seating(), main.Committee().Seating())
+	require.Equal(t, Signer{"b.example:7100", "https://b.example:7101"}, main.Signers[1], "a listed name")
+	require.Equal(t, Signer{Peer: "ida.example:7100"}, main.Signers[2], "a card's hints, but for plain HTTP beyond loopback")
+	require.Contains(t, main.URLs(later), "https://c.example", "a leaver still serves the chain")
+
+	require.NoError(t, os.WriteFile(main.ErasFile, later.Chain()[:100], 0o600))
+	_, err = Load(path)
+	require.ErrorContains(t, err, "charter.eras: the chain of eras is damaged")
 }

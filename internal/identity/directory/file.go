@@ -3,7 +3,9 @@ package directory
 import (
 	"crypto/ed25519"
 	"encoding/hex"
+	"errors"
 	"fmt"
+	"maps"
 	"net/url"
 	"path/filepath"
 	"slices"
@@ -83,10 +85,15 @@ func (e entry) load(f *tomlfile.File, at string) (*Treasury, error) {
 	if t.Ledger, err = e.ledger(f, at, c); err != nil {
 		return nil, err
 	}
-	if t.Signers, err = byMember(c, e.Signers); err != nil {
+	if t.Listed, err = byName(e.Signers); err != nil {
 		return nil, f.Errorf(at+"signers", "%w", err)
 	}
-	return t, nil
+	t.ErasFile = ErasFile(f.Resolve(e.Charter))
+	committee, err := LoadCommittee(c, t.ErasFile)
+	if err != nil {
+		return nil, f.Errorf(at+"charter", "%w", err)
+	}
+	return t.Under(committee), nil
 }
 
 func (e entry) ledger(f *tomlfile.File, at string, c *charter.Charter) (node Endpoint, err error) {
@@ -110,31 +117,47 @@ func (e entry) ledger(f *tomlfile.File, at string, c *charter.Charter) (node End
 	return node, nil
 }
 
-func byMember(c *charter.Charter, entries []signerEntry) ([]Signer, error) {
-	signers := make([]Signer, c.Size())
+func byName(entries []signerEntry) (map[string]Signer, error) {
+	if len(entries) == 0 {
+		return nil, errors.New("missing: want the members' addresses")
+	}
+	listed := map[string]Signer{}
 	for _, e := range entries {
-		i := slices.IndexFunc(c.Members, func(m charter.Member) bool { return m.Name == e.Member })
-		if i < 0 {
-			return nil, fmt.Errorf("the charter has no member %q", e.Member)
+		if err := charter.CheckName(e.Member); err != nil {
+			return nil, fmt.Errorf("member: %w", err)
 		}
-		if signers[i].Peer != "" {
+		if _, twice := listed[e.Member]; twice {
 			return nil, fmt.Errorf("member %q is listed twice", e.Member)
 		}
 		if err := CheckAddress(e.Peer); err != nil {
 			return nil, fmt.Errorf("peer of member %q: %w", e.Member, err)
 		}
-		if err := checkURL(e.API); err != nil {
+		if err := CheckURL(e.API); err != nil {
 			return nil, fmt.Errorf("api of member %q: %w", e.Member, err)
 		}
-		signers[i] = Signer{Peer: e.Peer, API: strings.TrimSuffix(e.API, "/")}
+		listed[e.Member] = Signer{Peer: e.Peer, API: strings.TrimSuffix(e.API, "/")}
 	}
-	if i := slices.Index(signers, Signer{}); i >= 0 {
-		return nil, fmt.Errorf("member %q is missing", c.Members[i].Name)
-	}
-	return signers, nil
+	return listed, nil
 }
 
-func checkURL(api string) error {
+// entries lists the present members by seat, and then the others by name.
+func (t *Treasury) entries() (entries []signerEntry) {
+	others := maps.Clone(t.Listed)
+	for seat, s := range t.Signers {
+		name := t.Committee().Card(seat).Name
+		if s.Peer != "" && s.API != "" {
+			entries = append(entries, signerEntry{name, s.Peer, s.API})
+			delete(others, name)
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(others)) {
+		entries = append(entries, signerEntry{name, others[name].Peer, others[name].API})
+	}
+	return entries
+}
+
+// CheckURL refuses what can't be a signer's base URL.
+func CheckURL(api string) error {
 	u, err := url.Parse(api)
 	if err != nil || u.Hostname() == "" || (u.Scheme != "http" && u.Scheme != "https") {
 		return fmt.Errorf("%q is not an http or https URL", api)
@@ -150,9 +173,7 @@ func (d *Directory) Save(path string) error {
 	raw := file{Version: version}
 	for _, t := range d.Treasuries {
 		e := entry{Name: t.Name, Charter: t.CharterFile, Ledger: t.Ledger.Address, LedgerKey: hex.EncodeToString(t.Ledger.Key)}
-		for i, s := range t.Signers {
-			e.Signers = append(e.Signers, signerEntry{Member: t.Committee().Card(i).Name, Peer: s.Peer, API: s.API})
-		}
+		e.Signers = t.entries()
 		raw.Treasuries = append(raw.Treasuries, e)
 	}
 	return tomlfile.Write(path, raw)

@@ -24,6 +24,7 @@ import (
 const (
 	signerKind    = "QUORATE SIGNER KEYS"
 	signerType    = signerKind + " V1" // the identity's seed, then the wallet key
+	newcomerType  = signerKind + " V2" // the same, and then the fingerprint of a charter
 	requesterType = "PRIVATE KEY"      // PKCS #8
 	redacted      = "(secret keys)"
 )
@@ -32,6 +33,9 @@ const (
 type Signer struct {
 	Identity ed25519.PrivateKey
 	Wallet   bitcoin.PrivateKey
+	// For is the fingerprint of the running group that the keys were made to join, and zero in a founder's. It tells a
+	// newcomer that waits for its seat from an operator who has named the wrong file.
+	For [32]byte
 }
 
 // NewSigner makes fresh keys from the system's randomness.
@@ -41,7 +45,7 @@ func NewSigner() (*Signer, error) {
 		return nil, err
 	}
 	_, identity, err := ed25519.GenerateKey(nil)
-	return &Signer{identity, wallet}, err
+	return &Signer{Identity: identity, Wallet: wallet}, err
 }
 
 // Member returns the public half of the keys, under a name.
@@ -57,6 +61,28 @@ func (s *Signer) Place(c *charter.Committee) (member int, ok bool) {
 	return member, ok && c.Card(member).Wallet == own.Wallet
 }
 
+// LastSeat returns the latest committee, up to c, in which the keys have had a place. It is nil if there is none.
+func (s *Signer) LastSeat(c *charter.Committee) (_ *charter.Committee, member int) {
+	for ; c != nil; c = c.Previous() {
+		if member, ok := s.Place(c); ok {
+			return c, member
+		}
+	}
+	return nil, 0
+}
+
+// Latest returns those of some keys that have had a place last, up to c. It returns the first if none has had one.
+func Latest(c *charter.Committee, candidates ...*Signer) *Signer {
+	for ; c != nil; c = c.Previous() {
+		for _, s := range candidates {
+			if _, ok := s.Place(c); ok {
+				return s
+			}
+		}
+	}
+	return candidates[0]
+}
+
 // Format hides the keys from every verb of package fmt.
 func (Signer) Format(f fmt.State, _ rune) { _, _ = io.WriteString(f, redacted) }
 
@@ -65,7 +91,11 @@ func (Signer) MarshalText() ([]byte, error) { return []byte(redacted), nil }
 
 // Save writes the keys to a new file. It never replaces one.
 func (s *Signer) Save(path string, lock *Lock) error {
-	return lock.write(path, &pem.Block{Type: signerType, Bytes: append(s.Identity.Seed(), s.Wallet[:]...)})
+	block := &pem.Block{Type: signerType, Bytes: append(s.Identity.Seed(), s.Wallet[:]...)}
+	if s.For != [32]byte{} {
+		block.Type, block.Bytes = newcomerType, append(block.Bytes, s.For[:]...)
+	}
+	return lock.write(path, block)
 }
 
 // Load reads what Save wrote.
@@ -78,17 +108,23 @@ func Load(path string, lock *Lock) (*Signer, error) {
 }
 
 func decodeSigner(path string, block *pem.Block) (*Signer, error) {
+	var s Signer
+	size := ed25519.SeedSize + len(s.Wallet)
 	switch {
 	case !strings.HasPrefix(block.Type, signerKind):
 		return nil, fmt.Errorf("%s: holds a %s, not a signer's keys", path, block.Type)
+	case block.Type == newcomerType:
+		size += len(s.For)
 	case block.Type != signerType:
 		return nil, fmt.Errorf("%s: the format %q is unknown to this release", path, block.Type)
-	case len(block.Bytes) != ed25519.SeedSize+len(bitcoin.PrivateKey{}),
-		!bitcoin.PrivateKey(block.Bytes[ed25519.SeedSize:]).Valid():
+	}
+	if len(block.Bytes) != size || !bitcoin.PrivateKey(block.Bytes[ed25519.SeedSize:]).Valid() {
 		return nil, fmt.Errorf("%s: the keys are damaged", path)
 	}
-	seed, wallet := block.Bytes[:ed25519.SeedSize], block.Bytes[ed25519.SeedSize:]
-	return &Signer{ed25519.NewKeyFromSeed(seed), bitcoin.PrivateKey(wallet)}, nil
+	seed, rest := block.Bytes[:ed25519.SeedSize], block.Bytes[ed25519.SeedSize:]
+	s.Identity, s.Wallet = ed25519.NewKeyFromSeed(seed), bitcoin.PrivateKey(rest)
+	copy(s.For[:], rest[len(s.Wallet):])
+	return &s, nil
 }
 
 // SaveKey writes one Ed25519 key, such as a requester's, to a new file as PKCS #8.

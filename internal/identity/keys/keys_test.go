@@ -109,7 +109,7 @@ func TestRefusals(t *testing.T) {
 	_, err = Load(path+"2", Plain())
 	wantError(t, err, "not a signer's keys")
 
-	must(t, os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: signerKind + " V2"}), 0o600))
+	must(t, os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: signerKind + " V3"}), 0o600))
 	_, err = Load(path, Plain())
 	wantError(t, err, "unknown to this release")
 }
@@ -185,4 +185,26 @@ func TestAPublicKeyLocksNothing(t *testing.T) {
 	s, err := NewSigner()
 	must(t, err)
 	wantError(t, s.Save(filepath.Join(t.TempDir(), "key"), lockWith(t, "Public key: "+identity.Recipient().String())), "no secret")
+}
+
+func TestANewcomersKeysNameTheirGroupAndAHandoverHasNoIdentity(t *testing.T) {
+	leaver, _ := saved(t, Plain())
+	other, otherPath := saved(t, Plain())
+	handover, path := filepath.Join(t.TempDir(), "wallet.key"), filepath.Join(t.TempDir(), "signer.key")
+	must(t, SaveWallets(handover, []*Signer{leaver, other}, Plain()))
+	_, err := LoadKey(handover, Plain())
+	wantError(t, err, "holds QUORATE WALLET KEYS V1")
+	for file, want := range map[string][]bitcoin.PrivateKey{handover: {leaver.Wallet, other.Wallet}, otherPath: {other.Wallet}} {
+		got, err := LoadWallets(file, Plain())
+		if must(t, err); !reflect.DeepEqual(got, want) {
+			t.Errorf("%s gave other wallet keys", file)
+		}
+	}
+
+	newcomer := &Signer{Identity: other.Identity, Wallet: leaver.Wallet, For: [32]byte{31: 7}}
+	must(t, newcomer.Save(path, Plain()))
+	loaded, err := Load(path, Plain())
+	if must(t, err); !reflect.DeepEqual(loaded, newcomer) {
+		t.Error("a newcomer's keys came back changed")
+	}
 }

@@ -34,8 +34,8 @@ func seats(t *testing.T, dir string) map[string]string {
 			k, err := c.Unlock(seat, c.Lock())
 			must(t, err)
 			member, _ := seat.Committee().Member(k.Member("").Identity)
-			if seat.Endpoints[member] != h.Name+":7100" || seat.Ledger.Key == nil {
-				t.Fatalf("%s is listed at %s, with ledger %v", h.Name, seat.Endpoints[member], seat.Ledger)
+			if seat.Endpoints(seat.Committee())[member] != h.Name+":7100" || seat.Ledger.Key == nil {
+				t.Fatalf("%s is listed at %s, with ledger %v", h.Name, seat.Endpoints(seat.Committee())[member], seat.Ledger)
 			}
 			served[h.Name] += fmt.Sprintf("%x ", seat.Charter.Fingerprint())
 		}

@@ -8,6 +8,7 @@ package api
 
 import (
 	"context"
+	"crypto/ed25519"
 	_ "embed"
 	"net/http"
 	"slices"
@@ -31,6 +32,7 @@ import (
 type Group interface {
 	Charter() *charter.Charter
 	Committee() *charter.Committee
+	Newcomers() []ed25519.PublicKey
 	Keys() *access.Keys
 	Submit(ctx context.Context, b *request.Batch) ([]request.Answer, error)
 	Lookup(ctx context.Context, refs []request.Ref) ([]request.Record, error)
@@ -83,6 +85,7 @@ var routes = []route{
 	{http.MethodPost, "estimate", nil, reading(estimate)},
 	{http.MethodPost, "preview", nil, reading(preview)},
 	{http.MethodGet, "charter", []string{"fingerprint"}, compareCharter},
+	{http.MethodGet, "eras", []string{"after"}, eras},
 	{http.MethodPost, "approvals", nil, approve},
 	{http.MethodGet, "health", nil, reporting(health)},
 }
@@ -90,7 +93,7 @@ var routes = []route{
 // spanning lists the routes that can be called for all treasuries at once.
 var spanning = []string{
 	"POST status", "GET balance", "GET requester", "GET events", "GET confirmations", "GET treasuries", "GET listings",
-	"GET rules", "GET rules/history", "GET health",
+	"GET rules", "GET rules/history", "GET eras", "GET health",
 }
 
 var (

@@ -186,6 +186,9 @@ func (c *call) begin(status int, contentType string) {
 	h.Set("Cache-Control", "no-store")
 	h.Set("X-Content-Type-Options", "nosniff")
 	if c.group != nil {
+		if era := c.group.Committee().Era(); era > 0 {
+			h.Set(wire.HeaderEra, strconv.FormatUint(era, 10))
+		}
 		if silent := c.group.Silent(); silent != 0 {
 			h.Set(wire.HeaderSilent, wire.FormatSilent(uint32(silent)))
 		}

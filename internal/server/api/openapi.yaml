@@ -612,6 +612,32 @@ paths:
                 properties:
                   same: { type: boolean }
         default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/eras:
+    parameters:
+      - $ref: "#/components/parameters/treasury"
+    get:
+      operationId: eras
+      summary: Get the chain of eras, which proves who holds the group's seats.
+      description: A caller that has missed a change of members needs it first, so it takes no credential, and is served in any phase.
+      security: []
+      parameters:
+        - name: after
+          in: query
+          description: Leave the chain out unless it leads to a later era than this one.
+          schema: { type: integer, format: int64, minimum: 0, default: 0 }
+      responses:
+        "200":
+          description: What the signer knows.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [era]
+                properties:
+                  era: { type: integer, format: int64, description: The era with which the latest members took their seats; 0 for the founders. }
+                  chain: { type: string, format: byte, description: The content of a file charter.eras. }
+                  newcomers: { type: array, items: { type: string }, description: "The identities, in hex, with which this signer waits for a seat." }
+        default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/approvals:
     parameters:
       - $ref: "#/components/parameters/treasury"

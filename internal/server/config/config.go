@@ -6,12 +6,14 @@
 package config
 
 import (
+	"cmp"
 	"crypto/tls"
 	"log/slog"
 	"path/filepath"
 
 	"quorate/internal/base/tomlfile"
 	"quorate/internal/chain/btc/rpc"
+	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
 )
 
@@ -91,6 +93,8 @@ type Admin struct {
 type Group struct {
 	Treasury string `toml:"treasury"`
 	Keys     string `toml:"keys"`
+	// NextKeys has the identity to which the operator is rotating. The signer changes to it when the vote takes effect.
+	NextKeys string `toml:"next_keys,omitempty"`
 }
 
 // Save writes the file.
@@ -132,14 +136,24 @@ type Listener struct {
 // Seat is this process's place in one group.
 type Seat struct {
 	*directory.Treasury
-	Endpoints []string // what to dial, by member
-	KeyFile   string
-	Bitcoin   rpc.Endpoint // the operator's own node, if the charter is for Bitcoin
-	Handover  string       // the predecessor's handover file; only founding needs it, and no setting names it
-	Disowned  [32]byte     // likewise: a stranger's charter, whose unsigned note at the simulated ledger the founding replaces
+	KeyFile     string
+	NextKeyFile string       // empty unless the identity is being rotated
+	Bitcoin     rpc.Endpoint // the operator's own node, if the charter is for Bitcoin
+	Handover    string       // the predecessor's handover file; only founding needs it, and no setting names it
+	Disowned    [32]byte     // likewise: a stranger's charter, whose unsigned note at the simulated ledger the founding replaces
 
-	moves   []int  // by member
-	setting string // where the file names KeyFile, for errors
+	moves []int             // by member
+	via   map[string]string // see [Peer.Via]
+	table string            // where the file has the group, for errors
+}
+
+// Endpoints returns what to dial for each member of a committee.
+func (s Seat) Endpoints(c *charter.Committee) []string {
+	endpoints := s.Under(c).Peers()
+	for member, endpoint := range endpoints {
+		endpoints[member] = cmp.Or(s.via[endpoint], endpoint)
+	}
+	return endpoints
 }
 
 // Folder returns the data folder of one group.

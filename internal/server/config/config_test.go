@@ -74,7 +74,7 @@ func TestSettingsTakeEffect(t *testing.T) {
 	if got := c.Folder(c.Seats[0]); got != filepath.Join(dir, "data", "main") {
 		t.Errorf("the group's folder is %s", got)
 	}
-	if got := strings.Join(c.Seats[0].Endpoints, " "); got != "a.example:7100 b.example:7100 10.0.0.3:99" {
+	if got := strings.Join(c.Seats[0].Endpoints(c.Seats[0].Committee()), " "); got != "a.example:7100 b.example:7100 10.0.0.3:99" {
 		t.Errorf("endpoints are %s", got)
 	}
 	_, err = check(t, dir, "member.key", "plain.key", "[peer]", "plain_keys = true\n[peer]")

@@ -178,11 +178,10 @@ func (l *loader) groups(raw File) {
 			l.fail(at+"keys", "missing: want the path of this signer's key file")
 		default:
 			seen[t] = true
-			seat := Seat{Treasury: t, Endpoints: t.Peers(), KeyFile: l.f.Resolve(g.Keys), moves: moves[t.Charter.Address()], setting: at + "keys"}
-			for member, endpoint := range seat.Endpoints {
-				seat.Endpoints[member] = cmp.Or(raw.Peer.Via[endpoint], endpoint)
-			}
-			l.c.Seats = append(l.c.Seats, seat)
+			l.c.Seats = append(l.c.Seats, Seat{
+				Treasury: t, KeyFile: l.f.Resolve(g.Keys), NextKeyFile: l.f.Resolve(g.NextKeys),
+				moves: moves[t.Charter.Address()], via: raw.Peer.Via, table: at,
+			})
 		}
 	}
 }

@@ -11,21 +11,49 @@ import (
 // asks at a prompt only once.
 func (c *Config) Lock() *keys.Lock { return &keys.Lock{File: c.passphraseFile} }
 
-// Unlock reads a seat's keys and checks that they are a member's.
+// Unlock returns those of a seat's keys that have had a place in its committee last.
 func (c *Config) Unlock(s Seat, lock *keys.Lock) (*keys.Signer, error) {
-	text, err := infile.Read(s.KeyFile)
+	all, err := c.UnlockAll(s, lock)
 	if err != nil {
-		return nil, c.file.Errorf(s.setting, "%w", err)
+		return nil, err
+	}
+	return keys.Latest(s.Committee(), all...), nil
+}
+
+// UnlockAll reads a seat's keys, and then any next ones. Each must be a founder's, or made to join that group.
+func (c *Config) UnlockAll(s Seat, lock *keys.Lock) ([]*keys.Signer, error) {
+	present, err := c.unlock(s, s.KeyFile, "keys", lock)
+	if err != nil {
+		return nil, err
+	}
+	if s.NextKeyFile == "" {
+		return []*keys.Signer{present}, nil
+	}
+	next, err := c.unlock(s, s.NextKeyFile, "next_keys", lock)
+	if err != nil {
+		return nil, err
+	}
+	if next.Identity.Equal(present.Identity) {
+		return nil, c.file.Errorf(s.table+"next_keys", "%s has the same identity as %s; make a new one with 'quorate keygen signer --for'", s.NextKeyFile, s.KeyFile)
+	}
+	return []*keys.Signer{present, next}, nil
+}
+
+func (c *Config) unlock(s Seat, file, setting string, lock *keys.Lock) (*keys.Signer, error) {
+	setting = s.table + setting
+	text, err := infile.Read(file)
+	if err != nil {
+		return nil, c.file.Errorf(setting, "%w", err)
 	}
 	if block, _ := pem.Decode(text); block != nil && !keys.IsEncrypted(text) && !c.plainKeys {
-		return nil, c.file.Errorf(s.setting, "%s is not encrypted; only a throwaway cluster should set plain_keys = true", s.KeyFile)
+		return nil, c.file.Errorf(setting, "%s is not encrypted; only a throwaway cluster should set plain_keys = true", file)
 	}
-	k, err := keys.Load(s.KeyFile, lock)
+	k, err := keys.Load(file, lock)
 	if err != nil {
-		return nil, c.file.Errorf(s.setting, "%w", err)
+		return nil, c.file.Errorf(setting, "%w", err)
 	}
-	if _, ok := k.Place(s.Committee()); !ok {
-		return nil, c.file.Errorf(s.setting, "%s holds the keys of no member of treasury %s", s.KeyFile, s.Name)
+	if last, _ := k.LastSeat(s.Committee()); last == nil && k.For != s.Charter.Fingerprint() {
+		return nil, c.file.Errorf(setting, "%s holds the keys of no member of treasury %s; a newcomer makes its keys with 'quorate keygen signer --for' and that charter", file, s.Name)
 	}
 	return k, nil
 }

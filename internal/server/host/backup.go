@@ -10,21 +10,30 @@ import (
 	"quorate/internal/base/mounts"
 	"quorate/internal/base/store"
 	"quorate/internal/core/backup"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/keys"
 	"quorate/internal/server/config"
 	"quorate/internal/server/signer"
 )
 
 // BackupPlace returns where a member's backup lies. Its store is nil if the configuration has none.
-func BackupPlace(c *config.Config, seat config.Seat, member int) backup.Place {
-	p := backup.Place{Committee: seat.Committee(), Member: member}
+func BackupPlace(c *config.Config, committee *charter.Committee, member int) backup.Place {
+	p := backup.Place{Committee: committee, Member: member}
 	if c.Backup.Open != nil {
-		p.Store = c.Backup.Open(backup.Path(seat.Charter, member))
+		p.Store = c.Backup.Open(backup.Path(committee, member))
 	}
 	return p
 }
 
-func backupOf(c *config.Config, seat config.Seat, member int) signer.Backup {
-	return signer.Backup{Store: BackupPlace(c, seat, member).Store, Optional: c.Backup.Optional}
+// BackupFolder returns where the backup of some keys lies, if the configuration names a folder. They need no seat yet.
+func BackupFolder(c *config.Config, seat config.Seat, k *keys.Signer) string {
+	return c.Backup.Open(backup.PathOf(seat.Charter, identityOf(k))).String()
+}
+
+func backupOf(c *config.Config) func(*charter.Committee, int) signer.Backup {
+	return func(committee *charter.Committee, member int) signer.Backup {
+		return signer.Backup{Store: BackupPlace(c, committee, member).Store, Optional: c.Backup.Optional}
+	}
 }
 
 // MakeBackupFolder makes the folder of a seat's backup, which its signer never does. It reports whether that was missing.

@@ -60,7 +60,7 @@ func (h *host) startFounded() {
 			continue
 		}
 		g.founding.cancel()
-		if next := (group{seat: g.seat, keys: g.keys, err: g.founding.err}); next.err == nil {
+		if next := (group{seat: g.seat, keys: g.keys, next: g.next, err: g.founding.err}); next.err == nil {
 			ready = append(ready, next)
 		} else {
 			h.log.Error("the group could not be founded", "treasury", g.seat.Name, "error", next.err)

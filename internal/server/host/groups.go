@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 
 	"quorate/internal/chain"
 	"quorate/internal/core/ledger"
+	"quorate/internal/identity/charter"
 	"quorate/internal/identity/keys"
 	"quorate/internal/server/config"
 	"quorate/internal/server/signer"
@@ -24,6 +26,7 @@ const parallelGroups = 8
 type group struct {
 	seat   config.Seat
 	keys   *keys.Signer
+	next   *keys.Signer   // nil unless the identity is being rotated
 	signer *signer.Signer // nil if the group has failed, or is being founded
 	err    error          // why it is nil
 	node   ledger.Node
@@ -42,13 +45,34 @@ func (g group) stop() error {
 func (h *host) unlock(c *config.Config, seats []config.Seat) ([]group, error) {
 	groups := make([]group, len(seats))
 	for i, seat := range seats {
-		k, err := c.Unlock(seat, h.lock)
-		if err != nil {
+		groups[i].seat = seat
+		if err := groups[i].unlock(c, h.lock); err != nil {
 			return nil, err
 		}
-		groups[i] = group{seat: seat, keys: k}
 	}
 	return groups, nil
+}
+
+func (g *group) unlock(c *config.Config, lock *keys.Lock) error {
+	ring, err := c.UnlockAll(g.seat, lock)
+	if err != nil {
+		return err
+	}
+	g.keys, g.next = ring[0], nil
+	if len(ring) > 1 {
+		g.next = ring[1]
+	}
+	return nil
+}
+
+// admit lets the process answer for a group's keys.
+func (h *host) admit(g group) {
+	h.identities.Add(g.keys.Identity)
+	h.identities.Add(cmp.Or(g.next, g.keys).Identity)
+	go h.prepareRotation(g)
+	for _, warning := range Recall(h.config, g.seat).Warnings() {
+		h.log.Warn(warning)
+	}
 }
 
 // start enters groups in the table, running or failed. If asked, it first founds those that have no history.
@@ -57,7 +81,7 @@ func (h *host) start(groups []group, found bool) {
 	var starting errgroup.Group
 	starting.SetLimit(parallelGroups)
 	for _, g := range groups {
-		h.identities.Add(g.keys.Identity)
+		h.admit(g)
 		node, err := h.ledger(g.seat)
 		if g.err = err; err != nil {
 			h.log.Error("the group could not start", "treasury", g.seat.Name, "error", err)
@@ -67,13 +91,13 @@ func (h *host) start(groups []group, found bool) {
 		g.node = node
 		folder, err := all.find(h.config.Data, h.directory, g.seat)
 		g.err = cmp.Or(checkNotEnded(h.config.Data, g.seat), surveyErr, err)
-		member, _ := g.keys.Place(g.seat.Committee())
 		c := signer.Config{
 			Committee: g.seat.Committee(),
 			Keys:      g.keys,
+			NextKeys:  g.next,
 			Dir:       folder,
-			Accept:    noteCopies(h.config.Data, g.seat, member, folder),
-			Backup:    backupOf(h.config, g.seat, member),
+			Accept:    noteCopies(h.config.Data, g.seat, folder),
+			Backup:    backupOf(h.config),
 			Network:   h.network,
 			Endpoints: g.seat.Endpoints,
 			Ledger:    chain.Watch(node, g.seat.Charter),
@@ -87,7 +111,7 @@ func (h *host) start(groups []group, found bool) {
 			BackupShared:  &h.backupShared,
 		}
 		starting.Go(func() error {
-			if g.err == nil && found && checkBlank(folder) == nil {
+			if g.err == nil && found && g.isFounder() && checkBlank(folder) == nil {
 				g.founding, g.err = h.beginFounding(folder, g, c.Log), errFounding
 				h.groups.put(g)
 				return nil
@@ -99,7 +123,7 @@ func (h *host) start(groups []group, found bool) {
 			if g.err != nil {
 				c.Log.Error("the group could not start", "error", g.err)
 			} else {
-				go h.watch(g, func(ctx context.Context) { keepNoted(ctx, node, c.Charter, c.Keys.Wallet, c.Log) })
+				go h.watch(g, c.Log)
 			}
 			h.groups.put(g)
 			return nil
@@ -108,12 +132,17 @@ func (h *host) start(groups []group, found bool) {
 	_ = starting.Wait() // failures are in the table
 }
 
-// watch has the host reap a signer that has stopped, and stops one that its operator ends. It runs a task beside it until then.
-func (h *host) watch(g group, beside func(context.Context)) {
+// watch has the host reap a signer that has stopped, and stops one that its operator ends. It runs the signer's errands until then.
+func (h *host) watch(g group, log *slog.Logger) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	defer h.reapSoon()
-	go beside(ctx)
+	if g.holdsWallet() {
+		go keepNoted(ctx, g.node, g.seat.Charter, g.keys.Wallet, log)
+	}
+	go h.poller.keepPolling(ctx, g.signer, func(c *charter.Committee) []string {
+		return cmp.Or(h.groups.get(c.Charter.Address()).seat.Treasury, g.seat.Treasury).URLs(c) // as of the last reload
+	}, log)
 	for checkNotEnded(h.config.Data, g.seat) == nil {
 		select {
 		case <-g.signer.Done():
@@ -173,7 +202,7 @@ func (h *host) stop(groups []group) error {
 }
 
 // reload brings the groups in line with the files. Groups that stay keep
-// running, and only learn their peers' endpoints. Failed ones start again.
+// running, and only learn their peers' endpoints, later members and new keys. Failed ones start again.
 func (h *host) reload(configFile, data string) error {
 	c, err := config.Load(configFile, data)
 	if err != nil {
@@ -192,6 +221,9 @@ func (h *host) reload(configFile, data string) error {
 	if err != nil {
 		return err
 	}
+	if lock := c.Lock(); lock.File != h.lock.File {
+		h.lock = lock
+	}
 	var kept, dropped []group
 	added := slices.Clone(c.Seats)
 	for _, g := range h.groups.all() {
@@ -200,11 +232,14 @@ func (h *host) reload(configFile, data string) error {
 			dropped = append(dropped, g)
 			continue
 		}
+		rekeyed := added[i].KeyFile != g.seat.KeyFile || added[i].NextKeyFile != ""
 		g.seat = added[i]
+		if rekeyed {
+			if err := g.unlock(c, h.lock); err != nil {
+				return err
+			}
+		}
 		kept, added = append(kept, g), slices.Delete(added, i, i+1)
-	}
-	if lock := c.Lock(); lock.File != h.lock.File {
-		h.lock = lock
 	}
 	fresh, err := h.unlock(c, added)
 	if err != nil {
@@ -214,8 +249,9 @@ func (h *host) reload(configFile, data string) error {
 		h.log.Error("a group did not stop cleanly", "error", err)
 	}
 	for _, g := range kept {
+		h.admit(g)
 		if g.signer != nil {
-			g.signer.SetEndpoints(g.seat.Endpoints)
+			h.refresh(g)
 		}
 		h.groups.put(g)
 	}
@@ -226,6 +262,16 @@ func (h *host) reload(configFile, data string) error {
 	h.start(fresh, false)
 	h.log.Info("reloaded", "kept", len(kept), "started", len(fresh), "stopped", len(dropped))
 	return nil
+}
+
+// refresh tells a running signer what a reload has read.
+func (h *host) refresh(g group) {
+	g.signer.SetEndpoints(g.seat.Endpoints)
+	g.signer.AddKeys(g.keys)
+	g.signer.AddKeys(cmp.Or(g.next, g.keys))
+	if err := g.signer.Learn(g.seat.Committee().Chain()); err != nil {
+		h.log.Error("passing over the chain of eras beside the charter", "treasury", g.seat.Name, "error", err)
+	}
 }
 
 // continuesAs reports whether the running signer can serve seat without a restart.

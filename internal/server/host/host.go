@@ -52,6 +52,7 @@ type host struct {
 	backupLow  atomic.Bool
 	ledgers    map[string]ledger.Node
 	groups     table
+	poller     *poller
 	identities tlsid.Keyring
 	calls      int           // connections for each ledger node
 	importing  sync.Mutex    // one founding at a time takes that memory
@@ -96,6 +97,7 @@ func run(ctx context.Context, configFile, data string, sink *logsink.Sink, found
 		return err
 	}
 	tuneRuntime(c)
+	h.poller = newPoller()
 	h.alarm = signingAlarm(c, h.log)
 	h.useCertificates(c)
 	if h.web, err = h.listen(); err != nil {

@@ -19,8 +19,8 @@ func encodeMoves(moves []int) (stored []byte) {
 
 // noteMoves returns what counts a member's disk as a copy, if its signer has been moved since it last ran on that. A
 // signer that returns to a host finds the original that it left there, which can't tell that it has run elsewhere meanwhile.
-func noteMoves(folder string, seat config.Seat, member int) func(store.Disk) error {
-	return func(disk store.Disk) error {
+func noteMoves(folder string, seat config.Seat) func(store.Disk, int) error {
+	return func(disk store.Disk, member int) error {
 		now, had := seat.Moves(), 0
 		if stored := disk.Facts.Get(factMoves); stored != nil {
 			for r, i := codec.NewReader(stored), 0; i <= member; i++ {

@@ -11,10 +11,8 @@ import (
 
 // ReadRemains is [signer.ReadRemains] for a seat's [Folder]. One that a fleet's move left behind counts as a copy.
 func ReadRemains(c *config.Config, seat config.Seat, k *keys.Signer, folder string, read func(treasury.Remains) error) error {
-	member, _ := k.Place(seat.Committee())
 	err := signer.ReadRemains(signer.Config{
-		Committee: seat.Committee(), Keys: k, Dir: folder,
-		Accept: noteMoves(folder, seat, member), Backup: signer.Backup{Store: BackupPlace(c, seat, member).Store},
+		Committee: seat.Committee(), Keys: k, Dir: folder, Accept: noteMoves(folder, seat), Backup: backupOf(c),
 	}, read)
 	return errors.Join(err, handToOwner(c.Data, folder))
 }

@@ -39,8 +39,8 @@ func noteCut(data string, seat config.Seat, disk store.Disk) error {
 }
 
 // noteCopies returns what finds the copies that a folder's own seals don't show.
-func noteCopies(data string, seat config.Seat, member int, folder string) func(store.Disk) error {
-	return func(disk store.Disk) error {
-		return errors.Join(noteCut(data, seat, disk), noteMoves(folder, seat, member)(disk))
+func noteCopies(data string, seat config.Seat, folder string) func(store.Disk, int) error {
+	return func(disk store.Disk, member int) error {
+		return errors.Join(noteCut(data, seat, disk), noteMoves(folder, seat)(disk, member))
 	}
 }

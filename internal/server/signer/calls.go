@@ -12,7 +12,28 @@ import (
 	"quorate/internal/identity/charter"
 )
 
-var errStopped = &request.Error{Code: request.CodeUnavailable, Message: "this signer has stopped"}
+var (
+	errStopped      = &request.Error{Code: request.CodeUnavailable, Message: "this signer has stopped"}
+	errOtherMembers = &request.Error{Code: request.CodeRecovering, Message: "the group's members are changing"}
+	errUnseated     = &request.Error{Code: request.CodeUnavailable, Message: "this signer has no seat in the group now"}
+)
+
+// bystander is a life that takes no calls.
+type bystander interface {
+	refusal() error
+	describe() Health
+}
+
+// standingBy returns nil while a loop takes the signer's calls, or will once the folder is open again.
+func (s *Signer) standingBy() bystander {
+	if o := s.outside.Load(); o != nil {
+		return o
+	}
+	if u := s.upgrade.Load(); u != nil {
+		return u
+	}
+	return nil
+}
 
 // ask runs start on the loop, and waits for it to call answer, then or later.
 func ask[T any](ctx context.Context, s *Signer, start func(l *loop, now time.Time, answer func(T, error))) (T, error) {
@@ -43,8 +64,9 @@ func askBy[T any](ctx context.Context, s *Signer, post func(event), start func(l
 		return none, errStopped
 	default:
 	}
-	if u := s.upgrade.Load(); u != nil {
-		return none, u.refusal()
+	unseated := s.unseated.next() // first, or the seat could go between the two
+	if b := s.standingBy(); b != nil {
+		return none, b.refusal()
 	}
 	post(func(l *loop, now time.Time) {
 		start(l, now, func(value T, err error) {
@@ -57,6 +79,8 @@ func askBy[T any](ctx context.Context, s *Signer, post func(event), start func(l
 		return r.value, r.err
 	case <-ctx.Done():
 		return none, ctx.Err()
+	case <-unseated:
+		return none, errUnseated
 	case <-s.done:
 		return none, errStopped
 	}
@@ -89,6 +113,10 @@ func (s *Signer) Submit(ctx context.Context, b *request.Batch) ([]request.Answer
 // Approve orders an operator's approval whose signature the caller has checked.
 func (s *Signer) Approve(ctx context.Context, a *charter.Approval) error {
 	_, err := ask(ctx, s, func(l *loop, now time.Time, answer func(struct{}, error)) {
+		if l.committee.Era() > 0 && l.committee.VerifyApproval(a) != nil { // it has waited while its seat changed hands
+			answer(struct{}{}, errOtherMembers)
+			return
+		}
 		l.replica.Approve(now, a, func(err error) { answer(struct{}{}, err) })
 	})
 	return err

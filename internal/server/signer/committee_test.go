@@ -32,12 +32,28 @@ func TestAGroupBelievesItsCommitteeAndNotItsFounders(t *testing.T) {
 			return p.Connected || !strings.Contains(p.Problem, "has this signer's identity key")
 		})
 	})
+	require.True(t, g.Signer(seat).Adrift())
+
+	t.Log("it learns that it is retired, says so, and remembers")
+	check(t, g.Signer(seat).Learn(g.Signer(0).Committee().Chain()))
+	for range 2 {
+		g.Await("it is retired", alone, func(h signer.Health) bool { return h.Phase == signer.Retired })
+		_, err := g.Signer(seat).Lookup(g.Context(), nil)
+		require.ErrorContains(t, err, "signer6 is retired: hal has had its seat from era 1 on")
+		require.Equal(t, present.Committee.Chain(), g.Signer(seat).Committee().Chain())
+		check(t, g.Signer(seat).Stop())
+		g.Run(seat)
+	}
 	check(t, g.Signer(seat).Stop())
 
-	t.Log("the newcomer starts on an empty disk, and a quorum then needs it")
-	g.Group = present
-	g.Join(seat)
+	t.Log("the newcomer starts on an empty disk, waits until it has the chain, and a quorum then needs it")
+	g.Group = &chartertest.Group{Charter: g.Charter, Committee: founders.Committee, Keys: present.Keys}
+	g.Dirs[seat] = t.TempDir()
 	g.Run(seat)
+	require.Equal(t, signer.Waiting, g.Signer(seat).Health().Phase)
+	require.Len(t, g.Signer(seat).Newcomers(), 1)
+	check(t, g.Signer(seat).Learn(present.Committee.Chain()))
+	g.Group = present
 	g.Await("it takes part", alone, func(h signer.Health) bool { return h.Ready && h.Witness })
 	require.Equal(t, "hal", g.Signer(0).Health().Peers[seat].Name)
 	check(t, g.Signer(4).Stop())

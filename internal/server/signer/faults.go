@@ -76,11 +76,14 @@ func (s *Signer) openSalvaged(cause error) (life, error) {
 	if !errors.Is(cause, store.ErrCorrupt) {
 		return nil, cause
 	}
-	options, err := s.storeOptions()
+	d, err := s.survey()
 	if err != nil {
 		return nil, ifDamage(err)
 	}
-	switch parts, err := store.Salvage(s.cfg.Dir, options, group.NeededHistory); {
+	if d.tenure == nil { // it has lost its seat meanwhile
+		return newOutsider(s), nil
+	}
+	switch parts, err := store.Salvage(s.cfg.Dir, d.options, group.NeededHistory); {
 	case err != nil: // only this error is wrapped: a full disk, say, is no reason to set the data aside
 		return nil, fmt.Errorf("%s; salvaging it: %w", cause.Error(), ifDamage(err))
 	case len(parts) > 0:

@@ -27,7 +27,7 @@ var errForged = errors.New("the group has counted a forged deposit")
 
 // forgeryCheck returns what must pass before a stream that starts after a position may deliver. That runs off the loop.
 func (l *loop) forgeryCheck(upTo uint64) func(context.Context) error {
-	if c := l.cfg.Charter; !c.OnBitcoin() || c.PlanVersion > lastForgeablePlan || l.folder.Facts.Get(factUnforged) != nil {
+	if c := l.Charter(); !c.OnBitcoin() || c.PlanVersion > lastForgeablePlan || l.folder.Facts.Get(factUnforged) != nil {
 		return nil
 	}
 	final := l.replica.Status().Version > lastForgeablePlan

@@ -13,8 +13,8 @@ import (
 
 // Health describes a signer as it sees itself. It is for operators, and promises nothing to clients.
 type Health struct {
-	Member int
-	Phase  string // recovering, catching-up, snapshot, ready, no-quorum, restored, halted, unresponsive or stopped
+	Member int    // or NoSeat
+	Phase  string // recovering, catching-up, snapshot, ready, no-quorum, restored, halted, unresponsive, waiting, retired or stopped
 	Detail string
 	Stalls []replica.Stall // what keeps payments from going through
 	Lacks  []replica.Lack  // not for requesters
@@ -48,6 +48,9 @@ type Health struct {
 	Waits map[string]time.Duration
 }
 
+// NoSeat is the [Health.Member] of a signer that is [Waiting] or [Retired].
+const NoSeat = -1
+
 // Of returns the health with the stalls and the pause of treasury n, in place of treasury 0's. It may call own for
 // that one's [Signer.TreasuryStalls].
 func (h Health) Of(n uint32, own func() []replica.Stall) Health {
@@ -62,6 +65,7 @@ func (h Health) Of(n uint32, own func() []replica.Stall) Health {
 type PeerHealth struct {
 	Name           string
 	Connected      bool
+	Keyless        bool // it has no key of the wallet, so it signs no payment
 	Unable         bool // it says that it signs nothing: it recovers, has halted or lacks the ledger
 	Timely         bool // its blocks are making their rounds
 	Twins          bool // it has signed two blocks for one round
@@ -77,8 +81,8 @@ const levelWithin = 1500 * time.Millisecond
 
 // Health describes the signer as it is now. It is ready only if a quorum has answered it since this call began.
 func (s *Signer) Health() Health {
-	if u := s.upgrade.Load(); u != nil {
-		return u.describe()
+	if b := s.standingBy(); b != nil {
+		return b.describe()
 	}
 	if h := s.ownView((*loop).viewUnlessReady); !h.Ready {
 		return h
@@ -102,6 +106,9 @@ func (s *Signer) ownView(view func(*loop, time.Time) Health) Health {
 	h, err := ask(ctx, s, func(l *loop, now time.Time, answer func(Health, error)) { answer(view(l, now), nil) })
 	if err == nil {
 		return h
+	}
+	if b := s.standingBy(); b != nil {
+		return b.describe()
 	}
 	stale := *s.health.Load()
 	reason := unresponsiveReason(stale.Phase)
@@ -158,7 +165,7 @@ func (l *loop) describe(now time.Time) Health {
 	}
 	for i, link := range l.links.Peers() {
 		h.Peers = append(h.Peers, PeerHealth{
-			Name: l.cfg.Card(i).Name, Connected: link.Heard || i == l.self, Problem: link.Problem,
+			Name: l.committee.Card(i).Name, Connected: link.Heard || i == l.self, Keyless: !l.committee.Holds(i), Problem: link.Problem,
 			Timely: !r.Absent.Has(i), Twins: r.Twins.Has(i), Lag: max(r.Round, r.Latest[i]) - r.Latest[i],
 			Sent: link.Sent, Received: link.Received, Neglects: l.replica.Neglected(i), Unable: l.replica.Unable().Has(i),
 		})

@@ -66,7 +66,10 @@ func (in *inbox) take(spare []event) []event {
 }
 
 // handler receives the group's messages from the peer network.
-type handler struct{ *Signer }
+type handler struct {
+	*Signer
+	*tenure
+}
 
 func (h handler) Receive(from int, _ peer.Lane, data []byte) {
 	if u := h.upgrade.Load(); u != nil {
@@ -96,7 +99,7 @@ func (h handler) Receive(from int, _ peer.Lane, data []byte) {
 			l.receive(now, from, m)
 		case now.Sub(l.complainedAt) > time.Minute:
 			l.complainedAt = now
-			h.cfg.Log.Warn("dropped a bad message", "from", h.cfg.Card(from).Name, "error", err)
+			h.cfg.Log.Warn("dropped a bad message", "from", h.committee.Card(from).Name, "error", err)
 		}
 	})
 }

@@ -13,7 +13,7 @@ import (
 func TestAStuckSignerHoldsUpNoLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := chartertest.New(5, 7).Charter
-		h := handler{new(Signer)}
+		h := handler{new(Signer), new(tenure)}
 		h.parser.Store(replica.NewParser(c.Founding()))
 		h.inbox.init(c.Size())
 		const kept = peerBudget/minCost + 1

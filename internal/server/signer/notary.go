@@ -16,11 +16,18 @@ import (
 // Prove returns a proof for each record, of any age, which this signer has given as received, refused or
 // confirmed. It takes one exchange with the peers, and no round.
 func (s *Signer) Prove(ctx context.Context, records []request.Record) ([]receipt.Proof, error) {
-	return s.notary.Prove(ctx, callerOf(ctx), records)
+	t := s.present.Load()
+	if t == nil {
+		return nil, errUnseated
+	}
+	return t.notary.Prove(ctx, callerOf(ctx), records)
 }
 
 // notaryHost is the signer, as its notary sees it.
-type notaryHost struct{ *Signer }
+type notaryHost struct {
+	*Signer
+	*tenure
+}
 
 var _ notary.Host = notaryHost{}
 

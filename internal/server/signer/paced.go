@@ -33,11 +33,11 @@ func (l *loop) informLedger(out replica.Effects) {
 }
 
 // vouch lets a [ledger.Vouching] speak for this member.
-func (s *Signer) vouch() {
+func (s *Signer) vouch(t *tenure) {
 	if l, ok := s.cfg.Ledger.(ledger.Vouching); ok {
 		l.VouchAs(ledger.Member{
-			Witness: s.cfg.Wallet().WitnessScript(), ChainCode: s.cfg.Charter.ChainCode(), Key: s.cfg.Keys.Wallet,
-			Era: s.cfg.Committee.Era(), Identities: s.cfg.Committee.Identities(), Identity: s.cfg.Keys.Identity,
+			Witness: t.committee.Wallet().WitnessScript(), ChainCode: s.Charter().ChainCode(), Key: t.secrets.Wallet,
+			Era: t.committee.Era(), Identities: t.committee.Identities(), Identity: t.secrets.Identity,
 			Refused: func(err error) {
 				s.cfg.Log.Error("the ledger node won't watch the newest addresses, so their deposits and all refusals for funds wait", "error", err)
 			},

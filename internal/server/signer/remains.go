@@ -5,14 +5,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"os"
 
 	"quorate/internal/core/backup"
 	"quorate/internal/core/checkpoint"
 	"quorate/internal/core/group"
 	"quorate/internal/core/treasury"
-	"quorate/internal/core/treasury/ids"
 )
 
 // ReadRemains gives read what a stopped signer's data folder knows, with every epoch that its logs decide.
@@ -24,12 +22,9 @@ func ReadRemains(cfg Config, read func(treasury.Remains) error) error {
 	if _, err := os.Stat(cfg.Dir); err != nil { // opening would create it
 		return err
 	}
-	self, ok := cfg.Keys.Place(cfg.Committee)
-	if !ok {
-		return errors.New("the keys are not those of any member of the charter")
-	}
-	cfg.Filters, cfg.Log = ids.NewBudget(ids.DefaultBudget), slog.New(slog.DiscardHandler)
-	l, err := (&Signer{cfg: cfg, self: self}).openSalvaged(nil)
+	s := newSigner(cfg)
+	s.reading = true
+	l, err := s.openSalvaged(nil)
 	if err != nil {
 		return err
 	}

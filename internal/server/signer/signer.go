@@ -4,6 +4,8 @@
 // event: peers' messages, parsed on their links' goroutines; clients' calls (calls.go); the ledger's
 // feed and the results of jobs (jobs.go). The loop takes all the events that are waiting, advances
 // the replica once, and starts whatever that asks for. So the busier it is, the larger its batches.
+//
+// When the members change, the signer closes its folder and opens it again under the new ones: see tenure.go.
 package signer
 
 import (
@@ -17,12 +19,9 @@ import (
 	"quorate/internal/base/room"
 	"quorate/internal/base/store"
 	"quorate/internal/core/access"
-	"quorate/internal/core/group"
 	"quorate/internal/core/ledger"
-	"quorate/internal/core/notary"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
-	"quorate/internal/core/replica"
 	"quorate/internal/core/treasury/ids"
 	"quorate/internal/crypto/ecdsa"
 	"quorate/internal/identity/charter"
@@ -32,18 +31,19 @@ import (
 
 // Config is what a signer needs to serve one group.
 type Config struct {
-	*charter.Committee // every era of the folder must have this one
-	Keys               *keys.Signer
-	Dir                string                 // the data folder; a missing one is an empty disk
-	Accept             func(store.Disk) error // optional: see [store.Options]
-	Backup             group.Backup
-	Network            *peer.Network
-	Endpoints          []string // the members' peer addresses, in the charter's order
-	Ledger             ledger.Ledger
-	Cache              *store.Cache
-	Filters            *ids.Budget // the process's; nil gives the signer its own
-	Room               *room.Gauge // of the data folder; nil if it always has room
-	Log                *slog.Logger
+	Committee *charter.Committee // the latest that the caller knows; the folder may know a later one
+	// Keys may have no seat, or none yet. An operator that rotates its identity has NextKeys too.
+	Keys, NextKeys *keys.Signer
+	Dir            string                                        // the data folder; a missing one is an empty disk
+	Accept         func(d store.Disk, member int) error          // optional: see [store.Options]
+	Backup         func(c *charter.Committee, member int) Backup // optional
+	Network        *peer.Network
+	Endpoints      Endpoints
+	Ledger         ledger.Ledger
+	Cache          *store.Cache
+	Filters        *ids.Budget // the process's; nil gives the signer its own
+	Room           *room.Gauge // of the data folder; nil if it always has room
+	Log            *slog.Logger
 
 	BackupShared  *atomic.Bool // optional: the backup's folder is on the data's file system
 	VectorSigning bool         // see config.File
@@ -52,16 +52,15 @@ type Config struct {
 
 // Signer is one member of one group, running. Its methods are safe for concurrent use.
 type Signer struct {
-	cfg    Config
-	self   int
-	wallet *ecdsa.Signer
-	links  *peer.Group
-	notary *notary.Notary
-	inbox  inbox
-	pools  pools
+	cfg     Config
+	members membership
+	inbox   inbox
+	pools   pools
 
-	parser    atomic.Pointer[replica.Parser] // for the folder's era
-	upgrade   atomic.Pointer[upgrade]        // nil once the signer is past the cut
+	present   atomic.Pointer[tenure]   // nil without a seat
+	outside   atomic.Pointer[outsider] // nil with one
+	unseated  signal                   // raised when it loses its seat
+	upgrade   atomic.Pointer[upgrade]  // nil once the signer is past the cut
 	keys      atomic.Pointer[access.Keys]
 	farBehind atomic.Bool
 	silent    atomic.Uint32
@@ -72,45 +71,65 @@ type Signer struct {
 	damagedAt atomic.Int64 // see [Health.DamagedAt]
 	reopened  bool         // a sign of damage has gone unexplained in this run: see faults.go
 
+	keptEra uint64 // of the members in the folder's [ErasFile]
+	reading bool   // it is for [ReadRemains], and stays in its disk's era
+
 	stop context.CancelFunc
 	done chan struct{}
 	err  error // set before done closes
 }
 
-// Start opens the data folder and joins the group. The signer catches up by itself.
-func Start(cfg Config) (*Signer, error) {
-	self, ok := cfg.Keys.Place(cfg.Committee)
-	if !ok {
-		return nil, errors.New("the keys are not those of any member of the charter")
-	}
-	if cfg.Log == nil {
-		cfg.Log = slog.New(slog.DiscardHandler)
-	}
+func newSigner(cfg Config) *Signer {
+	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	cfg.Filters = cmp.Or(cfg.Filters, ids.NewBudget(ids.DefaultBudget))
 	cfg.SigningAlarm = cmp.Or(cfg.SigningAlarm, new(ecdsa.Alarm))
-	shared, err := processPools()
-	if err != nil {
-		return nil, err
-	}
-	s := &Signer{cfg: cfg, self: self, pools: shared, done: make(chan struct{})}
-	s.parser.Store(replica.NewParser(cfg.Committee))
-	s.wallet = ecdsa.NewSigner(cfg.Keys.Wallet, cfg.VectorSigning, cfg.SigningAlarm)
-	s.vouch()
-	s.inbox.init(cfg.Charter.Size())
-	s.notary = notary.New(cfg.NewVerifier(), self, cfg.Keys.Identity, notaryHost{s})
-	s.health.Store(&Health{Member: self, Phase: "recovering"})
+	s := &Signer{cfg: cfg, done: make(chan struct{})}
+	s.inbox.init(s.Charter().Size())
+	s.members.known.Store(cfg.Committee)
+	s.members.endpoints = cfg.Endpoints
+	s.AddKeys(cfg.Keys)
+	s.AddKeys(cmp.Or(cfg.NextKeys, cfg.Keys))
+	return s
+}
 
-	l, err := s.open(nil)
-	if err != nil {
+// Start opens the data folder and joins the group. The signer catches up by itself. Without a seat, it waits for one.
+func Start(cfg Config) (_ *Signer, err error) {
+	s := newSigner(cfg)
+	if s.pools, err = processPools(); err != nil {
 		return nil, err
 	}
-	if s.links, err = cfg.Network.Join(cfg.Committee, cfg.Keys.Identity, cfg.Endpoints, handler{s}); err != nil {
-		return nil, errors.Join(err, l.close())
+	if err := s.recallEras(); err != nil {
+		return nil, err
+	}
+	l, err := s.begin(nil)
+	if err != nil {
+		return nil, err
 	}
 	ctx, stop := context.WithCancel(context.Background())
 	s.stop = stop
 	go s.run(ctx, l)
 	return s, nil
+}
+
+// begin is [Signer.open], and then has calls and messages go to the new life.
+func (s *Signer) begin(cause error) (life, error) {
+	l, err := s.open(cause)
+	if err != nil {
+		return nil, err
+	}
+	s.keepEras()
+	o, outside := l.(*outsider)
+	if outside {
+		s.outside.Store(o)
+		s.unseated.raise()
+	} else if s.present.Load() == nil {
+		s.health.Store(&Health{Member: l.seat().self, Phase: "recovering"})
+	}
+	if err := s.connect(l.seat()); err != nil {
+		return nil, errors.Join(err, l.close())
+	}
+	s.outside.Store(o)
+	return l, nil
 }
 
 // owner is whose a signer's folder is. The member counts from 1, and 0 means any: founding takes no keys.
@@ -121,13 +140,12 @@ func owner(c *charter.Charter, member int) store.Owner {
 func (s *Signer) run(ctx context.Context, l life) {
 	defer close(s.done)
 	defer s.upgrade.Store(nil)
-	defer s.links.Leave()
-	defer s.notary.Start()()
+	defer func() { _ = s.connect(nil) }() // only a tenure can fail to connect
 	for {
 		if s.err = live(ctx, l); ctx.Err() != nil {
 			return
 		}
-		if l, s.err = s.open(s.err); s.err != nil {
+		if l, s.err = s.begin(s.err); s.err != nil {
 			return
 		}
 	}
@@ -165,13 +183,7 @@ func (s *Signer) Err() error {
 }
 
 // Charter returns the group's charter.
-func (s *Signer) Charter() *charter.Charter { return s.cfg.Charter }
-
-// Committee returns the members of the signer's era.
-func (s *Signer) Committee() *charter.Committee { return s.cfg.Committee }
+func (s *Signer) Charter() *charter.Charter { return s.cfg.Committee.Charter }
 
 // Silent returns the peers whose blocks the signer has lately had to go on without.
 func (s *Signer) Silent() order.Set { return order.Set(s.silent.Load()) }
-
-// SetEndpoints replaces the members' peer addresses.
-func (s *Signer) SetEndpoints(endpoints []string) { s.links.SetEndpoints(endpoints) }

@@ -27,7 +27,7 @@ type upgrade struct {
 	*Signer
 	*disk
 	cut    *cut.Signer
-	parser *group.Parser
+	parser *group.Parser // hides the tenure's
 	events chan func(now time.Time)
 	queued []atomic.Int64 // by peer: bytes of its messages in events
 	step   cut.Step
@@ -38,8 +38,8 @@ type upgrade struct {
 }
 
 func newUpgrade(s *Signer, d *disk) (*upgrade, error) {
-	size := s.cfg.Charter.Size()
-	u := &upgrade{Signer: s, disk: d, parser: cut.NewParser(s.cfg.Charter), queued: make([]atomic.Int64, size)}
+	size := s.Charter().Size()
+	u := &upgrade{Signer: s, disk: d, parser: cut.NewParser(s.Charter()), queued: make([]atomic.Int64, size)}
 	u.events = make(chan func(time.Time), eventsPerPeer*size)
 	cfg := s.replicaConfig(d)
 	var err error
@@ -75,12 +75,13 @@ func (u *upgrade) receive(from int, data []byte) {
 func (u *upgrade) run(ctx context.Context, work *crew) {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	for u.step == cut.Wait {
+	for u.step == cut.Wait && u.Committee().Era() == 0 { // a signer that has missed a change of members has missed the cut
 		select {
 		case <-ctx.Done():
 			return
 		case <-timer.C:
 		case <-u.links.Changed():
+		case <-u.inbox.ready:
 		case event := <-u.events:
 			event(time.Now())
 		}
@@ -98,7 +99,7 @@ func (u *upgrade) run(ctx context.Context, work *crew) {
 		}
 		u.send(out.Send)
 		u.startJobs(ctx, work, out)
-		u.publish(u.cut.Report(order.Everyone(u.cfg.Charter.Size()) &^ unheard))
+		u.publish(u.cut.Report(order.Everyone(u.Charter().Size()) &^ unheard))
 		if u.step = u.cut.Step(); !out.Wake.IsZero() {
 			timer.Reset(time.Until(out.Wake))
 		}
@@ -110,13 +111,13 @@ func (u *upgrade) Point() (replica.Point, error) {
 	if u.cut.State() == nil {
 		return replica.Point{}, replica.ErrNoPoint
 	} else if old := u.cut.Plan(); old != nil {
-		return replica.ReadPoint(u.cfg.Committee, u.cut.Member, old)
+		return replica.ReadPoint(u.committee, u.cut.Member, old)
 	}
 	converted, err := u.cut.Convert() // past the cut, that only reads
 	if err != nil {
 		return replica.Point{}, err
 	}
-	return replica.ReadPoint(u.cfg.Committee, u.cut.Member, converted)
+	return replica.ReadPoint(u.committee, u.cut.Member, converted)
 }
 
 // Vouch implements [restoredMember].
@@ -149,7 +150,7 @@ func (u *upgrade) publish(report cut.Report) {
 	if copies := u.cut.Copies(); r.Halted {
 		r.cause = replica.Halted
 	} else if copies.Restored {
-		r.cause, r.Detail = replica.Restored, replica.ExplainRestored(u.cfg.Committee, copies)+u.cut.Advice()
+		r.cause, r.Detail = replica.Restored, replica.ExplainRestored(u.committee, copies)+u.cut.Advice()
 	}
 	u.report.Store(&r)
 	if r.Detail != u.logged && time.Since(u.loggedAt) >= progressInterval {
@@ -216,7 +217,7 @@ func (u *upgrade) describe() Health {
 	h := Health{Member: u.self, Phase: string(cause), Detail: r.Detail, Stalls: []replica.Stall{{Cause: cause, Reason: r.Detail}}, Epoch: r.Epoch}
 	for i, link := range u.links.Peers() {
 		h.Peers = append(h.Peers, PeerHealth{
-			Name: u.cfg.Card(i).Name, Connected: link.Heard || i == u.self, Problem: link.Problem, Sent: link.Sent, Received: link.Received,
+			Name: u.committee.Card(i).Name, Connected: link.Heard || i == u.self, Problem: link.Problem, Sent: link.Sent, Received: link.Received,
 		})
 	}
 	return h

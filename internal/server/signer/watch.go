@@ -90,6 +90,10 @@ func (st *stream[T]) run(ctx context.Context, s *Signer, each func(p page[T], mo
 			s.inbox.poke()
 		}
 	}()
+	unseated := s.unseated.next()
+	if o := s.outside.Load(); o != nil {
+		return o.refusal()
+	}
 	s.inbox.post(func(l *loop, _ time.Time) { l.subscribers = append(l.subscribers, st) })
 	for {
 		select {
@@ -108,6 +112,8 @@ func (st *stream[T]) run(ctx context.Context, s *Signer, each func(p page[T], mo
 			}
 		case <-ctx.Done():
 			return ctx.Err()
+		case <-unseated:
+			return errUnseated
 		case <-s.done:
 			return errStopped
 		}

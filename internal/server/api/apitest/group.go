@@ -4,6 +4,7 @@ package apitest
 
 import (
 	"context"
+	"crypto/ed25519"
 	"encoding/binary"
 	"slices"
 	"sync"
@@ -188,6 +189,9 @@ func (g *Group) Charter() *charter.Charter { return g.Secrets.Charter }
 
 // Committee returns the present members.
 func (g *Group) Committee() *charter.Committee { return g.Secrets.Committee }
+
+// Newcomers implements [api.Group].
+func (g *Group) Newcomers() []ed25519.PublicKey { return nil }
 
 // Keys indexes the policies in force.
 func (g *Group) Keys() *access.Keys { return g.keys }

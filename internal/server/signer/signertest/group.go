@@ -113,8 +113,9 @@ func (g *Group) Endpoints(from int) (endpoints []string) {
 
 // Run starts a member's signer on whatever its folder holds.
 func (g *Group) Run(i int) {
+	endpoints := g.Endpoints(i)
 	s := must(signer.Start(signer.Config{
-		Committee: g.Committee, Keys: g.Keys[i], Dir: g.Dirs[i], Network: g.Networks[i], Endpoints: g.Endpoints(i),
+		Committee: g.Committee, Keys: g.Keys[i], Dir: g.Dirs[i], Network: g.Networks[i], Endpoints: func(*charter.Committee) []string { return endpoints },
 		Ledger: g.Ledger.seenBy(i), Log: slog.New(slog.NewTextHandler(&g.logs[i], nil)),
 		VectorSigning: i < ByVector, SigningAlarm: &g.Alarms[i],
 	}))

@@ -27,14 +27,6 @@ func replaced(g *chartertest.Group, founded checkpoint.Summary, seat int, name s
 	return g.Seating(link, name, g.Heir(seat, name))
 }
 
-// Join makes an empty folder for a newcomer, in the present committee's first era.
-func (g *Group) Join(member int) {
-	g.Dirs[member] = g.t.TempDir()
-	folder := must(store.Open(g.Dirs[member], g.storeOptions(member)))
-	must(0, group.Join(folder.Disk, g.Committee))
-	must(0, folder.Close())
-}
-
 func (g *Group) storeOptions(member int) store.Options {
 	return store.Options{
 		Log: slog.New(slog.DiscardHandler), Checked: checkpoint.Checked,

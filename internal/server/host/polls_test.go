@@ -1,0 +1,85 @@
+package host
+
+import (
+	"context"
+	"encoding/json"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/server/api/wire"
+)
+
+// drifter is adrift until it knows of an era.
+type drifter struct {
+	known atomic.Pointer[charter.Committee]
+	until atomic.Uint64
+}
+
+func (d *drifter) Committee() *charter.Committee { return d.known.Load() }
+func (d *drifter) Adrift() bool                  { return d.Committee().Era() < d.until.Load() }
+
+func (d *drifter) Learn(chain []byte) error {
+	later, err := d.Committee().Follow(chain)
+	if err == nil {
+		d.known.Store(later)
+	}
+	return err
+}
+
+// chainServers answers each host's calls with its chain. The others never answer.
+type chainServers struct {
+	chains map[string][]byte
+	calls  atomic.Int64
+}
+
+func (s *chainServers) RoundTrip(r *http.Request) (*http.Response, error) {
+	s.calls.Add(1)
+	chain, ok := s.chains[r.Host]
+	if !ok {
+		<-r.Context().Done()
+		return nil, r.Context().Err()
+	}
+	w := httptest.NewRecorder()
+	err := json.NewEncoder(w).Encode(wire.Eras{Era: 99, Chain: chain})
+	return w.Result(), err
+}
+
+func TestASignerPollsOnlyWhileAdriftAndNoServerMisleadsIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		founders := chartertest.New(5, 7)
+		first := founders.Replacing(6, "hal")
+		second := first.Replacing(5, "ida")
+		forged := second.Replacing(4, "eve").Committee.Chain()
+		forged[len(forged)-1]++
+		servers := &chainServers{chains: map[string][]byte{"leaver": first.Committee.Chain(), "hal": second.Committee.Chain(), "liar": forged}}
+		p, d := newPoller(), new(drifter)
+		p.client.Transport = servers
+		d.known.Store(founders.Committee)
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		go p.keepPolling(ctx, d, func(c *charter.Committee) []string {
+			if c.Era() == 0 {
+				return []string{"http://frozen", "http://liar", "http://leaver"}
+			}
+			return []string{"http://frozen", "http://liar", "http://hal"} // which only the first link names
+		}, slog.New(slog.DiscardHandler))
+
+		time.Sleep(time.Minute)
+		require.Zero(t, servers.calls.Load())
+		d.until.Store(2)
+		time.Sleep(2 * (pollTimeout + 2*shortestPoll))
+		require.Equal(t, second.Committee.Seating(), d.Committee().Seating())
+		calls := servers.calls.Load()
+		time.Sleep(time.Minute)
+		require.Equal(t, calls, servers.calls.Load())
+	})
+}
