@@ -33,12 +33,16 @@ type Roster struct {
 	missed  []uint8 // it held no recent block of the signer
 	late    []uint8 // the signer's own slot was skipped
 	reports []LoadReport
+	holders order.Set // who has a key of the wallet
 }
 
 // NewRoster returns a roster on which every signer is present and idle.
 func NewRoster(size int) *Roster {
-	return &Roster{missed: make([]uint8, size), late: make([]uint8, size), reports: make([]LoadReport, size)}
+	return &Roster{missed: make([]uint8, size), late: make([]uint8, size), reports: make([]LoadReport, size), holders: order.Everyone(size)}
 }
+
+// Excuse leaves a signer that has no key of the wallet out of every signing set. Its shares count for nothing.
+func (r *Roster) Excuse(signer int) { r.holders = r.holders.Without(signer) }
 
 // Epoch records who had a recent block in an epoch, and whose own slot committed.
 func (r *Roster) Epoch(present, onTime order.Set) {
@@ -73,7 +77,7 @@ func (r *Roster) Absent() order.Set {
 	return absent
 }
 
-// signingSet lists all signers in the order that a batch calls on them: the first few sign, and the
+// signingSet lists all holders of keys in the order that a batch calls on them: the first few sign, and the
 // very first collects.
 type signingSet []int
 
@@ -82,7 +86,7 @@ func (r *Roster) pick(seed uint64, threshold int) signingSet {
 	dice := rand.NewPCG(seed, 0)
 	absent := r.Absent()
 	// Where all have work in hand, nobody runs dry, and an even mix keeps each queue level among them.
-	turns := rotation + r.least(order.Everyone(len(r.missed))&^absent).Backlog/2
+	turns := rotation + r.least(r.holders&^absent).Backlog/2
 	c, score := make(signingSet, len(r.missed)), make([]time.Duration, len(r.missed))
 	for signer := range c {
 		c[signer] = signer
@@ -92,10 +96,11 @@ func (r *Roster) pick(seed uint64, threshold int) signingSet {
 			score[signer] += 2 * MaxReported
 		}
 	}
+	c = slices.DeleteFunc(c, func(signer int) bool { return !r.holders.Has(signer) })
 	slices.SortStableFunc(c, func(a, b int) int { return cmp.Compare(score[a], score[b]) })
 
 	// The collector is any that suits, so that claiming to be idle doesn't win the post.
-	suitable := r.near(order.Everyone(len(c)) &^ absent)
+	suitable := r.near(r.holders &^ absent)
 	for _, preferred := range []order.Set{r.punctual(), c.first(threshold), r.keepingUp(c.first(threshold))} {
 		suitable = cmp.Or(suitable&preferred, suitable)
 	}
@@ -154,7 +159,7 @@ func (r *Roster) Reach(n int) time.Duration {
 // Backlog returns the signing backlog that n of the signers that are present are within: that of the slowest
 // whom a transaction can't do without. A report of [MaxReported] is a returning signer's, and no sign of load.
 func (r *Roster) Backlog(n int) time.Duration {
-	backlogs := r.backlogs(order.Everyone(len(r.reports)) &^ r.Absent())
+	backlogs := r.backlogs(r.holders &^ r.Absent())
 	if backlogs = slices.DeleteFunc(backlogs, func(b time.Duration) bool { return b >= MaxReported }); len(backlogs) < n {
 		return 0
 	}

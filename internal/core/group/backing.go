@@ -82,6 +82,8 @@ func newBacking(e *env, rc *recovery) *backing {
 		b.owesLapse, b.rollback.heard = backed != nil, true
 	case copied || !bytes.Equal(backed, backedLapsed): // a copy's lapse may be over: its original may have been bound again
 		b.bind()
+	case b.parser.Committee.Era() > 0 && b.lapses.own() == 0: // the lapse was that of the seat's last identity
+		b.bind()
 	}
 	b.noteRecords()
 	b.reload()

@@ -8,6 +8,7 @@ import (
 	"quorate/internal/core/checkpoint"
 	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
+	"quorate/internal/identity/charter"
 )
 
 // An era ends in four steps:
@@ -20,13 +21,19 @@ import (
 // A member in a later era gives the certificate to any peer that is still in an earlier one. That peer goes
 // straight to step 4, and copies the state.
 
-// keyEnded is in the replicated state once the era has ended. It holds the next one's [Era.Base].
+// keyEnded is in the replicated state once the era has ended. It holds the next one's [Era.Base], and any replacement.
 var keyEnded = []byte(checkpoint.FirstKey + "ended")
 
 // MarkEnd ends the era after epoch base. The epoch in which a machine calls it must be a [Result.Checkpoint].
-func MarkEnd(pages store.KV, base uint64) error {
+func MarkEnd(pages store.KV, base uint64) error { return markEnd(pages, base, nil) }
+
+func markEnd(pages store.KV, base uint64, p *charter.Replacement) error {
+	value := binary.AppendUvarint(nil, base)
+	if p != nil {
+		value = p.Append(value)
+	}
 	var batch store.Batch
-	batch.Set(keyEnded, binary.AppendUvarint(nil, base))
+	batch.Set(keyEnded, value)
 	return pages.Write(&batch)
 }
 
@@ -47,7 +54,7 @@ func (s *State) applyUnlessEnded(now time.Time, e order.Epoch, replayed bool) (R
 		return result, err
 	}
 	s.standing.base, s.standing.ended = e.Round, true
-	return result, MarkEnd(s.storage.states, e.Round)
+	return result, markEnd(s.storage.states, e.Round, result.Replaces)
 }
 
 // Leave stores what would go with the logs: the member's mark, and any checkpoint that has its certificate.
@@ -71,6 +78,7 @@ type Endorsement receipt.Statement
 type ending struct {
 	*env
 	proposed     *Era                 // what this member has signed, if anything
+	replaces     *charter.Replacement // the seat that it changes, if any
 	endorsements []*receipt.Statement // by member: the latest
 	certified    *Era
 
@@ -101,16 +109,19 @@ func (m *Member) signNextEra() {
 	if !m.OK(err) || !ended {
 		return
 	}
-	if !m.OK(m.disk.State.Sync()) {
+	replaces, err := replacementAtEnd(m.disk.State)
+	if !m.OK(err) || !m.OK(m.disk.State.Sync()) {
 		return
 	}
 	pages, err := firstState(m.disk.State, base)
 	if !m.OK(err) {
 		return
 	}
-	n.proposed = &Era{Number: m.parser.Era.Number + 1, Previous: m.parser.Group.ID, Base: base, State: pages.Summary()}
-	n.unsent = m.parser.Verifier.Sign(m.self, m.cfg.Identity, receipt.Heads{receipt.Outcomes: m.parser.firstHead(n.proposed)})
-	m.backing.endorsed = m.parser.In(*n.proposed).Group.ID[:]
+	n.proposed = &Era{Number: m.parser.Era.Number + 1, Previous: m.parser.Group.ID, Base: base, State: pages.Summary(), Chain: m.parser.Era.Chain}
+	n.replaces = replaces
+	n.unsent = n.sign()
+	id := m.parser.idOf(n.proposed)
+	m.backing.endorsed = id[:]
 	n.ask = m.backing.ask()
 }
 
@@ -144,7 +155,7 @@ func (m *Member) Strangers() order.Set { return m.strangers }
 func (n *ending) endorsers() (members order.Set) {
 	own := n.endorsements[n.self]
 	for member, s := range n.endorsements {
-		if own != nil && s != nil && s.Heads == own.Heads {
+		if own != nil && s != nil && s.Heads == own.Heads && s.Block == own.Block {
 			members = members.With(member)
 		}
 	}
@@ -158,15 +169,12 @@ func (n *ending) hear(from int, s *receipt.Statement) {
 	}
 	n.endorsements[from] = s
 	if members := n.endorsers(); members.Len() >= n.parser.Group.Quorum {
-		n.certified = new(*n.proposed)
-		for member := range members.All() {
-			n.certified.Certificate.Statements = append(n.certified.Certificate.Statements, *n.endorsements[member])
-		}
+		n.certified = new(n.certify(members))
 	}
 }
 
-// hearEra takes an era whose certificate was checked. Every era has the charter's members, so one that lies several
-// ahead needs none of those between.
+// hearEra takes an era whose certificate was checked. It brings every change of members, so one that lies several
+// ahead needs nothing else of those between.
 func (n *ending) hearEra(e Era) {
 	own := n.parser.Era.Number
 	follows := e.Number > own+1 || e.Number == own+1 && e.Previous == n.parser.Group.ID

@@ -75,9 +75,15 @@ type lapses struct {
 func newLapses(e *env) lapses {
 	ls := lapses{env: e, latest: make([]Lapse, e.cfg.Charter.Size())}
 	for _, l := range readLapses(codec.NewReader(e.disk.Facts.Get(factLapses)), len(ls.latest)) {
-		ls.latest[l.Member] = l
+		if ls.genuine(l) { // a retired identity's says nothing of its successor's backup
+			ls.latest[l.Member] = l
+		}
 	}
 	return ls
+}
+
+func (ls *lapses) genuine(l Lapse) bool {
+	return edsig.Verify(ls.parser.Group.Keys[l.Member], l.signed(ls.cfg.Charter), l.Signature[:])
 }
 
 func (ls *lapses) own() uint64 { return ls.latest[ls.self].Number }
@@ -97,7 +103,7 @@ func (ls *lapses) hear(list []Lapse) {
 		if l.Number <= ls.latest[l.Member].Number {
 			continue
 		}
-		if !edsig.Verify(ls.parser.Group.Keys[l.Member], l.signed(ls.cfg.Charter), l.Signature[:]) {
+		if !ls.genuine(l) {
 			return
 		}
 		ls.latest[l.Member], ls.changed = l, true

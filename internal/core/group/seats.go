@@ -2,10 +2,14 @@ package group
 
 import (
 	"bytes"
+	"crypto/ed25519"
 	"fmt"
 
+	"quorate/internal/base/codec"
+	"quorate/internal/base/invariant"
 	"quorate/internal/base/store"
 	"quorate/internal/core/checkpoint"
+	"quorate/internal/core/order"
 	"quorate/internal/core/receipt"
 	"quorate/internal/identity/charter"
 )
@@ -35,6 +39,47 @@ func (e *Era) transition(p *charter.Replacement) charter.Transition {
 	return charter.Transition{Era: e.Number, Previous: e.Previous, Base: e.Base, State: charter.State(e.State), Seat: p.Seat, Member: p.Member}
 }
 
+// replacementAtEnd returns the one with which the era of an ended state gives way to the next, or nil.
+func replacementAtEnd(pages store.Reader) (p *charter.Replacement, err error) {
+	stored, err := pages.Get(keyEnded)
+	if err != nil {
+		return nil, err
+	}
+	r := codec.NewReader(stored)
+	if r.Uvarint(); r.Len() > 0 {
+		p = charter.ReadReplacement(r)
+	}
+	return p, corrupt("the era's end", r.Close())
+}
+
+// sign returns the member's endorsement of the era that it proposes.
+func (n *ending) sign() *receipt.Statement {
+	if n.replaces == nil {
+		return n.parser.Verifier.Sign(n.self, n.cfg.Identity, receipt.Heads{receipt.Outcomes: n.parser.firstHead(n.proposed)})
+	}
+	s := n.parser.Committee.Endorsement(n.self, n.proposed.transition(n.replaces))
+	copy(s.Signature[:], ed25519.Sign(n.cfg.Identity, s.Message(n.parser.Group.Treasury)))
+	return s
+}
+
+// certify returns the proposed era, once a quorum of members has endorsed it.
+func (n *ending) certify(members order.Set) Era {
+	e := *n.proposed
+	for member := range members.All() {
+		e.Certificate.Statements = append(e.Certificate.Statements, *n.endorsements[member])
+	}
+	if n.replaces == nil {
+		return e
+	}
+	t := e.transition(n.replaces)
+	for _, s := range e.Certificate.Statements[:n.parser.Group.Quorum] {
+		t.Signatures = append(t.Signatures, charter.Signature{Member: s.Member, Bytes: s.Signature})
+	}
+	next, err := n.parser.Committee.Next(t)
+	invariant.Assert(err == nil, "a replacement that the plan has checked, and a quorum has signed, makes a committee")
+	return FirstEra(next)
+}
+
 // Committee returns who holds the seats in the era. known is any committee of the group, earlier or later. It fails
 // if the era's chain is false, or contradicts the known one.
 func (e *Era) Committee(known *charter.Committee) (*charter.Committee, error) {
@@ -51,6 +96,9 @@ func (e *Era) Committee(known *charter.Committee) (*charter.Committee, error) {
 	}
 	return c, nil
 }
+
+// Keeps reports whether a checked era has a committee's members, or those of an earlier one.
+func (e *Era) Keeps(c *charter.Committee) bool { return len(e.Chain) <= len(chainOf(c)) }
 
 // chainOf returns the [Era.Chain] of a committee's eras.
 func chainOf(c *charter.Committee) []byte {

@@ -13,7 +13,7 @@ func (r *running) logAmendments(list []treasury.Amendment) {
 	for _, m := range list {
 		var voters []string
 		for _, member := range m.Voters {
-			voters = append(voters, r.cfg.Card(member).Name)
+			voters = append(voters, m.Committee.Card(member).Name)
 		}
 		message, whose := "the rules changed", fmt.Sprint(m.Change.Treasury)
 		if m.Voided {

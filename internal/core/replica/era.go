@@ -75,8 +75,9 @@ func (r *Replica) nextEra() (group.Era, bool) {
 	if s == nil || r.member.Derives(era) {
 		return era, true
 	}
-	own := s.milestones.latest
-	return era, s.lastAgreed() <= era.Base && (own == nil || own.Height == s.keptEpoch)
+	// Another committee takes no milestone of this one, and its members' keys may all be new: see [milestones.inherited].
+	own, sameMembers := s.milestones.latest, era.Keeps(r.Committee())
+	return era, s.lastAgreed() <= era.Base && (own == nil || !sameMembers || own.Height == s.keptEpoch)
 }
 
 // Kept says that the sender's history, in a later era, has the receiver's milestone of that epoch.
@@ -88,7 +89,7 @@ type Kept uint64
 // answerEra shows the signer's milestone to a peer that offers a later era. The peer then says [Kept], or finds that its
 // group has forgotten that, and halts.
 func (r *running) answerEra(from int, offered group.Era) {
-	if own := r.milestones.latest; own != nil && offered.Number > r.era {
+	if own := r.milestones.latest; own != nil && offered.Number > r.era && offered.Keeps(r.cfg.Committee) {
 		r.send(from, own)
 	}
 }

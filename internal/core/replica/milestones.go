@@ -23,6 +23,9 @@ import (
 // An honest signer has derived each milestone's epoch, so neither can happen in a group with one history, whoever shows what.
 // But the signer alone may have diverged, and will then get a sound state. So it only doubts, and answers nobody, until a
 // quorum has attested its own epoch too.
+//
+// Nobody takes an earlier committee's milestone from another, since retired identities could forge it. A signer still
+// knows its own to be genuine, and holds the new committee's history against that.
 
 const (
 	factMilestone store.Fact = "replica/milestone" // the signer's latest
@@ -36,6 +39,7 @@ const (
 // milestones compares the signer's history with the milestones that it is shown.
 type milestones struct {
 	latest    *receipt.Milestone // the signer's own, or nil
+	inherited *receipt.Milestone // its last in an earlier committee, until that is judged
 	forgotten *receipt.Milestone // the one on which it has halted in this run, or nil
 	doubt     *receipt.Milestone // one that its epoch doubtedIn contradicts, or nil
 	doubtedIn uint64
@@ -52,9 +56,12 @@ type sighting struct {
 	signed uint64 // the round of the signer's last block before it
 }
 
-func newMilestones(facts store.Facts, size int) *milestones {
+func newMilestones(facts store.Facts, size int, own receipt.Seating) *milestones {
 	ms := &milestones{ahead: make([]sighting, size), shownAt: make([]time.Time, size), gaveUp: make([]uint64, size)}
 	ms.latest, _ = receipt.DecodeMilestone(facts.Get(factMilestone))
+	if ms.latest != nil && ms.latest.Seating() != own {
+		ms.latest, ms.inherited = nil, ms.latest
+	}
 	ms.givenUp, _ = binary.Uvarint(facts.Get(factGivenUp))
 	return ms
 }
@@ -210,8 +217,12 @@ func (r *running) hearGivenUp(from int, epoch GivenUp) {
 }
 
 // keepMilestone finds the signer's latest. That goes to the disk with the next checkpoint, until which a start finds it again.
-func (r *running) keepMilestone(time.Time) {
+func (r *running) keepMilestone(now time.Time) {
 	ms, outcomes := r.milestones, r.state.Outcomes()
+	if m := ms.inherited; m != nil {
+		ms.inherited = nil
+		r.hearMilestone(now, r.self, m, func(verdict) {})
+	}
 	for epoch := outcomes.Vouched(); epoch > max(ms.sought, outcomes.Links()[0].Height); epoch-- {
 		if s := outcomes.At(epoch).Source; s != nil && s.Bound() {
 			ms.latest = &receipt.Milestone{Seal: s.Seal, Root: s.Tree.Root()}
@@ -238,7 +249,7 @@ func (r *running) showMilestone(now time.Time, peer int, s group.PeerStatus) {
 		return
 	}
 	for _, m := range [...]*receipt.Milestone{ms.forgotten, r.lackedMilestone(), ms.latest} {
-		if m != nil && (m != ms.latest || !r.sharesHistory(s.Statement, m.Height)) {
+		if m != nil && m.Seating() == r.cfg.Seating() && (m != ms.latest || !r.sharesHistory(s.Statement, m.Height)) {
 			ms.shownAt[peer] = now
 			r.send(peer, m)
 		}

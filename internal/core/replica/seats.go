@@ -2,8 +2,20 @@ package replica
 
 import (
 	"quorate/internal/base/invariant"
+	"quorate/internal/core/cosign"
 	"quorate/internal/identity/charter"
 )
+
+// newRoster returns a roster that calls only on the members that hold a key of the wallet.
+func newRoster(c *charter.Committee) *cosign.Roster {
+	roster := cosign.NewRoster(c.Charter.Size())
+	for member := range c.Charter.Size() {
+		if !c.Holds(member) {
+			roster.Excuse(member)
+		}
+	}
+	return roster
+}
 
 // Committee returns who holds the seats in the signer's era.
 func (r *Replica) Committee() *charter.Committee { return r.parser.Committee }

@@ -137,7 +137,9 @@ func (t *Treasury) enact(change charter.Change, out *Outcome) {
 	case charter.Create:
 		t.create(change.Creates, out)
 	case charter.Amend:
-		t.setClosing(Closing{Voted: true, Amended: book.Version()})
+		t.setClosing(Closing{Voted: true, Amended: book.Version(), Replaces: change.Replaces})
+	case charter.Repeal:
+		t.setClosing(Closing{Amended: t.Closing().Amended})
 	case charter.Close, charter.Sweep:
 		t.beginEnding(change.Heir)
 	default: // a pause or a resume concerns every treasury whose requests wait, and each is listed or has a timer

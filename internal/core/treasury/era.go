@@ -16,12 +16,15 @@ import (
 // is first *closing*. A signer then attests no entry that the order has yet to apply, and says [Payload.Ready] once the
 // order has applied all that it attested before. The epoch that orders a quorum's word ends the era. That quorum shares an
 // honest signer with any that attested an entry, so the last state has every confirmation that a client has heard.
+//
+// Until then a [charter.Repeal] can call the end off. Signers then attest ahead again, so each word names its vote.
 
 // Closing says how far the era is from its end. The zero value is that of a group which has never voted to end one.
 type Closing struct {
-	Voted   bool   // in the present era
-	Amended uint64 // the version to which the last such vote, of any era, raised the group's rules
-	ready   uint32 // the members whose word is ordered
+	Voted    bool                 // in the present era, and not repealed
+	Amended  uint64               // the version to which the last such vote, of any era, raised the group's rules
+	Replaces *charter.Replacement `state:"shared"` // while Voted, unless the members stay: see seats.go
+	ready    uint32               // the members whose word is ordered
 }
 
 // HasReady reports whether the order holds a member's [Payload.Ready].
@@ -33,64 +36,81 @@ func (t *Treasury) Closing() Closing { return t.group().closing }
 var closingKey = paged.Key{Space: spaceRoster, Part: partClosing}
 
 func (c *Closing) load(s *paged.Store) {
-	s.ReadIfAny(closingKey, func(r *codec.Reader) { *c = Closing{r.Bool(), r.Uvarint(), uint32(r.Int(math.MaxUint32))} })
+	s.ReadIfAny(closingKey, func(r *codec.Reader) {
+		*c = Closing{Voted: r.Bool(), Amended: r.Uvarint(), ready: uint32(r.Int(math.MaxUint32))}
+		if r.Len() > 0 {
+			c.Replaces = charter.ReadReplacement(r)
+		}
+	})
 }
 
 func (t *Treasury) setClosing(c Closing) {
 	t.group().closing = c
-	t.store.Set(closingKey, appendNumbers(codec.AppendBool(nil, c.Voted), c.Amended, uint64(c.ready)))
+	page := appendNumbers(codec.AppendBool(nil, c.Voted), c.Amended, uint64(c.ready))
+	if c.Replaces != nil {
+		page = c.Replaces.Append(page)
+	}
+	t.store.Set(closingKey, page)
 }
 
+// objectionToAmend is [Treasury.objection] for an amendment or its repeal.
 func (t *Treasury) objectionToAmend(change charter.Change) *request.Error {
 	switch g := t.group(); {
 	case !g.has(endsEras):
 		return request.Errorf(request.CodeInvalidApproval, "change", "the group runs plan %d, and an era can end only under plan %d; upgrade every signer first", g.gate.version, endsEras)
-	case change.Action == charter.Repeal || change.Replaces != nil:
-		return request.Errorf(request.CodeInvalidApproval, "change", "this program can end an era only with the same members")
+	case change.Action == charter.Repeal && !g.closing.Voted:
+		return request.Errorf(request.CodeInvalidApproval, "change", "no era is closing, so there is nothing to cancel")
+	case change.Action == charter.Repeal:
 	case t.Closed():
 		return request.Errorf(request.CodeInvalidApproval, "change", "the group has closed, so it begins no further era")
 	case g.closing.Voted:
-		return request.Errorf(request.CodeInvalidApproval, "change", "the era is ending already")
+		return request.Errorf(request.CodeInvalidApproval, "change", "the era is ending already; wait for that, or cancel it")
+	case change.Replaces != nil:
+		return t.objectionToReplace(change.Replaces)
 	}
 	return nil
 }
 
-// countReady reports whether the era ends with this epoch. It comes before the epoch's changes of rules, so that only
-// words which were ordered after the vote count.
-func (t *Treasury) countReady(in []Input) (ends bool) {
-	before := t.group().closing
+// countReady notes whether the era ends with this epoch. It comes before the epoch's changes of rules, so that no repeal
+// takes effect in an epoch that ends the era.
+//
+// A seat changes only once the members that stay could carry on by themselves. Until then payments go on.
+func (t *Treasury) countReady(in []Input, out *Outcome) {
+	g := t.group()
+	before := g.closing
 	if !before.Voted {
-		return false
+		return
 	}
 	after := before
 	for _, block := range in {
-		if block.Payload.Ready {
+		if block.Payload.Ready == before.Amended {
 			after.ready |= 1 << block.Author
 		}
 	}
-	ends = bits.OnesCount32(after.ready) >= t.charter.Quorum()
-	if ends {
+	quorum := bits.OnesCount32(after.ready) >= t.charter.Quorum()
+	if quorum && (before.Replaces == nil || g.carriesOn(before.Replaces.Seat, after.ready)) {
+		out.EndsEra, out.Replaces = true, before.Replaces
 		after = Closing{Amended: before.Amended}
 	}
 	if after != before {
 		t.setClosing(after)
 	}
-	return ends
 }
 
-// readySpan encodes [Payload.Ready], for the reason that is given at uptimeSpans. It comes just before an uptime.
-var readySpan = Span{1 << 54, 1<<54 + 1}
+// A [Payload.Ready] is encoded as a span from readySpans on, for the reason that is given at uptimeSpans. It comes just
+// before an uptime.
+const readySpans = 1 << 54
 
-func withReady(spans []Span, ready bool) []Span {
-	if !ready {
+func withReady(spans []Span, vote uint64) []Span {
+	if vote == 0 {
 		return spans
 	}
-	return append(slices.Clip(spans), readySpan)
+	return append(slices.Clip(spans), Span{readySpans, readySpans + vote})
 }
 
-func cutReady(spans []Span) (_ []Span, ready bool) {
-	if n := len(spans) - 1; n >= 0 && spans[n] == readySpan {
-		return spans[:n], true
+func cutReady(spans []Span) (_ []Span, vote uint64) {
+	if n := len(spans) - 1; n >= 0 && spans[n].From == readySpans {
+		return spans[:n], spans[n].To - readySpans
 	}
-	return spans, false
+	return spans, 0
 }

@@ -21,7 +21,9 @@ var amend = charter.Change{Action: charter.Amend, Treasury: charter.Group}
 func endsWith(w *treasurytest.World, ready ...int) bool {
 	defer restart(w)
 	return must(step(w, func(member int, p *treasury.Payload) bool {
-		p.Ready = slices.Contains(ready, member)
+		if slices.Contains(ready, member) {
+			p.Ready = max(w.Closing().Amended, 1)
+		}
 		return true
 	})).EndsEra
 }
@@ -76,7 +78,7 @@ func TestPlan6IgnoresAnAmendAndAWordOfReadiness(t *testing.T) {
 func TestAnAmendAndAWordOfReadinessHaveTheFormsOfRelease060(t *testing.T) {
 	g := groupUnder(6, 1).Group
 	approval := must(g.Committee.Approve(g.Keys[0].Identity, amend, time.Unix(1, 0)))
-	sent := treasury.Payload{Ready: true, Uptime: uptime.Reading{Boot: 1, Millis: 2}, Approvals: []*charter.Approval{approval}}
+	sent := treasury.Payload{Ready: 1, Uptime: uptime.Reading{Boot: 1, Millis: 2}, Approvals: []*charter.Approval{approval}}
 	envelope := charter.Change{Action: charter.Cancel, Version: 1 << 63, Cancels: &charter.Selection{Requester: "amend", IDs: []string{"000c"}}}
 	old := treasury.Payload{
 		Submitted: []treasury.Span{{From: 1 << 54, To: 1<<54 + 1}}, Uptime: sent.Uptime,
@@ -88,7 +90,7 @@ func TestAnAmendAndAWordOfReadinessHaveTheFormsOfRelease060(t *testing.T) {
 	got := treasury.ReadPayload(r, g.Charter)
 	require.NoError(t, r.Close())
 	require.NoError(t, got.Verify(g.Committee))
-	require.True(t, got.Ready)
+	require.EqualValues(t, 1, got.Ready)
 	require.Empty(t, got.Submitted)
 	require.Equal(t, amend, got.Approvals[0].Change)
 

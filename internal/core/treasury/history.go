@@ -20,6 +20,8 @@ type Amendment struct {
 	Time    request.Time
 	Voters  []int
 	Voided  bool // it could no longer take effect
+	// Committee is the one that had the voters' seats at the time.
+	Committee *charter.Committee
 }
 
 // recordChange comes before the change voids its approvals.
@@ -29,7 +31,7 @@ func (t *Treasury) recordChange(book *rules.Book, change charter.Change, voided 
 	if change.Action == charter.Pause { // it doesn't wait for the clocks of votes
 		at = g.market.now
 	}
-	m := Amendment{change, change.Version + 1, g.books.now, book.Approvers(change, at), voided}
+	m := Amendment{change, change.Version + 1, g.books.now, book.Approvers(change, at), voided, g.committee}
 	out.Amendments = append(out.Amendments, m)
 	t.writeHistory(change.Treasury, book, m)
 	return m
@@ -50,7 +52,8 @@ func (t *Treasury) writeHistory(n uint32, book *rules.Book, m Amendment) {
 func (a *account) readHistory(n uint32, place uint64) (m Amendment, size int) {
 	a.records.store.Read(historyKey(n, place), func(r *codec.Reader) {
 		size = r.Len()
-		m.Time, m.Voided = a.books.changed.of(r.Uvarint()), r.Bool()
+		change := r.Uvarint()
+		m.Time, m.Voided, m.Committee = a.books.changed.of(change), r.Bool(), a.committeeOf(change)
 		m.Voters = readList(r, a.charter.Size(), 1, func(r *codec.Reader) int { return r.Int(a.charter.Size() - 1) })
 		m.Change = charter.ReadChange(r)
 	})

@@ -9,7 +9,7 @@ import (
 
 // An approval can't be withdrawn, so a pause must void every one in its reach, delivered or not. No epoch could visit
 // all treasuries for that. So from plan 6 on, the version that a treasury's approvals name also counts the group's
-// pauses since its creation, and one addition voids them all.
+// pauses since its creation, and one addition voids them all. A change of a seat counts as such a pause.
 //
 // While treasury 0 is the only one, its pause stands for the group's. It reaches the group's own approvals, and the
 // treasuries that are created during it.
@@ -44,12 +44,18 @@ func (t *Treasury) ignoresPause(change charter.Change, book *rules.Book) bool {
 func (t *Treasury) spreadPause(pause Amendment) {
 	switch r := &t.group().roster; {
 	case pause.Change.Treasury == charter.Group:
-		t.store.Set(pauseKey(r.pauses), appendNumbers(nil, pause.Change.Version))
-		r.pauses++
+		t.voidTreasuriesApprovals(pause.Change.Version)
 	case r.count == 1:
 		t.writeHistory(charter.Group, r.rules.Get(), pause)
 		r.rules.Get().VoidApprovals()
 	}
+}
+
+// voidTreasuriesApprovals raises every treasury's version. Their histories then show the group's change to that version.
+func (t *Treasury) voidTreasuriesApprovals(version uint64) {
+	r := &t.group().roster
+	t.store.Set(pauseKey(r.pauses), appendNumbers(nil, version))
+	r.pauses++
 }
 
 // beginPauses comes before the treasury with the next number is created.

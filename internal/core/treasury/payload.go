@@ -52,7 +52,7 @@ type Payload struct {
 	Uptime      uptime.Reading // of its host, if [Treasury.TakesUptime]; it counts towards MaxSpans
 	FeeRate     bitcoin.Amount // the ledger's advice, for each vbyte; 0 if unknown, or else see [Quote]
 	Full        bool           // the author has no room for new requests
-	Ready       bool           // for the era to end: see era.go; it counts towards MaxSpans
+	Ready       uint64         // the [Closing.Amended] for which the era may end, or 0: see era.go; it counts towards MaxSpans
 	Vote        Vote
 	Batches     []*request.Batch
 	SecondLooks []SecondLook

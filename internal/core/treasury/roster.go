@@ -41,6 +41,7 @@ const (
 	partPassed   = partArrivals + 7
 	partCautious = partArrivals + 8
 	partClosing  = partArrivals + 9
+	partVacated  = partArrivals + 20
 )
 
 var rosterKey = paged.Key{Space: spaceRoster, Part: partRoster}

@@ -13,6 +13,7 @@
 //	caution.go   signers that go on from copies of their data pause the group
 //	reports.go   what enough signers saw in the ledger confirms templates and adds deposits
 //	mined.go     on Bitcoin, what they saw in later blocks frees coins from the limits in relay.go
+//	seats.go     an era's last epoch drops the words of a member that leaves
 //	held.go      a removed key's requests are held in a pause, and released when it is listed again
 //	cancel.go    a requester or the operators cancel a request, and a policy says how many it releases
 //	review.go    a large request is pending until it is approved, or its wait is over (deadlines.go)
@@ -68,9 +69,10 @@ type Outcome struct {
 	Planned    Span
 	Confirmed  []Span // ascending
 	Entries    []Applied
-	Amended    []uint32    // the treasuries that it created, or whose rules got a new version
-	Amendments []Amendment // for the log; the books date them once the epoch is committed
-	EndsEra    bool        // the caller applies no further epoch of this era
+	Amended    []uint32             // the treasuries that it created, or whose rules got a new version
+	Amendments []Amendment          // for the log; the books date them once the epoch is committed
+	EndsEra    bool                 // the caller applies no further epoch of this era
+	Replaces   *charter.Replacement // with EndsEra, if the next era begins with a seat changed
 }
 
 // Applied is an entry of the ledger's feed that has taken effect.
@@ -133,7 +135,7 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 	defer func() { t.applying = false }() // a trial can be abandoned midway
 	recorded := t.Requests()
 	t.followVotes(t.group().begin(epoch, in))
-	out.EndsEra = t.countReady(in)
+	t.countReady(in, &out)
 	t.wakeListed(in, &out)
 	for _, block := range in {
 		t.noteSubmitted(block.Author, block.Payload.Submitted)
@@ -147,6 +149,9 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 	}
 	t.followFeed(&out)
 	t.followBlocks(in)
+	if out.Replaces != nil {
+		t.vacate(out.Replaces.Seat, t.Closing().Amended)
+	}
 	for _, a := range t.awake {
 		t.prepare(a, len(out.Entries) > 0)
 	}

@@ -153,7 +153,7 @@ func (w *world) checkArchives() {
 		if n.vault == nil || n.vault.harmed {
 			continue
 		}
-		if _, err := backup.Verify(context.Background(), backup.Place{Store: n.vault, Committee: w.group.Committee, Member: n.member}, true); err != nil {
+		if _, err := backup.Verify(context.Background(), backup.Place{Store: n.vault, Committee: n.seated, Member: n.member}, true); err != nil {
 			w.fail("archive: the backup of %v: %v", n, err)
 		}
 	}

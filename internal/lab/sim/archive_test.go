@@ -32,7 +32,7 @@ func newArchived(t *testing.T) (*calm, *version) {
 	must(genesis.State.Sync())
 	c.limits.CheckpointEpochs, c.limits.BackupLogBytes = 8, 32<<10
 	for member := range c.size {
-		c.nodes = append(c.nodes, &node{w: c.world, index: member, member: member, disk: genesis.Clone(), vault: &vault{Memory: objectstest.NewMemory()}})
+		c.nodes = append(c.nodes, &node{w: c.world, index: member, member: member, disk: genesis.Clone(), vault: &vault{Memory: objectstest.NewMemory()}, tenant: c.firstTenant(member)})
 		c.nodes[member].start()
 	}
 	c.play(2 * time.Second)

@@ -61,7 +61,6 @@ func foundCalmOf(t *testing.T, s shape, seed uint64, coins int, edits ...func(*c
 		c.PlanVersion = cmp.Or(c.PlanVersion, treasury.Version)
 	})...)
 	w.parser, w.limits = replica.NewParser(w.group.Committee), replica.DefaultLimits()
-	w.verifier = w.group.Committee.NewVerifier()
 	w.check, w.clients = newChecker(), clients{byScript: map[string]*version{}}
 	w.check.shareUpTo = w.group.Charter.Policy.ShareUpTo
 	w.ledger = newChain(w, opening)

@@ -215,7 +215,7 @@ func (w *world) checkProof(n *node, record request.Record) {
 	}
 	w.count("status: receipt checked")
 	r := receipt.Cover([]receipt.Proof{record.Proof})[0].Receipt
-	err := w.verifier.Check(r, []receipt.Fact{record.Fact()})
+	err := n.parser().Verifier.Check(r, []receipt.Fact{record.Fact()})
 	if err != nil || (r.Chain == receipt.Confirmations) != (record.Status == request.Confirmed) {
 		w.fail("%v gives a receipt of chain %d for %s as %v: %v", n, r.Chain, record.ID, record.Status, err)
 	}

@@ -18,7 +18,7 @@ import (
 // In the million seeds from firstEnding on, in any range, operators keep voting to end the era.
 const firstEnding = 80_000_000
 
-func (w *world) endsEras() bool { return w.Seed%1e9/1e6 == firstEnding/1e6 }
+func (w *world) endsEras() bool { return w.Seed%1e9/1e6 == firstEnding/1e6 || w.changesSeats() }
 
 // era is one that the operators' vote began. The zero value is that in which the live plan first ran.
 type era struct {
@@ -50,7 +50,11 @@ func (w *world) keepEndingEras() {
 		return
 	}
 	w.duringStorm(pick(w, 15, 40, 100), func() {
-		if !w.holding() { // each era restarts a copy of the state, so a slow one never ends while they keep coming
+		switch {
+		case w.holding(): // each era restarts a copy of the state, so a slow one never ends while they keep coming
+		case w.changesSeats():
+			w.voteOnSeats()
+		default:
 			w.voteToEndEra()
 		}
 	})
@@ -88,6 +92,15 @@ func (n *node) readEra() {
 func (p *process) leave() {
 	w, n := p.w, p.node
 	err := p.replica.Close()
+	if next := p.replica.NextCommittee(); next.Era() > n.known.Era() {
+		n.known = next
+	}
+	if err == nil && n.departs() {
+		p.noteEra(group.FirstEra(p.replica.NextCommittee()))
+		n.kill()
+		n.retired = true
+		return
+	}
 	if err == nil {
 		err = n.disk.Convert(store.EmptyLogs, p.begin)
 	}
@@ -98,17 +111,21 @@ func (p *process) leave() {
 	}
 	hook := n.disk.Hook
 	n.kill()
-	n.hasState, w.lost[n.index].pending = n.keptState(), nil
-	if !n.hasState {
-		w.count("era: begun without its state")
-		n.diverged = false
-	}
+	n.followConversion()
 	n.disk.Hook = hook
 	n.start()
 	w.vigil.follow(p)
 }
 
-// begin checks that all signers begin the same era. Its certificate may outlive a conversion that fails.
+func (n *node) followConversion() {
+	n.hasState, n.w.lost[n.index].pending = n.keptState(), nil
+	if !n.hasState {
+		n.w.count("era: begun without its state")
+		n.diverged = false
+	}
+}
+
+// begin notes the era at once, since its certificate may outlive a conversion that fails.
 func (p *process) begin(draft store.Disk) error {
 	if err := p.replica.Begin(draft); err != nil {
 		return err
@@ -120,16 +137,23 @@ func (p *process) begin(draft store.Disk) error {
 	if begun.Number > p.replica.Era()+1 {
 		w.count("era: several missed")
 	}
+	p.noteEra(begun)
+	return nil
+}
+
+// noteEra checks that all signers go on to the same era.
+func (p *process) noteEra(begun group.Era) {
+	w := p.w
 	parser := w.parser.In(begun)
 	if known, ok := w.eraNumbered(begun.Number); !ok {
 		w.count("era: ended")
 		w.eras = append(w.eras, era{parser, uint64(len(w.eras)+1) << 40})
 		w.check.top, w.check.atTop = begun.Base, 0
 		p.peek(func() { w.checkFirstState(p.replica.Treasury()) })
-	} else if known.parser.Group.ID != parser.Group.ID {
+		w.seat(parser.Committee, p.replica.Treasury().GroupRules().Version)
+	} else if known.parser.Group.ID != parser.Group.ID || known.parser.Group.Seating != parser.Group.Seating {
 		w.fail("era: %v begins another era %d than its peers", p.node, begun.Number)
 	}
-	return nil
 }
 
 // checkFirstState checks that an era begins with all that clients have heard. It takes the plan of the first signer to
@@ -189,6 +213,7 @@ func (l *liar) endorse(to int, m group.Endorsement) []group.Message {
 	if l.tells(forgeries) {
 		l.w.count("era: forged")
 		forged := group.Era{Number: l.era.number() + 1, Certificate: receipt.Certificate{Statements: slices.Repeat([]receipt.Statement{own}, l.w.quorum)}}
+		forged.Chain = l.parser().Era.Chain
 		return []group.Message{forged, m}
 	}
 	return []group.Message{group.Endorsement(own)}

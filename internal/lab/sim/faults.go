@@ -230,7 +230,7 @@ func (n *node) faulty() bool { return n.liar != nil || n.unsound || n.misreads |
 
 // spoil harms one signer's state, if the fault model has room for that.
 func (w *world) spoil(n *node, harm func(*node)) func() {
-	others := w.nodesWhere(func(o *node) bool { return o.faulty() && o != n && o.index < w.size })
+	others := w.nodesWhere(func(o *node) bool { return (o.faulty() || o.changesHands()) && o != n && o.index < w.size })
 	if n.liar != nil || len(others) >= w.liars {
 		w.count("fault: withheld, to stay within the model")
 		return nil

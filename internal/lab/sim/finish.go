@@ -38,7 +38,7 @@ func (w *world) leaveAQuorum() {
 		n.misreads, n.keptDown = false, false
 		n.start()
 		switch {
-		case n.liar != nil || n.diverged || n.unsound && unsound:
+		case n.liar != nil || n.diverged || !n.signsPayments() || n.unsound && unsound:
 			spare--
 		case n.unsound:
 			unsound = true

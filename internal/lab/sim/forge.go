@@ -76,7 +76,7 @@ func (l *liar) forge(genuine *order.Block, camp, size int) *order.Block {
 	return b
 }
 
-func (l *liar) key() ed25519.PrivateKey { return l.w.group.Keys[l.member].Identity }
+func (l *liar) key() ed25519.PrivateKey { return l.keys.Identity }
 
 // largest is the limit on a payload in this run.
 func (l *liar) largest() int { return l.w.scaled(order.MaxPayload) }
@@ -163,7 +163,7 @@ func (l *liar) falsify(c *replica.Content) {
 		c.Mark = pick(w, 0, c.Mark+1, 1<<60, c.Mark|1<<62)
 	}
 	if w.endsEras() && l.tells(falseStanding) {
-		p.Ready = w.oneIn(2)
+		p.Ready = pick(w, 0, w.groupRules().Version)
 	}
 	if l.means(falsePledges) && len(c.Pledge) > 0 {
 		c.Unsure = true
@@ -202,7 +202,7 @@ func (l *liar) steal(p *treasury.Payload) {
 	case 2:
 		policy := w.group.Charter.Policy
 		policy.Requesters = []charter.Requester{{Name: "thief", Key: b.Key[:]}}
-		a := w.approve(l.member, charter.Change{Action: charter.SetPolicy, Version: w.rules().Version, Policy: &policy})
+		a := w.approveIn(l.parser().Committee, l.key(), charter.Change{Action: charter.SetPolicy, Version: w.rules().Version, Policy: &policy})
 		a.Member = pick(w, l.member, l.member, w.rng.IntN(w.size))
 		p.Approvals = []*charter.Approval{a, a}
 	}

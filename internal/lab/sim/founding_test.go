@@ -33,7 +33,7 @@ func TestALiarCannotHaveARequestRefusedInAGroupsFirstEpoch(t *testing.T) {
 // foundWithoutCoins gives the stopped signers the disks of a new group that imports no coins.
 func (c *calm) foundWithoutCoins() {
 	c.group = chartertest.New(5, 7, func(c *charter.Charter) { c.PlanVersion = treasury.Version })
-	c.parser, c.verifier, c.check = replica.NewParser(c.group.Committee), c.group.Committee.NewVerifier(), newChecker()
+	c.parser, c.check = replica.NewParser(c.group.Committee), newChecker()
 	for _, n := range c.nodes {
 		n.disk = c.newDisk()
 		must(replica.Found(n.disk.Disk, c.group.Charter, nil, nil))

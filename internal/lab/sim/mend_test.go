@@ -71,7 +71,7 @@ func TestAWholeSignerStoresACheckpointWithASuspendedPeersCertificate(t *testing.
 	})
 	c.expectWhole()
 	proof := whole.proof()
-	if err := c.verifier.CheckCertificate(receipt.Outcomes, proof.Head(c.parser.Group.ID), &proof.Certificate); err != nil || forged == 0 {
+	if err := c.parser.Verifier.CheckCertificate(receipt.Outcomes, proof.Head(c.parser.Group.ID), &proof.Certificate); err != nil || forged == 0 {
 		t.Errorf("after %d false certificates it has stored one that gives the error %v", forged, err)
 	}
 }
@@ -86,9 +86,9 @@ func (c *calm) statementsAfter(epoch uint64) (later receipt.Certificate) {
 		}
 		return err != nil
 	}))
-	for member := range c.verifier.WeakQuorum {
+	for member := range c.parser.Verifier.WeakQuorum {
 		heads := receipt.Heads{receipt.Outcomes: head.Next(later.Links[0])}
-		later.Statements = append(later.Statements, *c.verifier.Sign(member, c.group.Keys[member].Identity, heads))
+		later.Statements = append(later.Statements, *c.parser.Verifier.Sign(member, c.group.Keys[member].Identity, heads))
 	}
 	return later
 }

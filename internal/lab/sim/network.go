@@ -96,7 +96,7 @@ func (w *world) post(from *node, out group.Outgoing) replica.Message {
 		m = w.net.script(from, out.Peer, m)
 	}
 	for _, to := range w.nodes {
-		if m == nil || to.member != out.Peer || to.process == nil {
+		if m == nil || to.member != out.Peer || to.process == nil || !linked(from, to) {
 			continue
 		}
 		read := m
@@ -175,7 +175,7 @@ func (w *world) transmit(from, to *node, m replica.Message, lane peer.Lane, size
 
 // connect tells two running nodes that their link is up.
 func (w *world) connect(a, b *node) {
-	if a.member == b.member || a.process == nil || b.process == nil {
+	if a.member == b.member || a.process == nil || b.process == nil || !linked(a, b) {
 		return
 	}
 	for _, end := range [][2]*node{{a, b}, {b, a}} {

@@ -42,15 +42,16 @@ type node struct {
 	process       *process       // nil while it is down
 	cutter        *cutter        // runs in place of a process until the cut
 	draft         *memstore.Disk // of an old release's disk
-	era           era            // of its last start
-	liar          *liar          // nil if it is honest
-	skew          time.Duration
-	feedLag       time.Duration // what the ledger's feed takes to reach it, on top of the usual
-	feedStuck     bool          // its streams show no entry
-	full          bool          // its disk has no room for new requests
-	syncing       syncing
-	keptDown      bool
-	starts        int
+	tenant
+	era       era   // of its last start
+	liar      *liar // nil if it is honest
+	skew      time.Duration
+	feedLag   time.Duration // what the ledger's feed takes to reach it, on top of the usual
+	feedStuck bool          // its streams show no entry
+	full      bool          // its disk has no room for new requests
+	syncing   syncing
+	keptDown  bool
+	starts    int
 
 	unsound    bool          // its disk is old or empty, and it has not recovered since
 	misreads   bool          // it will misread the next batch, as another version of the program might
@@ -91,7 +92,7 @@ type process struct {
 }
 
 func (w *world) addNode(member int, disk *memstore.Disk) *node {
-	n := &node{w: w, index: len(w.nodes), member: member, disk: disk}
+	n := &node{w: w, index: len(w.nodes), member: member, disk: disk, tenant: w.firstTenant(member)}
 	w.nodes = append(w.nodes, n)
 	n.start()
 	return n
@@ -108,12 +109,13 @@ func (n *node) clock() time.Time { return firstDay.Add(n.w.now + n.skew) }
 
 func (n *node) start() {
 	w := n.w
-	if n.process != nil || n.cutter != nil || n.keptDown {
+	if n.process != nil || n.cutter != nil || n.keptDown || n.retired {
 		return
 	}
 	if w.logf("%v starts", n); n.startCut() {
 		return
 	}
+	n.join()
 	n.readEra()
 	p := &process{node: n, life: uint64(w.rng.Uint32()), twins: map[place]int{}, awaiting: map[*[]string]bool{}}
 	p.events = replica.EventStream{Filter: treasury.Filter{Statuses: 0xff, Deposits: true, Transactions: true}, Scope: access.Everything}
@@ -146,7 +148,7 @@ func (p *process) config() replica.Config {
 	limits := w.limits
 	limits.LendFrom = p.lendFrom()
 	return replica.Config{
-		Committee: w.group.Committee, Identity: w.group.Keys[n.member].Identity, Incarnation: p.life, Uptime: p.uptime,
+		Committee: n.known, Identity: n.keys.Identity, Incarnation: p.life, Uptime: p.uptime,
 		Workers: 1, Limits: limits, Backup: n.backupConfig(), LiftHalt: n.liftHalt, Log: slog.New(slog.DiscardHandler),
 	}
 }
@@ -253,6 +255,10 @@ func (p *process) resume() {
 
 func (p *process) advance(now time.Time) {
 	p.advancing = false
+	if p.known.Era() > p.replica.Era() && p.replica.Leaving() { // by its file of eras
+		p.leave()
+		return
+	}
 	early := replica.Effects{Effects: group.Effects{Send: p.replica.Release(now)}}
 	if p.liar == nil && len(early.Send) > 0 {
 		p.checkTurn(early)
@@ -359,6 +365,9 @@ func (p *process) sendAll(messages []group.Outgoing) {
 func (p *process) work(out replica.Effects) {
 	w, r := p.w, p.replica
 	for _, job := range out.Sign {
+		if !r.Committee().Holds(p.member) {
+			w.fail("seats: %v signs a payment, though it has no key of the wallet", p.node)
+		}
 		signatures := make([]cosign.Signatures, len(job.Items))
 		for i, item := range job.Items {
 			if signatures[i] = sign(p.member, item.Template); p.liar == nil {

@@ -79,9 +79,16 @@ func (w *world) putToOperators(change charter.Change) {
 	for _, member := range w.rng.Perm(w.size)[:w.quorum] {
 		n, approval := pick(w, w.nodes...), w.approve(member, change)
 		n.call(func(p *process, now time.Time) {
-			p.replica.Approve(now, approval, func(err error) { n.answers(err) })
+			if w.believes(p, approval) {
+				p.replica.Approve(now, approval, func(err error) { n.answers(err) })
+			}
 		})
 	}
+}
+
+// believes is the API's check of an approval, which fails where either side has missed a change of its seat.
+func (w *world) believes(p *process, a *charter.Approval) bool {
+	return w.group.Committee.Era() == 0 || p.replica.Committee().VerifyApproval(a) == nil
 }
 
 // preview asks an honest signer that has the change's version of the rules what it would do to held requests.
@@ -118,8 +125,12 @@ func (w *world) unlistedKeys(policy *charter.Policy) (keys []ed25519.PublicKey) 
 }
 
 func (w *world) approve(member int, change charter.Change) *charter.Approval {
+	return w.approveIn(w.group.Committee, w.group.Keys[member].Identity, change)
+}
+
+func (w *world) approveIn(c *charter.Committee, identity ed25519.PrivateKey, change charter.Change) *charter.Approval {
 	expires := firstDay.Add(w.now + maxSkew + time.Hour)
-	approval, err := w.group.Committee.Approve(w.group.Keys[member].Identity, change, expires)
+	approval, err := c.Approve(identity, change, expires)
 	must(err)
 	return approval
 }

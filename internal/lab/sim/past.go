@@ -73,7 +73,7 @@ func (p *past) live() {
 }
 
 func (p *past) open(member int, disk *memstore.Disk) *oldSigner {
-	n := &node{w: p.w, index: member, member: member, disk: disk, keptDown: true}
+	n := &node{w: p.w, index: member, member: member, disk: disk, keptDown: true, tenant: p.w.firstTenant(member)}
 	cfg := n.cutConfig(0, true)
 	cfg.Word = "" // no old release stores it
 	s, err := cut.Open(n.clock(), cfg, disk.Disk)

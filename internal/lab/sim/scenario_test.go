@@ -49,6 +49,7 @@ type scenario struct {
 	*calm
 	lines   []string
 	told    map[string]bool
+	closing map[*process]bool // at the last look
 	repairs []func()
 }
 
@@ -68,7 +69,7 @@ func newScenario(t *testing.T, d *datadriven.TestData) *scenario {
 		n.start()
 	}
 	c.play(time.Second)
-	s := &scenario{calm: c, told: map[string]bool{}}
+	s := &scenario{calm: c, told: map[string]bool{}, closing: map[*process]bool{}}
 	c.setScript(s.overhear)
 	return s
 }
@@ -111,6 +112,10 @@ func (s *scenario) command(verb string, args []string) {
 		s.changeRules(map[string]charter.Action{"pause": charter.Pause, "resume": charter.Resume}[args[0]])
 	case "end-era":
 		s.voteToEndEra()
+	case "replace": // SIGNER rotation|willing|key is lost
+		s.vote(s.replacement(s.number(args[0]), departure(strings.Join(args[1:], " "))))
+	case "repeal":
+		s.vote(s.repeal())
 	case "ledger":
 		s.commandLedger(args)
 	default:
@@ -121,6 +126,14 @@ func (s *scenario) command(verb string, args []string) {
 			each[verb](s.nodes[s.number(signer)])
 		}
 	}
+}
+
+// vote has the first five operators approve a change, through the first honest signer that runs. It traces any objection.
+func (s *scenario) vote(change charter.Change) {
+	through := s.honestPlans()[0]
+	why := through.replica.Treasury().Objection(change)
+	s.note(why != nil, "the vote is refused: %v", why)
+	s.approveThrough(through.node, change)
 }
 
 func (s *scenario) commandLedger(args []string) {
@@ -219,8 +232,14 @@ func (s *scenario) noteEvents() {
 			r := s.report(i)
 			s.note(r.Snapshots > 0, "%v has copied a peer's state", n)
 			s.note(r.Snapshots == 0 && r.Replayed > 0, "%v has replayed a peer's history", n)
-			s.note(n.process.replica.Status() != nil && n.process.replica.Status().Closing.Voted, "era %d is closing", r.Era)
+			closing := n.process.replica.Status() != nil && n.process.replica.Status().Closing.Voted
+			s.note(closing, "era %d is closing", r.Era)
+			s.note(s.closing[n.process] && r.Ready && !closing, "era %d goes on after all", r.Era)
+			s.closing[n.process] = closing
 			s.note(r.Era > 0, "era %d has begun", r.Era)
+			if t, changed := n.process.replica.Committee().Began(); changed {
+				s.note(true, "%s has seat %d from era %d on, with the wallet key: %v", t.Member.Name, t.Seat, t.Era, n.process.replica.Committee().Holds(t.Seat))
+			}
 			s.note(r.Twins != 0, "a signer holds twins")
 		}
 	}

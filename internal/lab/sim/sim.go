@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
-	"quorate/internal/core/receipt"
 	"quorate/internal/core/replica"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -51,7 +50,6 @@ type world struct {
 
 	group     *chartertest.Group
 	parser    *replica.Parser
-	verifier  *receipt.Verifier
 	limits    replica.Limits
 	signTime  time.Duration // what a template costs a signer; zero in the seeded runs
 	idleDelay time.Duration // zero outside the seeded runs, whose scripts count on a load making many epochs
@@ -66,6 +64,7 @@ type world struct {
 	succession succession
 	upgrade    upgrade
 	eras       []era
+	seating    seating
 	notarized  map[notarized]bool
 	outbreaks  []*outbreak
 	lost       [maxNodes]losses
@@ -172,7 +171,7 @@ func (w *world) build() {
 	if !imported {
 		coins = nil
 	}
-	w.parser, w.verifier = replica.NewParser(w.group.Committee), w.group.Committee.NewVerifier()
+	w.parser = replica.NewParser(w.group.Committee)
 	w.drawLimits()
 	w.clients = clients{byScript: map[string]*version{}}
 	w.ledger = newChain(w, opening)

@@ -28,7 +28,7 @@ func (w *world) waitError() time.Duration {
 }
 
 // mayTie reports whether the honest signers can disagree on whether a window has passed. A clock that was set may
-// stand for a freeze.
+// stand for a freeze, and a seat that changes counts as rebooted.
 func (w *world) mayTie() bool {
-	return w.check.clockSteps > 0 || w.reboots() && slices.ContainsFunc(w.nodes, func(n *node) bool { return n.starts > 1 })
+	return w.check.clockSteps > 0 || w.group.Committee.Era() > 0 || w.reboots() && slices.ContainsFunc(w.nodes, func(n *node) bool { return n.starts > 1 })
 }

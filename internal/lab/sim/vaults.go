@@ -34,6 +34,7 @@ type vault struct {
 	saveStalls       int               // these hold up all but the log
 	stalled          []func()          // the jobs that wait for the end of a stall
 	earlier          map[string][]byte // its objects at some earlier time
+	newcomers        bool              // it is that of a new identity, which began it in the run
 	harmed           bool              // objects were lost or changed
 	sent             uint64            // the round of the last block that its signer has sent, with its era's offset
 	sentAtLoss       uint64            // the same, when its signer's disk was lost
@@ -138,7 +139,7 @@ func (n *node) checkRestorable(round uint64) {
 
 // checkNoTwins looks at a restored disk for a block that only the backup got, beside the one that was signed in its place.
 func (n *node) checkNoTwins(disk *memstore.Disk) {
-	own, isOwn := map[uint64][]byte{}, n.w.parser.BlocksOf(n.member)
+	own, isOwn := map[uint64][]byte{}, n.parser().BlocksOf(n.member)
 	must(disk.Blocks.Read(0, func(round uint64, data []byte) bool {
 		if !isOwn(data) {
 			return true
@@ -154,7 +155,7 @@ func (n *node) checkNoTwins(disk *memstore.Disk) {
 // inspect opens a disk of the signer's in a replica that never runs.
 func (n *node) inspect(disk *memstore.Disk) (*replica.Replica, error) {
 	return replica.Open(n.clock(), replica.Config{
-		Committee: n.w.group.Committee, Identity: n.w.group.Keys[n.member].Identity, Workers: 1, Limits: n.w.limits, Log: slog.New(slog.DiscardHandler),
+		Committee: n.seated, Identity: n.keys.Identity, Workers: 1, Limits: n.w.limits, Log: slog.New(slog.DiscardHandler),
 	}, disk.Disk)
 }
 
@@ -335,6 +336,10 @@ func (w *world) troubleVaults() {
 func (n *node) restoreVault() (current bool) {
 	w, disk := n.w, n.w.newDisk()
 	contents, err := n.readVault(disk)
+	if errors.Is(err, backup.ErrNone) && n.vault.newcomers && (n.vault.sent == 0 || n.vault.lapse > 0) {
+		w.count("seats: disk lost before its first backup")
+		n.vault.harmed = true
+	}
 	if err != nil {
 		if w.count("backup: refused"); !n.vault.harmed {
 			w.fail("backup: %v can't be restored: %v", n, err)
@@ -355,7 +360,7 @@ func (n *node) restoreVault() (current bool) {
 
 // readVault adds its era's offset to the backup's round.
 func (n *node) readVault(into *memstore.Disk) (backup.Contents, error) {
-	from := backup.Place{Store: n.vault.store(), Committee: n.w.group.Committee, Member: n.member}
+	from := backup.Place{Store: n.vault.store(), Committee: n.seated, Member: n.member}
 	contents, err := backup.Restore(context.Background(), from, into.Disk, func(disk store.Disk, legs []backup.Leg, last []byte) error {
 		n.w.count("backup: restored across an era's end")
 		if len(legs) > 1 {

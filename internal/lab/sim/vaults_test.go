@@ -18,7 +18,7 @@ func newBacked(t *testing.T) *calm {
 	c, genesis := foundCalm(t, 1, 100)
 	c.limits.CheckpointEpochs = 32
 	for member := range c.size {
-		c.nodes = append(c.nodes, &node{w: c.world, index: member, member: member, disk: genesis.Clone(), vault: &vault{Memory: objectstest.NewMemory()}})
+		c.nodes = append(c.nodes, &node{w: c.world, index: member, member: member, disk: genesis.Clone(), vault: &vault{Memory: objectstest.NewMemory()}, tenant: c.firstTenant(member)})
 	}
 	c.bringUp(0, 1, 2, 3, 4, 5, 6)
 	c.awaitVaults()

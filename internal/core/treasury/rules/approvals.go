@@ -80,6 +80,9 @@ func (b *Book) VoidApprovals() {
 	}
 }
 
+// Forget drops one member's approvals.
+func (b *Book) Forget(seat int) { *b.member(seat) = member{dirty: true} }
+
 // Wants reports whether [Book.Approve] could change anything, now or once the book has caught up
 // with the approval's version.
 func (b *Book) Wants(a *charter.Approval, now int64) bool {
@@ -100,7 +103,7 @@ func (b *Book) applies(a *charter.Approval, now int64) bool {
 		return true
 	case change.Action == charter.Resume:
 		return b.paused && !expired
-	case change.Action == charter.Cancel, change.Action == charter.Create, change.Action == charter.Amend:
+	case change.Action == charter.Cancel, change.Action == charter.Create, change.Action == charter.Amend, change.Action == charter.Repeal:
 		return !expired
 	case change.Action == charter.Assign: // a closed group's handover is final
 		return !expired && !b.Closed()
