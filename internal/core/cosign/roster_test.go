@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/order"
 )
 
@@ -20,6 +21,28 @@ func TestCollectorsThatAreCutOffCostNoTimeout(t *testing.T) {
 	g.run(t, 5*time.Millisecond)
 	if len(g.accepted) != batchSize || g.signers[0].Widened != 0 {
 		t.Errorf("%d accepted, after %d timeouts", len(g.accepted), g.signers[0].Widened)
+	}
+}
+
+func TestSignersWithoutAKeyCostNoTimeout(t *testing.T) {
+	g := newGroup(0)
+	g.committed = batchSize
+	keyless := NewRoster(7).pick(0, 5).first(2)
+	for _, c := range g.signers {
+		for signer := range keyless.All() {
+			c.roster.Excuse(signer)
+		}
+		c.Plan(g.now, func(yield func(uint64, *bitcoin.Template) bool) {
+			for n := range uint64(batchSize) {
+				yield(n, &bitcoin.Template{Inputs: make([]bitcoin.Coin, 1)})
+			}
+		})
+	}
+	g.run(t, 5*time.Millisecond)
+	for self, c := range g.signers {
+		if len(g.accepted) != batchSize || c.Widened != 0 || keyless.Has(self) != (c.Signatures == 0) {
+			t.Errorf("%d accepted; signer %d made %d signatures, with %d timeouts", len(g.accepted), self, c.Signatures, c.Widened)
+		}
 	}
 }
 

@@ -159,7 +159,7 @@ func (p *process) noteEra(begun group.Era) {
 // checkFirstState checks that an era begins with all that clients have heard. It takes the plan of the first signer to
 // begin that era, which has gathered the certificate.
 func (w *world) checkFirstState(t *treasury.Treasury) {
-	if t == nil || t.Err() != nil {
+	if t == nil || t.Err() != nil || w.check.restored {
 		return
 	}
 	for _, r := range w.clients.requests {

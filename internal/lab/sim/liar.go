@@ -196,6 +196,10 @@ func (l *liar) send(out group.Outgoing) {
 			w.send(l.node, out.Peer, data)
 		}
 		return
+	case group.Era:
+		if m.Chain != nil && l.tells(forgeries) {
+			l.cutChain(out.Peer, m)
+		}
 	case replica.Index:
 		out.Data = replica.Encode(l.index(m))
 	case replica.Shares:

@@ -203,3 +203,10 @@ func (n *node) changesHands() bool {
 
 // signsPayments reports whether the seat has a key of the wallet, and is sure to keep it.
 func (n *node) signsPayments() bool { return n.w.group.Committee.Holds(n.member) && !n.changesHands() }
+
+// cutChain offers a peer the liar's era as if its last change of members had not been.
+func (l *liar) cutChain(to int, e group.Era) {
+	l.w.count("seats: chain cut short")
+	e.Chain = group.FirstEra(l.parser().Committee.Previous()).Chain
+	l.w.send(l.node, to, group.Encode(e))
+}

@@ -1,0 +1,113 @@
+package group
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/base/objects/objectstest"
+	"quorate/internal/base/store"
+	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/catchup"
+	"quorate/internal/core/receipt"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
+)
+
+// eraOf returns a later era that the first five of a group's members have signed.
+func eraOf(g *chartertest.Group, number uint64) Era {
+	p := NewParser(g.Committee, new(adder))
+	e := Era{Number: number, Base: 100, Chain: p.Era.Chain}
+	for member := range 5 {
+		s := p.Verifier.Sign(member, g.Keys[member].Identity, receipt.Heads{receipt.Outcomes: p.firstHead(&e)})
+		e.Certificate.Statements = append(e.Certificate.Statements, *s)
+	}
+	return e
+}
+
+func allReplaced() *chartertest.Group {
+	g := seven
+	for seat, name := range []string{"hal", "ida", "joe", "kim", "lou", "max"} {
+		g = g.Replacing(seat+1, name)
+	}
+	return g
+}
+
+func TestAMemberFollowsAnyNumberOfChangesInOneStep(t *testing.T) {
+	m, last := founded(t), allReplaced()
+	for _, e := range []Era{FirstEra(last.Committee), eraOf(last, 20)} {
+		checked, err := m.parser.Parse(Encode(e))
+		require.NoError(t, err)
+		require.Equal(t, last.Committee.Members(), m.parser.In(checked.(Era)).Committee.Members())
+	}
+}
+
+func TestAnEraIsWorthlessWithALinkCutOffOrAdded(t *testing.T) {
+	one := seven.Replacing(6, "hal")
+	two := one.Replacing(5, "ida")
+	with := func(e Era, g *chartertest.Group) Era {
+		e.Chain = chainOf(g.Committee)
+		return e
+	}
+	for name, e := range map[string]Era{
+		"the first of a committee, as the one before's": with(FirstEra(two.Committee), one),
+		"a later one, as the one before's":              with(eraOf(two, 9), one),
+		"a later one, as the founders'":                 with(eraOf(two, 9), seven),
+		"the founders', as a later committee's":         with(eraOf(seven, 9), one),
+	} {
+		_, err := NewParser(seven.Committee, new(adder)).Parse(Encode(e))
+		require.Error(t, err, name)
+	}
+}
+
+func TestRetiredIdentitiesLeadNobodyWhoHasSeenThemGo(t *testing.T) {
+	present := allReplaced()
+	p := NewParser(present.Committee, new(adder))
+	rival := seven.Seating(charter.Transition{Era: 50, Seat: 6}, "eve", seven.Heir(6, "eve"))
+	for name, e := range map[string]Era{"an era": eraOf(seven, 50), "a committee": FirstEra(rival.Committee), "its era": eraOf(rival, 51)} {
+		_, err := p.Parse(Encode(e))
+		require.ErrorIs(t, err, charter.ErrFork, name)
+	}
+
+	// A member that was away takes the chain that its operator brings, whatever they have told it meanwhile.
+	m := founded(t)
+	m.Receive(start, 1, eraOf(seven, 50))
+	m.Learn(present.Committee)
+	next, _ := m.NextEra()
+	require.Equal(t, FirstEra(present.Committee), next)
+}
+
+func TestOnlyTheErasOwnFirstProofNeedsNoSignaturesOfItsMembers(t *testing.T) {
+	p := NewParser(allReplaced().Committee, new(adder))
+	require.True(t, p.certifies(p.Era.firstProof()))
+	other, err := catchup.DecodeStateProof(p.Era.firstProof().Append(nil))
+	require.NoError(t, err)
+	other.State.Digest[0]++
+	require.False(t, p.certifies(other))
+}
+
+func TestADiskJoinsOnlyALaterCommitteeOfItsOwnChain(t *testing.T) {
+	disk, one := memstore.New().Disk, seven.Replacing(6, "hal")
+	require.NoError(t, Join(disk, one.Committee))
+	c, err := CommitteeOf(disk.Facts.Get(store.Era), seven.Committee)
+	require.NoError(t, err)
+	require.Equal(t, one.Committee.Seating(), c.Seating())
+	require.False(t, TookPart(disk))
+	require.Error(t, Join(disk, one.Committee))
+	require.ErrorIs(t, Join(disk, seven.Replacing(5, "eve").Replacing(4, "fay").Committee), charter.ErrFork)
+}
+
+func TestANewIdentityInheritsNoLapse(t *testing.T) {
+	b := foundedBacked(t, 0)
+	b.lapse()
+	next := seven.Replacing(0, "signer0-again")
+	require.NoError(t, b.bare.Convert(store.EmptyLogs, func(draft store.Disk) error { return Join(draft, next.Committee) }))
+	m, err := Open(b.now, Config{
+		Charter: seven.Charter, Identity: next.Keys[0].Identity, Incarnation: 2, Parser: NewParser(next.Committee, new(adder)),
+		Limits: DefaultLimits(), Backup: Backup{Store: objectstest.NewMemory()}, Log: slog.New(slog.DiscardHandler),
+	}, b.bare.Disk, new(adder), new(Outbox))
+	require.NoError(t, err)
+	require.Empty(t, m.backing.lapses.list(), "peers would stop at it, as at a forgery")
+	require.True(t, m.backing.bound, "nobody knows that it goes on without its backup")
+}
