@@ -1,5 +1,7 @@
 # A frozen host backs no refusal
 
+This rule was replaced: see [No refusal rests on a clock](no-refusal-rests-on-a-clock.md).
+
 **The problem.** Windows go by uptime, which stands still in a frozen virtual machine. Three such hosts backed a final `volume_limit` after the window had passed. [A reboot gains no time](a-reboot-gains-no-time.md) had left that as a limit, and a review pointed out that it is a wrong answer. A test of the plan showed it with a freeze of 90 minutes in an hour's window.
 
 **The rule,** in plan 7. A member backs a refusal only while the window is open by its uptime plus every step ahead of its wall clock. The steps end no wait. They go into the list that holds its reboots, as time that it may have missed, so nothing new is stored.

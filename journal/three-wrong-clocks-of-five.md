@@ -32,4 +32,16 @@ The same holds with S later than T. A date can't be mended afterwards, since a s
 
 **Cost.** While two clocks are over a minute fast, an entry waits for one more vote each minute. Two liars can cause such a wait, of up to 8 epochs, again and again.
 
-**Tests.** `TestThreeWrongClocksAmongTheFirstFiveMisdateNothing` fails without the rule. `TestTwoFastClocksAndTwoDeathsDelayADateOnlyBriefly` is history A. History B is an expected failure, `TestThreeSlowClocksMisdateNothingHoweverLateTwoRightOnesAre`.
+**Tests.** `TestThreeWrongClocksAmongTheFirstFiveMisdateNothing` fails without the rule. `TestTwoFastClocksAndTwoDeathsDelayADateOnlyBriefly` is history A. History B is `TestThreeWrongClocksMisdateOnlyIfTwoRightOnesComeAfterTheWait`, which pins the exact line: the two may miss 8 epochs behind slow clocks, and 63 behind fast ones.
+
+## An attempt to break the proof
+
+A second engineer tried three ways.
+
+| attack | result |
+|---|---|
+| Blocks carry uptimes too, which the proof leaves out. In the test, the three slow hosts' uptimes show that an hour has passed. | That staging could indeed be told from A. But let all five reboot in the idle spell, in both histories: their uptimes then say nothing, and the proof stands. A rule for the one staging would be another detector, and end no class. |
+| Go by the later time whenever two members' uptimes show it. | Two liars could then date the books in the future while 6 and 7 are late, and a date in the future misdates all that follows. |
+| Promise 5 demands payments, and not dates. Record the request at once, and date it only when four clocks agree. | This is the proof's hidden premise: a record has its date from the start. Without it, three wrong clocks of seven would misdate nothing. But in history A the date never comes, so lists and statements by period would wait until an operator mends a clock, and every answer with `received_at` would need a form without it. Four wrong clocks would still misdate. Reasoned only, and not built. |
+
+So the proof holds for a service whose records are dated as they are made. The protocol's page now says so.

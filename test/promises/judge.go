@@ -257,10 +257,11 @@ func (j *judge) checkRising(id any, r *request, known sighting) {
 // checkRefusal checks that a request was refused for a true reason, or else could be paid.
 func (j *judge) checkRefusal(n int, r *request) {
 	no := r.firstReturn[refused]
+	earlierPlan := j.currentFrom > 0 && r.sent.at < j.currentFrom+j.within // which refused for a window that was full
 	switch {
 	case !no.seen() && r.form != unpayable,
 		r.refusal == "insufficient_funds" && r.form == unpayable,
-		r.refusal == "volume_limit" && j.rules.maybe[limited].touch(window{r.sent.at, no.at}):
+		r.refusal == "volume_limit" && (r.form == unpayable || earlierPlan) && j.rules.maybe[limited].touch(window{r.sent.at, no.at}):
 	case r.refusal == "insufficient_funds" && r.form == refilled:
 		j.violate(staleRefusal, "%s was sent at %v, after the ledger confirmed its money, and refused at %v", j.Tag.id(n), r.sent, no)
 	default:
@@ -321,14 +322,19 @@ func (j *judge) checkNoRoom(id any, sent, known sighting) {
 	}
 }
 
-// checkWait returns the time from the first send to the final answer, less the outages and pauses.
+// checkWait returns the time from the first send to the final answer, less the outages and pauses, and less a
+// volume limit that the request was told to wait for.
 func (j *judge) checkWait(n int, r *request) time.Duration {
 	done := r.first(confirmed, refused)
 	if !done.seen() {
 		j.violate(tooSlow, "%s was sent at %v, and never finished", j.Tag.id(n), r.sent)
 		return j.rules.excused.outside(r.sent.at, j.end.Return)
 	}
-	wait := j.rules.excused.outside(r.sent.at, done.at)
+	excused := j.rules.excused
+	if r.wasShort {
+		excused = j.rules.limitExcused
+	}
+	wait := excused.outside(r.sent.at, done.at)
 	j.longestOwed = max(j.longestOwed, j.rules.excused.outside(r.first(received, refused).at, done.at))
 	if wait > j.within {
 		j.violate(tooSlow, "%s took %.2fs outside outages: sent %v, known %v, committed %v, finished %v",

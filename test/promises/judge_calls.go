@@ -149,12 +149,16 @@ func (j *judge) addAnswer(e *entry, it item, res result) {
 func (j *judge) addOpenAnswer(e *entry, it item, res result) {
 	j.tally.open++
 	code := res.code()
-	if code != "paused" && code != "undecided" && code != "unavailable" && (code != "key_not_listed" || !e.Late) || res.Error.Final || res.Retry {
+	expected := slices.Contains([]string{"paused", "undecided", "unavailable", "short_of_volume"}, code) || code == "key_not_listed" && e.Late
+	if !expected || res.Error.Final || res.Retry {
 		j.violate(wrongAnswer, "%+v got %+v, %+v at %v", it, res, res.Error, sight(e, e.Return))
 		return
 	}
 	if code != "key_not_listed" { // which says nothing of the id
 		j.observe(e, res)
+	}
+	if code == "short_of_volume" {
+		j.request(it.N).wasShort = true
 	}
 	if code == "undecided" && (it.mayLackFunds() || e.firstAwaitsFunds(it.N)) {
 		return

@@ -36,6 +36,7 @@ type ruleLog struct {
 
 	maybe, surely map[string]windows // when each state held
 	excused       windows            // outages and pauses, sorted
+	limitExcused  windows            // and volume limits
 
 	slowestPause time.Duration
 	left, limit  int64
@@ -94,6 +95,8 @@ func (j *judge) checkRules() {
 	}
 	l.excused = slices.Concat(j.outages, l.maybe[paused])
 	l.excused.sort()
+	l.limitExcused = slices.Concat(l.excused, l.maybe[limited])
+	l.limitExcused.sort()
 	for _, s := range l.answers {
 		switch {
 		case s.what == served && !l.maybe[listed].touch(s.window):
@@ -102,6 +105,7 @@ func (j *judge) checkRules() {
 			s.what == groupPaused && !l.maybe[restored].touch(s.window),
 			s.what == "unavailable" && !j.filled.touch(s.window),
 			s.what == "undecided" && !l.maybe[limited].touch(s.window),
+			s.what == "short_of_volume" && !l.maybe[limited].touch(s.window),
 			s.what == ranOut && !l.maybe[limited].touch(s.window) && !j.outages.touch(s.window),
 			s.what == "key_not_listed" && l.surely[listed].cover(s.window):
 			j.violate(wrongAnswer, "signer %d answered %s with no cause, in a call from %v to %v", s.signer, s.what, s.from, s.to)

@@ -169,6 +169,8 @@ func TestPlantedBreachesOfTheRulesAreCaught(t *testing.T) {
 			s["no"].Call, s["no"].Return = 40*ms, 41*ms
 		}},
 		"paid on resume":        {strayPayment, func(s story) { s.pay("tx", item{0, otherAmount}, 0) }},
+		"short with no limit":   {wrongAnswer, func(s story) { s["paused"] = leftOpen(21*ms, item{0, otherAmount}, "short_of_volume") }},
+		"refused for a window":  {wrongRefusal, func(s story) { s["no"] = refusalOf(item{N: 2}, "volume_limit"); s["op 2"].Call = 0 }},
 		"paused is final":       {wrongAnswer, func(s story) { s["paused"].Results[0].Error.Final = true }},
 		"paused after resume":   {wrongAnswer, func(s story) { s["paused"].Call, s["paused"].Return = 66*ms, 67*ms }},
 		"known id is paused":    {forgotten, func(s story) { s["paused"].Call = 121 * ms }},

@@ -77,6 +77,7 @@ type request struct {
 	sent      sighting // the first call with a valid form and a key that may be listed
 	sentForms uint16
 	calledNew sighting // the last submission that was answered without "retry"
+	wasShort  bool     // it was told short_of_volume
 
 	described bool // the signers have given its content and number
 	form      form

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -9,8 +10,7 @@ import (
 	"quorate/internal/core/treasury"
 )
 
-// refusalRun is how many refusals in a row show that the funds are too small, and not one amount too large.
-const refusalRun = 10
+const refusalRun = treasury.ShortRun
 
 const emptyReason = "the treasury can't pay the smallest amount at this fee rate, so new requests may be refused for good until it gets a deposit"
 
@@ -33,6 +33,7 @@ func (f *shortfall) judge(a treasury.Account, s *treasury.Summary, dust bitcoin.
 		}
 		f.requests, f.refused = requests, s.Totals.Refused
 	}
+	short, damage := a.LeastShort()
 	// A new group is started first and funded then, and lacks nothing until it is asked.
 	f.barred = 0
 	switch smallest, asked := max(dust, a.Policy().MinAmount), s.Waiting == 0 && f.requests > 0; {
@@ -44,17 +45,19 @@ func (f *shortfall) judge(a treasury.Account, s *treasury.Summary, dust bitcoin.
 		f.reason, f.barred = "", smallest
 	case f.least > s.Admissible:
 		f.reason, f.barred = "", f.least
+	case short > s.Admissible:
+		f.reason, f.barred = "", short
 	default:
 		f.reason = ""
 	}
-	return err
+	return errors.Join(err, damage)
 }
 
 // explain returns "" while new requests can be paid. The volume window moves on while the group is idle, so
 // that goes by the signer's own clock.
 func (f *shortfall) explain(lacksVolume func() bool) string {
 	if f.barred > 0 && lacksVolume() {
-		return fmt.Sprintf("the volume limit has no room for %d satoshis, so new requests as large are refused for good until it has", f.barred)
+		return fmt.Sprintf("the volume limit has no room for %d satoshis, so new requests as large are turned away until it has", f.barred)
 	}
 	return f.reason
 }

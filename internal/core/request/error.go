@@ -34,7 +34,7 @@ const (
 	CodeFeeLimit     Code = "fee_limit"      // the id is new, and its fees would be above the policy's bound
 	CodeShortOfFunds Code = "short_of_funds" // in place of CodeInsufficientFunds, if the batch or the policy asks, or its own batch overtook it
 
-	CodeShortOfVolume   Code = "short_of_volume"  // in place of CodeVolumeLimit, where a refusal could be wrong
+	CodeShortOfVolume   Code = "short_of_volume"  // in place of CodeVolumeLimit, if a wait may make room
 	CodeUnknownTreasury Code = "unknown_treasury" // the group has no treasury with that number yet
 	CodeUnknownRequest  Code = "unknown_request"  // an approval is for a request that has not come yet
 )

@@ -226,6 +226,12 @@ func (a *account) decide(l *look, hash uint64, requester int, w *request.Withdra
 	if why == nil {
 		refusal, why = a.judge(l, requester, w)
 	}
+	if why == nil && refusal == request.CodeVolumeLimit && a.agreed.has(volumeNeverFinal) {
+		why = a.errVolumeMayCome(requester, w)
+	}
+	if why == errShortOfVolume {
+		a.noteShort(hash, w.Amount)
+	}
 	if a.agreed.since(6) {
 		if why == nil {
 			why = a.errOvertaken(refusal, hash, requester, w)

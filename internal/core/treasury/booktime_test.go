@@ -9,7 +9,6 @@ import (
 
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
-	"quorate/internal/lab/knownbug"
 )
 
 func TestTheBooksRecoverFromThreeFastClocks(t *testing.T) {
@@ -150,11 +149,17 @@ func TestThreeWrongClocksAmongTheFirstFiveMisdateNothing(t *testing.T) {
 	}
 }
 
-// No wait can end this, but only move it: see journal/three-wrong-clocks-of-five.md.
-func TestThreeSlowClocksMisdateNothingHoweverLateTwoRightOnesAre(t *testing.T) {
-	knownbug.Expect(t, "misdated by -3[56]")
-	if requestOff, depositOff := heardLate(-time.Hour, 100); min(requestOff, depositOff) < -5 {
-		t.Errorf("they are misdated by %d and %d seconds", requestOff, depositOff)
+// No wait could do more than move these lines: see journal/three-wrong-clocks-of-five.md.
+func TestThreeWrongClocksMisdateOnlyIfTwoRightOnesComeAfterTheWait(t *testing.T) {
+	for off, missed := range map[time.Duration]int{-time.Hour: 8, time.Hour: 63} { // they are silent in their 64th epoch
+		for late := 1; late <= missed+3; late++ {
+			want := 0
+			if late > missed {
+				want = int(off.Seconds())
+			}
+			requestOff, depositOff := heardLate(off, late)
+			require.Equal(t, []int{want, want}, []int{requestOff, depositOff}, "off by %v, for %d epochs", off, late)
+		}
 	}
 }
 

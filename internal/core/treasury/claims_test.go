@@ -74,7 +74,7 @@ func TestACancelLetsNoRequestPassAHeldOne(t *testing.T) {
 				t.Fatalf("it took the volume that this waits for: %+v", must(w.Lookup(requester, "1")))
 			}
 			restart(w)
-			wantAnswer(t, answer(w, "next", 9000), request.Refused, request.CodeVolumeLimit)
+			wantAnswer(t, answer(w, "next", 9000), request.Unknown, request.CodeShortOfVolume)
 		})
 	}
 }
@@ -102,7 +102,7 @@ func TestALongReviewDropsNoRequestersClaimAndDelaysNoneWithoutALimit(t *testing.
 	wantAnswer(t, batchAs(w, "free", payout("a", 9000))[0], request.Received, "")
 	wantAnswer(t, batchAs(w, "behind", payout("next", 9000))[0], request.Unknown, request.CodeUndecided)
 	w.Settle(100)
-	wantAnswer(t, sendAs(w, "behind", payout("next", 9000)), request.Refused, request.CodeVolumeLimit)
+	wantAnswer(t, sendAs(w, "behind", payout("next", 9000)), request.Unknown, request.CodeShortOfVolume)
 	wantAnswer(t, batchAs(w, "limited", payout("a", 9000))[0], request.Received, "")
 }
 
@@ -138,7 +138,7 @@ func TestACancelLetsNonePassAHeldRequestThatIsBehindManyOthers(t *testing.T) {
 	behindManyOthers(t, func(t *testing.T, w *treasurytest.World, afterCancels func(string, request.Withdrawal) request.Answer) {
 		wantAnswer(t, afterCancels("behind", payout("next", 9000)), request.Unknown, request.CodeUndecided)
 		w.Settle(100)
-		wantAnswer(t, sendAs(w, "behind", payout("next", 9000)), request.Refused, request.CodeVolumeLimit)
+		wantAnswer(t, sendAs(w, "behind", payout("next", 9000)), request.Unknown, request.CodeShortOfVolume)
 	})
 }
 

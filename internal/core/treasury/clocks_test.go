@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/uptime"
 	"quorate/internal/core/request"
@@ -119,9 +121,8 @@ func TestSteadyErrorsOfAnyClocksChangeNoWindow(t *testing.T) {
 			c.run(5)
 			c.set(off, []int{6, 5, 4, 3, 2, 1}[:wrong]...)
 			c.run(5)
-			c.idle(lateBy) // a step as the window begins may have been a freeze within it
 			c.want(t, "at first", "")
-			c.want(t, "within the window", request.CodeVolumeLimit)
+			c.want(t, "within the window", request.CodeShortOfVolume)
 			c.down = []int{1, 6}
 			c.run(perSecond)
 			c.want(t, "after it", "")
@@ -135,7 +136,7 @@ func TestMendingASlowClockOpensNoWindow(t *testing.T) {
 	c.run(5)
 	c.pay()
 	c.set(0, 4)
-	c.want(t, "within the window", request.CodeVolumeLimit)
+	c.want(t, "within the window", request.CodeShortOfVolume)
 }
 
 func TestMendingThreeSlowClocksOpensNoWindowWithTwoSignersDown(t *testing.T) {
@@ -180,7 +181,6 @@ func jumped() *clockwork {
 	return c
 }
 
-// A clock that steps ahead may have been frozen, so only the others back a refusal.
 func TestClocksThatAreSetAheadLeaveNoRequestUndecided(t *testing.T) {
 	size := func(threshold, members int) func(*charter.Charter) {
 		return func(c *charter.Charter) { c.Threshold, c.Members = threshold, c.Members[:members] }
@@ -192,11 +192,7 @@ func TestClocksThatAreSetAheadLeaveNoRequestUndecided(t *testing.T) {
 			c.down = []int{5, 6}
 			c.want(t, name+" at first", "")
 			c.set(time.Hour, []int{0, 1, 2, 3, 4, 5, 6}[:ahead]...)
-			want, group := request.CodeVolumeLimit, c.Group.Charter
-			if min(group.Size(), 5)-ahead < group.WeakQuorum() {
-				want = request.CodeShortOfVolume
-			}
-			c.want(t, name+" within the window", want)
+			c.want(t, name+" within the window", request.CodeShortOfVolume)
 			c.idle(time.Second)
 			c.want(t, name+" after it", "")
 		}
@@ -243,13 +239,15 @@ func TestTheTieBetweenClocksEnds(t *testing.T) {
 		do   func(*clockwork)
 		want request.Code
 	}{
-		"with a sixth signer":   {func(c *clockwork) { c.down = c.down[1:] }, request.CodeVolumeLimit},
+		"with a sixth signer":   {func(c *clockwork) { c.down = c.down[1:] }, request.CodeShortOfVolume},
 		"with the window's end": {func(c *clockwork) { c.run(perSecond) }, ""},
 	} {
 		c := jumped()
-		c.want(t, "at first", request.CodeShortOfVolume)
+		require.NotEmpty(t, treasury.TiedClocks([]request.Answer{c.pay()}))
 		end.do(c)
-		c.want(t, name, end.want)
+		a := c.pay()
+		require.Equal(t, end.want, code(a), name)
+		require.Empty(t, treasury.TiedClocks([]request.Answer{a}), name)
 	}
 }
 
@@ -365,10 +363,10 @@ func TestAnIdleGroupNoticesThatItsFastClocksWereMended(t *testing.T) {
 	}
 }
 
-func TestClocksThatAreSetBackStillBackARefusal(t *testing.T) {
+func TestClocksThatAreSetBackOpenNoWindow(t *testing.T) {
 	c := newClockwork()
 	c.down = []int{5, 6}
 	c.want(t, "at first", "")
 	c.set(-time.Hour, allSeven...)
-	c.want(t, "within the window", request.CodeVolumeLimit)
+	c.want(t, "within the window", request.CodeShortOfVolume)
 }

@@ -168,7 +168,7 @@ func TestAnEstimateIsWhatAdmissionDoes(t *testing.T) {
 			t.Errorf("seed %d: %d of %d rows are paid", seed, w.Overview().Totals.Confirmed, admitted)
 		}
 	}
-	if len(ends) != 5 {
+	if len(ends) != 6 {
 		t.Errorf("the answers were only %v", ends)
 	}
 }

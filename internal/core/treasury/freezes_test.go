@@ -8,7 +8,6 @@ import (
 
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
-	"quorate/internal/lab/knownbug"
 )
 
 // freeze lets time pass that some members' uptimes miss. Their wall clocks are right again afterwards.
@@ -24,21 +23,20 @@ func TestFrozenHostsBackNoRefusalAfterTheWindow(t *testing.T) {
 			c.freeze(90*time.Minute, allSeven[:frozen]...)
 			a := c.pay()
 			require.Equal(t, request.CodeShortOfVolume, code(a))
-			require.Contains(t, a.Err.Message, "frozen")
 			wantStatus(t, c.World, a.ID, request.Unknown)
 			c.rest(time.Hour)
 			c.want(t, "once their uptimes have gained a window", "")
-			c.want(t, "within the next window", request.CodeVolumeLimit)
+			c.want(t, "within the next window", request.CodeShortOfVolume)
 		})
 	}
 }
 
-func TestAShortFreezeCostsRefusalsOnlyItsOwnLength(t *testing.T) {
+func TestAFreezeProlongsAWindowOnlyByItsOwnLength(t *testing.T) {
 	underEitherLimit(t, treasury.Version, func(t *testing.T, c *clockwork) {
 		c.pay()
 		c.freeze(10*time.Minute, allSeven...)
 		c.rest(49 * time.Minute)
-		c.want(t, "within the window", request.CodeVolumeLimit)
+		c.want(t, "within the window", request.CodeShortOfVolume)
 		c.rest(2 * time.Minute)
 		c.want(t, "after it", request.CodeShortOfVolume)
 		c.rest(9 * time.Minute)
@@ -70,7 +68,6 @@ func TestANewAmountMakesNoneFromBeforeAFreezeBackARefusal(t *testing.T) {
 
 // Nothing has set their wall clocks since, so they send what three hosts would send within the window.
 func TestHostsWhoseClocksBothStoodStillBackNoRefusalAfterTheWindow(t *testing.T) {
-	knownbug.Expect(t, `"volume_limit" instead of "short_of_volume"`)
 	c := limitedForAnHour(treasury.Version)
 	c.pay()
 	c.freeze(90*time.Minute, 0, 1, 2)

@@ -143,7 +143,7 @@ func TestAHeldRequestBarsNoExemptPayment(t *testing.T) {
 		wantHeldFor(t, sendApproved(w, 0, "large", 7e6), request.CodeVolumeLimit)
 		switchPlan(w)
 		wantAnswer(t, sendCold(w, "cold", 5e8), request.Received, "")
-		wantAnswer(t, answer(w, "small", 5000), request.Refused, request.CodeVolumeLimit)
+		wantAnswer(t, answer(w, "small", 5000), request.Unknown, request.CodeShortOfVolume)
 	})
 }
 

@@ -28,7 +28,7 @@ func TestAnHonestBlockOrderedLateBackdatesNoAmount(t *testing.T) {
 		w.Withdraw("second", 500_000)
 		a = must(step(w, anHourOn)).Answers[0][0]
 	}
-	if a.Refusal != request.CodeVolumeLimit {
+	if code(a) != request.CodeShortOfVolume {
 		t.Errorf("%+v", a)
 	}
 }

@@ -99,8 +99,12 @@ func TestASlowClockNeitherShutsNorOpensTheWindow(t *testing.T) {
 		return a
 	}
 	run(2*perSecond-10, "first")
-	if a := run(5, "too soon"); a.Refusal != request.CodeVolumeLimit {
-		t.Errorf("within the window: %+v", a)
+	var told []request.Code
+	for range 5 {
+		told = append(told, code(run(1, "too soon")))
+	}
+	if !slices.Contains(told, request.CodeShortOfVolume) || slices.Contains(told, "") {
+		t.Errorf("within the window: %q", told)
 	}
 	run(15, "first")
 	if a := run(1, "second"); a.Status != request.Received {
@@ -183,7 +187,7 @@ func TestAHeldRequestThatLacksFundsTakesNoOthersClaim(t *testing.T) {
 	if s := w.Summary(); s.HeldRequests != 2 || s.Admissible != 0 {
 		t.Errorf("a dry run would pass, with %+v", s)
 	}
-	if a := answer(w, "later", 10_000); a.Refusal != request.CodeVolumeLimit {
+	if a := answer(w, "later", 10_000); code(a) != request.CodeShortOfVolume {
 		t.Errorf("a later request: %+v", a)
 	}
 	for range perSecond + 20 {
@@ -214,7 +218,7 @@ func TestABacklogOnFewCoinsTakesNoHeldRequestsClaim(t *testing.T) {
 	if s := w.Summary(); s.HeldRequests != 1 || s.Spendable >= held+30_000 {
 		t.Fatalf("the held request leaves too much: %+v", s)
 	}
-	if a := answer(w, "later", 500_000); a.Refusal != request.CodeVolumeLimit {
+	if a := answer(w, "later", 500_000); code(a) != request.CodeShortOfVolume {
 		t.Errorf("a later request: %+v", a)
 	}
 	for range 5 * perSecond {

@@ -39,7 +39,7 @@ func TestVolumeLimitRolls(t *testing.T) {
 	out := make([]bitcoin.Amount, w.Epoch+1) // by epoch: all so far
 	for i := 0; w.Epoch < (windows-1)*window+100; i++ {
 		a := answer(w, fmt.Sprint(i), 10_000)
-		if code(a) != "" && code(a) != request.CodeVolumeLimit && !undecided(a) {
+		if code(a) != "" && code(a) != request.CodeShortOfVolume && !undecided(a) {
 			t.Fatalf("%+v", a)
 		}
 		for uint64(len(out)) <= w.Epoch {
@@ -100,7 +100,7 @@ func TestConsolidationsAndARisingRateStayWithinTheLimit(t *testing.T) {
 	w := treasurytest.New(memstore.New().State, treasurytest.Coins(5000, 20_000), limitTo(limit, time.Hour))
 	askForTheMost(w, limit/1000)
 	w.FeeRate = 40
-	if a := answer(w, "late", 1000); a.Refusal != request.CodeVolumeLimit || w.Summary().FeeRate != 2 {
+	if a := answer(w, "late", 1000); code(a) != request.CodeShortOfVolume || w.Summary().FeeRate != 2 {
 		t.Errorf("at a rate of %d: %+v", w.Summary().FeeRate, a)
 	}
 	wantAllPaid(t, w)
@@ -136,7 +136,7 @@ func TestLiarsCannotBackdateAnAmount(t *testing.T) {
 		w.Withdraw("second", 500_000)
 		a = must(step(w, anHourOn)).Answers[0][0]
 	}
-	if a.Refusal != request.CodeVolumeLimit {
+	if code(a) != request.CodeShortOfVolume {
 		t.Errorf("%+v", a)
 	}
 }

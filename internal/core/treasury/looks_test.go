@@ -51,7 +51,7 @@ func TestARequestIsNotRefusedForWhatOvertookItInAnOutage(t *testing.T) {
 		if got := code(answer(w, "first", 1_000_000)); got != c.want {
 			t.Errorf("%s: it gets %q", name, got)
 		}
-		if other := answer(w, "another", 1_000_000); other.Status != request.Refused {
+		if other := answer(w, "another", 1_000_000); other.Status != request.Refused && c.want != request.CodeShortOfVolume || code(other) == "" {
 			t.Errorf("%s: another id gets %q", name, code(other))
 		}
 		w.Deposit(1e6)
@@ -75,5 +75,5 @@ func TestThoseBehindAWaitForTheTimeHaveTheLedgerCheckedToo(t *testing.T) {
 	ask()
 	w.Step()
 	w.Step()
-	wantCodes(t, ask(), request.CodeVolumeLimit, request.CodeInsufficientFunds, "")
+	wantCodes(t, ask(), request.CodeShortOfVolume, request.CodeInsufficientFunds, "")
 }

@@ -169,7 +169,6 @@ func (g *agreement) readings() rules.Readings {
 	counts := func(member int) bool { return g.since(6) || g.heard(member) }
 	return rules.Readings{
 		Committed: g.committed().Epoch, Start: g.start(), Voters: g.clocksOf(g.voted), All: g.clocksOf(counts), Steady: g.since(6),
-		Lossy: g.has(uptimeOnly),
 	}
 }
 

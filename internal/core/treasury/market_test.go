@@ -33,7 +33,7 @@ func TestTimeReturnsFromAFalseFuture(t *testing.T) {
 	must(step(w, aYearOn))
 	w.Step()
 	wantTrueTime(t, w)
-	if a := answer(w, "soon", 10_000); a.Refusal != request.CodeVolumeLimit {
+	if a := answer(w, "soon", 10_000); code(a) != request.CodeShortOfVolume {
 		t.Errorf("within the window: %+v", a)
 	}
 	for range perSecond + 5 {

@@ -16,6 +16,8 @@ import (
 // model is a naive treasury and ledger in maps. It makes no choices of its own: it judges those of
 // the real treasury.
 type model struct {
+	plan int // of the last epoch
+
 	t       *testing.T
 	charter *charter.Charter
 
@@ -96,8 +98,12 @@ func (m *model) recorded(w request.Withdrawal, a request.Answer) bool {
 		m.t.Fatalf("paused: %v, and %q got %+v", m.paused, w.ID, a)
 	case (c == request.CodeShortOfFunds || c == request.CodeShortOfVolume) && !seen:
 		m.t.Fatalf("%q gets %s at its first look", w.ID, c)
-	case (c == request.CodeShortOfFunds || c == request.CodeShortOfVolume) && !slices.Contains(m.overtaken, w.ID):
-		m.t.Fatalf("nothing has overtaken %q, and the honest clocks are right, yet it gets %v", w.ID, a.Err)
+	case c == request.CodeShortOfFunds && !slices.Contains(m.overtaken, w.ID):
+		m.t.Fatalf("nothing has overtaken %q, yet it gets %v", w.ID, a.Err)
+	case treasury.TiedClocks([]request.Answer{a}) != "":
+		m.t.Fatalf("the honest clocks are right, yet %q gets %v", w.ID, a.Err)
+	case c == request.CodeVolumeLimit && m.plan >= 7 && w.Amount+feeBound(m.charter, 1, w.Script, 0) <= m.charter.Policy.VolumeLimit:
+		m.t.Fatalf("%q is refused for good, though an empty window has room for %d", w.ID, w.Amount)
 	case undecided(a):
 		m.undecided = append(m.undecided, w.ID)
 	case c == "":

@@ -48,7 +48,7 @@ func TestAnIdleGroupWakesForARequestThatLacksVolume(t *testing.T) {
 
 func TestSmallRequestsLeaveAnApprovedOneItsVolume(t *testing.T) {
 	eachLimit(t, 45_000, func(t *testing.T, w *treasurytest.World) {
-		wantAnswer(t, answer(w, "next", 9000), request.Refused, request.CodeVolumeLimit)
+		wantAnswer(t, answer(w, "next", 9000), request.Unknown, request.CodeShortOfVolume)
 		cancelOwn(w, "large")
 		wantAnswer(t, answer(w, "last", 9000), request.Received, "")
 	})

@@ -217,7 +217,7 @@ func (h *history) apply(in []treasury.Input) {
 		h.Fatalf("the twins differ at epoch %d:\n%+v\n%+v", h.epoch, h.main.Summary(), h.twin.Summary())
 	}
 	h.model.now, h.model.head, h.model.after = h.clock, len(h.feed), h.main.Summary()
-	h.model.paused = h.main.Rules().Paused
+	h.model.paused, h.model.plan = h.main.Rules().Paused, h.main.Version()
 	for _, block := range in {
 		for _, batch := range block.Payload.Batches {
 			h.model.undecided = nil

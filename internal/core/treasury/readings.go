@@ -59,7 +59,7 @@ func (t *Treasury) LastReading(member int) LastReading {
 
 // NextDue returns when the member, whose clocks read now and up, must make a block only to have them read.
 func (r LastReading) NextDue(now time.Time, up uptime.Reading) (at time.Time, awaited bool) {
-	unread, _ := stamp{clock: now.UnixMilli(), uptime: up}.uptimeSince(r.stamp)
+	unread := stamp{clock: now.UnixMilli(), uptime: up}.uptimeSince(r.stamp)
 	return now.Add(readingGap - time.Duration(min(unread, readingGap.Milliseconds()))*time.Millisecond), r.timesWait
 }
 

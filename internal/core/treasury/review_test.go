@@ -256,7 +256,7 @@ func TestEachRequesterHasItsOwnLimits(t *testing.T) {
 	wantAnswer(t, answer(w, "a", 6001), request.Refused, request.CodeAmountLimit)
 	wantAnswer(t, answer(w, "b", 6000), request.Received, "")
 	restart(w)
-	wantAnswer(t, answer(w, "c", 4001), request.Refused, request.CodeVolumeLimit)
+	wantAnswer(t, answer(w, "c", 4001), request.Unknown, request.CodeShortOfVolume)
 	hot, cold := request.Withdrawal{ID: "hot", Script: treasurytest.Payee, Amount: 1e6}, request.Withdrawal{ID: "cold", Script: coldScript, Amount: 1e6}
 	wantAnswer(t, sendAs(w, "free", hot), request.Received, "")
 	wantAnswer(t, sendAs(w, "vault", hot), request.Refused, request.CodeAddressDenied)

@@ -21,12 +21,11 @@ import (
 //
 // The others' readings may be older, so they only finish sooner, and any quorum ends a wait on time.
 //
-// Only the wall clock spans a reboot, and it may come back fast or slow. So from plan 7 on, a reboot gains no time. The
-// member then knows only the least that has passed: it can still end a wait, but backs no refusal for an amount from
-// before the reboot. readings.go keeps the time that it loses short. Plan 6 went by the wall clock: see wall_reboots.go.
+// Only the wall clock spans a reboot, and it may come back fast or slow. So from plan 7 on, a reboot gains no time, and
+// readings.go keeps the time that it loses short. Plan 6 went by the wall clock: see wall_reboots.go.
 //
-// Uptime also misses the time for which a virtual machine is frozen. Its wall clock then steps ahead, as one that is set
-// does. Such a step ends no wait either, but the member backs a refusal only while the window is open with it counted.
+// Uptime also misses the time for which a virtual machine is frozen. So a steady clock knows only the least that has
+// passed. It can end a wait, but can't show that one is still open: see short_volume.go.
 
 // A liar's clock gains at most maxGain, some centuries, in a block. At steadyRange it begins again from 0. Were it to stop
 // there, the member would end no wait once it is honest again.
@@ -45,17 +44,17 @@ type stamp struct {
 	uptime uptime.Reading
 }
 
-// uptimeSince returns how much time passed between two of a member's stamps, or reports that its uptime doesn't span
+// uptimeSince returns how much time passed between two of a member's stamps, or 0 if its uptime doesn't span
 // them. A member that has yet to show an uptime, as after plan 5, has only its wall clock.
-func (s stamp) uptimeSince(last stamp) (gain int64, spans bool) {
+func (s stamp) uptimeSince(last stamp) int64 {
 	if last.uptime.Boot == 0 {
-		return s.gainSince(last), true
+		return s.gainSince(last)
 	}
 	gain, sameBoot := s.uptime.Since(last.uptime)
-	if !sameBoot || gain < 0 {
-		return 0, false
+	if !sameBoot {
+		return 0
 	}
-	return min(gain, maxGain), true
+	return min(max(gain, 0), maxGain)
 }
 
 // steady has each member's steady clock, and the stamp at which it read so. It is empty until the first epoch of plan 6.
@@ -94,34 +93,12 @@ func (g *agreement) observeUptimes(in []Input) {
 }
 
 func (s *steady) advance(member int, next stamp) {
-	last, from := s.stamps[member], s.clocks[member]
-	gain, spans := next.uptimeSince(last)
-	s.stamps[member], s.clocks[member] = next, from+gain
-	switch step := next.clock - last.clock - gain; {
-	case from+gain >= steadyRange:
+	s.clocks[member] += next.uptimeSince(s.stamps[member])
+	s.stamps[member] = next
+	if s.clocks[member] >= steadyRange {
 		s.clocks[member] = 0
 		s.setReboots(member, nil)
-	case !spans: // the last one stands for all, but for those that plan 6 measured
-		measured := slices.DeleteFunc(slices.Clone(s.reboots[member]), func(r rules.Reboot) bool { return r.From == r.To })
-		s.setReboots(member, withReboot(measured, unmeasured(from, from)))
-	case step >= slightStep:
-		s.setReboots(member, withReboot(s.reboots[member], rules.Reboot{From: from, To: from, Missed: min(step, maxGain)}))
 	}
-}
-
-// withReboot returns a longer list. If that is full, the oldest goes, and the next takes on the time that it may have missed.
-func withReboot(earlier []rules.Reboot, r rules.Reboot) []rules.Reboot {
-	list := append(slices.Clone(earlier), r)
-	if len(list) <= keptReboots {
-		return list
-	}
-	list[1].Missed = min(list[0].Missed+list[1].Missed, maxGain)
-	return list[1:]
-}
-
-// unmeasured returns a reboot that counts for nothing, and may have taken any time.
-func unmeasured(from, to int64) rules.Reboot {
-	return rules.Reboot{From: from, To: to, Undone: to - from, Missed: maxGain}
 }
 
 func (s *steady) setReboots(member int, reboots []rules.Reboot) {
@@ -146,8 +123,7 @@ func (r steadyReading) after(now time.Time, up uptime.Reading) int64 {
 	if !r.uptimeOnly {
 		return r.clock + next.gainSince(r.stamp)
 	}
-	gain, _ := next.uptimeSince(r.stamp)
-	return r.clock + gain
+	return r.clock + next.uptimeSince(r.stamp)
 }
 
 // ownClocks returns the last readings by which the members time a wait. The caller must not keep or change them.

@@ -25,14 +25,6 @@ type tempest struct {
 	heardAt   [7]time.Duration // the true time of the member's last block
 	rebooted  [7]bool          // since then
 	gaps      []gap
-	heardOff  [7]time.Duration // by how much its clock was off in its last block
-	leaps     []leap
-}
-
-// A leap is a step ahead of a member's wall clock, as its next block shows it.
-type leap struct {
-	member int
-	at, by time.Duration
 }
 
 // A gap is the time between a member's two blocks around a reboot.
@@ -92,23 +84,8 @@ func (s *tempest) heard() {
 		if s.rebooted[member] {
 			s.gaps = append(s.gaps, gap{member, s.heardAt[member], s.elapsed()})
 		}
-		off := s.off[member] - s.idled
-		if by := off - s.heardOff[member]; by > 0 {
-			s.leaps = append(s.leaps, leap{member, s.elapsed(), by})
-		}
-		s.heardAt[member], s.rebooted[member], s.heardOff[member] = s.elapsed(), false, off
+		s.heardAt[member], s.rebooted[member] = s.elapsed(), false
 	}
-}
-
-// leaptSince returns the most that an honest member may have been frozen for since about a moment.
-func (s *tempest) leaptSince(moment time.Duration) time.Duration {
-	var leapt [7]time.Duration
-	for _, l := range s.leaps {
-		if l.at >= moment-lateBy && slices.Contains(s.honest(), l.member) {
-			leapt[l.member] += l.by
-		}
-	}
-	return slices.Max(leapt[:])
 }
 
 func (s *tempest) honest() (up []int) {
@@ -205,11 +182,9 @@ func TestEveryWindowTakesItsTrueTimeWhateverTheClocksDo(t *testing.T) {
 				s.run(1)
 			}
 			s.heard()
-			early, over, late := s.elapsed()-paid < time.Hour, sent-paid >= time.Hour+lateBy, sent-paid >= s.longest(paid)
-			wrong := got == "" && early || got == request.CodeVolumeLimit && over
-			// A member backs no refusal across a reboot, or once the window may have passed in freezes.
-			mustRefuse := s.elapsed()-paid+s.leaptSince(paid) < time.Hour && s.lostSince(paid) == 0
-			if wrong || s.quorate() && (mustRefuse && got != request.CodeVolumeLimit || late && got != "") {
+			early, late := s.elapsed()-paid < time.Hour, sent-paid >= s.longest(paid)
+			wrong := got == "" && early || got == request.CodeVolumeLimit
+			if wrong || s.quorate() && (early && got != request.CodeShortOfVolume || late && got != "") {
 				t.Fatalf("seed %d: %v after a payment, the next gets %q", seed, sent-paid, got)
 			}
 			if got == "" {

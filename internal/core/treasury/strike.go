@@ -19,6 +19,7 @@ const (
 	partCounted   uint16 = 0x200
 	partCharged   uint16 = 0x201
 	partOvertaken uint16 = 0x202
+	partShort     uint16 = 0x203
 	partSteady    uint16 = 0x210
 	partDeadlines uint16 = 0x211
 	partWindows   uint16 = 0x212

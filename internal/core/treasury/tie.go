@@ -12,16 +12,13 @@ import (
 // An amount leaves the volume's window once a quorum has seen the window pass, and backs a refusal only while more
 // signers than may lie have not. In between the clocks are tied, and either verdict could be false: see
 // journal/staggered-leaps.md. Right clocks are tied for a moment, and the request is then undecided. Liars or reboots
-// can tie them for a whole window, so its sender is told not to wait.
+// can tie them for a whole window, so its sender is told not to wait. From plan 7 on, what they back is only an answer that
+// records nothing: see short_volume.go.
 
 // briefTie is how long, in milliseconds, right clocks can be tied, since they are not all read at once.
 const briefTie = 10_000
 
 const tieMessage = "the signers' clocks disagree on whether the volume limit's window has passed"
-
-var errRebooted = request.Errorf(request.CodeShortOfVolume, "amount",
-	"the volume limit seems used up, but signers' hosts have rebooted, been frozen or had their clocks set ahead, "+
-		"so its window may have passed; nothing is recorded, so send the same id again later, or cancel it")
 
 // votersBeforeTie returns what the voters' clocks read briefTie ago.
 func (g *agreement) votersBeforeTie() rules.Now {
@@ -38,9 +35,6 @@ func (g *agreement) votersBeforeTie() rules.Now {
 func (a *account) errTie(lasting bool, behind []int) *request.Error {
 	if !lasting || len(behind) == 0 || !a.agreed.since(6) {
 		return errAwaitsClocks
-	}
-	if a.agreed.has(uptimeOnly) && len(behind) > a.charter.Liars() { // so many would back a refusal, but for the time that they may have missed
-		return errRebooted
 	}
 	var sides [2][]string
 	for member, m := range a.agreed.committee.Members() {

@@ -48,8 +48,10 @@ const (
 	// standingCaution: no change of rules voids the vote to pause of a signer that goes on from a copy.
 	standingCaution rule = 7
 
-	// uptimeOnly: a reboot gains no time, and its member backs no refusal across it, or after a window has
-	// passed by its wall clock.
+	// volumeNeverFinal: a lack of volume uses up no id if a wait could cure it, since no clock proves that a window is open.
+	volumeNeverFinal rule = 7
+
+	// uptimeOnly: a reboot gains no time.
 	uptimeOnly rule = 7
 
 	// freshEntryDates: an entry of the ledger is applied once a quorum's clocks have been read after it.

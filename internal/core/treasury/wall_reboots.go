@@ -55,7 +55,7 @@ func (s *steady) disownReboots() {
 	for member, reboots := range s.reboots {
 		reboots = slices.Clone(reboots)
 		for i, r := range reboots {
-			reboots[i] = unmeasured(r.From, r.To)
+			reboots[i] = rules.Reboot{From: r.From, To: r.To, Undone: r.To - r.From}
 		}
 		s.setReboots(member, reboots)
 	}

@@ -349,3 +349,14 @@ func (w *world) makeAffordable(r *withdrawal) {
 		r.leftOpen = ""
 	}
 }
+
+// cancelShortOfVolume gives up the requests that the volume limit has no room for. A cancel races with its request's
+// copies, so that may still be paid.
+func (w *world) cancelShortOfVolume() {
+	for _, r := range w.clients.requests {
+		if r.status == request.Unknown && (strings.Contains(r.leftOpen, volumeShort) || strings.Contains(r.leftOpen, feesTooLarge)) {
+			w.count("money: cancelled for lack of volume")
+			w.cancelOwn(r.versions[0])
+		}
+	}
+}

@@ -88,7 +88,7 @@ func (w *world) settle() {
 // are a reason for that only after a reboot, or if one was set.
 func (w *world) toldToOutwaitWindow() bool {
 	return w.open() > 0 && !slices.ContainsFunc(w.clients.requests, func(r *withdrawal) bool {
-		told := strings.Contains(r.leftOpen, volumeTaken) || w.mayTie() && (strings.Contains(r.leftOpen, clocksTied) || strings.Contains(r.leftOpen, hostsRebooted))
+		told := strings.Contains(r.leftOpen, volumeTaken) || w.mayTie() && strings.Contains(r.leftOpen, clocksTied)
 		return !r.status.Final() && (r.status != request.Unknown || !told)
 	})
 }
@@ -108,6 +108,7 @@ func (w *world) idle() {
 func (w *world) payEverything() bool {
 	return w.retryUntil(func() bool {
 		w.reopen()
+		w.cancelShortOfVolume()
 		grown := w.grow()
 		return w.chase() && grown
 	})

@@ -201,6 +201,9 @@ func (w *world) checkRefusals() {
 		if r.refusal == request.CodeInsufficientFunds {
 			shortages = append(shortages, shortage{r.chosen, r.number})
 		}
+		if r.refusal == request.CodeVolumeLimit && !w.upgrades() {
+			w.checkBeyondLimit(r)
+		}
 	}
 	for _, s := range shortages {
 		w.count("money: lack of funds checked")
@@ -213,6 +216,15 @@ func (w *world) checkRefusals() {
 		if funds >= s.amount {
 			w.fail("funds: %s, of %d, was called short although the ledger had confirmed %d to spare", s.id, s.amount, funds)
 		}
+	}
+}
+
+// checkBeyondLimit checks that a request which was refused for volume would not fit into an empty window.
+func (w *world) checkBeyondLimit(r *withdrawal) {
+	w.count("money: lack of volume checked")
+	limit := cmp.Or(w.group.Charter.Policy.VolumeLimit, votedLimit)
+	if fee := w.ledger.highestRate() * bitcoin.Amount(4*w.walletOf(0).InputVSize()); r.chosen.amount+fee <= limit {
+		w.fail("volume: %s, of %d, was refused for good under a limit of %d", r.id, r.chosen.amount, limit)
 	}
 }
 

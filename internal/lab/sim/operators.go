@@ -41,7 +41,7 @@ func (w *world) drawPolicy() *charter.Policy {
 	policy.MaxAmount, policy.MinAmount = pick[bitcoin.Amount](w, 0, 50_000), pick[bitcoin.Amount](w, 0, 2000)
 	policy.MinFeeRate = pick[bitcoin.Amount](w, 1, highestMinRate)
 	if policy.VolumeLimit == 0 && w.oneIn(2) {
-		policy.VolumeLimit, policy.VolumeWindow = 500_000, time.Minute
+		policy.VolumeLimit, policy.VolumeWindow = votedLimit, time.Minute
 	}
 	w.drawSharing(&policy)
 	first := policy.Requesters[0]
@@ -168,3 +168,6 @@ func (w *world) greatestSkew() time.Duration {
 	}
 	return slices.Max(skews)
 }
+
+// votedLimit is the volume limit that a vote may bring to a treasury that has none.
+const votedLimit = 500_000

@@ -22,7 +22,7 @@ func TestTiedClocksAreNamedInTheAnswerAndInHealth(t *testing.T) {
 	c.keepDown(3, 4)
 	c.play(2 * time.Minute)
 	c.bringUp(3, 4)
-	c.play(5 * time.Second)
+	c.play(15 * time.Second) // a briefer tie is left undecided
 	v, n := c.newRequest(), c.nodes[4]
 	v.amount = 60_000
 	send := func() []replica.Stall {

@@ -8,7 +8,7 @@ import (
 	"quorate/internal/identity/charter"
 )
 
-// Three of the five hosts that run have rebooted, so too few know that the window has not passed. No number of rounds changes that.
+// Three of the five hosts that run have rebooted with fast clocks, and the window has not passed. No number of rounds changes that.
 func TestARequestThatTheClocksLeaveUndecidedCostsFewRounds(t *testing.T) {
 	c := newCalm(t, 1, 100, func(c *charter.Charter) { c.Policy.VolumeLimit, c.Policy.VolumeWindow = 80_000, time.Minute })
 	c.Seed = 23 // so that each restart is a reboot

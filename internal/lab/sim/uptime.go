@@ -27,8 +27,8 @@ func (w *world) waitError() time.Duration {
 	return 0
 }
 
-// mayTie reports whether the honest signers can disagree on whether a window has passed. A clock that was set may
-// stand for a freeze, and a seat that changes counts as rebooted.
+// mayTie reports whether the honest signers can disagree on whether a window has passed. Setting a clock matters only under
+// an earlier plan, and a seat that changes counts as rebooted.
 func (w *world) mayTie() bool {
-	return w.check.clockSteps > 0 || w.group.Committee.Era() > 0 || w.reboots() && slices.ContainsFunc(w.nodes, func(n *node) bool { return n.starts > 1 })
+	return w.waitError() > 0 || w.group.Committee.Era() > 0 || w.reboots() && slices.ContainsFunc(w.nodes, func(n *node) bool { return n.starts > 1 })
 }

@@ -40,11 +40,12 @@ func (p *process) checkLeftOpen(b *request.Batch, items []*version, answers []re
 
 // Signs in the reasons for leaving a request open.
 const (
-	fundsTaken    = "its batch took the funds"
-	fundsShort    = "can't pay this after the requests before it"
-	volumeTaken   = "its batch took the volume"
-	clocksTied    = "clocks disagree"
-	hostsRebooted = "hosts have rebooted"
+	fundsTaken   = "its batch took the funds"
+	fundsShort   = "can't pay this after the requests before it"
+	volumeTaken  = "its batch took the volume"
+	clocksTied   = "clocks disagree"
+	volumeShort  = "the volume limit has no room for this"
+	feesTooLarge = "larger than the whole volume limit"
 )
 
 // hasCause reports whether what a request is said to be short for can have happened.
@@ -54,8 +55,8 @@ func (w *world) hasCause(item request.Withdrawal, why *request.Error) bool {
 		return w.mayTie() || slices.ContainsFunc(w.nodes, func(n *node) bool { return n.liar != nil })
 	case strings.Contains(why.Message, fundsShort):
 		return w.group.Charter.OnBitcoin()
-	case strings.Contains(why.Message, hostsRebooted):
-		return w.mayTie()
+	case strings.Contains(why.Message, volumeShort), strings.Contains(why.Message, feesTooLarge):
+		return true // [warrants] wants a limit
 	case strings.Contains(why.Message, fundsTaken), strings.Contains(why.Message, volumeTaken):
 		return slices.ContainsFunc(w.clients.batches, func(b *request.Batch) bool {
 			i := slices.IndexFunc(b.Items, func(it request.Withdrawal) bool { return it.ID == item.ID })

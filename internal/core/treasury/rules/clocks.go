@@ -78,8 +78,7 @@ func (s Start) Of(member int) int64 {
 	return s.Clocks[member]
 }
 
-// A Reboot is a stretch of a steady clock for which only the wall clock vouches. From plan 7 on, all of it is undone,
-// and one with no length also stands for a step of the wall clock, which may have been a freeze.
+// A Reboot is a stretch of a steady clock for which only the wall clock vouches. From plan 7 on, all of it is undone.
 type Reboot struct {
 	From, To int64
 	Undone   int64 // so much of it doesn't count, since the wall clock was set back later
@@ -110,7 +109,7 @@ func (s Start) CountsFrom(now Now, member int) int64 {
 	return began + undone
 }
 
-// mayHaveMissed returns how much more time a member may have seen, in reboots and freezes.
+// mayHaveMissed returns how much more time a member may have seen in its reboots.
 func (s Start) mayHaveMissed(now Now, member int) (millis int64) {
 	for _, r := range now.rebootsOf(member) {
 		if s.Of(member) < r.To+2*steadyWithin { // a shared start is a little late
@@ -118,15 +117,6 @@ func (s Start) mayHaveMissed(now Now, member int) (millis int64) {
 		}
 	}
 	return millis
-}
-
-// atMost returns the clocks as they would read with all that their members may have missed since the start.
-func (s Start) atMost(now Now) Now {
-	most := Now{slices.Clone(now.Clocks), now.Reboots}
-	for member := range most.Clocks {
-		most.Clocks[member] += s.mayHaveMissed(now, member)
-	}
-	return most
 }
 
 // Seen returns how much time so many members have each seen pass. It is negative if too few have reached the start.
@@ -184,7 +174,6 @@ type Readings struct {
 	Voters    Now    // those that were read after it
 	All       Now    // every member's that counts
 	Steady    bool   // they are not wall clocks
-	Lossy     bool   // they lose the time of a reboot
 }
 
 // AdvanceBy moves the volume's window to an epoch's clocks. It reports whether a requester has more room.
@@ -216,9 +205,6 @@ func (b *Book) date(v *volume, now Readings) {
 	// Wall clocks that were set back can come to the time of an old slice again.
 	width, n := b.window()/windowSlices+1, len(v.slices)
 	aged := now.Steady && n > 0 && v.slices[n-1].Seen(now.All, b.charter.Quorum()) > width
-	if now.Lossy && n > 0 { // a slice from before the reboots may be far older than it seems, and must not get a new start
-		aged = v.slices[n-1].Seen(v.slices[n-1].atMost(now.All), b.charter.Quorum()) > width
-	}
 	v.date(now, width, aged)
 }
 
