@@ -154,7 +154,7 @@ func (p *Parser) Parse(data []byte) (Message, error) {
 			err = p.Verifier.CheckStatement(m.Statement)
 		}
 	case Endorsement:
-		err = p.Verifier.CheckStatement((*receipt.Statement)(&m))
+		err = p.Committee.CheckEndorsement((*receipt.Statement)(&m))
 	case Era:
 		checked, err := p.checkEra(m)
 		if err != nil {

@@ -1,9 +1,14 @@
 package group
 
 import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/sha512"
 	"log/slog"
+	"slices"
 	"testing"
 
+	"filippo.io/edwards25519"
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/base/objects/objectstest"
@@ -85,6 +90,37 @@ func TestOnlyTheErasOwnFirstProofNeedsNoSignaturesOfItsMembers(t *testing.T) {
 	require.NoError(t, err)
 	other.State.Digest[0]++
 	require.False(t, p.certifies(other))
+}
+
+// signedWithTorsion returns a signature whose nonce point is off by a point of order two.
+func signedWithTorsion(t *testing.T, key ed25519.PrivateKey, message []byte) (signature [64]byte) {
+	expanded := sha512.Sum512(key.Seed())
+	secret, err := edwards25519.NewScalar().SetBytesWithClamping(expanded[:32])
+	require.NoError(t, err)
+	torsion, err := new(edwards25519.Point).SetBytes(slices.Concat([]byte{0xec}, bytes.Repeat([]byte{0xff}, 30), []byte{0x7f}))
+	require.NoError(t, err)
+	nonce, err := edwards25519.NewScalar().SetUniformBytes(expanded[:])
+	require.NoError(t, err)
+	point := new(edwards25519.Point).ScalarBaseMult(nonce)
+	copy(signature[:], point.Add(point, torsion).Bytes())
+	hash := sha512.Sum512(slices.Concat(signature[:32], key[32:], message))
+	challenge, err := edwards25519.NewScalar().SetUniformBytes(hash[:])
+	require.NoError(t, err)
+	copy(signature[32:], challenge.MultiplyAdd(challenge, secret, nonce).Bytes())
+	return signature
+}
+
+func TestNoLinkGetsASignatureThatOnlySomeLibrariesAccept(t *testing.T) {
+	p := NewParser(seven.Committee, new(adder))
+	link := seven.Signed(charter.Transition{Era: 1, Seat: 6, Member: seven.Heir(6, "hal").Member("hal")})
+	s := seven.Committee.Endorsement(0, link)
+	s.Signature = signedWithTorsion(t, seven.Keys[0].Identity, s.Message(seven.Charter.Address()))
+	require.NoError(t, p.Verifier.CheckStatement(s), "it would pass in a block")
+	_, err := p.Parse(Encode(Endorsement(*s)))
+	require.Error(t, err)
+	link.Signatures[0].Bytes = s.Signature
+	_, err = seven.Committee.Next(link)
+	require.Error(t, err)
 }
 
 func TestADiskJoinsOnlyALaterCommitteeOfItsOwnChain(t *testing.T) {

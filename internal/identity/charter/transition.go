@@ -108,6 +108,15 @@ func (c *Committee) Endorsement(member int, t Transition) *receipt.Statement {
 	return &receipt.Statement{Member: member, Block: sha256.Sum256(t.appendUnsigned(before))}
 }
 
+// CheckEndorsement checks a signature that may go into a link. Blocks are checked with the cofactor, which lets through
+// signatures that OpenSSL refuses. A link is for ever, so one of those would lock out every client that uses that library.
+func (c *Committee) CheckEndorsement(s *receipt.Statement) error {
+	if s.Member >= len(c.members) || !ed25519.Verify(c.members[s.Member].Identity, s.Message(c.Charter.address), s.Signature[:]) {
+		return fmt.Errorf("the signature of member %d is false", s.Member)
+	}
+	return nil
+}
+
 // unsigned is [Committee.Next] without a look at the signatures.
 func (c *Committee) unsigned(t Transition) (*Committee, error) {
 	if t.Era <= c.Era() {
@@ -137,14 +146,13 @@ func (c *Committee) checkSignatures(t Transition) error {
 	if len(t.Signatures) != c.Charter.Quorum() {
 		return fmt.Errorf("it has %d signatures, and needs %d", len(t.Signatures), c.Charter.Quorum())
 	}
-	v := c.NewVerifier()
 	for i, signature := range t.Signatures {
 		if signature.Member < 0 || i > 0 && signature.Member <= t.Signatures[i-1].Member {
 			return errors.New("its members don't ascend")
 		}
 		s := c.Endorsement(signature.Member, t)
 		s.Signature = signature.Bytes
-		if err := v.CheckStatement(s); err != nil {
+		if err := c.CheckEndorsement(s); err != nil {
 			return err
 		}
 	}
