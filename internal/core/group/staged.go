@@ -26,6 +26,10 @@ type stagedFacts struct {
 // Stage changes some of the owner's facts without waiting for the disk.
 func (s *State) Stage(changes store.Changes) Ticket { return s.stage(changes) }
 
+// StageBacked is like Stage, for facts that are among [Backup.Facts], and that a message rests on. The ticket waits for
+// the backup too, as a block does.
+func (s *State) StageBacked(changes store.Changes) Ticket { return s.stage(changes).backed(s.backing) }
+
 // PutLater has the next write of other facts take one along, as a checkpoint's does. Until then nothing shows it.
 func (s *State) PutLater(fact store.Fact, value []byte) {
 	s.facts.mu.Lock()
