@@ -57,6 +57,15 @@ func (c *closing) owesReady() bool {
 // Era returns the number of the signer's era.
 func (r *Replica) Era() uint64 { return r.parser.Era.Number }
 
+// Ended reports whether the signer has applied its era's last epoch. It may have endorsed the next.
+func (r *Replica) Ended() bool {
+	if r.running == nil {
+		return false
+	}
+	_, ended := r.running.standing.Ended()
+	return ended
+}
+
 // Leaving reports whether the signer must move on to a later era. The caller then closes it, converts its disk with
 // [Replica.Begin], and opens another replica. It drops the messages that were parsed for this one.
 func (r *Replica) Leaving() bool {

@@ -32,6 +32,7 @@ import (
 type Group interface {
 	Charter() *charter.Charter
 	Committee() *charter.Committee
+	EraEnded() bool
 	Newcomers() []ed25519.PublicKey
 	Keys() *access.Keys
 	Submit(ctx context.Context, b *request.Batch) ([]request.Answer, error)

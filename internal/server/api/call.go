@@ -28,6 +28,7 @@ type call struct {
 	group    Group
 	treasury uint32 // the path's, or [request.All]
 	charter  *charter.Charter
+	eraEnded bool             // it had when the answer was made
 	deriver  *bitcoin.Deriver // nil until it is needed
 	gate     *gate
 	room     *room // where its weight was taken, for holder
@@ -186,6 +187,9 @@ func (c *call) begin(status int, contentType string) {
 	h.Set("Cache-Control", "no-store")
 	h.Set("X-Content-Type-Options", "nosniff")
 	if c.group != nil {
+		if c.eraEnded || c.group.EraEnded() {
+			h.Set(wire.HeaderEraEnded, "true")
+		}
 		if era := c.group.Committee().Era(); era > 0 {
 			h.Set(wire.HeaderEra, strconv.FormatUint(era, 10))
 		}

@@ -14,6 +14,7 @@ func eras(c *call) error {
 	if err != nil {
 		return err
 	}
+	c.eraEnded = c.group.EraEnded()
 	committee := c.group.Committee()
 	out := wire.Eras{Era: committee.Era()}
 	if out.Era > after {

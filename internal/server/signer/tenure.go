@@ -43,6 +43,7 @@ type tenure struct {
 // membership is what the signer knows of the group's members, and what it has to take a seat with.
 type membership struct {
 	known atomic.Pointer[charter.Committee] // the latest; it only moves on
+	ended atomic.Bool                       // see [Signer.EraEnded]
 
 	mu        sync.Mutex // also keeps new endpoints from passing links that are being made
 	ring      []*keys.Signer
@@ -54,6 +55,10 @@ type Endpoints func(*charter.Committee) []string
 
 // Committee returns the latest members that the signer knows of. It may have yet to begin their era, or have no seat in it.
 func (s *Signer) Committee() *charter.Committee { return s.members.known.Load() }
+
+// EraEnded reports whether the signer's era has ended. The members may then have changed without its knowing, since others
+// can hold the certificate back. It turns false only after [Signer.Committee] has moved on, so ask it first.
+func (s *Signer) EraEnded() bool { return s.members.ended.Load() }
 
 // Learn takes a chain of eras from anywhere, and acts on it if it leads to later members. It fails on a false one.
 func (s *Signer) Learn(chain []byte) error {

@@ -3,11 +3,13 @@
 package apitest
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"encoding/binary"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/base/bitcoin"
@@ -30,7 +32,8 @@ const MaxAmount = 1_000_000
 
 // Group answers as any of its signers would. It satisfies api.Group, and panics on disk errors.
 type Group struct {
-	Secrets *chartertest.Group
+	Secrets *chartertest.Group                // the founders'
+	seated  atomic.Pointer[chartertest.Group] // nil until the members change
 
 	mu        sync.Mutex
 	treasury  *treasury.Treasury
@@ -170,7 +173,7 @@ func (g *Group) Change(change charter.Change) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	change.Version = g.keys.RulesVersion(change.Treasury)
-	for _, keys := range g.Secrets.Keys[:g.Charter().Needs(change.Action)] {
+	for _, keys := range g.Present().Keys[:g.Charter().Needs(change.Action)] {
 		a, err := g.Committee().Approve(keys.Identity, change, time.Now().Add(time.Hour))
 		must(err)
 		g.apply(treasury.Payload{Approvals: []*charter.Approval{a}})
@@ -188,7 +191,21 @@ func (g *Group) Totals() treasury.Totals {
 func (g *Group) Charter() *charter.Charter { return g.Secrets.Charter }
 
 // Committee returns the present members.
-func (g *Group) Committee() *charter.Committee { return g.Secrets.Committee }
+func (g *Group) Committee() *charter.Committee { return g.Present().Committee }
+
+// Present returns the secrets of the present members.
+func (g *Group) Present() *chartertest.Group { return cmp.Or(g.seated.Load(), g.Secrets) }
+
+// Reseat begins an era with other members. Like signers, it can prove what came before only on demand.
+func (g *Group) Reseat(next *chartertest.Group) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.seated.Store(next)
+	g.forget()
+}
+
+// EraEnded implements [api.Group].
+func (g *Group) EraEnded() bool { return false }
 
 // Newcomers implements [api.Group].
 func (g *Group) Newcomers() []ed25519.PublicKey { return nil }

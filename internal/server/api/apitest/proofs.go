@@ -44,12 +44,13 @@ var signed struct {
 
 type saying struct {
 	charter [32]byte
+	seating receipt.Seating
 	member  int
 	heads   receipt.Heads
 }
 
 func statement(v *receipt.Verifier, member int, key ed25519.PrivateKey, heads receipt.Heads) receipt.Statement {
-	what := saying{v.Charter, member, heads}
+	what := saying{v.Charter, v.Seating, member, heads}
 	signed.Lock()
 	s, known := signed.statements[what]
 	signed.Unlock()
@@ -79,7 +80,7 @@ func (g *Group) Prove(_ context.Context, records []request.Record) ([]receipt.Pr
 			return nil, errors.New("no honest signer would sign that")
 		}
 		alone := []request.Record{r}
-		Prove(g.Secrets, chain, receipt.OnDemand, alone)
+		Prove(g.Present(), chain, receipt.OnDemand, alone)
 		proofs[i] = alone[0].Proof
 	}
 	return proofs, nil
@@ -96,6 +97,10 @@ type proofs struct {
 func (g *Group) Forget() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	g.forget()
+}
+
+func (g *Group) forget() {
 	g.proofs = proofs{map[uint64]receipt.Proof{}, map[uint64]receipt.Proof{}, map[uint64][]request.Record{}, 0}
 	if g.treasury != nil {
 		g.proofs.oldest = g.treasury.Position()
@@ -110,7 +115,7 @@ func (g *Group) prove(chain receipt.Chain, height uint64, numbers []uint64, into
 		records = append(records, r)
 	}
 	if records != nil {
-		Prove(g.Secrets, chain, height, records, batches...)
+		Prove(g.Present(), chain, height, records, batches...)
 	}
 	for _, r := range records {
 		into[r.Number] = r.Proof

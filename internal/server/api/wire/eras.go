@@ -12,6 +12,10 @@ import (
 // HeaderEra is on every answer of a group whose members have changed. It has [Eras.Era], in decimal.
 const HeaderEra = "Quorate-Era"
 
+// HeaderEraEnded is on the answers of a signer whose era has ended, and that has yet to begin the next. Such an answer
+// doesn't count in a roll call.
+const HeaderEraEnded = "Quorate-Era-Ended"
+
 // Eras tells anyone who holds a group's seats. The chain proves itself, so it doesn't matter who serves it.
 type Eras struct {
 	// Era is the one with which the latest members that the signer knows took their seats. It is 0 for the founders.
