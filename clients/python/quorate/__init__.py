@@ -5,7 +5,7 @@ from .client import AsyncClient, Client
 from .derive import Addresses
 from .keys import load_key
 from .model import ALL, Balance, Error, Rejected, Result, Status, UnknownOutcome, Withdrawal
-from .receipt import ConflictingReceipt, UnboundReceipt, Verifier
+from .receipt import ConflictingReceipt, RetiredReceipt, UnboundReceipt, Verifier
 from .records import Deposit, Estimate, Event, Page, Row, Statement, Transaction, Treasury
 from .signer import Signer
 
@@ -24,6 +24,7 @@ __all__ = [
     "Page",
     "Rejected",
     "Result",
+    "RetiredReceipt",
     "Row",
     "Signer",
     "Statement",

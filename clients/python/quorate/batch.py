@@ -42,7 +42,7 @@ class Batch:
 
     async def deliver(self) -> None:
         self._judge.learn_names(item.asked.treasury for item in self.items)
-        await self._group.consult(self._ask, self._hear, self._need)
+        await self._group.consult(self._ask, self._hear, self._need, self._ballots.clear)
 
     def _need(self) -> int:
         now = time.monotonic()

@@ -32,16 +32,35 @@ class Charter:
 
 
 def load_group(directory: str | Path, name: str | None) -> tuple[list[Signer], int, Charter]:
-    """Returns a treasury's signers, in the charter's order, its threshold and its charter."""
-    listed = tables(load_file(Path(directory))["treasury"])
-    entries = [t for t in listed if name in (None, t["name"])]
-    if len(entries) != 1:
-        raise ValueError(f"{directory}: {len(entries)} treasuries match the name {name!r}")
-    charter = load_file(Path(directory).parent / entries[0]["charter"])
-    urls = {s["member"]: s["api"] for s in entries[0]["signers"]}
-    signers = [Signer(urls[m["name"]], bytes.fromhex(m["identity"])) for m in charter["member"]]
+    """Returns a treasury's founders, in the charter's order, its threshold and its charter."""
+    charter, urls = load_file(_charter_file(directory, name)), load_urls(directory, name)
+    signers = [
+        Signer(urls.get(m["name"], ""), bytes.fromhex(m["identity"])) for m in charter["member"]
+    ]
     identity = Charter(fingerprint_of(charter), charter.get("plan_version", 1))
     return signers, charter["threshold"], identity
+
+
+def load_urls(directory: str | Path, name: str | None) -> dict[str, str]:
+    """Returns the URL of each past, present or future member that is listed, by name."""
+    return {s["member"]: s["api"] for s in _entry(directory, name)["signers"]}
+
+
+def eras_file(directory: str | Path, name: str | None) -> Path:
+    """Returns where the chain of a group's eras is kept, which is beside its charter."""
+    return _charter_file(directory, name).with_suffix(".eras")
+
+
+def _charter_file(directory: str | Path, name: str | None) -> Path:
+    return Path(directory).parent / str(_entry(directory, name)["charter"])
+
+
+def _entry(directory: str | Path, name: str | None) -> dict[str, Any]:
+    listed = tables(load_file(Path(directory))["treasury"])
+    entries: list[dict[str, Any]] = [t for t in listed if name in (None, t["name"])]
+    if len(entries) != 1:
+        raise ValueError(f"{directory}: {len(entries)} treasuries match the name {name!r}")
+    return entries[0]
 
 
 def load_file(path: Path) -> dict[str, Any]:

@@ -10,6 +10,7 @@ from collections.abc import (
     Collection,
     Coroutine,
     Generator,
+    Mapping,
     Sequence,
 )
 from concurrent.futures import Future
@@ -22,7 +23,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from . import control, lists
 from .call import Call
-from .charter import Charter, load_group
+from .charter import Charter, eras_file, load_group, load_urls
 from .engine import Engine
 from .future import LightFuture
 from .judge import Judge
@@ -33,6 +34,7 @@ from .records import Deposit, Estimate, Event, Page, Statement, Treasury
 from .relay import Relay
 from .reply import Reply, Waiter
 from .requester import Requester
+from .seats import Seats
 from .signer import Signer
 
 T = TypeVar("T")
@@ -51,15 +53,26 @@ class _Base:
         key: Ed25519PrivateKey,
         patience: float = 2.0,
         charter: Charter | None = None,
+        *,
+        roll_call: int | None = None,
+        eras_file: str | Path | None = None,
+        listing: Callable[[], Mapping[str, str]] = dict,
     ) -> None:
         """`signers` are all the charter's members, in the order of its file. `patience` is the
         most seconds given to each, and a batch gets five more. Another is asked as soon as one is
         late. `charter` is required, since every signature names it.
+
+        It follows changes of members by itself. It keeps their proof in `eras_file`, and `listing`
+        gives newcomers' URLs by name. It believes nothing until `roll_call` members, by default a
+        quorum, have said within a minute that the members haven't changed. Lower that only for a
+        client that can't reach so many: if it misses a change, as many retired or dishonest
+        members can deceive it.
         """
         self.treasury = treasury
         self.verifier = Verifier(treasury, [s.identity for s in signers], threshold, charter)
         self.vouchers = self.verifier.vouchers
-        self._requester = Requester(self.verifier, signers, key, patience)
+        seats = Seats(self.verifier, signers, Path(eras_file) if eras_file else None, listing)
+        self._requester = Requester(self.verifier, seats, key, patience, roll_call)
         self.signers = self._requester.signers
         self._engines: dict[Loop, Engine] = {}  # a forked child has another loop
         weakref.finalize(self, _close, self._engines).atexit = False
@@ -74,12 +87,28 @@ class _Base:
 
     @classmethod
     def from_directory(
-        cls, path: str | Path, treasury: str, key: Ed25519PrivateKey, name: str | None = None
+        cls,
+        path: str | Path,
+        treasury: str,
+        key: Ed25519PrivateKey,
+        name: str | None = None,
+        *,
+        roll_call: int | None = None,
     ) -> Self:
         """Reads a directory file and a charter. `treasury` is the group's address, and `name`
         picks its entry if the file has several."""
         signers, threshold, charter = load_group(path, name)
-        return cls(treasury, signers, threshold, key, charter=charter)
+        path = Path(path).absolute()  # it is read again at each change of members
+        return cls(
+            treasury,
+            signers,
+            threshold,
+            key,
+            charter=charter,
+            roll_call=roll_call,
+            eras_file=eras_file(path, name),
+            listing=partial(load_urls, path, name),
+        )
 
     def _engine(self) -> Engine:
         loop = process.loop or process.current()

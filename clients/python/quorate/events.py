@@ -56,11 +56,13 @@ class Matcher:
         self._news = asyncio.Event()
         self._goal, self._waited = after, 0.0  # the furthest claim, and the wait for it so far
         self._resized = 0.0
+        self._era = group.requester.verifier.committee
 
     async def next(self) -> list[Event]:
         """Returns the next events, or an empty one as soon as enough streams are idle."""
         while True:
             self._news.clear()
+            self._follow_era()
             self._connect()
             if events := self._match():
                 return events
@@ -75,6 +77,12 @@ class Matcher:
     def close(self) -> None:
         for signer in list(self._sources):
             self._drop(signer)
+
+    def _follow_era(self) -> None:
+        """What the streams have said is void once the members have changed."""
+        if self._era is not (present := self._group.requester.verifier.committee):
+            self.close()
+            self._era, self._objections, self._ended = present, {}, {}
 
     def _connect(self) -> None:
         """Those that have not been tried come first, or two liars could answer in turn."""
@@ -97,7 +105,7 @@ class Matcher:
         requester = self._group.requester
         m = requester.read(f"events?after={source.at}&{self._query}", treasury=self._treasury)
         try:
-            async with aclosing(self._group.transport.lines(requester.signers[signer], m)) as lines:
+            async with aclosing(self._group.lines(signer, m)) as lines:
                 count = 0
                 async for line in lines:
                     raise_objection(line)

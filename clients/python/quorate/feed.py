@@ -14,6 +14,7 @@ from .group import Group, raise_objection
 from .judge import Judge
 from .model import ALL, Ref, Rejected, Result, Status, take
 from .receipt import height_of
+from .rollcall import EraEnded
 from .testimony import Testimony
 from .transport import BROKEN
 
@@ -115,12 +116,14 @@ class Feed:
         scope = self.scope
         m = requester.read(path, treasury=scope)
         try:
-            async with aclosing(self._group.transport.lines(requester.signers[signer], m)) as lines:
+            async with aclosing(self._group.lines(signer, m)) as lines:
                 async for line in lines:
                     await self._take(signer, line, scope)
                     await asyncio.sleep(0)  # a backlog of lines must not hold up other work
         except Rejected as no:
             self.run = 0 if no.error.code in _LOST_CURSOR else self.run
+        except EraEnded:
+            pass
         except (ValueError, RecursionError):
             router.lied(signer)
             self.run = 0

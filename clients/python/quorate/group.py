@@ -2,14 +2,17 @@
 
 import asyncio
 import time
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import AsyncGenerator, Awaitable, Callable, Mapping
+from contextlib import aclosing, suppress
 from dataclasses import dataclass, field
 from typing import Any, Generic, TypeVar
 
 from .ballot import believed_error
+from .committee import Committee
 from .loop import Tasks
 from .model import Error, Rejected, UnknownOutcome, printable
 from .requester import Requester
+from .rollcall import EraEnded, RollCall
 from .router import Router
 from .transport import BROKEN, Message, Transport
 
@@ -40,6 +43,7 @@ class _Try(Generic[T]):
     signer: int
     question: Question[T]
     began: float
+    era: Committee
 
 
 class Group:
@@ -49,6 +53,7 @@ class Group:
         self.requester, self.transport, self.tasks = requester, transport, tasks
         self.vouchers = requester.verifier.vouchers
         self.router = Router(requester.order, self.vouchers)
+        self.roll = RollCall(requester, transport, tasks)
         self._problem, self._problem_at = "", 0.0
 
     async def consult(
@@ -56,14 +61,19 @@ class Group:
         ask: Callable[[], Question[T]],
         hear: Callable[[int, T], Awaitable[None]],
         need: Callable[[], int],
+        forget: Callable[[], None],
     ) -> None:
         """Keeps `need()` calls open and not late, until that is 0 or enough make the same
-        objection. A call that lost stays open, to keep its connection and to measure its signer."""
+        objection. A call that lost stays open, to keep its connection and to measure its signer.
+
+        All that was heard is void once the members have changed, and `forget` must drop it."""
+        era = self.requester.verifier.committee  # of what has been heard
         tries: dict[asyncio.Task[Any], _Try[T]] = {}
         late: set[int] = set()
         objections: dict[int, Error] = {}
         resting: dict[int, float] = {}
         while wanted := need():
+            self.roll.tend()
             now, hedge_after = time.monotonic(), self.router.hedge_after()
             for t in tries.values():
                 age = 0 if t.signer in late else now - t.began
@@ -77,7 +87,7 @@ class Group:
                 for signer in free[: wanted - len(tries) + len(late)]:
                     resting[signer] = now + _REST
                     task = self.tasks.start(self.call(signer, question.message))
-                    tries[task] = _Try(signer, question, now)
+                    tries[task] = _Try(signer, question, now, self.requester.verifier.committee)
             waits = [t.began + hedge_after - now for t in tries.values()]
             wait = min((w for w in waits if w > 0), default=min(hedge_after, _REST / 4))
             if not tries:
@@ -87,8 +97,24 @@ class Group:
             for task in [task for task in tries if task in done]:
                 t = tries.pop(task)
                 late.discard(t.signer)
-                if need() and (answer := self._read(t, task.result(), objections)):
+                if not (need() and await self._counts(t, task.result())):
+                    continue
+                if t.era is not era:
+                    era, objections = t.era, {}
+                    forget()
+                if answer := self._read(t, task.result(), objections):
                     await hear(t.signer, *answer)
+
+    async def _counts(self, t: _Try[T], v: Any) -> bool:
+        """Waits for the roll call if an answer could be believed. False means that it is void."""
+        passing = isinstance(v, Exception)
+        with suppress(*BROKEN):
+            if isinstance(v, dict) and "error" in v:
+                passing = not _lasting(Error.from_json(v["error"]))
+        with suppress(EraEnded):
+            if not passing:
+                await self.roll.vouch(t.era)
+        return t.era is self.requester.verifier.committee
 
     async def call(self, signer: int, m: Message) -> Any:
         """Returns a signer's JSON, or the exception that came in its place."""
@@ -98,6 +124,8 @@ class Group:
                     self.requester.patience + (_HOLD if _is_batch(m) else 0)
                 ):
                     v = await self.transport.call(self.requester.signers[signer], m)
+            except EraEnded as e:
+                return e
             except BROKEN as e:
                 if not m.withdrawn():
                     self.router.failed(signer)
@@ -108,9 +136,19 @@ class Group:
             self.router.answered(signer, began)
         return v
 
+    async def lines(self, signer: int, m: Message) -> AsyncGenerator[Any, None]:
+        """Yields each line of a stream once it may be believed. It ends with the era."""
+        era = self.requester.verifier.committee
+        self.roll.tend()
+        async with aclosing(self.transport.lines(self.requester.signers[signer], m)) as lines:
+            async for line in lines:
+                await self.roll.vouch(era)
+                yield line
+
     def problem(self, since: float) -> str:
         """Returns the latest thing to go wrong at any signer, for people."""
-        return f"; the last problem was {self._problem}" if self._problem_at >= since else ""
+        last = f"; the last problem was {self._problem}" if self._problem_at >= since else ""
+        return last + self.roll.problem(since)
 
     def _free(self, question: Question[T], resting: dict[int, float], busy: set[int]) -> list[int]:
         """Those that have not been asked come first, or two liars could answer in turn."""
@@ -147,13 +185,16 @@ class Group:
         self._problem_at = time.monotonic()
 
     def _raise_if_agreed(self, objections: dict[int, Error]) -> None:
-        # A signer that is overloaded or out of touch says nothing of the others.
-        lasting = [e for e in objections.values() if e.final or e.code in _ABOUT_THE_CALL]
-        error = believed_error(lasting, self.vouchers)
+        error = believed_error(list(filter(_lasting, objections.values())), self.vouchers)
         if error and error.final:
             raise Rejected(error)
         if error:
             raise UnknownOutcome(f"the batch may yet be paid, but: {error}", error)
+
+
+def _lasting(e: Error) -> bool:
+    """A signer that is overloaded or out of touch says nothing of the others."""
+    return e.final or e.code in _ABOUT_THE_CALL
 
 
 def raise_objection(v: Any) -> None:

@@ -160,7 +160,10 @@ class Judge:
 
         question = Question(self._requester.read(path, body, treasury), read)
         await self._group.consult(
-            lambda: question, hear, lambda: 0 if found else max(1, self.vouchers - len(said))
+            lambda: question,
+            hear,
+            lambda: 0 if found else max(1, self.vouchers - len(said)),
+            said.clear,
         )
         return found[0]
 
@@ -183,7 +186,11 @@ class Judge:
         def need() -> int:
             return max(map(self.need, ballots.values()), default=int(not heard))
 
-        await self._group.consult(lambda: question, hear, need)
+        def forget() -> None:
+            for ballot in ballots.values():
+                ballot.clear()
+
+        await self._group.consult(lambda: question, hear, need, forget)
         return [believed[i] for i in range(count)]
 
     async def balance(self, treasury: int) -> Balance:
@@ -219,7 +226,7 @@ class Judge:
             said[signer] = answer
 
         question = Question(self._requester.read(path, treasury=treasury), read)
-        await self._group.consult(lambda: question, hear, lambda: self._lacking(said))
+        await self._group.consult(lambda: question, hear, lambda: self._lacking(said), said.clear)
         return _commonest(said)
 
     async def _present(self, treasury: int) -> Balance | int:
@@ -239,12 +246,19 @@ class Judge:
                 if sum(max(seen) >= middle for seen in epochs.values()) >= self.vouchers:
                     found.append(middle)
 
+        def forget() -> None:
+            said.clear()
+            epochs.clear()
+
         question = Question(
             self._requester.read("balance", treasury=treasury),
             lambda v: (Balance.from_json(v), take(v, "epoch", int)),
         )
         await self._group.consult(
-            lambda: question, hear, lambda: 0 if found else max(1, self.vouchers - len(said))
+            lambda: question,
+            hear,
+            lambda: 0 if found else max(1, self.vouchers - len(said)),
+            forget,
         )
         return found[0]
 

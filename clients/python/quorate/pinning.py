@@ -12,6 +12,13 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 from .signer import server_name
 
+#: The server name of a call that takes any key. Only the chain of eras is fetched so.
+ANY_KEY = "any.quorate"
+
+
+class WrongKey(ssl.SSLError):
+    """The server doesn't hold the member's identity key. It may be the member's successor."""
+
 
 class PinnedConnector(aiohttp.TCPConnector):
     """A call names the key that it expects by its `server_hostname`.
@@ -29,12 +36,12 @@ class PinnedConnector(aiohttp.TCPConnector):
 
     async def connect(self, req: aiohttp.ClientRequest, *args: Any, **kwargs: Any) -> Connection:
         connection = await super().connect(req, *args, **kwargs)
-        if req.is_ssl():
+        if req.is_ssl() and req.server_hostname != ANY_KEY:
             tls = connection.transport and connection.transport.get_extra_info("ssl_object")
             name = _name_of(tls.getpeercert(True) or b"") if tls else None
             if not name or name != req.server_hostname:
                 connection.close()
-                raise ssl.SSLError(1, "the server has another identity key than the charter's")
+                raise WrongKey(1, "the server has another identity key than the member's")
         return connection
 
 

@@ -6,7 +6,6 @@ docs/receipts.md gives the bytes.
 import base64
 import functools
 import hashlib
-import io
 import struct
 from binascii import b2a_base64
 from collections.abc import Sequence
@@ -15,11 +14,9 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Self
 
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
-
 from .address import Scripts
-from .charter import Charter, load_group
+from .charter import Charter, eras_file, load_group
+from .committee import Committee, Reader, check_statement, era_in, seating_in
 from .model import Result, Status
 
 _UNBOUND, _BOUND = 1, 2  # formats
@@ -54,6 +51,11 @@ class ConflictingReceipt(ValueError):
     the id. What was asked for is not paid."""
 
 
+class RetiredReceipt(ValueError):
+    """A receipt holds in its own era, but too few of its signers are still members to include an
+    honest one. Retired identities may have made it since. `Client.status` gives a new one."""
+
+
 def _number(n: int, size: int) -> bytes:
     if not 0 <= n < 256**size:
         raise ValueError("a number is out of range")
@@ -81,21 +83,6 @@ def _head(previous: bytes, height: int, digest: bytes) -> bytes:
     return _number(height, 8) + _hash(previous, _number(height, 8), digest)
 
 
-class _Reader(io.BytesIO):
-    def take(self, size: int) -> bytes:
-        data = self.read(size)
-        if len(data) != size:
-            raise ValueError("the receipt is cut short")
-        return data
-
-    def number(self, size: int) -> int:
-        return int.from_bytes(self.take(size))
-
-    def items(self, size: int) -> list[bytes]:
-        data = self.take(self.number(4) * size)
-        return [data[i : i + size] for i in range(0, len(data), size)]
-
-
 @dataclass(frozen=True)
 class _Receipt:
     chain: int
@@ -113,7 +100,7 @@ class _Receipt:
     @classmethod
     @functools.lru_cache(maxsize=1)  # its path and its height are looked at next
     def decode(cls, text: str) -> Self:
-        r = _Reader(base64.b64decode(text, validate=True))
+        r = Reader(base64.b64decode(text, validate=True))
         version = r.number(1)
         if version not in (_UNBOUND, _BOUND):
             raise ValueError("the receipt's format is unknown")
@@ -194,18 +181,6 @@ def _too_few() -> bytes:
     raise ValueError("the receipt has too few siblings")
 
 
-_public_key = functools.lru_cache(maxsize=1024)(Ed25519PublicKey.from_public_bytes)
-
-
-@functools.lru_cache(maxsize=1024)  # receipts of one round share their statements
-def _check_signature(key: bytes, treasury: str, statement: bytes) -> None:
-    message = f"quorate block 2\n{treasury}\n".encode() + statement[1:-_SIGNATURE]
-    try:
-        _public_key(key).verify(statement[-_SIGNATURE:], message)
-    except InvalidSignature:
-        raise ValueError(f"the signature of member {statement[0]} is false") from None
-
-
 class Verifier:
     """Checks one group's receipts. It needs no key and no network."""
 
@@ -216,15 +191,31 @@ class Verifier:
         threshold: int,
         charter: Charter | None = None,
     ) -> None:
-        """`identities` are the members' identity keys, in the order of the charter's file. Without
-        `charter`, every receipt is unbound."""
-        self.treasury, self.identities, self.charter = treasury, list(identities), charter
+        """`identities` are the founders' identity keys, in the order of the charter's file. Without
+        `charter`, every receipt is unbound. If members have changed, call `follow`."""
+        self.treasury, self.charter = treasury, charter
         self._scripts = Scripts(treasury)
         n = len(identities)
         self.quorum = max(threshold, (n + 3) // 2)
         #: The fewest signers that include an honest one.
         self.vouchers = min(2 * self.quorum - n, threshold)
         self._latest: tuple[_Receipt, bytes] | None = None
+        fingerprint = charter.fingerprint if charter else b""
+        #: The latest members that it knows of.
+        self.committee = Committee(treasury, fingerprint, self.quorum, tuple(identities))
+
+    @property
+    def identities(self) -> list[bytes]:
+        """Those of the latest members that it knows of."""
+        return list(self.committee.identities)
+
+    def follow(self, chain: bytes) -> None:
+        """Takes the content of a file `charter.eras`, or raises ValueError. It never goes back."""
+        self.enter(self.committee.follow(chain))
+
+    def enter(self, committee: Committee) -> None:
+        if committee is not self.committee:  # signers ignore another committee's milestone
+            self.committee, self._latest = committee, None
 
     @property
     def milestone(self) -> str:
@@ -236,28 +227,46 @@ class Verifier:
     def from_directory(cls, path: str | Path, treasury: str, name: str | None = None) -> Self:
         """Takes the same arguments as `Client.from_directory`, but for the key."""
         signers, threshold, charter = load_group(path, name)
-        return cls(treasury, [s.identity for s in signers], threshold, charter)
+        verifier = cls(treasury, [s.identity for s in signers], threshold, charter)
+        verifier.enter(verifier.committee.follow_file(eras_file(path, name)))
+        return verifier
 
     def check(self, result: Result) -> None:
         """Raises ValueError unless the result's receipt proves its treasury, requester, id, number,
         address, amount and status, with its txid and vout or its reason for refusal. A conflict
-        raises `ConflictingReceipt`."""
+        raises `ConflictingReceipt`. It is checked with the keys of its own era, and raises
+        `RetiredReceipt` if too many of those have been replaced."""
         if not result.receipt:
             raise ValueError("the result has no receipt")
         if result.error and result.error.code not in ("conflict", result.refusal or "too_late"):
             raise ValueError("the result's error is not its refusal")
-        self.split(result.receipt, [result])
+        receipt, latest = _Receipt.decode(result.receipt), self.committee
+        if (era := era_in((receipt.preimages or [b""])[0])) > latest.era:
+            raise ValueError(
+                f"the receipt is from after a change of members, in era {era}: put the group's "
+                "charter.eras beside the charter, or give its content to Verifier.follow"
+            )
+        own = latest.at(era)
+        self._check_facts(receipt, [result], own)
+        signed = {own.identities[statement[0]] for statement in receipt.statements}
+        if len(signed.intersection(latest.identities)) < self.vouchers:
+            raise RetiredReceipt("too few of the receipt's signers are still members")
         if result.error and result.error.code == "conflict":
             raise ConflictingReceipt("the receipt is of an earlier request with that id")
 
     def split(self, text: str, results: Sequence[Result]) -> list[str]:
-        """Checks a receipt of several results, and returns one for each alone."""
+        """Checks the present members' receipt of several results, and returns one for each."""
         receipt = _Receipt.decode(text)
+        return receipt.singles(self._check_facts(receipt, results, self.committee))
+
+    def _check_facts(
+        self, receipt: _Receipt, results: Sequence[Result], committee: Committee
+    ) -> Levels:
         if len(receipt.links) * len(results) > _MAX_LINKS:
             raise ValueError("the receipt has too many links to keep")
         levels = receipt.rebuild([self._leaf(receipt.chain, r) for r in results])
-        self._check_root(receipt, levels[-1][0])
-        return receipt.singles(levels)
+        self._check_root(receipt, levels[-1][0], committee)
+        return levels
 
     def learn(self, milestone: str) -> None:
         """Takes a signer's milestone, if that holds and is later than its own."""
@@ -265,25 +274,28 @@ class Verifier:
             receipt = _Receipt.decode(milestone)
             [root] = receipt.siblings
             if any(root) and self._is_later(receipt):  # an epoch with no tree is no milestone
-                self._check_root(receipt, root)
+                self._check_root(receipt, root, self.committee)
 
     def _is_later(self, receipt: _Receipt) -> bool:
         latest = self._latest[0].height if self._latest else _ON_DEMAND
         return receipt.chain == _OUTCOMES and receipt.height > latest
 
-    def _check_root(self, receipt: _Receipt, root: bytes) -> None:
-        self._check_certificate(receipt, root)
+    def _check_root(self, receipt: _Receipt, root: bytes, committee: Committee) -> None:
+        if any(seating_in(p) != committee.seating for p in receipt.preimages or [b""]):
+            raise ValueError("the receipt's signers are not all of the one era that it needs")
+        self._check_certificate(receipt, root, committee)
         self._check_charter(receipt)
-        if self._is_later(receipt):
+        if committee is self.committee and self._is_later(receipt):
             self._latest = receipt, root
 
     def orders(self, text: str, signature: bytes, path: str) -> bool:
         """Whether `path` shows that the epoch of a receipt, which has passed `split`, ordered the
         batch with that signature."""
         try:
-            r = _Reader(base64.b64decode(path, validate=True))
+            r = Reader(base64.b64decode(path, validate=True))
             batch = replace(_Receipt.decode(text), indexes=[r.number(4)], siblings=r.items(_HASH))
-            self._check_certificate(batch, batch.rebuild([_hash(b"\x02", signature)])[-1][0])
+            root = batch.rebuild([_hash(b"\x02", signature)])[-1][0]
+            self._check_certificate(batch, root, self.committee)
         except ValueError:
             return False
         return True
@@ -321,13 +333,13 @@ class Verifier:
             if preimage[:_HASH] != self.charter.fingerprint:
                 raise ValueError(f"member {statement[0]} signed it under another charter")
 
-    def _check_certificate(self, receipt: _Receipt, root: bytes) -> None:
+    def _check_certificate(self, receipt: _Receipt, root: bytes, committee: Committee) -> None:
         members = {statement[0] for statement in receipt.statements}
         ordered = receipt.height == _ON_DEMAND and receipt.preimages is not None
         needed = self.quorum if receipt.chain == _CONFIRMATIONS and not ordered else self.vouchers
         if not needed <= len(members) == len(receipt.statements):
             raise ValueError(f"the receipt needs one signature each from {needed} members")
-        if max(members) >= len(self.identities):
+        if max(members) >= len(committee.identities):
             raise ValueError("the receipt is signed by no member")
         heads = [_head(receipt.previous, receipt.height, _node(root, receipt.context))]
         for digest in receipt.links:
@@ -336,4 +348,4 @@ class Verifier:
         for statement in receipt.statements:
             if statement[start : start + _HEAD] not in heads:
                 raise ValueError(f"member {statement[0]} signed something else")
-            _check_signature(self.identities[statement[0]], self.treasury, statement)
+            check_statement(committee.identities[statement[0]], self.treasury, statement)

@@ -3,13 +3,13 @@
 import random
 import secrets
 import time
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from .model import ALL
 from .receipt import Verifier
-from .signer import Signer
+from .seats import Seats
 from .transport import Message
 
 _CREDENTIAL_LIFE, _CREDENTIAL_USE = 12 * 3600, 60  # seconds
@@ -20,10 +20,19 @@ class Requester:
     """What a client keeps through a fork or a close: all but its connections and calls."""
 
     def __init__(
-        self, verifier: Verifier, signers: Sequence[Signer], key: Ed25519PrivateKey, patience: float
+        self,
+        verifier: Verifier,
+        seats: Seats,
+        key: Ed25519PrivateKey,
+        patience: float,
+        roll_call: int | None = None,
     ) -> None:
-        self.verifier, self.signers, self.patience = verifier, list(signers), patience
-        self.order = random.SystemRandom().sample(range(len(signers)), len(signers))
+        self.verifier, self.seats, self.patience = verifier, seats, patience
+        self.signers, size = seats.signers, len(seats.signers)
+        self.roll_call = verifier.quorum if roll_call is None else roll_call
+        if not 0 < self.roll_call <= size:
+            raise ValueError(f"the roll call can't need {roll_call} of {size} members")
+        self.order = random.SystemRandom().sample(range(size), size)
         self.names: dict[int, str] = {}  # by treasury, once enough signers have given them
         charter, treasury = verifier.charter, verifier.treasury
         if charter is None:

@@ -9,15 +9,23 @@ from urllib.parse import urlsplit
 
 @dataclass(frozen=True)
 class Signer:
-    """A signer's base URL, and its identity key from the charter, which TLS is pinned to."""
+    """A signer's base URL, and its identity key, which TLS is pinned to. The URL is empty for a
+    member whose address is not known."""
 
     url: str
     identity: bytes
 
     def __post_init__(self) -> None:
-        url = urlsplit(self.url)
-        if url.scheme != "https" and not (url.scheme == "http" and _loopback(url.hostname or "")):
+        if self.url and not is_url(self.url):
             raise ValueError(f"{self.url}: use https, or http on loopback")
+
+
+def is_url(text: str) -> bool:
+    try:
+        url = urlsplit(text)
+    except ValueError:
+        return False
+    return url.scheme == "https" or (url.scheme == "http" and _loopback(url.hostname or ""))
 
 
 @functools.lru_cache(maxsize=1024)

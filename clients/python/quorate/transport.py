@@ -3,21 +3,22 @@
 import json
 import math
 import time
-from collections.abc import AsyncGenerator, AsyncIterator, Callable
-from contextlib import AbstractAsyncContextManager
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
+from contextlib import AbstractAsyncContextManager, asynccontextmanager
 from dataclasses import dataclass, replace
 from typing import Any
 
 import aiohttp
 
 from .loop import Loop
-from .pinning import PinnedConnector
+from .pinning import ANY_KEY, PinnedConnector, WrongKey
 from .receipt import Verifier
 from .signer import Signer, server_name
 
 MAX_ANSWER = 8 << 20
 MAX_VALUES = 1 << 18  # a list of tiny ones takes many times its size once decoded
 
+_ERA, _ERA_ENDED = "Quorate-Era", "Quorate-Era-Ended"
 _MILESTONE = "Quorate-Milestone"
 _MILESTONE_PARTS = [_MILESTONE + suffix for suffix in ("", "-2", "-3", "-4")]
 _PART = 7 << 10  # common proxies pass no longer header on
@@ -35,6 +36,13 @@ BROKEN = (
     ValueError,
     RecursionError,
 )
+
+#: A moment, by the monotonic clock and by the wall's.
+Stamp = tuple[float, float]
+
+
+def stamp() -> Stamp:
+    return time.monotonic(), time.time()
 
 
 @dataclass(frozen=True)
@@ -57,23 +65,29 @@ class Transport:
         self._shown_at: dict[str, float] = {}
         self._loop, self._prefix = loop, f"/v1/treasuries/{treasury}"
         self._session: aiohttp.ClientSession | None = None
+        #: Takes the era that each answer names, or None for a wrong key. Unless that era has ended,
+        #: it also gets when the call began.
+        self.on_era: Callable[[Signer, int | None, Stamp | None], Awaitable[None]] | None = None
 
     async def call(self, signer: Signer, m: Message) -> Any:
         """Returns the answer's JSON, whatever its HTTP status."""
-        text = bytearray()
         if shown := self._milestone_for(signer):
             m = replace(m, headers=m.headers | shown)
-        async with self._request(signer, m, _CALL_TIMEOUT) as answer:
+        async with self._answer(signer, m, _CALL_TIMEOUT) as answer:
             self._hear_milestone(signer, answer)
-            async for piece in answer.content.iter_any():
-                text += piece
-                _check_size(text)
-        return _decode(text)
+            return await _whole(answer)
+
+    async def eras(self, signer: Signer, after: int) -> tuple[Any, bool]:
+        """Asks for the chain of eras, which takes no credential. With no identity, any key will
+        do. It also returns whether the signer's era has ended."""
+        m = Message(f"eras?after={after}", {})
+        async with self._request(signer, m, _CALL_TIMEOUT) as answer:
+            return await _whole(answer), _ERA_ENDED in answer.headers
 
     async def lines(self, signer: Signer, m: Message) -> AsyncGenerator[Any, None]:
         """Yields the JSON of each line of a stream, or of the error that comes in its place."""
         text = bytearray()
-        async with self._request(signer, m, _STREAM_TIMEOUT) as answer:
+        async with self._answer(signer, m, _STREAM_TIMEOUT) as answer:
             async for piece in answer.content.iter_any():
                 text += piece
                 _check_size(text)
@@ -108,9 +122,28 @@ class Transport:
         if (by_proxy and answer.status < 500) or (answer.ok and text):
             self._shown_at[signer.url] = time.monotonic()
 
+    @asynccontextmanager
+    async def _answer(
+        self, signer: Signer, m: Message, timeout: aiohttp.ClientTimeout
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
+        began = stamp()
+        try:
+            async with self._request(signer, m, timeout) as answer:
+                # An error without the header may not be the group's.
+                if self.on_era and (answer.status == 200 or _ERA in answer.headers):
+                    named, ended = int(answer.headers.get(_ERA, 0)), _ERA_ENDED in answer.headers
+                    await self.on_era(signer, named, None if ended else began)
+                yield answer
+        except WrongKey:
+            if self.on_era:
+                await self.on_era(signer, None, None)
+            raise
+
     def _request(
         self, signer: Signer, m: Message, timeout: aiohttp.ClientTimeout
     ) -> AbstractAsyncContextManager[aiohttp.ClientResponse]:
+        if not signer.url:
+            raise ConnectionError("a member's address is not known: list it in the directory")
         self._session = self._session or aiohttp.ClientSession(
             connector=PinnedConnector(limit=0, socket_factory=self._loop.open_socket),
             headers={"Quorate-Item-Errors": "true", "Content-Type": "application/json"},
@@ -120,6 +153,7 @@ class Transport:
         )
         self._loop.residents.add(self)
         secure = signer.url[:5].lower() == "https"
+        name = server_name(signer.identity) if signer.identity else ANY_KEY
         length = {"Content-Length": str(len(m.body))} if m.body else {}
         return self._session.request(
             "POST" if m.body else "GET",
@@ -128,7 +162,7 @@ class Transport:
             data=_while_wanted(m.body, m.withdrawn) if m.body else None,
             allow_redirects=False,
             timeout=timeout,
-            server_hostname=server_name(signer.identity) if secure else None,
+            server_hostname=name if secure else None,
         )
 
 
@@ -136,6 +170,14 @@ async def _while_wanted(body: bytes, withdrawn: Callable[[], bool]) -> AsyncIter
     if withdrawn():
         raise TimeoutError("a caller gave up before the batch could leave")
     yield body
+
+
+async def _whole(answer: aiohttp.ClientResponse) -> Any:
+    text = bytearray()
+    async for piece in answer.content.iter_any():
+        text += piece
+        _check_size(text)
+    return _decode(text)
 
 
 def _check_size(text: bytearray) -> None:

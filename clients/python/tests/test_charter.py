@@ -125,7 +125,9 @@ class CharterTest(ClusterCase):
         }.items():
             trial = Verifier(own.treasury, own.identities, own.quorum, charter)
             item = json.dumps({"id": "replayed", "address": PAYEE, "amount": 50_000})
-            m, _ = Requester(trial, client.signers, client._requester._key, 1).batch([item], bool)
+            m, _ = Requester(trial, client._requester.seats, client._requester._key, 1).batch(
+                [item], bool
+            )
             signer = HTTPConnection(urlsplit(client.signers[0].url).netloc)
             self.addCleanup(signer.close)
             signer.request("POST", f"/v1/treasuries/{own.treasury}/{m.path}", m.body, m.headers)
@@ -142,7 +144,7 @@ class CharterTest(ClusterCase):
         client = self.client()
         own, key = client.verifier, client._requester._key
         early = Verifier(own.treasury, own.identities, own.quorum, Charter(bytes(32), 2))
-        headers = Requester(early, client.signers, key, 1).read("balance").headers
+        headers = Requester(early, client._requester.seats, key, 1).read("balance").headers
         self.assertEqual(list(headers), ["Authorization"])
         _, expires, signature = headers["Authorization"].split(".")
         signed = f"quorate read v1\n{own.treasury}/{bytes(32).hex()}\n{expires}"

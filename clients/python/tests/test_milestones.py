@@ -18,7 +18,9 @@ class MilestoneTest(ClusterCase):
         milestone = _Receipt.decode(text)
         self.assertEqual(milestone.height, height_of(refused.receipt))
         self.assertEqual(b64decode(text)[74:86], (1).to_bytes(12))  # no facts, and one sibling
-        client.verifier._check_certificate(milestone, milestone.siblings[0])
+        client.verifier._check_certificate(
+            milestone, milestone.siblings[0], client.verifier.committee
+        )
         request = aiohttp.ClientSession.request
         with (
             mock.patch("quorate.transport._SHOW_EVERY", 0),
