@@ -62,6 +62,7 @@ func present[T any](ctx context.Context, c *Client, m message, figures ...func(T
 			values[i], found = value, found && ok
 		}
 	}
+	q.forget = func() { clear(seen); clear(said) }
 	q.need = func() int {
 		if found {
 			return 0

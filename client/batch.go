@@ -58,6 +58,7 @@ func (b *batch) deliver(signer int) {
 			kind:   b.kind,
 			weight: len(b.calls),
 			try:    b.try,
+			forget: b.forget,
 			need:   b.need,
 			ticket: &b.ticket,
 			heard:  func(signer int, a answers) { b.hear(signer, a, b.c.counts()) },
@@ -126,6 +127,16 @@ func (b *batch) need() (need int) {
 	return need
 }
 
+func (b *batch) forget() {
+	b.c.book.mu.Lock()
+	defer b.c.book.mu.Unlock()
+	for _, c := range b.calls {
+		if b.holds(c) {
+			c.ballot = nil
+		}
+	}
+}
+
 func (b *batch) try() try[answers] {
 	if b.signed == nil {
 		b.signed = b.sign()
@@ -150,7 +161,7 @@ func (b *batch) try() try[answers] {
 			return answers{}, err
 		}
 		c.awaitNames(ctx, got.Results)
-		t, err := c.examine(&got, &m.signature)
+		t, err := c.examine(e.era, &got, &m.signature)
 		if err != nil || t.lacksProof(calls) {
 			c.router.shun(e.signer)
 		}

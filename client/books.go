@@ -129,7 +129,7 @@ func (c *Client) lookUpFigures(ctx context.Context, ids []ref) ([]word, error) {
 			return nil, errMisfit
 		}
 		got.Receipts = nil
-		t, err := c.examine(&got, nil)
+		t, err := c.examine(e.era, &got, nil)
 		return t.words, err
 	}, 0)
 }

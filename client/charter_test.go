@@ -81,7 +81,7 @@ func TestLiarsCannotReplayATrial(t *testing.T) {
 			trial.submit(withdrawal("a", 1000))
 			w.client.router.turn = 0
 			for liar := range 2 {
-				w.client.signers[liar].transport = detour{wireTo{trial, liar}, old}
+				w.client.signers()[liar].transport = detour{wireTo{trial, liar}, old}
 			}
 			for honest := 2; honest < 7; honest++ {
 				w.client.router.shun(honest)
@@ -104,7 +104,7 @@ func TestWhatIsSignedForATrialIsRefusedInProduction(t *testing.T) {
 			batch := (&batch{c: c, calls: []*call{{Withdrawal: withdrawal("a", 1000)}}}).sign()
 			for version := 1; version <= treasury.Version; version++ {
 				production := trial.beside(apitest.New(30, func(c *charter.Charter) { c.PlanVersion = version }))
-				e := *c.signers[0]
+				e := *c.signers()[0]
 				e.transport = wireTo{production, 0}
 				if _, err := fetch[wire.Results](t.Context(), &e, batch.message); err == nil || codeOf(err) != request.CodeBadSignature {
 					t.Errorf("a batch for version %d, under %d: %v", tried, version, err)
@@ -123,7 +123,7 @@ func TestTheOneCredentialNamesAnEarlyCharter(t *testing.T) {
 			return (&world{T: t}).beside(apitest.New(1, func(c *charter.Charter) { c.Network, c.PlanVersion, c.Depth = bitcoin.Testnet, 2, depth }))
 		}
 		trial, production := under(100), under(200)
-		e := *trial.connect(Config{Key: trial.group.Secrets.Requester}).signers[0]
+		e := *trial.connect(Config{Key: trial.group.Secrets.Requester}).signers()[0]
 		_, err := fetch[wire.Balance](t.Context(), &e, message{path: "balance"})
 		trial.must(err)
 		serve := production.handler

@@ -7,6 +7,9 @@
 // It believes nothing on the word of fewer signers than include an honest one: an answer has a receipt,
 // or several signers gave it. Only Health, and the methods that end in Via, ask a single signer.
 //
+// It follows changes of members by itself, and no call fails for one. To be sure that it has missed none, it must hear
+// from a quorum of the signers before it believes any: see [Config.RollCall].
+//
 // An error that is a [*Error] and Final turns that call down for good, but only the status Refused says
 // that an id is never paid. After any other error the withdrawal may still be paid: send it again
 // under the same id, and never under a new one.
@@ -17,9 +20,11 @@
 // are shed (shed.go). What a signer says is a word (word.go), which a receipt proves (proof.go) or a ballot
 // bears out (ballot.go). An acknowledgement must also be fresh (freshness.go). One stream brings every
 // confirmation (feed.go, confirm.go). A treasury that could hold up others gets a batcher of its own (flow.go).
+// Whose keys count is a matter of the era (era.go, rollcall.go).
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/x509"
@@ -42,9 +47,25 @@ type Config struct {
 	Charter *Charter
 	// Treasury is the number of one of the group's treasuries. The charter's own is 0.
 	Treasury uint32
-	// URLs are the signers' base URLs, in the order of the charter's members. Plain http is
-	// allowed only on loopback.
+	// Committee is the latest that is known to have held the charter's seats. Nil means the founders.
+	Committee *Committee
+	// URLs are the base URLs of that committee's signers, in the order of its members. Plain http is allowed only on
+	// loopback. If Committee is set, a member whose address is not known may have "".
 	URLs []string
+	// Listed has base URLs by name, for later members. One that it lacks is sought at the address on its card, or else
+	// at its predecessor's.
+	Listed map[string]string
+	// ErasFile, if set, keeps the proof of each change of members, so that a new client doesn't trust a retired identity
+	// again. It need not exist. If it can't be written, the client goes on.
+	ErasFile string
+	// Followed, if set, is called after each change of members, with any error in writing ErasFile. It must not call the client.
+	Followed func(now *Committee, unsaved error)
+	// RollCall is how many members must have said, within the last minute, that the members haven't changed. Until then
+	// the client believes no answer. Zero means a quorum, which is five of seven.
+	//
+	// Lower it only for a client that can't reach so many. If that client misses a change, as many dishonest or retired
+	// members as this can deceive it, though never fewer than three of seven.
+	RollCall int
 	// Key is a requester's key. An operator's identity key also works, for reads.
 	Key ed25519.PrivateKey
 	// RootCAs, if set, lets a signer present a certificate from these authorities. Otherwise
@@ -71,9 +92,11 @@ type Config struct {
 	// further ones wait. As many again may be overdue.
 	// Streams and waits for a status don't count. Zero means 512, which is the most.
 	MaxReads int
+
+	relist func() map[string]string // reads Listed again, since a directory may have gained a newcomer meanwhile
 }
 
-// Load reads one treasury's charter and URLs from a directory file. The treasury is a group's name or
+// Load reads one treasury's charter, members and URLs from a directory file. The treasury is a group's name or
 // address, with ".N" for its treasury N, or "" if the file has only one group. The caller adds the Key.
 func Load(directoryFile, treasury string) (Config, error) {
 	d, err := directory.Load(directoryFile)
@@ -84,11 +107,25 @@ func Load(directoryFile, treasury string) (Config, error) {
 	if err != nil {
 		return Config{}, err
 	}
-	cfg := Config{Charter: t.Charter, Treasury: number}
+	cfg := ConfigOf(t)
+	cfg.Treasury = number
+	cfg.relist = func() map[string]string {
+		again, _ := Load(directoryFile, treasury)
+		return again.Listed
+	}
+	return cfg, nil
+}
+
+// ConfigOf is [Load] for a group of a directory that is already loaded.
+func ConfigOf(t *directory.Treasury) Config {
+	cfg := Config{Charter: t.Charter, Committee: t.Committee(), ErasFile: t.ErasFile, Listed: map[string]string{}}
 	for _, s := range t.Signers {
 		cfg.URLs = append(cfg.URLs, s.API)
 	}
-	return cfg, nil
+	for name, s := range t.Listed {
+		cfg.Listed[name] = s.API
+	}
+	return cfg
 }
 
 // LoadKey reads a key file, such as "quorate keygen" writes. If that is encrypted, the passphrase or age
@@ -117,14 +154,14 @@ type Client struct {
 // group is what the clients of a group's treasuries share.
 type group struct {
 	charter      *Charter
-	committee    *Committee
 	key          ed25519.PrivateKey
 	identity     identity
-	checker      checker
-	milestones   milestones
 	keepReceipts bool
 
-	signers       []*endpoint
+	dial          dialer
+	unpinned      transport
+	follower      follower
+	roll          rollCall
 	router        *router
 	opening       opening
 	book          *book
@@ -153,35 +190,19 @@ func New(cfg Config) (*Client, error) {
 	if cfg.MaxPending == 0 {
 		cfg.MaxPending = DefaultMaxPending
 	}
-	committee := trusted(cfg.Charter)
 	g := &group{
 		home: cfg.Treasury, identity: identity{names: map[uint32]string{}, attempts: map[uint32]chan struct{}{}},
-		charter: cfg.Charter, committee: committee, key: cfg.Key, book: newBook(cfg.MaxPending),
-		checker: checker{committee.NewVerifier(), cfg.Charter.Network}, keepReceipts: cfg.KeepReceipts,
+		charter: cfg.Charter, key: cfg.Key, book: newBook(cfg.MaxPending), keepReceipts: cfg.KeepReceipts,
 	}
 	c := &Client{group: g, treasury: cfg.Treasury, retryIfShort: cfg.RetryIfShort}
-	credentials := credentials{
-		home: &credential{key: cfg.Key, charter: cfg.Charter, treasury: cfg.Treasury},
-		all:  &credential{key: cfg.Key, charter: cfg.Charter, treasury: All},
-	}
-	if _, operator := committee.Member(cfg.Key.Public().(ed25519.PublicKey)); operator {
-		credentials.operator = true // its previews, lists and handovers cover the group, at any path
-	}
-	c.router, c.milestones.verifier = newRouter(committee, c.probe), c.checker.verifier
-	c.milestones.file, c.milestones.proxied = cfg.MilestoneFile, cfg.RootCAs != nil
-	c.milestones.latest = c.milestones.stored()
-	for i, member := range committee.Members() {
-		e, err := newEndpoint(i, cfg, member, credentials, c.router)
-		if err != nil {
-			return nil, err
-		}
-		e.milestones = &c.milestones
-		c.signers = append(c.signers, e)
-	}
+	c.dial = boundedDial(cfg.Dial)
+	c.unpinned = newUnpinned(c.dial)
+	c.roll = rollCall{group: g, needs: cmp.Or(cfg.RollCall, cfg.Charter.Quorum()), news: make(chan struct{})}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.single, c.span = context.WithCancel(context.Background())
-	for _, e := range c.signers {
-		e.pinger = &pinger{ctx: c.ctx, router: c.router, endpoint: e}
+	if err := c.begin(cfg); err != nil {
+		c.cancel()
+		return nil, err
 	}
 	size := maxBatch
 	if cfg.Unbatched {
@@ -190,11 +211,11 @@ func New(cfg Config) (*Client, error) {
 	c.anyBatcher = c.startBatcher(&batcher{signer: anySigner}, size)
 	c.sharedBatcher = c.startBatcher(&batcher{signer: anySigner, shared: true}, size)
 	c.book.startLane = func() *batcher { return c.startBatcher(&batcher{signer: anySigner, lane: true}, size) }
-	for i := range c.signers {
+	for i := range c.signers() {
 		c.viaBatcher = append(c.viaBatcher, c.startBatcher(&batcher{signer: i}, size))
 	}
 	c.workers.Go(c.book.notify)
-	c.workers.Go(func() { c.book.reap(c.router.lastProblem) })
+	c.workers.Go(func() { c.book.reap(c.lastProblem) })
 	c.workers.Go(func() { c.retryPostponed(size) })
 	return c, nil
 }
@@ -203,6 +224,10 @@ func (cfg Config) check() error {
 	switch {
 	case cfg.Charter == nil:
 		return errors.New("client: Config.Charter is missing")
+	case cfg.Committee != nil && cfg.Committee.Charter.Fingerprint() != cfg.Charter.Fingerprint():
+		return errors.New("client: Config.Committee is of another charter")
+	case cfg.RollCall < 0 || cfg.RollCall > cfg.Charter.Size():
+		return fmt.Errorf("client: the roll call can't need %d of %d members", cfg.RollCall, cfg.Charter.Size())
 	case len(cfg.URLs) != cfg.Charter.Size():
 		return fmt.Errorf("client: Config.URLs has %d entries for %d signers", len(cfg.URLs), cfg.Charter.Size())
 	case len(cfg.Key) != ed25519.PrivateKeySize:
@@ -222,8 +247,8 @@ func (c *Client) Close() {
 	c.cancel()
 	c.confirming.Do(func() {}) // from here on, no worker starts
 	c.workers.Wait()
-	c.milestones.save()
-	for _, e := range c.signers {
+	c.era().milestones.save()
+	for _, e := range c.signers() {
 		e.transport.CloseIdleConnections()
 	}
 }
@@ -231,16 +256,10 @@ func (c *Client) Close() {
 // Charter returns the group's charter.
 func (c *Client) Charter() *Charter { return c.charter }
 
-// Committee returns the members whose keys the client believes.
-func (c *Client) Committee() *Committee { return c.committee }
-
-// trusted returns the committee that a client believes. It has only the charter to go by.
-func trusted(group *Charter) *Committee { return group.Founding() }
-
 // Warm connects to the signers, measures them and opens the stream of confirmations, so that the first
 // withdrawals are as quick as later ones. It is optional.
 func (c *Client) Warm(ctx context.Context) error {
-	for signer := range c.signers {
+	for signer := range c.signers() {
 		c.router.probeNow(signer)
 	}
 	if c.treasury != All {
@@ -254,7 +273,7 @@ func (c *Client) Warm(ctx context.Context) error {
 	case <-c.book.anchored:
 		return nil
 	case <-ctx.Done():
-		return interrupted(ctx.Err(), c.router.lastProblem())
+		return interrupted(ctx.Err(), c.lastProblem())
 	case <-c.ctx.Done():
 		return errClosed
 	}

@@ -218,7 +218,7 @@ func (c *Client) retract(calls []*call) {
 			again[call.batcher] = append(again[call.batcher], call)
 			continue
 		}
-		c.book.abandon(call, request.Errorf(CodeUnavailable, "", "signer %s acknowledged the withdrawal, and others contradict it", c.signers[call.batcher.signer].name))
+		c.book.abandon(call, request.Errorf(CodeUnavailable, "", "signer %s acknowledged the withdrawal, and others contradict it", c.signers()[call.batcher.signer].name))
 	}
 	for l, calls := range again {
 		l.pushFront(time.Now(), calls)

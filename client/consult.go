@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/bits"
 	"time"
@@ -40,12 +41,14 @@ type question[T any] struct {
 	instant bool          // the answer takes no round of the group
 	try     func() try[T]
 	heard   func(signer int, answer T)
+	forget  func()     // drops all that was heard, since the members have changed
 	need    func() int // how many more signers must answer, at the least; 0 ends the consultation
 	ticket  *ticket    // nil unless it takes turns with others for a signer that has room
 }
 
 type reply[T any] struct {
 	signer int
+	era    *era
 	answer T
 	err    error
 }
@@ -54,6 +57,7 @@ type reply[T any] struct {
 type consultation[T any] struct {
 	question[T]
 	c       *Client
+	era     *era // of all that has been heard
 	replies chan reply[T]
 	again   time.Duration // between passes
 
@@ -73,7 +77,7 @@ type consultation[T any] struct {
 // that fails, and asks another beside one that is late. It returns an error only if the context
 // ends, or enough signers make the same objection.
 func consult[T any](ctx context.Context, c *Client, q question[T]) error {
-	s := consultation[T]{question: q, c: c, replies: make(chan reply[T], len(c.signers)), answered: q.avoid, asked: time.Now()}
+	s := consultation[T]{question: q, c: c, era: c.era(), replies: make(chan reply[T], len(c.signers())), answered: q.avoid, asked: time.Now()}
 	s.began, s.pass, s.again = s.asked, s.asked, askAgain
 	if s.kind == nil { // a read is cheap, and honest signers soon converge
 		s.kind, s.again = &c.router.reads, askAgain/10
@@ -86,13 +90,14 @@ func consult[T any](ctx context.Context, c *Client, q question[T]) error {
 	}
 	for need := q.need(); need > 0; need = q.need() {
 		if ctx.Err() != nil {
-			return interrupted(ctx.Err(), c.router.lastProblem())
+			return interrupted(ctx.Err(), c.lastProblem())
 		}
+		c.roll.tend(c.era())
 		frozen, freeze := c.router.suspects.now()
 		timer.Reset(s.ask(need, frozen))
 		select {
 		case r := <-s.replies:
-			if err := s.hear(r); err != nil {
+			if err := s.hear(ctx, r); err != nil {
 				return err
 			}
 		case <-timer.C:
@@ -147,7 +152,7 @@ func (s *consultation[T]) noteSilence(overdue signerSet) {
 	if s.silent |= overdue; before >= 2 || bits.OnesCount32(uint32(s.silent)) < 2 {
 		return
 	}
-	for _, e := range s.c.signers {
+	for _, e := range s.c.signers() {
 		if !e.pinger.answeredSince(s.began) {
 			e.transport.CloseIdleConnections()
 		}
@@ -182,30 +187,41 @@ func (s *consultation[T]) start(signer int) {
 	if s.hold == 0 && !s.instant { // other calls say nothing of the signer's speed
 		end = s.c.router.begin(signer, s.kind, s.weight)
 	}
-	try := s.try()
+	try, e := s.try(), s.c.endpoint(signer)
 	go func() {
 		ctx, cancel := context.WithTimeout(s.c.ctx, callTimeout+s.hold)
 		defer cancel()
-		answer, err := try(ctx, s.c.endpoint(signer))
+		answer, err := try(ctx, e)
 		end(err)
-		s.replies <- reply[T]{signer, answer, err}
+		s.replies <- reply[T]{signer, e.era, answer, err}
 	}()
 }
 
-// hear returns an error once enough signers have given it.
-func (s *consultation[T]) hear(r reply[T]) *Error {
+// hear returns an error once enough signers have given it, or if the context ends during a roll call.
+func (s *consultation[T]) hear(ctx context.Context, r reply[T]) error {
 	s.busy &^= 1 << r.signer
 	s.hopeful &^= 1 << r.signer
-	if r.err == nil {
-		s.answered = s.answered.with(r.signer)
-		s.heard(r.signer, r.answer)
+	no := objection(r.err)
+	if r.err != nil && no == nil {
+		if !errors.Is(r.err, errEraEnded) {
+			s.failed = s.failed.with(r.signer)
+		}
 		return nil
 	}
-	no := objection(r.err)
-	if no == nil {
-		s.failed = s.failed.with(r.signer)
+	if err := s.c.roll.await(ctx, r.era); errors.Is(err, errEraEnded) {
 		return nil
+	} else if err != nil {
+		return err
+	}
+	if r.era != s.era {
+		s.forget()
+		s.era, s.answered, s.noes = r.era, s.avoid, objections{}
 	}
 	s.answered = s.answered.with(r.signer)
-	return s.noes.add(r.signer, no, s.c.charter.WeakQuorum())
+	if no == nil {
+		s.heard(r.signer, r.answer)
+	} else if no = s.noes.add(r.signer, no, s.c.charter.WeakQuorum()); no != nil {
+		return no
+	}
+	return nil
 }

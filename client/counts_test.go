@@ -40,7 +40,7 @@ func withScript(t *testing.T, group *chartertest.Group, answer func(signer int, 
 		require.NoError(t, err)
 		defer time.Sleep(time.Second) // for the tries that outlive the client
 		defer c.Close()
-		for i, e := range c.signers {
+		for i, e := range c.signers() {
 			e.transport = scripted(func(r *http.Request) any { return answer(i, r) })
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)

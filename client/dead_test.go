@@ -26,8 +26,8 @@ func (p deadPool) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func TestPoolsOfDeadConnectionsCostNoTimeout(t *testing.T) {
 	calmly(t, nil, func(w *world) {
-		pools := make([]atomic.Int64, len(w.client.signers))
-		for i, e := range w.client.signers {
+		pools := make([]atomic.Int64, len(w.client.signers()))
+		for i, e := range w.client.signers() {
 			e.transport = deadPool{e.transport, &pools[i]}
 		}
 		w.must(w.client.Warm(w.Context()))

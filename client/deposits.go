@@ -21,6 +21,7 @@ func (c *Client) Deposits(ctx context.Context, after uint64, limit int) (Deposit
 			page, found = said.merge(n)
 		}
 	}
+	q.forget = func() { clear(said) }
 	q.need = func() int {
 		if found {
 			return 0

@@ -6,6 +6,7 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"net"
 	"net/http"
 	"time"
@@ -32,13 +33,40 @@ func newTransport(dial dialer, identity ed25519.PublicKey, roots *x509.CertPool,
 	return t
 }
 
-func timedDial(dial dialer, signer int, r *router) dialer {
+// newUnpinned reaches a server with any key. It is only for the chain of eras, which proves itself and takes no credential.
+func newUnpinned(dial dialer) *http.Transport {
+	return &http.Transport{
+		DialContext:         dial,
+		TLSClientConfig:     &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true},
+		TLSHandshakeTimeout: dialTimeout,
+		DisableKeepAlives:   true,
+		DisableCompression:  true,
+	}
+}
+
+// boundedDial takes [Config.Dial].
+func boundedDial(dial dialer) dialer {
 	if dial == nil {
 		dial = new(net.Dialer).DialContext
 	}
 	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, dialTimeout)
 		defer cancel()
+		return dial(ctx, network, address)
+	}
+}
+
+// nowhere is the transport to a member whose address is not known.
+type nowhere struct{}
+
+func (nowhere) CloseIdleConnections() {}
+
+func (nowhere) RoundTrip(*http.Request) (*http.Response, error) {
+	return nil, errors.New("its address is not known: list it in the directory")
+}
+
+func timedDial(dial dialer, signer int, r *router) dialer {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
 		began := time.Now()
 		conn, err := dial(ctx, network, address)
 		if err == nil {
@@ -63,7 +91,7 @@ func eitherName(dial dialer, configs ...*tls.Config) dialer {
 			if err = conn.HandshakeContext(ctx); err == nil {
 				return conn, nil
 			}
-			first = cmp.Or(first, err)
+			first = errors.Join(first, err)
 			_ = raw.Close()
 		}
 		return nil, first

@@ -31,15 +31,18 @@ const (
 	maxText     = 300     // bytes of a signer's explanation
 )
 
-// endpoint makes single HTTP calls to one signer. Its errors are all [*Error].
+// endpoint makes single HTTP calls to one signer, in one era. Its errors are all [*Error].
 type endpoint struct {
+	group       *group
+	era         *era
 	signer      int
 	name        string
-	root        string // of its server
-	treasury    uint32 // whose path it calls
+	identity    ed25519.PublicKey // nil at an address that is no member's
+	root        string            // of its server; "" if that is not known
+	treasury    uint32            // whose path it calls
 	pinger      *pinger
-	suspects    *suspects
-	milestones  *milestones
+	presence    *presence
+	fetching    chan struct{} // holds a token while the chain of eras is fetched
 	credentials credentials
 	// HTTP/1.1 with a connection for each call in progress: it costs a signer less than HTTP/2,
 	// and one lost packet holds up one call.
@@ -52,28 +55,39 @@ type transport interface {
 	CloseIdleConnections()
 }
 
-func newEndpoint(signer int, cfg Config, member charter.Member, cred credentials, r *router) (*endpoint, error) {
-	rawURL, reads := cfg.URLs[signer], min(cmp.Or(cfg.MaxReads, maxCalls), maxCalls)
+func checkURL(rawURL string) error {
 	u, err := url.Parse(rawURL)
 	if err != nil || u.Host == "" || u.Scheme != "https" && u.Scheme != "http" {
-		return nil, fmt.Errorf("client: signer %s: %q is not an http or https URL", member.Name, rawURL)
+		return fmt.Errorf("%q is not an http or https URL", rawURL)
 	}
 	if u.Scheme == "http" && !tlsid.IsLoopback(u.Host) {
-		return nil, fmt.Errorf("client: signer %s: %q is beyond loopback, so it must use https", member.Name, rawURL)
+		return fmt.Errorf("%q is beyond loopback, so it must use https", rawURL)
 	}
-	return &endpoint{
-		signer:      signer,
-		name:        member.Name,
-		root:        strings.TrimSuffix(rawURL, "/"),
-		suspects:    r.suspects,
-		credentials: cred,
-		transport:   newTransport(timedDial(cfg.Dial, signer, r), member.Identity, cfg.RootCAs, u.Hostname(), reads),
-		reads:       newPlaces(reads),
-	}, nil
+	return nil
+}
+
+// newEndpoint takes a URL that has passed checkURL, or "". The caller adds the era and the credentials.
+func (g *group) newEndpoint(signer int, member charter.Member, rawURL string) *endpoint {
+	cfg := &g.follower.config
+	reads := min(cmp.Or(cfg.MaxReads, maxCalls), maxCalls)
+	e := &endpoint{
+		group: g, signer: signer, name: member.Name, identity: member.Identity, root: strings.TrimSuffix(rawURL, "/"),
+		presence: new(presence), fetching: make(chan struct{}, 1), transport: nowhere{}, reads: newPlaces(reads),
+	}
+	e.pinger = &pinger{ctx: g.ctx, router: g.router, endpoint: e}
+	if u, _ := url.Parse(rawURL); rawURL != "" {
+		e.transport = newTransport(timedDial(g.dial, signer, g.router), member.Identity, cfg.RootCAs, u.Hostname(), reads)
+	}
+	return e
+}
+
+// newStranger returns an endpoint that is only good for asking for the chain of eras.
+func (g *group) newStranger(rawURL string) *endpoint {
+	return &endpoint{group: g, root: strings.TrimSuffix(rawURL, "/"), presence: new(presence), transport: g.unpinned}
 }
 
 // endpoint returns a signer's endpoint for the client's treasury.
-func (c *Client) endpoint(signer int) *endpoint { return c.signers[signer].at(c.treasury) }
+func (c *Client) endpoint(signer int) *endpoint { return c.signers()[signer].at(c.treasury) }
 
 func (e *endpoint) at(treasury uint32) *endpoint {
 	moved := *e
@@ -97,7 +111,7 @@ type message struct {
 
 // open returns the body of a successful answer.
 func (e *endpoint) open(ctx context.Context, m message) (io.ReadCloser, error) {
-	method, target := http.MethodGet, e.root+wire.Prefix+wire.Place(e.credentials.home.charter.Address(), e.treasury)+"/"+m.path
+	method, target := http.MethodGet, e.root+wire.Prefix+wire.Place(e.group.charter.Address(), e.treasury)+"/"+m.path
 	if m.body != nil {
 		method = http.MethodPost
 	}
@@ -116,21 +130,25 @@ func (e *endpoint) open(ctx context.Context, m message) (io.ReadCloser, error) {
 	}
 	r.Header.Set("Content-Type", "application/json")
 	r.Header["Idempotency-Key"] = nil // not sent; lets net/http retry on a connection that had gone stale
-	e.milestones.show(e.signer, r.Header)
-	gate := gateBody(r, m)
+	e.era.milestones.show(e.signer, r.Header)
+	gate, began := gateBody(r, m), time.Now()
 	e.pinger.begin()
 	answer, err := e.transport.RoundTrip(r)
 	e.pinger.end(err == nil)
-	e.milestones.hear(e.signer, answer)
+	e.era.milestones.hear(e.signer, answer)
 	if err != nil && gate.shut.Load() {
 		return nil, errWithdrawn
 	} else if err != nil {
-		return nil, broken(err)
+		return nil, e.unreached(ctx, err)
+	}
+	if err := e.heardEra(ctx, answer, began); err != nil {
+		_ = answer.Body.Close()
+		return nil, err
 	}
 	if answer.StatusCode != http.StatusOK {
 		return nil, failure(answer)
 	}
-	e.suspects.hear(time.Now(), e.signer, signerSet(wire.ParseSilent(answer.Header.Get(wire.HeaderSilent))))
+	e.group.router.suspects.hear(time.Now(), e.signer, signerSet(wire.ParseSilent(answer.Header.Get(wire.HeaderSilent))))
 	if m.answered != nil {
 		m.answered(answer.Header)
 	}
@@ -232,7 +250,16 @@ func unmarshal(text []byte, into any) error {
 // credentials are a client's two: one for its first treasury, and one for every other.
 type credentials struct {
 	home, all *credential
-	operator  bool
+	operator  bool // its previews, lists and handovers cover the group, at any path
+}
+
+func newCredentials(cfg *Config, committee *Committee) credentials {
+	_, operator := committee.Member(cfg.Key.Public().(ed25519.PublicKey))
+	return credentials{
+		home:     &credential{key: cfg.Key, charter: cfg.Charter, treasury: cfg.Treasury},
+		all:      &credential{key: cfg.Key, charter: cfg.Charter, treasury: All},
+		operator: operator,
+	}
 }
 
 func (c credentials) of(treasury uint32) *credential {

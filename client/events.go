@@ -79,7 +79,7 @@ type matcher struct {
 	noes    objections
 }
 
-func (m *matcher) interrupted() error { return interrupted(m.ctx.Err(), m.c.router.lastProblem()) }
+func (m *matcher) interrupted() error { return interrupted(m.ctx.Err(), m.c.lastProblem()) }
 
 // connect opens as many streams as are wanted, if it can.
 func (m *matcher) connect() {
@@ -129,6 +129,11 @@ func (m *matcher) match() error {
 // read brings each source up to the cursor. It returns an error that enough of them ended with.
 func (m *matcher) read() error {
 	for _, s := range m.sources {
+		if s.era.ended() {
+			m.drop(s)
+			m.tried, m.noes = 0, objections{}
+			continue
+		}
 		if s.advance(m.cursor) {
 			continue
 		}

@@ -429,7 +429,7 @@ func TestSignersThatDisagreedAreAskedAgainBesideDeadOnes(t *testing.T) {
 func TestTwoNearSignersThatAreAlwaysFullHoldUpNoRead(t *testing.T) {
 	h := start(t)
 	h.router.mu.Lock()
-	for i := 2; i < len(h.signers); i++ {
+	for i := 2; i < len(h.signers()); i++ {
 		h.router.signers[i].shunUntil = time.Now().Add(time.Minute) // so they rank last, as far ones do
 	}
 	h.router.mu.Unlock()

@@ -79,7 +79,7 @@ func (f *feed) follow() {
 		}
 		began := time.Now()
 		err := f.connect(signer)
-		if time.Since(began) > time.Second {
+		if time.Since(began) > time.Second || errors.Is(err, errEraEnded) {
 			tried, noes = 0, objections{}
 		}
 		tried = tried.with(signer)
@@ -99,7 +99,8 @@ func (f *feed) connect(signer int) error {
 	f.claimed.Store(f.resume)
 	go func() { cancel(f.guard(ctx, signer)) }()
 	m := message{path: "confirmations", query: url.Values{"after": {strconv.FormatUint(f.resume, 10)}}}
-	return listen(ctx, f.c, signer, m, maxEntry, func(text []byte, p *pulse) error {
+	e := f.c.endpoint(signer)
+	return listen(ctx, f.c, e, m, maxEntry, func(text []byte, p *pulse) error {
 		line := new(wire.Confirmations)
 		defer borrowResults(&line.Results)()
 		if err := unmarshal(text, line); err != nil {
@@ -109,7 +110,7 @@ func (f *feed) connect(signer int) error {
 			return tame(line.Error)
 		}
 		p.stop()
-		if err := f.take(line); err != nil {
+		if err := f.take(e.era, line); err != nil {
 			f.c.router.shun(signer)
 			return broken(err)
 		}
@@ -118,9 +119,9 @@ func (f *feed) connect(signer int) error {
 	})
 }
 
-func (f *feed) take(line *wire.Confirmations) error {
+func (f *feed) take(in *era, line *wire.Confirmations) error {
 	if len(line.Results.Results) > 0 {
-		t, err := f.c.examine(&line.Results, nil)
+		t, err := f.c.examine(in, &line.Results, nil)
 		switch {
 		case err != nil:
 			return err
@@ -172,6 +173,7 @@ func (c *Client) rumouredPosition(ctx context.Context, except int) (position uin
 	q := asking[Health](message{path: "health", instant: true})
 	q.avoid, q.need = signerSet(0).with(except), func() int { return need }
 	q.heard = func(_ int, h Health) { position, need = h.Position, 0 }
+	q.forget = func() {}
 	_ = consult(ctx, c, q)
 	return position
 }

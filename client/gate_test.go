@@ -17,7 +17,7 @@ import (
 // holdDials makes every new connection of the client wait for release.
 func (h *harness) holdDials() (release func()) {
 	open := make(chan struct{})
-	for _, e := range h.signers {
+	for _, e := range h.signers() {
 		transport := e.transport.(*http.Transport)
 		dial := transport.DialContext
 		transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
@@ -47,7 +47,7 @@ func (p posts) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func (h *harness) countPosts() posts {
 	p := posts{begun: new(atomic.Int64), open: new(atomic.Int64)}
-	for _, e := range h.signers {
+	for _, e := range h.signers() {
 		e.transport = posts{e.transport, p.begun, p.open}
 	}
 	return p
@@ -126,8 +126,8 @@ func (s slowStart) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func TestAnApprovalIsNotSentAfterItsContextEnded(t *testing.T) {
 	h := start(t)
-	release, left := make(chan struct{}), make(chan string, len(h.signers))
-	for _, e := range h.signers {
+	release, left := make(chan struct{}), make(chan string, len(h.signers()))
+	for _, e := range h.signers() {
 		e.transport = slowStart{e.transport, release, left}
 	}
 	sent := h.countPosts()

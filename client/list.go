@@ -38,6 +38,7 @@ func (c *Client) List(ctx context.Context, q Query) (Page, error) {
 			said.add(signer, p)
 			page, found = said.merge(q, weakQuorum, c.charter.Quorum())
 		},
+		forget: func() { said = pages{} },
 		need: func() int {
 			if found {
 				return 0

@@ -17,7 +17,7 @@ import (
 // showEvery is how often a signer that answers is shown the client's milestone.
 const showEvery = time.Second
 
-// milestones keeps the latest proof of how far the group had got. Signers halt on it if they have gone back in time.
+// milestones keeps the latest proof of how far the group had got under one committee. Signers halt on it if they have gone back in time.
 type milestones struct {
 	verifier *receipt.Verifier
 	file     string // see [Config.MilestoneFile]
@@ -28,13 +28,23 @@ type milestones struct {
 	proxied bool // a proxy may be in the way, and fail on a long one in an answer
 }
 
-// stored returns the file's milestone, or nil.
-func (ms *milestones) stored() *receipt.Milestone {
+// newMilestones begins with the file's milestone, if that is of the verifier's committee. Signers ignore any other.
+func newMilestones(verifier *receipt.Verifier, cfg *Config) *milestones {
+	ms := &milestones{verifier: verifier, file: cfg.MilestoneFile, proxied: cfg.RootCAs != nil}
+	ms.latest, _ = ms.stored()
+	return ms
+}
+
+// stored returns the file's milestone, or nil. It reports whether the file has one of a later committee.
+func (ms *milestones) stored() (_ *receipt.Milestone, later bool) {
 	data, _ := os.ReadFile(ms.file)
-	if m, err := receipt.DecodeMilestone(data); err == nil && ms.verifier.CheckMilestone(m) == nil {
-		return m
+	m, err := receipt.DecodeMilestone(data)
+	if err != nil {
+		return nil, false
+	} else if ms.verifier.CheckMilestone(m) != nil {
+		return nil, m.Seating().Era > ms.verifier.Seating.Era
 	}
-	return nil
+	return m, false
 }
 
 // save leaves the file alone if another client has put a later one there.
@@ -44,7 +54,7 @@ func (ms *milestones) save() {
 	if ms.file == "" || ms.latest == nil {
 		return
 	}
-	if m := ms.stored(); m == nil || m.Height < ms.latest.Height {
+	if m, later := ms.stored(); m == nil && !later || m != nil && m.Height < ms.latest.Height {
 		_ = renameio.WriteFile(ms.file, ms.latest.Append(nil), 0o644, renameio.WithTempDir(filepath.Dir(ms.file)))
 	}
 }

@@ -26,7 +26,7 @@ func TestNearSignersThatFreezeAreLeftSoonerThanTheGroupAnswers(t *testing.T) {
 	calmly(t, nil, func(w *world) {
 		w.makeBusy(slow)
 		c, frozen := w.client, new(atomic.Bool)
-		for signer, e := range c.signers {
+		for signer, e := range c.signers() {
 			c.router.dialled(signer, 80*time.Millisecond)
 			if signer < 2 {
 				c.router.dialled(signer, time.Millisecond)

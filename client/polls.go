@@ -39,7 +39,7 @@ func (c *Client) poll(ctx context.Context, id string, until Status) (word, error
 		}
 		return p.word, err
 	case <-ctx.Done():
-		return word{}, interrupted(ctx.Err(), c.router.lastProblem())
+		return word{}, interrupted(ctx.Err(), c.lastProblem())
 	}
 }
 

@@ -32,7 +32,7 @@ func TestAPauseIsNotTheReasonOnceAResendGoesUnanswered(t *testing.T) {
 	for wait, want := range map[time.Duration]Code{lastRetry + lastRetry/2: CodePaused, 10 * time.Second: CodeTimeout} {
 		calmly(t, nil, func(w *world) {
 			var deaf atomic.Bool
-			for _, e := range w.client.signers {
+			for _, e := range w.client.signers() {
 				e.transport = deafWire{wireTo{w, e.signer}, &deaf}
 			}
 			w.group.Change(charter.Change{Action: charter.Pause})

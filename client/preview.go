@@ -91,6 +91,7 @@ func (c *Client) estimate(ctx context.Context, asked wire.Outlays) ([]Estimate, 
 				middle[i], found = e, found && ok
 			}
 		},
+		forget: func() { clear(heard); clear(said) },
 		need: func() int {
 			if found {
 				return 0

@@ -25,11 +25,30 @@ var ErrUnboundReceipt = receipt.ErrUnbound
 // That proves the earlier request with the id. What was asked for is not paid.
 var ErrConflictingReceipt = errors.New("the receipt is of an earlier request with that id")
 
+// ErrRetiredReceipt is [CheckReceiptUnder]'s error for a receipt that holds in its own era, but has too few signatures of
+// present members to include an honest one. Retired identities may have made it since. [Client.Status] gives a new one.
+var ErrRetiredReceipt = errors.New("too few of the receipt's signers are still members")
+
+// ErrLaterReceipt is wrapped by the error for a receipt that names members who came after the known ones.
+var ErrLaterReceipt = errors.New("the receipt is from after a change of members")
+
 var errUnproved = errors.New("it gave no receipt where it must have one")
 
 // CheckReceipt returns nil if r.Receipt proves r's treasury, requester, id, number, address, amount and status,
 // with its txid and vout or its reason for refusal. It needs no network. See [Config.KeepReceipts].
+//
+// It knows only the group's founders. Once a member has been replaced, use [CheckReceiptUnder].
 func CheckReceipt(group *Charter, r Result) error {
+	err := CheckReceiptUnder(group.Founding(), r)
+	if errors.Is(err, ErrLaterReceipt) {
+		return fmt.Errorf("%w; call CheckReceiptUnder with the Committee that Load or a client gives", err)
+	}
+	return err
+}
+
+// CheckReceiptUnder is [CheckReceipt] for a group whose members may have changed. It takes the latest committee that is
+// known, and checks the receipt with the keys of its own era.
+func CheckReceiptUnder(latest *Committee, r Result) error {
 	if r.Receipt == "" {
 		return errors.New("the result has no receipt")
 	}
@@ -42,11 +61,37 @@ func CheckReceipt(group *Charter, r Result) error {
 		r.Error != nil && !words[0].mayHave(r.Error.Code) {
 		return fmt.Errorf("a request that is %v has no such txid, vout or error", r.Status)
 	}
-	_, _, err = checker{trusted(group).NewVerifier(), group.Network}.check(wire.Receipt{Receipt: data, Results: []int{0}}, words)
-	if err == nil && r.Error != nil && r.Error.Code == CodeConflict {
+	if err := checkKept(latest, data, words); err != nil {
+		return err
+	} else if r.Error != nil && r.Error.Code == CodeConflict {
 		return ErrConflictingReceipt
 	}
-	return err
+	return nil
+}
+
+func checkKept(latest *Committee, data []byte, words []word) error {
+	kept, err := receipt.Decode(data)
+	if err != nil {
+		return err
+	}
+	named := kept.Seating().Era
+	if named > latest.Era() {
+		return fmt.Errorf("%w, in era %d, for which the proof is missing", ErrLaterReceipt, named)
+	}
+	own := latest.At(named)
+	if _, _, err = (checker{own.NewVerifier(), own.Charter.Network}).check(wire.Receipt{Receipt: data, Results: []int{0}}, words); err != nil {
+		return err
+	}
+	present := 0
+	for _, s := range kept.Statements {
+		if !latest.Retired(own.Card(s.Member).Identity) {
+			present++
+		}
+	}
+	if present < latest.Charter.WeakQuorum() {
+		return ErrRetiredReceipt
+	}
+	return nil
 }
 
 // mayHave reports whether a result with this word can carry an error.
@@ -131,11 +176,11 @@ type testimony struct {
 	lowest  uint64 // the least height of any receipt
 }
 
-// examine checks an answer's receipts. After an error the words still stand as one signer's.
+// examine checks an answer's receipts, with the keys of its call's era. After an error the words still stand as one signer's.
 //
 // A receipt proves a word only under the client's name. Another requester may have used the same id.
 // batch is the signature of the batch that a answers, or nil.
-func (c *Client) examine(a *wire.Results, batch *[64]byte) (testimony, error) {
+func (c *Client) examine(in *era, a *wire.Results, batch *[64]byte) (testimony, error) {
 	t := testimony{words: make([]word, len(a.Results)), covered: make([]bool, len(a.Results))}
 	for i := range a.Results {
 		t.words[i] = wordOf(&a.Results[i])
@@ -146,11 +191,11 @@ func (c *Client) examine(a *wire.Results, batch *[64]byte) (testimony, error) {
 		if left < 0 {
 			return t, errMisfit
 		}
-		r, facts, err := c.checker.check(sent, t.words)
+		r, facts, err := in.checker.check(sent, t.words)
 		if err != nil {
 			return t, err
 		}
-		c.milestones.keep(r.Height, func() *receipt.Milestone { return r.Milestone(facts) })
+		in.milestones.keep(r.Height, func() *receipt.Milestone { return r.Milestone(facts) })
 		if i == 0 || r.Height < t.lowest {
 			t.lowest = r.Height
 		}
@@ -162,7 +207,7 @@ func (c *Client) examine(a *wire.Results, batch *[64]byte) (testimony, error) {
 			}
 			singles = r.Split(facts)
 		}
-		fresh := batch != nil && c.checker.verifier.CheckBatch(r, *batch, sent.Batch) == nil
+		fresh := batch != nil && in.checker.verifier.CheckBatch(r, *batch, sent.Batch) == nil
 		t.cover(sent.Results, singles, c.requesterIn, fresh)
 	}
 	if left > 0 && len(a.Receipts) > 0 {

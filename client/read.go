@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"time"
@@ -35,6 +36,7 @@ func agreedPart[T any](ctx context.Context, c *Client, m message, part func(T) T
 			answer = told
 		}
 	}
+	q.forget = func() { clear(said) }
 	q.need = func() int {
 		_, n := said.most()
 		return c.charter.WeakQuorum() - n
@@ -43,7 +45,7 @@ func agreedPart[T any](ctx context.Context, c *Client, m message, part func(T) T
 	return answer, err
 }
 
-// readVia asks one signer once.
+// readVia asks one signer once, unless the members turn out to have changed.
 func readVia[T any](ctx context.Context, c *Client, signer int, t try[T]) (answer T, err error) {
 	if err := c.checkSigner(signer); err != nil {
 		return answer, err
@@ -51,8 +53,11 @@ func readVia[T any](ctx context.Context, c *Client, signer int, t try[T]) (answe
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	answer, err = t(ctx, c.endpoint(signer))
+	for errors.Is(err, errEraEnded) {
+		answer, err = t(ctx, c.endpoint(signer))
+	}
 	if err != nil {
-		err = fmt.Errorf("signer %s: %w", c.signers[signer].name, err)
+		err = fmt.Errorf("signer %s: %w", c.signers()[signer].name, err)
 	}
 	return answer, err
 }

@@ -23,7 +23,7 @@ func TestReadsBeyondTheBoundWaitTheirTurn(t *testing.T) {
 			})
 		}
 		synctest.Wait()
-		if calls := w.calls("balance"); calls > most*len(c.signers) {
+		if calls := w.calls("balance"); calls > most*len(c.signers()) {
 			w.Errorf("%d reads are in progress", calls)
 		}
 		close(slow)
@@ -34,7 +34,7 @@ func TestReadsBeyondTheBoundWaitTheirTurn(t *testing.T) {
 func TestReadsOnDeadConnectionsMakeWay(t *testing.T) {
 	calmly(t, nil, func(w *world) {
 		c := w.connect(Config{Key: w.group.Secrets.Requester, MaxReads: 1})
-		for _, e := range c.signers {
+		for _, e := range c.signers() {
 			idle := new(atomic.Int64)
 			idle.Store(1)
 			e.transport = deadPool{e.transport, idle}

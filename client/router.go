@@ -105,6 +105,14 @@ func newRouter(committee *Committee, probe func(int) error) *router {
 	return r
 }
 
+// reseat forgets what a seat's earlier holder has earned. Its calls in progress still end.
+func (r *router) reseat(signer int, name string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s := &r.signers[signer]
+	s.name, s.distance, s.shunUntil = name, unmeasured, time.Time{}
+}
+
 // age is how long the oldest call or probe has waited. It shows a freeze before any answer could.
 func (s *standing) age(now time.Time) (age time.Duration) {
 	if len(s.calls) > 0 {
@@ -261,7 +269,7 @@ func (r *router) failed(signer int, err error) {
 
 func (r *router) note(signer int, k *kind, now time.Time, err error) {
 	s, room := &r.signers[signer], &k.rooms[signer]
-	if errors.Is(err, errWithdrawn) {
+	if errors.Is(err, errWithdrawn) || errors.Is(err, errEraEnded) {
 		return
 	}
 	r.problem = fmt.Errorf("signer %s: %w", s.name, err)

@@ -64,8 +64,8 @@ func (c *Client) SendVia(ctx context.Context, signer int, w Withdrawal, progress
 }
 
 func (c *Client) checkSigner(signer int) error {
-	if signer < 0 || signer >= len(c.signers) {
-		return request.Errorf(CodeMalformed, "signer", "signers are numbered 0 to %d", len(c.signers)-1)
+	if signer < 0 || signer >= len(c.signers()) {
+		return request.Errorf(CodeMalformed, "signer", "signers are numbered 0 to %d", len(c.signers())-1)
 	}
 	return nil
 }

@@ -83,6 +83,7 @@ func itemOf(line *eventLine, after uint64) (item, error) {
 // source is one signer's stream of events.
 type source struct {
 	signer int
+	era    *era
 	cancel context.CancelFunc
 	items  chan item
 	err    error // why it ended; set before items closes
@@ -94,14 +95,15 @@ type source struct {
 
 func (m *matcher) open(signer int) *source {
 	ctx, cancel := context.WithCancel(m.ctx)
-	s := &source{signer: signer, cancel: cancel, items: make(chan item, readAhead)}
+	e := m.c.endpoint(signer)
+	s := &source{signer: signer, era: e.era, cancel: cancel, items: make(chan item, readAhead)}
 	after := m.cursor
 	question := message{path: "events", query: m.filter.values(after)}
 	go func() {
 		defer wake(m.news)
 		defer close(s.items)
 		busy := false
-		s.err = listen(ctx, m.c, signer, question, maxEventLine, func(text []byte, p *pulse) error {
+		s.err = listen(ctx, m.c, e, question, maxEventLine, func(text []byte, p *pulse) error {
 			line := new(eventLine)
 			if err := unmarshal(text, line); err != nil {
 				return broken(err)

@@ -48,14 +48,14 @@ func (c *Client) lookUpWithReceipts(ctx context.Context, ids []ref) ([]word, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, receiptWait)
 	defer cancel()
-	try, answers := c.tryLookUp(ids, Unknown), make(chan []word, len(c.signers))
-	for _, e := range c.signers {
+	try, answers := c.tryLookUp(ids, Unknown), make(chan []word, len(c.signers()))
+	for _, e := range c.signers() {
 		go func() {
 			said, _ := try(ctx, e)
 			answers <- said
 		}()
 	}
-	for left := len(c.signers); left > 0 && slices.ContainsFunc(words, lacksReceipt); left-- {
+	for left := len(c.signers()); left > 0 && slices.ContainsFunc(words, lacksReceipt); left-- {
 		for i, said := range <-answers {
 			if lacksReceipt(words[i]) && said.status == words[i].status && said.supports(&words[i]) {
 				words[i].receipt = said.receipt
@@ -135,6 +135,7 @@ func (c *Client) believe(ctx context.Context, n int, t try[[]word], hold time.Du
 		}
 		c.router.shunAll(dissenters)
 	}
+	q.forget = func() { clear(ballots) }
 	return believed, consult(ctx, c, q)
 }
 
@@ -207,7 +208,7 @@ func (c *Client) statuses(ctx context.Context, from *endpoint, got *wire.Results
 	} else {
 		got.Receipts = nil
 	}
-	t, err := c.examine(got, nil)
+	t, err := c.examine(from.era, got, nil)
 	owed := func(w word) bool { return lacksReceipt(w) && c.requesterIn(w.treasury) != "" }
 	if err != nil || c.keepReceipts && slices.ContainsFunc(t.words, owed) {
 		c.router.shun(from.signer)

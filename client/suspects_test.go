@@ -62,7 +62,7 @@ func TestSignersThatTheGroupGoesOnWithoutAreLeftBeforeTheirAnswersAreLate(t *tes
 	calmly(t, nil, func(w *world) {
 		w.makeBusy(slow)
 		c, out := w.client, new(atomic.Bool)
-		for signer, e := range c.signers {
+		for signer, e := range c.signers() {
 			c.router.dialled(signer, time.Millisecond)
 			e.transport = outcast{e.transport, signer, out}
 		}

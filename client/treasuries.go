@@ -72,6 +72,7 @@ func (c *Client) Treasuries(ctx context.Context, from uint32, limit int) (Treasu
 			page.Treasuries[i].Balance, found = balance, found && ok
 		}
 	}
+	q.forget = func() { clear(shapes); clear(balances) }
 	q.need = func() int {
 		if found {
 			return 0

@@ -73,7 +73,7 @@ func (w *world) connect(config Config) *Client {
 	config.Charter, config.URLs = w.group.Charter(), slices.Repeat([]string{"http://localhost"}, 7)
 	c, err := New(config)
 	w.must(err)
-	for _, e := range c.signers {
+	for _, e := range c.signers() {
 		e.transport = wireTo{w, e.signer}
 	}
 	w.Cleanup(c.Close)

@@ -109,6 +109,7 @@ type clientFlags struct {
 	lock     keys.Lock
 	timeout  time.Duration
 	receipts bool
+	rollCall int
 }
 
 // session is a connection to one treasury, under one key.
@@ -127,6 +128,7 @@ func withSession(cmd *cobra.Command, keyFiles []string, work func(ctx context.Co
 	flags := cmd.Flags()
 	flags.StringVar(&f.key, "key", "", "key `file`, if it is not "+strings.Join(keyFiles, " or ")+" in the folder")
 	flags.DurationVar(&f.timeout, "timeout", time.Minute, "give up after this long without progress")
+	f.bindRollCall(cmd)
 	passphraseFlag(cmd, &f.lock)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if f.timeout <= 0 {
@@ -139,9 +141,24 @@ func withSession(cmd *cobra.Command, keyFiles []string, work func(ctx context.Co
 			return err
 		}
 		defer s.Close()
+		s.findSeat(cmd.Context())
 		return work(untilHangup(cmd.Context()), s, args)
 	}
 	return cmd
+}
+
+func (f *clientFlags) bindRollCall(cmd *cobra.Command) {
+	cmd.Flags().IntVar(&f.rollCall, "roll-call", 0, "how many `members` must confirm that the members haven't changed, if a quorum is out of reach; fewer is less safe")
+}
+
+// findSeat brings the members up to date if an operator's key file has the key of none, as a newcomer's has in a folder
+// without the latest chain of eras. Several commands choose what to do by that before they call the group.
+func (s session) findSeat(ctx context.Context) {
+	if _, seated := s.Committee().Member(s.PublicKey()); !seated && slices.Contains(asOperator, filepath.Base(s.key)) {
+		ctx, cancel := context.WithTimeout(ctx, s.timeout)
+		defer cancel()
+		s.Refresh(ctx)
+	}
 }
 
 // Which key a command looks for. All kinds may read.
@@ -156,7 +173,7 @@ func passphraseFlag(cmd *cobra.Command, lock *keys.Lock) {
 	cmd.Flags().StringVar(&lock.File, "passphrase-file", "", "`file` with the key's passphrase (default: $"+keys.PassphraseVariable+", or a prompt)")
 }
 
-func (f *clientFlags) connect(keyFiles []string) (session, error) {
+func (f *clientFlags) connect(keyFiles []string, edits ...func(*client.Config)) (session, error) {
 	config, err := f.load()
 	if err != nil {
 		return session{}, err
@@ -172,12 +189,16 @@ func (f *clientFlags) connect(keyFiles []string) (session, error) {
 	if config.Key, err = keys.LoadKey(f.key, &f.lock); err != nil {
 		return session{}, err
 	}
-	config.MilestoneFile = milestoneFile(f.key, config)
+	config.MilestoneFile, config.RollCall = milestoneFile(f.key, config), f.rollCall
+	for _, edit := range edits {
+		edit(&config)
+	}
 	c, err := client.New(config)
 	return session{Client: c, clientFlags: f, config: config}, err
 }
 
 // milestoneFile goes by the signers' addresses too, or a rehearsal elsewhere with the same charter would halt the live group.
+// A change of members may therefore begin another file, which loses nothing: signers ignore an earlier committee's milestone.
 func milestoneFile(key string, config client.Config) string {
 	place := sha256.Sum256(fmt.Append(nil, config.Charter.Fingerprint(), config.URLs))
 	return fmt.Sprintf("%s.MILESTONE-%x", key, place[:8])

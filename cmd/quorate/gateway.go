@@ -48,11 +48,12 @@ first event on, and go on from a stored cursor after a restart.`,
 		},
 	}
 	f.bind(cmd)
+	f.bindRollCall(cmd)
 	passphraseFlag(cmd, &f.lock)
 	flags := cmd.Flags()
 	flags.StringVar(&f.key, "key", "", "key `file`, if it is not "+directory.RequesterFile+" in the folder")
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:7800", "loopback `address` to serve")
-	flags.StringVar(&f.state, "state", "", "`folder` for this gateway's token, webhook secret and cursor (default: gateway, in --dir)")
+	flags.StringVar(&f.state, "state", "", "`folder` for this gateway's token, webhook secret, cursor and chain of eras (default: gateway, in --dir)")
 	flags.BoolVar(&f.receipts, receiptFlag, false, "give withdrawals and statuses the signers' receipt, for 'quorate receipt'")
 	flags.StringVar(&f.webhook, "webhook", "", "`URL` to post events to")
 	flags.StringSliceVar(&f.types, "webhook-events", gateway.DefaultTypes, "`types` to post: deposit.confirmed, transaction.confirmed or withdrawal.STATUS")
@@ -88,17 +89,17 @@ func (f *gatewayFlags) check(cmd *cobra.Command) (err error) {
 }
 
 func (f *gatewayFlags) run(cmd *cobra.Command) error {
-	s, err := f.connect(asRequester)
+	folder, log := cmp.Or(f.state, filepath.Join(f.dir, "gateway")), f.logger(cmd)
+	s, err := f.connect(asRequester, func(cfg *client.Config) { gateway.KeepEras(cfg, folder, log) })
 	if err != nil {
 		return err
 	}
 	defer s.Close()
-	state, err := gateway.OpenState(cmp.Or(f.state, filepath.Join(f.dir, "gateway")))
+	state, err := gateway.OpenState(folder)
 	if err != nil {
 		return err
 	}
 	defer state.Close()
-	log := f.logger(cmd)
 	g := gateway.Gateway{Client: s.Client, Log: log}
 	if g.Token, err = state.Token(); err != nil {
 		return err

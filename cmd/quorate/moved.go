@@ -76,10 +76,8 @@ func operatorSession(c *config.Config, seat config.Seat, passphraseFile string, 
 	if err != nil {
 		return session{}, err
 	}
-	s := session{clientFlags: &clientFlags{timeout: timeout}, config: client.Config{Charter: seat.Charter, Key: keys.Identity}}
-	for _, signer := range seat.Signers {
-		s.config.URLs = append(s.config.URLs, signer.API)
-	}
+	s := session{clientFlags: &clientFlags{timeout: timeout}, config: client.ConfigOf(seat.Treasury)}
+	s.config.Key = keys.Identity
 	s.Client, err = client.New(s.config)
 	return s, err
 }

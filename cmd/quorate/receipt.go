@@ -97,10 +97,15 @@ func checkReceipts(s session, path string) error {
 			err = fmt.Errorf("it is of treasury %d: name that one with --treasury", r.Treasury)
 		}
 		if err == nil {
-			err = client.CheckReceipt(s.config.Charter, r)
+			err = client.CheckReceiptUnder(s.config.Committee, r)
 		}
 		if errors.Is(err, client.ErrUnboundReceipt) {
 			err = fmt.Errorf("%w\nRelease 0.2.0 made it, in this group or in another with the same keys. 'quorate status --receipt' gives a new one", err)
+		}
+		if errors.Is(err, client.ErrLaterReceipt) {
+			err = fmt.Errorf("%w\nGet the group's present %s from anyone, or with 'quorate members show --save'", err, s.config.ErasFile)
+		} else if errors.Is(err, client.ErrRetiredReceipt) {
+			err = fmt.Errorf("%w\nIt holds under the keys of its time, but former members could have made it since. 'quorate status --receipt' gives a new one", err)
 		}
 		if errors.Is(err, client.ErrConflictingReceipt) {
 			conflicts++

@@ -28,9 +28,9 @@ func checkFounded(ctx context.Context, own *directory.Directory, successor *char
 	if err != nil {
 		return fmt.Errorf("the successor's signers must be asked for their charter, so put its %s beside %s: %w", directory.FileName, path, err)
 	}
-	cfg := client.Config{Charter: successor}
-	for _, signer := range listed.Signers {
-		cfg.URLs = append(cfg.URLs, signer.API)
+	cfg := client.ConfigOf(listed)
+	if cfg.Charter.Fingerprint() != successor.Fingerprint() { // only its addresses are of use
+		cfg = client.Config{Charter: successor, URLs: cfg.URLs}
 	}
 	if _, cfg.Key, err = ed25519.GenerateKey(nil); err != nil {
 		return err
@@ -40,6 +40,7 @@ func checkFounded(ctx context.Context, own *directory.Directory, successor *char
 		return err
 	}
 	defer c.Close()
+	c.Refresh(ctx)
 	failures := make([]error, successor.Size())
 	var asking sync.WaitGroup
 	for i, member := range c.Committee().Members() {

@@ -20,7 +20,8 @@ const charterPackage = "quorate/internal/identity/charter"
 var founders = map[string]string{
 	// Where a committee comes from. A change of members gives these two the later ones.
 	"directory/members.go": "Treasury.Committee, which the host and the commands ask",
-	"client/client.go":     "trusted, which the client asks for its pins and its receipts",
+	"client/era.go":        "a client that is given no committee begins with the founders, and follows the chain from there",
+	"client/proof.go":      "CheckReceipt, which takes only a charter, and refuses a later committee's receipt",
 
 	// They read only names, and would have to follow a change of those.
 	"fleet/csv.go":    "it lists the operators of a charter that a fleet adopts",

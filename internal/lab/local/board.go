@@ -24,10 +24,8 @@ type Board struct {
 
 // ClientConfig is for a client of a group's first treasury.
 func ClientConfig(t *directory.Treasury, key ed25519.PrivateKey) client.Config {
-	config := client.Config{Charter: t.Charter, Key: key}
-	for _, s := range t.Signers {
-		config.URLs = append(config.URLs, s.API)
-	}
+	config := client.ConfigOf(t)
+	config.Key = key
 	return config
 }
 

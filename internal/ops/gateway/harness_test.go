@@ -33,6 +33,7 @@ type world struct {
 	group *apitest.Group
 	urls  []string
 	key   ed25519.PrivateKey        // of the next gateway
+	roll  int                       // its Config.RollCall
 	lies  atomic.Pointer[[2]string] // the first two signers say the second text in place of the first
 	lied  atomic.Int64
 	down  atomic.Int64 // so many signers fail, counted from the last
@@ -93,7 +94,7 @@ func (w *world) eventually(what string, holds func() bool) {
 }
 
 func (w *world) client(treasury uint32) *client.Client {
-	c, err := client.New(client.Config{Charter: w.group.Charter(), Treasury: treasury, URLs: w.urls, Key: w.key})
+	c, err := client.New(client.Config{Charter: w.group.Charter(), Treasury: treasury, URLs: w.urls, Key: w.key, RollCall: w.roll})
 	w.must(err)
 	w.Cleanup(c.Close)
 	return c

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -28,6 +29,7 @@ const (
 	TokenFile  = "token"
 	SecretFile = "webhook-secret"
 	CursorFile = "webhook-cursor"
+	ErasFile   = "charter.eras"
 )
 
 const secretPrefix = "whsec_"
@@ -54,6 +56,21 @@ func OpenState(path string) (*State, error) {
 		return nil, fmt.Errorf("locking %s: %w", path, err)
 	}
 	return &State{folder}, nil
+}
+
+// KeepEras has a gateway's client keep the proof of changes of members in the gateway's folder, which it can write.
+func KeepEras(cfg *client.Config, folder string, log *slog.Logger) {
+	cfg.ErasFile = filepath.Join(folder, ErasFile)
+	cfg.Followed = func(now *client.Committee, unsaved error) {
+		var names []string
+		for _, member := range now.Members() {
+			names = append(names, member.Name)
+		}
+		log.Info("the group's members have changed", "era", now.Era(), "members", strings.Join(names, ","))
+		if unsaved != nil {
+			log.Warn("the proof of that change is not stored, so the next start must learn of it from the signers again", "error", unsaved)
+		}
+	}
 }
 
 // Close unlocks the folder.

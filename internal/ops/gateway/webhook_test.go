@@ -133,6 +133,7 @@ func TestADepositNeedsThreeSigners(t *testing.T) {
 	w.group.DepositTo(1, 3, 1, 7_000_000)
 	w.lies.Store(&[2]string{`"amount":7`, `"amount":9`})
 	w.down.Store(4) // so both liars are heard
+	w.roll = 3      // and only the count of votes stands in their way
 	b := w.backEnd()
 	b.follow(openState(t), 1, 0, 0)
 	w.eventually("both lied", func() bool { return w.lied.Load() >= 2 })

@@ -85,7 +85,7 @@ func checkAnswers(ctx context.Context, c *client.Client, answers []answer) (rece
 		if len(got.Receipt) == 0 {
 			continue
 		}
-		if err := client.CheckReceipt(c.Charter(), got); err != nil && !errors.Is(err, client.ErrUnboundReceipt) {
+		if err := client.CheckReceiptUnder(c.Committee(), got); err != nil && !errors.Is(err, client.ErrUnboundReceipt) {
 			return 0, fmt.Errorf("%s: %w", got.ID, err)
 		}
 		receipts++
