@@ -197,7 +197,7 @@ func New(cfg Config) (*Client, error) {
 	c := &Client{group: g, treasury: cfg.Treasury, retryIfShort: cfg.RetryIfShort}
 	c.dial = boundedDial(cfg.Dial)
 	c.unpinned = newUnpinned(c.dial)
-	c.roll = rollCall{group: g, needs: cmp.Or(cfg.RollCall, cfg.Charter.Quorum()), news: make(chan struct{})}
+	c.roll = rollCall{group: g, needs: cmp.Or(cfg.RollCall, cfg.Charter.Quorum())}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	c.single, c.span = context.WithCancel(context.Background())
 	if err := c.begin(cfg); err != nil {

@@ -21,6 +21,7 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/base/sleep"
 	"quorate/internal/core/receipt"
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
@@ -152,6 +153,18 @@ func (s *seats) briefly() context.Context {
 	return ctx
 }
 
+// untilStuck returns a context that ends a while after the client has begun to wait for the last four members.
+func (s *seats) untilStuck(c *Client) context.Context {
+	ctx, cancel := context.WithCancel(s.ctx)
+	go func() {
+		defer cancel()
+		for !strings.Contains(fmt.Sprint(c.roll.problem()), "lacks signer3, signer4, signer5, signer6 ") && sleep.For(ctx, time.Millisecond) {
+		}
+		sleep.For(ctx, 300*time.Millisecond)
+	}()
+	return ctx
+}
+
 func TestNoCallFailsWhileAllSevenAreReplaced(t *testing.T) {
 	s := newSeats(t)
 	c, ids, failures := s.client(), make(chan string, 1000), make(chan error, 1)
@@ -261,7 +274,8 @@ func TestALeaverAndTwoLiarsDeceiveNobody(t *testing.T) {
 			s.move(0, "hal", true)
 			s.conspire(0, 1, 2)
 			s.cutOff(3, 4, 5, 6)
-			err := ask(s.briefly(), s.client())
+			absent := s.client()
+			err := ask(s.untilStuck(absent), absent)
 			require.Equal(t, CodeTimeout, codeOf(err), "one that has missed the change")
 			require.ErrorContains(t, err, "roll call, which needs 5 members and lacks signer3, signer4, signer5, signer6")
 
@@ -290,7 +304,7 @@ func TestSignersWhoseEraHasEndedDoNotAnswerTheRoll(t *testing.T) {
 		_, err := c.Health(s.ctx, seat)
 		require.NoError(t, err)
 	}
-	_, err := c.Name(s.briefly())
+	_, err := c.Name(s.untilStuck(c))
 	require.ErrorContains(t, err, "roll call")
 }
 
@@ -301,9 +315,7 @@ func TestWhatLiarsSaidBeforeTheRollCallIsVoid(t *testing.T) {
 	s.cutOff(3, 4, 5, 6)
 	c, paid := s.client(), make(chan Result)
 	go func() { r, _ := c.Withdraw(s.ctx, withdrawal("a", 1000), Confirmed); paid <- r }()
-	for c.roll.problem() == nil {
-		time.Sleep(time.Millisecond)
-	}
+	<-s.untilStuck(c).Done()
 	s.restore(3, 4, 5, 6)
 	require.Equal(t, (<-paid).TxID, s.pay(c, "a").TxID)
 }

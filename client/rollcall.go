@@ -31,10 +31,10 @@ type rollCall struct {
 	group *group
 	needs int
 
-	mu      sync.Mutex    // also guards every [presence]
-	news    chan struct{} // closed and replaced at each answer, if anyone waits
-	waiting int
-	short   time.Time // since when too few answers are fresh; zero while there are enough
+	mu     sync.Mutex    // also guards every [presence]
+	news   chan struct{} // closed at the next answer; nil unless someone has had to wait since the last
+	waited bool          // someone has, since there were last enough
+	short  time.Time     // since when too few answers are fresh; zero while there are enough
 }
 
 // presence is what the roll call knows of one server. A member that stays keeps its own.
@@ -56,9 +56,9 @@ func (r *rollCall) hear(e *endpoint, began time.Time) {
 	if began.After(e.presence.heard) {
 		e.presence.heard = began
 	}
-	if r.waiting > 0 {
+	if r.news != nil {
 		close(r.news)
-		r.news = make(chan struct{})
+		r.news = nil
 	}
 }
 
@@ -68,7 +68,7 @@ func (r *rollCall) tend(present *era) bool {
 	defer r.mu.Unlock()
 	now := time.Now()
 	if present.answeredWithin(now, rollRenew) >= r.needs {
-		r.short = time.Time{}
+		r.short, r.waited = time.Time{}, false
 		return true
 	}
 	if r.short.IsZero() {
@@ -143,14 +143,12 @@ func (r *rollCall) await(ctx context.Context, of *era) error {
 // sleep returns once it is worth looking again.
 func (r *rollCall) sleep(ctx context.Context, of *era) error {
 	r.mu.Lock()
-	r.waiting++
+	if r.news == nil {
+		r.news = make(chan struct{})
+	}
+	r.waited = true
 	news, enough := r.news, of.answeredWithin(time.Now(), rollLife) >= r.needs
 	r.mu.Unlock()
-	defer func() {
-		r.mu.Lock()
-		defer r.mu.Unlock()
-		r.waiting--
-	}()
 	if enough {
 		return nil
 	}
@@ -177,7 +175,7 @@ func (r *rollCall) problem() error {
 			missing = append(missing, e.name)
 		}
 	}
-	if r.waiting == 0 || len(signers)-len(missing) >= r.needs {
+	if !r.waited || len(signers)-len(missing) >= r.needs {
 		return nil
 	}
 	return fmt.Errorf("the roll call, which needs %d members and lacks %s (a client that can't reach so many must lower Config.RollCall or --roll-call)",

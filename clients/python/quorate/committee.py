@@ -1,6 +1,6 @@
 """Who holds a group's seats, and the chain of eras that proves it.
 
-docs/receipts.md gives the bytes.
+internal/core/receipt/README.md gives the bytes.
 """
 
 import functools

@@ -16,7 +16,7 @@ from .signer import server_name
 ANY_KEY = "any.quorate"
 
 
-class WrongKey(ssl.SSLError):
+class WrongKey(ssl.SSLError, aiohttp.ClientError):  # aiohttp would wrap any other OSError
     """The server doesn't hold the member's identity key. It may be the member's successor."""
 
 

@@ -21,8 +21,6 @@ class Seats:
     ) -> None:
         """`listing` gives URLs by name. It is called again at each change, since a directory may
         have gained the newcomer meanwhile."""
-        if not all(s.identity for s in founders):  # its connections would take any key
-            raise ValueError("every signer needs its identity key")
         self._verifier, self._founders = verifier, list(founders)
         self._file, self._listing, self._listed = eras_file, listing, dict(listing())
         #: By seat. It is changed in place.

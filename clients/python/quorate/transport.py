@@ -56,6 +56,8 @@ class Message:
     withdrawn: Callable[[], bool] = lambda: False
     #: What follows the group's address in the path, to name another treasury than 0.
     place: str = ""
+    #: False only for the chain of eras, which proves itself.
+    pinned: bool = True
 
 
 class Transport:
@@ -80,7 +82,7 @@ class Transport:
     async def eras(self, signer: Signer, after: int) -> tuple[Any, bool]:
         """Asks for the chain of eras, which takes no credential. With no identity, any key will
         do. It also returns whether the signer's era has ended."""
-        m = Message(f"eras?after={after}", {})
+        m = Message(f"eras?after={after}", {}, pinned=bool(signer.identity))
         async with self._request(signer, m, _CALL_TIMEOUT) as answer:
             return await _whole(answer), _ERA_ENDED in answer.headers
 
@@ -153,7 +155,7 @@ class Transport:
         )
         self._loop.residents.add(self)
         secure = signer.url[:5].lower() == "https"
-        name = server_name(signer.identity) if signer.identity else ANY_KEY
+        name = server_name(signer.identity) if m.pinned else ANY_KEY
         length = {"Content-Length": str(len(m.body))} if m.body else {}
         return self._session.request(
             "POST" if m.body else "GET",

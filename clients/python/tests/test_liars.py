@@ -61,6 +61,11 @@ async def no_stream(*_: object) -> AsyncIterator[Any]:
     yield None
 
 
+async def founders(*_: object) -> tuple[Any, bool]:
+    """Answers the roll call, whose lies test_members.py has."""
+    return {"era": 0}, False
+
+
 class LiarsTest(ClusterCase):
     def setUp(self) -> None:
         self.real, self.call = self.client(), Transport.call
@@ -92,7 +97,7 @@ class LiarsTest(ClusterCase):
             return stage.answer(signer, m.path, m.body)
 
         real.close()
-        with mock.patch.multiple(Transport, call=call, lines=no_stream), client:
+        with mock.patch.multiple(Transport, call=call, lines=no_stream, eras=founders), client:
             errand(client)
         self.assertLessEqual(len(stage.calls), MAX_CALLS, stage.calls)
 

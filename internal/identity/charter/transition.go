@@ -20,7 +20,7 @@ import (
 // quorum of the committee before has signed it, and an honest member signs one successor. So whoever has the charter
 // can check the chain link by link, and from then on no retired identity counts with it.
 //
-// Eras that keep the members have no link. docs/receipts.md gives the bytes, for other languages.
+// Eras that keep the members have no link. internal/core/receipt/README.md gives the bytes, for other languages.
 type Transition struct {
 	Era uint64
 	// These three are for signers, who can begin the era from them.

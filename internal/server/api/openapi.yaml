@@ -10,6 +10,10 @@ info:
     send the same withdrawal under the same id, to any signer. Believe an answer only with a receipt,
     or from more signers than the group tolerates liars (three, for 5-of-7).
 
+    The members can change. Each answer then has the header `Quorate-Era`, with the era in which the latest
+    took their seats; if that is later than yours, call `eras`. Believe nothing unless a quorum (five) of
+    the members has answered within the last minute, with no later era and without `Quorate-Era-Ended`.
+
     Unknown query parameters and unknown fields are refused. Answers may gain fields.
 security:
   - credential: []
@@ -628,6 +632,13 @@ paths:
       responses:
         "200":
           description: What the signer knows.
+          headers:
+            Quorate-Era:
+              description: As `era`, and left out for 0. Every answer of the group has it.
+              schema: { type: integer, format: int64 }
+            Quorate-Era-Ended:
+              description: Present while the signer has ended an era and has yet to begin the next. Its answers then count in no roll call.
+              schema: { type: boolean }
           content:
             application/json:
               schema:
