@@ -53,4 +53,4 @@ At first a folder with no state counted as one with no requests. So `check` pass
 
 `salvage`, `move` and `check` hold all the old group's transactions in memory.
 
-Until a [successor](../docs/operations.md#replacing-an-operator) has paid a request, `resume`, `succession close` and `treasury retire` also hold its handover against the ledger. They refuse if the old group may have paid a request since, or has enough left to pay an unpaid one. A payment that was assigned as foreign can look like that, and so can an old group that never had funds, or a theft from one that made no tagged payment. `--unpaid-is-final` skips that. Give it only if the old group was closed by a vote, if `succession check` has exited with 0, or if the successor has paid before and the ledger is out of reach.
+Until a [successor](../docs/operations.md#succession) has paid a request, `resume`, `succession close` and `treasury retire` also hold its handover against the ledger. They refuse if the old group may have paid a request since, or has enough left to pay an unpaid one. A payment that was assigned as foreign can look like that, and so can an old group that never had funds, or a theft from one that made no tagged payment. `--unpaid-is-final` skips that. Give it only if the old group was closed by a vote, if `succession check` has exited with 0, or if the successor has paid before and the ledger is out of reach.

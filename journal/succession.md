@@ -64,7 +64,7 @@ The notary runs on goroutines, so only its rule for what to sign is simulated, a
 
 ## The rules in plan 5
 
-A group ends in two changes, each approved by five. Neither can be undone, but a later vote can redirect the sweep. The [runbook](../docs/operations.md#replacing-an-operator) has the commands.
+A group ends in two changes, each approved by five. Neither can be undone, but a later vote can redirect the sweep. The [runbook](../docs/operations.md#succession) has the commands.
 
 | | rule |
 |---|---|

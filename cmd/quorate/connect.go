@@ -127,7 +127,7 @@ func withSession(cmd *cobra.Command, keyFiles []string, work func(ctx context.Co
 	f.bind(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.key, "key", "", "key `file`, if it is not "+strings.Join(keyFiles, " or ")+" in the folder")
-	flags.DurationVar(&f.timeout, "timeout", time.Minute, "give up after this long without progress")
+	f.bindTimeout(cmd)
 	f.bindRollCall(cmd)
 	passphraseFlag(cmd, &f.lock)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -159,6 +159,10 @@ func (s session) findSeat(ctx context.Context) {
 		defer cancel()
 		s.Refresh(ctx)
 	}
+}
+
+func (f *clientFlags) bindTimeout(cmd *cobra.Command) {
+	cmd.Flags().DurationVar(&f.timeout, "timeout", time.Minute, "give up after this long without progress")
 }
 
 // Which key a command looks for. All kinds may read.

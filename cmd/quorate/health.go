@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"maps"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -50,26 +52,57 @@ type healthReport struct {
 	client.Health
 }
 
+// askHealth returns a report for each seat, of the latest members that any signer can prove.
 func askHealth(ctx context.Context, s session) []healthReport {
-	const patience = 3 * time.Second // one frozen signer must not hold up the news of the others
-	ctx, cancel := context.WithTimeout(ctx, min(patience, s.timeout))
-	defer cancel()
 	reports := make([]healthReport, s.Charter().Size())
-	var all sync.WaitGroup
-	for i, member := range s.Committee().Members() {
-		all.Go(func() {
-			health, err := s.healthOf(ctx, i)
-			if err != nil && ctx.Err() != nil {
-				err = errors.New("it did not answer in time")
-			}
-			if err != nil {
-				health = client.Health{Member: i, Phase: noAnswer, Detail: err.Error()}
-			}
-			reports[i] = healthReport{member.Name, health}
-		})
+	for asked := (*client.Committee)(nil); asked == nil || asked.Seating() != s.Committee().Seating(); {
+		asked = s.Committee()
+		var refreshing sync.WaitGroup
+		refreshing.Go(func() { s.refresh(ctx) })
+		for seat, r := range eachHealth(ctx, s) {
+			reports[seat] = r
+		}
+		refreshing.Wait()
 	}
-	all.Wait()
 	return reports
+}
+
+// healthPatience keeps one frozen signer from holding up the news of the others.
+const healthPatience = 3 * time.Second
+
+// refresh has the client look for later members.
+func (s session) refresh(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, min(healthPatience, s.timeout))
+	defer cancel()
+	s.Refresh(ctx)
+}
+
+// eachHealth asks all signers at once, and yields each seat's report as it comes.
+func eachHealth(ctx context.Context, s session) iter.Seq2[int, healthReport] {
+	return func(yield func(int, healthReport) bool) {
+		ctx, cancel := context.WithTimeout(ctx, min(healthPatience, s.timeout))
+		defer cancel()
+		seats := s.Committee().Members()
+		reports, answered := make([]healthReport, len(seats)), make(chan int, len(seats))
+		for i, member := range seats {
+			go func() {
+				health, err := s.healthOf(ctx, i)
+				if err != nil && ctx.Err() != nil {
+					err = errors.New("it did not answer in time")
+				}
+				if err != nil {
+					health = client.Health{Member: i, Phase: noAnswer, Detail: err.Error()}
+				}
+				reports[i] = healthReport{member.Name, health}
+				answered <- i
+			}()
+		}
+		for range seats {
+			if seat := <-answered; !yield(seat, reports[seat]) {
+				return
+			}
+		}
+	}
 }
 
 // healthOf asks one signer. A group's bare name stands for its treasury 0 only while that is open.
@@ -118,6 +151,9 @@ func (r healthReport) notes() (notes []string) {
 		}
 	}
 	for _, peer := range r.Peers {
+		if peer.Keyless && peer.Name == r.Name {
+			notes = append(notes, "no key of the wallet")
+		}
 		if len(peer.Neglects) > 0 {
 			notes = append(notes, "no "+strings.Join(peer.Neglects, " or ")+" from "+peer.Name)
 		}
@@ -153,7 +189,11 @@ func printHealth(s session, reports []healthReport) error {
 			return err
 		}
 	}
-	return cmp.Or(table.Flush(), healthVerdict(s.Committee(), reports))
+	err := table.Flush()
+	if warning := s.Committee().Shortfall(); warning != "" {
+		fmt.Fprintf(os.Stderr, "Warning: %s.\n", warning)
+	}
+	return cmp.Or(err, healthVerdict(s.Committee(), reports))
 }
 
 // printable keeps a signer's words on its own line.

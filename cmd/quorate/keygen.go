@@ -16,9 +16,9 @@ import (
 func init() {
 	cmd := &cobra.Command{Use: "keygen", Short: "Make secret keys, and the public card to hand out"}
 	cmd.AddCommand(
-		keygenCommand("signer", "Make an operator's keys", signerKeyFile, signerCard),
+		keygenSignerCommand(),
 		keygenCommand("requester", "Make a key that may ask for withdrawals", directory.RequesterFile, requesterCard),
-		keygenReaderCommand(), keygenVoterCommand(), revealRequesterCommand())
+		keygenReaderCommand(), keygenVoterCommand(), keygenWalletCommand(), revealRequesterCommand())
 	root.AddCommand(cmd)
 }
 
@@ -55,6 +55,11 @@ func keygenCommand(kind, short, keyFile string, makeCard cardMaker) *cobra.Comma
 				return err
 			}
 			fmt.Fprintf(stdout, "%s is secret. Back it up with its passphrase: nobody else has a copy.\n", keyPath)
+			if card.Consent != nil {
+				fmt.Fprintf(stdout, "%s is public. Start your signer with these keys, and send the card to an operator of the group.\n", cardPath)
+				fmt.Fprintf(stdout, "Each voter sees this identity, and should compare it with you: %x\n", []byte(card.Member.Identity))
+				return nil
+			}
 			fmt.Fprintf(stdout, "%s is public. Send it to whoever assembles the charter.\n", cardPath)
 			return nil
 		},

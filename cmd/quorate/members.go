@@ -2,45 +2,80 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"os"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
 	"quorate/client"
+	"quorate/internal/base/sleep"
 	"quorate/internal/identity/charter"
+	"quorate/internal/ops/members"
 	"quorate/internal/ops/review"
-	"quorate/internal/server/api/wire"
 )
 
+// The flags by which each voter accepts a risk of a replacement.
+const exposedFlag, absentFlag = "exposed", "absent"
+
 func init() {
-	cmd := &cobra.Command{Use: "members", Short: "End the group's era, and begin the next"}
-	cmd.AddCommand(membersProposeCommand(), membersApproveCommand(), membersShowCommand())
+	cmd := &cobra.Command{Use: "members", Short: "Replace an operator, or rotate its identity, while payments go on"}
+	cmd.AddCommand(membersProposeCommand(), membersApproveCommand(), membersCancelCommand(), membersShowCommand(), membersSaveCommand())
 	root.AddCommand(cmd)
 }
 
+func withRiskFlags(cmd *cobra.Command) *cobra.Command {
+	cmd.Flags().Bool(exposedFlag, false, "accept that former operators and dishonest members would have enough keys to spend the funds")
+	cmd.Flags().Bool(absentFlag, false, "vote though the newcomer's signer doesn't answer yet")
+	return cmd
+}
+
 func membersProposeCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use:   "propose --same",
-		Short: "Vote to end the era, and print the digest for the others to approve",
-		Long: `Vote to end the era, and print the digest for the others to approve. The next era has the same members,
-requests, funds and rules. Payments pause for a moment while it begins.`,
-		Args:        cobra.NoArgs,
+	cmd := withRiskFlags(&cobra.Command{
+		Use:   "propose --replace NAME CARD",
+		Short: "Vote to give a member's seat to a newcomer, and print the digest for the others to approve",
+		Long: `Vote to give a member's seat to the holder of a card, and print the digest for the others to approve. They may
+also run this same command. Requests, funds, addresses and rules stay as they are. Payments pause for a moment.
+
+To rotate an identity, replace its member with a card of the same name. --same begins a new era, and changes no member.`,
+		Args:        cobra.MaximumNArgs(1),
 		Annotations: map[string]string{wholeGroup: ""},
-	}
-	same := cmd.Flags().Bool("same", false, "keep every member")
-	return approvalCommand(cmd, func(_ session, now review.Rules, _ []string) (charter.Change, error) {
-		if !*same {
-			return charter.Change{}, usageError("give --same: this release can begin an era only with the same members")
-		}
-		return charter.Change{Action: charter.Amend, Version: now.Version}, nil
 	})
+	same := cmd.Flags().Bool("same", false, "keep every member")
+	leaver := cmd.Flags().String("replace", "", "the `name` of the member whose seat it is")
+	approvalCommand(cmd, func(s session, now review.Rules, args []string) (charter.Change, error) {
+		if *same {
+			return charter.Change{Action: charter.Amend, Version: now.Version}, nil
+		}
+		return proposeReplacement(s, now, *leaver, args[0])
+	})
+	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
+		if replaces := *leaver != ""; replaces == *same || replaces != (len(args) == 1) {
+			return usageError("give --replace NAME and the newcomer's card, or give --same alone")
+		}
+		return nil
+	}
+	return cmd
+}
+
+func proposeReplacement(s session, now review.Rules, leaver, cardFile string) (change charter.Change, _ error) {
+	card, err := charter.LoadCard(cardFile)
+	if err != nil {
+		return change, err
+	}
+	p, err := members.Propose(s.Committee(), leaver, card)
+	return charter.Change{Action: charter.Amend, Version: now.Version, Replaces: p}, err
 }
 
 func membersApproveCommand() *cobra.Command {
-	cmd := &cobra.Command{
-		Use: "approve DIGEST", Short: "Approve the end of the era that another operator proposed", Args: cobra.ExactArgs(1),
+	cmd := withRiskFlags(&cobra.Command{
+		Use: "approve DIGEST", Short: "Approve a change of members that another operator proposed", Args: cobra.ExactArgs(1),
+		Long: `Approve a change of members that another operator proposed. First it checks that enough of the members that
+stay are ready, and that the newcomer's signer is waiting.`,
 		Annotations: map[string]string{wholeGroup: ""},
-	}
+	})
 	return approvalCommand(cmd, func(s session, now review.Rules, args []string) (charter.Change, error) {
 		if pending, ok := now.Find(args[0]); ok && pending.Action != charter.Amend {
 			return charter.Change{}, fmt.Errorf("that digest is of a vote to %v, which doesn't end the era", pending.Action)
@@ -49,60 +84,113 @@ func membersApproveCommand() *cobra.Command {
 	})
 }
 
-// memberEra is one signer's word on its era.
-type memberEra struct {
-	Name  string  `json:"name"`
-	Phase string  `json:"phase"`
-	Era   *uint64 `json:"era"` // nil without an answer
+func membersCancelCommand() *cobra.Command {
+	return approvalCommand(&cobra.Command{
+		Use: "cancel", Short: "Vote to call off a change that is voted, and has yet to take effect", Args: cobra.NoArgs,
+		Long: `Vote to call off a change of members that has all its approvals, while the era is still closing. It takes as many
+operators as the change did. A change that still waits for approvals needs none of this: it expires, and a pause voids it.`,
+		Annotations: map[string]string{wholeGroup: ""},
+	}, chooseAction(charter.Repeal))
 }
 
-func membersShowCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "show", Short: "Show each signer's era, and any vote to end it", Args: cobra.NoArgs}
-	return withSession(cmd, asOperator, func(ctx context.Context, s session, _ []string) error {
-		eras := askEras(ctx, s)
-		if !s.json { // first, since the rules can't be read while the group is between two eras
-			printEras(eras)
-		}
-		told, now, err := readRules(ctx, s, s.Treasury(client.All).Rules)
-		switch {
-		case err != nil:
+// prepareAmendment is [vote.prepare] for an amendment or a repeal. The local checks come first, since they need no signer.
+func (v *vote) prepareAmendment(ctx context.Context) (err error) {
+	if !v.now.Amendable { // signers of the release before would take the change for a cancel
+		return errors.New("the group's plan can't end an era yet; upgrade every signer first, and see 'quorate health'")
+	}
+	p := v.change.Replaces
+	if p != nil {
+		if err := v.Committee().Check(p); err != nil {
 			return err
-		case s.json:
-			return printJSON(map[string]any{"members": eras, "closing": told.Closing, "pending": append([]wire.PendingChange{}, told.PendingAmendments...)})
-		case told.Closing:
-			fmt.Fprintln(stdout, describeClosing(s.Charter()))
 		}
-		for _, pending := range now.Pending {
-			if pending.Action == charter.Amend {
-				printPending(now, pending)
-				printApprovals(s, pending)
-			}
+	}
+	if v.held, err = readPreview(ctx, v.session, v.change); err != nil || p == nil {
+		return err
+	}
+	if accepted, _ := v.cmd.Flags().GetBool(exposedFlag); p.Exposed && !accepted {
+		unaccepted := *p
+		unaccepted.Exposed = false
+		if err := v.Committee().Check(&unaccepted); err != nil {
+			return err
 		}
+	}
+	if err := v.checkStaying(ctx, p); err != nil {
+		return err
+	}
+	return v.checkNewcomer(ctx, p)
+}
+
+// checkStaying waits for no signer once enough have answered.
+func (v *vote) checkStaying(ctx context.Context, p *charter.Replacement) (err error) {
+	working := make([]bool, v.Charter().Size())
+	for seat, r := range eachHealth(ctx, v.session) {
+		working[seat] = r.Ready
+		if err = members.CheckStaying(v.Committee(), p, working); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+func (v *vote) checkNewcomer(ctx context.Context, p *charter.Replacement) error {
+	_, t, err := v.loadDirectory()
+	if err != nil {
+		return err
+	}
+	_, _, needed := members.Needs(v.Committee(), p)
+	absent, _ := v.cmd.Flags().GetBool(absentFlag)
+	if absent && !needed {
 		return nil
-	})
-}
-
-func askEras(ctx context.Context, s session) (eras []memberEra) {
-	for _, r := range askHealth(ctx, s) {
-		m := memberEra{Name: r.Name, Phase: r.Phase}
-		if r.Phase != noAnswer {
-			m.Era = &r.Era
-		}
-		eras = append(eras, m)
 	}
-	return eras
+	switch err := members.CheckWaiting(ctx, t.Under(v.Committee()), p.Member); {
+	case err != nil && needed:
+		return fmt.Errorf("nothing was approved: %w. Payments can't go on without that seat", err)
+	case err != nil:
+		return fmt.Errorf("nothing was approved: %w. To vote all the same, give --%s; the group then lacks a signer until that one starts", err, absentFlag)
+	case needed:
+		fmt.Fprintf(os.Stderr, "Payments can't go on without this seat, so they will wait until the signer of %s has caught up.\n", p.Member.Name)
+	}
+	return nil
 }
 
-func printEras(eras []memberEra) {
-	for _, m := range eras {
-		if m.Era == nil {
-			fmt.Fprintf(stdout, "%s: %s\n", m.Name, m.Phase)
-		} else {
-			fmt.Fprintf(stdout, "%s: era %d, %s\n", m.Name, *m.Era, m.Phase)
-		}
+// castReplacement is [vote.cast] for a replacement. The last approval may retire the very key that reads its result.
+func (v *vote) castReplacement(ctx context.Context, expires time.Time) error {
+	err := v.cast(ctx, expires)
+	if err != nil || v.done {
+		v.awaitSeating(ctx, err == nil)
+	}
+	if members.Seated(v.Committee(), v.change.Replaces) {
+		v.done, err = true, nil
+	}
+	return err
+}
+
+// seatingPatience is how long the last voter waits to see its change take effect.
+const seatingPatience = 10 * time.Second
+
+// awaitSeating asks for the latest members once, or if it is sure to be voted, until the change shows.
+func (v *vote) awaitSeating(ctx context.Context, voted bool) {
+	ctx, cancel := context.WithTimeout(ctx, min(seatingPatience, v.timeout))
+	defer cancel()
+	for v.refresh(ctx); voted && !members.Seated(v.Committee(), v.change.Replaces) && sleep.For(ctx, 50*time.Millisecond); {
+		v.refresh(ctx)
 	}
 }
 
-func describeClosing(c *charter.Charter) string {
-	return fmt.Sprintf("The era is closing: it ends once %d signers are level with the ledger. Payments go on until then.", c.Quorum())
+func describeAmendment(c *client.Committee, change charter.Change) string {
+	switch {
+	case change.Action == charter.Repeal:
+		return "call off the end of the era, and any change of members with it"
+	case change.Replaces == nil:
+		return "end the era, and begin the next with the same members"
+	}
+	return strings.Join(members.Describe(c, change.Replaces), "\n  ")
+}
+
+// amendmentInForce says how far an amendment that is voted has got.
+func amendmentInForce(c *client.Committee, p *charter.Replacement) string {
+	if p == nil || !members.Seated(c, p) {
+		return "In force. The era ends as soon as the signers are ready; see 'quorate members show'."
+	}
+	return fmt.Sprintf("In force. %s has the seat from era %d on. Give the chain of eras to the clients, and to any signer that is away: see 'quorate members save'.", p.Member.Name, c.Era())
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/client"
+	"quorate/internal/base/sleep"
 	"quorate/internal/core/replica"
 	"quorate/internal/ops/review"
 	"quorate/internal/server/config"
@@ -128,16 +129,36 @@ func describePoint(p replica.Point) string {
 	return text
 }
 
+// awaitOutcome returns a signer's health once that is ready or asks for more words, or else the last that it gave in time.
+// Between those it may be settling, or ending an era.
+func awaitOutcome(ctx context.Context, patience time.Duration, ask func(context.Context) (client.Health, error)) (last client.Health, err error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		var health client.Health
+		if health, err = ask(ctx); err == nil {
+			last = health
+		}
+		if last.Ready || last.Phase == string(replica.Restored) || !sleep.For(ctx, 100*time.Millisecond) {
+			break
+		}
+	}
+	if last.Phase == "" {
+		return last, err
+	}
+	return last, nil
+}
+
 // showMoved says whose word is still needed, or else shows the rules with which the group has started.
 func showMoved(ctx context.Context, s session) error {
 	fmt.Fprintln(stdout, "Your signer has your word, until it restarts.")
 	own, _ := s.Committee().Member(s.config.Key.Public().(ed25519.PublicKey))
-	health, err := ask(ctx, s, func(ctx context.Context) (client.Health, error) { return s.Health(ctx, own) })
+	health, err := awaitOutcome(ctx, s.timeout, func(ctx context.Context) (client.Health, error) { return s.Health(ctx, own) })
 	if err != nil {
-		return err
+		return classify(err)
 	}
-	if health.Phase == string(replica.Restored) {
-		fmt.Fprintf(stdout, "The group still waits: %s.\n", printable(health.Detail))
+	if !health.Ready {
+		fmt.Fprintf(stdout, "The group still waits: %s.\n", printable(cmp.Or(health.Detail, health.Phase)))
 		return nil
 	}
 	_, rules, err := readRules(ctx, s, s.RulesInForce)

@@ -88,6 +88,7 @@ func readRules(ctx context.Context, s session, read func(context.Context) (clien
 		return told, review.Rules{}, err
 	}
 	state, err := review.Decode(s.Charter().Network, told)
+	state.Committee = s.Committee()
 	return told, state, err
 }
 
@@ -165,8 +166,8 @@ func printChange(now review.Rules, change charter.Change) {
 	switch change.Action {
 	case charter.Create:
 		fmt.Fprintln(stdout, "  "+strings.Join(review.DescribeCreation(change.Creates), "\n  "))
-	case charter.Amend:
-		fmt.Fprintln(stdout, "  end the era, and begin the next with the same members")
+	case charter.Amend, charter.Repeal:
+		fmt.Fprintln(stdout, "  "+describeAmendment(now.Committee, change))
 	case charter.Retire:
 		fmt.Fprintln(stdout, "  admit no request ever again, and send all funds, now and later, to", change.Successor)
 		fmt.Fprintln(stdout, "  its ids stay here: any other treasury, even the one that gets the funds, would pay them again")
@@ -211,6 +212,11 @@ func printApprovals(s session, p review.Pending) {
 		next = "treasury create THE_SAME_FILES_AND_OPTIONS"
 	case charter.Amend:
 		next = "members approve " + review.Digest(p.Change)
+		if p.Replaces != nil && p.Replaces.Exposed {
+			next += " --" + exposedFlag
+		}
+	case charter.Repeal:
+		next = "members cancel"
 	case charter.Retire:
 		next = "treasury retire --to ADDRESS"
 	}

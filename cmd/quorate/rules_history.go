@@ -63,7 +63,7 @@ func printAmendment(s session, m client.Amendment, before *charter.Policy) (*cha
 	} else if told.Treasury != s.Number() { // its digest covers a version of those other rules
 		fmt.Fprintf(stdout, "%v %s\n  for the whole group\n", told.Action, m.Change.Digest)
 	} else {
-		printPending(review.Rules{Policy: before}, told)
+		printPending(review.Rules{Policy: before, Committee: s.Committee()}, told)
 	}
 	if m.Voided {
 		fmt.Fprintln(stdout, "  It could no longer take effect, and changed nothing.")

@@ -109,7 +109,11 @@ func voting(cmd *cobra.Command, choose chooser) func(context.Context, session, [
 			err = v.checkSuccessor(ctx)
 		}
 		if err == nil && counts && !*dryRun {
-			err = v.cast(ctx, time.Now().Add(*lifetime))
+			cast := v.cast
+			if v.change.Replaces != nil {
+				cast = v.castReplacement
+			}
+			err = cast(ctx, time.Now().Add(*lifetime))
 		}
 		if err != nil {
 			return err
@@ -137,7 +141,9 @@ func (v *vote) prepare(ctx context.Context) (err error) {
 		}
 	case v.change.Action == charter.SetPolicy && !v.done:
 		err = v.preparePolicy(ctx)
-	case slices.Contains([]charter.Action{charter.Create, charter.Retire, charter.Close, charter.Amend}, v.change.Action) && !v.done:
+	case (v.change.Action == charter.Amend || v.change.Action == charter.Repeal) && !v.done:
+		err = v.prepareAmendment(ctx)
+	case slices.Contains([]charter.Action{charter.Create, charter.Retire, charter.Close}, v.change.Action) && !v.done:
 		v.held, err = readPreview(ctx, v.session, v.change) // it fails if the group would ignore the change
 	}
 	return err
@@ -248,7 +254,9 @@ func (v *vote) report() error {
 	case v.done && v.change.Creates != nil:
 		fmt.Fprintf(stdout, "In force. These treasuries exist: %s.\n", review.Numbers(v.change.Creates.First, uint32(v.change.Creates.Len())))
 	case v.done && v.change.Action == charter.Amend:
-		fmt.Fprintln(stdout, "In force. The era ends as soon as the signers are ready; see 'quorate members show'.")
+		fmt.Fprintln(stdout, amendmentInForce(v.Committee(), v.change.Replaces))
+	case v.done && v.change.Action == charter.Repeal:
+		fmt.Fprintln(stdout, "In force. The era is no longer closing; see 'quorate members show' for its members.")
 	case v.done:
 		fmt.Fprintln(stdout, "In force.", headline(v.now))
 		if v.change.Action == charter.Pause && len(pending.ApprovedBy) > 0 {

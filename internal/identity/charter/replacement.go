@@ -115,7 +115,7 @@ func (c *Committee) Check(p *Replacement) error {
 		return errors.New("the group has changed its members as often as its chain of eras has room for; go on by a succession")
 	}
 	if exposed := next.Exposed(); !p.Exposed && c.departs(p.Seat, m) && exposed+group.Liars() >= group.Threshold {
-		return fmt.Errorf("former operators would have had %d keys of the wallet, so with %d dishonest members they could spend from it: %w",
+		return fmt.Errorf("former operators would have had %d of the wallet's keys, so with %d dishonest members they could spend from it: %w",
 			exposed, max(0, group.Threshold-exposed), ErrExposed)
 	}
 	return nil

@@ -5,17 +5,20 @@
 package review
 
 import (
+	"bytes"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
+	"unicode"
 
 	"quorate/client"
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/identity/charter"
+	"quorate/internal/ops/members"
 	"quorate/internal/server/api/wire"
 )
 
@@ -80,10 +83,15 @@ type Rules struct {
 	Policy    *charter.Policy // nil in the group's own rules
 	Pending   []Pending
 
-	GroupPaused bool
-	Treasuries  uint32 // with Created, only in the group's own rules
-	Created     []wire.Created
-	Amended     uint64
+	GroupPaused        bool
+	Treasuries         uint32 // with Created, only in the group's own rules
+	Created            []wire.Created
+	Amended            uint64
+	Amendable, Closing bool
+	Replaces           *charter.Replacement // while it is Closing
+
+	// Committee is the latest that the reader knows. [Decode] leaves it to the caller.
+	Committee *charter.Committee
 }
 
 // Decode checks a signer's account of the rules. It trusts none of the digests that the signer gives.
@@ -91,6 +99,10 @@ func Decode(network bitcoin.Network, told client.Rules) (s Rules, err error) {
 	s = Rules{
 		Version: told.Version, Paused: told.Paused, Closed: told.Closed, Successor: told.Successor, Circular: told.Circular,
 		GroupPaused: told.GroupPaused, Treasuries: told.Treasuries, Created: told.Created, Amended: told.Amended,
+		Amendable: told.Amendable, Closing: told.Closing,
+	}
+	if s.Replaces, err = decodeReplacement(told.Replaces); err != nil {
+		return Rules{}, err
 	}
 	if told.Treasuries == 0 {
 		if s.Policy, err = DecodePolicy(network, told.Policy); err != nil {
@@ -122,6 +134,11 @@ func DecodeChange(network bitcoin.Network, version uint64, waiting wire.PendingC
 		change.Action = charter.Resume
 	case waiting.Action == charter.Amend.String():
 		change.Action = charter.Amend
+		if change.Replaces, err = decodeReplacement(waiting.Replaces); err != nil {
+			return Pending{}, err
+		}
+	case waiting.Action == charter.Repeal.String():
+		change.Action = charter.Repeal
 	case waiting.Action == charter.Close.String():
 		change.Action = charter.Close
 	case waiting.Action == charter.Sweep.String():
@@ -149,6 +166,30 @@ func DecodeChange(network bitcoin.Network, version uint64, waiting wire.PendingC
 	return Pending{change, waiting.ApprovedBy, creating, waiting.Digest}, nil
 }
 
+func decodeReplacement(told []byte) (*charter.Replacement, error) {
+	if len(told) == 0 {
+		return nil, nil
+	}
+	r := codec.NewReader(told)
+	p := charter.ReadReplacement(r)
+	if r.Close() != nil || charter.CheckName(p.Member.Name) != nil || strings.ContainsFunc(p.Member.Peer+p.Member.API, unicode.IsControl) {
+		return nil, errors.New("the signer sent a bad replacement of a member")
+	}
+	return p, nil
+}
+
+// amends is [Rules.Satisfies] for an amendment. A rival may have taken effect at the same version.
+func (s Rules) amends(change charter.Change) bool {
+	p := change.Replaces
+	switch {
+	case p == nil:
+		return s.Amended == change.Version+1 && s.Replaces == nil
+	case s.Replaces != nil:
+		return bytes.Equal(s.Replaces.Append(nil), p.Append(nil))
+	}
+	return members.Seated(s.Committee, p)
+}
+
 // Digest returns the text by which operators name a change to each other.
 func Digest(change charter.Change) string { return fmt.Sprintf("%x", change.Digest()) }
 
@@ -170,7 +211,9 @@ func (s Rules) Satisfies(change charter.Change) bool {
 	case charter.Cancel, charter.Assign: // they leave no trace in the rules
 		return false
 	case charter.Amend:
-		return s.Amended == change.Version+1
+		return s.amends(change)
+	case charter.Repeal:
+		return !s.Closing && s.Version > change.Version
 	case charter.Close:
 		return s.Closed
 	case charter.Create:

@@ -89,6 +89,9 @@ func (s status) Connected() (n int) {
 	return n
 }
 
+// Holders counts the members that have a key of the wallet.
+func (s status) Holders() int { return len(s.Signer.Committee().Holders()) }
+
 // Funds returns what all the group's treasuries have available or pending.
 func (s status) Funds() bitcoin.Amount {
 	t := s.Overview.Totals
@@ -108,6 +111,9 @@ func (s status) Reasons() (reasons []string) {
 	}
 	if s.Outnumbered() && s.Phase != string(replica.NoQuorum) {
 		reasons = append(reasons, fmt.Sprintf("this signer hears only %d members, itself included, and a quorum is %d", s.Connected(), s.Signer.Charter().Quorum()))
+	}
+	if s.Signer != nil && s.Signer.Committee().Shortfall() != "" {
+		reasons = append(reasons, s.Signer.Committee().Shortfall())
 	}
 	if s.DiskWarning != "" {
 		reasons = append(reasons, s.DiskWarning)
@@ -133,11 +139,13 @@ func (s status) Reasons() (reasons []string) {
 	return slices.Compact(reasons)
 }
 
-// readiness gives no reasons if it is to be terse: they can name transactions.
+// readiness passes over the groups in which the process has no seat, unless it has none at all. It gives no reasons if it
+// is to be terse: they can name transactions.
 func readiness(w http.ResponseWriter, all []status, terse bool) {
 	var waiting []string
+	seated := slices.ContainsFunc(all, func(s status) bool { return s.Member != signer.NoSeat })
 	for _, s := range all {
-		if !s.Ready {
+		if !s.Ready && (s.Member != signer.NoSeat || !seated) {
 			waiting = append(waiting, strings.TrimSuffix(s.Name+": "+s.Phase+": "+s.Detail, ": "))
 		}
 	}

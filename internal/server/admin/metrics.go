@@ -34,6 +34,9 @@ var (
 	ledgerConnected  = gauge("ledger_connected", "Whether the signer is following the ledger.")
 	quorum           = gauge("quorum", "Signers that the group needs to make progress.")
 	threshold        = gauge("threshold", "Signers that a payment needs.")
+	holders          = gauge("wallet_holders", "Members that have a key of the wallet.")
+	exposed          = gauge("wallet_keys_exposed", "Keys of the wallet that former operators have had.")
+	seatedEra        = gauge("members_since_era", "The era with which the latest known members took their seats; 0 for the founders.")
 	round            = gauge("round", "The signer's latest round.")
 	epoch            = gauge("epoch", "The latest epoch that the signer has run.")
 	queued           = gauge("queued_requests", "Requests at this signer that wait for a block.")
@@ -55,7 +58,7 @@ var (
 	scrubbedAt = gauge("scrub_completed_time_seconds", "When the scrub last finished a pass, as a Unix time; 0 if it never has.")
 
 	peerConnected = gauge("peer_connected", "Whether the member can be reached; 1 for the signer itself.", "peer")
-	peerCanSign   = gauge("peer_can_sign", "Whether the member is connected, and not recovering, halted or without the ledger.", "peer")
+	peerCanSign   = gauge("peer_can_sign", "Whether the member is connected, has a key of the wallet, and is not recovering, halted or without the ledger.", "peer")
 	peerTimely    = gauge("peer_timely", "Whether the member's blocks are making their rounds.", "peer")
 	peerTwins     = gauge("peer_twins", "Whether the member has signed two blocks for one round.", "peer")
 	peerNeglects  = gauge("peer_neglects", "Whether the member is connected, and overdue with this duty.", "peer", "duty")
@@ -149,6 +152,10 @@ func collectSigner(s status, emit func(metric, float64, ...string)) {
 	emit(ledgerConnected, truth(s.LedgerConnected))
 	emit(quorum, float64(s.Signer.Charter().Quorum()))
 	emit(threshold, float64(s.Signer.Charter().Threshold))
+	committee := s.Signer.Committee()
+	emit(holders, float64(len(committee.Holders())))
+	emit(exposed, float64(committee.Exposed()))
+	emit(seatedEra, float64(committee.Era()))
 	emit(round, float64(s.Round))
 	emit(epoch, float64(s.Epoch))
 	emit(queued, float64(s.Queued))
@@ -171,7 +178,7 @@ func collectSigner(s status, emit func(metric, float64, ...string)) {
 	}
 	for _, p := range s.Peers {
 		emit(peerConnected, truth(p.Connected), p.Name)
-		emit(peerCanSign, truth(p.Connected && !p.Unable), p.Name)
+		emit(peerCanSign, truth(p.Connected && !p.Unable && !p.Keyless), p.Name)
 		emit(peerTimely, truth(p.Timely), p.Name)
 		emit(peerTwins, truth(p.Twins), p.Name)
 		for _, duty := range replica.Duties {

@@ -207,7 +207,7 @@ func rulesHistory(c *call, who reader) error {
 	}
 	out := wire.RulesHistory{Next: after, More: more}
 	for _, m := range list {
-		change := c.changeOf(m.Change, m.Voters)
+		change := changeOf(m.Change, m.Committee, m.Voters)
 		told := wire.Amendment{Version: m.Version, Time: m.Time.UTC(), Voters: change.ApprovedBy, Voided: m.Voided, Change: change}
 		if namesOthersIDs(m.Change, who) {
 			told.Change.Cancels = &wire.Selection{Requester: m.Change.Cancels.Requester}

@@ -1035,7 +1035,9 @@ components:
         created: { type: array, description: "At ADDRESS.all, the latest creations.", items: { $ref: "#/components/schemas/Created" } }
         closing: { type: boolean, description: "At ADDRESS.all, the operators have voted to end the present era." }
         amended: { type: integer, format: int64, description: "At ADDRESS.all, the version to which the last such vote raised the rules." }
-        pending_amendments: { type: array, description: "At ADDRESS.all, votes to end the era that wait for approvals.", items: { $ref: "#/components/schemas/PendingChange" } }
+        amendable: { type: boolean, description: "At ADDRESS.all, the group's plan can end an era." }
+        replaces: { type: string, format: byte, description: "At ADDRESS.all, the change of a seat with which the era is closing, in binary form." }
+        pending_amendments: { type: array, description: "At ADDRESS.all, votes to end the era, or to call that off, that wait for approvals.", items: { $ref: "#/components/schemas/PendingChange" } }
         closed: { type: boolean, description: The treasury admits no request ever again. }
         successor: { type: string, description: The address that a closed treasury's funds go to. }
         group_closed: { type: boolean, description: "All of the group's several treasuries are closed, and its ids go to a successor." }
@@ -1058,6 +1060,7 @@ components:
         successor: { type: string }
         releases: { $ref: "#/components/schemas/Sum" }
         assigns: { type: string, format: byte, description: The whole of an assign in binary form. }
+        replaces: { type: string, format: byte, description: The seat and the card of an amend in binary form. }
         cancels:
           type: object
           description: "What a cancel ends: all held requests, one requester's, or any with its ids. A requester isn't shown another's ids."
@@ -1158,6 +1161,7 @@ components:
             properties:
               name: { type: string }
               connected: { type: boolean }
+              keyless: { type: boolean, description: "The member has no key of the wallet, so it signs no payment." }
               lag: { type: integer, format: int64, description: In rounds. }
               problem: { type: string }
               neglects:

@@ -172,7 +172,7 @@ func health(c *call, _ reader) error {
 		VectorSigning: h.VectorSigning, SigningAlarm: h.SigningAlarm, DiskWarning: h.DiskWarning,
 	}
 	for _, p := range h.Peers {
-		peer := wire.PeerHealth{Name: p.Name, Connected: p.Connected, Lag: p.Lag, Problem: p.Problem, PlanVersion: p.Speaks}
+		peer := wire.PeerHealth{Name: p.Name, Connected: p.Connected, Keyless: p.Keyless, Lag: p.Lag, Problem: p.Problem, PlanVersion: p.Speaks}
 		for _, duty := range p.Neglects {
 			peer.Neglects = append(peer.Neglects, string(duty))
 		}

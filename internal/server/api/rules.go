@@ -14,6 +14,9 @@ import (
 // solePayerPlan is the first under which the rules have [wire.Rules.SolePayer]. Until then they must equal those of release 0.6.0.
 const solePayerPlan = 7
 
+// amendingPlan is the first that can end an era.
+const amendingPlan = 7
+
 func rules(c *call, who reader) error {
 	if c.treasury == request.All {
 		return groupRules(c, who)
@@ -53,6 +56,7 @@ func groupRules(c *call, who reader) error {
 	var out wire.Rules
 	r, err := viewRules(c, func(t *plan.View) (treasury.Rules, error) {
 		out.Treasuries, out.Closing, out.Amended = t.Treasuries(), t.Closing().Voted, t.Closing().Amended
+		out.Amendable, out.Replaces = t.Version() >= amendingPlan, replacementOf(t.Closing().Replaces)
 		for _, created := range t.Created() {
 			out.Created = append(out.Created, *createdOf(created))
 		}
@@ -77,11 +81,11 @@ func (c *call) addPending(out *wire.Rules, r treasury.Rules, who reader) {
 		if namesOthersIDs(p.Change, who) {
 			continue
 		}
-		change := c.changeOf(p.Change, p.Members)
+		change := changeOf(p.Change, c.group.Committee(), p.Members)
 		switch p.Change.Action {
 		case charter.Cancel, charter.Assign:
 			out.PendingDecisions = append(out.PendingDecisions, change)
-		case charter.Amend:
+		case charter.Amend, charter.Repeal:
 			out.PendingAmendments = append(out.PendingAmendments, change)
 		default:
 			out.Pending = append(out.Pending, change)
@@ -94,11 +98,20 @@ func namesOthersIDs(ch charter.Change, who reader) bool {
 	return s != nil && len(s.IDs) > 0 && !who.seesAll() && who.requester != request.Qualify(ch.Treasury, s.Requester)
 }
 
-func (c *call) changeOf(ch charter.Change, members []int) wire.PendingChange {
+func replacementOf(p *charter.Replacement) []byte {
+	if p == nil {
+		return nil
+	}
+	return p.Append(nil)
+}
+
+// changeOf takes the committee that had the seats when the members approved.
+func changeOf(ch charter.Change, committee *charter.Committee, members []int) wire.PendingChange {
 	digest := ch.Digest()
 	change := wire.PendingChange{
 		Action: ch.Action.String(), Digest: hex.EncodeToString(digest[:]), Policy: policyOf(ch.Policy), Successor: ch.Successor,
 		Releases: sumOf(ch.Releases), Cancels: (*wire.Selection)(ch.Cancels), Treasury: ch.Treasury, Heir: []byte(ch.Heir),
+		Replaces: replacementOf(ch.Replaces),
 	}
 	if ch.Creates != nil {
 		change.Creates = createdOf(ch.Creates.Created())
@@ -107,7 +120,7 @@ func (c *call) changeOf(ch charter.Change, members []int) wire.PendingChange {
 		change.Assigns = ch.Append(nil)
 	}
 	for _, m := range members {
-		change.ApprovedBy = append(change.ApprovedBy, c.group.Committee().Card(m).Name)
+		change.ApprovedBy = append(change.ApprovedBy, committee.Card(m).Name)
 	}
 	return change
 }

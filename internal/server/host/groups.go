@@ -137,7 +137,7 @@ func (h *host) watch(g group, log *slog.Logger) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	defer h.reapSoon()
-	if g.holdsWallet() {
+	if g.seat.Charter.InWallet(g.keys.Wallet.Public()) {
 		go keepNoted(ctx, g.node, g.seat.Charter, g.keys.Wallet, log)
 	}
 	go h.poller.keepPolling(ctx, g.signer, func(c *charter.Committee) []string {

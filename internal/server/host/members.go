@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"quorate/internal/base/store"
 	"quorate/internal/core/backup"
@@ -73,12 +72,6 @@ func identityOf(k *keys.Signer) ed25519.PublicKey { return k.Identity.Public().(
 
 // isFounder reports whether the group's keys are a founder's, and no member is known to have changed.
 func (g group) isFounder() bool { return g.seat.Committee().Era() == 0 && g.keys.For == [32]byte{} }
-
-// holdsWallet reports whether the group's keys include one of its wallet.
-func (g group) holdsWallet() bool {
-	own := g.keys.Wallet.Public()
-	return slices.ContainsFunc(g.seat.Committee().At(0).Members(), func(m charter.Member) bool { return m.Wallet == own })
-}
 
 // prepareRotation gives an operator's next identity what its present one has: the marks beside the key, and a folder for
 // its backup. The present one's folder shows that the disk is mounted. It may hang on that disk.

@@ -18,22 +18,13 @@ import (
 	"quorate/internal/server/api/wire"
 )
 
-// drifter is adrift until it knows of an era.
-type drifter struct {
-	known atomic.Pointer[charter.Committee]
+// castaway is adrift until it knows of an era.
+type castaway struct {
+	follower
 	until atomic.Uint64
 }
 
-func (d *drifter) Committee() *charter.Committee { return d.known.Load() }
-func (d *drifter) Adrift() bool                  { return d.Committee().Era() < d.until.Load() }
-
-func (d *drifter) Learn(chain []byte) error {
-	later, err := d.Committee().Follow(chain)
-	if err == nil {
-		d.known.Store(later)
-	}
-	return err
-}
+func (c *castaway) Adrift() bool { return c.Committee().Era() < c.until.Load() }
 
 // chainServers answers each host's calls with its chain. The others never answer.
 type chainServers struct {
@@ -61,9 +52,8 @@ func TestASignerPollsOnlyWhileAdriftAndNoServerMisleadsIt(t *testing.T) {
 		forged := second.Replacing(4, "eve").Committee.Chain()
 		forged[len(forged)-1]++
 		servers := &chainServers{chains: map[string][]byte{"leaver": first.Committee.Chain(), "hal": second.Committee.Chain(), "liar": forged}}
-		p, d := newPoller(), new(drifter)
+		p, d := newPoller(), &castaway{follower: follower{known: founders.Committee}}
 		p.client.Transport = servers
-		d.known.Store(founders.Committee)
 		ctx, stop := context.WithCancel(t.Context())
 		defer stop()
 		go p.keepPolling(ctx, d, func(c *charter.Committee) []string {

@@ -62,6 +62,7 @@ type Signer struct {
 	unseated  signal                   // raised when it loses its seat
 	upgrade   atomic.Pointer[upgrade]  // nil once the signer is past the cut
 	keys      atomic.Pointer[access.Keys]
+	unready   atomic.Bool
 	farBehind atomic.Bool
 	silent    atomic.Uint32
 	milestone atomic.Pointer[receipt.Milestone]

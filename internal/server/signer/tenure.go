@@ -111,11 +111,11 @@ func (s *Signer) SetEndpoints(endpoints Endpoints) {
 	}
 }
 
-// Adrift reports whether the members may have changed without the signer's hearing of it: it has no seat, or hears too
-// few peers for a quorum. Its links can't tell it then, so its owner should look for a chain to [Signer.Learn].
+// Adrift reports whether the members may have changed without the signer's hearing of it: it has no seat, is not ready, or
+// hears too few peers for a quorum. Its links may not tell it then, so its owner should look for a chain to [Signer.Learn].
 func (s *Signer) Adrift() bool {
 	t := s.present.Load()
-	return t == nil || s.Charter().Size()-t.unheard().Without(t.self).Len() < s.Charter().Quorum()
+	return t == nil || s.unready.Load() || s.Charter().Size()-t.unheard().Without(t.self).Len() < s.Charter().Quorum()
 }
 
 // seated reports whether any of the signer's keys have a place in a committee.

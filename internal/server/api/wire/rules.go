@@ -25,10 +25,12 @@ type Rules struct {
 
 	// The group's own rules, at [request.All], have these and an empty policy.
 	Treasuries uint32    `json:"treasuries,omitzero"`
-	Created    []Created `json:"created,omitempty"` // the latest
-	Closing    bool      `json:"closing,omitzero"`  // the operators have voted to end the present era
-	Amended    uint64    `json:"amended,omitzero"`  // the version to which the last such vote raised the rules
-	// PendingAmendments would end the era. Release 0.6.0's commands would fail on one in the other lists, even a pause.
+	Created    []Created `json:"created,omitempty"`  // the latest
+	Closing    bool      `json:"closing,omitzero"`   // the operators have voted to end the present era
+	Amended    uint64    `json:"amended,omitzero"`   // the version to which the last such vote raised the rules
+	Amendable  bool      `json:"amendable,omitzero"` // the group's plan can end an era
+	Replaces   []byte    `json:"replaces,omitempty"` // while it is closing: the change of a seat, in binary form
+	// PendingAmendments would end the era, or call that off. Release 0.6.0's commands would fail on one in the other lists, even a pause.
 	PendingAmendments []PendingChange `json:"pending_amendments,omitempty"`
 }
 
@@ -115,6 +117,8 @@ type PendingChange struct {
 	Cancels  *Selection `json:"cancels,omitzero"`
 	// Assigns is a whole assign in binary form, which keeps the answer about as small as the approvals.
 	Assigns []byte `json:"assigns,omitempty"`
+	// Replaces is the seat and the card of an amend, in binary form.
+	Replaces []byte `json:"replaces,omitempty"`
 }
 
 // Sum counts requests and their satoshis.

@@ -198,7 +198,8 @@ type Stall struct {
 type PeerHealth struct {
 	Name        string   `json:"name"`
 	Connected   bool     `json:"connected"`
-	Lag         uint64   `json:"lag"` // in rounds
+	Keyless     bool     `json:"keyless,omitzero"` // it has no key of the wallet, so it signs no payment
+	Lag         uint64   `json:"lag"`              // in rounds
 	Problem     string   `json:"problem,omitempty"`
 	PlanVersion int      `json:"plan_version,omitzero"` // the latest that its program knows, by its last ordered block
 	Neglects    []string `json:"neglects,omitempty"`    // the duties with which it is overdue, though connected

@@ -1,0 +1,169 @@
+package main
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"quorate/client"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/directory"
+	"quorate/internal/ops/members"
+	"quorate/internal/ops/review"
+	"quorate/internal/server/api/wire"
+	"quorate/internal/server/host"
+)
+
+// seatReport is who holds a seat, and that signer's word on its era.
+type seatReport struct {
+	Name     string  `json:"name"`
+	Identity string  `json:"identity"`
+	Signs    bool    `json:"signs"` // it has a key of the wallet
+	Phase    string  `json:"phase"`
+	Era      *uint64 `json:"era"` // nil without an answer
+}
+
+func membersShowCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "show", Short: "Show who holds each seat, how many can sign, and any vote to change that", Args: cobra.NoArgs}
+	save := cmd.Flags().Bool("save", false, "also write the chain of eras beside the charter")
+	return withSession(cmd, asOperator, func(ctx context.Context, s session, _ []string) error {
+		seats, c := askSeats(ctx, s), s.Committee()
+		if !s.json { // first, since the rules can't be read while the group is between two eras
+			printSeats(c, seats)
+		}
+		if *save {
+			_, t, err := s.loadDirectory()
+			if err == nil {
+				err = saveEras(t, c, s.json)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		told, now, err := readRules(ctx, s, s.Treasury(client.All).Rules)
+		if err != nil {
+			return err
+		}
+		if !s.json {
+			printAmendments(s, now)
+			return nil
+		}
+		return printJSON(map[string]any{
+			"members": seats, "since_era": c.Era(), "holders": len(c.Holders()), "exposed": c.Exposed(),
+			"closing": told.Closing, "pending": append([]wire.PendingChange{}, told.PendingAmendments...),
+		})
+	})
+}
+
+func askSeats(ctx context.Context, s session) (seats []seatReport) {
+	reports, c := askHealth(ctx, s), s.Committee()
+	for seat, r := range reports {
+		card := c.Card(seat)
+		report := seatReport{Name: card.Name, Identity: hex.EncodeToString(card.Identity), Signs: c.Holds(seat), Phase: r.Phase}
+		if r.Phase != noAnswer {
+			report.Era = &r.Era
+		}
+		seats = append(seats, report)
+	}
+	return seats
+}
+
+func printSeats(c *client.Committee, seats []seatReport) {
+	for _, seat := range seats {
+		state := printable(seat.Phase)
+		if seat.Era != nil {
+			state = fmt.Sprintf("era %d, %s", *seat.Era, state)
+		}
+		if !seat.Signs {
+			state += "; no key of the wallet"
+		}
+		fmt.Fprintf(stdout, "%s: %s; identity %s\n", seat.Name, state, seat.Identity)
+	}
+	fmt.Fprintf(stdout, "%d members can sign for the wallet, and a payment needs %d.\n", len(c.Holders()), c.Charter.Threshold)
+	if t, changed := c.Began(); changed {
+		fmt.Fprintf(stdout, "The last change gave the seat of %s to %s, from era %d on.\n", c.Previous().Card(t.Seat).Name, t.Member.Name, t.Era)
+	}
+	if exposed := c.Exposed(); exposed > 0 {
+		fmt.Fprintf(stdout, "Former operators have had %d of the wallet's keys, and any %d keys can spend the funds.\n", exposed, c.Charter.Threshold)
+	}
+}
+
+func printAmendments(s session, now review.Rules) {
+	if now.Closing {
+		fmt.Fprintf(stdout, "The era is closing: it ends once %d signers are level with the ledger. Payments go on until then.\n", s.Charter().Quorum())
+	}
+	if now.Replaces != nil {
+		fmt.Fprintf(stdout, "  %s\nThe leaver doesn't count among those signers. To call it off, run 'quorate members cancel'.\n",
+			strings.Join(members.Describe(s.Committee(), now.Replaces), "\n  "))
+	}
+	for _, pending := range now.Pending {
+		if pending.Action == charter.Amend || pending.Action == charter.Repeal {
+			printPending(now, pending)
+			printApprovals(s, pending)
+		}
+	}
+}
+
+func membersSaveCommand() *cobra.Command {
+	var f treasuryFlags
+	cmd := &cobra.Command{
+		Use: "save", Short: "Fetch each group's chain of eras, and write it beside the charter", Args: cobra.NoArgs,
+		Long: `Fetch the chain of eras of each group in the directory, or of the one that --treasury names, and write it beside
+the charter. It needs no key, and one signer that answers. The chain is checked link by link, and never goes back.`,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			groups, err := f.loadGroups()
+			if err != nil {
+				return err
+			}
+			var failures []error
+			for _, t := range groups {
+				c, err := host.FetchCommittee(cmd.Context(), t)
+				if err == nil {
+					err = saveEras(t, c, f.json)
+				}
+				if err == nil && f.json {
+					err = printJSON(map[string]any{"treasury": t.Name, "since_era": c.Era()})
+				}
+				failures = append(failures, err)
+			}
+			return classify(errors.Join(failures...))
+		},
+	}
+	f.bind(cmd)
+	return cmd
+}
+
+// loadGroups returns the group that --treasury names, or else all.
+func (f *treasuryFlags) loadGroups() ([]*directory.Treasury, error) {
+	if f.treasury != "" {
+		_, t, err := f.loadDirectory()
+		return []*directory.Treasury{t}, err
+	}
+	path, err := f.directoryFile()
+	if err != nil {
+		return nil, err
+	}
+	all, err := directory.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	return all.Treasuries, nil
+}
+
+func saveEras(t *directory.Treasury, c *client.Committee, quietly bool) error {
+	said := fmt.Sprintf("%s: the founders hold the seats, so there is no chain to save.", t.Name)
+	if c.Era() > 0 {
+		if err := c.SaveChain(t.ErasFile); err != nil {
+			return err
+		}
+		said = fmt.Sprintf("%s: %s has the members since era %d.", t.Name, t.ErasFile, c.Era())
+	}
+	if !quietly {
+		fmt.Fprintln(stdout, said)
+	}
+	return nil
+}
