@@ -40,8 +40,8 @@ func (f *countFlags) keyFor(dir string, group *fleet.Treasury) string {
 			own = file
 		}
 	}
-	for _, host := range group.Signers {
-		if file := fleet.KeyFile(dir, host, group.Name); exists(file) {
+	for seat := range group.Signers {
+		if file := group.KeyFile(dir, seat); exists(file) {
 			return cmp.Or(own, common, file)
 		}
 	}

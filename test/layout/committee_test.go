@@ -23,10 +23,6 @@ var founders = map[string]string{
 	"client/era.go":        "a client that is given no committee begins with the founders, and follows the chain from there",
 	"client/proof.go":      "CheckReceipt, which takes only a charter, and refuses a later committee's receipt",
 
-	// They read only names, and would have to follow a change of those.
-	"fleet/csv.go":    "it lists the operators of a charter that a fleet adopts",
-	"fleet/survey.go": "it matches hosts' operators to seats",
-
 	// The founders stay right for these.
 	"backup/format.go":       "a founder's backup lies under its number",
 	"quorate/charter.go":     "the commands that make and show a charter",

@@ -34,6 +34,9 @@ func (p *Plan) writeCharters(dir string, s survey) (err error) {
 		} else if !exists(CharterFile(dir, t.Name)) {
 			err = c.Save(CharterFile(dir, t.Name))
 		}
+		if c := s.committees[i]; err == nil && c != nil && c.Era() > 0 {
+			err = c.SaveChain(directory.ErasFile(CharterFile(dir, t.Name)))
+		}
 		if err != nil {
 			return fmt.Errorf("treasury %s: %w", t.Name, err)
 		}

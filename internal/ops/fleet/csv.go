@@ -106,7 +106,11 @@ func (t *Treasury) adopt(folder string) error {
 	}
 	t.Threshold, t.Size, t.opened = c.Threshold, c.Size(), c.Opening.Position > 0
 	t.address, t.predecessor = c.Address(), c.Predecessor
-	for _, m := range c.Members {
+	committee, err := committeeIn(c, t.Charter)
+	if err != nil {
+		return err
+	}
+	for _, m := range committee.Members() {
 		t.Operators = append(t.Operators, m.Name)
 	}
 	return nil

@@ -10,7 +10,6 @@ import (
 
 	"quorate/internal/base/durable"
 	"quorate/internal/base/outfile"
-	"quorate/internal/base/tomlfile"
 	"quorate/internal/identity/directory"
 	"quorate/internal/server/config"
 	"quorate/internal/server/host"
@@ -26,14 +25,20 @@ func (p *Plan) Move(dir, treasury, from, to string) ([]string, error) {
 		return nil, err
 	}
 	var moved []string
+	oldKeys, newKeys := map[string]string{}, map[string]string{} // by treasury
 	for _, t := range p.Treasuries {
 		if !slices.Contains(t.Signers, from) || (treasury != "" && t.Name != treasury) {
 			continue
 		}
-		if exists(KeyFile(dir, from, t.Name)) && exists(KeyFile(dir, to, t.Name)) {
-			return nil, fmt.Errorf("%s exists and may be another key, so %w", KeyFile(dir, to, t.Name), outfile.ErrInTheWay)
+		seat := slices.Index(t.Signers, from)
+		if t.Joining != nil && t.Joining.Seat == seat {
+			return nil, fmt.Errorf("that seat of %s is changing hands; if it has by now, run 'quorate members save' first", t.Name)
 		}
-		moved, t.Signers[slices.Index(t.Signers, from)] = append(moved, t.Name), to
+		oldKeys[t.Name], newKeys[t.Name] = t.keyFileOn(dir, from, seat), t.keyFileOn(dir, to, seat)
+		if exists(oldKeys[t.Name]) && exists(newKeys[t.Name]) {
+			return nil, fmt.Errorf("%s exists and may be another key, so %w", newKeys[t.Name], outfile.ErrInTheWay)
+		}
+		moved, t.Signers[seat] = append(moved, t.Name), to
 	}
 	if len(moved) == 0 {
 		return nil, fmt.Errorf("host %s has no such signer to move", from)
@@ -60,16 +65,16 @@ func (p *Plan) Move(dir, treasury, from, to string) ([]string, error) {
 	}
 	for i, t := range p.Treasuries { // before the keys, so that none is ever without its marks
 		if c := s.charters[i]; c != nil && slices.Contains(moved, t.Name) {
-			seat := config.Seat{Treasury: &directory.Treasury{Charter: c}, KeyFile: KeyFile(dir, from, t.Name)}
-			if err := host.CopyMarks(DataFolder(dir, from), seat, KeyFile(dir, to, t.Name)); err != nil {
+			seat := config.Seat{Treasury: &directory.Treasury{Charter: c}, KeyFile: oldKeys[t.Name]}
+			if err := host.CopyMarks(DataFolder(dir, from), seat, newKeys[t.Name]); err != nil {
 				return nil, err
 			}
 		}
 	}
 	for _, name := range moved {
-		err := os.Rename(KeyFile(dir, from, name), KeyFile(dir, to, name))
+		err := os.Rename(oldKeys[name], newKeys[name])
 		if err == nil {
-			err = durable.SyncName(KeyFile(dir, to, name))
+			err = durable.SyncName(newKeys[name])
 		}
 		if err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return nil, err
@@ -81,7 +86,7 @@ func (p *Plan) Move(dir, treasury, from, to string) ([]string, error) {
 	if err := moves.Save(directoryFile); err != nil {
 		return nil, err
 	}
-	return moved, tomlfile.Write(planFile(dir), *p) // last, so that a move that fails can be repeated
+	return moved, p.Save(dir) // last, so that a move that fails can be repeated
 }
 
 func (p *Plan) checkMove(from, to string) error {

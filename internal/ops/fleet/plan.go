@@ -99,6 +99,9 @@ type Treasury struct {
 
 	Signers []string `toml:"signers"` // hosts, by member
 	Ledger  string   `toml:"ledger"`
+	// Keys names the members' key files, where those are not the founders'.
+	Keys    []string `toml:"keys,omitempty"`
+	Joining *Joining `toml:"joining,omitempty"`
 }
 
 // Open reads the plan of a fleet folder.
@@ -111,8 +114,11 @@ func Open(dir string) (*Plan, error) {
 	if err := p.check(); err != nil {
 		return nil, f.Errorf("treasuries", "%w", err)
 	}
-	return p, nil
+	return p, p.settle(dir)
 }
+
+// Save writes the plan alone. [Plan.Write] also writes what follows from it.
+func (p *Plan) Save(dir string) error { return tomlfile.Write(planFile(dir), *p) }
 
 // Host returns the host with this name, or nil.
 func (p *Plan) Host(name string) *Host {
@@ -130,11 +136,11 @@ func (p *Plan) Treasury(name string) *Treasury {
 	return nil
 }
 
-// Groups names the treasuries that have a signer on a host.
+// Groups names the treasuries that have a signer on a host, though it may still wait for its seat.
 func (p *Plan) Groups(host string) []string {
 	var names []string
 	for _, t := range p.Treasuries {
-		if slices.Contains(t.Signers, host) {
+		if slices.Contains(t.Signers, host) || t.Joining != nil && t.Joining.Host == host {
 			names = append(names, t.Name)
 		}
 	}
@@ -151,6 +157,9 @@ func (p *Plan) check() error {
 		if len(t.Signers) != t.Size {
 			return fmt.Errorf("treasury %s has %d signers, not %d", t.Name, len(t.Signers), t.Size)
 		}
+		if err := p.checkChange(t); err != nil {
+			return fmt.Errorf("treasury %s: %w", t.Name, err)
+		}
 		operators := map[string]bool{}
 		for _, name := range t.Signers {
 			h := p.Host(name)
@@ -161,6 +170,18 @@ func (p *Plan) check() error {
 				return fmt.Errorf("treasury %s would have two signers with operator %s", t.Name, h.Operator)
 			}
 			operators[h.Operator] = true
+		}
+	}
+	return nil
+}
+
+func (p *Plan) checkChange(t Treasury) error {
+	if len(t.Keys) != 0 && len(t.Keys) != t.Size {
+		return fmt.Errorf("it names %d key files, not %d", len(t.Keys), t.Size)
+	}
+	if j := t.Joining; j != nil {
+		if h := p.Host(j.Host); h == nil || h.Role != Signer || j.Seat < 0 || j.Seat >= t.Size {
+			return fmt.Errorf("a signer on %q waits for seat %d, so that host must stay listed; if it has the seat by now, run 'quorate members save'", j.Host, j.Seat)
 		}
 	}
 	return nil
@@ -204,7 +225,19 @@ func ConfigFile(dir, host string) string { return filepath.Join(HostFolder(dir, 
 // DataFolder is where a host keeps its data, unless it is started with another.
 func DataFolder(dir, host string) string { return filepath.Join(HostFolder(dir, host), "data") }
 
-// KeyFile holds a host's keys for one treasury.
+// KeyFile holds the keys of a seat's present member.
+func (t *Treasury) KeyFile(dir string, seat int) string {
+	return t.keyFileOn(dir, t.Signers[seat], seat)
+}
+
+func (t *Treasury) keyFileOn(dir, host string, seat int) string {
+	if len(t.Keys) > 0 && t.Keys[seat] != "" {
+		return filepath.Join(HostFolder(dir, host), t.Keys[seat])
+	}
+	return KeyFile(dir, host, t.Name)
+}
+
+// KeyFile holds a host's keys for one treasury, if those are a founder's.
 func KeyFile(dir, host, treasury string) string {
 	return filepath.Join(HostFolder(dir, host), treasury+".key")
 }

@@ -17,6 +17,7 @@ import (
 // refuse the plan, so that a command that fails leaves the folder as it was.
 type survey struct {
 	charters   []*charter.Charter           // by treasury; nil where a test fleet has yet to make one
+	committees []*charter.Committee         // likewise: the latest members
 	ledgerKeys map[string]ed25519.PublicKey // by host; those that have one
 }
 
@@ -37,9 +38,16 @@ func (p *Plan) survey(dir string) (s survey, err error) {
 		if err != nil {
 			return s, fmt.Errorf("treasury %s: %w", t.Name, err)
 		}
-		if s.charters = append(s.charters, c); c == nil {
+		s.charters = append(s.charters, c)
+		if c == nil {
+			s.committees = append(s.committees, nil)
 			continue
 		}
+		committee, err := committeeIn(c, CharterFile(dir, t.Name), t.Charter)
+		if err != nil {
+			return s, fmt.Errorf("treasury %s: %w", t.Name, err)
+		}
+		s.committees = append(s.committees, committee)
 		if c.OnBitcoin() {
 			return s, fmt.Errorf("treasury %s has a charter for Bitcoin, and a fleet runs only on the simulated ledger", t.Name)
 		}
@@ -47,7 +55,7 @@ func (p *Plan) survey(dir string) (s survey, err error) {
 			return s, fmt.Errorf("treasuries %s and %s have the same address; each needs its own wallet keys", other, t.Name)
 		}
 		addresses[c.Address()] = t.Name
-		if err := p.checkOperators(t, c); err != nil {
+		if err := p.checkOperators(t, committee); err != nil {
 			return s, err
 		}
 	}
@@ -91,12 +99,12 @@ func (p *Plan) findCharter(dir string, t Treasury) (*charter.Charter, error) {
 	return named, err
 }
 
-func (p *Plan) checkOperators(t Treasury, c *charter.Charter) error {
-	if c.Size() != len(t.Signers) {
-		return fmt.Errorf("treasury %s has %d signers, and its charter %d members", t.Name, len(t.Signers), c.Size())
+func (p *Plan) checkOperators(t Treasury, c *charter.Committee) error {
+	if c.Charter.Size() != len(t.Signers) {
+		return fmt.Errorf("treasury %s has %d signers, and its charter %d members", t.Name, len(t.Signers), c.Charter.Size())
 	}
 	for member, name := range t.Signers {
-		if h, operator := p.Host(name), c.Members[member].Name; h.Operator != operator {
+		if h, operator := p.Host(name), c.Card(member).Name; h.Operator != operator {
 			return fmt.Errorf("host %s would have %s's signer of treasury %s, so its operator can't be %s", name, operator, t.Name, h.Operator)
 		}
 	}

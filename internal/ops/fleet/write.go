@@ -14,7 +14,6 @@ import (
 
 	"quorate/internal/base/durable"
 	"quorate/internal/base/outfile"
-	"quorate/internal/base/tomlfile"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
 	"quorate/internal/identity/keys"
@@ -33,7 +32,7 @@ func (p *Plan) Write(dir string, via func(Host) map[string]string) error {
 		return err
 	}
 	// Before the signers' keys, so that a second try finds them on the hosts where this one left them.
-	if err := tomlfile.Write(planFile(dir), *p); err != nil {
+	if err := p.Save(dir); err != nil {
 		return err
 	}
 	return p.layOut(dir, s, via)
@@ -120,16 +119,24 @@ func exists(path string) bool {
 
 func (p *Plan) writeDirectory(dir string, s survey) error {
 	var d directory.Directory
-	for _, t := range p.Treasuries {
+	for i, t := range p.Treasuries {
 		c, err := charter.Load(CharterFile(dir, t.Name))
 		if err != nil {
 			return err
 		}
 		entry := &directory.Treasury{Name: t.Name, Charter: c, CharterFile: CharterFile("", t.Name)}
+		if committee := s.committees[i]; committee != nil {
+			entry = entry.Under(committee)
+		}
 		entry.Ledger = directory.Endpoint{Address: p.Host(t.Ledger).Endpoint(), Key: s.ledgerKeys[t.Ledger]}
-		for _, name := range t.Signers {
+		entry.Signers = make([]directory.Signer, t.Size)
+		for seat, name := range t.Signers {
 			h := *p.Host(name)
-			entry.Signers = append(entry.Signers, directory.Signer{Peer: h.Endpoint(), API: p.apiURL(h)})
+			entry.Signers[seat] = directory.Signer{Peer: h.Endpoint(), API: p.apiURL(h)}
+		}
+		if t.Joining != nil {
+			h := *p.Host(t.Joining.Host)
+			entry.Listed = map[string]directory.Signer{h.Operator: {Peer: h.Endpoint(), API: p.apiURL(h)}}
 		}
 		d.Treasuries = append(d.Treasuries, entry)
 	}
@@ -156,9 +163,22 @@ func (p *Plan) configuration(dir string, h Host) config.File {
 		VectorSigning: p.signsByVector(h.Operator),
 	}
 	for _, name := range p.Groups(h.Name) {
-		f.Groups = append(f.Groups, config.Group{Treasury: name, Keys: filepath.Base(KeyFile(dir, h.Name, name))})
+		f.Groups = append(f.Groups, p.Treasury(name).groupOn(h.Name))
 	}
 	return f
+}
+
+// groupOn returns the treasury's entry in the configuration of one of its hosts.
+func (t *Treasury) groupOn(host string) config.Group {
+	seat := slices.Index(t.Signers, host)
+	if seat < 0 {
+		return config.Group{Treasury: t.Name, Keys: t.Joining.Keys}
+	}
+	g := config.Group{Treasury: t.Name, Keys: filepath.Base(t.KeyFile("", seat))}
+	if t.Joining != nil && t.Joining.Host == host {
+		g.NextKeys = t.Joining.Keys
+	}
+	return g
 }
 
 func (p *Plan) signsByVector(operator string) bool {
