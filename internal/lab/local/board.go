@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/ed25519"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -30,7 +31,10 @@ func ClientConfig(t *directory.Treasury, key ed25519.PrivateKey) client.Config {
 }
 
 // OpenBoard reads a group's keys from its fleet's folder.
-func OpenBoard(dir string, t *directory.Treasury) (*Board, error) {
+func OpenBoard(dir string, t *directory.Treasury) (*Board, error) { return openBoard(dir, t, -1) }
+
+// openBoard puts a leaver last, so that it votes only where every member must.
+func openBoard(dir string, t *directory.Treasury, leaver int) (*Board, error) {
 	plan, err := fleet.Open(dir)
 	if err != nil {
 		return nil, err
@@ -39,12 +43,15 @@ func OpenBoard(dir string, t *directory.Treasury) (*Board, error) {
 	if !plan.Test || placed == nil {
 		return nil, fmt.Errorf("%s is not a test fleet's group, so only its operators can create treasuries", t.Name)
 	}
-	for _, host := range placed.Signers {
-		key, err := keys.LoadKey(fleet.KeyFile(dir, host, t.Name), keys.Plain())
+	for seat := range placed.Signers {
+		key, err := keys.LoadKey(placed.KeyFile(dir, seat), keys.Plain())
 		if err != nil {
 			return nil, err
 		}
 		b.keys = append(b.keys, key)
+	}
+	if leaver >= 0 {
+		b.keys = slices.Concat(b.keys[:leaver], b.keys[leaver+1:], b.keys[leaver:leaver+1])
 	}
 	b.client, err = client.New(ClientConfig(t, b.keys[0]))
 	return b, err
@@ -96,16 +103,17 @@ func (b *Board) watch(ctx context.Context, treasury, addresses uint32) error {
 	return b.enact(ctx, charter.Change{Action: charter.SetPolicy, Treasury: treasury, Version: rules.Version, Policy: rules.Policy})
 }
 
+const voteLife = 5 * time.Minute
+
 // enact votes for a change, and waits until it is in force.
 func (b *Board) enact(ctx context.Context, change charter.Change) error {
-	const life = 5 * time.Minute
-	ctx, stop := context.WithTimeout(ctx, life)
+	ctx, stop := context.WithTimeout(ctx, voteLife)
 	defer stop()
 	c := b.client.Treasury(change.Treasury)
 	var voters errgroup.Group
 	for _, key := range b.keys[:c.Charter().Needs(change.Action)] {
 		voters.Go(func() error {
-			approval, err := c.Committee().Approve(key, change, time.Now().Add(life))
+			approval, err := c.Committee().Approve(key, change, time.Now().Add(voteLife))
 			if err != nil {
 				return err
 			}

@@ -79,6 +79,7 @@ type Cluster struct {
 	processes map[string]*Process
 	signers   []*Process // in the plan's order
 	ledgers   []*Process
+	replaced  int         // operators, so far
 	cores     []int       // all that this process had, if signers are pinned
 	held      []io.Closer // the folder's lock and the claims on ports
 }

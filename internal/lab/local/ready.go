@@ -1,16 +1,19 @@
 package local
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
 	"quorate/internal/ops/fleet"
+	"quorate/internal/server/signer"
 )
 
 const (
@@ -32,17 +35,18 @@ func (c *Cluster) WaitReady(ctx context.Context) error {
 
 // probeSigner also looks for each of the process's groups in its metrics: just
 // after a SIGHUP, it may call itself ready in the groups that it had before.
+// It doesn't wait for a group in which it has no seat.
 func probeSigner(client *http.Client, p *Process) error {
-	if _, err := get(client, p, "/readyz"); err != nil {
-		return err
-	}
+	_, unready := get(client, p, "/readyz")
 	metrics, err := get(client, p, "/metrics")
 	if err != nil {
-		return err
+		return cmp.Or(unready, err)
 	}
 	for _, name := range p.groups {
-		if !strings.Contains(metrics, fmt.Sprintf(`quorate_phase{group=%q,phase="ready"} 1`, name)) {
-			return fmt.Errorf("%s: starting", name)
+		if !slices.ContainsFunc([]string{"ready", signer.Waiting, signer.Retired}, func(phase string) bool {
+			return strings.Contains(metrics, fmt.Sprintf(`quorate_phase{group=%q,phase=%q} 1`, name, phase))
+		}) {
+			return cmp.Or(unready, fmt.Errorf("%s: starting", name))
 		}
 	}
 	return nil

@@ -6,6 +6,7 @@
 package faults
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"math/bits"
@@ -24,6 +25,7 @@ import (
 
 // Injector applies faults to a local cluster, one at a time.
 type Injector struct {
+	cluster *local.Cluster
 	network *Network
 	backups string
 	signers []*process
@@ -42,7 +44,7 @@ func (p *process) down() bool { return p.killed || p.paused }
 // The cluster's signers must be routed through network if it is to apply
 // network faults.
 func NewInjector(cluster *local.Cluster, network *Network, backups string) *Injector {
-	in := &Injector{network: network, backups: backups}
+	in := &Injector{cluster: cluster, network: network, backups: backups}
 	for _, p := range cluster.Signers() {
 		in.signers = append(in.signers, &process{Process: p})
 	}
@@ -58,6 +60,9 @@ func (in *Injector) Apply(f workload.Fault) error {
 		in.network.Apply(f)
 		return nil
 	}
+	if f.Action == workload.Replace {
+		return in.replace(f)
+	}
 	var acts errgroup.Group
 	if f.Ledger {
 		for _, p := range in.ledgers {
@@ -70,6 +75,16 @@ func (in *Injector) Apply(f workload.Fault) error {
 	if err := acts.Wait(); err != nil {
 		return fmt.Errorf("fault %q: %w", f, err)
 	}
+	return nil
+}
+
+// replace returns once the seat has changed, and the newcomer has started.
+func (in *Injector) replace(f workload.Fault) error {
+	if err := in.cluster.Replace(context.Background(), f.Signers[0], f.Lost); err != nil {
+		return fmt.Errorf("fault %q: %w", f, err)
+	}
+	p := in.signers[f.Signers[0]]
+	p.killed, p.paused = false, false
 	return nil
 }
 

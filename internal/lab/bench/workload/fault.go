@@ -22,11 +22,14 @@ const (
 	Restore   Action = "restore"
 	Wipe      Action = "wipe"
 	Recover   Action = "recover"
+	Replace   Action = "replace"
 	Partition Action = "partition"
 	Cut       Action = "cut"
 	Delay     Action = "delay"
 	Heal      Action = "heal"
 )
+
+const lost = "lost"
 
 // Fault is one action at one time. A signer's number means that signer in
 // every group.
@@ -37,6 +40,7 @@ type Fault struct {
 	Signers []int         // the targets; for Cut, the sender and then the receiver
 	Sides   [][]int       // for Partition
 	Delay   time.Duration // for Delay
+	Lost    bool          // for Replace: the leaver is killed first, and hands no wallet key over
 }
 
 // OnNetwork reports whether the fault acts on the links between signers.
@@ -66,6 +70,9 @@ func (f Fault) target() string {
 }
 
 func (f Fault) arg() string {
+	if f.Lost {
+		return lost
+	}
 	if f.Action != Delay {
 		return ""
 	}
@@ -90,6 +97,13 @@ func parseFault(at time.Duration, action, target, arg string) (f Fault, err erro
 		}
 	case Backup, Restore, Wipe, Recover:
 		f.Signers, err = parseSigners(target)
+	case Replace:
+		if f.Lost = arg == lost; !f.Lost && arg != "" {
+			return f, fmt.Errorf("arg %q: want %s, or nothing for a leaver that is willing", arg, lost)
+		}
+		if f.Signers, err = parseSigners(target); len(f.Signers) > 1 {
+			err = errors.New("one seat changes at a time")
+		}
 	case Delay:
 		if f.Delay, err = parseMillis("arg", arg); err != nil {
 			return f, err
@@ -107,7 +121,7 @@ func parseFault(at time.Duration, action, target, arg string) (f Fault, err erro
 			err = errors.New("heal ends every network fault and takes no target")
 		}
 	default:
-		return f, fmt.Errorf("action %q: want kill, restart, pause, resume, backup, restore, wipe, recover, partition, cut, delay or heal", action)
+		return f, fmt.Errorf("action %q: want kill, restart, pause, resume, backup, restore, wipe, recover, replace, partition, cut, delay or heal", action)
 	}
 	if err != nil {
 		return f, fmt.Errorf("target %q: %w", target, err)

@@ -1,0 +1,119 @@
+package local
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sync/errgroup"
+
+	"quorate/client"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/sleep"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/directory"
+	"quorate/internal/identity/keys"
+	"quorate/internal/ops/fleet"
+	"quorate/internal/ops/members"
+)
+
+// Replace gives the i-th signer's seat in every group to a new operator. A willing leaver hands its wallet keys over, and
+// runs until each group has changed. A lost one is killed first. The newcomer then starts on the leaver's ports, with an
+// empty folder. Replace doesn't wait for it to be ready.
+func (c *Cluster) Replace(ctx context.Context, i int, lost bool) error {
+	plan, err := fleet.Open(c.dir)
+	if err != nil {
+		return err
+	}
+	p := c.signers[i]
+	if lost {
+		if err := p.Kill(); err != nil {
+			return err
+		}
+	}
+	c.replaced++
+	leaver, newcomer := plan.Host(p.name).Operator, fmt.Sprint("newcomer", c.replaced)
+	var groups errgroup.Group
+	for _, name := range p.groups {
+		groups.Go(func() error {
+			placed := plan.Treasury(name)
+			return c.replaceIn(ctx, placed, plan.SeatOf(placed, leaver), newcomer, lost)
+		})
+	}
+	if err := cmp.Or(groups.Wait(), p.Kill(), os.RemoveAll(p.dataDir)); err != nil {
+		return err
+	}
+	plan.Host(p.name).Operator = newcomer
+	if err := plan.Save(c.dir); err != nil {
+		return err
+	}
+	if _, unbacked := os.Stat(filepath.Join(filepath.Dir(p.dataDir), "backup")); unbacked == nil {
+		err = p.backup("init")
+	}
+	return errors.Join(err, p.Restart())
+}
+
+// replaceIn has one group vote, and puts the newcomer's keys in place of the leaver's.
+func (c *Cluster) replaceIn(ctx context.Context, placed *fleet.Treasury, seat int, name string, lost bool) error {
+	listed, err := directory.Load(c.directoryFile())
+	if err != nil {
+		return err
+	}
+	t, err := listed.Find(placed.Name)
+	if err != nil {
+		return err
+	}
+	file := placed.KeyFile(c.dir, seat)
+	var wallets []bitcoin.PrivateKey
+	if !lost && t.Committee().Holds(seat) {
+		if wallets, err = keys.LoadWallets(file, keys.Plain()); err != nil {
+			return err
+		}
+	}
+	k, err := members.NewKeys(t.Charter, wallets)
+	if err != nil {
+		return err
+	}
+	card := t.Charter.Consent(name, charter.Hints(t.Signers[seat]), k.Identity, k.Wallet)
+	vote, err := members.Propose(t.Committee(), t.Committee().Card(seat).Name, card)
+	if err != nil {
+		return err
+	}
+	b, err := openBoard(c.dir, t, seat)
+	if err != nil {
+		return err
+	}
+	defer b.Close()
+	if err := b.replace(ctx, t, vote); err != nil {
+		return fmt.Errorf("replacing a member of %s: %w", t.Name, err)
+	}
+	return cmp.Or(os.Remove(file), k.Save(file, keys.Plain()))
+}
+
+// replace returns once the seat has changed, and the fleet's folder says so.
+func (b *Board) replace(ctx context.Context, t *directory.Treasury, p *charter.Replacement) error {
+	ctx, stop := context.WithTimeout(ctx, voteLife)
+	defer stop()
+	group := b.client.Treasury(client.All)
+	rules, err := group.RulesInForce(ctx)
+	if err != nil {
+		return err
+	}
+	change := charter.Change{Action: charter.Amend, Treasury: charter.Group, Version: rules.Version, Replaces: p}
+	if _, err := group.Preview(ctx, change); err != nil { // which gives the reason for a change that no vote would enact
+		return err
+	}
+	if err := b.enact(ctx, change); err != nil {
+		return err
+	}
+	for !members.Seated(b.client.Committee(), p) {
+		if !sleep.For(ctx, pollInterval) {
+			return ctx.Err()
+		}
+		b.client.Refresh(ctx)
+	}
+	return b.client.Committee().SaveChain(t.ErasFile)
+}
