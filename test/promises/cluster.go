@@ -86,6 +86,9 @@ func withCluster(ctx context.Context, o options, use func(*cluster) error) (err 
 	if err := errors.Join(os.Mkdir(c.logs, 0o755), os.Mkdir(c.dir, 0o700)); err != nil {
 		return err
 	}
+	if err := os.Setenv("QUORATE_PASSPHRASE", keySecret); err != nil { // for all processes of the run
+		return err
+	}
 	if err := c.choosePorts(); err != nil {
 		return err
 	}

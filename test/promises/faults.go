@@ -116,6 +116,7 @@ type faults struct {
 	random      *rand.Rand
 	outageSince time.Duration // 0: there is none
 	steps       int           // of the upgrade
+	seatedEra   uint64        // in which the present members took their seats
 	recorded    int           // requests of the load; those of the closing acts are outside the record
 	err         error
 }
@@ -148,6 +149,7 @@ func (f *faults) inject() error {
 				deck = append(deck, majorEpisodes[major], minorEpisodes[minor[i%len(minor)]])
 			}
 			deck = slices.Insert(deck, 6, (*faults).restartWithoutLedger) // early, whatever the seed
+			deck = f.withSeatChanges(deck)
 		}
 		f.upgradeSome()
 		deck[0](f, f.random.Perm(len(f.api.signers)))

@@ -15,8 +15,12 @@ func TestMain(m *testing.M) { rig.Main(m) }
 
 // TestPromisesHoldUnderFaults is the whole check in small. A failure keeps its record and logs.
 func TestPromisesHoldUnderFaults(t *testing.T) {
-	if v := checkLocally(t, options{duration: 25 * time.Second}); strings.Contains(v.evidence["receipts"], " 0 of them bound") {
+	v := checkLocally(t, options{duration: 25 * time.Second})
+	if strings.Contains(v.evidence["receipts"], " 0 of them bound") {
 		t.Error("no receipt named the charter")
+	}
+	if strings.Contains(v.evidence["receipts"], " 0 changes of seats") {
+		t.Error("no seat changed")
 	}
 }
 

@@ -80,12 +80,8 @@ func (s *session) operate(ctx context.Context) {
 	}
 }
 
-// catchUp takes note of a restore's pause and resume.
-func (o *operators) catchUp() {
-	if o.disks {
-		o.version = o.awaitRules(o.version).Version
-	}
-}
+// catchUp takes note of a restore's pause and resume, and of a change of a seat, which raises the version too.
+func (o *operators) catchUp() { o.version = o.awaitRules(o.version).Version }
 
 func (o *operators) rest() bool {
 	return !o.failed && sleep(o.ctx, o.faultLength+time.Duration(o.random.Int64N(int64(2*o.faultLength))))

@@ -196,14 +196,14 @@ func (s statement) signed(address string) []byte {
 type verifier struct {
 	address string
 	charter []byte // its fingerprint
-	members [][]byte
+	lineups *lineups
 	needed  [2]int // by chain
 	good    map[statement]bool
 }
 
 func newVerifier(h header) verifier {
 	quorum, honest := quorums(h.Threshold, len(h.Members))
-	return verifier{h.Address, h.Fingerprint, h.Members, [2]int{honest, quorum}, map[statement]bool{}}
+	return verifier{h.Address, h.Fingerprint, newLineups(h.Members), [2]int{honest, quorum}, map[statement]bool{}}
 }
 
 func (v verifier) verify(raw []byte, facts []fact) (receipt, error) {
@@ -215,6 +215,10 @@ func (v verifier) verify(raw []byte, facts []fact) (receipt, error) {
 	if err != nil {
 		return r, err
 	}
+	keys, err := v.lineups.signersOf(r)
+	if err != nil {
+		return r, err
+	}
 	members := map[uint8]bool{}
 	for i, s := range r.statements {
 		if r.Format == bound && (sha256.Sum256(r.blocks[i]) != s.Block || !bytes.HasPrefix(r.blocks[i], v.charter)) {
@@ -223,7 +227,7 @@ func (v verifier) verify(raw []byte, facts []fact) (receipt, error) {
 		if !slices.Contains(heads, s.Heads[r.Chain]) {
 			return r, fmt.Errorf("member %d attests a head that the facts don't lead to", s.Member)
 		}
-		if !v.good[s] && (int(s.Member) >= len(v.members) || !ed25519.Verify(v.members[s.Member], s.signed(v.address), s.Signature[:])) {
+		if !v.good[s] && (int(s.Member) >= len(keys) || !ed25519.Verify(keys[s.Member], s.signed(v.address), s.Signature[:])) {
 			return r, fmt.Errorf("member %d's signature is wrong", s.Member)
 		}
 		v.good[s], members[s.Member] = true, true

@@ -42,6 +42,8 @@ const (
 	kindWell          = "well"     // from when all was mended and ready, until each signer had said that all is well
 	kindBlame         = "blame"    // from when Signer stopped doing its part, until others had named it
 	kindUpgraded      = "upgraded" // the last signer of a rolling upgrade
+	kindCard          = "card"     // the Identity for which the operators are about to vote, in the seat of Signer
+	kindSeated        = "seated"   // it has that seat, from the era in Cursor on
 	kindFault         = "fault"
 	kindNoQuorum      = "no-quorum"
 	kindNoRoom        = "no-room" // every signer had said that too few have room
@@ -114,6 +116,8 @@ type entry struct {
 	Key    string  `json:"key,omitempty"` // its name
 	Orders []order `json:"orders,omitempty"`
 	Sheet  *sheet  `json:"sheet,omitempty"`
+
+	Identity []byte `json:"identity,omitempty"`
 
 	Member int   `json:"member,omitempty"`
 	Exit   int   `json:"exit,omitempty"`

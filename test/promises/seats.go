@@ -1,0 +1,147 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+)
+
+// keySecret locks the keys that a run makes. It is an identity of age, which takes no time to stretch, and it is public.
+const keySecret = "AGE-SECRET-KEY-1GFPYYSJZGFPYYSJZGFPYYSJZGFPYYSJZGFPYYSJZGFPYYSJZGFPQ4EGAEX" //nolint:gosec // see above
+
+// seatEpisodes each give s[0]'s seat to a new identity. It keeps its name and its wallet key, so that its links stay
+// behind their proxies, and any five signers can still pay. Payments must go on through all but the last.
+var seatEpisodes = []episode{
+	changingSeat(func(f *faults, s []int, c change) { // the leaver is gone with its disk, and one of the others misses the change
+		f.wipe(s[:1])
+		f.must(os.Rename(c.keys, f.cluster.key(s[0])))
+		f.start(s[:1])
+		f.kill(s[1:2])
+		f.awaitSeat(c, s[2:])
+		f.hold()
+	}),
+	changingSeat(func(f *faults, s []int, c change) { // a running signer rotates, and gives the last vote itself
+		f.offer(s[0], c)
+		f.freeze(s[1:2])
+		f.awaitSeat(c, append(s[3:7:7], s[0]))
+	}),
+	changingSeat(func(f *faults, s []int, c change) { // all crash somewhere in the hand-over
+		f.offer(s[0], c)
+		f.await("four operators can't vote", func() bool { return f.voteFor(f.ctx, c, s[1:5]) == nil })
+		f.outage()
+		ctx, stop := context.WithCancel(f.ctx)
+		var last sync.WaitGroup
+		last.Go(func() { _ = f.voteFor(ctx, c, s[5:6]) })
+		f.moment()
+		f.kill(s)
+		stop()
+		last.Wait()
+		f.start(s[1:])
+		f.awaitSeat(c, s[1:6])
+		f.resume()
+	}),
+}
+
+// A change is a new identity for a seat, with the files that "quorate keygen" has written.
+type change struct {
+	seat       int
+	keys, card string
+	after      uint64 // the era in which the present members took their seats
+}
+
+// changingSeat keeps the other votes out of an episode, since they could use the key that it retires.
+func changingSeat(play func(f *faults, s []int, c change)) episode {
+	return func(f *faults, s []int) {
+		f.oneEra.Lock()
+		defer f.oneEra.Unlock()
+		f.changing.Lock()
+		defer f.changing.Unlock()
+		c, err := f.newIdentity(s[0])
+		if f.must(err); err != nil {
+			return
+		}
+		play(f, s, c)
+		if _, err := os.Stat(c.keys); err == nil { // the operator destroys the old identity
+			f.must(cmp.Or(os.Rename(c.keys, f.cluster.key(c.seat)), f.cluster.writeConfig(c.seat)))
+		}
+	}
+}
+
+func (c *cluster) key(member int) string {
+	return filepath.Join(c.dir, "hosts", fmt.Sprint("n", member), "main.key")
+}
+
+func (f *faults) newIdentity(seat int) (change, error) {
+	dir, err := os.MkdirTemp(f.cluster.dir, "identity")
+	if err != nil {
+		return change{}, err
+	}
+	name := fmt.Sprint("operator", seat)
+	c := change{seat: seat, keys: filepath.Join(dir, "signer.key"), card: filepath.Join(dir, name+".card"), after: f.seatedEra}
+	var card struct{ Member member }
+	err = quorate(f.ctx, f.program, "keygen", "signer", "--name", name, "--dir", dir, "--for", f.api.charterFile, "--wallet", f.cluster.key(seat))
+	if err = cmp.Or(err, readTOML(c.card, &card)); err == nil {
+		f.rec.add(entry{Kind: kindCard, Signer: seat, Identity: card.Member.Identity, Call: f.rec.now()})
+	}
+	return c, err
+}
+
+// offer has a running signer load its next identity.
+func (f *faults) offer(signer int, c change) {
+	f.each("give a next identity to", []int{signer}, func(node int) error {
+		config, err := os.ReadFile(f.cluster.config(node))
+		if err != nil {
+			return err
+		}
+		err = os.WriteFile(f.cluster.config(node), fmt.Appendf(config, "next_keys = %q\n", c.keys), 0o600)
+		return cmp.Or(err, f.cluster.signal(node, syscall.SIGHUP))
+	})
+}
+
+func (f *faults) voteFor(ctx context.Context, c change, voters []int) error {
+	errs := make([]error, len(voters))
+	var all sync.WaitGroup
+	for i, voter := range voters {
+		all.Go(func() {
+			errs[i] = quorate(ctx, f.program, "members", "propose", "--replace", fmt.Sprint("operator", c.seat), c.card,
+				"--dir", f.dir, "--key", f.cluster.key(voter), "--timeout", "5s")
+		})
+	}
+	all.Wait()
+	return errors.Join(errs...)
+}
+
+// awaitSeat has some operators vote until the seat has changed. They are refused while a signer has yet to start.
+func (f *faults) awaitSeat(c change, voters []int) {
+	var refusal error
+	changed := func() bool {
+		_, eras, _ := fetch[struct{ Era uint64 }](f.ctx, f.api, voters[0], "eras", nil, nil)
+		f.seatedEra = max(f.seatedEra, eras.Era)
+		return f.seatedEra > c.after
+	}
+	if !eventually(f.ctx, func() bool { refusal = f.voteFor(f.ctx, c, voters); return changed() }) {
+		f.must(errors.Join(fmt.Errorf("seat %d has not changed after %v", c.seat, patience), refusal))
+		return
+	}
+	f.rec.add(entry{Kind: kindSeated, Signer: c.seat, Cursor: f.seatedEra, Return: f.rec.now()})
+	fmt.Fprintf(os.Stderr, "%7.2fs operators: seat %d has a new identity from era %d on\n", f.rec.now().Seconds(), c.seat, f.seatedEra)
+}
+
+// withSeatChanges puts changes of seats among the usual episodes: one early on, or with --eras one after each two.
+func (f *faults) withSeatChanges(deck []episode) (dealt []episode) {
+	if f.upgradeFrom != "" || f.treasuries > 0 {
+		return deck
+	}
+	for i, e := range deck {
+		dealt = append(dealt, e)
+		if i == 1 || f.eras > 0 && i%2 == 1 {
+			dealt = append(dealt, seatEpisodes[(int(f.seed)+i/2+len(seatEpisodes)-1)%len(seatEpisodes)])
+		}
+	}
+	return dealt
+}
