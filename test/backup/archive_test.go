@@ -47,7 +47,8 @@ func (g group) dropBackup(member int) {
 	g.Await("health", g.healthy)
 }
 
-func TestOldRecordsOutliveEveryDisk(t *testing.T) {
+// foundWithOldRecords returns a group whose first payment lies only in its backups.
+func foundWithOldRecords(t *testing.T) group {
 	t.Parallel()
 	g := group{rig.FoundWithHorizon(t, 100)}
 	for range 20 {
@@ -63,7 +64,11 @@ func TestOldRecordsOutliveEveryDisk(t *testing.T) {
 	g.Withdraw(present, "last", 50_000, client.Confirmed) // or health says that funds are lacking
 	g.switchOn(inFolder, g.All...)
 	g.Await("health", g.healthy)
+	return g
+}
 
+func TestOldRecordsOutliveEveryDisk(t *testing.T) {
+	g := foundWithOldRecords(t)
 	g.wipe(g.All...)
 	g.Must(os.RemoveAll(g.path(0, "backup")))
 	g.comeBack(1, 2, 3, 4, 5, 6)

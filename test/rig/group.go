@@ -34,7 +34,9 @@ type Group struct {
 	// Unvouched keeps the operators from saying at each start that the group was never restored.
 	Unvouched bool
 
-	running map[string]*local.Process // by host
+	running  map[string]*local.Process // by host
+	hosts    map[int]string            // of the members that have changed
+	admitted int                       // newcomers
 
 	mu     sync.Mutex
 	record Record
@@ -42,7 +44,7 @@ type Group struct {
 
 func newGroup(t *testing.T) *Group {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
-	g := &Group{T: t, Ctx: ctx, Dir: t.TempDir(), running: map[string]*local.Process{}, record: newRecord()}
+	g := &Group{T: t, Ctx: ctx, Dir: t.TempDir(), running: map[string]*local.Process{}, hosts: map[int]string{}, record: newRecord()}
 	t.Cleanup(func() {
 		cancel()
 		for _, p := range g.running {
@@ -77,8 +79,8 @@ func FoundOfSize(t *testing.T, r *Release, threshold, size int) *Group {
 func (g *Group) runDev(program string, threshold, size int) error {
 	var hosts, signers string
 	for member := range size {
-		hosts += fmt.Sprintf("{name = '%s', role = 'signer', operator = '%[1]s', cores = 1, address = '127.0.0.1', port = %d},", host(member), 7000+10*member)
-		signers += fmt.Sprintf("'%s',", host(member))
+		hosts += fmt.Sprintf("{name = '%s', role = 'signer', operator = '%[1]s', cores = 1, address = '127.0.0.1', port = %d},", g.host(member), 7000+10*member)
+		signers += fmt.Sprintf("'%s',", g.host(member))
 	}
 	const plan = `version = 1
 		test = true
@@ -132,18 +134,16 @@ func (g *Group) endpointAfter(file, words string) string {
 	return endpoint.FindString(rest)
 }
 
-func host(member int) string { return fmt.Sprint("signer", member) }
-
 func (g *Group) path(host, name string) string { return filepath.Join(g.Dir, "hosts", host, name) }
 
 // Directory returns the directory file.
 func (g *Group) Directory() string { return filepath.Join(g.Dir, "directory.toml") }
 
 // Key returns an operator's key file.
-func (g *Group) Key(member int) string { return g.path(host(member), "t0.key") }
+func (g *Group) Key(member int) string { return g.path(g.host(member), "t0.key") }
 
 // Data returns a signer's data folder.
-func (g *Group) Data(member int) string { return g.path(host(member), "data") }
+func (g *Group) Data(member int) string { return g.path(g.host(member), "data") }
 
 // LedgerData returns the ledger node's data folder.
 func (g *Group) LedgerData() string { return g.path(ledgerHost, "data") }
@@ -152,7 +152,7 @@ func (g *Group) LedgerData() string { return g.path(ledgerHost, "data") }
 func (g *Group) Ledger() string { return g.endpointAfter(g.Directory(), "ledger = ") }
 
 // Log returns what a signer has logged, in all its runs.
-func (g *Group) Log(member int) string { return g.Read(g.path(host(member), "log")) }
+func (g *Group) Log(member int) string { return g.Read(g.path(g.host(member), "log")) }
 
 func (g *Group) start(host string, r *Release, args ...string) {
 	if g.running[host] != nil {
@@ -169,7 +169,7 @@ func (g *Group) Start(r *Release, members ...int) {
 		if r == Present && !g.Unvouched {
 			g.sayNeverRestored(member)
 		}
-		g.start(host(member), r, "signer", "--config", g.path(host(member), "signer.toml"))
+		g.start(g.host(member), r, "signer", "--config", g.path(g.host(member), "signer.toml"))
 	}
 }
 
@@ -187,10 +187,10 @@ func (g *Group) SlowLinks(delay time.Duration, members ...int) {
 	network := faults.NewNetwork()
 	g.T.Cleanup(network.Close)
 	for _, from := range g.All {
-		file := g.path(host(from), "signer.toml")
+		file := g.path(g.host(from), "signer.toml")
 		text := g.Read(file) + "\n[peer.via]\n"
 		for _, to := range slices.Delete(slices.Clone(g.All), from, from+1) {
-			peer := g.endpointAfter(g.path(host(to), "signer.toml"), "[peer]")
+			peer := g.endpointAfter(g.path(g.host(to), "signer.toml"), "[peer]")
 			proxy, err := network.Route(from, to, peer)
 			g.Must(err)
 			text += fmt.Sprintf("'%s' = '%s'\n", peer, proxy)
@@ -224,7 +224,7 @@ func (g *Group) kill(host string) {
 // Kill ends those of the signers that run, with SIGKILL.
 func (g *Group) Kill(members ...int) {
 	for _, member := range members {
-		g.kill(host(member))
+		g.kill(g.host(member))
 	}
 }
 
@@ -247,8 +247,8 @@ func (g *Group) ReplaceLedger(r *Release) {
 func (g *Group) AwaitRefusal(r *Release, member int, words *regexp.Regexp) {
 	before := len(g.Log(member))
 	g.Start(r, member)
-	p := g.running[host(member)]
-	delete(g.running, host(member))
+	p := g.running[g.host(member)]
+	delete(g.running, g.host(member))
 	defer func() { g.Must(p.Kill()) }()
 	g.Await("refusal that matches "+words.String(), func() bool { return words.MatchString(g.Log(member)[before:]) })
 }
@@ -269,8 +269,8 @@ func (g *Group) Await(what string, done func() bool) {
 // Ready asks a signer's admin port.
 func (g *Group) Ready(member int) bool {
 	probe := http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
-	token, _ := os.ReadFile(g.path(host(member), "admin.token")) // earlier releases made none
-	at := g.endpointAfter(g.path(host(member), "signer.toml"), "[admin]")
+	token, _ := os.ReadFile(g.path(g.host(member), "admin.token")) // earlier releases made none
+	at := g.endpointAfter(g.path(g.host(member), "signer.toml"), "[admin]")
 	answer, err := probe.Get(fmt.Sprintf("http://%s@%s/readyz", url.UserPassword("", strings.TrimSpace(string(token))), at))
 	return err == nil && answer.Body.Close() == nil && answer.StatusCode == http.StatusOK
 }
@@ -279,7 +279,7 @@ func (g *Group) Ready(member int) bool {
 func (g *Group) AwaitReady(members ...int) {
 	g.T.Helper()
 	for _, member := range members {
-		g.Await("ready "+host(member), func() bool { return g.Ready(member) })
+		g.Await("ready "+g.host(member), func() bool { return g.Ready(member) })
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 	"quorate/internal/identity/directory"
 	"quorate/internal/identity/keys"
 	"quorate/internal/lab/local"
+	"quorate/internal/ops/members"
 	"quorate/internal/ops/succession"
 	"quorate/internal/server/config"
 )
@@ -47,6 +48,7 @@ type Group struct {
 	Client  *client.Client // the requester's
 
 	listing directory.Treasury
+	names   []string // of the operators
 }
 
 // Found makes a group whose charter starts at the present tip, founds it as operators would, and starts it.
@@ -121,23 +123,53 @@ func (g *Group) makeCharter(start rpc.Block) (ed25519.PrivateKey, error) {
 	return requester, err
 }
 
-// configure writes one operator's folder.
+// configure writes a founder's folder.
 func (g *Group) configure(n *Network, i int) error {
+	g.names, g.Signers, g.Pages = append(g.names, g.Charter.Members[i].Name), append(g.Signers, nil), append(g.Pages, "")
+	at, err := g.settle(n, i)
+	g.listing.Signers = append(g.listing.Signers, at)
+	return err
+}
+
+// settle writes the folder of a seat's operator, with new ports, and gives it a process that has yet to start.
+func (g *Group) settle(n *Network, i int) (directory.Signer, error) {
 	at, err := n.addresses()
 	if err != nil {
-		return err
+		return directory.Signer{}, err
 	}
 	file := config.File{
 		Directory: filepath.Join("..", directory.FileName), Data: "data", PlainKeys: true,
 		Peer: config.Peer{Listen: at[0]}, API: config.API{Listen: at[1]}, Admin: config.Admin{Listen: at[2]},
 		Bitcoin: n.Nodes[g.Nodes[i]].Endpoint, Groups: []config.Group{{Treasury: g.Name, Keys: "signer.key"}},
 	}
-	g.listing.Signers = append(g.listing.Signers, directory.Signer{Peer: at[0], API: "http://" + at[1]})
-	g.Pages = append(g.Pages, "http://"+at[2])
-	p := local.NewProcess(g.Charter.Members[i].Name, g.File(i, "log"), g.Program, "signer", "--config", g.File(i, "signer.toml"))
-	g.Signers, n.processes = append(g.Signers, p), append(n.processes, p)
-	return errors.Join(os.MkdirAll(g.File(i, ""), 0o700), file.Save(g.File(i, "signer.toml")), g.Keys[i].Save(g.File(i, "signer.key"), keys.Plain()))
+	p := local.NewProcess(g.names[i], g.File(i, "log"), g.Program, "signer", "--config", g.File(i, "signer.toml"))
+	g.Signers[i], g.Pages[i], n.processes = p, "http://"+at[2], append(n.processes, p)
+	return directory.Signer{Peer: at[0], API: "http://" + at[1]},
+		errors.Join(os.MkdirAll(g.File(i, ""), 0o700), file.Save(g.File(i, "signer.toml")), g.Keys[i].Save(g.File(i, "signer.key"), keys.Plain()))
 }
+
+// Admit starts a newcomer for a seat, with the leaver's wallet key unless that is lost, and returns its card once it
+// waits. The seat's number stands for the newcomer from then on. The leaver's process runs on.
+func (g *Group) Admit(ctx context.Context, n *Network, seat int, name string, lost bool) (cardFile string, _ error) {
+	wallets := []bitcoin.PrivateKey{g.Keys[seat].Wallet}
+	if lost {
+		wallets = nil
+	}
+	k, err := members.NewKeys(g.Charter, wallets)
+	if err != nil {
+		return "", err
+	}
+	g.names[seat], g.Keys[seat] = name, k
+	at, err := g.settle(n, seat)
+	card, cardFile := g.Charter.Consent(name, charter.Hints(at), k.Identity, k.Wallet), g.File(seat, name+".card")
+	if err := errors.Join(err, card.Save(cardFile), g.Signers[seat].Restart()); err != nil {
+		return "", err
+	}
+	return cardFile, Await(ctx, func() error { return members.CheckWaiting(ctx, &g.listing, *card.Member) })
+}
+
+// Operator returns the name of a seat's.
+func (g *Group) Operator(seat int) string { return g.names[seat] }
 
 // List writes the group's directory, with other groups in it too.
 func (g *Group) List(others ...*Group) error {
@@ -155,7 +187,7 @@ func (g *Group) Script(treasury, index uint32) []byte {
 
 // File returns the path of an operator's signer.toml, signer.key, log or data.
 func (g *Group) File(signer int, name string) string {
-	return filepath.Join(g.Dir, g.Charter.Members[signer].Name, name)
+	return filepath.Join(g.Dir, g.names[signer], name)
 }
 
 // Run runs a quorate command in the group's folder, and returns its output.

@@ -1,0 +1,163 @@
+package backup
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+var approveLine = regexp.MustCompile(`quorate (members approve .*)`)
+
+// voteFor has five operators give a seat to the holder of a card, as the manual says.
+func (g group) voteFor(seat int, card string, voters []int) {
+	g.T.Helper()
+	propose := []string{"members", "propose", "--replace", g.Name(seat), card, "--key", g.Key(voters[0])}
+	out, err := g.Run(present, propose...)
+	if err != nil && strings.Contains(err.Error(), "with --exposed") {
+		out, err = g.Run(present, append(propose, "--exposed")...)
+	}
+	g.Must(err)
+	approve := strings.Fields(approveLine.FindStringSubmatch(out)[1])
+	g.Vote(present, voters[1:4], approve...)
+	require.Contains(g.T, g.Do(present, append(approve, "--key", g.Key(voters[4]))...), "In force")
+}
+
+// replace starts a newcomer, has the group vote for it, and waits until it is ready. It returns the leaver's new number.
+func (g group) replace(seat int, lost bool, voters []int) (leaver int) {
+	g.T.Helper()
+	newcomer, card := g.Admit(seat, lost)
+	g.makeFolders(newcomer)
+	g.Start(present, newcomer)
+	g.awaitLog(newcomer, "has no seat yet")
+	g.voteFor(seat, card, voters)
+	g.Swap(seat, newcomer)
+	g.AwaitReady(seat)
+	return newcomer
+}
+
+func (g group) awaitLog(member int, words string) {
+	g.T.Helper()
+	g.Await(g.Name(member)+" that says "+words, func() bool {
+		log, _ := os.ReadFile(g.path(member, "log"))
+		return strings.Contains(string(log), words) && strings.Contains(string(log), "msg=serving")
+	})
+}
+
+func without(members []int, some ...int) []int {
+	return slices.DeleteFunc(slices.Clone(members), func(m int) bool { return slices.Contains(some, m) })
+}
+
+// Nobody's directory is edited, and no signer is given a chain but the newcomers.
+func TestAllSevenOperatorsAreReplacedUnderLoadAndKills(t *testing.T) {
+	g := found(t, inFolder)
+	g.Detach(g.All...)
+	g.MakeHistory(present)
+	load := g.StartLoad(present)
+	for _, seat := range g.All {
+		voters, victim := without(g.All, (seat+1)%7)[seat%2:], (seat+2+seat%3)%7 // the leaver votes too, and in turn last
+		leaver := g.replace(seat, false, voters)
+		g.Replace(present, victim, seat) // while the newcomer has yet to settle, or has just
+		g.awaitLog(leaver, "is retired")
+		load.AwaitPayments()
+		g.AwaitReady(g.All...)
+		g.Kill(leaver)
+	}
+	load.Finish()
+	require.Contains(t, g.Do(present, "members", "show", "--key", g.Key(0)), "Former operators have had 7 of the wallet's keys")
+	g.Await("health", g.healthy)
+
+	t.Log("every disk is lost, and the restored signers have only the charter, their keys and their backups")
+	g.wipe(g.All...)
+	chain := g.Read(g.ErasFile())
+	g.Must(os.Remove(g.ErasFile()))
+	g.Detach(g.All...)
+	g.Must(os.WriteFile(g.ErasFile(), []byte(chain), 0o600))
+	g.comeBack(g.All...)
+	g.AwaitReady(g.All...)
+	g.RenewReceipts()
+	g.Finish()
+	g.WantNothingSetAside(g.All...)
+}
+
+func TestASignerThatMissedSixChangesComesBackByWayOfALeaver(t *testing.T) {
+	g := found(t, inFolder)
+	g.Detach(g.All...)
+	load := g.StartLoad(present)
+	load.AwaitPayments()
+	g.Kill(6)
+	for _, seat := range g.All[:6] {
+		if leaver := g.replace(seat, false, without(g.All, seat, 6)); seat > 0 {
+			g.Kill(leaver) // the first must find the later links by itself
+		}
+	}
+	g.Start(present, 6)
+	g.AwaitReady(6)
+	g.Kill(0, 1)
+	load.AwaitPayments()
+	load.Finish()
+	g.Start(present, 0, 1)
+	g.Finish()
+	g.WantNothingSetAside(g.All...)
+}
+
+func TestALostLeaversSeatOrdersAndSignsNoPayment(t *testing.T) {
+	g := found(t, inFolder)
+	load := g.StartLoad(present)
+	g.Kill(6)
+	newcomer, card := g.Admit(6, true)
+	g.makeFolders(newcomer)
+	refused := func(words string) {
+		t.Helper()
+		_, err := g.Run(present, "members", "propose", "--replace", g.Name(6), card, "--key", g.Key(0))
+		require.ErrorContains(t, err, words)
+	}
+	refused("doesn't answer for this group")
+	g.Start(present, newcomer)
+	g.awaitLog(newcomer, "has no seat yet")
+	g.Kill(5)
+	load.AwaitPayments()
+	g.voteFor(6, card, g.All[:5])
+	g.Swap(6, newcomer)
+	g.AwaitReady(6)
+	load.AwaitPayments() // by the five holders that are up
+
+	_, card = g.Admit(4, false)
+	_, err := g.Run(present, "members", "propose", "--replace", g.Name(4), card, "--key", g.Key(0), "--absent")
+	require.ErrorContains(t, err, "would stop payments")
+
+	g.Start(present, 5)
+	g.Await("health", g.healthy)
+	require.Contains(t, g.Health(present), "no key of the wallet")
+	load.Finish()
+	g.Finish()
+}
+
+// The signer's old records lie only in the backup of its first identity.
+func TestARotatedIdentityKeepsItsFolderAndStartsAWholeBackup(t *testing.T) {
+	g := foundWithOldRecords(t)
+	g.Await("old records in the backup", func() bool { return g.archived(0) > 0 })
+	g.Deposit(present, 200e8) // each load has one large payment
+	load, archived := g.StartLoad(present), g.archived(0)
+
+	card, destroyOld := g.Rotate(0)
+	g.voteFor(0, card, []int{1, 2, 3, 4, 0})
+	destroyOld()
+	load.AwaitPayments()
+	g.Await("health", g.healthy)
+	g.Await("old records in the new backup", func() bool { return g.archived(0) >= 2*archived && g.backup("verify", 0) == nil })
+	require.NotContains(t, g.Log(0), "msg=joining")
+	load.Finish()
+
+	g.Must(os.RemoveAll(g.path(0, fmt.Sprintf("backup/%x/1", g.Charter().Fingerprint()))))
+	g.wipe(g.All...)
+	g.comeBack(0, 1, 2, 3, 4)
+	g.restore(5, 6)
+	g.AwaitReady(g.All...)
+	g.Finish()
+	g.WantNothingSetAside(g.All...)
+}
