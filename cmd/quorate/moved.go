@@ -129,7 +129,7 @@ func describePoint(p replica.Point) string {
 	return text
 }
 
-// awaitOutcome returns a signer's health once that is ready or asks for more words, or else the last that it gave in time.
+// awaitOutcome returns a signer's health once that is ready, has halted or asks for more words, or else the last that it gave in time.
 // Between those it may be settling, or ending an era.
 func awaitOutcome(ctx context.Context, patience time.Duration, ask func(context.Context) (client.Health, error)) (last client.Health, err error) {
 	ctx, cancel := context.WithTimeout(ctx, patience)
@@ -139,7 +139,7 @@ func awaitOutcome(ctx context.Context, patience time.Duration, ask func(context.
 		if health, err = ask(ctx); err == nil {
 			last = health
 		}
-		if last.Ready || last.Phase == string(replica.Restored) || !sleep.For(ctx, 100*time.Millisecond) {
+		if last.Ready || last.Phase == string(replica.Restored) || last.Phase == string(replica.Halted) || !sleep.For(ctx, 100*time.Millisecond) {
 			break
 		}
 	}
@@ -156,6 +156,9 @@ func showMoved(ctx context.Context, s session) error {
 	health, err := awaitOutcome(ctx, s.timeout, func(ctx context.Context) (client.Health, error) { return s.Health(ctx, own) })
 	if err != nil {
 		return classify(err)
+	}
+	if health.Phase == string(replica.Halted) {
+		return fmt.Errorf("the group has halted: %s", printable(health.Detail))
 	}
 	if !health.Ready {
 		fmt.Fprintf(stdout, "The group still waits: %s.\n", printable(cmp.Or(health.Detail, health.Phase)))

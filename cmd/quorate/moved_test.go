@@ -13,7 +13,7 @@ import (
 
 // The rules can't be read between two eras, so a word that counted once ended in a timeout.
 func TestAWordIsReportedWhateverPhaseFollowsIt(t *testing.T) {
-	for _, then := range []client.Health{{Phase: "ready", Ready: true}, {Phase: "restored"}, {Phase: "recovering"}} {
+	for _, then := range []client.Health{{Phase: "ready", Ready: true}, {Phase: "restored"}, {Phase: "halted"}, {Phase: "recovering"}} {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
 			got, err := awaitOutcome(t.Context(), time.Minute, func(ctx context.Context) (client.Health, error) {

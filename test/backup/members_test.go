@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"quorate/internal/base/room"
 )
 
 var approveLine = regexp.MustCompile(`quorate (members approve .*)`)
@@ -135,6 +137,38 @@ func TestALostLeaversSeatOrdersAndSignsNoPayment(t *testing.T) {
 	require.Contains(t, g.Health(present), "no key of the wallet")
 	load.Finish()
 	g.Finish()
+}
+
+// Two full disks keep the era closing, since only four of the members that stay can begin the next.
+func TestAChangeThatCannotFinishIsCalledOff(t *testing.T) {
+	g := found(t, inFolder)
+	roomy := []string{g.Read(g.path(4, "signer.toml")), g.Read(g.path(5, "signer.toml"))}
+	g.configure(fmt.Sprint(inFolder, "\nmin_free_mib = ", room.MaxMinFreeMiB), 4, 5)
+	g.AwaitReady(g.All...)
+	load := g.StartLoad(present)
+	newcomer, card := g.Admit(6, false)
+	g.makeFolders(newcomer)
+	g.Start(present, newcomer)
+	g.awaitLog(newcomer, "has no seat yet")
+	g.Vote(present, g.All[:5], "members", "propose", "--replace", g.Name(6), card, "--timeout", "5s")
+	require.Regexp(t, "closing.*\n  give the seat of signer6 to signer7", g.Do(present, "members", "show", "--key", g.Key(0)))
+	load.AwaitPayments()
+
+	g.Vote(present, g.All[:4], "members", "cancel")
+	require.Contains(t, g.Do(present, "members", "cancel", "--key", g.Key(6)), "no longer closing")
+	for i, config := range roomy {
+		g.Must(os.WriteFile(g.path(4+i, "signer.toml"), []byte(config), 0o600))
+		g.Replace(present, 4+i)
+	}
+	g.Await("health", g.healthy)
+	require.Contains(t, g.Do(present, "members", "show", "--key", g.Key(0)), "signer6: era 0, ready")
+
+	g.voteFor(6, card, g.All[1:6])
+	g.Swap(6, newcomer)
+	g.AwaitReady(g.All...)
+	load.Finish()
+	g.Finish()
+	require.Contains(t, g.Do(present, "rules", "history", "--treasury", "t0.all", "--key", g.Key(6)), "call off the end of the era")
 }
 
 // The signer's old records lie only in the backup of its first identity.

@@ -3,6 +3,8 @@ package upgrade
 import (
 	"testing"
 
+	"github.com/stretchr/testify/require"
+
 	"quorate/test/rig"
 )
 
@@ -20,4 +22,14 @@ func TestAHalfUpgradedGroupAgreesOnTheHistoryOfItsRules(t *testing.T) {
 	if now := g.Do(present, "rules", "history", "--treasury", "t0.1", "--json"); now != before {
 		t.Errorf("the history was\n%sand is\n%s", before, now)
 	}
+}
+
+// The older signers take the change for a cancel, and would answer about that.
+func TestAHalfUpgradedGroupSaysWhyItCannotEndAnEra(t *testing.T) {
+	t.Parallel()
+	g := rig.FoundOfSize(t, rig.V060, 3, 4)
+	g.Replace(present, 0)
+	g.AwaitReady(g.All...)
+	_, err := g.Run(present, "members", "propose", "--same", "--key", g.Key(0), "--timeout", "10s")
+	require.ErrorContains(t, err, "upgrade every signer first")
 }

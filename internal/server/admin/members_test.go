@@ -1,0 +1,45 @@
+package admin
+
+import (
+	"net/http"
+	"testing"
+
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/server/signer"
+)
+
+// reseated is a signer whose last member has no key of the wallet. With a phase, it has no seat itself.
+type reseated struct {
+	*fake
+	outside string
+}
+
+func (r reseated) Committee() *charter.Committee {
+	return r.Secrets.Seating(charter.Transition{Era: 4, Seat: 6}, "hal", chartertest.Stranger("hal")).Committee
+}
+
+func (r reseated) Health() signer.Health {
+	if r.outside != "" {
+		return signer.Health{Member: signer.NoSeat, Phase: r.outside, Detail: "it has no seat"}
+	}
+	h := r.fake.Health()
+	h.Peers[6] = signer.PeerHealth{Name: "hal", Connected: true, Keyless: true}
+	return h
+}
+
+func TestThePageAndTheMetricsSayHowManyCanSign(t *testing.T) {
+	h := Handler(only(Group{Name: "main", Signer: reseated{fake: newFake("ready")}}))
+	expect(t, h, "/", http.StatusOK, "6 can sign for the wallet", "no key of the wallet", "only 6 of the 7 members can sign")
+	expect(t, h, "/metrics", http.StatusOK, `quorate_wallet_holders{group="main"} 6`, `quorate_wallet_keys_exposed{group="main"} 1`,
+		`quorate_members_since_era{group="main"} 4`, `quorate_peer_can_sign{group="main",peer="hal"} 0`)
+}
+
+func TestAGroupWithoutASeatKeepsNoOtherFromBeingReady(t *testing.T) {
+	for _, phase := range []string{signer.Waiting, signer.Retired} {
+		outside := Group{Name: "main", Signer: reseated{newFake("ready"), phase}}
+		expect(t, Handler(only(outside)), "/", http.StatusOK, phase, "it has no seat")
+		expect(t, Handler(only(outside)), "/readyz", http.StatusServiceUnavailable)
+		expect(t, Handler(only(outside, Group{Name: "other", Signer: newFake("ready")})), "/readyz", http.StatusOK)
+	}
+}
