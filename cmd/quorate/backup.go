@@ -59,6 +59,7 @@ func backupCommand(act backupAction, cmd *cobra.Command) *cobra.Command {
 		} else if c.Backup.Open == nil {
 			return fmt.Errorf("%s names no backup; the setting goes at the top, before any [table]", file)
 		}
+		host.Recall(c)
 		seats := c.Seats
 		if only != "" || len(seats) == 0 {
 			seat, err := chooseSeat(c, file, only)
@@ -70,7 +71,6 @@ func backupCommand(act backupAction, cmd *cobra.Command) *cobra.Command {
 		lock.File = cmp.Or(passphraseFile, lock.File)
 		var failures []error
 		for _, seat := range seats {
-			seat = host.Recall(c, seat)
 			ring, err := c.UnlockAll(seat, lock) // they say which member this is
 			if err == nil {
 				err = act(cmd.Context(), c, seat, ring)

@@ -40,11 +40,11 @@ func checkConfig(path string, skipKeys bool) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	host.Recall(c)
 	var report strings.Builder
 	problems := []error{c.CheckBackup()}
 	lock := c.Lock()
 	for _, seat := range c.Seats {
-		seat = host.Recall(c, seat)
 		who := "keys not checked"
 		if !skipKeys {
 			ring, err := c.UnlockAll(seat, lock)

@@ -75,11 +75,9 @@ func loadSeat(file, data, name string) (*config.Config, config.Seat, error) {
 	if err != nil {
 		return nil, config.Seat{}, err
 	}
+	host.Recall(c)
 	seat, err := chooseSeat(c, file, name)
-	if err != nil {
-		return nil, config.Seat{}, err
-	}
-	return c, host.Recall(c, seat), nil
+	return c, seat, err
 }
 
 // chooseSeat returns the group that --treasury names in a signer's configuration, or its only one.

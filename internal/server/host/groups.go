@@ -70,7 +70,11 @@ func (h *host) admit(g group) {
 	h.identities.Add(g.keys.Identity)
 	h.identities.Add(cmp.Or(g.next, g.keys).Identity)
 	go h.prepareRotation(g)
-	for _, warning := range Recall(h.config, g.seat).Warnings() {
+}
+
+// checkDirectory logs what may be wrong with the directory's list of a running signer's members.
+func (h *host) checkDirectory(g group) {
+	for _, warning := range g.seat.Under(g.signer.Committee()).Warnings() {
 		h.log.Warn(warning)
 	}
 }
@@ -123,6 +127,7 @@ func (h *host) start(groups []group, found bool) {
 			if g.err != nil {
 				c.Log.Error("the group could not start", "error", g.err)
 			} else {
+				h.checkDirectory(g)
 				go h.watch(g, c.Log)
 			}
 			h.groups.put(g)
@@ -272,6 +277,7 @@ func (h *host) refresh(g group) {
 	if err := g.signer.Learn(g.seat.Committee().Chain()); err != nil {
 		h.log.Error("passing over the chain of eras beside the charter", "treasury", g.seat.Name, "error", err)
 	}
+	h.checkDirectory(g)
 }
 
 // continuesAs reports whether the running signer can serve seat without a restart.

@@ -17,22 +17,25 @@ import (
 	"quorate/internal/server/signer"
 )
 
-// Recall returns a seat under the latest members that its data folder or the directory knows. The signer may be running.
-// A folder that can't be read adds nothing, since a command may be about to replace it.
-func Recall(c *config.Config, seat config.Seat) config.Seat {
-	folder, err := Folder(c, seat)
-	if err != nil {
-		return seat
+// Recall puts each of a configuration's seats under the latest members that its data folder or the directory knows. The
+// signer may be running. A folder that can't be read adds nothing, since a command may be about to replace it.
+func Recall(c *config.Config) {
+	all, _ := surveyFolders(c.Data)
+	for i, seat := range c.Seats {
+		if folder, err := all.find(c.Data, c.Directory, seat); err == nil {
+			c.Seats[i].Treasury = seat.Under(recallIn(folder, seat.Committee()))
+		}
 	}
-	known := seat.Committee()
+}
+
+func recallIn(folder string, known *charter.Committee) *charter.Committee {
 	if later, err := known.FollowFile(filepath.Join(folder, signer.ErasFile)); err == nil {
 		known = later
 	}
 	if fact, err := store.ReadFact(folder, store.Era); err == nil {
 		known, _ = followEra(known, fact)
 	}
-	seat.Treasury = seat.Under(known)
-	return seat
+	return known
 }
 
 // followEra returns the later of some known members and those of a stored era. With an error it returns the known ones.

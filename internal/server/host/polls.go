@@ -12,6 +12,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"quorate/internal/base/sleep"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
@@ -23,8 +25,9 @@ import (
 
 const (
 	pollTimeout = 2 * time.Second
-	pollsAtOnce = 4 // for all groups of the process
-	// Polls begin at shortestPoll apart, and slow down to longestPoll. A newcomer finds its seat within that.
+	// These are for all groups of the process. Each call costs both sides a handshake, and after an outage every group polls.
+	pollsAtOnce, pollsPerSecond = 4, 50
+	// Polls begin at shortestPoll apart, and slow down to longestPoll.
 	shortestPoll, longestPoll = 250 * time.Millisecond, 2 * time.Second
 )
 
@@ -32,9 +35,12 @@ const (
 type poller struct {
 	client *http.Client
 	places chan struct{}
+	pace   *rate.Limiter
 }
 
-func newPoller() *poller { return &poller{NewErasClient(), make(chan struct{}, pollsAtOnce)} }
+func newPoller() *poller {
+	return &poller{NewErasClient(), make(chan struct{}, pollsAtOnce), rate.NewLimiter(pollsPerSecond, charter.MaxSize)}
+}
 
 // NewErasClient returns a client for [wire.FetchEras]. It checks no server's key, since those are what it asks for.
 func NewErasClient() *http.Client {
@@ -130,6 +136,9 @@ func (p *poller) poll(ctx context.Context, s learner, urls []string) (bool, erro
 			case p.places <- struct{}{}:
 				defer func() { <-p.places }()
 			case <-ctx.Done():
+				return
+			}
+			if p.pace.Wait(ctx) != nil {
 				return
 			}
 			known := s.Committee()

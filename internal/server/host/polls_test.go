@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -71,5 +72,22 @@ func TestASignerPollsOnlyWhileAdriftAndNoServerMisleadsIt(t *testing.T) {
 		calls := servers.calls.Load()
 		time.Sleep(time.Minute)
 		require.Equal(t, calls, servers.calls.Load())
+	})
+}
+
+func TestManyGroupsThatAreAdriftShareOneBudgetOfPolls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		founders := chartertest.New(5, 7).Committee
+		servers, p := &chainServers{chains: map[string][]byte{"peer": nil}}, newPoller()
+		p.client.Transport = servers
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		for range 200 {
+			d := &castaway{follower: follower{known: founders}}
+			d.until.Store(1)
+			go p.keepPolling(ctx, d, func(*charter.Committee) []string { return slices.Repeat([]string{"http://peer"}, 7) }, slog.New(slog.DiscardHandler))
+		}
+		time.Sleep(10 * time.Second)
+		require.InDelta(t, 10*pollsPerSecond, servers.calls.Load(), pollsPerSecond)
 	})
 }
