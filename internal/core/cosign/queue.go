@@ -30,8 +30,8 @@ type owner struct {
 }
 
 // ownerQueue holds one owner's templates, or is the common queue. Queues share the window and take turns at signing, so a flood
-// waits only behind itself. The plan spends only what the ledger has shown, so no template waits for
-// another queue's unless the mempool was lost: see [Cosigner.awaitParents].
+// waits only behind itself. A template waits for another queue's only if it spends an output that the
+// ledger lacks, because coins were short or the mempool was lost: see [Cosigner.awaitParents].
 type ownerQueue struct {
 	listed    bool            // in [schedule.queues]
 	unsettled int             // templates, or requests where they share one

@@ -65,7 +65,7 @@ func (c *Cosigner) Checked(now time.Time, job *Job, bad []order.Set) {
 	}
 }
 
-// awaitParents takes templates whose inputs the ledger lacked. Once it has lost its mempool, their parents are on
+// awaitParents takes templates whose inputs the ledger lacked. Their parents are on
 // their way too, perhaps from other queues and collectors. So each is offered again when its parent shows, or at
 // once if that may have happened since it left.
 func (c *Cosigner) awaitParents(orphans []*entry, overtaken bool) {

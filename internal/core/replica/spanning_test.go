@@ -14,7 +14,7 @@ import (
 )
 
 func TestABatchThatSpansTreasuriesWaitsWithTheLongLineThatItAddsTo(t *testing.T) {
-	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e6))
+	w := treasurytest.Speaking(6).New(memstore.New().State, treasurytest.Coins(1, 1e6)) // so that requests wait for the one coin
 	policy := w.Group.Charter.Policy
 	w.Create(3, &policy)
 	w.DepositTo(1, 1e9)

@@ -66,11 +66,13 @@ func TestASignerIsNotReadyOnceItsGroupHasHalted(t *testing.T) {
 
 func TestAPlanThatWaitsForCoinsIsAStallOnlyIfItLasts(t *testing.T) {
 	r := serving(t, seven)
-	deposit := treasury.Report{Position: 1, Deposits: bitcoin.PackCoins(bitcoin.Coin{Amount: 1e8})}
-	batch := &request.Batch{Key: [32]byte(seven.Charter.Policy.Requesters[0].Key)}
-	for _, id := range []string{"first", "second"} {
-		batch.Items = append(batch.Items, request.Withdrawal{ID: id, Script: append([]byte{0, 20}, make([]byte, 20)...), Amount: 1e4})
+	coins := make([]bitcoin.Coin, 1000) // so many that the request has them merged
+	for i := range coins {
+		coins[i] = bitcoin.Coin{Outpoint: bitcoin.Outpoint{Index: uint32(i)}, Amount: 1e5}
 	}
+	deposit := treasury.Report{Position: 1, Deposits: bitcoin.PackCoins(coins...)}
+	batch := &request.Batch{Key: [32]byte(seven.Charter.Policy.Requesters[0].Key)}
+	batch.Items = []request.Withdrawal{{ID: "large", Script: append([]byte{0, 20}, make([]byte, 20)...), Amount: 5e7}}
 	var in []treasury.Input
 	for author := range 5 {
 		in = append(in, treasury.Input{Author: author, Payload: &treasury.Payload{Reports: []treasury.Report{deposit}, Batches: []*request.Batch{batch}}})

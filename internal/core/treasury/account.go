@@ -169,7 +169,7 @@ func (a *account) resume(n uint64, f *flight) {
 		a.countMerging(f, +1)
 	}
 	for i, amount := range a.unspentOutputs(f, a.flights.spent(n)) {
-		a.pool.Plan(amount)
+		a.pool.Plan(outputRef(n, i), amount)
 		if a.flights.isFree(n) {
 			a.pool.Submit(outputRef(n, i), amount)
 		}

@@ -242,8 +242,12 @@ func TestAnEstimateCountsNoChangeThatLaterRowsCannotAfford(t *testing.T) {
 
 // While the ledger is slow, the small rows have the one coin split into thousands. So no answer holds at every pace.
 func TestALargeRowBehindManySmallOnesPassesAndIsTight(t *testing.T) {
-	for pause, want := range map[int]request.Code{0: "", 10: request.CodeFeeLimit} {
-		w := groupUnder(treasury.Version, 1, func(c *charter.Charter) { c.Policy.MaxFee = 100 })
+	for _, c := range []struct {
+		plan, pause int
+		want        request.Code
+	}{{6, 0, ""}, {6, 10, request.CodeFeeLimit}, {treasury.Version, 0, request.CodeFeeLimit}, {treasury.Version, 10, request.CodeFeeLimit}} {
+		pause, want := c.pause, c.want
+		w := groupUnder(c.plan, 1, func(c *charter.Charter) { c.Policy.MaxFee = 100 })
 		w.FeeRate, w.ConfirmAfter = 30, 10_000
 		depositCoins(w, 0, 1, 1e9)
 		rows := make([]request.Withdrawal, 3001)

@@ -82,6 +82,7 @@ type flightList struct {
 // flights holds all unconfirmed templates in memory. flightstore.go keeps them on disk too.
 type flights struct {
 	store    *paged.Store
+	tagKey   [32]byte
 	next     uint64
 	count    uint64
 	requests uint64          // that they pay
@@ -281,11 +282,14 @@ func (fs *flights) Oldest() pool.Ref {
 	return outputRef(fs.order[0], 0)
 }
 
-// Spend implements [pool.Outputs].
+// Spend implements [pool.Outputs]. A template of this epoch gets its txid now.
 func (fs *flights) Spend(ref pool.Ref) bitcoin.Coin {
 	n := uint64(ref / maxOutputs)
 	f := fs.get(n)
 	p := fs.page(n)
+	if i := int(n % flightsInPage); f.txid == (bitcoin.TxID{}) {
+		fs.name(p, i, i+1)
+	}
 	fs.change(p)
 	p.spent[n%flightsInPage] |= 1 << (ref % maxOutputs)
 	return f.coin(int(ref % maxOutputs))

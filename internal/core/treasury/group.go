@@ -49,7 +49,7 @@ func newGroup(s *paged.Store, committee *charter.Committee) group {
 		feed:    newFeed(s, c),
 		doubts:  newDoubts(s, c),
 		records: newRecords(s),
-		flights: flights{store: s, nodes: newNodes(c)},
+		flights: flights{store: s, tagKey: c.TagKey(), nodes: newNodes(c)},
 		events:  eventLog{store: s},
 		books:   newBooks(s, c.Predecessor.Requests, 0),
 		roster:  newRoster(s, c),

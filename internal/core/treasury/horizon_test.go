@@ -106,7 +106,7 @@ func TestThePlanKnowsOldIDsWithoutTheirRecords(t *testing.T) {
 }
 
 func TestOpenRequestsOutliveTheHorizon(t *testing.T) {
-	w := treasurytest.New(&forgetful{KV: memstore.New().State}, treasurytest.Coins(1, 1e8))
+	w := waitingWorld(&forgetful{KV: memstore.New().State}, treasurytest.Coins(1, 1e8))
 	shorten(t, w)
 	const open = 60
 	for i := range open {

@@ -27,7 +27,7 @@ func (k *keeper) Keep(ops []store.Op) error {
 // The coins are few, so that requests get their templates long after their records were flushed.
 func TestAFlushedPageNeverChanges(t *testing.T) {
 	kv := &keeper{KV: memstore.New().State}
-	w, load := treasurytest.New(kv, treasurytest.Coins(2, 1e11)), treasurytest.NewLoad(1)
+	w, load := waitingWorld(kv, treasurytest.Coins(2, 1e11)), treasurytest.NewLoad(1)
 	waited := false
 	for i := range 150 {
 		load.Add(w, i%7*i%100)

@@ -7,8 +7,6 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/invariant"
 	"quorate/internal/core/treasury/pool"
-	"quorate/internal/core/treasury/tag"
-	"quorate/internal/crypto/shalanes"
 )
 
 // A payment is the requests that the next template will pay, and the coins that are known to be enough.
@@ -82,8 +80,8 @@ func (a *account) addTemplate(k kind, rate bitcoin.Amount, requests []record, in
 		f.Sequence = a.nextHop().Sequence()
 	}
 	spent, kept := netValue(inputs, pool.Price{}), bitcoin.Amount(0)
-	for _, amount := range a.unspentOutputs(f, 0) {
-		a.pool.Plan(amount)
+	for i, amount := range a.unspentOutputs(f, 0) {
+		a.pool.Plan(outputRef(n, i), amount)
 		kept += amount
 	}
 	fee := spent
@@ -110,39 +108,16 @@ func (a *account) addTemplate(k kind, rate bitcoin.Amount, requests []record, in
 	}
 }
 
-// tagPayments gives each payment the sequence that ties its transaction to its ids. It needs room for a hash of each flight.
-func (g *group) tagPayments(flights []flight, hashes []shalanes.Hash) {
-	key := g.charter.TagKey()
-	shalanes.Sum(hashes, func(b []byte, i int) []byte {
-		var room [256]byte
-		subject := tag.Of(room[:], flights[i].payer)
-		for _, p := range flights[i].payees {
-			subject = subject.Add([]byte(p.id))
-		}
-		return subject.AppendKeyed(b, &key)
-	})
-	for i := range flights {
-		if flights[i].kind == kindPayment {
-			flights[i].Sequence = tag.SequenceOf(hashes[i])
-		}
-	}
-}
-
 // nameTemplates gives an epoch's templates their tags and txids, which are cheaper all at once, and notes them in
-// the records and the transcript. Nothing needs a txid sooner: a planned output can't be spent yet.
+// the records and the transcript. One whose output is spent in the same epoch has them already: see [flights.Spend].
 func (g *group) nameTemplates(planned Span) {
-	var room [flightsInPage]shalanes.Hash
 	for p, members := range g.flights.pagesOf(planned) {
-		first := bits.TrailingZeros64(members)
-		flights := p.flights[first:bits.Len64(members)]
-		txids := room[:len(flights)]
-		g.tagPayments(flights, txids)
-		shalanes.SumTwice(txids, func(b []byte, i int) []byte { return flights[i].AppendUnsigned(b) })
-		for i := range flights {
-			f := &flights[i]
-			p.setTxID(first+i, txids[i])
+		first, end := bits.TrailingZeros64(members), bits.Len64(members)
+		g.flights.name(p, first, end)
+		for i := first; i < end; i++ {
+			f := &p.flights[i]
 			for vout := range f.payees {
-				g.records.setTemplate(f.payees[vout].request, p.first+uint64(first+i), vout, &f.txid)
+				g.records.setTemplate(f.payees[vout].request, p.first+uint64(i), vout, &f.txid)
 			}
 			g.noteTemplate(f)
 		}

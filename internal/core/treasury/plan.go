@@ -19,7 +19,7 @@ const (
 	patience = 64
 	// fewInputs is how many confirmed coins are better than one that is vast.
 	fewInputs = 4
-	// manyInputs is how many coins a request takes at once, even if half as many are on their way.
+	// manyInputs is how many coins a request takes at once, even if half as many are on their way, or some are only planned.
 	manyInputs = 8
 )
 
@@ -271,11 +271,17 @@ func (a *account) wayToPay(terms terms, ceiling bitcoin.Amount) (way, pool.Stage
 	switch {
 	case inputs <= most && (inputs <= manyInputs || inputs < 2*min(fewest, wallet.MaxInputs)):
 		return payNow, upTo
+	case fewest <= min(most, manyInputs) && a.spendsPlanned():
+		return payNow, pool.Planned
 	case fewest <= most:
 		return awaitCoins, upTo
 	}
 	return mergeFirst, upTo
 }
+
+// spendsPlanned reports whether an output may be spent before the ledger has its transaction, whose txid is known.
+// Bitcoin's nodes limit such chains: see relay.go.
+func (a *account) spendsPlanned() bool { return a.agreed.has(spendsPlanned) && !a.flights.onBitcoin() }
 
 // mostInputs returns how many inputs a payment may have. The volume limit has set aside the fewest.
 func (a *account) mostInputs(terms terms) int {

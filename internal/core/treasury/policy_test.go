@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/rules"
@@ -41,7 +42,7 @@ func approveAsItIs(w *treasurytest.World, change charter.Change, epochs uint64, 
 }
 
 func TestPauseAndResume(t *testing.T) {
-	w := newWorld()
+	w := waitingWorld(memstore.New().State, treasurytest.Coins(10, 1e8))
 	pause := charter.Change{Action: charter.Pause}
 	pauses := approve(w, pause, 1e6, 0, 1, 1)
 	if r := w.Rules(); r.Paused || len(r.Pending) != 1 || !slices.Equal(r.Pending[0].Members, []int{0, 1}) {

@@ -298,7 +298,8 @@ func dump(t *testing.T, kv store.KV) map[string]string {
 func (h *history) runLedger(calm bool) {
 	templates := h.model.templates
 	h.outside = slices.DeleteFunc(h.outside, func(n uint64) bool {
-		if templates[n].inMempool = h.oneIn(3); templates[n].inMempool {
+		orphan := slices.ContainsFunc(templates[n].parents, func(p uint64) bool { return !templates[p].inMempool })
+		if templates[n].inMempool = h.oneIn(3) && !orphan; templates[n].inMempool {
 			h.mempool = append(h.mempool, n)
 		}
 		return templates[n].inMempool

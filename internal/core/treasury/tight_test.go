@@ -33,7 +33,7 @@ func withdrawAll(t *testing.T, w *treasurytest.World, amounts ...bitcoin.Amount)
 func claimAll(t *testing.T, rate, reserve bitcoin.Amount) *treasurytest.World {
 	t.Helper()
 	const small, count = 100_000, 40
-	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e9))
+	w := waitingWorld(memstore.New().State, treasurytest.Coins(1, 1e9))
 	w.FeeRate, w.SubmitAfter, w.ConfirmAfter = rate, 50, 60
 	for range 10 {
 		w.Step()

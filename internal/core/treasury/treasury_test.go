@@ -3,6 +3,7 @@ package treasury_test
 import (
 	"errors"
 	"fmt"
+	"iter"
 	"math"
 	"reflect"
 	"runtime"
@@ -26,6 +27,12 @@ func newWorld(edits ...func(*charter.Charter)) *treasurytest.World {
 
 // latestPlan spares a group the switch from plan 5 in its second epoch.
 func latestPlan(c *charter.Charter) { c.PlanVersion = treasury.Version }
+
+// waitingWorld runs plan 6, under which a request waits for the ledger to have its coins. Under later plans one does so
+// only on Bitcoin, or if it needs many.
+func waitingWorld(kv store.KV, opening iter.Seq[bitcoin.Amount]) *treasurytest.World {
+	return treasurytest.Speaking(6).New(kv, opening)
+}
 
 // ask runs an epoch with one withdrawal.
 func ask(w *treasurytest.World, id string, amount bitcoin.Amount) request.Answer {

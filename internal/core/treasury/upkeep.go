@@ -81,11 +81,20 @@ func (a *account) piecesAfforded() bitcoin.Amount {
 	return pieces
 }
 
-// coinToSplit says into how many pieces the largest coin up to which stage should go.
+// coinToSplit says into how many pieces the largest coin up to which stage should go. A planned one comes last.
+func (a *account) coinToSplit(value, awaited bitcoin.Amount) (pieces bitcoin.Amount, upTo pool.Stage) {
+	pieces, upTo = a.sentCoinToSplit(value, awaited)
+	if largest := a.pool.Largest(pool.Planned); pieces < minPieces && a.spendsPlanned() && largest > a.pool.Largest(pool.Submitted) {
+		return a.piecesWanted(largest, value, awaited), pool.Planned
+	}
+	return pieces, upTo
+}
+
+// sentCoinToSplit is [account.coinToSplit] for the coins that the ledger has.
 //
 // It prefers a confirmed coin, whose pieces hang on no other transaction. But it leaves the confirmed
 // coins to the waiting requests, if those would otherwise have to spend unconfirmed ones.
-func (a *account) coinToSplit(value, awaited bitcoin.Amount) (pieces bitcoin.Amount, upTo pool.Stage) {
+func (a *account) sentCoinToSplit(value, awaited bitcoin.Amount) (pieces bitcoin.Amount, upTo pool.Stage) {
 	largest := a.pool.Largest(pool.Submitted)
 	pieces = a.piecesWanted(largest, value, awaited)
 	if pieces < minPieces {

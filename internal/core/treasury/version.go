@@ -65,6 +65,10 @@ const (
 
 	// previewsBehind: a policy's preview lists the held requests that wait for those which it stops.
 	previewsBehind rule = 7
+
+	// spendsPlanned: on the simulated ledger, a payment or a fan-out may spend an output as soon as it is planned.
+	spendsPlanned rule = 7
+
 	// endsEras: the operators' vote can end the era.
 	endsEras rule = 7
 )

@@ -15,7 +15,7 @@ import (
 )
 
 func TestPastTheMostThatMayWaitAnIDIsLeftOpen(t *testing.T) {
-	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e12))
+	w := waitingWorld(memstore.New().State, treasurytest.Coins(1, 1e12))
 	for i := range treasury.MaxWaiting + 1 {
 		w.Withdraw(strconv.Itoa(i), 5000)
 	}

@@ -112,7 +112,7 @@ func (t *Treasury) loadFlights(head *codec.Reader) {
 			t.backlog.merging++
 		}
 		for i, amount := range fs.unspentOutputs(f) {
-			t.pool.Plan(amount)
+			t.pool.Plan(outputRef(n, i), amount)
 			if submitted {
 				t.pool.Submit(outputRef(n, i), amount)
 			}

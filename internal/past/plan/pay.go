@@ -72,8 +72,8 @@ func (t *Treasury) addTemplate(k kind, requests []record, inputs []bitcoin.Coin,
 		f.LockTime = t.tagOf(requests)
 	}
 	spent, kept := netValue(inputs, pool.Price{}), bitcoin.Amount(0)
-	for _, amount := range t.flights.unspentOutputs(f) {
-		t.pool.Plan(amount)
+	for i, amount := range t.flights.unspentOutputs(f) {
+		t.pool.Plan(outputRef(n, i), amount)
 		kept += amount
 	}
 	fee, dusty, outputs := spent, false, bitcoin.Amount(0)

@@ -101,10 +101,50 @@ func (p *Pool) reach(need bitcoin.Amount, upTo Stage, cost bitcoin.Amount, lowes
 // uses as few coins as it can, and keeps large ones whole for the requests that need them.
 func (p *Pool) Take(dst []bitcoin.Coin, need bitcoin.Amount, upTo Stage, ceiling bitcoin.Amount) []bitcoin.Coin {
 	for need > 0 {
-		c := p.pop(p.closest(need+p.price.Fee, upTo, shelfFor(ceiling)))
+		c := p.pop(p.choose(need+p.price.Fee, upTo, shelfFor(ceiling)))
 		dst, need = append(dst, c), need-(c.Amount-p.price.Fee)
 	}
 	return dst
+}
+
+// choose returns the shelf before end from which a pick takes its next coin.
+//
+// Among planned outputs that have this value, it takes the oldest. The closest fit would often be the last
+// payment's change, and each link of such a chain can reach the ledger only after the one before.
+func (p *Pool) choose(value bitcoin.Amount, upTo Stage, end int) int {
+	if upTo < Planned {
+		return p.closest(value, upTo, end)
+	}
+	first, set := max(shelfFor(value), p.lowest), &p.stocked[Planned]
+	if sent := p.stocked[Submitted].from(first); sent >= 0 && sent < end {
+		return p.closest(value, Submitted, end)
+	}
+	oldest := -1
+	for i := set.from(first); i >= 0 && i < end; i = set.from(i + 1) {
+		if oldest < 0 || p.firstPlanned(i) < p.firstPlanned(oldest) {
+			oldest = i
+		}
+	}
+	if oldest < 0 {
+		return p.closest(value, Planned, end)
+	}
+	return oldest
+}
+
+// firstPlanned returns the oldest output of a shelf that has only planned ones.
+func (p *Pool) firstPlanned(i int) Ref {
+	if refs := p.unconfirmed.peek(i).planned; p.outputs.Unspent(refs[0]) {
+		return refs[0]
+	}
+	return p.firstUnspent(&p.unconfirmed.get(i).planned)
+}
+
+// firstUnspent drops the stale refs at the head of a list, which must have a live one, and returns that.
+func (p *Pool) firstUnspent(refs *[]Ref) Ref {
+	for !p.outputs.Unspent((*refs)[0]) {
+		*refs = (*refs)[1:]
+	}
+	return (*refs)[0]
 }
 
 // closest returns, of the shelves before end, the lowest whose next coin has this value, or else
@@ -137,11 +177,11 @@ func (p *Pool) next(i int) bitcoin.Coin {
 	return tray[place].Coin
 }
 
-// pop removes a shelf's next confirmed coin, or else its oldest submitted one.
+// pop removes a shelf's next confirmed coin, or else its oldest submitted one, or else its oldest planned one.
 func (p *Pool) pop(i int) (c bitcoin.Coin) {
 	switch {
 	case !p.stocked[Confirmed].has(i):
-		return p.popSubmitted(i)
+		return p.popUnconfirmed(i)
 	case p.queued():
 		c = p.queue(i).Pop()
 	case p.inTill.has(i):
@@ -153,14 +193,15 @@ func (p *Pool) pop(i int) (c bitcoin.Coin) {
 	return c
 }
 
-func (p *Pool) popSubmitted(i int) bitcoin.Coin {
+func (p *Pool) popUnconfirmed(i int) bitcoin.Coin {
 	u := p.unconfirmed.get(i)
-	for !p.outputs.Unspent(u.submitted[0]) {
-		u.submitted = u.submitted[1:]
+	stage, refs := Submitted, &u.submitted
+	if !p.stocked[Submitted].has(i) {
+		stage, refs = Planned, &u.planned
 	}
-	c := p.outputs.Spend(u.submitted[0])
-	u.submitted = u.submitted[1:]
-	p.count(c.Amount, Submitted, stages, -1)
+	c := p.outputs.Spend(p.firstUnspent(refs))
+	*refs = (*refs)[1:]
+	p.count(c.Amount, stage, stages, -1)
 	return c
 }
 
@@ -200,5 +241,5 @@ func (p *Pool) Largest(upTo Stage) bitcoin.Amount {
 	return floor(max(p.stocked[upTo].below(shelves), 0))
 }
 
-// TakeLargest removes a coin from the highest shelf that has one up to a stage, which can't be Planned.
+// TakeLargest removes a coin from the highest shelf that has one up to a stage.
 func (p *Pool) TakeLargest(upTo Stage) bitcoin.Coin { return p.pop(p.stocked[upTo].below(shelves)) }

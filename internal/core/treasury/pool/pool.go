@@ -24,7 +24,7 @@ type Stage int
 const (
 	Confirmed Stage = iota
 	Submitted       // may be spent, but the spend then depends on an unconfirmed transaction
-	Planned         // counts towards the pool's worth, and can't be spent yet
+	Planned         // counts towards the pool's worth; a spend depends on a transaction that may not be signed yet
 	stages
 )
 
@@ -148,10 +148,13 @@ func (p *Pool) shelve(c bitcoin.Coin) {
 	}
 }
 
-// Plan counts a new output of a template.
-func (p *Pool) Plan(value bitcoin.Amount) { p.count(value, Planned, stages, +1) }
+// Plan counts a new output of a template. Its ref must be the highest so far.
+func (p *Pool) Plan(ref Ref, value bitcoin.Amount) {
+	s := p.count(value, Planned, stages, +1)
+	s.planned = append(s.planned, ref)
+}
 
-// Submit makes a planned output spendable.
+// Submit moves a planned output to the stage Submitted.
 func (p *Pool) Submit(ref Ref, value bitcoin.Amount) {
 	s := p.count(value, Submitted, Planned, +1)
 	i := len(s.submitted)
@@ -168,16 +171,21 @@ func (p *Pool) Confirm(c bitcoin.Coin, was Stage) {
 	if p.shelve(c); s == nil {
 		return
 	}
-	// Sweeping only when half are stale keeps the cost for each output constant. Outputs mostly confirm in
-	// order, so it is seldom necessary to ask about each.
-	live := s.stock[Submitted].count
-	if uint64(len(s.submitted)) <= 2*live {
-		return
+	s.submitted = p.sweep(s.submitted, s.stock[Submitted].count)
+	s.planned = p.sweep(s.planned, s.stock[Planned].count)
+}
+
+// sweep drops the stale refs of a list in which so many are live. Doing so only when half are stale keeps the
+// cost for each output constant. Outputs mostly confirm in order, so it is seldom necessary to ask about each.
+func (p *Pool) sweep(refs []Ref, live uint64) []Ref {
+	if uint64(len(refs)) <= 2*live {
+		return refs
 	}
-	old, _ := slices.BinarySearch(s.submitted, p.outputs.Oldest())
-	if s.submitted = slices.Delete(paged.Writable(p.store, s.submitted), 0, old); uint64(len(s.submitted)) > live+live/2 {
-		s.submitted = slices.DeleteFunc(s.submitted, func(ref Ref) bool { return !p.outputs.Unspent(ref) })
+	old, _ := slices.BinarySearch(refs, p.outputs.Oldest())
+	if refs = slices.Delete(paged.Writable(p.store, refs), 0, old); uint64(len(refs)) > live+live/2 {
+		refs = slices.DeleteFunc(refs, func(ref Ref) bool { return !p.outputs.Unspent(ref) })
 	}
+	return refs
 }
 
 // count adds a coin to the stock of the stages in [from, to), or removes it. It returns the unconfirmed outputs

@@ -55,6 +55,7 @@ type shelf struct {
 type unconfirmed struct {
 	stock     [stages]stock // those at each stage or an earlier one in the list of stages
 	submitted []Ref         // ascending, so that a restart picks the same coins; may hold confirmed ones
+	planned   []Ref         // likewise, and may hold submitted ones too
 }
 
 // byShelf has an item for some shelves. They lie side by side, so a pool takes little memory and is read in one sweep.
