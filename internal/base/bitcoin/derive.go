@@ -162,7 +162,9 @@ func (d *Deriver) Script(at Place) []byte { return P2WSH(d.WitnessScripts([]Plac
 
 // WitnessScripts returns the script that locks the coins of each place. Many at once cost far less each.
 // The caller must not change them.
-func (d *Deriver) WitnessScripts(places []Place) [][]byte { return d.witnessScripts(places, d.markers) }
+func (d *Deriver) WitnessScripts(places []Place) [][]byte {
+	return d.witnessScripts(places, func(places []Place) []PublicKey { return d.markers(places, VectorMarkers.Load()) })
+}
 
 func (d *Deriver) witnessScripts(places []Place, markersOf func([]Place) []PublicKey) [][]byte {
 	marked := slices.DeleteFunc(slices.Clone(places), func(at Place) bool { return at == Place{} })
@@ -193,7 +195,7 @@ func (d *Deriver) recentMarkers(places []Place) []PublicKey {
 		}
 	}
 	d.mu.Unlock()
-	derived := d.markers(unknown)
+	derived := d.markers(unknown, true)
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	for i, at := range places {
@@ -206,7 +208,7 @@ func (d *Deriver) recentMarkers(places []Place) []PublicKey {
 }
 
 // markers takes the second of BIP 32's steps for all places together. Each key is the root's plus a multiple of G, its tweak.
-func (d *Deriver) markers(places []Place) []PublicKey {
+func (d *Deriver) markers(places []Place, inLanes bool) []PublicKey {
 	if len(places) == 0 {
 		return nil
 	}
@@ -222,7 +224,7 @@ func (d *Deriver) markers(places []Place) []PublicKey {
 		}
 		tweaks = append(tweaks, b.tweakOf(mac, places[i].Child()))
 	}
-	markers, derived := make([]PublicKey, len(places)), tweakRoot(tweaks)
+	markers, derived := make([]PublicKey, len(places)), tweakRoot(tweaks, inLanes)
 	for i, b := range branches {
 		if markers[i] = b.home; places[i].Child() != 0 {
 			markers[i], derived = derived[0], derived[1:]
@@ -269,12 +271,12 @@ func (d *Deriver) fill(byTreasury map[uint32]*branch) {
 		b.tweak, b.chainCode = childOf(mac, &markerRoot, treasury)
 		branches, tweaks = append(branches, b), append(tweaks, b.tweak)
 	}
-	for i, key := range tweakRoot(tweaks) {
+	for i, key := range tweakRoot(tweaks, VectorMarkers.Load()) {
 		b := branches[i]
 		b.key = key
 		tweaks[i] = b.tweakOf(hmac.New(sha512.New, b.chainCode[:]), 0)
 	}
-	for i, home := range tweakRoot(tweaks) {
+	for i, home := range tweakRoot(tweaks, VectorMarkers.Load()) {
 		branches[i].home = home
 	}
 }

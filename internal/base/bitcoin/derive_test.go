@@ -3,10 +3,10 @@ package bitcoin
 import (
 	"bytes"
 	"crypto/sha256"
+	"fmt"
 	"math/big"
 	"math/rand/v2"
 	"slices"
-	"strconv"
 	"testing"
 
 	"quorate/internal/base/codec"
@@ -16,6 +16,8 @@ import (
 	"github.com/btcsuite/btcd/wire/v2"
 	curve "github.com/consensys/gnark-crypto/ecc/secp256k1"
 	"github.com/consensys/gnark-crypto/ecc/secp256k1/fr"
+
+	"quorate/internal/crypto/lanes"
 )
 
 func testDeriver(t testing.TB) (*Wallet, *Deriver) {
@@ -72,7 +74,7 @@ func TestRememberedMarkersAreThoseOfTheirPlaces(t *testing.T) {
 		for i := range places {
 			places[i] = Place{1 + rng.Uint32N(40), rng.Uint32N(40) << 20}
 		}
-		if !slices.Equal(d.recentMarkers(places), d.markers(places)) {
+		if !slices.Equal(d.recentMarkers(places), d.markers(places, false)) {
 			t.Fatal("they differ")
 		}
 	}
@@ -90,16 +92,47 @@ func TestTweaksAtTheEdgesOfADigitGiveTheLibrarysPoint(t *testing.T) {
 	}
 }
 
+func TestTheLibraryNoticesAnyWrongMarkerOfABatch(t *testing.T) {
+	_, g := curve.Generators()
+	for _, size := range []int{4, 5, 32} {
+		tweaks := make([]fr.Element, size)
+		for i := range tweaks {
+			tweaks[i].SetBytes(P2WSH([]byte{byte(i)})[2:])
+		}
+		right := tweakByTable(tweaks)
+		if !addUp(right, tweaks) || lanes.Available && !slices.Equal(tweakInLanes(tweaks), right) {
+			t.Fatalf("%d right markers don't pass", size)
+		}
+		shifted := slices.Clone(right)
+		for i := range right {
+			shifted[i].Add(&right[i], &g)
+			for _, wrong := range []curve.G1Affine{shifted[i], *new(curve.G1Affine).Neg(&right[i]), {}, {X: right[i].X, Y: g.Y}} {
+				if addUp(slices.Replace(slices.Clone(right), i, i+1, wrong), tweaks) {
+					t.Errorf("marker %d of %d passes as %v", i, size, wrong)
+				}
+			}
+		}
+		if addUp(shifted, tweaks) {
+			t.Errorf("%d markers pass with the same error", size)
+		}
+	}
+}
+
 func BenchmarkDerive(b *testing.B) {
 	_, d := testDeriver(b)
-	for _, size := range []int{1, 4, 256} {
-		places := slices.Repeat([]Place{{1, 1}}, size)
-		b.Run(strconv.Itoa(size), func(b *testing.B) {
-			for b.Loop() {
-				d.WitnessScripts(places)
-			}
-			b.ReportMetric(float64(b.Elapsed())/float64(b.N*size), "ns/address")
-		})
+	for _, inLanes := range []bool{false, true} {
+		for _, size := range []int{1, 4, 16, 256} {
+			places := make([]Place, size)
+			b.Run(fmt.Sprintf("lanes=%v/%d", inLanes, size), func(b *testing.B) {
+				for index := uint32(1); b.Loop(); {
+					for i := range places {
+						places[i], index = Place{uint32(i), index}, index+1
+					}
+					d.markers(places, inLanes)
+				}
+				b.ReportMetric(float64(b.Elapsed())/float64(b.N*size), "ns/address")
+			})
+		}
 	}
 }
 

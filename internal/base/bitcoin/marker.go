@@ -63,18 +63,20 @@ func signedDigits(tweak *fr.Element) (signed [digits]int) {
 	return signed
 }
 
-// VectorMarkers has the whole process derive addresses with package lanes, at a fifth of the cost in bulk. It is off by default
+// VectorMarkers has the whole process derive addresses with package lanes, at a quarter of the cost in bulk. It is off by default
 // because nobody outside the project has audited that code, and a deposit to a wrong address is lost. It goes on with
 // vector signing, and where no real money is at stake. See journal/markers-by-the-library.md.
+//
+// The markers of inputs always come from the lanes. A wrong one could only give a transaction that the ledger refuses.
 var VectorMarkers atomic.Bool
 
 // tweakRoot returns H + tweak * G for each tweak. All of it is public, so none need take constant time.
-func tweakRoot(tweaks []fr.Element) []PublicKey {
+func tweakRoot(tweaks []fr.Element, inLanes bool) []PublicKey {
 	const leastForLanes = 4
 	keys := make([]PublicKey, 0, len(tweaks))
 	for some := range slices.Chunk(tweaks, lanes.MaxBatch) {
 		var points []curve.G1Affine
-		if VectorMarkers.Load() && lanes.Available && len(some) >= leastForLanes {
+		if inLanes && lanes.Available && len(some) >= leastForLanes {
 			points = tweakInLanes(some)
 		}
 		if points == nil {
@@ -90,27 +92,33 @@ func tweakRoot(tweaks []fr.Element) []PublicKey {
 }
 
 func tweakByTable(tweaks []fr.Element) []curve.G1Affine {
-	sums, root, multiples := make([]curve.G1Jac, len(tweaks)), rootPoint(), digitMultiples()
+	sums := make([]curve.G1Jac, len(tweaks))
 	for i := range tweaks {
-		sums[i].FromAffine(&root)
-		var terms [digits]curve.G1Affine
-		signed := signedDigits(&tweaks[i])
-		for j, v := range signed { // first and alone, so that the waits for memory overlap
-			terms[j] = multiples[j][max(v, -v)]
-		}
-		for j, v := range signed {
-			if v < 0 {
-				terms[j].Neg(&terms[j])
-			}
-			sums[i].AddMixed(&terms[j])
-		}
+		sums[i] = tweaked(&tweaks[i])
 	}
 	return curve.BatchJacobianToAffineG1(sums)
 }
 
+// tweaked returns H + tweak * G, by the library's additions.
+func tweaked(tweak *fr.Element) (sum curve.G1Jac) {
+	root, multiples, signed := rootPoint(), digitMultiples(), signedDigits(tweak)
+	var terms [digits]curve.G1Affine
+	for j, v := range signed { // first and alone, so that the waits for memory overlap
+		terms[j] = multiples[j][max(v, -v)]
+	}
+	sum.FromAffine(&root)
+	for j, v := range signed {
+		if v < 0 {
+			terms[j].Neg(&terms[j])
+		}
+		sum.AddMixed(&terms[j])
+	}
+	return sum
+}
+
 var combs = sync.Pool{New: func() any { return new(lanes.Comb) }}
 
-// tweakInLanes returns nil unless every result is on the curve, which one that went wrong would not be.
+// tweakInLanes returns nil unless the library agrees with the results.
 func tweakInLanes(tweaks []fr.Element) []curve.G1Affine {
 	comb, root, biasBytes := combs.Get().(*lanes.Comb), rootPoint(), lanes.CombBias()
 	defer combs.Put(comb)
@@ -122,9 +130,28 @@ func tweakInLanes(tweaks []fr.Element) []curve.G1Affine {
 	comb.Multiply(sums, &lanes.Affine{X: root.X.Bytes(), Y: root.Y.Bytes()}, scalars, rand.NewChaCha8([32]byte{}))
 	for i := range sums {
 		points[i].X.SetBytes(sums[i].X[:])
-		if points[i].Y.SetBytes(sums[i].Y[:]); points[i].IsInfinity() || !points[i].IsOnCurve() {
-			return nil
-		}
+		points[i].Y.SetBytes(sums[i].Y[:])
+	}
+	if !addUp(points, tweaks) {
+		return nil
 	}
 	return points
+}
+
+// addUp checks points against their tweaks for one addition each. Their signs alternate, and the first counts twice
+// if that makes the signs add up to one. The sum is then H, tweaked by the same sum of the tweaks.
+func addUp(points []curve.G1Affine, tweaks []fr.Element) bool {
+	var sum curve.G1Jac
+	var tweak fr.Element
+	for i := range len(points) | 1 {
+		point, term := points[i%len(points)], tweaks[i%len(points)]
+		if i%2 == 1 {
+			point.Neg(&point)
+			term.Neg(&term)
+		}
+		sum.AddMixed(&point)
+		tweak.Add(&tweak, &term)
+	}
+	want := tweaked(&tweak)
+	return sum.Equal(&want)
 }
