@@ -35,7 +35,7 @@ func (c *calm) foundWithoutCoins() {
 	c.group = chartertest.New(5, 7, func(c *charter.Charter) { c.PlanVersion = treasury.Version })
 	c.parser, c.check = replica.NewParser(c.group.Committee), newChecker()
 	for _, n := range c.nodes {
-		n.disk = c.newDisk()
+		n.disk, n.tenant = c.newDisk(), c.firstTenant(n.member)
 		must(replica.Found(n.disk.Disk, c.group.Charter, nil, nil))
 	}
 }

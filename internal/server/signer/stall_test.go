@@ -119,15 +119,16 @@ func TestALedgerOutOfReachIsNamedAsTheReason(t *testing.T) {
 	wantLoggedOnce(t, g, everyone, "msg=stalled cause=no-ledger reason")
 }
 
-// The first payments take all the coins, and their change can't come back.
+// The first payments take all the coins, and their change can't come back. The last needs too many to take them unsigned.
 func TestARequestWithoutATemplateBlamesTheLedgerThatHoldsItsCoins(t *testing.T) {
 	g := signertest.Start(t)
 	g.Ledger.KeepFrom(everyone)
-	last := ""
-	for n := 0; g.Signer(0).Health().Summary.Waiting == 0; n++ {
-		last = fmt.Sprint(n)
-		g.Withdraw(last, client.Received)
+	for n := 0; g.Signer(0).Health().Summary.Available > 0; n++ {
+		g.Withdraw(fmt.Sprint(n), client.Received)
 	}
+	const last = "large"
+	_, err := g.Client.Withdraw(g.Context(), client.Withdrawal{ID: last, Address: apitest.Address(1), Amount: 20e8}, client.Received)
+	check(t, err)
 	g.Await("the ledger is missed", everyone, stalled(replica.NoLedger, "out of reach"))
 	wantWaiting(t, g, last, "on their way to the ledger, and the ledger is out of reach")
 }
