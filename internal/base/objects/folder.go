@@ -119,8 +119,8 @@ func (f *Folder) Create(ctx context.Context, name string, data []byte) error {
 	return f.CreateLinked(ctx, name, "", data)
 }
 
-// CreateLinked names the file before it syncs it. The file system then commits its journal once and not twice, and
-// every round of a group waits for that.
+// CreateLinked names the file before it syncs it, and syncs the name at the same time. The file system then commits its
+// journal once and not twice, and every round of a group waits for that.
 func (f *Folder) CreateLinked(ctx context.Context, name, alias string, data []byte) error {
 	return f.write(ctx, name, data, func(dir, draft *os.File) error {
 		if err := os.Link(draft.Name(), f.path(name)); errors.Is(err, fs.ErrExist) {
@@ -128,7 +128,7 @@ func (f *Folder) CreateLinked(ctx context.Context, name, alias string, data []by
 		} else if err != nil {
 			return err
 		}
-		if err := errors.Join(syncAside(draft), syncAside(dir)); err != nil {
+		if err := sched.Together(func() error { return syncAside(draft) }, func() error { return syncAside(dir) }); err != nil {
 			return err
 		} else if alias == "" {
 			return os.Remove(draft.Name())

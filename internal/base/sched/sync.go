@@ -1,7 +1,9 @@
 package sched
 
 import (
+	"errors"
 	"io"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -45,6 +47,18 @@ func (s *Syncer) SyncData(f File) error {
 	s.quick = took < quickSync
 	atomic.AddInt64(&s.spent, int64(took))
 	return err
+}
+
+// Together runs some syncs side by side, so that they take as long as one.
+func Together(syncs ...func() error) error {
+	errs := make([]error, len(syncs))
+	var others sync.WaitGroup
+	for i, run := range syncs[1:] {
+		others.Go(func() { errs[1+i] = run() })
+	}
+	errs[0] = syncs[0]()
+	others.Wait()
+	return errors.Join(errs...)
 }
 
 func syncInPlace(f File) (time.Duration, error) {

@@ -246,9 +246,7 @@ func (f *Folder) openParts(o Options) error {
 		return err
 	}
 	history.Note(0) // so that its mark bounds its keys
-	if f.seal != nil {
-		blocks.grew = f.seal.moveOn
-	}
+	blocks.seal = f.seal
 	f.State, f.Blocks, f.History = state, blocks, history
 	return nil
 }

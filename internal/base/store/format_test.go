@@ -58,6 +58,8 @@ func afterFormat2(t *testing.T) (disk *vfs.MemFS, tail int) {
 		disk = left
 	}
 	check(t, writeFile(disk, blocksMark, slices.Concat(contentOf(t, disk, blocksMark)[:pageSize], before[min(pageSize, len(before)):])))
+	zero(t, disk, blocksMark, stampsSize, pageSize) // programs of that time wrote no overlap
+	zero(t, disk, blocksMark, pageSize+stampsSize, 2*pageSize)
 	makeEarlier(t, disk, "/data", 2)
 	return disk, tail
 }

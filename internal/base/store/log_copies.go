@@ -2,6 +2,8 @@ package store
 
 import (
 	"cmp"
+	"encoding/binary"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 )
@@ -17,7 +19,8 @@ const (
 // copies keeps the records of a log's last few syncs a second time, in the file of its mark, whose sync they share.
 // The newest blocks may be on no other disk that runs, and a signer can't make a lost one again.
 //
-// Invariant: a record is copied only after it is durable in the log. So a copy brings back nothing that a crash dropped.
+// A copy can outlast a record that a power loss has dropped: see [overlap]. Each start renews the copies, or damage could
+// later bring back a block whose round the signer has signed again.
 type copies struct {
 	wanted bool
 	fresh  []byte // as stored, since the last sync
@@ -38,18 +41,25 @@ func (c *copies) add(stored []byte) {
 	c.fresh = append(c.fresh, stored...)
 }
 
-// write leaves the sync to the caller.
+// place returns where in the mark's file the next write puts the fresh records. Each begins a sector.
+func (c *copies) place() int {
+	if c.syncs >= copiedSyncs && c.offset >= leastCopied || c.offset >= copiedBytes {
+		return copiesFrom
+	}
+	return copiesFrom + c.offset
+}
+
+// write leaves the sync to the caller. It pads with noise, so that no sector looks as it did, or as damage would leave it.
 func (c *copies) write(to *mark) error {
 	if len(c.fresh) == 0 {
 		return nil
 	}
-	if c.syncs >= copiedSyncs && c.offset >= leastCopied || c.offset >= copiedBytes {
+	if c.place() == copiesFrom {
 		c.offset, c.syncs, c.tail = 0, 0, nil
 	}
-	n := len(c.fresh)
-	c.fresh = slices.Insert(c.fresh, 0, c.tail...)
-	start, end := c.offset-len(c.tail), len(c.fresh)
-	c.fresh = wholeSectors(c.fresh)
+	n := len(c.fresh) + -len(c.fresh)&(sectorSize-1)
+	start, end := c.offset-len(c.tail), len(c.tail)+n
+	c.fresh = appendNoise(slices.Insert(c.fresh, 0, c.tail...), -(len(c.tail)+len(c.fresh))&(pageSize-1))
 	_, err := to.syncer.WriteAt(to, c.fresh, int64(copiesFrom+start))
 	c.tail = append(c.tail[:0], c.fresh[end-end%pageSize:end]...)
 	c.offset, c.syncs, c.fresh = c.offset+n, c.syncs+1, c.fresh[:0]
@@ -57,6 +67,31 @@ func (c *copies) write(to *mark) error {
 		c.fresh = nil
 	}
 	return err
+}
+
+// renew replaces the copies that a start finds by the end of the log's last segment. It leaves the sync to the caller.
+func (c *copies) renew(to *mark, records []byte) error {
+	info, err := to.Stat()
+	if err != nil || !c.wanted || info.Size() <= copiesFrom {
+		return err
+	}
+	room := int(info.Size()) - copiesFrom
+	if _, err := to.WriteAt(appendNoise(nil, room), copiesFrom); err != nil {
+		return err
+	}
+	c.add(records[max(len(records)-room, 0):])
+	err = c.write(to)
+	c.syncs = copiedSyncs
+	return err
+}
+
+// appendNoise appends random bytes, of which no four pass for the length of a record.
+func appendNoise(dst []byte, n int) []byte {
+	size := len(dst) + n
+	for dst = slices.Grow(dst, n+8); len(dst) < size; {
+		dst = binary.LittleEndian.AppendUint64(dst, rand.Uint64()|0x4040404040404040)
+	}
+	return dst[:size]
 }
 
 // walkWithCopies is like walk, and then visits by key the copies of records that it didn't find. They count as searched for.

@@ -37,16 +37,34 @@ type extent struct{ first, last, size uint64 }
 // and its bounds. A run without a note, such as one of release 0.2.0, leaves that as it was, and so true.
 // Both are repeated in the next sector, since a disk loses whole ones.
 func (l *segmentLog) writeMark() error {
+	stamps := l.stamps()
+	if err := l.mark.writeTwice(stamps[:]); err != nil {
+		return err
+	}
+	l.overlapped = false
+	return l.mark.sync()
+}
+
+// stampsSize is that of a stamp of three numbers and one of five.
+const stampsSize = 29 + 45
+
+func (l *segmentLog) stamps() (both [stampsSize]byte) {
 	if b := l.marked; b != nil {
 		l.mark.second = stamp(l.first, l.synced.number, l.synced.size, b.Key, b.Note)
 	}
-	stamps := append(stamp(l.first, l.synced.number, l.synced.size), l.mark.second...)
+	copy(both[:], append(stamp(l.first, l.synced.number, l.synced.size), l.mark.second...))
+	return both
+}
+
+// writeTwice leaves the sync to the caller.
+func (m *mark) writeTwice(text []byte) error {
 	sectors := markSectors.Get().(*[2 * pageSize]byte)
 	defer markSectors.Put(sectors)
 	clear(sectors[:])
-	copy(sectors[:], stamps)
-	copy(sectors[pageSize:], stamps)
-	return l.mark.set(sectors[:])
+	copy(sectors[:], text)
+	copy(sectors[pageSize:], text)
+	_, err := m.syncer.WriteAt(m, sectors[:], 0)
+	return err
 }
 
 // markSectors are shared by all logs. A mark is written in every round.

@@ -34,7 +34,10 @@ func createLog(files vfs.FS, dir string) error {
 
 func openLog(files vfs.FS, dir string, segmentSize uint64) (*segmentLog, error) {
 	l := &segmentLog{files: files, dir: dir, segmentSize: segmentSize, copies: copies{wanted: keepsCopies(dir)}}
-	var err error
+	err := settleOverlap(files, dir)
+	if err != nil {
+		return nil, err
+	}
 	if l.mark, err = openMark(files, dir, &l.first, &l.synced.number, &l.synced.size); err != nil {
 		return nil, err
 	}
@@ -147,6 +150,9 @@ func (l *segmentLog) recoverLast() (err error) {
 		}
 	}
 	if err := syncDir(l.files, l.dir); err != nil { // the last segment's name may be as unsure
+		return err
+	}
+	if err := l.copies.renew(&l.mark, content[segmentHeaderSize:l.last.size]); err != nil {
 		return err
 	}
 	return l.markSynced()

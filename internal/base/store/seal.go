@@ -6,7 +6,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,7 +29,7 @@ const factFolder Fact = "store/folder"
 
 const (
 	sealFile = "SEAL"
-	// resealEvery bounds the cost, which is two new files and two fsyncs.
+	// resealEvery bounds the cost, which is two new files and three fsyncs.
 	resealEvery = time.Second
 	// sealAges is how far back a file's time of modification may be set: see [redate].
 	sealAges = 365 * 24 * time.Hour
@@ -145,21 +144,39 @@ func (s *seal) write(path string, textOf func(*os.File) ([]byte, error)) error {
 	return os.Rename(file.Name(), path)
 }
 
-// moveOn comes once new blocks are durable. Nobody may hear of those until wait has returned.
-func (s *seal) moveOn(last segment) (wait func()) {
-	var stirring sync.WaitGroup
-	stirring.Go(func() {
-		_ = stirTripwire(s.paths[0]+tripwireSuffix, last, nil)
-		_ = s.synced(stirTripwire(s.paths[1]+tripwireSuffix, last, &s.syncer))
-	})
+// moveOn comes once new blocks are durable. Nobody may hear of those until it has returned.
+func (s *seal) moveOn(last segment) {
+	s.stir(last)
+	s.renewSoon()
+}
+
+// stirBeside runs beside the sync of new blocks, and movedOn after it. The tripwire can't name those blocks yet, so it gets a
+// size that is true and that no copy has.
+func (s *seal) stirBeside(durable segment) {
+	durable.size--
+	s.stir(durable)
+}
+
+// movedOn leaves the sync to the next block, or the next renewal.
+func (s *seal) movedOn(last segment) {
+	_ = stirTripwire(s.paths[1]+tripwireSuffix, last, nil)
+	s.renewSoon()
+}
+
+func (s *seal) stir(durable segment) {
+	_ = stirTripwire(s.paths[0]+tripwireSuffix, durable, nil)
+	_ = s.synced(stirTripwire(s.paths[1]+tripwireSuffix, durable, &s.syncer))
+}
+
+func (s *seal) renewSoon() {
 	s.renewer.soon(func() {
+		_ = s.synced(syncTripwire(s.paths[1] + tripwireSuffix))
 		_ = s.renew() // the last seal stays, and [Folder.Err] has a failed sync
 		select {
 		case <-time.After(resealEvery):
 		case <-s.closing:
 		}
 	})
-	return stirring.Wait
 }
 
 // Close must follow the disk's last write.

@@ -136,14 +136,14 @@ func TestACopyFromJustBeforeACrashKnowsThatItIsOne(t *testing.T) {
 }
 
 // passesAfterACrash takes a copy between two blocks with no renewal, and reports whether the seals fit once it is put back.
-func passesAfterACrash(t *testing.T, save, restore string, prepare ...func(*seal)) bool {
+func passesAfterACrash(t *testing.T, save, restore string, prepare ...func(*Folder)) bool {
 	home := t.TempDir()
 	f, err := Open(home+"/data", small(t, vfs.Default))
 	check(t, err)
 	defer release(f)
 	f.seal.renewer.soon(func() { <-f.seal.closing })
 	for _, step := range prepare {
-		step(f.seal)
+		step(f)
 	}
 	for key, script := range []string{save, restore} {
 		check(t, errors.Join(f.Blocks.Append(uint64(key), recordFor(1)), f.Blocks.Sync()))

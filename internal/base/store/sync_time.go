@@ -6,7 +6,7 @@ import "time"
 func (f *Folder) LogSyncTime() (spent time.Duration) {
 	for _, log := range []Log{f.Blocks, f.History} {
 		if l, ok := log.(*segmentLog); ok {
-			spent += l.syncer.Spent() + l.mark.syncer.Spent()
+			spent += l.syncer.Spent() + l.mark.syncer.Spent() - time.Duration(l.spentAtOnce.Load())
 		}
 	}
 	return spent

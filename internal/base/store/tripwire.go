@@ -110,3 +110,12 @@ func stirTripwire(path string, last segment, syncer *sched.Syncer) (err error) {
 	}
 	return err
 }
+
+// syncTripwire fails as [stirTripwire] does.
+func syncTripwire(path string) (err error) {
+	if file, openErr := vfs.Default.Open(path); openErr == nil {
+		defer release(file)
+		err = new(sched.Syncer).SyncData(file)
+	}
+	return err
+}

@@ -100,7 +100,17 @@ func (p *process) mayLosePower(s *group.Sync, when string) {
 	if p.syncing.cutsAt == s.Of && p.disk.Hook != nil && p.w.oneIn(3) {
 		p.w.count("disk: power lost " + when + " a sync of the " + string(s.Of))
 		p.syncing.cutsAt = ""
+		if s.Of == group.OfLogs && when == "before" {
+			p.tearBlocks()
+		}
 		panic(powerCut{})
+	}
+}
+
+// tearBlocks has the power fail in the middle of the real log's sync.
+func (p *process) tearBlocks() {
+	if err := p.disk.TearBlocks(p.w.rng); err != nil {
+		p.w.fail("disk: %v: %v", p.node, err)
 	}
 }
 

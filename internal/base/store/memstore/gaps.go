@@ -52,15 +52,21 @@ func (d *Disk) BoundedBlocks() (records [][]byte) {
 	return records
 }
 
-const copyDir = "/data"
+const (
+	copyDir = "/data"
+	endSize = 45 // of the stamp that follows the last record
+)
 
-var copiedSegment = filepath.Join(store.DiskDir(copyDir), "blocks", "0000000001.segment")
+var (
+	copiedSegment = filepath.Join(store.DiskDir(copyDir), "blocks", "0000000001.segment")
+	copiedMark    = filepath.Join(store.DiskDir(copyDir), "blocks", "SYNCED")
+)
 
 // damagedCopy writes the log to a real folder, with each record's place as its data. The power goes after the bounded
 // records are synced. The mark trails the later ones, as when it goes in the middle of their sync.
 func (l *log) damagedCopy(from, to int) (*vfs.MemFS, error) {
 	live := vfs.NewCrashableMem()
-	f, err := store.Open(copyDir, store.Options{FS: live})
+	f, err := openUsed(live)
 	if err != nil {
 		return nil, err
 	}
@@ -74,8 +80,8 @@ func (l *log) damagedCopy(from, to int) (*vfs.MemFS, error) {
 		err = errors.Join(err, readErr)
 		return content
 	}
+	f.Blocks.Note(l.marked.Note)
 	before, after := syncUpTo(from), syncUpTo(to)
-	f.Blocks.Note(l.marked.Note) // only now, so that the two differ in nothing but the records
 	syncUpTo(l.markedRecords)
 	files := live.CrashClone(vfs.CrashCloneCfg{})
 	content := syncUpTo(len(l.records))
@@ -87,7 +93,7 @@ func (l *log) damagedCopy(from, to int) (*vfs.MemFS, error) {
 	for before[start] == after[start] {
 		start++
 	}
-	if run := content[start:len(bytes.TrimRight(after, "\x00"))]; to-from == 1 {
+	if run := content[start:len(bytes.TrimRight(after, "\x00"))-endSize]; to-from == 1 {
 		run[0] ^= 1
 	} else {
 		clear(run)
@@ -97,12 +103,11 @@ func (l *log) damagedCopy(from, to int) (*vfs.MemFS, error) {
 
 // loseCopies leaves of the log's mark only the two sectors with its stamps.
 func loseCopies(files vfs.FS) error {
-	path := filepath.Join(filepath.Dir(copiedSegment), "SYNCED")
-	content, err := readFile(files, path)
+	content, err := readFile(files, copiedMark)
 	if err != nil {
 		return err
 	}
-	return writeFile(files, path, content[:min(len(content), 8<<10)])
+	return writeFile(files, copiedMark, content[:min(len(content), 8<<10)])
 }
 
 func writeFile(files vfs.FS, path string, content []byte) error {
