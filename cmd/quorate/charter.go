@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -186,7 +187,7 @@ func charterShowCommand() *cobra.Command {
 			}
 			you := ""
 			if keyFile != "" {
-				if _, you, err = seatOf(c, keyFile, &lock); err != nil {
+				if you, err = describeSeat(c, directory.ErasFile(append(args, charterFile)[0]), keyFile, &lock); err != nil {
 					return err
 				}
 			}
@@ -199,7 +200,7 @@ func charterShowCommand() *cobra.Command {
 			}
 			printCharter(c)
 			if you != "" {
-				fmt.Fprintf(stdout, "\nBoth of your keys are in this charter, as %s.\n", you)
+				fmt.Fprintf(stdout, "\n%s\n", you)
 			}
 			return nil
 		},
@@ -230,7 +231,7 @@ A spend made elsewhere halts the group.`,
 			if err != nil {
 				return err
 			}
-			secrets, _, err := seatOf(c, keyFile, &lock)
+			secrets, err := walletKeyOf(c, keyFile, &lock)
 			if err != nil {
 				return err
 			}
@@ -249,16 +250,36 @@ A spend made elsewhere halts the group.`,
 	return cmd
 }
 
-// seatOf opens an operator's keys, and finds its name in the charter.
-func seatOf(c *charter.Charter, keyFile string, lock *keys.Lock) (secrets *keys.Signer, name string, err error) {
-	if secrets, err = keys.Load(keyFile, lock); err != nil {
-		return nil, "", err
+// describeSeat opens an operator's keys, and says whose they are. It fails unless they are a founder's or a present member's.
+func describeSeat(c *charter.Charter, erasFile, keyFile string, lock *keys.Lock) (string, error) {
+	secrets, err := keys.Load(keyFile, lock)
+	if err != nil {
+		return "", err
 	}
-	i, ok := secrets.Place(c.Founding())
-	if !ok {
-		return nil, "", fmt.Errorf("the charter does not hold both keys of %s: don't accept it, and send no money to its address", keyFile)
+	if i, ok := secrets.Place(c.Founding()); ok {
+		return fmt.Sprintf("Both of your keys are in this charter, as %s.", c.Members[i].Name), nil
 	}
-	return secrets, c.Members[i].Name, nil
+	present, err := directory.LoadCommittee(c, erasFile)
+	if err != nil {
+		return "", err
+	} else if i, ok := secrets.Place(present); ok {
+		return fmt.Sprintf("Your keys have taken a seat since the founding, as %s.", present.Card(i).Name), nil
+	}
+	return "", fmt.Errorf("the charter does not hold both keys of %s: don't accept it, and send no money to its address", keyFile)
+}
+
+// walletKeyOf finds a key of a charter's wallet in a file. It asks for no seat, since any holder of such a key can spend.
+func walletKeyOf(c *charter.Charter, keyFile string, lock *keys.Lock) (*keys.Signer, error) {
+	wallets, err := keys.LoadWallets(keyFile, lock)
+	if err != nil {
+		return nil, err
+	}
+	for _, key := range wallets {
+		if slices.ContainsFunc(c.Members, func(m charter.Member) bool { return m.Wallet == key.Public() }) {
+			return &keys.Signer{Wallet: key}, nil
+		}
+	}
+	return nil, fmt.Errorf("%s has no key of this charter's wallet; a member that took its seat without one can't help to spend", keyFile)
 }
 
 func fingerprint(c *charter.Charter) string {

@@ -129,6 +129,9 @@ func (f *remainsFlags) run(ctx context.Context, path string, work func(context.C
 	if err == nil {
 		err = f.unlock()
 	}
+	if err == nil {
+		err = f.checkSeated()
+	}
 	if err != nil {
 		return err
 	}

@@ -82,13 +82,27 @@ func (f *stoppedSigner) adviseOnStuck(err error) error {
 func (f *stoppedSigner) unlock() (err error) {
 	lock := f.config.Lock()
 	lock.File = cmp.Or(f.passphraseFile, lock.File)
-	f.secrets, err = f.config.Unlock(f.seat, lock)
-	return err
+	if f.secrets, err = f.config.Unlock(f.seat, lock); err != nil {
+		return err
+	}
+	if last, _ := f.secrets.LastSeat(f.seat.Committee()); last == nil {
+		return errors.New("these keys have never had a seat; if they are a newcomer's that has, put the group's charter.eras beside the charter")
+	}
+	return nil
 }
 
+// member returns the seat that the keys have, or had.
 func (f *stoppedSigner) member() int {
-	member, _ := f.secrets.Place(f.seat.Committee())
+	_, member := f.secrets.LastSeat(f.seat.Committee())
 	return member
+}
+
+// checkSeated keeps a former member from writing or checking a handover. It may still sign a move.
+func (f *stoppedSigner) checkSeated() error {
+	if _, seated := f.secrets.Place(f.seat.Committee()); !seated {
+		return errors.New("this identity is retired, and its folder lacks all that the group has decided since; only the last members can salvage and check")
+	}
+	return nil
 }
 
 // readRemains keeps the folder locked during read.
