@@ -75,7 +75,7 @@ test-portable:
 
 test-python: build
 	clients/python/check bin/quorate
-	PATH="$(abspath $(PYTHON_TOOLS)):$$PATH" GOFLAGS='$(GOFLAGS) -trimpath' go test -count=1 -run PythonClient ./test/upgrade
+	PATH="$(abspath $(PYTHON_TOOLS)):$$PATH" GOFLAGS='$(GOFLAGS) -trimpath' go test -count=1 -run PythonClient ./test/upgrade ./test/backup
 	$(PYTHON_TOOLS)/ruff check --no-cache --config $(PYTHON_CONFIG) scripts examples
 	$(PYTHON_TOOLS)/ruff format --no-cache --config $(PYTHON_CONFIG) --check scripts examples
 	$(PYTHON_TOOLS)/mypy --cache-dir .tools/mypy-cache --config-file $(PYTHON_CONFIG) --ignore-missing-imports scripts examples
