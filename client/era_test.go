@@ -127,8 +127,8 @@ func (s *seats) pay(c *Client, id string) Result {
 
 // conspire has some seats' servers answer from a false history, with receipts that the first founders sign.
 func (s *seats) conspire(posts ...int) {
-	cabal := apitest.New(50)
-	cabal.Deposit(3, 777)
+	cabal := apitest.New(0) // so it refuses every withdrawal
+	cabal.Deposit(1, 777)
 	for _, seat := range posts {
 		s.posts[seat].serve(serving(cabal))
 	}
