@@ -73,16 +73,19 @@ func TestADeadSignersRoomDoesNotCount(t *testing.T) {
 	c.wantNoRoom(paid)
 }
 
+// The small requests take every coin, so the last has to wait for their change.
 func TestAFullGroupPaysWhatItHasAdmitted(t *testing.T) {
-	c := newCalm(t, 1, 1)
+	c := newCalm(t, 1, 100)
 	var batch []*version
 	for range 100 {
 		v := c.newRequest()
 		v.amount, batch = 20_000, append(batch, v)
 	}
+	large := c.newRequest()
+	large.amount, batch = 20e8, append(batch, large)
 	c.offer(batch...)
-	if len(c.ledger.accepted) >= len(batch) {
-		t.Fatal("all were paid before the disks filled")
+	if c.nodes[0].process.replica.Treasury().Waiting() == 0 {
+		t.Fatal("all had their templates before the disks filled")
 	}
 	c.fill(true, 0, 1, 2, 3, 4, 5, 6)
 	if !c.payEverything() || len(c.ledger.accepted) < len(batch) {
