@@ -20,3 +20,10 @@ func Slice[T any](s []T) {
 		lines(unsafe.Pointer(&s[0]), min(uintptr(len(s))*unsafe.Sizeof(s[0]), maxBytes)) //nolint:gosec // it is never read
 	}
 }
+
+// End fetches the place of a slice's next element, if it has room for one.
+func End[T any](s []T) {
+	if len(s) < cap(s) {
+		Slice(s[len(s) : len(s)+1])
+	}
+}

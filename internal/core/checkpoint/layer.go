@@ -26,24 +26,28 @@ func newLayer() *layer {
 	return &layer{values: map[string][]byte{}, keys: map[string][]string{}, segments: map[string]pages{}}
 }
 
-func (l *layer) apply(op store.Op) {
-	switch op.Kind {
-	case store.Set:
-		l.set(string(op.Key), op.Value)
-	case store.Delete:
-		l.set(string(op.Key), nil)
-	case store.DeleteRange:
+// apply takes a range, or the ops of one segment.
+func (l *layer) apply(ops []store.Op) {
+	if op := ops[0]; op.Kind == store.DeleteRange {
 		r := keyRange{string(op.Key), string(op.Value)}
 		maps.DeleteFunc(l.values, func(key string, _ []byte) bool { return r.holds(key) })
 		l.dropped = append(l.dropped, r)
+		return
 	}
-}
-
-func (l *layer) set(key string, value []byte) {
-	known := len(l.values)
-	if l.values[key] = value; len(l.values) > known {
-		l.keys[prefixOf(key)] = append(l.keys[prefixOf(key)], key)
+	prefix := prefixOf(string(ops[0].Key))
+	keys := l.keys[prefix]
+	for _, op := range ops {
+		key, known := string(op.Key), len(l.values)
+		if op.Kind == store.Set {
+			l.values[key] = op.Value
+		} else {
+			l.values[key] = nil
+		}
+		if len(l.values) > known {
+			keys = append(keys, key)
+		}
 	}
+	l.keys[prefix] = keys
 }
 
 // addTo adds the layer's changes to a batch for the disk, and calls rest between short steps.

@@ -36,6 +36,10 @@ func hashValues(ops []store.Op) [][32]byte {
 type pages []page
 
 func (ps pages) with(p page) pages {
+	if i := int(p.slot); i < len(ps) && ps[i].slot == p.slot { // most segments have no gap, and a search waits for memory at each step
+		ps[i] = p
+		return ps
+	}
 	i, found := slices.BinarySearchFunc(ps, p.slot, func(p page, slot byte) int { return cmp.Compare(p.slot, slot) })
 	if !found {
 		return slices.Insert(ps, i, p)

@@ -32,6 +32,11 @@ func segmentOf(key []byte) (id string, slot byte) {
 	return string(append(append(room[:0], key[:last]...), key[last]-key[last]%segmentKeys)), key[last] % segmentKeys
 }
 
+func sameSegment(a, b []byte) bool {
+	last := len(a) - 1
+	return len(b) == len(a) && a[last]/segmentKeys == b[last]/segmentKeys && string(a[:last]) == string(b[:last])
+}
+
 func keyOf(id string, slot byte) []byte {
 	key := []byte(id)
 	key[len(key)-1] += slot

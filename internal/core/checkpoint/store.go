@@ -67,16 +67,30 @@ func (s *Store) Write(b *store.Batch) error {
 func (s *Store) Keep(ops []store.Op) error {
 	s.dropWritten()
 	l, hashes := s.layers[len(s.layers)-1], hashValues(ops)
-	for i, op := range ops {
-		if string(op.Key) < FirstKey || len(op.Key) > MaxKey {
-			panic(fmt.Sprintf("checkpoint: %q is not a replicated key", op.Key))
-		}
-		if err := s.note(op, hashes[i], l.segments); err != nil {
+	for len(ops) > 0 {
+		n := inOneSegment(ops)
+		if err := s.note(ops[:n], hashes[:n], l.segments); err != nil {
 			return err
 		}
-		l.apply(op)
+		l.apply(ops[:n])
+		ops, hashes = ops[n:], hashes[n:]
 	}
 	return nil
+}
+
+// inOneSegment returns how many of the first ops set or delete keys of the same segment. A range stands alone.
+func inOneSegment(ops []store.Op) (n int) {
+	first := ops[0].Key
+	if string(first) < FirstKey || len(first) > MaxKey {
+		panic(fmt.Sprintf("checkpoint: %q is not a replicated key", first))
+	}
+	if ops[0].Kind == store.DeleteRange {
+		return 1
+	}
+	for n < len(ops) && ops[n].Kind != store.DeleteRange && sameSegment(first, ops[n].Key) && string(ops[n].Key) >= FirstKey {
+		n++
+	}
+	return n
 }
 
 // Seal makes the present state a checkpoint.
@@ -98,18 +112,22 @@ func (s *Store) Seal() {
 	l.segments, s.layers = nil, append(s.layers, newLayer())
 }
 
-// note applies op to the pages of the segments that it changes.
-func (s *Store) note(op store.Op, hash [32]byte, changed map[string]pages) error {
-	if op.Kind == store.DeleteRange {
+// note applies a range, or the ops of one segment, to the pages of the segments that they change.
+func (s *Store) note(ops []store.Op, hashes [][32]byte, changed map[string]pages) error {
+	if op := ops[0]; op.Kind == store.DeleteRange {
 		return s.noteRange(keyRange{string(op.Key), string(op.Value)}, changed)
 	}
-	id, slot := segmentOf(op.Key)
+	id, _ := segmentOf(ops[0].Key)
 	ps, err := s.pagesOf(id, changed)
-	if op.Kind == store.Set {
-		changed[id] = ps.with(hashedPage(slot, op.Value, hash))
-	} else {
-		changed[id] = slices.DeleteFunc(ps, func(p page) bool { return p.slot == slot })
+	for i, op := range ops {
+		slot := op.Key[len(op.Key)-1] % segmentKeys
+		if op.Kind == store.Set {
+			ps = ps.with(hashedPage(slot, op.Value, hashes[i]))
+		} else {
+			ps = slices.DeleteFunc(ps, func(p page) bool { return p.slot == slot })
+		}
 	}
+	changed[id] = ps
 	return err
 }
 

@@ -2,7 +2,6 @@ package treasury
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 
 	"quorate/internal/base/codec"
@@ -17,13 +16,13 @@ const cachedAccounts, cachedAddresses = 1 << 14, 1 << 19
 
 // accounts is the cache of the treasuries' heads. What it holds changes nothing that an epoch derives.
 type accounts struct {
-	cached  map[uint32]*cachedAccount
-	limit   int
-	scratch []byte
-	trimAt  int              // a trim costs a pass over the cache and the flights, so it waits for this size
-	unsaved []*cachedAccount // those that differ from their stored heads, and so must stay
-	roused  [quietEpochs]int // by epoch, wrapping around: how many it woke that no other of these counts
-	woken   []Line           // see [Treasury.WokenLines]
+	slots  []slot // by number, up to the highest that was ever loaded
+	cached int    // how many have a box
+	limit  int
+	trimAt int               // a trim costs a pass over the cache and the flights, so it waits for this size
+	roused [activeEpochs]int // by epoch, wrapping around: how many it woke that no other of these counts
+	woken  []Line            // see [Treasury.WokenLines]
+	unsaved
 
 	lists       *rules.Lists
 	trimListsAt int // like trimAt
@@ -33,25 +32,36 @@ type accounts struct {
 	parked map[uint32][]uint64
 }
 
-type cachedAccount struct {
-	*paged.Box[account]
-	number  uint32
-	used    uint64 // the last epoch that woke it, or after which it was read
-	counted uint64 // the last epoch that counted it in roused
-	unsaved bool
+// A slot is what the cache knows of an account without touching it, since that is seldom in the processor's cache.
+type slot struct {
+	box     *paged.Box[account] // or nil
+	used    uint64              // the last epoch that warmed it, or after which it was read
+	counted uint64              // the last epoch that counted it in roused
+	change  uint64              // the number of its last entry in [unsaved.changes], or 0 if it is saved
 }
 
 func newAccounts() accounts {
-	return accounts{
-		cached: map[uint32]*cachedAccount{}, limit: cachedAccounts, parked: map[uint32][]uint64{},
-		lists: new(rules.Lists),
+	return accounts{limit: cachedAccounts, parked: map[uint32][]uint64{}, lists: new(rules.Lists)}
+}
+
+// find returns an account for reading, or nil if it is not cached.
+func (c *accounts) find(n uint32) *account {
+	if int(n) >= len(c.slots) || c.slots[n].box == nil {
+		return nil
 	}
+	return c.slots[n].box.Peek()
+}
+
+func (c *accounts) add(n uint32, box *paged.Box[account]) {
+	c.slots = append(c.slots, make([]slot, max(int(n)+1-len(c.slots), 0))...)
+	c.slots[n] = slot{box: box}
+	c.cached++
 }
 
 func accountKey(n uint32) paged.Key { return paged.Key{Space: spaceAccounts, Page: uint64(n)} }
 
 // first returns the charter's own treasury, for reading. It is always in memory.
-func (t *Treasury) first() *account { return t.accounts.cached[0].Peek() }
+func (t *Treasury) first() *account { return t.accounts.slots[0].box.Peek() }
 
 // peek returns an account for a read between epochs. An epoch must use [Treasury.wake]: its changes are marked
 // unsaved only at its end, so a trim before that would drop them.
@@ -59,21 +69,19 @@ func (t *Treasury) peek(n uint32) *account {
 	invariant.Assert(!t.applying, "no epoch or trial trims the cache of accounts")
 	t.trimAccounts()
 	box := t.boxOf(n)
-	box.used = t.group().epoch
+	t.accounts.slots[n].used = t.group().epoch
 	return box.Peek()
 }
 
 // ownerOf is [Treasury.peek] for a requester's treasury.
 func (t *Treasury) ownerOf(requester int) *account { return t.peek(rules.TreasuryOf(requester)) }
 
-func (t *Treasury) boxOf(n uint32) *cachedAccount {
+func (t *Treasury) boxOf(n uint32) *paged.Box[account] {
 	c := &t.accounts
-	found := c.cached[n]
-	if found == nil {
-		found = &cachedAccount{Box: t.loadAccount(n), number: n}
-		c.cached[n] = found
+	if c.find(n) == nil {
+		c.add(n, t.loadAccount(n))
 	}
-	return found
+	return c.slots[n].box
 }
 
 func (t *Treasury) loadAccount(n uint32) *paged.Box[account] {
@@ -91,91 +99,57 @@ func (t *Treasury) loadAccount(n uint32) *paged.Box[account] {
 	return box
 }
 
-// quietEpochs is after how many an account is saved. A request wakes its account three times, fewer epochs apart.
-const quietEpochs = 8
+// activeEpochs is for how many an account counts as active. A request wakes its account three times, fewer epochs apart.
+const activeEpochs = 8
 
-// saveQuiet follows an epoch. It saves the accounts that have gone quiet, so that a flush, which holds up every
-// treasury, finds few. A busy account is left to the flush.
-func (t *Treasury) saveQuiet() {
+// noteWoken follows an epoch.
+func (t *Treasury) noteWoken() {
 	c, epoch := &t.accounts, t.group().epoch
-	c.roused[epoch%quietEpochs] = 0
+	c.roused[epoch%activeEpochs] = 0
 	c.woken = make([]Line, 0, len(t.awake))
 	for _, a := range t.awake {
-		box := c.cached[a.number]
-		if box.counted == 0 || box.counted+quietEpochs <= epoch {
-			c.roused[epoch%quietEpochs]++
-			box.counted = epoch
+		if s := &c.slots[a.number]; s.counted == 0 || s.counted+activeEpochs <= epoch {
+			c.roused[epoch%activeEpochs]++
+			s.counted = epoch
 		}
-		box.used = epoch
 		c.woken = append(c.woken, Account{a, t.group()}.Line())
-		c.markUnsaved(box)
+		c.markUnsaved(a.number, epoch)
 	}
 	clear(t.awake)
-	if epoch > quietEpochs && t.saveUsedBy(epoch-quietEpochs) {
-		t.store.Spill()
-	}
 }
 
 // WokenLines returns those of the treasuries that the last epoch woke. No other treasury has changed.
 func (t *Treasury) WokenLines() []Line { return t.accounts.woken }
 
-// markUnsaved passes over the first account, which every flush saves.
-func (c *accounts) markUnsaved(box *cachedAccount) {
-	if !box.unsaved && box.number > 0 {
-		box.unsaved, c.unsaved = true, append(c.unsaved, box)
-	}
-}
-
-// saveAccounts writes all heads that may have changed. Founding changes the first without an epoch.
-func (t *Treasury) saveAccounts() {
-	t.saveAccount(t.first())
-	t.saveUsedBy(t.group().epoch)
-	t.accounts.trimAt = 0
-}
-
-// saveUsedBy saves the accounts that were last used by an epoch or before, and reports whether there were any.
-func (t *Treasury) saveUsedBy(epoch uint64) bool {
-	c := &t.accounts
-	before := len(c.unsaved)
-	c.unsaved = slices.DeleteFunc(c.unsaved, func(box *cachedAccount) bool {
-		if box.unsaved = box.used > epoch; !box.unsaved {
-			box.warm()
-			t.saveAccount(box.Peek())
-		}
-		return !box.unsaved
-	})
-	return len(c.unsaved) < before
-}
-
-func (t *Treasury) saveAccount(a *account) {
-	c := &t.accounts
-	c.scratch = a.save(c.scratch[:0])
-	t.store.Set(accountKey(a.number), slices.Clone(c.scratch))
-}
-
 // trimAccounts drops the unchanged accounts that were used longest ago, if there are too many.
 func (t *Treasury) trimAccounts() {
 	c := &t.accounts
-	if len(c.cached) <= max(c.limit, c.trimAt) && c.lists.Size() <= max(cachedAddresses, c.trimListsAt) {
+	if c.cached <= max(c.limit, c.trimAt) && c.lists.Size() <= max(cachedAddresses, c.trimListsAt) {
 		return
 	}
 	t.store.Spoil() // redoing the last trial could change an account that is gone
-	unchanged := slices.DeleteFunc(slices.Collect(maps.Values(c.cached)), func(a *cachedAccount) bool {
-		return a.number == 0 || a.unsaved
-	})
-	slices.SortFunc(unchanged, func(a, b *cachedAccount) int { return cmp.Compare(b.used, a.used) })
-	*c.lists = rules.Lists{}
-	for i, a := range unchanged {
-		if i < c.limit-c.limit/4 && c.lists.Size() < cachedAddresses-cachedAddresses/4 {
-			c.lists.Add(&a.Peek().rules)
-		} else {
-			delete(c.cached, a.number)
+	var unchanged, changed []*slot
+	for n := 1; n < len(c.slots); n++ {
+		if s := &c.slots[n]; s.change != 0 {
+			changed = append(changed, s)
+		} else if s.box != nil {
+			unchanged = append(unchanged, s)
 		}
 	}
-	for _, a := range c.unsaved {
-		c.lists.Add(&a.Peek().rules)
+	slices.SortFunc(unchanged, func(a, b *slot) int { return cmp.Compare(b.used, a.used) })
+	*c.lists = rules.Lists{}
+	for i, s := range unchanged {
+		if i < c.limit-c.limit/4 && c.lists.Size() < cachedAddresses-cachedAddresses/4 {
+			c.lists.Add(&s.box.Peek().rules)
+		} else {
+			*s = slot{}
+			c.cached--
+		}
 	}
-	c.trimAt, c.trimListsAt = len(c.cached)+c.limit/4, c.lists.Size()+cachedAddresses/4
+	for _, s := range changed {
+		c.lists.Add(&s.box.Peek().rules)
+	}
+	c.trimAt, c.trimListsAt = c.cached+c.limit/4, c.lists.Size()+cachedAddresses/4
 	t.parkFlights()
 }
 
@@ -183,11 +157,11 @@ func (t *Treasury) parkFlights() {
 	c := &t.accounts
 	clear(c.parked)
 	for n := range t.InFlight() {
-		if owner := t.group().flights.get(n).Treasury; c.cached[owner] == nil {
+		if owner := t.group().flights.get(n).Treasury; c.find(owner) == nil {
 			c.parked[owner] = append(c.parked[owner], n)
 		}
 	}
 }
 
 // InMemory reports whether [Treasury.Account] would read nothing from the disk.
-func (t *Treasury) InMemory(n uint32) bool { return t.accounts.cached[n] != nil }
+func (t *Treasury) InMemory(n uint32) bool { return t.accounts.find(n) != nil }

@@ -77,6 +77,7 @@ func (t *Treasury) admitBatch(l *look) (answers []request.Answer) {
 	var senders senders
 	foreign := cmp.Or(t.errForeign(l.batch), t.errAddressAlone(l.batch))
 	for items := range slices.Chunk(l.batch.Items, admitGroup) {
+		t.warmSenders(items)
 		t.findSenders(&senders, l.batch, foreign, items, func(n uint32) *account { return t.prepare(t.wake(n), false) })
 		hashes := hashIDs(&senders, items)
 		t.group().records.ids.Prefetch(hashes[:len(items)])

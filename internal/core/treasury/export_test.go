@@ -21,7 +21,7 @@ func (t *Treasury) CheckLines() error {
 func (t *Treasury) CacheAccounts(limit int) { t.accounts.limit = limit }
 
 // CachedAccounts returns how many are in memory.
-func (t *Treasury) CachedAccounts() int { return len(t.accounts.cached) }
+func (t *Treasury) CachedAccounts() int { return t.accounts.cached }
 
 // Woken returns how many accounts the last epoch woke, unless it was foreseen.
 func (t *Treasury) Woken() int { return len(t.awake) }

@@ -11,8 +11,8 @@ func (t *Treasury) FormerRequesters(n uint32, version uint64) (_ map[[32]byte]st
 	if version == 0 && t.charter.Predecessor.Address == "" { // it has had only one policy
 		return map[[32]byte]string{}, nil
 	}
-	if cached := t.accounts.cached[n]; cached != nil {
-		return cached.Peek().rules.Former(), nil
+	if cached := t.accounts.find(n); cached != nil {
+		return cached.rules.Former(), nil
 	}
 	defer paged.Catch(&err)
 	return rules.SavedFormer(t.store, spaceRules, t.charter, n), nil

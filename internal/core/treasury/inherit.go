@@ -141,7 +141,7 @@ func (t *Treasury) inheritRecord(r *request.Record) error {
 	}
 	box := t.boxOf(n)
 	if sums := &t.group().roster.sums; n > 0 { // treasury 0 is enrolled last
-		t.accounts.markUnsaved(box)
+		t.accounts.markUnsaved(n, t.group().epoch)
 		sums.add(box.Get(), -1)
 		defer sums.add(box.Get(), +1)
 	}

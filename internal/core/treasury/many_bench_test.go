@@ -17,15 +17,20 @@ import (
 	"quorate/internal/core/treasury/treasurytest"
 )
 
-var benchTreasuries = flag.Int("treasuries", 10_000, "how many share the benchmark's coins and requests")
+var (
+	benchTreasuries    = flag.Int("treasuries", 10_000, "how many share the benchmark's coins and requests")
+	benchPerEpoch      = flag.Int("per-epoch", 20, "requests in each of its epochs; a full load has about 150")
+	benchPerCheckpoint = flag.Int("per-checkpoint", 2000, "requests between its checkpoints; a full load has about 20,000")
+)
 
-// BenchmarkTreasuries gives the nth treasury about 1/n of the first's coins and requests. An epoch has 20 requests, and a
-// checkpoint 2,000. Times are the whole process's CPU. The first 100,000 after a start are timed apart.
+// BenchmarkTreasuries gives the nth treasury about 1/n of the first's coins and requests.
+// Times are the whole process's CPU. The first 100,000 after a start are timed apart.
 // Run it on one core, with a fixed count:
 //
 //	taskset -c 0 go test ./internal/core/treasury -run - -bench Treasuries -benchtime 100000x -coins 3000000
 func BenchmarkTreasuries(b *testing.B) {
-	const perEpoch, perCheckpoint, cold = 20, 2000, 100_000
+	const cold = 100_000
+	perEpoch, perCheckpoint := *benchPerEpoch, *benchPerCheckpoint
 	cache := store.NewCache(64<<20, 1)
 	defer cache.Close()
 	folder := must(store.Open(b.TempDir(), store.Options{Cache: cache}))
@@ -68,7 +73,7 @@ func BenchmarkTreasuries(b *testing.B) {
 	}
 	b.ReportMetric(float64(coldCPU.Microseconds())/cold, "cold-µs/op")
 	b.ReportMetric(float64((processTime()-cpu-sealing).Microseconds())/float64(b.N), "plan-µs/op")
-	b.ReportMetric(sealing.Seconds()*1000*perCheckpoint/float64(b.N), "checkpoint-ms")
+	b.ReportMetric(sealing.Seconds()*1000*float64(perCheckpoint)/float64(b.N), "checkpoint-ms")
 	b.ReportMetric(float64(bytesWritten()-written)/float64(b.N), "written-B/op")
 	b.ReportMetric(float64(w.Overview().Totals.Confirmed-confirmed)/float64(b.N), "confirmed/op")
 	b.ReportMetric(float64(states.Summary().ManifestSize>>10), "manifest-KiB")
@@ -77,6 +82,7 @@ func BenchmarkTreasuries(b *testing.B) {
 	runtime.GC()
 	runtime.ReadMemStats(&memory)
 	b.ReportMetric(float64(memory.HeapAlloc>>20), "heap-MiB")
+	check(w.Flush(nil))
 	cpu = processTime()
 	w.Reopen()
 	b.ReportMetric((processTime()-cpu).Seconds()*1000, "open-ms")

@@ -41,16 +41,22 @@ func (k *countingKeeper) Keep(ops []store.Op) error {
 }
 
 func TestAFlushFindsQuietTreasuriesSaved(t *testing.T) {
+	t.Run("after a long quiet", func(t *testing.T) { flushAfterDeposits(t, 2000, 76) })
+	t.Run("sooner if they crowd the cache", func(t *testing.T) { flushAfterDeposits(t, 60, 20) })
+}
+
+func flushAfterDeposits(t *testing.T, cache, epochs int) {
 	const treasuries = 500
 	w := worldOf(treasuries, nil)
 	check(w.Flush(nil))
 	keeper := &countingKeeper{KV: w.KV}
 	w.KV = keeper
 	w.Reopen()
+	w.CacheAccounts(cache)
 	for n := range uint32(treasuries) {
 		w.DepositTo(n, 100_000)
 	}
-	for range 20 {
+	for range epochs {
 		w.Step()
 	}
 	before, want := keeper.pages, must(w.Account(7)).Summary()
@@ -59,5 +65,30 @@ func TestAFlushFindsQuietTreasuriesSaved(t *testing.T) {
 	}
 	if w.Reopen(); must(w.Account(7)).Summary() != want {
 		t.Error("a restart changed a treasury that was saved early")
+	}
+}
+
+func TestATreasuryInUseIsSavedOnlyByTheFlush(t *testing.T) {
+	w := worldOf(10, nil)
+	check(w.Flush(nil))
+	keeper := &countingKeeper{KV: w.KV}
+	w.KV = keeper
+	w.Reopen()
+	w.Settle(100)
+	for epoch := range 200 {
+		if epoch%40 == 0 {
+			w.DepositTo(7, 100_000)
+		}
+		if w.Step(); epoch == 100 { // whatever else was unsaved has gone quiet
+			keeper.pages = 0
+		}
+	}
+	if keeper.pages > 0 {
+		t.Errorf("%d pages were written before the flush", keeper.pages)
+	}
+	want := must(w.Account(7)).Summary()
+	check(w.Flush(nil))
+	if w.Reopen(); must(w.Account(7)).Summary() != want {
+		t.Error("the flush left it out")
 	}
 }

@@ -185,7 +185,12 @@ func (t *Treasury) applyEntry(entry *Report, out *Outcome) (events int) {
 		}
 	}
 	var a *account
+	warmed, cold := 0, entry.Runs
 	for run, c := range entry.AllDeposits() {
+		if warmed == 0 {
+			warmed, cold = t.warmRuns(cold)
+		}
+		warmed--
 		if a == nil || a.number != run.Treasury {
 			a = t.wake(run.Treasury)
 		}
@@ -233,9 +238,12 @@ func (t *Treasury) noteSubmitted(author int, spans []Span) {
 
 // followVotes makes known that templates are committed, and acts on the reports that were waiting for that.
 func (t *Treasury) followVotes(s Span) {
-	for n := s.From; n < s.To; n++ {
-		f := t.group().flights.get(n)
-		t.wake(f.Treasury).commit(f)
+	for p, members := range t.group().flights.pagesOf(s) {
+		t.warmOwners(p, members)
+		for ; members != 0; members &= members - 1 {
+			f := &p.flights[bits.TrailingZeros64(members)]
+			t.wake(f.Treasury).commit(f)
+		}
 	}
 	for p, members := range t.group().flights.pagesOf(s) {
 		t.submitVouched(p, members)
@@ -245,6 +253,7 @@ func (t *Treasury) followVotes(s Span) {
 // submitVouched marks as submitted those of a page's members that are committed and vouched for.
 func (t *Treasury) submitVouched(p *flightPage, members uint64) {
 	members &= p.members(Span{0, t.Committed().Templates}) & p.seenBy(t.charter.WeakQuorum())
+	t.warmOwners(p, members)
 	for ; members != 0; members &= members - 1 {
 		i := bits.TrailingZeros64(members)
 		a := t.wake(p.flights[i].Treasury) // first: see [accounts.parked]

@@ -46,7 +46,7 @@ var (
 // newTreasury returns the state before any coin or epoch.
 func newTreasury(kv store.KV, c *charter.Charter) *Treasury {
 	t := withoutAccounts(kv, c.Founding())
-	t.accounts.cached[0] = &cachedAccount{Box: paged.NewBox[account](t.store)}
+	t.accounts.add(0, paged.NewBox[account](t.store))
 	t.first().begin(t.store, t.group(), 0, rules.New(t.store, spaceRules, c))
 	return t
 }

@@ -77,11 +77,17 @@ func (a *account) outflow(f *flight) bitcoin.Amount {
 
 // noteMovement comes just before the event of a deposit or a transaction, and before the balance changes.
 func (a *account) noteMovement() {
-	page := &a.events.last
-	if page.openingOf(a.number) < 0 {
+	if page := &a.events.last; !a.movedInLastPage() {
 		page.openings = append(page.openings, opening{a.number, a.onLedger()})
 		a.booked.Push(a.events.count / eventsInPage)
 	}
+}
+
+func (a *account) movedInLastPage() bool {
+	if newest, known := a.booked.Newest(); known { // which spares a search of hundreds of openings
+		return newest == a.events.count/eventsInPage
+	}
+	return a.events.last.openingOf(a.number) >= 0
 }
 
 // book enters the templates that the ledger has confirmed, before they leave the flights. Their events come
@@ -90,7 +96,9 @@ func (t *Treasury) book(confirmed Span) {
 	g := t.group()
 	var a *account
 	for p, members := range g.flights.pagesOf(Span{confirmed.From, min(confirmed.To, g.flights.next)}) {
-		for members &^= p.confirmed; members != 0; members &= members - 1 {
+		members &^= p.confirmed
+		t.warmOwners(p, members)
+		for ; members != 0; members &= members - 1 {
 			i := bits.TrailingZeros64(members)
 			if f := &p.flights[i]; a == nil || a.number != f.Treasury {
 				a = t.wake(f.Treasury)

@@ -124,6 +124,7 @@ func (t *Treasury) Apply(epoch uint64, in []Input) (out Outcome, err error) {
 			if out, ok = t.redo(epoch, in); !ok {
 				out = t.apply(epoch, in)
 			}
+			t.noteWoken()
 			t.saveQuiet()
 		}()
 	}

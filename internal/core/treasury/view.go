@@ -106,8 +106,8 @@ func (t *Treasury) PolicyOf(n uint32) (p *charter.Policy, version uint64, err er
 	if n >= t.Treasuries() {
 		return nil, 0, request.ErrUnknownTreasury
 	}
-	if cached := t.accounts.cached[n]; cached != nil {
-		return cached.Peek().rules.Policy(), cached.Peek().rules.Version(), nil
+	if cached := t.accounts.find(n); cached != nil {
+		return cached.rules.Policy(), cached.rules.Version(), nil
 	}
 	defer paged.Catch(&err)
 	p, version = rules.Saved(t.store, spaceRules, t.charter, n)

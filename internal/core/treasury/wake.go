@@ -32,8 +32,8 @@ const leastShare = 16
 // wake returns an account for the present epoch to change.
 func (t *Treasury) wake(n uint32) *account {
 	box := t.boxOf(n)
-	if n > 0 && box.Peek().woken != t.group().epoch {
-		box.warm()
+	if t.accounts.slots[n].used != t.group().epoch {
+		t.warm([]uint32{n})
 	}
 	a := box.Get()
 	if a.woken != a.agreed.epoch {
@@ -105,6 +105,9 @@ func (t *Treasury) planAll() {
 	left := planBudget
 	t.pass.beginEpoch(&t.group().flights)
 	for i, a := range t.awake {
+		if i+1 < len(t.awake) {
+			t.awake[i+1].warmToPlan()
+		}
 		share := max(left/(len(t.awake)-i), leastShare)
 		t.pass.begin(share, a.flights.next)
 		a.plan(&t.pass)

@@ -66,6 +66,9 @@ func (q *Queue[T]) Warm() { prefetch.Slice(q.back) }
 // Len returns the number of items.
 func (q *Queue[T]) Len() uint64 { return q.tail - q.head }
 
+// Newest returns the item that was pushed last, if that is in memory.
+func (q *Queue[T]) Newest() (_ T, known bool) { return q.last, len(q.back) > 0 }
+
 // Used reports whether an item was ever pushed.
 func (q *Queue[T]) Used() bool { return q.tail > 0 }
 

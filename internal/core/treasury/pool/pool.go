@@ -102,6 +102,19 @@ func (p *Pool) Warm() {
 	prefetch.Slice(p.changes)
 }
 
+// WarmEnds follows [Pool.Warm], and fetches where the next coin goes.
+func (p *Pool) WarmEnds() {
+	prefetch.End(p.till.Peek())
+	prefetch.End(p.changes)
+	prefetch.Slice(p.unconfirmed.items.Peek())
+}
+
+// WarmCoins fetches what a pick reads.
+func (p *Pool) WarmCoins() {
+	prefetch.Slice(p.till.Peek())
+	prefetch.Slice(p.shelves.items.Peek())
+}
+
 // SetPrice sets the price for picks and for [Pool.Worth].
 func (p *Pool) SetPrice(price Price) {
 	p.price, p.lowest, p.worth = price, price.lowestShelf(), p.WorthAt(price)

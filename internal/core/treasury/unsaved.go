@@ -1,0 +1,86 @@
+package treasury
+
+import "slices"
+
+// An account's head is stored once for each checkpoint, however often it was saved before. So a save that is followed by
+// another change is wasted, while one that is left to the flush holds up every treasury. An account is saved once it has been
+// quiet for a number of epochs. That leaves the flush about as much work as a few epochs have, at any load.
+
+const quietEpochs = 64
+
+// unsaved has the accounts that differ from their stored heads, and so must stay in memory.
+type unsaved struct {
+	changes []change // oldest first; all but an account's last are stale
+	noted   uint64   // how many there have ever been
+	count   int      // of the accounts
+	scratch []byte
+}
+
+type change struct {
+	treasury uint32
+	epoch    uint64
+}
+
+// markUnsaved passes over the first account, which every flush saves.
+func (c *accounts) markUnsaved(n uint32, epoch uint64) {
+	if n == 0 {
+		return
+	}
+	s := &c.slots[n]
+	if s.change == 0 {
+		c.count++
+	}
+	c.changes = append(c.changes, change{n, epoch})
+	c.noted++
+	s.change = c.noted
+}
+
+// takeUnsaved returns the accounts of the oldest changes, for as long as those are due. The caller must save them.
+func (c *accounts) takeUnsaved(due func(epoch uint64) bool) (numbers []uint32) {
+	for ; len(c.changes) > 0 && due(c.changes[0].epoch); c.changes = c.changes[1:] {
+		n := c.changes[0].treasury
+		if s := &c.slots[n]; s.change == c.noted-uint64(len(c.changes))+1 {
+			s.change = 0
+			c.count--
+			numbers = append(numbers, n)
+		}
+	}
+	return numbers
+}
+
+// saveQuiet follows an epoch. Past half the cache, it saves the accounts that are no longer active too. That bounds the memory
+// and the flush.
+func (t *Treasury) saveQuiet() {
+	c, now := &t.accounts, t.group().epoch
+	quiet := c.takeUnsaved(func(epoch uint64) bool {
+		return epoch+quietEpochs <= now || epoch+activeEpochs <= now && c.count > c.limit/2
+	})
+	if len(quiet) > 0 {
+		t.saveEach(quiet)
+		t.store.Spill()
+	}
+}
+
+// saveAccounts writes all heads that may have changed. Founding changes the first without an epoch.
+func (t *Treasury) saveAccounts() {
+	c := &t.accounts
+	t.saveAccount(t.first())
+	t.saveEach(c.takeUnsaved(func(uint64) bool { return true }))
+	c.changes, c.trimAt = nil, 0
+}
+
+func (t *Treasury) saveEach(numbers []uint32) {
+	slices.Sort(numbers)
+	for some := range slices.Chunk(numbers, warmGroup) {
+		t.accounts.warmForSaving(some)
+		for _, n := range some {
+			t.saveAccount(t.accounts.find(n))
+		}
+	}
+}
+
+func (t *Treasury) saveAccount(a *account) {
+	c := &t.accounts
+	c.scratch = a.save(c.scratch[:0])
+	t.store.Set(accountKey(a.number), slices.Clone(c.scratch))
+}
