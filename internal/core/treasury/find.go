@@ -34,6 +34,7 @@ func (t *Treasury) Expect(p *Payload) {
 	var senders senders
 	for _, batch := range p.Batches {
 		for items := range slices.Chunk(batch.Items, admitGroup) {
+			t.warmSenders(items)
 			t.findSenders(&senders, batch, t.errForeign(batch), items, t.peek)
 			hashes := hashIDs(&senders, items)
 			for i := range items {

@@ -65,6 +65,9 @@ func (a *account) plan(p *pass) {
 		return
 	}
 	for _, l := range served {
+		if b.waiting == 0 { // as for most accounts that an epoch wakes
+			break
+		}
 		switch {
 		case l != forTurn:
 			a.serve(l, p)

@@ -1,7 +1,6 @@
 package treasury
 
 import (
-	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/treasury/paged"
@@ -150,25 +149,22 @@ func (s *sums) counts() [6]*uint64 {
 	return [...]*uint64{&s.waiting, &s.gathering, &s.held, &s.paused, &s.due, &s.busy}
 }
 
+// add runs twice for each account that an epoch wakes, so it spells out the fields.
 func (s *sums) add(a *account, sign int) {
-	one := func(counts bool) uint64 {
+	times := uint64(sign)
+	once := func(counts bool) uint64 {
 		if counts {
-			return 1
+			return times
 		}
 		return 0
 	}
-	own := [...]uint64{a.backlog.waiting, a.gathering(), a.backlog.unowed(), one(a.rules.Paused()), one(a.rules.DueSince() != 0), one(a.busy())}
-	for i, sum := range s.counts() {
-		*sum += uint64(sign) * own[i]
-	}
-	counts, amounts := s.totals.fields()
-	ownCounts, ownAmounts := a.totals.fields()
-	for i := range counts {
-		*counts[i] += uint64(sign) * *ownCounts[i]
-	}
-	for i := range amounts {
-		*amounts[i] += bitcoin.Amount(sign) * *ownAmounts[i]
-	}
+	s.waiting += times * a.backlog.waiting
+	s.gathering += times * a.gathering()
+	s.held += times * a.backlog.unowed()
+	s.paused += once(a.rules.Paused())
+	s.due += once(a.rules.DueSince() != 0)
+	s.busy += once(a.busy())
+	s.totals.add(&a.totals, sign)
 }
 
 // Overview sums up a group's treasuries.

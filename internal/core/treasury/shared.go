@@ -154,11 +154,13 @@ func (a *account) endGather() {
 
 // gathering returns how many new requests wait only for others to share their transaction.
 func (a *account) gathering() uint64 {
-	g, n := &a.backlog.gather, a.backlog.line(forTurn).Len()
-	if g.last == 0 || g.over || n >= uint64(a.shareUpTo()) {
+	if g := &a.backlog.gather; g.last == 0 || g.over {
 		return 0
 	}
-	return n
+	if n := a.backlog.line(forTurn).Len(); n < uint64(a.shareUpTo()) {
+		return n
+	}
+	return 0
 }
 
 func (g *gather) append(dst []byte) []byte {

@@ -36,6 +36,24 @@ func (s *Totals) fields() ([]*uint64, []*bitcoin.Amount) {
 		[]*bitcoin.Amount{&s.Opening, &s.Deposited, &s.Paid, &s.Fees}
 }
 
+func (s *Totals) add(more *Totals, sign int) {
+	count, amount := uint64(sign), bitcoin.Amount(sign)
+	s.Received += count * more.Received
+	s.Committed += count * more.Committed
+	s.Submitted += count * more.Submitted
+	s.Confirmed += count * more.Confirmed
+	s.Refused += count * more.Refused
+	s.Conflicts += count * more.Conflicts
+	s.Templates += count * more.Templates
+	s.Inputs += count * more.Inputs
+	s.Deposits += count * more.Deposits
+	s.Cancelled += count * more.Cancelled
+	s.Opening += amount * more.Opening
+	s.Deposited += amount * more.Deposited
+	s.Paid += amount * more.Paid
+	s.Fees += amount * more.Fees
+}
+
 func (s *Totals) append(dst []byte) []byte {
 	counts, amounts := s.fields()
 	for _, count := range counts {

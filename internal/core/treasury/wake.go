@@ -126,7 +126,7 @@ func (t *Treasury) rest() {
 		if a.setAlarm(t.group().alarms); a.agreed.since(6) {
 			a.setDeadline(t.group().deadlines)
 		}
-		if a.agreed.has(uptimeOnly) {
+		if a.agreed.has(uptimeOnly) && a.rules.CountsVolume() {
 			t.group().windows.cover(a)
 		}
 		r.sums.add(a, +1)
