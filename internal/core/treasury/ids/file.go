@@ -19,9 +19,9 @@ const (
 	fileMagic  = "quorate filters 1\n"
 	headerSize = 4096
 
-	// A file remembers what it has read of the latest ids. An epoch is planned on trial, and then again.
-	absentSlots = 1 << 13
-	// With a lookahead it has to remember them from a block's arrival until its epoch, through any backlog.
+	// A file remembers what it has read of the latest ids, from a block's arrival until its epoch.
+	absentSlots = 1 << 16
+	// With a lookahead a second read is dear, so it remembers them through any backlog.
 	absentSlotsAhead = 1 << 18
 	maxHeld          = 1 << 12
 )
@@ -37,6 +37,7 @@ type file struct {
 	absent []uint64          // hashes that no column holds, by their last bits
 	held   map[uint64][]*run // other hashes, with the columns that may hold them
 	ahead  *lookahead        // nil if the file is read through the kernel's cache
+	opaque bool              // its file system doesn't say what is in that cache
 }
 
 // newHeader lists the runs by how many each level has. Its digest covers the owner, and all else that says what
@@ -167,10 +168,23 @@ func (f *file) expect(hashes []uint64) {
 	default:
 		for _, hash := range hashes {
 			if f.unknown(hash) {
-				_ = f.Prefetch(f.offsetOf(hash), int64(f.rowSize)) // the read will only take longer
+				f.fetch(hash)
 			}
 		}
 	}
+}
+
+// fetch notes a hash's row if the kernel has it, so that the id costs one system call in all. Otherwise it starts the disk.
+func (f *file) fetch(hash uint64) {
+	if !f.opaque {
+		cached, err := aio.ReadCached(f.Fd(), f.row, f.offsetOf(hash))
+		f.opaque = err != nil
+		if cached && f.sound(f.row, f.rowOf(hash)) { // a look-up reports any damage
+			f.note(hash, f.row)
+			return
+		}
+	}
+	_ = f.Prefetch(f.offsetOf(hash), int64(f.rowSize)) // the read will only take longer
 }
 
 // A probe asks a file about one hash. It reads the row once, and only if it has to.

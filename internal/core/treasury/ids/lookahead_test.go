@@ -91,3 +91,27 @@ func TestALookaheadChangesNoAnswerWhileItsFileIsDamagedOrReplaced(t *testing.T) 
 		t.Error("the damaged file was not replaced with a sound one that is read ahead")
 	}
 }
+
+func TestARowThatTheKernelHasIsReadWhenItIsExpected(t *testing.T) {
+	t.Parallel()
+	x := newOldIndex(t, NewBudget(200<<10), 6)
+	x.grow(150_000)
+	f, reads := x.cache.file.Load(), new(atomic.Int64)
+	x.checkEvery(7) // which brings every page into the kernel's cache
+	f.File = countingFile{f.File, reads}
+	hashes := []uint64{x.hashes[1], x.hashes[2]}
+	for range 200 {
+		hashes = append(hashes, x.rng.Uint64())
+	}
+	if x.Expect(hashes...); f.opaque {
+		t.Skip("this file system doesn't say what is cached")
+	}
+	for n, hash := range hashes {
+		if got := x.all(hash); n < 2 && !slices.Equal(got, []uint64{uint64(n + 1)}) || n >= 2 && len(got) > 0 {
+			t.Fatalf("hash %d gives %v", n, got)
+		}
+	}
+	if reads.Load() > 2 { // two may share a slot
+		t.Errorf("look-ups made %d reads", reads.Load())
+	}
+}
