@@ -320,6 +320,37 @@ func TestWhatLiarsSaidBeforeTheRollCallIsVoid(t *testing.T) {
 	require.Equal(t, (<-paid).TxID, s.pay(c, "a").TxID)
 }
 
+func TestAReceiptThatWasOnItsWayDuringAChangeIsVoid(t *testing.T) {
+	s := newSeats(t)
+	c := s.client()
+	s.pay(c, "first")
+	s.conspire(1)
+	liar, arrived, release := *s.posts[1].handler.Load(), make(chan struct{}, 1), make(chan struct{})
+	for seat, p := range s.posts {
+		p.handler.Store(new(http.Handler(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			switch {
+			case !strings.HasSuffix(r.URL.Path, "/withdrawals"):
+				serving(s.group).ServeHTTP(w, r)
+			case seat == 1:
+				wake(arrived)
+				<-release
+				liar.ServeHTTP(w, r)
+			default:
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+		}))))
+	}
+	ctx, cancel := context.WithCancel(s.ctx)
+	ended := make(chan error)
+	go func() { _, err := c.Withdraw(ctx, withdrawal("a", 1000), Pending); ended <- err }()
+	<-arrived
+	s.replace(0)
+	c.Refresh(s.ctx)
+	close(release)
+	context.AfterFunc(s.briefly(), cancel)
+	require.Equal(t, CodeTimeout, codeOf(<-ended), "the leaver has signed that refusal")
+}
+
 func TestAVoteOfTheLeaverIsForgotten(t *testing.T) {
 	s := newSeats(t)
 	c := s.client(func(cfg *Config) { cfg.RollCall = 1 })
