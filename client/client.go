@@ -52,8 +52,8 @@ type Config struct {
 	// URLs are the base URLs of that committee's signers, in the order of its members. Plain http is allowed only on
 	// loopback. If Committee is set, a member whose address is not known may have "".
 	URLs []string
-	// Listed has base URLs by name, for later members. One that it lacks is sought at the address on its card, or else
-	// at its predecessor's.
+	// Listed has base URLs by name, for later members. One that it lacks is sought at the address on its card, or else,
+	// without RootCAs, at its predecessor's.
 	Listed map[string]string
 	// ErasFile, if set, keeps the proof of each change of members, so that a new client doesn't trust a retired identity
 	// again. It need not exist. If it can't be written, the client goes on.

@@ -7,6 +7,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"time"
@@ -91,7 +92,10 @@ func eitherName(dial dialer, configs ...*tls.Config) dialer {
 			if err = conn.HandshakeContext(ctx); err == nil {
 				return conn, nil
 			}
-			first = errors.Join(first, err)
+			if first != nil {
+				err = fmt.Errorf("%w; by its identity: %w", first, err)
+			}
+			first = err
 			_ = raw.Close()
 		}
 		return nil, first

@@ -133,8 +133,9 @@ func (g *group) newEra(committee *Committee, before *era) *era {
 	return e
 }
 
-// locate returns the base URL of a seat's holder, or "". Whoever answers there must show the holder's identity, except
-// over plain http. So such an address is never guessed, and a card's counts only in a seat that already had one.
+// locate returns the base URL of a seat's holder, or "". The predecessor's is a safe guess only if whoever answers there
+// must show the holder's identity, which plain http and an authority's certificate don't. A card's plain address counts
+// only in a seat that already had one.
 func (f *follower) locate(committee *Committee, seat int) string {
 	member, earlier := committee.Card(seat), ""
 	if given := f.config.given().Card(seat); given.Identity.Equal(member.Identity) && f.config.URLs[seat] != "" {
@@ -150,7 +151,7 @@ func (f *follower) locate(committee *Committee, seat int) string {
 	switch {
 	case checkURL(member.API) == nil && (plain || strings.HasPrefix(member.API, "https:")):
 		return member.API
-	case strings.HasPrefix(earlier, "https:"):
+	case strings.HasPrefix(earlier, "https:") && f.config.RootCAs == nil:
 		return earlier
 	}
 	return ""
@@ -253,6 +254,7 @@ func (e *endpoint) askEras(ctx context.Context, over transport) (level bool, _ e
 	if err != nil {
 		return false, err
 	}
+	defer func() { _ = answer.Body.Close() }()
 	if answer.StatusCode != http.StatusOK {
 		if no := failure(answer); no.Code != CodeNotFound {
 			return false, no

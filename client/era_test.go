@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/base64"
 	"errors"
 	"fmt"
@@ -478,5 +479,13 @@ func TestAPlainAddressOnACardIsNotFollowedFromAfar(t *testing.T) {
 	for before, want := range map[string]string{"https://gus.example": "https://gus.example", "http://127.0.0.1:2": link.Member.API} {
 		f := follower{config: Config{Charter: g.Charter, URLs: slices.Repeat([]string{before}, 7)}}
 		require.Equal(t, want, f.locate(next, 0))
+	}
+}
+
+func TestALeaverCannotPassForItsSuccessorWithoutAPin(t *testing.T) {
+	g := chartertest.New(5, 7)
+	for url, roots := range map[string]*x509.CertPool{"https://gus.example": x509.NewCertPool(), "http://127.0.0.1:2": nil} {
+		f := follower{config: Config{Charter: g.Charter, URLs: slices.Repeat([]string{url}, 7), RootCAs: roots}}
+		require.Empty(t, f.locate(g.Replacing(0, "hal").Committee, 0))
 	}
 }
