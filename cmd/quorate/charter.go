@@ -5,7 +5,6 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -275,7 +274,7 @@ func walletKeyOf(c *charter.Charter, keyFile string, lock *keys.Lock) (*keys.Sig
 		return nil, err
 	}
 	for _, key := range wallets {
-		if slices.ContainsFunc(c.Members, func(m charter.Member) bool { return m.Wallet == key.Public() }) {
+		if c.InWallet(key.Public()) {
 			return &keys.Signer{Wallet: key}, nil
 		}
 	}

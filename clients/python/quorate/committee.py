@@ -113,7 +113,7 @@ class Committee:
         chain that ends here or before, it returns itself."""
         start = _HEADER + self.fingerprint
         if not chain.startswith(start) or len(chain) > _MAX_CHAIN:
-            raise ValueError("it is no chain of eras of this charter")
+            raise ValueError("it is no chain of eras of this charter; delete it if it is another's")
         r, last = Reader(chain[len(start) :]), self.at(0)
         while r.tell() < len(chain) - len(start):
             link = Link.read(r, self.quorum)

@@ -37,7 +37,7 @@ func Vouch(witness []byte, key bitcoin.PrivateKey, note []byte) Voucher {
 // Check fails unless one of an address's keys has signed the note.
 func (v *Voucher) Check(script, note []byte) error {
 	keys, err := v.keysOf(script)
-	if err == nil && !(slices.Contains(keys, v.Key) && v.Key.VerifyNote(slices.Concat(script, note), v.Signature)) {
+	if err == nil && (!slices.Contains(keys, v.Key) || !v.Key.VerifyNote(slices.Concat(script, note), v.Signature)) {
 		return errors.New("none of this address's keys has signed the call")
 	}
 	return err

@@ -199,7 +199,7 @@ func (c *Charter) readChain(chain []byte) (links []Transition, err error) {
 		return nil, errors.New("it is no chain of eras")
 	}
 	if rest, ok = bytes.CutPrefix(rest, c.fingerprint[:]); !ok {
-		return nil, errors.New("it is the chain of eras of another charter")
+		return nil, errors.New("it is the chain of eras of another charter, so delete it if it is left over from that one")
 	}
 	r := codec.NewReader(rest)
 	for r.Len() > 0 && r.Err() == nil {

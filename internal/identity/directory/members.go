@@ -23,7 +23,7 @@ func LoadCommittee(c *charter.Charter, erasFile string) (*charter.Committee, err
 	if errors.Is(err, fs.ErrNotExist) {
 		return c.Founding(), nil
 	} else if err != nil {
-		return nil, fmt.Errorf("%w; copy the file again from an operator", err)
+		return nil, fmt.Errorf("%w; any operator has this group's, if its members have changed", err)
 	}
 	return committee, nil
 }
