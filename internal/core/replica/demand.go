@@ -48,6 +48,8 @@ type demand struct {
 
 	setting  treasury.ClockSetting // the signer's
 	setAfter uint64                // its last round before that
+	read     treasury.ClockSetting // the latest, which is near that
+	readAt   int64                 // by the wall clock
 }
 
 // wantsRound reports whether the signer should make a block. When nothing is pending, the group falls silent.
@@ -79,13 +81,21 @@ func (d *demand) endsGathering(now time.Time) bool {
 
 // endsReview is the same for the wait of a pending or held request.
 func (d *demand) endsReview(now time.Time) bool {
-	at, awaited := d.plan.Status().Members[d.self].Alarm.Due(now, d.cfg.uptime())
+	alarm := &d.plan.Status().Members[d.self].Alarm
+	if !alarm.IsSet() { // to read the uptime takes a system call
+		return false
+	}
+	at, awaited := alarm.Due(now, d.cfg.uptime())
 	return awaited && d.Reached(now, at)
 }
 
 // owesReading reports whether the order has not heard the signer's clocks for a while, though they time a wait.
 func (d *demand) owesReading(now time.Time) bool {
-	at, awaited := d.plan.Status().Members[d.self].Reading.NextDue(now, d.cfg.uptime())
+	reading := &d.plan.Status().Members[d.self].Reading
+	if !reading.TimesWait() {
+		return false
+	}
+	at, awaited := reading.NextDue(now, d.cfg.uptime())
 	return awaited && d.Reached(now, at)
 }
 
@@ -95,12 +105,21 @@ func (d *demand) clockWasSet(now time.Time) bool {
 	if d.cfg.Uptime == nil || !d.plan.Status().TakesUptime {
 		return false
 	}
-	setting := treasury.SettingOf(max(now.UnixMilli(), 0), d.cfg.Uptime())
+	setting := d.clockSetting(now)
 	if !setting.Near(d.setting) {
 		d.setting, d.setAfter = setting, d.order.Last()
 	}
 	ordered := d.plan.Status().Members[d.self]
 	return ordered.ClockRound <= d.setAfter && !setting.Near(ordered.Clock)
+}
+
+// clockSetting reads the uptime only once the wall clock has moved by more than keepSetting. Any step that counts is far longer.
+func (d *demand) clockSetting(now time.Time) treasury.ClockSetting {
+	const keepSetting = 100 // milliseconds
+	if clock := now.UnixMilli(); clock < d.readAt || clock > d.readAt+keepSetting || d.readAt == 0 {
+		d.read, d.readAt = treasury.SettingOf(max(clock, 0), d.cfg.Uptime()), clock
+	}
+	return d.read
 }
 
 // awaitsSightings reports whether it is time to fetch the peers' news for a waiter. They have none, and

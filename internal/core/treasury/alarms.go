@@ -105,6 +105,9 @@ func (t *Treasury) Alarm(member int) Alarm {
 	return a
 }
 
+// IsSet reports whether a block is awaited.
+func (a Alarm) IsSet() bool { return a.rings || a.deadline != noDeadline }
+
 // Due returns when the member, whose clocks read now and up, must make that block, if it must.
 func (a Alarm) Due(now time.Time, up uptime.Reading) (at time.Time, awaited bool) {
 	if a.rings {

@@ -57,6 +57,9 @@ func (t *Treasury) LastReading(member int) LastReading {
 	return LastReading{g.steady.stamps[member], true}
 }
 
+// TimesWait reports whether [LastReading.NextDue] awaits a block.
+func (r LastReading) TimesWait() bool { return r.timesWait }
+
 // NextDue returns when the member, whose clocks read now and up, must make a block only to have them read.
 func (r LastReading) NextDue(now time.Time, up uptime.Reading) (at time.Time, awaited bool) {
 	unread := stamp{clock: now.UnixMilli(), uptime: up}.uptimeSince(r.stamp)
