@@ -228,6 +228,7 @@ func (r *Replica) Events(now time.Time, stream *EventStream, after uint64) (even
 	if err != nil {
 		return nil, after, false, err
 	}
+	r.running.heldUp = r.running.heldUp || stream.awaited != nil
 	return events, next, next < until && stream.awaited == nil, nil
 }
 
@@ -238,6 +239,17 @@ func (r *Replica) Confirmations(after uint64, s access.Scope) (records []request
 	if err != nil {
 		return nil, after, false, r.ReadFailed(err)
 	}
-	heldUp := len(records) == 0 && r.running.plan.Lent()
-	return records, next, next < r.running.confirmations.chain.Attested() && !heldUp, nil
+	more = next < r.running.confirmations.chain.Attested()
+	if more && len(records) == 0 { // only a loan stops it short
+		r.running.heldUp, more = true, false
+	}
+	return records, next, more, nil
+}
+
+// TakeHeldUp reports whether a loan that has ended has kept [Replica.Events] or [Replica.Confirmations] waiting, and forgets that.
+func (r *Replica) TakeHeldUp() (heldUp bool) {
+	if s := r.running; s != nil && !s.plan.Lent() {
+		heldUp, s.heldUp = s.heldUp, false
+	}
+	return heldUp
 }

@@ -2,6 +2,7 @@ package signer
 
 import (
 	"context"
+	"testing"
 	"time"
 
 	"quorate/internal/core/plan"
@@ -14,4 +15,16 @@ func (s *Signer) Presave(ctx context.Context) error {
 		l.replica.Read(now, save, func(err error) { answer(struct{}{}, err) })
 	})
 	return err
+}
+
+// HasLent reports whether an epoch has left the signer's loop.
+func (s *Signer) HasLent(ctx context.Context) (bool, error) {
+	return ask(ctx, s, func(l *loop, _ time.Time, answer func(bool, error)) { answer(l.loans.due != nil, nil) })
+}
+
+// LendEveryEpoch holds for the signers that a test starts.
+func LendEveryEpoch(t *testing.T) {
+	usual := lendFrom
+	t.Cleanup(func() { lendFrom = usual })
+	lendFrom = 1
 }
