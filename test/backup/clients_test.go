@@ -36,6 +36,7 @@ type backEnd struct {
 }
 
 func (g group) newBackEnd() *backEnd {
+	g.UseTLS()
 	b := &backEnd{group: g, dir: g.T.TempDir()}
 	g.Must(os.CopyFS(filepath.Join(b.dir, "charters"), os.DirFS(filepath.Join(g.Dir, "charters"))))
 	for _, name := range []string{"directory.toml", "requester.pem"} {
@@ -56,7 +57,7 @@ func (b *backEnd) lists() (paid, events []string) {
 	return slices.Clone(b.paid), slices.Clone(b.events)
 }
 
-// payWhileAllAreReplaced fails if any call does, or unless each payment has its one event. Only the cards have the
+// payWhileAllAreReplaced fails if any call does, or unless each payment has its one event. One member first rotates its identity. Only the cards have the
 // newcomers' addresses, and each leaver stops as soon as the back end has paid without it.
 func (b *backEnd) payWhileAllAreReplaced(pay func(id string) error) {
 	ctx, stop := context.WithCancel(b.Ctx)
@@ -73,6 +74,10 @@ func (b *backEnd) payWhileAllAreReplaced(pay func(id string) error) {
 		}
 		return nil
 	})
+	card, rotated := b.Rotate(0)
+	b.voteFor(0, card, without(b.All, 0))
+	b.AwaitReady(b.All...)
+	rotated()
 	for _, seat := range b.All {
 		leaver := b.replace(seat, seat == 6, without(b.All, seat))
 		before, _ := b.lists()
@@ -145,7 +150,7 @@ func TestAGatewayFailsNoCallWhileAllSevenAreReplaced(t *testing.T) {
 	again, err := b.post(listen, "order-0")
 	g.Must(err)
 	g.Do(present, "receipt", g.Write(again))
-	require.Equal(t, 7, strings.Count(g.Read(gateway.LogFile()), "the group's members have changed"))
+	require.Equal(t, 8, strings.Count(g.Read(gateway.LogFile()), "the group's members have changed"))
 	g.Finish()
 }
 

@@ -71,13 +71,31 @@ func (g *Group) Admit(leaver int, lost bool) (newcomer int, card string) {
 	g.Must(os.WriteFile(config, []byte(nextKeys.ReplaceAllString(text, "")), 0o600))
 	g.Must(os.WriteFile(g.path(name, "admin.token"), []byte(g.Read(g.path(g.host(leaver), "admin.token"))), 0o600))
 	g.Detach(newcomer)
-	args := []string{"--peer", g.endpointAfter(config, "[peer]"), "--api", "http://" + g.endpointAfter(config, "[api]")}
+	scheme := "http://"
+	if strings.Contains(text, apiTLS) {
+		scheme = "https://"
+	}
+	args := []string{"--peer", g.endpointAfter(config, "[peer]"), "--api", scheme + g.endpointAfter(config, "[api]")}
 	if !lost {
 		handed := g.T.TempDir()
 		g.Do(Present, "keygen", "wallet", g.Key(leaver), "--dir", handed, "--new-passphrase-file", g.passphrase())
 		args = append(args, "--wallet", filepath.Join(handed, "wallet.key"))
 	}
 	return newcomer, g.keygen(name, g.Key(newcomer), args...)
+}
+
+const apiTLS = "[api]\ntls = true\n"
+
+// UseTLS restarts the signers so that clients must pin their identities, as they do beyond loopback.
+func (g *Group) UseTLS() {
+	g.Kill(g.All...)
+	for _, member := range g.All {
+		config := g.path(g.host(member), "signer.toml")
+		g.Must(os.WriteFile(config, []byte(strings.Replace(g.Read(config), "[api]\n", apiTLS, 1)), 0o600))
+	}
+	g.Must(os.WriteFile(g.Directory(), []byte(strings.ReplaceAll(g.Read(g.Directory()), "http://", "https://")), 0o600))
+	g.Start(Present, g.All...)
+	g.AwaitReady(g.All...)
 }
 
 // Swap has a seat's number stand for its newcomer from now on, and the newcomer's for the leaver.
