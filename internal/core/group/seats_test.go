@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"crypto/sha512"
+	"fmt"
 	"log/slog"
 	"slices"
 	"testing"
@@ -132,6 +133,23 @@ func TestADiskJoinsOnlyALaterCommitteeOfItsOwnChain(t *testing.T) {
 	require.False(t, TookPart(disk))
 	require.Error(t, Join(disk, one.Committee))
 	require.ErrorIs(t, Join(disk, seven.Replacing(5, "eve").Replacing(4, "fay").Committee), charter.ErrFork)
+}
+
+func TestTheLongestChainFitsASuperblock(t *testing.T) {
+	g := seven
+	for era := uint64(1); ; era++ {
+		next := g.Heir(0, fmt.Sprint(era))
+		if g.Committee.Check(g.Replacement(0, "signer0", next)) != nil {
+			break
+		}
+		g = g.Seating(charter.Transition{Era: era}, "signer0", next)
+	}
+	folder, err := store.Open(t.TempDir(), store.Options{Log: slog.New(slog.DiscardHandler), Owner: store.Owner{Kind: store.Signer}})
+	require.NoError(t, err)
+	const owners = 12 << 10 // for the machine's own facts, such as a milestone of 8 KiB
+	e := FirstEra(g.Committee)
+	require.NoError(t, folder.Facts.Put(store.Changes{store.Era: e.append(nil), factProofs: make([]byte, maxProofBytes), "rest": make([]byte, owners)}))
+	require.NoError(t, folder.Close())
 }
 
 func TestANewIdentityInheritsNoLapse(t *testing.T) {

@@ -103,7 +103,7 @@ func TestAChangeIsRefusedBeforeTheChainOutgrowsItsRoom(t *testing.T) {
 		}
 		g = g.Seating(charter.Transition{Era: uint64(links + 1)}, "signer0", keys)
 	}
-	require.GreaterOrEqual(t, links, 75)
+	require.GreaterOrEqual(t, links, 60)
 	_, err := g.Charter.Founding().Follow(g.Committee.Chain())
 	require.NoError(t, err)
 }

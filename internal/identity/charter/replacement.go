@@ -21,7 +21,7 @@ type Hints struct {
 // MaxHint is the longest hint, in bytes.
 const MaxHint = 127
 
-func (h Hints) check() error {
+func (h Hints) checkHints() error {
 	unprintable := func(r rune) bool { return r <= ' ' || r > '~' }
 	if max(len(h.Peer), len(h.API)) > MaxHint || strings.ContainsFunc(h.Peer+h.API, unprintable) {
 		return fmt.Errorf("an address on a card has up to %d characters of printable ASCII, and no space", MaxHint)
@@ -111,7 +111,7 @@ func (c *Committee) Check(p *Replacement) error {
 	if holders := len(next.Holders()); holders < group.Threshold {
 		return fmt.Errorf("only %d members would hold a key of the wallet, and a payment needs %d; %s must get the wallet key of this seat", holders, group.Threshold, m.Name)
 	}
-	if c.chainSize()+next.began.size(group) > MaxChainSize {
+	if c.chainSize()+next.began.size(group) > chainRoom {
 		return errors.New("the group has changed its members as often as its chain of eras has room for; go on by a succession")
 	}
 	if exposed := next.Exposed(); !p.Exposed && c.departs(p.Seat, m) && exposed+group.Liars() >= group.Threshold {
@@ -126,7 +126,7 @@ func (c *Committee) checkNewcomer(seat int, m Member) error {
 	if seat < 0 || seat >= len(c.members) {
 		return fmt.Errorf("the charter has no member %d", seat)
 	}
-	if err := cmp.Or(CheckName(m.Name), checkKey(m.Identity), m.Hints.check()); err != nil {
+	if err := cmp.Or(CheckName(m.Name), checkKey(m.Identity), m.checkHints()); err != nil {
 		return err
 	}
 	if !m.Wallet.Valid() {

@@ -47,8 +47,11 @@ type Signature struct {
 }
 
 const (
-	// MaxChainSize bounds an encoded chain, which a data folder keeps in its superblock. At 5-of-7 it has room for about 75 links.
+	// MaxChainSize bounds an encoded chain that is read.
 	MaxChainSize = 40 << 10
+	// chainRoom bounds one that is made, to about 60 links at 5-of-7. A data folder keeps it in a superblock of 64 KiB, in
+	// which proofs and a milestone may take 24.
+	chainRoom = 32 << 10
 
 	chainHeader      = "quorate eras 1\n"
 	transitionFormat = 1 // one that changes wallets needs the next
