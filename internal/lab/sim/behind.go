@@ -12,7 +12,7 @@ import (
 // in each range but that of the old plans. The other seeds are on record, and must draw what they did.
 const firstBehind = 78_000_000
 
-func (w *world) writesBehind() bool { return w.Seed%1e9/1e6 == firstBehind/1e6 && !w.upgrades() }
+func (w *world) writesBehind() bool { return w.inMillion(firstBehind) && !w.upgrades() }
 
 // behindState is a [store.Deferrer] for one process. If that ends first, the write is lost.
 type behindState struct {

@@ -11,7 +11,7 @@ import (
 // are reported briefly, and liars forge such reports. The other seeds are on record, and must draw what they did.
 const firstWide = 77_000_000
 
-func (w *world) drawsWide() bool { return w.Seed%1e9/1e6 == firstWide/1e6 && !w.upgrades() }
+func (w *world) drawsWide() bool { return w.inMillion(firstWide) && !w.upgrades() }
 
 // forgeBriefs returns what a liar reports in place of its true reports. All liars make up the same entry.
 func (w *world) forgeBriefs(genuine []treasury.Report, madeUp treasury.Report) []treasury.Report {

@@ -16,7 +16,7 @@ import (
 
 // hasControls reports whether large requests are reviewed, and any may be cancelled. That is so in the fifth million
 // of each range of seeds, except where the group begins under an earlier plan.
-func (w *world) hasControls() bool { return w.Seed%1e9/1e6 == 4 && !w.upgrades() }
+func (w *world) hasControls() bool { return w.inMillion(4_000_000) && !w.upgrades() }
 
 // control is what people have done about one request.
 type control struct {

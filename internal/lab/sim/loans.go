@@ -9,7 +9,7 @@ const firstLoans = 79_000_000
 
 // lendFrom returns a run's [group.Limits.LendFrom]. Some lend every epoch, some only those with requests, and a few none.
 func (p *process) lendFrom() int {
-	if p.w.Seed%1e9/1e6 != firstLoans/1e6 {
+	if !p.w.inMillion(firstLoans) {
 		return 0
 	}
 	return [...]int{1, 1, 1, 1, 1, 600, 600, 0}[p.life%8]

@@ -19,6 +19,13 @@ const firstReplacing = 83_000_000
 
 func (w *world) changesSeats() bool { return w.Seed%1e9/1e6 == firstReplacing/1e6 }
 
+// inMillion reports whether a run has the feature of the million seeds from first on. In the second half of the seeds that
+// change seats, each run has each such feature by an even chance.
+func (w *world) inMillion(first uint64) bool {
+	mixes := w.changesSeats() && w.Seed%1e6 >= 500_000
+	return w.Seed%1e9/1e6 == first/1e6 || mixes && (w.Seed*0x9e3779b97f4a7c15)>>(40+first/1e6%16)&1 == 1
+}
+
 // A departure says how a seat changes hands.
 type departure string
 
@@ -167,8 +174,7 @@ func (n *node) takeKeys() {
 // destroy their old identity before their signer has seen its end.
 func (n *node) join() {
 	w := n.w
-	own, err := group.CommitteeOf(n.disk.Facts.Get(store.Era), n.known)
-	must(err)
+	own := n.diskCommittee()
 	if own.Era() > n.known.Era() { // as after a restore
 		n.known = own
 	}
@@ -183,6 +189,12 @@ func (n *node) join() {
 		must(n.disk.Convert(store.EmptyLogs, func(draft store.Disk) error { return group.Join(draft, n.known) }))
 	})
 	n.followConversion()
+}
+
+func (n *node) diskCommittee() *charter.Committee {
+	c, err := group.CommitteeOf(n.disk.Facts.Get(store.Era), n.known)
+	must(err)
+	return c
 }
 
 func (n *node) holdsSeatIn(c *charter.Committee) bool {

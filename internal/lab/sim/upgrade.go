@@ -72,7 +72,7 @@ func (n *node) cutConfig(life uint64, draft bool) cut.Config {
 		word += " " + cut.NeverRestored
 	}
 	return cut.Config{Draft: draft, Word: word, Config: group.Config{
-		Charter: w.group.Charter, Identity: w.group.Keys[n.member].Identity, Incarnation: life, Limits: w.limits.Limits, Log: slog.New(slog.DiscardHandler),
+		Charter: w.group.Charter, Identity: n.keys.Identity, Incarnation: life, Limits: w.limits.Limits, Log: slog.New(slog.DiscardHandler),
 	}}
 }
 
@@ -80,7 +80,7 @@ func (n *node) cutConfig(life uint64, draft bool) cut.Config {
 func (n *node) startCut() bool {
 	w := n.w
 	era, err := group.DecodeEra(n.disk.Facts.Get(store.Era))
-	if must(err); !w.upgrades() || !cut.Pending(w.group.Charter, era) {
+	if must(err); !w.upgrades() || !cut.Pending(w.group.Charter, era) || !n.holdsSeatIn(w.group.Committee.At(0)) {
 		return false
 	}
 	c, disk := &cutter{node: n, life: 1 + uint64(w.rng.Uint32()>>1), stage: "in the old order"}, n.disk

@@ -96,7 +96,7 @@ func (n *node) checkBacked(peer int, sent replica.Message) {
 	switch m := sent.(type) {
 	case *order.Block:
 		if m.Author == n.member && n.era.offset+m.Round > v.sent {
-			if v.sent = n.era.offset + m.Round; !v.harmed && n.replacedAt == 0 && !n.w.rotten && !n.diverged && n.w.oneIn(8) {
+			if v.sent = n.era.offset + m.Round; !v.harmed && n.replacedAt == 0 && !n.w.rotten && !n.diverged && n.w.triesRestore() {
 				n.checkRestorable(v.sent)
 			}
 		}
@@ -117,13 +117,19 @@ func (v *vault) holds(text []byte) bool {
 	return has("log/head") || slices.ContainsFunc(v.Names(), has)
 }
 
+// triesRestore samples ever more thinly. A restore costs as much as hundreds of blocks, and a client that must outwait a
+// volume window keeps the rounds going for thousands.
+func (w *world) triesRestore() bool { return w.oneIn(8 << (w.Reached[restoreTried] / 500)) }
+
+const restoreTried = "backup: tried as a block was sent"
+
 // checkRestorable checks that a signer which says that it is backed could be restored as far as its block of a round.
 func (n *node) checkRestorable(round uint64) {
 	w, disk := n.w, n.w.newDisk()
 	if n.process == nil || n.unbacked() || n.vault.Err != nil {
 		return
 	}
-	w.count("backup: tried as a block was sent")
+	w.count(restoreTried)
 	var r *replica.Replica
 	_, err := n.readVault(disk)
 	if err == nil {
@@ -400,7 +406,7 @@ func (n *node) harmedUnseen() bool {
 		n.w.count("backup: harmed, and lapsed too")
 		return false
 	}
-	for _, peer := range n.w.nodesWhere(func(peer *node) bool { return peer != n }) {
+	for _, peer := range n.w.nodesWhere(func(peer *node) bool { return peer != n && peer.holdsSeatIn(peer.diskCommittee()) }) {
 		r, err := peer.inspect(peer.disk.Clone())
 		if must(err); r.Treasury() != nil && n.w.eraOf(peer.disk).offset+r.Report(peer.clock()).Latest[n.member] > max(contents.Round, n.w.latestEra().start()) {
 			return false
