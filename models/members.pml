@@ -1,5 +1,5 @@
-/* Ending an era, with a change of one member. The program has the hand-over, but always keeps its members: it has no
- * leaver or newcomer, its statements name no era, and it has none of the rules of AWAY.
+/* Ending an era, with a change of one member. The program's statements name their committee, which is their era here.
+ * Its eras that keep the members are the easier case, since each signer carries its mark along.
  *
  * The default run is one hand-over, from a leaver to a newcomer. Each era has one true order; the other models show
  * why. One request and one confirmation may come at any point. Whatever was signed may reach anyone at any time,
@@ -72,7 +72,7 @@ bool acknowledged, told, certified;
 #define MAY_ATTEST (!APPLIED(me, closing_in) || APPLIED(me, confirmed_in))
 #endif
 
-#ifdef BUG_ERA_UNNAMED /* as receipts are checked today */
+#ifdef BUG_ERA_UNNAMED
 #define NAMES_OLD_ERA true
 #else
 #define NAMES_OLD_ERA (me.era == OLD)
@@ -262,7 +262,7 @@ byte known;          /* the client's */
 byte era;
 bool allowed;
 
-#ifdef BUG_CHARTERS_KEYS /* as checkEra has it today */
+#ifdef BUG_CHARTERS_KEYS
 #define TRUSTED 0
 #else
 #define TRUSTED known
