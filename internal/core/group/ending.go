@@ -93,7 +93,7 @@ type ending struct {
 func (m *Member) Endorse() {
 	m.signNextEra()
 	n := &m.ending
-	if own := n.unsent; own != nil && m.backing.bearsOut(n.ask) {
+	if own := n.unsent; own != nil && m.backing.bearsOut(n.ask) && m.canWelcome() {
 		n.unsent = nil
 		n.hear(m.self, own)
 		m.Broadcast(m.peers, Encode(Endorsement(*own)))

@@ -52,6 +52,16 @@ func replacementAtEnd(pages store.Reader) (p *charter.Replacement, err error) {
 	return p, corrupt("the era's end", r.Close())
 }
 
+// canWelcome reports whether the member will be an intact peer for any newcomer of the era that it proposes. One whose
+// disk was emptied must first recover while the leaver is there, or it and the newcomer might each need the other.
+func (m *Member) canWelcome() bool {
+	integrity := m.recovery.integrity
+	if g := m.recovery.gaps; g != nil { // they end with the era's logs
+		integrity = g.integrity
+	}
+	return m.ending.replaces == nil || integrity == Intact
+}
+
 // sign returns the member's endorsement of the era that it proposes.
 func (n *ending) sign() *receipt.Statement {
 	if n.replaces == nil {

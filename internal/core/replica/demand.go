@@ -55,7 +55,7 @@ type demand struct {
 // wantsRound reports whether the signer should make a block. When nothing is pending, the group falls silent.
 func (d *demand) wantsRound(now time.Time) bool {
 	if _, ended := d.standing.Ended(); ended { // its peers may need its blocks to get there
-		return d.order.Active()
+		return d.order.Active() || d.standing.Stage() == group.Settling
 	}
 	if d.endsReview(now) || d.owesReading(now) || d.clockWasSet(now) || d.pressed() || d.endsGathering(now) || d.awaitsSightings(now) {
 		return true

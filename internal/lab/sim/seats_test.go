@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"quorate/internal/core/group"
+	"quorate/internal/core/replica"
 )
 
 // replace changes a seat, through the first signer that runs, and waits until its new holder is ready.
@@ -87,4 +90,32 @@ func TestNoSignerShowsAnEarlierCommitteesMilestone(t *testing.T) {
 	c.replace(6, willing)
 	require.Nil(t, c.nodes[0].process.replica.Milestone())
 	require.NoError(t, c.nodes[0].parser().Verifier.CheckMilestone(c.refuse()))
+}
+
+// In 2-of-3 a signer with an empty disk needs both of its peers, so it and a newcomer would wait for each other for ever.
+func TestAnEmptiedSignerRecoversBeforeItLetsASeatChange(t *testing.T) {
+	t.Parallel()
+	c, genesis := foundCalmOf(t, shape{2, 3, 3, 1}, 1, 100)
+	for member := range c.size {
+		c.addNode(member, genesis.Clone())
+	}
+	c.play(2 * time.Second)
+	c.setScript(func(_ *node, _ int, m replica.Message) replica.Message {
+		if _, endorses := m.(group.Endorsement); endorses {
+			return nil
+		}
+		return m
+	})
+	c.approveThrough(c.nodes[0], c.replacement(2, willing))
+	c.play(2 * time.Second)
+	require.Contains(t, c.report(1).Detail, "the era has ended")
+
+	c.nodes[1].wipe()
+	c.nodes[1].start()
+	c.setScript(nil)
+	c.play(10 * time.Second)
+	c.makeRequests(1)
+	require.True(t, c.payEverything(), c.describe())
+	require.NoError(t, c.Err)
+	require.EqualValues(t, 1, c.report(2).Era)
 }
