@@ -70,3 +70,19 @@ No epoch can visit all treasuries to drop its approvals. A pause of the group al
 - **Blocks are checked with the cofactor, and OpenSSL checks without.** One liar's signature in a link would have locked Python's client out for good. Endorsements are checked without.
 - **A latecomer asks its peers about its milestone before it follows an era.** Another committee can't trust that milestone, and may have no link to it. It follows, and then judges the copied
   state itself. That finds a group that went back in time, but only this signer halts, and its old state is gone by then.
+
+## What the simulation found
+
+About 2,500 new seeds changed seats, in all ranges, most of them before the last mend below. Three in four or more changed at least one seat.
+
+| seed | what failed | cause |
+|---|---|---|
+| 450083000093 | A group of 2-of-3 stood for ever. | **A real stall.** A signer lost its disk after it had said *ready*, copied the last state and signed the change. It and the newcomer then each needed the other to recover. Such a signer now recovers first, while the leaver is there. That needed rounds in an era that has ended, which a settling signer had not asked for. A disk that is lost after its signature still counts together with the newcomer. |
+| 83500436 | A refusal seemed to be on one disk only. | The check's mistake. The operators' votes to cancel were in the era's first state, and it looked for them only in the logs. |
+| 83000498 | The rounds never stopped. | Two liars ran twice, and kept asking for rounds. No era had ended and none was closing, so this older pattern needs neither. Nothing was changed. |
+| 700080000113 | It seemed never to end. | The clients were rightly told to outwait a volume window, and asked again ten times a second. The check restored a backup at every eighth block, for 20 to 50 ms each. It now samples more thinly as a run goes on, and the seed passes in 86 s. |
+
+The other failures were the simulation's own ignorance: of a newcomer that has no backup yet, that counts as rebooted, or that has no old folder to upgrade.
+
+Ten bugs were planted, as `experiments/planted/seat-*`. Directed tests catch all ten. The first 40 seeds catch four: `blocks-unnamed`, `first-proof`, `keyless-signs` and `unchecked`.
+The seeds have no third liar after a leaver, so only directed tests show what vacating a seat is for.

@@ -303,7 +303,15 @@ func (n *node) holds(r *withdrawal) bool {
 	}
 	must(err)
 	record, err := t.Lookup(r.requester, r.id)
-	return err == nil && record.Status != request.Unknown
+	return err == nil && (record.Status != request.Unknown || r.barred && awaitsCancel(t, r))
+}
+
+// awaitsCancel reports whether a state has the operators' votes to cancel r. Their blocks may be of an era that has ended.
+func awaitsCancel(t *treasury.Treasury, r *withdrawal) bool {
+	a, err := t.Account(r.treasury)
+	return err == nil && slices.ContainsFunc(a.Rules().Pending, func(p treasury.PendingChange) bool {
+		return p.Change.Cancels != nil && slices.Contains(p.Change.Cancels.IDs, r.id)
+	})
 }
 
 // checkState checks that a signer gives up its state only for another.

@@ -119,3 +119,29 @@ func TestAnEmptiedSignerRecoversBeforeItLetsASeatChange(t *testing.T) {
 	require.NoError(t, c.Err)
 	require.EqualValues(t, 1, c.report(2).Era)
 }
+
+// Those backups have the era's last state only as history. Were it left behind with the logs, nobody would have it.
+func TestAGroupThatIsRestoredFromBeforeAChangeKeepsItsStateWhenItLearnsOfThat(t *testing.T) {
+	t.Parallel()
+	c := newBacked(t)
+	c.payNew(1)
+	c.approveThrough(c.nodes[0], c.replacement(6, willing))
+	for end := c.now + 10*time.Second; len(c.eras) == 0; c.play(10 * time.Microsecond) {
+		require.Less(t, c.now, end, c.describe())
+	}
+	c.keepDown(0, 1, 2, 3, 4, 5, 6)
+	for _, n := range c.nodes {
+		n.restoreVault()
+		require.Zero(t, c.eraOf(n.disk).number())
+	}
+	c.play(2 * time.Second) // each is given the chain
+	c.bringUp(0, 1, 2, 3, 4, 5, 6)
+	c.play(3 * time.Second)
+	require.NotNil(t, c.nodes[0].process.replica.Status(), c.describe())
+	c.vouch(0, 1, 2, 3, 4, 5)
+	c.play(5 * time.Second)
+	c.resumeAfterWords()
+	c.makeRequests(1)
+	require.True(t, c.payEverything(), c.describe())
+	require.NoError(t, c.Err)
+}
