@@ -73,7 +73,7 @@ No epoch can visit all treasuries to drop its approvals. A pause of the group al
 
 ## What the simulation found
 
-About 2,500 new seeds changed seats, in all ranges, most of them before the last mend below. Three in four or more changed at least one seat.
+About 3,000 new seeds voted on seats, across the ranges, before the first mend below. Another 210 ran after it, and passed. About three in four changed at least one seat.
 
 | seed | what failed | cause |
 |---|---|---|
