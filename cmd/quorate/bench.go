@@ -155,7 +155,7 @@ func (f *benchFlags) check() error {
 }
 
 func (f *benchFlags) run(ctx context.Context) error {
-	if err := f.check(); err != nil {
+	if err := cmp.Or(f.check(), f.layout.check(f.set)); err != nil {
 		return err
 	}
 	play := func(o bench.Options) (*report.Report, error) { return bench.Run(ctx, o, f.cluster) }
@@ -176,12 +176,9 @@ func (f *benchFlags) run(ctx context.Context) error {
 	if err != nil {
 		return exitError{err, exitUsage}
 	}
-	var outages []workload.Fault
-	if f.cluster.Layout, outages, err = f.layout.load(f.set); err != nil {
-		return err
+	if err := f.layout.apply(&f.cluster, w); err != nil {
+		return exitError{err, exitUsage}
 	}
-	w.Faults = append(w.Faults, outages...)
-	slices.SortStableFunc(w.Faults, func(a, b workload.Fault) int { return cmp.Compare(a.At, b.At) })
 	if f.writeTo != "" {
 		return w.Write(f.writeTo)
 	}

@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/spf13/pflag"
 
+	"quorate/internal/lab/bench"
 	"quorate/internal/lab/bench/layout"
 	"quorate/internal/lab/bench/workload"
 )
@@ -24,36 +26,35 @@ func (f *layoutFlags) declare(s *pflag.FlagSet) {
 	s.DurationVar(&f.returnAt, "return-at", 0, "when they start again (default: never)")
 }
 
-// load returns the layout, if there is one, and the faults that the flags add.
-func (f *layoutFlags) load(set *pflag.FlagSet) (l *layout.Layout, faults []workload.Fault, err error) {
+func (f *layoutFlags) check(set *pflag.FlagSet) error {
 	switch {
 	case f.name == "" && f.dead+f.drop != "":
-		return nil, nil, usageError("--dead and --drop need --layout")
+		return usageError("--dead and --drop need --layout")
 	case f.drop == "" && slices.ContainsFunc([]string{"drop-at", "return-at"}, set.Changed):
-		return nil, nil, usageError("--drop-at and --return-at need --drop")
+		return usageError("--drop-at and --return-at need --drop")
 	case f.dropAt < 0 || set.Changed("return-at") && f.returnAt <= f.dropAt:
-		return nil, nil, usageError("--drop-at cannot be negative, and --return-at must come after it")
-	case f.name == "":
-		return nil, nil, nil
+		return usageError("--drop-at cannot be negative, and --return-at must come after it")
 	}
-	if l, err = layout.Load(f.name); err != nil {
-		return nil, nil, exitError{err, exitUsage}
+	return nil
+}
+
+// apply gives the cluster its layout, if there is one, and the workload the faults of --drop.
+func (f *layoutFlags) apply(c *bench.Cluster, w *workload.Workload) (err error) {
+	if f.name == "" {
+		return nil
 	}
-	add := func(site string, at time.Duration, action workload.Action) {
-		if site != "" && err == nil {
-			fault := workload.Fault{At: at, Action: action}
-			fault.Signers, err = l.Signers(site)
-			faults = append(faults, fault)
-		}
+	if c.Layout, err = layout.Load(f.name); err == nil && f.dead != "" {
+		c.Dead, err = c.Layout.Signers(f.dead)
 	}
-	add(f.dead, 0, workload.Kill)
-	add(f.drop, f.dropAt, workload.Pause)
+	if err != nil || f.drop == "" {
+		return err
+	}
+	dropped, err := c.Layout.Signers(f.drop)
+	w.Faults = append(w.Faults, workload.Fault{At: f.dropAt, Action: workload.Pause, Signers: dropped})
 	if f.returnAt > 0 {
-		add(f.drop, f.returnAt, workload.Kill)
-		add(f.drop, f.returnAt, workload.Restart)
+		w.Faults = append(w.Faults, workload.Fault{At: f.returnAt, Action: workload.Kill, Signers: dropped},
+			workload.Fault{At: f.returnAt, Action: workload.Restart, Signers: dropped})
 	}
-	if err != nil {
-		return nil, nil, exitError{err, exitUsage}
-	}
-	return l, faults, nil
+	slices.SortStableFunc(w.Faults, func(a, b workload.Fault) int { return cmp.Compare(a.At, b.At) })
+	return err
 }

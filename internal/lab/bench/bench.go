@@ -51,6 +51,7 @@ type Options struct {
 // Cluster describes the cluster that Run makes.
 type Cluster struct {
 	Binary        string // the quorate program, of any release from 0.6.0; default this one
+	Dead          []int  // signers that are killed before the load, with a layout
 	Layout        *layout.Layout
 	SignerCores   int   // 0: not pinned
 	Groups        int   // that divide the treasuries; at least 1, and no more than those
@@ -108,10 +109,10 @@ func Run(ctx context.Context, o Options, c Cluster) (_ *report.Report, err error
 	if err := r.furnish(ctx, dir, c.founded(), c.Addresses); err != nil {
 		return nil, fmt.Errorf("before the start: %w", err)
 	}
-	if err := r.stage(ctx, cluster, links); err != nil {
+	r.injector = faults.NewInjector(cluster, network, filepath.Join(dir, "backups"))
+	if err := r.stage(ctx, cluster, links, c.Dead); err != nil {
 		return nil, fmt.Errorf("before the start: %w", err)
 	}
-	r.injector = faults.NewInjector(cluster, network, filepath.Join(dir, "backups"))
 	r.processes = func() []usage.Target { return processes(cluster) }
 	r.report.SignerCores = c.SignerCores
 	r.marks = c.marks(o.Workload.Faults)

@@ -79,13 +79,16 @@ func AwaitReady(ctx context.Context, c Running, patience time.Duration) error {
 		return err
 	}
 	defer r.close()
-	return r.eachGroup(ctx, r.awaitSigners)
+	return r.eachGroup(ctx, func(ctx context.Context, _ int, g *group) error { return r.awaitSigners(ctx, g, nil) })
 }
 
-// awaitSigners waits until each of a group's signers serves clients, and the group has caught up.
-func (r *run) awaitSigners(ctx context.Context, _ int, g *group) error {
+// awaitSigners waits until each of a group's signers that is not dead serves clients, and the group has caught up.
+func (r *run) awaitSigners(ctx context.Context, g *group, dead []int) error {
 	var asking errgroup.Group
 	for signer, s := range g.Signers {
+		if slices.Contains(dead, signer) {
+			continue
+		}
 		asking.Go(func() error {
 			err := r.retry(ctx, func(ctx context.Context) error {
 				_, err := g.client.StatusVia(ctx, signer, "ready")

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/url"
 	"slices"
@@ -62,25 +63,28 @@ func (r *relays) clientDialer(group *directory.Treasury) (dialer, error) {
 	}, r.err
 }
 
-// stage moves the hosts apart, and waits until every signer serves again. That comes last, since creating
+// stage moves the hosts apart, kills the dead, and waits until the rest serve again. That comes last, since creating
 // treasuries across continents would take a minute. The signers restart, so that they keep nothing which they measured before.
-func (r *run) stage(ctx context.Context, cluster *local.Cluster, links *relays) error {
-	if !links.layout.HasDistance() {
-		return nil
-	}
-	if err := cluster.StopSigners(); err != nil {
-		return err
-	}
-	links.network.Stage(links.layout)
-	for _, p := range cluster.Signers() {
-		if err := p.Restart(); err != nil {
+func (r *run) stage(ctx context.Context, cluster *local.Cluster, links *relays, dead []int) error {
+	if links.layout.HasDistance() {
+		err := cluster.StopSigners()
+		links.network.Stage(links.layout)
+		for _, p := range cluster.Signers() {
+			err = errors.Join(err, p.Restart())
+		}
+		if err != nil {
 			return err
 		}
+	} else if dead == nil {
+		return nil
 	}
 	if err := cluster.WaitReady(ctx); err != nil {
 		return err
 	}
-	return r.eachGroup(ctx, r.awaitSigners)
+	if err := r.injector.Apply(workload.Fault{Action: workload.Kill, Signers: dead}); err != nil {
+		return err
+	}
+	return r.eachGroup(ctx, func(ctx context.Context, _ int, g *group) error { return r.awaitSigners(ctx, g, dead) })
 }
 
 // marks returns the starts of the run's stretches, each with the layout's floor for the signers that are then up.
@@ -93,9 +97,13 @@ func (c Cluster) marks(schedule []workload.Fault) (marks []report.Mark) {
 	}
 	marks = append(marks, report.Mark{At: warmUp, After: "warm-up"})
 	slices.SortStableFunc(marks, func(a, b report.Mark) int { return int(a.At - b.At) })
-	marks = slices.Insert(marks, 0, report.Mark{After: c.Layout.Name})
+	first := report.Mark{After: c.Layout.Name}
+	if c.Dead != nil {
+		first.After += fmt.Sprint(" without ", c.Dead)
+	}
+	marks = slices.Insert(marks, 0, first)
 	for i, m := range marks {
-		marks[i].Floor, _ = c.Layout.Floor(downAt(schedule, m.At), c.Backup)
+		marks[i].Floor, _ = c.Layout.Floor(append(downAt(schedule, m.At), c.Dead...), c.Backup)
 	}
 	return marks
 }
