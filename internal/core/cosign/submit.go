@@ -15,6 +15,8 @@ const (
 	// The inputs on their way to the ledger are bounded, so that a backlog waits here and not on the link, where
 	// it would time out. The bound doubles after a prompt call that used it, and falls after a slow one.
 	leastUnderWay, firstUnderWay, mostUnderWay = 64, 256, 16 * submitInputs
+	// After a pause the link may be another. A shorter one may be just the time between two epochs of a distant group.
+	boundLasts = time.Second
 
 	// A call is prompt if it took little more than the quickest of the last few: the ledger may be far away.
 	promptMargin, farthest, recentCalls = time.Second / 2, 2 * time.Second, 16
@@ -31,6 +33,7 @@ type uplink struct {
 	calls   []call                    // oldest first
 	bound   int                       // on their inputs; 0 is firstUnderWay
 	times   []time.Duration           // of the latest calls that were answered
+	busyAt  time.Time                 // when a call was last under way
 	fullAt  time.Time                 // when a first try last had to wait for room
 	turn    int                       // which queue goes first
 	orphans map[bitcoin.TxID][]*entry // by the transactions whose outputs they spend
@@ -60,10 +63,13 @@ func (c *Cosigner) startSubmitting(now time.Time) {
 	for len(c.calls) > 0 && now.Sub(c.calls[0].started) >= slowCall {
 		c.endCall(now, c.calls[0].Job, false)
 	}
+	if len(c.calls) == 0 && c.bound > firstUnderWay && now.Sub(c.busyAt) > boundLasts {
+		c.bound = 0
+	}
 	bound := cmp.Or(c.bound, firstUnderWay)
 	picked, load := c.pickToSubmit(now, bound)
-	if load == 0 && bound > firstUnderWay { // the link may be another when it is next needed
-		c.bound = 0
+	if load > 0 {
+		c.busyAt = now
 	}
 	slices.SortFunc(picked, func(a, b *entry) int { return cmp.Compare(a.number, b.number) }) // parents first
 	var last *call

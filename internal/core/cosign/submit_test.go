@@ -118,3 +118,17 @@ func TestAChainAcrossQueuesReturnsInAFewCalls(t *testing.T) {
 		t.Errorf("it took %v", took)
 	}
 }
+
+// A distant group's epochs are large, and the link is idle between them.
+func TestEachEpochOfADistantGroupGoesToTheLedgerAtOnce(t *testing.T) {
+	const epoch, delay = 16 * firstUnderWay, 70 * time.Millisecond
+	l := &link{group: newGroup(6 * epoch), rate: 1000, delay: delay}
+	var took time.Duration
+	for l.committed = 0; l.committed < 6*epoch; l.run(t, 50*time.Millisecond) {
+		l.committed += epoch
+		took = l.drain(t)
+	}
+	if took > 3*delay/2 {
+		t.Errorf("the last took %v", took)
+	}
+}
