@@ -1,6 +1,9 @@
 package order
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// MaxFetch is the most blocks that one fetch names.
@@ -8,6 +11,8 @@ const (
 
 	fetchDelay    = 2 * time.Millisecond // a missing parent is usually already on its way
 	minFetchRetry = 20 * time.Millisecond
+	// answerLasts is for how long the time of an answer says something of the next.
+	answerLasts = 3 * time.Second
 	// fullRetry is when to ask again for a block that came, and found no room on a budget.
 	fullRetry = time.Second
 )
@@ -24,15 +29,27 @@ type fetcher struct {
 	wanted map[place]map[[32]byte]*want // by hash
 	serial uint64                       // of the latest want
 	queues []fetchQueue                 // by backer
+
+	answers    []answer      // by peer: its last
+	answerTime time.Duration // see [fetcher.noteAnswer]
+	answeredAt time.Time
+}
+
+// answer is how long a peer took to send a block that it was the first to be asked for.
+type answer struct {
+	took time.Duration
+	at   time.Time
 }
 
 // asking is the state of the search for one block.
 type asking struct {
-	peer   int // whom to ask next
-	tries  int
-	askAt  time.Time
-	queues Set   // where it is scheduled; nowhere while the block is here
-	index  []int // by queue
+	peer    int // whom to ask next
+	tries   int
+	first   int       // who was asked first
+	firstAt time.Time // zero until then
+	askAt   time.Time
+	queues  Set   // where it is scheduled; nowhere while the block is here
+	index   []int // by queue
 }
 
 // Fetch asks one peer for blocks.
@@ -42,7 +59,7 @@ type Fetch struct {
 }
 
 func newFetcher(d *dag, p *pacer) *fetcher {
-	f := &fetcher{dag: d, pacer: p, wanted: map[place]map[[32]byte]*want{}, queues: make([]fetchQueue, d.group.size())}
+	f := &fetcher{dag: d, pacer: p, wanted: map[place]map[[32]byte]*want{}, queues: make([]fetchQueue, d.group.size()), answers: make([]answer, d.group.size())}
 	for backer := range f.queues {
 		f.queues[backer].backer = backer
 	}
@@ -53,7 +70,7 @@ func newFetcher(d *dag, p *pacer) *fetcher {
 // the search so far, that peer is asked within one retry.
 func (f *fetcher) hasten(now time.Time, w *want, sender int) {
 	at := w.askAt
-	if w.queues == 0 || at.After(now.Add(f.fetchRetry())) || f.holdsUp(now, w) {
+	if w.queues == 0 || at.After(now.Add(f.fetchRetry(now))) || f.holdsUp(now, w) {
 		at = now.Add(fetchDelay + f.pacer.backlog)
 	}
 	w.peer, w.tries = sender, 0
@@ -92,18 +109,50 @@ func (f *fetcher) ask(now time.Time, w *want) Set {
 	if w.peer == f.self {
 		w.peer = peers.After(w.peer)
 	}
+	if w.firstAt.IsZero() {
+		w.first, w.firstAt = w.peer, now
+	}
 	asked := f.whomToAsk(now, w)
 	w.peer = peers.After(w.peer)
 	w.tries++
-	f.schedule(w, now.Add(f.fetchRetry()<<min(w.tries/f.group.size(), 5)))
+	f.schedule(w, now.Add(f.fetchRetry(now)<<min(w.tries/f.group.size(), 5)))
 	return asked
 }
 
-func (f *fetcher) fetchRetry() time.Duration { return max(3*f.pacer.RoundTime(), minFetchRetry) }
+// fetchRetry is how long an answer may take. A signer that is catching up has made no round to tell that by. Over a
+// long link it would ask for each block many times, and the copies would fill the link.
+func (f *fetcher) fetchRetry(now time.Time) time.Duration {
+	retry := max(3*f.pacer.RoundTime(), minFetchRetry)
+	if now.Sub(f.answeredAt) < answerLasts {
+		return max(retry, min(2*f.answerTime, fullRetry))
+	}
+	return retry
+}
+
+// noteAnswer times a block that may be the answer to a fetch. What counts is the longest recent time that no liars could
+// have set by themselves.
+func (f *fetcher) noteAnswer(now time.Time, sender int, ref Ref) {
+	if sender == ref.Author { // it may have been on its way
+		return
+	}
+	w := f.want(ref)
+	if w == nil || w.firstAt.IsZero() || w.first != sender {
+		return
+	}
+	f.answers[sender] = answer{now.Sub(w.firstAt), now}
+	times := make([]time.Duration, len(f.answers))
+	for peer, a := range f.answers {
+		if now.Sub(a.at) < answerLasts {
+			times[peer] = a.took
+		}
+	}
+	slices.Sort(times)
+	f.answerTime, f.answeredAt = times[f.group.Quorum-1], now
+}
 
 // holdsUp reports whether the rounds stand still, and w is for a block of one that is over.
 func (f *fetcher) holdsUp(now time.Time, w *want) bool {
-	return w.ref.Round <= f.top && now.Sub(f.peek(f.top).quorumAt) >= f.fetchRetry()
+	return w.ref.Round <= f.top && now.Sub(f.peek(f.top).quorumAt) >= f.fetchRetry(now)
 }
 
 // whomToAsk returns the peer whose turn it is. If an old block is holding up the rounds, it adds enough
