@@ -23,7 +23,7 @@ const (
 // LoadReport is what a signer says of itself in its blocks. A false one wins it work, or spares it some.
 type LoadReport struct {
 	Backlog  time.Duration // how far behind it is with signing
-	Distance time.Duration // its round trip to the ledger; zero if unknown
+	Distance time.Duration // its round trip to the ledger, plus that to the other signers if they are far; zero if unknown
 }
 
 // Roster is what the order has lately shown of each signer. It depends on the order alone, so
@@ -145,7 +145,7 @@ func (r *Roster) near(signers order.Set) order.Set {
 	return signers
 }
 
-// Reach returns the round trip to the ledger within which n of the signers that are present are known to lie.
+// Reach returns the distance within which n of the signers that are present are known to lie.
 func (r *Roster) Reach(n int) time.Duration {
 	distances, absent := make([]time.Duration, len(r.reports), charter.MaxSize), r.Absent()
 	for signer, c := range r.reports {

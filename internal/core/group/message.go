@@ -13,7 +13,7 @@ import (
 	"quorate/internal/identity/charter"
 )
 
-// Message is what signers send each other: an *order.Block, [Fetch], [FetchSince], [Lease], [Evidence],
+// Message is what signers send each other: an *order.Block, [Fetch], [FetchSince], [Lease], order.Sounding, [Evidence],
 // [Forecast], [PeerStatus], [Endorsement], [Era], catchup.Query or catchup.Reply.
 type Message any
 
@@ -65,6 +65,7 @@ const (
 	tagForecast
 	tagEndorsement
 	tagEra
+	tagSounding
 )
 
 // FirstFreeTag is the lowest first byte that the owner may give messages of its own.
@@ -83,6 +84,8 @@ func Encode(m Message) []byte {
 		return binary.AppendUvarint([]byte{tagFetchSince}, uint64(m))
 	case Lease:
 		return binary.AppendUvarint(codec.AppendInt([]byte{tagLease}, m.Author), m.Until)
+	case order.Sounding:
+		return m.Append([]byte{tagSounding})
 	case Forecast:
 		return append(binary.AppendUvarint([]byte{tagForecast}, m.Epoch), m.Digest[:]...)
 	case PeerStatus:
@@ -188,6 +191,8 @@ func (p *Parser) Decode(data []byte) (Message, error) {
 		m = FetchSince(order.ReadRound(r))
 	case tagLease:
 		m = Lease{Author: r.Int(len(p.Group.Keys) - 1), Until: order.ReadRound(r)}
+	case tagSounding:
+		m = p.Group.ReadSounding(r)
 	case tagForecast:
 		f := Forecast{Epoch: order.ReadRound(r)}
 		r.Fill(f.Digest[:])

@@ -14,6 +14,7 @@ type Proposal struct {
 	Content   Content      // as the [Codec] would decode Payload
 	Confirmed receipt.Head // of the owner's own chain, which the block attests beside the outcomes
 	Urgent    bool         // the payload is worth running rounds for
+	Sounds    bool         // every peer can read an [order.Sounding], so those may leave with the block
 }
 
 // Due takes whether the owner wants rounds, and reports whether to call [State.Propose] now. The group itself needs
@@ -47,7 +48,7 @@ func (s *State) Propose(now time.Time, p Proposal) (order.Ref, bool) {
 	s.storeAccepted()
 	s.storeBlock(b)
 	// A block stands for its whole history being on this disk.
-	s.made, s.unsent = b.Ref, hold(b, s.storage)
+	s.made, s.unsent, s.sounds = b.Ref, hold(b, s.storage), p.Sounds
 	s.nextAt = s.order.Next()
 	return b.Ref, s.err == nil
 }

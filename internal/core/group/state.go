@@ -31,6 +31,7 @@ type State struct {
 	signed            order.Ref // the last own block in the log, whether it was made in this run or not
 	durable           order.Ref // the last own block that a power loss can't take from there
 	unsent            held[order.Block]
+	sounds            bool // see [Proposal.Sounds]
 	awaitsCertificate bool // see [State.AwaitCertificate]
 
 	// These outlive it.
@@ -54,6 +55,8 @@ type Rounds interface {
 	RoundTime() time.Duration
 	QuorumTime() time.Duration
 	TransitTime() time.Duration
+	Far() bool
+	Reach() time.Duration
 }
 
 // Rounds returns a view of the order.
@@ -107,6 +110,9 @@ func (s *State) receive(now time.Time, from int, m Message) {
 		}
 		s.recovery.hearBlock(m) // even if it is of another history, and never accepted
 		s.recovery.backfill.hear(now, from, m)
+	case order.Sounding:
+		m.Peer = from
+		s.order.Hear(now, m)
 	case Forecast:
 		s.forecasts.hear(from, m)
 	case Evidence:

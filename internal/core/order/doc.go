@@ -9,6 +9,7 @@
 //   - dag (dag.go) holds the blocks, and shed.go drops the old ones;
 //   - committer (commit.go) orders them, and evidence.go lets a peer decide what only this signer has;
 //   - pacer (pace.go) times the signer's own blocks, and proposer (parents.go) picks their references;
+//   - cohorts (cohort.go) say whom distant signers keep step with, by what the sounder (sounding.go) measures;
 //   - waitlist (wait.go) holds blocks that lack parents, and fetcher (fetch.go, want.go, queue.go) asks for those;
 //   - relays (relay.go) goes around cut links;
 //   - budgets (budget.go), twinStore (twins.go) and stowage (stow.go) bound what liars can make a signer hold.

@@ -24,6 +24,26 @@ func (o *Orderer) QuorumTime() time.Duration { return o.pacer.roundTime }
 // have lately waited on average.
 func (o *Orderer) TransitTime() time.Duration { return o.pacer.TransitTime() }
 
+// Far reports whether rounds are long because the signers that a quorum needs are far apart.
+func (o *Orderer) Far() bool { return o.pacer.cohorts.current().members != 0 }
+
+// Reach returns the round trip from this signer to the farthest of those that keep step, or zero unless they are [Orderer.Far].
+// If it is not one of them, that includes the two rounds that its blocks wait longer.
+func (o *Orderer) Reach() time.Duration {
+	c := o.pacer.cohorts.current()
+	trip := min(reach(o.self, c.members, o.sounder.trip), farthest)
+	if !c.members.Has(o.self) {
+		trip += 2 * c.round
+	}
+	return trip
+}
+
+// Soundings returns those that are due. Call it after each of the signer's own blocks.
+func (o *Orderer) Soundings(now time.Time) []Sounding { return o.sounder.Soundings(now) }
+
+// Hear takes a peer's sounding.
+func (o *Orderer) Hear(now time.Time, m Sounding) { o.sounder.Hear(now, m) }
+
 // Abstain keeps the signer from making blocks up to round r, where an earlier incarnation of it may have
 // made some. It is refused, and reports false, where the group may need the signer's block.
 func (o *Orderer) Abstain(r uint64) bool { return o.pacer.Abstain(r) }

@@ -34,9 +34,9 @@ type proposer struct {
 	disownedFrom, disownedTo uint64 // the rounds of the own blocks that it has last let go of
 }
 
-// sign gives b its references, and seals it.
-func (p *proposer) sign(b *Block) {
-	b.Parents = p.chooseParents(b.Round).link()
+// sign gives b its references, and seals it. It supports the outsiders only if it needs them for a quorum.
+func (p *proposer) sign(b *Block, outsiders Set) {
+	b.Parents = p.chooseParents(b.Round, outsiders).link()
 	p.group.Seal(b, p.key)
 }
 
@@ -45,7 +45,7 @@ func (p *proposer) sign(b *Block) {
 // cost every round that wait by keeping silent. So would a dead peer.
 func (p *proposer) parentsDue(now time.Time, r uint64) time.Time {
 	if row := p.peek(r - 1); (row.authors|p.suspects()|p.absent()).Len() < p.group.size() && p.crowded() {
-		if at := row.quorumAt.Add(crowdedWait); at.After(now) && p.chooseParents(r).strained {
+		if at := row.quorumAt.Add(crowdedWait); at.After(now) && p.chooseParents(r, 0).strained {
 			return at
 		}
 	}
@@ -53,9 +53,9 @@ func (p *proposer) parentsDue(now time.Time, r uint64) time.Time {
 }
 
 // absent returns the signers that have no block in the last few rounds.
-func (p *proposer) absent() (s Set) {
-	for signer, round := range p.latest {
-		if round+absentRounds < p.top {
+func (d *dag) absent() (s Set) {
+	for signer, round := range d.latest {
+		if round+absentRounds < d.top {
 			s = s.With(signer)
 		}
 	}
@@ -118,7 +118,7 @@ func (p *proposer) crowded() bool {
 // chooseParents picks one block of each author in the round before r, and then the late blocks that
 // no block of this signer reaches yet, as far as the allowances go. It walks in vain a few times for
 // each author at most.
-func (p *proposer) chooseParents(r uint64) *choice {
+func (p *proposer) chooseParents(r uint64, outsiders Set) *choice {
 	p.visit++
 	c := &choice{proposer: p, round: r, stamp: p.visit, used: make([]int, p.group.size()), barred: p.overdrawn()}
 	var late []*vertex
@@ -132,7 +132,7 @@ func (p *proposer) chooseParents(r uint64) *choice {
 			late = append(late, v)
 		}
 	}
-	c.addQuorum()
+	c.addQuorum(outsiders)
 	slices.SortStableFunc(late, func(a, b *vertex) int { return cmp.Compare(b.Round, a.Round) })
 	// An author's newest block usually brings all its others. If it doesn't fit, the oldest may.
 	heavy := c.addLate(late, Everyone(p.group.size()))
@@ -144,12 +144,10 @@ func (p *proposer) chooseParents(r uint64) *choice {
 
 // addQuorum references the blocks of the round before that fit, and more if those are no quorum.
 // Nobody is shut out when the group needs it: an honest signer's history can be heavy too.
-func (c *choice) addQuorum() {
-	var left []*vertex
-	for _, v := range c.peek(c.round - 1).vertices {
-		if !c.add(v, false) {
-			left = append(left, v)
-		}
+func (c *choice) addQuorum(outsiders Set) {
+	left := c.addPunctual(^outsiders)
+	if len(c.parents) < c.group.Quorum {
+		left = append(left, c.addPunctual(outsiders)...)
 	}
 	short := min(c.group.Quorum-len(c.parents), len(left))
 	if short <= 0 {
@@ -169,6 +167,16 @@ func (c *choice) addQuorum() {
 		c.add(v, false)
 	}
 	c.strained = true
+}
+
+// addPunctual references the authors' blocks of the round before, and returns those that don't fit.
+func (c *choice) addPunctual(authors Set) (left []*vertex) {
+	for _, v := range c.peek(c.round - 1).vertices {
+		if authors.Has(v.Author) && !c.add(v, false) {
+			left = append(left, v)
+		}
+	}
+	return left
 }
 
 // addLate references the authors' blocks in turn, each author's until one doesn't fit. It returns the

@@ -133,7 +133,7 @@ func (rs *relays) passTo(peer int, r *route) {
 	}
 }
 
-// passTwins follows one of the signer's own blocks with those that it links of the [relays.twinners], if they are
+// passTwins follows one of the signer's own blocks with those that it links of the [dag.twinners], if they are
 // small. Peers may have been shown twins of those. A fetch would make every honest block a round trip
 // late, while the liars' own filled the quorums, and few slots would be decided.
 func (rs *relays) passTwins(own *Block) {
@@ -157,13 +157,13 @@ func (rs *relays) passTwins(own *Block) {
 }
 
 // twinners returns the peers that have signed twins in the last [twinRounds].
-func (rs *relays) twinners() (s Set) {
-	for author, pair := range rs.twins {
-		if pair[0] != nil && pair[0].Round+twinRounds > rs.top {
+func (d *dag) twinners() (s Set) {
+	for author, pair := range d.twins {
+		if pair[0] != nil && pair[0].Round+twinRounds > d.top {
 			s = s.With(author)
 		}
 	}
-	return s.Without(rs.self)
+	return s.Without(d.self)
 }
 
 func (rs *relays) Grant(l Lease) {

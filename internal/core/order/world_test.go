@@ -25,17 +25,25 @@ func testGroup(size, quorum int, depth uint64) (*Group, []ed25519.PrivateKey) {
 // world runs orderers over a network with the given one-way delays. Nodes beyond the group's size
 // are second copies of its first signers, so those sign twins.
 type world struct {
-	group  *Group
-	nodes  []*node
-	delay  func(from, to int) time.Duration // negative: lost
-	now    time.Time
-	flying []delivery
+	group   *Group
+	nodes   []*node
+	delay   func(from, to int) time.Duration // negative: lost
+	now     time.Time
+	flying  []delivery
+	falsify func(from int, m *Sounding) // may be nil
 }
 
 type node struct {
 	*Orderer
 	ordered []Ref
+	made    []timed
+	decided map[Ref]time.Time
 	decoded int // what its blocks are said to take in memory
+}
+
+type timed struct {
+	Ref
+	at time.Time
 }
 
 type delivery struct {
@@ -44,6 +52,7 @@ type delivery struct {
 	block    *Block
 	fetch    []Ref
 	lease    *Lease
+	sounding *Sounding
 }
 
 func newWorld(size, quorum, copies int, delay func(from, to int) time.Duration) *world {
@@ -92,6 +101,11 @@ func (w *world) deliver(d delivery) {
 	if d.lease != nil {
 		n.Grant(Lease{Peer: sender, Author: d.lease.Author, Until: d.lease.Until})
 	}
+	if d.sounding != nil {
+		m := *d.sounding
+		m.Peer = sender
+		n.Hear(w.now, m)
+	}
 	for _, ref := range d.fetch {
 		if b := n.Block(ref); b != nil {
 			w.send(delivery{from: d.to, to: sender, block: b})
@@ -100,9 +114,12 @@ func (w *world) deliver(d delivery) {
 }
 
 func (n *node) decide(now time.Time) {
+	if n.decided == nil {
+		n.decided = map[Ref]time.Time{}
+	}
 	for e, ok := n.Decide(now); ok; e, ok = n.Decide(now) {
 		for _, b := range e.Blocks {
-			n.ordered = append(n.ordered, b.Ref)
+			n.ordered, n.decided[b.Ref] = append(n.ordered, b.Ref), now
 		}
 	}
 }
@@ -116,6 +133,13 @@ func (w *world) step(i int) {
 		for peer := range Everyone(w.group.size()).Without(n.self).All() {
 			w.send(delivery{from: i, to: peer, block: b})
 		}
+		for _, m := range n.Soundings(w.now) {
+			if w.falsify != nil {
+				w.falsify(i, &m)
+			}
+			w.send(delivery{from: i, to: m.Peer, sounding: &m})
+		}
+		n.made = append(n.made, timed{b.Ref, w.now})
 	}
 	for _, l := range n.Leases() {
 		w.send(delivery{from: i, to: l.Peer, lease: &l})
@@ -153,7 +177,6 @@ func (w *world) check(t *testing.T, live Set, epochs uint64) {
 }
 
 func TestOrdersOnHardNetworks(t *testing.T) {
-	const ms = time.Millisecond
 	ring := func(near, far time.Duration) func(int, int) time.Duration {
 		return func(from, to int) time.Duration {
 			if hops := (from - to + 7) % 7; hops == 3 || hops == 4 {

@@ -31,7 +31,7 @@ func (h *healthCheck) check(now time.Time) (own Trouble, doubted order.Set) {
 	l.unsigning.note(now, h.standing.Settled() && !h.readiness.signing())
 	h.watchPlan(now)
 	doubted = h.watchPeers(now)
-	h.out.Silent = h.cosigner.Gone()
+	h.out.Silent, h.out.Reach = h.cosigner.Gone(), h.order.Reach()
 	l.rejoining = l.lag.trailing || !h.readiness.signing() && (l.rejoining || h.follower.Status().LeftBehind)
 	return h.ownTrouble(now), doubted
 }

@@ -90,6 +90,16 @@ func (m *meter) measure(now time.Time, planned treasury.Span) time.Duration {
 	return m.pace
 }
 
+// waitsForDistance reports whether rounds are long because signers are far apart, and there is CPU to spare in them.
+// Work that saves a message's delay then pays.
+func (m *meter) waitsForDistance() bool { return m.order.Far() && m.backlog < m.order.TransitTime()/2 }
+
+// collectingDistance is how much of a payment's way depends on its collector, there and back: the signatures come from
+// the other signers, and go on to the ledger.
+func (m *meter) collectingDistance() time.Duration {
+	return min(m.timing.distance+m.order.Reach(), cosign.MaxReported)
+}
+
 // LedgerRoundTrip takes the time that a trivial call to the ledger took. Signers near the ledger
 // collect the signatures. One slow call changes little, since it may be the signer that was busy.
 func (r *Replica) LedgerRoundTrip(d time.Duration) {

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"time"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store"
@@ -24,6 +25,7 @@ type Effects struct {
 	EndStream bool          // end the present stream of the ledger's feed, if there is one
 	Rounds    int           // how many blocks the signer has made, for [Replica.SetIdleDelay]
 	Silent    order.Set     // the peers whose blocks it has had to go on without, as advice for clients
+	Reach     time.Duration // likewise: see [order.Orderer.Reach]
 
 	// These are for a [ledger.Informed], and only on Bitcoin.
 	Applied    []ledger.Summary

@@ -260,16 +260,19 @@ func (p *process) advance(now time.Time) {
 		return
 	}
 	early := replica.Effects{Effects: group.Effects{Send: p.replica.Release(now)}}
+	soundings := p.takeSoundings(&early.Send)
 	if p.liar == nil && len(early.Send) > 0 {
 		p.checkTurn(early)
 		p.checkDurable(early)
 	}
 	p.sendAll(early.Send)
+	p.sound(soundings)
 	out, err := p.replica.Advance(now)
 	if err != nil {
 		p.stopped(err)
 		return
 	}
+	soundings = p.takeSoundings(&out.Send)
 	if p.liar == nil {
 		p.checkTurn(out)
 		p.checkDurable(out)
@@ -283,6 +286,7 @@ func (p *process) advance(now time.Time) {
 		p.noteReleases(t)
 	}
 	p.sendAll(out.Send)
+	p.sound(soundings)
 	if p.replica.Leaving() {
 		p.leave()
 		return

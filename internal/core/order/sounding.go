@@ -1,0 +1,156 @@
+package order
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"quorate/internal/base/codec"
+)
+
+const (
+	soundEvery = 200 * time.Millisecond
+	// A round trip is the least of so many samples, since a busy signer reads late and would seem far away.
+	keptTrips = 12
+	// staleSounding is when a sounding has been held too long to be echoed: two clocks' rates differ.
+	staleSounding = 2 * time.Second
+	// farthest caps what anybody reports, and so the waits that a liar can add.
+	farthest = 2 * maxRoundTime
+)
+
+// Sounding measures the round trip between two signers, and tells the sender's other measurements. Signers send them
+// only beside their blocks, so an idle group stays silent. Only timing rests on them.
+type Sounding struct {
+	Peer  int    // to whom it goes, or from whom it came
+	Stamp uint64 // the sender's clock, in microseconds
+	Echo  uint64 // the peer's last stamp, plus the time that the sender has held it; or zero
+	Survey
+}
+
+// Survey is what one signer has measured. It changes a figure only when that has moved well away, so that all
+// signers work with the same figures nearly all the time.
+type Survey struct {
+	Write time.Duration   // from signing a block until it may leave
+	Trips []time.Duration // by peer; zero if unknown
+}
+
+// sounder keeps every signer's last [Survey].
+type sounder struct {
+	self    int
+	surveys []Survey // by signer
+	changes uint64   // of those
+
+	origin time.Time // of the stamps
+	sentAt time.Time
+	write  time.Duration // smoothed
+	peers  []sounded
+}
+
+// sounded is the exchange with one peer.
+type sounded struct {
+	stamp   uint64
+	heardAt time.Time
+	trips   []time.Duration // the latest samples
+}
+
+func newSounder(size, self int) *sounder {
+	s := &sounder{self: self, surveys: make([]Survey, size), peers: make([]sounded, size)}
+	for i := range s.surveys {
+		s.surveys[i].Trips = make([]time.Duration, size)
+	}
+	return s
+}
+
+// stamp runs by the monotonic clock. It begins at the wall clock, so that no echo from an earlier run looks recent.
+func (s *sounder) stamp(now time.Time) uint64 {
+	if s.origin.IsZero() {
+		s.origin = now
+	}
+	return uint64(s.origin.UnixMicro() + now.Sub(s.origin).Microseconds())
+}
+
+func (s *sounder) Soundings(now time.Time) (due []Sounding) {
+	if since := now.Sub(s.sentAt); 0 <= since && since < soundEvery {
+		return nil
+	}
+	s.sentAt = now
+	own := s.surveys[s.self]
+	own.Trips = slices.Clone(own.Trips)
+	for peer := range Everyone(len(s.peers)).Without(s.self).All() {
+		m, p := Sounding{Peer: peer, Stamp: s.stamp(now), Survey: own}, s.peers[peer]
+		if held := now.Sub(p.heardAt); 0 <= held && held < staleSounding {
+			m.Echo = p.stamp + uint64(held.Microseconds())
+		}
+		due = append(due, m)
+	}
+	return due
+}
+
+func (s *sounder) Hear(now time.Time, m Sounding) {
+	if last := s.surveys[m.Peer]; last.Write != m.Write || !slices.Equal(last.Trips, m.Trips) {
+		s.surveys[m.Peer] = m.Survey
+		s.changes++
+	}
+	p, stamp := &s.peers[m.Peer], s.stamp(now)
+	p.stamp, p.heardAt = m.Stamp, now
+	if m.Echo == 0 || m.Echo > stamp {
+		return
+	}
+	trip := time.Duration(min(stamp-m.Echo, uint64(farthest.Microseconds()))) * time.Microsecond
+	p.trips = append(p.trips[max(len(p.trips)+1-keptTrips, 0):], max(trip, time.Millisecond))
+	s.report(&s.surveys[s.self].Trips[m.Peer], slices.Min(p.trips))
+}
+
+// noteWrite takes the time that one of the signer's own blocks has waited for its disk.
+func (s *sounder) noteWrite(took time.Duration) {
+	s.write += (min(max(took, 0), farthest) - s.write) / 16
+	s.report(&s.surveys[s.self].Write, s.write)
+}
+
+// report changes one of the signer's own figures, if it is out by enough. It rounds as the encoding does.
+func (s *sounder) report(figure *time.Duration, measured time.Duration) {
+	measured = measured.Truncate(time.Millisecond)
+	if (measured-*figure).Abs() > *figure/16+2*time.Millisecond || *figure == 0 && measured > 0 {
+		*figure = measured
+		s.changes++
+	}
+}
+
+// trip returns the round trip between two signers, by the one that has found it longer.
+func (s *sounder) trip(a, b int) time.Duration {
+	if a == b {
+		return 0
+	}
+	if trip := max(s.surveys[a].Trips[b], s.surveys[b].Trips[a]); trip > 0 {
+		return trip
+	}
+	return unmeasured
+}
+
+// unmeasured is longer than any trip that is known.
+const unmeasured = 100 * farthest
+
+// hop returns the mean time from one signer's signing a block until the other has it, over both directions.
+func (s *sounder) hop(a, b int) time.Duration {
+	return (s.trip(a, b) + s.surveys[a].Write + s.surveys[b].Write) / 2
+}
+
+// Append appends the encoding of m, without its peer.
+func (m Sounding) Append(dst []byte) []byte {
+	dst = binary.AppendUvarint(binary.AppendUvarint(dst, m.Stamp), m.Echo)
+	dst = codec.AppendInt(dst, int(m.Write.Milliseconds()))
+	for _, trip := range m.Trips {
+		dst = codec.AppendInt(dst, int(trip.Milliseconds()))
+	}
+	return dst
+}
+
+// ReadSounding reads what [Sounding.Append] wrote.
+func (g *Group) ReadSounding(r *codec.Reader) Sounding {
+	figure := func() time.Duration { return time.Duration(r.Int(int(farthest.Milliseconds()))) * time.Millisecond }
+	m := Sounding{Stamp: r.Uvarint(), Echo: r.Uvarint(), Survey: Survey{Write: figure()}}
+	for range g.size() {
+		m.Trips = append(m.Trips, figure())
+	}
+	return m
+}
