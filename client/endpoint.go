@@ -149,6 +149,7 @@ func (e *endpoint) open(ctx context.Context, m message) (io.ReadCloser, error) {
 		return nil, failure(answer)
 	}
 	e.group.router.suspects.hear(time.Now(), e.signer, signerSet(wire.ParseSilent(answer.Header.Get(wire.HeaderSilent))))
+	e.group.router.reaches(e.signer, wire.ParseReach(answer.Header.Get(wire.HeaderReach)))
 	if m.answered != nil {
 		m.answered(answer.Header)
 	}

@@ -219,6 +219,27 @@ func TestEventsOutlastTwoBadStreams(t *testing.T) {
 	}
 }
 
+func TestTheRouterPrefersTheShortestWayAmongTheLiving(t *testing.T) {
+	r := newRouter(chartertest.New(5, 7).Committee, func(int) error { return nil })
+	reaches := []int{70, 70, 133, 133, 234, 234, 234}
+	for i, ms := range []int{0, 0, 67, 67, 70, 70, 158} {
+		r.dialled(i, time.Duration(ms)*time.Millisecond)
+		r.reaches(i, time.Duration(reaches[i])*time.Millisecond)
+		r.signers[i].latency, r.signers[i].nextProbe, r.signers[i].down = 700*time.Millisecond, time.Now().Add(time.Hour), i < 2
+	}
+	var asked signerSet
+	for range 14 {
+		signer, _ := r.pick(new(kind), 0, leastBusy)
+		asked = asked.with(signer)
+	}
+	if asked != 0b1100 || r.roundabout(2) || !r.roundabout(4) {
+		t.Errorf("it asks %07b", asked)
+	}
+	if r.signers[0].down = false; !r.roundabout(2) {
+		t.Error("a stream would stay where it is, though a nearer signer is back")
+	}
+}
+
 func TestTheRouterKeepsToANearSignerWhileItIsQuick(t *testing.T) {
 	submitting := new(kind)
 	r := newRouter(chartertest.New(5, 7).Committee, func(int) error { return nil })

@@ -16,13 +16,15 @@ import (
 const (
 	guardEvery = 250 * time.Millisecond
 	missLimit  = 2 * time.Second
-	maxEntry   = 2 << 20 // bytes in a line
+	moveEvery  = 10 * time.Second // to a nearer signer, whose stream may keep failing
+	maxEntry   = 2 << 20          // bytes in a line
 )
 
 var (
-	errLagging  = errors.New("its stream of confirmations lags")
-	errWithheld = errors.New("its stream left out a confirmation")
-	errBelated  = errors.New("its stream brought a confirmation after the position that covers it")
+	errLagging    = errors.New("its stream of confirmations lags")
+	errRoundabout = errors.New("another signer is nearer")
+	errWithheld   = errors.New("its stream left out a confirmation")
+	errBelated    = errors.New("its stream brought a confirmation after the position that covers it")
 )
 
 // feed follows confirmations at one signer at a time. Each comes with a receipt, so a liar can only
@@ -33,6 +35,7 @@ type feed struct {
 	// never one that the ledger has yet to reach.
 	resume  uint64
 	claimed atomic.Uint64 // how far the present signer says that it has come
+	movedAt time.Time     // when it last left a signer for a nearer one
 }
 
 // followConfirmations keeps a feed going, and anchors it afresh when its position is no good.
@@ -156,6 +159,9 @@ func (f *feed) guard(ctx context.Context, signer int) error {
 			return errWithheld
 		case behind && vouched, patience < guardEvery && c.router.slow(signer):
 			return errLagging
+		case c.router.roundabout(signer) && time.Since(f.movedAt) > moveEvery:
+			f.movedAt = time.Now()
+			return errRoundabout
 		case behind:
 			witnessed, _ = c.position(ctx)
 			vouched = true

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -73,6 +72,7 @@ type standing struct {
 	name      string
 	latency   time.Duration
 	distance  time.Duration // the shortest time that a connection to it took
+	reach     time.Duration // what it last gave as its own distance from its peers
 	ahead     float64       // how many calls were in progress when those began that latency is of
 	calls     []time.Time   // when each call in progress began, oldest first
 	answered  time.Time     // when the latest call that succeeded began
@@ -172,7 +172,7 @@ func (r *router) pick(k *kind, skip signerSet, prefer preference) (int, bool) {
 	defer r.mu.Unlock()
 	now := time.Now()
 	quick := r.usual(now)*5/4 + 2*time.Millisecond
-	near := slices.MinFunc(r.signers, func(a, b standing) int { return cmp.Compare(a.distance, b.distance) }).distance + nearEnough
+	near := r.near(now)
 	suspects, _ := r.suspects.now()
 	best, bestDelay := -1, time.Duration(0)
 	for step := range r.signers {
@@ -187,7 +187,7 @@ func (r *router) pick(k *kind, skip signerSet, prefer preference) (int, bool) {
 			continue
 		}
 		delay := max(s.prospect(now), quick)
-		if s.distance > near {
+		if s.way() > near {
 			delay++ // behind the near ones that are quick, and no further
 		}
 		if now.Before(s.shunUntil) || suspects.has(i) {
@@ -205,6 +205,35 @@ func (r *router) pick(k *kind, skip signerSet, prefer preference) (int, bool) {
 	}
 	r.turn = best + 1
 	return best, true
+}
+
+// way is how much of a payment's wait depends on the signer that is asked.
+func (s *standing) way() time.Duration { return s.distance + s.reach }
+
+// near returns the longest way that is about as short as any, to a signer that is in good standing.
+func (r *router) near(now time.Time) time.Duration {
+	shortest := unmeasured
+	suspects, _ := r.suspects.now()
+	for i := range r.signers {
+		if s := &r.signers[i]; !s.down && !suspects.has(i) && now.After(s.shunUntil) {
+			shortest = min(shortest, s.way())
+		}
+	}
+	return shortest + nearEnough
+}
+
+// roundabout reports whether other signers are much nearer than this one.
+func (r *router) roundabout(signer int) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.signers[signer].way() > r.near(time.Now())
+}
+
+// reaches notes the value of a signer's [wire.HeaderReach].
+func (r *router) reaches(signer int, reach time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.signers[signer].reach = reach
 }
 
 // wasFull reports whether a signer has turned a batch away so recently.

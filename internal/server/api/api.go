@@ -50,6 +50,7 @@ type Group interface {
 	Health() signer.Health
 	TreasuryStalls(ctx context.Context, n uint32) ([]replica.Stall, error)
 	Silent() order.Set
+	Reach() time.Duration
 	LatestOutage() signer.Outage
 	Milestone() *receipt.Milestone
 	Show(ctx context.Context, m *receipt.Milestone)

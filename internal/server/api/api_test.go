@@ -323,6 +323,22 @@ func TestAnAnswerNamesTheSilentSigners(t *testing.T) {
 	}
 }
 
+// distant is a group whose signers are far apart.
+type distant struct{ Group }
+
+func (distant) Reach() time.Duration { return 133 * time.Millisecond }
+
+func TestAnAnswerSaysHowFarItsSignerIsFromTheOthers(t *testing.T) {
+	h := start(t)
+	for want, group := range map[string]Group{"": h.Group, "133": distant{h.Group}} {
+		h.served = group
+		_, header := do[wire.Results](h, h.submission(exchange, "", pay("w"+want, 5000)), http.StatusOK)
+		if got := header.Get(wire.HeaderReach); got != want || want != "" && wire.ParseReach(got) != group.Reach() {
+			t.Errorf("the header is %q, not %q", got, want)
+		}
+	}
+}
+
 // interrupted is a group whose rounds stood still for a second, until so long ago.
 type interrupted struct {
 	Group

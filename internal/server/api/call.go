@@ -193,6 +193,9 @@ func (c *call) begin(status int, contentType string) {
 		if era := c.group.Committee().Era(); era > 0 {
 			h.Set(wire.HeaderEra, strconv.FormatUint(era, 10))
 		}
+		if reach := c.group.Reach(); reach != 0 {
+			h.Set(wire.HeaderReach, wire.FormatReach(reach))
+		}
 		if silent := c.group.Silent(); silent != 0 {
 			h.Set(wire.HeaderSilent, wire.FormatSilent(uint32(silent)))
 		}

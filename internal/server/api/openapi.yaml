@@ -766,6 +766,12 @@ components:
             The signers that the group is going on without, as this one sees it, with a bit for each by
             its place in the charter. Any answer may have it. It is only advice on where to send.
           schema: { type: integer }
+        Quorate-Reach:
+          description: |
+            Where signers are far apart, this one's round trip to the others that a payment waits for, in
+            milliseconds. Add your own round trip to it, and prefer the signers with the lowest sums. Any answer
+            may have it. It is only advice on where to send.
+          schema: { type: integer }
         Quorate-Milestone:
           description: |
             The signer's latest milestone, in base64, or `none`. The answer to a submission or a read has it if

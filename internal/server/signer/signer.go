@@ -14,6 +14,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"quorate/internal/base/invariant"
 	"quorate/internal/base/room"
@@ -65,6 +66,7 @@ type Signer struct {
 	unready   atomic.Bool
 	farBehind atomic.Bool
 	silent    atomic.Uint32
+	reach     atomic.Int64
 	milestone atomic.Pointer[receipt.Milestone]
 	outage    atomic.Pointer[Outage]
 	health    atomic.Pointer[Health] // the last one made, for when the loop is too busy to be asked
@@ -185,6 +187,9 @@ func (s *Signer) Err() error {
 
 // Charter returns the group's charter.
 func (s *Signer) Charter() *charter.Charter { return s.cfg.Committee.Charter }
+
+// Reach is [order.Orderer.Reach].
+func (s *Signer) Reach() time.Duration { return time.Duration(s.reach.Load()) }
 
 // Silent returns the peers whose blocks the signer has lately had to go on without.
 func (s *Signer) Silent() order.Set { return order.Set(s.silent.Load()) }

@@ -375,6 +375,9 @@ func awaitBeat(ctx context.Context, changed <-chan struct{}) {
 	}
 }
 
+// Reach says that the signers are near each other.
+func (g *Group) Reach() time.Duration { return 0 }
+
 // Silent names nobody.
 func (g *Group) Silent() order.Set { return 0 }
 
