@@ -45,6 +45,9 @@ In each subject, read the entries in bold first.
 - **[A border around the plan](the-plans-border.md)**
 - **[An era names its committee](committee.md)**
 - **[A running group ends its era](ending-an-era.md)**
+- **[Changing a seat](changing-a-seat.md)**
+- [Hosting a change of members](hosting-a-change-of-members.md)
+- [Following a change of members from outside](following-a-change-of-members.md)
 
 ## Many treasuries and addresses
 
@@ -282,6 +285,7 @@ In each subject, read the entries in bold first.
 - [An entry of the ledger waits for five clocks](entries-wait-for-five-clocks.md)
 - [A frozen host backs no refusal](frozen-hosts.md)
 - [Three wrong clocks among the first five](three-wrong-clocks-of-five.md)
+- **[No refusal rests on a clock](no-refusal-rests-on-a-clock.md)**
 
 ## Rules, keys and held requests
 
@@ -568,6 +572,7 @@ In each subject, read the entries in bold first.
 - [Three kinds of copy got past the seal's room](tripwires.md)
 - [A moved group was ready before its pause](a-moved-group-was-ready-before-its-pause.md)
 - [A vote to pause that names no version](a-vote-that-names-no-version.md)
+- **[The state keeps a mark of each epoch's tree](a-trail-in-the-state.md)**
 
 ## Succession and salvage
 
@@ -649,6 +654,7 @@ In each subject, read the entries in bold first.
 - [Three checks could share only a liar with the deciding five](five-original-folders.md)
 - [Only a tag assigns a payment](only-a-tag-assigns.md)
 - [What a stricter salvage stranded](what-a-stricter-salvage-stranded.md)
+- [A vote can add an id that a salvage lacked](adopted-ids.md)
 
 ## Upgrades and releases
 
@@ -769,6 +775,7 @@ In each subject, read the entries in bold first.
 - [Packed names stayed with an abandoned successor](names-of-an-abandoned-successor.md)
 - [A fleet's packed names stayed with the closed group](packed-names-after-a-succession.md)
 - [A fleet's names follow the funds, and get no used number](names-follow-the-funds.md)
+- [An unsigned note keeps a second charter out](an-unsigned-note-stands.md)
 
 ## Speed
 
@@ -798,6 +805,8 @@ In each subject, read the entries in bold first.
 - [The wait just after two signers fail](through-failures.md)
 - [Timing many treasuries again](timing-many-treasuries-again.md)
 - [What the fixes since 0.5.0 cost](what-the-fixes-cost.md)
+- **[A round waits for one fsync](one-sync-deep.md)**
+- **[A payment may spend an output that is only planned](spending-planned-outputs.md)**
 
 ## Earlier figures
 
