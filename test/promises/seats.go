@@ -20,6 +20,9 @@ var seatEpisodes = []episode{
 	changingSeat(func(f *faults, s []int, c change) { // the leaver is gone with its disk, and one of the others misses the change
 		f.wipe(s[:1])
 		f.must(os.Rename(c.keys, f.cluster.key(s[0])))
+		if f.disks {
+			f.must(quorate(f.ctx, f.program, "backup", "init", "--config", f.cluster.config(s[0])))
+		}
 		f.start(s[:1])
 		f.kill(s[1:2])
 		f.awaitSeat(c, s[2:])
@@ -132,14 +135,14 @@ func (f *faults) awaitSeat(c change, voters []int) {
 	fmt.Fprintf(os.Stderr, "%7.2fs operators: seat %d has a new identity from era %d on\n", f.rec.now().Seconds(), c.seat, f.seatedEra)
 }
 
-// withSeatChanges puts changes of seats among the usual episodes: one early on, or with --eras one after each two.
-func (f *faults) withSeatChanges(deck []episode) (dealt []episode) {
+// withSeatChanges puts changes of seats among some episodes: one after each two with --eras, and otherwise only the first so many.
+func (f *faults) withSeatChanges(deck []episode, usually int) (dealt []episode) {
 	if f.upgradeFrom != "" || f.treasuries > 0 {
 		return deck
 	}
 	for i, e := range deck {
 		dealt = append(dealt, e)
-		if i == 1 || f.eras > 0 && i%2 == 1 {
+		if i%2 == 1 && (f.eras > 0 || i/2 < usually) {
 			dealt = append(dealt, seatEpisodes[(int(f.seed)+i/2+len(seatEpisodes)-1)%len(seatEpisodes)])
 		}
 	}
