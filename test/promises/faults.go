@@ -136,12 +136,12 @@ func (f *faults) inject() error {
 		case f.logFlips > 0:
 			deck = logEpisodes
 		case f.copies:
-			deck = f.withSeatChanges(copyEpisodes, 0)
+			deck = f.withSeatChanges(copyEpisodes, false)
 		case f.disks:
 			deck = slices.Clone(diskEpisodes)
 			rest := deck[3:]
 			f.random.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
-			deck = f.withSeatChanges(deck, 0)
+			deck = f.withSeatChanges(deck, false)
 		case f.liars:
 			deck = liarEpisodes
 		default:
@@ -150,7 +150,7 @@ func (f *faults) inject() error {
 				deck = append(deck, majorEpisodes[major], minorEpisodes[minor[i%len(minor)]])
 			}
 			deck = slices.Insert(deck, 6, (*faults).restartWithoutLedger) // early, whatever the seed
-			deck = f.withSeatChanges(deck, 1)
+			deck = f.withSeatChanges(deck, true)
 		}
 		f.upgradeSome()
 		deck[0](f, f.random.Perm(len(f.api.signers)))

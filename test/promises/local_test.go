@@ -25,7 +25,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 }
 
 func TestPromisesHoldWhileTransactionsAreShared(t *testing.T) {
-	if v := checkLocally(t, options{shareUpTo: 5, duration: 15 * time.Second}); strings.Contains(v.evidence["1"], " 0 of them shared") {
+	if v := checkLocally(t, options{shareUpTo: 5, seats: 3, duration: 15 * time.Second}); strings.Contains(v.evidence["1"], " 0 of them shared") {
 		t.Error("no transaction was shared")
 	}
 }
@@ -81,7 +81,7 @@ func checkLocally(t *testing.T, o options) *verdict {
 	}
 	v, err := check(t.Context(), options{
 		program: program, upgradeFrom: o.upgradeFrom, out: out, seed: cmp.Or(o.seed, 1), rate: 100, coins: 5000, flips: 4, shareUpTo: o.shareUpTo, liars: o.liars, logFlips: o.logFlips,
-		copies: o.copies, disks: o.disks, eras: o.eras, treasuries: o.treasuries, duration: o.duration, faultLength: cmp.Or(o.faultLength, time.Second),
+		copies: o.copies, disks: o.disks, eras: o.eras, seats: o.seats, treasuries: o.treasuries, duration: o.duration, faultLength: cmp.Or(o.faultLength, time.Second),
 		// A pause's time includes starting three commands, while other packages' tests have the processors.
 		terms: terms{within: promisedWait, pauseWithin: promisedWait, noticeWithin: promisedNotice},
 	})

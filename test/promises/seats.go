@@ -33,7 +33,7 @@ var seatEpisodes = []episode{
 		f.freeze(s[1:2])
 		f.awaitSeat(c, append(s[3:7:7], s[0]))
 	}),
-	changingSeat(func(f *faults, s []int, c change) { // all crash somewhere in the hand-over
+	changingSeat(func(f *faults, s []int, c change) { // all crash somewhere in the hand-over, and the one that rotates returns with only its new key
 		f.offer(s[0], c)
 		f.await("four operators can't vote", func() bool { return f.voteFor(f.ctx, c, s[1:5]) == nil })
 		f.outage()
@@ -45,6 +45,7 @@ var seatEpisodes = []episode{
 		stop()
 		last.Wait()
 		f.start(s[1:])
+		c.absent = true
 		f.awaitSeat(c, s[1:6])
 		f.resume()
 	}),
@@ -54,6 +55,7 @@ var seatEpisodes = []episode{
 type change struct {
 	seat       int
 	keys, card string
+	absent     bool   // its signer is down
 	after      uint64 // the era in which the present members took their seats
 }
 
@@ -112,7 +114,7 @@ func (f *faults) voteFor(ctx context.Context, c change, voters []int) error {
 	for i, voter := range voters {
 		all.Go(func() {
 			errs[i] = quorate(ctx, f.program, "members", "propose", "--replace", fmt.Sprint("operator", c.seat), c.card,
-				"--dir", f.dir, "--key", f.cluster.key(voter), "--timeout", "5s")
+				"--dir", f.dir, "--key", f.cluster.key(voter), "--timeout", "5s", fmt.Sprint("--absent=", c.absent))
 		})
 	}
 	all.Wait()
@@ -135,15 +137,14 @@ func (f *faults) awaitSeat(c change, voters []int) {
 	fmt.Fprintf(os.Stderr, "%7.2fs operators: seat %d has a new identity from era %d on\n", f.rec.now().Seconds(), c.seat, f.seatedEra)
 }
 
-// withSeatChanges puts changes of seats among some episodes: one after each two with --eras, and otherwise only the first so many.
-func (f *faults) withSeatChanges(deck []episode, usually int) (dealt []episode) {
-	if f.upgradeFrom != "" || f.treasuries > 0 {
-		return deck
-	}
+// withSeatChanges puts a change of a seat after each two episodes with --seats. Otherwise a usual run has only the first.
+func (f *faults) withSeatChanges(deck []episode, usual bool) (dealt []episode) {
+	usual = usual && f.upgradeFrom == "" && f.treasuries == 0 && f.eras == 0
+	first := cmp.Or(f.seats, int(f.seed%3)+3) - 1
 	for i, e := range deck {
 		dealt = append(dealt, e)
-		if i%2 == 1 && (f.eras > 0 || i/2 < usually) {
-			dealt = append(dealt, seatEpisodes[(int(f.seed)+i/2+len(seatEpisodes)-1)%len(seatEpisodes)])
+		if i%2 == 1 && f.seats > 0 || i == 1 && usual {
+			dealt = append(dealt, seatEpisodes[(first+i/2)%len(seatEpisodes)])
 		}
 	}
 	return dealt
