@@ -56,9 +56,8 @@ func (s *Signer) Member(name string) charter.Member {
 // Place returns the member of the committee that has both of these keys. The wallet key counts too:
 // an assembler who swapped only those would own the treasury.
 func (s *Signer) Place(c *charter.Committee) (member int, ok bool) {
-	own := s.Member("")
-	member, ok = c.Member(own.Identity)
-	return member, ok && c.Card(member).Wallet == own.Wallet
+	member, ok = c.Member(s.Identity.Public().(ed25519.PublicKey))
+	return member, ok && c.Card(member).Wallet == s.Wallet.Public()
 }
 
 // LastSeat returns the latest committee, up to c, in which the keys have had a place. It is nil if there is none.
