@@ -52,4 +52,16 @@ One digest for all groups was rejected, since operators share different sets of 
 
 ## The pause
 
-To be measured with `quorate bench` and the fault `replace`.
+`quorate bench --signer-cores 1 --treasuries 10000 --skew 10000 --coin-skew 1e6 --addresses 1000000 --backup --ledger-delay 0s` ran 2,000 withdrawals a second, with the fault `replace` every 6 s: two willing leavers, and then a lost one. Each signer had one core of a busy machine, and the folders were in memory. Each figure is one change. No call failed, and every audit passed.
+
+| coins | a sync takes | longest gap between confirmations, s | longest wait of a request, s |
+|---|---|---|---|
+| 3 million, three runs | nothing | 0.96, 0.80, 0.97; 1.10, 0.89, 0.74; 0.65, 0.99, 0.97 | 0.93 to 1.47 |
+| 3 million, one run with `--layout one-site` | 2 ms | 1.66, 1.39, 1.47 | 2.41 to 2.82 |
+| 8 million, one run of two changes | nothing | 1.13, 0.81 | 1.78, 1.28 |
+
+So the limit of 3 s holds, and **the goal of 1 s is met only where syncs cost nothing.** 30 million coins were not run, since fourteen copies of that state didn't fit the memory that was at hand. No bucket was timed.
+
+In one signer's log of the first kind, a change took 0.6 s from the vote to `ready`: 0.02 to 0.04 s closing, 0.12 to 0.31 s to endorse and shut the folder, 0.17 to 0.36 s to renew and reopen it, and 0.07 to 0.16 s to recover. That is an era's end like any other, and the new links add no step. What is left to gain is in the syncs of renewing the folder.
+
+The first figures were taken with the ledger's usual delay of 1 s. The benchmark takes that off each confirmation, which moved the gap across the mark between two stretches and made some look half as long. A run whose folders lay on the machine's shared disk stalled for 4 s, ten seconds after its change, when that disk hung.
