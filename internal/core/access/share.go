@@ -14,7 +14,11 @@ type Share struct {
 	Treasury  uint32
 	Requester string // qualified; under [request.All], the key
 	Decides   bool   // it is for the key's batches that only cancel or approve, which must not wait behind its withdrawals
+	Bulk      bool   // it is for the key's bulk batches that span treasuries, which its smaller ones go ahead of
 }
+
+// IsBulk reports whether a batch is so large that it counts as a backlog's.
+func IsBulk(b *request.Batch) bool { return len(b.Items) >= request.BulkBatch }
 
 // Spanning returns the share of a key's calls that span treasuries.
 func Spanning(key Key) Share { return Share{Treasury: request.All, Requester: string(key[:])} }
@@ -42,7 +46,9 @@ func (k *Keys) ShareOf(b *request.Batch) Share {
 			return Share{Treasury: treasury, Requester: requester}
 		}
 	}
-	return Spanning(b.Key)
+	share := Spanning(b.Key)
+	share.Bulk = IsBulk(b)
+	return share
 }
 
 // majority finds the treasury of more than half the items, by Boyer and Moore's vote.

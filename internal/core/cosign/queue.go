@@ -10,6 +10,9 @@ import (
 // fewQueues is how many queues there may be before owners with few templates share one.
 const fewQueues = 4
 
+// sharedTurns is how many turns in a row such a queue has at signing.
+const sharedTurns = 3
+
 // class is the templates that have yet to reach the ledger, or those that it has had and lost. Each has its own
 // queues, and only the first counts against admission. A lost mempool may hold minutes of payments, and new
 // requests would otherwise wait until all of those were signed again.
@@ -18,6 +21,7 @@ type class struct {
 	treasuries map[uint32]int // what the owners of each have unsettled
 	unsettled  int
 	common     *ownerQueue // see [schedule.queueFor]; nil until it is needed
+	backlogs   *ownerQueue // likewise, for the owners that are behind
 }
 
 // owner is a requester with unsettled templates of one class.
@@ -27,6 +31,7 @@ type owner struct {
 	treasury  uint32
 	unsettled int
 	queue     *ownerQueue // its own, or nil
+	behind    bool        // see [Config.Behind]
 }
 
 // ownerQueue holds one owner's templates, or is the common queue. Queues share the window and take turns at signing, so a flood
@@ -34,14 +39,25 @@ type owner struct {
 // ledger lacks, because coins were short or the mempool was lost: see [Cosigner.awaitParents].
 type ownerQueue struct {
 	listed    bool            // in [schedule.queues]
+	behind    bool            // its last template's owner was
 	unsettled int             // templates, or requests where they share one
 	filling   *signingBatch   // the one that Plan is adding to
 	waiting   []*signingBatch // not yet committed, or not yet in the window
+	turns     int             // at signing, if it is shared
 	inWindow  int             // inputs
 	toSign    []*entry
 	toSubmit  []*entry // signed, and this signer's to send first
 	toRepeat  []*entry // signed, and sent before or late from another collector
 }
+
+func (q *ownerQueue) length() int {
+	if q == nil {
+		return 0
+	}
+	return q.unsettled
+}
+
+func (q *ownerQueue) waitsToSign() bool { return q != nil && len(q.toSign) > 0 }
 
 // ownerNamed returns an owner, which it adds if need be.
 func (c *class) ownerNamed(name string) *owner {
@@ -62,16 +78,22 @@ func (c *class) ownerNamed(name string) *owner {
 // Thousands of treasuries may pay one template each. With a queue for each, every job would be of one
 // signature, and every turn would visit them all. So they share the common queue until they could hold it up.
 // Once it has been needed they always do. Else a few would begin queues of their own in each epoch, and each of
-// those costs a job, messages and a call to the ledger.
+// those costs a job, messages and a call to the ledger. After an outage most of them are behind, and those share another.
 func (s *schedule) queueFor(o *owner, heavy bool) *ownerQueue {
 	q := &o.queue
 	light := !heavy && o.class.treasuries[o.treasury] < batchSize
-	if crowded := o.class.common != nil || len(s.queues) >= fewQueues; o.queue == nil && light && crowded {
+	crowded := o.class.common != nil || o.class.backlogs != nil || len(s.queues) >= fewQueues
+	switch {
+	case o.queue != nil || !light || !crowded:
+	case o.behind:
+		q = &o.class.backlogs
+	default:
 		q = &o.class.common
 	}
 	if *q == nil {
 		*q = new(ownerQueue)
 	}
+	(*q).behind = o.behind
 	if !(*q).listed {
 		(*q).listed, s.queues = true, append(s.queues, *q)
 	}
@@ -121,11 +143,16 @@ func (c *Cosigner) ahead(q *ownerQueue) int {
 	return min(c.inWindow, (q.inWindow+mostJob)*len(c.queues)+c.atWork)
 }
 
-// nextToSign returns the first queue with something to sign, and moves it to the back. The common queue
-// stands for many owners, so it gets every other turn, however many floods there are.
+// nextToSign returns the first queue with something to sign, and moves it to the back. The common queue stands for many owners,
+// so it gets most turns, however many floods there are. The backlogs' queue gets most of the rest.
 func (s *schedule) nextToSign() *ownerQueue {
-	if s.commonsTurn = !s.commonsTurn; s.commonsTurn && s.fresh.common != nil && len(s.fresh.common.toSign) > 0 {
-		return s.fresh.common
+	for _, q := range []*ownerQueue{s.fresh.common, s.fresh.backlogs} {
+		if q.waitsToSign() {
+			q.turns++
+			if q.turns%(sharedTurns+1) != 0 {
+				return q
+			}
+		}
 	}
 	i := slices.IndexFunc(s.queues, func(q *ownerQueue) bool { return len(q.toSign) > 0 })
 	if i < 0 {

@@ -1,6 +1,7 @@
 package cosign
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -27,6 +28,7 @@ type workload struct {
 	jobs      []*Job
 	atWork    int           // their inputs
 	inputTime time.Duration // from one signature to the next while there is work, whatever else takes the cores
+	laps      laps
 	timedAt   time.Time     // when the work began, or last showed progress
 	signedAt  time.Time     // when a worker last finished a job
 	dry       time.Duration // how long the workers have lately had nothing to do, while they waited for the caller's turn
@@ -46,6 +48,28 @@ func (c *Cosigner) Backlog(now time.Time) time.Duration {
 	return min(max(c.inputTime*time.Duration(inputs), now.Sub(c.timedAt)), MaxReported)
 }
 
+// laps finds the least time for an input in any run of a batch's worth. A freeze can't spoil that.
+type laps struct {
+	best, took time.Duration
+	inputs     int
+}
+
+func (l *laps) add(took time.Duration, inputs int) {
+	l.took, l.inputs = l.took+took, l.inputs+inputs
+	if l.inputs >= batchSize {
+		each := max(l.took/time.Duration(l.inputs), 1)
+		*l = laps{best: min(cmp.Or(l.best, each), each)}
+	}
+}
+
+// Speed returns how many inputs the signer signs in a second, lately and at its best. Both are 0 until they are known.
+func (w *workload) Speed() (lately, best int) {
+	if w.laps.best == 0 {
+		return 0, 0
+	}
+	return int(time.Second / max(w.inputTime, w.laps.best)), int(time.Second / w.laps.best)
+}
+
 // clock takes account of the time that the jobs finished since the last call took. A wait for the caller is no
 // part of that. If it were, a long turn would shrink the stock, and the workers would run dry even sooner in the next.
 func (w *workload) clock(now time.Time) {
@@ -55,7 +79,9 @@ func (w *workload) clock(now time.Time) {
 			dry = max(now.Sub(w.signedAt), 0)
 		}
 		w.dry = max(min(dry, MaxReported), w.dry*3/4)
-		took := min(max(now.Sub(w.timedAt)-dry, 0), maxInputTime*time.Duration(w.untimed))
+		took := max(now.Sub(w.timedAt)-dry, 0)
+		w.laps.add(took, w.untimed)
+		took = min(took, maxInputTime*time.Duration(w.untimed))
 		w.timed = min(w.timed, timedInputs) + w.untimed
 		w.inputTime += (took - w.inputTime*time.Duration(w.untimed)) / time.Duration(w.timed)
 	}
@@ -73,11 +99,11 @@ func (c *Cosigner) stock(roundTime time.Duration) int {
 }
 
 // startSigning gives each queue a job in turn. One with little to sign needn't wait for its turn, or behind the
-// stock, which is a round's worth of a flood.
+// stock, which is a round's worth of a flood. That isn't so for a backlog's, since dozens of those may have little left at once.
 func (c *Cosigner) startSigning(now time.Time, roundTime time.Duration) {
 	c.clock(now)
 	for _, q := range c.queues {
-		for len(c.queues) > 1 && len(q.toSign) > 0 && len(q.toSign)+c.atWorkFor(q) <= urgentInputs {
+		for len(c.queues) > 1 && !q.behind && len(q.toSign) > 0 && len(q.toSign)+c.atWorkFor(q) <= urgentInputs {
 			c.start(q, mostJob, true)
 		}
 	}

@@ -34,7 +34,8 @@ func (a *answerer) ordered(now time.Time, p *proposal, epoch uint64, answers [][
 		}
 		again := now.Add(lookPause)
 		if c.lookBy.IsZero() { // counted from here, or a long queue would leave no time for a second look
-			c.lookBy = order.Earliest(now.Add(a.lookSpan()), c.deadline.Add(-lookTime/2))
+			c.answerBy = now.Add(max(answerLife, c.deadline.Sub(now)))
+			c.lookBy = order.Earliest(now.Add(a.lookSpan()), c.answerBy.Add(-lookTime/2))
 			c.firstLook, again = epoch, now
 		}
 		if open := slices.ContainsFunc(c.answers, undecided) || tie != "" && !wasTied; open && now.Before(c.lookBy) {
@@ -84,7 +85,7 @@ func (a *answerer) lastChance(now time.Time, l secondLook) bool {
 // one that lacks only the answers of a slow ledger waits for as long as it can.
 func (a *answerer) lookEnds(l secondLook) time.Time {
 	if a.follower.Status().Connected && a.plan.Status().AwaitsViews {
-		return l.deadline.Add(-lookTime / 2)
+		return l.answerBy.Add(-lookTime / 2)
 	}
 	return l.lookBy
 }

@@ -15,6 +15,9 @@ const (
 	// callLife is how long a call may stay open. It is then told to retry, though what it asked
 	// for may still happen.
 	callLife = 5 * time.Second
+	// answerLife is the least that a batch has left once it is ordered. So one that has waited through an outage still
+	// gets its second look. The API waits for longer than these two together.
+	answerLife = 3 * time.Second
 	// noQuorumAfter is how long the order may stand still before calls are turned away.
 	noQuorumAfter = group.NoQuorumAfter
 	// levelWait is how long a call may wait for the signer to get level. That is usually sooner than a retry.
@@ -54,6 +57,7 @@ type call struct {
 	queued    bool
 	tried     bool      // it has been in a block
 	firstLook uint64    // the epoch that first ordered its batch
+	answerBy  time.Time // the deadline from then on, which is never earlier
 	lookBy    time.Time // when its second looks end; zero before the first
 	early     bool      // it was taken before the signer was ready
 	wanted    bool      // see [approvals.wanted]

@@ -22,8 +22,9 @@ type calls struct {
 	index     *readIndex
 	waiters   *waiters
 
-	open   []*call // every one that may still be open, oldest first
-	asking bool    // see askPeers
+	open      []*call // every one that may still be open, oldest first
+	prolonged []*call // those that have outlived their first deadline
+	asking    bool    // see askPeers
 }
 
 // admit takes reads and approvals before the signer is ready. They ride on the rounds that it needs to
@@ -43,7 +44,7 @@ func (cs *calls) admit(now time.Time, c *call) {
 		c.finish(cs.diagnosis.overloaded(now))
 	default:
 		refusal := *cs.diagnosis.overloaded(now)
-		refusal.RetryAfter = cs.intake.batches.byShare[c.share].turnAway(now)
+		refusal.RetryAfter = cs.intake.batches.byShare[c.share].turnAway(now, cs.admission.cfg.Limits.QueuedFor)
 		if c.share.Treasury != request.All {
 			refusal.Field, refusal.Treasury = "treasury", c.share.Treasury
 		}
@@ -81,25 +82,40 @@ func (cs *calls) expire(now time.Time) {
 		case c.finished():
 		case unlevel:
 			c.finish(errRecovering)
-		case cs.standing.StalledFor(now) >= noQuorumAfter:
-			c.finish(errNoQuorum)
-		case c.queued:
-			c.finish(cs.diagnosis.overloaded(now))
+		case now.Before(c.answerBy):
+			cs.prolonged = append(cs.prolonged, c)
 		default:
-			c.finish(errTimeout)
+			cs.timeOut(now, c)
 		}
 		cs.open[0], cs.open = nil, cs.open[1:]
 	}
+	cs.prolonged = slices.DeleteFunc(cs.prolonged, func(c *call) bool {
+		if !c.finished() && cs.Reached(now, c.answerBy) {
+			cs.timeOut(now, c)
+		}
+		return c.finished()
+	})
 	cs.intake.dropEndedReads()
 	if len(cs.open) >= maxCalls { // one slow call must not make the finished ones count
 		cs.open = slices.DeleteFunc(cs.open, (*call).finished)
 	}
 }
 
+func (cs *calls) timeOut(now time.Time, c *call) {
+	switch {
+	case cs.standing.StalledFor(now) >= noQuorumAfter:
+		c.finish(errNoQuorum)
+	case c.queued:
+		c.finish(cs.diagnosis.overloaded(now))
+	default:
+		c.finish(errTimeout)
+	}
+}
+
 func (cs *calls) fail(err error) {
-	for _, c := range cs.open {
+	for _, c := range slices.Concat(cs.prolonged, cs.open) {
 		c.finish(err)
 	}
-	cs.open = nil
+	cs.open, cs.prolonged = nil, nil
 	cs.waiters.fail(err)
 }

@@ -57,7 +57,7 @@ type Limits struct {
 	// limit is for one requester and each core, up to four. It is kept short because signers are chosen
 	// when a template is planned, by their backlog then. The second applies to all while the
 	// ledger is out of reach, and to each treasury's requests that wait for coins or a resume. See also [spare].
-	// A slow group has a lower limit than the first: see [admission.unsubmittedLimit].
+	// A slow group has lower limits: see [admission.unsubmittedLimit] and [admission.parkedLimit].
 	Unsubmitted, Parked uint64
 }
 

@@ -17,6 +17,8 @@ type lanes struct {
 	byTreasury map[uint32]*treasuryLanes
 	byShare    map[access.Share]*lane
 	queued     int // requests
+	// floodCredit is like a lane's credit, for the bulk batches of all treasuries' own lanes together.
+	floodCredit int
 }
 
 // treasuryLanes is the lanes of one treasury, or those that span treasuries.
@@ -60,9 +62,9 @@ const (
 	retryPerCall = 5 * time.Millisecond // that was turned away in the last second
 )
 
-// turnAway returns when a call that found the lane full should come again.
-func (l *lane) turnAway(now time.Time) time.Duration {
-	waited := callLife - (*l.front())[0].deadline.Sub(now)
+// turnAway returns when a call that found the lane full should come again. A wait for longer than a lane holds was an outage's.
+func (l *lane) turnAway(now time.Time, holds time.Duration) time.Duration {
+	waited := min(callLife-(*l.front())[0].deadline.Sub(now), holds)
 	return min(leastRetry+waited/2+retryPerCall*time.Duration(l.turnedAway.Add(now, time.Second, 1)), callLife)
 }
 
@@ -115,6 +117,8 @@ func (ls *lanes) pop(l *lane) {
 	ls.count(l, -len(c.batch.Items))
 }
 
+func (c *call) floods() bool { return c.share.Treasury != request.All && access.IsBulk(c.batch) }
+
 // peek drops the batches at a lane's front that nobody waits for, and returns the next, or nil.
 func (ls *lanes) peek(l *lane) *call {
 	for ; len(*l.front()) > 0; ls.pop(l) {
@@ -163,9 +167,10 @@ func (ls *lanes) renew(now time.Time, memory time.Duration, allowance func(acces
 	})
 }
 
-// take returns the batches for one block: up to one full batch's worth of requests.
-func (ls *lanes) take(now time.Time, memory time.Duration, allowance func(access.Share) grant) (taken []*call) {
+// take returns the batches for one block: up to one full batch's worth of requests. On average, floods have so many of those.
+func (ls *lanes) take(now time.Time, memory time.Duration, allowance func(access.Share) grant, floods int) (taken []*call) {
 	ls.renew(now, memory, allowance)
+	ls.floodCredit = min(ls.floodCredit, 0) + floods
 	requests, size := 0, 0
 	allowed := func(l *lane) bool {
 		c := ls.peek(l)
@@ -173,7 +178,7 @@ func (ls *lanes) take(now time.Time, memory time.Duration, allowance func(access
 	}
 	fits := func(l *lane) bool {
 		c := ls.peek(l)
-		return allowed(l) && requests+len(c.batch.Items) <= treasury.MaxRequests && size+len(c.batch.Body) <= request.MaxBody
+		return allowed(l) && (ls.floodCredit > 0 || !c.floods()) && requests+len(c.batch.Items) <= treasury.MaxRequests && size+len(c.batch.Body) <= request.MaxBody
 	}
 	waiting, passed := ls.turns, make([]*treasuryLanes, 0, len(ls.turns))
 	for ; len(waiting) > 0 && len(taken) < treasury.MaxBatches; waiting = waiting[1:] {
@@ -190,6 +195,9 @@ func (ls *lanes) take(now time.Time, memory time.Duration, allowance func(access
 		l := t.turns[i]
 		c := ls.peek(l)
 		ls.pop(l)
+		if c.floods() {
+			ls.floodCredit -= len(c.batch.Items)
+		}
 		l.served.Add(now, memory, len(c.batch.Items))
 		c.tried, l.passed, taken = true, time.Time{}, append(taken, c)
 		requests, size, l.credit = requests+len(c.batch.Items), size+len(c.batch.Body), l.credit-len(c.batch.Items)

@@ -27,7 +27,7 @@ func TestABatchThatIsAlwaysTooLargeGoesInTheEnd(t *testing.T) {
 	ls.add(batchCall("victim", 500))
 	blocks := 0
 	for now := start; ls.queued > 0 && blocks < 20; now, blocks = now.Add(mostPassed/10), blocks+1 {
-		ls.take(now, time.Second, func(access.Share) grant { return grant{50, 50} })
+		ls.take(now, time.Second, func(access.Share) grant { return grant{50, 50} }, treasury.MaxRequests)
 	}
 	if blocks != 11 {
 		t.Errorf("it took %d blocks", blocks)
@@ -42,7 +42,7 @@ func TestFullBatchesAndSmallOnesKeepEachOtherOutOfOneBlockAtMost(t *testing.T) {
 	missed := map[string]int{}
 	for range 50 {
 		ls.add(batchCall("quiet", 1))
-		taken := ls.take(start, time.Second, granting(10*request.MaxBatch))
+		taken := ls.take(start, time.Second, granting(10*request.MaxBatch), treasury.MaxRequests)
 		for _, requester := range []string{"flood", "quiet"} {
 			missed[requester]++
 			if slices.ContainsFunc(taken, func(c *call) bool { return c.share.Requester == requester }) {
@@ -62,7 +62,7 @@ func TestLargeBatchesKeepToTheAllowanceOnAverage(t *testing.T) {
 		if ls.queued == 0 { // an empty lane must not forget its debt
 			ls.add(batchCall("flood", 500))
 		}
-		requests += 500 * len(ls.take(start, time.Second, granting(50)))
+		requests += 500 * len(ls.take(start, time.Second, granting(50), treasury.MaxRequests))
 	}
 	if requests != 50*1000 {
 		t.Errorf("%d requests in 1,000 blocks", requests)
@@ -106,7 +106,7 @@ func TestATreasuryHasOneTurnHoweverManyOfItsRequestersFlood(t *testing.T) {
 	}
 	var blocks [2]int
 	for range 100 {
-		blocks[ls.take(start, time.Second, granting(request.MaxBatch))[0].share.Treasury]++
+		blocks[ls.take(start, time.Second, granting(request.MaxBatch), treasury.MaxRequests)[0].share.Treasury]++
 	}
 	if blocks != [2]int{50, 50} {
 		t.Errorf("the treasuries got %v blocks", blocks)
@@ -123,7 +123,7 @@ func TestAQuietTreasurysLaneIsGoneSoonAfterItsBatch(t *testing.T) {
 	next, now := uint32(0), start
 	for range 10_000/treasury.MaxBatches + 2 {
 		now = now.Add(time.Millisecond)
-		for _, c := range ls.take(now, time.Second, granting(1)) {
+		for _, c := range ls.take(now, time.Second, granting(1), treasury.MaxRequests) {
 			if next++; c.share.Treasury != next-1 {
 				t.Fatalf("treasury %d went in place %d", c.share.Treasury, next)
 			}
@@ -149,10 +149,29 @@ func TestAFullBatchGetsItsTurnAmongTheSinglesOfSeveralTreasuries(t *testing.T) {
 			if block == 4 {
 				ls.add(full)
 			}
-			ls.take(start, time.Second, granting(10*request.MaxBatch))
+			ls.take(start, time.Second, granting(10*request.MaxBatch), treasury.MaxRequests)
 		}
 		if full.queued || len(ls.turns) != len(singles) {
 			t.Errorf("beside %v, the batch is queued after three blocks: %t; %d treasuries have turns", singles, full.queued, len(ls.turns))
+		}
+	}
+}
+
+func TestFloodsTogetherKeepToOneAllowanceThatSmallBatchesPass(t *testing.T) {
+	var ls lanes
+	served := map[string]int{}
+	for block := range 400 {
+		for i := 0; i < 20 && block%100 == 0; i++ {
+			ls.add(batchCall(strconv.Itoa(i), 500))
+		}
+		ls.add(batchCall("quiet", 1))
+		for _, c := range ls.take(start, time.Second, granting(request.MaxBatch), 50) {
+			served[c.share.Requester]++
+		}
+	}
+	for requester, batches := range served {
+		if requester == "quiet" && batches != 400 || requester != "quiet" && batches != 2 || len(served) != 21 {
+			t.Errorf("%s had %d batches, among %d requesters", requester, batches, len(served))
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"quorate/internal/core/order"
 	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 )
 
@@ -18,13 +19,21 @@ const (
 	// fillRounds is over how many rounds a requester's spare room is dealt out. A request is planned, and
 	// so counted, in half as many. The signers together therefore don't overshoot.
 	fillRounds = 8
+	// Bulk batches fill their room so many times more slowly, since new work waits while they are planned.
+	bulkSlower = 2
+	// Their limit is so many times that of one flood.
+	bulkPassages = 3
 	// leastShare is the part of the limit on unsubmitted requests that is open to a requester whatever others
 	// hold. After an outage of the ledger, they may hold many times the limit.
 	leastShare = 64
 	// One requester may have as many unsubmitted requests as the group has submitted in unsubmittedFor, or in
 	// unsubmittedRounds if that is longer. That is over twice what keeps the rate up, so a rate can grow quickly.
-	// It starts from leastUnsubmitted.
-	unsubmittedFor, unsubmittedRounds, leastUnsubmitted = time.Second, 20, 2000
+	// It starts from what the signer signs in half that time, between leastUnsubmitted and firstUnsubmitted for each core.
+	// A lower start leaves the cores idle for the first second of a backlog.
+	unsubmittedFor, unsubmittedRounds, leastUnsubmitted, firstUnsubmitted = time.Second, 20, 2000, 8000
+	// parkedSeconds is how many seconds of signing the group takes on while the ledger is out of reach. It is owed within
+	// seconds of the ledger's return.
+	parkedSeconds = 8
 	// From its block to the ledger a request takes about nine rounds. Those are short if they take sharedPassage, or
 	// passageTransits times what the quickest have lately needed for a quorum. passageTrips to the ledger come on top.
 	// Both are about twice the need, so that a rate can grow.
@@ -147,13 +156,45 @@ func (a *admission) hasRoom(now time.Time, c *call, open int) bool {
 func (a *admission) takeBatches(now time.Time) []*call {
 	totals := a.plan.Status().Overview.Totals
 	a.intake.throughput.note(now, a.span(), totals.Submitted+totals.Confirmed)
-	return a.intake.batches.take(now, a.cfg.Limits.QueuedFor, a.allowance())
+	return a.intake.batches.take(now, a.cfg.Limits.QueuedFor, a.allowance(), a.floodAllowance())
+}
+
+// floodAllowance returns what all floods together may put in the next block. Each one's own allowance is made as if it were
+// alone. After an outage dozens would fill the room in one round, and planning that would stop all signing for a second.
+func (a *admission) floodAllowance() int {
+	round := a.order.Latest(a.self)
+	if a.plan.Status().Treasuries == 1 || !a.traffic.shared(round) || !a.follower.Status().Connected {
+		return treasury.MaxRequests
+	}
+	byCount := int(a.cfg.Limits.Unsubmitted) * a.cfg.cores()
+	floods := a.cosigner.Unsubmitted() - a.cosigner.UnsubmittedInCommon() - a.cosigner.UnsubmittedInBacklogs()
+	room := max(spare(a.bulkLimit(), floods, 0)/bulkSlower, byCount/leastShare)
+	return max(a.traffic.portion(room, a.self, round)/fillRounds, 1)
+}
+
+// bulkLimit keeps the cores busy with a backlog. More would only wait for signatures, and so would all that its treasuries ask next.
+func (a *admission) bulkLimit() int {
+	s := standing{cores: a.cfg.cores()}
+	return min(a.unsubmittedLimit(int(a.cfg.Limits.Unsubmitted)*s.cores, 0), bulkPassages*a.limitBesideOthers(s))
 }
 
 // unsubmittedLimit bounds by time what a slow group would take too long to pay at the limit by count.
 // It leaves room for the backlog at which a policy begins to share.
 func (a *admission) unsubmittedLimit(byCount, shareBacklog int) int {
-	return min(byCount, max(a.intake.throughput.inSpan(), leastUnsubmitted, 2*shareBacklog))
+	speed, _ := a.cosigner.Speed()
+	first := min(speed/2, firstUnsubmitted*a.cfg.cores())
+	return min(byCount, max(a.intake.throughput.inSpan(), first, leastUnsubmitted, 2*shareBacklog))
+}
+
+// parkedLimit is the same while the ledger is out of reach. Nothing is paid then, so it goes by the speed of signing alone.
+func (a *admission) parkedLimit() int {
+	c, byCount := a.cfg.Charter, int(a.cfg.Limits.Parked)
+	_, speed := a.cosigner.Speed()
+	if speed == 0 {
+		return byCount
+	}
+	signers := max(c.Size()-a.meter.roster.Absent().Len(), c.Threshold)
+	return min(byCount, max(parkedSeconds*speed*groupGain(a.plan.Status())*signers/c.Threshold, leastUnsubmitted))
 }
 
 // shared reports whether, at a round, more than one key or treasury has lately sent requests.
@@ -197,7 +238,10 @@ func (a *admission) takesRequests() bool {
 func (a *admission) allowance() func(access.Share) grant {
 	s, limits, feed := a.plan.Status().Overview, &a.cfg.Limits, a.follower.Status()
 	total := max(int(max(s.Totals.Received+s.Totals.Committed-s.Held, s.Waiting)-s.Waiting), a.cosigner.Unsubmitted())
-	most := int(limits.Parked)
+	most, parked := int(limits.Parked), int(limits.Parked)
+	if !feed.Connected {
+		parked = a.parkedLimit()
+	}
 	events := max(feed.Events-feedBacklog, 0) // short rounds get the first try
 	if a.traffic.shared(a.order.Latest(a.self)) {
 		events = feed.Events
@@ -208,7 +252,7 @@ func (a *admission) allowance() func(access.Share) grant {
 			return grant{requests: decisionsInBlock, largest: request.MaxBatch}
 		}
 		own := a.standingOf(share.Treasury)
-		room := spare(int(limits.Parked), total, total)
+		room := spare(parked, total, total)
 		if feed.Connected {
 			room = a.unsubmittedRoom(share, own, total, room)
 		}
@@ -221,6 +265,9 @@ func (a *admission) allowance() func(access.Share) grant {
 		room = max(taper(min(room, most), events, feedBacklog), min(room, fillRounds*besideDeposits))
 		if feed.Connected {
 			room = taper(room, int(own.lined), shortLine*own.cores)
+		}
+		if share.Bulk {
+			room /= bulkSlower
 		}
 		requests := max(a.traffic.portion(room, a.self, a.order.Latest(a.self))/fillRounds, 1)
 		return grant{requests, max(requests, largest)}
@@ -245,8 +292,16 @@ func (a *admission) largestBatch(share access.Share, room int) int {
 func (a *admission) unsubmittedRoom(share access.Share, s standing, total, most int) int {
 	byCount := int(a.cfg.Limits.Unsubmitted) * s.cores
 	limit, common := a.unsubmittedLimit(byCount, s.shareBacklog), a.cosigner.UnsubmittedInCommon()
-	own, held := common, common // batches that span treasuries are mostly signed from the common queue
-	if share.Treasury != request.All {
+	var own, held int
+	if share.Treasury == request.All {
+		// Batches that span treasuries are mostly signed from one of two queues. Each stands for many requesters, and goes ahead
+		// of the floods, so what those may hold doesn't count against it.
+		own = common
+		if share.Bulk {
+			own, limit = a.cosigner.UnsubmittedInBacklogs(), a.bulkLimit()
+		}
+		held, total = own, max(own, total-2*limit)
+	} else {
 		own = a.cosigner.UnsubmittedOf(share.Requester)
 		held = access.Held(own, a.cosigner.UnsubmittedIn(share.Treasury))
 	}

@@ -13,7 +13,7 @@ const crowdingPart = 16
 // No line slows the spanning share, so that batch takes its key's share of the treasury with the longest.
 func shareOf(b *request.Batch, keys *access.Keys, t *plan.View, long uint64) access.Share {
 	share := keys.ShareOf(b)
-	if share != access.Spanning(b.Key) || t.Overview().Waiting < long {
+	if share.Treasury != request.All || share.Decides || t.Overview().Waiting < long {
 		return share
 	}
 	lines, crowding, longest, crowded := map[uint32]uint64{}, 0, uint64(0), share

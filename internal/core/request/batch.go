@@ -18,9 +18,10 @@ import (
 
 // Limits on what a requester sends.
 const (
-	MaxBody  = 256 << 10     // bytes in a batch's body
-	MaxBatch = 1000          // withdrawals in a batch
-	MaxID    = requestid.Max // characters in an id
+	MaxBody   = 256 << 10     // bytes in a batch's body
+	MaxBatch  = 1000          // withdrawals in a batch
+	BulkBatch = 256           // from this many on, a batch counts as a backlog's, and smaller ones go ahead of it
+	MaxID     = requestid.Max // characters in an id
 )
 
 // domain keeps a batch's signature from meaning anything else, and versions the body's format.

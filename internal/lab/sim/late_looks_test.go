@@ -5,16 +5,12 @@ import (
 	"time"
 
 	"quorate/internal/core/request"
-	"quorate/internal/lab/knownbug"
 )
 
-// The call has no time left to check the first request with the ledger. The second must not overtake it unchecked.
+// By its first deadline the call has no time left to check the first request with the ledger. The second must not overtake it unchecked.
 func TestABatchThatIsOrderedLateInItsCallGetsItsVerdicts(t *testing.T) {
 	for _, outage := range []time.Duration{4 * time.Second, 4600 * time.Millisecond} {
 		t.Run(outage.String(), func(t *testing.T) {
-			if outage > 4*time.Second {
-				knownbug.Expect(t, `the funded request is undecided \(<nil>\)`)
-			}
 			c := newCalm(t, 1, 100)
 			c.payNew(1)
 			c.after(outage, c.cut(func(from, to int) bool { return from > 3 || to > 3 }))

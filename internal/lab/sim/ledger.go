@@ -58,7 +58,7 @@ type chain struct {
 	feeRate   bitcoin.Amount
 	peakRate  bitcoin.Amount
 	floors    map[int]bitcoin.Amount         // of the members whose nodes have no estimate
-	deposited [manyTreasuries]bitcoin.Amount // in the feed
+	deposited [mostTreasuries]bitcoin.Amount // in the feed
 
 	terms   ledger.Terms
 	lagging map[int]int // the members whose own nodes stand still, and how many entries those have

@@ -15,6 +15,7 @@ const (
 	firstManyBacked = 790_000_000_000 // these also have backups, slow disks and nodes that lag
 
 	manyTreasuries, manyAddresses = 4, 16
+	mostTreasuries                = 512 // in a test that creates its own
 )
 
 func (w *world) hasMany() bool {

@@ -7,7 +7,6 @@ import (
 
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
-	"quorate/internal/lab/knownbug"
 )
 
 // resend submits one request at a signer, and returns where its answer will be.
@@ -108,10 +107,9 @@ func TestWhatASlowGroupTakesIsPaidWithinSeconds(t *testing.T) {
 	}
 }
 
-// While the ledger is away, only a count bounds what the group takes, however slowly it pays.
+// While the ledger is away, the limit by count would let in minutes of a slow group's work.
 func TestWhatASlowGroupTakesInAnOutageIsPaidWithinSeconds(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `acknowledged requests are unpaid 10 s after the outage \(<nil>\)`)
 	const slower, size = 4, 100
 	c := newCrowd(t, 20_000)
 	c.signTime *= slower

@@ -90,6 +90,7 @@ func TestALiarThatRepeatsAnUnrecordedBatchDoesNotSlowItsRequester(t *testing.T) 
 	t.Parallel()
 	knownbug.Expect(t, `a full batch took \S+ of simulated time \(<nil>\)`)
 	c := newReplays(t, 10*time.Millisecond, 5000, 1)
+	c.signTime = time.Second / 4000 // a quicker group has more room than one such batch takes
 	var body request.Body
 	for i := range request.MaxBatch {
 		body.Add(fmt.Sprint("mistaken", i), "no address", 50_000)
