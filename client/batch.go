@@ -108,6 +108,7 @@ func (b *batch) need() (need int) {
 	defer b.c.book.mu.Unlock()
 	var open []*call
 	now, after := time.Now(), 0
+	b.shedStale(now)
 	if b.ticket.waiting {
 		after = b.ticket.callsAfter()
 	}

@@ -36,6 +36,11 @@ type batcher struct {
 	line   line
 	kind   kind
 
+	// For backlog.go.
+	backlog *batcher  // only the shared batcher has one
+	thinned time.Time // guarded by the book's lock
+	stock   *stock    // only the backlog's batcher has one
+
 	unanswered int // calls in its queue and its batches; guarded by the book's lock
 }
 
@@ -50,7 +55,12 @@ func (l *batcher) push(now time.Time, c *call) {
 	c.queuedAt = now
 	c.await(true)
 	l.pushed++
-	if l.queue = append(l.queue, c); len(l.queue) == 1 {
+	if l.stock != nil {
+		l.stock.add(c)
+	} else {
+		l.queue = append(l.queue, c)
+	}
+	if l.queued() == 1 {
 		wake(l.filled)
 	}
 }
@@ -150,6 +160,10 @@ func (c *Client) take(ctx context.Context, l *batcher, size int) (*batch, int) {
 	for {
 		now := time.Now()
 		c.book.mu.Lock()
+		l.thin(now)
+		if l.stock != nil {
+			l.queue = l.stock.refill(l.queue, size)
+		}
 		for len(l.queue) > 0 {
 			n := together(l.queue)
 			if len(b.calls) > 0 && len(b.calls)+n > size {
@@ -165,9 +179,12 @@ func (c *Client) take(ctx context.Context, l *batcher, size int) (*batch, int) {
 		}
 		arrivals := l.pushed
 		l.pushed, b.anchors = 0, c.book.anchors
+		more := l.queued() > 0
 		c.book.mu.Unlock()
 		if len(b.calls) > 0 {
 			return b, arrivals
+		} else if more { // all that came from the stock had ended
+			continue
 		}
 		select {
 		case <-l.filled:

@@ -33,6 +33,7 @@ type call struct {
 	settled  bool // the group has answered it with more than "not now"
 	awaited  bool // it counts as unanswered
 	flow     *flow
+	serial   uint64 // its place among all the book's calls
 	doubted  bool
 	rumoured bool // the stream has called it confirmed, without proof
 	scope    *scope
@@ -79,6 +80,7 @@ type book struct {
 
 	mu         sync.Mutex
 	closed     bool
+	serials    uint64
 	pending    int            // calls whose last notice is still to be delivered
 	polling    map[uint32]int // and those that wait in [polls], by treasury
 	flows      map[uint32]*flow
@@ -136,15 +138,17 @@ func (b *book) addLocked(ctx context.Context, c *call, now time.Time) error {
 	if b.closed {
 		return errClosed
 	}
+	c.batcher.thin(now)
 	b.route(c, now)
 	// Cancelled calls stay in the queue until the batcher reaches them, so it is bounded too.
-	if b.full(c.treasury) || len(c.batcher.queue) >= b.maxPending {
+	if b.full(c.treasury) || c.batcher.queued() >= b.maxPending {
 		return request.Errorf(CodeOverloaded, "", "the client already has %d withdrawals pending, and didn't send this one", b.maxPending)
 	}
 	if b.tooLateToJoin(now, c) {
 		return errNoTime
 	}
-	c.flow = b.enter(c.treasury)
+	b.serials++
+	c.flow, c.serial = b.enter(c.treasury), b.serials
 	b.byID[c.ref()] = append(b.byID[c.ref()], c)
 	if ctx.Done() != nil {
 		b.join(ctx, c)

@@ -209,7 +209,8 @@ func New(cfg Config) (*Client, error) {
 		size = 1
 	}
 	c.anyBatcher = c.startBatcher(&batcher{signer: anySigner}, size)
-	c.sharedBatcher = c.startBatcher(&batcher{signer: anySigner, shared: true}, size)
+	backlog := c.startBatcher(&batcher{signer: anySigner, shared: true, stock: new(stock)}, size)
+	c.sharedBatcher = c.startBatcher(&batcher{signer: anySigner, shared: true, backlog: backlog}, min(size, maxFresh))
 	c.book.startLane = func() *batcher { return c.startBatcher(&batcher{signer: anySigner, lane: true}, size) }
 	for i := range c.signers() {
 		c.viaBatcher = append(c.viaBatcher, c.startBatcher(&batcher{signer: i}, size))

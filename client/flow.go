@@ -25,6 +25,7 @@ type flow struct {
 	unanswered int
 	lane       *batcher // nil if it has not needed one
 	evictedAt  time.Time
+	stocked    []*call // see [stock]
 
 	// For postpone.go.
 	postponed []*call
@@ -68,20 +69,24 @@ func (b *book) full(treasury uint32) bool {
 	return own+b.polling[treasury] >= b.maxPending || (own+b.pending)/2 >= b.maxPending
 }
 
-// route moves a call that is bound for shared batches to its treasury's lane, if that needs one now.
+// route moves a call that is bound for shared batches to its treasury's lane, if that needs one now, or else behind
+// its treasury's backlog, if that has one.
 func (b *book) route(c *call, now time.Time) {
 	if e := c.elder; e != nil && e.awaited && e.batch == nil { // it is queued, and the two must leave in one batch
 		c.batcher = e.batcher
 		return
 	}
 	f := b.flows[c.treasury]
-	if f == nil || !c.batcher.shared || f.unanswered < maxBatch && now.Sub(f.evictedAt) > laneFor {
-		return
+	switch {
+	case f == nil || !c.batcher.shared:
+	case f.unanswered >= maxBatch || now.Sub(f.evictedAt) <= laneFor:
+		if f.lane == nil {
+			f.lane = b.startLane()
+		}
+		c.batcher = f.lane
+	case len(f.stocked) > 0 && c.batcher.backlog != nil:
+		c.batcher = c.batcher.backlog
 	}
-	if f.lane == nil {
-		f.lane = b.startLane()
-	}
-	c.batcher = f.lane
 }
 
 // await counts a call among the unanswered ones of its batcher and its treasury, or ends that.

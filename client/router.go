@@ -76,7 +76,8 @@ type standing struct {
 	ahead     float64       // how many calls were in progress when those began that latency is of
 	calls     []time.Time   // when each call in progress began, oldest first
 	answered  time.Time     // when the latest call that succeeded began
-	down      bool          // until a probe succeeds
+	ordered   time.Time     // when it last answered a batch
+	down      bool          // until a probe or a batch succeeds
 	probing   time.Time     // when the probe in progress began; zero if there is none
 	shunUntil time.Time
 	nextProbe time.Time
@@ -275,14 +276,20 @@ func (r *router) begin(signer int, k *kind, weight int) (end func(error)) {
 		room.calls--
 		now := time.Now()
 		if err != nil {
-			r.note(signer, k, now, err)
+			// After an outage, the calls that it held up time out while newer ones get through.
+			if e, _ := errors.AsType[*Error](err); e == nil || e.Code != CodeTimeout || began.After(s.ordered) {
+				r.note(signer, k, now, err)
+			}
 			return
+		}
+		if k != &r.reads { // a batch's answer took a quorum
+			s.down, s.ordered = false, now
 		}
 		s.latency += (now.Sub(began) - s.latency) / 4
 		s.ahead += (ahead - s.ahead) / 4
 		s.answered = began
 		room.withheld = max(room.withheld-1, 0)
-		if !s.down { // only a probe ends that, since some reads need no quorum
+		if !s.down { // no read ends that, since some need no quorum
 			s.nextProbe = now.Add(probeEvery)
 		}
 		r.budget = min(r.budget+hedgeShare*float64(weight), hedgeBudget)

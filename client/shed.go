@@ -69,7 +69,7 @@ func (l *batcher) watch(now time.Time) {
 	if now.Sub(l.gauge.backedUp) > gaugeSpan {
 		l.gauge = gauge{}
 	}
-	if len(l.queue) > 0 && now.Sub(l.queue[0].queuedAt) >= backedUpAfter {
+	if l.queued() > len(l.queue) || len(l.queue) > 0 && now.Sub(l.queue[0].queuedAt) >= backedUpAfter {
 		l.gauge.backedUp = now
 	}
 }
@@ -101,7 +101,7 @@ func (b *book) foresee(now time.Time, c *call, ahead int) (wait time.Duration, o
 // slow group can have seconds of it in the batches that are out, with none in its queue.
 func (b *book) plenty(l *batcher) bool {
 	takes, _ := l.gauge.timeFor(l.unanswered)
-	return len(l.queue) >= maxBatch || l.unanswered >= 2*maxBatch && takes >= gaugeSpan
+	return l.queued() >= maxBatch || l.unanswered >= 2*maxBatch && takes >= gaugeSpan
 }
 
 // tooLateToJoin reports whether a new call is to be turned away. It must have half its time to spare, since
@@ -123,7 +123,7 @@ func (b *book) worthSending(now time.Time, c *call, after int) bool {
 	if c.withdrawn(now) {
 		return false
 	}
-	if wait, overloaded := b.foresee(now, c, max(c.batcher.unanswered-len(c.batcher.queue)-after, 0)); overloaded && wait > c.deadline.Sub(now) {
+	if wait, overloaded := b.foresee(now, c, max(c.batcher.unanswered-c.batcher.queued()-after, 0)); overloaded && wait > c.deadline.Sub(now) {
 		b.abandon(c, errNoTime)
 		return false
 	}

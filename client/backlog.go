@@ -1,0 +1,141 @@
+package client
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"quorate/internal/core/request"
+)
+
+// After an outage, or in an overload, thousands of treasuries can each have a few calls waiting: too few for a lane, and
+// together far too many to wait behind. So the shared batcher keeps only what is new. Once it is backed up, it passes whole
+// treasuries to the backlog's batcher, which has its own window, and its own room at each signer. Their further calls follow them.
+//
+// A backlog leaves treasury by treasury. A signer then loads, plans and saves each account once, and not once for each request.
+const (
+	// maxFresh bounds the shared batcher's batches, so that no signer takes one for a backlog's.
+	maxFresh = request.BulkBatch - 1
+	// From this wait on, the treasuries with the most calls give way.
+	giveWayAfter = 2 * backedUpAfter
+	// A call that has waited so long is part of a backlog, however quiet its treasury is.
+	staleAfter = time.Second
+)
+
+// stock is the calls of the backlog's batcher that have yet to join its queue. The book's lock guards it.
+type stock struct {
+	flows []*flow // with stocked calls, in the order in which they fell behind
+	calls int
+	turns int // batches that it has filled
+}
+
+func (s *stock) add(c *call) {
+	if len(c.flow.stocked) == 0 {
+		s.flows = append(s.flows, c.flow)
+	}
+	c.flow.stocked = append(c.flow.stocked, c)
+	s.calls++
+}
+
+// refill adds whole treasuries to a queue, until that has a batch. Three kinds take turns: the shortest, so that quiet treasuries
+// wait least; the newest, so that one that fell behind for a moment doesn't wait for a whole outage's calls; and the oldest, so
+// that none starves.
+func (s *stock) refill(queue []*call, size int) []*call {
+	take := func(f *flow) {
+		slices.SortFunc(f.stocked, func(a, b *call) int { return cmp.Compare(a.serial, b.serial) })
+		queue, s.calls = append(queue, f.stocked...), s.calls-len(f.stocked)
+		f.stocked = nil
+	}
+	if len(queue) >= size {
+		return queue
+	}
+	s.turns++
+	if s.turns%3 == 0 && size > 1 { // a search for each call would cost more than the call
+		longest := s.longestAmongShortest(size - len(queue))
+		s.flows = slices.DeleteFunc(s.flows, func(f *flow) bool {
+			if len(queue) < size && len(f.stocked) <= longest {
+				take(f)
+			}
+			return f.stocked == nil
+		})
+	}
+	for len(queue) < size && len(s.flows) > 0 {
+		if last := len(s.flows) - 1; s.turns%3 == 1 {
+			take(s.flows[last])
+			s.flows[last], s.flows = nil, s.flows[:last]
+		} else {
+			take(s.flows[0])
+			s.flows[0], s.flows = nil, s.flows[1:]
+		}
+	}
+	return queue
+}
+
+// longestAmongShortest returns the least length for which the treasuries that are no longer have so many calls.
+func (s *stock) longestAmongShortest(calls int) (length int) {
+	var byLength [maxBatch + 1]int
+	for _, f := range s.flows {
+		byLength[min(len(f.stocked), maxBatch)] += len(f.stocked)
+	}
+	for ; calls > 0 && length < maxBatch; calls -= byLength[length] {
+		length++
+	}
+	return length
+}
+
+// queued returns how many calls wait for a batch.
+func (l *batcher) queued() int {
+	if l.stock == nil {
+		return len(l.queue)
+	}
+	return len(l.queue) + l.stock.calls
+}
+
+// fallBehind moves one of the shared batcher's calls to the backlog. The caller holds the book's lock, as for all below.
+func (l *batcher) fallBehind(c *call) {
+	c.await(false)
+	c.batcher, c.batch, c.ballot = l.backlog, nil, nil
+	l.backlog.push(c.queuedAt, c)
+}
+
+// thin passes treasuries to the backlog if the shared batcher is backed up: those with a stale call, and the busiest, which
+// have a third of its queue. None is among the busiest with a single call, or in a queue that one batch can take.
+func (l *batcher) thin(now time.Time) {
+	if l.backlog == nil || len(l.queue) == 0 || now.Sub(l.queue[0].queuedAt) < giveWayAfter || now.Sub(l.thinned) < giveWayAfter {
+		return
+	}
+	l.thinned = now
+	loads := make([]int, len(l.queue))
+	for i, c := range l.queue {
+		loads[i] = c.flow.unanswered
+	}
+	slices.Sort(loads)
+	busy := math.MaxInt
+	if len(loads) > maxBatch {
+		busy = max(loads[len(loads)*2/3], 2)
+	}
+	l.queue = slices.DeleteFunc(l.queue, func(c *call) bool {
+		behind := c.flow.unanswered >= busy || len(c.flow.stocked) > 0 || c.stale(now)
+		if behind && c.open() {
+			l.fallBehind(c)
+		}
+		return behind
+	})
+}
+
+// shedStale passes a batch's stale calls to the backlog, if it is the shared batcher's and no signer has taken it. New calls
+// would wait behind them in the line.
+func (b *batch) shedStale(now time.Time) {
+	if !b.ticket.waiting {
+		return
+	}
+	for _, c := range b.calls {
+		if b.holds(c) && c.batcher.backlog != nil && c.stale(now) {
+			c.batcher.fallBehind(c)
+		}
+	}
+}
+
+// stale is the same for all calls that were sent together.
+func (c *call) stale(now time.Time) bool { return now.Sub(c.queuedAt) >= staleAfter }

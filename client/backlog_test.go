@@ -1,0 +1,111 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
+	"quorate/internal/server/api"
+	"quorate/internal/server/api/apitest"
+)
+
+// returning is a group that is away until a time, and then takes bulk batches at its capacity, and others at once.
+type returning struct {
+	*apitest.Group
+	back time.Time
+
+	mu      sync.Mutex
+	until   time.Time
+	visits  int  // the sum of the batches' treasuries
+	jumbled bool // a batch had a treasury's calls out of order
+}
+
+func (g *returning) Submit(ctx context.Context, b *request.Batch) ([]request.Answer, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	switch now := time.Now(); {
+	case now.Before(g.back):
+		return nil, &Error{Code: request.CodeNoQuorum}
+	case len(b.Items) < request.BulkBatch:
+	case now.Before(g.until):
+		return nil, &Error{Code: CodeOverloaded, RetryAfter: g.until.Sub(now)}
+	default:
+		g.until = now.Add(time.Duration(len(b.Items)) * time.Second / capacity)
+	}
+	latest := map[uint32]string{}
+	for _, w := range b.Items {
+		if latest[w.Treasury] == "" {
+			g.visits++
+		}
+		g.jumbled = g.jumbled || w.ID < latest[w.Treasury]
+		latest[w.Treasury] = w.ID
+	}
+	return g.Group.Submit(ctx, b)
+}
+
+func TestABacklogLeavesTreasuryByTreasuryAndNewWorkGoesAhead(t *testing.T) {
+	const treasuries, each, outage = 300, 20, 3 * time.Second
+	calmly(t, nil, func(w *world) {
+		w.group.Create(slices.Repeat([]*charter.Policy{&w.group.Charter().Policy}, treasuries)...)
+		g := &returning{Group: w.group, back: time.Now().Add(outage)}
+		w.handler = api.Handler(func(string) (api.Group, bool) { return g, true })
+		var open sync.WaitGroup
+		for i := range (treasuries - 1) * each { // no treasury has funds, so each answer is the last
+			open.Add(1)
+			w.client.Treasury(uint32(1+i%(treasuries-1))).Send(w.Context(), withdrawal(fmt.Sprintf("%05d", i), 1000), func(Result, error) { open.Done() })
+		}
+		time.Sleep(outage + time.Second/2)
+		began := time.Now()
+		if r, _ := w.client.Treasury(treasuries).Withdraw(w.Context(), withdrawal("new", 1000), Received); r.Status != Refused || time.Since(began) > 50*time.Millisecond {
+			w.Errorf("the treasury with no backlog gets %v after %v", r.Status, time.Since(began))
+		}
+		open.Wait()
+		// The first batch leaves before the rest have fallen behind.
+		if g.visits > treasuries+maxBatch || g.jumbled || time.Since(g.back) > treasuries*each*time.Second/capacity*11/10 {
+			w.Errorf("batches came to a treasury %d times in %v; out of order: %v", g.visits, time.Since(g.back), g.jumbled)
+		}
+	})
+}
+
+func TestTheBusiestTreasuriesGiveWayFirst(t *testing.T) {
+	l, now := &batcher{backlog: &batcher{stock: new(stock)}}, time.Now()
+	add := func(calls int) *flow {
+		f := new(flow)
+		for range calls {
+			l.push(now, &call{flow: f, batcher: l})
+		}
+		return f
+	}
+	quiet, busy := add(3), []*flow{add(300), add(300)}
+	for range 200 {
+		add(1)
+	}
+	l.thin(now.Add(giveWayAfter))
+	if len(l.queue) != 203 || len(quiet.stocked) > 0 || !slices.Equal(l.backlog.stock.flows, busy) || l.backlog.unanswered != 600 {
+		t.Errorf("%d calls are left, and %d treasuries have fallen behind", len(l.queue), len(l.backlog.stock.flows))
+	}
+}
+
+func TestACallThatAnOutageHeldUpDoesNotCountAgainstASignerThatAnswersAgain(t *testing.T) {
+	calmly(t, nil, func(w *world) {
+		r, k, late := w.client.router, new(kind), &Error{Code: CodeTimeout}
+		held, passed := r.begin(0, k, 1), r.begin(0, k, 1)
+		r.begin(0, k, 1)(&Error{Code: request.CodeNoQuorum})
+		time.Sleep(time.Second)
+		passed(nil)
+		held(late)
+		if signer, ok := r.pick(k, ^signerSet(1), leastBusy); !ok || signer != 0 {
+			w.Error("the signer gets no batch")
+		}
+		time.Sleep(time.Millisecond)
+		r.begin(0, k, 1)(late)
+		if _, ok := r.pick(k, ^signerSet(1), leastBusy); ok {
+			w.Error("a new call's timeout doesn't count")
+		}
+	})
+}
