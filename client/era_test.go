@@ -242,6 +242,18 @@ func TestNewcomersAreFoundByTheirCardsOrByName(t *testing.T) {
 	s.pay(s.client(), "a")
 }
 
+func TestARunningClientThatReachesNobodyTakesANewFile(t *testing.T) {
+	s := newSeats(t)
+	s.config.ErasFile = filepath.Join(t.TempDir(), "charter.eras")
+	c := s.client()
+	for seat := range 7 {
+		s.move(seat, fmt.Sprint("new", seat), true)
+	}
+	s.cutOff(0, 1, 2, 3, 4, 5, 6)
+	require.NoError(t, s.group.Committee().SaveChain(s.config.ErasFile))
+	s.pay(c, "a")
+}
+
 func TestHealthFollowsAWrongKeyWithNoQuorum(t *testing.T) {
 	s := newSeats(t)
 	s.replace(0)

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/base/infile"
 	"quorate/internal/identity/tlsid"
 )
 
@@ -35,6 +36,7 @@ type rollCall struct {
 	news   chan struct{} // closed at the next answer; nil unless someone has had to wait since the last
 	waited bool          // someone has, since there were last enough
 	short  time.Time     // since when too few answers are fresh; zero while there are enough
+	readAt time.Time     // when the file of eras was last read for want of answers
 }
 
 // presence is what the roll call knows of one server. A member that stays keeps its own.
@@ -77,6 +79,7 @@ func (r *rollCall) tend(present *era) bool {
 	r.start(now, present.signers)
 	if now.Sub(r.short) >= rollRetry { // all the members that it knows may have been replaced
 		r.start(now, present.others)
+		r.readFile(now)
 	}
 	return present.answeredWithin(now, rollLife) >= r.needs
 }
@@ -108,6 +111,20 @@ func (r *rollCall) start(now time.Time, servers []*endpoint) {
 			p.asking, p.askAt = false, time.Now().Add(rollRetry)
 		}()
 	}
+}
+
+// readFile follows the file of eras, which an operator may have brought up to date.
+func (r *rollCall) readFile(now time.Time) {
+	path := r.group.follower.config.ErasFile
+	if path == "" || now.Sub(r.readAt) < rollRetry {
+		return
+	}
+	r.readAt = now
+	go func() {
+		if chain, err := infile.Read(path); err == nil {
+			_ = r.group.follow(chain) // the calls' errors name the roll call
+		}
+	}()
 }
 
 // ask calls one server, and reports whether its answer counts. One that doesn't show the member's identity may be

@@ -41,6 +41,7 @@ class RollCall:
         self._ask_at: dict[Signer, float] = {}
         self._fetching: dict[Signer, asyncio.Lock] = defaultdict(asyncio.Lock)
         self._short: float | None = None  # since when too few answers are fresh
+        self._read_at = 0.0  # when the file of eras may next be read for want of answers
         self._news = asyncio.Event()
         self._waited = -1.0  # when an answer last had to
         transport.on_era = self._hear_era
@@ -55,6 +56,9 @@ class RollCall:
         self._short = self._short or now
         if now - self._short >= _RETRY:  # all the members that it knows may have been replaced
             due += [Signer(url, b"") for url in self._seats.strangers()]
+            if self._read_at <= now:
+                self._read_at = now + _RETRY
+                self._tasks.start(self._read_file())
         for signer in due:
             if self._ask_at.get(signer, 0) <= now:
                 self._ask_at[signer] = now + 2 * _PATIENCE
@@ -113,6 +117,10 @@ class RollCall:
             raise EraEnded
         if named:
             raise ValueError(f"it names era {named}, and doesn't prove it")
+
+    async def _read_file(self) -> None:
+        """Is a task, so that the era never changes inside `tend`."""
+        self._seats.read_file()
 
     async def _ask(self, signer: Signer) -> None:
         began = stamp()

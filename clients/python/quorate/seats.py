@@ -32,6 +32,12 @@ class Seats:
         """Returns the URLs that are listed for no member."""
         return set(filter(is_url, self._listed.values())) - {s.url for s in self.signers}
 
+    def read_file(self) -> None:
+        """Follows the file, which an operator may have brought up to date."""
+        if self._file:
+            with suppress(OSError, ValueError):
+                self.follow(self._file.read_bytes())
+
     def follow(self, chain: bytes) -> None:
         """Takes a chain of eras from anyone. It raises ValueError if that is false."""
         committee = self._verifier.committee.follow(chain)

@@ -240,6 +240,14 @@ class MembersTest(unittest.TestCase):
             old.down = True
         self.assertEqual(self.client(listing=lambda: listed).rules(), {"word": 1000})
 
+    def test_a_running_one_that_reaches_nobody_takes_a_new_file(self) -> None:
+        client = self.client(eras_file=(file := self.folder / "charter.eras"))
+        for seat, old in enumerate(self.posts):
+            self.present = self.present.replacing(seat, self.post(key := Key.generate()).url, key)
+            old.down = True
+        file.write_bytes(self.present.chain)
+        self.assertEqual(client.rules(), {"word": 1000})
+
     def test_a_leaver_and_two_liars_deceive_nobody(self) -> None:
         self.conspire()
         self.assert_waits_for_the_roll(self.client().rules)

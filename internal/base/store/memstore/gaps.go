@@ -93,7 +93,7 @@ func (l *log) damagedCopy(from, to int) (*vfs.MemFS, error) {
 	for before[start] == after[start] {
 		start++
 	}
-	if run := content[start:len(bytes.TrimRight(after, "\x00"))-endSize]; to-from == 1 {
+	if run := content[start : len(bytes.TrimRight(after, "\x00"))-endSize]; to-from == 1 {
 		run[0] ^= 1
 	} else {
 		clear(run)

@@ -44,7 +44,10 @@ func TestBurstsComeFromOneTreasuryAndKeepItsRate(t *testing.T) {
 	}
 	var sent [2]float64
 	together, most := map[time.Duration]int{}, 0
-	for row := range w.Withdrawals {
+	for row, err := range w.Withdrawals {
+		if err != nil {
+			t.Fatal(err)
+		}
 		if sent[row.Treasury]++; row.Treasury == 1 {
 			together[row.At]++
 			most = max(most, together[row.At])
