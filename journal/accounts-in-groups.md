@@ -36,7 +36,7 @@ These include the markers in the lanes, and all else that had changed. The machi
 |---|---|
 | seven signers | 1.30 for an earlier build; then 1.22, 1.18 and 1.03 |
 | five signers | 1.08, 1.08 and 1.16 |
-| seven, with backups | 1.03 for the earlier build; then 1.09, inf and 0.00 |
+| seven, with backups | 1.03 for the earlier build; then 1.09 and 1.07. The result of one more pair was deleted unread. |
 
 So the aim of 1.3 is not met. With backups, writing and exporting them took about 9% of a signer.
 
