@@ -16,10 +16,14 @@ import (
 // Invariant: while a loan is out, only that touches the machine's state and its pages. The steps that need those wait for
 // the turn in which the loan ends, which comes before the next begins.
 
+// While epochs take longEpoch, small ones are lent too. A few bytes of votes or reports can move thousands of templates on.
+const longEpoch = 4 * time.Millisecond
+
 // A Loan is the work of one epoch.
 type Loan struct {
 	epoch    order.Epoch
 	presaves bool
+	beganAt  time.Time
 
 	mu   sync.Mutex // held while the work runs
 	work func()     // nil once the loan is called off
@@ -39,6 +43,16 @@ type lending struct {
 	left   *order.Epoch // decided, and waiting for [Member.Lend]
 	loan   *Loan
 	nextAt uint64 // the order's next epoch when the member made its last block
+
+	usual   time.Duration // what an epoch has lately spent on a loan
+	backlog time.Duration // see [State.SetBacklog]
+}
+
+// timeEpoch takes how long an epoch was lent. Rounds can't be quicker than epochs, though the time from a block to its
+// quorum no longer shows that. Timeouts and the places in a block go by the time of a round.
+func (s *State) timeEpoch(lent time.Duration) {
+	s.usual += (max(lent, 0) - s.usual) / 4
+	s.SetBacklog(s.backlog)
 }
 
 func (s *State) lent() bool { return s.loan != nil }
@@ -50,7 +64,7 @@ func (s *State) leaveToLoan(now time.Time) bool {
 		return false
 	}
 	e, ok := s.order.Peek(now)
-	if !ok || payloadBytes(e) < s.cfg.Limits.LendFrom {
+	if !ok || payloadBytes(e) < s.cfg.Limits.LendFrom && s.usual < longEpoch {
 		return false
 	}
 	s.storeAccepted()
@@ -79,7 +93,7 @@ func (m *Member) Lend(now time.Time) *Loan {
 	invariant.Assert(e.Round == s.order.Next() && !s.lent(), "only the next epoch is lent")
 	flushes, presaves := s.storage.nearsCheckpoint(e), !now.Before(s.storage.flushDue())
 	borrower := s.machine.(Lender).Lend(e)
-	s.left, s.loan = nil, &Loan{epoch: e, presaves: presaves, work: func() {
+	s.left, s.loan = nil, &Loan{epoch: e, presaves: presaves, beganAt: now, work: func() {
 		borrower.Apply()
 		if flushes {
 			borrower.Flush()
@@ -99,6 +113,7 @@ func (m *Member) Returned(now time.Time, l *Loan) {
 	e, ok := s.order.Decide(now)
 	invariant.Assert(ok && e.Slots == l.epoch.Slots && len(e.Blocks) == len(l.epoch.Blocks), "an epoch that was decided stays so")
 	s.loan = nil
+	s.timeEpoch(now.Sub(l.beganAt))
 	if l.presaves {
 		s.storage.flushed, s.storage.flushedAt = e.Round, now
 	}

@@ -75,7 +75,10 @@ func (s *State) Forecasts() *Forecasts { return s.forecasts }
 func (s *State) SetPace(pace time.Duration) { s.order.SetPace(pace) }
 
 // SetBacklog is [order.Orderer.SetBacklog].
-func (s *State) SetBacklog(d time.Duration) { s.order.SetBacklog(d) }
+func (s *State) SetBacklog(d time.Duration) {
+	s.backlog = d
+	s.order.SetBacklog(max(d, s.usual))
+}
 
 // StoredMark returns the last [Machine.Mark] that went to the disk. The member's stored blocks may have a higher one.
 func (s *State) StoredMark() uint64 { return s.storedMark() }
