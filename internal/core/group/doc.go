@@ -7,7 +7,8 @@
 //
 // An epoch passes through these:
 //
-//	State     makes the member's blocks (propose.go), and applies what package order decides (execute.go)
+//	State     makes the member's blocks (propose.go), and applies what package order decides (execute.go).
+//	          It can leave a large epoch to another goroutine (loan.go).
 //	attester  links each epoch into the chain of outcomes, and holds the certificates
 //	storage   keeps the two logs and the checkpoints on the disk
 //

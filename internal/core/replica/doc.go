@@ -26,6 +26,6 @@
 // to date, and the diagnosis gives the reasons.
 //
 // The caller feeds events through the methods of [Replica], then calls [Replica.Advance] and
-// carries out the [Effects]. A replica reads no clock and starts no goroutine. It does call its
-// [store.Disk], and syncs whatever an effect or an answer rests on before it lets that out.
+// carries out the [Effects]. If it lets the plan be lent, [Replica.Lend] follows. A replica reads no clock and starts
+// no goroutine. It does call its [store.Disk], and syncs whatever an effect or an answer rests on before it lets that out.
 package replica

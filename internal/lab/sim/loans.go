@@ -1,15 +1,20 @@
 package sim
 
-import "time"
+import (
+	"time"
+)
 
 // In the million seeds from firstLoans on, signers lend their plans out, as they do on several cores. Epochs then end
 // late, and so do the reads and flushes that wait for them. So it is in each range. The other seeds are on record, and
 // must draw what they did.
 const firstLoans = 79_000_000
 
+// So it is in every other million too, from its seed lendingFrom on. That adds loans to the ends of eras, for one.
+const lendingFrom = 900_000
+
 // lendFrom returns a run's [group.Limits.LendFrom]. Some lend every epoch, some only those with requests, and a few none.
 func (p *process) lendFrom() int {
-	if !p.w.inMillion(firstLoans) {
+	if !p.w.inMillion(firstLoans) && p.w.Seed%1e6 < lendingFrom {
 		return 0
 	}
 	return [...]int{1, 1, 1, 1, 1, 600, 600, 0}[p.life%8]

@@ -4,6 +4,7 @@
 // event: peers' messages, parsed on their links' goroutines; clients' calls (calls.go); the ledger's
 // feed and the results of jobs (jobs.go). The loop takes all the events that are waiting, advances
 // the replica once, and starts whatever that asks for. So the busier it is, the larger its batches.
+// On several cores, a second goroutine applies the large epochs meanwhile (loans.go).
 //
 // When the members change, the signer closes its folder and opens it again under the new ones: see tenure.go.
 package signer
