@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"errors"
+	"sync"
 )
 
 // A scan reads neighbouring values together. Read one by one they would cost a system call each, and the kernel
@@ -13,13 +14,18 @@ const (
 	maxGap  = 128      // between neighbours; a key lies there
 )
 
+// scanRooms spare the collector: a backup's save scans each segment by itself.
+var scanRooms = sync.Pool{New: func() any { return new([maxSpan]byte) }}
+
 func (v *view) Scan(from, to []byte, each func(key, value []byte) bool) error {
 	if to != nil && bytes.Compare(from, to) >= 0 {
 		return nil
 	}
 	return v.breaker.guard(func() error {
 		defer v.volumes.pins.remove(v.volumes.pins.add())
-		s, more := span{volumes: v.volumes, each: each}, true
+		room := scanRooms.Get().(*[maxSpan]byte)
+		defer scanRooms.Put(room)
+		s, more := span{volumes: v.volumes, each: each, room: room[:0]}, true
 		err := v.entries(from, to, func(key, entry []byte) bool {
 			if isReserved(key) {
 				return true

@@ -137,7 +137,11 @@ func entryHash(body []byte) [32]byte {
 // seal encodes and signs an entry, and sets its hash.
 func (p Place) seal(e *entry, key ed25519.PrivateKey) []byte {
 	group := p.Charter.Fingerprint()
-	out := append(make([]byte, 0, len(e.records)+2048), format)
+	size := 256 + len(e.records) + ed25519.SignatureSize
+	for fact, value := range e.facts {
+		size += 8 + len(fact) + len(value)
+	}
+	out := append(make([]byte, 0, size), format)
 	out = codec.AppendInt(append(out, group[:]...), p.Member)
 	out = append(append(out, e.previous[:]...), e.checkpoint[:]...)
 	for _, n := range []uint64{e.number, e.first, e.round, uint64(len(e.facts))} {

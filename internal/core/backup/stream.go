@@ -28,6 +28,8 @@ const (
 	maxEntry = 8 << 20
 	// maxQueued bounds the bytes of records that gather behind a write that hangs.
 	maxQueued = 64 << 20
+	// maxSpare bounds the memory that a stream keeps for its next entry.
+	maxSpare = 64 << 10
 	// entryCost is what an entry counts for beside its records, so that a log's objects are bounded as well as its bytes.
 	entryCost = 4 << 10
 )
@@ -86,6 +88,7 @@ type run struct {
 	idleFrom time.Time
 
 	queue  []byte
+	spare  []byte // the last entry's memory, for the next queue
 	limit  int    // of the queue's length
 	queued span   // of the queue
 	spans  []span // of the entries from first on
@@ -149,7 +152,7 @@ func (j *Job) Run(ctx context.Context, rest func()) error {
 func (j *Job) Appends() bool { return j.lane == logLane || j.lane == headLane }
 
 // NewStream returns a stream, and the disk to use from then on. The stream saves a checkpoint after logBytes of
-// entries, or up to four times as many while checkpoints cost more than that.
+// entries, or up to four times as many while checkpoints cost more than a quarter of that.
 func NewStream(p Place, key ed25519.PrivateKey, disk store.Disk, logBytes int) (*Stream, store.Disk) {
 	s := &Stream{place: p, key: key, disk: disk, logBytes: logBytes, entryBytes: maxEntry}
 	s.used, s.origin = bytes.Equal(disk.Facts.Get(factPlace), p.hash()), originOf(disk)
@@ -270,8 +273,11 @@ func (s *Stream) Advance(now time.Time, src Source) (jobs []*Job, err error) {
 	return jobs, nil
 }
 
-// saveAfter returns the cost of the entries from one save to the next.
-func (s *Stream) saveAfter() int { return min(max(s.run.checkpoint.written, s.logBytes), 4*s.logBytes) }
+// saveAfter returns the cost of the entries from one save to the next. A byte of a save is dearer than one of an entry,
+// since it is read from the disk and hashed again.
+func (s *Stream) saveAfter() int {
+	return min(max(4*s.run.checkpoint.written, s.logBytes), 4*s.logBytes)
+}
 
 // open fills the queue with what a start would read from the logs.
 func (s *Stream) open(now time.Time, src Source) error {
@@ -332,7 +338,7 @@ func (s *Stream) entryJob(r *run, src Source) *Job {
 	r.spans, r.logged = append(r.spans, span{r.next, r.queued.ends}), r.logged+entryCost+len(e.records)
 	r.next++
 	if len(r.queue) == 0 {
-		r.queue, r.queued, r.limit = nil, span{}, maxQueued
+		r.queue, r.spare, r.queued, r.limit = r.spare, nil, span{}, maxQueued
 	}
 	if len(r.queue) == 0 && r.checkpoint != nil {
 		e.checkpoint, e.first = r.checkpoint.hash, r.first
@@ -354,6 +360,9 @@ func (s *Stream) entryJob(r *run, src Source) *Job {
 		},
 		done: func(now time.Time) {
 			r.previous, r.written, r.idleFrom = e.hash, e.number, now
+			if cap(e.records) <= maxSpare { // the store has had only the sealed copy
+				r.spare = e.records[:0]
+			}
 			if e.whole() {
 				s.has, r.whole, s.problems[logLane] = asked, true, nil
 				s.lossy = false // a run that follows a loss has saved its own checkpoint

@@ -48,6 +48,7 @@ func (r *running) Trace(of *attest.Link[group.Link]) (trace []byte, _ error) {
 		}
 		r.lastRequest = last
 	}
+	trace = make([]byte, 0, r.traceSize+64)
 	for _, n := range figures {
 		trace = binary.AppendUvarint(trace, n)
 	}
@@ -55,6 +56,7 @@ func (r *running) Trace(of *attest.Link[group.Link]) (trace []byte, _ error) {
 	if m := r.milestones.latest; m != nil {
 		trace = m.Append(trace)
 	}
+	r.traceSize = len(trace)
 	return trace, nil
 }
 
