@@ -136,5 +136,6 @@ func (s *State) tidy(now time.Time) {
 	if !s.lent() && s.left == nil { // a loan does that too
 		s.storage.flush(now, s.machine, s.order.Next()-1)
 	}
+	s.storage.hurryAtRest(now, s.standing.movedAt, s.order.RoundTime())
 	s.storage.syncAtRest(now, s.order.RoundTime())
 }
