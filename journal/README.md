@@ -807,6 +807,7 @@ In each subject, read the entries in bold first.
 - [What the fixes since 0.5.0 cost](what-the-fixes-cost.md)
 - **[A round waits for one fsync](one-sync-deep.md)**
 - **[A payment may spend an output that is only planned](spending-planned-outputs.md)**
+- [Saving accounts later, and fetching them in groups](accounts-in-groups.md)
 
 ## Earlier figures
 

@@ -188,6 +188,11 @@ func TestThePythonClientFailsNoCallWhileAllSevenAreReplaced(t *testing.T) {
 	g.Must(in.Close())
 	<-answers
 	g.Must(cmd.Wait())
-	require.Equal(t, g.Read(g.ErasFile()), g.Read(filepath.Join(b.dir, "charters", "t0.eras")))
+	// The files' bytes may differ, since each signer keeps the first five signatures that it gets for a link.
+	stored, err := g.Charter().Founding().FollowFile(filepath.Join(b.dir, "charters", "t0.eras"))
+	g.Must(err)
+	latest, err := g.Charter().Founding().FollowFile(g.ErasFile())
+	g.Must(err)
+	require.Equal(t, latest.Seating(), stored.Seating())
 	g.Finish()
 }
