@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -90,6 +91,7 @@ func (c *Client) runBatcher(ctx context.Context, l *batcher, size int) {
 	}
 	room := semaphore.NewWeighted(window)
 	var p pace
+	var open atomic.Int64 // batches
 	for {
 		// Room for a full batch comes first, so that calls gather while the window is shut.
 		reserved := int64(max(size, floor))
@@ -106,13 +108,15 @@ func (c *Client) runBatcher(ctx context.Context, l *batcher, size int) {
 		if l.signer == anySigner {
 			l.line.issue(&b.ticket, n)
 		}
+		crowded := spacing(open.Add(1))
 		go func() {
+			defer open.Add(-1)
 			defer b.place.leave()
 			defer b.ticket.wait(false)
 			b.deliver(l.signer)
 		}()
 		answerTime := c.router.usualDelay()
-		linger := p.linger(arrivals, time.Now(), answerTime)
+		linger := max(p.linger(arrivals, time.Now(), answerTime), crowded)
 		if l.lane { // in a slow group many treasuries have lanes, and small batches would slow it further
 			linger = max(linger, min(answerTime/4, laneFor/4))
 		}
@@ -120,6 +124,13 @@ func (c *Client) runBatcher(ctx context.Context, l *batcher, size int) {
 			sleep.For(ctx, linger)
 		}
 	}
+}
+
+// spacing is the least gap after a batch, while so many are open. Small batches to a distant group would otherwise fill
+// the window as soon as its answers slow down, and then nothing would leave until those came.
+func spacing(open int64) time.Duration {
+	const half = window / batchedFloor / 2
+	return time.Duration(min(open-half, half)) * 200 * time.Microsecond
 }
 
 // headStart is how long the last batch to leave is given to come back, while signers turn batches away. Beside a
