@@ -62,6 +62,7 @@ const (
 type traffic struct {
 	senderUntil  [charter.MaxSize]uint64 // by signer: a round
 	carried      [charter.MaxSize]int    // by signer: the requests in its blocks, fading over about fillRounds of them
+	latest       [charter.MaxSize]uint64 // by signer: the round of its last block
 	sharedUntil  uint64
 	callersUntil uint64
 	lastKey      [32]byte
@@ -69,6 +70,7 @@ type traffic struct {
 }
 
 func (t *traffic) note(b *order.Block) {
+	t.latest[b.Author] = max(t.latest[b.Author], b.Round)
 	t.carried[b.Author] -= (t.carried[b.Author] + fillRounds - 1) / fillRounds
 	if len(content(b).Payload.Batches) >= manyCallers {
 		t.callersUntil = b.Round + senderRounds
@@ -88,10 +90,11 @@ func (t *traffic) note(b *order.Block) {
 
 // portion returns a signer's part of n, at its round: in proportion to what it has lately carried, and at least
 // an even part among the senders. Clients may send nearly all to one signer, and only a hedge to each other.
+// A sender that has stopped making blocks has no part, since its clients are on their way to the rest.
 func (t *traffic) portion(n, self int, round uint64) int {
 	senders, carried := 1, t.carried[self]
 	for signer, until := range t.senderUntil {
-		if signer != self && round < until {
+		if signer != self && round < min(until, t.latest[signer]+recentRounds) {
 			senders, carried = senders+1, carried+t.carried[signer]
 		}
 	}

@@ -36,7 +36,7 @@ func TestASendersPortionFollowsWhatItCarries(t *testing.T) {
 	check("with only hedges at the others", 950, 250, 250, 250)
 	play(30, 100, 500, 500, 500)
 	check("with floods at the others", 250, 312, 312, 312)
-	play(senderRounds, 100)
+	play(recentRounds, 100)
 	check("once the others have stopped", 1000)
 }
 
