@@ -25,7 +25,8 @@ import (
 //     blocks, before those were ordered. So a call that shows an unfinished status also waits at a
 //     gate, until the ordered position has reached the marks of a quorum, read from blocks made after
 //     the call began. The two quorums share an honest signer. It may have lost its disk since, so while
-//     payments are in flight a status rests only on signers that have caught up with the ledger.
+//     payments are in flight a status rests only on signers that have caught up with the ledger. A batch that
+//     repeats a request waits only until an honest signer vouches for the entries up to those marks, if none of them pays it.
 //   - A commit by a signer that has diverged and doesn't know it yet. The gate also waits until this
 //     signer has committed as much as such a one could have.
 //
@@ -33,22 +34,23 @@ import (
 // it has a proof.
 type answerer struct {
 	*outbox
-	order     group.Rounds
-	outcomes  *group.Outcomes
-	plan      *plan.Runner
-	agreement *agreement
-	marks     *marks
-	intake    *intake
-	follower  feedStatus
-	quorum    int
-	pace      func(next func() bool) // see [Config.PaceViews]
-	undecided []secondLook
-	gates     []*gate
-	due       Turns[*call] // their gates have opened, and their views have yet to run
-	held      []heldCall   // by ascending epoch
-	parked    []*call      // early ones that lack only the signer's readiness
-	tie       string       // the last of [treasury.TiedClocks]
-	tiedAt    time.Time
+	order         group.Rounds
+	outcomes      *group.Outcomes
+	plan          *plan.Runner
+	agreement     *agreement
+	marks         *marks
+	intake        *intake
+	follower      feedStatus
+	confirmations *confirmations
+	quorum        int
+	pace          func(next func() bool) // see [Config.PaceViews]
+	undecided     []secondLook
+	gates         []*gate
+	due           Turns[*call] // their gates have opened, and their views have yet to run
+	held          []heldCall   // by ascending epoch
+	parked        []*call      // early ones that lack only the signer's readiness
+	tie           string       // the last of [treasury.TiedClocks]
+	tiedAt        time.Time
 }
 
 // secondLook is a batch with requests that can't be refused until the treasury knows more.
@@ -180,10 +182,11 @@ func (a *answerer) release(now time.Time, ready, ledgerless bool) {
 func (a *answerer) pass(now time.Time, g *gate, ledgerless bool) bool {
 	a.takeMarks(g)
 	open, sure := a.opens(g, a.plan.Status().Position)
+	_, sureOfUnpaid := a.opens(g, max(a.plan.Status().Position, a.confirmations.chain.Vouched()))
 	g.calls = slices.DeleteFunc(g.calls, func(c *call) bool {
 		switch {
 		case c.finished():
-		case sure || open && !c.statuses:
+		case sure || open && !c.statuses, sureOfUnpaid && a.repeatsOnlyUnpaid(c):
 			a.queueView(c)
 		case open && ledgerless && a.order.Next() > g.round+recentRounds: // the slower signers were no surer
 			c.finish(errUnsure)
@@ -193,6 +196,14 @@ func (a *answerer) pass(now time.Time, g *gate, ledgerless bool) bool {
 		return true
 	})
 	return len(g.calls) == 0
+}
+
+// repeatsOnlyUnpaid reports whether c is a batch, and no entry that the order has yet to apply pays an earlier request of its.
+func (a *answerer) repeatsOnlyUnpaid(c *call) bool {
+	return c.batch != nil && !slices.ContainsFunc(c.answers, func(answer request.Answer) bool {
+		paidIn, _ := a.confirmations.link(answer.Number, a.plan.Status().Position)
+		return mayBeStale(answer) && paidIn != nil
+	})
 }
 
 // opens reports whether g is open to views that show the ledger up to a position, and whether also to

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"slices"
 	"testing"
 	"time"
@@ -68,6 +69,39 @@ func TestDistantSignersWaitLittleMoreThanTheFloor(t *testing.T) {
 		if lone := c.longestWait(s.signer, 3, 5*time.Second); busy > most || lone > busy+2*time.Millisecond {
 			t.Errorf("%s without %v: %v under load, and %v for a lone request, where %v would do", s.layout, s.dead, busy, lone, most)
 		}
+	}
+}
+
+// Each batch has a new request. Every other one also repeats the one before. The first second is left out.
+func TestARepeatedIDDoesNotHoldUpItsBatch(t *testing.T) {
+	c := newCalm(t, 1, 1000)
+	c.place("uniform")
+	c.longestWait(0, 50, 20*time.Millisecond)
+	type batch struct {
+		at      time.Duration
+		repeats bool
+	}
+	open, longest := map[*version]batch{}, map[bool]time.Duration{}
+	var last *version
+	for ms := range 3000 {
+		if ms%13 == 0 {
+			items := []*version{c.newRequest()}
+			if ms%2 == 1 {
+				items = append(items, last)
+			}
+			last, items[0].amount = items[0], 50_000
+			if c.submit(items, slices.Values([]int{0})); ms >= 1000 {
+				open[last] = batch{c.now, len(items) > 1}
+			}
+		}
+		c.play(time.Millisecond)
+		maps.DeleteFunc(open, func(v *version, b batch) bool {
+			longest[b.repeats] = max(longest[b.repeats], c.now-b.at)
+			return v.status >= request.Received
+		})
+	}
+	if longest[true] > longest[false]+5*time.Millisecond || c.Err != nil {
+		t.Errorf("%v with a repeat, and %v without (%v)", longest[true], longest[false], c.Err)
 	}
 }
 
