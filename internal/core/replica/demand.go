@@ -10,14 +10,8 @@ import (
 	"quorate/internal/core/treasury"
 )
 
-// The bounds of [Replica.SetIdleDelay]. A replica starts with the lower.
-const (
-	MinIdleDelay = 20 * time.Millisecond
-	MaxIdleDelay = time.Second
-)
-
 // SetIdleDelay sets the time between rounds that nobody waits for. The longer it is, the more of their
-// work rides on other rounds, and the later events show it.
+// work rides on other rounds, and the later events show it. [Replica.SetLoad] sets it too.
 func (r *Replica) SetIdleDelay(d time.Duration) { r.timing.idleDelay = d }
 
 // SetBacklog is [order.Orderer.SetBacklog].

@@ -33,7 +33,6 @@ type meter struct {
 	rate       int           // requests a second, before that
 	backlog    time.Duration // of signing, smoothed
 	pace       time.Duration // as it was last set
-	speedup    float64       // see [Replica.SetSpeedup]
 
 	Waits   Waits
 	sample  uint64    // the template being timed
@@ -48,7 +47,7 @@ type meter struct {
 type timing struct {
 	distance  time.Duration // to the ledger and back
 	idleDelay time.Duration
-	crowded   time.Duration // see [Replica.SetCrowdedPace]
+	load      Load
 }
 
 // Waits holds the recent wait of each stage.
@@ -78,8 +77,8 @@ func (m *meter) measure(now time.Time, planned treasury.Span) time.Duration {
 	m.backlog += (backlog - m.backlog) / 16
 	m.pace = workload{
 		rate: m.rate / m.cfg.cores() / groupGain(m.plan.Status()), quorumTime: m.order.QuorumTime(), backlog: m.backlog,
-		events: m.follower.Status().Events, shared: m.traffic.hurried(m.order.Latest(m.self)) || groupGain(m.plan.Status()) > 1, absent: m.roster.Absent(), speedup: m.speedup,
-		crowded: m.timing.crowded,
+		events: m.follower.Status().Events, shared: m.traffic.hurried(m.order.Latest(m.self)) || groupGain(m.plan.Status()) > 1, absent: m.roster.Absent(),
+		load: m.timing.load,
 	}.pace()
 	if m.stage == 0 && planned.To > planned.From {
 		m.sample, m.stage, m.stageAt = planned.From, 1, now

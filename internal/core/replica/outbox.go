@@ -23,7 +23,7 @@ type Effects struct {
 	Check     []*cosign.Job // hand back to [Replica.Checked]
 	AskHead   uint64        // unless zero, ask the ledger for its head, and hand both to [Replica.LedgerHead]
 	EndStream bool          // end the present stream of the ledger's feed, if there is one
-	Rounds    int           // how many blocks the signer has made, for [Replica.SetIdleDelay]
+	Rounds    int           // how many blocks the signer has made, for a [Load]
 	Silent    order.Set     // the peers whose blocks it has had to go on without, as advice for clients
 	Reach     time.Duration // likewise: see [order.Orderer.Reach]
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"time"
 
 	"quorate/internal/core/follow"
@@ -23,22 +24,47 @@ const (
 	feedBacklog = 8 * follow.BlockEvents
 )
 
-// MaxSpeedup bounds [Replica.SetSpeedup].
-const MaxSpeedup = 4
-
-// SetSpeedup sets how many times more rounds the signer can afford than its load alone would allow.
-// It holds from the next epoch on.
-func (r *Replica) SetSpeedup(times float64) {
-	if r.running != nil {
-		r.running.meter.speedup = times
-	}
+// Load is what the caller has measured of its process, which may run many groups. The zero value changes no pace.
+type Load struct {
+	// Strain goes from -1, where the cores have much time to spare, to 1, where they stay full whatever the groups do.
+	Strain float64
+	Crowd  float64 // groups that make rounds, for each core, beyond the few that can't fill it
+	Rounds float64 // of all groups, a second for each core
 }
 
-// maxCrowdedPace keeps a request's rounds well within the life of a call.
-const maxCrowdedPace = 300 * time.Millisecond
+const (
+	// MaxSpeedup is how many times more rounds spare CPU pays for, at most.
+	MaxSpeedup = 4
+	// roundRoom is the most of a core's time that is set aside for one round of another group. It allows for
+	// a core that is slow or shared.
+	roundRoom = 16 * time.Millisecond
+	// maxCrowdedPace keeps a request's rounds well within the life of a call.
+	maxCrowdedPace = 300 * time.Millisecond
+	// busyRounds a second, for each core, call for [MaxIdleDelay].
+	busyRounds = 320
+	// These bound the time between rounds that nobody waits for.
+	MinIdleDelay, MaxIdleDelay = 20 * time.Millisecond, time.Second
+)
 
-// SetCrowdedPace sets the least time between blocks that other groups in the process call for. It holds from the next epoch on.
-func (r *Replica) SetCrowdedPace(d time.Duration) { r.timing.crowded = min(d, maxCrowdedPace) }
+// SetLoad takes the latest measurement. The pace follows from the next epoch on.
+func (r *Replica) SetLoad(l Load) { r.timing.load, r.timing.idleDelay = l, l.idleDelay() }
+
+// Speedup returns how many times more rounds the signer can afford than its own requests would allow.
+func (l Load) Speedup() float64 { return math.Pow(MaxSpeedup, max(-l.Strain, 0)) }
+
+// CrowdedPace returns the least time between blocks that leaves room for the other groups. Each paces itself by its
+// own requests, so a few dozen would spend all CPU on rounds, and sign almost nothing.
+func (l Load) CrowdedPace() time.Duration {
+	strain := max(l.Strain, 0)
+	return min(time.Duration(strain*strain*l.Crowd*float64(roundRoom)), maxCrowdedPace)
+}
+
+// idleDelay spaces out the rounds that nobody waits for, or hundreds of quiet groups would spend most of a core on them.
+// It goes with the square of the rate, so that one group's own burst of rounds delays its events little.
+func (l Load) idleDelay() time.Duration {
+	busy := min(l.Rounds/busyRounds, 1)
+	return max(time.Duration(busy*busy*float64(MaxIdleDelay)), MinIdleDelay)
+}
 
 // workload is what the pace rests on.
 type workload struct {
@@ -48,8 +74,7 @@ type workload struct {
 	events     int           // of the ledger, read and not yet applied
 	shared     bool          // by several requesters or many callers, or transactions are
 	absent     order.Set
-	speedup    float64
-	crowded    time.Duration // see [Replica.SetCrowdedPace]
+	load       Load
 }
 
 // pace returns the least time between two blocks.
@@ -57,7 +82,7 @@ func (w workload) pace() time.Duration {
 	pace := min(max(minPace, time.Duration(w.rate)*pacePerRate), busyPace)
 	// The order's patience with a signer that lags is counted in rounds, so those must not outrun it.
 	if w.absent == 0 {
-		pace = time.Duration(float64(pace) / max(w.speedup, 1))
+		pace = time.Duration(float64(pace) / w.load.Speedup())
 	}
 	// Peers follow whoever begins a round. If they have no CPU to spare, the time to a quorum shows it.
 	pace = max(pace, min(w.quorumTime*3/2, dearPace)) + w.backlog/4
@@ -67,5 +92,5 @@ func (w workload) pace() time.Duration {
 	if w.shared { // long rounds can't carry the deposits that pay for shared transactions
 		pace = min(pace, sharedPace)
 	}
-	return max(min(pace, maxPace), w.crowded)
+	return max(min(pace, maxPace), w.load.CrowdedPace())
 }

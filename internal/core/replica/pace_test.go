@@ -24,7 +24,7 @@ func TestPace(t *testing.T) {
 		"a backlog of news":  {workload{rate: 8000, events: feedBacklog + 1}, 4 * ms, 5 * ms / 2},
 	} {
 		usual := c.pace()
-		if c.speedup = MaxSpeedup; usual != c.usual || c.pace() != c.quickest {
+		if c.load.Strain = -1; usual != c.usual || c.pace() != c.quickest {
 			t.Errorf("%s: %v, and %v with CPU to spare", name, usual, c.pace())
 		}
 	}

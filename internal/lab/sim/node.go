@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -133,10 +134,10 @@ func (n *node) start() {
 			return
 		}
 		p.replica.SetFull(n.full)
-		p.replica.SetIdleDelay(w.idleDelay)
 		if w.speedsUp() {
-			p.replica.SetSpeedup(float64(1 + p.life%replica.MaxSpeedup))
+			p.replica.SetLoad(replica.Load{Strain: -math.Log(float64(1+p.life%replica.MaxSpeedup)) / math.Log(replica.MaxSpeedup)})
 		}
+		p.replica.SetIdleDelay(w.idleDelay)
 	})
 	for _, peer := range w.nodes {
 		w.connect(n, peer)

@@ -18,7 +18,8 @@ func TestSpareCPUShortensRoundsUnlessASignerLags(t *testing.T) {
 	c := newCalm(t, 1, 1000)
 	usual := c.roundsIn()
 	for _, n := range c.nodes {
-		n.process.replica.SetSpeedup(replica.MaxSpeedup)
+		n.process.replica.SetLoad(replica.Load{Strain: -1})
+		n.process.replica.SetIdleDelay(c.idleDelay)
 	}
 	if quick := c.roundsIn(); quick < usual*3/2 {
 		t.Errorf("%d rounds with CPU to spare, and %d without", quick, usual)
@@ -38,7 +39,8 @@ func TestAGroupOnCrowdedHostsPaysInFewRounds(t *testing.T) {
 	usual := c.roundsIn()
 	for _, pace := range []time.Duration{100 * time.Millisecond, 0} {
 		for _, n := range c.nodes {
-			n.process.replica.SetCrowdedPace(pace)
+			n.process.replica.SetLoad(replica.Load{Strain: 1, Crowd: float64(pace / (16 * time.Millisecond))})
+			n.process.replica.SetIdleDelay(c.idleDelay)
 		}
 		if rounds := c.roundsIn(); (rounds < usual/4) != (pace > 0) || c.Err != nil {
 			t.Errorf("%d rounds at a crowded pace of %v, and %d before (%v)", rounds, pace, usual, c.Err)
