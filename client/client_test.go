@@ -222,3 +222,14 @@ func TestTrust(t *testing.T) {
 		t.Error("plain HTTP beyond loopback was accepted")
 	}
 }
+
+// A batch leaves every 3 ms at 2,000 withdrawals a second.
+func TestTheWindowOutlastsThreeSecondsWithoutAnswers(t *testing.T) {
+	var elapsed time.Duration
+	for open := range int64(window / batchedFloor) {
+		elapsed += max(3*time.Millisecond, spacing(open+1))
+	}
+	if elapsed < 3*time.Second || spacing(150) > 0 {
+		t.Errorf("it shuts after %v, and 150 open batches are %v apart", elapsed, spacing(150))
+	}
+}

@@ -80,15 +80,19 @@ func TestAnEmptyDiskIsFilledInTwiceTheTimeThatItsBytesNeed(t *testing.T) {
 		roundTrip time.Duration
 		dead      []int
 		paying    bool
+		seed      uint64
 	}{
-		{2000, 2 * time.Millisecond, nil, false},
-		{2000, 200 * time.Millisecond, nil, false},
-		{2000, 200 * time.Millisecond, nil, true},
-		{2000, 200 * time.Millisecond, []int{0, 1}, false},
-		{1000, 200 * time.Millisecond, nil, false},
+		{2000, 2 * time.Millisecond, nil, false, 1},
+		{2000, 200 * time.Millisecond, nil, false, 1},
+		{2000, 200 * time.Millisecond, nil, true, 1},
+		{2000, 200 * time.Millisecond, nil, true, 2}, // blocks that are fetched too often fill the link in about half of all runs
+		{2000, 200 * time.Millisecond, nil, true, 3},
+		{2000, 200 * time.Millisecond, nil, true, 4},
+		{2000, 200 * time.Millisecond, []int{0, 1}, false, 1},
+		{1000, 200 * time.Millisecond, nil, false, 1},
 	} {
 		t.Run(fmt.Sprint(link), func(t *testing.T) {
-			l := &thinLink{calm: newCalm(t, 1, 70_000), to: lateSigner, perSecond: link.kbits * 1000 / 8, delay: link.roundTrip / 2}
+			l := &thinLink{calm: newCalm(t, link.seed, 70_000), to: lateSigner, perSecond: link.kbits * 1000 / 8, delay: link.roundTrip / 2}
 			l.payFor(time.Second)
 			l.keepDown(append(link.dead, lateSigner)...)
 			l.nodes[lateSigner].wipe()
