@@ -146,6 +146,9 @@ func (f *follower) locate(committee *Committee, seat int) string {
 	}
 	if before := committee.Previous(); before != nil {
 		earlier = f.locate(before, seat)
+		if member.API == "" && before.Card(seat).Name == member.Name { // the same operator, which has not moved
+			return earlier
+		}
 	}
 	plain := strings.HasPrefix(cmp.Or(f.config.URLs[seat], earlier), "http:")
 	switch {

@@ -494,6 +494,19 @@ func TestAPlainAddressOnACardIsNotFollowedFromAfar(t *testing.T) {
 	}
 }
 
+func TestANewcomerKeepsItsAddressWhenItRotates(t *testing.T) {
+	founders := chartertest.New(5, 7)
+	g := founders.Replacing(0, "hal")
+	link, _ := g.Committee.Began()
+	link.Member.Hints = charter.Hints{API: "http://127.0.0.1:1"}
+	var err error
+	g.Committee, err = founders.Committee.Next(founders.Signed(link))
+	require.NoError(t, err)
+	g = g.Seating(charter.Transition{Era: 2}, "hal", g.Heir(0, "rotated"))
+	f := follower{config: Config{Charter: g.Charter, URLs: slices.Repeat([]string{"http://127.0.0.1:2"}, 7)}}
+	require.Equal(t, link.Member.API, f.locate(g.Committee, 0))
+}
+
 func TestALeaverCannotPassForItsSuccessorWithoutAPin(t *testing.T) {
 	g := chartertest.New(5, 7)
 	for url, roots := range map[string]*x509.CertPool{"https://gus.example": x509.NewCertPool(), "http://127.0.0.1:2": nil} {

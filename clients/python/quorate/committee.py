@@ -103,6 +103,12 @@ class Committee:
             found = found.previous
         return found
 
+    def name_in(self, seat: int) -> str | None:
+        """Returns the name of a seat's holder, unless that is a founder."""
+        if not (self.link and self.previous):
+            return None
+        return self.link.name if self.link.seat == seat else self.previous.name_in(seat)
+
     def chain(self) -> bytes:
         if not (self.link and self.previous):
             return _HEADER + self.fingerprint

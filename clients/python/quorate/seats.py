@@ -68,6 +68,8 @@ class Seats:
             return earlier
         if is_url(listed := self._listed.get(link.name, "")):
             return listed
+        if not link.url and link.name == committee.previous.name_in(seat):
+            return earlier  # the same operator, which has not moved
         plain = (founder or earlier).startswith("http:")
         if is_url(link.url) and (plain or link.url.startswith("https:")):
             return link.url

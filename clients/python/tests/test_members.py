@@ -37,6 +37,7 @@ from quorate import (
 )
 from quorate.charter import load_file
 from quorate.fingerprint import fingerprint_of
+from quorate.seats import Seats
 from quorate.transport import Message, Transport
 
 GROUP, CHARTER = PAYEE, Charter(bytes(range(32)), 7)
@@ -62,8 +63,10 @@ class Members:
         self.keys, self.era, self.id = [Key.generate() for _ in range(7)], 0, bytes(32)
         self.chain = b"quorate eras 1\n" + CHARTER.fingerprint
 
-    def replacing(self, seat: int, url: str = "", key: Key | None = None) -> "Members":
-        after, name = Members(), f"after{self.era}".encode()
+    def replacing(
+        self, seat: int, url: str = "", key: Key | None = None, name: bytes = b""
+    ) -> "Members":
+        after, name = Members(), name or f"after{self.era}".encode()
         after.keys, after.era = list(self.keys), self.era + 1
         after.keys[seat] = key or Key.generate()
         body = b"\x01" + after.era.to_bytes(8) + bytes(80) + bytes([seat, len(name)]) + name
@@ -239,6 +242,16 @@ class MembersTest(unittest.TestCase):
             self.present = self.present.replacing(seat, "" if seat < 3 else url, key)
             old.down = True
         self.assertEqual(self.client(listing=lambda: listed).rules(), {"word": 1000})
+
+    def test_a_newcomer_keeps_its_address_when_it_rotates(self) -> None:
+        hals, plain = "http://127.0.0.1:1", "http://127.0.0.1:2"
+        verifier = Verifier(GROUP, [s.identity for s in self.signers], 5, CHARTER)
+        seats = Seats(verifier, [replace(s, url=plain) for s in self.signers])
+        self.present = self.present.replacing(0, hals, name=b"hal").replacing(0, name=b"hal")
+        seats.follow(self.present.chain)
+        self.assertEqual(seats.signers[0].url, hals)
+        seats.follow(self.present.replacing(0, name=b"ida").chain)
+        self.assertEqual(seats.signers[0].url, "")
 
     def test_a_running_one_that_reaches_nobody_takes_a_new_file(self) -> None:
         client = self.client(eras_file=(file := self.folder / "charter.eras"))

@@ -120,3 +120,20 @@ func TestADirectoryMayLackMembersAndListFutureOnes(t *testing.T) {
 	_, err = Load(path)
 	require.ErrorContains(t, err, "charter.eras: the chain of eras is damaged")
 }
+
+func TestANewcomerKeepsItsAddressesWhenItRotates(t *testing.T) {
+	g := chartertest.New(2, 3)
+	hal := g.Heir(2, "hal").Member("hal")
+	hal.Hints = charter.Hints{Peer: "hal.example:7100", API: "https://hal.example"}
+	var err error
+	g.Committee, err = g.Committee.Next(g.Signed(charter.Transition{Era: 1, Seat: 2, Member: hal}))
+	require.NoError(t, err)
+	g.Keys[2] = g.Heir(2, "hal")
+	for _, label := range []string{"second", "third"} {
+		k, at := g.Heir(2, label), (&Treasury{Charter: g.Charter}).Under(g.Committee)
+		require.Equal(t, Signer(hal.Hints), at.Locate(k.Member("hal")), "before the vote")
+		g = g.Seating(charter.Transition{Era: g.Committee.Era() + 1, Seat: 2}, "hal", k)
+		require.Equal(t, Signer(hal.Hints), at.SignersOf(g.Committee)[2])
+		require.Zero(t, at.SignersOf(g.Replacing(2, "ida").Committee)[2], "another operator")
+	}
+}

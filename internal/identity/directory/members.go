@@ -47,15 +47,25 @@ func (t *Treasury) Under(c *charter.Committee) *Treasury {
 func (t *Treasury) SignersOf(c *charter.Committee) []Signer {
 	signers := make([]Signer, c.Charter.Size())
 	for seat, m := range c.Members() {
-		signers[seat] = t.Locate(m)
+		signers[seat] = t.locateAfter(c.Previous(), m)
 	}
 	return signers
 }
 
-// Locate returns where one member listens, or would.
-func (t *Treasury) Locate(m charter.Member) (s Signer) {
+// Locate returns where one member listens, or would. An operator whose new card has no addresses stays where it was.
+func (t *Treasury) Locate(m charter.Member) Signer { return t.locateAfter(t.Committee(), m) }
+
+// locateAfter takes the members before the card's, or nil.
+func (t *Treasury) locateAfter(before *charter.Committee, m charter.Member) (s Signer) {
 	if listed, ok := t.Listed[m.Name]; ok {
 		return listed
+	}
+	if before != nil && m.Hints == (charter.Hints{}) {
+		for _, earlier := range before.Members() {
+			if earlier.Name == m.Name {
+				return t.locateAfter(before.Previous(), earlier)
+			}
+		}
 	}
 	if CheckAddress(m.Peer) == nil {
 		s.Peer = m.Peer
