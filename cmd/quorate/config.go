@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -10,7 +11,6 @@ import (
 
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/keys"
-	"quorate/internal/server/config"
 	"quorate/internal/server/host"
 )
 
@@ -36,7 +36,7 @@ func init() {
 }
 
 func checkConfig(path string, skipKeys bool) (string, error) {
-	c, err := config.Load(path, "")
+	c, err := host.Load(path, "")
 	if err != nil {
 		return "", err
 	}
@@ -53,6 +53,10 @@ func checkConfig(path string, skipKeys bool) (string, error) {
 				continue
 			}
 			who = describeKeys(seat.Committee(), ring)
+			if allRetired(seat.Committee(), ring) {
+				problems = append(problems, fmt.Errorf("%s: %s has %s, so the signer would take no part. After a rotation, name the new key file in keys",
+					seat.Name, seat.KeyFile, who))
+			}
 		}
 		fmt.Fprintf(&report, "%s: %s, %d-of-%d, %s\n", seat.Name, who, seat.Charter.Threshold, seat.Charter.Size(), seat.Charter.Address())
 		for _, warning := range seat.Warnings() {
@@ -63,6 +67,10 @@ func checkConfig(path string, skipKeys bool) (string, error) {
 		fmt.Fprintln(&report, "warning:", warning)
 	}
 	return report.String() + path + " is valid\n", errors.Join(problems...)
+}
+
+func allRetired(c *charter.Committee, ring []*keys.Signer) bool {
+	return !slices.ContainsFunc(ring, func(k *keys.Signer) bool { return !c.Retired(k.Member("").Identity) })
 }
 
 // describeKeys says whose an operator's keys are, and any next ones.

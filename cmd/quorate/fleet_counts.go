@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/client"
+	"quorate/internal/identity/directory"
 	"quorate/internal/identity/keys"
 	"quorate/internal/ops/fleet"
 )
@@ -53,6 +55,9 @@ func (f *countFlags) ask(ctx context.Context, dir string, placed *fleet.Treasury
 	group := placed.Name
 	if slices.Contains(f.unfounded, group) {
 		return 0, nil
+	}
+	if listed, err := directory.Load(filepath.Join(dir, directory.FileName)); err == nil {
+		_ = placed.Refresh(ctx, listed) // if the group doesn't answer, the question below says so
 	}
 	var rules client.Rules
 	flags := clientFlags{treasuryFlags: treasuryFlags{dir: dir, treasury: group}, key: f.keyFor(dir, placed), lock: keys.Lock{File: f.lock.File}, timeout: f.timeout}

@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/internal/identity/charter"
+	"quorate/internal/identity/directory"
 	"quorate/internal/identity/keys"
 	"quorate/internal/ops/fleet"
 	"quorate/internal/ops/review"
@@ -85,18 +86,30 @@ It takes one group at a time, and one that fails holds up no other. It may be ru
 		if err != nil {
 			return err
 		}
+		listed, err := directory.Load(filepath.Join(*dir, directory.FileName))
+		if err != nil {
+			return err
+		}
 		var failed []string
 		groups, commonKey := 0, f.key
 		for i := range plan.Treasuries {
 			t := &plan.Treasuries[i]
-			card, seat := fleet.CardFile(args[0], t.Name), plan.SeatOf(t, *operator)
-			if seat < 0 || !exists(card) {
+			card := fleet.CardFile(args[0], t.Name)
+			if !exists(card) || plan.SeatOf(t, *operator) < 0 && t.Joining == nil {
+				continue
+			}
+			err := classify(t.Refresh(cmd.Context(), listed))
+			seat := plan.SeatOf(t, *operator)
+			if err == nil && seat < 0 {
 				continue
 			}
 			groups++
 			fmt.Fprintf(stdout, "%s: ", t.Name)
-			f.dir, f.treasury, f.key = *dir, t.Name, cmp.Or(commonKey, t.KeyFile(*dir, seat))
-			s, err := f.connect(asOperator)
+			var s session
+			if err == nil {
+				f.dir, f.treasury, f.key = *dir, t.Name, cmp.Or(commonKey, t.KeyFile(*dir, seat))
+				s, err = f.connect(asOperator)
+			}
 			if err == nil {
 				err = vote(cmd.Context(), s, []string{card})
 				s.Close()

@@ -18,6 +18,7 @@ import (
 	"quorate/internal/identity/keys"
 	"quorate/internal/ops/fleet"
 	"quorate/internal/ops/members"
+	"quorate/internal/server/config"
 )
 
 // Replace gives the i-th signer's seat in every group to a new operator. A willing leaver hands its wallet keys over, and
@@ -47,13 +48,27 @@ func (c *Cluster) Replace(ctx context.Context, i int, lost bool) error {
 		return err
 	}
 	plan.Host(p.name).Operator = newcomer
-	if err := plan.Save(c.dir); err != nil {
+	if err := cmp.Or(plan.Save(c.dir), c.nameKeys(p.name, newcomer)); err != nil {
 		return err
 	}
 	if _, unbacked := os.Stat(filepath.Join(filepath.Dir(p.dataDir), "backup")); unbacked == nil {
 		err = p.backup("init")
 	}
 	return errors.Join(err, p.Restart())
+}
+
+// nameKeys has a host's configuration name the keys of the operator that has just taken its seats.
+func (c *Cluster) nameKeys(host, operator string) error {
+	plan, err := fleet.Open(c.dir)
+	if err != nil {
+		return err
+	}
+	return config.Edit(fleet.ConfigFile(c.dir, host), func(f *config.File) {
+		for i, g := range f.Groups {
+			t := plan.Treasury(g.Treasury)
+			f.Groups[i].Keys = filepath.Base(t.KeyFile(c.dir, plan.SeatOf(t, operator)))
+		}
+	})
 }
 
 // replaceIn has one group vote, and puts the newcomer's keys in place of the leaver's.
@@ -90,7 +105,8 @@ func (c *Cluster) replaceIn(ctx context.Context, placed *fleet.Treasury, seat in
 	if err := b.replace(ctx, t, vote); err != nil {
 		return fmt.Errorf("replacing a member of %s: %w", t.Name, err)
 	}
-	return cmp.Or(os.Remove(file), k.Save(file, keys.Plain()))
+	next := filepath.Join(filepath.Dir(file), config.LaterKeyName(t.Name, card.Member.Identity))
+	return cmp.Or(os.Remove(file), k.Save(next, keys.Plain()))
 }
 
 // replace returns once the seat has changed, and the fleet's folder says so.

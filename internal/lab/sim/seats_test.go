@@ -145,3 +145,26 @@ func TestAGroupThatIsRestoredFromBeforeAChangeKeepsItsStateWhenItLearnsOfThat(t 
 	require.True(t, c.payEverything(), c.describe())
 	require.NoError(t, c.Err)
 }
+
+// The signers that endorsed the era have its first state on their disks, so the one that missed it has nothing that they need.
+func TestASignerThatGivesItsStateUpWhileAloneLosesNothing(t *testing.T) {
+	t.Parallel()
+	c := newCalm(t, 1, 100)
+	c.payNew(2)
+	c.makeRequests(3)
+	c.keepDown(0)
+	c.replace(6, willing)
+	c.keepDown(1, 2, 3, 4, 5, 6)
+	c.bringUp(0)
+	c.nodes[0].pollEras()
+	c.play(3 * time.Second)
+	require.EqualValues(t, 1, c.eraOf(c.nodes[0].disk).number())
+	require.Nil(t, c.nodes[0].process.replica.Status(), "it has no state")
+
+	c.nodes[1].wipe()
+	c.nodes[2].wipe()
+	c.bringUp(1, 2, 3, 4, 5, 6)
+	c.makeRequests(1)
+	require.True(t, c.payEverything(), c.describe())
+	require.NoError(t, c.Err)
+}

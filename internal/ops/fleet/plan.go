@@ -19,6 +19,7 @@ import (
 	"quorate/internal/base/tomlfile"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/tlsid"
+	"quorate/internal/server/config"
 )
 
 const (
@@ -99,9 +100,11 @@ type Treasury struct {
 
 	Signers []string `toml:"signers"` // hosts, by member
 	Ledger  string   `toml:"ledger"`
-	// Keys names the members' key files, where those are not the founders'.
-	Keys    []string `toml:"keys,omitempty"`
+
 	Joining *Joining `toml:"joining,omitempty"`
+	// committee is nil while the founders are known to have every seat. It comes from the chain of eras, which all copies
+	// of the folder can share, and never from the plan, which only one of them has changed.
+	committee *charter.Committee
 }
 
 // Open reads the plan of a fleet folder.
@@ -176,9 +179,6 @@ func (p *Plan) check() error {
 }
 
 func (p *Plan) checkChange(t Treasury) error {
-	if len(t.Keys) != 0 && len(t.Keys) != t.Size {
-		return fmt.Errorf("it names %d key files, not %d", len(t.Keys), t.Size)
-	}
 	if j := t.Joining; j != nil {
 		if h := p.Host(j.Host); h == nil || h.Role != Signer || j.Seat < 0 || j.Seat >= t.Size {
 			return fmt.Errorf("a signer on %q waits for seat %d, so that host must stay listed; if it has the seat by now, run 'quorate members save'", j.Host, j.Seat)
@@ -231,8 +231,8 @@ func (t *Treasury) KeyFile(dir string, seat int) string {
 }
 
 func (t *Treasury) keyFileOn(dir, host string, seat int) string {
-	if len(t.Keys) > 0 && t.Keys[seat] != "" {
-		return filepath.Join(HostFolder(dir, host), t.Keys[seat])
+	if c := t.committee; c != nil && !c.Card(seat).Identity.Equal(c.At(0).Card(seat).Identity) {
+		return filepath.Join(HostFolder(dir, host), config.LaterKeyName(t.Name, c.Card(seat).Identity))
 	}
 	return KeyFile(dir, host, t.Name)
 }

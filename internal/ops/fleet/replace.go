@@ -14,6 +14,7 @@ import (
 	"quorate/internal/identity/directory"
 	"quorate/internal/identity/keys"
 	"quorate/internal/ops/members"
+	"quorate/internal/server/config"
 	"quorate/internal/server/host"
 )
 
@@ -112,7 +113,7 @@ func (a *admission) admit(t *Treasury, c *charter.Committee, seat int) (write fu
 	if err != nil {
 		return nil, err
 	}
-	t.Joining = &Joining{seat, at.Name, hex.EncodeToString(card.Member.Identity), fmt.Sprintf("%s.%x.key", t.Name, card.Member.Identity[:4])}
+	t.Joining = &Joining{seat, at.Name, hex.EncodeToString(card.Member.Identity), config.LaterKeyName(t.Name, card.Member.Identity)}
 	return func() error {
 		cards := CardFolder(a.dir, a.Newcomer)
 		for folder, mode := range map[string]os.FileMode{HostFolder(a.dir, at.Name): 0o700, cards: 0o755} {
@@ -186,27 +187,58 @@ func committeeIn(c *charter.Charter, charterFiles ...string) (*charter.Committee
 	return known, nil
 }
 
-// settle gives each signer that was joining its seat, if the folder's chain of eras shows that.
+// settle has each treasury follow the folder's chain of eras.
 func (p *Plan) settle(dir string) error {
 	for i := range p.Treasuries {
 		t := &p.Treasuries[i]
-		if t.Joining == nil {
+		file := CharterFile(dir, t.Name)
+		if !exists(file) || !exists(directory.ErasFile(file)) {
 			continue
 		}
-		c, err := charter.Load(CharterFile(dir, t.Name))
+		c, err := charter.Load(file)
 		if err != nil {
 			return err
 		}
-		committee, err := committeeIn(c, CharterFile(dir, t.Name))
+		committee, err := committeeIn(c, file)
+		if err == nil {
+			err = t.follow(committee)
+		}
 		if err != nil {
 			return err
-		}
-		if j := t.Joining; hex.EncodeToString(committee.Card(j.Seat).Identity) == j.Identity {
-			t.Keys = append(t.Keys, make([]string, t.Size-len(t.Keys))...)
-			t.Signers[j.Seat], t.Keys[j.Seat], t.Joining = j.Host, j.Keys, nil
 		}
 	}
 	return nil
+}
+
+// follow takes the group's latest members. A signer that was joining gets its seat, if it has ever had that.
+func (t *Treasury) follow(c *charter.Committee) error {
+	if c.Charter.Size() != len(t.Signers) {
+		return fmt.Errorf("treasury %s has %d signers, and its charter %d members", t.Name, len(t.Signers), c.Charter.Size())
+	}
+	t.committee = c
+	for ; c != nil && t.Joining != nil; c = c.Previous() {
+		if j := t.Joining; hex.EncodeToString(c.Card(j.Seat).Identity) == j.Identity {
+			t.Signers[j.Seat], t.Joining = j.Host, nil
+		}
+	}
+	return nil
+}
+
+// Refresh asks the group's signers who the members are, and keeps their chain of eras in the folder. Call it before
+// signing with a [Treasury.KeyFile], which may have been retired since the folder last had the chain.
+func (t *Treasury) Refresh(ctx context.Context, listed *directory.Directory) error {
+	entry, err := listed.Find(t.Name)
+	if err != nil {
+		return err
+	}
+	c, err := host.FetchCommittee(ctx, entry)
+	if err == nil && c.Era() > entry.Committee().Era() {
+		err = c.SaveChain(entry.ErasFile)
+	}
+	if err != nil {
+		return err
+	}
+	return t.follow(c)
 }
 
 // FetchEras brings the folder's chains of eras up to date, for the groups in which a signer was joining.
@@ -219,15 +251,11 @@ func FetchEras(ctx context.Context, dir string) error {
 	if err != nil {
 		return err
 	}
-	for _, t := range listed.Treasuries {
-		if placed := p.Treasury(t.Name); placed == nil || placed.Joining == nil {
+	for _, t := range p.Treasuries {
+		if t.Joining == nil {
 			continue
 		}
-		c, err := host.FetchCommittee(ctx, t)
-		if err == nil && c.Era() > 0 {
-			err = c.SaveChain(t.ErasFile)
-		}
-		if err != nil {
+		if err := t.Refresh(ctx, listed); err != nil {
 			return err
 		}
 	}

@@ -13,7 +13,7 @@ import (
 	"quorate/internal/identity/keys"
 )
 
-// survey is what a plan needs of its folder. Making one changes nothing, and finds every reason to
+// survey is what a plan needs of its folder. Making one changes no file, and finds every reason to
 // refuse the plan, so that a command that fails leaves the folder as it was.
 type survey struct {
 	charters   []*charter.Charter           // by treasury; nil where a test fleet has yet to make one
@@ -30,8 +30,9 @@ func (p *Plan) survey(dir string) (s survey, err error) {
 		return s, err
 	}
 	addresses := map[string]string{}
-	for _, t := range p.Treasuries {
-		c, err := p.findCharter(dir, t)
+	for i := range p.Treasuries {
+		t := &p.Treasuries[i]
+		c, err := p.findCharter(dir, *t)
 		if err == nil && c == nil && unlisted != nil && exists(filepath.Join(dir, directory.FileName)) {
 			err = unlisted // it may name a charter that this copy lacks
 		}
@@ -55,7 +56,10 @@ func (p *Plan) survey(dir string) (s survey, err error) {
 			return s, fmt.Errorf("treasuries %s and %s have the same address; each needs its own wallet keys", other, t.Name)
 		}
 		addresses[c.Address()] = t.Name
-		if err := p.checkOperators(t, committee); err != nil {
+		if err := t.follow(committee); err != nil { // the list's copy of the chain may be the later one
+			return s, err
+		}
+		if err := p.checkOperators(*t, committee); err != nil {
 			return s, err
 		}
 	}
@@ -100,9 +104,6 @@ func (p *Plan) findCharter(dir string, t Treasury) (*charter.Charter, error) {
 }
 
 func (p *Plan) checkOperators(t Treasury, c *charter.Committee) error {
-	if c.Charter.Size() != len(t.Signers) {
-		return fmt.Errorf("treasury %s has %d signers, and its charter %d members", t.Name, len(t.Signers), c.Charter.Size())
-	}
 	for member, name := range t.Signers {
 		if h, operator := p.Host(name), c.Card(member).Name; h.Operator != operator {
 			return fmt.Errorf("host %s would have %s's signer of treasury %s, so its operator can't be %s", name, operator, t.Name, h.Operator)

@@ -103,6 +103,16 @@ func (f File) Save(path string) error {
 	return tomlfile.Write(path, f)
 }
 
+// Edit rewrites a file, without its comments.
+func Edit(path string, change func(*File)) error {
+	var f File
+	if _, err := tomlfile.Read(path, version, &f); err != nil {
+		return err
+	}
+	change(&f)
+	return f.Save(path)
+}
+
 // Config is a checked configuration, with defaults filled in, paths resolved
 // and public files read. Keys stay locked until Unlock.
 type Config struct {

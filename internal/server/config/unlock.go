@@ -1,11 +1,18 @@
 package config
 
 import (
+	"crypto/ed25519"
 	"encoding/pem"
+	"fmt"
 
 	"quorate/internal/base/infile"
 	"quorate/internal/identity/keys"
 )
+
+// LaterKeyName is the name that a fleet gives the key file of an identity that is no founder's.
+func LaterKeyName(treasury string, identity ed25519.PublicKey) string {
+	return fmt.Sprintf("%s.%x.key", treasury, []byte(identity[:4]))
+}
 
 // Lock returns the source of the passphrase. Keep it for later reloads: it
 // asks at a prompt only once.

@@ -209,7 +209,7 @@ func (h *host) stop(groups []group) error {
 // reload brings the groups in line with the files. Groups that stay keep
 // running, and only learn their peers' endpoints, later members and new keys. Failed ones start again.
 func (h *host) reload(configFile, data string) error {
-	c, err := config.Load(configFile, data)
+	c, err := Load(configFile, data)
 	if err != nil {
 		return err
 	}

@@ -80,7 +80,7 @@ func run(ctx context.Context, configFile, data string, sink *logsink.Sink, found
 	signal.Notify(hangup, syscall.SIGHUP)
 	defer signal.Stop(hangup)
 
-	c, err := config.Load(configFile, data)
+	c, err := Load(configFile, data)
 	if err != nil {
 		return err
 	}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"quorate/internal/base/store"
 	"quorate/internal/core/backup"
@@ -26,6 +27,45 @@ func Recall(c *config.Config) {
 			c.Seats[i].Treasury = seat.Under(recallIn(folder, seat.Committee()))
 		}
 	}
+}
+
+// Load reads a signer's configuration, as [config.Load] does, and adds the keys of any rotation that it has missed.
+//
+// A fleet's configurations may be written in a copy of its folder that knows of no rotation. The signer's data folder
+// does, and the present identity's file lies beside the retired one's.
+func Load(file, data string) (*config.Config, error) {
+	c, err := config.Load(file, data)
+	if err != nil {
+		return nil, err
+	}
+	recalled := *c
+	recalled.Seats = slices.Clone(c.Seats)
+	Recall(&recalled)
+	for i, seat := range recalled.Seats {
+		switch later := laterKeyFile(seat); {
+		case later == "":
+		case seat.NextKeyFile == "":
+			c.Seats[i].NextKeyFile = later
+		default: // that may be for a rotation which is still to come
+			c.Seats[i].KeyFile = later
+		}
+	}
+	return c, nil
+}
+
+// laterKeyFile returns another file beside a seat's keys that is named for a present member's identity, or "".
+func laterKeyFile(seat config.Seat) string {
+	if seat.Committee().Era() == 0 {
+		return ""
+	}
+	named := []string{filepath.Clean(seat.KeyFile), filepath.Clean(seat.NextKeyFile)}
+	for _, identity := range seat.Committee().Identities() {
+		file := filepath.Join(filepath.Dir(seat.KeyFile), config.LaterKeyName(seat.Name, identity))
+		if _, absent := os.Stat(file); absent == nil && !slices.Contains(named, file) {
+			return file
+		}
+	}
+	return ""
 }
 
 func recallIn(folder string, known *charter.Committee) *charter.Committee {
