@@ -44,6 +44,16 @@ A signer asks the APIs for the chain while it has no seat, is not ready, or hear
 
 One digest for all groups was rejected, since operators share different sets of groups with the leaver. Each operator runs one command on the folder of cards. The plan has the newcomer as *joining* until the folder's chain shows it seated, so no second command has to follow the vote. Key files get new names and are never renamed, since only one copy of the folder has them.
 
+The plan first stored those names, in the one copy in which `fleet replace` had run. Placing from any other copy wrote the retired key back, and the signer lost its seat at its next restart, perhaps weeks later. The name now follows from the chain of eras, which any copy can fetch. That alone leaves a copy without the chain. `place` could have fetched it, but it must work before any host runs. So the host also looks beside its key for the file that is named after a present member, by the chain in its own data folder.
+
+## A damaged chain
+
+At first any reader of the directory failed on a damaged `charter.eras`, and so did `members save`, which would have replaced it. Passing over the file everywhere would let a client trust retired identities again. So only a running signer, which has its own copy and its peers, and `members save` pass over it.
+
+## A signer that gives its state up
+
+A signer that has missed a change drops its old state on getting the chain, though it may reach no peer that has the new one. This loses nothing within the fault model. Five signers have signed the chain, each after syncing the era's last state, and at least three are honest, which is as many as hold any acknowledged request. The leaver may be among them, but it counts as a fault until all have seen the era end. Keeping the old state would help only a salvage after every later disk and backup is lost. `TestASignerThatGivesItsStateUpWhileAloneLosesNothing` plays it with two more disks emptied.
+
 ## Two wrong messages
 
 `members propose` could give a wrong reason in a half-upgraded group, because signers of 0.6.0 take the change for another and answer about that. The group's rules now say whether its plan can end an era, and the command asks no further if not.

@@ -249,7 +249,7 @@ A spend made elsewhere halts the group.`,
 	return cmd
 }
 
-// describeSeat opens an operator's keys, and says whose they are. It fails unless they are a founder's or a present member's.
+// describeSeat opens an operator's keys, and says whose they are. It fails unless they are a founder's, a present member's or a newcomer's.
 func describeSeat(c *charter.Charter, erasFile, keyFile string, lock *keys.Lock) (string, error) {
 	secrets, err := keys.Load(keyFile, lock)
 	if err != nil {
@@ -263,6 +263,9 @@ func describeSeat(c *charter.Charter, erasFile, keyFile string, lock *keys.Lock)
 		return "", err
 	} else if i, ok := secrets.Place(present); ok {
 		return fmt.Sprintf("Your keys have taken a seat since the founding, as %s.", present.Card(i).Name), nil
+	}
+	if secrets.For == c.Fingerprint() && !present.Retired(secrets.Member("").Identity) {
+		return "Your keys were made to join this group. They have no seat yet, as far as the chain of eras beside the charter tells.", nil
 	}
 	return "", fmt.Errorf("the charter does not hold both keys of %s: don't accept it, and send no money to its address", keyFile)
 }

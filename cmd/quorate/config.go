@@ -45,6 +45,7 @@ func checkConfig(path string, skipKeys bool) (string, error) {
 	problems := []error{c.CheckBackup()}
 	lock := c.Lock()
 	for _, seat := range c.Seats {
+		problems = append(problems, seat.ErasErr)
 		who := "keys not checked"
 		if !skipKeys {
 			ring, err := c.UnlockAll(seat, lock)

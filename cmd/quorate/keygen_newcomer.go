@@ -6,11 +6,13 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/identity/charter"
+	"quorate/internal/identity/directory"
 	"quorate/internal/identity/keys"
 	"quorate/internal/ops/members"
 )
@@ -45,13 +47,17 @@ func (f *walletFlags) bind(cmd *cobra.Command) {
 }
 
 func (f *walletFlags) load(own *keys.Lock) ([]bitcoin.PrivateKey, error) {
-	switch {
-	case f.file == "":
+	if f.file == "" {
 		return nil, nil
-	case f.lock.File == "":
-		return keys.LoadWallets(f.file, own)
 	}
-	return keys.LoadWallets(f.file, &f.lock)
+	return keys.LoadWallets(f.file, f.lockOr(own))
+}
+
+func (f *walletFlags) lockOr(own *keys.Lock) *keys.Lock {
+	if f.lock.File == "" {
+		return own
+	}
+	return &f.lock
 }
 
 type newcomerFlags struct {
@@ -75,7 +81,7 @@ func (f *newcomerFlags) card(name, path string, create bool, lock *keys.Lock) (c
 	if err != nil {
 		return card, err
 	}
-	k, err := f.keys(c, path, create, lock)
+	k, err := f.keys(c, name, path, create, lock)
 	if err != nil {
 		return card, err
 	}
@@ -85,7 +91,7 @@ func (f *newcomerFlags) card(name, path string, create bool, lock *keys.Lock) (c
 	return c.Consent(name, f.at, k.Identity, k.Wallet), nil
 }
 
-func (f *newcomerFlags) keys(c *charter.Charter, path string, create bool, lock *keys.Lock) (*keys.Signer, error) {
+func (f *newcomerFlags) keys(c *charter.Charter, name, path string, create bool, lock *keys.Lock) (*keys.Signer, error) {
 	if !create {
 		k, err := keys.Load(path, lock)
 		if err == nil && (k.For != c.Fingerprint() || f.wallet.file != "") {
@@ -99,9 +105,28 @@ func (f *newcomerFlags) keys(c *charter.Charter, path string, create bool, lock 
 	}
 	k, err := members.NewKeys(c, wallets)
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", f.wallet.file, err)
+		return nil, fmt.Errorf("%s: %w; for a seat that has none, leave --wallet out", f.wallet.file, err)
+	}
+	if err := f.checkName(c, k.Member(name), lock); err != nil {
+		return nil, err
 	}
 	return k, k.Save(path, lock)
+}
+
+// checkName refuses a leaver's name on a card for its wallet key, if that was handed over. The group would take the card
+// for a rotation, and not count the key among those that former operators have.
+func (f *newcomerFlags) checkName(c *charter.Charter, m charter.Member, lock *keys.Lock) error {
+	present, err := directory.LoadCommittee(c, directory.ErasFile(f.charter))
+	if err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(present.Members(), func(held charter.Member) bool { return held.Name == m.Name && held.Wallet == m.Wallet }) {
+		return nil
+	}
+	if _, handedOver := keys.Load(f.wallet.file, f.wallet.lockOr(lock)); handedOver != nil {
+		return fmt.Errorf("%s is the leaver's name; take another, so that the group counts the leaver's wallet key as exposed. To rotate, give --wallet your own %s", m.Name, signerKeyFile)
+	}
+	return nil
 }
 
 func keygenWalletCommand() *cobra.Command {

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"errors"
 	"fmt"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -84,7 +85,9 @@ func printSeats(c *client.Committee, seats []seatReport) {
 		fmt.Fprintf(stdout, "%s: %s; identity %s\n", seat.Name, state, seat.Identity)
 	}
 	fmt.Fprintf(stdout, "%d members can sign for the wallet, and a payment needs %d.\n", len(c.Holders()), c.Charter.Threshold)
-	if t, changed := c.Began(); changed {
+	if t, changed := c.Began(); changed && c.Previous().Card(t.Seat).Name == t.Member.Name {
+		fmt.Fprintf(stdout, "The last change gave %s a new identity, from era %d on.\n", t.Member.Name, t.Era)
+	} else if changed {
 		fmt.Fprintf(stdout, "The last change gave the seat of %s to %s, from era %d on.\n", c.Previous().Card(t.Seat).Name, t.Member.Name, t.Era)
 	}
 	if exposed := c.Exposed(); exposed > 0 {
@@ -137,25 +140,28 @@ the charter. It needs no key, and one signer that answers. The chain is checked 
 	return cmd
 }
 
-// loadGroups returns the group that --treasury names, or else all.
+// loadGroups returns the group that --treasury names, or else all, even if their chains of eras are damaged.
 func (f *treasuryFlags) loadGroups() ([]*directory.Treasury, error) {
-	if f.treasury != "" {
-		_, t, err := f.loadDirectory()
-		return []*directory.Treasury{t}, err
-	}
 	path, err := f.directoryFile()
 	if err != nil {
 		return nil, err
 	}
-	all, err := directory.Load(path)
+	all, err := directory.LoadDespiteEras(path)
 	if err != nil {
 		return nil, err
 	}
-	return all.Treasuries, nil
+	if f.treasury == "" {
+		return all.Treasuries, nil
+	}
+	t, _, err := all.Resolve(f.treasury)
+	return []*directory.Treasury{t}, err
 }
 
 func saveEras(t *directory.Treasury, c *client.Committee, quietly bool) error {
 	said := fmt.Sprintf("%s: the founders hold the seats, so there is no chain to save.", t.Name)
+	if err := setDamagedErasAside(t, c); err != nil {
+		return err
+	}
 	if c.Era() > 0 {
 		if err := c.SaveChain(t.ErasFile); err != nil {
 			return err
@@ -165,5 +171,21 @@ func saveEras(t *directory.Treasury, c *client.Committee, quietly bool) error {
 	if !quietly {
 		fmt.Fprintln(stdout, said)
 	}
+	return nil
+}
+
+// setDamagedErasAside makes room for a fetched chain. The damaged file may have had a longer one, so it is kept.
+func setDamagedErasAside(t *directory.Treasury, fetched *client.Committee) error {
+	switch {
+	case t.ErasErr == nil:
+		return nil
+	case fetched.Era() == 0:
+		return fmt.Errorf("%s can't be read, and no signer that answers knows of a change of members; if there was none, delete it", t.ErasFile)
+	}
+	aside := t.ErasFile + ".damaged"
+	if err := os.Rename(t.ErasFile, aside); err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "%s could not be read, and is now %s. Check with an operator that era %d began with the last change.\n", t.ErasFile, aside, fetched.Era())
 	return nil
 }

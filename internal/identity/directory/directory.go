@@ -44,6 +44,8 @@ type Treasury struct {
 	Listed map[string]Signer
 	// ErasFile is where the chain of eras lies, or would. It is empty unless the directory was loaded.
 	ErasFile string
+	// ErasErr says why that file was passed over: see [LoadDespiteEras].
+	ErasErr error
 
 	committee *charter.Committee // nil for the founders
 }

@@ -41,6 +41,21 @@ type signerEntry struct {
 
 // Load reads and checks a directory file and the charters that it names.
 func Load(path string) (*Directory, error) {
+	d, err := LoadDespiteEras(path)
+	if err != nil {
+		return nil, err
+	}
+	for _, t := range d.Treasuries {
+		if t.ErasErr != nil {
+			return nil, t.ErasErr
+		}
+	}
+	return d, nil
+}
+
+// LoadDespiteEras is [Load], but a group whose chain of eras can't be read has its founders, and a [Treasury.ErasErr].
+// It is only for a caller that gets the chain from elsewhere, since any other would trust retired identities again.
+func LoadDespiteEras(path string) (*Directory, error) {
 	var raw file
 	f, err := tomlfile.Read(path, version, &raw)
 	if err != nil {
@@ -91,7 +106,7 @@ func (e entry) load(f *tomlfile.File, at string) (*Treasury, error) {
 	t.ErasFile = ErasFile(f.Resolve(e.Charter))
 	committee, err := LoadCommittee(c, t.ErasFile)
 	if err != nil {
-		return nil, f.Errorf(at+"charter", "%w", err)
+		committee, t.ErasErr = t.Committee(), f.Errorf(at+"charter", "%w", err)
 	}
 	return t.Under(committee), nil
 }

@@ -23,7 +23,7 @@ func LoadCommittee(c *charter.Charter, erasFile string) (*charter.Committee, err
 	if errors.Is(err, fs.ErrNotExist) {
 		return c.Founding(), nil
 	} else if err != nil {
-		return nil, fmt.Errorf("%w; any operator has this group's, if its members have changed", err)
+		return nil, fmt.Errorf("%w; 'quorate members save' replaces the file", err)
 	}
 	return committee, nil
 }
@@ -90,6 +90,9 @@ func (t *Treasury) URLs(c *charter.Committee) (urls []string) {
 // Warnings names the members that have no address, and the listed names that have never been a member's. Both are usual
 // around a change of members. Otherwise a name is misspelt.
 func (t *Treasury) Warnings() (warnings []string) {
+	if t.ErasErr != nil {
+		warnings = append(warnings, t.ErasErr.Error())
+	}
 	unknown := maps.Clone(t.Listed)
 	for c := t.Committee(); c != nil; c = c.Previous() {
 		for _, m := range c.Members() {

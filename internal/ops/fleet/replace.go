@@ -200,10 +200,10 @@ func (p *Plan) settle(dir string) error {
 			return err
 		}
 		committee, err := committeeIn(c, file)
-		if err == nil {
-			err = t.follow(committee)
-		}
 		if err != nil {
+			continue // a host can start without the chain, and whatever writes the folder or signs refuses a damaged one
+		}
+		if err := t.follow(committee); err != nil {
 			return err
 		}
 	}

@@ -108,6 +108,17 @@ func TestAHostKeepsItsSeatWhenACopyWithoutTheChainIsPlaced(t *testing.T) {
 	}
 }
 
+func TestADamagedChainStopsAPlacementAndNoHost(t *testing.T) {
+	r := newRotations(t)
+	must(t, os.WriteFile(directory.ErasFile(CharterFile(r.dir, "t0")), nil, 0o600))
+	require.ErrorContains(t, r.open().Write(r.dir, nil), "members save")
+	_, err := config.Load(ConfigFile(r.dir, "h0"), "") // as a founding or a salvage does
+	require.ErrorContains(t, err, "members save")
+	c, err := host.Load(ConfigFile(r.dir, "h0"), "")
+	must(t, err)
+	require.Contains(t, c.Seats[0].Warnings()[0], "t0.eras: it is no chain of eras")
+}
+
 func TestARefreshFindsTheKeyOfARotationThatHasTakenEffect(t *testing.T) {
 	r := newRotations(t)
 	file := r.rotate(6)

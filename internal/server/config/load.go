@@ -22,7 +22,14 @@ const minToken = 16
 // Load reads the configuration and the public files that it names. It reports
 // every problem that it finds, each with its line. A data folder that is not
 // empty replaces the file's.
-func Load(path, data string) (*Config, error) {
+func Load(path, data string) (*Config, error) { return loadWith(directory.Load, path, data) }
+
+// LoadDespiteEras is [Load] with [directory.LoadDespiteEras]. A running signer has the chain in its data folder, or asks its peers.
+func LoadDespiteEras(path, data string) (*Config, error) {
+	return loadWith(directory.LoadDespiteEras, path, data)
+}
+
+func loadWith(loadDirectory func(string) (*directory.Directory, error), path, data string) (*Config, error) {
 	var raw File
 	f, err := tomlfile.Read(path, version, &raw)
 	if err != nil {
@@ -36,7 +43,7 @@ func Load(path, data string) (*Config, error) {
 		plainKeys:      raw.PlainKeys,
 		passphraseFile: f.Resolve(raw.PassphraseFile),
 	}
-	l := loader{f: f, c: c}
+	l := loader{f: f, c: c, loadDirectory: loadDirectory}
 	l.process(raw)
 	l.backup(raw)
 	l.listeners(raw)
@@ -53,6 +60,8 @@ type loader struct {
 	f        *tomlfile.File
 	c        *Config
 	problems []error
+
+	loadDirectory func(path string) (*directory.Directory, error)
 }
 
 func (l *loader) fail(key, format string, args ...any) {
@@ -155,7 +164,7 @@ func (l *loader) groups(raw File) {
 		l.fail("directory", "missing: want the path of the directory file")
 		return
 	}
-	d, err := directory.Load(l.f.Resolve(raw.Directory))
+	d, err := l.loadDirectory(l.f.Resolve(raw.Directory))
 	if err != nil {
 		l.fail("directory", "%w", err)
 		return

@@ -29,12 +29,12 @@ func Recall(c *config.Config) {
 	}
 }
 
-// Load reads a signer's configuration, as [config.Load] does, and adds the keys of any rotation that it has missed.
+// Load reads a signer's configuration, as [config.LoadDespiteEras] does, and adds the keys of any rotation that it has missed.
 //
 // A fleet's configurations may be written in a copy of its folder that knows of no rotation. The signer's data folder
 // does, and the present identity's file lies beside the retired one's.
 func Load(file, data string) (*config.Config, error) {
-	c, err := config.Load(file, data)
+	c, err := config.LoadDespiteEras(file, data)
 	if err != nil {
 		return nil, err
 	}
@@ -113,8 +113,11 @@ func FindBackup(ctx context.Context, c *config.Config, seat config.Seat, ring []
 
 func identityOf(k *keys.Signer) ed25519.PublicKey { return k.Identity.Public().(ed25519.PublicKey) }
 
-// isFounder reports whether the group's keys are a founder's, and no member is known to have changed.
-func (g group) isFounder() bool { return g.seat.Committee().Era() == 0 && g.keys.For == [32]byte{} }
+// isFounder reports whether the group's keys are a founder's, and no member is known to have changed. A chain
+// of eras that can't be read is a sign that one has.
+func (g group) isFounder() bool {
+	return g.seat.Committee().Era() == 0 && g.seat.ErasErr == nil && g.keys.For == [32]byte{}
+}
 
 // prepareRotation gives an operator's next identity what its present one has: the marks beside the key, and a folder for
 // its backup. The present one's folder shows that the disk is mounted. It may hang on that disk.
