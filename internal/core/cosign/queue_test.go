@@ -85,3 +85,19 @@ func TestAQuietOwnerDoesNotWaitBehindTheStock(t *testing.T) {
 		t.Errorf("the jobs are %v", out.Sign)
 	}
 }
+
+func TestAQuietTreasurysFanOutDoesNotWaitBehindOthers(t *testing.T) {
+	g := newGroup(0)
+	g.owners = map[uint64]string{}
+	c := g.signers[0]
+	const others = 20 * batchSize
+	c.Plan(g.now, func(yield func(uint64, *bitcoin.Template) bool) {
+		for n := range uint32(others) {
+			yield(uint64(n), &bitcoin.Template{Treasury: 1 + n%fewQueues, Inputs: make([]bitcoin.Coin, 1)})
+		}
+		yield(others, &bitcoin.Template{Treasury: 9, Inputs: make([]bitcoin.Coin, 1)})
+	})
+	if out, _ := c.Advance(g.now, others+1, time.Millisecond); out.Sign[0].Items[0].Number != others {
+		t.Errorf("template %d is signed first", out.Sign[0].Items[0].Number)
+	}
+}

@@ -34,7 +34,7 @@ func (h *behind) note(b *order.Block, keys *access.Keys) {
 	}
 }
 
-// has leaves out the nameless requester of the templates that pay for no request.
+// has leaves out the empty name, which an unlisted key's batch is noted under.
 func (h *behind) has(requester string) bool {
 	return requester != "" && (h.recent[requester] || h.earlier[requester])
 }
