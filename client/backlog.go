@@ -38,9 +38,9 @@ func (s *stock) add(c *call) {
 	s.calls++
 }
 
-// refill adds whole treasuries to a queue, until that has a batch. Three kinds take turns: the shortest, so that quiet treasuries
-// wait least; the newest, so that one that fell behind for a moment doesn't wait for a whole outage's calls; and the oldest, so
-// that none starves.
+// refill adds whole treasuries to a queue that lacks a batch of some size, until it has a full one. Three kinds take turns: the
+// shortest, so that quiet treasuries wait least; the newest, so that one that fell behind for a moment doesn't wait for a whole
+// outage's calls; and the oldest, so that none starves.
 func (s *stock) refill(queue []*call, size int) []*call {
 	take := func(f *flow) {
 		slices.SortFunc(f.stocked, func(a, b *call) int { return cmp.Compare(a.serial, b.serial) })
@@ -51,16 +51,16 @@ func (s *stock) refill(queue []*call, size int) []*call {
 		return queue
 	}
 	s.turns++
-	if s.turns%3 == 0 && size > 1 { // a search for each call would cost more than the call
-		longest := s.longestAmongShortest(size - len(queue))
+	if s.turns%3 == 0 {
+		longest := s.longestAmongShortest(maxBatch - len(queue))
 		s.flows = slices.DeleteFunc(s.flows, func(f *flow) bool {
-			if len(queue) < size && len(f.stocked) <= longest {
+			if len(queue) < maxBatch && len(f.stocked) <= longest {
 				take(f)
 			}
 			return f.stocked == nil
 		})
 	}
-	for len(queue) < size && len(s.flows) > 0 {
+	for len(queue) < maxBatch && len(s.flows) > 0 {
 		if last := len(s.flows) - 1; s.turns%3 == 1 {
 			take(s.flows[last])
 			s.flows[last], s.flows = nil, s.flows[:last]
