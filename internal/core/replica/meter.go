@@ -78,7 +78,8 @@ func (m *meter) measure(now time.Time, planned treasury.Span) time.Duration {
 	m.pace = workload{
 		rate: m.rate / m.cfg.cores() / groupGain(m.plan.Status()), quorumTime: m.order.QuorumTime(), backlog: m.backlog,
 		events: m.follower.Status().Events, shared: m.traffic.hurried(m.order.Latest(m.self)) || groupGain(m.plan.Status()) > 1, absent: m.roster.Absent(),
-		load: m.timing.load,
+		load:     m.timing.load,
+		clearing: m.cosigner.UnsubmittedInBacklogs() > m.cosigner.UnsubmittedInCommon(),
 	}.pace()
 	if m.stage == 0 && planned.To > planned.From {
 		m.sample, m.stage, m.stageAt = planned.From, 1, now

@@ -17,6 +17,7 @@ const (
 	maxPace     = 50 * time.Millisecond
 	busyPace    = 30 * time.Millisecond  // the most without a backlog: in longer rounds, the limit on unsubmitted requests would cap the rate
 	sharedPace  = 10 * time.Millisecond  // the most while one requester's load could slow another's rounds
+	backlogPace = 22 * time.Millisecond  // while a backlog of many treasuries fills the cores: see journal/new-work-ahead-of-a-backlog.md
 	pacePerRate = 1250 * time.Nanosecond // for each request a second and core
 	dearPace    = 7 * time.Millisecond   // a round that takes longer is slow because of distance, not work
 	// feedBacklog is how many unapplied ledger events call for short rounds whatever the load. A
@@ -73,6 +74,7 @@ type workload struct {
 	backlog    time.Duration // of signing
 	events     int           // of the ledger, read and not yet applied
 	shared     bool          // by several requesters or many callers, or transactions are
+	clearing   bool          // a backlog of many treasuries, with less new work beside it
 	absent     order.Set
 	load       Load
 }
@@ -86,10 +88,13 @@ func (w workload) pace() time.Duration {
 	}
 	// Peers follow whoever begins a round. If they have no CPU to spare, the time to a quorum shows it.
 	pace = max(pace, min(w.quorumTime*3/2, dearPace)) + w.backlog/4
+	if w.clearing {
+		pace = backlogPace
+	}
 	if w.events > feedBacklog {
 		pace = min(pace, minPace)
 	}
-	if w.shared { // long rounds can't carry the deposits that pay for shared transactions
+	if w.shared && !w.clearing { // long rounds can't carry the deposits that pay for shared transactions
 		pace = min(pace, sharedPace)
 	}
 	return max(min(pace, maxPace), w.load.CrowdedPace())
