@@ -61,6 +61,7 @@ A shorter queue for new work made that worse, at 3.8 s against 2.5. More calls w
 
 ## What is left
 
+- The longest wait is always in the first second after the return. Other runs of the last row above had 0.74 to 1.13 s. With backups and slow syncs it was 1.1 s, and across four sites 3.1 s, with a median of 0.9. Those two runs had the patch above.
 - 420,000 deposits in the outage hold the first confirmations up for 2.3 s, since entries are applied in order.
 - If each request is its own call, signers can't tell the backlog from new work. With 60,000 of those, quiet treasuries waited up to 8.7 s, before the shortest had their turn there.
 - A small batch that has most of its items in a flooded treasury waits in that one's lane.
