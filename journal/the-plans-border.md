@@ -66,7 +66,9 @@ So the work is the same, and there are 3 to 6% more allocations. Those weren't p
 
 The first row looked like a loss, but the machine's load rose throughout it. The new version had the higher p99 in 18 of all 30 pairs. Repeat this on a quiet machine before the work on speed takes its baseline.
 
-## What is left
+## What was left
+
+All of this has since been done: see [the plan leaves the loop](plan-off-the-loop.md).
 
 13 calls of 10 methods still go round the border. `test/layout` lists each, with what could replace it. Most need the result to carry the figures of the treasuries that an epoch woke, or its new deadlines.
 
