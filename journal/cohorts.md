@@ -34,6 +34,15 @@ Bare orderers on simulated links, from a request's arrival until five signers' w
 
 On real processes with Virginia dead, in single runs on a busy machine, cohorts with forecasts, notices and signing by all gave 960 / 1,190. I did not time those three apart. The client still sent three fifths of its calls to Ireland and Tokyo, because it measured nearness from the dead. With `Quorate-Reach`, short steps of signing and a lasting bound on the uplink, the steady seconds had about 770 / 855.
 
+## Against 0.6.0
+The quiet treasuries' p99 in ms, at 2,000 a second with 10,000 treasuries and backups. Old and new ran in turn, on a machine that was running the whole test suite. The new figures include other work of the same day, such as fewer syncs.
+
+| layout | floor | 0.6.0 | now | ratio |
+|---|---|---|---|---|
+| `four-sites`, the two nearest dead | 612 | 1,446; 1,459; 1,331 | 909; 1,024; 896 | 0.63; 0.70; 0.67 |
+| `four-sites` | 288 | 1,997 | 461 | 0.23 |
+| `uniform` | 215 | 467; 531 | 358; 349 | 0.77; 0.66 |
+
 ## What failed
 | try | result |
 |---|---|
