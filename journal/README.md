@@ -200,6 +200,7 @@ In each subject, read the entries in bold first.
 - [A signer that built on a hoard was left out](letting-go-of-a-hoard.md)
 - [Each twin cost a fetch](passing-twins-on.md)
 - [Attempts at three things that liars can still do](three-stalls-that-stay.md)
+- **[Distant signers keep step as a cohort](cohorts.md)**
 
 ## Links between signers
 
@@ -378,6 +379,8 @@ In each subject, read the entries in bold first.
 - [Over 64 readers of balances crowded each other out](balances-of-many-keys.md)
 - [What slows an overloaded group, beside signing](overload-beside-signing.md)
 - [New regtest groups demand the charter's name](strict-regtest-groups.md)
+- **[New work goes ahead of a backlog](new-work-ahead-of-a-backlog.md)**
+- [What a call and a group take on in an outage](calls-through-an-outage.md)
 
 ## The Go client
 
@@ -808,6 +811,8 @@ In each subject, read the entries in bold first.
 - **[A round waits for one fsync](one-sync-deep.md)**
 - **[A payment may spend an output that is only planned](spending-planned-outputs.md)**
 - [Saving accounts later, and fetching them in groups](accounts-in-groups.md)
+- [The plan leaves the loop](plan-off-the-loop.md)
+- [What makes the tail at one site](the-tail-on-one-site.md)
 
 ## Earlier figures
 
@@ -849,3 +854,4 @@ In each subject, read the entries in bold first.
 - [10,012 seeds after the last fix](the-last-ten-thousand-seeds.md)
 - [Seeds after plan 7](seeds-after-plan-7.md)
 - [Running the checks side by side](checks-side-by-side.md)
+- [Staging distance and slow disks without root](layouts.md)

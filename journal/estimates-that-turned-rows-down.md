@@ -4,7 +4,7 @@
 
 **Cause.** [The fix of the opposite fault](estimates-of-lists.md) answered for the worst that any pace could do to the coins. It was also a second model beside admission, and lacked the guard of the list's own rows.
 
-**No one answer holds at every pace.** In `TestALargeRowBehindManySmallOnesPassesAndIsTight`, the same list from the same coin ends as paid or as `fee_limit`, by the pauses between its batches. Only a batch is judged at once.
+**No one answer holds at every pace.** In `TestALargeRowBehindManySmallOnesIsEstimatedAsTight`, the same list from the same coin ends as paid or as `fee_limit`, by the pauses between its batches. Only a batch is judged at once.
 
 | option | verdict |
 |---|---|

@@ -241,7 +241,7 @@ func TestAnEstimateCountsNoChangeThatLaterRowsCannotAfford(t *testing.T) {
 }
 
 // While the ledger is slow, the small rows have the one coin split into thousands. So no answer holds at every pace.
-func TestALargeRowBehindManySmallOnesPassesAndIsTight(t *testing.T) {
+func TestALargeRowBehindManySmallOnesIsEstimatedAsTight(t *testing.T) {
 	for _, c := range []struct {
 		plan, pause int
 		want        request.Code

@@ -51,7 +51,8 @@ func TestARequestIsNotRefusedForWhatOvertookItInAnOutage(t *testing.T) {
 		if got := code(answer(w, "first", 1_000_000)); got != c.want {
 			t.Errorf("%s: it gets %q", name, got)
 		}
-		if other := answer(w, "another", 1_000_000); other.Status != request.Refused && c.want != request.CodeShortOfVolume || code(other) == "" {
+		if other := answer(w, "another", 1_000_000); c.want == request.CodeShortOfVolume && code(other) != c.want ||
+			c.want != request.CodeShortOfVolume && other.Status != request.Refused {
 			t.Errorf("%s: another id gets %q", name, code(other))
 		}
 		w.Deposit(1e6)

@@ -180,7 +180,7 @@ func (m *model) planned(tr *treasury.Treasury, n uint64) {
 			m.t.Fatalf("template %d spends %d satoshis at a loss", n, c.Amount)
 		}
 		if parent, own := m.maker[c.TxID]; own {
-			if tx.parents = append(tx.parents, parent); !m.templates[parent].inMempool && tr.Version() < 7 {
+			if tx.parents = append(tx.parents, parent); !m.templates[parent].inMempool && (tr.Version() < 7 || len(tx.Inputs) > 8) {
 				m.t.Fatalf("template %d spends an output of %d, which the ledger hasn't seen", n, parent)
 			}
 		}

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"quorate/internal/base/bitcoin"
-	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/rules"
@@ -42,18 +41,18 @@ func approveAsItIs(w *treasurytest.World, change charter.Change, epochs uint64, 
 }
 
 func TestPauseAndResume(t *testing.T) {
-	w := waitingWorld(memstore.New().State, treasurytest.Coins(10, 1e8))
+	w := newWorld()
 	pause := charter.Change{Action: charter.Pause}
 	pauses := approve(w, pause, 1e6, 0, 1, 1)
 	if r := w.Rules(); r.Paused || len(r.Pending) != 1 || !slices.Equal(r.Pending[0].Members, []int{0, 1}) {
 		t.Fatalf("after two approvals: %+v", r)
 	}
-	for i := range 10 { // they take every coin, so the next has to wait
+	for i := range 10 { // they take every coin, so the next, which needs all their change, has to wait
 		w.Withdraw(fmt.Sprint(i), 9e7)
 	}
-	answer(w, "a", 5000)
+	answer(w, "a", 95e6)
 	pauses = append(pauses, approve(w, pause, 1e6, 2)...)
-	if a := answer(w, "a", 5000); a.Status != request.Received || !strings.Contains(a.Waiting, "paused") {
+	if a := answer(w, "a", 95e6); a.Status != request.Received || !strings.Contains(a.Waiting, "paused") {
 		t.Fatalf("while paused: %+v", a)
 	}
 	resume := charter.Change{Action: charter.Resume, Version: 1}
