@@ -10,7 +10,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/client"
 	"quorate/internal/base/room"
+	"quorate/test/rig"
 )
 
 var approveLine = regexp.MustCompile(`quorate (members approve .*)`)
@@ -40,6 +42,21 @@ func (g group) replace(seat int, lost bool, voters []int) (leaver int) {
 	g.Swap(seat, newcomer)
 	g.AwaitReady(seat)
 	return newcomer
+}
+
+// awaitWork returns once a seat's signer has had a request ordered. One that is ready may still hold its first block back for its
+// backup, and until then the group rightly refuses a change that needs it.
+func (g group) awaitWork(seat int) {
+	g.T.Helper()
+	id, c := "through-"+g.Name(seat), g.Client()
+	defer c.Close()
+	g.Sent(id, 50_000)
+	c.Refresh(g.Ctx)
+	g.Await("a request that "+g.Name(seat)+" has had ordered", func() bool {
+		answers := make(chan error, 8)
+		c.SendVia(g.Ctx, seat, client.Withdrawal{ID: id, Address: rig.Payee(id), Amount: 50_000}, func(_ client.Result, err error) { answers <- err })
+		return <-answers == nil
+	})
 }
 
 func (g group) awaitLog(member int, words string) {
@@ -96,6 +113,7 @@ func TestASignerThatMissedSixChangesComesBackByWayOfALeaver(t *testing.T) {
 		if leaver := g.replace(seat, false, without(g.All, seat, 6)); seat > 0 {
 			g.Kill(leaver) // the first must find the later links by itself
 		}
+		g.awaitWork(seat)
 	}
 	g.Start(present, 6)
 	g.AwaitReady(6)

@@ -116,6 +116,7 @@ type faults struct {
 	random      *rand.Rand
 	outageSince time.Duration // 0: there is none
 	steps       int           // of the upgrade
+	owedChange  episode       // a usual run plays it after the load, if slow episodes have left it no turn
 	seatedEra   uint64        // in which the present members took their seats
 	recorded    int           // requests of the load; those of the closing acts are outside the record
 	err         error
@@ -154,6 +155,10 @@ func (f *faults) inject() error {
 		}
 		f.upgradeSome()
 		deck[0](f, f.random.Perm(len(f.api.signers)))
+		f.repair()
+	}
+	if f.owedChange != nil && f.seatedEra == 0 && f.err == nil && f.ctx.Err() == nil {
+		f.owedChange(f, f.random.Perm(len(f.api.signers)))
 		f.repair()
 	}
 	for !f.current() && f.err == nil && f.ctx.Err() == nil {

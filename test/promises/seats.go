@@ -141,6 +141,9 @@ func (f *faults) awaitSeat(c change, voters []int) {
 func (f *faults) withSeatChanges(deck []episode, usual bool) (dealt []episode) {
 	usual = usual && f.upgradeFrom == "" && f.treasuries == 0 && f.eras == 0
 	first := cmp.Or(f.seats, int(f.seed%3)+3) - 1
+	if usual {
+		f.owedChange = seatEpisodes[first%len(seatEpisodes)]
+	}
 	for i, e := range deck {
 		dealt = append(dealt, e)
 		if i%2 == 1 && f.seats > 0 || i == 1 && usual {
