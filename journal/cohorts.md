@@ -74,3 +74,6 @@ With Virginia dead, a round takes 133 ms on real processes: 117 for the link, an
 | The ledger's checks, the notice's sync and the client | 35 |
 
 Only interleaved orders would shorten the first: three of them would take off about 90 ms (*computed*). They need a new era and a model, and were not built. Nor was the fast commit.
+
+## Liars made a near group far
+A reviewer had two liars report long trips to the same honest signers. Those were then left out first, and the quorum that remained had a trip of the liars' choice. A payment at one site took 1.02 s in the simulation, and not 65 ms. Now no cohort forms if any quorum is near. In a distant group liars can still lengthen the cohort's round. Picking the quorum with the least diameter would bound that too, and was not built.

@@ -28,7 +28,8 @@ func (f *Follower) unwatched(d ledger.Deposit) bool {
 	if w.has(d) {
 		return false
 	}
-	ranges, _ := f.cfg.Ranges(w.read) // the signer meets a disk's error itself
+	// After an error the entry only waits. The signer meets a disk's error itself, and no stray is rejected while the plan is lent.
+	ranges, _ := f.cfg.Ranges(w.read)
 	for _, r := range ranges {
 		w.extents = append(w.extents, make([]uint32, max(int(r.Treasury)+1-len(w.extents), 0))...)
 		w.extents[r.Treasury] = r.Addresses + 1

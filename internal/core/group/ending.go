@@ -174,11 +174,11 @@ func (n *ending) hear(from int, s *receipt.Statement) {
 }
 
 // hearEra takes an era whose certificate was checked. It brings every change of members, so one that lies several
-// ahead needs nothing else of those between.
+// ahead needs nothing else of those between. Later members count over earlier ones, with whom no peer may be left.
 func (n *ending) hearEra(e Era) {
 	own := n.parser.Era.Number
 	follows := e.Number > own+1 || e.Number == own+1 && e.Previous == n.parser.Group.ID
-	if follows && n.certified == nil {
+	if follows && (n.certified == nil || len(e.Chain) > len(n.certified.Chain)) {
 		n.certified = &e
 	}
 }

@@ -131,7 +131,7 @@ func (s *sounder) pick(candidates Set, quorum int) cohort {
 		set = set.Without(s.farthestOf(set))
 	}
 	closest := nested[len(nested)-1]
-	if trip := diameter(closest, s.trip); trip < farFrom || trip >= farthest {
+	if trip := diameter(closest, s.trip); trip < farFrom || trip >= farthest || s.hasNearQuorum(candidates, quorum) {
 		return cohort{}
 	}
 	bound := littleMore(diameter(closest, s.hop))
@@ -141,6 +141,16 @@ func (s *sounder) pick(candidates Set, quorum int) cohort {
 		c.slack = s.slack(c)
 	}
 	return c
+}
+
+// hasNearQuorum tries every quorum, since liars' figures can have [sounder.farthestOf] name honest signers first.
+func (s *sounder) hasNearQuorum(candidates Set, quorum int) bool {
+	for set := candidates; set != 0; set = (set - 1) & candidates {
+		if set.Len() == quorum && diameter(set, s.trip) < farFrom {
+			return true
+		}
+	}
+	return false
 }
 
 // farthestOf returns the signer with the longest hop. Of the two ends of that, it is the one further from the rest.
