@@ -131,7 +131,7 @@ func (s *sounder) pick(candidates Set, quorum int) cohort {
 		set = set.Without(s.farthestOf(set))
 	}
 	closest := nested[len(nested)-1]
-	if trip := diameter(closest, s.trip); trip < farFrom || trip >= farthest || s.hasNearQuorum(candidates, quorum) {
+	if trip := diameter(closest, s.trip); trip < farFrom || trip >= farthest || s.hasNear(candidates, quorum) {
 		return cohort{}
 	}
 	bound := littleMore(diameter(closest, s.hop))
@@ -143,14 +143,25 @@ func (s *sounder) pick(candidates Set, quorum int) cohort {
 	return c
 }
 
-// hasNearQuorum tries every quorum, since liars' figures can have [sounder.farthestOf] name honest signers first.
-func (s *sounder) hasNearQuorum(candidates Set, quorum int) bool {
-	for set := candidates; set != 0; set = (set - 1) & candidates {
-		if set.Len() == quorum && diameter(set, s.trip) < farFrom {
+// hasNear reports whether so many of the candidates are all near each other. It tries every choice, since liars' figures can
+// have [sounder.farthestOf] name honest signers first.
+func (s *sounder) hasNear(candidates Set, needed int) bool {
+	for first := range candidates.All() {
+		if needed == 0 || candidates.Len() < needed {
+			break
+		}
+		candidates = candidates.Without(first)
+		var near Set
+		for other := range candidates.All() {
+			if s.trip(first, other) < farFrom {
+				near = near.With(other)
+			}
+		}
+		if s.hasNear(near, needed-1) {
 			return true
 		}
 	}
-	return false
+	return needed == 0
 }
 
 // farthestOf returns the signer with the longest hop. Of the two ends of that, it is the one further from the rest.
