@@ -39,10 +39,10 @@ class OldReceiptsTest(ClusterCase):
             await asyncio.Event().wait()
 
         async def lines(_: Transport, signer: Signer, m: Message) -> AsyncIterator[Any]:
-            streams.append(signer)
             yield {"position": 5}
+            streams.append(stream := object())  # a signer's later one may find the request settled
             yield {"position": 6, "results": [r.to_json()], "receipts": receipts}
-            excused.append(signer)
+            excused.append(stream)
 
         client.close()
         with mock.patch.multiple(Transport, call=call, lines=lines), client:
