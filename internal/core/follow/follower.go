@@ -43,7 +43,7 @@ type Follower struct {
 	state             feedState
 	feeRate, feeFloor bitcoin.Amount
 	room              room.Level        // on the ledger node, when it was last heard
-	dispute           string            // likewise
+	dispute, prepared string            // likewise
 	point             ledger.Point      // of the last entry kept
 	seen              ledger.Point      // of the last that the stream has shown
 	reports           []treasury.Report // entries whose spends are all known
@@ -152,6 +152,7 @@ func (f *Follower) Observe(now time.Time, u ledger.Update) bool {
 		f.feeRate, f.feeFloor = 0, 0 // peers judge a feed by it
 	}
 	f.room, f.dispute, f.unread = u.Room, u.Dispute, cmp.Or(u.Blocks, f.unread)
+	f.prepared = u.Prepared
 	f.sightAll(u.Mempool)
 	for _, e := range u.Entries {
 		f.read(e)

@@ -24,6 +24,7 @@ type Status struct {
 	Behind      error        // if the signer's node lags, or shows addresses that the plan lacks
 	Unanswered  error        // if the last stream ended on a call that failed
 	Dispute     string       // see [ledger.Update]
+	Prepared    string       // likewise
 
 	// Each of these is since when something has been so without a break, or zero.
 	Unreached  time.Time // a stream is wanted, and none is of use
@@ -42,7 +43,7 @@ func (f *Follower) Status() Status {
 		Connected: f.connected(), Vetted: f.state == vetted, CaughtUp: f.caughtUp, Cleared: f.cleared,
 		LeftBehind: !f.cleared || f.point.Position < f.cfg.Status().Position,
 		Stuck:      f.stuck(), LedgerLow: f.room >= room.Low, LedgerFull: f.room == room.Full,
-		Full: len(f.unknownSpends) >= maxUnknownSpends, Dispute: f.dispute,
+		Full: len(f.unknownSpends) >= maxUnknownSpends, Dispute: f.dispute, Prepared: f.prepared,
 		Halt: f.reason, Unexplained: f.unexplained, Behind: cmp.Or(f.behind, f.watched.stray), Unreached: f.unreached, Suspicious: f.suspicious,
 		Seen: f.seen.Position, Events: f.events, Skimming: f.skimming(), FeeRate: cmp.Or(f.feeRate, f.feeFloor), Delay: f.terms.Delay, Unanswered: f.unanswered,
 	}

@@ -155,6 +155,8 @@ type Update struct {
 	FeeFloor bitcoin.Amount
 	// Dispute says, unless it is empty, how an entry differs from the one that the group applied: see [Informed].
 	Dispute string
+	// Prepared is the wallet that the ledger was told to expect, once it is ready for that: see [Preparing].
+	Prepared string
 	Terms
 }
 

@@ -14,9 +14,19 @@ type Paced interface {
 	Ordered(horizon uint64, ranges func(from int) []Range)
 }
 
-// Range is a treasury's home, and its deposit addresses from 1 to Addresses.
+// Preparing is a [Paced] ledger that gets ready for a wallet before that begins, so that no confirmation waits for it.
+type Preparing interface {
+	// Expect names the wallet that the group has voted for, as [Range.Wallet] will, or "" if there is none. It changes
+	// no entry, so the vote can be repealed. Streams answer with [Update.Prepared]. It doesn't block.
+	Expect(wallet string)
+}
+
+// Range is a treasury's home, and its deposit addresses from 1 to Addresses, in every wallet that has begun or will.
 type Range struct {
 	Treasury, Addresses uint32
 	// From is the height of the first block that is scanned for them, on Bitcoin.
 	From uint64
+	// Wallet, unless it is empty, is the witness script of the group's next wallet, without a marker. That begins here,
+	// with the addresses of all earlier ranges. Treasury and Addresses are then zero.
+	Wallet string
 }
