@@ -173,10 +173,6 @@ var (
 	asAuditor   = []string{voterKeyFile, signerKeyFile, readerKeyFile, directory.RequesterFile}
 )
 
-func passphraseFlag(cmd *cobra.Command, lock *keys.Lock) {
-	cmd.Flags().StringVar(&lock.File, "passphrase-file", "", "`file` with the key's passphrase (default: $"+keys.PassphraseVariable+", or a prompt)")
-}
-
 func (f *clientFlags) connect(keyFiles []string, edits ...func(*client.Config)) (session, error) {
 	config, err := f.load()
 	if err != nil {

@@ -60,7 +60,7 @@ func (f *countFlags) ask(ctx context.Context, dir string, placed *fleet.Treasury
 		_ = placed.Refresh(ctx, listed) // if the group doesn't answer, the question below says so
 	}
 	var rules client.Rules
-	flags := clientFlags{treasuryFlags: treasuryFlags{dir: dir, treasury: group}, key: f.keyFor(dir, placed), lock: keys.Lock{File: f.lock.File}, timeout: f.timeout}
+	flags := clientFlags{treasuryFlags: treasuryFlags{dir: dir, treasury: group}, key: f.keyFor(dir, placed), lock: keys.Lock{File: f.lock.File, Command: f.lock.Command}, timeout: f.timeout}
 	s, err := flags.connect(asOperator)
 	if err == nil {
 		defer s.Close()

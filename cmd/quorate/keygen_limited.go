@@ -56,14 +56,14 @@ Keep it secret all the same: its holder can also speak to the other signers as y
 	}
 	dir := cmd.Flags().String("dir", ".", "`folder` to write to")
 	from := cmd.Flags().String("from", "", "the operator's key `file` (default: "+signerKeyFile+" in the folder)")
-	cmd.Flags().StringVar(&newLock.File, "new-passphrase-file", "", "`file` with a passphrase for the copy (default: the same one)")
+	lockFlags(cmd, &newLock, "new-", "a passphrase for the copy (default: the same one)")
 	passphraseFlag(cmd, &lock)
 	cmd.RunE = func(*cobra.Command, []string) error {
 		secrets, err := keys.Load(cmp.Or(*from, filepath.Join(*dir, signerKeyFile)), &lock)
 		if err != nil {
 			return err
 		}
-		if newLock.File == "" {
+		if !newLock.Named() {
 			return saveKeyIn(*dir, voterKeyFile, secrets.Identity, &lock)
 		}
 		return saveKeyIn(*dir, voterKeyFile, secrets.Identity, &newLock)

@@ -17,6 +17,22 @@ from quorate import load_key
 # It locks nothing but this test's keys.
 POST_QUANTUM = "AGE-SECRET-KEY-PQ-1PM6PWTJWU74E3FZKH33Y0RT7QAWL73G53L8ZJ2528GEPLAR9Y3WQ6SLGAP"
 
+# An age plugin that "wraps" a file's key by leaving it as it is.
+CLEAR_IDENTITY = "AGE-PLUGIN-CLEAR-1QYK0WVGP"
+CLEAR_PLUGIN = """#!/bin/sh
+while read -r line && [ "$line" != "-> done" ]; do
+    case $line in "-> wrap-file-key" | "-> recipient-stanza 0 clear") read -r key ;; esac
+done
+case $1 in
+*recipient-v1) echo "-> recipient-stanza 0 clear" ;;
+*) echo "-> file-key 0" ;;
+esac
+echo "$key"
+while read -r line && [ "$line" != "-> ok" ]; do :; done
+printf '%s\\n\\n' "-> done"
+cat >/dev/null
+"""
+
 
 def armor(path: Path) -> Path:
     body = textwrap.fill(base64.b64encode(path.read_bytes()).decode(), 64)
@@ -41,6 +57,30 @@ class KeysTest(unittest.TestCase):
     def test_a_key_from_keygen_opens_with_its_secret_alone(self) -> None:
         self.check_opens("a long passphrase")
         self.check_opens(f"# a comment\n{pyrage.x25519.Identity.generate()}")
+
+    def test_a_command_gives_the_secret(self) -> None:
+        secret = str(pyrage.x25519.Identity.generate())
+        path = self.locked(secret)
+        want = load_key(path, secret.encode()).private_bytes_raw()
+        self.enterContext(mock.patch.dict(os.environ, QUORATE_PASSPHRASE=""))
+        with mock.patch.dict(os.environ, QUORATE_PASSPHRASE_COMMAND=f"echo {secret}"):
+            self.assertEqual(load_key(path).private_bytes_raw(), want)
+        with (
+            mock.patch.dict(os.environ, QUORATE_PASSPHRASE_COMMAND=f"echo {secret}; false"),
+            self.assertRaisesRegex(ValueError, r"requester.pem: the passphrase command failed$"),
+        ):
+            load_key(path)
+
+    def test_a_plugin_opens_a_key(self) -> None:
+        folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        plugin = folder / "age-plugin-clear"
+        plugin.write_text(CLEAR_PLUGIN)
+        plugin.chmod(0o700)
+        self.enterContext(mock.patch.dict(os.environ, PATH=f"{folder}:{os.environ['PATH']}"))
+        self.check_opens(f"# from the plugin\n{CLEAR_IDENTITY}")
+        path = self.locked(CLEAR_IDENTITY)
+        plugin.unlink()
+        self.check_error(path, CLEAR_IDENTITY, "the age plugin did not open it")
 
     def test_a_post_quantum_identity_does_not_spoil_the_one_that_fits(self) -> None:
         self.check_opens(f"{pyrage.x25519.Identity.generate()}\n{POST_QUANTUM}")

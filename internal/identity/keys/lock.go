@@ -11,14 +11,10 @@ import (
 
 	"filippo.io/age"
 	"filippo.io/age/armor"
-	"golang.org/x/term"
 
 	"quorate/internal/base/durable"
 	"quorate/internal/base/infile"
 )
-
-// PassphraseVariable is the environment variable that a Lock reads when it has no file.
-const PassphraseVariable = "QUORATE_PASSPHRASE"
 
 const ageHeader = "age-encryption.org/"
 
@@ -29,15 +25,19 @@ func IsEncrypted(data []byte) bool {
 
 func isArmored(data []byte) bool { return bytes.HasPrefix(bytes.TrimSpace(data), []byte(armor.Header)) }
 
-// Lock holds the secret of key files. It takes it from File, or else from the environment, or else
-// from a prompt, only when it meets an encrypted file. It remembers the secret, and reads File again for a
-// key that this doesn't open, such as one that was added to a running host. The zero value is ready for use.
+// Lock holds the secret of key files. It takes it from File, or else from Command, the environment or a prompt, only
+// when it meets an encrypted file. It remembers the secret, and asks its file or command again for a key that this
+// doesn't open, such as one that was added to a running host. The zero value is ready for use.
 //
-// The secret is a passphrase, or an identity from age-keygen. A passphrase is stretched with scrypt,
-// which takes about a second and 256 MiB for each file. An identity needs no stretching, and so
-// suits a process that opens the keys of many groups.
+// The secret is a passphrase, an identity from age-keygen, or the identity of an age plugin. A passphrase is stretched
+// with scrypt, which takes about a second and 256 MiB for each file. An identity needs no stretching, and so suits a
+// process that opens the keys of many groups.
 type Lock struct {
-	File string
+	File    string
+	Command string // a shell command that prints the secret, as a client of a KMS does
+	Dir     string // where Command runs; the working folder if empty
+	// New passes over the environment, which has the secret that is being replaced.
+	New bool
 
 	mu    sync.Mutex // also lets only one scrypt at a time take its memory
 	plain bool
@@ -78,6 +78,13 @@ func create(path string, data []byte) error {
 }
 
 func (l *Lock) read(path string) (*pem.Block, error) {
+	data, err := l.open(path)
+	block, _ := pem.Decode(data)
+	return block, err
+}
+
+// open returns the PEM text of a key file.
+func (l *Lock) open(path string) ([]byte, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	data, err := infile.Read(path)
@@ -89,11 +96,10 @@ func (l *Lock) read(path string) (*pem.Block, error) {
 			return nil, fmt.Errorf("%s: %w", path, err)
 		}
 	}
-	block, _ := pem.Decode(data)
-	if block == nil {
+	if block, _ := pem.Decode(data); block == nil {
 		return nil, fmt.Errorf("%s: not a key file", path)
 	}
-	return block, nil
+	return data, nil
 }
 
 func (l *Lock) encrypt(path string, data []byte) ([]byte, error) {
@@ -105,11 +111,33 @@ func (l *Lock) encrypt(path string, data []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	sealed, err := age.EncryptReader(bytes.NewReader(data), recipient)
+	sealing, err := age.EncryptReader(bytes.NewReader(data), recipient)
 	if err != nil {
 		return nil, err
 	}
-	return io.ReadAll(sealed)
+	sealed, err := io.ReadAll(sealing)
+	if err != nil {
+		return nil, err
+	}
+	return sealed, l.checkOpens(secret, sealed)
+}
+
+// checkOpens tries a file that depends on another program, before it becomes the only copy of a key. A command may
+// print something else each time, and a KMS may let its caller encrypt, but not decrypt.
+func (l *Lock) checkOpens(s secret, sealed []byte) (err error) {
+	switch {
+	case l.command() != "":
+		s, err = l.fetch()
+	case !s.isPlugin():
+		return nil
+	}
+	if err == nil {
+		_, err = s.open(sealed)
+	}
+	if err != nil {
+		return fmt.Errorf("nothing was written, since the key could not be opened again: %w", err)
+	}
+	return nil
 }
 
 func (l *Lock) decrypt(path string, data []byte) ([]byte, error) {
@@ -119,77 +147,12 @@ func (l *Lock) decrypt(path string, data []byte) ([]byte, error) {
 		return nil, err
 	}
 	opened, err := secret.open(data)
-	if errors.Is(err, errWrongPassphrase) && remembered && l.canReread() {
-		fresh, err := l.readFile()
+	if errors.Is(err, errWrongPassphrase) && remembered && l.canAskAgain() {
+		fresh, err := l.fetch()
 		if err != nil {
 			return nil, err
 		}
 		return fresh.open(data)
 	}
 	return opened, err
-}
-
-// canReread is false for a pipe, which gives its secret once, and may then block.
-func (l *Lock) canReread() bool {
-	info, err := os.Stat(l.File)
-	return err == nil && info.Mode().IsRegular()
-}
-
-func (l *Lock) readFile() (secret, error) {
-	data, err := infile.Read(l.File)
-	if err != nil {
-		return secret{}, fmt.Errorf("passphrase file: %w", err)
-	}
-	return secretInFile(data)
-}
-
-// obtain returns the secret, and remembers it.
-func (l *Lock) obtain(prompts ...string) (s secret, err error) {
-	switch s.text = os.Getenv(PassphraseVariable); {
-	case l.secret != nil:
-		return l.secret(), nil
-	case l.File != "":
-		s, err = l.readFile()
-	case s.text == "":
-		s.text, err = askAll(prompts)
-	}
-	if err == nil {
-		l.secret = func() secret { return s }
-	}
-	return s, err
-}
-
-// askAll needs the same answer to every prompt.
-func askAll(prompts []string) (agreed string, err error) {
-	for i, prompt := range prompts {
-		answer, err := ask(prompt)
-		if err != nil {
-			return "", err
-		}
-		if i > 0 && answer != agreed {
-			return "", errors.New("the passphrases differ")
-		}
-		agreed = answer
-	}
-	return agreed, nil
-}
-
-func ask(prompt string) (string, error) {
-	fd := int(os.Stdin.Fd())
-	if !term.IsTerminal(fd) {
-		return "", fmt.Errorf("needs a passphrase: name a passphrase file, set %s, or run at a terminal", PassphraseVariable)
-	}
-	// In raw mode Ctrl-C ends the line, so the terminal gets its echo back however the prompt ends.
-	state, err := term.MakeRaw(fd)
-	if err != nil {
-		return "", err
-	}
-	answer, err := term.NewTerminal(struct {
-		io.Reader
-		io.Writer
-	}{os.Stdin, os.Stderr}, "").ReadPassword(prompt)
-	if errors.Is(err, io.EOF) {
-		err = errors.New("no passphrase was entered")
-	}
-	return answer, errors.Join(err, term.Restore(fd, state))
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"regexp"
 	"runtime/debug"
 	"strings"
@@ -13,20 +14,28 @@ import (
 
 	"filippo.io/age"
 	"filippo.io/age/armor"
+	"filippo.io/age/plugin"
 
 	"quorate/internal/base/infile"
 )
 
 const (
 	ageSecretKey  = "AGE-SECRET-KEY-"
+	agePlugin     = "AGE-PLUGIN-"
 	minPassphrase = 8
 	maxWorkFactor = 20 // a damaged or foreign file may ask scrypt for no more than 1 GiB
 )
 
-// notASecret finds what age takes for a recipient, or hands to a plugin. Others may know that text.
-var notASecret = regexp.MustCompile(`\bage1[a-z0-9]{50}|\bssh-(?:ed25519|rsa) AAAA|AGE-PLUGIN-`)
+// notASecret finds what age takes for a recipient. Others may know that text.
+var notASecret = regexp.MustCompile(`\bage1[a-z0-9]{50}|\bssh-(?:ed25519|rsa) AAAA`)
 
-var errWrongPassphrase = errors.New("wrong passphrase")
+// scryptHeader begins a file that a passphrase locks. Such a file has no other recipient.
+var scryptHeader = regexp.MustCompile(`\A.*\n-> scrypt `)
+
+var (
+	errWrongPassphrase = errors.New("wrong passphrase")
+	errDamagedIdentity = errors.New("the age identity is damaged")
+)
 
 // secret is a passphrase, or a list of age identities.
 type secret struct {
@@ -43,6 +52,8 @@ func secretInFile(data []byte) (secret, error) {
 	return s, err
 }
 
+func (s secret) isPlugin() bool { return strings.Contains(s.text, agePlugin) }
+
 func (s secret) open(data []byte) ([]byte, error) {
 	opened, err := openWith(s.text, data)
 	if err != nil && s.raw != "" {
@@ -54,18 +65,23 @@ func (s secret) open(data []byte) ([]byte, error) {
 }
 
 func openWith(text string, data []byte) ([]byte, error) {
+	if isArmored(data) {
+		var err error
+		if data, err = io.ReadAll(armor.NewReader(bytes.NewReader(data))); err != nil {
+			return nil, err
+		}
+	}
 	identities, err := identitiesOf(text)
+	if scryptHeader.Match(data) {
+		defer debug.FreeOSMemory() // or scrypt's 256 MiB would set the signer's heap target
+		identities, err = stretched(text)
+	}
 	if err != nil {
 		return nil, err
+	} else if len(identities) == 0 {
+		return nil, errWrongPassphrase
 	}
-	if _, stretched := identities[0].(*age.ScryptIdentity); stretched {
-		defer debug.FreeOSMemory() // or scrypt's 256 MiB would set the signer's heap target
-	}
-	var sealed io.Reader = bytes.NewReader(data)
-	if isArmored(data) {
-		sealed = armor.NewReader(sealed)
-	}
-	opened, err := age.Decrypt(sealed, identities...)
+	opened, err := age.Decrypt(bytes.NewReader(data), identities...)
 	if _, wrong := errors.AsType[*age.NoIdentityMatchError](err); wrong {
 		return nil, errWrongPassphrase
 	} else if err != nil {
@@ -74,16 +90,8 @@ func openWith(text string, data []byte) ([]byte, error) {
 	return io.ReadAll(opened)
 }
 
-// identitiesOf returns at least one. Any of them opens a file, and new files are for the first.
-func identitiesOf(text string) ([]age.Identity, error) {
-	if strings.Contains(text, ageSecretKey) {
-		identities, err := age.ParseIdentities(strings.NewReader(text))
-		if err != nil {
-			return nil, errors.New("the age identity is damaged") // age's own message may quote it
-		}
-		return identities, nil
-	}
-	identity, err := age.NewScryptIdentity(text)
+func stretched(passphrase string) ([]age.Identity, error) {
+	identity, err := age.NewScryptIdentity(passphrase)
 	if err != nil {
 		return nil, err
 	}
@@ -91,16 +99,49 @@ func identitiesOf(text string) ([]age.Identity, error) {
 	return []age.Identity{identity}, nil
 }
 
+// identitiesOf returns none for a passphrase. Any of them opens a file, and new files are for the first.
+func identitiesOf(text string) (identities []age.Identity, _ error) {
+	if !strings.Contains(text, ageSecretKey) && !strings.Contains(text, agePlugin) {
+		return nil, nil
+	}
+	for line := range strings.Lines(text) {
+		line = strings.TrimSpace(line)
+		if line == "" || line[0] == '#' {
+			continue
+		}
+		identity, err := parseIdentity(line)
+		if err != nil {
+			return nil, errDamagedIdentity // age's own message may quote it
+		}
+		identities = append(identities, identity)
+	}
+	if len(identities) == 0 {
+		return nil, errDamagedIdentity
+	}
+	return identities, nil
+}
+
+func parseIdentity(line string) (age.Identity, error) {
+	if strings.HasPrefix(line, agePlugin) {
+		return plugin.NewIdentity(line, plugin.NewTerminalUI(say, say))
+	}
+	identities, err := age.ParseIdentities(strings.NewReader(line))
+	if err != nil {
+		return nil, err
+	}
+	return identities[0], nil
+}
+
+// say passes on a plugin's message, such as a request to touch a token.
+func say(format string, args ...any) { fmt.Fprintf(os.Stderr, format+"\n", args...) }
+
 func (s secret) recipient() (age.Recipient, error) {
 	identities, err := identitiesOf(s.text)
 	if err != nil {
 		return nil, err
 	}
-	switch identity := identities[0].(type) {
-	case *age.X25519Identity:
-		return identity.Recipient(), nil
-	case *age.HybridIdentity:
-		return identity.Recipient(), nil
+	if len(identities) > 0 {
+		return recipientOf(identities[0])
 	}
 	if err := checkNewPassphrase(s.text); err != nil {
 		return nil, err
@@ -108,11 +149,25 @@ func (s secret) recipient() (age.Recipient, error) {
 	return age.NewScryptRecipient(s.text)
 }
 
+func recipientOf(identity age.Identity) (age.Recipient, error) {
+	switch identity := identity.(type) {
+	case *age.X25519Identity:
+		return identity.Recipient(), nil
+	case *age.HybridIdentity:
+		return identity.Recipient(), nil
+	case *plugin.Identity:
+		return identity.Recipient(), nil
+	}
+	return nil, fmt.Errorf("an age identity of the type %T can't lock a key", identity)
+}
+
 // checkNewPassphrase refuses one that is weak, or that its owner could not write down and type again.
 func checkNewPassphrase(text string) error {
 	switch {
+	case text == "":
+		return errors.New("the passphrase is empty")
 	case notASecret.MatchString(text):
-		return errors.New("that is a public key or a plugin's identity, and no secret; give a passphrase, or the file that age-keygen wrote")
+		return errors.New("that is a public key, and no secret; give a passphrase, or the file that age-keygen wrote")
 	case strings.ContainsAny(text, "\x00\uFFFD"):
 		return errors.New("the passphrase is not UTF-8 text; save its file as UTF-8")
 	case strings.ContainsAny(text, "\r\n"):

@@ -34,12 +34,14 @@ type File struct {
 	Directory      string `toml:"directory"`
 	Data           string `toml:"data"`
 	PassphraseFile string `toml:"passphrase_file,omitempty"`
-	PlainKeys      bool   `toml:"plain_keys,omitempty"`
-	CacheMiB       int64  `toml:"cache_mib,omitempty"`
-	MemoryMiB      int64  `toml:"memory_mib,omitempty"`
-	MinFreeMiB     int64  `toml:"min_free_mib,omitempty"`
-	LogLevel       string `toml:"log_level,omitempty"`
-	LogFormat      string `toml:"log_format,omitempty"`
+	// PassphraseCommand is a shell command that prints what PassphraseFile would hold. It runs in the file's folder.
+	PassphraseCommand string `toml:"passphrase_command,omitempty"`
+	PlainKeys         bool   `toml:"plain_keys,omitempty"`
+	CacheMiB          int64  `toml:"cache_mib,omitempty"`
+	MemoryMiB         int64  `toml:"memory_mib,omitempty"`
+	MinFreeMiB        int64  `toml:"min_free_mib,omitempty"`
+	LogLevel          string `toml:"log_level,omitempty"`
+	LogFormat         string `toml:"log_format,omitempty"`
 
 	Backup                string `toml:"backup,omitempty"`
 	BackupEndpoint        string `toml:"backup_endpoint,omitempty"`
@@ -131,9 +133,10 @@ type Config struct {
 
 	VectorSigning bool
 
-	file           *tomlfile.File
-	plainKeys      bool
-	passphraseFile string
+	file              *tomlfile.File
+	plainKeys         bool
+	passphraseFile    string
+	passphraseCommand string
 }
 
 // Listener is where and how an HTTP server listens.

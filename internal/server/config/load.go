@@ -36,12 +36,13 @@ func loadWith(loadDirectory func(string) (*directory.Directory, error), path, da
 		return nil, err
 	}
 	c := &Config{
-		Data:           cmp.Or(data, f.Resolve(raw.Data)),
-		PeerListen:     raw.Peer.Listen,
-		VectorSigning:  raw.VectorSigning,
-		file:           f,
-		plainKeys:      raw.PlainKeys,
-		passphraseFile: f.Resolve(raw.PassphraseFile),
+		Data:              cmp.Or(data, f.Resolve(raw.Data)),
+		PeerListen:        raw.Peer.Listen,
+		VectorSigning:     raw.VectorSigning,
+		file:              f,
+		plainKeys:         raw.PlainKeys,
+		passphraseFile:    f.Resolve(raw.PassphraseFile),
+		passphraseCommand: raw.PassphraseCommand,
 	}
 	l := loader{f: f, c: c, loadDirectory: loadDirectory}
 	l.process(raw)
@@ -71,6 +72,9 @@ func (l *loader) fail(key, format string, args ...any) {
 func (l *loader) process(raw File) {
 	if l.c.Data == "" {
 		l.fail("data", "missing: want the folder for the groups' data")
+	}
+	if raw.PassphraseFile != "" && raw.PassphraseCommand != "" {
+		l.fail("passphrase_command", "set either this or passphrase_file, and not both")
 	}
 	cache, memory := cmp.Or(raw.CacheMiB, defaultCacheMiB), cmp.Or(raw.MemoryMiB, defaultMemoryMiB)
 	const least, most = 384, 1 << 20

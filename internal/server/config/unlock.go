@@ -16,7 +16,9 @@ func LaterKeyName(treasury string, identity ed25519.PublicKey) string {
 
 // Lock returns the source of the passphrase. Keep it for later reloads: it
 // asks at a prompt only once.
-func (c *Config) Lock() *keys.Lock { return &keys.Lock{File: c.passphraseFile} }
+func (c *Config) Lock() *keys.Lock {
+	return &keys.Lock{File: c.passphraseFile, Command: c.passphraseCommand, Dir: c.file.Resolve(".")}
+}
 
 // Unlock returns those of a seat's keys that have had a place in its committee last.
 func (c *Config) Unlock(s Seat, lock *keys.Lock) (*keys.Signer, error) {

@@ -226,7 +226,7 @@ func (h *host) reload(configFile, data string) error {
 	if err != nil {
 		return err
 	}
-	if lock := c.Lock(); lock.File != h.lock.File {
+	if lock := c.Lock(); !lock.SameSource(h.lock) {
 		h.lock = lock
 	}
 	var kept, dropped []group
