@@ -49,3 +49,17 @@ A group whose disks are [rolled back unnoticed](../docs/operations.md#a-restored
 | A halt on a spend is stored | The signer goes on only with those runs of its peers that it knew then, so that they find out too. It gives any other no block, history or state. |
 | Only present dissent counts | A signer has diverged only by the word of peers' present runs, which have checked the ledger. |
 | A copy must not forget | A signer refuses a state with fewer requests, templates or confirmations than a quorum has agreed on with it. |
+
+## Dissent in a status
+
+A newer disk was set aside when the restored group came to rest at exactly its last epoch. No quorum has attested a disk's last epoch, as far as that disk knows, so four statuses with another head there looked like the signer's own mistake. It showed by chance, in 3 of 24 seeds, once loans had shifted the epochs of an older test.
+
+A signer that has diverged derives another head *from the same order*. Only a block that it has accepted shows that its author builds on that order. So a status no longer counts as dissent, and a signer leaves its history only for a copy that passes `KeptBy`. The price is that a signer which diverges in an idle group's last epoch finds out in the next rounds. It signs nothing meanwhile, since no quorum attests its head.
+
+| way | verdict |
+|---|---|
+| Give way only once a peer says that it has the signer's milestone, as at the end of an era | On paper. Peers of 0.6.0 never say so, and a signer is most likely to diverge as the first to be upgraded. It also misses a request in the last epoch, which has no milestone yet. |
+| Ignore the statuses of peers whose latest block is foreign | On paper. The status can come before that block. |
+| Count dissent only in accepted blocks | Chosen. It deletes a condition. |
+
+`TestANewerDiskKeepsItsDataWhenRestoredOnesRestAtItsLastEpoch` fails without it (`experiments/planted/old-dissent-in-statuses.patch`).

@@ -98,9 +98,10 @@ func (s *State) describe(now time.Time, peer int, status *PeerStatus) {
 	}
 }
 
+// notePeerStatus counts no dissent. A status doesn't show from which order its head was derived: see [State.note].
 func (s *State) notePeerStatus(from int, status PeerStatus) {
 	if status.Statement != nil && status.Statement.Member == from { // another's may be from another charter
-		s.outcomes.Weigh(status.Statement, s.recovery.vetted.Has(from) && s.recovery.peerStatuses[from].Incarnation == status.Incarnation)
+		s.outcomes.Hear(status.Statement)
 	}
 }
 

@@ -215,6 +215,42 @@ func TestANewerDiskThatIsAheadKeepsItsDataAmongRestoredOnes(t *testing.T) {
 	}
 }
 
+// No quorum has attested a disk's last epoch, as far as that disk knows. So another head there looks like its own mistake.
+func TestANewerDiskKeepsItsDataWhenRestoredOnesRestAtItsLastEpoch(t *testing.T) {
+	t.Parallel()
+	c := newCalm(t, 1, 1000)
+	c.payNew(1)
+	backups, newer := c.copyDisks(), map[uint64]*memstore.Disk{} // by their last epochs
+	for range 6 { // a read takes three epochs, and a restart some other number
+		c.keepDown(0, 1, 2, 3, 4, 5, 6)
+		c.bringUp(0, 1, 2, 3, 4, 5, 6)
+		c.play(2 * time.Second)
+		c.readBalance(c.nodes[1])
+		c.play(time.Second)
+		newer[c.report(0).Epoch] = c.nodes[0].disk.Clone()
+	}
+	c.check.restored = true
+	for i, n := range c.nodes {
+		n.replaceDisk(backups[i])
+	}
+	c.bringUp(1, 2, 3, 4, 5, 6)
+	c.play(2 * time.Second)
+	for ; newer[c.report(1).Epoch] == nil; c.play(time.Second) {
+		if c.readBalance(c.nodes[1]); c.now > 2*time.Minute {
+			t.Fatal("the two histories never rest at one epoch")
+		}
+	}
+	disk := newer[c.report(1).Epoch]
+	c.nodes[0].replaceDisk(disk)
+	c.bringUp(0)
+	if c.play(10 * time.Second); c.nodes[0].disk != disk || c.Err != nil {
+		t.Fatalf("it gave its disk up (%v)", c.Err)
+	}
+	if r := c.report(0); r.Phase != "halted" {
+		t.Errorf("it is %s: %s", r.Phase, r.Detail)
+	}
+}
+
 const catchingUp, stillRestored = 5, 6
 
 // catchUpBesideARestoredSigner puts five newer disks back, and an empty one. That and the restored one don't reach the first few.
