@@ -221,7 +221,7 @@ func TestANewerDiskKeepsItsDataWhenRestoredOnesRestAtItsLastEpoch(t *testing.T) 
 	c := newCalm(t, 1, 1000)
 	c.payNew(1)
 	backups, newer := c.copyDisks(), map[uint64]*memstore.Disk{} // by their last epochs
-	for range 6 { // a read takes three epochs, and a restart some other number
+	for range 6 {                                                // a read takes three epochs, and a restart some other number
 		c.keepDown(0, 1, 2, 3, 4, 5, 6)
 		c.bringUp(0, 1, 2, 3, 4, 5, 6)
 		c.play(2 * time.Second)
