@@ -142,13 +142,13 @@ func (v *vote) checkNewcomer(ctx context.Context, p *charter.Replacement) error 
 	if absent && !needed {
 		return nil
 	}
-	switch err := members.CheckWaiting(ctx, t.Under(v.Committee()), p.Member); {
+	switch err := members.CheckWaiting(ctx, t.Under(v.Committee()), p.Newcomer.Member); {
 	case err != nil && needed:
 		return fmt.Errorf("nothing was approved: %w. Payments can't go on without that seat", err)
 	case err != nil:
 		return fmt.Errorf("nothing was approved: %w. To vote all the same, give --%s; the group then lacks a signer until that one starts", err, absentFlag)
 	case needed:
-		fmt.Fprintf(os.Stderr, "Payments can't go on without this seat, so they will wait until the signer of %s has caught up.\n", p.Member.Name)
+		fmt.Fprintf(os.Stderr, "Payments can't go on without this seat, so they will wait until the signer of %s has caught up.\n", p.Newcomer.Member.Name)
 	}
 	return nil
 }
@@ -192,5 +192,5 @@ func amendmentInForce(c *client.Committee, p *charter.Replacement) string {
 	if p == nil || !members.Seated(c, p) {
 		return "In force. The era ends as soon as the signers are ready; see 'quorate members show'."
 	}
-	return fmt.Sprintf("In force. %s has the seat from era %d on. Give the chain of eras to the clients, and to any signer that is away: see 'quorate members save'.", p.Member.Name, c.Era())
+	return fmt.Sprintf("In force. %s has the seat from era %d on. Give the chain of eras to the clients, and to any signer that is away: see 'quorate members save'.", p.Newcomer.Member.Name, c.Era())
 }

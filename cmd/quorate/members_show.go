@@ -54,7 +54,7 @@ func membersShowCommand() *cobra.Command {
 			return nil
 		}
 		return printJSON(map[string]any{
-			"members": seats, "since_era": c.Era(), "holders": len(c.Holders()), "exposed": c.Exposed(),
+			"members": seats, "since_era": c.Era(), "holders": len(c.Holders(0)), "exposed": c.Exposed(0),
 			"closing": told.Closing, "pending": append([]wire.PendingChange{}, told.PendingAmendments...),
 		})
 	})
@@ -64,7 +64,7 @@ func askSeats(ctx context.Context, s session) (seats []seatReport) {
 	reports, c := askHealth(ctx, s), s.Committee()
 	for seat, r := range reports {
 		card := c.Card(seat)
-		report := seatReport{Name: card.Name, Identity: hex.EncodeToString(card.Identity), Signs: c.Holds(seat), Phase: r.Phase}
+		report := seatReport{Name: card.Name, Identity: hex.EncodeToString(card.Identity), Signs: c.Holds(seat, 0), Phase: r.Phase}
 		if r.Phase != noAnswer {
 			report.Era = &r.Era
 		}
@@ -84,13 +84,13 @@ func printSeats(c *client.Committee, seats []seatReport) {
 		}
 		fmt.Fprintf(stdout, "%s: %s; identity %s\n", seat.Name, state, seat.Identity)
 	}
-	fmt.Fprintf(stdout, "%d members can sign for the wallet, and a payment needs %d.\n", len(c.Holders()), c.Charter.Threshold)
+	fmt.Fprintf(stdout, "%d members can sign for the wallet, and a payment needs %d.\n", len(c.Holders(0)), c.Charter.Threshold)
 	if t, changed := c.Began(); changed && c.Previous().Card(t.Seat).Name == t.Member.Name {
 		fmt.Fprintf(stdout, "The last change gave %s a new identity, from era %d on.\n", t.Member.Name, t.Era)
 	} else if changed {
 		fmt.Fprintf(stdout, "The last change gave the seat of %s to %s, from era %d on.\n", c.Previous().Card(t.Seat).Name, t.Member.Name, t.Era)
 	}
-	if exposed := c.Exposed(); exposed > 0 {
+	if exposed := c.Exposed(0); exposed > 0 {
 		fmt.Fprintf(stdout, "Former operators have had %d of the wallet's keys, and any %d keys can spend the funds.\n", exposed, c.Charter.Threshold)
 	}
 }

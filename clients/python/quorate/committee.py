@@ -15,7 +15,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 _HEADER, _MAX_CHAIN = b"quorate eras 1\n", 40 << 10
-_LINK_FORMAT = 1
+_LINK_FORMAT = 2
 _FOR_SIGNERS = 32 + 8 + 32 + 8  # the state with which the era begins
 _IDENTITY, _WALLET, _SIGNATURE, _NO_HEADS = 32, 33, 64, bytes(80)
 _LATER = b"\xff"  # follows the fingerprint in the preimages of every committee but the founders'
@@ -68,6 +68,8 @@ class Link:
         era, _, seat, name = r.number(8), r.take(_FOR_SIGNERS), r.number(1), r.take(r.number(1))
         identity, _ = r.take(_IDENTITY), r.take(_WALLET)
         _, url = r.take(r.number(1)), r.take(r.number(1))
+        r.take(1)  # the oldest wallet that it holds
+        r.take(r.number(1) * (1 + _WALLET + 1) + 1)  # other wallet keys
         body = r.getvalue()[start : r.tell()]
         signatures = tuple(r.take(1 + _SIGNATURE) for _ in range(quorum))
         return cls(era, seat, name.decode(), identity, url.decode(), body, signatures)

@@ -69,8 +69,9 @@ class Members:
         after, name = Members(), name or f"after{self.era}".encode()
         after.keys, after.era = list(self.keys), self.era + 1
         after.keys[seat] = key or Key.generate()
-        body = b"\x01" + after.era.to_bytes(8) + bytes(80) + bytes([seat, len(name)]) + name
+        body = b"\x02" + after.era.to_bytes(8) + bytes(80) + bytes([seat, len(name)]) + name
         body += public(after.keys[seat]) + bytes(33) + bytes([0, len(url)]) + url.encode()
+        body += bytes(3)
         after.id = sha(b"quorate committee 1\n", CHARTER.fingerprint, self.id, body)
         signatures = (bytes([i]) + signed(self.keys[i], after.id, bytes(80)) for i in range(5))
         after.chain = self.chain + body + b"".join(signatures)

@@ -84,7 +84,7 @@ func (o Outpoint) Text() string { return fmt.Sprintf("%v:%d", o.TxID, o.Index) }
 // Coin is an output that can be spent.
 type Coin struct {
 	Outpoint
-	Address uint32 // the index of the one of its treasury's addresses that it lies at
+	Address uint32 // which of its treasury's addresses it lies at, and in which wallet: a [Place.Index]
 	Amount  Amount
 }
 

@@ -15,6 +15,7 @@ import (
 )
 
 // Place is one of a group's addresses. Index 0 is a treasury's home, and the zero Place is the charter's own address.
+// The index also says which wallet it is in: see [Place.In].
 type Place struct{ Treasury, Index uint32 }
 
 // ChildZero is the index of the first address of treasury 0's ranged descriptor, since index 0 is the charter's own address
@@ -23,26 +24,38 @@ const ChildZero = 1<<31 - 1
 
 // Child returns the address's number in its descriptor, which is also the index that users see.
 func (p Place) Child() uint32 {
-	if p == (Place{Index: ChildZero}) {
+	first := p.In(0)
+	if first == (Place{Index: ChildZero}) {
 		return 0
 	}
-	return p.Index
+	return first.Index
 }
 
 // Needs returns the least count of addresses in its treasury's policy under which the place is watched.
 func (p Place) Needs() uint32 {
-	if p == (Place{Index: ChildZero}) {
+	first := p.In(0)
+	if first == (Place{Index: ChildZero}) {
 		return 1
 	}
-	return p.Index
+	return first.Index
 }
 
-// Deriver works out a group's addresses: wsh(multi(m,MARKER/TREASURY/INDEX,keys...)). The keys are always the same, and
-// nobody has the secret of the marker, or so of any key that BIP 32 derives from it. It is safe for concurrent use.
+// Deriver works out a group's addresses: wsh(multi(m,MARKER/TREASURY/INDEX,keys...)). Each wallet has its keys, and all have
+// the same markers. Nobody has the secret of the marker, or so of any key that BIP 32 derives from it. It is safe for concurrent use.
 type Deriver struct {
-	witness       []byte // of the zero Place
+	wallets []scriptParts // by number
+	*markerSource
+}
+
+// scriptParts are those of one wallet's witness scripts.
+type scriptParts struct {
+	witness       []byte // of treasury 0's home, which has no marker
 	before, after []byte // the marker, in any other's
-	chainCode     [32]byte
+}
+
+// markerSource derives the markers of a group. Its places are all in wallet 0.
+type markerSource struct {
+	chainCode [32]byte
 
 	mu       sync.Mutex
 	branches map[uint32]*branch // a cache, by treasury
@@ -80,32 +93,52 @@ func (w *Wallet) WitnessScript() []byte { return w.witnessScript }
 
 // NewDeriver returns the deriver for the witness script of a charter's address, and its [MarkerChainCode].
 func NewDeriver(witnessScript []byte, chainCode [32]byte) (*Deriver, error) {
-	m, keys, ok := ParseMultisig(witnessScript)
-	if !ok || len(keys) == MaxKeys {
-		return nil, fmt.Errorf("further addresses need a multisig of at most %d keys", MaxKeys-1)
-	}
-	return newDeriver(m, keys, chainCode), nil
+	return emptyDeriver(chainCode).With(witnessScript)
 }
 
-func newDeriver(m int, keys []PublicKey, chainCode [32]byte) *Deriver {
+func emptyDeriver(chainCode [32]byte) *Deriver {
+	return &Deriver{markerSource: &markerSource{chainCode: chainCode, branches: map[uint32]*branch{}}}
+}
+
+// With returns a deriver that also has the group's next wallet, whose witness script has no marker.
+func (d *Deriver) With(witnessScript []byte) (*Deriver, error) {
+	m, keys, ok := ParseMultisig(witnessScript)
+	switch {
+	case !ok || len(keys) == MaxKeys:
+		return nil, fmt.Errorf("further addresses need a multisig of at most %d keys", MaxKeys-1)
+	case len(d.wallets) == MaxWallets:
+		return nil, fmt.Errorf("a group can have only %d wallets", MaxWallets)
+	}
+	return d.with(m, keys), nil
+}
+
+func (d *Deriver) with(m int, keys []PublicKey) *Deriver {
 	before := append(appendScriptNumber(nil, m), byte(len(PublicKey{})))
 	marked := multisig(m, slices.Concat([]PublicKey{{}}, keys))
-	return &Deriver{
-		witness: multisig(m, keys), before: before, after: marked[len(before)+len(PublicKey{}):], chainCode: chainCode,
-		branches: map[uint32]*branch{},
-	}
+	parts := scriptParts{witness: multisig(m, keys), before: before, after: marked[len(before)+len(PublicKey{}):]}
+	return &Deriver{append(slices.Clip(d.wallets), parts), d.markerSource}
 }
+
+// Witnesses returns each wallet's witness script without a marker, by number. The caller must not change them.
+func (d *Deriver) Witnesses() (scripts [][]byte) {
+	for _, parts := range d.wallets {
+		scripts = append(scripts, parts.witness)
+	}
+	return scripts
+}
+
+func (p *scriptParts) markedSize() int { return len(p.before) + len(PublicKey{}) + len(p.after) }
 
 // WithChainCode returns the wallet that also spends from all of its group's further addresses, if it can have any.
 func (w *Wallet) WithChainCode(chainCode [32]byte) *Wallet {
 	wider := *w
 	if len(w.keys) < MaxKeys {
-		wider.deriver = newDeriver(w.threshold, w.sortedKeys(), chainCode)
+		wider.deriver = emptyDeriver(chainCode).with(w.threshold, w.sortedKeys())
 	}
 	return &wider
 }
 
-// Deriver returns that of the wallet's further addresses, or nil if it has none.
+// Deriver returns that of the further addresses of the wallet and those before it, or nil if it has none.
 func (w *Wallet) Deriver() *Deriver { return w.deriver }
 
 // Of returns the wallet as one treasury has it: with its home as the address, and with sizes that allow for its largest
@@ -113,7 +146,7 @@ func (w *Wallet) Deriver() *Deriver { return w.deriver }
 func (w *Wallet) Of(treasury uint32, addresses bool) *Wallet {
 	own := *w
 	if own.marked = treasury > 0 || addresses; treasury > 0 {
-		own.script = w.deriver.Script(Place{Treasury: treasury})
+		own.script = w.deriver.Script(Place{Treasury: treasury}.In(w.Number()))
 		own.address = FormatAddress(w.network, own.script)
 	}
 	return &own
@@ -122,13 +155,17 @@ func (w *Wallet) Of(treasury uint32, addresses bool) *Wallet {
 // inputScripts returns a function from the number of an input, counted through all the templates, to its witness script.
 func (w *Wallet) inputScripts(templates ...*Template) func(input int) []byte {
 	if !slices.ContainsFunc(templates, (*Template).marked) {
-		return func(int) []byte { return w.witnessScript }
+		first := w.At(0)
+		return func(int) []byte { return first.witnessScript }
 	}
 	places := make([]Place, 0, len(templates))
 	for _, t := range templates {
 		for _, in := range t.Inputs {
 			places = append(places, Place{t.Treasury, in.Address})
 		}
+	}
+	if w.deriver == nil { // each wallet has one address
+		return func(input int) []byte { return w.At(places[input].Wallet()).witnessScript }
 	}
 	scripts := w.deriver.witnessScripts(places, w.deriver.recentMarkers)
 	return func(input int) []byte { return scripts[input] }
@@ -167,21 +204,27 @@ func (d *Deriver) WitnessScripts(places []Place) [][]byte {
 }
 
 func (d *Deriver) witnessScripts(places []Place, markersOf func([]Place) []PublicKey) [][]byte {
-	marked := slices.DeleteFunc(slices.Clone(places), func(at Place) bool { return at == Place{} })
+	marked := make([]Place, 0, len(places))
+	for _, at := range places {
+		if first := at.In(0); first != (Place{}) {
+			marked = append(marked, first)
+		}
+	}
 	scripts, markers := make([][]byte, len(places)), markersOf(marked)
-	room := make([]byte, 0, len(marked)*(len(d.before)+len(PublicKey{})+len(d.after)))
+	room := make([]byte, 0, len(marked)*d.wallets[0].markedSize())
 	for i, at := range places {
-		if scripts[i] = d.witness; at != (Place{}) {
+		parts := &d.wallets[at.Wallet()]
+		if scripts[i] = parts.witness; at.Treasury > 0 || !at.IsHome() {
 			start := len(room)
-			room = append(append(append(room, d.before...), markers[0][:]...), d.after...)
+			room = append(append(append(room, parts.before...), markers[0][:]...), parts.after...)
 			scripts[i], markers = slices.Clip(room[start:]), markers[1:]
 		}
 	}
 	return scripts
 }
 
-// recentMarkers is [Deriver.markers] for inputs. A signer that has signed one may have to assemble it too.
-func (d *Deriver) recentMarkers(places []Place) []PublicKey {
+// recentMarkers is [markerSource.markers] for inputs. A signer that has signed one may have to assemble it too.
+func (d *markerSource) recentMarkers(places []Place) []PublicKey {
 	markers, unknown := make([]PublicKey, len(places)), make([]Place, 0, len(places))
 	d.mu.Lock()
 	if d.recent == nil {
@@ -208,7 +251,7 @@ func (d *Deriver) recentMarkers(places []Place) []PublicKey {
 }
 
 // markers takes the second of BIP 32's steps for all places together. Each key is the root's plus a multiple of G, its tweak.
-func (d *Deriver) markers(places []Place, inLanes bool) []PublicKey {
+func (d *markerSource) markers(places []Place, inLanes bool) []PublicKey {
 	if len(places) == 0 {
 		return nil
 	}
@@ -240,7 +283,7 @@ func (b *branch) tweakOf(mac hash.Hash, index uint32) fr.Element {
 }
 
 // branchesOf returns the branch of each place.
-func (d *Deriver) branchesOf(places []Place) []*branch {
+func (d *markerSource) branchesOf(places []Place) []*branch {
 	found, fresh := make([]*branch, len(places)), map[uint32]*branch{}
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -264,7 +307,7 @@ func (d *Deriver) branchesOf(places []Place) []*branch {
 }
 
 // fill derives new branches, all together.
-func (d *Deriver) fill(byTreasury map[uint32]*branch) {
+func (d *markerSource) fill(byTreasury map[uint32]*branch) {
 	branches, tweaks := make([]*branch, 0, len(byTreasury)), make([]fr.Element, 0, len(byTreasury))
 	mac := hmac.New(sha512.New, d.chainCode[:])
 	for treasury, b := range byTreasury {

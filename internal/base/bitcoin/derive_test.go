@@ -41,7 +41,7 @@ func TestMarkersAreThoseOfBIP32(t *testing.T) {
 	_, own, _ := ParseMultisig(w.WitnessScript())
 	rng, places := rand.New(rand.NewPCG(1, 1)), []Place{{Index: 1}, {Treasury: 1}, {}, {Index: ChildZero}}
 	for range 200 {
-		places = append(places, Place{rng.Uint32N(3) << 18, rng.Uint32N(1 << 31)})
+		places = append(places, Place{rng.Uint32N(3) << 18, rng.Uint32N(MaxIndex + 1)})
 	}
 	root := hdkeychain.NewExtendedKey(make([]byte, 4), markerRoot[:], d.chainCode[:], make([]byte, 4), 0, 0, false)
 	VectorMarkers.Store(true)

@@ -18,7 +18,8 @@ func (w *Wallet) Descriptor() string {
 	return withChecksum(fmt.Sprintf("wsh(sortedmulti(%d,%s))", w.threshold, strings.Join(keys, ",")))
 }
 
-// Descriptor returns the ranged descriptor of a treasury's addresses. It lacks only the zero [Place], which is the wallet's.
+// Descriptor returns the ranged descriptor of a treasury's addresses in the deriver's last wallet. It lacks only treasury 0's
+// home, which is the wallet's own.
 func (d *Deriver) Descriptor(n Network, treasury uint32) string {
 	version := "\x04\x35\x87\xcf"
 	if n == Mainnet {
@@ -26,7 +27,7 @@ func (d *Deriver) Descriptor(n Network, treasury uint32) string {
 	}
 	const asMaster = "\x00\x00\x00\x00\x00\x00\x00\x00\x00" // no depth, parent or index
 	marker := base58.CheckEncode(slices.Concat([]byte(version[1:]+asMaster), d.chainCode[:], markerRoot[:]), version[0])
-	m, keys, _ := ParseMultisig(d.witness)
+	m, keys, _ := ParseMultisig(d.wallets[len(d.wallets)-1].witness)
 	text := fmt.Appendf(nil, "wsh(multi(%d,%s/%d/*", m, marker, treasury)
 	for _, key := range keys {
 		text = fmt.Appendf(text, ",%v", key)

@@ -20,8 +20,9 @@ type Wallet struct {
 	witnessScript []byte
 	script        []byte
 	address       string
-	deriver       *Deriver // nil if it has no further addresses
-	marked        bool     // its sizes allow for a marker
+	deriver       *Deriver  // nil if it has no further addresses
+	marked        bool      // its sizes allow for a marker
+	earlier       []*Wallet // its group's, by number: see wallets.go
 }
 
 // NewWallet returns the wallet that m of keys can spend from. A key's index is its member number.
@@ -74,7 +75,7 @@ func (w *Wallet) Script() []byte { return w.script }
 func (w *Wallet) witnessSize() int {
 	script := len(w.witnessScript)
 	if w.marked {
-		script = len(w.deriver.before) + len(PublicKey{}) + len(w.deriver.after)
+		script = w.deriver.wallets[0].markedSize()
 	}
 	return 2 + w.threshold*(1+maxWitnessSignature) + CompactSize(script) + script
 }
@@ -105,7 +106,7 @@ func (w *Wallet) Verify(member int, t *Template, sigs []Signature) bool {
 	}
 	hashes := w.SigHashes(nil, t)
 	for i := range hashes {
-		if !w.keys[member].Verify(&hashes[i], &sigs[i]) {
+		if !w.At(t.Inputs[i].Wallet()).keys[member].Verify(&hashes[i], &sigs[i]) {
 			return false
 		}
 	}
@@ -129,7 +130,25 @@ func (w *Wallet) AssembleAll(templates []*Template, byMember func(template int) 
 }
 
 func (w *Wallet) assemble(t *Template, byMember [][]Signature, script func(input int) []byte) []byte {
-	signed := make([][]Signature, 0, MaxKeys)
+	signed, sortedFor := make([][]Signature, 0, MaxKeys), (*Wallet)(nil)
+	tx := make([]byte, 0, baseSize(len(t.Inputs), t.Outputs)+len(witnessMarker)+len(t.Inputs)*w.witnessSize())
+	b := t.body()
+	tx = b.appendLists(append(le.AppendUint32(tx, b.Version), witnessMarker...))
+	for i := range t.Inputs {
+		if from := w.At(t.Inputs[i].Wallet()); from != sortedFor {
+			signed, sortedFor = from.appendInOrder(signed[:0], byMember), from
+		}
+		tx = append(tx, byte(w.threshold+2), 0)
+		for _, sigs := range signed {
+			tx = sigs[i].appendWitness(tx)
+		}
+		tx = appendPrefixed(tx, script(i))
+	}
+	return le.AppendUint32(tx, b.LockTime)
+}
+
+// appendInOrder appends the signers' signatures in the order of their keys in w's script.
+func (w *Wallet) appendInOrder(signed, byMember [][]Signature) [][]Signature {
 	for _, member := range w.order {
 		if member < len(byMember) && byMember[member] != nil {
 			signed = append(signed, byMember[member])
@@ -138,17 +157,7 @@ func (w *Wallet) assemble(t *Template, byMember [][]Signature, script func(input
 	if len(signed) != w.threshold {
 		panic(fmt.Sprintf("bitcoin: assembling with %d signers, not %d", len(signed), w.threshold))
 	}
-	tx := make([]byte, 0, baseSize(len(t.Inputs), t.Outputs)+len(witnessMarker)+len(t.Inputs)*w.witnessSize())
-	b := t.body()
-	tx = b.appendLists(append(le.AppendUint32(tx, b.Version), witnessMarker...))
-	for i := range t.Inputs {
-		tx = append(tx, byte(w.threshold+2), 0)
-		for _, sigs := range signed {
-			tx = sigs[i].appendWitness(tx)
-		}
-		tx = appendPrefixed(tx, script(i))
-	}
-	return le.AppendUint32(tx, b.LockTime)
+	return signed
 }
 
 // appendScriptNumber appends the shortest push of n, which is 1 to MaxKeys.

@@ -14,7 +14,7 @@ import (
 	"quorate/internal/identity/charter"
 )
 
-// An era can begin with one seat changed. Its certificate is then a [charter.Transition], which says all that [Begin]
+// An era can begin with one seat changed, or with a new wallet. Its certificate is then a [charter.Transition], which says all that [Begin]
 // needs. Every later era carries the whole chain of those, so a member that has missed any number checks them link by link.
 //
 // Invariant: a member never moves to an era whose committee doesn't descend from its own.
@@ -34,9 +34,11 @@ func FirstEra(c *charter.Committee) Era {
 	return e
 }
 
-// transition returns the link, without signatures, by which e would begin with a seat changed.
-func (e *Era) transition(p *charter.Replacement) charter.Transition {
-	return charter.Transition{Era: e.Number, Previous: e.Previous, Base: e.Base, State: charter.State(e.State), Seat: p.Seat, Member: p.Member}
+// transition returns the link, without signatures, by which e would begin with keys changed.
+func (e *Era) transition(before *charter.Committee, p *charter.Replacement) charter.Transition {
+	t := before.Link(p)
+	t.Era, t.Previous, t.Base, t.State = e.Number, e.Previous, e.Base, charter.State(e.State)
+	return t
 }
 
 // replacementAtEnd returns the one with which the era of an ended state gives way to the next, or nil.
@@ -59,7 +61,7 @@ func (m *Member) canWelcome() bool {
 	if g := m.recovery.gaps; g != nil { // they end with the era's logs
 		integrity = g.integrity
 	}
-	return m.ending.replaces == nil || integrity == Intact
+	return m.ending.replaces == nil || m.ending.replaces.Newcomer == nil || integrity == Intact
 }
 
 // sign returns the member's endorsement of the era that it proposes.
@@ -67,7 +69,7 @@ func (n *ending) sign() *receipt.Statement {
 	if n.replaces == nil {
 		return n.parser.Verifier.Sign(n.self, n.cfg.Identity, receipt.Heads{receipt.Outcomes: n.parser.firstHead(n.proposed)})
 	}
-	s := n.parser.Committee.Endorsement(n.self, n.proposed.transition(n.replaces))
+	s := n.parser.Committee.Endorsement(n.self, n.proposed.transition(n.parser.Committee, n.replaces))
 	copy(s.Signature[:], ed25519.Sign(n.cfg.Identity, s.Message(n.parser.Group.Treasury)))
 	return s
 }
@@ -81,7 +83,7 @@ func (n *ending) certify(members order.Set) Era {
 	if n.replaces == nil {
 		return e
 	}
-	t := e.transition(n.replaces)
+	t := e.transition(n.parser.Committee, n.replaces)
 	for _, s := range e.Certificate.Statements[:n.parser.Group.Quorum] {
 		t.Signatures = append(t.Signatures, charter.Signature{Member: s.Member, Bytes: s.Signature})
 	}

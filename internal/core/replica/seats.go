@@ -10,7 +10,7 @@ import (
 func newRoster(c *charter.Committee) *cosign.Roster {
 	roster := cosign.NewRoster(c.Charter.Size())
 	for member := range c.Charter.Size() {
-		if !c.Holds(member) {
+		if !c.Holds(member, 0) {
 			roster.Excuse(member)
 		}
 	}

@@ -23,16 +23,19 @@ func (t *Treasury) objectionToReplace(p *charter.Replacement) *request.Error {
 	if err := g.committee.Check(p); err != nil {
 		return request.Errorf(request.CodeInvalidApproval, "change", "%v", err)
 	}
+	if p.NewWallet || p.Newcomer == nil {
+		return request.Errorf(request.CodeInvalidApproval, "change", "this program can't change wallets")
+	}
 	var heard uint32
 	var silent []string
 	for member, card := range g.committee.Members() {
 		if g.heard(member) {
 			heard |= 1 << member
-		} else if member != p.Seat {
+		} else if member != p.Seat() {
 			silent = append(silent, card.Name)
 		}
 	}
-	if !g.carriesOn(p.Seat, heard) {
+	if !g.carriesOn(p.Seat(), heard) {
 		return request.Errorf(request.CodeInvalidApproval, "change",
 			"this change would stop payments, since too few of the other signers are at work; bring back or replace %s first", strings.Join(silent, " or "))
 	}
@@ -44,14 +47,14 @@ func (t *Treasury) objectionToReplace(p *charter.Replacement) *request.Error {
 func (g *agreement) carriesOn(seat int, members uint32) bool {
 	c := g.committee
 	var holders uint32
-	for _, member := range c.Holders() {
+	for _, member := range c.Holders(0) {
 		holders |= 1 << member
 	}
 	stay := uint32(1<<c.Charter.Size()-1) &^ (1 << seat)
 	enough := func(among uint32, needed int) bool {
 		return bits.OnesCount32(members&among) >= min(needed, bits.OnesCount32(among))
 	}
-	missed := c.Holds(seat) && g.heard(seat) // otherwise no payment rests on the leaver's signature, and its heir may bring the key back
+	missed := c.Holds(seat, 0) && g.heard(seat) // otherwise no payment rests on the leaver's signature, and its heir may bring the key back
 	return enough(stay, c.Charter.Quorum()) && (!missed || enough(stay&holders, c.Charter.Threshold))
 }
 

@@ -33,7 +33,7 @@ func giveSeat6ToHal(t *testing.T, w *treasurytest.World, lastWord func(*treasury
 		return true
 	}))
 	require.True(t, out.EndsEra)
-	require.Equal(t, "hal", out.Replaces.Member.Name)
+	require.Equal(t, "hal", out.Replaces.Newcomer.Member.Name)
 	w.Group = w.Group.Seating(charter.Transition{Era: 1, Base: w.Epoch, Seat: 6}, "hal", hal)
 	restart(w)
 }
@@ -51,7 +51,7 @@ func chorus(w *treasurytest.World, words func(*treasury.Payload), members ...int
 func TestASeatChangesOnlyOnceFiveThatStayAreReady(t *testing.T) {
 	w := groupUnder(treasury.Version, 1)
 	carryOut(w, replacing(w, 6, "hal", w.Group.Heir(6, "hal")))
-	require.Equal(t, "hal", w.Closing().Replaces.Member.Name)
+	require.Equal(t, "hal", w.Closing().Replaces.Newcomer.Member.Name)
 	require.False(t, endsWith(w, 0, 1, 2, 3, 6))
 	require.True(t, endsWith(w, 5))
 	require.Nil(t, w.Closing().Replaces)

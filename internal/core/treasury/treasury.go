@@ -150,8 +150,8 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 	}
 	t.followFeed(&out)
 	t.followBlocks(in)
-	if out.Replaces != nil {
-		t.vacate(out.Replaces.Seat, t.Closing().Amended)
+	if out.Replaces != nil && out.Replaces.Newcomer != nil {
+		t.vacate(out.Replaces.Seat(), t.Closing().Amended)
 	}
 	for _, a := range t.awake {
 		t.prepare(a, len(out.Entries) > 0)

@@ -9,7 +9,7 @@ import (
 	"quorate/internal/identity/requestid"
 )
 
-// An [Amend] ends the group's era, and may replace one member. A [Repeal] calls that off.
+// An [Amend] ends the group's era, and may replace one member and any wallet keys. A [Repeal] calls that off.
 //
 // Release 0.6.0 refuses a block with a kind of change that it doesn't know, so a liar could use a new kind to split a
 // group that is half upgraded. Both are therefore written inside an *envelope*: a [Cancel] with amendBit in its version,
@@ -60,12 +60,14 @@ func (c Change) opened() Change {
 	return inner
 }
 
+func sameSeat(a, b SeatCard) bool { return a.Seat == b.Seat }
+
 // checkEnvelope refuses a change that would be read back as another. An author doesn't decode its own blocks.
 func (c Change) checkEnvelope() error {
 	switch back := c.Envelope().opened(); {
 	case back.Version != c.Version && (back.Action == c.Action || c.Action == Cancel):
 		return fmt.Errorf("the rules have no version %d", c.Version)
-	case back.Action != c.Action, c.Replaces != nil && back.Replaces != nil && back.Replaces.Seat != c.Replaces.Seat:
+	case back.Action != c.Action, c.Replaces != nil && back.Replaces != nil && !slices.EqualFunc(back.Replaces.Cards(), c.Replaces.Cards(), sameSeat):
 		return fmt.Errorf("the seat or the card of this %v is malformed", c.Action)
 	}
 	return nil

@@ -102,7 +102,7 @@ type Change struct {
 	Assigns *Assignments
 	// Creates is the treasuries that Create adds.
 	Creates *Creation
-	// Replaces is the seat that Amend changes, or nil if the members stay.
+	// Replaces is the keys that Amend changes, or nil if all stay.
 	Replaces *Replacement
 }
 

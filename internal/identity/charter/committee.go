@@ -9,7 +9,7 @@ import (
 )
 
 // A Committee is who holds a group's seats, from one era until the next change of members: the name and the keys of
-// each. It never changes. It also has the proof of how it came from the founders': see [Transition].
+// each, and the wallets that those keys have made. It never changes. It also has the proof of how it came from the founders': see [Transition].
 //
 // Whatever checks a member's signature, or asks whether a key is a member's, takes a Committee. A [Charter] can do
 // neither, so code that has only the charter can't go on trusting a key that has been replaced.
@@ -18,6 +18,8 @@ type Committee struct {
 	Charter *Charter
 	members []Member
 	seating receipt.Seating
+	wallet  *bitcoin.Wallet
+	oldest  []int // by member: see holders.go
 
 	// These are zero for the founders.
 	previous *Committee
@@ -26,7 +28,9 @@ type Committee struct {
 
 // Founding returns the committee with which the group began. It is right only until a seat changes: take any other
 // from the caller. Package test/layout lists the calls.
-func (c *Charter) Founding() *Committee { return &Committee{Charter: c, members: c.Members} }
+func (c *Charter) Founding() *Committee {
+	return &Committee{Charter: c, members: c.Members, wallet: c.wallet, oldest: make([]int, c.Size())}
+}
 
 // Era returns the era with which the committee took its seats, which is 0 for the founders. The group may have begun
 // later eras with the same members.
@@ -79,41 +83,6 @@ func (c *Committee) Identities() []ed25519.PublicKey {
 		keys[i] = m.Identity
 	}
 	return keys
-}
-
-// Wallet returns the multisig wallet that holds the funds. Every committee of a group has the founders'.
-func (c *Committee) Wallet() *bitcoin.Wallet { return c.Charter.wallet }
-
-// Holds reports whether a member has its seat's key of the wallet. One that took over from a lost member has a key of
-// its own on its card. It orders, votes and attests like any other, and signs no transaction.
-func (c *Committee) Holds(member int) bool {
-	return c.members[member].Wallet == c.Charter.Members[member].Wallet
-}
-
-// Holders returns the members for which [Committee.Holds].
-func (c *Committee) Holders() (members []int) {
-	for member := range c.members {
-		if c.Holds(member) {
-			members = append(members, member)
-		}
-	}
-	return members
-}
-
-// Exposed returns how many keys of the wallet are known to operators who have left, or were lost with them.
-func (c *Committee) Exposed() int {
-	seats := map[int]bool{}
-	for ; c.previous != nil; c = c.previous {
-		if seat := c.began.Seat; c.previous.Holds(seat) && c.previous.departs(seat, c.began.Member) {
-			seats[seat] = true
-		}
-	}
-	return len(seats)
-}
-
-// departs reports whether a new card means another operator, and not only another identity.
-func (c *Committee) departs(seat int, next Member) bool {
-	return c.members[seat].Name != next.Name || c.members[seat].Wallet != next.Wallet
 }
 
 // NewVerifier returns a checker of the members' statements, and of the receipts that are made of them.

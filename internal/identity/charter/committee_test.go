@@ -29,14 +29,14 @@ func TestANewIdentityTakesOneSeatOfACopy(t *testing.T) {
 	before, next := g.Committee.Members(), g.Replacing(6, "hal").Committee
 	require.Equal(t, before, g.Charter.Members)
 	require.Equal(t, before[:6], next.Members()[:6])
-	require.True(t, next.Holds(6))
+	require.True(t, next.Holds(6, 0))
 	_, stays := next.Member(before[6].Identity)
 	require.False(t, stays)
 	require.True(t, next.Retired(before[6].Identity))
 	require.False(t, next.Retired(before[5].Identity))
 	seat, _ := next.Member(public("hal"))
 	require.Equal(t, 6, seat)
-	require.Equal(t, []int{0, 1, 2, 3, 4, 5}, losing(g, 6, "hal").Committee.Holders())
+	require.Equal(t, []int{0, 1, 2, 3, 4, 5}, losing(g, 6, "hal").Committee.Holders(0))
 }
 
 func TestEachBadReplacementHasItsReason(t *testing.T) {
@@ -49,21 +49,21 @@ func TestEachBadReplacementHasItsReason(t *testing.T) {
 	}
 	require.NoError(t, g.Committee.Check(edited(func(*charter.Replacement) {})))
 	for reason, list := range map[string][]*charter.Replacement{
-		"has no member 7":                  {edited(func(p *charter.Replacement) { p.Seat = 7 })},
+		"has no member 7":                  {edited(func(p *charter.Replacement) { p.Newcomer.Seat = 7 })},
 		"another member is named":          {g.Replacement(5, "hal", g.Heir(5, "ida"))},
 		"reuses the identity of signer0":   {g.Replacement(5, "ida", g.Heir(5, "signer0"))},
 		"reuses the identity of signer5":   {g.Replacement(5, "signer5", g.Keys[5])},
 		"reuses the identity of signer6":   {g.Replacement(6, "signer6", founders.Keys[6])},
 		"reuses the wallet key of signer4": {g.Replacement(5, "ida", g.Heir(4, "ida"))},
-		"not a usable Ed25519":             {edited(func(p *charter.Replacement) { p.Member.Identity = make([]byte, 32) })},
-		"not a usable wallet key":          {edited(func(p *charter.Replacement) { p.Member.Wallet[0] = 9 })},
-		"printable":                        {edited(func(p *charter.Replacement) { p.Member.API = "a\nb" })},
-		"not signed by both of its keys": {
+		"not a usable Ed25519":             {edited(func(p *charter.Replacement) { p.Newcomer.Member.Identity = make([]byte, 32) })},
+		"not a usable wallet key":          {edited(func(p *charter.Replacement) { p.Newcomer.Member.Wallet[0] = 9 })},
+		"printable":                        {edited(func(p *charter.Replacement) { p.Newcomer.Member.API = "a\nb" })},
+		"not signed by all of its keys": {
 			chartertest.New(4, 7).Replacement(5, "ida", g.Heir(5, "ida")),
-			edited(func(p *charter.Replacement) { p.Member.Name = "ivy" }),
-			edited(func(p *charter.Replacement) { p.Member.Peer = "elsewhere:1" }),
-			edited(func(p *charter.Replacement) { p.Consent.Identity[0]++ }),
-			edited(func(p *charter.Replacement) { p.Consent.Wallet[40]++ }),
+			edited(func(p *charter.Replacement) { p.Newcomer.Member.Name = "ivy" }),
+			edited(func(p *charter.Replacement) { p.Newcomer.Member.Peer = "elsewhere:1" }),
+			edited(func(p *charter.Replacement) { p.Newcomer.Consent.Identity[0]++ }),
+			edited(func(p *charter.Replacement) { p.Newcomer.Consent.Wallet[40]++ }),
 		},
 	} {
 		for _, p := range list {
@@ -90,7 +90,7 @@ func TestAThirdDepartureMustSayThatItExposesTheWallet(t *testing.T) {
 	require.ErrorIs(t, g.Committee.Check(third), charter.ErrExposed)
 	third.Exposed = true
 	require.NoError(t, g.Committee.Check(third))
-	require.Equal(t, 3, g.Replacing(4, "joe").Committee.Exposed())
+	require.Equal(t, 3, g.Replacing(4, "joe").Committee.Exposed(0))
 }
 
 func TestAChangeIsRefusedBeforeTheChainOutgrowsItsRoom(t *testing.T) {
@@ -182,13 +182,13 @@ func TestASignedCardSurvivesItsFile(t *testing.T) {
 	got, err := charter.LoadCard(path)
 	require.NoError(t, err)
 	require.Equal(t, card, got)
-	require.NoError(t, g.Committee.Check(&charter.Replacement{Member: *got.Member, Consent: *got.Consent}))
+	require.NoError(t, g.Committee.Check(&charter.Replacement{Newcomer: &charter.SeatCard{Member: *got.Member, Consent: *got.Consent}}))
 }
 
 func TestAnAmendmentTravelsAsACancelThatRelease060Accepts(t *testing.T) {
 	g := chartertest.New(5, 7)
 	long := g.Replacement(6, strings.Repeat("n", charter.MaxName), g.Heir(6, "hal"))
-	long.Member.Hints = charter.Hints{Peer: strings.Repeat("p", charter.MaxHint), API: strings.Repeat("a", charter.MaxHint)}
+	long.Newcomer.Member.Hints = charter.Hints{Peer: strings.Repeat("p", charter.MaxHint), API: strings.Repeat("a", charter.MaxHint)}
 	read := func(c charter.Change) charter.Change {
 		r := codec.NewReader(c.Append(nil))
 		got := charter.ReadChange(r)
@@ -240,7 +240,7 @@ func TestTheStoredChainStillLeadsToItsMembers(t *testing.T) {
 	rotated := &keys.Signer{Identity: chartertest.Key("signer0 again"), Wallet: g.Keys[0].Wallet}
 	g = g.Seating(charter.Transition{Era: 1, Previous: g.Charter.Fingerprint(), Base: 100, State: charter.State{ManifestSize: 7}, Seat: 6}, "hal", g.Heir(6, "hal"))
 	g = g.Seating(charter.Transition{Era: 4, Base: 70_000, Seat: 0}, "signer0", rotated)
-	link := charter.Transition{Era: 5, Base: 80_000, Seat: 5, Member: chartertest.Stranger("ida").Member("ida")}
+	link := charter.Transition{Era: 5, Base: 80_000, Seat: 5, Member: chartertest.Stranger("ida").Member("ida"), Oldest: 1}
 	link.Member.Hints = charter.Hints{Peer: "ida.example:7000", API: "https://ida.example:7001"}
 	last, err := g.Committee.Next(g.Signed(link))
 	require.NoError(t, err)
@@ -252,5 +252,5 @@ func TestTheStoredChainStillLeadsToItsMembers(t *testing.T) {
 	got, err := founded.Founding().Follow(stored)
 	require.NoError(t, err)
 	require.Equal(t, last.Members(), got.Members())
-	require.Equal(t, "1feb5c54c0609f5c06ea77ac5ae28e945ed35ab43d14e62c5356245cc857fe77", fmt.Sprintf("%x", got.Seating().ID))
+	require.Equal(t, "2005c8f674825d43eee7f923c607a98966db0d9d5d669738c4b0f4274236a7fb", fmt.Sprintf("%x", got.Seating().ID))
 }

@@ -94,6 +94,13 @@ type consentTable struct {
 	API      string `toml:"api,omitempty"`
 	Identity hex64  `toml:"identity" comment:"The signatures of the member's two keys, on this card for one charter."`
 	Wallet   hex64  `toml:"wallet"`
+
+	Older []olderKeyTable `toml:"older,omitempty" comment:"The seat's keys in earlier wallets, which have signed the card too."`
+}
+
+type olderKeyTable struct {
+	Key       hex33 `toml:"key"`
+	Signature hex64 `toml:"signature"`
 }
 
 // Load reads and checks the charter file at path.
@@ -190,7 +197,11 @@ func LoadCard(path string) (Card, error) {
 	case f.Member != nil && f.Consent != nil:
 		m := f.Member.member()
 		m.Hints = Hints{f.Consent.Peer, f.Consent.API}
-		return Card{Member: &m, Consent: &Consent{f.Consent.Identity, bitcoin.Signature(f.Consent.Wallet)}}, nil
+		consent := &Consent{Identity: f.Consent.Identity, Wallet: bitcoin.Signature(f.Consent.Wallet)}
+		for _, older := range f.Consent.Older {
+			consent.Older = append(consent.Older, OlderKey{bitcoin.PublicKey(older.Key), bitcoin.Signature(older.Signature)})
+		}
+		return Card{Member: &m, Consent: consent}, nil
 	case f.Member != nil:
 		return Card{Member: new(f.Member.member())}, nil
 	}
@@ -206,7 +217,10 @@ func (c Card) Save(path string) error {
 		f.Requester = new(c.Requester.table())
 	}
 	if c.Consent != nil {
-		f.Consent = &consentTable{c.Member.Peer, c.Member.API, c.Consent.Identity, hex64(c.Consent.Wallet)}
+		f.Consent = &consentTable{c.Member.Peer, c.Member.API, c.Consent.Identity, hex64(c.Consent.Wallet), nil}
+		for _, older := range c.Consent.Older {
+			f.Consent.Older = append(f.Consent.Older, olderKeyTable{hex33(older.Key), hex64(older.Signature)})
+		}
 	}
 	return tomlfile.Write(path, f)
 }

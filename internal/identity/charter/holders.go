@@ -7,17 +7,103 @@ import (
 	"quorate/internal/base/bitcoin"
 )
 
-// InWallet reports whether a key is one of those that sign the group's payments.
+// A seat *holds* a wallet if its member has shown that it has the seat's key in that wallet, and in every later one. So
+// whoever holds the oldest wallet that a transaction spends from can sign all its inputs.
+
+// InWallet reports whether a key is one of those in the founders' wallet.
 func (c *Charter) InWallet(key bitcoin.PublicKey) bool {
 	return slices.ContainsFunc(c.Members, func(m Member) bool { return m.Wallet == key })
 }
 
-// Shortfall warns that some seats have no key of the wallet. It is empty while all have one.
+// Wallet returns the present wallet, which takes all change and gives new addresses. It can spend from the earlier ones.
+func (c *Committee) Wallet() *bitcoin.Wallet { return c.wallet }
+
+// Wallets returns all that the group has had, by number. The first is the charter's, and the last is the present one.
+func (c *Committee) Wallets() []*bitcoin.Wallet {
+	wallets := make([]*bitcoin.Wallet, c.wallet.Number()+1)
+	for n := range wallets {
+		wallets[n] = c.wallet.At(n)
+	}
+	return wallets
+}
+
+// Oldest returns the number of the oldest wallet that a member holds. It is above the present wallet's if it holds none.
+func (c *Committee) Oldest(member int) int { return c.oldest[member] }
+
+// Holds reports whether a member can sign for a wallet. One that took over from a lost member can't, until a new wallet has the
+// key on its card. It orders, votes and attests like any other.
+func (c *Committee) Holds(member int, wallet int) bool {
+	return c.oldest[member] <= wallet && wallet <= c.wallet.Number()
+}
+
+// Holders returns the members for which [Committee.Holds].
+func (c *Committee) Holders(wallet int) (members []int) {
+	for member := range c.members {
+		if c.Holds(member, wallet) {
+			members = append(members, member)
+		}
+	}
+	return members
+}
+
+// SeatOf returns the seat to which a wallet key belongs, if any card has had it. Every key of a wallet has been on a card.
+func (c *Committee) SeatOf(key bitcoin.PublicKey) (seat int, ok bool) {
+	for ; c != nil; c = c.previous {
+		if seat := slices.IndexFunc(c.members, func(m Member) bool { return m.Wallet == key }); seat >= 0 {
+			return seat, true
+		}
+	}
+	return 0, false
+}
+
+// oldestWith returns what [Committee.Oldest] is for a seat whose member has these keys.
+func oldestWith(present *bitcoin.Wallet, seat int, keys []bitcoin.PublicKey) int {
+	n := present.Number() + 1
+	for n > 0 && slices.Contains(keys, present.At(n-1).Key(seat)) {
+		n--
+	}
+	return n
+}
+
+// Exposed returns how many keys of a wallet are known to operators who have left, or were lost with them.
+func (c *Committee) Exposed(wallet int) int {
+	keys, seats := c.wallet.At(wallet), map[int]bool{}
+	for ; c.previous != nil; c = c.previous {
+		if seat := c.began.Seat; c.Departed() {
+			if _, known := c.previous.SeatOf(keys.Key(seat)); known {
+				seats[seat] = true
+			}
+		}
+	}
+	return len(seats)
+}
+
+// Departed reports whether the committee began with another operator in a seat, and not only with other keys. An operator
+// who stays keeps its name, and shows a wallet key that it had before.
+func (c *Committee) Departed() bool {
+	t := &c.began
+	if c.previous == nil || t.Seat == NoSeat {
+		return false
+	}
+	before := c.previous.members[t.Seat]
+	keeps := before.Wallet == t.Member.Wallet || c.previous.Holds(t.Seat, c.previous.wallet.Number()) && c.Holds(t.Seat, c.previous.wallet.Number())
+	return before.Name != t.Member.Name || !keeps
+}
+
+// Shortfall warns that some seats have no key of a wallet. It is empty while all have one.
 func (c *Committee) Shortfall() string {
-	group, holders := c.Charter, len(c.Holders())
+	group, holders := c.Charter, len(c.Holders(0)) // no later wallet has fewer
 	if holders == group.Size() {
 		return ""
 	}
-	return fmt.Sprintf("only %d of the %d members can sign for the wallet, and a payment needs %d; the loss of %d more of those keys would lose the funds",
-		holders, group.Size(), group.Threshold, holders-group.Threshold+1)
+	return fmt.Sprintf("only %d of the %d members can sign for %s, and a payment needs %d; the loss of %d more of those keys would lose the funds",
+		holders, group.Size(), c.walletName(0), group.Threshold, holders-group.Threshold+1)
+}
+
+// walletName gives a number only once the group has several.
+func (c *Committee) walletName(wallet int) string {
+	if c.wallet.Number() == 0 {
+		return "the wallet"
+	}
+	return fmt.Sprintf("wallet %d", wallet)
 }

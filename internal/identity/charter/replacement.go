@@ -2,85 +2,60 @@ package charter
 
 import (
 	"cmp"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"strings"
+	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 )
 
-// Hints say where a newcomer can be reached, for those whose directory doesn't list it yet. Either may be empty.
-// Nothing rests on them, since whoever answers there must show the member's identity.
-type Hints struct {
-	Peer string // host:port
-	API  string // a URL
-}
-
-// MaxHint is the longest hint, in bytes.
-const MaxHint = 127
-
-func (h Hints) checkHints() error {
-	unprintable := func(r rune) bool { return r <= ' ' || r > '~' }
-	if max(len(h.Peer), len(h.API)) > MaxHint || strings.ContainsFunc(h.Peer+h.API, unprintable) {
-		return fmt.Errorf("an address on a card has up to %d characters of printable ASCII, and no space", MaxHint)
-	}
-	return nil
-}
-
-// Consent is a newcomer's signature on its card for one group, by both of its keys. It shows that the newcomer has
-// them, so a card that was mistyped, or made for another group, can't take a seat.
-type Consent struct {
-	Identity [ed25519.SignatureSize]byte
-	Wallet   bitcoin.Signature
-}
-
-// Consent returns the signed card with which the holder of two keys may take a seat in the group.
-func (c *Charter) Consent(name string, at Hints, identity ed25519.PrivateKey, wallet bitcoin.PrivateKey) Card {
-	m := Member{name, identity.Public().(ed25519.PublicKey), wallet.Public(), at}
-	text := c.consentText(m)
-	return Card{Member: &m, Consent: &Consent{[ed25519.SignatureSize]byte(ed25519.Sign(identity, text)), wallet.SignNote(text)}}
-}
-
-func (c *Charter) consentText(m Member) []byte {
-	return m.append(append(codec.AppendBytes(nil, "quorate card 1"), c.fingerprint[:]...))
-}
-
-// append gives each length one byte.
-func (m Member) append(dst []byte) []byte {
-	dst = append(append(codec.AppendBytes(dst, m.Name), m.Identity...), m.Wallet[:]...)
-	return codec.AppendBytes(codec.AppendBytes(dst, m.Peer), m.API)
-}
-
-func readMember(r *codec.Reader) Member {
-	m := Member{Name: string(r.Bytes(MaxName)), Identity: make(ed25519.PublicKey, ed25519.PublicKeySize)}
-	r.Fill(m.Identity)
-	r.Fill(m.Wallet[:])
-	m.Hints = Hints{string(r.Bytes(MaxHint)), string(r.Bytes(MaxHint))}
-	return m
-}
-
-// A Replacement gives one seat to a new identity. It is the content of an [Amend].
+// A Replacement replaces at most one identity, and any wallet keys. It is the content of an [Amend].
 //
-// The newcomer holds the seat's key of the wallet if its card has that key, as after a willing leaver has handed it
-// over. An operator who only rotates its identity keeps its name and its wallet key.
+// Each card says which wallets its member holds from then on: those whose keys have signed it. So a newcomer holds what a
+// willing leaver has handed over, and a member that stays must sign with its old keys too.
 type Replacement struct {
-	Seat    int
-	Member  Member
-	Consent Consent
+	// Newcomer has a new identity for a seat, or is nil. An operator who only rotates its identity keeps its name.
+	Newcomer *SeatCard
+	// Staying are the cards of members that keep their identities, by ascending seat.
+	Staying []SeatCard
+	// NewWallet says that the wallet keys on all members' cards make the group's next wallet.
+	NewWallet bool
 	// Exposed says that the voters know that former operators, with as many liars as the group tolerates, could
-	// then spend from the wallet.
+	// then spend from a wallet.
 	Exposed bool
 }
 
-// replacementFormat is the first byte of an encoded [Replacement]. One that changes wallets needs the next.
-const replacementFormat = 1
+// NoSeat stands for the seat that changes its identity, where none does.
+const NoSeat = -1
+
+// Seat returns the newcomer's, or [NoSeat].
+func (p *Replacement) Seat() int {
+	if p.Newcomer == nil {
+		return NoSeat
+	}
+	return p.Newcomer.Seat
+}
+
+// Cards returns the newcomer's, if there is one, and then the others.
+func (p *Replacement) Cards() []SeatCard {
+	if p.Newcomer == nil {
+		return p.Staying
+	}
+	return append([]SeatCard{*p.Newcomer}, p.Staying...)
+}
+
+// replacementFormat is the first byte of an encoded [Replacement].
+const replacementFormat = 2
 
 // Append appends the binary form.
 func (p *Replacement) Append(dst []byte) []byte {
-	dst = p.Member.append(append(dst, replacementFormat, byte(p.Seat)))
-	return codec.AppendBool(append(append(dst, p.Consent.Identity[:]...), p.Consent.Wallet[:]...), p.Exposed)
+	dst = codec.AppendBool(append(dst, replacementFormat), p.Newcomer != nil)
+	dst = codec.AppendInt(dst, len(p.Staying))
+	for _, card := range p.Cards() {
+		dst = card.append(dst)
+	}
+	return codec.AppendBool(codec.AppendBool(dst, p.NewWallet), p.Exposed)
 }
 
 // ReadReplacement reads what [Replacement.Append] wrote. [Committee.Check] judges the content.
@@ -88,10 +63,15 @@ func ReadReplacement(r *codec.Reader) *Replacement {
 	if format := r.Byte(); format != replacementFormat {
 		r.Fail("a replacement in format %d, which this program doesn't know", format)
 	}
-	p := &Replacement{Seat: r.Int(MaxSize - 1), Member: readMember(r)}
-	r.Fill(p.Consent.Identity[:])
-	r.Fill(p.Consent.Wallet[:])
-	p.Exposed = r.Bool()
+	p := new(Replacement)
+	newcomer, staying := r.Bool(), r.Count(MaxSize, 1)
+	if newcomer {
+		p.Newcomer = new(readSeatCard(r))
+	}
+	for range staying {
+		p.Staying = append(p.Staying, readSeatCard(r))
+	}
+	p.NewWallet, p.Exposed = r.Bool(), r.Bool()
 	return p
 }
 
@@ -100,37 +80,94 @@ var ErrExposed = errors.New("the vote must accept that, with --exposed")
 
 // Check says why the committee can't make a replacement. The plan asks before it counts a vote.
 func (c *Committee) Check(p *Replacement) error {
-	next, err := c.unsigned(Transition{Era: c.Era() + 1, Seat: p.Seat, Member: p.Member})
+	next, err := c.After(p)
 	if err != nil {
 		return err
 	}
-	group, m := c.Charter, p.Member
-	if text := group.consentText(m); !ed25519.Verify(m.Identity, text, p.Consent.Identity[:]) || !m.Wallet.VerifyNote(text, p.Consent.Wallet) {
-		return fmt.Errorf("the card of %s is not signed by both of its keys for this charter; it was made for another group, or changed since", m.Name)
+	group := c.Charter
+	for _, card := range p.Cards() {
+		if err := cmp.Or(group.checkConsent(&card), c.checkOlderKeys(&card)); err != nil {
+			return err
+		}
 	}
-	if holders := len(next.Holders()); holders < group.Threshold {
-		return fmt.Errorf("only %d members would hold a key of the wallet, and a payment needs %d; %s must get the wallet key of this seat", holders, group.Threshold, m.Name)
+	if p.Newcomer == nil && !p.NewWallet && slices.Equal(next.oldest, c.oldest) {
+		return errors.New("the cards change nothing")
+	}
+	if holders := len(next.Holders(0)); holders < group.Threshold { // no later wallet has fewer
+		return fmt.Errorf("only %d members would hold a key of %s, and a payment needs %d; %s must get the old wallet keys of that seat, and sign the card with them",
+			holders, next.walletName(0), group.Threshold, next.members[next.loser()].Name)
 	}
 	if c.chainSize()+next.began.size(group) > chainRoom {
 		return errors.New("the group has changed its members as often as its chain of eras has room for; go on by a succession")
 	}
-	if exposed := next.Exposed(); !p.Exposed && c.departs(p.Seat, m) && exposed+group.Liars() >= group.Threshold {
-		return fmt.Errorf("former operators would have had %d of the wallet's keys, so with %d dishonest members they could spend from it: %w",
-			exposed, max(0, group.Threshold-exposed), ErrExposed)
+	if exposed := next.Exposed(0); !p.Exposed && next.Departed() && exposed+group.Liars() >= group.Threshold { // no later wallet has more
+		return fmt.Errorf("former operators would have had %d of the keys of %s, so with %d dishonest members they could spend from it: %w",
+			exposed, next.walletName(0), max(0, group.Threshold-exposed), ErrExposed)
 	}
 	return nil
 }
 
-// checkNewcomer says why a card can't take a seat, whoever has signed it.
-func (c *Committee) checkNewcomer(seat int, m Member) error {
+// loser returns a seat that held the first wallet in the committee before, and no longer does. There must be one.
+func (c *Committee) loser() (seat int) {
+	for c.Holds(seat, 0) || !c.previous.Holds(seat, 0) {
+		seat++
+	}
+	return seat
+}
+
+// After returns who would hold the seats and the wallets after a replacement, whoever has signed its cards. The result has
+// no certificate, and its era and seating are made up.
+func (c *Committee) After(p *Replacement) (*Committee, error) {
+	for _, card := range p.Staying {
+		if err := c.checkSeat(card.Seat); err != nil {
+			return nil, err
+		}
+		if m := c.members[card.Seat]; m.Name != card.Member.Name || !m.Identity.Equal(card.Member.Identity) {
+			return nil, fmt.Errorf("the card of %.*q lacks the name or the present identity of %s; only one identity can change at a time", MaxName, card.Member.Name, m.Name)
+		}
+	}
+	if p.Newcomer != nil {
+		if err := c.checkSeat(p.Newcomer.Seat); err != nil {
+			return nil, err
+		}
+	}
+	t := c.Link(p)
+	t.Era = c.Era() + 1
+	return c.unsigned(t)
+}
+
+// Link returns what a [Transition] says of a replacement whose seats exist. The caller adds the era and its state.
+func (c *Committee) Link(p *Replacement) Transition {
+	t := Transition{Seat: p.Seat(), NewWallet: p.NewWallet}
+	if card := p.Newcomer; card != nil {
+		t.Member, t.Oldest = card.Member, oldestWith(c.wallet, card.Seat, card.walletKeys())
+	}
+	for _, card := range p.Staying {
+		t.Keys = append(t.Keys, SeatKey{card.Seat, card.Member.Wallet, oldestWith(c.wallet, card.Seat, card.walletKeys())})
+	}
+	return t
+}
+
+// CameBy reports whether the committee took its seats by a replacement.
+func (c *Committee) CameBy(p *Replacement) bool {
+	if c.previous == nil {
+		return false
+	}
+	next, err := c.previous.After(p)
+	return err == nil && slices.Equal(next.began.appendChanges(nil), c.began.appendChanges(nil))
+}
+
+func (c *Committee) checkSeat(seat int) error {
 	if seat < 0 || seat >= len(c.members) {
 		return fmt.Errorf("the charter has no member %d", seat)
 	}
-	if err := cmp.Or(CheckName(m.Name), checkKey(m.Identity), m.checkHints()); err != nil {
+	return nil
+}
+
+// checkNewcomer says why an identity can't take a seat, whoever has signed its card.
+func (c *Committee) checkNewcomer(seat int, m Member) error {
+	if err := cmp.Or(c.checkSeat(seat), CheckName(m.Name), checkKey(m.Identity), m.checkHints()); err != nil {
 		return err
-	}
-	if !m.Wallet.Valid() {
-		return fmt.Errorf("key %s is not a usable wallet key", m.Wallet)
 	}
 	for other, present := range c.members {
 		if other != seat && present.Name == m.Name {
@@ -138,13 +175,33 @@ func (c *Committee) checkNewcomer(seat int, m Member) error {
 		}
 	}
 	for earlier := c; earlier != nil; earlier = earlier.previous {
-		for other, used := range earlier.members {
-			switch {
-			case used.Identity.Equal(m.Identity):
-				return fmt.Errorf("the card reuses the identity of %s; an identity takes a seat only once, so make a new one", used.Name)
-			case used.Wallet == m.Wallet && other != seat:
-				return fmt.Errorf("the card reuses the wallet key of %s, which belongs to another seat", used.Name)
-			}
+		if used, ok := earlier.Member(m.Identity); ok {
+			return fmt.Errorf("the card reuses the identity of %s; an identity takes a seat only once, so make a new one", earlier.members[used].Name)
+		}
+	}
+	return nil
+}
+
+// checkWalletKey says why a key can't be on the card for a seat. It must be new, or the seat's present one: a key that the
+// group has once replaced may be in bad hands.
+func (c *Committee) checkWalletKey(seat int, key bitcoin.PublicKey) error {
+	if !key.Valid() {
+		return fmt.Errorf("key %s is not a usable wallet key", key)
+	}
+	switch other, used := c.SeatOf(key); {
+	case !used:
+	case other != seat:
+		return fmt.Errorf("the card reuses the wallet key of %s, which belongs to another seat", c.members[other].Name)
+	case key != c.members[seat].Wallet && key != c.wallet.Key(seat):
+		return fmt.Errorf("the card reuses a wallet key that the seat of %s has replaced; make a new one", c.members[seat].Name)
+	}
+	return nil
+}
+
+func (c *Committee) checkOlderKeys(card *SeatCard) error {
+	for _, older := range card.Consent.Older {
+		if seat, ok := c.SeatOf(older.Key); !ok || seat != card.Seat {
+			return fmt.Errorf("the card of %s has the old wallet key %s, which the seat of %s has never had", card.Member.Name, older.Key, c.members[card.Seat].Name)
 		}
 	}
 	return nil

@@ -10,13 +10,14 @@ import (
 	"io"
 	"slices"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/base/infile"
 	"quorate/internal/base/outfile"
 	"quorate/internal/core/receipt"
 )
 
-// A Transition is one link in a group's *chain of eras*: the certificate of an era that began with a seat changed. A
+// A Transition is one link in a group's *chain of eras*: the certificate of an era that began with keys changed. A
 // quorum of the committee before has signed it, and an honest member signs one successor. So whoever has the charter
 // can check the chain link by link, and from then on no retired identity counts with it.
 //
@@ -28,10 +29,24 @@ type Transition struct {
 	Base     uint64   // its last epoch
 	State    State
 
+	// Seat is the one that has a new identity, or [NoSeat]. Oldest is then its [Committee.Oldest].
 	Seat   int
 	Member Member
+	Oldest int
+	// Keys are those of members that keep their identities, by ascending seat.
+	Keys []SeatKey
+	// NewWallet says that the wallet keys on all cards then make the next wallet.
+	NewWallet bool
+
 	// Signatures are exactly a quorum's, by ascending member, each on [Committee.Endorsement].
 	Signatures []Signature
+}
+
+// SeatKey is the wallet key on a member's card from a [Transition] on, and the oldest wallet that it then holds.
+type SeatKey struct {
+	Seat   int
+	Wallet bitcoin.PublicKey
+	Oldest int
 }
 
 // State is the summary of the checkpoint with which an era begins.
@@ -54,7 +69,7 @@ const (
 	chainRoom = 32 << 10
 
 	chainHeader      = "quorate eras 1\n"
-	transitionFormat = 1 // one that changes wallets needs the next
+	transitionFormat = 2
 )
 
 // ErrFork is wrapped by the error for a chain that a quorum has signed, and that contradicts the known one. Only more
@@ -65,7 +80,33 @@ func (t *Transition) appendUnsigned(dst []byte) []byte {
 	dst = binary.BigEndian.AppendUint64(append(dst, transitionFormat), t.Era)
 	dst = binary.BigEndian.AppendUint64(append(dst, t.Previous[:]...), t.Base)
 	dst = binary.BigEndian.AppendUint64(append(dst, t.State.Digest[:]...), t.State.ManifestSize)
-	return t.Member.append(append(dst, byte(t.Seat)))
+	return t.appendChanges(dst)
+}
+
+func (t *Transition) appendChanges(dst []byte) []byte {
+	dst = append(dst, byte(t.Seat))
+	if t.Seat != NoSeat {
+		dst = append(t.Member.append(dst), byte(t.Oldest))
+	}
+	dst = append(dst, byte(len(t.Keys)))
+	for _, k := range t.Keys {
+		dst = append(append(append(dst, byte(k.Seat)), k.Wallet[:]...), byte(k.Oldest))
+	}
+	return codec.AppendBool(dst, t.NewWallet)
+}
+
+func (t *Transition) readChanges(r *codec.Reader) {
+	t.Seat = int(int8(r.Byte()))
+	if t.Seat != NoSeat {
+		t.Member, t.Oldest = readMember(r), int(r.Byte())
+	}
+	for range r.Byte() {
+		k := SeatKey{Seat: int(r.Byte())}
+		r.Fill(k.Wallet[:])
+		k.Oldest = int(r.Byte())
+		t.Keys = append(t.Keys, k)
+	}
+	t.NewWallet = r.Bool()
 }
 
 func (t *Transition) append(dst []byte) []byte {
@@ -91,7 +132,7 @@ func readTransition(r *codec.Reader, c *Charter) Transition {
 		return binary.BigEndian.Uint64(b[:])
 	}
 	t := Transition{Era: number(), Previous: receipt.ReadHash(r), Base: number(), State: State{receipt.ReadHash(r), number()}}
-	t.Seat, t.Member = int(r.Byte()), readMember(r)
+	t.readChanges(r)
 	t.Signatures = make([]Signature, c.Quorum())
 	for i := range t.Signatures {
 		t.Signatures[i].Member = int(r.Byte())
@@ -125,12 +166,65 @@ func (c *Committee) unsigned(t Transition) (*Committee, error) {
 	if t.Era <= c.Era() {
 		return nil, fmt.Errorf("it doesn't come after era %d", c.Era())
 	}
-	if err := c.checkNewcomer(t.Seat, t.Member); err != nil {
-		return nil, err
+	next := &Committee{Charter: c.Charter, members: c.Members(), wallet: c.wallet, oldest: slices.Clone(c.oldest), previous: c, began: t}
+	next.seating = receipt.Seating{Era: t.Era, ID: c.Endorsement(0, t).Block}
+	if t.Seat != NoSeat {
+		if err := c.checkNewcomer(t.Seat, t.Member); err != nil {
+			return nil, err
+		}
+		next.members[t.Seat] = t.Member
+		if err := next.takeKey(SeatKey{t.Seat, t.Member.Wallet, t.Oldest}); err != nil {
+			return nil, err
+		}
 	}
-	next := &Committee{Charter: c.Charter, members: c.Members(), previous: c, began: t}
-	next.members[t.Seat], next.seating = t.Member, receipt.Seating{Era: t.Era, ID: c.Endorsement(0, t).Block}
+	for i, k := range t.Keys {
+		if k.Seat == t.Seat || i > 0 && k.Seat <= t.Keys[i-1].Seat {
+			return nil, errors.New("a seat has two cards, or the seats don't ascend")
+		}
+		if err := next.takeKey(k); err != nil {
+			return nil, err
+		}
+	}
+	if t.NewWallet {
+		return next, next.makeWallet()
+	}
 	return next, nil
+}
+
+// takeKey is a step of [Committee.unsigned].
+func (c *Committee) takeKey(k SeatKey) error {
+	before := c.previous
+	if err := c.checkSeat(k.Seat); err != nil {
+		return err
+	}
+	if err := before.checkWalletKey(k.Seat, k.Wallet); err != nil {
+		return err
+	}
+	m := &c.members[k.Seat]
+	switch {
+	case k.Oldest > before.wallet.Number()+1:
+		return fmt.Errorf("the group has no wallet %d", k.Oldest)
+	case k.Wallet != m.Wallet && !c.began.NewWallet:
+		return fmt.Errorf("the card of %s has a new wallet key, and the vote makes no new wallet", m.Name)
+	}
+	m.Wallet, c.oldest[k.Seat] = k.Wallet, k.Oldest
+	return nil
+}
+
+// makeWallet is the last step of [Committee.unsigned]. A seat that held no wallet then holds the new one.
+func (c *Committee) makeWallet() (err error) {
+	keys, changed := make([]bitcoin.PublicKey, len(c.members)), false
+	for seat, m := range c.members {
+		keys[seat], changed = m.Wallet, changed || m.Wallet != c.wallet.Key(seat)
+	}
+	switch {
+	case !changed:
+		return errors.New("the new wallet would have the same keys as the present one; bring a card with a new wallet key")
+	case c.wallet.Number() == bitcoin.MaxWallets-1:
+		return fmt.Errorf("the group has had %d wallets, which is the most; seats can still change, and new wallet keys need a succession", bitcoin.MaxWallets)
+	}
+	c.wallet, err = c.wallet.Next(keys)
+	return err
 }
 
 // Next returns the committee after a transition, if a quorum of c has signed that.

@@ -24,7 +24,7 @@ import (
 const (
 	signerKind    = "QUORATE SIGNER KEYS"
 	signerType    = signerKind + " V1" // the identity's seed, then the wallet key
-	newcomerType  = signerKind + " V2" // the same, and then the fingerprint of a charter
+	newcomerType  = signerKind + " V2" // the same, then the fingerprint of a charter, and any older wallet keys
 	requesterType = "PRIVATE KEY"      // PKCS #8
 	redacted      = "(secret keys)"
 )
@@ -32,7 +32,9 @@ const (
 // Signer is one operator's secrets. Printing, logging or marshalling it reveals none of them.
 type Signer struct {
 	Identity ed25519.PrivateKey
-	Wallet   bitcoin.PrivateKey
+	Wallet   bitcoin.PrivateKey // the one on its card
+	// Older are its other wallet keys, with which it spends from the group's earlier wallets.
+	Older []bitcoin.PrivateKey
 	// For is the fingerprint of the running group that the keys were made to join, and zero in a founder's. It tells a
 	// newcomer that waits for its seat from an operator who has named the wrong file.
 	For [32]byte
@@ -53,11 +55,27 @@ func (s *Signer) Member(name string) charter.Member {
 	return charter.Member{Name: name, Identity: s.Identity.Public().(ed25519.PublicKey), Wallet: s.Wallet.Public()}
 }
 
-// Place returns the member of the committee that has both of these keys. The wallet key counts too:
+// WalletKeys returns the one on its card, and then the older ones.
+func (s *Signer) WalletKeys() []bitcoin.PrivateKey {
+	return append([]bitcoin.PrivateKey{s.Wallet}, s.Older...)
+}
+
+// Consent returns the card that all the keys have signed for a running group.
+func (s *Signer) Consent(c *charter.Charter, name string, at charter.Hints) charter.Card {
+	return c.Consent(name, at, s.Identity, s.Wallet, s.Older...)
+}
+
+// Place returns the member of the committee that has this identity. A wallet key that has been on its card counts too:
 // an assembler who swapped only those would own the treasury.
 func (s *Signer) Place(c *charter.Committee) (member int, ok bool) {
-	member, ok = c.Member(s.Identity.Public().(ed25519.PublicKey))
-	return member, ok && c.Card(member).Wallet == s.Wallet.Public()
+	identity, ring := s.Identity.Public().(ed25519.PublicKey), bitcoin.NewKeyring(s.WalletKeys()...)
+	member, ok = c.Member(identity)
+	for ; ok && c != nil && c.Card(member).Identity.Equal(identity); c = c.Previous() {
+		if _, has := ring[c.Card(member).Wallet]; has {
+			return member, true
+		}
+	}
+	return member, false
 }
 
 // LastSeat returns the latest committee, up to c, in which the keys have had a place. It is nil if there is none.
@@ -91,8 +109,8 @@ func (Signer) MarshalText() ([]byte, error) { return []byte(redacted), nil }
 // Save writes the keys to a new file. It never replaces one.
 func (s *Signer) Save(path string, lock *Lock) error {
 	block := &pem.Block{Type: signerType, Bytes: append(s.Identity.Seed(), s.Wallet[:]...)}
-	if s.For != [32]byte{} {
-		block.Type, block.Bytes = newcomerType, append(block.Bytes, s.For[:]...)
+	if s.For != [32]byte{} || len(s.Older) > 0 {
+		block.Type, block.Bytes = newcomerType, appendWallets(append(block.Bytes, s.For[:]...), s.Older)
 	}
 	return lock.write(path, block)
 }
@@ -117,11 +135,12 @@ func decodeSigner(path string, block *pem.Block) (*Signer, error) {
 	case block.Type != signerType:
 		return nil, fmt.Errorf("%s: the format %q is unknown to this release", path, block.Type)
 	}
-	if len(block.Bytes) != size || !bitcoin.PrivateKey(block.Bytes[ed25519.SeedSize:]).Valid() {
+	older, whole := cutWallets(block.Bytes[min(size, len(block.Bytes)):])
+	if !whole || len(block.Bytes) < size || len(older) > 0 && block.Type == signerType || !bitcoin.PrivateKey(block.Bytes[ed25519.SeedSize:]).Valid() {
 		return nil, fmt.Errorf("%s: the keys are damaged", path)
 	}
 	seed, rest := block.Bytes[:ed25519.SeedSize], block.Bytes[ed25519.SeedSize:]
-	s.Identity, s.Wallet = ed25519.NewKeyFromSeed(seed), bitcoin.PrivateKey(rest)
+	s.Identity, s.Wallet, s.Older = ed25519.NewKeyFromSeed(seed), bitcoin.PrivateKey(rest), older
 	copy(s.For[:], rest[len(s.Wallet):])
 	return &s, nil
 }

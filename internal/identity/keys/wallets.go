@@ -15,13 +15,13 @@ const walletsType = "QUORATE WALLET KEYS V1"
 func SaveWallets(path string, signers []*Signer, lock *Lock) error {
 	block := &pem.Block{Type: walletsType}
 	for _, s := range signers {
-		block.Bytes = append(block.Bytes, s.Wallet[:]...)
+		block.Bytes = appendWallets(block.Bytes, s.WalletKeys())
 	}
 	return lock.write(path, block)
 }
 
-// LoadWallets reads what [SaveWallets] wrote. From a signer's file it returns the wallet key.
-func LoadWallets(path string, lock *Lock) (wallets []bitcoin.PrivateKey, _ error) {
+// LoadWallets reads what [SaveWallets] wrote. From a signer's file it returns the wallet keys.
+func LoadWallets(path string, lock *Lock) ([]bitcoin.PrivateKey, error) {
 	block, err := lock.read(path)
 	if err != nil {
 		return nil, err
@@ -31,13 +31,28 @@ func LoadWallets(path string, lock *Lock) (wallets []bitcoin.PrivateKey, _ error
 		if err != nil {
 			return nil, err
 		}
-		return []bitcoin.PrivateKey{s.Wallet}, nil
+		return s.WalletKeys(), nil
 	}
-	for key := range slices.Chunk(block.Bytes, len(bitcoin.PrivateKey{})) {
+	wallets, whole := cutWallets(block.Bytes)
+	if !whole {
+		return nil, fmt.Errorf("%s: the keys are damaged", path)
+	}
+	return wallets, nil
+}
+
+func appendWallets(dst []byte, wallets []bitcoin.PrivateKey) []byte {
+	for _, k := range wallets {
+		dst = append(dst, k[:]...)
+	}
+	return dst
+}
+
+func cutWallets(data []byte) (wallets []bitcoin.PrivateKey, whole bool) {
+	for key := range slices.Chunk(data, len(bitcoin.PrivateKey{})) {
 		if len(key) != len(bitcoin.PrivateKey{}) || !bitcoin.PrivateKey(key).Valid() {
-			return nil, fmt.Errorf("%s: the keys are damaged", path)
+			return nil, false
 		}
 		wallets = append(wallets, bitcoin.PrivateKey(key))
 	}
-	return wallets, nil
+	return wallets, true
 }

@@ -83,7 +83,7 @@ func (c *Cluster) replaceIn(ctx context.Context, placed *fleet.Treasury, seat in
 	}
 	file := placed.KeyFile(c.dir, seat)
 	var wallets []bitcoin.PrivateKey
-	if !lost && t.Committee().Holds(seat) {
+	if !lost && t.Committee().Holds(seat, 0) {
 		if wallets, err = keys.LoadWallets(file, keys.Plain()); err != nil {
 			return err
 		}

@@ -370,7 +370,7 @@ func (p *process) sendAll(messages []group.Outgoing) {
 func (p *process) work(out replica.Effects) {
 	w, r := p.w, p.replica
 	for _, job := range out.Sign {
-		if !r.Committee().Holds(p.member) {
+		if !r.Committee().Holds(p.member, 0) {
 			w.fail("seats: %v signs a payment, though it has no key of the wallet", p.node)
 		}
 		signatures := make([]cosign.Signatures, len(job.Items))

@@ -238,7 +238,7 @@ func (s *scenario) noteEvents() {
 			s.closing[n.process] = closing
 			s.note(r.Era > 0, "era %d has begun", r.Era)
 			if t, changed := n.process.replica.Committee().Began(); changed {
-				s.note(true, "%s has seat %d from era %d on, with the wallet key: %v", t.Member.Name, t.Seat, t.Era, n.process.replica.Committee().Holds(t.Seat))
+				s.note(true, "%s has seat %d from era %d on, with the wallet key: %v", t.Member.Name, t.Seat, t.Era, n.process.replica.Committee().Holds(t.Seat, 0))
 			}
 			s.note(r.Twins != 0, "a signer holds twins")
 		}

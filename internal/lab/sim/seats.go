@@ -65,7 +65,7 @@ func (w *world) voteOnSeats() {
 		seat = pick(w, liars...).member
 	}
 	if p := w.seating.pending; p != nil {
-		seat = p.Seat
+		seat = p.Seat()
 	}
 	switch w.rng.IntN(8) {
 	case 0:
@@ -111,7 +111,7 @@ func (w *world) seat(c *charter.Committee, version uint64) {
 	if c.Seating() == w.group.Committee.Seating() {
 		return
 	}
-	if c.Previous().Seating() != w.group.Committee.Seating() || len(c.Holders()) < w.threshold {
+	if c.Previous().Seating() != w.group.Committee.Seating() || len(c.Holders(0)) < w.threshold {
 		w.fail("seats: era %d has a committee that nobody could have voted for", t.Era)
 	}
 	w.count("seats: changed")
@@ -210,11 +210,11 @@ func linked(a, b *node) bool {
 // changesHands reports whether the seat is about to be that of a signer with an empty disk, or may be.
 func (n *node) changesHands() bool {
 	p := n.w.seating.pending
-	return p != nil && p.Seat == n.member || !n.holdsSeatIn(n.w.group.Committee)
+	return p != nil && p.Seat() == n.member || !n.holdsSeatIn(n.w.group.Committee)
 }
 
 // signsPayments reports whether the seat has a key of the wallet, and is sure to keep it.
-func (n *node) signsPayments() bool { return n.w.group.Committee.Holds(n.member) && !n.changesHands() }
+func (n *node) signsPayments() bool { return n.w.group.Committee.Holds(n.member, 0) && !n.changesHands() }
 
 // cutChain offers a peer the liar's era as if its last change of members had not been.
 func (l *liar) cutChain(to int, e group.Era) {

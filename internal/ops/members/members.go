@@ -33,13 +33,13 @@ func Propose(c *charter.Committee, leaver string, card charter.Card) (*charter.R
 	if card.Member == nil || card.Consent == nil {
 		return nil, errors.New("that card is not for joining a running group; the newcomer makes one with 'quorate keygen signer --for'")
 	}
-	p := &charter.Replacement{Member: *card.Member, Consent: *card.Consent}
-	if t, ok := c.Began(); ok && t.Member.Identity.Equal(p.Member.Identity) && c.Previous().Card(t.Seat).Name == leaver {
-		p.Seat = t.Seat
+	p := &charter.Replacement{Newcomer: &charter.SeatCard{Member: *card.Member, Consent: *card.Consent}}
+	if t, ok := c.Began(); ok && t.Member.Identity.Equal(p.Newcomer.Member.Identity) && c.Previous().Card(t.Seat).Name == leaver {
+		p.Newcomer.Seat = t.Seat
 		return p, nil
 	}
 	var err error
-	if p.Seat, err = Seat(c, leaver); err != nil {
+	if p.Newcomer.Seat, err = Seat(c, leaver); err != nil {
 		return nil, err
 	}
 	p.Exposed = errors.Is(c.Check(p), charter.ErrExposed)
@@ -48,15 +48,14 @@ func Propose(c *charter.Committee, leaver string, card charter.Card) (*charter.R
 
 // Seated reports whether a replacement is the last that has taken effect.
 func Seated(c *charter.Committee, p *charter.Replacement) bool {
-	t, ok := c.Began()
-	return ok && t.Seat == p.Seat && t.Member.Identity.Equal(p.Member.Identity)
+	return c.CameBy(p)
 }
 
 // Needs returns how many of the members that stay must be at work, and how many of those must have a key of the wallet.
 // If too few stay for payments, all must work, and payments wait for the newcomer as well.
 func Needs(c *charter.Committee, p *charter.Replacement) (signers, holders int, newcomer bool) {
 	group := c.Charter
-	signers, holders = group.Size()-1, len(slices.DeleteFunc(c.Holders(), func(seat int) bool { return seat == p.Seat }))
+	signers, holders = group.Size()-1, len(slices.DeleteFunc(c.Holders(0), func(seat int) bool { return seat == p.Newcomer.Seat }))
 	return min(signers, group.Quorum()), min(holders, group.Threshold), signers < group.Quorum() || holders < group.Threshold
 }
 
@@ -66,10 +65,10 @@ func CheckStaying(c *charter.Committee, p *charter.Replacement, working []bool) 
 	var down []string
 	for seat, m := range c.Members() {
 		switch {
-		case seat == p.Seat:
+		case seat == p.Newcomer.Seat:
 		case !working[seat]:
 			down = append(down, m.Name)
-		case c.Holds(seat):
+		case c.Holds(seat, 0):
 			holders++
 			fallthrough
 		default:
@@ -103,16 +102,16 @@ func CheckWaiting(ctx context.Context, t *directory.Treasury, newcomer charter.M
 
 // Describe returns what a replacement does, a line for each fact. The committee may be a later one than it was made for.
 func Describe(c *charter.Committee, p *charter.Replacement) []string {
-	next := p.Member
+	next := p.Newcomer.Member
 	for later := c; later.Previous() != nil; later = later.Previous() {
 		if Seated(later, p) {
 			c = later.Previous()
 		}
 	}
-	if p.Seat >= c.Charter.Size() {
-		return []string{fmt.Sprintf("give seat %d to %s", p.Seat+1, next.Name)}
+	if p.Newcomer.Seat >= c.Charter.Size() {
+		return []string{fmt.Sprintf("give seat %d to %s", p.Newcomer.Seat+1, next.Name)}
 	}
-	leaver := c.Card(p.Seat)
+	leaver := c.Card(p.Newcomer.Seat)
 	lines := []string{fmt.Sprintf("give the seat of %s to %s", leaver.Name, next.Name), fmt.Sprintf("new identity %x", []byte(next.Identity))}
 	if leaver.Name == next.Name && leaver.Wallet == next.Wallet {
 		lines[0] = "rotate the identity of " + next.Name
@@ -120,7 +119,7 @@ func Describe(c *charter.Committee, p *charter.Replacement) []string {
 	if next.Hints != (charter.Hints{}) {
 		lines = append(lines, fmt.Sprintf("at %s and %s", next.Peer, next.API))
 	}
-	if next.Wallet == c.At(0).Card(p.Seat).Wallet {
+	if next.Wallet == c.At(0).Card(p.Newcomer.Seat).Wallet {
 		lines = append(lines, next.Name+" has the seat's key of the wallet")
 	} else {
 		lines = append(lines, next.Name+" has no key of the wallet, and will sign no payment")

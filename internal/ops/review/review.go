@@ -172,7 +172,10 @@ func decodeReplacement(told []byte) (*charter.Replacement, error) {
 	}
 	r := codec.NewReader(told)
 	p := charter.ReadReplacement(r)
-	if r.Close() != nil || charter.CheckName(p.Member.Name) != nil || strings.ContainsFunc(p.Member.Peer+p.Member.API, unicode.IsControl) {
+	unprintable := func(c charter.SeatCard) bool {
+		return charter.CheckName(c.Member.Name) != nil || strings.ContainsFunc(c.Member.Peer+c.Member.API, unicode.IsControl)
+	}
+	if r.Close() != nil || slices.ContainsFunc(p.Cards(), unprintable) {
 		return nil, errors.New("the signer sent a bad replacement of a member")
 	}
 	return p, nil

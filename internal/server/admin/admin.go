@@ -90,7 +90,7 @@ func (s status) Connected() (n int) {
 }
 
 // Holders counts the members that have a key of the wallet.
-func (s status) Holders() int { return len(s.Signer.Committee().Holders()) }
+func (s status) Holders() int { return len(s.Signer.Committee().Holders(0)) }
 
 // Funds returns what all the group's treasuries have available or pending.
 func (s status) Funds() bitcoin.Amount {

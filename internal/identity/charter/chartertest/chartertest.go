@@ -55,7 +55,7 @@ func (g *Group) Replacing(member int, name string) *Group {
 
 // Heir returns the keys of a newcomer to whom a member has handed its wallet key.
 func (g *Group) Heir(member int, label string) *keys.Signer {
-	return &keys.Signer{Identity: Key(label), Wallet: g.Keys[member].Wallet}
+	return &keys.Signer{Identity: Key(label), Wallet: g.Keys[member].Wallet, Older: g.Keys[member].Older}
 }
 
 // Stranger returns the keys of a newcomer that has a wallet key of its own.
@@ -66,16 +66,54 @@ func Stranger(label string) *keys.Signer {
 
 // Replacement returns the content of the vote that gives a seat to the holder of some keys.
 func (g *Group) Replacement(member int, name string, s *keys.Signer) *charter.Replacement {
-	card := g.Charter.Consent(name, charter.Hints{}, s.Identity, s.Wallet)
-	return &charter.Replacement{Seat: member, Member: *card.Member, Consent: *card.Consent}
+	return &charter.Replacement{Newcomer: new(g.Card(member, name, s))}
+}
+
+// Card returns the signed card of some keys, for a seat.
+func (g *Group) Card(member int, name string, s *keys.Signer) charter.SeatCard {
+	card := s.Consent(g.Charter, name, charter.Hints{})
+	return charter.SeatCard{Seat: member, Member: *card.Member, Consent: *card.Consent}
+}
+
+// Rekeyed returns a member's keys with a further wallet key, for the group's next wallet.
+func (g *Group) Rekeyed(member int) *keys.Signer {
+	s := g.Keys[member]
+	label := fmt.Sprintf("wallet %d of seat %d", g.Committee.Wallet().Number()+1, member)
+	return &keys.Signer{Identity: s.Identity, Wallet: sha256.Sum256([]byte(label)), Older: s.WalletKeys()}
+}
+
+// NewWallet returns the content of the vote for a wallet in which some members, in ascending order, have new keys.
+func (g *Group) NewWallet(members ...int) *charter.Replacement {
+	p := &charter.Replacement{NewWallet: true}
+	for _, member := range members {
+		p.Staying = append(p.Staying, g.Card(member, g.Committee.Card(member).Name, g.Rekeyed(member)))
+	}
+	return p
+}
+
+// WithNewWallet returns the same group in its committee's next era, after the vote of [Group.NewWallet].
+func (g *Group) WithNewWallet(members ...int) *Group {
+	t := g.Committee.Link(g.NewWallet(members...))
+	t.Era = g.Committee.Era() + 1
+	next := g.After(t)
+	for _, member := range members {
+		next.Keys[member] = g.Rekeyed(member)
+	}
+	return next
 }
 
 // Seating returns the same group after a transition to the holder of some keys. The first members sign it.
 func (g *Group) Seating(t charter.Transition, name string, s *keys.Signer) *Group {
-	t.Member = s.Member(name)
+	t.Member, t.Oldest = s.Member(name), g.Committee.Link(g.Replacement(t.Seat, name, s)).Oldest
+	next := g.After(t)
+	next.Keys[t.Seat] = s
+	return next
+}
+
+// After returns the same group after a transition, which the first members sign. The caller puts any new keys in.
+func (g *Group) After(t charter.Transition) *Group {
 	next := *g
 	next.Keys = slices.Clone(g.Keys)
-	next.Keys[t.Seat] = s
 	var err error
 	if next.Committee, err = g.Committee.Next(g.Signed(t)); err != nil {
 		panic(err)
