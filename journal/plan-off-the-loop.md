@@ -74,7 +74,7 @@ The uptime is now read only when a wait needs it, and ten times a second to noti
 
 ## Tests
 
-In the simulation, loans take random times. 297 seeds in ten ranges passed with them. Seed 79,000,032 ran out of 12 GiB: it restarts thirteen nodes dozens of times, with blocks of 768 KiB. The directed tests were also run once with loans forced on. Eleven failed. Ten of those fix counts, times or traces that loans change, and were not traced further.
+In the simulation, loans take random times. 297 seeds in ten ranges passed with them. Seed 79,000,032 ran out of 12 GiB: it restarts thirteen nodes dozens of times, with blocks of 768 KiB. The directed tests were also run once with loans forced on. Eleven failed. [Ten of those](#the-other-ten) fix counts, times or traces that loans change.
 
 The eleventh shows a hole that is still open. In `TestANewerDiskThatIsAheadKeepsItsDataAmongRestoredOnes`, the newer disk's blocks draw the restored group on to about its own last round. If the group then comes to rest at exactly that disk's last epoch, which no quorum has attested, four statuses dissent there, and the disk is set aside. Without loans the calm network always rests one epoch later. With loans, 3 of 24 seeds rested on it. The rule itself has nothing to do with loans, so other jitter probably does the same, but that was not shown.
 
@@ -86,3 +86,16 @@ The signer's tests, and a benchmark with faults and backups, passed under the ra
 | History is replayed during a loan. | seed 79,000,044 |
 | A stream passes over what only the lent plan has. | `TestAStreamThatLagsWaitsForALoanAndMissesNothing` |
 | A lent epoch is left out of the history. | seed 79,000,053 |
+
+### The other ten
+
+Each was run again with loans that take no time, and with loans of 1 ms. A random loan takes up to a hop, and one in sixteen takes over 40 ms. A later run found thirteen such tests. None showed a loss or a wrong answer.
+
+| tests | cause |
+|---|---|
+| Rounds of a lone request, spare CPU, a flood's queue, signers without the ledger, and three of a peer's duties | They count rounds, batches or timeouts on a calm network. All pass when loans are short. |
+| `TestFiveConnectedSignersResumeHoweverFarBehind` | The payment succeeds. Long loans leave 578 rounds in the gap, and the laggard then needs no copy, which the test expects. It passes when loans are short. |
+| `TestALongReplayIsStoredAsItGoes` | The test's own script takes every reply of the liar for a chunk of history, and one was an offer. |
+| `TestScenarios` | Steps that race come in another order. |
+| `TestDistantSignersWaitLittleMoreThanTheFloor`, `TestARepeatedIDDoesNotHoldUpItsBatch` | **A loan costs a round, however short it is**, since the next block is made before it ends. On four sites that is 442 ms against an aim of 330. Only signers with several cores lend. |
+| `TestChainsThatAReorganisationJoinsGetAChild/[22_22]` | **A stall that the plan can reach without a fault of the loan.** All 45 joined transactions became overdue in one epoch, and got 23 children at once. A node takes 64 in a cluster, so it refused four, and nothing was mined. With other timing two children came first, and made room. It is the known limit on joined chains, reached by their children. |
