@@ -31,10 +31,21 @@ A sync waits for the records as before if it is over 43 KiB, if the ring is stil
 | A tripwire that names the new length could reach the disk alone, and make the folder a copy. | Beside the sync it gets the old length less one, which still differs from any copy's. It gets the new length just afterwards, and that is synced with the next block, or within a second. |
 | Release 0.6.0 doesn't know the list. | It sees a mark that stands, which is the safe side. A clean stop removes the list. |
 
-**What it costs.** One way to put a copy back is no longer noticed. The copy lacks exactly the last sync, the power fails within a second of that, and the program skips the tripwire for its date while it replaces both the log and its mark. That disk is then an old one by one block, like an image.
+## A copy that got past it
+
+At first this gave up one case. A copy lacks exactly the last sync, the power fails within a second of that, and the program that puts the copy back skips the tripwire for its date. The signer then forgot a block that it had sent. The disk looks exactly as after a power loss in which only the tripwire was written, so no start can tell the two apart.
+
+| option | verdict |
+|---|---|
+| Sync the tripwire after the records again | It is safe, and brings back the second fsync of each round. |
+| Take that disk for a copy | On paper. One power cut of all signers could then make several copies, and stop the group. |
+| Watch the mark's time of change | On paper. A `chown`, or a clock that is set back, changes the answer. |
+| **Give the tripwire the records too** | Chosen. The start needn't know which it was: it appends the records to the log, which is right in both cases. If the spare is torn, the sync never ended. |
+
+**What it costs.** A small sync writes its records a third time, beside the other two. The tripwire beside the log takes 44 KiB more. Release 0.6.0 takes that file for a damaged one, so a signer that goes back to it after a crash has only its other tripwire at that start.
 
 The backup's folder already named a file before it synced it, so its two fsyncs simply run at once.
 
 ## Checks
 
-`models/sync.pml` has the sectors, the power loss, any damage, and more power losses in the start. It catches five planted errors. The store's tests tear real syncs by the sector, and damage each combination of five places in three ways. In the simulation a power loss before a sync of the logs now tears one of the real log, and damage at a log's end strikes a sync of the new kind. Copies need a real file system, so only the store's tests and `test/backup` put them back.
+`models/sync.pml` has the sectors, the power loss, any damage, a copy that is put back, and more power losses in the start. It catches six planted errors. The store's tests tear real syncs by the sector, and damage each combination of five places in three ways. In the simulation a power loss before a sync of the logs now tears one of the real log, and damage at a log's end strikes a sync of the new kind. Copies need a real file system, so only the store's tests and `test/backup` put them back.

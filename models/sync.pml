@@ -1,8 +1,9 @@
 /* One sync of the log of blocks, with its fsyncs side by side: internal/base/store/log_at_once.go.
  *
- * The sync writes the records to the segment, and a copy of them and two sectors of stamps to the mark's file. The
- * power fails at any moment, and keeps any of the sectors. Then damage may strike any sectors. A start settles the
- * sync, and the power may fail in that too.
+ * The sync writes the records to the segment, a copy of them and two sectors of stamps to the mark's file, and a spare
+ * to the tripwire. The power fails at any moment, and keeps any of the sectors. Then damage may strike any, or a
+ * copy from before the sync may be put back around the tripwire. A start settles the sync, and the power may fail in
+ * that too.
  *
  * A start ends in one of three ways: it has the records, it has dropped them, or it knows that it has lost them. */
 
@@ -22,8 +23,8 @@ bool nothing_forgotten = true; /* records that anybody may have heard of are nev
 bool no_false_loss = true;     /* without damage, no start takes them for lost */
 bool no_false_copy = true;     /* nor the folder for a copy */
 
-byte segment[SECTORS], copy[SECTORS], stamps[2];
-bool tripwire_names_them, relied_on, damaged;
+byte segment[SECTORS], copy[SECTORS], stamps[2], spare[SECTORS];
+bool tripwire_names_them, relied_on, damaged, put_back;
 byte i;
 
 #define ALL(file, value) (file[0] == value && file[1] == value)
@@ -50,6 +51,9 @@ active proctype disk() {
 	bool cut;
 	put(segment, NEW);
 	put(copy, NEW);
+#ifndef BUG_NO_SPARE
+	put(spare, NEW);
+#endif
 #ifdef BUG_MARK_TRAILS
 	relied_on = !cut;
 #endif
@@ -57,7 +61,10 @@ active proctype disk() {
 #ifdef BUG_TRIPWIRE_AHEAD
 	tripwire_names_them = true;
 #else
-	tripwire_names_them = !cut;
+	if
+	:: tripwire_names_them = !cut
+	:: skip /* that write is not synced */
+	fi;
 #endif
 	relied_on = relied_on || !cut;
 
@@ -65,15 +72,37 @@ power_is_off:
 	cut = false;
 	if
 	:: damage(segment); damage(copy); damage(stamps);
+		if
+		:: put_back /* a damaged tripwire shows no copy */
+		:: else -> damage(spare)
+		fi;
 		for (i : 0 .. 1) {
 			if
 			:: stamps[i] == NEW -> stamps[i] = PLAIN; damaged = true
 			:: skip
 			fi
 		}
+	:: !tripwire_names_them && !damaged -> /* else the start knows the folder for a copy */
+		put_back = true;
+		for (i : 0 .. 1) { segment[i] = OLD; copy[i] = OLD; stamps[i] = OLD }
 	:: skip
 	fi;
 	CHECK(no_false_copy, damaged || !tripwire_names_them || STANDS || ALL(segment, NEW));
+
+	if
+	:: IN_FORCE == OLD && ALL(spare, NEW) ->
+		GOAL(relied_on, "goal: the spare completes a copy");
+		put(segment, NEW);
+		if
+		:: cut -> goto power_is_off
+		:: else -> put(stamps, PLAIN)
+		fi
+	:: else
+	fi;
+	if
+	:: cut -> goto power_is_off
+	:: else
+	fi;
 
 	if
 	:: STANDS && ANY(stamps, NEW) && CUT_SHORT ->

@@ -94,16 +94,17 @@ func (l *segmentLog) syncAtOnce(o *overlap) error {
 	before := l.synced
 	l.synced = l.last
 	l.updateBounds()
+	o.Stamps = l.stamps()
+	next := spare(slices.Concat(o.encode(), l.copies.fresh))
 	if err := l.copies.write(&l.mark); err != nil {
 		return err
 	}
-	o.Stamps = l.stamps()
-	if err := l.mark.writeTwice(o.encode()); err != nil {
+	if err := l.mark.writeTwice(next[:sectorSize:sectorSize]); err != nil {
 		return err
 	}
 	syncs := []func() error{func() error { return l.syncer.SyncData(l.file) }, l.mark.sync}
 	if l.seal != nil {
-		syncs = append(syncs, func() error { l.seal.stirBeside(before); return nil })
+		syncs = append(syncs, func() error { l.seal.stirBeside(before, next); return nil })
 	}
 	records, mark := l.syncer.Spent(), l.mark.syncer.Spent()
 	err := sched.Together(syncs...)
@@ -135,13 +136,17 @@ func settleOverlap(files vfs.FS, dir string) error {
 			return err
 		}
 	}
-	file, err := files.OpenReadWrite(filepath.Join(dir, markFile), vfs.WriteCategoryUnspecified)
+	return rewriteMark(files, filepath.Join(dir, markFile), stamps[:])
+}
+
+func rewriteMark(files vfs.FS, path string, stamps []byte) error {
+	file, err := files.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
 	defer release(file)
 	m := mark{File: file}
-	if err := m.writeTwice(stamps[:]); err != nil {
+	if err := m.writeTwice(stamps); err != nil {
 		return err
 	}
 	return m.sync()
@@ -170,6 +175,10 @@ func (o *overlap) cutShort(copied []byte, size int) bool {
 	return false
 }
 
+func (o *overlap) areRecords(b []byte, size int) bool {
+	return len(b) >= size && checksum(b[:size]) == o.Records
+}
+
 // rewriteRecords makes the sync's records durable in their segment, if either place has them whole. Even the segment's
 // own may be only in the kernel's cache.
 func (o *overlap) rewriteRecords(files vfs.FS, path string, at, size int, copied []byte) (whole bool, _ error) {
@@ -190,7 +199,7 @@ func (o *overlap) rewriteRecords(files vfs.FS, path string, at, size int, copied
 		return false, nil // the salvage takes all the copies, in order
 	}
 	places := [][]byte{content[at:], copied}
-	i := slices.IndexFunc(places, func(b []byte) bool { return len(b) >= size && checksum(b[:size]) == o.Records })
+	i := slices.IndexFunc(places, func(b []byte) bool { return o.areRecords(b, size) })
 	if i < 0 {
 		return false, nil
 	}

@@ -231,9 +231,53 @@ func TestATripwireThatGetsAheadOfASyncMakesNoCopy(t *testing.T) {
 	lap(t, f.Blocks)
 	path := f.seal.paths[1] + tripwireSuffix
 	before := contentOf(t, vfs.Default, path)
-	f.seal.stirBeside(f.Blocks.(*segmentLog).synced)
+	f.seal.stirBeside(f.Blocks.(*segmentLog).synced, nil)
 	require.NotEqual(t, before, contentOf(t, vfs.Default, path), "rsync -c would skip it")
 	broken, err := f.seal.broken()
 	check(t, err)
 	require.False(t, broken)
+}
+
+// The copy lacks one sync. The power fails just after that sync, and so undoes the tripwire's last write and its date.
+func TestACopyThatIsPutBackAroundItsTripwireForgetsNoBlock(t *testing.T) {
+	t.Parallel()
+	shell(t, t.TempDir(), "rsync --version")
+	const skip = "for seal in current/SEAL-OPEN current/blocks/SEAL-OPEN; do touch -r backup/$seal data/$seal; done; "
+	for name, want := range map[string]struct {
+		harm         func(tripwire, segment string)
+		copied, kept bool
+	}{
+		"the spare is whole":       {harm: func(_, _ string) {}, kept: true},
+		"the log is damaged too":   {harm: func(_, segment string) { flip(t, vfs.Default, segment, 100) }, copied: true},
+		"the sync was never ended": {harm: func(tripwire, _ string) { flip(t, vfs.Default, tripwire, 2*sectorSize) }},
+	} {
+		home := t.TempDir()
+		f, err := Open(home+"/data", small(t, vfs.Default))
+		check(t, err)
+		defer release(f)
+		f.seal.renewer.soon(func() { <-f.seal.closing })
+		l, tripwire := f.Blocks.(*segmentLog), f.seal.paths[1]+tripwireSuffix
+		last := lap(t, l)
+		shell(t, home, "touch -d 2001-01-01 data/current/blocks/*; rsync -a data/ backup")
+		before := l.synced
+		before.size--
+		check(t, errors.Join(l.Append(last, noise(last, 1500)), l.Sync(), stirTripwire(tripwire, before, nil, nil)))
+		require.True(t, l.overlapped)
+		shell(t, home, skip+"rsync -a --inplace backup/ data")
+		want.harm(tripwire, segmentPath(l.dir, 1))
+
+		copied, err := f.seal.broken()
+		check(t, err)
+		require.Equal(t, want.copied, copied, name)
+		if !copied {
+			shell(t, home, "cp -a data/current/blocks .")
+			started, err := openLog(vfs.Default, home+"/blocks", segmentSize)
+			check(t, err)
+			defer started.release()
+			keys, err := keysIn(started)
+			check(t, err)
+			require.Equal(t, want.kept, slices.Contains(keys, last), name)
+			require.True(t, gapless(keys), name)
+		}
+	}
 }

@@ -146,26 +146,26 @@ func (s *seal) write(path string, textOf func(*os.File) ([]byte, error)) error {
 
 // moveOn comes once new blocks are durable. Nobody may hear of those until it has returned.
 func (s *seal) moveOn(last segment) {
-	s.stir(last)
+	s.stir(last, nil)
 	s.renewSoon()
 }
 
-// stirBeside runs beside the sync of new blocks, and movedOn after it. The tripwire can't name those blocks yet, so it gets a
-// size that is true and that no copy has.
-func (s *seal) stirBeside(durable segment) {
+// stirBeside runs beside the sync of new blocks, and movedOn after it. The tripwire can't name those blocks yet, so it gets
+// them as a spare, and a size that is true and that no copy has.
+func (s *seal) stirBeside(durable segment, next spare) {
 	durable.size--
-	s.stir(durable)
+	s.stir(durable, next)
 }
 
 // movedOn leaves the sync to the next block, or the next renewal.
 func (s *seal) movedOn(last segment) {
-	_ = stirTripwire(s.paths[1]+tripwireSuffix, last, nil)
+	_ = stirTripwire(s.paths[1]+tripwireSuffix, last, nil, nil)
 	s.renewSoon()
 }
 
-func (s *seal) stir(durable segment) {
-	_ = stirTripwire(s.paths[0]+tripwireSuffix, durable, nil)
-	_ = s.synced(stirTripwire(s.paths[1]+tripwireSuffix, durable, &s.syncer))
+func (s *seal) stir(durable segment, next spare) {
+	_ = stirTripwire(s.paths[0]+tripwireSuffix, durable, nil, nil)
+	_ = s.synced(stirTripwire(s.paths[1]+tripwireSuffix, durable, next, &s.syncer))
 }
 
 func (s *seal) renewSoon() {

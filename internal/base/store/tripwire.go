@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -21,7 +22,8 @@ import (
 // loss can't part them.
 //
 // A program may also skip it, as rsync does if a power loss has undone its new time. So its text ends with how far the log
-// of blocks is durable. The one beside that log is synced with the log's mark, and then outlasts what is put back.
+// of blocks is durable. The one beside that log is synced with the log's mark, and then outlasts what is put back. If the
+// records are synced at that time too, it can't name them yet, so it holds them: see [spare].
 const (
 	tripwireSuffix = "-OPEN" // after the seal's name
 	tripwireRoom   = 32 << 10
@@ -48,10 +50,21 @@ func findTripwire(path string) (tripwire, error) {
 	return tripwire{own, folder.Born + folder.Generation, uint64(info.Sys().(*syscall.Stat_t).Blocks) * 512}, errors.Join(ownErr, err)
 }
 
-// armTripwire reserves a new file's room, and returns its text. The room lies beyond the least that any file takes, which
-// can be a megabyte.
+var tripwireSize = stampSize(tripwireNumbers) + stampSize(2)
+
+// textAt returns where a tripwire's text begins. It comes last, so that a file which is cut short says nothing.
+func textAt(path string) int {
+	if keepsCopies(filepath.Dir(path)) {
+		return spareSize
+	}
+	return 0
+}
+
+// armTripwire reserves a new file's room, and returns its content. The room lies beyond the least that any such file takes,
+// which can be a megabyte.
 func armTripwire(file *os.File) ([]byte, error) {
-	reserve(file, 1)
+	content := make([]byte, textAt(file.Name()))
+	reserve(file, int64(len(content))+1)
 	bare, bareErr := findTripwire(file.Name())
 	reserve(file, int64(bare.space)+tripwireRoom)
 	w, err := findTripwire(file.Name())
@@ -60,16 +73,18 @@ func armTripwire(file *os.File) ([]byte, error) {
 		space = bare.space + tripwireRoom/2 // a block of attributes may come or go
 	}
 	text := stamp(w.own.Inode, w.own.Born, w.own.Generation, w.folder, space)
-	return append(text, stamp(0, 0)...), errors.Join(bareErr, err)
+	return slices.Concat(content, text, stamp(0, 0)), errors.Join(bareErr, err)
 }
 
 // isTripped reports whether a tripwire was put back, or the log beside it. One that is missing or damaged says nothing.
+// A log that lacks only the tripwire's [spare] gets that back.
 func isTripped(path string) (bool, error) {
 	now, err := findTripwire(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
 	}
-	text, readErr := readFile(vfs.Default, path)
+	content, readErr := readFile(vfs.Default, path)
+	text := content[max(len(content)-tripwireSize, 0):] // release 0.6.0 wrote nothing before it
 	var w tripwire
 	var last segment
 	lastAt := min(len(text), stampSize(tripwireNumbers))
@@ -78,7 +93,11 @@ func isTripped(path string) (bool, error) {
 	if err = errors.Join(err, readErr); !sound || w.folder != now.folder {
 		return false, err
 	}
-	return !now.own.Is(w.own) || now.space < w.space || wentBack(filepath.Dir(path), last), err
+	if !now.own.Is(w.own) || now.space < w.space || wentBack(filepath.Dir(path), last) {
+		return true, err
+	}
+	lost, spareErr := spare(content).restore(filepath.Dir(path))
+	return lost, errors.Join(err, spareErr)
 }
 
 // wentBack reports whether a folder has a log that ends before a segment did. Both its mark and its records must: a crash
@@ -98,12 +117,13 @@ func wentBack(dir string, was segment) bool {
 	return segmentHeaderSize+sound < was.size
 }
 
-// stirTripwire notes the log's last segment in the file, and syncs that if it is given a syncer. Only a failed sync is an
-// error: after any other failure the file just says less.
-func stirTripwire(path string, last segment, syncer *sched.Syncer) (err error) {
+// stirTripwire notes the log's last segment in the file, with any spare, and syncs that if it is given a syncer. Only a
+// failed sync is an error: after any other failure the file just says less.
+func stirTripwire(path string, last segment, next spare, syncer *sched.Syncer) (err error) {
 	if file, openErr := vfs.Default.OpenReadWrite(path, vfs.WriteCategoryUnspecified); openErr == nil {
 		defer release(file)
-		_, _ = file.WriteAt(stamp(last.number, last.size), int64(stampSize(tripwireNumbers)))
+		_, _ = file.WriteAt(next, 0)
+		_, _ = file.WriteAt(stamp(last.number, last.size), int64(textAt(path)+stampSize(tripwireNumbers)))
 		if redate(path); syncer != nil {
 			err = syncer.SyncData(file)
 		}
