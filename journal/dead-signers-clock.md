@@ -21,3 +21,20 @@
 **Cost.** If three clocks are slow and a right one is over 8 epochs late after an idle spell, a row can be dated too early. That took 64 epochs before. Where the dead signers' clocks do decide, the wait is still 64 rounds, once.
 
 **Test.** `TestSignersThatDieWhileClocksDisagreeHoldUpNoDeposit` has a case for each half. Both seeds pass.
+
+## The long wait is bounded in time too
+
+Across continents 64 epochs take 5 to 10 s, which broke promise 5. [Some wait must end](three-wrong-clocks-of-five.md), so the only question was how to measure it. In plan 7 it also ends once a quorum's uptimes have each gained 3 s, counted from a quorum's votes on the check, and never before 8 epochs.
+
+| option | verdict |
+|---|---|
+| Only end the check, and go by all seven readings | Reasoned only. Two dead signers' readings from before an idle spell, beside two slow clocks, would date a deposit too early. So those who have had no block count as silent from then on, as they do after 64 epochs. |
+| Count from the epoch that begins the check | Reasoned only. Its readings can be from before an idle spell, and would end the wait at once. |
+| Wait 3 s on quick links too | Reasoned only. A liar that withholds its vote would stall reads for 3 s a minute, where it now costs 64 short epochs. |
+| **64 epochs or 3 s, whichever is sooner** | Built. |
+
+My first version still missed the 5 s. The deposit's own three rounds were background work, and took a second each before the check began. Background rounds now run at full pace while clocks disagree.
+
+**Cost.** On slow links, two right clocks that are between 3 and 10 s late no longer outvote three fast ones. At one site, 64 epochs never took longer than about 3 s.
+
+**Tests.** `TestACheckOnSlowLinksLastsThreeSeconds` pins both ends of the wait, also against false uptimes. `TestWrongClocksAndADeathHoldUpNoReadOnSlowLinks` was an expected failure, and passes unchanged.

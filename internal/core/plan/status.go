@@ -31,7 +31,7 @@ type Status struct {
 
 	Busy        bool
 	ChangeIsDue bool
-	ChecksTime  bool
+	ChecksTime  bool // or will, once there is something to date
 	LacksRoom   bool
 	AwaitsViews bool
 	WantsView   uint64
@@ -72,7 +72,7 @@ func statusOf(t *treasury.Treasury, members int) *Status {
 		Position: t.Position(), LedgerHash: t.LedgerHash(), Confirmations: t.Confirmations(), Horizon: t.Horizon(), Unsearched: t.Unsearched(),
 		Cursor: t.Cursor(), DatedCursor: t.DatedCursor(), Requests: t.Requests(), Refusals: t.Refusals(), Waiting: t.Waiting(),
 		Treasuries: t.Treasuries(), Active: t.Active(), Overview: t.Overview(), Extent: t.Extent(),
-		Busy: t.Busy(), ChangeIsDue: t.ChangeIsDue(), ChecksTime: t.ChecksTime(), LacksRoom: t.LacksRoom(),
+		Busy: t.Busy(), ChangeIsDue: t.ChangeIsDue(), ChecksTime: t.ChecksTime() || t.ClocksDisagree(), LacksRoom: t.LacksRoom(),
 		AwaitsViews: t.AwaitsViews(), WantsView: t.WantsView(), Learnt: t.Learnt(), Closing: t.Closing(),
 		GroupRules: t.GroupRules(),
 		First:      First{Summary: first.Summary(), Rules: t.Rules(), Holdup: first.Holdup(), BelowFloor: first.BelowFloor(), ShareUpTo: first.ShareUpTo()},

@@ -27,6 +27,7 @@ const (
 	partRemoved
 	partFirstPolicies
 	partRollCall
+	partCheckTimer
 )
 
 var booksKey = paged.Key{Space: spaceBooks, Part: partBooks}

@@ -29,10 +29,14 @@ type timeCheck struct {
 
 // keepBooksTime follows an epoch's clocks and votes. Liars can't move the time past an honest signer's clock.
 func (g *group) keepBooksTime() {
+	overdue := g.has(checksEndInTime) && g.timeTheCheck()
+	if overdue {
+		g.giveUpOnTheUnheard()
+	}
 	lead, disputed := g.leadingClock()
 	if check := &g.roster.check; !disputed {
 		*check = timeCheck{}
-	} else if check.epoch != 0 && g.enoughVotedOn(check.epoch) {
+	} else if overdue || check.epoch != 0 && g.enoughVotedOn(check.epoch) {
 		*check = timeCheck{lead: lead}
 	}
 	now := charter.NthHighest(g.market.clocks, g.charter.WeakQuorum())
@@ -56,6 +60,12 @@ func (g *group) awaitsTime() bool {
 func (t *Treasury) ChecksTime() bool {
 	g := t.group()
 	return g.roster.check.epoch != 0 || g.rollCall.epoch > g.committed().Epoch
+}
+
+// ClocksDisagree reports whether the next thing to be dated may begin a check. A read that comes meanwhile waits for that too.
+func (t *Treasury) ClocksDisagree() bool {
+	_, disputed := t.group().leadingClock()
+	return disputed
 }
 
 func (g *group) leadingClock() (lead int64, disputed bool) {

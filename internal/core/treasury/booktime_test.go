@@ -173,3 +173,43 @@ func TestTwoFastClocksAndTwoDeathsDelayADateOnlyBriefly(t *testing.T) {
 	c.run(10)
 	c.wantDated(t)
 }
+
+// slowly runs epochs that take 200 ms each.
+func (c *clockwork) slowly(epochs int) {
+	for range epochs {
+		c.idle(195 * time.Millisecond)
+		c.run(1)
+	}
+}
+
+// Signers 5 and 6 were last heard before an idle spell, and the other five are split, three against two.
+func TestACheckOnSlowLinksLastsThreeSeconds(t *testing.T) {
+	for name, group := range map[string]struct {
+		fast, slow, rushing []int
+		back                bool
+	}{
+		"two are dead, and two are slow":          {slow: []int{3, 4}},
+		"two are late, and three are fast":        {fast: []int{0, 1, 2}, back: true},
+		"the same, and two lie about the seconds": {fast: []int{0, 1, 2}, rushing: []int{0, 1}, back: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := &clockwork{World: groupUnder(treasury.Version, 1)}
+			c.run(5)
+			c.idle(time.Hour)
+			c.set(10*time.Hour, group.fast...)
+			c.set(-10*time.Hour, group.slow...)
+			c.Deposit(1e6)
+			c.down = []int{5, 6}
+			for range 15 {
+				c.rush(time.Minute, group.rushing...)
+				c.slowly(1)
+				require.True(t, c.ChecksTime())
+			}
+			if group.back {
+				c.down = nil
+			}
+			c.slowly(5)
+			c.wantDated(t)
+		})
+	}
+}

@@ -23,6 +23,8 @@ type group struct {
 	windows  windows
 	rollCall rollCall
 
+	checkTimer checkTimer
+
 	alarms    *paged.Box[alarms]
 	deadlines *paged.Box[deadlines]
 }
@@ -135,6 +137,7 @@ func (g *group) load(head *codec.Reader) {
 	g.steady.load(g.records.store, g.charter.Size())
 	g.windows.load(g.records.store, g.charter.Size())
 	g.rollCall.load(g.records.store)
+	g.checkTimer.load(g.records.store, g.charter.Size())
 	g.cautious.load(g.records.store)
 	g.closing.load(g.records.store)
 	g.loadBooks()

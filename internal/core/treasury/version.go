@@ -60,6 +60,9 @@ const (
 	// slowClocksChecked: the books wait for more clocks also where most of the first quorum's may be slow.
 	slowClocksChecked rule = 7
 
+	// checksEndInTime: the books wait for a member's clock no longer than [clockPatience], however slow the epochs are.
+	checksEndInTime rule = 7
+
 	// olderClaims: no request takes volume while one that waits behind others may have a claim to it.
 	olderClaims rule = 7
 

@@ -3,8 +3,6 @@ package sim
 import (
 	"testing"
 	"time"
-
-	"quorate/internal/lab/knownbug"
 )
 
 // Clocks that disagree have the books wait for each member's vote, and signers that have just died give none.
@@ -20,9 +18,8 @@ func TestSignersThatDieWhileClocksDisagreeHoldUpNoDeposit(t *testing.T) {
 	}
 }
 
-// The books wait 64 epochs for the dead signers' clocks, and so do reads.
+// The dead signers' clocks would decide, and 64 epochs take 9 s.
 func TestWrongClocksAndADeathHoldUpNoReadOnSlowLinks(t *testing.T) {
-	knownbug.Expect(t, "the deposit is not applied")
 	wantDepositAfterDeaths(t, []int{0, 1, 2}, []int{5, 6}, 140*time.Millisecond)
 }
 
