@@ -239,10 +239,9 @@ func TestATripwireThatGetsAheadOfASyncMakesNoCopy(t *testing.T) {
 }
 
 // The copy lacks one sync. The power fails just after that sync, and so undoes the tripwire's last write and its date.
+// A program that goes by dates then skips the seals.
 func TestACopyThatIsPutBackAroundItsTripwireForgetsNoBlock(t *testing.T) {
 	t.Parallel()
-	shell(t, t.TempDir(), "rsync --version")
-	const skip = "for seal in current/SEAL-OPEN current/blocks/SEAL-OPEN; do touch -r backup/$seal data/$seal; done; "
 	for name, want := range map[string]struct {
 		harm         func(tripwire, segment string)
 		copied, kept bool
@@ -258,12 +257,12 @@ func TestACopyThatIsPutBackAroundItsTripwireForgetsNoBlock(t *testing.T) {
 		f.seal.renewer.soon(func() { <-f.seal.closing })
 		l, tripwire := f.Blocks.(*segmentLog), f.seal.paths[1]+tripwireSuffix
 		last := lap(t, l)
-		shell(t, home, "touch -d 2001-01-01 data/current/blocks/*; rsync -a data/ backup")
+		shell(t, home, "cp -a data/current/blocks backup; rm backup/SEAL*")
 		before := l.synced
 		before.size--
 		check(t, errors.Join(l.Append(last, noise(last, 1500)), l.Sync(), stirTripwire(tripwire, before, nil, nil)))
 		require.True(t, l.overlapped)
-		shell(t, home, skip+"rsync -a --inplace backup/ data")
+		shell(t, home, "cp -a backup/. data/current/blocks")
 		want.harm(tripwire, segmentPath(l.dir, 1))
 
 		copied, err := f.seal.broken()
