@@ -36,6 +36,7 @@ type charterFlags struct {
 	confirmations        uint32
 	clusterCount         uint32
 	clusterVSize         uint32
+	name, simulated      string
 }
 
 func charterCreateCommand() *cobra.Command {
@@ -49,14 +50,19 @@ It needs no secret. The same cards, in any order, give the same fingerprint, so 
 repeat it. With --ledger, the coins that the address already holds become the opening pool.
 With --handover, the group begins with a closed group's ids and outcomes, and pays none again.
 With --start-block, the group pays on Bitcoin nodes, and not on the simulated ledger.
+If the members' cards have addresses, it also lists the group in ` + directory.FileName + `, beside the charter.
 
 The members' cards and the threshold make the address, so each treasury needs new cards.`,
 		Args: cobra.MinimumNArgs(1),
-		RunE: func(cmd *cobra.Command, cards []string) error {
+		RunE: func(cmd *cobra.Command, files []string) error {
 			if exists(f.out) {
 				return fmt.Errorf("%s exists, and a charter is never overwritten", f.out)
 			}
 			estate, err := readEstate(f.handover)
+			if err != nil {
+				return err
+			}
+			cards, err := loadCards(files)
 			if err != nil {
 				return err
 			}
@@ -71,6 +77,13 @@ The members' cards and the threshold make the address, so each treasury needs ne
 				c, err = f.addOpening(cmd.Context(), c)
 			}
 			if err == nil {
+				err = f.checkPredecessor(c)
+			}
+			var listing *directory.Directory
+			if err == nil {
+				listing, err = f.list(c, cards)
+			}
+			if err == nil {
 				err = c.Save(f.out)
 			}
 			if err != nil {
@@ -79,6 +92,9 @@ The members' cards and the threshold make the address, so each treasury needs ne
 			printCharter(c)
 			for _, line := range estate.Describe() {
 				fmt.Fprintln(stdout, line)
+			}
+			if listing != nil {
+				return f.saveListing(listing)
 			}
 			fmt.Fprintf(stdout, "\nWrote %s. Each operator checks it with 'quorate charter show --key %s',\nand all compare the fingerprint by a channel that they trust.\n", f.out, signerKeyFile)
 			return nil
@@ -96,13 +112,16 @@ The members' cards and the threshold make the address, so each treasury needs ne
 	flags.Uint32Var(&f.confirmations, "confirmations", charter.DefaultConfirmations, "with --start-block, the `depth` at which a transaction is confirmed")
 	flags.Uint32Var(&f.clusterCount, "cluster-count", charter.DefaultClusterCount, "with --start-block, the most unmined `transactions` that may hang together")
 	flags.Uint32Var(&f.clusterVSize, "cluster-vsize", charter.DefaultClusterVSize, "and their most `vbytes`")
+	flags.StringVar(&f.name, "name", "main", "the group's `name` in the directory")
+	flags.StringVar(&f.simulated, "simulated-ledger", "", "the simulated ledger's `host:port`, for the directory (default: that of --ledger)")
 	cmd.MarkFlagsMutuallyExclusive("start-block", "ledger")
+	cmd.MarkFlagsMutuallyExclusive("start-block", "simulated-ledger")
 	refuseFoundingAnew(cmd)
 	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("network"), cmd.MarkFlagRequired("threshold")))
 	return cmd
 }
 
-func (f charterFlags) assemble(paths []string, inherited *charter.Policy) (*charter.Charter, error) {
+func (f charterFlags) assemble(cards []charter.Card, inherited *charter.Policy) (*charter.Charter, error) {
 	network, err := bitcoin.ParseNetwork(f.network)
 	if err != nil {
 		return nil, usageError("--network: %v", err)
@@ -117,13 +136,17 @@ func (f charterFlags) assemble(paths []string, inherited *charter.Policy) (*char
 	} else if network == bitcoin.Mainnet {
 		return nil, usageError("a mainnet charter needs --policy, with a file that states max_amount and volume_limit (0 for no limit)")
 	}
+	return charter.Assemble(network, f.threshold, treasury.Version, *policy, cards)
+}
+
+func loadCards(paths []string) (_ []charter.Card, err error) {
 	cards := make([]charter.Card, len(paths))
 	for i, path := range paths {
 		if cards[i], err = charter.LoadCard(path); err != nil {
 			return nil, err
 		}
 	}
-	return charter.Assemble(network, f.threshold, treasury.Version, *policy, cards)
+	return cards, nil
 }
 
 func (f charterFlags) addChain(c *charter.Charter) (_ *charter.Charter, err error) {

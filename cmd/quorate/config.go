@@ -31,7 +31,7 @@ func init() {
 	}
 	check.Flags().BoolVar(&skipKeys, "skip-keys", false, "don't open the key files, so that no passphrase is needed")
 	cmd := &cobra.Command{Use: "config", Short: "Work with a signer's configuration"}
-	cmd.AddCommand(check)
+	cmd.AddCommand(check, certificateCommand())
 	root.AddCommand(cmd)
 }
 

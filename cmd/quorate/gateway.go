@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"fmt"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 type gatewayFlags struct {
 	clientFlags
 	listen, state, webhook string
+	metrics                string
 	types                  []string
 	filter                 client.Filter
 	batch                  int
@@ -53,6 +55,7 @@ first event on, and go on from a stored cursor after a restart.`,
 	flags := cmd.Flags()
 	flags.StringVar(&f.key, "key", "", "key `file`, if it is not "+directory.RequesterFile+" in the folder")
 	flags.StringVar(&f.listen, "listen", "127.0.0.1:7800", "loopback `address` to serve")
+	flags.StringVar(&f.metrics, "metrics-listen", "", "`address` at which to serve /metrics for Prometheus, with no token")
 	flags.StringVar(&f.state, "state", "", "`folder` for this gateway's token, webhook secret, cursor and chain of eras (default: gateway, in --dir)")
 	flags.BoolVar(&f.receipts, receiptFlag, false, "give withdrawals and statuses the signers' receipt, for 'quorate receipt'")
 	flags.StringVar(&f.webhook, "webhook", "", "`URL` to post events to")
@@ -114,6 +117,11 @@ func (f *gatewayFlags) run(cmd *cobra.Command) error {
 			return err
 		}
 		log.Info("posting webhooks", "after", g.Webhook.Cursor.At, "secret_file", state.Path(gateway.SecretFile))
+	}
+	if f.metrics != "" {
+		if g.Metrics, err = new(net.ListenConfig).Listen(cmd.Context(), "tcp", f.metrics); err != nil {
+			return fmt.Errorf("--metrics-listen: %w", err)
+		}
 	}
 	listener, err := new(net.ListenConfig).Listen(cmd.Context(), "tcp", f.listen)
 	if err != nil {

@@ -19,6 +19,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/core/replica"
+	"quorate/internal/server/api/wire"
 )
 
 func init() { root.AddCommand(healthCommand()) }
@@ -28,8 +29,8 @@ func healthCommand() *cobra.Command {
 		Use:   "health",
 		Short: "Ask every signer how it is",
 		Long: `Ask every signer how it is. The exit code is 1 unless all are ready and doing their part, and nothing
-stalls payments, not even a pause. The time shown is the group's at its latest epoch, and stands still
-while it is idle.`,
+stalls payments, not even a pause. A group that is closed for good, and is otherwise well, gives 0. The time shown is
+the group's at its latest epoch, and stands still while it is idle.`,
 		Args: cobra.NoArgs,
 	}
 	wait := cmd.Flags().Bool("wait", false, "wait, up to --timeout, until all is well")
@@ -37,7 +38,7 @@ while it is idle.`,
 		const pause = 100 * time.Millisecond
 		for deadline := time.Now().Add(s.timeout); ; time.Sleep(pause) {
 			reports := askHealth(ctx, s)
-			if !*wait || healthVerdict(s.Committee(), reports) == nil || ctx.Err() != nil || time.Now().After(deadline) {
+			if !*wait || s.verdict(reports) == nil || ctx.Err() != nil || time.Now().After(deadline) {
 				return printHealth(s, reports)
 			}
 		}
@@ -193,7 +194,18 @@ func printHealth(s session, reports []healthReport) error {
 	if warning := s.Committee().Shortfall(); warning != "" {
 		fmt.Fprintf(os.Stderr, "Warning: %s.\n", warning)
 	}
-	return cmp.Or(err, healthVerdict(s.Committee(), reports))
+	return cmp.Or(err, s.verdict(reports))
+}
+
+// verdict passes over the closure of a whole group, which must go on running for late deposits, and be watched like any other.
+func (s session) verdict(reports []healthReport) error {
+	if s.Number() == client.All || s.Number() == 0 && !strings.HasSuffix(s.treasury, ".0") {
+		reports = slices.Clone(reports)
+		for i, r := range reports {
+			reports[i].Stalls = slices.DeleteFunc(slices.Clone(r.Stalls), func(stall wire.Stall) bool { return stall.Cause == string(replica.Closed) })
+		}
+	}
+	return healthVerdict(s.Committee(), reports)
 }
 
 // printable keeps a signer's words on its own line.

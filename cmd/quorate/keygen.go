@@ -72,7 +72,7 @@ func keygenCommand(kind, short, keyFile string, makeCard cardMaker) *cobra.Comma
 	return cmd
 }
 
-func signerCard(name, path string, create bool, lock *keys.Lock) (card charter.Card, err error) {
+func signerCard(name, path string, at charter.Hints, create bool, lock *keys.Lock) (card charter.Card, err error) {
 	var secrets *keys.Signer
 	if !create {
 		secrets, err = keys.Load(path, lock)
@@ -82,7 +82,9 @@ func signerCard(name, path string, create bool, lock *keys.Lock) (card charter.C
 	if err != nil {
 		return card, err
 	}
-	return charter.Card{Member: new(secrets.Member(name))}, nil
+	m := secrets.Member(name)
+	m.Hints = at
+	return charter.Card{Member: &m}, nil
 }
 
 func requesterCard(name, path string, create bool, lock *keys.Lock) (card charter.Card, err error) {

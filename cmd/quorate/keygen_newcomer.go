@@ -29,8 +29,8 @@ With --for, the keys are for taking a seat in a running group, or for rotating y
 file that the leaver has handed over, or your own present ` + signerKeyFile + `. Without it, the seat signs no payment.`
 	flags := cmd.Flags()
 	flags.StringVar(&f.charter, "for", "", "the charter `file` of the running group to join")
-	flags.StringVar(&f.at.Peer, "peer", "", "with --for: the `host:port` at which the other signers reach yours")
-	flags.StringVar(&f.at.API, "api", "", "with --for: the `URL` at which clients reach it")
+	flags.StringVar(&f.at.Peer, "peer", "", "the `host:port` at which the other signers reach yours")
+	flags.StringVar(&f.at.API, "api", "", "the `URL` at which clients reach it")
 	f.wallet.bind(cmd)
 	return cmd
 }
@@ -68,14 +68,14 @@ type newcomerFlags struct {
 
 // card is a [cardMaker].
 func (f *newcomerFlags) card(name, path string, create bool, lock *keys.Lock) (card charter.Card, _ error) {
-	if f.charter == "" {
-		if f.wallet.file != "" || f.at != (charter.Hints{}) {
-			return card, usageError("--wallet, --peer and --api are for joining a running group: name its charter with --for")
-		}
-		return signerCard(name, path, create, lock)
-	}
 	if err := members.CheckHints(f.at); err != nil {
 		return card, usageError("--peer and --api: %v", err)
+	}
+	if f.charter == "" {
+		if f.wallet.file != "" {
+			return card, usageError("--wallet is for joining a running group: name its charter with --for")
+		}
+		return signerCard(name, path, f.at, create, lock)
 	}
 	c, err := charter.Load(f.charter)
 	if err != nil {

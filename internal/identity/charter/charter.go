@@ -121,7 +121,7 @@ func Assemble(network bitcoin.Network, threshold, planVersion int, policy Policy
 	c.Policy.Requesters = slices.Clone(policy.Requesters)
 	for _, card := range cards {
 		if card.Member != nil {
-			c.Members = append(c.Members, *card.Member)
+			c.Members = append(c.Members, Member{Name: card.Member.Name, Identity: card.Member.Identity, Wallet: card.Member.Wallet})
 		} else if name, listed := policy.Requester(card.Requester.Key); !listed || name != card.Requester.Name {
 			c.Policy.Requesters = append(c.Policy.Requesters, *card.Requester)
 		}

@@ -82,11 +82,18 @@ type policyFile struct {
 	policyTable
 }
 
+// addressesTable says where a founder's signer will listen. It goes into the directory, and not into the charter.
+type addressesTable struct {
+	Peer string `toml:"peer"`
+	API  string `toml:"api"`
+}
+
 type cardFile struct {
 	Version   int             `toml:"version" comment:"A Quorate card. It is public."`
 	Member    *memberTable    `toml:"member,omitempty"`
 	Requester *requesterTable `toml:"requester,omitempty"`
 	Consent   *consentTable   `toml:"consent,omitempty"`
+	Addresses addressesTable  `toml:"addresses,omitempty"`
 }
 
 type consentTable struct {
@@ -203,7 +210,9 @@ func LoadCard(path string) (Card, error) {
 		}
 		return Card{Member: &m, Consent: consent}, nil
 	case f.Member != nil:
-		return Card{Member: new(f.Member.member())}, nil
+		m := f.Member.member()
+		m.Hints = Hints(f.Addresses)
+		return Card{Member: &m}, nil
 	}
 	return Card{Requester: new(f.Requester.requester())}, nil
 }
@@ -221,6 +230,8 @@ func (c Card) Save(path string) error {
 		for _, older := range c.Consent.Older {
 			f.Consent.Older = append(f.Consent.Older, olderKeyTable{hex33(older.Key), hex64(older.Signature)})
 		}
+	} else if c.Member != nil {
+		f.Addresses = addressesTable(c.Member.Hints)
 	}
 	return tomlfile.Write(path, f)
 }

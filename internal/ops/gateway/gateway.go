@@ -42,6 +42,7 @@ type Gateway struct {
 	Token   string
 	Webhook *Webhook     // nil for none
 	Log     *slog.Logger // nil for the default
+	Metrics net.Listener // nil for none
 }
 
 // route is one call. It is served at /v1/PATH for the gateway's own treasury, and at /v1/treasuries/N/PATH.
@@ -81,12 +82,16 @@ var (
 func (g *Gateway) Run(ctx context.Context, listener net.Listener) error {
 	group, ctx := errgroup.WithContext(ctx)
 	s := &server{Gateway: g, token: sha256.Sum256([]byte(g.Token)), addresses: client.NewAddresses(g.Client.Charter()), running: ctx, bills: make(chan bill)}
+	s.meters = newMeters()
 	for range itemizers {
 		go s.fillBills()
 	}
 	if w := g.Webhook; w != nil {
 		w.delivered.Store(new(w.Cursor.progress)) // before health can ask
 		group.Go(func() error { return w.run(ctx) })
+	}
+	if g.Metrics != nil {
+		group.Go(func() error { return s.serveMetrics(ctx) })
 	}
 	web := &http.Server{Handler: s.handler(), ReadHeaderTimeout: transferTimeout, MaxHeaderBytes: request.MaxBody}
 	openfiles.Watch(web)
@@ -116,17 +121,18 @@ type server struct {
 	addresses *client.Addresses
 	running   context.Context
 	bills     chan bill
+	meters    meters
 }
 
 func (s *server) handler() http.Handler {
 	mux := http.NewServeMux()
 	for _, rt := range routes {
 		rt.params = append([]string{"timeout_ms"}, rt.params...)
-		handle := func(w http.ResponseWriter, r *http.Request) {
+		handle := s.meters.measure(rt, func(w http.ResponseWriter, r *http.Request) {
 			if err := s.serve(w, r, rt); err != nil {
 				fail(w, err)
 			}
-		}
+		})
 		mux.HandleFunc(rt.method+" /v1/"+rt.path, handle)
 		mux.HandleFunc(rt.method+" "+wire.Prefix+"{treasury}/"+rt.path, handle)
 	}

@@ -85,12 +85,13 @@ type Webhook struct {
 	Batch    int // the most events in a message of the type "batch", or 0 for a message each
 	Log      *slog.Logger
 
-	waiting   []event // fewer than a batch
-	room      room
-	parked    []parked // the next to be tried is first
-	storedAt  time.Time
-	delivered atomic.Pointer[progress]
-	problem   atomic.Pointer[string] // nil unless the last try failed
+	waiting       []event // fewer than a batch
+	room          room
+	parked        []parked // the next to be tried is first
+	storedAt      time.Time
+	delivered     atomic.Pointer[progress]
+	problem       atomic.Pointer[string] // nil unless the last try failed
+	taken, failed atomic.Uint64          // posts
 }
 
 // run returns an error only if the cursor is not one of the group's. Going on from another would skip events.
@@ -242,8 +243,10 @@ func (w *Webhook) post(ctx context.Context, events []event) error {
 
 func (w *Webhook) try(ctx context.Context, m event) error {
 	if err := w.Endpoint.post(ctx, m.ID, m.text); err != nil {
+		w.failed.Add(1)
 		return fmt.Errorf("%s was not taken: %w", m.ID, err)
 	}
+	w.taken.Add(1)
 	return nil
 }
 

@@ -211,7 +211,8 @@ func TestMetricsAreSoundAndDocumented(t *testing.T) {
 	names := func(text string) []string {
 		return slices.Compact(slices.Sorted(slices.Values(regexp.MustCompile(`quorate_\w+`).FindAllString(text, -1))))
 	}
-	if served, documented := names(text), names(string(manual)); !slices.Equal(served, documented) {
+	ofSigners, _, _ := strings.Cut(string(manual), "### The gateway")
+	if served, documented := names(text), names(ofSigners); !slices.Equal(served, documented) {
 		t.Errorf("served: %v\ndocumented: %v", served, documented)
 	}
 }

@@ -20,6 +20,8 @@ import (
 	"quorate/internal/server/signer/signertest"
 )
 
+const alertsFile = "../../../packaging/monitoring/alerts.yml"
+
 type object = map[string]any
 
 func needPromtool(t *testing.T) {
@@ -28,11 +30,11 @@ func needPromtool(t *testing.T) {
 	}
 }
 
-// wantAlert has Prometheus judge an alert of the manual after ten minutes of series, with one value a minute.
+// wantAlert has Prometheus judge an alert's condition after ten minutes of series, with one value a minute.
 func wantAlert(t *testing.T, name string, firing int, series []object) {
-	manual, err := os.ReadFile("../../../docs/monitoring.md")
+	rules, err := os.ReadFile(alertsFile)
 	require.NoError(t, err)
-	rule := regexp.MustCompile(`\| ` + name + " \\| `(.*?)`").FindSubmatch(manual)[1]
+	rule := regexp.MustCompile(`alert: ` + name + `\s+expr: (.*)`).FindSubmatch(rules)[1]
 	query := object{"expr": "group(" + string(rule) + ") or vector(0)", "eval_time": "10m", "exp_samples": []object{{"labels": "{}", "value": firing}}}
 	text, err := json.Marshal(object{"tests": []object{{"interval": "1m", "input_series": series, "promql_expr_test": []object{query}}}})
 	require.NoError(t, err)
@@ -74,7 +76,7 @@ func TestAnAlertWarnsOnceTwoSignersHaveNoLedger(t *testing.T) {
 	g.Await("all are linked, and their word has come", order.Set(0).With(0), func(h signer.Health) bool {
 		return h.Peers[5].Unable && h.Peers[6].Unable && !slices.ContainsFunc(h.Peers, func(p signer.PeerHealth) bool { return !p.Connected })
 	})
-	wantAlert(t, "One more failure would stop the group", 1, seriesOf(before, scrape(t, g.Signer(0))))
+	wantAlert(t, "QuorateNoFailureToSpare", 1, seriesOf(before, scrape(t, g.Signer(0))))
 }
 
 func TestAnAlertWarnsOfARepairedLog(t *testing.T) {
@@ -84,7 +86,7 @@ func TestAnAlertWarnsOfARepairedLog(t *testing.T) {
 	g.Pay("later")
 	g.Await("it has both", order.Set(0).With(0), func(h signer.Health) bool { return h.Summary.Totals.Confirmed == 2 })
 	before := scrape(t, g.Signer(0))
-	wantAlert(t, "A disk is going bad", 0, seriesOf(before, before))
+	wantAlert(t, "QuorateDiskDamaged", 0, seriesOf(before, before))
 	require.NoError(t, g.Signer(0).Stop())
 	paths, err := filepath.Glob(filepath.Join(g.Dirs[0], "current/blocks/*.segment"))
 	require.NoError(t, err)
@@ -98,21 +100,19 @@ func TestAnAlertWarnsOfARepairedLog(t *testing.T) {
 	if g.Logged(0, "damaged") == 0 {
 		t.Fatal("it found no damage")
 	}
-	wantAlert(t, "A disk is going bad", 1, seriesOf(before, scrape(t, g.Signer(0))))
+	wantAlert(t, "QuorateDiskDamaged", 1, seriesOf(before, scrape(t, g.Signer(0))))
 }
 
-func TestNoAlertAccusesTheLedgerOfAPaymentAfterAQuietSpell(t *testing.T) {
+func TestEveryAlertIsTestedAndExplained(t *testing.T) {
 	needPromtool(t)
-	wantAlert(t, "The ledger confirms nothing", 0, []object{
-		{"series": "quorate_templates_in_flight", "values": "0+0x9 1"},
-		{"series": `quorate_requests_total{status="confirmed"}`, "values": "7+0x10"},
-	})
-	wantAlert(t, "The ledger confirms nothing", 0, []object{ // Prometheus has just begun to scrape
-		{"series": "quorate_templates_in_flight", "values": "_x9 1 1"},
-		{"series": `quorate_requests_total{status="confirmed"}`, "values": "_x9 7 7"},
-	})
-	wantAlert(t, "The ledger confirms nothing", 1, []object{
-		{"series": "quorate_templates_in_flight", "values": "0+0x3 1+0x6"},
-		{"series": `quorate_requests_total{status="confirmed"}`, "values": "7+0x10"},
-	})
+	cases := filepath.Join(filepath.Dir(alertsFile), "alerts_test.yml")
+	out, err := exec.CommandContext(t.Context(), "promtool", "test", "rules", cases).CombinedOutput()
+	require.NoError(t, err, "%s", out)
+	names := func(file string) []string {
+		text, err := os.ReadFile(file)
+		require.NoError(t, err)
+		return slices.Compact(slices.Sorted(slices.Values(regexp.MustCompile(`Quorate[A-Z]\w+`).FindAllString(string(text), -1))))
+	}
+	require.Equal(t, names(alertsFile), names(cases))
+	require.Equal(t, names(alertsFile), names("../../../docs/monitoring.md"))
 }

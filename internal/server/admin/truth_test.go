@@ -97,10 +97,10 @@ func TestTwoProposalsCanBeToldApart(t *testing.T) {
 }
 
 func TestSomeAlertHoldsWithoutAnySeriesFromASigner(t *testing.T) {
-	manual, err := os.ReadFile("../../../docs/monitoring.md")
+	rules, err := os.ReadFile(alertsFile)
 	check(t, err)
 	for _, alert := range []string{`up{job="quorate"} == 0`, "absent(quorate_ready)", "quorate_peer_connected == 0"} {
-		if !strings.Contains(string(manual), alert) {
+		if !strings.Contains(string(rules), alert) {
 			t.Errorf("no alert has %s", alert)
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"quorate/internal/chain/btc/rpc"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
+	"quorate/internal/identity/keys"
 )
 
 const (
@@ -137,6 +138,7 @@ type Config struct {
 	plainKeys         bool
 	passphraseFile    string
 	passphraseCommand string
+	lock              *keys.Lock
 }
 
 // Listener is where and how an HTTP server listens.

@@ -17,8 +17,14 @@ func LaterKeyName(treasury string, identity ed25519.PublicKey) string {
 // Lock returns the source of the passphrase. Keep it for later reloads: it
 // asks at a prompt only once.
 func (c *Config) Lock() *keys.Lock {
+	if c.lock != nil {
+		return c.lock
+	}
 	return &keys.Lock{File: c.passphraseFile, Command: c.passphraseCommand, Dir: c.file.Resolve(".")}
 }
+
+// UseLock has [Config.Lock] return one that a command has used already, so that it asks for no passphrase twice.
+func (c *Config) UseLock(lock *keys.Lock) { c.lock = lock }
 
 // Unlock returns those of a seat's keys that have had a place in its committee last.
 func (c *Config) Unlock(s Seat, lock *keys.Lock) (*keys.Signer, error) {
