@@ -97,7 +97,7 @@ func TestTwoProposalsCanBeToldApart(t *testing.T) {
 }
 
 func TestSomeAlertHoldsWithoutAnySeriesFromASigner(t *testing.T) {
-	rules, err := os.ReadFile(alertsFile)
+	rules, err := os.ReadFile("../../../packaging/monitoring/alerts.yml")
 	check(t, err)
 	for _, alert := range []string{`up{job="quorate"} == 0`, "absent(quorate_ready)", "quorate_peer_connected == 0"} {
 		if !strings.Contains(string(rules), alert) {
