@@ -54,7 +54,7 @@ func (c *Client) RulesHistory(ctx context.Context, after uint64, limit int) (Rul
 	return agreed[RulesHistory](ctx, c, message{path: "rules/history", query: pageQuery("after", after, limit)})
 }
 
-// Itemize gives results their fees and times, by a look-up of those that lack any. [Client.Withdraw] and [Client.Send]
+// Itemize gives results their fees, times and rejections, by a look-up of those that lack any. [Client.Withdraw] and [Client.Send]
 // take a receipt from one signer, which doesn't cover those, so they leave them out. Other calls include them.
 // A result that still lacks one, though the group will have it, is marked Undated.
 func (c *Client) Itemize(ctx context.Context, results []Result) error {
@@ -140,14 +140,15 @@ func setTime(query url.Values, name string, t time.Time) {
 	}
 }
 
-// figures is a result's fee and times, in a form that compares. Each is zero until a signer knows it.
+// figures is a result's fee, times and rejections, in a form that compares. Each is zero until a signer knows it.
 type figures struct {
 	fee                 int64
 	received, confirmed request.Time
+	rejections          Rejections
 }
 
 func figuresOf(r *Result) figures {
-	return figures{r.Fee, request.TimeOf(r.ReceivedAt), request.TimeOf(r.ConfirmedAt)}.at(r.Status)
+	return figures{r.Fee, request.TimeOf(r.ReceivedAt), request.TimeOf(r.ConfirmedAt), r.Rejections}.at(r.Status)
 }
 
 // at keeps those that a status gives a meaning to.
@@ -158,6 +159,9 @@ func (f figures) at(status Status) figures {
 	if status < Committed || status == Refused {
 		f.fee = 0
 	}
+	if status != Refused {
+		f.rejections = Rejections{}
+	}
 	return f
 }
 
@@ -165,6 +169,10 @@ func (f figures) at(status Status) figures {
 func (w *word) fill(r *Result) {
 	f := w.at(r.Status)
 	r.Fee, r.ReceivedAt, r.ConfirmedAt = f.fee, f.received.UTC(), f.confirmed.UTC()
+	r.Rejections = f.rejections
+	if r.Rejections != (Rejections{}) && r.Error != nil && r.Error.Code == CodeCancelled {
+		r.Error = wire.NewError(request.Rejected(r.Rejections.All()))
+	}
 	r.Undated = w.undated && r.LacksFigures()
 }
 
@@ -179,6 +187,7 @@ func (b ballot) vouchedFigures(w *word, n counts) (f figures, settled bool) {
 		vouched(b, weakQuorum, func(w *word) int64 { return w.fee }),
 		vouched(b, weakQuorum, func(w *word) request.Time { return w.received }),
 		vouched(b, weakQuorum, func(w *word) request.Time { return w.confirmed }),
+		vouched(b, weakQuorum, func(w *word) Rejections { return w.rejections }),
 	}.at(w.status)
 	lacksTheSame := func(other *word) bool { return other.supports(w) && !other.at(w.status).exceeds(f) }
 	return f, b.count(func(*word) bool { return true }) >= n.panel && b.count(lacksTheSame) >= weakQuorum
@@ -186,7 +195,13 @@ func (b ballot) vouchedFigures(w *word, n counts) (f figures, settled bool) {
 
 // exceeds reports whether f has a figure that other lacks.
 func (f figures) exceeds(other figures) bool {
-	return f.fee != 0 && other.fee == 0 || f.received != 0 && other.received == 0 || f.confirmed != 0 && other.confirmed == 0
+	return only(f.fee, other.fee) || only(f.received, other.received) || only(f.confirmed, other.confirmed) || only(f.rejections, other.rejections)
+}
+
+// only reports whether the first is known, and the second not.
+func only[T comparable](first, second T) bool {
+	var none T
+	return first != none && second == none
 }
 
 func vouched[T comparable](b ballot, weakQuorum int, of func(*word) T) (none T) {

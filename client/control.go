@@ -46,6 +46,11 @@ func (c *Client) Cancel(ctx context.Context, id string) (Result, error) {
 // A signed approval can't be taken back, so it signs none for a request that the group doesn't have (CodeNotFound), or
 // that is the key's own (CodeForbidden). After an error that is not Final, the approval may still count.
 func (c *Client) ApproveWithdrawal(ctx context.Context, requester string, w Withdrawal) (Result, error) {
+	return c.review(ctx, requester, w, (*request.Body).AddApproval)
+}
+
+// review sends the item that add writes, which approves or rejects a request.
+func (c *Client) review(ctx context.Context, requester string, w Withdrawal, add func(*request.Body, string, string, string, bitcoin.Amount)) (Result, error) {
 	w, err := c.canonical(w)
 	if bad := charter.CheckName(requester); bad != nil {
 		err = request.Errorf(CodeMalformed, "requester", "%v", bad)
@@ -59,7 +64,7 @@ func (c *Client) ApproveWithdrawal(ctx context.Context, requester string, w With
 		return c.unsent(w, err), err
 	}
 	var text request.Body
-	text.AddApproval(requester, w.ID, w.Address, bitcoin.Amount(w.Amount))
+	add(&text, requester, w.ID, w.Address, bitcoin.Amount(w.Amount))
 	said, err := approver.decide(ctx, w.ID, &text)
 	if said.objection != nil {
 		said.objection = request.UncountedApproval(said.objection)
@@ -80,11 +85,11 @@ func (c *Client) checkApprovable(ctx context.Context, id string) error {
 		return err
 	}
 	if own.Name == c.whose {
-		return request.Errorf(CodeForbidden, "key", "a requester can't approve its own request")
+		return request.Errorf(CodeForbidden, "key", "a requester can't approve or reject its own request")
 	}
 	found, err := c.lookUp(ctx, []ref{{c.treasury, id}}, Unknown)
 	if err == nil && found[0].status == Unknown && found[0].objection == nil {
-		return request.Errorf(CodeNotFound, "id", "%s has no request with this id, so no approval was signed", c.whose)
+		return request.Errorf(CodeNotFound, "id", "%s has no request with this id, so nothing was signed", c.whose)
 	}
 	return err
 }

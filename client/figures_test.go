@@ -29,7 +29,7 @@ func TestAResultThatLacksATimeSaysSo(t *testing.T) {
 }
 
 func TestSignersThatTrailDoNotHelpALiarBlankATime(t *testing.T) {
-	dated := word{content: content{id: "a", number: 1}, status: Confirmed, txid: "t", figures: figures{300, 10, 20}}
+	dated := word{content: content{id: "a", number: 1}, status: Confirmed, txid: "t", figures: figures{fee: 300, received: 10, confirmed: 20}}
 	blanked, trailing := dated, dated
 	blanked.confirmed, trailing.confirmed, trailing.status = 0, 0, Submitted
 	var b ballot

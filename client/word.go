@@ -67,13 +67,13 @@ func (w *word) result() Result {
 		ID: w.id, Status: w.status, Address: w.address, Amount: w.amount, TxID: w.txid, Vout: w.vout, Requester: w.requester,
 		Treasury: w.treasury, Number: w.number, Waiting: w.waiting, Adopted: w.adopted, Retry: w.retry, Receipt: w.receipt,
 	}
-	w.fill(&r)
 	switch {
 	case w.objection != nil:
 		r.Error = wire.NewError(w.objection)
 	case w.status == Refused:
 		r.Error = wire.NewError(request.Refusal(w.refusal))
 	}
+	w.fill(&r)
 	return r
 }
 

@@ -10,16 +10,22 @@ import (
 	"quorate/client"
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
 	"quorate/internal/ops/payouts"
 )
 
-type approveFlags struct {
-	requester, to, amount string
-	dryRun                bool
+// A verdict is how a command ends or advances a review.
+type verdict struct {
+	verb      string
+	requester string
+	to        string
+	amount    string
+	dryRun    bool
+	refuses   bool // a refusal is what it is after
+	send      func(s session, ctx context.Context, requester string, w client.Withdrawal) (client.Result, error)
 }
 
 func init() {
-	var f approveFlags
 	cmd := &cobra.Command{
 		Use:   "approve ID",
 		Short: "Approve a pending withdrawal",
@@ -27,15 +33,20 @@ func init() {
 
 The approval is signed for one address and amount. Give those that you expect with --to and --amount.
 Without them, it is for those that the group has under the id. 'quorate list --status pending' shows what waits.`,
-		Args: cobra.ExactArgs(1),
 	}
+	root.AddCommand(reviewing(cmd, &verdict{verb: "approve", send: session.ApproveWithdrawal}))
+}
+
+// reviewing completes a command that gives a verdict on the request with its one argument as id.
+func reviewing(cmd *cobra.Command, f *verdict) *cobra.Command {
+	cmd.Args = cobra.ExactArgs(1)
 	flags := cmd.Flags()
 	flags.StringVar(&f.requester, "requester", "", "whose request, unless the policy has only one `name`")
-	flags.StringVar(&f.to, "to", "", "approve only a payment to this `address`")
-	flags.StringVar(&f.amount, "amount", "", "approve only a payment of so many `satoshis`")
-	flags.BoolVar(&f.dryRun, "dry-run", false, "show the request, but don't approve it")
+	flags.StringVar(&f.to, "to", "", f.verb+" only a payment to this `address`")
+	flags.StringVar(&f.amount, "amount", "", f.verb+" only a payment of so many `satoshis`")
+	flags.BoolVar(&f.dryRun, "dry-run", false, "show the request, but don't "+f.verb+" it")
 	cmd.MarkFlagsRequiredTogether("to", "amount")
-	root.AddCommand(withSession(cmd, asOperator, func(ctx context.Context, s session, args []string) error {
+	return withSession(cmd, asOperator, func(ctx context.Context, s session, args []string) error {
 		_, now, err := readRules(ctx, s, s.RulesInForce)
 		if err != nil {
 			return err
@@ -45,27 +56,30 @@ Without them, it is for those that the group has under the id. 'quorate list --s
 				return err
 			}
 		}
-		if now.Policy != nil && !f.dryRun { // a signed approval would count if the key were listed later
-			if _, may := s.Committee().Approver(now.Policy, s.PublicKey()); !may || now.Policy.Approvals == 0 {
-				return request.Errorf(request.CodeForbidden, "key", "the policy in force takes no approvals from this key, so none was signed")
-			}
+		if now.Policy != nil && !f.dryRun && !mayReview(s, now.Policy) { // a signed verdict would count if the key were listed later
+			return request.Errorf(request.CodeForbidden, "key", "the policy in force takes no approvals or rejections from this key, so nothing was signed")
 		}
-		r, err := ask(ctx, s, func(ctx context.Context) (client.Result, error) { return f.approve(ctx, s, args[0]) })
+		r, err := ask(ctx, s, func(ctx context.Context) (client.Result, error) { return f.give(ctx, s, args[0]) })
 		if isUnknown(r) {
 			return err
 		}
 		return errors.Join(err, printResult(s, r))
-	}))
+	})
 }
 
-func (f *approveFlags) approve(ctx context.Context, s session, id string) (_ client.Result, err error) {
+func mayReview(s session, p *charter.Policy) bool {
+	_, may := s.Committee().Approver(p, s.PublicKey())
+	return may && p.Approvals > 0
+}
+
+func (f *verdict) give(ctx context.Context, s session, id string) (_ client.Result, err error) {
 	expected := client.Withdrawal{ID: id, Address: f.to}
 	if f.to != "" {
 		if expected.Amount, err = payouts.ParseAmount(f.amount); err != nil {
 			return client.Result{}, usageError("--amount: %v", err)
 		}
 		if !f.dryRun {
-			return s.ApproveWithdrawal(ctx, f.requester, expected)
+			return f.send(s, ctx, f.requester, expected)
 		}
 	}
 	found, err := s.StatusOf(ctx, f.requester, id)
@@ -75,6 +89,8 @@ func (f *approveFlags) approve(ctx context.Context, s session, id string) (_ cli
 	switch r := found[0]; {
 	case isUnknown(r):
 		return r, fmt.Errorf("%s has no request %q", f.requester, id)
+	case r.Status == client.Refused && f.refuses:
+		return r, nil
 	case r.Error != nil:
 		return r, r.Error.Err()
 	case f.to != "" && !pays(s.Charter().Network, r, expected):
@@ -82,7 +98,7 @@ func (f *approveFlags) approve(ctx context.Context, s session, id string) (_ cli
 	case f.dryRun:
 		return r, nil
 	default:
-		return s.ApproveWithdrawal(ctx, f.requester, client.Withdrawal{ID: id, Address: r.Address, Amount: r.Amount})
+		return f.send(s, ctx, f.requester, client.Withdrawal{ID: id, Address: r.Address, Amount: r.Amount})
 	}
 }
 

@@ -103,6 +103,9 @@ func onlyRequester(p *charter.Policy) (string, error) {
 func cancelOwn(ctx context.Context, s session, ids []string) (problems error) {
 	for _, id := range ids {
 		r, err := ask(ctx, s, func(ctx context.Context) (client.Result, error) { return s.Cancel(ctx, id) })
+		if onlyReviews(ctx, s, err) {
+			return errors.Join(problems, errApproverCancels)
+		}
 		if err != nil {
 			err = fmt.Errorf("%q: %w", id, err)
 		}

@@ -143,6 +143,6 @@ func printProved(s session, r client.Result) error {
 	case !s.json:
 		fmt.Fprintf(stdout, "Proved for %s: ", r.Requester)
 	}
-	r.Fee, r.ReceivedAt, r.ConfirmedAt = 0, time.Time{}, time.Time{} // no receipt covers them
+	r.Fee, r.ReceivedAt, r.ConfirmedAt, r.Rejections = 0, time.Time{}, time.Time{}, client.Rejections{} // no receipt covers them
 	return printResult(s, r)
 }

@@ -36,6 +36,8 @@ type result struct {
 	Refusal   string `json:"refusal,omitempty"`
 	Sequence  uint64 `json:"sequence,omitempty"` // of the event that it came in
 
+	Rejections []rejection `json:"rejections,omitempty"`
+
 	Treasury    int       `json:"treasury,omitempty"`
 	Fee         int64     `json:"fee,omitempty"`
 	ReceivedAt  time.Time `json:"received_at,omitzero"`

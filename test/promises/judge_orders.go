@@ -30,13 +30,18 @@ type claim struct {
 	firstPending            sighting
 	lastPending, tooLate    sighting
 	approvedBy              map[string]bool // those whose approval was answered with "pending"
+	rejectedBy              string
+	toldRefused             bool
 	toldFee                 int64
 	receivedAt, confirmedAt time.Time
 	events                  int
 }
 
 // An offer is when a content was first sent, and when each approver first sent its approval.
-type offer struct{ sent, ann, bob sighting }
+type offer struct {
+	sent, ann, bob sighting
+	rejected       map[string]sighting // when each first sent a rejection
+}
 
 // A tenantLog is what the judge keeps of a run with many treasuries.
 type tenantLog struct {
@@ -55,7 +60,7 @@ func (j *judge) claim(k claimKey) *claim {
 
 func (c *claim) offer(of content) *offer {
 	if c.offered[of] == nil {
-		c.offered[of] = new(offer)
+		c.offered[of] = &offer{rejected: map[string]sighting{}}
 	}
 	return c.offered[of]
 }
@@ -69,7 +74,7 @@ func (c *claim) known() sighting {
 
 // mayOrder reports whether the treasury's policy lets the key send such an item.
 func mayOrder(key string, o order) bool {
-	if o.Approve != "" {
+	if o.Approve != "" || o.Reject != "" {
 		return (key == ann || key == bob) && !hasDelay(o.Treasury)
 	}
 	return key != guest || hasGuest(o.Treasury)
@@ -96,7 +101,7 @@ func (j *judge) addOrders(e *entry) {
 			}
 			continue
 		}
-		c := j.claim(claimKey{o.Treasury, cmp.Or(o.Approve, e.Key), o.ID})
+		c := j.claim(claimKey{o.Treasury, cmp.Or(o.Approve, o.Reject, e.Key), o.ID})
 		if e.Kind == kindOrders {
 			c.addSent(e, o)
 		}
@@ -108,10 +113,14 @@ func (j *judge) addOrders(e *entry) {
 
 func (c *claim) addSent(e *entry, o order) {
 	offer, now := c.offer(content{o.Address, o.Amount}), sight(e, e.Call)
-	switch e.Key {
-	case ann:
+	switch {
+	case o.Reject != "":
+		first := offer.rejected[e.Key]
+		first.keepEarliest(now)
+		offer.rejected[e.Key] = first
+	case e.Key == ann:
 		offer.ann.keepEarliest(now)
-	case bob:
+	case e.Key == bob:
 		offer.bob.keepEarliest(now)
 	default:
 		offer.sent.keepEarliest(now)
@@ -149,7 +158,10 @@ func (j *judge) addOutcome(e *entry, o order, c *claim, res result, proved bool)
 	switch {
 	case e.Kind == kindLookup:
 		ok = plain
-	case o.Approve != "":
+	case o.Reject != "" && code == "too_late":
+		ok = same && st >= received && st <= confirmed
+	case o.Reject != "" && code == "": // one approver is enough
+	case o.Approve != "" || o.Reject != "":
 		ok = st == unknown && (code == "unknown_request" || code == "unavailable") && !res.Error.Final || (same || st == refused && res.Amount == 0) && plain || !same && code == "conflict"
 		if code == "" && res.Status == pending {
 			c.approvedBy[e.Key] = true
@@ -220,6 +232,7 @@ func (j *judge) observeClaim(e *entry, c *claim, res result) {
 	if !keeps(&c.toldFee, res.Fee) || !keeps(&c.receivedAt, res.ReceivedAt) || !keeps(&c.confirmedAt, res.ConfirmedAt) || st == refused && !keeps(&c.refusal, res.refusal()) {
 		j.violate(wrongAnswer, "%v had another fee, time or refusal than %+v at %v", c.key, res, heard)
 	}
+	j.observeRejections(c, res, heard)
 }
 
 // keeps stores the first value that is given, and reports whether this one is absent or the same.
@@ -285,7 +298,8 @@ func (j *judge) checkControl(c *claim) {
 	admitted, large, delayed := c.first(received, confirmed), c.content.amount > reviewAbove, hasDelay(c.key.treasury)
 	switch {
 	case !no.seen():
-	case c.refusal == "cancelled" && no.after(cancel):
+	case c.rejectedBy != "" && large && !admitted.seen() && no.after(offer.rejected[c.rejectedBy]):
+	case c.rejectedBy == "" && c.refusal == "cancelled" && no.after(cancel):
 	case c.refusal == "expired" && large && !delayed && !admitted.seen() && no.at-offer.sent.at >= reviewExpiry:
 	default:
 		j.violate(wrongRefusal, "%v, %v, was sent at %v, admitted at %v and %s at %v; a cancel was sent at %v", c.key, c.content, offer.sent, admitted, c.refusal, no, cancel)
@@ -337,6 +351,8 @@ func (c *claim) fate() string {
 		return ""
 	case c.content.amount == 0:
 		return "cancelled-unknown"
+	case c.rejectedBy != "":
+		return "rejected"
 	case c.refusal == "cancelled" && c.firstReturn[received].seen():
 		return "cancelled-received"
 	case c.refusal != "":

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// An order is an item of a batch: a withdrawal, a cancel or an approval.
+// An order is an item of a batch: a withdrawal, a cancel, an approval or a rejection.
 type order struct {
 	Treasury int    `json:"treasury"`
 	ID       string `json:"id"`
@@ -18,6 +18,8 @@ type order struct {
 	Amount   int64  `json:"amount,omitempty"`
 	Cancel   bool   `json:"cancel,omitempty"`
 	Approve  string `json:"approve,omitempty"`
+	Reject   string `json:"reject,omitempty"`
+	Reason   string `json:"reason,omitempty"`
 }
 
 // offerOrders starts new batches at the run's rate, whatever became of earlier ones.
@@ -61,7 +63,7 @@ func (t *tenants) anyPlace(random *rand.Rand) deposit {
 	return d
 }
 
-// race sends a batch, and beside it copies, rival contents, cancels and approvals, each to a signer of its own.
+// race sends a batch, and beside it copies, rival contents, cancels, approvals and rejections, each to a signer of its own.
 func (t *tenants) race(ctx context.Context, random *rand.Rand, who string, orders []order) {
 	if len(orders) == 0 {
 		return
@@ -89,6 +91,9 @@ func (t *tenants) race(ctx context.Context, random *rand.Rand, who string, order
 	later(bob, 1, approve)
 	later([]string{ann, bob, who}[random.IntN(3)], 1, approve)
 	later(bob, 4, func(o order) order { o.Amount += 2 * reviewAbove; return approve(o) })
+	reject := func(o order) order { o.Reject, o.Reason = who, reasonFor(o.ID); return o }
+	later([]string{ann, bob, who}[random.IntN(3)], 8, reject)
+	later(ann, 8, func(o order) order { o.Amount += 2 * reviewAbove; return reject(o) })
 	t.work.Go(func() {
 		sleep(ctx, 15*time.Millisecond)
 		t.see(ctx, who, orders)

@@ -4,7 +4,17 @@ from .charter import Charter
 from .client import AsyncClient, Client
 from .derive import Addresses
 from .keys import load_key
-from .model import ALL, Balance, Error, Rejected, Result, Status, UnknownOutcome, Withdrawal
+from .model import (
+    ALL,
+    Balance,
+    Error,
+    Rejected,
+    Rejection,
+    Result,
+    Status,
+    UnknownOutcome,
+    Withdrawal,
+)
 from .receipt import ConflictingReceipt, RetiredReceipt, UnboundReceipt, Verifier
 from .records import Deposit, Estimate, Event, Page, Row, Statement, Transaction, Treasury
 from .signer import Signer
@@ -23,6 +33,7 @@ __all__ = [
     "Event",
     "Page",
     "Rejected",
+    "Rejection",
     "Result",
     "RetiredReceipt",
     "Row",

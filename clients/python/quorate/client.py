@@ -160,6 +160,17 @@ class _Base:
         deadline = time.monotonic() + timeout
         return lambda judge: control.approve(judge, requester, asked, deadline), timeout
 
+    def _reject(
+        self, requester: str, withdrawals: Sequence[Withdrawal], reason: str, timeout: float = 60
+    ) -> _Read[list[Result]]:
+        """Is like `approve`, but says no. A result that is REFUSED will never be paid. One that is
+        still PENDING needs more operators' rejections. Any later one has the error `too_late`."""
+        asked, why = list(withdrawals), control.check_reason(reason)
+        for w in asked:
+            check_treasury(w.treasury)
+        deadline = time.monotonic() + timeout
+        return lambda judge: control.reject(judge, requester, asked, why, deadline), timeout
+
     def _estimate(
         self, withdrawals: Sequence[Withdrawal], timeout: float = 60
     ) -> _Read[list[Estimate]]:
@@ -304,6 +315,7 @@ class Client(_Base):
     balance = _blocking(_Base._balance)
     cancel = _blocking(_Base._cancel)
     approve = _blocking(_Base._approve)
+    reject = _blocking(_Base._reject)
     estimate = _blocking(_Base._estimate)
     requests = _blocking(_Base._requests)
     deposits = _blocking(_Base._deposits)
@@ -368,6 +380,7 @@ class AsyncClient(_Base):
     balance = _awaited(_Base._balance)
     cancel = _awaited(_Base._cancel)
     approve = _awaited(_Base._approve)
+    reject = _awaited(_Base._reject)
     estimate = _awaited(_Base._estimate)
     requests = _awaited(_Base._requests)
     deposits = _awaited(_Base._deposits)

@@ -1,4 +1,4 @@
-"""Cancelling and approving single requests."""
+"""Cancelling, approving and rejecting single requests."""
 
 import asyncio
 import re
@@ -11,15 +11,22 @@ from .testimony import conflicts
 
 _LOOK_UPS = 16  # at once
 _ID = re.compile("[ -~]{1,128}")  # any other is no request's, and would fail a whole look-up
+_MAX_REASON = 256
+_REASON = re.compile(
+    r"[^\x00-\x1f\x7f-\x9f\u061c\u200e\u200f\u2028-\u202e\u2066-\u2069\ud800-\udfff\ufffd]+"
+)
+_REVIEW_OVER = Error(
+    "too_late", "the request is not pending, so can't be rejected", "id", final=True
+)
 _UNSIGNED = Error(
-    "not_found", "that requester has no request with this id, so no approval was signed", final=True
+    "not_found", "that requester has no request with this id, so nothing was signed", final=True
 )
 _INVALID = Error("invalid_id", "an id is 1 to 128 printable ASCII characters", "id", final=True)
 _NO_TREASURY = Error("unknown_treasury", "the group has no such treasury", "treasury", final=False)
-_OWN = Error("forbidden", "a requester can't approve its own request", final=True)
+_OWN = Error("forbidden", "a requester can't approve or reject its own request", final=True)
 #: These depend on the group's state, so they are not final for an approval that has been signed.
 _UNCOUNTED = {"not_found": "unknown_request", "forbidden": "key_not_listed"}
-_MAY_COUNT = "the approval was not counted, but is signed, so it may still count later"
+_MAY_COUNT = "the item was not counted, but is signed, so it may still count later"
 
 
 async def cancel(judge: Judge, treasury: int, ids: Sequence[str], deadline: float) -> list[Result]:
@@ -32,11 +39,43 @@ async def cancel(judge: Judge, treasury: int, ids: Sequence[str], deadline: floa
 async def approve(
     judge: Judge, requester: str, asked: Sequence[Withdrawal], deadline: float
 ) -> list[Result]:
-    """A signed approval can't be taken back, so it signs none for a request that has not come."""
+    return settled(await _review(judge, requester, asked, {"approve": requester}, deadline))
+
+
+async def reject(
+    judge: Judge, requester: str, asked: Sequence[Withdrawal], reason: str, deadline: float
+) -> list[Result]:
+    verdict = {"reject": requester, "reason": reason}
+    results = await _review(judge, requester, asked, verdict, deadline)
+    for treasury in {r.treasury for r in results if r.refusal}:
+        refused = {i: r for i, r in enumerate(results) if r.refusal and r.treasury == treasury}
+        itemized = await judge.itemized(list(refused.values()), requester)
+        for i, r in zip(refused, itemized, strict=True):
+            results[i] = r
+    admitted = Status.RECEIVED, Status.COMMITTED, Status.SUBMITTED, Status.CONFIRMED
+    return settled(
+        [replace(r, error=r.error or _REVIEW_OVER) if r.status in admitted else r for r in results]
+    )
+
+
+def check_reason(reason: str) -> str:
+    if not _REASON.fullmatch(reason) or not reason.strip(" ") or len(reason.encode()) > _MAX_REASON:
+        raise ValueError(f"a reason is one line of text, of 1 to {_MAX_REASON} bytes in UTF-8")
+    return reason
+
+
+async def _review(
+    judge: Judge,
+    requester: str,
+    asked: Sequence[Withdrawal],
+    verdict: dict[str, str],
+    deadline: float,
+) -> list[Result]:
+    """A signed verdict can't be taken back, so it signs none for a request that has not come."""
     absent = await _absent(judge, requester, asked)
     own = await judge.named(requester, {w.treasury for w in asked})
     signed = [w for w in asked if (w.treasury, w.id) not in absent and w.treasury not in own]
-    items = [vars(w) | {"approve": requester} for w in signed]
+    items = [vars(w) | verdict for w in signed]
     answers = iter(await judge.decide(signed, items, deadline, requester) if signed else ())
 
     def result(w: Withdrawal) -> Result:
@@ -51,7 +90,7 @@ async def approve(
             return replace(r, error=Error(_UNCOUNTED[r.error.code], _MAY_COUNT, final=False))
         return r
 
-    return settled([result(w) for w in asked])
+    return [result(w) for w in asked]
 
 
 async def _absent(judge: Judge, requester: str, asked: Sequence[Withdrawal]) -> dict[Ref, Error]:

@@ -81,17 +81,20 @@ class Judge:
 
     async def status(self, refs: Sequence[Ref]) -> list[Result]:
         """Is `look_up` for callers, who might take an ambiguous id for one that was never sent."""
-        results = await self.look_up(refs)
+        return settled(await self.itemized(await self.look_up(refs)))
+
+    async def itemized(self, results: list[Result], whose: str = "") -> list[Result]:
+        """Adds what no receipt covers to results of one treasury, if the signers soon tell it."""
         if any(r.status for r in results):
             try:
                 async with asyncio.timeout(_FIGURES_WAIT):
-                    later = await self._itemize(refs)
+                    later = await self._itemize([r.ref for r in results], whose)
             except (TimeoutError, Rejected):
                 later = [replace(r, undated=True) for r in results]
             results = [_with_figures(r, now) for r, now in zip(results, later, strict=True)]
-        return settled(results)
+        return results
 
-    async def _itemize(self, refs: Sequence[Ref]) -> list[Result]:
+    async def _itemize(self, refs: Sequence[Ref], whose: str) -> list[Result]:
         """Asks one treasury for no receipts, so that signers wait for the fees and the times."""
 
         def read(v: Any) -> list[Result]:
@@ -105,7 +108,8 @@ class Judge:
             return believed if len(believed) == len(refs) else None
 
         body = json.dumps({"ids": [id for _, id in refs]}).encode()
-        return await self.merged("status", refs[0][0], read, merge, body)
+        path = "status" + (f"?requester={quote(whose, safe='')}" if whose else "")
+        return await self.merged(path, refs[0][0], read, merge, body)
 
     async def look_up(self, refs: Sequence[Ref], whose: str = "") -> list[Result]:
         """Another requester's ids must all be of one treasury."""
@@ -123,7 +127,7 @@ class Judge:
     async def decide(
         self, asked: Sequence[Withdrawal], items: Sequence[object], deadline: float, whose: str = ""
     ) -> list[Result]:
-        """Sends a batch whose items cancel or approve those requests. It believes the answers as it
+        """Sends a batch whose items cancel or review those requests. It believes the answers as it
         would statuses. Tries outlive the call, so one that is still connecting is held back."""
         ended = False
 
@@ -284,6 +288,7 @@ def _with_figures(r: Result, later: Result) -> Result:
     fee, received_at = later.fee if r.txid else 0, later.received_at if r.status else None
     lacks = not received_at or (r.status == Status.CONFIRMED and not confirmed_at)
     undated = later.undated and bool(r.status) and lacks
+    r = replace(r, rejections=later.rejections) if r.refusal else r
     return replace(r, fee=fee, received_at=received_at, confirmed_at=confirmed_at, undated=undated)
 
 

@@ -142,14 +142,27 @@ _REFUSALS = {
     "amount_too_small": ("amount", "the amount is below the policy's smallest withdrawal"),
     "volume_limit": ("amount", "the amount and its fees would exceed the rolling volume limit"),
     "address_denied": ("address", "the policy doesn't allow payments to this address"),
-    "cancelled": ("", "the request was cancelled before it had a transaction"),
+    "cancelled": ("", "the request was cancelled or rejected before it had a transaction"),
     "expired": ("", "the request was pending when its time ran out or its treasury was closed"),
     "too_late": ("id", "the request has its transaction, and can't be cancelled"),
     "conflict": ("id", "the id is already used with another address or amount, which stands"),
 }
 
 
-_FIGURES = "fee", "received_at", "confirmed_at"
+_FIGURES = "fee", "received_at", "confirmed_at", "rejections"
+
+
+@dataclass(frozen=True)
+class Rejection:
+    """One approver's no to a request."""
+
+    by: str
+    reason: str
+
+
+def _take_rejections(v: Any) -> tuple[Rejection, ...]:
+    told = take(v, "rejections", list, [])
+    return tuple(Rejection(take(no, "by", str), take(no, "reason", str)) for no in told)
 
 
 def _status_and_error(v: Any) -> tuple[Status, Error | None]:
@@ -186,10 +199,12 @@ class Result:
     confirmed_at: datetime | None = dataclasses.field(default=None, compare=False)
     #: Whether `status` lacks figures that asking again will give.
     undated: bool = dataclasses.field(default=False, compare=False)
+    #: Who cancelled it in its review, and why. They come as the fee does.
+    rejections: tuple[Rejection, ...] = dataclasses.field(default=(), compare=False)
 
     @property
     def figures(self) -> dict[str, Any]:
-        """Those of the fee and the times that are known."""
+        """Those of the fee, the times and the rejections that are known."""
         return {name: value for name in _FIGURES if (value := getattr(self, name))}
 
     @property
@@ -231,6 +246,7 @@ class Result:
             take_time(v, "received_at"),
             take_time(v, "confirmed_at"),
             take(v, "undated", bool, False),
+            _take_rejections(v),
         )
 
     @classmethod
@@ -264,11 +280,13 @@ class Result:
             if itemized and status == Status.CONFIRMED
             else None,
             undated=itemized and take(v, "undated", bool, False),
+            rejections=_take_rejections(v) if itemized and refusal else (),
         )
 
     def to_json(self) -> dict[str, Any]:
         """Returns the form that `from_json` and `quorate receipt` read."""
         v = {**asdict(self), "status": self.status.name.lower()}
+        v["rejections"] = list(v["rejections"])
         v |= {name: format_time(t) for name, t in v.items() if isinstance(t, datetime)}
         return {name: value for name, value in v.items() if value or name == "id"}
 

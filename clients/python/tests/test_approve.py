@@ -9,7 +9,7 @@ from cluster import PAYEE
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from test_cancel import OperatedCase
 
-from quorate import ALL, Signer, Status, UnknownOutcome, Withdrawal
+from quorate import ALL, Rejection, Result, Signer, Status, UnknownOutcome, Withdrawal
 from quorate.transport import Message, Transport
 
 DESK = Ed25519PrivateKey.generate()
@@ -45,6 +45,24 @@ class ApproveTest(OperatedCase):
             early, due = self.desk.approve("test", asked)
         self.assertEqual((getattr(early.error, "code", ""), due.error), ("not_found", None))
         self.assertEqual(set(signed), {"due"})
+
+    def test_a_rejection_is_final_and_keeps_its_reason(self) -> None:
+        before = self.shop.balance().cursor
+        bad, good = self.pending("bad"), self.pending("good")
+        self.desk.approve("test", [good])
+        for unfit in "", " ", "two\nlines", "é" * 129, "\u202e", "\ud800":
+            self.assertRaises(ValueError, self.desk.reject, "test", [bad], unfit)
+        ended, late = self.desk.reject("test", [bad, good], 'é "<b>')
+        said = (Rejection("desk", 'é "<b>'),)
+        self.assertEqual((ended.refusal, ended.rejections), ("cancelled", said))
+        self.assertEqual(getattr(late.error, "code", ""), "too_late")
+        self.assertEqual(self.desk.approve("test", [bad])[0].status, Status.REFUSED)
+        self.assertEqual(self.shop.status(["bad"])[0].rejections, said)
+        self.assertIn(said, [r.rejections for r in self.shop.requests().items])
+        self.assertEqual(Result.from_json(ended.to_json()).rejections, said)
+        events = self.shop.events(before)
+        self.assertIn(said, (e.request.rejections for e in events if e.request))
+        events.close()
 
     def test_an_item_that_cannot_be_looked_up_fails_alone(self) -> None:
         asked = [self.pending("sound"), Withdrawal("far", PAYEE, 1, 7), Withdrawal("", PAYEE, 1)]

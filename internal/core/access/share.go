@@ -35,7 +35,7 @@ func (k *Keys) OnlyShare(key Key) (s Share, ok bool) {
 
 // ShareOf returns a batch's share. That is never one of a treasury that doesn't list its key.
 func (k *Keys) ShareOf(b *request.Batch) Share {
-	if !slices.ContainsFunc(b.Items, func(w request.Withdrawal) bool { return !w.Cancel && w.Approves == "" }) {
+	if !slices.ContainsFunc(b.Items, func(w request.Withdrawal) bool { return !w.Cancel && w.Reviews == "" }) {
 		return Share{Treasury: request.All, Requester: string(b.Key[:]), Decides: true}
 	}
 	if s, ok := k.OnlyShare(b.Key); ok {

@@ -38,10 +38,12 @@ type Withdrawal struct {
 	// StopIfRepeat is the field "if_repeat", which only plan 6 carries out. It leaves the id open if another of the
 	// treasury's requesters has sent the same withdrawal.
 	StopIfRepeat bool
-	// An item may be about a request, and ask for no payment. With Cancel it has only an ID. With Approves, it
-	// consents to the request of the requester with that name, if that has this very content.
-	Cancel   bool
-	Approves string
+	// An item may be about a request, and ask for no payment. With Cancel it has only an ID. With Reviews, it
+	// judges the request of the requester with that name, if that has this very content: it rejects it if it has a
+	// Reason, and otherwise approves it.
+	Cancel  bool
+	Reviews string
+	Reason  string
 	// Invalid says what is wrong with a bad item. The plan ignores such an item, so it uses up no
 	// id and disturbs no other. Its ID is kept if that part was sound.
 	Invalid *Error
@@ -99,17 +101,7 @@ var ErrIfRepeat = Errorf(CodeMalformed, "if_repeat",
 
 // UnderPlan5 returns the batch as release 0.5.0 reads it, to which "if_repeat" is an unknown field.
 func (b *Batch) UnderPlan5() *Batch {
-	if !slices.ContainsFunc(b.Items, func(w Withdrawal) bool { return w.StopIfRepeat }) {
-		return b
-	}
-	old := *b
-	old.Items = slices.Clone(b.Items)
-	for i, w := range b.Items {
-		if w.StopIfRepeat {
-			old.Items[i] = Withdrawal{Treasury: w.Treasury, ID: w.ID, Invalid: ErrIfRepeat}
-		}
-	}
-	return &old
+	return b.invalidating(func(w Withdrawal) bool { return w.StopIfRepeat }, ErrIfRepeat)
 }
 
 // ReadBatch reads what Append wrote, or fails r and returns nil. The body aliases r's input.

@@ -2,6 +2,7 @@ package request
 
 import (
 	"reflect"
+	"strings"
 	"testing"
 
 	"quorate/internal/base/bitcoin"
@@ -18,7 +19,7 @@ func TestItemsAboutRequests(t *testing.T) {
 	body.AddApproval("shop", "b", address, 1000)
 	body.Add("c", address, 1000)
 	body.RetryLastIfShort()
-	want := []Withdrawal{{ID: "a", Cancel: true}, {ID: "b", Script: script, Amount: 1000, Approves: "shop"}, {ID: "c", Script: script, Amount: 1000, RetryIfShort: true}}
+	want := []Withdrawal{{ID: "a", Cancel: true}, {ID: "b", Script: script, Amount: 1000, Reviews: "shop"}, {ID: "c", Script: script, Amount: 1000, RetryIfShort: true}}
 	if b, err := parse(string(body.Bytes())); err != nil || !reflect.DeepEqual(b.Items, want) {
 		t.Errorf("%+v, %v", b, err)
 	}
@@ -34,6 +35,10 @@ func TestAMiswordedCancelOrApprovalPaysNothing(t *testing.T) {
 	for _, more := range []string{
 		`"cancel":true`, `"cancel":false`, `"cancel":"true"`, `"approve":""`, `"approve":true`, `"approve":null`, `"if_short":"wait"`,
 		`"if_repeat":true`, `"if_repeat":"pay"`, `"if_repeat":"stop","approve":"shop"`,
+		`"reject":"shop"`, `"reason":"no"`, `"reason":""`, `"reject":"","reason":"no"`, `"reject":true,"reason":"no"`, `"approve":"shop","reason":"no"`,
+		`"approve":"shop","reject":"shop","reason":"no"`, `"reject":"shop","approve":"shop"`, `"reject":"shop","reason":7`, `"reject":"shop","reason":" "`,
+		`"reject":"shop","reason":"a\nb"`, `"reject":"shop","reason":"\u202e"`, `"reject":"shop","reason":"\ud800"`, "\"reject\":\"shop\",\"reason\":\"\xff\"",
+		`"reject":"shop","reason":"` + strings.Repeat("é", MaxReason/2+1) + `"`,
 	} {
 		if b, err := parse(list(item(`"x"`, quoted(address), "1000,"+more))); err != nil || b.Items[0].Invalid == nil {
 			t.Errorf("%s: %+v, %v", more, b, err)

@@ -109,16 +109,16 @@ func (e *Error) Final() bool {
 	return false
 }
 
-// UncountedApproval returns the error for a well-formed, signed approval that the plan passed over for a reason. It is
+// UncountedApproval returns the error for a well-formed, signed approval or rejection that the plan passed over for a reason. It is
 // never final: a copy may be ordered again, once the request has come or the policy has changed.
 func UncountedApproval(reason *Error) *Error {
 	switch {
 	case !reason.Final():
 		return reason
 	case reason.Code == CodeNotFound:
-		return Errorf(CodeUnknownRequest, "id", "that requester has no request with this id so far; the signed approval can still count if one comes")
+		return Errorf(CodeUnknownRequest, "id", "that requester has no request with this id so far; the signed approval or rejection can still count if one comes")
 	}
-	return Errorf(CodeKeyNotListed, reason.Field, "%s; the signed approval may still count if the policy changes", reason.Message)
+	return Errorf(CodeKeyNotListed, reason.Field, "%s; the signed approval or rejection may still count if the policy changes", reason.Message)
 }
 
 // Refusal explains a Refused request's code, a conflict, or a cancel that came too late.

@@ -18,7 +18,8 @@ import (
 //	{"withdrawals": [{"id": "…", "address": "…", "amount": 1000, "treasury": 7}, …]}
 //
 // for treasury 0. "treasury" may be left out. An item may instead be {"id": "…", "cancel": true}, or add
-// "approve": "REQUESTER". The body or an item may add "if_short": "retry", and a withdrawal "if_repeat": "stop".
+// "approve": "REQUESTER", or add "reject": "REQUESTER" and "reason": "…". The body or an item may add "if_short": "retry",
+// and a withdrawal "if_repeat": "stop".
 //
 // It returns an [*Error] if the body as a whole is unsound, and marks a bad item as Invalid.
 // Nothing is guessed: an unknown or repeated field makes its item invalid. It doesn't check the
@@ -195,13 +196,15 @@ type fields struct {
 	cancel      bool
 	retry       bool
 	stop        bool
-	approve     string
+	reviews     string // the requester whose request it approves or rejects
+	rejects     bool
+	reason      *string
 	known       []string // the names that it may have
 	seen        [len(fieldNames)]bool
 	bad         *Error // the first objection
 }
 
-var fieldNames = [...]string{"id", "address", "amount", "treasury", "cancel", "approve", "if_short", "if_repeat"}
+var fieldNames = [...]string{"id", "address", "amount", "treasury", "cancel", "approve", "if_short", "if_repeat", "reject", "reason"}
 
 const requiredFields = 3 // the first of fieldNames
 
@@ -247,10 +250,10 @@ func (p *parser) field(f *fields) error {
 		if f.cancel = value.Kind() == 't'; !f.cancel {
 			f.object(Errorf(CodeMalformed, name, "it must be true, or be left out"))
 		}
-	case name == "approve" && isText && len(value) > len(`""`):
-		f.approve = string(p.unquote(value))
-	case name == "approve":
-		f.object(Errorf(CodeMalformed, name, "it must be the name of the requester"))
+	case name == "approve" || name == "reject":
+		f.review(name, p.text(value))
+	case name == "reason":
+		f.reason = new(p.text(value))
 	case name == "treasury":
 		if treasury, ok := parseNumber(value); ok {
 			f.treasury = treasury
@@ -259,6 +262,29 @@ func (p *parser) field(f *fields) error {
 		}
 	}
 	return nil
+}
+
+// review takes the field "approve" or "reject".
+func (f *fields) review(name, requester string) {
+	if requester == "" {
+		f.object(Errorf(CodeMalformed, name, "it must be the name of the requester"))
+	} else if f.reviews != "" {
+		f.object(Errorf(CodeMalformed, "reject", "an item can't both approve and reject"))
+	}
+	f.reviews, f.rejects = requester, name == "reject"
+}
+
+// checkedReason returns that of a rejection, and "" for any other item.
+func (f *fields) checkedReason() (reason string) {
+	if f.reason != nil {
+		reason = *f.reason
+	}
+	if f.rejects {
+		f.object(CheckReason(reason))
+	} else if f.reason != nil {
+		f.object(Errorf(CodeMalformed, "reason", "only a rejection has this field"))
+	}
+	return reason
 }
 
 // claim returns the field's name, or "" if it is unknown or repeated.
@@ -275,7 +301,7 @@ func (f *fields) claim(name []byte) string {
 		return known
 	}
 	shown := string(bytes.ToValidUTF8(name[:min(len(name), 32)], []byte{'?'}))
-	f.object(Errorf(CodeMalformed, shown, "unknown field: an item has only id, address, amount, treasury, if_short, cancel and approve"))
+	f.object(Errorf(CodeMalformed, shown, "unknown field: an item has only id, address, amount, treasury, if_short, cancel, approve, reject and reason"))
 	return ""
 }
 
@@ -283,16 +309,17 @@ func (f *fields) withdrawal(n bitcoin.Network) Withdrawal {
 	for i, seen := range f.seen[:requiredFields] {
 		if wanted := i == 0 || !f.cancel; wanted && !seen {
 			f.object(Errorf(CodeMalformed, fieldNames[i], "the field is missing"))
-		} else if !wanted && (seen || f.approve != "") {
+		} else if !wanted && (seen || f.reviews != "") {
 			f.object(Errorf(CodeMalformed, "cancel", "a cancel has no other fields than id and treasury"))
 		}
 	}
-	if f.stop && (f.cancel || f.approve != "") {
+	if f.stop && (f.cancel || f.reviews != "") {
 		f.object(Errorf(CodeMalformed, "if_repeat", "only a withdrawal has this field"))
 	}
 	if f.cancel {
 		f.object(CheckID(f.id))
 	}
+	reason := f.checkedReason()
 	if f.bad != nil {
 		return invalid(f.id, f.bad)
 	}
@@ -300,8 +327,16 @@ func (f *fields) withdrawal(n bitcoin.Network) Withdrawal {
 		return Withdrawal{ID: f.id, Cancel: true}
 	}
 	w := NewWithdrawal(n, f.id, f.address, bitcoin.Amount(f.amount))
-	w.Approves, w.RetryIfShort, w.StopIfRepeat = f.approve, f.retry, f.stop
+	w.Reviews, w.Reason, w.RetryIfShort, w.StopIfRepeat = f.reviews, reason, f.retry, f.stop
 	return w
+}
+
+// text returns that of a JSON string, and "" for any other value.
+func (p *parser) text(value jsontext.Value) string {
+	if value.Kind() != '"' {
+		return ""
+	}
+	return string(p.unquote(value))
 }
 
 // unquote returns the text of a JSON string, valid until the next call.

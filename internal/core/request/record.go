@@ -80,6 +80,7 @@ type Record struct {
 	TxID          bitcoin.TxID // from Committed on
 	Vout          uint32       // with TxID: which output pays it
 	Refusal       Code         // why it was Refused
+	Rejections    []Rejection  // that cancelled it; no receipt covers them
 	Waiting       string       // why it hasn't moved on, for people
 	Ambiguous     *Error       // with Unknown, from a read: the id may be recorded after all
 	Figures
@@ -105,6 +106,6 @@ type Answer struct {
 	Record
 	Retry    bool   // the id was already known, with the same content
 	Conflict bool   // the id was already known with other content; Record is that request, which stands
-	TooLate  bool   // a cancel left the request as it was
+	TooLate  *Error // a cancel or a rejection left the request as it was
 	Err      *Error // the item is invalid or its requester unknown; nothing was recorded
 }

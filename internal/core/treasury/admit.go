@@ -59,6 +59,9 @@ func (t *Treasury) admitAll(in []Input) (wanted [][]request.Answer) {
 			if !t.group().since(6) {
 				batch = batch.UnderPlan5()
 			}
+			if !t.group().has(approversReject) {
+				batch = batch.WithoutRejections()
+			}
 			answers := t.admitBatch(&look{Input: block, batch: batch, place: place})
 			if block.Answer {
 				wanted = append(wanted, answers)
@@ -108,12 +111,12 @@ type senders [admitGroup]sender
 func (t *Treasury) findSenders(found *senders, b *request.Batch, foreign *request.Error, items []request.Withdrawal, get func(uint32) *account) {
 	for i := range items {
 		switch n := items[i].Treasury; {
-		case i > 0 && n == items[i-1].Treasury && items[i].Approves == items[i-1].Approves:
+		case i > 0 && n == items[i-1].Treasury && items[i].Reviews == items[i-1].Reviews:
 			found[i] = found[i-1]
 		case foreign != nil || n >= t.Treasuries():
 			found[i] = sender{err: cmp.Or(foreign, request.ErrUnknownTreasury)}
-		case items[i].Approves != "":
-			found[i] = get(n).approved(b.Key[:], items[i].Approves)
+		case items[i].Reviews != "":
+			found[i] = get(n).approved(b.Key[:], items[i].Reviews)
 		default:
 			found[i] = get(n).sender(b.Key[:])
 		}
@@ -178,7 +181,7 @@ func (a *account) answer(reply *request.Answer, l *look, hash uint64, requester 
 		a.agreed.transcript = codec.AppendBytes(a.agreed.transcript, w.Script)
 		a.totals.Conflicts++
 		reply.Conflict = true
-	case w.Approves != "":
+	case w.Reviews != "":
 		reply.Err = errUnrequested
 	case a.rules.Closed() && !w.Cancel, !a.barsIDs():
 		reply.Err = a.errClosed()
@@ -197,14 +200,16 @@ func (a *account) answer(reply *request.Answer, l *look, hash uint64, requester 
 	}
 }
 
-// actOn applies a cancel or an approval to its request, and brings r up to date. A retry changes nothing.
+// actOn applies a cancel, a rejection or an approval to its request, and brings r up to date. A retry changes nothing.
 func (a *account) actOn(r *record, key [32]byte, w *request.Withdrawal) (why *request.Error) {
 	switch {
 	case w.Cancel && a.cancelsTooEarly(r):
 		return errUnresumed
 	case w.Cancel:
 		a.cancel(r)
-	case w.Approves != "":
+	case w.Reason != "":
+		why = a.reject(r, key, w.Reason)
+	case w.Reviews != "":
 		a.renewClaims()
 		why = a.approve(r, key)
 	default:

@@ -15,6 +15,7 @@ import (
 //	statement.go  a treasury's movements of money over a period
 //	history.go    the changes of rules, and firstpolicy.go what they began from
 //	removed.go    the keys that they removed
+//	reject.go     who rejected a request, and why
 
 // The parts of [spaceBooks].
 const (
@@ -28,6 +29,7 @@ const (
 	partFirstPolicies
 	partRollCall
 	partCheckTimer
+	partVetoes
 )
 
 var booksKey = paged.Key{Space: spaceBooks, Part: partBooks}

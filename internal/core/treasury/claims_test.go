@@ -60,7 +60,7 @@ func holdAs(t *testing.T, w *treasurytest.World, name string, amount bitcoin.Amo
 	for _, id := range ids {
 		item := payout(id, amount)
 		sendAs(w, name, item)
-		item.Approves = name
+		item.Reviews = name
 		sendAs(w, "ann", item)
 		wantHeldFor(t, sendAs(w, "bob", item), request.CodeVolumeLimit)
 	}
@@ -146,7 +146,7 @@ func TestACancelLetsNoApprovedRequestPassAHeldOne(t *testing.T) {
 	behindManyOthers(t, func(t *testing.T, w *treasurytest.World, afterCancels func(string, request.Withdrawal) request.Answer) {
 		item := payout("next", 11_000)
 		sendAs(w, "behind", item)
-		item.Approves = "behind"
+		item.Reviews = "behind"
 		sendAs(w, "ann", item)
 		wantHeldFor(t, afterCancels("bob", item), request.CodeVolumeLimit)
 		w.Settle(100)

@@ -102,7 +102,7 @@ func hashOutcome(sum io.Writer, out treasury.Outcome) {
 				objection = a.Err.Code
 			}
 			fmt.Fprintln(sum, a.Number, a.Requester, a.ID, a.Script, int64(a.Amount), int(a.Status), a.Reviewed, a.TxID[:], a.Vout, //nolint:staticcheck // the hashes have the bytes as numbers
-				string(a.Refusal), int64(a.Fee), int64(a.ReceivedAt), int64(a.ConfirmedAt), a.Retry, a.Conflict, a.TooLate, string(objection))
+				string(a.Refusal), int64(a.Fee), int64(a.ReceivedAt), int64(a.ConfirmedAt), a.Retry, a.Conflict, a.TooLate != nil, string(objection))
 		}
 	}
 }

@@ -106,7 +106,7 @@ func (a *account) describeAt(r record, id string, status request.Status) request
 	case r.refusal != "":
 		d.Status = request.Refused
 	case status == request.Refused:
-		d.Refusal = r.reason().refuses()
+		d.Refusal, d.Rejections = r.reason().refuses(), a.rejections(&r)
 	case status > request.Received:
 		d.TxID, d.Vout = r.txid(), r.vout()
 	}

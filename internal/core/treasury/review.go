@@ -113,7 +113,7 @@ func (a *account) passReview(r *record) {
 	}
 }
 
-// approved is [account.sender] for an item with which a key approves the request of a name.
+// approved is [account.sender] for an item with which a key approves or rejects the request of a name.
 func (a *account) approved(key []byte, name string) sender {
 	p := a.rules.Policy()
 	if _, may := a.agreed.committee.Approver(p, key); !may || p.Approvals == 0 {
@@ -294,6 +294,7 @@ func (a *account) explainReview(r *record) string {
 		if text = fmt.Sprintf("it has %d of %d approvals", len(names), p.Approvals); names != nil {
 			text += ", from " + strings.Join(names, ", ")
 		}
+		text += a.explainVetoes(r)
 	}
 	then := "expires"
 	if p.Delay > 0 {

@@ -48,7 +48,7 @@ func (m *controlModel) draw(epoch uint64) []*request.Batch {
 	batches[0].Items = append(batches[0].Items, request.Withdrawal{ID: fmt.Sprint(len(m.sent) + 2 - m.IntN(1<<m.IntN(10))), Cancel: true})
 	for i := range 4 {
 		w, by := m.sent[max(len(m.sent)-1-m.IntN(10), 0)], 1+i%2
-		w.Approves, m.approvers[w.ID] = requester, m.approvers[w.ID]|by
+		w.Reviews, m.approvers[w.ID] = requester, m.approvers[w.ID]|by
 		batches[by].Items = append(batches[by].Items, w)
 	}
 	return batches

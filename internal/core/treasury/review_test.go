@@ -48,7 +48,7 @@ func sendAs(w *treasurytest.World, label string, item request.Withdrawal) (a req
 }
 
 func approval(id string, amount bitcoin.Amount) request.Withdrawal {
-	return request.Withdrawal{ID: id, Script: treasurytest.Payee, Amount: amount, Approves: requester}
+	return request.Withdrawal{ID: id, Script: treasurytest.Payee, Amount: amount, Reviews: requester}
 }
 
 func cancelOwn(w *treasurytest.World, id string) request.Answer {

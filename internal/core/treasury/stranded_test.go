@@ -18,7 +18,7 @@ import (
 func sendApproved(w *treasurytest.World, n uint32, id string, amount bitcoin.Amount) request.Answer {
 	item := request.Withdrawal{Treasury: n, ID: id, Script: treasurytest.Payee, Amount: amount}
 	sendAs(w, requester, item)
-	item.Approves = requester
+	item.Reviews = requester
 	sendAs(w, "ann", item)
 	return sendAs(w, "bob", item)
 }

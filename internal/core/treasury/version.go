@@ -20,6 +20,9 @@ const Version = 7
 // TrailVersion is the first plan under which the state keeps a mark of each epoch's tree, for judging milestones.
 const TrailVersion = 7
 
+// RejectVersion is the first plan that takes rejections.
+const RejectVersion = 7
+
 // A rule is one thing that a plan does otherwise than the plan before it. Its value is the first plan that has it.
 type rule int
 
@@ -71,6 +74,9 @@ const (
 
 	// spendsPlanned: on the simulated ledger, a payment or a fan-out may spend an output as soon as it is planned.
 	spendsPlanned rule = 7
+
+	// approversReject: approvers can reject a pending request.
+	approversReject rule = RejectVersion
 
 	// endsEras: the operators' vote can end the era.
 	endsEras rule = 7

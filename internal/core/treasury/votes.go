@@ -84,6 +84,7 @@ const (
 	noteDue
 	noteVoided
 	noteApproved
+	noteRejected
 )
 
 // extendChain hashes the epoch's transcript, unless it is empty: such an epoch needs no vote.

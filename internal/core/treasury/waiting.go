@@ -211,6 +211,7 @@ func (a *account) leave(r *record) {
 	case why == forReview:
 		a.totals.Received++
 		a.records.store.Delete(docketKey(r.number))
+		a.dropVetoes(r.number)
 	case why != givenUp:
 		if b.held--; (why == forVolume || why == forQuota) && b.line(forOlder).Len() > 0 {
 			a.reviewAll(forOlder)

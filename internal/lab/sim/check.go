@@ -173,7 +173,7 @@ func (w *world) told(n *node, record request.Record, before request.Status) {
 	w.checkProof(n, record)
 	w.checkControls(n, v, record)
 	switch refused, cancelled := record.Status == request.Refused, record.Refusal == request.CodeCancelled; {
-	case cancelled && !v.cancelSent && !w.mayCancelAsHeld(n.process.replica.Treasury(), v.withdrawal):
+	case cancelled && record.Rejections == nil && !v.cancelSent && !w.mayCancelAsHeld(n.process.replica.Treasury(), v.withdrawal):
 		w.fail("promise 3: %v says that %s is cancelled, though no vote or no pause could have led to that", n, v.id)
 	case v.contradicts(record), refused && v.signed:
 		w.fail("promise 4: %v says that %s is %v, but it was %v or signed", n, v.id, record.Status, v.status)

@@ -27,6 +27,8 @@ type control struct {
 	forbidden  bool // see [world.noteForbidden]
 	endedOpen  bool // it was refused while its group was open
 	approvers  map[*version]order.Set
+	rejecters  map[*version]order.Set
+	rejections []request.Rejection // as first told
 }
 
 func (w *world) drawControls(p *charter.Policy) {
@@ -55,6 +57,9 @@ func (w *world) startControls() {
 			w.after(w.upTo(w.rounds(6)), func() { act(v) })
 		}
 	})
+	if w.hasRejections() {
+		w.duringStorm(6, w.raceRejections)
+	}
 	w.duringStorm(60, func() {
 		if r := w.recent(); r.treasury == 0 {
 			r.cancelSent = true
@@ -146,6 +151,7 @@ func (w *world) checkPassed(n *node, v *version) {
 func (w *world) checkControls(n *node, v *version, record request.Record) {
 	closed := w.closes() && (w.rules().Closed || n.process.replica.Treasury().Rules().Closed)
 	mayExpire := w.reviewed(v.withdrawal) && (closed || w.group.Charter.Policy.Delay == 0 && w.waitedOut(v.withdrawal))
+	w.checkRejections(n, v, record)
 	switch {
 	case v.barred:
 		w.fail("cancel: %v has %s as a withdrawal, after it was barred", n, v.id)

@@ -87,7 +87,7 @@ type row struct {
 	finish func(client.Result, error)
 }
 
-func (r row) decides() bool { return r.Cancel || r.Approves != "" }
+func (r row) decides() bool { return r.Cancel || r.Reviews != "" }
 
 // submitInOrder sends one treasury's rows in stages, each once the group has judged the one before. Withdrawals also
 // wait for those that it has postponed, whose funds they could take. A cancel doesn't: a pause is when it is needed.
@@ -107,7 +107,7 @@ func (c *call) submitInOrder(rows []row, until client.Status) {
 	}
 }
 
-// A stage is either a batch of withdrawals, or a run of cancels and approvals, which travel one by one.
+// A stage is either a batch of withdrawals, or a run of cancels, approvals and rejections, which travel one by one.
 type stage struct {
 	withdrawals []client.Sending
 	unjudged    sync.WaitGroup  // its items that are neither answered nor postponed
@@ -147,8 +147,10 @@ func (c *call) start(s *stage, item request.Withdrawal, until client.Status, fin
 		done(unsent, err)
 	case item.Cancel:
 		c.decide(func() { done(treasury.Cancel(c.ctx, item.ID)) })
-	case item.Approves != "":
-		c.decide(func() { done(treasury.ApproveWithdrawal(c.ctx, item.Approves, c.withdrawalOf(item))) })
+	case item.Reason != "":
+		c.decide(func() { done(treasury.RejectWithdrawal(c.ctx, item.Reviews, c.withdrawalOf(item), item.Reason)) })
+	case item.Reviews != "":
+		c.decide(func() { done(treasury.ApproveWithdrawal(c.ctx, item.Reviews, c.withdrawalOf(item))) })
 	default:
 		w := c.withdrawalOf(item)
 		progress := follow(c.ctx, treasury, w, until, answered, finish)

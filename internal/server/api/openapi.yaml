@@ -23,7 +23,7 @@ paths:
       - $ref: "#/components/parameters/treasury"
     post:
       operationId: submit
-      summary: Submit, cancel or approve withdrawals
+      summary: Submit, cancel, approve or reject withdrawals
       description: |
         Answers once a quorum has the batch on disk, with one result for each item, in order.
         A bad item gets an `error` in its result and disturbs no other. The body is at most 256 KiB.
@@ -857,6 +857,8 @@ components:
         treasury: { type: integer, format: int64, minimum: 0, maximum: 4294967294, description: The treasury that pays it. The default is the path's. }
         if_short: { type: string, enum: [retry], description: "As in the body, for this item alone." }
         approve: { type: string, description: "A requester's name. The item then asks for no payment: the batch's key approves that requester's pending request, if it has this very content." }
+        reject: { type: string, description: "Like `approve`, but the key rejects that request, for the `reason`. Its result is `refused` if the id will never be paid, or `pending` while more operators must reject it. With a later status it has the error `too_late`." }
+        reason: { type: string, minLength: 1, maxLength: 256, description: "Only with `reject`, which needs it. One line of at most 256 bytes, with no control characters." }
     Cancel:
       type: object
       additionalProperties: false
@@ -889,6 +891,10 @@ components:
         retry: { type: boolean, description: "The id was known when this call reached the signer, perhaps from the sender's own try at another. A gateway leaves it out." }
         error: { $ref: "#/components/schemas/Error" }
         refusal: { type: string, description: "With a conflict, the code with which the first request was refused, if it was." }
+        rejections:
+          type: array
+          description: Who ended its review, and why. The request is then `refused`, with the code `cancelled`. No receipt covers this.
+          items: { type: object, required: [by, reason], properties: { by: { type: string }, reason: { type: string } } }
     Receipt:
       type: object
       required: [receipt, results]

@@ -95,6 +95,9 @@ func appendResult(dst []byte, n bitcoin.Network, a *request.Answer) []byte {
 	if a.Waiting != "" {
 		dst, _ = jsontext.AppendQuote(append(dst, `,"waiting":`...), a.Waiting) // it repairs bad UTF-8
 	}
+	if a.Rejections != nil {
+		dst = appendValue(append(dst, `,"rejections":`...), a.Rejections)
+	}
 	if a.Adopted {
 		dst = append(dst, `,"adopted":true`...)
 	}
@@ -123,8 +126,10 @@ func objection(a *request.Answer) *request.Error {
 		return a.Ambiguous
 	case a.Conflict:
 		return request.Refusal(request.CodeConflict)
-	case a.TooLate:
-		return request.Refusal(request.CodeTooLate)
+	case a.TooLate != nil:
+		return a.TooLate
+	case a.Rejections != nil:
+		return request.Rejected(a.Rejections)
 	case a.Status == request.Refused:
 		return request.Refusal(a.Refusal)
 	}

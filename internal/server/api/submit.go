@@ -7,8 +7,12 @@ import (
 	"quorate/internal/base/openfiles"
 	"quorate/internal/core/access"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
 	"quorate/internal/server/api/wire"
 )
+
+var errOnlyReviews = request.Errorf(request.CodeKeyNotListed, "key",
+	"the policy lists no requester with this key, so at most it can approve or reject; the batch can still count if a requester gets the key")
 
 // submit answers once the group has acknowledged the batch, or later if the call asks to wait.
 func submit(c *call) error {
@@ -33,7 +37,7 @@ func submit(c *call) error {
 		return err
 	}
 	mayAct := func(keys *access.Keys) bool { return keys.Listed(key) || slices.ContainsFunc(batch.Items, mayApprove) }
-	if err := c.require(mayAct, errNotListed); err != nil {
+	if err := c.require(mayAct, errOnlyReviews); err != nil {
 		return err
 	}
 	if err := c.expect(len(batch.Items)); err != nil {
@@ -48,13 +52,26 @@ func submit(c *call) error {
 	for i := range answers {
 		answers[i].Err = cmp.Or(batch.Items[i].Invalid, answers[i].Err) // the plan takes a bad approval for a withdrawal by an unlisted key
 		label(&answers[i], batch.Items[i].Treasury, batch.Items[i].ID)
-		answers[i].TooLate = batch.Items[i].Cancel && answers[i].Err == nil && answers[i].Status != request.Refused
-		if item := &batch.Items[i]; item.Approves != "" && item.Invalid == nil && answers[i].Err != nil {
-			answers[i].Err = request.UncountedApproval(answers[i].Err)
-		}
+		c.interpret(&answers[i], &batch.Items[i])
 	}
 	c.follow(batch, answers, w)
 	return c.results(answers, w.receipts)
+}
+
+// interpret says what the plan's answer means for an item that cancels, approves or rejects.
+func (c *call) interpret(a *request.Answer, item *request.Withdrawal) {
+	switch {
+	case item.Invalid != nil:
+	case a.Err != nil && item.Reason != "" && c.group.Health().Summary.Version < treasury.RejectVersion:
+		a.Err = request.ErrNoRejections
+	case a.Err != nil && item.Reviews != "":
+		a.Err = request.UncountedApproval(a.Err)
+	case a.Err != nil || a.Status == request.Refused:
+	case item.Cancel:
+		a.TooLate = request.Refusal(request.CodeTooLate)
+	case item.Reason != "" && a.Status != request.Pending:
+		a.TooLate = request.ErrReviewOver
+	}
 }
 
 // follow moves a batch's answers on as the call wishes. One whose treasury has removed the key meanwhile stays as it
@@ -66,7 +83,7 @@ func (c *call) follow(batch *request.Batch, answers []request.Answer, w wish) {
 	}
 	key, keys := batch.Key, c.group.Keys()
 	c.await(answers, w, func(i int) string { // a retry's record may have a name that the requester once had
-		if batch.Items[i].Approves != "" {
+		if batch.Items[i].Reviews != "" {
 			return answers[i].Requester
 		}
 		return cmp.Or(keys.Requester(key, batch.Items[i].Treasury), answers[i].Requester)
@@ -78,13 +95,13 @@ func (c *call) follow(batch *request.Batch, answers []request.Answer, w wish) {
 	keys = c.group.Keys()
 	for i, earlier := range acknowledged {
 		item := &batch.Items[i]
-		if own := item.Approves == "" && keys.Requester(key, item.Treasury) != ""; !own && !keys.Reads(key, item.Treasury) {
+		if own := item.Reviews == "" && keys.Requester(key, item.Treasury) != ""; !own && !keys.Reads(key, item.Treasury) {
 			answers[i] = earlier
 		}
 	}
 }
 
-func mayApprove(item request.Withdrawal) bool { return item.Approves != "" || item.Invalid != nil }
+func mayApprove(item request.Withdrawal) bool { return item.Reviews != "" || item.Invalid != nil }
 
 // batch reads the body, and takes room for it. The signature comes before the parser, so that a
 // forger's cost is fixed. Only the body says whose room it takes: cancels and approvals have their own.

@@ -50,6 +50,8 @@ type Result struct {
 	Error *Error `json:"error,omitempty"`
 	// Refusal is why the first request behind a conflict was refused, if it was.
 	Refusal request.Code `json:"refusal,omitempty"`
+	// Rejections say who cancelled the request in its review, and why. Like the fee, no receipt covers them.
+	Rejections Rejections `json:"rejections,omitzero"`
 	// Receipt, in base64, proves this result alone. A client that keeps receipts fills it in.
 	Receipt string `json:"receipt,omitempty"`
 }
