@@ -19,21 +19,29 @@ import (
 )
 
 // ForCommand returns a group's ledger on the back end that its charter names. Only Bitcoin needs the caller's
-// own node, and its index is then kept in the user's cache folder, for the next command.
+// own node, and its index is then kept in the user's cache folder, for the next command. It watches the wallets of t's committee.
 func ForCommand(t *directory.Treasury, own rpc.Endpoint) (ledger.Node, error) {
 	if !t.Charter.OnBitcoin() {
 		return Open(t.Ledger), nil
 	}
-	return btc.Open(commandConfig(t.Charter, own, ""))
+	return btc.Open(commandConfig(t.Committee(), own, ""))
 }
 
 // commandConfig keeps a command's index in the user's cache, if there is one. Each suffix has its own index.
-func commandConfig(c *charter.Charter, own rpc.Endpoint, suffix string) btc.Config {
-	cfg := btc.Config{Charter: c, Endpoint: own}
-	if cache, err := os.UserCacheDir(); err == nil {
-		cfg.Dir = filepath.Join(cache, "quorate", indexName(c)+suffix)
+func commandConfig(members *charter.Committee, own rpc.Endpoint, suffix string) btc.Config {
+	cfg := btc.Config{Charter: members.Charter, Wallets: ledger.LaterWallets(members.Wallet()), Endpoint: own}
+	if cache := cacheDir(); cache != "" {
+		cfg.Dir = filepath.Join(cache, indexName(members.Charter)+suffix)
 	}
 	return cfg
+}
+
+func cacheDir() string {
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		return ""
+	}
+	return filepath.Join(cache, "quorate")
 }
 
 // ForSigner returns a signer's ledger on Bitcoin. The index goes in the host's data folder, under a name that no treasury can have.
@@ -51,7 +59,7 @@ func Unconfirmed(ctx context.Context, node ledger.Node) ([]ledger.Transaction, e
 
 // OtherIndexes returns the folders, among a host's data and in the user's cache, in which another charter's index watches c's address.
 func OtherIndexes(c *charter.Charter, data string) (dirs []string) {
-	for _, parent := range []string{data, filepath.Dir(commandConfig(c, rpc.Endpoint{}, "").Dir)} {
+	for _, parent := range []string{data, cacheDir()} {
 		entries, _ := os.ReadDir(parent) // either may be absent
 		for _, entry := range entries {
 			dir, name := filepath.Join(parent, entry.Name()), strings.TrimPrefix(entry.Name(), ".")

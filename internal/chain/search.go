@@ -47,7 +47,7 @@ func Search(ctx context.Context, t *directory.Treasury, own rpc.Endpoint, s Soug
 		node, err := ForCommand(t, own)
 		return node, nil, err
 	}
-	cfg := commandConfig(c, own, "-search") // an index never stops watching, so a search has its own
+	cfg := commandConfig(t.Committee(), own, "-search") // an index never stops watching, so a search has its own
 	s.Known = slices.Clone(s.Known)
 	if s.Known.Cover(0, c.Policy.Addresses); s.Treasury != request.All {
 		s.Known.Cover(s.Treasury, 0)
@@ -146,8 +146,8 @@ func (s *Sought) coverDeposits(ctx context.Context, node *btc.Node, c *charter.C
 		}
 	}
 	err = ledger.EachDeposit(ctx, node, head, func(d ledger.Deposit) {
-		index := bitcoin.Place{Treasury: d.Treasury, Index: d.Index}.Needs()
-		isChange := d.Index == 0 && int(d.Treasury) < len(searched) && slices.ContainsFunc(d.Coins, func(c bitcoin.Coin) bool { return change[c.Outpoint] })
+		index := d.Place().Needs()
+		isChange := d.Place().IsHome() && int(d.Treasury) < len(searched) && slices.ContainsFunc(d.Coins, func(c bitcoin.Coin) bool { return change[c.Outpoint] })
 		if isChange {
 			index = searched[d.Treasury]
 		}

@@ -15,6 +15,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/btcsuite/btcd/wire/v2"
@@ -29,7 +30,9 @@ import (
 
 // Config describes a [Node].
 type Config struct {
-	Charter  *charter.Charter
+	Charter *charter.Charter
+	// Wallets are the group's after the charter's, as in [ledger.Range]. A paced node takes them from the plan instead.
+	Wallets  []string
 	Endpoint rpc.Endpoint
 	// Dir is the index's own folder. Unless the node is paced, it makes do with a temporary one if this is empty or in use.
 	Dir string
@@ -61,6 +64,7 @@ type Node struct {
 // wishes are what callers want of the next poll.
 type wishes struct {
 	order     index.Order
+	expected  string           // see [Node.Expect]
 	accepted  []*wire.MsgTx    // by the node, since the last poll
 	templates []bitcoin.TxID   // likewise: see [Node.Recognise]
 	applied   []ledger.Summary // likewise: see [Node.Compare]
@@ -89,6 +93,7 @@ type view struct {
 	mined     []bitcoin.TxID          // those of them that are in its blocks, sorted
 	fees      rpc.Fees                // its floor is 0 until the node has been asked
 	dispute   string
+	prepared  string // the expected wallet, if the index has all its addresses
 }
 
 // searched reports whether pending has all spends of the index's coins, up to the tip.
@@ -107,12 +112,20 @@ func Open(cfg Config) (*Node, error) {
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	n.wishes.order.Unpaced = !cfg.Paced
 	n.wishes.order.Add(ledger.Range{Addresses: cfg.Charter.Policy.Addresses})
+	for _, wallet := range cfg.Wallets {
+		n.wishes.order.Add(ledger.Range{Wallet: wallet})
+	}
 	return n, nil
 }
 
 func (n *Node) openIndex() (err error) {
 	if n.cfg.Dir != "" {
 		n.index, err = index.Open(n.cfg.FS, n.cfg.Dir, n.cfg.Charter)
+	}
+	// An index that lacked a wallet has taken its spends for strangers'.
+	if !n.cfg.Paced && n.index != nil && !slices.Equal(n.index.Wallets(), n.cfg.Wallets) && n.index.Reset() != nil {
+		_ = n.index.Close()
+		n.index = nil
 	}
 	switch {
 	case n.cfg.Paced:

@@ -23,13 +23,14 @@ func (n *Node) terms() ledger.Terms {
 // stream is what one follower has been told.
 type stream struct {
 	*Node
-	each    func(ledger.Update) error
-	at      ledger.Point
-	listed  map[bitcoin.TxID]bool
-	fees    rpc.Fees
-	blocks  ledger.Blocks
-	dispute string
-	current bool
+	each     func(ledger.Update) error
+	at       ledger.Point
+	listed   map[bitcoin.TxID]bool
+	fees     rpc.Fees
+	blocks   ledger.Blocks
+	dispute  string
+	prepared string
+	current  bool
 }
 
 // Follow implements [ledger.Ledger].
@@ -143,7 +144,7 @@ func (s *stream) send(v *view) error {
 	// The group may have spent any buried deposit, and a spend shows only once the index has its coin.
 	// And a new group that took requests before it had heard of fees would pay too little.
 	becomesCurrent := !s.current && v.unscanned <= 0 && v.accounted && v.fees.Floor > 0
-	if s.current = s.current || becomesCurrent; becomesCurrent || s.fees != v.fees || s.dispute != v.dispute {
+	if s.current = s.current || becomesCurrent; becomesCurrent || s.fees != v.fees || s.dispute != v.dispute || s.prepared != v.prepared {
 		return s.tell(v, ledger.Update{Current: becomesCurrent})
 	}
 	return nil
@@ -185,5 +186,6 @@ func (s *stream) sendPending(v *view) error {
 func (s *stream) tell(v *view, u ledger.Update) error {
 	u.FeeRate, u.FeeFloor, u.Terms, s.fees = v.fees.Estimate, v.fees.Floor, s.terms(), v.fees
 	u.Dispute, s.dispute = v.dispute, v.dispute
+	u.Prepared, s.prepared = v.prepared, v.prepared
 	return s.each(u)
 }

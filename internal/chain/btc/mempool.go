@@ -18,7 +18,7 @@ import (
 // forgotten would otherwise be paid again. So each listed transaction must be accounted for, in one of three ways.
 //
 //  1. It is read. That goes on beside the polls, on several connections.
-//  2. It was read before a restart, and was no candidate. Its id fixes the scripts that it spends, so that holds for ever.
+//  2. It was read before a restart, and was no candidate. Its id fixes the scripts that it spends, so that holds until a wallet is added.
 //  3. If reading takes long, the node is asked which transactions spend the outputs that can be the group's, or else
 //     which pay it change (spenders.go). That clears all others, but only until the chain or the index moves. They are
 //     then read at leisure.
@@ -60,6 +60,7 @@ type mempool struct {
 
 // reading is what the node gave for some ids.
 type reading struct {
+	keys        keyring // by which it was judged
 	found, gone []bitcoin.TxID
 	candidates  []*wire.MsgTx // among the found
 	err         error
@@ -139,7 +140,8 @@ func (u *unburied) checkTip(ctx context.Context) error {
 func (u *unburied) readOn(n *Node) error {
 	m := &u.mempool
 	begin := func(ids []bitcoin.TxID, readers int) {
-		m.reader.begin(n, func() reading { return readRound(n.ctx, u.rpc, u.key, ids, readers) })
+		keys := u.keys
+		m.reader.begin(n, func() reading { return readRound(n.ctx, u.rpc, keys, ids, readers) })
 	}
 	switch {
 	case !m.reader.idle():
@@ -156,7 +158,7 @@ func (u *unburied) readOn(n *Node) error {
 func (u *unburied) takeReading(within time.Duration) error {
 	m := &u.mempool
 	r, ok := m.reader.take(within)
-	if !ok {
+	if !ok || len(r.keys) != len(u.keys) {
 		return nil
 	}
 	u.apply(r)
@@ -201,7 +203,8 @@ func (m *mempool) skipRead(ids []bitcoin.TxID) []bitcoin.TxID {
 }
 
 // readRound reads from the front of ids until a round has passed, or a call has failed.
-func readRound(ctx context.Context, node *rpc.Client, key bitcoin.PublicKey, ids []bitcoin.TxID, readers int) (all reading) {
+func readRound(ctx context.Context, node *rpc.Client, keys keyring, ids []bitcoin.TxID, readers int) (all reading) {
+	all.keys = keys
 	var (
 		next    atomic.Int64
 		mu      sync.Mutex
@@ -218,7 +221,7 @@ func readRound(ctx context.Context, node *rpc.Client, key bitcoin.PublicKey, ids
 				some := ids[from:min(from+txsInCall, len(ids))]
 				txs, err := node.Transactions(ctx, some)
 				mu.Lock()
-				all.add(key, some, txs, err)
+				all.add(some, txs, err)
 				more = all.err == nil && time.Now().Before(end)
 				mu.Unlock()
 			}
@@ -229,7 +232,7 @@ func readRound(ctx context.Context, node *rpc.Client, key bitcoin.PublicKey, ids
 }
 
 // add takes the node's answer for some ids.
-func (r *reading) add(key bitcoin.PublicKey, ids []bitcoin.TxID, txs []*wire.MsgTx, err error) {
+func (r *reading) add(ids []bitcoin.TxID, txs []*wire.MsgTx, err error) {
 	r.err = cmp.Or(r.err, err)
 	for i, tx := range txs {
 		if tx == nil {
@@ -237,7 +240,7 @@ func (r *reading) add(key bitcoin.PublicKey, ids []bitcoin.TxID, txs []*wire.Msg
 			continue
 		}
 		r.found = append(r.found, ids[i])
-		if namesKey(tx, key) {
+		if r.keys.inWitness(tx) {
 			r.candidates = append(r.candidates, tx)
 		}
 	}
@@ -245,7 +248,7 @@ func (r *reading) add(key bitcoin.PublicKey, ids []bitcoin.TxID, txs []*wire.Msg
 
 // load takes what an earlier run has read.
 func (u *unburied) load() {
-	for _, id := range u.index.Foreign() {
+	for _, id := range u.index.Foreign(u.keys[1:]) {
 		u.mempool.has[id] = read
 	}
 }
@@ -262,6 +265,6 @@ func (u *unburied) save(now time.Time) {
 			foreign = append(foreign, id)
 		}
 	}
-	_ = u.index.SaveForeign(foreign) // without it, the next start only takes longer
+	_ = u.index.SaveForeign(u.keys[1:], foreign) // without it, the next start only takes longer
 	m.unsaved, m.saveAt = 0, now.Add(saveEvery)
 }

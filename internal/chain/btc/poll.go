@@ -108,6 +108,11 @@ func (p *poller) poll(w wishes, v *view) (more bool, err error) {
 	if err := p.compared.run(p.index, w.order); err != nil {
 		return false, err
 	}
+	if !more {
+		if more, err = p.prepareWallet(w, v); err != nil {
+			return false, err
+		}
+	}
 	p.adviser.refresh(p.Node)
 	v.head, v.tip, v.fees, v.dispute = p.index.Head(), p.tip.Height, p.adviser.fees, p.compared.dispute
 	v.unscanned, v.scanned = buried-v.head.Height, true
@@ -144,8 +149,9 @@ func (p *poller) prepare(w wishes) error {
 		if err := p.openIndex(); err != nil {
 			return fmt.Errorf("%w: %v", ledger.ErrUnfit, err)
 		}
-		p.unburied = newUnburied(p.rpc, p.index, p.cfg.Charter.Members[0].Wallet)
+		p.unburied = newUnburied(p.rpc, p.index, keyring{p.cfg.Charter.Members[0].Wallet}.with(w.wallets()...))
 	}
+	p.unburied.rekey(p.unburied.keys.with(w.wallets()...))
 	p.unburied.recognise(w.templates)
 	if p.unburied.accept(w.accepted); !p.cfg.Paced && w.reads > p.latest().reads {
 		p.unburied.mempool.doubt() // a command asks seldom, and acts on the answer

@@ -93,13 +93,13 @@ func (u *unburied) findByChange(ctx context.Context, limit int) (found bool, _ e
 
 // readSome reads those of some transactions that are unread, and returns the candidates among them.
 func (u *unburied) readSome(ctx context.Context, ids []bitcoin.TxID) ([]*wire.MsgTx, error) {
-	var r reading
+	r := reading{keys: u.keys}
 	for some := range slices.Chunk(slices.DeleteFunc(ids, func(id bitcoin.TxID) bool { return !u.mempool.isUnread(id) }), txsInCall) {
 		txs, err := u.rpc.Transactions(ctx, some)
 		if err != nil {
 			return nil, err
 		}
-		r.add(u.key, some, txs, nil)
+		r.add(some, txs, nil)
 	}
 	u.apply(r)
 	return r.candidates, nil

@@ -18,7 +18,7 @@ import (
 type unburied struct {
 	rpc   *rpc.Client
 	index *index.Index
-	key   bitcoin.PublicKey // one of the wallet's
+	keys  keyring
 
 	blocks  map[chainhash.Hash]shallowBlock // from the index's head up to tip
 	tip     rpc.Block
@@ -37,7 +37,7 @@ type shallowBlock struct {
 	candidates []bitcoin.TxID
 }
 
-// candidate is a transaction with the wallet's key in a witness. Every spend of the group's coins is one. Anybody
+// candidate is a transaction with a wallet's key in a witness. Every spend of the group's coins is one. Anybody
 // can make others, so only its outpoints decide.
 type candidate struct {
 	id       bitcoin.TxID
@@ -57,23 +57,16 @@ type spend struct {
 	index.Spent
 }
 
-func newUnburied(node *rpc.Client, ix *index.Index, key bitcoin.PublicKey) *unburied {
-	u := &unburied{rpc: node, index: ix, key: key, candidates: map[bitcoin.TxID]*candidate{}}
+func newUnburied(node *rpc.Client, ix *index.Index, keys keyring) *unburied {
+	u := &unburied{rpc: node, index: ix, keys: keys, candidates: map[bitcoin.TxID]*candidate{}}
 	u.mempool.has = map[bitcoin.TxID]standing{}
 	u.load()
 	return u
 }
 
-// namesKey reports whether a transaction is a candidate.
-func namesKey(tx *wire.MsgTx, key bitcoin.PublicKey) bool {
-	return slices.ContainsFunc(tx.TxIn, func(in *wire.TxIn) bool {
-		return len(in.Witness) > 0 && bytes.Contains(in.Witness[len(in.Witness)-1], key[:])
-	})
-}
-
 // note keeps a transaction if it is a candidate.
 func (u *unburied) note(tx *wire.MsgTx) (id bitcoin.TxID, kept bool) {
-	if !namesKey(tx, u.key) {
+	if !u.keys.inWitness(tx) {
 		return id, false
 	}
 	if id = bitcoin.TxID(tx.TxHash()); u.candidates[id] == nil {

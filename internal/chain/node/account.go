@@ -16,10 +16,10 @@ import (
 
 // account is all that the node holds for one address, and for those that its group watches.
 type account struct {
-	number uint32 // stands for the script in keys
-	script []byte
-	name   string                        // the same
-	wallet atomic.Pointer[verify.Wallet] // known from the first witness
+	number  uint32 // stands for the script in keys
+	script  []byte
+	name    string                                            // the same
+	wallets [bitcoin.MaxWallets]atomic.Pointer[verify.Wallet] // each is known from its first witness
 
 	holders    int // the node's lock guards it
 	loading    sync.Once

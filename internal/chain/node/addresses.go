@@ -71,12 +71,12 @@ func (b *addressBook) load(kv store.Reader) error {
 			return in.Close()
 		})
 	}
-	if err = cmp.Or(err, b.loadSeatings(kv)); err != nil {
+	if err = cmp.Or(err, b.loadSeatings(kv), b.loadWallets(kv)); err != nil {
 		return err
 	}
 	return decodeAll(kv, []byte{tagSpace}, []byte{tagSpace + 1}, func(first uint64, in *codec.Reader) {
-		if s := readShipment(in); first != uint64(b.count) || b.watchers[s.group] == nil {
-			in.Fail("earlier addresses, or their group, are missing")
+		if s := readShipment(in); first != uint64(b.count) || !b.watchers[s.group].hasWalletsOf(s.spans) {
+			in.Fail("earlier addresses, or their group or wallet, are missing")
 		} else if in.Err() == nil {
 			b.add(&s)
 		}
@@ -93,7 +93,8 @@ func (b *addressBook) add(s *shipment) {
 	}
 	for _, sp := range s.spans {
 		b.spans = append(b.spans, span{w, sp.place, first, sp.count})
-		w.extents[sp.place.Treasury], first = sp.place.Child()+sp.count, first+sp.count
+		w.extend(sp)
+		first += sp.count
 	}
 	w.count += uint64(len(s.tags))
 	if int(first) > len(b.slots)/4*3 {
@@ -179,14 +180,14 @@ func (b *addressBook) watcherOf(group []byte) (w *watcher, addresses uint64) {
 	return w, addresses
 }
 
-// extent returns the first index of a group's treasury that is not watched.
-func (b *addressBook) extent(group []byte, treasury uint32) (index uint32) {
+// extent returns the first index of a group's treasury that is not watched in a wallet.
+func (b *addressBook) extent(group []byte, treasury uint32, wallet int) (index uint32) {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
 	if w := b.watchers[string(group)]; w != nil {
-		index = w.extents[treasury]
+		index = w.extents[wallet][treasury]
 	}
-	if treasury == 0 {
+	if treasury == 0 && wallet == 0 {
 		return max(index, 1)
 	}
 	return index
@@ -197,7 +198,7 @@ func (b *addressBook) treasuries(group []byte) []uint32 {
 	b.mu.RLock()
 	defer b.mu.RUnlock()
 	if w := b.watchers[string(group)]; w != nil {
-		return slices.Collect(maps.Keys(w.extents))
+		return slices.Collect(maps.Keys(w.extents[0]))
 	}
 	return nil
 }

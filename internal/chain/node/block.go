@@ -118,14 +118,15 @@ func (m *maker) addSpend(b *block, sp *spend) {
 			addTotals(&totals, 1, &ledger.Totals{Received: in.amount, Paid: in.amount})
 		}
 	}
-	home := protocol.Place{Treasury: payer.Treasury}
+	last, kept := sp.kept(sp.lastOutput)
+	change := ledger.ChangeOf(payer.Treasury, last.at, kept)
 	for i := range sp.change {
 		out := &sp.change[i]
 		out.ref, out.placed = coins.add(m.position(), out.coinOf(sp), out.at, false), true
 		if out.taken {
 			coins.setTaken(out.ref, true)
 		}
-		if out.at == home {
+		if change.Has(out.at) {
 			addTotals(&totals, 1, &ledger.Totals{Coins: 1, Unspent: out.amount, Paid: -out.amount})
 		}
 	}
@@ -138,7 +139,7 @@ func (m *maker) addSpend(b *block, sp *spend) {
 	m.entry.Spends = append(m.entry.Spends, sp.id)
 	m.closeFullEntry()
 	for _, out := range sp.change {
-		if out.at != home {
+		if !change.Has(out.at) {
 			m.post(out.at.Treasury, ledger.Totals{Coins: 1, Unspent: out.amount, Received: out.amount})
 			m.list(out.coinOf(sp), protocol.Label{Place: out.at, Payer: payer}, true)
 		}

@@ -81,7 +81,7 @@ func (n *Node) deposit(ctx context.Context, d *deposit) error {
 
 // admitDeposit queues d, in parts if it must take turns, and waits until it is confirmed.
 func (n *Node) admitDeposit(ctx context.Context, a *account, d *deposit) error {
-	shared := d.source != protocol.Opening && n.addresses.extent(a.script, 1) > 0
+	shared := d.source != protocol.Opening && n.addresses.extent(a.script, 1, 0) > 0
 	var part *deposit
 	for len(d.coins) > 0 {
 		count := len(d.coins)

@@ -15,6 +15,8 @@ import (
 
 const (
 	format = "quorate ledger, format 5"
+	// formatWithWallets replaces it when a group's second wallet begins, whose addresses release 0.6.0 would misread.
+	formatWithWallets = format + " with wallets"
 	// formatWithoutMirror is release 0.5.0's. It reads the same today, but that release would leave the second copy behind.
 	formatWithoutMirror = "quorate ledger, format 4"
 	// formatWithoutLabels is release 0.4.0's. All that it stores reads the same today.
@@ -36,7 +38,7 @@ var derivedSpaces = []byte{hashSpace, pageSpace, spendSpace, sweepSpace, indexSp
 // one that holds anything else.
 func upgrade(kv store.KV, log *slog.Logger) error {
 	found, err := readFormat(kv)
-	if err != nil || found == format {
+	if err != nil || found == format || found == formatWithWallets {
 		return err
 	}
 	var last store.Batch
@@ -94,7 +96,7 @@ func readFormat(kv store.Reader) (string, error) {
 	mark, err := kv.Get([]byte{formatSpace})
 	found := string(mark)
 	switch {
-	case err != nil || slices.Contains([]string{format, formatWithoutMirror, formatWithoutLabels, formatWithoutPayees, formatWithoutHashes}, found):
+	case err != nil || slices.Contains([]string{formatWithWallets, format, formatWithoutMirror, formatWithoutLabels, formatWithoutPayees, formatWithoutHashes}, found):
 		return found, err
 	case mark != nil:
 		return "", fmt.Errorf("it holds %.40q, and this program reads only %q and those before", found, format)

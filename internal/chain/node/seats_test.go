@@ -42,7 +42,7 @@ func (r *running) takes(t *testing.T, g *group, treasury uint32, members ...ledg
 		asking.Go(func() error { _, err := l.Settle(ctx); return err })
 	}
 	_ = asking.Wait() // the node's state tells
-	return r.addresses.extent(g.Script(), treasury) > 0
+	return r.addresses.extent(g.Script(), treasury, 0) > 0
 }
 
 // handOver has members follow the feed until the node has their seating.

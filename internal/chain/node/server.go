@@ -118,6 +118,7 @@ func (n *Node) handler(loopback bool) http.Handler {
 	route(http.MethodPost, protocol.Claim, n.forNodes(loopback, n.serveClaim))
 	route(http.MethodPost, protocol.Watch, n.forGroups(loopback, n.serveWatch))
 	route(http.MethodPost, protocol.SeatedWatch, n.forGroups(loopback, n.serveWatch))
+	route(http.MethodGet, protocol.Prepare, n.servePrepare)
 	route(http.MethodPost, protocol.Seats, n.forGroups(loopback, n.serveSeats))
 	return mux
 }
@@ -208,6 +209,9 @@ func (n *Node) serveDeposit(c *call) error {
 }
 
 func (n *Node) serveFeed(c *call) error {
+	if err := n.awaitHomes(c); err != nil {
+		return err
+	}
 	after, err := c.position("after")
 	if err != nil {
 		return err
@@ -259,7 +263,8 @@ func (n *Node) serveTotals(c *call) error {
 		return err
 	}
 	totals := c.account.state()
-	totals.Outbox = n.outbox.waiting()
+	w, _ := n.addresses.watcherOf(c.account.script)
+	totals.Outbox, totals.Wallets = n.outbox.waiting(), w.wallets()-1
 	return c.answerJSON(totals)
 }
 

@@ -15,14 +15,15 @@ import (
 
 // spend is a transaction in the mempool.
 type spend struct {
-	id        bitcoin.TxID
-	inputs    []input
-	change    []output // and deposits to the group's own addresses
-	raw       []byte   // as it will be stored
-	fee       bitcoin.Amount
-	hops      ledger.Hops
-	transfers []transfer
-	due       time.Time
+	id         bitcoin.TxID
+	inputs     []input
+	change     []output // and deposits to the group's own addresses
+	lastOutput uint32
+	raw        []byte // as it will be stored
+	fee        bitcoin.Amount
+	hops       ledger.Hops
+	transfers  []transfer
+	due        time.Time
 }
 
 // cost estimates the memory that the spend holds, in bytes.
@@ -109,6 +110,7 @@ func (n *Node) inspect(a *account, c *candidate, raw []byte) {
 	}
 	c.tx, c.id, c.fee, c.hops = tx, tx.TxID, -total, ledger.HopsOf(tx.Sequence(0))
 	c.inputs, c.change = make([]input, len(tx.Inputs)), n.keptOutputs(a, tx)
+	c.lastOutput = uint32(len(tx.Outputs) - 1)
 	c.transfers = transfersOf(tx, func(i int) bool { _, kept := c.kept(uint32(i)); return kept })
 	if n.KeepWitnesses {
 		c.raw = bytes.Clone(raw)
@@ -224,7 +226,7 @@ func (c *candidate) missing(i int) {
 
 // checkSignatures verifies every input of every open candidate, as one batch.
 func (n *Node) checkSignatures(a *account, candidates []candidate) {
-	inputs := make([]verify.Input, 0, len(candidates))
+	inputs, wallets := make([]verify.Input, 0, len(candidates)), make([]int, 0, len(candidates))
 	txs, scripts := make([]*bitcoin.Tx, 0, len(candidates)), make([][]byte, 0, len(candidates))
 	for i := range candidates {
 		c := &candidates[i]
@@ -237,8 +239,9 @@ func (n *Node) checkSignatures(a *account, candidates []candidate) {
 			continue
 		}
 		txs, scripts = append(txs, c.tx), append(scripts, witness.Scripts...)
-		for signatures := range slices.Chunk(witness.Signatures, len(witness.Signatures)/len(c.tx.Inputs)) {
-			inputs = append(inputs, verify.Input{Signatures: signatures})
+		each := len(witness.Signatures) / len(c.inputs)
+		for j, in := range c.inputs {
+			inputs, wallets = append(inputs, verify.Input{Signatures: witness.Signatures[j*each:][:each]}), append(wallets, in.at.Wallet())
 		}
 	}
 	if len(inputs) == 0 {
@@ -247,7 +250,7 @@ func (n *Node) checkSignatures(a *account, candidates []candidate) {
 	for i, hash := range bitcoin.SigHashesUnder(txs, func(input int) []byte { return scripts[input] }) {
 		inputs[i].Hash = hash
 	}
-	a.wallet.Load().Verify(inputs)
+	a.verify(inputs, wallets)
 	for i := range candidates {
 		c := &candidates[i]
 		if c.decided {
@@ -262,37 +265,63 @@ func (n *Node) checkSignatures(a *account, candidates []candidate) {
 	}
 }
 
-// readWitness returns c's witness if each script is that of its coin's address. The account's wallet is then set.
+// verify checks each input against the keys of the wallet that its coin lies in.
+func (a *account) verify(inputs []verify.Input, wallets []int) {
+	oldest, newest := slices.Min(wallets), slices.Max(wallets)
+	if oldest == newest {
+		a.wallets[oldest].Load().Verify(inputs)
+		return
+	}
+	var own [bitcoin.MaxWallets][]verify.Input
+	for i, wallet := range wallets {
+		own[wallet] = append(own[wallet], inputs[i])
+	}
+	for wallet := range own {
+		if own[wallet] != nil {
+			a.wallets[wallet].Load().Verify(own[wallet])
+		}
+	}
+	for i, wallet := range wallets {
+		inputs[i], own[wallet] = own[wallet][0], own[wallet][1:]
+	}
+}
+
+// readWitness returns c's witness if each script is that of its coin's address. The account then has the wallets of those.
 //
-// A script with a marker is known by its tag, which saves deriving it. Its signatures cover it, and are checked
-// against the group's own keys. So only those who can spend the coin anyway could pass off another.
+// Any script but the account's own is known by its tag, which saves deriving it. Its signatures cover it, and are checked
+// against its wallet's keys. So only those who can spend the coin anyway could pass off another.
 func (n *Node) readWitness(a *account, c *candidate) (bitcoin.Witness, error) {
 	witness, err := c.tx.Witness()
 	if err != nil {
 		return witness, err
 	}
-	var own []byte // the witness script of the account's address
-	if wallet := a.wallet.Load(); wallet != nil {
-		own = wallet.Script()
-	}
 	for i, script := range witness.Scripts {
-		var fits bool
-		if at := c.inputs[i].at; at == (protocol.Place{}) {
-			fits, own = own != nil && bytes.Equal(script, own) || bytes.Equal(bitcoin.P2WSH(script), a.script), script
+		var (
+			w    *watcher
+			fits bool
+		)
+		at := c.inputs[i].at
+		known := a.wallets[at.Wallet()].Load()
+		if at == (protocol.Place{}) {
+			fits = known != nil && bytes.Equal(script, known.Script()) || bytes.Equal(bitcoin.P2WSH(script), a.script)
 		} else {
-			w, _ := n.addresses.watcherOf(a.script)
-			fits, own = n.addresses.resembles(bitcoin.P2WSH(script), w, at), w.witness
+			w, _ = n.addresses.watcherOf(a.script)
+			fits = n.addresses.resembles(bitcoin.P2WSH(script), w, at)
 		}
 		if !fits {
 			return witness, fmt.Errorf("input %d: the witness script is not this address's", i)
+		} else if known != nil {
+			continue
 		}
+		if w != nil {
+			script = w.deriver.Load().Witnesses()[at.Wallet()]
+		}
+		if known, err = n.tables.NewWallet(script); err != nil {
+			return witness, err
+		}
+		a.wallets[at.Wallet()].CompareAndSwap(nil, known)
 	}
-	if a.wallet.Load() == nil {
-		var wallet *verify.Wallet
-		wallet, err = n.tables.NewWallet(own)
-		a.wallet.CompareAndSwap(nil, wallet)
-	}
-	return witness, err
+	return witness, nil
 }
 
 // admit puts the candidates that are still sound in the mempool.

@@ -60,6 +60,9 @@ func (n *Node) serveWatch(c *call) error {
 	if err == nil {
 		_, err = bitcoin.NewDeriver(v.Witness, w.ChainCode)
 	}
+	if err == nil {
+		err = checkWallets(&w, &v.Voucher)
+	}
 	if err != nil {
 		return refusal(err.Error())
 	}
@@ -95,8 +98,10 @@ func (n *Node) vote(ctx context.Context, w *protocol.Widening, v *protocol.Seate
 		link = link.Next(group, w.ChainCode, r)
 		links[i], own.links[link] = link, true
 	}
-	if _, count := n.unwatched(group, w.Ranges); n.addresses.size()+count > maxAddresses {
-		return 0, refusal(fmt.Sprintf("a ledger node watches at most %d addresses", maxAddresses))
+	if _, _, count := n.unwatched(group, w.Ranges); count > 0 && w.Ranges[0].Wallet == "" { // a wallet had room when it was prepared
+		if err := n.checkRoomFor(count); err != nil {
+			return 0, err
+		}
 	}
 	defer n.watching.cast(string(group), own)()
 	for {
@@ -162,20 +167,39 @@ func (g *watching) finish(group string) {
 	g.widened.raise()
 }
 
-// unwatched returns the addresses in ranges that the group doesn't watch yet.
-func (n *Node) unwatched(group []byte, ranges []ledger.Range) (spans []span, count uint64) {
-	reached := map[uint32]uint64{}
-	for _, r := range ranges {
-		from, to := max(reached[r.Treasury], uint64(n.addresses.extent(group, r.Treasury))), uint64(r.Addresses)+1
-		if r.Treasury == 0 && from == 1 && to > 1 {
-			spans, count = append(spans, span{place: protocol.Place{Index: bitcoin.ChildZero}, count: 1}), count+1
-		}
-		if from < to {
-			spans = append(spans, span{place: protocol.Place{Treasury: r.Treasury, Index: uint32(from)}, count: uint32(to - from)})
-			reached[r.Treasury], count = to, count+to-from
+// checkRoomFor refuses more addresses than the node can watch.
+func (n *Node) checkRoomFor(count uint64) error {
+	if n.addresses.size()+count > maxAddresses {
+		return refusal(fmt.Sprintf("a ledger node watches at most %d addresses", maxAddresses))
+	}
+	return nil
+}
+
+// unwatched returns the addresses in ranges that the group doesn't watch yet, in each of its wallets. The homes are apart.
+func (n *Node) unwatched(group []byte, ranges []ledger.Range) (homes, others []span, count uint64) {
+	w, _ := n.addresses.watcherOf(group)
+	for wallet := range w.wallets() {
+		reached := map[uint32]uint32{}
+		for _, r := range ranges {
+			from, to := max(reached[r.Treasury], n.addresses.extent(group, r.Treasury, wallet)), r.Addresses+1
+			add := func(spans *[]span, index, size uint32) {
+				*spans = append(*spans, span{place: protocol.Place{Treasury: r.Treasury, Index: index}.In(wallet), count: size})
+				count += uint64(size)
+			}
+			if from == 0 {
+				add(&homes, 0, 1)
+				from++
+			}
+			if r.Treasury == 0 && from == 1 && to > 1 {
+				add(&others, bitcoin.ChildZero, 1)
+			}
+			if from < to {
+				add(&others, from, to-from)
+			}
+			reached[r.Treasury] = max(from, to)
 		}
 	}
-	return spans, count
+	return homes, others, count
 }
 
 // take watches ranges. Their links are stored last, so the signers ask again for whatever a crash has left out.
@@ -184,7 +208,30 @@ func (n *Node) take(witness []byte, chainCode [32]byte, ranges []ledger.Range, l
 	if w == nil {
 		return err
 	}
-	spans, _ := n.unwatched(w.script, ranges)
+	if wallet := ranges[0].Wallet; wallet != "" {
+		if added, err := n.addWallet(w, []byte(wallet)); !added {
+			return err
+		}
+		ranges = n.addresses.rangesOf(w)
+	}
+	homes, others, _ := n.unwatched(w.script, ranges)
+	if w.wallets() == 1 { // nothing waits for these homes, so they need no sync of their own
+		homes, others = nil, append(homes, others...)
+	}
+	for _, spans := range [][]span{homes, others} {
+		if err := n.derive(w, spans); err != nil || n.ctx.Err() != nil {
+			return err
+		}
+	}
+	var batch store.Batch
+	for _, link := range links {
+		batch.Set(linkKey(link), w.era())
+	}
+	return n.kv.Write(&batch)
+}
+
+// derive puts spans in the book, on all cores. It stops early if the node closes.
+func (n *Node) derive(w *watcher, spans []span) error {
 	for round := range slices.Chunk(pack(string(w.script), spans), runtime.GOMAXPROCS(0)) {
 		var deriving sync.WaitGroup
 		for i := range round {
@@ -196,11 +243,7 @@ func (n *Node) take(witness []byte, chainCode [32]byte, ranges []ledger.Range, l
 		}
 		clear(round)
 	}
-	var batch store.Batch
-	for _, link := range links {
-		batch.Set(linkKey(link), w.era())
-	}
-	return n.kv.Write(&batch)
+	return nil
 }
 
 // enrol returns a group's watcher, or nil if its address is another charter's. Only one call runs for a group at a time.
@@ -272,7 +315,7 @@ func (n *Node) awaitWatched(ctx context.Context, group []byte, labels protocol.L
 
 // skipWatched returns the labels from the first whose place a group doesn't watch.
 func (n *Node) skipWatched(group []byte, labels protocol.Labels) protocol.Labels {
-	for len(labels) > 0 && labels[0].Place.Needs() < n.addresses.extent(group, labels[0].Place.Treasury) {
+	for len(labels) > 0 && labels[0].Place.Needs() < n.addresses.extent(group, labels[0].Place.Treasury, labels[0].Place.Wallet()) {
 		labels = labels[1:]
 	}
 	return labels

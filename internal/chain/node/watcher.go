@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/chain/protocol"
@@ -13,23 +14,45 @@ import (
 // watcher derives the addresses of one group.
 type watcher struct {
 	script    []byte // of its charter's address
-	witness   []byte // likewise
 	chainCode [32]byte
-	deriver   *bitcoin.Deriver
-	since     uint32   // the group's addresses with lower numbers are those of charters that it replaced under release 0.6.0
-	homes     sync.Map // their scripts, by the first treasury of each [homesAtOnce]: nearly every spend has change
+	deriver   atomic.Pointer[bitcoin.Deriver] // of all its wallets
+	since     uint32                          // the group's addresses with lower numbers are those of charters that it replaced under release 0.6.0
+	homes     sync.Map                        // their scripts, by the place of the first of each [homesAtOnce]: nearly every spend has change
 
 	// The address book's lock guards these.
-	extents map[uint32]uint32 // by treasury: the first index that is not watched
+	extents [bitcoin.MaxWallets]map[uint32]uint32 // by wallet and treasury: the first index that is not watched
 	count   uint64
 }
 
-func decodeWatcher(stored []byte) (w *watcher, err error) {
-	w = &watcher{extents: map[uint32]uint32{}}
-	w.witness = slices.Clone(stored[copy(w.chainCode[:], stored):])
-	w.script = bitcoin.P2WSH(w.witness)
-	w.deriver, err = bitcoin.NewDeriver(w.witness, w.chainCode)
+func decodeWatcher(stored []byte) (*watcher, error) {
+	w := new(watcher)
+	witness := stored[copy(w.chainCode[:], stored):]
+	w.script = bitcoin.P2WSH(witness)
+	deriver, err := bitcoin.NewDeriver(witness, w.chainCode)
+	w.deriver.Store(deriver)
 	return w, err
+}
+
+// wallets counts the group's, with the charter's. A nil watcher has only that.
+func (w *watcher) wallets() int {
+	if w == nil {
+		return 1
+	}
+	return len(w.deriver.Load().Witnesses())
+}
+
+func (w *watcher) hasWalletsOf(spans []span) bool {
+	wallets := w.wallets()
+	return w != nil && !slices.ContainsFunc(spans, func(sp span) bool { return sp.place.Wallet() >= wallets })
+}
+
+// extend counts a span as watched.
+func (w *watcher) extend(sp span) {
+	extents := &w.extents[sp.place.Wallet()]
+	if *extents == nil {
+		*extents = map[uint32]uint32{}
+	}
+	(*extents)[sp.place.Treasury] = sp.place.Child() + sp.count
 }
 
 // era tells a watcher from those that it has replaced. A group's first has an empty one, as has nil.
@@ -44,22 +67,22 @@ func (w *watcher) era() []byte {
 const homesAtOnce = 64
 
 func (w *watcher) scriptAt(at protocol.Place) []byte {
-	if at.Index > 0 {
-		return w.deriver.Script(at)
+	if !at.IsHome() {
+		return w.deriver.Load().Script(at)
 	}
-	first := at.Treasury - at.Treasury%homesAtOnce
+	first := protocol.Place{Treasury: at.Treasury - at.Treasury%homesAtOnce, Index: at.Index}
 	homes, known := w.homes.Load(first)
 	if !known {
 		places, scripts := make([]protocol.Place, homesAtOnce), new([homesAtOnce][protocol.ScriptSize]byte)
 		for i := range places {
-			places[i].Treasury = first + uint32(i)
+			places[i] = protocol.Place{Treasury: first.Treasury + uint32(i), Index: first.Index}
 		}
-		for i, witness := range w.deriver.WitnessScripts(places) {
+		for i, witness := range w.deriver.Load().WitnessScripts(places) {
 			copy(scripts[i][:], bitcoin.P2WSH(witness))
 		}
 		homes, _ = w.homes.LoadOrStore(first, scripts)
 	}
-	return homes.(*[homesAtOnce][protocol.ScriptSize]byte)[at.Treasury-first][:]
+	return homes.(*[homesAtOnce][protocol.ScriptSize]byte)[at.Treasury-first.Treasury][:]
 }
 
 func (w *watcher) tags(spans []span) (tags []protocol.Tag) {
@@ -71,7 +94,7 @@ func (w *watcher) tags(spans []span) (tags []protocol.Tag) {
 	}
 	const turn = 256 // about a millisecond, after which a block that is ready may have the core
 	for some := range slices.Chunk(places, turn) {
-		for _, witness := range w.deriver.WitnessScripts(some) {
+		for _, witness := range w.deriver.Load().WitnessScripts(some) {
 			tags = append(tags, protocol.TagOf(bitcoin.P2WSH(witness)))
 		}
 		runtime.Gosched()

@@ -37,6 +37,7 @@ const (
 	Watch        = "/watch"
 	SeatedWatch  = "/seats/watch"
 	Seats        = "/seats"
+	Prepare      = "/wallets/next"
 	Groups       = "/groups"
 	Unclaimed    = "/unclaimed"
 	Strays       = "/strays"
@@ -47,6 +48,9 @@ const (
 
 // Settled, as a parameter of [Totals], has the node first wait for the payments that are on their way to the address.
 const Settled = "settled"
+
+// Wallets, as a parameter of [Feed], counts the follower's after the charter's. It gets no feed until the node knows their homes.
+const Wallets = "wallets"
 
 // Labelled, as a parameter of [Feed], asks for the deposits' labels.
 const Labelled = "labels"

@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"math"
 	"slices"
 
 	"quorate/internal/base/bitcoin"
@@ -75,7 +76,25 @@ type Link [32]byte
 // Next returns the link of the list with one more range.
 func (l Link) Next(script []byte, chainCode [32]byte, r ledger.Range) Link {
 	var room [128]byte
-	return sha256.Sum256(AppendPlace(append(append(append(room[:0], l[:]...), script...), chainCode[:]...), Place{Treasury: r.Treasury, Index: r.Addresses}))
+	return sha256.Sum256(appendRange(append(append(append(room[:0], l[:]...), script...), chainCode[:]...), r))
+}
+
+// walletMark stands in place of the treasury, in a range that begins a wallet.
+const walletMark = math.MaxUint32
+
+func appendRange(dst []byte, r ledger.Range) []byte {
+	if r.Wallet != "" {
+		return codec.AppendBytes(codec.AppendUvarint(dst, walletMark), r.Wallet)
+	}
+	return AppendPlace(dst, Place{Treasury: r.Treasury, Index: r.Addresses})
+}
+
+func readRange(r *codec.Reader) ledger.Range {
+	treasury := readUint32(r)
+	if treasury == walletMark {
+		return ledger.Range{Wallet: string(r.Bytes(maxWitnessScript))}
+	}
+	return ledger.Range{Treasury: treasury, Addresses: readUint32(r)}
 }
 
 // Widening asks the node to watch the ranges that follow a link.
@@ -89,7 +108,7 @@ type Widening struct {
 func (w *Widening) Append(dst []byte) []byte {
 	dst = codec.AppendInt(append(append(dst, w.ChainCode[:]...), w.After[:]...), len(w.Ranges))
 	for _, r := range w.Ranges {
-		dst = AppendPlace(dst, Place{Treasury: r.Treasury, Index: r.Addresses})
+		dst = appendRange(dst, r)
 	}
 	return dst
 }
@@ -100,7 +119,7 @@ func (w *Widening) Read(r *codec.Reader) {
 	r.Fill(w.After[:])
 	w.Ranges = make([]ledger.Range, r.Count(MaxRanges, 2))
 	for i := range w.Ranges {
-		w.Ranges[i] = ledger.Range{Treasury: readUint32(r), Addresses: readUint32(r)}
+		w.Ranges[i] = readRange(r)
 	}
 }
 

@@ -17,7 +17,7 @@ import (
 // listingPatience is how long a listing may pause between frames.
 const listingPatience = time.Minute
 
-// Watch implements [ledger.Node]. The result is also a [ledger.Paced] and a [ledger.Vouching].
+// Watch implements [ledger.Node]. The result is also a [ledger.Paced], a [ledger.Preparing] and a [ledger.Vouching].
 func (c *Client) Watch(scripts ...[]byte) ledger.Ledger {
 	return &treasury{client: c, script: scripts[0], scripts: scripts, watch: newWatch()}
 }
@@ -68,11 +68,12 @@ func (t *treasury) Follow(ctx context.Context, after ledger.Point, each func(led
 		at, err = feedStart(answer, after)
 		return err
 	}
-	call := fmt.Sprintf("%s?after=%d&%s", protocol.Feed, after.Position, protocol.Labelled) + t.ownCharter()
+	call := fmt.Sprintf("%s?after=%d&%s", protocol.Feed, after.Position, protocol.Labelled) + t.ownCharter() + t.watch.ownWallets()
 	defer t.keepWatching(ctx)()
 	err := t.client.stream(ctx, t.script, call, protocol.Silence, accept, func(r *codec.Reader) error {
 		frame := protocol.ReadUpdate(r)
 		update := ledger.Update{Mempool: frame.Mempool, Current: frame.Current, Room: frame.Room, FeeRate: frame.FeeRate, Terms: terms}
+		update.Prepared = t.watch.preparedWallet()
 		for _, entry := range frame.Entries {
 			if entry.Position != at.Position+1 {
 				r.Fail("entry %d came in place of %d", entry.Position, at.Position+1)

@@ -23,9 +23,11 @@ type watch struct {
 	stale  atomic.Bool // the node may have been put back to an older state
 	seated atomic.Bool // the node has the member's committee, or a later one
 
-	mu     sync.Mutex
-	ranges []ledger.Range
-	grown  chan struct{} // closed when there are more
+	mu                 sync.Mutex
+	ranges             []ledger.Range
+	grown              chan struct{} // closed when there are more, or another wallet is expected
+	wallets            []int         // the places of those that begin one
+	expected, prepared string        // see wallets.go
 
 	turn    chan struct{} // holds a token while a call is under way, and guards the rest
 	watched int           // how many of the ranges the node has
@@ -34,9 +36,13 @@ type watch struct {
 
 func newWatch() *watch { return &watch{grown: make(chan struct{}), turn: make(chan struct{}, 1)} }
 
+// list returns the ranges that the member vouches for.
 func (w *watch) list() []ledger.Range {
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if len(w.wallets) > w.member.Wallets {
+		return w.ranges[:w.wallets[w.member.Wallets]]
+	}
 	return w.ranges
 }
 
@@ -49,10 +55,20 @@ func (t *treasury) Ordered(_ uint64, ranges func(from int) []ledger.Range) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if fresh := ranges(len(w.ranges)); len(fresh) > 0 {
-		w.ranges = append(w.ranges, fresh...)
-		close(w.grown)
-		w.grown = make(chan struct{})
+		for _, r := range fresh {
+			if beginsWallet(r) {
+				w.wallets = append(w.wallets, len(w.ranges))
+			}
+			w.ranges = append(w.ranges, r)
+		}
+		w.announce()
 	}
+}
+
+// announce needs the lock.
+func (w *watch) announce() {
+	close(w.grown)
+	w.grown = make(chan struct{})
 }
 
 // keepWatching sends the node each new range until stop is called. If the node refuses one, the feed
@@ -70,7 +86,11 @@ func (t *treasury) keepWatching(ctx context.Context) (stop func()) {
 			w.mu.Lock()
 			grown := w.grown
 			w.mu.Unlock()
-			if err := t.widen(ctx); err != nil {
+			err := t.widen(ctx)
+			if err == nil {
+				err = t.prepare(ctx)
+			}
+			if err != nil {
 				refused.rest(ctx, err)
 				continue
 			}
@@ -108,7 +128,7 @@ func (t *treasury) widen(ctx context.Context) error {
 			from = max(len(ranges)-back, 0)
 		}
 		after := t.linkOn(w.link, ranges[w.watched:from])
-		taken, known, err := t.ask(ctx, after, ranges[from:min(len(ranges), from+protocol.MaxRanges)])
+		taken, known, err := t.ask(ctx, after, nextCall(ranges[from:]))
 		switch {
 		case err != nil:
 			return err

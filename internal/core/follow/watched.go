@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"slices"
 
-	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
 )
 
@@ -14,12 +13,17 @@ import (
 // So its entry waits, as for an unknown spend.
 type watched struct {
 	extents []uint32 // by treasury: the first index that is not watched
+	wallets int      // after the charter's
 	read    int      // of the plan's ranges
 	stray   error    // a deposit that was still unknown after a read barrier, until a stream is vetted
 }
 
 func (w *watched) has(d ledger.Deposit) bool {
-	return d.Treasury == 0 && d.Index == 0 || int(d.Treasury) < len(w.extents) && (bitcoin.Place{Treasury: d.Treasury, Index: d.Index}).Needs() < w.extents[d.Treasury]
+	at := d.Place()
+	if at.Wallet() > w.wallets {
+		return false
+	}
+	return at.Treasury == 0 && at.IsHome() || int(at.Treasury) < len(w.extents) && at.Needs() < w.extents[at.Treasury]
 }
 
 // unwatched reports whether the plan lacks a deposit's address. It reads the plan's newer ranges only when it must.
@@ -31,6 +35,10 @@ func (f *Follower) unwatched(d ledger.Deposit) bool {
 	// After an error the entry only waits. The signer meets a disk's error itself, and no stray is rejected while the plan is lent.
 	ranges, _ := f.cfg.Ranges(w.read)
 	for _, r := range ranges {
+		if r.Wallet != "" {
+			w.wallets++
+			continue
+		}
 		w.extents = append(w.extents, make([]uint32, max(int(r.Treasury)+1-len(w.extents), 0))...)
 		w.extents[r.Treasury] = r.Addresses + 1
 	}
@@ -46,8 +54,12 @@ func (f *Follower) rejectStrays(upTo uint64) bool {
 		if i < 0 || e.Position > upTo {
 			continue
 		}
-		f.watched.stray = fmt.Errorf("the ledger shows a deposit to address %d of treasury %d, which the group's rules lack; "+
-			"if the group was restored from a backup, repeat the lost votes", e.Deposits[i].Index, e.Deposits[i].Treasury)
+		at, wallet := e.Deposits[i].Place(), ""
+		if at.Wallet() > 0 {
+			wallet = fmt.Sprintf(" in wallet %d", at.Wallet())
+		}
+		f.watched.stray = fmt.Errorf("the ledger shows a deposit to address %d of treasury %d%s, which the group's rules lack; "+
+			"if the group was restored from a backup, repeat the lost votes", at.Child(), at.Treasury, wallet)
 		f.forgetEntries()
 		f.cfg.EndStream()
 		f.close()

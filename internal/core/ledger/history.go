@@ -37,6 +37,8 @@ type Totals struct {
 	Coins    uint64         `json:"coins"`  // how many are unspent
 	Spends   uint64         `json:"spends"` // confirmed transactions
 
+	// Wallets counts those that the simulated ledger watches for the group, after the charter's.
+	Wallets int `json:"wallets,omitzero"`
 	Mempool int `json:"mempool"` // transactions that wait to confirm
 	// Outbox counts a [Courier]'s confirmed payments that are on their way to another treasury.
 	Outbox int `json:"outbox"`

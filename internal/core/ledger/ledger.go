@@ -83,21 +83,24 @@ type Entry struct {
 	Hash [32]byte
 	// Spends are the transactions that spend the watched coins, parents first.
 	Spends []bitcoin.TxID
-	// Deposits are the outputs to watched addresses, except change: an output to the home of the treasury that
-	// has its transaction's first input. One that was paid before its address was watched comes in a later entry.
+	// Deposits are the outputs to watched addresses, except change: an output to a home of the treasury that
+	// has its transaction's first input (see [Change]). One that was paid before its address was watched comes in a later entry.
 	Deposits []Deposit
 	// Lookalikes are outputs to scripts that only begin like a watched address. Nobody can spend them, and they are no
 	// events. Release 0.5.0 took them for deposits on Bitcoin, so a group's records may have some.
 	Lookalikes []Deposit
 }
 
-// Deposit is some coins in a row that pay one watched address. Index 0 is the treasury's home.
+// Deposit is some coins in a row that pay one watched address. Index is a [bitcoin.Place]'s, so it also has the wallet.
 type Deposit struct {
 	Treasury, Index uint32
 	From            Origin
 	Hops            Hops
 	Coins           []bitcoin.Coin
 }
+
+// Place returns the address.
+func (d *Deposit) Place() bitcoin.Place { return bitcoin.Place{Treasury: d.Treasury, Index: d.Index} }
 
 // Origin says whose coins a deposit's transaction spent.
 type Origin uint8

@@ -36,8 +36,9 @@ func (l *loop) informLedger(out replica.Effects) {
 func (s *Signer) vouch(t *tenure) {
 	if l, ok := s.cfg.Ledger.(ledger.Vouching); ok {
 		l.VouchAs(ledger.Member{
-			Witness: t.committee.Wallet().WitnessScript(), ChainCode: s.Charter().ChainCode(), Key: t.secrets.Wallet,
+			Witness: s.Charter().Wallet().WitnessScript(), ChainCode: s.Charter().ChainCode(), Key: t.secrets.Wallet,
 			Era: t.committee.Era(), Identities: t.committee.Identities(), Identity: t.secrets.Identity,
+			Wallets: t.committee.Wallet().Number(),
 			Refused: func(err error) {
 				s.cfg.Log.Error("the ledger node won't watch the newest addresses, so their deposits and all refusals for funds wait", "error", err)
 			},

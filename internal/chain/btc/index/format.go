@@ -28,8 +28,12 @@ const (
 	spaceSpend                     // position, place in the entry: ledger.Transaction
 	spaceTxID                      // txid: position, place in the entry
 	spaceUnwatched                 // scriptHash of an address that was spent from while it was not watched: nothing
-	spaceScript                    // scriptStart: Owner, scriptRest
+	spaceScript                    // scriptStart: watched
 	spaceStamp                     // the number of a step: nothing
+	spaceWallet                    // its number, from 1: wallet
+	spaceDraft                     // nothing: draft
+	spaceDrafted                   // treasury: a draft, and the index below which that has its addresses
+	spaceEarly                     // scriptStart, outpoint of an output that was unclaimed at a drafted address: nothing
 )
 
 // scriptHash is what a P2WSH output pays. A payer needs no script for it, so only the whole of it names an address.
@@ -60,14 +64,17 @@ func (rest *scriptRest) after(read func(*codec.Reader)) func(*codec.Reader) {
 }
 
 var (
-	be      = binary.BigEndian
-	headKey = []byte{spaceHead}
+	be       = binary.BigEndian
+	headKey  = []byte{spaceHead}
+	draftKey = []byte{spaceDraft}
 )
 
 func blockKey(height int64) []byte          { return be.AppendUint64([]byte{spaceBlock}, uint64(height)) }
 func coinbaseKey(height int64) []byte       { return be.AppendUint64([]byte{spaceCoinbase}, uint64(height)) }
 func entryKey(position uint64) []byte       { return be.AppendUint64([]byte{spaceEntry}, position) }
 func accountKey(treasury uint32) []byte     { return be.AppendUint32([]byte{spaceAccount}, treasury) }
+func draftedKey(treasury uint32) []byte     { return be.AppendUint32([]byte{spaceDrafted}, treasury) }
+func walletKey(number int) []byte           { return []byte{spaceWallet, byte(number)} }
 func scriptKey(id scriptStart) []byte       { return append([]byte{spaceScript}, id[:]...) }
 func unclaimedPrefix(id scriptStart) []byte { return append([]byte{spaceUnclaimed}, id[:]...) }
 
@@ -79,6 +86,10 @@ func unwatchedKey(h scriptHash) []byte {
 
 func unclaimedKey(id scriptStart, at bitcoin.Outpoint) []byte {
 	return appendOutpoint(unclaimedPrefix(id), at)
+}
+
+func earlyKey(id scriptStart, at bitcoin.Outpoint) []byte {
+	return appendOutpoint(append([]byte{spaceEarly}, id[:]...), at)
 }
 
 func spendKey(position uint64, place int) []byte {
@@ -129,7 +140,11 @@ func decode(value []byte, read func(*codec.Reader)) error {
 
 func (h *Head) encode() []byte {
 	dst := codec.AppendBool(numbers(format, h.Position, uint64(h.Height+1), uint64(h.ranges)), h.unwatched)
-	return h.basis.append(append(append(dst, h.Hash[:]...), h.Block[:]...))
+	dst = h.basis.append(append(append(dst, h.Hash[:]...), h.Block[:]...))
+	if h.begun > 0 { // release 0.6.0 then takes the index for damaged
+		dst = codec.AppendInt(dst, h.begun)
+	}
+	return dst
 }
 
 func (h *Head) read(r *codec.Reader) {
@@ -140,6 +155,9 @@ func (h *Head) read(r *codec.Reader) {
 	r.Fill(h.Hash[:])
 	r.Fill(h.Block[:])
 	h.basis.read(r)
+	if r.Len() > 0 {
+		h.begun = r.Int(bitcoin.MaxWallets - 1)
+	}
 }
 
 func (b *Basis) append(dst []byte) []byte {
@@ -175,6 +193,40 @@ func (o *Owner) append(dst []byte) []byte {
 
 func (o *Owner) read(r *codec.Reader) {
 	o.Treasury, o.Address = uint32(r.Uvarint()), uint32(r.Uvarint())
+}
+
+func (o Owner) place() bitcoin.Place { return bitcoin.Place{Treasury: o.Treasury, Index: o.Address} }
+
+func (w *watched) encode() []byte {
+	dst := append(w.owner.append(nil), w.script.rest[:]...)
+	if w.draft != 0 {
+		dst = codec.AppendUvarint(dst, w.draft)
+	}
+	return dst
+}
+
+// read leaves the start of the script, which is in the key.
+func (w *watched) read(r *codec.Reader) {
+	w.owner.read(r)
+	r.Fill(w.script.rest[:])
+	if r.Len() > 0 {
+		w.draft = r.Uvarint()
+	}
+}
+
+func (w wallet) append(dst []byte) []byte {
+	return codec.AppendUvarint(codec.AppendBytes(dst, w.witness), w.draft)
+}
+
+func (w *wallet) read(r *codec.Reader) { w.witness, w.draft = string(r.Bytes(r.Len())), r.Uvarint() }
+
+func (d draft) encode() []byte {
+	return codec.AppendBool(codec.AppendUvarint(d.append(nil), uint64(d.next)), d.complete)
+}
+
+func (d *draft) read(r *codec.Reader) {
+	d.wallet.read(r)
+	d.next, d.complete = uint32(r.Uvarint()), r.Bool()
 }
 
 // Coin is an output to a watched address.

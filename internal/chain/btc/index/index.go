@@ -39,7 +39,9 @@ var (
 type Index struct {
 	fs  vfs.FS
 	dir string
+	// group is for the goroutine that changes the index. It grows from founded.
 	group
+	founded group
 
 	mu      sync.RWMutex // held to read db, and exclusively to replace it
 	db      *pebble.DB
@@ -49,12 +51,14 @@ type Index struct {
 	steps   uint64 // see stamps.go
 }
 
-// group is what the index needs of a charter.
+// group is what the index needs of a charter, and the wallets that have come since.
 type group struct {
 	deriver   *bitcoin.Deriver
-	script    []byte   // of the charter's address
+	scripts   [][]byte // of each wallet's keys with no marker; the first is the charter's address
 	ancestors [][]byte // their scripts
 	start     int64
+	wallets   []wallet
+	draft     draft
 }
 
 // Head is how far an index has got.
@@ -66,11 +70,14 @@ type Head struct {
 	unwatched bool  // the group's keys have spent from an address that was not watched
 	basis     Basis // of the last step
 	ranges    int   // those whose addresses are all watched
+	begun     int   // wallets, after the charter's
 }
 
 // Open opens or makes a group's index in dir.
 func Open(fs vfs.FS, dir string, c *charter.Charter) (*Index, error) {
-	ix := &Index{fs: fs, dir: dir, group: group{c.Deriver(), c.Wallet().Script(), c.Ancestors(), int64(c.Chain.StartHeight)}}
+	ix := &Index{fs: fs, dir: dir, founded: group{
+		deriver: c.Deriver(), scripts: [][]byte{c.Wallet().Script()}, ancestors: c.Ancestors(), start: int64(c.Chain.StartHeight),
+	}}
 	if err := ix.Reopen(); err != nil {
 		return nil, errors.Join(fmt.Errorf("the index in %s: %w", dir, err), ix.Close())
 	}
@@ -110,6 +117,7 @@ func (ix *Index) open(afresh bool) (err error) {
 	options.TargetFileSizes[0] = 8 << 20
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(10) // nearly every look-up is of a stranger's coin or script
 	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	ix.group = ix.founded
 	ix.failure, ix.head = store.Shield(options, ix.fs), Head{Height: ix.start - 1}
 	if ix.db, err = pebble.Open(ix.dir, options); err != nil {
 		return ix.blame(err)
@@ -117,6 +125,9 @@ func (ix *Index) open(afresh bool) (err error) {
 	hasHead, err := get(ix.db, headKey, ix.head.read)
 	if err == nil {
 		ix.steps, err = countSteps(ix.db, hasHead)
+	}
+	if err == nil {
+		err = ix.loadWallets(ix.db, ix.head.begun)
 	}
 	return ix.blame(err)
 }
@@ -179,7 +190,13 @@ func (ix *Index) Step(o Order, buried int64, fetch func(height int64) (*wire.Msg
 	head, next := ix.head, ix.head.Height+1
 	if o.beginsBy(head.ranges, next) {
 		r := o.ranges[head.ranges]
-		return true, ix.write(o.basis(int64(r.From), head.ranges+1, true), func(s *step) { s.widen(r, o.Unpaced) })
+		return true, ix.write(o.basis(int64(r.From), head.ranges+1, true), func(s *step) {
+			if r.Wallet != "" {
+				s.begin(r.Wallet)
+			} else {
+				s.widen(r, o.Unpaced)
+			}
+		})
 	}
 	if next > buried || !o.allows(next) {
 		return false, nil

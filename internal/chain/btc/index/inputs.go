@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"errors"
+	"slices"
 
 	"github.com/btcsuite/btcd/btcec/v2"
 	"github.com/btcsuite/btcd/btcec/v2/ecdsa"
@@ -26,7 +27,7 @@ const (
 
 // lookUp returns what an input spends. The node has checked the input, so if that is a P2WSH output, its witness ends
 // with the script.
-func (g group) lookUp(from pebble.Reader, s *Spender, input int) (Coin, inputKind, error) {
+func (g *group) lookUp(from pebble.Reader, s *Spender, input int) (Coin, inputKind, error) {
 	in := s.Tx.TxIn[input]
 	c := heldCoin{Coin: Coin{Outpoint: OutpointOf(in)}}
 	if len(in.Witness) == 0 {
@@ -38,7 +39,8 @@ func (g group) lookUp(from pebble.Reader, s *Spender, input int) (Coin, inputKin
 	switch found, err := get(from, unclaimedKey(scriptIn(in).start, c.Outpoint), new(scriptRest).after(c.readValue)); {
 	case !found || err != nil:
 		return c.Coin, unknown, err
-	case scriptIn(in) == hashIn(g.script), unlocks(in, g.script) && !s.firstKeySigned(input, c.Amount):
+	case slices.ContainsFunc(g.scripts, func(bare []byte) bool { return scriptIn(in) == hashIn(bare) }),
+		unlocks(in, g.scripts) && !s.firstKeySigned(input, c.Amount):
 		c.Treasury = ledger.NoTreasury
 		return c.Coin, unwatchedCoin, nil
 	}
@@ -47,13 +49,14 @@ func (g group) lookUp(from pebble.Reader, s *Spender, input int) (Coin, inputKin
 
 func scriptIn(in *wire.TxIn) scriptHash { return hashIn(bitcoin.P2WSH(in.Witness[len(in.Witness)-1])) }
 
-// unlocks reports whether a witness is that of any address of the group whose charter has a script.
-func unlocks(in *wire.TxIn, group []byte) bool {
+// unlocks reports whether a witness is that of any address of some wallets, which are named by their scripts with no marker.
+func unlocks(in *wire.TxIn, wallets [][]byte) bool {
 	if len(in.Witness) == 0 {
 		return false
 	}
 	script := in.Witness[len(in.Witness)-1]
-	return bytes.Equal(bitcoin.P2WSH(script), group) || bytes.Equal(bitcoin.GroupScript(script), group)
+	bare, unmarked := bitcoin.P2WSH(script), bitcoin.GroupScript(script)
+	return slices.ContainsFunc(wallets, func(wallet []byte) bool { return bytes.Equal(bare, wallet) || bytes.Equal(unmarked, wallet) })
 }
 
 // Spender is a transaction whose inputs are being looked up.

@@ -3,6 +3,7 @@ package index
 import (
 	"crypto/sha256"
 	"errors"
+	"slices"
 
 	"quorate/internal/base/invariant"
 	"quorate/internal/core/ledger"
@@ -20,6 +21,7 @@ type Order struct {
 
 	ranges  []ledger.Range
 	digests [][32]byte // each of the ranges up to there
+	wallets []string
 }
 
 // Basis is what a step assumed of the order.
@@ -38,10 +40,16 @@ func (o *Order) Add(ranges ...ledger.Range) {
 			invariant.Assert(o.Unpaced || o.ranges[n-1].From <= r.From, "ranges come in the order of the feed")
 			before = o.digests[n-1][:]
 		}
-		o.digests = append(o.digests, sha256.Sum256(append(numbers(uint64(r.Treasury), uint64(r.Addresses), r.From), before...)))
+		o.digests = append(o.digests, sha256.Sum256(slices.Concat(numbers(uint64(r.Treasury), uint64(r.Addresses), r.From), []byte(r.Wallet), before)))
 		o.ranges = append(o.ranges, r)
+		if r.Wallet != "" {
+			o.wallets = append(o.wallets, r.Wallet)
+		}
 	}
 }
+
+// Wallets returns those that its ranges begin. The caller must not change them.
+func (o Order) Wallets() []string { return slices.Clip(o.wallets) }
 
 // Len counts the ranges.
 func (o Order) Len() int { return len(o.ranges) }

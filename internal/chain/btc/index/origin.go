@@ -1,8 +1,6 @@
 package index
 
 import (
-	"slices"
-
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"quorate/internal/core/ledger"
@@ -32,5 +30,5 @@ func (c *Coin) origin() ledger.Origin {
 // unlocksPredecessor has only the witness to go by, since an earlier group's coins are older than the starting block.
 // A miner could imitate one, and so mislabel a deposit of its own money.
 func (s *step) unlocksPredecessor(in *wire.TxIn) bool {
-	return slices.ContainsFunc(s.ancestors, func(script []byte) bool { return unlocks(in, script) })
+	return unlocks(in, s.ancestors)
 }

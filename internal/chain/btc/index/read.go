@@ -82,14 +82,14 @@ func (ix *Index) Coin(s *Spender, input int) (Coin, bool, error) {
 	return c, kind >= unwatchedCoin, ix.blame(err)
 }
 
-// OwnerOf looks up a watched script.
+// OwnerOf looks up a watched script. It is for the goroutine that changes the index.
 func (ix *Index) OwnerOf(script []byte) (owner Owner, found bool, err error) {
-	if bitcoin.IsP2WSH(script) {
-		hash, rest := hashIn(script), scriptRest{}
-		found, err = ix.get(scriptKey(hash.start), rest.after(owner.read))
-		found = found && rest == hash.rest
+	if !bitcoin.IsP2WSH(script) {
+		return owner, false, nil
 	}
-	return owner, found, err
+	w := watched{script: scriptHash{start: hashIn(script).start}}
+	found, err = ix.get(scriptKey(w.script.start), w.read)
+	return w.owner, found && w.script == hashIn(script) && ix.watches(w), err
 }
 
 // Coins passes each the unspent coins of one address that were made at positions up to upTo, in chunks, by outpoint.
@@ -127,23 +127,29 @@ func (ix *Index) Outpoints(limit int) (all []bitcoin.Outpoint, complete bool, er
 	return all, true, nil
 }
 
-// Homes returns the script that takes each watched treasury's change. It reports false if there are over limit.
+// Homes returns the scripts that take each watched treasury's change. It reports false if there are over limit.
+// It is for the goroutine that changes the index.
 func (ix *Index) Homes(limit int) (scripts [][]byte, complete bool, err error) {
-	var further []bitcoin.Place
+	var homes []bitcoin.Place
+	add := func(treasury uint32) {
+		for wallet := range len(ix.wallets) + 1 {
+			homes = append(homes, bitcoin.Place{Treasury: treasury}.In(wallet))
+		}
+	}
+	add(0)
 	err = ix.page(within(accountKey(1), accountKey(ledger.NoTreasury)), limit, func(key []byte, value *codec.Reader) {
-		further = append(further, bitcoin.Place{Treasury: be.Uint32(key[1:])})
+		add(be.Uint32(key[1:]))
 		value.Take(value.Len())
 	})
-	if err != nil || len(further) == limit {
+	if err != nil || len(homes) > limit {
 		return nil, false, err
+	} else if len(homes) == 1 { // the group may have no deriver
+		return ix.scripts, true, nil
 	}
-	if len(further) > 0 {
-		scripts = ix.deriver.WitnessScripts(further)
+	for _, witness := range ix.deriver.WitnessScripts(homes) {
+		scripts = append(scripts, bitcoin.P2WSH(witness))
 	}
-	for i, witness := range scripts {
-		scripts[i] = bitcoin.P2WSH(witness)
-	}
-	return append(scripts, ix.script), true, nil
+	return scripts, true, nil
 }
 
 // Books returns the confirmed figures, as of one position, of treasury 0 and of each other that has had a coin.

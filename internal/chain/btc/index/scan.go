@@ -22,11 +22,11 @@ func (s *step) scan(block *wire.MsgBlock) {
 	s.Height, s.Block = s.Height+1, block.BlockHash()
 	s.set(blockKey(s.Height), s.Block[:])
 	var err error
-	s.scripts, err = s.batch.NewIter(&pebble.IterOptions{LowerBound: []byte{spaceScript}, UseL6Filters: true})
+	s.addresses, err = s.batch.NewIter(&pebble.IterOptions{LowerBound: []byte{spaceScript}, UseL6Filters: true})
 	if s.note(err); err != nil {
 		return
 	}
-	defer func() { s.note(s.scripts.Close()) }()
+	defer func() { s.note(s.addresses.Close()) }()
 
 	coinbase, mature := block.Transactions[0], new(wire.MsgTx)
 	if slices.ContainsFunc(coinbase.TxOut, mayBeOurs) {
@@ -51,15 +51,27 @@ func (s *step) scan(block *wire.MsgBlock) {
 	s.endEntry(printed)
 }
 
-// findOwner doesn't use Get, which skips the filters of the lowest level, and so reads from a file for each stranger's script.
-func (s *step) findOwner(script scriptHash, c *Coin) bool {
-	found := s.scripts.SeekPrefixGE(scriptKey(script.start))
-	if s.note(s.scripts.Error()); found {
-		var rest scriptRest
-		s.note(decode(s.scripts.Value(), rest.after(c.read)))
-		c.lookalike = rest != script.rest
+// find doesn't use Get, which skips the filters of the lowest level, and so reads from a file for each stranger's script.
+func (s *step) find(start scriptStart) (w watched, found bool) {
+	w.script.start, found = start, s.addresses.SeekPrefixGE(scriptKey(start))
+	if s.note(s.addresses.Error()); found {
+		s.note(decode(s.addresses.Value(), w.read))
 	}
-	return found
+	return w, found
+}
+
+// changeOf is for a transaction whose coins came from a payer.
+func (s *step) changeOf(tx *wire.MsgTx, from payer) (change ledger.Change, spend bool) {
+	if from < firstTreasury {
+		return change, false
+	}
+	var last watched
+	var watched bool
+	if script := tx.TxOut[len(tx.TxOut)-1].PkScript; bitcoin.IsP2WSH(script) {
+		last, watched = s.find(hashIn(script).start)
+		watched = watched && last.script == hashIn(script) && s.watches(last)
+	}
+	return ledger.ChangeOf(uint32(from-firstTreasury), last.owner.place(), watched), true
 }
 
 func mayBeOurs(out *wire.TxOut) bool { return out.Value > 0 && bitcoin.IsP2WSH(out.PkScript) }
@@ -129,22 +141,27 @@ func (s *step) record(tx *wire.MsgTx, spent Spent) {
 	})
 }
 
-// receive takes a transaction's outputs. One to the home of the treasury that pays it is change.
+// receive takes a transaction's outputs.
 func (s *step) receive(tx *wire.MsgTx, from payer) {
 	if !slices.ContainsFunc(tx.TxOut, mayBeOurs) {
 		return
 	}
 	id, position := bitcoin.TxID(tx.TxHash()), s.Position+1
+	change, spend := s.changeOf(tx, from)
 	for i, out := range tx.TxOut {
 		if !mayBeOurs(out) {
 			continue
 		}
 		c := Coin{Outpoint: bitcoin.Outpoint{TxID: id, Index: uint32(i)}, Amount: bitcoin.Amount(out.Value), payer: from}
 		c.hops = ledger.HopsOf(tx.TxIn[0].Sequence)
-		switch script := hashIn(out.PkScript); {
-		case !s.findOwner(script, &c):
+		script := hashIn(out.PkScript)
+		switch w, found := s.find(script.start); {
+		case !found || !s.watches(w) || !w.takes(script, &c):
 			s.set(unclaimedKey(script.start, c.Outpoint), append(c.appendValue(nil), script.rest[:]...))
-		case c.Address != 0 || c.origin() != ledger.Itself:
+			if found && w.draft == s.draft.draft {
+				s.set(earlyKey(script.start, c.Outpoint), nil)
+			}
+		case !spend || !change.Has(c.place()):
 			s.deposit(c)
 		case !c.lookalike:
 			s.keep(c, position)

@@ -17,11 +17,12 @@ import (
 type step struct {
 	Head
 	group
+	number   uint64 // of the steps before
 	batch    *pebble.Batch
 	err      error
 	outgrown bool // see [ErrOutgrown]
 
-	scripts *pebble.Iterator // the watched ones, during a scan
+	addresses *pebble.Iterator // their scripts, during a scan
 
 	spends   []bitcoin.TxID // of the entry that is being filled
 	deposits []Coin         // with the lookalikes
@@ -29,7 +30,7 @@ type step struct {
 
 func (ix *Index) write(basis Basis, fill func(*step)) error {
 	ix.awaitCompactions()
-	s := &step{Head: ix.head, group: ix.group, batch: ix.db.NewIndexedBatch()}
+	s := &step{Head: ix.head, group: ix.group, number: ix.steps, batch: ix.db.NewIndexedBatch()}
 	s.basis = basis
 	if fill(s); s.outgrown {
 		return errors.Join(ErrOutgrown, s.batch.Close())
@@ -39,7 +40,7 @@ func (ix *Index) write(basis Basis, fill func(*step)) error {
 		s.err = s.batch.Commit(pebble.NoSync)
 	}
 	if s.err = ix.blame(s.err); s.err == nil {
-		ix.head, ix.steps = s.Head, ix.steps+1
+		ix.head, ix.group, ix.steps = s.Head, s.group, ix.steps+1
 	}
 	return errors.Join(s.err, s.batch.Close())
 }
@@ -91,6 +92,13 @@ func (s *step) room() uint64 {
 
 func (s *step) nextHash() [32]byte {
 	return sha256.Sum256(append(appendEvents(nil, s.spends, s.deposits), s.Hash[:]...))
+}
+
+// endEvents ends an entry that belongs to no block, unless it is empty.
+func (s *step) endEvents() {
+	if s.events() > 0 {
+		s.endEntry(s.nextHash())
+	}
 }
 
 func (s *step) endEntry(hash [32]byte) {
