@@ -254,7 +254,7 @@ func checkTags(ctx context.Context, s session, doubts succession.Doubts, books [
 		if err := nodes.search(ctx, old.Address(), make(ledger.Extent, s.Charter().Predecessor.Treasuries)); err != nil {
 			return nil, err
 		}
-		list, err = salvage.CheckAssigned(ctx, nodes.of(old.Wallet().Script()), old, doubts, books, list)
+		list, err = salvage.CheckAssigned(ctx, nodes.of(old.Wallet().Script()), nodes.committeeOf(old.Address()), doubts, books, list)
 		if some, ok := errors.AsType[salvage.Unprovable](err); ok {
 			all, err = append(all, some...), nil
 		}

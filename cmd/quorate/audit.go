@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/client"
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/audit/live"
 	"quorate/internal/server/api/wire"
@@ -81,6 +82,9 @@ func checkSeesAll(ctx context.Context, s session) error {
 }
 
 func reconcileLive(ctx context.Context, s session, export io.Writer) (_ live.Report, err error) {
+	if _, err := s.Balance(ctx); err != nil { // which brings the session to the group's present era
+		return live.Report{}, err
+	}
 	nodes, err := s.openLedgers()
 	if err != nil {
 		return live.Report{}, err
@@ -89,6 +93,7 @@ func reconcileLive(ctx context.Context, s session, export io.Writer) (_ live.Rep
 	ctx, alive, stop := s.patient(ctx)
 	defer stop()
 	sources := live.Sources{Charter: s.Charter(), Ledger: nodes.own, Others: nodes.others, Treasuries: s.audited}
+	sources.Wallet = func() *bitcoin.Wallet { return s.Committee().Wallet() }
 	for _, t := range nodes.listed[1:] {
 		sources.Listed = append(sources.Listed, t.Charter)
 	}
@@ -116,7 +121,11 @@ func reconcileLive(ctx context.Context, s session, export io.Writer) (_ live.Rep
 	}
 	show, finish := newProgress("transactions and requests read", -1)
 	defer finish()
-	return live.Run(ctx, sources, export, func(read int64) { alive(); show(read) })
+	report, err := live.Run(ctx, sources, export, func(read int64) { alive(); show(read) })
+	if s.Charter().OnBitcoin() && sources.Wallet().Number() > nodes.listed[0].Committee().Wallet().Number() {
+		return live.Report{}, exitError{errors.New("the audit has no verdict, since the group began a new wallet meanwhile; run it again"), exitUnknown}
+	}
+	return report, err
 }
 
 // audited returns the session's treasuries, each with the addresses that its funds were sent to.

@@ -77,9 +77,9 @@ func (f *treasuryFlags) loadDirectory() (*directory.Directory, *directory.Treasu
 	return all, t, err
 }
 
-// openLedger returns a client of the treasury's ledger node, and the treasury's charter. On Bitcoin it looks at
+// openLedger returns a client of the treasury's ledger node, and the group's last committee. On Bitcoin it looks at
 // no fewer than so many addresses, and says how far it went.
-func (f *treasuryFlags) openLedger(ctx context.Context, addresses uint32) (ledger.Node, *charter.Charter, error) {
+func (f *treasuryFlags) openLedger(ctx context.Context, addresses uint32) (ledger.Node, *charter.Committee, error) {
 	_, t, err := f.loadDirectory()
 	if err != nil {
 		return nil, nil, err
@@ -90,9 +90,16 @@ func (f *treasuryFlags) openLedger(ctx context.Context, addresses uint32) (ledge
 	}
 	node, searched, err := chain.Search(ctx, t, own, chain.Sought{Treasury: f.number, Least: addresses})
 	if searched != nil {
-		fmt.Fprintf(os.Stderr, "Searched %s. To look further, give --addresses.\n", describeSearch(searched, f.number))
+		fmt.Fprintf(os.Stderr, "Searched %s. To look further, give --addresses.\n", describeSearch(searched, f.number)+describeWallets(t.Committee()))
 	}
-	return node, t.Charter, classify(err)
+	return node, t.Committee(), classify(err)
+}
+
+func describeWallets(members *charter.Committee) string {
+	if last := members.Wallet().Number(); last > 0 {
+		return fmt.Sprintf(", in wallets 0 to %d", last)
+	}
+	return ""
 }
 
 func describeSearch(searched ledger.Extent, treasury uint32) string {

@@ -44,15 +44,33 @@ func (f *treasuryFlags) ownNode() (rpc.Endpoint, error) {
 
 // openLedgers also covers charters that the directory may lack.
 func (f *treasuryFlags) openLedgers(unlisted ...*charter.Charter) (ledgerNodes, error) {
+	return f.openLedgersUnder(nil, unlisted...)
+}
+
+// openLedgers watches the wallets that the session knows of, which may be more than the directory's files show.
+func (s session) openLedgers(unlisted ...*charter.Charter) (ledgerNodes, error) {
+	return s.openLedgersUnder(s.Committee(), unlisted...)
+}
+
+func (f *treasuryFlags) openLedgersUnder(members *charter.Committee, unlisted ...*charter.Charter) (ledgerNodes, error) {
 	all, own, err := f.loadDirectory()
 	if err != nil {
 		return ledgerNodes{}, err
 	}
+	own = latest(own, members)
 	node, err := f.bitcoinNode(own.Charter)
 	if err != nil {
 		return ledgerNodes{}, err
 	}
 	return ledgersOf(all, own, node, unlisted...)
+}
+
+// latest returns a listed group under a committee, if that is later than its files'.
+func latest(t *directory.Treasury, members *charter.Committee) *directory.Treasury {
+	if members == nil || members.Era() <= t.Committee().Era() {
+		return t
+	}
+	return t.Under(members)
 }
 
 func ledgersOf(all *directory.Directory, own *directory.Treasury, node rpc.Endpoint, unlisted ...*charter.Charter) (ledgerNodes, error) {
@@ -63,7 +81,7 @@ func ledgersOf(all *directory.Directory, own *directory.Treasury, node rpc.Endpo
 	first, err := chain.ForCommand(own, node)
 	nodes := ledgerNodes{first, map[string]ledger.Node{}, []*directory.Treasury{own}, node}
 	for _, t := range append(others, all.Treasuries...) {
-		if err == nil && t != own && t.Charter.OnBitcoin() == own.Charter.OnBitcoin() {
+		if err == nil && t.Charter != own.Charter && t.Charter.OnBitcoin() == own.Charter.OnBitcoin() {
 			nodes.others[string(t.Charter.Wallet().Script())], err = chain.ForCommand(t, node)
 			nodes.listed = append(nodes.listed, t)
 		}
@@ -82,6 +100,23 @@ func (n *ledgerNodes) charterOf(address string) *charter.Charter {
 		return n.listed[i].Charter
 	}
 	return nil
+}
+
+// committeeOf is charterOf for the group's last committee.
+func (n *ledgerNodes) committeeOf(address string) *charter.Committee {
+	if i := n.find(address); i >= 0 {
+		return n.listed[i].Committee()
+	}
+	return nil
+}
+
+// learn takes a listed group's committee, for its next search. It may be nil.
+func (n *ledgerNodes) learn(members *charter.Committee) {
+	for i, t := range n.listed {
+		if members != nil && t.Charter.Fingerprint() == members.Charter.Fingerprint() {
+			n.listed[i] = latest(t, members)
+		}
+	}
 }
 
 // search has the node of a stopped group find that group's addresses. It does nothing if the directory lacks the group.

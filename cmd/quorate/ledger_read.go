@@ -67,10 +67,11 @@ type shownOutput struct {
 }
 
 func findTransaction(ctx context.Context, f *treasuryFlags, addresses uint32, id bitcoin.TxID) (*shownTransaction, error) {
-	node, c, err := f.openLedger(ctx, addresses)
+	node, members, err := f.openLedger(ctx, addresses)
 	if err != nil {
 		return nil, err
 	}
+	c := members.Charter
 	defer node.Close()
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
@@ -128,18 +129,21 @@ func depositsCommand() *cobra.Command {
 		Short: "List the treasury's confirmed deposits, as the ledger has them",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			node, c, err := f.openLedger(cmd.Context(), addresses)
+			node, members, err := f.openLedger(cmd.Context(), addresses)
 			if err != nil {
 				return err
 			}
 			defer node.Close()
-			deriver := c.Deriver()
+			c, deriver := members.Charter, members.Deriver()
 			return classify(eachDeposit(cmd.Context(), chain.Watch(node, c), numberingOf(c), after, func(position uint64, d ledger.Deposit) error {
 				if !f.covers(d.Treasury) {
 					return nil
 				}
+				if err := ledger.CheckWallet(d.Place().Wallet(), members.Wallet()); err != nil {
+					return err
+				}
 				address := c.Address()
-				if at := (bitcoin.Place{Treasury: d.Treasury, Index: d.Index}); at != (bitcoin.Place{}) && f.json {
+				if at := d.Place(); at != (bitcoin.Place{}) && f.json {
 					address = bitcoin.FormatAddress(c.Network, deriver.Script(at))
 				}
 				return printDeposit(position, d, address, f.json)
@@ -206,9 +210,12 @@ func eachDeposit(ctx context.Context, l ledger.Ledger, n numbering, after uint64
 
 func printDeposit(position uint64, d ledger.Deposit, address string, asJSON bool) (err error) {
 	var more string
-	index := bitcoin.Place{Treasury: d.Treasury, Index: d.Index}.Child()
+	index, wallet := d.Place().Child(), d.Place().Wallet()
 	if d.Treasury > 0 || d.Index > 0 {
 		more = fmt.Sprintf(", at address %d of treasury %d", index, d.Treasury)
+	}
+	if wallet > 0 {
+		more += fmt.Sprintf(" in wallet %d", wallet)
 	}
 	if d.From != ledger.Outside {
 		more += ", from " + d.From.String()
@@ -217,7 +224,7 @@ func printDeposit(position uint64, d ledger.Deposit, address string, asJSON bool
 		if asJSON {
 			err = printJSON(map[string]any{
 				"position": position, "txid": coin.TxID, "index": coin.Index, "amount": coin.Amount,
-				"treasury": d.Treasury, "address": address, "address_index": index, "origin": d.From.String(),
+				"treasury": d.Treasury, "address": address, "address_index": index, "wallet": wallet, "origin": d.From.String(),
 			})
 		} else {
 			_, err = fmt.Fprintf(stdout, "position %d: %d satoshis in %s%s\n", position, coin.Amount, coin.Text(), more)

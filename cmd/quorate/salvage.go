@@ -217,18 +217,18 @@ func (f *remainsFlags) readPayments(ctx context.Context, nodes *ledgerNodes, dis
 	if err != nil {
 		return nil, f.adviseOnStuck(err)
 	}
-	return paid, paid.ReadLate(ctx, func() (ledger.History, error) { return nodes.ofPredecessor(ctx, c, f.known) }, nodes.charterOf(c.Predecessor.Address), disk)
+	return paid, paid.ReadLate(ctx, func() (ledger.History, error) { return nodes.ofPredecessor(ctx, c, f.known) }, nodes.committeeOf(c.Predecessor.Address), disk)
 }
 
 func (f *remainsFlags) readOwn(ctx context.Context, node ledger.Node, disk treasury.Remains, progress func(int64)) (*salvage.Payments, error) {
 	if !f.stuck {
-		return salvage.ReadPayments(ctx, node, f.seat.Charter, f.foreign, progress)
+		return salvage.ReadPayments(ctx, node, f.seat.Committee(), f.foreign, progress)
 	}
 	stuck, err := chain.Unconfirmed(ctx, node) // first, so that none is confirmed unseen
 	if err != nil {
 		return nil, err
 	}
-	paid, err := salvage.ReadConfirmed(ctx, node, f.seat.Charter, f.foreign, progress)
+	paid, err := salvage.ReadConfirmed(ctx, node, f.seat.Committee(), f.foreign, progress)
 	if err != nil {
 		return nil, err
 	}

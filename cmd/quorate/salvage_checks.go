@@ -96,6 +96,9 @@ func (ss statements) against(ctx context.Context, old succession.OldLedger) (suc
 // ofPredecessor returns the node of a group's predecessor, which shows at least these addresses.
 func (n *ledgerNodes) ofPredecessor(ctx context.Context, c *charter.Charter, known ledger.Extent) (ledger.Node, error) {
 	script, err := bitcoin.ParseAddress(c.Network, c.Predecessor.Address)
+	if old := n.committeeOf(c.Predecessor.Address); old != nil && err == nil {
+		err = succession.CheckWallets(c, old)
+	}
 	if err == nil {
 		err = n.search(ctx, c.Predecessor.Address, known)
 	}
@@ -203,6 +206,7 @@ func withCurrentChecks(ctx context.Context, cmd *cobra.Command, s session, use f
 	defer nodes.close()
 	var known ledger.Extent
 	checks.Cover(&known)
+	nodes.learn(checks.Committee())
 	old, err := nodes.ofPredecessor(ctx, s.Charter(), known)
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -22,9 +23,10 @@ import (
 
 type moveFlags struct {
 	stoppedSigner
-	rate   int64
-	dryRun bool
-	checks string
+	rate    int64
+	dryRun  bool
+	checks  string
+	wallets []int
 }
 
 func moveFundsCommand() *cobra.Command {
@@ -51,6 +53,7 @@ If the successor has ended too, name a later group, and give the checks of each 
 	f.bind(cmd)
 	cmd.Flags().StringVar(&f.checks, checksFlag, ".", checksUsage)
 	cmd.Flags().Int64Var(&f.rate, "fee-rate", 0, "`satoshis` a vbyte; every operator gives the same")
+	cmd.Flags().IntSliceVar(&f.wallets, "wallets", nil, "in a new file, take only the coins of the wallets with these `numbers`, if too few operators have keys of all")
 	cmd.Flags().BoolVar(&f.dryRun, "dry-run", false, "show the move, but don't sign it")
 	cobra.CheckErr(cmd.MarkFlagRequired("fee-rate"))
 	return cmd
@@ -64,7 +67,7 @@ func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
 	if err != nil {
 		return err
 	}
-	move, err := salvage.NewMove(f.seat.Committee(), successor, bitcoin.Amount(f.rate))
+	_, err = salvage.NewMove(f.seat.Committee(), successor, bitcoin.Amount(f.rate)) // before the passphrase is asked for
 	if err == nil {
 		err = f.unlock()
 	}
@@ -75,6 +78,10 @@ func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
 		return err
 	}
 	checks, err := readStatements(f.checks, successor, f.config.Directory)
+	if err != nil {
+		return err
+	}
+	move, err := f.newMove(successor, checks)
 	if err != nil {
 		return err
 	}
@@ -97,11 +104,26 @@ func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
 		return err
 	}
 	if !begun {
-		if err := move.Choose(ctx, salvage.Unspent(nodes.own, f.seat.Charter)); err != nil {
+		if err := move.Choose(ctx, salvage.Unspent(nodes.own, f.seat.Committee()), f.wallets...); err != nil {
 			return err
 		}
 	}
 	return f.sign(ctx, nodes.own, move, successor, path)
+}
+
+// newMove goes by the latest committee that the directory, the data folder or a check shows.
+func (f *moveFlags) newMove(successor *charter.Charter, checks statements) (*salvage.Move, error) {
+	if successor.Predecessor.Address == f.seat.Charter.Address() {
+		f.seat.Treasury = latest(f.seat.Treasury, checks.Committee())
+		if err := succession.CheckWallets(successor, f.seat.Committee()); err != nil {
+			return nil, err
+		}
+	}
+	last := f.seat.Committee().Wallet().Number()
+	if slices.ContainsFunc(f.wallets, func(n int) bool { return n < 0 || n > last }) {
+		return nil, usageError("--wallets: the group's are numbered from 0 to %d", last)
+	}
+	return salvage.NewMove(f.seat.Committee(), successor, bitcoin.Amount(f.rate))
 }
 
 // checkHeir fails unless the successor can keep the funds. A handover can't be replaced once its group has them, so the
@@ -176,7 +198,7 @@ func (f *moveFlags) checkPassedOver(ctx context.Context, nodes *ledgerNodes, bet
 
 func (f *moveFlags) sign(ctx context.Context, node ledger.Node, move *salvage.Move, successor *charter.Charter, path string) error {
 	old := f.seat.Charter
-	coins := salvage.Unspent(node, old)
+	coins := salvage.Unspent(node, f.seat.Committee())
 	printCharter(successor)
 	n, received, fees := move.Figures()
 	fmt.Fprintf(stdout, "\nThe move sends %d satoshis from %d coins to %s, and pays %d in fees.\n", received, n, successor.Address(), fees)
@@ -184,7 +206,7 @@ func (f *moveFlags) sign(ctx context.Context, node ledger.Node, move *salvage.Mo
 		_, err := fmt.Fprintln(stdout, "Dry run: nothing was signed.")
 		return err
 	}
-	if err := move.Sign(ctx, coins, f.member(), f.secrets.Wallet); err != nil {
+	if err := move.Sign(ctx, coins, f.member(), f.secrets.WalletKeys()...); err != nil {
 		return err
 	}
 	if err := f.saveDeposits(ctx, node, path); err != nil { // after the coins were read, so that it has them all

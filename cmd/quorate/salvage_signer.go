@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/chain"
 	"quorate/internal/core/ledger"
@@ -111,6 +113,7 @@ func (f *stoppedSigner) readRemains(read func(treasury.Remains) error) error {
 		if f.ranges, err = disk.Ranges(); err != nil {
 			return err
 		}
+		f.seat.Treasury = latest(f.seat.Treasury, disk.Committee())
 		disk.AddTreasuries(f.treasuries)
 		return read(disk)
 	}
@@ -202,23 +205,45 @@ func (f *stoppedSigner) vouch(ctx context.Context, node ledger.Node, ranges []le
 		ledger.Vouching
 		ledger.Paced
 	})
-	if !vouching || len(ranges) == 0 {
+	if !vouching {
 		return nil
 	}
+	present := f.seat.Committee().Wallet()
+	ranges, err := withWallets(ctx, node, ranges, present)
+	if err != nil || len(ranges) == 0 {
+		return err
+	}
 	l.VouchAs(ledger.Member{
-		Witness: c.Wallet().WitnessScript(), ChainCode: c.ChainCode(), Key: f.secrets.Wallet,
-		Era: f.seat.Committee().Era(), Identities: f.seat.Committee().Identities(), Identity: f.secrets.Identity,
+		Witness: c.Wallet().WitnessScript(), ChainCode: c.ChainCode(), Key: f.firstWalletKey(),
+		Era: f.seat.Committee().Era(), Identities: f.seat.Committee().Identities(), Identity: f.secrets.Identity, Wallets: present.Number(),
 	})
 	l.Ordered(0, func(from int) []ledger.Range { return ranges[from:] })
 	waiting, cancel := context.WithTimeout(ctx, f.wait)
 	defer cancel()
-	_, err := l.Settle(waiting)
+	_, err = l.Settle(waiting)
 	if err != nil && errors.Is(waiting.Err(), context.DeadlineExceeded) {
 		return fmt.Errorf("the ledger has not shown that it watches all of the group's addresses, so their coins could be left behind. "+
 			"It takes them from %d operators at once: have so many run this command together, with --wait 10m. "+
 			"If their folders differ, all give the same --treasuries, and --addresses all/N with more than any policy had", c.WeakQuorum())
 	}
 	return err
+}
+
+// firstWalletKey returns the operator's key in the charter's wallet, or any other if it has none.
+func (f *stoppedSigner) firstWalletKey() bitcoin.PrivateKey {
+	all := f.secrets.WalletKeys()
+	return all[max(slices.IndexFunc(all, func(k bitcoin.PrivateKey) bool { return f.seat.Charter.InWallet(k.Public()) }), 0)]
+}
+
+// withWallets adds the wallets that neither the ranges nor the simulated ledger have, as when both are from before a change.
+func withWallets(ctx context.Context, node ledger.Node, ranges []ledger.Range, present *bitcoin.Wallet) ([]ledger.Range, error) {
+	totals, err := node.Totals(ctx, present.At(0).Script())
+	for n, witness := range ledger.LaterWallets(present) {
+		if n >= totals.Wallets && !slices.ContainsFunc(ranges, func(r ledger.Range) bool { return r.Wallet == witness }) {
+			ranges = append(slices.Clip(ranges), ledger.Range{Wallet: witness})
+		}
+	}
+	return ranges, err
 }
 
 // saveDeposits writes the list beside another file.

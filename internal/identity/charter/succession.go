@@ -23,8 +23,8 @@ type Predecessor struct {
 	// Treasuries is how many it hands over, or 0 if it had only one. The successor has them under the same numbers.
 	Treasuries uint32
 	Salvage    Salvage
-	// Earlier is the addresses of the groups before it, latest first and separated by spaces. Their sweeps may be
-	// redirected to this one, and bring no new money.
+	// Earlier is the addresses of its later wallets, and of the groups before it, latest first and separated by spaces.
+	// Their sweeps may come to this one, and bring no new money.
 	Earlier string
 	// Unproven is the number of the last request that one of those may still pay, unless it has an outcome.
 	Unproven uint64

@@ -168,12 +168,12 @@ func (r *run) auditLedger(ctx context.Context, a *audit.Audit, keep func(ledger.
 		return err
 	}
 	err := r.eachGroup(ctx, func(ctx context.Context, i int, g *group) error {
-		deriver := g.Charter.Deriver()
+		present := g.client.Committee().Wallet()
 		now, err := audit.Books(ctx, g.ledger, g.script)
 		if err == nil {
 			err = a.ReadGroup(ctx, g.ledger, g.script, g.since, now, func(number uint32) (audit.Account, bool) {
-				treasury, home := int(number)*len(r.groups)+i, deriver.Script(bitcoin.Place{Treasury: number})
-				return audit.Account{Treasury: treasury, Script: home, ShareUpTo: g.Charter.Policy.ShareUpTo, Keep: keep}, treasury < r.Workload.Treasuries
+				treasury, homes := int(number)*len(r.groups)+i, ledger.HomesOf(present, number, 1)[0]
+				return audit.Account{Treasury: treasury, Homes: homes, ShareUpTo: g.Charter.Policy.ShareUpTo, Keep: keep}, treasury < r.Workload.Treasuries
 			})
 		}
 		if err != nil {

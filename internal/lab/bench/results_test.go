@@ -83,7 +83,7 @@ func (r *run) judgeAgainst(t testing.TB, b *books) {
 		if err != nil {
 			return err
 		}
-		return a.ReadGroup(ctx, b, script, nil, now, func(uint32) (audit.Account, bool) { return audit.Account{Script: script}, true })
+		return a.ReadGroup(ctx, b, script, nil, now, func(uint32) (audit.Account, bool) { return audit.Account{Homes: ledger.Homes{string(script)}}, true })
 	})
 	if err != nil {
 		t.Fatal(err)

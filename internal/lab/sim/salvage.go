@@ -56,7 +56,7 @@ func (w *world) salvageGroup() {
 	}
 	plan := pick(w, whole...).process.replica.Treasury()
 	disk := plan.Remains()
-	paid, err := salvage.ReadPayments(context.Background(), settledChain{w.ledger}, w.group.Charter, nil, func(int64) {})
+	paid, err := salvage.ReadPayments(context.Background(), settledChain{w.ledger}, w.group.Committee, nil, func(int64) {})
 	var file bytes.Buffer
 	if err == nil {
 		_, err = salvage.Write(&file, disk, paid, w.requestersRecords(disk))

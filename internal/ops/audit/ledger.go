@@ -14,15 +14,15 @@ import (
 // Account is the part of one treasury's history that the claims cover.
 type Account struct {
 	Treasury int
-	Script   []byte // of its home
+	Homes    ledger.Homes
 	// Opening is the position at which the group took the address over. Earlier spends are not its own.
 	Opening uint64
 	// ShareUpTo is the most payments that one transaction may make. Zero means one.
 	ShareUpTo int
 	// Successors are the scripts that the operators have sent a closed treasury's funds to.
 	Successors [][]byte
-	// Seen, if set, is shown each of the group's transactions.
-	Seen func(*bitcoin.Tx)
+	// Seen, if set, is shown each of the group's transactions, with the homes that take its change.
+	Seen func(tx *bitcoin.Tx, change ledger.Homes)
 	// Keep, if set, is given each transaction that is read.
 	Keep func(ledger.Transaction) error
 }
@@ -106,10 +106,12 @@ func (a *auditor) read(t ledger.Transaction, out *tally) error {
 	if !out.covered {
 		return nil
 	}
-	out.paid, out.fees = out.paid+paidOut(tx, out.Script), out.fees+t.Fee
+	change := out.Homes.Change(tx.Outputs)
+	out.paid, out.fees = out.paid+paidOut(tx, change), out.fees+t.Fee
 	if out.Opening == 0 || t.Position > out.Opening {
-		if a.spend(out.Account, tx, t.Fee); out.Seen != nil {
-			out.Seen(tx)
+		a.spend(out.Account, tx, change, t.Fee)
+		if out.Seen != nil {
+			out.Seen(tx, change)
 		}
 	}
 	return nil
@@ -124,9 +126,9 @@ func (a *auditor) balance(out *tally, since, now ledger.Totals) {
 	}
 }
 
-func paidOut(tx *bitcoin.Tx, own []byte) (paid bitcoin.Amount) {
+func paidOut(tx *bitcoin.Tx, change ledger.Homes) (paid bitcoin.Amount) {
 	for _, out := range tx.Outputs {
-		if !out.Pays(own) {
+		if !change.Has(out.Script) {
 			paid += out.Amount
 		}
 	}
@@ -135,11 +137,11 @@ func paidOut(tx *bitcoin.Tx, own []byte) (paid bitcoin.Amount) {
 
 // spend notes a transaction's outputs, up to the last that leaves the treasury. The first is always
 // among them, since a request may be for the treasury's own address.
-func (a *auditor) spend(account Account, tx *bitcoin.Tx, fee bitcoin.Amount) {
+func (a *auditor) spend(account Account, tx *bitcoin.Tx, change ledger.Homes, fee bitcoin.Amount) {
 	payments, noted := 0, min(1, len(tx.Outputs))
 	sweep := len(tx.Outputs) == 1 && slices.ContainsFunc(account.Successors, tx.Outputs[0].Pays) // unless a request names it
 	for i, out := range tx.Outputs {
-		if !sweep && !out.Pays(account.Script) && !out.IsData() {
+		if !sweep && !change.Has(out.Script) && !out.IsData() {
 			a.report.Paid += out.Amount
 			payments, noted = payments+1, i+1
 		}
@@ -158,7 +160,7 @@ func (a *auditor) spend(account Account, tx *bitcoin.Tx, fee bitcoin.Amount) {
 	a.record = codec.AppendInt(codec.AppendBool(append(a.record[:0], tx.TxID[:]...), sweep), noted)
 	for _, out := range tx.Outputs[:noted] {
 		a.record = codec.AppendBytes(a.record, appendPayment(buffer[:0], account.Treasury, out.Script, out.Amount))
-		a.record = codec.AppendBool(a.record, sweep || out.Pays(account.Script) || out.IsData())
+		a.record = codec.AppendBool(a.record, sweep || change.Has(out.Script) || out.IsData())
 	}
 	a.spends.add(tx.TxID[:], a.record)
 }

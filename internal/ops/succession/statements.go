@@ -71,6 +71,9 @@ func (ss *Statements) Add(file []byte) error {
 	return nil
 }
 
+// Committee returns the salvaged group's last, as far as the reader's files and the checks tell. It may be nil.
+func (ss *Statements) Committee() *charter.Committee { return ss.old }
+
 // Enough fails unless enough members have signed.
 func (ss *Statements) Enough() error {
 	if len(ss.all) == 0 {

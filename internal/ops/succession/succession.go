@@ -11,12 +11,16 @@ import (
 	"io"
 	"iter"
 	"regexp"
+	"slices"
+	"strings"
 
 	"quorate/client"
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/outfile"
+	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/handover"
+	"quorate/internal/core/treasury/rules"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/listing"
 )
@@ -35,6 +39,7 @@ type Group interface {
 // Closing is a [Group] that may have several treasuries. Its client is that of treasury 0.
 type Closing interface {
 	Group
+	Committee() *charter.Committee // as of its last answer
 	Bequests(ctx context.Context, from uint32) (client.Bequests, error)
 	HandoverRequests(ctx context.Context, after uint64) (client.Page, error)
 }
@@ -87,10 +92,10 @@ func (set Contents) Fits(r *request.Record) bool {
 // Export writes a closed group's handover. Enough signers vouch for every part of it to include an
 // honest one. It calls progress with the number of requests read so far.
 func Export(ctx context.Context, g Closing, to io.Writer, progress func(read int64)) (Summary, error) {
-	return export(ctx, g, g.Charter().Predecessor.Lineage(), to, progress)
+	return export(ctx, g, Lineage, to, progress)
 }
 
-func export(ctx context.Context, g Closing, earlier string, to io.Writer, progress func(int64)) (s Summary, err error) {
+func export(ctx context.Context, g Closing, earlier func(*charter.Committee) string, to io.Writer, progress func(int64)) (s Summary, err error) {
 	c := g.Charter()
 	told, err := g.Handover(ctx)
 	switch {
@@ -101,7 +106,7 @@ func export(ctx context.Context, g Closing, earlier string, to io.Writer, progre
 	case told.Unsettled > 0 && told.Treasuries == 0:
 		return s, fmt.Errorf("%d admitted requests are not confirmed yet; 'quorate health' says if something holds them up", told.Unsettled)
 	}
-	header := handover.Header{Fingerprint: c.Fingerprint(), Address: c.Address(), Requests: told.Requests, Names: told.Names, Treasuries: told.Treasuries, Earlier: earlier}
+	header := handover.Header{Fingerprint: c.Fingerprint(), Address: c.Address(), Requests: told.Requests, Names: told.Names, Treasuries: told.Treasuries, Earlier: earlier(g.Committee())}
 	header.Unproven = c.Unproven()
 	if header.Unassigned, err = readUnassigned(ctx, g); err != nil {
 		return s, err
@@ -151,6 +156,9 @@ func Charter(c *charter.Charter, file io.Reader) (*charter.Charter, error) {
 	if err := checkHeir(c, in); err != nil {
 		return nil, err
 	}
+	if slices.Contains(strings.Fields(in.Earlier), c.Address()) {
+		return nil, rules.EarlierGroup(c.Address())
+	}
 	successor := *c
 	if successor.Predecessor, err = in.Each(func(*request.Record) error { return nil }); err != nil {
 		return nil, err
@@ -170,7 +178,8 @@ func Check(ctx context.Context, g Closing, successor *charter.Charter, progress 
 	if err != nil {
 		return s, err
 	}
-	s, err = export(ctx, g, LineageFor(g.Charter(), successor.Predecessor.Earlier), io.Discard, progress)
+	earlier := func(last *charter.Committee) string { return LineageFor(last, successor.Predecessor.Earlier) }
+	s, err = export(ctx, g, earlier, io.Discard, progress)
 	if err == nil && s.Predecessor != successor.Predecessor {
 		return s, fmt.Errorf("the charter begins with %d requests and the digest %x, but this group's handover has %d and %x: don't accept it",
 			successor.Predecessor.Requests, successor.Predecessor.Digest, s.Requests, s.Digest)
@@ -178,11 +187,29 @@ func Check(ctx context.Context, g Closing, successor *charter.Charter, progress 
 	return s, err
 }
 
+// Lineage returns the [charter.Predecessor.Earlier] of a group's successor. The group's later wallets come first: on Bitcoin,
+// only its keys show that a sweep from one brings no new money.
+func Lineage(last *charter.Committee) string {
+	lineage := last.Charter.Predecessor.Lineage()
+	for _, wallet := range last.Wallets()[1:] {
+		lineage = strings.TrimSpace(wallet.Address() + " " + lineage)
+	}
+	return lineage
+}
+
+// CheckWallets fails unless a committee of a group's predecessor has every wallet that the group's charter names.
+func CheckWallets(heir *charter.Charter, old *charter.Committee) error {
+	if !strings.HasSuffix(heir.Predecessor.Earlier, Lineage(old)) || heir.Predecessor.Earlier == Lineage(old) {
+		return nil // an earlier release may have named fewer groups
+	}
+	return fmt.Errorf("the predecessor, %s: %w", heir.Predecessor.Address, ledger.ErrLaterWallet)
+}
+
 // LineageFor returns the earlier groups that a group's handover must name, given those that it does. Releases up to 0.5.0
 // name none, and can hand over any group whose charter has no key that is new to them.
-func LineageFor(c *charter.Charter, named string) string {
-	if before := c.Predecessor; named != "" || before.Earlier != "" || before.Salvage != "" {
-		return before.Lineage()
+func LineageFor(last *charter.Committee, named string) string {
+	if before := last.Charter.Predecessor; named != "" || before.Earlier != "" || before.Salvage != "" || last.Wallet().Number() > 0 {
+		return Lineage(last)
 	}
 	return ""
 }

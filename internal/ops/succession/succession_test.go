@@ -22,6 +22,8 @@ func (c closed) Handover(context.Context) (client.Handover, error) {
 	return client.Handover{Closed: true, Names: c.names}, nil
 }
 
+func (c closed) Committee() *charter.Committee { return c.charter.Founding() }
+
 func (closed) Bequests(context.Context, uint32) (client.Bequests, error) {
 	return client.Bequests{}, nil
 }
@@ -44,7 +46,7 @@ func TestOnlyAnEarlierReleasesExportMayLackTheEarlierGroups(t *testing.T) {
 				c.PlanVersion--
 			}
 		}).Charter
-		s, err := export(t.Context(), g, "", io.Discard, func(int64) {})
+		s, err := export(t.Context(), g, func(*charter.Committee) string { return "" }, io.Discard, func(int64) {})
 		if err != nil {
 			t.Fatal(err)
 		}

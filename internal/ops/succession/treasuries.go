@@ -3,7 +3,6 @@ package succession
 import (
 	"context"
 
-	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
 )
@@ -24,18 +23,11 @@ func ReadBooks(ctx context.Context, record ledger.History, script []byte) (all [
 	return all, err
 }
 
-// Homes returns the scripts of the homes of a group's first treasuries, by number.
+// Homes returns the scripts of the homes of a group's first treasuries, by number, in its charter's wallet.
 func Homes(c *charter.Charter, count uint32) []string {
-	homes := []string{string(c.Wallet().Script())}
-	if count < 2 {
-		return homes
-	}
-	places := make([]bitcoin.Place, count-1)
-	for i := range places {
-		places[i].Treasury = uint32(i + 1)
-	}
-	for _, witness := range c.Deriver().WitnessScripts(places) {
-		homes = append(homes, string(bitcoin.P2WSH(witness)))
+	homes := make([]string, max(count, 1))
+	for n, own := range ledger.HomesOf(c.Wallet(), 0, max(count, 1)) {
+		homes[n] = own[0]
 	}
 	return homes
 }

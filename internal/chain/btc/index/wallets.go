@@ -85,7 +85,7 @@ func (s *step) begin(witness string) {
 	default:
 		s.depositEarly()
 		s.note(s.admit(s.draft.wallet))
-		s.set(walletKey(len(s.wallets)), s.draft.wallet.append(nil))
+		s.set(walletKey(len(s.wallets)), s.draft.append(nil))
 		s.setDraft(draft{})
 		s.ranges, s.begun = s.ranges+1, s.begun+1
 	}

@@ -43,11 +43,11 @@ func newArrivals(from ledger.Node, others map[string]ledger.Node) *arrivals {
 }
 
 // note takes one of the payer's confirmed transactions.
-func (a *arrivals) note(ctx context.Context, tx *bitcoin.Tx, home []byte) {
+func (a *arrivals) note(ctx context.Context, tx *bitcoin.Tx, change ledger.Homes) {
 	for i, out := range tx.Outputs {
 		script, coin := string(out.Script), bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)}, Amount: out.Amount}
 		switch _, known := a.nodes[script]; {
-		case out.Pays(home):
+		case change.Has(out.Script):
 		case known || a.groups[script] != "":
 			a.expect(cmp.Or(a.groups[script], script), coin)
 		case len(a.watching) > 0 && bitcoin.IsP2WSH(out.Script):

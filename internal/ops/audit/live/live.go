@@ -33,6 +33,8 @@ import (
 // Sources are the two records of some of a group's treasuries.
 type Sources struct {
 	Charter *charter.Charter
+	// Wallet returns the group's present one, as of the last answer to any of these calls. If it is nil, that is the charter's.
+	Wallet func() *bitcoin.Wallet
 	// List must cover every requester, or the others' payments will look like strays.
 	// It is called from several goroutines at once.
 	List func(ctx context.Context, treasury uint32, q client.Query) (client.Page, error)
@@ -128,13 +130,17 @@ type run struct {
 
 // readLedger reads the treasuries' transactions, and returns what they send to other groups.
 func (r *run) readLedger(ctx context.Context, each func()) (*arrivals, error) {
-	script, deriver := r.Charter.Wallet().Script(), r.Charter.Deriver()
+	script := r.Charter.Wallet().Script()
 	books, err := audit.Books(ctx, r.Ledger, script)
 	if err != nil {
 		return nil, fmt.Errorf("reading the ledger: %w", err)
 	}
 	if err := r.readSuccessors(ctx); err != nil { // only now, since a sweep follows its approval
 		return nil, err
+	}
+	present := r.Charter.Wallet()
+	if r.Wallet != nil { // likewise
+		present = r.Wallet()
 	}
 	r.report.Treasuries, r.report.Position, r.lateUpTo = len(r.successors), books.Head(), books.Head()
 	sent := newArrivals(r.Ledger, r.Others)
@@ -151,14 +157,14 @@ func (r *run) readLedger(ctx context.Context, each func()) (*arrivals, error) {
 	keep := func(ledger.Transaction) error { each(); return nil }
 	err = r.audit.ReadGroup(ctx, r.Ledger, script, nil, books, func(treasury uint32) (audit.Account, bool) {
 		successors, covered := r.successors[treasury]
-		home := script
-		if covered && treasury > 0 {
-			home = deriver.Script(bitcoin.Place{Treasury: treasury})
+		var homes ledger.Homes
+		if covered {
+			homes = ledger.HomesOf(present, treasury, 1)[0]
 		}
 		return audit.Account{
-			Treasury: int(treasury), Script: home, Opening: r.Charter.Opening.Position, Successors: successors,
+			Treasury: int(treasury), Homes: homes, Opening: r.Charter.Opening.Position, Successors: successors,
 			ShareUpTo: charter.MaxShare, // past policies are not kept
-			Seen:      func(tx *bitcoin.Tx) { sent.note(ctx, tx, home) }, Keep: keep,
+			Seen:      func(tx *bitcoin.Tx, change ledger.Homes) { sent.note(ctx, tx, change) }, Keep: keep,
 		}, covered
 	})
 	if err != nil {

@@ -27,9 +27,9 @@ func (u Unprovable) Error() string {
 }
 
 // CheckAssigned fails unless a transaction's tag proves what operators say of its payments, which are among d's. A tag covers
-// all of a transaction's ids, so the books must have each. It returns the entries whose transactions are not old's, also
+// all of a transaction's ids, so the books must have each. It returns the entries whose transactions are not that group's, also
 // with an [Unprovable].
-func CheckAssigned(ctx context.Context, node Spends, old *charter.Charter, d succession.Doubts, books []succession.Told, list []charter.Assignment) ([]charter.Assignment, error) {
+func CheckAssigned(ctx context.Context, node Spends, members *charter.Committee, d succession.Doubts, books []succession.Told, list []charter.Assignment) ([]charter.Assignment, error) {
 	names, owners, treasuries := map[bitcoin.Outpoint]name{}, map[bitcoin.Outpoint]uint64{}, uint32(1)
 	for _, told := range books {
 		names[told.Outpoint] = name{told.Requester, told.ID}
@@ -40,7 +40,8 @@ func CheckAssigned(ctx context.Context, node Spends, old *charter.Charter, d suc
 	for _, payment := range d.Payments {
 		treasuries = max(treasuries, payment.Treasury+1)
 	}
-	p := &Payments{byID: map[bitcoin.TxID]*transaction{}, tagKey: old.TagKey(), homes: succession.Homes(old, treasuries)}
+	old := members.Charter
+	p := &Payments{byID: map[bitcoin.TxID]*transaction{}, tagKey: old.TagKey(), homes: ledger.HomesOf(members.Wallet(), 0, treasuries)}
 	for _, payment := range d.Payments {
 		if _, listed := owners[payment.Outpoint]; !listed || p.byID[payment.TxID] != nil {
 			continue

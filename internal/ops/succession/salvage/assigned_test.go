@@ -52,17 +52,17 @@ func TestNoAssignmentContradictsATag(t *testing.T) {
 				books = append(books, succession.Told{Requester: r.Requester, ID: r.ID, Outpoint: a.Payment})
 			}
 		}
-		if left, err := salvage.CheckAssigned(t.Context(), g, g.Group.Charter, d, books, test.list); (err == nil) != test.sound || len(left) > 0 {
+		if left, err := salvage.CheckAssigned(t.Context(), g, g.Group.Committee, d, books, test.list); (err == nil) != test.sound || len(left) > 0 {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
 	d.Crowded = true
 	for payment, dropped := range map[bitcoin.Outpoint]bool{theft: true, june: false} {
-		if _, err := salvage.CheckAssigned(t.Context(), g, g.Group.Charter, d, nil, []charter.Assignment{{Payment: payment}}); (err == nil) != dropped {
+		if _, err := salvage.CheckAssigned(t.Context(), g, g.Group.Committee, d, nil, []charter.Assignment{{Payment: payment}}); (err == nil) != dropped {
 			t.Errorf("to make room, %s gives %v", payment.Text(), err)
 		}
 	}
-	if left := must(salvage.CheckAssigned(t.Context(), next, next.Group.Charter, d, nil, []charter.Assignment{{Payment: june}})); len(left) != 1 {
+	if left := must(salvage.CheckAssigned(t.Context(), next, next.Group.Committee, d, nil, []charter.Assignment{{Payment: june}})); len(left) != 1 {
 		t.Error("another group's payment passes for checked")
 	}
 }
@@ -78,7 +78,7 @@ func TestAProvenIDThatTheSalvagesRecordsLackedCanBeAssigned(t *testing.T) {
 	may, cursor, totals := g.record(id), next.Cursor(), next.Summary().Totals
 	books := []succession.Told{{Requester: may.Requester, ID: may.ID, Outpoint: paymentOf(may)}}
 	list := must(d.Settle(books, nil))
-	must(salvage.CheckAssigned(t.Context(), g, g.Group.Charter, d, books, list))
+	must(salvage.CheckAssigned(t.Context(), g, g.Group.Committee, d, books, list))
 	vote, _ := succession.Spell(books, list)
 	next.enact(charter.Change{Action: charter.Assign, Assigns: &vote})
 	next.restart()
@@ -124,7 +124,7 @@ func TestWrongBooksLeaveNoPaidIDUnpaid(t *testing.T) {
 	d.Payments, _, _ = next.Unassigned(0)
 	books := []succession.Told{{Requester: d.Requests[1].Requester, ID: "june", Outpoint: g.output(0, 0)}}
 	for _, d.Crowded = range []bool{false, true} {
-		_, err := salvage.CheckAssigned(t.Context(), g, g.Group.Charter, d, books, must(d.Settle(books, nil)))
+		_, err := salvage.CheckAssigned(t.Context(), g, g.Group.Committee, d, books, must(d.Settle(books, nil)))
 		if refused, _ := errors.AsType[salvage.Unprovable](err); len(refused) != 1 {
 			t.Errorf("the paid id can pass for unpaid: %v", err)
 		}

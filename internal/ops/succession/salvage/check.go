@@ -78,7 +78,7 @@ func Found(disk treasury.Remains, paid *Payments, s succession.Summary, known le
 // NoteFunding completes what [Found] returned, and returns the holdings that it went by.
 func (p *Payments) NoteFunding(ctx context.Context, old succession.OldLedger, found *succession.Statement) (h succession.Holdings, err error) {
 	if len(p.unpaid) > 0 {
-		h, err = succession.ReadHoldings(ctx, old, []byte(p.homes[0]), p.books)
+		h, err = succession.ReadHoldings(ctx, old, []byte(p.homes[0][0]), p.books)
 		found.NoteFunding(h, p.undone)
 	}
 	return h, err
@@ -114,8 +114,9 @@ func newChecker(in *handover.Reader, disk treasury.Remains, paid *Payments, reco
 		return nil, err
 	case h.Fingerprint != own.Fingerprint || h.Address != own.Address:
 		return nil, errors.New("the handover is another group's")
-	case h.Earlier != succession.LineageFor(disk.Charter(), h.Earlier) || h.Unproven < disk.Charter().Unproven():
-		return nil, errors.New("the handover lacks what the charter says of earlier groups; salvage again")
+	case h.Earlier != succession.LineageFor(paid.members, h.Earlier) || h.Unproven < disk.Charter().Unproven():
+		return nil, errors.New("the handover lacks what the charter says of earlier groups, or has other wallets than this chain of eras; " +
+			"give every operator the latest charter.eras, and salvage again if that was missing")
 	case h.Requests < own.Requests:
 		return nil, fmt.Errorf("the handover has %d requests, and this data folder has %d: salvage this one", h.Requests, own.Requests)
 	}
@@ -309,7 +310,7 @@ func keep(r *request.Record) request.Record {
 func (c *checker) noteLacked(omitted []handover.Payment) {
 	c.noteProven(c.paid, c.open)
 	for at := range c.planned { // one to the treasury's own home has passed for change
-		if tx := c.paid.byID[at.TxID]; tx.outputs[at.Index].Script == c.paid.homes[tx.treasury] {
+		if tx := c.paid.byID[at.TxID]; c.paid.isHome(tx, tx.outputs[at.Index]) {
 			omitted = append(omitted, handover.Payment{Outpoint: at, Content: tx.outputs[at.Index].Content, Treasury: tx.treasury})
 		}
 	}

@@ -1,6 +1,7 @@
 package salvage
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -22,16 +23,16 @@ func (c Coin) place() bitcoin.Place { return bitcoin.Place{Treasury: c.Treasury,
 // Coins passes each the unspent coins of a group.
 type Coins func(ctx context.Context, each func(Coin)) error
 
-// Unspent lists the coins on all of a group's addresses. It fails unless they add up to what the ledger says that the group holds.
-func Unspent(node ledger.Node, c *charter.Charter) Coins {
-	script := c.Wallet().Script()
+// Unspent lists the coins on all of a group's addresses, in every wallet. It fails unless they add up to what the ledger says that the group holds.
+func Unspent(node ledger.Node, members *charter.Committee) Coins {
+	script := members.Charter.Wallet().Script()
 	return func(ctx context.Context, each func(Coin)) error {
 		l := node.Watch(script)
 		if _, err := l.Settle(ctx); err != nil {
 			return err
 		}
 		totals, err := node.Totals(ctx, script)
-		if err != nil {
+		if err = cmp.Or(err, ledger.CheckWallet(totals.Wallets, members.Wallet())); err != nil {
 			return err
 		}
 		missing := totals.Unspent
@@ -43,7 +44,7 @@ func Unspent(node ledger.Node, c *charter.Charter) Coins {
 			return nil
 		})
 		if err == nil && missing > 0 {
-			err = unspentElsewhere(ctx, node, c, totals.Head, found)
+			err = unspentElsewhere(ctx, node, members.Wallet(), totals.Head, found)
 		}
 		if err == nil && missing != 0 {
 			return errors.New("some of the group's coins are being spent; stop its signers, wait until its transactions are confirmed, and try again")
@@ -53,14 +54,14 @@ func Unspent(node ledger.Node, c *charter.Charter) Coins {
 }
 
 // unspentElsewhere lists the coins that are not on the charter's address. No ledger keeps that list. They are the feed's
-// deposits and the further treasuries' change, less what a transaction has spent. All the group's inputs are in memory meanwhile.
-func unspentElsewhere(ctx context.Context, node ledger.Node, c *charter.Charter, head uint64, each func(Coin)) error {
-	script := c.Wallet().Script()
+// deposits and the change at every other home, less what a transaction has spent. All the group's inputs are in memory meanwhile.
+func unspentElsewhere(ctx context.Context, node ledger.Node, present *bitcoin.Wallet, head uint64, each func(Coin)) error {
+	script := present.At(0).Script()
 	books, err := succession.ReadBooks(ctx, node, script)
 	if err != nil {
 		return err
 	}
-	homes, spent := succession.Homes(c, uint32(len(books))), map[bitcoin.Outpoint]bool{}
+	homes, spent := ledger.HomesOf(present, 0, uint32(len(books))), map[bitcoin.Outpoint]bool{}
 	var change []Coin
 	err = node.Transactions(ctx, script, 0, head, func(t ledger.Transaction) error {
 		tx, err := bitcoin.ParseTx(t.Raw)
@@ -70,10 +71,17 @@ func unspentElsewhere(ctx context.Context, node ledger.Node, c *charter.Charter,
 		for _, in := range tx.Inputs {
 			spent[in.Outpoint] = true
 		}
+		if t.Treasury == ledger.NoTreasury { // all its outputs are deposits
+			return nil
+		}
+		own := homes[t.Treasury].Change(tx.Outputs)
 		for i, out := range tx.Outputs {
-			if t.Treasury > 0 && string(out.Script) == homes[t.Treasury] {
-				change = append(change, Coin{bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)}, Amount: out.Amount}, t.Treasury})
+			wallet := own.Wallet(out.Script)
+			if wallet < 0 || wallet == 0 && t.Treasury == 0 {
+				continue
 			}
+			at := bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)}
+			change = append(change, Coin{bitcoin.Coin{Outpoint: at, Address: bitcoin.Place{}.In(wallet).Index, Amount: out.Amount}, t.Treasury})
 		}
 		return nil
 	})

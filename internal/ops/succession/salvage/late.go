@@ -17,8 +17,8 @@ import (
 // ReadLate finds the tagged payments of a group's predecessor that it did not inherit, so that they are handed on as
 // unassigned. The next group checks only this one's address, and would make them again. A group that has paid needs
 // none of this, since its resume has looked. open returns the predecessor's node, and before is its
-// charter, or nil if that is not at hand.
-func (p *Payments) ReadLate(ctx context.Context, open func() (ledger.History, error), before *charter.Charter, disk treasury.Remains) error {
+// last committee, or nil if its charter is not at hand.
+func (p *Payments) ReadLate(ctx context.Context, open func() (ledger.History, error), before *charter.Committee, disk treasury.Remains) error {
 	c := disk.Charter()
 	if !c.IsSuccessor() {
 		return nil
@@ -42,9 +42,15 @@ func (p *Payments) ReadLate(ctx context.Context, open func() (ledger.History, er
 		return fmt.Errorf("reading the predecessor's ledger: %w", err)
 	} else if totals.Head == 0 {
 		return nil
+	} else if before == nil && totals.Wallets > 0 {
+		return errUnlisted(c)
 	}
 	if before != nil {
-		p.before = &Payments{byID: map[bitcoin.TxID]*transaction{}, tagKey: before.TagKey(), homes: succession.Homes(before, c.Predecessor.Treasuries)}
+		if err := succession.CheckWallets(c, before); err != nil {
+			return err
+		}
+		homes := ledger.HomesOf(before.Wallet(), 0, max(c.Predecessor.Treasuries, 1))
+		p.before = &Payments{byID: map[bitcoin.TxID]*transaction{}, tagKey: before.Charter.TagKey(), homes: homes}
 	}
 	return old.Transactions(ctx, script, 0, totals.Head, func(t ledger.Transaction) error {
 		tx, err := bitcoin.ParseTx(t.Raw)
@@ -54,28 +60,34 @@ func (p *Payments) ReadLate(ctx context.Context, open func() (ledger.History, er
 		if before != nil && int(t.Treasury) < len(p.before.homes) { // no other has an inherited request
 			p.before.add(tx, t)
 		}
-		home := script
+		homes := ledger.Homes{string(script)}
 		switch {
+		case t.Treasury == 0 && before != nil:
+			homes = p.before.homes[0]
 		case t.Treasury == 0:
 		case known[bitcoin.Outpoint{TxID: tx.TxID}]:
 			return nil
 		case t.Treasury >= charter.MaxTreasuries:
 			return fmt.Errorf("%w, in the predecessor's transaction %v", ErrUnknownAddress, tx.TxID)
 		case before == nil:
-			return fmt.Errorf("it takes the predecessor's charter to tell a payment from its change; list the treasury %s in the directory", c.Predecessor.Address)
+			return errUnlisted(c)
 		default:
-			home = before.Deriver().Script(bitcoin.Place{Treasury: t.Treasury})
+			homes = ledger.HomesOf(before.Wallet(), t.Treasury, 1)[0]
 		}
 		disk.AddTreasuries(t.Treasury + 1)
 		for i, out := range tx.Outputs {
 			payment := handover.Payment{Content: handover.Content{Script: string(out.Script), Amount: out.Amount}, Treasury: t.Treasury}
-			change := out.Pays(home) && (i > 0 || !asked[payment]) // a payment to the home comes first
+			change := homes.Has(out.Script) && (i > 0 || !asked[payment]) // a payment to the home comes first
 			if payment.Outpoint = (bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)}); !known[payment.Outpoint] && !change {
 				p.late = append(p.late, payment)
 			}
 		}
 		return nil
 	})
+}
+
+func errUnlisted(c *charter.Charter) error {
+	return fmt.Errorf("it takes the predecessor's charter to tell a payment from its change; list the treasury %s in the directory", c.Predecessor.Address)
 }
 
 // hasPaid goes by the signer's records, since any wallet with the keys can imitate a tag.

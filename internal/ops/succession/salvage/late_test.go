@@ -45,7 +45,7 @@ func TestAFurtherTreasurysChangeIsNoLatePayment(t *testing.T) {
 	second := first.succeed(t, first.original(), nil)
 	first.payIn(1, "late", 7000)
 	disk, paid := second.original(), second.payments()
-	must(0, paid.ReadLate(t.Context(), func() (ledger.History, error) { return first, nil }, first.Group.Charter, disk))
+	must(0, paid.ReadLate(t.Context(), func() (ledger.History, error) { return first, nil }, first.Group.Committee, disk))
 	if s := must(salvage.Write(new(bytes.Buffer), disk, paid, from(nil))); s.Unassigned != 1 {
 		t.Errorf("it hands on %d payments", s.Unassigned)
 	}

@@ -77,9 +77,9 @@ func (m *Move) worthMoving(c Coin) bool {
 	return c.Amount > m.rate*bitcoin.Amount(m.walletFor(c.Treasury, c.Coin).InputVSize())
 }
 
-// walletFor returns a wallet with sizes that allow for these coins. An input from any address but the charter's is larger.
+// walletFor returns a wallet with sizes that allow for these coins. An input from any address but a home of treasury 0 is larger.
 func (m *Move) walletFor(treasury uint32, coins ...bitcoin.Coin) *bitcoin.Wallet {
-	return m.from.Wallet().Of(0, treasury > 0 || slices.ContainsFunc(coins, func(c bitcoin.Coin) bool { return c.Address > 0 }))
+	return m.from.Wallet().Of(0, treasury > 0 || slices.ContainsFunc(coins, func(c bitcoin.Coin) bool { return !bitcoin.Place{Index: c.Address}.IsHome() }))
 }
 
 func (m *Move) paysDust(t *bitcoin.Template) bool {
@@ -90,14 +90,14 @@ func (m *Move) fee(t *bitcoin.Template) bitcoin.Amount {
 	return m.rate * bitcoin.Amount(m.walletFor(t.Treasury, t.Inputs...).VSize(len(t.Inputs), t.Outputs))
 }
 
-// Choose takes the largest coins.
-func (m *Move) Choose(ctx context.Context, unspent Coins) error {
+// Choose takes the largest coins. If it is given the numbers of some wallets, it takes only theirs.
+func (m *Move) Choose(ctx context.Context, unspent Coins, wallets ...int) error {
 	keepLargest := func() {
 		slices.SortStableFunc(m.coins, func(a, b Coin) int { return cmp.Compare(b.Amount, a.Amount) })
 		m.coins = m.coins[:min(len(m.coins), MaxMoved)]
 	}
 	err := unspent(ctx, func(c Coin) {
-		if !m.worthMoving(c) {
+		if !m.worthMoving(c) || len(wallets) > 0 && !slices.Contains(wallets, c.Wallet()) {
 			return
 		}
 		if m.coins = append(m.coins, c); len(m.coins) == 4*MaxMoved {
@@ -164,11 +164,13 @@ func (m *Move) SignedBy() (names []string) {
 func (m *Move) Complete() bool { return len(m.SignedBy()) == m.from.Threshold }
 
 // Sign adds a member's signatures, unless the move is complete. It fails unless the ledger has each coin, unspent.
-func (m *Move) Sign(ctx context.Context, unspent Coins, member int, key bitcoin.PrivateKey) error {
+func (m *Move) Sign(ctx context.Context, unspent Coins, member int, keys ...bitcoin.PrivateKey) error {
 	if m.Complete() {
 		return nil
-	} else if key.Public() != m.members.At(0).Card(member).Wallet { // a former member's will do
-		return fmt.Errorf("%s took its seat without a key of the wallet, so it can't sign; pass the file to another operator", m.members.Card(member).Name)
+	}
+	ring := bitcoin.NewKeyring(keys...)
+	if err := m.checkKeys(member, ring); err != nil {
+		return err
 	}
 	listed, found := map[Coin]bool{}, 0
 	for _, c := range m.coins {
@@ -186,7 +188,22 @@ func (m *Move) Sign(ctx context.Context, unspent Coins, member int, key bitcoin.
 	}
 	m.signatures[member] = nil
 	for _, t := range m.templates() {
-		m.signatures[member] = append(m.signatures[member], m.from.Wallet().Sign(key, t)...)
+		m.signatures[member] = append(m.signatures[member], m.members.Wallet().SignAs(member, ring, t)...)
+	}
+	return nil
+}
+
+// checkKeys fails unless a ring has a seat's key for every coin. A former member's will do.
+func (m *Move) checkKeys(member int, ring bitcoin.Keyring) error {
+	name, present := m.members.Card(member).Name, m.members.Wallet()
+	for _, c := range m.coins {
+		if _, has := ring[present.At(c.Wallet()).Key(member)]; has {
+			continue
+		} else if present.Number() == 0 {
+			return fmt.Errorf("%s took its seat without a key of the wallet, so it can't sign; pass the file to another operator", name)
+		}
+		return fmt.Errorf("the move has coins of wallet %d, and these keys lack the seat of %s in that; pass the file to another operator, "+
+			"or move the wallets one at a time, with new files and --wallets", c.Wallet(), name)
 	}
 	return nil
 }
@@ -210,7 +227,7 @@ func (m *Move) eachSigned(each func(*bitcoin.Template, [][]bitcoin.Signature)) {
 func (m *Move) Submit(ctx context.Context, l ledger.Ledger) error {
 	var txs [][]byte
 	m.eachSigned(func(t *bitcoin.Template, byMember [][]bitcoin.Signature) {
-		txs = append(txs, m.from.Wallet().Assemble(t, byMember))
+		txs = append(txs, m.members.Wallet().Assemble(t, byMember))
 	})
 	var results []ledger.Result
 	for some := range slices.Chunk(txs, submitted) {
@@ -267,6 +284,9 @@ func (m *Move) Read(file []byte) (err error) {
 			r.Fill(m.signatures[member][i][:])
 		}
 	}
+	if i := slices.IndexFunc(m.coins, func(c Coin) bool { return c.Wallet() > m.members.Wallet().Number() }); i >= 0 {
+		return fmt.Errorf("it has a coin of wallet %d: %w", m.coins[i].Wallet(), ledger.ErrLaterWallet)
+	}
 	unfit := func(c Coin) bool {
 		nowhere := c.place().Needs() > charter.MaxAddresses || c.place() != bitcoin.Place{} && m.from.Deriver() == nil
 		return nowhere || !m.worthMoving(c) || c.Amount > bitcoin.MaxAmount
@@ -277,7 +297,7 @@ func (m *Move) Read(file []byte) (err error) {
 	}
 	m.eachSigned(func(t *bitcoin.Template, byMember [][]bitcoin.Signature) {
 		for member, signatures := range byMember {
-			if signatures != nil && !m.from.Wallet().Verify(member, t, signatures) {
+			if signatures != nil && !m.members.Wallet().Verify(member, t, signatures) {
 				err = fmt.Errorf("a signature of %s is wrong; begin again with a new file", m.members.Card(member).Name)
 			}
 		}

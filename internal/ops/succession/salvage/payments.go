@@ -13,6 +13,7 @@ import (
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/handover"
+	"quorate/internal/core/treasury/tag"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/succession"
 )
@@ -29,8 +30,9 @@ type Payments struct {
 	Forged []treasury.Deposit
 
 	head    uint64
-	books   []ledger.Totals // by treasury, as far as the ledger knows them
-	homes   []string        // their scripts
+	books   []ledger.Totals    // by treasury, as far as the ledger knows them
+	homes   []ledger.Homes     // theirs
+	members *charter.Committee // the last, which has every wallet
 	order   []*transaction
 	byID    map[bitcoin.TxID]*transaction
 	tagKey  [32]byte
@@ -61,22 +63,23 @@ type output struct {
 }
 
 // ReadPayments is [ReadConfirmed], but fails while a transaction is unconfirmed, since that would become a late payment.
-func ReadPayments(ctx context.Context, record ledger.History, c *charter.Charter, foreign []string, progress func(read int64)) (*Payments, error) {
-	if totals, err := record.Totals(ctx, c.Wallet().Script()); err != nil {
+func ReadPayments(ctx context.Context, record ledger.History, members *charter.Committee, foreign []string, progress func(read int64)) (*Payments, error) {
+	if totals, err := record.Totals(ctx, members.Charter.Wallet().Script()); err != nil {
 		return nil, fmt.Errorf("reading the ledger: %w", err)
 	} else if totals.Mempool > 0 {
 		return nil, fmt.Errorf("%d of the group's transactions are %w; stop its signers, and wait for those", totals.Mempool, succession.ErrUnconfirmed)
 	}
-	return ReadConfirmed(ctx, record, c, foreign, progress)
+	return ReadConfirmed(ctx, record, members, foreign, progress)
 }
 
 // ReadConfirmed reads a group's history from the ledger; [Payments.CheckStuck] judges the rest.
 // The foreign addresses are those that an operator says no request paid.
 // It calls progress with the number of transactions read so far.
-func ReadConfirmed(ctx context.Context, record ledger.History, c *charter.Charter, foreign []string, progress func(read int64)) (*Payments, error) {
+func ReadConfirmed(ctx context.Context, record ledger.History, members *charter.Committee, foreign []string, progress func(read int64)) (*Payments, error) {
+	c := members.Charter
 	script := c.Wallet().Script()
 	p := &Payments{
-		byID: map[bitcoin.TxID]*transaction{}, tagKey: c.TagKey(), foreign: map[string]bool{}, leftOut: map[string]bool{},
+		members: members, byID: map[bitcoin.TxID]*transaction{}, tagKey: c.TagKey(), foreign: map[string]bool{}, leftOut: map[string]bool{},
 		asked: map[handover.Content][]uint32{}, unpaid: map[uint32]bitcoin.Amount{},
 	}
 	for _, address := range foreign {
@@ -87,9 +90,9 @@ func ReadConfirmed(ctx context.Context, record ledger.History, c *charter.Charte
 		p.foreign[string(script)] = true
 	}
 	totals, err := record.Totals(ctx, script)
-	if err == nil {
+	if err = cmp.Or(err, ledger.CheckWallet(totals.Wallets, members.Wallet())); err == nil {
 		p.books, err = succession.ReadBooks(ctx, record, script)
-		p.homes = succession.Homes(c, uint32(len(p.books)))
+		p.homes = ledger.HomesOf(members.Wallet(), 0, uint32(len(p.books)))
 	}
 	if err == nil {
 		err = record.Transactions(ctx, script, c.Opening.Position, totals.Head, func(t ledger.Transaction) error {
@@ -99,6 +102,9 @@ func ReadConfirmed(ctx context.Context, record ledger.History, c *charter.Charte
 			}
 			if t.Unwatched && slices.ContainsFunc(tx.Outputs, p.mayBeRequested) {
 				return fmt.Errorf("%w, in transaction %v", ErrUnknownAddress, tx.TxID)
+			}
+			if err := p.checkChange(tx, t); err != nil {
+				return err
 			}
 			p.add(tx, t)
 			progress(int64(len(p.order)))
@@ -139,17 +145,35 @@ func (p *Payments) trusting() *Payments {
 var ErrUnknownAddress = errors.New("the group's keys have paid from an address that was not searched")
 
 func (p *Payments) mayBeRequested(out bitcoin.Output) bool {
-	return string(out.Script) != p.homes[0] && !p.foreign[string(out.Script)]
+	return !p.homes[0].Has(out.Script) && !p.foreign[string(out.Script)]
+}
+
+// checkChange finds a wallet that the chain of eras lacks, of which Bitcoin shows nothing else. Its payments would pass for
+// unmade. There a request's payment ends with change, and the first ones after a new wallet began spend older coins.
+func (p *Payments) checkChange(tx *bitcoin.Tx, t ledger.Transaction) error {
+	last := tx.Outputs[len(tx.Outputs)-1].Script
+	payment := p.members.Charter.OnBitcoin() && !t.Unwatched && tag.IsOn(tx) && len(tx.Outputs) > 1
+	if !payment || !bitcoin.IsP2WSH(last) || p.homes[t.Treasury].Has(last) || p.foreign[string(last)] {
+		return nil
+	}
+	return fmt.Errorf("the payment %v leaves its change at %s. If a thief made it, name that address with --foreign. Otherwise %w",
+		tx.TxID, bitcoin.FormatAddress(p.members.Charter.Network, last), ledger.ErrLaterWallet)
+}
+
+// isHome reports whether an output pays the home of its transaction's treasury, in any wallet.
+func (p *Payments) isHome(tx *transaction, out output) bool {
+	return slices.Contains(p.homes[tx.treasury], out.Script)
 }
 
 func (p *Payments) add(parsed *bitcoin.Tx, from ledger.Transaction) {
 	tx := &transaction{parsed.TxID, tagShownBy(parsed), from.Treasury, from.Mixed, ledger.HopsOf(parsed.Sequence(0)) > 0, make([]output, len(parsed.Outputs)), false}
 	for i, out := range parsed.Outputs {
-		script := p.homes[tx.treasury] // all change shares one string
-		if string(out.Script) != script {
-			script = string(out.Script)
+		homes, content := p.homes[tx.treasury], &tx.outputs[i].Content
+		if wallet := homes.Wallet(out.Script); wallet >= 0 {
+			*content = handover.Content{Script: homes[wallet], Amount: out.Amount} // all change shares one string
+		} else {
+			*content = handover.Content{Script: string(out.Script), Amount: out.Amount}
 		}
-		tx.outputs[i].Content = handover.Content{Script: script, Amount: out.Amount}
 	}
 	p.order, p.byID[tx.id] = append(p.order, tx), tx
 }
@@ -200,7 +224,7 @@ func (p *Payments) claim(r *request.Record) bool {
 // payees returns a transaction's outputs before its change. A payment to the treasury itself goes alone, and comes first.
 func (p *Payments) payees(tx *transaction) []output {
 	outputs := tx.outputs
-	for len(outputs) > 1 && outputs[len(outputs)-1].Script == p.homes[tx.treasury] {
+	for len(outputs) > 1 && p.isHome(tx, outputs[len(outputs)-1]) {
 		outputs = outputs[:len(outputs)-1]
 	}
 	return outputs
@@ -219,7 +243,7 @@ func (p *Payments) ask(r *request.Record) {
 // treasury's own home is taken for change. A payment that has a tag, or fits an unpaid id, counts whatever its
 // address: left out, its id would pass for unpaid.
 func (p *Payments) payers(tx *transaction, out output) []uint32 {
-	if out.claimant != 0 || out.lacked || out.Script == p.homes[tx.treasury] {
+	if out.claimant != 0 || out.lacked || p.isHome(tx, out) {
 		return nil
 	}
 	askers := p.asked[out.Content]

@@ -38,6 +38,7 @@ func Write(to io.Writer, disk treasury.Remains, paid *Payments, records Records)
 	if err != nil {
 		return s, err
 	}
+	header.Earlier = succession.Lineage(paid.members)
 	open, err := claimTemplates(disk, paid)
 	if err != nil {
 		return s, err

@@ -101,7 +101,7 @@ func (g *group) spendElsewhere(script []byte, amount bitcoin.Amount) {
 }
 
 func (g *group) payments(foreign ...string) *salvage.Payments {
-	paid := must(salvage.ReadPayments(context.Background(), g, g.Group.Charter, foreign, func(int64) {}))
+	paid := must(salvage.ReadPayments(context.Background(), g, g.Group.Committee, foreign, func(int64) {}))
 	paid.Trusted = g.trusted
 	return paid
 }
@@ -205,7 +205,7 @@ func TestAPaymentThatTheLedgerLostIsNeitherConfirmedNorMadeAgain(t *testing.T) {
 func TestNothingIsSalvagedWhileATransactionIsUnconfirmed(t *testing.T) {
 	g := newGroup(latest)
 	g.mempool = 1
-	if _, err := salvage.ReadPayments(t.Context(), g, g.Group.Charter, nil, func(int64) {}); err == nil {
+	if _, err := salvage.ReadPayments(t.Context(), g, g.Group.Committee, nil, func(int64) {}); err == nil {
 		t.Error("the ledger was read")
 	}
 }

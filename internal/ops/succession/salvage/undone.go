@@ -19,7 +19,7 @@ func (p *Payments) ReadUndone(ctx context.Context, node ledger.Node, disk treasu
 		return nil
 	}
 	seen, lookalikes := map[bitcoin.TxID]bool{}, ledger.Lookalikes{}
-	err := ledger.EachEntry(ctx, node.Watch([]byte(p.homes[0])), p.head, func(e ledger.Entry) {
+	err := ledger.EachEntry(ctx, node.Watch([]byte(p.homes[0][0])), p.head, func(e ledger.Entry) {
 		lookalikes.Add(&e)
 		for _, d := range slices.Concat(e.Deposits, e.Lookalikes) { // no payment from a lookalike can be mined
 			for _, c := range d.Coins {
