@@ -43,8 +43,8 @@ var foundersWallet = []string{
 	"admin/shown.go", "api/deposits.go", "host/holder.go", "client/addresses.go", // addresses that are shown or claimed
 	"chain/search.go", "index/index.go", "live/live.go", // addresses that are watched
 	"payouts/admit.go", "plan/pay.go", "plan/state.go", // sizes of inputs, the last two in the old releases' plan
-	"salvage/check.go", "salvage/late.go", "salvage/move.go", "succession/treasuries.go",
-	"quorate/charter.go", "quorate/descriptors.go", "quorate/ledger_read.go", "quorate/read.go",
+	"salvage/check.go", "salvage/move.go", "succession/treasuries.go",
+	"quorate/charter.go", "quorate/descriptors.go", "quorate/read.go",
 	"quorate/salvage_signer.go",
 }
 

@@ -64,13 +64,13 @@ type Checked struct {
 // in the successor's charter is all that it takes to verify it. For later committees, see seats.go.
 func (s Statement) Sign(committee *charter.Committee, own *keys.Signer) []byte {
 	if committee.Era() == 0 {
-		b := s.append([]byte(statementMagic), committee.Charter.Wallet(), own.Wallet.Public())
+		b := s.append([]byte(statementMagic), committee.Wallet().At(0), own.Wallet.Public())
 		signature := own.Wallet.SignNote(noteOf(b))
 		return append(b, signature[:]...)
 	}
 	identity := own.Identity.Public().(ed25519.PublicKey)
 	seat, _ := committee.Member(identity)
-	b := s.append([]byte(seatedMagic), committee.Charter.Wallet(), seatKey(committee, max(seat, 0)))
+	b := s.append([]byte(seatedMagic), committee.Wallet().At(0), seatKey(committee, max(seat, 0)))
 	b = append(codec.AppendBytes(b, committee.Chain()), identity...)
 	return append(b, ed25519.Sign(own.Identity, noteOf(b))...)
 }

@@ -36,7 +36,7 @@ func (l *loop) informLedger(out replica.Effects) {
 func (s *Signer) vouch(t *tenure) {
 	if l, ok := s.cfg.Ledger.(ledger.Vouching); ok {
 		l.VouchAs(ledger.Member{
-			Witness: s.Charter().Wallet().WitnessScript(), ChainCode: s.Charter().ChainCode(), Key: t.secrets.Wallet,
+			Witness: t.committee.Wallet().At(0).WitnessScript(), ChainCode: s.Charter().ChainCode(), Key: t.secrets.Wallet,
 			Era: t.committee.Era(), Identities: t.committee.Identities(), Identity: t.secrets.Identity,
 			Wallets: t.committee.Wallet().Number(),
 			Refused: func(err error) {
