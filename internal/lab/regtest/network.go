@@ -104,7 +104,25 @@ func (n *Network) Join(ctx context.Context, nodes ...*Node) error {
 		}
 		node.joined = true
 	}
+	if err := n.awaitLinks(ctx); err != nil {
+		return err
+	}
 	return n.level(ctx)
+}
+
+// awaitLinks returns once both ends know of each link. A node announces a block only once, to the peers that it has then.
+func (n *Network) awaitLinks(ctx context.Context) error {
+	links := 0
+	for _, node := range n.Nodes {
+		if !node.joined {
+			continue
+		}
+		links++
+		if err := node.awaitPeers(ctx, 1); err != nil {
+			return err
+		}
+	}
+	return n.Nodes[0].awaitPeers(ctx, links)
 }
 
 // Isolate cuts a node off, so that it hears of no block or transaction.

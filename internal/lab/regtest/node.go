@@ -41,8 +41,10 @@ func (n *Network) newNode(program, name string) (*Node, error) {
 	dir, password := filepath.Join(n.dir, name), rand.Text()
 	config := filepath.Join(dir, "btcd.conf")
 	node := &Node{Endpoint: rpc.Endpoint{URL: "http://" + at[0], CookieFile: filepath.Join(dir, "cookie")}, peerAddress: at[1]}
+	// A btcd node answers the news of a block that it has by asking for later ones. If there are none, it gets no answer,
+	// and without --nostalldetect it drops that peer after 30 to 45 s.
 	node.process = local.NewProcess(name, filepath.Join(dir, "log"), "env", "HOME="+dir, program,
-		"--regtest", "--rejectnonstd", "--nodnsseed", "--nobanning", "--trickleinterval="+n.relay.String(), "--listen="+at[1],
+		"--regtest", "--rejectnonstd", "--nodnsseed", "--nobanning", "--nostalldetect", "--trickleinterval="+n.relay.String(), "--listen="+at[1],
 		"--miningaddr="+bitcoin.FormatAddress(bitcoin.Regtest, n.wallet.script),
 		"--notls", "--rpclisten="+at[0], "--datadir="+dir, "--logdir="+dir, "--configfile="+config)
 	n.processes = append(n.processes, node.process)
@@ -64,6 +66,17 @@ func (n *Node) Start(ctx context.Context) error {
 func (n *Node) Kill() error {
 	n.joined = false
 	return n.process.Kill()
+}
+
+// awaitPeers returns once the node has so many peers.
+func (n *Node) awaitPeers(ctx context.Context, want int) error {
+	return Await(ctx, func() error {
+		var peers []struct{}
+		if err := n.Call(ctx, &peers, "getpeerinfo"); err != nil || len(peers) == want {
+			return err
+		}
+		return fmt.Errorf("%s has %d peers, not %d", n.process.Name(), len(peers), want)
+	})
 }
 
 // Mine mines blocks, with the transactions of the mempool.
