@@ -155,17 +155,13 @@ func (w *Wallet) Of(treasury uint32, addresses bool) *Wallet {
 // inputScripts returns a function from the number of an input, counted through all the templates, to its witness script.
 func (w *Wallet) inputScripts(templates ...*Template) func(input int) []byte {
 	if !slices.ContainsFunc(templates, (*Template).marked) {
-		first := w.At(0)
-		return func(int) []byte { return first.witnessScript }
+		return func(int) []byte { return w.At(0).witnessScript }
 	}
 	places := make([]Place, 0, len(templates))
 	for _, t := range templates {
 		for _, in := range t.Inputs {
 			places = append(places, Place{t.Treasury, in.Address})
 		}
-	}
-	if w.deriver == nil { // each wallet has one address
-		return func(input int) []byte { return w.At(places[input].Wallet()).witnessScript }
 	}
 	scripts := w.deriver.witnessScripts(places, w.deriver.recentMarkers)
 	return func(input int) []byte { return scripts[input] }

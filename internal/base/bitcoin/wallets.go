@@ -57,7 +57,8 @@ func (t *Template) Wallets() (oldest, newest int) {
 	return min(oldest, newest), newest
 }
 
-// Next returns the group's wallet after w, which has these keys, by member. w must not be one treasury's: see [Wallet.Of].
+// Next returns the group's wallet after w, which has these keys, by member. w must have a [Wallet.Deriver], and not be
+// one treasury's: see [Wallet.Of].
 func (w *Wallet) Next(keys []PublicKey) (*Wallet, error) {
 	if w.Number() == MaxWallets-1 {
 		return nil, fmt.Errorf("a group can have only %d wallets", MaxWallets)
@@ -66,9 +67,7 @@ func (w *Wallet) Next(keys []PublicKey) (*Wallet, error) {
 	if err != nil {
 		return nil, err
 	}
-	if w.deriver != nil {
-		next.deriver = w.deriver.with(next.threshold, next.sortedKeys())
-	}
+	next.deriver = w.deriver.with(next.threshold, next.sortedKeys())
 	next.earlier = append(slices.Clip(w.earlier), w)
 	return next, nil
 }

@@ -210,7 +210,7 @@ func FuzzShares(f *testing.F) {
 
 func TestAFailingCollectorSoonStopsCostingTimeouts(t *testing.T) {
 	g := newGroup(0)
-	g.dead = NewRoster(7).pick(0, 5).first(1) // the order doesn't show it as absent
+	g.dead = NewRoster(7).pick(0, 5, order.Everyone(7)).first(1) // the order doesn't show it as absent
 	for n := range uint64(20) {
 		for _, c := range g.signers {
 			c.Plan(g.now, func(yield func(uint64, *bitcoin.Template) bool) {

@@ -32,7 +32,7 @@ func (c *Cosigner) Obstacle(now time.Time) (*Obstacle, time.Time) {
 	}
 	o := &Obstacle{TxID: e.template.ID()}
 	if e.have.Len() < c.Threshold {
-		o.Unsigned = c.roster.holders &^ e.have
+		o.Unsigned = e.batch.holders &^ e.have
 	} else if e.result.Verdict != ledger.Accepted {
 		o.Rejection = c.rejection
 	}

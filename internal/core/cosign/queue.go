@@ -41,7 +41,7 @@ type ownerQueue struct {
 	listed    bool            // in [schedule.queues]
 	behind    bool            // its last template's owner was
 	unsettled int             // templates, or requests where they share one
-	filling   *signingBatch   // the one that Plan is adding to
+	filling   []*signingBatch // those that Plan is adding to
 	waiting   []*signingBatch // not yet committed, or not yet in the window
 	turns     int             // at signing, if it is shared
 	inWindow  int             // inputs

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/order"
 	"quorate/internal/identity/charter"
 )
@@ -33,16 +34,38 @@ type Roster struct {
 	missed  []uint8 // it held no recent block of the signer
 	late    []uint8 // the signer's own slot was skipped
 	reports []LoadReport
-	holders order.Set // who has a key of the wallet
+	// holders says, by wallet, who can sign a template that spends from none older. Each set includes the one before.
+	holders [bitcoin.MaxWallets]order.Set
 }
 
 // NewRoster returns a roster on which every signer is present and idle.
 func NewRoster(size int) *Roster {
-	return &Roster{missed: make([]uint8, size), late: make([]uint8, size), reports: make([]LoadReport, size), holders: order.Everyone(size)}
+	r := &Roster{missed: make([]uint8, size), late: make([]uint8, size), reports: make([]LoadReport, size)}
+	for wallet := range r.holders {
+		r.holders[wallet] = order.Everyone(size)
+	}
+	return r
 }
 
-// Excuse leaves a signer that has no key of the wallet out of every signing set. Its shares count for nothing.
-func (r *Roster) Excuse(signer int) { r.holders = r.holders.Without(signer) }
+// Excuse leaves a signer out of the signing set of every template that spends from a wallet, or from an older one. Its shares
+// of those count for nothing.
+func (r *Roster) Excuse(signer, wallet int) {
+	for ; wallet >= 0; wallet-- {
+		r.holders[wallet] = r.holders[wallet].Without(signer)
+	}
+}
+
+// anyHolders returns who has a key of any wallet.
+func (r *Roster) anyHolders() order.Set { return r.holders[len(r.holders)-1] }
+
+// holdersOf returns who has the key of each of a template's inputs.
+func (r *Roster) holdersOf(t *bitcoin.Template) order.Set {
+	if r.holders[0] == r.anyHolders() {
+		return r.holders[0]
+	}
+	oldest, _ := t.Wallets()
+	return r.holders[oldest]
+}
 
 // Epoch records who had a recent block in an epoch, and whose own slot committed.
 func (r *Roster) Epoch(present, onTime order.Set) {
@@ -82,11 +105,11 @@ func (r *Roster) Absent() order.Set {
 type signingSet []int
 
 // pick ranks the signers for the batch with the given seed. Slow and late ones get less work.
-func (r *Roster) pick(seed uint64, threshold int) signingSet {
+func (r *Roster) pick(seed uint64, threshold int, holders order.Set) signingSet {
 	dice := rand.NewPCG(seed, 0)
 	absent := r.Absent()
 	// Where all have work in hand, nobody runs dry, and an even mix keeps each queue level among them.
-	turns := rotation + r.least(r.holders&^absent).Backlog/2
+	turns := rotation + r.least(holders&^absent).Backlog/2
 	c, score := make(signingSet, len(r.missed)), make([]time.Duration, len(r.missed))
 	for signer := range c {
 		c[signer] = signer
@@ -96,11 +119,11 @@ func (r *Roster) pick(seed uint64, threshold int) signingSet {
 			score[signer] += 2 * MaxReported
 		}
 	}
-	c = slices.DeleteFunc(c, func(signer int) bool { return !r.holders.Has(signer) })
+	c = slices.DeleteFunc(c, func(signer int) bool { return !holders.Has(signer) })
 	slices.SortStableFunc(c, func(a, b int) int { return cmp.Compare(score[a], score[b]) })
 
 	// The collector is any that suits, so that claiming to be idle doesn't win the post.
-	suitable := r.near(r.holders &^ absent)
+	suitable := r.near(holders &^ absent)
 	for _, preferred := range []order.Set{r.punctual(), c.first(threshold), r.keepingUp(c.first(threshold))} {
 		suitable = cmp.Or(suitable&preferred, suitable)
 	}
@@ -159,7 +182,7 @@ func (r *Roster) Reach(n int) time.Duration {
 // Backlog returns the signing backlog that n of the signers that are present are within: that of the slowest
 // whom a transaction can't do without. A report of [MaxReported] is a returning signer's, and no sign of load.
 func (r *Roster) Backlog(n int) time.Duration {
-	backlogs := r.backlogs(r.holders &^ r.Absent())
+	backlogs := r.backlogs(r.anyHolders() &^ r.Absent())
 	if backlogs = slices.DeleteFunc(backlogs, func(b time.Duration) bool { return b >= MaxReported }); len(backlogs) < n {
 		return 0
 	}

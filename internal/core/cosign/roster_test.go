@@ -10,7 +10,7 @@ import (
 
 func TestCollectorsThatAreCutOffCostNoTimeout(t *testing.T) {
 	g := newGroup(batchSize)
-	deaf := NewRoster(7).pick(0, 5).first(3)
+	deaf := NewRoster(7).pick(0, 5, order.Everyone(7)).first(3)
 	for self, c := range g.signers {
 		if c.SetCutOff(deaf); deaf.Has(self) {
 			for peer := range order.Everyone(7).All() {
@@ -27,10 +27,10 @@ func TestCollectorsThatAreCutOffCostNoTimeout(t *testing.T) {
 func TestSignersWithoutAKeyCostNoTimeout(t *testing.T) {
 	g := newGroup(0)
 	g.committed = batchSize
-	keyless := NewRoster(7).pick(0, 5).first(2)
+	keyless := NewRoster(7).pick(0, 5, order.Everyone(7)).first(2)
 	for _, c := range g.signers {
 		for signer := range keyless.All() {
-			c.roster.Excuse(signer)
+			c.roster.Excuse(signer, bitcoin.MaxWallets-1)
 		}
 		c.Plan(g.now, func(yield func(uint64, *bitcoin.Template) bool) {
 			for n := range uint64(batchSize) {
@@ -81,7 +81,7 @@ func TestWithTwoGoneTheFurthestBehindDoNotCollect(t *testing.T) {
 		}
 		var collectors order.Set
 		for seed := range uint64(200) {
-			set := r.pick(seed, 5)
+			set := r.pick(seed, 5, order.Everyone(7))
 			if collectors |= set.first(1); set.first(5) != five {
 				t.Fatalf("%s: %v sign", name, set[:5])
 			}

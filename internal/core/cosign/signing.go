@@ -151,6 +151,7 @@ func (q *ownerQueue) takeJob(inputs int) *Job {
 }
 
 // Signed takes the signer's own signatures for a job, in the order of its items, and when the worker finished them.
+// Those of an item are nil if a key was not loaded. The batch's next timeout asks for them again.
 func (c *Cosigner) Signed(signedAt time.Time, job *Job, signatures []Signatures) {
 	if job == c.resigning {
 		c.resigned(signatures)

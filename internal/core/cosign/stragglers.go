@@ -32,6 +32,9 @@ func (c *Cosigner) answer(peer int, share Share) {
 	if !inFlight || share.Number >= c.committed || len(share.Signatures) != len(template.Inputs) {
 		return
 	}
+	if holders := c.roster.holdersOf(template); !holders.Has(c.Self) || !holders.Has(peer) {
+		return
+	}
 	s := c.sought[share.Number]
 	if s == nil {
 		if s = (&sought{template: template}); c.sought == nil {

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/uptime"
 	"quorate/internal/core/group"
 	"quorate/internal/core/treasury"
@@ -18,6 +19,8 @@ type Config struct {
 	// earlier one, the replica opens [Replica.Leaving].
 	*charter.Committee
 	Identity ed25519.PrivateKey // a member's, in the disk's era
+	// HasKey reports whether the caller can sign with a wallet key by now. Nil stands for all.
+	HasKey func(bitcoin.PublicKey) bool
 	// Incarnation must be random at every start. It tells this run's blocks and questions from those of
 	// an earlier run, which an old disk may have forgotten.
 	Incarnation uint64

@@ -26,6 +26,7 @@ type closing struct {
 	follower   *follow.Follower
 	marks      *marks
 	milestones *milestones
+	coming     coming // see wallets.go
 }
 
 // attestable is [follow.Follower.Attestable], within the invariant.
@@ -43,6 +44,9 @@ func (c *closing) attestable() (position uint64, pledge follow.Noticed) {
 func (c *closing) owesReady() bool {
 	s := c.plan.Status()
 	if !s.Closing.Voted || s.Closing.HasReady(c.self) {
+		return false
+	}
+	if key, ledger := c.awaits(); key || ledger {
 		return false
 	}
 	if c.full { // beginning an era takes some room

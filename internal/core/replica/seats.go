@@ -1,17 +1,20 @@
 package replica
 
 import (
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/invariant"
 	"quorate/internal/core/cosign"
 	"quorate/internal/identity/charter"
 )
 
-// newRoster returns a roster that calls only on the members that hold a key of the wallet.
+// newRoster returns a roster that calls only on the members that hold the wallets which a template spends from.
 func newRoster(c *charter.Committee) *cosign.Roster {
 	roster := cosign.NewRoster(c.Charter.Size())
 	for member := range c.Charter.Size() {
-		if !c.Holds(member, 0) {
-			roster.Excuse(member)
+		if c.Holds(member, c.Wallet().Number()) {
+			roster.Excuse(member, c.Oldest(member)-1)
+		} else {
+			roster.Excuse(member, bitcoin.MaxWallets-1)
 		}
 	}
 	return roster

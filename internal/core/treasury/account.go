@@ -46,6 +46,7 @@ type account struct {
 	events  *eventLog  `state:"shared"`
 	books   *books     `state:"shared"`
 	roster  *roster    `state:"shared"`
+	wallets *wallets   `state:"shared"`
 }
 
 // Every treasury's number is one that a pool can have.
@@ -69,6 +70,7 @@ func (a *account) begin(s *paged.Store, g *group, n uint32, book *rules.Book) {
 		booked:    paged.NewInlineQueue(s, ownKey(spaceStatements, 2, n), &stepFormat),
 		charter:   g.charter, wallet: walletOf(g.committee, n, book.Policy()),
 		agreed: &g.agreement, doubts: &g.doubts, records: &g.records, flights: &g.flights, events: &g.events, books: &g.books, roster: &g.roster,
+		wallets: &g.wallets,
 	}
 	if n == 0 {
 		a.unassigned = newUnassigned(s)
@@ -78,7 +80,7 @@ func (a *account) begin(s *paged.Store, g *group, n uint32, book *rules.Book) {
 
 // walletOf prices all inputs alike. Treasury 0's are cheaper, until it has deposit addresses.
 func walletOf(c *charter.Committee, n uint32, p *charter.Policy) *wallet.Wallet {
-	return wallet.New(c.Wallet().Of(n, p.Addresses > 0))
+	return wallet.Of(c.Wallet(), n, p.Addresses > 0)
 }
 
 // bearsPricesUnder reports whether [account.slack] would hold at the prices that go with another policy.
@@ -98,6 +100,9 @@ func (a *account) busy() bool { return a.backlog.more || a.backlog.reviewing() }
 // deposit adds a coin that the ledger has confirmed.
 func (a *account) deposit(c bitcoin.Coin, from ledger.Origin) {
 	a.pool.Deposit(c)
+	if a.wallets.latest > 0 {
+		a.wallets.count(c.Wallet(), c.Amount, +1)
+	}
 	a.noteDeposit(&c, from)
 	a.totals.Deposits++
 	a.totals.Deposited += c.Amount
@@ -180,10 +185,18 @@ func (a *account) resume(n uint64, f *flight) {
 func (a *account) unspentOutputs(f *flight, spent uint64) iter.Seq2[int, bitcoin.Amount] {
 	return func(yield func(int, bitcoin.Amount) bool) {
 		for i, o := range f.Outputs[f.firstOwn():] {
-			if spent>>i&1 == 0 && a.wallet.Owns(o.Script) && !yield(i, o.Amount) {
+			if spent>>i&1 == 0 && a.wallet.OwnedIn(int(f.wallet), o.Script) && !yield(i, o.Amount) {
 				return
 			}
 		}
+	}
+}
+
+// own says whose template n is, and in which wallets its coins lie.
+func (a *account) own(n uint64, f *flight) {
+	f.Treasury = a.number
+	if a.wallets.latest > 0 {
+		f.wallet, f.firstWallet = uint8(a.wallets.of(n)), uint8(max(a.wallet.Find(f.Outputs[0].Script), 0))
 	}
 }
 

@@ -74,7 +74,7 @@ func (t *Treasury) objectionToAmend(change charter.Change) *request.Error {
 // countReady notes whether the era ends with this epoch. It comes before the epoch's changes of rules, so that no repeal
 // takes effect in an epoch that ends the era.
 //
-// A seat changes only once the members that stay could carry on by themselves. Until then payments go on.
+// Keys change only once the members that stay could carry on by themselves. Until then payments go on.
 func (t *Treasury) countReady(in []Input, out *Outcome) {
 	g := t.group()
 	before := g.closing
@@ -88,7 +88,7 @@ func (t *Treasury) countReady(in []Input, out *Outcome) {
 		}
 	}
 	quorum := bits.OnesCount32(after.ready) >= t.charter.Quorum()
-	if quorum && (before.Replaces == nil || g.carriesOn(before.Replaces.Seat(), after.ready)) {
+	if quorum && (before.Replaces == nil || g.carriesOn(before.Replaces, after.ready)) {
 		out.EndsEra, out.Replaces = true, before.Replaces
 		after = Closing{Amended: before.Amended}
 	}

@@ -44,6 +44,8 @@ type flight struct {
 	payee  [1]payee
 
 	kind             kind
+	wallet           uint8  // the group's latest when it was planned, which takes its change
+	firstWallet      uint8  // that of its first output, if that is the treasury's: a request can pay an earlier wallet
 	payer            string // the requester's qualified name
 	bitcoin.Template        // never changed, since other goroutines read it
 
@@ -297,7 +299,16 @@ func (fs *flights) Spend(ref pool.Ref) bitcoin.Coin {
 
 func (f *flight) coin(output int) bitcoin.Coin {
 	output += f.firstOwn()
-	return bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: f.txid, Index: uint32(output)}, Amount: f.Outputs[output].Amount}
+	home := bitcoin.Place{}.In(f.walletOf(output))
+	return bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: f.txid, Index: uint32(output)}, Address: home.Index, Amount: f.Outputs[output].Amount}
+}
+
+// walletOf is for an output to the treasury.
+func (f *flight) walletOf(vout int) int {
+	if vout == 0 {
+		return int(f.firstWallet)
+	}
+	return int(f.wallet)
 }
 
 func (p *flightPage) setTxID(i int, txid bitcoin.TxID) {

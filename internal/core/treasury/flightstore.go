@@ -56,6 +56,7 @@ func (fs *flights) save(dst []byte, members int) []byte {
 }
 
 // A template is stored as its treasury, kind, sequence, lock time and requests, its inputs, and the amounts of its other outputs.
+// Its number says which wallet takes those: see wallets.go.
 // Only one that an earlier plan made has a lock time. A sweep also has its script, since a later vote can name another.
 func appendTemplates(dst []byte, held []flight) []byte {
 	for i := range held {
@@ -135,12 +136,18 @@ func (t *Treasury) readTemplate(r *codec.Reader, n uint64) {
 		last += step
 		requests = append(requests, t.group().records.get(last))
 	}
-	script := a.wallet.Script()
+	script := a.wallet.Home(a.wallets.of(n))
 	if k == kindSweep {
 		script = slices.Clone(r.Bytes(bitcoin.MaxScript))
 	}
 	f := t.group().flights.build(n, k, requests, bitcoin.ReadCoins(r, wallet.MaxInputs), script, readList(r, maxOutputs, 1, bitcoin.ReadSum))
-	if f.Treasury, f.Sequence, f.LockTime = a.number, sequence, lockTime; len(requests) > 0 {
+	if len(f.Outputs) == 0 {
+		r.Fail("template %d has no output", n)
+		return
+	}
+	a.own(n, f)
+	f.Sequence, f.LockTime = sequence, lockTime
+	if len(requests) > 0 {
 		f.payer = a.rules.Qualified(requests[0].requester)
 	}
 	t.group().flights.page(n).setTxID(int(n%flightsInPage), f.ID())

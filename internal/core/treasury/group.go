@@ -20,6 +20,7 @@ type group struct {
 
 	cautious cautious
 	closing  Closing
+	wallets  wallets
 	windows  windows
 	rollCall rollCall
 
@@ -96,7 +97,7 @@ func (g *group) end() {
 // busy is the group's part of [Treasury.Busy].
 func (g *group) busy() bool {
 	return len(g.chain.marks) > 1 || g.feed.more || g.gate.version < g.gate.agreed ||
-		len(g.ringing()) > 0 || g.anyOverdue() || g.spreadsEnding() || g.roster.busy() || g.windows.unseen > 0
+		len(g.ringing()) > 0 || g.anyOverdue() || g.spreadsEnding() || g.roster.busy() || g.windows.unseen > 0 || g.wallets.uncounted > 0
 }
 
 // save writes the pages that have changed, and appends the rest of the state to the head page.
@@ -109,6 +110,7 @@ func (g *group) save(head []byte) []byte {
 	if g.has(uptimeOnly) {
 		g.windows.save(g.records.store)
 	}
+	g.wallets.save(g.records.store)
 	g.books.save(g.records.store)
 	head = appendNumbers(head, g.records.count, g.flights.next, g.flights.paid, g.epoch)
 	head = g.gate.append(g.chain.append(g.market.append(head)))
@@ -140,5 +142,6 @@ func (g *group) load(head *codec.Reader) {
 	g.checkTimer.load(g.records.store, g.charter.Size())
 	g.cautious.load(g.records.store)
 	g.closing.load(g.records.store)
+	g.wallets.load(g.records.store)
 	g.loadBooks()
 }

@@ -143,7 +143,7 @@ func (w *town) step() {
 	}
 	w.twin.Next()
 	w.disturb(in)
-	if !reflect.DeepEqual(w.twin.Run(in), out) || w.twin.Vote() != w.Vote() || w.twin.Overview() != w.Overview() {
+	if !reflect.DeepEqual(w.twin.Run(in), out) || w.twin.Vote() != w.Vote() || !reflect.DeepEqual(w.twin.Overview(), w.Overview()) {
 		w.t.Fatalf("the twins differ at epoch %d", w.Epoch)
 	}
 	if w.Epoch%50 == 0 {

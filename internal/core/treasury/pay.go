@@ -73,7 +73,7 @@ func netValue(coins []bitcoin.Coin, price pool.Price) (net bitcoin.Amount) {
 func (a *account) addTemplate(k kind, rate bitcoin.Amount, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) {
 	invariant.Assert(a.nodesTake(rate), "no template pays less than the nodes' floor")
 	f, n := a.flights.add(k, requests, inputs, a.scriptFor(k), own)
-	f.Treasury = a.number
+	a.own(n, f)
 	if a.flying.add(f, +1); k == kindPayment {
 		f.payer = a.rules.Qualified(requests[0].requester)
 	} else if k == kindSweep {
@@ -90,6 +90,9 @@ func (a *account) addTemplate(k kind, rate bitcoin.Amount, requests []record, in
 	}
 	if err := a.wallet.Check(&f.Template, fee, rate); err != nil {
 		panic(fmt.Sprintf("treasury: the ledger would reject template %d, since %v: %v", n, err, f.Template))
+	}
+	if a.wallets.latest > 0 {
+		a.countTemplate(f)
 	}
 	a.totals.Templates++
 	a.totals.Inputs += uint64(len(inputs))

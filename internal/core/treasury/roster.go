@@ -41,6 +41,7 @@ const (
 	partCautious = partArrivals + 8
 	partClosing  = partArrivals + 9
 	partVacated  = partArrivals + 20
+	partWallets  = partArrivals + 21
 )
 
 var rosterKey = paged.Key{Space: spaceRoster, Part: partRoster}
@@ -175,6 +176,10 @@ type Overview struct {
 	Totals             Totals
 	Waiting, Held      uint64 // requests, as in [Summary]
 	InFlight           uint64 // templates
+
+	// Wallets is nil until the group has several. The first one's is too low while Counting, for a few epochs after that.
+	Wallets  []Holding
+	Counting bool
 }
 
 // Treasuries returns how many the group has ever had. They are numbered from 0.
@@ -186,5 +191,6 @@ func (t *Treasury) Overview() Overview {
 	return Overview{
 		Treasuries: r.count, Paused: uint32(r.sums.paused), GroupPaused: r.rules.Peek().Paused(), GroupClosed: r.closed(),
 		Totals: r.sums.totals, Waiting: r.sums.waiting, Held: r.sums.held, InFlight: t.group().flights.count,
+		Wallets: t.group().wallets.list(), Counting: t.group().wallets.uncounted > 0,
 	}
 }

@@ -23,39 +23,57 @@ func (t *Treasury) objectionToReplace(p *charter.Replacement) *request.Error {
 	if err := g.committee.Check(p); err != nil {
 		return request.Errorf(request.CodeInvalidApproval, "change", "%v", err)
 	}
-	if p.NewWallet || p.Newcomer == nil {
-		return request.Errorf(request.CodeInvalidApproval, "change", "this program can't change wallets")
-	}
-	var heard uint32
 	var silent []string
 	for member, card := range g.committee.Members() {
-		if g.heard(member) {
-			heard |= 1 << member
-		} else if member != p.Seat() {
+		if !g.heard(member) && member != p.Seat() {
 			silent = append(silent, card.Name)
 		}
 	}
-	if !g.carriesOn(p.Seat(), heard) {
+	if !g.carriesOn(p, g.heardSet()) {
 		return request.Errorf(request.CodeInvalidApproval, "change",
 			"this change would stop payments, since too few of the other signers are at work; bring back or replace %s first", strings.Join(silent, " or "))
 	}
 	return nil
 }
 
-// carriesOn reports whether some members could order and sign payments once a seat has changed. They must do without the
-// newcomer, who may never come, unless the group can never do without that seat.
-func (g *agreement) carriesOn(seat int, members uint32) bool {
-	c := g.committee
-	var holders uint32
-	for _, member := range c.Holders(0) {
-		holders |= 1 << member
+// carriesOn reports whether some members could order and sign payments once a replacement has taken effect. They must do without
+// any newcomer, who may never come, unless the group can never do without that seat.
+func (g *agreement) carriesOn(p *charter.Replacement, members uint32) bool {
+	c, next := g.committee, g.committeeAfter(p)
+	stay := uint32(1<<c.Charter.Size() - 1)
+	if p.Newcomer != nil {
+		stay &^= 1 << p.Newcomer.Seat
 	}
-	stay := uint32(1<<c.Charter.Size()-1) &^ (1 << seat)
 	enough := func(among uint32, needed int) bool {
 		return bits.OnesCount32(members&among) >= min(needed, bits.OnesCount32(among))
 	}
-	missed := c.Holds(seat, 0) && g.heard(seat) // otherwise no payment rests on the leaver's signature, and its heir may bring the key back
-	return enough(stay, c.Charter.Quorum()) && (!missed || enough(stay&holders, c.Charter.Threshold))
+	for wallet := range c.Wallets() {
+		// Unless a holder at work drops out, the change costs no signature, and a newcomer may bring a key back.
+		holders := holdersOf(next, wallet) & stay
+		if missed := holdersOf(c, wallet) & g.heardSet() &^ holders; missed != 0 && !enough(holders, c.Charter.Threshold) {
+			return false
+		}
+	}
+	return enough(stay, c.Charter.Quorum())
+}
+
+func holdersOf(c *charter.Committee, wallet int) (set uint32) {
+	for member := range c.Charter.Size() {
+		if c.Holds(member, wallet) {
+			set |= 1 << member
+		}
+	}
+	return set
+}
+
+// heardSet returns the members that are at work.
+func (g *agreement) heardSet() (set uint32) {
+	for member := range g.charter.Size() {
+		if g.heard(member) {
+			set |= 1 << member
+		}
+	}
+	return set
 }
 
 // vacate comes after the last epoch has taken in the leaver's blocks. amended is [Closing.Amended].

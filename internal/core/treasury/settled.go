@@ -193,9 +193,9 @@ func (a *account) sumOf(n uint64, s *settlement) paidSum {
 	return sum
 }
 
-// paidAway is a request's amount, unless it pays the address that takes change.
+// paidAway is a request's amount, unless its template counted that as change.
 func (a *account) paidAway(r record) bitcoin.Amount {
-	if a.wallet.Owns(r.script) {
+	if a.wallet.OwnedIn(a.wallets.of(r.template()), r.script) {
 		return 0
 	}
 	return r.amount

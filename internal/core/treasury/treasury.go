@@ -24,6 +24,7 @@
 //	plan.go      admitted requests get templates (pay.go), alone or together (shared.go)
 //	upkeep.go    coins are split and merged, so that requests needn't wait, even for a larger one (overtake.go)
 //	close.go     a closed group's coins go to its successor, which began with its ids (inherit.go)
+//	wallets.go   an era's last epoch begins a new wallet, which takes all later change
 //	horizon.go   old records pass out of the plan's reach
 //
 // waiting.go has the life of a request, from its admission to its template. books.go has times, fees and statements.
@@ -72,7 +73,7 @@ type Outcome struct {
 	Amended    []uint32             // the treasuries that it created, or whose rules got a new version
 	Amendments []Amendment          // for the log; the books date them once the epoch is committed
 	EndsEra    bool                 // the caller applies no further epoch of this era
-	Replaces   *charter.Replacement // with EndsEra, if the next era begins with a seat changed
+	Replaces   *charter.Replacement // with EndsEra, if the next era begins with keys changed
 }
 
 // Applied is an entry of the ledger's feed that has taken effect.
@@ -161,6 +162,9 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 	t.planAll()
 	out.Planned.To = t.group().flights.next
 	t.group().nameTemplates(out.Planned)
+	if out.Replaces != nil && out.Replaces.NewWallet {
+		t.beginWallet(out.Replaces)
+	}
 	t.rest()
 	t.moveHorizon(t.Requests() - recorded)
 	t.group().end()

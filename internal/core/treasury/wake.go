@@ -38,6 +38,7 @@ func (t *Treasury) wake(n uint32) *account {
 	a := box.Get()
 	if a.woken != a.agreed.epoch {
 		t.group().roster.sums.add(a, -1)
+		a.joinCensus()
 		a.followSetBacks()
 		a.followFloor()
 		a.woken, a.ready = a.agreed.epoch, false
@@ -65,6 +66,7 @@ func (t *Treasury) wakeListed(in []Input, out *Outcome) {
 	t.wakeFrom(later, min(r.unrated, ratingTurn))
 	t.mendStranded()
 	t.seeWindows()
+	t.takeCensus()
 	t.enactDue(r.rules.Get(), out)
 	t.spreadEnding()
 	for _, a := range t.awake {

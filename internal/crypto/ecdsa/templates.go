@@ -16,24 +16,29 @@ type Wallet interface {
 }
 
 // SignTemplates returns the signature of each input of each template.
+func (s *Signer) SignTemplates(wallet Wallet, templates []*bitcoin.Template) []bitcoin.Signature {
+	return s.Sign(checkedHashes(s.alarm, wallet, templates))
+}
+
+// checkedHashes returns the signature hash of each input of each template.
 //
 // All signers and the simulated ledger hash with one kernel, so they would agree on a wrong hash.
 // One template of every call is therefore hashed by crypto/sha256 too, and all are after an alarm.
-func (s *Signer) SignTemplates(wallet Wallet, templates []*bitcoin.Template) []bitcoin.Signature {
-	if len(templates) > 1 && s.alarm.Cause() == nil {
+func checkedHashes(alarm *Alarm, wallet Wallet, templates []*bitcoin.Template) [][32]byte {
+	if len(templates) > 1 && alarm.Cause() == nil {
 		hashes := wallet.SigHashesOfAll(templates)
 		sample, first := rand.IntN(len(templates)), 0
 		for _, t := range templates[:sample] {
 			first += len(t.Inputs)
 		}
 		if want := wallet.SigHashes(nil, templates[sample]); slices.Equal(hashes[first:][:len(want)], want) {
-			return s.Sign(hashes)
+			return hashes
 		}
-		s.alarm.Raise(errHashes)
+		alarm.Raise(errHashes)
 	}
 	var hashes [][32]byte
 	for _, t := range templates {
 		hashes = wallet.SigHashes(hashes, t)
 	}
-	return s.Sign(hashes)
+	return hashes
 }

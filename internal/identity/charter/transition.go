@@ -220,6 +220,8 @@ func (c *Committee) makeWallet() (err error) {
 	switch {
 	case !changed:
 		return errors.New("the new wallet would have the same keys as the present one; bring a card with a new wallet key")
+	case c.wallet.Deriver() == nil:
+		return fmt.Errorf("a group of %d members has room for only one address, so new wallet keys need a succession", len(c.members))
 	case c.wallet.Number() == bitcoin.MaxWallets-1:
 		return fmt.Errorf("the group has had %d wallets, which is the most; seats can still change, and new wallet keys need a succession", bitcoin.MaxWallets)
 	}

@@ -33,7 +33,7 @@ const (
 type Signer struct {
 	Identity ed25519.PrivateKey
 	Wallet   bitcoin.PrivateKey // the one on its card
-	// Older are its other wallet keys, with which it spends from the group's earlier wallets.
+	// Older are its other wallet keys, such as those of the group's earlier wallets.
 	Older []bitcoin.PrivateKey
 	// For is the fingerprint of the running group that the keys were made to join, and zero in a founder's. It tells a
 	// newcomer that waits for its seat from an operator who has named the wrong file.
@@ -58,6 +58,16 @@ func (s *Signer) Member(name string) charter.Member {
 // WalletKeys returns the one on its card, and then the older ones.
 func (s *Signer) WalletKeys() []bitcoin.PrivateKey {
 	return append([]bitcoin.PrivateKey{s.Wallet}, s.Older...)
+}
+
+// FirstKey returns its key in the charter's own wallet, which names the group. If it has none, it returns the one on its card.
+func (s *Signer) FirstKey(c *charter.Charter) (_ bitcoin.PrivateKey, ok bool) {
+	for _, k := range s.WalletKeys() {
+		if c.InWallet(k.Public()) {
+			return k, true
+		}
+	}
+	return s.Wallet, false
 }
 
 // Consent returns the card that all the keys have signed for a running group.

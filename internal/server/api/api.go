@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/access"
 	"quorate/internal/core/order"
 	"quorate/internal/core/plan"
@@ -34,6 +35,7 @@ type Group interface {
 	Committee() *charter.Committee
 	EraEnded() bool
 	Newcomers() []ed25519.PublicKey
+	WalletKeys() []bitcoin.PublicKey
 	Keys() *access.Keys
 	Submit(ctx context.Context, b *request.Batch) ([]request.Answer, error)
 	Lookup(ctx context.Context, refs []request.Ref) ([]request.Record, error)

@@ -3,6 +3,7 @@ package api
 import (
 	"encoding/hex"
 	"math"
+	"slices"
 
 	"quorate/internal/server/api/wire"
 )
@@ -23,5 +24,9 @@ func eras(c *call) error {
 	for _, identity := range c.group.Newcomers() {
 		out.Newcomers = append(out.Newcomers, hex.EncodeToString(identity))
 	}
+	for _, key := range c.group.WalletKeys() {
+		out.WalletKeys = append(out.WalletKeys, key.String())
+	}
+	slices.Sort(out.WalletKeys)
 	return c.answerAlone(out)
 }

@@ -648,6 +648,7 @@ paths:
                   era: { type: integer, format: int64, description: The era with which the latest members took their seats; 0 for the founders. }
                   chain: { type: string, format: byte, description: The content of a file charter.eras. }
                   newcomers: { type: array, items: { type: string }, description: "The identities, in hex, with which this signer waits for a seat." }
+                  wallet_keys: { type: array, items: { type: string }, description: "The public wallet keys, in hex, with which this signer can sign." }
         default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/approvals:
     parameters:

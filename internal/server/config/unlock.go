@@ -4,7 +4,12 @@ import (
 	"crypto/ed25519"
 	"encoding/pem"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/infile"
 	"quorate/internal/identity/keys"
 )
@@ -12,6 +17,25 @@ import (
 // LaterKeyName is the name that a fleet gives the key file of an identity that is no founder's.
 func LaterKeyName(treasury string, identity ed25519.PublicKey) string {
 	return fmt.Sprintf("%s.%x.key", treasury, []byte(identity[:4]))
+}
+
+const walletInfix = ".wallet-"
+
+// WalletKeyName returns the path of the file beside a signer's keys that holds one further wallet key.
+func WalletKeyName(keyFile string, key bitcoin.PublicKey) string {
+	return fmt.Sprintf("%s%s%x.key", strings.TrimSuffix(keyFile, ".key"), walletInfix, key[1:5])
+}
+
+// WalletFiles lists the files that [WalletKeyName] names. A signer loads them all along with its keys.
+func WalletFiles(keyFile string) (files []string) {
+	dir, prefix := filepath.Split(strings.TrimSuffix(keyFile, ".key") + walletInfix)
+	beside, _ := os.ReadDir(filepath.Clean(dir)) // reading the keys themselves fails with the reason
+	for _, file := range beside {
+		if name := file.Name(); strings.HasPrefix(name, prefix) && strings.HasSuffix(name, ".key") {
+			files = append(files, filepath.Join(dir, name))
+		}
+	}
+	return files
 }
 
 // Lock returns the source of the passphrase. Keep it for later reloads: it
@@ -56,14 +80,13 @@ func (c *Config) UnlockAll(s Seat, lock *keys.Lock) ([]*keys.Signer, error) {
 
 func (c *Config) unlock(s Seat, file, setting string, lock *keys.Lock) (*keys.Signer, error) {
 	setting = s.table + setting
-	text, err := infile.Read(file)
-	if err != nil {
+	if err := c.checkEncrypted(file); err != nil {
 		return nil, c.file.Errorf(setting, "%w", err)
 	}
-	if block, _ := pem.Decode(text); block != nil && !keys.IsEncrypted(text) && !c.plainKeys {
-		return nil, c.file.Errorf(setting, "%s is not encrypted; only a throwaway cluster should set plain_keys = true", file)
-	}
 	k, err := keys.Load(file, lock)
+	if err == nil {
+		err = c.addWallets(k, WalletFiles(file), lock)
+	}
 	if err != nil {
 		return nil, c.file.Errorf(setting, "%w", err)
 	}
@@ -71,4 +94,31 @@ func (c *Config) unlock(s Seat, file, setting string, lock *keys.Lock) (*keys.Si
 		return nil, c.file.Errorf(setting, "%s holds the keys of no member of treasury %s; a newcomer makes its keys with 'quorate keygen signer --for' and that charter", file, s.Name)
 	}
 	return k, nil
+}
+
+// addWallets gives a signer's keys the wallet keys in some files.
+func (c *Config) addWallets(k *keys.Signer, files []string, lock *keys.Lock) error {
+	for _, file := range files {
+		if err := c.checkEncrypted(file); err != nil {
+			return err
+		}
+		wallets, err := keys.LoadWallets(file, lock)
+		if err != nil {
+			return err
+		}
+		for _, wallet := range wallets {
+			if !slices.Contains(k.WalletKeys(), wallet) {
+				k.Older = append(k.Older, wallet)
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Config) checkEncrypted(file string) error {
+	text, err := infile.Read(file)
+	if block, _ := pem.Decode(text); block != nil && !keys.IsEncrypted(text) && !c.plainKeys {
+		return fmt.Errorf("%s is not encrypted; only a throwaway cluster should set plain_keys = true", file)
+	}
+	return err
 }

@@ -142,8 +142,8 @@ func (h *host) watch(g group, log *slog.Logger) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	defer h.reapSoon()
-	if g.seat.Charter.InWallet(g.keys.Wallet.Public()) {
-		go keepNoted(ctx, g.node, g.seat.Charter, g.keys.Wallet, log)
+	if key, ok := g.keys.FirstKey(g.seat.Charter); ok {
+		go keepNoted(ctx, g.node, g.seat.Charter, key, log)
 	}
 	go h.poller.keepPolling(ctx, g.signer, func(c *charter.Committee) []string {
 		return cmp.Or(h.groups.get(c.Charter.Address()).seat.Treasury, g.seat.Treasury).URLs(c) // as of the last reload
@@ -237,7 +237,7 @@ func (h *host) reload(configFile, data string) error {
 			dropped = append(dropped, g)
 			continue
 		}
-		rekeyed := added[i].KeyFile != g.seat.KeyFile || added[i].NextKeyFile != ""
+		rekeyed := added[i].KeyFile != g.seat.KeyFile || added[i].NextKeyFile != "" || len(config.WalletFiles(g.seat.KeyFile)) > 0
 		g.seat = added[i]
 		if rekeyed {
 			if err := g.unlock(c, h.lock); err != nil {

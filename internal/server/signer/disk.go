@@ -182,5 +182,6 @@ func (s *Signer) replicaConfig(d *disk) replica.Config {
 	return replica.Config{
 		Committee: d.committee, Identity: d.secrets.Identity, Incarnation: rand.Uint64(), Backup: d.backup, Uptime: uptime.Now,
 		Workers: runtime.NumCPU(), Limits: replica.DefaultLimits(), Filters: d.filters, Log: s.cfg.Log, LiftHalt: d.lifted,
+		HasKey: s.members.wallets.Has,
 	}
 }

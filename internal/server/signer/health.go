@@ -29,6 +29,7 @@ type Health struct {
 	VectorSigning    bool   // it is in use
 	VectorSignatures uint64 // inputs signed by it in this run
 	SigningAlarm     string // why a check of its own signatures failed, if one ever has
+	WalletWarning    string // if it lacks a wallet key, or holds a new wallet back
 
 	DiskWarning string // it is slow, it holds the backup too, or it or the ledger node's is running out of room
 	LedgerLow   bool   // the ledger node's disk is
@@ -159,7 +160,8 @@ func (l *loop) describe(now time.Time) Health {
 	if shared := l.cfg.BackupShared; shared != nil && shared.Load() {
 		h.DiskWarning = strings.TrimPrefix(h.DiskWarning+"; "+BackupSharedWarning, "; ")
 	}
-	h.VectorSigning, h.VectorSignatures = l.wallet.Vector(), l.wallet.VectorSignatures()
+	h.WalletWarning = l.walletWarning()
+	h.VectorSigning, h.VectorSignatures = l.members.wallets.Vector(), l.members.wallets.VectorSignatures()
 	if cause := l.cfg.SigningAlarm.Cause(); cause != nil {
 		h.SigningAlarm = cause.Error()
 	}

@@ -13,6 +13,9 @@ func (l *loop) paceLedger() {
 	if !ok || status == nil {
 		return
 	}
+	if preparing, ok := paced.(ledger.Preparing); ok {
+		preparing.Expect(l.replica.NextWallet())
+	}
 	var err error
 	paced.Ordered(0, func(from int) (fresh []ledger.Range) {
 		fresh, err = l.replica.Ranges(from)
@@ -35,8 +38,9 @@ func (l *loop) informLedger(out replica.Effects) {
 // vouch lets a [ledger.Vouching] speak for this member.
 func (s *Signer) vouch(t *tenure) {
 	if l, ok := s.cfg.Ledger.(ledger.Vouching); ok {
+		key, _ := t.secrets.FirstKey(s.Charter())
 		l.VouchAs(ledger.Member{
-			Witness: t.committee.Wallet().At(0).WitnessScript(), ChainCode: s.Charter().ChainCode(), Key: t.secrets.Wallet,
+			Witness: s.Charter().Wallet().WitnessScript(), ChainCode: s.Charter().ChainCode(), Key: key,
 			Era: t.committee.Era(), Identities: t.committee.Identities(), Identity: t.secrets.Identity,
 			Wallets: t.committee.Wallet().Number(),
 			Refused: func(err error) {

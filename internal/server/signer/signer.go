@@ -90,7 +90,7 @@ func newSigner(cfg Config) *Signer {
 	s := &Signer{cfg: cfg, done: make(chan struct{})}
 	s.inbox.init(s.Charter().Size())
 	s.members.known.Store(cfg.Committee)
-	s.members.endpoints = cfg.Endpoints
+	s.members.endpoints, s.members.wallets = cfg.Endpoints, ecdsa.NewRing(cfg.VectorSigning, cfg.SigningAlarm)
 	s.AddKeys(cfg.Keys)
 	s.AddKeys(cmp.Or(cfg.NextKeys, cfg.Keys))
 	return s

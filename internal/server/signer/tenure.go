@@ -10,6 +10,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/notary"
 	"quorate/internal/core/replica"
 	"quorate/internal/crypto/ecdsa"
@@ -31,7 +32,6 @@ type tenure struct {
 	self      int
 	secrets   *keys.Signer
 	backup    Backup
-	wallet    *ecdsa.Signer
 	parser    atomic.Pointer[replica.Parser] // for the folder's era
 
 	// [Signer.connect] sets these, before the tenure's first life runs.
@@ -42,8 +42,9 @@ type tenure struct {
 
 // membership is what the signer knows of the group's members, and what it has to take a seat with.
 type membership struct {
-	known atomic.Pointer[charter.Committee] // the latest; it only moves on
-	ended atomic.Bool                       // see [Signer.EraEnded]
+	known   atomic.Pointer[charter.Committee] // the latest; it only moves on
+	wallets *ecdsa.Ring                       // all the wallet keys in ring
+	ended   atomic.Bool                       // see [Signer.EraEnded]
 
 	mu        sync.Mutex // also keeps new endpoints from passing links that are being made
 	ring      []*keys.Signer
@@ -75,15 +76,22 @@ func (s *Signer) Learn(chain []byte) error {
 	}
 }
 
-// AddKeys gives the signer another identity, with which it goes on once the group has given that a seat.
+// AddKeys gives the signer further wallet keys, or another identity, with which it goes on once the group has given that a seat.
 func (s *Signer) AddKeys(k *keys.Signer) {
+	s.members.wallets.Add(k.WalletKeys()...)
 	s.members.mu.Lock()
 	defer s.members.mu.Unlock()
-	if !slices.ContainsFunc(s.members.ring, func(had *keys.Signer) bool { return had.Identity.Equal(k.Identity) }) {
+	same := func(had *keys.Signer) bool {
+		return had.Identity.Equal(k.Identity) && slices.Equal(had.WalletKeys(), k.WalletKeys())
+	}
+	if !slices.ContainsFunc(s.members.ring, same) {
 		s.members.ring = append(s.members.ring, k)
 		s.inbox.poke()
 	}
 }
+
+// WalletKeys returns the public halves of those that the signer has loaded, in no order.
+func (s *Signer) WalletKeys() []bitcoin.PublicKey { return s.members.wallets.Keys() }
 
 // Newcomers returns those of the signer's identities that have yet to get a seat.
 func (s *Signer) Newcomers() (identities []ed25519.PublicKey) {
@@ -139,11 +147,6 @@ func (s *Signer) tenureIn(c *charter.Committee) *tenure {
 	t.parser.Store(replica.NewParser(c))
 	if s.cfg.Backup != nil {
 		t.backup = s.cfg.Backup(c, self)
-	}
-	if present != nil && present.secrets.Wallet == k.Wallet { // its counters are for the whole run
-		t.wallet = present.wallet
-	} else {
-		t.wallet = ecdsa.NewSigner(k.Wallet, s.cfg.VectorSigning, s.cfg.SigningAlarm)
 	}
 	return t
 }

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/treasury/pool"
@@ -28,7 +29,17 @@ type Wallet struct {
 	Merging bitcoin.Amount // an input's share of a consolidation's overhead, and of spending its output
 	Dust    bitcoin.Amount // not a size: the least amount in an output to the wallet
 
-	keys bitcoin.Wallet // a copy, so that it is fetched from memory with the rest
+	keys    bitcoin.Wallet // a copy, so that it is fetched from memory with the rest
+	earlier [][]byte       // the treasury's homes in the wallets before that, by number
+}
+
+// Of returns a treasury's part of its group's present wallet: see [bitcoin.Wallet.Of].
+func Of(present *bitcoin.Wallet, treasury uint32, addresses bool) *Wallet {
+	w := New(present.Of(treasury, addresses))
+	for n := range present.Number() {
+		w.earlier = append(w.earlier, present.At(n).Of(treasury, addresses).Script())
+	}
+	return w
 }
 
 // New returns the wallet of these keys.
@@ -42,8 +53,30 @@ func New(keys *bitcoin.Wallet) *Wallet {
 // Script returns the script that takes change.
 func (w *Wallet) Script() []byte { return w.keys.Script() }
 
-// Owns reports whether an output with this script is the wallet's.
-func (w *Wallet) Owns(script []byte) bool { return bytes.Equal(script, w.Script()) }
+// Home returns the script that took change while a wallet was the group's latest.
+func (w *Wallet) Home(wallet int) []byte {
+	if wallet < len(w.earlier) {
+		return w.earlier[wallet]
+	}
+	return w.Script()
+}
+
+// Find returns the number of the wallet in which a script is the home, or -1.
+func (w *Wallet) Find(script []byte) int {
+	if bytes.Equal(script, w.Script()) {
+		return len(w.earlier)
+	}
+	return slices.IndexFunc(w.earlier, func(home []byte) bool { return bytes.Equal(script, home) })
+}
+
+// Owns reports whether an output with this script would count as change now.
+func (w *Wallet) Owns(script []byte) bool { return w.Find(script) >= 0 }
+
+// OwnedIn is [Wallet.Owns] as it was while a wallet was the group's latest.
+func (w *Wallet) OwnedIn(wallet int, script []byte) bool {
+	n := w.Find(script)
+	return 0 <= n && n <= wallet
+}
 
 // Price returns what it costs to spend a coin at a fee rate.
 func (w *Wallet) Price(rate bitcoin.Amount) pool.Price {

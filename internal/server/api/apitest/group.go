@@ -210,6 +210,9 @@ func (g *Group) EraEnded() bool { return false }
 // Newcomers implements [api.Group].
 func (g *Group) Newcomers() []ed25519.PublicKey { return nil }
 
+// WalletKeys returns none.
+func (g *Group) WalletKeys() []bitcoin.PublicKey { return nil }
+
 // Keys indexes the policies in force.
 func (g *Group) Keys() *access.Keys { return g.keys }
 

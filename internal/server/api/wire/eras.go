@@ -24,6 +24,8 @@ type Eras struct {
 	Chain []byte `json:"chain,omitempty"`
 	// Newcomers are the identities, in hex, with which this signer would take a seat that it is given.
 	Newcomers []string `json:"newcomers,omitempty"`
+	// WalletKeys are the public wallet keys, in hex, with which this signer can sign.
+	WalletKeys []string `json:"wallet_keys,omitempty"`
 }
 
 // maxEras bounds an answer, which holds a chain in base64.

@@ -1,0 +1,162 @@
+package treasury_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/ledger"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
+)
+
+func amending(p *charter.Replacement) charter.Change {
+	return charter.Change{Action: charter.Amend, Treasury: charter.Group, Replaces: p}
+}
+
+// beginWallet runs a whole change in which some members bring new wallet keys. The era's last epoch has what last adds.
+func beginWallet(t *testing.T, w *treasurytest.World, last func(), members ...int) {
+	carryOut(w, amending(w.Group.NewWallet(members...)))
+	last()
+	require.True(t, endsWith(w, allSeven...))
+	w.Group = w.Group.WithNewWallet(members...)
+	restart(w)
+}
+
+// walletBook knows where each coin lies that no template has taken.
+type walletBook struct {
+	t      *testing.T
+	w      *treasurytest.World
+	coins  map[bitcoin.Outpoint]placedCoin
+	txids  map[uint64]bitcoin.TxID
+	minted uint64
+	mixed  int
+}
+
+type placedCoin struct {
+	bitcoin.Place
+	amount bitcoin.Amount
+}
+
+func newWalletBook(t *testing.T, w *treasurytest.World) *walletBook {
+	b := &walletBook{t: t, w: w, coins: map[bitcoin.Outpoint]placedCoin{}, txids: map[uint64]bitcoin.TxID{}}
+	w.Planned = b.planned
+	return b
+}
+
+func (b *walletBook) home(treasury uint32, wallet int) []byte {
+	return b.w.Group.Committee.Deriver().Script(bitcoin.Place{Treasury: treasury}.In(wallet))
+}
+
+func (b *walletBook) deposit(at bitcoin.Place, amount bitcoin.Amount) {
+	b.minted++
+	c := bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{1}, Index: uint32(b.minted)}, Amount: amount}
+	b.coins[c.Outpoint] = placedCoin{at, amount}
+	b.w.Deliver(ledger.Deposit{Treasury: at.Treasury, Index: at.Index, Coins: []bitcoin.Coin{c}})
+}
+
+func (b *walletBook) planned(n uint64, tx *bitcoin.Template) {
+	for _, in := range tx.Inputs {
+		require.Equal(b.t, b.coins[in.Outpoint], placedCoin{bitcoin.Place{Treasury: tx.Treasury, Index: in.Address}, in.Amount})
+		delete(b.coins, in.Outpoint)
+	}
+	if oldest, newest := tx.Wallets(); oldest != newest {
+		b.mixed++
+	}
+	b.txids[n] = tx.ID()
+	present := b.w.Group.Committee.Wallet().Number()
+	for i, out := range tx.Outputs {
+		require.True(b.t, i == 0 || out.Pays(b.home(tx.Treasury, present)), "change goes to the present wallet")
+		for wallet := range present + 1 {
+			if out.Pays(b.home(tx.Treasury, wallet)) {
+				b.coins[bitcoin.Outpoint{TxID: tx.ID(), Index: uint32(i)}] = placedCoin{bitcoin.Place{Treasury: tx.Treasury}.In(wallet), out.Amount}
+			}
+		}
+	}
+}
+
+func (b *walletBook) checkFlights() {
+	for n := range b.w.InFlight() {
+		tx, _ := b.w.Template(n)
+		require.Equal(b.t, b.txids[n], tx.ID())
+	}
+}
+
+func (b *walletBook) checkHoldings() {
+	want := make([]treasury.Holding, len(b.w.Group.Committee.Wallets()))
+	for _, c := range b.coins {
+		want[c.Wallet()].Coins++
+		want[c.Wallet()].Amount += c.amount
+	}
+	require.False(b.t, b.w.Overview().Counting)
+	require.Equal(b.t, want, b.w.Overview().Wallets)
+}
+
+func TestCoinsOfAllWalletsPayAndChangeGoesToTheLatest(t *testing.T) {
+	const treasuries, busy = 300, 3 // more than one epoch counts
+	mixed := 0
+	for seed := range uint64(3) {
+		rng, w := rand.New(rand.NewPCG(seed, 0)), groupUnder(treasury.Version, treasuries)
+		b, sent := newWalletBook(t, w), 0
+		for n := range uint32(treasuries) {
+			b.deposit(bitcoin.Place{Treasury: n}, 500_000)
+		}
+		traffic := func() {
+			n, wallet := rng.Uint32N(busy), rng.IntN(len(w.Group.Committee.Wallets()))
+			b.deposit(bitcoin.Place{Treasury: n, Index: pickOne(rng, 0, 7, bitcoin.ChildZero*(1-min(n, 1)))}.In(wallet), 20_000+bitcoin.Amount(rng.IntN(200_000)))
+			sent++
+			script := pickOne(rng, treasurytest.Payee, treasurytest.Payee, b.home(n, wallet))
+			w.Send(request.Withdrawal{Treasury: n, ID: fmt.Sprint(sent), Script: script, Amount: 10_000 + bitcoin.Amount(rng.IntN(300_000))})
+		}
+		for change := range 3 {
+			for range 40 {
+				traffic()
+				w.Step()
+				if rng.IntN(4) == 0 {
+					restart(w)
+				}
+			}
+			beginWallet(t, w, traffic, change, 6)
+			require.NotZero(t, w.Overview().InFlight)
+			b.checkFlights()
+		}
+		require.True(t, w.Settle(1000))
+		b.checkHoldings()
+		ranges := must(w.Ranges(0))
+		for i, r := range ranges[len(ranges)-3:] {
+			require.Equal(t, ledger.Range{Wallet: string(w.Group.Committee.Wallet().At(i + 1).WitnessScript())}, r)
+		}
+		mixed += b.mixed
+	}
+	require.NotZero(t, mixed)
+}
+
+func pickOne[T any](rng *rand.Rand, items ...T) T { return items[rng.IntN(len(items))] }
+
+func TestARepealedWalletLeavesNoTrace(t *testing.T) {
+	w := groupUnder(treasury.Version, 1)
+	carryOut(w, amending(w.Group.NewWallet(0)))
+	require.False(t, endsWith(w, 0, 1, 2, 3))
+	carryOut(w, repeal)
+	require.Empty(t, must(w.Ranges(0)))
+	require.Nil(t, w.Overview().Wallets)
+}
+
+func TestACardThatGivesUpAnOldKeyMustLeaveFiveHoldersAtWork(t *testing.T) {
+	w := groupUnder(treasury.Version, 1)
+	for range 70 {
+		must(step(w, func(member int, _ *treasury.Payload) bool { return member < 5 }))
+	}
+	p := w.Group.NewWallet(0)
+	require.NoError(t, w.Objection(amending(p)))
+	forgetful := chartertest.Stranger("a new key")
+	forgetful.Identity = w.Group.Keys[0].Identity
+	p.Staying[0] = w.Group.Card(0, "signer0", forgetful)
+	require.ErrorContains(t, w.Objection(amending(p)), "would stop payments")
+}

@@ -1,0 +1,24 @@
+package signer
+
+import (
+	"fmt"
+	"strings"
+)
+
+// walletWarning says which wallet keys the signer lacks, and what else keeps it from being ready for a new wallet.
+func (l *loop) walletWarning() string {
+	const remedy = "put its file beside the signer's keys, and send SIGHUP"
+	var warnings []string
+	for n, w := range l.committee.Wallets() {
+		if key := w.Key(l.self); l.committee.Holds(l.self, n) && !l.members.wallets.Has(key) {
+			warnings = append(warnings, fmt.Sprintf("this signer has not loaded its key of wallet %d, %s, so it signs for none of that wallet's coins; %s", n, key, remedy))
+		}
+	}
+	switch key, ledger := l.replica.AwaitsWallet(); {
+	case key:
+		warnings = append(warnings, "this signer has not loaded its key of the wallet that the group has voted for; "+remedy)
+	case ledger:
+		warnings = append(warnings, "this signer's ledger is still getting ready for the wallet that the group has voted for")
+	}
+	return strings.Join(warnings, "; ")
+}
