@@ -42,23 +42,15 @@ func (f *treasuryFlags) ownNode() (rpc.Endpoint, error) {
 	return config.LoadBitcoin(path)
 }
 
-// openLedgers also covers charters that the directory may lack.
-func (f *treasuryFlags) openLedgers(unlisted ...*charter.Charter) (ledgerNodes, error) {
-	return f.openLedgersUnder(nil, unlisted...)
-}
-
-// openLedgers watches the wallets that the session knows of, which may be more than the directory's files show.
+// openLedgers also covers charters that the directory may lack. It watches the wallets that the session knows of, which
+// may be more than the directory's files show.
 func (s session) openLedgers(unlisted ...*charter.Charter) (ledgerNodes, error) {
-	return s.openLedgersUnder(s.Committee(), unlisted...)
-}
-
-func (f *treasuryFlags) openLedgersUnder(members *charter.Committee, unlisted ...*charter.Charter) (ledgerNodes, error) {
-	all, own, err := f.loadDirectory()
+	all, own, err := s.loadDirectory()
 	if err != nil {
 		return ledgerNodes{}, err
 	}
-	own = latest(own, members)
-	node, err := f.bitcoinNode(own.Charter)
+	own = latest(own, s.Committee())
+	node, err := s.bitcoinNode(own.Charter)
 	if err != nil {
 		return ledgerNodes{}, err
 	}

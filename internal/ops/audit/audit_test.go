@@ -90,7 +90,9 @@ func (b *books) audit(t testing.TB, repeat func(uint64)) Report {
 	if err != nil {
 		t.Fatal(err)
 	}
-	only := func(uint32) (Account, bool) { return Account{Homes: ledger.Homes{string(own)}, ShareUpTo: b.shareUpTo}, true }
+	only := func(uint32) (Account, bool) {
+		return Account{Homes: ledger.Homes{string(own)}, ShareUpTo: b.shareUpTo}, true
+	}
 	if err := a.ReadGroup(t.Context(), b, own, nil, now, only); err != nil {
 		t.Fatal(err)
 	}
