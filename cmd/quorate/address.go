@@ -1,53 +1,89 @@
 package main
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"os"
 	"strconv"
 
 	"github.com/spf13/cobra"
 
 	"quorate/client"
 	"quorate/internal/identity/charter"
+	"quorate/internal/identity/directory"
+	"quorate/internal/server/host"
 )
 
 func init() {
 	var f treasuryFlags
 	var count uint32
+	var wallet int
+	var offline bool
 	cmd := &cobra.Command{
 		Use:   "address INDEX",
-		Short: "Derive one of the treasury's deposit addresses, offline",
-		Long: `Derive one of the treasury's deposit addresses from its charter. No signer is asked.
+		Short: "Derive one of the treasury's deposit addresses",
+		Long: `Derive one of the treasury's deposit addresses in its present wallet, from the charter and the chain of eras.
+It needs no key. It asks the signers only for that chain, which proves itself, so none can substitute an address.
 
 They count from 1, and index 0 is the treasury's home. The group sees a payment to one once the
 treasury exists, and its policy's addresses is at least the index.`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error {
+		RunE: func(cmd *cobra.Command, args []string) error {
 			first, err := strconv.ParseUint(args[0], 10, 32)
 			if err != nil || count == 0 || first+uint64(count)-1 > charter.MaxAddresses {
 				return usageError("INDEX and --count must name some of the addresses from 0 to %d", charter.MaxAddresses)
 			}
-			return printAddresses(&f, uint32(first), count)
+			_, t, err := f.loadDirectory()
+			if err != nil {
+				return err
+			} else if f.number == client.All {
+				return usageError("an address belongs to one treasury: name its number")
+			}
+			c, named := t.Committee(), cmd.Flags().Changed("wallet")
+			if !offline && (!named || wallet > c.Wallet().Number()) {
+				if c, err = latestCommittee(cmd.Context(), t); err != nil {
+					return err
+				}
+			}
+			if !named {
+				wallet = c.Wallet().Number()
+			}
+			addresses, err := client.AddressesIn(c, wallet)
+			if err != nil {
+				return err
+			}
+			return printAddresses(&f, addresses, uint32(first), count)
 		},
 	}
 	f.bind(cmd)
 	cmd.Flags().Uint32Var(&count, "count", 1, "how many addresses, from that one on")
+	cmd.Flags().IntVar(&wallet, "wallet", 0, "derive them in the wallet with this `number`, to look up an old address (default: the present one)")
+	cmd.Flags().BoolVar(&offline, "offline", false, "ask no signer, and go by the chain of eras beside the charter")
 	root.AddCommand(cmd)
 }
 
-func printAddresses(f *treasuryFlags, first, count uint32) error {
-	_, t, err := f.loadDirectory()
-	if err != nil {
-		return err
-	} else if f.number == client.All {
-		return usageError("an address belongs to one treasury: name its number")
+// latestCommittee asks the signers for the chain of eras, and keeps it if it can. If none answers, it says so and goes by the file.
+func latestCommittee(ctx context.Context, t *directory.Treasury) (*charter.Committee, error) {
+	known := t.Committee()
+	c, err := host.FetchCommittee(ctx, t)
+	switch {
+	case errors.Is(err, context.DeadlineExceeded):
+		fmt.Fprintf(os.Stderr, "No signer answers, so this goes by %s, which leads to wallet %d. The group may have a later wallet.\n", t.ErasFile, known.Wallet().Number())
+		return known, nil
+	case err == nil && c.Era() > known.Era():
+		_ = c.SaveChain(t.ErasFile) // a folder that can't be written only costs the next run a fetch
 	}
-	addresses := client.NewAddresses(t.Charter)
+	return c, err
+}
+
+func printAddresses(f *treasuryFlags, addresses *client.Addresses, first, count uint32) (err error) {
 	for index := first; index < first+count && err == nil; index++ {
 		var address string
 		if address, err = addresses.Address(f.number, index); err != nil {
 			return usageError("%v", err)
 		} else if f.json {
-			err = printJSON(map[string]any{"treasury": f.number, "address_index": index, "address": address})
+			err = printJSON(map[string]any{"treasury": f.number, "address_index": index, "address": address, "wallet": addresses.Wallet()})
 		} else {
 			_, err = fmt.Fprintln(stdout, address)
 		}

@@ -233,45 +233,6 @@ func charterShowCommand() *cobra.Command {
 	return cmd
 }
 
-func revealKeyCommand() *cobra.Command {
-	var keyFile string
-	var lock keys.Lock
-	var span treasurySpan
-	cmd := &cobra.Command{
-		Use:   "reveal-key [FILE] --key KEYS",
-		Short: "Print your SECRET wallet key as WIF, to recover the funds with another wallet",
-		Long: `Print your SECRET wallet key as WIF, to recover the funds with another wallet.
-It also prints the treasuries' descriptors with that key in them, for that wallet to import.
-A spend made elsewhere halts the group.`,
-		Args: cobra.MaximumNArgs(1),
-		RunE: func(_ *cobra.Command, args []string) error {
-			c, err := charter.Load(append(args, charterFile)[0])
-			if err != nil {
-				return err
-			}
-			descriptors, err := span.descriptors(c)
-			if err != nil {
-				return err
-			}
-			secrets, err := walletKeyOf(c, keyFile, &lock)
-			if err != nil {
-				return err
-			}
-			public, wif := secrets.Wallet.Public(), secrets.WIF(c.Network)
-			_, err = fmt.Fprintf(stdout, "public  %x\nsecret  %s\n", public[:], wif)
-			for i := 0; i < len(descriptors) && err == nil; i++ {
-				_, err = fmt.Fprintf(stdout, "import  %s\n", bitcoin.WithSecret(descriptors[i].Descriptor, public, wif))
-			}
-			return err
-		},
-	}
-	cmd.Flags().StringVar(&keyFile, "key", "", "the operator's key `file`")
-	span.bind(cmd)
-	passphraseFlag(cmd, &lock)
-	cobra.CheckErr(cmd.MarkFlagRequired("key"))
-	return cmd
-}
-
 // describeSeat opens an operator's keys, and says whose they are. It fails unless they are a founder's, a present member's or a newcomer's.
 func describeSeat(c *charter.Charter, erasFile, keyFile string, lock *keys.Lock) (string, error) {
 	secrets, err := keys.Load(keyFile, lock)
@@ -291,20 +252,6 @@ func describeSeat(c *charter.Charter, erasFile, keyFile string, lock *keys.Lock)
 		return "Your keys were made to join this group. They have no seat yet, as far as the chain of eras beside the charter tells.", nil
 	}
 	return "", fmt.Errorf("the charter does not hold both keys of %s: don't accept it, and send no money to its address", keyFile)
-}
-
-// walletKeyOf finds a key of a charter's wallet in a file. It asks for no seat, since any holder of such a key can spend.
-func walletKeyOf(c *charter.Charter, keyFile string, lock *keys.Lock) (*keys.Signer, error) {
-	wallets, err := keys.LoadWallets(keyFile, lock)
-	if err != nil {
-		return nil, err
-	}
-	for _, key := range wallets {
-		if c.InWallet(key.Public()) {
-			return &keys.Signer{Wallet: key}, nil
-		}
-	}
-	return nil, fmt.Errorf("%s has no key of this charter's wallet; a member that took its seat without one can't help to spend", keyFile)
 }
 
 func fingerprint(c *charter.Charter) string {

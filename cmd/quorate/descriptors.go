@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/internal/identity/charter"
+	"quorate/internal/identity/directory"
 )
 
 func descriptorsCommand() *cobra.Command {
@@ -16,9 +17,11 @@ func descriptorsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "descriptors [FILE]",
 		Short: "Print the descriptors that cover all of a treasury's addresses, for another wallet",
-		Args:  cobra.MaximumNArgs(1),
+		Long: `Print the descriptors that cover all of a treasury's addresses, for another wallet. Those of every wallet that the
+group has had are among them, oldest first, as far as the chain of eras beside the charter goes. So run 'quorate members save' first.`,
+		Args: cobra.MaximumNArgs(1),
 		RunE: func(_ *cobra.Command, args []string) error {
-			c, err := charter.Load(append(args, charterFile)[0])
+			c, err := loadCommittee(append(args, charterFile)[0])
 			if err != nil {
 				return err
 			}
@@ -49,24 +52,38 @@ func (s *treasurySpan) bind(cmd *cobra.Command) {
 	cmd.Flags().Uint32Var(&s.count, "count", 1, "how many treasuries, from that one on")
 }
 
+// loadCommittee returns the latest members of a charter, by the chain of eras beside it.
+func loadCommittee(file string) (*charter.Committee, error) {
+	c, err := charter.Load(file)
+	if err != nil {
+		return nil, err
+	}
+	return directory.LoadCommittee(c, directory.ErasFile(file))
+}
+
 type treasuryDescriptor struct {
 	Treasury   uint32 `json:"treasury"`
+	Wallet     int    `json:"wallet"`
 	Descriptor string `json:"descriptor"`
 }
 
-func (s *treasurySpan) descriptors(c *charter.Charter) (all []treasuryDescriptor, err error) {
+// descriptors returns those of each wallet in turn.
+func (s *treasurySpan) descriptors(c *charter.Committee) (all []treasuryDescriptor, err error) {
 	first, err := strconv.ParseUint(s.first[strings.LastIndexByte(s.first, '.')+1:], 10, 32)
-	deriver, end := c.Deriver(), first+uint64(s.count)
+	end := first + uint64(s.count)
 	switch {
 	case err != nil || s.count == 0 || end > charter.MaxTreasuries:
 		return nil, usageError("--treasury and --count must name some of the treasuries from 0 to %d", charter.MaxTreasuries-1)
-	case deriver == nil && end > 1:
-		return nil, usageError("a group of %d members has only treasury 0", c.Size())
-	case first == 0:
-		all = append(all, treasuryDescriptor{0, c.Wallet().Descriptor()})
+	case c.Deriver() == nil && end > 1:
+		return nil, usageError("a group of %d members has only treasury 0", c.Charter.Size())
 	}
-	for treasury := uint32(first); treasury < uint32(end) && deriver != nil; treasury++ {
-		all = append(all, treasuryDescriptor{treasury, deriver.Descriptor(c.Network, treasury)})
+	for n, w := range c.Wallets() {
+		if first == 0 {
+			all = append(all, treasuryDescriptor{0, n, w.Descriptor()})
+		}
+		for treasury := uint32(first); treasury < uint32(end) && w.Deriver() != nil; treasury++ {
+			all = append(all, treasuryDescriptor{treasury, n, w.Deriver().Descriptor(c.Charter.Network, treasury)})
+		}
 	}
 	return all, nil
 }

@@ -19,6 +19,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/core/replica"
+	"quorate/internal/ops/members"
 	"quorate/internal/server/api/wire"
 )
 
@@ -124,7 +125,7 @@ func (s session) healthOf(ctx context.Context, signer int) (client.Health, error
 }
 
 // notes lists what an operator should know beyond the phase.
-func (r healthReport) notes() (notes []string) {
+func (r healthReport) notes(c *client.Committee) (notes []string) {
 	if r.TimeMS > 0 {
 		notes = append(notes, fmt.Sprintf("epoch %d at %s", r.Epoch, time.UnixMilli(r.TimeMS).UTC().Format(time.RFC3339)))
 	}
@@ -151,10 +152,10 @@ func (r healthReport) notes() (notes []string) {
 			notes = append(notes, stall.Cause+": "+stall.Reason)
 		}
 	}
+	if seat, err := members.Seat(c, r.Name); err == nil && !c.Holds(seat, 0) {
+		notes = append(notes, members.Holding(c, seat))
+	}
 	for _, peer := range r.Peers {
-		if peer.Keyless && peer.Name == r.Name {
-			notes = append(notes, "no key of the wallet")
-		}
 		if len(peer.Neglects) > 0 {
 			notes = append(notes, "no "+strings.Join(peer.Neglects, " or ")+" from "+peer.Name)
 		}
@@ -185,12 +186,15 @@ func printHealth(s session, reports []healthReport) error {
 	table := tabwriter.NewWriter(stdout, 0, 0, 2, ' ', 0)
 	for _, r := range reports {
 		if !s.json {
-			fmt.Fprintf(table, "%s\t%s\t%s\n", r.Name, printable(r.Phase), printable(strings.Join(r.notes(), "; ")))
+			fmt.Fprintf(table, "%s\t%s\t%s\n", r.Name, printable(r.Phase), printable(strings.Join(r.notes(s.Committee()), "; ")))
 		} else if err := printJSON(r); err != nil {
 			return err
 		}
 	}
 	err := table.Flush()
+	if c := s.Committee(); c.Wallet().Number() > 0 && !s.json {
+		printWallets(c, walletsOf(c, reports))
+	}
 	if warning := s.Committee().Shortfall(); warning != "" {
 		fmt.Fprintf(os.Stderr, "Warning: %s.\n", warning)
 	}

@@ -26,7 +26,8 @@ func keygenSignerCommand() *cobra.Command {
 	cmd.Long += `
 
 With --for, the keys are for taking a seat in a running group, or for rotating your identity in it. Give --wallet the
-file that the leaver has handed over, or your own present ` + signerKeyFile + `. Without it, the seat signs no payment.`
+file that the leaver has handed over, or your own present ` + signerKeyFile + `. Without it, the seat can't sign for the
+present wallet. The keys also have a new wallet key of their own, which goes into the group's next wallet.`
 	flags := cmd.Flags()
 	flags.StringVar(&f.charter, "for", "", "the charter `file` of the running group to join")
 	flags.StringVar(&f.at.Peer, "peer", "", "the `host:port` at which the other signers reach yours")
@@ -42,7 +43,7 @@ type walletFlags struct {
 }
 
 func (f *walletFlags) bind(cmd *cobra.Command) {
-	cmd.Flags().StringVar(&f.file, "wallet", "", "key `file` with the seat's key of the wallet")
+	cmd.Flags().StringVar(&f.file, "wallet", "", "key `file` with the seat's wallet keys")
 	cmd.Flags().StringVar(&f.lock.File, "wallet-passphrase-file", "", "`file` with the passphrase of --wallet (default: that of the new keys)")
 }
 
@@ -50,7 +51,7 @@ func (f *walletFlags) load(own *keys.Lock) ([]bitcoin.PrivateKey, error) {
 	if f.file == "" {
 		return nil, nil
 	}
-	return keys.LoadWallets(f.file, f.lockOr(own))
+	return members.LoadWallets(f.file, f.lockOr(own))
 }
 
 func (f *walletFlags) lockOr(own *keys.Lock) *keys.Lock {
@@ -81,20 +82,24 @@ func (f *newcomerFlags) card(name, path string, create bool, lock *keys.Lock) (c
 	if err != nil {
 		return card, err
 	}
-	k, err := f.keys(c, name, path, create, lock)
+	present, err := directory.LoadCommittee(c, directory.ErasFile(f.charter))
 	if err != nil {
 		return card, err
 	}
-	if !c.InWallet(k.Wallet.Public()) {
-		fmt.Fprintln(os.Stderr, "These keys have no key of the wallet, so the seat will sign no payment. If the leaver can hand its key over, make others with --wallet.")
+	k, err := f.keys(present, name, path, create, lock)
+	if err != nil {
+		return card, err
 	}
-	return c.Consent(name, f.at, k.Identity, k.Wallet), nil
+	if len(members.InWallets(present, k.WalletKeys())) == 0 {
+		fmt.Fprintln(os.Stderr, "These keys have no key of the wallet, so the seat will sign no payment with the coins that the group has now. If the leaver can hand its keys over, make others with --wallet.")
+	}
+	return k.Consent(c, name, f.at), nil
 }
 
-func (f *newcomerFlags) keys(c *charter.Charter, name, path string, create bool, lock *keys.Lock) (*keys.Signer, error) {
+func (f *newcomerFlags) keys(c *charter.Committee, name, path string, create bool, lock *keys.Lock) (*keys.Signer, error) {
 	if !create {
 		k, err := keys.Load(path, lock)
-		if err == nil && (k.For != c.Fingerprint() || f.wallet.file != "") {
+		if err == nil && (k.For != c.Charter.Fingerprint() || f.wallet.file != "") {
 			err = errors.New("--from makes another card only for keys that were made --for this charter, and takes no --wallet")
 		}
 		return k, err
@@ -107,24 +112,24 @@ func (f *newcomerFlags) keys(c *charter.Charter, name, path string, create bool,
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w; for a seat that has none, leave --wallet out", f.wallet.file, err)
 	}
-	if err := f.checkName(c, k.Member(name), lock); err != nil {
+	if err := f.checkName(c, name, k, lock); err != nil {
 		return nil, err
 	}
 	return k, k.Save(path, lock)
 }
 
-// checkName refuses a leaver's name on a card for its wallet key, if that was handed over. The group would take the card
-// for a rotation, and not count the key among those that former operators have.
-func (f *newcomerFlags) checkName(c *charter.Charter, m charter.Member, lock *keys.Lock) error {
-	present, err := directory.LoadCommittee(c, directory.ErasFile(f.charter))
-	if err != nil {
-		return err
+// checkName refuses a leaver's name on a card for its wallet keys, if those were handed over. The group would take the card
+// for a rotation, and not count the keys among those that former operators have.
+func (f *newcomerFlags) checkName(c *charter.Committee, name string, k *keys.Signer, lock *keys.Lock) error {
+	namesake := func(older bitcoin.PrivateKey) bool {
+		seat, _ := c.SeatOf(older.Public())
+		return c.Card(seat).Name == name
 	}
-	if !slices.ContainsFunc(present.Members(), func(held charter.Member) bool { return held.Name == m.Name && held.Wallet == m.Wallet }) {
+	if !slices.ContainsFunc(k.Older, namesake) {
 		return nil
 	}
 	if _, handedOver := keys.Load(f.wallet.file, f.wallet.lockOr(lock)); handedOver != nil {
-		return fmt.Errorf("%s is the leaver's name; take another, so that the group counts the leaver's wallet key as exposed. To rotate, give --wallet your own %s", m.Name, signerKeyFile)
+		return fmt.Errorf("%s is the leaver's name; take another, so that the group counts the leaver's wallet key as exposed. To rotate, give --wallet your own %s", name, signerKeyFile)
 	}
 	return nil
 }
@@ -133,9 +138,10 @@ func keygenWalletCommand() *cobra.Command {
 	var lock, newLock keys.Lock
 	cmd := &cobra.Command{
 		Use: "wallet [KEY_FILE...] --new-passphrase-file FILE", Short: "Copy a leaver's wallet keys to a file for its successor",
-		Long: `Write ` + walletKeyFile + `, which has the wallet key of each file, or of ` + signerKeyFile + ` in the folder, and no identity.
+		Long: `Write ` + walletKeyFile + `, which has the wallet keys of each file, or of ` + signerKeyFile + ` in the folder, and no identity.
+The keys that 'quorate members rekey' has put beside a file are among them. To make a new wallet key, run that command.
 
-Give it to the operator who takes your seat, and send its passphrase another way. It is one of the keys that spend the funds.`,
+Give it to the operator who takes your seat, and send its passphrase another way. It has keys that spend the funds.`,
 	}
 	dir := cmd.Flags().String("dir", ".", "`folder` to write to")
 	cmd.Flags().StringVar(&newLock.File, "new-passphrase-file", "", "`file` with a passphrase for the copy")
@@ -147,10 +153,11 @@ Give it to the operator who takes your seat, and send its passphrase another way
 		}
 		signers := make([]*keys.Signer, len(files))
 		for i, file := range files {
-			var err error
-			if signers[i], err = keys.Load(file, &lock); err != nil {
-				return err
+			wallets, err := members.LoadWallets(file, &lock)
+			if err != nil || len(wallets) == 0 {
+				return cmp.Or(err, fmt.Errorf("%s has no wallet key", file))
 			}
+			signers[i] = &keys.Signer{Wallet: wallets[0], Older: wallets[1:]}
 		}
 		path := filepath.Join(*dir, walletKeyFile)
 		if err := cmp.Or(os.MkdirAll(*dir, 0o700), keys.SaveWallets(path, signers, &newLock)); err != nil {

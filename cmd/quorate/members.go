@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -13,6 +15,7 @@ import (
 	"quorate/client"
 	"quorate/internal/base/sleep"
 	"quorate/internal/identity/charter"
+	"quorate/internal/identity/directory"
 	"quorate/internal/ops/members"
 	"quorate/internal/ops/review"
 )
@@ -21,59 +24,70 @@ import (
 const exposedFlag, absentFlag = "exposed", "absent"
 
 func init() {
-	cmd := &cobra.Command{Use: "members", Short: "Replace an operator, or rotate its identity, while payments go on"}
-	cmd.AddCommand(membersProposeCommand(), membersApproveCommand(), membersCancelCommand(), membersShowCommand(), membersSaveCommand())
+	cmd := &cobra.Command{Use: "members", Short: "Replace an operator, or rotate any key, while payments go on"}
+	cmd.AddCommand(membersRekeyCommand(), membersProposeCommand(), membersApproveCommand(), membersCancelCommand(), membersShowCommand(), membersSaveCommand())
 	root.AddCommand(cmd)
 }
 
 func withRiskFlags(cmd *cobra.Command) *cobra.Command {
-	cmd.Flags().Bool(exposedFlag, false, "accept that former operators and dishonest members would have enough keys to spend the funds")
-	cmd.Flags().Bool(absentFlag, false, "vote though the newcomer's signer doesn't answer yet")
+	cmd.Flags().Bool(exposedFlag, false, "accept that former operators and dishonest members would have enough keys to spend from a wallet")
+	cmd.Flags().Bool(absentFlag, false, "vote though a signer doesn't answer with its new keys yet")
 	return cmd
 }
 
 func membersProposeCommand() *cobra.Command {
 	cmd := withRiskFlags(&cobra.Command{
-		Use:   "propose --replace NAME CARD",
-		Short: "Vote to give a member's seat to a newcomer, and print the digest for the others to approve",
-		Long: `Vote to give a member's seat to the holder of a card, and print the digest for the others to approve. They may
-also run this same command. Requests, funds, addresses and rules stay as they are. Payments pause for a moment.
+		Use:   "propose [--replace NAME CARD] [--wallet CARD...]",
+		Short: "Vote for a newcomer or a new wallet, and print the digest for the others to approve",
+		Long: `Vote to give a member's seat to the holder of a card, to begin a new wallet, or both. It prints the digest for the
+others to approve. They may also run this same command. Requests, funds and rules stay as they are. Payments pause for a moment.
 
-To rotate an identity, replace its member with a card of the same name. --same begins a new era, and changes no member.`,
-		Args:        cobra.MaximumNArgs(1),
+With --wallet, the next wallet has the key on each card, and the present keys of the other members. It takes all change,
+and gives every deposit index a new address. Old addresses are still credited. The newcomer's card comes first, and the
+others are from 'quorate members rekey'.
+
+To rotate an identity, replace its member with a card of the same name. --same begins a new era, and changes no key.`,
 		Annotations: map[string]string{wholeGroup: ""},
 	})
-	same := cmd.Flags().Bool("same", false, "keep every member")
-	leaver := cmd.Flags().String("replace", "", "the `name` of the member whose seat it is")
-	approvalCommand(cmd, func(s session, now review.Rules, args []string) (charter.Change, error) {
+	var asked members.Proposal
+	same := cmd.Flags().Bool("same", false, "keep every member and every key")
+	cmd.Flags().StringVar(&asked.Leaver, "replace", "", "the `name` of the member whose seat it is")
+	cmd.Flags().BoolVar(&asked.NewWallet, "wallet", false, "begin a new wallet, with the keys on the cards")
+	approvalCommand(cmd, func(s session, now review.Rules, cards []string) (charter.Change, error) {
 		if *same {
 			return charter.Change{Action: charter.Amend, Version: now.Version}, nil
 		}
-		return proposeReplacement(s, now, *leaver, args[0])
+		return proposeReplacement(s, now, asked, cards)
 	})
-	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
-		if replaces := *leaver != ""; replaces == *same || replaces != (len(args) == 1) {
-			return usageError("give --replace NAME and the newcomer's card, or give --same alone")
+	cmd.PreRunE = func(_ *cobra.Command, cards []string) error {
+		switch replaces := asked.Leaver != ""; {
+		case *same == (replaces || asked.NewWallet), *same && len(cards) > 0, replaces && len(cards) == 0:
+			return usageError("give --replace NAME and the newcomer's card, or --wallet and the new wallet keys' cards, or both; or give --same alone")
+		case len(cards) > 1 && !asked.NewWallet:
+			return usageError("one vote replaces one member; for cards with new wallet keys, give --wallet too")
 		}
 		return nil
 	}
 	return cmd
 }
 
-func proposeReplacement(s session, now review.Rules, leaver, cardFile string) (change charter.Change, _ error) {
-	card, err := charter.LoadCard(cardFile)
-	if err != nil {
-		return change, err
+func proposeReplacement(s session, now review.Rules, asked members.Proposal, cardFiles []string) (change charter.Change, _ error) {
+	for _, file := range cardFiles {
+		card, err := charter.LoadCard(file)
+		if err != nil {
+			return change, err
+		}
+		asked.Cards = append(asked.Cards, card)
 	}
-	p, err := members.Propose(s.Committee(), leaver, card)
+	p, err := members.Propose(s.Committee(), asked)
 	return charter.Change{Action: charter.Amend, Version: now.Version, Replaces: p}, err
 }
 
 func membersApproveCommand() *cobra.Command {
 	cmd := withRiskFlags(&cobra.Command{
-		Use: "approve DIGEST", Short: "Approve a change of members that another operator proposed", Args: cobra.ExactArgs(1),
-		Long: `Approve a change of members that another operator proposed. First it checks that enough of the members that
-stay are ready, and that the newcomer's signer is waiting.`,
+		Use: "approve DIGEST", Short: "Approve a change of members or keys that another operator proposed", Args: cobra.ExactArgs(1),
+		Long: `Approve a change of members or keys that another operator proposed. First it checks that enough of the members that
+stay are ready, that any newcomer's signer is waiting, and that each signer has loaded its new wallet key.`,
 		Annotations: map[string]string{wholeGroup: ""},
 	})
 	return approvalCommand(cmd, func(s session, now review.Rules, args []string) (charter.Change, error) {
@@ -114,17 +128,51 @@ func (v *vote) prepareAmendment(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	if err := v.checkStaying(ctx, p); err != nil {
+	_, t, err := v.loadDirectory()
+	if err != nil {
 		return err
 	}
-	return v.checkNewcomer(ctx, p)
+	t = t.Under(v.Committee())
+	unloaded, err := v.checkLoaded(ctx, t, p)
+	if err != nil {
+		return err
+	}
+	if err := v.checkStaying(ctx, p, unloaded); err != nil || p.Newcomer == nil {
+		return err
+	}
+	return v.checkNewcomer(ctx, t, p)
+}
+
+// checkLoaded fails if a member that stays could not sign for the new wallet. If the voter accepts that, it returns their seats.
+func (v *vote) checkLoaded(ctx context.Context, t *directory.Treasury, p *charter.Replacement) (unloaded []int, _ error) {
+	next, err := v.Committee().After(p)
+	if err != nil {
+		return nil, err
+	}
+	problems := make([]error, v.Charter().Size())
+	var asking sync.WaitGroup
+	for _, seat := range members.Rekeyed(v.Committee(), next) {
+		if seat != p.Seat() {
+			asking.Go(func() { problems[seat] = members.CheckLoaded(ctx, t, next.Card(seat)) })
+		}
+	}
+	asking.Wait()
+	for seat, problem := range problems {
+		if problem != nil {
+			unloaded = append(unloaded, seat)
+		}
+	}
+	if absent, _ := v.cmd.Flags().GetBool(absentFlag); unloaded != nil && !absent {
+		return nil, fmt.Errorf("nothing was approved: %w. To vote all the same, give --%s; the new wallet then lacks those signers until they have their keys", errors.Join(problems...), absentFlag)
+	}
+	return unloaded, nil
 }
 
 // checkStaying waits for no signer once enough have answered.
-func (v *vote) checkStaying(ctx context.Context, p *charter.Replacement) (err error) {
+func (v *vote) checkStaying(ctx context.Context, p *charter.Replacement, unloaded []int) (err error) {
 	working := make([]bool, v.Charter().Size())
 	for seat, r := range eachHealth(ctx, v.session) {
-		working[seat] = r.Ready
+		working[seat] = r.Ready && !slices.Contains(unloaded, seat)
 		if err = members.CheckStaying(v.Committee(), p, working); err == nil {
 			break
 		}
@@ -132,17 +180,13 @@ func (v *vote) checkStaying(ctx context.Context, p *charter.Replacement) (err er
 	return err
 }
 
-func (v *vote) checkNewcomer(ctx context.Context, p *charter.Replacement) error {
-	_, t, err := v.loadDirectory()
-	if err != nil {
-		return err
-	}
+func (v *vote) checkNewcomer(ctx context.Context, t *directory.Treasury, p *charter.Replacement) error {
 	_, _, needed := members.Needs(v.Committee(), p)
 	absent, _ := v.cmd.Flags().GetBool(absentFlag)
 	if absent && !needed {
 		return nil
 	}
-	switch err := members.CheckWaiting(ctx, t.Under(v.Committee()), p.Newcomer.Member); {
+	switch err := members.CheckWaiting(ctx, t, p.Newcomer.Member); {
 	case err != nil && needed:
 		return fmt.Errorf("nothing was approved: %w. Payments can't go on without that seat", err)
 	case err != nil:
@@ -159,7 +203,7 @@ func (v *vote) castReplacement(ctx context.Context, expires time.Time) error {
 	if err != nil || v.done {
 		v.awaitSeating(ctx, err == nil)
 	}
-	if members.Seated(v.Committee(), v.change.Replaces) {
+	if v.Committee().CameBy(v.change.Replaces) {
 		v.done, err = true, nil
 	}
 	return err
@@ -172,7 +216,7 @@ const seatingPatience = 10 * time.Second
 func (v *vote) awaitSeating(ctx context.Context, voted bool) {
 	ctx, cancel := context.WithTimeout(ctx, min(seatingPatience, v.timeout))
 	defer cancel()
-	for v.refresh(ctx); voted && !members.Seated(v.Committee(), v.change.Replaces) && sleep.For(ctx, 50*time.Millisecond); {
+	for v.refresh(ctx); voted && !v.Committee().CameBy(v.change.Replaces) && sleep.For(ctx, 50*time.Millisecond); {
 		v.refresh(ctx)
 	}
 }
@@ -189,8 +233,15 @@ func describeAmendment(c *client.Committee, change charter.Change) string {
 
 // amendmentInForce says how far an amendment that is voted has got.
 func amendmentInForce(c *client.Committee, p *charter.Replacement) string {
-	if p == nil || !members.Seated(c, p) {
+	if p == nil || !c.CameBy(p) {
 		return "In force. The era ends as soon as the signers are ready; see 'quorate members show'."
 	}
-	return fmt.Sprintf("In force. %s has the seat from era %d on. Give the chain of eras to the clients, and to any signer that is away: see 'quorate members save'.", p.Newcomer.Member.Name, c.Era())
+	said := "In force."
+	if p.Newcomer != nil {
+		said += fmt.Sprintf(" %s has the seat from era %d on.", p.Newcomer.Member.Name, c.Era())
+	}
+	if p.NewWallet {
+		said += fmt.Sprintf(" Wallet %d gives the addresses from era %d on. Keep the old wallet keys, and back up the chain of eras: recovering the funds needs it.", c.Wallet().Number(), c.Era())
+	}
+	return said + " Give the chain of eras to the clients, and to any signer that is away: see 'quorate members save'."
 }

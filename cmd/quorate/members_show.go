@@ -23,18 +23,21 @@ import (
 type seatReport struct {
 	Name     string  `json:"name"`
 	Identity string  `json:"identity"`
-	Signs    bool    `json:"signs"` // it has a key of the wallet
+	Signs    bool    `json:"signs"`         // it has a key of every wallet
+	Oldest   int     `json:"oldest_wallet"` // that it can sign for; above the present one if there is none
 	Phase    string  `json:"phase"`
 	Era      *uint64 `json:"era"` // nil without an answer
 }
 
 func membersShowCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "show", Short: "Show who holds each seat, how many can sign, and any vote to change that", Args: cobra.NoArgs}
+	cmd := &cobra.Command{Use: "show", Short: "Show who holds each seat, how many can sign for each wallet, what lies there, and any vote to change that", Args: cobra.NoArgs}
 	save := cmd.Flags().Bool("save", false, "also write the chain of eras beside the charter")
 	return withSession(cmd, asOperator, func(ctx context.Context, s session, _ []string) error {
-		seats, c := askSeats(ctx, s), s.Committee()
+		reports, c := askHealth(ctx, s), s.Committee()
+		seats, wallets := seatsOf(c, reports), walletsOf(c, reports)
 		if !s.json { // first, since the rules can't be read while the group is between two eras
 			printSeats(c, seats)
+			printWallets(c, wallets)
 		}
 		if *save {
 			_, t, err := s.loadDirectory()
@@ -55,16 +58,15 @@ func membersShowCommand() *cobra.Command {
 		}
 		return printJSON(map[string]any{
 			"members": seats, "since_era": c.Era(), "holders": len(c.Holders(0)), "exposed": c.Exposed(0),
-			"closing": told.Closing, "pending": append([]wire.PendingChange{}, told.PendingAmendments...),
+			"wallet": c.Wallet().Number(), "wallets": wallets, "closing": told.Closing, "pending": append([]wire.PendingChange{}, told.PendingAmendments...),
 		})
 	})
 }
 
-func askSeats(ctx context.Context, s session) (seats []seatReport) {
-	reports, c := askHealth(ctx, s), s.Committee()
+func seatsOf(c *client.Committee, reports []healthReport) (seats []seatReport) {
 	for seat, r := range reports {
 		card := c.Card(seat)
-		report := seatReport{Name: card.Name, Identity: hex.EncodeToString(card.Identity), Signs: c.Holds(seat, 0), Phase: r.Phase}
+		report := seatReport{Name: card.Name, Identity: hex.EncodeToString(card.Identity), Signs: c.Holds(seat, 0), Oldest: c.Oldest(seat), Phase: r.Phase}
 		if r.Phase != noAnswer {
 			report.Era = &r.Era
 		}
@@ -74,24 +76,18 @@ func askSeats(ctx context.Context, s session) (seats []seatReport) {
 }
 
 func printSeats(c *client.Committee, seats []seatReport) {
-	for _, seat := range seats {
+	for i, seat := range seats {
 		state := printable(seat.Phase)
 		if seat.Era != nil {
 			state = fmt.Sprintf("era %d, %s", *seat.Era, state)
 		}
 		if !seat.Signs {
-			state += "; no key of the wallet"
+			state += "; " + members.Holding(c, i)
 		}
 		fmt.Fprintf(stdout, "%s: %s; identity %s\n", seat.Name, state, seat.Identity)
 	}
-	fmt.Fprintf(stdout, "%d members can sign for the wallet, and a payment needs %d.\n", len(c.Holders(0)), c.Charter.Threshold)
-	if t, changed := c.Began(); changed && c.Previous().Card(t.Seat).Name == t.Member.Name {
-		fmt.Fprintf(stdout, "The last change gave %s a new identity, from era %d on.\n", t.Member.Name, t.Era)
-	} else if changed {
-		fmt.Fprintf(stdout, "The last change gave the seat of %s to %s, from era %d on.\n", c.Previous().Card(t.Seat).Name, t.Member.Name, t.Era)
-	}
-	if exposed := c.Exposed(0); exposed > 0 {
-		fmt.Fprintf(stdout, "Former operators have had %d of the wallet's keys, and any %d keys can spend the funds.\n", exposed, c.Charter.Threshold)
+	if last := members.LastChange(c); last != "" {
+		fmt.Fprintln(stdout, last)
 	}
 }
 
@@ -100,8 +96,14 @@ func printAmendments(s session, now review.Rules) {
 		fmt.Fprintf(stdout, "The era is closing: it ends once %d signers are level with the ledger. Payments go on until then.\n", s.Charter().Quorum())
 	}
 	if now.Replaces != nil {
-		fmt.Fprintf(stdout, "  %s\nThe leaver doesn't count among those signers. To call it off, run 'quorate members cancel'.\n",
-			strings.Join(members.Describe(s.Committee(), now.Replaces), "\n  "))
+		fmt.Fprintf(stdout, "  %s\n", strings.Join(members.Describe(s.Committee(), now.Replaces), "\n  "))
+		if now.Replaces.Newcomer != nil {
+			fmt.Fprintln(stdout, "The leaver doesn't count among those signers.")
+		}
+		if now.Replaces.NewWallet {
+			fmt.Fprintln(stdout, "Each of those signers also needs its ledger to watch the new wallet, which can take minutes with millions of addresses.")
+		}
+		fmt.Fprintln(stdout, "To call it off, run 'quorate members cancel'.")
 	}
 	for _, pending := range now.Pending {
 		if pending.Action == charter.Amend || pending.Action == charter.Repeal {

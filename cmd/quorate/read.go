@@ -70,7 +70,7 @@ func balanceCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		home := s.Charter().Wallet().Of(s.Number(), false).Address()
+		home := s.Committee().Wallet().Of(s.Number(), false).Address()
 		if s.json {
 			return printJSON(struct {
 				Address string `json:"address"`

@@ -32,6 +32,10 @@ SCHEMA = """
 CREATE TABLE IF NOT EXISTS customers (
     address_index INTEGER PRIMARY KEY AUTOINCREMENT, name TEXT NOT NULL UNIQUE, address TEXT UNIQUE
 );
+-- A customer's addresses in the group's earlier wallets. A payment to one is still theirs.
+CREATE TABLE IF NOT EXISTS earlier_addresses (address TEXT PRIMARY KEY, name TEXT NOT NULL);
+CREATE VIEW IF NOT EXISTS owners AS
+    SELECT address, name FROM customers UNION ALL SELECT address, name FROM earlier_addresses;
 CREATE TABLE IF NOT EXISTS deposits (
     txid TEXT, vout INTEGER, amount INTEGER NOT NULL,
     customer TEXT,  -- NULL for the exchange's own money
@@ -95,16 +99,19 @@ class BackEnd:
             yield from page[field]
 
     def address(self, name: str) -> str:
-        """Returns a customer's deposit address, which is stored before anybody sees it."""
+        """Returns a customer's deposit address, which is stored before anybody sees it. The gateway
+        is asked each time, since the group may have changed its wallet."""
         find = "SELECT address_index, address FROM customers WHERE name = ?"
         with self.transaction() as db:
             if not db.execute(find, (name,)).fetchone():
                 db.execute("INSERT INTO customers (name) VALUES (?)", (name,))
-            index, address = db.execute(find, (name,)).fetchone()
-        if not address:
-            address = self.call(f"addresses?index={index}")["addresses"][0]["address"]
-            with self.transaction() as db:
-                db.execute("UPDATE customers SET address = ? WHERE name = ?", (address, name))
+            index, _ = db.execute(find, (name,)).fetchone()
+        address = self.call(f"addresses?index={index}")["addresses"][0]["address"]
+        with self.transaction() as db:
+            _, stored = db.execute(find, (name,)).fetchone()
+            if stored and stored != address:
+                db.execute("INSERT OR IGNORE INTO earlier_addresses VALUES (?, ?)", (stored, name))
+            db.execute("UPDATE customers SET address = ? WHERE name = ?", (address, name))
         return str(address)
 
     def withdraw(self, name: str, id: str, address: str, amount: int) -> None:
@@ -235,7 +242,7 @@ def record_event(db: sqlite3.Connection, event: Json) -> None:
         address = None if data["origin"] == "predecessor" else data["address"]
         db.execute(
             "INSERT OR IGNORE INTO deposits"
-            " VALUES (?, ?, ?, (SELECT name FROM customers WHERE address = ?))",
+            " VALUES (?, ?, ?, (SELECT name FROM owners WHERE address = ?))",
             (data["txid"], data["index"], data["amount"], address),
         )
     elif event["type"].startswith("withdrawal."):

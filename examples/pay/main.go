@@ -39,16 +39,13 @@ func pay(dir string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Minute)
 	defer cancel()
 
-	if rules, err := c.RulesInForce(ctx); err != nil {
-		return err
-	} else if rules.Policy.Addresses == 0 {
+	addresses, err := c.DepositAddresses(ctx, 1, 1)
+	if no, ok := errors.AsType[*client.Error](err); ok && no.Code == client.CodeNotFound {
 		return errors.New("the group watches no deposit address: start a new one with 'quorate dev --addresses 1000'")
-	}
-	address, err := client.NewAddresses(c.Charter()).Address(c.Number(), 1)
-	if err != nil {
+	} else if err != nil {
 		return err
 	}
-	paid, err := c.Withdraw(ctx, client.Withdrawal{ID: "example-1", Address: address, Amount: 50_000}, client.Confirmed)
+	paid, err := c.Withdraw(ctx, client.Withdrawal{ID: "example-1", Address: addresses[0].Address, Amount: 50_000}, client.Confirmed)
 	if no, ok := errors.AsType[*client.Error](err); ok && no.Final() {
 		return fmt.Errorf("turned down, with the status %s: %w", paid.Status, err)
 	} else if err != nil {

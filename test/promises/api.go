@@ -109,6 +109,7 @@ type deposit struct {
 	Treasury     int    `json:"treasury,omitempty"`
 	Address      string `json:"address,omitempty"`
 	AddressIndex int    `json:"address_index,omitempty"`
+	Wallet       int    `json:"wallet,omitempty"`
 	Origin       string `json:"origin,omitempty"`
 
 	Sequence uint64 `json:"sequence,omitempty"`

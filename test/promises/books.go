@@ -27,6 +27,7 @@ type movement struct {
 	ID           string `json:"id,omitempty"`
 	Address      string `json:"address,omitempty"`
 	AddressIndex int    `json:"address_index,omitempty"`
+	Wallet       int    `json:"wallet,omitempty"`
 	Origin       string `json:"origin,omitempty"`
 	Amount       int64  `json:"amount"`
 	Fee          int64  `json:"fee"`

@@ -118,6 +118,7 @@ type faults struct {
 	steps       int           // of the upgrade
 	owedChange  episode       // a usual run plays it after the load, if slow episodes have left it no turn
 	seatedEra   uint64        // in which the present members took their seats
+	wallet      int           // the present one
 	recorded    int           // requests of the load; those of the closing acts are outside the record
 	err         error
 }
@@ -137,12 +138,12 @@ func (f *faults) inject() error {
 		case f.logFlips > 0:
 			deck = logEpisodes
 		case f.copies:
-			deck = f.withSeatChanges(copyEpisodes, false)
+			deck = f.withWalletChanges(f.withSeatChanges(copyEpisodes, false))
 		case f.disks:
 			deck = slices.Clone(diskEpisodes)
 			rest := deck[3:]
 			f.random.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
-			deck = f.withSeatChanges(deck, false)
+			deck = f.withWalletChanges(f.withSeatChanges(deck, false))
 		case f.liars:
 			deck = liarEpisodes
 		default:
@@ -151,7 +152,7 @@ func (f *faults) inject() error {
 				deck = append(deck, majorEpisodes[major], minorEpisodes[minor[i%len(minor)]])
 			}
 			deck = slices.Insert(deck, 6, (*faults).restartWithoutLedger) // early, whatever the seed
-			deck = f.withSeatChanges(deck, true)
+			deck = f.withWalletChanges(f.withSeatChanges(deck, true))
 		}
 		f.upgradeSome()
 		deck[0](f, f.random.Perm(len(f.api.signers)))

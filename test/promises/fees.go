@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"slices"
 
 	"github.com/btcsuite/btcd/wire/v2"
@@ -66,7 +65,7 @@ func (j *judge) addSpike(e *entry) {
 	}
 	var fees int64
 	for i, tx := range txs {
-		leaves := slices.ContainsFunc(tx.TxOut, func(out *wire.TxOut) bool { return !bytes.Equal(out.PkScript, j.Script) })
+		leaves := slices.ContainsFunc(tx.TxOut, func(out *wire.TxOut) bool { return !j.isHome(out) })
 		if leaves || len(tx.TxOut) == 1 { // a fan-out counts for no request
 			fees += e.Txs[i].Fee
 		}

@@ -30,6 +30,7 @@ type group struct {
 	audience      string // what a signature names
 	planVersion   int
 	members       [][]byte  // their identity keys, by name
+	cards         []member  // the same, with the wallet key on each one's latest card
 	listed        listedKey // the requester, as the charter has it
 	operators     []string  // their key files
 	signers       []endpoint
@@ -89,6 +90,7 @@ func readGroup(dir, name string) (*group, error) {
 	}
 	g := &group{name: listed.Name, charterFile: file, threshold: c.Threshold, planVersion: c.PlanVersion, listed: c.Policy.Requester[0], ledger: endpoint{listed.Ledger, []byte(listed.LedgerKey)}}
 	slices.SortFunc(c.Member, func(a, b member) int { return strings.Compare(a.Name, b.Name) })
+	g.cards = slices.Clone(c.Member)
 	for _, m := range c.Member {
 		g.members = append(g.members, m.Identity)
 	}

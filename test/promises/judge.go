@@ -43,6 +43,7 @@ type judge struct {
 	health   healthLog
 	liars    liarLog
 	tenants  tenantLog
+	wallets  walletLog
 
 	longestOwed time.Duration // from an acknowledgement to the end, outside outages
 	currentFrom time.Duration // when the last older program was gone
@@ -62,6 +63,7 @@ func newJudge(t terms) *judge {
 		terms:   t,
 		events:  eventLog{fees: map[string]int64{}},
 		tenants: tenantLog{claims: map[claimKey]*claim{}},
+		wallets: walletLog{changeIn: map[wire.OutPoint]int{}},
 		lastOf:  map[int]uint64{},
 		coins:   map[wire.OutPoint]int64{},
 		spent:   map[wire.OutPoint]bool{},
@@ -117,6 +119,9 @@ func (j *judge) add(e entry) {
 		j.addBooks(&e)
 	case kindCard, kindSeated:
 		j.receipts.lineups.add(&e)
+		j.wallets.add(&e)
+	case kindAddresses:
+		j.wallets.add(&e)
 	case kindUpgraded:
 		j.currentFrom = e.Call
 	case kindHead:
@@ -212,7 +217,7 @@ func (j *judge) describe(acknowledged, refusals, duringOutage int, waits []time.
 	t := j.tally
 	j.evidence = map[string]string{
 		"1": fmt.Sprintf("%d requests, %d transactions, %d of them shared and %d run by the script engine", len(j.requests), t.transactions, len(j.shared), t.executed),
-		"2": fmt.Sprintf("%d coins spent", len(j.spent)),
+		"2": fmt.Sprintf("%d coins spent; %v", len(j.spent), &j.wallets),
 		"3": fmt.Sprintf("%d acknowledged", acknowledged),
 		"4": fmt.Sprintf("%d statuses read, %d events, %d readings of the ledger%v", t.reads, t.events, len(j.heads), j.restore),
 		"5": fmt.Sprintf("%d sent in %d windows without a quorum; waits outside outages: median %.2fs, longest %.2fs (%.2fs once acknowledged), limit %v",
@@ -220,7 +225,7 @@ func (j *judge) describe(acknowledged, refusals, duringOutage int, waits []time.
 		"api": fmt.Sprintf("%d refusals, %d open answers, %d conflicts, %d bad items, %d refills paid, %d future cursors, %d balances (%d exact against the events), %d rows of the statement",
 			refusals, t.open, t.conflicts, t.invalid, t.refills, t.futures, len(j.balances), j.events.exact, j.tenants.books.rows),
 		"receipts": fmt.Sprintf("%d receipts, %d of them bound to the charter and %d to their batch; %d fresh answers, %d streamed confirmations, %d old requests; %d changes of seats",
-			j.receipts.count, j.receipts.bound, j.receipts.batches, j.receipts.fresh, j.receipts.announced, j.receipts.old, len(j.receipts.lineups.byEra)-1),
+			j.receipts.count, j.receipts.bound, j.receipts.batches, j.receipts.fresh, j.receipts.announced, j.receipts.old, len(j.receipts.lineups.byEra)-1-len(j.wallets.later)),
 		"health": j.health.String(),
 		"rules":  j.rules.String(),
 		"run":    fmt.Sprintf("%d calls, %d of them failed, %d as overloaded; %d steps of faults%v", t.calls, t.unanswered, t.overloaded, t.faults, j.liars),

@@ -82,9 +82,10 @@ func (d deposit) coin() string { return fmt.Sprint(d.TxID, ":", d.Index) }
 
 func (j *judge) replayLedger() *replay {
 	r := &replay{j, map[string]deposit{}, map[payee]*claim{}, map[string]deposit{}, map[deposit]int{}, map[booked]int{}}
-	for treasury, addresses := range j.Addresses {
-		for index, address := range addresses {
-			r.places[string(scriptOf(address))] = deposit{Treasury: treasury, Address: address, AddressIndex: index, Origin: "outside"}
+	r.addPlaces(0, j.Addresses)
+	for i, w := range j.wallets.later {
+		if r.addPlaces(i+1, w.addresses); w.addresses != nil && !bytes.Equal(scriptOf(w.addresses[0][0]), w.home) {
+			j.violate(wrongCommand, "the home of wallet %d is not %s, by the cards", i+1, w.addresses[0][0])
 		}
 	}
 	for _, c := range j.tenants.claims {
@@ -113,14 +114,25 @@ func (j *judge) replayLedger() *replay {
 	return r
 }
 
+func (r *replay) addPlaces(wallet int, byTreasury [][]string) {
+	for treasury, addresses := range byTreasury {
+		for index, address := range addresses {
+			r.places[string(scriptOf(address))] = deposit{Treasury: treasury, Address: address, AddressIndex: index, Wallet: wallet, Origin: "outside"}
+		}
+	}
+}
+
 func (r *replay) credit(d deposit) {
 	r.coins[d.coin()] = d
 	r.deposits[d]++
-	r.moves[booked{d.Treasury, movement{Kind: "deposit", TxID: d.TxID, Vout: d.Index, Address: d.Address, AddressIndex: d.AddressIndex, Origin: d.Origin, Amount: d.Amount, Change: d.Amount}}]++
+	r.moves[booked{d.Treasury, movement{Kind: "deposit", TxID: d.TxID, Vout: d.Index, Address: d.Address, AddressIndex: d.AddressIndex, Wallet: d.Wallet, Origin: d.Origin, Amount: d.Amount, Change: d.Amount}}]++
 }
 
 // take removes a transaction's inputs, which must all be one treasury's.
 func (r *replay) take(tx *wire.MsgTx) (treasury int, fee int64) {
+	if slices.ContainsFunc(tx.TxIn, func(in *wire.TxIn) bool { return r.coins[in.PreviousOutPoint.String()].Wallet > 0 }) {
+		r.wallets.spends++
+	}
 	treasury = r.coins[tx.TxIn[0].PreviousOutPoint.String()].Treasury
 	for _, in := range tx.TxIn {
 		coin, unspent := r.coins[in.PreviousOutPoint.String()]
@@ -162,6 +174,8 @@ func (r *replay) apply(tx *wire.MsgTx, position uint64) {
 			paid, payments = append(paid, c), append(payments, r.pay(c, d, position, home))
 		} else if !home {
 			r.violate(strayPayment, "%s pays %d satoshis to %x, which nobody asked of treasury %d", id, out.Value, out.PkScript, treasury)
+		} else if len(paid) > 0 {
+			r.checkChange(id, paid[0].sent, d.Wallet)
 		}
 	}
 	if len(payments) == 0 {

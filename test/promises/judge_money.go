@@ -34,7 +34,7 @@ func (j *judge) addTransaction(t *transaction) {
 	j.outflow += t.Fee
 	for i, out := range tx.TxOut {
 		total += out.Value
-		if bytes.Equal(out.PkScript, j.Script) {
+		if j.isHome(out) {
 			j.coins[wire.OutPoint{Hash: id, Index: uint32(i)}] = out.Value
 			continue
 		}
@@ -59,10 +59,10 @@ func (j *judge) addTransaction(t *transaction) {
 	if len(paid) == 0 {
 		j.internal = append(j.internal, transaction{Position: t.Position, Fee: t.Fee})
 	}
-	values := j.spend(&tx, total)
+	values, scripts := j.spend(&tx, total), j.trackWallets(&tx, paid)
 	if tx.HasWitness() && values != nil && j.tally.transactions%executeEvery == 0 {
 		j.tally.executed++
-		if err := j.execute(&tx, values); err != nil {
+		if err := j.execute(&tx, values, scripts); err != nil {
 			j.violate(badWitness, "%v: %v", id, err)
 		}
 	}
@@ -97,17 +97,17 @@ func (j *judge) spend(tx *wire.MsgTx, total int64) []int64 {
 	return values
 }
 
-func (j *judge) execute(tx *wire.MsgTx, values []int64) error {
+func (j *judge) execute(tx *wire.MsgTx, values []int64, scripts [][]byte) error {
 	coins := txscript.NewMultiPrevOutFetcher(nil)
 	for i, in := range tx.TxIn {
-		coins.AddPrevOut(in.PreviousOutPoint, wire.NewTxOut(values[i], j.Script))
+		coins.AddPrevOut(in.PreviousOutPoint, wire.NewTxOut(values[i], scripts[i]))
 	}
 	hashes := txscript.NewTxSigHashes(tx, coins)
 	for i, in := range tx.TxIn {
 		if signatures := len(in.Witness) - 2; signatures != j.Threshold {
 			return fmt.Errorf("input %d has %d signatures", i, signatures)
 		}
-		engine, err := txscript.NewEngine(j.Script, tx, i, txscript.StandardVerifyFlags, nil, hashes, values[i], coins)
+		engine, err := txscript.NewEngine(scripts[i], tx, i, txscript.StandardVerifyFlags, nil, hashes, values[i], coins)
 		if err == nil {
 			err = engine.Execute()
 		}

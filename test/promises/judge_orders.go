@@ -331,7 +331,7 @@ func (j *judge) finishTenants() *verdict {
 	}
 	j.evidence = map[string]string{
 		"1":        fmt.Sprintf("%d requests in %d treasuries, %d transactions", len(l.claims), len(j.Addresses), j.tally.transactions),
-		"2":        fmt.Sprintf("%d coins spent", len(j.spent)),
+		"2":        fmt.Sprintf("%d coins spent; %v", len(j.spent), &j.wallets),
 		"3":        fmt.Sprintf("%d recorded", len(l.claims)-ends[""]),
 		"4":        fmt.Sprintf("%d statuses read, %d readings of the ledger", j.tally.reads, len(j.heads)),
 		"5":        fmt.Sprintf("%d windows without a quorum; longest wait outside outages and reviews %.2fs, limit %v", len(j.noQuorum), longest.Seconds(), j.within),

@@ -8,7 +8,7 @@ import (
 	"slices"
 )
 
-// lineups are the members' identities after each change of a seat. The run makes one change at a time, and records its
+// lineups are the members' identities after each change of a seat or of the wallet. The run makes one change at a time, and records its
 // card before any vote.
 type lineups struct {
 	byEra    map[uint64][][]byte // by the era in which they took their seats; the founders' is 0
@@ -24,7 +24,9 @@ func (l *lineups) add(e *entry) {
 		return
 	}
 	l.proposed = slices.Clone(l.byEra[l.latest])
-	l.proposed[e.Signer] = e.Identity
+	if e.Identity != nil { // a new wallet keeps them all
+		l.proposed[e.Signer] = e.Identity
+	}
 }
 
 // of returns nil for an era in which no members took their seats.

@@ -57,6 +57,19 @@ func TestPromisesHoldOnLostFullAndSlowDisks(t *testing.T) {
 	checkLocally(t, options{treasuries: 6, disks: true, duration: 12 * time.Second})
 }
 
+func TestPromisesHoldAcrossNewWallets(t *testing.T) {
+	for name, o := range map[string]options{
+		"beside seats":       {wallets: 3, seats: 2, duration: 20 * time.Second},
+		"in many treasuries": {wallets: 1, treasuries: 6, duration: 12 * time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if v := checkLocally(t, o); strings.Contains(v.evidence["2"], " 0 new wallets") {
+				t.Error("no wallet began")
+			}
+		})
+	}
+}
+
 func TestPromisesHoldAcrossTwentyEras(t *testing.T) {
 	checkLocally(t, options{eras: 20, duration: 2 * time.Minute})
 }
@@ -81,7 +94,7 @@ func checkLocally(t *testing.T, o options) *verdict {
 	}
 	v, err := check(t.Context(), options{
 		program: program, upgradeFrom: o.upgradeFrom, out: out, seed: cmp.Or(o.seed, 1), rate: 100, coins: 5000, flips: 4, shareUpTo: o.shareUpTo, liars: o.liars, logFlips: o.logFlips,
-		copies: o.copies, disks: o.disks, eras: o.eras, seats: o.seats, treasuries: o.treasuries, duration: o.duration, faultLength: cmp.Or(o.faultLength, time.Second),
+		copies: o.copies, disks: o.disks, eras: o.eras, seats: o.seats, wallets: o.wallets, treasuries: o.treasuries, duration: o.duration, faultLength: cmp.Or(o.faultLength, time.Second),
 		// A pause's time includes starting three commands, while other packages' tests have the processors.
 		terms: terms{within: promisedWait, pauseWithin: promisedWait, noticeWithin: promisedNotice},
 	})

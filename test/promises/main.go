@@ -34,7 +34,8 @@ type options struct {
 	liars, copies, disks          bool
 	logFlips                      int
 	rate, coins, shareUpTo, flips int
-	treasuries, eras, seats       int
+	treasuries, eras              int
+	seats, wallets                int
 	vectorSigners, linkMbits      int
 	seed                          uint64
 	duration, faultLength         time.Duration
@@ -63,6 +64,7 @@ func main() {
 	flag.IntVar(&o.treasuries, "treasuries", 0, "in place of the usual load, race payments, cancels and approvals in this many treasuries, and check their deposits and statements")
 	flag.IntVar(&o.eras, "eras", 0, "have the operators end at least this many eras, beside the faults")
 	flag.IntVar(&o.seats, "seats", 0, "without --dir: change a seat after every two episodes, first in this `way` of three")
+	flag.IntVar(&o.wallets, "wallets", 0, "without --dir: begin a new wallet before every two episodes, first in this `way` of three")
 	flag.IntVar(&o.vectorSigners, "vector-signing", 0, "how many signers use vector signing, once they run --quorate; with --dir, the first so many must")
 	flag.DurationVar(&o.absence, "absence", 0, "without --dir: in place of the usual faults, flood the group, resend known requests, and keep two signers away this long")
 	flag.Uint64Var(&o.seed, "seed", 1, "chooses the faults and the requests")
@@ -96,6 +98,10 @@ func main() {
 	}
 	if o.seats < 0 || o.seats > 0 && (o.dir != "" || o.treasuries != 0 || o.upgradeFrom != "" || o.liars || o.absence > 0 || o.logFlips > 0) {
 		fmt.Fprintln(os.Stderr, "give a positive --seats, and only with the usual faults, --eras, --copies or --disks")
+		os.Exit(2)
+	}
+	if o.wallets < 0 || o.wallets > 0 && (o.dir != "" || o.upgradeFrom != "" || o.liars || o.absence > 0 || o.logFlips > 0) {
+		fmt.Fprintln(os.Stderr, "give a positive --wallets, and only with the usual faults, --seats, --eras, --treasuries, --copies or --disks")
 		os.Exit(2)
 	}
 	if o.treasuries != 0 && (o.treasuries < 3 || o.treasuries > 1000 || o.dir != "" || o.absence > 0 || o.copies || o.upgradeFrom != "") {

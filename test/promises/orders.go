@@ -59,7 +59,12 @@ func (t *tenants) anyPlace(random *rand.Rand) deposit {
 	if random.IntN(5) == 0 {
 		d.Treasury, d.AddressIndex = raised, random.IntN(allAddresses+1)
 	}
-	d.Address = t.addresses[d.Treasury][d.AddressIndex]
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.addresses) > 1 {
+		d.Wallet = random.IntN(len(t.addresses))
+	}
+	d.Address = t.addresses[d.Wallet][d.Treasury][d.AddressIndex]
 	return d
 }
 

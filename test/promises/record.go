@@ -42,8 +42,8 @@ const (
 	kindWell          = "well"     // from when all was mended and ready, until each signer had said that all is well
 	kindBlame         = "blame"    // from when Signer stopped doing its part, until others had named it
 	kindUpgraded      = "upgraded" // the last signer of a rolling upgrade
-	kindCard          = "card"     // the Identity for which the operators are about to vote, in the seat of Signer
-	kindSeated        = "seated"   // it has that seat, from the era in Cursor on
+	kindCard          = "card"     // the Identity for which the operators are about to vote, in the seat of Signer, or the new wallet's Home
+	kindSeated        = "seated"   // that is in force, from the era in Cursor on
 	kindFault         = "fault"
 	kindNoQuorum      = "no-quorum"
 	kindNoRoom        = "no-room" // every signer had said that too few have room
@@ -63,11 +63,12 @@ const (
 	kindOrders    = "orders" // a submission under Key
 	kindLookup    = "lookup"
 	kindAllEvents = "all-events"
-	kindPaidIn    = "paid-in"  // Deposits from the faucet
-	kindPeriod    = "period"   // a statement of a few seconds, under load
-	kindTrespass  = "trespass" // a read by a Key that the treasury doesn't list
-	kindCoins     = "coins"    // all the ledger's Deposits
-	kindBooks     = "books"    // a page of all a treasury's rows or deposits, at the end
+	kindAddresses = "addresses" // the Addresses of wallet number Count
+	kindPaidIn    = "paid-in"   // Deposits from the faucet
+	kindPeriod    = "period"    // a statement of a few seconds, under load
+	kindTrespass  = "trespass"  // a read by a Key that the treasury doesn't list
+	kindCoins     = "coins"     // all the ledger's Deposits
+	kindBooks     = "books"     // a page of all a treasury's rows or deposits, at the end
 
 	// These follow the end of a local run.
 	kindHeld     = "held"     // all that is shown of Items, whose key was removed in a pause
@@ -117,7 +118,9 @@ type entry struct {
 	Orders []order `json:"orders,omitempty"`
 	Sheet  *sheet  `json:"sheet,omitempty"`
 
-	Identity []byte `json:"identity,omitempty"`
+	Identity  []byte     `json:"identity,omitempty"`
+	Home      []byte     `json:"home,omitempty"`
+	Addresses [][]string `json:"addresses,omitempty"`
 
 	Member int   `json:"member,omitempty"`
 	Exit   int   `json:"exit,omitempty"`

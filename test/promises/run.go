@@ -68,7 +68,7 @@ func run(ctx context.Context, o options, c *cluster) (err error) {
 		if s.tenants, err = newTenants(ctx, s, c); err != nil {
 			return err
 		}
-		addresses = s.tenants.addresses
+		addresses = s.tenants.addresses[0]
 	}
 	s.rec, err = newRecorder(filepath.Join(o.out, recordFile), header{
 		Version: recordVersion, Start: time.Now(), Tag: s.tag, Script: g.script, Threshold: g.threshold,

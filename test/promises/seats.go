@@ -25,38 +25,45 @@ var seatEpisodes = []episode{
 		}
 		f.start(s[:1])
 		f.kill(s[1:2])
-		f.awaitSeat(c, s[2:])
+		f.awaitChange(c, s[2:])
 		f.hold()
 	}),
 	changingSeat(func(f *faults, s []int, c change) { // a running signer rotates, and gives the last vote itself
 		f.offer(s[0], c)
 		f.freeze(s[1:2])
-		f.awaitSeat(c, append(s[3:7:7], s[0]))
+		f.awaitChange(c, append(s[3:7:7], s[0]))
 	}),
 	changingSeat(func(f *faults, s []int, c change) { // all crash somewhere in the hand-over, and the one that rotates returns with only its new key
 		f.offer(s[0], c)
-		f.await("four operators can't vote", func() bool { return f.voteFor(f.ctx, c, s[1:5]) == nil })
-		f.outage()
-		ctx, stop := context.WithCancel(f.ctx)
-		var last sync.WaitGroup
-		last.Go(func() { _ = f.voteFor(ctx, c, s[5:6]) })
-		f.moment()
-		f.kill(s)
-		stop()
-		last.Wait()
+		f.crashInHandOver(c, s[1:6], s)
 		f.start(s[1:])
 		c.absent = true
-		f.awaitSeat(c, s[1:6])
+		f.awaitChange(c, s[1:6])
 		f.resume()
 	}),
 }
 
-// A change is a new identity for a seat, with the files that "quorate keygen" has written.
+// crashInHandOver has five operators vote, and kills some signers a moment after the last has begun to.
+func (f *faults) crashInHandOver(c change, voters, victims []int) {
+	f.await("four operators can't vote", func() bool { return f.voteFor(f.ctx, c, voters[:4]) == nil })
+	f.outage()
+	ctx, stop := context.WithCancel(f.ctx)
+	var last sync.WaitGroup
+	last.Go(func() { _ = f.voteFor(ctx, c, voters[4:]) })
+	f.moment()
+	f.kill(victims)
+	stop()
+	last.Wait()
+}
+
+// A change is a new wallet, or a new identity for a seat, with the files that "quorate keygen" has written.
 type change struct {
-	seat       int
-	keys, card string
-	absent     bool   // its signer is down
-	after      uint64 // the era in which the present members took their seats
+	name     string
+	proposal []string // the arguments of "members propose"
+	seat     int
+	keys     string
+	absent   bool   // its signer is down
+	after    uint64 // the era in which the present members took their seats
 }
 
 // changingSeat keeps the other votes out of an episode, since they could use the key that it retires.
@@ -87,10 +94,15 @@ func (f *faults) newIdentity(seat int) (change, error) {
 		return change{}, err
 	}
 	name := fmt.Sprint("operator", seat)
-	c := change{seat: seat, keys: filepath.Join(dir, "signer.key"), card: filepath.Join(dir, name+".card"), after: f.seatedEra}
+	file := filepath.Join(dir, name+".card")
+	c := change{
+		name: fmt.Sprint("a new identity in seat ", seat), proposal: []string{"--replace", name, file},
+		seat: seat, keys: filepath.Join(dir, "signer.key"), after: f.seatedEra,
+	}
 	var card struct{ Member member }
 	err = quorate(f.ctx, f.program, "keygen", "signer", "--name", name, "--dir", dir, "--for", f.api.charterFile, "--wallet", f.cluster.key(seat))
-	if err = cmp.Or(err, readTOML(c.card, &card)); err == nil {
+	if err = cmp.Or(err, readTOML(file, &card)); err == nil {
+		f.api.cards[seat] = card.Member
 		f.rec.add(entry{Kind: kindCard, Signer: seat, Identity: card.Member.Identity, Call: f.rec.now()})
 	}
 	return c, err
@@ -113,16 +125,16 @@ func (f *faults) voteFor(ctx context.Context, c change, voters []int) error {
 	var all sync.WaitGroup
 	for i, voter := range voters {
 		all.Go(func() {
-			errs[i] = quorate(ctx, f.program, "members", "propose", "--replace", fmt.Sprint("operator", c.seat), c.card,
-				"--dir", f.dir, "--key", f.cluster.key(voter), "--timeout", "5s", fmt.Sprint("--absent=", c.absent))
+			args := []string{"members", "propose", "--dir", f.dir, "--key", f.cluster.key(voter), "--timeout", "5s", fmt.Sprint("--absent=", c.absent)}
+			errs[i] = quorate(ctx, f.program, append(args, c.proposal...)...)
 		})
 	}
 	all.Wait()
 	return errors.Join(errs...)
 }
 
-// awaitSeat has some operators vote until the seat has changed. They are refused while a signer has yet to start.
-func (f *faults) awaitSeat(c change, voters []int) {
+// awaitChange has some operators vote until the change is in force. They are refused while a signer has yet to start.
+func (f *faults) awaitChange(c change, voters []int) {
 	var refusal error
 	changed := func() bool {
 		_, eras, _ := fetch[struct{ Era uint64 }](f.ctx, f.api, voters[0], "eras", nil, nil)
@@ -130,16 +142,16 @@ func (f *faults) awaitSeat(c change, voters []int) {
 		return f.seatedEra > c.after
 	}
 	if !eventually(f.ctx, func() bool { refusal = f.voteFor(f.ctx, c, voters); return changed() }) {
-		f.must(errors.Join(fmt.Errorf("seat %d has not changed after %v", c.seat, patience), refusal))
+		f.must(errors.Join(fmt.Errorf("%s is not in force after %v", c.name, patience), refusal))
 		return
 	}
 	f.rec.add(entry{Kind: kindSeated, Signer: c.seat, Cursor: f.seatedEra, Return: f.rec.now()})
-	fmt.Fprintf(os.Stderr, "%7.2fs operators: seat %d has a new identity from era %d on\n", f.rec.now().Seconds(), c.seat, f.seatedEra)
+	fmt.Fprintf(os.Stderr, "%7.2fs operators: %s is in force from era %d on\n", f.rec.now().Seconds(), c.name, f.seatedEra)
 }
 
 // withSeatChanges puts a change of a seat after each two episodes with --seats. Otherwise a usual run has only the first.
 func (f *faults) withSeatChanges(deck []episode, usual bool) (dealt []episode) {
-	usual = usual && f.upgradeFrom == "" && f.treasuries == 0 && f.eras == 0
+	usual = usual && f.upgradeFrom == "" && f.treasuries == 0 && f.eras == 0 && f.wallets == 0
 	first := cmp.Or(f.seats, int(f.seed%3)+3) - 1
 	if usual {
 		f.owedChange = seatEpisodes[first%len(seatEpisodes)]

@@ -44,14 +44,14 @@ func shares(treasury int) bool   { return treasury%3 == 2 }
 // tenants are the clients and operators of a run with many treasuries.
 type tenants struct {
 	*session
-	keys      map[string]ed25519.PrivateKey
-	addresses [][]string // by treasury, then index
-	serial    atomic.Int64
-	streamed  atomic.Uint64  // the cursor of the stream of all treasuries' events
-	work      sync.WaitGroup // all that must end before the books are read
+	keys     map[string]ed25519.PrivateKey
+	serial   atomic.Int64
+	streamed atomic.Uint64  // the cursor of the stream of all treasuries' events
+	work     sync.WaitGroup // all that must end before the books are read
 
-	mu       sync.Mutex
-	finished []entry // each batch's Key and Orders
+	mu        sync.Mutex
+	finished  []entry      // each batch's Key and Orders
+	addresses [][][]string // by wallet, treasury and index
 }
 
 // as is the API at a treasury's path, under a key.
@@ -89,22 +89,34 @@ func newTenants(ctx context.Context, s *session, c *cluster) (*tenants, error) {
 	if err = errors.Join(err, o.command(o.quorum(), "rules", "propose", files[0]), o.command(o.quorum(), append([]string{"treasury", "create"}, files[1:]...)...)); err != nil {
 		return nil, err
 	}
+	addresses, err := t.derive(ctx)
+	if err != nil {
+		return nil, err
+	}
+	t.addresses = append(t.addresses, addresses)
 	for treasury := range s.treasuries {
-		derived, err := commandLines[deposit](ctx, s, fmt.Sprint(treasury), "address", "0", "--count", fmt.Sprint(allAddresses+1))
-		if err != nil {
-			return nil, err
-		}
-		t.addresses = append(t.addresses, nil)
-		for _, d := range derived {
-			t.addresses[treasury] = append(t.addresses[treasury], d.Address)
-		}
 		// Some start with one coin, and must fan it out.
 		coins := 1 + treasury%4*100
-		if err := t.mint(ctx, deposit{Address: derived[0].Address, Amount: refillAmount / int64(coins)}, coins); err != nil {
+		if err := t.mint(ctx, deposit{Address: addresses[treasury][0], Amount: refillAmount / int64(coins)}, coins); err != nil {
 			return nil, err
 		}
 	}
 	return t, nil
+}
+
+// derive returns the present wallet's addresses, by treasury and index.
+func (t *tenants) derive(ctx context.Context) ([][]string, error) {
+	addresses := make([][]string, t.treasuries)
+	for treasury := range addresses {
+		derived, err := commandLines[deposit](ctx, t.session, fmt.Sprint(treasury), "address", "0", "--count", fmt.Sprint(allAddresses+1))
+		if err != nil {
+			return nil, err
+		}
+		for _, d := range derived {
+			addresses[treasury] = append(addresses[treasury], d.Address)
+		}
+	}
+	return addresses, nil
 }
 
 func (t *tenants) policy(treasury, addresses int) string {

@@ -67,6 +67,7 @@ const (
 	wrongCancel  rule = "rules/wrong-cancel"
 	wrongReview  rule = "rules/wrong-review"
 	trespass     rule = "rules/another-treasury"
+	oldChange    rule = "rules/change-in-an-old-wallet"
 	wrongHold    rule = "rules/removed-key-not-held"
 
 	falseAlarm   rule = "health/false-alarm"

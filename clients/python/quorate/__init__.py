@@ -16,7 +16,17 @@ from .model import (
     Withdrawal,
 )
 from .receipt import ConflictingReceipt, RetiredReceipt, UnboundReceipt, Verifier
-from .records import Deposit, Estimate, Event, Page, Row, Statement, Transaction, Treasury
+from .records import (
+    Deposit,
+    DepositAddress,
+    Estimate,
+    Event,
+    Page,
+    Row,
+    Statement,
+    Transaction,
+    Treasury,
+)
 from .signer import Signer
 
 __all__ = [
@@ -28,6 +38,7 @@ __all__ = [
     "Client",
     "ConflictingReceipt",
     "Deposit",
+    "DepositAddress",
     "Error",
     "Estimate",
     "Event",

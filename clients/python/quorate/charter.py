@@ -1,7 +1,7 @@
 """Directory files and charters."""
 
 import tomllib
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -18,6 +18,8 @@ class Charter:
 
     fingerprint: bytes
     plan_version: int
+    #: The founders', in the order of the file. Only deposit addresses need them.
+    wallet_keys: tuple[bytes, ...] = field(default=(), compare=False, repr=False)
 
     def audience(self, treasury: str) -> str:
         """Returns the text by which a requester's signature names the group."""
@@ -37,8 +39,12 @@ def load_group(directory: str | Path, name: str | None) -> tuple[list[Signer], i
     signers = [
         Signer(urls.get(m["name"], ""), bytes.fromhex(m["identity"])) for m in charter["member"]
     ]
-    identity = Charter(fingerprint_of(charter), charter.get("plan_version", 1))
-    return signers, charter["threshold"], identity
+    return signers, charter["threshold"], charter_of(charter)
+
+
+def charter_of(file: dict[str, Any]) -> Charter:
+    wallet_keys = tuple(bytes.fromhex(m["wallet"]) for m in file["member"])
+    return Charter(fingerprint_of(file), file.get("plan_version", 1), wallet_keys)
 
 
 def load_urls(directory: str | Path, name: str | None) -> dict[str, str]:

@@ -21,7 +21,7 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from . import control, lists
+from . import control, deposit_addresses, lists
 from .call import Call
 from .charter import Charter, eras_file, load_group, load_urls
 from .engine import Engine
@@ -30,7 +30,7 @@ from .judge import Judge
 from .loop import Loop, process
 from .model import ALL, Balance, Result, Status, Withdrawal, check_treasury, format_time
 from .receipt import Verifier
-from .records import Deposit, Estimate, Event, Page, Statement, Treasury
+from .records import Deposit, DepositAddress, Estimate, Event, Page, Statement, Treasury
 from .relay import Relay
 from .reply import Reply, Waiter
 from .requester import Requester
@@ -68,7 +68,7 @@ class _Base:
         client that can't reach so many: if it misses a change, as many retired or dishonest
         members can deceive it.
         """
-        self.treasury = treasury
+        self.treasury, self._threshold = treasury, threshold
         self.verifier = Verifier(treasury, [s.identity for s in signers], threshold, charter)
         self.vouchers = self.verifier.vouchers
         seats = Seats(self.verifier, signers, Path(eras_file) if eras_file else None, listing)
@@ -206,6 +206,15 @@ class _Base:
         asked = check_treasury(treasury), _whole(after), _whole(limit)
         return lambda judge: lists.deposits(judge, *asked), timeout
 
+    def _deposit_addresses(
+        self, first: int, count: int = 1, timeout: float = 60, *, treasury: int = 0
+    ) -> _Read[list[DepositAddress]]:
+        """Returns up to 1,000 deposit addresses from an index on, which count from 1. They are in
+        the wallet that is the present one during the call, so ask each time that you show one.
+        It raises `Rejected` unless the treasury is open, and the group watches them all."""
+        asked = check_treasury(treasury), deposit_addresses.indexes(first, count)
+        return partial(deposit_addresses.ask, self.verifier, self._threshold, *asked), timeout
+
     def _treasuries(
         self, start: int = 0, limit: int = 100, timeout: float = 60
     ) -> _Read[Page[Treasury]]:
@@ -319,6 +328,7 @@ class Client(_Base):
     estimate = _blocking(_Base._estimate)
     requests = _blocking(_Base._requests)
     deposits = _blocking(_Base._deposits)
+    deposit_addresses = _blocking(_Base._deposit_addresses)
     treasuries = _blocking(_Base._treasuries)
     rules = _blocking(_Base._rules)
     rules_history = _blocking(_Base._rules_history)
@@ -384,6 +394,7 @@ class AsyncClient(_Base):
     estimate = _awaited(_Base._estimate)
     requests = _awaited(_Base._requests)
     deposits = _awaited(_Base._deposits)
+    deposit_addresses = _awaited(_Base._deposit_addresses)
     treasuries = _awaited(_Base._treasuries)
     rules = _awaited(_Base._rules)
     rules_history = _awaited(_Base._rules_history)

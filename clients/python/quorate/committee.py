@@ -1,4 +1,4 @@
-"""Who holds a group's seats, and the chain of eras that proves it.
+"""Who holds a group's seats, the keys of its wallets, and the chain of eras that proves it.
 
 internal/core/receipt/README.md gives the bytes.
 """
@@ -8,6 +8,7 @@ import hashlib
 import io
 import os
 import tempfile
+from collections.abc import Sequence
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -15,7 +16,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 _HEADER, _MAX_CHAIN = b"quorate eras 1\n", 40 << 10
-_LINK_FORMAT = 2
+_LINK_FORMAT, _NO_SEAT, _MAX_WALLETS = 2, 255, 16
 _FOR_SIGNERS = 32 + 8 + 32 + 8  # the state with which the era begins
 _IDENTITY, _WALLET, _SIGNATURE, _NO_HEADS = 32, 33, 64, bytes(80)
 _LATER = b"\xff"  # follows the fingerprint in the preimages of every committee but the founders'
@@ -50,13 +51,18 @@ class Reader(io.BytesIO):
 
 @dataclass(frozen=True)
 class Link:
-    """One seat's change of hands, as a quorum of the members before has signed it."""
+    """One change of keys, as a quorum of the members before has signed it."""
 
     era: int
-    seat: int
+    #: The seat that has a new identity. If it is None, the next three fields are empty.
+    seat: int | None
     name: str
     identity: bytes
     url: str  # a hint, which may be empty
+    #: The seats that have new cards, each with the wallet key on it.
+    wallet_keys: tuple[tuple[int, bytes], ...]
+    #: The wallet keys on all cards then make the next wallet.
+    new_wallet: bool
     body: bytes
     signatures: tuple[bytes, ...]  # each after its member's seat
 
@@ -65,14 +71,21 @@ class Link:
         start = r.tell()
         if r.number(1) != _LINK_FORMAT:
             raise ValueError("the chain of eras has a format that this client doesn't know")
-        era, _, seat, name = r.number(8), r.take(_FOR_SIGNERS), r.number(1), r.take(r.number(1))
-        identity, _ = r.take(_IDENTITY), r.take(_WALLET)
-        _, url = r.take(r.number(1)), r.take(r.number(1))
-        r.take(1)  # the oldest wallet that it holds
-        r.take(r.number(1) * (1 + _WALLET + 1) + 1)  # other wallet keys
+        era, _, seat = r.number(8), r.take(_FOR_SIGNERS), r.number(1)
+        name = identity = url = b""
+        keys = []
+        if seat != _NO_SEAT:
+            name, identity = r.take(r.number(1)), r.take(_IDENTITY)
+            keys.append((seat, r.take(_WALLET)))
+            _, url, _ = r.take(r.number(1)), r.take(r.number(1)), r.take(1)
+        for _ in range(r.number(1)):
+            keys.append((r.number(1), r.take(_WALLET)))
+            r.take(1)  # the oldest wallet that it holds
+        new_wallet = bool(r.number(1))
         body = r.getvalue()[start : r.tell()]
         signatures = tuple(r.take(1 + _SIGNATURE) for _ in range(quorum))
-        return cls(era, seat, name.decode(), identity, url.decode(), body, signatures)
+        newcomer = None if seat == _NO_SEAT else seat, name.decode(), identity, url.decode()
+        return cls(era, *newcomer, tuple(keys), new_wallet, body, signatures)
 
 
 @dataclass(frozen=True, eq=False)
@@ -87,6 +100,8 @@ class Committee:
     #: Both are None for the founders.
     link: Link | None = None
     previous: "Committee | None" = None
+    #: The number of the present wallet. The founders' is 0.
+    wallet: int = 0
 
     @property
     def era(self) -> int:
@@ -110,6 +125,22 @@ class Committee:
         if not (self.link and self.previous):
             return None
         return self.link.name if self.link.seat == seat else self.previous.name_in(seat)
+
+    def wallet_keys(self, founders: Sequence[bytes], wallet: int) -> list[bytes]:
+        """Returns the keys of one of its wallets by seat, from those of wallet 0."""
+        if not 0 <= wallet <= self.wallet:
+            raise ValueError(f"there is no wallet {wallet}: the chain leads to {self.wallet}")
+        began = self
+        while began.previous and began.previous.wallet >= wallet:
+            began = began.previous
+        return began._carded(founders)
+
+    def _carded(self, founders: Sequence[bytes]) -> list[bytes]:
+        """Returns the wallet key on each seat's card."""
+        if not (self.link and self.previous):
+            return list(founders)
+        changed = dict(self.link.wallet_keys)
+        return [changed.get(seat, key) for seat, key in enumerate(self.previous._carded(founders))]
 
     def chain(self) -> bytes:
         if not (self.link and self.previous):
@@ -162,7 +193,7 @@ class Committee:
         seats = [signed[0] for signed in link.signatures]
         if link.era <= self.era or seats != sorted(set(seats)):
             raise ValueError(f"the certificate of era {link.era} is out of order")
-        if max(link.seat, *seats) >= len(self.identities):
+        if max(*seats, *(seat for seat, _ in link.wallet_keys), 0) >= len(self.identities):
             raise ValueError(f"the certificate of era {link.era} names no member")
         if self._has_had(link.identity):
             raise ValueError(f"the certificate of era {link.era} reuses an identity")
@@ -171,9 +202,12 @@ class Committee:
         for signed in link.signatures:
             statement = signed[:1] + id + _NO_HEADS + signed[1:]
             check_statement(self.identities[signed[0]], self.treasury, statement)
-        before, after = self.identities[: link.seat], self.identities[link.seat + 1 :]
-        identities = (*before, link.identity, *after)
-        return replace(self, identities=identities, id=id, link=link, previous=self)
+        if (wallet := self.wallet + link.new_wallet) == _MAX_WALLETS:
+            raise ValueError(f"the certificate of era {link.era} begins one wallet too many")
+        identities = tuple(
+            link.identity if seat == link.seat else key for seat, key in enumerate(self.identities)
+        )
+        return replace(self, identities=identities, id=id, link=link, previous=self, wallet=wallet)
 
     def _has_had(self, identity: bytes) -> bool:
         return identity in self.identities or bool(

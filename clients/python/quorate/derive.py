@@ -2,14 +2,18 @@
 
 import functools
 import hmac
+import threading
+from collections.abc import Sequence
+from contextlib import suppress
 from hashlib import sha256
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from .address import p2wsh_address
-from .charter import load_file
-from .fingerprint import fingerprint_of
+from .charter import Charter, charter_of, load_file
+from .committee import Committee
+from .receipt import Verifier
 
 _MAX_TREASURY, _MAX_INDEX, _MAX_KEYS = (1 << 20) - 1, 100_000_000, 20
 _PREFIXES = {"mainnet": "bc", "testnet": "tb", "signet": "tb", "regtest": "bcrt"}
@@ -18,23 +22,24 @@ _CURVE, _PRIME = ec.SECP256K1(), 2**256 - 2**32 - 977
 _MARKER = bytes.fromhex("0250929b74c1a04954b78b4b6035e97a5e078a5a0f28ec96d547bfee9ace803ac0")
 
 
-class Addresses:
-    """Derives a group's addresses from its charter alone, so that no signer can substitute one.
+class Wallet:
+    """Derives the addresses of one of a group's wallets."""
 
-    `fingerprint` is what `quorate charter show` prints. Every value in the file goes into the
-    addresses, so without that check an edited file would give ones that the group never watches.
-    """
+    def __init__(
+        self, prefix: str, threshold: int, charter: Charter, keys: Sequence[bytes]
+    ) -> None:
+        self._prefix, self._threshold, self._keys = prefix, threshold, sorted(keys)
+        self._chain_code = sha256(b"quorate marker 1" + charter.fingerprint).digest()
 
-    def __init__(self, charter: str | Path, fingerprint: str) -> None:
-        c = load_file(Path(charter))
-        if (found := fingerprint_of(c)) != bytes.fromhex(fingerprint):
-            raise ValueError(f"{charter}: this client finds another fingerprint, {found.hex()}")
-        self._chain_code = sha256(b"quorate marker 1" + found).digest()
-        self._keys = sorted(bytes.fromhex(m["wallet"]) for m in c["member"])
-        self._prefix, self._threshold = _PREFIXES[c["network"]], int(c["threshold"])
+    @classmethod
+    def of(cls, committee: Committee, threshold: int, charter: Charter, number: int) -> "Wallet":
+        prefix = committee.treasury.rpartition("1")[0]
+        founders = cls(prefix, threshold, charter, charter.wallet_keys)
+        if founders.address(0, 0) != committee.treasury:
+            raise ValueError("addresses need the charter's own wallet keys: use from_directory")
+        return cls(prefix, threshold, charter, committee.wallet_keys(charter.wallet_keys, number))
 
-    def address(self, index: int, *, treasury: int = 0) -> str:
-        """Returns one of a treasury's deposit addresses, which count from 1, or for 0 its home."""
+    def address(self, treasury: int, index: int) -> str:
         if not 0 <= index <= _MAX_INDEX or not 0 <= treasury <= _MAX_TREASURY:
             raise ValueError(f"an index is 0 to {_MAX_INDEX}, and a treasury 0 to {_MAX_TREASURY}")
         keys = self._keys
@@ -46,6 +51,53 @@ class Addresses:
         pushes = b"".join(bytes([len(key)]) + key for key in keys)
         script = _number(self._threshold) + pushes + _number(len(keys)) + b"\xae"
         return p2wsh_address(self._prefix, sha256(script).digest())
+
+
+class Addresses:
+    """Derives a group's addresses from its charter and the chain of eras beside that, and asks no
+    signer. It notices when the chain's file changes, which a `Client` from the same directory
+    keeps up to date. A program that can reach the group should use `Client.deposit_addresses`.
+
+    `fingerprint` is what `quorate charter show` prints. Every value in the file goes into the
+    addresses, so without that check an edited file would give ones that the group never watches.
+    """
+
+    def __init__(self, charter: str | Path, fingerprint: str) -> None:
+        c = load_file(Path(charter))
+        self._charter, self._threshold = charter_of(c), int(c["threshold"])
+        if (found := self._charter.fingerprint) != bytes.fromhex(fingerprint):
+            raise ValueError(f"{charter}: this client finds another fingerprint, {found.hex()}")
+        keys = self._charter.wallet_keys
+        group = Wallet(_PREFIXES[c["network"]], self._threshold, self._charter, keys).address(0, 0)
+        identities = [bytes.fromhex(m["identity"]) for m in c["member"]]
+        self._committee = Verifier(group, identities, self._threshold, self._charter).committee
+        self._file = Path(charter).absolute().with_suffix(".eras")
+        self._stamp: tuple[int, ...] = ()
+        self._wallets: dict[int, Wallet] = {}
+        self._lock = threading.Lock()
+        self._follow()
+
+    @property
+    def wallet(self) -> int:
+        """The number of the present wallet, by the chain of eras. The founders' is 0."""
+        return self._follow().wallet
+
+    def address(self, index: int, *, treasury: int = 0, wallet: int | None = None) -> str:
+        """Returns one of a treasury's deposit addresses, which count from 1, or for 0 its home.
+        It is in the present wallet. To look up an old address, give that wallet's number."""
+        committee = self._follow()
+        number = committee.wallet if wallet is None else wallet
+        if number not in self._wallets:
+            self._wallets[number] = Wallet.of(committee, self._threshold, self._charter, number)
+        return self._wallets[number].address(treasury, index)
+
+    def _follow(self) -> Committee:
+        with self._lock, suppress(FileNotFoundError):
+            file = self._file.stat()
+            if (stamp := (file.st_ino, file.st_size, file.st_mtime_ns)) != self._stamp:
+                self._committee = self._committee.follow_file(self._file)
+                self._stamp = stamp
+        return self._committee
 
 
 def _number(n: int) -> bytes:

@@ -36,6 +36,18 @@ class Deposit(_Record):
     origin: str
     treasury: int = 0
     confirmed_at: datetime | None = None
+    #: The number of the wallet that `address` is in.
+    wallet: int = 0
+
+
+@dataclass(frozen=True)
+class DepositAddress:
+    """Where one customer pays a treasury. Each wallet has another address for the same index."""
+
+    treasury: int
+    address_index: int
+    wallet: int
+    address: str
 
 
 @dataclass(frozen=True)
@@ -76,6 +88,8 @@ class Row(_Record):
     origin: str = ""
     received_at: datetime | None = None
     confirmed_at: datetime | None = None
+    #: Of a deposit.
+    wallet: int = 0
 
 
 @dataclass(frozen=True)

@@ -83,17 +83,17 @@ func (c *Cluster) replaceIn(ctx context.Context, placed *fleet.Treasury, seat in
 	}
 	file := placed.KeyFile(c.dir, seat)
 	var wallets []bitcoin.PrivateKey
-	if !lost && t.Committee().Holds(seat, 0) {
-		if wallets, err = keys.LoadWallets(file, keys.Plain()); err != nil {
+	if !lost && t.Committee().Holds(seat, t.Committee().Wallet().Number()) {
+		if wallets, err = members.LoadWallets(file, keys.Plain()); err != nil {
 			return err
 		}
 	}
-	k, err := members.NewKeys(t.Charter, wallets)
+	k, err := members.NewKeys(t.Committee(), wallets)
 	if err != nil {
 		return err
 	}
-	card := t.Charter.Consent(name, charter.Hints(t.Signers[seat]), k.Identity, k.Wallet)
-	vote, err := members.Propose(t.Committee(), t.Committee().Card(seat).Name, card)
+	card := k.Consent(t.Charter, name, charter.Hints(t.Signers[seat]))
+	vote, err := members.Propose(t.Committee(), members.Proposal{Leaver: t.Committee().Card(seat).Name, Cards: []charter.Card{card}})
 	if err != nil {
 		return err
 	}
@@ -109,7 +109,7 @@ func (c *Cluster) replaceIn(ctx context.Context, placed *fleet.Treasury, seat in
 	return cmp.Or(os.Remove(file), k.Save(next, keys.Plain()))
 }
 
-// replace returns once the seat has changed, and the fleet's folder says so.
+// replace returns once the change has taken effect, and the fleet's folder says so.
 func (b *Board) replace(ctx context.Context, t *directory.Treasury, p *charter.Replacement) error {
 	ctx, stop := context.WithTimeout(ctx, voteLife)
 	defer stop()
@@ -125,7 +125,7 @@ func (b *Board) replace(ctx context.Context, t *directory.Treasury, p *charter.R
 	if err := b.enact(ctx, change); err != nil {
 		return err
 	}
-	for !members.Seated(b.client.Committee(), p) {
+	for !b.client.Committee().CameBy(p) {
 		if !sleep.For(ctx, pollInterval) {
 			return ctx.Err()
 		}

@@ -23,6 +23,7 @@ import (
 	"quorate/internal/ops/members"
 	"quorate/internal/ops/succession"
 	"quorate/internal/server/config"
+	"quorate/internal/server/host"
 )
 
 // Options describe a 5-of-7 group.
@@ -151,17 +152,21 @@ func (g *Group) settle(n *Network, i int) (directory.Signer, error) {
 // Admit starts a newcomer for a seat, with the leaver's wallet key unless that is lost, and returns its card once it
 // waits. The seat's number stands for the newcomer from then on. The leaver's process runs on.
 func (g *Group) Admit(ctx context.Context, n *Network, seat int, name string, lost bool) (cardFile string, _ error) {
-	wallets := []bitcoin.PrivateKey{g.Keys[seat].Wallet}
+	wallets := g.Keys[seat].WalletKeys()
 	if lost {
 		wallets = nil
 	}
-	k, err := members.NewKeys(g.Charter, wallets)
+	present, err := host.FetchCommittee(ctx, &g.listing)
+	if err != nil {
+		return "", err
+	}
+	k, err := members.NewKeys(present, wallets)
 	if err != nil {
 		return "", err
 	}
 	g.names[seat], g.Keys[seat] = name, k
 	at, err := g.settle(n, seat)
-	card, cardFile := g.Charter.Consent(name, charter.Hints(at), k.Identity, k.Wallet), g.File(seat, name+".card")
+	card, cardFile := k.Consent(g.Charter, name, charter.Hints(at)), g.File(seat, name+".card")
 	if err := errors.Join(err, card.Save(cardFile), g.Signers[seat].Restart()); err != nil {
 		return "", err
 	}

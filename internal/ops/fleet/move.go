@@ -72,11 +72,7 @@ func (p *Plan) Move(dir, treasury, from, to string) ([]string, error) {
 		}
 	}
 	for _, name := range moved {
-		err := os.Rename(oldKeys[name], newKeys[name])
-		if err == nil {
-			err = durable.SyncName(newKeys[name])
-		}
-		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := moveKeys(oldKeys[name], newKeys[name]); err != nil {
 			return nil, err
 		}
 	}
@@ -113,6 +109,25 @@ func checkBackups(fromFile, toFile string) error {
 	}
 	if from.Backup != "" && to.Backup == "" || from.RequiresBackup() && !to.RequiresBackup() {
 		return fmt.Errorf("the move would switch a backup off; first give %s backup settings like those of %s, and restart that host if it runs", toFile, fromFile)
+	}
+	return nil
+}
+
+// moveKeys moves a key file to another folder, if it exists, and the files of wallet keys beside it.
+func moveKeys(from, to string) error {
+	files, err := config.WalletFiles(from)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	for _, file := range append(files, from) {
+		moved := filepath.Join(filepath.Dir(to), filepath.Base(file))
+		err := os.Rename(file, moved)
+		if err == nil {
+			err = durable.SyncName(moved)
+		}
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	return nil
 }

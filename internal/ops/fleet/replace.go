@@ -101,12 +101,12 @@ func (a *admission) admit(t *Treasury, c *charter.Committee, seat int) (write fu
 	if err != nil {
 		return nil, err
 	}
-	k, err := a.keysFor(t, c.Charter, seat, at.Name)
+	k, err := a.keysFor(t, c, seat, at.Name)
 	if err != nil {
 		return nil, err
 	}
-	card := c.Charter.Consent(a.Newcomer, charter.Hints{Peer: at.Endpoint(), API: a.apiURL(at)}, k.Identity, k.Wallet)
-	vote, err := members.Propose(c, a.Leaver, card)
+	card := k.Consent(c.Charter, a.Newcomer, charter.Hints{Peer: at.Endpoint(), API: a.apiURL(at)})
+	vote, err := members.Propose(c, members.Proposal{Leaver: a.Leaver, Cards: []charter.Card{card}})
 	if err == nil {
 		err = c.Check(vote)
 	}
@@ -150,12 +150,12 @@ func (a *admission) hostFor(leavers string) (Host, error) {
 	return *a.Host(a.hosts[leavers]), nil
 }
 
-func (a *admission) keysFor(t *Treasury, c *charter.Charter, seat int, at string) (_ *keys.Signer, err error) {
+func (a *admission) keysFor(t *Treasury, c *charter.Committee, seat int, at string) (_ *keys.Signer, err error) {
 	wallets := a.Wallets
 	switch {
 	case a.Lost || wallets != nil:
 	case a.Test || a.Leaver == a.Newcomer:
-		if wallets, err = keys.LoadWallets(t.KeyFile(a.dir, seat), a.lock()); err != nil {
+		if wallets, err = members.LoadWallets(t.KeyFile(a.dir, seat), a.lock()); err != nil {
 			return nil, err
 		}
 	default:

@@ -81,7 +81,7 @@ var (
 // Run serves calls and delivers webhooks, until ctx ends or the webhooks can't go on without skipping an event.
 func (g *Gateway) Run(ctx context.Context, listener net.Listener) error {
 	group, ctx := errgroup.WithContext(ctx)
-	s := &server{Gateway: g, token: sha256.Sum256([]byte(g.Token)), addresses: client.NewAddresses(g.Client.Charter()), running: ctx, bills: make(chan bill)}
+	s := &server{Gateway: g, token: sha256.Sum256([]byte(g.Token)), running: ctx, bills: make(chan bill)}
 	s.meters = newMeters()
 	for range itemizers {
 		go s.fillBills()
@@ -117,11 +117,10 @@ func (g *Gateway) Run(ctx context.Context, listener net.Listener) error {
 
 type server struct {
 	*Gateway
-	token     [sha256.Size]byte // hashes have one length, so the time of a comparison reveals nothing
-	addresses *client.Addresses
-	running   context.Context
-	bills     chan bill
-	meters    meters
+	token   [sha256.Size]byte // hashes have one length, so the time of a comparison reveals nothing
+	running context.Context
+	bills   chan bill
+	meters  meters
 }
 
 func (s *server) handler() http.Handler {

@@ -163,8 +163,12 @@ paths:
     parameters: *common
     get:
       operationId: addresses
-      summary: Derive deposit addresses from the charter
-      description: It fails with `not_found` if the group doesn't watch them all, and with `closed` if the treasury has closed.
+      summary: Derive deposit addresses in the group's present wallet
+      description: |
+        An index gets another address when the operators change the wallet. Its earlier ones are still credited.
+        So ask each time that you show an address, and store every address that you have shown.
+
+        It fails with `not_found` if the group doesn't watch them all, and with `closed` if the treasury has closed.
       parameters:
         - { name: index, in: query, required: true, description: Of the first., schema: { type: integer, format: int64, minimum: 1 } }
         - { name: count, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 1 } }
@@ -185,6 +189,7 @@ paths:
                       properties:
                         treasury: { $ref: "#/components/schemas/Number" }
                         address_index: { type: integer, format: int64 }
+                        wallet: { type: integer, default: 0, description: The number of the wallet. The founders' is 0. }
                         address: { type: string }
         default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/deposits:
@@ -371,6 +376,7 @@ components:
         stalls: { type: array, items: { type: string }, description: "Why enough signers say that payments stand still, such as `paused` or `no-ledger`. The gateway stays ready." }
         group: { type: string, description: Its address. }
         fingerprint: { type: string, description: Of its charter. }
+        wallet: { type: integer, default: 0, description: "The number of the group's present wallet. When it rises, every index has a new address." }
         cursor: { type: integer, format: int64, description: The group's latest. }
         webhook_cursor: { type: integer, format: int64, description: "The back end has taken every event up to here, except those of `unlisted` treasuries." }
         unlisted: { type: array, items: { type: integer }, description: "Treasuries whose webhooks wait: they lack the key under the name that it had, or the back end rejects their next one." }

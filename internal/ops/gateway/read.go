@@ -101,39 +101,13 @@ func listTreasuries(c *call) error {
 	return c.answer(all.Treasuries(c.ctx, uint32(from), limit))
 }
 
-type depositAddress struct {
-	Treasury uint32 `json:"treasury,omitzero"`
-	Index    uint32 `json:"address_index"`
-	Address  string `json:"address"`
-}
-
-// addresses derives deposit addresses from the charter. It gives none that the group doesn't watch, or that belongs
-// to a closed treasury, since a customer's payment to it would not be credited.
 func addresses(c *call) error {
-	first, count := uint32(c.number("index", 0, 1, charter.MaxAddresses)), uint32(c.number("count", 1, 1, wire.MaxPage))
+	first, count := uint32(c.number("index", 0, 1, charter.MaxAddresses)), int(c.number("count", 1, 1, wire.MaxPage))
 	if c.bad != nil {
 		return c.bad
-	} else if first == 0 {
-		return request.Errorf(request.CodeMalformed, "index", "give the address's index, from 1 up")
 	}
-	now, err := c.client.RulesInForce(c.ctx)
-	switch {
-	case err != nil:
-		return err
-	case now.Closed:
-		return request.Errorf(request.CodeClosed, "", "the treasury is closed for good: ask the operators which one takes deposits now")
-	case first+count-1 > now.Policy.Addresses:
-		return request.Errorf(request.CodeNotFound, "index", "the group watches %d addresses of this treasury: have the operators raise the policy's addresses", now.Policy.Addresses)
-	}
-	list := make([]depositAddress, count)
-	for i := range list {
-		a := &list[i]
-		a.Treasury, a.Index = c.client.Number(), first+uint32(i)
-		if a.Address, err = c.server.addresses.Address(a.Treasury, a.Index); err != nil {
-			return err
-		}
-	}
-	return c.answer(map[string]any{"addresses": list}, nil)
+	list, err := c.client.DepositAddresses(c.ctx, first, count)
+	return c.answer(map[string]any{"addresses": list}, err)
 }
 
 type healthReport struct {
@@ -142,6 +116,7 @@ type healthReport struct {
 	Stalls        []string `json:"stalls,omitempty"` // they leave it ready, since another gateway would fare no better
 	Group         string   `json:"group"`
 	Fingerprint   string   `json:"fingerprint"`
+	Wallet        int      `json:"wallet,omitzero"`         // the present one, as far as the gateway knows
 	Cursor        *uint64  `json:"cursor,omitzero"`         // the group's
 	WebhookCursor *uint64  `json:"webhook_cursor,omitzero"` // every event up to here has been delivered
 	Unlisted      []uint32 `json:"unlisted,omitempty"`      // but for those of these treasuries, which have dropped the key
@@ -162,6 +137,7 @@ func health(c *call) error {
 	} else {
 		report.Cursor, report.Stalls = &b.Cursor, stalls(ctx, c.client)
 	}
+	report.Wallet = c.client.Committee().Wallet().Number()
 	if w := c.server.Webhook; w != nil {
 		taken := w.delivered.Load()
 		report.WebhookCursor, report.Unlisted = new(taken.start()), taken.unlisted()

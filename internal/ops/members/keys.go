@@ -2,33 +2,123 @@ package members
 
 import (
 	"cmp"
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"os"
+	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
 	"quorate/internal/identity/keys"
+	"quorate/internal/server/config"
 )
 
-// NewKeys returns a fresh identity for joining a group, with whichever of some wallet keys is that group's. If none is
-// given, the newcomer gets one of its own, which signs no payment.
-func NewKeys(c *charter.Charter, wallets []bitcoin.PrivateKey) (*keys.Signer, error) {
+// LoadWallets returns the wallet keys in a file, and in those that a signer would load beside it.
+func LoadWallets(keyFile string, lock *keys.Lock) (all []bitcoin.PrivateKey, _ error) {
+	beside, err := config.WalletFiles(keyFile)
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range append([]string{keyFile}, beside...) {
+		wallets, err := keys.LoadWallets(file, lock)
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, wallets...)
+	}
+	return all, nil
+}
+
+// InWallets returns those of some keys that are in any of a group's wallets, once each.
+func InWallets(c *charter.Committee, candidates []bitcoin.PrivateKey) (found []bitcoin.PrivateKey) {
+	ring := bitcoin.NewKeyring(candidates...)
+	for _, w := range c.Wallets() {
+		for seat := range c.Charter.Size() {
+			if k, has := ring[w.Key(seat)]; has && !slices.Contains(found, k) {
+				found = append(found, k)
+			}
+		}
+	}
+	return found
+}
+
+// NewKeys returns a fresh identity for joining a group, with whichever of some wallet keys are that group's. The key on
+// its card is fresh too, so no later wallet has a key that the leaver has seen.
+func NewKeys(c *charter.Committee, wallets []bitcoin.PrivateKey) (*keys.Signer, error) {
 	k, err := keys.NewSigner()
 	if err != nil {
 		return nil, err
 	}
-	k.For = c.Fingerprint()
-	for _, wallet := range wallets {
-		if c.InWallet(wallet.Public()) {
-			k.Wallet = wallet
-			return k, nil
-		}
+	k.For, k.Older = c.Charter.Fingerprint(), InWallets(c, wallets)
+	carded := func(k bitcoin.PrivateKey) bool {
+		_, ok := c.SeatOf(k.Public())
+		return ok
 	}
-	if len(wallets) > 0 {
-		return nil, fmt.Errorf("it has no key of the wallet %s", c.Address())
+	if len(wallets) > 0 && !slices.ContainsFunc(wallets, carded) {
+		return nil, fmt.Errorf("it has no key of the wallet %s, or of a later one that the chain of eras has", c.Charter.Address())
 	}
 	return k, nil
+}
+
+// A Rekeying is a member's key for its group's next wallet.
+type Rekeying struct {
+	Card charter.Card
+	File string // for the key, where the member's signer finds it
+
+	key  *keys.Signer
+	lock *keys.Lock
+}
+
+// Rekey makes a new wallet key for the member whose keys are in a file, and writes nothing yet. The card is also signed
+// by the member's old wallet keys: those in and beside that file, and any among more.
+func Rekey(c *charter.Committee, keyFile string, lock *keys.Lock, more []bitcoin.PrivateKey) (*Rekeying, error) {
+	own, err := keys.Load(keyFile, lock)
+	if err != nil {
+		return nil, err
+	}
+	seat, seated := own.Place(c)
+	if !seated {
+		return nil, fmt.Errorf("%s has the keys of no present member; see 'quorate members show'", keyFile)
+	}
+	if c.Wallet().Number() == bitcoin.MaxWallets-1 {
+		return nil, fmt.Errorf("the group has had %d wallets, which is the most; new wallet keys need a succession", bitcoin.MaxWallets)
+	}
+	wallets, err := LoadWallets(keyFile, lock)
+	if err != nil {
+		return nil, err
+	}
+	older := slices.DeleteFunc(InWallets(c, append(wallets, more...)), func(k bitcoin.PrivateKey) bool {
+		of, _ := c.SeatOf(k.Public())
+		return of != seat
+	})
+	ring, name := bitcoin.NewKeyring(older...), c.Card(seat).Name
+	for n, w := range c.Wallets() {
+		if _, has := ring[w.Key(seat)]; !has && c.Holds(seat, n) {
+			return nil, fmt.Errorf("the key of %s in wallet %d is neither in %s nor beside it, and the card must show it; name its file with --wallet", name, n, keyFile)
+		}
+	}
+	fresh, err := bitcoin.NewPrivateKey(rand.Reader)
+	if err != nil {
+		return nil, err
+	}
+	card := c.Charter.Consent(name, charter.Hints{}, own.Identity, fresh, older...)
+	if text, err := os.ReadFile(keyFile); err == nil && !keys.IsEncrypted(text) { // a throwaway signer has no passphrase
+		lock = keys.Plain()
+	}
+	return &Rekeying{card, config.WalletKeyName(keyFile, fresh.Public()), &keys.Signer{Wallet: fresh, Older: older}, lock}, nil
+}
+
+// SaveKey writes the key's file. That has the old wallet keys too, so the latest is a whole backup of them.
+func (r *Rekeying) SaveKey() error { return keys.SaveWallets(r.File, []*keys.Signer{r.key}, r.lock) }
+
+// Save writes the key, and only then the card.
+func (r *Rekeying) Save(cardFile string) error {
+	if err := r.SaveKey(); err != nil {
+		return err
+	}
+	return r.Card.Save(cardFile)
 }
 
 // CheckHints refuses the addresses that no signer or client would follow.

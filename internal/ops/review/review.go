@@ -190,7 +190,7 @@ func (s Rules) amends(change charter.Change) bool {
 	case s.Replaces != nil:
 		return bytes.Equal(s.Replaces.Append(nil), p.Append(nil))
 	}
-	return members.Seated(s.Committee, p)
+	return s.Committee.CameBy(p)
 }
 
 // Digest returns the text by which operators name a change to each other.

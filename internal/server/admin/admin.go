@@ -89,7 +89,7 @@ func (s status) Connected() (n int) {
 	return n
 }
 
-// Holders counts the members that have a key of the wallet.
+// Holders counts the members that can sign for every wallet.
 func (s status) Holders() int { return len(s.Signer.Committee().Holders(0)) }
 
 // Funds returns what all the group's treasuries have available or pending.

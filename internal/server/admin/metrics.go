@@ -3,6 +3,7 @@ package admin
 import (
 	"net/http"
 	"slices"
+	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
@@ -34,8 +35,9 @@ var (
 	ledgerConnected  = gauge("ledger_connected", "Whether the signer is following the ledger.")
 	quorum           = gauge("quorum", "Signers that the group needs to make progress.")
 	threshold        = gauge("threshold", "Signers that a payment needs.")
-	holders          = gauge("wallet_holders", "Members that have a key of the wallet.")
-	exposed          = gauge("wallet_keys_exposed", "Keys of the wallet that former operators have had.")
+	presentWallet    = gauge("wallet", "The number of the wallet that takes change and gives new addresses.")
+	holders          = gauge("wallet_holders", "Members that can sign for the wallet.", "wallet")
+	exposed          = gauge("wallet_keys_exposed", "Keys of the wallet that former operators have had.", "wallet")
 	seatedEra        = gauge("members_since_era", "The era with which the latest known members took their seats; 0 for the founders.")
 	round            = gauge("round", "The signer's latest round.")
 	epoch            = gauge("epoch", "The latest epoch that the signer has run.")
@@ -70,6 +72,8 @@ var (
 	pausedTreasuries  = gauge("paused_treasuries", "Treasuries that are paused by their own rules.")
 	stalledTreasuries = gauge("stalled_treasuries", "Treasuries after the first that this cause stalls, of those used since the start.", "cause")
 	groupFunds        = gauge("group_funds_satoshis", "What all treasuries have available or pending.")
+	walletFunds       = gauge("wallet_satoshis", "What all treasuries have available or pending in the wallet.", "wallet")
+	walletCoins       = gauge("wallet_coins", "The coins that those funds are in.", "wallet")
 	heldRequests      = gauge("held_requests", "Admitted requests that are held.")
 
 	paused      = gauge("paused", "Whether the operators have paused the group, or treasury 0.")
@@ -128,7 +132,7 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 func (c collector) Collect(out chan<- prometheus.Metric) {
 	for _, s := range survey(c.groups()) {
 		emit := func(m metric, value float64, labels ...string) {
-			if !c.money && (m == groupFunds || m == funds || m == moved) {
+			if !c.money && (m == groupFunds || m == walletFunds || m == funds || m == moved) {
 				return
 			}
 			out <- prometheus.MustNewConstMetric(m.desc, m.kind, value, append([]string{s.Name}, labels...)...)
@@ -153,8 +157,16 @@ func collectSigner(s status, emit func(metric, float64, ...string)) {
 	emit(quorum, float64(s.Signer.Charter().Quorum()))
 	emit(threshold, float64(s.Signer.Charter().Threshold))
 	committee := s.Signer.Committee()
-	emit(holders, float64(len(committee.Holders(0))))
-	emit(exposed, float64(committee.Exposed(0)))
+	emit(presentWallet, float64(committee.Wallet().Number()))
+	for _, w := range s.Wallets() {
+		number := strconv.Itoa(w.Number)
+		emit(holders, float64(w.Holders), number)
+		emit(exposed, float64(w.Exposed), number)
+		if s.HasTreasury() {
+			emit(walletFunds, float64(w.Amount), number)
+			emit(walletCoins, float64(w.Coins), number)
+		}
+	}
 	emit(seatedEra, float64(committee.Era()))
 	emit(round, float64(s.Round))
 	emit(epoch, float64(s.Epoch))

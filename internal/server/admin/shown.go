@@ -33,7 +33,7 @@ func (g *groupDetail) choose(number string) bool {
 		return true
 	}
 	if g.Charter = g.Signer.Charter(); exists {
-		g.Shown.Address = g.Charter.Wallet().Of(n, false).Address()
+		g.Shown.Address = g.Signer.Committee().Wallet().Of(n, false).Address()
 	}
 	if n == 0 && g.HasTreasury() {
 		g.Shown.Summary = new(g.Summary)

@@ -157,7 +157,7 @@ func (c *call) rowsOf(rows []treasury.Row, who reader) []wire.Row {
 		}
 		if d := r.Deposit; d != nil {
 			row.Address, addresses = addresses[0], addresses[1:]
-			row.AddressIndex, row.Origin = addressIndex(d), d.From.String()
+			row.AddressIndex, row.Wallet, row.Origin = addressIndex(d), d.Wallet(), d.From.String()
 		} else if paid := r.Request; paid != nil && (who.seesAll() || paid.Requester == who.requester) {
 			_, row.Requester = request.SplitRequester(paid.Requester)
 			row.ID, row.Address, row.ReceivedAt = paid.ID, bitcoin.FormatAddress(c.charter.Network, paid.Script), paid.ReceivedAt.UTC()

@@ -11,7 +11,6 @@ import (
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 
-	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/cork"
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
@@ -28,8 +27,7 @@ type call struct {
 	group    Group
 	treasury uint32 // the path's, or [request.All]
 	charter  *charter.Charter
-	eraEnded bool             // it had when the answer was made
-	deriver  *bitcoin.Deriver // nil until it is needed
+	eraEnded bool // it had when the answer was made
 	gate     *gate
 	room     *room // where its weight was taken, for holder
 	holder   holder

@@ -44,13 +44,7 @@ func (c *call) addressesOf(deposits []treasury.Deposit) []string {
 		places = append(places, bitcoin.Place{Treasury: d.Treasury, Index: d.Address})
 	}
 	distinct := slices.Compact(slices.Clone(places))
-	scripts := [][]byte{c.charter.Wallet().WitnessScript()}
-	if len(distinct) > 1 || len(distinct) == 1 && distinct[0] != (bitcoin.Place{}) { // the largest groups have no deriver
-		if c.deriver == nil {
-			c.deriver = c.charter.Deriver()
-		}
-		scripts = c.deriver.WitnessScripts(distinct)
-	}
+	scripts := witnessScripts(c.group.Committee().Wallet(), distinct) // after the read, so it has each deposit's wallet
 	for i, place := range places {
 		if i > 0 && place == places[i-1] {
 			addresses[i] = addresses[i-1]
@@ -59,6 +53,16 @@ func (c *call) addressesOf(deposits []treasury.Deposit) []string {
 		}
 	}
 	return addresses
+}
+
+func witnessScripts(present *bitcoin.Wallet, places []bitcoin.Place) (scripts [][]byte) {
+	if deriver := present.Deriver(); deriver != nil {
+		return deriver.WitnessScripts(places)
+	}
+	for _, at := range places { // the largest groups have one address in each wallet
+		scripts = append(scripts, present.At(at.Wallet()).WitnessScript())
+	}
+	return scripts
 }
 
 // appendDeposit appends a [wire.Deposit], by hand like [appendResult].
@@ -71,6 +75,9 @@ func appendDeposit(dst []byte, d *treasury.Deposit, address string) []byte {
 	}
 	dst = appendPlain(dst, `,"address":`, address)
 	dst = strconv.AppendUint(append(dst, `,"address_index":`...), uint64(addressIndex(d)), 10)
+	if wallet := d.Wallet(); wallet != 0 {
+		dst = strconv.AppendInt(append(dst, `,"wallet":`...), int64(wallet), 10)
+	}
 	dst = appendPlain(dst, `,"origin":`, d.From.String())
 	return append(appendTime(dst, `,"confirmed_at":"`, d.ConfirmedAt), '}')
 }

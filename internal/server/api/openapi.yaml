@@ -967,6 +967,7 @@ components:
         treasury: { $ref: "#/components/schemas/Number" }
         address: { type: string }
         address_index: { type: integer, format: int64, description: 0 is the treasury's home. }
+        wallet: { type: integer, default: 0, description: "The number of the wallet that the address is in. Each wallet has another address for the same index." }
         origin: { type: string, enum: [outside, itself, predecessor], description: Whose coins paid it. Another treasury of the group is outside. }
         confirmed_at: { type: string, format: date-time }
     Moment: { type: string, description: "A time as in RFC 3339, or a date, which means its start in UTC.", example: "2027-01-31" }
@@ -1007,6 +1008,7 @@ components:
         id: { type: string }
         address: { type: string }
         address_index: { type: integer, format: int64, default: 0 }
+        wallet: { type: integer, default: 0, description: "Of a deposit: the number of the wallet that its address is in." }
         origin: { type: string }
         received_at: { type: string, format: date-time }
         amount: { type: integer, format: int64 }
@@ -1165,6 +1167,15 @@ components:
         scrubbed_ms: { type: integer, format: int64, description: "When the signer last finished checking its whole state, in Unix milliseconds. Absent until it has." }
         vector_signing: { type: boolean, description: Whether the signer uses vector signing. Absent if it doesn't. }
         disk_warning: { type: string, description: "For people: its disk is slow, short of room, or holds its backup too. Absent otherwise." }
+        wallets:
+          type: array
+          description: "For an operator's key: what all treasuries have in each of the group's wallets, by number, without the coins that a transaction is about to spend."
+          items:
+            type: object
+            required: [coins, amount]
+            properties:
+              coins: { type: integer, format: int64 }
+              amount: { type: integer, format: int64 }
         signing_alarm: { type: string, description: "Why a check of its own signatures failed, for people. It goes on signing, with libsecp256k1 alone. Absent if none has." }
         peers:
           type: array

@@ -159,7 +159,7 @@ func listRequests(c *call, who reader) error {
 	return c.succeed(fmt.Appendf(out, `,"next":%d,"more":%t}`+"\n", p.next, p.more))
 }
 
-func health(c *call, _ reader) error {
+func health(c *call, who reader) error {
 	h := c.group.Health().Of(c.treasury, func() []replica.Stall {
 		own, _ := c.group.TreasuryStalls(c.r.Context(), c.treasury) // if the signer can't say, its phase shows that
 		return own
@@ -177,6 +177,11 @@ func health(c *call, _ reader) error {
 			peer.Neglects = append(peer.Neglects, string(duty))
 		}
 		out.Peers = append(out.Peers, peer)
+	}
+	if who.operator != "" { // nobody else may read every treasury's funds
+		for _, held := range h.Overview.Wallets {
+			out.Wallets = append(out.Wallets, wire.Holding{Coins: uint64(held.Coins), Amount: int64(held.Amount)})
+		}
 	}
 	for _, s := range h.Stalls {
 		out.Stalls = append(out.Stalls, wire.Stall{Cause: string(s.Cause), Reason: c.discreet(s.Reason)})

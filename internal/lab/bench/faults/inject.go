@@ -60,8 +60,11 @@ func (in *Injector) Apply(f workload.Fault) error {
 		in.network.Apply(f)
 		return nil
 	}
-	if f.Action == workload.Replace {
+	switch f.Action {
+	case workload.Replace:
 		return in.replace(f)
+	case workload.Rekey:
+		return in.rekey(f)
 	}
 	var acts errgroup.Group
 	if f.Ledger {
@@ -85,6 +88,18 @@ func (in *Injector) replace(f workload.Fault) error {
 	}
 	p := in.signers[f.Signers[0]]
 	p.killed, p.paused = false, false
+	return nil
+}
+
+// rekey returns once the new wallet has begun.
+func (in *Injector) rekey(f workload.Fault) error {
+	err := errors.New("a signer that is down can't load a new wallet key")
+	if !slices.ContainsFunc(f.Signers, func(s int) bool { return in.signers[s].down() }) {
+		err = in.cluster.Rekey(context.Background(), f.Signers)
+	}
+	if err != nil {
+		return fmt.Errorf("fault %q: %w", f, err)
+	}
 	return nil
 }
 

@@ -23,6 +23,7 @@ const (
 	Wipe      Action = "wipe"
 	Recover   Action = "recover"
 	Replace   Action = "replace"
+	Rekey     Action = "rekey"
 	Partition Action = "partition"
 	Cut       Action = "cut"
 	Delay     Action = "delay"
@@ -95,7 +96,7 @@ func parseFault(at time.Duration, action, target, arg string) (f Fault, err erro
 		if f.Ledger = strings.TrimSpace(target) == "ledger"; !f.Ledger {
 			f.Signers, err = parseSigners(target)
 		}
-	case Backup, Restore, Wipe, Recover:
+	case Backup, Restore, Wipe, Recover, Rekey:
 		f.Signers, err = parseSigners(target)
 	case Replace:
 		if f.Lost = arg == lost; !f.Lost && arg != "" {
@@ -121,7 +122,7 @@ func parseFault(at time.Duration, action, target, arg string) (f Fault, err erro
 			err = errors.New("heal ends every network fault and takes no target")
 		}
 	default:
-		return f, fmt.Errorf("action %q: want kill, restart, pause, resume, backup, restore, wipe, recover, replace, partition, cut, delay or heal", action)
+		return f, fmt.Errorf("action %q: want kill, restart, pause, resume, backup, restore, wipe, recover, replace, rekey, partition, cut, delay or heal", action)
 	}
 	if err != nil {
 		return f, fmt.Errorf("target %q: %w", target, err)

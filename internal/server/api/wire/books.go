@@ -37,6 +37,7 @@ type Row struct {
 	ID           string    `json:"id,omitempty"`
 	Address      string    `json:"address,omitempty"`
 	AddressIndex uint32    `json:"address_index,omitzero"`
+	Wallet       int       `json:"wallet,omitzero"` // of a deposit
 	Origin       string    `json:"origin,omitempty"`
 	ReceivedAt   time.Time `json:"received_at,omitzero"`
 	Amount       int64     `json:"amount"`

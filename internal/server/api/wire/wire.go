@@ -156,6 +156,7 @@ type Deposit struct {
 	Treasury     uint32 `json:"treasury,omitzero"`
 	Address      string `json:"address"`
 	AddressIndex uint32 `json:"address_index"`
+	Wallet       int    `json:"wallet,omitzero"` // the number of the one that Address is in
 	Origin       string `json:"origin"`
 
 	ConfirmedAt time.Time `json:"confirmed_at,omitzero"`
@@ -188,6 +189,13 @@ type Health struct {
 	VectorSigning   bool         `json:"vector_signing,omitempty"`   // it is in use
 	SigningAlarm    string       `json:"signing_alarm,omitempty"`    // why a check of its own signatures failed
 	Peers           []PeerHealth `json:"peers"`
+	Wallets         []Holding    `json:"wallets,omitempty"` // by number, and only for an operator's key
+}
+
+// Holding is what all treasuries have in one of the group's wallets, without the coins that a transaction is about to spend.
+type Holding struct {
+	Coins  uint64 `json:"coins"`
+	Amount int64  `json:"amount"`
 }
 
 // Stall is something that keeps payments from going through.
@@ -200,7 +208,7 @@ type Stall struct {
 type PeerHealth struct {
 	Name        string   `json:"name"`
 	Connected   bool     `json:"connected"`
-	Keyless     bool     `json:"keyless,omitzero"` // it has no key of the wallet, so it signs no payment
+	Keyless     bool     `json:"keyless,omitzero"` // it lacks its seat's key of some wallet, and can't spend those coins
 	Lag         uint64   `json:"lag"`              // in rounds
 	Problem     string   `json:"problem,omitempty"`
 	PlanVersion int      `json:"plan_version,omitzero"` // the latest that its program knows, by its last ordered block

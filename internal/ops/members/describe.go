@@ -1,0 +1,120 @@
+package members
+
+import (
+	"fmt"
+	"strings"
+
+	"quorate/internal/identity/charter"
+)
+
+// Describe returns what a replacement does, a line for each fact. The committee may be a later one than it was made for.
+func Describe(c *charter.Committee, p *charter.Replacement) (lines []string) {
+	for later := c; later.Previous() != nil; later = later.Previous() {
+		if later.CameBy(p) {
+			c = later.Previous()
+		}
+	}
+	next, err := c.After(p)
+	if err != nil {
+		return []string{"change the members, in a way that the present ones can't: " + err.Error()}
+	}
+	if p.Newcomer != nil {
+		lines = describeNewcomer(next, p.Newcomer.Seat)
+	}
+	if p.NewWallet {
+		lines = append(lines, describeWallet(next)...)
+	}
+	for _, card := range p.Staying {
+		if next.Oldest(card.Seat) != c.Oldest(card.Seat) {
+			lines = append(lines, card.Member.Name+" will have "+Holding(next, card.Seat))
+		}
+	}
+	if p.Exposed {
+		lines = append(lines, "accept that former operators, with as many dishonest members as the group tolerates, could spend "+exposedFunds(next))
+	}
+	return lines
+}
+
+func describeNewcomer(next *charter.Committee, seat int) []string {
+	leaver, m := next.Previous().Card(seat), next.Card(seat)
+	lines := []string{fmt.Sprintf("give the seat of %s to %s", leaver.Name, m.Name), fmt.Sprintf("new identity %x", []byte(m.Identity))}
+	if !next.Departed() {
+		lines[0] = "rotate the identity of " + m.Name
+	}
+	if m.Hints != (charter.Hints{}) {
+		lines = append(lines, fmt.Sprintf("at %s and %s", m.Peer, m.API))
+	}
+	if next.Holds(seat, next.Wallet().Number()) {
+		return append(lines, m.Name+" has "+Holding(next, seat))
+	}
+	return append(lines, m.Name+" has "+Holding(next, seat)+", and will sign no payment")
+}
+
+func describeWallet(next *charter.Committee) []string {
+	w, before := next.Wallet(), next.Previous()
+	lines := []string{fmt.Sprintf("begin wallet %d, which takes all change and gives every deposit index a new address", w.Number())}
+	for _, seat := range Rekeyed(before, next) {
+		lines = append(lines, fmt.Sprintf("new wallet key of %s: %s", next.Card(seat).Name, w.Key(seat)))
+	}
+	lines = append(lines, fmt.Sprintf("the home of treasury 0 becomes %s", w.Address()))
+	if exposed := next.Exposed(w.Number()); exposed > 0 {
+		lines = append(lines, fmt.Sprintf("former operators have had %d of the new wallet's keys", exposed))
+	}
+	return append(lines, "old addresses are still credited, and their old keys can still spend what lies there")
+}
+
+// exposedFunds names the wallets that former operators and liars could spend from. No wallet is more exposed than an earlier one.
+func exposedFunds(c *charter.Committee) string {
+	last := 0
+	for last < c.Wallet().Number() && c.Exposed(last+1)+c.Charter.Liars() >= c.Charter.Threshold {
+		last++
+	}
+	if last == c.Wallet().Number() {
+		return "all funds"
+	}
+	return "what lies in " + wallets(0, last) + ", now and later"
+}
+
+// Holding says which wallets a seat can sign for.
+func Holding(c *charter.Committee, seat int) string {
+	oldest, present := c.Oldest(seat), c.Wallet().Number()
+	switch {
+	case present == 0 && oldest == 0:
+		return "the seat's key of the wallet"
+	case present == 0:
+		return "no key of the wallet"
+	case oldest == 0:
+		return "the seat's key of every wallet"
+	}
+	return "no key of " + wallets(0, oldest-1)
+}
+
+func wallets(first, last int) string {
+	if first == last {
+		return fmt.Sprint("wallet ", first)
+	}
+	return fmt.Sprintf("wallets %d to %d", first, last)
+}
+
+// LastChange says how a committee came from the one before. It is empty for the founders.
+func LastChange(c *charter.Committee) string {
+	t, changed := c.Began()
+	if !changed {
+		return ""
+	}
+	var did []string
+	switch {
+	case t.Seat == charter.NoSeat:
+	case c.Previous().Card(t.Seat).Name == t.Member.Name:
+		did = append(did, fmt.Sprintf("gave %s a new identity", t.Member.Name))
+	default:
+		did = append(did, fmt.Sprintf("gave the seat of %s to %s", c.Previous().Card(t.Seat).Name, t.Member.Name))
+	}
+	if t.NewWallet {
+		did = append(did, fmt.Sprint("began wallet ", c.Wallet().Number()))
+	}
+	if did == nil {
+		did = append(did, "recorded which wallet keys the members have")
+	}
+	return fmt.Sprintf("The last change %s, from era %d on.", strings.Join(did, " and "), t.Era)
+}

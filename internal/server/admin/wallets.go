@@ -1,0 +1,31 @@
+package admin
+
+import "quorate/internal/core/treasury"
+
+// walletStatus is who can sign for one of a group's wallets, and what lies in it.
+type walletStatus struct {
+	Number           int
+	Present          bool
+	Holders, Exposed int
+	Keyless          []string // the members that can't sign for it
+	treasury.Holding
+}
+
+// Wallets returns all that the group has had, by number.
+func (s status) Wallets() []walletStatus {
+	c := s.Signer.Committee()
+	wallets := make([]walletStatus, c.Wallet().Number()+1)
+	for n := range wallets {
+		w := &wallets[n]
+		w.Number, w.Present, w.Holders, w.Exposed = n, n == c.Wallet().Number(), len(c.Holders(n)), c.Exposed(n)
+		for seat, m := range c.Members() {
+			if !c.Holds(seat, n) {
+				w.Keyless = append(w.Keyless, m.Name)
+			}
+		}
+		if n < len(s.Overview.Wallets) { // a signer may have the chain of eras before it has the state
+			w.Holding = s.Overview.Wallets[n]
+		}
+	}
+	return wallets
+}
