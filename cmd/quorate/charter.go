@@ -221,6 +221,7 @@ func charterShowCommand() *cobra.Command {
 				})
 			}
 			printCharter(c)
+			noteLaterWallet(append(args, charterFile)[0])
 			if you != "" {
 				fmt.Fprintf(stdout, "\n%s\n", you)
 			}

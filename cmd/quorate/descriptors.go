@@ -61,6 +61,13 @@ func loadCommittee(file string) (*charter.Committee, error) {
 	return directory.LoadCommittee(c, directory.ErasFile(file))
 }
 
+// noteLaterWallet keeps a charter's address from being taken for the present one.
+func noteLaterWallet(charterFile string) {
+	if c, err := loadCommittee(charterFile); err == nil && c.Wallet().Number() > 0 {
+		fmt.Fprintf(stdout, "\nThat address names the group, and is in its old wallet 0. For wallet %d, see 'quorate address' and 'quorate charter descriptors'.\n", c.Wallet().Number())
+	}
+}
+
 type treasuryDescriptor struct {
 	Treasury   uint32 `json:"treasury"`
 	Wallet     int    `json:"wallet"`
