@@ -141,6 +141,9 @@ func (r healthReport) notes(c *client.Committee) (notes []string) {
 	if r.DiskWarning != "" {
 		notes = append(notes, r.DiskWarning)
 	}
+	if r.WalletWarning != "" {
+		notes = append(notes, r.WalletWarning)
+	}
 	if r.VectorSigning {
 		notes = append(notes, "vector signing")
 	}
@@ -253,6 +256,8 @@ func healthVerdict(committee *client.Committee, reports []healthReport) error {
 		return fmt.Errorf("%d of %d signers are ready, and payments need %d", ready, len(reports), c.Quorum())
 	case troubled > 0:
 		return fmt.Errorf("%d of %d signers report trouble, and payments need %d sound ones", troubled, len(reports), c.Quorum())
+	case slices.ContainsFunc(reports, func(r healthReport) bool { return r.WalletWarning != "" }):
+		return errors.New("a signer lacks a wallet key, or is not ready for a new wallet")
 	case slices.ContainsFunc(reports, func(r healthReport) bool { return r.SigningAlarm != "" }):
 		return errors.New("a signer's check of its own signatures has failed")
 	}

@@ -35,7 +35,7 @@ func TestHealthNamesASignerThatCallsItselfReadyOnTheWordOfThree(t *testing.T) {
 		for i := range observers {
 			reports[i].Peers = slices.Repeat([]wire.PeerHealth{{Connected: true}}, 7)
 			reports[i].Peers[6] = wire.PeerHealth{Name: "signer6", Connected: true, Neglects: []string{"blocks", "reports"}}
-			if notes := reports[i].notes(); !slices.Equal(notes, []string{"no blocks or reports from signer6"}) {
+			if notes := reports[i].notes(c.Founding()); !slices.Equal(notes, []string{"no blocks or reports from signer6"}) {
 				t.Errorf("an observer's line has %q", notes)
 			}
 		}

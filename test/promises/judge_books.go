@@ -175,7 +175,7 @@ func (r *replay) apply(tx *wire.MsgTx, position uint64) {
 		} else if !home {
 			r.violate(strayPayment, "%s pays %d satoshis to %x, which nobody asked of treasury %d", id, out.Value, out.PkScript, treasury)
 		} else if len(paid) > 0 {
-			r.checkChange(id, paid[0].sent, d.Wallet)
+			r.checkChangeWallet(id, paid[0].sent, d.Wallet)
 		}
 	}
 	if len(payments) == 0 {

@@ -48,8 +48,8 @@ func (j *judge) isHome(out *wire.TxOut) bool {
 	return home
 }
 
-// checkChange holds that a request which was first sent after a wallet had begun leaves no change in an earlier one.
-func (j *judge) checkChange(id string, sent sighting, wallet int) {
+// checkChangeWallet holds that a request which was first sent after a wallet had begun leaves no change in an earlier one.
+func (j *judge) checkChangeWallet(id string, sent sighting, wallet int) {
 	if next := j.wallets.later[wallet:]; len(next) > 0 && sent.seen() && sent.at > next[0].began {
 		j.violate(oldChange, "%s pays a request that was sent at %v, and has change in wallet %d; the next had begun by %v", id, sent, wallet, next[0].began)
 	}
@@ -76,7 +76,7 @@ func (j *judge) trackWallets(tx *wire.MsgTx, paid []*request) (scripts [][]byte)
 		}
 		for _, r := range paid {
 			if home && len(l.later) > 0 {
-				j.checkChange(tx.TxID(), r.sent, wallet)
+				j.checkChangeWallet(tx.TxID(), r.sent, wallet)
 			}
 		}
 	}

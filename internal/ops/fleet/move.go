@@ -115,11 +115,7 @@ func checkBackups(fromFile, toFile string) error {
 
 // moveKeys moves a key file to another folder, if it exists, and the files of wallet keys beside it.
 func moveKeys(from, to string) error {
-	files, err := config.WalletFiles(from)
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	for _, file := range append(files, from) {
+	for _, file := range append(config.WalletFiles(from), from) {
 		moved := filepath.Join(filepath.Dir(to), filepath.Base(file))
 		err := os.Rename(file, moved)
 		if err == nil {

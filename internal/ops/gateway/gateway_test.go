@@ -171,8 +171,8 @@ func TestOneGatewayServesManyTreasuries(t *testing.T) {
 	if r := ask[wire.Results](g, http.StatusOK, http.MethodPost, "treasuries/1/status", `{"ids":["a"]}`).Results[0]; r.Amount != 2000 || r.Treasury != 1 {
 		t.Errorf("treasury 1 has %+v", r)
 	}
-	derived := get[map[string][]depositAddress](g, "treasuries/1/addresses?index=4&count=2")["addresses"]
-	if d := get[client.Deposits](g, "treasuries/1/deposits").Deposits[0]; derived[1] != (depositAddress{1, d.AddressIndex, d.Address}) {
+	derived := get[map[string][]client.DepositAddress](g, "treasuries/1/addresses?index=4&count=2")["addresses"]
+	if d := get[client.Deposits](g, "treasuries/1/deposits").Deposits[0]; derived[1] != (client.DepositAddress{Treasury: 1, Index: d.AddressIndex, Address: d.Address}) {
 		t.Errorf("derived %+v, and the deposit is %+v", derived, d)
 	}
 	if page := get[client.Treasuries](g, "treasuries"); len(page.Treasuries) != 2 || !get[healthReport](g, "health").Ready {

@@ -17,11 +17,7 @@ import (
 
 // LoadWallets returns the wallet keys in a file, and in those that a signer would load beside it.
 func LoadWallets(keyFile string, lock *keys.Lock) (all []bitcoin.PrivateKey, _ error) {
-	beside, err := config.WalletFiles(keyFile)
-	if err != nil {
-		return nil, err
-	}
-	for _, file := range append([]string{keyFile}, beside...) {
+	for _, file := range append([]string{keyFile}, config.WalletFiles(keyFile)...) {
 		wallets, err := keys.LoadWallets(file, lock)
 		if err != nil {
 			return nil, err

@@ -157,7 +157,7 @@ func Rekeyed(before, after *charter.Committee) (seats []int) {
 func CheckWaiting(ctx context.Context, t *directory.Treasury, newcomer charter.Member) error {
 	at, eras, err := askSigner(ctx, t, newcomer)
 	if err == nil && !slices.Contains(eras.Newcomers, hex.EncodeToString(newcomer.Identity)) {
-		return fmt.Errorf("the signer at %s doesn't have the identity on the card of %s; its operator must name that in keys, and send SIGHUP", at, newcomer.Name)
+		return fmt.Errorf("the signer at %s doesn't have the identity on the card of %s; its operator must name that in keys or next_keys, and send SIGHUP", at, newcomer.Name)
 	}
 	return err
 }

@@ -18,7 +18,6 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/identity/charter"
-	"quorate/internal/ops/members"
 	"quorate/internal/server/api/wire"
 )
 

@@ -115,6 +115,9 @@ func (s status) Reasons() (reasons []string) {
 	if s.Signer != nil && s.Signer.Committee().Shortfall() != "" {
 		reasons = append(reasons, s.Signer.Committee().Shortfall())
 	}
+	if s.WalletWarning != "" {
+		reasons = append(reasons, s.WalletWarning)
+	}
 	if s.DiskWarning != "" {
 		reasons = append(reasons, s.DiskWarning)
 	}

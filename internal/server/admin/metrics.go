@@ -72,7 +72,7 @@ var (
 	pausedTreasuries  = gauge("paused_treasuries", "Treasuries that are paused by their own rules.")
 	stalledTreasuries = gauge("stalled_treasuries", "Treasuries after the first that this cause stalls, of those used since the start.", "cause")
 	groupFunds        = gauge("group_funds_satoshis", "What all treasuries have available or pending.")
-	walletFunds       = gauge("wallet_satoshis", "What all treasuries have available or pending in the wallet.", "wallet")
+	walletFunds       = gauge("wallet_satoshis", "What all treasuries have available or pending in the wallet, once the group has several.", "wallet")
 	walletCoins       = gauge("wallet_coins", "The coins that those funds are in.", "wallet")
 	heldRequests      = gauge("held_requests", "Admitted requests that are held.")
 
@@ -162,9 +162,9 @@ func collectSigner(s status, emit func(metric, float64, ...string)) {
 		number := strconv.Itoa(w.Number)
 		emit(holders, float64(w.Holders), number)
 		emit(exposed, float64(w.Exposed), number)
-		if s.HasTreasury() {
-			emit(walletFunds, float64(w.Amount), number)
-			emit(walletCoins, float64(w.Coins), number)
+		if w.Funds != nil {
+			emit(walletFunds, float64(w.Funds.Amount), number)
+			emit(walletCoins, float64(w.Funds.Coins), number)
 		}
 	}
 	emit(seatedEra, float64(committee.Era()))

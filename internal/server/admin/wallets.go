@@ -7,8 +7,8 @@ type walletStatus struct {
 	Number           int
 	Present          bool
 	Holders, Exposed int
-	Keyless          []string // the members that can't sign for it
-	treasury.Holding
+	Keyless          []string          // the members that can't sign for it
+	Funds            *treasury.Holding // nil while the signer has no figure
 }
 
 // Wallets returns all that the group has had, by number.
@@ -23,8 +23,8 @@ func (s status) Wallets() []walletStatus {
 				w.Keyless = append(w.Keyless, m.Name)
 			}
 		}
-		if n < len(s.Overview.Wallets) { // a signer may have the chain of eras before it has the state
-			w.Holding = s.Overview.Wallets[n]
+		if n < len(s.Overview.Wallets) && !s.Overview.Counting { // a signer may have the chain of eras before it has the state
+			w.Funds = &s.Overview.Wallets[n]
 		}
 	}
 	return wallets

@@ -1167,9 +1167,10 @@ components:
         scrubbed_ms: { type: integer, format: int64, description: "When the signer last finished checking its whole state, in Unix milliseconds. Absent until it has." }
         vector_signing: { type: boolean, description: Whether the signer uses vector signing. Absent if it doesn't. }
         disk_warning: { type: string, description: "For people: its disk is slow, short of room, or holds its backup too. Absent otherwise." }
+        wallet_warning: { type: string, description: "For people: it lacks a wallet key, or a new wallet waits for its ledger." }
         wallets:
           type: array
-          description: "For an operator's key: what all treasuries have in each of the group's wallets, by number, without the coins that a transaction is about to spend."
+          description: "For an operator's key, once there are several: what all treasuries have in each of the group's wallets, by number, without the coins that a transaction is about to spend."
           items:
             type: object
             required: [coins, amount]
@@ -1185,7 +1186,7 @@ components:
             properties:
               name: { type: string }
               connected: { type: boolean }
-              keyless: { type: boolean, description: "The member has no key of the wallet, so it signs no payment." }
+              keyless: { type: boolean, description: "The member lacks its seat's key of some wallet, and can't spend those coins." }
               lag: { type: integer, format: int64, description: In rounds. }
               problem: { type: string }
               neglects:

@@ -169,7 +169,7 @@ func health(c *call, who reader) error {
 		LedgerConnected: h.LedgerConnected, Paused: h.Paused, Era: h.Era, Round: h.Round, Epoch: h.Epoch, Position: h.Summary.Position,
 		TimeMS: max(0, h.Summary.Time.UnixMilli()), PlanVersion: h.Summary.Version,
 		DamagedSegments: h.Disk.Damaged, ScrubbedMS: max(0, h.Disk.ScrubbedAt.UnixMilli()),
-		VectorSigning: h.VectorSigning, SigningAlarm: h.SigningAlarm, DiskWarning: h.DiskWarning,
+		VectorSigning: h.VectorSigning, SigningAlarm: h.SigningAlarm, DiskWarning: h.DiskWarning, WalletWarning: c.discreet(h.WalletWarning),
 	}
 	for _, p := range h.Peers {
 		peer := wire.PeerHealth{Name: p.Name, Connected: p.Connected, Keyless: p.Keyless, Lag: p.Lag, Problem: p.Problem, PlanVersion: p.Speaks}
@@ -178,7 +178,7 @@ func health(c *call, who reader) error {
 		}
 		out.Peers = append(out.Peers, peer)
 	}
-	if who.operator != "" { // nobody else may read every treasury's funds
+	if who.operator != "" && !h.Overview.Counting { // nobody else may read every treasury's funds
 		for _, held := range h.Overview.Wallets {
 			out.Wallets = append(out.Wallets, wire.Holding{Coins: uint64(held.Coins), Amount: int64(held.Amount)})
 		}

@@ -185,6 +185,7 @@ type Health struct {
 	PlanVersion     int          `json:"plan_version"`
 	DamagedSegments int          `json:"damaged_segments,omitempty"` // of its state, that wait for a peer's copy
 	DiskWarning     string       `json:"disk_warning,omitempty"`     // it is slow, short of room, or holds the backup too
+	WalletWarning   string       `json:"wallet_warning,omitempty"`   // it lacks a wallet key, or a new wallet waits for its ledger
 	ScrubbedMS      int64        `json:"scrubbed_ms,omitempty"`      // when it last finished checking its state, in Unix milliseconds
 	VectorSigning   bool         `json:"vector_signing,omitempty"`   // it is in use
 	SigningAlarm    string       `json:"signing_alarm,omitempty"`    // why a check of its own signatures failed
