@@ -31,7 +31,7 @@ func (r reseated) Health() signer.Health {
 func TestThePageAndTheMetricsSayHowManyCanSign(t *testing.T) {
 	h := Handler(only(Group{Name: "main", Signer: reseated{fake: newFake("ready")}}))
 	expect(t, h, "/", http.StatusOK, "6 can sign for the wallet", "no key of the wallet", "only 6 of the 7 members can sign")
-	expect(t, h, "/metrics", http.StatusOK, `quorate_wallet_holders{group="main"} 6`, `quorate_wallet_keys_exposed{group="main"} 1`,
+	expect(t, h, "/metrics", http.StatusOK, `quorate_wallet_holders{group="main",wallet="0"} 6`, `quorate_wallet_keys_exposed{group="main",wallet="0"} 1`,
 		`quorate_members_since_era{group="main"} 4`, `quorate_peer_can_sign{group="main",peer="hal"} 0`)
 }
 

@@ -72,8 +72,7 @@ var (
 	pausedTreasuries  = gauge("paused_treasuries", "Treasuries that are paused by their own rules.")
 	stalledTreasuries = gauge("stalled_treasuries", "Treasuries after the first that this cause stalls, of those used since the start.", "cause")
 	groupFunds        = gauge("group_funds_satoshis", "What all treasuries have available or pending.")
-	walletFunds       = gauge("wallet_satoshis", "What all treasuries have available or pending in the wallet, once the group has several.", "wallet")
-	walletCoins       = gauge("wallet_coins", "The coins that those funds are in.", "wallet")
+	walletFunds       = gauge("wallet_satoshis", "What all treasuries have available or pending in the wallet.", "wallet")
 	heldRequests      = gauge("held_requests", "Admitted requests that are held.")
 
 	paused      = gauge("paused", "Whether the operators have paused the group, or treasury 0.")
@@ -164,7 +163,8 @@ func collectSigner(s status, emit func(metric, float64, ...string)) {
 		emit(exposed, float64(w.Exposed), number)
 		if w.Funds != nil {
 			emit(walletFunds, float64(w.Funds.Amount), number)
-			emit(walletCoins, float64(w.Funds.Coins), number)
+		} else if s.HasTreasury() && w.Present && w.Number == 0 { // the plan counts by wallet only once there are several
+			emit(walletFunds, float64(s.Funds()), number)
 		}
 	}
 	emit(seatedEra, float64(committee.Era()))

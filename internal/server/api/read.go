@@ -180,7 +180,7 @@ func health(c *call, who reader) error {
 	}
 	if who.operator != "" && !h.Overview.Counting { // nobody else may read every treasury's funds
 		for _, held := range h.Overview.Wallets {
-			out.Wallets = append(out.Wallets, wire.Holding{Coins: uint64(held.Coins), Amount: int64(held.Amount)})
+			out.Wallets = append(out.Wallets, wire.Holding{Coins: held.Coins, Amount: int64(held.Amount)})
 		}
 	}
 	for _, s := range h.Stalls {
