@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"testing"
 
+	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
 	"quorate/internal/server/signer"
@@ -42,4 +43,26 @@ func TestAGroupWithoutASeatKeepsNoOtherFromBeingReady(t *testing.T) {
 		expect(t, Handler(only(outside)), "/readyz", http.StatusServiceUnavailable)
 		expect(t, Handler(only(outside, Group{Name: "other", Signer: newFake("ready")})), "/readyz", http.StatusOK)
 	}
+}
+
+// rekeyed is like reseated, after a second wallet has begun.
+type rekeyed struct{ reseated }
+
+func (r rekeyed) Committee() *charter.Committee {
+	return r.Secrets.Seating(charter.Transition{Era: 4, Seat: 6}, "hal", chartertest.Stranger("hal")).WithNewWallet().Committee
+}
+
+func (r rekeyed) Health() signer.Health {
+	h := r.reseated.Health()
+	h.Overview.Wallets = []treasury.Holding{{Coins: 41, Amount: 150_000_000}, {Coins: 7, Amount: 900}}
+	return h
+}
+
+func TestThePageAndTheMetricsShowEachWallet(t *testing.T) {
+	s := rekeyed{reseated{fake: newFake("ready")}}
+	h := Handler(only(Group{Name: "main", Signer: s}))
+	expect(t, h, "/", http.StatusOK, "6 can sign for every wallet", "old, still credited", "hal has no key", ">41<", s.Committee().Wallet().Address())
+	expect(t, h, "/metrics", http.StatusOK, `quorate_wallet{group="main"} 1`, `quorate_wallet_holders{group="main",wallet="0"} 6`,
+		`quorate_wallet_holders{group="main",wallet="1"} 7`, `quorate_wallet_keys_exposed{group="main",wallet="1"} 0`,
+		`quorate_wallet_satoshis{group="main",wallet="1"} 900`)
 }
