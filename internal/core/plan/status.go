@@ -56,6 +56,7 @@ type First struct {
 type Member struct {
 	Speaks     int  // the latest plan that its program knows, or 0 if it has no such block
 	Full       bool // it has no room for new requests
+	Missed     bool // a wallet is stalled for want of it
 	Clock      treasury.ClockSetting
 	ClockRound uint64 // of the block that showed that setting
 	Reading    treasury.LastReading
@@ -80,7 +81,7 @@ func statusOf(t *treasury.Treasury, members int) *Status {
 	}
 	for seat := range s.Members {
 		m := &s.Members[seat]
-		m.Speaks, m.Full = t.Speaks(seat), t.Full(seat)
+		m.Speaks, m.Full, m.Missed = t.Speaks(seat), t.Full(seat), t.Missed(seat)
 		m.Clock, m.ClockRound = t.ClockSetting(seat)
 		m.Reading, m.Alarm, m.Gathering = t.LastReading(seat), t.Alarm(seat), t.Gathering(seat)
 	}

@@ -63,7 +63,7 @@ func (d *demand) wantsRound(now time.Time) bool {
 func (d *demand) pressed() bool {
 	return d.admission.takesRequests() || d.order.Active() || d.intake.hasControlCalls() || d.answerer.awaitsBlocks() || d.index.awaitsRounds() ||
 		d.standing.Stage() == group.Settling || d.plan.Status().Members[d.self].Speaks < d.cfg.Limits.Speaks || d.milestones.awaitsRounds() ||
-		d.closing.owesReady()
+		d.closing.owesReady() || d.plan.Status().Members[d.self].Missed
 }
 
 // endsGathering reports whether requests have waited long enough to share a transaction, by this

@@ -95,7 +95,7 @@ func ownKey(space byte, part uint16, n uint32) paged.Key {
 }
 
 // busy is the account's part of [Treasury.Busy].
-func (a *account) busy() bool { return a.backlog.more || a.backlog.reviewing() }
+func (a *account) busy() bool { return a.backlog.more || a.backlog.reviewing() || a.pool.Restoring() }
 
 // deposit adds a coin that the ledger has confirmed.
 func (a *account) deposit(c bitcoin.Coin, from ledger.Origin) {
@@ -227,6 +227,9 @@ func (a *account) load(s *paged.Store, g *group, n uint32, page *codec.Reader, l
 	totals.read(page)
 	a.begin(s, g, n, rules.Load(s, spaceRules, g.charter, n, page, lists))
 	a.pool.Load(page)
+	if a.wallets.everStalled {
+		a.pool.LoadAside()
+	}
 	a.useRate(rate)
 	a.backlog.load(page)
 	a.statement.Load(page)

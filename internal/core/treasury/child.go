@@ -107,7 +107,7 @@ func (a *account) childRates(l *link, market bitcoin.Amount) []bitcoin.Amount {
 func (a *account) addChild(l, last *link, paid cost, market bitcoin.Amount, p *pass) {
 	ref, change, outputs := a.largestOutput(last, kindChild)
 	kept := min(len(l.parents), 1) // a cluster's last place is for its root, whose mining makes room for the rest
-	if outputs == 0 || a.full() {
+	if outputs == 0 || a.full() || !a.mayBuildOn(last) {
 		return
 	}
 	for _, rate := range a.childRates(l, market) {
@@ -122,8 +122,14 @@ func (a *account) addChild(l, last *link, paid cost, market bitcoin.Amount, p *p
 		if fee(1+more) > a.childBudgetLeft() || !a.spares(fee(1+more), 0) {
 			continue
 		}
-		inputs := []bitcoin.Coin{a.pool.TakePlanned(ref)}
-		a.pickingAt(rate, func() { inputs = a.pool.Take(inputs, lacking, pool.Submitted, pool.NoCeiling) })
+		var added []bitcoin.Coin
+		a.pickingAt(rate, func() {
+			added = a.vetted(func() []bitcoin.Coin { return a.pool.Take(nil, lacking, pool.Submitted, pool.NoCeiling) })
+		})
+		if lacking > 0 && added == nil {
+			return
+		}
+		inputs := append([]bitcoin.Coin{a.pool.TakePlanned(ref)}, added...)
 		a.addTemplate(kindChild, rate, nil, inputs, []bitcoin.Amount{netValue(inputs, pool.Price{}) - fee(len(inputs))})
 		a.childFees = a.childFees.with(a.flights.nodes.tip, fee(len(inputs)))
 		a.linkNewest(p.mempool)

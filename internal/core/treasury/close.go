@@ -66,6 +66,9 @@ func (a *account) sweep() {
 	worthwhile := func() bool { return a.pool.Inputs(least, pool.Confirmed) <= wallet.MaxInputs }
 	for !tiny && a.sweeping() < maxSweeping && !a.full() && worthwhile() && !a.circular() {
 		inputs := a.takeToSweep(a.pool.Count(price.MinCoin(), pool.Confirmed, a.mostSwept()), overhead)
+		if inputs == nil {
+			return
+		}
 		a.addTemplate(kindSweep, a.rate, nil, inputs, []bitcoin.Amount{netValue(inputs, price) - overhead})
 		if a.countMerging(a.flights.get(a.flights.next-1), +1); !worthwhile() {
 			a.forgetArrival()

@@ -59,6 +59,8 @@ func (a *account) explainLine(why reason) string {
 		return a.explainLowRate()
 	case a.full():
 		return "too many transactions are unconfirmed"
+	case why != forTurn && a.vets() && a.pool.Aside() > 0:
+		return "it needs coins of an old wallet, and too few of the signers that hold that wallet's keys are at work"
 	case why == forRelease:
 		return "it waits for coins, with requests that were released from a hold"
 	case why == forCoins && a.flights.onBitcoin():

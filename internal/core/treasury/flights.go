@@ -297,6 +297,14 @@ func (fs *flights) Spend(ref pool.Ref) bitcoin.Coin {
 	return f.coin(int(ref % maxOutputs))
 }
 
+// unspend undoes [flights.Spend].
+func (fs *flights) unspend(ref pool.Ref) {
+	n := uint64(ref / maxOutputs)
+	p := fs.page(n)
+	fs.change(p)
+	p.spent[n%flightsInPage] &^= 1 << (ref % maxOutputs)
+}
+
 func (f *flight) coin(output int) bitcoin.Coin {
 	output += f.firstOwn()
 	home := bitcoin.Place{}.In(f.walletOf(output))

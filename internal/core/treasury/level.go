@@ -43,7 +43,7 @@ func (a *account) mayLevelLater() bool {
 func (a *account) level() {
 	n, least := a.surplus(a.rate)
 	advice := a.agreed.market.advice()
-	if n == 0 || a.backlog.waiting > 0 || advice == 0 || a.rate < advice || a.rate > a.rules.Policy().MergeFeeRate {
+	if n == 0 || a.vets() || a.backlog.waiting > 0 || advice == 0 || a.rate < advice || a.rate > a.rules.Policy().MergeFeeRate {
 		return
 	}
 	price, overhead := a.wallet.Price(a.rate), a.rate*(a.wallet.Frame+a.wallet.Own)

@@ -27,14 +27,22 @@ func (a *account) pay(p *pass) {
 		return
 	}
 	var room [fewInputs]bitcoin.Coin
-	var inputs []bitcoin.Coin
 	splits := a.maySplitChange(o)
-	if o.parent == nil {
-		a.pickingAt(o.rate, func() { inputs = a.pool.Take(room[:0], o.need, o.upTo, o.ceiling) })
-	} else {
+	a.payFrom(a.takeInputs(room[:0], o), splits, p)
+}
+
+func (a *account) takeInputs(dst []bitcoin.Coin, o *payment) []bitcoin.Coin {
+	if o.parent != nil {
 		ref, _, _ := a.largestOutput(o.parent, kindPayment)
-		inputs = append(room[:0], a.pool.TakePlanned(ref))
+		return append(dst, a.pool.TakePlanned(ref))
 	}
+	a.pickingAt(o.rate, func() { dst = a.pool.Take(dst, o.need, o.upTo, o.ceiling) })
+	return dst
+}
+
+// payFrom is [account.pay] once the inputs have left the pool. splits is what [account.maySplitChange] said before that.
+func (a *account) payFrom(inputs []bitcoin.Coin, splits bool, p *pass) {
+	o := &p.open
 	left := netValue(inputs, a.wallet.Price(o.rate)) - o.need + o.forced
 	change, least := []bitcoin.Amount{left - o.rate*a.wallet.Own}, a.leastChange()
 	if netValue(inputs, pool.Price{})-o.amount > o.allowance { // it can't afford to give its change up

@@ -76,7 +76,7 @@ func (a *account) plan(p *pass) {
 		default:
 			a.serveNew(p)
 		}
-		if a.outOfPatience(l) && !a.hasStuckCoins(p) {
+		if a.outOfPatience(l) && !a.hasStuckCoins(p) && !a.vets() {
 			break
 		}
 	}
@@ -152,6 +152,9 @@ func (a *account) mayGoOn(p *pass) bool {
 // offer puts a request in the open payment or else in a new one, which it pays once that has the most
 // requests. If it returns another way than payNow, no payment is open.
 func (a *account) offer(r *record, most int, p *pass) way {
+	if a.vets() {
+		return a.offerVetted(r, p)
+	}
 	if !a.join(r, p) {
 		a.pay(p)
 		b := a.billOf(r)
@@ -284,7 +287,9 @@ func (a *account) wayToPay(terms terms, ceiling bitcoin.Amount) (way, pool.Stage
 
 // spendsPlanned reports whether an output may be spent before the ledger has its transaction, whose txid is known.
 // Bitcoin's nodes limit such chains: see relay.go.
-func (a *account) spendsPlanned() bool { return a.agreed.has(spendsPlanned) && !a.flights.onBitcoin() }
+func (a *account) spendsPlanned() bool {
+	return a.agreed.has(spendsPlanned) && !a.flights.onBitcoin() && !a.awaitsHolders()
+}
 
 // mostInputs returns how many inputs a payment may have. The volume limit has set aside the fewest.
 func (a *account) mostInputs(terms terms) int {

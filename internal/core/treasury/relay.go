@@ -45,7 +45,7 @@ func (a *account) parentFor(b bill, terms terms, p *pass) (best *link) {
 	m.open = slices.DeleteFunc(m.open, func(l *link) bool {
 		_, largest, outputs := a.largestOutput(l, kindPayment)
 		fresh := a.flights.isSubmitted(l.number) && l.number >= a.flights.nodes.oldBefore() // see [account.hasStuckCoins]
-		if !fresh || outputs == 0 || !a.takes(l, 1, bill{}) {
+		if !fresh || !a.mayBuildOn(l) || outputs == 0 || !a.takes(l, 1, bill{}) {
 			return true
 		}
 		rank := l.cluster().count
@@ -136,7 +136,7 @@ func (a *account) hasStuckCoins(p *pass) bool { return len(p.old.of(a)) > 0 }
 
 // stopsLaterLines reports, between passes, whether a line is out of patience and holds up those after it.
 func (a *account) stopsLaterLines() bool {
-	if !slices.ContainsFunc(served[:], a.outOfPatience) {
+	if !slices.ContainsFunc(served[:], a.outOfPatience) || a.vets() {
 		return false
 	}
 	for _, f := range a.flights.unmined(Span{0, a.flights.nodes.oldBefore()}) {
@@ -148,10 +148,11 @@ func (a *account) stopsLaterLines() bool {
 }
 
 // letPass pays those behind a line's first that can be paid now, and keeps the rest in order. It goes through
-// the whole line, so it runs only when there is news of blocks, and only if the line fits an epoch's budget.
+// the whole line, so it runs only when there is news of blocks or a wallet is stalled, and only if the line fits an epoch's budget.
 func (a *account) letPass(l reason, p *pass) {
 	q := a.backlog.line(l)
-	if a.flights.nodes.newsAt != a.agreed.epoch || q.Len() > planBudget || !a.hasStuckCoins(p) {
+	stuck := a.vets() || a.flights.nodes.newsAt == a.agreed.epoch && a.hasStuckCoins(p)
+	if !stuck || q.Len() > planBudget {
 		return
 	}
 	q.Push(q.Pop())

@@ -180,6 +180,8 @@ type Overview struct {
 	// Wallets is nil until the group has several. The first one's is too low while Counting, for a few epochs after that.
 	Wallets  []Holding
 	Counting bool
+	// Stalled is how many of the first wallets have too few holders at work. Payments then do without their coins.
+	Stalled int
 }
 
 // Treasuries returns how many the group has ever had. They are numbered from 0.
@@ -191,6 +193,6 @@ func (t *Treasury) Overview() Overview {
 	return Overview{
 		Treasuries: r.count, Paused: uint32(r.sums.paused), GroupPaused: r.rules.Peek().Paused(), GroupClosed: r.closed(),
 		Totals: r.sums.totals, Waiting: r.sums.waiting, Held: r.sums.held, InFlight: t.group().flights.count,
-		Wallets: t.group().wallets.list(), Counting: t.group().wallets.uncounted > 0,
+		Wallets: t.group().wallets.list(), Counting: t.group().wallets.uncounted > 0, Stalled: t.group().wallets.signable,
 	}
 }

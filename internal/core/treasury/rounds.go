@@ -102,14 +102,17 @@ func (of *roundsOfSize) restedAsOf(now int64) int64 {
 	return of.rested
 }
 
-// takeToSweep takes the n largest confirmed coins, in the present round or else in a new one.
+// takeToSweep takes the n largest confirmed coins, in the present round or else in a new one. See [account.vetted] for nil.
 func (a *account) takeToSweep(n uint64, overhead bitcoin.Amount) []bitcoin.Coin {
 	balance, size := a.nextRound()
-	inputs := make([]bitcoin.Coin, n)
-	for i := range inputs {
-		inputs[i] = a.pool.TakeLargest(pool.Confirmed)
-	}
-	if a.agreed.since(6) {
+	inputs := a.vetted(func() []bitcoin.Coin {
+		coins := make([]bitcoin.Coin, n)
+		for i := range coins {
+			coins[i] = a.pool.TakeLargest(pool.Confirmed)
+		}
+		return coins
+	})
+	if inputs != nil && a.agreed.since(6) {
 		rs := a.rounds()
 		if of := &rs.sizes[size]; rs.left == 0 {
 			rs.left, rs.size = balance, size

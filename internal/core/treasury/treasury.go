@@ -25,6 +25,7 @@
 //	upkeep.go    coins are split and merged, so that requests needn't wait, even for a larger one (overtake.go)
 //	close.go     a closed group's coins go to its successor, which began with its ids (inherit.go)
 //	wallets.go   an era's last epoch begins a new wallet, which takes all later change
+//	signable.go  while too few can sign for an old wallet, picks keep off its coins
 //	horizon.go   old records pass out of the plan's reach
 //
 // waiting.go has the life of a request, from its admission to its template. books.go has times, fees and statements.
@@ -153,6 +154,9 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 	t.followBlocks(in)
 	if out.Replaces != nil && out.Replaces.Newcomer != nil {
 		t.vacate(out.Replaces.Seat(), t.Closing().Amended)
+	}
+	if t.group().wallets.latest > 0 {
+		t.group().findStalled()
 	}
 	for _, a := range t.awake {
 		t.prepare(a, len(out.Entries) > 0)

@@ -49,7 +49,10 @@ func (a *account) fanOut(need bitcoin.Amount, p *pass) {
 	for exceeds(n) {
 		n = max(n/2, minPieces)
 	}
-	inputs := []bitcoin.Coin{a.pool.TakeLargest(upTo)}
+	inputs := a.vetted(func() []bitcoin.Coin { return []bitcoin.Coin{a.pool.TakeLargest(upTo)} })
+	if inputs == nil {
+		return
+	}
 	left := netValue(inputs, price) - frameFee - n*outputFee
 	amounts := slices.Repeat([]bitcoin.Amount{left / n}, int(n))
 	amounts[0] += left % n
@@ -176,10 +179,12 @@ func (a *account) mayMerge() bool {
 func (a *account) merge(number uint64, terms terms) bool {
 	// Later payments would spend what a merge gathers beyond the need, and the next would
 	// gather it again. So it takes only coins that the payment needs.
-	inputs := a.pool.TakeToMerge(terms.need, wallet.MergeInputs, wallet.MergeInputs, pool.Confirmed)
-	if inputs == nil {
-		inputs = a.pool.TakeToMerge(terms.need, wallet.MergeInputs, wallet.MergeInputs, pool.Submitted)
-	}
+	inputs := a.vetted(func() []bitcoin.Coin {
+		if coins := a.pool.TakeToMerge(terms.need, wallet.MergeInputs, wallet.MergeInputs, pool.Confirmed); coins != nil {
+			return coins
+		}
+		return a.pool.TakeToMerge(terms.need, wallet.MergeInputs, wallet.MergeInputs, pool.Submitted)
+	})
 	if inputs == nil {
 		return false
 	}

@@ -89,6 +89,7 @@ func (t *Treasury) wakeFrom(list workList, most uint64) {
 func (t *Treasury) prepare(a *account, coinsChanged bool) *account {
 	if !a.ready {
 		a.ready = true
+		a.pool.Restore(a.wallets.signable, planBudget/uint64(len(t.awake))+leastShare)
 		a.pool.Stow()
 		a.advanceRules()
 		a.setRate()
@@ -144,7 +145,7 @@ func (t *Treasury) rest() {
 // mayGoOnLater reports whether anything but the account's own input could change what it does.
 func (a *account) mayGoOnLater() bool {
 	wouldPlan := !a.rules.Paused() && (a.backlog.waiting > a.gathering() || a.maySweepLater() || a.mayLevelLater())
-	return wouldPlan || a.backlog.held > 0 || a.rules.InGrace(a.agreed.market.now) || a.awaitsClock()
+	return wouldPlan || a.backlog.held > 0 || a.rules.InGrace(a.agreed.market.now) || a.awaitsClock() || a.pool.Aside() > 0
 }
 
 func (r *roster) list(a *account, list workList) {

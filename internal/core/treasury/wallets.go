@@ -36,6 +36,9 @@ type wallets struct {
 
 	censusAfter uint64 // the epoch that began the second wallet
 	uncounted   uint32 // the treasuries below this number may have yet to add their coins
+
+	signable    int // the wallets below this one are stalled: see signable.go
+	everStalled bool
 }
 
 // of returns the wallet that takes a template's change.
@@ -115,7 +118,8 @@ func (w *wallets) save(s *paged.Store) {
 	if w.latest == 0 {
 		return
 	}
-	page := appendNumbers(nil, uint64(w.latest), w.censusAfter, uint64(w.uncounted))
+	page := appendNumbers(nil, uint64(w.latest), w.censusAfter, uint64(w.uncounted), uint64(w.signable))
+	page = codec.AppendBool(page, w.everStalled)
 	for n, h := range w.holdings[:w.latest+1] {
 		page = appendNumbers(page, w.first[n], h.Coins, uint64(h.Amount))
 	}
@@ -125,6 +129,7 @@ func (w *wallets) save(s *paged.Store) {
 func (w *wallets) load(s *paged.Store) {
 	s.ReadIfAny(walletsKey, func(r *codec.Reader) {
 		w.latest, w.censusAfter, w.uncounted = r.Int(bitcoin.MaxWallets-1), r.Uvarint(), uint32(r.Int(charter.MaxTreasuries))
+		w.signable, w.everStalled = r.Int(w.latest), r.Bool()
 		for n := range w.latest + 1 {
 			w.first[n], w.holdings[n] = r.Uvarint(), Holding{r.Uvarint(), bitcoin.Amount(r.Uvarint())}
 		}

@@ -160,3 +160,56 @@ func TestACardThatGivesUpAnOldKeyMustLeaveFiveHoldersAtWork(t *testing.T) {
 	p.Staying[0] = w.Group.Card(0, "signer0", forgetful)
 	require.ErrorContains(t, w.Objection(amending(p)), "would stop payments")
 }
+
+// withALostKey returns a group whose seat 6 holds only wallet 1, in which treasuries 0 and 1 each have old coins and new.
+func withALostKey(t *testing.T, edits ...func(*charter.Charter)) (*treasurytest.World, *walletBook) {
+	w := groupUnder(treasury.Version, 2, edits...)
+	w.Group = w.Group.Seating(charter.Transition{Era: 1, Seat: 6}, "hal", chartertest.Stranger("hal"))
+	restart(w)
+	b := newWalletBook(t, w)
+	beginWallet(t, w, func() {})
+	for i := range 1200 { // the old ones come first, and outnumber the others
+		b.deposit(bitcoin.Place{Treasury: uint32(i % 2)}.In(i/1100), 100_000+bitcoin.Amount(i%7)*30_000)
+	}
+	require.True(t, w.Settle(100))
+	return w, b
+}
+
+func TestPaymentsKeepOffAWalletThatTooFewCanSignFor(t *testing.T) {
+	for seed := range uint64(4) {
+		rng := rand.New(rand.NewPCG(seed, 0))
+		w, b := withALostKey(t)
+		withoutTwoHolders := func(epochs int) {
+			for range epochs {
+				must(step(w, func(member int, _ *treasury.Payload) bool { return member != 4 && member != 5 }))
+				if rng.IntN(3) == 0 {
+					restart(w)
+				}
+			}
+		}
+		withoutTwoHolders(8)
+		require.Equal(t, 1, w.Overview().Stalled)
+		require.True(t, w.Missed(4) && !w.Missed(3))
+		w.Planned = func(n uint64, tx *bitcoin.Template) {
+			oldest, _ := tx.Wallets()
+			require.Equal(t, 1, oldest)
+			b.planned(n, tx)
+		}
+		for n := range uint32(2) { // more than the new wallet has
+			w.Send(request.Withdrawal{Treasury: n, ID: "large", Script: treasurytest.Payee, Amount: 15_000_000})
+		}
+		for i := range 60 {
+			w.Send(request.Withdrawal{Treasury: uint32(i % 2), ID: fmt.Sprint(i), Script: treasurytest.Payee, Amount: 10_000 + bitcoin.Amount(rng.IntN(400_000))})
+			withoutTwoHolders(1 + rng.IntN(3))
+		}
+		withoutTwoHolders(100)
+		require.EqualValues(t, 60, w.Overview().Totals.Confirmed)
+		require.Contains(t, w.First().Holdup(), "coins of an old wallet")
+
+		w.Planned = b.planned
+		require.True(t, w.Settle(300))
+		require.EqualValues(t, 62, w.Overview().Totals.Confirmed)
+		require.Zero(t, w.First().Summary().Pending, "no coin stays aside")
+		b.checkHoldings()
+	}
+}

@@ -40,7 +40,7 @@ func (s *Signer) vouch(t *tenure) {
 	if l, ok := s.cfg.Ledger.(ledger.Vouching); ok {
 		key, _ := t.secrets.FirstKey(s.Charter())
 		l.VouchAs(ledger.Member{
-			Witness: s.Charter().Wallet().WitnessScript(), ChainCode: s.Charter().ChainCode(), Key: key,
+			Witness: t.committee.Wallet().At(0).WitnessScript(), ChainCode: s.Charter().ChainCode(), Key: key,
 			Era: t.committee.Era(), Identities: t.committee.Identities(), Identity: t.secrets.Identity,
 			Wallets: t.committee.Wallet().Number(),
 			Refused: func(err error) {

@@ -33,6 +33,9 @@ func (p *Pool) queue(i int) *coinQueue {
 
 // Save writes the pages that have changed, and appends what [Pool.Load] needs to dst.
 func (p *Pool) Save(dst []byte) []byte {
+	if p.aside != nil {
+		p.saveAside()
+	}
 	if !p.queued() {
 		return p.saveChanges(dst)
 	}

@@ -199,7 +199,11 @@ func (p *Pool) popUnconfirmed(i int) bitcoin.Coin {
 	if !p.stocked[Submitted].has(i) {
 		stage, refs = Planned, &u.planned
 	}
-	c := p.outputs.Spend(p.firstUnspent(refs))
+	ref := p.firstUnspent(refs)
+	c := p.outputs.Spend(ref)
+	if p.spends != nil {
+		*p.spends = append(*p.spends, spend{ref, stage, c})
+	}
 	*refs = (*refs)[1:]
 	p.count(c.Amount, stage, stages, -1)
 	return c

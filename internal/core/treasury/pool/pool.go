@@ -77,6 +77,9 @@ type Pool struct {
 	changes     []byte `state:"shared"` // see changes.go
 	inventoried bool
 	unlisted    bool // changes lacks some added coins, since an inventory is due
+
+	aside  *paged.Box[aside] `state:"shared"` // nil if never used
+	spends *[]spend          `state:"shared"` // nil outside [Pool.Vet]
 }
 
 // New returns an empty pool whose pages are in the given key space, under its number. Call [Pool.SetPrice] before

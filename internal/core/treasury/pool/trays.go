@@ -29,6 +29,8 @@ const (
 	partFirstTrays = shelves + iota
 	partLaterTrays
 	partInventories
+	partAside
+	partAsideStocks
 
 	firstTrays = 4
 	trayBits   = 40
