@@ -23,6 +23,7 @@ type gatewayFlags struct {
 	filter                 client.Filter
 	batch                  int
 	after                  uint64
+	unconfirmed            bool
 }
 
 func init() {
@@ -62,6 +63,7 @@ first event on, and go on from a stored cursor after a restart.`,
 	flags.StringSliceVar(&f.types, "webhook-events", gateway.DefaultTypes, "`types` to post: deposit.confirmed, transaction.confirmed or withdrawal.STATUS")
 	flags.IntVar(&f.batch, "webhook-batch", 0, "post batches of up to this many events, and not each by itself")
 	flags.Uint64Var(&f.after, "webhook-after", 0, "start after this `cursor`, if none is stored")
+	flags.BoolVar(&f.unconfirmed, "webhook-unconfirmed", false, "also post unconfirmed.seen and unconfirmed.dropped, for deposits that must not be credited yet")
 	flags.Lookup("json").Usage = "log in JSON"
 	cobra.CheckErr(flags.MarkHidden("node"))
 	root.AddCommand(cmd)
@@ -72,7 +74,7 @@ func (f *gatewayFlags) check(cmd *cobra.Command) (err error) {
 		return usageError("--listen must be a loopback address such as 127.0.0.1:7800, since calls are not encrypted: run a gateway on each back end's machine")
 	}
 	if !cmd.Flags().Changed("webhook") {
-		for _, name := range []string{"webhook-events", "webhook-batch", "webhook-after"} {
+		for _, name := range []string{"webhook-events", "webhook-batch", "webhook-after", "webhook-unconfirmed"} {
 			if cmd.Flags().Changed(name) {
 				return usageError("--%s needs --webhook", name)
 			}
@@ -115,6 +117,11 @@ func (f *gatewayFlags) run(cmd *cobra.Command) error {
 		g.Webhook = &gateway.Webhook{Client: s.Client, Filter: f.filter, Endpoint: gateway.NewEndpoint(f.webhook, secrets), Batch: f.batch, Log: log}
 		if g.Webhook.Cursor, err = state.Cursor(s.Client, f.after); err != nil {
 			return err
+		}
+		if f.unconfirmed {
+			if g.Preview, err = gateway.NewPreview(state, g.Webhook); err != nil {
+				return err
+			}
 		}
 		log.Info("posting webhooks", "after", g.Webhook.Cursor.At, "secret_file", state.Path(gateway.SecretFile))
 	}

@@ -46,6 +46,9 @@ func statusCommand() *cobra.Command {
 			}
 			return s.StatusVia(ctx, signer, ids...)
 		})
+		if *via == "" {
+			s.countConfirmations(ctx, results)
+		}
 		for _, r := range results {
 			err = errors.Join(err, printResult(s, r))
 			switch {

@@ -144,5 +144,6 @@ func printProved(s session, r client.Result) error {
 		fmt.Fprintf(stdout, "Proved for %s: ", r.Requester)
 	}
 	r.Fee, r.ReceivedAt, r.ConfirmedAt, r.Rejections = 0, time.Time{}, time.Time{}, client.Rejections{} // no receipt covers them
+	r.Confirmations = 0
 	return printResult(s, r)
 }

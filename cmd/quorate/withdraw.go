@@ -177,6 +177,9 @@ func printResult(s session, r client.Result) error {
 	if r.TxID != "" {
 		line += fmt.Sprintf(", txid %s, vout %d", r.TxID, r.Vout)
 	}
+	if r.Confirmations > 0 {
+		line += ", " + describeDepth(s, r.Confirmations)
+	}
 	line += describeFigures(r)
 	if r.Waiting != "" {
 		line += " (" + r.Waiting + ")"

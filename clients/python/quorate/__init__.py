@@ -28,6 +28,7 @@ from .records import (
     Treasury,
 )
 from .signer import Signer
+from .unconfirmed import MinedPayment, Unconfirmed, UnconfirmedDeposit
 
 __all__ = [
     "ALL",
@@ -42,6 +43,7 @@ __all__ = [
     "Error",
     "Estimate",
     "Event",
+    "MinedPayment",
     "Page",
     "Rejected",
     "Rejection",
@@ -54,6 +56,8 @@ __all__ = [
     "Transaction",
     "Treasury",
     "UnboundReceipt",
+    "Unconfirmed",
+    "UnconfirmedDeposit",
     "UnknownOutcome",
     "Verifier",
     "Withdrawal",

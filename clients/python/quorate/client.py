@@ -36,6 +36,7 @@ from .reply import Reply, Waiter
 from .requester import Requester
 from .seats import Seats
 from .signer import Signer
+from .unconfirmed import Unconfirmed, read_unconfirmed
 
 T = TypeVar("T")
 P = ParamSpec("P")
@@ -215,6 +216,13 @@ class _Base:
         asked = check_treasury(treasury), deposit_addresses.indexes(first, count)
         return partial(deposit_addresses.ask, self.verifier, self._threshold, *asked), timeout
 
+    def _unconfirmed(self, timeout: float = 60, *, treasury: int = 0) -> _Read[Unconfirmed]:
+        """Lists the deposits and payments on Bitcoin that are not deep enough to count. Never
+        credit them: any can be undone. `treasury` may be ALL."""
+        if treasury != ALL:
+            check_treasury(treasury)
+        return lambda judge: read_unconfirmed(judge, treasury), timeout
+
     def _treasuries(
         self, start: int = 0, limit: int = 100, timeout: float = 60
     ) -> _Read[Page[Treasury]]:
@@ -329,6 +337,7 @@ class Client(_Base):
     requests = _blocking(_Base._requests)
     deposits = _blocking(_Base._deposits)
     deposit_addresses = _blocking(_Base._deposit_addresses)
+    unconfirmed = _blocking(_Base._unconfirmed)
     treasuries = _blocking(_Base._treasuries)
     rules = _blocking(_Base._rules)
     rules_history = _blocking(_Base._rules_history)
@@ -395,6 +404,7 @@ class AsyncClient(_Base):
     requests = _awaited(_Base._requests)
     deposits = _awaited(_Base._deposits)
     deposit_addresses = _awaited(_Base._deposit_addresses)
+    unconfirmed = _awaited(_Base._unconfirmed)
     treasuries = _awaited(_Base._treasuries)
     rules = _awaited(_Base._rules)
     rules_history = _awaited(_Base._rules_history)

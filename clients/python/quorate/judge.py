@@ -33,6 +33,7 @@ class Judge:
         self._group, self._requester, self.vouchers = group, group.requester, group.vouchers
         #: How many are heard when they differ. A group goes on with only a quorum, so never more.
         self.panel = min(2 * self.vouchers - 1, group.requester.verifier.quorum)
+        self.size = len(group.requester.verifier.committee.identities)
         self._learning: dict[int, asyncio.Task[None]] = {}  # by page
 
     def weigh(

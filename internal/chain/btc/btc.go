@@ -4,6 +4,7 @@
 // the feed, and looks for the group's spends in the later blocks and the mempool (unburied.go, mempool.go). It publishes what it
 // found as a [view], from which streams (follow.go) and other calls (calls.go) are answered.
 // What the following of the chain doesn't need is done beside the polls (errand.go), such as sending templates again (resend.go).
+// On the way it notes the deposits that are not deep enough yet (arrivals.go).
 // A signer's index is held against what its group has applied (compare.go).
 //
 // Nothing above the charter's depth is stored, so a shallower reorganisation undoes nothing.
@@ -93,7 +94,8 @@ type view struct {
 	mined     []bitcoin.TxID          // those of them that are in its blocks, sorted
 	fees      rpc.Fees                // its floor is 0 until the node has been asked
 	dispute   string
-	prepared  string // the expected wallet, if the index has all its addresses
+	preview   *ledger.Unburied // nil until it is complete
+	prepared  string           // the expected wallet, if the index has all its addresses
 }
 
 // searched reports whether pending has all spends of the index's coins, up to the tip.

@@ -35,6 +35,7 @@ type fake struct {
 	blocks           []*wire.MsgBlock
 	mempool          []*wire.MsgTx
 	crowd            map[string]string // strangers' transactions, in hex by id. They are listed first, and never mined.
+	txindex          map[string]string // likewise, but these are not listed
 	crowdHangs       bool              // a call for any of those gets no answer
 	slow             bool              // it takes a while over each post of transactions
 	estimate, minFee float64           // in satoshis a vbyte; it may have no estimate
@@ -216,8 +217,8 @@ func (f *fake) answer(method string, param any) (any, *btcjson.RPCError) {
 }
 
 func (f *fake) answerOfMempool(method string, param any) (any, *btcjson.RPCError) {
-	if id, _ := param.(string); f.crowd[id] != "" {
-		return f.crowd[id], nil
+	if id, _ := param.(string); f.crowd[id] != "" || f.txindex[id] != "" {
+		return cmp.Or(f.crowd[id], f.txindex[id]), nil
 	}
 	var ids []string
 	for _, tx := range f.mempool {

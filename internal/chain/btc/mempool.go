@@ -63,6 +63,7 @@ type reading struct {
 	keys        keyring // by which it was judged
 	found, gone []bitcoin.TxID
 	candidates  []*wire.MsgTx // among the found
+	paying      []*wire.MsgTx // likewise: those that may pay the group
 	err         error
 }
 
@@ -108,6 +109,7 @@ func (u *unburied) list(ctx context.Context) error {
 	}
 	m, has := &u.mempool, make(map[bitcoin.TxID]standing, len(ids))
 	m.listAt, m.askAt = time.Now().Add(max(pollEvery, listingRest*time.Since(began))), time.Now().Add(readingRound)
+	last := *m
 	m.suspects, m.cleared = nil, nil
 	for _, id := range ids {
 		switch was := m.has[id]; {
@@ -124,6 +126,7 @@ func (u *unburied) list(ctx context.Context) error {
 			u.held = nil
 		}
 	}
+	u.arrivals.relist(&last, has)
 	m.has = has
 	return nil
 }
@@ -186,6 +189,9 @@ func (u *unburied) apply(r reading) {
 	for _, tx := range r.candidates {
 		u.note(tx)
 	}
+	for _, tx := range r.paying {
+		u.sight(tx)
+	}
 	wasAccounted := m.accounted()
 	m.suspects, m.cleared = m.skipRead(m.suspects), m.skipRead(m.cleared)
 	if soonest := time.Now().Add(pollEvery); !wasAccounted && m.accounted() && !m.listAt.IsZero() && m.listAt.Before(soonest) {
@@ -243,6 +249,9 @@ func (r *reading) add(ids []bitcoin.TxID, txs []*wire.MsgTx, err error) {
 		if r.keys.inWitness(tx) {
 			r.candidates = append(r.candidates, tx)
 		}
+		if mayPay(tx) {
+			r.paying = append(r.paying, tx)
+		}
 	}
 }
 
@@ -253,7 +262,7 @@ func (u *unburied) load() {
 	}
 }
 
-// save writes down which transactions are no candidates, if that is due.
+// save writes down which transactions are no candidates and pay the group nothing, if that is due.
 func (u *unburied) save(now time.Time) {
 	m := &u.mempool
 	if m.unsaved < worthSaving || now.Before(m.saveAt) {
@@ -261,7 +270,7 @@ func (u *unburied) save(now time.Time) {
 	}
 	var foreign []bitcoin.TxID
 	for id, standing := range m.has {
-		if standing == read && u.candidates[id] == nil {
+		if standing == read && u.candidates[id] == nil && u.arrivals.txs[id] == nil {
 			foreign = append(foreign, id)
 		}
 	}

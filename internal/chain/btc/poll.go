@@ -140,6 +140,9 @@ func (p *poller) findSpends(v *view, followed bool) (err error) {
 	}
 	v.pending, err = u.pending()
 	v.mined = u.mined
+	if err == nil && v.searched() {
+		v.preview, err = u.preview(v.pending)
+	}
 	return err
 }
 
@@ -258,6 +261,9 @@ func (p *poller) nextBlock(height int64) (*wire.MsgBlock, error) {
 	block, err := p.rpc.Block(p.ctx, rpc.Block{Height: height, Hash: hash})
 	if err == nil && !p.isStart(hash) && block.Header.PrevBlock != p.index.Head().Block {
 		return nil, errMoved
+	}
+	if err == nil {
+		p.unburied.arrivals.bury(block)
 	}
 	return block, err
 }

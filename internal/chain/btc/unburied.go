@@ -24,6 +24,8 @@ type unburied struct {
 	tip     rpc.Block
 	mempool mempool
 
+	arrivals arrivals
+
 	candidates map[bitcoin.TxID]*candidate
 	judgedAt   index.Head              // the head that their verdicts hold for
 	fresh      []bitcoin.TxID          // the candidates that have come since, which may be others' parents
@@ -35,6 +37,7 @@ type unburied struct {
 type shallowBlock struct {
 	parent     chainhash.Hash
 	candidates []bitcoin.TxID
+	paying     []bitcoin.TxID // see [unburied.sight]
 }
 
 // candidate is a transaction with a wallet's key in a witness. Every spend of the group's coins is one. Anybody
@@ -60,6 +63,7 @@ type spend struct {
 func newUnburied(node *rpc.Client, ix *index.Index, keys keyring) *unburied {
 	u := &unburied{rpc: node, index: ix, keys: keys, candidates: map[bitcoin.TxID]*candidate{}}
 	u.mempool.has = map[bitcoin.TxID]standing{}
+	u.arrivals.txs = map[bitcoin.TxID]*arriving{}
 	u.load()
 	return u
 }
@@ -79,6 +83,7 @@ func (u *unburied) note(tx *wire.MsgTx) (id bitcoin.TxID, kept bool) {
 // accept takes transactions that the node has accepted, so that they show before the mempool is next listed.
 func (u *unburied) accept(txs []*wire.MsgTx) (accepted []*candidate) {
 	for _, tx := range txs {
+		u.sight(tx)
 		if id, kept := u.note(tx); kept {
 			u.mempool.has[id], accepted = read, append(accepted, u.candidates[id])
 		}
@@ -108,7 +113,7 @@ func (u *unburied) readBlocks(ctx context.Context, tip rpc.Block) error {
 			if err != nil {
 				return err
 			}
-			b.parent = block.Header.PrevBlock
+			b.parent, b.paying = block.Header.PrevBlock, u.sightBlock(block)
 			for _, tx := range block.Transactions {
 				if id, kept := u.note(tx); kept {
 					b.candidates = append(b.candidates, id)
@@ -117,6 +122,9 @@ func (u *unburied) readBlocks(ctx context.Context, tip rpc.Block) error {
 		}
 		blocks[at.Hash] = b
 		at = rpc.Block{Height: at.Height - 1, Hash: b.parent}
+	}
+	if _, kept := blocks[u.tip.Hash]; !kept && u.tip.Height > head.Height {
+		u.mempool.doubt() // what a reorganisation has put back there would pass for dropped
 	}
 	u.blocks, u.tip, u.held = blocks, tip, nil
 	return nil

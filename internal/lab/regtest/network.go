@@ -174,6 +174,24 @@ func (n *Network) Pay(ctx context.Context, outputs ...*wire.TxOut) (*wire.MsgTx,
 	return tx, n.Nodes[0].Call(ctx, nil, "sendrawtransaction", encode(tx))
 }
 
+// Replace sends a transaction with other outputs and a higher fee, in place of one that [Network.Pay] has sent.
+func (n *Network) Replace(ctx context.Context, old *wire.MsgTx, outputs ...*wire.TxOut) (*wire.MsgTx, error) {
+	const extraFee = 2000
+	for height := n.wallet.spent; ; height-- {
+		block, err := n.Nodes[0].BlockAt(ctx, height)
+		if err != nil {
+			return nil, err
+		}
+		if coinbase := block.Transactions[0]; coinbase.TxHash() == old.TxIn[0].PreviousOutPoint.Hash {
+			tx, err := n.wallet.spend(coinbase, outputs, extraFee)
+			if err != nil {
+				return nil, err
+			}
+			return tx, n.Nodes[0].Call(ctx, nil, "sendrawtransaction", encode(tx))
+		}
+	}
+}
+
 // Sign is [Network.Pay], but sends the transaction nowhere.
 func (n *Network) Sign(ctx context.Context, outputs ...*wire.TxOut) (*wire.MsgTx, error) {
 	n.wallet.spent++
@@ -181,7 +199,7 @@ func (n *Network) Sign(ctx context.Context, outputs ...*wire.TxOut) (*wire.MsgTx
 	if err != nil {
 		return nil, err
 	}
-	return n.wallet.spend(block.Transactions[0], outputs)
+	return n.wallet.spend(block.Transactions[0], outputs, 0)
 }
 
 // Await returns once check passes. If ctx ends first, the error has check's last one.

@@ -22,11 +22,11 @@ func newWallet() *wallet {
 }
 
 // spend pays outputs from a coinbase, with the change last.
-func (w *wallet) spend(coinbase *wire.MsgTx, outputs []*wire.TxOut) (_ *wire.MsgTx, err error) {
+func (w *wallet) spend(coinbase *wire.MsgTx, outputs []*wire.TxOut, extraFee int64) (_ *wire.MsgTx, err error) {
 	const feeRate, restSize = 5, 60 // in vbytes, of the witness and the change
 	in := &wire.TxIn{PreviousOutPoint: wire.OutPoint{Hash: coinbase.TxHash()}, Sequence: wire.MaxTxInSequenceNum - 2}
 	tx, funds := &wire.MsgTx{Version: 2, TxIn: []*wire.TxIn{in}, TxOut: slices.Clone(outputs)}, coinbase.TxOut[0].Value
-	change := funds - feeRate*int64(tx.SerializeSize()+restSize)
+	change := funds - extraFee - feeRate*int64(tx.SerializeSize()+restSize)
 	for _, out := range outputs {
 		change -= out.Value
 	}

@@ -1,7 +1,7 @@
 // Package gateway serves a group to a back end in any language: plain HTTP and JSON on loopback, and signed webhooks.
 //
 // Every answer and event comes through package client, so none rests on the word of fewer signers than include an
-// honest one. The gateway keeps no request, and coordinates nothing: its only state is the webhooks' cursor.
+// honest one. The gateway keeps no request, and coordinates nothing: its only state is how far its webhooks have come.
 //
 // Start at [Gateway.Run]. The calls are in routes, and the webhooks in webhook.go.
 package gateway
@@ -41,6 +41,7 @@ type Gateway struct {
 	Client  *client.Client
 	Token   string
 	Webhook *Webhook     // nil for none
+	Preview *Preview     // nil for no webhooks about unconfirmed deposits
 	Log     *slog.Logger // nil for the default
 	Metrics net.Listener // nil for none
 }
@@ -56,13 +57,14 @@ type route struct {
 var routes = []route{
 	{http.MethodPost, "withdrawals", []string{"wait", "itemize"}, true, withdraw},
 	{http.MethodGet, "withdrawals", []string{"status", "after", "limit", "since", "order", "requester"}, false, listRequests},
-	{http.MethodGet, "status", []string{"id", "requester"}, false, lookUp},
-	{http.MethodPost, "status", []string{"requester"}, false, lookUp},
+	{http.MethodGet, "status", []string{"id", "requester", "confirmations"}, false, lookUp},
+	{http.MethodPost, "status", []string{"requester", "confirmations"}, false, lookUp},
 	{http.MethodPost, "cancel", nil, false, cancel},
 	{http.MethodPost, "estimate", nil, false, estimate},
 	{http.MethodGet, "balance", nil, false, balance},
 	{http.MethodGet, "addresses", []string{"index", "count"}, false, addresses},
 	{http.MethodGet, "deposits", []string{"after", "limit"}, false, listDeposits},
+	{http.MethodGet, "unconfirmed", nil, true, unconfirmed},
 	{http.MethodGet, "events", []string{"after", "status", "deposits", "transactions", "requester", "without"}, true, events},
 	{http.MethodGet, "treasuries", []string{"from", "limit"}, true, listTreasuries},
 	{http.MethodGet, "rules", nil, false, rules},
@@ -92,6 +94,9 @@ func (g *Gateway) Run(ctx context.Context, listener net.Listener) error {
 	}
 	if g.Metrics != nil {
 		group.Go(func() error { return s.serveMetrics(ctx) })
+	}
+	if g.Preview != nil {
+		group.Go(func() error { return g.Preview.run(ctx) })
 	}
 	web := &http.Server{Handler: s.handler(), ReadHeaderTimeout: transferTimeout, MaxHeaderBytes: request.MaxBody}
 	openfiles.Watch(web)

@@ -69,6 +69,11 @@ type liar struct {
 
 func (l liar) Unwrap() http.ResponseWriter { return l.ResponseWriter }
 
+func (l liar) WriteHeader(status int) {
+	l.Header().Del("Content-Length") // a lie may be longer than the truth
+	l.ResponseWriter.WriteHeader(status)
+}
+
 func (l liar) Write(p []byte) (int, error) {
 	if lie := l.world.lies.Load(); lie != nil && bytes.Contains(p, []byte(lie[0])) {
 		l.world.lied.Add(1)

@@ -75,12 +75,14 @@ paths:
       parameters:
         - { name: id, in: query, required: true, schema: { type: array, minItems: 1, maxItems: 1000, items: { $ref: "#/components/schemas/ID" } } }
         - $ref: "#/components/parameters/requester"
+        - &confirmations { name: confirmations, in: query, description: "Give each `submitted` result its `confirmations`, as `unconfirmed` counts them.", schema: { type: boolean, default: false } }
       responses: *results
     post:
       operationId: statuses
       summary: Read the status of many ids
       parameters:
         - $ref: "#/components/parameters/requester"
+        - *confirmations
       requestBody: &ids
         required: true
         content:
@@ -148,6 +150,17 @@ paths:
                         tight: { type: boolean, description: "The answer is for one batch with the rows that pass before it. It may be the opposite once those are paid." }
                         waits: { type: boolean, description: "Even in one batch, it is judged only after a review or a wait for coins." }
                         short: { type: boolean, description: The funds don't cover it. }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/unconfirmed:
+    parameters: *common
+    get:
+      operationId: unconfirmed
+      summary: List the deposits and payments that are not deep enough yet
+      description: Never credit these. Enough signers' nodes have each to include an honest one's, but any can still be undone. It takes `all` too.
+      responses:
+        "200":
+          description: The whole list. It is empty on the simulated ledger.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Unconfirmed" } } }
         default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/balance:
     parameters: *common
@@ -336,7 +349,7 @@ components:
       name: treasury
       in: path
       required: true
-      description: A treasury's number. `all` serves events, treasuries, health, and withdrawals that each name their own.
+      description: A treasury's number. `all` serves events, unconfirmed, treasuries, health, and withdrawals that each name their own.
       schema: { type: string, pattern: "^(0|[1-9][0-9]*|all)$" }
     timeout_ms:
       name: timeout_ms
@@ -380,6 +393,14 @@ components:
         cursor: { type: integer, format: int64, description: The group's latest. }
         webhook_cursor: { type: integer, format: int64, description: "The back end has taken every event up to here, except those of `unlisted` treasuries." }
         unlisted: { type: array, items: { type: integer }, description: "Treasuries whose webhooks wait: they lack the key under the name that it had, or the back end rejects their next one." }
+    UnconfirmedWebhook:
+      type: object
+      description: The body of a webhook that `--webhook-unconfirmed` asks for. Never credit it. It has no `sequence`, and is never in a batch.
+      required: [id, type, data]
+      properties:
+        id: { type: string, description: "The same at every try, but not at another gateway." }
+        type: { type: string, enum: [unconfirmed.seen, unconfirmed.dropped] }
+        data: { $ref: "#/components/schemas/UnconfirmedDeposit" }
     Webhook:
       type: object
       description: The body of a webhook, or one event of a batch.

@@ -27,6 +27,10 @@ func (c *call) ids() ([]string, error) {
 }
 
 func lookUp(c *call) error {
+	count := c.flag("confirmations", false)
+	if c.bad != nil {
+		return c.bad
+	}
 	ids, err := c.ids()
 	if err != nil {
 		return err
@@ -34,6 +38,11 @@ func lookUp(c *call) error {
 	results, err := c.client.StatusOf(c.ctx, c.params.Get("requester"), ids...)
 	if results == nil {
 		return err
+	}
+	if count {
+		if err := c.client.CountConfirmations(c.ctx, results); err != nil {
+			return err
+		}
 	}
 	return c.answer(wire.Results{Results: results}, nil) // an ambiguous id has the error in its own result
 }
@@ -67,6 +76,8 @@ func estimate(c *call) error {
 }
 
 func balance(c *call) error { return c.answer(c.client.Balance(c.ctx)) }
+
+func unconfirmed(c *call) error { return c.answer(c.client.Unconfirmed(c.ctx)) }
 
 func rules(c *call) error { return c.answer(c.client.Rules(c.ctx)) }
 

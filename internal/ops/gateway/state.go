@@ -26,10 +26,11 @@ import (
 
 // The files in a gateway's folder.
 const (
-	TokenFile  = "token"
-	SecretFile = "webhook-secret"
-	CursorFile = "webhook-cursor"
-	ErasFile   = "charter.eras"
+	TokenFile   = "token"
+	SecretFile  = "webhook-secret"
+	CursorFile  = "webhook-cursor"
+	PreviewFile = "webhook-unconfirmed"
+	ErasFile    = "charter.eras"
 )
 
 const secretPrefix = "whsec_"

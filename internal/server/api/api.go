@@ -18,6 +18,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/access"
+	"quorate/internal/core/ledger"
 	"quorate/internal/core/order"
 	"quorate/internal/core/plan"
 	"quorate/internal/core/receipt"
@@ -49,6 +50,7 @@ type Group interface {
 	KeepFigures(ctx context.Context, n uint32) error
 	SummaryAt(ctx context.Context, n uint32, epoch uint64) (treasury.Summary, error)
 	Approve(ctx context.Context, a *charter.Approval) error
+	Unburied() (*ledger.Unburied, error)
 	Health() signer.Health
 	TreasuryStalls(ctx context.Context, n uint32) ([]replica.Stall, error)
 	Silent() order.Set
@@ -77,6 +79,7 @@ var routes = []route{
 	{http.MethodGet, "confirmations", []string{"requester", "after"}, streaming(confirmations)},
 	{http.MethodGet, "requester", []string{"page"}, reading(requesterName)},
 	{http.MethodGet, "deposits", []string{"after", "limit"}, reading(listDeposits)},
+	{http.MethodGet, "unconfirmed", nil, reading(unconfirmed)},
 	{http.MethodGet, "treasuries", []string{"from", "limit"}, reading(listTreasuries)},
 	{http.MethodGet, "listings", []string{"from", "limit"}, reading(listings)},
 	{http.MethodGet, "rules", nil, reading(rules)},
@@ -97,7 +100,7 @@ var routes = []route{
 // spanning lists the routes that can be called for all treasuries at once.
 var spanning = []string{
 	"POST status", "GET balance", "GET requester", "GET events", "GET confirmations", "GET treasuries", "GET listings",
-	"GET rules", "GET rules/history", "GET eras", "GET health",
+	"GET rules", "GET rules/history", "GET eras", "GET health", "GET unconfirmed",
 }
 
 var (

@@ -180,6 +180,18 @@ paths:
                   next: { type: integer, format: int64 }
                   more: { type: boolean }
         default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/unconfirmed:
+    parameters:
+      - $ref: "#/components/parameters/treasury"
+    get:
+      operationId: unconfirmed
+      summary: List the deposits and payments that are not deep enough yet
+      description: Never credit these. They are the word of this signer's own Bitcoin node, and the group has agreed on none of it. It takes `.all` too.
+      responses:
+        "200":
+          description: The whole list. It is empty on the simulated ledger.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Unconfirmed" } } }
+        default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/balance:
     parameters:
       - $ref: "#/components/parameters/treasury"
@@ -886,6 +898,7 @@ components:
         fee: { type: integer, format: int64, description: "From `committed` on, its equal share of its transaction's fee. No receipt covers this or the times, and an answer with receipts may lack them." }
         received_at: { type: string, format: date-time, description: When a quorum had voted for its record. The first acknowledgement comes before that is known. }
         confirmed_at: { type: string, format: date-time, description: When the group agreed that the ledger had confirmed it. }
+        confirmations: { type: integer, description: "How deep a `submitted` payment is, if it is in a block. Only a gateway's status gives this, with `confirmations=true`." }
         adopted: { type: boolean, description: "An earlier group paid it, and the operators added its id after the handover. Lists always say this, and no receipt covers it." }
         undated: { type: boolean, description: "A time is missing that a later status will have. An answer with receipts doesn't say this, and a gateway's submission does only with `itemize`." }
         waiting: { type: string, description: "Why it hasn't moved on, for people." }
@@ -970,6 +983,38 @@ components:
         wallet: { type: integer, default: 0, description: "The number of the wallet that the address is in. Each wallet has another address for the same index." }
         origin: { type: string, enum: [outside, itself, predecessor], description: Whose coins paid it. Another treasury of the group is outside. }
         confirmed_at: { type: string, format: date-time }
+    Unconfirmed:
+      type: object
+      required: [depth, deposits, payments]
+      properties:
+        depth: { type: integer, description: "The confirmations at which a deposit is credited, and a payment is `confirmed`. It is 0 on the simulated ledger." }
+        deposits: { type: array, description: "The largest first, and dropped ones last. A signer lists at most 5,000.", items: { $ref: "#/components/schemas/UnconfirmedDeposit" } }
+        omits_up_to: { type: integer, format: int64, description: "If the list is full, it may lack deposits of up to this amount." }
+        payments:
+          type: array
+          description: The treasury's own transactions that are in a block, the deepest first. A signer lists at most 5,000.
+          items:
+            type: object
+            required: [txid, confirmations]
+            properties:
+              txid: { type: string, pattern: "^[0-9a-f]{64}$" }
+              treasury: { $ref: "#/components/schemas/Number" }
+              confirmations: { type: integer, minimum: 1 }
+    UnconfirmedDeposit:
+      type: object
+      description: It may never arrive. If it does, its `Deposit` has the same `txid` and `index`.
+      required: [txid, index, expected_amount, address, address_index, origin, confirmations]
+      properties:
+        txid: { type: string, pattern: "^[0-9a-f]{64}$" }
+        index: { type: integer, format: int64 }
+        expected_amount: { type: integer, format: int64 }
+        treasury: { $ref: "#/components/schemas/Number" }
+        address: { type: string }
+        address_index: { type: integer, format: int64 }
+        wallet: { type: integer, description: The number of the wallet that the address is in. It is absent for the first. }
+        origin: { type: string, enum: [outside, itself, predecessor] }
+        confirmations: { type: integer, minimum: 0, description: "0 in the mempool. A reorganisation can lower it." }
+        dropped: { type: boolean, description: "It was replaced, evicted or reorganised away. It may still come back." }
     Moment: { type: string, description: "A time as in RFC 3339, or a date, which means its start in UTC.", example: "2027-01-31" }
     Transaction:
       type: object

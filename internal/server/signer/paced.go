@@ -35,6 +35,14 @@ func (l *loop) informLedger(out replica.Effects) {
 	}
 }
 
+// Unburied returns what this signer's own node has on its way into the feed. It is nil on the simulated ledger.
+func (s *Signer) Unburied() (*ledger.Unburied, error) {
+	if l, ok := s.cfg.Ledger.(ledger.Previewing); ok {
+		return l.Unburied()
+	}
+	return nil, nil
+}
+
 // vouch lets a [ledger.Vouching] speak for this member.
 func (s *Signer) vouch(t *tenure) {
 	if l, ok := s.cfg.Ledger.(ledger.Vouching); ok {

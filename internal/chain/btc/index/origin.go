@@ -1,6 +1,8 @@
 package index
 
 import (
+	"slices"
+
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"quorate/internal/core/ledger"
@@ -29,6 +31,11 @@ func (c *Coin) origin() ledger.Origin {
 
 // unlocksPredecessor has only the witness to go by, since an earlier group's coins are older than the starting block.
 // A miner could imitate one, and so mislabel a deposit of its own money.
-func (s *step) unlocksPredecessor(in *wire.TxIn) bool {
-	return unlocks(in, s.ancestors)
+func (g *group) unlocksPredecessor(in *wire.TxIn) bool {
+	return unlocks(in, g.ancestors)
+}
+
+// Inherits reports whether a transaction spends coins of the group's predecessor.
+func (ix *Index) Inherits(tx *wire.MsgTx) bool {
+	return ix.ancestors != nil && slices.ContainsFunc(tx.TxIn, ix.unlocksPredecessor)
 }

@@ -35,6 +35,8 @@ type Group struct {
 	Secrets *chartertest.Group                // the founders'
 	seated  atomic.Pointer[chartertest.Group] // nil until the members change
 
+	Node atomic.Pointer[ledger.Unburied] // what [Group.Unburied] shows, at any position
+
 	mu        sync.Mutex
 	treasury  *treasury.Treasury
 	keys      *access.Keys

@@ -50,6 +50,8 @@ type Result struct {
 	Error *Error `json:"error,omitempty"`
 	// Refusal is why the first request behind a conflict was refused, if it was.
 	Refusal request.Code `json:"refusal,omitempty"`
+	// Confirmations is how deep a Submitted request's transaction is. No signer's result has it: a client counts it on demand.
+	Confirmations int64 `json:"confirmations,omitzero"`
 	// Rejections say who cancelled the request in its review, and why. Like the fee, no receipt covers them.
 	Rejections Rejections `json:"rejections,omitzero"`
 	// Receipt, in base64, proves this result alone. A client that keeps receipts fills it in.

@@ -1,0 +1,233 @@
+package btc
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/btcsuite/btcd/wire/v2"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/ledger"
+)
+
+// The polls read each transaction of the mempool and of the shallow blocks anyway. Those that pay a watched address are
+// kept here, until the index scans them. Nothing is stored, and nothing here can change the feed.
+
+const (
+	// maxArrivals bounds the outputs that are kept. Past it, dropped ones go first, and then the mempool's new ones wait for a block.
+	maxArrivals = 200_000
+	// droppedFor is how many blocks a dropped transaction is remembered for: about a day's.
+	droppedFor = 144
+
+	inMempool, dropped = 0, -1 // in place of confirmations
+)
+
+// arrivals is the transactions that pay the group, and are in no entry.
+type arrivals struct {
+	txs     map[bitcoin.TxID]*arriving
+	outputs int  // in txs
+	listed  bool // the mempool has been listed once
+	primed  bool // and all of it has been read, and listed again
+	changed bool // since list was made
+	list    []ledger.Arrival
+	omitted bitcoin.Amount
+}
+
+type arriving struct {
+	outputs []ledger.Arrival // until it is judged, all that could be the group's
+	judged  bool
+	omitted bitcoin.Amount // its largest output, if there was no room for them
+
+	// The answer to a read may come after its transaction is buried. So one is shown only once a block or a later listing has had it.
+	shown, listed bool
+
+	inherited     bool   // it spends the predecessor's coins
+	spend         *spend // if it has ever been found to be the group's own
+	confirmations int64
+	heldAt        int64 // the tip when the node last had it
+}
+
+func paysScriptHash(out *wire.TxOut) bool { return out.Value > 0 && bitcoin.IsP2WSH(out.PkScript) }
+
+func mayPay(tx *wire.MsgTx) bool { return slices.ContainsFunc(tx.TxOut, paysScriptHash) }
+
+// sight takes a transaction that the node has, and reports whether it may pay the group.
+func (u *unburied) sight(tx *wire.MsgTx) (id bitcoin.TxID, kept bool) {
+	if !mayPay(tx) {
+		return id, false
+	}
+	id = bitcoin.TxID(tx.TxHash())
+	t := cmp.Or(u.arrivals.txs[id], &arriving{heldAt: u.tip.Height})
+	if t.judged {
+		u.arrivals.outputs, u.arrivals.changed = u.arrivals.outputs-len(t.outputs), true
+	}
+	t.outputs, t.judged, t.omitted, t.inherited = nil, false, 0, u.index.Inherits(tx) // more addresses may be watched by now
+	for i, out := range tx.TxOut {
+		if paysScriptHash(out) {
+			at := bitcoin.Outpoint{TxID: id, Index: uint32(i)}
+			t.outputs = append(t.outputs, ledger.Arrival{Outpoint: at, Amount: bitcoin.Amount(out.Value), Script: out.PkScript})
+		}
+	}
+	u.arrivals.txs[id] = t
+	return id, true
+}
+
+// sightBlock returns the transactions of a shallow block that may pay the group. A coinbase counts only 99 blocks later, and is left out.
+func (u *unburied) sightBlock(block *wire.MsgBlock) (paying []bitcoin.TxID) {
+	for _, tx := range block.Transactions[1:] {
+		if id, kept := u.sight(tx); kept {
+			paying, u.arrivals.txs[id].shown = append(paying, id), true
+		}
+	}
+	return paying
+}
+
+// relist takes a listing of the mempool, which is about to replace the last.
+func (a *arrivals) relist(last *mempool, has map[bitcoin.TxID]standing) {
+	a.primed = a.primed || a.listed && last.accounted() && len(last.cleared) == 0
+	a.listed = true
+	for id, t := range a.txs {
+		t.listed = has[id] != 0
+		switch {
+		case t.shown:
+		case t.listed:
+			t.shown, a.changed = true, true
+		default:
+			a.forget(id)
+		}
+	}
+}
+
+// bury forgets the transactions of a block that the index scans. They may never have been seen in a shallow one.
+func (a *arrivals) bury(block *wire.MsgBlock) {
+	for _, tx := range block.Transactions {
+		if len(a.txs) > 0 && mayPay(tx) {
+			a.forget(bitcoin.TxID(tx.TxHash()))
+		}
+	}
+}
+
+func (a *arrivals) forget(id bitcoin.TxID) {
+	if t := a.txs[id]; t != nil && t.judged {
+		a.outputs, a.changed = a.outputs-len(t.outputs), true
+	}
+	delete(a.txs, id)
+}
+
+// preview follows [unburied.pending]. It returns nil until the whole mempool has been read.
+func (u *unburied) preview(held map[bitcoin.TxID]*spend) (*ledger.Unburied, error) {
+	a, depths := &u.arrivals, map[bitcoin.TxID]int64{}
+	all := &ledger.Unburied{Position: u.index.Head().Position}
+	for hash, depth := u.tip.Hash, int64(1); depth <= int64(len(u.blocks)); hash, depth = u.blocks[hash].parent, depth+1 {
+		for _, id := range u.blocks[hash].paying {
+			depths[id] = depth
+		}
+		for _, id := range u.blocks[hash].candidates {
+			if s := held[id]; s != nil {
+				all.Spends = append(all.Spends, ledger.MinedSpend{TxID: id, Treasury: s.Treasury, Confirmations: depth})
+			}
+		}
+	}
+	slices.Reverse(all.Spends)
+	for id, t := range a.txs {
+		if err := u.follow(id, t, depths[id], held[id]); err != nil {
+			return nil, err
+		}
+	}
+	if !a.primed {
+		return nil, nil
+	}
+	if a.changed {
+		a.makeList()
+	}
+	all.Arrivals, all.Omitted = a.list, a.omitted
+	return all, nil
+}
+
+// follow brings one transaction up to date. Its depth is 0 unless it is in a block.
+func (u *unburied) follow(id bitcoin.TxID, t *arriving, depth int64, own *spend) error {
+	a := &u.arrivals
+	if !t.judged {
+		if err := u.keepWatched(t, depth > 0); err != nil {
+			return err
+		}
+	}
+	if depth == inMempool && t.shown && !t.listed {
+		depth = dropped
+	} else {
+		t.heldAt = u.tip.Height
+	}
+	a.changed = a.changed || depth != t.confirmations || own != nil && t.spend == nil
+	t.confirmations, t.spend = depth, cmp.Or(own, t.spend)
+	stale := u.tip.Height-t.heldAt > droppedFor || a.outputs >= maxArrivals || t.omitted > 0
+	if depth == dropped && stale || len(t.outputs) == 0 && t.omitted == 0 {
+		a.forget(id)
+	}
+	return nil
+}
+
+// keepWatched leaves a transaction only its outputs to watched addresses.
+func (u *unburied) keepWatched(t *arriving, mined bool) error {
+	var watched []ledger.Arrival
+	for _, out := range t.outputs {
+		owner, found, err := u.index.OwnerOf(out.Script)
+		switch {
+		case err != nil:
+			return err
+		case !found:
+		case !mined && u.arrivals.outputs+len(watched) >= maxArrivals:
+			t.omitted = max(t.omitted, out.Amount)
+		default:
+			out.Place, out.Script = bitcoin.Place{Treasury: owner.Treasury, Index: owner.Address}, bytes.Clone(out.Script) // not its whole transaction's memory
+			watched = append(watched, out)
+		}
+	}
+	t.outputs, t.judged = watched, true
+	u.arrivals.outputs, u.arrivals.changed = u.arrivals.outputs+len(watched), true
+	return nil
+}
+
+func (a *arrivals) makeList() {
+	a.list, a.omitted, a.changed = make([]ledger.Arrival, 0, a.outputs), 0, false
+	for _, t := range a.txs {
+		a.omitted = max(a.omitted, t.omitted)
+		if !t.shown {
+			continue
+		}
+		for _, out := range t.outputs {
+			out.Confirmations, out.Dropped = max(t.confirmations, 0), t.confirmations == dropped
+			if t.spend != nil && t.spend.Treasury == out.Place.Treasury {
+				out.From = ledger.Itself
+			} else if t.inherited {
+				out.From = ledger.Predecessor
+			}
+			if change := out.From == ledger.Itself && out.Place.IsHome(); !change {
+				a.list = append(a.list, out)
+			}
+		}
+	}
+	slices.SortFunc(a.list, func(x, y ledger.Arrival) int {
+		return cmp.Or(cmp.Compare(worth(y), worth(x)), bytes.Compare(x.TxID[:], y.TxID[:]), cmp.Compare(x.Index, y.Index))
+	})
+}
+
+// worth ranks arrivals, so that neither dust nor endless replacements push a real deposit out of a full list.
+func worth(a ledger.Arrival) bitcoin.Amount {
+	if a.Dropped {
+		return a.Amount - bitcoin.MaxAmount
+	}
+	return a.Amount
+}
+
+var errUnread = fmt.Errorf("%w: the signer has yet to read its latest blocks and its whole mempool", ledger.ErrBehind)
+
+// Unburied implements [ledger.Previewing].
+func (n *Node) Unburied() (*ledger.Unburied, error) {
+	v := n.latest()
+	if v.err == nil && v.preview == nil {
+		return nil, errUnread
+	}
+	return v.preview, v.err
+}

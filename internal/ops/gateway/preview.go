@@ -1,0 +1,234 @@
+package gateway
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io/fs"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/go-json-experiment/json"
+
+	"quorate/client"
+	"quorate/internal/base/infile"
+	"quorate/internal/base/sleep"
+	"quorate/internal/server/api/wire"
+)
+
+// Unconfirmed deposits are not events: the group gives them no order, and keeps no history of them. So the gateway polls
+// their list, and posts what has changed. It keeps two invariants:
+//
+//   - A deposit is stored before the back end hears of it. So each that it has heard of ends as credited or as dropped,
+//     even if that happens while the gateway is down.
+//   - A deposit is called dropped only if it has left the list, and the group's events since have no credit for it.
+//
+// These webhooks run beside the others, and never hold up a credit.
+
+const (
+	previewEvery = 2 * time.Second
+	// maxNotices bounds the deposits that are followed. While the back end is down, those that were dropped pile up.
+	maxNotices = 2 * wire.MaxUnconfirmed
+
+	typeSeen    = "unconfirmed.seen"
+	typeDropped = "unconfirmed.dropped"
+)
+
+// A notice is the latest webhook about one deposit. It replaces any earlier one that the back end has yet to take.
+type notice struct {
+	ID   string                    `json:"id"`
+	Type string                    `json:"type"`
+	Data client.UnconfirmedDeposit `json:"data"`
+}
+
+func newNotice(d client.UnconfirmedDeposit) *followed {
+	n := notice{"unc_" + rand.Text(), typeSeen, d}
+	if d.Dropped {
+		n.Type = typeDropped
+	}
+	return &followed{Notice: n}
+}
+
+type followed struct {
+	Notice notice `json:"notice"`
+	Taken  bool   `json:"taken,omitzero"`
+}
+
+// previewState is the stored part of a [Preview].
+type previewState struct {
+	Events   string               `json:"events"`   // whose they are, as in [Cursor]
+	Cursor   uint64               `json:"cursor"`   // no event up to here credits any of the deposits
+	Deposits map[string]*followed `json:"deposits"` // by outpoint
+}
+
+// Preview posts webhooks about unconfirmed deposits.
+type Preview struct {
+	of    *Webhook // only for its client, endpoint and log
+	every time.Duration
+	path  string
+	previewState
+	stored []byte // the deposits, as the file has them
+}
+
+// NewPreview posts to a webhook's endpoint, and goes on from what the folder has.
+func NewPreview(s *State, of *Webhook) (*Preview, error) {
+	events := of.Cursor.Fingerprint + "." + of.Cursor.Treasury
+	p := &Preview{of: of, every: previewEvery, path: s.Path(PreviewFile), previewState: previewState{Events: events, Deposits: map[string]*followed{}}}
+	data, err := infile.Read(p.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return p, nil
+	} else if err != nil {
+		return nil, err
+	}
+	err = json.Unmarshal(data, &p.previewState, json.RejectUnknownMembers(true))
+	if err != nil || p.Events != events || p.Deposits == nil || slices.Contains(slices.Collect(maps.Values(p.Deposits)), nil) {
+		return nil, fmt.Errorf("%s is damaged, or of another treasury: remove it, and the back end hears of each unconfirmed deposit anew", p.path)
+	}
+	return p, nil
+}
+
+func (p *Preview) run(ctx context.Context) error {
+	var problem string
+	for ok := true; ok; ok = sleep.For(ctx, p.every) {
+		err := errors.Join(p.poll(ctx), p.deliver(ctx))
+		switch {
+		case err != nil && problem == "" && ctx.Err() == nil:
+			problem = err.Error()
+			p.of.Log.Warn("webhooks about unconfirmed deposits are held up, and will be tried again", "error", err)
+		case err == nil && problem != "":
+			problem = ""
+			p.of.Log.Info("webhooks about unconfirmed deposits are being delivered again")
+		}
+	}
+	return nil
+}
+
+func outpointOf(txid string, index uint32) string { return fmt.Sprint(txid, ":", index) }
+
+// poll brings the notices up to date.
+func (p *Preview) poll(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
+	defer cancel()
+	before, err := p.of.Client.Balance(ctx)
+	if err != nil {
+		return err
+	}
+	now, err := p.of.Client.Unconfirmed(ctx)
+	if err != nil {
+		return err
+	}
+	if len(p.Deposits) == 0 {
+		p.Cursor = before.Cursor
+	}
+	gone := maps.Clone(p.Deposits)
+	for _, d := range now.Deposits {
+		if !d.Dropped {
+			p.see(d)
+			delete(gone, outpointOf(d.TxID, d.Index))
+		}
+	}
+	if err := p.settle(ctx, gone, now.OmitsUpTo); err != nil {
+		return err
+	}
+	p.Cursor = before.Cursor
+	return nil
+}
+
+func (p *Preview) see(d client.UnconfirmedDeposit) {
+	at := outpointOf(d.TxID, d.Index)
+	if f := p.Deposits[at]; f == nil && len(p.Deposits) < maxNotices || f != nil && f.Notice.Data != d {
+		p.Deposits[at] = newNotice(d)
+	}
+}
+
+// settle finds out what became of deposits that have left the list. One that a full list may omit is left open.
+func (p *Preview) settle(ctx context.Context, gone map[string]*followed, omitted int64) error {
+	treasuries := map[uint32]bool{}
+	for _, f := range gone {
+		treasuries[f.Notice.Data.Treasury] = true
+	}
+	if len(gone) == 0 {
+		return nil
+	}
+	after, err := p.of.Client.Balance(ctx)
+	if err != nil {
+		return err
+	}
+	for treasury := range treasuries {
+		if err := p.forgetCredited(ctx, treasury, after.Cursor); err != nil {
+			return err
+		}
+	}
+	for at, f := range gone {
+		if d := f.Notice.Data; p.Deposits[at] != nil && !d.Dropped && d.ExpectedAmount > omitted {
+			d.Confirmations, d.Dropped = 0, true
+			p.Deposits[at] = newNotice(d)
+		}
+	}
+	return nil
+}
+
+var errReached = errors.New("the events have reached the cursor")
+
+// forgetCredited reads a treasury's events up to a cursor. If the key may no longer read them, nothing more can be said of its deposits.
+func (p *Preview) forgetCredited(ctx context.Context, treasury uint32, until uint64) error {
+	err := p.of.Client.Treasury(treasury).Events(ctx, p.Cursor, client.Filter{Statuses: []client.Status{}, Deposits: true}, func(e client.Event) error {
+		if e.Deposit != nil {
+			delete(p.Deposits, outpointOf(e.Deposit.TxID, e.Deposit.Index))
+		} else if e.Cursor != nil && *e.Cursor >= until {
+			return errReached
+		}
+		return nil
+	})
+	switch code := explain(err).Code; {
+	case errors.Is(err, errReached):
+	case code == client.CodeUnknownRequester || code == client.CodeCursorAhead:
+		maps.DeleteFunc(p.Deposits, func(_ string, f *followed) bool { return f.Notice.Data.Treasury == treasury })
+	default:
+		return err
+	}
+	return nil
+}
+
+// deliver tries each notice that the back end has yet to take, those of drops first. An answer to one holds up no other.
+func (p *Preview) deliver(ctx context.Context) (failed error) {
+	if err := p.store(); err != nil {
+		return err
+	}
+	due := slices.SortedFunc(maps.Keys(p.Deposits), func(a, b string) int {
+		return cmp.Or(cmp.Compare(p.Deposits[a].Notice.Type, p.Deposits[b].Notice.Type), cmp.Compare(a, b))
+	})
+	for _, at := range due {
+		f := p.Deposits[at]
+		if f.Taken {
+			continue
+		}
+		err := p.of.Endpoint.post(ctx, f.Notice.ID, bytes.TrimSpace(line(f.Notice)))
+		f.Taken, failed = err == nil, cmp.Or(failed, err)
+		if f.Taken && f.Notice.Data.Dropped {
+			delete(p.Deposits, at)
+		}
+		if no, answered := errors.AsType[rejection](err); err != nil && (!answered || no.wait > 0 || no.status > 500) {
+			sleep.For(ctx, askedWait(err))
+			break
+		}
+	}
+	return errors.Join(failed, p.store())
+}
+
+// store writes the file if a notice has changed. An old cursor in it only makes the next start read more events.
+func (p *Preview) store() error {
+	deposits, err := json.Marshal(p.Deposits, json.Deterministic(true))
+	if err != nil || bytes.Equal(deposits, p.stored) {
+		return err
+	}
+	if err := replace(p.path, line(p.previewState)); err != nil {
+		return fmt.Errorf("storing the unconfirmed deposits: %w", err)
+	}
+	p.stored = deposits
+	return nil
+}
