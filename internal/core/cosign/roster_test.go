@@ -110,3 +110,23 @@ func TestTheGroupsBacklogIsThatOfTheSlowestWhoMustSign(t *testing.T) {
 	r.Report(0, LoadReport{Backlog: MaxReported})
 	want(0, "with the fifth just back")
 }
+
+func TestOnlyTemplatesThatSpendAnOldWalletDoWithoutItsNonHolders(t *testing.T) {
+	g, newer := newGroup(0), bitcoin.Place{}.In(1).Index
+	g.committed, g.dead = batchSize, order.Set(0).With(0).With(1)
+	for _, c := range g.signers {
+		c.roster.Excuse(6, 0)
+		for range 8 {
+			c.roster.Epoch(order.Everyone(7)&^g.dead, order.Everyone(7)&^g.dead)
+		}
+		c.Plan(g.now, func(yield func(uint64, *bitcoin.Template) bool) {
+			for n := range uint64(batchSize) {
+				yield(n, &bitcoin.Template{Inputs: []bitcoin.Coin{{Address: uint32(n%2) * newer}}})
+			}
+		})
+	}
+	g.run(t, 5*time.Millisecond)
+	if c := g.signers[6]; len(g.accepted) != batchSize/2 || g.accepted[0] || c.Signatures != batchSize/2 || len(c.open) != 2 {
+		t.Errorf("%d accepted; the newcomer made %d signatures, in %d batches", len(g.accepted), c.Signatures, len(c.open))
+	}
+}

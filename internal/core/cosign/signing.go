@@ -168,8 +168,10 @@ func (c *Cosigner) Signed(signedAt time.Time, job *Job, signatures []Signatures)
 	for i, item := range job.Items {
 		if e := c.entries.get(item.Number); e != nil && e.signing {
 			e.signing = false
-			c.merge(e, c.Self, signatures[i])
-			c.share(e)
+			if signatures[i] != nil {
+				c.merge(e, c.Self, signatures[i])
+				c.share(e)
+			}
 		}
 	}
 }

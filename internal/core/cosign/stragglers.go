@@ -74,7 +74,9 @@ func (c *Cosigner) startResigning() {
 func (c *Cosigner) resigned(signatures []Signatures) {
 	c.Signatures += uint64(c.resigning.inputs)
 	for i, item := range c.resigning.Items {
-		if s := c.sought[item.Number]; s != nil {
+		if s := c.sought[item.Number]; s != nil && signatures[i] == nil { // a key is not loaded
+			delete(c.sought, item.Number)
+		} else if s != nil {
 			for peer := range s.waiting.All() {
 				c.send(peer, Share{item.Number, signatures[i]}, len(signatures))
 			}

@@ -33,7 +33,13 @@ func (c *closing) awaits() (key, ledger bool) {
 		return false, false
 	}
 	stays := w.next.Card(c.self).Identity.Equal(c.cfg.Card(c.self).Identity)
-	return stays && c.cfg.HasKey != nil && !c.cfg.HasKey(w.next.Wallet().Key(c.self)), c.follower.Status().Prepared != w.witness
+	return stays && c.cfg.lacksKey(w.next, c.self), c.follower.Status().Prepared != w.witness
+}
+
+// lacksKey reports whether a member is to sign for a committee's latest wallet, and the caller has yet to load that key.
+func (c *Config) lacksKey(committee *charter.Committee, member int) bool {
+	latest := committee.Wallet()
+	return c.HasKey != nil && committee.Holds(member, latest.Number()) && !c.HasKey(latest.Key(member))
 }
 
 // NextWallet returns the witness script of the wallet that the group has voted for, or "": see [ledger.Preparing].

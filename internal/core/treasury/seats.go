@@ -125,7 +125,9 @@ func vacatedKey(epoch uint64) paged.Key {
 func (a *account) committeeOf(change uint64) *charter.Committee {
 	for c := a.agreed.committee; ; c = c.Previous() {
 		var before uint64
-		if t, ok := c.Began(); ok {
+		if t, ok := c.Began(); ok && t.Seat == charter.NoSeat { // it has the names of the one before
+			continue
+		} else if ok {
 			a.records.store.ReadIfAny(vacatedKey(t.Base), func(r *codec.Reader) { before = r.Uvarint() })
 		}
 		if change >= before {

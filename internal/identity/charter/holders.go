@@ -79,15 +79,14 @@ func (c *Committee) Exposed(wallet int) int {
 }
 
 // Departed reports whether the committee began with another operator in a seat, and not only with other keys. An operator
-// who stays keeps its name, and shows a wallet key that it had before.
+// who stays keeps its name, and any key that it has of the present wallet.
 func (c *Committee) Departed() bool {
 	t := &c.began
 	if c.previous == nil || t.Seat == NoSeat {
 		return false
 	}
-	before := c.previous.members[t.Seat]
-	keeps := before.Wallet == t.Member.Wallet || c.previous.Holds(t.Seat, c.previous.wallet.Number()) && c.Holds(t.Seat, c.previous.wallet.Number())
-	return before.Name != t.Member.Name || !keeps
+	latest := c.previous.wallet.Number()
+	return c.previous.members[t.Seat].Name != t.Member.Name || c.previous.Holds(t.Seat, latest) && !c.Holds(t.Seat, latest)
 }
 
 // Shortfall warns that some seats have no key of a wallet. It is empty while all have one.

@@ -130,3 +130,17 @@ func TestOlderKeysSurviveTheirFiles(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, k.WalletKeys(), gotKeys)
 }
+
+// Zeros read the same whichever digit they begin at, so they would pass for the content of a longer envelope.
+func TestAnEnvelopeWhoseIDsDoNotAscendStaysACancel(t *testing.T) {
+	g, p := chartertest.New(5, 7), new(charter.Replacement)
+	for range 10 {
+		card := charter.SeatCard{Member: charter.Member{Identity: make([]byte, 32)}}
+		card.Consent.Older = make([]charter.OlderKey, bitcoin.MaxWallets)
+		p.Staying = append(p.Staying, card)
+	}
+	change := charter.Change{Action: charter.Amend, Treasury: charter.Group, Replaces: p}
+	require.ErrorContains(t, g.Charter.CheckChange(change), "fewer members at once")
+	read := charter.ReadChange(codec.NewReader(change.Append(nil)))
+	require.ErrorContains(t, g.Charter.CheckChange(read), "the ids must ascend")
+}

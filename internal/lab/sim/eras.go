@@ -150,7 +150,7 @@ func (p *process) noteEra(begun group.Era) {
 		w.eras = append(w.eras, era{parser, uint64(len(w.eras)+1) << 40})
 		w.check.top, w.check.atTop = begun.Base, 0
 		p.peek(func() { w.checkFirstState(p.replica.Treasury()) })
-		w.seat(parser.Committee, p.replica.Treasury().GroupRules().Version)
+		w.seat(parser.Committee, p.replica.Treasury())
 	} else if known.parser.Group.ID != parser.Group.ID || known.parser.Group.Seating != parser.Group.Seating {
 		w.fail("era: %v begins another era %d than its peers", p.node, begun.Number)
 	}

@@ -176,6 +176,7 @@ func (w *world) audit() {
 			w.fail("audit: %v counts %d satoshis, and the ledger %d\n%s", n, summary.Balance, balance, w.describe())
 		}
 		w.auditTreasuries(p)
+		w.auditWallets(p)
 		w.auditStatements(n, r.Treasury())
 		for _, asked := range w.clients.requests {
 			record, err := r.Treasury().Lookup(asked.requester, asked.id)

@@ -84,7 +84,7 @@ func newChain(w *world, opening []bitcoin.Coin) *chain {
 		held: map[bitcoin.TxID]bool{}, seen: map[bitcoin.TxID]bool{}, confirmed: map[bitcoin.TxID]bool{},
 	}
 	c.vouched, c.watched, c.places = map[int]int{}, map[string]bitcoin.Place{}, map[bitcoin.Outpoint]bitcoin.Place{}
-	c.deposits = opening
+	c.deposits, c.prepared = opening, map[string]bool{}
 	c.mine()
 	return c
 }
@@ -207,9 +207,10 @@ func (c *chain) accept(item cosign.Item) ledger.Verdict {
 		c.w.checkFee(t)
 	}
 	for _, change := range c.change(t) {
-		if c.unspent[change.Outpoint] = change.Amount; t.Treasury > 0 {
-			c.places[change.Outpoint] = bitcoin.Place{Treasury: t.Treasury}
+		if change.Wallet() > c.wallets {
+			c.w.fail("ledger: %v pays change to wallet %d, which is not watched yet", id, change.Wallet())
 		}
+		c.unspent[change.Outpoint], c.places[change.Outpoint] = change.Amount, bitcoin.Place{Treasury: t.Treasury, Index: change.Address}
 	}
 	c.mempool, c.held[id], c.seen[id] = append(c.mempool, t), true, true
 	c.accepted = append(c.accepted, t)
@@ -220,16 +221,20 @@ func (c *chain) accept(item cosign.Item) ledger.Verdict {
 }
 
 func (c *chain) change(t *bitcoin.Template) (coins []bitcoin.Coin) {
-	id, home := t.ID(), c.scriptAt(bitcoin.Place{Treasury: t.Treasury})
+	id := t.ID()
 	for i, out := range t.Outputs {
-		if out.Pays(home) {
-			coins = append(coins, bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: id, Index: uint32(i)}, Amount: out.Amount})
+		if wallet := c.homeOf(t, out); wallet >= 0 {
+			coins = append(coins, bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: id, Index: uint32(i)}, Address: bitcoin.Place{}.In(wallet).Index, Amount: out.Amount})
 		}
 	}
 	return coins
 }
 
 func (c *chain) deposit(coins []bitcoin.Coin) {
+	if wallet := c.w.anyWallet(); wallet > 0 {
+		c.depositAt(bitcoin.Place{}.In(wallet), coins)
+		return
+	}
 	c.deposits = append(c.deposits, coins...)
 	c.mineSoon()
 }
@@ -368,17 +373,19 @@ func (c *chain) evictFrom(kept int) {
 
 // follow sends on p's new ranges. It opens a stream for p, if it has none and wants one.
 func (c *chain) follow(p *process) {
-	if c.vouch(p); p.stream != nil {
+	c.vouch(p)
+	c.prepare(p)
+	if p.stream != nil {
 		return
 	}
 	after, ok := p.replica.FollowFrom()
 	if !ok {
 		return
 	}
-	s := &stream{process: p}
+	s, wallets := &stream{process: p}, p.replica.Committee().Wallet().Number()
 	p.stream = s
 	c.w.after(c.delay(), func() {
-		if c.outages > 0 {
+		if c.outages > 0 || c.wallets < wallets { // so no change reaches it before it would know that
 			c.deliver(s, func(time.Time) { c.end(s, errLedger) })
 			return
 		}
@@ -435,7 +442,7 @@ func (c *chain) update(s *stream, u ledger.Update) {
 	if u.FeeRate, u.Terms = c.feeRate, c.terms; s.feedStuck {
 		u.Entries = nil
 	}
-	u.FeeFloor = c.floor
+	u.FeeFloor, u.Prepared = c.floor, s.prepared
 	if floor, only := c.floors[s.member]; only {
 		u.FeeRate, u.FeeFloor = 0, floor
 	}

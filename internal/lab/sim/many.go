@@ -41,7 +41,7 @@ func (w *world) anyTreasury() uint32 {
 }
 
 func (w *world) anyPlace() bitcoin.Place {
-	return bitcoin.Place{Treasury: w.anyTreasury(), Index: w.rng.Uint32N(manyAddresses + 1)}
+	return bitcoin.Place{Treasury: w.anyTreasury(), Index: w.rng.Uint32N(manyAddresses + 1)}.In(w.anyWallet())
 }
 
 func (w *world) startMany() {
@@ -60,7 +60,7 @@ func (w *world) grow() bool {
 	}
 	ranges := 0 // one for each treasury, and then one for each that was widened
 	for _, p := range w.honestPlans() {
-		ranges = max(ranges, p.rangesSent)
+		ranges = max(ranges, p.rangesSent-p.walletsSent)
 	}
 	policy := w.createdPolicy()
 	w.drawSharing(policy)
@@ -140,7 +140,7 @@ func (p *process) rulesOf(number uint32) *treasury.Rules {
 
 // payInside makes v a payment to one of the group's own deposit addresses, unless another version has that one.
 func (w *world) payInside(v *version) {
-	if at := w.anyPlace(); at.Index > 0 && w.clients.byScript[string(w.ledger.scriptAt(at))] == nil {
+	if at := w.anyPlace(); !at.IsHome() && w.clients.byScript[string(w.ledger.scriptAt(at))] == nil {
 		w.count("many: payment within the group")
 		v.script = w.ledger.scriptAt(at)
 	}

@@ -51,7 +51,7 @@ func (w *world) leaves(t *bitcoin.Template) (all, fee bitcoin.Amount) {
 	}
 	for _, out := range t.Outputs {
 		fee -= out.Amount
-		if !out.Pays(w.ledger.scriptAt(bitcoin.Place{Treasury: t.Treasury})) {
+		if w.ledger.homeOf(t, out) < 0 {
 			all += out.Amount
 		}
 	}

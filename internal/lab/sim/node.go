@@ -68,6 +68,9 @@ type node struct {
 
 // process is one run of a signer. Events for a process that has ended are dropped.
 type process struct {
+	walletsSent       int    // of its ranges
+	expects, prepared string // the next wallet, as its ledger was told and has answered
+
 	*node
 	replica      *replica.Replica
 	life         uint64
@@ -149,7 +152,7 @@ func (p *process) config() replica.Config {
 	limits := w.limits
 	limits.LendFrom = p.lendFrom()
 	return replica.Config{
-		Committee: n.known, Identity: n.keys.Identity, Incarnation: p.life, Uptime: p.uptime,
+		Committee: n.known, Identity: n.keys.Identity, Incarnation: p.life, Uptime: p.uptime, HasKey: w.isLoaded,
 		Workers: 1, Limits: limits, Backup: n.backupConfig(), LiftHalt: n.liftHalt, Log: slog.New(slog.DiscardHandler),
 	}
 }
@@ -282,6 +285,9 @@ func (p *process) advance(now time.Time) {
 	if t := p.replica.Treasury(); t != nil && !p.diverged && p.liar == nil {
 		p.w.notePlanned(t)
 		p.w.notePause(t)
+		if p.replica.Status().Overview.Stalled > 0 {
+			p.w.count("wallets: stalled")
+		}
 		p.w.noteForbidden(t)
 		p.noteHeldByReview(t)
 		p.noteReleases(t)
@@ -370,14 +376,9 @@ func (p *process) sendAll(messages []group.Outgoing) {
 func (p *process) work(out replica.Effects) {
 	w, r := p.w, p.replica
 	for _, job := range out.Sign {
-		if !r.Committee().Holds(p.member, 0) {
-			w.fail("seats: %v signs a payment, though it has no key of the wallet", p.node)
-		}
 		signatures := make([]cosign.Signatures, len(job.Items))
 		for i, item := range job.Items {
-			if signatures[i] = sign(p.member, item.Template); p.liar == nil {
-				w.signed(p.node, item.Template)
-			}
+			signatures[i] = p.signItem(item)
 		}
 		p.signingUntil = max(p.signingUntil, w.now) + time.Duration(len(job.Items))*w.signTime
 		p.after(p.signingUntil-w.now+w.upTo(2*time.Millisecond), func(now time.Time) { r.Signed(now, job, signatures) })

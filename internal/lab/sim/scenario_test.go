@@ -114,6 +114,12 @@ func (s *scenario) command(verb string, args []string) {
 		s.voteToEndEra()
 	case "replace": // SIGNER rotation|willing|key is lost
 		s.vote(s.replacement(s.number(args[0]), departure(strings.Join(args[1:], " "))))
+	case "new-wallet": // SIGNER...
+		var members []int
+		for _, arg := range args {
+			members = append(members, s.number(arg))
+		}
+		s.vote(s.newWallet(new(charter.Replacement), members...))
 	case "repeal":
 		s.vote(s.repeal())
 	case "ledger":
@@ -237,7 +243,10 @@ func (s *scenario) noteEvents() {
 			s.note(s.closing[n.process] && r.Ready && !closing, "era %d goes on after all", r.Era)
 			s.closing[n.process] = closing
 			s.note(r.Era > 0, "era %d has begun", r.Era)
-			if t, changed := n.process.replica.Committee().Began(); changed {
+			t, changed := n.process.replica.Committee().Began()
+			s.note(t.NewWallet, "wallet %d begins with era %d", n.process.replica.Committee().Wallet().Number(), t.Era)
+			s.note(n.process.replica.Status() != nil && n.process.replica.Status().Overview.Stalled > 0, "too few can sign for wallet 0")
+			if changed && t.Seat != charter.NoSeat {
 				s.note(true, "%s has seat %d from era %d on, with the wallet key: %v", t.Member.Name, t.Seat, t.Era, n.process.replica.Committee().Holds(t.Seat, 0))
 			}
 			s.note(r.Twins != 0, "a signer holds twins")

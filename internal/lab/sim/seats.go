@@ -9,6 +9,7 @@ import (
 	"quorate/internal/base/objects/objectstest"
 	"quorate/internal/base/store"
 	"quorate/internal/core/group"
+	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
 	"quorate/internal/identity/keys"
@@ -17,7 +18,9 @@ import (
 // In the million seeds from firstReplacing on, in any range, operators keep voting to change seats, to end the era and to call that off.
 const firstReplacing = 83_000_000
 
-func (w *world) changesSeats() bool { return w.Seed%1e9/1e6 == firstReplacing/1e6 }
+func (w *world) changesSeats() bool {
+	return w.Seed%1e9/1e6 == firstReplacing/1e6 || w.changesWallets()
+}
 
 // inMillion reports whether a run has the feature of the million seeds from first on. In the second half of the seeds that
 // change seats, each run has each such feature by an even chance.
@@ -39,6 +42,7 @@ const (
 type seating struct {
 	keys    map[[32]byte]*keys.Signer // by identity
 	pending *proposal                 // the last, unless it is known to have taken effect or failed
+	rivals  []*proposal               // all of which that is not known
 }
 
 type proposal struct {
@@ -64,8 +68,12 @@ func (w *world) voteOnSeats() {
 	if liars := w.nodesWhere(func(n *node) bool { return n.liar != nil && !n.keptDown }); len(liars) > 0 && w.oneIn(3) {
 		seat = pick(w, liars...).member
 	}
-	if p := w.seating.pending; p != nil {
+	if p := w.seating.pending; p != nil && p.Newcomer != nil {
 		seat = p.Seat()
+	}
+	if w.changesWallets() && !w.oneIn(3) {
+		w.voteOnWallets(seat)
+		return
 	}
 	switch w.rng.IntN(8) {
 	case 0:
@@ -96,14 +104,22 @@ func (w *world) replacement(seat int, how departure) charter.Change {
 		s.keys = map[[32]byte]*keys.Signer{}
 	}
 	s.keys[[32]byte(made.Identity.Public().(ed25519.PublicKey))] = made
-	s.pending = &proposal{w.group.Replacement(seat, name, made), w.groupRules().Version}
-	s.pending.Exposed = true
+	w.keepSecrets(made)
 	w.logf("the operators vote to give seat %d to %s (%s)", seat, name, how)
-	return charter.Change{Action: charter.Amend, Treasury: charter.Group, Version: s.pending.version, Replaces: s.pending.Replacement}
+	return w.propose(w.group.Replacement(seat, name, made))
 }
 
-// seat takes the committee of an era that the first signer has just seen certified, with the version of the group's rules.
-func (w *world) seat(c *charter.Committee, version uint64) {
+func (w *world) propose(p *charter.Replacement) charter.Change {
+	p.Exposed = true
+	version := w.groupRules().Version
+	w.seating.pending, w.seating.rivals = &proposal{p, version}, append(w.seating.rivals, &proposal{p, version})
+	return charter.Change{Action: charter.Amend, Treasury: charter.Group, Version: version, Replaces: p}
+}
+
+// seat takes the committee of an era that the first signer has just seen certified, with that signer's plan.
+func (w *world) seat(c *charter.Committee, plan *treasury.Treasury) {
+	version := plan.GroupRules().Version
+	w.seating.rivals = slices.DeleteFunc(w.seating.rivals, func(p *proposal) bool { return p.version < version })
 	if p := w.seating.pending; p != nil && p.version < version {
 		w.seating.pending = nil
 	}
@@ -117,8 +133,16 @@ func (w *world) seat(c *charter.Committee, version uint64) {
 	w.count("seats: changed")
 	next := *w.group
 	next.Committee, next.Keys = c, slices.Clone(next.Keys)
-	next.Keys[t.Seat] = w.seating.keys[[32]byte(t.Member.Identity)]
+	if t.Seat != charter.NoSeat {
+		next.Keys[t.Seat] = w.seating.keys[[32]byte(t.Member.Identity)]
+	}
+	for member, k := range next.Keys {
+		next.Keys[member] = w.keysIn(c, member, k)
+	}
 	w.group = &next
+	if t.NewWallet {
+		w.noteWallet(c, plan.Extent().Templates)
+	}
 	for _, n := range w.nodes {
 		w.after(w.between(w.net.hop, time.Second), n.pollEras)
 	}
@@ -209,12 +233,11 @@ func linked(a, b *node) bool {
 
 // changesHands reports whether the seat is about to be that of a signer with an empty disk, or may be.
 func (n *node) changesHands() bool {
-	p := n.w.seating.pending
-	return p != nil && p.Seat() == n.member || !n.holdsSeatIn(n.w.group.Committee)
+	return slices.ContainsFunc(n.w.seating.rivals, func(p *proposal) bool { return p.Seat() == n.member }) || !n.holdsSeatIn(n.w.group.Committee)
 }
 
-// signsPayments reports whether the seat has a key of the wallet, and is sure to keep it.
-func (n *node) signsPayments() bool { return n.w.group.Committee.Holds(n.member, 0) && !n.changesHands() }
+// signsPayments reports whether the seat has a key of every wallet, and is sure to keep those.
+func (n *node) signsPayments() bool { return n.keepsAllKeys() && !n.changesHands() }
 
 // cutChain offers a peer the liar's era as if its last change of members had not been.
 func (l *liar) cutChain(to int, e group.Era) {

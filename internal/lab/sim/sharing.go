@@ -42,9 +42,8 @@ func (w *world) payees(t *bitcoin.Template) (paid []*version) {
 	if isSweep(t) {
 		return nil
 	}
-	home := w.ledger.scriptAt(bitcoin.Place{Treasury: t.Treasury})
 	for i, out := range t.Outputs {
-		if out.Pays(home) {
+		if w.ledger.homeOf(t, out) >= 0 {
 			continue
 		}
 		v := w.clients.byScript[string(out.Script)]

@@ -64,6 +64,7 @@ type world struct {
 	succession succession
 	upgrade    upgrade
 	eras       []era
+	rekeying   rekeying
 	seating    seating
 	notarized  map[notarized]bool
 	outbreaks  []*outbreak

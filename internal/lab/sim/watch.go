@@ -10,14 +10,16 @@ import (
 
 // watch is the ledger's knowledge of the group's addresses.
 type watch struct {
-	scripts map[bitcoin.Place][]byte
-	ranges  []ledger.Range // the longest list that a signer has had
-	vouched map[int]int    // by member: for how many of those
-	taken   int            // how many are watched
-	watched map[string]bitcoin.Place
-	early   []payment                          // to scripts that are not watched
-	due     []ledger.Deposit                   // to those that are, and in no entry yet; each has one coin
-	places  map[bitcoin.Outpoint]bitcoin.Place // of the coins that don't lie at the charter's address
+	scripts  map[bitcoin.Place][]byte
+	ranges   []ledger.Range  // the longest list that a signer has had
+	vouched  map[int]int     // by member: for how many of those
+	taken    int             // how many are watched
+	wallets  int             // that those have begun
+	prepared map[string]bool // the wallets that some signer's ledger has been ready for
+	watched  map[string]bitcoin.Place
+	early    []payment                          // to scripts that are not watched
+	due      []ledger.Deposit                   // to those that are, and in no entry yet; each has one coin
+	places   map[bitcoin.Outpoint]bitcoin.Place // of the coins that don't lie at the charter's address
 }
 
 // payment is a confirmed output, and the treasury that made it, if any did.
@@ -35,7 +37,7 @@ func (c *chain) scriptAt(at bitcoin.Place) []byte {
 		c.scripts = map[bitcoin.Place][]byte{}
 	}
 	if c.scripts[at] == nil {
-		c.scripts[at] = c.w.group.Charter.Deriver().Script(at)
+		c.scripts[at] = c.w.group.Committee.Deriver().Script(at)
 	}
 	return c.scripts[at]
 }
@@ -50,9 +52,8 @@ func (c *chain) depositAt(at bitcoin.Place, coins []bitcoin.Coin) {
 
 // receiveFrom takes the outputs of a transaction that has confirmed, except its change.
 func (c *chain) receiveFrom(t *bitcoin.Template) {
-	home := c.scriptAt(bitcoin.Place{Treasury: t.Treasury})
 	for i, out := range t.Outputs {
-		if bitcoin.IsP2WSH(out.Script) && !out.Pays(home) && !isSweep(t) {
+		if bitcoin.IsP2WSH(out.Script) && c.homeOf(t, out) < 0 && !isSweep(t) {
 			coin := bitcoin.Coin{Outpoint: bitcoin.Outpoint{TxID: t.ID(), Index: uint32(i)}, Amount: out.Amount}
 			c.receive(payment{out.Script, coin, &t.Treasury, ledger.HopsOf(t.Sequence)})
 		}
@@ -79,14 +80,21 @@ func (c *chain) vouch(p *process) {
 		return
 	}
 	fresh, _ := plan.Ranges(p.rangesSent) // the signer meets a disk's error itself
+	before := p.rangesSent
 	for _, r := range fresh {
+		if r.Wallet != "" {
+			if p.walletsSent == p.replica.Committee().Wallet().Number() { // its era has yet to be certified
+				break
+			}
+			p.walletsSent++
+		}
 		if p.rangesSent++; p.rangesSent > len(c.ranges) {
 			c.ranges = append(c.ranges, r)
 		} else if r != c.ranges[p.rangesSent-1] && !c.w.check.restored {
 			c.w.fail("ledger: member %d has the range %+v, where another has %+v", p.member, r, c.ranges[p.rangesSent-1])
 		}
 	}
-	if count := p.rangesSent; len(fresh) > 0 {
+	if count := p.rangesSent; count > before {
 		c.w.after(c.delay(), func() { c.widen(p.member, count) })
 	}
 }
@@ -96,13 +104,12 @@ func (c *chain) widen(member, count int) {
 	c.vouched[member] = max(c.vouched[member], count)
 	counts, enough := slices.Sorted(maps.Values(c.vouched)), c.w.group.Charter.Size()-c.w.threshold+1
 	for ; len(counts) >= enough && c.taken < counts[len(counts)-enough]; c.taken++ {
-		r := c.ranges[c.taken]
-		if zero := (bitcoin.Place{Index: bitcoin.ChildZero}); r.Treasury == 0 && r.Addresses > 0 {
-			c.watched[string(c.scriptAt(zero))] = zero
-		}
-		for index := range r.Addresses + 1 {
-			at := bitcoin.Place{Treasury: r.Treasury, Index: index}
-			c.watched[string(c.scriptAt(at))] = at
+		if r := c.ranges[c.taken]; r.Wallet != "" {
+			c.beginWallet(r.Wallet)
+		} else {
+			for wallet := range c.wallets + 1 {
+				c.watchRange(r, wallet)
+			}
 		}
 	}
 	early := c.early
@@ -111,6 +118,27 @@ func (c *chain) widen(member, count int) {
 		c.receive(p)
 	}
 	c.mineSoon()
+}
+
+func (c *chain) watchRange(r ledger.Range, wallet int) {
+	if zero := (bitcoin.Place{Index: bitcoin.ChildZero}).In(wallet); r.Treasury == 0 && r.Addresses > 0 {
+		c.watched[string(c.scriptAt(zero))] = zero
+	}
+	for index := range r.Addresses + 1 {
+		at := bitcoin.Place{Treasury: r.Treasury, Index: index}.In(wallet)
+		c.watched[string(c.scriptAt(at))] = at
+	}
+}
+
+// beginWallet watches all earlier ranges in the next wallet too. One of a wallet stands for treasury 0's home.
+func (c *chain) beginWallet(witness string) {
+	c.wallets++
+	if !slices.Equal(bitcoin.P2WSH([]byte(witness)), c.scriptAt(bitcoin.Place{}.In(c.wallets))) {
+		c.w.fail("ledger: the signers have it watch another wallet %d than their committee's", c.wallets)
+	}
+	for _, r := range c.ranges[:c.taken+1] {
+		c.watchRange(r, c.wallets)
+	}
 }
 
 // settled reports whether the feed has all that was paid to the addresses that a signer knows.

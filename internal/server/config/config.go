@@ -95,7 +95,8 @@ type Admin struct {
 // Group names one treasury of the directory, and this signer's keys for it.
 type Group struct {
 	Treasury string `toml:"treasury"`
-	Keys     string `toml:"keys"`
+	// Keys is the path of the signer's key file, or a list of paths: that one, and then files of further wallet keys.
+	Keys any `toml:"keys"`
 	// NextKeys has the identity to which the operator is rotating. The signer changes to it when the vote takes effect.
 	NextKeys string `toml:"next_keys,omitempty"`
 }
@@ -152,6 +153,7 @@ type Listener struct {
 type Seat struct {
 	*directory.Treasury
 	KeyFile     string
+	WalletFiles []string     // listed after it
 	NextKeyFile string       // empty unless the identity is being rotated
 	Bitcoin     rpc.Endpoint // the operator's own node, if the charter is for Bitcoin
 	Handover    string       // the predecessor's handover file; only founding needs it, and no setting names it

@@ -182,19 +182,38 @@ func (l *loader) groups(raw File) {
 	for i, g := range raw.Groups {
 		at := fmt.Sprintf("group[%d].", i)
 		t, err := d.Find(g.Treasury)
+		files := l.paths(g.Keys)
 		switch {
 		case err != nil:
 			l.fail(at+"treasury", "%w", err)
 		case seen[t]:
 			l.fail(at+"treasury", "%q is listed twice; a process is one signer of a group", t.Name)
-		case g.Keys == "":
+		case g.Keys == nil || g.Keys == "":
 			l.fail(at+"keys", "missing: want the path of this signer's key file")
+		case len(files) == 0:
+			l.fail(at+"keys", "want the path of this signer's key file, or a list of that and any files of further wallet keys")
 		default:
 			seen[t] = true
 			l.c.Seats = append(l.c.Seats, Seat{
-				Treasury: t, KeyFile: l.f.Resolve(g.Keys), NextKeyFile: l.f.Resolve(g.NextKeys),
+				Treasury: t, KeyFile: files[0], WalletFiles: files[1:], NextKeyFile: l.f.Resolve(g.NextKeys),
 				moves: moves[t.Charter.Address()], via: raw.Peer.Via, table: at,
 			})
 		}
 	}
+}
+
+// paths resolves a setting that is one path or a list of them. It returns nil for anything else.
+func (l *loader) paths(setting any) (paths []string) {
+	list, isList := setting.([]any)
+	if !isList {
+		list = []any{setting}
+	}
+	for _, item := range list {
+		path, _ := item.(string)
+		if path == "" {
+			return nil
+		}
+		paths = append(paths, l.f.Resolve(path))
+	}
+	return paths
 }

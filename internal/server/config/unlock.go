@@ -85,7 +85,7 @@ func (c *Config) unlock(s Seat, file, setting string, lock *keys.Lock) (*keys.Si
 	}
 	k, err := keys.Load(file, lock)
 	if err == nil {
-		err = c.addWallets(k, WalletFiles(file), lock)
+		err = c.addWallets(k, slices.Concat(s.WalletFiles, WalletFiles(file)), lock)
 	}
 	if err != nil {
 		return nil, c.file.Errorf(setting, "%w", err)

@@ -237,7 +237,7 @@ func (h *host) reload(configFile, data string) error {
 			dropped = append(dropped, g)
 			continue
 		}
-		rekeyed := added[i].KeyFile != g.seat.KeyFile || added[i].NextKeyFile != "" || len(config.WalletFiles(g.seat.KeyFile)) > 0
+		rekeyed := added[i].KeyFile != g.seat.KeyFile || added[i].NextKeyFile != "" || len(added[i].WalletFiles)+len(config.WalletFiles(g.seat.KeyFile)) > 0
 		g.seat = added[i]
 		if rekeyed {
 			if err := g.unlock(c, h.lock); err != nil {
