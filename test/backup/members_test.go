@@ -18,9 +18,9 @@ import (
 var approveLine = regexp.MustCompile(`quorate (members approve .*)`)
 
 // voteFor has five operators give a seat to the holder of a card, as the manual says.
-func (g group) voteFor(seat int, card string, voters []int) {
+func (g group) voteFor(seat int, card string, voters []int, more ...string) {
 	g.T.Helper()
-	propose := []string{"members", "propose", "--replace", g.Name(seat), card, "--key", g.Key(voters[0])}
+	propose := append([]string{"members", "propose", "--replace", g.Name(seat), card, "--key", g.Key(voters[0])}, more...)
 	out, err := g.Run(present, propose...)
 	if err != nil && strings.Contains(err.Error(), "with --exposed") {
 		out, err = g.Run(present, append(propose, "--exposed")...)
@@ -32,13 +32,13 @@ func (g group) voteFor(seat int, card string, voters []int) {
 }
 
 // replace starts a newcomer, has the group vote for it, and waits until it is ready. It returns the leaver's new number.
-func (g group) replace(seat int, lost bool, voters []int) (leaver int) {
+func (g group) replace(seat int, lost bool, voters []int, more ...string) (leaver int) {
 	g.T.Helper()
 	newcomer, card := g.Admit(seat, lost)
 	g.makeFolders(newcomer)
 	g.Start(present, newcomer)
 	g.awaitLog(newcomer, "has no seat yet")
-	g.voteFor(seat, card, voters)
+	g.voteFor(seat, card, voters, more...)
 	g.Swap(seat, newcomer)
 	g.AwaitReady(seat)
 	return newcomer

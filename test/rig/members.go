@@ -111,13 +111,25 @@ func (g *Group) Rotate(member int) (card string, done func()) {
 	card = g.keygen(g.host(member), next, "--wallet", g.Key(member))
 	before := g.Read(config)
 	g.Must(os.WriteFile(config, []byte(strings.Replace(before, "keys = 't0.key'\n", "keys = 't0.key'\nnext_keys = 'next.key'\n", 1)), 0o600))
-	reloads := strings.Count(g.Log(member), "reloaded")
-	g.Must(syscall.Kill(g.running[g.host(member)].PID(), syscall.SIGHUP))
-	g.Await("reload", func() bool { return strings.Count(g.Log(member), "reloaded") > reloads })
+	g.reload(member)
 	return card, func() {
 		g.Must(os.WriteFile(config, []byte(before), 0o600))
 		g.Must(os.Rename(next, g.Key(member)))
 	}
+}
+
+func (g *Group) reload(member int) {
+	reloads := strings.Count(g.Log(member), "reloaded")
+	g.Must(syscall.Kill(g.running[g.host(member)].PID(), syscall.SIGHUP))
+	g.Await("reload", func() bool { return strings.Count(g.Log(member), "reloaded") > reloads })
+}
+
+// Rekey gives a running signer a key for the next wallet, and returns its card.
+func (g *Group) Rekey(member int) (card string) {
+	card = filepath.Join(g.T.TempDir(), "wallet.card")
+	g.Do(Present, "members", "rekey", "--key", g.Key(member), "--card", card)
+	g.reload(member)
+	return card
 }
 
 // RenewReceipts is for a group whose members have all changed. The kept receipts must no longer pass, and it gets new ones.

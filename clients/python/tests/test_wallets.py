@@ -1,0 +1,100 @@
+"""Changes of the wallet in a running group, and the recovery of every wallet's funds by BDK."""
+
+import os
+import re
+import shutil
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import bdkpython as bdk  # type: ignore[import-untyped]
+from cluster import PAYEE, ClusterCase
+from test_derive import EXTERNAL, addresses_of, paying, quorate, script, wallet
+
+from quorate import Client, DepositAddress, Rejected, Status, Withdrawal, load_key
+
+
+class WalletsTest(ClusterCase):
+    flags = ("--addresses", "100")
+
+    def key_files(self) -> list[Path]:
+        return sorted(k for k in self.folder.glob("dev/hosts/*/*.key") if "wallet" not in k.name)
+
+    def change_wallet(self, rekeyed: range) -> None:
+        dev, keys, cards = self.folder / "dev", self.key_files(), []
+        for seat in rekeyed:
+            cards.append(self.folder / f"{time.monotonic_ns()}.card")
+            quorate("members", "rekey", "--dir", dev, "--key", keys[seat], "--card", cards[-1])
+            os.kill(self.pids[seat], signal.SIGHUP)
+        propose = "members", "propose", "--dir", dev, "--wallet", *cards
+        deadline = time.monotonic() + 60
+        while True:  # until the signers have loaded their keys
+            try:
+                quorate(*propose, "--key", keys[0], "--dry-run")
+                break
+            except subprocess.CalledProcessError:
+                self.assertLess(time.monotonic(), deadline)
+                time.sleep(0.1)
+        for key in keys[:5]:
+            said = quorate(*propose, "--key", key)
+        self.assertIn("gives the addresses", said)
+
+    def test_clients_follow_and_five_keys_recover_each_wallet(self) -> None:
+        own = self.folder / "own"  # nothing but this client writes there
+        shutil.copytree(self.folder / "dev" / "charters", own / "charters")
+        shutil.copy(self.folder / "dev" / "directory.toml", own)
+        key = load_key(self.folder / "dev" / "requester.pem")
+        client = self.enterContext(
+            Client.from_directory(own / "directory.toml", self.treasury, key)
+        )
+        [charter] = own.glob("charters/*.toml")
+        offline = addresses_of(charter)
+
+        shown = client.deposit_addresses(7)
+        for number, rekeyed in enumerate((range(2), range(1, 7)), 1):
+            self.change_wallet(rekeyed)
+            self.assertEqual(offline.wallet, number - 1)
+            shown += client.deposit_addresses(7)
+            theirs = quorate("address", 7, "--dir", self.folder / "dev").strip()
+            self.assertEqual(shown[-1], DepositAddress(0, 7, number, theirs))
+            self.assertEqual(offline.address(7), theirs)
+        addresses = [a.address for a in shown]
+        self.assertEqual(addresses, [offline.address(7, wallet=n) for n in range(3)])
+        self.assertRaises(ValueError, offline.address, 7, wallet=3)
+        with self.assertRaisesRegex(Rejected, "watches 100 addresses"):
+            client.deposit_addresses(100, 2)
+
+        paid = client.withdraw([Withdrawal(address, address, 50_000) for address in addresses])
+        self.assertEqual([r.status for r in paid], [Status.CONFIRMED] * 3)
+        came = set()
+        for event in client.events(0, statuses=[]):
+            if event.deposit:
+                came.add((event.deposit.wallet, event.deposit.address))
+            if len(came) == 3:
+                break
+        self.assertEqual(came, set(enumerate(addresses)))
+
+        self.recover(
+            charter,
+            [
+                offline.address(index, treasury=treasury, wallet=number)
+                for number in range(3)
+                for treasury in range(2)
+                for index in (0, 1, 77)
+            ],
+        )
+
+    def recover(self, charter: Path, funded: list[str]) -> None:
+        reveal = "charter", "reveal-key", charter, "--count", 2, "--key"
+        imports = [re.findall(r"import +(\S+)", quorate(*reveal, k)) for k in self.key_files()[:5]]
+        spent: list[int] = []
+        for descriptors in zip(*imports, strict=True):
+            wallets = [wallet(descriptor) for descriptor in descriptors]
+            for w in wallets:
+                w.reveal_addresses_to(EXTERNAL, 100)
+                w.apply_unconfirmed_txs([bdk.UnconfirmedTx(tx=paying(funded), last_seen=1)])
+            psbt = bdk.TxBuilder().drain_wallet().drain_to(script(PAYEE)).finish(wallets[0])
+            self.assertEqual([w.sign(psbt) for w in wallets], [False] * 4 + [True])
+            spent += [i.previous_output.vout for i in psbt.extract_tx().input()]
+        self.assertEqual(sorted(spent), list(range(len(funded))))
