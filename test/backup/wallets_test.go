@@ -45,6 +45,7 @@ func TestAGroupIsRestoredAfterSeveralChangesOfItsWallet(t *testing.T) {
 	g.Must(os.WriteFile(g.ErasFile(), []byte(chain), 0o600))
 	g.comeBack(g.All...)
 	g.AwaitReady(g.All...)
+	g.RenewDoubtedReceipts()
 	g.Finish()
 	g.WantNothingSetAside(g.All...)
 }

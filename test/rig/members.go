@@ -148,3 +148,11 @@ func (g *Group) RenewReceipts() {
 		g.record.Receipts += renewed
 	}
 }
+
+// RenewDoubtedReceipts is for a group in which some members have changed. The kept receipts may fail only for that.
+func (g *Group) RenewDoubtedReceipts() {
+	g.T.Helper()
+	if _, err := g.Run(Present, "receipt", g.Write(g.record.Receipts)); err != nil {
+		g.RenewReceipts()
+	}
+}

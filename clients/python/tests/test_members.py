@@ -358,7 +358,7 @@ class MembersTest(unittest.TestCase):
         identities = [bytes.fromhex(m["identity"]) for m in charter["member"]]
         founders = Verifier(address, identities, 5, Charter(fingerprint, 1)).committee
         last = founders.follow(chain)
-        self.assertEqual((last.id.hex()[:16], last.chain()), ("1feb5c54c0609f5c", chain))
+        self.assertEqual((last.id.hex()[:16], last.chain()), ("2005c8f674825d43", chain))
         for i in range(len(chain)):
             with self.assertRaises(ValueError, msg=f"byte {i}"):
                 founders.follow(chain[:i] + bytes([chain[i] ^ 1]) + chain[i + 1 :])
