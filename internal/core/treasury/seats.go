@@ -124,10 +124,12 @@ func vacatedKey(epoch uint64) paged.Key {
 // committeeOf returns who held the seats when the group made a change of rules, after so many others.
 func (a *account) committeeOf(change uint64) *charter.Committee {
 	for c := a.agreed.committee; ; c = c.Previous() {
-		var before uint64
-		if t, ok := c.Began(); ok && t.Seat == charter.NoSeat { // it has the names of the one before
+		t, changed := c.Began()
+		if t.Seat == charter.NoSeat { // it has the names of the one before
 			continue
-		} else if ok {
+		}
+		var before uint64
+		if changed {
 			a.records.store.ReadIfAny(vacatedKey(t.Base), func(r *codec.Reader) { before = r.Uvarint() })
 		}
 		if change >= before {

@@ -193,6 +193,7 @@ func TestHistoryNamesVotersByTheirCommittee(t *testing.T) {
 	giveSeat6ToHal(t, w, func(*treasury.Payload) {})
 	require.True(t, rulesIn(w, 1).Paused, "a pause outlasts the change")
 	carryOut(w, charter.Change{Action: charter.Resume, Treasury: 1})
+	beginWallet(t, w, func() {}, 0)
 	list, _, err := w.History(1, 0, 10)
 	require.NoError(t, err)
 	var told []string

@@ -134,9 +134,9 @@ func TestOlderKeysSurviveTheirFiles(t *testing.T) {
 // Zeros read the same whichever digit they begin at, so they would pass for the content of a longer envelope.
 func TestAnEnvelopeWhoseIDsDoNotAscendStaysACancel(t *testing.T) {
 	g, p := chartertest.New(5, 7), new(charter.Replacement)
-	for range 10 {
+	for _, older := range []int{16, 16, 16, 16, 16, 16, 16, 16, 16, 2} { // a few bytes too many
 		card := charter.SeatCard{Member: charter.Member{Identity: make([]byte, 32)}}
-		card.Consent.Older = make([]charter.OlderKey, bitcoin.MaxWallets)
+		card.Consent.Older = make([]charter.OlderKey, older)
 		p.Staying = append(p.Staying, card)
 	}
 	change := charter.Change{Action: charter.Amend, Treasury: charter.Group, Replaces: p}
