@@ -178,7 +178,7 @@ func (n *Node) checkRoomFor(count uint64) error {
 // unwatched returns the addresses in ranges that the group doesn't watch yet, in each of its wallets. The homes are apart.
 func (n *Node) unwatched(group []byte, ranges []ledger.Range) (homes, others []span, count uint64) {
 	w, _ := n.addresses.watcherOf(group)
-	for wallet := range w.wallets() {
+	for wallet := w.wallets() - 1; wallet >= 0; wallet-- { // so no treasury has a coin before its change is known
 		reached := map[uint32]uint32{}
 		for _, r := range ranges {
 			from, to := max(reached[r.Treasury], n.addresses.extent(group, r.Treasury, wallet)), r.Addresses+1
