@@ -113,7 +113,6 @@ func (f *stoppedSigner) readRemains(read func(treasury.Remains) error) error {
 		if f.ranges, err = disk.Ranges(); err != nil {
 			return err
 		}
-		f.seat.Treasury = latest(f.seat.Treasury, disk.Committee())
 		disk.AddTreasuries(f.treasuries)
 		return read(disk)
 	}
@@ -213,8 +212,9 @@ func (f *stoppedSigner) vouch(ctx context.Context, node ledger.Node, ranges []le
 	if err != nil || len(ranges) == 0 {
 		return err
 	}
+	key, _ := f.secrets.FirstKey(c)
 	l.VouchAs(ledger.Member{
-		Witness: c.Wallet().WitnessScript(), ChainCode: c.ChainCode(), Key: f.firstWalletKey(),
+		Witness: c.Wallet().WitnessScript(), ChainCode: c.ChainCode(), Key: key,
 		Era: f.seat.Committee().Era(), Identities: f.seat.Committee().Identities(), Identity: f.secrets.Identity, Wallets: present.Number(),
 	})
 	l.Ordered(0, func(from int) []ledger.Range { return ranges[from:] })
@@ -227,12 +227,6 @@ func (f *stoppedSigner) vouch(ctx context.Context, node ledger.Node, ranges []le
 			"If their folders differ, all give the same --treasuries, and --addresses all/N with more than any policy had", c.WeakQuorum())
 	}
 	return err
-}
-
-// firstWalletKey returns the operator's key in the charter's wallet, or any other if it has none.
-func (f *stoppedSigner) firstWalletKey() bitcoin.PrivateKey {
-	all := f.secrets.WalletKeys()
-	return all[max(slices.IndexFunc(all, func(k bitcoin.PrivateKey) bool { return f.seat.Charter.InWallet(k.Public()) }), 0)]
 }
 
 // withWallets adds the wallets that neither the ranges nor the simulated ledger have, as when both are from before a change.

@@ -30,6 +30,7 @@ type world struct {
 	ctx   context.Context
 	chain *regtest.Network
 	miner *regtest.Node
+	batch int // the withdrawals of a name
 }
 
 // start has signers 0 to 2 follow the miner, 3 and 4 the second node, and 5 and 6 the third.
@@ -45,7 +46,7 @@ func startOn(t testing.TB, nodes [7]int) *world {
 func startWith(t testing.TB, relay time.Duration, o regtest.Options) *world {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	t.Cleanup(cancel)
-	w := &world{TB: t, ctx: ctx}
+	w := &world{TB: t, ctx: ctx, batch: 15}
 	var err error
 	w.chain, err = regtest.Start(ctx, t.TempDir(), max(3, slices.Max(o.Nodes[:])+1), relay)
 	w.must(err)
@@ -99,10 +100,10 @@ func (w *world) deposit(outputs ...*wire.TxOut) {
 	w.mine(depth)
 }
 
-// reach asks for the 15 withdrawals of a name, and returns them once they have a status. They must not be past it.
+// reach asks for the withdrawals of a name, and returns them once they have a status. They must not be past it.
 func (w *world) reach(name string, status client.Status) []client.Result {
 	w.Helper()
-	results, err := w.Withdraw(w.ctx, regtest.Withdrawals(name, 15), status)
+	results, err := w.Withdraw(w.ctx, regtest.Withdrawals(name, w.batch), status)
 	w.must(err)
 	for _, r := range results {
 		if r.Status != status {

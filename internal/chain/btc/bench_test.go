@@ -15,7 +15,7 @@ import (
 	"quorate/internal/identity/charter/chartertest"
 )
 
-var addresses = flag.Uint("addresses", 10_000_000, "how many BenchmarkFullBlock watches")
+var addresses = flag.Uint("addresses", 10_000_000, "how many the benchmarks watch")
 
 // BenchmarkFullBlock times a block of 4 million weight units, from the node's JSON until it is durable in the index.
 // The stand-in's own encoding is included. Run it with -benchtime 10x.

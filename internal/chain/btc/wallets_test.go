@@ -1,8 +1,11 @@
 package btc_test
 
 import (
+	"fmt"
 	"math"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
 	"github.com/stretchr/testify/require"
@@ -10,6 +13,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/chain/btc"
 	"quorate/internal/core/ledger"
+	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
 )
 
@@ -85,5 +89,50 @@ func TestACommandsIndexIsDerivedAgainForANewWallet(t *testing.T) {
 		require.NoError(t, err)
 		require.EqualValues(t, len(wallets), totals.Spends)
 		require.Equal(t, 9000+6500*bitcoin.Amount(len(wallets)), totals.Unspent)
+	}
+}
+
+// BenchmarkNewWallet times how long a block waits: at worst while a wallet is prepared, and then behind the wallet's range.
+// The addresses are spread over 10,000 treasuries. Run it with -benchtime 1x.
+func BenchmarkNewWallet(b *testing.B) {
+	const treasuries = 10_000
+	for _, prepared := range []bool{true, false} {
+		b.Run(fmt.Sprint("prepared=", prepared), func(b *testing.B) {
+			f := newFake(b)
+			chain, err := charter.ParseChain("1:"+f.blocks[1].BlockHash().String(), 1)
+			must(b, err)
+			c := chartertest.New(5, 7, func(c *charter.Charter) { c.PlanVersion, c.Chain = 5, chain }).Charter
+			node, err := btc.Open(btc.Config{Charter: c, Endpoint: f.endpoint, Dir: b.TempDir(), Paced: true})
+			must(b, err)
+			defer node.Close()
+			horizon := uint64(len(f.blocks))
+			block := func(ranges ...ledger.Range) time.Duration {
+				f.mine(1)
+				horizon++
+				began := time.Now()
+				node.Ordered(horizon, func(int) []ledger.Range { return ranges })
+				must(b, node.Reach(b.Context(), horizon-1, func() {}))
+				return time.Since(began)
+			}
+			extent := ledger.Extent(slices.Repeat([]uint32{uint32(*addresses / treasuries)}, treasuries))
+			block(extent.Ranges()...)
+			var worst time.Duration
+			if began := time.Now(); prepared {
+				node.Expect(nextWitness)
+				err := node.Follow(b.Context(), ledger.Point{}, func(u ledger.Update) error {
+					if u.Prepared != "" {
+						return errEnough
+					} else if u.Entries != nil {
+						time.Sleep(100 * time.Millisecond)
+						worst = max(worst, block())
+					}
+					return nil
+				})
+				require.ErrorIs(b, err, errEnough)
+				b.ReportMetric(time.Since(began).Seconds(), "s-to-prepare")
+			}
+			b.ReportMetric(worst.Seconds()*1000, "ms-worst-meanwhile")
+			b.ReportMetric(block(ledger.Range{Wallet: nextWitness, From: horizon}).Seconds()*1000, "ms-at-beginning")
+		})
 	}
 }

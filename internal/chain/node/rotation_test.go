@@ -2,7 +2,9 @@ package node
 
 import (
 	"context"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -20,7 +22,7 @@ type rotating struct {
 	ring bitcoin.Keyring
 }
 
-func newRotating(t *testing.T) *rotating {
+func newRotating(t testing.TB) *rotating {
 	g := &rotating{group: newGroup(t, 1)}
 	g.last, g.ring = g.WithChainCode(g.chainCode), bitcoin.NewKeyring(g.keys...)
 	for _, seed := range []byte{2, 3} {
@@ -51,7 +53,7 @@ func (g *rotating) signer(r *running, member, wallets int, ranges ...ledger.Rang
 	return l
 }
 
-func (g *rotating) widen(t *testing.T, r *running, wallets int, ranges ...ledger.Range) {
+func (g *rotating) widen(t testing.TB, r *running, wallets int, ranges ...ledger.Range) {
 	var asking errgroup.Group
 	for member := range 3 {
 		asking.Go(func() error { _, err := g.signer(r, member, wallets, ranges...).Settle(t.Context()); return err })
@@ -180,4 +182,24 @@ func TestAWalletMustBeLikeTheFirst(t *testing.T) {
 	for _, ranges := range [][]ledger.Range{{{Wallet: "text"}}, {{Wallet: string(smaller.WitnessScript())}}, {{}, g.begins(1)}, {{Addresses: bitcoin.MaxIndex + 1}}} {
 		require.Error(t, checkWallets(&protocol.Widening{Ranges: ranges}, &protocol.Voucher{Witness: g.WitnessScript()}))
 	}
+}
+
+// BenchmarkFeedInANewWallet times how long the signers of 10,000 treasuries, with 100 addresses each, wait for their feeds.
+// Run it with -benchtime 1x.
+func BenchmarkFeedInANewWallet(b *testing.B) {
+	r, g := run(b, Config{}), newRotating(b)
+	extent := ledger.Extent(slices.Repeat([]uint32{100}, 10_000))
+	g.widen(b, r, 0, extent.Ranges()...)
+	ranges, began := append(extent.Ranges(), g.begins(1)), time.Now()
+	var following errgroup.Group
+	for member := range 3 {
+		following.Go(func() error {
+			_, err := watch(b.Context(), g.signer(r, member, 1, ranges...), 0, func(v *view) bool { return v.current })
+			return err
+		})
+	}
+	require.NoError(b, following.Wait())
+	b.ReportMetric(time.Since(began).Seconds()*1000, "ms-to-feed")
+	g.widen(b, r, 1, ranges...)
+	b.ReportMetric(time.Since(began).Seconds(), "s-to-watch")
 }

@@ -65,7 +65,9 @@ func TestAnOrdinaryWalletsSpendsConfirmAndAreAudited(t *testing.T) {
 	defer books.Close()
 	totals, err := audit.Books(t.Context(), r.client, tr.Script())
 	must(t, err)
-	must(t, books.ReadGroup(t.Context(), r.client, tr.Script(), nil, totals, func(uint32) (audit.Account, bool) { return audit.Account{Homes: ledger.Homes{string(tr.Script())}}, true }))
+	must(t, books.ReadGroup(t.Context(), r.client, tr.Script(), nil, totals, func(uint32) (audit.Account, bool) {
+		return audit.Account{Homes: ledger.Homes{string(tr.Script())}}, true
+	}))
 	if report, err := books.Finish(); err != nil || report.Payments != 5 || report.Paid != 25_000 {
 		t.Errorf("the audit found %+v: %v", report, err)
 	}

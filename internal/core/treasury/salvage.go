@@ -66,9 +66,6 @@ func (r Remains) Closed() bool { return r.t.Closed() }
 // Charter returns the group's.
 func (r Remains) Charter() *charter.Charter { return r.t.charter }
 
-// Committee returns that of the signer's era.
-func (r Remains) Committee() *charter.Committee { return r.t.group().committee }
-
 // Policy returns the last of treasury 0 that the signer knew of. The group may have changed it since.
 func (r Remains) Policy() *charter.Policy { return r.t.first().rules.Policy() }
 
