@@ -2,10 +2,13 @@ package main
 
 import (
 	"fmt"
+	"path/filepath"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"quorate/internal/identity/keys"
+	"quorate/internal/server/config"
 )
 
 func init() {
@@ -20,11 +23,13 @@ func rewrapCommand() *cobra.Command {
 		Use:   "rewrap FILE...",
 		Short: "Lock key files with another passphrase, age identity, age plugin or command",
 		Long: `Lock key files with another passphrase, age identity, age plugin or command. The keys stay the same.
+The wallet keys beside a signer's file are locked anew too, since the signer opens them all with one secret.
 
 No file changes unless all can be opened and locked anew. If the command is interrupted, run it again.
 Copies of the old files, as in your backups, still open with the old secret.`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, files []string) (err error) {
+			files = withWalletFiles(files)
 			rewrapped := make([]keys.Rewrapped, len(files))
 			for i, file := range files {
 				if rewrapped[i], err = keys.Rewrap(file, from, to); err != nil {
@@ -48,6 +53,18 @@ Copies of the old files, as in your backups, still open with the old secret.`,
 	passphraseFlag(cmd, from)
 	lockFlags(cmd, to, "new-", "the new passphrase (default: a prompt)")
 	return cmd
+}
+
+// withWalletFiles adds the files that a signer loads along with any of these.
+func withWalletFiles(named []string) (files []string) {
+	for _, file := range named {
+		for _, one := range append([]string{file}, config.WalletFiles(file)...) {
+			if one = filepath.Clean(one); !slices.Contains(files, one) {
+				files = append(files, one)
+			}
+		}
+	}
+	return files
 }
 
 func passphraseFlag(cmd *cobra.Command, lock *keys.Lock) {

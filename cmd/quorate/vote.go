@@ -32,6 +32,7 @@ const (
 	wholeGroup     = "whole-group"      // whichever treasury is named
 	groupByDefault = "group-by-default" // if no number is named, and it has several treasuries
 	groupIfPaused  = "group-if-paused"  // if no number is named, and it is paused as a whole
+	groupIfAmends  = "group-if-amends"  // if its argument is the digest of a change of members
 )
 
 // subject returns whom a vote is about, which is a treasury or the group, and its rules.
@@ -74,6 +75,18 @@ func (s session) subject(ctx context.Context, cmd *cobra.Command, read rulesRead
 	return group, rules, err
 }
 
+// subjectOfDigest returns the group and its rules if a digest is of an amendment. Otherwise it returns the treasury and its own.
+func (s session) subjectOfDigest(ctx context.Context, own review.Rules, digest string) (*client.Client, review.Rules) {
+	if _, found := own.Find(digest); !found {
+		group := s.Treasury(client.All)
+		_, rules, err := readRules(ctx, s, group.Rules)
+		if pending, _ := rules.Find(digest); err == nil && pending.Action == charter.Amend {
+			return group, rules
+		}
+	}
+	return s.Client, own
+}
+
 type rulesReader func(*client.Client, context.Context) (client.Rules, error)
 
 func approvalCommand(cmd *cobra.Command, choose chooser) *cobra.Command {
@@ -94,6 +107,9 @@ func voting(cmd *cobra.Command, choose chooser) func(context.Context, session, [
 		}
 		if s.Client, v.now, err = s.subject(ctx, cmd, read); err != nil {
 			return err
+		}
+		if _, may := cmd.Annotations[groupIfAmends]; may {
+			s.Client, v.now = s.subjectOfDigest(ctx, v.now, args[0])
 		}
 		v.session = s
 		if v.change, err = choose(s, v.now, args); err != nil {

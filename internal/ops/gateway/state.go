@@ -67,7 +67,7 @@ func KeepEras(cfg *client.Config, folder string, log *slog.Logger) {
 		for _, member := range now.Members() {
 			names = append(names, member.Name)
 		}
-		log.Info("the group's members have changed", "era", now.Era(), "members", strings.Join(names, ","))
+		log.Info("the group's members have changed", "era", now.Era(), "members", strings.Join(names, ","), "wallet", now.Wallet().Number())
 		if unsaved != nil {
 			log.Warn("the proof of that change is not stored, so the next start must learn of it from the signers again", "error", unsaved)
 		}

@@ -16,13 +16,15 @@ func Describe(c *charter.Committee, p *charter.Replacement) (lines []string) {
 	}
 	next, err := c.After(p)
 	if err != nil {
-		return []string{"change the members, in a way that the present ones can't: " + err.Error()}
+		return append(describeUnfit(p), "that doesn't fit the present members: "+err.Error())
 	}
 	if p.Newcomer != nil {
 		lines = describeNewcomer(next, p.Newcomer.Seat)
 	}
 	if p.NewWallet {
 		lines = append(lines, describeWallet(next)...)
+	} else if next.Departed() {
+		lines = append(lines, fmt.Sprintf("the wallet stays, so any key of it that %s has had still signs for every address", c.Card(p.Seat()).Name))
 	}
 	for _, card := range p.Staying {
 		if next.Oldest(card.Seat) != c.Oldest(card.Seat) {
@@ -31,6 +33,20 @@ func Describe(c *charter.Committee, p *charter.Replacement) (lines []string) {
 	}
 	if p.Exposed {
 		lines = append(lines, "accept that former operators, with as many dishonest members as the group tolerates, could spend "+exposedFunds(next))
+	}
+	return lines
+}
+
+// describeUnfit is for a change that was called off, and that later ones have overtaken.
+func describeUnfit(p *charter.Replacement) (lines []string) {
+	if p.Newcomer != nil {
+		lines = append(lines, fmt.Sprintf("give seat %d to %s", p.Seat()+1, p.Newcomer.Member.Name))
+	}
+	if p.NewWallet {
+		lines = append(lines, "begin a new wallet")
+	}
+	for _, card := range p.Staying {
+		lines = append(lines, fmt.Sprintf("wallet key of %s: %s", card.Member.Name, card.Member.Wallet))
 	}
 	return lines
 }
