@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"sync"
@@ -95,11 +96,12 @@ func endpointOverPipes(t *testing.T, backEnd http.Handler) *Endpoint {
 // postOverPipes posts so many events, of two treasuries in turn.
 func postOverPipes(t *testing.T, of *client.Client, f *fussy, count int) *Webhook {
 	w := &Webhook{Client: of, Endpoint: endpointOverPipes(t, f), Batch: MaxBatch, room: maxBatchBytes, Log: slog.New(slog.DiscardHandler)}
-	w.delivered.Store(&progress{Followed: []uint32{0, 1}})
-	var events []event
+	w.Cursor = &Cursor{path: filepath.Join(t.TempDir(), CursorFile)}
+	w.queues.reset(progress{Followed: []uint32{0, 1}}, 0)
 	for n := range count {
-		events = append(events, encode(message{ID: fmt.Sprint("evt_0_", n), Sequence: uint64(n), treasury: uint32(n % 2)}))
+		w.queues.push(message{ID: fmt.Sprint("evt_0_", n), Sequence: uint64(n + 1), treasury: uint32(n % 2)})
 	}
+	events := w.queues.turn(count)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
 	defer cancel()
 	require.NoError(t, w.postAll(ctx, events))

@@ -89,7 +89,7 @@ func (g *Gateway) Run(ctx context.Context, listener net.Listener) error {
 		go s.fillBills()
 	}
 	if w := g.Webhook; w != nil {
-		w.delivered.Store(new(w.Cursor.progress)) // before health can ask
+		w.queues.reset(w.Cursor.progress, 0) // before health can ask
 		group.Go(func() error { return w.run(ctx) })
 	}
 	if g.Metrics != nil {

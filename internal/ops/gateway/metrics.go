@@ -78,7 +78,7 @@ func (s *server) collect(out chan<- prometheus.Metric) {
 	if w == nil {
 		return
 	}
-	delivered := w.delivered.Load()
+	delivered := w.queues.progress()
 	gauge("webhook_cursor", "The back end has taken every event up to this one.", float64(delivered.start()))
 	gauge("webhooks_held_up", "Whether the last try to deliver a webhook failed.", truth(w.problem.Load() != nil))
 	gauge("unlisted_treasuries", "Treasuries whose webhooks wait, because they have dropped the key or the back end rejects them.", float64(len(delivered.unlisted())))

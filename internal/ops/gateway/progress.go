@@ -132,3 +132,18 @@ func (p progress) reaching(cursor uint64) progress {
 	}
 	return next
 }
+
+// trailing returns the progress with some treasuries at earlier cursors. Only those that are followed have their own.
+func (p progress) trailing(cursors map[uint32]uint64) progress {
+	behind := map[uint32]uint64{}
+	maps.Copy(behind, p.Behind)
+	for treasury, at := range cursors {
+		if p.follows(treasury) {
+			behind[treasury] = at
+		} else {
+			p.At = min(p.At, at)
+		}
+	}
+	p.Behind = behind
+	return p
+}

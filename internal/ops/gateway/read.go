@@ -150,7 +150,7 @@ func health(c *call) error {
 	}
 	report.Wallet = c.client.Committee().Wallet().Number()
 	if w := c.server.Webhook; w != nil {
-		taken := w.delivered.Load()
+		taken := w.queues.progress()
 		report.WebhookCursor, report.Unlisted = new(taken.start()), taken.unlisted()
 		if problem := w.problem.Load(); problem != nil {
 			report.Problems = append(report.Problems, "webhooks: "+*problem)

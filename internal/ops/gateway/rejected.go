@@ -52,7 +52,7 @@ func (w *Webhook) parkRejected(ctx context.Context, events []event, rejected err
 	}
 	if len(order) == 1 {
 		w.parked = append(w.parked, parked{parts[order[0]], rejected, time.Now()})
-		w.delivered.Store(new(w.delivered.Load().parking(order[0])))
+		w.queues.park(order[0])
 		return nil
 	}
 	for _, treasury := range order {
@@ -78,7 +78,7 @@ func (w *Webhook) retryParked(ctx context.Context) (unparked error) {
 			break
 		}
 		last := p.events[len(p.events)-1]
-		w.delivered.Store(new(w.delivered.Load().passing(last.treasury, last.Sequence)))
+		w.queues.pass(last.treasury, last.Sequence)
 		unparked = errUnparked
 	}
 	return unparked

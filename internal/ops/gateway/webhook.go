@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,8 +21,9 @@ import (
 
 // Webhooks keep two invariants:
 //
-//   - An event is posted only once the back end has taken every earlier one, but for those of a treasury that
-//     doesn't list the key for now, or is parked (rejected.go). None is ever skipped: see [progress].
+//   - An event is posted only once the back end has taken every earlier one of its treasury. Other treasuries go ahead
+//     of one that floods (queues.go), doesn't list the key for now, or is parked (rejected.go). None is ever skipped:
+//     see [progress].
 //   - The stored cursor never passes an event that the back end hasn't taken. It may lag, which costs only repeats.
 
 const (
@@ -76,7 +78,7 @@ type message struct {
 	treasury uint32 // of an event
 }
 
-// Webhook posts a client's events to one endpoint, in order and at least once.
+// Webhook posts a client's events to one endpoint, in order within each treasury, and at least once.
 type Webhook struct {
 	Client   *client.Client
 	Filter   client.Filter
@@ -85,11 +87,10 @@ type Webhook struct {
 	Batch    int // the most events in a message of the type "batch", or 0 for a message each
 	Log      *slog.Logger
 
-	waiting       []event // fewer than a batch
+	queues        queues
 	room          room
 	parked        []parked // the next to be tried is first
 	storedAt      time.Time
-	delivered     atomic.Pointer[progress]
 	problem       atomic.Pointer[string] // nil unless the last try failed
 	taken, failed atomic.Uint64          // posts
 }
@@ -102,14 +103,14 @@ func (w *Webhook) run(ctx context.Context) error {
 		switch explain(err).Code {
 		case client.CodeCursorAhead, client.CodeCursorExpired:
 			return fmt.Errorf("webhooks can't go on from event %d: %w; reconcile from the lists, remove %s if it exists, and give --webhook-after",
-				w.delivered.Load().start(), err, w.Cursor.path)
+				w.queues.progress().start(), err, w.Cursor.path)
 		case client.CodeConflict: // other treasuries are to be followed now
 			pause = firstRetry
 		default:
 			w.complain(ctx, err)
 		}
 		if !sleep.For(ctx, pause) {
-			return w.Cursor.store(*w.delivered.Load())
+			return w.Cursor.store(w.queues.progress())
 		}
 	}
 }
@@ -118,7 +119,7 @@ func (w *Webhook) run(ctx context.Context) error {
 func (w *Webhook) survey(ctx context.Context) (progress, client.Filter, error) {
 	ctx, cancel := context.WithTimeout(ctx, defaultTimeout)
 	defer cancel()
-	from, filter := *w.delivered.Load(), w.Filter
+	from, filter := w.queues.progress(), w.Filter
 	if n := w.Client.Number(); n != client.All {
 		own, err := w.Client.Name(ctx)
 		l := wire.Listing{Treasury: n, Requester: cmp.Or(own.Name, own.Former)}
@@ -136,33 +137,38 @@ func (w *Webhook) survey(ctx context.Context) (progress, client.Filter, error) {
 	return from.following(hex.EncodeToString(w.Client.PublicKey()), all.Listings), filter, err
 }
 
-// follow delivers the events of one stream.
+// follow delivers the events of one stream. If that ends, it posts one more turn, and leaves the rest to be read again.
 func (w *Webhook) follow(ctx context.Context) error {
 	from, filter, err := w.survey(ctx)
 	if err != nil {
 		return err
 	}
-	w.delivered.Store(&from)
+	w.queues.reset(from, min(maxCut, max(len(from.Followed)-1, 0)))
 	if left := from.unlisted(); len(left) > 0 {
 		w.Log.Warn("some treasuries don't list this key under the name that it had, so their webhooks wait", "count", len(left), "first", left[0])
 	}
 	fingerprint := w.Client.Charter().Fingerprint()
-	prefix := fmt.Sprintf("evt_%x_", fingerprint[:8])
-	w.waiting = nil
-	return w.Client.NumberedEvents(ctx, from.start(), filter, func(e client.NumberedEvent) error {
-		if e.Cursor != nil {
-			return w.deliver(ctx, *e.Cursor)
+	f := feed{Webhook: w, filter: filter, prefix: fmt.Sprintf("evt_%x_", fingerprint[:8]), news: make(chan struct{}, 1)}
+	reading, stop := context.WithCancelCause(ctx)
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer stop(nil)
+	readers.Go(func() { stop(f.read(reading, from.start())) })
+	readers.Go(func() { stop(f.refill(reading)) })
+	for reading.Err() == nil {
+		select {
+		case <-f.news:
+		case <-reading.Done():
 		}
-		m := messageOf(prefix, e)
-		if e.Sequence <= from.of(m.treasury) || w.delivered.Load().waits(m.treasury) { // the stream went back, or goes on, for another treasury
-			return nil
+		turn := w.queues.turn(max(leastTurn, w.Batch))
+		if err := w.deliver(ctx, turn); err != nil {
+			return err
 		}
-		w.waiting = append(w.waiting, encode(m))
-		if len(w.waiting) < w.Batch {
-			return nil
+		if len(turn) > 0 {
+			f.wake()
 		}
-		return w.deliver(ctx, e.Sequence)
-	})
+	}
+	return context.Cause(reading)
 }
 
 func messageOf(prefix string, e client.NumberedEvent) message {
@@ -178,48 +184,55 @@ func messageOf(prefix string, e client.NumberedEvent) message {
 	return m
 }
 
-// deliver posts the events that wait, which are all that there are up to the cursor.
-func (w *Webhook) deliver(ctx context.Context, cursor uint64) error {
-	if len(w.waiting) > 0 {
-		if err := w.postAll(ctx, w.waiting); err != nil {
-			return err
-		}
-		w.waiting = w.waiting[:0]
+// deliver posts a turn's events.
+func (w *Webhook) deliver(ctx context.Context, events []event) error {
+	if err := w.postAll(ctx, events); err != nil {
+		return err
 	}
-	taken := w.delivered.Load().reaching(cursor)
-	w.delivered.Store(&taken)
-	if time.Since(w.storedAt) >= storeEvery {
-		if err := w.Cursor.store(taken); err != nil {
-			return err
-		}
-		w.storedAt = time.Now()
+	if err := w.storeIfDue(); err != nil {
+		return err
 	}
 	if len(w.parked) > 0 {
 		w.complain(ctx, slices.MinFunc(w.parked, func(a, b parked) int { return cmp.Compare(a.events[0].Sequence, b.events[0].Sequence) }).err)
 	} else if w.problem.Swap(nil) != nil {
-		w.Log.Info("webhooks are being delivered again", "cursor", cursor)
+		w.Log.Info("webhooks are being delivered again", "cursor", w.queues.progress().start())
 	}
 	return w.retryParked(ctx)
+}
+
+func (w *Webhook) storeIfDue() error {
+	if time.Since(w.storedAt) < storeEvery {
+		return nil
+	}
+	w.storedAt = time.Now()
+	return w.Cursor.store(w.queues.progress())
 }
 
 // postAll posts some events in as many messages as their size takes, but for those of a treasury that it has to park.
 func (w *Webhook) postAll(ctx context.Context, events []event) error {
 	for len(events) > 0 {
-		part := w.room.fitting(events)
+		batch := events[:min(len(events), max(w.Batch, 1))]
+		part := w.room.fitting(batch)
 		switch err := w.post(ctx, part); {
-		case err == nil && len(part) < len(events):
-			w.room = w.room.grown()
-		case err == nil || ctx.Err() != nil:
+		case err == nil:
+			w.queues.take(part)
+			events = events[len(part):]
+			if len(part) < len(batch) {
+				w.room = w.room.grown()
+			}
+		case ctx.Err() != nil:
 			return err
 		case tooMuch(part, err):
 			w.room = halfOf(part)
-			continue
 		default:
 			if err := w.parkRejected(ctx, part, err); err != nil {
 				return err
 			}
+			events = slices.DeleteFunc(events[len(part):], func(e event) bool { return w.isParked(e.treasury) })
 		}
-		events = slices.DeleteFunc(events[len(part):], func(e event) bool { return w.delivered.Load().waits(e.treasury) })
+		if err := w.storeIfDue(); err != nil {
+			return err
+		}
 	}
 	return nil
 }
