@@ -144,6 +144,9 @@ func (r healthReport) notes(c *client.Committee) (notes []string) {
 	if r.WalletWarning != "" {
 		notes = append(notes, r.WalletWarning)
 	}
+	if r.StalledWallets > 0 {
+		notes = append(notes, members.Stalled(r.StalledWallets))
+	}
 	if r.VectorSigning {
 		notes = append(notes, "vector signing")
 	}

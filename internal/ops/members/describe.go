@@ -105,6 +105,11 @@ func Holding(c *charter.Committee, seat int) string {
 	return "no key of " + wallets(0, oldest-1)
 }
 
+// Stalled says that too few holders of the first so many wallets are at work.
+func Stalled(count int) string {
+	return "too few holders of " + wallets(0, count-1) + " are at work, so payments do without those coins"
+}
+
 func wallets(first, last int) string {
 	if first == last {
 		return fmt.Sprint("wallet ", first)

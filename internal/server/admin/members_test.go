@@ -55,14 +55,15 @@ func (r rekeyed) Committee() *charter.Committee {
 func (r rekeyed) Health() signer.Health {
 	h := r.reseated.Health()
 	h.Overview.Wallets = []treasury.Holding{{Coins: 41, Amount: 150_000_000}, {Coins: 7, Amount: 900}}
+	h.Overview.Stalled = 1
 	return h
 }
 
 func TestThePageAndTheMetricsShowEachWallet(t *testing.T) {
 	s := rekeyed{reseated{fake: newFake("ready")}}
 	h := Handler(only(Group{Name: "main", Signer: s}))
-	expect(t, h, "/", http.StatusOK, "6 can sign for every wallet", "old, still credited", "hal has no key", ">41<", s.Committee().Wallet().Address())
+	expect(t, h, "/", http.StatusOK, "6 can sign for every wallet", "old, still credited", "hal has no key", "too few holders at work", ">41<", s.Committee().Wallet().Address())
 	expect(t, h, "/metrics", http.StatusOK, `quorate_wallet{group="main"} 1`, `quorate_wallet_holders{group="main",wallet="0"} 6`,
 		`quorate_wallet_holders{group="main",wallet="1"} 7`, `quorate_wallet_keys_exposed{group="main",wallet="1"} 0`,
-		`quorate_wallet_satoshis{group="main",wallet="1"} 900`)
+		`quorate_wallet_satoshis{group="main",wallet="1"} 900`, `quorate_wallet_stalled{group="main",wallet="0"} 1`, `quorate_wallet_stalled{group="main",wallet="1"} 0`)
 }

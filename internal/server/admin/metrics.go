@@ -38,6 +38,7 @@ var (
 	presentWallet    = gauge("wallet", "The number of the wallet that takes change and gives new addresses.")
 	holders          = gauge("wallet_holders", "Members that can sign for the wallet.", "wallet")
 	exposed          = gauge("wallet_keys_exposed", "Keys of the wallet that former operators have had.", "wallet")
+	walletStalled    = gauge("wallet_stalled", "Whether payments do without the wallet's coins, since too few of its holders are at work.", "wallet")
 	seatedEra        = gauge("members_since_era", "The era with which the latest known members took their seats; 0 for the founders.")
 	round            = gauge("round", "The signer's latest round.")
 	epoch            = gauge("epoch", "The latest epoch that the signer has run.")
@@ -161,6 +162,7 @@ func collectSigner(s status, emit func(metric, float64, ...string)) {
 		number := strconv.Itoa(w.Number)
 		emit(holders, float64(w.Holders), number)
 		emit(exposed, float64(w.Exposed), number)
+		emit(walletStalled, truth(w.Stalled), number)
 		if w.Funds != nil {
 			emit(walletFunds, float64(w.Funds.Amount), number)
 		} else if s.HasTreasury() && w.Present && w.Number == 0 { // the plan counts by wallet only once there are several

@@ -6,6 +6,7 @@ import "quorate/internal/core/treasury"
 type walletStatus struct {
 	Number           int
 	Present          bool
+	Stalled          bool // too few of its holders are at work
 	Holders, Exposed int
 	Keyless          []string          // the members that can't sign for it
 	Funds            *treasury.Holding // nil while the signer has no figure
@@ -18,6 +19,7 @@ func (s status) Wallets() []walletStatus {
 	for n := range wallets {
 		w := &wallets[n]
 		w.Number, w.Present, w.Holders, w.Exposed = n, n == c.Wallet().Number(), len(c.Holders(n)), c.Exposed(n)
+		w.Stalled = n < s.Overview.Stalled
 		for seat, m := range c.Members() {
 			if !c.Holds(seat, n) {
 				w.Keyless = append(w.Keyless, m.Name)

@@ -1212,6 +1212,7 @@ components:
         scrubbed_ms: { type: integer, format: int64, description: "When the signer last finished checking its whole state, in Unix milliseconds. Absent until it has." }
         vector_signing: { type: boolean, description: Whether the signer uses vector signing. Absent if it doesn't. }
         disk_warning: { type: string, description: "For people: its disk is slow, short of room, or holds its backup too. Absent otherwise." }
+        stalled_wallets: { type: integer, default: 0, description: "How many of the first wallets have too few holders at work. Payments do without their coins meanwhile." }
         wallet_warning: { type: string, description: "For people: it lacks a wallet key, or a new wallet waits for its ledger." }
         wallets:
           type: array

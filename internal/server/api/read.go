@@ -170,6 +170,7 @@ func health(c *call, who reader) error {
 		TimeMS: max(0, h.Summary.Time.UnixMilli()), PlanVersion: h.Summary.Version,
 		DamagedSegments: h.Disk.Damaged, ScrubbedMS: max(0, h.Disk.ScrubbedAt.UnixMilli()),
 		VectorSigning: h.VectorSigning, SigningAlarm: h.SigningAlarm, DiskWarning: h.DiskWarning, WalletWarning: c.discreet(h.WalletWarning),
+		StalledWallets: h.Overview.Stalled,
 	}
 	for _, p := range h.Peers {
 		peer := wire.PeerHealth{Name: p.Name, Connected: p.Connected, Keyless: p.Keyless, Lag: p.Lag, Problem: p.Problem, PlanVersion: p.Speaks}

@@ -192,7 +192,8 @@ type Health struct {
 	VectorSigning   bool         `json:"vector_signing,omitempty"`   // it is in use
 	SigningAlarm    string       `json:"signing_alarm,omitempty"`    // why a check of its own signatures failed
 	Peers           []PeerHealth `json:"peers"`
-	Wallets         []Holding    `json:"wallets,omitempty"` // by number, and only for an operator's key
+	StalledWallets  int          `json:"stalled_wallets,omitzero"` // how many of the first have too few holders at work
+	Wallets         []Holding    `json:"wallets,omitempty"`        // by number, and only for an operator's key
 }
 
 // Holding is what all treasuries have in one of the group's wallets, without the coins that a transaction is about to spend.
