@@ -149,9 +149,22 @@ func withSession(cmd *cobra.Command, keyFiles []string, work func(ctx context.Co
 		}
 		defer s.Close()
 		s.findSeat(cmd.Context())
-		return work(untilHangup(cmd.Context()), s, args)
+		return s.explainUnknownKey(work(untilHangup(cmd.Context()), s, args), slices.Equal(keyFiles, asOperator))
 	}
 	return cmd
+}
+
+// explainUnknownKey adds what the chain of eras says of a key that the signers don't know.
+func (s session) explainUnknownKey(err error, needsSeat bool) error {
+	switch no, answered := errors.AsType[*client.Error](err); {
+	case !answered || no.Code != client.CodeUnknownRequester:
+		return err
+	case s.Committee().Retired(s.PublicKey()):
+		return fmt.Errorf("%w. A change of members has retired the identity in %s; name the present key file with --key", err, s.key)
+	case needsSeat:
+		return fmt.Errorf("%w. The key in %s has no seat in the group; a newcomer's counts only once the vote for it has taken effect", err, s.key)
+	}
+	return err
 }
 
 func (f *clientFlags) bindRollCall(cmd *cobra.Command) {

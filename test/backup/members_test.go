@@ -12,6 +12,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/base/room"
+	"quorate/internal/lab/local"
 	"quorate/test/rig"
 )
 
@@ -155,6 +156,39 @@ func TestALostLeaversSeatOrdersAndSignsNoPayment(t *testing.T) {
 	require.Contains(t, g.Health(present), "no key of the wallet")
 	load.Finish()
 	g.Finish()
+}
+
+func TestTheVoteWaitsForANewcomerThatCannotReadItsLedger(t *testing.T) {
+	g := found(t, inFolder)
+	newcomer, card := g.Admit(6, false)
+	g.makeFolders(newcomer)
+	port, claim, err := local.ClaimPort()
+	g.Must(err)
+	t.Cleanup(func() { _ = claim.Close() })
+	directory := g.path(newcomer, "directory.toml")
+	sound := g.Read(directory)
+	wrong := regexp.MustCompile(`(?m)^ledger = .*`).ReplaceAllString(sound, fmt.Sprintf("ledger = '127.0.0.1:%d'", port))
+	g.Must(os.WriteFile(directory, []byte(wrong), 0o600))
+	g.Start(present, newcomer)
+	g.awaitLog(newcomer, "can't read its ledger")
+	_, err = g.Run(present, "members", "propose", "--replace", g.Name(6), card, "--key", g.Key(0))
+	require.ErrorContains(t, err, "the signer of signer7 can't read its ledger")
+	_, err = g.Run(present, "pause", "--key", g.Key(newcomer))
+	require.ErrorContains(t, err, "has no seat in the group")
+
+	g.Must(os.WriteFile(directory, []byte(sound), 0o600))
+	g.Replace(present, newcomer)
+	g.Await("the newcomer's answer", func() bool {
+		_, err := g.Run(present, "members", "propose", "--replace", g.Name(6), card, "--key", g.Key(0), "--dry-run")
+		return err == nil
+	})
+	g.voteFor(6, card, g.All[:5])
+	g.Swap(6, newcomer)
+	g.AwaitReady(g.All...)
+	for _, command := range []string{"pause", "balance"} {
+		_, err = g.Run(present, command, "--key", g.Key(newcomer)) // now the leaver's
+		require.ErrorContains(t, err, "has retired the identity")
+	}
 }
 
 // Two full disks keep the era closing, since only four of the members that stay can begin the next.

@@ -3,6 +3,7 @@ package treasury_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -108,6 +109,18 @@ func TestAWordOfReadinessCountsOnlyForItsOwnVote(t *testing.T) {
 	require.False(t, chorus(w, func(p *treasury.Payload) { p.Ready = first }, allSeven...).EndsEra, "they may have attested more since")
 	require.False(t, endsWith(w, 4, 5, 6))
 	require.True(t, endsWith(w, 0, 1))
+}
+
+func TestVotesToCallAnEndOffDoNotOutlastTheEra(t *testing.T) {
+	w := groupUnder(treasury.Version, 1)
+	carryOut(w, amend)
+	change := repeal
+	change.Version = w.GroupRules().Version
+	w.Approve(&charter.Approval{Member: 0, Change: change, Expires: w.Time().Add(time.Hour)})
+	w.Step()
+	require.Len(t, w.GroupRules().Pending, 1)
+	require.True(t, endsWith(w, allSeven...))
+	require.Empty(t, w.GroupRules().Pending)
 }
 
 func TestALeaversReportDoesNotJoinThoseOfTwoLiars(t *testing.T) {

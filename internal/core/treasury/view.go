@@ -2,6 +2,8 @@ package treasury
 
 import (
 	"math"
+	"slices"
+
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/paged"
 	"quorate/internal/core/treasury/rules"
@@ -63,7 +65,11 @@ func rulesOf(b *rules.Book, now int64) Rules {
 
 // GroupRules returns the whole group's version, pause and pending changes. Its policy is empty.
 func (t *Treasury) GroupRules() Rules {
-	return rulesOf(t.group().roster.rules.Peek(), t.group().market.now)
+	r := rulesOf(t.group().roster.rules.Peek(), t.group().market.now)
+	if !t.Closing().Voted { // votes to call an end off can't be completed once it has come
+		r.Pending = slices.DeleteFunc(r.Pending, func(p PendingChange) bool { return p.Change.Action == charter.Repeal })
+	}
+	return r
 }
 
 // Rules returns the rules in force.

@@ -152,14 +152,19 @@ func Rekeyed(before, after *charter.Committee) (seats []int) {
 	return seats
 }
 
-// CheckWaiting fails unless a signer waits with the newcomer's identity, where the group will look for it. It only
-// guards against mistakes: the answer is not signed.
+// CheckWaiting fails unless a signer waits with the newcomer's identity, where the group will look for it, and reads
+// its ledger. It only guards against mistakes: the answer is not signed.
 func CheckWaiting(ctx context.Context, t *directory.Treasury, newcomer charter.Member) error {
 	at, eras, err := askSigner(ctx, t, newcomer)
-	if err == nil && !slices.Contains(eras.Newcomers, hex.EncodeToString(newcomer.Identity)) {
+	switch {
+	case err != nil:
+		return err
+	case !slices.Contains(eras.Newcomers, hex.EncodeToString(newcomer.Identity)):
 		return fmt.Errorf("the signer at %s doesn't have the identity on the card of %s; its operator must name that in keys or next_keys, and send SIGHUP", at, newcomer.Name)
+	case eras.NoLedger:
+		return fmt.Errorf("the signer of %s can't read its ledger; its log says why", newcomer.Name)
 	}
-	return err
+	return nil
 }
 
 // CheckLoaded is like [CheckWaiting], for the wallet key on the card of a member that stays.

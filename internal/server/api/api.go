@@ -36,6 +36,7 @@ type Group interface {
 	Committee() *charter.Committee
 	EraEnded() bool
 	Newcomers() []ed25519.PublicKey
+	WaitsWithoutLedger() bool
 	WalletKeys() []bitcoin.PublicKey
 	Keys() *access.Keys
 	Submit(ctx context.Context, b *request.Batch) ([]request.Answer, error)

@@ -17,7 +17,7 @@ func eras(c *call) error {
 	}
 	c.eraEnded = c.group.EraEnded()
 	committee := c.group.Committee()
-	out := wire.Eras{Era: committee.Era()}
+	out := wire.Eras{Era: committee.Era(), NoLedger: c.group.WaitsWithoutLedger()}
 	if out.Era > after {
 		out.Chain = committee.Chain()
 	}

@@ -3,9 +3,11 @@ package signer
 import (
 	"context"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
+	"quorate/internal/base/sleep"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/keys"
@@ -23,6 +25,7 @@ type outsider struct {
 	*Signer
 	era           uint64 // of the members that it knows
 	phase, detail string
+	noLedger      atomic.Bool // see [Signer.WaitsWithoutLedger]
 }
 
 func newOutsider(s *Signer) *outsider {
@@ -42,6 +45,9 @@ func newOutsider(s *Signer) *outsider {
 
 func (o *outsider) run(ctx context.Context, _ *crew) {
 	o.cfg.Log.Info(o.phase, "detail", o.detail)
+	if o.phase == Waiting {
+		defer o.tryLedger(ctx)()
+	}
 	for known := o.Committee(); known.Era() == o.era && !o.seated(known); known = o.Committee() {
 		select {
 		case <-ctx.Done():
@@ -49,6 +55,31 @@ func (o *outsider) run(ctx context.Context, _ *crew) {
 		case <-o.inbox.ready:
 		}
 	}
+}
+
+// tryLedger reads the ledger every second, until stop is called.
+func (o *outsider) tryLedger(ctx context.Context) (stop func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var trying sync.WaitGroup
+	trying.Go(func() {
+		for again := true; again; again = sleep.For(ctx, time.Second) {
+			_, err := askHead(ctx, o.cfg.Ledger.Head)
+			failed := err != nil && ctx.Err() == nil
+			if before := o.noLedger.Swap(failed); failed && !before {
+				o.cfg.Log.Warn("this signer can't read its ledger, so the operators will not vote for it", "err", err)
+			}
+		}
+	})
+	return func() {
+		cancel()
+		trying.Wait()
+	}
+}
+
+// WaitsWithoutLedger reports whether the signer is a newcomer whose last try to read its ledger has failed.
+func (s *Signer) WaitsWithoutLedger() bool {
+	o := s.outside.Load()
+	return o != nil && o.noLedger.Load()
 }
 
 func (*outsider) seat() *tenure                       { return nil }

@@ -212,6 +212,9 @@ func (g *Group) EraEnded() bool { return false }
 // Newcomers implements [api.Group].
 func (g *Group) Newcomers() []ed25519.PublicKey { return nil }
 
+// WaitsWithoutLedger implements [api.Group].
+func (g *Group) WaitsWithoutLedger() bool { return false }
+
 // WalletKeys returns none.
 func (g *Group) WalletKeys() []bitcoin.PublicKey { return nil }
 

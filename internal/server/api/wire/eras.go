@@ -24,6 +24,8 @@ type Eras struct {
 	Chain []byte `json:"chain,omitempty"`
 	// Newcomers are the identities, in hex, with which this signer would take a seat that it is given.
 	Newcomers []string `json:"newcomers,omitempty"`
+	// NoLedger says that this signer waits for a seat, and can't read its ledger.
+	NoLedger bool `json:"no_ledger,omitempty"`
 	// WalletKeys are the public wallet keys, in hex, with which this signer can sign.
 	WalletKeys []string `json:"wallet_keys,omitempty"`
 }
