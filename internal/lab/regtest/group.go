@@ -63,7 +63,7 @@ func (n *Network) Found(ctx context.Context, o Options) (*Group, error) {
 	if err != nil {
 		return nil, err
 	}
-	g.listing = directory.Treasury{Name: o.Name, Charter: g.Charter, CharterFile: filepath.Join(g.Dir, "charter.toml")}
+	g.listing = directory.Treasury{Name: o.Name, Charter: g.Charter, CharterFile: filepath.Join(g.Dir, "charter.toml"), Listed: map[string]directory.Signer{}}
 	for i := range g.Keys {
 		if err := g.configure(n, i); err != nil {
 			return nil, err
@@ -145,7 +145,8 @@ func (g *Group) settle(n *Network, i int) (directory.Signer, error) {
 	}
 	p := local.NewProcess(g.names[i], g.File(i, "log"), g.Program, "signer", "--config", g.File(i, "signer.toml"))
 	g.Signers[i], g.Pages[i], n.processes = p, "http://"+at[2], append(n.processes, p)
-	return directory.Signer{Peer: at[0], API: "http://" + at[1]},
+	g.listing.Listed[g.names[i]] = directory.Signer{Peer: at[0], API: "http://" + at[1]}
+	return g.listing.Listed[g.names[i]],
 		errors.Join(os.MkdirAll(g.File(i, ""), 0o700), file.Save(g.File(i, "signer.toml")), g.Keys[i].Save(g.File(i, "signer.key"), keys.Plain()))
 }
 
