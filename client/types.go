@@ -94,6 +94,7 @@ const (
 	CodeAddressDenied     = request.CodeAddressDenied
 	CodeCancelled         = request.CodeCancelled
 	CodeExpired           = request.CodeExpired
+	CodeNotBumped         = request.CodeNotBumped
 	CodeTooLate           = request.CodeTooLate
 	CodeShortOfFunds      = request.CodeShortOfFunds
 	CodeShortOfVolume     = request.CodeShortOfVolume

@@ -239,8 +239,11 @@ func printEvent(s session, e client.Event) (err error) {
 		_, err = fmt.Fprintf(stdout, "deposit of %d satoshis in %s:%d (settled %s)%s\n", e.Deposit.Amount, e.Deposit.TxID, e.Deposit.Index,
 			cmp.Or(wire.TimeCell(e.Deposit.ConfirmedAt), "at an unknown time"), origin)
 	case e.Transaction != nil:
-		t := e.Transaction
-		_, err = fmt.Fprintf(stdout, "%s %s, fee %d, settled %s\n", t.Kind, t.TxID, t.Fee, wire.TimeCell(t.ConfirmedAt))
+		t, parent := e.Transaction, ""
+		if t.SpeedsUp != "" {
+			parent = " of " + t.SpeedsUp
+		}
+		_, err = fmt.Fprintf(stdout, "%s %s%s, fee %d, settled %s\n", t.Kind, t.TxID, parent, t.Fee, wire.TimeCell(t.ConfirmedAt))
 	case e.Cursor != nil:
 		_, err = fmt.Fprintf(stdout, "cursor %d\n", *e.Cursor)
 	}

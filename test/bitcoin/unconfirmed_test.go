@@ -42,6 +42,7 @@ func (w *world) openShop() *shop {
 		"--webhook", hook.URL, "--webhook-unconfirmed")
 	w.Cleanup(func() { _, _ = s.gateway.Kill(), claim.Close(); hook.Close() })
 	w.must(s.gateway.Restart())
+	w.must(regtest.Await(w.ctx, func() error { _, err := s.call(http.MethodGet, "live", ""); return err }))
 	return s
 }
 
@@ -74,18 +75,27 @@ func (s *shop) hears(tx *wire.MsgTx, want string) {
 	}))
 }
 
-func (s *shop) get(path string) string {
+func (s *shop) call(method, path, body string) (string, error) {
 	token, err := os.ReadFile(filepath.Join(s.Dir, "gateway", "token"))
-	s.must(err)
-	r, err := http.NewRequestWithContext(s.ctx, http.MethodGet, "http://"+s.listen+"/v1/"+path, nil)
+	if err != nil {
+		return "", err
+	}
+	r, err := http.NewRequestWithContext(s.ctx, method, "http://"+s.listen+"/v1/"+path, strings.NewReader(body))
 	s.must(err)
 	r.Header.Set("Authorization", "Bearer "+strings.TrimSpace(string(token)))
 	answer, err := http.DefaultClient.Do(r)
-	s.must(err)
+	if err != nil {
+		return "", err
+	}
 	defer func() { _ = answer.Body.Close() }()
 	text, err := io.ReadAll(answer.Body)
+	return string(text), err
+}
+
+func (s *shop) get(path string) string {
+	text, err := s.call(http.MethodGet, path, "")
 	s.must(err)
-	return string(text)
+	return text
 }
 
 // prints returns once a command's output has the words.

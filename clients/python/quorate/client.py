@@ -149,6 +149,14 @@ class _Base:
         asked = check_treasury(treasury), _ids(ids), time.monotonic() + timeout
         return lambda judge: control.cancel(judge, *asked), timeout
 
+    def _bump(
+        self, id: str, fee_rate: int, timeout: float = 60, *, treasury: int = 0
+    ) -> _Read[Result]:
+        """Has a child speed up a payment on Bitcoin. Unless the result has an error, they pay
+        `fee_rate` satoshis a vbyte together. `not_bumped` says why there is no child."""
+        asked = check_treasury(treasury), id, _whole(fee_rate), time.monotonic() + timeout
+        return lambda judge: control.bump(judge, *asked), timeout
+
     def _approve(
         self, requester: str, withdrawals: Sequence[Withdrawal], timeout: float = 60
     ) -> _Read[list[Result]]:
@@ -331,6 +339,7 @@ class Client(_Base):
     status = _blocking(_Base._status)
     balance = _blocking(_Base._balance)
     cancel = _blocking(_Base._cancel)
+    bump = _blocking(_Base._bump)
     approve = _blocking(_Base._approve)
     reject = _blocking(_Base._reject)
     estimate = _blocking(_Base._estimate)
@@ -398,6 +407,7 @@ class AsyncClient(_Base):
     status = _awaited(_Base._status)
     balance = _awaited(_Base._balance)
     cancel = _awaited(_Base._cancel)
+    bump = _awaited(_Base._bump)
     approve = _awaited(_Base._approve)
     reject = _awaited(_Base._reject)
     estimate = _awaited(_Base._estimate)

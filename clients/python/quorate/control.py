@@ -1,4 +1,4 @@
-"""Cancelling, approving and rejecting single requests."""
+"""Cancelling, reviewing and speeding up single requests."""
 
 import asyncio
 import re
@@ -18,6 +18,7 @@ _REASON = re.compile(
 _REVIEW_OVER = Error(
     "too_late", "the request is not pending, so can't be rejected", "id", final=True
 )
+_MINED = Error("too_late", "its transaction is in a block already", "id", final=True)
 _UNSIGNED = Error(
     "not_found", "that requester has no request with this id, so nothing was signed", final=True
 )
@@ -34,6 +35,14 @@ async def cancel(judge: Judge, treasury: int, ids: Sequence[str], deadline: floa
     results = await judge.decide([Withdrawal(id, "", 0, treasury) for id in ids], items, deadline)
     late, in_time = Error.of_refusal("too_late"), (Status.UNKNOWN, Status.REFUSED)
     return settled([r if r.status in in_time else replace(r, error=late) for r in results])
+
+
+async def bump(judge: Judge, treasury: int, id: str, fee_rate: int, deadline: float) -> Result:
+    item = {"id": id, "bump": fee_rate, "treasury": treasury}
+    (r,) = await judge.decide([Withdrawal(id, "", 0, treasury)], [item], deadline)
+    if r.status == Status.CONFIRMED:
+        return replace(r, error=_MINED)
+    return r if r.error and r.error.code == "not_bumped" else settled([r])[0]
 
 
 async def approve(

@@ -64,6 +64,8 @@ class Transaction(_Record):
     fee: int
     treasury: int = 0
     confirmed_at: datetime | None = None
+    #: Of a child: the txid whose fee it raises.
+    speeds_up: str = ""
 
 
 @dataclass(frozen=True)
@@ -90,6 +92,8 @@ class Row(_Record):
     confirmed_at: datetime | None = None
     #: Of a deposit.
     wallet: int = 0
+    #: Of a child: the txid whose fee it raises.
+    speeds_up: str = ""
 
 
 @dataclass(frozen=True)

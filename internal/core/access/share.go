@@ -13,7 +13,7 @@ import (
 type Share struct {
 	Treasury  uint32
 	Requester string // qualified; under [request.All], the key
-	Decides   bool   // it is for the key's batches that only cancel or approve, which must not wait behind its withdrawals
+	Decides   bool   // it is for the key's batches that only cancel, review or bump, which must not wait behind its withdrawals
 	Bulk      bool   // it is for the key's bulk batches that span treasuries, which its smaller ones go ahead of
 }
 
@@ -35,7 +35,7 @@ func (k *Keys) OnlyShare(key Key) (s Share, ok bool) {
 
 // ShareOf returns a batch's share. That is never one of a treasury that doesn't list its key.
 func (k *Keys) ShareOf(b *request.Batch) Share {
-	if !slices.ContainsFunc(b.Items, func(w request.Withdrawal) bool { return !w.Cancel && w.Reviews == "" }) {
+	if !slices.ContainsFunc(b.Items, func(w request.Withdrawal) bool { return !w.Decides() }) {
 		return Share{Treasury: request.All, Requester: string(b.Key[:]), Decides: true}
 	}
 	if s, ok := k.OnlyShare(b.Key); ok {

@@ -30,9 +30,11 @@ const domain = "quorate withdrawals v1\n"
 // Withdrawal is one item of a batch.
 type Withdrawal struct {
 	Treasury uint32 // that pays it: the one that it names, or else its batch's
-	ID       string
-	Script   []byte
-	Amount   bitcoin.Amount
+	// Bump, unless it is 0, asks for a child that lifts the payment of the request with this ID to that fee rate.
+	Bump   int32
+	ID     string
+	Script []byte
+	Amount bitcoin.Amount
 	// RetryIfShort is as in [Batch], for this withdrawal alone.
 	RetryIfShort bool
 	// StopIfRepeat is the field "if_repeat", which only plan 6 carries out. It leaves the id open if another of the

@@ -35,6 +35,7 @@ func TestAMiswordedCancelOrApprovalPaysNothing(t *testing.T) {
 	for _, more := range []string{
 		`"cancel":true`, `"cancel":false`, `"cancel":"true"`, `"approve":""`, `"approve":true`, `"approve":null`, `"if_short":"wait"`,
 		`"if_repeat":true`, `"if_repeat":"pay"`, `"if_repeat":"stop","approve":"shop"`,
+		`"bump":5`, `"bump":0`, `"bump":null`,
 		`"reject":"shop"`, `"reason":"no"`, `"reason":""`, `"reject":"","reason":"no"`, `"reject":true,"reason":"no"`, `"approve":"shop","reason":"no"`,
 		`"approve":"shop","reject":"shop","reason":"no"`, `"reject":"shop","approve":"shop"`, `"reject":"shop","reason":7`, `"reject":"shop","reason":" "`,
 		`"reject":"shop","reason":"a\nb"`, `"reject":"shop","reason":"\u202e"`, `"reject":"shop","reason":"\ud800"`, "\"reject\":\"shop\",\"reason\":\"\xff\"",
@@ -42,6 +43,18 @@ func TestAMiswordedCancelOrApprovalPaysNothing(t *testing.T) {
 	} {
 		if b, err := parse(list(item(`"x"`, quoted(address), "1000,"+more))); err != nil || b.Items[0].Invalid == nil {
 			t.Errorf("%s: %+v, %v", more, b, err)
+		}
+	}
+}
+
+func TestABumpIsAnIDAndAWholeRate(t *testing.T) {
+	for rest, rate := range map[string]int32{
+		`50`: 50, `2147483647`: MaxBump, `2147483648`: 0, `0`: 0, `-1`: 0, `1.5`: 0, `1e2`: 0, `"5"`: 0, `true`: 0,
+		`5,"cancel":true`: 0, `5,"approve":"shop"`: 0, `5,"amount":1000`: 0, `5,"bump":5`: 0,
+	} {
+		b, err := parse(list(`{"id":"x","bump":` + rest + `}`))
+		if err != nil || b.Items[0].Bump != rate || b.Items[0].Cancel || (b.Items[0].Invalid == nil) != (rate > 0) {
+			t.Errorf("%s: %+v, %v", rest, b, err)
 		}
 	}
 }

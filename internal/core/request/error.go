@@ -44,6 +44,9 @@ const (
 // code too, which records nothing.
 const CodeAmbiguous Code = "ambiguous"
 
+// CodeNotBumped says why a bump made no child. It says nothing of the payment, and is not final: a copy may be judged again.
+const CodeNotBumped Code = "not_bumped"
+
 // These refuse a call or an item as it was written. Nothing is recorded, and no id is used up.
 const (
 	CodeMalformed        Code = "malformed"

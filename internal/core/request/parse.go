@@ -17,7 +17,7 @@ import (
 //
 //	{"withdrawals": [{"id": "…", "address": "…", "amount": 1000, "treasury": 7}, …]}
 //
-// for treasury 0. "treasury" may be left out. An item may instead be {"id": "…", "cancel": true}, or add
+// for treasury 0. "treasury" may be left out. An item may instead be {"id": "…", "cancel": true} or {"id": "…", "bump": 50}, or add
 // "approve": "REQUESTER", or add "reject": "REQUESTER" and "reason": "…". The body or an item may add "if_short": "retry",
 // and a withdrawal "if_repeat": "stop".
 //
@@ -194,6 +194,7 @@ type fields struct {
 	amount      int64
 	treasury    uint32
 	cancel      bool
+	bump        int32
 	retry       bool
 	stop        bool
 	reviews     string // the requester whose request it approves or rejects
@@ -204,7 +205,7 @@ type fields struct {
 	bad         *Error // the first objection
 }
 
-var fieldNames = [...]string{"id", "address", "amount", "treasury", "cancel", "approve", "if_short", "if_repeat", "reject", "reason"}
+var fieldNames = [...]string{"id", "address", "amount", "treasury", "cancel", "approve", "if_short", "if_repeat", "reject", "reason", "bump"}
 
 const requiredFields = 3 // the first of fieldNames
 
@@ -252,6 +253,10 @@ func (p *parser) field(f *fields) error {
 		}
 	case name == "approve" || name == "reject":
 		f.review(name, p.text(value))
+	case name == "bump":
+		rate, _ := strconv.ParseInt(string(value), 10, 64) // 0 if it is no whole number
+		f.object(CheckBump(rate))
+		f.bump = int32(min(max(rate, 1), MaxBump))
 	case name == "reason":
 		f.reason = new(p.text(value))
 	case name == "treasury":
@@ -301,30 +306,33 @@ func (f *fields) claim(name []byte) string {
 		return known
 	}
 	shown := string(bytes.ToValidUTF8(name[:min(len(name), 32)], []byte{'?'}))
-	f.object(Errorf(CodeMalformed, shown, "unknown field: an item has only id, address, amount, treasury, if_short, cancel, approve, reject and reason"))
+	f.object(Errorf(CodeMalformed, shown, "unknown field: an item has only id, address, amount, treasury, if_short, cancel, approve, reject, reason and bump"))
 	return ""
 }
 
 func (f *fields) withdrawal(n bitcoin.Network) Withdrawal {
+	onlyID := f.cancel || f.bump > 0
 	for i, seen := range f.seen[:requiredFields] {
-		if wanted := i == 0 || !f.cancel; wanted && !seen {
+		if wanted := i == 0 || !onlyID; wanted && !seen {
 			f.object(Errorf(CodeMalformed, fieldNames[i], "the field is missing"))
+		} else if !wanted && f.bump > 0 && (seen || f.reviews != "" || f.cancel) {
+			f.object(Errorf(CodeMalformed, "bump", "a bump has no other fields than id and treasury"))
 		} else if !wanted && (seen || f.reviews != "") {
 			f.object(Errorf(CodeMalformed, "cancel", "a cancel has no other fields than id and treasury"))
 		}
 	}
-	if f.stop && (f.cancel || f.reviews != "") {
+	if f.stop && (onlyID || f.reviews != "") {
 		f.object(Errorf(CodeMalformed, "if_repeat", "only a withdrawal has this field"))
 	}
-	if f.cancel {
+	if onlyID {
 		f.object(CheckID(f.id))
 	}
 	reason := f.checkedReason()
 	if f.bad != nil {
 		return invalid(f.id, f.bad)
 	}
-	if f.cancel {
-		return Withdrawal{ID: f.id, Cancel: true}
+	if onlyID {
+		return Withdrawal{ID: f.id, Cancel: f.cancel, Bump: f.bump}
 	}
 	w := NewWithdrawal(n, f.id, f.address, bitcoin.Amount(f.amount))
 	w.Reviews, w.Reason, w.RetryIfShort, w.StopIfRepeat = f.reviews, reason, f.retry, f.stop

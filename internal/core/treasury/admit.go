@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"slices"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/core/request"
 )
@@ -32,6 +33,7 @@ type look struct {
 	// volume, and it would be refused for good.
 	awaiting  map[uint32]bool
 	unchecked []unchecked // see overtaken.go
+	bumps     []bump
 
 	taken          bool // see [account.doubt]; the next three are set
 	second         bool // its call has had it ordered before
@@ -51,8 +53,8 @@ type openID struct {
 	id        string
 }
 
-// admitAll goes through an epoch's batches, and returns the answers that are wanted.
-func (t *Treasury) admitAll(in []Input) (wanted [][]request.Answer) {
+// admitAll goes through an epoch's batches, and returns the answers that are wanted, and the bumps that are yet to be judged.
+func (t *Treasury) admitAll(in []Input) (wanted [][]request.Answer, bumps []bump) {
 	t.group().doubts.observe(in, t.group().epoch, t.group().feed.position)
 	for _, block := range in {
 		for place, batch := range block.Payload.Batches {
@@ -62,14 +64,19 @@ func (t *Treasury) admitAll(in []Input) (wanted [][]request.Answer) {
 			if !t.group().has(approversReject) {
 				batch = batch.WithoutRejections()
 			}
-			answers := t.admitBatch(&look{Input: block, batch: batch, place: place})
+			if !t.group().has(requestersBump) {
+				batch = batch.WithoutBumps()
+			}
+			l := &look{Input: block, batch: batch, place: place}
+			answers := t.admitBatch(l)
+			bumps = append(bumps, l.bumps...)
 			if block.Answer {
 				wanted = append(wanted, answers)
 			}
 		}
 	}
 	t.group().events.logOutcomes(t.group().records.count)
-	return wanted
+	return wanted, bumps
 }
 
 // admitBatch records a batch's new requests, and returns its answers if they are wanted.
@@ -91,6 +98,9 @@ func (t *Treasury) admitBatch(l *look) (answers []request.Answer) {
 			}
 			if l.Answer {
 				answers = append(answers, reply)
+			}
+			if items[i].Bump > 0 && reply.Err == nil {
+				l.queueBump(from, hashes[i], &items[i], answers)
 			}
 		}
 	}
@@ -173,7 +183,7 @@ func (a *account) answer(reply *request.Answer, l *look, hash uint64, requester 
 		reply.Number, reply.Err = r.number, ErrOld
 	case found && a.inDoubt(r):
 		reply.Err = a.doubtAbout(r)
-	case found && (w.Cancel || r.asks(w)):
+	case found && (w.HasOnlyID() || r.asks(w)):
 		reply.Retry, reply.Err = true, a.actOn(&r, l.batch.Key, w)
 	case found:
 		// A conflict is final for its sender, so a quorum must have seen it the same way.
@@ -183,6 +193,8 @@ func (a *account) answer(reply *request.Answer, l *look, hash uint64, requester 
 		reply.Conflict = true
 	case w.Reviews != "":
 		reply.Err = errUnrequested
+	case w.Bump > 0:
+		reply.Err = errBumpsUnknown
 	case a.rules.Closed() && !w.Cancel, !a.barsIDs():
 		reply.Err = a.errClosed()
 	case a.paused() && !w.Cancel:
@@ -200,13 +212,15 @@ func (a *account) answer(reply *request.Answer, l *look, hash uint64, requester 
 	}
 }
 
-// actOn applies a cancel, a rejection or an approval to its request, and brings r up to date. A retry changes nothing.
+// actOn applies a cancel, a rejection or an approval to its request, and brings r up to date. It only checks a bump. A retry changes nothing.
 func (a *account) actOn(r *record, key [32]byte, w *request.Withdrawal) (why *request.Error) {
 	switch {
 	case w.Cancel && a.cancelsTooEarly(r):
 		return errUnresumed
 	case w.Cancel:
 		a.cancel(r)
+	case w.Bump > 0:
+		return a.errNoBump(r, bitcoin.Amount(w.Bump))
 	case w.Reason != "":
 		why = a.reject(r, key, w.Reason)
 	case w.Reviews != "":

@@ -15,6 +15,7 @@ import (
 //	statement.go  a treasury's movements of money over a period
 //	history.go    the changes of rules, and firstpolicy.go what they began from
 //	removed.go    the keys that they removed
+//	lifted.go     which transaction each child speeds up
 //	reject.go     who rejected a request, and why
 
 // The parts of [spaceBooks].
@@ -30,6 +31,7 @@ const (
 	partRollCall
 	partCheckTimer
 	partVetoes
+	partLifted
 )
 
 var booksKey = paged.Key{Space: spaceBooks, Part: partBooks}

@@ -1,10 +1,12 @@
 package treasury
 
 import (
+	"math"
 	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
+	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/pool"
 	"quorate/internal/core/treasury/wallet"
 	"quorate/internal/identity/charter"
@@ -103,39 +105,68 @@ func (a *account) childRates(l *link, market bitcoin.Amount) []bitcoin.Amount {
 	return slices.Insert(rates, 0, max(min(market*bitcoin.Amount(l.cluster().count), most), rates[0]))
 }
 
-// addChild lifts a package to the best rate that the treasury can pay for, with an output of its last template.
+// addChild lifts a package to the best rate that the treasury can pay for.
 func (a *account) addChild(l, last *link, paid cost, market bitcoin.Amount, p *pass) {
-	ref, change, outputs := a.largestOutput(last, kindChild)
-	kept := min(len(l.parents), 1) // a cluster's last place is for its root, whose mining makes room for the rest
-	if outputs == 0 || a.full() || !a.mayBuildOn(last) {
-		return
-	}
 	for _, rate := range a.childRates(l, market) {
-		fee := func(inputs int) bitcoin.Amount { return rate*(paid.size+a.childSize(inputs)) - paid.fee }
-		lacking, more := fee(1)+a.wallet.Dust-change, 0
-		if lacking > 0 {
-			a.pickingAt(rate, func() { more = a.pool.Inputs(lacking, pool.Submitted) })
-		}
-		if more > a.mostForChild() || !a.fitsChildren(l, uint32(1+kept), a.childSize(1+more)+bitcoin.Amount(kept)*a.childSize(1+fewInputs)) {
-			continue
-		}
-		if fee(1+more) > a.childBudgetLeft() || !a.spares(fee(1+more), 0) {
-			continue
-		}
-		var added []bitcoin.Coin
-		a.pickingAt(rate, func() {
-			added = a.vetted(func() []bitcoin.Coin { return a.pool.Take(nil, lacking, pool.Submitted, pool.NoCeiling) })
-		})
-		if lacking > 0 && added == nil {
+		if why := a.childAt(l, last, paid, rate, math.MaxInt64, p); why == nil || why == errNoOutput || why == errChildCoins {
 			return
 		}
-		inputs := append([]bitcoin.Coin{a.pool.TakePlanned(ref)}, added...)
-		a.addTemplate(kindChild, rate, nil, inputs, []bitcoin.Amount{netValue(inputs, pool.Price{}) - fee(len(inputs))})
-		a.childFees = a.childFees.with(a.flights.nodes.tip, fee(len(inputs)))
-		a.linkNewest(p.mempool)
-		p.budget -= len(inputs)
-		return
 	}
+}
+
+// Only a bump tells anybody why there is no child.
+var (
+	errNoOutput    = notBumped("the payment has no change that can be spent now")
+	errChildCoins  = notBumped("the coins that would pay for it can't be spent now")
+	errClusterFull = notBumped("nodes would take no more unmined transactions beside the payment")
+	errTooFewCoins = notBumped("the payment's change and the treasury's mined coins don't cover its fee")
+	errPastBound   = notBumped("it would cost more than the request's bound on fees")
+	errChildBudget = notBumped("it would cost more than is left of the policy's child_fee_budget")
+	errChildFunds  = notBumped("its fee would take funds or volume that the treasury can't spare")
+)
+
+// childAt lifts a package to a rate, with an output of its last template and for a fee of at most so much.
+func (a *account) childAt(l, last *link, paid cost, rate, most bitcoin.Amount, p *pass) *request.Error {
+	ref, change, outputs := a.largestOutput(last, kindChild)
+	if outputs == 0 || a.full() || !a.mayBuildOn(last) {
+		return errNoOutput
+	}
+	fee := func(inputs int) bitcoin.Amount { return rate*(paid.size+a.childSize(inputs)) - paid.fee }
+	lacking, more := fee(1)+a.wallet.Dust-change, 0
+	if lacking > 0 {
+		a.pickingAt(rate, func() { more = a.pool.Inputs(lacking, pool.Submitted) })
+	}
+	kept := min(len(l.parents), 1) // a cluster's last place is for its root, whose mining makes room for the rest
+	lacksCoins := more > a.mostForChild()
+	if lacksCoins {
+		more = 0
+	}
+	switch {
+	case fee(1+more) > most:
+		return errPastBound
+	case fee(1+more) > a.childBudgetLeft():
+		return errChildBudget
+	case lacksCoins:
+		return errTooFewCoins
+	case !a.fitsChildren(l, uint32(1+kept), a.childSize(1+more)+bitcoin.Amount(kept)*a.childSize(1+fewInputs)):
+		return errClusterFull
+	case !a.spares(fee(1+more), 0):
+		return errChildFunds
+	}
+	var added []bitcoin.Coin
+	a.pickingAt(rate, func() {
+		added = a.vetted(func() []bitcoin.Coin { return a.pool.Take(nil, lacking, pool.Submitted, pool.NoCeiling) })
+	})
+	if lacking > 0 && added == nil {
+		return errChildCoins
+	}
+	inputs := append([]bitcoin.Coin{a.pool.TakePlanned(ref)}, added...)
+	a.addTemplate(kindChild, rate, nil, inputs, []bitcoin.Amount{netValue(inputs, pool.Price{}) - fee(len(inputs))})
+	a.childFees = a.childFees.with(a.flights.nodes.tip, fee(len(inputs)))
+	a.noteLifted(l)
+	a.linkNewest(p.mempool)
+	p.budget -= len(inputs)
+	return nil
 }
 
 // mostForChild returns how many coins a child may add to its parent's change. Its budget bounds what they cost.

@@ -158,7 +158,7 @@ func stragglerKey(number uint64) paged.Key {
 func (t *Treasury) AnswerOld(number uint64, w *request.Withdrawal) (reply request.Answer, err error) {
 	defer paged.Catch(&err)
 	r := t.group().records.get(number)
-	retry := w.Cancel || r.asks(w)
+	retry := w.HasOnlyID() || r.asks(w)
 	return request.Answer{Record: t.ownerOf(r.requester).describe(r, w.ID), Retry: retry, Conflict: !retry}, nil
 }
 

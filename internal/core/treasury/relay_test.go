@@ -72,14 +72,14 @@ func watchRelay(t *testing.T, w *treasurytest.World, reorganises bool) *relayMod
 func TestRandomHistoriesOnBitcoin(t *testing.T) {
 	var childFees bitcoin.Amount
 	for seed := range uint64(*seeds / 4) {
-		childFees += playOnBitcoin(t, seed)
+		childFees += playOnBitcoin(t, seed, stirOnBitcoin)
 	}
 	if childFees == 0 {
 		t.Error("no history had a child")
 	}
 }
 
-func playOnBitcoin(t *testing.T, seed uint64) bitcoin.Amount {
+func playOnBitcoin(t *testing.T, seed uint64, stir func(*treasurytest.World, *rand.Rand)) bitcoin.Amount {
 	edit := func(p *charter.Policy) {
 		if p.ShareUpTo = []int{0, 0, 7}[seed%3]; seed%5 == 0 {
 			p.VolumeLimit, p.VolumeWindow = 30_000_000, time.Hour
@@ -90,7 +90,7 @@ func playOnBitcoin(t *testing.T, seed uint64) bitcoin.Amount {
 	m, tip := watchRelay(t, w, seed%2 == 1), uint64(100)
 	for w.ConfirmAfter = 120; w.Epoch < 400 || w.Summary().Waiting > 0; {
 		if w.Epoch < 400 {
-			stirOnBitcoin(w, rng)
+			stir(w, rng)
 		} else if w.Epoch > 4000 {
 			t.Fatalf("seed %d: %+v", seed, w.Summary())
 		}

@@ -25,6 +25,7 @@ type Transaction struct {
 	Requests    int            // that it pays
 	Amount, Fee bitcoin.Amount // the treasury's coins fell by their sum
 	ConfirmedAt request.Time
+	SpeedsUp    bitcoin.TxID // for a child, if the books know
 }
 
 // A settlement is what is kept of a confirmed template. A page of them takes the place of each page of flights, and is
@@ -154,7 +155,7 @@ func (g *group) logged(n uint64) settlement {
 func (t *Treasury) transaction(n uint64) *Transaction {
 	s := t.group().logged(n)
 	sum := t.peek(s.treasury).sumOf(n, &s)
-	return &Transaction{sum.txid, kindNames[s.kind], s.treasury, len(s.requests), sum.amount, s.fee, s.time}
+	return &Transaction{sum.txid, kindNames[s.kind], s.treasury, len(s.requests), sum.amount, s.fee, s.time, t.group().liftedBy(n, &s)}
 }
 
 // A paidSum is what a settlement leaves to its requests' records.

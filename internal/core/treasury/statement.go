@@ -51,6 +51,8 @@ type Row struct {
 	Change      bitcoin.Amount // of the balance
 	Balance     bitcoin.Amount // after it
 
+	SpeedsUp bitcoin.TxID // as in [Transaction]
+
 	Request *request.Record
 	Deposit *Deposit
 }
@@ -216,6 +218,7 @@ func (a Account) appendTransaction(rows []Row, n uint64, p Period, cursor uint64
 	}
 	row := Row{Kind: kindNames[s.kind], ConfirmedAt: s.time, TxID: s.txid, Amount: s.swept, Fee: s.fee, Change: -s.swept - s.fee}
 	if len(s.requests) == 0 {
+		row.SpeedsUp = a.group.liftedBy(n, &s)
 		return append(rows, row), 0
 	}
 	for _, number := range s.requests {

@@ -20,7 +20,7 @@
 //	admit.go     each new request is admitted or refused, by funds.go and the volume in limit.go
 //	fees.go      a request's fees have a bound, and guard.go keeps the coins that it takes to meet it
 //	doubts.go    a refusal waits until the ledger and the time are known as of the request
-//	child.go     on Bitcoin, a stuck template gets a child that pays for both
+//	child.go     on Bitcoin, a stuck template gets a child that pays for both, as does one whose requester asks (bump.go)
 //	plan.go      admitted requests get templates (pay.go), alone or together (shared.go)
 //	upkeep.go    coins are split and merged, so that requests needn't wait, even for a larger one (overtake.go)
 //	close.go     a closed group's coins go to its successor, which began with its ids (inherit.go)
@@ -161,8 +161,10 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 	for _, a := range t.awake {
 		t.prepare(a, len(out.Entries) > 0)
 	}
-	out.Answers = t.admitAll(in)
+	var bumps []bump
+	out.Answers, bumps = t.admitAll(in)
 	out.Planned.From = t.group().flights.next
+	t.bumpAll(bumps)
 	t.planAll()
 	out.Planned.To = t.group().flights.next
 	t.group().nameTemplates(out.Planned)

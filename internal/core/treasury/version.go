@@ -78,6 +78,12 @@ const (
 	// approversReject: approvers can reject a pending request.
 	approversReject rule = RejectVersion
 
+	// requestersBump: a requester can ask for a child of its payment.
+	requestersBump rule = 7
+
+	// childrenNamed: the books say which transaction each child speeds up.
+	childrenNamed rule = 7
+
 	// endsEras: the operators' vote can end the era.
 	endsEras rule = 7
 )

@@ -132,6 +132,9 @@ func (w *world) startClients() {
 	if w.makeRequests(1); w.hasControls() {
 		w.startControls()
 	}
+	if w.hasBumps() {
+		w.duringStorm(6, w.bumpAny)
+	}
 	w.duringStorm(pick(w, 4, 12, 30), func() {
 		if w.open() < 20 {
 			w.makeRequests(1 + w.rng.IntN(3))

@@ -32,6 +32,7 @@ type miners struct {
 	tip          uint64
 	blocks       []int          // how many each of those has, oldest first
 	floor, price bitcoin.Amount // the least rates that the mempool and a block take
+	bumpedRate   bitcoin.Amount // the highest that a requester has asked for, within the policy's
 	packaging    bool           // a package has met the floor as a whole
 
 	pinned      map[bitcoin.TxID]bool // a payee has filled their clusters with transactions that pay nothing
@@ -202,7 +203,7 @@ func (c *chain) setMarket(price, floor bitcoin.Amount) {
 	c.evictFrom(c.mined() + c.promote(floor))
 }
 
-// checkChild reports whether t is a child. That may pay for its unconfirmed ancestors too, at half as much again as was ever advised.
+// checkChild reports whether t is a child. That may pay for its unconfirmed ancestors too, at half as much again as was ever advised, or at a bump's rate.
 // One that fills its cluster may pay that rate once for each other member. None may lift them above max_fee_rate,
 // which is the same in all of a run's policies.
 func (c *chain) checkChild(t *bitcoin.Template) bool {
@@ -217,7 +218,7 @@ func (c *chain) checkChild(t *bitcoin.Template) bool {
 	for _, each := range ancestry {
 		size += bitcoin.Amount(len(each.Inputs)) // the plan rounds each up
 	}
-	most := size * c.highestRate() * 3 / 2
+	most := max(size*c.highestRate()*3/2, size*c.bumpedRate)
 	if full := c.w.group.Charter.Chain.ClusterCount; len(neighbours.reach(t, nil)) >= int(full) {
 		most = max(most, size*c.highestRate()*bitcoin.Amount(full-1))
 	}

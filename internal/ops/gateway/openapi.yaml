@@ -39,7 +39,7 @@ paths:
               additionalProperties: false
               required: [withdrawals]
               properties:
-                withdrawals: { type: array, minItems: 1, maxItems: 1000, items: { $ref: "#/components/schemas/Withdrawal" } }
+                withdrawals: { type: array, minItems: 1, maxItems: 1000, items: { oneOf: [{ $ref: "#/components/schemas/Withdrawal" }, { $ref: "#/components/schemas/Bump" }] } }
                 if_short: { type: string, enum: [retry], description: "A lack of funds records nothing, and is answered with `short_of_funds`." }
       responses: &results
         "200": { $ref: "#/components/responses/Results" }

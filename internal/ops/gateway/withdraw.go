@@ -87,14 +87,12 @@ type row struct {
 	finish func(client.Result, error)
 }
 
-func (r row) decides() bool { return r.Cancel || r.Reviews != "" }
-
 // submitInOrder sends one treasury's rows in stages, each once the group has judged the one before. Withdrawals also
 // wait for those that it has postponed, whose funds they could take. A cancel doesn't: a pause is when it is needed.
 func (c *call) submitInOrder(rows []row, until client.Status) {
 	var unanswered sync.WaitGroup
 	for len(rows) > 0 {
-		if !rows[0].decides() {
+		if !rows[0].Decides() {
 			unanswered.Wait()
 		}
 		s, n := stage{unanswered: &unanswered}, stageLength(rows)
@@ -107,7 +105,7 @@ func (c *call) submitInOrder(rows []row, until client.Status) {
 	}
 }
 
-// A stage is either a batch of withdrawals, or a run of cancels, approvals and rejections, which travel one by one.
+// A stage is either a batch of withdrawals, or a run of cancels, reviews and bumps, which travel one by one.
 type stage struct {
 	withdrawals []client.Sending
 	unjudged    sync.WaitGroup  // its items that are neither answered nor postponed
@@ -115,7 +113,7 @@ type stage struct {
 }
 
 func stageLength(rows []row) (n int) {
-	for n < min(len(rows), client.MaxTogether) && rows[n].decides() == rows[0].decides() {
+	for n < min(len(rows), client.MaxTogether) && rows[n].Decides() == rows[0].Decides() {
 		n++
 	}
 	return n
@@ -147,6 +145,8 @@ func (c *call) start(s *stage, item request.Withdrawal, until client.Status, fin
 		done(unsent, err)
 	case item.Cancel:
 		c.decide(func() { done(treasury.Cancel(c.ctx, item.ID)) })
+	case item.Bump > 0:
+		c.decide(func() { done(treasury.Bump(c.ctx, item.ID, int64(item.Bump))) })
 	case item.Reason != "":
 		c.decide(func() { done(treasury.RejectWithdrawal(c.ctx, item.Reviews, c.withdrawalOf(item), item.Reason)) })
 	case item.Reviews != "":

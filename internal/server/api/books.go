@@ -153,7 +153,7 @@ func (c *call) rowsOf(rows []treasury.Row, who reader) []wire.Row {
 	for i, r := range rows {
 		row := wire.Row{
 			Sequence: r.Cursor, ConfirmedAt: r.ConfirmedAt.UTC(), Kind: r.Kind, TxID: r.TxID.String(), Vout: r.Vout,
-			Amount: int64(r.Amount), Fee: int64(r.Fee), Change: int64(r.Change), Balance: int64(r.Balance),
+			Amount: int64(r.Amount), Fee: int64(r.Fee), Change: int64(r.Change), Balance: int64(r.Balance), SpeedsUp: txIDIfAny(r.SpeedsUp),
 		}
 		if d := r.Deposit; d != nil {
 			row.Address, addresses = addresses[0], addresses[1:]
@@ -165,6 +165,13 @@ func (c *call) rowsOf(rows []treasury.Row, who reader) []wire.Row {
 		out[i] = row
 	}
 	return out
+}
+
+func txIDIfAny(id bitcoin.TxID) string {
+	if id == (bitcoin.TxID{}) {
+		return ""
+	}
+	return id.String()
 }
 
 // answerCSV links to the next page in a header.

@@ -127,7 +127,8 @@ func (c *call) filter() (f treasury.Filter, err error) {
 
 func transactionOf(t *treasury.Transaction) wire.Transaction {
 	return wire.Transaction{
-		TxID: t.TxID.String(), Kind: t.Kind, Treasury: t.Treasury, Requests: t.Requests,
+		SpeedsUp: txIDIfAny(t.SpeedsUp),
+		TxID:     t.TxID.String(), Kind: t.Kind, Treasury: t.Treasury, Requests: t.Requests,
 		Amount: int64(t.Amount), Fee: int64(t.Fee), ConfirmedAt: t.ConfirmedAt.UTC(),
 	}
 }

@@ -23,7 +23,7 @@ paths:
       - $ref: "#/components/parameters/treasury"
     post:
       operationId: submit
-      summary: Submit, cancel, approve or reject withdrawals
+      summary: Submit, cancel, approve, reject or speed up withdrawals
       description: |
         Answers once a quorum has the batch on disk, with one result for each item, in order.
         A bad item gets an `error` in its result and disturbs no other. The body is at most 256 KiB.
@@ -51,6 +51,7 @@ paths:
                     oneOf:
                       - $ref: "#/components/schemas/Withdrawal"
                       - $ref: "#/components/schemas/Cancel"
+                      - $ref: "#/components/schemas/Bump"
                 if_short: { type: string, enum: [retry], description: "A lack of funds then records nothing, and is answered with `short_of_funds`." }
       responses:
         "200": { $ref: "#/components/responses/Results" }
@@ -881,6 +882,15 @@ components:
         id: { $ref: "#/components/schemas/ID" }
         cancel: { type: boolean, enum: [true] }
         treasury: { type: integer, format: int64, minimum: 0, maximum: 4294967294 }
+    Bump:
+      type: object
+      additionalProperties: false
+      required: [id, bump]
+      description: On Bitcoin, it asks for a child that speeds up the request's payment. With no error, they pay the rate together. Otherwise the error is `not_bumped` or `too_late`, and says nothing of the payment.
+      properties:
+        id: { $ref: "#/components/schemas/ID" }
+        bump: { type: integer, minimum: 1, maximum: 2147483647, description: "The fee rate, in satoshis a vbyte." }
+        treasury: { type: integer, format: int64, minimum: 0, maximum: 4294967294 }
     Result:
       type: object
       required: [id, status]
@@ -938,7 +948,7 @@ components:
           type: string
           description: Later versions may add codes. Go by `final` for one that you don't know.
           enum: [
-            overloaded, no_quorum, recovering, halted, timeout, unavailable, paused, closed, undecided, fee_limit, short_of_funds, short_of_volume, key_not_listed, unknown_treasury, unknown_request, ambiguous,
+            overloaded, no_quorum, recovering, halted, timeout, unavailable, paused, closed, undecided, not_bumped, fee_limit, short_of_funds, short_of_volume, key_not_listed, unknown_treasury, unknown_request, ambiguous,
             malformed, too_large, invalid_id, invalid_address, invalid_amount, invalid_approval,
             bad_signature, bad_credential, unknown_requester, forbidden, not_found, cursor_expired, cursor_ahead, conflict, too_late,
             insufficient_funds, amount_limit, amount_too_small, volume_limit, address_denied, cancelled, expired,
@@ -1024,6 +1034,7 @@ components:
         kind: { type: string, description: "`payment`, `fan_out`, `consolidation`, `merge`, `child` or `sweep`. More may be added." }
         treasury: { $ref: "#/components/schemas/Number" }
         requests: { type: integer, description: How many it pays. }
+        speeds_up: { type: string, description: "For a child, the txid whose fee it raises. Children from before plan 7 lack it." }
         amount: { type: integer, format: int64, description: "What left the treasury, besides the fee." }
         fee: { type: integer, format: int64 }
         confirmed_at: { type: string, format: date-time }
@@ -1059,6 +1070,7 @@ components:
         amount: { type: integer, format: int64 }
         fee: { type: integer, format: int64 }
         change: { type: integer, format: int64, description: What it adds to the balance. }
+        speeds_up: { type: string, description: As in a transaction. }
         balance: { type: integer, format: int64, description: After it. }
     Amendment:
       type: object

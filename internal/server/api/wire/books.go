@@ -11,6 +11,7 @@ type Transaction struct {
 	Amount      int64     `json:"amount"`   // what left the treasury, besides the fee
 	Fee         int64     `json:"fee"`
 	ConfirmedAt time.Time `json:"confirmed_at"`
+	SpeedsUp    string    `json:"speeds_up,omitempty"` // for a child: the txid whose fee it raises
 }
 
 // Statement is a page of a treasury's movements. It leads from Opening to Closing, which are sums of its confirmed coins.
@@ -42,8 +43,9 @@ type Row struct {
 	ReceivedAt   time.Time `json:"received_at,omitzero"`
 	Amount       int64     `json:"amount"`
 	Fee          int64     `json:"fee"`
-	Change       int64     `json:"change"`  // of the balance
-	Balance      int64     `json:"balance"` // after the row
+	Change       int64     `json:"change"`              // of the balance
+	Balance      int64     `json:"balance"`             // after the row
+	SpeedsUp     string    `json:"speeds_up,omitempty"` // as in [Transaction]
 }
 
 // RulesHistory is a page of changes of rules, oldest first.

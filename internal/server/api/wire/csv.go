@@ -12,6 +12,7 @@ import (
 // StatementColumns head a statement as CSV.
 var StatementColumns = []string{
 	"confirmed_at", "kind", "amount", "fee", "change", "balance", "txid", "vout", "requester", "id", "address", "address_index", "origin", "received_at",
+	"speeds_up",
 }
 
 // StatementCSV writes a statement's pages as one file, between the rows "opening" and "closing".
@@ -39,7 +40,7 @@ func (c *StatementCSV) Add(s Statement) error {
 			index = cell(int64(r.AddressIndex))
 		}
 		c.out.Row(TimeCell(r.ConfirmedAt), r.Kind, cell(r.Amount), cell(r.Fee), cell(r.Change), cell(r.Balance),
-			r.TxID, cell(int64(r.Vout)), requester, id, r.Address, index, r.Origin, TimeCell(r.ReceivedAt))
+			r.TxID, cell(int64(r.Vout)), requester, id, r.Address, index, r.Origin, TimeCell(r.ReceivedAt), r.SpeedsUp)
 	}
 	if !s.More {
 		c.balance("closing", time.Time{}, s.Closing)

@@ -1,0 +1,145 @@
+package treasury
+
+import (
+	"cmp"
+	"slices"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
+)
+
+// A requester can ask for a child of its own payment, without waiting for blocks to pass that over. A bump names a
+// rate, and is judged once, after its epoch's admissions. Nothing is kept of it but the child. A copy finds the rate
+// paid already, and does nothing.
+//
+// Besides the limits of every child, it is held to the request's bound on fees. So a stolen key that may pay only
+// listed addresses still can't give the miners much more than it could by withdrawals.
+
+// maxBumps is how many of a treasury's are judged in one epoch. Each searches its unmined templates.
+const maxBumps = 64
+
+func notBumped(format string, args ...any) *request.Error {
+	return request.Errorf(request.CodeNotBumped, "bump", "no child was made: "+format, args...)
+}
+
+var (
+	errBumpsUnknown   = notBumped("you have no request with this id")
+	errBumpsSimulated = notBumped("the group follows the simulated ledger, where no payment is stuck")
+	errBumpsUnplanned = notBumped("the request has no transaction yet")
+	errBumpsPaused    = notBumped("the operators have paused payouts")
+	errTooManyBumps   = notBumped("the treasury has too many bumps at once; send it again")
+)
+
+// A bump has passed the checks that need no look at the mempool.
+type bump struct {
+	account *account
+	number  uint64 // of the request
+	rate    bitcoin.Amount
+	reply   *request.Answer // nil unless it is wanted
+}
+
+// errNoBump makes those checks. A request that is refused is its own answer.
+func (a *account) errNoBump(r *record, rate bitcoin.Amount) *request.Error {
+	switch most := a.rules.Policy().MaxFeeRate; {
+	case !a.flights.onBitcoin():
+		return errBumpsSimulated
+	case a.status(*r) == request.Refused:
+		return nil
+	case r.reason() != planned:
+		return errBumpsUnplanned
+	case a.inherited(*r), a.flights.get(r.template()) == nil, inSpans(a.flights.mined, r.template()):
+		return request.ErrMined
+	case a.paused():
+		return errBumpsPaused
+	case rate > most:
+		return notBumped("the policy's max_fee_rate is %d", most)
+	}
+	return nil
+}
+
+// queueBump takes an item that has passed them. If answers are wanted, its own is the last, and they never move.
+func (l *look) queueBump(from sender, hash uint64, w *request.Withdrawal, answers []request.Answer) {
+	r, _ := from.account.findOwn(hash, from.requester, w)
+	if from.account.status(r) == request.Refused {
+		return
+	}
+	b := bump{account: from.account, number: r.number, rate: bitcoin.Amount(w.Bump)}
+	if l.Answer {
+		b.reply = &answers[len(answers)-1]
+	}
+	l.bumps = append(l.bumps, b)
+}
+
+// bumpAll plans the children that an epoch's bumps ask for.
+func (t *Treasury) bumpAll(bumps []bump) {
+	slices.SortStableFunc(bumps, func(x, y bump) int { return cmp.Compare(x.account.number, y.account.number) })
+	t.pass.beginEpoch(&t.group().flights)
+	var judged int
+	for i, b := range bumps {
+		if i == 0 || b.account != bumps[i-1].account {
+			t.pass.begin(planBudget, b.account.flights.next)
+			judged = 0
+		}
+		why := errTooManyBumps
+		if judged++; judged <= maxBumps {
+			why = b.account.bump(b.account.records.get(b.number), b.rate, &t.pass)
+		}
+		if why != nil && b.reply != nil {
+			*b.reply = request.Answer{Record: request.Record{ID: b.reply.ID}, Err: why}
+		}
+	}
+}
+
+// bump lifts a request's unmined template to a rate, or returns why not.
+func (a *account) bump(r record, rate bitcoin.Amount, p *pass) *request.Error {
+	l := a.mempool(p).byID[r.txid()]
+	own, last := l.withChildren()
+	if a.lineIsEvicted(l, last) {
+		own, last = l.cost, l
+	}
+	paid, least := own.plus(l.cheapAncestors(rate, map[*link]bool{})), max(a.wantedRate(), a.agreed.market.floor.rate)
+	switch {
+	case paid.fee >= rate*paid.size:
+		return nil
+	case rate < least: // see [account.childRates]
+		return notBumped("the group's own fee rate is %d now, and a child must pay at least that", least)
+	case last.txid == bitcoin.TxID{}:
+		return errTooManyBumps
+	case !a.fitsChildren(l, uint32(2+min(len(l.parents), 1)), 2*a.childSize(1+fewInputs)): // the group may yet need a child of its own
+		return errClusterFull
+	}
+	all, _ := l.withChildren()
+	left := max(a.boundOf(l, r.requester)-(all.fee-l.fee), 0)
+	why := a.childAt(l, last, paid, rate, left, p)
+	if why == errPastBound {
+		return notBumped("by the request's bound on fees, its children may cost %d satoshis more, which pays for a rate of at most %d",
+			left, (left+paid.fee)/(paid.size+a.childSize(1)))
+	}
+	return why
+}
+
+// boundOf returns the sum of the bounds on fees that a requester's requests in a template would get now.
+func (a *account) boundOf(l *link, requester int) (sum bitcoin.Amount) {
+	for _, paid := range l.payees {
+		if r := a.records.get(paid.request); r.requester == requester {
+			sum += a.newBill(r.withdrawal()).allowance
+		}
+	}
+	return sum
+}
+
+// cheapAncestors returns the unmined ancestors that pay less than a rate, even with their own children. Miners
+// would count them against a template.
+func (l *link) cheapAncestors(rate bitcoin.Amount, met map[*link]bool) (all cost) {
+	for _, parent := range l.parents {
+		if met[parent] {
+			continue
+		}
+		met[parent] = true
+		above := parent.cheapAncestors(rate, met)
+		if own, _ := parent.withChildren(); own.plus(above).fee < rate*own.plus(above).size {
+			all = all.plus(parent.cost).plus(above)
+		}
+	}
+	return all
+}
