@@ -52,16 +52,21 @@ func TestABurstDrainsFromOneRefillWithinTheLimits(t *testing.T) {
 	w.as(0, "audit")
 }
 
-func TestAPaymentThatBlocksPassOverGetsAChild(t *testing.T) { wantChildren(t, 50) }
+func TestAPaymentThatBlocksPassOverGetsAChild(t *testing.T) { wantChildren(t, false, 50) }
 
-func TestASecondRiseOfFeesBringsASecondChild(t *testing.T) { wantChildren(t, 20, 100) }
+func TestASecondRiseOfFeesBringsASecondChild(t *testing.T) { wantChildren(t, false, 20, 100) }
+
+func TestAPaymentFromBeforeANewWalletGetsItsChildren(t *testing.T) { wantChildren(t, true, 20, 100) }
 
 // wantChildren wants one for each rate. btcd has no fee market, so blocks are forged without the payment, and the operators raise the rate.
-func wantChildren(t *testing.T, rates ...int64) {
+func wantChildren(t *testing.T, newWallet bool, rates ...int64) {
 	w := start(t)
 	asked := regtest.Withdrawals("stuck", 1)
 	before, err := w.Withdraw(w.ctx, asked, client.Submitted)
 	w.must(err)
+	if newWallet {
+		w.rotate(w.Charter.Wallet(), 0, 1, 2, 3, 4, 5, 6)
+	}
 	for i, rate := range rates {
 		policy := w.Charter.Policy
 		policy.MinFeeRate = bitcoin.Amount(rate)
