@@ -64,3 +64,11 @@ A successor must know a sweep from a later wallet for its predecessor's, or the 
 addresses went into `earlier` instead, which already lists the addresses whose sweeps bring nothing new. So each check also signs for which wallets there were.
 
 A move could have collected signatures for each wallet apart. It keeps its format and its five signers, and `--wallets` splits it if no five hold all the keys.
+
+## Left for closing wallets
+
+The simulated node still takes five keys of the charter's wallet as vouchers for anything, since they could halt the group by spending. Once a closed wallet's spends are ignored, that
+must become five keys of the latest wallet that the node has. Closing itself can be one more kind of range.
+
+Seven bugs were planted, as `experiments/planted/wallet-{stale-draft,early-lost,draft-not-widened,future-change,mempool-kept,feed-early,salvage-stale}`. A directed test of its package catches each.
+The first three fall to the test in which signers prepare random wallets at random moments, and must derive one feed.
