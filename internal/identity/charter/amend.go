@@ -45,9 +45,6 @@ func (c Change) opened() Change {
 	if c.Action != Cancel || c.Treasury != 0 || c.Version&amendBit == 0 || c.Cancels == nil || c.Cancels.Requester != addressee {
 		return c
 	}
-	if len(c.Cancels.IDs) > maxIDs { // they would not ascend, so release 0.6.0 refuses their block
-		return c
-	}
 	var content []byte
 	for _, id := range c.Cancels.IDs {
 		part, _ := hex.DecodeString(id) // what fails here fails the comparison below
@@ -69,7 +66,7 @@ func sameSeat(a, b SeatCard) bool { return a.Seat == b.Seat }
 // checkEnvelope refuses a change that would be read back as another. An author doesn't decode its own blocks.
 func (c Change) checkEnvelope() error {
 	switch back := c.Envelope().opened(); {
-	case c.Action == Amend && len(c.Envelope().Cancels.IDs) > maxIDs:
+	case c.Action == Amend && len(c.Envelope().Cancels.IDs) > maxIDs: // they would not ascend, so release 0.6.0 refuses them too
 		return fmt.Errorf("the cards take more than %d bytes; change the wallet keys of fewer members at once", maxIDs*idBytes)
 	case back.Version != c.Version && (back.Action == c.Action || c.Action == Cancel):
 		return fmt.Errorf("the rules have no version %d", c.Version)
