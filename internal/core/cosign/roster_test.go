@@ -130,3 +130,19 @@ func TestOnlyTemplatesThatSpendAnOldWalletDoWithoutItsNonHolders(t *testing.T) {
 		t.Errorf("%d accepted; the newcomer made %d signatures, in %d batches", len(g.accepted), c.Signatures, len(c.open))
 	}
 }
+
+func TestASignerThatLacksAKeySendsNoShareAndSignsOnceItHasIt(t *testing.T) {
+	g := newGroup(1)
+	g.dead = order.Set(0).With(5).With(6)
+	c := g.signers[0]
+	out, _ := c.Advance(g.now, 1, time.Millisecond)
+	c.open[0].collectors = order.Everyone(7)
+	c.Signed(g.now, out.Sign[0], make([]Signatures, 1))
+	if out, _ = c.Advance(g.now, 1, time.Millisecond); len(out.Send) > 0 {
+		t.Errorf("it sends %v, which its peers would refuse", out.Send)
+	}
+	g.run(t, time.Second)
+	if !g.accepted[0] {
+		t.Error("it never signs")
+	}
+}

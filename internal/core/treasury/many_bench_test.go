@@ -19,6 +19,7 @@ import (
 
 var (
 	benchTreasuries    = flag.Int("treasuries", 10_000, "how many share the benchmark's coins and requests")
+	benchRekeyed       = flag.Bool("rekeyed", false, "begin a new wallet once the treasuries have their coins")
 	benchPerEpoch      = flag.Int("per-epoch", 20, "requests in each of its epochs; a full load has about 150")
 	benchPerCheckpoint = flag.Int("per-checkpoint", 2000, "requests between its checkpoints; a full load has about 20,000")
 )
@@ -100,6 +101,13 @@ func fundedTreasuries(kv store.KV) *treasurytest.World {
 				check(w.Flush(nil))
 			}
 		}
+	}
+	if *benchRekeyed {
+		carryOut(w, amending(w.Group.NewWallet(0)))
+		endsWith(w, allSeven...)
+		w.Group = w.Group.WithNewWallet(0)
+		restart(w)
+		w.Settle(1000)
 	}
 	w.Settle(10)
 	check(w.Flush(nil))

@@ -14,6 +14,7 @@ import (
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/lab/knownbug"
 )
 
 func amending(p *charter.Replacement) charter.Change {
@@ -212,4 +213,15 @@ func TestPaymentsKeepOffAWalletThatTooFewCanSignFor(t *testing.T) {
 		require.Zero(t, w.First().Summary().Pending, "no coin stays aside")
 		b.checkHoldings()
 	}
+}
+
+func TestTheFirstPaymentOfAnOutageKeepsOffTheOldWallet(t *testing.T) {
+	knownbug.Expect(t, "spends from wallet 0")
+	w, _ := withALostKey(t)
+	w.Planned = func(_ uint64, tx *bitcoin.Template) {
+		oldest, _ := tx.Wallets()
+		require.Equal(t, 1, oldest, "it spends from wallet %d", oldest)
+	}
+	w.Withdraw("first", 50_000)
+	must(step(w, func(member int, _ *treasury.Payload) bool { return member != 4 && member != 5 }))
 }

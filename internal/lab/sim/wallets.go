@@ -42,12 +42,12 @@ func (w *world) voteOnWallets(seat int) {
 			members = append(members, member)
 		}
 	}
-	change := w.newWallet(p, members...)
+	change, tardy := w.newWallet(p, members...), w.oneIn(5)
 	for i, card := range p.Staying {
-		switch w.rng.IntN(16) {
-		case 0, 1, 2:
+		switch {
+		case tardy || w.oneIn(6):
 			w.loadLate(card, w.between(time.Millisecond, 3*time.Second))
-		case 3:
+		case w.oneIn(12):
 			w.count("wallets: old keys given up")
 			forgetful := &keys.Signer{Identity: w.group.Keys[card.Seat].Identity, Wallet: w.rekeying.secrets[card.Member.Wallet]}
 			p.Staying[i] = w.group.Card(card.Seat, card.Member.Name, forgetful)

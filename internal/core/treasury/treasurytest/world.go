@@ -167,7 +167,8 @@ func (w *World) Deposit(amount bitcoin.Amount) { w.DepositTo(0, amount) }
 // DepositTo is [World.Deposit] for any treasury.
 func (w *World) DepositTo(n uint32, amount bitcoin.Amount) bitcoin.Coin {
 	c := w.mint(amount)
-	w.Deliver(ledger.Deposit{Treasury: n, Coins: []bitcoin.Coin{c}})
+	home := bitcoin.Place{}.In(w.Group.Committee.Wallet().Number())
+	w.Deliver(ledger.Deposit{Treasury: n, Index: home.Index, Coins: []bitcoin.Coin{c}})
 	return c
 }
 

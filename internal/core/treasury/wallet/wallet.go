@@ -66,6 +66,9 @@ func (w *Wallet) Find(script []byte) int {
 	if bytes.Equal(script, w.Script()) {
 		return len(w.earlier)
 	}
+	if len(script) != len(w.Script()) { // as for most payees, which then cost no fetch of the earlier homes
+		return -1
+	}
 	return slices.IndexFunc(w.earlier, func(home []byte) bool { return bytes.Equal(script, home) })
 }
 
