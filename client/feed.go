@@ -10,13 +10,14 @@ import (
 	"time"
 
 	"quorate/internal/base/sleep"
+	"quorate/internal/identity/charter"
 	"quorate/internal/server/api/wire"
 )
 
 const (
 	guardEvery = 250 * time.Millisecond
 	missLimit  = 2 * time.Second
-	moveEvery  = 10 * time.Second // to a nearer signer, whose stream may keep failing
+	moveEvery  = 10 * time.Second // from one signer to a nearer, whose stream may keep failing
 	maxEntry   = 2 << 20          // bytes in a line
 )
 
@@ -35,7 +36,9 @@ type feed struct {
 	// never one that the ledger has yet to reach.
 	resume  uint64
 	claimed atomic.Uint64 // how far the present signer says that it has come
-	movedAt time.Time     // when it last left a signer for a nearer one
+	// leftAt is when it last left each signer for a nearer one. One that has yet to say how far its peers are seems near,
+	// so it can take several moves to find the best.
+	leftAt [charter.MaxSize]time.Time
 }
 
 // followConfirmations keeps a feed going, and anchors it afresh when its position is no good.
@@ -118,6 +121,10 @@ func (f *feed) connect(signer int) error {
 			return broken(err)
 		}
 		p.beat(len(line.Results.Results) > 0)
+		if time.Since(f.leftAt[signer]) > moveEvery && f.c.router.roundabout(signer) {
+			f.leftAt[signer] = time.Now()
+			cancel(errRoundabout)
+		}
 		return nil
 	})
 }
@@ -159,9 +166,6 @@ func (f *feed) guard(ctx context.Context, signer int) error {
 			return errWithheld
 		case behind && vouched, patience < guardEvery && c.router.slow(signer):
 			return errLagging
-		case c.router.roundabout(signer) && time.Since(f.movedAt) > moveEvery:
-			f.movedAt = time.Now()
-			return errRoundabout
 		case behind:
 			witnessed, _ = c.position(ctx)
 			vouched = true
