@@ -64,7 +64,7 @@ func (s *State) leaveToLoan(now time.Time) bool {
 		return false
 	}
 	e, ok := s.order.Peek(now)
-	if !ok || payloadBytes(e) < s.cfg.Limits.LendFrom && s.usual < longEpoch {
+	if !ok || !s.worthALoan(e) {
 		return false
 	}
 	s.storeAccepted()
@@ -73,6 +73,16 @@ func (s *State) leaveToLoan(now time.Time) bool {
 		s.left = &e
 	}
 	return true
+}
+
+// worthALoan weighs an epoch's work against the round that a loan can cost, since a block that is made meanwhile attests
+// and forecasts one epoch less. So the limits grow with the rounds, where distance makes those long.
+func (s *State) worthALoan(e order.Epoch) bool {
+	scale := 1
+	if s.order.Far() {
+		scale = max(int(s.order.TransitTime()/longEpoch), 1)
+	}
+	return payloadBytes(e) >= scale*s.cfg.Limits.LendFrom || s.usual >= time.Duration(scale)*longEpoch
 }
 
 func payloadBytes(e order.Epoch) (bytes int) {

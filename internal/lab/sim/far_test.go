@@ -153,3 +153,21 @@ func TestNobodySoundsUnderPlan6(t *testing.T) {
 		t.Errorf("nothing is paid (%v)", c.Err)
 	}
 }
+
+// A block that is made during a loan forecasts nothing, which costs a round.
+func TestDistantSignersApplyAShortEpochInPlace(t *testing.T) {
+	longest := func(lendFrom int) time.Duration {
+		c, genesis := foundCalm(t, 1, 1000)
+		c.limits.LendFrom = lendFrom
+		for member := range 7 {
+			c.addNode(member, genesis.Clone())
+		}
+		c.play(2 * time.Second)
+		c.place("four-sites")
+		c.longestWait(0, 300, 20*time.Millisecond)
+		return c.longestWait(0, 100, 13*time.Millisecond)
+	}
+	if with, without := longest(500), longest(0); with > without+5*time.Millisecond {
+		t.Errorf("the wait is %v where epochs can be lent, and %v where they can't", with, without)
+	}
+}

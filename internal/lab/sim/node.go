@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -150,7 +151,7 @@ func (n *node) start() {
 func (p *process) config() replica.Config {
 	w, n := p.w, p.node
 	limits := w.limits
-	limits.LendFrom = p.lendFrom()
+	limits.LendFrom = cmp.Or(limits.LendFrom, p.lendFrom())
 	return replica.Config{
 		Committee: n.known, Identity: n.keys.Identity, Incarnation: p.life, Uptime: p.uptime, HasKey: w.isLoaded,
 		Workers: 1, Limits: limits, Backup: n.backupConfig(), LiftHalt: n.liftHalt, Log: slog.New(slog.DiscardHandler),
