@@ -133,9 +133,16 @@ func (s *State) farBehind() bool              { return s.catchUp.farBehind() }
 // tidy drops what is no longer needed in memory, and does the disk work that no round waits for.
 func (s *State) tidy(now time.Time) {
 	s.attester.trim(now)
-	if !s.lent() && s.left == nil { // a loan does that too
+	if !s.lent() && s.left == nil && !s.putsOffFlush(now) { // a loan does that too
 		s.storage.flush(now, s.machine, s.order.Next()-1)
 	}
 	s.storage.hurryAtRest(now, s.standing.movedAt, s.order.RoundTime())
 	s.storage.syncAtRest(now, s.order.RoundTime())
+}
+
+// putsOffFlush reports whether a distant member should flush later in the round, which has time to spare. Before its block's
+// sync has begun, a flush would hold that up. After a trial, it would have the epoch planned again, just when the next block is due.
+func (s *State) putsOffFlush(now time.Time) bool {
+	inTheWay := s.lanes.logs.due() || s.forecasts.made == s.order.Next()
+	return inTheWay && s.order.Far() && !s.Reached(now, s.storage.flushDue().Add(flushEvery))
 }
