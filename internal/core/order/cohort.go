@@ -118,6 +118,16 @@ func (c *cohorts) current() cohort {
 	return c.last
 }
 
+// anyStumbles reports whether one of some signers has lately fallen out of step more than once.
+func (c *cohorts) anyStumbles(signers Set) bool {
+	for signer := range signers.All() {
+		if r := c.records[signer]; r.strikes > 1 && c.top <= r.backIn+forgiveAfter {
+			return true
+		}
+	}
+	return false
+}
+
 // littleMore is the longest round that is about as good as another.
 func littleMore(round time.Duration) time.Duration { return round*9/8 + 3*time.Millisecond }
 

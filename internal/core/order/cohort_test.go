@@ -95,6 +95,27 @@ func TestASignerThatTheQuorumCanSpareAddsLittle(t *testing.T) {
 	}
 }
 
+// A collection of garbage holds up a signer's blocks like this.
+func TestAMembersBriefStallCostsOnlyItsOwnLength(t *testing.T) {
+	t.Parallel()
+	for member := range 6 {
+		for _, stall := range []time.Duration{70 * ms, 90 * ms, 110 * ms} {
+			var w *world
+			usual := sites("VVWWIIT", continents)
+			w = newWorld(7, 5, 0, func(from, to int) time.Duration {
+				if at := w.now.Sub(start); from == member && at >= 3*time.Second && at < 3*time.Second+67*ms {
+					return usual(from, to) + stall
+				}
+				return usual(from, to)
+			})
+			w.run(4500 * ms)
+			if got := slices.Max(w.waits(t, 0, 2500*ms, 3500*ms)); got > (168+67+20)*ms+stall {
+				t.Errorf("signer %d is %v late, and the wait is %v", member, stall, got)
+			}
+		}
+	}
+}
+
 func TestTheWaitComesBackWhenALinkRecovers(t *testing.T) {
 	t.Parallel()
 	usual, slow := sites("VVWWIIT", continents), true
