@@ -53,7 +53,8 @@ A coin that is set aside counts as *planned*, like change that is on its way. So
 
 The plan learns of an outage only from epochs. It waits eight, and not the 64 after which it ignores a member's fee advice, because a wrong guess only moves some coins. An idle group makes
 no epochs, so its first payments of an outage can still take old coins, and then wait. Clocks don't help: the group's time is itself stale in the first epoch after a rest.
-A holder that returns to an idle group would not have been noticed either, so it now makes a block whenever a wallet is stalled for want of it.
+I expected that a holder which returns to an idle group would go unnoticed too, so it asks for rounds whenever a wallet is stalled for want of it. With that taken out, stalls still ended
+after long, short and one-way cuts, and with slow links. It stays, since nothing else promises those rounds.
 
 ## What it costs
 
@@ -76,4 +77,4 @@ to comparing payees with the earlier homes. Scripts of another length now skip t
 | Reading | After a change of wallet keys alone, the history named every earlier voter by the latest committee. |
 | Reading | Cards are larger now, and an envelope could have 257 ids, the last out of order. Release 0.6.0 refuses that block, and this one accepted it, so a liar could have split a half upgraded group. |
 
-Eleven bugs are planted as `experiments/planted/wallet-*`.
+Ten bugs are planted as `experiments/planted/wallet-*`. The first check of `ready-unprepared` missed it, since it asked only that some ledger was ready.

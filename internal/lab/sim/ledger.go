@@ -84,7 +84,7 @@ func newChain(w *world, opening []bitcoin.Coin) *chain {
 		held: map[bitcoin.TxID]bool{}, seen: map[bitcoin.TxID]bool{}, confirmed: map[bitcoin.TxID]bool{},
 	}
 	c.vouched, c.watched, c.places = map[int]int{}, map[string]bitcoin.Place{}, map[bitcoin.Outpoint]bitcoin.Place{}
-	c.deposits, c.prepared = opening, map[string]bool{}
+	c.deposits, c.prepared = opening, map[string]order.Set{}
 	c.mine()
 	return c
 }

@@ -116,21 +116,18 @@ func (w *world) noteWallet(c *charter.Committee, templates uint64) {
 	w.count("wallets: begun")
 	w.rekeying.first = append(w.rekeying.first, templates)
 	t, _ := c.Began()
-	keyed, stay := 0, 0
+	keyed, stay, prepared := 0, 0, w.ledger.prepared[string(c.Wallet().WitnessScript())]
 	for _, n := range w.nodes[:w.size] {
 		if n.member == t.Seat {
 			continue
 		}
 		stay++
-		if n.liar != nil || w.isLoaded(c.Wallet().Key(n.member)) {
+		if n.liar != nil || w.isLoaded(c.Wallet().Key(n.member)) && prepared.Has(n.member) {
 			keyed++
 		}
 	}
 	if keyed < min(w.quorum, stay) {
-		w.fail("wallets: wallet %d has begun, though only %d signers have loaded their keys", c.Wallet().Number(), keyed)
-	}
-	if !w.ledger.prepared[string(c.Wallet().WitnessScript())] {
-		w.fail("wallets: wallet %d has begun, though no ledger was ready for it", c.Wallet().Number())
+		w.fail("wallets: wallet %d has begun, though only %d signers have their keys, and ledgers that are ready", c.Wallet().Number(), keyed)
 	}
 }
 
@@ -204,11 +201,11 @@ func (c *chain) prepare(p *process) {
 		return
 	}
 	p.expects = wallet
-	p.after(c.delay()+c.w.upTo(c.w.rounds(10)), func(time.Time) {
+	p.after(c.delay()+c.w.upTo(c.w.rounds(pick(c.w, 2, 10, 40))), func(time.Time) {
 		if p.expects != wallet {
 			return
 		}
-		p.prepared, c.prepared[wallet] = wallet, true
+		p.prepared, c.prepared[wallet] = wallet, c.prepared[wallet].With(p.member)
 		if slices.Contains(c.streams, p.stream) {
 			c.update(p.stream, ledger.Update{Current: true})
 		}

@@ -8,6 +8,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/order"
+	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 )
 
@@ -70,8 +71,8 @@ func TestFiveHoldersOfTheNewWalletPayWhileTheOldOneIsStalled(t *testing.T) {
 	c.rekey()
 	c.ledger.depositAt(bitcoin.Place{}.In(1), c.mint(5, 2e8, 3e8)) // the old coins fit small payments better
 	c.play(2 * time.Second)
-	heal := c.split(0b0110000)
-	for range 20 { // epochs, which show who is away
+	heal := c.cut(func(from, _ int) bool { return from == 4 || from == 5 }) // they still hear all, so they have nothing to catch up on
+	for range 20 {                                                          // epochs, which show who is away
 		c.ledger.deposit(c.mint(1, 1000, 2000))
 		c.play(300 * time.Millisecond)
 	}
@@ -141,4 +142,27 @@ func TestAPowerCutOrASplitAtAnyMomentOfANewWalletLosesNothing(t *testing.T) {
 		c.wantWalletsToAddUp()
 	}
 	require.True(t, before > 1 && before < runs-1, "%d of the cuts came before the era's certificate", before)
+}
+
+func TestAStallEndsWithEvenAShortCut(t *testing.T) {
+	t.Parallel()
+	for rest := time.Duration(0); rest < time.Second; rest += 400 * time.Millisecond {
+		c := newCalm(t, 1, 300)
+		c.replace(6, keyLost)
+		c.rekey()
+		overview := func() treasury.Overview { return c.nodes[0].process.replica.Status().Overview }
+		heal := c.split(0b0110000)
+		c.ledger.deposit(c.mint(1, 1000, 2000))
+		for tries := 0; overview().Stalled == 0 && tries < 1000; tries++ {
+			c.sendAmounts(1e12) // refused, but in some epochs
+			c.play(10 * time.Millisecond)
+		}
+		require.Equal(t, 1, overview().Stalled)
+		c.sendAmounts(50_000)
+		c.play(rest)
+		heal()
+		c.play(2 * time.Second)
+		require.EqualValues(t, 1, overview().Totals.Confirmed, "%v\n%s", rest, c.describe())
+		require.NoError(t, c.Err)
+	}
 }

@@ -6,16 +6,17 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
+	"quorate/internal/core/order"
 )
 
 // watch is the ledger's knowledge of the group's addresses.
 type watch struct {
 	scripts  map[bitcoin.Place][]byte
-	ranges   []ledger.Range  // the longest list that a signer has had
-	vouched  map[int]int     // by member: for how many of those
-	taken    int             // how many are watched
-	wallets  int             // that those have begun
-	prepared map[string]bool // the wallets that some signer's ledger has been ready for
+	ranges   []ledger.Range       // the longest list that a signer has had
+	vouched  map[int]int          // by member: for how many of those
+	taken    int                  // how many are watched
+	wallets  int                  // that those have begun
+	prepared map[string]order.Set // by wallet: the members whose ledgers have been ready for it
 	watched  map[string]bitcoin.Place
 	early    []payment                          // to scripts that are not watched
 	due      []ledger.Deposit                   // to those that are, and in no entry yet; each has one coin
