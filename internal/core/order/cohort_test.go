@@ -116,6 +116,26 @@ func TestAMembersBriefStallCostsOnlyItsOwnLength(t *testing.T) {
 	}
 }
 
+// Its last blocks reach only the nearest peers, so the others fetch them, and take its links for cut.
+func TestASiteThatDropsOutCostsOneLinger(t *testing.T) {
+	t.Parallel()
+	for at := 3 * time.Second; at < 3*time.Second+70*ms; at += 10 * ms {
+		var w *world
+		usual := sites("VVWWIIT", continents)
+		w = newWorld(7, 5, 0, func(from, to int) time.Duration {
+			if lost := w.now.Sub(start)+usual(from, to) >= at; lost && (from/2 == 1 || to/2 == 1) {
+				return -1
+			}
+			return usual(from, to)
+		})
+		w.run(6 * time.Second)
+		const steady, linger, dispute = 450 * ms, 2 * 67 * ms, 3 * 117 * ms
+		if got := slices.Max(w.waits(t, 0, 2500*ms, 4500*ms)); got > steady+linger+dispute {
+			t.Errorf("after a loss at %v, the wait is %v", at, got)
+		}
+	}
+}
+
 func TestTheWaitComesBackWhenALinkRecovers(t *testing.T) {
 	t.Parallel()
 	usual, slow := sites("VVWWIIT", continents), true
