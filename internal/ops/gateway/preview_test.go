@@ -16,6 +16,7 @@ import (
 	"quorate/client"
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
+	"quorate/internal/server/api/wire"
 )
 
 func (w *world) arrival(treasury uint32, amount bitcoin.Amount, confirmations int64) ledger.Arrival {
@@ -66,6 +67,13 @@ func TestAKeySeesWhatIsUnconfirmedOnlyInItsOwnTreasuries(t *testing.T) {
 	}
 	_, err := w.client(0).Unconfirmed(t.Context())
 	require.ErrorContains(t, err, string(client.CodeUnknownRequester))
+}
+
+// Such a node omits a deposit that it has buried, though the group has yet to credit it. That would pass for a drop.
+func TestANodeThatIsAheadOfTheGroupListsNothing(t *testing.T) {
+	w := newWorld(t)
+	w.group.Node.Store(&ledger.Unburied{Position: 1})
+	ask[wire.Failure](w.start(0), http.StatusServiceUnavailable, http.MethodGet, "unconfirmed?timeout_ms=1000", "")
 }
 
 // previewer is a back end that takes webhooks about unconfirmed deposits, and a gateway's part that the test steps.

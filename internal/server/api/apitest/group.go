@@ -35,7 +35,7 @@ type Group struct {
 	Secrets *chartertest.Group                // the founders'
 	seated  atomic.Pointer[chartertest.Group] // nil until the members change
 
-	Node atomic.Pointer[ledger.Unburied] // what [Group.Unburied] shows, at any position
+	Node atomic.Pointer[ledger.Unburied] // what [Group.Unburied] shows
 
 	mu        sync.Mutex
 	treasury  *treasury.Treasury

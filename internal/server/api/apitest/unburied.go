@@ -2,7 +2,7 @@ package apitest
 
 import "quorate/internal/core/ledger"
 
-// Unburied returns [Group.Node], as of the group's present position.
+// Unburied returns [Group.Node], whose position counts from the group's present one.
 func (g *Group) Unburied() (*ledger.Unburied, error) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -10,6 +10,6 @@ func (g *Group) Unburied() (*ledger.Unburied, error) {
 		return nil, nil
 	}
 	node := *g.Node.Load()
-	node.Position = g.treasury.Position()
+	node.Position += g.treasury.Position()
 	return &node, nil
 }
