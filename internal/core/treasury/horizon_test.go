@@ -14,6 +14,7 @@ import (
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/identity/charter"
 )
 
 var errGone = errors.New("the page has left the disk")
@@ -106,27 +107,30 @@ func TestThePlanKnowsOldIDsWithoutTheirRecords(t *testing.T) {
 }
 
 func TestOpenRequestsOutliveTheHorizon(t *testing.T) {
-	w := waitingWorld(&forgetful{KV: memstore.New().State}, treasurytest.Coins(1, 1e8))
-	shorten(t, w)
-	const open = 60
-	for i := range open {
-		w.Withdraw(fmt.Sprint("open-", i), 1_500_000)
-	}
-	w.Step()
-	fill(t, w, 1000)
-	require.NotZero(t, w.Overview().Waiting)
-	require.NotZero(t, w.Overview().InFlight)
-	require.True(t, w.Settle(5000))
-	require.NoError(t, w.Flush(nil))
-	w.Reopen()
-	for number := range uint64(open) {
-		r, err := w.Request(number + 1)
-		require.NoError(t, err)
-		require.Equal(t, request.Confirmed, r.Status)
-		require.NotEqual(t, bitcoin.TxID{}, r.TxID)
-	}
-	_, err := w.Request(open + 1)
-	require.ErrorIs(t, err, errGone)
+	whereRequestsWait(t, func(t *testing.T, found founder) {
+		w := found(&forgetful{KV: memstore.New().State}, treasurytest.Coins(1, 1e8))
+		setPolicy(w, func(p *charter.Policy) { p.MaxAmount = 1e8 }) // on Bitcoin, a lack of funds would leave no record
+		shorten(t, w)
+		const open = 60
+		for i := range open {
+			w.Withdraw(fmt.Sprint("open-", i), 1_500_000)
+		}
+		w.Step()
+		fill(t, w, 1000)
+		require.NotZero(t, w.Overview().Waiting)
+		require.NotZero(t, w.Overview().InFlight)
+		require.True(t, w.Settle(5000))
+		require.NoError(t, w.Flush(nil))
+		w.Reopen()
+		for number := range uint64(open) {
+			r, err := w.Request(number + 1)
+			require.NoError(t, err)
+			require.Equal(t, request.Confirmed, r.Status)
+			require.NotEqual(t, bitcoin.TxID{}, r.TxID)
+		}
+		_, err := w.Request(open + 1)
+		require.ErrorIs(t, err, errGone)
+	})
 }
 
 func TestAnIDThatCollidesWithAnOldOneInTheIndexIsPaid(t *testing.T) {

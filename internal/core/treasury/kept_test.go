@@ -26,23 +26,25 @@ func (k *keeper) Keep(ops []store.Op) error {
 
 // The coins are few, so that requests get their templates long after their records were flushed.
 func TestAFlushedPageNeverChanges(t *testing.T) {
-	kv := &keeper{KV: memstore.New().State}
-	w, load := waitingWorld(kv, treasurytest.Coins(2, 1e11)), treasurytest.NewLoad(1)
-	waited := false
-	for i := range 150 {
-		load.Add(w, i%7*i%100)
-		in := w.Next()
-		w.Foresee(w.Epoch+1, in)
-		w.Run(in)
-		check(w.Flush(nil))
-		waited = waited || w.Waiting() > 0
-	}
-	if !waited {
-		t.Error("no request had to wait")
-	}
-	for i := range kv.pages {
-		if !bytes.Equal(kv.pages[i], kv.copies[i]) {
-			t.Fatalf("page %d of %d has changed", i, len(kv.pages))
+	whereRequestsWait(t, func(t *testing.T, found founder) {
+		kv := &keeper{KV: memstore.New().State}
+		w, load := found(kv, treasurytest.Coins(2, 1e11)), treasurytest.NewLoad(1)
+		waited := false
+		for i := range 150 {
+			load.Add(w, i%7*i%100)
+			in := w.Next()
+			w.Foresee(w.Epoch+1, in)
+			w.Run(in)
+			check(w.Flush(nil))
+			waited = waited || w.Waiting() > 0
 		}
-	}
+		if !waited {
+			t.Error("no request had to wait")
+		}
+		for i := range kv.pages {
+			if !bytes.Equal(kv.pages[i], kv.copies[i]) {
+				t.Fatalf("page %d of %d has changed", i, len(kv.pages))
+			}
+		}
+	})
 }

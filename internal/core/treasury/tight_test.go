@@ -30,10 +30,10 @@ func withdrawAll(t *testing.T, w *treasurytest.World, amounts ...bitcoin.Amount)
 }
 
 // claimAll has a backlog claim all of one coin. It stops when the ledger has yet to get the fan-out.
-func claimAll(t *testing.T, rate, reserve bitcoin.Amount) *treasurytest.World {
+func claimAll(t *testing.T, found founder, rate, reserve bitcoin.Amount) *treasurytest.World {
 	t.Helper()
 	const small, count = 100_000, 40
-	w := waitingWorld(memstore.New().State, treasurytest.Coins(1, 1e9))
+	w := found(memstore.New().State, treasurytest.Coins(1, 1e9))
 	w.FeeRate, w.SubmitAfter, w.ConfirmAfter = rate, 50, 60
 	for range 10 {
 		w.Step()
@@ -43,25 +43,29 @@ func claimAll(t *testing.T, rate, reserve bitcoin.Amount) *treasurytest.World {
 }
 
 func TestATightBacklogThatIsHeldIsReleasedWhole(t *testing.T) {
-	w := claimAll(t, 2, 712)
-	decide(w, charter.Pause)
-	listKeys(w, spare)
-	if w.Summary().Owed != 0 {
-		t.Fatal("the backlog is not held")
-	}
-	listKeys(w, stolen)
-	decide(w, charter.Resume)
-	wantAllPaid(t, w)
+	whereRequestsWait(t, func(t *testing.T, found founder) {
+		w := claimAll(t, found, 2, 712)
+		decide(w, charter.Pause)
+		listKeys(w, spare)
+		if w.Summary().Owed != 0 {
+			t.Fatal("the backlog is not held")
+		}
+		listKeys(w, stolen)
+		decide(w, charter.Resume)
+		wantAllPaid(t, w)
+	})
 }
 
 func TestATightBacklogFollowsALowerLimitOnTheFeeRate(t *testing.T) {
-	w := claimAll(t, 100, 35_500)
-	setPolicy(w, func(p *charter.Policy) { p.MaxFeeRate = 99 })
-	w.Step()
-	if s := w.Summary(); s.FeeRate != 99 || s.Owed == 0 {
-		t.Errorf("the rate is %d, while %d is owed", s.FeeRate, s.Owed)
-	}
-	wantAllPaid(t, w)
+	whereRequestsWait(t, func(t *testing.T, found founder) {
+		w := claimAll(t, found, 100, 35_500)
+		setPolicy(w, func(p *charter.Policy) { p.MaxFeeRate = 99 })
+		w.Step()
+		if s := w.Summary(); s.FeeRate != 99 || s.Owed == 0 {
+			t.Errorf("the rate is %d, while %d is owed", s.FeeRate, s.Owed)
+		}
+		wantAllPaid(t, w)
+	})
 }
 
 // The bound on what a backlog can cost may rise as it is paid, which is no sign of a lowered limit.

@@ -28,10 +28,18 @@ func newWorld(edits ...func(*charter.Charter)) *treasurytest.World {
 // latestPlan spares a group the switch from plan 5 in its second epoch.
 func latestPlan(c *charter.Charter) { c.PlanVersion = treasury.Version }
 
-// waitingWorld runs plan 6, under which a request waits for the ledger to have its coins. Under later plans one does so
-// only on Bitcoin, or if it needs many.
-func waitingWorld(kv store.KV, opening iter.Seq[bitcoin.Amount]) *treasurytest.World {
-	return treasurytest.Speaking(6).New(kv, opening)
+// A founder makes a group that has some coins.
+type founder func(kv store.KV, coins iter.Seq[bitcoin.Amount]) *treasurytest.World
+
+// whereRequestsWait runs a test in each kind of group whose requests wait for the ledger to have their coins. On the
+// simulated ledger, under plans after 6, a request does so only if it needs many.
+func whereRequestsWait(t *testing.T, test func(*testing.T, founder)) {
+	t.Run("under plan 6", func(t *testing.T) {
+		test(t, func(kv store.KV, coins iter.Seq[bitcoin.Amount]) *treasurytest.World {
+			return treasurytest.Speaking(6).New(kv, coins)
+		})
+	})
+	t.Run("on Bitcoin", func(t *testing.T) { test(t, treasurytest.OnBitcoin) })
 }
 
 // ask runs an epoch with one withdrawal.

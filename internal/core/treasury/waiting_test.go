@@ -15,23 +15,25 @@ import (
 )
 
 func TestPastTheMostThatMayWaitAnIDIsLeftOpen(t *testing.T) {
-	w := waitingWorld(memstore.New().State, treasurytest.Coins(1, 1e12))
-	for i := range treasury.MaxWaiting + 1 {
-		w.Withdraw(strconv.Itoa(i), 5000)
-	}
-	in := w.Next()
-	in[0].Answer = false
-	w.Run(in)
-	last := strconv.Itoa(treasury.MaxWaiting)
-	if a := ask(w, last, 5000); !undecided(a) || w.Requests() != treasury.MaxWaiting || !ask(w, "0", 5000).Retry {
-		t.Fatalf("with %d requests: %+v", w.Requests(), a)
-	}
-	for w.Waiting() == treasury.MaxWaiting {
-		w.Step()
-	}
-	if a := ask(w, last, 5000); code(a) != "" || a.Retry {
-		t.Errorf("once some are paid: %+v", a)
-	}
+	whereRequestsWait(t, func(t *testing.T, found founder) {
+		w := found(memstore.New().State, treasurytest.Coins(1, 1e12))
+		for i := range treasury.MaxWaiting + 1 {
+			w.Withdraw(strconv.Itoa(i), 5000)
+		}
+		in := w.Next()
+		in[0].Answer = false
+		w.Run(in)
+		last := strconv.Itoa(treasury.MaxWaiting)
+		if a := ask(w, last, 5000); !undecided(a) || w.Requests() != treasury.MaxWaiting || !ask(w, "0", 5000).Retry {
+			t.Fatalf("with %d requests: %+v", w.Requests(), a)
+		}
+		for w.Waiting() == treasury.MaxWaiting {
+			w.Step()
+		}
+		if a := ask(w, last, 5000); code(a) != "" || a.Retry {
+			t.Errorf("once some are paid: %+v", a)
+		}
+	})
 }
 
 // A deposit funds two held requests with little to spare, at any point of a backlog's fan-outs.

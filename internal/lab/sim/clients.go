@@ -47,7 +47,8 @@ type withdrawal struct {
 	bound     feeBound
 	leftOpen  string // the last reason given for not deciding it
 	signed    bool
-	paid      bool     // the ledger holds a payment
+	paid      bool // the ledger holds a payment
+	paidAt    time.Duration
 	late      bool     // it was made, or turned away, after the group closed
 	abandoned bool     // see [world.abandoned]
 	pauses    []uint64 // how many requests were on record, at each that may have held it: see [world.notePause]
@@ -225,10 +226,11 @@ func (w *world) submit(items []*version, nodes func(func(int) bool)) {
 	for i := range nodes {
 		n := w.nodes[i]
 		n.call(func(p *process, now time.Time) {
-			rules := p.rulesInForce()
+			rules, began := p.rulesInForce(), w.now
 			p.replica.Submit(now, b, func(answers []request.Answer, err error) {
 				if n.answers(err) {
 					p.checkLeftOpen(b, items, answers, rules)
+					p.checkShortOfVolume(items, answers, rules, began)
 					w.answered(n, items, answers, before)
 					w.await(p, items, answers)
 				}

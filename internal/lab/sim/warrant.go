@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"slices"
 	"strings"
+	"time"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 )
@@ -38,6 +40,38 @@ func (p *process) checkLeftOpen(b *request.Batch, items []*version, answers []re
 	}
 }
 
+// checkShortOfVolume checks that a request which was left open for volume, under rules that didn't change during its call, could
+// have passed the limit: with all that was unpaid, or paid in the two windows before the call, and their fees.
+func (p *process) checkShortOfVolume(items []*version, answers []request.Answer, before []*treasury.Rules, began time.Duration) {
+	w := p.w
+	for i, a := range answers {
+		v := items[i]
+		first, last := before[v.treasury], p.rulesOf(v.treasury)
+		if a.Err == nil || a.Err.Code != request.CodeShortOfVolume || first == nil || last == nil || first.Version != last.Version || last.Policy.VolumeLimit == 0 {
+			continue
+		}
+		since := began - 2*last.Policy.VolumeWindow
+		if w.mayTie() || w.stormy { // the group's time may have stood still
+			since = 0
+		}
+		w.count("money: shortage of volume checked")
+		if most := w.mostVolume(v.treasury, since); most <= last.Policy.VolumeLimit {
+			w.fail("volume: %v calls %s short, but at most %d of %d was wanted", p.node, v.id, most, last.Policy.VolumeLimit)
+		}
+	}
+}
+
+// mostVolume bounds what a treasury's requests can take of its limit, but for those that were paid before some time.
+func (w *world) mostVolume(treasury uint32, since time.Duration) (most bitcoin.Amount) {
+	fee := w.ledger.highestRate() * bitcoin.Amount(4*w.walletOf(0).InputVSize())
+	for _, r := range w.clients.requests {
+		if r.treasury == treasury && (!r.paid || r.paidAt >= since) && (r.status != request.Refused || r.refusal == request.CodeCancelled) {
+			most += slices.MaxFunc(r.versions, func(a, b *version) int { return cmp.Compare(a.amount, b.amount) }).amount + fee
+		}
+	}
+	return most
+}
+
 // Signs in the reasons for leaving a request open.
 const (
 	fundsTaken   = "its batch took the funds"
@@ -56,7 +90,7 @@ func (w *world) hasCause(item request.Withdrawal, why *request.Error) bool {
 	case strings.Contains(why.Message, fundsShort):
 		return w.group.Charter.OnBitcoin()
 	case strings.Contains(why.Message, volumeShort), strings.Contains(why.Message, feesTooLarge):
-		return true // [warrants] wants a limit
+		return true // see [process.checkShortOfVolume]
 	case strings.Contains(why.Message, fundsTaken), strings.Contains(why.Message, volumeTaken):
 		return slices.ContainsFunc(w.clients.batches, func(b *request.Batch) bool {
 			i := slices.IndexFunc(b.Items, func(it request.Withdrawal) bool { return it.ID == item.ID })

@@ -63,6 +63,18 @@ func New(kv store.KV, opening iter.Seq[bitcoin.Amount], edits ...func(*charter.C
 	return Speaking(treasury.Version).New(kv, opening, edits...)
 }
 
+// OnBitcoin is like [New] for a group on Bitcoin under the latest plan. Its coins are its first deposits.
+func OnBitcoin(kv store.KV, coins iter.Seq[bitcoin.Amount]) *World {
+	w := New(kv, Coins(0, 0), func(c *charter.Charter) {
+		c.PlanVersion, c.Chain = treasury.Version, charter.Chain{StartHash: [32]byte{1}, Confirmations: 6, ClusterCount: 25, ClusterVSize: 101_000}
+	})
+	for amount := range coins {
+		w.Deposit(amount)
+	}
+	w.Step()
+	return w
+}
+
 // Successor is like [New] for a group that begins with a handover file, which the edits must name.
 func Successor(kv store.KV, opening iter.Seq[bitcoin.Amount], handover io.Reader, edits ...func(*charter.Charter)) *World {
 	return Speaking(treasury.Version).Successor(kv, opening, handover, edits...)
