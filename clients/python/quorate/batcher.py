@@ -4,12 +4,17 @@ Treasuries share batches, since each batch costs every signer a signature check.
 or turns away a whole batch, and a queue is first come, first served. So a treasury that could hold
 up others gets a lane of its own, until it has nothing in progress. That is one with more than a
 batch in progress, or one that a signer says is over its share.
+
+After an outage, thousands of treasuries can each have a few calls waiting: too few for a lane, and
+together far too many to wait behind. So the shared lane keeps only as much as a few batches can
+take. The treasuries with the most in it move to the backlog's lane, one after another, and their
+further calls follow them. Signers tell the two lanes apart by the size of their batches.
 """
 
 import asyncio
 import itertools
 import time
-from collections import deque
+from collections import Counter, deque
 from functools import partial
 
 from .batch import Batch
@@ -29,6 +34,7 @@ _FLOOR = 128  # the least that a batch counts in its lane's window
 # The window of a treasury's own lane, in a client of several. One thread reads every answer, so all
 # of a flood's window can be in front of another treasury's call.
 _NARROW = 2000
+_MAX_FRESH = 255  # of a shared batch, in a client of several: signers take more for a backlog's
 
 # In seconds.
 _LEAST_GAP, _GAP_PER_RATE, _MOST_GAP = 0.001, 5e-6, 0.011  # 11 ms from 2,000 a second
@@ -47,6 +53,8 @@ class Batcher:
         self._inbox: deque[Call] = deque()  # the only thing that callers' threads change
         self._gathering = False  # a timer will look at the inbox
         self._shared = Lane()
+        self._backlog = Lane()
+        self._behind: set[int] = set()  # the treasuries whose calls go there
         self._own: dict[int, Lane] = {}  # by treasury
         self._treasuries: set[int] = set()  # the first two that had a call
         self._queued: dict[Call, Lane] = {}
@@ -81,7 +89,8 @@ class Batcher:
         arrivals, now = self._admit(), time.monotonic()
         self._rate = (self._rate * _RATE_MEMORY + arrivals) / (_RATE_MEMORY + now - self._paced)
         self._paced = now
-        for lane in [self._shared, *self._own.values()]:
+        self._thin()
+        for lane in [self._shared, *self._own.values(), self._backlog]:
             while items := self._take(lane, now):
                 lane.room -= max(len(items), _FLOOR)
                 self._group.tasks.start(self._deliver(lane, items))
@@ -118,7 +127,32 @@ class Batcher:
         treasury = call.treasury
         if treasury not in self._own and self._book.pending_in.get(treasury, 0) >= _MAX_ITEMS:
             self._own[treasury] = Lane()
-        return self._own.get(treasury, self._shared)
+        return self._own.get(treasury, self._backlog if treasury in self._behind else self._shared)
+
+    def _spans(self, lane: Lane) -> bool:
+        return lane is self._shared or lane is self._backlog
+
+    def _thin(self) -> None:
+        """Halves the shared queue once it is too long. Among equals, the newest calls stay."""
+        if not self._backlog.queue:
+            self._behind.clear()
+        queue = self._shared.queue
+        queued = sum(len(items) for _, items in queue.values()) if len(self._treasuries) > 1 else 0
+        if queued <= _MAX_ITEMS:
+            return
+        calls: dict[int, list[Call]] = {}
+        loads: Counter[int] = Counter()
+        for call, (_, items) in queue.items():
+            calls.setdefault(call.treasury, []).append(call)
+            loads[call.treasury] += len(items)
+        for treasury, load in loads.most_common():
+            if queued <= _MAX_ITEMS // 2:
+                break
+            queued -= load
+            self._behind.add(treasury)
+            for call in calls[treasury]:
+                self._backlog.queue[call] = queue.pop(call)
+                self._queued[call] = self._backlog
 
     def _enqueue(self, call: Call, since: float, items: list[Item]) -> None:
         lane = self._queued[call] = self._queued.get(call) or self._lane(call)
@@ -148,12 +182,14 @@ class Batcher:
         signers say what is wrong with it."""
         taken: list[Item] = []
         size = 0
-        barred = WINDOW - _NARROW if lane is not self._shared and len(self._treasuries) > 1 else 0
+        several = len(self._treasuries) > 1
+        barred = WINDOW - _NARROW if several and not self._spans(lane) else 0
+        most = _MAX_FRESH if several and lane is self._shared else _MAX_ITEMS
         while lane.queue:
             call, (_, items) = next(iter(lane.queue.items()))
             if call.wanted(now):
                 size += sum(len(item.text) + 1 for item in items)
-                fits = len(taken) + len(items) <= _MAX_ITEMS and size <= _MAX_BYTES
+                fits = len(taken) + len(items) <= most and size <= _MAX_BYTES
                 if lane.room <= barred or (taken and not (fits and call.plain)):
                     break
                 if self._too_late(lane, call, now, queued=True):
@@ -174,7 +210,7 @@ class Batcher:
         for call in calls:
             call.sent = True
         settle = partial(self._settle, self._follower.feed.run)
-        evict = self._evict if lane is self._shared else None
+        evict = self._evict if self._spans(lane) else None
         batch = Batch(self._group, self._judge, items, settle, lane.full_until, evict)
         try:
             await batch.deliver()

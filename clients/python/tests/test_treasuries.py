@@ -76,6 +76,30 @@ class TreasuriesTest(ClusterCase):
         with mock.patch.multiple("quorate.batcher", MAX_PENDING=10_000, _MAX_ITEMS=500):
             self.beside(30, asyncio.Event().wait)
 
+    def test_new_work_goes_ahead_of_a_backlog_in_many_treasuries(self) -> None:
+        client, call = self.client(), Transport.call
+        batches: list[list[int]] = []
+
+        async def fate(t: Transport, signer: Any, m: Message) -> Any:
+            treasuries = [w["treasury"] for w in json.loads(m.body or "{}").get("withdrawals", [])]
+            if any(n >= 100 for n in treasuries):
+                batches.append(treasuries)
+                await asyncio.Event().wait()
+            return await call(t, signer, m)
+
+        with mock.patch.object(Transport, "call", fate):
+            with process.current().busy:  # so that all are queued before any is sent
+                for i in range(255):  # more than a window, and too few in each treasury for a lane
+                    for n in range(100, 140):
+                        client.submit([Withdrawal(f"{i}", PAYEE, 5000, n)])
+                quiet = client.submit([Withdrawal("ahead", PAYEE, 5000, 2)], timeout=20)
+            self.assertEqual(quiet.result()[0].status, Status.CONFIRMED)
+            client.close()
+        bulk = [b for b in batches if len(b) > 255]
+        self.assertTrue(bulk)
+        for treasuries in bulk:
+            self.assertEqual(treasuries, sorted(treasuries))
+
     def test_a_treasury_that_is_over_its_share_leaves_the_shared_batch(self) -> None:
         error = {"code": "overloaded", "message": "", "final": False, "retry_after_ms": 5000}
         answer = {"error": error | {"field": "treasury", "treasury": 1}}
