@@ -2,6 +2,7 @@ package cosign
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -99,5 +100,30 @@ func TestAQuietTreasurysFanOutDoesNotWaitBehindOthers(t *testing.T) {
 	})
 	if out, _ := c.Advance(g.now, others+1, time.Millisecond); out.Sign[0].Items[0].Number != others {
 		t.Errorf("template %d is signed first", out.Sign[0].Items[0].Number)
+	}
+}
+
+// Rounds lengthen for a backlog of many treasuries. Beside a flood that would only slow the flood and the quiet treasuries.
+func TestAFloodIsNoBacklogOfManyTreasuries(t *testing.T) {
+	for treasuries, want := range map[uint64]bool{1: false, 2: false, 100: true} {
+		const quiet, all = 2 * fewQueues, 2000
+		g := newGroup(0)
+		g.owners = map[uint64]string{}
+		for n := range uint64(all) {
+			g.owners[n] = request.Qualify(uint32(n%treasuries), "bulk")
+			if n < quiet {
+				g.owners[n] = request.Qualify(uint32(1000+n), "quiet")
+			}
+		}
+		c := g.signers[0]
+		c.Behind = func(owner string) bool { return strings.HasSuffix(owner, "bulk") }
+		c.Plan(g.now, func(yield func(uint64, *bitcoin.Template) bool) {
+			for n := range uint64(all) {
+				yield(n, &bitcoin.Template{Inputs: make([]bitcoin.Coin, 1)})
+			}
+		})
+		if c.Clearing() != want {
+			t.Errorf("with %d busy treasuries, %d templates are among the backlogs, and clearing is %v", treasuries, c.UnsubmittedInBacklogs(), !want)
+		}
 	}
 }

@@ -79,7 +79,7 @@ func (m *meter) measure(now time.Time, planned treasury.Span) time.Duration {
 		rate: m.rate / m.cfg.cores() / groupGain(m.plan.Status()), quorumTime: m.order.QuorumTime(), backlog: m.backlog,
 		events: m.follower.Status().Events, shared: m.traffic.hurried(m.order.Latest(m.self)) || groupGain(m.plan.Status()) > 1, absent: m.roster.Absent(),
 		load:     m.timing.load,
-		clearing: m.cosigner.UnsubmittedInBacklogs() > m.cosigner.UnsubmittedInCommon(),
+		clearing: m.cosigner.Clearing(),
 	}.pace()
 	if m.stage == 0 && planned.To > planned.From {
 		m.sample, m.stage, m.stageAt = planned.From, 1, now
