@@ -1,12 +1,11 @@
 package bitcoin
 
 import (
-	"crypto/hmac"
 	"crypto/sha256"
 	"crypto/sha512"
+	"crypto/subtle"
 	"encoding/binary"
 	"fmt"
-	"hash"
 	"maps"
 	"slices"
 	"sync"
@@ -252,16 +251,10 @@ func (d *markerSource) markers(places []Place, inLanes bool) []PublicKey {
 		return nil
 	}
 	branches, tweaks := d.branchesOf(places), make([]fr.Element, 0, len(places))
-	var mac hash.Hash
-	var keyed *branch
 	for i, b := range branches {
-		if places[i].Child() == 0 {
-			continue
+		if places[i].Child() != 0 {
+			tweaks = append(tweaks, b.tweakOf(places[i].Child()))
 		}
-		if b != keyed {
-			mac, keyed = hmac.New(sha512.New, b.chainCode[:]), b
-		}
-		tweaks = append(tweaks, b.tweakOf(mac, places[i].Child()))
 	}
 	markers, derived := make([]PublicKey, len(places)), tweakRoot(tweaks, inLanes)
 	for i, b := range branches {
@@ -272,9 +265,8 @@ func (d *markerSource) markers(places []Place, inLanes bool) []PublicKey {
 	return markers
 }
 
-// tweakOf needs a MAC under the branch's chain code.
-func (b *branch) tweakOf(mac hash.Hash, index uint32) fr.Element {
-	tweak, _ := childOf(mac, &b.key, index)
+func (b *branch) tweakOf(index uint32) fr.Element {
+	tweak, _ := childOf(&b.chainCode, &b.key, index)
 	return *tweak.Add(&tweak, &b.tweak)
 }
 
@@ -305,15 +297,14 @@ func (d *markerSource) branchesOf(places []Place) []*branch {
 // fill derives new branches, all together.
 func (d *markerSource) fill(byTreasury map[uint32]*branch) {
 	branches, tweaks := make([]*branch, 0, len(byTreasury)), make([]fr.Element, 0, len(byTreasury))
-	mac := hmac.New(sha512.New, d.chainCode[:])
 	for treasury, b := range byTreasury {
-		b.tweak, b.chainCode = childOf(mac, &markerRoot, treasury)
+		b.tweak, b.chainCode = childOf(&d.chainCode, &markerRoot, treasury)
 		branches, tweaks = append(branches, b), append(tweaks, b.tweak)
 	}
 	for i, key := range tweakRoot(tweaks, VectorMarkers.Load()) {
 		b := branches[i]
 		b.key = key
-		tweaks[i] = b.tweakOf(hmac.New(sha512.New, b.chainCode[:]), 0)
+		tweaks[i] = b.tweakOf(0)
 	}
 	for i, home := range tweakRoot(tweaks, VectorMarkers.Load()) {
 		branches[i].home = home
@@ -321,10 +312,19 @@ func (d *markerSource) fill(byTreasury map[uint32]*branch) {
 }
 
 // childOf is a step of BIP 32 that isn't hardened. It doesn't skip a tweak beyond the curve's order, whose chance is 2^-127.
-func childOf(mac hash.Hash, parent *PublicKey, index uint32) (tweak fr.Element, chainCode [32]byte) {
-	var room [sha512.Size]byte
-	mac.Reset()
-	mac.Write(binary.BigEndian.AppendUint32(append(room[:0], parent[:]...), index))
-	sum := mac.Sum(room[:0])
+//
+// The HMAC is spelt out, since nearly every input has another key, and crypto/hmac takes twice as long over a new one.
+func childOf(parentCode *[32]byte, parent *PublicKey, index uint32) (tweak fr.Element, chainCode [32]byte) {
+	var room [sha512.BlockSize + sha512.Size]byte
+	keyed := func(pad byte) []byte {
+		block := room[:sha512.BlockSize]
+		for i := range block {
+			block[i] = pad
+		}
+		subtle.XORBytes(block, block, parentCode[:])
+		return block
+	}
+	inner := sha512.Sum512(binary.BigEndian.AppendUint32(append(keyed(0x36), parent[:]...), index))
+	sum := sha512.Sum512(append(keyed(0x5c), inner[:]...))
 	return *tweak.SetBytes(sum[:32]), [32]byte(sum[32:])
 }
