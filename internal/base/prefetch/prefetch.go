@@ -14,6 +14,11 @@ func Value[T any](p *T) {
 	}
 }
 
+// Between fetches a struct's fields, from one up to a later one.
+func Between[A, B any](from *A, to *B) {
+	lines(unsafe.Pointer(from), min(uintptr(unsafe.Pointer(to))-uintptr(unsafe.Pointer(from)), maxBytes)) //nolint:gosec // it is never read
+}
+
 // Slice fetches a slice's elements.
 func Slice[T any](s []T) {
 	if len(s) > 0 {

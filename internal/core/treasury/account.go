@@ -16,19 +16,12 @@ import (
 
 // An account is the state of one treasury: what its operators have decided, what it has, and what it owes.
 type account struct {
-	number     uint32
-	rules      rules.Book
-	rate       bitcoin.Amount // what templates pay for each vbyte
-	pool       pool.Pool
-	backlog    backlog
-	unassigned unassigned
-	totals     Totals
-	statement  paged.Queue[uint64] // see list.go
-	deposits   paged.Queue[uint64] // see deposits.go
-	booked     paged.Queue[uint64] // see statement.go
-	flying     flying
-	childFees  childFees      `state:"shared"`
-	leaving    bitcoin.Amount // the outflow of its templates in flight
+	number  uint32
+	rules   rules.Book
+	rate    bitcoin.Amount // what templates pay for each vbyte
+	totals  Totals
+	flying  flying
+	leaving bitcoin.Amount // the outflow of its templates in flight
 
 	woken  uint64 // the last epoch that woke it
 	dated  uint64 // the commit point that last dated some of its volume
@@ -47,6 +40,16 @@ type account struct {
 	books   *books     `state:"shared"`
 	roster  *roster    `state:"shared"`
 	wallets *wallets   `state:"shared"`
+
+	backlog backlog
+
+	// Each step of an epoch reads the fields above, and only some steps those below: see [account.warmCore].
+	pool       pool.Pool
+	statement  paged.Queue[uint64] // see list.go
+	deposits   paged.Queue[uint64] // see deposits.go
+	booked     paged.Queue[uint64] // see statement.go
+	unassigned unassigned
+	childFees  childFees `state:"shared"`
 }
 
 // Every treasury's number is one that a pool can have.
@@ -106,6 +109,14 @@ func (a *account) deposit(c bitcoin.Coin, from ledger.Origin) {
 	a.noteDeposit(&c, from)
 	a.totals.Deposits++
 	a.totals.Deposited += c.Amount
+}
+
+func (a *account) stow() {
+	if a.agreed.has(longLists) {
+		a.pool.Stow(pool.LongList)
+	} else {
+		a.pool.Stow(pool.ShortList)
+	}
 }
 
 // commit follows a quorum's votes for a template.

@@ -16,12 +16,13 @@ const cachedAccounts, cachedAddresses = 1 << 14, 1 << 19
 
 // accounts is the cache of the treasuries' heads. What it holds changes nothing that an epoch derives.
 type accounts struct {
-	slots  []slot // by number, up to the highest that was ever loaded
-	cached int    // how many have a box
-	limit  int
-	trimAt int               // a trim costs a pass over the cache and the flights, so it waits for this size
-	roused [activeEpochs]int // by epoch, wrapping around: how many it woke that no other of these counts
-	woken  []Line            // see [Treasury.WokenLines]
+	slots    []slot // by number, up to the highest that was ever loaded
+	cached   int    // how many have a box
+	limit    int
+	trimAt   int               // a trim costs a pass over the cache and the flights, so it waits for this size
+	roused   [activeEpochs]int // by epoch, wrapping around: how many it woke that no other of these counts
+	warmings uint64            // see [Treasury.warm]
+	woken    []Line            // see [Treasury.WokenLines]
 	unsaved
 
 	lists       *rules.Lists
@@ -35,7 +36,8 @@ type accounts struct {
 // A slot is what the cache knows of an account without touching it, since that is seldom in the processor's cache.
 type slot struct {
 	box     *paged.Box[account] // or nil
-	used    uint64              // the last epoch that warmed it, or after which it was read
+	used    uint64              // the last epoch that woke it, or after which it was read
+	warmed  uint64              // [accounts.warmings] when it was last fetched whole
 	counted uint64              // the last epoch that counted it in roused
 	change  uint64              // the number of its last entry in [unsaved.changes], or 0 if it is saved
 }
@@ -107,7 +109,7 @@ func (t *Treasury) noteWoken() {
 	c, epoch := &t.accounts, t.group().epoch
 	c.roused[epoch%activeEpochs] = 0
 	c.woken = make([]Line, 0, len(t.awake))
-	for _, a := range t.awake {
+	for _, a := range t.eachAwake {
 		if s := &c.slots[a.number]; s.counted == 0 || s.counted+activeEpochs <= epoch {
 			c.roused[epoch%activeEpochs]++
 			s.counted = epoch

@@ -133,7 +133,7 @@ func (s *saga) disturb(t *testing.T, right, wrong []treasury.Input) {
 // what lies past the end of a list.
 var untracked = map[string]bool{
 	"kv": true, "charter": true, "scratch": true, "pass": true, "awake": true, "trial": true, "foreseen": true,
-	"slots": true, "filters": true, "budget": true, "fetched": true, "back": true, "cache": true, "flightList": true,
+	"slots": true, "warmings": true, "filters": true, "budget": true, "fetched": true, "back": true, "cache": true, "flightList": true,
 }
 
 // memoryOf hashes all that can be reached from v. It lets no new state escape a trial unnoticed.

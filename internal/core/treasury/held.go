@@ -87,6 +87,9 @@ func (b *backlog) reviewing() bool {
 
 // reviewHeld releases the held requests that can now be paid, ahead of the epoch's new ones. None holds up another.
 func (a *account) reviewHeld(coinsChanged bool, budget uint64) {
+	if a.backlog.held == 0 {
+		return
+	}
 	for _, why := range [...]reason{forFees, forFloor} {
 		if coinsChanged && a.backlog.line(why).unseen == 0 {
 			a.reviewAll(why)

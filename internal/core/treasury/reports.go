@@ -6,6 +6,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/receipt"
@@ -184,24 +185,39 @@ func (t *Treasury) applyEntry(entry *Report, out *Outcome) (events int) {
 			out.Confirmed = AddToSpans(out.Confirmed, n)
 		}
 	}
-	var a *account
-	warmed, cold := 0, entry.Runs
+	some := make([]arriving, 0, warmGroup)
 	for run, c := range entry.AllDeposits() {
-		if warmed == 0 {
-			warmed, cold = t.warmRuns(cold)
+		some = append(some, arriving{run, c})
+		if len(some) == cap(some) {
+			t.deposit(some)
+			some = some[:0]
 		}
-		warmed--
-		if a == nil || a.number != run.Treasury {
-			a = t.wake(run.Treasury)
-		}
-		a.deposit(c, run.From)
-		a.noteArrival(c.Amount, run)
 	}
+	t.deposit(some)
 	if t.charter.OnBitcoin() {
 		applied.Summary = entry.summary()
 	}
 	out.Entries = append(out.Entries, applied)
 	return events + entry.Deposits.Len()
+}
+
+// arriving is a deposit on its way to its account.
+type arriving struct {
+	run  DepositRun
+	coin bitcoin.Coin
+}
+
+func (t *Treasury) deposit(some []arriving) {
+	t.warmReceivers(some)
+	var a *account
+	for i := range some {
+		d := &some[i]
+		if a == nil || a.number != d.run.Treasury {
+			a = t.wake(d.run.Treasury)
+		}
+		a.deposit(d.coin, d.run.From)
+		a.noteArrival(d.coin.Amount, d.run)
+	}
 }
 
 func (r *Report) summary() ledger.Summary {
@@ -239,7 +255,7 @@ func (t *Treasury) noteSubmitted(author int, spans []Span) {
 // followVotes makes known that templates are committed, and acts on the reports that were waiting for that.
 func (t *Treasury) followVotes(s Span) {
 	for p, members := range t.group().flights.pagesOf(s) {
-		t.warmOwners(p, members)
+		t.warmCores(p, members)
 		for ; members != 0; members &= members - 1 {
 			f := &p.flights[bits.TrailingZeros64(members)]
 			t.wake(f.Treasury).commit(f)

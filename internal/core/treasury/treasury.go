@@ -158,7 +158,7 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 	if t.group().wallets.latest > 0 {
 		t.group().findStalled()
 	}
-	for _, a := range t.awake {
+	for _, a := range t.eachAwake {
 		t.prepare(a, len(out.Entries) > 0)
 	}
 	var bumps []bump

@@ -8,11 +8,16 @@ import "slices"
 
 const quietEpochs = 64
 
+// saveEvery is after how many epochs the quiet accounts are saved. That hashes all pages that have changed, and those of
+// a busy treasury change in every epoch.
+const saveEvery = 16
+
 // unsaved has the accounts that differ from their stored heads, and so must stay in memory.
 type unsaved struct {
 	changes []change // oldest first; all but an account's last are stale
 	noted   uint64   // how many there have ever been
 	count   int      // of the accounts
+	savedAt uint64   // the epoch of the last look for quiet ones
 	scratch []byte
 }
 
@@ -52,6 +57,10 @@ func (c *accounts) takeUnsaved(due func(epoch uint64) bool) (numbers []uint32) {
 // and the flush.
 func (t *Treasury) saveQuiet() {
 	c, now := &t.accounts, t.group().epoch
+	if now < c.savedAt+saveEvery && c.count <= c.limit/2 {
+		return
+	}
+	c.savedAt = now
 	quiet := c.takeUnsaved(func(epoch uint64) bool {
 		return epoch+quietEpochs <= now || epoch+activeEpochs <= now && c.count > c.limit/2
 	})

@@ -23,6 +23,9 @@ const TrailVersion = 7
 // RejectVersion is the first plan that takes rejections.
 const RejectVersion = 7
 
+// RareCheckpointsVersion is the first plan under which thousands of treasuries make checkpoints up to 16 times rarer, and not 4.
+const RareCheckpointsVersion = 7
+
 // A rule is one thing that a plan does otherwise than the plan before it. Its value is the first plan that has it.
 type rule int
 
@@ -83,6 +86,9 @@ const (
 
 	// childrenNamed: the books say which transaction each child speeds up.
 	childrenNamed rule = 7
+
+	// longLists: a pool lists four times as many changes before it stores its whole inventory again.
+	longLists rule = 7
 
 	// endsEras: the operators' vote can end the era.
 	endsEras rule = 7

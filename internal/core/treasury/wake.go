@@ -32,9 +32,7 @@ const leastShare = 16
 // wake returns an account for the present epoch to change.
 func (t *Treasury) wake(n uint32) *account {
 	box := t.boxOf(n)
-	if t.accounts.slots[n].used != t.group().epoch {
-		t.warm([]uint32{n})
-	}
+	t.accounts.slots[n].used = t.group().epoch
 	a := box.Get()
 	if a.woken != a.agreed.epoch {
 		t.group().roster.sums.add(a, -1)
@@ -90,7 +88,7 @@ func (t *Treasury) prepare(a *account, coinsChanged bool) *account {
 	if !a.ready {
 		a.ready = true
 		a.pool.Restore(a.wallets.signable, planBudget/uint64(len(t.awake))+leastShare)
-		a.pool.Stow()
+		a.stow()
 		a.advanceRules()
 		a.setRate()
 		a.checkOutlimited()
@@ -104,13 +102,11 @@ func (t *Treasury) prepare(a *account, coinsChanged bool) *account {
 // planAll shares the epoch's budget evenly. Those with the least to do go first, and leave the rest of their share
 // to the others. Their templates then have the lowest numbers too.
 func (t *Treasury) planAll() {
-	slices.SortStableFunc(t.awake, func(a, b *account) int { return cmp.Compare(a.backlog.waiting, b.backlog.waiting) })
+	t.sortAwake()
 	left := planBudget
 	t.pass.beginEpoch(&t.group().flights)
-	for i, a := range t.awake {
-		if i+1 < len(t.awake) {
-			t.awake[i+1].warmToPlan()
-		}
+	for i, a := range t.eachAwake {
+		t.warmPayers(i)
 		share := max(left/(len(t.awake)-i), leastShare)
 		t.pass.begin(share, a.flights.next)
 		a.plan(&t.pass)
@@ -118,10 +114,31 @@ func (t *Treasury) planAll() {
 	}
 }
 
+// sortAwake is a stable sort by the number of waiting requests. Most accounts have none, and each is read only once.
+func (t *Treasury) sortAwake() {
+	type payer struct {
+		waiting uint64
+		*account
+	}
+	var payers []payer
+	sorted := t.awake[:0]
+	for _, a := range t.awake {
+		if a.backlog.waiting == 0 {
+			sorted = append(sorted, a)
+		} else {
+			payers = append(payers, payer{a.backlog.waiting, a})
+		}
+	}
+	slices.SortStableFunc(payers, func(a, b payer) int { return cmp.Compare(a.waiting, b.waiting) })
+	for i, p := range payers {
+		t.awake[len(sorted)+i] = p.account
+	}
+}
+
 // rest ends the epoch for the woken accounts, and lists those that need another.
 func (t *Treasury) rest() {
 	r := &t.group().roster
-	for _, a := range t.awake {
+	for _, a := range t.eachAwake {
 		if a.agreed.since(6) {
 			a.review(0) // the epoch's cancels and payments may have made room, which then keeps it busy
 		}

@@ -81,6 +81,15 @@ func Writable[T any](s *Store, shared []T) []T {
 	return shared
 }
 
+// Recycle returns an empty slice with the memory of a shared one, which that gives up. It returns nil in a trial, which
+// may bring the old one back, or if that has room for more than so many items.
+func Recycle[T any](s *Store, shared []T, most int) []T {
+	if s.trying || cap(shared) > most {
+		return nil
+	}
+	return shared[:0]
+}
+
 // A Table holds parts of the state by number, each in its own [Box]. A trial pays only for those that it reaches.
 type Table[T any] struct {
 	store *Store

@@ -57,7 +57,7 @@ func (l *List[T]) noteToggle(i int, item T, present bool) {
 	})
 }
 
-// Replace gives the list other items, which must share no memory with the present ones.
+// Replace gives the list other items, which in a trial must share no memory with the present ones.
 func (l *List[T]) Replace(items []T) {
 	if l.store.trying {
 		keep(l.store, &l.items)

@@ -51,7 +51,7 @@ func (p *Pool) Vet(oldest int, pick func() []bitcoin.Coin, unspend func(Ref)) (c
 			p.Deposit(c)
 		}
 	}
-	p.Stow()
+	p.Stow(LongList)
 	return nil, setAside
 }
 

@@ -13,8 +13,12 @@ import (
 // stored in a page that seldom changes, the inventory, and [Pool.Save] appends only a list of the changes since.
 // [Pool.Stow] takes the next inventory, so what is stored doesn't depend on when it was saved.
 
-// maxChanges is how many bytes of changes call for that.
-const maxChanges = 512
+// These are how many bytes of changes call for that. A longer list means fewer inventories of a busy pool, and a
+// larger head for a quiet one.
+const (
+	ShortList = 512
+	LongList  = 2048
+)
 
 // The first byte of a change.
 const (
@@ -71,7 +75,7 @@ func (p *Pool) replay(r *codec.Reader) {
 
 func (p *Pool) takeInventory() {
 	p.store.Write(p.inventoryKey(), p.appendInventory)
-	p.changes, p.inventoried, p.unlisted = nil, true, false
+	p.changes, p.inventoried, p.unlisted = paged.Recycle(p.store, p.changes, 2*LongList), true, false
 }
 
 // appendInventory stores a shelf's number as the step from the last, and its value as what is above the least possible.

@@ -61,11 +61,11 @@ func (p *Pool) confirmedValues(i int) iter.Seq[bitcoin.Amount] {
 			}
 		}
 		for number > 0 {
-			tray, _ := p.readTrayAt(nil, number, i)
-			for _, s := range slices.Backward(tray) {
-				if shelfOf(s.Amount) != i {
-					continue
-				}
+			var coins []stowed
+			for c := range p.onTray(number, i) {
+				coins = append(coins, c.stowed)
+			}
+			for _, s := range slices.Backward(coins) {
 				if number -= s.back; !yield(s.Amount) {
 					return
 				}

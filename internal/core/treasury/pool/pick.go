@@ -173,8 +173,7 @@ func (p *Pool) next(i int) bitcoin.Coin {
 	case p.inTill.has(i):
 		return p.till.Peek()[p.findInTill(i, 0)]
 	}
-	tray, place := p.readTray(make([]stowed, 0, trayCoins), i)
-	return tray[place].Coin
+	return p.newestOnTray(i).Coin
 }
 
 // pop removes a shelf's next confirmed coin, or else its oldest submitted one, or else its oldest planned one.

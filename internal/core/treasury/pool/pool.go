@@ -102,8 +102,10 @@ func New(s *paged.Store, space byte, number uint32, outputs Outputs) *Pool {
 func (p *Pool) Warm() {
 	prefetch.Value(p.till)
 	prefetch.Value(p.unconfirmed.items)
-	prefetch.Slice(p.changes)
 }
+
+// WarmChanges fetches what a save reads.
+func (p *Pool) WarmChanges() { prefetch.Slice(p.changes) }
 
 // WarmEnds follows [Pool.Warm], and fetches where the next coin goes.
 func (p *Pool) WarmEnds() {
@@ -116,6 +118,20 @@ func (p *Pool) WarmEnds() {
 func (p *Pool) WarmCoins() {
 	prefetch.Slice(p.till.Peek())
 	prefetch.Slice(p.shelves.items.Peek())
+	p.WarmEnds()
+}
+
+// WarmShelf follows [Pool.Warm], and fetches the shelf for a new coin.
+func (p *Pool) WarmShelf(value bitcoin.Amount) {
+	if i := shelfOf(value); p.shelves.set.has(i) {
+		prefetch.Value(p.shelves.peek(i))
+	}
+}
+
+// WarmSums fetches what is read of a pool that nothing is added to or taken from. It reads nothing itself.
+func (p *Pool) WarmSums() {
+	prefetch.Between(&p.total, &p.queues)
+	prefetch.Between(&p.changes, &p.spends)
 }
 
 // SetPrice sets the price for picks and for [Pool.Worth].

@@ -43,7 +43,7 @@ func comparePicks(t *testing.T, number uint32) {
 				coins = append(coins, c.Amount)
 			}
 		}
-		p.Stow()
+		p.Stow(LongList)
 		slices.Sort(coins)
 		need := 1 + bitcoin.Amount(rng.Int64N(1<<(8+rng.IntN(14))))
 		fewest, rest, worth := 0, need, bitcoin.Amount(0)
@@ -94,7 +94,7 @@ func TestTraysGiveEachCoinOnce(t *testing.T) {
 			for _, c := range added {
 				p.Deposit(c)
 			}
-			p.Stow()
+			p.Stow(LongList)
 			taken = p.Take(nil, min(need, p.Worth()), Confirmed, NoCeiling)
 		}
 		image := func() []byte { return box.Get().appendInventory(box.Get().Save(nil)) }
@@ -149,7 +149,7 @@ func TestDepositsReadNoPage(t *testing.T) {
 		paged.Decode(paged.Key{}, saved, p.Load)
 		kv.reads = 0
 		p.Deposit(bitcoin.Coin{Amount: next()})
-		p.Stow()
+		p.Stow(LongList)
 		saved = p.Save(nil)
 		if err := s.Flush(new(store.Batch)); err != nil || kv.reads > 0 {
 			t.Fatalf("%d pages were read: %v", kv.reads, err)

@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"iter"
 	"slices"
 
 	"quorate/internal/base/bitcoin"
@@ -18,8 +19,9 @@ import (
 //   - Taking a coin from a tray rewrites it, or deletes it if that was the last.
 
 const (
-	keptCoins = 32 // the least that stowing leaves in the till
-	trayCoins = 64 // on a new tray
+	keptCoins = 32                          // the least that stowing leaves in the till
+	trayCoins = 64                          // on a new tray
+	tillRoom  = 2 * (keptCoins + trayCoins) // the most that a till keeps once it was emptied
 	// nearShelves is how far above the closest fit a pick goes to save reading a tray: to twice the value.
 	nearShelves = 1 << stepBits
 )
@@ -52,10 +54,10 @@ func (p *Pool) trayKey(tray uint64) paged.Key {
 	return paged.Key{Space: p.space, Part: partLaterTrays, Page: uint64(p.number)<<trayBits + tray - 1}
 }
 
-// Stow puts away what has come in, once that is enough. Call it after adding coins, before a pick or a save.
+// Stow puts away what has come in, once the changes pass [ShortList] or [LongList]. Call it after adding coins, before a pick or a save.
 // The more coins it finds, the fewer shelves share a tray.
-func (p *Pool) Stow() {
-	if len(p.changes) > maxChanges {
+func (p *Pool) Stow(list int) {
+	if len(p.changes) > list {
 		p.emptyTill()
 		p.takeInventory()
 	}
@@ -82,7 +84,7 @@ func (p *Pool) emptyTill() {
 		}
 		p.writeTray(p.trays, tray)
 	}
-	p.fillTill(slices.Clone(kept))
+	p.fillTill(append(paged.Recycle(p.store, till, tillRoom), kept...))
 }
 
 func (p *Pool) fillTill(coins []bitcoin.Coin) {
@@ -107,7 +109,7 @@ func (p *Pool) findInTill(i, from int) int {
 func (p *Pool) addToTill(c bitcoin.Coin) {
 	p.till.Insert(len(p.till.Peek()), c)
 	p.inTill.put(shelfOf(c.Amount), true)
-	if p.unlisted = len(p.changes) > maxChanges; !p.unlisted {
+	if p.unlisted = len(p.changes) > LongList; !p.unlisted {
 		p.changes = c.AppendAfter(append(p.changes, added), nil)
 	}
 }
@@ -122,11 +124,14 @@ func (p *Pool) takeFromTill(i int) bitcoin.Coin {
 }
 
 func (p *Pool) takeFromTray(i int) bitcoin.Coin {
-	tray, place := p.readTray(make([]stowed, 0, trayCoins), i)
-	taken := tray[place]
-	p.writeTray(p.shelves.peek(i).tray, slices.Delete(tray, place, place+1))
-	p.leaveTray(taken.Amount, taken.back)
-	return taken.Coin
+	at := p.newestOnTray(i)
+	if rest := at.without(); len(rest) > 0 {
+		p.store.Set(at.key, rest)
+	} else {
+		p.store.Delete(at.key)
+	}
+	p.leaveTray(at.Amount, at.back)
+	return at.Coin
 }
 
 func (p *Pool) leaveTray(amount bitcoin.Amount, back uint64) {
@@ -134,40 +139,81 @@ func (p *Pool) leaveTray(amount bitcoin.Amount, back uint64) {
 	p.changes = codec.AppendUvarint(codec.AppendUvarint(append(p.changes, takenFromTray), uint64(amount)), back)
 }
 
-// readTray appends to dst the tray that has a shelf's newest stowed coin, and returns that coin's place.
-func (p *Pool) readTray(dst []stowed, i int) (tray []stowed, place int) {
-	return p.readTrayAt(dst, p.shelves.peek(i).tray, i)
+// A trayCursor is at one coin of a tray. Those lie by ascending shelf, and then oldest first.
+type trayCursor struct {
+	stowed
+	previous bitcoin.Coin // unless it is the first
+	from, to int          // its place in the page
+
+	number uint64
+	key    paged.Key
+	page   []byte
 }
 
-// readTrayAt is [Pool.readTray] for any tray that has a coin of the shelf.
-func (p *Pool) readTrayAt(dst []stowed, number uint64, i int) (tray []stowed, place int) {
-	key, place := p.trayKey(number), -1
-	var s stowed
-	for page := p.store.Get(key); len(page) > 0; dst = append(dst, s) {
-		size, _ := s.ReadNext(page, len(dst) == 0)
-		back, rest := codec.Uvarint(page[size:])
-		if size == 0 || rest <= 0 || back > number {
-			paged.Corrupt("page %v: coin %d is malformed", key, len(dst))
+// next moves on to the following coin, if there is one.
+func (c *trayCursor) next() bool {
+	if c.to == len(c.page) {
+		return false
+	}
+	c.previous, c.from = c.Coin, c.to
+	size, _ := c.ReadNext(c.page[c.from:], c.from == 0)
+	back, rest := codec.Uvarint(c.page[c.from+size:])
+	if size == 0 || rest <= 0 || back > c.number {
+		paged.Corrupt("page %v: the coin at byte %d is malformed", c.key, c.from)
+	}
+	c.back, c.to = back, c.from+size+rest
+	return true
+}
+
+// without returns a new page that lacks the coin. Only the following one is written anew, since it may have shared a txid.
+func (c *trayCursor) without() []byte {
+	var previous *bitcoin.Coin
+	if c.from > 0 {
+		previous = &c.previous
+	}
+	page, following := append(make([]byte, 0, len(c.page)), c.page[:c.from]...), *c
+	if following.next() {
+		page = following.append(page, previous)
+	}
+	return append(page, c.page[following.to:]...)
+}
+
+func (s *stowed) append(dst []byte, previous *bitcoin.Coin) []byte {
+	return codec.AppendUvarint(s.AppendAfter(dst, previous), s.back)
+}
+
+// onTray yields a cursor at each of a shelf's coins on a tray, which must have one.
+func (p *Pool) onTray(number uint64, i int) iter.Seq[*trayCursor] {
+	return func(yield func(*trayCursor) bool) {
+		c, found := trayCursor{number: number, key: p.trayKey(number)}, false
+		for c.page = p.store.Get(c.key); c.next() && shelfOf(c.Amount) <= i; {
+			if shelfOf(c.Amount) < i {
+				continue
+			}
+			found = true
+			if !yield(&c) {
+				return
+			}
 		}
-		if s.back, page = back, page[size+rest:]; shelfOf(s.Amount) == i {
-			place = len(dst)
+		if !found {
+			paged.Corrupt("page %v has no coin of shelf %d", c.key, i)
 		}
 	}
-	if place < 0 {
-		paged.Corrupt("page %v has no coin of shelf %d", key, i)
+}
+
+// newestOnTray returns a cursor at a shelf's newest stowed coin.
+func (p *Pool) newestOnTray(i int) (newest trayCursor) {
+	for c := range p.onTray(p.shelves.peek(i).tray, i) {
+		newest = *c
 	}
-	return dst, place
+	return newest
 }
 
 func (p *Pool) writeTray(number uint64, tray []stowed) {
-	if len(tray) == 0 {
-		p.store.Delete(p.trayKey(number))
-		return
-	}
 	p.store.Write(p.trayKey(number), func(dst []byte) []byte {
 		var previous *bitcoin.Coin
 		for i := range tray {
-			dst, previous = codec.AppendUvarint(tray[i].AppendAfter(dst, previous), tray[i].back), &tray[i].Coin
+			dst, previous = tray[i].append(dst, previous), &tray[i].Coin
 		}
 		return dst
 	})
