@@ -72,7 +72,10 @@ func (s *State) Standing() *Standing { return s.standing }
 func (s *State) Forecasts() *Forecasts { return s.forecasts }
 
 // SetPace is [order.Orderer.SetPace].
-func (s *State) SetPace(pace time.Duration) { s.order.SetPace(pace) }
+func (s *State) SetPace(pace time.Duration) {
+	s.storage.pace = pace
+	s.order.SetPace(pace)
+}
 
 // SetBacklog is [order.Orderer.SetBacklog].
 func (s *State) SetBacklog(d time.Duration) {

@@ -79,6 +79,7 @@ func (m *meter) measure(now time.Time, planned treasury.Span) time.Duration {
 		rate: m.rate / m.cfg.cores() / groupGain(m.plan.Status()), quorumTime: m.order.QuorumTime(), backlog: m.backlog,
 		events: m.follower.Status().Events, shared: m.traffic.hurried(m.order.Latest(m.self)) || groupGain(m.plan.Status()) > 1, absent: m.roster.Absent(),
 		load:     m.timing.load,
+		common:   m.backlog * time.Duration(m.cosigner.UnsubmittedInCommon()) / time.Duration(max(m.cosigner.Unsubmitted(), 1)),
 		clearing: m.cosigner.Clearing(),
 	}.pace()
 	if m.stage == 0 && planned.To > planned.From {

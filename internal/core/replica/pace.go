@@ -13,13 +13,14 @@ import (
 // A round costs about the same whatever it carries. So rounds lengthen, and leave the CPU to signing, as
 // the load rises, as signing falls behind, and where messages are dear. They shorten where CPU is spare.
 const (
-	minPace     = 4 * time.Millisecond // without a speedup
-	maxPace     = 50 * time.Millisecond
-	busyPace    = 30 * time.Millisecond  // the most without a backlog: in longer rounds, the limit on unsubmitted requests would cap the rate
-	sharedPace  = 10 * time.Millisecond  // the most while one requester's load could slow another's rounds
-	backlogPace = 22 * time.Millisecond  // while a backlog of many treasuries fills the cores: see journal/new-work-ahead-of-a-backlog.md
-	pacePerRate = 1250 * time.Nanosecond // for each request a second and core
-	dearPace    = 7 * time.Millisecond   // a round that takes longer is slow because of distance, not work
+	minPace      = 4 * time.Millisecond // without a speedup
+	maxPace      = 50 * time.Millisecond
+	busyPace     = 30 * time.Millisecond  // the most without a backlog: in longer rounds, the limit on unsubmitted requests would cap the rate
+	sharedPace   = 10 * time.Millisecond  // the most while one requester's load could slow another's rounds
+	backlogPace  = 22 * time.Millisecond  // while a backlog of many treasuries fills the cores: see journal/new-work-ahead-of-a-backlog.md
+	overloadPace = 40 * time.Millisecond  // the most while new work itself waits for the cores: see journal/overloaded-rounds.md
+	pacePerRate  = 1250 * time.Nanosecond // for each request a second and core
+	dearPace     = 7 * time.Millisecond   // a round that takes longer is slow because of distance, not work
 	// feedBacklog is how many unapplied ledger events call for short rounds whatever the load. A
 	// round carries only follow.BlockEvents of them, and every confirmation waits behind the rest.
 	feedBacklog = 8 * follow.BlockEvents
@@ -72,6 +73,7 @@ type workload struct {
 	rate       int           // requests a second, for each core
 	quorumTime time.Duration // from the signer's own block to its round's quorum
 	backlog    time.Duration // of signing
+	common     time.Duration // the part of that which is quiet owners' new work
 	events     int           // of the ledger, read and not yet applied
 	shared     bool          // by several requesters or many callers, or transactions are
 	clearing   bool          // a backlog of many treasuries, with less new work beside it
@@ -96,6 +98,10 @@ func (w workload) pace() time.Duration {
 	}
 	if w.shared && !w.clearing { // long rounds can't carry the deposits that pay for shared transactions
 		pace = min(pace, sharedPace)
+	}
+	// Short rounds are for the quiet owners' sake. Once those wait for the cores, cheap rounds serve them better.
+	if w.events <= feedBacklog {
+		pace = max(pace, min(w.common/8, overloadPace))
 	}
 	return max(min(pace, maxPace), w.load.CrowdedPace())
 }

@@ -1,0 +1,56 @@
+# Cheaper rounds, saves and accounts at full load
+
+**The problem.** Among 10,000 skewed treasuries at full load, the rate was 1.05 times release 0.6.0's, against an aim of 1.3.
+
+```sh
+quorate bench --answers=false --treasuries 10000 --skew 10000 --coin-skew 1e6 --total-coins 3000000 \
+  --addresses 1000000 --duration 10s --signer-cores 1 --rate 24000
+```
+
+## How it was measured
+
+The host was shared. One build paid 14,400 and 19,200 a second within five minutes, and a signature took from 18 to 29 µs. So a rate says little by itself, and two other measures were used:
+
+- **The cost in signatures** is a signer's whole time over its time in libsecp256k1, by `perf` on all seven. It still moves by 7%, since a busy host slows arithmetic more than it slows waits for memory.
+- **A mixed group** runs one build at four signers and another at three, by a script as `--program`. All apply the same epochs in the same seconds. That shows a change of 3%, but only one that leaves the plan's results alone.
+
+## Where a core went
+
+The cores were 99% busy. A request took 1.03 to 1.08 signatures at each of five signers. The load brings 55,000 deposits a second whatever is paid, and signing had 25% of a core beside those, and 39% once they had ended.
+
+| part, before the changes below | % of a signer, over a whole run |
+|---|---|
+| libsecp256k1 and nonces | 32.6 |
+| markers and signature hashes | 6.1 |
+| the plan | 23.9 |
+| saves, checkpoints and the store | 8.5 |
+| Ed25519, links, the log and the loop | 14.7 |
+| cosigner, follower and API | 8.2 |
+| garbage and the scheduler | 6.1 |
+
+No function of the plan had over 1.3%.
+
+## Each change by itself
+
+| change | gain |
+|---|---|
+| **Rounds lengthen, up to 40 ms, while quiet owners' new work waits for the cores.** They stayed at 10 ms for those owners' sake, who were waiting a second anyway. The pace is an eighth of that wait. A flood has a queue of its own, so it can't cause this. | 7% less cost, with rounds fixed at 25 ms, in one pair |
+| **Checkpoints come after up to 16 MiB of payloads, and not 4** (plan 7). Each stores nearly every account. A restart replays up to four seconds of full load, in place of one. | 2%, in one pair |
+| **Each step of an epoch fetches its accounts a few turns ahead.** A long epoch wakes over a thousand, which don't fit in the second cache, and the first fetch was wasted by the time of the fourth step. Votes fetch only the half of an account that they read, and deposits fetch their shelves. | 12% of the plan, in a mixed group |
+| **A pool lists 2 KiB of changes, and not 512 bytes, before it stores its inventory** (plan 7). At 2,000 a second the larger heads cost about what the inventories save (computed). | Stowing fell from 1.6% of a signer to 0.7% |
+| Quiet accounts are saved every 16 epochs, and early flushes follow long rounds. Each had hashed the busy treasuries' pages again. | Saves fell from 4.2% to 3.3% |
+| A coin is cut out of its tray's bytes, and the tray is read only up to its shelf. Tills and lists of changes keep their memory. | About 1%, by the profile |
+| The HMAC of a marker takes four blocks and no allocation. | 0.4%, by the profile |
+
+Beside `--flood 20000`, in one pair, the quietest treasuries' p99 was 120 ms with all of this and 117 without, at 16,900 and 16,200 a second. At 2,000 a second it was 25 and 28 ms, on the same CPU.
+
+## What was tried, and left
+
+| try | result |
+|---|---|
+| Profile-guided optimisation | In a mixed group the plan took 6% less, and all but signing 2% less. The build took 290 s of CPU. |
+| Picks take a coin of the till up to 16 times the closest fit, and not twice | About 1%. It ties up larger coins. |
+| Nonces from the lanes by default | Not built. It would save 2.5% (computed), and put [our own derivation](own-nonces.md) at every operator. |
+| Skip the steps of an epoch for accounts with nothing but a deposit | Not built. It would save about 2.5% (computed), and only without a volume limit. Each new rule would have to remember the shortcut, or signers with different caches would derive different templates. |
+
+**Wrong guesses.** We expected longer rounds to make the plan cheaper, since a busy account is woken less often. It got dearer, by about a tenth, until the steps fetched ahead. We also took a start with 10,000 a second for a warm-up. It was the deposits.
