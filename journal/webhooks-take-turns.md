@@ -19,3 +19,10 @@ A turn takes 32 events from each queue, in the group's order. So nothing is reor
 At first any treasury could be passed over once memory was full. In a replay of a long history, all 10,000 would have been, and each refill reads all the group's events again. Now at most eight are, and past that the first stream waits. The back end is then too slow for everyone, and no order helps.
 
 **Result.** Behind 24,000 events of one treasury, another's event was the 24,001st to be posted. It is now in the first two batches (`TestAFloodHoldsUpNoOtherTreasurysWebhook`). A seeded test interleaves the streams, rejections and restarts, and checks that no cursor passes an event that the back end lacks.
+
+Reading ahead cost no rate. `BenchmarkGateway`, with one treasury on a busy machine and the two builds in turn, delivered these thousands of events a second:
+
+| | before | after |
+|---|---|---|
+| one a post | 4.9, 4.4, 4.5 | 5.0, 5.5, 5.4 |
+| batches of 1,000 | 71, 48, 44 | 74, 94, 84 |
