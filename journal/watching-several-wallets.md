@@ -51,7 +51,8 @@ The design said: an output to any of the treasury's homes. But cards are public,
 ledger would call it change, and no pool would have the coin. A template's own change comes last, so the last output tells which wallet the plan knew, and only homes up to that are change. This also
 makes the rule the same for a command's index, which watches all wallets from the first block.
 
-On Bitcoin every payment has change. On the simulated ledger one may have none, and the case remains for a payment that is signed before the era ends and submitted after.
+On Bitcoin every payment has change. On the simulated ledger one may have none, and the ledger then can't tell such a payment from a merge. A lock time could have named the plan's wallet, but old plans used that field for tags.
+So the plan sees to it that none is in flight: the era waits for any, and its last epoch plans none. A requester could hold a change up by sending one after another, and a pause ends that.
 
 ## Commands
 

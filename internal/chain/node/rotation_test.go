@@ -13,7 +13,6 @@ import (
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/chain/protocol"
 	"quorate/internal/core/ledger"
-	"quorate/internal/lab/knownbug"
 )
 
 // rotating is a group with two later wallets, whose keys are all new.
@@ -203,17 +202,4 @@ func BenchmarkFeedInANewWallet(b *testing.B) {
 	b.ReportMetric(time.Since(began).Seconds()*1000, "ms-to-feed")
 	g.widen(b, r, 1, ranges...)
 	b.ReportMetric(time.Since(began).Seconds(), "s-to-watch")
-}
-
-// The plan knew only wallet 0, so it has not counted the coin, and needs a deposit.
-func TestAPaymentWithoutChangeToTheNextWalletsHomeComesBack(t *testing.T) {
-	t.Parallel()
-	knownbug.Expect(t, "no deposit came")
-	r, g := run(t, Config{}), newRotating(t)
-	g.mint(t, r, g.Script())
-	_, signed := g.spend(g.last.At(0), paying(g.in(1, 0, 0)), r.arrivals(t, g.Script())...)
-	g.widen(t, r, 1, g.begins(1))
-	r.expect(t, g.treasury, ledger.Accepted, signed)
-	r.settle(t, g.treasury)
-	require.Len(t, r.arrivals(t, g.Script()), 2, "no deposit came")
 }

@@ -88,7 +88,7 @@ func (t *Treasury) countReady(in []Input, out *Outcome) {
 		}
 	}
 	quorum := bits.OnesCount32(after.ready) >= t.charter.Quorum()
-	if quorum && (before.Replaces == nil || g.carriesOn(before.Replaces, after.ready)) {
+	if quorum && (before.Replaces == nil || g.carriesOn(before.Replaces, after.ready)) && !g.endsAtHomeIn(g.comingWallet(before.Replaces)) {
 		out.EndsEra, out.Replaces = true, before.Replaces
 		after = Closing{Amended: before.Amended}
 	}

@@ -34,12 +34,14 @@ type pass struct {
 	first         uint64         // the number of its first template
 
 	old, recent owners // of the earlier epochs' templates; see [nodes.oldBefore]
+
+	coming *bitcoin.Wallet // nil unless one begins after this epoch: see coming_home.go
 }
 
 func (p *pass) begin(share int, first uint64) {
 	*p = pass{
 		share: share, budget: share, ceiling: pool.NoCeiling, open: payment{requests: p.open.requests[:0]}, taken: p.taken,
-		first: first, old: p.old, recent: p.recent,
+		first: first, old: p.old, recent: p.recent, coming: p.coming,
 	}
 }
 
@@ -152,6 +154,11 @@ func (a *account) mayGoOn(p *pass) bool {
 // offer puts a request in the open payment or else in a new one, which it pays once that has the most
 // requests. If it returns another way than payNow, no payment is open.
 func (a *account) offer(r *record, most int, p *pass) way {
+	if isHomeIn(p.coming, a.number, r.script) {
+		a.pay(p)
+		a.backlog.more = true
+		return awaitCoins
+	}
 	if a.vets() {
 		return a.offerVetted(r, p)
 	}

@@ -165,6 +165,7 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 	out.Answers, bumps = t.admitAll(in)
 	out.Planned.From = t.group().flights.next
 	t.bumpAll(bumps)
+	t.pass.coming = t.group().comingWallet(out.Replaces)
 	t.planAll()
 	out.Planned.To = t.group().flights.next
 	t.group().nameTemplates(out.Planned)

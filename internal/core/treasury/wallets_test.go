@@ -225,3 +225,41 @@ func TestTheFirstPaymentOfAnOutageKeepsOffTheOldWallet(t *testing.T) {
 	w.Withdraw("first", 50_000)
 	must(step(w, func(member int, _ *treasury.Payload) bool { return member != 4 && member != 5 }))
 }
+
+// The ledger would take such an output for change, which the plan has not counted.
+func TestNoPaymentWithoutChangeToTheNextHomeIsInFlightWhenItsWalletBegins(t *testing.T) {
+	const coin, number = 100_000, 1
+	for _, inLastEpoch := range []bool{false, true} {
+		w := groupUnder(treasury.Version, 2)
+		b, next := newWalletBook(t, w), w.Group.WithNewWallet(0)
+		b.deposit(bitcoin.Place{Treasury: number}, coin)
+		b.deposit(bitcoin.Place{Treasury: number}, coin)
+		require.True(t, w.Settle(100))
+		home := next.Committee.Wallet().Of(number, false).Script()
+		var planned []bitcoin.Template
+		w.Planned = func(_ uint64, tx *bitcoin.Template) { planned = append(planned, *tx) }
+		send := func() { w.Send(request.Withdrawal{Treasury: number, ID: "home", Script: home, Amount: coin - 700}) }
+
+		carryOut(w, amending(w.Group.NewWallet(0)))
+		send()
+		if !inLastEpoch {
+			w.Step()
+			require.Len(t, planned, 1)
+			require.False(t, endsWith(w, allSeven...))
+			for w.Overview().InFlight > 0 {
+				require.False(t, w.Step().EndsEra && w.Overview().InFlight > 0)
+			}
+		}
+		require.True(t, len(w.Overview().Wallets) == 2 || endsWith(w, allSeven...))
+		require.Zero(t, w.Overview().InFlight)
+
+		w.Group = next
+		restart(w)
+		require.True(t, w.Settle(100))
+		require.Len(t, planned, 1)
+		require.Len(t, planned[0].Outputs, 1)
+		if inLastEpoch { // it was planned under the new wallet, and so counts as the treasury's
+			require.Equal(t, treasury.Holding{Coins: 1, Amount: coin - 700}, w.Overview().Wallets[1])
+		}
+	}
+}
