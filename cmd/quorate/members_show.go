@@ -101,7 +101,7 @@ func printAmendments(s session, now review.Rules) {
 			fmt.Fprintln(stdout, "The leaver doesn't count among those signers.")
 		}
 		if now.Replaces.NewWallet {
-			fmt.Fprintln(stdout, "Each of those signers also needs its ledger to watch the new wallet, which can take minutes with millions of addresses.")
+			fmt.Fprintln(stdout, "Each of those signers also needs its ledger to watch the new wallet, which on Bitcoin can take minutes with millions of addresses.")
 		}
 		fmt.Fprintln(stdout, "To call it off, run 'quorate members cancel'.")
 	}
