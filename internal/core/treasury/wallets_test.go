@@ -1,13 +1,18 @@
 package treasury_test
 
 import (
+	"cmp"
+	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
@@ -73,7 +78,7 @@ func (b *walletBook) planned(n uint64, tx *bitcoin.Template) {
 	b.txids[n] = tx.ID()
 	present := b.w.Group.Committee.Wallet().Number()
 	for i, out := range tx.Outputs {
-		require.True(b.t, i == 0 || out.Pays(b.home(tx.Treasury, present)), "change goes to the present wallet")
+		require.True(b.t, i == 0 || out.Pays(treasurytest.Payee) || out.Pays(b.home(tx.Treasury, present)), "change goes to the present wallet")
 		for wallet := range present + 1 {
 			if out.Pays(b.home(tx.Treasury, wallet)) {
 				b.coins[bitcoin.Outpoint{TxID: tx.ID(), Index: uint32(i)}] = placedCoin{bitcoin.Place{Treasury: tx.Treasury}.In(wallet), out.Amount}
@@ -263,3 +268,64 @@ func TestNoPaymentWithoutChangeToTheNextHomeIsInFlightWhenItsWalletBegins(t *tes
 		}
 	}
 }
+
+// One signer is restarted and tries epochs out. Another is left alone, and must derive the same.
+func TestOutagesThatComeAndGoLoseNoCoin(t *testing.T) {
+	for seed := range *stallSeeds {
+		rng := rand.New(rand.NewPCG(seed, 1))
+		w, b := withALostKey(t, func(c *charter.Charter) {
+			if seed%2 == 1 {
+				c.Policy.ShareUpTo = 4
+			}
+			if seed%3 == 1 {
+				c.Policy.VolumeLimit, c.Policy.VolumeWindow = 40_000_000, time.Second
+			}
+			if seed%4 >= 2 {
+				c.Policy.Level = charter.Level{MaxCoins: 50, MergeFeeRate: 10}
+			}
+		})
+		check(w.Flush(nil))
+		other := memstore.New().State
+		treasurytest.Copy(other, w.KV)
+		plain := must(treasury.Open(other, w.Group.Committee))
+		w.Applier = func(epoch uint64, in []treasury.Input) (treasury.Outcome, error) {
+			if rng.IntN(3) == 0 {
+				w.Foresee(epoch, in[rng.IntN(2):])
+			}
+			must(plain.Apply(epoch, in))
+			return w.Apply(epoch, in)
+		}
+		w.Planned = func(n uint64, tx *bitcoin.Template) {
+			oldest, _ := tx.Wallets()
+			require.GreaterOrEqual(t, oldest, w.Overview().Stalled, "seed %d", seed)
+			b.planned(n, tx)
+		}
+		away, stalled := false, 0
+		for epoch := range 500 {
+			away = away != (rng.IntN(30) == 0)
+			if rng.IntN(40) == 0 {
+				w.FeeRate = 1 + bitcoin.Amount(rng.IntN(20))
+			}
+			for i := range rng.IntN(3) {
+				n, wallet := rng.Uint32N(2), rng.IntN(2)
+				b.deposit(bitcoin.Place{Treasury: n}.In(wallet), pickOne[bitcoin.Amount](rng, 9000, 50_000, 200_000, 200_000, 20_000_000*bitcoin.Amount(rng.IntN(8)/7)+9000))
+				amount := pickOne[bitcoin.Amount](rng, 20_000, 20_000, 100_000, 700_000, 30_000_000*bitcoin.Amount(rng.IntN(20)/19)+20_000)
+				script := pickOne(rng, treasurytest.Payee, treasurytest.Payee, treasurytest.Payee, b.home(n, wallet))
+				w.Send(request.Withdrawal{Treasury: n, ID: fmt.Sprint(epoch, "-", i), Script: script, Amount: amount})
+			}
+			must(step(w, func(member int, _ *treasury.Payload) bool { return !away || member != 4 && member != 5 }))
+			stalled += w.Overview().Stalled
+			require.Equal(t, plain.Vote(), w.Vote(), "seed %d", seed)
+			if rng.IntN(5) == 0 {
+				restart(w)
+			}
+		}
+		require.NotZero(t, stalled)
+		require.True(t, w.Settle(3000), "seed %d", seed)
+		b.checkHoldings()
+		check(cmp.Or(w.Flush(nil), plain.Flush(nil)))
+		require.True(t, maps.Equal(dump(t, other), dump(t, w.KV)), "seed %d", seed)
+	}
+}
+
+var stallSeeds = flag.Uint64("stalls", 6, "how many seeds of outages that stall a wallet")
