@@ -24,7 +24,14 @@ type Op struct {
 
 // Batch is a list of changes that a [KV] applies in order, all or none. The zero value is an
 // empty batch. Its methods copy their arguments.
-type Batch struct{ data []byte }
+type Batch struct {
+	data  []byte
+	fills bool
+}
+
+// Fills says that the batch is one of many that fill a store in about the order of their keys, and that it replaces no large
+// value. That spares the store some upkeep, and changes nothing else.
+func (b *Batch) Fills() { b.fills = true }
 
 // Set gives key a value.
 func (b *Batch) Set(key, value []byte) { b.add(Set, key, value) }
@@ -53,7 +60,7 @@ func (b *Batch) Append(other *Batch) { b.data = append(b.data, other.data...) }
 func (b *Batch) Len() int { return len(b.data) }
 
 // Reset empties the batch and keeps its memory.
-func (b *Batch) Reset() { b.data = b.data[:0] }
+func (b *Batch) Reset() { *b = Batch{data: b.data[:0]} }
 
 // Ops yields the changes in order. Their slices are valid until the batch is reset.
 func (b *Batch) Ops() iter.Seq[Op] {

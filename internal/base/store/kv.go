@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -39,6 +40,7 @@ type diskKV struct {
 
 	writing sync.Mutex
 	behind  behind
+	filling atomic.Bool // the batch that began the last volume did: see [Batch.Fills]
 
 	closing sync.Once
 	closed  error
@@ -70,6 +72,7 @@ func openKV(dir string, o Options) (*diskKV, error) {
 	s := &diskKV{breaker: newBreaker(), checked: o.Checked, facts: o.facts, reclaimer: reclaimer{chooser: chooser{tight: o.Tight}, emptied: map[uint64]uint64{}}}
 	options := pebbleOptions(o, s.breaker, vs.sync)
 	options.ErrorIfNotExists = true
+	options.Experimental.SpanPolicyFunc = s.endOfTable
 	// Open waits for any compaction that starts meanwhile, which takes seconds after heavy load.
 	_, slot := options.Experimental.CompactionScheduler.TrySchedule()
 	if s.db, err = pebble.Open(dir, options); err != nil {
@@ -130,8 +133,11 @@ func (s *diskKV) write(b *Batch, rest func()) error {
 		s.syncer.soon(func() { _ = s.guard(s.volumes.sync) }) // a failure is permanent, so the next call reports it
 	}
 	if err == nil && to.volume > max(from.volume, 1) {
+		s.filling.Store(b.fills)
 		_, err = s.db.AsyncFlush() // so that a start has no more than this volume to replay
-		s.reclaimSoon()
+		if !b.fills {
+			s.reclaimSoon()
+		}
 	}
 	return s.trip(classify(err))
 }

@@ -92,6 +92,15 @@ func pebbleOptions(o Options, b *breaker, beforeTable func() error) *pebble.Opti
 	return options
 }
 
+// endOfTable keeps keys that begin with a zero byte in tables of their own, while the store is being filled. Those are the
+// bookkeeping that every batch updates. Without them the tables don't overlap, and compactions move them without rewriting them.
+func (s *diskKV) endOfTable(first []byte) (_ pebble.SpanPolicy, end []byte, _ error) {
+	if s.filling.Load() && string(first) < "\x01" {
+		end = []byte("\x01")
+	}
+	return pebble.SpanPolicy{}, end, nil
+}
+
 // oneCompaction lets a store run one compaction at a time. Pebble's own scheduler would wake ten
 // times a second for every idle group.
 //

@@ -59,7 +59,7 @@ func (c *Copy) Put(s Segment, data []byte) error {
 		}
 		batch.Set([]byte(prefixStagedData+s.ID), data)
 		storeEntry(batch, prefixStagedEntry, s)
-	} else if err := replace(c.disk, batch, s, data); err != nil {
+	} else if err := fill(c.disk, batch, s, data); err != nil {
 		return err
 	}
 	if s.ID == SettledID {
@@ -73,13 +73,32 @@ func (c *Copy) Put(s Segment, data []byte) error {
 
 // replace adds to b what makes a segment of the state s.
 func replace(disk store.Reader, b *store.Batch, s Segment, data []byte) error {
-	bad, err := salvageSegment(disk, s.ID, func(slot byte, _ []byte) { b.Delete(keyOf(s.ID, slot)) })
-	if err != nil {
+	if err := deleteStored(disk, b, s.ID); err != nil {
 		return err
 	}
+	return storeSegment(b, s, data)
+}
+
+// fill is [replace] for an empty batch, and a disk that has few of the segments.
+func fill(disk store.Reader, b *store.Batch, s Segment, data []byte) error {
+	if err := deleteStored(disk, b, s.ID); err != nil {
+		return err
+	}
+	if b.Len() == 0 {
+		b.Fills()
+	}
+	return storeSegment(b, s, data)
+}
+
+func deleteStored(disk store.Reader, b *store.Batch, id string) error {
+	bad, err := salvageSegment(disk, id, func(slot byte, _ []byte) { b.Delete(keyOf(id, slot)) })
 	for _, value := range bad {
 		b.Delete(value.Key)
 	}
+	return err
+}
+
+func storeSegment(b *store.Batch, s Segment, data []byte) error {
 	storeHarm(b, s.ID, Unharmed)
 	storeEntry(b, prefixManifest, s)
 	if s.Size == 0 {
