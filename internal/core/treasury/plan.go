@@ -32,6 +32,7 @@ type pass struct {
 	taken         []record       // new requests that are out of their queue
 	mempool       *mempool       // nil until it is needed
 	first         uint64         // the number of its first template
+	burst         bool           // see [account.meetsBurst]
 
 	old, recent owners // of the earlier epochs' templates; see [nodes.oldBefore]
 
@@ -66,6 +67,7 @@ func (a *account) plan(p *pass) {
 	if !a.nodesTake(a.rate) {
 		return
 	}
+	p.burst = a.meetsBurst()
 	for _, l := range served {
 		if b.waiting == 0 { // as for most accounts that an epoch wakes
 			break
@@ -212,7 +214,7 @@ func (a *account) open(r *record, b bill, terms terms, p *pass) (way way) {
 		ceiling := a.ceiling(terms, p)
 		var upTo pool.Stage
 		var parent *link
-		if way, upTo = a.wayToPay(terms, ceiling); way == awaitCoins && a.flights.onBitcoin() {
+		if way, upTo = a.wayToPay(terms, ceiling, p.burst); way == awaitCoins && a.flights.onBitcoin() {
 			parent = a.parentFor(b, terms, p)
 		}
 		if way == payNow || parent != nil {
@@ -267,7 +269,7 @@ const (
 // transaction hold up others, so they come second. Inputs set the fee and the cost of signing.
 //
 // A request that can't do without the coins over the ceiling goes behind the one they are kept for.
-func (a *account) wayToPay(terms terms, ceiling bitcoin.Amount) (way, pool.Stage) {
+func (a *account) wayToPay(terms terms, ceiling bitcoin.Amount, burst bool) (way, pool.Stage) {
 	need := terms.need
 	inputs, upTo := a.pool.InputsUnder(need, pool.Confirmed, ceiling), pool.Confirmed
 	if inputs == 1 {
@@ -275,13 +277,16 @@ func (a *account) wayToPay(terms terms, ceiling bitcoin.Amount) (way, pool.Stage
 	}
 	fewest := a.pool.InputsUnder(need, pool.Planned, ceiling)
 	most := a.mostInputs(terms)
-	if inputs <= most {
+	chains := fewest == 1 && most > 0 && burst
+	if inputs <= most && !chains {
 		return payNow, upTo
 	}
 	if fewer := a.pool.InputsUnder(need, pool.Submitted, ceiling); fewer < inputs {
 		inputs, upTo = fewer, pool.Submitted
 	}
 	switch {
+	case chains && inputs > 1:
+		return payNow, pool.Planned
 	case inputs <= most && (inputs <= manyInputs || inputs < 2*min(fewest, wallet.MaxInputs)):
 		return payNow, upTo
 	case fewest <= min(most, manyInputs) && a.spendsPlanned():
@@ -296,6 +301,13 @@ func (a *account) wayToPay(terms terms, ceiling bitcoin.Amount) (way, pool.Stage
 // Bitcoin's nodes limit such chains: see relay.go.
 func (a *account) spendsPlanned() bool {
 	return a.agreed.has(spendsPlanned) && !a.flights.onBitcoin() && !a.awaitsHolders()
+}
+
+// meetsBurst reports whether several requests have reached a treasury that has nothing in flight, as after an outage. They
+// would soon run out of confirmed coins, and each further input or split costs a fee and a signature from every signer.
+// So they take each other's change. None of that can hang behind an older transaction that is stuck.
+func (a *account) meetsBurst() bool {
+	return a.backlog.waiting > 1 && a.flying.templates == 0 && a.agreed.has(burstsChain) && a.spendsPlanned() && !a.vets()
 }
 
 // mostInputs returns how many inputs a payment may have. The volume limit has set aside the fewest.

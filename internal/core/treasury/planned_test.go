@@ -1,7 +1,9 @@
 package treasury_test
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,4 +36,34 @@ func TestABurstAtFewCoinsGetsItsTemplatesAtOnceInShortChains(t *testing.T) {
 			wantStatus(t, w, fmt.Sprint(burst-1), request.Confirmed)
 		}
 	}
+}
+
+// burstAt has requests reach a treasury together. It returns how many take several coins, and how many coins are split.
+func burstAt(t *testing.T, coins, amounts []bitcoin.Amount) (several, split int) {
+	w := treasurytest.New(memstore.New().State, slices.Values(coins), latestPlan)
+	w.Settle(10)
+	w.Planned = func(_ uint64, tx *bitcoin.Template) {
+		if !bytes.Equal(tx.Outputs[0].Script, treasurytest.Payee) {
+			split++
+		} else if len(tx.Inputs) > 1 {
+			several++
+		}
+	}
+	withdrawAll(t, w, amounts...)
+	wantAllPaid(t, w)
+	return several, split
+}
+
+func TestABurstTakesOneUnconfirmedCoinInPlaceOfSeveralConfirmedOnes(t *testing.T) {
+	several, _ := burstAt(t, append(slices.Repeat([]bitcoin.Amount{40_000}, 500), 1e9), slices.Repeat([]bitcoin.Amount{500_000}, 20))
+	require.Zero(t, several)
+}
+
+func TestABurstSplitsNoCoinWhileItHasOneForEachRequest(t *testing.T) {
+	var coins, amounts []bitcoin.Amount
+	for i := range 16 {
+		coins, amounts = append(coins, 1e6<<i), append(amounts, 1e4<<i)
+	}
+	_, split := burstAt(t, coins, amounts)
+	require.Zero(t, split)
 }

@@ -28,6 +28,9 @@ const (
 // fanOut splits a large coin if coins that can pay this need are running short.
 func (a *account) fanOut(need bitcoin.Amount, p *pass) {
 	price := a.wallet.Price(a.rate)
+	if p.burst && a.pool.Count(need+price.Fee, pool.Submitted, 1) > 0 { // one burst is no sign of a lasting demand
+		return
+	}
 	n, upTo := a.coinToSplit(need+price.Fee, p.awaited)
 	if n < minPieces {
 		return

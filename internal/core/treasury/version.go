@@ -78,6 +78,10 @@ const (
 	// spendsPlanned: on the simulated ledger, a payment or a fan-out may spend an output as soon as it is planned.
 	spendsPlanned rule = 7
 
+	// burstsChain: where [spendsPlanned] holds, requests that reach an idle treasury together take one coin each, and split one
+	// only when they lack it.
+	burstsChain rule = 7
+
 	// approversReject: approvers can reject a pending request.
 	approversReject rule = RejectVersion
 
