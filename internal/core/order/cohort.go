@@ -103,6 +103,7 @@ func (r *record) strike(epoch uint64) {
 
 // current returns the cohort of the top round. It does without those on probation, unless that makes rounds longer.
 func (c *cohorts) current() cohort {
+	c.sounder.advance(c.top)
 	b := basis{present: Everyone(c.group.size()) &^ c.absent(), changes: c.sounder.changes}
 	for author := range b.present.All() {
 		if c.records[author].backIn <= c.top {

@@ -77,9 +77,12 @@ func TestASignerThatTheQuorumCanSpareAddsLittle(t *testing.T) {
 	t.Parallel()
 	const alone = 160 * ms // four hops
 	for name, extra := range map[string]func(at time.Duration) time.Duration{
-		"a little slow": func(time.Duration) time.Duration { return 25 * ms },
-		"far":           func(time.Duration) time.Duration { return 150 * ms },
-		"flapping":      func(at time.Duration) time.Duration { return time.Duration(int(at.Seconds())%2*200) * ms },
+		"a little slow":          func(time.Duration) time.Duration { return 25 * ms },
+		"far":                    func(time.Duration) time.Duration { return 150 * ms },
+		"flapping":               func(at time.Duration) time.Duration { return time.Duration(int(at.Seconds())%2*200) * ms },
+		"flapping by a round":    func(at time.Duration) time.Duration { return time.Duration(int(at.Seconds())%2*60) * ms },
+		"suddenly far":           func(at time.Duration) time.Duration { return time.Duration(min(at/(5500*ms), 1)) * 125 * ms },
+		"suddenly a little slow": func(at time.Duration) time.Duration { return time.Duration(min(at/(4500*ms), 1)) * 30 * ms },
 	} {
 		var w *world
 		w = newWorld(7, 5, 0, func(from, to int) time.Duration {
@@ -180,9 +183,9 @@ func TestFalseSoundingsCannotStopTheOrder(t *testing.T) {
 
 func TestASoundingSurvivesItsEncoding(t *testing.T) {
 	g, _ := testGroup(3, 3, 64)
-	sent := Sounding{Stamp: 1 << 51, Echo: 7, Survey: Survey{Write: 4 * ms, Trips: []time.Duration{0, 80 * ms, farthest}}}
+	sent := Sounding{Stamp: 1 << 51, Echo: 7, Survey: Survey{From: 9, Write: 4 * ms, Trips: []time.Duration{0, 80 * ms, farthest}}}
 	r := codec.NewReader(sent.Append(nil))
-	if got := g.ReadSounding(r); r.Close() != nil || got.Stamp != sent.Stamp || got.Echo != sent.Echo || got.Write != sent.Write || !slices.Equal(got.Trips, sent.Trips) {
+	if got := g.ReadSounding(r); r.Close() != nil || got.Stamp != sent.Stamp || got.Echo != sent.Echo || got.From != sent.From || !got.sameFigures(sent.Survey) {
 		t.Errorf("got %+v", got)
 	}
 	sent.Trips[1] = farthest + ms

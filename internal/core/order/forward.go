@@ -39,7 +39,7 @@ func (o *Orderer) Reach() time.Duration {
 }
 
 // Soundings returns those that are due. Call it after each of the signer's own blocks.
-func (o *Orderer) Soundings(now time.Time) []Sounding { return o.sounder.Soundings(now) }
+func (o *Orderer) Soundings(now time.Time) []Sounding { return o.sounder.Soundings(now, o.top) }
 
 // Hear takes a peer's sounding.
 func (o *Orderer) Hear(now time.Time, m Sounding) { o.sounder.Hear(now, m) }
