@@ -198,9 +198,10 @@ func (a *answerer) pass(now time.Time, g *gate, ledgerless bool) bool {
 	return len(g.calls) == 0
 }
 
-// repeatsOnlyUnpaid reports whether c is a batch, and no entry that the order has yet to apply pays an earlier request of its.
+// repeatsOnlyUnpaid reports whether c is a batch, even one that has become a read, and no entry that the order has yet to
+// apply pays an earlier request of its.
 func (a *answerer) repeatsOnlyUnpaid(c *call) bool {
-	return c.batch != nil && !slices.ContainsFunc(c.answers, func(answer request.Answer) bool {
+	return c.answers != nil && !slices.ContainsFunc(c.answers, func(answer request.Answer) bool {
 		paidIn, _ := a.confirmations.link(answer.Number, a.plan.Status().Position)
 		return mayBeStale(answer) && paidIn != nil
 	})

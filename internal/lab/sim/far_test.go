@@ -171,3 +171,32 @@ func TestDistantSignersApplyAShortEpochInPlace(t *testing.T) {
 		t.Errorf("the wait is %v where epochs can be lent, and %v where they can't", with, without)
 	}
 }
+
+// The repeated request is pending, so no entry pays it, though entries keep coming.
+func TestABatchOfRepeatsIsAnsweredAsSoonAsAnyOther(t *testing.T) {
+	c := newCalm(t, 1, 1000, func(c *charter.Charter) { c.Policy.Controls = charter.Controls{ReviewAbove: 60_000, Delay: time.Hour} })
+	c.Seed = 4e6 // so that the checks expect reviews
+	c.place("uniform")
+	pending := c.newRequest()
+	pending.amount = 70_000
+	c.submit([]*version{pending}, slices.Values([]int{0}))
+	c.longestWait(0, 50, 20*time.Millisecond)
+	longest := map[bool]time.Duration{}
+	for i := range 300 {
+		v, began := pending, c.now
+		if i%2 == 0 {
+			v = c.newRequest()
+			v.amount = 50_000
+		}
+		c.nodes[0].call(func(p *process, now time.Time) {
+			p.replica.Submit(now, c.signBatch(c.group.Requester, []*version{v}), func(_ []request.Answer, err error) {
+				must(err)
+				longest[v == pending] = max(longest[v == pending], c.now-began)
+			})
+		})
+		c.play(7 * time.Millisecond)
+	}
+	if longest[true] == 0 || longest[true] > longest[false]+5*time.Millisecond || c.Err != nil {
+		t.Errorf("%v for a repeat, and %v for a new request (%v)", longest[true], longest[false], c.Err)
+	}
+}
