@@ -26,7 +26,8 @@ import (
 //     gate, until the ordered position has reached the marks of a quorum, read from blocks made after
 //     the call began. The two quorums share an honest signer. It may have lost its disk since, so while
 //     payments are in flight a status rests only on signers that have caught up with the ledger. A batch that
-//     repeats a request waits only until an honest signer vouches for the entries up to those marks, if none of them pays it.
+//     repeats a request waits only until an honest signer vouches for the entries up to those marks, and a
+//     quorum has attested any that pays it.
 //   - A commit by a signer that has diverged and doesn't know it yet. The gate also waits until this
 //     signer has committed as much as such a one could have.
 //
@@ -182,11 +183,11 @@ func (a *answerer) release(now time.Time, ready, ledgerless bool) {
 func (a *answerer) pass(now time.Time, g *gate, ledgerless bool) bool {
 	a.takeMarks(g)
 	open, sure := a.opens(g, a.plan.Status().Position)
-	_, sureOfUnpaid := a.opens(g, max(a.plan.Status().Position, a.confirmations.chain.Vouched()))
+	_, sureOfVouched := a.opens(g, max(a.plan.Status().Position, a.confirmations.chain.Vouched()))
 	g.calls = slices.DeleteFunc(g.calls, func(c *call) bool {
 		switch {
 		case c.finished():
-		case sure || open && !c.statuses, sureOfUnpaid && a.repeatsOnlyUnpaid(c):
+		case sure || open && !c.statuses, sureOfVouched && a.showsRepeats(c):
 			a.queueView(c)
 		case open && ledgerless && a.order.Next() > g.round+recentRounds: // the slower signers were no surer
 			c.finish(errUnsure)
@@ -198,13 +199,27 @@ func (a *answerer) pass(now time.Time, g *gate, ledgerless bool) bool {
 	return len(g.calls) == 0
 }
 
-// repeatsOnlyUnpaid reports whether c is a batch, even one that has become a read, and no entry that the order has yet to
-// apply pays an earlier request of its.
-func (a *answerer) repeatsOnlyUnpaid(c *call) bool {
+// showsRepeats reports whether c is a batch, even one that has become a read, and [answerer.showPaid] would show every payment
+// of its earlier requests that the signer has read of.
+func (a *answerer) showsRepeats(c *call) bool {
 	return c.answers != nil && !slices.ContainsFunc(c.answers, func(answer request.Answer) bool {
-		paidIn, _ := a.confirmations.link(answer.Number, a.plan.Status().Position)
+		paidIn, _ := a.confirmations.link(answer.Number, a.confirmations.shown())
 		return mayBeStale(answer) && paidIn != nil
 	})
+}
+
+// showPaid is [confirmations.showPaid] for a batch's earlier requests.
+func (a *answerer) showPaid(c *call) error {
+	for i, answer := range c.answers {
+		if mayBeStale(answer) {
+			records := []request.Record{answer.Record}
+			if err := a.confirmations.showPaid(records); err != nil {
+				return err
+			}
+			c.answers[i].Record = records[0]
+		}
+	}
+	return nil
 }
 
 // opens reports whether g is open to views that show the ledger up to a position, and whether also to
@@ -274,6 +289,9 @@ func (a *answerer) looked(now time.Time, c *call, err error) {
 	}
 	if err == nil && c.view != nil {
 		err = c.view(now)
+	}
+	if err == nil {
+		err = a.showPaid(c)
 	}
 	if err == nil {
 		a.hold(c)

@@ -72,8 +72,13 @@ func TestDistantSignersWaitLittleMoreThanTheFloor(t *testing.T) {
 	}
 }
 
-// Each batch has a new request. Every other one also repeats the one before. The first second is left out.
 func TestARepeatedIDDoesNotHoldUpItsBatch(t *testing.T) {
+	t.Run("it is not paid yet", func(t *testing.T) { wantPromptRepeats(t, 1) })
+	t.Run("its payment is attested, and not yet ordered", func(t *testing.T) { wantPromptRepeats(t, 11) })
+}
+
+// Each batch has a new request. Every other one also repeats that of so many batches ago. The first second is left out.
+func wantPromptRepeats(t *testing.T, ago int) {
 	c := newCalm(t, 1, 1000)
 	c.place("uniform")
 	c.longestWait(0, 50, 20*time.Millisecond)
@@ -82,16 +87,16 @@ func TestARepeatedIDDoesNotHoldUpItsBatch(t *testing.T) {
 		repeats bool
 	}
 	open, longest := map[*version]batch{}, map[bool]time.Duration{}
-	var last *version
+	var sent []*version
 	for ms := range 3000 {
 		if ms%13 == 0 {
 			items := []*version{c.newRequest()}
-			if ms%2 == 1 {
-				items = append(items, last)
+			if ms%2 == 1 && len(sent) >= ago {
+				items = append(items, sent[len(sent)-ago])
 			}
-			last, items[0].amount = items[0], 50_000
+			sent, items[0].amount = append(sent, items[0]), 50_000
 			if c.submit(items, slices.Values([]int{0})); ms >= 1000 {
-				open[last] = batch{c.now, len(items) > 1}
+				open[items[0]] = batch{c.now, len(items) > 1}
 			}
 		}
 		c.play(time.Millisecond)
