@@ -81,8 +81,8 @@ func TestASignerThatTheQuorumCanSpareAddsLittle(t *testing.T) {
 		"far":                    func(time.Duration) time.Duration { return 150 * ms },
 		"flapping":               func(at time.Duration) time.Duration { return time.Duration(int(at.Seconds())%2*200) * ms },
 		"flapping by a round":    func(at time.Duration) time.Duration { return time.Duration(int(at.Seconds())%2*60) * ms },
-		"suddenly far":           func(at time.Duration) time.Duration { return min(at/(5500*ms), 1) * 125 * ms },
-		"suddenly a little slow": func(at time.Duration) time.Duration { return min(at/(4500*ms), 1) * 30 * ms },
+		"suddenly far":           func(at time.Duration) time.Duration { return time.Duration(min(at.Milliseconds()/5500, 1)*125) * ms },
+		"suddenly a little slow": func(at time.Duration) time.Duration { return time.Duration(min(at.Milliseconds()/4500, 1)*30) * ms },
 	} {
 		var w *world
 		w = newWorld(7, 5, 0, func(from, to int) time.Duration {
