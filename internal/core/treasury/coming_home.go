@@ -2,6 +2,7 @@ package treasury
 
 import (
 	"bytes"
+	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/treasury/wallet"
@@ -24,13 +25,14 @@ func isHomeIn(w *bitcoin.Wallet, treasury uint32, script []byte) bool {
 	return w != nil && len(script) == len(w.Script()) && bytes.Equal(script, wallet.Of(w, treasury, false).Script())
 }
 
-// endsAtHomeIn reports whether the last output of some template in flight pays a request at its treasury's home in a wallet.
-func (g *group) endsAtHomeIn(w *bitcoin.Wallet) bool {
+// paysHomeIn reports whether some template in flight has no change, and pays its treasury's home in a wallet. In a shared one, any output may.
+func (g *group) paysHomeIn(w *bitcoin.Wallet) bool {
 	if w == nil {
 		return false
 	}
 	for _, f := range g.flights.unmined(Span{0, g.flights.next}) {
-		if len(f.payees) == len(f.Outputs) && isHomeIn(w, f.Treasury, f.Outputs[len(f.Outputs)-1].Script) {
+		isHome := func(o bitcoin.Output) bool { return isHomeIn(w, f.Treasury, o.Script) }
+		if len(f.payees) == len(f.Outputs) && slices.ContainsFunc(f.Outputs, isHome) {
 			return true
 		}
 	}

@@ -87,14 +87,21 @@ func (t *Treasury) countReady(in []Input, out *Outcome) {
 			after.ready |= 1 << block.Author
 		}
 	}
-	quorum := bits.OnesCount32(after.ready) >= t.charter.Quorum()
-	if quorum && (before.Replaces == nil || g.carriesOn(before.Replaces, after.ready)) && !g.endsAtHomeIn(g.comingWallet(before.Replaces)) {
+	if g.mayEnd(after) {
 		out.EndsEra, out.Replaces = true, before.Replaces
 		after = Closing{Amended: before.Amended}
 	}
 	if after != before {
 		t.setClosing(after)
 	}
+}
+
+// mayEnd reports whether an era that is closing waits for nothing more.
+func (g *group) mayEnd(c Closing) bool {
+	if !c.Voted || bits.OnesCount32(c.ready) < g.charter.Quorum() {
+		return false
+	}
+	return c.Replaces == nil || g.carriesOn(c.Replaces, c.ready) && !g.paysHomeIn(g.comingWallet(c.Replaces))
 }
 
 // A [Payload.Ready] is encoded as a span from readySpans on, for the reason that is given at uptimeSpans. It comes just

@@ -329,3 +329,22 @@ func TestOutagesThatComeAndGoLoseNoCoin(t *testing.T) {
 }
 
 var stallSeeds = flag.Uint64("stalls", 6, "how many seeds of outages that stall a wallet")
+
+func TestAWalletWaitsForASharedPaymentToItsHomeAndThenBegins(t *testing.T) {
+	w := groupUnder(treasury.Version, 1, func(c *charter.Charter) { c.Policy.ShareUpTo = 2 })
+	w.ConfirmAfter = 30
+	var planned *bitcoin.Template
+	w.Planned = func(_ uint64, tx *bitcoin.Template) { planned = tx }
+	w.Deposit(200_700)
+	w.Deposit(1_000_000)
+	w.Step()
+	w.Send(request.Withdrawal{ID: "home", Script: w.Group.WithNewWallet(0).Committee.Wallet().Script(), Amount: 100_000})
+	w.Withdraw("other", 100_000)
+	carryOut(w, amending(w.Group.NewWallet(0)))
+	require.True(t, len(planned.Outputs) == 2 && planned.Outputs[1].Pays(treasurytest.Payee), "it has no change: %v", planned)
+	for w.Overview().InFlight > 0 {
+		require.False(t, endsWith(w, allSeven...))
+	}
+	require.True(t, w.Busy(), "or an idle group would never make the epoch that ends the era")
+	require.True(t, endsWith(w))
+}
