@@ -34,4 +34,4 @@ The last figure was not traced. That load has 1.44 inputs a payment, so a large 
 
 Coins are split sooner. In one test, 3,000 small requests that come at once split the one coin into thousands before a large request is admitted, and that one gets `fee_limit`. It did so before only if they came slowly. Its estimate says `tight` in both cases, and its id stays free.
 
-Ten tests kept requests waiting by withholding coins. Four now use a request that needs many coins. Six run under plan 6, which has the same code for waiting, and so no longer cover plan 7.
+Ten tests kept requests waiting by withholding coins. Four now use a request that needs many coins. Five run under plan 6, and under plan 7 on Bitcoin. One, of admission, runs only under plan 6.
