@@ -124,10 +124,11 @@ func (l *batcher) thin(now time.Time) {
 	})
 }
 
-// shedStale passes a batch's stale calls to the backlog, if it is the shared batcher's and no signer has taken it. New calls
-// would wait behind them in the line.
+// shedStale passes a batch's stale calls to the backlog, if it is the shared batcher's and must look for a signer again. New
+// calls would wait behind them, in the line or at that signer.
 func (b *batch) shedStale(now time.Time) {
-	if !b.ticket.waiting {
+	failed := b.failed.Swap(false)
+	if !failed && !b.ticket.waiting {
 		return
 	}
 	for _, c := range b.calls {

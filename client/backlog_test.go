@@ -91,6 +91,25 @@ func TestTheBusiestTreasuriesGiveWayFirst(t *testing.T) {
 	}
 }
 
+func TestAStaleCallWhoseTryFailsIsNotSentAgainAsNewWork(t *testing.T) {
+	l, now := &batcher{backlog: &batcher{stock: new(stock)}}, time.Now()
+	stale, recent := &call{flow: new(flow), batcher: l}, &call{flow: new(flow), batcher: l}
+	l.push(now.Add(-staleAfter), stale)
+	l.push(now, recent)
+	var b batch
+	b.add(stale)
+	b.add(recent)
+	b.shedStale(now)
+	if !b.holds(stale) {
+		t.Fatal("a call left a batch that a signer has")
+	}
+	b.failed.Store(true)
+	b.shedStale(now)
+	if stale.batcher != l.backlog || !b.holds(recent) {
+		t.Errorf("the batch holds the stale call: %v, and the recent one: %v", b.holds(stale), b.holds(recent))
+	}
+}
+
 func TestACallThatAnOutageHeldUpDoesNotCountAgainstASignerThatAnswersAgain(t *testing.T) {
 	calmly(t, nil, func(w *world) {
 		r, k, late := w.client.router, new(kind), &Error{Code: CodeTimeout}

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"quorate/internal/base/bitcoin"
@@ -25,7 +26,8 @@ type batch struct {
 	ticket  ticket
 	kind    *kind
 
-	evictions int // guarded by the book's lock
+	evictions int         // guarded by the book's lock
+	failed    atomic.Bool // a try has failed since [batch.shedStale] last looked
 }
 
 // signed is a batch as it is sent.
@@ -159,6 +161,7 @@ func (b *batch) try() try[answers] {
 			err = fit(got.Results, calls)
 		}
 		if err != nil {
+			b.failed.Store(true)
 			return answers{}, err
 		}
 		c.awaitNames(ctx, got.Results)

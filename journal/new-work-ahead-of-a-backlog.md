@@ -49,9 +49,9 @@ Only in the first second, while the limit on unsubmitted requests grew from 2,00
 | and rounds of 22 ms in place of 10 | 3.19 | 0.84 |
 | and one coin for each request, which did not land | 3.01 | 0.79 |
 
-**My wrong guess was that warm accounts would pay for themselves.** The plan fell from 22% of a core to 15%. But twenty requests that reach a small treasury together run it out of confirmed coins. Inputs rose from 1.02 to 1.10 a transaction, and fan-outs from 3,600 to 10,900. That took the gain back. `experiments/open/one-coin-in-a-backlog.patch` brings inputs down to 1.03. It changes which coins the plan picks, and its tests were not run to their end.
+**My wrong guess was that warm accounts would pay for themselves.** The plan fell from 22% of a core to 15%. But twenty requests that reach a small treasury together run it out of confirmed coins. Inputs rose from 1.02 to 1.10 a transaction, and fan-outs from 3,600 to 10,900. That took the gain back. [One coin for each request](one-coin-in-a-burst.md) later undid most of that.
 
-The longer rounds raised the quiet median from 101 to 141 ms. They hold only while the backlogs' queue is the longer one, so a single flood never causes them.
+The longer rounds raised the quiet median from 101 to 141 ms. They hold only while the backlogs' queue is the longer one. I thought that a single flood could never cause them, [and it did](a-flood-passed-for-a-backlog.md).
 
 ## Overload
 
@@ -59,12 +59,24 @@ At 26,000 a second the quietest 9,000 treasuries' median fell from 8.3 to 1.8 s,
 
 A shorter queue for new work made that worse, at 3.8 s against 2.5. More calls were turned away, and fell behind. What helped was three turns of four at signing, thinning the client's queue more gently, and giving the shortest backlogs a turn.
 
+## Old calls in the lane for new work
+
+With `--layout four-sites`, a quiet treasury still waited up to 5.6 s. I first took the client's second for too short there, and two seconds were no better. A trace of each block showed the cause. Every signer's lane for small batches was full of those that had come during the outage, up to 4,500 requests, and drained at 350 a round. New calls were turned away meanwhile, grew stale, and fell behind the backlog, and their treasuries' next calls followed them. Old batches that timed out at a signer came back into the same lane.
+
+| `--backlog 100000`, runs in turn | the quiet treasuries' p50 / longest wait, s |
+|---|---|
+| before | 1.8 / 5.6; 1.3 / 4.0 |
+| The client passes a stale call to the backlog whenever its try fails | 1.3 / 2.1 |
+| **and a signer passes a small batch that has waited a second to the backlog's lane** | 0.8 / 1.8; 0.7 / 1.5 |
+
+The longest wait is now that of the first call after the return, and the group itself answers nothing for the first 0.6 s of that.
+
 ## What is left
 
-- The longest wait is always in the first second after the return. Other runs of the last row above had 0.74 to 1.13 s. With backups and slow syncs it was 1.1 s, and across four sites 3.1 s, with a median of 0.9. Those two runs had the patch above.
+- The longest wait is always in the first second after the return. Other runs of the last row above had 0.74 to 1.13 s. With backups and slow syncs it was 1.1 s.
 - 420,000 deposits in the outage hold the first confirmations up for 2.3 s, since entries are applied in order.
 - If each request is its own call, signers can't tell the backlog from new work. With 60,000 of those, quiet treasuries waited up to 8.7 s, before the shortest had their turn there.
 - A small batch that has most of its items in a flooded treasury waits in that one's lane.
-- The Python client doesn't sort a backlog.
+- The Python client got a simpler rule later, which has no timer: past 1,000 queued withdrawals, the treasuries with the most move to a lane for backlogs. It was tested, and not timed.
 
 **Tests.** `TestNewWorkGoesAheadOfABacklogInManyTreasuries` catches `experiments/planted/nobody-behind.patch`. The others are `TestABacklogLeavesTreasuryByTreasuryAndNewWorkGoesAhead`, `TestFloodsTogetherKeepToOneAllowanceThatSmallBatchesPass` and `TestAQuietTreasurysFanOutDoesNotWaitBehindOthers`.

@@ -64,7 +64,7 @@ const (
 
 // turnAway returns when a call that found the lane full should come again. A wait for longer than a lane holds was an outage's.
 func (l *lane) turnAway(now time.Time, holds time.Duration) time.Duration {
-	waited := min(callLife-(*l.front())[0].deadline.Sub(now), holds)
+	waited := min((*l.front())[0].waited(now), holds)
 	return min(leastRetry+waited/2+retryPerCall*time.Duration(l.turnedAway.Add(now, time.Second, 1)), callLife)
 }
 
@@ -167,8 +167,38 @@ func (ls *lanes) renew(now time.Time, memory time.Duration, allowance func(acces
 	})
 }
 
+// passOnStale moves the small batches that span treasuries, and have waited through an outage, to the front of their key's
+// lane for backlogs. New work would otherwise find its own lane full of them.
+func (ls *lanes) passOnStale(now time.Time, after time.Duration) {
+	spanning := ls.byTreasury[request.All]
+	if spanning == nil {
+		return
+	}
+	for _, l := range spanning.turns {
+		n := 0
+		for !l.share.Bulk && !l.share.Decides && n < len(l.fresh) && l.fresh[n].waited(now) >= after {
+			n++
+		}
+		if n == 0 {
+			continue
+		}
+		share := l.share
+		share.Bulk = true
+		bulk := ls.laneOf(share)
+		for _, c := range l.fresh[:n] {
+			c.share = share
+			ls.count(l, -len(c.batch.Items))
+			ls.count(bulk, len(c.batch.Items))
+		}
+		bulk.fresh, l.fresh = slices.Concat(l.fresh[:n], bulk.fresh), slices.Delete(l.fresh, 0, n)
+	}
+}
+
+func (c *call) waited(now time.Time) time.Duration { return callLife - c.deadline.Sub(now) }
+
 // take returns the batches for one block: up to one full batch's worth of requests. On average, floods have so many of those.
 func (ls *lanes) take(now time.Time, memory time.Duration, allowance func(access.Share) grant, floods int) (taken []*call) {
+	ls.passOnStale(now, 2*memory)
 	ls.renew(now, memory, allowance)
 	ls.floodCredit = min(ls.floodCredit, 0) + floods
 	requests, size := 0, 0

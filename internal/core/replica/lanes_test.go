@@ -157,6 +157,32 @@ func TestAFullBatchGetsItsTurnAmongTheSinglesOfSeveralTreasuries(t *testing.T) {
 	}
 }
 
+func TestNewWorkGoesAheadOfSmallBatchesThatWaitedThroughAnOutage(t *testing.T) {
+	const holds, old = time.Second / 2, 20
+	var ls lanes
+	send := func(at time.Time) *call {
+		c := batchCall("", request.BulkBatch-1)
+		c.share, c.deadline = access.Spanning(access.Key{1}), at.Add(callLife)
+		ls.add(c)
+		return c
+	}
+	var waiting, taken []*call
+	for range old {
+		waiting = append(waiting, send(start))
+	}
+	back := start.Add(3 * time.Second)
+	fresh := send(back)
+	if taken = ls.take(back, holds, granting(300), 0); !slices.Contains(taken, fresh) {
+		t.Errorf("the first block has %d batches, and not the new one", len(taken))
+	}
+	for range old {
+		taken = append(taken, ls.take(back, holds, granting(300), 0)...)
+	}
+	if taken = slices.DeleteFunc(taken, func(c *call) bool { return c == fresh }); !slices.Equal(taken, waiting) || ls.queued != 0 {
+		t.Errorf("%d of the others went, and %d requests are left", len(taken), ls.queued)
+	}
+}
+
 func TestFloodsTogetherKeepToOneAllowanceThatSmallBatchesPass(t *testing.T) {
 	var ls lanes
 	served := map[string]int{}
