@@ -91,6 +91,9 @@ func (m *meter) measure(now time.Time, planned treasury.Span) time.Duration {
 	return m.pace
 }
 
+// overloaded reports whether a shared group has given up short rounds, because its new work waits for the cores.
+func (m *meter) overloaded() bool { return m.pace > backlogPace }
+
 // waitsForDistance reports whether rounds are long because signers are far apart, and there is CPU to spare in them.
 // Work that saves a message's delay then pays.
 func (m *meter) waitsForDistance() bool { return m.order.Far() && m.backlog < m.order.TransitTime()/2 }
