@@ -73,6 +73,11 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The ledger is out of reach"}
+      - alert: QuorateOldWalletStalled
+        expr: quorate_wallet_stalled == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "Too few signers with an old wallet's keys are at work"}
       - alert: QuorateGatewayDown
         expr: up{job="quorate-gateway"} == 0 or quorate_gateway_group_reached == 0
         for: 1m

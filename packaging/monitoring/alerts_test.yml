@@ -151,3 +151,11 @@ tests:
       - alertname: QuorateWebhooksHeldUp
         eval_time: 20m
         exp_alerts: [{exp_labels: {severity: warning}, exp_annotations: {summary: "A back end isn't getting its webhooks"}}]
+  - interval: 1m
+    input_series:
+      - {series: 'quorate_wallet_stalled{wallet="0"}', values: 0x10 1x10}
+    alert_rule_test:
+      - {alertname: QuorateOldWalletStalled, eval_time: 10m}
+      - alertname: QuorateOldWalletStalled
+        eval_time: 20m
+        exp_alerts: [{exp_labels: {severity: warning, wallet: "0"}, exp_annotations: {summary: "Too few signers with an old wallet's keys are at work"}}]
