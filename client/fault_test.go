@@ -240,6 +240,21 @@ func TestTheRouterPrefersTheShortestWayAmongTheLiving(t *testing.T) {
 	}
 }
 
+func TestQuickProbesOfFarSignersDrawNoBatches(t *testing.T) {
+	r := newRouter(chartertest.New(5, 7).Committee, func(int) error { return nil })
+	const ms = time.Millisecond
+	for i, way := range []time.Duration{70, 70, 200, 200, 203, 203, 450} {
+		r.dialled(i, way*ms)
+		r.signers[i].latency, r.signers[i].nextProbe = 230*ms, time.Now().Add(time.Hour)
+	}
+	for latency, near := range map[time.Duration]bool{320 * ms: true, 450 * ms: false} {
+		r.signers[0].latency, r.signers[1].latency = latency, latency
+		if signer, _ := r.pick(new(kind), 0, leastBusy); signer < 2 != near {
+			t.Errorf("the near signers take %v, and it asks signer %d", latency, signer)
+		}
+	}
+}
+
 func TestTheRouterKeepsToANearSignerWhileItIsQuick(t *testing.T) {
 	submitting := new(kind)
 	r := newRouter(chartertest.New(5, 7).Committee, func(int) error { return nil })

@@ -15,8 +15,9 @@ const (
 	firstGuess = 50 * time.Millisecond // a signer's latency, until it is measured
 	// nearEnough is how much longer than to the nearest signer a round trip may be, and not count.
 	nearEnough = 20 * time.Millisecond
-	unmeasured = time.Hour // a signer's distance, until it is dialled
-	maxCalls   = 512       // of one kind, in progress at one signer
+	maxDetour  = 250 * time.Millisecond // so that a false reach adds little to a failover
+	unmeasured = time.Hour              // a signer's distance, until it is dialled
+	maxCalls   = 512                    // of one kind, in progress at one signer
 
 	probeEvery  = 500 * time.Millisecond // for a signer that is being passed over
 	defaultRest = 100 * time.Millisecond // after a failure that names no time
@@ -189,7 +190,7 @@ func (r *router) pick(k *kind, skip signerSet, prefer preference) (int, bool) {
 		}
 		delay := max(s.prospect(now), quick)
 		if s.way() > near {
-			delay++ // behind the near ones that are quick, and no further
+			delay += s.detour(near)
 		}
 		if now.Before(s.shunUntil) || suspects.has(i) {
 			delay += shunFor
@@ -210,6 +211,15 @@ func (r *router) pick(k *kind, skip signerSet, prefer preference) (int, bool) {
 
 // way is how much of a payment's wait depends on the signer that is asked.
 func (s *standing) way() time.Duration { return s.distance + s.reach }
+
+// detour is how much slower a near signer must be, before this far one is asked in its place. A far one's latency is mostly
+// from probes, which show less of its way than a payment would.
+func (s *standing) detour(near time.Duration) time.Duration {
+	if s.distance == unmeasured {
+		return 1 // behind the near ones that are quick, and no further
+	}
+	return min(s.way()-near, maxDetour)
+}
 
 // near returns the longest way that is about as short as any, to a signer that is in good standing.
 func (r *router) near(now time.Time) time.Duration {
