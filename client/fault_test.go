@@ -243,8 +243,8 @@ func TestTheRouterPrefersTheShortestWayAmongTheLiving(t *testing.T) {
 func TestQuickProbesOfFarSignersDrawNoBatches(t *testing.T) {
 	r := newRouter(chartertest.New(5, 7).Committee, func(int) error { return nil })
 	const ms = time.Millisecond
-	for i, way := range []time.Duration{70, 70, 200, 200, 203, 203, 450} {
-		r.dialled(i, way*ms)
+	for i, way := range []int{70, 70, 200, 200, 203, 203, 450} {
+		r.dialled(i, time.Duration(way)*ms)
 		r.signers[i].latency, r.signers[i].nextProbe = 230*ms, time.Now().Add(time.Hour)
 	}
 	for latency, near := range map[time.Duration]bool{320 * ms: true, 450 * ms: false} {
