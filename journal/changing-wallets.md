@@ -76,5 +76,8 @@ to comparing payees with the earlier homes. Scripts of another length now skip t
 | The ninth seed | A signer that had yet to load a key sent an empty share, which its peers refuse as malformed. |
 | Reading | After a change of wallet keys alone, the history named every earlier voter by the latest committee. |
 | Reading | Cards are larger now, and an envelope could have 257 ids, the last out of order. Release 0.6.0 refuses that block, and this one accepted it, so a liar could have split a half upgraded group. |
+| Reading | The era waited for a payment without change only if its *last* output paid the next wallet's home. In a shared payment any output can, and the ledger would have taken that for change. And once such a payment had confirmed, an idle group made no epoch that could end the era. |
+
+About 2,400 runs of new seeds followed that first bug, across the ranges, and all passed. The last row's mend came after them.
 
 Ten bugs are planted as `experiments/planted/wallet-*`. The first check of `ready-unprepared` missed it, since it asked only that some ledger was ready.
