@@ -56,6 +56,7 @@ func revealKeys(c *charter.Committee, own bitcoin.Keyring, descriptors []treasur
 		if c.Wallet().Number() > 0 {
 			text = fmt.Appendf(text, "wallet  %d\n", n)
 		}
+		heading := len(text)
 		for seat := range c.Charter.Size() {
 			public := w.Key(seat)
 			secret, has := own[public]
@@ -69,6 +70,9 @@ func revealKeys(c *charter.Committee, own bitcoin.Keyring, descriptors []treasur
 					text = fmt.Appendf(text, "import  %s\n", bitcoin.WithSecret(d.Descriptor, public, wif))
 				}
 			}
+		}
+		if len(text) == heading {
+			text = append(text, "missing no key of this wallet is in the key file or beside it\n"...)
 		}
 	}
 	_, err := stdout.Write(text)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/keys"
 	"quorate/internal/server/host"
@@ -46,7 +47,7 @@ func checkConfig(path string, skipKeys bool) (string, error) {
 	lock := c.Lock()
 	for _, seat := range c.Seats {
 		problems = append(problems, seat.ErasErr)
-		who := "keys not checked"
+		who, warnings := "keys not checked", seat.Warnings()
 		if !skipKeys {
 			ring, err := c.UnlockAll(seat, lock)
 			if err != nil {
@@ -54,13 +55,14 @@ func checkConfig(path string, skipKeys bool) (string, error) {
 				continue
 			}
 			who = describeKeys(seat.Committee(), ring)
+			warnings = append(warnings, missingWalletKeys(seat.Committee(), ring)...)
 			if allRetired(seat.Committee(), ring) {
 				problems = append(problems, fmt.Errorf("%s: %s has %s, so the signer would take no part. After a rotation, name the new key file in keys",
 					seat.Name, seat.KeyFile, who))
 			}
 		}
 		fmt.Fprintf(&report, "%s: %s, %d-of-%d, %s\n", seat.Name, who, seat.Charter.Threshold, seat.Charter.Size(), seat.Charter.Address())
-		for _, warning := range seat.Warnings() {
+		for _, warning := range warnings {
 			fmt.Fprintln(&report, "warning:", warning)
 		}
 	}
@@ -72,6 +74,25 @@ func checkConfig(path string, skipKeys bool) (string, error) {
 
 func allRetired(c *charter.Committee, ring []*keys.Signer) bool {
 	return !slices.ContainsFunc(ring, func(k *keys.Signer) bool { return !c.Retired(k.Member("").Identity) })
+}
+
+// missingWalletKeys warns of each wallet key that the group expects of this signer, and that none of its files has.
+func missingWalletKeys(c *charter.Committee, ring []*keys.Signer) (warnings []string) {
+	member, seated := keys.Latest(c, ring...).Place(c)
+	if !seated {
+		return nil
+	}
+	has := map[bitcoin.PublicKey]bool{}
+	for _, k := range ring {
+		for _, secret := range k.WalletKeys() {
+			has[secret.Public()] = true
+		}
+	}
+	for _, w := range c.Missing(member, func(key bitcoin.PublicKey) bool { return has[key] }) {
+		warnings = append(warnings, fmt.Sprintf("no file has this signer's key of wallet %d, %s, so it would sign for none of that wallet's coins; put that file beside its keys",
+			w.Number(), w.Key(member)))
+	}
+	return warnings
 }
 
 // describeKeys says whose an operator's keys are, and any next ones.

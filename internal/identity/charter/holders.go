@@ -36,6 +36,16 @@ func (c *Committee) Holds(member int, wallet int) bool {
 	return c.oldest[member] <= wallet && wallet <= c.wallet.Number()
 }
 
+// Missing returns the wallets that count on a member's key, though has denies that key.
+func (c *Committee) Missing(member int, has func(bitcoin.PublicKey) bool) (wallets []*bitcoin.Wallet) {
+	for n, w := range c.Wallets() {
+		if c.Holds(member, n) && !has(w.Key(member)) {
+			wallets = append(wallets, w)
+		}
+	}
+	return wallets
+}
+
 // Holders returns the members for which [Committee.Holds].
 func (c *Committee) Holders(wallet int) (members []int) {
 	for member := range c.members {

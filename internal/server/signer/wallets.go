@@ -9,10 +9,8 @@ import (
 func (l *loop) walletWarning() string {
 	const remedy = "put its file beside the signer's keys, and send SIGHUP"
 	var warnings []string
-	for n, w := range l.committee.Wallets() {
-		if key := w.Key(l.self); l.committee.Holds(l.self, n) && !l.members.wallets.Has(key) {
-			warnings = append(warnings, fmt.Sprintf("this signer has not loaded its key of wallet %d, %s, so it signs for none of that wallet's coins; %s", n, key, remedy))
-		}
+	for _, w := range l.committee.Missing(l.self, l.members.wallets.Has) {
+		warnings = append(warnings, fmt.Sprintf("this signer has not loaded its key of wallet %d, %s, so it signs for none of that wallet's coins; %s", w.Number(), w.Key(l.self), remedy))
 	}
 	switch key, ledger := l.replica.AwaitsWallet(); {
 	case key:
