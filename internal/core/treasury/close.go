@@ -51,12 +51,15 @@ func (a *account) unsettled() uint64 { return a.backlog.waiting + a.flying.reque
 
 // sweep sends the confirmed coins to the successor, largest first, once no request needs them. No limit
 // of the policy applies, since a quorum chose the address.
-func (a *account) sweep() {
+func (a *account) sweep(p *pass) {
 	_, script := a.rules.Successor()
 	if script == nil || a.backlog.waiting+a.backlog.held > 0 {
 		return
 	}
 	if a.agreed.since(6) && a.rules.Unrelayed(script) { // plan 5 took such a vote
+		return
+	}
+	if isHomeIn(p.coming, a.number, script) || a.wallet.Find(script) > 0 { // the vote named a wallet that had yet to begin
 		return
 	}
 	price := a.wallet.Price(a.rate)

@@ -84,7 +84,7 @@ func (a *account) plan(p *pass) {
 			break
 		}
 	}
-	a.sweep()
+	a.sweep(p)
 	a.level()
 	if a.slack() < 0 {
 		panic(fmt.Sprintf("treasury: epoch %d leaves admitted requests %d satoshis short", a.agreed.epoch, -a.slack()))

@@ -348,3 +348,26 @@ func TestAWalletWaitsForASharedPaymentToItsHomeAndThenBegins(t *testing.T) {
 	require.True(t, w.Busy(), "or an idle group would never make the epoch that ends the era")
 	require.True(t, endsWith(w))
 }
+
+func TestATreasuryThatIsRetiredToItsOwnNextHomeKeepsItsCoins(t *testing.T) {
+	w := groupUnder(treasury.Version, 2)
+	b, next := newWalletBook(t, w), w.Group.WithNewWallet(0)
+	home := bitcoin.FormatAddress(w.Group.Charter.Network, next.Committee.Wallet().Of(1, false).Script())
+	carryOut(w, charter.Change{Action: charter.Retire, Treasury: 1, Successor: home})
+	carryOut(w, amending(w.Group.NewWallet(0)))
+	b.deposit(bitcoin.Place{Treasury: 1}, 100_000)
+	w.Step()
+	require.EqualValues(t, 1, w.Overview().InFlight)
+	require.False(t, endsWith(w, allSeven...), "a sweep is in flight")
+	for w.Overview().InFlight > 0 {
+		w.Step()
+	}
+
+	b.deposit(bitcoin.Place{Treasury: 1}, 200_000)
+	require.True(t, w.Step().EndsEra)
+	w.Group = next
+	restart(w)
+	require.True(t, w.Settle(100))
+	require.EqualValues(t, 1, w.Overview().Totals.Templates)
+	require.Equal(t, treasury.Holding{Coins: 1, Amount: 200_000}, w.Overview().Wallets[0])
+}
