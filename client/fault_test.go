@@ -255,6 +255,27 @@ func TestQuickProbesOfFarSignersDrawNoBatches(t *testing.T) {
 	}
 }
 
+func TestACloseSignerThatOnceSeemedFarIsProbedAgain(t *testing.T) {
+	probed := make(chan int, 7)
+	r := newRouter(chartertest.New(5, 7).Committee, func(signer int) error { probed <- signer; return nil })
+	for i, ms := range []int{1, 67, 67, 67, 70, 70, 158} {
+		r.dialled(i, time.Duration(ms)*time.Millisecond)
+		r.signers[i].nextProbe = time.Now().Add(-time.Minute)
+	}
+	r.reaches(0, 400*time.Millisecond)
+	if signer, _ := r.pick(new(kind), 0, leastBusy); signer == 0 {
+		t.Fatal("it asks the signer with the longest way")
+	}
+	select {
+	case signer := <-probed:
+		if signer != 0 {
+			t.Errorf("it probes signer %d", signer)
+		}
+	case <-time.After(20 * time.Second): // only turns a hang into a failure
+		t.Error("it probes nobody")
+	}
+}
+
 func TestTheRouterKeepsToANearSignerWhileItIsQuick(t *testing.T) {
 	submitting := new(kind)
 	r := newRouter(chartertest.New(5, 7).Committee, func(int) error { return nil })

@@ -19,11 +19,12 @@ const (
 	unmeasured = time.Hour              // a signer's distance, until it is dialled
 	maxCalls   = 512                    // of one kind, in progress at one signer
 
-	probeEvery  = 500 * time.Millisecond // for a signer that is being passed over
-	defaultRest = 100 * time.Millisecond // after a failure that names no time
-	minRest     = 10 * time.Millisecond
-	maxRest     = 5 * time.Second
-	shunFor     = time.Minute
+	probeEvery      = 500 * time.Millisecond // for a signer that is being passed over
+	probeCloseAfter = 2 * time.Second        // more than that, for one that is close
+	defaultRest     = 100 * time.Millisecond // after a failure that names no time
+	minRest         = 10 * time.Millisecond
+	maxRest         = 5 * time.Second
+	shunFor         = time.Minute
 
 	// A probe costs a quiet group as many rounds as a withdrawal does, so a signer that is merely slow gets
 	// another only after this many calls.
@@ -206,7 +207,19 @@ func (r *router) pick(k *kind, skip signerSet, prefer preference) (int, bool) {
 		return 0, false
 	}
 	r.turn = best + 1
+	r.probeCloser(best, now)
 	return best, true
+}
+
+// probeCloser looks again at the signers that are much closer than the chosen one, and have not been heard for a while. What
+// speaks against them may be from a start or a stall, and a client with little to ask would never learn that it is over.
+func (r *router) probeCloser(chosen int, now time.Time) {
+	distance := r.signers[chosen].distance
+	for i := range r.signers {
+		if s := &r.signers[i]; distance != unmeasured && s.distance+nearEnough < distance && now.Sub(s.nextProbe) > probeCloseAfter {
+			r.startProbe(i, now)
+		}
+	}
 }
 
 // way is how much of a payment's wait depends on the signer that is asked.
