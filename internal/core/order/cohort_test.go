@@ -139,6 +139,26 @@ func TestASiteThatDropsOutCostsOneLinger(t *testing.T) {
 	}
 }
 
+// Ireland's blocks follow Tokyo's, and Tokyo's Ireland's, in two chains. A stall holds up only one of those.
+func TestRoundsAreEvenAgainAfterAStall(t *testing.T) {
+	t.Parallel()
+	var w *world
+	usual := sites("--WWIIT", continents)
+	w = newWorld(7, 5, 0, func(from, to int) time.Duration {
+		if at, delay := w.now.Sub(start), usual(from, to); from == 6 && delay >= 0 && at >= 3*time.Second && at < 3*time.Second+117*ms {
+			return delay + 30*ms
+		}
+		return usual(from, to)
+	})
+	w.run(6 * time.Second)
+	made := w.nodes[2].made
+	for i := len(made) - 4; i < len(made); i++ {
+		if round := made[i].at.Sub(made[i-1].at); round > (117+4)*ms {
+			t.Errorf("a round takes %v", round)
+		}
+	}
+}
+
 func TestTheWaitComesBackWhenALinkRecovers(t *testing.T) {
 	t.Parallel()
 	usual, slow := sites("VVWWIIT", continents), true
