@@ -39,7 +39,14 @@ var root = &cobra.Command{
 	SilenceUsage:  true,
 }
 
-func main() { os.Exit(execute()) }
+func main() {
+	// A signer at full load allocates over 100 MB a second. At Go's own rate, sampling that for heap profiles takes 0.5% of its core.
+	const goRate = 512 << 10
+	if runtime.MemProfileRate == goRate { // GODEBUG may have set another
+		runtime.MemProfileRate = 16 * goRate
+	}
+	os.Exit(execute())
+}
 
 func execute() int {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

@@ -108,14 +108,13 @@ const activeEpochs = 8
 func (t *Treasury) noteWoken() {
 	c, epoch := &t.accounts, t.group().epoch
 	c.roused[epoch%activeEpochs] = 0
-	c.woken = make([]Line, 0, len(t.awake))
-	for _, a := range t.eachAwake {
-		if s := &c.slots[a.number]; s.counted == 0 || s.counted+activeEpochs <= epoch {
+	c.woken, t.rested = t.rested, nil
+	for _, line := range c.woken {
+		if s := &c.slots[line.Treasury]; s.counted == 0 || s.counted+activeEpochs <= epoch {
 			c.roused[epoch%activeEpochs]++
 			s.counted = epoch
 		}
-		c.woken = append(c.woken, Account{a, t.group()}.Line())
-		c.markUnsaved(a.number, epoch)
+		c.markUnsaved(line.Treasury, epoch)
 	}
 	clear(t.awake)
 }

@@ -132,7 +132,7 @@ func (s *saga) disturb(t *testing.T, right, wrong []treasury.Input) {
 // untracked names the fields that a trial may leave changed: caches, scratch space, the disk, and
 // what lies past the end of a list.
 var untracked = map[string]bool{
-	"kv": true, "charter": true, "scratch": true, "pass": true, "awake": true, "trial": true, "foreseen": true,
+	"kv": true, "charter": true, "scratch": true, "pass": true, "awake": true, "rested": true, "trial": true, "foreseen": true,
 	"slots": true, "warmings": true, "filters": true, "budget": true, "fetched": true, "back": true, "cache": true, "flightList": true,
 }
 

@@ -98,6 +98,7 @@ type Treasury struct {
 
 	Flights             // reads those of the group
 	awake    []*account // those that the present epoch has woken
+	rested   []Line     // theirs, at its end
 	pass     pass
 	foreseen foreseen
 	applying bool  // an epoch or a trial is under way

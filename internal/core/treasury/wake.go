@@ -138,6 +138,7 @@ func (t *Treasury) sortAwake() {
 // rest ends the epoch for the woken accounts, and lists those that need another.
 func (t *Treasury) rest() {
 	r := &t.group().roster
+	t.rested = make([]Line, 0, len(t.awake))
 	for _, a := range t.eachAwake {
 		if a.agreed.since(6) {
 			a.review(0) // the epoch's cancels and payments may have made room, which then keeps it busy
@@ -156,6 +157,7 @@ func (t *Treasury) rest() {
 		case a.mayGoOnLater():
 			r.list(a, later)
 		}
+		t.rested = append(t.rested, Account{a, t.group()}.Line())
 	}
 }
 
