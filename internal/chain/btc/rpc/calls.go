@@ -27,12 +27,24 @@ type Block struct {
 }
 
 // Tip returns the last block of the node's best chain. It takes one call if that is still known.
-func (c *Client) Tip(ctx context.Context, known Block) (tip Block, err error) {
-	if err := c.Call(ctx, &tip.Hash, "getbestblockhash"); err != nil || tip.Hash == known.Hash {
-		return known, err
+func (c *Client) Tip(ctx context.Context, known Block) (Block, error) {
+	var refused chainhash.Hash
+	var refusal error
+	for {
+		var tip Block
+		if err := c.Call(ctx, &tip.Hash, "getbestblockhash"); err != nil || tip.Hash == known.Hash {
+			return known, err
+		}
+		if refusal != nil && tip.Hash == refused {
+			return tip, refusal
+		}
+		// btcd refuses the header if a reorganisation has replaced the block since. The tip is another one then.
+		err := c.Call(ctx, &tip, "getblockheader", tip.Hash.String(), true)
+		if _, answered := errors.AsType[*btcjson.RPCError](err); !answered {
+			return tip, err
+		}
+		refused, refusal = tip.Hash, err
 	}
-	err = c.Call(ctx, &tip, "getblockheader", tip.Hash.String(), true)
-	return tip, err
 }
 
 // HashAt returns the hash at a height of the node's best chain.
