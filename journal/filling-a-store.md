@@ -25,12 +25,30 @@ A batch now says when it fills the store. Such batches start no survey, and thei
 | until it is `ready`, s | 30.6 | 22.2 |
 | its CPU, s | 29.2 | 20.7 |
 
-That is 0.73, and the aim was 0.7. The pair has all other changes since 0.6.0 in it too. What is left is the bytes themselves: writing and syncing them takes 23%, the links 16%, and decoding and hashing 12%. Only a start without the old index would change the order of that, and it was not built.
+That is 0.73, and the aim was 0.7. A later run alone took 18.8 s. The pair has all other changes since 0.6.0 in it too. What is left is the bytes themselves: writing and syncing them takes 23%, the links 16%, and decoding and hashing 12%. Only a start without the old index would change the order of that, and it was not built.
 
 ## The rate of an old group
 
-In a minute at 14,000 a second with 200 million ids, the index took 9% of a signer, and compactions about 2.5%. The first ten seconds also had the survey for absent segments, at 10%.
+These have 200 million ids and 10,000 skewed treasuries, and are single pairs.
 
-Reading one row of the file of filters for each id is 3.3%. Mapping that file would save most of it. I left that: at 500 million ids it would add a GiB to the resident memory, and a failed read would come as a signal.
+| offered a second, and for how long | new group | old group | ratio |
+|---|---|---|---|
+| 26,000 for 16 s: confirmed a second | 19,057 | 15,774 | 0.83 |
+| 22,000 for 35 s: the same | 16,564 | 12,444 | 0.75 |
+| 20,000 for 26 s, and the old group has `GOMEMLIMIT=1100MiB`: withdrawals a core-second | 3,170 | 2,913 | 0.92 |
+
+The aim is 0.85, so **the defaults miss it**. I had expected the index's system calls to be the cause. Profiles at 20,000 offered showed a larger one:
+
+| % of a signer | new | old | old, with more memory |
+|---|---|---|---|
+| the index of ids | 1.1 | 7.4 | 8.0 |
+| compactions | 0.3 | 4.5 | 3.2 |
+| collecting garbage | 4.1 | **10.6** | 1.7 |
+
+The newer ids' filters are in the heap, and may take half of its limit. With ten thousand accounts beside them, the collector has little room, and runs all the more often. Here the filters of 66 million ids were in memory, and up to twice as many can be, which was not run. The old run with the default limit was overloaded and the other two were not, so the table may overstate the difference.
+
+With the higher limit a signer's peak was 1,271 MiB in place of 865. I left the default, since a host that was sized for 1 GiB would run out of memory after an upgrade. The settings' page says when to raise it.
+
+Reading one row of the file of filters for each id is 3%. Mapping that file would save most of it. I left that: at 500 million ids it would add a GiB to the resident memory, and a failed read would come as a signal.
 
 **Test.** `TestFillingAStoreStartsNoSurveyAndKeepsItsTablesApart`.

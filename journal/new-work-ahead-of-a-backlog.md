@@ -69,7 +69,7 @@ With `--layout four-sites`, a quiet treasury still waited up to 5.6 s. I first t
 | The client passes a stale call to the backlog whenever its try fails | 1.3 / 2.1 |
 | **and a signer passes a small batch that has waited a second to the backlog's lane** | 0.8 / 1.8; 0.7 / 1.5 |
 
-The longest wait is now that of the first call after the return, and the group itself answers nothing for the first 0.6 s of that.
+The longest wait is now that of the first call after the return, and the group itself answers nothing for the first 0.6 s of that. With `--backlog 200000` it was 1.9 s in one run, and 2.9 s in another that was not traced.
 
 ## What is left
 

@@ -14,6 +14,8 @@ All runs have `--backlog 200000 --duration 18s`, 10,000 skewed treasuries and 22
 
 **The fourth row broke a property.** A payment hung on the change of an old transaction that was stuck, though confirmed coins could have paid it. `TestNothingHangsBehindAStuckTransaction` showed that. In a treasury with nothing in flight, every unconfirmed coin comes from the burst itself. That condition also leaves busy treasuries, and so the rate at full load, as they were.
 
+With the other changes since release 0.6.0, one pair cleared the backlog in 10.0 s against 13.5, and one with backups in 11.9 against 16.2. A later run alone took 13.1 s.
+
 Like [spending planned outputs](spending-planned-outputs.md), it takes plan 7 and the simulated ledger. Bitcoin is unchanged.
 
 **Tests.** `TestABurstTakesOneUnconfirmedCoinInPlaceOfSeveralConfirmedOnes` and `TestABurstSplitsNoCoinWhileItHasOneForEachRequest`.
