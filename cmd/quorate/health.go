@@ -107,22 +107,22 @@ func eachHealth(ctx context.Context, s session) iter.Seq2[int, healthReport] {
 	}
 }
 
-// healthOf asks one signer. A group's bare name stands for its treasury 0 only while that is open.
+// healthOf asks one signer. A group's bare name stands for its treasury 0, unless the group goes on without that.
+// In a closed group, treasury 0's stalls are what stops its sweep.
 func (s session) healthOf(ctx context.Context, signer int) (client.Health, error) {
 	health, err := s.Health(ctx, signer)
 	if s.Number() != 0 || strings.HasSuffix(s.treasury, ".0") {
 		return health, err
 	}
-	for _, stall := range health.Stalls {
-		if stall.Cause != string(replica.Closed) {
-			continue
-		}
-		if whole, err := s.Treasury(client.All).Health(ctx, signer); err == nil {
+	if slices.ContainsFunc(health.Stalls, isClosure) {
+		if whole, err := s.Treasury(client.All).Health(ctx, signer); err == nil && !slices.ContainsFunc(whole.Stalls, isClosure) {
 			return whole, nil
 		}
 	}
 	return health, err
 }
+
+func isClosure(stall wire.Stall) bool { return stall.Cause == string(replica.Closed) }
 
 // notes lists what an operator should know beyond the phase.
 func (r healthReport) notes(c *client.Committee) (notes []string) {
@@ -212,7 +212,7 @@ func (s session) verdict(reports []healthReport) error {
 	if s.Number() == client.All || s.Number() == 0 && !strings.HasSuffix(s.treasury, ".0") {
 		reports = slices.Clone(reports)
 		for i, r := range reports {
-			reports[i].Stalls = slices.DeleteFunc(slices.Clone(r.Stalls), func(stall wire.Stall) bool { return stall.Cause == string(replica.Closed) })
+			reports[i].Stalls = slices.DeleteFunc(slices.Clone(r.Stalls), isClosure)
 		}
 	}
 	return healthVerdict(s.Committee(), reports)
