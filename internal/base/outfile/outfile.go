@@ -109,6 +109,24 @@ func keepOwner(file *os.File, path string) {
 	}
 }
 
+// ShareWith makes a new file readable by those who can read another, as far as the caller may.
+func ShareWith(path, other string) error {
+	other, err := filepath.EvalSymlinks(other)
+	if err != nil {
+		return err
+	}
+	info, err := os.Stat(other)
+	if err != nil {
+		return err
+	}
+	file, err := os.OpenFile(path, os.O_RDONLY|syscall.O_NOFOLLOW, 0)
+	if err != nil {
+		return err
+	}
+	keepOwner(file, other)
+	return errors.Join(file.Chmod(info.Mode().Perm()), file.Sync(), file.Close())
+}
+
 // WriteBytes is Write for contents that are at hand.
 func (k Kind) WriteBytes(path string, contents []byte) error {
 	return k.Write(path, func(w io.Writer) error {

@@ -5,10 +5,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"net/netip"
 	"os"
 	"slices"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/outfile"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
 	"quorate/internal/identity/keys"
@@ -63,8 +65,9 @@ type Rekeying struct {
 	Card charter.Card
 	File string // for the key, where the member's signer finds it
 
-	key  *keys.Signer
-	lock *keys.Lock
+	key    *keys.Signer
+	lock   *keys.Lock
+	beside string // the signer's key file
 }
 
 // Rekey makes a new wallet key for the member whose keys are in a file, and writes nothing yet. The card is also signed
@@ -103,11 +106,17 @@ func Rekey(c *charter.Committee, keyFile string, lock *keys.Lock, more []bitcoin
 	if text, err := os.ReadFile(keyFile); err == nil && !keys.IsEncrypted(text) { // a throwaway signer has no passphrase
 		lock = keys.Plain()
 	}
-	return &Rekeying{card, config.WalletKeyName(keyFile, fresh.Public()), &keys.Signer{Wallet: fresh, Older: older}, lock}, nil
+	return &Rekeying{card, config.WalletKeyName(keyFile, fresh.Public()), &keys.Signer{Wallet: fresh, Older: older}, lock, keyFile}, nil
 }
 
 // SaveKey writes the key's file. That has the old wallet keys too, so the latest is a whole backup of them.
-func (r *Rekeying) SaveKey() error { return keys.SaveWallets(r.File, []*keys.Signer{r.key}, r.lock) }
+// It gets the owner and mode of the signer's key, since a signer doesn't start beside a wallet key that it can't read.
+func (r *Rekeying) SaveKey() error {
+	if err := keys.SaveWallets(r.File, []*keys.Signer{r.key}, r.lock); err != nil {
+		return err
+	}
+	return outfile.ShareWith(r.File, r.beside)
+}
 
 // Save writes the key, and only then the card.
 func (r *Rekeying) Save(cardFile string) error {
@@ -127,5 +136,17 @@ func CheckHints(at charter.Hints) error {
 	case at.Peer == "" || at.API == "":
 		return errors.New("a card has both addresses, or neither")
 	}
-	return cmp.Or(directory.CheckAddress(at.Peer), directory.CheckURL(at.API))
+	if err := cmp.Or(directory.CheckAddress(at.Peer), directory.CheckURL(at.API)); err != nil {
+		return err
+	}
+	api := directory.HostOf(at.API)
+	if api == at.Peer {
+		return fmt.Errorf("both are at %s, and each needs a port of its own", api)
+	}
+	for _, address := range []string{at.Peer, api} {
+		if a, err := netip.ParseAddrPort(address); err == nil && a.Addr().IsUnspecified() {
+			return fmt.Errorf("nobody can dial %s; give the address at which others reach this host", address)
+		}
+	}
+	return nil
 }
