@@ -74,7 +74,9 @@ func openWith(text string, data []byte) ([]byte, error) {
 	identities, err := identitiesOf(text)
 	if scryptHeader.Match(data) {
 		defer debug.FreeOSMemory() // or scrypt's 256 MiB would set the signer's heap target
+		plugins := identities      // one may lock with a passphrase of its own
 		identities, err = stretched(text)
+		identities = append(identities, plugins...)
 	}
 	if err != nil {
 		return nil, err

@@ -13,6 +13,9 @@ import (
 	"filippo.io/age/plugin"
 )
 
+// ownPassphrase, as the plugin's identity, has it lock with scrypt, as age-plugin-batchpass does.
+const ownPassphrase = "known to the plugin"
+
 // TestMain makes this program an age plugin when it is run under that name. The plugin's identity names a file, which
 // stands for a KMS: it has the secret, and a file beside it withdraws the right to decrypt.
 func TestMain(m *testing.M) {
@@ -28,6 +31,11 @@ func TestMain(m *testing.M) {
 	}
 	p, _ := plugin.New("vault")
 	p.HandleIdentityAsRecipient(func(file []byte) (age.Recipient, error) {
+		if string(file) == ownPassphrase {
+			r, _ := age.NewScryptRecipient(ownPassphrase)
+			r.SetWorkFactor(1)
+			return r, nil
+		}
 		identity, err := inVault(file)
 		if err != nil {
 			return nil, err
@@ -35,6 +43,9 @@ func TestMain(m *testing.M) {
 		return identity.Recipient(), nil
 	})
 	p.HandleIdentity(func(file []byte) (age.Identity, error) {
+		if string(file) == ownPassphrase {
+			return age.NewScryptIdentity(ownPassphrase)
+		}
 		if _, err := os.Stat(string(file) + ".denied"); err == nil {
 			return nil, errors.New("access denied")
 		}
@@ -92,6 +103,13 @@ func TestAPluginGuardsAKey(t *testing.T) {
 	t.Setenv("PATH", t.TempDir())
 	_, err = Load(path, lockWith(t, identity))
 	wantError(t, err, `"vault" plugin not found`)
+}
+
+func TestAPluginMayLockWithAPassphrase(t *testing.T) {
+	newVault(t)
+	identity := plugin.EncodeIdentity("vault", []byte(ownPassphrase))
+	s, path := saved(t, lockWith(t, identity))
+	wantKeys(t, path, lockWith(t, identity), s)
 }
 
 func TestACommandGivesTheSecret(t *testing.T) {
