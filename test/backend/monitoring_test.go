@@ -105,7 +105,13 @@ func TestPrometheusFeedsTheDashboardAndTheAlerts(t *testing.T) {
 	s.awaitSeries(prometheus, `quorate_gateway_webhook_posts_total{result="taken"} == 11`)
 
 	var dashboard struct {
-		Panels []struct{ Targets []struct{ Expr string } }
+		Panels []struct {
+			Type, Title string
+			Targets     []struct {
+				Expr    string
+				Instant bool
+			}
+		}
 	}
 	s.must(json.Unmarshal([]byte(s.read(monitoring, "dashboard.json")), &dashboard))
 	queries := 0
@@ -113,6 +119,9 @@ func TestPrometheusFeedsTheDashboardAndTheAlerts(t *testing.T) {
 		for _, target := range panel.Targets {
 			s.awaitSeries(prometheus, strings.NewReplacer("$group", group.Name, "$__rate_interval", "30m").Replace(target.Expr))
 			queries++
+			if panel.Type == "stat" && !target.Instant {
+				t.Errorf("%q would go on showing a dead signer's last figure", panel.Title)
+			}
 		}
 	}
 	if queries < 20 {
