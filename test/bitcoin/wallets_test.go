@@ -18,7 +18,7 @@ import (
 	"quorate/internal/lab/regtest"
 )
 
-// startFew has batches that fit into one cluster, even once the group has merged its coins.
+// startFew has batches that need no chain. A payment that is planned just before the group hears of two blocks takes none.
 func startFew(t *testing.T) *world {
 	w := start(t)
 	w.batch = 3

@@ -154,7 +154,8 @@ class _Base:
     ) -> _Read[Result]:
         """Has a child speed up a payment on Bitcoin. Unless the result has an error, they pay
         `fee_rate` satoshis a vbyte together. `not_bumped` says why there is no child."""
-        asked = check_treasury(treasury), id, _whole(fee_rate), time.monotonic() + timeout
+        rate = _whole(fee_rate, "a fee rate")
+        asked = check_treasury(treasury), id, rate, time.monotonic() + timeout
         return lambda judge: control.bump(judge, *asked), timeout
 
     def _approve(
@@ -455,9 +456,9 @@ def _ids(ids: Sequence[str]) -> list[str]:
     return list(ids)
 
 
-def _whole(n: int) -> int:
+def _whole(n: int, what: str = "a cursor or a limit") -> int:
     if type(n) is not int or n < 0:
-        raise ValueError(f"a cursor or a limit is a whole number, not {n!r}")
+        raise ValueError(f"{what} is a whole number, not {n!r}")
     return n
 
 

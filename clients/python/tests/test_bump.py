@@ -10,3 +10,5 @@ class BumpTest(ClusterCase):
         self.assertEqual(client.withdraw([w])[0].status, Status.CONFIRMED)
         self.assertIn("simulated ledger", str(client.bump(w.id, 50).error))
         self.assertEqual(getattr(client.bump(w.id, 0).error, "code", ""), "malformed")
+        with self.assertRaisesRegex(ValueError, "a fee rate"):
+            client.bump(w.id, -1)
