@@ -82,6 +82,9 @@ func signerCard(name, path string, at charter.Hints, create bool, lock *keys.Loc
 	if err != nil {
 		return card, err
 	}
+	if secrets.For != [32]byte{} {
+		return card, fmt.Errorf("%w. For another card in that group, name its charter with --for", charter.NotAFounder(name))
+	}
 	m := secrets.Member(name)
 	m.Hints = at
 	return charter.Card{Member: &m}, nil

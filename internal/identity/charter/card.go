@@ -35,6 +35,14 @@ type Consent struct {
 	Older    []OlderKey
 }
 
+// NotAFounder is the name of a member whose keys were made for a running group. Each later wallet has such a key, so a
+// charter with none can't share its address. On Bitcoin nothing else would show that.
+type NotAFounder string
+
+func (name NotAFounder) Error() string {
+	return fmt.Sprintf("the keys of %s were made for a running group, and can't found another; have each operator make new ones with 'quorate keygen signer'", string(name))
+}
+
 // OlderKey is a seat's key in one of the group's wallets, which a member has besides the key on its card.
 type OlderKey struct {
 	Key       bitcoin.PublicKey

@@ -120,6 +120,9 @@ func Assemble(network bitcoin.Network, threshold, planVersion int, policy Policy
 	c := Charter{Network: network, Threshold: threshold, PlanVersion: planVersion, Policy: policy}
 	c.Policy.Requesters = slices.Clone(policy.Requesters)
 	for _, card := range cards {
+		if card.Consent != nil {
+			return nil, NotAFounder(card.Member.Name)
+		}
 		if card.Member != nil {
 			c.Members = append(c.Members, Member{Name: card.Member.Name, Identity: card.Member.Identity, Wallet: card.Member.Wallet})
 		} else if name, listed := policy.Requester(card.Requester.Key); !listed || name != card.Requester.Name {

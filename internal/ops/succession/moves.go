@@ -14,7 +14,7 @@ import (
 
 // A salvaged group never voted to close, and its signers are ended only by files, which an older copy lacks. If it ran
 // again, it could refuse or pay an id that its successor takes for new. But it takes no request before it has read the
-// ledger, and halts on a spend that it didn't plan. So one confirmed move ends it, whatever disks it starts from.
+// ledger, and halts on a spend that it didn't plan. So one confirmed move ends it, on any disks that know that coin's wallet.
 
 // Unmoved is the address of a salvaged group that has no confirmed move.
 type Unmoved string
