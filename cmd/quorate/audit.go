@@ -92,7 +92,15 @@ func reconcileLive(ctx context.Context, s session, export io.Writer) (_ live.Rep
 	defer nodes.close()
 	ctx, alive, stop := s.patient(ctx)
 	defer stop()
-	sources := live.Sources{Charter: s.Charter(), Ledger: nodes.own, Others: nodes.others, Treasuries: s.audited}
+	sources := live.Sources{Charter: s.Charter(), Ledger: nodes.own, Others: nodes.others}
+	screening := map[uint32]bool{}
+	sources.Treasuries = func(ctx context.Context) (map[uint32][]string, error) { return s.audited(ctx, screening) }
+	sources.Screened = func(ctx context.Context, treasury uint32, after uint64) (client.Screened, error) {
+		if !screening[treasury] {
+			return client.Screened{}, nil
+		}
+		return s.Treasury(treasury).Screened(ctx, after, wire.MaxPage)
+	}
 	sources.Wallet = func() *bitcoin.Wallet { return s.Committee().Wallet() }
 	for _, t := range nodes.listed[1:] {
 		sources.Listed = append(sources.Listed, t.Charter)
@@ -128,9 +136,11 @@ func reconcileLive(ctx context.Context, s session, export io.Writer) (_ live.Rep
 	return report, err
 }
 
-// audited returns the session's treasuries, each with the addresses that its funds were sent to.
-func (s session) audited(ctx context.Context) (map[uint32][]string, error) {
+// audited returns the session's treasuries, each with the addresses that its funds were sent to. It notes in screening
+// those that may have screened deposits.
+func (s session) audited(ctx context.Context, screening map[uint32]bool) (map[uint32][]string, error) {
 	if s.number != client.All {
+		screening[s.number] = true
 		rules, _, err := readRules(ctx, s, s.RulesInForce)
 		return map[uint32][]string{s.number: rules.Successors()}, err
 	}
@@ -141,7 +151,7 @@ func (s session) audited(ctx context.Context) (map[uint32][]string, error) {
 			return nil, err
 		}
 		for _, t := range page.Treasuries {
-			all[t.Treasury] = t.Successors
+			all[t.Treasury], screening[t.Treasury] = t.Successors, t.HasScreened
 		}
 	}
 	return all, nil
@@ -163,12 +173,18 @@ func printReconciliation(s session, r live.Report) error {
 transactions  %d payments in %d, and %d internal, up to ledger position %d
 paid          %d satoshis, and %d in fees
 unspent       %d satoshis
-`, r.Requests, r.Confirmed, r.Open, r.Refused, r.Payments, r.Transactions-r.Internal-r.Sweeps, r.Internal, r.Position, r.Paid, r.Fees, r.Unspent)
+`, r.Requests, r.Confirmed, r.Open, r.Refused, r.Payments, r.Transactions-r.Internal-r.Sweeps-r.Returns, r.Internal, r.Position, r.Paid, r.Fees, r.Unspent)
 		if r.Inherited > 0 {
 			fmt.Fprintf(stdout, "inherited     %d requests besides, which the predecessor's audit covers\n", r.Inherited)
 		}
 		if r.Sweeps > 0 {
 			fmt.Fprintf(stdout, "swept         %d satoshis to the successor, in %d transactions\n", r.Swept, r.Sweeps)
+		}
+		if r.Frozen > 0 {
+			fmt.Fprintf(stdout, "frozen        %d satoshis, in deposits that are not released\n", r.Frozen)
+		}
+		if r.Returns > 0 {
+			fmt.Fprintf(stdout, "returned      %d satoshis of frozen deposits, in %d transactions\n", r.Returned, r.Returns)
 		}
 		for _, d := range r.Forged {
 			fmt.Fprintf(stdout, "forged        %d satoshis in %s:%d, counted at address %d of treasury %d\n", d.Amount, d.TxID, d.Index, d.AddressIndex, d.Treasury)

@@ -92,6 +92,9 @@ waiting    %d requests
 in flight  %d transactions
 fee rate   %d satoshis a vbyte
 `, home, b.Balance, b.Available, b.Pending, b.Owed, b.Held, b.HeldRequests, b.InReview, b.InReviewRequests, b.Coins, b.Waiting, b.InFlight, b.FeeRate)
+		if err == nil && b.Screened > 0 {
+			_, err = fmt.Fprintf(stdout, "frozen     %d satoshis, in %d deposits that are in no other figure\n", b.Frozen, b.FrozenCoins)
+		}
 		return err
 	})
 }

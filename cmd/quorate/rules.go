@@ -105,6 +105,7 @@ func chooseAction(action charter.Action) chooser {
 func proposePolicy(s session, now review.Rules, args []string) (charter.Change, error) {
 	policy, err := loadProposed(args[0], s, now.Policy)
 	change := charter.Change{Action: charter.SetPolicy, Treasury: s.Number(), Version: now.Version, Policy: policy}
+	change.EndsScreening = err == nil && now.Policy != nil && now.Policy.ScreenDeposits && !policy.ScreenDeposits
 	if err != nil || now.Policy == nil || !policy.LooksOlderThan(now.Policy) {
 		return change, err
 	}
@@ -179,6 +180,8 @@ func printChange(now review.Rules, change charter.Change) {
 		}
 	case charter.Cancel:
 		fmt.Fprintln(stdout, "  cancel", describeSelection(change.Cancels))
+	case charter.SendBack:
+		fmt.Fprintf(stdout, "  send the frozen deposit %s to %s, less its fee\n", change.Returns.Coin.Text(), change.Returns.To)
 	case charter.Resume:
 		if now.Successor != "" {
 			fmt.Fprintln(stdout, "  sends all funds to", now.Successor)
@@ -196,6 +199,9 @@ func printChange(now review.Rules, change charter.Change) {
 	case charter.Assign:
 		printAssignments(*change.Assigns)
 	}
+	if change.Successor != "" && now.Policy != nil && now.Policy.ScreenDeposits {
+		fmt.Fprintln(stdout, "  frozen deposits stay here, and follow only once an approver releases them")
+	}
 }
 
 func printApprovals(s session, p review.Pending) {
@@ -203,6 +209,8 @@ func printApprovals(s session, p review.Pending) {
 	switch p.Action {
 	case charter.SetPolicy, charter.Cancel:
 		next = "rules approve " + review.Digest(p.Change)
+	case charter.SendBack:
+		next = fmt.Sprintf("frozen return %s --to %s", p.Returns.Coin.Text(), p.Returns.To)
 	case charter.Close:
 		next = "succession close"
 	case charter.Sweep:

@@ -257,7 +257,11 @@ func (f *remainsFlags) write(ctx context.Context, path string, e evidence) error
 	if sum.Salvage == charter.FromFolders {
 		fmt.Fprintf(stdout, "checks    it takes %d from operators with original data folders; if fewer are left, salvage again with --few-folders\n", succession.Originals(f.seat.Charter))
 	}
-	return f.saveDeposits(ctx, e.node, path)
+	screening, err := salvage.ReadScreening(e.disk, e.disk.Charter())
+	if err != nil {
+		return err
+	}
+	return f.saveDeposits(ctx, e.node, path, &screening)
 }
 
 func (f *remainsFlags) check(ctx context.Context, path string, e evidence) error {

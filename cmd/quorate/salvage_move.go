@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/infile"
+	"quorate/internal/chain"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
@@ -27,6 +29,8 @@ type moveFlags struct {
 	dryRun  bool
 	checks  string
 	wallets []int
+
+	screening salvage.Screening
 }
 
 func moveFundsCommand() *cobra.Command {
@@ -43,7 +47,8 @@ and signing ends it for good. It needs the signed checks first. The successor ca
 until a move is confirmed, so if the old group has no coin, pay it one.
 
 Each treasury's coins go to the successor's treasury with the same number.
-MOVE_FILE.deposits.csv lists every deposit so far, for the back end.
+MOVE_FILE.deposits.csv lists every deposit so far, for the back end. With screen_deposits it leaves out
+those that were not released. Each of them moves alone, and MOVE_FILE.frozen.csv lists them.
 If the successor has ended too, name a later group, and give the checks of each salvage in between.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -108,7 +113,38 @@ func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
 			return err
 		}
 	}
+	if err := f.keepFrozenApart(ctx, nodes.own, move, successor, begun); err != nil {
+		return err
+	}
 	return f.sign(ctx, nodes.own, move, successor, path)
+}
+
+// keepFrozenApart follows the choice or the reading of the move's coins.
+func (f *moveFlags) keepFrozenApart(ctx context.Context, node ledger.Node, move *salvage.Move, successor *charter.Charter, begun bool) error {
+	if !f.screening.Any() {
+		return nil
+	}
+	err := f.screening.ReadLedger(ctx, chain.Watch(node, f.seat.Charter), f.seat.Charter)
+	if err == nil && !begun {
+		err = move.KeepApart(&f.screening)
+	}
+	return cmp.Or(err, move.CheckApart(&f.screening, successor))
+}
+
+// saveFrozen writes the list beside the move's file.
+func (f *moveFlags) saveFrozen(move *salvage.Move, beside string) error {
+	if !f.screening.Any() {
+		return nil
+	}
+	path, count := beside+".frozen.csv", 0
+	err := salvage.FrozenFile.Write(path, func(to io.Writer) (err error) {
+		count, err = move.WriteFrozen(to, &f.screening)
+		return err
+	})
+	if err == nil {
+		fmt.Fprintf(stdout, "uncleared %d deposits, in %s; the successor freezes all that the move brings, so release the rows that say cleared\n", count, path)
+	}
+	return err
 }
 
 // newMove goes by the latest committee that the directory, the data folder or a check shows.
@@ -209,7 +245,10 @@ func (f *moveFlags) sign(ctx context.Context, node ledger.Node, move *salvage.Mo
 	if err := move.Sign(ctx, coins, f.member(), f.secrets.WalletKeys()...); err != nil {
 		return err
 	}
-	if err := f.saveDeposits(ctx, node, path); err != nil { // after the coins were read, so that it has them all
+	if err := f.saveDeposits(ctx, node, path, &f.screening); err != nil { // after the coins were read, so that it has them all
+		return err
+	}
+	if err := f.saveFrozen(move, path); err != nil {
 		return err
 	}
 	if err := f.end(); err != nil { // before the signature leaves this process
@@ -233,11 +272,13 @@ func readMove(move *salvage.Move, path string) (bool, error) {
 }
 
 // checkFolder fails if the signer runs, since the move would halt a live group, or if it has run on after the salvage.
+// It reads which deposits the signer knows to be cleared.
 func (f *moveFlags) checkFolder(successor *charter.Charter) error {
 	if f.withoutData {
+		f.screening = salvage.UnknownScreening(f.seat.Charter, successor)
 		return nil
 	}
-	return f.readRemains(func(disk treasury.Remains) error {
+	return f.readRemains(func(disk treasury.Remains) (err error) {
 		switch p := successor.Predecessor; {
 		case disk.Requests() > p.Requests:
 			return fmt.Errorf("the successor begins with %d requests, and this data folder has %d: salvage this one", p.Requests, disk.Requests())
@@ -247,7 +288,8 @@ func (f *moveFlags) checkFolder(successor *charter.Charter) error {
 		case p.Salvage == "" && successor.PlanVersion >= charter.FirstSalvagePlan && !disk.Closed():
 			return errors.New("the successor takes this group for closed, and would ask for no checks; an earlier release wrote its handover, so salvage again")
 		}
-		return nil
+		f.screening, err = salvage.ReadScreening(disk, successor)
+		return err
 	})
 }
 

@@ -241,10 +241,10 @@ func withWallets(ctx context.Context, node ledger.Node, ranges []ledger.Range, p
 }
 
 // saveDeposits writes the list beside another file.
-func (f *stoppedSigner) saveDeposits(ctx context.Context, node ledger.Node, beside string) error {
+func (f *stoppedSigner) saveDeposits(ctx context.Context, node ledger.Node, beside string, screening *salvage.Screening) error {
 	path, count := beside+".deposits.csv", 0
 	err := salvage.DepositsFile.Write(path, func(to io.Writer) (err error) {
-		count, err = salvage.WriteDeposits(ctx, to, chain.Watch(node, f.seat.Charter), f.seat.Charter)
+		count, err = salvage.WriteDeposits(ctx, to, chain.Watch(node, f.seat.Charter), f.seat.Charter, screening)
 		return err
 	})
 	if err == nil {

@@ -155,6 +155,11 @@ func (v *vote) prepare(ctx context.Context) (err error) {
 		if err == nil && v.done && len(v.change.Cancels.IDs) == 0 {
 			err = errNoneHeld
 		}
+	case v.change.Action == charter.SendBack:
+		v.done, err = v.isReturned(ctx)
+		if err == nil && !v.done {
+			_, err = readPreview(ctx, v.session, v.change) // it fails if the group would ignore the change
+		}
 	case v.change.Action == charter.SetPolicy && !v.done:
 		err = v.preparePolicy(ctx)
 	case (v.change.Action == charter.Amend || v.change.Action == charter.Repeal) && !v.done:
@@ -238,9 +243,15 @@ func (v *vote) cast(ctx context.Context, expires time.Time) error {
 	if v.change.Action == charter.Assign && v.now.Version > v.change.Version {
 		v.done, err = allAssigned(ctx, v.session, *v.change.Assigns)
 	}
+	if v.change.Action == charter.SendBack && v.now.Version > v.change.Version {
+		v.done, err = v.isReturned(ctx)
+	}
 	pending, _ := v.now.Find(review.Digest(v.change))
 	if err != nil || v.done || slices.Contains(pending.ApprovedBy, v.Committee().Card(approval.Member).Name) {
 		return err
+	}
+	if v.change.Sealed() && v.now.Version == v.change.Version {
+		return errors.New("the approval did not count: signers of release 0.6.0 can't screen deposits, or it is out of date by the group's clock")
 	}
 	return errors.New("the approval did not count: another change took effect first, it is out of date by the group's clock, " +
 		"or it lists a key that once had another name; see 'quorate rules show'")
@@ -271,6 +282,8 @@ func (v *vote) report() error {
 		fmt.Fprintf(stdout, "In force. These treasuries exist: %s.\n", review.Numbers(v.change.Creates.First, uint32(v.change.Creates.Len())))
 	case v.done && v.change.Action == charter.Amend:
 		fmt.Fprintln(stdout, amendmentInForce(v.Committee(), v.change.Replaces))
+	case v.done && v.change.Action == charter.SendBack:
+		fmt.Fprintln(stdout, "In force. 'quorate frozen list --all' shows the return's txid, and when it is confirmed.", headline(v.now))
 	case v.done && v.change.Action == charter.Repeal:
 		fmt.Fprintln(stdout, "In force. The era is no longer closing; see 'quorate members show' for its members.")
 	case v.done:

@@ -54,7 +54,7 @@ func TestABumpedPaymentConfirmsThroughAReorganisationAndTheBooksTieItsChild(t *t
 	}
 	require.Equal(t, 2, children)
 	require.True(t, fees >= 80*size && fees < 85*size, "%d satoshis for %d vbytes", fees, size) // the plan allows for the longest signatures
-	require.Equal(t, 2, strings.Count(w.run("statement"), ","+paid[0].TxID+"\n"))
+	require.Equal(t, 2, strings.Count(w.run("statement"), ","+paid[0].TxID+",\n"))
 	require.Contains(t, w.run("events", "--after", "0", "--follow=false", "--transactions"), " of "+paid[0].TxID)
 	w.as(0, "audit")
 }

@@ -21,7 +21,7 @@ from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from . import control, deposit_addresses, lists
+from . import control, deposit_addresses, lists, screening
 from .call import Call
 from .charter import Charter, eras_file, load_group, load_urls
 from .engine import Engine
@@ -30,7 +30,16 @@ from .judge import Judge
 from .loop import Loop, process
 from .model import ALL, Balance, Result, Status, Withdrawal, check_treasury, format_time
 from .receipt import Verifier
-from .records import Deposit, DepositAddress, Estimate, Event, Page, Statement, Treasury
+from .records import (
+    Deposit,
+    DepositAddress,
+    Estimate,
+    Event,
+    Page,
+    ScreenedDeposit,
+    Statement,
+    Treasury,
+)
 from .relay import Relay
 from .reply import Reply, Waiter
 from .requester import Requester
@@ -216,6 +225,22 @@ class _Base:
         asked = check_treasury(treasury), _whole(after), _whole(limit)
         return lambda judge: lists.deposits(judge, *asked), timeout
 
+    def _screened(
+        self, after: int = 0, limit: int = 100, timeout: float = 60, *, treasury: int = 0
+    ) -> _Read[Page[ScreenedDeposit]]:
+        """Returns a page of the deposits that were ever frozen, oldest first. Never credit them."""
+        asked = check_treasury(treasury), _whole(after), _whole(limit)
+        return lambda judge: screening.page(judge, *asked), timeout
+
+    def _release(
+        self, coin: str, timeout: float = 60, *, treasury: int = 0
+    ) -> _Read[ScreenedDeposit]:
+        """Lets the frozen deposit `TXID:INDEX` into the funds, with an approver's key. It returns
+        once that is credited. `Rejected` has `too_late` if the operators are sending it back.
+        After `UnknownOutcome`, the release may still count."""
+        asked = check_treasury(treasury), screening.check_coin(coin), time.monotonic() + timeout
+        return lambda judge: screening.release(judge, *asked), timeout
+
     def _deposit_addresses(
         self, first: int, count: int = 1, timeout: float = 60, *, treasury: int = 0
     ) -> _Read[list[DepositAddress]]:
@@ -341,6 +366,8 @@ class Client(_Base):
     balance = _blocking(_Base._balance)
     cancel = _blocking(_Base._cancel)
     bump = _blocking(_Base._bump)
+    screened = _blocking(_Base._screened)
+    release = _blocking(_Base._release)
     approve = _blocking(_Base._approve)
     reject = _blocking(_Base._reject)
     estimate = _blocking(_Base._estimate)
@@ -409,6 +436,8 @@ class AsyncClient(_Base):
     balance = _awaited(_Base._balance)
     cancel = _awaited(_Base._cancel)
     bump = _awaited(_Base._bump)
+    screened = _awaited(_Base._screened)
+    release = _awaited(_Base._release)
     approve = _awaited(_Base._approve)
     reject = _awaited(_Base._reject)
     estimate = _awaited(_Base._estimate)

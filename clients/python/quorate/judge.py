@@ -34,6 +34,7 @@ class Judge:
         #: How many are heard when they differ. A group goes on with only a quorum, so never more.
         self.panel = min(2 * self.vouchers - 1, group.requester.verifier.quorum)
         self.size = len(group.requester.verifier.committee.identities)
+        self.public_key = group.requester.public
         self._learning: dict[int, asyncio.Task[None]] = {}  # by page
 
     def weigh(

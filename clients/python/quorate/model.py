@@ -300,10 +300,15 @@ class Balance:
     coins: int
     #: The figures count exactly the events up to here.
     cursor: int = 0
+    #: In deposits that are neither released nor gone back. It is in no other figure.
+    frozen: int = 0
+    #: How many deposits were ever frozen.
+    screened: int = 0
 
     @classmethod
     def from_json(cls, v: Any) -> Self:
-        return cls(*(take(v, name, int) for name in ("balance", "spendable", "coins", "cursor")))
+        always = (take(v, name, int) for name in ("balance", "spendable", "coins", "cursor"))
+        return cls(*always, *(take(v, name, int, 0) for name in ("frozen", "screened")))
 
 
 class Rejected(Exception):

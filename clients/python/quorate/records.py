@@ -41,6 +41,27 @@ class Deposit(_Record):
 
 
 @dataclass(frozen=True)
+class ScreenedDeposit(_Record):
+    """One that was frozen. Never credit it: once it is released, it comes as a `Deposit`."""
+
+    number: int
+    #: `TXID:INDEX`
+    coin: str
+    #: `frozen`, `releasing`, `released`, `returning` or `returned`.
+    status: str
+    screened_amount: int
+    address: str
+    address_index: int
+    origin: str
+    treasury: int = 0
+    wallet: int = 0
+    frozen_at: datetime | None = None
+    released_by: str = ""
+    return_to: str = ""
+    return_txid: str = ""
+
+
+@dataclass(frozen=True)
 class DepositAddress:
     """Where one customer pays a treasury. Each wallet has another address for the same index."""
 
@@ -73,7 +94,7 @@ class Row(_Record):
     """A deposit, a paid request, or a transaction that pays no request."""
 
     sequence: int
-    #: `deposit`, or the kind of its transaction.
+    #: `deposit`, `frozen`, or the kind of its transaction.
     kind: str
     txid: str
     vout: int
@@ -94,6 +115,9 @@ class Row(_Record):
     wallet: int = 0
     #: Of a child: the txid whose fee it raises.
     speeds_up: str = ""
+    #: What it adds to the sum of frozen deposits, and that sum after it.
+    frozen_change: int = 0
+    frozen: int = 0
 
 
 @dataclass(frozen=True)
@@ -110,6 +134,9 @@ class Statement:
     #: If the period starts before the books do: the time of `opening`.
     began: datetime | None
     rows: tuple[Row, ...]
+    #: The sums of frozen deposits, which are in no balance.
+    frozen_opening: int = 0
+    frozen_closing: int = 0
 
     @classmethod
     def from_json(cls, v: Any) -> Self:
@@ -118,7 +145,8 @@ class Statement:
         )
         rows = tuple(map(Row.from_json, take(v, "rows", list)))
         more, final = take(v, "more", bool), take(v, "final", bool)
-        return cls(opening, closing, next, until, more, final, take_time(v, "began"), rows)
+        frozen = (take(v, name, int, 0) for name in ("frozen_opening", "frozen_closing"))
+        return cls(opening, closing, next, until, more, final, take_time(v, "began"), rows, *frozen)
 
 
 @dataclass(frozen=True)

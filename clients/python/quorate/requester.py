@@ -41,7 +41,7 @@ class Requester:
                 "charter=Charter(fingerprint, plan_version), as 'quorate charter show' prints them"
             )
         self._audience, self._tag = charter.audience(treasury), charter.tag()
-        self._key, self._public = key, key.public_key().public_bytes_raw().hex()
+        self._key, self.public = key, key.public_key().public_bytes_raw().hex()
         self._credentials: dict[bool, tuple[int, str]] = {}
         self._group = f"{treasury}/{charter.fingerprint.hex()}"
 
@@ -57,7 +57,7 @@ class Requester:
             expires = str(now + _CREDENTIAL_LIFE)
             audience = f"{self._group}/all" if for_all else self._group
             signature = self._sign("read", audience, expires.encode()).hex()
-            credential = f"Bearer {self._public}.{expires}.{signature}"
+            credential = f"Bearer {self.public}.{expires}.{signature}"
             self._credentials[for_all] = now, credential
         return credential
 
@@ -67,7 +67,7 @@ class Requester:
         salt = secrets.token_bytes(64).translate(_WHITE_SPACE)
         body = ('{"withdrawals":[' + ",".join(items) + "]}").encode() + salt + self._tag
         signature = self._sign("withdrawals", self._audience, body)
-        headers = {"Quorate-Key": self._public, "Quorate-Signature": signature.hex()}
+        headers = {"Quorate-Key": self.public, "Quorate-Signature": signature.hex()}
         return Message("withdrawals?receipts=true", headers, body, withdrawn), signature
 
     def _sign(self, purpose: str, audience: str, text: bytes) -> bytes:

@@ -77,7 +77,7 @@ class LiarsTest(ClusterCase):
         headers = requester.read(path).headers
         if path.startswith("withdrawals") and body:
             signature = requester._sign("withdrawals", requester._audience, body).hex()
-            headers = {"Quorate-Key": requester._public, "Quorate-Signature": signature}
+            headers = {"Quorate-Key": requester.public, "Quorate-Signature": signature}
         target = f"/v1/treasuries/{self.treasury}/{path}"
         with closing(http.client.HTTPConnection(urlsplit(self.real.signers[0].url).netloc)) as link:
             link.request("POST" if body else "GET", target, body, headers)
@@ -293,7 +293,8 @@ class LiarsTest(ClusterCase):
             presents.append(self.ask("balance"))
         for epoch in range(presents[0]["epoch"], presents[-1]["epoch"] + 1):
             past[f"balance?epoch={epoch}"] = self.ask(f"balance?epoch={epoch}")
-        true = [(v["balance"], v["spendable"], v["coins"], v["cursor"]) for v in past.values()]
+        figures = "balance", "spendable", "coins", "cursor"
+        true = [(*(v[name] for name in figures), 0, 0) for v in past.values()]  # none is frozen
 
         def script(path: str, _: bytes | None, earlier: int) -> Any:
             return presents[earlier] if path == "balance" else past[path]

@@ -21,7 +21,7 @@ func repeats(t *plan.View, keys *access.Keys, b *request.Batch) (answers []reque
 		a := request.Answer{Record: request.Record{ID: w.ID}, Err: w.Invalid}
 		if a.Err == nil {
 			requester := keys.Requester(b.Key, w.Treasury)
-			if requester == "" || w.Reviews != "" {
+			if requester == "" || w.Reviews != "" || w.Release {
 				return nil, nil
 			}
 			a.Record, err = t.Lookup(requester, w.ID)

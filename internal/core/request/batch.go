@@ -44,6 +44,7 @@ type Withdrawal struct {
 	// judges the request of the requester with that name, if that has this very content: it rejects it if it has a
 	// Reason, and otherwise approves it.
 	Cancel  bool
+	Release bool // it has only an ID, which is a frozen deposit's coin
 	Reviews string
 	Reason  string
 	// Invalid says what is wrong with a bad item. The plan ignores such an item, so it uses up no

@@ -30,8 +30,8 @@ func (b *Body) AddBump(id string, rate int64) {
 // HasOnlyID reports whether an item is about its sender's own request, whatever that pays.
 func (w *Withdrawal) HasOnlyID() bool { return w.Cancel || w.Bump > 0 }
 
-// Decides reports whether an item is about a request, and asks for no payment.
-func (w *Withdrawal) Decides() bool { return w.HasOnlyID() || w.Reviews != "" }
+// Decides reports whether an item is about a request or a deposit, and asks for no payment.
+func (w *Withdrawal) Decides() bool { return w.HasOnlyID() || w.Reviews != "" || w.Release }
 
 // WithoutBumps is like [Batch.WithoutRejections].
 func (b *Batch) WithoutBumps() *Batch {

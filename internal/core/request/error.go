@@ -47,6 +47,9 @@ const CodeAmbiguous Code = "ambiguous"
 // CodeNotBumped says why a bump made no child. It says nothing of the payment, and is not final: a copy may be judged again.
 const CodeNotBumped Code = "not_bumped"
 
+// CodeReleasing answers a release of a frozen deposit that has counted.
+const CodeReleasing Code = "releasing"
+
 // These refuse a call or an item as it was written. Nothing is recorded, and no id is used up.
 const (
 	CodeMalformed        Code = "malformed"

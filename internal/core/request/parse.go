@@ -17,8 +17,8 @@ import (
 //
 //	{"withdrawals": [{"id": "…", "address": "…", "amount": 1000, "treasury": 7}, …]}
 //
-// for treasury 0. "treasury" may be left out. An item may instead be {"id": "…", "cancel": true} or {"id": "…", "bump": 50}, or add
-// "approve": "REQUESTER", or add "reject": "REQUESTER" and "reason": "…". The body or an item may add "if_short": "retry",
+// for treasury 0. "treasury" may be left out. An item may instead be {"id": "…", "cancel": true} or {"id": "…", "bump": 50} or
+// {"id": "TXID:N", "release": true}, or add "approve": "REQUESTER", or add "reject": "REQUESTER" and "reason": "…". The body or an item may add "if_short": "retry",
 // and a withdrawal "if_repeat": "stop".
 //
 // It returns an [*Error] if the body as a whole is unsound, and marks a bad item as Invalid.
@@ -194,6 +194,7 @@ type fields struct {
 	amount      int64
 	treasury    uint32
 	cancel      bool
+	releases    bool
 	bump        int32
 	retry       bool
 	stop        bool
@@ -205,7 +206,7 @@ type fields struct {
 	bad         *Error // the first objection
 }
 
-var fieldNames = [...]string{"id", "address", "amount", "treasury", "cancel", "approve", "if_short", "if_repeat", "reject", "reason", "bump"}
+var fieldNames = [...]string{"id", "address", "amount", "treasury", "cancel", "approve", "if_short", "if_repeat", "reject", "reason", "bump", "release"}
 
 const requiredFields = 3 // the first of fieldNames
 
@@ -249,6 +250,11 @@ func (p *parser) field(f *fields) error {
 		}
 	case name == "cancel":
 		if f.cancel = value.Kind() == 't'; !f.cancel {
+			f.object(Errorf(CodeMalformed, name, "it must be true, or be left out"))
+		}
+	case name == "release":
+		f.releases = true
+		if value.Kind() != 't' {
 			f.object(Errorf(CodeMalformed, name, "it must be true, or be left out"))
 		}
 	case name == "approve" || name == "reject":
@@ -306,11 +312,14 @@ func (f *fields) claim(name []byte) string {
 		return known
 	}
 	shown := string(bytes.ToValidUTF8(name[:min(len(name), 32)], []byte{'?'}))
-	f.object(Errorf(CodeMalformed, shown, "unknown field: an item has only id, address, amount, treasury, if_short, cancel, approve, reject, reason and bump"))
+	f.object(Errorf(CodeMalformed, shown, "unknown field: an item has only id, address, amount, treasury, if_short, cancel, approve, reject, reason, bump and release"))
 	return ""
 }
 
 func (f *fields) withdrawal(n bitcoin.Network) Withdrawal {
+	if f.releases {
+		return f.release()
+	}
 	onlyID := f.cancel || f.bump > 0
 	for i, seen := range f.seen[:requiredFields] {
 		if wanted := i == 0 || !onlyID; wanted && !seen {

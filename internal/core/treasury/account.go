@@ -28,6 +28,8 @@ type account struct {
 	ready  bool   // that epoch has prepared it
 	listed [workLists]bool
 
+	hasScreened bool // screening is not zero; without this, every step would fetch that
+
 	charter *charter.Charter `state:"shared"`
 	wallet  *wallet.Wallet   `state:"shared"`
 
@@ -50,6 +52,7 @@ type account struct {
 	booked     paged.Queue[uint64] // see statement.go
 	unassigned unassigned
 	childFees  childFees `state:"shared"`
+	screening  screening
 }
 
 // Every treasury's number is one that a pool can have.
@@ -98,7 +101,9 @@ func ownKey(space byte, part uint16, n uint32) paged.Key {
 }
 
 // busy is the account's part of [Treasury.Busy].
-func (a *account) busy() bool { return a.backlog.more || a.backlog.reviewing() || a.pool.Restoring() }
+func (a *account) busy() bool {
+	return a.backlog.more || a.backlog.reviewing() || a.pool.Restoring() || a.hasScreened && len(a.screening.releasing) > 0
+}
 
 // deposit adds a coin that the ledger has confirmed.
 func (a *account) deposit(c bitcoin.Coin, from ledger.Origin) {
@@ -230,6 +235,9 @@ func (a *account) save(page []byte) []byte {
 	for _, listed := range a.listed {
 		page = codec.AppendBool(page, listed)
 	}
+	if a.hasScreened {
+		page = a.screening.append(page)
+	}
 	return page
 }
 
@@ -252,6 +260,10 @@ func (a *account) load(s *paged.Store, g *group, n uint32, page *codec.Reader, l
 	}
 	for list := range a.listed {
 		a.listed[list] = page.Bool()
+	}
+	a.hasScreened = page.Len() > 0
+	if a.hasScreened {
+		a.screening.read(page)
 	}
 	a.loadUnassigned(s)
 }

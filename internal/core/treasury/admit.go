@@ -67,6 +67,9 @@ func (t *Treasury) admitAll(in []Input) (wanted [][]request.Answer, bumps []bump
 			if !t.group().has(requestersBump) {
 				batch = batch.WithoutBumps()
 			}
+			if !t.group().has(depositsScreened) {
+				batch = batch.WithoutReleases()
+			}
 			l := &look{Input: block, batch: batch, place: place}
 			answers := t.admitBatch(l)
 			bumps = append(bumps, l.bumps...)
@@ -93,7 +96,11 @@ func (t *Treasury) admitBatch(l *look) (answers []request.Answer) {
 		t.group().records.ids.Prefetch(hashes[:len(items)])
 		for i, from := range senders[:len(items)] {
 			reply := request.Answer{Record: request.Record{ID: items[i].ID}, Err: cmp.Or(from.err, items[i].Invalid)}
-			if reply.Err == nil {
+			switch {
+			case reply.Err != nil:
+			case items[i].Release:
+				reply.Err = from.account.release(l.batch.Key[:], items[i].ID)
+			default:
 				from.account.answer(&reply, l, hashes[i], from.requester, &items[i])
 			}
 			if l.Answer {
@@ -121,10 +128,12 @@ type senders [admitGroup]sender
 func (t *Treasury) findSenders(found *senders, b *request.Batch, foreign *request.Error, items []request.Withdrawal, get func(uint32) *account) {
 	for i := range items {
 		switch n := items[i].Treasury; {
-		case i > 0 && n == items[i-1].Treasury && items[i].Reviews == items[i-1].Reviews:
+		case i > 0 && n == items[i-1].Treasury && items[i].Reviews == items[i-1].Reviews && items[i].Release == items[i-1].Release:
 			found[i] = found[i-1]
 		case foreign != nil || n >= t.Treasuries():
 			found[i] = sender{err: cmp.Or(foreign, request.ErrUnknownTreasury)}
+		case items[i].Release:
+			found[i] = get(n).releaser(b.Key[:])
 		case items[i].Reviews != "":
 			found[i] = get(n).approved(b.Key[:], items[i].Reviews)
 		default:

@@ -19,7 +19,7 @@ import (
 func (t *Treasury) takeApprovals(approvals []*charter.Approval, out *Outcome) {
 	g := t.group()
 	for _, approval := range approvals {
-		if !g.has(endsEras) && approval.Change.Treasury == charter.Group { // plan 6 wakes the treasury that an envelope names
+		if !g.has(endsEras) && approval.Change.Treasury == charter.Group || !g.has(depositsScreened) && approval.Change.Sealed() { // plan 6 wakes the treasury that an envelope names
 			approval = &charter.Approval{Member: approval.Member, Change: approval.Change.Envelope(), Expires: approval.Expires}
 		}
 		change := approval.Change
@@ -52,6 +52,9 @@ func (t *Treasury) bookOf(n uint32, get func(uint32) *account) (*rules.Book, *ac
 // objection returns why the group can't take a change, which its own book can't know. Other books may change
 // while it is due, so it is asked again then.
 func (t *Treasury) objection(change charter.Change, a *account) *request.Error {
+	if why := t.objectionToScreening(change, a); why != nil {
+		return why
+	}
 	if change.Action == charter.Close && t.group().roster.unmended > 0 {
 		return request.Errorf(request.CodeInvalidApproval, "change", "the group is still ending its retired treasuries' requests, after its upgrade; vote again shortly")
 	}
@@ -172,6 +175,10 @@ func (a *account) enact(change charter.Change) {
 	}
 	if action == charter.Cancel {
 		a.cancelSelected(change)
+		a.keepBequestCurrent()
+	}
+	if action == charter.SendBack {
+		a.sendBack(change.Returns)
 		a.keepBequestCurrent()
 	}
 	if action == charter.Assign {

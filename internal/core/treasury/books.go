@@ -16,6 +16,7 @@ import (
 //	history.go    the changes of rules, and firstpolicy.go what they began from
 //	removed.go    the keys that they removed
 //	lifted.go     which transaction each child speeds up
+//	screened.go   each deposit that was frozen, and what became of it
 //	reject.go     who rejected a request, and why
 
 // The parts of [spaceBooks].
@@ -32,6 +33,9 @@ const (
 	partCheckTimer
 	partVetoes
 	partLifted
+	partScreened
+	partScreenedCoins
+	partFrozenSums
 )
 
 var booksKey = paged.Key{Space: spaceBooks, Part: partBooks}

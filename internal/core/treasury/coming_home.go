@@ -32,7 +32,7 @@ func (g *group) paysHomeIn(w *bitcoin.Wallet) bool {
 	}
 	for _, f := range g.flights.unmined(Span{0, g.flights.next}) {
 		isHome := func(o bitcoin.Output) bool { return isHomeIn(w, f.Treasury, o.Script) }
-		if (f.kind == kindSweep || len(f.payees) == len(f.Outputs)) && slices.ContainsFunc(f.Outputs, isHome) {
+		if (f.kind.paysAway() || len(f.payees) == len(f.Outputs)) && slices.ContainsFunc(f.Outputs, isHome) {
 			return true
 		}
 	}

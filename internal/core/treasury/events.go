@@ -43,6 +43,7 @@ const (
 	cancellation eventKind = 5  // or an expiry
 	admission    eventKind = 15 // of a request that was pending
 	transaction  eventKind = 14 // the ledger has confirmed a template
+	freezing     eventKind = 13 // of a deposit; only statements show it
 
 	kindBits = 4
 )
@@ -159,6 +160,9 @@ func (t *Treasury) event(page eventPage, kind eventKind, number uint64) Event {
 }
 
 func (f Filter) mayWant(kind eventKind) bool {
+	if kind == freezing {
+		return false
+	}
 	if kind == deposit {
 		return f.Deposits
 	}

@@ -25,17 +25,21 @@ const (
 	kindPayment kind = iota
 	kindFanOut
 	kindConsolidation
-	kindSweep // its one output pays the successor
-	kindMerge // of small coins, for no request
-	kindChild // it raises the fee of the template that its first input spends
+	kindSweep  // its one output pays the successor
+	kindMerge  // of small coins, for no request
+	kindChild  // it raises the fee of the template that its first input spends
+	kindReturn // it sends one frozen coin back, and has no other input or output
 	kinds
 )
 
 // merges reports whether such a template has many inputs, and is paced by [backlog.merging].
 func (k kind) merges() bool { return k == kindConsolidation || k == kindSweep }
 
+// paysAway reports whether such a template has one output, to an address that the operators have chosen.
+func (k kind) paysAway() bool { return k == kindSweep || k == kindReturn }
+
 // A flight is a template that is planned and not yet confirmed. A payment's first outputs are its
-// requests'. All other outputs pay the treasury, except a sweep's.
+// requests'. All other outputs pay the treasury, except a sweep's or a return's.
 //
 // Every step that a template takes finds it out of the cache. So what most of them read comes first.
 type flight struct {

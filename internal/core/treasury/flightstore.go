@@ -57,13 +57,13 @@ func (fs *flights) save(dst []byte, members int) []byte {
 
 // A template is stored as its treasury, kind, sequence, lock time and requests, its inputs, and the amounts of its other outputs.
 // Its number says which wallet takes those: see wallets.go.
-// Only one that an earlier plan made has a lock time. A sweep also has its script, since a later vote can name another.
+// Only one that an earlier plan made has a lock time. A sweep or a return also has its script, since a later vote can name another.
 func appendTemplates(dst []byte, held []flight) []byte {
 	for i := range held {
 		f := &held[i]
 		dst = f.appendRequests(appendNumbers(dst, uint64(f.Treasury), uint64(f.kind), uint64(f.Sequence), uint64(f.LockTime)))
 		own := f.Outputs[len(f.payees):]
-		if f.kind == kindSweep {
+		if f.kind.paysAway() {
 			dst = codec.AppendBytes(dst, own[0].Script)
 		}
 		dst = codec.AppendInt(bitcoin.AppendCoins(dst, f.Inputs), len(own))
@@ -137,7 +137,7 @@ func (t *Treasury) readTemplate(r *codec.Reader, n uint64) {
 		requests = append(requests, t.group().records.get(last))
 	}
 	script := a.wallet.Home(a.wallets.of(n))
-	if k == kindSweep {
+	if k.paysAway() {
 		script = slices.Clone(r.Bytes(bitcoin.MaxScript))
 	}
 	f := t.group().flights.build(n, k, requests, bitcoin.ReadCoins(r, wallet.MaxInputs), script, readList(r, maxOutputs, 1, bitcoin.ReadSum))

@@ -76,8 +76,6 @@ func netValue(coins []bitcoin.Coin, price pool.Price) (net bitcoin.Amount) {
 
 // addTemplate plans a template from coins that have left the pool, and enters it in the books.
 // It gets its tag and its txid from [group.nameTemplates].
-//
-// A template is for ever, so one that the ledger could reject stops the program instead.
 func (a *account) addTemplate(k kind, rate bitcoin.Amount, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) {
 	invariant.Assert(a.nodesTake(rate), "no template pays less than the nodes' floor")
 	f, n := a.flights.add(k, requests, inputs, a.scriptFor(k), own)
@@ -96,9 +94,7 @@ func (a *account) addTemplate(k kind, rate bitcoin.Amount, requests []record, in
 	for _, o := range f.Outputs {
 		fee -= o.Amount
 	}
-	if err := a.wallet.Check(&f.Template, fee, rate); err != nil {
-		panic(fmt.Sprintf("treasury: the ledger would reject template %d, since %v: %v", n, err, f.Template))
-	}
+	a.mustBeSound(n, f, fee, rate)
 	if a.wallets.latest > 0 {
 		a.countTemplate(f)
 	}
@@ -116,6 +112,13 @@ func (a *account) addTemplate(k kind, rate bitcoin.Amount, requests []record, in
 		}
 		a.rules.Spend(leaves, a.agreed.epoch)
 		a.chargePassers(fee, requests)
+	}
+}
+
+// mustBeSound stops the program if the ledger could reject a new template, since that is for ever.
+func (a *account) mustBeSound(n uint64, f *flight, fee, rate bitcoin.Amount) {
+	if err := a.wallet.Check(&f.Template, fee, rate); err != nil {
+		panic(fmt.Sprintf("treasury: the ledger would reject template %d, since %v: %v", n, err, f.Template))
 	}
 }
 

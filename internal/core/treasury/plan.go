@@ -68,6 +68,9 @@ func (a *account) plan(p *pass) {
 		return
 	}
 	p.burst = a.meetsBurst()
+	if a.hasScreened {
+		a.planReturns(p)
+	}
 	for _, l := range served {
 		if b.waiting == 0 { // as for most accounts that an epoch wakes
 			break

@@ -215,6 +215,10 @@ func (t *Treasury) deposit(some []arriving) {
 		if a == nil || a.number != d.run.Treasury {
 			a = t.wake(d.run.Treasury)
 		}
+		if a.screens(d.run) {
+			a.freeze(d.coin, d.run.From)
+			continue
+		}
 		a.deposit(d.coin, d.run.From)
 		a.noteArrival(d.coin.Amount, d.run)
 	}

@@ -214,20 +214,31 @@ func (r Remains) Request(number uint64) (found request.Record, err error) {
 // EachDeposit passes each the deposits that the signer had seen, treasury by treasury.
 func (r Remains) EachDeposit(each func(Deposit)) error {
 	for n := range r.KnownTreasuries() {
-		a, err := r.t.Account(n)
-		for after, more := uint64(0), true; more && err == nil; {
-			var page []Deposit
-			page, more, err = a.Deposits(after, eventsInPage)
-			for _, d := range page {
-				each(d)
-			}
-			after += uint64(len(page))
-		}
-		if err != nil {
+		if err := r.EachDepositOf(n, each); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// EachDepositOf is that for one treasury. A frozen deposit is not among them.
+func (r Remains) EachDepositOf(n uint32, each func(Deposit)) error {
+	a, err := r.t.Account(n)
+	for after, more := uint64(0), true; more && err == nil; {
+		var page []Deposit
+		page, more, err = a.Deposits(after, eventsInPage)
+		for _, d := range page {
+			each(d)
+		}
+		after += uint64(len(page))
+	}
+	return err
+}
+
+// Screens reports whether the last policy that the signer knew of a treasury has screen_deposits.
+func (r Remains) Screens(n uint32) (_ bool, err error) {
+	defer paged.Catch(&err)
+	return r.book(n).Policy().ScreenDeposits, nil
 }
 
 // Position returns how far the signer had read the ledger.

@@ -15,6 +15,7 @@ import (
 // kindNames has each kind of template as users see it.
 var kindNames = [kinds]string{
 	kindPayment: "payment", kindFanOut: "fan_out", kindConsolidation: "consolidation", kindSweep: "sweep", kindMerge: "merge", kindChild: "child",
+	kindReturn: "return",
 }
 
 // Transaction is a template that the ledger has confirmed.
@@ -37,7 +38,7 @@ type settlement struct {
 	fee      bitcoin.Amount
 	requests []uint64       // by vout
 	txid     bitcoin.TxID   // if it has no requests
-	swept    bitcoin.Amount // likewise: what it paid to a successor
+	swept    bitcoin.Amount // likewise: what it paid to a successor, or sent back
 }
 
 func feeOf(f *flight) bitcoin.Amount {
@@ -61,7 +62,7 @@ func (p *flightPage) settlement(i uint64, room []uint64) settlement {
 	for _, paid := range f.payees {
 		s.requests = append(s.requests, paid.request)
 	}
-	if f.kind == kindSweep {
+	if f.kind.paysAway() {
 		s.swept = f.Outputs[0].Amount
 	}
 	return s
@@ -155,6 +156,9 @@ func (g *group) logged(n uint64) settlement {
 func (t *Treasury) transaction(n uint64) *Transaction {
 	s := t.group().logged(n)
 	sum := t.peek(s.treasury).sumOf(n, &s)
+	if s.kind == kindReturn { // its coin was never credited, so a back end must take nothing off
+		sum.amount, s.fee = 0, 0
+	}
 	return &Transaction{sum.txid, kindNames[s.kind], s.treasury, len(s.requests), sum.amount, s.fee, s.time, t.group().liftedBy(n, &s)}
 }
 

@@ -30,20 +30,24 @@ func (p Period) beginsAfter(cursor uint64, at request.Time) bool {
 	return !p.endsBefore(cursor, at) && (cursor <= p.After || at < p.From)
 }
 
-// Statement is the next part of a period. Balances are sums of the treasury's confirmed coins on the ledger.
+// Statement is the next part of a period. Balances are sums of the treasury's confirmed coins on the ledger,
+// without the frozen ones.
 type Statement struct {
 	Opening, Closing bitcoin.Amount
-	Rows             []Row
-	Next             uint64       // the After of the next part
-	More             bool         // there may be one
-	Final            bool         // there is none, and no later Until would give one
-	Began            request.Time // if the period starts before the books do: when those did, with the Opening
+
+	FrozenOpening, FrozenClosing bitcoin.Amount
+
+	Rows  []Row
+	Next  uint64       // the After of the next part
+	More  bool         // there may be one
+	Final bool         // there is none, and no later Until would give one
+	Began request.Time // if the period starts before the books do: when those did, with the Opening
 }
 
 // Row is a deposit, a paid request, or a transaction that pays no request.
 type Row struct {
 	Cursor      uint64 // after its event
-	Kind        string // "deposit", or that of a [Transaction]
+	Kind        string // "deposit", "frozen", or that of a [Transaction]
 	ConfirmedAt request.Time
 	TxID        bitcoin.TxID
 	Vout        uint32
@@ -51,11 +55,16 @@ type Row struct {
 	Change      bitcoin.Amount // of the balance
 	Balance     bitcoin.Amount // after it
 
+	FrozenChange, Frozen bitcoin.Amount // likewise, of the sum of frozen coins
+
 	SpeedsUp bitcoin.TxID // as in [Transaction]
 
 	Request *request.Record
 	Deposit *Deposit
 }
+
+// A shift is what a movement adds to the balance, and to the sum of frozen coins.
+type shift struct{ balance, frozen bitcoin.Amount }
 
 // opening is a treasury's balance before its first movement in a page of events.
 type opening struct {
@@ -70,6 +79,9 @@ func (a *account) onLedger() bitcoin.Amount {
 
 // outflow returns by how much a template lowers that.
 func (a *account) outflow(f *flight) bitcoin.Amount {
+	if f.kind == kindReturn {
+		return 0
+	}
 	out := netValue(f.Inputs, pool.Price{})
 	for _, kept := range a.unspentOutputs(f, 0) {
 		out -= kept
@@ -82,6 +94,9 @@ func (a *account) noteMovement() {
 	if page := &a.events.last; !a.movedInLastPage() {
 		page.openings = append(page.openings, opening{a.number, a.onLedger()})
 		a.booked.Push(a.events.count / eventsInPage)
+		if a.hasScreened && a.screening.apart.Amount > 0 {
+			a.records.store.Set(a.frozenKey(a.events.count/eventsInPage), appendNumbers(nil, uint64(a.screening.apart.Amount)))
+		}
 	}
 }
 
@@ -107,6 +122,9 @@ func (t *Treasury) book(confirmed Span) {
 			}
 			a.noteMovement()
 			a.leaving -= a.outflow(&p.flights[i])
+			if p.flights[i].kind == kindReturn {
+				a.bookReturn(&p.flights[i])
+			}
 			p.confirmedAt[i] = g.books.now
 			g.events.add(transaction, p.first+uint64(i), 1)
 		}
@@ -131,6 +149,7 @@ func (a Account) Statement(p Period, limit int) (s Statement, err error) {
 		s.Began = b.began
 	}
 	s.Opening, s.Closing, s.Next = a.onLedger(), a.onLedger(), max(p.After, p.Until)
+	s.FrozenOpening, s.FrozenClosing = a.screening.apart.Amount, a.screening.apart.Amount
 	firstPage := min(max(p.After/eventsInPage, b.turned.before(p.From)), p.Until/eventsInPage)
 	reached, budget := b.now, scatteredRows
 pages:
@@ -142,6 +161,7 @@ pages:
 		for row := range a.movements(number, p) {
 			if len(s.Rows) == 0 {
 				s.Opening, s.Closing = row.Balance-row.Change, row.Balance-row.Change
+				s.FrozenOpening, s.FrozenClosing = row.Frozen-row.FrozenChange, row.Frozen-row.FrozenChange
 			}
 			if p.endsBefore(row.Cursor, row.ConfirmedAt) {
 				reached = row.ConfirmedAt
@@ -151,7 +171,7 @@ pages:
 				s.Next, s.More = s.Rows[n-1].Cursor, true
 				return s, nil
 			}
-			s.Rows, s.Closing = append(s.Rows, row), row.Balance
+			s.Rows, s.Closing, s.FrozenClosing = append(s.Rows, row), row.Balance, row.Frozen
 		}
 	}
 	s.Final = p.To != 0 && reached >= p.To
@@ -172,21 +192,24 @@ func (a Account) movements(number uint64, p Period) iter.Seq[Row] {
 	}
 	return func(yield func(Row) bool) {
 		var rows []Row
-		balance, cursor := page.openings[at].balance, number*eventsInPage
+		balance, frozen, cursor := page.openings[at].balance, a.frozenBefore(number), number*eventsInPage
 		for _, run := range page.runs {
-			for i := uint64(0); i < run.count && (run.kind == deposit || run.kind == transaction); i++ {
-				var skipped bitcoin.Amount
+			for i := uint64(0); i < run.count && (run.kind == deposit || run.kind == transaction || run.kind == freezing); i++ {
+				var skipped shift
 				switch rows = rows[:0]; {
 				case cursor+i < a.group.books.firstEvent:
 				case run.kind == deposit:
 					rows, skipped = a.appendDeposit(rows, page.deposits[run.first+i], p, cursor+i+1)
+				case run.kind == freezing:
+					rows, skipped = a.appendFreezing(rows, run.first+i, p, cursor+i+1)
 				default:
 					rows, skipped = a.appendTransaction(rows, run.first+i, p, cursor+i+1)
 				}
-				balance += skipped
+				balance, frozen = balance+skipped.balance, frozen+skipped.frozen
 				for _, row := range rows {
-					balance += row.Change
-					if row.Cursor, row.Balance = cursor+i+1, balance; !yield(row) {
+					balance, frozen = balance+row.Change, frozen+row.FrozenChange
+					row.Cursor, row.Balance, row.Frozen = cursor+i+1, balance, frozen
+					if !yield(row) {
 						return
 					}
 				}
@@ -197,29 +220,42 @@ func (a Account) movements(number uint64, p Period) iter.Seq[Row] {
 }
 
 // appendDeposit appends its row. If it comes before the period, it only returns how it changed the balance.
-func (a Account) appendDeposit(rows []Row, d Deposit, p Period, cursor uint64) (_ []Row, skipped bitcoin.Amount) {
+func (a Account) appendDeposit(rows []Row, d Deposit, p Period, cursor uint64) (_ []Row, skipped shift) {
 	if d.Treasury != a.number {
-		return rows, 0
+		return rows, shift{}
+	}
+	by := shift{balance: d.Amount}
+	if _, released := a.findScreened(d.Outpoint); released {
+		by.frozen = -d.Amount
 	}
 	if p.beginsAfter(cursor, d.ConfirmedAt) {
-		return rows, d.Amount
+		return rows, by
 	}
-	return append(rows, Row{Kind: "deposit", ConfirmedAt: d.ConfirmedAt, TxID: d.TxID, Vout: d.Index, Amount: d.Amount, Change: d.Amount, Deposit: new(d)}), 0
+	return append(rows, Row{
+		Kind: "deposit", ConfirmedAt: d.ConfirmedAt, TxID: d.TxID, Vout: d.Index, Amount: d.Amount, Change: d.Amount, FrozenChange: by.frozen, Deposit: new(d),
+	}), shift{}
 }
 
 // appendTransaction is [Account.appendDeposit] for a template.
-func (a Account) appendTransaction(rows []Row, n uint64, p Period, cursor uint64) (_ []Row, skipped bitcoin.Amount) {
+func (a Account) appendTransaction(rows []Row, n uint64, p Period, cursor uint64) (_ []Row, skipped shift) {
 	s := a.group.logged(n)
 	if s.treasury != a.number {
-		return rows, 0
+		return rows, shift{}
+	}
+	fall := func(amount bitcoin.Amount) shift {
+		if s.kind == kindReturn {
+			return shift{frozen: -amount - s.fee}
+		}
+		return shift{balance: -amount - s.fee}
 	}
 	if p.beginsAfter(cursor, s.time) {
-		return rows, -a.sumOf(n, &s).amount - s.fee
+		return rows, fall(a.sumOf(n, &s).amount)
 	}
-	row := Row{Kind: kindNames[s.kind], ConfirmedAt: s.time, TxID: s.txid, Amount: s.swept, Fee: s.fee, Change: -s.swept - s.fee}
+	by := fall(s.swept)
+	row := Row{Kind: kindNames[s.kind], ConfirmedAt: s.time, TxID: s.txid, Amount: s.swept, Fee: s.fee, Change: by.balance, FrozenChange: by.frozen}
 	if len(s.requests) == 0 {
 		row.SpeedsUp = a.group.liftedBy(n, &s)
-		return append(rows, row), 0
+		return append(rows, row), shift{}
 	}
 	for _, number := range s.requests {
 		r := a.records.get(number)
@@ -228,5 +264,5 @@ func (a Account) appendTransaction(rows []Row, n uint64, p Period, cursor uint64
 		row.TxID, row.Vout, row.Amount, row.Fee, row.Change, row.Request = paid.TxID, paid.Vout, paid.Amount, paid.Fee, -a.paidAway(r)-paid.Fee, &paid
 		rows = append(rows, row)
 	}
-	return rows, 0
+	return rows, shift{}
 }

@@ -92,6 +92,7 @@ type Summary struct {
 	Uneconomic bitcoin.Amount // the part of Balance in coins that cost more to spend than they hold
 	Spendable  bitcoin.Amount // the most that the funds allow one new request, after all fees
 	Admissible bitcoin.Amount // the most that the volume limit allows it too
+	Frozen     bitcoin.Amount // in deposits that are neither released nor gone back; it is in no other figure
 	FeeRate    bitcoin.Amount
 	Volume     bitcoin.Amount // what counts towards the policy's volume limit, if it has one
 
@@ -99,6 +100,8 @@ type Summary struct {
 	Waiting          uint64 // the requests that make up Owed
 	HeldRequests     uint64 // those that make up Held
 	InReviewRequests uint64 // and InReview
+	FrozenCoins      uint64 // those that make up Frozen
+	Screened         uint64 // the deposits that were ever frozen
 	InFlight         uint64 // templates that are not yet confirmed
 	Totals           Totals
 }
@@ -117,6 +120,7 @@ func (a Account) Summary() Summary {
 		Available: available, Pending: all - available, Owed: b.owed, Balance: all - b.owed,
 		Uneconomic: a.pool.Uneconomic(), Spendable: a.spendable(), Admissible: a.admissible(), FeeRate: a.rate, Volume: a.volume(),
 		Coins: coins, Waiting: b.waiting, InFlight: a.flying.templates, Totals: a.totals,
+		Frozen: a.screening.apart.Amount, FrozenCoins: a.screening.apart.Coins, Screened: a.screening.count,
 		Height: max(a.flights.nodes.horizon(a.charter), 1) - 1, Held: unowed, HeldRequests: b.unowed(), InReview: b.line(forReview).amount, InReviewRequests: b.line(forReview).Len(),
 	}
 }

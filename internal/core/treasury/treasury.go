@@ -12,6 +12,7 @@
 //	approve.go   the operators' approvals change the rules, or create treasuries (create.go)
 //	caution.go   signers that go on from copies of their data pause the group
 //	reports.go   what enough signers saw in the ledger confirms templates and adds deposits
+//	screening.go a policy may freeze a deposit, until an approver releases it or the operators send it back
 //	mined.go     on Bitcoin, what they saw in later blocks frees coins from the limits in relay.go
 //	seats.go     an era's last epoch drops the words of a member that leaves
 //	held.go      a removed key's requests are held in a pause, and released when it is listed again

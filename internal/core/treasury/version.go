@@ -91,6 +91,9 @@ const (
 	// childrenNamed: the books say which transaction each child speeds up.
 	childrenNamed rule = 7
 
+	// depositsScreened: a policy can have deposits from outside frozen.
+	depositsScreened rule = charter.FirstScreeningPlan
+
 	// longLists: a pool lists four times as many changes before it stores its whole inventory again.
 	longLists rule = 7
 

@@ -85,6 +85,7 @@ const (
 	noteVoided
 	noteApproved
 	noteRejected
+	noteReleased
 )
 
 // extendChain hashes the epoch's transcript, unless it is empty: such an epoch needs no vote.

@@ -87,6 +87,9 @@ func (t *Treasury) wakeFrom(list workList, most uint64) {
 func (t *Treasury) prepare(a *account, coinsChanged bool) *account {
 	if !a.ready {
 		a.ready = true
+		if a.hasScreened && !t.group().awaitsTime() {
+			coinsChanged = a.creditReleased() || coinsChanged
+		}
 		a.pool.Restore(a.wallets.signable, planBudget/uint64(len(t.awake))+leastShare)
 		a.stow()
 		a.advanceRules()
@@ -163,7 +166,7 @@ func (t *Treasury) rest() {
 
 // mayGoOnLater reports whether anything but the account's own input could change what it does.
 func (a *account) mayGoOnLater() bool {
-	wouldPlan := !a.rules.Paused() && (a.backlog.waiting > a.gathering() || a.maySweepLater() || a.mayLevelLater())
+	wouldPlan := !a.rules.Paused() && (a.backlog.waiting > a.gathering() || a.maySweepLater() || a.mayLevelLater() || a.hasScreened && len(a.screening.returning) > 0)
 	return wouldPlan || a.backlog.held > 0 || a.rules.InGrace(a.agreed.market.now) || a.awaitsClock() || a.pool.Aside() > 0
 }
 

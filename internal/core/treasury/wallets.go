@@ -22,7 +22,7 @@ import (
 // censusTurn is how many treasuries an epoch wakes for that.
 const censusTurn = 256
 
-// Holding is what a group has in one wallet: the coins that no template has taken, with the change of templates in flight.
+// Holding is what a group has in one wallet: the coins that no template has taken, frozen ones too, with the change of templates in flight.
 type Holding struct {
 	Coins  uint64
 	Amount bitcoin.Amount
@@ -52,8 +52,7 @@ func (w *wallets) of(template uint64) int {
 
 // count adds a coin to its wallet's holding, or with -1 takes it off.
 func (w *wallets) count(wallet int, amount bitcoin.Amount, sign int) {
-	w.holdings[wallet].Coins += uint64(sign)
-	w.holdings[wallet].Amount += bitcoin.Amount(sign) * amount
+	w.holdings[wallet].add(amount, sign)
 }
 
 // countTemplate follows a new template of a group that has several wallets.
@@ -70,8 +69,8 @@ func (a *account) countTemplate(f *flight) {
 func (a *account) joinCensus() {
 	if w := a.wallets; w.latest > 0 && a.woken <= w.censusAfter {
 		coins, amount := a.pool.Total(pool.Planned)
-		w.holdings[0].Coins += coins
-		w.holdings[0].Amount += amount
+		w.holdings[0].Coins += coins + a.screening.apart.Coins - a.screening.leaving.Coins
+		w.holdings[0].Amount += amount + a.screening.apart.Amount - a.screening.leaving.Amount
 	}
 }
 

@@ -26,6 +26,9 @@ const (
 
 // Envelope returns the change that stands for c in the binary form, and so what plan 6 takes it for.
 func (c Change) Envelope() Change {
+	if c.Sealed() {
+		return c.seal()
+	}
 	if c.Action != Amend && c.Action != Repeal {
 		return c
 	}
@@ -43,7 +46,7 @@ func (c Change) Envelope() Change {
 // opened undoes [Change.Envelope], and returns any other change as it is.
 func (c Change) opened() Change {
 	if c.Action != Cancel || c.Treasury != 0 || c.Version&amendBit == 0 || c.Cancels == nil || c.Cancels.Requester != addressee {
-		return c
+		return c.unsealed()
 	}
 	var content []byte
 	for _, id := range c.Cancels.IDs {

@@ -42,8 +42,10 @@ func (c *Committee) VerifyApproval(a *Approval) error {
 	if a.Member < 0 || a.Member >= len(c.members) {
 		return fmt.Errorf("the charter has no member %d", a.Member)
 	}
-	if err := c.Charter.CheckChange(a.Change); err != nil {
-		return err
+	if !a.Change.Sealed() { // release 0.6.0 sees only a sound envelope, so the plan checks what that holds
+		if err := c.Charter.CheckChange(a.Change); err != nil {
+			return err
+		}
 	}
 	if m := c.members[a.Member]; !ed25519.Verify(m.Identity, c.Charter.statement(a), a.Signature[:]) {
 		return fmt.Errorf("the approval was not signed by %s for this charter", m.Name)

@@ -38,6 +38,8 @@ const (
 	// No binary form begins with these: see amend.go.
 	Amend  // end the group's era, and perhaps replace a member
 	Repeal // call off an Amend, while the era is still closing
+
+	SendBack // return a frozen deposit; it is always sealed: see screening.go
 )
 
 func (a Action) String() string {
@@ -64,6 +66,8 @@ func (a Action) String() string {
 		return "amend"
 	case Repeal:
 		return "repeal"
+	case SendBack:
+		return "return"
 	}
 	return fmt.Sprintf("action %d", uint8(a))
 }
@@ -104,6 +108,10 @@ type Change struct {
 	Creates *Creation
 	// Replaces is the keys that Amend changes, or nil if all stay.
 	Replaces *Replacement
+	// Returns is the coin that SendBack spends, and where it goes.
+	Returns Return
+	// EndsScreening is like Informed, for a SetPolicy that removes [Policy.ScreenDeposits].
+	EndsScreening bool
 }
 
 // informedBit stores Informed in the count of Releases. A kind of its own would make a block valid at some signers
@@ -135,8 +143,9 @@ func (c Change) Digest() [32]byte {
 }
 
 // Append appends the change's binary form: its treasury, kind and version, and the fields of that kind.
-func (c Change) Append(dst []byte) []byte {
-	c = c.Envelope()
+func (c Change) Append(dst []byte) []byte { return c.Envelope().appendBare(dst) }
+
+func (c Change) appendBare(dst []byte) []byte {
 	if c.Treasury != 0 {
 		dst = binary.AppendUvarint(append(dst, byte(ofTreasury)), uint64(c.Treasury))
 	}
@@ -160,12 +169,22 @@ func (c Change) Append(dst []byte) []byte {
 		return c.Cancels.append(dst)
 	case Assign:
 		return c.Assigns.append(dst)
+	case SendBack:
+		return c.Returns.append(dst)
 	}
 	return dst
 }
 
 // ReadChange reads what Append wrote. It only bounds sizes: [Charter.CheckChange] judges the content.
 func ReadChange(r *codec.Reader) Change {
+	c := readBare(r)
+	if c.Sealed() {
+		r.Fail("a bare %v that has to do with screening", c.Action)
+	}
+	return c.opened()
+}
+
+func readBare(r *codec.Reader) Change {
 	c := Change{Action: Action(r.Byte())}
 	if c.Action == ofTreasury {
 		n := r.Uvarint()
@@ -195,10 +214,12 @@ func ReadChange(r *codec.Reader) Change {
 		c.Cancels = readSelection(r)
 	case Assign:
 		c.Assigns = readAssignments(r)
+	case SendBack:
+		c.Returns = readReturn(r)
 	default:
 		r.Fail("unknown %v", c.Action)
 	}
-	return c.opened()
+	return c
 }
 
 // CheckChange says what is wrong with a change, whatever the rules in force.
@@ -211,6 +232,9 @@ func (c *Charter) CheckChange(ch Change) error {
 		bare.Replaces = ch.Replaces
 	case ch.Action == SetPolicy && ch.Policy != nil:
 		bare.Policy, bare.Releases, bare.Informed, err = ch.Policy, ch.Releases, ch.Informed, c.checkPolicy(ch.Policy)
+		bare.EndsScreening = ch.EndsScreening && !ch.Policy.ScreenDeposits
+	case ch.Action == SendBack:
+		bare.Returns, err = ch.Returns, checkAddresses(c.Network, "to", []string{ch.Returns.To})
 	case ch.Action == Create && ch.Creates != nil:
 		bare.Creates, err = ch.Creates, c.checkCreation(ch.Creates)
 	case ch.sweepsGroup():
@@ -227,7 +251,7 @@ func (c *Charter) CheckChange(ch Change) error {
 	if bare != ch {
 		return fmt.Errorf("%v has a field of another action", ch.Action)
 	}
-	return cmp.Or(ch.checkScope(), err, ch.checkEnvelope())
+	return cmp.Or(ch.checkScope(), err, ch.checkSealedSize(), ch.checkEnvelope())
 }
 
 // MaxSelected is the most ids in a [Selection]. It keeps an approval under [MaxApprovalSize].

@@ -160,6 +160,8 @@ func (c *Charter) check() error {
 		return badKey("policy.addresses", "needs a plan_version of %d or later", firstBoundedPlan)
 	case c.PlanVersion < firstBoundedPlan && c.Policy.ShareBacklog != 0:
 		return badKey("policy.share_backlog", "needs a plan_version of %d or later", firstBoundedPlan)
+	case c.PlanVersion < FirstScreeningPlan && c.Policy.ScreenDeposits:
+		return badKey("policy.screen_deposits", "needs a plan_version of %d or later", FirstScreeningPlan)
 	case c.Opening.Position != 0 && c.Opening.Digest == [32]byte{}:
 		return badKey("opening", "a position needs a digest")
 	}

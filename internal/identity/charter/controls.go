@@ -88,7 +88,7 @@ func (p *Policy) checkControls(network bitcoin.Network) error {
 	if listed > MaxListed {
 		return badKey("allow", "allow, deny, exempt and the requesters' own lists hold at most %d addresses together", MaxListed)
 	}
-	return cmp.Or(p.checkReview(), p.checkApprovers(), checkAddresses(network, "exempt", p.Exempt))
+	return cmp.Or(p.checkReview(p.ScreenDeposits), p.checkApprovers(), checkAddresses(network, "exempt", p.Exempt))
 }
 
 func (p *Policy) checkLimits(network bitcoin.Network, i int) error {
@@ -105,7 +105,7 @@ func (p *Policy) checkLimits(network bitcoin.Network, i int) error {
 	return checkAddresses(network, key, r.Limits.Allow)
 }
 
-func (c *Controls) checkReview() error {
+func (c *Controls) checkReview(screens bool) error {
 	unfit := func(d time.Duration) bool { return d < 0 || d > MaxReviewWait || d%time.Second != 0 }
 	switch {
 	case c.ReviewAbove < 0 || c.ReviewAbove > bitcoin.MaxAmount:
@@ -120,7 +120,7 @@ func (c *Controls) checkReview() error {
 		return badKey("expiry", "with a delay, a pending request is paid when that is over, and never expires; give only one of them")
 	case c.ReviewAbove > 0 && c.Approvals == 0 && c.Delay == 0:
 		return badKey("review_above", `say what a larger request waits for, such as approvals = 2 or delay = "1h"`)
-	case c.ReviewAbove == 0 && (c.Approvals+len(c.Approvers) > 0 || c.Delay+c.Expiry > 0):
+	case c.ReviewAbove == 0 && (c.Approvals > 0 || len(c.Approvers) > 0 && !screens || c.Delay+c.Expiry > 0):
 		return badKey("review_above", "approvals, delay, expiry and [[approver]] need one; write 1 to review every request")
 	}
 	return nil

@@ -69,6 +69,7 @@ type policyTable struct {
 	ShareWait    *durationText  `toml:"share_wait,omitempty"`
 	ShareBacklog int            `toml:"share_backlog,omitempty" comment:"Requests share only while more than so many are not yet submitted."`
 	Addresses    int64          `toml:"addresses,omitempty" comment:"How many deposit addresses are watched. It can only grow."`
+	Screen       bool           `toml:"screen_deposits,omitempty" comment:"A deposit from outside is frozen, until an approver releases it."`
 	Allow        []string       `toml:"allow,multiline" comment:"Unless empty, the only addresses that may be paid."`
 	Deny         []string       `toml:"deny,multiline" comment:"Addresses that are never paid."`
 	Requesters   []limitedTable `toml:"requester,omitempty"`
@@ -254,7 +255,7 @@ func (p *Policy) table() policyTable {
 		VolumeLimit: int64(p.VolumeLimit), VolumeWindow: durationText{p.VolumeWindow},
 		MinFeeRate: int64(p.MinFeeRate), MaxFeeRate: int64(p.MaxFeeRate), Allow: p.Allow, Deny: p.Deny,
 		ShareUpTo: p.ShareUpTo, ShareBacklog: p.ShareBacklog, Addresses: int64(p.Addresses), controlsTable: p.Controls.table(), ChildBudget: p.StatedChildBudget(),
-		Level: p.Level,
+		Level: p.Level, Screen: p.ScreenDeposits,
 	}
 	if p.FeeBound() != DefaultMaxFee {
 		t.MaxFee = new(p.MaxFee.Percent())
@@ -277,7 +278,7 @@ func (t policyTable) policy() Policy {
 		VolumeLimit: bitcoin.Amount(t.VolumeLimit), VolumeWindow: t.VolumeWindow.Duration,
 		MinFeeRate: bitcoin.Amount(t.MinFeeRate), MaxFeeRate: bitcoin.Amount(t.MaxFeeRate),
 		Allow: append([]string(nil), t.Allow...), Deny: append([]string(nil), t.Deny...),
-		ShareUpTo: t.ShareUpTo, ShareBacklog: t.ShareBacklog, Controls: t.controls(),
+		ShareUpTo: t.ShareUpTo, ShareBacklog: t.ShareBacklog, Controls: t.controls(), ScreenDeposits: t.Screen,
 		Addresses: uint32(min(uint64(t.Addresses), MaxAddresses+1)), // what is out of range stays so, for Check
 	}
 	if t.MaxFee != nil {

@@ -37,6 +37,7 @@ func LoadPolicy(path string, network bitcoin.Network, inForce *Policy) (*Policy,
 		{"max_fee_rate", "100_000", false, inForce.MaxFeeRate < p.MaxFeeRate},
 		{"max_fee_percent", "1_000_000", false, inForce.FeeBound() < p.FeeBound()},
 		{"child_fee_budget", "2_100_000_000_000_000", false, inForce.ChildBudget() < p.ChildBudget()},
+		{"screen_deposits", "false", false, inForce.ScreenDeposits && !p.ScreenDeposits},
 		{"allow", "[]", false, len(inForce.Allow) > len(p.Allow)},
 		{"deny", "[]", false, len(inForce.Deny) > len(p.Deny)},
 	}, requesterLimits(inForce, &p)...) {

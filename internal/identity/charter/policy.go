@@ -73,6 +73,8 @@ type Policy struct {
 	ShareBacklog int
 	// Addresses is how many deposit addresses are watched: those with the indexes 1 to Addresses. It only grows.
 	Addresses uint32
+	// ScreenDeposits freezes each deposit from outside, until one of the Approvers releases it.
+	ScreenDeposits bool
 	Level
 	Controls
 }
@@ -158,7 +160,7 @@ func (p *Policy) Check(network bitcoin.Network) error {
 		return badKey("allow", "allow and deny hold at most %d addresses together", MaxListed)
 	}
 	return cmp.Or(p.checkLevel(), p.checkRequesters(), p.checkReaders(),
-		checkAddresses(network, "allow", p.Allow), checkAddresses(network, "deny", p.Deny), p.checkControls(network))
+		checkAddresses(network, "allow", p.Allow), checkAddresses(network, "deny", p.Deny), p.checkControls(network), p.checkScreening())
 }
 
 // checkKeyTable checks one of a policy's tables of named keys. No key may be in it twice.
@@ -206,7 +208,8 @@ const (
 	tagControls
 	tagLevel
 	tagReaders
-	lastTag = tagReaders
+	tagScreening
+	lastTag = tagScreening
 )
 
 // Append appends the policy's binary form, which fingerprints and approvals cover.
@@ -238,6 +241,9 @@ func (p *Policy) Append(dst []byte) []byte {
 	}
 	if len(p.Readers) > 0 {
 		dst = codec.AppendBytes(codec.AppendInt(dst, tagReaders), p.appendReaders(nil))
+	}
+	if p.ScreenDeposits {
+		dst = codec.AppendBytes(codec.AppendInt(dst, tagScreening), "")
 	}
 	dst = codec.AppendInt(dst, len(p.Requesters))
 	for _, r := range p.Requesters {
@@ -290,6 +296,9 @@ func (p *Policy) readTagged(tag int, value *codec.Reader) bool {
 	case tagMinAmount:
 		p.MinAmount = bitcoin.ReadAmount(value)
 		return p.MinAmount != 0
+	case tagScreening:
+		p.ScreenDeposits = true
+		return true
 	case tagReaders:
 		return p.readReaders(value)
 	case tagAddresses:

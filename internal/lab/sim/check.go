@@ -60,6 +60,7 @@ func (w *world) signed(n *node, t *bitcoin.Template) {
 		return
 	}
 	id := t.ID()
+	w.checkScreened(n, t)
 	for _, in := range t.Inputs {
 		if other, ok := w.check.spender[in.Outpoint]; ok && other != id {
 			w.fail("promise 2: %v signed %v, but %v spends one of its coins", n, id, other)
@@ -94,6 +95,8 @@ func (w *world) bind(n *node, v *version, output bitcoin.Outpoint) {
 func (w *world) accepted(t *bitcoin.Template) {
 	paid := w.payees(t)
 	switch {
+	case isReturn(t):
+		w.count("screening: coin returned")
 	case isSweep(t):
 		w.count("succession: coins swept")
 	case paid == nil && len(t.Inputs) > len(t.Outputs):

@@ -75,7 +75,7 @@ func (w *world) newRequest() *version {
 		w.clients.made[n]++
 	}
 	r := &withdrawal{
-		treasury: n, requester: request.Qualify(n, chartertest.RequesterName), id: fmt.Sprintf("w%d.", serial), madeAt: w.now, deposited: w.ledger.deposited[n],
+		treasury: n, requester: request.Qualify(n, chartertest.RequesterName), id: fmt.Sprintf("w%d.", serial), madeAt: w.now, deposited: w.funded(n),
 	}
 	if rules := w.rules(); rules.Paused && n == 0 {
 		r.pause = rules.Version
@@ -132,6 +132,9 @@ func (w *world) startClients() {
 	}
 	if w.makeRequests(1); w.hasControls() {
 		w.startControls()
+	}
+	if w.screensDeposits() {
+		w.startScreening()
 	}
 	if w.hasBumps() {
 		w.duringStorm(6, w.bumpAny)

@@ -470,7 +470,7 @@ func (c *chain) end(s *stream, cause error) {
 
 func (c *chain) balanceOf(treasury uint32) (balance bitcoin.Amount) {
 	for coin, amount := range c.unspent {
-		if c.places[coin].Treasury == treasury {
+		if c.places[coin].Treasury == treasury && !c.w.isFrozen(coin) {
 			balance += amount
 		}
 	}

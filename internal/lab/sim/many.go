@@ -96,6 +96,7 @@ func (w *world) versionOfFirstPolicy(number uint32) (newest uint64) {
 func (w *world) createdPolicy() *charter.Policy {
 	first := &w.group.Charter.Policy
 	p := &charter.Policy{Requesters: first.Requesters, MinFeeRate: first.MinFeeRate, MaxFeeRate: first.MaxFeeRate, Addresses: manyAddresses / 2, Controls: first.Controls}
+	p.ScreenDeposits = first.ScreenDeposits
 	if w.Seed%5 < 2 {
 		p.Level = charter.Level{MaxCoins: 4, MergeFeeRate: p.MaxFeeRate}
 	}

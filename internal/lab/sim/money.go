@@ -68,7 +68,7 @@ func (w *world) notePlanned(t *treasury.Treasury) {
 		out := outflow{treasury: template.Treasury, at: w.now}
 		if isSweep(template) {
 			out.swept = template.Outputs[0].Amount
-		} else if template.Treasury == 0 {
+		} else if template.Treasury == 0 && !isReturn(template) {
 			out.amount, _ = w.leaves(template)
 		}
 		b.outflows = append(b.outflows, out)
@@ -241,8 +241,14 @@ func (w *world) noteEvent(n *node, e treasury.Event) {
 	if w.check.restored {
 		return
 	}
+	for w.screensDeposits() && e.Cursor > uint64(len(*events))+1 { // no stream shows that a deposit was frozen
+		*events = append(*events, treasury.Event{})
+	}
 	if e.Cursor == uint64(len(*events))+1 {
 		*events = append(*events, e)
+		if e.Deposit != nil {
+			w.noteCredit(n, e.Deposit)
+		}
 	}
 	if e.Cursor > uint64(len(*events)) {
 		w.fail("events: %v skips to cursor %d", n, e.Cursor)
@@ -257,13 +263,13 @@ func (w *world) checkBalances() {
 	b := &w.check.books
 	own := slices.DeleteFunc(slices.Clone(b.outflows), func(out outflow) bool { return out.treasury != 0 })
 	for _, s := range b.summaries {
-		if s.Cursor > uint64(len(b.events)) {
+		if s.Cursor > uint64(len(b.events)+len(w.outsiders())) {
 			w.fail("balance: cursor %d is beyond the last event", s.Cursor)
 			return
 		}
 		balance, confirmed := s.Totals.Opening-s.Totals.Fees+s.Held, uint64(0)
 		admitted := map[uint64]bool{}
-		for _, e := range b.events[:s.Cursor] {
+		for _, e := range b.events[:min(s.Cursor, uint64(len(b.events)))] {
 			switch payer, _ := request.SplitRequester(e.Record.Requester); {
 			case payer > 0 || e.Deposit != nil && e.Deposit.Treasury > 0:
 			case e.Deposit != nil:

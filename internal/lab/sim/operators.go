@@ -56,6 +56,7 @@ func (w *world) drawPolicy() *charter.Policy {
 
 // reopen has the operators undo whatever keeps the charter's requester from being paid.
 func (w *world) reopen() {
+	w.releaseClean()
 	rules, policy := w.rules(), w.group.Charter.Policy
 	if rules.Paused {
 		w.changeRules(charter.Resume)

@@ -50,13 +50,17 @@ func (w *world) checkRejections(n *node, v *version, record request.Record) {
 		return
 	}
 	var by order.Set
+	needed := w.group.Charter.WeakQuorum()
+	if w.screensDeposits() { // the operators are then listed approvers
+		needed = 1
+	}
 	for member := range v.rejecters[v].All() {
 		if slices.ContainsFunc(record.Rejections, func(no request.Rejection) bool { return no.Reason == w.reasonOf(member) }) {
 			by = by.With(member)
 		}
 	}
 	switch {
-	case by.Len() != len(record.Rejections), by.Len() < w.group.Charter.WeakQuorum(), record.Refusal != request.CodeCancelled:
+	case by.Len() != len(record.Rejections), by.Len() < needed, record.Refusal != request.CodeCancelled:
 		w.fail("rejection: %v says that %s is %v, with %q, though %d operators rejected it", n, v.id, record.Status, record.Rejections, v.rejecters[v].Len())
 	case !w.reviewed(v.withdrawal), v.status > request.Pending && v.rejections == nil:
 		w.fail("rejection: %v says that %s is rejected, though it was not pending", n, v.id)

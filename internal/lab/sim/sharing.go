@@ -39,7 +39,7 @@ func (w *world) changeSharing() {
 // payees returns the requests that t pays, by vout. They are one requester's, and no more than some
 // policy has allowed. All other outputs follow theirs, and pay the treasury.
 func (w *world) payees(t *bitcoin.Template) (paid []*version) {
-	if isSweep(t) {
+	if isSweep(t) || isReturn(t) {
 		return nil
 	}
 	for i, out := range t.Outputs {

@@ -60,6 +60,7 @@ type world struct {
 	ledger     *chain
 	clients    clients
 	check      checker
+	screening  screening
 	vigil      *vigil
 	succession succession
 	upgrade    upgrade
@@ -157,6 +158,7 @@ func (w *world) build() {
 		if w.drawControls(&c.Policy); w.drawsWide() {
 			c.Policy.MaxFeeRate = spikeRate + 10
 		}
+		w.drawScreening(c)
 		if w.drawSharing(&c.Policy); w.hasMany() {
 			c.Policy.Addresses = manyAddresses
 		}

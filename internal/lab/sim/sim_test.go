@@ -29,7 +29,7 @@ const quickSeeds = 40
 // a seed plays, so that folder's script, not this list, is what shows that the checks still bite.
 var rare = []uint64{41, 45, 54, 105, 203, 219, 507, firstBacked + 10, firstBacked + 19, firstMany + 1, firstMany + 5, firstManyBacked + 5, firstAged + 3, firstAgedBacked + 5,
 	4_000_000, 4_000_001, 4_000_003, 4_700_392, 4_900_000, 4_900_001, firstMany + 4_000_002, firstClosing + 4_000_005, firstWide, firstWide + 1, firstMined + firstWide,
-	firstMined + 900_000,
+	firstMined + 900_000, 975_000, 975_001, firstManyClosing + 975_000,
 	firstBehind + 1, firstMany + firstBehind + 1,
 	firstLoans, firstLoans + 1, firstLoans + 2, firstLoans + 4, firstMany + firstLoans + 1, firstAged + firstLoans,
 	firstReplacing, firstReplacing + 3, firstReplacing + 500_001, firstBacked + firstReplacing + 1, firstMined + firstReplacing + 93,

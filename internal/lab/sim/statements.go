@@ -12,7 +12,7 @@ func (w *world) auditStatements(n *node, t *treasury.Treasury) {
 	for number := range t.Treasuries() {
 		a, err := t.Account(number)
 		must(err)
-		s, balance := treasury.Statement{More: true}, bitcoin.Amount(0)
+		s, balance, frozen := treasury.Statement{More: true}, bitcoin.Amount(0), bitcoin.Amount(0)
 		for first := true; s.More; first = false {
 			s, err = a.Statement(treasury.Period{After: s.Next, Until: t.Cursor()}, 50)
 			if must(err); first && s.Began != 0 { // an earlier plan's movements are not listed
@@ -21,11 +21,16 @@ func (w *world) auditStatements(n *node, t *treasury.Treasury) {
 				balance = a.Summary().Totals.Opening
 			}
 			for _, row := range s.Rows {
-				if balance += row.Change; row.Deposit == nil {
-					booked[row.TxID] = sums{booked[row.TxID].all - row.Change, booked[row.TxID].fee + row.Fee}
+				balance, frozen = balance+row.Change, frozen+row.FrozenChange
+				if row.Frozen != frozen {
+					w.fail("statement: at %v, treasury %d has %d frozen after a row, and its rows give %d", n, number, row.Frozen, frozen)
+				}
+				if row.Deposit == nil && row.Kind != "frozen" {
+					booked[row.TxID] = sums{booked[row.TxID].all - row.Change - row.FrozenChange, booked[row.TxID].fee + row.Fee}
 				}
 			}
 		}
+		w.auditScreening(n, a, number, s.FrozenClosing)
 		if want := w.ledger.balanceOf(number); balance != want || s.Closing != want {
 			w.fail("statement: at %v, treasury %d closes with %d, its rows give %d, and the ledger has %d", n, number, s.Closing, balance, want)
 		}

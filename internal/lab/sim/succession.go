@@ -118,7 +118,10 @@ func (w *world) finishSuccession() {
 func (w *world) allSwept() bool {
 	wallet, rate := w.group.Charter.Wallet(), w.ledger.highestRate()
 	worth := -rate*bitcoin.Amount(wallet.VSize(1, []bitcoin.Output{{Script: successorScript}})) - bitcoin.Dust(successorScript)
-	for _, amount := range w.ledger.unspent {
+	for coin, amount := range w.ledger.unspent {
+		if w.isFrozen(coin) && w.screening.tainted[coin.TxID] {
+			continue
+		}
 		worth += max(amount-2*rate*bitcoin.Amount(wallet.InputVSize()), 0)
 	}
 	return worth < 0 && w.ledger.idle()

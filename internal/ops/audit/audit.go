@@ -11,6 +11,7 @@
 //   - refused and conflicting requests are not paid;
 //   - a request with an unknown outcome is paid once at most;
 //   - every other output pays its own treasury, or is a sweep to its successor;
+//   - a frozen deposit is spent only by its own return;
 //   - no transaction spends the coins of two treasuries;
 //   - each treasury's money adds up.
 //
@@ -75,6 +76,7 @@ const (
 	Contradiction  Kind = "contradiction"    // the answers to one id cannot all be true
 	MoneyMismatch  Kind = "money_mismatch"   // the treasury holds more or less than it should
 	MixedCoins     Kind = "mixed_coins"      // one transaction spends two treasuries' coins
+	FrozenSpent    Kind = "frozen_spent"     // a deposit that is not released was spent, other than by its return
 	LostFunds      Kind = "lost_funds"       // an output to another treasury never reached it
 	ForgedDeposit  Kind = "forged_deposit"   // a treasury has counted an output that pays another script
 	StatusWentBack Kind = "status_went_back" // see Watch
@@ -95,6 +97,8 @@ type Report struct {
 	Fees         bitcoin.Amount `json:"fees"`
 	Sweeps       uint64         `json:"sweeps,omitzero"` // transactions that pay only a closed treasury's successor
 	Swept        bitcoin.Amount `json:"swept,omitzero"`
+	Returns      uint64         `json:"returns,omitzero"` // transactions that send a frozen deposit back
+	Returned     bitcoin.Amount `json:"returned,omitzero"`
 	StatusReads  uint64         `json:"status_reads"` // checked by a Watch
 
 	Violations map[Kind]uint64 `json:"violations"`
@@ -137,6 +141,8 @@ func (r *Report) Add(o Report) {
 	r.Fees += o.Fees
 	r.Sweeps += o.Sweeps
 	r.Swept += o.Swept
+	r.Returns += o.Returns
+	r.Returned += o.Returned
 	r.StatusReads += o.StatusReads
 	for kind, n := range o.Violations {
 		r.count(kind, n)

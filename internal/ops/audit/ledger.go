@@ -21,6 +21,8 @@ type Account struct {
 	ShareUpTo int
 	// Successors are the scripts that the operators have sent a closed treasury's funds to.
 	Successors [][]byte
+	// Frozen has the screened deposits that are not released, each with the script that it may be sent back to, if any.
+	Frozen map[bitcoin.Outpoint][]byte
 	// Seen, if set, is shown each of the group's transactions, with the homes that take its change.
 	Seen func(tx *bitcoin.Tx, change ledger.Homes)
 	// Keep, if set, is given each transaction that is read.
@@ -135,9 +137,31 @@ func paidOut(tx *bitcoin.Tx, change ledger.Homes) (paid bitcoin.Amount) {
 	return paid
 }
 
+// checkFrozen reports whether a transaction is a return. No other may spend a frozen coin.
+func (a *auditor) checkFrozen(account Account, tx *bitcoin.Tx) (isReturn bool) {
+	for _, in := range tx.Inputs {
+		switch to, frozen := account.Frozen[in.Outpoint]; {
+		case !frozen:
+		case len(to) > 0 && len(tx.Inputs) == 1 && len(tx.Outputs) == 1 && tx.Outputs[0].Pays(to):
+			return true
+		default:
+			a.report.Fail(FrozenSpent, "transaction %v spends the frozen deposit %s, and is not its return", tx.TxID, in.Text())
+		}
+	}
+	return false
+}
+
 // spend notes a transaction's outputs, up to the last that leaves the treasury. The first is always
 // among them, since a request may be for the treasury's own address.
 func (a *auditor) spend(account Account, tx *bitcoin.Tx, change ledger.Homes, fee bitcoin.Amount) {
+	a.report.Transactions++
+	a.report.Inputs += uint64(len(tx.Inputs))
+	a.report.Fees += fee
+	if len(account.Frozen) > 0 && a.checkFrozen(account, tx) {
+		a.report.Returns++
+		a.report.Returned += tx.Outputs[0].Amount
+		return
+	}
 	payments, noted := 0, min(1, len(tx.Outputs))
 	sweep := len(tx.Outputs) == 1 && slices.ContainsFunc(account.Successors, tx.Outputs[0].Pays) // unless a request names it
 	for i, out := range tx.Outputs {
@@ -153,9 +177,6 @@ func (a *auditor) spend(account Account, tx *bitcoin.Tx, change ledger.Homes, fe
 		a.report.Internal++
 	}
 	a.report.Payments += uint64(payments)
-	a.report.Transactions++
-	a.report.Inputs += uint64(len(tx.Inputs))
-	a.report.Fees += fee
 	var buffer [64]byte
 	a.record = codec.AppendInt(codec.AppendBool(append(a.record[:0], tx.TxID[:]...), sweep), noted)
 	for _, out := range tx.Outputs[:noted] {

@@ -64,6 +64,8 @@ var routes = []route{
 	{http.MethodGet, "balance", nil, false, balance},
 	{http.MethodGet, "addresses", []string{"index", "count"}, false, addresses},
 	{http.MethodGet, "deposits", []string{"after", "limit"}, false, listDeposits},
+	{http.MethodGet, "screened", []string{"after", "limit", "coin"}, false, listScreened},
+	{http.MethodPost, "release", nil, false, release},
 	{http.MethodGet, "unconfirmed", nil, true, unconfirmed},
 	{http.MethodGet, "events", []string{"after", "status", "deposits", "transactions", "requester", "without"}, true, events},
 	{http.MethodGet, "treasuries", []string{"from", "limit"}, true, listTreasuries},

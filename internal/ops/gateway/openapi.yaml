@@ -226,6 +226,42 @@ paths:
                   next: { type: integer, format: int64 }
                   more: { type: boolean }
         default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/screened:
+    parameters: *common
+    get:
+      operationId: screened
+      summary: List the deposits that were ever frozen, oldest first
+      description: Never credit these. One that is released comes as a deposit too.
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+        - { name: coin, in: query, description: "Only the one with this coin, as TXID:INDEX.", schema: { type: string } }
+      responses:
+        "200":
+          description: A page. It may be short while `more` is true.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Screened" } } }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/release:
+    parameters: *common
+    post:
+      operationId: release
+      summary: Let a frozen deposit into the funds
+      description: The gateway's key must be an approver's. It answers once the deposit is credited, and is safe to repeat. The error is `too_late` if the operators have voted to send the coin back.
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              additionalProperties: false
+              required: [coin]
+              properties:
+                coin: { type: string, description: "TXID:INDEX" }
+      responses:
+        "200":
+          description: The deposit, with the status `released`.
+          content: { application/json: { schema: { $ref: "#/components/schemas/ScreenedDeposit" } } }
+        default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/events:
     parameters: *common
     get:

@@ -139,6 +139,8 @@ func (c *call) start(s *stage, item request.Withdrawal, until client.Status, fin
 		done(client.Result{ID: item.ID}, cmp.Or(item.Invalid, errNoTreasury))
 	case item.Invalid != nil:
 		done(unsent, item.Invalid)
+	case item.Release:
+		done(unsent, errReleaseAsItem)
 	case item.StopIfRepeat:
 		done(unsent, request.ErrIfRepeat)
 	case err != nil:

@@ -20,7 +20,7 @@ func decodeControls(told wire.Policy) charter.Controls {
 		ReviewAbove: bitcoin.Amount(told.ReviewAbove), Approvals: told.Approvals, Exempt: told.Exempt, RetryIfShort: told.IfShort == wire.Retry,
 		Delay: time.Duration(told.DelayMS) * time.Millisecond, Expiry: time.Duration(told.ExpiryMS) * time.Millisecond,
 	}
-	for _, a := range told.Approvers {
+	for _, a := range told.AllApprovers() {
 		key, _ := hex.DecodeString(a.Key) // the policy's check refuses a short one
 		c.Approvers = append(c.Approvers, charter.Approver{Name: a.Name, Key: key})
 	}
@@ -38,6 +38,7 @@ func describeControls(p *charter.Policy) (lines []string) {
 	say(p.Approvals > 0 && len(p.Approvers) > 0, "a pending request is paid once %d approvers approve it", p.Approvals)
 	say(p.Delay > 0, "a pending request is paid after %v, with no approval", p.Delay)
 	say(p.ReviewAbove > 0 && p.Delay == 0, "a pending request expires after %v", p.ReviewWait())
+	say(p.ScreenDeposits, "a deposit from outside is frozen until an approver releases it")
 	for _, a := range p.Approvers {
 		say(true, "approver %s %x", a.Name, []byte(a.Key))
 	}

@@ -17,6 +17,7 @@ import (
 	"quorate/client"
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
+	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
 	"quorate/internal/server/api/wire"
 )
@@ -29,6 +30,7 @@ func DecodePolicy(network bitcoin.Network, told client.Policy) (*charter.Policy,
 		MinFeeRate: bitcoin.Amount(told.MinFeeRate), MaxFeeRate: bitcoin.Amount(told.MaxFeeRate),
 		ShareBacklog: told.ShareBacklog,
 		ShareUpTo:    told.ShareUpTo, ShareWait: time.Duration(told.ShareWaitMS) * time.Millisecond, Addresses: told.Addresses,
+		ScreenDeposits: told.ScreenDeposits,
 	}
 	if told.MaxFeePercent != 0 {
 		p.MaxFee = charter.MaxFeeOf(told.MaxFeePercent)
@@ -108,7 +110,7 @@ func Decode(network bitcoin.Network, told client.Rules) (s Rules, err error) {
 			return Rules{}, err
 		}
 	}
-	for _, waiting := range slices.Concat(told.Pending, told.PendingDecisions, told.PendingAmendments) {
+	for _, waiting := range slices.Concat(told.Pending, told.PendingDecisions, told.PendingAmendments, told.PendingReturns) {
 		p, err := DecodeChange(network, told.Version, waiting)
 		if err != nil {
 			return Rules{}, err
@@ -138,6 +140,12 @@ func DecodeChange(network bitcoin.Network, version uint64, waiting wire.PendingC
 		}
 	case waiting.Action == charter.Repeal.String():
 		change.Action = charter.Repeal
+	case waiting.Action == charter.SendBack.String():
+		coin, bad := request.ParseCoin("coin", waiting.Returns.Coin)
+		if _, err := bitcoin.ParseAddress(network, waiting.Returns.To); bad != nil || err != nil {
+			return Pending{}, errors.New("the signer sent a bad return")
+		}
+		change.Action, change.Returns = charter.SendBack, charter.Return{Coin: coin, To: waiting.Returns.To}
 	case waiting.Action == charter.Close.String():
 		change.Action = charter.Close
 	case waiting.Action == charter.Sweep.String():
@@ -156,13 +164,23 @@ func DecodeChange(network bitcoin.Network, version uint64, waiting wire.PendingC
 		if change.Policy, err = DecodePolicy(network, *waiting.Policy); err != nil {
 			return Pending{}, err
 		}
-		informed := change // only the digest shows that mark, and an operator approves by a digest from elsewhere
-		informed.Informed = true
-		change.Informed = Digest(informed) == waiting.Digest
+		change = withMarks(change, waiting.Digest)
 	default:
 		return Pending{}, fmt.Errorf("the signer sent a change that this release doesn't know: %q", waiting.Action)
 	}
 	return Pending{change, waiting.ApprovedBy, creating, waiting.Digest}, nil
+}
+
+// withMarks gives a policy's change the marks that only its digest shows. An operator approves by a digest from elsewhere.
+func withMarks(change charter.Change, digest string) charter.Change {
+	for marks := 1; marks < 4; marks++ {
+		marked := change
+		marked.Informed, marked.EndsScreening = marks&1 != 0, marks&2 != 0
+		if Digest(marked) == digest {
+			return marked
+		}
+	}
+	return change
 }
 
 func decodeReplacement(told []byte) (*charter.Replacement, error) {
@@ -210,7 +228,7 @@ func (s Rules) Satisfies(change charter.Change) bool {
 	switch change.Action {
 	case charter.SetPolicy:
 		return len(Diff(s.Policy, change.Policy)) == 0
-	case charter.Cancel, charter.Assign: // they leave no trace in the rules
+	case charter.Cancel, charter.Assign, charter.SendBack: // they leave no trace in the rules
 		return false
 	case charter.Amend:
 		return s.amends(change)

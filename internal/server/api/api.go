@@ -80,6 +80,7 @@ var routes = []route{
 	{http.MethodGet, "confirmations", []string{"requester", "after"}, streaming(confirmations)},
 	{http.MethodGet, "requester", []string{"page"}, reading(requesterName)},
 	{http.MethodGet, "deposits", []string{"after", "limit"}, reading(listDeposits)},
+	{http.MethodGet, "screened", []string{"after", "until", "limit", "coin"}, reading(listScreened)},
 	{http.MethodGet, "unconfirmed", nil, reading(unconfirmed)},
 	{http.MethodGet, "treasuries", []string{"from", "limit"}, reading(listTreasuries)},
 	{http.MethodGet, "listings", []string{"from", "limit"}, reading(listings)},

@@ -133,7 +133,7 @@ func statement(c *call, who reader) error {
 	}
 	out := wire.Statement{
 		Began: s.Began.UTC(), Opening: int64(s.Opening), Rows: c.rowsOf(s.Rows, who), Closing: int64(s.Closing),
-		Next: s.Next, Until: p.Until, More: s.More, Final: s.Final,
+		Next: s.Next, Until: p.Until, More: s.More, Final: s.Final, FrozenOpening: int64(s.FrozenOpening), FrozenClosing: int64(s.FrozenClosing),
 	}
 	if format == "csv" {
 		return c.answerCSV(out)
@@ -154,6 +154,7 @@ func (c *call) rowsOf(rows []treasury.Row, who reader) []wire.Row {
 		row := wire.Row{
 			Sequence: r.Cursor, ConfirmedAt: r.ConfirmedAt.UTC(), Kind: r.Kind, TxID: r.TxID.String(), Vout: r.Vout,
 			Amount: int64(r.Amount), Fee: int64(r.Fee), Change: int64(r.Change), Balance: int64(r.Balance), SpeedsUp: txIDIfAny(r.SpeedsUp),
+			FrozenChange: int64(r.FrozenChange), Frozen: int64(r.Frozen),
 		}
 		if d := r.Deposit; d != nil {
 			row.Address, addresses = addresses[0], addresses[1:]

@@ -52,6 +52,7 @@ paths:
                       - $ref: "#/components/schemas/Withdrawal"
                       - $ref: "#/components/schemas/Cancel"
                       - $ref: "#/components/schemas/Bump"
+                      - $ref: "#/components/schemas/Release"
                 if_short: { type: string, enum: [retry], description: "A lack of funds then records nothing, and is answered with `short_of_funds`." }
       responses:
         "200": { $ref: "#/components/responses/Results" }
@@ -180,6 +181,23 @@ paths:
                   deposits: { type: array, items: { $ref: "#/components/schemas/Deposit" } }
                   next: { type: integer, format: int64 }
                   more: { type: boolean }
+        default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/screened:
+    parameters:
+      - $ref: "#/components/parameters/treasury"
+    get:
+      operationId: screened
+      summary: List the deposits that were ever frozen, oldest first
+      description: Never credit these. One that is released comes as a deposit too.
+      parameters:
+        - { name: after, in: query, description: "The `next` of the page before.", schema: { type: integer, format: int64, minimum: 0, default: 0 } }
+        - { name: until, in: query, description: "The highest `number` to list.", schema: { type: integer, format: int64, minimum: 0 } }
+        - $ref: "#/components/parameters/limit"
+        - { name: coin, in: query, description: "Only the one with this coin, as TXID:INDEX.", schema: { type: string } }
+      responses:
+        "200":
+          description: A page. It may be short while `more` is true.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Screened" } } }
         default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/unconfirmed:
     parameters:
@@ -838,6 +856,7 @@ components:
         version: { type: integer, format: int64, description: Of its rules. }
         paused: { type: boolean, description: "By itself, or with its group." }
         due: { type: boolean, description: "It has unpaid requests, and only the group's pause stops it." }
+        has_screened: { type: boolean, description: It has ever frozen a deposit. }
         operator_approvals: { type: integer, description: How many operators its reviews need. }
         successors: { type: array, items: { type: string }, description: Every address that its funds were swept to. }
         closed: { type: boolean }
@@ -890,6 +909,15 @@ components:
       properties:
         id: { $ref: "#/components/schemas/ID" }
         bump: { type: integer, minimum: 1, maximum: 2147483647, description: "The fee rate, in satoshis a vbyte." }
+        treasury: { type: integer, format: int64, minimum: 0, maximum: 4294967294 }
+    Release:
+      type: object
+      additionalProperties: false
+      required: [id, release]
+      description: With an approver's key, it lets a frozen deposit into the funds. It makes no request, so its result always has an error. The code `releasing` says that it has counted.
+      properties:
+        id: { type: string, description: "The coin, as TXID:INDEX." }
+        release: { type: boolean, enum: [true] }
         treasury: { type: integer, format: int64, minimum: 0, maximum: 4294967294 }
     Result:
       type: object
@@ -948,7 +976,7 @@ components:
           type: string
           description: Later versions may add codes. Go by `final` for one that you don't know.
           enum: [
-            overloaded, no_quorum, recovering, halted, timeout, unavailable, paused, closed, undecided, not_bumped, fee_limit, short_of_funds, short_of_volume, key_not_listed, unknown_treasury, unknown_request, ambiguous,
+            overloaded, no_quorum, recovering, halted, timeout, unavailable, paused, closed, undecided, not_bumped, releasing, fee_limit, short_of_funds, short_of_volume, key_not_listed, unknown_treasury, unknown_request, ambiguous,
             malformed, too_large, invalid_id, invalid_address, invalid_amount, invalid_approval,
             bad_signature, bad_credential, unknown_requester, forbidden, not_found, cursor_expired, cursor_ahead, conflict, too_late,
             insufficient_funds, amount_limit, amount_too_small, volume_limit, address_denied, cancelled, expired,
@@ -969,6 +997,9 @@ components:
         held: { type: integer, format: int64, description: To requests that are held. Absent if there are none. }
         held_requests: { type: integer, format: int64, description: How many those are. }
         in_review: { type: integer, format: int64, description: To pending requests. Nothing is set aside for them. Absent if there are none. }
+        frozen: { type: integer, format: int64, description: "In deposits that are neither released nor gone back. It is in no other figure." }
+        frozen_coins: { type: integer, format: int64, description: How many those are. }
+        screened: { type: integer, format: int64, description: How many deposits were ever frozen. }
         in_review_requests: { type: integer, format: int64, description: How many those are. }
         spendable: { type: integer, format: int64, description: "The most that the funds allow one new request, after fees." }
         admissible: { type: integer, format: int64, description: "The most that the funds and the volume limit allow one new request, after fees." }
@@ -993,6 +1024,30 @@ components:
         wallet: { type: integer, default: 0, description: "The number of the wallet that the address is in. Each wallet has another address for the same index." }
         origin: { type: string, enum: [outside, itself, predecessor], description: Whose coins paid it. Another treasury of the group is outside. }
         confirmed_at: { type: string, format: date-time }
+    Screened:
+      type: object
+      required: [screened, next, more]
+      properties:
+        screened: { type: array, items: { $ref: "#/components/schemas/ScreenedDeposit" } }
+        next: { type: integer, format: int64 }
+        more: { type: boolean }
+    ScreenedDeposit:
+      type: object
+      required: [number, coin, status, screened_amount, address, address_index, origin, frozen_at]
+      properties:
+        number: { type: integer, format: int64, description: "From 1, in its treasury." }
+        coin: { type: string, pattern: "^[0-9a-f]{64}:[0-9]+$" }
+        status: { type: string, enum: [frozen, releasing, released, returning, returned] }
+        screened_amount: { type: integer, format: int64 }
+        treasury: { $ref: "#/components/schemas/Number" }
+        address: { type: string }
+        address_index: { type: integer, format: int64 }
+        wallet: { type: integer, default: 0 }
+        origin: { type: string }
+        frozen_at: { type: string, format: date-time }
+        released_by: { type: string, description: The approver's name. }
+        return_to: { type: string, description: The address that the operators have voted for. }
+        return_txid: { type: string }
     Unconfirmed:
       type: object
       required: [depth, deposits, payments]
@@ -1031,7 +1086,7 @@ components:
       required: [txid, kind, requests, amount, fee, confirmed_at]
       properties:
         txid: { type: string, pattern: "^[0-9a-f]{64}$" }
-        kind: { type: string, description: "`payment`, `fan_out`, `consolidation`, `merge`, `child` or `sweep`. More may be added." }
+        kind: { type: string, description: "`payment`, `fan_out`, `consolidation`, `merge`, `child`, `sweep` or `return`. A return's amount and fee are 0 here, since its coin was never credited. More may be added." }
         treasury: { $ref: "#/components/schemas/Number" }
         requests: { type: integer, description: How many it pays. }
         speeds_up: { type: string, description: "For a child, the txid whose fee it raises. Children from before plan 7 lack it." }
@@ -1046,6 +1101,8 @@ components:
         opening: { type: integer, format: int64, description: The balance before this page's rows. }
         rows: { type: array, items: { $ref: "#/components/schemas/Row" } }
         closing: { type: integer, format: int64, description: The balance after them. }
+        frozen_opening: { type: integer, format: int64, default: 0, description: "The sum of frozen deposits before them, which is in no balance." }
+        frozen_closing: { type: integer, format: int64, default: 0 }
         next: { type: integer, format: int64 }
         until: { type: integer, format: int64 }
         more: { type: boolean }
@@ -1057,7 +1114,7 @@ components:
       properties:
         sequence: { type: integer, format: int64, description: That of its event. }
         confirmed_at: { type: string, format: date-time }
-        kind: { type: string, description: "`deposit`, or the kind of its transaction." }
+        kind: { type: string, description: "`deposit`, `frozen`, or the kind of its transaction." }
         txid: { type: string, pattern: "^[0-9a-f]{64}$" }
         vout: { type: integer, format: int64 }
         requester: { type: string }
@@ -1071,6 +1128,8 @@ components:
         fee: { type: integer, format: int64 }
         change: { type: integer, format: int64, description: What it adds to the balance. }
         speeds_up: { type: string, description: As in a transaction. }
+        frozen_change: { type: integer, format: int64, default: 0, description: What it adds to the sum of frozen deposits. }
+        frozen: { type: integer, format: int64, default: 0, description: That sum after it. }
         balance: { type: integer, format: int64, description: After it. }
     Amendment:
       type: object
@@ -1119,6 +1178,7 @@ components:
         former_successors: { type: array, description: The addresses that they went to before., items: { type: string } }
         policy: { $ref: "#/components/schemas/Policy" }
         pending: { type: array, description: Changes of the rules that wait for approvals., items: { $ref: "#/components/schemas/PendingChange" } }
+        pending_returns: { type: array, description: Votes to send frozen deposits back., items: { $ref: "#/components/schemas/PendingChange" } }
         pending_decisions: { type: array, description: Cancels and assigns that wait for approvals., items: { $ref: "#/components/schemas/PendingChange" } }
     PendingChange:
       type: object
@@ -1131,6 +1191,7 @@ components:
         policy: { $ref: "#/components/schemas/Policy" }
         successor: { type: string }
         releases: { $ref: "#/components/schemas/Sum" }
+        returns: { type: object, description: The frozen coin that a return spends and where it goes., properties: { coin: { type: string }, to: { type: string } } }
         assigns: { type: string, format: byte, description: The whole of an assign in binary form. }
         replaces: { type: string, format: byte, description: The seat and the card of an amend in binary form. }
         cancels:
@@ -1178,6 +1239,8 @@ components:
           items: { type: object, required: [name, key], properties: { name: { type: string }, key: { type: string } } }
         exempt: { type: array, items: { type: string }, description: "Addresses that no largest amount, volume limit or review applies to." }
         if_short: { type: string, enum: [retry], description: "As in a batch, for every batch." }
+        screen_deposits: { type: boolean, description: "A deposit from outside is frozen, until an approver releases it." }
+        releasers: { type: array, description: "In place of `approvers`, if no withdrawal is reviewed.", items: { type: object, properties: { name: { type: string }, key: { type: string } } } }
         max_amount: { type: integer, format: int64 }
         min_amount: { type: integer, format: int64 }
         volume_limit: { type: integer, format: int64 }

@@ -85,6 +85,8 @@ func (c *call) addPending(out *wire.Rules, r treasury.Rules, who reader) {
 		switch p.Change.Action {
 		case charter.Cancel, charter.Assign:
 			out.PendingDecisions = append(out.PendingDecisions, change)
+		case charter.SendBack:
+			out.PendingReturns = append(out.PendingReturns, change)
 		case charter.Amend, charter.Repeal:
 			out.PendingAmendments = append(out.PendingAmendments, change)
 		default:
@@ -116,6 +118,9 @@ func changeOf(ch charter.Change, committee *charter.Committee, members []int) wi
 	if ch.Creates != nil {
 		change.Creates = createdOf(ch.Creates.Created())
 	}
+	if ch.Action == charter.SendBack {
+		change.Returns = wire.Return{Coin: ch.Returns.Coin.Text(), To: ch.Returns.To}
+	}
 	if ch.Assigns != nil {
 		change.Assigns = ch.Append(nil)
 	}
@@ -137,7 +142,7 @@ func policyOf(p *charter.Policy) *wire.Policy {
 		Allow: p.Allow, Deny: p.Deny, MinFeeRate: int64(p.MinFeeRate), MaxFeeRate: int64(p.MaxFeeRate),
 		ChildFeeBudget: p.StatedChildBudget(),
 		MaxFeePercent:  p.FeeBound().Percent(), ShareUpTo: p.ShareUpTo, ShareWaitMS: p.ShareWait.Milliseconds(), ShareBacklog: p.ShareBacklog,
-		Addresses: p.Addresses, MaxCoins: p.MaxCoins, MergeFeeRate: int64(p.MergeFeeRate),
+		Addresses: p.Addresses, MaxCoins: p.MaxCoins, MergeFeeRate: int64(p.MergeFeeRate), ScreenDeposits: p.ScreenDeposits,
 	}
 	for _, r := range p.Requesters {
 		out.Requesters = append(out.Requesters, wire.Requester{
@@ -160,5 +165,8 @@ func addControls(out *wire.Policy, c *charter.Controls) {
 	}
 	for _, a := range c.Approvers {
 		out.Approvers = append(out.Approvers, wire.Requester{Name: a.Name, Key: hex.EncodeToString(a.Key)})
+	}
+	if c.ReviewAbove == 0 {
+		out.Approvers, out.Releasers = nil, out.Approvers
 	}
 }

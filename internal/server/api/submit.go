@@ -8,6 +8,7 @@ import (
 	"quorate/internal/core/access"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
 	"quorate/internal/server/api/wire"
 )
 
@@ -64,6 +65,8 @@ func (c *call) interpret(a *request.Answer, item *request.Withdrawal) {
 	case item.Invalid != nil:
 	case a.Err != nil && item.Reason != "" && c.group.Health().Summary.Version < treasury.RejectVersion:
 		a.Err = request.ErrNoRejections
+	case item.Release && c.group.Health().Summary.Version < charter.FirstScreeningPlan:
+		a.Err = request.ErrNoReleases
 	case a.Err != nil && item.Reviews != "":
 		a.Err = request.UncountedApproval(a.Err)
 	case a.Err != nil || a.Status == request.Refused:
@@ -101,7 +104,9 @@ func (c *call) follow(batch *request.Batch, answers []request.Answer, w wish) {
 	}
 }
 
-func mayApprove(item request.Withdrawal) bool { return item.Reviews != "" || item.Invalid != nil }
+func mayApprove(item request.Withdrawal) bool {
+	return item.Reviews != "" || item.Release || item.Invalid != nil
+}
 
 // batch reads the body, and takes room for it. The signature comes before the parser, so that a
 // forger's cost is fixed. Only the body says whose room it takes: cancels and approvals have their own.

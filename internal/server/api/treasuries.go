@@ -56,7 +56,7 @@ func (c *call) extend(t *plan.View, page wire.Treasuries, who reader, n int) (wi
 				Treasury: number, Requester: name, Version: rules.Version, Paused: rules.Paused || groupPaused, Closed: rules.Closed,
 				Addresses: rules.Policy.Addresses, Balance: int64(s.Balance), Due: groupPaused && !rules.Paused && s.Waiting+s.HeldRequests > 0,
 				Successors:        wire.Rules{Successor: rules.Successor, FormerSuccessors: rules.Former}.Successors(),
-				OperatorApprovals: operatorApprovals(rules.Policy.Controls),
+				OperatorApprovals: operatorApprovals(rules.Policy.Controls), HasScreened: s.Screened > 0,
 			})
 		}
 		page.Next = number + 1

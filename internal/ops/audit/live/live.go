@@ -42,6 +42,8 @@ type Sources struct {
 	SeesAll bool
 	// Deposits returns a page of a treasury's. It is needed only on Bitcoin.
 	Deposits func(ctx context.Context, treasury uint32, after uint64) (client.Deposits, error)
+	// Screened returns a page of those that a treasury has ever frozen. If it is nil, none has.
+	Screened func(ctx context.Context, treasury uint32, after uint64) (client.Screened, error)
 	Ledger   ledger.Node
 	// Others has the ledger node of each other treasury that the auditor knows, by its script.
 	Others map[string]ledger.Node
@@ -61,6 +63,7 @@ type Report struct {
 	Treasuries int            `json:"treasuries"`
 	Position   uint64         `json:"ledger_position"`
 	Unspent    bitcoin.Amount `json:"unspent"`
+	Frozen     bitcoin.Amount `json:"frozen,omitzero"` // by the group's list, as of a little later
 	Confirmed  uint64         `json:"confirmed"`
 	Open       uint64         `json:"open"` // acknowledged, and not known to be paid by then
 	Refused    uint64         `json:"refused"`
@@ -83,7 +86,7 @@ func Run(ctx context.Context, from Sources, export io.Writer, progress func(read
 	r := &run{Sources: from, audit: audit.New(""), late: map[bitcoin.TxID]bool{}}
 	defer r.audit.Close()
 	var read int64
-	sent, err := r.readLedger(ctx, func() { read++; progress(read) })
+	sent, err := r.readLedger(ctx, func() { read++; progress(read) }, func() { progress(read) })
 	if err != nil {
 		return Report{}, err
 	}
@@ -129,7 +132,7 @@ type run struct {
 }
 
 // readLedger reads the treasuries' transactions, and returns what they send to other groups.
-func (r *run) readLedger(ctx context.Context, each func()) (*arrivals, error) {
+func (r *run) readLedger(ctx context.Context, each, alive func()) (*arrivals, error) {
 	script := r.Charter.Wallet().Script()
 	books, err := audit.Books(ctx, r.Ledger, script)
 	if err != nil {
@@ -137,6 +140,15 @@ func (r *run) readLedger(ctx context.Context, each func()) (*arrivals, error) {
 	}
 	if err := r.readSuccessors(ctx); err != nil { // only now, since a sweep follows its approval
 		return nil, err
+	}
+	frozen := map[uint32]map[bitcoin.Outpoint][]byte{}
+	for treasury := range r.successors {
+		if r.Screened == nil {
+			break
+		}
+		if frozen[treasury], err = r.readFrozen(ctx, treasury, alive); err != nil {
+			return nil, err
+		}
 	}
 	present := r.Charter.Wallet()
 	if r.Wallet != nil { // likewise
@@ -162,7 +174,7 @@ func (r *run) readLedger(ctx context.Context, each func()) (*arrivals, error) {
 			homes = ledger.HomesOf(present, treasury, 1)[0]
 		}
 		return audit.Account{
-			Treasury: int(treasury), Homes: homes, Opening: r.Charter.Opening.Position, Successors: successors,
+			Treasury: int(treasury), Homes: homes, Opening: r.Charter.Opening.Position, Successors: successors, Frozen: frozen[treasury],
 			ShareUpTo: charter.MaxShare, // past policies are not kept
 			Seen:      func(tx *bitcoin.Tx, change ledger.Homes) { sent.note(ctx, tx, change) }, Keep: keep,
 		}, covered

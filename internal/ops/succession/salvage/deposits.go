@@ -20,23 +20,32 @@ var DepositsFile = outfile.CSV("a salvage's list of deposits", depositColumns)
 
 // WriteDeposits lists every deposit that the ledger has for a group, and returns their count. A dead group tells of
 // none, and its successor gets only their sum. No data folder shows which events a back end has read, so the list
-// begins with the first, and the back end credits those that it lacks.
-func WriteDeposits(ctx context.Context, to io.Writer, l ledger.Ledger, c *charter.Charter) (count int, err error) {
-	head, err := l.Head(ctx)
-	opening := 0 // coins that the charter imports, and which are no deposits
-	if err == nil {
-		err = eachDeposit(ctx, l, min(c.Opening.Position, head), func(Coin, ledger.Origin) { opening++ })
-	}
-	if err != nil {
-		return 0, err
-	}
+// begins with the first, and the back end credits those that it lacks. It leaves out the uncleared ones: see frozen.go.
+func WriteDeposits(ctx context.Context, to io.Writer, l ledger.Ledger, c *charter.Charter, s *Screening) (count int, err error) {
 	out := bufio.NewWriter(to)
 	fmt.Fprintln(out, strings.Join(depositColumns, ","))
-	err = eachDeposit(ctx, l, head, func(c Coin, from ledger.Origin) {
-		if opening--; opening < 0 {
+	err = eachTrueDeposit(ctx, l, c, func(c Coin, from ledger.Origin) {
+		if !s.isUncleared(c, from) {
 			fmt.Fprintf(out, "%d,%d,%d,%v,%d,%v\n", c.Treasury, c.place().Child(), c.Amount, c.TxID, c.Index, from)
 			count++
 		}
 	})
 	return count, cmp.Or(err, out.Flush())
+}
+
+// eachTrueDeposit passes over the coins that the charter imports.
+func eachTrueDeposit(ctx context.Context, l ledger.Ledger, c *charter.Charter, each func(Coin, ledger.Origin)) error {
+	head, err := l.Head(ctx)
+	opening := 0
+	if err == nil {
+		err = eachDeposit(ctx, l, min(c.Opening.Position, head), func(Coin, ledger.Origin) { opening++ })
+	}
+	if err != nil {
+		return err
+	}
+	return eachDeposit(ctx, l, head, func(c Coin, from ledger.Origin) {
+		if opening--; opening < 0 {
+			each(c, from)
+		}
+	})
 }

@@ -43,8 +43,9 @@ type Move struct {
 	to         []string // the scripts of the successor's homes
 	rate       bitcoin.Amount
 	sequence   uint32
-	coins      []Coin                // by treasury
-	signatures [][]bitcoin.Signature // by member: none, or one for each coin
+	coins      []Coin                    // by treasury
+	apart      map[bitcoin.Outpoint]bool // those that have a transaction each: see frozen.go
+	signatures [][]bitcoin.Signature     // by member: none, or one for each coin
 }
 
 // NewMove returns a move of no coins. Go on with [Move.Choose] or [Move.Read].
@@ -106,6 +107,11 @@ func (m *Move) Choose(ctx context.Context, unspent Coins, wallets ...int) error 
 	})
 	keepLargest()
 	slices.SortStableFunc(m.coins, byTreasury)
+	return cmp.Or(err, m.dropDust())
+}
+
+// dropDust leaves out the coins of the transactions that can't pay their fees.
+func (m *Move) dropDust() error {
 	templates := slices.DeleteFunc(m.templates(), m.paysDust)
 	m.coins = nil
 	for _, t := range templates {
@@ -113,10 +119,10 @@ func (m *Move) Choose(ctx context.Context, unspent Coins, wallets ...int) error 
 			m.coins = append(m.coins, Coin{c, t.Treasury})
 		}
 	}
-	if err == nil && len(m.coins) == 0 {
+	if len(m.coins) == 0 {
 		return fmt.Errorf("%s has no coin that is worth moving at this fee rate", m.from.Address())
 	}
-	return err
+	return nil
 }
 
 // byTreasury is the order of a move's coins. In another, a file could make each pay for a transaction of its own.
@@ -127,7 +133,8 @@ func (m *Move) templates() (all []*bitcoin.Template) {
 	for rest := m.coins; len(rest) > 0; {
 		t, sum, to := &bitcoin.Template{Treasury: rest[0].Treasury, Sequence: m.sequence}, bitcoin.Amount(0), m.to[0]
 		for _, c := range rest[:min(len(rest), moveInputs)] {
-			if c.Treasury != t.Treasury || sum+c.Amount > bitcoin.MaxAmount {
+			mixes := len(t.Inputs) > 0 && (m.apart[c.Outpoint] || m.apart[rest[0].Outpoint])
+			if c.Treasury != t.Treasury || sum+c.Amount > bitcoin.MaxAmount || mixes {
 				break
 			}
 			t.Inputs, sum = append(t.Inputs, c.Coin), sum+c.Amount
@@ -263,7 +270,7 @@ func (m *Move) Bytes() []byte {
 			b = append(b, s[:]...)
 		}
 	}
-	return b
+	return m.appendApart(b)
 }
 
 // Read takes the coins and the signatures of a file with the same terms, and checks the signatures.
@@ -284,6 +291,7 @@ func (m *Move) Read(file []byte) (err error) {
 			r.Fill(m.signatures[member][i][:])
 		}
 	}
+	m.readApart(r)
 	if i := slices.IndexFunc(m.coins, func(c Coin) bool { return c.Wallet() > m.members.Wallet().Number() }); i >= 0 {
 		return fmt.Errorf("it has a coin of wallet %d: %w", m.coins[i].Wallet(), ledger.ErrLaterWallet)
 	}

@@ -25,13 +25,17 @@ type Statement struct {
 	Until   uint64    `json:"until"` // the cursor that the statement ends at, at the latest
 	More    bool      `json:"more"`
 	Final   bool      `json:"final"` // this is the last page, and the period can gain no more rows
+
+	// The sums of frozen deposits, which are in no balance.
+	FrozenOpening int64 `json:"frozen_opening,omitzero"`
+	FrozenClosing int64 `json:"frozen_closing,omitzero"`
 }
 
 // Row is a deposit, a paid request, or a transaction that pays no request.
 type Row struct {
 	Sequence     uint64    `json:"sequence"` // of its event
 	ConfirmedAt  time.Time `json:"confirmed_at"`
-	Kind         string    `json:"kind"` // "deposit", or that of a transaction
+	Kind         string    `json:"kind"` // "deposit", "frozen", or that of a transaction
 	TxID         string    `json:"txid"`
 	Vout         uint32    `json:"vout"`
 	Requester    string    `json:"requester,omitempty"`
@@ -43,9 +47,11 @@ type Row struct {
 	ReceivedAt   time.Time `json:"received_at,omitzero"`
 	Amount       int64     `json:"amount"`
 	Fee          int64     `json:"fee"`
-	Change       int64     `json:"change"`              // of the balance
-	Balance      int64     `json:"balance"`             // after the row
-	SpeedsUp     string    `json:"speeds_up,omitempty"` // as in [Transaction]
+	Change       int64     `json:"change"`                 // of the balance
+	Balance      int64     `json:"balance"`                // after the row
+	SpeedsUp     string    `json:"speeds_up,omitempty"`    // as in [Transaction]
+	FrozenChange int64     `json:"frozen_change,omitzero"` // of the sum of frozen deposits
+	Frozen       int64     `json:"frozen,omitzero"`        // that sum, after the row
 }
 
 // RulesHistory is a page of changes of rules, oldest first.

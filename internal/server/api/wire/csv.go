@@ -12,7 +12,7 @@ import (
 // StatementColumns head a statement as CSV.
 var StatementColumns = []string{
 	"confirmed_at", "kind", "amount", "fee", "change", "balance", "txid", "vout", "requester", "id", "address", "address_index", "origin", "received_at",
-	"speeds_up",
+	"speeds_up", "frozen",
 }
 
 // StatementCSV writes a statement's pages as one file, between the rows "opening" and "closing".
@@ -30,7 +30,7 @@ func NewStatementCSV(w io.Writer) *StatementCSV {
 func (c *StatementCSV) Add(s Statement) error {
 	if !c.opened {
 		c.opened = true
-		c.balance("opening", s.Began, s.Opening)
+		c.balance("opening", s.Began, s.Opening, s.FrozenOpening)
 	}
 	for _, r := range s.Rows {
 		var requester, id, index string
@@ -40,17 +40,18 @@ func (c *StatementCSV) Add(s Statement) error {
 			index = cell(int64(r.AddressIndex))
 		}
 		c.out.Row(TimeCell(r.ConfirmedAt), r.Kind, cell(r.Amount), cell(r.Fee), cell(r.Change), cell(r.Balance),
-			r.TxID, cell(int64(r.Vout)), requester, id, r.Address, index, r.Origin, TimeCell(r.ReceivedAt), r.SpeedsUp)
+			r.TxID, cell(int64(r.Vout)), requester, id, r.Address, index, r.Origin, TimeCell(r.ReceivedAt), r.SpeedsUp, cellIfAny(r.Frozen))
 	}
 	if !s.More {
-		c.balance("closing", time.Time{}, s.Closing)
+		c.balance("closing", time.Time{}, s.Closing, s.FrozenClosing)
 	}
 	return c.out.Flush()
 }
 
-func (c *StatementCSV) balance(kind string, at time.Time, balance int64) {
+func (c *StatementCSV) balance(kind string, at time.Time, balance, frozen int64) {
 	cells := make([]string, len(StatementColumns))
 	copy(cells, []string{TimeCell(at), kind, "", "", "", cell(balance)})
+	cells[len(cells)-1] = cellIfAny(frozen)
 	c.out.Row(cells...)
 }
 
@@ -65,11 +66,7 @@ func (r *Result) LacksFigures() bool {
 
 // FigureCells returns the fee and the times for an export, each empty if it is not known.
 func (r *Result) FigureCells() []string {
-	cells := []string{"", TimeCell(r.ReceivedAt), TimeCell(r.ConfirmedAt)}
-	if r.Fee != 0 {
-		cells[0] = cell(r.Fee)
-	}
-	return cells
+	return []string{cellIfAny(r.Fee), TimeCell(r.ReceivedAt), TimeCell(r.ConfirmedAt)}
 }
 
 // TimeCell returns a time as JSON has it, or nothing for the zero time.
@@ -78,6 +75,13 @@ func TimeCell(t time.Time) string {
 		return ""
 	}
 	return t.UTC().Format(time.RFC3339)
+}
+
+func cellIfAny(n int64) string {
+	if n == 0 {
+		return ""
+	}
+	return cell(n)
 }
 
 func cell(n int64) string { return strconv.FormatInt(n, 10) }

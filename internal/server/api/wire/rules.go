@@ -11,6 +11,8 @@ type Rules struct {
 	// PendingDecisions settle requests, and change no rule. They stand apart because clients read the rules
 	// before they pay a file, and fail on an action in Pending that they don't know.
 	PendingDecisions []PendingChange `json:"pending_decisions,omitempty"`
+	// PendingReturns would send frozen deposits back. They stand apart for the same reason.
+	PendingReturns []PendingChange `json:"pending_returns,omitempty"`
 
 	GroupPaused  bool `json:"group_paused,omitzero"`   // every treasury of the group is paused, whatever its own rules say
 	GroupClosed  bool `json:"group_closed,omitzero"`   // every treasury of the group is closed, and its ids go to a successor
@@ -87,7 +89,14 @@ type Policy struct {
 	Approvers   []Requester `json:"approvers,omitempty"`
 	Exempt      []string    `json:"exempt,omitempty"`
 	IfShort     string      `json:"if_short,omitempty"` // [Retry], or none
+
+	ScreenDeposits bool `json:"screen_deposits,omitzero"`
+	// Releasers has the approvers if no withdrawal is reviewed. Release 0.6.0's commands would fail on those in Approvers, even a pause.
+	Releasers []Requester `json:"releasers,omitempty"`
 }
+
+// AllApprovers returns those that the policy lists.
+func (p *Policy) AllApprovers() []Requester { return slices.Concat(p.Approvers, p.Releasers) }
 
 // Retry is the value of if_short with which a lack of funds records nothing.
 const Retry = "retry"
@@ -119,6 +128,7 @@ type PendingChange struct {
 	Assigns []byte `json:"assigns,omitempty"`
 	// Replaces is the seat and the card of an amend, in binary form.
 	Replaces []byte `json:"replaces,omitempty"`
+	Returns  Return `json:"returns,omitzero"`
 }
 
 // Sum counts requests and their satoshis.

@@ -46,6 +46,8 @@ type Treasury struct {
 	Balance    int64    `json:"balance"`
 	// OperatorApprovals is how many operators its reviews need, and so the fewest that a successor can have.
 	OperatorApprovals int `json:"operator_approvals,omitzero"`
+	// HasScreened says that it has ever frozen a deposit.
+	HasScreened bool `json:"has_screened,omitzero"`
 }
 
 // Deposits is a page of a treasury's deposits, oldest first.

@@ -130,6 +130,10 @@ type Balance struct {
 	InReview         int64  `json:"in_review,omitzero"` // to pending requests; nothing is set aside for them
 	InReviewRequests uint64 `json:"in_review_requests,omitzero"`
 	HeldRequests     uint64 `json:"held_requests,omitzero"`
+
+	Frozen      int64  `json:"frozen,omitzero"` // in deposits that are neither released nor gone back; it is in no other figure
+	FrozenCoins uint64 `json:"frozen_coins,omitzero"`
+	Screened    uint64 `json:"screened,omitzero"` // how many deposits were ever frozen
 }
 
 // Event is one line of the event stream. Exactly one field is set.

@@ -1,0 +1,107 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"quorate/client"
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/request"
+	"quorate/internal/identity/charter"
+	"quorate/internal/ops/review"
+	"quorate/internal/server/api/wire"
+)
+
+func init() {
+	cmd := &cobra.Command{Use: "frozen", Short: "List, release or send back the deposits that screen_deposits has frozen"}
+	cmd.AddCommand(frozenListCommand(), frozenReleaseCommand(), frozenReturnCommand())
+	root.AddCommand(cmd)
+}
+
+func frozenListCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List the frozen deposits, oldest first", Args: cobra.NoArgs}
+	all := cmd.Flags().Bool("all", false, "also list those that were released or returned")
+	after := cmd.Flags().Uint64("after", 0, "begin after the one with this `number`")
+	settled := func(d client.ScreenedDeposit) bool {
+		return !*all && (d.Status == wire.Released || d.Status == wire.Returned)
+	}
+	return withSession(cmd, asReader, func(ctx context.Context, s session, _ []string) error {
+		const header = "number\tcoin\tstatus\tamount\taddress\taddress_index\torigin\tfrozen_at\treleased_by\treturn_to\treturn_txid"
+		return printPages(ctx, s, header, func(ctx context.Context) ([]client.ScreenedDeposit, bool, error) {
+			page, err := s.Screened(ctx, *after, wire.MaxPage)
+			*after = max(*after, page.Next)
+			return slices.DeleteFunc(page.Screened, settled), page.More, err
+		}, func(d client.ScreenedDeposit) string {
+			return fmt.Sprintf("%d\t%s\t%s\t%d\t%s\t%d\t%s\t%s\t%s\t%s\t%s", d.Number, d.Coin, d.Status, d.ScreenedAmount, d.Address, d.AddressIndex,
+				d.Origin, wire.TimeCell(d.FrozenAt), cmp.Or(d.ReleasedBy, "-"), cmp.Or(d.ReturnTo, "-"), cmp.Or(d.ReturnTxID, "-"))
+		})
+	})
+}
+
+// oneCoin checks a command's arguments.
+func oneCoin(cmd *cobra.Command, args []string) error {
+	if err := cobra.ExactArgs(1)(cmd, args); err != nil {
+		return err
+	}
+	if _, bad := request.ParseCoin("coin", args[0]); bad != nil {
+		return usageError("%s", bad.Message)
+	}
+	return nil
+}
+
+func frozenReleaseCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "release TXID:INDEX",
+		Short: "Let a frozen deposit into the treasury's funds",
+		Long: `Let a frozen deposit into the treasury's funds, with the key of one of the policy's approvers. It can't be undone.
+
+Back ends then get the deposit's event, and payments may spend the coin. It is safe to run this again.`,
+		Args: oneCoin,
+	}
+	return withSession(cmd, asOperator, func(ctx context.Context, s session, args []string) error {
+		d, err := ask(ctx, s, func(ctx context.Context) (client.ScreenedDeposit, error) { return s.Release(ctx, args[0]) })
+		if err != nil {
+			return err
+		}
+		if s.json {
+			return printJSON(d)
+		}
+		_, err = fmt.Fprintf(stdout, "%s: released by %s, %d satoshis at %s (index %d)\n", d.Coin, d.ReleasedBy, d.ScreenedAmount, d.Address, d.AddressIndex)
+		return err
+	})
+}
+
+func frozenReturnCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "return TXID:INDEX --to ADDRESS",
+		Short: "Vote to send a frozen deposit back",
+		Long: `Vote to send a frozen deposit back. It takes a quorum of operators, and can't be undone.
+
+One transaction spends that coin and no other. Its fee comes out of the coin. Nothing checks whose address it is,
+and the policy's lists and limits don't apply. In a pause, the transaction waits for the resume.`,
+		Args: oneCoin,
+	}
+	to := cmd.Flags().String("to", "", "`address` that gets the coin")
+	cobra.CheckErr(cmd.MarkFlagRequired("to"))
+	return approvalCommand(cmd, func(s session, now review.Rules, args []string) (charter.Change, error) {
+		script, err := bitcoin.ParseAddress(s.Charter().Network, *to)
+		if err != nil {
+			return charter.Change{}, usageError("--to: %v", err)
+		}
+		coin, _ := request.ParseCoin("coin", args[0]) // see oneCoin
+		back := charter.Return{Coin: coin, To: bitcoin.FormatAddress(s.Charter().Network, script)}
+		return charter.Change{Action: charter.SendBack, Version: now.Version, Returns: back}, nil
+	})
+}
+
+// isReturned reports whether the coin of a vote is going to its address, or has gone there.
+func (v *vote) isReturned(ctx context.Context) (bool, error) {
+	d, err := ask(ctx, v.session, func(ctx context.Context) (client.ScreenedDeposit, error) {
+		return v.ScreenedDeposit(ctx, v.change.Returns.Coin.Text())
+	})
+	return d.ReturnTo == v.change.Returns.To, err
+}

@@ -1,0 +1,161 @@
+package treasury
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/core/ledger"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/paged"
+)
+
+// Each deposit that was ever frozen has a page, under its number in its treasury, and another that finds it by its coin.
+// Both are kept for ever. screening.go has what happens to them.
+
+// Fate is what has become of a screened deposit. The values are stored.
+type Fate byte
+
+// A deposit begins as Frozen. It goes back there only if its return can't be made.
+const (
+	Frozen    Fate = iota
+	Releasing      // an approver has released it, and the group has yet to date that
+	Released       // it is in the pool, and has its event
+	Returning      // the operators have voted to send it back
+	Returned       // the ledger has confirmed that
+)
+
+func (f Fate) String() string {
+	return [...]string{"frozen", "releasing", "released", "returning", "returned"}[f]
+}
+
+// Screened is a deposit that was frozen when the ledger confirmed it.
+type Screened struct {
+	Deposit
+	Number     uint64 // from 1, in its treasury
+	Fate       Fate
+	ReleasedBy string
+	ReturnTo   []byte
+	ReturnTxID bitcoin.TxID // once that is committed
+
+	template uint64 // of its return, plus one
+}
+
+func (a *account) screenedKey(number uint64) paged.Key {
+	return paged.Key{Space: spaceBooks, Part: partScreened, Page: number<<32 | uint64(a.number)}
+}
+
+func (a *account) getScreened(number uint64) (s Screened) {
+	s.Number, s.Treasury = number, a.number
+	a.records.store.Read(a.screenedKey(number), func(r *codec.Reader) {
+		r.Fill(s.TxID[:])
+		s.Index, s.Address, s.Amount = uint32(r.Int(math.MaxUint32)), uint32(r.Int(math.MaxUint32)), bitcoin.ReadSum(r)
+		s.From, s.ConfirmedAt, s.Fate = ledger.Origin(r.Int(int(ledger.Predecessor))), readTime(r), Fate(r.Int(int(Returned)))
+		s.ReleasedBy, s.template = string(r.Bytes(request.MaxReason)), r.Uvarint()
+		s.ReturnTo = append([]byte(nil), r.Bytes(bitcoin.MaxScript)...)
+		if s.Fate == Returned {
+			r.Fill(s.ReturnTxID[:])
+		}
+	})
+	return s
+}
+
+func (a *account) setScreened(s *Screened) {
+	page := appendNumbers(append([]byte(nil), s.TxID[:]...), uint64(s.Index), uint64(s.Address), uint64(s.Amount))
+	page = appendNumbers(page, uint64(s.From), uint64(s.ConfirmedAt), uint64(s.Fate))
+	page = codec.AppendBytes(appendNumbers(codec.AppendBytes(page, s.ReleasedBy), s.template), s.ReturnTo)
+	if s.Fate == Returned {
+		page = append(page, s.ReturnTxID[:]...)
+	}
+	a.records.store.Set(a.screenedKey(s.Number), page)
+}
+
+// seekScreened returns a coin's number, or else 0 and the free key for it. A key has only 64 bits of the coin's hash,
+// so a coin whose key is taken gets the next.
+func (a *account) seekScreened(coin bitcoin.Outpoint) (number uint64, key paged.Key) {
+	name := appendNumbers(append([]byte(nil), coin.TxID[:]...), uint64(coin.Index), uint64(a.number))
+	hash := sha256.Sum256(name)
+	for key = (paged.Key{Space: spaceBooks, Part: partScreenedCoins, Page: binary.BigEndian.Uint64(hash[:])}); ; key.Page++ {
+		if a.records.store.Find(key) == nil {
+			return 0, key
+		}
+		var treasury uint64
+		a.records.store.Read(key, func(r *codec.Reader) { treasury, number = r.Uvarint(), r.Uvarint() })
+		if treasury == uint64(a.number) && a.getScreened(number).Outpoint == coin {
+			return number, key
+		}
+	}
+}
+
+func (a *account) addScreened(s *Screened) {
+	_, key := a.seekScreened(s.Outpoint)
+	a.setScreened(s)
+	a.records.store.Set(key, appendNumbers(nil, uint64(a.number), s.Number))
+}
+
+func (a *account) findScreened(coin bitcoin.Outpoint) (_ Screened, found bool) {
+	if !a.hasScreened {
+		return Screened{}, false
+	}
+	number, _ := a.seekScreened(coin)
+	if number == 0 {
+		return Screened{}, false
+	}
+	return a.getScreened(number), true
+}
+
+// shown adds the txid of a return that is under way, once a quorum has voted for it.
+func (a *account) shown(s Screened) Screened {
+	if s.Fate == Returning && s.template != 0 && s.template <= a.agreed.committed().Templates {
+		s.ReturnTxID = a.flights.get(s.template - 1).txid
+	}
+	return s
+}
+
+// FindScreened returns the screened deposit with a coin, or nothing.
+func (a Account) FindScreened(coin bitcoin.Outpoint) (found []Screened, err error) {
+	defer paged.Catch(&err)
+	if s, ok := a.findScreened(coin); ok {
+		found = append(found, a.shown(s))
+	}
+	return found, nil
+}
+
+// Screened returns the screened deposits whose numbers are above one and up to another, oldest first. A call does
+// bounded work, so it may return fewer.
+func (a Account) Screened(after, until uint64) (page []Screened, err error) {
+	defer paged.Catch(&err)
+	for last := min(until, a.screening.count); after < last && len(page) < scatteredRows; after++ {
+		page = append(page, a.shown(a.getScreened(after+1)))
+	}
+	return page, nil
+}
+
+// frozenKey has the sum that was frozen before a treasury's first movement in a page of events, unless that is zero.
+func (a *account) frozenKey(page uint64) paged.Key {
+	return paged.Key{Space: spaceBooks, Part: partFrozenSums, Page: page<<32 | uint64(a.number)}
+}
+
+func (a *account) frozenBefore(page uint64) (sum bitcoin.Amount) {
+	if a.hasScreened {
+		a.records.store.ReadIfAny(a.frozenKey(page), func(r *codec.Reader) { sum = bitcoin.ReadSum(r) })
+	}
+	return sum
+}
+
+// A freezing's event has its treasury above this many bits, and its number below.
+const screenedBits = 32
+
+// appendFreezing is [Account.appendDeposit] for the event of a deposit that was frozen.
+func (a Account) appendFreezing(rows []Row, event uint64, p Period, cursor uint64) (_ []Row, skipped shift) {
+	if event>>screenedBits != uint64(a.number) {
+		return rows, shift{}
+	}
+	d := a.getScreened(event & (1<<screenedBits - 1)).Deposit
+	if p.beginsAfter(cursor, d.ConfirmedAt) {
+		return rows, shift{frozen: d.Amount}
+	}
+	return append(rows, Row{Kind: "frozen", ConfirmedAt: d.ConfirmedAt, TxID: d.TxID, Vout: d.Index, Amount: d.Amount, FrozenChange: d.Amount}), shift{}
+}

@@ -1,0 +1,230 @@
+package treasury
+
+import (
+	"crypto/ed25519"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/base/invariant"
+	"quorate/internal/core/ledger"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/wallet"
+	"quorate/internal/identity/charter"
+)
+
+// Under a policy with screen_deposits, a coin from outside is frozen. An approver releases it, or a quorum sends it back.
+//
+// Invariants:
+//
+//  1. A frozen coin is not in the pool, so nothing that picks coins needs to know of it: no payment, child, merge or sweep.
+//  2. Only its release makes it a [Deposit], with an event and a place in the totals. So a back end that knows nothing of
+//     screening credits each released coin once, and no other.
+//  3. A return spends that one coin, has no change, and takes its fee from the coin. It is in neither the totals nor the volume.
+//  4. While a coin is frozen, the policy screens deposits, and so has an approver. A successor inherits that.
+//
+// A release's own epoch may have only the time from before an idle spell. So it takes effect once that epoch is committed.
+
+// maxReleasing is how many releases may wait for that.
+const maxReleasing = 2 * request.MaxBatch
+
+var (
+	errNoReleaser     = request.Errorf(request.CodeKeyNotListed, "key", "the policy in force lists no approver with this key")
+	errNeverFrozen    = request.Errorf(request.CodeUnknownRequest, "id", "the treasury has screened no deposit with this coin, so nothing was released")
+	errTooManyRelease = request.Errorf(request.CodeUndecided, "", "the treasury has too many releases at once; send it again")
+)
+
+// screening is zero, and is not stored, until a treasury has frozen a coin.
+type screening struct {
+	count     uint64  // of the deposits that were ever frozen
+	apart     Holding // those that the ledger has, and that are not released
+	leaving   Holding // the part of that which returns in flight spend
+	releasing []release
+	returning []uint64 // the numbers of those whose returns have no template yet
+}
+
+type release struct{ number, epoch uint64 }
+
+func (h *Holding) add(amount bitcoin.Amount, sign int) {
+	h.Coins += uint64(sign)
+	h.Amount += bitcoin.Amount(sign) * amount
+}
+
+// screens reports whether a run's deposits are frozen. A predecessor's sweep has only coins that it had released. What a
+// salvage moves has no hops, and no quorum's word about its coins.
+func (a *account) screens(run DepositRun) bool {
+	if !a.rules.Policy().ScreenDeposits || !a.agreed.has(depositsScreened) {
+		return false
+	}
+	return run.From == ledger.Outside || run.From == ledger.Predecessor && run.Hops == 0
+}
+
+// freeze takes a coin that the ledger has confirmed.
+func (a *account) freeze(c bitcoin.Coin, from ledger.Origin) {
+	a.noteMovement()
+	a.hasScreened = true
+	a.screening.count++
+	a.screening.apart.add(c.Amount, +1)
+	if a.wallets.latest > 0 {
+		a.wallets.count(c.Wallet(), c.Amount, +1)
+	}
+	invariant.Assert(a.screening.count < 1<<screenedBits, "a screened deposit's number fits its keys")
+	a.addScreened(&Screened{Deposit: Deposit{c, a.number, from, a.books.now}, Number: a.screening.count})
+	a.events.add(freezing, uint64(a.number)<<screenedBits|a.screening.count, 1)
+}
+
+// releaser is [account.sender] for a release.
+func (a *account) releaser(key ed25519.PublicKey) sender {
+	p := a.rules.Policy()
+	if _, may := a.agreed.committee.Approver(p, key); !may || len(p.Approvers) == 0 {
+		return sender{err: errNoReleaser}
+	}
+	return sender{account: a}
+}
+
+// release counts an approver's word. It works in a pause too, as deposits do.
+func (a *account) release(key ed25519.PublicKey, id string) *request.Error {
+	coin, _ := request.ParseCoin("id", id) // the parser has checked it
+	s, found := a.findScreened(coin)
+	switch {
+	case !found:
+		return errNeverFrozen
+	case s.Fate >= Returning:
+		return request.ErrReturned
+	case s.Fate != Frozen:
+		return request.ErrReleasing
+	case len(a.screening.releasing) >= maxReleasing:
+		return errTooManyRelease
+	}
+	s.Fate = Releasing
+	s.ReleasedBy, _ = a.agreed.committee.Approver(a.rules.Policy(), key)
+	a.setScreened(&s)
+	a.screening.releasing = append(a.screening.releasing, release{s.Number, a.agreed.epoch})
+	a.agreed.note(noteReleased, uint64(a.number), s.Number)
+	return request.ErrReleasing
+}
+
+// creditReleased makes deposits of the releases whose epochs are committed, and reports whether there were any.
+func (a *account) creditReleased() (credited bool) {
+	for due := &a.screening.releasing; len(*due) > 0 && (*due)[0].epoch <= a.agreed.committed().Epoch; *due = (*due)[1:] {
+		s := a.getScreened((*due)[0].number)
+		s.Fate, credited = Released, true
+		a.setScreened(&s)
+		a.deposit(s.Coin, s.From) // first, since it notes what was frozen before it
+		a.screening.apart.add(s.Amount, -1)
+		if a.wallets.latest > 0 { // the deposit has counted it again
+			a.wallets.count(s.Wallet(), s.Amount, -1)
+		}
+	}
+	return credited
+}
+
+// objectionToScreening is [Treasury.objection] for what has to do with screening. It comes first, since nothing has checked a sealed change.
+func (t *Treasury) objectionToScreening(change charter.Change, a *account) *request.Error {
+	no := func(format string, args ...any) *request.Error {
+		return request.Errorf(request.CodeInvalidApproval, "change", format, args...)
+	}
+	if change.Sealed() {
+		if !t.group().has(depositsScreened) {
+			return no("the group screens deposits only from plan 7 on; upgrade its signers")
+		}
+		if err := t.charter.CheckChange(change); err != nil {
+			return no("%.200v", err)
+		}
+	}
+	ends := change.Action == charter.SetPolicy && a.rules.Policy().ScreenDeposits && !change.Policy.ScreenDeposits
+	switch {
+	case ends && !change.EndsScreening:
+		return no("this policy removes screen_deposits, which an earlier release's program doesn't show; propose it again with the signers' release")
+	case ends && a.screening.apart.Coins > 0:
+		return no("screen_deposits must stay while %d deposits are frozen; release them or send them back first", a.screening.apart.Coins)
+	case change.Action != charter.SendBack:
+		return nil
+	}
+	script, _ := bitcoin.ParseAddress(t.charter.Network, change.Returns.To) // the change has passed its check
+	switch s, found := a.findScreened(change.Returns.Coin); {
+	case !found:
+		return no("the treasury has screened no deposit with this coin")
+	case s.Fate != Frozen:
+		return no("that coin is not frozen: it is %v", s.Fate)
+	case a.wallet.Owns(script):
+		return no("a coin can't be sent back to its treasury's own address; release it instead")
+	case a.rules.Unrelayed(script) || wallet.TooSmall(1, wallet.OutputSize(len(script))):
+		return no("Bitcoin's nodes don't relay a payment to that kind of address")
+	case a.returnable(s.Amount, script, a.wantedRate()) == 0:
+		return no("the coin is too small to pay for its own return, at %d satoshis a vbyte", a.wantedRate())
+	}
+	return nil
+}
+
+// returnable returns what a coin leaves after the fee of its return, or 0 if that is dust.
+func (a *account) returnable(amount bitcoin.Amount, script []byte, rate bitcoin.Amount) bitcoin.Amount {
+	left := amount - a.wallet.Price(rate).Fee - rate*(a.wallet.Frame+wallet.OutputSize(len(script)))
+	if left < bitcoin.Dust(script) {
+		return 0
+	}
+	return left
+}
+
+// sendBack enacts a vote that has met no objection.
+func (a *account) sendBack(back charter.Return) {
+	s, _ := a.findScreened(back.Coin)
+	s.Fate = Returning
+	s.ReturnTo, _ = bitcoin.ParseAddress(a.charter.Network, back.To)
+	a.setScreened(&s)
+	a.screening.returning = append(a.screening.returning, s.Number)
+}
+
+// planReturns gives the voted returns their templates. After a pause the fee may have outgrown a coin, or its address
+// may have become the treasury's. That coin is frozen again.
+func (a *account) planReturns(p *pass) {
+	for due := &a.screening.returning; len(*due) > 0 && a.mayGoOn(p); *due = (*due)[1:] {
+		s := a.getScreened((*due)[0])
+		left := a.returnable(s.Amount, s.ReturnTo, a.rate)
+		if left == 0 || a.wallet.Owns(s.ReturnTo) || isHomeIn(p.coming, a.number, s.ReturnTo) {
+			s.Fate, s.ReturnTo = Frozen, nil
+		} else {
+			s.template = a.addReturn(&s, left) + 1
+		}
+		a.setScreened(&s)
+	}
+}
+
+// addReturn is [account.addTemplate] for a return. It bears a sweep's sequence, by which a salvage knows that it paid no request.
+func (a *account) addReturn(s *Screened, left bitcoin.Amount) (template uint64) {
+	f, n := a.flights.add(kindReturn, nil, []bitcoin.Coin{s.Coin}, s.ReturnTo, []bitcoin.Amount{left})
+	a.own(n, f)
+	f.Sequence = a.nextHop().Sequence()
+	a.mustBeSound(n, f, s.Amount-left, a.rate)
+	a.flying.add(f, +1)
+	a.screening.leaving.add(s.Amount, +1)
+	if a.wallets.latest > 0 {
+		a.countTemplate(f)
+	}
+	a.totals.Templates++
+	a.totals.Inputs++
+	return n
+}
+
+// bookReturn follows a return that the ledger has confirmed.
+func (a *account) bookReturn(f *flight) {
+	s, found := a.findScreened(f.Inputs[0].Outpoint)
+	invariant.Assert(found && s.Fate == Returning, "a return spends a coin that was voted back")
+	s.Fate, s.ReturnTxID = Returned, f.txid
+	a.setScreened(&s)
+	a.screening.apart.add(s.Amount, -1)
+	a.screening.leaving.add(s.Amount, -1)
+}
+
+func (s *screening) append(dst []byte) []byte {
+	dst = appendNumbers(dst, s.count, s.apart.Coins, uint64(s.apart.Amount), s.leaving.Coins, uint64(s.leaving.Amount), uint64(len(s.releasing)))
+	for _, r := range s.releasing {
+		dst = appendNumbers(dst, r.number, r.epoch)
+	}
+	return appendNumbers(codec.AppendInt(dst, len(s.returning)), s.returning...)
+}
+
+func (s *screening) read(r *codec.Reader) {
+	s.count, s.apart, s.leaving = r.Uvarint(), Holding{r.Uvarint(), bitcoin.ReadSum(r)}, Holding{r.Uvarint(), bitcoin.ReadSum(r)}
+	s.releasing = readList(r, maxReleasing, 2, func(r *codec.Reader) release { return release{r.Uvarint(), r.Uvarint()} })
+	s.returning = readList(r, r.Len(), 1, (*codec.Reader).Uvarint)
+}
