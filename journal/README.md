@@ -48,6 +48,9 @@ In each subject, read the entries in bold first.
 - **[Changing a seat](changing-a-seat.md)**
 - [Hosting a change of members](hosting-a-change-of-members.md)
 - [Following a change of members from outside](following-a-change-of-members.md)
+- **[Changing wallets](changing-wallets.md)**
+- [Watching several wallets](watching-several-wallets.md)
+- [Wallets, for operators and back ends](wallets-for-operators-and-back-ends.md)
 
 ## Many treasuries and addresses
 
@@ -140,6 +143,11 @@ In each subject, read the entries in bold first.
 - [An answer lacked its times in silence](undated-answers.md)
 - [A statement shows what its key may read](a-statement-follows-the-role.md)
 - [Webhooks and events behind proxies](webhooks-behind-proxies.md)
+- [An approver says no](saying-no.md)
+- [Showing deposits before they count](money-on-its-way.md)
+- [Speeding up one payment](bumping-one-payment.md)
+- [Screening deposits](screening-deposits.md)
+- [Webhooks take turns](webhooks-take-turns.md)
 
 ## Bitcoin
 
@@ -779,6 +787,8 @@ In each subject, read the entries in bold first.
 - [A fleet's packed names stayed with the closed group](packed-names-after-a-succession.md)
 - [A fleet's names follow the funds, and get no used number](names-follow-the-funds.md)
 - [An unsigned note keeps a second charter out](an-unsigned-note-stands.md)
+- [Set-up in three commands](set-up-in-three-commands.md)
+- [Keys under a KMS](keys-under-a-kms.md)
 
 ## Speed
 
@@ -813,6 +823,11 @@ In each subject, read the entries in bold first.
 - [Saving accounts later, and fetching them in groups](accounts-in-groups.md)
 - [The plan leaves the loop](plan-off-the-loop.md)
 - [What makes the tail at one site](the-tail-on-one-site.md)
+- **[What stops the wait from reaching its floor](what-stops-the-wait.md)**
+- [Cheaper rounds, saves and accounts at full load](overloaded-rounds.md)
+- [A flood passed for a backlog](a-flood-passed-for-a-backlog.md)
+- [A burst at an idle treasury takes one coin for each request](one-coin-in-a-burst.md)
+- [An empty signer's store did upkeep for nothing](filling-a-store.md)
 
 ## Earlier figures
 

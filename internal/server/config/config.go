@@ -24,8 +24,7 @@ const (
 	// MaxGroups bounds the groups of one process.
 	MaxGroups = 1000
 
-	defaultCacheMiB  = 128
-	defaultMemoryMiB = 900
+	defaultCacheMiB = 128
 )
 
 // File is the configuration as it is written. Relative paths start at the

@@ -76,7 +76,7 @@ func (l *loader) process(raw File) {
 	if raw.PassphraseFile != "" && raw.PassphraseCommand != "" {
 		l.fail("passphrase_command", "set either this or passphrase_file, and not both")
 	}
-	cache, memory := cmp.Or(raw.CacheMiB, defaultCacheMiB), cmp.Or(raw.MemoryMiB, defaultMemoryMiB)
+	cache, memory := cmp.Or(raw.CacheMiB, defaultCacheMiB), cmp.Or(raw.MemoryMiB, defaultMemoryMiB(hostMemory()))
 	const least, most = 384, 1 << 20
 	if memory < least || memory > most {
 		l.fail("memory_mib", "want %d to %d", least, most)

@@ -208,5 +208,5 @@ func tuneRuntime(c *config.Config) {
 // heapBytes is the limit of the heap. The cache and the write buffers are outside it.
 func heapBytes(c *config.Config) int64 { return c.MemoryBytes - c.CacheBytes*3/2 }
 
-// filterBytes is what the groups' id filters may take: about half of the heap, and by default [ids.DefaultBudget].
+// filterBytes is what the groups' id filters may take: about half of the heap, and on a small host [ids.DefaultBudget].
 func filterBytes(c *config.Config) int { return int(heapBytes(c) * 51 / 100) }
