@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"quorate/internal/base/codec"
+	"quorate/internal/lab/knownbug"
 )
 
 const ms = time.Millisecond
@@ -75,7 +76,6 @@ func TestUnevenDistancesCostLittleMoreThanTheirFloor(t *testing.T) {
 
 func TestASignerThatTheQuorumCanSpareAddsLittle(t *testing.T) {
 	t.Parallel()
-	const alone = 160 * ms // four hops
 	for name, extra := range map[string]func(at time.Duration) time.Duration{
 		"a little slow":          func(time.Duration) time.Duration { return 25 * ms },
 		"far":                    func(time.Duration) time.Duration { return 150 * ms },
@@ -84,17 +84,30 @@ func TestASignerThatTheQuorumCanSpareAddsLittle(t *testing.T) {
 		"suddenly far":           func(at time.Duration) time.Duration { return time.Duration(min(at.Milliseconds()/5500, 1)*125) * ms },
 		"suddenly a little slow": func(at time.Duration) time.Duration { return time.Duration(min(at.Milliseconds()/4500, 1)*30) * ms },
 	} {
-		var w *world
-		w = newWorld(7, 5, 0, func(from, to int) time.Duration {
-			if from == 6 {
-				return 40*ms + extra(w.now.Sub(start))
-			}
-			return 40 * ms
-		})
-		w.run(13 * time.Second)
-		if got := p99(w.waits(t, 0, 6*time.Second, 12*time.Second)); got > alone*115/100 {
-			t.Errorf("%s: the wait is %v", name, got)
+		wantLittleAdded(t, name, extra)
+	}
+}
+
+func TestASpareSignerThatFlapsByLessThanARoundAddsLittle(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, "flapping a little: the wait is")
+	wantLittleAdded(t, "flapping a little", func(at time.Duration) time.Duration { return time.Duration(int(at.Seconds())%2*30) * ms })
+}
+
+// wantLittleAdded delays what one signer of seven sends, and checks the others' slowest waits.
+func wantLittleAdded(t *testing.T, name string, extra func(at time.Duration) time.Duration) {
+	t.Helper()
+	const alone = 160 * ms // four hops
+	var w *world
+	w = newWorld(7, 5, 0, func(from, to int) time.Duration {
+		if from == 6 {
+			return 40*ms + extra(w.now.Sub(start))
 		}
+		return 40 * ms
+	})
+	w.run(13 * time.Second)
+	if got := p99(w.waits(t, 0, 6*time.Second, 12*time.Second)); got > alone*115/100 {
+		t.Errorf("%s: the wait is %v", name, got)
 	}
 }
 
