@@ -36,14 +36,28 @@ func TestChainsThatAReorganisationJoinsGetAChild(t *testing.T) {
 	t.Parallel()
 	for _, chains := range [][2]int{{15, 15}, {22, 22}, {21, 3}, {3, 21}} {
 		t.Run(fmt.Sprint(chains), func(t *testing.T) {
-			c := newMined(t, 1e8, 2e8)
-			c.sendEach(chains[0], 1, 1_000_000)
-			c.nextBlock()
-			c.sendEach(chains[1], 1, 1_000_000)
-			c.ledger.replaceBlocks()
-			c.wantChild(50)
-			c.wantConfirmed(chains[0]+chains[1], 30)
+			newMined(t, 1e8, 2e8).wantJoinedChainsPaid(chains[0], chains[1])
 		})
+	}
+}
+
+// wantJoinedChainsPaid has a block with one chain of payments undone, once a second chain hangs from that, and then raises fees.
+func (c *calm) wantJoinedChainsPaid(first, second int) {
+	c.t.Helper()
+	c.sendEach(first, 1, 1_000_000)
+	c.nextBlock()
+	c.sendEach(second, 1, 1_000_000)
+	c.ledger.replaceBlocks()
+	c.wantChild(50)
+	c.wantConfirmed(first+second, 30)
+}
+
+// In about one seed of four, the 45 transactions get 23 children at once. Nodes take 64 in a cluster, and mine none.
+func TestChildrenKeepJoinedChainsWithinTheNodesLimit(t *testing.T) {
+	t.Parallel()
+	knownbug.Expect(t, `: 0 of 44 requests are confirmed after 30 blocks`)
+	for seed := range uint64(24) {
+		newMinedFrom(t, seed, 1e8, 2e8).wantJoinedChainsPaid(22, 22)
 	}
 }
 

@@ -19,7 +19,11 @@ const minedDepth = 3
 // newMined returns a group on Bitcoin with these coins. Blocks come only when the test mines them.
 func newMined(t *testing.T, budget bitcoin.Amount, coins ...bitcoin.Amount) *calm {
 	t.Parallel()
-	c := newCalm(t, 1, 0, func(c *charter.Charter) {
+	return newMinedFrom(t, 1, budget, coins...)
+}
+
+func newMinedFrom(t *testing.T, seed uint64, budget bitcoin.Amount, coins ...bitcoin.Amount) *calm {
+	c := newCalm(t, seed, 0, func(c *charter.Charter) {
 		c.Chain = bitcoinChain(minedDepth, charter.DefaultClusterCount)
 		c.Policy.SetChildBudget(budget)
 	})
