@@ -261,6 +261,9 @@ func (f *remainsFlags) write(ctx context.Context, path string, e evidence) error
 	if err != nil {
 		return err
 	}
+	if screening.Any() {
+		fmt.Fprintln(stdout, "screening the successor's policy needs screen_deposits, even if only other treasuries than 0 have it")
+	}
 	return f.saveDeposits(ctx, e.node, path, &screening)
 }
 

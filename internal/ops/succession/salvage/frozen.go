@@ -96,15 +96,21 @@ func (m *Move) KeepApart(s *Screening) error {
 	return m.dropDust()
 }
 
-// CheckApart fails if the move, or its successor, would mix an uncleared coin with others.
+var errUnscreened = errors.New("the group screens deposits, and the successor's policy lacks screen_deposits, so frozen ones could be spent or credited; found another that has it")
+
+// CheckApart fails if the move, or its successor, would mix an uncleared coin with others. A salvage's successor must screen
+// in treasury 0 if any old treasury did: only its charter tells that to a signer with no folder.
 func (m *Move) CheckApart(s *Screening, successor *charter.Charter) error {
+	if s.Any() && successor.Predecessor.Salvage != "" && !successor.Policy.ScreenDeposits {
+		return errUnscreened
+	}
 	for _, c := range m.coins {
 		switch {
 		case !s.apart[c.Outpoint]:
 		case !m.apart[c.Outpoint]:
 			return fmt.Errorf("the move mixes the deposit %s with others, and this signer can't show that it was released; begin a new file here", c.Text())
 		case c.Treasury == 0 && !successor.Policy.ScreenDeposits:
-			return errors.New("the group has frozen deposits, and the successor's policy lacks screen_deposits, so it would spend them; found another that has it")
+			return errUnscreened
 		}
 	}
 	return nil
