@@ -82,7 +82,7 @@ func checkSeesAll(ctx context.Context, s session) error {
 }
 
 func reconcileLive(ctx context.Context, s session, export io.Writer) (_ live.Report, err error) {
-	if _, err := s.Balance(ctx); err != nil { // which brings the session to the group's present era
+	if _, err := ask(ctx, s, s.Balance); err != nil { // which brings the session to the group's present era
 		return live.Report{}, err
 	}
 	nodes, err := s.openLedgers()
