@@ -25,6 +25,7 @@ type books struct {
 	txs       []ledger.Transaction
 	totals    ledger.Totals
 	shareUpTo int
+	frozen    map[bitcoin.Outpoint][]byte
 }
 
 func (b *books) Totals(context.Context, []byte) (ledger.Totals, error) { return b.totals, nil }
@@ -52,6 +53,11 @@ func (b *books) pay(outputs ...bitcoin.Output) bitcoin.TxID {
 		b.totals.Unspent -= out.Amount
 	}
 	return t.ID()
+}
+
+// freeze takes the last transaction's coin for a frozen deposit, which may go back to a script.
+func (b *books) freeze(returnTo []byte) {
+	b.frozen = map[bitcoin.Outpoint][]byte{{Index: uint32(b.totals.Head)}: returnTo}
 }
 
 func (b *books) claim(id string, to bitcoin.Output, outcome Outcome, txid bitcoin.TxID) *Claim {
@@ -91,7 +97,7 @@ func (b *books) audit(t testing.TB, repeat func(uint64)) Report {
 		t.Fatal(err)
 	}
 	only := func(uint32) (Account, bool) {
-		return Account{Homes: ledger.Homes{string(own)}, ShareUpTo: b.shareUpTo}, true
+		return Account{Homes: ledger.Homes{string(own)}, ShareUpTo: b.shareUpTo, Frozen: b.frozen}, true
 	}
 	if err := a.ReadGroup(t.Context(), b, own, nil, now, only); err != nil {
 		t.Fatal(err)
@@ -112,12 +118,16 @@ func TestPlantedFaults(t *testing.T) {
 		plant func(*books)
 		want  []Kind
 	}{
-		"nothing":              {func(*books) {}, nil},
-		"internal transaction": {func(b *books) { b.pay() }, nil},
-		"two ids alike":        {func(b *books) { b.claim("a", x, Confirmed, b.pay(x)); b.claim("b", x, Confirmed, b.pay(x)) }, nil},
-		"conflict":             {func(b *books) { b.claim("a", y, Conflict, none); b.claim("a", x, Confirmed, b.pay(x)) }, nil},
-		"unknown and paid":     {func(b *books) { b.claim("a", x, Unknown, none); b.pay(x) }, nil},
-		"unknown and unpaid":   {func(b *books) { b.claim("a", x, Unknown, none) }, nil},
+		"nothing":                      {func(*books) {}, nil},
+		"internal transaction":         {func(b *books) { b.pay() }, nil},
+		"two ids alike":                {func(b *books) { b.claim("a", x, Confirmed, b.pay(x)); b.claim("b", x, Confirmed, b.pay(x)) }, nil},
+		"conflict":                     {func(b *books) { b.claim("a", y, Conflict, none); b.claim("a", x, Confirmed, b.pay(x)) }, nil},
+		"unknown and paid":             {func(b *books) { b.claim("a", x, Unknown, none); b.pay(x) }, nil},
+		"unknown and unpaid":           {func(b *books) { b.claim("a", x, Unknown, none) }, nil},
+		"a frozen coin pays a request": {func(b *books) { b.claim("a", x, Confirmed, b.pay(x)); b.freeze(nil) }, []Kind{FrozenSpent}},
+		"a frozen coin is merged":      {func(b *books) { b.pay(); b.freeze(nil) }, []Kind{FrozenSpent}},
+		"a return stays at home":       {func(b *books) { b.pay(); b.freeze(x.Script) }, []Kind{FrozenSpent}},
+		"a return has change":          {func(b *books) { b.claim("a", x, Confirmed, b.pay(x)); b.freeze(x.Script) }, []Kind{FrozenSpent}},
 		"unknown ids that share a content": {func(b *books) {
 			for _, id := range []string{"a", "b", "c", "d"} {
 				b.claim(id, x, Unknown, none)

@@ -1,13 +1,18 @@
 package salvage_test
 
 import (
+	"context"
 	"crypto/ed25519"
+	"io"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
+	"quorate/internal/lab/knownbug"
 	"quorate/internal/ops/succession/salvage"
 )
 
@@ -32,4 +37,31 @@ func TestASuccessorsCharterMustShowThatAFurtherTreasuryScreens(t *testing.T) {
 		unknown := salvage.UnknownScreening(old, &successor)
 		require.Equal(t, screens, unknown.Any())
 	}
+}
+
+// feed is a ledger with one entry.
+type feed struct {
+	ledger.Ledger
+	entry ledger.Entry
+}
+
+func (f feed) Head(context.Context) (uint64, error) { return f.entry.Position, nil }
+
+func (f feed) Follow(_ context.Context, _ ledger.Point, each func(ledger.Update) error) error {
+	return each(ledger.Update{Entries: []ledger.Entry{f.entry}})
+}
+
+func TestAnOldFolderListsNoFrozenDepositOfAFurtherTreasury(t *testing.T) {
+	knownbug.Expect(t, "the list has a frozen deposit")
+	g := newGroup(latest)
+	g.Create(1, &g.Group.Charter.Policy) // the folder misses treasury 1's later vote for screen_deposits, and this deposit
+	frozen := ledger.Deposit{Treasury: 1, From: ledger.Outside, Coins: []bitcoin.Coin{{Amount: 1e6}}}
+
+	old := *g.Group.Charter
+	old.Opening.Position = 0
+	successor := old
+	successor.Policy.ScreenDeposits = true
+	known := must(salvage.ReadScreening(g.Remains(), &successor))
+	chain := feed{entry: ledger.Entry{Position: 1, Deposits: []ledger.Deposit{frozen}}}
+	require.Zero(t, must(salvage.WriteDeposits(t.Context(), io.Discard, chain, &old, &known)), "the list has a frozen deposit")
 }
