@@ -77,3 +77,18 @@ With vector signing at 30,000 a second, the live heap is 400 MB under a goal of 
 | Skip the steps of an epoch for accounts with nothing but a deposit | Not built. It would save about 2.5% (computed), and only without a volume limit. Each new rule would have to remember the shortcut, or signers with different caches would derive different templates. |
 
 **Wrong guesses.** We expected longer rounds to make the plan cheaper, since a busy account is woken less often. It got dearer, by about a tenth, until the steps fetched ahead. We also took a start with 10,000 a second for a warm-up. It was the deposits. And when signatures seemed a fifth slower than 0.6.0's, we suspected the lanes of lowering the clock. In a loop they changed nothing, while one idle vCPU took 27 µs for a signature and another 19. In a mixed group of both releases the gap was about 8%, which was not explained.
+
+## On a quiet machine, and more memory
+
+Two series against 0.6.0 ran on an idle host, with three cases at once and 24,000 a second offered. Between them, the default `memory_mib` rose from 900 to 1,400 on hosts that have it to spare. Each figure is the ratio of the medians of three runs.
+
+| case | 36e78dc6, 900 MiB | f38a0205, 1,400 MiB |
+|---|---|---|
+| seven signers | 1.18 | 1.30 |
+| with backups | 1.24 | 1.41 |
+| five signers | 1.22 | 1.20 |
+| vector signing | 1.10 | 1.22 |
+| a backlog's time | 0.92 | 0.77 |
+| with backups | 0.85 | 0.78 |
+
+Not all of that is the memory. 0.6.0 itself was up to a tenth slower in the second series, and seven new signers paid 15,700 and 15,600 a second. The two builds were not timed in turn. A flat default of 1,400 was ruled out, since a host that was sized for 1 GiB could then run out after an upgrade.

@@ -155,7 +155,7 @@ func (w *world) pauseAndResume() {
 	ahead := w.greatestSkew()
 	for _, n := range w.nodesWhere(func(n *node) bool { return n.process != nil && !n.faulty() }) {
 		// Where a group can't do without its liars, they can hold its time where wrong clocks left it.
-		if t := n.process.replica.Treasury(); t.Rules().Version == w.rules().Version && w.liars <= w.size-w.quorum && t.Time().After(firstDay.Add(w.now+ahead)) {
+		if t := n.process.replica.Treasury(); t != nil && t.Rules().Version == w.rules().Version && w.liars <= w.size-w.quorum && t.Time().After(firstDay.Add(w.now+ahead)) {
 			w.fail("time: %v is stuck at %v", n, t.Time())
 		}
 	}
