@@ -870,3 +870,4 @@ In each subject, read the entries in bold first.
 - [Seeds after plan 7](seeds-after-plan-7.md)
 - [Running the checks side by side](checks-side-by-side.md)
 - [Staging distance and slow disks without root](layouts.md)
+- [Two thousand seeds with wallets and screening](seeds-with-wallets-and-screening.md)

@@ -39,7 +39,7 @@ func ReadScreening(disk treasury.Remains, successor *charter.Charter) (Screening
 	s := Screening{cleared: map[bitcoin.Outpoint]bool{}}
 	for n := range disk.KnownTreasuries() {
 		screens, err := disk.Screens(n)
-		screens = screens || n == 0 && successor.Policy.ScreenDeposits // the folder may have missed that vote
+		screens = screens || successor.Policy.ScreenDeposits // the folder may have missed any treasury's vote
 		if err == nil && screens {
 			err = disk.EachDepositOf(n, func(d treasury.Deposit) { s.cleared[d.Outpoint] = true })
 		}

@@ -12,7 +12,6 @@ import (
 	"quorate/internal/core/ledger"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/charter/chartertest"
-	"quorate/internal/lab/knownbug"
 	"quorate/internal/ops/succession/salvage"
 )
 
@@ -52,7 +51,6 @@ func (f feed) Follow(_ context.Context, _ ledger.Point, each func(ledger.Update)
 }
 
 func TestAnOldFolderListsNoFrozenDepositOfAFurtherTreasury(t *testing.T) {
-	knownbug.Expect(t, "the list has a frozen deposit")
 	g := newGroup(latest)
 	g.Create(1, &g.Group.Charter.Policy) // the folder misses treasury 1's later vote for screen_deposits, and this deposit
 	frozen := ledger.Deposit{Treasury: 1, From: ledger.Outside, Coins: []bitcoin.Coin{{Amount: 1e6}}}
