@@ -824,6 +824,7 @@ In each subject, read the entries in bold first.
 - [The plan leaves the loop](plan-off-the-loop.md)
 - [What makes the tail at one site](the-tail-on-one-site.md)
 - **[What stops the wait from reaching its floor](what-stops-the-wait.md)**
+- [Ten minutes at ten thousand a second](ten-minutes-at-ten-thousand.md)
 - [Cheaper rounds, saves and accounts at full load](overloaded-rounds.md)
 - [A flood passed for a backlog](a-flood-passed-for-a-backlog.md)
 - [A burst at an idle treasury takes one coin for each request](one-coin-in-a-burst.md)
