@@ -43,9 +43,18 @@ func (s *stock) add(c *call) {
 // outage's calls; and the oldest, so that none starves.
 func (s *stock) refill(queue []*call, size int) []*call {
 	take := func(f *flow) {
-		slices.SortFunc(f.stocked, func(a, b *call) int { return cmp.Compare(a.serial, b.serial) })
-		queue, s.calls = append(queue, f.stocked...), s.calls-len(f.stocked)
-		f.stocked = nil
+		s.calls -= len(f.stocked)
+		if slices.MinFunc(f.stocked, bySerial).serial < f.unstocked { // a failed batch has shed it since, and later ones may be queued
+			queue = slices.DeleteFunc(queue, func(c *call) bool {
+				if c.flow == f {
+					f.stocked = append(f.stocked, c)
+				}
+				return c.flow == f
+			})
+		}
+		slices.SortFunc(f.stocked, bySerial)
+		queue = append(queue, f.stocked...)
+		f.unstocked, f.stocked = max(f.unstocked, queue[len(queue)-1].serial), nil
 	}
 	if len(queue) >= size {
 		return queue
@@ -71,6 +80,8 @@ func (s *stock) refill(queue []*call, size int) []*call {
 	}
 	return queue
 }
+
+func bySerial(a, b *call) int { return cmp.Compare(a.serial, b.serial) }
 
 // longestAmongShortest returns the least length for which the treasuries that are no longer have so many calls.
 func (s *stock) longestAmongShortest(calls int) (length int) {

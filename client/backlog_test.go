@@ -128,3 +128,15 @@ func TestACallThatAnOutageHeldUpDoesNotCountAgainstASignerThatAnswersAgain(t *te
 		}
 	})
 }
+
+func TestACallThatFallsBehindLateGoesBeforeItsTreasurysQueuedOnes(t *testing.T) {
+	s, f := new(stock), new(flow)
+	early, late, other := &call{flow: f, serial: 1}, &call{flow: f, serial: 2}, &call{flow: new(flow), serial: 3}
+	s.add(late)
+	s.add(other)
+	queue := s.refill(nil, maxBatch)
+	s.add(early)
+	if queue = s.refill(queue, maxBatch); !slices.Equal(queue, []*call{other, early, late}) || s.calls != 0 {
+		t.Errorf("the early call is at %d, and the late one at %d", slices.Index(queue, early), slices.Index(queue, late))
+	}
+}
