@@ -11,7 +11,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"quorate/client"
-	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
 	"quorate/internal/ops/members"
 	"quorate/internal/ops/review"
@@ -106,7 +105,7 @@ func printAmendments(s session, now review.Rules) {
 		fmt.Fprintln(stdout, "To call it off, run 'quorate members cancel'.")
 	}
 	for _, pending := range now.Pending {
-		if pending.Action == charter.Amend || pending.Action == charter.Repeal {
+		if pending.Action.Enveloped() {
 			printPending(now, pending)
 			printApprovals(s, pending)
 		}

@@ -80,7 +80,7 @@ func (s session) subjectOfDigest(ctx context.Context, own review.Rules, digest s
 	if _, found := own.Find(digest); !found {
 		group := s.Treasury(client.All)
 		_, rules, err := readRules(ctx, s, group.Rules)
-		if pending, _ := rules.Find(digest); err == nil && pending.Action == charter.Amend {
+		if pending, _ := rules.Find(digest); err == nil && (pending.Action == charter.Amend || pending.Action.OfOldWallets()) {
 			return group, rules
 		}
 	}

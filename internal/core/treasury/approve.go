@@ -66,6 +66,10 @@ func (t *Treasury) objection(change charter.Change, a *account) *request.Error {
 		return t.objectionToCreate(change.Creates)
 	case charter.Amend, charter.Repeal:
 		return t.objectionToAmend(change)
+	case charter.Move:
+		return request.Errorf(request.CodeInvalidApproval, "change", "this program moves no coins")
+	case charter.CloseWallet:
+		return request.Errorf(request.CodeInvalidApproval, "change", "this program closes no wallet")
 	case charter.Assign: // the group's close doesn't void one that is due
 		if a.roster.closed() {
 			return request.Errorf(request.CodeInvalidApproval, "change", "the group has closed, so its handover is final")

@@ -24,17 +24,28 @@ const (
 	maxIDs    = 256                 // which that byte can number
 )
 
+// Enveloped reports whether an action travels in that envelope. All such are for the whole group.
+func (a Action) Enveloped() bool { return a == Amend || a == Repeal || a.OfOldWallets() }
+
+// OfOldWallets reports whether an action moves old coins, or closes their wallet.
+func (a Action) OfOldWallets() bool { return a == Move || a == CloseWallet }
+
 // Envelope returns the change that stands for c in the binary form, and so what plan 6 takes it for.
 func (c Change) Envelope() Change {
 	if c.Sealed() {
 		return c.seal()
 	}
-	if c.Action != Amend && c.Action != Repeal {
+	if !c.Action.Enveloped() {
 		return c
 	}
 	content := []byte{byte(c.Action)}
-	if c.Replaces != nil {
+	switch {
+	case c.Replaces != nil:
 		content = c.Replaces.Append(content)
+	case c.Action == Move:
+		content = c.Moves.Append(content)
+	case c.Action == CloseWallet:
+		content = c.Closes.append(content)
 	}
 	s := &Selection{Requester: addressee}
 	for part := range slices.Chunk(content, idBytes) {
@@ -55,8 +66,13 @@ func (c Change) opened() Change {
 	}
 	r := codec.NewReader(content)
 	inner := Change{Action: Action(r.Byte()), Treasury: Group, Version: c.Version &^ amendBit}
-	if inner.Action == Amend && r.Len() > 0 {
+	switch {
+	case inner.Action == Amend && r.Len() > 0:
 		inner.Replaces = ReadReplacement(r)
+	case inner.Action == Move:
+		inner.Moves = ReadMoveBudget(r)
+	case inner.Action == CloseWallet:
+		inner.Closes = readWalletClosure(r)
 	}
 	if sealed := inner.Envelope().Cancels; r.Close() != nil || sealed == nil || !slices.Equal(sealed.IDs, c.Cancels.IDs) {
 		return c

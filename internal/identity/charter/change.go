@@ -40,6 +40,10 @@ const (
 	Repeal // call off an Amend, while the era is still closing
 
 	SendBack // return a frozen deposit; it is always sealed: see screening.go
+
+	// These travel in an amendment's envelope.
+	Move        // set the budget for bringing old wallets' coins into the present one
+	CloseWallet // end an old wallet's deposits, or write off what is left in it
 )
 
 func (a Action) String() string {
@@ -68,6 +72,10 @@ func (a Action) String() string {
 		return "repeal"
 	case SendBack:
 		return "return"
+	case Move:
+		return "move"
+	case CloseWallet:
+		return "close-wallet"
 	}
 	return fmt.Sprintf("action %d", uint8(a))
 }
@@ -110,6 +118,10 @@ type Change struct {
 	Replaces *Replacement
 	// Returns is the coin that SendBack spends, and where it goes.
 	Returns Return
+	// Moves is the budget that Move sets.
+	Moves MoveBudget
+	// Closes is the wallet of CloseWallet.
+	Closes WalletClosure
 	// EndsScreening is like Informed, for a SetPolicy that removes [Policy.ScreenDeposits].
 	EndsScreening bool
 }
@@ -230,6 +242,10 @@ func (c *Charter) CheckChange(ch Change) error {
 	case ch.Action == Pause, ch.Action == Resume, ch.Action == Close, ch.Action == Repeal:
 	case ch.Action == Amend:
 		bare.Replaces = ch.Replaces
+	case ch.Action == Move:
+		bare.Moves, err = ch.Moves, ch.Moves.check()
+	case ch.Action == CloseWallet:
+		bare.Closes, err = ch.Closes, ch.Closes.check()
 	case ch.Action == SetPolicy && ch.Policy != nil:
 		bare.Policy, bare.Releases, bare.Informed, err = ch.Policy, ch.Releases, ch.Informed, c.checkPolicy(ch.Policy)
 		bare.EndsScreening = ch.EndsScreening && !ch.Policy.ScreenDeposits

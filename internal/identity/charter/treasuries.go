@@ -149,7 +149,7 @@ func (c Change) checkScope() error {
 	switch whole := c.Treasury == Group; {
 	case !whole && c.Treasury >= MaxTreasuries:
 		return fmt.Errorf("treasuries are numbered from 0 to %d, not %d", MaxTreasuries-1, c.Treasury)
-	case c.Action == Pause, c.Action == Resume, c.Action == Close, c.Action == Sweep, whole == (c.Action == Create || c.Action == Amend || c.Action == Repeal):
+	case c.Action == Pause, c.Action == Resume, c.Action == Close, c.Action == Sweep, whole == (c.Action == Create || c.Action.Enveloped()):
 		return nil
 	case whole:
 		return fmt.Errorf("%v applies to one treasury, not to the whole group", c.Action)

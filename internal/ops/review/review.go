@@ -140,6 +140,13 @@ func DecodeChange(network bitcoin.Network, version uint64, waiting wire.PendingC
 		}
 	case waiting.Action == charter.Repeal.String():
 		change.Action = charter.Repeal
+	case waiting.Binary != nil:
+		r := codec.NewReader(waiting.Binary)
+		told := charter.ReadChange(r)
+		if r.Close() != nil || !told.Action.OfOldWallets() {
+			return Pending{}, errors.New("the signer sent a bad vote on old wallets")
+		}
+		change.Action, change.Moves, change.Closes = told.Action, told.Moves, told.Closes
 	case waiting.Action == charter.SendBack.String():
 		coin, bad := request.ParseCoin("coin", waiting.Returns.Coin)
 		if _, err := bitcoin.ParseAddress(network, waiting.Returns.To); bad != nil || err != nil {

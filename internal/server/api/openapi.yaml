@@ -1168,7 +1168,7 @@ components:
         amended: { type: integer, format: int64, description: "At ADDRESS.all, the version to which the last such vote raised the rules." }
         amendable: { type: boolean, description: "At ADDRESS.all, the group's plan can end an era." }
         replaces: { type: string, format: byte, description: "At ADDRESS.all, the change of a seat with which the era is closing, in binary form." }
-        pending_amendments: { type: array, description: "At ADDRESS.all, votes to end the era, or to call that off, that wait for approvals.", items: { $ref: "#/components/schemas/PendingChange" } }
+        pending_amendments: { type: array, description: "At ADDRESS.all, votes to end the era, to call that off, or to empty old wallets, that wait for approvals.", items: { $ref: "#/components/schemas/PendingChange" } }
         closed: { type: boolean, description: The treasury admits no request ever again. }
         successor: { type: string, description: The address that a closed treasury's funds go to. }
         group_closed: { type: boolean, description: "All of the group's several treasuries are closed, and its ids go to a successor." }
@@ -1194,6 +1194,7 @@ components:
         returns: { type: object, description: The frozen coin that a return spends and where it goes., properties: { coin: { type: string }, to: { type: string } } }
         assigns: { type: string, format: byte, description: The whole of an assign in binary form. }
         replaces: { type: string, format: byte, description: The seat and the card of an amend in binary form. }
+        binary: { type: string, format: byte, description: The whole of a move or a close-wallet in binary form. }
         cancels:
           type: object
           description: "What a cancel ends: all held requests, one requester's, or any with its ids. A requester isn't shown another's ids."

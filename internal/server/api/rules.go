@@ -87,7 +87,7 @@ func (c *call) addPending(out *wire.Rules, r treasury.Rules, who reader) {
 			out.PendingDecisions = append(out.PendingDecisions, change)
 		case charter.SendBack:
 			out.PendingReturns = append(out.PendingReturns, change)
-		case charter.Amend, charter.Repeal:
+		case charter.Amend, charter.Repeal, charter.Move, charter.CloseWallet:
 			out.PendingAmendments = append(out.PendingAmendments, change)
 		default:
 			out.Pending = append(out.Pending, change)
@@ -120,6 +120,9 @@ func changeOf(ch charter.Change, committee *charter.Committee, members []int) wi
 	}
 	if ch.Action == charter.SendBack {
 		change.Returns = wire.Return{Coin: ch.Returns.Coin.Text(), To: ch.Returns.To}
+	}
+	if ch.Action.OfOldWallets() {
+		change.Binary = ch.Append(nil)
 	}
 	if ch.Assigns != nil {
 		change.Assigns = ch.Append(nil)

@@ -103,8 +103,7 @@ func (b *Book) applies(a *charter.Approval, now int64) bool {
 		return true
 	case change.Action == charter.Resume:
 		return b.paused && !expired
-	case change.Action == charter.Cancel, change.Action == charter.Create, change.Action == charter.Amend, change.Action == charter.Repeal,
-		change.Action == charter.SendBack:
+	case change.Action == charter.Cancel, change.Action == charter.Create, change.Action.Enveloped(), change.Action == charter.SendBack:
 		return !expired
 	case change.Action == charter.Assign: // a closed group's handover is final
 		return !expired && !b.Closed()

@@ -32,7 +32,7 @@ type Rules struct {
 	Amended    uint64    `json:"amended,omitzero"`   // the version to which the last such vote raised the rules
 	Amendable  bool      `json:"amendable,omitzero"` // the group's plan can end an era
 	Replaces   []byte    `json:"replaces,omitempty"` // while it is closing: the change of a seat, in binary form
-	// PendingAmendments would end the era, or call that off. Release 0.6.0's commands would fail on one in the other lists, even a pause.
+	// PendingAmendments would end the era, call that off, or empty old wallets. Release 0.6.0's commands would fail on one in the other lists, even a pause.
 	PendingAmendments []PendingChange `json:"pending_amendments,omitempty"`
 }
 
@@ -129,6 +129,8 @@ type PendingChange struct {
 	// Replaces is the seat and the card of an amend, in binary form.
 	Replaces []byte `json:"replaces,omitempty"`
 	Returns  Return `json:"returns,omitzero"`
+	// Binary is a whole move or close-wallet, in binary form.
+	Binary []byte `json:"binary,omitempty"`
 }
 
 // Sum counts requests and their satoshis.
