@@ -39,7 +39,7 @@ By reading, one case is left. Keys that are stolen later could sign twins for a 
 
 ## The rules against a second history
 
-A group whose disks are [rolled back unnoticed](../docs/operations.md#a-restored-group) signs a second history until it finds out. These rules keep that from doing harm:
+A group whose disks are [rolled back unnoticed](../docs/disasters.md#a-restored-group) signs a second history until it finds out. These rules keep that from doing harm:
 
 | rule | |
 |---|---|

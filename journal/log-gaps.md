@@ -130,7 +130,7 @@ It then signs no round twice, and can tell its peers of all that its own blocks 
 
 The newest blocks may be at no peer yet. So the records of about the last 16 syncs, or 256 KiB if that is more, are kept a second time, in the mark's file, and a signer also syncs its peers' blocks 100 ms after the rounds come to rest.
 
-If no copy of a block is in reach, the signer stays out until a holder is back, or the others have passed its round. It waits even if the group needs it: to sign that round again would make it one more fault. See the [runbook](../docs/operations.md#signers-that-wait).
+If no copy of a block is in reach, the signer stays out until a holder is back, or the others have passed its round. It waits even if the group needs it: to sign that round again would make it one more fault. See the [runbook](../docs/runbook.md#signers-that-wait).
 
 - History's sync mark bounds its epochs likewise. After damage there, the signer waits until it has a quorum's blocks of the last one's round, or has decided it.
 - A block that is found by searching past damage is kept only if its signatures hold.

@@ -18,7 +18,7 @@
 
 **A second fault.** A signer could send a notice before its stream had reached the stored point, and so replace that. If a restored ledger confirmed some of the payments again, the next start found nothing wrong. Notices now wait for a vetted stream. This was seen in the simulation only.
 
-**What is left.** If a payment reached only the wrong node, and two others are down, the signer halts and nobody can sign it again. No rule can mend that. The signer sees the same if the ledger was restored, and a client was told `confirmed` by it, the two absent signers and two liars. A point that 0.3.0 stored has no templates, and doesn't give way either. Both of the [runbook's](../docs/operations.md#a-halted-group) ways out were tried on real processes, and each ended with 602 spends for 602 ids.
+**What is left.** If a payment reached only the wrong node, and two others are down, the signer halts and nobody can sign it again. No rule can mend that. The signer sees the same if the ledger was restored, and a client was told `confirmed` by it, the two absent signers and two liars. A point that 0.3.0 stored has no templates, and doesn't give way either. Both of the [runbook's](../docs/disasters.md#a-halted-group) ways out were tried on real processes, and each ended with 602 spends for 602 ids.
 
 **Tests.** `TestANoticeFromAnotherLedgerGivesWayOnceItsPaymentsAreConfirmed` and `TestANoticeIsNotReplacedBeforeTheLedgerHasShownIt` each fail without their fix. `TestANoticeHaltsItsSignerAtEveryStartWhileOneOfItsPaymentsIsUndone` fails if the point always gives way. `TestANoticeFromAnotherLedgerStopsNoPaymentThatOnlyThatLedgerHas` takes [the operator's word](lifting-a-stray-notice.md). The tester's script passes, and so do 480 seeds.
 

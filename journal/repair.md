@@ -132,7 +132,7 @@ Of 1,300 further seeds, 665 had bad pages throughout and 96 lost all new pages. 
 
 A sector that fails to be read with EIO counts as damaged. A failed write stops the signer, and so does a read that fails only now and then.
 
-A repair deletes nothing. The files that it replaces [are kept](../docs/operations.md#a-lost-or-damaged-disk) until the signer is whole, and a start deletes a table that the index doesn't list only if the volumes hold all that was in it.
+A repair deletes nothing. The files that it replaces [are kept](../docs/runbook.md#a-lost-or-damaged-disk) until the signer is whole, and a start deletes a table that the index doesn't list only if the volumes hold all that was in it.
 
 A signer with a bad page goes on working. A client's read of that page gets `unavailable`, and the client asks another signer. If the plan needs the page, the signer stops planning until it has it, and then recovers as after a restart. Meanwhile it looks for more damage, at 20 MiB a second.
 

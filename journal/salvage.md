@@ -47,10 +47,10 @@ At first a folder with no state counted as one with no requests. So `check` pass
 |---|---|
 | whose payment the folder or a [tag](../docs/treasury.md#tags) proves | `confirmed` |
 | whose refusal the folder has | `refused` |
-| that has the address and amount of a payment with no proof | [`ambiguous`](../docs/operations.md#payments-with-no-id) |
+| that has the address and amount of a payment with no proof | [`ambiguous`](../docs/salvage.md#payments-with-no-id) |
 | that the folder or the records have, otherwise | `received`, and never paid. Once step 5 has passed, send those that are still owed under new ids. |
 | that neither has, otherwise | new |
 
 `salvage`, `move` and `check` hold all the old group's transactions in memory.
 
-Until a [successor](../docs/operations.md#succession) has paid a request, `resume`, `succession close` and `treasury retire` also hold its handover against the ledger. They refuse if the old group may have paid a request since, or has enough left to pay an unpaid one. A payment that was assigned as foreign can look like that, and so can an old group that never had funds, or a theft from one that made no tagged payment. `--unpaid-is-final` skips that. Give it only if the old group was closed by a vote, if `succession check` has exited with 0, or if the successor has paid before and the ledger is out of reach.
+Until a [successor](../docs/succession.md) has paid a request, `resume`, `succession close` and `treasury retire` also hold its handover against the ledger. They refuse if the old group may have paid a request since, or has enough left to pay an unpaid one. A payment that was assigned as foreign can look like that, and so can an old group that never had funds, or a theft from one that made no tagged payment. `--unpaid-is-final` skips that. Give it only if the old group was closed by a vote, if `succession check` has exited with 0, or if the successor has paid before and the ledger is out of reach.

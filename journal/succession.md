@@ -64,12 +64,12 @@ The notary runs on goroutines, so only its rule for what to sign is simulated, a
 
 ## The rules in plan 5
 
-A group ends in two changes, each approved by five. Neither can be undone, but a later vote can redirect the sweep. The [runbook](../docs/operations.md#succession) has the commands.
+A group ends in two changes, each approved by five. Neither can be undone, but a later vote can redirect the sweep. The [runbook](../docs/succession.md) has the commands.
 
 | | rule |
 |---|---|
 | close | No id is recorded again. Admitted requests are paid, but those that are held stay `received` and are never paid, by this group or a later one. One that a pause holds after the close can still be released until the resume, or later if it then lacks only volume. If the funds or the limit then cease to cover it, as when fees rise, the handover waits: raise them, or cancel it. So once the rest are confirmed, the list of requests is final. |
 | handover | A file with every request and its outcome, the requesters' names, and their keys. It also has the addresses of the group's ancestors, which no successor may have. It takes about 100 bytes for a confirmed id of 36 characters. |
 | successor | Its charter names the old address, the number of requests and the file's SHA-256. It begins paused, with those requests under their old numbers, and numbers its own on from there. They are answered, listed and handed on like its own, but make no events. A key keeps its name. |
-| doubts | A withdrawal is `ambiguous` if an inherited request has its id, address and amount under another name. So is one with the address and amount of a payment that a salvage handed over [with no id](../docs/operations.md#payments-with-no-id), until five operators assign that. |
+| doubts | A withdrawal is `ambiguous` if an inherited request has its id, address and amount under another name. So is one with the address and amount of a payment that a salvage handed over [with no id](../docs/salvage.md#payments-with-no-id), until five operators assign that. |
 | sweep | Once no admitted request lacks a template, every confirmed coin goes to the successor's address, largest first, 128 to a transaction and eight transactions at a time. Later deposits follow. Only the policy's fee rates apply, and a pause stops it. Coins that aren't worth spending wait for a lower rate. |

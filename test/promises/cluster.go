@@ -108,7 +108,7 @@ func withCluster(ctx context.Context, o options, use func(*cluster) error) (err 
 	return use(c)
 }
 
-// found sets up the group with the commands of docs/fleet.md and docs/operations.md.
+// found sets up the group with the commands of docs/fleet.md and docs/setup.md.
 func (c *cluster) found(ctx context.Context, coins int) error {
 	if err := c.place(ctx, coins); err != nil {
 		return err

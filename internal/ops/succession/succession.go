@@ -1,7 +1,8 @@
 // Package succession is the operators' side of replacing a group: it reads a closed group's handover
 // from its signers, and makes and checks the charter of its successor.
 //
-// The order of the steps is in docs/operations.md. Package treasury/handover has the file's format.
+// The order of the steps is in docs/succession.md and docs/salvage.md.
+// Package treasury/handover has the file's format.
 package succession
 
 import (

@@ -1273,7 +1273,7 @@ components:
             type: object
             required: [cause, reason]
             properties:
-              cause: { type: string, example: no-ledger, description: docs/monitoring.md lists the causes. More may be added. }
+              cause: { type: string, example: no-ledger, description: docs/runbook.md lists the causes. More may be added. }
               reason: { type: string, description: For people. }
         signing: { type: boolean }
         ledger_connected: { type: boolean }
@@ -1313,6 +1313,6 @@ components:
               problem: { type: string }
               neglects:
                 type: array
-                description: The duties with which the member is overdue, though it is connected. docs/monitoring.md lists them.
+                description: The duties with which the member is overdue, though it is connected. docs/runbook.md lists them.
                 items: { type: string, example: blocks }
               plan_version: { type: integer, description: "The latest rules that the member's program knows, by its last ordered block." }
