@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -135,7 +136,8 @@ func depositsCommand() *cobra.Command {
 			}
 			defer node.Close()
 			c, deriver := members.Charter, members.Deriver()
-			return classify(eachDeposit(cmd.Context(), chain.Watch(node, c), numberingOf(c), after, func(position uint64, d ledger.Deposit) error {
+			unwatched := awaitDeposits(cmd.Context(), node, members)
+			err = eachDeposit(cmd.Context(), chain.Watch(node, c), numberingOf(c), after, func(position uint64, d ledger.Deposit) error {
 				if !f.covers(d.Treasury) {
 					return nil
 				}
@@ -147,13 +149,31 @@ func depositsCommand() *cobra.Command {
 					address = bitcoin.FormatAddress(c.Network, deriver.Script(at))
 				}
 				return printDeposit(position, d, address, f.json)
-			}))
+			})
+			return classify(cmp.Or(err, unwatched))
 		},
 	}
 	f.bind(cmd)
 	searchedFlag(cmd, &addresses)
 	cmd.Flags().Uint64Var(&after, "after", 0, "list only those after this ledger `position`")
 	return cmd
+}
+
+// awaitDeposits returns once the simulated ledger's feed has every deposit that was confirmed to its payer before the call.
+// It fails if the ledger doesn't come to watch the present wallet. On Bitcoin the feed is the command's own, and complete.
+func awaitDeposits(ctx context.Context, node ledger.Node, members *charter.Committee) error {
+	if members.Charter.OnBitcoin() {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	if err := chain.AwaitWatched(ctx, node, members.Wallet()); err != nil {
+		return err
+	}
+	if _, err := chain.Watch(node, members.Charter).Settle(ctx); err != nil {
+		fmt.Fprintf(os.Stderr, "Deposits that another node still holds will come later: %v\n", err)
+	}
+	return nil
 }
 
 // numbering is how many positions are printed for each of the feed's. On Bitcoin the feed is the command's own, and

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store/memstore"
+	"quorate/internal/chain"
 	"quorate/internal/chain/protocol"
 	"quorate/internal/core/ledger"
 )
@@ -112,6 +114,26 @@ func TestEveryWalletHasEveryAddressOnceItHasBegun(t *testing.T) {
 	require.ElementsMatch(t, append(want, [3]int{0, 0, 2}, [3]int{1, 2, 0}, [3]int{2, 2, 0}), places(r.arrivals(t, g.Script())))
 	require.EqualValues(t, 3*(4+4+1)-1, r.addresses.size(), "each address is derived once")
 	require.Equal(t, 2, r.settle(t, g.treasury).Wallets)
+}
+
+// A reader may know of a wallet before the signers have told the node, and the node counts it before it has derived it.
+func TestAReaderAwaitsEveryAddressOfTheWalletThatItKnows(t *testing.T) {
+	t.Parallel()
+	const last = 20_000
+	r, g := runOn(t, Config{}, memstore.New().State), newRotating(t)
+	ranges := []ledger.Range{{Addresses: last}, g.begins(1)}
+	g.widen(t, r, 0, ranges...)
+	g.mint(t, r, g.in(1, 0, last))
+	soon, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	require.Error(t, chain.AwaitWatched(soon, r.client, g.last.At(1)), "no signer has told the node")
+
+	var telling sync.WaitGroup
+	defer telling.Wait()
+	telling.Go(func() { g.widen(t, r, 1, ranges...) })
+	require.NoError(t, chain.AwaitWatched(t.Context(), r.client, g.last.At(1)))
+	require.EqualValues(t, last+1, r.addresses.extent(g.Script(), 0, 1))
+	require.Equal(t, [][3]int{{1, 0, last}}, places(r.arrivals(t, g.Script())))
 }
 
 func TestASpendMayMixWalletsAndEachInputNeedsItsOwnKeys(t *testing.T) {

@@ -265,6 +265,7 @@ func (n *Node) serveTotals(c *call) error {
 	totals := c.account.state()
 	w, _ := n.addresses.watcherOf(c.account.script)
 	totals.Outbox, totals.Wallets = n.outbox.waiting(), w.wallets()-1
+	totals.Deriving = n.watching.isTaking(string(c.account.script)) // read last, so that it covers every wallet counted
 	return c.answerJSON(totals)
 }
 

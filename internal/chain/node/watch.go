@@ -160,6 +160,12 @@ func (g *watching) carry(group string, links []protocol.Link, enough carries) in
 	return 0
 }
 
+func (g *watching) isTaking(group string) bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.taking[group]
+}
+
 func (g *watching) finish(group string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()

@@ -39,7 +39,9 @@ type Totals struct {
 
 	// Wallets counts those that the simulated ledger watches for the group, after the charter's.
 	Wallets int `json:"wallets,omitzero"`
-	Mempool int `json:"mempool"` // transactions that wait to confirm
+	// Deriving says that it has yet to derive some addresses of those, or of a range that it has taken.
+	Deriving bool `json:"deriving,omitzero"`
+	Mempool  int  `json:"mempool"` // transactions that wait to confirm
 	// Outbox counts a [Courier]'s confirmed payments that are on their way to another treasury.
 	Outbox int `json:"outbox"`
 }
