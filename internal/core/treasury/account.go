@@ -34,14 +34,15 @@ type account struct {
 	wallet  *wallet.Wallet   `state:"shared"`
 
 	// What it uses of its group, which is in a box of its own.
-	agreed  *agreement `state:"shared"`
-	doubts  *doubts    `state:"shared"`
-	records *records   `state:"shared"`
-	flights *flights   `state:"shared"`
-	events  *eventLog  `state:"shared"`
-	books   *books     `state:"shared"`
-	roster  *roster    `state:"shared"`
-	wallets *wallets   `state:"shared"`
+	agreed  *agreement        `state:"shared"`
+	doubts  *doubts           `state:"shared"`
+	records *records          `state:"shared"`
+	flights *flights          `state:"shared"`
+	events  *eventLog         `state:"shared"`
+	books   *books            `state:"shared"`
+	roster  *roster           `state:"shared"`
+	wallets *wallets          `state:"shared"`
+	moves   *paged.Box[moves] `state:"shared"`
 
 	backlog backlog
 
@@ -59,11 +60,17 @@ type account struct {
 const _ uint = pool.MaxPools - charter.MaxTreasuries
 
 // flying counts a treasury's templates in flight, and the requests that they pay.
-type flying struct{ templates, requests uint64 }
+type flying struct {
+	templates, requests uint64
+	moved               bitcoin.Amount // the inputs of those that are moves
+}
 
 func (c *flying) add(f *flight, sign int) {
 	c.templates += uint64(sign)
 	c.requests += uint64(sign * len(f.payees))
+	if f.kind == kindMove {
+		c.moved += bitcoin.Amount(sign) * netValue(f.Inputs, pool.Price{})
+	}
 }
 
 // begin sets up a treasury with these rules, before any coin or request.
@@ -76,7 +83,7 @@ func (a *account) begin(s *paged.Store, g *group, n uint32, book *rules.Book) {
 		booked:    paged.NewInlineQueue(s, ownKey(spaceStatements, 2, n), &stepFormat),
 		charter:   g.charter, wallet: walletOf(g.committee, n, book.Policy()),
 		agreed: &g.agreement, doubts: &g.doubts, records: &g.records, flights: &g.flights, events: &g.events, books: &g.books, roster: &g.roster,
-		wallets: &g.wallets,
+		wallets: &g.wallets, moves: g.moves,
 	}
 	if n == 0 {
 		a.unassigned = newUnassigned(s)
@@ -248,6 +255,9 @@ func (a *account) load(s *paged.Store, g *group, n uint32, page *codec.Reader, l
 	a.pool.Load(page)
 	if a.wallets.everStalled {
 		a.pool.LoadAside()
+	}
+	if a.moves.Peek().voted {
+		a.pool.LoadSearch()
 	}
 	a.useRate(rate)
 	a.backlog.load(page)

@@ -55,6 +55,11 @@ func (t *Treasury) objection(change charter.Change, a *account) *request.Error {
 	if why := t.objectionToScreening(change, a); why != nil {
 		return why
 	}
+	if change.Action.OfOldWallets() { // nothing has checked what its envelope holds
+		if err := t.charter.CheckChange(change); err != nil {
+			return request.Errorf(request.CodeInvalidApproval, "change", "%.200v", err)
+		}
+	}
 	if change.Action == charter.Close && t.group().roster.unmended > 0 {
 		return request.Errorf(request.CodeInvalidApproval, "change", "the group is still ending its retired treasuries' requests, after its upgrade; vote again shortly")
 	}
@@ -67,7 +72,7 @@ func (t *Treasury) objection(change charter.Change, a *account) *request.Error {
 	case charter.Amend, charter.Repeal:
 		return t.objectionToAmend(change)
 	case charter.Move:
-		return request.Errorf(request.CodeInvalidApproval, "change", "this program moves no coins")
+		return t.objectionToMove(change.Moves)
 	case charter.CloseWallet:
 		return request.Errorf(request.CodeInvalidApproval, "change", "this program closes no wallet")
 	case charter.Assign: // the group's close doesn't void one that is due
@@ -147,6 +152,8 @@ func (t *Treasury) enact(change charter.Change, out *Outcome) {
 		t.setClosing(Closing{Voted: true, Amended: book.Version(), Replaces: change.Replaces})
 	case charter.Repeal:
 		t.setClosing(Closing{Amended: t.Closing().Amended})
+	case charter.Move:
+		t.group().setMoveBudget(change.Moves)
 	case charter.Close, charter.Sweep:
 		t.beginEnding(change.Heir)
 	default: // a pause or a resume concerns every treasury whose requests wait, and each is listed or has a timer

@@ -52,10 +52,10 @@ func (a *account) awaits(l *link) bool {
 	if _, successor := a.rules.Successor(); l.needed || successor != nil {
 		return true
 	}
-	if l.kind != kindMerge {
+	if l.kind != kindMerge && l.kind != kindMove {
 		return a.backlog.waiting > a.backlog.line(forTurn).Len()
 	}
-	// A merge is large and pays little, so its child could use up the budget. Other coins get their time to come back first.
+	// A merge or a move is large and pays little, so its child could use up the budget. Other coins get their time to come back first.
 	now, allowed := a.clock()
 	return slices.ContainsFunc(served[:], func(why reason) bool {
 		since := a.backlog.line(why).stuck

@@ -21,37 +21,43 @@ type deadlines struct {
 }
 
 type deadline struct {
-	treasury uint32
+	treasury uint32       // or [charter.Group], for the budget of moves
 	at       rules.Clocks `state:"shared"` // or noDeadline
 }
 
 const noDeadline = math.MaxInt64
 
-// setDeadline covers the first pending request, and the volume that held ones wait for.
-func (a *account) setDeadline(all *paged.Box[deadlines]) {
-	var at rules.Clocks
-	now := a.agreed.ownClocks()
-	await := func(start rules.Start, wait time.Duration) {
-		if at == nil {
-			at = slices.Repeat(rules.Clocks{noDeadline}, len(now.Clocks))
-		}
-		for member, clock := range now.Clocks {
-			if end := start.CountsFrom(now, member) + wait.Milliseconds(); end > clock {
-				at[member] = min(at[member], end)
-			}
+// await brings a deadline forward to the end of a wait, for each member that has yet to see that.
+func (d *deadline) await(now rules.Now, start rules.Start, wait time.Duration) {
+	if d.at == nil {
+		d.at = slices.Repeat(rules.Clocks{noDeadline}, len(now.Clocks))
+	}
+	for member, clock := range now.Clocks {
+		if end := start.CountsFrom(now, member) + wait.Milliseconds(); end > clock {
+			d.at[member] = min(d.at[member], end)
 		}
 	}
+}
+
+// set puts a deadline in the place of its treasury's.
+func (d *deadline) set(all *paged.Box[deadlines]) {
+	if i, found := all.Peek().find(d.treasury); found && !slices.Equal(all.Peek().list[i].at, d.at) || !found && d.at != nil {
+		all.Get().replace(*d)
+	}
+}
+
+// setDeadline covers the first pending request, and the volume that held ones or moves wait for.
+func (a *account) setDeadline(all *paged.Box[deadlines]) {
+	next, now := deadline{treasury: a.number}, a.agreed.ownClocks()
 	for _, start := range a.awaitedVolume() {
-		await(start, a.rules.Policy().VolumeWindow)
+		next.await(now, start, a.rules.Policy().VolumeWindow)
 	}
 	if d, begun := a.firstWait(); begun && (a.waitedOut(d) || a.agreed.misdates(d)) {
-		at = slices.Clone(now.Clocks) // the epoch left it over
+		next.at = slices.Clone(now.Clocks) // the epoch left it over
 	} else if begun {
-		await(a.agreed.startOf(d), a.rules.Policy().ReviewWait())
+		next.await(now, a.agreed.startOf(d), a.rules.Policy().ReviewWait())
 	}
-	if i, found := all.Peek().find(a.number); found && !slices.Equal(all.Peek().list[i].at, at) || !found && at != nil {
-		all.Get().replace(deadline{a.number, at})
-	}
+	next.set(all)
 }
 
 func (ds *deadlines) find(treasury uint32) (int, bool) {
@@ -101,7 +107,7 @@ func (g *group) overdue() (treasuries []uint32) {
 		return nil
 	}
 	for _, d := range g.deadlines.Peek().list {
-		if len(treasuries) < planBudget && g.reachedAny(d.at) {
+		if d.treasury != charter.Group && len(treasuries) < planBudget && g.reachedAny(d.at) {
 			treasuries = append(treasuries, d.treasury)
 		}
 	}
@@ -125,8 +131,8 @@ func (ds *deadlines) save(s *paged.Store) {
 
 func (ds *deadlines) load(s *paged.Store, members int) {
 	s.ReadIfAny(deadlinesKey, func(r *codec.Reader) {
-		ds.list = readList(r, charter.MaxTreasuries, 1+members, func(r *codec.Reader) deadline {
-			return deadline{uint32(r.Int(charter.MaxTreasuries - 1)), rules.ReadClocks(r, members)}
+		ds.list = readList(r, charter.MaxTreasuries+1, 1+members, func(r *codec.Reader) deadline {
+			return deadline{uint32(r.Int(int(charter.Group))), rules.ReadClocks(r, members)}
 		})
 	})
 	if !ds.indexed() {

@@ -46,6 +46,9 @@ func (c *Closing) load(s *paged.Store) {
 
 func (t *Treasury) setClosing(c Closing) {
 	t.group().closing = c
+	if !c.Voted { // none has taken a place meanwhile, and there may be a new wallet
+		t.group().recallMovers()
+	}
 	page := appendNumbers(codec.AppendBool(nil, c.Voted), c.Amended, uint64(c.ready))
 	if c.Replaces != nil {
 		page = c.Replaces.Append(page)

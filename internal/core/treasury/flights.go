@@ -29,6 +29,7 @@ const (
 	kindMerge  // of small coins, for no request
 	kindChild  // it raises the fee of the template that its first input spends
 	kindReturn // it sends one frozen coin back, and has no other input or output
+	kindMove   // of old wallets' coins, into the present one
 	kinds
 )
 

@@ -28,6 +28,7 @@ type group struct {
 
 	alarms    *paged.Box[alarms]
 	deadlines *paged.Box[deadlines]
+	moves     *paged.Box[moves]
 }
 
 // agreement is how far the signers have come together: the plan, the epoch, the time, and the outcomes that they have voted for.
@@ -59,6 +60,7 @@ func newGroup(s *paged.Store, committee *charter.Committee) group {
 
 		alarms:    paged.NewBox[alarms](s),
 		deadlines: paged.NewBox[deadlines](s),
+		moves:     newMoves(s),
 	}
 }
 
@@ -86,6 +88,7 @@ func (g *group) begin(epoch uint64, in []Input) Span {
 
 // end closes an epoch.
 func (g *group) end() {
+	g.setMovesDeadline()
 	if !g.deadlines.Peek().indexed() {
 		g.deadlines.Get().index()
 	}
@@ -98,7 +101,7 @@ func (g *group) end() {
 func (g *group) busy() bool {
 	return len(g.chain.marks) > 1 || g.feed.more || g.gate.version < g.gate.agreed ||
 		len(g.ringing()) > 0 || g.anyOverdue() || g.spreadsEnding() || g.roster.busy() || g.windows.unseen > 0 || g.wallets.uncounted > 0 ||
-		g.mayEnd(g.closing)
+		g.mayEnd(g.closing) || g.movesBusy()
 }
 
 // save writes the pages that have changed, and appends the rest of the state to the head page.
@@ -112,6 +115,7 @@ func (g *group) save(head []byte) []byte {
 		g.windows.save(g.records.store)
 	}
 	g.wallets.save(g.records.store)
+	g.moves.Get().save(g.records.store)
 	g.books.save(g.records.store)
 	head = appendNumbers(head, g.records.count, g.flights.next, g.flights.paid, g.epoch)
 	head = g.gate.append(g.chain.append(g.market.append(head)))
@@ -144,5 +148,6 @@ func (g *group) load(head *codec.Reader) {
 	g.cautious.load(g.records.store)
 	g.closing.load(g.records.store)
 	g.wallets.load(g.records.store)
+	g.moves.Get().load(g.records.store, g.charter.Size())
 	g.loadBooks()
 }

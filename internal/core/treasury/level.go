@@ -42,35 +42,54 @@ func (a *account) mayLevelLater() bool {
 // level plans one merge, if one is due and nothing else has a claim to what it takes.
 func (a *account) level() {
 	n, least := a.surplus(a.rate)
-	advice := a.agreed.market.advice()
-	if n == 0 || a.vets() || a.backlog.waiting > 0 || advice == 0 || a.rate < advice || a.rate > a.rules.Policy().MergeFeeRate {
+	if n == 0 || a.vets() || !a.upkeepIsWelcome(a.rules.Policy().MergeFeeRate) {
 		return
 	}
 	price, overhead := a.wallet.Price(a.rate), a.rate*(a.wallet.Frame+a.wallet.Own)
 	switch fee := overhead + bitcoin.Amount(n)*price.Fee; {
 	case a.pool.Count(least, pool.Confirmed, n) < n, a.upkeepBudget() < overhead+price.Cost:
-	case a.limited() && a.room()-fee < a.rules.Policy().VolumeLimit/2:
-	case a.agreed.since(6) && a.limited() && a.backlog.line(forVolume).Len()+a.backlog.line(forRoom).Len() > 0: // merges could keep the volume from them for ever
-	case a.roster.admitMerge(a.flights):
+	case fee > a.spareVolume(), a.roster.mergesAllowed(a.flights) == 0:
+	default:
+		a.roster.countMerge(a.flights)
 		inputs := a.pool.TakeSmallest(int(n), least)
 		a.addTemplate(kindMerge, a.rate, nil, inputs, []bitcoin.Amount{netValue(inputs, price) - overhead})
 	}
 }
 
-// admitMerge reports whether the group's next template may be a merge, and then counts it.
-func (r *roster) admitMerge(fs *flights) bool {
-	open, unsubmitted := make([]uint64, 0, maxMerges), 0
+// upkeepIsWelcome reports whether no request waits for a template, and the treasury pays the market's rate, which is at most so high.
+func (a *account) upkeepIsWelcome(most bitcoin.Amount) bool {
+	advice := a.agreed.market.advice()
+	return a.backlog.waiting == 0 && advice != 0 && advice <= a.rate && a.rate <= most
+}
+
+// spareVolume returns how much of the volume limit the fee of a merge or a move may take.
+func (a *account) spareVolume() bitcoin.Amount {
+	switch {
+	case !a.limited():
+		return bitcoin.MaxAmount
+	case a.agreed.since(6) && a.backlog.line(forVolume).Len()+a.backlog.line(forRoom).Len() > 0: // they could keep the volume from those for ever
+		return 0
+	}
+	return a.room() - a.rules.Policy().VolumeLimit/2
+}
+
+// mergesAllowed returns how many more merges or moves the group may plan now.
+func (r *roster) mergesAllowed(fs *flights) int {
+	open, unsubmitted := 0, 0
 	for _, n := range r.merges {
 		if fs.get(n) == nil {
 			continue
 		}
-		if open = append(open, n); !fs.isSubmitted(n) {
+		open++
+		if !fs.isSubmitted(n) {
 			unsubmitted++
 		}
 	}
-	if len(open) == maxMerges || unsubmitted == maxUnsubmittedMerges {
-		return false
-	}
-	r.merges = slices.Concat(open, []uint64{fs.next})
-	return true
+	return min(maxMerges-open, maxUnsubmittedMerges-unsubmitted)
+}
+
+// countMerge notes that the group's next template is one of those.
+func (r *roster) countMerge(fs *flights) {
+	confirmed := func(n uint64) bool { return fs.get(n) == nil }
+	r.merges = append(slices.DeleteFunc(slices.Clone(r.merges), confirmed), fs.next)
 }

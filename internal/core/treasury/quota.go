@@ -90,7 +90,7 @@ func (a *account) awaitedVolume() (starts []rules.Start) {
 			starts = append(starts, start)
 		}
 	}
-	if b := &a.backlog; b.held > 0 && a.limited() && b.line(forVolume).Len()+b.line(forRoom).Len() > 0 {
+	if b := &a.backlog; b.held > 0 && a.limited() && b.line(forVolume).Len()+b.line(forRoom).Len() > 0 || a.moveAwaitsVolume() {
 		add(a.rules.OldestVolume())
 	}
 	for _, c := range a.quotaClaims() {

@@ -42,6 +42,8 @@ const (
 	partClosing  = partArrivals + 9
 	partVacated  = partArrivals + 20
 	partWallets  = partArrivals + 21
+	partMoves    = partArrivals + 30
+	partMovers   = partArrivals + 31
 )
 
 var rosterKey = paged.Key{Space: spaceRoster, Part: partRoster}
@@ -182,6 +184,7 @@ type Overview struct {
 	Counting bool
 	// Stalled is how many of the first wallets have too few holders at work. Payments then do without their coins.
 	Stalled int
+	Moves   Moves
 }
 
 // Treasuries returns how many the group has ever had. They are numbered from 0.
@@ -194,5 +197,6 @@ func (t *Treasury) Overview() Overview {
 		Treasuries: r.count, Paused: uint32(r.sums.paused), GroupPaused: r.rules.Peek().Paused(), GroupClosed: r.closed(),
 		Totals: r.sums.totals, Waiting: r.sums.waiting, Held: r.sums.held, InFlight: t.group().flights.count,
 		Wallets: t.group().wallets.list(), Counting: t.group().wallets.uncounted > 0, Stalled: t.group().wallets.signable,
+		Moves: t.group().describeMoves(),
 	}
 }

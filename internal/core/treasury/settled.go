@@ -15,7 +15,7 @@ import (
 // kindNames has each kind of template as users see it.
 var kindNames = [kinds]string{
 	kindPayment: "payment", kindFanOut: "fan_out", kindConsolidation: "consolidation", kindSweep: "sweep", kindMerge: "merge", kindChild: "child",
-	kindReturn: "return",
+	kindReturn: "return", kindMove: "move",
 }
 
 // Transaction is a template that the ledger has confirmed.

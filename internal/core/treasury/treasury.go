@@ -27,6 +27,7 @@
 //	close.go     a closed group's coins go to its successor, which began with its ids (inherit.go)
 //	wallets.go   an era's last epoch begins a new wallet, which takes all later change
 //	signable.go  while too few can sign for an old wallet, picks keep off its coins
+//	moves.go     within a budget, the coins of old wallets are moved to the present one (move.go)
 //	horizon.go   old records pass out of the plan's reach
 //
 // waiting.go has the life of a request, from its admission to its template. books.go has times, fees and statements.
@@ -160,6 +161,7 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 	if t.group().wallets.latest > 0 {
 		t.group().findStalled()
 	}
+	movers := t.wakeMovers()
 	for _, a := range t.eachAwake {
 		t.prepare(a, len(out.Entries) > 0)
 	}
@@ -168,7 +170,10 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 	out.Planned.From = t.group().flights.next
 	t.bumpAll(bumps)
 	t.pass.coming = t.group().comingWallet(out.Replaces)
-	t.planAll()
+	spare := t.planAll()
+	if !out.EndsEra { // the present wallet may be about to become an old one
+		t.group().planMoves(movers, spare)
+	}
 	out.Planned.To = t.group().flights.next
 	t.group().nameTemplates(out.Planned)
 	if out.Replaces != nil && out.Replaces.NewWallet {

@@ -99,6 +99,9 @@ const (
 
 	// endsEras: the operators' vote can end the era.
 	endsEras rule = 7
+
+	// coinsMove: the operators' vote can have the coins of old wallets moved to the present one.
+	coinsMove rule = 7
 )
 
 const (

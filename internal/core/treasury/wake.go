@@ -103,10 +103,10 @@ func (t *Treasury) prepare(a *account, coinsChanged bool) *account {
 }
 
 // planAll shares the epoch's budget evenly. Those with the least to do go first, and leave the rest of their share
-// to the others. Their templates then have the lowest numbers too.
-func (t *Treasury) planAll() {
+// to the others. Their templates then have the lowest numbers too. It returns what is left.
+func (t *Treasury) planAll() (left int) {
 	t.sortAwake()
-	left := planBudget
+	left = planBudget
 	t.pass.beginEpoch(&t.group().flights)
 	for i, a := range t.eachAwake {
 		t.warmPayers(i)
@@ -115,6 +115,7 @@ func (t *Treasury) planAll() {
 		a.plan(&t.pass)
 		left -= share - t.pass.budget
 	}
+	return left
 }
 
 // sortAwake is a stable sort by the number of waiting requests. Most accounts have none, and each is read only once.
@@ -142,11 +143,15 @@ func (t *Treasury) sortAwake() {
 func (t *Treasury) rest() {
 	r := &t.group().roster
 	t.rested = make([]Line, 0, len(t.awake))
+	moving := !t.group().moves.Peek().budget.IsZero() && !t.group().closing.Voted
 	for _, a := range t.eachAwake {
 		if a.agreed.since(6) {
 			a.review(0) // the epoch's cancels and payments may have made room, which then keeps it busy
 		}
 		a.followOutflow()
+		if moving {
+			a.enlistMover()
+		}
 		if a.setAlarm(t.group().alarms); a.agreed.since(6) {
 			a.setDeadline(t.group().deadlines)
 		}
@@ -167,7 +172,7 @@ func (t *Treasury) rest() {
 // mayGoOnLater reports whether anything but the account's own input could change what it does.
 func (a *account) mayGoOnLater() bool {
 	wouldPlan := !a.rules.Paused() && (a.backlog.waiting > a.gathering() || a.maySweepLater() || a.mayLevelLater() || a.hasScreened && len(a.screening.returning) > 0)
-	return wouldPlan || a.backlog.held > 0 || a.rules.InGrace(a.agreed.market.now) || a.awaitsClock() || a.pool.Aside() > 0
+	return wouldPlan || a.backlog.held > 0 || a.rules.InGrace(a.agreed.market.now) || a.awaitsClock() || a.pool.Aside() > 0 || a.awaitsMove()
 }
 
 func (r *roster) list(a *account, list workList) {

@@ -42,7 +42,7 @@ func (c *Committee) VerifyApproval(a *Approval) error {
 	if a.Member < 0 || a.Member >= len(c.members) {
 		return fmt.Errorf("the charter has no member %d", a.Member)
 	}
-	if !a.Change.Sealed() { // release 0.6.0 sees only a sound envelope, so the plan checks what that holds
+	if !a.Change.Sealed() && !a.Change.Action.OfOldWallets() { // release 0.6.0 sees only a sound envelope, so the plan checks what that holds
 		if err := c.Charter.CheckChange(a.Change); err != nil {
 			return err
 		}

@@ -51,6 +51,11 @@ func (b BasisPoints) Of(amount bitcoin.Amount) bitcoin.Amount {
 	return bitcoin.Amount(min(part, uint64(bitcoin.MaxAmount)))
 }
 
+// Bearing returns the least amount of which a fee is at most that part. The part must be positive.
+func (b BasisPoints) Bearing(fee bitcoin.Amount) bitcoin.Amount {
+	return (fee*100*100 + bitcoin.Amount(b) - 1) / bitcoin.Amount(b)
+}
+
 // Percent is for files and people. The plan computes with [BasisPoints.Of].
 func (b BasisPoints) Percent() float64 { return float64(b) / 100 }
 

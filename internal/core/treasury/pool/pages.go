@@ -36,6 +36,9 @@ func (p *Pool) Save(dst []byte) []byte {
 	if p.aside != nil {
 		p.saveAside()
 	}
+	if p.search != nil && p.search.Peek().changed {
+		p.saveSearch()
+	}
 	if !p.queued() {
 		return p.saveChanges(dst)
 	}

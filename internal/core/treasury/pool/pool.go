@@ -80,6 +80,9 @@ type Pool struct {
 
 	aside  *paged.Box[aside] `state:"shared"` // nil if never used
 	spends *[]spend          `state:"shared"` // nil outside [Pool.Vet]
+
+	present int                // the wallets below this one count as old: see old.go
+	search  *paged.Box[search] `state:"shared"` // nil while that is 0
 }
 
 // New returns an empty pool whose pages are in the given key space, under its number. Call [Pool.SetPrice] before
@@ -131,7 +134,7 @@ func (p *Pool) WarmShelf(value bitcoin.Amount) {
 // WarmSums fetches what is read of a pool that nothing is added to or taken from. It reads nothing itself.
 func (p *Pool) WarmSums() {
 	prefetch.Between(&p.total, &p.queues)
-	prefetch.Between(&p.changes, &p.spends)
+	prefetch.Between(&p.changes, &p.search)
 }
 
 // SetPrice sets the price for picks and for [Pool.Worth].
@@ -177,6 +180,9 @@ func (p *Pool) shelve(c bitcoin.Coin) {
 		p.queue(shelfOf(c.Amount)).Push(c)
 	} else {
 		p.addToTill(c)
+	}
+	if c.Wallet() < p.present {
+		p.noteOld(shelfOf(c.Amount))
 	}
 }
 

@@ -33,6 +33,7 @@ const (
 	partInventories
 	partAside
 	partAsideStocks
+	partSearches
 
 	firstTrays = 4
 	trayBits   = 40

@@ -1,0 +1,253 @@
+package treasury
+
+import (
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/base/invariant"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/paged"
+	"quorate/internal/core/treasury/pool"
+	"quorate/internal/core/treasury/rules"
+	"quorate/internal/core/treasury/wallet"
+	"quorate/internal/identity/charter"
+)
+
+// A *move* merges a treasury's coins of old wallets into one of the present wallet, within a [charter.MoveBudget]. This file has
+// the group's part: whose turn it is, and what is left of the budget. move.go has a treasury's.
+//
+// The budget is the whole group's, so its largest coins go first. A treasury that could plan a move waits in the queue for
+// the rank of its largest old coin, and an epoch serves only the highest queue. After a vote or a new wallet,
+// all treasuries are first woken in turn, so that they take their places.
+//
+// Moves share the merges' places in flight: see level.go. They are planned last, with what the epoch has left.
+
+const (
+	// moversTurn is how many treasuries an epoch wakes to take their places.
+	moversTurn = 128
+	// leastMoveWork is what an epoch gives to moves, however much its payments took.
+	leastMoveWork = planBudget / 16
+)
+
+// moves has no page until the first vote.
+type moves struct {
+	voted   bool // ever
+	budget  charter.MoveBudget
+	unwoken uint32 // the treasuries below this number may have yet to take their places
+	queues  [pool.Ranks]paged.Queue[uint64]
+	spent   rules.Daily
+	moved   Holding // all that moves have ever taken
+	fees    bitcoin.Amount
+	dearest bitcoin.Amount // the most that a move of one coin can cost under the budget
+}
+
+// MoveWait is why a group with a budget plans no move now.
+type MoveWait string
+
+// The reasons. They are part of the API.
+const (
+	MovesPaused      MoveWait = "paused"
+	MovesAwaitEra    MoveWait = "era"      // it is closing
+	MovesAwaitKeys   MoveWait = "holders"  // a wallet is stalled
+	MovesAwaitFees   MoveWait = "fee_rate" // the market's is too high, or unknown
+	MovesAwaitBudget MoveWait = "budget"
+	MovesAwaitLedger MoveWait = "ledger" // as many are in flight as may be
+	MovesAwaitCoins  MoveWait = "coins"  // no treasury can move one
+)
+
+// Moves says what a group does about the coins of its old wallets. It is zero until the first vote.
+type Moves struct {
+	Budget charter.MoveBudget
+	Spent  bitcoin.Amount // in the last day
+	Moved  Holding        // the inputs of all moves so far
+	Fees   bitcoin.Amount // of those
+	Waits  MoveWait       // or empty
+}
+
+func (g *group) describeMoves() Moves {
+	m := g.moves.Peek()
+	told := Moves{Budget: m.budget, Spent: m.spent.Sum(), Moved: m.moved, Fees: m.fees}
+	if !m.budget.IsZero() && m.unwoken == 0 {
+		told.Waits = g.movesWait()
+	}
+	return told
+}
+
+// movesWait is for a group that has a budget.
+func (g *group) movesWait() MoveWait {
+	m := g.moves.Peek()
+	switch {
+	case g.roster.closed():
+		return MovesAwaitCoins
+	case g.roster.rules.Peek().Paused():
+		return MovesPaused
+	case g.closing.Voted:
+		return MovesAwaitEra
+	case g.wallets.signable > 0:
+		return MovesAwaitKeys
+	case m.highestRank() < 0:
+		return MovesAwaitCoins
+	case m.awaitsFees(&g.market):
+		return MovesAwaitFees
+	case m.left() < m.dearest:
+		return MovesAwaitBudget
+	case g.roster.mergesAllowed(&g.flights) == 0:
+		return MovesAwaitLedger
+	}
+	return ""
+}
+
+// movesBusy is their part of [Treasury.Busy].
+func (g *group) movesBusy() bool {
+	m := g.moves.Peek()
+	return !m.budget.IsZero() && (m.unwoken > 0 || g.movesWait() == "")
+}
+
+func (m *moves) awaitsFees(market *market) bool {
+	return market.advice() == 0 || market.advice() > m.budget.FeeRate
+}
+
+func (m *moves) left() bitcoin.Amount { return m.budget.Daily - m.spent.Sum() }
+
+// highestRank returns that of the first queue that has a treasury, or -1.
+func (m *moves) highestRank() int {
+	rank := pool.Ranks - 1
+	for rank >= 0 && m.queues[rank].Len() == 0 {
+		rank--
+	}
+	return rank
+}
+
+// dearestMove returns the most that a move of one coin costs in any of a group's treasuries.
+func (g *group) dearestMove(rate bitcoin.Amount) bitcoin.Amount {
+	w := wallet.Of(g.committee.Wallet(), 0, true)
+	return rate * (moveFrame(w, &g.flights) + w.Input)
+}
+
+// objectionToMove is [Treasury.objection] for a budget.
+func (t *Treasury) objectionToMove(b charter.MoveBudget) *request.Error {
+	switch g := t.group(); {
+	case !g.has(coinsMove):
+		return request.Errorf(request.CodeInvalidApproval, "change", "the group runs plan %d, and moves coins only under plan %d; upgrade every signer first", g.gate.version, coinsMove)
+	case b.IsZero():
+	case t.Closed():
+		return request.Errorf(request.CodeInvalidApproval, "change", "the group has closed, so only its sweep moves coins")
+	case g.wallets.latest == 0:
+		return request.Errorf(request.CodeInvalidApproval, "change", "the group has only one wallet, so there is nothing to move; begin a new one first")
+	case b.Daily < g.dearestMove(b.FeeRate):
+		return request.Errorf(request.CodeInvalidApproval, "change",
+			"a day's fees must cover the move of one coin at the highest rate, which costs %d satoshis", g.dearestMove(b.FeeRate))
+	}
+	return nil
+}
+
+// setMoveBudget enacts a vote. What the last day has spent counts towards the new budget too.
+func (g *group) setMoveBudget(b charter.MoveBudget) {
+	m := g.moves.Get()
+	m.voted, m.budget, m.dearest = true, b, g.dearestMove(b.FeeRate)
+	g.recallMovers()
+}
+
+// recallMovers has every treasury look at its coins again, if there is a budget.
+func (g *group) recallMovers() {
+	if !g.moves.Peek().budget.IsZero() {
+		g.moves.Get().unwoken = g.roster.count
+	}
+}
+
+// movers are the treasuries whose turn it is in an epoch.
+type movers struct {
+	accounts []*account
+	least    bitcoin.Amount // no other treasury is waiting with a coin of a higher rank
+}
+
+// wakeMovers comes before the woken accounts are prepared.
+func (t *Treasury) wakeMovers() (turn movers) {
+	g := t.group()
+	if g.moves.Peek().spent.Sum() > 0 {
+		g.moves.Get().spent.Advance(t.charter, g.readings())
+	}
+	if !g.movesBusy() {
+		return turn
+	}
+	m := g.moves.Get()
+	if m.unwoken > 0 {
+		for range min(m.unwoken, moversTurn) {
+			m.unwoken--
+			t.wake(m.unwoken)
+		}
+		return turn
+	}
+	rank := m.highestRank()
+	for range min(m.queues[rank].Len(), uint64(g.roster.mergesAllowed(&g.flights))) {
+		a := t.wake(uint32(m.queues[rank].Pop()))
+		a.pool.Enlist(rank, false)
+		turn.accounts = append(turn.accounts, a)
+	}
+	if len(turn.accounts) == 1 {
+		rank = max(m.highestRank(), 0)
+	}
+	turn.least = pool.RankFloor(rank)
+	return turn
+}
+
+// planMoves shares out the work that the epoch's payments have left.
+func (g *group) planMoves(turn movers, work int) {
+	for _, a := range turn.accounts {
+		if g.roster.mergesAllowed(&g.flights) > 0 {
+			a.planMove(turn.least, max(work, leastMoveWork)/len(turn.accounts))
+		}
+	}
+}
+
+// count enters a new move.
+func (m *moves) count(f *flight, epoch uint64) {
+	m.spent.Spend(feeOf(f), epoch)
+	m.fees += feeOf(f)
+	for i := range f.Inputs {
+		m.moved.add(f.Inputs[i].Amount, +1)
+	}
+	invariant.Assert(m.left() >= 0, "a move stays within the day's budget")
+}
+
+// setMovesDeadline has the members make blocks when the oldest fees leave the day.
+func (g *group) setMovesDeadline() {
+	if m := g.moves.Peek(); m.voted {
+		d := deadline{treasury: charter.Group}
+		if start, dated := m.spent.Oldest(); dated {
+			d.await(g.ownClocks(), start, rules.Day)
+		}
+		d.set(g.deadlines)
+	}
+}
+
+func newMoves(s *paged.Store) *paged.Box[moves] {
+	box := paged.NewBox[moves](s)
+	for rank := range pool.Ranks {
+		box.Get().queues[rank] = paged.NewInlineQueue(s, ownKey(spaceRoster, partMovers, uint32(rank)), &numberFormat)
+	}
+	return box
+}
+
+var movesKey = paged.Key{Space: spaceRoster, Part: partMoves}
+
+func (m *moves) save(s *paged.Store) {
+	if !m.voted {
+		return
+	}
+	page := appendNumbers(m.budget.Append(nil), uint64(m.dearest), uint64(m.unwoken), m.moved.Coins, uint64(m.moved.Amount), uint64(m.fees))
+	for rank := range m.queues {
+		page = m.queues[rank].Save(page)
+	}
+	s.Set(movesKey, m.spent.Append(page))
+}
+
+func (m *moves) load(s *paged.Store, members int) {
+	s.ReadIfAny(movesKey, func(r *codec.Reader) {
+		m.voted, m.budget, m.dearest, m.unwoken = true, charter.ReadMoveBudget(r), bitcoin.ReadSum(r), uint32(r.Int(charter.MaxTreasuries))
+		m.moved, m.fees = Holding{r.Uvarint(), bitcoin.ReadSum(r)}, bitcoin.ReadSum(r)
+		for rank := range m.queues {
+			m.queues[rank].Load(r)
+		}
+		m.spent.Read(r, members)
+	})
+}
