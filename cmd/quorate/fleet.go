@@ -21,7 +21,7 @@ func init() {
 	cmd := &cobra.Command{Use: "fleet", Short: "Place many groups on many hosts, and run them"}
 	cmd.PersistentFlags().StringVar(&dir, "dir", "", "the fleet's `folder`")
 	cobra.CheckErr(cmd.MarkPersistentFlagRequired("dir"))
-	cmd.AddCommand(fleetPlace(&dir), fleetStart(&dir), fleetUp(&dir), fleetMove(&dir), fleetReplace(&dir), fleetRekey(&dir), fleetApprove(&dir))
+	cmd.AddCommand(fleetPlace(&dir), fleetStart(&dir), fleetUp(&dir), fleetMove(&dir), fleetReplace(&dir), fleetRekey(&dir), fleetApprove(&dir), fleetWallet(&dir))
 	root.AddCommand(cmd)
 }
 

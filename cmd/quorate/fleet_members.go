@@ -1,18 +1,14 @@
 package main
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"quorate/internal/identity/charter"
-	"quorate/internal/identity/directory"
 	"quorate/internal/identity/keys"
 	"quorate/internal/ops/fleet"
 	"quorate/internal/ops/members"
@@ -118,15 +114,10 @@ folder comes first, and only its groups vote. It takes one group at a time, and 
 		Annotations: map[string]string{wholeGroup: ""},
 	})
 	var asked members.Proposal
-	var f clientFlags
-	operator := cmd.Flags().String("operator", "", "your own `name`")
+	voter := newFleetVoter(cmd, dir)
 	cmd.Flags().StringVar(&asked.Leaver, "leaver", "", "the `operator` who leaves")
 	cmd.Flags().BoolVar(&asked.NewWallet, "wallet", false, "begin a new wallet in each group, with the keys on its cards")
 	cmd.MarkFlagsOneRequired("leaver", "wallet")
-	cmd.Flags().StringVar(&f.key, "key", "", "your key `file` for all those groups (default: each one's in your hosts' folders)")
-	f.bindTimeout(cmd)
-	passphraseFlag(cmd, &f.lock)
-	cobra.CheckErr(cmd.MarkFlagRequired("operator"))
 	vote := voting(cmd, func(s session, now review.Rules, cards []string) (charter.Change, error) {
 		return proposeReplacement(s, now, asked, cards)
 	})
@@ -134,51 +125,14 @@ folder comes first, and only its groups vote. It takes one group at a time, and 
 		if i := slices.IndexFunc(args, func(folder string) bool { return !exists(folder) }); i >= 0 {
 			return usageError("%s does not exist", args[i])
 		}
-		plan, err := fleet.Open(*dir)
-		if err != nil {
-			return err
+		concerns := func(group string) bool { return cardsFor(group, args, asked.Leaver) != nil }
+		groups, err := voter.inEach(cmd.Context(), concerns, func(s session, group string) error {
+			return vote(cmd.Context(), s, cardsFor(group, args, asked.Leaver))
+		})
+		if groups == 0 && err == nil {
+			return fmt.Errorf("%s has no card for a group in which %s has a seat", filepath.Clean(args[0]), voter.operator)
 		}
-		listed, err := directory.Load(filepath.Join(*dir, directory.FileName))
-		if err != nil {
-			return err
-		}
-		var failed []string
-		groups, commonKey := 0, f.key
-		for i := range plan.Treasuries {
-			t := &plan.Treasuries[i]
-			cards := cardsFor(t.Name, args, asked.Leaver)
-			if cards == nil || plan.SeatOf(t, *operator) < 0 && t.Joining == nil {
-				continue
-			}
-			err := classify(t.Refresh(cmd.Context(), listed))
-			seat := plan.SeatOf(t, *operator)
-			if err == nil && seat < 0 {
-				continue
-			}
-			groups++
-			fmt.Fprintf(stdout, "%s: ", t.Name)
-			var s session
-			if err == nil {
-				f.dir, f.treasury, f.key = *dir, t.Name, cmp.Or(commonKey, t.KeyFile(*dir, seat))
-				s, err = f.connect(asOperator)
-			}
-			if err == nil {
-				err = vote(cmd.Context(), s, cards)
-				s.Close()
-			}
-			if err != nil {
-				fmt.Fprintln(stdout, "failed")
-				fmt.Fprintf(os.Stderr, "%s: %v\n", t.Name, err)
-				failed = append(failed, t.Name)
-			}
-		}
-		switch {
-		case groups == 0:
-			return fmt.Errorf("%s has no card for a group in which %s has a seat", filepath.Clean(args[0]), *operator)
-		case failed != nil:
-			return fmt.Errorf("the vote failed in %d of %d groups: %s", len(failed), groups, strings.Join(failed, ", "))
-		}
-		return nil
+		return err
 	}
 	return cmd
 }

@@ -200,6 +200,7 @@ func printHealth(s session, reports []healthReport) error {
 	err := table.Flush()
 	if c := s.Committee(); c.Wallet().Number() > 0 && !s.json {
 		printWallets(c, walletsOf(c, reports))
+		printMoves(movesOf(c, reports))
 	}
 	if warning := s.Committee().Shortfall(); warning != "" {
 		fmt.Fprintf(os.Stderr, "Warning: %s.\n", warning)

@@ -37,6 +37,7 @@ func membersShowCommand() *cobra.Command {
 		if !s.json { // first, since the rules can't be read while the group is between two eras
 			printSeats(c, seats)
 			printWallets(c, wallets)
+			printMoves(movesOf(c, reports))
 		}
 		if *save {
 			_, t, err := s.loadDirectory()
@@ -58,6 +59,7 @@ func membersShowCommand() *cobra.Command {
 		return printJSON(map[string]any{
 			"members": seats, "since_era": c.Era(), "holders": len(c.Holders(0)), "exposed": c.Exposed(0),
 			"wallet": c.Wallet().Number(), "wallets": wallets, "closing": told.Closing, "pending": append([]wire.PendingChange{}, told.PendingAmendments...),
+			"moves": movesOf(c, reports),
 		})
 	})
 }

@@ -1,9 +1,7 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
-	"slices"
 
 	"quorate/client"
 	"quorate/internal/server/api/wire"
@@ -36,11 +34,7 @@ func holdingOf(c *client.Committee, wallet int, reports []healthReport) *wire.Ho
 	if len(said) <= 2*c.Charter.Liars() {
 		return nil
 	}
-	middle := len(said) / 2
-	slices.SortFunc(said, func(a, b wire.Holding) int { return cmp.Compare(a.Coins, b.Coins) })
-	coins := said[middle].Coins
-	slices.SortFunc(said, func(a, b wire.Holding) int { return cmp.Compare(a.Amount, b.Amount) })
-	return &wire.Holding{Coins: coins, Amount: said[middle].Amount}
+	return new(middleHolding(said, func(h wire.Holding) wire.Holding { return h }))
 }
 
 func printWallets(c *client.Committee, wallets []walletReport) {

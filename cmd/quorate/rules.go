@@ -170,6 +170,8 @@ func printChange(now review.Rules, change charter.Change) {
 		fmt.Fprintln(stdout, "  "+strings.Join(review.DescribeCreation(change.Creates), "\n  "))
 	case charter.Amend, charter.Repeal:
 		fmt.Fprintln(stdout, "  "+describeAmendment(now.Committee, change))
+	case charter.Move:
+		fmt.Fprintln(stdout, "  "+describeMove(change.Moves))
 	case charter.Retire:
 		fmt.Fprintln(stdout, "  admit no request ever again, and send all funds, now and later, to", change.Successor)
 		fmt.Fprintln(stdout, "  its ids stay here: any other treasury, even the one that gets the funds, would pay them again")
@@ -226,6 +228,8 @@ func printApprovals(s session, p review.Pending) {
 		}
 	case charter.Repeal:
 		next = "members cancel"
+	case charter.Move:
+		next = moveCommand(p.Moves)
 	case charter.Retire:
 		next = "treasury retire --to ADDRESS"
 	}

@@ -164,6 +164,8 @@ func (v *vote) prepare(ctx context.Context) (err error) {
 		err = v.preparePolicy(ctx)
 	case (v.change.Action == charter.Amend || v.change.Action == charter.Repeal) && !v.done:
 		err = v.prepareAmendment(ctx)
+	case v.change.Action == charter.Move && !v.done:
+		err = v.prepareMove(ctx)
 	case slices.Contains([]charter.Action{charter.Create, charter.Retire, charter.Close}, v.change.Action) && !v.done:
 		v.held, err = readPreview(ctx, v.session, v.change) // it fails if the group would ignore the change
 	}
@@ -284,6 +286,8 @@ func (v *vote) report() error {
 		fmt.Fprintln(stdout, amendmentInForce(v.Committee(), v.change.Replaces))
 	case v.done && v.change.Action == charter.SendBack:
 		fmt.Fprintln(stdout, "In force. 'quorate frozen list --all' shows the return's txid, and when it is confirmed.", headline(v.now))
+	case v.done && v.change.Action == charter.Move:
+		fmt.Fprintln(stdout, moveInForce(v.change.Moves))
 	case v.done && v.change.Action == charter.Repeal:
 		fmt.Fprintln(stdout, "In force. The era is no longer closing; see 'quorate members show' for its members.")
 	case v.done:

@@ -1,6 +1,8 @@
 package treasury
 
 import (
+	"cmp"
+
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/base/invariant"
@@ -53,6 +55,19 @@ const (
 	MovesAwaitLedger MoveWait = "ledger" // as many are in flight as may be
 	MovesAwaitCoins  MoveWait = "coins"  // no treasury can move one
 )
+
+var moveWaits = map[MoveWait]string{
+	MovesPaused:      "Moves wait for the group to resume",
+	MovesAwaitEra:    "Moves wait for the era to end",
+	MovesAwaitKeys:   "Moves wait for more holders of an old wallet",
+	MovesAwaitFees:   "Moves wait for a lower fee rate",
+	MovesAwaitBudget: "Moves wait for the last 24 hours' fees to leave room in the budget",
+	MovesAwaitLedger: "Moves are under way, and the next waits for the ledger to take those",
+	MovesAwaitCoins:  "No coin can move now: any that are left are too small or frozen, or wait for their treasury",
+}
+
+// Sentence says it for people, without a full stop.
+func (w MoveWait) Sentence() string { return cmp.Or(moveWaits[w], "Moves are under way") }
 
 // Moves says what a group does about the coins of its old wallets. It is zero until the first vote.
 type Moves struct {

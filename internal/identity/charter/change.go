@@ -243,7 +243,7 @@ func (c *Charter) CheckChange(ch Change) error {
 	case ch.Action == Amend:
 		bare.Replaces = ch.Replaces
 	case ch.Action == Move:
-		bare.Moves, err = ch.Moves, ch.Moves.check()
+		bare.Moves, err = ch.Moves, ch.Moves.Check()
 	case ch.Action == CloseWallet:
 		bare.Closes, err = ch.Closes, ch.Closes.check()
 	case ch.Action == SetPolicy && ch.Policy != nil:

@@ -27,17 +27,21 @@ func (p *Policy) FeeBound() BasisPoints { return cmp.Or(p.MaxFee, DefaultMaxFee)
 // MaxFeeOf returns the [Policy.MaxFee] for a percentage. If that is out of range or has more than two
 // decimals, it returns one that [Policy.Check] refuses.
 func MaxFeeOf(percent float64) BasisPoints {
+	if points := BasisPointsOf(percent); points != DefaultMaxFee {
+		return points
+	}
+	return 0
+}
+
+// BasisPointsOf returns -1 for a percentage that is not positive, is above [MaxFeeCeiling], or has more than two decimals.
+func BasisPointsOf(percent float64) BasisPoints {
 	if inRange := percent >= 0.01 && percent <= MaxFeeCeiling.Percent(); !inRange {
 		return -1
 	}
-	switch points := BasisPoints(math.Round(percent * 100)); {
-	case points.Percent() != percent:
-		return -1
-	case points == DefaultMaxFee:
-		return 0
-	default:
+	if points := BasisPoints(math.Round(percent * 100)); points.Percent() == percent {
 		return points
 	}
+	return -1
 }
 
 // Of returns that part of an amount, rounded down, and no more than all bitcoin.

@@ -21,7 +21,8 @@ type MoveBudget struct {
 // IsZero reports whether nothing may move.
 func (b MoveBudget) IsZero() bool { return b == MoveBudget{} }
 
-func (b MoveBudget) check() error {
+// Check says what is wrong with a budget, in any group.
+func (b MoveBudget) Check() error {
 	switch {
 	case b.IsZero():
 	case b.FeeRate < 1 || b.FeeRate > FeeRateCeiling:

@@ -105,6 +105,11 @@ func Holding(c *charter.Committee, seat int) string {
 	return "no key of " + wallets(0, oldest-1)
 }
 
+// Budget gives the bounds on moves.
+func Budget(b charter.MoveBudget) string {
+	return fmt.Sprintf("at up to %d satoshis a vbyte, %v of a coin, and %d satoshis in any 24 hours", b.FeeRate, b.Share, b.Daily)
+}
+
 // Stalled says that too few holders of the first so many wallets are at work.
 func Stalled(count int) string {
 	return "too few holders of " + wallets(0, count-1) + " are at work, so payments do without those coins"

@@ -57,6 +57,14 @@ func DecodePolicy(network bitcoin.Network, told client.Policy) (*charter.Policy,
 	return p, nil
 }
 
+// DecodeMoveBudget turns a signer's account of a budget back into one.
+func DecodeMoveBudget(told wire.MoveBudget) charter.MoveBudget {
+	if told == (wire.MoveBudget{}) {
+		return charter.MoveBudget{}
+	}
+	return charter.MoveBudget{FeeRate: bitcoin.Amount(told.FeeRate), Share: charter.BasisPointsOf(told.Percent), Daily: bitcoin.Amount(told.Daily)}
+}
+
 // Pending is a change that waits for more approvals.
 type Pending struct {
 	charter.Change
@@ -90,6 +98,7 @@ type Rules struct {
 	Amended            uint64
 	Amendable, Closing bool
 	Replaces           *charter.Replacement // while it is Closing
+	Moves              charter.MoveBudget
 
 	// Committee is the latest that the reader knows. [Decode] leaves it to the caller.
 	Committee *charter.Committee
@@ -100,7 +109,7 @@ func Decode(network bitcoin.Network, told client.Rules) (s Rules, err error) {
 	s = Rules{
 		Version: told.Version, Paused: told.Paused, Closed: told.Closed, Successor: told.Successor, Circular: told.Circular,
 		GroupPaused: told.GroupPaused, Treasuries: told.Treasuries, Created: told.Created, Amended: told.Amended,
-		Amendable: told.Amendable, Closing: told.Closing,
+		Amendable: told.Amendable, Closing: told.Closing, Moves: DecodeMoveBudget(told.Moves),
 	}
 	if s.Replaces, err = decodeReplacement(told.Replaces); err != nil {
 		return Rules{}, err
@@ -239,6 +248,8 @@ func (s Rules) Satisfies(change charter.Change) bool {
 		return false
 	case charter.Amend:
 		return s.amends(change)
+	case charter.Move:
+		return s.Moves == change.Moves
 	case charter.Repeal:
 		return !s.Closing && s.Version > change.Version
 	case charter.Close:

@@ -56,6 +56,10 @@ func (r rekeyed) Health() signer.Health {
 	h := r.reseated.Health()
 	h.Overview.Wallets = []treasury.Holding{{Coins: 41, Amount: 150_000_000}, {Coins: 7, Amount: 900}}
 	h.Overview.Stalled = 1
+	h.Overview.Moves = treasury.Moves{
+		Budget: charter.MoveBudget{FeeRate: 3, Share: 150, Daily: 5000}, Spent: 700, Fees: 900,
+		Moved: treasury.Holding{Coins: 2, Amount: 1800}, Waits: treasury.MovesAwaitKeys,
+	}
 	return h
 }
 
@@ -66,4 +70,11 @@ func TestThePageAndTheMetricsShowEachWallet(t *testing.T) {
 	expect(t, h, "/metrics", http.StatusOK, `quorate_wallet{group="main"} 1`, `quorate_wallet_holders{group="main",wallet="0"} 6`,
 		`quorate_wallet_holders{group="main",wallet="1"} 7`, `quorate_wallet_keys_exposed{group="main",wallet="1"} 0`,
 		`quorate_wallet_satoshis{group="main",wallet="1"} 900`, `quorate_wallet_stalled{group="main",wallet="0"} 1`, `quorate_wallet_stalled{group="main",wallet="1"} 0`)
+}
+
+func TestThePageAndTheMetricsShowTheMoves(t *testing.T) {
+	h := Handler(only(Group{Name: "main", Signer: rekeyed{reseated{fake: newFake("ready")}}}))
+	expect(t, h, "/", http.StatusOK, "up to 3 satoshis a vbyte, 1.5% of a coin", "Moves wait for more holders", "BTC in 2 coins")
+	expect(t, h, "/metrics", http.StatusOK, `quorate_moves_daily_budget_satoshis{group="main"} 5000`, `quorate_moves_daily_spent_satoshis{group="main"} 700`,
+		`quorate_moves_fee_satoshis_total{group="main"} 900`, `quorate_moves_input_satoshis_total{group="main"} 1800`)
 }

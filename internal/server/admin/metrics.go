@@ -39,6 +39,10 @@ var (
 	holders          = gauge("wallet_holders", "Members that can sign for the wallet.", "wallet")
 	exposed          = gauge("wallet_keys_exposed", "Keys of the wallet that former operators have had.", "wallet")
 	walletStalled    = gauge("wallet_stalled", "Whether payments do without the wallet's coins, since too few of its holders are at work.", "wallet")
+	movesBudget      = gauge("moves_daily_budget_satoshis", "The most that moves of old coins may cost in any 24 hours; 0 while they are stopped.")
+	movesSpent       = gauge("moves_daily_spent_satoshis", "What moves of old coins have cost in the last 24 hours.")
+	movesFees        = counter("moves_fee_satoshis", "What all moves of old coins have cost.")
+	movedFunds       = counter("moves_input_satoshis", "The value of the old coins that moves have taken.")
 	seatedEra        = gauge("members_since_era", "The era with which the latest known members took their seats; 0 for the founders.")
 	round            = gauge("round", "The signer's latest round.")
 	epoch            = gauge("epoch", "The latest epoch that the signer has run.")
@@ -121,6 +125,9 @@ func (c collector) handler(more []prometheus.Collector) http.Handler {
 	})
 }
 
+// ofMoney are the metrics that tell of the group's funds.
+var ofMoney = []metric{groupFunds, walletFunds, funds, moved, movesBudget, movesSpent, movesFees, movedFunds}
+
 type collector struct {
 	groups func() []Group
 	money  bool // it shows balances and totals, whose changes give away each payment's amount
@@ -132,7 +139,7 @@ func (collector) Describe(chan<- *prometheus.Desc) {}
 func (c collector) Collect(out chan<- prometheus.Metric) {
 	for _, s := range survey(c.groups()) {
 		emit := func(m metric, value float64, labels ...string) {
-			if !c.money && (m == groupFunds || m == walletFunds || m == funds || m == moved) {
+			if !c.money && slices.Contains(ofMoney, m) {
 				return
 			}
 			out <- prometheus.MustNewConstMetric(m.desc, m.kind, value, append([]string{s.Name}, labels...)...)
@@ -168,6 +175,12 @@ func collectSigner(s status, emit func(metric, float64, ...string)) {
 		} else if s.HasTreasury() && w.Present && w.Number == 0 { // the plan counts by wallet only once there are several
 			emit(walletFunds, float64(s.Funds()), number)
 		}
+	}
+	if m := s.Overview.Moves; committee.Wallet().Number() > 0 {
+		emit(movesBudget, float64(m.Budget.Daily))
+		emit(movesSpent, float64(m.Spent))
+		emit(movesFees, float64(m.Fees))
+		emit(movedFunds, float64(m.Moved.Amount))
 	}
 	emit(seatedEra, float64(committee.Era()))
 	emit(round, float64(s.Round))

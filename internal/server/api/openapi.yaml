@@ -1086,7 +1086,7 @@ components:
       required: [txid, kind, requests, amount, fee, confirmed_at]
       properties:
         txid: { type: string, pattern: "^[0-9a-f]{64}$" }
-        kind: { type: string, description: "`payment`, `fan_out`, `consolidation`, `merge`, `child`, `sweep` or `return`. A return's amount and fee are 0 here, since its coin was never credited. More may be added." }
+        kind: { type: string, description: "`payment`, `fan_out`, `consolidation`, `merge`, `move`, `child`, `sweep` or `return`. A return's amount and fee are 0 here, since its coin was never credited. More may be added." }
         treasury: { $ref: "#/components/schemas/Number" }
         requests: { type: integer, description: How many it pays. }
         speeds_up: { type: string, description: "For a child, the txid whose fee it raises. Children from before plan 7 lack it." }
@@ -1168,6 +1168,7 @@ components:
         amended: { type: integer, format: int64, description: "At ADDRESS.all, the version to which the last such vote raised the rules." }
         amendable: { type: boolean, description: "At ADDRESS.all, the group's plan can end an era." }
         replaces: { type: string, format: byte, description: "At ADDRESS.all, the change of a seat with which the era is closing, in binary form." }
+        moves: { $ref: "#/components/schemas/MoveBudget" }
         pending_amendments: { type: array, description: "At ADDRESS.all, votes to end the era, to call that off, or to empty old wallets, that wait for approvals.", items: { $ref: "#/components/schemas/PendingChange" } }
         closed: { type: boolean, description: The treasury admits no request ever again. }
         successor: { type: string, description: The address that a closed treasury's funds go to. }
@@ -1180,6 +1181,14 @@ components:
         pending: { type: array, description: Changes of the rules that wait for approvals., items: { $ref: "#/components/schemas/PendingChange" } }
         pending_returns: { type: array, description: Votes to send frozen deposits back., items: { $ref: "#/components/schemas/PendingChange" } }
         pending_decisions: { type: array, description: Cancels and assigns that wait for approvals., items: { $ref: "#/components/schemas/PendingChange" } }
+    MoveBudget:
+      type: object
+      description: "What the group may pay to move the coins of its old wallets. The rules have it at ADDRESS.all, while there is one."
+      required: [fee_rate, percent, daily]
+      properties:
+        fee_rate: { type: integer, format: int64, description: "The highest, in satoshis a vbyte." }
+        percent: { type: number, description: The most of a coin that goes in fees. }
+        daily: { type: integer, format: int64, description: The most satoshis in fees in any 24 hours. }
     PendingChange:
       type: object
       required: [action, digest, approved_by]
@@ -1290,6 +1299,16 @@ components:
         disk_warning: { type: string, description: "For people: its disk is slow, short of room, or holds its backup too. Absent otherwise." }
         stalled_wallets: { type: integer, default: 0, description: "How many of the first wallets have too few holders at work. Payments do without their coins meanwhile." }
         wallet_warning: { type: string, description: "For people: it lacks a wallet key, or a new wallet waits for its ledger." }
+        moves:
+          type: object
+          description: "For an operator's key, once there has been a vote to move old coins. The budget is all zeros while they are stopped."
+          required: [budget, spent, moved, fees]
+          properties:
+            budget: { $ref: "#/components/schemas/MoveBudget" }
+            spent: { type: integer, format: int64, description: The fees of the last 24 hours. }
+            fees: { type: integer, format: int64, description: The fees of all moves. }
+            moved: { type: object, description: The coins that all moves have taken., required: [coins, amount], properties: { coins: { type: integer, format: int64 }, amount: { type: integer, format: int64 } } }
+            waits: { type: string, description: "What the next move waits for: `paused`, `era`, `holders`, `fee_rate`, `budget`, `ledger` or `coins`." }
         wallets:
           type: array
           description: "For an operator's key, once there are several: what all treasuries have in each of the group's wallets, by number, without the coins that a transaction is about to spend."

@@ -181,6 +181,7 @@ func health(c *call, who reader) error {
 		out.Peers = append(out.Peers, peer)
 	}
 	if who.operator != "" && !h.Overview.Counting { // nobody else may read every treasury's funds
+		out.Moves = movesOf(h.Overview.Moves)
 		for _, held := range h.Overview.Wallets {
 			out.Wallets = append(out.Wallets, wire.Holding{Coins: held.Coins, Amount: int64(held.Amount)})
 		}

@@ -57,6 +57,7 @@ func groupRules(c *call, who reader) error {
 	r, err := viewRules(c, func(t *plan.View) (treasury.Rules, error) {
 		out.Treasuries, out.Closing, out.Amended = t.Treasuries(), t.Closing().Voted, t.Closing().Amended
 		out.Amendable, out.Replaces = t.Version() >= amendingPlan, replacementOf(t.Closing().Replaces)
+		out.Moves = moveBudgetOf(t.Overview().Moves.Budget)
 		for _, created := range t.Created() {
 			out.Created = append(out.Created, *createdOf(created))
 		}

@@ -26,12 +26,13 @@ type Rules struct {
 	FormerSuccessors []string `json:"former_successors,omitempty"`
 
 	// The group's own rules, at [request.All], have these and an empty policy.
-	Treasuries uint32    `json:"treasuries,omitzero"`
-	Created    []Created `json:"created,omitempty"`  // the latest
-	Closing    bool      `json:"closing,omitzero"`   // the operators have voted to end the present era
-	Amended    uint64    `json:"amended,omitzero"`   // the version to which the last such vote raised the rules
-	Amendable  bool      `json:"amendable,omitzero"` // the group's plan can end an era
-	Replaces   []byte    `json:"replaces,omitempty"` // while it is closing: the change of a seat, in binary form
+	Treasuries uint32     `json:"treasuries,omitzero"`
+	Created    []Created  `json:"created,omitempty"`  // the latest
+	Closing    bool       `json:"closing,omitzero"`   // the operators have voted to end the present era
+	Amended    uint64     `json:"amended,omitzero"`   // the version to which the last such vote raised the rules
+	Amendable  bool       `json:"amendable,omitzero"` // the group's plan can end an era
+	Replaces   []byte     `json:"replaces,omitempty"` // while it is closing: the change of a seat, in binary form
+	Moves      MoveBudget `json:"moves,omitzero"`
 	// PendingAmendments would end the era, call that off, or empty old wallets. Release 0.6.0's commands would fail on one in the other lists, even a pause.
 	PendingAmendments []PendingChange `json:"pending_amendments,omitempty"`
 }

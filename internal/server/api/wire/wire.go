@@ -198,6 +198,7 @@ type Health struct {
 	Peers           []PeerHealth `json:"peers"`
 	StalledWallets  int          `json:"stalled_wallets,omitzero"` // how many of the first have too few holders at work
 	Wallets         []Holding    `json:"wallets,omitempty"`        // by number, and only for an operator's key
+	Moves           *Moves       `json:"moves,omitempty"`          // likewise, once the operators have voted for them
 }
 
 // Holding is what all treasuries have in one of the group's wallets, without the coins that a transaction is about to spend.
