@@ -136,6 +136,9 @@ func (w *world) startClients() {
 	if w.screensDeposits() {
 		w.startScreening()
 	}
+	if w.movesCoins() {
+		w.startMoves()
+	}
 	if w.hasBumps() {
 		w.duringStorm(6, w.bumpAny)
 	}

@@ -178,6 +178,7 @@ func (w *world) audit() {
 		w.auditTreasuries(p)
 		w.auditWallets(p)
 		w.auditStatements(n, r.Treasury())
+		w.auditMoves(p)
 		for _, asked := range w.clients.requests {
 			record, err := r.Treasury().Lookup(asked.requester, asked.id)
 			if isAbsent(err) {

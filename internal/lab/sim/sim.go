@@ -66,6 +66,7 @@ type world struct {
 	upgrade    upgrade
 	eras       []era
 	rekeying   rekeying
+	moving     moving
 	seating    seating
 	notarized  map[notarized]bool
 	outbreaks  []*outbreak
@@ -126,6 +127,7 @@ func (w *world) playSeed() (result Result) {
 	if w.oneIn(3) || w.check.clockError > 0 {
 		w.pauseAndResume()
 	}
+	w.finishMoves()
 	w.fallSilent()
 	if w.closes() {
 		w.auditSuccession()

@@ -21,6 +21,7 @@ func (w *world) auditStatements(n *node, t *treasury.Treasury) {
 				balance = a.Summary().Totals.Opening
 			}
 			for _, row := range s.Rows {
+				w.noteRow(&row)
 				balance, frozen = balance+row.Change, frozen+row.FrozenChange
 				if row.Frozen != frozen {
 					w.fail("statement: at %v, treasury %d has %d frozen after a row, and its rows give %d", n, number, row.Frozen, frozen)
