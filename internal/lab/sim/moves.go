@@ -66,10 +66,12 @@ func (w *world) noteRow(row *treasury.Row) {
 // auditMoves follows a signer's statements. It holds the ledger's moves against the budget, and against what the signer says of them.
 func (w *world) auditMoves(p *process) {
 	want, told := treasury.Moves{}, p.replica.Treasury().Overview().Moves
+	met := map[bitcoin.TxID]bool{}
 	for _, t := range w.ledger.accepted {
-		if !w.moving.booked[t.ID()] {
+		if !w.moving.booked[t.ID()] || met[t.ID()] { // a mempool that has lost it accepts it again
 			continue
 		}
+		met[t.ID()] = true
 		want.Fees += w.checkMove(t)
 		for _, in := range t.Inputs {
 			want.Moved.Coins, want.Moved.Amount = want.Moved.Coins+1, want.Moved.Amount+in.Amount
