@@ -76,7 +76,7 @@ type replay struct {
 }
 
 // internalKinds move nothing but their fee.
-var internalKinds = []string{"fan_out", "consolidation", "merge"}
+var internalKinds = []string{"fan_out", "consolidation", "merge", "move"}
 
 func (d deposit) coin() string { return fmt.Sprint(d.TxID, ":", d.Index) }
 
