@@ -44,17 +44,7 @@ func (s *stock) add(c *call) {
 func (s *stock) refill(queue []*call, size int) []*call {
 	take := func(f *flow) {
 		s.calls -= len(f.stocked)
-		if slices.MinFunc(f.stocked, bySerial).serial < f.unstocked { // a failed batch has shed it since, and later ones may be queued
-			queue = slices.DeleteFunc(queue, func(c *call) bool {
-				if c.flow == f {
-					f.stocked = append(f.stocked, c)
-				}
-				return c.flow == f
-			})
-		}
-		slices.SortFunc(f.stocked, bySerial)
-		queue = append(queue, f.stocked...)
-		f.unstocked, f.stocked = max(f.unstocked, queue[len(queue)-1].serial), nil
+		queue, f.stocked = append(queue, f.stocked...), nil
 	}
 	if len(queue) >= size {
 		return queue
@@ -78,10 +68,21 @@ func (s *stock) refill(queue []*call, size int) []*call {
 			s.flows[0], s.flows = nil, s.flows[1:]
 		}
 	}
+	gather(queue)
 	return queue
 }
 
-func bySerial(a, b *call) int { return cmp.Compare(a.serial, b.serial) }
+// gather puts each treasury's calls where its first is, in the order in which they were made. They may have fallen behind
+// in any order, since a failed batch sheds its calls after those that were queued behind it.
+func gather(queue []*call) {
+	places := map[*flow]int{}
+	for i, c := range slices.Backward(queue) {
+		places[c.flow] = i
+	}
+	slices.SortFunc(queue, func(a, b *call) int {
+		return cmp.Or(cmp.Compare(places[a.flow], places[b.flow]), cmp.Compare(a.serial, b.serial))
+	})
+}
 
 // longestAmongShortest returns the least length for which the treasuries that are no longer have so many calls.
 func (s *stock) longestAmongShortest(calls int) (length int) {

@@ -32,7 +32,6 @@ type flow struct {
 	retryAt   time.Time
 	backoff   time.Duration
 	retrying  bool
-	unstocked uint64 // the highest serial that has left the stock
 }
 
 // enter returns a treasury's flow, with one more call pending. The caller holds the lock, as for all below.
