@@ -56,29 +56,51 @@ func (r *Ring) VectorSignatures() (sum uint64) {
 	return sum
 }
 
-// SignTemplates returns a member's signatures for each template, which may spend from a wallet or any before it. They are nil
-// for a template that needs a key which the ring lacks.
-func (r *Ring) SignTemplates(wallet *bitcoin.Wallet, member int, templates []*bitcoin.Template) [][]bitcoin.Signature {
+// Work is the signing of some templates, which may take several steps.
+type Work struct {
+	// Signatures has those of the templates that are done. They are nil for one that needs a key which the ring lacks.
+	Signatures [][]bitcoin.Signature
+
+	templates []*bitcoin.Template // those left
+	hashes    [][32]byte          // of their inputs
+	signers   []*Signer           // likewise
+}
+
+// Begin returns the work of a member for templates that may spend from a wallet or any before it. It hashes them all
+// now, since markers and hashes cost half as much in one large batch as in the batches of short steps.
+func (r *Ring) Begin(wallet *bitcoin.Wallet, member int, templates []*bitcoin.Template) *Work {
 	var byWallet [bitcoin.MaxWallets]*Signer
 	for n := range wallet.Number() + 1 {
 		byWallet[n] = (*r.signers.Load())[wallet.At(n).Key(member)]
 	}
-	hashes := checkedHashes(r.alarm, wallet, templates)
-	signers := make([]*Signer, 0, len(hashes))
+	w := &Work{Signatures: make([][]bitcoin.Signature, 0, len(templates)), templates: templates, hashes: checkedHashes(r.alarm, wallet, templates)}
+	w.signers = make([]*Signer, 0, len(w.hashes))
 	for _, t := range templates {
 		for i := range t.Inputs {
-			signers = append(signers, byWallet[t.Inputs[i].Wallet()])
+			w.signers = append(w.signers, byWallet[t.Inputs[i].Wallet()])
 		}
 	}
-	all, each := signEach(signers, hashes), make([][]bitcoin.Signature, len(templates))
-	for i, t := range templates {
+	return w
+}
+
+// Step signs whole templates until it has made so many signatures, and reports whether none is left.
+func (w *Work) Step(signatures int) (done bool) {
+	taken, inputs := 0, 0
+	for ; taken < len(w.templates) && inputs < signatures; taken++ {
+		inputs += len(w.templates[taken].Inputs)
+	}
+	all := signEach(w.signers[:inputs], w.hashes[:inputs])
+	for _, t := range w.templates[:taken] {
 		n := len(t.Inputs)
-		if !slices.Contains(signers[:n], nil) {
-			each[i] = slices.Clip(all[:n])
+		own := slices.Clip(all[:n])
+		if slices.Contains(w.signers[:n], nil) {
+			own = nil
 		}
-		all, signers = all[n:], signers[n:]
+		w.Signatures = append(w.Signatures, own)
+		all, w.signers = all[n:], w.signers[n:]
 	}
-	return each
+	w.templates, w.hashes = w.templates[taken:], w.hashes[inputs:]
+	return len(w.templates) == 0
 }
 
 // signEach gives every signer its hashes in one batch. It leaves out those that have none.

@@ -30,7 +30,7 @@ func TestBtcdAcceptsTransactionsThatMixWallets(t *testing.T) {
 	for _, member := range []int{0, 2, 3, 5, 6} {
 		ring := ecdsa.NewRing(member%2 == 0, new(ecdsa.Alarm))
 		ring.Add(g.Keys[member].WalletKeys()...)
-		signed[member] = ring.SignTemplates(wallet, member, templates)
+		signed[member] = signInSteps(ring.Begin(wallet, member, templates), 1+member)
 	}
 	raws := wallet.AssembleAll(templates, func(i int) (byMember [][]bitcoin.Signature) {
 		byMember = make([][]bitcoin.Signature, len(signed))
@@ -64,9 +64,16 @@ func TestARingSignsOnlyWhatItHasEveryKeyFor(t *testing.T) {
 	templates := []*bitcoin.Template{{Inputs: []bitcoin.Coin{fresh, old}}, {Inputs: []bitcoin.Coin{fresh}}}
 	ring := ecdsa.NewRing(false, new(ecdsa.Alarm))
 	ring.Add(g.Keys[0].Wallet)
-	signed := ring.SignTemplates(g.Committee.Wallet(), 0, templates)
+	signed := signInSteps(ring.Begin(g.Committee.Wallet(), 0, templates), 32)
 	require.Nil(t, signed[0])
 	require.True(t, g.Committee.Wallet().Verify(0, templates[1], signed[1]))
 	ring.Add(g.Keys[0].Older...)
-	require.True(t, g.Committee.Wallet().Verify(0, templates[0], ring.SignTemplates(g.Committee.Wallet(), 0, templates)[0]))
+	require.True(t, g.Committee.Wallet().Verify(0, templates[0], signInSteps(ring.Begin(g.Committee.Wallet(), 0, templates), 32)[0]))
+}
+
+func signInSteps(w *ecdsa.Work, signatures int) [][]bitcoin.Signature {
+	for done := false; !done; {
+		done = w.Step(signatures)
+	}
+	return w.Signatures
 }
