@@ -398,6 +398,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 ## Succession and salvage
 
 - [A salvaged group could run on beside its successor](ending-a-salvaged-group.md)
+- [Disks from before a wallet saw no move of its coins](older-disks-after-a-salvage.md)
 - [A successor's balance showed a negative `held`](inherited-held-overflow.md)
 - [What the fixes of the salvage, cancels and payout files left open](mended-fixes.md)
 - [A pause after the close gave up honest requests for ever](pause-after-the-close.md)

@@ -108,7 +108,7 @@ func (n *ledgerNodes) ofPredecessor(ctx context.Context, c *charter.Charter, kno
 // withInheritedChecks gives the flags of [checkInherited] to a vote's command.
 func withInheritedChecks(cmd *cobra.Command) *cobra.Command {
 	cmd.Flags().String(checksFlag, ".", checksUsage)
-	cmd.Flags().StringSlice(destroyedFlag, nil, "the `address` of a salvaged group that can't move its funds: you attest that every copy of so many keys is destroyed that the rest can't sign")
+	cmd.Flags().StringSlice(destroyedFlag, nil, "the `address` of a salvaged group that can't move its funds: you attest that every copy of so many keys is destroyed that the rest can't sign; ADDRESS/N says so of its wallets up to N")
 	cmd.Flags().Bool(unpaidFinalFlag, false, "in a successor that was founded before plan 6, vote without the ledger's proof")
 	cobra.CheckErr(cmd.Flags().MarkHidden(unpaidFinalFlag))
 	return cmd
@@ -178,14 +178,33 @@ func checkEnded(ctx context.Context, nodes *ledgerNodes, c *charter.Charter, old
 				return err
 			}
 		}
-		return succession.CheckMoved(ctx, old, heir, homes)
+		last := nodes.committeeOf(heir.Predecessor.Address)
+		if err := succession.CheckMoved(ctx, old, heir, homes); err != nil || last == nil { // on Bitcoin an unlisted group has no move
+			return err
+		}
+		return succession.CheckSeen(ctx, old, last, homes, destroyedWallets(destroyed, last))
 	})
+	if unseen, ok := errors.AsType[succession.Unseen](err); ok {
+		return fmt.Errorf("%w.\nHave its operators run 'quorate succession move --wallets %[2]d' with a new file, and wait until that is confirmed. "+
+			"If that wallet has no coin, pay one to its home first.\nOnly if too few keys are left to sign for any wallet up to that one, "+
+			"and every copy of the others is destroyed, give --%[3]s %[4]s/%[2]d", err, unseen.Wallet, destroyedFlag, unseen.Address)
+	}
 	if unmoved, ok := errors.AsType[succession.Unmoved](err); ok {
 		return fmt.Errorf("%w.\nHave its operators run 'quorate succession move', and wait until that is confirmed; the directory must list that group. "+
 			"If it has no coin to move, pay one to its address first.\nOnly if too few of its keys are left to sign, and every copy of the others is destroyed, give --%s %s",
 			err, destroyedFlag, string(unmoved))
 	}
 	return err
+}
+
+// destroyedWallets counts a group's first wallets whose keys are declared destroyed, as ADDRESS/N with the last one's number.
+func destroyedWallets(declared []string, last *charter.Committee) (count int) {
+	for wallet := range last.Wallet().Number() {
+		if slices.Contains(declared, fmt.Sprintf("%s/%d", last.Charter.Address(), wallet)) {
+			count = wallet + 1
+		}
+	}
+	return count
 }
 
 // withCurrentChecks keeps the predecessor's node open during use.

@@ -245,3 +245,29 @@ func TestASuccessorTakesEveryWallet(t *testing.T) {
 	w.Group = successor
 	w.wantOnlyPredecessors(14 * coin)
 }
+
+// Disks from before the second wallet would not see a move of its coins, and could pay an id again.
+func TestAResumeDemandsAMoveThatTheOldestDisksWouldSee(t *testing.T) {
+	w := startFew(t)
+	old := w.Group
+	second := w.rotate(w.Charter.Wallet(), 3)
+	w.kill()
+	w.deposit(coinIn(second, 0, 3))
+	w.run(w.salvaging()...)
+	w.check()
+	successor := w.found(regtest.Options{Name: "successor", Nodes: w.Nodes, Handover: filepath.Join(w.Dir, "handover")})
+	w.moveTo(successor, "--wallets", "1")
+	w.must(successor.List(old))
+
+	w.Group = successor
+	resume := []string{"resume", "--treasury", "successor", "--checks", old.Dir, "--key", w.File(0, "signer.key"), "--node", w.File(0, "signer.toml")}
+	w.refuses("move --wallets 0", resume...)
+	require.Contains(t, w.run(append(resume, "--dry-run", "--keys-destroyed", old.Charter.Address()+"/0")...), "Dry run")
+
+	w.Group = old
+	w.must(os.Remove(filepath.Join(w.Dir, "move")))
+	w.moveTo(successor, "--wallets", "0")
+	w.Group = successor
+	w.vote("resume", "--treasury", "successor", "--checks", old.Dir)
+	w.pay("b")
+}

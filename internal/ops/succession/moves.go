@@ -15,6 +15,7 @@ import (
 // A salvaged group never voted to close, and its signers are ended only by files, which an older copy lacks. If it ran
 // again, it could refuse or pay an id that its successor takes for new. But it takes no request before it has read the
 // ledger, and halts on a spend that it didn't plan. So one confirmed move ends it, on any disks that know that coin's wallet.
+// older_disks.go is about the others.
 
 // Unmoved is the address of a salvaged group that has no confirmed move.
 type Unmoved string
@@ -77,8 +78,7 @@ func IsFinal(ctx context.Context, old, own ledger.History, heir *charter.Charter
 	return false, err
 }
 
-// readMoves returns the confirmed transactions of heir's predecessor that pay one of the homes. The group's own
-// payments and sweeps don't count: it doesn't halt on those, and the keys may have been a wallet's then.
+// readMoves returns the confirmed moves of heir's predecessor to any of the homes.
 func readMoves(ctx context.Context, old ledger.History, heir *charter.Charter, homes []string) (map[bitcoin.TxID]bool, error) {
 	script, err := bitcoin.ParseAddress(heir.Network, heir.Predecessor.Address)
 	if err != nil {
@@ -88,20 +88,31 @@ func readMoves(ctx context.Context, old ledger.History, heir *charter.Charter, h
 	if err != nil || totals.Head == 0 {
 		return nil, err
 	}
-	moves, isHome := map[bitcoin.TxID]bool{}, map[string]bool{}
-	for _, home := range homes {
-		isHome[home] = true
-	}
+	moves, isHome := map[bitcoin.TxID]bool{}, setOf(homes)
 	return moves, old.Transactions(ctx, script, 0, totals.Head, func(t ledger.Transaction) error {
 		tx, err := bitcoin.ParseTx(t.Raw)
-		if err != nil || tag.IsOn(tx) || ledger.HopsOf(tx.Sequence(0)) > 0 {
-			return err
-		}
-		if slices.ContainsFunc(tx.Outputs, func(out bitcoin.Output) bool { return out.Amount > 0 && isHome[string(out.Script)] }) {
+		if err == nil && isMove(tx, isHome) {
 			moves[tx.TxID] = true
 		}
-		return nil
+		return err
 	})
+}
+
+// isMove reports whether a transaction pays a successor's home. The group's own payments and sweeps don't count:
+// it doesn't halt on those, and the keys may have been a wallet's then.
+func isMove(tx *bitcoin.Tx, isHome map[string]bool) bool {
+	if tag.IsOn(tx) || ledger.HopsOf(tx.Sequence(0)) > 0 {
+		return false
+	}
+	return slices.ContainsFunc(tx.Outputs, func(out bitcoin.Output) bool { return out.Amount > 0 && isHome[string(out.Script)] })
+}
+
+func setOf(homes []string) map[string]bool {
+	set := map[string]bool{}
+	for _, home := range homes {
+		set[home] = true
+	}
+	return set
 }
 
 // CheckArrived fails if the predecessor's funds were moved to a successor's keys, and the successor's own ledger lacks them.
