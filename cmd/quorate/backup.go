@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -50,7 +49,8 @@ type backupAction func(ctx context.Context, c *config.Config, seat config.Seat, 
 
 // backupCommand has cmd act on each group of a signer. One group's failure doesn't hold up the others.
 func backupCommand(act backupAction, cmd *cobra.Command) *cobra.Command {
-	var file, data, only, passphraseFile string
+	var file, data, only string
+	var given keys.Lock
 	cmd.Args = cobra.NoArgs
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		c, err := config.Load(file, data)
@@ -67,8 +67,7 @@ func backupCommand(act backupAction, cmd *cobra.Command) *cobra.Command {
 				return err
 			}
 		}
-		lock := c.Lock()
-		lock.File = cmp.Or(passphraseFile, lock.File)
+		lock := c.LockOr(&given)
 		var failures []error
 		for _, seat := range seats {
 			ring, err := c.UnlockAll(seat, lock) // they say which member this is
@@ -82,7 +81,7 @@ func backupCommand(act backupAction, cmd *cobra.Command) *cobra.Command {
 	cmd.Flags().StringVar(&file, "config", "", "the signer's configuration `file`")
 	cmd.Flags().StringVar(&data, "data", "", "use this data `folder` instead of the file's")
 	cmd.Flags().StringVar(&only, "treasury", "", "`name` of one group, in place of all that the signer serves")
-	cmd.Flags().StringVar(&passphraseFile, "passphrase-file", "", "use this `file` instead of the configuration's passphrase_file")
+	signerLockFlags(cmd, &given)
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	return cmd
 }

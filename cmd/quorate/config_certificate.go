@@ -11,7 +11,7 @@ import (
 )
 
 func certificateCommand() *cobra.Command {
-	var lock keys.Lock
+	var given keys.Lock
 	cmd := &cobra.Command{
 		Use:   "certificate FILE",
 		Short: "Print the public certificates of a signer's identities, for Prometheus or curl to trust",
@@ -26,12 +26,9 @@ server's name, whichever host you dial. Print them again when you rotate an iden
 				return err
 			}
 			host.Recall(c)
-			c.UseLock(c.Lock())
-			if lock.Named() {
-				c.UseLock(&lock)
-			}
+			lock := c.LockOr(&given)
 			for _, seat := range c.Seats {
-				ring, err := c.UnlockAll(seat, c.Lock())
+				ring, err := c.UnlockAll(seat, lock)
 				if err != nil {
 					return err
 				}
@@ -44,6 +41,6 @@ server's name, whichever host you dial. Print them again when you rotate an iden
 			return nil
 		},
 	}
-	lockFlags(cmd, &lock, "", "the key's passphrase (default: what the configuration names)")
+	signerLockFlags(cmd, &given)
 	return cmd
 }

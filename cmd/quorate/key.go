@@ -71,6 +71,11 @@ func passphraseFlag(cmd *cobra.Command, lock *keys.Lock) {
 	lockFlags(cmd, lock, "", "the key's passphrase (default: $"+keys.PassphraseVariable+", $"+keys.CommandVariable+", or a prompt)")
 }
 
+// signerLockFlags is passphraseFlag for a command that reads a signer's configuration. Pass the lock to [config.Config.LockOr].
+func signerLockFlags(cmd *cobra.Command, lock *keys.Lock) {
+	lockFlags(cmd, lock, "", "the keys' passphrase (default: as the configuration says)")
+}
+
 // lockFlags adds the two flags that name a source for a secret.
 func lockFlags(cmd *cobra.Command, lock *keys.Lock, prefix, secret string) {
 	file, command := prefix+"passphrase-file", prefix+"passphrase-command"

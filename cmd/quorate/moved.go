@@ -14,6 +14,7 @@ import (
 	"quorate/client"
 	"quorate/internal/base/sleep"
 	"quorate/internal/core/replica"
+	"quorate/internal/identity/keys"
 	"quorate/internal/ops/review"
 	"quorate/internal/server/config"
 	"quorate/internal/server/host"
@@ -21,7 +22,8 @@ import (
 )
 
 func init() {
-	var file, data, only, passphraseFile, to string
+	var file, data, only, to string
+	var given keys.Lock
 	var timeout time.Duration
 	cmd := &cobra.Command{
 		Use:   "moved --config FILE [--to POINT]",
@@ -48,7 +50,7 @@ all that came after it: it could pay a refused request, or a removed key's.`,
 			if to == "" {
 				return offerPoint(cmd.Context(), c, seat, timeout)
 			}
-			s, err := operatorSession(c, seat, passphraseFile, timeout)
+			s, err := operatorSession(c, seat, c.LockOr(&given), timeout)
 			if err != nil {
 				return err
 			}
@@ -63,22 +65,20 @@ all that came after it: it could pay a refused request, or a removed key's.`,
 	cmd.Flags().StringVar(&to, "to", "", "the `point` after which nothing was acknowledged")
 	cmd.Flags().StringVar(&data, "data", "", "use this data `folder` instead of the file's")
 	cmd.Flags().StringVar(&only, "treasury", "", "`name` of the group, if the signer serves several")
-	cmd.Flags().StringVar(&passphraseFile, "passphrase-file", "", "use this `file` instead of the configuration's passphrase_file")
+	signerLockFlags(cmd, &given)
 	cmd.Flags().DurationVar(&timeout, "timeout", 10*time.Second, "give up after this long without progress")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	root.AddCommand(cmd)
 }
 
 // operatorSession connects to a seat's group with its signer's key.
-func operatorSession(c *config.Config, seat config.Seat, passphraseFile string, timeout time.Duration) (session, error) {
-	lock := c.Lock()
-	lock.File = cmp.Or(passphraseFile, lock.File)
-	keys, err := c.Unlock(seat, lock)
+func operatorSession(c *config.Config, seat config.Seat, lock *keys.Lock, timeout time.Duration) (session, error) {
+	own, err := c.Unlock(seat, lock)
 	if err != nil {
 		return session{}, err
 	}
 	s := session{clientFlags: &clientFlags{timeout: timeout}, config: client.ConfigOf(seat.Treasury)}
-	s.config.Key = keys.Identity
+	s.config.Key = own.Identity
 	s.Client, err = client.New(s.config)
 	return s, err
 }

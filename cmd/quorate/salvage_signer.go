@@ -31,7 +31,7 @@ import (
 // stoppedSigner is a signer of a group that is being salvaged, and the flags that name it.
 type stoppedSigner struct {
 	configPath, data, treasury string
-	passphraseFile             string
+	lock                       keys.Lock
 	// withoutData lets an operator who has no folder take part. It is off because its check then vouches for no
 	// id that the ledger has not paid. Turn it on only if the folder is lost. See journal/salvage.md.
 	withoutData bool
@@ -55,7 +55,7 @@ func (f *stoppedSigner) bind(cmd *cobra.Command) {
 	flags.StringVar(&f.treasury, "treasury", "", "`name` of the group, if the signer serves several")
 	flags.BoolVar(&f.withoutData, "without-data", false, "read no data folder, since it is lost")
 	flags.StringVar(&f.inherited, "inherited", "", "with --without-data: the handover `file` that this group was founded with, if any")
-	flags.StringVar(&f.passphraseFile, "passphrase-file", "", "use this `file` instead of the configuration's passphrase_file")
+	signerLockFlags(cmd, &f.lock)
 	flags.Uint32Var(&f.treasuries, "treasuries", 0, "the `count` of treasuries that the group has ever had, if the data folder may have missed some")
 	flags.StringSliceVar(&f.addresses, "addresses", nil, "the `counts` of deposit addresses that the data folder may have missed: 500 for treasury 0, 3/500 or all/500")
 	flags.DurationVar(&f.wait, "wait", 10*time.Second, "how long the simulated ledger may take to watch all of the group's addresses")
@@ -82,9 +82,7 @@ func (f *stoppedSigner) adviseOnStuck(err error) error {
 }
 
 func (f *stoppedSigner) unlock() (err error) {
-	lock := f.config.Lock()
-	lock.File = cmp.Or(f.passphraseFile, lock.File)
-	if f.secrets, err = f.config.Unlock(f.seat, lock); err != nil {
+	if f.secrets, err = f.config.Unlock(f.seat, f.config.LockOr(&f.lock)); err != nil {
 		return err
 	}
 	if last, _ := f.secrets.LastSeat(f.seat.Committee()); last == nil {

@@ -201,7 +201,7 @@ func (f *setupFlags) prepare(ctx context.Context, file string) error {
 // underWay reports whether more signers than may lie say that the group has a history. A folder that was founded then
 // would vouch that it has none.
 func underWay(ctx context.Context, c *config.Config, seat config.Seat) bool {
-	s, err := operatorSession(c, seat, "", time.Minute)
+	s, err := operatorSession(c, seat, c.Lock(), time.Minute)
 	if err != nil {
 		return false
 	}

@@ -118,6 +118,10 @@ func withdrawOne(ctx context.Context, s session, f withdrawFlags, until client.S
 		return fmt.Errorf("%w\n%s", err, rules.WhereIDsGo())
 	case result.Error != nil && slices.Contains([]client.Code{client.CodeFeeLimit, client.CodeShortOfFunds, client.CodeShortOfVolume}, result.Error.Code):
 		return fmt.Errorf("%w\nUse the same id, never a new one", err)
+	case result.Error != nil && result.Error.Code == client.CodeCancelled:
+		results := []client.Result{result}
+		s.itemize(ctx, results, func() {}) // it may have been rejected, and a receipt has no reason
+		return results[0].Error.Err()
 	case exit.code == exitUnknown && result.Status == client.Pending:
 		return fmt.Errorf("%w\nIt was saved as pending, and is paid if it passes its review. 'quorate status' says what it waits for", err)
 	case exit.code == exitUnknown:

@@ -43,6 +43,20 @@ def paying(addresses: list[str]) -> bdk.Transaction:
     )
 
 
+def recover(test: unittest.TestCase, imports: list[list[str]], funded: list[str]) -> None:
+    """Five operators' descriptors must spend a coin at each funded address, and four must not."""
+    spent: list[int] = []
+    for descriptors in zip(*imports, strict=True):
+        wallets = [wallet(descriptor) for descriptor in descriptors]
+        for w in wallets:
+            w.reveal_addresses_to(EXTERNAL, 100)
+            w.apply_unconfirmed_txs([bdk.UnconfirmedTx(tx=paying(funded), last_seen=1)])
+        psbt = bdk.TxBuilder().drain_wallet().drain_to(script(PAYEE)).finish(wallets[0])
+        test.assertEqual([w.sign(psbt) for w in wallets], [False] * 4 + [True])
+        spent += [i.previous_output.vout for i in psbt.extract_tx().input()]
+    test.assertEqual(sorted(spent), list(range(len(funded))))
+
+
 class VectorTest(unittest.TestCase):
     def test_addresses_are_those_of_the_go_client_and_of_the_descriptors(self) -> None:
         charter = SHARED / "charter.toml"
@@ -76,13 +90,4 @@ class RecoveryTest(ClusterCase):
         ]
         self.assertEqual(len(imports), 7)
         for operators in imports[:5], imports[2:]:
-            spent: list[int] = []
-            for descriptors in zip(*operators, strict=True):
-                wallets = [wallet(descriptor) for descriptor in descriptors]
-                for w in wallets:
-                    w.reveal_addresses_to(EXTERNAL, 100)
-                    w.apply_unconfirmed_txs([bdk.UnconfirmedTx(tx=paying(funded), last_seen=1)])
-                psbt = bdk.TxBuilder().drain_wallet().drain_to(script(PAYEE)).finish(wallets[0])
-                self.assertEqual([w.sign(psbt) for w in wallets], [False] * 4 + [True])
-                spent += [i.previous_output.vout for i in psbt.extract_tx().input()]
-            self.assertEqual(sorted(spent), list(range(len(funded))))
+            recover(self, operators, funded)

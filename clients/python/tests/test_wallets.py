@@ -8,9 +8,8 @@ import subprocess
 import time
 from pathlib import Path
 
-import bdkpython as bdk  # type: ignore[import-untyped]
-from cluster import PAYEE, ClusterCase
-from test_derive import EXTERNAL, addresses_of, paying, quorate, script, wallet
+from cluster import ClusterCase
+from test_derive import addresses_of, quorate, recover
 
 from quorate import Client, DepositAddress, Rejected, Status, Withdrawal, load_key
 
@@ -75,26 +74,12 @@ class WalletsTest(ClusterCase):
                 break
         self.assertEqual(came, set(enumerate(addresses)))
 
-        self.recover(
-            charter,
-            [
-                offline.address(index, treasury=treasury, wallet=number)
-                for number in range(3)
-                for treasury in range(2)
-                for index in (0, 1, 77)
-            ],
-        )
-
-    def recover(self, charter: Path, funded: list[str]) -> None:
+        funded = [
+            offline.address(index, treasury=treasury, wallet=number)
+            for number in range(3)
+            for treasury in range(2)
+            for index in (0, 1, 77)
+        ]
         reveal = "charter", "reveal-key", charter, "--count", 2, "--key"
         imports = [re.findall(r"import +(\S+)", quorate(*reveal, k)) for k in self.key_files()[:5]]
-        spent: list[int] = []
-        for descriptors in zip(*imports, strict=True):
-            wallets = [wallet(descriptor) for descriptor in descriptors]
-            for w in wallets:
-                w.reveal_addresses_to(EXTERNAL, 100)
-                w.apply_unconfirmed_txs([bdk.UnconfirmedTx(tx=paying(funded), last_seen=1)])
-            psbt = bdk.TxBuilder().drain_wallet().drain_to(script(PAYEE)).finish(wallets[0])
-            self.assertEqual([w.sign(psbt) for w in wallets], [False] * 4 + [True])
-            spent += [i.previous_output.vout for i in psbt.extract_tx().input()]
-        self.assertEqual(sorted(spent), list(range(len(funded))))
+        recover(self, imports, funded)

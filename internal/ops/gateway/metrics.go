@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"quorate/internal/base/openfiles"
+	"quorate/internal/base/truth"
 )
 
 // Metrics have a port of their own, so that Prometheus needs no token that can spend, and a proxy before the gateway
@@ -70,7 +71,7 @@ func (s *server) collect(out chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(s.running, healthPatience)
 	defer cancel()
 	b, err := s.Client.Balance(ctx)
-	gauge("group_reached", "Whether the group gives checked answers to this gateway's key.", truth(err == nil))
+	gauge("group_reached", "Whether the group gives checked answers to this gateway's key.", truth.Value(err == nil))
 	if err == nil {
 		gauge("group_cursor", "The group's latest event.", float64(b.Cursor))
 	}
@@ -80,18 +81,11 @@ func (s *server) collect(out chan<- prometheus.Metric) {
 	}
 	delivered := w.queues.progress()
 	gauge("webhook_cursor", "The back end has taken every event up to this one.", float64(delivered.start()))
-	gauge("webhooks_held_up", "Whether the last try to deliver a webhook failed.", truth(w.problem.Load() != nil))
+	gauge("webhooks_held_up", "Whether the last try to deliver a webhook failed.", truth.Value(w.problem.Load() != nil))
 	gauge("unlisted_treasuries", "Treasuries whose webhooks wait, because they have dropped the key or the back end rejects them.", float64(len(delivered.unlisted())))
 	posts := prometheus.NewDesc(metricsPrefix+"webhook_posts_total", "Tries to post a webhook.", []string{"result"}, nil)
 	out <- prometheus.MustNewConstMetric(posts, prometheus.CounterValue, float64(w.taken.Load()), "taken")
 	out <- prometheus.MustNewConstMetric(posts, prometheus.CounterValue, float64(w.failed.Load()), "failed")
-}
-
-func truth(b bool) float64 {
-	if b {
-		return 1
-	}
-	return 0
 }
 
 // unchecked describes no metric, or the registry would ask the group for them while the gateway starts.

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/truth"
 	"quorate/internal/core/replica"
 )
 
@@ -145,7 +146,7 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 			out <- prometheus.MustNewConstMetric(m.desc, m.kind, value, append([]string{s.Name}, labels...)...)
 		}
 		emit(phase, 1, s.Phase)
-		emit(ready, truth(s.Ready))
+		emit(ready, truth.Value(s.Ready))
 		if s.Signer != nil {
 			collectSigner(s, emit)
 		}
@@ -157,10 +158,10 @@ func (c collector) Collect(out chan<- prometheus.Metric) {
 
 func collectSigner(s status, emit func(metric, float64, ...string)) {
 	for _, cause := range replica.Causes {
-		emit(stalled, truth(slices.ContainsFunc(s.Stalls, func(st replica.Stall) bool { return st.Cause == cause })), string(cause))
+		emit(stalled, truth.Value(slices.ContainsFunc(s.Stalls, func(st replica.Stall) bool { return st.Cause == cause })), string(cause))
 	}
-	emit(signing, truth(s.Signing))
-	emit(ledgerConnected, truth(s.LedgerConnected))
+	emit(signing, truth.Value(s.Signing))
+	emit(ledgerConnected, truth.Value(s.LedgerConnected))
 	emit(quorum, float64(s.Signer.Charter().Quorum()))
 	emit(threshold, float64(s.Signer.Charter().Threshold))
 	committee := s.Signer.Committee()
@@ -169,7 +170,7 @@ func collectSigner(s status, emit func(metric, float64, ...string)) {
 		number := strconv.Itoa(w.Number)
 		emit(holders, float64(w.Holders), number)
 		emit(exposed, float64(w.Exposed), number)
-		emit(walletStalled, truth(w.Stalled), number)
+		emit(walletStalled, truth.Value(w.Stalled), number)
 		if w.Funds != nil {
 			emit(walletFunds, float64(w.Funds.Amount), number)
 		} else if s.HasTreasury() && w.Present && w.Number == 0 { // the plan counts by wallet only once there are several
@@ -188,13 +189,13 @@ func collectSigner(s status, emit func(metric, float64, ...string)) {
 	emit(queued, float64(s.Queued))
 	emit(unsigned, float64(s.Unsigned))
 	emit(signatures, float64(s.Signatures))
-	emit(vectorSigning, truth(s.VectorSigning))
+	emit(vectorSigning, truth.Value(s.VectorSigning))
 	emit(vectorSignatures, float64(s.VectorSignatures))
-	emit(signingAlarm, truth(s.SigningAlarm != ""))
+	emit(signingAlarm, truth.Value(s.SigningAlarm != ""))
 	emit(widened, float64(s.Widened))
 	emit(syncTime, max(s.Syncs.Usual, s.Syncs.Present).Seconds())
-	emit(diskSlow, truth(s.Syncs.Warning() != ""))
-	emit(ledgerLow, truth(s.LedgerLow))
+	emit(diskSlow, truth.Value(s.Syncs.Warning() != ""))
+	emit(ledgerLow, truth.Value(s.LedgerLow))
 	emit(damaged, float64(s.Disk.Damaged))
 	emit(mended, float64(s.Disk.Mended))
 	emit(damagedAt, float64(s.DamagedAt))
@@ -204,12 +205,12 @@ func collectSigner(s status, emit func(metric, float64, ...string)) {
 		emit(stageWait, wait.Seconds(), stage)
 	}
 	for _, p := range s.Peers {
-		emit(peerConnected, truth(p.Connected), p.Name)
-		emit(peerCanSign, truth(p.Connected && !p.Unable && !p.Keyless), p.Name)
-		emit(peerTimely, truth(p.Timely), p.Name)
-		emit(peerTwins, truth(p.Twins), p.Name)
+		emit(peerConnected, truth.Value(p.Connected), p.Name)
+		emit(peerCanSign, truth.Value(p.Connected && !p.Unable && !p.Keyless), p.Name)
+		emit(peerTimely, truth.Value(p.Timely), p.Name)
+		emit(peerTwins, truth.Value(p.Twins), p.Name)
 		for _, duty := range replica.Duties {
-			emit(peerNeglects, truth(slices.Contains(p.Neglects, duty)), p.Name, string(duty))
+			emit(peerNeglects, truth.Value(slices.Contains(p.Neglects, duty)), p.Name, string(duty))
 		}
 		emit(peerLag, float64(p.Lag), p.Name)
 		emit(peerBytes, float64(p.Sent), p.Name, "sent")
@@ -230,7 +231,7 @@ func collectTreasury(s status, emit func(metric, float64, ...string)) {
 	}
 	emit(groupFunds, float64(s.Funds()))
 	emit(heldRequests, float64(all.Held))
-	emit(paused, truth(s.Paused))
+	emit(paused, truth.Value(s.Paused))
 	emit(groupTime, float64(max(t.Time.UnixMilli(), 0))/1000)
 	emit(planVersion, float64(t.Version))
 	for _, p := range s.Peers {
@@ -254,11 +255,4 @@ func collectTreasury(s status, emit func(metric, float64, ...string)) {
 	emit(moved, float64(all.Totals.Deposited), "deposited")
 	emit(moved, float64(all.Totals.Paid), "paid")
 	emit(moved, float64(all.Totals.Fees), "fees")
-}
-
-func truth(b bool) float64 {
-	if b {
-		return 1
-	}
-	return 0
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"quorate/internal/base/room"
+	"quorate/internal/base/truth"
 )
 
 var (
@@ -32,7 +33,7 @@ func (read Room) Collect(out chan<- prometheus.Metric) {
 		lasts = r.Lasts.Seconds()
 	}
 	for d, value := range map[*prometheus.Desc]float64{
-		diskFree: float64(r.Free), diskMinFree: float64(r.MinFree), diskLasts: lasts, diskLow: truth(r.Level >= room.Low),
+		diskFree: float64(r.Free), diskMinFree: float64(r.MinFree), diskLasts: lasts, diskLow: truth.Value(r.Level >= room.Low),
 	} {
 		out <- prometheus.MustNewConstMetric(d, prometheus.GaugeValue, value)
 	}
@@ -41,5 +42,5 @@ func (read Room) Collect(out chan<- prometheus.Metric) {
 // BackupLow returns a collector for [Handler].
 func BackupLow(low func() bool) prometheus.Collector {
 	opts := prometheus.GaugeOpts{Name: "quorate_backup_disk_low", Help: "Like quorate_disk_low, for a backup folder's disk."}
-	return prometheus.NewGaugeFunc(opts, func() float64 { return truth(low()) })
+	return prometheus.NewGaugeFunc(opts, func() float64 { return truth.Value(low()) })
 }

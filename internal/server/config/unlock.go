@@ -47,6 +47,14 @@ func (c *Config) Lock() *keys.Lock {
 	return &keys.Lock{File: c.passphraseFile, Command: c.passphraseCommand, Dir: c.file.Resolve(".")}
 }
 
+// LockOr returns the lock of a command's flags if they name a source, and otherwise [Config.Lock].
+func (c *Config) LockOr(given *keys.Lock) *keys.Lock {
+	if given.Named() {
+		return given
+	}
+	return c.Lock()
+}
+
 // UseLock has [Config.Lock] return one that a command has used already, so that it asks for no passphrase twice.
 func (c *Config) UseLock(lock *keys.Lock) { c.lock = lock }
 
