@@ -23,7 +23,7 @@ type gatewayFlags struct {
 	filter                 client.Filter
 	batch                  int
 	after                  uint64
-	unconfirmed            bool
+	unconfirmed, frozen    bool
 }
 
 func init() {
@@ -63,7 +63,8 @@ first event on, and go on from a stored cursor after a restart.`,
 	flags.StringSliceVar(&f.types, "webhook-events", gateway.DefaultTypes, "`types` to post: deposit.confirmed, transaction.confirmed or withdrawal.STATUS")
 	flags.IntVar(&f.batch, "webhook-batch", 0, "post batches of up to this many events, and not each by itself")
 	flags.Uint64Var(&f.after, "webhook-after", 0, "start after this `cursor`, if none is stored")
-	flags.BoolVar(&f.unconfirmed, "webhook-unconfirmed", false, "also post unconfirmed.seen and unconfirmed.dropped, for deposits that must not be credited yet")
+	flags.BoolVar(&f.unconfirmed, "webhook-unconfirmed", false, "also post unconfirmed.seen, .dropped and .frozen, for deposits that must not be credited yet")
+	flags.BoolVar(&f.frozen, "webhook-frozen", false, "also post screened.frozen, for each deposit that waits for its release")
 	flags.Lookup("json").Usage = "log in JSON"
 	cobra.CheckErr(flags.MarkHidden("node"))
 	root.AddCommand(cmd)
@@ -74,7 +75,7 @@ func (f *gatewayFlags) check(cmd *cobra.Command) (err error) {
 		return usageError("--listen must be a loopback address such as 127.0.0.1:7800, since calls are not encrypted: run a gateway on each back end's machine")
 	}
 	if !cmd.Flags().Changed("webhook") {
-		for _, name := range []string{"webhook-events", "webhook-batch", "webhook-after", "webhook-unconfirmed"} {
+		for _, name := range []string{"webhook-events", "webhook-batch", "webhook-after", "webhook-unconfirmed", "webhook-frozen"} {
 			if cmd.Flags().Changed(name) {
 				return usageError("--%s needs --webhook", name)
 			}
@@ -110,18 +111,8 @@ func (f *gatewayFlags) run(cmd *cobra.Command) error {
 		return err
 	}
 	if f.webhook != "" {
-		secrets, err := state.Secrets()
-		if err != nil {
+		if err := f.addWebhooks(&g, state); err != nil {
 			return err
-		}
-		g.Webhook = &gateway.Webhook{Client: s.Client, Filter: f.filter, Endpoint: gateway.NewEndpoint(f.webhook, secrets), Batch: f.batch, Log: log}
-		if g.Webhook.Cursor, err = state.Cursor(s.Client, f.after); err != nil {
-			return err
-		}
-		if f.unconfirmed {
-			if g.Preview, err = gateway.NewPreview(state, g.Webhook); err != nil {
-				return err
-			}
 		}
 		log.Info("posting webhooks", "after", g.Webhook.Cursor.At, "secret_file", state.Path(gateway.SecretFile))
 	}
@@ -143,4 +134,20 @@ func (f *gatewayFlags) logger(cmd *cobra.Command) *slog.Logger {
 		return slog.New(slog.NewJSONHandler(serverLog(cmd), nil))
 	}
 	return slog.New(slog.NewTextHandler(serverLog(cmd), nil))
+}
+
+func (f *gatewayFlags) addWebhooks(g *gateway.Gateway, state *gateway.State) error {
+	secrets, err := state.Secrets()
+	if err != nil {
+		return err
+	}
+	g.Webhook = &gateway.Webhook{Client: g.Client, Filter: f.filter, Endpoint: gateway.NewEndpoint(f.webhook, secrets), Batch: f.batch, Log: g.Log}
+	g.Webhook.Cursor, err = state.Cursor(g.Client, f.after)
+	if err == nil && f.unconfirmed {
+		g.Preview, err = gateway.NewPreview(state, g.Webhook)
+	}
+	if err == nil && f.frozen {
+		g.Frozen, err = gateway.NewFrozenHerald(state, g.Webhook)
+	}
+	return err
 }

@@ -10,6 +10,7 @@ import (
 
 	"quorate/client"
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/review"
@@ -81,8 +82,9 @@ func frozenReturnCommand() *cobra.Command {
 		Short: "Vote to send a frozen deposit back",
 		Long: `Vote to send a frozen deposit back. It takes a quorum of operators, and can't be undone.
 
-One transaction spends that coin and no other. Its fee comes out of the coin. Nothing checks whose address it is,
-and the policy's lists and limits don't apply. In a pause, the transaction waits for the resume.`,
+One transaction spends that coin and no other. Its fee comes out of the coin. The address may be any but one of the
+group's own, and the policy's lists and limits don't apply.
+In a pause, the transaction waits for the resume.`,
 		Args: oneCoin,
 	}
 	to := cmd.Flags().String("to", "", "`address` that gets the coin")
@@ -104,4 +106,27 @@ func (v *vote) isReturned(ctx context.Context) (bool, error) {
 		return v.ScreenedDeposit(ctx, v.change.Returns.Coin.Text())
 	})
 	return d.ReturnTo == v.change.Returns.To, err
+}
+
+// checkReturn fails if the group would ignore the vote, or if the coin would come back to the group as a deposit. The plan
+// knows only its homes, since it derives no deposit address. So each voter looks among those.
+func (v *vote) checkReturn(ctx context.Context) error {
+	if _, err := readPreview(ctx, v.session, v.change); err != nil {
+		return err
+	}
+	var watched ledger.Extent
+	err := visitTreasuries(ctx, v.session, func(t wire.Treasury) error {
+		watched.Cover(t.Treasury, t.Addresses)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	script, _ := bitcoin.ParseAddress(v.Charter().Network, v.change.Returns.To) // the change has passed its check
+	at, err := review.FindOwn(ctx, v.Committee().Wallet(), watched, script)
+	if at != nil {
+		return fmt.Errorf("nothing was approved: %s is the group's own address %d of treasury %d, so the coin would not leave; to keep it, release it",
+			v.change.Returns.To, at.Child(), at.Treasury)
+	}
+	return err
 }

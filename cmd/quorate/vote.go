@@ -158,7 +158,7 @@ func (v *vote) prepare(ctx context.Context) (err error) {
 	case v.change.Action == charter.SendBack:
 		v.done, err = v.isReturned(ctx)
 		if err == nil && !v.done {
-			_, err = readPreview(ctx, v.session, v.change) // it fails if the group would ignore the change
+			err = v.checkReturn(ctx)
 		}
 	case v.change.Action == charter.SetPolicy && !v.done:
 		err = v.preparePolicy(ctx)

@@ -64,6 +64,10 @@ groups:
         expr: quorate_peer_twins == 1
         labels: {severity: critical}
         annotations: {summary: "A member signed twice"}
+      - alert: QuorateDepositFrozen
+        expr: quorate_frozen_deposits > quorate_screened_deposits_total - quorate_screened_deposits_total offset 15m
+        labels: {severity: warning}
+        annotations: {summary: "A frozen deposit has waited for a quarter of an hour"}
       - alert: QuorateCertificateExpires
         expr: quorate_certificate_expiry_time_seconds - time() < 14 * 86400
         labels: {severity: warning}

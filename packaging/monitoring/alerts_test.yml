@@ -118,6 +118,17 @@ tests:
         eval_time: 20m
         exp_alerts: [{exp_labels: {severity: critical, peer: bo}, exp_annotations: {summary: "A member signed twice"}}]
   - interval: 1m
+    input_series: # in the busy group each is released within two minutes
+      - {series: 'quorate_screened_deposits_total{group="slow"}', values: 0x2 1x18}
+      - {series: 'quorate_frozen_deposits{group="slow"}', values: 0x2 1x18}
+      - {series: 'quorate_screened_deposits_total{group="busy"}', values: 2+1x20}
+      - {series: 'quorate_frozen_deposits{group="busy"}', values: 2x20}
+    alert_rule_test:
+      - {alertname: QuorateDepositFrozen, eval_time: 10m}
+      - alertname: QuorateDepositFrozen
+        eval_time: 20m
+        exp_alerts: [{exp_labels: {severity: warning, group: slow}, exp_annotations: {summary: "A frozen deposit has waited for a quarter of an hour"}}]
+  - interval: 1m
     input_series:
       - {series: 'quorate_certificate_expiry_time_seconds{listener="api"}', values: 1210500x20}
     alert_rule_test:

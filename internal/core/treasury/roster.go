@@ -30,20 +30,21 @@ const (
 	partRanges
 	partWork // and one more for each further list
 
-	partArrivals = partWork + uint16(workLists)
-	partBequests = partArrivals + 1
-	partAwaited  = partArrivals + 2
-	partAnnex    = partArrivals + 3
-	partPauses   = partArrivals + 4
-	partBirths   = partArrivals + 5
-	partRounds   = partArrivals + 6
-	partPassed   = partArrivals + 7
-	partCautious = partArrivals + 8
-	partClosing  = partArrivals + 9
-	partVacated  = partArrivals + 20
-	partWallets  = partArrivals + 21
-	partMoves    = partArrivals + 30
-	partMovers   = partArrivals + 31
+	partArrivals      = partWork + uint16(workLists)
+	partBequests      = partArrivals + 1
+	partAwaited       = partArrivals + 2
+	partAnnex         = partArrivals + 3
+	partPauses        = partArrivals + 4
+	partBirths        = partArrivals + 5
+	partRounds        = partArrivals + 6
+	partPassed        = partArrivals + 7
+	partCautious      = partArrivals + 8
+	partClosing       = partArrivals + 9
+	partVacated       = partArrivals + 20
+	partWallets       = partArrivals + 21
+	partScreeningSums = partArrivals + 25
+	partMoves         = partArrivals + 30
+	partMovers        = partArrivals + 31
 )
 
 var rosterKey = paged.Key{Space: spaceRoster, Part: partRoster}
@@ -139,6 +140,7 @@ func (r *roster) load(s *paged.Store, c *charter.Charter, page *codec.Reader) {
 	r.sums.totals.read(page)
 	r.timers.read(page, c.Size())
 	r.annex.load(s)
+	r.sums.loadScreening(s)
 }
 
 // sums adds up all accounts. An epoch takes an account out when it wakes it, and puts it back at its end.
@@ -146,6 +148,7 @@ type sums struct {
 	totals                   Totals
 	waiting, gathering, held uint64 // requests
 	paused, due, busy        uint64 // treasuries
+	screened, frozen         uint64 // deposits; they have a page of their own, once there is one
 }
 
 func (s *sums) counts() [6]*uint64 {
@@ -167,6 +170,8 @@ func (s *sums) add(a *account, sign int) {
 	s.paused += once(a.rules.Paused())
 	s.due += once(a.rules.DueSince() != 0)
 	s.busy += once(a.busy())
+	s.screened += times * a.screening.count
+	s.frozen += times * a.screening.apart.Coins
 	s.totals.add(&a.totals, sign)
 }
 
@@ -178,6 +183,7 @@ type Overview struct {
 	Totals             Totals
 	Waiting, Held      uint64 // requests, as in [Summary]
 	InFlight           uint64 // templates
+	Screened, Frozen   uint64 // deposits, as in [Summary]
 
 	// Wallets is nil until the group has several. The first one's is too low while Counting, for a few epochs after that.
 	Wallets  []Holding
@@ -197,6 +203,7 @@ func (t *Treasury) Overview() Overview {
 		Treasuries: r.count, Paused: uint32(r.sums.paused), GroupPaused: r.rules.Peek().Paused(), GroupClosed: r.closed(),
 		Totals: r.sums.totals, Waiting: r.sums.waiting, Held: r.sums.held, InFlight: t.group().flights.count,
 		Wallets: t.group().wallets.list(), Counting: t.group().wallets.uncounted > 0, Stalled: t.group().wallets.signable,
+		Screened: r.sums.screened, Frozen: r.sums.frozen,
 		Moves: t.group().describeMoves(),
 	}
 }

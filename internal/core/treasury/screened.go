@@ -159,3 +159,16 @@ func (a Account) appendFreezing(rows []Row, event uint64, p Period, cursor uint6
 	}
 	return append(rows, Row{Kind: "frozen", ConfirmedAt: d.ConfirmedAt, TxID: d.TxID, Vout: d.Index, Amount: d.Amount, FrozenChange: d.Amount}), shift{}
 }
+
+var screeningSumsKey = paged.Key{Space: spaceRoster, Part: partScreeningSums}
+
+// saveScreening writes nothing until a deposit has been frozen, which takes [depositsScreened].
+func (s *sums) saveScreening(store *paged.Store) {
+	if s.screened > 0 {
+		store.Set(screeningSumsKey, appendNumbers(nil, s.screened, s.frozen))
+	}
+}
+
+func (s *sums) loadScreening(store *paged.Store) {
+	store.ReadIfAny(screeningSumsKey, func(r *codec.Reader) { s.screened, s.frozen = r.Uvarint(), r.Uvarint() })
+}

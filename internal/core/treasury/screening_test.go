@@ -121,6 +121,7 @@ func TestEveryPartOfAStatementHasTheFrozenSumOfItsTime(t *testing.T) {
 	}
 	require.Equal(t, w.Summary().Frozen, frozen)
 	require.EqualValues(t, 2495, w.Summary().FrozenCoins)
+	require.Equal(t, [2]uint64{w.Summary().Screened, 2495}, [2]uint64{w.Overview().Screened, w.Overview().Frozen})
 }
 
 func TestARetiredTreasurySweepsAFrozenDepositOnlyOnceItIsReleased(t *testing.T) {

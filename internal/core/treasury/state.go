@@ -146,6 +146,7 @@ func (t *Treasury) saveGroup() {
 	if t.group().since(6) {
 		t.group().roster.annex.save(t.store)
 	}
+	t.group().roster.sums.saveScreening(t.store)
 	if t.group().flights.count == 0 && t.group().roster.sums.waiting == 0 {
 		t.shrink()
 	}

@@ -40,10 +40,11 @@ const livePath = "/v1/live"
 type Gateway struct {
 	Client  *client.Client
 	Token   string
-	Webhook *Webhook     // nil for none
-	Preview *Preview     // nil for no webhooks about unconfirmed deposits
-	Log     *slog.Logger // nil for the default
-	Metrics net.Listener // nil for none
+	Webhook *Webhook      // nil for none
+	Preview *Preview      // nil for no webhooks about unconfirmed deposits
+	Frozen  *FrozenHerald // nil for none about frozen ones
+	Log     *slog.Logger  // nil for the default
+	Metrics net.Listener  // nil for none
 }
 
 // route is one call. It is served at /v1/PATH for the gateway's own treasury, and at /v1/treasuries/N/PATH.
@@ -99,6 +100,9 @@ func (g *Gateway) Run(ctx context.Context, listener net.Listener) error {
 	}
 	if g.Preview != nil {
 		group.Go(func() error { return g.Preview.run(ctx) })
+	}
+	if g.Frozen != nil {
+		group.Go(func() error { return g.Frozen.run(ctx) })
 	}
 	web := &http.Server{Handler: s.handler(), ReadHeaderTimeout: transferTimeout, MaxHeaderBytes: request.MaxBody}
 	openfiles.Watch(web)

@@ -435,8 +435,16 @@ components:
       required: [id, type, data]
       properties:
         id: { type: string, description: "The same at every try, but not at another gateway." }
-        type: { type: string, enum: [unconfirmed.seen, unconfirmed.dropped] }
+        type: { type: string, enum: [unconfirmed.seen, unconfirmed.dropped, unconfirmed.frozen] }
         data: { $ref: "#/components/schemas/UnconfirmedDeposit" }
+    FrozenWebhook:
+      type: object
+      description: The body of a webhook that `--webhook-frozen` asks for. Never credit it. It has no `sequence`, and is never in a batch.
+      required: [id, type, data]
+      properties:
+        id: { type: string, description: The same at every gateway and every try. }
+        type: { type: string, enum: [screened.frozen] }
+        data: { $ref: "#/components/schemas/ScreenedDeposit" }
     Webhook:
       type: object
       description: The body of a webhook, or one event of a batch.

@@ -7,15 +7,12 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io/fs"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/go-json-experiment/json"
 
 	"quorate/client"
-	"quorate/internal/base/infile"
 	"quorate/internal/base/sleep"
 	"quorate/internal/server/api/wire"
 )
@@ -23,19 +20,19 @@ import (
 // Unconfirmed deposits are not events: the group gives them no order, and keeps no history of them. So the gateway polls
 // their list, and posts what has changed. It keeps two invariants:
 //
-//   - A deposit is stored before the back end hears of it. So each that it has heard of ends as credited or as dropped,
+//   - A deposit is stored before the back end hears of it. So each that it has heard of ends as credited, frozen or dropped,
 //     even if that happens while the gateway is down.
-//   - A deposit is called dropped only if it has left the list, and the group's events since have no credit for it.
+//   - A deposit is called dropped only if it has left the list, the group's events since have no credit for it, and it was never frozen.
 //
 // These webhooks run beside the others, and never hold up a credit.
 
 const (
-	previewEvery = 2 * time.Second
 	// maxNotices bounds the deposits that are followed. While the back end is down, those that were dropped pile up.
 	maxNotices = 2 * wire.MaxUnconfirmed
 
 	typeSeen    = "unconfirmed.seen"
 	typeDropped = "unconfirmed.dropped"
+	typeFrozen  = "unconfirmed.frozen"
 )
 
 // A notice is the latest webhook about one deposit. It replaces any earlier one that the back end has yet to take.
@@ -45,12 +42,8 @@ type notice struct {
 	Data client.UnconfirmedDeposit `json:"data"`
 }
 
-func newNotice(d client.UnconfirmedDeposit) *followed {
-	n := notice{"unc_" + rand.Text(), typeSeen, d}
-	if d.Dropped {
-		n.Type = typeDropped
-	}
-	return &followed{Notice: n}
+func newNotice(kind string, d client.UnconfirmedDeposit) *followed {
+	return &followed{Notice: notice{"unc_" + rand.Text(), kind, d}}
 }
 
 type followed struct {
@@ -67,43 +60,22 @@ type previewState struct {
 
 // Preview posts webhooks about unconfirmed deposits.
 type Preview struct {
-	of    *Webhook // only for its client, endpoint and log
-	every time.Duration
-	path  string
+	of   *Webhook // only for its client, endpoint and log
+	path string
 	previewState
 	stored []byte // the deposits, as the file has them
 }
 
 // NewPreview posts to a webhook's endpoint, and goes on from what the folder has.
 func NewPreview(s *State, of *Webhook) (*Preview, error) {
-	events := of.Cursor.Fingerprint + "." + of.Cursor.Treasury
-	p := &Preview{of: of, every: previewEvery, path: s.Path(PreviewFile), previewState: previewState{Events: events, Deposits: map[string]*followed{}}}
-	data, err := infile.Read(p.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return p, nil
-	} else if err != nil {
-		return nil, err
-	}
-	err = json.Unmarshal(data, &p.previewState, json.RejectUnknownMembers(true))
-	if err != nil || p.Events != events || p.Deposits == nil || slices.Contains(slices.Collect(maps.Values(p.Deposits)), nil) {
-		return nil, fmt.Errorf("%s is damaged, or of another treasury: remove it, and the back end hears of each unconfirmed deposit anew", p.path)
-	}
-	return p, nil
+	p := &Preview{of: of, path: s.Path(PreviewFile), previewState: previewState{Events: of.eventsName(), Deposits: map[string]*followed{}}}
+	return p, loadPolled(p.path, "unconfirmed deposit", &p.previewState, func() bool {
+		return p.Events == of.eventsName() && p.Deposits != nil && !slices.Contains(slices.Collect(maps.Values(p.Deposits)), nil)
+	})
 }
 
 func (p *Preview) run(ctx context.Context) error {
-	var problem string
-	for ok := true; ok; ok = sleep.For(ctx, p.every) {
-		err := errors.Join(p.poll(ctx), p.deliver(ctx))
-		switch {
-		case err != nil && problem == "" && ctx.Err() == nil:
-			problem = err.Error()
-			p.of.Log.Warn("webhooks about unconfirmed deposits are held up, and will be tried again", "error", err)
-		case err == nil && problem != "":
-			problem = ""
-			p.of.Log.Info("webhooks about unconfirmed deposits are being delivered again")
-		}
-	}
+	p.of.repeat(ctx, "unconfirmed deposits", func(ctx context.Context) error { return errors.Join(p.poll(ctx), p.deliver(ctx)) })
 	return nil
 }
 
@@ -141,7 +113,7 @@ func (p *Preview) poll(ctx context.Context) error {
 func (p *Preview) see(d client.UnconfirmedDeposit) {
 	at := outpointOf(d.TxID, d.Index)
 	if f := p.Deposits[at]; f == nil && len(p.Deposits) < maxNotices || f != nil && f.Notice.Data != d {
-		p.Deposits[at] = newNotice(d)
+		p.Deposits[at] = newNotice(typeSeen, d)
 	}
 }
 
@@ -163,13 +135,57 @@ func (p *Preview) settle(ctx context.Context, gone map[string]*followed, omitted
 			return err
 		}
 	}
+	screens, err := p.screening(ctx, gone)
+	if err != nil {
+		return err
+	}
 	for at, f := range gone {
-		if d := f.Notice.Data; p.Deposits[at] != nil && !d.Dropped && d.ExpectedAmount > omitted {
+		if p.Deposits[at] == nil || f.Notice.Type != typeSeen {
+			continue
+		}
+		d := f.Notice.Data
+		switch status, err := p.screenedStatus(ctx, d, screens[d.Treasury]); {
+		case err != nil:
+			return err
+		case status == wire.Released: // since the events were read
+			delete(p.Deposits, at)
+		case status != "":
+			p.Deposits[at] = newNotice(typeFrozen, d)
+		case d.ExpectedAmount > omitted:
 			d.Confirmations, d.Dropped = 0, true
-			p.Deposits[at] = newNotice(d)
+			p.Deposits[at] = newNotice(typeDropped, d)
 		}
 	}
 	return nil
+}
+
+// screening says which treasuries have ever frozen a deposit, of those whose deposits are gone and not credited.
+func (p *Preview) screening(ctx context.Context, gone map[string]*followed) (map[uint32]bool, error) {
+	screens := map[uint32]bool{}
+	for at, f := range gone {
+		treasury := f.Notice.Data.Treasury
+		if _, asked := screens[treasury]; asked || p.Deposits[at] == nil {
+			continue
+		}
+		b, err := p.of.Client.Treasury(treasury).Balance(ctx)
+		if err != nil {
+			return nil, err
+		}
+		screens[treasury] = b.Screened > 0
+	}
+	return screens, nil
+}
+
+// screenedStatus returns "" for a deposit that was never frozen.
+func (p *Preview) screenedStatus(ctx context.Context, d client.UnconfirmedDeposit, treasuryScreens bool) (string, error) {
+	if !treasuryScreens {
+		return "", nil
+	}
+	found, err := p.of.Client.Treasury(d.Treasury).ScreenedDeposit(ctx, outpointOf(d.TxID, d.Index))
+	if err != nil && explain(err).Code == client.CodeNotFound {
+		return "", nil
+	}
+	return found.Status, err
 }
 
 var errReached = errors.New("the events have reached the cursor")
@@ -209,10 +225,10 @@ func (p *Preview) deliver(ctx context.Context) (failed error) {
 		}
 		err := p.of.Endpoint.post(ctx, f.Notice.ID, bytes.TrimSpace(line(f.Notice)))
 		f.Taken, failed = err == nil, cmp.Or(failed, err)
-		if f.Taken && f.Notice.Data.Dropped {
+		if f.Taken && f.Notice.Type != typeSeen {
 			delete(p.Deposits, at)
 		}
-		if no, answered := errors.AsType[rejection](err); err != nil && (!answered || no.wait > 0 || no.status > 500) {
+		if holdsUpAll(err) {
 			sleep.For(ctx, askedWait(err))
 			break
 		}

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"crypto/ed25519"
 	"strings"
 	"testing"
 	"time"
@@ -9,14 +8,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"quorate/client"
-	"quorate/internal/identity/charter"
 )
 
 func TestABackEndHearsOfAFrozenDepositOnlyOnceItIsReleased(t *testing.T) {
 	w := newWorld(t)
-	p := w.group.Charter().Policy
-	p.ScreenDeposits, p.Approvers = true, []charter.Approver{{Name: "desk", Key: desk.Public().(ed25519.PublicKey)}}
-	w.adopt(0, &p)
+	w.screen(0)
 	b := w.backEnd()
 	before := get[client.Balance](w.start(0), "balance")
 	shop := b.follow(openState(t), 0, before.Cursor, 0)

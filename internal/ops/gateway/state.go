@@ -30,6 +30,7 @@ const (
 	SecretFile  = "webhook-secret"
 	CursorFile  = "webhook-cursor"
 	PreviewFile = "webhook-unconfirmed"
+	FrozenFile  = "webhook-frozen"
 	ErasFile    = "charter.eras"
 )
 

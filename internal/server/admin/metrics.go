@@ -80,6 +80,8 @@ var (
 	groupFunds        = gauge("group_funds_satoshis", "What all treasuries have available or pending.")
 	walletFunds       = gauge("wallet_satoshis", "What all treasuries have available or pending in the wallet.", "wallet")
 	heldRequests      = gauge("held_requests", "Admitted requests that are held.")
+	frozenDeposits    = gauge("frozen_deposits", "Screened deposits that are neither released nor returned, in all treasuries.")
+	screenedDeposits  = counter("screened_deposits", "Deposits that were ever frozen, in all treasuries.")
 
 	paused      = gauge("paused", "Whether the operators have paused the group, or treasury 0.")
 	groupTime   = gauge("group_time_seconds", "The group's time at its latest epoch, as a Unix time.")
@@ -231,6 +233,8 @@ func collectTreasury(s status, emit func(metric, float64, ...string)) {
 	}
 	emit(groupFunds, float64(s.Funds()))
 	emit(heldRequests, float64(all.Held))
+	emit(frozenDeposits, float64(all.Frozen))
+	emit(screenedDeposits, float64(all.Screened))
 	emit(paused, truth.Value(s.Paused))
 	emit(groupTime, float64(max(t.Time.UnixMilli(), 0))/1000)
 	emit(planVersion, float64(t.Version))

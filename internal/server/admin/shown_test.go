@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"crypto/ed25519"
 	"net/http"
 	"regexp"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"quorate/internal/core/replica"
 	"quorate/internal/core/request"
 	"quorate/internal/identity/charter"
+	"quorate/internal/identity/charter/chartertest"
 	"quorate/internal/server/api/apitest"
 )
 
@@ -108,4 +110,30 @@ func TestACancelledUnknownIDHasNoAmountOrTime(t *testing.T) {
 	if !strings.Contains(shown, "cancelled before any request had this id") || strings.Contains(shown, "<dt>Amount") || strings.Contains(shown, "<dt>Received") {
 		t.Error(shown)
 	}
+}
+
+func TestThePageSaysWhoRejectedARequestAndWhy(t *testing.T) {
+	f, ann := newFake("ready"), chartertest.Key("ann").Public().(ed25519.PublicKey)
+	policy := f.Charter().Policy
+	policy.Controls = charter.Controls{ReviewAbove: 1000, Approvals: 1, Approvers: []charter.Approver{{Name: "ann", Key: ann}}}
+	f.Change(charter.Change{Action: charter.SetPolicy, Policy: &policy})
+	f.withdraw(t, "order", 5000)
+	no := request.NewWithdrawal(bitcoin.Regtest, "order", apitest.Address(1), 5000)
+	no.Reviews, no.Reason = policy.Requesters[0].Name, "see <case 7>"
+	_, err := f.Submit(t.Context(), &request.Batch{Key: [32]byte(ann), Items: []request.Withdrawal{no}})
+	check(t, err)
+	h := Handler(only(Group{Name: "main", Signer: f}))
+	expect(t, h, "/?id=order&requester="+policy.Requesters[0].Name, http.StatusOK, "rejected in its review", "ann: see &lt;case 7&gt;")
+}
+
+func TestTheMetricsCountEveryTreasurysFrozenDeposits(t *testing.T) {
+	f := newFake("ready")
+	policy := f.Charter().Policy
+	policy.ScreenDeposits, policy.Approvers = true, []charter.Approver{{Name: "ann", Key: chartertest.Key("ann").Public().(ed25519.PublicKey)}}
+	f.Create(&policy, &policy)
+	f.DepositTo(1, 0, 2, 70_000)
+	f.DepositTo(2, 0, 1, 70_000)
+	f.DepositTo(0, 0, 1, 70_000)
+	expect(t, Handler(only(Group{Name: "main", Signer: f})), "/metrics", http.StatusOK,
+		`quorate_frozen_deposits{group="main"} 3`, `quorate_screened_deposits_total{group="main"} 3`)
 }
