@@ -203,7 +203,7 @@ func (f *Folder) Delete(ctx context.Context, names ...string) error {
 }
 
 // syncAside lets the signer's loop run meanwhile, even on one core.
-func syncAside(f *os.File) error { return new(sched.Syncer).SyncData(syncable{f}) }
+func syncAside(f *os.File) error { return sched.SyncData(syncable{f}) }
 
 type syncable struct{ *os.File }
 

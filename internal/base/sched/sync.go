@@ -49,6 +49,23 @@ func (s *Syncer) SyncData(f File) error {
 	return err
 }
 
+// SyncData does what f.SyncData does, and gives the P away first.
+func SyncData(f File) error { return new(Syncer).SyncData(f) }
+
+// WholeFile is a [File] whose metadata can be synced too.
+type WholeFile interface {
+	Fd() uintptr
+	Sync() error
+}
+
+// Sync is [SyncData] for f.Sync.
+func Sync(f WholeFile) error {
+	if f.Fd() == ^uintptr(0) {
+		return f.Sync()
+	}
+	return syncWholeAside(f)
+}
+
 // Together runs some syncs side by side, so that they take as long as one.
 func Together(syncs ...func() error) error {
 	errs := make([]error, len(syncs))

@@ -21,15 +21,24 @@ func nanotime() int64
 
 // syncAside returns how long the disk took, without the wait for a P afterwards.
 func syncAside(f File) (time.Duration, error) {
+	return callAside(syscall.SYS_FDATASYNC, "fdatasync", f.Fd())
+}
+
+func syncWholeAside(f WholeFile) error {
+	_, err := callAside(syscall.SYS_FSYNC, "fsync", f.Fd())
+	return err
+}
+
+func callAside(call uintptr, name string, fd uintptr) (time.Duration, error) {
 	syncing.Add(1)
 	defer syncing.Add(-1)
 	for {
-		took, errno := blocking(syscall.SYS_FDATASYNC, f.Fd(), 0)
+		took, errno := blocking(call, fd, 0)
 		if errno == 0 {
 			return took, nil
 		}
 		if errno != syscall.EINTR {
-			return took, os.NewSyscallError("fdatasync", errno)
+			return took, os.NewSyscallError(name, errno)
 		}
 	}
 }
@@ -47,7 +56,7 @@ func blocking(call, a, b uintptr) (time.Duration, syscall.Errno) {
 	return time.Duration(took), errno
 }
 
-var syncing atomic.Int32 // calls of syncAside
+var syncing atomic.Int32 // calls of callAside
 
 // yieldToSyncs offers the core to other threads while a sync is under way. The kernel lets a busy thread use up
 // its slice first, so a sync of 0.3 ms would take 5.

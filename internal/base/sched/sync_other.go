@@ -5,4 +5,6 @@ package sched
 // Elsewhere the monitor thread has no slack, and notices at once.
 var syncAside = syncInPlace
 
+func syncWholeAside(f WholeFile) error { return f.Sync() }
+
 func yieldToSyncs() {}

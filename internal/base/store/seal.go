@@ -138,7 +138,7 @@ func (s *seal) write(path string, textOf func(*os.File) ([]byte, error)) error {
 		_, err = file.Write(text)
 	}
 	redate(file.Name())
-	if err := errors.Join(err, s.synced(file.Sync()), file.Close()); err != nil {
+	if err := errors.Join(err, s.synced(sched.Sync(file)), file.Close()); err != nil {
 		return err
 	}
 	return os.Rename(file.Name(), path)

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quorate/internal/base/sched"
 )
 
 // shield is the file system that Pebble sees.
@@ -106,8 +108,13 @@ func (f *shieldedFile) Write(p []byte) (int, error) {
 	})
 }
 
-func (f *shieldedFile) Sync() error     { return f.shield.change(f.File.Sync) }
-func (f *shieldedFile) SyncData() error { return f.shield.change(f.File.SyncData) }
+func (f *shieldedFile) Sync() error {
+	return f.shield.change(func() error { return sched.Sync(f.File) })
+}
+
+func (f *shieldedFile) SyncData() error {
+	return f.shield.change(func() error { return sched.SyncData(f.File) })
+}
 
 func (f *shieldedFile) SyncTo(length int64) (full bool, _ error) {
 	_ = f.shield.change(func() (err error) {

@@ -15,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"quorate/internal/base/codec"
+	"quorate/internal/base/sched"
 )
 
 // The superblock lies in two files, each with two copies that share no sector. A copy is a stamp of its
@@ -131,7 +132,7 @@ func (s *superblock) overwrite(name string, one []byte) error {
 			return err
 		}
 	}
-	return file.SyncData()
+	return sched.SyncData(file)
 }
 
 // Close returns the failure, if there was one.

@@ -135,7 +135,7 @@ func stirTripwire(path string, last segment, next spare, syncer *sched.Syncer) (
 func syncTripwire(path string) (err error) {
 	if file, openErr := vfs.Default.Open(path); openErr == nil {
 		defer release(file)
-		err = new(sched.Syncer).SyncData(file)
+		err = sched.SyncData(file)
 	}
 	return err
 }

@@ -9,6 +9,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"quorate/internal/base/sched"
 )
 
 const volumeSuffix = ".volume"
@@ -138,11 +140,11 @@ func (vs *volumes) syncFiles() (err error) {
 	vs.left, vs.renamed = nil, false
 	vs.mu.Unlock()
 	for _, file := range left {
-		err = cmp.Or(err, file.SyncData())
+		err = cmp.Or(err, sched.SyncData(file))
 		release(file)
 	}
 	if head != nil {
-		err = cmp.Or(err, head.SyncData())
+		err = cmp.Or(err, sched.SyncData(head))
 	}
 	if err == nil && renamed {
 		err = syncDir(vs.files, vs.dir)

@@ -3,7 +3,6 @@ package backup
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -54,44 +53,22 @@ func (p Place) Unarchived(ctx context.Context, segments []checkpoint.Segment, re
 	return lacking, nil
 }
 
-// archive saves a settled segment, unless that is absent from the disk.
+// archive saves a settled segment, unless that is absent from the disk. If no sound copy is at hand, a later save takes
+// it once it is mended.
 func (s *saver) archive(segment checkpoint.Segment) error {
 	if _, present := slices.BinarySearch(s.present, segment.ID); !present {
 		return nil
 	}
-	defer s.rest()
-	data, err := s.readSegment(segment)
+	defer s.step(2 * (objectWork + int(segment.Size)))
+	data, err := s.readAnywhere(segment)
 	if errors.Is(err, errOwnSegment) || store.IsBadValue(err) {
-		return s.archiveEarlier(segment)
+		return nil
 	} else if err != nil {
 		return err
 	}
 	s.archived = append(s.archived, segment)
 	s.writes.Go(func() error { return s.Archive(s.ctx, segment, data[1:]) })
 	return s.ctx.Err()
-}
-
-// archiveEarlier is for a segment that is damaged on the disk. An earlier save may have written it before it was
-// settled, and the sweep is about to delete that copy. Without one, a later save takes it once it is mended.
-func (s *saver) archiveEarlier(segment checkpoint.Segment) error {
-	data, err := s.readChecked(s.ctx, hashName(segmentKind, segment.Hash), segment.Matches)
-	if Lacks(err) {
-		return nil
-	} else if err != nil {
-		return err
-	}
-	return s.Archive(s.ctx, segment, data)
-}
-
-var errOwnSegment = errors.New("the signer's own segment is damaged")
-
-// readSegment returns a segment of the frozen state as an object.
-func (s *saver) readSegment(segment checkpoint.Segment) ([]byte, error) {
-	data, err := checkpoint.AppendSegment(append(make([]byte, 0, 1+segment.Size), format), s.state, segment.ID)
-	if err == nil && !segment.Matches(data[1:]) {
-		err = fmt.Errorf("%w: %x", errOwnSegment, segment.ID)
-	}
-	return data, err
 }
 
 // TakeArchived returns up to n of the segments that saves have put in the archive, each once.
@@ -103,9 +80,7 @@ func (s *Stream) TakeArchived(n int) (taken []checkpoint.Segment) {
 
 // Aside returns a job that belongs to no stream. [Job.End] takes its result.
 func Aside(work func(ctx context.Context, rest func()) error, end func(now time.Time, err error)) *Job {
-	j := &Job{lane: lanes, work: work, end: end}
-	j.leisurely.Store(true)
-	return j
+	return &Job{lane: lanes, work: work, end: end}
 }
 
 // End takes the result of a job from [Aside]. It reports false for a stream's.

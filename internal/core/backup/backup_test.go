@@ -43,6 +43,7 @@ type signer struct {
 	asks          []uint64 // by ask of this stream: its round
 	backed        uint64   // the last round that the stream has said it has
 	refusesBridge bool
+	unpacked      bool
 }
 
 func newSigner(t *testing.T, g *chartertest.Group, member int) *signer {
@@ -89,6 +90,8 @@ func (s *signer) Bridge(facts store.Changes) (epochs []Epoch, ok bool, err error
 	}
 	return epochs, !s.refusesBridge && last <= s.round, err
 }
+
+func (s *signer) Packs() bool { return !s.unpacked }
 
 func (s *signer) Reached(now, at time.Time) bool { return !now.Before(at) }
 func (s *signer) Describe() (store.Changes, uint64) {
@@ -425,12 +428,18 @@ func TestABackupIsVerifiedWhileItIsReplaced(t *testing.T) {
 
 // After a restore has refused a damaged backup, the signer starts empty and takes that backup over.
 func TestANewDiskTrustsNoObjectThatItFinds(t *testing.T) {
+	t.Run("unpacked", func(t *testing.T) { checkANewDiskTrustsNoObject(t, true, 1) })
+	t.Run("packed", func(t *testing.T) { checkANewDiskTrustsNoObject(t, false, packSize) })
+}
+
+func checkANewDiskTrustsNoObject(t *testing.T, unpacked bool, pageSize int) {
 	g := chartertest.New(5, 7)
 	large := func() *signer {
 		s := newSigner(t, g, 0)
+		s.unpacked = unpacked
 		var batch store.Batch
 		for table := range byte(4 * readBack) {
-			batch.Set([]byte{3 + table, 0, 0, 0}, []byte{table})
+			batch.Set([]byte{3 + table, 0, 0, 0}, bytes.Repeat([]byte{table}, pageSize))
 		}
 		s.must(errors.Join(s.bare.State.Write(&batch), checkpoint.Index(s.bare.State)))
 		return s

@@ -205,13 +205,26 @@ func (p Place) unseal(name string, data []byte) (*entry, error) {
 	return e.entry, nil
 }
 
-func encodeRoot(r checkpoint.Root) []byte {
-	return codec.AppendBytes(codec.AppendBytes(binary.AppendUvarint(r.Digest[:], r.ManifestSize), r.Certificate), r.Outline)
+// root is what an entry names as its checkpoint.
+type root struct {
+	checkpoint.Root
+	catalog [32]byte // the hash of that; zero if nothing is packed, as in every backup that release 0.6.0 reads
 }
 
-func decodeRoot(data []byte) (root checkpoint.Root, _ error) {
+func (r root) encode() []byte {
+	data := codec.AppendBytes(codec.AppendBytes(binary.AppendUvarint(r.Digest[:], r.ManifestSize), r.Certificate), r.Outline)
+	if r.catalog == [32]byte{} {
+		return data
+	}
+	return append(data, r.catalog[:]...)
+}
+
+func decodeRoot(data []byte) (root root, _ error) {
 	r := codec.NewReader(data)
 	r.Fill(root.Digest[:])
 	root.ManifestSize, root.Certificate, root.Outline = r.Uvarint(), r.Bytes(len(data)), r.Bytes(len(data))
+	if r.Len() > 0 {
+		r.Fill(root.catalog[:])
+	}
 	return root, r.Close()
 }

@@ -176,7 +176,8 @@ type reader struct {
 	last     *entry
 	contents Contents
 
-	root     checkpoint.Root
+	root     root
+	parts    map[[32]byte]packed // by the root's catalog
 	manifest *checkpoint.Manifest
 	segments []checkpoint.Segment
 	settled  checkpoint.Settled
@@ -185,6 +186,9 @@ type reader struct {
 func (r *reader) nameOf(s checkpoint.Segment) string {
 	if r.settled.Covers(s.ID) {
 		return hashName(archiveKind, s.Hash)
+	}
+	if part, ok := r.parts[s.Hash]; ok {
+		return part.in.name()
 	}
 	return hashName(segmentKind, s.Hash)
 }
@@ -240,14 +244,12 @@ func (r *reader) restoreState(ctx context.Context, state store.KV) error {
 }
 
 func (r *reader) readManifest(ctx context.Context) error {
-	encoded, err := r.readHashed(ctx, checkpointKind, r.last.checkpoint)
+	root, catalog, err := r.readRoot(ctx, r.last.checkpoint)
 	if err != nil {
 		return err
 	}
-	if r.root, err = decodeRoot(encoded); err != nil {
-		return fmt.Errorf("%w: its checkpoint: %w", ErrDamaged, err)
-	}
-	r.manifest, r.segments, err = r.root.Manifest(func(hash [32]byte) ([]byte, error) { return r.readHashed(ctx, branchKind, hash) })
+	r.root, r.parts = root, catalog.byHash()
+	r.manifest, r.segments, err = root.Manifest(r.branchReader(ctx))
 	for _, s := range r.segments {
 		r.contents.Segments++
 		r.contents.Bytes += s.Size
@@ -257,17 +259,66 @@ func (r *reader) readManifest(ctx context.Context) error {
 		return err
 	}
 	s := r.segments[i]
-	data, err := r.readChecked(ctx, hashName(segmentKind, s.Hash), s.Matches)
+	data, err := r.readLive(ctx, s, r.parts)
 	if err == nil {
 		r.settled, err = s.DecodeSettled(data)
 	}
 	return err
 }
 
+// branchReader returns a function that reads a branch, and each pack only once.
+func (r *reader) branchReader(ctx context.Context) func(hash [32]byte) ([]byte, error) {
+	contents := map[*pack][]byte{}
+	return func(hash [32]byte) (_ []byte, err error) {
+		part, ok := r.parts[hash]
+		if !ok {
+			return r.readHashed(ctx, branchKind, hash)
+		}
+		if contents[part.in] == nil {
+			contents[part.in], err = r.readPack(ctx, part.in)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return part.of(contents[part.in]), nil
+	}
+}
+
+// readSegments takes them an object at a time.
 func (r *reader) readSegments(ctx context.Context, each func(checkpoint.Segment, []byte) error) error {
-	return readAhead(ctx, r.segments, func(ctx context.Context, s checkpoint.Segment) ([]byte, error) {
-		return r.readChecked(ctx, r.nameOf(s), s.Matches)
-	}, each)
+	var names []string
+	within := map[string][]checkpoint.Segment{}
+	for _, s := range r.segments {
+		name := r.nameOf(s)
+		if within[name] == nil {
+			names = append(names, name)
+		}
+		within[name] = append(within[name], s)
+	}
+	read := func(ctx context.Context, name string) ([][]byte, error) { return r.readObject(ctx, name, within[name]) }
+	return readAhead(ctx, names, read, func(name string, encodings [][]byte) error {
+		for i, s := range within[name] {
+			if err := each(s, encodings[i]); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// readObject returns the encodings of the segments that are in one object. Equal ones share an object that is no pack.
+func (r *reader) readObject(ctx context.Context, name string, segments []checkpoint.Segment) ([][]byte, error) {
+	in := r.parts[segments[0].Hash].in
+	if in == nil || in.name() != name {
+		data, err := r.readChecked(ctx, name, segments[0].Matches)
+		return slices.Repeat([][]byte{data}, len(segments)), err
+	}
+	content, err := r.readPack(ctx, in)
+	encodings := make([][]byte, len(segments))
+	for i := 0; i < len(segments) && err == nil; i++ {
+		encodings[i], err = r.parts[segments[i].Hash].segment(content, segments[i])
+	}
+	return encodings, err
 }
 
 // earlier returns the names of the entries that a whole one rests on.

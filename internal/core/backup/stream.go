@@ -8,7 +8,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"quorate/internal/base/invariant"
@@ -46,6 +45,8 @@ type Source interface {
 	// Describe is called for each whole entry. It returns the facts of a disk that is restored from that, and the
 	// last round in which the signer may have signed a block.
 	Describe() (facts store.Changes, round uint64)
+	// Packs reports whether a save may write packs, which release 0.6.0 can't read.
+	Packs() bool
 	// Reached reports whether at has come, and otherwise has [Stream.Advance] called then.
 	Reached(now, at time.Time) bool
 }
@@ -73,6 +74,7 @@ type Stream struct {
 	asked, has uint64 // see [Stream.Ask]
 
 	archived []checkpoint.Segment // see [Stream.TakeArchived]
+	packs    catalog              // see [saver.known]; only a save's job uses it
 
 	headAt   time.Time // when the head may last have been written
 	failedAt time.Time
@@ -134,15 +136,14 @@ type Job struct {
 	work func(ctx context.Context, rest func()) error
 	done func(now time.Time)    // after a success, if the run has not ended
 	end  func(time.Time, error) // see [Aside]
-
-	leisurely atomic.Bool // nothing waits for it yet
+	pace pace
 }
 
 // Run may be called in any goroutine. It reads the disk, which must stay open. For as long as the job is in no
 // hurry, it calls rest after each short step.
 func (j *Job) Run(ctx context.Context, rest func()) error {
 	return j.work(ctx, func() {
-		if j.leisurely.Load() {
+		if j.pace.ahead() {
 			rest()
 		}
 	})
@@ -152,7 +153,7 @@ func (j *Job) Run(ctx context.Context, rest func()) error {
 func (j *Job) Appends() bool { return j.lane == logLane || j.lane == headLane }
 
 // NewStream returns a stream, and the disk to use from then on. The stream saves a checkpoint after logBytes of
-// entries, or up to four times as many while checkpoints cost more than a quarter of that.
+// entries, or more while checkpoints are large: see pace.go.
 func NewStream(p Place, key ed25519.PrivateKey, disk store.Disk, logBytes int) (*Stream, store.Disk) {
 	s := &Stream{place: p, key: key, disk: disk, logBytes: logBytes, entryBytes: maxEntry}
 	s.used, s.origin = bytes.Equal(disk.Facts.Get(factPlace), p.hash()), originOf(disk)
@@ -264,19 +265,14 @@ func (s *Stream) Advance(now time.Time, src Source) (jobs []*Job, err error) {
 		}
 		if j := next(now, src); j != nil {
 			j.run, j.lane, s.busy[l] = s.run, lane(l), j
+			j.pace.from = s.run.logged
 			jobs = append(jobs, j)
 		}
 	}
-	if j, r := s.busy[stateLane], s.run; j != nil { // it must end before the next save is due
-		j.leisurely.Store(j.run == r && r.whole && r.logged < s.saveAfter()/2)
+	if j := s.busy[stateLane]; j != nil {
+		s.setPace(j)
 	}
 	return jobs, nil
-}
-
-// saveAfter returns the cost of the entries from one save to the next. A byte of a save is dearer than one of an entry,
-// since it is read from the disk and hashed again.
-func (s *Stream) saveAfter() int {
-	return min(max(4*s.run.checkpoint.written, s.logBytes), 4*s.logBytes)
 }
 
 // open fills the queue with what a start would read from the logs.
@@ -401,27 +397,42 @@ func (s *Stream) saveJob(r *run, src Source) *Job {
 	if r.checkpoint == nil || r.bridged { // members that start together then save in turn
 		r.logged = -s.place.Member * s.logBytes / s.place.Charter.Size()
 	}
-	return &Job{
-		work: func(ctx context.Context, rest func()) (err error) {
-			frozen := s.disk.State.Snapshot()
-			result, err = s.place.save(ctx, frozen, used, seed, rest)
-			return errors.Join(err, frozen.Close())
-		},
-		done: func(now time.Time) {
-			r.checkpoint, r.first, r.named, r.swept, r.savedAt = result, first, s.Ask(), false, now
-			r.bridged, s.archived = false, result.archived
-			r.spans, s.problems[stateLane] = slices.Delete(r.spans, 0, unneeded), nil
-		},
+	j, last, packs := new(Job), r.lastRoot(), src.Packs()
+	j.work = func(ctx context.Context, rest func()) (err error) {
+		frozen := s.disk.State.Snapshot()
+		saver := saver{Place: s.place, state: frozen, step: j.pace.stepper(rest), packs: packs, known: &s.packs}
+		result, err = saver.save(ctx, last, used, seed)
+		return errors.Join(err, frozen.Close())
 	}
+	j.done = func(now time.Time) {
+		result.work = int(j.pace.done.Load())
+		r.checkpoint, r.first, r.named, r.swept, r.savedAt = result, first, s.Ask(), false, now
+		r.bridged, s.archived = false, result.archived
+		r.spans, s.problems[stateLane] = slices.Delete(r.spans, 0, unneeded), nil
+	}
+	return j
+}
+
+// lastRoot returns the hash of the checkpoint that was saved last, by this run or an earlier one, or zero.
+func (r *run) lastRoot() (hash [32]byte) {
+	switch {
+	case r.checkpoint != nil:
+		return r.checkpoint.hash
+	case r.last != nil:
+		return r.last.checkpoint
+	}
+	return hash
 }
 
 func (s *Stream) sweepJob(r *run) *Job {
 	first, last, surplus := r.first, r.written, slices.Clip(r.checkpoint.surplus)
-	return &Job{
-		work: func(ctx context.Context, rest func()) error { return s.place.sweep(ctx, first, last, surplus, rest) },
-		done: func(now time.Time) {
-			r.swept, r.checkpoint.surplus, s.problems[stateLane] = true, nil, nil
-			r.checked, r.checkedAt, r.listedAt = last, now, now // the save and the sweep have listed all
-		},
+	j := new(Job)
+	j.work = func(ctx context.Context, rest func()) error {
+		return s.place.sweep(ctx, first, last, surplus, j.pace.stepper(rest))
 	}
+	j.done = func(now time.Time) {
+		r.swept, r.checkpoint.surplus, s.problems[stateLane] = true, nil, nil
+		r.checked, r.checkedAt, r.listedAt = last, now, now // the save and the sweep have listed all
+	}
+	return j
 }

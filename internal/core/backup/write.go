@@ -1,27 +1,14 @@
 package backup
 
 import (
-	"bytes"
-	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
-	"maps"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"quorate/internal/base/objects"
-	"quorate/internal/base/store"
-	"quorate/internal/core/checkpoint"
 )
 
-const (
-	parallelWrites = 4
-	deletesInStep  = 64
-	// readBack is how many old objects each save compares with the disk. Most are never written again, and could rot unseen.
-	readBack = 8
-)
+const deletesInStep = 16
 
 var errOtherWriter = errors.New("something else writes to it; does this signer run twice?")
 
@@ -119,119 +106,8 @@ func (p Place) checkHead(ctx context.Context, hash [32]byte) error {
 	return err
 }
 
-// saved is a checkpoint that the store has.
-type saved struct {
-	hash     [32]byte
-	written  int      // bytes
-	needs    []string // its objects, but for those in the archive
-	surplus  []string // the objects of other states
-	archived []checkpoint.Segment
-}
-
-// saver writes the objects of one frozen state that the store lacks.
-type saver struct {
-	Place
-	ctx     context.Context
-	state   store.Reader
-	rest    func()
-	writes  *errgroup.Group
-	needed  map[string]bool // has every object that the store holds
-	sampled map[string]bool // those to read back
-	written int
-
-	settled  checkpoint.Settled
-	present  []string // the settled segments that the disk has
-	archived []checkpoint.Segment
-}
-
-// save writes a state. In a place that the disk has used, it reads back a sample of the old objects, chosen by the
-// seed. Elsewhere it reads them all: the disk may be new just because one of them is damaged.
-func (p Place) save(ctx context.Context, state store.Reader, used bool, seed uint64, rest func()) (*saved, error) {
-	held, err := p.stateNames(ctx)
-	if err != nil {
-		return nil, err
-	}
-	s := saver{Place: p, state: state, rest: rest, needed: map[string]bool{}, sampled: map[string]bool{}}
-	for i, name := range held {
-		if s.needed[name] = false; !used || (seed+uint64(i))%uint64(len(held)) < readBack {
-			s.sampled[name] = true
-		}
-	}
-	if s.settled, err = checkpoint.ReadSettled(state); err != nil {
-		return nil, err
-	}
-	if s.present, err = s.settled.Present(state); err != nil {
-		return nil, err
-	}
-	s.writes, s.ctx = errgroup.WithContext(ctx)
-	s.writes.SetLimit(parallelWrites)
-	root, err := checkpoint.Export(state, s.saveBranch)
-	encoded := encodeRoot(root)
-	hash := sha256.Sum256(encoded)
-	if err == nil {
-		err = s.saveBytes(hashName(checkpointKind, hash), encoded)
-	}
-	if err := cmp.Or(s.writes.Wait(), err); err != nil {
-		return nil, err
-	}
-	maps.DeleteFunc(s.needed, func(_ string, needed bool) bool { return !needed })
-	surplus := slices.DeleteFunc(held, func(name string) bool { return s.needed[name] })
-	return &saved{hash, s.written, slices.Sorted(maps.Keys(s.needed)), surplus, s.archived}, nil
-}
-
-func (p Place) stateNames(ctx context.Context) (held []string, _ error) {
-	for _, kind := range stateKinds {
-		names, err := p.Store.List(ctx, kind)
-		if err != nil {
-			return nil, err
-		}
-		held = append(held, names...)
-	}
-	return held, nil
-}
-
-func (s *saver) saveBranch(hash [32]byte, entries []byte, segments []checkpoint.Segment) error {
-	for _, segment := range segments {
-		var err error
-		if s.settled.Covers(segment.ID) {
-			err = s.archive(segment)
-		} else {
-			err = s.saveObject(hashName(segmentKind, segment.Hash), func() ([]byte, error) { return s.readSegment(segment) })
-		}
-		if err != nil {
-			return err
-		}
-	}
-	s.rest()
-	return s.saveBytes(hashName(branchKind, hash), entries)
-}
-
-func (s *saver) saveBytes(name string, content []byte) error {
-	return s.saveObject(name, func() ([]byte, error) { return append([]byte{format}, content...), nil })
-}
-
-func (s *saver) saveObject(name string, read func() ([]byte, error)) error {
-	done, held := s.needed[name]
-	if s.needed[name] = true; done || held && !s.sampled[name] {
-		return nil
-	}
-	defer s.rest()
-	data, err := read()
-	if err != nil {
-		return err
-	}
-	if held {
-		if there, _ := s.Store.Get(s.ctx, name); bytes.Equal(there, data) {
-			return nil
-		}
-	}
-	s.written += len(data)
-	s.writes.Go(func() error { return s.Store.Put(s.ctx, name, data) })
-	return s.ctx.Err()
-}
-
 // sweep deletes the entries before first, and some other objects. It fails if one from first to last is lost.
-func (p Place) sweep(ctx context.Context, first, last uint64, surplus []string, rest func()) error {
+func (p Place) sweep(ctx context.Context, first, last uint64, surplus []string, step func(work int)) error {
 	numbers, err := p.entriesIncluding(ctx, first, last)
 	if err != nil {
 		return err
@@ -245,7 +121,7 @@ func (p Place) sweep(ctx context.Context, first, last uint64, surplus []string, 
 		if err := p.Store.Delete(ctx, names...); err != nil {
 			return err
 		}
-		rest()
+		step(len(names) * deleteWork)
 	}
 	return nil
 }

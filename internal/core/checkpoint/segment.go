@@ -80,7 +80,12 @@ func AppendSegment(dst []byte, state store.Reader, id string) ([]byte, error) {
 	if entry == nil || err != nil {
 		return dst, err
 	}
-	err = scanSegment(state, id, func(slot byte, value []byte) { dst = codec.AppendBytes(append(dst, slot), value) })
+	return Segment{ID: id}.Append(dst, state)
+}
+
+// Append is [AppendSegment] for one that the state's manifest is known to list.
+func (s Segment) Append(dst []byte, state store.Reader) ([]byte, error) {
+	err := scanSegment(state, s.ID, func(slot byte, value []byte) { dst = codec.AppendBytes(append(dst, slot), value) })
 	return dst, err
 }
 

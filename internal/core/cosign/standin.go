@@ -26,9 +26,10 @@ func (c *Cosigner) whoIsGone(now time.Time, roundTime time.Duration) order.Set {
 // cover gives a batch the next of its signing set in place of those who are gone, and reports whether that
 // added anyone. Nobody is taken off it.
 func (c *Cosigner) cover(s *signingBatch) bool {
-	if (s.signers|s.collectors)&c.gone == 0 {
+	if (s.signers|s.collectors)&c.gone == 0 || s.coveredFor == c.gone {
 		return false
 	}
+	s.coveredFor = c.gone
 	present := slices.DeleteFunc(slices.Clone(s.set), c.gone.Has)
 	signers, collectors := s.signers|present.first(c.Threshold), s.collectors
 	if collectors&^c.gone == 0 {

@@ -288,6 +288,11 @@ func (s backupSource) Needs() (round, epoch uint64) {
 	return s.storage.stored.oldest, s.storage.stored.Epoch
 }
 
+func (s backupSource) Packs() bool {
+	p, ok := s.machine.(Packer)
+	return ok && p.Packs()
+}
+
 func (s backupSource) Describe() (store.Changes, uint64) {
 	b := s.b
 	if !b.bound {
