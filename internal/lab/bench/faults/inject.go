@@ -19,6 +19,8 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/identity/charter"
 	"quorate/internal/lab/bench/workload"
 	"quorate/internal/lab/local"
 )
@@ -54,6 +56,9 @@ func NewInjector(cluster *local.Cluster, network *Network, backups string) *Inje
 	return in
 }
 
+// ampleBudget holds up no move that costs at most 1% of its coins.
+var ampleBudget = charter.MoveBudget{FeeRate: 100, Share: 100, Daily: bitcoin.MaxAmount}
+
 // Apply returns when the fault is in effect. It hits all its targets at once.
 func (in *Injector) Apply(f workload.Fault) error {
 	if f.OnNetwork() {
@@ -65,6 +70,8 @@ func (in *Injector) Apply(f workload.Fault) error {
 		return in.replace(f)
 	case workload.Rekey:
 		return in.rekey(f)
+	case workload.Move:
+		return in.cluster.MoveCoins(context.Background(), ampleBudget)
 	}
 	var acts errgroup.Group
 	if f.Ledger {

@@ -24,6 +24,7 @@ const (
 	Recover   Action = "recover"
 	Replace   Action = "replace"
 	Rekey     Action = "rekey"
+	Move      Action = "move"
 	Partition Action = "partition"
 	Cut       Action = "cut"
 	Delay     Action = "delay"
@@ -117,12 +118,16 @@ func parseFault(at time.Duration, action, target, arg string) (f Fault, err erro
 		}
 	case Partition:
 		f.Sides, err = parseSides(target)
+	case Move:
+		if strings.TrimSpace(target+arg) != "" {
+			err = errors.New("move covers every group that has an old wallet, and takes no target or arg")
+		}
 	case Heal:
 		if strings.TrimSpace(target) != "" {
 			err = errors.New("heal ends every network fault and takes no target")
 		}
 	default:
-		return f, fmt.Errorf("action %q: want kill, restart, pause, resume, backup, restore, wipe, recover, replace, rekey, partition, cut, delay or heal", action)
+		return f, fmt.Errorf("action %q: want kill, restart, pause, resume, backup, restore, wipe, recover, replace, rekey, move, partition, cut, delay or heal", action)
 	}
 	if err != nil {
 		return f, fmt.Errorf("target %q: %w", target, err)
