@@ -195,3 +195,16 @@ func TestMovesInFlightLeaveHalfTheFundsToPayments(t *testing.T) {
 	require.InDelta(t, 505, oldCoins(w), 5)
 	require.False(t, w.Busy())
 }
+
+func TestAFrozenCoinMovesOnlyOnceItIsReleased(t *testing.T) {
+	w := groupUnder(treasury.Version, 1, screening)
+	c := freeze(t, w, 5_000_000)
+	beginWallet(t, w, func() {}, 0)
+	carryOut(w, moving(ampleBudget))
+	require.True(t, w.Settle(100))
+	require.Zero(t, w.Overview().Totals.Templates)
+	releaseAs(w, "ann", c)
+	require.True(t, w.Settle(100))
+	require.Equal(t, treasury.Holding{Coins: 1, Amount: c.Amount}, w.Overview().Moves.Moved)
+	require.Zero(t, oldCoins(w))
+}
