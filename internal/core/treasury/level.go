@@ -48,9 +48,8 @@ func (a *account) level() {
 	price, overhead := a.wallet.Price(a.rate), a.rate*(a.wallet.Frame+a.wallet.Own)
 	switch fee := overhead + bitcoin.Amount(n)*price.Fee; {
 	case a.pool.Count(least, pool.Confirmed, n) < n, a.upkeepBudget() < overhead+price.Cost:
-	case fee > a.spareVolume(), a.roster.mergesAllowed(a.flights) == 0:
-	default:
-		a.roster.countMerge(a.flights)
+	case fee > a.spareVolume():
+	case a.roster.admitMerge(a.flights):
 		inputs := a.pool.TakeSmallest(int(n), least)
 		a.addTemplate(kindMerge, a.rate, nil, inputs, []bitcoin.Amount{netValue(inputs, price) - overhead})
 	}
@@ -73,23 +72,22 @@ func (a *account) spareVolume() bitcoin.Amount {
 	return a.room() - a.rules.Policy().VolumeLimit/2
 }
 
-// mergesAllowed returns how many more merges or moves the group may plan now.
-func (r *roster) mergesAllowed(fs *flights) int {
-	open, unsubmitted := 0, 0
-	for _, n := range r.merges {
-		if fs.get(n) == nil {
-			continue
-		}
-		open++
-		if !fs.isSubmitted(n) {
-			unsubmitted++
-		}
+// admitMerge reports whether the group's next template may be a merge, and then counts it.
+func (r *roster) admitMerge(fs *flights) bool {
+	open := slices.DeleteFunc(slices.Clone(r.merges), func(n uint64) bool { return fs.get(n) == nil })
+	if len(open) == maxMerges || fs.unsubmitted(open) == maxUnsubmittedMerges {
+		return false
 	}
-	return min(maxMerges-open, maxUnsubmittedMerges-unsubmitted)
+	r.merges = append(open, fs.next)
+	return true
 }
 
-// countMerge notes that the group's next template is one of those.
-func (r *roster) countMerge(fs *flights) {
-	confirmed := func(n uint64) bool { return fs.get(n) == nil }
-	r.merges = append(slices.DeleteFunc(slices.Clone(r.merges), confirmed), fs.next)
+// unsubmitted counts those of some templates that have yet to reach the ledger.
+func (fs *flights) unsubmitted(templates []uint64) (count int) {
+	for _, n := range templates {
+		if fs.get(n) != nil && !fs.isSubmitted(n) {
+			count++
+		}
+	}
+	return count
 }

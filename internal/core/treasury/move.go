@@ -107,9 +107,8 @@ func (a *account) planMove(least bitcoin.Amount, work int) {
 	if a.flights.onBitcoin() && value > h.Value {
 		own = a.splitMoved(own[0])
 	}
-	a.roster.countMerge(a.flights)
 	a.addTemplate(kindMove, a.rate, nil, inputs, own)
-	m.count(a.flights.get(a.flights.next-1), a.agreed.epoch)
+	m.countNewest(a.flights, a.agreed.epoch)
 }
 
 // splitMoved leaves the last output what a child of the move would need.

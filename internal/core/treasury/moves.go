@@ -2,6 +2,7 @@ package treasury
 
 import (
 	"cmp"
+	"slices"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
@@ -21,13 +22,15 @@ import (
 // the rank of its largest old coin, and an epoch serves only the highest queue. After a vote or a new wallet,
 // all treasuries are first woken in turn, so that they take their places.
 //
-// Moves share the merges' places in flight: see level.go. They are planned last, with what the epoch has left.
+// Moves are planned last, with the work that the epoch has left, and with the places for signing that merges leave: see level.go.
 
 const (
 	// moversTurn is how many treasuries an epoch wakes to take their places.
 	moversTurn = 128
 	// leastMoveWork is what an epoch gives to moves, however much its payments took.
 	leastMoveWork = planBudget / 16
+	// Moves that wait for a block may have as many inputs as merges may. Each counts as at least so many, which bounds their number.
+	maxMoving, leastMoving = maxMerges * wallet.MergeInputs, 4
 )
 
 // moves has no page until the first vote.
@@ -36,6 +39,7 @@ type moves struct {
 	budget  charter.MoveBudget
 	unwoken uint32 // the treasuries below this number may have yet to take their places
 	queues  [pool.Ranks]paged.Queue[uint64]
+	unmined []uint64 `state:"shared"` // their templates, some of which may be in a block by now
 	spent   rules.Daily
 	moved   Holding // all that moves have ever taken
 	fees    bitcoin.Amount
@@ -105,7 +109,7 @@ func (g *group) movesWait() MoveWait {
 		return MovesAwaitFees
 	case m.left() < m.dearest:
 		return MovesAwaitBudget
-	case g.roster.mergesAllowed(&g.flights) == 0:
+	case g.movesAllowed() == 0:
 		return MovesAwaitLedger
 	}
 	return ""
@@ -193,7 +197,7 @@ func (t *Treasury) wakeMovers() (turn movers) {
 		return turn
 	}
 	rank := m.highestRank()
-	for range min(m.queues[rank].Len(), uint64(g.roster.mergesAllowed(&g.flights))) {
+	for range min(m.queues[rank].Len(), uint64(g.movesAllowed())) {
 		a := t.wake(uint32(m.queues[rank].Pop()))
 		a.pool.Enlist(rank, false)
 		turn.accounts = append(turn.accounts, a)
@@ -208,14 +212,35 @@ func (t *Treasury) wakeMovers() (turn movers) {
 // planMoves shares out the work that the epoch's payments have left.
 func (g *group) planMoves(turn movers, work int) {
 	for _, a := range turn.accounts {
-		if g.roster.mergesAllowed(&g.flights) > 0 {
+		if g.movesAllowed() > 0 {
 			a.planMove(turn.least, max(work, leastMoveWork)/len(turn.accounts))
 		}
 	}
 }
 
-// count enters a new move.
-func (m *moves) count(f *flight, epoch uint64) {
+// movesAllowed returns how many more the group may plan now, going by those in flight.
+func (g *group) movesAllowed() int {
+	fs, unmined, inputs := &g.flights, g.moves.Peek().unmined, 0
+	for _, n := range unmined {
+		if fs.awaitsBlock(n) {
+			inputs += max(len(fs.get(n).Inputs), leastMoving)
+		}
+	}
+	if inputs >= maxMoving {
+		return 0
+	}
+	return max(maxUnsubmittedMerges-fs.unsubmitted(unmined)-fs.unsubmitted(g.roster.merges), 0)
+}
+
+// awaitsBlock reports whether a template is in flight, and is not known to be in a block.
+func (fs *flights) awaitsBlock(n uint64) bool {
+	return fs.get(n) != nil && !(fs.onBitcoin() && fs.isFree(n))
+}
+
+// countNewest enters the move that was just planned.
+func (m *moves) countNewest(fs *flights, epoch uint64) {
+	f, mined := fs.get(fs.next-1), func(n uint64) bool { return !fs.awaitsBlock(n) }
+	m.unmined = append(slices.DeleteFunc(slices.Clone(m.unmined), mined), fs.next-1)
 	m.spent.Spend(feeOf(f), epoch)
 	m.fees += feeOf(f)
 	for i := range f.Inputs {
@@ -253,6 +278,7 @@ func (m *moves) save(s *paged.Store) {
 	for rank := range m.queues {
 		page = m.queues[rank].Save(page)
 	}
+	page = appendNumbers(codec.AppendInt(page, len(m.unmined)), m.unmined...)
 	s.Set(movesKey, m.spent.Append(page))
 }
 
@@ -263,6 +289,7 @@ func (m *moves) load(s *paged.Store, members int) {
 		for rank := range m.queues {
 			m.queues[rank].Load(r)
 		}
+		m.unmined = readList(r, maxMoving/leastMoving, 1, (*codec.Reader).Uvarint)
 		m.spent.Read(r, members)
 	})
 }

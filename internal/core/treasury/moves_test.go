@@ -208,3 +208,17 @@ func TestAFrozenCoinMovesOnlyOnceItIsReleased(t *testing.T) {
 	require.Equal(t, treasury.Holding{Coins: 1, Amount: c.Amount}, w.Overview().Moves.Moved)
 	require.Zero(t, oldCoins(w))
 }
+
+func TestMovesThatWaitForTheLedgerAreBounded(t *testing.T) {
+	w, _ := withOldCoins(t, 1100, alike(1, 50_000))
+	w.SubmitAfter, w.ConfirmAfter = 1, 1200
+	carryOut(w, moving(ampleBudget))
+	for range 1100 {
+		planned := w.Step().Planned
+		require.LessOrEqual(t, planned.To-planned.From, uint64(4))
+	}
+	restart(w)
+	require.EqualValues(t, 1024, w.Overview().InFlight)
+	require.Equal(t, treasury.MovesAwaitLedger, w.Overview().Moves.Waits)
+	require.False(t, w.Busy())
+}
