@@ -94,8 +94,7 @@ var ErrMismatch = errors.New("the data doesn't have the certified hash")
 
 // decode calls each for the values in a segment's encoding, and returns their pages if they were s's.
 func (s Segment) decode(data []byte, each func(slot byte, value []byte)) (pages, error) {
-	var found pages
-	var values []store.Op
+	found, values := make(pages, 0, segmentKeys), make([]store.Op, 0, segmentKeys)
 	r := codec.NewReader(data)
 	for r.Len() > 0 && len(found) < segmentKeys {
 		slot, value := r.Byte(), r.Bytes(len(data))

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"quorate/internal/base/codec"
+	"quorate/internal/base/prefetch"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/ids"
 	"quorate/internal/core/treasury/paged"
@@ -34,7 +35,7 @@ func (t *Treasury) Expect(p *Payload) {
 	var senders senders
 	for _, batch := range p.Batches {
 		for items := range slices.Chunk(batch.Items, admitGroup) {
-			t.warmSenders(items)
+			t.warmRules(items)
 			t.findSenders(&senders, batch, t.errForeign(batch), items, t.peek)
 			hashes := hashIDs(&senders, items)
 			for i := range items {
@@ -45,6 +46,24 @@ func (t *Treasury) Expect(p *Payload) {
 		}
 	}
 	t.group().records.ids.Expect(all...)
+}
+
+// warmRules fetches what names the senders of some withdrawals. The rest of their accounts would be cold again by the epoch.
+func (t *Treasury) warmRules(items []request.Withdrawal) {
+	var room [admitGroup]*account
+	found := room[:0]
+	for i := range items {
+		if a := t.accounts.find(items[i].Treasury); a != nil {
+			prefetch.Value(&a.rules)
+			found = append(found, a)
+		}
+	}
+	for _, a := range found {
+		prefetch.Value(a.rules.Policy())
+	}
+	for _, a := range found {
+		prefetch.Slice(a.rules.Policy().Requesters)
+	}
 }
 
 // find returns the record of an id. The record or its check settles whether it is the same id, so

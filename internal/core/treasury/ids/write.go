@@ -1,6 +1,7 @@
 package ids
 
 import (
+	"bufio"
 	"cmp"
 	"errors"
 	"math/bits"
@@ -64,20 +65,22 @@ func (c *Cache) write(g geometry, ids uint64) (_ *file, err error) {
 	// If it went to the disk in large pieces, the log of blocks would wait behind them.
 	out := vfs.NewSyncingFile(created, vfs.SyncingFileOptions{BytesPerSync: stepBytes})
 	defer func() { _, _ = out.Close(), os.Remove(c.path()+unfinished) }()
+	// The kernel keeps a file in pieces as large as its aligned writes, and finds a row among few pieces a third sooner.
+	aligned := bufio.NewWriterSize(out, stepBytes)
 	var header []byte
 	header, w.layout = newHeader(c.owner, g, counts)
-	_, err = out.Write(header)
+	_, err = aligned.Write(header)
 	p := prefix{bits: min(bits.Len64(uint64(w.size()-1)/stepBytes), w.bits)}
 	pacer := background.Begin(background.Upkeep, c.ctx.Done())
 	for ; p.value < 1<<p.bits && err == nil; p.value++ {
-		_, err = out.Write(w.rowsOf(p))
+		_, err = aligned.Write(w.rowsOf(p))
 		pacer.RestUnless(c.urgent.Load())
 		err = cmp.Or(err, c.ctx.Err())
 	}
 	if err != nil {
 		return nil, err
 	}
-	if err := cmp.Or(out.Sync(), c.disk.Sync()); err != nil {
+	if err := cmp.Or(aligned.Flush(), out.Sync(), c.disk.Sync()); err != nil {
 		return nil, err
 	}
 	// If a crash undoes this, the last file is still true.

@@ -145,6 +145,7 @@ func copyFile(from, to string) error {
 	if err != nil {
 		return errors.Join(err, in.Close())
 	}
-	_, err = io.Copy(out, in)
+	// The writes are as a signer's own of its file of filters, so the kernel keeps the copy in pieces of the same size.
+	_, err = io.CopyBuffer(struct{ io.Writer }{out}, struct{ io.Reader }{in}, make([]byte, 512<<10))
 	return errors.Join(err, out.Sync(), out.Close(), in.Close())
 }
