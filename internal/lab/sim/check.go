@@ -111,7 +111,7 @@ func (w *world) accepted(t *bitcoin.Template) {
 			w.fail("promise 1: the ledger accepted a second payment of %s", v.id)
 		}
 		w.count("ledger: payment accepted")
-		v.paid, v.paidAt = true, w.now
+		v.paid = true
 	}
 }
 

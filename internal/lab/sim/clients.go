@@ -47,11 +47,11 @@ type withdrawal struct {
 	bound     feeBound
 	leftOpen  string // the last reason given for not deciding it
 	signed    bool
-	paid      bool // the ledger holds a payment
-	paidAt    time.Duration
-	late      bool     // it was made, or turned away, after the group closed
-	abandoned bool     // see [world.abandoned]
-	pauses    []uint64 // how many requests were on record, at each that may have held it: see [world.notePause]
+	paid      bool          // the ledger holds a payment
+	bookedAt  time.Duration // when a stream of events first showed it confirmed
+	late      bool          // it was made, or turned away, after the group closed
+	abandoned bool          // see [world.abandoned]
+	pauses    []uint64      // how many requests were on record, at each that may have held it: see [world.notePause]
 	control
 }
 

@@ -31,14 +31,16 @@ func (w *world) leaveAQuorum() {
 	if w.oneIn(3) || w.longAbsence() {
 		w.spoil(w.anyMember(), pick(w, (*node).wipe, (*node).restoreBackup))
 	}
-	var sound []*node
+	var sound, unsure []*node
 	spare, unsound := w.size-w.quorum, false
 	for _, i := range w.rng.Perm(w.size) {
 		n := w.nodes[i]
 		n.misreads, n.keptDown = false, false
 		n.start()
 		switch {
-		case n.liar != nil || n.diverged || !n.signsPayments() || n.unsound && unsound:
+		case n.liar == nil && !n.signsPayments():
+			unsure, spare = append(unsure, n), spare-1
+		case n.liar != nil || n.diverged || n.unsound && unsound:
 			spare--
 		case n.unsound:
 			unsound = true
@@ -48,6 +50,13 @@ func (w *world) leaveAQuorum() {
 	}
 	if spare < 0 {
 		w.reform()
+	}
+	for _, n := range unsure { // if its change never came, it would be a signer to spare
+		if spare >= 0 && (!w.oneIn(3) || w.longAbsence()) {
+			w.count("fault: signer whose seat or keys may change stays down")
+			n.losePower()
+			n.keptDown = true
+		}
 	}
 	if w.oneIn(2) || w.longAbsence() {
 		slices.SortStableFunc(sound, func(a, b *node) int { return cmp.Compare(b.epoch(), a.epoch()) })
@@ -177,6 +186,7 @@ func (w *world) audit() {
 		}
 		w.auditTreasuries(p)
 		w.auditWallets(p)
+		w.auditEvents(n, r.Treasury())
 		w.auditStatements(n, r.Treasury())
 		w.auditMoves(p)
 		for _, asked := range w.clients.requests {

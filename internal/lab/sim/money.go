@@ -27,6 +27,7 @@ type books struct {
 	clockSteps time.Duration  // the sum of what clocks have been set by
 	reports    map[int]report // by honest signer: its latest ordered block
 	events     []treasury.Event
+	hidden     int                // of those events, the freezings of deposits, which no stream shows and which are zero here
 	summaries  []treasury.Summary // that clients were told
 }
 
@@ -235,35 +236,13 @@ func (r *withdrawal) claimsFundsAt(number uint64) bool {
 	return r.number < number && !r.barred && (r.paid || (r.status == request.Received || r.refusal == request.CodeCancelled) && !slices.ContainsFunc(r.pauses, between))
 }
 
-// noteEvent checks that every signer tells the same event at a cursor.
-func (w *world) noteEvent(n *node, e treasury.Event) {
-	events := &w.check.events
-	if w.check.restored {
-		return
-	}
-	for w.screensDeposits() && e.Cursor > uint64(len(*events))+1 { // no stream shows that a deposit was frozen
-		*events = append(*events, treasury.Event{})
-	}
-	if e.Cursor == uint64(len(*events))+1 {
-		*events = append(*events, e)
-		if e.Deposit != nil {
-			w.noteCredit(n, e.Deposit)
-		}
-	}
-	if e.Cursor > uint64(len(*events)) {
-		w.fail("events: %v skips to cursor %d", n, e.Cursor)
-	} else if first := (*events)[e.Cursor-1]; first.Record.Number != e.Record.Number || first.Record.Status != e.Record.Status || first.Record.Figures != e.Record.Figures {
-		w.fail("events: %v has %+v at cursor %d, where another had %+v", n, e.Record, e.Cursor, first.Record)
-	}
-}
-
 // checkBalances checks that each balance counts exactly the events before its cursor. A client that goes
 // on from there then counts everything once.
 func (w *world) checkBalances() {
 	b := &w.check.books
 	own := slices.DeleteFunc(slices.Clone(b.outflows), func(out outflow) bool { return out.treasury != 0 })
 	for _, s := range b.summaries {
-		if s.Cursor > uint64(len(b.events)+len(w.outsiders())) {
+		if s.Cursor > w.lastCursor() {
 			w.fail("balance: cursor %d is beyond the last event", s.Cursor)
 			return
 		}

@@ -436,9 +436,9 @@ func (p *process) announce(now time.Time) {
 		if p.recalling {
 			p.handle(func(time.Time) {})
 		}
+		w.notePage(p.node, p.cursor, next, events)
 		p.cursor, more = next, further
 		for _, e := range events {
-			w.noteEvent(p.node, e)
 			if e.Deposit == nil && e.Transaction == nil {
 				w.told(p.node, e.Record, request.Unknown)
 			}

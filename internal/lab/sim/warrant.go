@@ -41,7 +41,7 @@ func (p *process) checkLeftOpen(b *request.Batch, items []*version, answers []re
 }
 
 // checkShortOfVolume checks that a request which was left open for volume, under rules that didn't change during its call, could
-// have passed the limit: with all that was unpaid, or paid in the two windows before the call, and their fees.
+// have passed the limit: with all whose confirmation the books had yet to show two windows before the call, and their fees.
 func (p *process) checkShortOfVolume(items []*version, answers []request.Answer, before []*treasury.Rules, began time.Duration) {
 	w := p.w
 	for i, a := range answers {
@@ -51,7 +51,7 @@ func (p *process) checkShortOfVolume(items []*version, answers []request.Answer,
 			continue
 		}
 		since := began - 2*last.Policy.VolumeWindow
-		if w.mayTie() || w.stormy { // the group's time may have stood still
+		if w.mayTie() {
 			since = 0
 		}
 		w.count("money: shortage of volume checked")
@@ -61,11 +61,11 @@ func (p *process) checkShortOfVolume(items []*version, answers []request.Answer,
 	}
 }
 
-// mostVolume bounds what a treasury's requests can take of its limit, but for those that were paid before some time.
+// mostVolume bounds what a treasury's requests can take of its limit, but for those that were booked as confirmed before some time.
 func (w *world) mostVolume(treasury uint32, since time.Duration) (most bitcoin.Amount) {
 	fee := w.ledger.highestRate() * bitcoin.Amount(4*w.walletOf(0).InputVSize())
 	for _, r := range w.clients.requests {
-		if r.treasury == treasury && (!r.paid || r.paidAt >= since) && (r.status != request.Refused || r.refusal == request.CodeCancelled) {
+		if r.treasury == treasury && (r.bookedAt == 0 || r.bookedAt >= since) && (r.status != request.Refused || r.refusal == request.CodeCancelled) {
 			most += slices.MaxFunc(r.versions, func(a, b *version) int { return cmp.Compare(a.amount, b.amount) }).amount + fee
 		}
 	}
