@@ -94,6 +94,7 @@ type process struct {
 	queued       [maxNodes][2]int   // by sender and lane: bytes on their way to it
 	stated       uint64             // the last epoch whose statement was checked against the disk
 	signingUntil time.Duration      // when it will have done the signing jobs that it has
+	spoilt       bool               // its plan has met a bad page that is mended by now, and will report that at its next epoch
 }
 
 func (w *world) addNode(member int, disk *memstore.Disk) *node {

@@ -78,6 +78,10 @@ func wholeAmong(signers []*process) bool {
 func (p *process) suspendedByDamage() bool {
 	status, _, err := checkpoint.ReadStatus(p.disk.Healed().State)
 	must(err)
+	if p.spoilt {
+		p.spoilt = false
+		return status == checkpoint.Whole
+	}
 	return p.w.rotten && p.badPages && (status == checkpoint.Whole || p.badStatus)
 }
 
@@ -132,8 +136,11 @@ func (w *world) scrubAll() {
 		}
 		n.badPages, n.badStatus = false, false
 		n.disk.Heal() // what is left is unused, or in a state that has diverged
-		if n.process != nil {
-			w.Reached["disk: segment mended"] += int(n.process.replica.Upkeep().Mended)
+		if p := n.process; p != nil {
+			w.Reached["disk: segment mended"] += int(p.replica.Upkeep().Mended)
+			if t := p.replica.Treasury(); t != nil && t.Err() != nil {
+				p.spoilt = true
+			}
 		}
 	}
 }
