@@ -2,6 +2,7 @@ package store
 
 import (
 	"iter"
+	"slices"
 
 	"quorate/internal/base/codec"
 )
@@ -50,6 +51,9 @@ func (b *Batch) DeleteRange(from, to []byte) {
 }
 
 func (b *Batch) add(kind Kind, key, value []byte) {
+	if size := len(b.data) + len(key) + len(value); size > cap(b.data) { // append would take five times the final size
+		b.data = slices.Grow(b.data, size)
+	}
 	b.data = codec.AppendBytes(codec.AppendBytes(append(b.data, byte(kind)), key), value)
 }
 

@@ -57,7 +57,7 @@ func createKV(dir string, o Options) error {
 }
 
 func openKV(dir string, o Options) (*diskKV, error) {
-	vs, err := openVolumes(o.FS, dir, o.Cache.volumeSize())
+	vs, err := openVolumes(o.FS, dir, o.Cache)
 	if err != nil {
 		return nil, err
 	}

@@ -19,7 +19,10 @@ type Cache struct {
 	blocks   *pebble.Cache
 	tables   *pebble.FileCache
 	memtable int64
+	readers  int // how many more volumes than leastReaders each store keeps open
 }
+
+const leastReaders, mostReaders = 3, 256
 
 // NewCache returns a cache that keeps about size bytes of recently read data for the given number
 // of groups. Their write buffers take up to half as much again, or 512 KiB a group if that is more.
@@ -30,7 +33,10 @@ func NewCache(size int64, groups int) *Cache {
 	memtable := min(max(size/(4*n), 256<<10), 8<<20)
 	// Pebble charges each store's two memtables to the cache.
 	blocks := pebble.NewCache(size + 2*n*memtable)
-	return &Cache{blocks, pebble.NewFileCache(int(min(n, 4)), openfiles.Tables(openfiles.Limit())), memtable}
+	// Coins are read from all over the volumes, so those get some of the tables' files.
+	files := openfiles.Tables(openfiles.Limit())
+	more := min(files/4/int(n), mostReaders-leastReaders)
+	return &Cache{blocks, pebble.NewFileCache(int(min(n, 4)), files-more*int(n)), memtable, more}
 }
 
 // volumeSize returns the size at which a store ends a volume and flushes its index. A restart replays

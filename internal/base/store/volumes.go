@@ -36,7 +36,8 @@ type volumes struct {
 	size    uint64 // a volume takes no more batches once it holds this much
 	pins    pins
 	bad     BadKeys
-	readers [3]volumeReader // by number, wrapping around
+	readers [mostReaders]volumeReader // by number, wrapping around
+	more    int                       // than leastReaders are in use
 
 	syncing sync.Mutex
 	synced  uint64 // batches
@@ -57,8 +58,8 @@ type volumeReader struct {
 	file   vfs.File
 }
 
-func openVolumes(files vfs.FS, dir string, size uint64) (_ *volumes, err error) {
-	vs := &volumes{files: files, dir: dir, size: size}
+func openVolumes(files vfs.FS, dir string, cache *Cache) (_ *volumes, err error) {
+	vs := &volumes{files: files, dir: dir, size: cache.volumeSize(), more: cache.readers}
 	vs.mark, err = openMark(files, dir, &vs.synced)
 	return vs, err
 }
@@ -197,7 +198,7 @@ func (vs *volumes) use(volume uint32, read func(vfs.File) error) (err error) {
 }
 
 func (vs *volumes) reader(number uint64) *volumeReader {
-	return &vs.readers[number%uint64(len(vs.readers))]
+	return &vs.readers[number%uint64(leastReaders+vs.more)]
 }
 
 func (r *volumeReader) close() {

@@ -27,7 +27,7 @@ const (
 	maxEntry = 8 << 20
 	// maxQueued bounds the bytes of records that gather behind a write that hangs.
 	maxQueued = 64 << 20
-	// maxSpare bounds the memory that a stream keeps for its next entry.
+	// A stream keeps an entry's memory for the next, unless that is over maxSpare and was mostly unused.
 	maxSpare = 64 << 10
 	// entryCost is what an entry counts for beside its records, so that a log's objects are bounded as well as its bytes.
 	entryCost = 4 << 10
@@ -356,7 +356,7 @@ func (s *Stream) entryJob(r *run, src Source) *Job {
 		},
 		done: func(now time.Time) {
 			r.previous, r.written, r.idleFrom = e.hash, e.number, now
-			if cap(e.records) <= maxSpare { // the store has had only the sealed copy
+			if cap(e.records) <= max(maxSpare, min(8*len(e.records), 2*lazyBytes)) { // the store has had only the sealed copy
 				r.spare = e.records[:0]
 			}
 			if e.whole() {

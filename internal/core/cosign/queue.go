@@ -17,16 +17,22 @@ const sharedTurns = 3
 // queues, and only the first counts against admission. A lost mempool may hold minutes of payments, and new
 // requests would otherwise wait until all of those were signed again.
 type class struct {
-	owners     map[string]*owner
-	treasuries map[uint32]int // what the owners of each have unsettled
+	treasuries []owners // by number, up to the highest that has had any
 	unsettled  int
 	common     *ownerQueue // see [schedule.queueFor]; nil until it is needed
 	backlogs   *ownerQueue // likewise, for the owners that are behind
 }
 
+// owners are those of one treasury.
+type owners struct {
+	first     *owner
+	unsettled int
+}
+
 // owner is a requester with unsettled templates of one class.
 type owner struct {
 	class     *class
+	next      *owner // of its treasury
 	name      string
 	treasury  uint32
 	unsettled int
@@ -61,16 +67,38 @@ func (q *ownerQueue) waitsToSign() bool { return q != nil && len(q.toSign) > 0 }
 
 // ownerNamed returns an owner, which it adds if need be.
 func (c *class) ownerNamed(name string) *owner {
-	o := c.owners[name]
-	if o == nil {
-		if c.owners == nil {
-			c.owners, c.treasuries = map[string]*owner{}, map[uint32]int{}
-		}
-		o = &owner{class: c, name: name}
-		o.treasury, _ = request.SplitRequester(name)
-		c.owners[name] = o
+	treasury, _ := request.SplitRequester(name)
+	if o := c.in(treasury).find(name); o != nil {
+		return o
+	}
+	c.treasuries = append(c.treasuries, make([]owners, max(int(treasury)+1-len(c.treasuries), 0))...)
+	among := &c.treasuries[treasury]
+	among.first = &owner{class: c, next: among.first, name: name, treasury: treasury}
+	return among.first
+}
+
+func (c *class) in(treasury uint32) owners {
+	if int(treasury) >= len(c.treasuries) {
+		return owners{}
+	}
+	return c.treasuries[treasury]
+}
+
+// find returns nil if there is no such owner.
+func (os owners) find(name string) *owner {
+	o := os.first
+	for o != nil && o.name != name {
+		o = o.next
 	}
 	return o
+}
+
+func (os *owners) remove(o *owner) {
+	link := &os.first
+	for *link != o {
+		link = &(*link).next
+	}
+	*link = o.next
 }
 
 // queueFor returns the queue for an owner's next template.
@@ -81,7 +109,7 @@ func (c *class) ownerNamed(name string) *owner {
 // those costs a job, messages and a call to the ledger. After an outage most of them are behind, and those share another.
 func (s *schedule) queueFor(o *owner, heavy bool) *ownerQueue {
 	q := &o.queue
-	light := !heavy && o.class.treasuries[o.treasury] < batchSize
+	light := !heavy && o.class.in(o.treasury).unsettled < batchSize
 	crowded := o.class.common != nil || o.class.backlogs != nil || len(s.queues) >= fewQueues
 	switch {
 	case o.queue != nil || !light || !crowded:
@@ -105,13 +133,11 @@ func (e *entry) weigh(weight int) {
 	c := e.owner.class
 	c.unsettled += weight
 	e.batch.queue.unsettled += weight
-	if e.owner.unsettled += weight; e.owner.unsettled == 0 {
-		delete(c.owners, e.owner.name)
-	}
-	if n := c.treasuries[e.owner.treasury] + weight; n == 0 {
-		delete(c.treasuries, e.owner.treasury)
-	} else {
-		c.treasuries[e.owner.treasury] = n
+	among := &c.treasuries[e.owner.treasury]
+	among.unsettled += weight
+	e.owner.unsettled += weight
+	if e.owner.unsettled == 0 {
+		among.remove(e.owner)
 	}
 }
 

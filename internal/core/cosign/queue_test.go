@@ -69,8 +69,9 @@ func TestThousandsOfQuietTreasuriesAreSignedInFullJobsBesideFloods(t *testing.T)
 	for n := range g.committed {
 		c.Seen(n)
 	}
-	if c.Advance(g.now, g.committed, time.Millisecond); len(c.queues)+len(c.fresh.owners)+len(c.fresh.treasuries) > 0 {
-		t.Errorf("%d queues, %d owners and %d treasuries are left", len(c.queues), len(c.fresh.owners), len(c.fresh.treasuries))
+	c.Advance(g.now, g.committed, time.Millisecond)
+	if left := slices.DeleteFunc(c.fresh.treasuries, func(os owners) bool { return os == owners{} }); len(c.queues)+len(left) > 0 {
+		t.Errorf("%d queues and the owners of %d treasuries are left", len(c.queues), len(left))
 	}
 }
 

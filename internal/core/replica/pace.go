@@ -101,7 +101,7 @@ func (w workload) pace() time.Duration {
 	}
 	// Short rounds are for the quiet owners' sake. Once those wait for the cores, cheap rounds serve them better.
 	if w.events <= feedBacklog {
-		pace = max(pace, min(w.common/8, overloadPace))
+		pace = max(pace, min(w.common/3, overloadPace))
 	}
 	return max(min(pace, maxPace), w.load.CrowdedPace())
 }

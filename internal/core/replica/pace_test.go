@@ -22,7 +22,7 @@ func TestPace(t *testing.T) {
 		"a signer is absent": {workload{rate: 8000, absent: order.Set(0).With(3)}, 10 * ms, 10 * ms},
 		"several requesters": {workload{rate: 16_000, shared: true}, 10 * ms, 5 * ms},
 		"beside a flood":     {workload{rate: 16_000, shared: true, backlog: 200 * ms, common: 20 * ms}, 10 * ms, 10 * ms},
-		"all are overloaded": {workload{rate: 16_000, shared: true, backlog: 200 * ms, common: 160 * ms}, 20 * ms, 20 * ms},
+		"all are overloaded": {workload{rate: 16_000, shared: true, backlog: 80 * ms, common: 60 * ms}, 20 * ms, 20 * ms},
 		"and far behind":     {workload{rate: 16_000, shared: true, backlog: 900 * ms, common: 800 * ms}, 40 * ms, 40 * ms},
 		"a backlog of news":  {workload{rate: 8000, events: feedBacklog + 1}, 4 * ms, 5 * ms / 2},
 	} {

@@ -61,6 +61,9 @@ func (a *account) useRate(rate bitcoin.Amount) {
 // a consolidation takes nothing, and all else is done only if the slack covers it. The rest of a request's margin
 // is slack from the start, so a backlog that claims all the funds pays for its own fan-out.
 func (a *account) slack() bitcoin.Amount {
+	if a.backlog.waiting == 0 { // as for most accounts that an epoch wakes, whose wallets then needn't be read
+		return a.pool.Worth() - a.backlog.claim(0)
+	}
 	return a.pool.Worth() - a.backlog.claim(a.wallet.Reserve(a.rate))
 }
 

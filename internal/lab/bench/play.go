@@ -75,6 +75,9 @@ func (f *flight) send(ctx context.Context) {
 	}
 }
 
+// unknownLogged is how many rows that end unknown are logged with their errors.
+const unknownLogged = 5
+
 // hear takes the client's news of one try. The first final answer is the
 // row's, and the other tries must agree with it.
 func (f *flight) hear(result client.Result, err error) {
@@ -108,6 +111,9 @@ func (f *flight) hear(result client.Result, err error) {
 	} else if err != nil {
 		f.tries--
 		last = f.tries == 0
+	}
+	if last && outcome == audit.Unknown && !a.oneTry && r.unknown.Add(1) <= unknownLogged {
+		r.Log.Warn("a row ended without a final answer", "treasury", f.row.Treasury, "id", f.row.ID, "error", err)
 	}
 	if r.record.set(f.slot, a, last); last {
 		f.slot = slot{}

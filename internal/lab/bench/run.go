@@ -39,6 +39,7 @@ type run struct {
 	wanted   atomic.Bool    // the prober wants one more request to watch
 	sent     atomic.Uint64  // rows
 	finished atomic.Uint64  // rows
+	unknown  atomic.Uint64  // of those, without a final answer
 	minting  atomic.Int64   // deposits under way
 	tasks    sync.WaitGroup // end with the context of the load
 
