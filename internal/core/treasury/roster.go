@@ -170,8 +170,10 @@ func (s *sums) add(a *account, sign int) {
 	s.paused += once(a.rules.Paused())
 	s.due += once(a.rules.DueSince() != 0)
 	s.busy += once(a.busy())
-	s.screened += times * a.screening.count
-	s.frozen += times * a.screening.apart.Coins
+	if a.hasScreened {
+		s.screened += times * a.screening.count
+		s.frozen += times * a.screening.apart.Coins
+	}
 	s.totals.add(&a.totals, sign)
 }
 
