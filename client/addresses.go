@@ -66,16 +66,20 @@ func AddressesOf(c *Committee) *Addresses {
 }
 
 // AddressesIn returns the addresses of any wallet that the group has had up to a committee. The founders' is 0.
+// It fails for one that is closed.
 func AddressesIn(c *Committee, wallet int) (*Addresses, error) {
 	if wallet < 0 || wallet > c.Wallet().Number() {
 		return nil, fmt.Errorf("there is no wallet %d: the chain of eras leads to wallet %d", wallet, c.Wallet().Number())
+	}
+	if err := c.CheckOpen(wallet); err != nil {
+		return nil, err
 	}
 	return &Addresses{c.Charter.Network, c.Wallet().At(wallet)}, nil
 }
 
 // NewAddresses returns the addresses of the founders' wallet.
 //
-// Deprecated: After a change of the wallet, its addresses are still credited, but retired keys can spend from them.
+// Deprecated: After a change of the wallet, retired keys can spend from its addresses, and once it is closed they are not credited.
 // Use [Client.DepositAddresses], or [AddressesOf].
 func NewAddresses(c *Charter) *Addresses { return &Addresses{c.Network, c.Wallet()} }
 

@@ -40,6 +40,7 @@ This page lists the decisions and measurements. [The bugs have a list of their o
 - [Changing wallets](changing-wallets.md)
 - [Watching several wallets](watching-several-wallets.md)
 - [Wallets, for operators and back ends](wallets-for-operators-and-back-ends.md)
+- [Closing a wallet](closing-a-wallet.md)
 
 ### Many treasuries and addresses
 

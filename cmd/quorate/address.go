@@ -41,7 +41,7 @@ treasury exists, and its policy's addresses is at least the index.`,
 				return usageError("an address belongs to one treasury: name its number")
 			}
 			c, named := t.Committee(), cmd.Flags().Changed("wallet")
-			if !offline && (!named || wallet > c.Wallet().Number()) {
+			if !offline { // even a wallet that the file has may be closed by now
 				if c, err = latestCommittee(cmd.Context(), t); err != nil {
 					return err
 				}

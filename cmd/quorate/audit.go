@@ -180,6 +180,9 @@ unspent       %d satoshis
 		if r.Sweeps > 0 {
 			fmt.Fprintf(stdout, "swept         %d satoshis to the successor, in %d transactions\n", r.Swept, r.Sweeps)
 		}
+		if r.Abandoned > 0 {
+			fmt.Fprintf(stdout, "abandoned     %d satoshis, which others have spent from closed wallets\n", r.Abandoned)
+		}
 		if r.Frozen > 0 {
 			fmt.Fprintf(stdout, "frozen        %d satoshis, in deposits that are not released\n", r.Frozen)
 		}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"os"
 	"strconv"
 	"strings"
 
@@ -63,15 +64,22 @@ func loadCommittee(file string) (*charter.Committee, error) {
 
 // noteLaterWallet keeps a charter's address from being taken for the present one.
 func noteLaterWallet(charterFile string) {
-	if c, err := loadCommittee(charterFile); err == nil && c.Wallet().Number() > 0 {
-		fmt.Fprintf(stdout, "\nThat address names the group, and is in its old wallet 0. For wallet %d, see 'quorate address' and 'quorate charter descriptors'.\n", c.Wallet().Number())
+	c, err := loadCommittee(charterFile)
+	if err != nil || c.Wallet().Number() == 0 {
+		return
 	}
+	first := "its old wallet 0"
+	if c.Open() > 0 {
+		first = "its closed wallet 0, so a payment to it is not credited"
+	}
+	fmt.Fprintf(stdout, "\nThat address names the group, and is in %s. For wallet %d, see 'quorate address' and 'quorate charter descriptors'.\n", first, c.Wallet().Number())
 }
 
 type treasuryDescriptor struct {
 	Treasury   uint32 `json:"treasury"`
 	Wallet     int    `json:"wallet"`
 	Descriptor string `json:"descriptor"`
+	Closed     bool   `json:"closed,omitzero"`
 }
 
 // descriptors returns those of each wallet in turn.
@@ -84,12 +92,15 @@ func (s *treasurySpan) descriptors(c *charter.Committee) (all []treasuryDescript
 	case c.Deriver() == nil && end > 1:
 		return nil, usageError("a group of %d members has only treasury 0", c.Charter.Size())
 	}
+	if c.Open() > 0 {
+		fmt.Fprintf(os.Stderr, "The wallets before %d are closed. Their descriptors serve only to recover coins: give out none of their addresses.\n", c.Open())
+	}
 	for n, w := range c.Wallets() {
 		if first == 0 {
-			all = append(all, treasuryDescriptor{0, n, w.Descriptor()})
+			all = append(all, treasuryDescriptor{0, n, w.Descriptor(), n < c.Open()})
 		}
 		for treasury := uint32(first); treasury < uint32(end) && w.Deriver() != nil; treasury++ {
-			all = append(all, treasuryDescriptor{treasury, n, w.Deriver().Descriptor(c.Charter.Network, treasury)})
+			all = append(all, treasuryDescriptor{treasury, n, w.Deriver().Descriptor(c.Charter.Network, treasury), n < c.Open()})
 		}
 	}
 	return all, nil

@@ -145,7 +145,7 @@ func (r healthReport) notes(c *client.Committee) (notes []string) {
 		notes = append(notes, r.WalletWarning)
 	}
 	if r.StalledWallets > 0 {
-		notes = append(notes, members.Stalled(r.StalledWallets))
+		notes = append(notes, members.Stalled(c, r.StalledWallets))
 	}
 	if r.VectorSigning {
 		notes = append(notes, "vector signing")
@@ -158,7 +158,7 @@ func (r healthReport) notes(c *client.Committee) (notes []string) {
 			notes = append(notes, stall.Cause+": "+stall.Reason)
 		}
 	}
-	if seat, err := members.Seat(c, r.Name); err == nil && !c.Holds(seat, 0) {
+	if seat, err := members.Seat(c, r.Name); err == nil && !c.HoldsAll(seat) {
 		notes = append(notes, members.Holding(c, seat))
 	}
 	for _, peer := range r.Peers {
@@ -201,6 +201,7 @@ func printHealth(s session, reports []healthReport) error {
 	if c := s.Committee(); c.Wallet().Number() > 0 && !s.json {
 		printWallets(c, walletsOf(c, reports))
 		printMoves(movesOf(c, reports))
+		printClosed(c, reports)
 	}
 	if warning := s.Committee().Shortfall(); warning != "" {
 		fmt.Fprintf(os.Stderr, "Warning: %s.\n", warning)

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -137,7 +138,7 @@ func depositsCommand() *cobra.Command {
 			defer node.Close()
 			c, deriver := members.Charter, members.Deriver()
 			unwatched := awaitDeposits(cmd.Context(), node, members)
-			err = eachDeposit(cmd.Context(), chain.Watch(node, c), numberingOf(c), after, func(position uint64, d ledger.Deposit) error {
+			err = eachDeposit(cmd.Context(), chain.Watch(node, c), numberingOf(c), after, func(e ledger.Entry, d ledger.Deposit) error {
 				if !f.covers(d.Treasury) {
 					return nil
 				}
@@ -148,7 +149,7 @@ func depositsCommand() *cobra.Command {
 				if at := d.Place(); at != (bitcoin.Place{}) && f.json {
 					address = bitcoin.FormatAddress(c.Network, deriver.Script(at))
 				}
-				return printDeposit(position, d, address, f.json)
+				return printDeposit(numberingOf(c).of(e), d, address, cameTooLate(members, e, d), f.json)
 			})
 			return classify(cmp.Or(err, unwatched))
 		},
@@ -195,7 +196,7 @@ var errOtherFeed = errors.New("--after names no position of this command's index
 	"list from 0, and discard the txids and indexes that you have")
 
 // eachDeposit reads the feed until it has caught up.
-func eachDeposit(ctx context.Context, l ledger.Ledger, n numbering, after uint64, each func(position uint64, d ledger.Deposit) error) error {
+func eachDeposit(ctx context.Context, l ledger.Ledger, n numbering, after uint64, each func(ledger.Entry, ledger.Deposit) error) error {
 	caughtUp := errors.New("caught up")
 	from := after / uint64(n)
 	if n > 1 && after > 0 {
@@ -212,7 +213,7 @@ func eachDeposit(ctx context.Context, l ledger.Ledger, n numbering, after uint64
 				return errOtherFeed
 			}
 			for _, d := range e.Deposits {
-				if err := each(n.of(e), d); err != nil {
+				if err := each(e, d); err != nil {
 					return err
 				}
 			}
@@ -228,7 +229,16 @@ func eachDeposit(ctx context.Context, l ledger.Ledger, n numbering, after uint64
 	return err
 }
 
-func printDeposit(position uint64, d ledger.Deposit, address string, asJSON bool) (err error) {
+// cameTooLate reports whether a deposit's wallet was closed by then.
+func cameTooLate(members *charter.Committee, e ledger.Entry, d ledger.Deposit) bool {
+	at := e.Position
+	if members.Charter.OnBitcoin() {
+		at = e.Height
+	}
+	return slices.ContainsFunc(members.Closures(), func(c charter.Closure) bool { return d.Place().Wallet() < c.Below && at >= c.From })
+}
+
+func printDeposit(position uint64, d ledger.Deposit, address string, uncredited, asJSON bool) (err error) {
 	var more string
 	index, wallet := d.Place().Child(), d.Place().Wallet()
 	if d.Treasury > 0 || d.Index > 0 {
@@ -240,12 +250,19 @@ func printDeposit(position uint64, d ledger.Deposit, address string, asJSON bool
 	if d.From != ledger.Outside {
 		more += ", from " + d.From.String()
 	}
+	if uncredited {
+		more += fmt.Sprintf(", not credited since wallet %d is closed", wallet)
+	}
 	for _, coin := range d.Coins {
 		if asJSON {
-			err = printJSON(map[string]any{
+			row := map[string]any{
 				"position": position, "txid": coin.TxID, "index": coin.Index, "amount": coin.Amount,
 				"treasury": d.Treasury, "address": address, "address_index": index, "wallet": wallet, "origin": d.From.String(),
-			})
+			}
+			if uncredited {
+				row["uncredited"] = true
+			}
+			err = printJSON(row)
 		} else {
 			_, err = fmt.Fprintf(stdout, "position %d: %d satoshis in %s%s\n", position, coin.Amount, coin.Text(), more)
 		}

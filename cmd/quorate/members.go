@@ -233,6 +233,9 @@ func describeAmendment(c *client.Committee, change charter.Change) string {
 
 // amendmentInForce says how far an amendment that is voted has got.
 func amendmentInForce(c *client.Committee, p *charter.Replacement) string {
+	if p != nil && p.Closes.Below > c.Open() {
+		return "In force. Deposits are credited until the wallet has closed; 'quorate members show' says what that waits for."
+	}
 	if p == nil || !c.CameBy(p) {
 		return "In force. The era ends as soon as the signers are ready; see 'quorate members show'."
 	}
@@ -242,6 +245,9 @@ func amendmentInForce(c *client.Committee, p *charter.Replacement) string {
 	}
 	if p.NewWallet {
 		said += fmt.Sprintf(" Wallet %d gives the addresses from era %d on. Keep the old wallet keys, and back up the chain of eras: recovering the funds needs it.", c.Wallet().Number(), c.Era())
+	}
+	if p.Closes.Below > 0 {
+		said += fmt.Sprintf(" Wallet %d is closed from era %d on.", p.Closes.Below-1, c.Era())
 	}
 	return said + " Give the chain of eras to the clients, and to any signer that is away: see 'quorate members save'."
 }

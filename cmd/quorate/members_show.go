@@ -22,7 +22,7 @@ import (
 type seatReport struct {
 	Name     string  `json:"name"`
 	Identity string  `json:"identity"`
-	Signs    bool    `json:"signs"`         // it has a key of every wallet
+	Signs    bool    `json:"signs"`         // it has a key of every open wallet
 	Oldest   int     `json:"oldest_wallet"` // that it can sign for; above the present one if there is none
 	Phase    string  `json:"phase"`
 	Era      *uint64 `json:"era"` // nil without an answer
@@ -38,6 +38,7 @@ func membersShowCommand() *cobra.Command {
 			printSeats(c, seats)
 			printWallets(c, wallets)
 			printMoves(movesOf(c, reports))
+			printClosed(c, reports)
 		}
 		if *save {
 			_, t, err := s.loadDirectory()
@@ -57,7 +58,8 @@ func membersShowCommand() *cobra.Command {
 			return nil
 		}
 		return printJSON(map[string]any{
-			"members": seats, "since_era": c.Era(), "holders": len(c.Holders(0)), "exposed": c.Exposed(0),
+			"members": seats, "since_era": c.Era(), "holders": len(c.Holders(c.Open())), "exposed": c.Exposed(c.Open()),
+			"written_off": middleOf(c, reports, writtenOffIn), "uncredited": middleOf(c, reports, uncreditedIn), "closure_awaits": closureAwaits(c, reports),
 			"wallet": c.Wallet().Number(), "wallets": wallets, "closing": told.Closing, "pending": append([]wire.PendingChange{}, told.PendingAmendments...),
 			"moves": movesOf(c, reports),
 		})
@@ -67,7 +69,7 @@ func membersShowCommand() *cobra.Command {
 func seatsOf(c *client.Committee, reports []healthReport) (seats []seatReport) {
 	for seat, r := range reports {
 		card := c.Card(seat)
-		report := seatReport{Name: card.Name, Identity: hex.EncodeToString(card.Identity), Signs: c.Holds(seat, 0), Oldest: c.Oldest(seat), Phase: r.Phase}
+		report := seatReport{Name: card.Name, Identity: hex.EncodeToString(card.Identity), Signs: c.HoldsAll(seat), Oldest: c.Oldest(seat), Phase: r.Phase}
 		if r.Phase != noAnswer {
 			report.Era = &r.Era
 		}

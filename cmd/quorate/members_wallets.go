@@ -4,13 +4,15 @@ import (
 	"fmt"
 
 	"quorate/client"
+	"quorate/internal/ops/members"
 	"quorate/internal/server/api/wire"
 )
 
 // walletReport is who can sign for one of the group's wallets, and what lies in it.
 type walletReport struct {
 	Wallet  int           `json:"wallet"`
-	Address string        `json:"address"` // the home of treasury 0
+	Address string        `json:"address,omitempty"` // the home of treasury 0, unless it is closed
+	Closed  bool          `json:"closed"`
 	Holders int           `json:"holders"`
 	Exposed int           `json:"exposed"`
 	Funds   *wire.Holding `json:"funds"` // nil if too few signers have said
@@ -18,17 +20,30 @@ type walletReport struct {
 
 func walletsOf(c *client.Committee, reports []healthReport) (wallets []walletReport) {
 	for n, w := range c.Wallets() {
-		wallets = append(wallets, walletReport{n, w.Address(), len(c.Holders(n)), c.Exposed(n), holdingOf(c, n, reports)})
+		report := walletReport{Wallet: n, Closed: n < c.Open(), Holders: len(c.Holders(n)), Exposed: c.Exposed(n)}
+		if !report.Closed {
+			report.Address = w.Address()
+		}
+		report.Funds = middleOf(c, reports, func(r healthReport) *wire.Holding {
+			if n >= len(r.Wallets) {
+				return nil
+			}
+			return &r.Wallets[n]
+		})
+		wallets = append(wallets, report)
 	}
 	return wallets
 }
 
-// holdingOf takes the middle one of the signers' figures, which differ while the group works. Honest ones lie on both sides of it.
-func holdingOf(c *client.Committee, wallet int, reports []healthReport) *wire.Holding {
+func writtenOffIn(r healthReport) *wire.Holding { return &r.WrittenOff }
+func uncreditedIn(r healthReport) *wire.Holding { return &r.Uncredited }
+
+// middleOf takes the middle one of the signers' figures, which differ while the group works. Honest ones lie on both sides of it.
+func middleOf(c *client.Committee, reports []healthReport, figure func(healthReport) *wire.Holding) *wire.Holding {
 	var said []wire.Holding
 	for _, r := range reports {
-		if r.Ready && wallet < len(r.Wallets) {
-			said = append(said, r.Wallets[wallet])
+		if h := figure(r); r.Ready && h != nil {
+			said = append(said, *h)
 		}
 	}
 	if len(said) <= 2*c.Charter.Liars() {
@@ -47,6 +62,10 @@ func printWallets(c *client.Committee, wallets []walletReport) {
 		return
 	}
 	for _, w := range wallets {
+		if w.Closed {
+			fmt.Fprintf(stdout, "wallet %d, closed: deposits to it are not credited, and spends of it are ignored\n", w.Wallet)
+			continue
+		}
 		line := fmt.Sprintf("wallet %d, old: %d members can sign", w.Wallet, w.Holders)
 		if w.Wallet == len(wallets)-1 {
 			line = fmt.Sprintf("wallet %d, present: %d members can sign", w.Wallet, w.Holders)
@@ -60,4 +79,28 @@ func printWallets(c *client.Committee, wallets []walletReport) {
 		fmt.Fprintln(stdout, line)
 	}
 	fmt.Fprintf(stdout, "Any %d keys of a wallet can spend what lies in it, whoever has them.\n", needs)
+}
+
+// closureAwaits returns what more signers say than can be liars, or "".
+func closureAwaits(c *client.Committee, reports []healthReport) string {
+	said := map[string]int{}
+	for _, r := range reports {
+		said[r.ClosureAwaits]++
+		if r.ClosureAwaits != "" && said[r.ClosureAwaits] > c.Charter.Liars() {
+			return r.ClosureAwaits
+		}
+	}
+	return ""
+}
+
+func printClosed(c *client.Committee, reports []healthReport) {
+	if h := middleOf(c, reports, writtenOffIn); h != nil && h.Coins > 0 {
+		fmt.Fprintf(stdout, "%d satoshis in %d coins have been written off.\n", h.Amount, h.Coins)
+	}
+	if h := middleOf(c, reports, uncreditedIn); h != nil && h.Coins > 0 {
+		fmt.Fprintf(stdout, "%d satoshis in %d coins were paid to closed wallets, and not credited; 'quorate ledger deposits' lists them.\n", h.Amount, h.Coins)
+	}
+	if awaits := closureAwaits(c, reports); awaits != "" {
+		fmt.Fprintf(stdout, "The wallet that is voted closed is still open: %s.\n", members.Awaited(awaits))
+	}
 }

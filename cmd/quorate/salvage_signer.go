@@ -212,7 +212,8 @@ func (f *stoppedSigner) vouch(ctx context.Context, node ledger.Node, ranges []le
 	key, _ := f.secrets.FirstKey(c)
 	l.VouchAs(ledger.Member{
 		Witness: c.Wallet().WitnessScript(), ChainCode: c.ChainCode(), Key: key,
-		Era: f.seat.Committee().Era(), Identities: f.seat.Committee().Identities(), Identity: f.secrets.Identity, Wallets: present.Number(),
+		Era: f.seat.Committee().Era(), Identities: f.seat.Committee().Identities(), Identity: f.secrets.Identity,
+		Later: f.secrets.LaterKeys(f.seat.Committee()), Wallets: present.Number(), Open: f.seat.Committee().Open(),
 	})
 	l.Ordered(0, func(from int) []ledger.Range { return ranges[from:] })
 	waiting, cancel := context.WithTimeout(ctx, f.wait)
@@ -241,11 +242,14 @@ func withWallets(ctx context.Context, node ledger.Node, ranges []ledger.Range, p
 func (f *stoppedSigner) saveDeposits(ctx context.Context, node ledger.Node, beside string, screening *salvage.Screening) error {
 	path, count := beside+".deposits.csv", 0
 	err := salvage.DepositsFile.Write(path, func(to io.Writer) (err error) {
-		count, err = salvage.WriteDeposits(ctx, to, chain.Watch(node, f.seat.Charter), f.seat.Charter, screening)
+		count, err = salvage.WriteDeposits(ctx, to, chain.Watch(node, f.seat.Charter), f.seat.Committee(), screening)
 		return err
 	})
 	if err == nil {
 		fmt.Fprintf(stdout, "deposits  %d, in %s; the successor tells of none, so credit those that the back end lacks\n", count, path)
+	}
+	if open := f.seat.Committee().Open(); err == nil && open > 0 {
+		fmt.Fprintf(stdout, "          the list begins with wallet %d, since the earlier ones are closed\n", open)
 	}
 	return err
 }

@@ -38,9 +38,16 @@ It takes one group at a time, and one that fails holds up no other. It may be ru
 		Args:        cobra.NoArgs,
 		Annotations: map[string]string{wholeGroup: ""},
 	}
-	voter, only := newFleetVoter(move, dir), move.Flags().String("treasury", "", "only in the group with this `name`")
-	vote := voting(move, chooseMoveBudget(move))
-	move.RunE = func(cmd *cobra.Command, _ []string) error {
+	cmd := &cobra.Command{Use: "wallet", Short: walletCmd.Short}
+	cmd.AddCommand(votingOnOldWallets(move, dir, chooseMoveBudget(move)), fleetWalletClose(dir))
+	return cmd
+}
+
+// votingOnOldWallets has cmd cast a vote in each of an operator's groups that has an old wallet.
+func votingOnOldWallets(cmd *cobra.Command, dir *string, choose chooser) *cobra.Command {
+	voter, only := newFleetVoter(cmd, dir), cmd.Flags().String("treasury", "", "only in the group with this `name`")
+	vote := voting(cmd, choose)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		concerns := func(group string) bool { return *only == "" || group == *only }
 		groups, err := voter.inEach(cmd.Context(), concerns, func(s session, _ string) error {
 			if s.Committee().Wallet().Number() == 0 {
@@ -54,8 +61,6 @@ It takes one group at a time, and one that fails holds up no other. It may be ru
 		}
 		return err
 	}
-	cmd := &cobra.Command{Use: "wallet", Short: walletCmd.Short}
-	cmd.AddCommand(move)
 	return cmd
 }
 

@@ -29,7 +29,7 @@ func ForCommand(t *directory.Treasury, own rpc.Endpoint) (ledger.Node, error) {
 
 // commandConfig keeps a command's index in the user's cache, if there is one. Each suffix has its own index.
 func commandConfig(members *charter.Committee, own rpc.Endpoint, suffix string) btc.Config {
-	cfg := btc.Config{Charter: members.Charter, Wallets: ledger.LaterWallets(members.Wallet()), Endpoint: own}
+	cfg := btc.Config{Charter: members.Charter, Wallets: ledger.LaterWallets(members.Wallet()), Closures: members.Closures(), Endpoint: own}
 	if cache := cacheDir(); cache != "" {
 		cfg.Dir = filepath.Join(cache, indexName(members.Charter)+suffix)
 	}

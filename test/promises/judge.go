@@ -120,6 +120,8 @@ func (j *judge) add(e entry) {
 	case kindCard, kindSeated:
 		j.receipts.lineups.add(&e)
 		j.wallets.add(&e)
+	case kindClosed:
+		j.addClosed(&e)
 	case kindAddresses:
 		j.wallets.add(&e)
 	case kindUpgraded:
@@ -225,7 +227,7 @@ func (j *judge) describe(acknowledged, refusals, duringOutage int, waits []time.
 		"api": fmt.Sprintf("%d refusals, %d open answers, %d conflicts, %d bad items, %d refills paid, %d future cursors, %d balances (%d exact against the events), %d rows of the statement",
 			refusals, t.open, t.conflicts, t.invalid, t.refills, t.futures, len(j.balances), j.events.exact, j.tenants.books.rows),
 		"receipts": fmt.Sprintf("%d receipts, %d of them bound to the charter and %d to their batch; %d fresh answers, %d streamed confirmations, %d old requests; %d changes of seats",
-			j.receipts.count, j.receipts.bound, j.receipts.batches, j.receipts.fresh, j.receipts.announced, j.receipts.old, len(j.receipts.lineups.byEra)-1-len(j.wallets.later)),
+			j.receipts.count, j.receipts.bound, j.receipts.batches, j.receipts.fresh, j.receipts.announced, j.receipts.old, len(j.receipts.lineups.byEra)-1-j.wallets.changes()),
 		"health": j.health.String(),
 		"rules":  j.rules.String(),
 		"run":    fmt.Sprintf("%d calls, %d of them failed, %d as overloaded; %d steps of faults%v", t.calls, t.unanswered, t.overloaded, t.faults, j.liars),

@@ -14,7 +14,12 @@ type walletLog struct {
 	later    []laterWallet
 	changeIn map[wire.OutPoint]int // the wallet of each unspent coin of change, unless that is the founders'
 	spends   int                   // transactions with an input in a later wallet
+
+	moved, writtenOff int64 // if the old wallets were closed
 }
+
+// changes counts the links in the chain of eras that are about wallets.
+func (l *walletLog) changes() int { return len(l.later) + int(min(l.writtenOff, 1)) }
 
 type laterWallet struct {
 	home      []byte
@@ -34,7 +39,11 @@ func (l *walletLog) add(e *entry) {
 }
 
 func (l *walletLog) String() string {
-	return fmt.Sprintf("%d new wallets, and %d transactions that spend from them", len(l.later), l.spends)
+	text := fmt.Sprintf("%d new wallets, and %d transactions that spend from them", len(l.later), l.spends)
+	if l.writtenOff > 0 {
+		text += fmt.Sprintf("; the old ones closed with %d satoshis moved, and %d written off", l.moved, l.writtenOff)
+	}
+	return text
 }
 
 // walletOf returns the wallet of which a script is treasury 0's home.

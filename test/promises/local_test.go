@@ -63,8 +63,12 @@ func TestPromisesHoldAcrossNewWallets(t *testing.T) {
 		"in many treasuries": {wallets: 1, treasuries: 6, duration: 12 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
-			if v := checkLocally(t, o); strings.Contains(v.evidence["2"], " 0 new wallets") {
+			evidence := checkLocally(t, o).evidence["2"]
+			if strings.Contains(evidence, " 0 new wallets") {
 				t.Error("no wallet began")
+			}
+			if o.treasuries == 0 && (!strings.Contains(evidence, "closed with") || strings.Contains(evidence, "with 0 satoshis moved")) {
+				t.Error("nothing was moved, or no wallet closed")
 			}
 		})
 	}

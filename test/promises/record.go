@@ -75,6 +75,7 @@ const (
 	kindReleased = "released" // and once it is listed again
 	kindResent   = "resent"   // settled Items, between the rounds After and Cursor of an idle group
 	kindRemoved  = "removed"  // settled requests under a removed key, at a signer that was cut off meanwhile
+	kindClosed   = "closed"   // the OldWallets before and after their closing, and the Balances: one from before, and each signer's
 	kindRestore  = "restore"  // the ledger is back on an old disk, which lacks the payments of Items
 	kindUndone   = "undone"   // a call about those
 
@@ -126,15 +127,16 @@ type entry struct {
 	Exit   int   `json:"exit,omitempty"`
 	Count  int64 `json:"count,omitempty"`
 
-	Header    *header       `json:"header,omitempty"`
-	Totals    *totals       `json:"totals,omitempty"`
-	Minted    int64         `json:"minted,omitempty"`
-	Limit     int64         `json:"limit,omitempty"` // on volume
-	ShareUpTo int           `json:"share_up_to,omitempty"`
-	Restarted bool          `json:"restarted,omitempty"` // the signers were down during the restore
-	Tx        *transaction  `json:"tx,omitempty"`
-	Txs       []transaction `json:"txs,omitempty"`
-	Health    *health       `json:"health,omitempty"`
+	Header     *header       `json:"header,omitempty"`
+	Totals     *totals       `json:"totals,omitempty"`
+	OldWallets []oldWallets  `json:"old_wallets,omitempty"`
+	Minted     int64         `json:"minted,omitempty"`
+	Limit      int64         `json:"limit,omitempty"` // on volume
+	ShareUpTo  int           `json:"share_up_to,omitempty"`
+	Restarted  bool          `json:"restarted,omitempty"` // the signers were down during the restore
+	Tx         *transaction  `json:"tx,omitempty"`
+	Txs        []transaction `json:"txs,omitempty"`
+	Health     *health       `json:"health,omitempty"`
 }
 
 type header struct {

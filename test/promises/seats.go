@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 )
@@ -59,7 +60,8 @@ func (f *faults) crashInHandOver(c change, voters, victims []int) {
 // A change is a new wallet, or a new identity for a seat, with the files that "quorate keygen" has written.
 type change struct {
 	name     string
-	proposal []string // the arguments of "members propose"
+	command  []string // unless it is "members propose"
+	proposal []string // its arguments
 	seat     int
 	keys     string
 	absent   bool   // its signer is down
@@ -125,8 +127,12 @@ func (f *faults) voteFor(ctx context.Context, c change, voters []int) error {
 	var all sync.WaitGroup
 	for i, voter := range voters {
 		all.Go(func() {
-			args := []string{"members", "propose", "--dir", f.dir, "--key", f.cluster.key(voter), "--timeout", "5s", fmt.Sprint("--absent=", c.absent)}
-			errs[i] = quorate(ctx, f.program, append(args, c.proposal...)...)
+			command := c.command
+			if command == nil {
+				command = []string{"members", "propose", fmt.Sprint("--absent=", c.absent)}
+			}
+			flags := []string{"--dir", f.dir, "--key", f.cluster.key(voter), "--timeout", "5s"}
+			errs[i] = quorate(ctx, f.program, slices.Concat(command, flags, c.proposal)...)
 		})
 	}
 	all.Wait()

@@ -68,6 +68,7 @@ const (
 	wrongReview  rule = "rules/wrong-review"
 	trespass     rule = "rules/another-treasury"
 	oldChange    rule = "rules/change-in-an-old-wallet"
+	wrongClosure rule = "rules/closed-wallet"
 	wrongHold    rule = "rules/removed-key-not-held"
 
 	falseAlarm   rule = "health/false-alarm"

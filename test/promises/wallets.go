@@ -55,6 +55,9 @@ func changingWallet(rekeyed int, play func(f *faults, s []int, c change)) episod
 			f.wallet++
 			f.must(quorate(f.ctx, f.program, "members", "save", "--dir", f.dir))
 		}
+		if f.err == nil && f.wallet == 1 {
+			f.startMoves(s[:5])
+		}
 		if f.err == nil && f.tenants != nil {
 			f.must(f.tenants.addWallet(f.ctx, f.wallet))
 		}

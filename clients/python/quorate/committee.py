@@ -17,6 +17,7 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
 
 _HEADER, _MAX_CHAIN = b"quorate eras 1\n", 40 << 10
 _LINK_FORMAT, _NO_SEAT, _MAX_WALLETS = 2, 255, 16
+_WALLET_BEGINS, _WALLETS_CLOSE = 1, 2
 _FOR_SIGNERS = 32 + 8 + 32 + 8  # the state with which the era begins
 _IDENTITY, _WALLET, _SIGNATURE, _NO_HEADS = 32, 33, 64, bytes(80)
 _LATER = b"\xff"  # follows the fingerprint in the preimages of every committee but the founders'
@@ -63,6 +64,8 @@ class Link:
     wallet_keys: tuple[tuple[int, bytes], ...]
     #: The wallet keys on all cards then make the next wallet.
     new_wallet: bool
+    #: The wallets below this number close, unless it is 0.
+    closes: int
     body: bytes
     signatures: tuple[bytes, ...]  # each after its member's seat
 
@@ -81,11 +84,13 @@ class Link:
         for _ in range(r.number(1)):
             keys.append((r.number(1), r.take(_WALLET)))
             r.take(1)  # the oldest wallet that it holds
-        new_wallet = bool(r.number(1))
+        wallets, closes = r.number(1), 0
+        if wallets == _WALLETS_CLOSE:
+            closes, _ = r.number(1), r.take(8)  # and from where in the ledger
         body = r.getvalue()[start : r.tell()]
         signatures = tuple(r.take(1 + _SIGNATURE) for _ in range(quorum))
         newcomer = None if seat == _NO_SEAT else seat, name.decode(), identity, url.decode()
-        return cls(era, *newcomer, tuple(keys), new_wallet, body, signatures)
+        return cls(era, *newcomer, tuple(keys), wallets == _WALLET_BEGINS, closes, body, signatures)
 
 
 @dataclass(frozen=True, eq=False)
@@ -102,6 +107,8 @@ class Committee:
     previous: "Committee | None" = None
     #: The number of the present wallet. The founders' is 0.
     wallet: int = 0
+    #: The wallets below this number are closed, so no payment to them is credited.
+    open: int = 0
 
     @property
     def era(self) -> int:
@@ -207,7 +214,8 @@ class Committee:
         identities = tuple(
             link.identity if seat == link.seat else key for seat, key in enumerate(self.identities)
         )
-        return replace(self, identities=identities, id=id, link=link, previous=self, wallet=wallet)
+        seated = replace(self, identities=identities, id=id, link=link, previous=self)
+        return replace(seated, wallet=wallet, open=max(self.open, link.closes))
 
     def _has_had(self, identity: bytes) -> bool:
         return identity in self.identities or bool(

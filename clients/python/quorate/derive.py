@@ -87,6 +87,8 @@ class Addresses:
         It is in the present wallet. To look up an old address, give that wallet's number."""
         committee = self._follow()
         number = committee.wallet if wallet is None else wallet
+        if 0 <= number < committee.open:
+            raise ValueError(f"wallet {number} is closed, so a payment to it is not credited")
         if number not in self._wallets:
             self._wallets[number] = Wallet.of(committee, self._threshold, self._charter, number)
         return self._wallets[number].address(treasury, index)

@@ -140,7 +140,7 @@ func (u *unburied) preview(held map[bitcoin.TxID]*spend) (*ledger.Unburied, erro
 		return nil, nil
 	}
 	if a.changed {
-		a.makeList()
+		a.makeList(u.open)
 	}
 	all.Arrivals, all.Omitted = a.list, a.omitted
 	return all, nil
@@ -189,7 +189,7 @@ func (u *unburied) keepWatched(t *arriving, mined bool) error {
 	return nil
 }
 
-func (a *arrivals) makeList() {
+func (a *arrivals) makeList(open int) {
 	a.list, a.omitted, a.changed = make([]ledger.Arrival, 0, a.outputs), 0, false
 	for _, t := range a.txs {
 		a.omitted = max(a.omitted, t.omitted)
@@ -203,7 +203,7 @@ func (a *arrivals) makeList() {
 			} else if t.inherited {
 				out.From = ledger.Predecessor
 			}
-			if change := out.From == ledger.Itself && out.Place.IsHome(); !change {
+			if change := out.From == ledger.Itself && out.Place.IsHome(); !change && out.Place.Wallet() >= open {
 				a.list = append(a.list, out)
 			}
 		}

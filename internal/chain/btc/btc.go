@@ -34,6 +34,7 @@ type Config struct {
 	Charter *charter.Charter
 	// Wallets are the group's after the charter's, as in [ledger.Range]. A paced node takes them from the plan instead.
 	Wallets  []string
+	Closures []charter.Closure // likewise
 	Endpoint rpc.Endpoint
 	// Dir is the index's own folder. Unless the node is paced, it makes do with a temporary one if this is empty or in use.
 	Dir string
@@ -117,15 +118,27 @@ func Open(cfg Config) (*Node, error) {
 	for _, wallet := range cfg.Wallets {
 		n.wishes.order.Add(ledger.Range{Wallet: wallet})
 	}
+	for _, c := range cfg.Closures {
+		n.wishes.order.Add(ledger.Range{Closes: c.Below, From: c.From})
+	}
 	return n, nil
+}
+
+// fitsIndex reports whether the index that an earlier command left knew the same wallets. If it lacked one, it has taken its
+// spends for strangers'. If it lacked a closure, it has taken strangers' spends for the group's.
+func (n *Node) fitsIndex() bool {
+	open := 0
+	for _, c := range n.cfg.Closures {
+		open = c.Below
+	}
+	return slices.Equal(n.index.Wallets(), n.cfg.Wallets) && n.index.Head().Open == open
 }
 
 func (n *Node) openIndex() (err error) {
 	if n.cfg.Dir != "" {
 		n.index, err = index.Open(n.cfg.FS, n.cfg.Dir, n.cfg.Charter)
 	}
-	// An index that lacked a wallet has taken its spends for strangers'.
-	if !n.cfg.Paced && n.index != nil && !slices.Equal(n.index.Wallets(), n.cfg.Wallets) && n.index.Reset() != nil {
+	if !n.cfg.Paced && n.index != nil && !n.fitsIndex() && n.index.Reset() != nil {
 		_ = n.index.Close()
 		n.index = nil
 	}

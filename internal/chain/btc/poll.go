@@ -155,6 +155,7 @@ func (p *poller) prepare(w wishes) error {
 		p.unburied = newUnburied(p.rpc, p.index, keyring{p.cfg.Charter.Members[0].Wallet}.with(w.wallets()...))
 	}
 	p.unburied.rekey(p.unburied.keys.with(w.wallets()...))
+	p.unburied.closeBelow(w.order.Open())
 	p.unburied.recognise(w.templates)
 	if p.unburied.accept(w.accepted); !p.cfg.Paced && w.reads > p.latest().reads {
 		p.unburied.mempool.doubt() // a command asks seldom, and acts on the answer

@@ -19,6 +19,7 @@ type unburied struct {
 	rpc   *rpc.Client
 	index *index.Index
 	keys  keyring
+	open  int // the wallets below this one are closed
 
 	blocks  map[chainhash.Hash]shallowBlock // from the index's head up to tip
 	tip     rpc.Block
@@ -133,10 +134,8 @@ func (u *unburied) readBlocks(ctx context.Context, tip rpc.Block) error {
 // pending returns the spends that the node holds.
 func (u *unburied) pending() (held map[bitcoin.TxID]*spend, err error) {
 	if head := u.index.Head(); head != u.judgedAt {
-		for _, c := range u.candidates {
-			c.judged = false
-		}
-		u.judgedAt, u.fresh, u.held = head, nil, nil
+		u.judgedAt = head
+		u.withdrawVerdicts()
 	} else if len(u.fresh) > 0 {
 		u.reopenDescendants()
 	}
@@ -144,6 +143,13 @@ func (u *unburied) pending() (held map[bitcoin.TxID]*spend, err error) {
 		u.held, err = u.sort()
 	}
 	return u.held, err
+}
+
+func (u *unburied) withdrawVerdicts() {
+	for _, c := range u.candidates {
+		c.judged = false
+	}
+	u.fresh, u.held = nil, nil
 }
 
 // reopenDescendants withdraws the verdicts that the fresh candidates can change. A stranger's candidates are always
@@ -223,7 +229,8 @@ func (u *unburied) judge(c *candidate) error {
 			c.partial = true
 		}
 	}
-	if c.judged, c.spend = true, nil; spent.Amount > 0 {
+	c.judged, c.spend = true, nil
+	if spent.Amount > 0 && !spent.Abandoned(u.open) {
 		c.spend = &spend{c.tx, spent}
 	}
 	return nil

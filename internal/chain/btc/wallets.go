@@ -67,5 +67,14 @@ func (u *unburied) rekey(keys keyring) {
 	m.doubt()
 }
 
+// closeBelow ignores the spends and arrivals of some wallets from now on. A closure begins with the first block that was
+// not buried, so it covers whatever is not buried now.
+func (u *unburied) closeBelow(open int) {
+	if open != u.open {
+		u.open, u.arrivals.changed = open, true
+		u.withdrawVerdicts()
+	}
+}
+
 // wallets returns those that may have spent, after the charter's.
 func (w wishes) wallets() []string { return append(w.order.Wallets(), w.expected) }

@@ -29,16 +29,17 @@ type account struct {
 	admitting  *rate.Limiter // deposited coins
 	depositing sync.Mutex    // held from asking whether a deposit is new until it is queued
 
-	mu       sync.Mutex
-	totals   ledger.Totals // as of the last block shown
-	books    map[uint32]*book
-	coins    coinSet
-	pending  map[bitcoin.TxID]*spend        // the mempool, and nil for the key of each deposit that is not shown yet
-	judging  map[bitcoin.TxID]chan struct{} // see judgeInTurn
-	mempool  []*spend                       // in order of arrival, until their block is shown
-	deposits []*deposit                     // until they are in a block
-	queued   bitcoin.Amount                 // in those
-	tip      tip
+	mu        sync.Mutex
+	totals    ledger.Totals // as of the last block shown
+	books     map[uint32]*book
+	coins     coinSet
+	pending   map[bitcoin.TxID]*spend        // the mempool, and nil for the key of each deposit that is not shown yet
+	judging   map[bitcoin.TxID]chan struct{} // see judgeInTurn
+	mempool   []*spend                       // in order of arrival, until their block is shown
+	abandoned int                            // how many of those no follower hears of
+	deposits  []*deposit                     // until they are in a block
+	queued    bitcoin.Amount                 // in those
+	tip       tip
 	audience
 }
 
@@ -76,6 +77,6 @@ func (a *account) state() ledger.Totals {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	totals := a.totals
-	totals.Mempool = len(a.mempool)
+	totals.Mempool = len(a.mempool) - a.abandoned
 	return totals
 }

@@ -71,7 +71,7 @@ func (b *addressBook) load(kv store.Reader) error {
 			return in.Close()
 		})
 	}
-	if err = cmp.Or(err, b.loadSeatings(kv), b.loadWallets(kv)); err != nil {
+	if err = cmp.Or(err, b.loadSeatings(kv), b.loadWallets(kv), b.loadClosures(kv)); err != nil {
 		return err
 	}
 	return decodeAll(kv, []byte{tagSpace}, []byte{tagSpace + 1}, func(first uint64, in *codec.Reader) {

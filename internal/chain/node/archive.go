@@ -141,6 +141,9 @@ func (x *archive) find(account uint32, head uint64, id bitcoin.TxID) (position u
 		if spend || slices.ContainsFunc(entry.Deposits, func(c bitcoin.Coin) bool { return c.TxID == id || entry.Labels != nil && singleKey(c.Outpoint) == id }) {
 			return e.position, spend, nil
 		}
+		if _, abandoned, err := findSpend(x.kv, account, e.position, id); abandoned || err != nil {
+			return e.position, abandoned, err
+		}
 	}
 	return 0, false, nil
 }

@@ -63,12 +63,13 @@ type maker struct {
 	filing filing
 
 	// These are of the block being made.
-	account *account
-	entries []byte         // the finished ones, encoded
-	entry   protocol.Entry // the open one
-	bodies  []byte         // its spends, encoded
-	filed   []bitcoin.Coin // its deposits, with their keys as txids
-	posted  []uint32       // the treasuries whose books have changed
+	account   *account
+	abandoned []bitcoin.TxID // the open entry's spends that it doesn't list
+	entries   []byte         // the finished ones, encoded
+	entry     protocol.Entry // the open one
+	bodies    []byte         // its spends, encoded
+	filed     []bitcoin.Coin // its deposits, with their keys as txids
+	posted    []uint32       // the treasuries whose books have changed
 }
 
 // make returns the account's next block, or nil if there is none up to the horizon.
@@ -105,11 +106,13 @@ func (m *maker) make(a *account, now, horizon time.Time) *block {
 }
 
 func (m *maker) addSpend(b *block, sp *spend) {
-	coins, payer := &m.account.coins, protocol.Payer{Group: m.account.name, Treasury: sp.inputs[0].at.Treasury, Hops: sp.hops}
+	if sp.abandoned {
+		m.addAbandoned(b, sp)
+		return
+	}
+	payer := protocol.Payer{Group: m.account.name, Treasury: sp.inputs[0].at.Treasury, Hops: sp.hops}
 	mixed, totals := false, ledger.Totals{Spends: 1, Fees: sp.fee, Paid: -sp.fee}
 	for _, in := range sp.inputs {
-		at, _ := in.place() // its parent came first
-		b.spent, coins.spends = append(b.spent, at), append(coins.spends, at)
 		if gone := (ledger.Totals{Coins: math.MaxUint64, Unspent: -in.amount, Paid: in.amount}); in.at.Treasury == payer.Treasury {
 			addTotals(&totals, 1, &gone)
 		} else {
@@ -120,30 +123,47 @@ func (m *maker) addSpend(b *block, sp *spend) {
 	}
 	last, kept := sp.kept(sp.lastOutput)
 	change := ledger.ChangeOf(payer.Treasury, last.at, kept)
+	for _, out := range sp.change {
+		if change.Has(out.at) {
+			addTotals(&totals, 1, &ledger.Totals{Coins: 1, Unspent: out.amount, Paid: -out.amount})
+		}
+	}
+	m.post(payer.Treasury, totals)
+	m.moveCoins(b, sp, payer)
+	m.bodies = protocol.AppendTransaction(m.bodies, ledger.Transaction{Position: m.position(), Fee: sp.fee, Treasury: payer.Treasury, Mixed: mixed, Raw: sp.raw})
+	m.entry.Spends = append(m.entry.Spends, sp.id)
+	m.closeFullEntry()
+	for _, out := range sp.change {
+		if !change.Has(out.at) {
+			m.receive(sp, out, payer)
+		}
+	}
+}
+
+// moveCoins spends a transaction's inputs, keeps its outputs to the account, and sends the others on.
+func (m *maker) moveCoins(b *block, sp *spend, payer protocol.Payer) {
+	coins := &m.account.coins
+	for _, in := range sp.inputs {
+		at, _ := in.place() // its parent came first
+		b.spent, coins.spends = append(b.spent, at), append(coins.spends, at)
+	}
 	for i := range sp.change {
 		out := &sp.change[i]
 		out.ref, out.placed = coins.add(m.position(), out.coinOf(sp), out.at, false), true
 		if out.taken {
 			coins.setTaken(out.ref, true)
 		}
-		if change.Has(out.at) {
-			addTotals(&totals, 1, &ledger.Totals{Coins: 1, Unspent: out.amount, Paid: -out.amount})
-		}
 	}
-	m.post(payer.Treasury, totals)
 	for _, transfer := range sp.transfers {
 		transfer.payer = payer
 		m.node.outbox.stage(m.batch, transfer)
 	}
-	m.bodies = protocol.AppendTransaction(m.bodies, ledger.Transaction{Position: m.position(), Fee: sp.fee, Treasury: payer.Treasury, Mixed: mixed, Raw: sp.raw})
-	m.entry.Spends = append(m.entry.Spends, sp.id)
-	m.closeFullEntry()
-	for _, out := range sp.change {
-		if !change.Has(out.at) {
-			m.post(out.at.Treasury, ledger.Totals{Coins: 1, Unspent: out.amount, Received: out.amount})
-			m.list(out.coinOf(sp), protocol.Label{Place: out.at, Payer: payer}, true)
-		}
-	}
+}
+
+// receive books and lists an output that stays in the account, and is no change.
+func (m *maker) receive(sp *spend, out output, payer protocol.Payer) {
+	m.post(out.at.Treasury, ledger.Totals{Coins: 1, Unspent: out.amount, Received: out.amount})
+	m.list(out.coinOf(sp), protocol.Label{Place: out.at, Payer: payer}, true)
 }
 
 func (out *output) coinOf(sp *spend) bitcoin.Coin {
@@ -189,15 +209,17 @@ func (m *maker) list(c bitcoin.Coin, label protocol.Label, single bool) {
 // position returns that of the open entry.
 func (m *maker) position() uint64 { return m.account.tip.totals.Head + 1 }
 
+func (m *maker) events() int { return len(m.entry.Spends) + len(m.abandoned) + len(m.entry.Deposits) }
+
 func (m *maker) closeFullEntry() {
-	if len(m.entry.Spends)+len(m.entry.Deposits) == ledger.MaxEntryEvents {
+	if m.events() == ledger.MaxEntryEvents {
 		m.closeEntry()
 	}
 }
 
 func (m *maker) closeEntry() {
 	a, e := m.account, &m.entry
-	if len(e.Spends)+len(e.Deposits) == 0 {
+	if m.events() == 0 {
 		return
 	}
 	if e.Position = m.position(); e.Position == 1 {
@@ -206,7 +228,7 @@ func (m *maker) closeEntry() {
 	e.Link(a.tip.hash)
 	a.tip.totals.Head, a.tip.hash = e.Position, e.Hash
 	m.batch.Set(positionKey(hashSpace, a.number, e.Position), e.Hash[:])
-	m.filing.add(a.number, e.Position, e.Spends, m.filed)
+	m.filing.add(a.number, e.Position, append(e.Spends, m.abandoned...), m.filed)
 	start := len(m.entries)
 	m.entries = protocol.AppendEntry(m.entries, e)
 	m.batch.Set(positionKey(entrySpace, a.number, e.Position), m.entries[start:])
@@ -214,7 +236,7 @@ func (m *maker) closeEntry() {
 		m.batch.Set(positionKey(bodySpace, a.number, e.Position), m.bodies)
 	}
 	e.Spends, e.Deposits, m.bodies = e.Spends[:0], e.Deposits[:0], m.bodies[:0]
-	e.Labels, m.filed = nil, m.filed[:0]
+	e.Labels, m.filed, m.abandoned = nil, m.filed[:0], nil
 }
 
 // dropFirst removes the head of a queue, and lets go of what it pointed to.

@@ -35,6 +35,7 @@ const (
 	eraSpace       = 'V' // script: the number of the first address that is not a replaced watcher's
 	seatingSpace   = 'S' // script: who vouches for the group, once its members have changed
 	walletSpace    = 'W' // script, its number from 1 in a byte: the witness script of a later wallet
+	closedSpace    = 'X' // script: the number of its oldest open wallet, in a byte
 	tagSpace       = 'k' // the number of its first address: a shipment
 	unclaimedSpace = 'l' // the outbox's sequence after a write: the scripts that it has kept coins for
 	reloggedSpace  = 'L' // nothing: the sequences between which a start last put the strays in that log

@@ -164,10 +164,13 @@ func (n *Node) appendUpdates(dst []byte, current bool, mempool []bitcoin.TxID, e
 	return protocol.AppendUpdate(dst, u, entries)
 }
 
+// txIDs returns those that a feed lists.
 func txIDs(spends []*spend) []bitcoin.TxID {
-	ids := make([]bitcoin.TxID, len(spends))
-	for i, s := range spends {
-		ids[i] = s.id
+	ids := make([]bitcoin.TxID, 0, len(spends))
+	for _, s := range spends {
+		if !s.abandoned {
+			ids = append(ids, s.id)
+		}
 	}
 	return ids
 }

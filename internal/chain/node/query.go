@@ -66,18 +66,25 @@ func (n *Node) lookUp(a *account, id bitcoin.TxID) (ledger.Transaction, error) {
 	if err != nil {
 		return ledger.Transaction{}, n.unreadable(err)
 	}
-	if !spend {
-		return ledger.Transaction{}, errNotFound
+	found, stored, err := findSpend(n.kv, a.number, position, id)
+	switch {
+	case err != nil || stored:
+		return found, n.unreadable(err)
+	case spend:
+		return found, n.unreadable(fmt.Errorf("%w: entry %d lacks %s", store.ErrCorrupt, position, id))
 	}
-	bodies, err := n.kv.Get(positionKey(bodySpace, a.number, position))
-	if err != nil {
-		return ledger.Transaction{}, n.unreadable(err)
-	}
-	for r := codec.NewReader(bodies); r.Len() > 0; {
-		found := protocol.ReadTransaction(r)
-		if tx, err := bitcoin.ParseTx(found.Raw); err != nil || tx.TxID == id {
-			return found, n.unreadable(err)
+	return found, errNotFound
+}
+
+// findSpend looks among the spends of an entry, which has the abandoned ones too.
+func findSpend(kv store.Reader, account uint32, position uint64, id bitcoin.TxID) (_ ledger.Transaction, found bool, _ error) {
+	bodies, err := kv.Get(positionKey(bodySpace, account, position))
+	for r := codec.NewReader(bodies); err == nil && r.Len() > 0; {
+		t := protocol.ReadTransaction(r)
+		var tx *bitcoin.Tx
+		if tx, err = bitcoin.ParseTx(t.Raw); err == nil && tx.TxID == id {
+			return t, true, nil
 		}
 	}
-	return ledger.Transaction{}, n.unreadable(fmt.Errorf("%w: entry %d lacks %s", store.ErrCorrupt, position, id))
+	return ledger.Transaction{}, false, err
 }

@@ -4,7 +4,8 @@ package node
 // hand vouching over to their identities, and do so again at each change.
 //
 //   - A seating takes as many vouchers as a range does, and they are those of the seating before. The members who stay suffice.
-//   - A quorum of wallet keys may always vouch, since it can spend anyway. That serves a node which has missed many changes.
+//   - A quorum of the keys of the latest wallet that the node has may always vouch, since it can spend anyway. That serves a node
+//     which has missed many changes. An earlier wallet's keys count for nothing: it may be closed, and they in anyone's hands.
 //   - Seatings only go forward, and the first shuts out every other charter, as a watched range does.
 
 import (
@@ -29,11 +30,13 @@ func (n *Node) electorate(script []byte, chainCode [32]byte, v *protocol.Voucher
 	founders, err := n.vouchersNeeded(script, chainCode, v)
 	group := v.Group()
 	return func(votes []*vote) bool {
-		seating := n.addresses.seatingOf(script)
+		seating, latest := n.addresses.seatingOf(script), n.addresses.latestKeys(v.Witness)
 		keys, seats := map[bitcoin.PublicKey]bool{}, map[[32]byte]bool{}
 		for _, v := range votes {
-			if v.key != (bitcoin.PublicKey{}) {
-				keys[v.key] = true
+			for _, key := range v.keys {
+				if slices.Contains(latest, key) {
+					keys[key] = true
+				}
 			}
 			if seating != nil && slices.ContainsFunc(seating.Identities, func(member ed25519.PublicKey) bool { return [32]byte(member) == v.identity }) {
 				seats[v.identity] = true
@@ -44,6 +47,16 @@ func (n *Node) electorate(script []byte, chainCode [32]byte, v *protocol.Voucher
 		}
 		return len(seats) >= group.WeakQuorum() || len(keys) >= group.Quorum()
 	}, err
+}
+
+// latestKeys returns those of a group's latest wallet, given the witness script of its first.
+func (b *addressBook) latestKeys(witness []byte) []bitcoin.PublicKey {
+	if w, _ := b.watcherOf(bitcoin.P2WSH(witness)); w != nil {
+		witnesses := w.deriver.Load().Witnesses()
+		witness = witnesses[len(witnesses)-1]
+	}
+	_, keys, _ := bitcoin.ParseMultisig(witness)
+	return keys
 }
 
 // serveSeats counts a vote for a seating. It answers with the era of the node's own, once that is no earlier, or after a heartbeat.
@@ -65,7 +78,7 @@ func (n *Node) serveSeats(c *call) error {
 	ctx, cancel := context.WithTimeout(c.Context(), protocol.Heartbeat)
 	defer cancel()
 	group, link := string(c.script), protocol.Link(sha256.Sum256(s.Note()))
-	defer n.watching.cast(group, &vote{v.Key, v.Identity, map[protocol.Link]bool{link: true}})()
+	defer n.watching.cast(group, &vote{v.Keys(), v.Identity, map[protocol.Link]bool{link: true}})()
 	for {
 		widened := n.watching.widened.next()
 		if n.addresses.eraOf(c.script) >= s.Era || ctx.Err() != nil {

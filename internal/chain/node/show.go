@@ -71,6 +71,9 @@ func (n *Node) confirm(a *account, b *block) {
 	for _, sp := range a.mempool[:b.spends] {
 		freed += sp.cost()
 		delete(a.pending, sp.id)
+		if sp.abandoned {
+			a.abandoned--
+		}
 	}
 	for _, at := range b.spent {
 		a.coins.markSpent(at)

@@ -24,6 +24,7 @@ type spend struct {
 	hops       ledger.Hops
 	transfers  []transfer
 	due        time.Time
+	abandoned  bool // see closed.go
 }
 
 // cost estimates the memory that the spend holds, in bytes.
@@ -326,6 +327,7 @@ func (n *Node) readWitness(a *account, c *candidate) (bitcoin.Witness, error) {
 
 // admit puts the candidates that are still sound in the mempool.
 func (n *Node) admit(a *account, candidates []candidate) {
+	open := n.addresses.openOf(a.script)
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	now, before, chained := time.Now(), len(a.mempool), false
@@ -339,6 +341,10 @@ func (n *Node) admit(a *account, candidates []candidate) {
 			continue
 		}
 		a.pending[c.id] = c.spend
+		c.abandoned = c.liesBelow(open)
+		if c.abandoned {
+			a.abandoned++
+		}
 		c.due, chained = now.Add(n.Delay), chained || !confirmed
 		a.mempool = append(a.mempool, c.spend)
 		n.mempoolBytes.Add(c.cost())

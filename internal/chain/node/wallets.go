@@ -37,6 +37,8 @@ func checkWallets(w *protocol.Widening, v *protocol.Voucher) error {
 		threshold, keys, ok := bitcoin.ParseMultisig([]byte(r.Wallet))
 		if r.Wallet != "" && (!ok || len(w.Ranges) > 1 || threshold != v.Group().Threshold || len(keys) != v.Group().Size()) {
 			return errors.New("a wallet must come alone, and be a multisig of the group's size and threshold")
+		} else if r.Closes > 0 && len(w.Ranges) > 1 {
+			return errors.New("a range that closes wallets must come alone")
 		} else if r.Addresses > bitcoin.MaxIndex {
 			return fmt.Errorf("a range has at most %d addresses", bitcoin.MaxIndex)
 		}

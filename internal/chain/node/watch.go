@@ -39,8 +39,8 @@ type watching struct {
 
 // vote is one member's word for some ranges.
 type vote struct {
-	key      bitcoin.PublicKey // zero if it has none of the wallet
-	identity [32]byte          // zero for a founder's: see seats.go
+	keys     []bitcoin.PublicKey // of any wallets
+	identity [32]byte            // zero for a founder's: see seats.go
 	links    map[protocol.Link]bool
 }
 
@@ -92,13 +92,13 @@ func (n *Node) hasLink(group []byte, link protocol.Link) (bool, error) {
 func (n *Node) vote(ctx context.Context, w *protocol.Widening, v *protocol.SeatedVoucher, enough carries) (taken int, err error) {
 	ctx, cancel := context.WithTimeout(ctx, protocol.Heartbeat)
 	defer cancel()
-	group, own := bitcoin.P2WSH(v.Witness), &vote{v.Key, v.Identity, map[protocol.Link]bool{}}
+	group, own := bitcoin.P2WSH(v.Witness), &vote{v.Keys(), v.Identity, map[protocol.Link]bool{}}
 	links, link := make([]protocol.Link, len(w.Ranges)), w.After
 	for i, r := range w.Ranges {
 		link = link.Next(group, w.ChainCode, r)
 		links[i], own.links[link] = link, true
 	}
-	if _, _, count := n.unwatched(group, w.Ranges); count > 0 && w.Ranges[0].Wallet == "" { // a wallet had room when it was prepared
+	if _, _, count := n.unwatched(group, w.Ranges); count > 0 && w.Ranges[0].Widens() { // a wallet had room when it was prepared
 		if err := n.checkRoomFor(count); err != nil {
 			return 0, err
 		}
@@ -219,6 +219,11 @@ func (n *Node) take(witness []byte, chainCode [32]byte, ranges []ledger.Range, l
 			return err
 		}
 		ranges = n.addresses.rangesOf(w)
+	} else if below := ranges[0].Closes; below > 0 {
+		if closed, err := n.closeWallets(w, below); !closed {
+			return err
+		}
+		ranges = nil
 	}
 	homes, others, _ := n.unwatched(w.script, ranges)
 	if w.wallets() == 1 { // nothing waits for these homes, so they need no sync of their own

@@ -16,6 +16,7 @@ type watcher struct {
 	script    []byte // of its charter's address
 	chainCode [32]byte
 	deriver   atomic.Pointer[bitcoin.Deriver] // of all its wallets
+	open      atomic.Int32                    // the wallets below this one are closed
 	since     uint32                          // the group's addresses with lower numbers are those of charters that it replaced under release 0.6.0
 	homes     sync.Map                        // their scripts, by the place of the first of each [homesAtOnce]: nearly every spend has change
 

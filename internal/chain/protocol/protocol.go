@@ -135,7 +135,11 @@ func ReadResults(r *codec.Reader, results []ledger.Result) {
 
 // AppendEntry appends an entry without its hash. The node stores this form too, and so serves it without decoding.
 func AppendEntry(dst []byte, e *Entry) []byte {
-	if dst = binary.AppendUvarint(dst, e.Position); e.Labels != nil {
+	dst = binary.AppendUvarint(dst, e.Position)
+	if len(e.Spends)+len(e.Deposits) == 0 {
+		return append(dst, emptyEntry...)
+	}
+	if e.Labels != nil {
 		dst = append(dst, labelledEntry...)
 	}
 	return appendLabels(bitcoin.AppendCoins(appendIDs(dst, e.Spends), e.Deposits), e.Labels)
@@ -145,6 +149,12 @@ func AppendEntry(dst []byte, e *Entry) []byte {
 // no entry has two empty lists, and no spend a fee of zero.
 const labelledEntry, labelledSpend = "\x00\x00", "\x00"
 
+// emptyEntry follows the position of an entry that has only abandoned spends. No longer form has two empty lists either.
+const emptyEntry = labelledEntry + "\x00\x00"
+
+// The bits of a byte in the longer form of a spend.
+const mixedSpend, abandonedSpend = 1, 2
+
 // skip reads past a prefix, and reports whether it was there.
 func skip(r *codec.Reader, prefix string) bool {
 	return bytes.HasPrefix(r.Peek(), []byte(prefix)) && r.Take(len(prefix)) != nil
@@ -153,6 +163,9 @@ func skip(r *codec.Reader, prefix string) bool {
 // ReadEntry reads what AppendEntry wrote.
 func ReadEntry(r *codec.Reader) Entry {
 	e := Entry{Position: r.Uvarint()}
+	if skip(r, emptyEntry) {
+		return e
+	}
 	labelled := skip(r, labelledEntry)
 	e.Spends = readIDs(r, ledger.MaxEntryEvents)
 	if e.Deposits = bitcoin.ReadCoins(r, ledger.MaxEntryEvents-len(e.Spends)); labelled {
@@ -185,8 +198,13 @@ func ReadUpdate(r *codec.Reader) Update {
 
 // AppendTransaction appends a transaction of the audit stream. The node stores this form too.
 func AppendTransaction(dst []byte, tx ledger.Transaction) []byte {
-	if dst = binary.AppendUvarint(dst, tx.Position); tx.Treasury > 0 || tx.Mixed || tx.Fee == 0 {
+	dst = binary.AppendUvarint(dst, tx.Position)
+	if tx.Treasury > 0 || tx.Mixed || tx.Fee == 0 || tx.Abandoned != nil {
 		dst = codec.AppendBool(binary.AppendUvarint(append(dst, labelledSpend...), uint64(tx.Treasury)), tx.Mixed)
+	}
+	if tx.Abandoned != nil {
+		dst[len(dst)-1] |= abandonedSpend
+		dst = ledger.AppendInputs(dst, tx.Abandoned)
 	}
 	return codec.AppendBytes(binary.AppendUvarint(dst, uint64(tx.Fee)), tx.Raw)
 }
@@ -195,7 +213,12 @@ func AppendTransaction(dst []byte, tx ledger.Transaction) []byte {
 func ReadTransaction(r *codec.Reader) ledger.Transaction {
 	tx := ledger.Transaction{Position: r.Uvarint()}
 	if skip(r, labelledSpend) {
-		tx.Treasury, tx.Mixed = readUint32(r), r.Bool()
+		tx.Treasury = readUint32(r)
+		bits := r.Int(mixedSpend | abandonedSpend)
+		tx.Mixed = bits&mixedSpend != 0
+		if bits&abandonedSpend != 0 {
+			tx.Abandoned = ledger.ReadInputs(r)
+		}
 	}
 	tx.Fee, tx.Raw = bitcoin.ReadAmount(r), r.Bytes(bitcoin.MaxTxBytes)
 	return tx

@@ -47,13 +47,19 @@ type SeatedVoucher struct {
 	Voucher  // its Key is zero if there is none
 	Identity [ed25519.PublicKeySize]byte
 	Signed   [ed25519.SignatureSize]byte
+	// Later has the signer's keys of the wallets after the charter's, since it can't know which is the node's latest. Witness is unset.
+	Later []Voucher
 }
 
-// VouchSeated signs a note with an identity, and with a wallet key if that is in the witness script.
-func VouchSeated(witness []byte, identity ed25519.PrivateKey, key bitcoin.PrivateKey, note []byte) SeatedVoucher {
+// VouchSeated signs a note with an identity, and with a wallet key if that is in the witness script, and with each later key.
+func VouchSeated(witness []byte, identity ed25519.PrivateKey, key bitcoin.PrivateKey, note []byte, later ...bitcoin.PrivateKey) SeatedVoucher {
 	v := SeatedVoucher{Voucher: Voucher{Witness: witness}}
 	if _, keys, _ := bitcoin.ParseMultisig(witness); slices.Contains(keys, key.Public()) {
 		v.Voucher = Vouch(witness, key, note)
+	}
+	for _, key := range later {
+		signed := Vouch(witness, key, note)
+		v.Later = append(v.Later, Voucher{Key: signed.Key, Signature: signed.Signature})
 	}
 	copy(v.Identity[:], identity.Public().(ed25519.PublicKey))
 	copy(v.Signed[:], ed25519.Sign(identity, identityText(bitcoin.P2WSH(witness), note)))
@@ -68,6 +74,8 @@ func identityText(script, note []byte) []byte {
 func (v *SeatedVoucher) Check(script, note []byte) error {
 	if !ed25519.Verify(v.Identity[:], identityText(script, note), v.Signed[:]) {
 		return errors.New("the identity has not signed the call")
+	} else if slices.ContainsFunc(v.Later, func(l Voucher) bool { return !l.signs(script, note) }) {
+		return errors.New("a later wallet's key has not signed the call")
 	} else if v.Key != (bitcoin.PublicKey{}) {
 		return v.Voucher.Check(script, note)
 	}
@@ -75,9 +83,21 @@ func (v *SeatedVoucher) Check(script, note []byte) error {
 	return err
 }
 
-// Append appends the voucher.
+// Keys returns the wallet keys that have signed.
+func (v *SeatedVoucher) Keys() (keys []bitcoin.PublicKey) {
+	for _, signed := range append([]Voucher{v.Voucher}, v.Later...) {
+		keys = append(keys, signed.Key)
+	}
+	return keys
+}
+
+// Append appends the voucher, which must end the message.
 func (v *SeatedVoucher) Append(dst []byte) []byte {
-	return append(append(v.Voucher.Append(dst), v.Identity[:]...), v.Signed[:]...)
+	dst = append(append(v.Voucher.Append(dst), v.Identity[:]...), v.Signed[:]...)
+	for _, later := range v.Later {
+		dst = later.Append(dst)
+	}
+	return dst
 }
 
 // Read reads what Append wrote.
@@ -85,4 +105,9 @@ func (v *SeatedVoucher) Read(r *codec.Reader) {
 	v.Voucher.Read(r)
 	r.Fill(v.Identity[:])
 	r.Fill(v.Signed[:])
+	for r.Len() > 0 && r.Err() == nil && len(v.Later) < bitcoin.MaxWallets {
+		var later Voucher
+		later.Read(r)
+		v.Later = append(v.Later, later)
+	}
 }

@@ -38,10 +38,14 @@ func Vouch(witness []byte, key bitcoin.PrivateKey, note []byte) Voucher {
 // Check fails unless one of an address's keys has signed the note.
 func (v *Voucher) Check(script, note []byte) error {
 	keys, err := v.keysOf(script)
-	if err == nil && (!slices.Contains(keys, v.Key) || !v.Key.VerifyNote(slices.Concat(script, note), v.Signature)) {
+	if err == nil && (!slices.Contains(keys, v.Key) || !v.signs(script, note)) {
 		return errors.New("none of this address's keys has signed the call")
 	}
 	return err
+}
+
+func (v *Voucher) signs(script, note []byte) bool {
+	return v.Key.VerifyNote(slices.Concat(script, note), v.Signature)
 }
 
 func (v *Voucher) keysOf(script []byte) ([]bitcoin.PublicKey, error) {
@@ -79,12 +83,15 @@ func (l Link) Next(script []byte, chainCode [32]byte, r ledger.Range) Link {
 	return sha256.Sum256(appendRange(append(append(append(room[:0], l[:]...), script...), chainCode[:]...), r))
 }
 
-// walletMark stands in place of the treasury, in a range that begins a wallet.
-const walletMark = math.MaxUint32
+// These stand in place of the treasury, in a range that begins a wallet or closes some.
+const walletMark, closureMark = math.MaxUint32, math.MaxUint32 - 1
 
 func appendRange(dst []byte, r ledger.Range) []byte {
 	if r.Wallet != "" {
 		return codec.AppendBytes(codec.AppendUvarint(dst, walletMark), r.Wallet)
+	}
+	if r.Closes > 0 {
+		return codec.AppendInt(codec.AppendUvarint(dst, closureMark), r.Closes)
 	}
 	return AppendPlace(dst, Place{Treasury: r.Treasury, Index: r.Addresses})
 }
@@ -93,6 +100,9 @@ func readRange(r *codec.Reader) ledger.Range {
 	treasury := readUint32(r)
 	if treasury == walletMark {
 		return ledger.Range{Wallet: string(r.Bytes(maxWitnessScript))}
+	}
+	if treasury == closureMark {
+		return ledger.Range{Closes: r.Int(bitcoin.MaxWallets - 1)}
 	}
 	return ledger.Range{Treasury: treasury, Addresses: readUint32(r)}
 }

@@ -39,7 +39,7 @@ func (t *treasury) seat(ctx context.Context) (era uint64, _ error) {
 	defer cancel()
 	member := &t.watch.member
 	seating := protocol.Seating{ChainCode: member.ChainCode, Era: member.Era, Identities: member.Identities}
-	voucher := protocol.VouchSeated(member.Witness, member.Identity, member.Key, seating.Note())
+	voucher := protocol.VouchSeated(member.Witness, member.Identity, member.Key, seating.Note(), member.Later...)
 	answer, err := t.client.call(ctx, t.script, protocol.Seats, voucher.Append(seating.Append(nil)))
 	if errors.Is(err, ledger.ErrNotFound) {
 		return 0, fmt.Errorf("%w: the node can't follow a change of members; upgrade it", err)

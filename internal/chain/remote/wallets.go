@@ -60,12 +60,12 @@ func (w *watch) ownWallets() string {
 	return fmt.Sprintf("&%s=%d", protocol.Wallets, w.member.Wallets)
 }
 
-func beginsWallet(r ledger.Range) bool { return r.Wallet != "" }
+func changesWallets(r ledger.Range) bool { return !r.Widens() }
 
-// nextCall returns the first ranges, for one call. A wallet goes alone, so that no range which the node refuses holds it up.
+// nextCall returns the first ranges, for one call. One that changes the wallets goes alone, so that no range which the node refuses holds it up.
 func nextCall(ranges []ledger.Range) []ledger.Range {
 	ranges = ranges[:min(len(ranges), protocol.MaxRanges)]
-	if i := slices.IndexFunc(ranges, beginsWallet); i >= 0 {
+	if i := slices.IndexFunc(ranges, changesWallets); i >= 0 {
 		return ranges[:max(i, 1)]
 	}
 	return ranges

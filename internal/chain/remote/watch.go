@@ -26,7 +26,7 @@ type watch struct {
 	mu                 sync.Mutex
 	ranges             []ledger.Range
 	grown              chan struct{} // closed when there are more, or another wallet is expected
-	wallets            []int         // the places of those that begin one
+	wallets            []int         // the places of those that begin one, or close some
 	expected, prepared string        // see wallets.go
 
 	turn    chan struct{} // holds a token while a call is under way, and guards the rest
@@ -40,8 +40,15 @@ func newWatch() *watch { return &watch{grown: make(chan struct{}), turn: make(ch
 func (w *watch) list() []ledger.Range {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if len(w.wallets) > w.member.Wallets {
-		return w.ranges[:w.wallets[w.member.Wallets]]
+	begun := 0
+	for _, place := range w.wallets {
+		r := w.ranges[place]
+		if r.Wallet != "" {
+			begun++
+		}
+		if begun > w.member.Wallets || r.Closes > w.member.Open {
+			return w.ranges[:place]
+		}
 	}
 	return w.ranges
 }
@@ -56,7 +63,7 @@ func (t *treasury) Ordered(_ uint64, ranges func(from int) []ledger.Range) {
 	defer w.mu.Unlock()
 	if fresh := ranges(len(w.ranges)); len(fresh) > 0 {
 		for _, r := range fresh {
-			if beginsWallet(r) {
+			if changesWallets(r) {
 				w.wallets = append(w.wallets, len(w.ranges))
 			}
 			w.ranges = append(w.ranges, r)
@@ -158,7 +165,7 @@ func (t *treasury) ask(ctx context.Context, after protocol.Link, ranges []ledger
 	if member.Era == 0 {
 		body = new(protocol.Vouch(member.Witness, member.Key, widening.Note())).Append(body)
 	} else {
-		call, body = protocol.SeatedWatch, new(protocol.VouchSeated(member.Witness, member.Identity, member.Key, widening.Note())).Append(body)
+		call, body = protocol.SeatedWatch, new(protocol.VouchSeated(member.Witness, member.Identity, member.Key, widening.Note(), member.Later...)).Append(body)
 	}
 	answer, err := t.client.call(ctx, t.script, call, body)
 	if errors.Is(err, ledger.ErrNotFound) {

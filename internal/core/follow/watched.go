@@ -37,6 +37,8 @@ func (f *Follower) unwatched(d ledger.Deposit) bool {
 	for _, r := range ranges {
 		if r.Wallet != "" {
 			w.wallets++
+		}
+		if !r.Widens() {
 			continue
 		}
 		w.extents = append(w.extents, make([]uint32, max(int(r.Treasury)+1-len(w.extents), 0))...)

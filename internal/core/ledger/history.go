@@ -5,6 +5,7 @@ import (
 	"math"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
 )
 
 // History is a node's record of the groups that it watches, for audits and successions. A group is named by the
@@ -57,6 +58,44 @@ type Transaction struct {
 	Mixed    bool   // another input is another treasury's, as in no template
 	// Unwatched says that an input lay at an address of the group's keys that the node was not told of.
 	Unwatched bool
+	// Abandoned lists the watched inputs, if all lie in wallets that were closed by then. Such a spend is not the group's. So no
+	// entry or mempool lists it, it has no change, and what it pays to the group's addresses comes as deposits from outside.
+	// Each input's treasury books the whole input as paid.
+	Abandoned []Input
 	// Raw is the wire format, for [bitcoin.ParseTx]. It has a witness only if the node keeps them.
 	Raw []byte
+}
+
+// Input is whose coin a transaction spends, and its amount.
+type Input struct {
+	Treasury uint32
+	Amount   bitcoin.Amount
+}
+
+// AppendInputs appends a list of them.
+func AppendInputs(dst []byte, inputs []Input) []byte {
+	dst = codec.AppendInt(dst, len(inputs))
+	for _, in := range inputs {
+		dst = codec.AppendUvarint(codec.AppendUvarint(dst, uint64(in.Treasury)), uint64(in.Amount))
+	}
+	return dst
+}
+
+// ReadInputs reads what [AppendInputs] wrote.
+func ReadInputs(r *codec.Reader) []Input {
+	inputs := make([]Input, r.Count(r.Len(), 2))
+	for i := range inputs {
+		inputs[i] = Input{uint32(r.Int(math.MaxUint32)), bitcoin.ReadSum(r)}
+	}
+	return inputs
+}
+
+// OwnTransactions is [History.Transactions] without the abandoned ones.
+func OwnTransactions(ctx context.Context, record History, script []byte, after, upTo uint64, each func(Transaction) error) error {
+	return record.Transactions(ctx, script, after, upTo, func(t Transaction) error {
+		if t.Abandoned != nil {
+			return nil
+		}
+		return each(t)
+	})
 }

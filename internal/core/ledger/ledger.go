@@ -81,7 +81,7 @@ type Entry struct {
 	Height uint64
 	// Hash names the whole history up to and including this entry. It is never zero.
 	Hash [32]byte
-	// Spends are the transactions that spend the watched coins, parents first.
+	// Spends are the transactions that spend the watched coins, parents first. [Transaction.Abandoned] ones are left out.
 	Spends []bitcoin.TxID
 	// Deposits are the outputs to watched addresses, except change: an output to a home of the treasury that
 	// has its transaction's first input (see [Change]). One that was paid before its address was watched comes in a later entry.

@@ -29,4 +29,9 @@ type Range struct {
 	// Wallet, unless it is empty, is the witness script of the group's next wallet, without a marker. That begins here,
 	// with the addresses of all earlier ranges. Treasury and Addresses are then zero.
 	Wallet string
+	// Closes, unless it is zero, closes the wallets below that number: see [Transaction.Abandoned]. Treasury and Addresses are then zero.
+	Closes int
 }
+
+// Widens reports whether the range has addresses of its own, and neither begins a wallet nor closes any.
+func (r Range) Widens() bool { return r.Wallet == "" && r.Closes == 0 }

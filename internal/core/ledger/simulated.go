@@ -126,8 +126,11 @@ type Member struct {
 	Era        uint64 // with which they took their seats; 0 for the founders
 	Identities []ed25519.PublicKey
 	Identity   ed25519.PrivateKey
+	Later      []bitcoin.PrivateKey // its keys of the wallets after the charter's, for a node that has missed changes
 
 	// Wallets counts its committee's, after the charter's. It vouches for no later one, which may never begin. And it gets no
 	// feed, and so signs nothing, until the node knows their homes: change to any other would be credited again, as a deposit.
 	Wallets int
+	// Open is its committee's oldest wallet that is not closed. It vouches for closing no later one.
+	Open int
 }

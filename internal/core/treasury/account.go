@@ -208,7 +208,7 @@ func (a *account) resume(n uint64, f *flight) {
 func (a *account) unspentOutputs(f *flight, spent uint64) iter.Seq2[int, bitcoin.Amount] {
 	return func(yield func(int, bitcoin.Amount) bool) {
 		for i, o := range f.Outputs[f.firstOwn():] {
-			if spent>>i&1 == 0 && a.wallet.OwnedIn(int(f.wallet), o.Script) && !yield(i, o.Amount) {
+			if spent>>i&1 == 0 && a.wallet.OwnedIn(a.wallets.open, int(f.wallet), o.Script) && !yield(i, o.Amount) {
 				return
 			}
 		}
@@ -256,7 +256,7 @@ func (a *account) load(s *paged.Store, g *group, n uint32, page *codec.Reader, l
 	if a.wallets.everStalled {
 		a.pool.LoadAside()
 	}
-	if a.moves.Peek().voted {
+	if a.moves.Peek().voted || a.wallets.everClosing {
 		a.pool.LoadSearch()
 	}
 	a.useRate(rate)
@@ -276,4 +276,5 @@ func (a *account) load(s *paged.Store, g *group, n uint32, page *codec.Reader, l
 		a.screening.read(page)
 	}
 	a.loadUnassigned(s)
+	a.loadWrittenOff(s)
 }

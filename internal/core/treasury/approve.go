@@ -73,8 +73,6 @@ func (t *Treasury) objection(change charter.Change, a *account) *request.Error {
 		return t.objectionToAmend(change)
 	case charter.Move:
 		return t.objectionToMove(change.Moves)
-	case charter.CloseWallet:
-		return request.Errorf(request.CodeInvalidApproval, "change", "this program closes no wallet")
 	case charter.Assign: // the group's close doesn't void one that is due
 		if a.roster.closed() {
 			return request.Errorf(request.CodeInvalidApproval, "change", "the group has closed, so its handover is final")
@@ -150,6 +148,7 @@ func (t *Treasury) enact(change charter.Change, out *Outcome) {
 		t.create(change.Creates, out)
 	case charter.Amend:
 		t.setClosing(Closing{Voted: true, Amended: book.Version(), Replaces: change.Replaces})
+		t.group().beginWriteOff(change.Replaces)
 	case charter.Repeal:
 		t.setClosing(Closing{Amended: t.Closing().Amended})
 	case charter.Move:

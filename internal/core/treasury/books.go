@@ -36,6 +36,7 @@ const (
 	partScreened
 	partScreenedCoins
 	partFrozenSums
+	partWriteOffs
 )
 
 var booksKey = paged.Key{Space: spaceBooks, Part: partBooks}

@@ -3,6 +3,7 @@ package treasury
 import (
 	"slices"
 
+	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/request"
@@ -73,7 +74,7 @@ func (t *Treasury) watch(n, from, to uint32) {
 }
 
 // Ranges returns what the ledger must watch beside the charter's address, from the nth range on. The list
-// only grows: by one for each new treasury or wallet, and for each policy that has more addresses than the last.
+// only grows: by one for each new treasury, wallet or closure, and for each policy that has more addresses than the last.
 func (t *Treasury) Ranges(from int) (_ []ledger.Range, err error) {
 	defer paged.Catch(&err)
 	ranges := &t.group().roster.ranges
@@ -83,21 +84,27 @@ func (t *Treasury) Ranges(from int) (_ []ledger.Range, err error) {
 	return slices.Collect(ranges.From(uint64(from))), nil
 }
 
-// walletRange is stored as the count of addresses in a range that begins a wallet.
-const walletRange = charter.MaxAddresses + 1
+// walletRange is stored as the count of addresses in a range that begins a wallet, and closureRange in one that closes some.
+const walletRange, closureRange = charter.MaxAddresses + 1, charter.MaxAddresses + 2
 
 var rangeFormat = paged.Format[ledger.Range]{
 	Append: func(dst []byte, r ledger.Range, _ *ledger.Range) []byte {
 		if r.Wallet != "" {
 			return codec.AppendBytes(appendNumbers(dst, 0, walletRange, r.From), r.Wallet)
 		}
+		if r.Closes > 0 {
+			return appendNumbers(dst, 0, closureRange, r.From, uint64(r.Closes))
+		}
 		return appendNumbers(dst, uint64(r.Treasury), uint64(r.Addresses), r.From)
 	},
 	Read: func(data []byte, item *ledger.Range, _ bool) int {
 		r := codec.NewReader(data)
-		*item = ledger.Range{Treasury: uint32(r.Int(charter.MaxTreasuries)), Addresses: uint32(r.Int(walletRange)), From: r.Uvarint()}
-		if item.Addresses == walletRange {
+		*item = ledger.Range{Treasury: uint32(r.Int(charter.MaxTreasuries)), Addresses: uint32(r.Int(closureRange)), From: r.Uvarint()}
+		switch item.Addresses {
+		case walletRange:
 			item.Addresses, item.Wallet = 0, string(r.Bytes(r.Len()))
+		case closureRange:
+			item.Addresses, item.Closes = 0, r.Int(bitcoin.MaxWallets-1)
 		}
 		if r.Err() != nil {
 			return 0

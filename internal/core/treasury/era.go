@@ -94,6 +94,9 @@ func (t *Treasury) countReady(in []Input, out *Outcome) {
 		out.EndsEra, out.Replaces = true, before.Replaces
 		after = Closing{Amended: before.Amended}
 	}
+	if out.EndsEra && before.closingBelow() > 0 {
+		out.Replaces = t.closeWallets(*before.Replaces)
+	}
 	if after != before {
 		t.setClosing(after)
 	}
@@ -104,7 +107,7 @@ func (g *group) mayEnd(c Closing) bool {
 	if !c.Voted || bits.OnesCount32(c.ready) < g.charter.Quorum() {
 		return false
 	}
-	return c.Replaces == nil || g.carriesOn(c.Replaces, c.ready) && !g.paysHomeIn(g.comingWallet(c.Replaces))
+	return c.Replaces == nil || g.carriesOn(c.Replaces, c.ready) && !g.paysHomeIn(g.comingWallet(c.Replaces)) && g.closureAwaits() == ""
 }
 
 // A [Payload.Ready] is encoded as a span from readySpans on, for the reason that is given at uptimeSpans. It comes just

@@ -44,9 +44,12 @@ const (
 	admission    eventKind = 15 // of a request that was pending
 	transaction  eventKind = 14 // the ledger has confirmed a template
 	freezing     eventKind = 13 // of a deposit; only statements show it
+	writingOff   eventKind = 12 // of some coins; it is shown like a transaction
 
 	kindBits = 4
 )
+
+func (kind eventKind) isTransaction() bool { return kind == transaction || kind == writingOff }
 
 // An eventRun is the same event for consecutive requests or templates, or for consecutive deposits of its page.
 // Requests move through their statuses together, so the log costs next to nothing for each.
@@ -155,6 +158,9 @@ func (t *Treasury) event(page eventPage, kind eventKind, number uint64) Event {
 	if kind == transaction {
 		return Event{Transaction: t.transaction(number)}
 	}
+	if kind == writingOff {
+		return Event{Transaction: t.group().writtenOff(number)}
+	}
 	r := t.group().records.get(number)
 	return Event{Record: t.ownerOf(r.requester).describeAt(r, string(r.id), kind.statusOf(&r))}
 }
@@ -166,7 +172,7 @@ func (f Filter) mayWant(kind eventKind) bool {
 	if kind == deposit {
 		return f.Deposits
 	}
-	if kind == transaction {
+	if kind.isTransaction() {
 		return f.Transactions
 	}
 	return f.Statuses>>kind.statusOf(&record{})&1 == 1 || kind == outcome && f.Statuses&(1<<request.Pending|1<<request.Refused) != 0

@@ -21,6 +21,7 @@ type group struct {
 	cautious cautious
 	closing  Closing
 	wallets  wallets
+	writeOff writeOff
 	windows  windows
 	rollCall rollCall
 
@@ -101,7 +102,7 @@ func (g *group) end() {
 func (g *group) busy() bool {
 	return len(g.chain.marks) > 1 || g.feed.more || g.gate.version < g.gate.agreed ||
 		len(g.ringing()) > 0 || g.anyOverdue() || g.spreadsEnding() || g.roster.busy() || g.windows.unseen > 0 || g.wallets.uncounted > 0 ||
-		g.mayEnd(g.closing) || g.movesBusy()
+		g.mayEnd(g.closing) || g.movesBusy() || g.writesOff()
 }
 
 // save writes the pages that have changed, and appends the rest of the state to the head page.
@@ -116,6 +117,7 @@ func (g *group) save(head []byte) []byte {
 	}
 	g.wallets.save(g.records.store)
 	g.moves.Get().save(g.records.store)
+	g.saveClosures()
 	g.books.save(g.records.store)
 	head = appendNumbers(head, g.records.count, g.flights.next, g.flights.paid, g.epoch)
 	head = g.gate.append(g.chain.append(g.market.append(head)))
@@ -149,5 +151,6 @@ func (g *group) load(head *codec.Reader) {
 	g.closing.load(g.records.store)
 	g.wallets.load(g.records.store)
 	g.moves.Get().load(g.records.store, g.charter.Size())
+	g.loadClosures()
 	g.loadBooks()
 }

@@ -212,6 +212,10 @@ func (t *Treasury) deposit(some []arriving) {
 	var a *account
 	for i := range some {
 		d := &some[i]
+		if w := &t.group().wallets; d.coin.Wallet() < w.open {
+			w.uncredited.add(d.coin.Amount, +1)
+			continue
+		}
 		if a == nil || a.number != d.run.Treasury {
 			a = t.wake(d.run.Treasury)
 		}

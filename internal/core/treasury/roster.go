@@ -45,6 +45,9 @@ const (
 	partScreeningSums = partArrivals + 25
 	partMoves         = partArrivals + 30
 	partMovers        = partArrivals + 31
+
+	partClosed     = partArrivals + 40
+	partWrittenOff = partArrivals + 41
 )
 
 var rosterKey = paged.Key{Space: spaceRoster, Part: partRoster}
@@ -190,6 +193,7 @@ type Overview struct {
 	// Wallets is nil until the group has several. The first one's is too low while Counting, for a few epochs after that.
 	Wallets  []Holding
 	Counting bool
+	Closed   Closed
 	// Stalled is how many of the first wallets have too few holders at work. Payments then do without their coins.
 	Stalled int
 	Moves   Moves
@@ -204,6 +208,7 @@ func (t *Treasury) Overview() Overview {
 	return Overview{
 		Treasuries: r.count, Paused: uint32(r.sums.paused), GroupPaused: r.rules.Peek().Paused(), GroupClosed: r.closed(),
 		Totals: r.sums.totals, Waiting: r.sums.waiting, Held: r.sums.held, InFlight: t.group().flights.count,
+		Closed:  Closed{t.group().wallets.open, t.group().wallets.writtenOff, t.group().wallets.uncredited, t.group().closureAwaits()},
 		Wallets: t.group().wallets.list(), Counting: t.group().wallets.uncounted > 0, Stalled: t.group().wallets.signable,
 		Screened: r.sums.screened, Frozen: r.sums.frozen,
 		Moves: t.group().describeMoves(),

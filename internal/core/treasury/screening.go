@@ -64,9 +64,7 @@ func (a *account) freeze(c bitcoin.Coin, from ledger.Origin) {
 	a.hasScreened = true
 	a.screening.count++
 	a.screening.apart.add(c.Amount, +1)
-	if a.wallets.latest > 0 {
-		a.wallets.count(c.Wallet(), c.Amount, +1)
-	}
+	a.wallets.countFrozen(&c, +1)
 	invariant.Assert(a.screening.count < 1<<screenedBits, "a screened deposit's number fits its keys")
 	a.addScreened(&Screened{Deposit: Deposit{c, a.number, from, a.books.now}, Number: a.screening.count})
 	a.events.add(freezing, uint64(a.number)<<screenedBits|a.screening.count, 1)
@@ -111,9 +109,7 @@ func (a *account) creditReleased() (credited bool) {
 		a.setScreened(&s)
 		a.deposit(s.Coin, s.From) // first, since it notes what was frozen before it
 		a.screening.apart.add(s.Amount, -1)
-		if a.wallets.latest > 0 { // the deposit has counted it again
-			a.wallets.count(s.Wallet(), s.Amount, -1)
-		}
+		a.wallets.countFrozen(&s.Coin, -1) // the deposit has counted it again
 	}
 	return credited
 }
@@ -197,9 +193,7 @@ func (a *account) addReturn(s *Screened, left bitcoin.Amount) (template uint64) 
 	a.mustBeSound(n, f, s.Amount-left, a.rate)
 	a.flying.add(f, +1)
 	a.screening.leaving.add(s.Amount, +1)
-	if a.wallets.latest > 0 {
-		a.countTemplate(f)
-	}
+	a.wallets.countFrozen(&s.Coin, -1)
 	a.totals.Templates++
 	a.totals.Inputs++
 	return n

@@ -23,6 +23,9 @@ func (t *Treasury) objectionToReplace(p *charter.Replacement) *request.Error {
 	if err := g.committee.Check(p); err != nil {
 		return request.Errorf(request.CodeInvalidApproval, "change", "%v", err)
 	}
+	if why := g.objectionToClose(p); why != nil {
+		return why
+	}
 	var silent []string
 	for member, card := range g.committee.Members() {
 		if !g.heard(member) && member != p.Seat() {
@@ -47,7 +50,7 @@ func (g *agreement) carriesOn(p *charter.Replacement, members uint32) bool {
 	enough := func(among uint32, needed int) bool {
 		return bits.OnesCount32(members&among) >= min(needed, bits.OnesCount32(among))
 	}
-	for wallet := range c.Wallets() {
+	for wallet := next.Open(); wallet <= c.Wallet().Number(); wallet++ {
 		// Unless a holder at work drops out, the change costs no signature, and a newcomer may bring a key back.
 		holders := holdersOf(next, wallet) & stay
 		if missed := holdersOf(c, wallet) & g.heardSet() &^ holders; missed != 0 && !enough(holders, c.Charter.Threshold) {

@@ -200,7 +200,7 @@ func (a *account) sumOf(n uint64, s *settlement) paidSum {
 
 // paidAway is a request's amount, unless its template counted that as change.
 func (a *account) paidAway(r record) bitcoin.Amount {
-	if a.wallet.OwnedIn(a.wallets.of(r.template()), r.script) {
+	if a.wallet.OwnedIn(a.wallets.openFor(r.template()), a.wallets.of(r.template()), r.script) {
 		return 0
 	}
 	return r.amount

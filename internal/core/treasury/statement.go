@@ -74,7 +74,7 @@ type opening struct {
 
 // onLedger returns the sum of the treasury's coins, as of the last entry applied.
 func (a *account) onLedger() bitcoin.Amount {
-	return a.totals.Opening + a.totals.Deposited - a.totals.Paid - a.totals.Fees + a.leaving
+	return a.totals.Opening + a.totals.Deposited - a.totals.Paid - a.totals.Fees - a.totals.WrittenOff + a.leaving
 }
 
 // outflow returns by how much a template lowers that.
@@ -194,7 +194,7 @@ func (a Account) movements(number uint64, p Period) iter.Seq[Row] {
 		var rows []Row
 		balance, frozen, cursor := page.openings[at].balance, a.frozenBefore(number), number*eventsInPage
 		for _, run := range page.runs {
-			for i := uint64(0); i < run.count && (run.kind == deposit || run.kind == transaction || run.kind == freezing); i++ {
+			for i := uint64(0); i < run.count && (run.kind == deposit || run.kind == freezing || run.kind.isTransaction()); i++ {
 				var skipped shift
 				switch rows = rows[:0]; {
 				case cursor+i < a.group.books.firstEvent:
@@ -202,6 +202,8 @@ func (a Account) movements(number uint64, p Period) iter.Seq[Row] {
 					rows, skipped = a.appendDeposit(rows, page.deposits[run.first+i], p, cursor+i+1)
 				case run.kind == freezing:
 					rows, skipped = a.appendFreezing(rows, run.first+i, p, cursor+i+1)
+				case run.kind == writingOff:
+					rows, skipped = a.appendWriteOff(rows, run.first+i, p, cursor+i+1)
 				default:
 					rows, skipped = a.appendTransaction(rows, run.first+i, p, cursor+i+1)
 				}

@@ -19,15 +19,17 @@ type Totals struct {
 	Cancelled uint64 // of those refused
 
 	// Money in and out. Paid and Fees count a template from when it is planned, and Paid leaves out
-	// payments to the treasury itself. So Opening + Deposited = Paid + Fees + Available + Pending.
+	// payments to the treasury itself. So Opening + Deposited = Paid + Fees + WrittenOff + Available + Pending.
 	Opening, Deposited, Paid, Fees bitcoin.Amount
+
+	WrittenOff bitcoin.Amount // it is stored apart: see write_off.go
 }
 
 func (s *Totals) of(status request.Status) *uint64 {
 	return [...]*uint64{request.Received: &s.Received, &s.Committed, &s.Submitted, &s.Confirmed, &s.Refused}[status]
 }
 
-// fields lists all of them, in their stored order.
+// fields lists the others, in their stored order.
 func (s *Totals) fields() ([]*uint64, []*bitcoin.Amount) {
 	return []*uint64{
 			&s.Received, &s.Committed, &s.Submitted, &s.Confirmed, &s.Refused,
@@ -52,6 +54,7 @@ func (s *Totals) add(more *Totals, sign int) {
 	s.Deposited += amount * more.Deposited
 	s.Paid += amount * more.Paid
 	s.Fees += amount * more.Fees
+	s.WrittenOff += amount * more.WrittenOff
 }
 
 func (s *Totals) append(dst []byte) []byte {

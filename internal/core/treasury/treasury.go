@@ -28,6 +28,7 @@
 //	wallets.go   an era's last epoch begins a new wallet, which takes all later change
 //	signable.go  while too few can sign for an old wallet, picks keep off its coins
 //	moves.go     within a budget, the coins of old wallets are moved to the present one (move.go)
+//	write_off.go what is left in wallets that are closing is given up, and the era's last epoch closes them (close_wallet.go)
 //	horizon.go   old records pass out of the plan's reach
 //
 // waiting.go has the life of a request, from its admission to its template. books.go has times, fees and statements.
@@ -159,6 +160,7 @@ func (t *Treasury) apply(epoch uint64, in []Input) (out Outcome) {
 		t.vacate(out.Replaces.Seat(), t.Closing().Amended)
 	}
 	if t.group().wallets.latest > 0 {
+		t.passOn()
 		t.group().findStalled()
 	}
 	movers := t.wakeMovers()

@@ -94,6 +94,9 @@ const (
 	// depositsScreened: a policy can have deposits from outside frozen.
 	depositsScreened rule = charter.FirstScreeningPlan
 
+	// walletsClose: the operators' vote can close old wallets, and write off what is left in them.
+	walletsClose rule = 7
+
 	// longLists: a pool lists four times as many changes before it stores its whole inventory again.
 	longLists rule = 7
 

@@ -86,6 +86,7 @@ const (
 	noteApproved
 	noteRejected
 	noteReleased
+	noteWrittenOff
 )
 
 // extendChain hashes the epoch's transcript, unless it is empty: such an epoch needs no vote.

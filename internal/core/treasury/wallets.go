@@ -33,12 +33,15 @@ type wallets struct {
 	latest   int
 	first    [bitcoin.MaxWallets]uint64 // the first template of each
 	holdings [bitcoin.MaxWallets]Holding
+	frozen   [bitcoin.MaxWallets]uint64 // how many of each one's coins are
 
 	censusAfter uint64 // the epoch that began the second wallet
 	uncounted   uint32 // the treasuries below this number may have yet to add their coins
 
 	signable    int // the wallets below this one are stalled: see signable.go
 	everStalled bool
+
+	closed
 }
 
 // of returns the wallet that takes a template's change.
@@ -53,6 +56,14 @@ func (w *wallets) of(template uint64) int {
 // count adds a coin to its wallet's holding, or with -1 takes it off.
 func (w *wallets) count(wallet int, amount bitcoin.Amount, sign int) {
 	w.holdings[wallet].add(amount, sign)
+}
+
+// countFrozen adds a deposit that is frozen, or with -1 takes it off.
+func (w *wallets) countFrozen(c *bitcoin.Coin, sign int) {
+	if w.latest > 0 {
+		w.count(c.Wallet(), c.Amount, sign)
+		w.frozen[c.Wallet()] += uint64(sign)
+	}
 }
 
 // countTemplate follows a new template of a group that has several wallets.
@@ -70,6 +81,7 @@ func (a *account) joinCensus() {
 	if w := a.wallets; w.latest > 0 && a.woken <= w.censusAfter {
 		coins, amount := a.pool.Total(pool.Planned)
 		w.holdings[0].Coins += coins + a.screening.apart.Coins - a.screening.leaving.Coins
+		w.frozen[0] += a.screening.apart.Coins - a.screening.leaving.Coins
 		w.holdings[0].Amount += amount + a.screening.apart.Amount - a.screening.leaving.Amount
 	}
 }
@@ -122,6 +134,9 @@ func (w *wallets) save(s *paged.Store) {
 	for n, h := range w.holdings[:w.latest+1] {
 		page = appendNumbers(page, w.first[n], h.Coins, uint64(h.Amount))
 	}
+	if w.frozen != [bitcoin.MaxWallets]uint64{} {
+		page = appendNumbers(page, w.frozen[:w.latest+1]...)
+	}
 	s.Set(walletsKey, page)
 }
 
@@ -131,6 +146,9 @@ func (w *wallets) load(s *paged.Store) {
 		w.signable, w.everStalled = r.Int(w.latest), r.Bool()
 		for n := range w.latest + 1 {
 			w.first[n], w.holdings[n] = r.Uvarint(), Holding{r.Uvarint(), bitcoin.Amount(r.Uvarint())}
+		}
+		for n := 0; n <= w.latest && r.Len() > 0; n++ {
+			w.frozen[n] = r.Uvarint()
 		}
 	})
 }

@@ -27,8 +27,8 @@ const (
 // Enveloped reports whether an action travels in that envelope. All such are for the whole group.
 func (a Action) Enveloped() bool { return a == Amend || a == Repeal || a.OfOldWallets() }
 
-// OfOldWallets reports whether an action moves old coins, or closes their wallet.
-func (a Action) OfOldWallets() bool { return a == Move || a == CloseWallet }
+// OfOldWallets reports whether an action moves old coins. To close their wallet is an [Amend].
+func (a Action) OfOldWallets() bool { return a == Move }
 
 // Envelope returns the change that stands for c in the binary form, and so what plan 6 takes it for.
 func (c Change) Envelope() Change {
@@ -44,8 +44,6 @@ func (c Change) Envelope() Change {
 		content = c.Replaces.Append(content)
 	case c.Action == Move:
 		content = c.Moves.Append(content)
-	case c.Action == CloseWallet:
-		content = c.Closes.append(content)
 	}
 	s := &Selection{Requester: addressee}
 	for part := range slices.Chunk(content, idBytes) {
@@ -71,8 +69,6 @@ func (c Change) opened() Change {
 		inner.Replaces = ReadReplacement(r)
 	case inner.Action == Move:
 		inner.Moves = ReadMoveBudget(r)
-	case inner.Action == CloseWallet:
-		inner.Closes = readWalletClosure(r)
 	}
 	if sealed := inner.Envelope().Cancels; r.Close() != nil || sealed == nil || !slices.Equal(sealed.IDs, c.Cancels.IDs) {
 		return c

@@ -41,9 +41,8 @@ const (
 
 	SendBack // return a frozen deposit; it is always sealed: see screening.go
 
-	// These travel in an amendment's envelope.
-	Move        // set the budget for bringing old wallets' coins into the present one
-	CloseWallet // end an old wallet's deposits, or write off what is left in it
+	// This travels in an amendment's envelope.
+	Move // set the budget for bringing old wallets' coins into the present one
 )
 
 func (a Action) String() string {
@@ -74,8 +73,6 @@ func (a Action) String() string {
 		return "return"
 	case Move:
 		return "move"
-	case CloseWallet:
-		return "close-wallet"
 	}
 	return fmt.Sprintf("action %d", uint8(a))
 }
@@ -120,8 +117,6 @@ type Change struct {
 	Returns Return
 	// Moves is the budget that Move sets.
 	Moves MoveBudget
-	// Closes is the wallet of CloseWallet.
-	Closes WalletClosure
 	// EndsScreening is like Informed, for a SetPolicy that removes [Policy.ScreenDeposits].
 	EndsScreening bool
 }
@@ -244,8 +239,6 @@ func (c *Charter) CheckChange(ch Change) error {
 		bare.Replaces = ch.Replaces
 	case ch.Action == Move:
 		bare.Moves, err = ch.Moves, ch.Moves.Check()
-	case ch.Action == CloseWallet:
-		bare.Closes, err = ch.Closes, ch.Closes.check()
 	case ch.Action == SetPolicy && ch.Policy != nil:
 		bare.Policy, bare.Releases, bare.Informed, err = ch.Policy, ch.Releases, ch.Informed, c.checkPolicy(ch.Policy)
 		bare.EndsScreening = ch.EndsScreening && !ch.Policy.ScreenDeposits

@@ -20,6 +20,7 @@ type Committee struct {
 	seating receipt.Seating
 	wallet  *bitcoin.Wallet
 	oldest  []int // by member: see holders.go
+	open    int   // see close_wallet.go
 
 	// These are zero for the founders.
 	previous *Committee

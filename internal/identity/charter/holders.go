@@ -36,10 +36,13 @@ func (c *Committee) Holds(member int, wallet int) bool {
 	return c.oldest[member] <= wallet && wallet <= c.wallet.Number()
 }
 
-// Missing returns the wallets that count on a member's key, though has denies that key.
+// HoldsAll reports whether a member can sign for every open wallet.
+func (c *Committee) HoldsAll(member int) bool { return c.Holds(member, c.open) }
+
+// Missing returns the open wallets that count on a member's key, though has denies that key.
 func (c *Committee) Missing(member int, has func(bitcoin.PublicKey) bool) (wallets []*bitcoin.Wallet) {
 	for n, w := range c.Wallets() {
-		if c.Holds(member, n) && !has(w.Key(member)) {
+		if n >= c.open && c.Holds(member, n) && !has(w.Key(member)) {
 			wallets = append(wallets, w)
 		}
 	}
@@ -99,14 +102,14 @@ func (c *Committee) Departed() bool {
 	return c.previous.members[t.Seat].Name != t.Member.Name || c.previous.Holds(t.Seat, latest) && !c.Holds(t.Seat, latest)
 }
 
-// Shortfall warns that some seats have no key of a wallet. It is empty while all have one.
+// Shortfall warns that some seats have no key of an open wallet. It is empty while all have one.
 func (c *Committee) Shortfall() string {
-	group, holders := c.Charter, len(c.Holders(0)) // no later wallet has fewer
+	group, holders := c.Charter, len(c.Holders(c.open)) // no later wallet has fewer
 	if holders == group.Size() {
 		return ""
 	}
 	return fmt.Sprintf("only %d of the %d members can sign for %s, and a payment needs %d; the loss of %d more of those keys would lose the funds",
-		holders, group.Size(), c.walletName(0), group.Threshold, holders-group.Threshold+1)
+		holders, group.Size(), c.walletName(c.open), group.Threshold, holders-group.Threshold+1)
 }
 
 // walletName gives a number only once the group has several.

@@ -10,7 +10,7 @@ import (
 	"quorate/internal/base/codec"
 )
 
-// A Replacement replaces at most one identity, and any wallet keys. It is the content of an [Amend].
+// A Replacement replaces at most one identity, and any wallet keys, or else closes wallets. It is the content of an [Amend].
 //
 // Each card says which wallets its member holds from then on: those whose keys have signed it. So a newcomer holds what a
 // willing leaver has handed over, and a member that stays must sign with its old keys too.
@@ -24,6 +24,9 @@ type Replacement struct {
 	// Exposed says that the voters know that former operators, with as many liars as the group tolerates, could
 	// then spend from a wallet.
 	Exposed bool
+	// Closes is the wallets that close, and WriteOff the most that the voters give up in them.
+	Closes   Closure
+	WriteOff bitcoin.Amount
 }
 
 // NoSeat stands for the seat that changes its identity, where none does.
@@ -55,7 +58,11 @@ func (p *Replacement) Append(dst []byte) []byte {
 	for _, card := range p.Cards() {
 		dst = card.append(dst)
 	}
-	return codec.AppendBool(codec.AppendBool(dst, p.NewWallet), p.Exposed)
+	dst = codec.AppendBool(appendWallets(dst, p.NewWallet, p.Closes), p.Exposed)
+	if p.Closes != (Closure{}) {
+		dst = codec.AppendUvarint(dst, uint64(p.WriteOff))
+	}
+	return dst
 }
 
 // ReadReplacement reads what [Replacement.Append] wrote. [Committee.Check] judges the content.
@@ -71,7 +78,11 @@ func ReadReplacement(r *codec.Reader) *Replacement {
 	for range staying {
 		p.Staying = append(p.Staying, readSeatCard(r))
 	}
-	p.NewWallet, p.Exposed = r.Bool(), r.Bool()
+	p.NewWallet, p.Closes = readWallets(r)
+	p.Exposed = r.Bool()
+	if p.Closes != (Closure{}) {
+		p.WriteOff = bitcoin.Amount(r.Uvarint())
+	}
 	return p
 }
 
@@ -81,35 +92,43 @@ var ErrExposed = errors.New("the vote must accept that, with --exposed")
 // Check says why the committee can't make a replacement. The plan asks before it counts a vote.
 func (c *Committee) Check(p *Replacement) error {
 	next, err := c.After(p)
-	if err != nil {
+	if err = cmp.Or(err, p.checkClosure()); err != nil {
 		return err
 	}
-	group := c.Charter
+	group, open := c.Charter, next.open
 	for _, card := range p.Cards() {
 		if err := cmp.Or(group.checkConsent(&card), c.checkOlderKeys(&card)); err != nil {
 			return err
 		}
 	}
-	if p.Newcomer == nil && !p.NewWallet && slices.Equal(next.oldest, c.oldest) {
+	if p.Newcomer == nil && !p.NewWallet && open == c.open && slices.Equal(next.oldest, c.oldest) {
 		return errors.New("the cards change nothing")
 	}
-	if holders := len(next.Holders(0)); holders < group.Threshold { // no later wallet has fewer
-		return fmt.Errorf("only %d members would hold a key of %s, and a payment needs %d; %s must get the old wallet keys of that seat, and sign the card with them",
-			holders, next.walletName(0), group.Threshold, next.members[next.loser()].Name)
+	if holders := len(next.Holders(open)); holders < group.Threshold { // no later wallet has fewer
+		return fmt.Errorf("only %d members would hold a key of %s, and a payment needs %d; %s must get the old wallet keys of that seat, and sign the card with them%s",
+			holders, next.walletName(open), group.Threshold, next.members[next.loser()].Name, c.orClose())
 	}
 	if c.chainSize()+next.began.size(group) > chainRoom {
 		return errors.New("the group has changed its members as often as its chain of eras has room for; go on by a succession")
 	}
-	if exposed := next.Exposed(0); !p.Exposed && next.Departed() && exposed+group.Liars() >= group.Threshold { // no later wallet has more
-		return fmt.Errorf("former operators would have had %d of the keys of %s, so with %d dishonest members they could spend from it: %w",
-			exposed, next.walletName(0), max(0, group.Threshold-exposed), ErrExposed)
+	if exposed := next.Exposed(open); !p.Exposed && next.Departed() && exposed+group.Liars() >= group.Threshold { // no later wallet has more
+		return fmt.Errorf("former operators would have had %d of the keys of %s, so with %d dishonest members they could spend from it%s: %w",
+			exposed, next.walletName(open), max(0, group.Threshold-exposed), c.orClose(), ErrExposed)
 	}
 	return nil
 }
 
-// loser returns a seat that held the first wallet in the committee before, and no longer does. There must be one.
+// orClose adds the other way out to an objection about the oldest open wallet, if that can be closed.
+func (c *Committee) orClose() string {
+	if c.open == c.wallet.Number() {
+		return ""
+	}
+	return fmt.Sprintf(", unless wallet %d is closed first", c.open)
+}
+
+// loser returns a seat that held the oldest open wallet in the committee before, and no longer does. There must be one.
 func (c *Committee) loser() (seat int) {
-	for c.Holds(seat, 0) || !c.previous.Holds(seat, 0) {
+	for c.Holds(seat, c.open) || !c.previous.Holds(seat, c.open) {
 		seat++
 	}
 	return seat
@@ -138,7 +157,7 @@ func (c *Committee) After(p *Replacement) (*Committee, error) {
 
 // Link returns what a [Transition] says of a replacement whose seats exist. The caller adds the era and its state.
 func (c *Committee) Link(p *Replacement) Transition {
-	t := Transition{Seat: p.Seat(), NewWallet: p.NewWallet}
+	t := Transition{Seat: p.Seat(), NewWallet: p.NewWallet, Closes: p.Closes}
 	if card := p.Newcomer; card != nil {
 		t.Member, t.Oldest = card.Member, oldestWith(c.wallet, card.Seat, card.walletKeys())
 	}
@@ -153,7 +172,9 @@ func (c *Committee) CameBy(p *Replacement) bool {
 	if c.previous == nil {
 		return false
 	}
-	next, err := c.previous.After(p)
+	dated := *p
+	dated.Closes.From = c.began.Closes.From
+	next, err := c.previous.After(&dated)
 	return err == nil && slices.Equal(next.began.appendChanges(nil), c.began.appendChanges(nil))
 }
 

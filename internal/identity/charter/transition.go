@@ -37,6 +37,8 @@ type Transition struct {
 	Keys []SeatKey
 	// NewWallet says that the wallet keys on all cards then make the next wallet.
 	NewWallet bool
+	// Closes is zero in a link that changes any key.
+	Closes Closure
 
 	// Signatures are exactly a quorum's, by ascending member, each on [Committee.Endorsement].
 	Signatures []Signature
@@ -92,7 +94,7 @@ func (t *Transition) appendChanges(dst []byte) []byte {
 	for _, k := range t.Keys {
 		dst = append(append(append(dst, byte(k.Seat)), k.Wallet[:]...), byte(k.Oldest))
 	}
-	return codec.AppendBool(dst, t.NewWallet)
+	return appendWallets(dst, t.NewWallet, t.Closes)
 }
 
 func (t *Transition) readChanges(r *codec.Reader) {
@@ -106,7 +108,7 @@ func (t *Transition) readChanges(r *codec.Reader) {
 		k.Oldest = int(r.Byte())
 		t.Keys = append(t.Keys, k)
 	}
-	t.NewWallet = r.Bool()
+	t.NewWallet, t.Closes = readWallets(r)
 }
 
 func (t *Transition) append(dst []byte) []byte {
@@ -166,7 +168,7 @@ func (c *Committee) unsigned(t Transition) (*Committee, error) {
 	if t.Era <= c.Era() {
 		return nil, fmt.Errorf("it doesn't come after era %d", c.Era())
 	}
-	next := &Committee{Charter: c.Charter, members: c.Members(), wallet: c.wallet, oldest: slices.Clone(c.oldest), previous: c, began: t}
+	next := &Committee{Charter: c.Charter, members: c.Members(), wallet: c.wallet, oldest: slices.Clone(c.oldest), open: c.open, previous: c, began: t}
 	next.seating = receipt.Seating{Era: t.Era, ID: c.Endorsement(0, t).Block}
 	if t.Seat != NoSeat {
 		if err := c.checkNewcomer(t.Seat, t.Member); err != nil {
@@ -184,6 +186,9 @@ func (c *Committee) unsigned(t Transition) (*Committee, error) {
 		if err := next.takeKey(k); err != nil {
 			return nil, err
 		}
+	}
+	if t.Closes != (Closure{}) {
+		return next, next.closeWallets()
 	}
 	if t.NewWallet {
 		return next, next.makeWallet()

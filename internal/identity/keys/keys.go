@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/btcsuite/btcd/address/v2/base58"
@@ -68,6 +69,18 @@ func (s *Signer) FirstKey(c *charter.Charter) (_ bitcoin.PrivateKey, ok bool) {
 		}
 	}
 	return s.Wallet, false
+}
+
+// LaterKeys returns those of its wallet keys that are in a committee's wallets after the charter's.
+func (s *Signer) LaterKeys(c *charter.Committee) (later []bitcoin.PrivateKey) {
+	for _, k := range s.WalletKeys() {
+		public := k.Public()
+		seat, known := c.SeatOf(public)
+		if known && slices.ContainsFunc(c.Wallets()[1:], func(w *bitcoin.Wallet) bool { return w.Key(seat) == public }) {
+			later = append(later, k)
+		}
+	}
+	return later
 }
 
 // Consent returns the card that all the keys have signed for a running group.

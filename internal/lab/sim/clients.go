@@ -355,7 +355,7 @@ func (w *world) makeAffordable(r *withdrawal) {
 		if coins := w.mint(1, amount+1e6, amount+2e6); r.treasury == 0 {
 			w.ledger.deposit(coins)
 		} else {
-			w.ledger.depositAt(bitcoin.Place{Treasury: r.treasury}, coins)
+			w.ledger.depositAt(bitcoin.Place{Treasury: r.treasury}.In(w.group.Committee.Open()), coins)
 		}
 		r.leftOpen = ""
 	}

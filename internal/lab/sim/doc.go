@@ -12,6 +12,7 @@
 //	liar.go       what a lying signer does to its messages; forge.go to its blocks
 //	schemes.go    what it sends of its own accord; stonewall.go how it treats a peer's recovery
 //	eras.go       the end of an era, seats.go a change of members, and wallets.go of their wallet keys
+//	closures.go   old wallets are closed, and their former holders spend what is left there
 //	upgrade.go    the cut, on the folders that past.go has an old release leave
 //	check.go      promises 1 to 4, judged from signatures, answers, disks and the ledger
 //	money.go      fees, the volume limit, refusals and balances

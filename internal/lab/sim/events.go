@@ -50,6 +50,8 @@ func (w *world) noteEvent(n *node, e treasury.Event) {
 		*events = append(*events, e)
 		if e.Deposit != nil {
 			w.noteCredit(n, e.Deposit)
+		} else if isWriteOff(e) {
+			w.noteWriteOff(n, e.Transaction)
 		} else if v := w.clients.byScript[string(e.Record.Script)]; v != nil && e.Record.Status == request.Confirmed {
 			v.bookedAt = w.now
 		}

@@ -399,7 +399,7 @@ func (c *chain) follow(p *process) {
 			c.update(s, ledger.Update{Entries: rest[:n:n]})
 			rest = rest[n:]
 		}
-		var mempool []bitcoin.TxID
+		mempool := c.leaversSpends(p)
 		for _, t := range c.mempool {
 			mempool = append(mempool, t.ID())
 		}
@@ -474,5 +474,5 @@ func (c *chain) balanceOf(treasury uint32) (balance bitcoin.Amount) {
 			balance += amount
 		}
 	}
-	return balance
+	return balance - c.w.closedShortfall(treasury)
 }

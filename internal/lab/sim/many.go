@@ -60,7 +60,7 @@ func (w *world) grow() bool {
 	}
 	ranges := 0 // one for each treasury, and then one for each that was widened
 	for _, p := range w.honestPlans() {
-		ranges = max(ranges, p.rangesSent-p.walletsSent)
+		ranges = max(ranges, p.rangesSent-p.walletsSent-p.closuresSent)
 	}
 	policy := w.createdPolicy()
 	w.drawSharing(policy)

@@ -208,7 +208,7 @@ func (w *world) checkRefusals() {
 	}
 	for _, s := range shortages {
 		w.count("money: lack of funds checked")
-		funds := s.deposited - costs
+		funds := s.deposited - costs - w.givenUp(s.treasury)
 		for _, earlier := range w.clients.requests {
 			if earlier.treasury == s.treasury && earlier.claimsFundsAt(s.number) {
 				funds -= earlier.chosen.amount
@@ -251,6 +251,8 @@ func (w *world) checkBalances() {
 		for _, e := range b.events[:min(s.Cursor, uint64(len(b.events)))] {
 			switch payer, _ := request.SplitRequester(e.Record.Requester); {
 			case payer > 0 || e.Deposit != nil && e.Deposit.Treasury > 0:
+			case isWriteOff(e) && e.Transaction.Treasury == 0:
+				balance -= e.Transaction.Amount
 			case e.Deposit != nil:
 				balance += e.Deposit.Amount
 			case e.Record.Status == request.Received:

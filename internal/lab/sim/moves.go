@@ -117,7 +117,7 @@ func (w *world) checkMovedAll(p *process, spent bitcoin.Amount) {
 	}
 	for coin, amount := range w.ledger.unspent {
 		at := w.ledger.places[coin]
-		if at.Wallet() == w.group.Committee.Wallet().Number() || w.isFrozen(coin) {
+		if at.Wallet() == w.group.Committee.Wallet().Number() || w.isFrozen(coin) || w.mayBeGivenUp(at) {
 			continue
 		}
 		a, err := t.Account(at.Treasury)

@@ -69,6 +69,7 @@ type node struct {
 
 // process is one run of a signer. Events for a process that has ended are dropped.
 type process struct {
+	closuresSent      int
 	walletsSent       int    // of its ranges
 	expects, prepared string // the next wallet, as its ledger was told and has answered
 

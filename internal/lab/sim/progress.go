@@ -82,7 +82,7 @@ func (w *world) connectedQuorum() []*process {
 func (w *world) connected(quorum []*process) bool {
 	unfit := func(p *process) bool {
 		return p == nil || !p.alive() || p.pauses > 0 || p.liar != nil || p.misreads || p.diverged || p.disk.Hook != nil || !p.vault.reachable() ||
-			!w.group.Committee.Holds(p.member, 0) || !p.holdsSeatIn(w.group.Committee) || p.lacksAKey()
+			!w.group.Committee.HoldsAll(p.member) || !p.holdsSeatIn(w.group.Committee) || p.lacksAKey()
 	}
 	if w.net.lossy > 0 || !w.ledger.prompt() || slices.ContainsFunc(quorum, unfit) {
 		return false

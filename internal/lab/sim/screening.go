@@ -76,7 +76,7 @@ func (w *world) outsider(coin bitcoin.Outpoint) *outsider {
 
 func (w *world) isFrozen(coin bitcoin.Outpoint) bool {
 	o := w.outsider(coin)
-	return o != nil && !o.credited
+	return o != nil && !o.credited && !w.isUncredited(coin)
 }
 
 // startScreening has tainted deposits arrive. Operators vote to send some back, and now and then the approver races them.
@@ -196,7 +196,7 @@ func (w *world) checkScreened(n *node, t *bitcoin.Template) {
 func (w *world) auditScreening(n *node, a treasury.Account, number uint32, statement bitcoin.Amount) {
 	var want bitcoin.Amount
 	for _, o := range w.outsiders() {
-		if o.treasury != number {
+		if o.treasury != number || w.isUncredited(o.Outpoint) {
 			continue
 		}
 		found, err := a.FindScreened(o.Outpoint)

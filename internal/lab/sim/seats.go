@@ -71,6 +71,10 @@ func (w *world) voteOnSeats() {
 	if p := w.seating.pending; p != nil && p.Newcomer != nil {
 		seat = p.Seat()
 	}
+	if c := w.group.Committee; w.closesWallets() && c.Open() < c.Wallet().Number() && w.oneIn(2) {
+		w.voteToClose()
+		return
+	}
 	if w.changesWallets() && !w.oneIn(3) {
 		w.voteOnWallets(seat)
 		return
@@ -110,7 +114,7 @@ func (w *world) replacement(seat int, how departure) charter.Change {
 }
 
 func (w *world) propose(p *charter.Replacement) charter.Change {
-	p.Exposed = true
+	p.Exposed = p.Closes.Below == 0
 	version := w.groupRules().Version
 	w.seating.pending, w.seating.rivals = &proposal{p, version}, append(w.seating.rivals, &proposal{p, version})
 	return charter.Change{Action: charter.Amend, Treasury: charter.Group, Version: version, Replaces: p}
@@ -127,7 +131,7 @@ func (w *world) seat(c *charter.Committee, plan *treasury.Treasury) {
 	if c.Seating() == w.group.Committee.Seating() {
 		return
 	}
-	if c.Previous().Seating() != w.group.Committee.Seating() || len(c.Holders(0)) < w.threshold {
+	if c.Previous().Seating() != w.group.Committee.Seating() || len(c.Holders(c.Open())) < w.threshold {
 		w.fail("seats: era %d has a committee that nobody could have voted for", t.Era)
 	}
 	w.count("seats: changed")
@@ -142,6 +146,9 @@ func (w *world) seat(c *charter.Committee, plan *treasury.Treasury) {
 	w.group = &next
 	if t.NewWallet {
 		w.noteWallet(c, plan.Extent().Templates)
+	}
+	if t.Closes.Below > 0 {
+		w.noteClosure(t.Closes, plan)
 	}
 	for _, n := range w.nodes {
 		w.after(w.between(w.net.hop, time.Second), n.pollEras)

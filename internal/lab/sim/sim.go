@@ -65,6 +65,7 @@ type world struct {
 	succession succession
 	upgrade    upgrade
 	eras       []era
+	closures   closures
 	rekeying   rekeying
 	moving     moving
 	seating    seating

@@ -26,7 +26,7 @@ func (w *world) auditStatements(n *node, t *treasury.Treasury) {
 				if row.Frozen != frozen {
 					w.fail("statement: at %v, treasury %d has %d frozen after a row, and its rows give %d", n, number, row.Frozen, frozen)
 				}
-				if row.Deposit == nil && row.Kind != "frozen" {
+				if row.Deposit == nil && row.Kind != "frozen" && row.Kind != "write_off" {
 					booked[row.TxID] = sums{booked[row.TxID].all - row.Change - row.FrozenChange, booked[row.TxID].fee + row.Fee}
 				}
 			}

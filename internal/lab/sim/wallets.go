@@ -139,6 +139,7 @@ func (p *process) signItem(item cosign.Item) cosign.Signatures {
 		w.fail("seats: %v signs a payment, though it has no key of wallet %d", p.node, oldest)
 		return nil
 	}
+	w.checkOpen(t, w.group.Committee.Open())
 	if oldest != newest {
 		w.count("wallets: mixed transaction")
 	}
@@ -166,9 +167,9 @@ func (n *node) keepsAllKeys() bool {
 	c := n.w.group.Committee
 	givesUp := func(p *proposal) bool {
 		next, err := c.After(p.Replacement)
-		return err == nil && p.Seat() != n.member && !next.Holds(n.member, 0)
+		return err == nil && p.Seat() != n.member && !next.HoldsAll(n.member)
 	}
-	return c.Holds(n.member, 0) && !slices.ContainsFunc(n.w.seating.rivals, givesUp)
+	return c.HoldsAll(n.member) && !slices.ContainsFunc(n.w.seating.rivals, givesUp)
 }
 
 // lacksAKey reports whether the operator has yet to load its key of some wallet.
@@ -221,6 +222,7 @@ func (w *world) auditWallets(p *process) {
 			h := &want[w.ledger.places[coin].Wallet()]
 			h.Coins, h.Amount = h.Coins+1, h.Amount+amount
 		}
+		want = w.auditClosed(p, want)
 		w.count("wallets: audited")
 	}
 	if got := p.replica.Treasury().Overview().Wallets; !slices.Equal(got, want) {

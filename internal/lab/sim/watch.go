@@ -16,6 +16,7 @@ type watch struct {
 	vouched  map[int]int          // by member: for how many of those
 	taken    int                  // how many are watched
 	wallets  int                  // that those have begun
+	open     int                  // and closed
 	prepared map[string]order.Set // by wallet: the members whose ledgers have been ready for it
 	watched  map[string]bitcoin.Place
 	early    []payment                          // to scripts that are not watched
@@ -89,6 +90,11 @@ func (c *chain) vouch(p *process) {
 			}
 			p.walletsSent++
 		}
+		if r.Closes > p.replica.Committee().Open() {
+			break
+		} else if r.Closes > 0 {
+			p.closuresSent++
+		}
 		if p.rangesSent++; p.rangesSent > len(c.ranges) {
 			c.ranges = append(c.ranges, r)
 		} else if r != c.ranges[p.rangesSent-1] && !c.w.check.restored {
@@ -107,6 +113,8 @@ func (c *chain) widen(member, count int) {
 	for ; len(counts) >= enough && c.taken < counts[len(counts)-enough]; c.taken++ {
 		if r := c.ranges[c.taken]; r.Wallet != "" {
 			c.beginWallet(r.Wallet)
+		} else if r.Closes > 0 {
+			c.closeBelow(r.Closes)
 		} else {
 			for wallet := range c.wallets + 1 {
 				c.watchRange(r, wallet)

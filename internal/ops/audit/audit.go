@@ -99,7 +99,8 @@ type Report struct {
 	Swept        bitcoin.Amount `json:"swept,omitzero"`
 	Returns      uint64         `json:"returns,omitzero"` // transactions that send a frozen deposit back
 	Returned     bitcoin.Amount `json:"returned,omitzero"`
-	StatusReads  uint64         `json:"status_reads"` // checked by a Watch
+	Abandoned    bitcoin.Amount `json:"abandoned,omitzero"` // what others have spent from closed wallets
+	StatusReads  uint64         `json:"status_reads"`       // checked by a Watch
 
 	Violations map[Kind]uint64 `json:"violations"`
 	Examples   []string        `json:"examples,omitempty"` // the first few, in words
@@ -143,6 +144,7 @@ func (r *Report) Add(o Report) {
 	r.Swept += o.Swept
 	r.Returns += o.Returns
 	r.Returned += o.Returned
+	r.Abandoned += o.Abandoned
 	r.StatusReads += o.StatusReads
 	for kind, n := range o.Violations {
 		r.count(kind, n)

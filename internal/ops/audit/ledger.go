@@ -73,7 +73,13 @@ func (a *Audit) ReadGroup(
 		}
 		return tallies[treasury]
 	}
-	err := record.Transactions(ctx, script, since.Head(), now.Head(), func(t ledger.Transaction) error { return reader.read(t, tallyOf(t.Treasury)) })
+	err := record.Transactions(ctx, script, since.Head(), now.Head(), func(t ledger.Transaction) error {
+		if t.Abandoned != nil {
+			reader.abandon(t.Abandoned, tallyOf)
+			return nil
+		}
+		return reader.read(t, tallyOf(t.Treasury))
+	})
 	if err != nil {
 		return err
 	}
@@ -86,6 +92,16 @@ func (a *Audit) ReadGroup(
 	defer a.mu.Unlock()
 	a.report.Add(reader.report)
 	return nil
+}
+
+// abandon takes the inputs of a spend from closed wallets. The group had given those coins up, so it needs no request.
+func (a *auditor) abandon(inputs []ledger.Input, tallyOf func(uint32) *tally) {
+	for _, in := range inputs {
+		if out := tallyOf(in.Treasury); out.covered {
+			out.paid += in.Amount
+			a.report.Abandoned += in.Amount
+		}
+	}
 }
 
 // read takes a transaction whose first input is out's.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strings"
 
+	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 )
 
@@ -20,6 +21,9 @@ func Describe(c *charter.Committee, p *charter.Replacement) (lines []string) {
 	}
 	if p.Newcomer != nil {
 		lines = describeNewcomer(next, p.Newcomer.Seat)
+	}
+	if p.Closes.Below > 0 {
+		return describeClosure(c, p)
 	}
 	if p.NewWallet {
 		lines = append(lines, describeWallet(next)...)
@@ -44,6 +48,9 @@ func describeUnfit(p *charter.Replacement) (lines []string) {
 	}
 	if p.NewWallet {
 		lines = append(lines, "begin a new wallet")
+	}
+	if p.Closes.Below > 0 {
+		lines = append(lines, fmt.Sprint("close wallet ", p.Closes.Below-1))
 	}
 	for _, card := range p.Staying {
 		lines = append(lines, fmt.Sprintf("wallet key of %s: %s", card.Member.Name, card.Member.Wallet))
@@ -76,19 +83,47 @@ func describeWallet(next *charter.Committee) []string {
 	if exposed := next.Exposed(w.Number()); exposed > 0 {
 		lines = append(lines, fmt.Sprintf("former operators have had %d of the new wallet's keys", exposed))
 	}
+	if next.Open() > 0 {
+		return append(lines, "the open wallets' addresses are still credited, and their old keys can still spend what lies there")
+	}
 	return append(lines, "old addresses are still credited, and their old keys can still spend what lies there")
+}
+
+func describeClosure(c *charter.Committee, p *charter.Replacement) []string {
+	lines := []string{
+		fmt.Sprintf("close %s for good", wallets(c.Open(), p.Closes.Below-1)),
+		fmt.Sprintf("write off at most %d satoshis that are left there", p.WriteOff),
+		"credit no later payment to those addresses, not even a retired treasury's sweep",
+	}
+	if c.Charter.IsSuccessor() && c.Open() == 0 {
+		lines = append(lines, "the predecessor sweeps its late deposits to wallet 0, so they would not be credited either")
+	}
+	return lines
+}
+
+// Awaited puts a [wire.Health.ClosureAwaits] into words.
+func Awaited(reason string) string {
+	switch treasury.ClosureWait(reason) {
+	case treasury.AwaitsSum:
+		return "more has come in than the vote may write off; cancel the vote, and then move that, or name a larger sum"
+	case treasury.AwaitsScreening:
+		return "a deposit there is frozen; release it or send it back"
+	case treasury.AwaitsLedger:
+		return "a transaction that spends from it is not confirmed yet"
+	}
+	return "its coins are being written off, except those that are unconfirmed, or that waiting requests need"
 }
 
 // exposedFunds names the wallets that former operators and liars could spend from. No wallet is more exposed than an earlier one.
 func exposedFunds(c *charter.Committee) string {
-	last := 0
+	last := c.Open()
 	for last < c.Wallet().Number() && c.Exposed(last+1)+c.Charter.Liars() >= c.Charter.Threshold {
 		last++
 	}
 	if last == c.Wallet().Number() {
 		return "all funds"
 	}
-	return "what lies in " + wallets(0, last) + ", now and later"
+	return "what lies in " + wallets(c.Open(), last) + ", now and later"
 }
 
 // Holding says which wallets a seat can sign for.
@@ -101,8 +136,10 @@ func Holding(c *charter.Committee, seat int) string {
 		return "no key of the wallet"
 	case oldest == 0:
 		return "the seat's key of every wallet"
+	case oldest <= c.Open():
+		return "the seat's key of every open wallet"
 	}
-	return "no key of " + wallets(0, oldest-1)
+	return "no key of " + wallets(c.Open(), oldest-1)
 }
 
 // Budget gives the bounds on moves.
@@ -111,8 +148,8 @@ func Budget(b charter.MoveBudget) string {
 }
 
 // Stalled says that too few holders of the first so many wallets are at work.
-func Stalled(count int) string {
-	return "too few holders of " + wallets(0, count-1) + " are at work, so payments do without those coins"
+func Stalled(c *charter.Committee, count int) string {
+	return "too few holders of " + wallets(min(c.Open(), count-1), count-1) + " are at work, so payments do without those coins"
 }
 
 func wallets(first, last int) string {
@@ -138,6 +175,9 @@ func LastChange(c *charter.Committee) string {
 	}
 	if t.NewWallet {
 		did = append(did, fmt.Sprint("began wallet ", c.Wallet().Number()))
+	}
+	if t.Closes.Below > 0 {
+		did = append(did, "closed "+wallets(c.Previous().Open(), t.Closes.Below-1))
 	}
 	if did == nil {
 		did = append(did, "recorded which wallet keys the members have")

@@ -94,7 +94,7 @@ func Rekey(c *charter.Committee, keyFile string, lock *keys.Lock, more []bitcoin
 	})
 	ring, name := bitcoin.NewKeyring(older...), c.Card(seat).Name
 	for n, w := range c.Wallets() {
-		if _, has := ring[w.Key(seat)]; !has && c.Holds(seat, n) {
+		if _, has := ring[w.Key(seat)]; !has && n >= c.Open() && c.Holds(seat, n) {
 			return nil, fmt.Errorf("the key of %s in wallet %d is neither in %s nor beside it, and the card must show it; name its file with --wallet", name, n, keyFile)
 		}
 	}

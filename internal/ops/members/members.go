@@ -103,7 +103,7 @@ func stayingHolders(c *charter.Committee, p *charter.Replacement) []int {
 	if next, err := c.After(p); err == nil {
 		c = next
 	}
-	return slices.DeleteFunc(c.Holders(0), func(seat int) bool { return seat == p.Seat() })
+	return slices.DeleteFunc(c.Holders(c.Open()), func(seat int) bool { return seat == p.Seat() })
 }
 
 // Needs returns how many of the members that stay must be at work, and how many of those must have a key of every wallet.

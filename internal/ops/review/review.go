@@ -155,7 +155,7 @@ func DecodeChange(network bitcoin.Network, version uint64, waiting wire.PendingC
 		if r.Close() != nil || !told.Action.OfOldWallets() {
 			return Pending{}, errors.New("the signer sent a bad vote on old wallets")
 		}
-		change.Action, change.Moves, change.Closes = told.Action, told.Moves, told.Closes
+		change.Action, change.Moves = told.Action, told.Moves
 	case waiting.Action == charter.SendBack.String():
 		coin, bad := request.ParseCoin("coin", waiting.Returns.Coin)
 		if _, err := bitcoin.ParseAddress(network, waiting.Returns.To); bad != nil || err != nil {

@@ -64,6 +64,7 @@ type Holdings struct {
 
 type deposit struct {
 	treasury uint32
+	wallet   int
 	amount   bitcoin.Amount
 }
 
@@ -72,7 +73,7 @@ func ReadHoldings(ctx context.Context, old OldLedger, script []byte, books []led
 	h := Holdings{books, map[bitcoin.Outpoint]deposit{}}
 	err := ledger.EachDeposit(ctx, old.Watch(script), books[0].Head, func(d ledger.Deposit) {
 		for _, c := range d.Coins {
-			h.deposits[c.Outpoint] = deposit{d.Treasury, c.Amount}
+			h.deposits[c.Outpoint] = deposit{d.Treasury, d.Place().Wallet(), c.Amount}
 		}
 	})
 	if err != nil || len(h.deposits) == 0 {
@@ -86,7 +87,7 @@ func ReadHoldings(ctx context.Context, old OldLedger, script []byte, books []led
 		for _, in := range tx.Inputs {
 			delete(h.deposits, in.Outpoint)
 		}
-		for i := range tx.Outputs {
+		for i := 0; i < len(tx.Outputs) && t.Abandoned == nil; i++ {
 			delete(h.deposits, bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(i)})
 		}
 		return nil
@@ -94,10 +95,11 @@ func ReadHoldings(ctx context.Context, old OldLedger, script []byte, books []led
 }
 
 // NoteFunding sets [Statement.Funding] from the present holdings, and the deposits that a reorganisation has undone.
-func (s *Statement) NoteFunding(h Holdings, undone []bitcoin.TxID) {
+// No template spends from the wallets below open, so their deposits count as later ones.
+func (s *Statement) NoteFunding(h Holdings, undone []bitcoin.TxID, open int) {
 	s.Funding = Funding{}
 	for at, d := range h.deposits {
-		if int(d.treasury) < len(s.Treasuries) && s.Treasuries[d.treasury].Unpaid > 0 {
+		if d.wallet >= open && int(d.treasury) < len(s.Treasuries) && s.Treasuries[d.treasury].Unpaid > 0 {
 			s.Funding[shortID(at.TxID)] = true
 		}
 	}

@@ -65,7 +65,7 @@ func IsFinal(ctx context.Context, old, own ledger.History, heir *charter.Charter
 		return false, err
 	}
 	errPaid := errors.New("it has paid")
-	err = own.Transactions(ctx, heir.Wallet().Script(), 0, totals.Head, func(t ledger.Transaction) error {
+	err = ledger.OwnTransactions(ctx, own, heir.Wallet().Script(), 0, totals.Head, func(t ledger.Transaction) error {
 		tx, err := bitcoin.ParseTx(t.Raw)
 		if err == nil && tag.IsOn(tx) {
 			return errPaid
@@ -89,7 +89,7 @@ func readMoves(ctx context.Context, old ledger.History, heir *charter.Charter, h
 		return nil, err
 	}
 	moves, isHome := map[bitcoin.TxID]bool{}, setOf(homes)
-	return moves, old.Transactions(ctx, script, 0, totals.Head, func(t ledger.Transaction) error {
+	return moves, ledger.OwnTransactions(ctx, old, script, 0, totals.Head, func(t ledger.Transaction) error {
 		tx, err := bitcoin.ParseTx(t.Raw)
 		if err == nil && isMove(tx, isHome) {
 			moves[tx.TxID] = true

@@ -65,7 +65,7 @@ type spend struct {
 // halts reports whether the disks of an era see the transaction, and can't have planned it.
 func (s spend) halts(era *charter.Committee) bool {
 	present := era.Wallet().Number()
-	seen := slices.ContainsFunc(s.inputs, func(wallet int) bool { return wallet <= present })
+	seen := slices.ContainsFunc(s.inputs, func(wallet int) bool { return era.Open() <= wallet && wallet <= present })
 	return seen && (s.move || s.latest > present)
 }
 

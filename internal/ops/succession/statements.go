@@ -159,7 +159,7 @@ func (ss *Statements) current(ctx context.Context, old ledger.History, script []
 		}
 	}
 	reach(bitcoin.TxID{})
-	err = old.Transactions(ctx, script, 0, head, func(t ledger.Transaction) error {
+	err = ledger.OwnTransactions(ctx, old, script, 0, head, func(t ledger.Transaction) error {
 		tx, err := bitcoin.ParseTx(t.Raw)
 		if err != nil {
 			return err

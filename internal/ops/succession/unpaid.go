@@ -106,7 +106,7 @@ type stretch struct {
 
 func (p predecessor) scan(ctx context.Context, after, head uint64, unpaid map[handover.Content]bool) (stretch, error) {
 	s := stretch{fitting: map[bitcoin.Outpoint]bool{}}
-	err := p.Transactions(ctx, p.script, after, head, func(t ledger.Transaction) error {
+	err := ledger.OwnTransactions(ctx, p, p.script, after, head, func(t ledger.Transaction) error {
 		tx, err := bitcoin.ParseTx(t.Raw)
 		if p.step(0); err != nil {
 			return err

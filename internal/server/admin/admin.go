@@ -90,12 +90,12 @@ func (s status) Connected() (n int) {
 }
 
 // Holders counts the members that can sign for every wallet.
-func (s status) Holders() int { return len(s.Signer.Committee().Holders(0)) }
+func (s status) Holders() int { return len(s.Signer.Committee().Holders(s.Signer.Committee().Open())) }
 
 // Funds returns what all the group's treasuries have available or pending.
 func (s status) Funds() bitcoin.Amount {
 	t := s.Overview.Totals
-	return t.Opening + t.Deposited - t.Paid - t.Fees
+	return t.Opening + t.Deposited - t.Paid - t.Fees - t.WrittenOff
 }
 
 // Outnumbered reports whether the signer hears fewer than a quorum. It may still be ready, for a moment or

@@ -37,6 +37,8 @@ var (
 	quorum           = gauge("quorum", "Signers that the group needs to make progress.")
 	threshold        = gauge("threshold", "Signers that a payment needs.")
 	presentWallet    = gauge("wallet", "The number of the wallet that takes change and gives new addresses.")
+	closedWallets    = gauge("wallets_closed", "How many of the first wallets are closed.")
+	uncredited       = gauge("uncredited_satoshis", "What has been paid to wallets that were closed by then.")
 	holders          = gauge("wallet_holders", "Members that can sign for the wallet.", "wallet")
 	exposed          = gauge("wallet_keys_exposed", "Keys of the wallet that former operators have had.", "wallet")
 	walletStalled    = gauge("wallet_stalled", "Whether payments do without the wallet's coins, since too few of its holders are at work.", "wallet")
@@ -168,7 +170,9 @@ func collectSigner(s status, emit func(metric, float64, ...string)) {
 	emit(threshold, float64(s.Signer.Charter().Threshold))
 	committee := s.Signer.Committee()
 	emit(presentWallet, float64(committee.Wallet().Number()))
-	for _, w := range s.Wallets() {
+	emit(closedWallets, float64(committee.Open()))
+	emit(uncredited, float64(s.Overview.Closed.Uncredited.Amount))
+	for _, w := range s.Wallets()[committee.Open():] {
 		number := strconv.Itoa(w.Number)
 		emit(holders, float64(w.Holders), number)
 		emit(exposed, float64(w.Exposed), number)
@@ -259,4 +263,5 @@ func collectTreasury(s status, emit func(metric, float64, ...string)) {
 	emit(moved, float64(all.Totals.Deposited), "deposited")
 	emit(moved, float64(all.Totals.Paid), "paid")
 	emit(moved, float64(all.Totals.Fees), "fees")
+	emit(moved, float64(all.Totals.WrittenOff), "written_off")
 }

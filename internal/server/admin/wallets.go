@@ -5,7 +5,7 @@ import "quorate/internal/core/treasury"
 // walletStatus is who can sign for one of a group's wallets, and what lies in it.
 type walletStatus struct {
 	Number           int
-	Present          bool
+	Present, Closed  bool
 	Stalled          bool // too few of its holders are at work
 	Holders, Exposed int
 	Keyless          []string          // the members that can't sign for it
@@ -19,9 +19,10 @@ func (s status) Wallets() []walletStatus {
 	for n := range wallets {
 		w := &wallets[n]
 		w.Number, w.Present, w.Holders, w.Exposed = n, n == c.Wallet().Number(), len(c.Holders(n)), c.Exposed(n)
-		w.Stalled = n < s.Overview.Stalled
+		w.Closed = n < c.Open()
+		w.Stalled = n < s.Overview.Stalled && !w.Closed
 		for seat, m := range c.Members() {
-			if !c.Holds(seat, n) {
+			if !c.Holds(seat, n) && !w.Closed {
 				w.Keyless = append(w.Keyless, m.Name)
 			}
 		}

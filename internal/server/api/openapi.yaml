@@ -1203,7 +1203,7 @@ components:
         returns: { type: object, description: The frozen coin that a return spends and where it goes., properties: { coin: { type: string }, to: { type: string } } }
         assigns: { type: string, format: byte, description: The whole of an assign in binary form. }
         replaces: { type: string, format: byte, description: The seat and the card of an amend in binary form. }
-        binary: { type: string, format: byte, description: The whole of a move or a close-wallet in binary form. }
+        binary: { type: string, format: byte, description: The whole of a move in binary form. }
         cancels:
           type: object
           description: "What a cancel ends: all held requests, one requester's, or any with its ids. A requester isn't shown another's ids."
@@ -1267,6 +1267,13 @@ components:
         share_wait_ms: { type: integer, format: int64, description: How long a request waits for others to share its transaction. }
         share_backlog: { type: integer, description: "If present, requests share only while more than so many are admitted and not yet submitted." }
         addresses: { type: integer, format: int64, description: How many deposit addresses are watched. It only grows. }
+    Holding:
+      type: object
+      required: [coins, amount]
+      properties:
+        coins: { type: integer, format: int64 }
+        amount: { type: integer, format: int64 }
+
     Health:
       type: object
       required: [member, phase, ready, signing, ledger_connected, paused, round, epoch, ledger_position, time_ms, plan_version, peers]
@@ -1298,6 +1305,9 @@ components:
         vector_signing: { type: boolean, description: Whether the signer uses vector signing. Absent if it doesn't. }
         disk_warning: { type: string, description: "For people: its disk is slow, short of room, or holds its backup too. Absent otherwise." }
         stalled_wallets: { type: integer, default: 0, description: "How many of the first wallets have too few holders at work. Payments do without their coins meanwhile." }
+        written_off: { $ref: "#/components/schemas/Holding", description: "For an operator's key: the coins that the group has given up with old wallets." }
+        uncredited: { $ref: "#/components/schemas/Holding", description: "For an operator's key: the deposits to wallets that were closed by then." }
+        closure_awaits: { type: string, enum: [over_sum, frozen, write_off, in_flight], description: "For an operator's key: what keeps the wallets open that the operators have voted to close." }
         wallet_warning: { type: string, description: "For people: it lacks a wallet key, or a new wallet waits for its ledger." }
         moves:
           type: object
@@ -1312,12 +1322,7 @@ components:
         wallets:
           type: array
           description: "For an operator's key, once there are several: what all treasuries have in each of the group's wallets, by number, without the coins that a transaction is about to spend."
-          items:
-            type: object
-            required: [coins, amount]
-            properties:
-              coins: { type: integer, format: int64 }
-              amount: { type: integer, format: int64 }
+          items: { $ref: "#/components/schemas/Holding" }
         signing_alarm: { type: string, description: "Why a check of its own signatures failed, for people. It goes on signing, with libsecp256k1 alone. Absent if none has." }
         peers:
           type: array

@@ -183,11 +183,17 @@ func health(c *call, who reader) error {
 	if who.operator != "" && !h.Overview.Counting { // nobody else may read every treasury's funds
 		out.Moves = movesOf(h.Overview.Moves)
 		for _, held := range h.Overview.Wallets {
-			out.Wallets = append(out.Wallets, wire.Holding{Coins: held.Coins, Amount: int64(held.Amount)})
+			out.Wallets = append(out.Wallets, holdingOf(held))
 		}
+		closed := h.Overview.Closed
+		out.WrittenOff, out.Uncredited, out.ClosureAwaits = holdingOf(closed.WrittenOff), holdingOf(closed.Uncredited), string(closed.Awaits)
 	}
 	for _, s := range h.Stalls {
 		out.Stalls = append(out.Stalls, wire.Stall{Cause: string(s.Cause), Reason: c.discreet(s.Reason)})
 	}
 	return c.answerAlone(out)
+}
+
+func holdingOf(h treasury.Holding) wire.Holding {
+	return wire.Holding{Coins: h.Coins, Amount: int64(h.Amount)}
 }

@@ -88,7 +88,7 @@ func (c *call) addPending(out *wire.Rules, r treasury.Rules, who reader) {
 			out.PendingDecisions = append(out.PendingDecisions, change)
 		case charter.SendBack:
 			out.PendingReturns = append(out.PendingReturns, change)
-		case charter.Amend, charter.Repeal, charter.Move, charter.CloseWallet:
+		case charter.Amend, charter.Repeal, charter.Move:
 			out.PendingAmendments = append(out.PendingAmendments, change)
 		default:
 			out.Pending = append(out.Pending, change)

@@ -167,7 +167,7 @@ func (l *loop) describe(now time.Time) Health {
 	}
 	for i, link := range l.links.Peers() {
 		h.Peers = append(h.Peers, PeerHealth{
-			Name: l.committee.Card(i).Name, Connected: link.Heard || i == l.self, Keyless: !l.committee.Holds(i, 0), Problem: link.Problem,
+			Name: l.committee.Card(i).Name, Connected: link.Heard || i == l.self, Keyless: !l.committee.HoldsAll(i), Problem: link.Problem,
 			Timely: !r.Absent.Has(i), Twins: r.Twins.Has(i), Lag: max(r.Round, r.Latest[i]) - r.Latest[i],
 			Sent: link.Sent, Received: link.Received, Neglects: l.replica.Neglected(i), Unable: l.replica.Unable().Has(i),
 		})

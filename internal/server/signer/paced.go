@@ -50,7 +50,7 @@ func (s *Signer) vouch(t *tenure) {
 		l.VouchAs(ledger.Member{
 			Witness: t.committee.Wallet().At(0).WitnessScript(), ChainCode: s.Charter().ChainCode(), Key: key,
 			Era: t.committee.Era(), Identities: t.committee.Identities(), Identity: t.secrets.Identity,
-			Wallets: t.committee.Wallet().Number(),
+			Later: t.secrets.LaterKeys(t.committee), Wallets: t.committee.Wallet().Number(), Open: t.committee.Open(),
 			Refused: func(err error) {
 				s.cfg.Log.Error("the ledger node won't watch the newest addresses, so their deposits and all refusals for funds wait", "error", err)
 			},

@@ -6,6 +6,7 @@
 //
 //  1. For each range that begins there, the unspent payments that earlier blocks made to its addresses (widen.go).
 //     A range may begin a wallet, which then has all the addresses of the earlier ones (wallets.go).
+//     Or it may close wallets. From that height on, the feed leaves out the spends that take only their coins.
 //  2. Once the order's horizon has passed it, the block's spends and deposits (scan.go), in at least one entry.
 //
 // The index keeps every unspent P2WSH output since the starting block, either as a treasury's coin or as unclaimed.

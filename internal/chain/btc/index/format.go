@@ -144,6 +144,9 @@ func (h *Head) encode() []byte {
 	if h.begun > 0 { // release 0.6.0 then takes the index for damaged
 		dst = codec.AppendInt(dst, h.begun)
 	}
+	if h.Open > 0 {
+		dst = codec.AppendInt(dst, h.Open)
+	}
 	return dst
 }
 
@@ -157,6 +160,9 @@ func (h *Head) read(r *codec.Reader) {
 	h.basis.read(r)
 	if r.Len() > 0 {
 		h.begun = r.Int(bitcoin.MaxWallets - 1)
+	}
+	if r.Len() > 0 {
+		h.Open = r.Int(h.begun)
 	}
 }
 
@@ -263,15 +269,27 @@ func (c *heldCoin) read(r *codec.Reader) {
 	c.readValue(r)
 }
 
+// abandonedSpend is a bit in the byte that says whether a spend is unwatched. Its inputs then follow.
+const abandonedSpend = 2
+
 func encodeSpend(t ledger.Transaction) []byte {
-	return append(codec.AppendBool(codec.AppendBool(numbers(t.Position, uint64(t.Fee), uint64(t.Treasury)), t.Mixed), t.Unwatched), t.Raw...)
+	dst := codec.AppendBool(codec.AppendBool(numbers(t.Position, uint64(t.Fee), uint64(t.Treasury)), t.Mixed), t.Unwatched)
+	if t.Abandoned != nil {
+		dst[len(dst)-1] |= abandonedSpend
+		dst = ledger.AppendInputs(dst, t.Abandoned)
+	}
+	return append(dst, t.Raw...)
 }
 
 func readSpend(r *codec.Reader) ledger.Transaction {
-	return ledger.Transaction{
-		Position: r.Uvarint(), Fee: bitcoin.ReadAmount(r), Treasury: uint32(r.Uvarint()),
-		Mixed: r.Bool(), Unwatched: r.Bool(), Raw: bytes.Clone(r.Take(r.Len())),
+	t := ledger.Transaction{Position: r.Uvarint(), Fee: bitcoin.ReadAmount(r), Treasury: uint32(r.Uvarint()), Mixed: r.Bool()}
+	bits := r.Int(abandonedSpend | 1)
+	t.Unwatched = bits&1 != 0
+	if bits&abandonedSpend != 0 {
+		t.Abandoned = ledger.ReadInputs(r)
 	}
+	t.Raw = bytes.Clone(r.Take(r.Len()))
+	return t
 }
 
 func appendEvents(dst []byte, spends []bitcoin.TxID, deposits []Coin) []byte {

@@ -66,6 +66,7 @@ type Head struct {
 	ledger.Point
 	Height int64          // of the last block scanned; at first, of the one before the start
 	Block  chainhash.Hash // zero until one is scanned
+	Open   int            // the ranges that it has taken close the wallets below this one
 
 	unwatched bool  // the group's keys have spent from an address that was not watched
 	basis     Basis // of the last step
@@ -191,9 +192,12 @@ func (ix *Index) Step(o Order, buried int64, fetch func(height int64) (*wire.Msg
 	if o.beginsBy(head.ranges, next) {
 		r := o.ranges[head.ranges]
 		return true, ix.write(o.basis(int64(r.From), head.ranges+1, true), func(s *step) {
-			if r.Wallet != "" {
+			switch {
+			case r.Wallet != "":
 				s.begin(r.Wallet)
-			} else {
+			case r.Closes > 0:
+				s.ranges, s.Open = s.ranges+1, r.Closes
+			default:
 				s.widen(r, o.Unpaced)
 			}
 		})
@@ -205,5 +209,5 @@ func (ix *Index) Step(o Order, buried int64, fetch func(height int64) (*wire.Msg
 	if err != nil {
 		return false, err
 	}
-	return true, ix.write(o.basis(next+1, head.ranges, false), func(s *step) { s.scan(block) })
+	return true, ix.write(o.basis(next+1, head.ranges, false), func(s *step) { s.scan(block, o.openAt(next)) })
 }

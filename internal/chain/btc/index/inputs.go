@@ -36,27 +36,27 @@ func (g *group) lookUp(from pebble.Reader, s *Spender, input int) (Coin, inputKi
 	if found, err := get(from, coinKey(c.Outpoint), c.read); found || err != nil {
 		return c.Coin, watchedCoin, err
 	}
-	switch found, err := get(from, unclaimedKey(scriptIn(in).start, c.Outpoint), new(scriptRest).after(c.readValue)); {
-	case !found || err != nil:
+	if found, err := get(from, unclaimedKey(scriptIn(in).start, c.Outpoint), new(scriptRest).after(c.readValue)); !found || err != nil {
 		return c.Coin, unknown, err
-	case slices.ContainsFunc(g.scripts, func(bare []byte) bool { return scriptIn(in) == hashIn(bare) }),
-		unlocks(in, g.scripts) && !s.firstKeySigned(input, c.Amount):
-		c.Treasury = ledger.NoTreasury
-		return c.Coin, unwatchedCoin, nil
 	}
-	return c.Coin, strangers, nil
+	wallet := unlocked(in, g.scripts)
+	if wallet < 0 || scriptIn(in) != hashIn(g.scripts[wallet]) && s.firstKeySigned(input, c.Amount) {
+		return c.Coin, strangers, nil
+	}
+	c.Owner = Owner{ledger.NoTreasury, bitcoin.Place{}.In(wallet).Index}
+	return c.Coin, unwatchedCoin, nil
 }
 
 func scriptIn(in *wire.TxIn) scriptHash { return hashIn(bitcoin.P2WSH(in.Witness[len(in.Witness)-1])) }
 
-// unlocks reports whether a witness is that of any address of some wallets, which are named by their scripts with no marker.
-func unlocks(in *wire.TxIn, wallets [][]byte) bool {
+// unlocked returns of which of some wallets a witness unlocks an address, or -1. They are named by their scripts with no marker.
+func unlocked(in *wire.TxIn, wallets [][]byte) int {
 	if len(in.Witness) == 0 {
-		return false
+		return -1
 	}
 	script := in.Witness[len(in.Witness)-1]
 	bare, unmarked := bitcoin.P2WSH(script), bitcoin.GroupScript(script)
-	return slices.ContainsFunc(wallets, func(wallet []byte) bool { return bytes.Equal(bare, wallet) || bytes.Equal(unmarked, wallet) })
+	return slices.IndexFunc(wallets, func(wallet []byte) bool { return bytes.Equal(bare, wallet) || bytes.Equal(unmarked, wallet) })
 }
 
 // Spender is a transaction whose inputs are being looked up.

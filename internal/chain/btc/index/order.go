@@ -3,6 +3,7 @@ package index
 import (
 	"crypto/sha256"
 	"errors"
+	"math"
 	"slices"
 
 	"quorate/internal/base/invariant"
@@ -19,9 +20,10 @@ type Order struct {
 	// Unpaced is for a reader that has no plan. Each range takes effect as soon as it is added.
 	Unpaced bool
 
-	ranges  []ledger.Range
-	digests [][32]byte // each of the ranges up to there
-	wallets []string
+	ranges   []ledger.Range
+	digests  [][32]byte // each of the ranges up to there
+	wallets  []string
+	closures []ledger.Range
 }
 
 // Basis is what a step assumed of the order.
@@ -40,7 +42,11 @@ func (o *Order) Add(ranges ...ledger.Range) {
 			invariant.Assert(o.Unpaced || o.ranges[n-1].From <= r.From, "ranges come in the order of the feed")
 			before = o.digests[n-1][:]
 		}
-		o.digests = append(o.digests, sha256.Sum256(slices.Concat(numbers(uint64(r.Treasury), uint64(r.Addresses), r.From), []byte(r.Wallet), before)))
+		content := append(numbers(uint64(r.Treasury), uint64(r.Addresses), r.From), r.Wallet...)
+		if r.Closes > 0 {
+			content, o.closures = append(content, byte(r.Closes)), append(o.closures, r)
+		}
+		o.digests = append(o.digests, sha256.Sum256(append(content, before...)))
 		o.ranges = append(o.ranges, r)
 		if r.Wallet != "" {
 			o.wallets = append(o.wallets, r.Wallet)
@@ -50,6 +56,19 @@ func (o *Order) Add(ranges ...ledger.Range) {
 
 // Wallets returns those that its ranges begin. The caller must not change them.
 func (o Order) Wallets() []string { return slices.Clip(o.wallets) }
+
+// Open returns the number of the oldest wallet that no range closes.
+func (o Order) Open() int { return o.openAt(math.MaxInt64) }
+
+// openAt is [Order.Open] for the block at a height. Even an unpaced order goes by that, since earlier spends were the group's own.
+func (o Order) openAt(height int64) (open int) {
+	for _, r := range o.closures {
+		if int64(r.From) <= height {
+			open = r.Closes
+		}
+	}
+	return open
+}
 
 // Len counts the ranges.
 func (o Order) Len() int { return len(o.ranges) }

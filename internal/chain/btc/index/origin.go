@@ -32,7 +32,7 @@ func (c *Coin) origin() ledger.Origin {
 // unlocksPredecessor has only the witness to go by, since an earlier group's coins are older than the starting block.
 // A miner could imitate one, and so mislabel a deposit of its own money.
 func (g *group) unlocksPredecessor(in *wire.TxIn) bool {
-	return unlocks(in, g.ancestors)
+	return unlocked(in, g.ancestors) >= 0
 }
 
 // Inherits reports whether a transaction spends coins of the group's predecessor.

@@ -17,7 +17,8 @@ import (
 const maturesAfter = 99
 
 // scan takes the next block. Its last entry has the block's own hash, so that an operator can look that up.
-func (s *step) scan(block *wire.MsgBlock) {
+// The wallets below open are closed in it.
+func (s *step) scan(block *wire.MsgBlock, open int) {
 	invariant.Assert(s.Block == [32]byte{} || block.Header.PrevBlock == s.Block, "blocks are scanned in a chain")
 	s.Height, s.Block = s.Height+1, block.BlockHash()
 	s.set(blockKey(s.Height), s.Block[:])
@@ -36,9 +37,12 @@ func (s *step) scan(block *wire.MsgBlock) {
 		s.receive(mature, stranger)
 	}
 	for _, tx := range block.Transactions[1:] {
-		switch spent := s.spend(tx); {
+		switch spent, coins := s.spend(tx); {
+		case spent.Abandoned(open):
+			s.recordAbandoned(tx, spent, coins)
+			s.receive(tx, stranger)
 		case spent.Amount > 0:
-			s.record(tx, spent)
+			s.record(tx, spent, coins)
 			s.receive(tx, treasuryAsPayer(spent.Treasury))
 		case s.ancestors != nil && slices.ContainsFunc(tx.TxIn, s.unlocksPredecessor):
 			s.receive(tx, predecessor)
@@ -83,14 +87,19 @@ type Spent struct {
 	Mixed    bool           // another is another treasury's
 
 	unwatched bitcoin.Amount // a part of Amount: see [ledger.Transaction]
+	newest    int            // of their wallets
 }
+
+// Abandoned reports whether there are some, and all lie in the wallets below a number: see [ledger.Transaction].
+func (s Spent) Abandoned(open int) bool { return s.Amount > 0 && s.newest < open }
 
 // Add takes the next input.
 func (s *Spent) Add(c Coin) {
 	if s.Amount == 0 || s.Treasury == ledger.NoTreasury {
 		s.Treasury = c.Treasury
 	}
-	if s.Amount += c.Amount; c.Treasury == ledger.NoTreasury {
+	s.Amount, s.newest = s.Amount+c.Amount, max(s.newest, c.place().Wallet())
+	if c.Treasury == ledger.NoTreasury {
 		s.unwatched += c.Amount
 	} else if c.Treasury != s.Treasury {
 		s.Mixed = true
@@ -102,14 +111,15 @@ func (s Spent) Transaction(tx *wire.MsgTx) ledger.Transaction {
 	return ledger.Transaction{Fee: max(s.Amount-paid(tx), 0), Treasury: s.Treasury, Mixed: s.Mixed, Unwatched: s.unwatched > 0, Raw: Serialize(tx)}
 }
 
-// spend removes a transaction's inputs. It goes by outpoints, since anybody can imitate a witness.
-func (s *step) spend(tx *wire.MsgTx) (spent Spent) {
+// spend removes a transaction's inputs, and returns the watched ones too. It goes by outpoints, since anybody can imitate a witness.
+func (s *step) spend(tx *wire.MsgTx) (spent Spent, watched []ledger.Input) {
 	spender := Spender{Tx: tx}
 	for i, in := range tx.TxIn {
 		c, kind, err := s.lookUp(s.batch, &spender, i)
 		if s.note(err); kind == watchedCoin {
 			s.delete(coinKey(c.Outpoint))
 			s.book(c.Treasury, func(a *account) { a.Unspent, a.Coins = a.Unspent-c.Amount, a.Coins-1 })
+			watched = append(watched, ledger.Input{Treasury: c.Treasury, Amount: c.Amount})
 		} else if kind != unknown {
 			s.delete(unclaimedKey(scriptIn(in).start, c.Outpoint))
 		}
@@ -117,28 +127,51 @@ func (s *step) spend(tx *wire.MsgTx) (spent Spent) {
 			s.unwatched = true
 			s.set(unwatchedKey(scriptIn(in)), nil)
 		}
-		if kind < unwatchedCoin {
-			continue
-		}
-		if spent.Add(c); kind == watchedCoin && c.Treasury != spent.Treasury { // so that each one's books still add up
-			s.book(c.Treasury, func(a *account) { a.Paid += c.Amount })
-			s.book(spent.Treasury, func(a *account) { a.Received += c.Amount })
+		if kind >= unwatchedCoin {
+			spent.Add(c)
 		}
 	}
-	return spent
+	return spent, watched
 }
 
 // record enters a spend in the feed and the history. All its outputs count as paid, until receive finds the change.
 // What unwatched coins and strangers' inputs add to them counts as received.
-func (s *step) record(tx *wire.MsgTx, spent Spent) {
+func (s *step) record(tx *wire.MsgTx, spent Spent, watched []ledger.Input) {
+	for _, in := range watched {
+		if in.Treasury != spent.Treasury { // so that each one's books still add up
+			s.book(in.Treasury, func(a *account) { a.Paid += in.Amount })
+			s.book(spent.Treasury, func(a *account) { a.Received += in.Amount })
+		}
+	}
 	id, t, out := bitcoin.TxID(tx.TxHash()), spent.Transaction(tx), paid(tx)
-	t.Position = s.room()
+	s.file(id, t)
 	s.spends = append(s.spends, id)
-	s.set(spendKey(t.Position, len(s.spends)), encodeSpend(t))
-	s.set(txidKey(id), numbers(t.Position, uint64(len(s.spends))))
 	s.book(spent.Treasury, func(a *account) {
 		a.Spends, a.Fees, a.Paid, a.Received = a.Spends+1, a.Fees+t.Fee, a.Paid+out, a.Received+spent.unwatched+max(out-spent.Amount, 0)
 	})
+}
+
+// recordAbandoned enters a spend of closed wallets in the history alone, if it takes anything from the books.
+func (s *step) recordAbandoned(tx *wire.MsgTx, spent Spent, watched []ledger.Input) {
+	if watched == nil {
+		return
+	}
+	for _, in := range watched {
+		s.book(in.Treasury, func(a *account) { a.Paid += in.Amount })
+	}
+	t := spent.Transaction(tx)
+	t.Mixed, t.Unwatched, t.Abandoned = false, false, watched
+	s.file(bitcoin.TxID(tx.TxHash()), t)
+	s.unlisted++
+	s.book(spent.Treasury, func(a *account) { a.Spends++ })
+}
+
+// file stores a spend as the next event of the entry that is being filled.
+func (s *step) file(id bitcoin.TxID, t ledger.Transaction) {
+	t.Position = s.room()
+	place := len(s.spends) + s.unlisted + 1
+	s.set(spendKey(t.Position, place), encodeSpend(t))
+	s.set(txidKey(id), numbers(t.Position, uint64(place)))
 }
 
 // receive takes a transaction's outputs.

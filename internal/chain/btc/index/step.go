@@ -26,6 +26,7 @@ type step struct {
 
 	spends   []bitcoin.TxID // of the entry that is being filled
 	deposits []Coin         // with the lookalikes
+	unlisted int            // its abandoned spends
 }
 
 func (ix *Index) write(basis Basis, fill func(*step)) error {
@@ -80,7 +81,7 @@ func (s *step) book(treasury uint32, change func(*account)) {
 	s.set(accountKey(treasury), a.encode())
 }
 
-func (s *step) events() int { return len(s.spends) + len(s.deposits) }
+func (s *step) events() int { return len(s.spends) + s.unlisted + len(s.deposits) }
 
 // room returns the position of the entry that takes the next event.
 func (s *step) room() uint64 {
@@ -114,7 +115,7 @@ func (s *step) endEntry(hash [32]byte) {
 	}
 	header = appendCoins(codec.AppendInt(header, len(lookalikes)), lookalikes)
 	s.set(entryKey(s.Position), appendEvents(header, s.spends, deposits))
-	s.spends, s.deposits = nil, nil
+	s.spends, s.deposits, s.unlisted = nil, nil, 0
 }
 
 // deposit makes an output a treasury's coin, and tells the feed. A lookalike only takes its place there.

@@ -72,13 +72,13 @@ func (w *Wallet) Find(script []byte) int {
 	return slices.IndexFunc(w.earlier, func(home []byte) bool { return bytes.Equal(script, home) })
 }
 
-// Owns reports whether an output with this script would count as change now.
+// Owns reports whether a script is the home in any wallet, even a closed one.
 func (w *Wallet) Owns(script []byte) bool { return w.Find(script) >= 0 }
 
-// OwnedIn is [Wallet.Owns] as it was while a wallet was the group's latest.
-func (w *Wallet) OwnedIn(wallet int, script []byte) bool {
+// OwnedIn is [Wallet.Owns] for the wallets from oldest to latest.
+func (w *Wallet) OwnedIn(oldest, latest int, script []byte) bool {
 	n := w.Find(script)
-	return 0 <= n && n <= wallet
+	return oldest <= n && n <= latest
 }
 
 // Price returns what it costs to spend a coin at a fee rate.

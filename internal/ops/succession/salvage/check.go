@@ -79,7 +79,7 @@ func Found(disk treasury.Remains, paid *Payments, s succession.Summary, known le
 func (p *Payments) NoteFunding(ctx context.Context, old succession.OldLedger, found *succession.Statement) (h succession.Holdings, err error) {
 	if len(p.unpaid) > 0 {
 		h, err = succession.ReadHoldings(ctx, old, []byte(p.homes[0][0]), p.books)
-		found.NoteFunding(h, p.undone)
+		found.NoteFunding(h, p.undone, p.members.Open())
 	}
 	return h, err
 }

@@ -71,7 +71,7 @@ func unspentElsewhere(ctx context.Context, node ledger.Node, present *bitcoin.Wa
 		for _, in := range tx.Inputs {
 			spent[in.Outpoint] = true
 		}
-		if t.Treasury == ledger.NoTreasury { // all its outputs are deposits
+		if t.Treasury == ledger.NoTreasury || t.Abandoned != nil { // all its outputs are deposits
 			return nil
 		}
 		own := homes[t.Treasury].Change(tx.Outputs)

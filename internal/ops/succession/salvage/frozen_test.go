@@ -61,5 +61,5 @@ func TestAnOldFolderListsNoFrozenDepositOfAFurtherTreasury(t *testing.T) {
 	successor.Policy.ScreenDeposits = true
 	known := must(salvage.ReadScreening(g.Remains(), &successor))
 	chain := feed{entry: ledger.Entry{Position: 1, Deposits: []ledger.Deposit{frozen}}}
-	require.Zero(t, must(salvage.WriteDeposits(t.Context(), io.Discard, chain, &old, &known)), "the list has a frozen deposit")
+	require.Zero(t, must(salvage.WriteDeposits(t.Context(), io.Discard, chain, old.Founding(), &known)), "the list has a frozen deposit")
 }

@@ -52,7 +52,7 @@ func (p *Payments) ReadLate(ctx context.Context, open func() (ledger.History, er
 		homes := ledger.HomesOf(before.Wallet(), 0, max(c.Predecessor.Treasuries, 1))
 		p.before = &Payments{byID: map[bitcoin.TxID]*transaction{}, tagKey: before.Charter.TagKey(), homes: homes}
 	}
-	return old.Transactions(ctx, script, 0, totals.Head, func(t ledger.Transaction) error {
+	return ledger.OwnTransactions(ctx, old, script, 0, totals.Head, func(t ledger.Transaction) error {
 		tx, err := bitcoin.ParseTx(t.Raw)
 		if err != nil || !tag.IsOn(tx) {
 			return err

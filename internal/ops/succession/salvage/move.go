@@ -91,14 +91,15 @@ func (m *Move) fee(t *bitcoin.Template) bitcoin.Amount {
 	return m.rate * bitcoin.Amount(m.walletFor(t.Treasury, t.Inputs...).VSize(len(t.Inputs), t.Outputs))
 }
 
-// Choose takes the largest coins. If it is given the numbers of some wallets, it takes only theirs.
+// Choose takes the largest coins. If it is given the numbers of some wallets, it takes only theirs, and otherwise the open wallets'.
 func (m *Move) Choose(ctx context.Context, unspent Coins, wallets ...int) error {
 	keepLargest := func() {
 		slices.SortStableFunc(m.coins, func(a, b Coin) int { return cmp.Compare(b.Amount, a.Amount) })
 		m.coins = m.coins[:min(len(m.coins), MaxMoved)]
 	}
 	err := unspent(ctx, func(c Coin) {
-		if !m.worthMoving(c) || len(wallets) > 0 && !slices.Contains(wallets, c.Wallet()) {
+		chosen := slices.Contains(wallets, c.Wallet()) || len(wallets) == 0 && c.Wallet() >= m.members.Open()
+		if !chosen || !m.worthMoving(c) {
 			return
 		}
 		if m.coins = append(m.coins, c); len(m.coins) == 4*MaxMoved {

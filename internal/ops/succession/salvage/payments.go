@@ -95,7 +95,7 @@ func ReadConfirmed(ctx context.Context, record ledger.History, members *charter.
 		p.homes = ledger.HomesOf(members.Wallet(), 0, uint32(len(p.books)))
 	}
 	if err == nil {
-		err = record.Transactions(ctx, script, c.Opening.Position, totals.Head, func(t ledger.Transaction) error {
+		err = ledger.OwnTransactions(ctx, record, script, c.Opening.Position, totals.Head, func(t ledger.Transaction) error {
 			tx, err := bitcoin.ParseTx(t.Raw)
 			if err != nil {
 				return fmt.Errorf("transaction at position %d: %w", t.Position, err)

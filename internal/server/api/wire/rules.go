@@ -130,7 +130,7 @@ type PendingChange struct {
 	// Replaces is the seat and the card of an amend, in binary form.
 	Replaces []byte `json:"replaces,omitempty"`
 	Returns  Return `json:"returns,omitzero"`
-	// Binary is a whole move or close-wallet, in binary form.
+	// Binary is a whole move, in binary form.
 	Binary []byte `json:"binary,omitempty"`
 }
 

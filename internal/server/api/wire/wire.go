@@ -199,6 +199,11 @@ type Health struct {
 	StalledWallets  int          `json:"stalled_wallets,omitzero"` // how many of the first have too few holders at work
 	Wallets         []Holding    `json:"wallets,omitempty"`        // by number, and only for an operator's key
 	Moves           *Moves       `json:"moves,omitempty"`          // likewise, once the operators have voted for them
+
+	// These are only for an operator's key too.
+	WrittenOff    Holding `json:"written_off,omitzero"`     // with wallets that are closed, or were closing
+	Uncredited    Holding `json:"uncredited,omitzero"`      // the deposits to wallets that were closed by then
+	ClosureAwaits string  `json:"closure_awaits,omitempty"` // what keeps the wallets open that the operators have voted to close
 }
 
 // Holding is what all treasuries have in one of the group's wallets, without the coins that a transaction is about to spend.

@@ -1,0 +1,56 @@
+package main
+
+import (
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/identity/charter"
+	"quorate/internal/ops/review"
+)
+
+func init() {
+	cmd := &cobra.Command{
+		Use: "close WALLET", Short: "Vote to close an old wallet for good, with any before it", Args: cobra.ExactArgs(1),
+		Long: `Vote to close an old wallet for good, with any before it. From then on no deposit to its addresses is credited, it needs
+no holders, and whoever spends its coins halts nobody. Have your back end show the present addresses long before.
+
+The vote is refused while a deposit is frozen there, or more is left there than --write-off names. See 'quorate members show'
+for what is left, and 'quorate wallet move' to move it. The others run this same command, or approve its digest.`,
+		Annotations: map[string]string{wholeGroup: ""},
+	}
+	walletCmd.AddCommand(approvalCommand(cmd, chooseClosure(cmd)))
+}
+
+// chooseClosure gives cmd the flag of a write-off.
+func chooseClosure(cmd *cobra.Command) chooser {
+	writeOff := cmd.Flags().Int64("write-off", 0, "give up at most so many `satoshis` that are left there")
+	var p charter.Replacement
+	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
+		wallet, err := strconv.Atoi(args[0])
+		if err != nil || wallet < 0 || wallet >= bitcoin.MaxWallets {
+			return usageError("WALLET must be a number from 0 to %d; see 'quorate members show'", bitcoin.MaxWallets-1)
+		}
+		if *writeOff < 0 || bitcoin.Amount(*writeOff) > bitcoin.MaxAmount {
+			return usageError("--write-off must be from 0 to %d satoshis", bitcoin.MaxAmount)
+		}
+		p = charter.Replacement{Closes: charter.Closure{Below: wallet + 1}, WriteOff: bitcoin.Amount(*writeOff)}
+		return nil
+	}
+	return func(_ session, now review.Rules, _ []string) (charter.Change, error) {
+		return charter.Change{Action: charter.Amend, Version: now.Version, Replaces: &p}, nil
+	}
+}
+
+func fleetWalletClose(dir *string) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "close WALLET --dir DIR --operator NAME",
+		Short: "Vote to close an old wallet for good, in each of your groups that has an old wallet",
+		Long: `Do what 'quorate wallet close' does, in each of your groups that has an old wallet. Each group may write off the whole sum.
+It takes one group at a time, and one that fails holds up no other. It may be run again.`,
+		Args:        cobra.ExactArgs(1),
+		Annotations: map[string]string{wholeGroup: ""},
+	}
+	return votingOnOldWallets(cmd, dir, chooseClosure(cmd))
+}

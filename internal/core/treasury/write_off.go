@@ -1,0 +1,152 @@
+package treasury
+
+import (
+	"quorate/internal/base/bitcoin"
+	"quorate/internal/base/codec"
+	"quorate/internal/base/invariant"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury/paged"
+	"quorate/internal/core/treasury/pool"
+	"quorate/internal/identity/charter"
+)
+
+// While wallets are closing, a *pass* visits each treasury in turn, and takes their confirmed coins out of its pool. It ends early once
+// none is left. If it leaves some, the next pass begins after the group's next event.
+//
+// Invariants:
+//
+//  1. One vote writes off no more than its sum. And it writes off nothing while more is left than it may still take, since the
+//     wallets could then not close.
+//  2. A coin goes only if the waiting requests can do without it, within their bounds on fees.
+//
+// A repeal ends the passes, and brings no coin back.
+
+// writeOffTurn is how many treasuries an epoch visits at most.
+const writeOffTurn = 256
+
+const writeOffKind = "write_off"
+
+// writeOff is how far the last vote has got.
+type writeOff struct {
+	allowed   bitcoin.Amount // what is left of the last vote's sum
+	unvisited uint32         // the pass has yet to finish the treasuries below this number
+	seen      uint64         // one more than the count of events when the pass began
+	count     uint64         // of the entries in the books, ever
+}
+
+// beginWriteOff follows any amendment's vote.
+func (g *group) beginWriteOff(p *charter.Replacement) {
+	if p != nil && p.Closes.Below > 0 {
+		g.wallets.everClosing, g.writeOff = true, writeOff{allowed: p.WriteOff, count: g.writeOff.count}
+	}
+}
+
+// writesOff reports whether the next epoch has a step of a pass.
+func (g *group) writesOff() bool {
+	o := &g.writeOff
+	left, frozen := g.wallets.heldBelow(g.closing.closingBelow())
+	return left.Coins > 0 && frozen == 0 && left.Amount <= o.allowed && (o.unvisited > 0 || o.seen <= g.events.count)
+}
+
+// passOn takes a pass one step further. It comes before the woken accounts are prepared.
+func (t *Treasury) passOn() {
+	g := t.group()
+	o, work := &g.writeOff, planBudget
+	for visits := 0; visits < writeOffTurn && work > 0 && g.writesOff(); visits++ {
+		if o.unvisited == 0 {
+			o.unvisited, o.seen = g.roster.count, g.events.count+1
+		}
+		a := t.wake(o.unvisited - 1)
+		coins, done := a.takeToWriteOff(g.closing.closingBelow(), &work)
+		if len(coins) > 0 {
+			g.bookWriteOff(a, coins)
+		}
+		if done {
+			o.unvisited--
+		}
+	}
+}
+
+// takeToWriteOff removes some coins of the wallets below a number, and reports whether no more can go now. It takes off work
+// the most coins that it may have read. The pool's search is free, since no move is planned while the era is closing.
+func (a *account) takeToWriteOff(below int, work *int) (coins []bitcoin.Coin, done bool) {
+	a.pool.Seek(below)
+	a.pool.Restore(0, uint64(*work))
+	a.stow()
+	spare := a.unclaimed()
+	mayTake := func() bool {
+		_, largest := a.pool.LargestOld()
+		return largest > 0 && min(largest, bitcoin.MaxAmount) <= spare
+	}
+	if mayTake() {
+		all, _ := a.pool.Total(pool.Confirmed)
+		coins = a.pool.TakeOld(pool.Haul{Least: 1, Coins: *work, Value: spare, Work: *work})
+		*work -= int(min(all, uint64(*work)))
+		spare = a.unclaimed()
+	}
+	return coins, !mayTake() && !a.pool.Restoring()
+}
+
+// unclaimed returns how much the pool can lose, and still pay the waiting requests within their bounds on fees.
+func (a *account) unclaimed() bitcoin.Amount {
+	claim := a.backlog.claim(a.wallet.Reserve(a.rate))
+	if claim == 0 {
+		return bitcoin.MaxAmount
+	}
+	return min(a.slack(), a.guardedWorth(a.backlog.guard, a.rate)-claim)
+}
+
+// bookWriteOff enters what one step has taken from a treasury.
+func (g *group) bookWriteOff(a *account, coins []bitcoin.Coin) {
+	var gone Holding
+	for _, c := range coins {
+		gone.add(c.Amount, +1)
+		g.wallets.count(c.Wallet(), c.Amount, -1)
+	}
+	o, all := &g.writeOff, &g.wallets.writtenOff
+	o.allowed -= gone.Amount
+	invariant.Assert(o.allowed >= 0, "no more is written off than the vote names")
+	all.Coins, all.Amount = all.Coins+gone.Coins, all.Amount+gone.Amount
+
+	a.noteMovement()
+	a.totals.WrittenOff += gone.Amount
+	g.records.store.Set(a.writtenOffKey(), appendNumbers(nil, uint64(a.totals.WrittenOff)))
+	g.records.store.Set(writeOffEntryKey(o.count), appendNumbers(nil, uint64(a.number), uint64(gone.Amount), uint64(g.books.now)))
+	g.events.add(writingOff, o.count, 1)
+	o.count++
+	g.note(noteWrittenOff, uint64(a.number), gone.Coins, uint64(gone.Amount))
+}
+
+// writtenOff returns an entry of the books. It has no txid.
+func (g *group) writtenOff(entry uint64) *Transaction {
+	t := &Transaction{Kind: writeOffKind}
+	g.records.store.Read(writeOffEntryKey(entry), func(r *codec.Reader) {
+		t.Treasury, t.Amount, t.ConfirmedAt = uint32(r.Int(charter.MaxTreasuries)), bitcoin.ReadSum(r), request.Time(r.Uvarint())
+	})
+	return t
+}
+
+// appendWriteOff is [Account.appendDeposit] for such an entry.
+func (a Account) appendWriteOff(rows []Row, entry uint64, p Period, cursor uint64) (_ []Row, skipped shift) {
+	t := a.group.writtenOff(entry)
+	switch {
+	case t.Treasury != a.number:
+		return rows, shift{}
+	case p.beginsAfter(cursor, t.ConfirmedAt):
+		return rows, shift{balance: -t.Amount}
+	}
+	return append(rows, Row{Kind: t.Kind, ConfirmedAt: t.ConfirmedAt, Amount: t.Amount, Change: -t.Amount}), shift{}
+}
+
+func writeOffEntryKey(entry uint64) paged.Key {
+	return paged.Key{Space: spaceBooks, Part: partWriteOffs, Page: entry}
+}
+
+// writtenOffKey is that of a page with the treasury's [Totals.WrittenOff], unless that is zero.
+func (a *account) writtenOffKey() paged.Key { return ownKey(spaceRoster, partWrittenOff, a.number) }
+
+func (a *account) loadWrittenOff(s *paged.Store) {
+	if a.wallets.writtenOff.Coins > 0 {
+		s.ReadIfAny(a.writtenOffKey(), func(r *codec.Reader) { a.totals.WrittenOff = bitcoin.ReadSum(r) })
+	}
+}
