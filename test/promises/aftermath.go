@@ -17,7 +17,7 @@ func (f *faults) aftermath() error {
 		f.rec.add(entry{Kind: kindLies, Count: f.cluster.lies.Load()})
 		return f.err
 	}
-	for _, act := range []func(){f.idleResends, f.oldReceipts, f.stolenKey, f.feeSpike, f.movedGroup, f.closedWallets, f.rottenDisks} {
+	for _, act := range []func(){f.stopMoves, f.idleResends, f.oldReceipts, f.stolenKey, f.feeSpike, f.movedGroup, f.closedWallets, f.rottenDisks} {
 		if act(); f.err != nil {
 			return f.err
 		}

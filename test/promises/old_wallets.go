@@ -21,6 +21,13 @@ func (f *faults) startMoves(voters []int) {
 	f.voteOnMoves(voters, "--fee-rate", "10", "--percent", "10", "--daily", "100000000")
 }
 
+// stopMoves comes before the other closing acts, which pay wallet 0 coins of their own choice.
+func (f *faults) stopMoves() {
+	if f.wallet > 0 {
+		f.voteOnMoves(f.random.Perm(signers)[:5], "--stop")
+	}
+}
+
 // oldWallets is what "quorate members show" says of the wallets before the present one.
 type oldWallets struct {
 	Left, Moved, WrittenOff, Uncredited int64
@@ -57,7 +64,6 @@ func (f *faults) closedWallets() {
 		return
 	}
 	s := f.random.Perm(signers)
-	f.voteOnMoves(s[:5], "--stop")
 	f.must(f.ledger.mint(f.ctx, fmt.Sprint(f.tag, " dust"), 3, dustAmount))
 	e := entry{Kind: kindClosed, Balances: []balance{f.idleEverywhere()[0]}}
 	before := f.readOldWallets()

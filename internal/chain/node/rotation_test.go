@@ -50,7 +50,12 @@ func (g *rotating) in(wallet int, treasury, index uint32) []byte {
 // signer returns a member's ledger, in an era with so many later wallets.
 func (g *rotating) signer(r *running, member, wallets int, ranges ...ledger.Range) ledger.Ledger {
 	l := r.client.Watch(g.Script())
-	l.(ledger.Vouching).VouchAs(ledger.Member{Witness: g.WitnessScript(), ChainCode: g.chainCode, Key: g.keys[member], Wallets: wallets})
+	own := g.members(wallets)[member]
+	own.Wallets = wallets
+	for n := 1; n <= wallets; n++ {
+		own.Later = append(own.Later, g.ring[g.last.At(n).Key(member)])
+	}
+	l.(ledger.Vouching).VouchAs(own)
 	l.(ledger.Paced).Ordered(0, func(from int) []ledger.Range { return ranges[from:] })
 	return l
 }

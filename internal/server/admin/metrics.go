@@ -131,7 +131,7 @@ func (c collector) handler(more []prometheus.Collector) http.Handler {
 }
 
 // ofMoney are the metrics that tell of the group's funds.
-var ofMoney = []metric{groupFunds, walletFunds, funds, moved, movesBudget, movesSpent, movesFees, movedFunds}
+var ofMoney = []metric{groupFunds, walletFunds, funds, moved, movesBudget, movesSpent, movesFees, movedFunds, uncredited}
 
 type collector struct {
 	groups func() []Group
