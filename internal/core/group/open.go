@@ -188,14 +188,17 @@ func (m *Member) load(now time.Time) {
 	}
 }
 
-// restoreHistory applies the stored epochs again. Those that came from peers are in no stored block.
+// restoreHistory applies the stored epochs again. Those that came from peers are in no stored block. It stores checkpoints
+// as it goes, since a backup can have more of them than fit in memory.
 func (s *State) restoreHistory(now time.Time) {
 	s.OK(s.disk.History.Read(s.order.Next()-1, func(epoch uint64, data []byte) bool {
 		if certificate, ok := catchup.StoredCertificate(data); ok {
 			s.attester.hearCertified(catchup.Certified{Epoch: epoch, Certificate: certificate})
+			s.storage.commit(now, s.outcomes, s.machine.Mark())
+			s.storage.awaitWrite()
 		}
 		if !catchup.IsRecord(data) || epoch != s.order.Next() {
-			return true
+			return s.err == nil
 		}
 		record, err := catchup.DecodeRecord(s.parser.Group, data)
 		if s.OK(corrupt("a stored epoch", err)) {
