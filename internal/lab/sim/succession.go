@@ -119,7 +119,7 @@ func (w *world) allSwept() bool {
 	wallet, rate := w.group.Charter.Wallet(), w.ledger.highestRate()
 	worth := -rate*bitcoin.Amount(wallet.VSize(1, []bitcoin.Output{{Script: successorScript}})) - bitcoin.Dust(successorScript)
 	for coin, amount := range w.ledger.unspent {
-		if w.isFrozen(coin) && w.screening.tainted[coin.TxID] {
+		if w.isFrozen(coin) && w.screening.tainted[coin.TxID] || w.mayBeGivenUp(w.ledger.places[coin]) {
 			continue
 		}
 		worth += max(amount-2*rate*bitcoin.Amount(wallet.InputVSize()), 0)
