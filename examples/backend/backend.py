@@ -229,7 +229,9 @@ class BackEnd:
         opening, fees = self.call("statement?limit=1")["opening"], sum(m["fee"] for m in moves)
         closing = moves[-1]["balance"] if moves else opening
         sums = f"{opening} at first + {deposited} deposited - {paid} paid - {fees} in fees"
-        if opening + deposited - paid - fees != closing:
+        if written_off := sum(m["amount"] for m in moves if m["kind"] == "write_off"):
+            sums += f" - {written_off} written off"
+        if opening + deposited - paid - fees - written_off != closing:
             raise Problem(f"the treasury holds {closing}, and not {sums}")
         return f"{sums} = {closing}"
 

@@ -83,3 +83,15 @@ class WalletsTest(ClusterCase):
         reveal = "charter", "reveal-key", charter, "--count", 2, "--key"
         imports = [re.findall(r"import +(\S+)", quorate(*reveal, k)) for k in self.key_files()[:5]]
         recover(self, imports, funded)
+
+        # This comes last, since it gives all the old coins up.
+        dev, all_bitcoin = self.folder / "dev", 21_000_000 * 10**8
+        for seat in self.key_files()[:5]:
+            quorate("wallet", "close", 1, "--write-off", all_bitcoin, "--dir", dev, "--key", seat)
+        deadline = time.monotonic() + 60
+        while "wallet 1, closed" not in quorate("members", "show", "--dir", dev, "--key", seat):
+            self.assertLess(time.monotonic(), deadline)
+        self.assertEqual(client.deposit_addresses(7), shown[-1:])
+        with self.assertRaisesRegex(ValueError, "wallet 0 is closed"):
+            offline.address(7, wallet=0)
+        self.assertEqual(offline.address(7), addresses[-1])

@@ -1,6 +1,8 @@
 package treasury
 
 import (
+	"crypto/sha256"
+
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/codec"
 	"quorate/internal/base/invariant"
@@ -117,9 +119,10 @@ func (g *group) bookWriteOff(a *account, coins []bitcoin.Coin) {
 	g.note(noteWrittenOff, uint64(a.number), gone.Coins, uint64(gone.Amount))
 }
 
-// writtenOff returns an entry of the books. It has no txid.
+// writtenOff returns an entry of the books. Clients and back ends tell transactions apart by txid, so it has one, though no ledger does.
 func (g *group) writtenOff(entry uint64) *Transaction {
-	t := &Transaction{Kind: writeOffKind}
+	fingerprint := g.charter.Fingerprint()
+	t := &Transaction{Kind: writeOffKind, TxID: sha256.Sum256(appendNumbers(append([]byte("quorate write-off 1\n"), fingerprint[:]...), entry))}
 	g.records.store.Read(writeOffEntryKey(entry), func(r *codec.Reader) {
 		t.Treasury, t.Amount, t.ConfirmedAt = uint32(r.Int(charter.MaxTreasuries)), bitcoin.ReadSum(r), request.Time(r.Uvarint())
 	})
@@ -135,7 +138,7 @@ func (a Account) appendWriteOff(rows []Row, entry uint64, p Period, cursor uint6
 	case p.beginsAfter(cursor, t.ConfirmedAt):
 		return rows, shift{balance: -t.Amount}
 	}
-	return append(rows, Row{Kind: t.Kind, ConfirmedAt: t.ConfirmedAt, Amount: t.Amount, Change: -t.Amount}), shift{}
+	return append(rows, Row{Kind: t.Kind, ConfirmedAt: t.ConfirmedAt, TxID: t.TxID, Amount: t.Amount, Change: -t.Amount}), shift{}
 }
 
 func writeOffEntryKey(entry uint64) paged.Key {

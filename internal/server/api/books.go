@@ -152,7 +152,7 @@ func (c *call) rowsOf(rows []treasury.Row, who reader) []wire.Row {
 	out, addresses := make([]wire.Row, len(rows)), c.addressesOf(deposits)
 	for i, r := range rows {
 		row := wire.Row{
-			Sequence: r.Cursor, ConfirmedAt: r.ConfirmedAt.UTC(), Kind: r.Kind, TxID: txIDIfAny(r.TxID), Vout: r.Vout,
+			Sequence: r.Cursor, ConfirmedAt: r.ConfirmedAt.UTC(), Kind: r.Kind, TxID: r.TxID.String(), Vout: r.Vout,
 			Amount: int64(r.Amount), Fee: int64(r.Fee), Change: int64(r.Change), Balance: int64(r.Balance), SpeedsUp: txIDIfAny(r.SpeedsUp),
 			FrozenChange: int64(r.FrozenChange), Frozen: int64(r.Frozen),
 		}

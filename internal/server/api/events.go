@@ -128,7 +128,7 @@ func (c *call) filter() (f treasury.Filter, err error) {
 func transactionOf(t *treasury.Transaction) wire.Transaction {
 	return wire.Transaction{
 		SpeedsUp: txIDIfAny(t.SpeedsUp),
-		TxID:     txIDIfAny(t.TxID), Kind: t.Kind, Treasury: t.Treasury, Requests: t.Requests,
+		TxID:     t.TxID.String(), Kind: t.Kind, Treasury: t.Treasury, Requests: t.Requests,
 		Amount: int64(t.Amount), Fee: int64(t.Fee), ConfirmedAt: t.ConfirmedAt.UTC(),
 	}
 }

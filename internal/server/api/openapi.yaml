@@ -1086,7 +1086,7 @@ components:
       required: [txid, kind, requests, amount, fee, confirmed_at]
       properties:
         txid: { type: string, pattern: "^[0-9a-f]{64}$" }
-        kind: { type: string, description: "`payment`, `fan_out`, `consolidation`, `merge`, `move`, `child`, `sweep` or `return`. A return's amount and fee are 0 here, since its coin was never credited. More may be added." }
+        kind: { type: string, description: "`payment`, `fan_out`, `consolidation`, `merge`, `move`, `child`, `sweep`, `return` or `write_off`. A write-off gives coins of an old wallet up, and its txid is on no ledger. A return's amount and fee are 0 here, since its coin was never credited. More may be added." }
         treasury: { $ref: "#/components/schemas/Number" }
         requests: { type: integer, description: How many it pays. }
         speeds_up: { type: string, description: "For a child, the txid whose fee it raises. Children from before plan 7 lack it." }
