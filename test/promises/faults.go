@@ -117,8 +117,6 @@ type faults struct {
 	outageSince time.Duration // 0: there is none
 	steps       int           // of the upgrade
 	owedChange  episode       // a usual run plays it after the load, if slow episodes have left it no turn
-	seatedEra   uint64        // in which the present members took their seats
-	wallet      int           // the present one
 	recorded    int           // requests of the load; those of the closing acts are outside the record
 	err         error
 }

@@ -35,6 +35,10 @@ type session struct {
 	upgraded                 atomic.Bool
 	replaced                 [nodes]atomic.Bool // by the program under test
 
+	// Only the faults use these, during the load and after it.
+	seatedEra uint64 // in which the present members took their seats
+	wallet    int    // the present one
+
 	changing  sync.RWMutex // read while operators change the rules: see [restoring]
 	oneEra    sync.Mutex   // keeps the operators from ending the era
 	unlimited sync.Mutex   // keeps a refill's request from a volume limit, which would leave its money behind

@@ -12,10 +12,10 @@ import (
 	"quorate/internal/ops/audit"
 )
 
-// vouch has three members ask for ranges, with only their keys of the wallet after the charter's.
-func (g *rotating) vouch(t *testing.T, r *running, open int, ranges ...ledger.Range) {
+// vouch has three members ask for ranges, in an era with one later wallet.
+func (g *rotating) vouch(t *testing.T, r *running, members []ledger.Member, open int, ranges ...ledger.Range) {
 	var asking errgroup.Group
-	for _, member := range g.laterMembers(1)[:3] {
+	for _, member := range members[:3] {
 		l := r.client.Watch(g.Script())
 		member.Wallets, member.Open = 1, open
 		l.(ledger.Vouching).VouchAs(member)
@@ -25,6 +25,7 @@ func (g *rotating) vouch(t *testing.T, r *running, open int, ranges ...ledger.Ra
 	require.NoError(t, asking.Wait())
 }
 
+// laterMembers have only their keys of the wallet after the charter's.
 func (g *rotating) laterMembers(era int) []ledger.Member {
 	members := withoutWalletKeys(g.members(era))
 	for seat := range members {
@@ -36,7 +37,7 @@ func (g *rotating) laterMembers(era int) []ledger.Member {
 func TestTheKeysOfAnEarlierWalletCannotVouch(t *testing.T) {
 	t.Parallel()
 	r, g := run(t, Config{}), newRotating(t)
-	g.widen(t, r, 1, g.begins(1))
+	g.vouch(t, r, g.members(0), 0, g.begins(1))
 	require.False(t, r.takes(t, g.group, 1, g.members(0)...), "before any seating")
 	r.handOver(t, g.group, g.laterMembers(1)[:3]...)
 
@@ -54,7 +55,7 @@ func TestNoFeedListsASpendOfAClosedWallet(t *testing.T) {
 	ranges := []ledger.Range{{Addresses: 4}, {Treasury: 1, Addresses: 1}, g.begins(1), {Closes: 1}}
 	g.widen(t, r, 1, ranges...)
 	require.Zero(t, r.addresses.openOf(g.Script()), "the members' committee has yet to close it")
-	g.vouch(t, r, 1, ranges...)
+	g.vouch(t, r, g.laterMembers(1), 1, ranges...)
 	r.halt()
 	r = runOn(t, Config{}, kv)
 	for _, script := range [][]byte{g.in(0, 0, 1), g.in(0, 1, 1), g.in(0, 0, 2), g.in(0, 0, 3), g.in(1, 0, 3)} {

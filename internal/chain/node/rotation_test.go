@@ -50,7 +50,7 @@ func (g *rotating) in(wallet int, treasury, index uint32) []byte {
 // signer returns a member's ledger, in an era with so many later wallets.
 func (g *rotating) signer(r *running, member, wallets int, ranges ...ledger.Range) ledger.Ledger {
 	l := r.client.Watch(g.Script())
-	own := g.members(wallets)[member]
+	own := g.members(min(wallets, 1))[member]
 	own.Wallets = wallets
 	for n := 1; n <= wallets; n++ {
 		own.Later = append(own.Later, g.ring[g.last.At(n).Key(member)])
