@@ -91,8 +91,8 @@ func (m *meter) measure(now time.Time, planned treasury.Span) time.Duration {
 	return m.pace
 }
 
-// overloaded reports whether a shared group has given up short rounds, because its new work waits for the cores.
-func (m *meter) overloaded() bool { return m.pace > backlogPace }
+// overloaded reports whether a shared group has given up short rounds, because its new work or a backlog waits for the cores.
+func (m *meter) overloaded() bool { return m.pace > cheapPace }
 
 // waitsForDistance reports whether rounds are long because signers are far apart, and there is CPU to spare in them.
 // Work that saves a message's delay then pays.

@@ -17,7 +17,8 @@ const (
 	maxPace      = 50 * time.Millisecond
 	busyPace     = 30 * time.Millisecond  // the most without a backlog: in longer rounds, the limit on unsubmitted requests would cap the rate
 	sharedPace   = 10 * time.Millisecond  // the most while one requester's load could slow another's rounds
-	backlogPace  = 22 * time.Millisecond  // while a backlog of many treasuries fills the cores: see journal/new-work-ahead-of-a-backlog.md
+	cheapPace    = 22 * time.Millisecond  // from here on, long steps of signing hardly lengthen a round
+	backlogPace  = 40 * time.Millisecond  // while a backlog of many treasuries fills the cores: see journal/new-work-ahead-of-a-backlog.md
 	overloadPace = 40 * time.Millisecond  // the most while new work itself waits for the cores: see journal/overloaded-rounds.md
 	pacePerRate  = 1250 * time.Nanosecond // for each request a second and core
 	dearPace     = 7 * time.Millisecond   // a round that takes longer is slow because of distance, not work
