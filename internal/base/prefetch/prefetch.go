@@ -26,6 +26,13 @@ func Slice[T any](s []T) {
 	}
 }
 
+// String fetches a string's bytes.
+func String(s string) {
+	if s != "" {
+		lines(unsafe.Pointer(unsafe.StringData(s)), min(uintptr(len(s)), maxBytes)) //nolint:gosec // it is never read
+	}
+}
+
 // End fetches the place of a slice's next element, if it has room for one.
 func End[T any](s []T) {
 	if len(s) < cap(s) {

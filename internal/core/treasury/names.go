@@ -9,6 +9,12 @@ import (
 func (fs *flights) name(p *flightPage, from, to int) {
 	var room [flightsInPage]shalanes.Hash
 	flights, txids := p.flights[from:to], room[:to-from]
+	for i := range flights {
+		flights[i].warmLists()
+	}
+	for i := range flights {
+		flights[i].warmTexts()
+	}
 	fs.tagPayments(flights, txids)
 	shalanes.SumTwice(txids, func(b []byte, i int) []byte { return flights[i].AppendUnsigned(b) })
 	for i, txid := range txids {
