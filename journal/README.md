@@ -41,6 +41,7 @@ This page lists the decisions and measurements. [The bugs have a list of their o
 - [Watching several wallets](watching-several-wallets.md)
 - [Wallets, for operators and back ends](wallets-for-operators-and-back-ends.md)
 - [Closing a wallet](closing-a-wallet.md)
+- [Moving old coins](moving-old-coins.md)
 
 ### Many treasuries and addresses
 

@@ -10,7 +10,7 @@ import (
 
 // movesCoins reports whether the operators vote to move old coins. They do in four of five seeds that change wallets, after the first hundred.
 func (w *world) movesCoins() bool {
-	return w.changesWallets() && w.Seed%1e6 >= 100 && w.Seed%5 != 0 && !w.closes()
+	return w.changesWallets() && w.Seed%1e6 >= 100 && w.Seed%5 != 0
 }
 
 // moving is what the checks know of moves. A run is far shorter than a day, and has one budget, which the operators turn on and off.
