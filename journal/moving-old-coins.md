@@ -43,6 +43,10 @@ on the first, while the last is kept for a child. The test on btcd pays from suc
 because each treasury's largest coin went alone. On Bitcoin, with six confirmations, those places would have allowed about 1,500 such moves a day. Moves now count their
 inputs instead, and only until they are mined, which allows 1,024 a block.
 
+**Found by a tester:** after a lost key, with two holders down, a late deposit woke an idle group. The move was planned before the order could show the outage, and then
+nobody could sign it. A payment has the same gap, and can't afford to wait. A move can, so once a key is lost, the group runs 16 epochs after each rest before it plans one.
+The same tester could not tell which treasury held its coins back, which brought `wallet waiting`.
+
 ## The day
 
 The fees go through the same window as a volume limit: dated by the votes that commit them, and timed by the steady clocks. A day that resets would be simpler, but lets
@@ -50,7 +54,18 @@ twice the budget out around midnight. The group sets a deadline for its oldest f
 
 ## What payments pay for it
 
-FIGURES
+`quorate bench --signer-cores 1 --ledger-delay 0s` ran 2,000 withdrawals a second on a million coins, with the faults `rekey` and later `move`. The budget held nothing
+back. Each row is one run on a busy machine, with folders in memory, and compares the 12 s before the vote with the 10 s after it. Every audit passed.
+
+| treasuries | moves in those 10 s | median wait, ms | p99, ms |
+|---|---|---|---|
+| 1 | 2,037, of about 64 coins | 20.5 to 26.7 | 28.7 to 49.9 |
+| 1 | 1,725, of about 64 coins | 25.3 to 31.9 | 53.5 to 64.7 |
+| 10,000 | 1,973, nearly all of one coin | 26.3 to 25.9 | 44.3 to 47.9 |
+| 10,000 | 1,898, nearly all of one coin | 25.9 to 27.1 | 37.9 to 49.5 |
+
+So over 10,000 coins a second cost a payment about 6 ms at the median. The runs with 10,000 treasuries ended before their small coins' turn, so full moves from cold trays
+are not measured. Three more such runs are left out: they reached their memory limit beside other work, and paused for up to 38 s, one of them before any move.
 
 ## What was left as it is
 

@@ -33,6 +33,8 @@ func movesOf(c *client.Committee, reports []healthReport) *wire.Moves {
 		Fees:  middle(said, func(m wire.Moves) int64 { return m.Fees }),
 		Moved: middleHolding(said, func(m wire.Moves) wire.Holding { return m.Moved }),
 		Waits: middle(said, func(m wire.Moves) string { return m.Waits }),
+
+		Unconfirmed: middleHolding(said, func(m wire.Moves) wire.Holding { return m.Unconfirmed }),
 	}
 }
 
@@ -62,4 +64,7 @@ func printMoves(m *wire.Moves) {
 		fmt.Fprintf(stdout, "Old coins move %s.\n%s.\n", members.Budget(budget), treasury.MoveWait(m.Waits).Sentence())
 	}
 	fmt.Fprintf(stdout, "Moves have taken %d satoshis in %d coins, for %d in fees, of which %d in the last 24 hours.\n", m.Moved.Amount, m.Moved.Coins, m.Fees, m.Spent)
+	if u := m.Unconfirmed; u.Coins > 0 {
+		fmt.Fprintf(stdout, "Of those, %d satoshis in %d coins still lie in old wallets, since their moves are not confirmed. The wallets' figures count them as moved.\n", u.Amount, u.Coins)
+	}
 }

@@ -5,9 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"quorate/client"
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/members"
@@ -86,7 +88,10 @@ func chooseMoveBudget(cmd *cobra.Command) chooser {
 		}
 		return nil
 	}
-	return func(_ session, now review.Rules, _ []string) (charter.Change, error) {
+	return func(s session, now review.Rules, _ []string) (charter.Change, error) {
+		if s.number != 0 && s.number != client.All || strings.HasSuffix(s.treasury, ".0") {
+			return charter.Change{}, usageError("a budget covers all of a group's treasuries, so give --treasury the group's name, without a number")
+		}
 		return charter.Change{Action: charter.Move, Version: now.Version, Moves: budget}, nil
 	}
 }

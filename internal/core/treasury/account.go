@@ -157,6 +157,9 @@ func (a *account) confirm(n uint64, f *flight) {
 	spent := a.flights.spent(n)
 	a.flights.remove(n)
 	a.flying.add(f, -1)
+	if f.kind == kindMove {
+		a.moves.Get().countFlying(f, -1)
+	}
 	a.rules.CountInFlight(n, -1)
 	for i := range a.unspentOutputs(f, spent) {
 		a.pool.Confirm(f.coin(i), was)

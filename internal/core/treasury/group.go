@@ -89,7 +89,7 @@ func (g *group) begin(epoch uint64, in []Input) Span {
 
 // end closes an epoch.
 func (g *group) end() {
-	g.setMovesDeadline()
+	g.restMoves()
 	if !g.deadlines.Peek().indexed() {
 		g.deadlines.Get().index()
 	}

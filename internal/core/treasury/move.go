@@ -120,3 +120,26 @@ func (a *account) splitMoved(amount bitcoin.Amount) []bitcoin.Amount {
 	}
 	return []bitcoin.Amount{rest - kept, kept}
 }
+
+// MovesWait returns what keeps the treasury's old coins from moving, or "" if they are too small or only wait for the group.
+// It may name a reason before the treasury has found out that it has no such coin.
+func (a Account) MovesWait() MoveWait {
+	b := a.moves.Peek().budget
+	largest, _ := a.pool.LargestOld()
+	switch {
+	case b.IsZero() || largest < a.leastMoved(b, min(a.rate, b.FeeRate)):
+	case a.rules.Closed():
+		return MovesRetired
+	case a.rules.Paused():
+		return MovesPaused
+	case a.rules.Policy().MinFeeRate > b.FeeRate:
+		return MovesAwaitPolicy
+	case a.rate > b.FeeRate || a.rate < a.agreed.market.advice():
+		return MovesAwaitFees
+	case a.moveAwaitsVolume():
+		return MovesAwaitVolume
+	case a.backlog.waiting+a.backlog.held > 0 && a.awaitsMove():
+		return MovesAwaitRequests
+	}
+	return ""
+}

@@ -42,7 +42,9 @@ type moves struct {
 	unmined []uint64 `state:"shared"` // their templates, some of which may be in a block by now
 	spent   rules.Daily
 	moved   Holding // all that moves have ever taken
+	flying  Holding // the part of that which the ledger has yet to confirm
 	fees    bitcoin.Amount
+	rested  uint64         // the last epoch after which the group may have been idle
 	dearest bitcoin.Amount // the most that a move of one coin can cost under the budget
 }
 
@@ -58,6 +60,12 @@ const (
 	MovesAwaitBudget MoveWait = "budget"
 	MovesAwaitLedger MoveWait = "ledger" // as many are in flight as may be
 	MovesAwaitCoins  MoveWait = "coins"  // no treasury can move one
+
+	// A treasury has these of its own, besides a pause and the fee rate.
+	MovesRetired       MoveWait = "closed"
+	MovesAwaitPolicy   MoveWait = "min_fee_rate" // it is above the budget's
+	MovesAwaitVolume   MoveWait = "volume_limit"
+	MovesAwaitRequests MoveWait = "requests"
 )
 
 var moveWaits = map[MoveWait]string{
@@ -67,7 +75,7 @@ var moveWaits = map[MoveWait]string{
 	MovesAwaitFees:   "Moves wait for a lower fee rate",
 	MovesAwaitBudget: "Moves wait for the last 24 hours' fees to leave room in the budget",
 	MovesAwaitLedger: "Moves are under way, and the next waits for the ledger to take those",
-	MovesAwaitCoins:  "No coin can move now: any that are left are too small or frozen, or wait for their treasury",
+	MovesAwaitCoins:  "No coin can move now: any that are left are too small, or 'quorate wallet waiting' lists their treasuries",
 }
 
 // Sentence says it for people, without a full stop.
@@ -75,16 +83,17 @@ func (w MoveWait) Sentence() string { return cmp.Or(moveWaits[w], "Moves are und
 
 // Moves says what a group does about the coins of its old wallets. It is zero until the first vote.
 type Moves struct {
-	Budget charter.MoveBudget
-	Spent  bitcoin.Amount // in the last day
-	Moved  Holding        // the inputs of all moves so far
-	Fees   bitcoin.Amount // of those
-	Waits  MoveWait       // or empty
+	Budget      charter.MoveBudget
+	Spent       bitcoin.Amount // in the last day
+	Moved       Holding        // the inputs of all moves so far
+	Fees        bitcoin.Amount // of those
+	Unconfirmed Holding        // the part of Moved that still lies in old wallets
+	Waits       MoveWait       // or empty
 }
 
 func (g *group) describeMoves() Moves {
 	m := g.moves.Peek()
-	told := Moves{Budget: m.budget, Spent: m.spent.Sum(), Moved: m.moved, Fees: m.fees}
+	told := Moves{Budget: m.budget, Spent: m.spent.Sum(), Moved: m.moved, Fees: m.fees, Unconfirmed: m.flying}
 	if !m.budget.IsZero() && m.unwoken == 0 {
 		told.Waits = g.movesWait()
 	}
@@ -169,7 +178,8 @@ func (g *group) setMoveBudget(b charter.MoveBudget) {
 // recallMovers has every treasury look at its coins again, if there is a budget.
 func (g *group) recallMovers() {
 	if !g.moves.Peek().budget.IsZero() {
-		g.moves.Get().unwoken = g.roster.count
+		m := g.moves.Get()
+		m.unwoken, m.rested = g.roster.count, g.epoch
 	}
 }
 
@@ -194,6 +204,9 @@ func (t *Treasury) wakeMovers() (turn movers) {
 			m.unwoken--
 			t.wake(m.unwoken)
 		}
+		return turn
+	}
+	if !g.knowsHolders() {
 		return turn
 	}
 	rank := m.highestRank()
@@ -246,18 +259,36 @@ func (m *moves) countNewest(fs *flights, epoch uint64) {
 	for i := range f.Inputs {
 		m.moved.add(f.Inputs[i].Amount, +1)
 	}
+	m.countFlying(f, +1)
 	invariant.Assert(m.left() >= 0, "a move stays within the day's budget")
 }
 
-// setMovesDeadline has the members make blocks when the oldest fees leave the day.
-func (g *group) setMovesDeadline() {
-	if m := g.moves.Peek(); m.voted {
-		d := deadline{treasury: charter.Group}
-		if start, dated := m.spent.Oldest(); dated {
-			d.await(g.ownClocks(), start, rules.Day)
-		}
-		d.set(g.deadlines)
+func (m *moves) countFlying(f *flight, sign int) {
+	for i := range f.Inputs {
+		m.flying.add(f.Inputs[i].Amount, sign)
 	}
+}
+
+// knowsHolders reports whether a stalled wallet would have shown by now. An idle group sees no outage, and a template is for ever.
+// A payment can't wait to find out, but a move can. While every member holds every wallet, none stalls.
+func (g *group) knowsHolders() bool {
+	return holdersOf(g.committee, g.wallets.open) == 1<<g.charter.Size()-1 || g.epoch-g.moves.Peek().rested > 2*awayEpochs
+}
+
+// restMoves ends an epoch. It has the members make blocks when the oldest fees leave the day.
+func (g *group) restMoves() {
+	m := g.moves.Peek()
+	if !m.voted {
+		return
+	}
+	if !m.budget.IsZero() && !g.movesBusy() && g.flights.unsubmitted(m.unmined) == 0 {
+		g.moves.Get().rested = g.epoch
+	}
+	d := deadline{treasury: charter.Group}
+	if start, dated := m.spent.Oldest(); dated {
+		d.await(g.ownClocks(), start, rules.Day)
+	}
+	d.set(g.deadlines)
 }
 
 func newMoves(s *paged.Store) *paged.Box[moves] {
@@ -275,6 +306,7 @@ func (m *moves) save(s *paged.Store) {
 		return
 	}
 	page := appendNumbers(m.budget.Append(nil), uint64(m.dearest), uint64(m.unwoken), m.moved.Coins, uint64(m.moved.Amount), uint64(m.fees))
+	page = appendNumbers(page, m.flying.Coins, uint64(m.flying.Amount), m.rested)
 	for rank := range m.queues {
 		page = m.queues[rank].Save(page)
 	}
@@ -286,6 +318,7 @@ func (m *moves) load(s *paged.Store, members int) {
 	s.ReadIfAny(movesKey, func(r *codec.Reader) {
 		m.voted, m.budget, m.dearest, m.unwoken = true, charter.ReadMoveBudget(r), bitcoin.ReadSum(r), uint32(r.Int(charter.MaxTreasuries))
 		m.moved, m.fees = Holding{r.Uvarint(), bitcoin.ReadSum(r)}, bitcoin.ReadSum(r)
+		m.flying, m.rested = Holding{r.Uvarint(), bitcoin.ReadSum(r)}, r.Uvarint()
 		for rank := range m.queues {
 			m.queues[rank].Load(r)
 		}

@@ -119,7 +119,10 @@ func TestMovesWaitForFeesPausesAndHoldersAndCanBeStopped(t *testing.T) {
 	withoutTwoHolders()
 	idle(treasury.MovesAwaitKeys)
 
-	w.Step()
+	for oldCoins(w) == left {
+		w.Step()
+	}
+	require.Equal(t, left-oldCoins(w), w.Overview().Moves.Unconfirmed.Coins)
 	carryOut(w, moving(charter.MoveBudget{}))
 	require.True(t, w.Settle(100))
 	require.True(t, 0 < oldCoins(w) && oldCoins(w) < left)
@@ -132,6 +135,7 @@ func TestMovesWaitForFeesPausesAndHoldersAndCanBeStopped(t *testing.T) {
 	for _, c := range b.coins {
 		require.True(t, c.Wallet() == 1 || c.Treasury == 1)
 	}
+	require.Equal(t, []treasury.MoveWait{"", treasury.MovesPaused}, []treasury.MoveWait{w.First().MovesWait(), must(w.Account(1)).MovesWait()})
 	require.NotZero(t, oldCoins(w))
 	carryOut(w, charter.Change{Action: charter.Resume, Treasury: 1})
 	require.True(t, w.Settle(1000))
@@ -181,6 +185,7 @@ func TestMovesLeaveHalfTheVolumeLimitAndGoOnInTheNextWindow(t *testing.T) {
 	carryOut(w, moving(ampleBudget))
 	settleLater(t, w, 0)
 	require.InDelta(t, 199_500, int(w.Overview().Moves.Fees), 500)
+	require.Equal(t, treasury.MovesAwaitVolume, w.First().MovesWait())
 	due, _ := w.BlockDue(0)
 	require.InDelta(t, 1, due.Sub(w.Time()).Hours(), 0.01)
 	settleLater(t, w, 61*time.Minute)
@@ -221,4 +226,20 @@ func TestMovesThatWaitForTheLedgerAreBounded(t *testing.T) {
 	require.EqualValues(t, 1024, w.Overview().InFlight)
 	require.Equal(t, treasury.MovesAwaitLedger, w.Overview().Moves.Waits)
 	require.False(t, w.Busy())
+}
+
+func TestAGroupThatWasIdleMovesNoCoinThatTooFewCanSignFor(t *testing.T) {
+	w, b := withALostKey(t)
+	carryOut(w, moving(ampleBudget))
+	require.True(t, w.Settle(1000))
+	b.deposit(bitcoin.Place{Index: 7}, 90_000_000)
+	for range 100 {
+		must(step(w, func(member int, _ *treasury.Payload) bool { return member != 4 && member != 5 }))
+		restart(w)
+	}
+	require.EqualValues(t, 1, oldCoins(w))
+	require.False(t, w.Busy())
+	require.True(t, w.Settle(100))
+	require.Zero(t, oldCoins(w))
+	require.Zero(t, w.Overview().Moves.Unconfirmed)
 }

@@ -80,7 +80,7 @@ func (w *world) auditMoves(p *process) {
 	if want.Fees > w.moving.budget.Daily {
 		w.fail("moves: they have cost %d, and the day's budget is %d", want.Fees, w.moving.budget.Daily)
 	}
-	if told.Fees != want.Fees || told.Spent != want.Fees || told.Moved != want.Moved {
+	if told.Fees != want.Fees || told.Spent != want.Fees || told.Moved != want.Moved || told.Unconfirmed.Coins > 0 {
 		w.fail("moves: %v tells of %+v, and the ledger has %+v for %d", p.node, told, want.Moved, want.Fees)
 	}
 	if !told.Budget.IsZero() {

@@ -16,6 +16,7 @@ func movesOf(m treasury.Moves) *wire.Moves {
 	}
 	return &wire.Moves{
 		Budget: moveBudgetOf(m.Budget), Spent: int64(m.Spent), Fees: int64(m.Fees), Waits: string(m.Waits),
-		Moved: wire.Holding{Coins: m.Moved.Coins, Amount: int64(m.Moved.Amount)},
+		Moved:       wire.Holding{Coins: m.Moved.Coins, Amount: int64(m.Moved.Amount)},
+		Unconfirmed: wire.Holding{Coins: m.Unconfirmed.Coins, Amount: int64(m.Unconfirmed.Amount)},
 	}
 }

@@ -857,6 +857,8 @@ components:
         paused: { type: boolean, description: "By itself, or with its group." }
         due: { type: boolean, description: "It has unpaid requests, and only the group's pause stops it." }
         has_screened: { type: boolean, description: It has ever frozen a deposit. }
+        frozen: { type: integer, format: int64, description: The sum of its frozen deposits. }
+        moves_wait: { type: string, description: "What keeps its old coins from moving: `closed`, `paused`, `min_fee_rate`, `fee_rate`, `volume_limit` or `requests`." }
         operator_approvals: { type: integer, description: How many operators its reviews need. }
         successors: { type: array, items: { type: string }, description: Every address that its funds were swept to. }
         closed: { type: boolean }
@@ -1312,12 +1314,13 @@ components:
         moves:
           type: object
           description: "For an operator's key, once there has been a vote to move old coins. The budget is all zeros while they are stopped."
-          required: [budget, spent, moved, fees]
+          required: [budget, spent, moved, unconfirmed, fees]
           properties:
             budget: { $ref: "#/components/schemas/MoveBudget" }
             spent: { type: integer, format: int64, description: The fees of the last 24 hours. }
             fees: { type: integer, format: int64, description: The fees of all moves. }
             moved: { type: object, description: The coins that all moves have taken., required: [coins, amount], properties: { coins: { type: integer, format: int64 }, amount: { type: integer, format: int64 } } }
+            unconfirmed: { type: object, description: The part of those that the ledger has yet to confirm., required: [coins, amount], properties: { coins: { type: integer, format: int64 }, amount: { type: integer, format: int64 } } }
             waits: { type: string, description: "What the next move waits for: `paused`, `era`, `holders`, `fee_rate`, `budget`, `ledger` or `coins`." }
         wallets:
           type: array

@@ -9,9 +9,10 @@ type MoveBudget struct {
 
 // Moves is how far a group has got with that.
 type Moves struct {
-	Budget MoveBudget `json:"budget"`
-	Spent  int64      `json:"spent"`           // in the last 24 hours
-	Moved  Holding    `json:"moved"`           // the coins that all moves have taken
-	Fees   int64      `json:"fees"`            // of all moves
-	Waits  string     `json:"waits,omitempty"` // what the next one waits for
+	Budget      MoveBudget `json:"budget"`
+	Spent       int64      `json:"spent"`           // in the last 24 hours
+	Moved       Holding    `json:"moved"`           // the coins that all moves have taken
+	Unconfirmed Holding    `json:"unconfirmed"`     // the part of those that still lies in old wallets
+	Fees        int64      `json:"fees"`            // of all moves
+	Waits       string     `json:"waits,omitempty"` // what the next one waits for
 }

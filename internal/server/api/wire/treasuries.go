@@ -47,7 +47,10 @@ type Treasury struct {
 	// OperatorApprovals is how many operators its reviews need, and so the fewest that a successor can have.
 	OperatorApprovals int `json:"operator_approvals,omitzero"`
 	// HasScreened says that it has ever frozen a deposit.
-	HasScreened bool `json:"has_screened,omitzero"`
+	HasScreened bool  `json:"has_screened,omitzero"`
+	Frozen      int64 `json:"frozen,omitzero"` // in any wallet
+	// MovesWait is what keeps its old coins from moving, besides the group's own reasons.
+	MovesWait string `json:"moves_wait,omitempty"`
 }
 
 // Deposits is a page of a treasury's deposits, oldest first.
