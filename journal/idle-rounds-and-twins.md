@@ -28,3 +28,7 @@ The seed passed with both changes. But the second row shows a further cause, whi
 ## A second try at the rounds that outlast the lying
 
 I showed one signer a chain that nearly fills an allowance, and the others a twin of its head. Then the liar ran the real program. The group fell silent within five rounds, on links of 1 and 40 ms, with and without a signer down. So [that stall](simulation.md#two-seeds-that-upgrade) still has no test.
+
+## A signer that only runs twice
+
+The busy seeds above all had copies that lied too. `TestASignerThatIsStartedTwiceLeavesAnIdleGroupIdle` runs honest copies of one or two signers: on a current, an old or an empty disk, heard by all peers or by some. In 48 seeds the group ran no round in 30 idle seconds. Nor did seven real processes in 20 s, in six runs with a copied or an empty folder. So since the fee rate was mended, the known issue is about liars only.
