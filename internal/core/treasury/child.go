@@ -21,10 +21,13 @@ func (a *account) raiseFees(p *pass) {
 	if !a.flights.onBitcoin() || !a.hasStuckCoins(p) || !a.nodesTake(a.wantedRate()) {
 		return
 	}
-	m, rate := a.mempool(p), a.wantedRate()
+	m, rate, undone := a.mempool(p), a.wantedRate(), a.undone()
 	for _, l := range m.links {
 		lifts := l.kind == kindChild && len(l.parents) > 0 && l.parents[0].child == l
 		if lifts || !a.awaits(l) || !a.flights.nodes.overdue(l.number, a.charter.WeakQuorum()) {
+			continue
+		}
+		if slices.ContainsFunc(l.Inputs, func(c bitcoin.Coin) bool { return undone[c.TxID] }) {
 			continue
 		}
 		own, last := l.withChildren()
@@ -35,6 +38,23 @@ func (a *account) raiseFees(p *pass) {
 			a.addChild(l, last, own.plus(above), rate, p)
 		}
 	}
+}
+
+// undone returns the treasury's templates that still count as mined, by older reports, though enough nodes at the tip lack them.
+// The mempool then shows their descendants in separate clusters, which nodes have joined. Their children wait for more reports.
+func (a *account) undone() (txids map[bitcoin.TxID]bool) {
+	if !a.agreed.has(childrenAwaitReorgs) {
+		return nil
+	}
+	fs, txids := a.flights, map[bitcoin.TxID]bool{}
+	for _, mined := range fs.mined {
+		for n, f := range fs.unconfirmed(mined) {
+			if f.Treasury == a.number && fs.nodes.overdue(n, a.charter.WeakQuorum()) {
+				txids[f.txid] = true
+			}
+		}
+	}
+	return txids
 }
 
 // lineIsEvicted reports whether a template should begin a new line of children, on another output. Nodes take a

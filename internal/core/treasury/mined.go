@@ -177,20 +177,28 @@ func (fs *flights) unmined(s Span) iter.Seq2[uint64, *flight] {
 	return func(yield func(uint64, *flight) bool) {
 		from := s.From
 		for _, mined := range append(slices.Clip(fs.mined), Span{s.To, s.To}) {
-			for p, members := range fs.pagesOf(Span{from, min(mined.From, s.To)}) {
-				for i := range uint64(flightsInPage) {
-					if (members&^p.confirmed)>>i&1 == 0 {
-						continue
-					}
-					if fs.visits != nil {
-						*fs.visits++
-					}
-					if !yield(p.first+i, &p.flights[i]) {
-						return
-					}
+			for n, f := range fs.unconfirmed(Span{from, min(mined.From, s.To)}) {
+				if fs.visits != nil {
+					*fs.visits++
+				}
+				if !yield(n, f) {
+					return
 				}
 			}
 			from = max(from, mined.To)
+		}
+	}
+}
+
+// unconfirmed yields the templates in flight of a span, in ascending order.
+func (fs *flights) unconfirmed(s Span) iter.Seq2[uint64, *flight] {
+	return func(yield func(uint64, *flight) bool) {
+		for p, members := range fs.pagesOf(s) {
+			for i := range uint64(flightsInPage) {
+				if (members&^p.confirmed)>>i&1 != 0 && !yield(p.first+i, &p.flights[i]) {
+					return
+				}
+			}
 		}
 	}
 }

@@ -88,6 +88,9 @@ const (
 	// requestersBump: a requester can ask for a child of its payment.
 	requestersBump rule = 7
 
+	// childrenAwaitReorgs: a template gets no child while the nodes' reports disagree on whether its parent is mined.
+	childrenAwaitReorgs rule = 7
+
 	// childrenNamed: the books say which transaction each child speeds up.
 	childrenNamed rule = 7
 

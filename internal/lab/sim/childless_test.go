@@ -52,12 +52,14 @@ func (c *calm) wantJoinedChainsPaid(first, second int) {
 	c.wantConfirmed(first+second, 30)
 }
 
-// In about one seed of four, the 45 transactions get 23 children at once. Nodes take 64 in a cluster, and mine none.
+// The first chain may count as mined for a moment after the second is overdue. A child for each of those would pass the 64 that nodes take.
 func TestChildrenKeepJoinedChainsWithinTheNodesLimit(t *testing.T) {
 	t.Parallel()
-	knownbug.Expect(t, `: 0 of 44 requests are confirmed after 30 blocks`)
 	for seed := range uint64(24) {
-		newMinedFrom(t, seed, 1e8, 2e8).wantJoinedChainsPaid(22, 22)
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			newMinedFrom(t, seed, 1e8, 2e8).wantJoinedChainsPaid(22, 22)
+		})
 	}
 }
 
