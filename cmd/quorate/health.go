@@ -61,7 +61,7 @@ func askHealth(ctx context.Context, s session) []healthReport {
 		asked = s.Committee()
 		var refreshing sync.WaitGroup
 		refreshing.Go(func() { s.refresh(ctx) })
-		for seat, r := range eachHealth(ctx, s) {
+		for seat, r := range eachHealth(ctx, s, healthPatience) {
 			reports[seat] = r
 		}
 		refreshing.Wait()
@@ -80,9 +80,9 @@ func (s session) refresh(ctx context.Context) {
 }
 
 // eachHealth asks all signers at once, and yields each seat's report as it comes.
-func eachHealth(ctx context.Context, s session) iter.Seq2[int, healthReport] {
+func eachHealth(ctx context.Context, s session, patience time.Duration) iter.Seq2[int, healthReport] {
 	return func(yield func(int, healthReport) bool) {
-		ctx, cancel := context.WithTimeout(ctx, min(healthPatience, s.timeout))
+		ctx, cancel := context.WithTimeout(ctx, min(patience, s.timeout))
 		defer cancel()
 		seats := s.Committee().Members()
 		reports, answered := make([]healthReport, len(seats)), make(chan int, len(seats))

@@ -168,10 +168,10 @@ func (v *vote) checkLoaded(ctx context.Context, t *directory.Treasury, p *charte
 	return unloaded, nil
 }
 
-// checkStaying waits for no signer once enough have answered.
+// checkStaying waits for no signer once enough have answered. Until then it waits as for any call, since a slow signer is no absent one.
 func (v *vote) checkStaying(ctx context.Context, p *charter.Replacement, unloaded []int) (err error) {
 	working := make([]bool, v.Charter().Size())
-	for seat, r := range eachHealth(ctx, v.session) {
+	for seat, r := range eachHealth(ctx, v.session, v.timeout) {
 		working[seat] = r.Ready && !slices.Contains(unloaded, seat)
 		if err = members.CheckStaying(v.Committee(), p, working); err == nil {
 			break

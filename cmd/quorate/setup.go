@@ -207,7 +207,7 @@ func underWay(ctx context.Context, c *config.Config, seat config.Seat) bool {
 	}
 	defer s.Close()
 	begun := 0
-	for _, r := range eachHealth(ctx, s) {
+	for _, r := range eachHealth(ctx, s, healthPatience) {
 		if r.Epoch > 0 {
 			begun++
 		}
