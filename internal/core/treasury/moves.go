@@ -247,7 +247,7 @@ func (g *group) movesAllowed() int {
 
 // awaitsBlock reports whether a template is in flight, and is not known to be in a block.
 func (fs *flights) awaitsBlock(n uint64) bool {
-	return fs.get(n) != nil && !(fs.onBitcoin() && fs.isFree(n))
+	return fs.get(n) != nil && (!fs.onBitcoin() || !fs.isFree(n))
 }
 
 // countNewest enters the move that was just planned.
