@@ -130,10 +130,29 @@ func reconcileLive(ctx context.Context, s session, export io.Writer) (_ live.Rep
 	show, finish := newProgress("transactions and requests read", -1)
 	defer finish()
 	report, err := live.Run(ctx, sources, export, func(read int64) { alive(); show(read) })
-	if s.Charter().OnBitcoin() && sources.Wallet().Number() > nodes.listed[0].Committee().Wallet().Number() {
-		return live.Report{}, exitError{errors.New("the audit has no verdict, since the group began a new wallet meanwhile; run it again"), exitUnknown}
+	searched := nodes.listed[0].Committee()
+	if s.Charter().OnBitcoin() && (sources.Wallet().Number() > searched.Wallet().Number() || s.Committee().Open() > searched.Open()) {
+		return live.Report{}, exitError{errors.New("the audit has no verdict, since the group began or closed a wallet meanwhile; run it again"), exitUnknown}
+	}
+	if err == nil && sources.Wallet().Number() > 0 {
+		var givenUp bitcoin.Amount
+		givenUp, err = s.givenUp(ctx)
+		report.Closed = max(givenUp-report.Abandoned, 0)
 	}
 	return report, err
+}
+
+// givenUp returns what the session's treasuries have written off, or were paid in closed wallets.
+func (s session) givenUp(ctx context.Context) (sum bitcoin.Amount, err error) {
+	if s.number != client.All {
+		b, err := ask(ctx, s, s.Balance)
+		return bitcoin.Amount(b.GivenUp), err
+	}
+	err = visitTreasuries(ctx, s, func(t wire.Treasury) error {
+		sum += bitcoin.Amount(t.GivenUp)
+		return nil
+	})
+	return sum, err
 }
 
 // audited returns the session's treasuries, each with the addresses that its funds were sent to. It notes in screening
@@ -179,6 +198,9 @@ unspent       %d satoshis
 		}
 		if r.Sweeps > 0 {
 			fmt.Fprintf(stdout, "swept         %d satoshis to the successor, in %d transactions\n", r.Swept, r.Sweeps)
+		}
+		if r.Closed > 0 {
+			fmt.Fprintf(stdout, "closed        %d satoshis of that, which were written off or paid to closed wallets, and are in no statement\n", r.Closed)
 		}
 		if r.Abandoned > 0 {
 			fmt.Fprintf(stdout, "abandoned     %d satoshis, which others have spent from closed wallets\n", r.Abandoned)

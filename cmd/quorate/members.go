@@ -121,6 +121,11 @@ func (v *vote) prepareAmendment(ctx context.Context) (err error) {
 	if v.held, err = readPreview(ctx, v.session, v.change); err != nil || p == nil {
 		return err
 	}
+	if p.Closes.Below > 0 {
+		if err := v.checkNoSweepBelow(ctx, p.Closes.Below); err != nil {
+			return err
+		}
+	}
 	if accepted, _ := v.cmd.Flags().GetBool(exposedFlag); p.Exposed && !accepted {
 		unaccepted := *p
 		unaccepted.Exposed = false

@@ -169,6 +169,9 @@ func (v *vote) prepare(ctx context.Context) (err error) {
 	case slices.Contains([]charter.Action{charter.Create, charter.Retire, charter.Close}, v.change.Action) && !v.done:
 		v.held, err = readPreview(ctx, v.session, v.change) // it fails if the group would ignore the change
 	}
+	if err == nil && !v.done && v.change.Action == charter.Retire {
+		err = v.checkSweepStaysOpen(ctx)
+	}
 	return err
 }
 

@@ -2,9 +2,11 @@ package main
 
 import (
 	"strconv"
+	"strings"
 
 	"github.com/spf13/cobra"
 
+	"quorate/client"
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/review"
@@ -38,7 +40,10 @@ func chooseClosure(cmd *cobra.Command) chooser {
 		p = charter.Replacement{Closes: charter.Closure{Below: wallet + 1}, WriteOff: bitcoin.Amount(*writeOff)}
 		return nil
 	}
-	return func(_ session, now review.Rules, _ []string) (charter.Change, error) {
+	return func(s session, now review.Rules, _ []string) (charter.Change, error) {
+		if s.number != client.All && (s.number > 0 || strings.HasSuffix(s.treasury, ".0")) {
+			return charter.Change{}, usageError("a wallet closes for all the group's treasuries at once, so name the group, and not %s", s.treasury)
+		}
 		return charter.Change{Action: charter.Amend, Version: now.Version, Replaces: &p}, nil
 	}
 }

@@ -279,5 +279,5 @@ func (a *account) load(s *paged.Store, g *group, n uint32, page *codec.Reader, l
 		a.screening.read(page)
 	}
 	a.loadUnassigned(s)
-	a.loadWrittenOff(s)
+	a.loadGivenUp(s)
 }

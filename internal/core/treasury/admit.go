@@ -295,7 +295,7 @@ func (a *account) keepOrder(l *look, hash uint64, w *request.Withdrawal, refusal
 
 // judge returns why a new request is refused, or why it is left open, or else takes it under the guard.
 func (a *account) judge(l *look, requester int, w *request.Withdrawal) (request.Code, *request.Error) {
-	if refusal := a.rules.Forbids(requester, w); refusal != "" {
+	if refusal := a.refusalOf(requester, w); refusal != "" {
 		return refusal, nil
 	}
 	if a.backlog.waiting+a.backlog.held >= MaxWaiting {

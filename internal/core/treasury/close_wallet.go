@@ -17,7 +17,8 @@ import (
 // Invariants:
 //
 //  1. No pool, frozen deposit or template in flight has a coin of a closed wallet. So the ledger can ignore their spends.
-//  2. From the start of the era's last epoch, no deposit to them is credited, and a payment to their homes leaves the treasury.
+//  2. From the start of the era's last epoch, no deposit to them is credited, and no request to pay the treasury's own home there is
+//     admitted. One that was admitted before leaves the treasury.
 
 // closed is zero, and has no page, until a group has voted to close a wallet.
 type closed struct {
@@ -55,6 +56,26 @@ func (c *closed) openFor(template uint64) int {
 		n--
 	}
 	return n
+}
+
+// isClosedHome reports whether a script is the treasury's home in a closed wallet.
+func (a *account) isClosedHome(script []byte) bool {
+	return a.wallets.open > 0 && a.wallet.OwnedIn(0, a.wallets.open-1, script)
+}
+
+// refusalOf returns why a withdrawal is never allowed, or "".
+func (a *account) refusalOf(requester int, w *request.Withdrawal) request.Code {
+	if a.isClosedHome(w.Script) {
+		return request.CodeAddressDenied
+	}
+	return a.rules.Forbids(requester, w)
+}
+
+// noteUncredited counts a payment to one of the treasury's addresses in a closed wallet.
+func (a *account) noteUncredited(amount bitcoin.Amount) {
+	a.wallets.uncredited.add(amount, +1)
+	a.totals.Uncredited += amount
+	a.saveGivenUp()
 }
 
 // closingBelow returns the oldest wallet that an amendment under way leaves open, or 0 if that closes none.
@@ -155,6 +176,7 @@ func (g *group) loadClosures() {
 		for n := range c.open {
 			c.from[n] = r.Uvarint()
 		}
-		g.wallets.closed, g.roster.sums.totals.WrittenOff = c, c.writtenOff.Amount
+		g.wallets.closed = c
+		g.roster.sums.totals.WrittenOff, g.roster.sums.totals.Uncredited = c.writtenOff.Amount, c.uncredited.Amount
 	})
 }

@@ -77,7 +77,7 @@ func (r *rehearsal) judge(w *request.Withdrawal, reviewed bool) Estimate {
 	if r.rules.Closed() || r.roster.closed() {
 		return Estimate{Refusal: request.CodeClosed}
 	}
-	if refusal := r.rules.Forbids(r.requester, w); refusal != "" {
+	if refusal := r.refusalOf(r.requester, w); refusal != "" {
 		return Estimate{Refusal: refusal}
 	}
 	c := r.candidate(w)

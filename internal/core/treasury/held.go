@@ -213,7 +213,7 @@ func (a *account) reasonForAmount(amount bitcoin.Amount) reason {
 }
 
 func (a *account) forbids(r *record) request.Code {
-	return a.rules.Forbids(r.requester, r.withdrawal())
+	return a.refusalOf(r.requester, r.withdrawal())
 }
 
 func (a *account) hasRoomFor(more load) bool {

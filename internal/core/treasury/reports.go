@@ -212,12 +212,12 @@ func (t *Treasury) deposit(some []arriving) {
 	var a *account
 	for i := range some {
 		d := &some[i]
-		if w := &t.group().wallets; d.coin.Wallet() < w.open {
-			w.uncredited.add(d.coin.Amount, +1)
-			continue
-		}
 		if a == nil || a.number != d.run.Treasury {
 			a = t.wake(d.run.Treasury)
+		}
+		if d.coin.Wallet() < a.wallets.open {
+			a.noteUncredited(d.coin.Amount)
+			continue
 		}
 		if a.screens(d.run) {
 			a.freeze(d.coin, d.run.From)

@@ -46,8 +46,8 @@ const (
 	partMoves         = partArrivals + 30
 	partMovers        = partArrivals + 31
 
-	partClosed     = partArrivals + 40
-	partWrittenOff = partArrivals + 41
+	partClosed  = partArrivals + 40
+	partGivenUp = partArrivals + 41
 )
 
 var rosterKey = paged.Key{Space: spaceRoster, Part: partRoster}

@@ -22,8 +22,12 @@ type Totals struct {
 	// payments to the treasury itself. So Opening + Deposited = Paid + Fees + WrittenOff + Available + Pending.
 	Opening, Deposited, Paid, Fees bitcoin.Amount
 
-	WrittenOff bitcoin.Amount // it is stored apart: see write_off.go
+	// These are stored apart: see write_off.go. Uncredited is what was paid to its addresses in closed wallets, and is in no sum above.
+	WrittenOff, Uncredited bitcoin.Amount
 }
+
+// GivenUp is what the treasury's addresses have had beyond its books. The ledger has that too, until others spend it.
+func (s *Totals) GivenUp() bitcoin.Amount { return s.WrittenOff + s.Uncredited }
 
 func (s *Totals) of(status request.Status) *uint64 {
 	return [...]*uint64{request.Received: &s.Received, &s.Committed, &s.Submitted, &s.Confirmed, &s.Refused}[status]
@@ -55,6 +59,7 @@ func (s *Totals) add(more *Totals, sign int) {
 	s.Paid += amount * more.Paid
 	s.Fees += amount * more.Fees
 	s.WrittenOff += amount * more.WrittenOff
+	s.Uncredited += amount * more.Uncredited
 }
 
 func (s *Totals) append(dst []byte) []byte {

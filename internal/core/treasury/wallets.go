@@ -74,6 +74,9 @@ func (a *account) countTemplate(f *flight) {
 	for i, amount := range a.unspentOutputs(f, 0) {
 		a.wallets.count(f.walletOf(i+f.firstOwn()), amount, +1)
 	}
+	if first := f.Outputs[0]; a.isClosedHome(first.Script) { // the ledger takes that for change, so no deposit follows
+		a.noteUncredited(first.Amount)
+	}
 }
 
 // joinCensus comes first when an account is woken.

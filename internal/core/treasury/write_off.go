@@ -112,7 +112,7 @@ func (g *group) bookWriteOff(a *account, coins []bitcoin.Coin) {
 
 	a.noteMovement()
 	a.totals.WrittenOff += gone.Amount
-	g.records.store.Set(a.writtenOffKey(), appendNumbers(nil, uint64(a.totals.WrittenOff)))
+	a.saveGivenUp()
 	g.records.store.Set(writeOffEntryKey(o.count), appendNumbers(nil, uint64(a.number), uint64(gone.Amount), uint64(g.books.now)))
 	g.events.add(writingOff, o.count, 1)
 	o.count++
@@ -145,11 +145,17 @@ func writeOffEntryKey(entry uint64) paged.Key {
 	return paged.Key{Space: spaceBooks, Part: partWriteOffs, Page: entry}
 }
 
-// writtenOffKey is that of a page with the treasury's [Totals.WrittenOff], unless that is zero.
-func (a *account) writtenOffKey() paged.Key { return ownKey(spaceRoster, partWrittenOff, a.number) }
+// givenUpKey is that of a page with the treasury's [Totals.WrittenOff] and [Totals.Uncredited], unless both are zero.
+func (a *account) givenUpKey() paged.Key { return ownKey(spaceRoster, partGivenUp, a.number) }
 
-func (a *account) loadWrittenOff(s *paged.Store) {
-	if a.wallets.writtenOff.Coins > 0 {
-		s.ReadIfAny(a.writtenOffKey(), func(r *codec.Reader) { a.totals.WrittenOff = bitcoin.ReadSum(r) })
+func (a *account) saveGivenUp() {
+	a.records.store.Set(a.givenUpKey(), appendNumbers(nil, uint64(a.totals.WrittenOff), uint64(a.totals.Uncredited)))
+}
+
+func (a *account) loadGivenUp(s *paged.Store) {
+	if a.wallets.everClosing {
+		s.ReadIfAny(a.givenUpKey(), func(r *codec.Reader) {
+			a.totals.WrittenOff, a.totals.Uncredited = bitcoin.ReadSum(r), bitcoin.Amount(r.Uvarint())
+		})
 	}
 }

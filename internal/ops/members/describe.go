@@ -93,7 +93,7 @@ func describeClosure(c *charter.Committee, p *charter.Replacement) []string {
 	lines := []string{
 		fmt.Sprintf("close %s for good", wallets(c.Open(), p.Closes.Below-1)),
 		fmt.Sprintf("write off at most %d satoshis that are left there", p.WriteOff),
-		"credit no later payment to those addresses, not even a retired treasury's sweep",
+		"credit no later payment to those addresses, in any treasury",
 	}
 	if c.Charter.IsSuccessor() && c.Open() == 0 {
 		lines = append(lines, "the predecessor sweeps its late deposits to wallet 0, so they would not be credited either")

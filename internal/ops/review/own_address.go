@@ -1,7 +1,6 @@
 package review
 
 import (
-	"bytes"
 	"context"
 	"iter"
 	"runtime"
@@ -17,9 +16,16 @@ import (
 const derivedAtOnce = 1024
 
 // FindOwn returns the place of a script among the addresses that a group watches, in any wallet up to the present one, or nil.
-// Nothing leads back from a script, so it derives them all, on every core.
 func FindOwn(ctx context.Context, present *bitcoin.Wallet, watched ledger.Extent, script []byte) (*bitcoin.Place, error) {
-	if !bitcoin.IsP2WSH(script) || present.Deriver() == nil {
+	if !bitcoin.IsP2WSH(script) {
+		return nil, nil
+	}
+	return FindAnyOwn(ctx, present, watched, map[string]bool{string(script): true})
+}
+
+// FindAnyOwn is [FindOwn] for any of some scripts. Nothing leads back from a script, so it derives all addresses, on every core.
+func FindAnyOwn(ctx context.Context, present *bitcoin.Wallet, watched ledger.Extent, scripts map[string]bool) (*bitcoin.Place, error) {
+	if len(scripts) == 0 || present.Deriver() == nil {
 		return nil, nil
 	}
 	var found atomic.Pointer[bitcoin.Place]
@@ -28,7 +34,7 @@ func FindOwn(ctx context.Context, present *bitcoin.Wallet, watched ledger.Extent
 	search := func(places []bitcoin.Place) {
 		jobs.Go(func() error {
 			for i, witness := range present.Deriver().WitnessScripts(places) {
-				if bytes.Equal(bitcoin.P2WSH(witness), script) {
+				if scripts[string(bitcoin.P2WSH(witness))] {
 					found.Store(&places[i])
 				}
 			}

@@ -859,6 +859,7 @@ components:
         has_screened: { type: boolean, description: It has ever frozen a deposit. }
         frozen: { type: integer, format: int64, description: The sum of its frozen deposits. }
         moves_wait: { type: string, description: "What keeps its old coins from moving: `closed`, `paused`, `min_fee_rate`, `fee_rate`, `volume_limit` or `requests`." }
+        given_up: { type: integer, format: int64, description: "What was written off with old wallets, or paid to the treasury's addresses in closed ones. It is in no other figure." }
         operator_approvals: { type: integer, description: How many operators its reviews need. }
         successors: { type: array, items: { type: string }, description: Every address that its funds were swept to. }
         closed: { type: boolean }
@@ -1002,6 +1003,7 @@ components:
         frozen: { type: integer, format: int64, description: "In deposits that are neither released nor gone back. It is in no other figure." }
         frozen_coins: { type: integer, format: int64, description: How many those are. }
         screened: { type: integer, format: int64, description: How many deposits were ever frozen. }
+        given_up: { type: integer, format: int64, description: "What was written off with old wallets, or paid to the treasury's addresses in closed ones. It is in no other figure." }
         in_review_requests: { type: integer, format: int64, description: How many those are. }
         spendable: { type: integer, format: int64, description: "The most that the funds allow one new request, after fees." }
         admissible: { type: integer, format: int64, description: "The most that the funds and the volume limit allow one new request, after fees." }

@@ -61,7 +61,7 @@ func balance(c *call, _ reader) error {
 		Spendable: int64(s.Spendable), Admissible: int64(s.Admissible), FeeRate: int64(s.FeeRate), Coins: s.Coins, Waiting: s.Waiting, InFlight: s.InFlight,
 		Epoch: s.Epoch, Position: s.Position, Height: s.Height, Cursor: s.Cursor, Held: int64(s.Held), HeldRequests: s.HeldRequests,
 		InReview: int64(s.InReview), InReviewRequests: s.InReviewRequests,
-		Frozen: int64(s.Frozen), FrozenCoins: s.FrozenCoins, Screened: s.Screened,
+		Frozen: int64(s.Frozen), FrozenCoins: s.FrozenCoins, Screened: s.Screened, GivenUp: int64(s.Totals.GivenUp()),
 	})
 }
 

@@ -57,7 +57,7 @@ func (c *call) extend(t *plan.View, page wire.Treasuries, who reader, n int) (wi
 				Addresses: rules.Policy.Addresses, Balance: int64(s.Balance), Due: groupPaused && !rules.Paused && s.Waiting+s.HeldRequests > 0,
 				Successors:        wire.Rules{Successor: rules.Successor, FormerSuccessors: rules.Former}.Successors(),
 				OperatorApprovals: operatorApprovals(rules.Policy.Controls), HasScreened: s.Screened > 0,
-				MovesWait: string(a.MovesWait()), Frozen: int64(s.Frozen),
+				MovesWait: string(a.MovesWait()), Frozen: int64(s.Frozen), GivenUp: int64(s.Totals.GivenUp()),
 			})
 		}
 		page.Next = number + 1

@@ -64,6 +64,7 @@ type Report struct {
 	Position   uint64         `json:"ledger_position"`
 	Unspent    bitcoin.Amount `json:"unspent"`
 	Frozen     bitcoin.Amount `json:"frozen,omitzero"` // by the group's list, as of a little later
+	Closed     bitcoin.Amount `json:"closed,omitzero"` // the part of Unspent that the group has given up, by its word a little later
 	Confirmed  uint64         `json:"confirmed"`
 	Open       uint64         `json:"open"` // acknowledged, and not known to be paid by then
 	Refused    uint64         `json:"refused"`

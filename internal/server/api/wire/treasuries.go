@@ -51,6 +51,7 @@ type Treasury struct {
 	Frozen      int64 `json:"frozen,omitzero"` // in any wallet
 	// MovesWait is what keeps its old coins from moving, besides the group's own reasons.
 	MovesWait string `json:"moves_wait,omitempty"`
+	GivenUp   int64  `json:"given_up,omitzero"` // as in [Balance]
 }
 
 // Deposits is a page of a treasury's deposits, oldest first.

@@ -134,6 +134,8 @@ type Balance struct {
 	Frozen      int64  `json:"frozen,omitzero"` // in deposits that are neither released nor gone back; it is in no other figure
 	FrozenCoins uint64 `json:"frozen_coins,omitzero"`
 	Screened    uint64 `json:"screened,omitzero"` // how many deposits were ever frozen
+
+	GivenUp int64 `json:"given_up,omitzero"` // written off, or paid to its addresses in closed wallets; it is in no other figure
 }
 
 // Event is one line of the event stream. Exactly one field is set.
