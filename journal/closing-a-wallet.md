@@ -48,6 +48,7 @@ It now takes only the keys of the latest wallet that it has. A signer can't know
 - A request may pay the treasury's own home in a closed wallet. The plan took that for change, which would have put a closed coin back into the pool. My first mend had it leave the treasury, and a tester found that no list then showed the money. It is now refused.
 - A retired treasury may sweep to an address in the closed wallet, so the group itself gave its later deposits away. I had only warned of that in the manual. The tester lost 5.5 million satoshis that way, and both votes are now refused. Each voter checks that, since the plan derives no deposit address.
 - The simulated node's index of txids confirms each hit in the entry, which no longer lists such a spend. So a repeat of one was called a double spend.
+- On Bitcoin, an hour's deposits are paid and not yet deep enough. A tester closed a wallet over 7 million such satoshis. To have the era wait for that depth would hold moves and other votes up for an hour, and only shift the same gap. Each voter now counts them against the sum.
 - A write-off first had an empty txid. The Go client drops such an event, so a gateway's stream of transactions would have stood still. Each now has an id of its own.
 - The first seeds failed in the simulation's own code. Its clients refilled a treasury at wallet 0, and its check of moves took written-off coins for forgotten ones.
 

@@ -122,7 +122,7 @@ func (v *vote) prepareAmendment(ctx context.Context) (err error) {
 		return err
 	}
 	if p.Closes.Below > 0 {
-		if err := v.checkNoSweepBelow(ctx, p.Closes.Below); err != nil {
+		if err := v.prepareClosure(ctx, p); err != nil {
 			return err
 		}
 	}

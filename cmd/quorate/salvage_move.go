@@ -124,7 +124,7 @@ func (f *moveFlags) keepFrozenApart(ctx context.Context, node ledger.Node, move 
 	if !f.screening.Any() {
 		return nil
 	}
-	err := f.screening.ReadLedger(ctx, chain.Watch(node, f.seat.Charter), f.seat.Committee())
+	err := f.screening.ReadLedger(ctx, chain.Watch(node, f.seat.Charter), f.seat.Charter)
 	if err == nil && !begun {
 		err = move.KeepApart(&f.screening)
 	}

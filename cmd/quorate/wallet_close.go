@@ -1,6 +1,9 @@
 package main
 
 import (
+	"context"
+	"fmt"
+	"os"
 	"strconv"
 	"strings"
 
@@ -58,4 +61,38 @@ It takes one group at a time, and one that fails holds up no other. It may be ru
 		Annotations: map[string]string{wholeGroup: ""},
 	}
 	return votingOnOldWallets(cmd, dir, chooseClosure(cmd))
+}
+
+// prepareClosure has the checks that the plan can't make, since it knows neither deposit addresses nor what is unconfirmed.
+func (v *vote) prepareClosure(ctx context.Context, p *charter.Replacement) error {
+	if err := v.checkNoSweepBelow(ctx, p.Closes.Below); err != nil || !v.Charter().OnBitcoin() {
+		return err
+	}
+	pending, err := ask(ctx, v.session, v.Unconfirmed)
+	if err != nil {
+		return err
+	}
+	var count, sum int64
+	for _, d := range pending.Deposits {
+		if !d.Dropped && d.Wallet < p.Closes.Below {
+			count, sum = count+1, sum+d.ExpectedAmount
+		}
+	}
+	if pending.OmitsUpTo > 0 {
+		fmt.Fprintf(os.Stderr, "Warning: too many deposits are unconfirmed to list all, so this has not counted some of up to %d satoshis.\n", pending.OmitsUpTo)
+	}
+	if count == 0 {
+		return nil
+	}
+
+	// They would not be credited, so the sum must cover them too.
+	less, change := *p, v.change
+	less.WriteOff, change.Replaces = p.WriteOff-bitcoin.Amount(sum), &less
+	if less.WriteOff >= 0 {
+		if _, err := readPreview(ctx, v.session, change); err == nil {
+			return nil
+		}
+	}
+	return fmt.Errorf("nothing was approved: %d unconfirmed deposits of %d satoshis are on their way to the wallets that would close, and --write-off "+
+		"doesn't cover them; wait until they are credited and moved, and see 'quorate unconfirmed'", count, sum)
 }

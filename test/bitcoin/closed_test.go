@@ -33,7 +33,15 @@ func TestLeaversSpendAClosedWalletAndNobodyHalts(t *testing.T) {
 	w.submit("before")
 	left, err := w.chain.Pay(w.ctx, coinIn(first, 0, 40), coinIn(first, 0, 41))
 	w.must(err)
-	w.mine(depth)
+	w.mine(depth - 1)
+	w.must(regtest.Await(w.ctx, func() error {
+		_, err := w.Run(w.ctx, "wallet", "close", "0", "--write-off", fmt.Sprint(10*coin), "--dry-run", "--key", w.File(0, "signer.key"))
+		if err == nil || !strings.Contains(err.Error(), "2 unconfirmed deposits") {
+			return fmt.Errorf("the vote passes over two deposits that are not deep enough: %v", err)
+		}
+		return nil
+	}))
+	w.mine(1)
 	w.reach("before", client.Confirmed)
 	w.awaitDeposits(14)
 	w.as(3, "audit") // leaves an index that knows of no closure

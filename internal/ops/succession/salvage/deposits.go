@@ -21,11 +21,12 @@ var DepositsFile = outfile.CSV("a salvage's list of deposits", depositColumns)
 // WriteDeposits lists every deposit that the ledger has for a group, and returns their count. A dead group tells of
 // none, and its successor gets only their sum. No data folder shows which events a back end has read, so the list
 // begins with the first, and the back end credits those that it lacks. It leaves out the uncleared ones: see frozen.go.
-func WriteDeposits(ctx context.Context, to io.Writer, l ledger.Ledger, c *charter.Committee, s *Screening) (count int, err error) {
+// It also leaves out those of closed wallets, which the group had credited before it closed them, or never would have.
+func WriteDeposits(ctx context.Context, to io.Writer, l ledger.Ledger, members *charter.Committee, s *Screening) (count int, err error) {
 	out := bufio.NewWriter(to)
 	fmt.Fprintln(out, strings.Join(depositColumns, ","))
-	err = eachTrueDeposit(ctx, l, c, func(c Coin, from ledger.Origin) {
-		if !s.isUncleared(c, from) {
+	err = eachTrueDeposit(ctx, l, members.Charter, func(c Coin, from ledger.Origin) {
+		if c.Wallet() >= members.Open() && !s.isUncleared(c, from) {
 			fmt.Fprintf(out, "%d,%d,%d,%v,%d,%v\n", c.Treasury, c.place().Child(), c.Amount, c.TxID, c.Index, from)
 			count++
 		}
@@ -33,20 +34,19 @@ func WriteDeposits(ctx context.Context, to io.Writer, l ledger.Ledger, c *charte
 	return count, cmp.Or(err, out.Flush())
 }
 
-// eachTrueDeposit passes over the coins that the charter imports, and those of closed wallets. The group credited each of
-// these before it closed the wallet, or else never would have.
-func eachTrueDeposit(ctx context.Context, l ledger.Ledger, members *charter.Committee, each func(Coin, ledger.Origin)) error {
+// eachTrueDeposit passes over the coins that the charter imports.
+func eachTrueDeposit(ctx context.Context, l ledger.Ledger, c *charter.Charter, each func(Coin, ledger.Origin)) error {
 	head, err := l.Head(ctx)
 	opening := 0
 	if err == nil {
-		err = eachDeposit(ctx, l, min(members.Charter.Opening.Position, head), func(Coin, ledger.Origin) { opening++ })
+		err = eachDeposit(ctx, l, min(c.Opening.Position, head), func(Coin, ledger.Origin) { opening++ })
 	}
 	if err != nil {
 		return err
 	}
 	return eachDeposit(ctx, l, head, func(c Coin, from ledger.Origin) {
 		opening--
-		if opening < 0 && c.Wallet() >= members.Open() {
+		if opening < 0 {
 			each(c, from)
 		}
 	})

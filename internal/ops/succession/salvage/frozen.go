@@ -71,7 +71,7 @@ func (s *Screening) isUncleared(c Coin, from ledger.Origin) bool {
 }
 
 // ReadLedger finds the uncleared deposits. It must follow the reading of the coins that it is to cover.
-func (s *Screening) ReadLedger(ctx context.Context, l ledger.Ledger, c *charter.Committee) error {
+func (s *Screening) ReadLedger(ctx context.Context, l ledger.Ledger, c *charter.Charter) error {
 	if !s.Any() {
 		return nil
 	}
