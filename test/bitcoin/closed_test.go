@@ -30,19 +30,17 @@ func TestLeaversSpendAClosedWalletAndNobodyHalts(t *testing.T) {
 	first := w.Charter.Wallet()
 	second := w.rotate(first, 0, 1, 2, 3, 4, 5, 6)
 	w.deposit(coinIn(second, 0, 1), coinIn(second, 0, 2))
-	w.submit("before")
 	left, err := w.chain.Pay(w.ctx, coinIn(first, 0, 40), coinIn(first, 0, 41))
 	w.must(err)
-	w.mine(depth - 1)
+	w.mine(depth - 1) // wallet 0 has ten coins, and these two are on their way
 	w.must(regtest.Await(w.ctx, func() error {
-		_, err := w.Run(w.ctx, "wallet", "close", "0", "--write-off", fmt.Sprint(10*coin), "--dry-run", "--key", w.File(0, "signer.key"))
+		_, err := w.Run(w.ctx, "wallet", "close", "0", "--write-off", fmt.Sprint(11*coin), "--dry-run", "--key", w.File(0, "signer.key"))
 		if err == nil || !strings.Contains(err.Error(), "2 unconfirmed deposits") {
 			return fmt.Errorf("the vote passes over two deposits that are not deep enough: %v", err)
 		}
 		return nil
 	}))
-	w.mine(1)
-	w.reach("before", client.Confirmed)
+	w.pay("before")
 	w.awaitDeposits(14)
 	w.as(3, "audit") // leaves an index that knows of no closure
 

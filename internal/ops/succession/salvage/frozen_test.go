@@ -63,3 +63,17 @@ func TestAnOldFolderListsNoFrozenDepositOfAFurtherTreasury(t *testing.T) {
 	chain := feed{entry: ledger.Entry{Position: 1, Deposits: []ledger.Deposit{frozen}}}
 	require.Zero(t, must(salvage.WriteDeposits(t.Context(), io.Discard, chain, old.Founding(), &known)), "the list has a frozen deposit")
 }
+
+func TestALateDepositToAClosedWalletIsUnclearedAndNeverListedToCredit(t *testing.T) {
+	g := chartertest.New(5, 7).WithNewWallet(0)
+	g = g.After(charter.Transition{Era: g.Committee.Era() + 1, Seat: charter.NoSeat, Closes: charter.Closure{Below: 1, From: 1}})
+	late := ledger.Deposit{From: ledger.Outside, Coins: []bitcoin.Coin{{Amount: 1e6}}}
+	chain := feed{entry: ledger.Entry{Position: 1, Deposits: []ledger.Deposit{late}}}
+	require.Zero(t, must(salvage.WriteDeposits(t.Context(), io.Discard, chain, g.Committee, new(salvage.Screening))))
+
+	successor := *g.Charter
+	successor.Policy.ScreenDeposits = true
+	unknown := salvage.UnknownScreening(g.Charter, &successor)
+	require.NoError(t, unknown.ReadLedger(t.Context(), chain, g.Charter))
+	require.Equal(t, 1, must(new(salvage.Move).WriteFrozen(io.Discard, &unknown)))
+}
