@@ -84,7 +84,7 @@ func (c *Client) askNames(treasury uint32) (first uint32, names []string) {
 	return page * wire.NamesPage, names
 }
 
-// awaitNames waits, for about the time of a call, until the names are known that results must bear.
+// awaitNames waits a while, until the names are known that results must bear.
 func (c *Client) awaitNames(ctx context.Context, results []Result) {
 	var late <-chan time.Time
 	for i := range results {
@@ -96,7 +96,7 @@ func (c *Client) awaitNames(ctx context.Context, results []Result) {
 			continue
 		}
 		if late == nil {
-			late = time.After(2 * c.router.patience())
+			late = time.After(c.nameWait())
 		}
 		select {
 		case <-attempt:
@@ -106,4 +106,14 @@ func (c *Client) awaitNames(ctx context.Context, results []Result) {
 			return
 		}
 	}
+}
+
+// nameWait is about the time of a call, since without the name a proof only saves asking two more signers. But a receipt
+// that is to be kept would be lost.
+func (c *Client) nameWait() time.Duration {
+	wait := 2 * c.router.patience()
+	if c.keepReceipts {
+		return max(wait, receiptWait)
+	}
+	return wait
 }

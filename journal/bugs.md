@@ -201,6 +201,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [Regtest groups took each other's signatures](first-regtest-charter.md)
 - [The operator's credential for all broke two reads](operators-credential-and-old-signers.md)
 - [A former requester got no receipts](a-former-requesters-receipts.md)
+- [A new client lost a receipt that came before its name](a-receipt-before-the-name.md)
 - [The receipt of a late cancel was "not proved"](receipt-of-a-late-cancel.md)
 - [A list with `since` skipped requests that had no time yet](a-list-skipped-undated-requests.md)
 - [A stream of everyone's events narrowed in silence](everyones-events-narrowed.md)
