@@ -18,8 +18,10 @@ const (
 // recent keeps the last few stored checkpoints while a member may need a copy. Under load each lasts a
 // fraction of a second, and the member can share its work among peers only if they freeze the same one.
 type recent struct {
-	stored uint64 // the epoch of the disk's state
-	states []*sharedState
+	stored   uint64 // the epoch of the disk's state
+	storedAt time.Time
+	lasting  bool // the state before it was the disk's for recentLife
+	states   []*sharedState
 }
 
 // sharedState is a snapshot that closes with its last user. Only the server's goroutine counts them.
@@ -38,9 +40,15 @@ func (s *sharedState) Close() error {
 }
 
 // Stored notes the epoch of the state that is on the disk now, and whether any member lags far behind it.
-func (s *Server) Stored(now time.Time, epoch uint64, lagging bool) {
+//
+// To freeze a state that is still being written has the caller wait for that. Where states last, they are large, and there
+// is time to freeze them afterwards.
+func (s *Server) Stored(now time.Time, epoch uint64, lagging, writing bool) {
 	r := &s.recent
-	if r.stored = epoch; !lagging && !s.Pinning() {
+	if epoch != r.stored {
+		r.stored, r.storedAt, r.lasting = epoch, now, now.Sub(r.storedAt) >= recentLife
+	}
+	if !lagging && !s.Pinning() || writing && r.lasting {
 		return
 	}
 	if last := len(r.states) - 1; last >= 0 && r.states[last].epoch == epoch {

@@ -95,7 +95,7 @@ func (s *State) wantsCopy(now time.Time) (next uint64, wanted bool) {
 	}
 	t.certifier.store(s.parser, s.storage, s.machine.Mark())
 	stored := s.storage.stored.Epoch
-	t.server.Stored(now, stored, s.outcomes.Unanimous()+s.recovery.nearGap() < stored)
+	t.server.Stored(now, stored, s.outcomes.Unanimous()+s.recovery.nearGap() < stored, s.storage.states.Writing())
 	return s.catchUp.worthCopying(now), s.catchUp.replayLags(now) || t.replayer.Starved(now)
 }
 
