@@ -183,12 +183,11 @@ func collectSigner(s status, emit func(metric, float64, ...string)) {
 			emit(walletFunds, float64(s.Funds()), number)
 		}
 	}
-	if m := s.Overview.Moves; committee.Wallet().Number() > 0 {
-		emit(movesBudget, float64(m.Budget.Daily))
-		emit(movesSpent, float64(m.Spent))
-		emit(movesFees, float64(m.Fees))
-		emit(movedFunds, float64(m.Moved.Amount))
-	}
+	moves := s.Overview.Moves
+	emit(movesBudget, float64(moves.Budget.Daily))
+	emit(movesSpent, float64(moves.Spent))
+	emit(movesFees, float64(moves.Fees))
+	emit(movedFunds, float64(moves.Moved.Amount))
 	emit(seatedEra, float64(committee.Era()))
 	emit(round, float64(s.Round))
 	emit(epoch, float64(s.Epoch))
