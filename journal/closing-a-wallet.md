@@ -49,6 +49,20 @@ It now takes only the keys of the latest wallet that it has. A signer can't know
 - A retired treasury may sweep to an address in the closed wallet, so the group itself gave its later deposits away. I had only warned of that in the manual. The tester lost 5.5 million satoshis that way, and both votes are now refused. Each voter checks that, since the plan derives no deposit address.
 - The simulated node's index of txids confirms each hit in the entry, which no longer lists such a spend. So a repeat of one was called a double spend.
 - On Bitcoin, an hour's deposits are paid and not yet deep enough. A tester closed a wallet over 7 million such satoshis. To have the era wait for that depth would hold moves and other votes up for an hour, and only shift the same gap. Each voter now counts them against the sum.
+- A successor could close its empty wallet 0 before the sweep, and all the funds then went there. It now closes nothing before its resume, and the sweep and the move read its chain of eras first.
 - A write-off first had an empty txid. The Go client drops such an event, so a gateway's stream of transactions would have stood still. Each now has an id of its own.
 - The first seeds failed in the simulation's own code. Its clients refilled a treasury at wallet 0, and its check of moves took written-off coins for forgotten ones.
 
+
+## Evidence
+
+495 wallet seeds passed before the tester's findings were mended. In a sample of 105, 24 closed a wallet whose coins the leavers then spent.
+
+| Planted bug | First seed that caught it |
+|---|---|
+| `closure-in-flight` | 450084000100 |
+| `closure-credits-late` | 450084000100 |
+| `closure-takes-claimed` | 450084000100 |
+| `closure-keeps-coins` | 450084000115 |
+
+The simulation found none of the tester's losses. Each was a payment to a closed wallet that somebody had good reason to make, and the simulation checks only that such a payment isn't credited.

@@ -108,6 +108,9 @@ func (f *moveFlags) run(ctx context.Context, charterPath, path string) error {
 	if err := checkFounded(ctx, f.config.Directory, successor, charterPath); err != nil {
 		return err
 	}
+	if err := checkTakesFunds(ctx, f.config.Directory, successor, charterPath); err != nil {
+		return err
+	}
 	if !begun {
 		if err := move.Choose(ctx, salvage.Unspent(nodes.own, f.seat.Committee()), f.wallets...); err != nil {
 			return err

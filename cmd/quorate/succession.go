@@ -115,6 +115,13 @@ Each treasury's funds go to the successor's treasury with the same number, unles
 		if err := checkWhole(cmd.Context(), s); err != nil {
 			return charter.Change{}, err
 		}
+		own, _, err := s.loadDirectory()
+		if err == nil {
+			err = checkTakesFunds(cmd.Context(), own, successor, args[0])
+		}
+		if err != nil {
+			return charter.Change{}, err
+		}
 		change := charter.Change{Action: charter.Sweep, Version: now.Version, Successor: successor.Address()}
 		err = checkSuccessor(cmd.Context(), s.atFirst(), successor)
 		if err == nil && s.Number() == charter.Group {

@@ -8,11 +8,13 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"quorate/client"
 	"quorate/internal/identity/charter"
 	"quorate/internal/identity/directory"
 	"quorate/internal/server/api/wire"
+	"quorate/internal/server/host"
 )
 
 // A successor's further treasuries have addresses that follow from its whole charter. Two drafts from the same cards
@@ -55,6 +57,29 @@ func checkFounded(ctx context.Context, own *directory.Directory, successor *char
 	if failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil }); len(failures) > successor.Absentees() {
 		return fmt.Errorf("only %d of the successor's signers run the charter %s, and it takes %d; found and start it, or get the charter that its operators have:\n%s",
 			successor.Size()-len(failures), path, successor.Quorum(), errors.Join(failures...).Error())
+	}
+	return nil
+}
+
+// heirPatience is how long a successor's signers get to show their chain of eras. They need not run yet.
+const heirPatience = 3 * time.Second
+
+// checkTakesFunds fails if a successor has closed wallet 0, to which every sweep and move goes.
+func checkTakesFunds(ctx context.Context, own *directory.Directory, successor *charter.Charter, path string) error {
+	c, err := directory.LoadCommittee(successor, directory.ErasFile(path))
+	if err != nil {
+		return err
+	}
+	if listed, err := findSuccessor(own, successor, path); err == nil && listed.Charter.Fingerprint() == successor.Fingerprint() {
+		ctx, cancel := context.WithTimeout(ctx, heirPatience)
+		defer cancel()
+		if fetched, err := host.FetchCommittee(ctx, listed); err == nil && fetched.Era() > c.Era() {
+			c = fetched
+		}
+	}
+	if c.Open() > 0 {
+		return errors.New("the successor has closed wallet 0, so it would not be credited with these funds; send them to its present address, " +
+			"with 'quorate treasury retire --to' if this group still runs, and otherwise with ordinary wallets")
 	}
 	return nil
 }

@@ -95,7 +95,8 @@ func (w *wallets) heldBelow(wallet int) (all Holding, frozen uint64) {
 }
 
 // objectionToClose is for a replacement that its committee has checked.
-func (g *group) objectionToClose(p *charter.Replacement) *request.Error {
+func (t *Treasury) objectionToClose(p *charter.Replacement) *request.Error {
+	g := t.group()
 	no := func(format string, args ...any) *request.Error {
 		return request.Errorf(request.CodeInvalidApproval, "change", format, args...)
 	}
@@ -105,6 +106,8 @@ func (g *group) objectionToClose(p *charter.Replacement) *request.Error {
 		return no("the group closes wallets only from plan %d on; upgrade its signers", walletsClose)
 	case g.wallets.uncounted > 0:
 		return no("the group is still counting what its wallets hold; vote again shortly")
+	case t.charter.IsSuccessor() && !t.first().wasResumed():
+		return no("the predecessor's funds go to wallet 0, so that stays open until this group has been resumed with them")
 	case frozen > 0:
 		return no("%d deposits are frozen in the wallets that would close, and none may be written off; release them or send them back first", frozen)
 	case left.Amount > p.WriteOff:

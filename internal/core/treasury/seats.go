@@ -23,7 +23,7 @@ func (t *Treasury) objectionToReplace(p *charter.Replacement) *request.Error {
 	if err := g.committee.Check(p); err != nil {
 		return request.Errorf(request.CodeInvalidApproval, "change", "%v", err)
 	}
-	if why := g.objectionToClose(p); why != nil {
+	if why := t.objectionToClose(p); why != nil {
 		return why
 	}
 	var silent []string
