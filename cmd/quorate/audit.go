@@ -193,14 +193,14 @@ transactions  %d payments in %d, and %d internal, up to ledger position %d
 paid          %d satoshis, and %d in fees
 unspent       %d satoshis
 `, r.Requests, r.Confirmed, r.Open, r.Refused, r.Payments, r.Transactions-r.Internal-r.Sweeps-r.Returns, r.Internal, r.Position, r.Paid, r.Fees, r.Unspent)
+		if r.Closed > 0 {
+			fmt.Fprintf(stdout, "closed        %d satoshis of that, which were written off or paid to closed wallets, and are in no statement\n", r.Closed)
+		}
 		if r.Inherited > 0 {
 			fmt.Fprintf(stdout, "inherited     %d requests besides, which the predecessor's audit covers\n", r.Inherited)
 		}
 		if r.Sweeps > 0 {
 			fmt.Fprintf(stdout, "swept         %d satoshis to the successor, in %d transactions\n", r.Swept, r.Sweeps)
-		}
-		if r.Closed > 0 {
-			fmt.Fprintf(stdout, "closed        %d satoshis of that, which were written off or paid to closed wallets, and are in no statement\n", r.Closed)
 		}
 		if r.Abandoned > 0 {
 			fmt.Fprintf(stdout, "abandoned     %d satoshis, which others have spent from closed wallets\n", r.Abandoned)
