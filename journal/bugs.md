@@ -170,6 +170,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 - [Replays could crowd out a member's own pause](crowded-pause.md)
 - [A request that only awaited the window lost its funds, and a closed group never handed over](held-request-lost-its-funds.md)
 - [Liars could complete a change that had expired](late-approvals.md)
+- [A liar could leave a false signature in a signer's chain of eras](false-signature-in-a-known-link.md)
 - [An operator's key that the policy also lists saw only its own requests](one-key-in-two-roles.md)
 - [A removed key read at a signer that trailed](removed-key-reads.md)
 - [A held request was asked for a reserve that it had already spent](reserve-asked-twice.md)

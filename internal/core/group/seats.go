@@ -138,6 +138,7 @@ func (p *Parser) checkEra(e Era) (Era, error) {
 	if e.Number > 0 && e.Number == c.Era() {
 		return FirstEra(c), nil
 	}
+	e.Chain = chainOf(c) // the sender's signatures on the links that the parser knows are unchecked, and the era will be stored
 	if signed := len(e.Certificate.Statements); e.Number == 0 || signed < p.Group.Quorum {
 		return e, fmt.Errorf("era %d has %d signatures, and needs %d", e.Number, signed, p.Group.Quorum)
 	}

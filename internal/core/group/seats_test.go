@@ -165,3 +165,16 @@ func TestANewIdentityInheritsNoLapse(t *testing.T) {
 	require.Empty(t, m.backing.lapses.list(), "peers would stop at it, as at a forgery")
 	require.True(t, m.backing.bound, "nobody knows that it goes on without its backup")
 }
+
+func TestAnEraIsKeptWithNoFalseSignatureOnALinkThatTheMemberKnows(t *testing.T) {
+	one := seven.Replacing(6, "hal")
+	link, _ := one.Committee.Began()
+	e := eraOf(one, 9)
+	e.Chain = slices.Clone(e.Chain)
+	e.Chain[bytes.Index(e.Chain, link.Signatures[0].Bytes[:])]++
+	checked, err := NewParser(one.Committee, new(adder)).Parse(Encode(e))
+	require.NoError(t, err)
+	kept := checked.(Era)
+	_, err = kept.Committee(seven.Committee) // as at a start without the file of eras
+	require.NoError(t, err)
+}
