@@ -24,7 +24,12 @@ No id was paid twice. Moves kept within their budgets. The first version of `wal
 | 90889001 | simulated | `fleet wallet move` and `close` in three groups | The moves ran. The close was rightly refused for too small a sum. |
 | a1f2a8f5 | simulated | A sweep to a successor that has closed wallet 0 | Finding 7 |
 | a1f2a8f5 | both | All seven replaced as above, then moves, then a close of seven wallets, under load and faults | 5,520 and 648 ids, each paid once. 279 and 235 deposits, each credited once. Audits passed. |
-| a1f2a8f5 | one each | The steps of findings 2 to 6, 8 and 9 again | Fixed |
+| a1f2a8f5 | btcd; 6 on the simulated | The steps of findings 2 to 6, 8 and 9 again | Fixed |
+| a1f2a8f5 | btcd | Approving a close by its digest while a deposit is unconfirmed | Refused |
+| a1f2a8f5 | simulated | The Go client's example after a close | Passed |
+| a1f2a8f5 | btcd | Payments and a bump while moves are unmined, then a reorganisation | Passed. A payment of over half the funds waited for a block. |
+| a1f2a8f5 | both | A signer's disk and backup rolled back to before a close, after old keys have spent | It caught up, and didn't halt. |
+| 32331a21 | simulated | The steps of finding 7 again; a deposit to an old wallet with too few holders at work | Fixed. The move waited for the holders. |
 
 ## Findings
 
@@ -36,8 +41,8 @@ No id was paid twice. Moves kept within their budgets. The first version of `wal
 | 4 | A withdrawal to a closed home was in no list, and the audit didn't count it as paid. | It is refused in a1f2a8f5. |
 | 5 | After a close, nothing explained the gap between the audit and the statements. | The audit shows `closed` in a1f2a8f5. |
 | 6 | A salvage called a closed wallet's late deposits `cleared`. | Fixed in a1f2a8f5 |
-| 7 | `succession sweep` sent all funds to a successor's closed wallet 0, with no warning. | Open in a1f2a8f5 |
+| 7 | `succession sweep` sent all funds to a successor's closed wallet 0, with no warning. | The close and the sweep are refused in 32331a21. |
 | 8 | `members show` counted an unsigned move as done, and didn't say which treasuries held coins back. | Fixed in a1f2a8f5 |
 | 9 | Both votes took `--treasury main.3`, and then applied to the whole group. | Refused in a1f2a8f5 |
 
-Not tried: the end of a budget's 24 hours, a child for a stuck move, backups in a bucket, and clients of release 0.6.0.
+Not tried: `succession move` to a successor that has closed wallet 0, the end of a budget's 24 hours, a child for a stuck move, backups in a bucket, and clients of release 0.6.0.
