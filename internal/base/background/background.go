@@ -21,8 +21,10 @@ type Kind int
 
 // The kinds.
 const (
-	Serving Kind = iota // a peer that catches up. It goes first, since its return relieves the others.
-	Upkeep              // reclaiming volumes, and rewriting indexes
+	Serving    Kind = iota // a peer that catches up. It goes first, since its return relieves the others.
+	Upkeep                 // rewriting indexes, and the archive's work
+	Reclaiming             // volumes
+	Saving                 // a backup's state, which also keeps up by itself
 	Scrub
 	Writing // a checkpoint
 	kinds
@@ -36,8 +38,12 @@ const (
 	maxSpare = 1.0 / 3
 )
 
-// floors are the shares that each kind always gets. At peak, upkeep needs about 2%, and writing 5%.
-var floors = [kinds]float64{Serving: 1.0 / 6, Upkeep: 1.0 / 25, Scrub: 1.0 / 500, Writing: 1.0 / 8}
+// floors are the shares that each kind always gets. At peak, upkeep needs about 2%, and reclaiming and writing 5% each. Work that
+// gets less than it needs falls behind, and then runs without a rest for a time that grows with the state.
+var floors = [kinds]float64{Serving: 1.0 / 6, Upkeep: 1.0 / 25, Reclaiming: 1.0 / 12, Saving: 1.0 / 50, Scrub: 1.0 / 500, Writing: 1.0 / 8}
+
+// pressedServing replaces the floor of serving while new payments wait for the cores: see [Press].
+const pressedServing = 1.0 / 20
 
 const (
 	// window is how often the load is measured.
@@ -52,11 +58,12 @@ const (
 type budget struct {
 	cores float64
 
-	mu       sync.Mutex
-	spare    float64
-	spent    time.Time // of the spare share
-	floors   [kinds]time.Time
-	servedAt time.Time
+	mu        sync.Mutex
+	spare     float64
+	spent     time.Time // of the spare share
+	floors    [kinds]time.Time
+	servedAt  time.Time
+	pressedAt time.Time
 
 	measuredAt time.Time
 	cpu        time.Duration // the process's, then
@@ -95,7 +102,11 @@ func (b *budget) charge(now time.Time, kind Kind, took time.Duration, cpuTime fu
 		}
 		return clock.Add(time.Duration(float64(took) / (share * b.cores)))
 	}
-	floor := until(b.floors[kind], floors[kind])
+	share := floors[kind]
+	if kind == Serving && now.Sub(b.pressedAt) < window {
+		share = pressedServing
+	}
+	floor := until(b.floors[kind], share)
 	if b.spare > floors[Scrub] && (kind == Serving || now.Sub(b.servedAt) > 5*window) {
 		if spare := until(b.spent, b.spare); spare.Before(floor) {
 			b.spent = spare
@@ -104,6 +115,13 @@ func (b *budget) charge(now time.Time, kind Kind, took time.Duration, cpuTime fu
 	}
 	b.floors[kind] = floor
 	return floor
+}
+
+// Press says that new payments are waiting for the cores. Call it at least every 200 ms while that lasts.
+func Press(now time.Time) {
+	process.mu.Lock()
+	defer process.mu.Unlock()
+	process.pressedAt = now
 }
 
 // Pacer paces one piece of work, for one goroutine.

@@ -33,7 +33,7 @@ func TestWorkGetsWhatPaymentsLeaveOrElseItsFloor(t *testing.T) {
 	}{
 		"idle":                    {0, []Kind{Upkeep}, []float64{maxSpare}},
 		"half busy":               {0.5, []Kind{Upkeep}, []float64{target - 0.5}},
-		"full":                    {1, []Kind{Serving, Upkeep, Scrub, Writing}, floors[:]},
+		"full":                    {1, []Kind{Serving, Upkeep, Reclaiming, Saving, Scrub, Writing}, floors[:]},
 		"groups share a floor":    {1, []Kind{Upkeep, Upkeep}, []float64{floors[Upkeep] / 2, floors[Upkeep] / 2}},
 		"serving takes the spare": {0, []Kind{Serving, Upkeep}, []float64{maxSpare, floors[Upkeep]}},
 	} {
@@ -42,6 +42,17 @@ func TestWorkGetsWhatPaymentsLeaveOrElseItsFloor(t *testing.T) {
 				t.Errorf("%s: worker %d got %.3f of the core, not %.3f", name, i, got, c.want[i])
 			}
 		}
+	}
+}
+
+func TestServingGivesWayWhilePaymentsArePressed(t *testing.T) {
+	now := time.Date(2030, 1, 1, 0, 0, 0, 0, time.UTC)
+	restAfterAStep := func(pressedAt time.Time) time.Duration {
+		b := &budget{cores: 1, pressedAt: pressedAt}
+		return b.charge(now, Serving, time.Millisecond, func() time.Duration { return 0 }).Sub(now).Round(time.Millisecond)
+	}
+	if during, after := restAfterAStep(now), restAfterAStep(now.Add(-window)); during != 19*time.Millisecond || after != 5*time.Millisecond {
+		t.Errorf("it rests for %v, and afterwards for %v", during, after)
 	}
 }
 

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// surveyShare: the index is surveyed each time the store has grown by one part in this many.
-	surveyShare = 8
+	// The index is surveyed each time the store has grown by one part in this many. See [Options] for tight.
+	surveyShare, tightSurveyShare = 4, 8
 	// A step reads this many keys or moves this many bytes, which takes about a millisecond.
 	stepKeys, stepBytes = 4096, 256 << 10
 )
@@ -105,7 +105,12 @@ func (s *diskKV) dueVolumes() (map[uint64]uint64, error) {
 	for _, size := range sizes {
 		total += size
 	}
-	if s.reclaimer.between = total / surveyShare / s.volumes.size; err != nil || !s.overdue() {
+	share := uint64(surveyShare)
+	if s.reclaimer.tight {
+		share = tightSurveyShare
+	}
+	s.reclaimer.between = total / share / s.volumes.size
+	if err != nil || !s.overdue() {
 		return nil, err
 	}
 	s.reclaimer.surveyed = s.volumes.end().volume
@@ -115,7 +120,7 @@ func (s *diskKV) dueVolumes() (map[uint64]uint64, error) {
 // walk visits the index's pointers in steps. A step ends early if visit returns false, and then finish runs.
 // It rests between steps, unless the next survey is overdue by more than a volume.
 func (s *diskKV) walk(visit func(key []byte, p pointer) bool, finish func() error) error {
-	pacer := background.Begin(background.Upkeep, s.stopping)
+	pacer := background.Begin(background.Reclaiming, s.stopping)
 	var from []byte
 	for {
 		more := false

@@ -11,8 +11,8 @@ import "sync/atomic"
 const (
 	// These are what it takes, beside the bytes, to write or read an object, to add a part to a pack, and to delete an object.
 	objectWork, partWork, deleteWork = 32 << 10, 8 << 10, 4 << 10
-	// workPerByte is the work for each byte that is logged. New pages take about half of it.
-	workPerByte = 2
+	// workPerByte is the work for each byte that is logged. New pages take about a third of it.
+	workPerByte = 1.5
 )
 
 // pace says whether a job may rest. The job and its stream use it from their own goroutines.
@@ -38,7 +38,7 @@ func (p *pace) stepper(rest func()) func(work int) {
 func (s *Stream) setPace(j *Job) {
 	r, due := s.run, int64(never)
 	if j.run == r && r.whole {
-		due = workPerByte * int64(r.logged-j.pace.from-s.logBytes/2)
+		due = int64(workPerByte * float64(r.logged-j.pace.from-s.logBytes/2))
 	}
 	j.pace.due.Store(due)
 }
@@ -47,6 +47,6 @@ func (s *Stream) setPace(j *Job) {
 // more seldom than its work calls for, since that costs a restore little.
 func (s *Stream) saveAfter() int {
 	last := s.run.checkpoint
-	most := max(4*s.logBytes, last.work/workPerByte)
+	most := max(4*s.logBytes, int(float64(last.work)/workPerByte))
 	return min(max(4*last.written, s.logBytes), most)
 }

@@ -139,13 +139,13 @@ func TestALargeStateIsSavedAtThePaceOfTheLog(t *testing.T) {
 	s := withManySegments(t, false)
 	s.change(1, all)
 	s.save()
-	require.Greater(t, s.stream.saveAfter(), manySegments*pageSize/workPerByte, "the next save waits for as much log as pays for it")
+	require.Greater(t, float64(s.stream.saveAfter()), manySegments*pageSize/workPerByte, "the next save waits for as much log as pays for it")
 
 	s.change(2, all)
 	s.now = s.now.Add(saveEvery)
 	s.advance()
 	job, hurried := s.stream.busy[stateLane], manySegments*pageSize/2
-	s.stream.run.logged += s.stream.logBytes/2 + hurried/workPerByte
+	s.stream.run.logged += s.stream.logBytes/2 + int(float64(hurried)/workPerByte)
 	s.stream.setPace(job)
 	var firstRest int64
 	require.NoError(t, job.Run(t.Context(), func() {

@@ -149,6 +149,9 @@ func (j *Job) Run(ctx context.Context, rest func()) error {
 	})
 }
 
+// Paced reports whether the job stops resting when it falls behind the log.
+func (j *Job) Paced() bool { return j.lane == stateLane }
+
 // Appends reports whether the job works on the log. Such a job doesn't read the disk.
 func (j *Job) Appends() bool { return j.lane == logLane || j.lane == headLane }
 

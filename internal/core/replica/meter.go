@@ -79,7 +79,7 @@ func (m *meter) measure(now time.Time, planned treasury.Span) time.Duration {
 		rate: m.rate / m.cfg.cores() / groupGain(m.plan.Status()), quorumTime: m.order.QuorumTime(), backlog: m.backlog,
 		events: m.follower.Status().Events, shared: m.traffic.hurried(m.order.Latest(m.self)) || groupGain(m.plan.Status()) > 1, absent: m.roster.Absent(),
 		load:     m.timing.load,
-		common:   m.backlog * time.Duration(m.cosigner.UnsubmittedInCommon()) / time.Duration(max(m.cosigner.Unsubmitted(), 1)),
+		common:   m.common(),
 		clearing: m.cosigner.Clearing(),
 	}.pace()
 	if m.stage == 0 && planned.To > planned.From {
@@ -93,6 +93,14 @@ func (m *meter) measure(now time.Time, planned treasury.Span) time.Duration {
 
 // overloaded reports whether a shared group has given up short rounds, because its new work or a backlog waits for the cores.
 func (m *meter) overloaded() bool { return m.pace > cheapPace }
+
+// common returns the part of the backlog that is quiet owners' new work.
+func (m *meter) common() time.Duration {
+	return m.backlog * time.Duration(m.cosigner.UnsubmittedInCommon()) / time.Duration(max(m.cosigner.Unsubmitted(), 1))
+}
+
+// pressed reports whether that has used up most of what longer rounds can save.
+func (m *meter) pressed() bool { return m.common() >= 2*overloadPace }
 
 // waitsForDistance reports whether rounds are long because signers are far apart, and there is CPU to spare in them.
 // Work that saves a message's delay then pays.

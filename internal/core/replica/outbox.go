@@ -19,6 +19,7 @@ type Effects struct {
 	group.Effects
 	Sign      []*cosign.Job // hand back to [Replica.Signed]
 	Hurried   bool          // rounds must not wait for those: see [traffic.hurried]
+	Pressed   bool          // quiet owners' new work waits for the cores, so peers that catch up should too
 	Submit    []*cosign.Job // hand back to [Replica.Submitted]
 	Check     []*cosign.Job // hand back to [Replica.Checked]
 	AskHead   uint64        // unless zero, ask the ledger for its head, and hand both to [Replica.LedgerHead]

@@ -3,7 +3,7 @@ package config
 import "github.com/KimMachineGun/automemlimit/memlimit"
 
 // Collecting garbage takes up to a tenth of a busy signer's core under the least default, and a few hundredths under the most.
-const leastDefaultMiB, mostDefaultMiB = 900, 1400
+const leastDefaultMiB, mostDefaultMiB = 900, 1600
 
 // defaultMemoryMiB leaves most of a host's memory to the cache of its files, and to other programs.
 func defaultMemoryMiB(hostBytes uint64) int64 {
