@@ -72,7 +72,7 @@ var moveWaits = map[MoveWait]string{
 	MovesPaused:      "Moves wait for the group to resume",
 	MovesAwaitEra:    "Moves wait for the era to end",
 	MovesAwaitKeys:   "Moves wait for more holders of an old wallet",
-	MovesAwaitFees:   "Moves wait for a lower fee rate",
+	MovesAwaitFees:   "Moves wait for a lower fee rate than the one that 'quorate balance' shows",
 	MovesAwaitBudget: "Moves wait for the last 24 hours' fees to leave room in the budget",
 	MovesAwaitLedger: "Moves are under way, and the next waits for the ledger to take those",
 	MovesAwaitCoins:  "No coin can move now: any that are left are too small, or 'quorate wallet waiting' lists their treasuries",
