@@ -183,7 +183,7 @@ func (c *chain) spendClosed() {
 
 // leaversSpends returns those that a signer's ledger takes for the group's.
 func (c *chain) leaversSpends(p *process) []bitcoin.TxID {
-	if !c.onBitcoin() || len(c.w.closures.spends) == 0 {
+	if !c.onBitcoin() || len(c.w.closures.spends) == 0 || p.replica == nil {
 		return nil
 	}
 	if plan := p.replica.Treasury(); plan == nil || plan.Overview().Closed.Open >= c.open {

@@ -86,16 +86,26 @@ func (w *world) moveHouse() {
 		n.start()
 	}
 	w.play(time.Second + w.rounds(10))
-	for _, signer := range w.rng.Perm(w.size)[:w.quorum] {
-		for _, n := range w.nodes {
-			if r := n.process.replica.Report(n.clock()); r.Phase != "restored" {
-				w.fail("promise 3: without a quorum's word, %v is %s among copies\n%s", n, r.Phase, w.describe())
-			}
-		}
-		w.nodes[signer].vouch()
-		w.play(time.Second + w.rounds(10))
+	era := w.group.Committee.Era()
+	w.vouchInTurn()
+	if w.group.Committee.Era() > era && !slices.ContainsFunc(w.nodes, (*node).goesOn) { // a word lasts for one run, which ends with its era
+		w.count("restore: word given again in the next era")
+		w.vouchInTurn()
 	}
 	unready := func(n *node) bool { return !n.process.replica.Ready(n.clock()) }
 	w.playUntil(settleLimit, func() bool { return !slices.ContainsFunc(w.nodes, unready) })
 	w.resumeAfterWords()
+}
+
+func (n *node) goesOn() bool { return n.process.replica.Report(n.clock()).Phase != "restored" }
+
+// vouchInTurn has a quorum of operators give their word, and checks that no signer goes on before the last.
+func (w *world) vouchInTurn() {
+	for _, signer := range w.rng.Perm(w.size)[:w.quorum] {
+		if early := slices.IndexFunc(w.nodes, (*node).goesOn); early >= 0 {
+			w.fail("promise 3: without a quorum's word, %v goes on among copies\n%s", w.nodes[early], w.describe())
+		}
+		w.nodes[signer].vouch()
+		w.play(time.Second + w.rounds(10))
+	}
 }

@@ -64,7 +64,8 @@ func (w *world) noteEvent(n *node, e treasury.Event) {
 
 // auditEvents checks that the streams have hidden one event for each screened deposit, and have shown all the others.
 func (w *world) auditEvents(n *node, t *treasury.Treasury) {
-	if b := &w.check.books; !w.check.restored && (t.Cursor() != uint64(len(b.events)) || b.hidden != len(w.outsiders())) {
-		w.fail("events: %v ends at cursor %d; the streams reached %d and hid %d, of %d screened deposits", n, t.Cursor(), len(b.events), b.hidden, len(w.outsiders()))
+	screened := len(slices.DeleteFunc(slices.Clone(w.outsiders()), func(o *outsider) bool { return w.isUncredited(o.Outpoint) }))
+	if b := &w.check.books; !w.check.restored && (t.Cursor() != uint64(len(b.events)) || b.hidden != screened) {
+		w.fail("events: %v ends at cursor %d; the streams reached %d and hid %d, of %d screened deposits", n, t.Cursor(), len(b.events), b.hidden, screened)
 	}
 }
