@@ -178,7 +178,7 @@ paths:
       operationId: addresses
       summary: Derive deposit addresses in the group's present wallet
       description: |
-        An index gets another address when the operators change the wallet. Its earlier ones are still credited.
+        An index gets another address when the operators change the wallet. Its earlier ones are still credited, until their wallet is closed.
         So ask each time that you show an address, and store every address that you have shown.
 
         It fails with `not_found` if the group doesn't watch them all, and with `closed` if the treasury has closed.

@@ -1,4 +1,4 @@
-# A newcomer follows the manual
+# Moves and closings, tested from the manual alone
 
 A tester, a model that had not read the source of the signers or the commands, ran 5-of-7 groups from the manual. Each group had backups in folders, and ran on one machine. *btcd* means one regtest node that all seven signers shared, at a depth of 3. Keys were locked with an age identity. Spends with old keys came from a small wallet written from the output of `charter reveal-key`.
 
