@@ -43,6 +43,11 @@ func (f *treasuryFlags) bind(cmd *cobra.Command) {
 	flags.BoolVar(&f.json, "json", false, "print JSON")
 }
 
+// namesOneTreasury reports whether --treasury has a number, even 0, and so doesn't stand for the whole group.
+func (f *treasuryFlags) namesOneTreasury() bool {
+	return f.number != 0 && f.number != client.All || strings.HasSuffix(f.treasury, ".0")
+}
+
 func (f *treasuryFlags) directoryFile() (string, error) {
 	path := cmp.Or(f.directory, filepath.Join(f.dir, directory.FileName))
 	if !exists(path) {

@@ -5,11 +5,9 @@ import (
 	"fmt"
 	"os"
 	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
-	"quorate/client"
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/review"
@@ -44,7 +42,7 @@ func chooseClosure(cmd *cobra.Command) chooser {
 		return nil
 	}
 	return func(s session, now review.Rules, _ []string) (charter.Change, error) {
-		if s.number != client.All && (s.number > 0 || strings.HasSuffix(s.treasury, ".0")) {
+		if s.namesOneTreasury() {
 			return charter.Change{}, usageError("a wallet closes for all the group's treasuries at once, so name the group, and not %s", s.treasury)
 		}
 		return charter.Change{Action: charter.Amend, Version: now.Version, Replaces: &p}, nil

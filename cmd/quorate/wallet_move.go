@@ -5,11 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/spf13/cobra"
 
-	"quorate/client"
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/identity/charter"
 	"quorate/internal/ops/members"
@@ -89,7 +87,7 @@ func chooseMoveBudget(cmd *cobra.Command) chooser {
 		return nil
 	}
 	return func(s session, now review.Rules, _ []string) (charter.Change, error) {
-		if s.number != 0 && s.number != client.All || strings.HasSuffix(s.treasury, ".0") {
+		if s.namesOneTreasury() {
 			return charter.Change{}, usageError("a budget covers all of a group's treasuries, so give --treasury the group's name, without a number")
 		}
 		return charter.Change{Action: charter.Move, Version: now.Version, Moves: budget}, nil
