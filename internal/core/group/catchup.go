@@ -95,7 +95,8 @@ func (s *State) wantsCopy(now time.Time) (next uint64, wanted bool) {
 	}
 	t.certifier.store(s.parser, s.storage, s.machine.Mark())
 	stored := s.storage.stored.Epoch
-	t.server.Stored(now, stored, s.outcomes.Unanimous()+s.recovery.nearGap() < stored, s.storage.states.Writing())
+	mayBeWriting := s.lent() || s.storage.states.Writing() // only the loan may touch the pages
+	t.server.Stored(now, stored, s.outcomes.Unanimous()+s.recovery.nearGap() < stored, mayBeWriting)
 	return s.catchUp.worthCopying(now), s.catchUp.replayLags(now) || t.replayer.Starved(now)
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"quorate/internal/base/store"
 	"quorate/internal/base/store/memstore"
 	"quorate/internal/core/order"
 )
@@ -26,6 +27,21 @@ type lendingAdder struct {
 func (a *lendingAdder) Lend(order.Epoch) Borrower {
 	a.last = new(errand)
 	return a.last
+}
+
+// deferring writes at once, and says so only when the test sends on done.
+type deferring struct {
+	store.KV
+	done chan struct{}
+}
+
+func (d deferring) Unwaiting() store.Reader { return d.KV }
+
+func (d deferring) WriteBehind(fill func(*store.Batch, func())) <-chan struct{} {
+	var b store.Batch
+	fill(&b, func() {})
+	_ = d.Write(&b)
+	return d.done
 }
 
 // lenders returns a sound group with much to add, and the first loan of member 0.
@@ -69,6 +85,17 @@ func TestAMemberMakesOneBlockDuringALoanAndThenWaitsForIt(t *testing.T) {
 		loan = m.Lend(g.now)
 	}
 	g.wantSum(7 * 40)
+}
+
+// Whoever sees that a write has ended drops its layers, which the loan may be reading.
+func TestAMemberLeavesThePagesToItsLoan(t *testing.T) {
+	g, _ := lenders(t)
+	pages, done := g.members[0].state.storage.states, make(chan struct{}, 1)
+	pages.KV = deferring{pages.KV, done}
+	must(t, pages.Commit(0, nil, new(store.Batch)))
+	done <- struct{}{}
+	g.play(20 * time.Millisecond)
+	require.Len(t, done, 1)
 }
 
 func TestALoanNeverRunsOnceItsStateIsGone(t *testing.T) {
