@@ -27,8 +27,17 @@ const (
 type stock struct {
 	flows []*flow // with stocked calls, in the order in which they fell behind
 	calls int
-	turns int // batches that it has filled
+	taken [turnKinds]int // calls, since it was last empty
 }
+
+// The kinds of turn: the shortest treasuries, so that quiet ones wait least; the newest, so that one that fell behind for a
+// moment doesn't wait for a whole outage's calls; and the oldest, so that none starves.
+const (
+	newestTurn = iota
+	oldestTurn
+	shortestTurn
+	turnKinds
+)
 
 func (s *stock) add(c *call) {
 	if len(c.flow.stocked) == 0 {
@@ -38,19 +47,19 @@ func (s *stock) add(c *call) {
 	s.calls++
 }
 
-// refill adds whole treasuries to a queue that lacks a batch of some size, until it has a full one. Three kinds take turns: the
-// shortest, so that quiet treasuries wait least; the newest, so that one that fell behind for a moment doesn't wait for a whole
-// outage's calls; and the oldest, so that none starves.
+// refill adds whole treasuries to a queue that lacks a batch of some size, until it has a full one. The turn goes to the
+// kind that has had the fewest calls, since one busy treasury can fill hundreds of batches.
 func (s *stock) refill(queue []*call, size int) []*call {
-	take := func(f *flow) {
-		s.calls -= len(f.stocked)
-		queue, f.stocked = append(queue, f.stocked...), nil
-	}
 	if len(queue) >= size {
 		return queue
 	}
-	s.turns++
-	if s.turns%3 == 0 {
+	turn := slices.Index(s.taken[:], slices.Min(s.taken[:]))
+	take := func(f *flow) {
+		s.calls -= len(f.stocked)
+		s.taken[turn] += len(f.stocked)
+		queue, f.stocked = append(queue, f.stocked...), nil
+	}
+	if turn == shortestTurn {
 		longest := s.longestAmongShortest(maxBatch - len(queue))
 		s.flows = slices.DeleteFunc(s.flows, func(f *flow) bool {
 			if len(queue) < maxBatch && len(f.stocked) <= longest {
@@ -60,13 +69,16 @@ func (s *stock) refill(queue []*call, size int) []*call {
 		})
 	}
 	for len(queue) < maxBatch && len(s.flows) > 0 {
-		if last := len(s.flows) - 1; s.turns%3 == 1 {
+		if last := len(s.flows) - 1; turn == newestTurn {
 			take(s.flows[last])
 			s.flows[last], s.flows = nil, s.flows[:last]
 		} else {
 			take(s.flows[0])
 			s.flows[0], s.flows = nil, s.flows[1:]
 		}
+	}
+	if len(s.flows) == 0 {
+		s.taken = [turnKinds]int{}
 	}
 	gather(queue)
 	return queue
@@ -102,6 +114,14 @@ func (l *batcher) queued() int {
 		return len(l.queue)
 	}
 	return len(l.queue) + l.stock.calls
+}
+
+// room returns how many calls may wait for a batch. The backlog can have those of all treasuries.
+func (l *batcher) room(maxPending int) int {
+	if l.stock == nil {
+		return maxPending
+	}
+	return 2 * maxPending
 }
 
 // fallBehind moves one of the shared batcher's calls to the backlog. The caller holds the book's lock, as for all below.

@@ -140,3 +140,60 @@ func TestACallThatFallsBehindLateGoesBeforeItsTreasurysQueuedOnes(t *testing.T) 
 		t.Errorf("the early call is at %d, and the late one at %d", slices.Index(queue, early), slices.Index(queue, late))
 	}
 }
+
+func TestTreasuriesThatFindNoLaneJoinTheBacklog(t *testing.T) {
+	b, now := newBook(DefaultMaxPending), time.Now()
+	b.startLane = func() *batcher { return &batcher{lane: true} }
+	shared := &batcher{shared: true, backlog: &batcher{shared: true, stock: new(stock)}}
+	flood := func(treasury uint32) *call {
+		c := &call{treasury: treasury, flow: b.enter(treasury), batcher: shared}
+		c.flow.evictedAt = now
+		b.route(c, now)
+		c.batcher.push(now, c)
+		return c
+	}
+	var calls []*call
+	for treasury := range uint32(3 * maxLanes) {
+		calls = append(calls, flood(treasury))
+	}
+	if len(b.lanes) != maxLanes || shared.backlog.queued() != 2*maxLanes || shared.queued() > 0 {
+		t.Fatalf("%d lanes, %d calls in the backlog, and %d among new work", len(b.lanes), shared.backlog.queued(), shared.queued())
+	}
+	if flood(0).batcher != calls[0].batcher {
+		t.Error("a treasury left its lane")
+	}
+	calls[1].await(false)
+	if flood(100).batcher != calls[1].batcher || flood(1).batcher != shared.backlog {
+		t.Error("an empty lane didn't pass to the next treasury that needs one")
+	}
+}
+
+func TestQuietTreasuriesGetAThirdOfABacklogBesideBusyOnes(t *testing.T) {
+	const busy, each, quiet = 6, 20 * maxBatch, 20 * maxBatch
+	s, quietOnes := new(stock), map[*flow]bool{}
+	addBusy := func() {
+		for range busy / 2 {
+			f := new(flow)
+			for range each {
+				s.add(&call{flow: f})
+			}
+		}
+	}
+	addBusy()
+	for range quiet {
+		f := new(flow)
+		quietOnes[f] = true
+		s.add(&call{flow: f})
+	}
+	addBusy()
+	sent := 0
+	for len(quietOnes) > 0 {
+		for _, c := range s.refill(nil, maxBatch) {
+			sent++
+			delete(quietOnes, c.flow)
+		}
+	}
+	if sent > 3*quiet {
+		t.Errorf("%d calls left before the last of %d quiet treasuries'", sent, quiet)
+	}
+}

@@ -26,10 +26,10 @@ const (
 
 // batcher gathers the calls for one destination into batches.
 type batcher struct {
-	signer int  // or anySigner
-	shared bool // its batches span treasuries
-	lane   bool // it serves one treasury that was taken out of those
-	stop   context.CancelFunc
+	signer int   // or anySigner
+	shared bool  // its batches span treasuries
+	lane   bool  // it serves one treasury that was taken out of those
+	owner  *flow // of a lane; guarded by the book's lock
 	filled chan struct{}
 	queue  []*call // guarded by the book's lock
 	pushed int     // likewise; since the pace was last worked out
@@ -46,9 +46,8 @@ type batcher struct {
 }
 
 func (c *Client) startBatcher(l *batcher, size int) *batcher {
-	ctx, stop := context.WithCancel(c.ctx)
-	l.stop, l.filled, l.line.emptied = stop, make(chan struct{}, 1), make(chan struct{}, 1)
-	c.workers.Go(func() { c.runBatcher(ctx, l, size) })
+	l.filled, l.line.emptied = make(chan struct{}, 1), make(chan struct{}, 1)
+	c.workers.Go(func() { c.runBatcher(c.ctx, l, size) })
 	return l
 }
 

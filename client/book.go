@@ -71,6 +71,8 @@ type notice struct {
 type book struct {
 	maxPending   int
 	startLane    func() *batcher
+	lanes        []*batcher
+	stock        stock         // of the backlog
 	noticed      chan struct{} // wakes notify
 	doubt        chan struct{} // wakes the sweep
 	postponement chan struct{} // wakes retryPostponed
@@ -141,7 +143,7 @@ func (b *book) addLocked(ctx context.Context, c *call, now time.Time) error {
 	c.batcher.thin(now)
 	b.route(c, now)
 	// Cancelled calls stay in the queue until the batcher reaches them, so it is bounded too.
-	if b.full(c.treasury) || c.batcher.queued() >= b.maxPending {
+	if b.full(c.treasury) || c.batcher.queued() >= c.batcher.room(b.maxPending) {
 		return request.Errorf(CodeOverloaded, "", "the client already has %d withdrawals pending, and didn't send this one", b.maxPending)
 	}
 	if b.tooLateToJoin(now, c) {

@@ -1,13 +1,20 @@
 package client
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // Treasuries share batches, since each batch costs every signer a signature check. But a signer queues or turns
 // away a whole batch, and a batcher is first come, first served. So a treasury that could hold up others gets a
 // lane: a batcher of its own, with its own queue, window and room at each signer. That is one with a batch's worth
 // of calls unanswered, or one that a signer has lately said is over its share.
+//
+// Each lane keeps offering its batch to signers that are full, and they must read it to turn it away. In a long overload
+// hundreds of treasuries would qualify, and that would take the signers' cores. So lanes are few, and the rest join the backlog.
 const (
-	laneFor = time.Second // after a signer said so
+	maxLanes = 16
+	laneFor  = time.Second // after a signer said so
 	// maxEvictions bounds the treasuries that one batch sends to their lanes. A signer that is full for everyone
 	// names one after another.
 	maxEvictions = 2
@@ -23,7 +30,6 @@ type ref struct {
 type flow struct {
 	pending    int
 	unanswered int
-	lane       *batcher // nil if it has not needed one
 	evictedAt  time.Time
 	stocked    []*call // see [stock]
 
@@ -54,9 +60,6 @@ func (b *book) exit(c *call) {
 	}
 	delete(b.flows, c.treasury)
 	delete(b.postponing, c.flow)
-	if c.flow.lane != nil {
-		c.flow.lane.stop()
-	}
 }
 
 // full reports whether a treasury may have no more calls pending. None may hold more than is left free of twice
@@ -77,16 +80,35 @@ func (b *book) route(c *call, now time.Time) {
 		return
 	}
 	f := b.flows[c.treasury]
-	switch {
-	case f == nil || !c.batcher.shared:
-	case f.unanswered >= maxBatch || now.Sub(f.evictedAt) <= laneFor:
-		if f.lane == nil {
-			f.lane = b.startLane()
+	if f == nil || !c.batcher.shared {
+		return
+	}
+	heavy := f.unanswered >= maxBatch || now.Sub(f.evictedAt) <= laneFor
+	if heavy {
+		if lane := b.laneOf(f); lane != nil {
+			c.batcher = lane
+			return
 		}
-		c.batcher = f.lane
-	case len(f.stocked) > 0 && c.batcher.backlog != nil:
+	}
+	if (heavy || len(f.stocked) > 0) && c.batcher.backlog != nil {
 		c.batcher = c.batcher.backlog
 	}
+}
+
+// laneOf returns a treasury's lane, or gives it one that is empty. It returns nil if all are in use.
+func (b *book) laneOf(f *flow) *batcher {
+	i := slices.IndexFunc(b.lanes, func(l *batcher) bool { return l.owner == f })
+	if i < 0 {
+		i = slices.IndexFunc(b.lanes, func(l *batcher) bool { return l.unanswered == 0 })
+	}
+	if i < 0 {
+		if i = len(b.lanes); i == maxLanes {
+			return nil
+		}
+		b.lanes = append(b.lanes, b.startLane())
+	}
+	b.lanes[i].owner = f
+	return b.lanes[i]
 }
 
 // await counts a call among the unanswered ones of its batcher and its treasury, or ends that.
@@ -103,7 +125,7 @@ func (c *call) await(awaited bool) {
 }
 
 // evict takes the calls of a treasury that is over its share out of a shared batch, and reports whether there
-// were any. The rest can then be sent again at once. It takes the lock itself.
+// were any. The rest can then be sent again at once. The backlog keeps those that get no lane. It takes the lock itself.
 func (b *batch) evict(treasury uint32) (evicted bool) {
 	book, now := b.c.book, time.Now()
 	book.mu.Lock()
@@ -112,7 +134,7 @@ func (b *batch) evict(treasury uint32) (evicted bool) {
 		return false
 	}
 	for _, c := range b.calls {
-		if c.treasury == treasury && b.holds(c) && c.batcher.shared {
+		if c.treasury == treasury && b.holds(c) && c.batcher.shared && (c.batcher.backlog != nil || book.laneOf(c.flow) != nil) {
 			c.await(false)
 			c.batch, c.ballot, c.flow.evictedAt, evicted = nil, nil, now, true
 			book.route(c, now)
