@@ -363,6 +363,7 @@ This page lists the decisions and measurements. [The bugs have a list of their o
 - [Fourteen failing seeds](fourteen-seeds.md)
 - [Two slow cases that had no test](late-looks-and-returns.md)
 - [Clients' records after the last fix](the-closing-check.md)
+- [The last outside check](the-last-outside-check.md)
 - [10,012 seeds after the last fix](the-last-ten-thousand-seeds.md)
 - [Seeds after plan 7](seeds-after-plan-7.md)
 - [Running the checks side by side](checks-side-by-side.md)
