@@ -144,14 +144,17 @@ func (w *world) fallSilent() {
 		n.start()
 	}
 	blocks, since := 0, w.now
-	quiet := w.playUntil(settleLimit+2*quietFor, func() bool {
+	quiet := func() bool {
 		if len(w.check.blocks) != blocks {
 			blocks, since = len(w.check.blocks), w.now
 		}
 		return w.now-since >= quietFor
-	})
-	if !quiet {
-		w.fail("progress: the group never falls silent\n%s", w.describe())
+	}
+	for moved := w.movedCoins(); !w.playUntil(settleLimit+2*quietFor, quiet); moved = w.movedCoins() {
+		if w.movedCoins() <= moved { // under a volume limit, moves go on with each window until the old coins run out
+			w.fail("progress: the group never falls silent\n%s", w.describe())
+			return
+		}
 	}
 }
 

@@ -41,6 +41,13 @@ func (w *world) movesAreOn() bool {
 	return slices.ContainsFunc(w.honestPlans(), func(p *process) bool { return !p.replica.Treasury().Overview().Moves.Budget.IsZero() })
 }
 
+func (w *world) movedCoins() (most uint64) {
+	for _, p := range w.honestPlans() {
+		most = max(most, p.replica.Treasury().Overview().Moves.Moved.Coins)
+	}
+	return most
+}
+
 func (w *world) voteToMove(b charter.MoveBudget) {
 	w.logf("the operators vote for moves within %+v", b)
 	w.putToOperators(charter.Change{Action: charter.Move, Treasury: charter.Group, Version: w.groupRules().Version, Moves: b})
