@@ -330,6 +330,7 @@ Each entry tells of one bug or a few related ones: how it showed, its cause, and
 
 ## Storage and recovery
 
+- [An emptied line kept a page, and old groups' signers diverged](an-emptied-line-kept-a-page.md)
 - [A signer that was not intact ignored how far it had signed](bounds-without-integrity.md)
 - [Folders that were there already](durable-names.md)
 - [A treasury that took an old name again ran on that name's old folder](renamed-back.md)

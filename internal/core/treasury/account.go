@@ -236,6 +236,9 @@ func (a *account) scriptFor(k kind) []byte {
 
 // save writes the pages that have changed, and appends the rest of the state to the account's own page.
 func (a *account) save(page []byte) []byte {
+	if a.agreed.has(emptyLinesLeaveNoPage) {
+		a.backlog.dropEnds()
+	}
 	page = a.totals.append(appendNumbers(page, uint64(a.rate)))
 	page = a.pool.Save(a.rules.Save(page))
 	page = appendNumbers(a.booked.Save(a.deposits.Save(a.statement.Save(a.backlog.save(page)))), a.woken, a.dated)

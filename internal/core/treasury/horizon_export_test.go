@@ -13,3 +13,9 @@ func SettledIn(kv store.KV) []store.Range { return new(readHorizon(paged.New(kv)
 func (t *Treasury) RecordCollision(id string) {
 	t.group().records.add(hashID(0, id), 1, [32]byte{}, &request.Withdrawal{ID: "ground"}, request.CodeAmountLimit)
 }
+
+// SkipRequests has a new treasury number its requests as an old one would. No id may then come twice.
+func (t *Treasury) SkipRequests(count uint64) {
+	g := t.group()
+	g.records.count, g.records.horizon.last, g.books = count, count, newBooks(t.store, count, 0)
+}

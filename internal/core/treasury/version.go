@@ -103,6 +103,9 @@ const (
 	// longLists: a pool lists four times as many changes before it stores its whole inventory again.
 	longLists rule = 7
 
+	// emptyLinesLeaveNoPage: a line that has emptied keeps no page from an earlier save.
+	emptyLinesLeaveNoPage rule = 7
+
 	// endsEras: the operators' vote can end the era.
 	endsEras rule = 7
 

@@ -5,6 +5,9 @@ import (
 	"math/rand/v2"
 	"strconv"
 	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store/memstore"
@@ -56,4 +59,29 @@ func TestUpkeepSpendsNothingThatAHeldRequestNeeds(t *testing.T) {
 			t.Errorf("seed %d: %s", seed, fmt.Sprint(unpaid, must(w.Lookup(requester, unpaid[0])).Waiting))
 		}
 	}
+}
+
+// From request 2^28 on, the end of a line can be too large for its treasury's head.
+func TestAnEmptiedLineLeavesNoTraceOfWhenItWasSaved(t *testing.T) {
+	stored := func(savesEarly bool) map[string]string {
+		w := treasurytest.OnBitcoin(memstore.New().State, treasurytest.Coins(1, 1e9))
+		setPolicy(w, func(p *charter.Policy) { p.ShareUpTo, p.ShareWait = 100, time.Second })
+		w.Settle(10)
+		w.SkipRequests(1 << 28)
+		for i := range 60 {
+			w.Withdraw(strconv.Itoa(i), 5000)
+		}
+		w.Step()
+		require.EqualValues(t, 60, w.First().Line().Parked)
+		if savesEarly {
+			check(w.Flush(nil))
+		}
+		for range 2 * perSecond {
+			w.Step()
+		}
+		require.Zero(t, w.First().Line().Parked)
+		check(w.Flush(nil))
+		return dump(t, w.KV)
+	}
+	require.Equal(t, stored(false), stored(true))
 }

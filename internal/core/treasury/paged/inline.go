@@ -80,6 +80,14 @@ func (q *Queue[T]) saveInline(dst []byte) []byte {
 	return dst
 }
 
+// DropEnd takes the place of [Queue.Save] for an inline queue that is empty, and that its owner's page leaves out.
+func (q *Queue[T]) DropEnd() {
+	if q.apart {
+		q.store.Delete(q.endKey())
+		q.apart = false
+	}
+}
+
 func (q *Queue[T]) loadEnd(r *codec.Reader) {
 	if !q.inline || q.tail%PageItems == 0 {
 		return
