@@ -72,7 +72,6 @@ type book struct {
 	maxPending   int
 	startLane    func() *batcher
 	lanes        []*batcher
-	stock        stock         // of the backlog
 	noticed      chan struct{} // wakes notify
 	doubt        chan struct{} // wakes the sweep
 	postponement chan struct{} // wakes retryPostponed
