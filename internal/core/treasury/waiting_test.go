@@ -2,6 +2,7 @@ package treasury_test
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"strconv"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"quorate/internal/core/treasury"
 	"quorate/internal/core/treasury/treasurytest"
 	"quorate/internal/identity/charter"
+	"quorate/internal/lab/knownbug"
 )
 
 func TestPastTheMostThatMayWaitAnIDIsLeftOpen(t *testing.T) {
@@ -61,10 +63,19 @@ func TestUpkeepSpendsNothingThatAHeldRequestNeeds(t *testing.T) {
 	}
 }
 
-// From request 2^28 on, the end of a line can be too large for its treasury's head.
 func TestAnEmptiedLineLeavesNoTraceOfWhenItWasSaved(t *testing.T) {
+	wantNoTraceOfASave(t, treasury.Version)
+}
+
+func TestAnEmptiedLineLeavesNoTraceUnderPlan6(t *testing.T) {
+	knownbug.Expect(t, `an early save changes what is stored`)
+	wantNoTraceOfASave(t, 6)
+}
+
+// From request 2^28 on, the end of a line can be too large for its treasury's head.
+func wantNoTraceOfASave(t *testing.T, plan treasurytest.Speaking) {
 	stored := func(savesEarly bool) map[string]string {
-		w := treasurytest.OnBitcoin(memstore.New().State, treasurytest.Coins(1, 1e9))
+		w := plan.New(memstore.New().State, treasurytest.Coins(1, 1e9))
 		setPolicy(w, func(p *charter.Policy) { p.ShareUpTo, p.ShareWait = 100, time.Second })
 		w.Settle(10)
 		w.SkipRequests(1 << 28)
@@ -83,5 +94,5 @@ func TestAnEmptiedLineLeavesNoTraceOfWhenItWasSaved(t *testing.T) {
 		check(w.Flush(nil))
 		return dump(t, w.KV)
 	}
-	require.Equal(t, stored(false), stored(true))
+	require.True(t, maps.Equal(stored(false), stored(true)), "an early save changes what is stored")
 }
