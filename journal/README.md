@@ -334,6 +334,7 @@ This page lists the decisions and measurements. [The bugs have a list of their o
 - [What stops the wait from reaching its floor](what-stops-the-wait.md)
 - [Ten minutes at ten thousand a second](ten-minutes-at-ten-thousand.md)
 - [Cheaper rounds, saves and accounts at full load](overloaded-rounds.md)
+- [What was left in a backlog, an old group and vector signing](backlogs-and-old-groups.md)
 - [A burst at an idle treasury takes one coin for each request](one-coin-in-a-burst.md)
 
 ### Earlier figures
