@@ -6,7 +6,7 @@ A line of waiting requests keeps its end in its treasury's head, unless that is 
 
 From plan 7 on, a save removes the page of a line that has emptied. Plan 6 stores what it did, since a signer of 0.6.0 would keep the page.
 
-The first suspects were the look ahead at ids and the file of filters, since only old groups have those.
+The first suspects were the look ahead at ids and the file of filters, since only old groups have those. A build that kept its last checkpoints' pages in memory caught it at the fourth try: one page differed, the end of treasury 0's line, with 58 numbers in 291 bytes.
 
 ## A race that the search turned up
 

@@ -77,7 +77,7 @@ With 500 million ids, the file of filters has the oldest 403 million.
 - **The look ahead fetches only an account's rules.** It used to fetch the whole account, which was cold again by the epoch.
 - The survey takes 1.3 s of CPU after a start and once an hour, at the pace of upkeep. So it is in every short run, and costs a real group nearly nothing. Point reads in place of its scans saved 15% of that, and were not kept.
 
-RATE
+That pair is 0.86, and a later one gave 15,900 and 17,600, or 0.90. Two pairs in between gave 0.61 and 0.71, because [signers diverged](an-emptied-line-kept-a-page.md) and copied the state meanwhile. The logs show that for one, and the bytes received for the other. The benchmark's report doesn't mention it, so we first suspected the disk. Three sound pairs in a row are still to be run.
 
 **What stands in the way.** A mapped file would give a row in 0.07 µs, with prefetching, and so save 3% of a signer. But its 784 MiB would count as resident, and take a signer from 1,405 MiB to over the 2 GiB that we allow. And a row that the kernel had dropped would stop the core, where today such reads overlap.
 
