@@ -92,7 +92,7 @@ func (w *world) moveHouse() {
 		w.count("restore: word given again in the next era")
 		w.vouchInTurn()
 	}
-	unready := func(n *node) bool { return !n.process.replica.Ready(n.clock()) }
+	unready := func(n *node) bool { return n.process == nil || !n.process.replica.Ready(n.clock()) }
 	w.playUntil(settleLimit, func() bool { return !slices.ContainsFunc(w.nodes, unready) })
 	w.resumeAfterWords()
 }

@@ -418,7 +418,8 @@ func (n *node) harmedUnseen() bool {
 
 func (w *world) checkRestored(behind []*node) {
 	for _, n := range behind {
-		if n.vault.harmed && n.vault.sentAtLoss < n.era.offset { // that era's first state has all that rested on them
+		rotated := n.vault.newcomers && n.vault.sentAtLoss == 0             // since the restore, to an identity that has sent nothing
+		if rotated || n.vault.harmed && n.vault.sentAtLoss < n.era.offset { // that era's first state has all that rested on them
 			w.count("backup: lost only blocks of an era that has ended")
 		} else if n.vouchedIn == n.process && n.vouchedOnCopy {
 			w.fail("promise 3: the backup of %v passed for current, though it lacked blocks that the signer had sent", n)
