@@ -370,4 +370,5 @@ This page lists the decisions and measurements. [The bugs have a list of their o
 - [Running the checks side by side](checks-side-by-side.md)
 - [Staging distance and slow disks without root](layouts.md)
 - [Two thousand seeds with wallets and screening](seeds-with-wallets-and-screening.md)
+- [Seeds that change members](seeds-that-change-members.md)
 - [Moves and closings, tested from the manual alone](tested-from-the-manual.md)

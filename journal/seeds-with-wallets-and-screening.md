@@ -8,3 +8,5 @@ Seeds 84,976,000 to 84,976,999 and 7,310,975,000 to 7,310,975,999 ran just befor
 | 7310975233 | `short_of_volume`, where the check saw room | The window really held 1,993,599 of 2,000,000. This group of three needs its liar, whose clock had stopped, and the check assumes that a window ends on time. That cause is inferred. The check is unchanged. |
 | 7310975058 | A request that lacks funds was `undecided` for 6 s | A group of four with a liar, on hops of 40 ms. The ledger was nine entries ahead. Not traced further, and it is listed. |
 | 7310975706 | The group was still busy after five million events | Not traced. Earlier seeds ended so when a liar kept an idle group running rounds. |
+
+The last three were [traced later](seeds-that-change-members.md#three-seeds-from-before), and the first two guesses were wrong.
