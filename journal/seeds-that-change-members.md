@@ -20,9 +20,10 @@ In every seed here the operators vote to change seats, and in three of four to c
 | f34197c1 | 170 | 0 |
 | 610b5c06 | 1,454 | 3 |
 | b3fdab1d | 542 | 0 |
-| all | 12,711 | 27 |
+| 698ea56c | 900 | 0 |
+| all | 13,611 | 27 |
 
-They took 579 core-minutes. Of the 9,526 with moves, about 7,300 completed a change of members, 5,100 began a wallet, 2,900 moved a coin and 1,400 closed a wallet. The aim was 10,000 on source with both moves and closures, and 9,182 ran.
+Without the last row, they took 579 core-minutes. Of those 9,526 that had moves, about 7,300 completed a change of members, 5,100 began a wallet, 2,900 moved a coin and 1,400 closed a wallet. The aim was 10,000 on source with both moves and closures, and 10,082 ran.
 
 A seed is the sum of a range, a million and a band. They took turns, and counted up from 0, 1,000 and 2,000 past that sum in the first two rows and in the rest.
 

@@ -67,6 +67,7 @@ The wait is the longest from an acknowledgement to `confirmed`, and the call is 
 | 7013 | 414663af | 300 | 143 s | 12,645 | a new member and wallet, 389 moves, a closing, power | 4.1 s, 5.0 s | Held |
 | 7014 | b105dd51 | 300 | 124 s | 11,058 | the same, with 353 moves | 4.0 s, 5.1 s | Held |
 | 7015 | 6a37bea5 | 300 | 104 s | 9,369 | the same, with 281 moves | 4.9 s, 5.2 s | Held |
+| 30776 | 698ea56c | 300 | 109 s | 10,005 | the same, with 354 moves | 4.0 s, 4.8 s | Held |
 | 7100 | 176e5dc2 | 3,000 | 3,965 s | 355,385 | the soak: two new wallets, and an era with no change | 79.9 s, 30.1 s | **Failed:** time limits (trace 1), and two refused votes (trace 2). All else held. |
 
 ## The soak

@@ -99,8 +99,13 @@ func (r rot) logs(flips int) (err error) {
 	return err
 }
 
+// files lists those of the disk that the signer will run on. While a new era's disk replaces the last, that is the successor.
 func (r rot) files(folder, pattern string) ([]string, error) {
-	return filepath.Glob(filepath.Join(r.data, "*", "current", folder, pattern))
+	found, err := filepath.Glob(filepath.Join(r.data, "*", "current", folder, pattern))
+	if len(found) > 0 || err != nil {
+		return found, err
+	}
+	return filepath.Glob(filepath.Join(r.data, "*", "current.ready", folder, pattern))
 }
 
 // flip changes one bit in a file's last tail bytes.
