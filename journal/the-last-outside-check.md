@@ -2,7 +2,7 @@
 
 A tester who wrote none of the code listed the promises from the task and the manual, and wrote a new load and checker, which are not part of the project. They use only the commands, the HTTP API and the ledger's documented calls.
 
-**Nothing was lost, paid twice or answered wrongly** in 13 judged runs with 501,992 requests. The twelve short ones held every rule. **The soak of 66 minutes broke the limit of 10 s,** on an overloaded machine: the group stood for up to 13.3 s after restarts, and a call to the gateway took up to 30 s. Two of its votes to replace a member were also refused. Four more runs gave no verdict, through mistakes of the script.
+**Nothing was lost, paid twice or answered wrongly** in 14 judged runs with 511,997 requests. The thirteen short ones held every rule. **The soak of 66 minutes broke the limit of 10 s,** on an overloaded machine: the group stood for up to 13.3 s after restarts, and a call to the gateway took up to 30 s. Two of its votes to replace a member were also refused. Four more runs gave no verdict, through mistakes of the script.
 
 ## The promises
 
@@ -109,3 +109,5 @@ The last nine minutes had the largest state, a lower load average and the same f
 **4. The checker could not read the chain of eras in seed 7004.** The [format's page](../internal/core/receipt/README.md) had the rule for a link that changes no identity in the wrong table. Commit 6a8707bd mends the page.
 
 **5. Six cancels seemed to have no cause in seed 7004, and one command failed.** Both were the checker's mistakes. It had counted only cancels that got an answer of their own, and a call that was cut short can still count. It now demands that the cancel was sent before the refusal was seen. And `moved` without `--to` exits with 1 after showing the point, since it records nothing. That run's longest wait came while only four holders of the old wallet were up, which is a [known issue](../docs/known-issues.md#changes-of-members).
+
+**6. `TestPromisesHoldAcrossTwentyEras` failed once, at b7e929be.** It killed a signer just as a new era's disk was taking the last one's place, and then found no volume to damage. The signer itself finished the swap at its next start. The test now damages the incoming disk too.

@@ -99,13 +99,12 @@ func (r rot) logs(flips int) (err error) {
 	return err
 }
 
-// files lists those of the disk that the signer will run on. While a new era's disk replaces the last, that is the successor.
+// files also lists those of a new era's disk that is taking the last one's place. That comes first, since the
+// signer may be moving its files across meanwhile.
 func (r rot) files(folder, pattern string) ([]string, error) {
-	found, err := filepath.Glob(filepath.Join(r.data, "*", "current", folder, pattern))
-	if len(found) > 0 || err != nil {
-		return found, err
-	}
-	return filepath.Glob(filepath.Join(r.data, "*", "current.ready", folder, pattern))
+	next, nextErr := filepath.Glob(filepath.Join(r.data, "*", "current.ready", folder, pattern))
+	current, err := filepath.Glob(filepath.Join(r.data, "*", "current", folder, pattern))
+	return append(next, current...), errors.Join(nextErr, err)
 }
 
 // flip changes one bit in a file's last tail bytes.
