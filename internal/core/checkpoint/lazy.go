@@ -13,8 +13,9 @@ import (
 	"quorate/internal/base/store"
 )
 
-// restAfter is how many checkpoints a branch stays in memory after its last use.
-const restAfter = 64
+// A branch stays in memory for restAfter checkpoints after its last use, unless more than maxAwake are there. Whoever opens
+// the manifest must read each of those apart, and a peer that copies the state waits for that.
+const restAfter, maxAwake = 64, 4096
 
 // lazyManifest is the manifest of a [Store]. An old state's has millions of entries, nearly all of which never
 // change again. So a branch that rests keeps only its hash and size in memory, and its entries stay on the disk.
@@ -85,6 +86,7 @@ func (m *lazyManifest) makeTable() error {
 		hashes[b].Write(entry)
 		b.size, m.size = b.size+uint64(len(entry)), m.size+uint64(len(entry))
 	})
+	m.tidy()
 	for _, b := range m.branches {
 		b.hash = [32]byte(hashes[b].Sum(nil))
 	}
@@ -164,30 +166,53 @@ func (m *lazyManifest) change(s Segment, index *store.Batch) {
 	} else if !b.listed {
 		index.Set([]byte(prefixBranch+b.prefix), nil)
 	}
-	b.listed, b.usedAt = true, m.sealed+1
+	b.listed, b.usedAt = b.size > 0, m.sealed+1
 }
 
 // cut removes the branches that lie wholly in a range, unread, and adds that to index. It returns the ids in the
 // other branches that the range reaches.
 func (m *lazyManifest) cut(r keyRange, index *store.Batch) (ids []string, err error) {
+	m.tidy()
+	var run branchRun
 	m.branches = slices.DeleteFunc(m.branches, func(b *branch) bool {
 		if err != nil || b.prefix >= r.to || b.prefix < r.from && !strings.HasPrefix(r.from, b.prefix) {
 			return false
 		}
 		if span := b.span(); r.from <= span.from && span.to <= r.to {
-			index.DeleteRange([]byte(prefixManifest+span.from), []byte(prefixManifest+span.to))
-			index.DeleteRange([]byte(prefixHint+span.from), []byte(prefixHint+span.to))
-			index.Delete([]byte(prefixBranch + b.prefix))
+			run.add(b.prefix, span)
 			m.size -= b.size
 			return true
 		}
+		run.remove(index)
 		err = m.use(b)
 		for _, s := range b.segments {
 			ids = append(ids, s.ID)
 		}
 		return false
 	})
+	run.remove(index)
 	return ids, err
+}
+
+// A branchRun is neighbouring branches that leave the disk together, since each deleted range slows the disk's reads.
+type branchRun struct{ prefixes, ids keyRange }
+
+func (r *branchRun) add(prefix string, span keyRange) {
+	if *r == (branchRun{}) {
+		r.prefixes.from, r.ids.from = prefix, span.from
+	}
+	r.prefixes.to, r.ids = prefix+"\x00", keyRange{min(r.ids.from, span.from), max(r.ids.to, span.to)}
+}
+
+// remove adds the run's removal to index, and ends it.
+func (r *branchRun) remove(index *store.Batch) {
+	if *r == (branchRun{}) {
+		return
+	}
+	index.DeleteRange([]byte(prefixManifest+r.ids.from), []byte(prefixManifest+r.ids.to))
+	index.DeleteRange([]byte(prefixHint+r.ids.from), []byte(prefixHint+r.ids.to))
+	index.DeleteRange([]byte(prefixBranch+r.prefixes.from), []byte(prefixBranch+r.prefixes.to))
+	*r = branchRun{}
 }
 
 // seal ends a checkpoint's changes.
@@ -206,9 +231,18 @@ func (m *lazyManifest) beginCommit(b *store.Batch) {
 // endCommit adds to b what follows the changes of n more checkpoints.
 func (m *lazyManifest) endCommit(n int, certificate []byte, b *store.Batch) {
 	m.committed, m.digests = m.committed+n, slices.Delete(m.digests, 0, n)
+	var awake []*branch
 	for _, branch := range m.branches {
-		// A resting branch is read without waiting for this commit, so that must not change it.
-		if !branch.resting && branch.usedAt+max(restAfter, n) <= m.committed {
+		if !branch.resting {
+			awake = append(awake, branch)
+		}
+	}
+	unused := n // a resting branch is read without waiting for this commit, so that must not change it
+	if len(awake) <= maxAwake {
+		unused = max(unused, restAfter)
+	}
+	for _, branch := range awake {
+		if branch.usedAt+unused <= m.committed {
 			branch.rest(b)
 		}
 	}

@@ -222,3 +222,40 @@ func TestACopyToAnEmptyDiskListsAPartAtATime(t *testing.T) {
 		t.Errorf("%d branches are wanted, from %x on", len(wanted), wanted[0].Prefix)
 	}
 }
+
+// scatteredKey is alone in its branch.
+func scatteredKey(n int) []byte {
+	return binary.BigEndian.AppendUint64([]byte{0x18, 0, 0}, uint64(n)*0x9e3779b97f4a7c15)
+}
+
+func TestScatteredKeysLeaveFewBranchesAwakeAndGoInOneRange(t *testing.T) {
+	const steps, each = 40, 500
+	disk := oldDisk(0)
+	s := must(Open(disk))
+	empty := s.Summary()
+	for step := range steps {
+		s.step(fmt.Sprint(step), func(b *store.Batch) {
+			for n := range each {
+				b.Set(scatteredKey(step*each+n), []byte("page"))
+			}
+		})
+		if got := s.inMemory(); got > maxAwake {
+			t.Fatalf("%d entries are in memory", got)
+		}
+	}
+	disk.keys = 0
+	if must(Open(disk)).Summary() != s.Summary() || disk.keys > steps*each+maxAwake {
+		t.Errorf("a start read %d keys", disk.keys)
+	}
+
+	var drop store.Batch
+	drop.DeleteRange([]byte{0x18}, []byte{0x19})
+	check(s.Write(&drop))
+	if size := s.layers[len(s.layers)-1].index.Len(); size > 1000 {
+		t.Errorf("dropping them takes a write of %d bytes", size)
+	}
+	s.step("last", func(*store.Batch) {})
+	if s.Summary() != empty || len(wholeManifest(disk)) > 0 || !must((&lazyManifest{disk: disk}).readTable()) {
+		t.Error("something is left of them")
+	}
+}

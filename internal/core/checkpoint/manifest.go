@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -19,8 +20,12 @@ type Summary struct {
 
 // Manifest lists a state's segments. They are hashed in branches of up to 1,024 neighbours, so the
 // cost of a new summary hardly grows with the records of past requests.
+//
+// A state can have a great many branches, so adding or emptying one moves no others. [Manifest.tidy] does that for all at once.
 type Manifest struct {
-	branches []*branch // by prefix
+	branches []*branch          // by prefix
+	added    map[string]*branch // those that have yet to join them
+	emptied  bool               // some of either may have no segment
 	size     uint64
 }
 
@@ -63,16 +68,35 @@ func (m *Manifest) branchAt(prefix string) *branch {
 	if i, found := m.search(prefix); found {
 		return m.branches[i]
 	}
-	return nil
+	return m.added[prefix]
 }
 
 // branchFor returns an id's branch, and adds it if need be.
 func (m *Manifest) branchFor(id string) *branch {
-	i, found := m.search(prefixOf(id))
-	if !found {
-		m.branches = slices.Insert(m.branches, i, &branch{prefix: prefixOf(id)})
+	if b := m.branchAt(prefixOf(id)); b != nil {
+		return b
 	}
-	return m.branches[i]
+	if m.added == nil {
+		m.added = map[string]*branch{}
+	}
+	b := &branch{prefix: prefixOf(id)}
+	m.added[b.prefix] = b
+	return b
+}
+
+// tidy makes m.branches the list of all that have a segment. [Manifest.Summary] does so too.
+func (m *Manifest) tidy() {
+	if len(m.added) > 0 {
+		merged := make([]*branch, 0, len(m.branches)+len(m.added))
+		for _, prefix := range slices.Sorted(maps.Keys(m.added)) {
+			i, _ := m.search(prefix)
+			merged, m.branches = append(append(merged, m.branches[:i]...), m.added[prefix]), m.branches[i:]
+		}
+		m.branches, m.added = append(merged, m.branches...), nil
+	}
+	if m.emptied {
+		m.branches, m.emptied = slices.DeleteFunc(m.branches, func(b *branch) bool { return b.size == 0 }), false
+	}
 }
 
 func (b *branch) sum() [32]byte {
@@ -117,20 +141,23 @@ func (m *Manifest) set(s Segment) {
 		b.segments, b.size = slices.Insert(b.segments, j, s), b.size+size
 	}
 	b.hash, m.size = [32]byte{}, m.size+b.size
-	if b.size == 0 {
-		i, _ := m.search(b.prefix)
-		m.branches = slices.Delete(m.branches, i, i+1)
-	}
+	m.emptied = m.emptied || b.size == 0
 }
 
 // Summary returns what signers attest of the state.
 func (m *Manifest) Summary() Summary {
+	m.tidy()
 	top := sha256.New()
-	for _, b := range m.branches {
-		if b.hash == [32]byte{} {
-			b.hash = b.sum()
+	var room [64 * sha256.Size]byte
+	for some := range slices.Chunk(m.branches, len(room)/sha256.Size) {
+		hashes := room[:0]
+		for _, b := range some {
+			if b.hash == [32]byte{} {
+				b.hash = b.sum()
+			}
+			hashes = append(hashes, b.hash[:]...)
 		}
-		top.Write(b.hash[:])
+		top.Write(hashes)
 	}
 	return Summary{[32]byte(top.Sum(nil)), m.size}
 }
@@ -149,6 +176,7 @@ func loadEntries(disk store.Reader, prefix string) (*Manifest, error) {
 	if damaged {
 		return nil, errBadEntry
 	}
+	m.tidy()
 	return m, err
 }
 
