@@ -98,6 +98,20 @@ func (k Kind) Write(path string, write func(io.Writer) error) error {
 	return durable.SyncName(path)
 }
 
+// RemoveDrafts durably deletes what each killed [Kind.Write] to a path has left beside it. None may be under way.
+func RemoveDrafts(path string) error {
+	dir := filepath.Dir(path)
+	// The number is a random one of 63 bits. One as short as a date is more likely a person's.
+	draft := regexp.MustCompile(`\A\.` + regexp.QuoteMeta(filepath.Base(path)) + `[0-9]{15,19}\z`)
+	files, err := os.ReadDir(dir)
+	for _, file := range files {
+		if draft.MatchString(file.Name()) {
+			err = errors.Join(err, os.Remove(filepath.Join(dir, file.Name())), durable.SyncName(path))
+		}
+	}
+	return err
+}
+
 // keepOwner gives a file the owner and group of the one that it will replace, so that a command
 // under sudo doesn't lock a service out. Others may be allowed only the group, or neither.
 func keepOwner(file *os.File, path string) {

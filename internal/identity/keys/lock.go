@@ -43,6 +43,7 @@ type Lock struct {
 	plain bool
 	// secret is a function so that printing a Lock can't reveal it.
 	secret func() secret
+	proven bool // that secret has opened a file
 }
 
 // Plain returns a Lock that writes keys unencrypted. It is only for throwaway clusters.
@@ -107,6 +108,9 @@ func (l *Lock) encrypt(path string, data []byte) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	if err := l.checkMeant(secret); err != nil {
+		return nil, err
+	}
 	recipient, err := secret.recipient()
 	if err != nil {
 		return nil, err
@@ -120,6 +124,19 @@ func (l *Lock) encrypt(path string, data []byte) ([]byte, error) {
 		return nil, err
 	}
 	return sealed, l.checkOpens(secret, sealed)
+}
+
+var errNoChecksum = errors.New("nothing was written: a command or a pipe can lock a key only with an age identity, " +
+	"since any other text may be the message of an error; see that it works, and have it print what age-keygen makes")
+
+// checkMeant refuses a secret that a program has printed, unless something shows that it is one. A client of a KMS may print an
+// error and exit with 0, each time alike. An identity has a checksum, and a passphrase that has opened a key is the owner's already.
+func (l *Lock) checkMeant(s secret) error {
+	identities, err := identitiesOf(s.text)
+	if err == nil && len(identities) == 0 && l.isPrinted() && (l.New || !l.proven) {
+		return errNoChecksum
+	}
+	return err
 }
 
 // checkOpens tries a file that depends on another program, before it becomes the only copy of a key. A command may
@@ -154,5 +171,6 @@ func (l *Lock) decrypt(path string, data []byte) ([]byte, error) {
 		}
 		return fresh.open(data)
 	}
+	l.proven = l.proven || err == nil
 	return opened, err
 }

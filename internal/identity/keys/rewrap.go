@@ -26,7 +26,7 @@ func Rewrap(path string, from, to *Lock) (Rewrapped, error) {
 	data, err := from.open(path)
 	if errors.Is(err, errWrongPassphrase) && to.Named() {
 		if _, newErr := to.open(path); newErr == nil {
-			return Rewrapped{}, nil
+			return Rewrapped{path: target}, nil
 		}
 	}
 	if err != nil {
@@ -44,10 +44,11 @@ func Rewrap(path string, from, to *Lock) (Rewrapped, error) {
 // Done reports whether the file had the new lock already.
 func (r Rewrapped) Done() bool { return r.sealed == nil }
 
-// Save replaces the file, which keeps its owner and its mode. A crash leaves the old one or the new.
+// Save replaces the file, which keeps its owner and its mode. A crash leaves the old one or the new, and perhaps a
+// draft beside it. So Save first deletes any such draft, whose secret may be given up by now.
 func (r Rewrapped) Save() error {
-	if r.Done() {
-		return nil
+	if err := outfile.RemoveDrafts(r.path); err != nil || r.Done() {
+		return err
 	}
 	return outfile.Kind{Name: "a key file", Is: func(io.Reader) bool { return true }}.WriteBytes(r.path, r.sealed)
 }

@@ -57,6 +57,9 @@ func (l *Lock) canAskAgain() bool {
 	return l.command() != "" || err == nil && info.Mode().IsRegular()
 }
 
+// isPrinted reports whether the secret comes straight from a program: a command, or a file that is a pipe.
+func (l *Lock) isPrinted() bool { return l.command() != "" || l.File != "" && !l.canAskAgain() }
+
 // fetch runs the command, or reads the file.
 func (l *Lock) fetch() (secret, error) {
 	if command := l.command(); command != "" {

@@ -3,9 +3,11 @@ package keys
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 
@@ -143,10 +145,49 @@ func TestABadCommandLocksNothing(t *testing.T) {
 		"echo a long passphrase; exit 3": "exit status 3",
 		"true":                           "printed nothing",
 		"yes":                            "over 64 KiB",
-		"echo null":                      "at least 8 characters",
-		"echo a token for process $$":    "could not be opened again",
+		"echo null":                      "only with an age identity",
+		`echo '{"errors":["permission denied"]}'`: "only with an age identity",
+		"head -c 60 first":                        "identity is damaged",
+		"cat first && cp second first":            "could not be opened again",
 	} {
-		wantNothingSaved(t, &Lock{Command: command}, reason)
+		dir := t.TempDir()
+		for _, file := range []string{"first", "second"} {
+			must(t, os.WriteFile(filepath.Join(dir, file), []byte(newIdentity(t)), 0o600))
+		}
+		wantNothingSaved(t, &Lock{Command: command, Dir: dir}, reason)
+	}
+}
+
+func TestAnErrorInAPipeLocksNothing(t *testing.T) {
+	r, w, err := os.Pipe()
+	must(t, err)
+	_, err = w.WriteString("permission denied\n")
+	must(t, errors.Join(err, w.Close()))
+	wantNothingSaved(t, &Lock{File: fmt.Sprint("/dev/fd/", r.Fd())}, "only with an age identity")
+	must(t, r.Close())
+}
+
+func TestACommandsPassphraseOpensItsKeyAndThenLocksAnother(t *testing.T) {
+	s, path := saved(t, lockWith(t, "a long passphrase"))
+	command := &Lock{Command: "echo a long passphrase"}
+	wantKeys(t, path, command, s)
+	further, path := saved(t, command)
+	wantKeys(t, path, command, further)
+}
+
+func TestRewrapDeletesTheDraftOfAKilledRun(t *testing.T) {
+	from, to := lockWith(t, newIdentity(t)), lockWith(t, newIdentity(t))
+	_, path := saved(t, from)
+	own := filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+"20240131")
+	must(t, os.WriteFile(own, nil, 0o600))
+	for range 2 { // the second finds the file done
+		must(t, os.WriteFile(filepath.Join(filepath.Dir(path), "."+filepath.Base(path)+"1732051807568877293"), nil, 0o600))
+		r, err := Rewrap(path, from, to)
+		must(t, err)
+		must(t, r.Save())
+		if left, _ := filepath.Glob(filepath.Join(filepath.Dir(path), ".*")); !slices.Equal(left, []string{own}) {
+			t.Errorf("the hidden files are %v", left)
+		}
 	}
 }
 
