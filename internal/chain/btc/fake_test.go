@@ -47,6 +47,8 @@ type fake struct {
 	oldCalls         bool              // submitpackage has no such limit, and no argument for it
 	missing          int               // blocks of which it has only the headers
 	initial          bool              // it says that it is in its initial download
+	loading          bool              // it says that its mempool is not whole yet
+	blank            string            // the method whose result is null
 	age              time.Duration     // of its last blocks
 	peers            []fakePeer
 	likeBtcd         bool                         // it says nothing of syncing
@@ -144,7 +146,7 @@ func (f *fake) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		result, refusal := any(nil), cmp.Or(f.errors[call.Method], f.checkFeeLimit(call.Method, call.Params))
 		if refusal == nil && call.Method == "getdescriptoractivity" {
 			result = f.activity(call.Params[1].([]any), call.Params[2] == true)
-		} else if refusal == nil {
+		} else if refusal == nil && call.Method != f.blank {
 			result, refusal = f.answer(call.Method, append(call.Params, nil)[0])
 		}
 		answers = append(answers, map[string]any{"id": call.ID, "result": result, "error": refusal})
@@ -178,7 +180,7 @@ func (f *fake) answer(method string, param any) (any, *btcjson.RPCError) {
 	case "getchaintips":
 		return []btcjson.GetChainTipsResult{{Height: int32(len(f.blocks) - 1), Status: "active"}}, nil
 	case "getpeerinfo":
-		var peers []btcjson.GetPeerInfoResult
+		peers := []btcjson.GetPeerInfoResult{}
 		for _, p := range f.peers {
 			peers = append(peers, btcjson.GetPeerInfoResult{
 				Inbound: p.inbound, CurrentHeight: int32(len(f.blocks) - 1 + p.ahead), LastRecv: time.Now().Unix(), TimeOffset: int64(p.offset.Seconds()),
@@ -209,7 +211,7 @@ func (f *fake) answer(method string, param any) (any, *btcjson.RPCError) {
 		if f.likeBtcd {
 			return map[string]any{"size": len(f.mempool)}, nil
 		}
-		return map[string]any{"mempoolminfee": f.minFee / 1e5, "minrelaytxfee": 1e-6}, nil
+		return map[string]any{"loaded": !f.loading, "mempoolminfee": f.minFee / 1e5, "minrelaytxfee": 1e-6}, nil
 	case "getinfo":
 		return map[string]any{"relayfee": f.minFee / 1e5}, nil
 	}
@@ -228,7 +230,7 @@ func (f *fake) answerOfMempool(method string, param any) (any, *btcjson.RPCError
 	}
 	switch method {
 	case "getrawmempool":
-		return append(slices.Collect(maps.Keys(f.crowd)), ids...), nil
+		return append(slices.AppendSeq([]string{}, maps.Keys(f.crowd)), ids...), nil
 	case "gettxspendingprevout":
 		return f.spenders(param.([]any)), nil
 	case "sendrawtransaction":

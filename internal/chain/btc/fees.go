@@ -10,11 +10,17 @@ import (
 // adviseEvery is the pause between two questions about fees. A node's floor rises between blocks, and its advice with that.
 const adviseEvery = 2 * time.Second
 
-// adviser keeps what the node says of fees.
+// adviser keeps what the node says of fees. A call that fails says nothing, so the last floor stands.
 type adviser struct {
-	errand[rpc.Fees]
-	fees  rpc.Fees
-	askAt time.Time
+	errand[advice]
+	fees    rpc.Fees // zero until the node has told its floor, since an estimate alone would pass for a floor of 1
+	unknown error    // why it has yet to
+	askAt   time.Time
+}
+
+type advice struct {
+	rpc.Fees
+	err error
 }
 
 // refresh asks the node if that is due, and takes any answer.
@@ -22,12 +28,25 @@ func (a *adviser) refresh(n *Node) {
 	var wait time.Duration
 	if a.idle() && !time.Now().Before(a.askAt) {
 		a.askAt, wait = time.Now().Add(adviseEvery), patience
-		a.begin(n, func() rpc.Fees {
-			fees, _ := n.rpc.Fees(n.ctx, feeTarget) // a node that doesn't say has no estimate, and the group goes by the others
-			return fees
+		a.begin(n, func() advice {
+			fees, err := n.rpc.Fees(n.ctx, feeTarget)
+			return advice{fees, err}
 		})
 	}
-	if fees, ok := a.take(wait); ok {
-		a.fees = rpc.Fees{Estimate: fees.Estimate, Floor: cmp.Or(fees.Floor, 1)}
+	if told, ok := a.take(wait); ok {
+		a.hear(told)
+	}
+}
+
+// hear takes a node that gives no estimate to have none. The group then goes by the others.
+func (a *adviser) hear(told advice) {
+	floor := cmp.Or(told.Floor, a.fees.Floor)
+	if floor == 0 {
+		a.unknown = told.err
+		return
+	}
+	a.fees, a.unknown = rpc.Fees{Floor: floor}, nil
+	if told.Estimate > 0 {
+		a.fees.Estimate = max(told.Estimate, floor)
 	}
 }

@@ -15,14 +15,13 @@ func TestWhatANodeSaysOfFees(t *testing.T) {
 		show        func(*fake)
 		rate, floor bitcoin.Amount
 	}{
-		"no estimate":               {func(f *fake) { f.estimate, f.minFee = 0, 19.2 }, 0, 20},
-		"an estimate of about 1":    {func(f *fake) { f.estimate = 1.01 }, 1, 1},
-		"and a floor as high":       {func(f *fake) { f.estimate, f.minFee = 1.01, 1.01 }, 2, 2},
-		"a tenth of a satoshi":      {func(f *fake) { f.estimate, f.minFee = 0.04, 0.01 }, 1, 1},
-		"btcd with a high setting":  {func(f *fake) { f.likeBtcd, f.minFee = true, 30 }, 30, 30},
-		"estimates are turned off":  {func(f *fake) { f.errors = map[string]*btcjson.RPCError{"estimatesmartfee": btcjson.ErrRPCInternal} }, 0, 1},
-		"an estimate is forbidden":  {func(f *fake) { f.minFee, f.statuses = 5, map[string]int{"estimatesmartfee": http.StatusForbidden} }, 0, 5},
-		"the floor is out of reach": {func(f *fake) { f.estimate, f.statuses = 1.01, map[string]int{"getmempoolinfo": http.StatusBadGateway} }, 2, 1},
+		"no estimate":              {func(f *fake) { f.estimate, f.minFee = 0, 19.2 }, 0, 20},
+		"an estimate of about 1":   {func(f *fake) { f.estimate = 1.01 }, 1, 1},
+		"and a floor as high":      {func(f *fake) { f.estimate, f.minFee = 1.01, 1.01 }, 2, 2},
+		"a tenth of a satoshi":     {func(f *fake) { f.estimate, f.minFee = 0.04, 0.01 }, 1, 1},
+		"btcd with a high setting": {func(f *fake) { f.likeBtcd, f.minFee = true, 30 }, 30, 30},
+		"estimates are turned off": {func(f *fake) { f.errors = map[string]*btcjson.RPCError{"estimatesmartfee": btcjson.ErrRPCInternal} }, 0, 1},
+		"an estimate is forbidden": {func(f *fake) { f.minFee, f.statuses = 5, map[string]int{"estimatesmartfee": http.StatusForbidden} }, 0, 5},
 	} {
 		t.Run(name, func(t *testing.T) {
 			s := newSigner(t)

@@ -116,7 +116,7 @@ func (p *poller) poll(w wishes, v *view) (more bool, err error) {
 	p.adviser.refresh(p.Node)
 	v.head, v.tip, v.fees, v.dispute = p.index.Head(), p.tip.Height, p.adviser.fees, p.compared.dispute
 	v.unscanned, v.scanned = buried-v.head.Height, true
-	if err := p.findSpends(v, w.streams > 0); err != nil {
+	if err := cmp.Or(p.findSpends(v, w.streams > 0), p.adviser.unknown); err != nil {
 		return false, err
 	}
 	v.level = info.Missing <= 0 && v.unscanned <= 0 && v.head.Watches(w.order) && v.accounted

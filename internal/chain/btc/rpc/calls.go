@@ -97,8 +97,15 @@ func (c *Client) Pruned(height int64) error {
 	return c.Unfit("has pruned block %d, which has yet to be scanned: use a node that has every block from there on", height)
 }
 
-// Mempool lists the node's unconfirmed transactions.
+// Mempool lists all of the node's unconfirmed transactions. After a restart, Core answers every call for minutes while it
+// loads its saved mempool. What a list lacks then proves nothing, so there is none.
 func (c *Client) Mempool(ctx context.Context) (ids []bitcoin.TxID, err error) {
+	var told struct{ Loaded *bool } // btcd saves no mempool, and doesn't say
+	if err := c.Call(ctx, &told, "getmempoolinfo"); err != nil {
+		return nil, err
+	} else if told.Loaded != nil && !*told.Loaded {
+		return nil, fmt.Errorf("%w: it is still loading its mempool, as it does for some minutes after a restart", ledger.ErrBehind)
+	}
 	err = c.Call(ctx, &ids, "getrawmempool")
 	return ids, err
 }

@@ -203,7 +203,7 @@ func (k *checker) activity(ctx context.Context) (string, error) {
 func (k *checker) feeFloor(ctx context.Context) (string, error) {
 	floor, err := k.floor(ctx)
 	if err != nil {
-		return "", warn("%v; without this call, the signer doesn't know the least fee rate that the node takes", err)
+		return "", err
 	}
 	return fmt.Sprintf("it takes fee rates from %d a vbyte, so the policy's max_fee_rate must not be lower", floor.roundUp()), nil
 }

@@ -62,6 +62,8 @@ func (c *Client) Call(ctx context.Context, result any, method string, params ...
 		return fmt.Errorf("%s: %w", method, answers[0].Error)
 	case result == nil:
 		return nil
+	case string(answers[0].Result) == "null": // which would decode as an empty list, or as all zeros
+		return c.noAnswer(method + ": it gave neither a result nor an error")
 	}
 	if err := json.Unmarshal(answers[0].Result, result); err != nil {
 		return c.noAnswer(fmt.Errorf("%s: %w", method, err))

@@ -13,7 +13,7 @@ import (
 // Fees is what a node says of fee rates, in whole satoshis a vbyte.
 type Fees struct {
 	Estimate bitcoin.Amount // 0 if it has none, and otherwise no lower than the floor
-	Floor    bitcoin.Amount // the least that it takes; 0 if it didn't say
+	Floor    bitcoin.Amount // the least that it takes; 0 only with an error
 }
 
 // blur is the part of a satoshi, in thousandths, that an estimate may lose. A market that clears at 1 is often estimated
@@ -54,6 +54,9 @@ func (c *Client) floor(ctx context.Context) (perThousand, error) {
 		if rate != nil {
 			floor = max(floor, fromBitcoin(*rate), 1)
 		}
+	}
+	if err == nil && floor == 0 {
+		err = c.noAnswer("it names no least fee rate")
 	}
 	return floor, err
 }
