@@ -21,10 +21,13 @@ func (ls *lines) line(why reason) *line {
 
 func (ls *lines) open(why reason) *line {
 	if ls.opened[why] == nil {
-		queue := paged.NewInlineQueue(ls.store, ownKey(spaceBacklog, uint16(why), ls.treasury), &numberFormat)
-		ls.put(line{Queue: queue, store: ls.store, why: why})
+		ls.put(line{Queue: ls.newQueue(why), store: ls.store, why: why})
 	}
 	return ls.line(why)
+}
+
+func (ls *lines) newQueue(why reason) paged.Queue[uint64] {
+	return paged.NewInlineQueue(ls.store, ownKey(spaceBacklog, uint16(why), ls.treasury), &numberFormat)
 }
 
 // detach makes a copy's figures its own, so that a read may change them.
