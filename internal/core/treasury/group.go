@@ -69,6 +69,7 @@ func newGroup(s *paged.Store, committee *charter.Committee) group {
 func (g *group) begin(epoch uint64, in []Input) Span {
 	before, wasPlan5 := g.market.now, !g.since(6)
 	g.epoch, g.events.outcomes = epoch, g.records.count
+	g.beginRekeying()
 	g.adoptPlan()
 	g.gate.observe(in)
 	if g.since(6) {
@@ -102,7 +103,7 @@ func (g *group) end() {
 func (g *group) busy() bool {
 	return len(g.chain.marks) > 1 || g.feed.more || g.gate.version < g.gate.agreed ||
 		len(g.ringing()) > 0 || g.anyOverdue() || g.spreadsEnding() || g.roster.busy() || g.windows.unseen > 0 || g.wallets.uncounted > 0 ||
-		g.mayEnd(g.closing) || g.movesBusy() || g.writesOff()
+		g.mayEnd(g.closing) || g.movesBusy() || g.writesOff() || g.roster.rekeying.busy()
 }
 
 // save writes the pages that have changed, and appends the rest of the state to the head page.

@@ -44,13 +44,13 @@ func (t *Treasury) writeHistory(n uint32, book *rules.Book, m Amendment) {
 	for _, member := range m.Voters {
 		page = codec.AppendInt(page, member)
 	}
-	t.store.Set(historyKey(n, book.Changes()), m.Change.Append(page))
+	t.store.Set(historyPages.newKey(&g.agreement, n, book.Changes()), m.Change.Append(page))
 	g.books.changes++
 }
 
 // readHistory returns what a page of any of the group's histories says, and its size.
 func (a *account) readHistory(n uint32, place uint64) (m Amendment, size int) {
-	a.records.store.Read(historyKey(n, place), func(r *codec.Reader) {
+	historyPages.read(a.records.store, n, place, func(r *codec.Reader) {
 		size = r.Len()
 		change := r.Uvarint()
 		m.Time, m.Voided, m.Committee = a.books.changed.of(change), r.Bool(), a.committeeOf(change)
@@ -95,15 +95,10 @@ func (t *Treasury) History(n uint32, from uint64, limit int) (list []Amendment, 
 // seekHistory returns the first known version from one on, and the place of the first page that is not before that.
 func (t *Treasury) seekHistory(n uint32, book *rules.Book, from uint64) (version, place uint64) {
 	least := from - min(from, book.Version()-book.Changes())
-	least += uint64(sort.Search(int(book.Changes()-least), func(i int) bool { return t.store.Find(historyKey(n, least+uint64(i))) != nil }))
+	least += uint64(sort.Search(int(book.Changes()-least), func(i int) bool { return historyPages.find(t.store, n, least+uint64(i)) != nil }))
 	version = max(from, least)
 	return version, least + uint64(sort.Search(int(min(version, book.Changes())-least), func(i int) bool {
 		m, _ := t.first().readHistory(n, least+uint64(i))
 		return m.Version > version
 	}))
-}
-
-// historyKey is that of a book's own change, after so many. It puts neighbouring treasuries together, since most have few.
-func historyKey(treasury uint32, place uint64) paged.Key {
-	return paged.Key{Space: spaceBooks, Part: partHistory, Page: place<<32 | uint64(treasury)}
 }

@@ -182,7 +182,7 @@ func (a *account) wasResumed() bool {
 		n, book = charter.Group, a.roster.rules.Peek()
 	}
 	for place := uint64(0); book.Paused() && place < book.Changes(); place++ {
-		if a.records.store.Find(historyKey(n, place)) == nil {
+		if historyPages.find(a.records.store, n, place) == nil {
 			continue
 		}
 		if m, _ := a.readHistory(n, place); m.Change.Action == charter.Resume && !m.Voided {

@@ -9,13 +9,8 @@ import (
 	"quorate/internal/identity/charter"
 )
 
-// removedKey is that of a page with the keys that one change took out of a treasury's policy. The history of rules
+// Each of [removedPages] has the keys that one change took out of a treasury's policy. The history of rules
 // can't tell them: it lacks a policy that was inherited, or that was in force at an upgrade.
-func removedKey(treasury uint32, place uint64) paged.Key {
-	key := historyKey(treasury, place)
-	key.Part = partRemoved
-	return key
-}
 
 func readingKeys(p *charter.Policy) (keys []string) {
 	for _, r := range p.Requesters {
@@ -37,7 +32,7 @@ func (t *Treasury) recordRemoved(book *rules.Book, change charter.Change) {
 		}
 	}
 	if page != nil {
-		t.store.Set(removedKey(change.Treasury, book.Changes()), page)
+		t.store.Set(removedPages.newKey(&t.group().agreement, change.Treasury, book.Changes()), page)
 	}
 }
 
@@ -46,7 +41,7 @@ func (t *Treasury) recordRemoved(book *rules.Book, change charter.Change) {
 func (t *Treasury) RemovedKeys(n uint32, version uint64) (keys []ed25519.PublicKey, err error) {
 	defer paged.Catch(&err)
 	for v := range version - t.pausesOf(n) {
-		keys = slices.AppendSeq(keys, slices.Chunk(ed25519.PublicKey(slices.Clone(t.store.Find(removedKey(n, v)))), ed25519.PublicKeySize))
+		keys = slices.AppendSeq(keys, slices.Chunk(ed25519.PublicKey(slices.Clone(removedPages.find(t.store, n, v))), ed25519.PublicKeySize))
 	}
 	return keys, nil
 }

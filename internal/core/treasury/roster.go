@@ -21,6 +21,7 @@ type roster struct {
 	timers    timers
 	sums      sums
 	ending    ending
+	rekeying  rekeying
 	annex
 }
 
@@ -43,6 +44,7 @@ const (
 	partVacated       = partArrivals + 20
 	partWallets       = partArrivals + 21
 	partScreeningSums = partArrivals + 25
+	partRekeying      = partArrivals + 26
 	partMoves         = partArrivals + 30
 	partMovers        = partArrivals + 31
 
@@ -144,6 +146,7 @@ func (r *roster) load(s *paged.Store, c *charter.Charter, page *codec.Reader) {
 	r.timers.read(page, c.Size())
 	r.annex.load(s)
 	r.sums.loadScreening(s)
+	r.rekeying.load(s)
 }
 
 // sums adds up all accounts. An epoch takes an account out when it wakes it, and puts it back at its end.

@@ -1,8 +1,6 @@
 package treasury
 
 import (
-	"crypto/sha256"
-	"encoding/binary"
 	"math"
 
 	"quorate/internal/base/bitcoin"
@@ -12,8 +10,8 @@ import (
 	"quorate/internal/core/treasury/paged"
 )
 
-// Each deposit that was ever frozen has a page, under its number in its treasury, and another that finds it by its coin.
-// Both are kept for ever. screening.go has what happens to them.
+// Each deposit that was ever frozen has a page, under its number in its treasury, and screened_index.go finds it by its coin.
+// It is kept for ever. screening.go has what happens to them.
 
 // Fate is what has become of a screened deposit. The values are stored.
 type Fate byte
@@ -43,13 +41,9 @@ type Screened struct {
 	template uint64 // of its return, plus one
 }
 
-func (a *account) screenedKey(number uint64) paged.Key {
-	return paged.Key{Space: spaceBooks, Part: partScreened, Page: number<<32 | uint64(a.number)}
-}
-
 func (a *account) getScreened(number uint64) (s Screened) {
 	s.Number, s.Treasury = number, a.number
-	a.records.store.Read(a.screenedKey(number), func(r *codec.Reader) {
+	screenedPages.read(a.records.store, a.number, number, func(r *codec.Reader) {
 		r.Fill(s.TxID[:])
 		s.Index, s.Address, s.Amount = uint32(r.Int(math.MaxUint32)), uint32(r.Int(math.MaxUint32)), bitcoin.ReadSum(r)
 		s.From, s.ConfirmedAt, s.Fate = ledger.Origin(r.Int(int(ledger.Predecessor))), readTime(r), Fate(r.Int(int(Returned)))
@@ -69,41 +63,13 @@ func (a *account) setScreened(s *Screened) {
 	if s.Fate == Returned {
 		page = append(page, s.ReturnTxID[:]...)
 	}
-	a.records.store.Set(a.screenedKey(s.Number), page)
+	a.records.store.Set(screenedPages.newKey(a.agreed, a.number, s.Number), page)
 }
 
-// seekScreened returns a coin's number, or else 0 and the free key for it. A key has only 64 bits of the coin's hash,
-// so a coin whose key is taken gets the next.
-func (a *account) seekScreened(coin bitcoin.Outpoint) (number uint64, key paged.Key) {
-	name := appendNumbers(append([]byte(nil), coin.TxID[:]...), uint64(coin.Index), uint64(a.number))
-	hash := sha256.Sum256(name)
-	for key = (paged.Key{Space: spaceBooks, Part: partScreenedCoins, Page: binary.BigEndian.Uint64(hash[:])}); ; key.Page++ {
-		if a.records.store.Find(key) == nil {
-			return 0, key
-		}
-		var treasury uint64
-		a.records.store.Read(key, func(r *codec.Reader) { treasury, number = r.Uvarint(), r.Uvarint() })
-		if treasury == uint64(a.number) && a.getScreened(number).Outpoint == coin {
-			return number, key
-		}
-	}
-}
-
+// addScreened stores the deposit that has just raised the count.
 func (a *account) addScreened(s *Screened) {
-	_, key := a.seekScreened(s.Outpoint)
+	a.indexNewest(s.Outpoint)
 	a.setScreened(s)
-	a.records.store.Set(key, appendNumbers(nil, uint64(a.number), s.Number))
-}
-
-func (a *account) findScreened(coin bitcoin.Outpoint) (_ Screened, found bool) {
-	if !a.hasScreened {
-		return Screened{}, false
-	}
-	number, _ := a.seekScreened(coin)
-	if number == 0 {
-		return Screened{}, false
-	}
-	return a.getScreened(number), true
 }
 
 // shown adds the txid of a return that is under way, once a quorum has voted for it.
@@ -131,18 +97,6 @@ func (a Account) Screened(after, until uint64) (page []Screened, err error) {
 		page = append(page, a.shown(a.getScreened(after+1)))
 	}
 	return page, nil
-}
-
-// frozenKey has the sum that was frozen before a treasury's first movement in a page of events, unless that is zero.
-func (a *account) frozenKey(page uint64) paged.Key {
-	return paged.Key{Space: spaceBooks, Part: partFrozenSums, Page: page<<32 | uint64(a.number)}
-}
-
-func (a *account) frozenBefore(page uint64) (sum bitcoin.Amount) {
-	if a.hasScreened {
-		a.records.store.ReadIfAny(a.frozenKey(page), func(r *codec.Reader) { sum = bitcoin.ReadSum(r) })
-	}
-	return sum
 }
 
 // A freezing's event has its treasury above this many bits, and its number below.

@@ -94,8 +94,8 @@ func (a *account) noteMovement() {
 	if page := &a.events.last; !a.movedInLastPage() {
 		page.openings = append(page.openings, opening{a.number, a.onLedger()})
 		a.booked.Push(a.events.count / eventsInPage)
-		if a.hasScreened && a.screening.apart.Amount > 0 {
-			a.records.store.Set(a.frozenKey(a.events.count/eventsInPage), appendNumbers(nil, uint64(a.screening.apart.Amount)))
+		if a.hasScreened {
+			a.noteFrozenSum()
 		}
 	}
 }

@@ -29,7 +29,7 @@ func (a *account) stranded(r *record) bool {
 }
 
 func (a *account) retiredWithoutClose() (retired bool) {
-	for place := a.rules.Changes(); place > 0 && a.records.store.Find(historyKey(a.number, place-1)) != nil; place-- {
+	for place := a.rules.Changes(); place > 0 && historyPages.find(a.records.store, a.number, place-1) != nil; place-- {
 		switch m, _ := a.readHistory(a.number, place-1); {
 		case m.Voided:
 		case m.Change.Action == charter.Close, m.Change.Action == charter.Sweep:
