@@ -140,15 +140,16 @@ func setTime(query url.Values, name string, t time.Time) {
 	}
 }
 
-// figures is a result's fee, times and rejections, in a form that compares. Each is zero until a signer knows it.
+// figures is what no receipt covers of a result, in a form that compares. Each is zero until a signer knows it.
 type figures struct {
 	fee                 int64
 	received, confirmed request.Time
 	rejections          Rejections
+	adopted             bool
 }
 
 func figuresOf(r *Result) figures {
-	return figures{r.Fee, request.TimeOf(r.ReceivedAt), request.TimeOf(r.ConfirmedAt), r.Rejections}.at(r.Status)
+	return figures{r.Fee, request.TimeOf(r.ReceivedAt), request.TimeOf(r.ConfirmedAt), r.Rejections, r.Adopted}.at(r.Status)
 }
 
 // at keeps those that a status gives a meaning to.
@@ -157,7 +158,7 @@ func (f figures) at(status Status) figures {
 		f.confirmed = 0
 	}
 	if status < Committed || status == Refused {
-		f.fee = 0
+		f.fee, f.adopted = 0, false
 	}
 	if status != Refused {
 		f.rejections = Rejections{}
@@ -169,7 +170,7 @@ func (f figures) at(status Status) figures {
 func (w *word) fill(r *Result) {
 	f := w.at(r.Status)
 	r.Fee, r.ReceivedAt, r.ConfirmedAt = f.fee, f.received.UTC(), f.confirmed.UTC()
-	r.Rejections = f.rejections
+	r.Rejections, r.Adopted = f.rejections, f.adopted
 	if r.Rejections != (Rejections{}) && r.Error != nil && r.Error.Code == CodeCancelled {
 		r.Error = wire.NewError(request.Rejected(r.Rejections.All()))
 	}
@@ -188,6 +189,7 @@ func (b ballot) vouchedFigures(w *word, n counts) (f figures, settled bool) {
 		vouched(b, weakQuorum, func(w *word) request.Time { return w.received }),
 		vouched(b, weakQuorum, func(w *word) request.Time { return w.confirmed }),
 		vouched(b, weakQuorum, func(w *word) Rejections { return w.rejections }),
+		vouched(b, weakQuorum, func(w *word) bool { return w.adopted }),
 	}.at(w.status)
 	lacksTheSame := func(other *word) bool { return other.supports(w) && !other.at(w.status).exceeds(f) }
 	return f, b.count(func(*word) bool { return true }) >= n.panel && b.count(lacksTheSame) >= weakQuorum
@@ -195,7 +197,8 @@ func (b ballot) vouchedFigures(w *word, n counts) (f figures, settled bool) {
 
 // exceeds reports whether f has a figure that other lacks.
 func (f figures) exceeds(other figures) bool {
-	return only(f.fee, other.fee) || only(f.received, other.received) || only(f.confirmed, other.confirmed) || only(f.rejections, other.rejections)
+	return only(f.fee, other.fee) || only(f.received, other.received) || only(f.confirmed, other.confirmed) ||
+		only(f.rejections, other.rejections) || only(f.adopted, other.adopted)
 }
 
 // only reports whether the first is known, and the second not.

@@ -26,9 +26,7 @@ import (
 
 const (
 	dialTimeout = 5 * time.Second
-	maxAnswer   = 8 << 20 // bytes
-	maxValues   = 1 << 18 // in an answer: a list of tiny ones takes a hundred times its size once decoded
-	maxText     = 300     // bytes of a signer's explanation
+	maxText     = 300 // bytes of a signer's explanation
 )
 
 // endpoint makes single HTTP calls to one signer, in one era. Its errors are all [*Error].
@@ -128,6 +126,7 @@ func (e *endpoint) open(ctx context.Context, m message) (io.ReadCloser, error) {
 		e.credentials.of(e.treasury).addTo(r.Header)
 		r.Header.Set(wire.HeaderItemErrors, wire.WithItemErrors)
 	}
+	r.Header.Set(wire.HeaderWholeReasons, wire.WithWholeReasons)
 	r.Header.Set("Content-Type", "application/json")
 	r.Header["Idempotency-Key"] = nil // not sent; lets net/http retry on a connection that had gone stale
 	e.era.milestones.show(e.signer, r.Header)
@@ -227,14 +226,33 @@ func decode(body io.ReadCloser, into any) error {
 	text := buffers.Get().(*bytes.Buffer)
 	defer buffers.Put(text)
 	text.Reset()
-	if _, err := text.ReadFrom(io.LimitReader(body, maxAnswer)); err != nil {
+	if _, err := text.ReadFrom(io.LimitReader(body, wire.MaxAnswer)); err != nil {
 		return err
 	}
 	return unmarshal(text.Bytes(), into)
 }
 
+// hasTooManyValues counts the commas outside strings. Ids and reasons may have any number.
+func hasTooManyValues(text []byte) bool {
+	if bytes.Count(text, []byte(",")) <= wire.MaxValues {
+		return false
+	}
+	commas, quoted := 0, false
+	for i := 0; i < len(text); i++ {
+		switch c := text[i]; {
+		case c == '"':
+			quoted = !quoted
+		case c == '\\' && quoted:
+			i++
+		case c == ',' && !quoted:
+			commas++
+		}
+	}
+	return commas > wire.MaxValues
+}
+
 func unmarshal(text []byte, into any) error {
-	if bytes.Count(text, []byte(",")) > maxValues {
+	if hasTooManyValues(text) {
 		return errors.New("the answer has too many values")
 	}
 	switch a := into.(type) {

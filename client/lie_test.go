@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
+
+	"quorate/internal/server/api/wire"
 )
 
 // Lies are generated from what honest signers said. Every value in every line is removed, given
@@ -159,7 +161,7 @@ func (c *corpus) lies(path string, lines [][]byte) []lie {
 	for _, failure := range c.others("error") {
 		add(nil, []change{becomes(`{"error":` + failure.name + `}`)})
 	}
-	add(nil, []change{becomes(`{"results":[`), becomes(strings.Repeat("[", 100_000)), becomes(`{"results":[` + strings.Repeat("{},", maxValues) + `{}]}`)})
+	add(nil, []change{becomes(`{"results":[`), becomes(strings.Repeat("[", 100_000)), becomes(`{"results":[` + strings.Repeat("{},", wire.MaxValues) + `{}]}`)})
 	return slices.SortedFunc(maps.Values(all), func(a, b lie) int { return strings.Compare(a.String(), b.String()) })
 }
 

@@ -226,7 +226,8 @@ func (t *testimony) cover(indexes []int, singles []*receipt.Receipt, requesterIn
 		if name := requesterIn(w.treasury); name == "" || w.requester != name {
 			continue
 		}
-		w.proved, w.waiting, w.figures, w.fresh = true, "", figures{}, fresh
+		// Only what the receipt covers is kept, since no other signer need be asked.
+		*w = word{content: w.content, status: w.status, txid: w.txid, vout: w.vout, retry: w.retry, proved: true, fresh: fresh}
 		if singles != nil {
 			w.receipt = base64.StdEncoding.EncodeToString(singles[i].Append(nil))
 		}

@@ -12,12 +12,9 @@ import (
 	"quorate/internal/server/api/wire"
 )
 
-const (
-	maxEventLine = 4 << 10
-	// readAhead is how many lines a source may be ahead of the cursor. A liar that keeps the others
-	// waiting is noticed unless it lets about this many through in each quietLimit.
-	readAhead = 8192
-)
+// readAhead is how many lines a source may be ahead of the cursor. A liar that keeps the others
+// waiting is noticed unless it lets about this many through in each quietLimit.
+const readAhead = 8192
 
 // happening is an event in a form that compares.
 type happening struct {
@@ -103,7 +100,7 @@ func (m *matcher) open(signer int) *source {
 		defer wake(m.news)
 		defer close(s.items)
 		busy := false
-		s.err = listen(ctx, m.c, e, question, maxEventLine, func(text []byte, p *pulse) error {
+		s.err = listen(ctx, m.c, e, question, wire.MaxEventLine, func(text []byte, p *pulse) error {
 			line := new(eventLine)
 			if err := unmarshal(text, line); err != nil {
 				return broken(err)

@@ -113,7 +113,7 @@ type Query struct {
 
 // Filter selects events.
 type Filter struct {
-	Requester    string   // for an operator's key: whose requests; "" for all
+	Requester    string   // whose requests: "" for the key's own, or with an operator's or a reader's key, a name or "*" for all
 	Statuses     []Status // nil for all; empty for none
 	Deposits     bool
 	Transactions bool // each confirmed one, with its kind and fee

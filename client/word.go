@@ -18,10 +18,9 @@ type content struct {
 // one, so a field of an answer that is not here never reaches the caller.
 type word struct {
 	content
-	status  Status
-	txid    string
-	vout    uint32
-	adopted bool
+	status Status
+	txid   string
+	vout   uint32
 	figures
 	objection *Error // only with Unknown: why a submitted item was not recorded, or that an id is ambiguous
 
@@ -46,7 +45,7 @@ func wordOf(r *Result) word {
 	case r.Status == Refused:
 		w.refusal = r.Refusal
 	case r.Status >= Committed:
-		w.txid, w.vout, w.adopted = r.TxID, r.Vout, r.Adopted
+		w.txid, w.vout = r.TxID, r.Vout
 	}
 	w.figures, w.undated = figuresOf(r), r.Undated
 	if !r.Status.Final() {
@@ -65,7 +64,7 @@ func (w *word) unreadable() bool {
 func (w *word) result() Result {
 	r := Result{
 		ID: w.id, Status: w.status, Address: w.address, Amount: w.amount, TxID: w.txid, Vout: w.vout, Requester: w.requester,
-		Treasury: w.treasury, Number: w.number, Waiting: w.waiting, Adopted: w.adopted, Retry: w.retry, Receipt: w.receipt,
+		Treasury: w.treasury, Number: w.number, Waiting: w.waiting, Retry: w.retry, Receipt: w.receipt,
 	}
 	switch {
 	case w.objection != nil:
@@ -114,7 +113,7 @@ func (w *word) supports(other *word) bool {
 		mine.refusal = ""
 	}
 	return mine == other.content && w.status >= other.status &&
-		(other.status <= Received || w.txid == other.txid && w.vout == other.vout && w.adopted == other.adopted)
+		(other.status <= Received || w.txid == other.txid && w.vout == other.vout)
 }
 
 // contradicts reports whether w can't be an earlier or a later state of a recorded request.

@@ -144,6 +144,6 @@ func printProved(s session, r client.Result) error {
 		fmt.Fprintf(stdout, "Proved for %s: ", r.Requester)
 	}
 	r.Fee, r.ReceivedAt, r.ConfirmedAt, r.Rejections = 0, time.Time{}, time.Time{}, client.Rejections{} // no receipt covers them
-	r.Confirmations = 0
+	r.Confirmations, r.Adopted = 0, false
 	return printResult(s, r)
 }

@@ -11,7 +11,7 @@ _DEFAULT_MAX_FEE_PERCENT = 10
 _TAG_MIN_AMOUNT, _TAG_SHARE, _TAG_MAX_FEE, _TAG_ADDRESSES = 257, 258, 259, 260
 _TAG_CHILD_BUDGET, _DEFAULT_CHILD_BUDGET = 261, 10_000_000
 _TAG_CONTROLS, _TAG_LEVEL = 262, 263
-_TAG_READERS = 264
+_TAG_READERS, _TAG_SCREENING = 264, 265
 _NANOSECONDS = {"ns": 1, "us": 10**3, "\u00b5s": 10**3, "\u03bcs": 10**3, "ms": 10**6, "s": 10**9}
 _NANOSECONDS |= {"m": 60 * 10**9, "h": 3600 * 10**9}
 
@@ -25,7 +25,7 @@ _KEYS = {
     "policy.": "max_amount min_amount volume_limit volume_window min_fee_rate max_fee_rate"
     " max_fee_percent child_fee_budget share_up_to share_wait share_backlog addresses allow deny"
     " review_above approvals delay expiry if_short exempt max_coins merge_fee_rate"
-    " requester approver reader",
+    " screen_deposits requester approver reader",
     "policy.requester.": "name key max_amount volume_limit allow",
     "policy.approver.": "name key",
     "policy.reader.": "name key",
@@ -102,6 +102,8 @@ def _policy(p: dict[str, Any]) -> bytes:
     if readers := tables(p.get("reader", [])):
         listed = _list(_text(r["name"]) + bytes.fromhex(r["key"]) for r in readers)
         parts += [_uvarint(_TAG_READERS), _sized(listed)]
+    if p.get("screen_deposits"):
+        parts += [_uvarint(_TAG_SCREENING), _sized(b"")]
     least = p.get("min_fee_rate") or _DEFAULT_MIN_FEE_RATE
     most = p.get("max_fee_rate") or max(_DEFAULT_MAX_FEE_RATE, least)
     parts += [

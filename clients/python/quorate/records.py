@@ -204,13 +204,9 @@ class Event:
         return not (self.request or self.deposit or self.transaction)
 
     def same(self, other: Self) -> bool:
-        """Unlike ==, this compares a request's fee and times too."""
+        """Unlike ==, this compares every field of a request."""
         a, b = self.request, other.request
-        return self == other and not (
-            a
-            and b
-            and (a.fee, a.received_at, a.confirmed_at) != (b.fee, b.received_at, b.confirmed_at)
-        )
+        return self == other and not (a and b and vars(a) != vars(b))
 
     @classmethod
     def from_signer(cls, v: Any, after: int) -> Self:

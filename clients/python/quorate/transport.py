@@ -15,7 +15,7 @@ from .pinning import ANY_KEY, PinnedConnector, WrongKey
 from .receipt import Verifier
 from .signer import Signer, server_name
 
-MAX_ANSWER = 8 << 20
+MAX_ANSWER = 32 << 20
 MAX_VALUES = 1 << 18  # a list of tiny ones takes many times its size once decoded
 
 _ERA, _ERA_ENDED = "Quorate-Era", "Quorate-Era-Ended"
@@ -148,7 +148,11 @@ class Transport:
             raise ConnectionError("a member's address is not known: list it in the directory")
         self._session = self._session or aiohttp.ClientSession(
             connector=PinnedConnector(limit=0, socket_factory=self._loop.open_socket),
-            headers={"Quorate-Item-Errors": "true", "Content-Type": "application/json"},
+            headers={
+                "Quorate-Item-Errors": "true",
+                "Quorate-Whole-Reasons": "true",
+                "Content-Type": "application/json",
+            },
             skip_auto_headers=("Accept", "Accept-Encoding"),
             auto_decompress=False,
             cookie_jar=aiohttp.DummyCookieJar(),
@@ -187,7 +191,21 @@ def _check_size(text: bytearray) -> None:
         raise ValueError("the answer is too long")
 
 
+def _values(text: bytearray) -> int:
+    return text.count(b",") + text.count(b"[")
+
+
+def _has_too_many_values(text: bytearray) -> bool:
+    """Counts only outside strings, since ids and reasons may have any number of commas."""
+    if len(text) <= MAX_VALUES or _values(text) <= MAX_VALUES:
+        return False
+    unescaped = text.replace(b"\\\\", b"").replace(b'\\"', b"")
+    if unescaped.count(b'"') > 4 * MAX_VALUES:  # a value and its name have no more
+        return True
+    return sum(map(_values, unescaped.split(b'"')[::2])) > MAX_VALUES
+
+
 def _decode(text: bytearray) -> Any:
-    if len(text) > MAX_VALUES and text.count(b",") + text.count(b"[") > MAX_VALUES:
+    if _has_too_many_values(text):
         raise ValueError("the answer has too many values")
     return json.loads(text)

@@ -303,7 +303,7 @@ func BenchmarkResult(b *testing.B) {
 	var out []byte
 	b.ReportAllocs()
 	for b.Loop() {
-		out = appendResult(out[:0], bitcoin.Regtest, &a)
+		out = appendResult(out[:0], dialect{network: bitcoin.Regtest}, &a)
 	}
 }
 

@@ -69,7 +69,7 @@ func (s *stream) confirmed(position uint64, records []request.Record, more bool)
 	s.answers = appendAnswers(s.answers[:0], records)
 	out := strconv.AppendUint(append(s.buffer(len(records)), `{"position":`...), position, 10)
 	if len(records) > 0 {
-		out = s.appendReceipts(appendResults(append(out, ','), s.charter.Network, s.answers, false), s.answers)
+		out = s.appendReceipts(appendResults(append(out, ','), s.dialect(), s.answers, false), s.answers)
 	}
 	if s.lines = append(out, "}\n"...); more && s.begun && len(s.lines) < fullRun {
 		return nil

@@ -34,13 +34,14 @@ func events(s *stream) error {
 	if err != nil {
 		return err
 	}
+	dialect := s.dialect()
 	return s.group.Follow(s.ctx, after, filter, scope, func(events []treasury.Event, cursor uint64, behind bool) error {
 		out, addresses := s.buffer(len(events)), s.addressesOf(depositsAmong(events))
 		for i := range events {
 			if e := &events[i]; e.Transaction != nil {
 				out = appendValue(append(out, `{"transaction":`...), transactionOf(e.Transaction))
 			} else if e.Deposit == nil {
-				out = appendResult(append(out, `{"request":`...), s.charter.Network, &request.Answer{Record: e.Record})
+				out = appendResult(append(out, `{"request":`...), dialect, &request.Answer{Record: e.Record})
 			} else {
 				out, addresses = appendDeposit(append(out, `{"deposit":`...), e.Deposit, addresses[0]), addresses[1:]
 			}

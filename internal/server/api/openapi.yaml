@@ -940,7 +940,7 @@ components:
         received_at: { type: string, format: date-time, description: When a quorum had voted for its record. The first acknowledgement comes before that is known. }
         confirmed_at: { type: string, format: date-time, description: When the group agreed that the ledger had confirmed it. }
         confirmations: { type: integer, description: "How deep a `submitted` payment is, if it is in a block. Only a gateway's status gives this, with `confirmations=true`." }
-        adopted: { type: boolean, description: "An earlier group paid it, and the operators added its id after the handover. Lists always say this, and no receipt covers it." }
+        adopted: { type: boolean, description: "An earlier group paid it, and the operators added its id after the handover. No receipt covers this." }
         undated: { type: boolean, description: "A time is missing that a later status will have. An answer with receipts doesn't say this, and a gateway's submission does only with `itemize`." }
         waiting: { type: string, description: "Why it hasn't moved on, for people." }
         retry: { type: boolean, description: "The id was known when this call reached the signer, perhaps from the sender's own try at another. A gateway leaves it out." }
@@ -948,7 +948,7 @@ components:
         refusal: { type: string, description: "With a conflict, the code with which the first request was refused, if it was." }
         rejections:
           type: array
-          description: Who ended its review, and why. The request is then `refused`, with the code `cancelled`. No receipt covers this.
+          description: Who ended its review, and why. The request is then `refused`, with the code `cancelled`. No receipt covers this. Unless the call has the header `Quorate-Whole-Reasons` with the value true, the list takes at most 3,000 bytes, and long reasons are cut to fit.
           items: { type: object, required: [by, reason], properties: { by: { type: string }, reason: { type: string } } }
     Receipt:
       type: object

@@ -15,13 +15,23 @@ import (
 // resultSize is about what one result takes.
 const resultSize = 256
 
+// A dialect is how one call's results are written.
+type dialect struct {
+	network      bitcoin.Network
+	wholeReasons bool
+}
+
+func (c *call) dialect() dialect {
+	return dialect{c.charter.Network, c.r.Header.Get(wire.HeaderWholeReasons) == wire.WithWholeReasons}
+}
+
 func (c *call) results(answers []request.Answer, receipts bool) error {
 	room := scratch.Get()
 	defer scratch.Put(room)
 	for i := range answers {
 		answers[i].Waiting = c.discreet(answers[i].Waiting)
 	}
-	out := appendResults(append(*room, '{'), c.charter.Network, answers, !receipts)
+	out := appendResults(append(*room, '{'), c.dialect(), answers, !receipts)
 	if receipts {
 		c.prove(answers)
 		out = c.appendReceipts(out, answers)
@@ -39,7 +49,7 @@ func label(a *request.Answer, treasury uint32, id string) {
 
 // openResults returns an object with the field "results", and leaves it open.
 func (c *call) openResults(answers []request.Answer) []byte {
-	return appendResults(append(make([]byte, 0, (len(answers)+1)*resultSize), '{'), c.charter.Network, answers, false)
+	return appendResults(append(make([]byte, 0, (len(answers)+1)*resultSize), '{'), c.dialect(), answers, false)
 }
 
 func appendAnswers(dst []request.Answer, records []request.Record) []request.Answer {
@@ -51,13 +61,13 @@ func appendAnswers(dst []request.Answer, records []request.Record) []request.Ans
 }
 
 // appendResults appends the field "results". If the caller expects times, it marks those that lack one for now.
-func appendResults(out []byte, n bitcoin.Network, answers []request.Answer, dated bool) []byte {
+func appendResults(out []byte, d dialect, answers []request.Answer, dated bool) []byte {
 	out = append(out, `"results":[`...)
 	for i := range answers {
 		if i > 0 {
 			out = append(out, ',')
 		}
-		out = appendResult(out, n, &answers[i])
+		out = appendResult(out, d, &answers[i])
 		if dated && lacksTime(&answers[i].Record) {
 			out = append(out[:len(out)-1], `,"undated":true}`...)
 		}
@@ -72,7 +82,7 @@ func lacksTime(r *request.Record) bool {
 
 // appendResult appends a [wire.Result]. It is written out by hand because it runs twice for
 // every withdrawal, on the core that also signs.
-func appendResult(dst []byte, n bitcoin.Network, a *request.Answer) []byte {
+func appendResult(dst []byte, d dialect, a *request.Answer) []byte {
 	dst = request.AppendID(append(dst, `{"id":`...), a.ID)
 	dst = appendPlain(dst, `,"status":`, a.Status.String())
 	treasury, name := request.SplitRequester(a.Requester)
@@ -81,7 +91,7 @@ func appendResult(dst []byte, n bitcoin.Network, a *request.Answer) []byte {
 	}
 	if a.Status != request.Unknown {
 		if !a.Barred() {
-			dst = bitcoin.AppendAddress(append(dst, `,"address":"`...), n, a.Script)
+			dst = bitcoin.AppendAddress(append(dst, `,"address":"`...), d.network, a.Script)
 			dst = strconv.AppendInt(append(dst, `","amount":`...), int64(a.Amount), 10)
 		}
 		if a.Status >= request.Committed && a.Status != request.Refused {
@@ -95,8 +105,10 @@ func appendResult(dst []byte, n bitcoin.Network, a *request.Answer) []byte {
 	if a.Waiting != "" {
 		dst, _ = jsontext.AppendQuote(append(dst, `,"waiting":`...), a.Waiting) // it repairs bad UTF-8
 	}
-	if a.Rejections != nil {
+	if a.Rejections != nil && d.wholeReasons {
 		dst = appendValue(append(dst, `,"rejections":`...), a.Rejections)
+	} else if a.Rejections != nil {
+		dst = appendShortRejections(append(dst, `,"rejections":`...), a.Rejections)
 	}
 	if a.Adopted {
 		dst = append(dst, `,"adopted":true`...)
@@ -129,7 +141,7 @@ func objection(a *request.Answer) *request.Error {
 	case a.TooLate != nil:
 		return a.TooLate
 	case a.Rejections != nil:
-		return request.Rejected(a.Rejections)
+		return request.Rejected(nil) // the reasons are in the result already
 	case a.Status == request.Refused:
 		return request.Refusal(a.Refusal)
 	}

@@ -53,7 +53,12 @@ type Group struct {
 // New returns a 5-of-7 group with one coin for each withdrawal that it is to pay. It confirms
 // every withdrawal as soon as it has acknowledged it.
 func New(coins int, edits ...func(*charter.Charter)) *Group {
-	secrets, disk := chartertest.New(5, 7, append(edits, limit)...), memstore.New()
+	return Of(chartertest.New(5, 7, append(edits, limit)...), coins)
+}
+
+// Of is [New] for any founders.
+func Of(secrets *chartertest.Group, coins int) *Group {
+	disk := memstore.New()
 	must(treasury.Found(disk.State, secrets.Charter, nil, nil))
 	t, err := treasury.Open(disk.State, secrets.Committee)
 	must(err)
