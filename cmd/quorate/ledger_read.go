@@ -247,8 +247,8 @@ func printDeposit(position uint64, d ledger.Deposit, address string, uncredited,
 	if wallet > 0 {
 		more += fmt.Sprintf(" in wallet %d", wallet)
 	}
-	if d.From != ledger.Outside {
-		more += ", from " + d.From.String()
+	if d.Origin() != ledger.Outside {
+		more += ", from " + d.Origin().String()
 	}
 	if uncredited {
 		more += fmt.Sprintf(", not credited since wallet %d is closed", wallet)
@@ -257,7 +257,7 @@ func printDeposit(position uint64, d ledger.Deposit, address string, uncredited,
 		if asJSON {
 			row := map[string]any{
 				"position": position, "txid": coin.TxID, "index": coin.Index, "amount": coin.Amount,
-				"treasury": d.Treasury, "address": address, "address_index": index, "wallet": wallet, "origin": d.From.String(),
+				"treasury": d.Treasury, "address": address, "address_index": index, "wallet": wallet, "origin": d.Origin().String(),
 			}
 			if uncredited {
 				row["uncredited"] = true

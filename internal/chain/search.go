@@ -160,7 +160,7 @@ func (s *Sought) coverDeposits(ctx context.Context, node *btc.Node, c *charter.C
 }
 
 // changeOfUnsearched returns where the change would be in each of the group's spends from addresses that are not searched.
-// That is the last output, unless it is the only one of a payment or a sweep.
+// That is the last output, unless it is the only one of a payment, a sweep or a return.
 func changeOfUnsearched(ctx context.Context, record ledger.History, c *charter.Charter, head uint64) (map[bitcoin.Outpoint]bool, error) {
 	change := map[bitcoin.Outpoint]bool{}
 	return change, record.Transactions(ctx, c.Wallet().Script(), 0, head, func(t ledger.Transaction) error {
@@ -168,7 +168,7 @@ func changeOfUnsearched(ctx context.Context, record ledger.History, c *charter.C
 			return nil
 		}
 		tx, err := bitcoin.ParseTx(t.Raw)
-		if err == nil && (len(tx.Outputs) > 1 || !tag.IsOn(tx) && ledger.HopsOf(tx.Sequence(0)) == 0) {
+		if err == nil && (len(tx.Outputs) > 1 || tag.KindOf(tx) == tag.Unmarked) {
 			change[bitcoin.Outpoint{TxID: tx.TxID, Index: uint32(len(tx.Outputs) - 1)}] = true
 		}
 		return err

@@ -67,7 +67,7 @@ func (u *unburied) sight(tx *wire.MsgTx) (id bitcoin.TxID, kept bool) {
 	for i, out := range tx.TxOut {
 		if paysScriptHash(out) {
 			at := bitcoin.Outpoint{TxID: id, Index: uint32(i)}
-			t.outputs = append(t.outputs, ledger.Arrival{Outpoint: at, Amount: bitcoin.Amount(out.Value), Script: out.PkScript})
+			t.outputs = append(t.outputs, ledger.Arrival{Outpoint: at, Amount: bitcoin.Amount(out.Value), Script: out.PkScript, Hops: ledger.HopsOf(tx.TxIn[0].Sequence)})
 		}
 	}
 	u.arrivals.txs[id] = t

@@ -102,7 +102,7 @@ type Deposit struct {
 // Place returns the address.
 func (d *Deposit) Place() bitcoin.Place { return bitcoin.Place{Treasury: d.Treasury, Index: d.Index} }
 
-// Origin says whose coins a deposit's transaction spent.
+// Origin says whose coins a deposit's transaction spent. For whose money that is, see [OriginOf].
 type Origin uint8
 
 // The origins.

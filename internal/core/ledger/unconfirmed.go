@@ -24,6 +24,7 @@ type Arrival struct {
 	Place         bitcoin.Place
 	Script        []byte
 	From          Origin
+	Hops          Hops
 	Confirmations int64 // 0 in the mempool
 	Dropped       bool  // the node had it lately, and no longer does
 }

@@ -215,6 +215,7 @@ func (t *Treasury) deposit(some []arriving) {
 		if a == nil || a.number != d.run.Treasury {
 			a = t.wake(d.run.Treasury)
 		}
+		d.run.From = a.originOf(d.run, d.coin)
 		if d.coin.Wallet() < a.wallets.open {
 			a.noteUncredited(d.coin.Amount)
 			continue

@@ -49,15 +49,6 @@ func (h *Holding) add(amount bitcoin.Amount, sign int) {
 	h.Amount += bitcoin.Amount(sign) * amount
 }
 
-// screens reports whether a run's deposits are frozen. A predecessor's sweep has only coins that it had released. What a
-// salvage moves has no hops, and no quorum's word about its coins.
-func (a *account) screens(run DepositRun) bool {
-	if !a.rules.Policy().ScreenDeposits || !a.agreed.has(depositsScreened) {
-		return false
-	}
-	return run.From == ledger.Outside || run.From == ledger.Predecessor && run.Hops == 0
-}
-
 // freeze takes a coin that the ledger has confirmed.
 func (a *account) freeze(c bitcoin.Coin, from ledger.Origin) {
 	a.noteMovement()
@@ -106,6 +97,7 @@ func (a *account) creditReleased() (credited bool) {
 	for due := &a.screening.releasing; len(*due) > 0 && (*due)[0].epoch <= a.agreed.committed().Epoch; *due = (*due)[1:] {
 		s := a.getScreened((*due)[0].number)
 		s.Fate, credited = Released, true
+		s.From = a.originOf(DepositRun{From: s.From}, s.Coin) // an earlier plan may have frozen it
 		a.setScreened(&s)
 		a.deposit(s.Coin, s.From) // first, since it notes what was frozen before it
 		a.screening.apart.add(s.Amount, -1)
@@ -185,11 +177,11 @@ func (a *account) planReturns(p *pass) {
 	}
 }
 
-// addReturn is [account.addTemplate] for a return. It bears a sweep's sequence, by which a salvage knows that it paid no request.
+// addReturn is [account.addTemplate] for a return. It bears a mark, by which a salvage knows that it paid no request.
 func (a *account) addReturn(s *Screened, left bitcoin.Amount) (template uint64) {
 	f, n := a.flights.add(kindReturn, nil, []bitcoin.Coin{s.Coin}, s.ReturnTo, []bitcoin.Amount{left})
 	a.own(n, f)
-	f.Sequence = a.nextHop().Sequence()
+	f.Sequence = a.returnMark()
 	a.mustBeSound(n, f, s.Amount-left, a.rate)
 	a.flying.add(f, +1)
 	a.screening.leaving.add(s.Amount, +1)

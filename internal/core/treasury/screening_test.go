@@ -138,8 +138,8 @@ func TestARetiredTreasurySweepsAFrozenDepositOnlyOnceItIsReleased(t *testing.T) 
 	require.Equal(t, treasury.Returned, fateOf(w, late))
 }
 
-func TestOnlyASweepOfAPredecessorAndTheTreasurysOwnCoinsPassUnscreened(t *testing.T) {
-	w := newWorld(screening)
+func TestUnderPlan7OnlyASweepOfAPredecessorAndTheTreasurysOwnCoinsPassUnscreened(t *testing.T) {
+	w := worldWithAddresses(7, true)
 	for i, d := range []ledger.Deposit{{From: ledger.Itself}, {From: ledger.Predecessor, Hops: 1}, {From: ledger.Predecessor}, {Hops: 1}} {
 		d.Coins = []bitcoin.Coin{{Outpoint: bitcoin.Outpoint{TxID: bitcoin.TxID{1}, Index: uint32(i)}, Amount: 1000 << i}}
 		w.Deliver(d)

@@ -67,7 +67,7 @@ func IsFinal(ctx context.Context, old, own ledger.History, heir *charter.Charter
 	errPaid := errors.New("it has paid")
 	err = ledger.OwnTransactions(ctx, own, heir.Wallet().Script(), 0, totals.Head, func(t ledger.Transaction) error {
 		tx, err := bitcoin.ParseTx(t.Raw)
-		if err == nil && tag.IsOn(tx) {
+		if err == nil && tag.KindOf(tx) == tag.Payment {
 			return errPaid
 		}
 		return err
@@ -98,10 +98,10 @@ func readMoves(ctx context.Context, old ledger.History, heir *charter.Charter, h
 	})
 }
 
-// isMove reports whether a transaction pays a successor's home. The group's own payments and sweeps don't count:
+// isMove reports whether a transaction pays a successor's home. The group's own payments, sweeps and returns don't count:
 // it doesn't halt on those, and the keys may have been a wallet's then.
 func isMove(tx *bitcoin.Tx, isHome map[string]bool) bool {
-	if tag.IsOn(tx) || ledger.HopsOf(tx.Sequence(0)) > 0 {
+	if tag.KindOf(tx) != tag.Unmarked {
 		return false
 	}
 	return slices.ContainsFunc(tx.Outputs, func(out bitcoin.Output) bool { return out.Amount > 0 && isHome[string(out.Script)] })

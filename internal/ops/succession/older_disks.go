@@ -11,6 +11,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/ledger"
+	"quorate/internal/core/treasury/tag"
 	"quorate/internal/identity/charter"
 )
 
@@ -100,9 +101,9 @@ func (r *spendReader) walletOf(witness []byte) int {
 	return max(homes.Wallet(bitcoin.P2WSH(witness)), homes.Wallet(bitcoin.GroupScript(witness)))
 }
 
-// changeWallet returns the number of the wallet that has a transaction's change, or -1. A sweep has none.
+// changeWallet returns the number of the wallet that has a transaction's change, or -1. A sweep or a return has none.
 func (r *spendReader) changeWallet(treasury uint32, tx *bitcoin.Tx) int {
-	if treasury == ledger.NoTreasury || ledger.HopsOf(tx.Sequence(0)) > 0 {
+	if treasury == ledger.NoTreasury || tag.KindOf(tx).PaysAway() {
 		return -1
 	}
 	return r.homesOf(treasury).Wallet(tx.Outputs[len(tx.Outputs)-1].Script)

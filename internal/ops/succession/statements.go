@@ -167,7 +167,7 @@ func (ss *Statements) current(ctx context.Context, old ledger.History, script []
 		paysAnother := func(out bitcoin.Output) bool {
 			return !homes[string(out.Script)] && (t.Treasury > 0 || !out.Pays(script))
 		}
-		if tag.IsOn(tx) || tx.Outputs[0].Pays(script) || slices.ContainsFunc(tx.Outputs, paysAnother) { // a request may name a home too
+		if tag.KindOf(tx) == tag.Payment || tx.Outputs[0].Pays(script) || slices.ContainsFunc(tx.Outputs, paysAnother) { // a request may name a home too
 			before := len(current)
 			if current = slices.DeleteFunc(current, func(s Statement) bool { return s.After == 0 || t.Position > s.After }); len(current) < before {
 				outdating = tx.TxID

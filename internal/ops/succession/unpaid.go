@@ -113,7 +113,7 @@ func (p predecessor) scan(ctx context.Context, after, head uint64, unpaid map[ha
 		}
 		switch first := tx.Outputs[0]; {
 		case first.Pays(p.script):
-		case tag.IsOn(tx):
+		case tag.KindOf(tx) == tag.Payment:
 			s.tagged = tx.TxID
 		case tx.Sequence(0) == math.MaxUint32 && !first.Pays(p.successor): // any other sequence is a wallet's
 			s.untagged = tx.TxID

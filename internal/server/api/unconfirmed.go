@@ -8,6 +8,7 @@ import (
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
 	"quorate/internal/server/api/wire"
 )
 
@@ -28,11 +29,12 @@ func unconfirmed(c *call, who reader) error {
 		return err
 	}
 	out, shows := wire.Unconfirmed{Depth: int64(c.charter.Chain.Confirmations), OmitsUpTo: int64(node.Omitted)}, c.shows(who)
+	version := c.group.Health().Summary.Version
 	for i := range node.Arrivals {
 		switch a := &node.Arrivals[i]; {
 		case !shows(a.Place.Treasury):
 		case len(out.Deposits) < wire.MaxUnconfirmed:
-			out.Deposits = append(out.Deposits, unconfirmedDeposit(c.charter.Network, a))
+			out.Deposits = append(out.Deposits, unconfirmedDeposit(c.charter.Network, a, version))
 		case !a.Dropped:
 			out.OmitsUpTo = max(out.OmitsUpTo, int64(a.Amount))
 		}
@@ -78,10 +80,14 @@ func (c *call) shows(who reader) func(treasury uint32) bool {
 	}
 }
 
-func unconfirmedDeposit(network bitcoin.Network, a *ledger.Arrival) wire.UnconfirmedDeposit {
+func unconfirmedDeposit(network bitcoin.Network, a *ledger.Arrival, version int) wire.UnconfirmedDeposit {
+	origin := a.From
+	if version >= treasury.OriginVersion {
+		origin = ledger.OriginOf(a.From, a.Hops, a.Place)
+	}
 	return wire.UnconfirmedDeposit{
 		TxID: a.TxID.String(), Index: a.Index, ExpectedAmount: int64(a.Amount), Treasury: a.Place.Treasury,
-		Address: bitcoin.FormatAddress(network, a.Script), AddressIndex: a.Place.Child(), Wallet: a.Place.Wallet(), Origin: a.From.String(),
+		Address: bitcoin.FormatAddress(network, a.Script), AddressIndex: a.Place.Child(), Wallet: a.Place.Wallet(), Origin: origin.String(),
 		Confirmations: a.Confirmations, Dropped: a.Dropped,
 	}
 }

@@ -1,4 +1,4 @@
-// Package tag ties a payment's transaction to its ids.
+// Package tag ties a payment's transaction to its ids, and says what kind any transaction is: see [KindOf].
 //
 // Without a tag, a group that has forgotten a payment would plan the very same transaction for another id with
 // that address and amount, and take the old payment for the new one's. With it the old one stays unknown and the
@@ -60,8 +60,8 @@ const Replaceable = noRelativeLock
 // none. One tag in 2^31 is that too, and its payment then proves nothing, like any that has no tag.
 func IsSequence(sequence uint32) bool { return sequence > noRelativeLock && sequence <= maxSequence }
 
-// IsOn reports whether a transaction has either kind of tag. A wallet's lock time is none: it comes with a sequence that
+// isOn reports whether a transaction has either kind of tag. A wallet's lock time is none: it comes with a sequence that
 // isn't final, or it would lock nothing.
-func IsOn(tx *bitcoin.Tx) bool {
+func isOn(tx *bitcoin.Tx) bool {
 	return IsSequence(tx.Sequence(0)) || tx.LockTime != 0 && tx.Sequence(0) == math.MaxUint32
 }

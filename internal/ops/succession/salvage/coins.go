@@ -103,7 +103,7 @@ func eachDeposit(ctx context.Context, l ledger.Ledger, head uint64, each func(Co
 	return ledger.EachDeposit(ctx, l, head, func(d ledger.Deposit) {
 		for _, c := range d.Coins {
 			c.Address = d.Index
-			each(Coin{c, d.Treasury}, d.From)
+			each(Coin{c, d.Treasury}, d.Origin())
 		}
 	})
 }

@@ -54,7 +54,7 @@ func (p *Payments) ReadLate(ctx context.Context, open func() (ledger.History, er
 	}
 	return ledger.OwnTransactions(ctx, old, script, 0, totals.Head, func(t ledger.Transaction) error {
 		tx, err := bitcoin.ParseTx(t.Raw)
-		if err != nil || !tag.IsOn(tx) {
+		if err != nil || tag.KindOf(tx) != tag.Payment {
 			return err
 		}
 		if before != nil && int(t.Treasury) < len(p.before.homes) { // no other has an inherited request

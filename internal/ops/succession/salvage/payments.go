@@ -51,7 +51,7 @@ type transaction struct {
 	tag      shownTag
 	treasury uint32
 	mixed    bool     // a wallet made it from the coins of several treasuries
-	sweep    bool     // it has a sweep's sequence, which no payment of a request has
+	paysAway bool     // it is a sweep or a return, and so paid no request
 	outputs  []output // at least one
 	excused  bool     // see [Payments.excuse]
 }
@@ -152,7 +152,7 @@ func (p *Payments) mayBeRequested(out bitcoin.Output) bool {
 // unmade. There a request's payment ends with change, and the first ones after a new wallet began spend older coins.
 func (p *Payments) checkChange(tx *bitcoin.Tx, t ledger.Transaction) error {
 	last := tx.Outputs[len(tx.Outputs)-1].Script
-	payment := p.members.Charter.OnBitcoin() && !t.Unwatched && tag.IsOn(tx) && len(tx.Outputs) > 1
+	payment := p.members.Charter.OnBitcoin() && !t.Unwatched && tag.KindOf(tx) == tag.Payment && len(tx.Outputs) > 1
 	if !payment || !bitcoin.IsP2WSH(last) || p.homes[t.Treasury].Has(last) || p.foreign[string(last)] {
 		return nil
 	}
@@ -166,7 +166,7 @@ func (p *Payments) isHome(tx *transaction, out output) bool {
 }
 
 func (p *Payments) add(parsed *bitcoin.Tx, from ledger.Transaction) {
-	tx := &transaction{parsed.TxID, tagShownBy(parsed), from.Treasury, from.Mixed, ledger.HopsOf(parsed.Sequence(0)) > 0, make([]output, len(parsed.Outputs)), false}
+	tx := &transaction{parsed.TxID, tagShownBy(parsed), from.Treasury, from.Mixed, tag.KindOf(parsed).PaysAway(), make([]output, len(parsed.Outputs)), false}
 	for i, out := range parsed.Outputs {
 		homes, content := p.homes[tx.treasury], &tx.outputs[i].Content
 		if wallet := homes.Wallet(out.Script); wallet >= 0 {
@@ -250,7 +250,7 @@ func (p *Payments) payers(tx *transaction, out output) []uint32 {
 	switch _, asked := slices.BinarySearch(askers, tx.treasury); {
 	case tx.mixed && askers != nil:
 		return askers
-	case (p.leftOut[out.Script] || tx.sweep) && tx.tag == shownTag{} && !asked:
+	case (p.leftOut[out.Script] || tx.paysAway) && tx.tag == shownTag{} && !asked:
 		return nil
 	}
 	return []uint32{tx.treasury}

@@ -13,7 +13,7 @@ import (
 type shownTag struct{ sequence, lockTime uint32 }
 
 func tagShownBy(tx *bitcoin.Tx) shownTag {
-	if !tag.IsOn(tx) {
+	if tag.KindOf(tx) != tag.Payment {
 		return shownTag{}
 	} else if tag.IsSequence(tx.Sequence(0)) {
 		return shownTag{sequence: tx.Sequence(0)}
