@@ -61,6 +61,9 @@ func keygenCommand(kind, short, keyFile string, makeCard cardMaker) *cobra.Comma
 				return nil
 			}
 			fmt.Fprintf(stdout, "%s is public. Send it to whoever assembles the charter.\n", cardPath)
+			if card.Requester != nil {
+				fmt.Fprintln(stdout, "A card in the charter lets its key withdraw. For an approver, copy only the key, into the policy's [[approver]].")
+			}
 			return nil
 		},
 	}

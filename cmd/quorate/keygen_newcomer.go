@@ -86,7 +86,7 @@ func (f *newcomerFlags) card(name, path string, create bool, lock *keys.Lock) (c
 	if err != nil {
 		return card, err
 	}
-	k, err := f.keys(present, name, path, create, lock)
+	k, err := f.keys(present, path, create, lock)
 	if err != nil {
 		return card, err
 	}
@@ -96,7 +96,7 @@ func (f *newcomerFlags) card(name, path string, create bool, lock *keys.Lock) (c
 	return k.Consent(c, name, f.at), nil
 }
 
-func (f *newcomerFlags) keys(c *charter.Committee, name, path string, create bool, lock *keys.Lock) (*keys.Signer, error) {
+func (f *newcomerFlags) keys(c *charter.Committee, path string, create bool, lock *keys.Lock) (*keys.Signer, error) {
 	if !create {
 		k, err := keys.Load(path, lock)
 		if err == nil && (k.For != c.Charter.Fingerprint() || f.wallet.file != "") {
@@ -112,26 +112,7 @@ func (f *newcomerFlags) keys(c *charter.Committee, name, path string, create boo
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w; for a seat that has none, leave --wallet out", f.wallet.file, err)
 	}
-	if err := f.checkName(c, name, k, lock); err != nil {
-		return nil, err
-	}
 	return k, k.Save(path, lock)
-}
-
-// checkName refuses a leaver's name on a card for its wallet keys, if those were handed over. The group would take the card
-// for a rotation, and not count the keys among those that former operators have.
-func (f *newcomerFlags) checkName(c *charter.Committee, name string, k *keys.Signer, lock *keys.Lock) error {
-	namesake := func(older bitcoin.PrivateKey) bool {
-		seat, _ := c.SeatOf(older.Public())
-		return c.Card(seat).Name == name
-	}
-	if !slices.ContainsFunc(k.Older, namesake) {
-		return nil
-	}
-	if _, handedOver := keys.Load(f.wallet.file, f.wallet.lockOr(lock)); handedOver != nil {
-		return fmt.Errorf("%s is the leaver's name; take another, so that the group counts the leaver's wallet key as exposed. To rotate, give --wallet your own %s", name, signerKeyFile)
-	}
-	return nil
 }
 
 func keygenWalletCommand() *cobra.Command {

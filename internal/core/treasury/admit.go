@@ -31,9 +31,9 @@ type look struct {
 	open  map[openID]*request.Error // the ids that it has left open so far
 	// The treasuries in which an item awaits the second look. Those behind it wait too, or they would take its funds and
 	// volume, and it would be refused for good.
-	awaiting  map[uint32]bool
-	unchecked []unchecked // see overtaken.go
-	bumps     []bump
+	awaiting map[uint32]bool
+	passages []passage // see overtaken.go
+	bumps    []bump
 
 	taken          bool // see [account.doubt]; the next three are set
 	second         bool // its call has had it ordered before
@@ -126,6 +126,7 @@ type senders [admitGroup]sender
 
 // findSenders gets an account once for each run of withdrawals from it. foreign, if set, is why the whole batch is passed over.
 func (t *Treasury) findSenders(found *senders, b *request.Batch, foreign *request.Error, items []request.Withdrawal, get func(uint32) *account) {
+	foreign = cmp.Or(foreign, t.group().errRetired(b.Key[:]))
 	for i := range items {
 		switch n := items[i].Treasury; {
 		case i > 0 && n == items[i-1].Treasury && items[i].Reviews == items[i-1].Reviews && items[i].Release == items[i-1].Release:
@@ -286,10 +287,10 @@ func (a *account) keepOrder(l *look, hash uint64, w *request.Withdrawal, refusal
 			l.awaiting = map[uint32]bool{}
 		}
 		l.awaiting[a.number] = true
-	case why == errAwaitsLedger && refusal != request.CodeVolumeLimit:
-		l.unchecked = append(l.unchecked, unchecked{account: a, hash: hash})
-	case len(l.unchecked) > 0 && why == nil && refusal == "":
-		l.overtake(a, w.Amount+a.wallet.Margin(a.rate))
+	case a.mayBeOvertaken(refusal, why):
+		l.passages = append(l.passages, passage{account: a, open: true, hash: hash})
+	case len(l.passages) > 0 && why == nil && refusal == "":
+		l.passages = append(l.passages, passage{account: a, taken: w.Amount + a.wallet.Margin(a.rate)})
 	}
 }
 

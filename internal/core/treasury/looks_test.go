@@ -4,9 +4,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/require"
+
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
+	"quorate/internal/identity/charter"
 	"quorate/internal/lab/knownbug"
 )
 
@@ -77,4 +80,26 @@ func TestThoseBehindAWaitForTheTimeHaveTheLedgerCheckedToo(t *testing.T) {
 	w.Step()
 	w.Step()
 	wantCodes(t, ask(), request.CodeShortOfVolume, request.CodeInsufficientFunds, "")
+}
+
+func TestACopyOfARowIsNotRefusedForWhatALaterRowTook(t *testing.T) {
+	for plan, want := range map[int]request.Code{7: request.CodeInsufficientFunds, treasury.Version: request.CodeShortOfFunds} {
+		w := groupUnder(plan, 1, func(c *charter.Charter) { c.Policy.MaxFee = 100 })
+		depositCoins(w, 0, 1, 1_000_000)
+		depositCoins(w, 0, 300, 2000)
+		require.Equal(t, request.CodeFeeLimit, code(answer(w, "first", 1_200_000)))
+		for look := range 2 { // the second has the ledger checked
+			w.Withdraw("first", 1_200_000)
+			w.Withdraw("second", 900_000)
+			in := w.Next()
+			if look == 1 {
+				in[0].Payload.MarkSecondLook(0, 0)
+			}
+			w.Run(in)
+		}
+		restart(w)
+		require.NotEqual(t, request.Unknown, must(w.Lookup(requester, "second")).Status)
+		require.Equal(t, want, code(answer(w, "first", 1_200_000)), "plan %d", plan)
+		require.Equal(t, request.CodeInsufficientFunds, code(answer(w, "another", 1_200_000)))
+	}
 }

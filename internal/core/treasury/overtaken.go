@@ -9,9 +9,11 @@ import (
 	"quorate/internal/core/treasury/paged"
 )
 
-// While the ledger can't be checked, a request that seems to lack funds is undecided, and the rest of its batch is
-// admitted: see [look.holdsUp]. A deposit that was yet to be seen may have covered it, so it must not be refused for
-// what those took. The treasury remembers that sum by the hash of its id.
+// A request may be left open while the rest of its batch is admitted: see [look.holdsUp]. It is then judged again, since
+// a client sends it to several signers, and a signer gives an undecided batch a second look.
+//
+// Invariant: no request is refused for good for the funds or the volume that later ones of its own batch took. The
+// treasury remembers that sum by the hash of its id.
 //
 // Such an id has no record, so there is room only for the latest: overtakenPages of overtakenInPage.
 const (
@@ -19,7 +21,11 @@ const (
 	overtakenSize                   = 16 // a hash and a sum
 )
 
-const overtakenMessage = "later withdrawals of its batch took the %s while the ledger could not be checked; " +
+// openRowsKeepOrder: whatever leaves a request open, later ones of its batch don't get it refused. Earlier plans see to that
+// only while the ledger can't be checked.
+const openRowsKeepOrder rule = 8
+
+const overtakenMessage = "later withdrawals of its batch took the %s while it was left open; " +
 	"nothing is recorded, so send the same id again %s, or cancel it"
 
 var (
@@ -27,33 +33,48 @@ var (
 	errVolumeTaken = request.Errorf(request.CodeShortOfVolume, "amount", overtakenMessage, "volume", "after the limit's window")
 )
 
-// unchecked is a request that a look has left undecided for funds.
-type unchecked struct {
+// A passage is a step of a look: a request that it left open, or a later one that it admitted.
+type passage struct {
 	account *account
-	hash    uint64
-	taken   bitcoin.Amount // at most, by those behind it
+	open    bool
+	hash    uint64         // of an open one's id
+	taken   bitcoin.Amount // at most, by an admitted one
 }
 
-// overtake follows the admission of a request, which may take so much.
-func (l *look) overtake(a *account, amount bitcoin.Amount) {
-	for i := range l.unchecked {
-		if u := &l.unchecked[i]; u.account == a {
-			u.taken = min(u.taken+amount, bitcoin.MaxAmount)
-		}
+// mayBeOvertaken reports whether a later copy of a request that is left open could be refused for what others take.
+// A request that lacked the funds in its own turn isn't wronged, and on Bitcoin neither lack is final.
+func (a *account) mayBeOvertaken(refusal request.Code, why *request.Error) bool {
+	if why == errAwaitsLedger && refusal != request.CodeVolumeLimit {
+		return true
 	}
+	return a.agreed.has(openRowsKeepOrder) && why != nil && why != errShort && !a.charter.OnBitcoin()
 }
 
 // noteOvertaken ends a look.
 func (l *look) noteOvertaken() {
-	for _, u := range l.unchecked {
-		if u.taken == 0 {
-			continue
-		}
-		store, key := u.account.records.store, u.account.overtakenKey(u.hash)
-		page, sum := store.Find(key), min(u.account.takenFrom(u.hash)+u.taken, bitcoin.MaxAmount)
-		page = slices.Clip(page[max(len(page)-(overtakenInPage-1)*overtakenSize, 0):])
-		store.Set(key, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(page, u.hash), uint64(sum)))
+	if len(l.passages) == 0 {
+		return
 	}
+	behind := map[*account]bitcoin.Amount{}
+	for i, p := range slices.Backward(l.passages) {
+		if p.open {
+			l.passages[i].taken = behind[p.account]
+		} else {
+			behind[p.account] = min(behind[p.account]+p.taken, bitcoin.MaxAmount)
+		}
+	}
+	for _, p := range l.passages {
+		if p.open && p.taken > 0 {
+			p.account.addTaken(p.hash, p.taken)
+		}
+	}
+}
+
+func (a *account) addTaken(hash uint64, taken bitcoin.Amount) {
+	store, key := a.records.store, a.overtakenKey(hash)
+	page, sum := store.Find(key), min(a.takenFrom(hash)+taken, bitcoin.MaxAmount)
+	page = slices.Clip(page[max(len(page)-(overtakenInPage-1)*overtakenSize, 0):])
+	store.Set(key, binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(page, hash), uint64(sum)))
 }
 
 func (a *account) overtakenKey(hash uint64) paged.Key {

@@ -159,7 +159,7 @@ func (a *account) isRequesters(key [32]byte, r *record, p *charter.Policy) bool 
 // counted returns the keys that may approve a request under a policy, and their names.
 func (a *account) counted(r *record, approvals [][32]byte, p *charter.Policy) (keys [][32]byte, names []string) {
 	for _, key := range approvals {
-		if name, may := a.agreed.committee.Approver(p, key[:]); may && !a.isRequesters(key, r, p) {
+		if name, may := a.agreed.committee.Approver(p, key[:]); may && !a.agreed.isVoid(key[:]) && !a.isRequesters(key, r, p) {
 			keys, names = append(keys, key), append(names, name)
 		}
 	}

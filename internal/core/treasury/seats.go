@@ -20,7 +20,7 @@ import (
 // objectionToReplace returns why no vote for a replacement counts.
 func (t *Treasury) objectionToReplace(p *charter.Replacement) *request.Error {
 	g := t.group()
-	if err := g.committee.Check(p); err != nil {
+	if err := g.checkReplacement(p); err != nil {
 		return request.Errorf(request.CodeInvalidApproval, "change", "%v", err)
 	}
 	if why := t.objectionToClose(p); why != nil {

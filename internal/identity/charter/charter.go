@@ -125,7 +125,15 @@ func Assemble(network bitcoin.Network, threshold, planVersion int, policy Policy
 		}
 		if card.Member != nil {
 			c.Members = append(c.Members, Member{Name: card.Member.Name, Identity: card.Member.Identity, Wallet: card.Member.Wallet})
-		} else if name, listed := policy.Requester(card.Requester.Key); !listed || name != card.Requester.Name {
+			continue
+		}
+		name, listed := policy.Requester(card.Requester.Key)
+		approver := slices.IndexFunc(policy.Approvers, func(a Approver) bool { return a.Key.Equal(card.Requester.Key) })
+		if !listed && approver >= 0 {
+			return nil, fmt.Errorf("the card of %s has the key of the approver %s, who could then withdraw: leave that card out, or list the key under [[requester]] too",
+				card.Requester.Name, policy.Approvers[approver].Name)
+		}
+		if !listed || name != card.Requester.Name {
 			c.Policy.Requesters = append(c.Policy.Requesters, *card.Requester)
 		}
 	}

@@ -1,6 +1,7 @@
 package charter
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"slices"
 
@@ -68,9 +69,8 @@ func (c *Committee) Member(identity ed25519.PublicKey) (int, bool) {
 
 // Retired reports whether an identity has held a seat, and holds none now.
 func (c *Committee) Retired(identity ed25519.PublicKey) bool {
-	_, present := c.Member(identity)
-	for earlier := c.previous; earlier != nil && !present; earlier = earlier.previous {
-		if _, ok := earlier.Member(identity); ok {
+	for ; c.previous != nil; c = c.previous { // an identity takes a seat only once
+		if seat := c.began.Seat; seat != NoSeat && bytes.Equal(c.previous.members[seat].Identity, identity) {
 			return true
 		}
 	}

@@ -85,7 +85,9 @@ func TestTheWalletKeepsEnoughHolders(t *testing.T) {
 func TestAThirdDepartureMustSayThatItExposesTheWallet(t *testing.T) {
 	g := chartertest.New(5, 7).Replacing(6, "hal").Replacing(5, "ida")
 	require.NoError(t, g.Committee.Check(g.Replacement(6, "joe", g.Heir(6, "joe"))), "that seat's key has left before")
-	require.NoError(t, g.Committee.Check(g.Replacement(4, "signer4", g.Heir(4, "new"))), "a rotation is no departure")
+	namesake := g.Replacement(4, "signer4", g.Heir(4, "new"))
+	require.ErrorIs(t, g.Committee.Check(namesake), charter.ErrExposed, "a name proves nothing")
+	require.NoError(t, g.Committee.CheckUnderPlan7(namesake))
 	third := g.Replacement(4, "joe", g.Heir(4, "joe"))
 	require.ErrorIs(t, g.Committee.Check(third), charter.ErrExposed)
 	third.Exposed = true

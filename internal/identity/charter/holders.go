@@ -78,30 +78,6 @@ func oldestWith(present *bitcoin.Wallet, seat int, keys []bitcoin.PublicKey) int
 	return n
 }
 
-// Exposed returns how many keys of a wallet are known to operators who have left, or were lost with them.
-func (c *Committee) Exposed(wallet int) int {
-	keys, seats := c.wallet.At(wallet), map[int]bool{}
-	for ; c.previous != nil; c = c.previous {
-		if seat := c.began.Seat; c.Departed() {
-			if _, known := c.previous.SeatOf(keys.Key(seat)); known {
-				seats[seat] = true
-			}
-		}
-	}
-	return len(seats)
-}
-
-// Departed reports whether the committee began with another operator in a seat, and not only with other keys. An operator
-// who stays keeps its name, and any key that it has of the present wallet.
-func (c *Committee) Departed() bool {
-	t := &c.began
-	if c.previous == nil || t.Seat == NoSeat {
-		return false
-	}
-	latest := c.previous.wallet.Number()
-	return c.previous.members[t.Seat].Name != t.Member.Name || c.previous.Holds(t.Seat, latest) && !c.Holds(t.Seat, latest)
-}
-
 // Shortfall warns that some seats have no key of an open wallet. It is empty while all have one.
 func (c *Committee) Shortfall() string {
 	group, holders := c.Charter, len(c.Holders(c.open)) // no later wallet has fewer

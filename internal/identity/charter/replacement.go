@@ -86,11 +86,13 @@ func ReadReplacement(r *codec.Reader) *Replacement {
 	return p
 }
 
-// ErrExposed is wrapped by the objection to a [Replacement] that lacks only Exposed.
-var ErrExposed = errors.New("the vote must accept that, with --exposed")
-
 // Check says why the committee can't make a replacement. The plan asks before it counts a vote.
-func (c *Committee) Check(p *Replacement) error {
+func (c *Committee) Check(p *Replacement) error { return c.check(p, changedIdentity) }
+
+// CheckUnderPlan7 is [Committee.Check] as plan 7 has it, for which a rotation exposes no key.
+func (c *Committee) CheckUnderPlan7(p *Replacement) error { return c.check(p, changedOperator) }
+
+func (c *Committee) check(p *Replacement, departed departure) error {
 	next, err := c.After(p)
 	if err = cmp.Or(err, p.checkClosure()); err != nil {
 		return err
@@ -111,11 +113,10 @@ func (c *Committee) Check(p *Replacement) error {
 	if c.chainSize()+next.began.size(group) > chainRoom {
 		return errors.New("the group has changed its members as often as its chain of eras has room for; go on by a succession")
 	}
-	if exposed := next.Exposed(open); !p.Exposed && next.Departed() && exposed+group.Liars() >= group.Threshold { // no later wallet has more
-		return fmt.Errorf("former operators would have had %d of the keys of %s, so with %d dishonest members they could spend from it%s: %w",
-			exposed, next.walletName(open), max(0, group.Threshold-exposed), c.orClose(), ErrExposed)
+	if p.Exposed {
+		return nil
 	}
-	return nil
+	return next.checkExposure(departed)
 }
 
 // orClose adds the other way out to an objection about the oldest open wallet, if that can be closed.

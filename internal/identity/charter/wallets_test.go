@@ -92,7 +92,7 @@ func TestANewWalletDoesNotExcuseAThirdDeparture(t *testing.T) {
 	next.Identity = chartertest.Key("another")
 	rotation, departure := g.Replacement(4, "signer4", next), g.Replacement(4, "joe", next)
 	rotation.NewWallet, departure.NewWallet = true, true
-	require.NoError(t, g.Committee.Check(rotation))
+	require.ErrorIs(t, g.Committee.Check(rotation), charter.ErrExposed)
 	require.ErrorIs(t, g.Committee.Check(departure), charter.ErrExposed)
 }
 

@@ -121,6 +121,9 @@ func (c *call) checkKnown(key access.Key) error {
 // identify returns who holds a key now.
 func (c *call) identify(key access.Key) (who reader, err error) {
 	committee := c.group.Committee()
+	if committee.Retired(key[:]) { // whatever a policy says of it
+		return who, errUnknownKey
+	}
 	if member, isMember := committee.Member(key[:]); isMember {
 		who.operator = committee.Card(member).Name
 	}

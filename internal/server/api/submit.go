@@ -25,6 +25,9 @@ func submit(c *call) error {
 	if !wire.DecodeHex(signature[:], c.r.Header.Get(wire.HeaderSignature)) {
 		return request.Errorf(request.CodeBadSignature, wire.HeaderSignature, "the header must hold an Ed25519 signature, as 128 hex digits")
 	}
+	if c.group.Committee().Retired(key[:]) { // whatever a policy says of it
+		return errNotListed
+	}
 	_, operator := c.group.Committee().Member(key[:]) // operators approve, unless the policy names others
 	if err := c.require(func(keys *access.Keys) bool { return keys.Listed(key) || operator || keys.Approves(key) }, errNotListed); err != nil {
 		return err

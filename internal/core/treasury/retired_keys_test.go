@@ -1,0 +1,58 @@
+package treasury_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/request"
+	"quorate/internal/core/treasury"
+	"quorate/internal/core/treasury/treasurytest"
+	"quorate/internal/identity/charter"
+)
+
+// listingOperators names two members' identities as approvers, and the second as a requester too.
+func listingOperators(c *charter.Charter) {
+	c.Policy.Controls = charter.Controls{ReviewAbove: 10_000, Approvals: 2}
+	for _, name := range []string{"signer0", "signer6"} {
+		c.Policy.Approvers = append(c.Policy.Approvers, charter.Approver{Name: name, Key: publicOf(name)})
+	}
+	c.Policy.Requesters = append(c.Policy.Requesters, charter.Requester{Name: "zed", Key: publicOf("signer6")})
+}
+
+func TestARetiredIdentityHasNoRoleInAPolicy(t *testing.T) {
+	for plan, void := range map[int]bool{7: false, treasury.Version: true} {
+		t.Run(fmt.Sprint(plan), func(t *testing.T) {
+			w := treasurytest.Speaking(plan).New(memstore.New().State, treasurytest.Coins(10, 1e8), listingOperators)
+			for _, id := range []string{"before", "after", "rejected"} {
+				wantAnswer(t, answer(w, id, 20_000), request.Pending, "")
+			}
+			sendAs(w, "signer6", approval("before", 20_000))
+			giveSeat6ToHal(t, w, func(*treasury.Payload) {})
+
+			sendAs(w, "signer6", approval("after", 20_000))
+			sendAs(w, "signer6", rejection("rejected", 20_000, "no"))
+			sendAs(w, "signer0", approval("before", 20_000))
+			sendAs(w, "signer0", approval("after", 20_000))
+			for _, id := range []string{"before", "after", "rejected"} {
+				require.Equal(t, void, answer(w, id, 20_000).Status == request.Pending, id)
+			}
+			own := sendAs(w, "signer6", request.Withdrawal{ID: "own", Script: treasurytest.Payee, Amount: 5000})
+			require.Equal(t, void, own.Err == treasury.ErrKeyNotListed)
+		})
+	}
+}
+
+func TestAThirdRotationMustAcceptItsExposure(t *testing.T) {
+	for plan, refused := range map[int]bool{7: false, treasury.Version: true} {
+		w := groupUnder(plan, 1)
+		w.Group = w.Group.Replacing(6, "hal").Replacing(5, "ida")
+		restart(w)
+		rotation := replacing(w, 4, "signer4", w.Group.Heir(4, "new"))
+		require.Equal(t, refused, w.Objection(rotation) != nil, "plan %d", plan)
+		rotation.Replaces.Exposed = true
+		require.NoError(t, w.Objection(rotation))
+	}
+}
