@@ -21,7 +21,7 @@ The group signs a child: a second transaction that spends the payment's change, 
 have the fee rate. The payment's txid stays. The treasury pays for the child, within the policy's limits on fees.
 If they pay that rate already, nothing happens, so it is safe to run this again.
 
-Exit code 1 says that no child was made, and why.`,
+After not_bumped no child was made, and the error says why. After undecided or a timeout, run this again.`,
 		Args: cobra.ExactArgs(1),
 	}
 	rate := cmd.Flags().Int64("fee-rate", 0, "in `satoshis` a vbyte")

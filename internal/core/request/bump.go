@@ -12,7 +12,7 @@ const MaxBump = math.MaxInt32
 var ErrNoBumps = Errorf(CodeNotBumped, "bump", "the group takes bumps only from plan 7 on; upgrade its signers")
 
 // ErrMined answers a bump that is not needed.
-var ErrMined = Errorf(CodeTooLate, "id", "its transaction is in a block already, so no child was made")
+var ErrMined = Errorf(CodeTooLate, "id", "its transaction is in a block already, so it needs no child")
 
 // CheckBump checks a fee rate, in satoshis for each vbyte.
 func CheckBump(rate int64) *Error {

@@ -9,13 +9,23 @@ import (
 )
 
 // A requester can ask for a child of its own payment, without waiting for blocks to pass that over. A bump names a
-// rate, and is judged once, after its epoch's admissions. Nothing is kept of it but the child. A copy finds the rate
-// paid already, and does nothing.
+// rate, and is judged after its epoch's admissions. Nothing is kept of it but the child.
+//
+// Invariant: no copy of a bump that made a child is told that it made none. Clients send each bump to several signers. So
+// whether the rate is paid is asked before any reason to say no, and a full epoch gives no verdict at all.
 //
 // Besides the limits of every child, it is held to the request's bound on fees. So a stolen key that may pay only
 // listed addresses still can't give the miners much more than it could by withdrawals.
 
-// maxBumps is how many of a treasury's are judged in one epoch. Each searches its unmined templates.
+const (
+	// paidRateComesFirst: a bump whose rate is paid succeeds whatever else holds, and its copies count once.
+	paidRateComesFirst rule = 8
+
+	// bumpsRaiseNoBid: a requester's children neither take the group's places in a cluster, nor raise what its last child costs.
+	bumpsRaiseNoBid rule = 8
+)
+
+// maxBumps is how many children a treasury's bumps may try for in one epoch. Each searches its coins.
 const maxBumps = 64
 
 func notBumped(format string, args ...any) *request.Error {
@@ -28,6 +38,7 @@ var (
 	errBumpsUnplanned = notBumped("the request has no transaction yet")
 	errBumpsPaused    = notBumped("the operators have paused payouts")
 	errTooManyBumps   = notBumped("the treasury has too many bumps at once; send it again")
+	errBumpsLater     = request.Errorf(request.CodeUndecided, "bump", "the treasury has too many bumps at once; send it again")
 )
 
 // A bump has passed the checks that need no look at the mempool.
@@ -40,7 +51,7 @@ type bump struct {
 
 // errNoBump makes those checks. A request that is refused is its own answer.
 func (a *account) errNoBump(r *record, rate bitcoin.Amount) *request.Error {
-	switch most := a.rules.Policy().MaxFeeRate; {
+	switch {
 	case !a.flights.onBitcoin():
 		return errBumpsSimulated
 	case a.status(*r) == request.Refused:
@@ -49,9 +60,17 @@ func (a *account) errNoBump(r *record, rate bitcoin.Amount) *request.Error {
 		return errBumpsUnplanned
 	case a.inherited(*r), a.flights.get(r.template()) == nil, inSpans(a.flights.mined, r.template()):
 		return request.ErrMined
-	case a.paused():
+	case a.agreed.has(paidRateComesFirst):
+		return nil
+	}
+	return a.errRulesBarBump(rate)
+}
+
+func (a *account) errRulesBarBump(rate bitcoin.Amount) *request.Error {
+	if a.paused() {
 		return errBumpsPaused
-	case rate > most:
+	}
+	if most := a.rules.Policy().MaxFeeRate; rate > most {
 		return notBumped("the policy's max_fee_rate is %d", most)
 	}
 	return nil
@@ -74,38 +93,91 @@ func (l *look) queueBump(from sender, hash uint64, w *request.Withdrawal, answer
 func (t *Treasury) bumpAll(bumps []bump) {
 	slices.SortStableFunc(bumps, func(x, y bump) int { return cmp.Compare(x.account.number, y.account.number) })
 	t.pass.beginEpoch(&t.group().flights)
-	var judged int
+	var turn bumpTurn
 	for i, b := range bumps {
 		if i == 0 || b.account != bumps[i-1].account {
 			t.pass.begin(planBudget, b.account.flights.next)
-			judged = 0
+			turn = bumpTurn{}
 		}
-		why := errTooManyBumps
-		if judged++; judged <= maxBumps {
-			why = b.account.bump(b.account.records.get(b.number), b.rate, &t.pass)
-		}
+		why := turn.judge(b, &t.pass)
 		if why != nil && b.reply != nil {
 			*b.reply = request.Answer{Record: request.Record{ID: b.reply.ID}, Err: why}
 		}
 	}
 }
 
-// bump lifts a request's unmined template to a rate, or returns why not.
-func (a *account) bump(r record, rate bitcoin.Amount, p *pass) *request.Error {
-	l := a.mempool(p).byID[r.txid()]
+// A bumpTurn is one treasury's part of an epoch's bumps.
+type bumpTurn struct {
+	tried    int
+	verdicts map[bump]*request.Error // of those that were tried; the keys have no reply
+}
+
+func (turn *bumpTurn) judge(b bump, p *pass) *request.Error {
+	a, r := b.account, b.account.records.get(b.number)
+	if !a.agreed.has(paidRateComesFirst) {
+		turn.tried++
+		if turn.tried > maxBumps {
+			return errTooManyBumps
+		}
+		return a.bump(r, b.rate, p)
+	}
+	if _, _, paid := a.packageOf(r, b.rate, p); paid.reaches(b.rate) {
+		return nil
+	}
+	b.reply = nil
+	if why := cmp.Or(turn.verdicts[b], a.errRulesBarBump(b.rate)); why != nil {
+		return why
+	}
+	if turn.tried == maxBumps {
+		return errBumpsLater
+	}
+	turn.tried++
+	why := a.bump(r, b.rate, p)
+	if why == errTooManyBumps {
+		return errBumpsLater
+	}
+	if turn.verdicts == nil {
+		turn.verdicts = map[bump]*request.Error{}
+	}
+	turn.verdicts[b] = why
+	return why
+}
+
+// packageOf returns a request's unmined template, the last of its line of children, and what a miner who wants a rate
+// would count for them.
+func (a *account) packageOf(r record, rate bitcoin.Amount, p *pass) (l, last *link, paid cost) {
+	l = a.mempool(p).byID[r.txid()]
 	own, last := l.withChildren()
 	if a.lineIsEvicted(l, last) {
 		own, last = l.cost, l
 	}
-	paid, least := own.plus(l.cheapAncestors(rate, map[*link]bool{})), max(a.wantedRate(), a.agreed.market.floor.rate)
+	return l, last, own.plus(l.cheapAncestors(rate, map[*link]bool{}))
+}
+
+func (c cost) reaches(rate bitcoin.Amount) bool { return c.fee >= rate*c.size }
+
+// leavesPlaces reports whether the group could still add children of its own after a requester's. It keeps one place, and
+// all of its own once the cluster has that many children.
+func (a *account) leavesPlaces(l *link) bool {
+	each := a.childSize(1 + fewInputs)
+	if a.agreed.has(bumpsRaiseNoBid) && l.cluster().children >= spareChildren {
+		return a.fits(l, 1+spareChildren, (1+spareChildren)*each)
+	}
+	return a.fitsChildren(l, uint32(2+min(len(l.parents), 1)), 2*each)
+}
+
+// bump lifts a request's unmined template to a rate, or returns why not.
+func (a *account) bump(r record, rate bitcoin.Amount, p *pass) *request.Error {
+	l, last, paid := a.packageOf(r, rate, p)
+	least := max(a.wantedRate(), a.agreed.market.floor.rate)
 	switch {
-	case paid.fee >= rate*paid.size:
+	case paid.reaches(rate):
 		return nil
 	case rate < least: // see [account.childRates]
 		return notBumped("the group's own fee rate is %d now, and a child must pay at least that", least)
 	case last.txid == bitcoin.TxID{}:
 		return errTooManyBumps
-	case !a.fitsChildren(l, uint32(2+min(len(l.parents), 1)), 2*a.childSize(1+fewInputs)): // the group may yet need a child of its own
+	case !a.leavesPlaces(l):
 		return errClusterFull
 	}
 	all, _ := l.withChildren()

@@ -3,6 +3,7 @@ package treasury_test
 import (
 	"math"
 	"math/rand/v2"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -130,7 +131,7 @@ func TestBumpsLeaveRoomForTheGroupsOwnChild(t *testing.T) {
 	b.pay("a", 3e6)
 	for rate := int32(11); b.bump("a", rate).Err == nil; rate++ {
 	}
-	require.Len(t, b.templates, charter.DefaultClusterCount-1)
+	require.Len(t, b.templates, charter.DefaultClusterCount-3)
 }
 
 func TestPlan6AndTheSimulatedLedgerPassOverABump(t *testing.T) {
@@ -152,5 +153,55 @@ func TestRandomHistoriesWithBumps(t *testing.T) {
 				w.Send(request.Withdrawal{ID: r.ID, Bump: 1 + rng.Int32N(2<<rng.IntN(9))})
 			}
 		})
+	}
+}
+
+func TestNoCopyOfABumpThatMadeAChildIsToldThatItMadeNone(t *testing.T) {
+	const payments, copies = 80, 3
+	b := newBumping(func(p *charter.Policy) { p.SetChildBudget(1e9) })
+	for range 2 * payments {
+		b.Deposit(5e6)
+	}
+	b.steps()
+	for i := range payments {
+		b.Withdraw(strconv.Itoa(i), 3e6)
+	}
+	b.steps()
+	before := len(b.templates)
+	for range copies {
+		for i := range payments {
+			b.Send(request.Withdrawal{ID: strconv.Itoa(i), Bump: 50})
+		}
+	}
+	answers := b.Step().Answers[0]
+	require.Len(t, b.templates, before+64, "copies count once")
+	for i, a := range answers {
+		require.Equal(t, map[bool]request.Code{false: request.CodeUndecided}[i%payments < 64], code(a), "item %d", i)
+	}
+
+	setPolicy(b.World, func(p *charter.Policy) { p.MaxFeeRate = 40 })
+	require.Nil(t, b.bump("0", 50).Err, "a later copy, under a stricter policy")
+	carryOut(b.World, charter.Change{Action: charter.Pause})
+	require.Nil(t, b.bump("0", 50).Err, "a later copy, in a pause")
+	b.wantNoChild(t, "paused", "70", 40)
+}
+
+func TestSmallBumpsDoNotMakeTheGroupsOwnChildrenDear(t *testing.T) {
+	b := newBumping(func(p *charter.Policy) { p.SetChildBudget(1e9) })
+	b.pay("a", 3e6)
+	for rate := int32(11); b.bump("a", rate).Err == nil; rate++ {
+	}
+	b.Deposit(1e8) // so that no bid fails for lack of coins
+	tip := uint64(100)
+	for b.FeeRate = 60; len(b.templates) < charter.DefaultClusterCount; b.FeeRate *= 2 {
+		require.Less(t, b.FeeRate, bitcoin.Amount(300), "each rise gets a child")
+		for range 5 {
+			b.steps() // the nodes take every child
+			tip++
+			in := b.Next()
+			tellBlocks(in, tip, 0, rand.New(rand.NewPCG(0, 0)))
+			b.Run(in)
+		}
+		require.InDelta(t, 1.5, b.rate()/float64(b.FeeRate), 0.1)
 	}
 }

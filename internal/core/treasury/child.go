@@ -115,19 +115,31 @@ func (a *account) burdenOf(l *link, rate bitcoin.Amount, met map[*link]bool) (al
 // childRates returns the rates that a child may lift a template to, best first. None is below the market's. A child that
 // falls below the nodes' floor together with its parent can't be helped by another, so a cheap one is worse than none.
 //
-// If fees outrun the child that fills a cluster, all of that waits until they fall. So it bids once for each member.
-func (a *account) childRates(l *link, market bitcoin.Amount) []bitcoin.Amount {
+// If fees outrun the child that fills a cluster, all of that waits until they fall. So it bids more: see [account.lastBid].
+func (a *account) childRates(l *link, paid cost, market bitcoin.Amount) []bitcoin.Amount {
 	most := a.rules.Policy().MaxFeeRate
 	rates := []bitcoin.Amount{min(market+market/2, most), market}
 	if len(l.parents) > 0 || a.fitsChildren(l, 2, 2*a.childSize(1+fewInputs)) {
 		return rates
 	}
-	return slices.Insert(rates, 0, max(min(market*bitcoin.Amount(l.cluster().count), most), rates[0]))
+	return slices.Insert(rates, 0, max(min(a.lastBid(l, paid, market), most), rates[0]))
+}
+
+// lastBid is the market's rate, once for each payment or other template that waits in the cluster. It pays that for no
+// more bytes than the template and the group's own children have, however many a requester's bumps have added.
+func (a *account) lastBid(l *link, paid cost, market bitcoin.Amount) bitcoin.Amount {
+	c := l.cluster()
+	if !a.agreed.has(bumpsRaiseNoBid) {
+		return market * bitcoin.Amount(c.count)
+	}
+	all := paid.size + a.childSize(1)
+	own := min(all, l.size+spareChildren*a.childSize(1+fewInputs))
+	return market * bitcoin.Amount(c.count-c.children) * own / all
 }
 
 // addChild lifts a package to the best rate that the treasury can pay for.
 func (a *account) addChild(l, last *link, paid cost, market bitcoin.Amount, p *pass) {
-	for _, rate := range a.childRates(l, market) {
+	for _, rate := range a.childRates(l, paid, market) {
 		if why := a.childAt(l, last, paid, rate, math.MaxInt64, p); why == nil || why == errNoOutput || why == errChildCoins {
 			return
 		}
