@@ -19,7 +19,8 @@ _Answer = tuple[list[Item], Testimony]
 Settle = Callable[[Item, Result, bool], None]
 
 #: Takes items out of a batch that treasuries share, with the signer that has no room for them.
-Evict = Callable[[list[Item], dict[int, float]], None]
+#: It returns False if they must stay.
+Evict = Callable[[list[Item], dict[int, float]], bool]
 
 
 class Batch:
@@ -79,10 +80,9 @@ class Batch:
         full = {signer: time.monotonic() + min(error.retry_after_ms / 1000, _MAX_REST)}
         over = [item for item in self.items if item.open and item.call.treasury == error.treasury]
         named = over and (error.code, error.field) == ("overloaded", "treasury")
-        if named and self._evict and self._evictions < _MAX_EVICTIONS:
+        if named and self._evict and self._evictions < _MAX_EVICTIONS and self._evict(over, full):
             self._evictions += 1
             self._keep([item for item in self.items if item.call.treasury != error.treasury])
-            self._evict(over, full)
         else:
             self._full_until.update(full)
 

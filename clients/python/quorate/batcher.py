@@ -5,6 +5,10 @@ or turns away a whole batch, and a queue is first come, first served. So a treas
 up others gets a lane of its own, until it has nothing in progress. That is one with more than a
 batch in progress, or one that a signer says is over its share.
 
+Each lane keeps offering its batches to signers that are full, and they must read those to turn them
+away. In a long overload hundreds of treasuries would qualify, and that would take the signers'
+cores. So lanes are few, and the rest join the backlog.
+
 After an outage, thousands of treasuries can each have a few calls waiting: too few for a lane, and
 together far too many to wait behind. So the shared lane keeps only as much as a few batches can
 take. The treasuries with the most in it move to the backlog's lane, one after another, and their
@@ -30,6 +34,7 @@ from .model import NOT_RETRIED, Error, Rejected, Result, Status, UnknownOutcome
 MAX_PENDING = 200_000
 
 _MAX_ITEMS, _MAX_BYTES = 1000, (256 << 10) - 192  # of a batch, less its frame, salt and tag
+_MAX_LANES = 16  # of single treasuries
 _FLOOR = 128  # the least that a batch counts in its lane's window
 # The window of a treasury's own lane, in a client of several. One thread reads every answer, so all
 # of a flood's window can be in front of another treasury's call.
@@ -125,9 +130,20 @@ class Batcher:
 
     def _lane(self, call: Call) -> Lane:
         treasury = call.treasury
-        if treasury not in self._own and self._book.pending_in.get(treasury, 0) >= _MAX_ITEMS:
-            self._own[treasury] = Lane()
+        if self._book.pending_in.get(treasury, 0) >= _MAX_ITEMS and not self._own_lane(treasury):
+            self._behind.add(treasury)
         return self._own.get(treasury, self._backlog if treasury in self._behind else self._shared)
+
+    def _own_lane(self, treasury: int) -> Lane | None:
+        """Returns the treasury's lane, or gives it one unless all are in use."""
+        if treasury not in self._own:
+            if len(self._own) == _MAX_LANES:
+                idle = next((other for other, lane in self._own.items() if lane.idle()), None)
+                if idle is None:
+                    return None
+                del self._own[idle]
+            self._own[treasury] = Lane()
+        return self._own[treasury]
 
     def _spans(self, lane: Lane) -> bool:
         return lane is self._shared or lane is self._backlog
@@ -167,11 +183,19 @@ class Batcher:
         if call.treasury not in self._book.pending_in:
             self._own.pop(call.treasury, None)
 
-    def _evict(self, items: list[Item], full_until: dict[int, float]) -> None:
-        """Takes the part of a shared batch whose treasury is over its share."""
-        self._own.setdefault(items[0].call.treasury, Lane()).full_until.update(full_until)
+    def _evict(self, source: Lane, items: list[Item], full_until: dict[int, float]) -> bool:
+        """Takes the part of a batch whose treasury is over its share. The backlog keeps those that
+        get no lane."""
+        treasury = items[0].call.treasury
+        if lane := self._own_lane(treasury):
+            lane.full_until.update(full_until)
+        elif source is self._shared:
+            self._behind.add(treasury)
+        else:
+            return False
         for call, its in itertools.groupby(items, lambda item: item.call):
             self._requeue(call, list(its))
+        return True
 
     def _too_late(self, lane: Lane, call: Call, now: float, queued: bool) -> bool:
         to_confirm = self._book.confirmation_time(now) if call.until == Status.CONFIRMED else 0
@@ -210,7 +234,7 @@ class Batcher:
         for call in calls:
             call.sent = True
         settle = partial(self._settle, self._follower.feed.run)
-        evict = self._evict if self._spans(lane) else None
+        evict = partial(self._evict, lane) if self._spans(lane) else None
         batch = Batch(self._group, self._judge, items, settle, lane.full_until, evict)
         try:
             await batch.deliver()

@@ -27,6 +27,10 @@ class Lane:
         self._answered = self._delay = 0.0  # when the last batch ended, and how long they take
         self._resumed = 0.0  # when the last outage ended
 
+    def idle(self) -> bool:
+        """Whether it has nothing queued, and nothing sent that is still to be acknowledged."""
+        return not self.queue and self.room == WINDOW
+
     def too_late(self, call: Call, now: float, to_confirm: float, queued: bool) -> bool:
         """A new call must have a quarter of its time to spare, so that few are late in the end."""
         oldest = next(iter(self.queue.values()))[0] if self.queue else now
