@@ -226,7 +226,9 @@ class BackEnd:
         paid -= sum(
             m["amount"] for m in moves if m["kind"] == "payment" and m["change"] == -m["fee"]
         )
-        opening, fees = self.call("statement?limit=1")["opening"], sum(m["fee"] for m in moves)
+        opening = self.call("statement?limit=1")["opening"]
+        # A return's fee comes out of its frozen deposit, which was never in the balance.
+        fees = sum(m["fee"] for m in moves if m["kind"] != "return")
         closing = moves[-1]["balance"] if moves else opening
         sums = f"{opening} at first + {deposited} deposited - {paid} paid - {fees} in fees"
         if written_off := sum(m["amount"] for m in moves if m["kind"] == "write_off"):

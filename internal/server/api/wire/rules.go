@@ -49,7 +49,7 @@ func (r Rules) Successors() []string {
 func (r Rules) WhereIDsGo() string {
 	if r.Closed && r.OneOfSeveral && !r.GroupClosed {
 		return "The treasury is retired. Only its funds have moved, and its ids stay here. " +
-			"Give another treasury only the ids that were never sent here, since it would pay the rest again"
+			"Send none of them to another treasury, which would pay them again. Cancel each unfinished id here, and pay those that are refused under new ids"
 	}
 	return "If the operators have founded a successor from this group's handover, get its charter and directory, and use the same ids there, never new ones. " +
 		"No other treasury knows this one's ids, so it would pay them again, even if it got the funds"
