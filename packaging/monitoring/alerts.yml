@@ -2,8 +2,9 @@
 groups:
   - name: quorate
     rules:
+      # A back end scrapes only gateways, and misses no signer.
       - alert: QuorateSignerDown
-        expr: up{job="quorate"} == 0 or absent(quorate_ready)
+        expr: up{job="quorate"} == 0 or (absent(quorate_ready) unless on () (up{job="quorate-gateway"} unless on () up{job="quorate"}))
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "A signer is dead, or out of reach"}
@@ -22,6 +23,20 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "Payments can't go through"}
+      - alert: QuorateTreasuryStalled
+        expr: quorate_stalled_treasuries > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "A treasury other than the first can't pay"}
+      - alert: QuorateTreasuryPaused
+        expr: quorate_paused_treasuries > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A treasury is paused"}
+      - alert: QuoratePaymentUncredited
+        expr: quorate_uncredited_satoshis > max_over_time(quorate_uncredited_satoshis[1d] offset 1h)
+        labels: {severity: warning}
+        annotations: {summary: "Someone has paid a closed wallet within the last hour"}
       - alert: QuorateBackupBehind
         expr: quorate_stalled{cause="unbacked"} == 1
         for: 5m
@@ -65,7 +80,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "A member signed twice"}
       - alert: QuorateDepositFrozen
-        expr: quorate_frozen_deposits > quorate_screened_deposits_total - quorate_screened_deposits_total offset 15m
+        expr: time() - (quorate_oldest_frozen_time_seconds > 0) > 15 * 60
         labels: {severity: warning}
         annotations: {summary: "A frozen deposit has waited for a quarter of an hour"}
       - alert: QuorateCertificateExpires

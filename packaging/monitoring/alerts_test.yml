@@ -12,6 +12,38 @@ tests:
         eval_time: 20m
         exp_alerts: [{exp_labels: {severity: critical, job: quorate}, exp_annotations: {summary: "A signer is dead, or out of reach"}}]
   - interval: 1m
+    input_series: # a back end's, until it is told to scrape a signer that gives no metrics
+      - {series: 'up{job="quorate-gateway"}', values: 1x20}
+      - {series: 'up{job="quorate"}', values: _x11 1x10}
+    alert_rule_test:
+      - {alertname: QuorateSignerDown, eval_time: 10m}
+      - alertname: QuorateSignerDown
+        eval_time: 20m
+        exp_alerts: [{exp_labels: {severity: critical}, exp_annotations: {summary: "A signer is dead, or out of reach"}}]
+  - interval: 1m
+    input_series:
+      - {series: 'quorate_stalled_treasuries{cause="no-funds"}', values: 0x10 1x10}
+      - {series: 'quorate_paused_treasuries', values: 0x10 1x10}
+    alert_rule_test:
+      - {alertname: QuorateTreasuryStalled, eval_time: 10m}
+      - {alertname: QuorateTreasuryPaused, eval_time: 10m}
+      - alertname: QuorateTreasuryStalled
+        eval_time: 20m
+        exp_alerts: [{exp_labels: {severity: critical, cause: no-funds}, exp_annotations: {summary: "A treasury other than the first can't pay"}}]
+      - alertname: QuorateTreasuryPaused
+        eval_time: 20m
+        exp_alerts: [{exp_labels: {severity: warning}, exp_annotations: {summary: "A treasury is paused"}}]
+  # This one takes hours. It is quiet for an old sum, also after a restart, and again an hour after a payment.
+  - interval: 1m
+    input_series:
+      - {series: 'quorate_uncredited_satoshis', values: 500x60 0 500x100 900x100}
+    alert_rule_test:
+      - {alertname: QuoratePaymentUncredited, eval_time: 121m}
+      - alertname: QuoratePaymentUncredited
+        eval_time: 170m
+        exp_alerts: [{exp_labels: {severity: warning}, exp_annotations: {summary: "Someone has paid a closed wallet within the last hour"}}]
+      - {alertname: QuoratePaymentUncredited, eval_time: 240m}
+  - interval: 1m
     input_series:
       - {series: 'quorate_peer_connected{peer="bo"}', values: 1x3 0 0 1x4 0x10}
     alert_rule_test:
@@ -119,10 +151,9 @@ tests:
         exp_alerts: [{exp_labels: {severity: critical, peer: bo}, exp_annotations: {summary: "A member signed twice"}}]
   - interval: 1m
     input_series: # in the busy group each is released within two minutes
-      - {series: 'quorate_screened_deposits_total{group="slow"}', values: 0x2 1x18}
-      - {series: 'quorate_frozen_deposits{group="slow"}', values: 0x2 1x18}
-      - {series: 'quorate_screened_deposits_total{group="busy"}', values: 2+1x20}
-      - {series: 'quorate_frozen_deposits{group="busy"}', values: 2x20}
+      - {series: 'quorate_oldest_frozen_time_seconds{group="slow"}', values: 0x2 150x18}
+      - {series: 'quorate_oldest_frozen_time_seconds{group="busy"}', values: 0x2 60+60x18}
+      - {series: 'quorate_oldest_frozen_time_seconds{group="idle"}', values: 0x20}
     alert_rule_test:
       - {alertname: QuorateDepositFrozen, eval_time: 10m}
       - alertname: QuorateDepositFrozen

@@ -127,7 +127,7 @@ func (h *healthCheck) judgeFunds(now time.Time) {
 	judge := func(v *plan.View) error {
 		first := v.First()
 		summary := first.Summary()
-		damage = judged.judge(first, &summary, dust)
+		damage = judged.judge(now, first, &summary, dust)
 		return nil
 	}
 	h.plan.Read(now, judge, func(_ time.Time, closed error) {

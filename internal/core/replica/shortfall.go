@@ -7,12 +7,20 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/plan"
+	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 )
 
 const refusalRun = treasury.ShortRun
 
 const emptyReason = "the treasury can't pay the smallest amount at this fee rate, so new requests may be refused for good until it gets a deposit"
+
+// turnedAwayReasons has a cause and its cure for each answer that records nothing.
+var turnedAwayReasons = map[request.Code]string{
+	request.CodeShortOfFunds:  "for a lack of funds, and so are others as large until it gets a deposit",
+	request.CodeShortOfVolume: "by a volume limit, and so are others as large until that has room",
+	request.CodeFeeLimit:      "for their fees, and so are others like them until fees fall, it gets larger coins, or max_fee_percent is raised",
+}
 
 // shortfall tells from the state alone whether a treasury is out of funds or volume, so all signers agree, also
 // after a restart.
@@ -21,10 +29,11 @@ type shortfall struct {
 	least             bitcoin.Amount // of the latest refusalRun requests, if all were refused for funds or volume; otherwise 0
 	reason            string         // empty while the funds will do
 	barred            bitcoin.Amount // the like amount that the volume limit didn't allow, or 0
+	turnedAway        request.Code   // the answer that the latest refusalRun requests without a record would all still get
 }
 
 // judge looks at the treasury after an epoch. It reads records only after a refusal.
-func (f *shortfall) judge(a treasury.Account, s *treasury.Summary, dust bitcoin.Amount) (err error) {
+func (f *shortfall) judge(now time.Time, a treasury.Account, s *treasury.Summary, dust bitcoin.Amount) (err error) {
 	if requests := s.Totals.Received + s.Totals.Committed + s.Totals.Submitted + s.Totals.Confirmed + s.Totals.Refused; requests != f.requests {
 		if f.least = 0; s.Totals.Refused != f.refused {
 			if f.least, err = a.LeastRefused(refusalRun); isAbsent(err) { // a warning is worth neither a wait for the archive nor a stop
@@ -34,9 +43,13 @@ func (f *shortfall) judge(a treasury.Account, s *treasury.Summary, dust bitcoin.
 		f.requests, f.refused = requests, s.Totals.Refused
 	}
 	short, damage := a.LeastShort()
+	turned, unread := a.TurnedAway(now)
+	if isAbsent(unread) {
+		unread = nil
+	}
 	// A new group is started first and funded then, and lacks nothing until it is asked.
-	f.barred = 0
-	switch smallest, asked := max(dust, a.Policy().MinAmount), s.Waiting == 0 && f.requests > 0; {
+	f.barred, f.turnedAway = 0, turned.Still
+	switch smallest, asked := max(dust, a.Policy().MinAmount), s.Waiting == 0 && (f.requests > 0 || turned.Any); {
 	case asked && s.Spendable < smallest:
 		f.reason = emptyReason
 	case f.least > s.Spendable:
@@ -50,33 +63,48 @@ func (f *shortfall) judge(a treasury.Account, s *treasury.Summary, dust bitcoin.
 	default:
 		f.reason = ""
 	}
-	return errors.Join(err, damage)
+	return errors.Join(err, damage, unread)
 }
 
-// explain returns "" while new requests can be paid. The volume window moves on while the group is idle, so
-// that goes by the signer's own clock.
-func (f *shortfall) explain(lacksVolume func() bool) string {
-	if f.barred > 0 && lacksVolume() {
+// explain returns "" while new requests can be paid.
+func (f *shortfall) explain() string {
+	switch {
+	case f.barred > 0:
 		return fmt.Sprintf("the volume limit has no room for %d satoshis, so new requests as large are turned away until it has", f.barred)
+	case f.reason == "" && f.turnedAway != "":
+		return fmt.Sprintf("the treasury's last %d requests were turned away %s", refusalRun, turnedAwayReasons[f.turnedAway])
 	}
 	return f.reason
 }
 
-// explainFirst explains treasury 0's. While the plan is lent the group is not idle, so the last epoch's verdict stands.
-func (f *shortfall) explainFirst(now time.Time, runner *plan.Runner) string {
-	return f.explain(func() bool {
-		lacks := true
-		_ = runner.ReadNow(func(v *plan.View) error {
-			lacks = v.First().LacksVolume(f.barred, now)
-			return nil
-		})
-		return lacks
-	})
+// at returns the shortfall without a lack of volume that has ended. The window moves on while the group is idle, so that
+// goes by the signer's own clock.
+func (f shortfall) at(now time.Time, a treasury.Account) shortfall {
+	if f.barred > 0 && !a.LacksVolume(f.barred, now) {
+		f.barred = 0
+	}
+	if f.turnedAway == request.CodeShortOfVolume {
+		turned, _ := a.TurnedAway(now) // judge has dealt with any error
+		f.turnedAway = turned.Still
+	}
+	return f
 }
 
-// shortfallOf judges and explains at once.
-func shortfallOf(now time.Time, a treasury.Account, s *treasury.Summary, dust bitcoin.Amount) string {
+// explainFirst explains treasury 0's. While the plan is lent the group is not idle, so the last epoch's verdict stands.
+func (f *shortfall) explainFirst(now time.Time, runner *plan.Runner) string {
+	present := *f
+	if f.barred > 0 || f.turnedAway == request.CodeShortOfVolume {
+		_ = runner.ReadNow(func(v *plan.View) error {
+			present = f.at(now, v.First())
+			return nil
+		})
+	}
+	return present.explain()
+}
+
+// shortfallOf judges a treasury that no earlier look has seen.
+func shortfallOf(now time.Time, a treasury.Account, s *treasury.Summary, dust bitcoin.Amount) *shortfall {
 	var f shortfall
-	_ = f.judge(a, s, dust) // whoever needs those records meets the error too, and deals with it
-	return f.explain(func() bool { return a.LacksVolume(f.barred, now) })
+	_ = f.judge(now, a, s, dust) // whoever needs those records meets the error too, and deals with it
+	return new(f.at(now, a))
 }

@@ -150,7 +150,7 @@ func stallsOf(now time.Time, v *plan.View, n uint32, dust bitcoin.Amount) (stall
 	}
 	if rules.Closed {
 		stalls = append(stalls, treasuryClosed)
-	} else if why := shortfallOf(now, a, &s, dust); why != "" {
+	} else if why := shortfallOf(now, a, &s, dust).explain(); why != "" {
 		stalls = append(stalls, Stall{NoFunds, why})
 	}
 	return stalls, nil

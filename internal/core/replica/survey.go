@@ -7,6 +7,7 @@ import (
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/core/order"
 	"quorate/internal/core/plan"
+	"quorate/internal/core/request"
 )
 
 // A step of a survey reads at most surveyStep treasuries, so that it never holds up a turn.
@@ -14,6 +15,7 @@ const (
 	surveyStep             = 16
 	surveyIdle             = 1024                               // how many a pass reads that no epoch has woken
 	surveyGap, surveyPause = 20 * time.Millisecond, time.Second // between steps, and between passes
+	surveyAgain            = time.Minute                        // for a lack that lower fees or a requester's window can end, neither of which wakes its treasury
 )
 
 // Lack says how many treasuries after the first are stalled for one cause. It is no [Stall] of the group: among
@@ -39,6 +41,8 @@ type survey struct {
 	findings map[uint32]finding
 	changed  bool // since lacks was made from them
 	lacks    []Lack
+
+	frozen oldestFrozen
 }
 
 // A finding counts from a time on, unless its treasury plans another template first.
@@ -49,9 +53,9 @@ type finding struct {
 	lapses    time.Time // when it may cease to be true with no epoch, if ever
 }
 
-// Survey takes a step towards [Replica.Lacks], and returns when to call it again, if ever.
+// Survey takes a step towards [Replica.Lacks] and [Replica.FrozenSince], and returns when to call it again, if ever.
 func (r *Replica) Survey(now time.Time) time.Time {
-	if r.running == nil || r.Status().Treasuries == 1 || !r.Ready(now) {
+	if r.running == nil || r.Status().Treasuries == 1 && r.Status().Overview.Screened == 0 || !r.Ready(now) {
 		return time.Time{}
 	}
 	m, c := r.running.monitor, r.cfg.Charter
@@ -62,7 +66,12 @@ func (s *survey) step(now time.Time, runner *plan.Runner, e examiner) time.Time 
 	if s.of != runner {
 		*s = survey{of: runner}
 	}
-	status := runner.Status()
+	next := s.stepInPass(now, e)
+	return order.Earliest(next, s.frozen.step(now, runner))
+}
+
+func (s *survey) stepInPass(now time.Time, e examiner) time.Time {
+	status := s.of.Status()
 	epoch := status.First.Summary.Epoch
 	switch ripe := !s.ripens.IsZero() && !now.Before(s.ripens); {
 	case len(s.unread) == 0 && s.epoch == epoch && !ripe && s.swept == status.Treasuries:
@@ -78,6 +87,9 @@ func (s *survey) step(now time.Time, runner *plan.Runner, e examiner) time.Time 
 		s.stepAt = now.Add(surveyPause)
 	}
 	s.read(now, numbers, e)
+	if status.Overview.Screened > 0 {
+		s.frozen.read(now, s.of, numbers)
+	}
 	return s.stepAt
 }
 
@@ -130,9 +142,12 @@ func (e examiner) examine(now time.Time, v *plan.View, n uint32) finding {
 		return finding{}
 	}
 	rules, s := a.Rules(), a.Summary()
-	switch why := shortfallOf(now, a, &s, e.dust); {
+	lack := shortfallOf(now, a, &s, e.dust)
+	switch why := lack.explain(); {
 	case a.BelowFloor() != "":
 		return finding{Stall: Stall{BelowFloor, a.BelowFloor()}}
+	case why != "" && !rules.Closed && lack.turnedAway != "" && lack.turnedAway != request.CodeShortOfFunds:
+		return finding{Stall: Stall{NoFunds, why}, lapses: order.Earliest(a.VolumeFrees(now), now.Add(surveyAgain))}
 	case why != "" && !rules.Closed:
 		return finding{Stall: Stall{NoFunds, why}, lapses: a.VolumeFrees(now)}
 	case a.Holdup() != "" && !rules.Paused && !v.Overview().GroupPaused:

@@ -10,6 +10,7 @@ import (
 
 	"quorate/internal/base/bitcoin"
 	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/plan/plantest"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury/treasurytest"
@@ -76,4 +77,45 @@ func TestASurveyAfterARestartFindsIdleTreasuriesThatLackFundsOrVolume(t *testing
 	expect(time.Minute, 3)
 	expect(2*time.Hour, 2)
 	require.Zero(t, next)
+}
+
+func TestATreasuryThatTurnsRequestsAwayWithoutARecordIsStalledUntilItWouldNot(t *testing.T) {
+	const dry, empty, dear = 1, 2, 3
+	w := treasurytest.New(memstore.New().State, treasurytest.Coins(1, 1e6))
+	policy := *w.Policy()
+	policy.RetryIfShort = true
+	w.Create(3, &policy)
+	w.DepositTo(dry, 400_000)
+	for range 100 {
+		w.DepositTo(dear, 50_000)
+	}
+	w.FeeRate = 200
+	for n, ids := range map[uint32]int{dry: refusalRun, empty: 1, dear: refusalRun} {
+		for id := range 3 * ids {
+			w.Send(request.Withdrawal{Treasury: n, ID: fmt.Sprint(id / 3), Script: treasurytest.Payee, Amount: 500_000})
+			w.Step()
+		}
+	}
+	require.Zero(t, w.Requests())
+	examine := func(n uint32) (f finding) {
+		require.NoError(t, plantest.Runner(t, w).ReadNow(func(v *plan.View) error {
+			f = examiner{330, time.Second}.examine(w.Time(), v, n)
+			stalls, err := stallsOf(w.Time(), v, n, 330)
+			require.Equal(t, f.Cause != "", slices.Contains(stalls, f.Stall))
+			return err
+		}))
+		return f
+	}
+	for n, words := range map[uint32]string{dry: "for a lack of funds", empty: "the smallest amount", dear: "for their fees"} {
+		f := examine(n)
+		require.Equal(t, NoFunds, f.Cause)
+		require.Contains(t, f.Reason, words)
+		require.Equal(t, n == dear, !f.lapses.IsZero(), "no epoch wakes a treasury when fees fall")
+	}
+	w.FeeRate = 2
+	w.DepositTo(dry, 1e6)
+	w.Step()
+	w.Settle(10)
+	require.Zero(t, examine(dry))
+	require.Zero(t, examine(dear))
 }

@@ -259,7 +259,7 @@ func (a *account) decide(l *look, hash uint64, requester int, w *request.Withdra
 	if why == nil && refusal == request.CodeVolumeLimit && a.agreed.has(volumeNeverFinal) {
 		why = a.errVolumeMayCome(requester, w)
 	}
-	if why == errShortOfVolume {
+	if why == errShortOfVolume && !a.agreed.has(turnedAwayKept) {
 		a.noteShort(hash, w.Amount)
 	}
 	if a.agreed.since(6) {
@@ -267,6 +267,9 @@ func (a *account) decide(l *look, hash uint64, requester int, w *request.Withdra
 			why = a.errOvertaken(refusal, hash, requester, w)
 		}
 		a.keepOrder(l, hash, w, refusal, why)
+	}
+	if why != nil && a.agreed.has(turnedAwayKept) {
+		a.noteTurnedAway(why, hash, requester, w)
 	}
 	switch {
 	case why == nil:

@@ -40,6 +40,7 @@ func (a *account) errVolumeMayCome(requester int, w *request.Withdrawal) *reques
 const ShortRun = 10
 
 // A shortage is a request that was short of volume. It has no record, so health knows of it only by this.
+// Only plan 7 keeps these: see turned_away.go.
 type shortage struct {
 	hash   uint64 // of its id
 	amount bitcoin.Amount

@@ -65,8 +65,8 @@ func TestASpellOfHighFeesUsesUpNoIDThatFitsTheLimitWithoutIt(t *testing.T) {
 	require.Empty(t, code(c.ask("a", 545_000)))
 }
 
-func TestOnlyARunOfShortRequestsShowsThatTheVolumeIsTooSmall(t *testing.T) {
-	c := limitedForAnHour(treasury.Version)
+func TestOnlyARunOfShortRequestsShowsThatTheVolumeIsTooSmallUnderPlan7(t *testing.T) {
+	c := limitedForAnHour(7)
 	c.pay()
 	for range 2 * treasury.ShortRun {
 		c.ask("retried", 90_000)

@@ -83,6 +83,7 @@ var (
 	walletFunds       = gauge("wallet_satoshis", "What all treasuries have available or pending in the wallet.", "wallet")
 	heldRequests      = gauge("held_requests", "Admitted requests that are held.")
 	frozenDeposits    = gauge("frozen_deposits", "Screened deposits that are neither released nor returned, in all treasuries.")
+	oldestFrozen      = gauge("oldest_frozen_time_seconds", "When the oldest of those was frozen, as a Unix time, or 0 if there is none.")
 	screenedDeposits  = counter("screened_deposits", "Deposits that were ever frozen, in all treasuries.")
 
 	paused      = gauge("paused", "Whether the operators have paused the group, or treasury 0.")
@@ -237,6 +238,7 @@ func collectTreasury(s status, emit func(metric, float64, ...string)) {
 	emit(groupFunds, float64(s.Funds()))
 	emit(heldRequests, float64(all.Held))
 	emit(frozenDeposits, float64(all.Frozen))
+	emit(oldestFrozen, float64(max(s.FrozenSince.Unix(), 0)))
 	emit(screenedDeposits, float64(all.Screened))
 	emit(paused, truth.Value(s.Paused))
 	emit(groupTime, float64(max(t.Time.UnixMilli(), 0))/1000)

@@ -18,6 +18,8 @@ type Health struct {
 	Detail string
 	Stalls []replica.Stall // what keeps payments from going through
 	Lacks  []replica.Lack  // not for requesters
+	// FrozenSince is when the oldest deposit that is still frozen was, or zero.
+	FrozenSince time.Time
 
 	FirstRetired    bool // so Stalls has no cause of one treasury
 	Ready           bool // it takes clients' calls, and is level with its group
@@ -146,7 +148,8 @@ func (l *loop) describe(now time.Time) Health {
 	r := l.replica.Report(now)
 	h := Health{
 		Member: l.self, Phase: r.Phase, Detail: r.Detail, Stalls: r.Stalls, Lacks: l.replica.Lacks(), FirstRetired: l.replica.FirstRetired(),
-		Ready: r.Ready, Signing: r.Signing, LedgerConnected: r.LedgerConnected, Witness: r.Intact,
+		FrozenSince: l.replica.FrozenSince(),
+		Ready:       r.Ready, Signing: r.Signing, LedgerConnected: r.LedgerConnected, Witness: r.Intact,
 		Era: r.Era, Round: r.Round, Epoch: r.Epoch, Queued: r.Queued, Unsigned: r.Unsigned,
 		Signatures: r.Signatures, Widened: r.Widened, Disk: l.replica.Upkeep(), DamagedAt: l.damagedAt.Load(),
 		Waits: map[string]time.Duration{
