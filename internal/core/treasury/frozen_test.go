@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -16,47 +17,70 @@ import (
 	"quorate/internal/base/codec"
 	"quorate/internal/base/store"
 	"quorate/internal/base/store/memstore"
+	"quorate/internal/core/plan"
 	"quorate/internal/core/request"
 	"quorate/internal/core/treasury"
 	"quorate/internal/identity/charter"
 )
 
 // A tape is a charter, a stored state and the epochs that followed it, as a test or the simulation once ran them.
+// In place of an epoch it may have a chain of eras, under whose last committee the state is opened again.
 // Tapes are files, so that no change to a test can move them. experiments/frozen records and chooses them.
 var (
-	tapes      = flag.String("tapes", "testdata/frozen", "the folder of tapes to replay")
-	printTapes = flag.Bool("print-tapes", false, "print each tape's hash, and compare none")
+	tapes      = flag.String("tapes", "", "print the hashes of this folder's tapes, as the latest frozen release has them")
+	frozenSets = []frozenSet{
+		{"testdata/frozen", "testdata/plan6.golden", playAsRelease6},
+		{"testdata/frozen7", "testdata/plan7.golden", playAsRelease7},
+	}
 )
 
-// The hashes were taken on release 0.6.0. If this fails, signers would derive, answer or store different things
-// from one order: the change belongs under a later plan. See [treasury.Version].
+// A frozenSet is the tapes whose hashes were taken on one release.
+type frozenSet struct {
+	folder, golden string
+	open           func(store.KV, *charter.Committee) player
+}
+
+// A player applies epochs to a state, and hashes what they give.
+type player struct {
+	apply func(sum io.Writer, epoch uint64, in []treasury.Input)
+	flush func(*store.Batch) error
+}
+
+// If this fails, signers would derive, answer or store different things from one order: the change belongs under a
+// later plan. See [treasury.Version].
 func TestFrozenPlansReplayTheirTapes(t *testing.T) {
 	t.Parallel()
-	want := map[string]string{}
-	for line := range strings.Lines(string(must(os.ReadFile("testdata/plan6.golden")))) {
-		name, hash, _ := strings.Cut(strings.TrimSpace(line), " ")
-		want[name] = hash
+	if *tapes != "" {
+		for _, file := range must(filepath.Glob(filepath.Join(*tapes, "*.zst"))) {
+			fmt.Println(tapeName(file), frozenSets[len(frozenSets)-1].replay(t, file))
+		}
+		return
 	}
-	files := must(filepath.Glob(filepath.Join(*tapes, "*.zst")))
-	if !*printTapes && len(files) != len(want) {
-		t.Fatalf("there are %d tapes, and %d hashes", len(files), len(want))
-	}
-	for _, file := range files {
-		name := strings.TrimSuffix(filepath.Base(file), ".zst")
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			got := replayTape(t, file)
-			if *printTapes {
-				fmt.Println(name, got)
-			} else if got != want[name] {
-				t.Errorf("got %s, want %s", got, want[name])
-			}
-		})
+	for _, set := range frozenSets {
+		want := map[string]string{}
+		for line := range strings.Lines(string(must(os.ReadFile(set.golden)))) {
+			name, hash, _ := strings.Cut(strings.TrimSpace(line), " ")
+			want[name] = hash
+		}
+		files := must(filepath.Glob(filepath.Join(set.folder, "*.zst")))
+		if len(files) != len(want) || len(files) == 0 {
+			t.Fatalf("%s has %d tapes, and %d hashes", set.folder, len(files), len(want))
+		}
+		for _, file := range files {
+			t.Run(filepath.Base(set.folder)+"-"+tapeName(file), func(t *testing.T) {
+				t.Parallel()
+				if got := set.replay(t, file); got != want[tapeName(file)] {
+					t.Errorf("got %s, want %s", got, want[tapeName(file)])
+				}
+			})
+		}
 	}
 }
 
-// replayTape hashes each epoch's outcome and vote, and now and then the stored pages.
-func replayTape(t *testing.T, file string) string {
+func tapeName(file string) string { return strings.TrimSuffix(filepath.Base(file), ".zst") }
+
+// replay hashes what each epoch gives, and now and then the stored pages.
+func (set frozenSet) replay(t *testing.T, file string) string {
 	const reopenEvery, anySize = 37, 1 << 30
 	decoder := must(zstd.NewReader(nil))
 	defer decoder.Close()
@@ -71,22 +95,69 @@ func replayTape(t *testing.T, file string) string {
 	}
 	check(errors.Join(r.Err(), kv.Write(&pages)))
 
-	plan, sum := must(treasury.Open(kv, c.Founding())), sha256.New()
-	for n := 1; r.Len() > 0; n++ {
-		epoch, in := r.Uvarint(), make([]treasury.Input, r.Int(anySize))
+	var playing *player
+	committee, sum := c.Founding(), sha256.New()
+	stop := func() {
+		if playing != nil {
+			check(playing.flush(new(store.Batch)))
+			fmt.Fprintln(sum, dump(t, kv))
+			playing = nil
+		}
+	}
+	for applied := 0; r.Len() > 0; {
+		epoch := r.Uvarint()
+		if epoch == 0 {
+			stop()
+			committee = must(committee.Follow(r.Bytes(anySize)))
+			continue
+		}
+		in := make([]treasury.Input, r.Int(anySize))
 		for i := range in {
 			in[i] = treasury.Input{Author: r.Int(c.Size()), Round: r.Uvarint(), Payload: treasury.ReadPayload(r, c), Answer: true}
 		}
 		check(r.Err())
-		hashOutcome(sum, must(plan.Apply(epoch, in)))
-		fmt.Fprintln(sum, plan.Vote().Epoch, plan.Vote().Hash)
-		if n%reopenEvery == 0 || r.Len() == 0 {
-			check(plan.Flush(nil))
-			fmt.Fprintln(sum, dump(t, kv))
-			plan = must(treasury.Open(kv, c.Founding()))
+		if playing == nil {
+			playing = new(set.open(kv, committee))
+		}
+		playing.apply(sum, epoch, in)
+		if applied++; applied%reopenEvery == 0 {
+			stop()
 		}
 	}
+	stop()
 	return fmt.Sprintf("%x", sum.Sum(nil)[:16])
+}
+
+// playAsRelease6 hashes each epoch's outcome and vote.
+func playAsRelease6(kv store.KV, c *charter.Committee) player {
+	t := must(treasury.Open(kv, c))
+	return player{flush: t.Flush, apply: func(sum io.Writer, epoch uint64, in []treasury.Input) {
+		hashOutcome(sum, must(t.Apply(epoch, in)))
+		fmt.Fprintln(sum, t.Vote().Epoch, t.Vote().Hash)
+	}}
+}
+
+// playAsRelease7 also hashes the ends of eras, rejections, and what a runner adds: the tree of receipts, and its trail.
+func playAsRelease7(kv store.KV, c *charter.Committee) player {
+	runner := must(plan.Open(kv, c, nil))
+	return player{flush: runner.Flush, apply: func(sum io.Writer, epoch uint64, in []treasury.Input) {
+		result := must(runner.Apply(epoch, in))
+		hashOutcome(sum, result.Outcome)
+		t := runner.Treasury()
+		fmt.Fprintln(sum, t.Vote().Epoch, t.Vote().Hash, t.Busy(), result.EndsEra)
+		if result.Replaces != nil {
+			fmt.Fprintf(sum, "%x\n", result.Replaces.Append(nil))
+		}
+		if result.Facts != nil {
+			fmt.Fprintf(sum, "%x\n", result.Facts.Root())
+		}
+		for _, a := range slices.Concat(result.Answers...) {
+			fmt.Fprintln(sum, a.Adopted)
+			for _, rejection := range a.Rejections {
+				fmt.Fprintf(sum, "%q %q\n", rejection.By, rejection.Reason)
+			}
+		}
+	}}
 }
 
 // hashOutcome leaves out the words for people, which may change.
