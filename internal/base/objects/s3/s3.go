@@ -18,7 +18,6 @@ import (
 	"path"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -37,8 +36,11 @@ const (
 	probeName = "probes/if-none-match"
 )
 
+var probeData = []byte{0}
+
 // ErrOverwrites means that a server can't be a store: two writers could each take one name for their own.
-var ErrOverwrites = errors.New("the server ignores If-None-Match, so it can't keep one writer from overwriting another; use a store that honours it")
+var ErrOverwrites = errors.New("the server ignores If-None-Match, so it can't keep one writer from overwriting another; " +
+	"use a store that honours it, and see that no proxy answers in its place")
 
 var errBusy = errors.New("the server asks for another try later")
 
@@ -60,7 +62,7 @@ func NewServer(endpoint, region string, from Credentials) (*Server, error) {
 	}
 	transport.Proxy, transport.ResponseHeaderTimeout = nil, 0 // see [patiently]
 	core, err := minio.NewCore(u.Host, &minio.Options{
-		Creds: credentials.New(from.provider), Region: region, Secure: u.Scheme == "https", Transport: watched{transport}, MaxRetries: tries,
+		Creds: credentials.New(from.provider), Region: region, Secure: u.Scheme == "https", Transport: vetted{watched{transport}}, MaxRetries: tries,
 	})
 	if err != nil {
 		return nil, err
@@ -90,36 +92,42 @@ func (s *Server) Store(at Location, within string) objects.Store {
 type store struct {
 	*Server
 	bucket, prefix string
-	probed         atomic.Bool
 }
 
 func (s *store) String() string { return Scheme + path.Join(s.bucket, s.prefix) }
 
-// Prepare makes sure, once, that the server refuses to create an object which it has.
+// Prepare makes sure that the server keeps an object, refuses to create it again, and gives it back. It does so each
+// time, since what lies before the server may have changed.
 func (s *store) Prepare(ctx context.Context, _ bool, _ ...string) error {
-	for created := 0; !s.probed.Load(); created++ {
-		if created == 2 {
-			return ErrOverwrites
-		}
-		err := s.probe(ctx)
-		if errors.Is(err, objects.ErrExists) {
-			s.probed.Store(true)
+	for range 2 {
+		if err := s.probe(ctx); errors.Is(err, objects.ErrExists) {
+			return s.checkDownloads(ctx)
 		} else if err != nil {
 			return err
 		}
 	}
-	return nil
+	return ErrOverwrites
+}
+
+// checkDownloads fails unless the probe's object comes back. Whatever answers in its place would make every other
+// object seem damaged or lost.
+func (s *store) checkDownloads(ctx context.Context) error {
+	data, err := s.Get(ctx, probeName)
+	if errors.Is(err, objects.ErrMissing) || err == nil && !bytes.Equal(data, probeData) {
+		return fmt.Errorf("%s doesn't come back as it was written; check any proxy before the store, or else delete that object", probeName)
+	}
+	return err
 }
 
 // probe tries to create the probe's object. Some servers take only one write a second for a name.
 func (s *store) probe(ctx context.Context) error {
-	err := s.put(ctx, probeName, []byte{0}, ifAbsent())
+	err := s.put(ctx, probeName, probeData, ifAbsent())
 	if !errors.Is(err, errBusy) {
 		return err
 	}
 	select {
 	case <-time.After(time.Second):
-		return s.put(ctx, probeName, []byte{0}, ifAbsent())
+		return s.put(ctx, probeName, probeData, ifAbsent())
 	case <-ctx.Done():
 		return ctx.Err()
 	}

@@ -94,6 +94,7 @@ func (f *Fake) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		Refuse(w, status, string(answer))
 		return
 	}
+	w.Header().Set("ETag", `"0"`)
 	w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
 	w.Header().Set("Content-Length", fmt.Sprint(len(answer)))
 	_, _ = w.Write(answer)
