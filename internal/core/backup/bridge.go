@@ -33,24 +33,29 @@ type Epoch struct {
 	Record []byte
 }
 
-// bearsBridge reports whether the store's last whole entry is its last of all, and has the entries and the root that
-// it names. The segments are not looked for: that would take about as long as the save which replaces them.
-func (p Place) bearsBridge(ctx context.Context, last *entry, numbers []uint64, next uint64) (bool, error) {
+// bearsBridge returns the checkpoint of the store's last whole entry, if that entry is its last of all, and the store has
+// every object that it needs. Otherwise it returns nil. The segments are taken on their names.
+func (p Place) bearsBridge(ctx context.Context, last *entry, numbers []uint64, next uint64) (*saved, error) {
 	first, _ := slices.BinarySearch(numbers, last.first)
 	if last.number+1 != next || uint64(len(numbers)-first) != next-last.first {
-		return false, nil
+		return nil, nil
 	}
-	_, err := p.readHashed(ctx, checkpointKind, last.checkpoint)
+	needs, err := (&reader{Place: p, last: last}).needs(ctx)
+	if err == nil {
+		err = p.checkState(ctx, needs)
+	}
 	if Lacks(err) {
-		return false, nil
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
-	return err == nil, err
+	return &saved{hash: last.checkpoint, needs: needs}, nil
 }
 
 // bridge has a run that is about to open go on from the store's last entry, if it may.
 func (s *Stream) bridge(r *run, src Source) error {
 	last := r.last
-	if !r.bearing || s.lossy || !s.used || !decodeOrigin(last.facts[factOrigin]).Is(r.store) {
+	if r.bearing == nil || s.lossy || !s.used || !decodeOrigin(last.facts[factOrigin]).Is(r.store) {
 		return nil
 	}
 	epochs, ok, err := src.Bridge(last.facts)
@@ -60,7 +65,7 @@ func (s *Stream) bridge(r *run, src Source) error {
 	for _, e := range epochs {
 		r.add(historyLog, e.Key, e.Record)
 	}
-	r.previous, r.first, r.checkpoint = last.hash, last.first, &saved{hash: last.checkpoint}
+	r.previous, r.first, r.checkpoint = last.hash, last.first, r.bearing
 	r.bridged, r.swept, r.named = true, true, s.Ask()
 	return nil
 }

@@ -12,14 +12,22 @@ import (
 // head if it is idle, and otherwise the checkpoint's root. Every listEvery it lists all that a restore needs.
 const checkEvery, listEvery = 5 * time.Second, time.Minute
 
-// checkJob is for the state's lane, so that no round waits for it.
-func (s *Stream) checkJob(now time.Time, r *run, src Source) *Job {
+// checkJob has a lane of its own, so that no round waits for it, and it waits for no save. It looks at the latest
+// checkpoint, of which the sweep that follows it deletes nothing. A later one's sweep waits for the check.
+func (s *Stream) checkJob(now time.Time, src Source) *Job {
+	r := s.run
+	if !s.Whole() || !src.Reached(now, s.failedAt.Add(s.rest)) {
+		return nil
+	}
 	first, last, state := r.first, r.written, r.checkpoint
 	switch {
-	case src.Reached(now, r.listedAt.Add(listEvery)):
+	case s.problems[checkLane] != nil || src.Reached(now, r.listedAt.Add(listEvery)):
 		return &Job{
-			work: func(ctx context.Context, _ func()) error { return s.place.checkAll(ctx, first, last, state.needs) },
-			done: func(now time.Time) { r.listedAt = now },
+			work: func(ctx context.Context, _ func()) error {
+				_, err := s.place.checkAll(ctx, first, last, state.needs)
+				return err
+			},
+			done: func(now time.Time) { r.listedAt, s.problems[checkLane] = now, nil },
 		}
 	case r.checked < last && src.Reached(now, r.checkedAt.Add(checkEvery)):
 		return &Job{
@@ -33,8 +41,15 @@ func (s *Stream) checkJob(now time.Time, r *run, src Source) *Job {
 	return nil
 }
 
-// checkAll makes sure that some entries and the objects of a state exist.
-func (p Place) checkAll(ctx context.Context, first, last uint64, state []string) error {
+// checkAll makes sure that some entries and the objects of a state exist. It returns the numbers of all entries.
+func (p Place) checkAll(ctx context.Context, first, last uint64, state []string) ([]uint64, error) {
+	if err := p.checkState(ctx, state); err != nil {
+		return nil, err
+	}
+	return p.entriesIncluding(ctx, first, last)
+}
+
+func (p Place) checkState(ctx context.Context, state []string) error {
 	held, err := p.stateNames(ctx)
 	if err != nil {
 		return err
@@ -45,8 +60,7 @@ func (p Place) checkAll(ctx context.Context, first, last uint64, state []string)
 			return missing(name)
 		}
 	}
-	_, err = p.entriesIncluding(ctx, first, last)
-	return err
+	return nil
 }
 
 // entriesIncluding returns the numbers of all entries. It fails unless those from first to last are among them.

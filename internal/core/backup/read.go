@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 
@@ -119,18 +120,20 @@ func (p Place) newest(ctx context.Context) (*entry, error) {
 	case !head.whole():
 		return nil, fmt.Errorf("%w: %s names no checkpoint", ErrDamaged, headName)
 	}
-	return p.newestFrom(ctx, head, numbers)
+	return p.newestFrom(func(name string) (*entry, error) { return p.readEntry(ctx, name) }, head, numbers)
 }
+
+type entryReader func(name string) (*entry, error)
 
 // newestFrom looks past the head, which lags in a bucket. In a folder only a crash leaves it behind. An entry there
 // that can't be read, and never became the head, was torn before anything could rest on it.
-func (p Place) newestFrom(ctx context.Context, head *entry, numbers []uint64) (*entry, error) {
+func (p Place) newestFrom(read entryReader, head *entry, numbers []uint64) (*entry, error) {
 	_, tears := p.Store.(objects.Linker)
 	for _, number := range slices.Backward(numbers) {
 		if number < head.number {
 			break
 		}
-		e, err := p.readEntry(ctx, entryName(number))
+		e, err := read(entryName(number))
 		if torn := tears && errors.Is(err, ErrDamaged) && number > head.number; !torn && (err != nil || e.whole()) {
 			return e, err
 		}
@@ -178,6 +181,7 @@ type reader struct {
 
 	root     root
 	parts    map[[32]byte]packed // by the root's catalog
+	branches []string            // the objects that hold the manifest's
 	manifest *checkpoint.Manifest
 	segments []checkpoint.Segment
 	settled  checkpoint.Settled
@@ -249,7 +253,11 @@ func (r *reader) readManifest(ctx context.Context) error {
 		return err
 	}
 	r.root, r.parts = root, catalog.byHash()
-	r.manifest, r.segments, err = root.Manifest(r.branchReader(ctx))
+	branches, err := r.readBranches(ctx)
+	if err != nil {
+		return err
+	}
+	r.manifest, r.segments, err = root.Manifest(func(hash [32]byte) ([]byte, error) { return branches[hash], nil })
 	for _, s := range r.segments {
 		r.contents.Segments++
 		r.contents.Bytes += s.Size
@@ -266,22 +274,55 @@ func (r *reader) readManifest(ctx context.Context) error {
 	return err
 }
 
-// branchReader returns a function that reads a branch, and each pack only once.
-func (r *reader) branchReader(ctx context.Context) func(hash [32]byte) ([]byte, error) {
-	contents := map[*pack][]byte{}
-	return func(hash [32]byte) (_ []byte, err error) {
-		part, ok := r.parts[hash]
-		if !ok {
-			return r.readHashed(ctx, branchKind, hash)
-		}
-		if contents[part.in] == nil {
-			contents[part.in], err = r.readPack(ctx, part.in)
-		}
-		if err != nil {
-			return nil, err
-		}
-		return part.of(contents[part.in]), nil
+// needs returns what [saved.needs] was for the checkpoint.
+func (r *reader) needs(ctx context.Context) ([]string, error) {
+	if err := r.readManifest(ctx); err != nil {
+		return nil, err
 	}
+	names := append(slices.Clone(r.branches), hashName(checkpointKind, r.last.checkpoint))
+	if r.root.catalog != [32]byte{} {
+		names = append(names, hashName(branchKind, r.root.catalog))
+	}
+	for _, s := range r.segments {
+		if !r.settled.Covers(s.ID) {
+			names = append(names, r.nameOf(s))
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names), nil
+}
+
+// readBranches returns the manifest's branches by hash. It reads several objects at once, and each only once.
+func (r *reader) readBranches(ctx context.Context) (map[[32]byte][]byte, error) {
+	hashes, err := r.root.Branches()
+	if err != nil {
+		return nil, err
+	}
+	within := map[string][][32]byte{}
+	for _, hash := range hashes {
+		name := hashName(branchKind, hash)
+		if part, ok := r.parts[hash]; ok {
+			name = part.in.name()
+		}
+		within[name] = append(within[name], hash)
+	}
+	r.branches = slices.Sorted(maps.Keys(within))
+	read := func(ctx context.Context, name string) ([]byte, error) {
+		if part, ok := r.parts[within[name][0]]; ok {
+			return r.readPack(ctx, part.in)
+		}
+		return r.readHashed(ctx, branchKind, within[name][0])
+	}
+	branches := map[[32]byte][]byte{}
+	return branches, readAhead(ctx, r.branches, read, func(name string, content []byte) error {
+		for _, hash := range within[name] {
+			branches[hash] = content
+			if part, ok := r.parts[hash]; ok {
+				branches[hash] = part.of(content)
+			}
+		}
+		return nil
+	})
 }
 
 // readSegments takes them an object at a time.

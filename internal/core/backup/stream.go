@@ -122,6 +122,7 @@ const (
 	logLane lane = iota
 	stateLane
 	headLane
+	checkLane
 	lanes
 )
 
@@ -262,7 +263,7 @@ func (s *Stream) Advance(now time.Time, src Source) (jobs []*Job, err error) {
 			return nil, err
 		}
 	}
-	for l, next := range [lanes]func(time.Time, Source) *Job{s.logJob, s.stateJob, s.headJob} {
+	for l, next := range [lanes]func(time.Time, Source) *Job{s.logJob, s.stateJob, s.headJob, s.checkJob} {
 		if s.busy[l] != nil {
 			continue
 		}
@@ -326,7 +327,7 @@ func (s *Stream) surveyJob(r *run) *Job {
 			found, err = s.place.survey(ctx, used, origin)
 			return err
 		},
-		done: func(now time.Time) { r.surveyed, s.headAt = found, now },
+		done: func(now time.Time) { r.surveyed, r.checkedAt, r.listedAt, s.headAt = found, now, now, now },
 	}
 }
 
@@ -377,12 +378,11 @@ func (s *Stream) stateJob(now time.Time, src Source) *Job {
 	case r.checkpoint == nil:
 		return s.saveJob(r, src)
 	case s.has < r.named: // the checkpoint before is still in force
+	case !r.swept && s.busy[checkLane] != nil: // which may be looking for that one's objects
 	case !r.swept:
 		return s.sweepJob(r)
 	case r.bridged || r.logged >= s.saveAfter() || s.problems[stateLane] != nil || src.Reached(now, r.savedAt.Add(saveEvery)):
 		return s.saveJob(r, src)
-	default:
-		return s.checkJob(now, r, src)
 	}
 	return nil
 }
@@ -428,14 +428,14 @@ func (r *run) lastRoot() (hash [32]byte) {
 }
 
 func (s *Stream) sweepJob(r *run) *Job {
-	first, last, surplus := r.first, r.written, slices.Clip(r.checkpoint.surplus)
+	first, last, needs, surplus := r.first, r.written, r.checkpoint.needs, slices.Clip(r.checkpoint.surplus)
 	j := new(Job)
 	j.work = func(ctx context.Context, rest func()) error {
-		return s.place.sweep(ctx, first, last, surplus, j.pace.stepper(rest))
+		return s.place.sweep(ctx, first, last, needs, surplus, j.pace.stepper(rest))
 	}
 	j.done = func(now time.Time) {
 		r.swept, r.checkpoint.surplus, s.problems[stateLane] = true, nil, nil
-		r.checked, r.checkedAt, r.listedAt = last, now, now // the save and the sweep have listed all
+		r.checked, r.checkedAt, r.listedAt = last, now, now // the sweep has listed all
 	}
 	return j
 }

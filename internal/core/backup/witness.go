@@ -2,6 +2,8 @@ package backup
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"quorate/internal/base/objects"
@@ -24,32 +26,65 @@ func lastOf(e *entry) *Last {
 
 // Last reads the backup and changes nothing. It returns nil if the store has no whole entry of this signer's.
 func (p Place) Last(ctx context.Context) (*Last, error) {
-	numbers, err := p.entryNumbers(ctx)
-	if err != nil {
-		return nil, err
-	}
-	head, err := p.readHead(ctx)
-	if err != nil {
-		return nil, err
-	}
-	last, _, err := p.witness(ctx, head, numbers)
-	return lastOf(last), err
+	found, err := p.readEnd(ctx)
+	return lastOf(found.last), err
 }
 
-// EraIn returns the value of [store.Era] in a store's head, or nil if it has none that can be read. No signature is
-// checked, since that takes a [Place]. The era's chain proves itself, and says who has signed.
-func EraIn(ctx context.Context, s objects.Store) ([]byte, error) {
-	data, err := Place{Store: s}.get(ctx, headName)
-	var head *claimed
-	if err == nil {
-		head, err = decodeEntry(headName, data)
+// logEnd is how a store's log ends.
+type logEnd struct {
+	numbers []uint64 // of all its entries
+	head    *entry   // nil if it has none that is of use
+	last    *entry   // see [Place.witness], as for sound
+	sound   bool
+}
+
+func (p Place) readEnd(ctx context.Context) (end logEnd, _ error) {
+	names, err := p.Store.List(ctx, logKind)
+	if err != nil {
+		return end, err
 	}
-	if Lacks(err) {
-		return nil, nil
-	} else if err != nil {
+	end.numbers = numbersOf(names)
+	// An entry that is listed is not lost, and it may be the one which shows that the disk has gone back.
+	read := func(name string) (*entry, error) {
+		e, err := p.readEntry(ctx, name)
+		if errors.Is(err, ErrCut) && slices.Contains(names, name) {
+			return nil, fmt.Errorf("the store lists %s, and doesn't give it; check any proxy before the store, or else delete that object", name)
+		}
+		return e, err
+	}
+	switch head, err := read(headName); {
+	case err == nil && head.whole():
+		end.head = head
+	case err != nil && !unusable(err):
+		return end, err
+	}
+	end.last, end.sound, err = p.witness(read, end.head, end.numbers)
+	return end, err
+}
+
+// EraIn returns the value of [store.Era] in a store's head, or failing that in its last whole entry. It returns nil if the store
+// has never had one. No signature is checked, since that takes a [Place]. The era's chain proves itself, and says who has signed.
+func EraIn(ctx context.Context, s objects.Store) (_ []byte, unreadable error) {
+	names, err := s.List(ctx, logKind)
+	if err != nil {
 		return nil, err
 	}
-	return head.facts[store.Era], nil
+	for _, name := range slices.Backward(names) { // the head sorts last
+		data, err := Place{Store: s}.get(ctx, name)
+		var e *claimed
+		if err == nil {
+			e, err = decodeEntry(name, data)
+		}
+		switch {
+		case Lacks(err):
+			unreadable = err
+		case err != nil:
+			return nil, err
+		case e.whole():
+			return e.facts[store.Era], nil
+		}
+	}
+	return nil, unreadable
 }
 
 // Found returns the last entry of a backup that the stream has read and not yet taken over, or nil.
@@ -60,20 +95,11 @@ func (s *Stream) Found() *Last {
 	return s.run.found
 }
 
-// readHead returns nil if the store has no head that is of use.
-func (p Place) readHead(ctx context.Context) (*entry, error) {
-	head, err := p.readEntry(ctx, headName)
-	if unusable(err) || err == nil && !head.whole() {
-		return nil, nil
-	}
-	return head, err
-}
-
 // witness returns the last whole entry that can be read, or nil, and whether a restore would take that one. A backup
 // that damage has spoilt for a restore still shows how far its signer had got.
-func (p Place) witness(ctx context.Context, head *entry, numbers []uint64) (last *entry, sound bool, err error) {
+func (p Place) witness(read entryReader, head *entry, numbers []uint64) (last *entry, sound bool, err error) {
 	if head != nil {
-		if last, err = p.newestFrom(ctx, head, numbers); !unusable(err) {
+		if last, err = p.newestFrom(read, head, numbers); !unusable(err) {
 			return last, err == nil, err
 		}
 	}
@@ -81,7 +107,7 @@ func (p Place) witness(ctx context.Context, head *entry, numbers []uint64) (last
 		if head != nil && number <= head.number {
 			break
 		}
-		if e, err := p.readEntry(ctx, entryName(number)); !unusable(err) && (err != nil || e.whole()) {
+		if e, err := read(entryName(number)); !unusable(err) && (err != nil || e.whole()) {
 			return e, false, err
 		}
 	}

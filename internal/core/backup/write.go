@@ -19,7 +19,7 @@ type surveyed struct {
 	headed  bool   // there is a head
 	last    *entry // see [Place.witness]
 	found   *Last  // of that
-	bearing bool   // see [Place.bearsBridge]
+	bearing *saved // see [Place.bearsBridge]
 }
 
 // survey takes the disk's factOrigin. Another store may have taken that one's place only if it is new, or a copy of it.
@@ -30,22 +30,16 @@ func (p Place) survey(ctx context.Context, used bool, origin []byte) (s surveyed
 	if s.store, err = p.Store.Identify(ctx, logKind); err != nil {
 		return s, err
 	}
-	head, err := p.readHead(ctx)
+	end, err := p.readEnd(ctx)
 	if err != nil {
 		return s, err
 	}
-	numbers, err := p.entryNumbers(ctx)
-	if err != nil {
-		return s, err
+	s.last, s.next = end.last, slices.Max(append(end.numbers, 0))+1
+	if end.head != nil {
+		s.headed, s.next = true, max(s.next, end.head.number+1)
 	}
-	s.next = slices.Max(append(numbers, 0)) + 1
-	if head != nil {
-		s.headed, s.next = true, max(s.next, head.number+1)
-	}
-	var sound bool
-	s.last, sound, err = p.witness(ctx, head, numbers)
-	if sound {
-		s.bearing, err = p.bearsBridge(ctx, s.last, numbers, s.next)
+	if end.sound {
+		s.bearing, err = p.bearsBridge(ctx, s.last, end.numbers, s.next)
 	}
 	if err != nil || s.last == nil {
 		return s, err
@@ -69,14 +63,18 @@ func (p Place) checkIdentity(ctx context.Context, want objects.Identity) error {
 	return err
 }
 
-func (p Place) entryNumbers(ctx context.Context) (numbers []uint64, err error) {
+func (p Place) entryNumbers(ctx context.Context) ([]uint64, error) {
 	names, err := p.Store.List(ctx, logKind)
+	return numbersOf(names), err
+}
+
+func numbersOf(names []string) (numbers []uint64) {
 	for _, name := range names {
 		if number, ok := entryNumber(name); ok {
 			numbers = append(numbers, number)
 		}
 	}
-	return numbers, err
+	return numbers
 }
 
 // create writes an entry, and reports whether that has become the head. A whole one does if that costs nothing, or
@@ -106,9 +104,10 @@ func (p Place) checkHead(ctx context.Context, hash [32]byte) error {
 	return err
 }
 
-// sweep deletes the entries before first, and some other objects. It fails if one from first to last is lost.
-func (p Place) sweep(ctx context.Context, first, last uint64, surplus []string, step func(work int)) error {
-	numbers, err := p.entriesIncluding(ctx, first, last)
+// sweep deletes the entries before first, and the objects that a state has replaced. It fails if an entry from first to last
+// is lost, or an object of that state: the save has taken much on the word of a listing from its start.
+func (p Place) sweep(ctx context.Context, first, last uint64, needs, surplus []string, step func(work int)) error {
+	numbers, err := p.checkAll(ctx, first, last, needs)
 	if err != nil {
 		return err
 	}

@@ -58,6 +58,18 @@ func (r Root) Manifest(read func(hash [32]byte) ([]byte, error)) (m *Manifest, s
 	return m, segments, nil
 }
 
+// Branches returns the hashes of those that [Root.Manifest] reads.
+func (r Root) Branches() (hashes [][32]byte, _ error) {
+	m, err := DecodeOutline(r.Outline, r.Summary)
+	if err != nil {
+		return nil, err
+	}
+	for _, b := range m.branches {
+		hashes = append(hashes, b.hash)
+	}
+	return hashes, nil
+}
+
 // Matches reports whether data is the segment's encoding.
 func (s Segment) Matches(data []byte) bool {
 	_, err := s.decode(data, func(byte, []byte) {})
