@@ -45,7 +45,7 @@ Then start the signer. It catches up by itself from enough peers that still have
 	root.AddCommand(cmd)
 }
 
-type backupAction func(ctx context.Context, c *config.Config, seat config.Seat, ring []*keys.Signer) error
+type backupAction func(ctx context.Context, c *config.Config, seat config.Seat, lock *keys.Lock) error
 
 // backupCommand has cmd act on each group of a signer. One group's failure doesn't hold up the others.
 func backupCommand(act backupAction, cmd *cobra.Command) *cobra.Command {
@@ -53,13 +53,12 @@ func backupCommand(act backupAction, cmd *cobra.Command) *cobra.Command {
 	var given keys.Lock
 	cmd.Args = cobra.NoArgs
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		c, err := config.Load(file, data)
+		c, err := host.LoadForCommand(file, data)
 		if err != nil {
 			return err
 		} else if c.Backup.Open == nil {
 			return fmt.Errorf("%s names no backup; the setting goes at the top, before any [table]", file)
 		}
-		host.Recall(c)
 		seats := c.Seats
 		if only != "" || len(seats) == 0 {
 			seat, err := chooseSeat(c, file, only)
@@ -70,11 +69,7 @@ func backupCommand(act backupAction, cmd *cobra.Command) *cobra.Command {
 		lock := c.LockOr(&given)
 		var failures []error
 		for _, seat := range seats {
-			ring, err := c.UnlockAll(seat, lock) // they say which member this is
-			if err == nil {
-				err = act(cmd.Context(), c, seat, ring)
-			}
-			failures = append(failures, err)
+			failures = append(failures, act(cmd.Context(), c, seat, lock))
 		}
 		return errors.Join(failures...)
 	}
@@ -94,7 +89,15 @@ func describeBackup(c backup.Contents) string {
 	return text
 }
 
-func initBackup(_ context.Context, c *config.Config, seat config.Seat, ring []*keys.Signer) error {
+func initBackup(_ context.Context, c *config.Config, seat config.Seat, lock *keys.Lock) error {
+	ring, err := c.UnlockAll(seat, lock) // they say which member this is
+	if err != nil {
+		return err
+	}
+	return makeBackupFolders(c, seat, ring)
+}
+
+func makeBackupFolders(c *config.Config, seat config.Seat, ring []*keys.Signer) error {
 	if c.Backup.Folder == "" {
 		fmt.Fprintf(stdout, "%s: the backup is in a bucket, which needs no folder.\n", seat.Name)
 		return nil
@@ -125,10 +128,12 @@ func makeBackupFolder(c *config.Config, seat config.Seat, dir string) error {
 
 type backupCheck struct{ all bool }
 
-func (check *backupCheck) verify(ctx context.Context, c *config.Config, seat config.Seat, ring []*keys.Signer) error {
-	at, err := host.FindBackup(ctx, c, seat, ring)
+func (check *backupCheck) verify(ctx context.Context, c *config.Config, seat config.Seat, lock *keys.Lock) error {
+	at, retired, err := host.FindBackup(ctx, c, seat, lock)
 	if err != nil {
 		return fmt.Errorf("%s: %w", seat.Name, err)
+	} else if retired {
+		return fmt.Errorf("%s: %s, so no signer keeps it current; name the present key file in the configuration", seat.Name, retiredBackup(at))
 	}
 	if c.Backup.Folder != "" && mounts.Shared(c.Backup.Folder, c.Data) {
 		fmt.Fprintf(stdout, "%s: warning: %s.\n", seat.Name, signer.BackupSharedWarning)
@@ -144,8 +149,8 @@ func (check *backupCheck) verify(ctx context.Context, c *config.Config, seat con
 	return nil
 }
 
-func restoreBackup(ctx context.Context, c *config.Config, seat config.Seat, ring []*keys.Signer) error {
-	from, err := host.FindBackup(ctx, c, seat, ring)
+func restoreBackup(ctx context.Context, c *config.Config, seat config.Seat, lock *keys.Lock) error {
+	from, retired, err := host.FindBackup(ctx, c, seat, lock)
 	if err != nil {
 		return fmt.Errorf("%s: nothing was restored: %w", seat.Name, err)
 	}
@@ -159,6 +164,13 @@ func restoreBackup(ctx context.Context, c *config.Config, seat config.Seat, ring
 		return fmt.Errorf("%s: nothing was restored from %s: %w", seat.Name, from.Store, err)
 	}
 	fmt.Fprintf(stdout, "Restored %s in %s, %s.\n", seat.Name, folder, describeBackup(contents))
+	if retired { // the present one may have had no time to save its own
+		fmt.Fprintf(stdout, "%s: %s, so it ends at that change. The signer needs the present key file.\n", seat.Name, retiredBackup(from))
+	}
 	fmt.Fprintln(stdout, "Next: start the signer, and see 'quorate health'.")
 	return nil
+}
+
+func retiredBackup(at backup.Place) string {
+	return fmt.Sprintf("the backup at %s is of an identity that a change of members has retired", at.Store)
 }

@@ -71,11 +71,10 @@ recovers from its peers. After init it would instead vouch to them that nothing 
 
 // loadSeat is [chooseSeat] for a configuration that has yet to be read. The seat has the latest members that are known here.
 func loadSeat(file, data, name string) (*config.Config, config.Seat, error) {
-	c, err := config.Load(file, data)
+	c, err := host.LoadForCommand(file, data)
 	if err != nil {
 		return nil, config.Seat{}, err
 	}
-	host.Recall(c)
 	seat, err := chooseSeat(c, file, name)
 	return c, seat, err
 }

@@ -183,11 +183,17 @@ func (f *setupFlags) prepare(ctx context.Context, file string) error {
 		return err
 	}
 	if c.Backup.Folder != "" {
-		if err := initBackup(ctx, c, seat, ring); err != nil {
+		if err := makeBackupFolders(c, seat, ring); err != nil {
 			return err
 		}
 	}
-	if f.rejoin || underWay(ctx, c, seat) {
+	hasRun := f.rejoin
+	if !hasRun {
+		if hasRun, err = underWay(ctx, c, seat); err != nil {
+			return err
+		}
+	}
+	if hasRun {
 		fmt.Fprintln(stdout, "The group has run before, so nothing was founded. The signer will take the state from its peers.")
 		return nil
 	}
@@ -199,18 +205,26 @@ func (f *setupFlags) prepare(ctx context.Context, file string) error {
 }
 
 // underWay reports whether more signers than may lie say that the group has a history. A folder that was founded then
-// would vouch that it has none.
-func underWay(ctx context.Context, c *config.Config, seat config.Seat) bool {
+// would vouch that it has none. Silence can't count as a sign, since no signer of a new group runs yet. But if one says so, it
+// takes a quorum's answers to pass over that.
+func underWay(ctx context.Context, c *config.Config, seat config.Seat) (bool, error) {
 	s, err := operatorSession(c, seat, c.Lock(), time.Minute)
 	if err != nil {
-		return false
+		return false, err
 	}
 	defer s.Close()
-	begun := 0
+	begun, answered := 0, 0
 	for _, r := range eachHealth(ctx, s, healthPatience) {
+		if r.Phase != noAnswer {
+			answered++
+		}
 		if r.Epoch > 0 {
 			begun++
 		}
 	}
-	return begun >= seat.Charter.WeakQuorum()
+	if begun > 0 && begun < seat.Charter.WeakQuorum() && answered < seat.Charter.Quorum() {
+		return false, fmt.Errorf("nothing was founded: %d of the signers say that the group has run before, and too few others answer. "+
+			"Ask the other operators, and if it has, give --rejoin", begun)
+	}
+	return begun >= seat.Charter.WeakQuorum(), nil
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -17,6 +18,18 @@ import (
 // LaterKeyName is the name that a fleet gives the key file of an identity that is no founder's.
 func LaterKeyName(treasury string, identity ed25519.PublicKey) string {
 	return fmt.Sprintf("%s.%x.key", treasury, []byte(identity[:4]))
+}
+
+// LaterKeyFiles lists the files beside a seat's keys that [LaterKeyName] names.
+func (s Seat) LaterKeyFiles() (files []string) {
+	dir, name := filepath.Dir(s.KeyFile), regexp.MustCompile(`\A`+regexp.QuoteMeta(s.Name)+`\.[0-9a-f]{8}\.key\z`)
+	beside, _ := os.ReadDir(dir) // reading the keys themselves fails with the reason
+	for _, file := range beside {
+		if name.MatchString(file.Name()) {
+			files = append(files, filepath.Join(dir, file.Name()))
+		}
+	}
+	return files
 }
 
 const walletInfix = ".wallet-"

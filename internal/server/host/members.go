@@ -30,14 +30,28 @@ func Recall(c *config.Config) {
 }
 
 // Load reads a signer's configuration, as [config.LoadDespiteEras] does, and adds the keys of any rotation that it has missed.
-//
-// A fleet's configurations may be written in a copy of its folder that knows of no rotation. The signer's data folder
-// does, and the present identity's file lies beside the retired one's.
 func Load(file, data string) (*config.Config, error) {
 	c, err := config.LoadDespiteEras(file, data)
-	if err != nil {
-		return nil, err
+	if err == nil {
+		addLaterKeys(c)
 	}
+	return c, err
+}
+
+// LoadForCommand is [Load] for a command that acts as the signer. It can't ask peers for a chain of eras, so it refuses a damaged
+// one, and puts each seat under the latest members that are known here.
+func LoadForCommand(file, data string) (*config.Config, error) {
+	c, err := config.Load(file, data)
+	if err == nil {
+		addLaterKeys(c)
+		Recall(c)
+	}
+	return c, err
+}
+
+// addLaterKeys is for a fleet, whose configurations may be written in a copy of its folder that knows of no rotation. The signer's
+// data folder does, and the present identity's file lies beside the retired one's.
+func addLaterKeys(c *config.Config) {
 	recalled := *c
 	recalled.Seats = slices.Clone(c.Seats)
 	Recall(&recalled)
@@ -50,7 +64,6 @@ func Load(file, data string) (*config.Config, error) {
 			c.Seats[i].KeyFile = later
 		}
 	}
-	return c, nil
 }
 
 // laterKeyFile returns another file beside a seat's keys that is named for a present member's identity, or "".
@@ -87,9 +100,40 @@ func followEra(known *charter.Committee, fact []byte) (*charter.Committee, error
 	return stored, nil
 }
 
-// FindBackup returns the backup of the last of a seat's identities that has been a member. It asks the backups who the
-// members are, since all other files may be lost.
-func FindBackup(ctx context.Context, c *config.Config, seat config.Seat, ring []*keys.Signer) (backup.Place, error) {
+// unlockEvery returns a seat's keys, and those beside them of which no known chain of eras tells. The data folder that did may be lost.
+func unlockEvery(c *config.Config, seat config.Seat, lock *keys.Lock) ([]*keys.Signer, error) {
+	ring, err := c.UnlockAll(seat, lock)
+	if err != nil {
+		return nil, err
+	}
+	passed := []string{filepath.Base(seat.KeyFile), filepath.Base(seat.NextKeyFile)}
+	for known := seat.Committee(); known != nil; known = known.Previous() {
+		for _, identity := range known.Identities() {
+			passed = append(passed, config.LaterKeyName(seat.Name, identity))
+		}
+	}
+	for _, file := range seat.LaterKeyFiles() {
+		if slices.Contains(passed, filepath.Base(file)) {
+			continue
+		}
+		k, err := keys.Load(file, lock)
+		if err != nil {
+			return nil, fmt.Errorf("this may be the signer's present identity; if it is not, move it away: %w", err)
+		}
+		if k.For == seat.Charter.Fingerprint() {
+			ring = append(ring, k)
+		}
+	}
+	return ring, nil
+}
+
+// FindBackup returns the backup of the last of a seat's identities that has been a member, and whether a change of members has
+// retired that one too. It asks the backups who the members are, since all other files may be lost.
+func FindBackup(ctx context.Context, c *config.Config, seat config.Seat, lock *keys.Lock) (_ backup.Place, retired bool, _ error) {
+	ring, err := unlockEvery(c, seat, lock)
+	if err != nil {
+		return backup.Place{}, false, err
+	}
 	known := seat.Committee()
 	for _, k := range ring {
 		if k.For == [32]byte{} { // a founder's seat is in the charter
@@ -101,14 +145,14 @@ func FindBackup(ctx context.Context, c *config.Config, seat config.Seat, ring []
 			known, err = followEra(known, fact)
 		}
 		if err != nil {
-			return backup.Place{}, fmt.Errorf("%s: %w", at, err)
+			return backup.Place{}, false, fmt.Errorf("%s: %w", at, err)
 		}
 	}
 	last, member := keys.Latest(known, ring...).LastSeat(known)
 	if last == nil {
-		return backup.Place{}, fmt.Errorf("%w: its keys are not known to have had a seat", backup.ErrNone)
+		return backup.Place{}, false, fmt.Errorf("%w: its keys are not known to have had a seat", backup.ErrNone)
 	}
-	return BackupPlace(c, last, member), nil
+	return BackupPlace(c, last, member), known.Retired(last.Card(member).Identity), nil
 }
 
 func identityOf(k *keys.Signer) ed25519.PublicKey { return k.Identity.Public().(ed25519.PublicKey) }
