@@ -61,6 +61,22 @@ func TestALookalikeThatWasNotCountedHaltsNobody(t *testing.T) {
 	}
 }
 
+// Without its node a signer can't end its search, and would otherwise answer with what it has.
+func TestNoSignerShowsABalanceThatMayBeForged(t *testing.T) {
+	w := startOld(t)
+	_, err := w.chain.Pay(w.ctx, w.lookalike(20*coin, 42))
+	w.must(err)
+	w.mine(depth)
+	w.must(regtest.Await(w.ctx, func() error { return w.has(func(b client.Balance) bool { return b.Balance > 20*coin }) }))
+	for _, node := range w.chain.Nodes {
+		w.must(node.Kill())
+	}
+	w.restartAll()
+	if out, err := w.Run(w.ctx, "balance", "--timeout", "10s"); err == nil {
+		t.Errorf("the group shows its balance: %s", out)
+	}
+}
+
 // awaitHaltsOn fails if a signer is able to sign before all have halted.
 func (w *world) awaitHaltsOn(deposit string) {
 	w.must(regtest.Await(w.ctx, func() error {

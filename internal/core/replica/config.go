@@ -30,6 +30,9 @@ type Config struct {
 	Filters     *ids.Cache // nil keeps the id index's filters in memory only
 	Log         *slog.Logger
 	LiftHalt    string // the id of a transaction, an epoch, or the name of a point: a halt on it is dropped
+	// MayBeForged says that the caller has yet to search the history for forged deposits, which it does before it delivers
+	// a stream. No read is answered until a stream is vetted, even if the ledger is out of reach.
+	MayBeForged bool
 	// Uptime reads the host's clock that nobody can set. If it is nil, waits go by the wall clock.
 	Uptime func() uptime.Reading
 	// PaceViews runs clients' reads for a part of a turn, by calling next at least once. That runs one, and reports

@@ -46,12 +46,14 @@ func (r *readiness) mayAdmit() bool {
 }
 
 // mayServe keeps a group that was restored from a backup, or whose ledger was, from answering before
-// it has found out. If the ledger is out of reach, it answers with what it has, unless it had halted.
+// it has found out. If the ledger is out of reach, it answers with what it has, unless it had halted, or
+// its balance may be forged.
 func (r *readiness) mayServe(now time.Time) bool {
 	if r.milestones.doubt != nil || r.ended() {
 		return false
 	}
-	return r.follower.Status().Cleared || !r.contradicted && r.follower.Status().UnreachedFor(now, ledgerGrace)
+	feed, suspect := r.follower.Status(), r.contradicted || r.cfg.MayBeForged
+	return feed.Cleared || !suspect && feed.UnreachedFor(now, ledgerGrace)
 }
 
 // cutOff reports whether the group may be going on without the signer. Silent links show that sooner, and at once

@@ -15,7 +15,7 @@ import (
 
 // On Bitcoin, release 0.5.0 took some outputs that nobody can spend for deposits. No later release can take such a coin
 // out of the plan, so a group that has one must be salvaged. A signer looks for them before it takes the first update
-// of a stream. Until then it has not vetted the ledger, and signs nothing.
+// of a stream. Until then it has not vetted the ledger, signs nothing, and answers no read.
 
 // lastForgeablePlan is the latest that release 0.5.0 runs.
 const lastForgeablePlan = 5
@@ -25,9 +25,14 @@ const factUnforged store.Fact = "signer/unforged"
 
 var errForged = errors.New("the group has counted a forged deposit")
 
+func (l *loop) mayBeForged() bool {
+	c := l.Charter()
+	return c.OnBitcoin() && c.PlanVersion <= lastForgeablePlan && l.folder.Facts.Get(factUnforged) == nil
+}
+
 // forgeryCheck returns what must pass before a stream that starts after a position may deliver. That runs off the loop.
 func (l *loop) forgeryCheck(upTo uint64) func(context.Context) error {
-	if c := l.Charter(); !c.OnBitcoin() || c.PlanVersion > lastForgeablePlan || l.folder.Facts.Get(factUnforged) != nil {
+	if !l.mayBeForged() {
 		return nil
 	}
 	final := l.replica.Status().Version > lastForgeablePlan
