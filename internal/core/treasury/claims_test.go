@@ -41,7 +41,11 @@ func behindHeld(t *testing.T, held int, test func(*testing.T, *treasurytest.Worl
 }
 
 func holding(held int, limit func(*charter.Charter)) *treasurytest.World {
-	w := groupUnder(treasury.Version, 1, reviewing(0), limit, func(c *charter.Charter) { c.Policy.VolumeWindow = time.Hour })
+	return holdingUnder(treasury.Version, held, limit)
+}
+
+func holdingUnder(plan, held int, limit func(*charter.Charter)) *treasurytest.World {
+	w := groupUnder(plan, 1, reviewing(0), limit, func(c *charter.Charter) { c.Policy.VolumeWindow = time.Hour })
 	depositCoins(w, 0, 4, 1e9)
 	answer(w, "small", 9000)
 	var items, approvals []request.Withdrawal

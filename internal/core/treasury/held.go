@@ -28,6 +28,7 @@ func (a *account) followChange(action charter.Action) {
 	}
 	a.holdUnlisted()
 	if action == charter.SetPolicy {
+		a.doubtQuotaClaims()
 		a.holdForbidden()
 		a.followPolicy()
 	}
@@ -73,6 +74,10 @@ func (a *account) holdForbidden() {
 // reviewAll has each request of a line looked at again. Meanwhile its claims are in doubt: see claims.go.
 func (a *account) reviewAll(why reason) {
 	l := a.backlog.line(why)
+	if a.agreed.has(wholePasses) {
+		l.askPass()
+		return
+	}
 	var claims quotaClaims
 	if why == forQuota && a.agreed.since(6) {
 		claims = a.claimants()
@@ -101,12 +106,12 @@ func (a *account) reviewHeld(coinsChanged bool, budget uint64) {
 // review looks at up to so many held requests, in the lines whose reason may have ceased to be true. One
 // request's move can do that to another line, so it goes on until there is none.
 func (a *account) review(budget uint64) {
+	if a.backlog.held > 0 && a.agreed.has(wholePasses) {
+		a.makePasses(budget)
+		return
+	}
 	for b := &a.backlog; b.held > 0; {
-		for _, why := range held {
-			if l := b.line(why); l.Len() > 0 && l.unseen == 0 && a.outdated(why, l) {
-				a.reviewAll(why)
-			}
-		}
+		a.reviewOutdated()
 		if budget == 0 || !b.reviewing() {
 			return
 		}
@@ -114,6 +119,14 @@ func (a *account) review(budget uint64) {
 			for l := b.line(why); l.unseen > 0 && budget > 0; l.unseen, budget = l.unseen-1, budget-1 {
 				a.reconsider(new(a.records.get(l.Pop())))
 			}
+		}
+	}
+}
+
+func (a *account) reviewOutdated() {
+	for _, why := range held {
+		if l := a.backlog.line(why); l.Len() > 0 && l.unseen == 0 && a.outdated(why, l) {
+			a.reviewAll(why)
 		}
 	}
 }
@@ -139,6 +152,7 @@ func (a *account) reconsider(r *record) {
 	c := a.heldCandidate(r)
 	why, g := a.reasonFor(&c)
 	a.forgetPassing(r.reason(), why)
+	a.endClaim(r, why)
 	if why == forRelease {
 		if a.backlog.guard = g; c.bill != a.billOf(r) {
 			a.records.setAllowance(r.number, c.bill.allowance)
@@ -152,6 +166,9 @@ func (a *account) reconsider(r *record) {
 	}
 	if a.enter(r, why); why == forQuota && !a.beyondLimits(r) {
 		a.backlog.line(why).claims = claims.with(r)
+	}
+	if why == forOlder && a.awaitsQuotaPass(r.requester) { // no claim may turn up, and then nothing else would have it looked at
+		a.backlog.line(forOlder).doubt(r.requester)
 	}
 }
 

@@ -40,8 +40,11 @@ func (cs quotaClaims) with(r *record) quotaClaims {
 	if least := cs.of(r.requester); least != 0 && least <= r.amount {
 		return cs
 	}
-	others := slices.DeleteFunc(slices.Clone(cs), func(c quotaClaim) bool { return c.requester == r.requester })
-	return append(others, quotaClaim{r.requester, r.amount})
+	return append(cs.without(r.requester), quotaClaim{r.requester, r.amount})
+}
+
+func (cs quotaClaims) without(requester int) quotaClaims {
+	return slices.DeleteFunc(slices.Clone(cs), func(c quotaClaim) bool { return c.requester == requester })
 }
 
 func (cs quotaClaims) append(dst []byte) []byte {
@@ -74,7 +77,7 @@ func (a *account) yieldsToOlder(r *record) bool {
 	if from := r.reason(); from != forReview && from != forOlder || a.rules.Exempts(r.script) || a.beyondLimits(r) {
 		return false
 	}
-	return a.backlog.line(forVolume).Len() > 0 || a.quotaClaims().of(r.requester) > 0 || a.joinsDoubted(r)
+	return a.backlog.line(forVolume).Len() > 0 || a.quotaClaims().of(r.requester) > 0 || a.awaitsQuotaPass(r.requester) || a.joinsDoubted(r)
 }
 
 // beyondLimits reports whether no wait could make room for a request's amount.
