@@ -12,10 +12,10 @@ func (k *Keys) Coverage(key Key) (c request.Coverage) {
 	return c
 }
 
-// toggleCoverage adds a treasury to the coverage of each key in an entry, or takes it out again.
-func (k *Keys) toggleCoverage(treasury uint32, e entry) {
+// toggleCoverage adds a treasury to the coverage of each key in some lists, or takes it out again.
+func (k *Keys) toggleCoverage(treasury uint32, lists ...[]Key) {
 	one, seen := request.CoverageOf(treasury), map[Key]bool{}
-	for _, keys := range [][]Key{e.keys, e.readers} {
+	for _, keys := range lists {
 		for _, key := range keys {
 			seen[key] = true
 		}
@@ -29,19 +29,10 @@ func (k *Keys) toggleCoverage(treasury uint32, e entry) {
 
 // noteListed takes a key that a treasury lists, or once did.
 func (k *Keys) noteListed(key Key, treasury uint32) {
-	_, requests := search(k.listings[key], treasury)
-	_, reads := search(k.readers[key], treasury)
+	requests, reads := k.listings[key].has(treasury), k.readers[key].has(treasury)
 	k.dropped.listIf(!requests && !reads, key, treasury)
 	k.ownOnly.listIf(requests && !reads, key, treasury)
 	k.nameless.listIf(reads && k.named(key, treasury) == "", key, treasury)
-}
-
-func (x index) listIf(listed bool, key Key, treasury uint32) {
-	if listed {
-		x.list(key, Listing{Treasury: treasury})
-	} else if _, found := search(x[key], treasury); found {
-		x.unlist(key, treasury)
-	}
 }
 
 // These end a stream whose reader expects other treasuries than it would be shown.
@@ -81,10 +72,10 @@ func (s Scope) CheckWhole(keys *Keys) (err error) {
 
 // errMissed names the first of the key's treasuries in an index that its reader hasn't spared.
 func (s Scope) errMissed(x index, why string) error {
-	for _, l := range x[*s.Key] {
-		if _, spared := slices.BinarySearch(s.Whole.Without, l.Treasury); !spared {
+	for treasury := range x[*s.Key].from(0) {
+		if _, spared := slices.BinarySearch(s.Whole.Without, treasury); !spared {
 			return request.Errorf(request.CodeConflict, "without", "treasury %d %s, so its events would be missed: "+
-				"go on from the same cursor once it does, or name it in `without`", l.Treasury, why)
+				"go on from the same cursor once it does, or name it in `without`", treasury, why)
 		}
 	}
 	return nil

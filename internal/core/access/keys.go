@@ -5,7 +5,6 @@
 package access
 
 import (
-	"cmp"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -43,25 +42,9 @@ type Listing struct {
 	Requester string // qualified
 }
 
-// index has each key's listings, by ascending treasury. None is empty.
-type index map[Key][]Listing
-
 type entry struct {
-	version   uint64 // less groupPauses, wrapping around
-	keys      []Key
-	approvers []charter.Approver
-	readers   []Key
-}
-
-func search(listings []Listing, treasury uint32) (int, bool) {
-	return slices.BinarySearchFunc(listings, treasury, func(l Listing, n uint32) int { return cmp.Compare(l.Treasury, n) })
-}
-
-func requesterIn(listings []Listing, treasury uint32) string {
-	if i, found := search(listings, treasury); found {
-		return listings[i].Requester
-	}
-	return ""
+	version                  uint64 // less groupPauses, wrapping around
+	keys, approvers, readers keyList
 }
 
 // Set takes the rules that a treasury has now. A new treasury must have the next number.
@@ -80,24 +63,25 @@ func (k *Keys) Set(treasury uint32, version uint64, policy *charter.Policy) {
 	k.treasuries[treasury] = now
 	k.countApprovers(now.approvers, +1)
 	k.countApprovers(old.approvers, -1)
-	k.toggleCoverage(treasury, old)
-	k.toggleCoverage(treasury, now)
-	concerned := slices.Concat(old.keys, old.readers, now.keys, now.readers)
+	oldKeys, oldReaders, keys, readers := old.keys.keys(), old.readers.keys(), now.keys.keys(), now.readers.keys()
+	k.toggleCoverage(treasury, oldKeys, oldReaders)
+	k.toggleCoverage(treasury, keys, readers)
+	concerned := slices.Concat(oldKeys, oldReaders, keys, readers)
 	k.restate(treasury, concerned, func() {
 		for _, r := range policy.Requesters {
-			k.listings.list(Key(r.Key), Listing{treasury, request.Qualify(treasury, r.Name)})
+			k.listings.list(Key(r.Key), treasury, r.Name)
 		}
-		for _, key := range old.keys {
-			if !slices.Contains(now.keys, key) {
-				k.former.list(key, Listing{treasury, k.named(key, treasury)})
+		for _, key := range oldKeys {
+			if !slices.Contains(keys, key) {
+				k.former.list(key, treasury, k.named(key, treasury))
 				k.listings.unlist(key, treasury)
 			}
 		}
-		for _, key := range old.readers {
+		for _, key := range oldReaders {
 			k.readers.unlist(key, treasury)
 		}
-		for _, key := range now.readers {
-			k.readers.list(key, Listing{Treasury: treasury})
+		for _, key := range readers {
+			k.readers.list(key, treasury, "")
 		}
 		for _, key := range concerned {
 			k.noteListed(key, treasury)
@@ -106,39 +90,26 @@ func (k *Keys) Set(treasury uint32, version uint64, policy *charter.Policy) {
 }
 
 func entryOf(version uint64, policy *charter.Policy) entry {
-	e := entry{version: version, keys: make([]Key, len(policy.Requesters)), approvers: policy.Approvers}
-	for i, r := range policy.Requesters {
-		e.keys[i] = Key(r.Key)
+	var keys, approvers, readers []Key
+	for _, r := range policy.Requesters {
+		keys = append(keys, Key(r.Key))
+	}
+	for _, a := range policy.Approvers {
+		approvers = append(approvers, Key(a.Key))
 	}
 	for _, r := range policy.AllReaders() {
-		if key := Key(r.Key); !slices.Contains(e.readers, key) {
-			e.readers = append(e.readers, key)
+		if key := Key(r.Key); !slices.Contains(readers, key) {
+			readers = append(readers, key)
 		}
 	}
-	return e
+	return entry{version, listOf(keys), listOf(approvers), listOf(readers)}
 }
 
-func (k *Keys) countApprovers(approvers []charter.Approver, sign int) {
-	for _, a := range approvers {
-		if k.approving[Key(a.Key)] += sign; k.approving[Key(a.Key)] == 0 {
-			delete(k.approving, Key(a.Key))
+func (k *Keys) countApprovers(approvers keyList, sign int) {
+	for _, key := range approvers.keys() {
+		if k.approving[key] += sign; k.approving[key] == 0 {
+			delete(k.approving, key)
 		}
-	}
-}
-
-func (x index) list(key Key, l Listing) {
-	if i, found := search(x[key], l.Treasury); found {
-		x[key][i] = l
-	} else {
-		x[key] = slices.Insert(x[key], i, l)
-	}
-}
-
-func (x index) unlist(key Key, treasury uint32) {
-	i, found := search(x[key], treasury)
-	invariant.Assert(found, "a treasury's keys have its listing")
-	if x[key] = slices.Delete(x[key], i, i+1); len(x[key]) == 0 {
-		delete(x, key)
 	}
 }
 
@@ -175,9 +146,14 @@ func (k *Keys) RulesVersion(treasury uint32) (version uint64) {
 }
 
 // Requester returns the qualified name that a treasury's policy gives a key, or "".
-func (k *Keys) Requester(key Key, treasury uint32) (requester string) {
-	k.read(func() { requester = requesterIn(k.listings[key], treasury) })
-	return requester
+func (k *Keys) Requester(key Key, treasury uint32) string {
+	return qualify(treasury, k.name(key, treasury))
+}
+
+// name is [Keys.Requester] without the qualifying, which takes memory.
+func (k *Keys) name(key Key, treasury uint32) (name string) {
+	k.read(func() { name = k.listings[key].name(treasury) })
+	return name
 }
 
 // Listed reports whether any treasury lists the key.
@@ -195,19 +171,16 @@ func (k *Keys) Approves(key Key) (approves bool) {
 // Listings returns up to limit of a key's listings, from a treasury on.
 func (k *Keys) Listings(key Key, from uint32, limit int) (page []Listing) {
 	k.read(func() {
-		all := k.listings[key]
-		i, _ := search(all, from)
-		page = slices.Clone(all[i:min(i+limit, len(all))])
+		for _, n := range treasuriesAmong(from, limit, k.listings[key]) {
+			page = append(page, Listing{n, qualify(n, k.listings[key].name(n))})
+		}
 	})
 	return page
 }
 
 // Reads reports whether a key may read every request of a treasury, or for [request.All] of any.
 func (k *Keys) Reads(key Key, treasury uint32) (reads bool) {
-	k.read(func() {
-		_, reads = search(k.readers[key], treasury)
-		reads = reads || treasury == request.All && k.readers[key] != nil
-	})
+	k.read(func() { reads = k.readers[key].has(treasury) || treasury == request.All && k.readers[key] != nil })
 	return reads
 }
 
@@ -215,17 +188,4 @@ func (k *Keys) Reads(key Key, treasury uint32) (reads bool) {
 func (k *Keys) Readable(key Key, from uint32, limit int) (numbers []uint32) {
 	k.read(func() { numbers = treasuriesAmong(from, limit, k.listings[key], k.readers[key]) })
 	return numbers
-}
-
-// treasuriesAmong returns the lowest numbers, from one on, that any of the lists has.
-func treasuriesAmong(from uint32, limit int, lists ...[]Listing) (numbers []uint32) {
-	for _, all := range lists {
-		i, _ := search(all, from)
-		for _, l := range all[i:min(i+limit, len(all))] {
-			numbers = append(numbers, l.Treasury)
-		}
-	}
-	slices.Sort(numbers)
-	numbers = slices.Compact(numbers)
-	return numbers[:min(limit, len(numbers))]
 }

@@ -1,7 +1,9 @@
 package access
 
 import (
+	"fmt"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -68,5 +70,51 @@ func TestABatchTakesOnlyAShareThatIsItsKeys(t *testing.T) {
 		if got := keys.ShareOf(b); got != c.want {
 			t.Errorf("key %d for %v takes %v", c.key, c.treasuries, got)
 		}
+	}
+}
+
+func TestRunsAgreeWithAMap(t *testing.T) {
+	rng, x, want := rand.New(rand.NewPCG(3, 4)), index{}, map[uint32]string{}
+	for range 5000 {
+		if n, name := uint32(rng.IntN(12)), []string{"", "a", "a", "a", "b"}[rng.IntN(5)]; name == "" {
+			x.listIf(false, Key{}, n)
+			delete(want, n)
+		} else {
+			x.list(Key{}, n, name)
+			want[n] = name
+		}
+		rs, changes := x[Key{}], 0
+		for n := range uint32(13) {
+			if rs.name(n) != want[n] {
+				t.Fatalf("treasury %d has %q in %v, want %q", n, rs.name(n), rs, want[n])
+			}
+			if want[n] != "" && want[n] != want[n+1] {
+				changes++
+			}
+		}
+		if len(rs) != changes || len(slices.Collect(rs.from(0))) != len(want) {
+			t.Fatalf("%v stands for %v", rs, want)
+		}
+	}
+}
+
+func TestTreasuriesWithTheSameRequestersTakeLittleMemory(t *testing.T) {
+	const treasuries = 1000
+	heap := func() int {
+		var stats runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&stats)
+		return int(stats.HeapAlloc)
+	}
+	p := new(charter.Policy)
+	for k := range 256 {
+		p.Requesters = append(p.Requesters, charter.Requester{Name: fmt.Sprint("desk-", k), Key: (&Key{byte(k)})[:]})
+	}
+	before, keys := heap(), new(Keys)
+	for n := range uint32(treasuries) {
+		keys.Set(n, 0, p)
+	}
+	if each := (heap() - before) / treasuries; each > 1000 || keys.Requester(Key{7}, 999) != "999/desk-7" {
+		t.Errorf("each takes %d bytes", each)
 	}
 }

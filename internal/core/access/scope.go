@@ -34,12 +34,12 @@ func (s Scope) Reaches(treasury uint32) bool {
 
 // covers reports whether the scope has anything of a treasury. It then has all its deposits.
 func (s Scope) covers(keys *Keys, treasury uint32) bool {
-	return s.Reaches(treasury) && (s.Key == nil || keys.Requester(*s.Key, treasury) != "" || keys.Reads(*s.Key, treasury))
+	return s.Reaches(treasury) && (s.Key == nil || keys.name(*s.Key, treasury) != "" || keys.Reads(*s.Key, treasury))
 }
 
 // Shows reports whether the scope has the requests of a requester, by its qualified name.
 func (s Scope) Shows(keys *Keys, requester string) bool {
-	treasury, _ := request.SplitRequester(requester)
+	treasury, name := request.SplitRequester(requester)
 	if !s.Reaches(treasury) {
 		return false
 	}
@@ -49,8 +49,8 @@ func (s Scope) Shows(keys *Keys, requester string) bool {
 	if s.Wide && keys.Reads(*s.Key, treasury) {
 		return true
 	}
-	if own := keys.Requester(*s.Key, treasury); own != "" {
-		return own == requester
+	if own := keys.name(*s.Key, treasury); own != "" {
+		return own == name
 	}
 	return keys.Reads(*s.Key, treasury) && cmp.Or(keys.Named(*s.Key, treasury), requester) == requester
 }

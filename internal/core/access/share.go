@@ -26,8 +26,9 @@ func Spanning(key Key) Share { return Share{Treasury: request.All, Requester: st
 // OnlyShare returns the share of all a key's withdrawals, if just one treasury lists it.
 func (k *Keys) OnlyShare(key Key) (s Share, ok bool) {
 	k.read(func() {
-		if listings := k.listings[key]; len(listings) == 1 {
-			s, ok = Share{Treasury: listings[0].Treasury, Requester: listings[0].Requester}, true
+		if listings := k.listings[key]; len(listings) == 1 && listings[0].first == listings[0].last {
+			n := listings[0].first
+			s, ok = Share{Treasury: n, Requester: qualify(n, listings.name(n))}, true
 		}
 	})
 	return s, ok

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"quorate/internal/base/codec"
-	"quorate/internal/core/request"
 )
 
 // Standing is what decides which of a treasury's events a key is shown, where it doesn't name a requester.
@@ -21,15 +20,16 @@ type Standing struct {
 
 // Named returns the qualified name that a key has or once had in a treasury, or "".
 func (k *Keys) Named(key Key, treasury uint32) (requester string) {
-	k.read(func() { requester = k.named(key, treasury) })
+	k.read(func() { requester = qualify(treasury, k.named(key, treasury)) })
 	return requester
 }
 
+// named doesn't qualify the name.
 func (k *Keys) named(key Key, treasury uint32) string {
-	if requester := requesterIn(k.listings[key], treasury); requester != "" {
-		return requester
+	if name := k.listings[key].name(treasury); name != "" {
+		return name
 	}
-	return requesterIn(k.former[key], treasury)
+	return k.former[key].name(treasury)
 }
 
 // EverNamed reports whether a key has or once had a requester's name in any treasury.
@@ -40,10 +40,8 @@ func (k *Keys) EverNamed(key Key) (named bool) {
 
 // standing reports false if the treasury has never listed the key.
 func (k *Keys) standing(key Key, treasury uint32) (Standing, bool) {
-	_, requests := search(k.listings[key], treasury)
-	_, reads := search(k.readers[key], treasury)
-	_, dropped := search(k.dropped[key], treasury)
-	return Standing{treasury, k.named(key, treasury), dropped}, requests || reads || dropped
+	requests, reads, dropped := k.listings[key].has(treasury), k.readers[key].has(treasury), k.dropped[key].has(treasury)
+	return Standing{treasury, qualify(treasury, k.named(key, treasury)), dropped}, requests || reads || dropped
 }
 
 // Standings returns up to limit of a key's, from a treasury on, and the digest of them all.
@@ -92,7 +90,7 @@ func (k *Keys) remember(treasury uint32, removed []Key, former map[Key]string) {
 			k.noteListed(key, treasury)
 		}
 		for key, name := range former {
-			k.former.list(key, Listing{treasury, request.Qualify(treasury, name)})
+			k.former.list(key, treasury, name)
 			k.nameless.listIf(false, key, treasury)
 		}
 	})

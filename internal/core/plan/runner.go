@@ -37,6 +37,7 @@ func Open(state store.KV, c *charter.Committee, filters *ids.Cache) (*Runner, er
 	}
 	if filters != nil {
 		t.KeepFilters(filters)
+		t.CacheRules(filters.BudgetSize() / 2) // so it is about a quarter of the heap
 	}
 	return Over(t, state, c.Charter)
 }

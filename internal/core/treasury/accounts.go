@@ -10,9 +10,9 @@ import (
 	"quorate/internal/core/treasury/rules"
 )
 
-// So many accounts stay in memory, besides those that are unsaved, and so many addresses in their policies' different
-// lists. Each of those takes about 200 bytes.
-const cachedAccounts, cachedAddresses = 1 << 14, 1 << 19
+// So many accounts stay in memory, besides those that are unsaved. Their rules may take so many bytes, unless
+// [Treasury.CacheRules] allows more: policies, lists of addresses, volume windows and votes.
+const cachedAccounts, cachedRuleBytes = 1 << 14, 128 << 20
 
 // accounts is the cache of the treasuries' heads. What it holds changes nothing that an epoch derives.
 type accounts struct {
@@ -25,8 +25,10 @@ type accounts struct {
 	woken    []Line            // see [Treasury.WokenLines]
 	unsaved
 
-	lists       *rules.Lists
-	trimListsAt int // like trimAt
+	lists       *rules.Lists // what their rules share
+	bytes       int          // what they don't: the sum of the slots'
+	byteLimit   int          // of both
+	trimBytesAt int          // like trimAt
 
 	// The templates in flight of the accounts that are not cached. An account counts those when it is loaded, so it
 	// must be loaded before any of their marks change.
@@ -40,11 +42,25 @@ type slot struct {
 	warmed  uint64              // [accounts.warmings] when it was last fetched whole
 	counted uint64              // the last epoch that counted it in roused
 	change  uint64              // the number of its last entry in [unsaved.changes], or 0 if it is saved
+	bytes   int                 // its [rules.Book.Size], when it was last loaded or saved
 }
 
 func newAccounts() accounts {
-	return accounts{limit: cachedAccounts, parked: map[uint32][]uint64{}, lists: new(rules.Lists)}
+	return accounts{limit: cachedAccounts, byteLimit: cachedRuleBytes, parked: map[uint32][]uint64{}, lists: new(rules.Lists)}
 }
+
+// CacheRules lets the rules of the treasuries in memory take so many bytes, if that is more than they may by default.
+func (t *Treasury) CacheRules(bytes int) { t.accounts.byteLimit = max(bytes, cachedRuleBytes) }
+
+// weigh brings a cached account's bytes up to date.
+func (c *accounts) weigh(n uint32) {
+	s := &c.slots[n]
+	c.bytes -= s.bytes
+	s.bytes = s.box.Peek().rules.Size()
+	c.bytes += s.bytes
+}
+
+func (c *accounts) size() int { return c.bytes + c.lists.Size() }
 
 // find returns an account for reading, or nil if it is not cached.
 func (c *accounts) find(n uint32) *account {
@@ -82,6 +98,7 @@ func (t *Treasury) boxOf(n uint32) *paged.Box[account] {
 	c := &t.accounts
 	if c.find(n) == nil {
 		c.add(n, t.loadAccount(n))
+		c.weigh(n)
 	}
 	return c.slots[n].box
 }
@@ -122,10 +139,10 @@ func (t *Treasury) noteWoken() {
 // WokenLines returns those of the treasuries that the last epoch woke. No other treasury has changed.
 func (t *Treasury) WokenLines() []Line { return t.accounts.woken }
 
-// trimAccounts drops the unchanged accounts that were used longest ago, if there are too many.
+// trimAccounts drops the unchanged accounts that were used longest ago, if there are too many or they are too large.
 func (t *Treasury) trimAccounts() {
 	c := &t.accounts
-	if c.cached <= max(c.limit, c.trimAt) && c.lists.Size() <= max(cachedAddresses, c.trimListsAt) {
+	if c.cached <= max(c.limit, c.trimAt) && c.size() <= max(c.byteLimit, c.trimBytesAt) {
 		return
 	}
 	t.store.Spoil() // redoing the last trial could change an account that is gone
@@ -138,19 +155,23 @@ func (t *Treasury) trimAccounts() {
 		}
 	}
 	slices.SortFunc(unchanged, func(a, b *slot) int { return cmp.Compare(b.used, a.used) })
-	*c.lists = rules.Lists{}
+	*c.lists, c.bytes = rules.Lists{}, c.slots[0].bytes
+	keep := func(s *slot) {
+		c.lists.Add(&s.box.Peek().rules)
+		c.bytes += s.bytes
+	}
 	for i, s := range unchanged {
-		if i < c.limit-c.limit/4 && c.lists.Size() < cachedAddresses-cachedAddresses/4 {
-			c.lists.Add(&s.box.Peek().rules)
+		if i < c.limit-c.limit/4 && c.size() < c.byteLimit-c.byteLimit/4 {
+			keep(s)
 		} else {
 			*s = slot{}
 			c.cached--
 		}
 	}
 	for _, s := range changed {
-		c.lists.Add(&s.box.Peek().rules)
+		keep(s)
 	}
-	c.trimAt, c.trimListsAt = c.cached+c.limit/4, c.lists.Size()+cachedAddresses/4
+	c.trimAt, c.trimBytesAt = c.cached+c.limit/4, c.size()+c.byteLimit/4
 	t.parkFlights()
 }
 

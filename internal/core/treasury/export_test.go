@@ -78,3 +78,6 @@ func (t *Treasury) CountVisits() *int {
 	t.group().flights.visits = new(int)
 	return t.group().flights.visits
 }
+
+// CacheRuleBytes is [Treasury.CacheRules] with no lower bound.
+func (t *Treasury) CacheRuleBytes(limit int) { t.accounts.byteLimit = limit }

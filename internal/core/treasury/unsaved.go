@@ -53,16 +53,19 @@ func (c *accounts) takeUnsaved(due func(epoch uint64) bool) (numbers []uint32) {
 	return numbers
 }
 
-// saveQuiet follows an epoch. Past half the cache, it saves the accounts that are no longer active too. That bounds the memory
+// crowded reports whether over half of the accounts that the cache may have are unsaved, or whether it is past its bytes.
+func (c *accounts) crowded() bool { return c.count > c.limit/2 || c.size() > c.byteLimit }
+
+// saveQuiet follows an epoch. If the cache is crowded, it saves the accounts that are no longer active too. That bounds the memory
 // and the flush.
 func (t *Treasury) saveQuiet() {
 	c, now := &t.accounts, t.group().epoch
-	if now < c.savedAt+saveEvery && c.count <= c.limit/2 {
+	if now < c.savedAt+saveEvery && !c.crowded() {
 		return
 	}
 	c.savedAt = now
 	quiet := c.takeUnsaved(func(epoch uint64) bool {
-		return epoch+quietEpochs <= now || epoch+activeEpochs <= now && c.count > c.limit/2
+		return epoch+quietEpochs <= now || epoch+activeEpochs <= now && c.crowded()
 	})
 	if len(quiet) > 0 {
 		t.saveEach(quiet)
@@ -75,7 +78,7 @@ func (t *Treasury) saveAccounts() {
 	c := &t.accounts
 	t.saveAccount(t.first())
 	t.saveEach(c.takeUnsaved(func(uint64) bool { return true }))
-	c.changes, c.trimAt = nil, 0
+	c.changes, c.trimAt, c.trimBytesAt = nil, 0, 0
 }
 
 func (t *Treasury) saveEach(numbers []uint32) {
@@ -92,4 +95,5 @@ func (t *Treasury) saveAccount(a *account) {
 	c := &t.accounts
 	c.scratch = a.save(c.scratch[:0])
 	t.store.Set(accountKey(a.number), slices.Clone(c.scratch))
+	c.weigh(a.number)
 }

@@ -26,6 +26,9 @@ type claim struct {
 // NewBudget returns a budget of the given number of bytes. Memory is taken only as it is used.
 func NewBudget(size int) *Budget { return &Budget{size: size, claims: map[*Cache]claim{}} }
 
+// BudgetSize returns that of the cache's whole budget.
+func (c *Cache) BudgetSize() int { return c.budget.size }
+
 func (b *Budget) claim(c *Cache, count uint64, runs []*run) {
 	b.divide(func() {
 		for _, old := range b.claims[c].runs { // an index that was opened again keeps what the last one has read

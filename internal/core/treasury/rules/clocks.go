@@ -194,8 +194,7 @@ func (b *Book) date(v *volume, now Readings) {
 	for member, clock := range now.Voters.Clocks {
 		// One that missed a slice's vote, and turns out to be slow, counts from now. The newest slice need not
 		// have the latest date, since the others' clocks may have been set back.
-		ahead := func(s slice) bool { return passed(clock, s.Of(member), steadyWithin) }
-		if clock == Unread || !slices.ContainsFunc(v.slices, ahead) {
+		if clock == Unread || !v.beganAfter(now.Voters.Clocks, member) {
 			continue
 		}
 		for i := range v.slices {
@@ -206,6 +205,32 @@ func (b *Book) date(v *volume, now Readings) {
 	width, n := b.window()/windowSlices+1, len(v.slices)
 	aged := now.Steady && n > 0 && v.slices[n-1].Seen(now.All, b.charter.Quorum()) > width
 	v.date(now, width, aged)
+}
+
+// beganAfter reports whether some slice began clearly after a member's clock. Every epoch that wakes the treasury asks for each
+// voter, so it goes through the slices only if the answer may be yes.
+func (v *volume) beganAfter(clocks Clocks, member int) bool {
+	if len(v.slices) == 0 || v.latest != nil && !passed(clocks[member], v.latest[member], steadyWithin) {
+		return false
+	}
+	v.latest = slices.Repeat(Clocks{Unread}, len(clocks))
+	for i := range v.slices {
+		v.latest.raise(v.slices[i].Start)
+	}
+	return passed(clocks[member], v.latest[member], steadyWithin)
+}
+
+func (c Clocks) raise(s Start) {
+	for member := range c {
+		c[member] = max(c[member], s.Of(member))
+	}
+}
+
+// raisedTo returns readings that are no earlier than a start's, or nil for nil.
+func (c Clocks) raisedTo(s Start) Clocks {
+	c = slices.Clone(c)
+	c.raise(s)
+	return c
 }
 
 func (b *Book) expire(v *volume, all Now) {

@@ -34,14 +34,16 @@ func (b *Book) indexLimits() {
 		if b.limits == nil {
 			b.limits = map[int]limits{}
 		}
-		requester, _ := b.Number(r.Name)
-		b.limits[requester] = limits{r.Limits.MaxAmount, r.Limits.VolumeLimit, b.scripts(&b.policy.Requesters[i].Limits.Allow)}
+		name, _ := b.find(r.Name)
+		b.limits[name] = limits{r.Limits.MaxAmount, r.Limits.VolumeLimit, b.scripts(&b.policy.Requesters[i].Limits.Allow)}
 	}
 }
 
+func (b *Book) limitsOf(requester int) limits { return b.limits[requester-int(b.treasury)<<nameBits] }
+
 // Forbids returns why the policy never allows a requester's withdrawal, or "" if only a volume limit could object.
 func (b *Book) Forbids(requester int, w *request.Withdrawal) request.Code {
-	p, own := b.policy, b.limits[requester]
+	p, own := b.policy, b.limitsOf(requester)
 	outside := func(allow map[string]bool) bool { return len(allow) > 0 && !allow[string(w.Script)] }
 	above := func(most bitcoin.Amount) bool { return most > 0 && w.Amount > most && !b.Exempts(w.Script) }
 	switch {
@@ -71,7 +73,7 @@ func (b *Book) Reviews(w *request.Withdrawal) bool {
 }
 
 // Quota returns a requester's own volume limit, or 0.
-func (b *Book) Quota(requester int) bitcoin.Amount { return b.limits[requester].volume }
+func (b *Book) Quota(requester int) bitcoin.Amount { return b.limitsOf(requester).volume }
 
 func (b *Book) findQuota(requester int) int {
 	name := b.place(requester)

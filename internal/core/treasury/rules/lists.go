@@ -9,10 +9,11 @@ import (
 	"quorate/internal/identity/charter"
 )
 
-// Lists lets books share their policies' lists of addresses. Thousands of treasuries may deny the same thousands.
+// Lists lets books share their policies' lists of addresses, and their [terms]. Thousands of treasuries may deny the same thousands.
 // It is only a cache, and its zero value is empty.
 type Lists struct {
 	byHash map[uint64]*list
+	terms  map[[32]byte]*terms
 	size   int
 }
 
@@ -25,13 +26,25 @@ type list struct {
 
 var listSeed = maphash.MakeSeed()
 
-// Size returns how many addresses its lists have in all.
+// Size returns about how many bytes of memory it holds.
 func (ls *Lists) Size() int { return ls.size }
 
 // Add enters those of a book's lists that it lacks.
 func (ls *Lists) Add(b *Book) {
 	for _, l := range b.listed {
 		ls.add(l)
+	}
+	if b.terms != nil {
+		ls.addTerms(b.terms)
+	}
+}
+
+func (ls *Lists) addTerms(t *terms) {
+	if ls.terms == nil {
+		ls.terms = map[[32]byte]*terms{}
+	}
+	if ls.terms[t.digest] != t {
+		ls.terms[t.digest], ls.size = t, ls.size+t.book.termsSize()
 	}
 }
 
@@ -40,7 +53,7 @@ func (ls *Lists) add(l *list) {
 		ls.byHash = map[uint64]*list{}
 	}
 	if ls.byHash[l.hash] != l {
-		ls.byHash[l.hash], ls.size = l, ls.size+len(l.addresses)
+		ls.byHash[l.hash], ls.size = l, ls.size+addressBytes*len(l.addresses)
 	}
 }
 

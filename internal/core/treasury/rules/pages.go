@@ -43,7 +43,7 @@ func (b *Book) Save(dst []byte) []byte {
 func Load(s *paged.Store, space byte, c *charter.Charter, treasury uint32, head *codec.Reader, lists *Lists) *Book {
 	b := blank(s, space, c, treasury)
 	b.lists = lists
-	b.setPolicy(b.readPolicyPage())
+	b.loadTerms()
 	if treasury == 0 {
 		b.loadOldNames()
 	}

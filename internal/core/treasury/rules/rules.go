@@ -35,14 +35,15 @@ type Book struct {
 
 	oldNames int // how many names there were when plan 3 began, or at a later founding
 
-	qualified   []string          `state:"shared"` // names, across the group
+	qualified   []string          `state:"shared"` // the first few names, across the group
 	numbers     map[string]int    `state:"shared"` // names, inverted; nil while they are few
 	allow, deny map[string]bool   `state:"shared"` // by script
 	lapsed      map[[32]byte]bool `state:"shared"` // the bound keys that the policy lacks
 	intact      []bool            `state:"shared"` // by name: it is in the policy, and has lost no key
 	exempt      map[string]bool   `state:"shared"` // by script
-	limits      map[int]limits    `state:"shared"` // by requester
+	limits      map[int]limits    `state:"shared"` // by place in names
 	lists       *Lists            `state:"shared"` // or nil
+	terms       *terms            `state:"shared"` // or nil, if it shares none
 	listed      []*list           `state:"shared"` // the policy's
 	members     []member          // nil until one has approved something
 	volume      volume
@@ -119,7 +120,19 @@ func (b *Book) BoundName(key [32]byte) string {
 }
 
 // Qualified is [Book.Name] as [request.Qualify] writes it.
-func (b *Book) Qualified(requester int) string { return b.qualified[b.place(requester)] }
+func (b *Book) Qualified(requester int) string {
+	n := b.place(requester)
+	if n < len(b.qualified) {
+		return b.qualified[n]
+	}
+	return request.Qualify(b.treasury, b.names[n])
+}
+
+func (b *Book) qualifyFirst() {
+	for n := len(b.qualified); n < min(len(b.names), fewNames); n++ {
+		b.qualified = append(b.qualified, request.Qualify(b.treasury, b.names[n]))
+	}
+}
 
 func (b *Book) place(requester int) int {
 	n := requester & (1<<nameBits - 1)
@@ -145,7 +158,7 @@ func (b *Book) InGrace(now int64) bool {
 
 // setPolicy replaces the maps that it adds to. They can be large, so trials share them.
 func (b *Book) setPolicy(p *charter.Policy) {
-	b.numbers, b.keys.bound = maps.Clone(b.numbers), maps.Clone(b.keys.bound)
+	b.numbers, b.keys.bound, b.terms = maps.Clone(b.numbers), maps.Clone(b.keys.bound), nil
 	b.policy, b.listed = copyOf(p), nil
 	b.allow, b.deny = b.scripts(&b.policy.Allow), b.scripts(&b.policy.Deny)
 	for _, r := range p.Requesters {
@@ -160,7 +173,11 @@ func (b *Book) addName(name string) {
 	if _, known := b.find(name); known {
 		return
 	}
-	b.names, b.qualified = append(b.names, name), append(b.qualified, request.Qualify(b.treasury, name))
+	if b.terms != nil {
+		b.numbers, b.terms = maps.Clone(b.numbers), nil
+	}
+	b.names = append(b.names, name)
+	b.qualifyFirst()
 	if b.numbers == nil && len(b.names) > fewNames {
 		b.numbers = map[string]int{}
 	}

@@ -26,6 +26,8 @@ type volume struct {
 	undated []undated
 	sum     bitcoin.Amount // of both
 	timed   bool           // the slices' clocks have a page
+
+	latest Clocks `state:"shared"` // by member: no slice began later by its clock; nil until it is needed
 }
 
 type slice struct {
@@ -183,6 +185,7 @@ func (v *volume) date(now Readings, width int64, aged bool) {
 		}
 		s := &v.slices[len(v.slices)-1]
 		*s = slice{now.Start, s.amount + u.amount}
+		v.latest = v.latest.raisedTo(now.Start)
 	}
 	v.undated = waiting
 }
