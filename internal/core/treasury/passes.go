@@ -59,12 +59,13 @@ func (l *line) doubts(requester int) bool {
 // mayHave reports whether the line forOlder may have a request of a requester's, or of [anyone]'s.
 func (l *line) mayHave(requester int) bool {
 	among := func(s requesterSet) bool { return s.has(requester) || s.has(anyone) }
-	return requester == anyone || among(l.passes.entered) || among(l.passes.unseen)
+	return requester == anyone || !l.passes.adopted || among(l.passes.entered) || among(l.passes.unseen)
 }
 
 // noteEntry follows a request into the line forQuota or forOlder.
 func (l *line) noteEntry(requester int) {
-	if l.passes.adopted = true; l.why == forOlder {
+	l.passes.adopted = l.passes.adopted || l.Len() == 1
+	if l.why == forOlder {
 		l.passes.entered.add(requester)
 	}
 }
@@ -101,6 +102,7 @@ func (l *line) turnPass() {
 
 // makePasses is [account.review] under [wholePasses].
 func (a *account) makePasses(budget uint64) {
+	a.adoptPasses()
 	var looked [reasons]uint64
 	for moved := true; moved; {
 		moved = false
@@ -117,10 +119,8 @@ func (a *account) makePasses(budget uint64) {
 }
 
 // adoptPasses takes over the held lines of an earlier plan, in which any review may be about any claim.
+// An epoch reviews the lines before it admits a request.
 func (a *account) adoptPasses() {
-	if a.backlog.held == 0 || !a.agreed.has(wholePasses) {
-		return
-	}
 	if l := a.backlog.line(forOlder); l.Len() > 0 && !l.passes.adopted {
 		l.passes.adopted = true
 		l.passes.entered.add(anyone)
