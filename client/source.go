@@ -21,12 +21,16 @@ type happening struct {
 	request     word
 	deposit     Deposit
 	isDeposit   bool
-	transaction Transaction // if it has a txid
+	transaction Transaction       // if it has a txid
+	uncredited  UncreditedPayment // if it has a coin
 }
 
 func (h *happening) event() Event {
 	if h.transaction.TxID != "" {
 		return Event{Transaction: new(h.transaction)}
+	}
+	if h.uncredited.Coin != "" {
+		return Event{Uncredited: new(h.uncredited)}
 	}
 	if h.isDeposit {
 		return Event{Deposit: new(h.deposit)}
@@ -69,6 +73,8 @@ func itemOf(line *eventLine, after uint64) (item, error) {
 		it.what = &happening{deposit: *line.Deposit, isDeposit: true}
 	case line.Transaction != nil && line.Transaction.TxID != "":
 		it.what = &happening{transaction: *line.Transaction}
+	case line.Uncredited != nil && line.Uncredited.Coin != "":
+		it.what = &happening{uncredited: *line.Uncredited}
 	case line.Request != nil:
 		it.what = &happening{request: wordOf(line.Request)}
 	default:
@@ -171,6 +177,9 @@ func (f Filter) values(after uint64) url.Values {
 	}
 	if f.Transactions {
 		v.Set("transactions", "true")
+	}
+	if f.Uncredited {
+		v.Set("uncredited", "true")
 	}
 	if f.Listings != nil {
 		v.Set("listings", strconv.FormatUint(f.Listings.Digest, 10))

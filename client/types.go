@@ -117,6 +117,7 @@ type Filter struct {
 	Statuses     []Status // nil for all; empty for none
 	Deposits     bool
 	Transactions bool // each confirmed one, with its kind and fee
+	Uncredited   bool // each payment to a closed wallet
 
 	// For [All], the stream ends with CodeConflict while a treasury has dropped the key, since the cursor would pass
 	// over its events. Without names those for which that is meant.

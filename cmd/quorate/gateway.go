@@ -60,7 +60,7 @@ first event on, and go on from a stored cursor after a restart.`,
 	flags.StringVar(&f.state, "state", "", "`folder` for this gateway's token, webhook secret, cursor and chain of eras (default: gateway, in --dir)")
 	flags.BoolVar(&f.receipts, receiptFlag, false, "give withdrawals and statuses the signers' receipt, for 'quorate receipt'")
 	flags.StringVar(&f.webhook, "webhook", "", "`URL` to post events to")
-	flags.StringSliceVar(&f.types, "webhook-events", gateway.DefaultTypes, "`types` to post: deposit.confirmed, transaction.confirmed or withdrawal.STATUS")
+	flags.StringSliceVar(&f.types, "webhook-events", gateway.DefaultTypes, "`types` to post: deposit.confirmed, transaction.confirmed, uncredited.recorded or withdrawal.STATUS")
 	flags.IntVar(&f.batch, "webhook-batch", 0, "post batches of up to this many events, and not each by itself")
 	flags.Uint64Var(&f.after, "webhook-after", 0, "start after this `cursor`, if none is stored")
 	flags.BoolVar(&f.unconfirmed, "webhook-unconfirmed", false, "also post unconfirmed.seen, .dropped and .frozen, for deposits that must not be credited yet")

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,7 +18,7 @@ import (
 	"quorate/internal/identity/charter"
 )
 
-// These commands ask the ledger and no signer, so they can check what a signer has said.
+// These commands ask the ledger, so they can check what a signer has said.
 
 func transactionCommand() *cobra.Command {
 	var f treasuryFlags
@@ -123,13 +122,16 @@ func (tx *shownTransaction) print() {
 }
 
 func depositsCommand() *cobra.Command {
-	var f treasuryFlags
+	var f clientFlags
 	var after uint64
 	var addresses uint32
 	cmd := &cobra.Command{
 		Use:   "deposits",
 		Short: "List the treasury's confirmed deposits, as the ledger has them",
-		Args:  cobra.NoArgs,
+		Long: `List the treasury's confirmed deposits, as the ledger has them.
+
+If some are to a closed wallet, it asks the group which of those were not credited. That takes a key which may read the treasury.`,
+		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			node, members, err := f.openLedger(cmd.Context(), addresses)
 			if err != nil {
@@ -138,7 +140,8 @@ func depositsCommand() *cobra.Command {
 			defer node.Close()
 			c, deriver := members.Charter, members.Deriver()
 			unwatched := awaitDeposits(cmd.Context(), node, members)
-			err = eachDeposit(cmd.Context(), chain.Watch(node, c), numberingOf(c), after, func(e ledger.Entry, d ledger.Deposit) error {
+			fates := fateFinder{flags: &f, members: members, feed: chain.Watch(node, c)}
+			err = eachDeposit(cmd.Context(), fates.feed, numberingOf(c), after, func(e ledger.Entry, d ledger.Deposit) error {
 				if !f.covers(d.Treasury) {
 					return nil
 				}
@@ -149,13 +152,16 @@ func depositsCommand() *cobra.Command {
 				if at := d.Place(); at != (bitcoin.Place{}) && f.json {
 					address = bitcoin.FormatAddress(c.Network, deriver.Script(at))
 				}
-				return printDeposit(numberingOf(c).of(e), d, address, cameTooLate(members, e, d), f.json)
+				return printDeposit(numberingOf(c).of(e), d, address, f.json, func(coin bitcoin.Coin) fate { return fates.find(cmd.Context(), e, d, coin) })
 			})
-			return classify(cmp.Or(err, unwatched))
+			return cmp.Or(classify(cmp.Or(err, unwatched)), fates.failure())
 		},
 	}
 	f.bind(cmd)
 	searchedFlag(cmd, &addresses)
+	cmd.Flags().StringVar(&f.key, "key", "", "key `file` for asking the group about closed wallets, if the folder has none")
+	f.bindTimeout(cmd)
+	passphraseFlag(cmd, &f.lock)
 	cmd.Flags().Uint64Var(&after, "after", 0, "list only those after this ledger `position`")
 	return cmd
 }
@@ -229,16 +235,7 @@ func eachDeposit(ctx context.Context, l ledger.Ledger, n numbering, after uint64
 	return err
 }
 
-// cameTooLate reports whether a deposit's wallet was closed by then.
-func cameTooLate(members *charter.Committee, e ledger.Entry, d ledger.Deposit) bool {
-	at := e.Position
-	if members.Charter.OnBitcoin() {
-		at = e.Height
-	}
-	return slices.ContainsFunc(members.Closures(), func(c charter.Closure) bool { return d.Place().Wallet() < c.Below && at >= c.From })
-}
-
-func printDeposit(position uint64, d ledger.Deposit, address string, uncredited, asJSON bool) (err error) {
+func printDeposit(position uint64, d ledger.Deposit, address string, asJSON bool, fateOf func(bitcoin.Coin) fate) (err error) {
 	var more string
 	index, wallet := d.Place().Child(), d.Place().Wallet()
 	if d.Treasury > 0 || d.Index > 0 {
@@ -250,21 +247,25 @@ func printDeposit(position uint64, d ledger.Deposit, address string, uncredited,
 	if d.Origin() != ledger.Outside {
 		more += ", from " + d.Origin().String()
 	}
-	if uncredited {
-		more += fmt.Sprintf(", not credited since wallet %d is closed", wallet)
+	said := map[fate]string{
+		fateUncredited: fmt.Sprintf(", not credited since wallet %d is closed", wallet),
+		fateUnknown:    fmt.Sprintf(", perhaps not credited, since wallet %d is closed", wallet),
 	}
 	for _, coin := range d.Coins {
-		if asJSON {
+		if fate := fateOf(coin); asJSON {
 			row := map[string]any{
 				"position": position, "txid": coin.TxID, "index": coin.Index, "amount": coin.Amount,
 				"treasury": d.Treasury, "address": address, "address_index": index, "wallet": wallet, "origin": d.Origin().String(),
 			}
-			if uncredited {
+			switch fate {
+			case fateUncredited:
 				row["uncredited"] = true
+			case fateUnknown:
+				row["credit_unknown"] = true
 			}
 			err = printJSON(row)
 		} else {
-			_, err = fmt.Fprintf(stdout, "position %d: %d satoshis in %s%s\n", position, coin.Amount, coin.Text(), more)
+			_, err = fmt.Fprintf(stdout, "position %d: %d satoshis in %s%s%s\n", position, coin.Amount, coin.Text(), more, said[fate])
 		}
 		if err != nil {
 			return err

@@ -98,7 +98,7 @@ func printClosed(c *client.Committee, reports []healthReport) {
 		fmt.Fprintf(stdout, "%d satoshis in %d coins have been written off.\n", h.Amount, h.Coins)
 	}
 	if h := middleOf(c, reports, uncreditedIn); h != nil && h.Coins > 0 {
-		fmt.Fprintf(stdout, "%d satoshis in %d coins were paid to closed wallets, and not credited; 'quorate ledger deposits' lists them.\n", h.Amount, h.Coins)
+		fmt.Fprintf(stdout, "%d satoshis in %d coins were paid to closed wallets, and not credited; 'quorate uncredited' lists them.\n", h.Amount, h.Coins)
 	}
 	if awaits := closureAwaits(c, reports); awaits != "" {
 		fmt.Fprintf(stdout, "The wallet that is voted closed is still open: %s.\n", members.Awaited(awaits))

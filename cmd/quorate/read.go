@@ -162,6 +162,7 @@ func eventsCommand() *cobra.Command {
 	without := cmd.Flags().UintSlice("without", nil, "at NAME.all, go on though the treasuries with these `numbers` have dropped the key")
 	cmd.Flags().BoolVar(&filter.Deposits, "deposits", true, "include deposits")
 	cmd.Flags().BoolVar(&filter.Transactions, "transactions", false, "include each confirmed transaction, with its kind and fee")
+	cmd.Flags().BoolVar(&filter.Uncredited, "uncredited", false, "include each payment to a closed wallet")
 	cmd.Flags().StringVar(&filter.Requester, "requester", "", "with an operator's key, only this requester's")
 	return withSession(cmd, asReader, func(parent context.Context, s session, _ []string) error {
 		for _, name := range *statuses {
@@ -247,6 +248,9 @@ func printEvent(s session, e client.Event) (err error) {
 			parent = " of " + t.SpeedsUp
 		}
 		_, err = fmt.Fprintf(stdout, "%s %s%s, fee %d, settled %s\n", t.Kind, t.TxID, parent, t.Fee, wire.TimeCell(t.ConfirmedAt))
+	case e.Uncredited != nil:
+		p := e.Uncredited
+		_, err = fmt.Fprintf(stdout, "not credited: %d satoshis in %s, to %s (index %d) in the closed wallet %d\n", p.UncreditedAmount, p.Coin, p.Address, p.AddressIndex, p.Wallet)
 	case e.Cursor != nil:
 		_, err = fmt.Fprintf(stdout, "cursor %d\n", *e.Cursor)
 	}

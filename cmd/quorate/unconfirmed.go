@@ -58,6 +58,8 @@ func describeUnconfirmed(s session, d client.UnconfirmedDeposit) string {
 		return line + ": dropped"
 	case d.Confirmations == 0:
 		return line + ": in the mempool"
+	case d.Confirmations >= int64(s.Charter().Chain.Confirmations):
+		return line + fmt.Sprintf(": %d confirmations, and it is a coinbase that has yet to mature", d.Confirmations)
 	}
 	return line + ": " + describeDepth(s, d.Confirmations)
 }

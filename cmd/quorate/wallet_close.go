@@ -3,7 +3,6 @@ package main
 import (
 	"context"
 	"fmt"
-	"os"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -19,7 +18,7 @@ func init() {
 		Long: `Vote to close an old wallet for good, with any before it. From then on no deposit to its addresses is credited, it needs
 no holders, and whoever spends its coins halts nobody. Have your back end show the present addresses long before.
 
-The vote is refused while a deposit is frozen there, or more is left there than --write-off names. See 'quorate members show'
+The vote is refused while a deposit is frozen there, or more is left there, or on its way, than --write-off names. See 'quorate members show'
 for what is left, and 'quorate wallet move' to move it. The others run this same command, or approve its digest.`,
 		Annotations: map[string]string{wholeGroup: ""},
 	}
@@ -61,7 +60,7 @@ It takes one group at a time, and one that fails holds up no other. It may be ru
 	return votingOnOldWallets(cmd, dir, chooseClosure(cmd))
 }
 
-// prepareClosure has the checks that the plan can't make, since it knows neither deposit addresses nor what is unconfirmed.
+// prepareClosure refuses a vote that could only leave the era waiting: the signers make the same checks of sweeps and deposits.
 func (v *vote) prepareClosure(ctx context.Context, p *charter.Replacement) error {
 	if err := v.checkNoSweepBelow(ctx, p.Closes.Below); err != nil || !v.Charter().OnBitcoin() {
 		return err
@@ -77,7 +76,8 @@ func (v *vote) prepareClosure(ctx context.Context, p *charter.Replacement) error
 		}
 	}
 	if pending.OmitsUpTo > 0 {
-		fmt.Fprintf(os.Stderr, "Warning: too many deposits are unconfirmed to list all, so this has not counted some of up to %d satoshis.\n", pending.OmitsUpTo)
+		return fmt.Errorf("nothing was approved: too many deposits are unconfirmed to list all, so some of up to %d satoshis may be on their way "+
+			"to the wallets that would close; vote again once 'quorate unconfirmed' is no longer full", pending.OmitsUpTo)
 	}
 	if count == 0 {
 		return nil

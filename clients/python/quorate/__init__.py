@@ -27,6 +27,7 @@ from .records import (
     Statement,
     Transaction,
     Treasury,
+    UncreditedPayment,
 )
 from .signer import Signer
 from .unconfirmed import MinedPayment, Unconfirmed, UnconfirmedDeposit
@@ -60,6 +61,7 @@ __all__ = [
     "UnboundReceipt",
     "Unconfirmed",
     "UnconfirmedDeposit",
+    "UncreditedPayment",
     "UnknownOutcome",
     "Verifier",
     "Withdrawal",

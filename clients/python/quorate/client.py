@@ -39,6 +39,7 @@ from .records import (
     ScreenedDeposit,
     Statement,
     Treasury,
+    UncreditedPayment,
 )
 from .relay import Relay
 from .reply import Reply, Waiter
@@ -232,6 +233,14 @@ class _Base:
         asked = check_treasury(treasury), _whole(after), _whole(limit)
         return lambda judge: screening.page(judge, *asked), timeout
 
+    def _uncredited(
+        self, after: int = 0, limit: int = 100, timeout: float = 60, *, treasury: int = 0
+    ) -> _Read[Page[UncreditedPayment]]:
+        """Returns a page of the payments to closed wallets, oldest first. They are no deposits."""
+        where = treasury if treasury == ALL else check_treasury(treasury)
+        asked = where, _whole(after), _whole(limit)
+        return lambda judge: lists.uncredited(judge, *asked), timeout
+
     def _release(
         self, coin: str, timeout: float = 60, *, treasury: int = 0
     ) -> _Read[ScreenedDeposit]:
@@ -367,6 +376,7 @@ class Client(_Base):
     cancel = _blocking(_Base._cancel)
     bump = _blocking(_Base._bump)
     screened = _blocking(_Base._screened)
+    uncredited = _blocking(_Base._uncredited)
     release = _blocking(_Base._release)
     approve = _blocking(_Base._approve)
     reject = _blocking(_Base._reject)
@@ -389,6 +399,7 @@ class Client(_Base):
         statuses: Collection[Status] | None = None,
         deposits: bool = True,
         transactions: bool = False,
+        uncredited: bool = False,
         without: Collection[int] = (),
         requester: str = "",
     ) -> Generator[Event, None, None]:
@@ -398,7 +409,7 @@ class Client(_Base):
         With `ALL`, a treasury that has dropped the key ends it, unless that is in `without`.
         Without a `requester` it has the key's own requests, so a reader must give "*"."""
         engine = self._engine()
-        stream = _stream(treasury, statuses, deposits, transactions, without, requester)
+        stream = _stream(treasury, statuses, deposits, transactions, uncredited, without, requester)
         with engine.events(*stream, _whole(after)) as matcher:
             while True:
                 yield from _run(partial(engine.run, matcher.next, timeout))
@@ -437,6 +448,7 @@ class AsyncClient(_Base):
     cancel = _awaited(_Base._cancel)
     bump = _awaited(_Base._bump)
     screened = _awaited(_Base._screened)
+    uncredited = _awaited(_Base._uncredited)
     release = _awaited(_Base._release)
     approve = _awaited(_Base._approve)
     reject = _awaited(_Base._reject)
@@ -459,11 +471,12 @@ class AsyncClient(_Base):
         statuses: Collection[Status] | None = None,
         deposits: bool = True,
         transactions: bool = False,
+        uncredited: bool = False,
         without: Collection[int] = (),
         requester: str = "",
     ) -> AsyncGenerator[Event, None]:
         engine = self._engine()
-        stream = _stream(treasury, statuses, deposits, transactions, without, requester)
+        stream = _stream(treasury, statuses, deposits, transactions, uncredited, without, requester)
         with engine.events(*stream, _whole(after)) as matcher:
             while True:
                 for event in await asyncio.wrap_future(engine.run(matcher.next, timeout)):
@@ -496,12 +509,14 @@ def _stream(
     statuses: Collection[Status] | None,
     deposits: bool,
     transactions: bool,
+    uncredited: bool,
     without: Collection[int],
     requester: str,
 ) -> tuple[int, str]:
     """Returns the treasury and the query of a stream of events."""
     query = f"numbered=true&deposits={'true' if deposits else 'false'}"
     query += "&transactions=true" if transactions else ""
+    query += "&uncredited=true" if uncredited else ""
     query += "&without=" + ",".join(f"{n:d}" for n in without) if without else ""
     query += lists.whose(requester)
     if statuses is not None:

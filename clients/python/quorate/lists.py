@@ -11,7 +11,7 @@ from urllib.parse import quote
 from .ballot import itemized_result
 from .judge import Judge
 from .model import ALL, Result, Status, Withdrawal, format_time, take
-from .records import Deposit, Estimate, Page, Treasury
+from .records import Deposit, Estimate, Page, Treasury, UncreditedPayment
 
 T = TypeVar("T")
 
@@ -30,6 +30,15 @@ def _middle(said: Iterable[Collection[int]], vouchers: int) -> int | None:
         return None
     middle = spans[vouchers - 1][0]
     return middle if sum(most >= middle for _, most in spans) >= vouchers else None
+
+
+async def uncredited(
+    judge: Judge, treasury: int, after: int, limit: int
+) -> Page[UncreditedPayment]:
+    def read(v: Any) -> Page[UncreditedPayment]:
+        return _page(v, "payments", UncreditedPayment.from_json, limit)
+
+    return await judge.agreed(f"uncredited?after={after}&limit={limit}", treasury, read)
 
 
 async def deposits(judge: Judge, treasury: int, after: int, limit: int) -> Page[Deposit]:

@@ -41,6 +41,22 @@ class Deposit(_Record):
 
 
 @dataclass(frozen=True)
+class UncreditedPayment(_Record):
+    """One to an address of a closed wallet. It is no `Deposit`: the treasury never gets it."""
+
+    number: int
+    #: `TXID:INDEX`
+    coin: str
+    uncredited_amount: int
+    address: str
+    address_index: int
+    origin: str
+    treasury: int = 0
+    wallet: int = 0
+    recorded_at: datetime | None = None
+
+
+@dataclass(frozen=True)
 class ScreenedDeposit(_Record):
     """One that was frozen. Never credit it: once it is released, it comes as a `Deposit`."""
 
@@ -198,10 +214,11 @@ class Event:
     request: Result | None = None
     deposit: Deposit | None = None
     transaction: Transaction | None = None
+    uncredited: UncreditedPayment | None = None
 
     @property
     def empty(self) -> bool:
-        return not (self.request or self.deposit or self.transaction)
+        return not (self.request or self.deposit or self.transaction or self.uncredited)
 
     def same(self, other: Self) -> bool:
         """Unlike ==, this compares every field of a request."""
@@ -217,6 +234,8 @@ class Event:
             raise ValueError("the events are out of order")
         if "deposit" in v:
             return cls(sequence, deposit=Deposit.from_json(v["deposit"]))
+        if "uncredited" in v:
+            return cls(sequence, uncredited=UncreditedPayment.from_json(v["uncredited"]))
         if "transaction" in v:
             return cls(sequence, transaction=Transaction.from_json(v["transaction"]))
         return cls(sequence, request=Result.from_signer(v.get("request")))

@@ -4,11 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/btcsuite/btcd/wire/v2"
 
 	"quorate/internal/base/bitcoin"
+	"quorate/internal/chain/btc/index"
 	"quorate/internal/core/ledger"
 )
 
@@ -33,6 +36,14 @@ type arrivals struct {
 	changed bool // since list was made
 	list    []ledger.Arrival
 	omitted bitcoin.Amount
+
+	// See incoming.go.
+	listedAt, wholeAt time.Time             // when the last listing began, and the last one that has been read whole
+	ranges            int                   // of the index, by which the transactions were judged
+	unwatched         map[bitcoin.TxID]bool // those of the mempool that pay a script which the group may come to watch
+	immature          []ledger.Arrival
+	immatureAt        index.Head
+	immatureTip       int64
 }
 
 type arriving struct {
@@ -64,19 +75,25 @@ func (u *unburied) sight(tx *wire.MsgTx) (id bitcoin.TxID, kept bool) {
 		u.arrivals.outputs, u.arrivals.changed = u.arrivals.outputs-len(t.outputs), true
 	}
 	t.outputs, t.judged, t.omitted, t.inherited = nil, false, 0, u.index.Inherits(tx) // more addresses may be watched by now
-	for i, out := range tx.TxOut {
-		if paysScriptHash(out) {
-			at := bitcoin.Outpoint{TxID: id, Index: uint32(i)}
-			t.outputs = append(t.outputs, ledger.Arrival{Outpoint: at, Amount: bitcoin.Amount(out.Value), Script: out.PkScript, Hops: ledger.HopsOf(tx.TxIn[0].Sequence)})
-		}
-	}
+	t.outputs = outputsOf(id, tx)
 	u.arrivals.txs[id] = t
 	return id, true
 }
 
-// sightBlock returns the transactions of a shallow block that may pay the group. A coinbase counts only 99 blocks later, and is left out.
+// outputsOf returns those that could be the group's.
+func outputsOf(id bitcoin.TxID, tx *wire.MsgTx) (outputs []ledger.Arrival) {
+	for i, out := range tx.TxOut {
+		if paysScriptHash(out) {
+			at := bitcoin.Outpoint{TxID: id, Index: uint32(i)}
+			outputs = append(outputs, ledger.Arrival{Outpoint: at, Amount: bitcoin.Amount(out.Value), Script: out.PkScript, Hops: ledger.HopsOf(tx.TxIn[0].Sequence)})
+		}
+	}
+	return outputs
+}
+
+// sightBlock returns the transactions of a shallow block that may pay the group.
 func (u *unburied) sightBlock(block *wire.MsgBlock) (paying []bitcoin.TxID) {
-	for _, tx := range block.Transactions[1:] {
+	for _, tx := range block.Transactions {
 		if id, kept := u.sight(tx); kept {
 			paying, u.arrivals.txs[id].shown = append(paying, id), true
 		}
@@ -85,9 +102,12 @@ func (u *unburied) sightBlock(block *wire.MsgBlock) (paying []bitcoin.TxID) {
 }
 
 // relist takes a listing of the mempool, which is about to replace the last.
-func (a *arrivals) relist(last *mempool, has map[bitcoin.TxID]standing) {
-	a.primed = a.primed || a.listed && last.accounted() && len(last.cleared) == 0
-	a.listed = true
+func (a *arrivals) relist(last *mempool, has map[bitcoin.TxID]standing, began time.Time) {
+	if a.listed && last.accounted() && len(last.cleared) == 0 {
+		a.primed, a.wholeAt = true, a.listedAt
+	}
+	a.listed, a.listedAt = true, began
+	maps.DeleteFunc(a.unwatched, func(id bitcoin.TxID, _ bool) bool { return has[id] == 0 })
 	for id, t := range a.txs {
 		t.listed = has[id] != 0
 		switch {
@@ -119,7 +139,7 @@ func (a *arrivals) forget(id bitcoin.TxID) {
 // preview follows [unburied.pending]. It returns nil until the whole mempool has been read.
 func (u *unburied) preview(held map[bitcoin.TxID]*spend) (*ledger.Unburied, error) {
 	a, depths := &u.arrivals, map[bitcoin.TxID]int64{}
-	all := &ledger.Unburied{Position: u.index.Head().Position}
+	all := &ledger.Unburied{Position: u.index.Head().Position, AsOf: a.wholeAt}
 	for hash, depth := u.tip.Hash, int64(1); depth <= int64(len(u.blocks)); hash, depth = u.blocks[hash].parent, depth+1 {
 		for _, id := range u.blocks[hash].paying {
 			depths[id] = depth
@@ -136,8 +156,8 @@ func (u *unburied) preview(held map[bitcoin.TxID]*spend) (*ledger.Unburied, erro
 			return nil, err
 		}
 	}
-	if !a.primed {
-		return nil, nil
+	if err := u.followCoinbases(); err != nil || !a.primed {
+		return nil, err
 	}
 	if a.changed {
 		a.makeList(u.open)
@@ -150,7 +170,7 @@ func (u *unburied) preview(held map[bitcoin.TxID]*spend) (*ledger.Unburied, erro
 func (u *unburied) follow(id bitcoin.TxID, t *arriving, depth int64, own *spend) error {
 	a := &u.arrivals
 	if !t.judged {
-		if err := u.keepWatched(t, depth > 0); err != nil {
+		if err := u.keepWatched(id, t, depth > 0); err != nil {
 			return err
 		}
 	}
@@ -168,21 +188,35 @@ func (u *unburied) follow(id bitcoin.TxID, t *arriving, depth int64, own *spend)
 	return nil
 }
 
-// keepWatched leaves a transaction only its outputs to watched addresses.
-func (u *unburied) keepWatched(t *arriving, mined bool) error {
-	var watched []ledger.Arrival
-	for _, out := range t.outputs {
+// watchedAmong returns those of some outputs that pay watched addresses, each with its place.
+func (u *unburied) watchedAmong(outputs []ledger.Arrival) (watched []ledger.Arrival, _ error) {
+	for _, out := range outputs {
 		owner, found, err := u.index.OwnerOf(out.Script)
-		switch {
-		case err != nil:
-			return err
-		case !found:
-		case !mined && u.arrivals.outputs+len(watched) >= maxArrivals:
-			t.omitted = max(t.omitted, out.Amount)
-		default:
+		if err != nil {
+			return nil, err
+		}
+		if found {
 			out.Place, out.Script = bitcoin.Place{Treasury: owner.Treasury, Index: owner.Address}, bytes.Clone(out.Script) // not its whole transaction's memory
 			watched = append(watched, out)
 		}
+	}
+	return watched, nil
+}
+
+// keepWatched leaves a transaction only its outputs to watched addresses.
+func (u *unburied) keepWatched(id bitcoin.TxID, t *arriving, mined bool) error {
+	watched, err := u.watchedAmong(t.outputs)
+	if err != nil {
+		return err
+	}
+	if len(watched) < len(t.outputs) {
+		u.arrivals.unwatched[id] = true
+	}
+	if room := max(maxArrivals-u.arrivals.outputs, 0); !mined && len(watched) > room {
+		for _, out := range watched[room:] {
+			t.omitted = max(t.omitted, out.Amount)
+		}
+		watched = slices.Clone(watched[:room])
 	}
 	t.outputs, t.judged = watched, true
 	u.arrivals.outputs, u.arrivals.changed = u.arrivals.outputs+len(watched), true
@@ -206,6 +240,11 @@ func (a *arrivals) makeList(open int) {
 			if change := out.From == ledger.Itself && out.Place.IsHome(); !change && out.Place.Wallet() >= open {
 				a.list = append(a.list, out)
 			}
+		}
+	}
+	for _, out := range a.immature {
+		if out.Place.Wallet() >= open {
+			a.list = append(a.list, out)
 		}
 	}
 	slices.SortFunc(a.list, func(x, y ledger.Arrival) int {

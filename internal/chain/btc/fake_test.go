@@ -28,6 +28,8 @@ import (
 
 // fake is a node that checks nothing. It does what btcd can't be made to, in Bitcoin Core's words.
 type fake struct {
+	reward []*wire.TxOut // of each new block
+
 	endpoint rpc.Endpoint
 
 	mu               sync.Mutex
@@ -100,7 +102,7 @@ func (f *fake) extend(blocks int, txs ...*wire.MsgTx) {
 	for range blocks {
 		f.nonce++
 		header := wire.BlockHeader{PrevBlock: f.blocks[len(f.blocks)-1].BlockHash(), Nonce: f.nonce}
-		coinbase := &wire.MsgTx{TxIn: []*wire.TxIn{{PreviousOutPoint: wire.OutPoint{Index: wire.MaxPrevOutIndex}}}}
+		coinbase := &wire.MsgTx{TxIn: []*wire.TxIn{{PreviousOutPoint: wire.OutPoint{Index: wire.MaxPrevOutIndex}}}, TxOut: f.reward}
 		block := &wire.MsgBlock{Header: header, Transactions: slices.Concat([]*wire.MsgTx{coinbase}, f.mempool, txs)}
 		all := btcutil.NewBlock(block).Transactions()
 		mining.AddWitnessCommitment(all[0], all)

@@ -126,7 +126,7 @@ func (u *unburied) list(ctx context.Context) error {
 			u.held = nil
 		}
 	}
-	u.arrivals.relist(&last, has)
+	u.arrivals.relist(&last, has, began)
 	m.has = has
 	return nil
 }
@@ -262,7 +262,7 @@ func (u *unburied) load() {
 	}
 }
 
-// save writes down which transactions are no candidates and pay the group nothing, if that is due.
+// save writes down which transactions are no candidates and can pay the group nothing, if that is due.
 func (u *unburied) save(now time.Time) {
 	m := &u.mempool
 	if m.unsaved < worthSaving || now.Before(m.saveAt) {
@@ -270,7 +270,7 @@ func (u *unburied) save(now time.Time) {
 	}
 	var foreign []bitcoin.TxID
 	for id, standing := range m.has {
-		if standing == read && u.candidates[id] == nil && u.arrivals.txs[id] == nil {
+		if standing == read && u.candidates[id] == nil && u.arrivals.txs[id] == nil && !u.arrivals.unwatched[id] {
 			foreign = append(foreign, id)
 		}
 	}

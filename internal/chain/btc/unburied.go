@@ -64,7 +64,7 @@ type spend struct {
 func newUnburied(node *rpc.Client, ix *index.Index, keys keyring) *unburied {
 	u := &unburied{rpc: node, index: ix, keys: keys, candidates: map[bitcoin.TxID]*candidate{}}
 	u.mempool.has = map[bitcoin.TxID]standing{}
-	u.arrivals.txs = map[bitcoin.TxID]*arriving{}
+	u.arrivals.txs, u.arrivals.unwatched = map[bitcoin.TxID]*arriving{}, map[bitcoin.TxID]bool{}
 	u.load()
 	return u
 }
@@ -103,6 +103,7 @@ func (u *unburied) recognise(templates []bitcoin.TxID) {
 
 // readBlocks brings the blocks up to date.
 func (u *unburied) readBlocks(ctx context.Context, tip rpc.Block) error {
+	u.followWatch()
 	if tip == u.tip && int64(len(u.blocks)) == tip.Height-u.index.Head().Height {
 		return nil
 	}

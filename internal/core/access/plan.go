@@ -76,12 +76,15 @@ func TreasuryOf(e *treasury.Event) uint32 {
 	if e.Transaction != nil {
 		return e.Transaction.Treasury
 	}
+	if e.Uncredited != nil {
+		return e.Uncredited.Treasury
+	}
 	return e.Record.Treasury()
 }
 
 // ShowsEvent reports whether the scope has an event.
 func (s Scope) ShowsEvent(keys *Keys, e *treasury.Event) bool {
-	if e.Deposit != nil || e.Transaction != nil {
+	if e.Deposit != nil || e.Transaction != nil || e.Uncredited != nil {
 		return s.covers(keys, TreasuryOf(e))
 	}
 	return s.Shows(keys, e.Record.Requester)

@@ -27,6 +27,7 @@ type closing struct {
 	marks      *marks
 	milestones *milestones
 	coming     coming // see wallets.go
+	incoming   incoming
 }
 
 // attestable is [follow.Follower.Attestable], within the invariant.
@@ -47,6 +48,9 @@ func (c *closing) owesReady() bool {
 		return false
 	}
 	if key, ledger := c.awaits(); key || ledger {
+		return false
+	}
+	if !c.coversIncoming() {
 		return false
 	}
 	if c.full { // beginning an era takes some room

@@ -113,6 +113,9 @@ func (r *running) follow(now time.Time) {
 	if f.AsksHead(now) {
 		r.out.AskHead = r.order.Next() - 1
 	}
+	if q := r.askIncoming(now); q.Below > 0 {
+		r.out.AskIncoming = q
+	}
 	if f.Status().Halted() {
 		r.calls.fail(r.readiness.unavailable(now))
 	}

@@ -28,6 +28,8 @@ type Effects struct {
 	Silent    order.Set     // the peers whose blocks it has had to go on without, as advice for clients
 	Reach     time.Duration // likewise: see [order.Orderer.Reach]
 
+	AskIncoming IncomingQuestion // unless zero, hand it and the ledger's answer to [Replica.LedgerIncoming]
+
 	// These are for a [ledger.Informed], and only on Bitcoin.
 	Applied    []ledger.Summary
 	Recognised []bitcoin.TxID

@@ -91,6 +91,8 @@ func (t *Treasury) objection(change charter.Change, a *account) *request.Error {
 		switch script, err := bitcoin.ParseAddress(t.charter.Network, change.Successor); {
 		case err != nil || a.wallet.Owns(script):
 			return request.Errorf(request.CodeInvalidApproval, "change", "a treasury can't be swept to its own address")
+		case t.group().has(closedAreBarred) && a.bars(script):
+			return request.Errorf(request.CodeInvalidApproval, "change", "that address is in a wallet that is closed or about to be, so the funds would be lost")
 		case t.group().since(6) && a.rules.Unrelayed(script):
 			return request.Errorf(request.CodeInvalidApproval, "change",
 				"that kind of address has no meaning on Bitcoin yet: the funds would be stuck, or free for any miner to take")

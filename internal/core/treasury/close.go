@@ -62,6 +62,9 @@ func (a *account) sweep(p *pass) {
 	if isHomeIn(p.coming, a.number, script) || a.wallet.Find(script) > 0 { // the vote named a wallet that had yet to begin
 		return
 	}
+	if a.agreed.has(closedAreBarred) && a.bars(script) {
+		return
+	}
 	price := a.wallet.Price(a.rate)
 	overhead := a.rate * (a.wallet.Frame + wallet.OutputSize(len(script)))
 	least := overhead + bitcoin.Dust(script)

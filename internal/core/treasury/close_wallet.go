@@ -11,14 +11,20 @@ import (
 	"quorate/internal/identity/charter"
 )
 
-// An amendment can close the oldest wallets. While that era is closing, they stay open in every way, and the plan writes off
-// what payments leave in them: see write_off.go. The era ends once they hold nothing, and no template spends from them.
+// An amendment can close the oldest wallets. While that era is closing:
+//
+//  1. A survey bars their addresses, and waits until the group itself sends nothing more there: see survey.go.
+//  2. Each signer asks its own node what is on its way there. It says [Payload.Ready] only if the vote's sum covers that too.
+//  3. A quorum's word is the *closing point*. Until then deposits are credited. Later ones are set aside: see uncredited.go.
+//  4. The plan writes off what payments leave in the wallets: see write_off.go.
+//  5. The era ends once they hold nothing, and no template spends from them.
+//
+// Before [oneClosingPoint] there were only the last two steps, and deposits were credited until the era's last epoch.
 //
 // Invariants:
 //
 //  1. No pool, frozen deposit or template in flight has a coin of a closed wallet. So the ledger can ignore their spends.
-//  2. From the start of the era's last epoch, no deposit to them is credited, and no request to pay the treasury's own home there is
-//     admitted. One that was admitted before leaves the treasury.
+//  2. What the wallets hold doesn't grow after the closing point, so no payer can put the closing off.
 
 // closed is zero, and has no page, until a group has voted to close a wallet.
 type closed struct {
@@ -26,7 +32,7 @@ type closed struct {
 	open        int                        // the wallets below this one are closed
 	from        [bitcoin.MaxWallets]uint64 // for each of those, the first template that was planned afterwards
 	writtenOff  Holding
-	uncredited  Holding // deposits to closed wallets
+	uncredited  Holding // deposits to closed wallets, and those that are set aside
 }
 
 // Closed is what a group has given up with its closed wallets, and with any that it is closing.
@@ -36,6 +42,9 @@ type Closed struct {
 	Uncredited Holding // deposits that came afterwards
 	// Awaits is what the wallets that are closing wait for, if that is more than signers.
 	Awaits ClosureWait
+	// Spare is how much may be on its way to those wallets, beside what they hold. It means nothing until Surveyed.
+	Spare    bitcoin.Amount
+	Surveyed bool
 }
 
 // ClosureWait is a reason why voted wallets are still open.
@@ -47,7 +56,21 @@ const (
 	AwaitsScreening ClosureWait = "frozen"    // a deposit in them is frozen
 	AwaitsWriteOff  ClosureWait = "write_off" // coins are yet to be found, or confirmed, or waiting requests need them
 	AwaitsLedger    ClosureWait = "in_flight" // a template that spends from them is not confirmed
+	AwaitsSurvey    ClosureWait = "survey"    // their addresses are being listed, or the treasuries looked at
+	AwaitsSweep     ClosureWait = "sweep"     // a retired treasury sweeps to one of their addresses
+	AwaitsPayment   ClosureWait = "payment"   // a template that pays one of those is not confirmed
+	AwaitsIncoming  ClosureWait = "incoming"  // too few signers have found that the sum covers what is on its way there
 )
+
+func (g *group) describeClosed() Closed {
+	w := &g.wallets
+	c := Closed{Open: w.open, WrittenOff: w.writtenOff, Uncredited: w.uncredited, Awaits: g.closureAwaits()}
+	if below := g.closing.closingBelow(); below > 0 {
+		left, _ := w.heldBelow(below)
+		c.Spare, c.Surveyed = g.writeOff.allowed-left.Amount, g.takesReady(g.closing)
+	}
+	return c
+}
 
 // openFor returns the oldest wallet that was open when a template was planned.
 func (c *closed) openFor(template uint64) int {
@@ -58,24 +81,12 @@ func (c *closed) openFor(template uint64) int {
 	return n
 }
 
-// isClosedHome reports whether a script is the treasury's home in a closed wallet.
-func (a *account) isClosedHome(script []byte) bool {
-	return a.wallets.open > 0 && a.wallet.OwnedIn(0, a.wallets.open-1, script)
-}
-
 // refusalOf returns why a withdrawal is never allowed, or "".
 func (a *account) refusalOf(requester int, w *request.Withdrawal) request.Code {
-	if a.isClosedHome(w.Script) {
+	if a.bars(w.Script) {
 		return request.CodeAddressDenied
 	}
 	return a.rules.Forbids(requester, w)
-}
-
-// noteUncredited counts a payment to one of the treasury's addresses in a closed wallet.
-func (a *account) noteUncredited(amount bitcoin.Amount) {
-	a.wallets.uncredited.add(amount, +1)
-	a.totals.Uncredited += amount
-	a.saveGivenUp()
 }
 
 // closingBelow returns the oldest wallet that an amendment under way leaves open, or 0 if that closes none.
@@ -104,6 +115,8 @@ func (t *Treasury) objectionToClose(p *charter.Replacement) *request.Error {
 	case p.Closes.Below == 0:
 	case !g.has(walletsClose):
 		return no("the group closes wallets only from plan %d on; upgrade its signers", walletsClose)
+	case g.owesSetAside():
+		return no("the group is still taking in what was paid during the last closing; vote again shortly")
 	case g.wallets.uncounted > 0:
 		return no("the group is still counting what its wallets hold; vote again shortly")
 	case t.charter.IsSuccessor() && !t.first().wasResumed():
@@ -126,12 +139,38 @@ func (g *group) closureAwaits() ClosureWait {
 		return AwaitsScreening
 	case left.Amount > g.writeOff.allowed:
 		return AwaitsSum
+	case g.has(oneClosingPoint) && !g.pastClosingPoint():
+		return g.wallets.survey.awaits()
 	case left.Coins > 0:
 		return AwaitsWriteOff
 	case g.spendsBelow(below):
 		return AwaitsLedger
 	}
 	return ""
+}
+
+// takesReady reports whether a member's [Payload.Ready] counts yet.
+func (g *group) takesReady(c Closing) bool {
+	return c.closingBelow() == 0 || !g.has(oneClosingPoint) || g.surveyed(c)
+}
+
+// reachesClosingPoint reports whether a closing needs nothing more to pass that.
+func (g *group) reachesClosingPoint(c Closing) bool {
+	if c.closingBelow() == 0 || !g.surveyed(c) || g.wallets.survey.passed {
+		return false
+	}
+	left, _ := g.wallets.heldBelow(c.closingBelow())
+	return c.hasQuorum(g.charter) && left.Amount <= g.writeOff.allowed
+}
+
+// pastClosingPoint reports whether wallets are closing, and have passed that.
+func (g *group) pastClosingPoint() bool {
+	return g.wallets.survey.passed && g.closing.closingBelow() > 0 && g.surveyed(g.closing)
+}
+
+// closuresBusy is their part of [group.busy].
+func (g *group) closuresBusy() bool {
+	return g.wallets.survey.busy() || g.reachesClosingPoint(g.closing) || g.writesOff() || g.owesSetAside()
 }
 
 // spendsBelow reports whether some template in flight has an input in the wallets below a number.
@@ -162,6 +201,8 @@ var closedKey = paged.Key{Space: spaceRoster, Part: partClosed}
 
 // saveClosures writes the page that a group has from its first vote to close a wallet.
 func (g *group) saveClosures() {
+	g.wallets.survey.save(g.records.store)
+	g.wallets.late.save(g.records.store)
 	c, o := &g.wallets.closed, &g.writeOff
 	if !c.everClosing {
 		return
@@ -172,6 +213,8 @@ func (g *group) saveClosures() {
 }
 
 func (g *group) loadClosures() {
+	g.wallets.survey.load(g.records.store)
+	g.wallets.late.load(g.records.store)
 	g.records.store.ReadIfAny(closedKey, func(r *codec.Reader) {
 		g.writeOff = writeOff{bitcoin.ReadSum(r), uint32(r.Int(charter.MaxTreasuries)), r.Uvarint(), r.Uvarint()}
 		c := closed{everClosing: true, writtenOff: Holding{r.Uvarint(), bitcoin.Amount(r.Uvarint())}, uncredited: Holding{r.Uvarint(), bitcoin.Amount(r.Uvarint())}}

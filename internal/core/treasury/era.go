@@ -30,6 +30,8 @@ type Closing struct {
 // HasReady reports whether the order holds a member's [Payload.Ready].
 func (c Closing) HasReady(member int) bool { return c.ready>>member&1 == 1 }
 
+func (c Closing) hasQuorum(of *charter.Charter) bool { return bits.OnesCount32(c.ready) >= of.Quorum() }
+
 // Closing returns that of the present era. After the epoch with [Outcome.EndsEra], it is the next era's.
 func (t *Treasury) Closing() Closing { return t.group().closing }
 
@@ -86,9 +88,12 @@ func (t *Treasury) countReady(in []Input, out *Outcome) {
 	}
 	after := before
 	for _, block := range in {
-		if block.Payload.Ready == before.Amended {
+		if block.Payload.Ready == before.Amended && g.takesReady(before) {
 			after.ready |= 1 << block.Author
 		}
+	}
+	if g.reachesClosingPoint(after) {
+		g.wallets.survey.passed = true
 	}
 	if g.mayEnd(after) {
 		out.EndsEra, out.Replaces = true, before.Replaces
@@ -104,7 +109,7 @@ func (t *Treasury) countReady(in []Input, out *Outcome) {
 
 // mayEnd reports whether an era that is closing waits for nothing more.
 func (g *group) mayEnd(c Closing) bool {
-	if !c.Voted || bits.OnesCount32(c.ready) < g.charter.Quorum() {
+	if !c.Voted || !c.hasQuorum(g.charter) {
 		return false
 	}
 	return c.Replaces == nil || g.carriesOn(c.Replaces, c.ready) && !g.paysHomeIn(g.comingWallet(c.Replaces)) && g.closureAwaits() == ""

@@ -15,11 +15,12 @@ const eventsInPage = 1024
 var errCursorExpired = request.Errorf(request.CodeCursorExpired, "cursor",
 	"an earlier release dropped those events; list the requests instead")
 
-// Event is a request's new status, a deposit, or a confirmed transaction.
+// Event is a request's new status, a deposit, a confirmed transaction, or a payment to a closed wallet.
 type Event struct {
 	Record      request.Record
 	Deposit     *Deposit     // if set, Record is empty
 	Transaction *Transaction // likewise
+	Uncredited  *Uncredited  // likewise
 	Cursor      uint64       // the one just after this event
 }
 
@@ -29,6 +30,7 @@ type Filter struct {
 	Statuses     uint8  // bit 1<<status selects that status
 	Deposits     bool
 	Transactions bool
+	Uncredited   bool
 	Bare         bool // requests come without their figures, which saves reading those
 	Sifted       bool // only the events of Treasury
 	Treasury     uint32
@@ -45,6 +47,7 @@ const (
 	transaction  eventKind = 14 // the ledger has confirmed a template
 	freezing     eventKind = 13 // of a deposit; only statements show it
 	writingOff   eventKind = 12 // of some coins; it is shown like a transaction
+	uncrediting  eventKind = 11 // of a payment to a closed wallet
 
 	kindBits = 4
 )
@@ -158,6 +161,9 @@ func (t *Treasury) event(page eventPage, kind eventKind, number uint64) Event {
 	if kind == transaction {
 		return Event{Transaction: t.transaction(number)}
 	}
+	if kind == uncrediting {
+		return Event{Uncredited: t.group().readLate(partUncredited, number)}
+	}
 	if kind == writingOff {
 		return Event{Transaction: t.group().writtenOff(number)}
 	}
@@ -172,6 +178,9 @@ func (f Filter) mayWant(kind eventKind) bool {
 	if kind == deposit {
 		return f.Deposits
 	}
+	if kind == uncrediting {
+		return f.Uncredited
+	}
 	if kind.isTransaction() {
 		return f.Transactions
 	}
@@ -179,7 +188,7 @@ func (f Filter) mayWant(kind eventKind) bool {
 }
 
 func (f Filter) wants(e *Event) bool {
-	return e.Deposit != nil || e.Transaction != nil ||
+	return e.Deposit != nil || e.Transaction != nil || e.Uncredited != nil ||
 		f.Statuses>>e.Record.Status&1 == 1 && (f.Requester == "" || f.Requester == e.Record.Requester)
 }
 

@@ -103,6 +103,8 @@ func (a *account) explainHeld(r *record) string {
 		return ReturningPrefix + "once its bound on fees allows, since " + a.describeFloor() + " (" + string(lack) + ")"
 	case barred == "":
 		return ReturningPrefix + "once there is room for it (" + string(lack) + ")"
+	case barred != request.CodeKeyNotListed && a.bars(r.script) && a.agreed.has(closedAreBarred):
+		return HeldPrefix + "its address is in a wallet of this group that is closed or closing, so cancel it (" + string(barred) + ")"
 	case barred != request.CodeKeyNotListed:
 		return HeldPrefix + "the policy now forbids it (" + string(barred) + ")"
 	case r.key() == [32]byte{}:

@@ -103,7 +103,7 @@ func (g *group) end() {
 func (g *group) busy() bool {
 	return len(g.chain.marks) > 1 || g.feed.more || g.gate.version < g.gate.agreed ||
 		len(g.ringing()) > 0 || g.anyOverdue() || g.spreadsEnding() || g.roster.busy() || g.windows.unseen > 0 || g.wallets.uncounted > 0 ||
-		g.mayEnd(g.closing) || g.movesBusy() || g.writesOff() || g.roster.rekeying.busy()
+		g.mayEnd(g.closing) || g.movesBusy() || g.closuresBusy() || g.roster.rekeying.busy()
 }
 
 // save writes the pages that have changed, and appends the rest of the state to the head page.

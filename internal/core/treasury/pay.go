@@ -74,15 +74,31 @@ func netValue(coins []bitcoin.Coin, price pool.Price) (net bitcoin.Amount) {
 	return net
 }
 
+// draft makes every template, and is the last judge of it. The planners keep off all that it asserts.
+func (a *account) draft(k kind, rate bitcoin.Amount, requests []record, inputs []bitcoin.Coin, script []byte, own []bitcoin.Amount) (f *flight, n uint64, fee bitcoin.Amount) {
+	invariant.Assert(a.nodesTake(rate), "no template pays less than the nodes' floor")
+	f, n = a.flights.add(k, requests, inputs, script, own)
+	a.own(n, f)
+	fee = netValue(inputs, pool.Price{})
+	for _, o := range f.Outputs {
+		fee -= o.Amount
+		invariant.Assert(!a.bars(o.Script) || !a.agreed.has(closedAreBarred), "no template pays a wallet that is closed or closing")
+	}
+	a.mustBeSound(n, f, fee, rate)
+	a.flying.add(f, +1)
+	a.totals.Templates++
+	a.totals.Inputs += uint64(len(inputs))
+	return f, n, fee
+}
+
 // addTemplate plans a template from coins that have left the pool, and enters it in the books.
 // It gets its tag and its txid from [group.nameTemplates].
 func (a *account) addTemplate(k kind, rate bitcoin.Amount, requests []record, inputs []bitcoin.Coin, own []bitcoin.Amount) {
-	invariant.Assert(a.nodesTake(rate), "no template pays less than the nodes' floor")
-	f, n := a.flights.add(k, requests, inputs, a.scriptFor(k), own)
-	a.own(n, f)
-	if a.flying.add(f, +1); k == kindPayment {
+	f, n, fee := a.draft(k, rate, requests, inputs, a.scriptFor(k), own)
+	switch k {
+	case kindPayment:
 		f.payer = a.rules.Qualified(requests[0].requester)
-	} else if k == kindSweep {
+	case kindSweep:
 		f.Sequence = a.nextHop().Sequence()
 	}
 	spent, kept := netValue(inputs, pool.Price{}), bitcoin.Amount(0)
@@ -90,16 +106,9 @@ func (a *account) addTemplate(k kind, rate bitcoin.Amount, requests []record, in
 		a.pool.Plan(outputRef(n, i), amount)
 		kept += amount
 	}
-	fee := spent
-	for _, o := range f.Outputs {
-		fee -= o.Amount
-	}
-	a.mustBeSound(n, f, fee, rate)
 	if a.wallets.latest > 0 {
 		a.countTemplate(f)
 	}
-	a.totals.Templates++
-	a.totals.Inputs += uint64(len(inputs))
 	a.leaving += spent - kept
 	a.totals.Fees += fee
 	a.totals.Paid += spent - kept - fee

@@ -216,16 +216,7 @@ func (t *Treasury) deposit(some []arriving) {
 			a = t.wake(d.run.Treasury)
 		}
 		d.run.From = a.originOf(d.run, d.coin)
-		if d.coin.Wallet() < a.wallets.open {
-			a.noteUncredited(d.coin.Amount)
-			continue
-		}
-		if a.screens(d.run) {
-			a.freeze(d.coin, d.run.From)
-			continue
-		}
-		a.deposit(d.coin, d.run.From)
-		a.noteArrival(d.coin.Amount, d.run)
+		t.receive(a, d)
 	}
 }
 

@@ -50,6 +50,12 @@ const (
 
 	partClosed  = partArrivals + 40
 	partGivenUp = partArrivals + 41
+
+	partSurvey     = partArrivals + 42
+	partBarred     = partArrivals + 43
+	partLate       = partArrivals + 44
+	partUncredited = partArrivals + 45
+	partSetAside   = partArrivals + 46
 )
 
 var rosterKey = paged.Key{Space: spaceRoster, Part: partRoster}
@@ -211,7 +217,7 @@ func (t *Treasury) Overview() Overview {
 	return Overview{
 		Treasuries: r.count, Paused: uint32(r.sums.paused), GroupPaused: r.rules.Peek().Paused(), GroupClosed: r.closed(),
 		Totals: r.sums.totals, Waiting: r.sums.waiting, Held: r.sums.held, InFlight: t.group().flights.count,
-		Closed:  Closed{t.group().wallets.open, t.group().wallets.writtenOff, t.group().wallets.uncredited, t.group().closureAwaits()},
+		Closed:  t.group().describeClosed(),
 		Wallets: t.group().wallets.list(), Counting: t.group().wallets.uncounted > 0, Stalled: t.group().wallets.signable,
 		Screened: r.sums.screened, Frozen: r.sums.frozen,
 		Moves: t.group().describeMoves(),

@@ -136,12 +136,25 @@ func (t *Treasury) objectionToScreening(change charter.Change, a *account) *requ
 		return no("that coin is not frozen: it is %v", s.Fate)
 	case a.wallet.Owns(script):
 		return no("a coin can't be sent back to its treasury's own address; release it instead")
+	case a.barsReturnTo(script):
+		return no("that address is in a wallet that is closed or closing, so the coin would be lost")
+	case a.stallsReturn(&s):
+		return no("too few of the signers that hold wallet %d are at work to sign a return; bring them back, or release the coin instead", s.Wallet())
 	case a.rules.Unrelayed(script) || wallet.TooSmall(1, wallet.OutputSize(len(script))):
 		return no("Bitcoin's nodes don't relay a payment to that kind of address")
 	case a.returnable(s.Amount, script, a.wantedRate()) == 0:
 		return no("the coin is too small to pay for its own return, at %d satoshis a vbyte", a.wantedRate())
 	}
 	return nil
+}
+
+func (a *account) barsReturnTo(script []byte) bool {
+	return a.agreed.has(closedAreBarred) && a.bars(script)
+}
+
+// stallsReturn reports whether a coin's return might never be signed. Its template would keep the wallet open for good.
+func (a *account) stallsReturn(s *Screened) bool {
+	return a.agreed.has(returnsNeedHolders) && s.Wallet() < a.wallets.signable
 }
 
 // returnable returns what a coin leaves after the fee of its return, or 0 if that is dust.
@@ -162,13 +175,14 @@ func (a *account) sendBack(back charter.Return) {
 	a.screening.returning = append(a.screening.returning, s.Number)
 }
 
-// planReturns gives the voted returns their templates. After a pause the fee may have outgrown a coin, or its address
-// may have become the treasury's. That coin is frozen again.
+// planReturns gives the voted returns their templates. After a pause the fee may have outgrown a coin, its wallet may
+// have stalled, or its address may have become the treasury's or been barred. That coin is frozen again.
 func (a *account) planReturns(p *pass) {
 	for due := &a.screening.returning; len(*due) > 0 && a.mayGoOn(p); *due = (*due)[1:] {
 		s := a.getScreened((*due)[0])
 		left := a.returnable(s.Amount, s.ReturnTo, a.rate)
-		if left == 0 || a.wallet.Owns(s.ReturnTo) || isHomeIn(p.coming, a.number, s.ReturnTo) {
+		astray := a.wallet.Owns(s.ReturnTo) || isHomeIn(p.coming, a.number, s.ReturnTo) || a.barsReturnTo(s.ReturnTo)
+		if left == 0 || astray || a.stallsReturn(&s) {
 			s.Fate, s.ReturnTo = Frozen, nil
 		} else {
 			s.template = a.addReturn(&s, left) + 1
@@ -179,15 +193,10 @@ func (a *account) planReturns(p *pass) {
 
 // addReturn is [account.addTemplate] for a return. It bears a mark, by which a salvage knows that it paid no request.
 func (a *account) addReturn(s *Screened, left bitcoin.Amount) (template uint64) {
-	f, n := a.flights.add(kindReturn, nil, []bitcoin.Coin{s.Coin}, s.ReturnTo, []bitcoin.Amount{left})
-	a.own(n, f)
+	f, n, _ := a.draft(kindReturn, a.rate, nil, []bitcoin.Coin{s.Coin}, s.ReturnTo, []bitcoin.Amount{left})
 	f.Sequence = a.returnMark()
-	a.mustBeSound(n, f, s.Amount-left, a.rate)
-	a.flying.add(f, +1)
 	a.screening.leaving.add(s.Amount, +1)
 	a.wallets.countFrozen(&s.Coin, -1)
-	a.totals.Templates++
-	a.totals.Inputs++
 	return n
 }
 

@@ -23,7 +23,7 @@ const windowReach = 4096
 func (s *sieve) skip(page *eventPage, run eventRun, i uint64) uint64 {
 	for s != nil && i < run.count {
 		switch n := run.first + i; {
-		case run.kind != deposit && !run.kind.isTransaction():
+		case run.kind != deposit && run.kind != uncrediting && !run.kind.isTransaction():
 			next := s.nextRequest(&s.windows[run.kind], n)
 			if next == n {
 				s.found = n
@@ -33,6 +33,8 @@ func (s *sieve) skip(page *eventPage, run eventRun, i uint64) uint64 {
 		case run.kind == deposit && page.deposits[n].Treasury == s.number, run.kind == transaction && s.group.logged(n).treasury == s.number:
 			return i
 		case run.kind == writingOff && s.group.writtenOff(n).Treasury == s.number:
+			return i
+		case run.kind == uncrediting && s.group.readLate(partUncredited, n).Treasury == s.number:
 			return i
 		default:
 			i++

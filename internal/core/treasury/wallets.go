@@ -42,6 +42,8 @@ type wallets struct {
 	everStalled bool
 
 	closed
+	survey survey
+	late   late
 }
 
 // of returns the wallet that takes a template's change.
@@ -74,8 +76,8 @@ func (a *account) countTemplate(f *flight) {
 	for i, amount := range a.unspentOutputs(f, 0) {
 		a.wallets.count(f.walletOf(i+f.firstOwn()), amount, +1)
 	}
-	if first := f.Outputs[0]; a.isClosedHome(first.Script) { // the ledger takes that for change, so no deposit follows
-		a.noteUncredited(first.Amount)
+	if first := f.Outputs[0]; a.wallet.OwnedIn(0, a.wallets.open-1, first.Script) { // only before [closedAreBarred]
+		a.noteUncredited(first.Amount, +1) // the ledger takes that for change, so no deposit follows
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 	"quorate/internal/identity/charter"
 )
 
-// While wallets are closing, a *pass* visits each treasury in turn, and takes their confirmed coins out of its pool. It ends early once
+// After the closing point, a *pass* visits each treasury in turn, and takes their confirmed coins out of its pool. It ends early once
 // none is left. If it leaves some, the next pass begins after the group's next event.
 //
 // Invariants:
@@ -45,6 +45,9 @@ func (g *group) beginWriteOff(p *charter.Replacement) {
 
 // writesOff reports whether the next epoch has a step of a pass.
 func (g *group) writesOff() bool {
+	if g.has(oneClosingPoint) && !g.pastClosingPoint() {
+		return false
+	}
 	o := &g.writeOff
 	left, frozen := g.wallets.heldBelow(g.closing.closingBelow())
 	return left.Coins > 0 && frozen == 0 && left.Amount <= o.allowed && (o.unvisited > 0 || o.seen <= g.events.count)

@@ -18,6 +18,8 @@ func (w *world) closesWallets() bool { return w.changesWallets() && w.Seed%1e6 >
 type closures struct {
 	cuts       []closureCut
 	allowed    map[uint64]bitcoin.Amount // by version of the group's rules: the most that a vote would write off
+	known      map[uint64]knownAtVote    // likewise
+	unrecorded bool                      // some wallet has closed under a plan that keeps no records
 	highest    int                       // no vote has been to close this wallet, or a later one
 	writtenOff [mostTreasuries]bitcoin.Amount
 	taken      []takenCoin    // by the leavers
@@ -53,8 +55,9 @@ func (w *world) closure(below int, writeOff bitcoin.Amount) charter.Change {
 	w.logf("the operators vote to close the wallets below %d, and to write off %d", below, p.WriteOff)
 	change := w.propose(p)
 	if w.closures.allowed == nil {
-		w.closures.allowed = map[uint64]bitcoin.Amount{}
+		w.closures.allowed, w.closures.known = map[uint64]bitcoin.Amount{}, map[uint64]knownAtVote{}
 	}
+	w.noteKnown(change.Version)
 	w.closures.allowed[change.Version] = max(w.closures.allowed[change.Version], p.WriteOff)
 	w.closures.highest = max(w.closures.highest, below)
 	return change
@@ -120,7 +123,7 @@ func (w *world) isUncredited(coin bitcoin.Outpoint) bool {
 
 // noteClosure takes a committee that has just closed wallets, with the last state of the era before.
 //
-// On Bitcoin the chain of eras doesn't say which entries the last epoch has applied. So there the plan's count gives the cut.
+// The chain of eras doesn't have the closing point, so the plan's count gives the cut. [world.auditPlaces] checks it coin by coin.
 func (w *world) noteClosure(c charter.Closure, plan *treasury.Treasury) {
 	w.count("closures: closed")
 	fed := w.ledger.fedDeposits()
@@ -128,14 +131,12 @@ func (w *world) noteClosure(c charter.Closure, plan *treasury.Treasury) {
 		n, _ := slices.BinarySearchFunc(fed, position, func(d fedDeposit, position uint64) int { return int(d.position) - int(position) })
 		return n
 	}
-	w.closures.cuts = append(w.closures.cuts, closureCut{c.Below, countBefore(c.From)})
-	if cut := &w.closures.cuts[len(w.closures.cuts)-1]; w.ledger.onBitcoin() {
-		unapplied := func(d fedDeposit) bool { return d.position > plan.Position() }
-		cut.deposit = countBefore(plan.Position() + 1)
-		for cut.deposit > 0 && uint64(len(slices.DeleteFunc(w.uncredited(), unapplied))) < plan.Overview().Closed.Uncredited.Coins {
-			cut.deposit--
-		}
+	w.closures.cuts = append(w.closures.cuts, closureCut{c.Below, countBefore(plan.Position() + 1)})
+	cut, unapplied := &w.closures.cuts[len(w.closures.cuts)-1], func(d fedDeposit) bool { return d.position > plan.Position() }
+	for cut.deposit > 0 && uint64(len(slices.DeleteFunc(w.uncredited(), unapplied))) < plan.Overview().Closed.Uncredited.Coins {
+		cut.deposit--
 	}
+	w.checkGivenUp(c.Below, plan)
 	for _, t := range w.ledger.mempool {
 		w.checkOpen(t, c.Below)
 	}

@@ -39,21 +39,22 @@ func TestNoMoreIsWrittenOffThanTheVoteNames(t *testing.T) {
 	require.ErrorContains(t, c.objection(c.closure(1, left.Amount-1)), "name a larger sum")
 	require.ErrorContains(t, c.objection(c.closure(2, bitcoin.MaxAmount)), "the present one")
 
-	// A payment is in flight when the vote passes, and then a deposit comes that the sum doesn't cover.
+	// A deposit that the sum doesn't cover is on its way when the vote passes.
 	c.ledger.keptBack, c.ledger.interval = 0, 5*time.Second
 	c.sendAmounts(50_000)
 	c.play(time.Second)
 	left = c.overview().Wallets[0]
+	c.ledger.depositAt(bitcoin.Place{}, c.mint(1, 2000, 3000))
 	c.approveThrough(c.nodes[0], c.closure(1, left.Amount+1000))
 	c.play(time.Second)
-	require.Equal(t, treasury.Closed{WrittenOff: left, Awaits: treasury.AwaitsLedger}, c.overview().Closed)
-	c.ledger.depositAt(bitcoin.Place{}, c.mint(1, 2000, 3000))
+	require.Equal(t, treasury.Closed{Awaits: treasury.AwaitsIncoming, Spare: 1000, Surveyed: true}, c.overview().Closed)
 	c.play(10 * time.Second)
-	require.Equal(t, treasury.Closed{WrittenOff: left, Awaits: treasury.AwaitsSum}, c.overview().Closed)
+	require.Equal(t, treasury.AwaitsSum, c.overview().Closed.Awaits)
+	require.Zero(t, c.overview().Closed.WrittenOff)
 
 	c.approveThrough(c.nodes[0], c.repeal())
 	c.play(time.Second)
-	c.approveThrough(c.nodes[0], c.closure(1, 3000))
+	c.approveThrough(c.nodes[0], c.closure(1, left.Amount+3000))
 	c.awaitClosed(1)
 	require.Equal(t, left.Coins+1, c.overview().Closed.WrittenOff.Coins)
 	c.ledger.depositAt(bitcoin.Place{}, c.mint(2, 2000, 3000))
@@ -64,6 +65,35 @@ func TestNoMoreIsWrittenOffThanTheVoteNames(t *testing.T) {
 	require.NotEmpty(t, c.closures.taken)
 	c.auditStatements(c.nodes[0], c.nodes[0].process.replica.Treasury())
 	require.NoError(t, c.Err)
+}
+
+func TestAClosingGivesUpNoDepositThatTheLedgerHadBeforeItsVote(t *testing.T) {
+	t.Parallel()
+	c := newRekeyed(t, 1)
+	c.ledger.interval = 5 * time.Second
+	c.ledger.depositAt(bitcoin.Place{}, c.mint(1, 7e6, 8e6))
+	c.approveThrough(c.nodes[0], c.closure(1, c.overview().Wallets[0].Amount))
+	c.play(15 * time.Second)
+	require.NoError(t, c.Err)
+	require.Zero(t, c.group.Committee.Open())
+}
+
+func TestNoFrozenDepositIsSentBackWhileItsWalletIsStalled(t *testing.T) {
+	t.Parallel()
+	c := newCalm(t, 1, 100, (&world{Result: Result{Seed: 975_000}}).drawScreening)
+	c.Seed = 975_000
+	c.drawScreening(new(charter.Charter))
+	c.ledger.depositAt(bitcoin.Place{}, c.mint(1, 1e6, 2e6))
+	c.replace(6, keyLost)
+	c.rekey()
+	c.cut(func(from, _ int) bool { return from == 4 || from == 5 })
+	for range 20 { // epochs, which show that the old wallet is stalled
+		c.ledger.depositAt(bitcoin.Place{}.In(1), c.mint(1, 1000, 2000))
+		c.play(300 * time.Millisecond)
+	}
+	back := charter.Change{Action: charter.SendBack, Version: c.rules().Version}
+	back.Returns = charter.Return{Coin: c.outsiders()[0].Outpoint, To: bitcoin.FormatAddress(bitcoin.Regtest, returnScript)}
+	require.ErrorContains(t, c.objection(back), "release the coin instead")
 }
 
 func TestNoCoinIsWrittenOffThatAnAdmittedRequestNeeds(t *testing.T) {
@@ -175,10 +205,11 @@ func TestAFrozenDepositKeepsItsWalletOpen(t *testing.T) {
 	c.voteToReturn(c.outsiders()[0])
 	c.sendReleases(0, screenerKey, c.outsiders()[1])
 	c.play(3 * time.Second)
-	c.ledger.interval = 5 * time.Second
-	c.sendAmounts(50_000) // it holds the era open
+	c.ledger.terms.Delay = 5 * time.Second // the signers let that pass before the closing point
+	c.ledger.restart(false)
 	c.play(time.Second)
 	c.approveThrough(c.nodes[0], c.closure(1, bitcoin.MaxAmount))
+	c.play(time.Second)
 	c.ledger.depositAt(bitcoin.Place{}, c.mint(1, 1e6, 2e6))
 	c.play(12 * time.Second)
 	require.Equal(t, treasury.AwaitsScreening, c.overview().Closed.Awaits)

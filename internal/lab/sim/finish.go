@@ -189,6 +189,7 @@ func (w *world) audit() {
 		}
 		w.auditTreasuries(p)
 		w.auditWallets(p)
+		w.auditPlaces(p)
 		w.auditEvents(n, r.Treasury())
 		w.auditStatements(n, r.Treasury())
 		w.auditMoves(p)

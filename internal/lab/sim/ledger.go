@@ -215,6 +215,7 @@ func (c *chain) accept(item cosign.Item) ledger.Verdict {
 	c.mempool, c.held[id], c.seen[id] = append(c.mempool, t), true, true
 	c.accepted = append(c.accepted, t)
 	c.w.accepted(t)
+	c.checkPaysOpen(t)
 	c.publish(ledger.Update{Mempool: []bitcoin.TxID{id}})
 	c.mineSoon()
 	return ledger.Accepted

@@ -125,7 +125,7 @@ func (n *node) start() {
 	n.join()
 	n.readEra()
 	p := &process{node: n, life: uint64(w.rng.Uint32()), twins: map[place]int{}, awaiting: map[*[]string]bool{}}
-	p.events = replica.EventStream{Filter: treasury.Filter{Statuses: 0xff, Deposits: true, Transactions: true}, Scope: access.Everything}
+	p.events = replica.EventStream{Filter: treasury.Filter{Statuses: 0xff, Deposits: true, Transactions: true, Uncredited: true}, Scope: access.Everything}
 	n.process, n.starts = p, n.starts+1
 	disk := n.disk.Disk
 	disk.History, disk.Blocks = watchedHistory{disk.History, n}, watchedBlocks{disk.Blocks, p}
@@ -399,6 +399,9 @@ func (p *process) work(out replica.Effects) {
 	for _, job := range out.Backup {
 		p.backUp(job)
 	}
+	if out.AskIncoming.Below > 0 {
+		w.ledger.incoming(p, out.AskIncoming)
+	}
 	if out.AskHead != 0 {
 		w.ledger.head(p, out.AskHead)
 	}
@@ -441,7 +444,7 @@ func (p *process) announce(now time.Time) {
 		w.notePage(p.node, p.cursor, next, events)
 		p.cursor, more = next, further
 		for _, e := range events {
-			if e.Deposit == nil && e.Transaction == nil {
+			if e.Deposit == nil && e.Transaction == nil && e.Uncredited == nil {
 				w.told(p.node, e.Record, request.Unknown)
 			}
 		}

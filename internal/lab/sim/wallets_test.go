@@ -41,6 +41,7 @@ func (c *calm) wantWalletsToAddUp() {
 	c.play(3 * time.Second)
 	for _, p := range c.honestPlans() {
 		c.auditWallets(p)
+		c.auditPlaces(p)
 	}
 	require.NoError(c.t, c.Err)
 }

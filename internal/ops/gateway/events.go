@@ -14,6 +14,7 @@ import (
 // even a cursor, for timeout_ms.
 func events(c *call) error {
 	after, filter := c.after(), client.Filter{Statuses: c.statuses(), Deposits: c.flag("deposits", true), Transactions: c.flag("transactions", false)}
+	filter.Uncredited = c.flag("uncredited", false)
 	if c.bad != nil {
 		return c.bad
 	}

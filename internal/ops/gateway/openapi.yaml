@@ -241,6 +241,21 @@ paths:
           description: A page. It may be short while `more` is true.
           content: { application/json: { schema: { $ref: "#/components/schemas/Screened" } } }
         default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/uncredited:
+    parameters: *common
+    get:
+      operationId: uncredited
+      summary: List the payments to closed wallets, oldest first
+      description: Never credit these as deposits, since the treasury doesn't get them. At `all`, it covers each treasury that the key may read.
+      parameters:
+        - $ref: "#/components/parameters/after"
+        - $ref: "#/components/parameters/limit"
+        - { name: set_aside, in: query, description: "List those that wait for a closing to end instead. They are credited if it is cancelled.", schema: { type: boolean, default: false } }
+      responses:
+        "200":
+          description: A page. It may be short or empty while `more` is true.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Uncredited" } } }
+        default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/release:
     parameters: *common
     post:
@@ -273,6 +288,7 @@ paths:
         - { name: status, in: query, description: "A list such as `confirmed,refused`, or `none`.", schema: { type: string } }
         - { name: deposits, in: query, schema: { type: boolean, default: true } }
         - { name: transactions, in: query, schema: { type: boolean, default: false } }
+        - { name: uncredited, in: query, schema: { type: boolean, default: false } }
         - $ref: "#/components/parameters/requester"
         - { name: without, in: query, description: "At `all`, the stream ends with `conflict` while a treasury has dropped the key. To pass over such treasuries, list them, as in `3,7`.", schema: { type: string } }
       responses:
@@ -451,11 +467,12 @@ components:
       required: [id, type, sequence, data]
       properties:
         id: { type: string, description: "The same at every gateway and every try, and in the header `webhook-id`." }
-        type: { type: string, description: "`deposit.confirmed`, `transaction.confirmed`, `withdrawal.` and a status, or `batch`." }
+        type: { type: string, description: "`deposit.confirmed`, `transaction.confirmed`, `uncredited.recorded`, `withdrawal.` and a status, or `batch`." }
         sequence: { type: integer, format: int64, description: The cursor just after it. }
         data:
           oneOf:
             - $ref: "#/components/schemas/Deposit"
             - $ref: "#/components/schemas/Transaction"
+            - $ref: "#/components/schemas/UncreditedPayment"
             - $ref: "#/components/schemas/Result"
             - { type: array, items: { $ref: "#/components/schemas/Webhook" } }

@@ -39,6 +39,7 @@ const (
 const (
 	typeDeposit     = "deposit.confirmed"
 	typeTransaction = "transaction.confirmed"
+	typeUncredited  = "uncredited.recorded"
 	typeBatch       = "batch"
 )
 
@@ -58,10 +59,12 @@ func ParseTypes(types []string) (client.Filter, error) {
 			f.Deposits = true
 		case t == typeTransaction:
 			f.Transactions = true
+		case t == typeUncredited:
+			f.Uncredited = true
 		case ofRequest && err == nil && status != client.Unknown:
 			f.Statuses = append(f.Statuses, status)
 		default:
-			return f, fmt.Errorf("%q is not %s, %s or withdrawal.STATUS", t, typeDeposit, typeTransaction)
+			return f, fmt.Errorf("%q is not %s, %s, %s or withdrawal.STATUS", t, typeDeposit, typeTransaction, typeUncredited)
 		}
 	}
 	return f, nil
@@ -178,6 +181,8 @@ func messageOf(prefix string, e client.NumberedEvent) message {
 		m.Type, m.Data, m.treasury = typeDeposit, e.Deposit, e.Deposit.Treasury
 	case e.Transaction != nil:
 		m.Type, m.Data, m.treasury = typeTransaction, e.Transaction, e.Transaction.Treasury
+	case e.Uncredited != nil:
+		m.Type, m.Data, m.treasury = typeUncredited, e.Uncredited, e.Uncredited.Treasury
 	default:
 		m.Type, m.Data, m.treasury = "withdrawal."+e.Request.Status.String(), e.Request, e.Request.Treasury
 	}

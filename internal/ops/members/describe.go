@@ -110,6 +110,14 @@ func Awaited(reason string) string {
 		return "a deposit there is frozen; release it or send it back"
 	case treasury.AwaitsLedger:
 		return "a transaction that spends from it is not confirmed yet"
+	case treasury.AwaitsSurvey:
+		return "the signers are listing its addresses, so that the group pays none of them"
+	case treasury.AwaitsSweep:
+		return "a retired treasury sweeps to one of its addresses; retire that again, to a present address, and see 'quorate treasury list'"
+	case treasury.AwaitsPayment:
+		return "a transaction of the group that pays it is not confirmed yet"
+	case treasury.AwaitsIncoming:
+		return "too few signers have found that the vote's sum covers the deposits on their way to it; if that lasts, see 'quorate unconfirmed' and 'quorate health'"
 	}
 	return "its coins are being written off, except those that are unconfirmed, or that waiting requests need"
 }

@@ -76,11 +76,12 @@ var routes = []route{
 	{http.MethodGet, "status", []string{"requester", "id", "wait", "timeout_ms", "receipts"}, reading(statusOfQuery)},
 	{http.MethodPost, "status", []string{"requester", "wait", "timeout_ms", "receipts"}, reading(statusOfBody)},
 	{http.MethodGet, "balance", []string{"epoch"}, reading(balance)},
-	{http.MethodGet, "events", []string{"requester", "after", "status", "deposits", "transactions", "numbered", "listings", "covers", "without"}, streaming(events)},
+	{http.MethodGet, "events", []string{"requester", "after", "status", "deposits", "transactions", "uncredited", "numbered", "listings", "covers", "without"}, streaming(events)},
 	{http.MethodGet, "confirmations", []string{"requester", "after"}, streaming(confirmations)},
 	{http.MethodGet, "requester", []string{"page"}, reading(requesterName)},
 	{http.MethodGet, "deposits", []string{"after", "limit"}, reading(listDeposits)},
 	{http.MethodGet, "screened", []string{"after", "until", "limit", "coin"}, reading(listScreened)},
+	{http.MethodGet, "uncredited", []string{"after", "limit", "set_aside"}, reading(listUncredited)},
 	{http.MethodGet, "unconfirmed", nil, reading(unconfirmed)},
 	{http.MethodGet, "treasuries", []string{"from", "limit"}, reading(listTreasuries)},
 	{http.MethodGet, "listings", []string{"from", "limit"}, reading(listings)},
@@ -102,7 +103,7 @@ var routes = []route{
 // spanning lists the routes that can be called for all treasuries at once.
 var spanning = []string{
 	"POST status", "GET balance", "GET requester", "GET events", "GET confirmations", "GET treasuries", "GET listings",
-	"GET rules", "GET rules/history", "GET eras", "GET health", "GET unconfirmed",
+	"GET rules", "GET rules/history", "GET eras", "GET health", "GET unconfirmed", "GET uncredited",
 }
 
 var (

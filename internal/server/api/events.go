@@ -40,6 +40,8 @@ func events(s *stream) error {
 		for i := range events {
 			if e := &events[i]; e.Transaction != nil {
 				out = appendValue(append(out, `{"transaction":`...), transactionOf(e.Transaction))
+			} else if e.Uncredited != nil {
+				out = appendValue(append(out, `{"uncredited":`...), s.uncreditedOf(*e.Uncredited)[0])
 			} else if e.Deposit == nil {
 				out = appendResult(append(out, `{"request":`...), dialect, &request.Answer{Record: e.Record})
 			} else {
@@ -107,6 +109,9 @@ func (c *call) filter() (f treasury.Filter, err error) {
 		return f, err
 	}
 	if f.Transactions, err = c.flag("transactions", false); err != nil {
+		return f, err
+	}
+	if f.Uncredited, err = c.flag("uncredited", false); err != nil {
 		return f, err
 	}
 	switch names := c.query.Get("status"); names {

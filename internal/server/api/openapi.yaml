@@ -199,6 +199,22 @@ paths:
           description: A page. It may be short while `more` is true.
           content: { application/json: { schema: { $ref: "#/components/schemas/Screened" } } }
         default: { $ref: "#/components/responses/Failure" }
+  /v1/treasuries/{treasury}/uncredited:
+    parameters:
+      - $ref: "#/components/parameters/treasury"
+    get:
+      operationId: uncredited
+      summary: List the payments to closed wallets, oldest first
+      description: Never credit these as deposits, since the treasury doesn't get them. At `all`, it covers each treasury that the key may read.
+      parameters:
+        - { name: after, in: query, description: "The `next` of the page before.", schema: { type: integer, format: int64, minimum: 0, default: 0 } }
+        - $ref: "#/components/parameters/limit"
+        - { name: set_aside, in: query, description: "List those that wait for a closing to end instead. They are credited if it is cancelled.", schema: { type: boolean, default: false } }
+      responses:
+        "200":
+          description: A page. It may be short or empty while `more` is true.
+          content: { application/json: { schema: { $ref: "#/components/schemas/Uncredited" } } }
+        default: { $ref: "#/components/responses/Failure" }
   /v1/treasuries/{treasury}/unconfirmed:
     parameters:
       - $ref: "#/components/parameters/treasury"
@@ -253,6 +269,10 @@ paths:
         - name: deposits
           in: query
           schema: { type: boolean, default: true }
+        - name: uncredited
+          in: query
+          description: Include each payment to a closed wallet.
+          schema: { type: boolean, default: false }
         - name: transactions
           in: query
           description: Include each transaction of the treasury, once it is confirmed.
@@ -1052,6 +1072,28 @@ components:
         released_by: { type: string, description: The approver's name. }
         return_to: { type: string, description: The address that the operators have voted for. }
         return_txid: { type: string }
+    Uncredited:
+      type: object
+      required: [payments, next, more]
+      properties:
+        payments: { type: array, items: { $ref: "#/components/schemas/UncreditedPayment" } }
+        next: { type: integer, format: int64 }
+        more: { type: boolean }
+        unrecorded: { type: boolean, description: "The group had further ones before plan 8, which no list has." }
+        total: { type: integer, format: int64, description: "The sum of the treasury's: those that are listed, set aside or unrecorded. It is left out at `all`." }
+    UncreditedPayment:
+      type: object
+      required: [number, coin, uncredited_amount, address, address_index, origin, recorded_at]
+      properties:
+        number: { type: integer, format: int64, description: "From 1, in the group." }
+        coin: { type: string, pattern: "^[0-9a-f]{64}:[0-9]+$" }
+        uncredited_amount: { type: integer, format: int64 }
+        treasury: { $ref: "#/components/schemas/Number" }
+        address: { type: string }
+        address_index: { type: integer, format: int64 }
+        wallet: { type: integer, default: 0 }
+        origin: { type: string }
+        recorded_at: { type: string, format: date-time }
     Unconfirmed:
       type: object
       required: [depth, deposits, payments]
@@ -1155,6 +1197,7 @@ components:
         request: { $ref: "#/components/schemas/Result" }
         deposit: { $ref: "#/components/schemas/Deposit" }
         transaction: { $ref: "#/components/schemas/Transaction" }
+        uncredited: { $ref: "#/components/schemas/UncreditedPayment" }
         sequence: { type: integer, format: int64, description: The cursor just after this event. }
         cursor: { type: integer, format: int64, description: Every event up to here has been sent. }
         behind: { type: boolean, description: "Beside a cursor: the signer has yet to read the next events from its archive." }

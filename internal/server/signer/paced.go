@@ -1,6 +1,9 @@
 package signer
 
 import (
+	"context"
+	"time"
+
 	"quorate/internal/core/ledger"
 	"quorate/internal/core/replica"
 )
@@ -41,6 +44,16 @@ func (s *Signer) Unburied() (*ledger.Unburied, error) {
 		return l.Unburied()
 	}
 	return nil, nil
+}
+
+// incomingTimeout allows for a full mempool, which is listed twice.
+const incomingTimeout = 5 * time.Minute
+
+func (l *loop) askIncoming(q replica.IncomingQuestion) {
+	ctx, cancel := context.WithTimeout(l.ctx, incomingTimeout)
+	defer cancel()
+	answer, err := ledger.IncomingTo(ctx, l.cfg.Ledger, q.Below)
+	l.postBack(func(now time.Time) { l.replica.LedgerIncoming(now, q, answer, err) })
 }
 
 // vouch lets a [ledger.Vouching] speak for this member.

@@ -143,6 +143,8 @@ type Event struct {
 	Request     *Result      `json:"request,omitempty"`
 	Deposit     *Deposit     `json:"deposit,omitempty"`
 	Transaction *Transaction `json:"transaction,omitempty"`
+	// Uncredited comes only in a stream that has asked for those.
+	Uncredited *UncreditedPayment `json:"uncredited,omitempty"`
 	// Cursor says that every event up to it has been sent. It follows each run of events, and is
 	// the heartbeat when there are none.
 	Cursor *uint64 `json:"cursor,omitempty"`
